@@ -1,0 +1,67 @@
+// Package admin defines what operators' tools and nodes say to each other. On the
+// client port a request is `BATON ADMIN <Request as JSON>`. Any node accepts it
+// and passes it to the controller. The reply is the result as JSON in a bulk
+// string, or an error: `-TRYAGAIN` while there is no controller, else `-ERR` and why.
+//
+// Operations change the map's plan and return. The cluster then works towards
+// the plan by itself, and tools show progress by polling Status. So an
+// operation can be interrupted and run again, and outlives the controller.
+package admin
+
+// Op names a request.
+type Op string
+
+// The ops, and their results. Those with no result return null.
+const (
+	OpNode      Op = "node"      // Node: the node that was asked, even outside a cluster
+	OpInit      Op = "init"      // creates a cluster on the node that was asked; see Init
+	OpJoin      Op = "join"      // tells the node that was asked to join through Seeds
+	OpStatus    Op = "status"    // Status
+	OpLog       Op = "log"       // []Branch: Partition's failover log
+	OpDrain     Op = "drain"     // []Move: takes all copies off Node
+	OpUndrain   Op = "undrain"   // []Move: lets a drained Node hold copies again
+	OpRemove    Op = "remove"    // forgets Node, which must hold no live copy: drain it first
+	OpMove      Op = "move"      // []Move: makes Node the active of Partition, in place of From's copy if need be
+	OpRebalance Op = "rebalance" // []Move
+	OpRecover   Op = "recover"   // []Loss: restarts waiting partitions from the best copy that answers
+	// OpVote tells the node that was asked to vote without the reports that a restart needs.
+	OpVote Op = "vote"
+)
+
+// Request is one operation.
+type Request struct {
+	Op        Op       `json:"op"`
+	Node      string   `json:"node,omitempty"`
+	From      string   `json:"from,omitempty"`
+	Partition int      `json:"partition,omitempty"`
+	DryRun    bool     `json:"dry_run,omitempty"` // return the result and change nothing
+	Seeds     []string `json:"seeds,omitempty"`   // peer addresses
+	Init      *Init    `json:"init,omitempty"`
+}
+
+// Init describes a new cluster. It is laid out once Nodes nodes have joined.
+type Init struct {
+	Nodes      int `json:"nodes"`
+	Partitions int `json:"partitions"`
+	Copies     int `json:"copies"`
+	MinCopies  int `json:"min_copies"`
+	// History and Epoch are set by a restore: the backup's history id and highest
+	// epoch. Each partition then waits for its snapshot before it serves.
+	History string `json:"history,omitempty"`
+	Epoch   uint32 `json:"epoch,omitempty"`
+}
+
+// Move is a change to one partition's plan. Nodes are listed active first.
+type Move struct {
+	Partition int      `json:"partition"`
+	From      []string `json:"from"`
+	To        []string `json:"to"`
+}
+
+// Loss is what recovering one partition by force may lose.
+type Loss struct {
+	Partition int      `json:"partition"`
+	Source    string   `json:"source"`  // the node whose copy is kept
+	Seq       uint64   `json:"seq"`     // changes after this one are lost, if there were any
+	Missing   []string `json:"missing"` // nodes that may hold them
+}

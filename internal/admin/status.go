@@ -1,0 +1,97 @@
+package admin
+
+import "time"
+
+// Status is the state of a cluster, as `baton status --json` prints it.
+type Status struct {
+	// Healthy says that every partition is serving, with all its copies.
+	Healthy bool `json:"healthy"`
+	// Settled says that it is healthy and every role is where the plan wants it.
+	Settled    bool     `json:"settled"`
+	Cluster    string   `json:"cluster"`
+	History    string   `json:"history"`
+	Controller string   `json:"controller"` // empty while there is none
+	Copies     int      `json:"copies"`
+	MinCopies  int      `json:"min_copies"`
+	Problems   []string `json:"problems"` // with the cluster as a whole
+
+	Nodes       []Node       `json:"nodes"`
+	Partitions  []Partition  `json:"partitions"`
+	Consumers   []Consumer   `json:"consumers"`
+	RoleChanges []RoleChange `json:"role_changes"` // the most recent, newest first
+}
+
+// Node is the state of one node.
+type Node struct {
+	Name     string `json:"name"`
+	Addr     string `json:"addr"`
+	PeerAddr string `json:"peer_addr"`
+	HTTPAddr string `json:"http_addr"`
+	Cluster  string `json:"cluster"` // empty until it has joined one
+	Zone     string `json:"zone"`
+	Machine  string `json:"machine"`
+	Up       bool   `json:"up"`
+	Voter    bool   `json:"voter"`
+	Drained  bool   `json:"drained"`
+	Problem  string `json:"problem,omitempty"`
+	Actives  int    `json:"actives"`
+	Replicas int    `json:"replicas"`
+	Pending  int    `json:"pending"`
+	Usage
+}
+
+// Usage is what a node measures about itself. It is zero for a node that did not answer.
+type Usage struct {
+	Keys         int64  `json:"keys"` // in its active copies
+	MemoryBytes  int64  `json:"memory_bytes"`
+	MemoryLimit  int64  `json:"memory_limit"`
+	HistoryBytes int64  `json:"history_bytes"`
+	DiskFree     int64  `json:"disk_free"`
+	Connections  int64  `json:"connections"`
+	Streams      int64  `json:"streams"`
+	Reads        uint64 `json:"reads"`  // since it started
+	Writes       uint64 `json:"writes"` // since it started
+	// ReadP99 and WriteP99 cover the last second or two, in seconds.
+	ReadP99  float64 `json:"read_p99"`
+	WriteP99 float64 `json:"write_p99"`
+}
+
+// Partition is the state of one partition.
+type Partition struct {
+	ID       int      `json:"id"`
+	Epoch    uint32   `json:"epoch"`
+	Active   string   `json:"active"`
+	Replicas []string `json:"replicas"`
+	Pending  []string `json:"pending"`
+	Seq      uint64   `json:"seq"` // the last saved change
+	Serving  bool     `json:"serving"`
+	Problem  string   `json:"problem,omitempty"` // why it is not serving
+	Plan     []string `json:"plan"`              // where its copies belong, active first
+	Settled  bool     `json:"settled"`           // its roles match the plan
+}
+
+// Consumer is a named consumer's progress, over all partitions.
+type Consumer struct {
+	Name       string  `json:"name"`
+	Partitions int     `json:"partitions"`
+	LagChanges uint64  `json:"lag_changes"` // the sum
+	LagSeconds float64 `json:"lag_seconds"` // the age of the oldest unread change
+}
+
+// RoleChange is one epoch's opening, as its active saw it.
+type RoleChange struct {
+	Time      time.Time `json:"time"`
+	Partition int       `json:"partition"`
+	Epoch     uint32    `json:"epoch"`
+	Active    string    `json:"active"`
+	Cause     string    `json:"cause"`
+	Seconds   float64   `json:"seconds"`          // from learning of the epoch to serving
+	Failed    string    `json:"failed,omitempty"` // why it missed its deadline
+}
+
+// Branch is one entry of a partition's failover log.
+type Branch struct {
+	ID    string `json:"id"`
+	Epoch uint32 `json:"epoch"`
+	Seq   uint64 `json:"seq"` // the last change before it
+}

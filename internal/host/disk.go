@@ -1,0 +1,60 @@
+package host
+
+import (
+	"io"
+	"unsafe"
+)
+
+// BlockBytes is the unit of direct writes. A crash tears a write only between blocks.
+const BlockBytes = 4096
+
+// Mode says how a file is opened.
+type Mode uint8
+
+// The modes.
+const (
+	// ReadOnly opens an existing file, or fails with fs.ErrNotExist.
+	ReadOnly Mode = iota
+	// Buffered opens a file for reading and writing, and creates it if need be.
+	Buffered
+	// Direct is Buffered without the page cache. Offsets, lengths and memory
+	// must be multiples of BlockBytes.
+	Direct
+)
+
+// Disk is one flat folder. A full disk fails calls with syscall.ENOSPC.
+type Disk interface {
+	Open(name string, mode Mode) (File, error)
+	// Rename replaces any file named to. Those who have that file open keep reading it.
+	Rename(from, to string) error
+	Remove(name string) error
+	// List returns the files' names in order.
+	List() ([]string, error)
+	// Sync makes earlier creations, renames and removals survive a power cut.
+	Sync() error
+	// Space returns the free and total bytes of the file system.
+	Space() (free, total int64, err error)
+}
+
+// File is an open file. It is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	Size() (int64, error)
+	// Allocate grows the file to size with zeros and reserves the space.
+	Allocate(size int64) error
+	// Sync makes earlier writes, and the size, survive a power cut.
+	Sync() error
+	Close() error
+}
+
+// AlignedBuffer returns an empty buffer fit for direct writes, with room for at least n bytes.
+func AlignedBuffer(n int) []byte {
+	n = RoundUp(n)
+	b := make([]byte, n+BlockBytes)
+	skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(b))) % BlockBytes)
+	return b[skip : skip : skip+n]
+}
+
+// RoundUp rounds n up to whole blocks.
+func RoundUp(n int) int { return (n + BlockBytes - 1) &^ (BlockBytes - 1) }

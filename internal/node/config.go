@@ -1,0 +1,45 @@
+package node
+
+import (
+	"log/slog"
+	"time"
+
+	"example.com/baton/internal/auth"
+	"example.com/baton/internal/partmap"
+)
+
+// Config is a node's settings. Every field must be set unless it says otherwise.
+type Config struct {
+	partmap.Profile
+	// Join lists peer addresses through which a node with no cluster joins one. It may be empty.
+	Join []string
+	// Secret is what peers prove to each other. It may be empty on loopback.
+	Secret string
+	// Authenticate returns a user's rights, or none for a wrong password. A
+	// connection starts with the rights of user "default" with an empty password.
+	Authenticate func(user, password string) auth.Rights
+	Version      string
+	Log          *slog.Logger
+
+	Workers        int
+	MaxConnections int
+	IdleTimeout    time.Duration // closes a client connection that sends nothing; zero never does
+	MemoryLimit    int64         // for keys and values
+	JournalBytes   int64         // fixed when the folder is first used
+	HistoryBudget  int64
+	// HoldHistory refuses writes rather than trim what a named consumer has not read.
+	HoldHistory bool
+	// FailureTimeout is how long a peer may be silent. All nodes should agree on it.
+	FailureTimeout time.Duration
+	// RebuildAfter is how long a node may stay down before its copies are rebuilt elsewhere.
+	RebuildAfter time.Duration
+}
+
+// Defaults for Config.
+const (
+	DefaultMaxConnections = 16000
+	DefaultJournalBytes   = 256 << 20
+	MinJournalBytes       = 128 << 20
+	DefaultFailureTimeout = 300 * time.Millisecond
+	DefaultRebuildAfter   = time.Minute
+)

@@ -1,0 +1,112 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sort"
+	"strconv"
+)
+
+// BranchID names the part of a log that one epoch's active wrote. The epoch is
+// the high half, so ids are ordered; the low half is random, so a restored
+// cluster cannot repeat one. Zero is the empty log's branch.
+type BranchID uint64
+
+// NewBranchID returns an id for epoch e.
+func NewBranchID(e Epoch, random uint32) BranchID { return BranchID(e)<<32 | BranchID(random) }
+
+// Epoch is the epoch that opened the branch.
+func (id BranchID) Epoch() Epoch { return Epoch(id >> 32) }
+
+func (id BranchID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// ParseBranchID undoes String.
+func ParseBranchID(s string) (BranchID, error) {
+	id, err := strconv.ParseUint(s, 16, 64)
+	return BranchID(id), err
+}
+
+// Branch is one entry of a failover log.
+type Branch struct {
+	ID    BranchID
+	Index Index // of the branch record
+	Seq   Seq   // of the last change before it
+	// Lossy marks a restore or a forced recovery: saved changes may have left history here.
+	Lossy bool
+}
+
+const branchBodyBytes = 9
+
+// Record encodes b as | id: 8 | lossy: 1 |.
+func (b Branch) Record(timeMs int64) Record {
+	body := append(binary.LittleEndian.AppendUint64(Start(nil), uint64(b.ID)), 0)
+	if b.Lossy {
+		body[len(body)-1] = 1
+	}
+	return Finish(body, KindBranch, b.Seq, timeMs)
+}
+
+// Branch decodes a record of KindBranch that stands at index i.
+func (r Record) Branch(i Index) Branch {
+	return Branch{ID: BranchID(binary.LittleEndian.Uint64(r.Body())), Index: i, Seq: r.Seq(), Lossy: r.Body()[8] != 0}
+}
+
+// FailoverLog lists a log's branches, oldest first. The oldest may have been pruned.
+type FailoverLog []Branch
+
+// Find returns the place of the branch that holds record i, or -1 if it is not listed.
+func (f FailoverLog) Find(i Index) int {
+	if n := len(f) - 1; n < 0 || f[n].Index <= i {
+		return n
+	}
+	return sort.Search(len(f), func(k int) bool { return f[k].Index > i }) - 1
+}
+
+// At returns the branch that holds record i, or zero if it is not listed.
+func (f FailoverLog) At(i Index) BranchID {
+	if k := f.Find(i); k >= 0 {
+		return f[k].ID
+	}
+	return 0
+}
+
+// Point is a place in a log: the state after a record.
+type Point struct {
+	Index Index
+	Seq   Seq
+}
+
+// end returns where the k-th branch ends, in a log that ends at last.
+func (f FailoverLog) end(k int, last Point) Point {
+	if k+1 < len(f) {
+		return Point{Index: f[k+1].Index - 1, Seq: f[k+1].Seq}
+	}
+	return last
+}
+
+// Agree returns how far two logs are the same: to the end of their newest common
+// branch, in whichever ends it first. It returns zeros if they share none. It
+// decides rollback for replicas, who use the index, and for consumers, who know
+// and use only the sequence.
+func Agree(a FailoverLog, aLast Point, b FailoverLog, bLast Point) (BranchID, Point) {
+	for i, j := len(a)-1, len(b)-1; i >= 0 && j >= 0; {
+		switch {
+		case a[i].ID > b[j].ID:
+			i--
+		case a[i].ID < b[j].ID:
+			j--
+		default:
+			x, y := a.end(i, aLast), b.end(j, bLast)
+			return a[i].ID, Point{Index: min(x.Index, y.Index), Seq: min(x.Seq, y.Seq)}
+		}
+	}
+	return 0, Point{}
+}
+
+// Prune drops the branches that end before the change at floor, the trim point.
+func (f FailoverLog) Prune(floor Seq) FailoverLog {
+	for len(f) > 1 && f[1].Seq < floor {
+		f = f[1:]
+	}
+	return f
+}

@@ -1,0 +1,161 @@
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports bytes that are not a record or a change.
+var ErrMalformed = errors.New("malformed record")
+
+// Op is what a change does to its key.
+type Op uint8
+
+// The ops. Changes are effects, never commands.
+const (
+	Put    Op = iota + 1 // replaces the key's value and deadline
+	Patch                // changes part of an existing collection, and keeps its deadline
+	Touch                // replaces the deadline
+	Delete               // removes the key
+	Expire               // removes the key at its deadline; carries the last value if that is small
+	Clear                // removes every key of the partition
+)
+
+var opNames = [...]string{Put: "put", Patch: "patch", Touch: "touch", Delete: "delete", Expire: "expire", Clear: "clear"}
+
+func (o Op) String() string { return opNames[o] }
+
+// Type is the type of a change's value.
+type Type uint8
+
+// The types. None marks a change that carries no value.
+const (
+	None Type = iota
+	String
+	Hash
+	Set
+	SortedSet
+	List
+)
+
+var typeNames = [...]string{"none", "string", "hash", "set", "zset", "list"}
+
+// String returns the name that Redis's TYPE gives.
+func (t Type) String() string { return typeNames[t] }
+
+// MaxExpireValueBytes is the largest value that an Expire carries.
+const MaxExpireValueBytes = 64 << 10
+
+// Change is one effect on one key. Lengths and the deadline are uvarints:
+//
+//	| op<<4 + type | key length | key | deadline | value length | value |
+//
+// A string's value is its bytes. A hash, set or sorted set is a run of members
+// (see AppendMember), of which a Patch holds only those that changed. A list is
+// a run of elements (see AppendElement), and its Patch is a splice: AppendSplice,
+// then the elements to insert.
+type Change struct {
+	Op       Op
+	Type     Type
+	Key      []byte
+	Deadline int64 // Unix milliseconds, or 0 for none; not set by Patch, Delete or Clear
+	Value    []byte
+}
+
+// Append appends c's encoding to b.
+func (c *Change) Append(b []byte) []byte {
+	b = append(b, byte(c.Op)<<4|byte(c.Type))
+	b = AppendElement(b, c.Key)
+	b = binary.AppendUvarint(b, uint64(c.Deadline))
+	return AppendElement(b, c.Value)
+}
+
+// Cut sets c to the first change in b, whose memory it shares, and returns what follows.
+func (c *Change) Cut(b []byte) (rest []byte, err error) {
+	if len(b) == 0 {
+		return nil, ErrMalformed
+	}
+	c.Op, c.Type = Op(b[0]>>4), Type(b[0]&15)
+	if c.Op < Put || c.Op > Clear || c.Type > List {
+		return nil, ErrMalformed
+	}
+	if c.Key, b, err = CutElement(b[1:]); err != nil {
+		return nil, err
+	}
+	deadline, b, err := cutUvarint(b)
+	if err != nil {
+		return nil, err
+	}
+	c.Deadline = int64(deadline)
+	c.Value, rest, err = CutElement(b)
+	return rest, err
+}
+
+// AppendElement appends e behind its length.
+func AppendElement(b, e []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(e))), e...)
+}
+
+// CutElement undoes AppendElement.
+func CutElement(b []byte) (e, rest []byte, err error) {
+	n, b, err := cutUvarint(b)
+	if err != nil || n > uint64(len(b)) {
+		return nil, nil, ErrMalformed
+	}
+	return b[:n:n], b[n:], nil
+}
+
+// Member is one member of a hash, set or sorted set. A set's values are empty,
+// and a sorted set's are the score's eight IEEE 754 bytes, little-endian.
+type Member struct {
+	Name, Value []byte
+	Removed     bool // only in a Patch
+}
+
+// AppendMember appends the name as an element, then 0 for a removal or else the
+// value's length plus one, then the value.
+func AppendMember(b []byte, m Member) []byte {
+	b = AppendElement(b, m.Name)
+	if m.Removed {
+		return append(b, 0)
+	}
+	return append(binary.AppendUvarint(b, uint64(len(m.Value))+1), m.Value...)
+}
+
+// CutMember undoes AppendMember.
+func CutMember(b []byte) (m Member, rest []byte, err error) {
+	if m.Name, b, err = CutElement(b); err != nil {
+		return m, nil, err
+	}
+	n, b, err := cutUvarint(b)
+	if err != nil || n > uint64(len(b))+1 {
+		return m, nil, ErrMalformed
+	}
+	if m.Removed = n == 0; m.Removed {
+		return m, b, nil
+	}
+	m.Value = b[: n-1 : n-1]
+	return m, b[n-1:], nil
+}
+
+// AppendSplice starts a list's Patch, which removes count elements from index start.
+func AppendSplice(b []byte, start, count uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(b, start), count)
+}
+
+// CutSplice undoes AppendSplice. The rest is the elements to insert at start.
+func CutSplice(b []byte) (start, count uint64, rest []byte, err error) {
+	if start, b, err = cutUvarint(b); err != nil {
+		return 0, 0, nil, err
+	}
+	count, rest, err = cutUvarint(b)
+	return start, count, rest, err
+}
+
+func cutUvarint(b []byte) (uint64, []byte, error) {
+	v, n := binary.Uvarint(b)
+	if n <= 0 {
+		return 0, nil, ErrMalformed
+	}
+	return v, b[n:], nil
+}
