@@ -1,0 +1,56 @@
+package main
+
+import (
+	"github.com/spf13/pflag"
+
+	"example.com/baton/internal/auth"
+	"example.com/baton/internal/client"
+	"example.com/baton/internal/settings"
+)
+
+// localCluster is where `baton up` listens by default.
+const localCluster = "127.0.0.1:7000-7003"
+
+// connection is the flags of every command that talks to a cluster.
+type connection struct {
+	flags        *pflag.FlagSet
+	addrs        settings.Addrs
+	user         string
+	passwordFile settings.Path
+	tls          bool
+	tlsCA        settings.Path
+}
+
+// addConnectionFlags declares the flags. Call options or client once they are parsed.
+func addConnectionFlags(flags *pflag.FlagSet) *connection {
+	c := &connection{flags: flags}
+	flags.Var(&c.addrs, "addr", "client addresses of some nodes (default "+localCluster+")")
+	flags.StringVar(&c.user, "user", "", "user to log in as")
+	flags.Var(&c.passwordFile, "password-file", "file that holds the password, in place of BATON_PASSWORD")
+	flags.BoolVar(&c.tls, "tls", false, "connect with TLS")
+	flags.Var(&c.tlsCA, "tls-ca", "connect with TLS, trusting the authorities in this PEM file")
+	return c
+}
+
+// options returns the addresses, credentials and TLS configuration.
+func (c *connection) options() (client.Options, error) {
+	if err := settings.FromEnv(c.flags, "addr", "user", "password-file", "tls", "tls-ca"); err != nil {
+		return client.Options{}, err
+	}
+	if !c.flags.Changed("addr") {
+		if err := c.addrs.Set(localCluster); err != nil {
+			return client.Options{}, err
+		}
+	}
+	password, err := settings.Secret("password", c.passwordFile)
+	options := client.Options{Addrs: c.addrs, User: c.user, Password: password}
+	if err == nil && (c.tls || c.tlsCA != "") {
+		options.TLS, err = auth.ClientTLS(c.tlsCA.String())
+	}
+	return options, err
+}
+
+func (c *connection) client() (*client.Client, error) {
+	options, err := c.options()
+	return client.New(options), err
+}

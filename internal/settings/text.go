@@ -1,0 +1,52 @@
+package settings
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const maxFileBytes = 1 << 20
+
+// ReadText returns the text of a small file that a person wrote: UTF-8, or
+// UTF-16 with a byte order mark.
+func ReadText(path string) (string, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	decoded := transform.NewReader(f, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
+	text, err := io.ReadAll(io.LimitReader(decoded, maxFileBytes+1))
+	switch {
+	case err != nil:
+		return "", err
+	case strings.ContainsAny(string(text), "\x00\uFFFD"):
+		return "", fmt.Errorf("%s is not text in UTF-8, or in UTF-16 with a byte order mark", path)
+	case len(text) > maxFileBytes:
+		return "", fmt.Errorf("%s is larger than %s", path, Size(maxFileBytes))
+	}
+	return string(text), nil
+}
+
+// Secret returns the one line of the file that the flag --NAME-file gives, or
+// without a file the variable BATON_NAME. No flag holds a secret itself, because
+// anyone on the machine can read a process's arguments.
+func Secret(name string, file Path) (string, error) {
+	if file == "" {
+		return os.Getenv(EnvName(name)), nil
+	}
+	text, err := ReadText(string(file))
+	if err != nil {
+		return "", fmt.Errorf("%s-file: %w", name, err)
+	}
+	secret := strings.TrimRight(text, "\r\n")
+	if secret == "" || strings.ContainsAny(secret, "\r\n") {
+		return "", fmt.Errorf("%s-file: %s must hold one line, the %s", name, file, name)
+	}
+	return secret, nil
+}
