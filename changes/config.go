@@ -1,0 +1,90 @@
+package changes
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+)
+
+// Limits that the server sets.
+const (
+	maxPrefixes  = 64
+	maxNameBytes = 128
+)
+
+// Config says what to follow, and from where. Only Addrs is required.
+type Config struct {
+	// Addrs holds host:port of one or more nodes. The rest are discovered.
+	Addrs    []string
+	User     string // empty for the default user
+	Password string
+	TLS      *tls.Config // nil for plain TCP
+
+	// Partitions lists the partitions to follow. Empty means all.
+	Partitions []int
+	// Prefixes, if any, keeps only the keys that start with one of them.
+	Prefixes []string
+
+	// Positions resumes where an earlier Consumer stopped.
+	Positions Positions
+	// From is where a partition starts if it has no position, here or under Name.
+	From Origin
+	// UntilNow makes Poll return io.EOF once it has delivered every change that was saved when
+	// Follow was called. Some later changes may come too.
+	UntilNow bool
+	// Resync is for a sink that cannot undo: every rollback goes to 0 and a snapshot follows.
+	Resync bool
+
+	// Name makes this process a member of a named consumer. Members share the partitions, and
+	// Commit stores their positions in the cluster. It excludes Partitions and Positions.
+	Name string
+
+	// Logger, if set, is told when a node is lost and while partitions stay out of reach.
+	Logger *slog.Logger
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.Addrs) == 0:
+		return errors.New("no node address given")
+	case c.From > Snapshot:
+		return fmt.Errorf("unknown origin %d", c.From)
+	case len(c.Prefixes) > maxPrefixes:
+		return fmt.Errorf("%d prefixes given, and the limit is %d", len(c.Prefixes), maxPrefixes)
+	case len(c.Name) > maxNameBytes:
+		return fmt.Errorf("the consumer's name has %d bytes, and the limit is %d", len(c.Name), maxNameBytes)
+	case c.Name != "" && len(c.Partitions) > 0:
+		return errors.New("a named consumer shares all the partitions, so it cannot choose some")
+	case c.Name != "" && len(c.Positions) > 0:
+		return errors.New("a named consumer keeps its positions in the cluster, so it cannot be given others")
+	}
+	return nil
+}
+
+// An Origin is where a partition with no position starts.
+type Origin uint8
+
+// The origins.
+const (
+	Start    Origin = iota // the first change, or a snapshot if that is trimmed
+	Now                    // the changes saved after Follow returns
+	Snapshot               // the present keys, then every later change
+)
+
+var originNames = []string{"start", "now", "snapshot"}
+
+func (o Origin) String() string { return nameOf(originNames, o) }
+
+// MarshalText returns "start", "now" or "snapshot".
+func (o Origin) MarshalText() ([]byte, error) { return []byte(o.String()), nil }
+
+// UnmarshalText accepts "start", "now" or "snapshot".
+func (o *Origin) UnmarshalText(text []byte) error {
+	parsed, ok := named[Origin](originNames, text)
+	if !ok {
+		return fmt.Errorf("%q is not start, now or snapshot", text)
+	}
+	*o = parsed
+	return nil
+}

@@ -1,0 +1,133 @@
+package changes
+
+import "strconv"
+
+// An Event is one step of one partition's stream.
+type Event struct {
+	Partition int
+	Kind      Kind
+	// Branch and Seq say where the stream stands after the event. (Partition, Branch, a
+	// change's Seq) names that change for good.
+	Branch ID
+	Seq    uint64
+	// Changes is filled for KindChanges and KindSnapshot. It never splits a transaction, and is
+	// empty if Config.Prefixes matched nothing.
+	Changes []Change
+	// Reason is filled for KindRollback and KindEnd.
+	Reason Reason
+	// Resume is the position to store along with the event's effects.
+	Resume Position
+}
+
+// Kind tells events apart.
+type Kind uint8
+
+// The kinds of event.
+const (
+	KindChanges       Kind = iota // apply Changes
+	KindRollback                  // forget every change of the partition after Seq
+	KindSnapshotBegin             // forget all of the partition; its keys follow
+	KindSnapshot                  // apply Changes, whose sequences are 0
+	KindSnapshotEnd               // the sink now holds the partition as of Seq
+	KindEnd                       // the stream ended; unless Deposed, the Consumer reopens it
+)
+
+var kindNames = []string{"changes", "rollback", "snapshot-begin", "snapshot", "snapshot-end", "end"}
+
+func (k Kind) String() string { return nameOf(kindNames, k) }
+
+// A Reason says why a stream rolled back or ended.
+type Reason string
+
+// The reasons for a rollback.
+const (
+	Diverged  Reason = "diverged"  // the position's changes have left history
+	Trimmed   Reason = "trimmed"   // the changes after the position are gone; also ends a stream
+	Requested Reason = "requested" // the consumer asked for a snapshot
+	Rewound   Reason = "rewound"   // a restore or forced recovery followed the last Commit
+)
+
+// The reasons for an end.
+const (
+	EpochChanged Reason = "epoch-changed"
+	LostLease    Reason = "lost-lease"
+	Deposed      Reason = "deposed" // another process of this name owns the partition now
+	Stalled      Reason = "stalled"
+	ReadFailed   Reason = "read-failed"
+)
+
+// A Change is the effect of a write on one key.
+//
+// Its bytes are never overwritten, but they share a buffer with their neighbours: copy the few
+// that you keep for long.
+type Change struct {
+	Seq  uint64
+	Op   Op
+	Type Type
+	// Last marks the last delivered change of a command, transaction or script.
+	Last bool
+	Key  []byte
+
+	Value    []byte   // a string's value; nil if the change carries none
+	Members  []Member // of a hash, set or sorted set
+	Elements [][]byte // of a list
+	// A list's patch removes Remove elements at Index, then inserts Elements there.
+	Index, Remove int
+
+	DeadlineMs int64 // Unix milliseconds; 0 for none
+	TimeMs     int64 // Unix milliseconds
+}
+
+// A Member is a hash's field, a set's member with an empty Value, or a sorted set's with its
+// score. In a patch, a nil Value removes the member.
+type Member struct{ Name, Value []byte }
+
+// Op is what a change does.
+type Op uint8
+
+// The ops.
+const (
+	OpPut    Op = iota // replaces the value and deadline
+	OpPatch            // changes part of a collection and keeps its deadline
+	OpTouch            // replaces the deadline
+	OpDelete           // removes the key
+	OpExpire           // removes the key; carries its last value, up to 64 KiB
+	OpClear            // removes every key of the partition
+)
+
+var opNames = []string{"put", "patch", "touch", "delete", "expire", "clear"}
+
+func (o Op) String() string { return nameOf(opNames, o) }
+
+// Type is the type of a change's value.
+type Type uint8
+
+// The types.
+const (
+	TypeNone Type = iota
+	TypeString
+	TypeHash
+	TypeSet
+	TypeZSet
+	TypeList
+)
+
+var typeNames = []string{"none", "string", "hash", "set", "zset", "list"}
+
+func (t Type) String() string { return nameOf(typeNames, t) }
+
+func nameOf[T ~uint8](names []string, v T) string {
+	if int(v) < len(names) {
+		return names[v]
+	}
+	return strconv.Itoa(int(v))
+}
+
+func named[T ~uint8](names []string, text []byte) (T, bool) {
+	for i, name := range names {
+		if name == string(text) {
+			return T(i), true
+		}
+	}
+	return 0, false
+}

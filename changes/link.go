@@ -1,0 +1,177 @@
+package changes
+
+import (
+	"context"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+var readCommand = []string{"CHANGES.READ", "BLOCK", strconv.FormatInt(readBlock.Milliseconds(), 10)}
+
+// A link is the one pipelined connection that carries a node's requests and streams. One goroutine
+// writes and another reads, so nobody else ever waits for the node. It is not redialled: the router
+// makes a new one. The router's mutex guards it.
+type link struct {
+	addr   string
+	hangUp context.CancelFunc
+	wake   chan struct{} // tells the writer that out has grown
+
+	out     []byte
+	due     []dueReply       // in the order sent
+	streams map[int]*request // the open ones, by partition
+	// reading lasts from a READ until Poll has taken its events. That is the back pressure.
+	reading   bool
+	roundTrip time.Duration
+	// heard is when the node last sent a byte or began to owe a reply, as time since started.
+	heard atomic.Int64
+}
+
+// A dueReply says what to do with a reply. The zero value discards it.
+type dueReply struct {
+	read    bool
+	request *request
+	attempt int
+}
+
+var started = time.Now()
+
+func (l *link) hear() { l.heard.Store(int64(time.Since(started))) }
+
+// silence returns how long the node has owed a reply without sending any of it.
+func (l *link) silence(now time.Time) time.Duration {
+	if len(l.due) == 0 {
+		return 0
+	}
+	return now.Sub(started) - time.Duration(l.heard.Load())
+}
+
+// overdue reports whether the node might be frozen. It may as well have parked a command.
+func (l *link) overdue(now time.Time) bool {
+	allowed := lateAfter + 2*l.roundTrip
+	if len(l.due) > 0 && l.due[0].read {
+		allowed += readBlock
+	}
+	return l.silence(now) > allowed
+}
+
+func (l *link) send(due dueReply, args ...string) {
+	if len(l.due) == 0 {
+		l.hear()
+	}
+	l.due = append(l.due, due)
+	l.out = appendCommand(l.out, args...)
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// readMore asks for events, unless some are already on their way or waiting for Poll.
+func (l *link) readMore() {
+	if !l.reading && len(l.streams) > 0 {
+		l.reading = true
+		l.send(dueReply{read: true}, readCommand...)
+	}
+}
+
+// linkTo returns the link to a node, and starts one if there is none.
+func (r *router) linkTo(addr string) *link {
+	if l := r.links[addr]; l != nil {
+		return l
+	}
+	ctx, hangUp := context.WithCancel(r.ctx)
+	l := &link{addr: addr, hangUp: hangUp, wake: make(chan struct{}, 1), streams: map[int]*request{}}
+	r.links[addr] = l
+	r.workers.Go(func() {
+		err := r.serve(ctx, l)
+		r.locked(func() { r.lose(l, err) })
+	})
+	return l
+}
+
+func (r *router) serve(ctx context.Context, l *link) error {
+	c, err := dial(ctx, &r.cfg, l.addr)
+	if err != nil {
+		return err
+	}
+	r.locked(func() { l.roundTrip = c.roundTrip })
+	r.workers.Go(func() { r.write(ctx, l, c) })
+	c.in.src = heardReader{c, l}
+	for d := (&decoder{reader: c.in}); ; {
+		if err := r.receive(l, d); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *router) write(ctx context.Context, l *link, c *conn) {
+	defer c.close()
+	var out []byte
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wake:
+		}
+		r.locked(func() { out, l.out = l.out, out[:0] })
+		if _, err := c.Write(out); err != nil {
+			return
+		}
+	}
+}
+
+// receive decodes one reply outside the mutex, then acts on it.
+func (r *router) receive(l *link, d *decoder) error {
+	refused := d.refusal() // also waits for the reply to start
+	if d.err != nil {
+		return d.err
+	}
+	var due []dueReply
+	r.locked(func() { due = l.due })
+	if len(due) == 0 {
+		if refused != nil {
+			return refused
+		}
+		return malformed("%s spoke unasked", l.addr)
+	}
+
+	var events []Event
+	var reply any
+	switch {
+	case refused != nil && due[0].read:
+		return refused
+	case refused != nil:
+	case due[0].read:
+		events = d.events()
+	default:
+		reply = d.value(0)
+	}
+	if d.err != nil {
+		return d.err
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l.due = l.due[1:]
+	switch q := due[0].request; {
+	case r.err != nil:
+	case due[0].read:
+		r.deliver(l, events)
+	case q != nil && q.link == l && q.attempt == due[0].attempt:
+		r.answer(q, reply, refused)
+	}
+	return nil
+}
+
+// heardReader counts part of a long reply as a sign of life.
+type heardReader struct {
+	conn *conn
+	link *link
+}
+
+func (h heardReader) Read(p []byte) (int, error) {
+	n, err := h.conn.Read(p)
+	h.link.hear()
+	return n, err
+}

@@ -1,0 +1,240 @@
+package changes
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	heartbeatEvery = 250 * time.Millisecond
+	memberLife     = 3 * time.Second // outlasts a heartbeat stuck behind parked commands
+	leaveTimeout   = 500 * time.Millisecond
+)
+
+var errUnnamed = errors.New("the consumer has no name")
+
+// A group is this process's membership of a named consumer.
+//
+// The member list only advises. Safety comes from the claim: each gives a new token, and the
+// partition refuses commits and ends streams under older ones. So a process claims its share and
+// never lets go; it is deposed when the rightful owner claims. It claims only on hearing a fresh
+// list, so two that disagree trade a partition at worst once a heartbeat, and one that is cut off
+// from the list takes nothing back.
+type group struct {
+	c         *Consumer
+	self      string
+	heartbeat *request // nil when none is in flight
+	left      bool
+
+	members  []string
+	share    []bool // by partition; follows from members
+	joinedAt time.Time
+}
+
+func (c *Consumer) join() {
+	c.group = &group{c: c, self: rand.Text()}
+	c.group.beat()
+	c.r.every(heartbeatEvery, c.group.beat)
+}
+
+func (g *group) joined() bool { return g.members != nil }
+
+// settled reports whether the share is this process's for good. At first the list may hold a dead
+// predecessor, whose partitions are still to come.
+func (g *group) settled() bool {
+	return g.joined() && (len(g.members) == 1 || time.Since(g.joinedAt) > memberLife+2*heartbeatEvery)
+}
+
+func (g *group) announce(life time.Duration, answered func(any, error) error) *request {
+	return call(0, answered, "CHANGES.MEMBERS", g.c.r.cfg.Name, g.self, strconv.FormatInt(life.Milliseconds(), 10))
+}
+
+func (g *group) beat() {
+	if g.heartbeat == nil && !g.left {
+		g.heartbeat = g.announce(memberLife, g.listed)
+		g.c.r.submit(g.heartbeat)
+	}
+}
+
+// leave spares the others the wait for this process's life to run out.
+func (g *group) leave() {
+	if g.left {
+		return
+	}
+	g.left = true
+	if g.heartbeat != nil {
+		g.c.r.cancel(g.heartbeat)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	defer cancel()
+	_ = g.c.r.callAll(ctx, g.announce(0, func(any, error) error { return nil })) // failing costs only that wait
+}
+
+func (g *group) listed(reply any, refused error) error {
+	g.heartbeat = nil
+	items, _ := reply.([]any)
+	if len(items) == 0 {
+		return refused // or the active is new, and has not heard from everyone yet
+	}
+	members := make([]string, len(items))
+	for i, item := range items {
+		members[i], _ = item.(string)
+	}
+	if !g.joined() {
+		g.joinedAt = time.Now()
+	}
+	if !slices.Equal(members, g.members) {
+		g.members, g.share = members, make([]bool, len(g.c.streams))
+		for p := range g.share {
+			g.share[p] = owner(members, p) == g.self
+		}
+	}
+	for p, s := range g.c.streams {
+		switch {
+		case s == nil && g.share[p]:
+			s = &stream{c: g.c, partition: p}
+			g.c.streams[p] = s
+			s.submit(call(p, s.claimed, "CHANGES.CLAIM", strconv.Itoa(p), g.c.r.cfg.Name))
+		case s != nil && s.token == "" && !g.share[p]:
+			s.depose()
+		}
+	}
+	return nil
+}
+
+// owner is rendezvous hashing: a member that joins or leaves moves only its own share.
+func owner(members []string, partition int) (winner string) {
+	var best [sha256.Size]byte
+	for _, member := range members {
+		score := sha256.Sum256([]byte(member + ":" + strconv.Itoa(partition)))
+		if bytes.Compare(score[:], best[:]) > 0 {
+			best, winner = score, member
+		}
+	}
+	return winner
+}
+
+func call(partition int, answered func(any, error) error, args ...string) *request {
+	return &request{partition: partition, command: func() []string { return args }, answered: answered}
+}
+
+func (s *stream) claimed(reply any, refused error) error {
+	if refused != nil {
+		return fmt.Errorf("claim partition %d: %w", s.partition, refused)
+	}
+	f := fieldsOf(reply)
+	s.token = strconv.FormatUint(f.natural("token"), 10)
+	pos, stored := Position{History: s.c.r.history}, f.values["seq"] != nil
+	if stored {
+		pos.Branch, pos.Seq = f.id("branch"), f.natural("seq")
+	}
+	rewound := f.natural("rewound") != 0
+	if f.err != nil {
+		return f.err
+	}
+	if rewound {
+		rollback := Event{Partition: s.partition, Kind: KindRollback, Reason: Rewound}
+		if !s.c.r.cfg.Resync {
+			rollback.Branch, rollback.Seq = pos.Branch, pos.Seq
+		}
+		s.fetched = pos
+		s.enqueue(&rollback)
+		pos, stored = s.fetched, true
+	}
+	s.start(pos, stored)
+	return nil
+}
+
+// commitStart stores a new consumer's first position before anything is delivered. Otherwise a
+// successor would start from its own "now", and skip what this process had not finished.
+func (s *stream) commitStart() {
+	s.submit(s.commit(func() {
+		s.placed = true
+		s.open()
+	}))
+}
+
+// commit returns a request that stores the delivered position.
+func (s *stream) commit(stored func()) *request {
+	pos := s.delivered
+	return call(s.partition, func(_ any, refused error) error {
+		switch {
+		case code(refused) == "DEPOSED":
+			s.depose()
+		case refused != nil:
+			return fmt.Errorf("commit partition %d: %w", s.partition, refused)
+		default:
+			stored()
+		}
+		return nil
+	}, "CHANGES.COMMIT", strconv.Itoa(s.partition), s.c.r.cfg.Name, s.token, pos.Branch.String(), strconv.FormatUint(pos.Seq, 10))
+}
+
+// depose stops following the partition, and withdraws its events that Poll has not returned.
+func (s *stream) depose() {
+	c := s.c
+	if c.streams[s.partition] != s {
+		return
+	}
+	c.streams[s.partition] = nil
+	c.r.cancel(s.request)
+	if s.token == "" {
+		return
+	}
+	c.queue = slices.DeleteFunc(c.queue, func(e Event) bool { return e.Partition == s.partition })
+	c.queue = append(c.queue, Event{
+		Partition: s.partition, Kind: KindEnd, Reason: Deposed,
+		Branch: s.delivered.Branch, Seq: s.delivered.Seq, Resume: s.delivered,
+	})
+}
+
+// Commit stores in the cluster the positions after the events that Poll has returned, so call it
+// once those are processed. It waits out failovers for as long as ctx allows.
+//
+// It skips a partition in mid-snapshot, and one that another process has taken: that process gets
+// the uncommitted events again, and this one an end with the reason Deposed.
+func (c *Consumer) Commit(ctx context.Context) error {
+	c.r.mu.Lock()
+	defer c.r.mu.Unlock()
+	if c.group == nil {
+		return errUnnamed
+	}
+	var commits []*request
+	for _, s := range c.streams {
+		if s == nil || !s.uncommitted || s.delivered.NeedsSnapshot {
+			continue
+		}
+		pos := s.delivered
+		commits = append(commits, s.commit(func() {
+			s.uncommitted = s.delivered.Branch != pos.Branch || s.delivered.Seq != pos.Seq
+		}))
+	}
+	return c.r.callAll(ctx, commits...)
+}
+
+// Forget removes the named consumer cfg.Name and its positions from the cluster. Stop its
+// processes first, or they will claim their partitions again.
+func Forget(ctx context.Context, cfg Config) error {
+	if cfg.Name == "" {
+		return errUnnamed
+	}
+	r, err := connect(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	requests := make([]*request, len(r.actives))
+	for p := range requests {
+		requests[p] = call(p, func(_ any, refused error) error { return refused }, "CHANGES.FORGET", strconv.Itoa(p), cfg.Name)
+	}
+	return r.callAll(ctx, requests...)
+}

@@ -1,0 +1,191 @@
+package changes
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"strconv"
+)
+
+const (
+	chunkBytes   = 128 << 10
+	maxLineBytes = 64 << 10
+	maxDepth     = 8
+)
+
+// A reader parses RESP2 without copying. It reads into chunks that it never reuses, so the strings
+// that it returns can point into them, and the collector frees a chunk with its last string.
+//
+// The first error sticks, and later calls return zeros, so a decoder need only check in its loops.
+type reader struct {
+	src  io.Reader
+	addr string // names the node in errors
+	buf  []byte // buf[pos:] is unparsed, and its spare capacity takes the next read
+	pos  int
+	err  error
+}
+
+func (r *reader) fail(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// fill buffers n unparsed bytes. A chunk at most doubles, so a false length allocates little.
+func (r *reader) fill(n int) bool {
+	for r.err == nil && len(r.buf)-r.pos < n {
+		if len(r.buf) == cap(r.buf) {
+			rest := r.buf[r.pos:]
+			size := chunkBytes + min(n, 2*len(rest))
+			r.buf, r.pos = append(make([]byte, 0, size), rest...), 0
+		}
+		got, err := r.src.Read(r.buf[len(r.buf):cap(r.buf)])
+		r.buf = r.buf[:len(r.buf)+got]
+		if got == 0 {
+			r.fail(err)
+		}
+	}
+	return r.err == nil
+}
+
+// peek returns the next value's type marker, or 0 after an error.
+func (r *reader) peek() byte {
+	if r.err != nil || r.pos == len(r.buf) && !r.fill(1) {
+		return 0
+	}
+	return r.buf[r.pos]
+}
+
+// line returns the text between the next marker and its CRLF.
+func (r *reader) line() []byte {
+	for seen := 0; r.fill(seen + 1); {
+		rest := r.buf[r.pos:]
+		i := bytes.IndexByte(rest[seen:], '\n')
+		end := seen + i
+		switch {
+		case i >= 0 && end >= 2 && rest[end-1] == '\r':
+			r.pos += end + 1
+			return rest[1 : end-1 : end-1]
+		case i >= 0 || len(rest) > maxLineBytes:
+			r.fail(malformed("line %.40q has no CRLF", rest))
+		}
+		seen = len(rest)
+	}
+	return nil
+}
+
+// number parses a line that holds the given marker and an integer.
+func (r *reader) number(marker byte) int64 {
+	if got := r.peek(); got != marker {
+		r.fail(malformed("got %q where %q was due", got, marker))
+		return 0
+	}
+	// Nearly every number is short, unsigned and wholly buffered.
+	var n int64
+	rest, i := r.buf[r.pos:], 1
+	for ; i < len(rest) && i < 19 && rest[i]-'0' <= 9; i++ {
+		n = n*10 + int64(rest[i]-'0')
+	}
+	if i > 1 && i+1 < len(rest) && rest[i] == '\r' && rest[i+1] == '\n' {
+		r.pos += i + 2
+		return n
+	}
+	text := r.line()
+	n, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil {
+		r.fail(malformed("%.40q is not a number", text))
+		return 0
+	}
+	return n
+}
+
+// natural parses an integer that cannot be negative.
+func (r *reader) natural() int64 {
+	n := r.number(':')
+	if n < 0 {
+		r.fail(malformed("%d is negative", n))
+	}
+	return n
+}
+
+// length parses the header of an array or a bulk string. It returns -1 for a null of either sort.
+func (r *reader) length(marker byte) int {
+	got := r.peek()
+	if got != '$' && got != '*' {
+		got = marker
+	}
+	n := r.number(got)
+	if n != -1 && (n < 0 || n > math.MaxInt32-2 || got != marker) {
+		r.fail(malformed("got %c%d where %q was due", got, n, marker))
+	}
+	if r.err != nil {
+		return -1
+	}
+	return int(n)
+}
+
+// tuple parses the header of an array of exactly n values.
+func (r *reader) tuple(n int) {
+	if got := r.length('*'); got != n {
+		r.fail(malformed("got %d values where %d were due", got, n))
+	}
+}
+
+// bytes parses a string. Only a null gives nil.
+func (r *reader) bytes() []byte {
+	if r.peek() == '+' {
+		return r.line()
+	}
+	n := r.length('$')
+	if n < 0 || len(r.buf)-r.pos < n+2 && !r.fill(n+2) {
+		return nil
+	}
+	b := r.buf[r.pos:]
+	if b[n] != '\r' || b[n+1] != '\n' {
+		r.fail(malformed("a string runs past its length"))
+	}
+	r.pos += n + 2
+	return b[:n:n]
+}
+
+// refusal parses an error reply, if that is what comes next.
+func (r *reader) refusal() error {
+	if r.peek() != '-' {
+		return nil
+	}
+	return refusal(r.addr, string(r.line()))
+}
+
+// value parses anything but an error into nil, an int64, a string or a []any.
+func (r *reader) value(depth int) any {
+	switch r.peek() {
+	case ':':
+		return r.number(':')
+	case '*':
+		if depth == maxDepth {
+			r.fail(malformed("arrays nest too deeply"))
+		}
+		n := r.length('*')
+		if n < 0 {
+			return nil
+		}
+		items := make([]any, 0, min(n, 16))
+		for ; n > 0 && r.err == nil; n-- {
+			items = append(items, r.value(depth+1))
+		}
+		return items
+	}
+	if b := r.bytes(); b != nil {
+		return string(b)
+	}
+	return nil
+}
+
+func appendCommand(b []byte, args ...string) []byte {
+	b = append(strconv.AppendInt(append(b, '*'), int64(len(args)), 10), "\r\n"...)
+	for _, arg := range args {
+		b = append(strconv.AppendInt(append(b, '$'), int64(len(arg)), 10), "\r\n"...)
+		b = append(append(b, arg...), "\r\n"...)
+	}
+	return b
+}

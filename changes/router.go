@@ -1,0 +1,315 @@
+package changes
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	tick         = 20 * time.Millisecond // the shortest pause between map reads, and between retries
+	maxPause     = 500 * time.Millisecond
+	readBlock    = 50 * time.Millisecond // so a healthy node speaks at least this often
+	lateAfter    = 25 * time.Millisecond
+	silenceLimit = 5 * time.Second // then a connection is replaced, in case only it is dead
+	warnEvery    = 10 * time.Second
+)
+
+// A router gets each request to its partition's active, wherever that goes.
+//
+// A dead node closes its sockets, but a frozen one says nothing, and neither does a healthy one
+// that has parked a command. No timeout tells those two apart both quickly and safely, so the
+// router does not try. Silence only makes it suspicious, and suspicion only makes it read the map
+// from one node after another, every tick. It leaves a silent node when the map names another.
+// A false alarm thus costs a few map reads, which lets the alarm be very sensitive.
+//
+// Maps carry no version, and the node asked may be behind. So the map never moves a request off a
+// link that is answering: that node will itself say MOVED, or end the stream.
+type router struct {
+	cfg     Config
+	history ID
+	// deliver takes the events of a READ. It must clear link.reading when it has room for more.
+	deliver func(*link, []Event)
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	mu       sync.Mutex // guards what follows, the links, the requests and the Consumer
+	changed  sync.Cond
+	err      error    // why the router stopped
+	actives  []string // by partition
+	links    map[string]*link
+	requests map[*request]struct{}
+	scouts   scouts
+	warned   time.Time
+}
+
+// A request is a command that is sent until its partition's active answers it.
+type request struct {
+	partition int
+	command   func() []string // called for each attempt
+	// answered runs under the mutex. Its error stops the router.
+	answered func(reply any, refused error) error
+	// standing marks an OPEN. It outlives its answer, and is sent again if its link is lost.
+	standing bool
+
+	link     *link // nil between attempts
+	attempt  int
+	addr     string    // of the last attempt
+	retryAt  time.Time // unless the map changes first
+	troubled time.Time // when attempts began to fail, or zero
+}
+
+// pause is the time between tries for a trouble of this age: a tick for as long as a failover may
+// take, then longer.
+func pause(age time.Duration) time.Duration { return min(max(age/200, tick), maxPause) }
+
+// connect learns the cluster from the seeds. The caller sets deliver before it opens a stream.
+func connect(ctx context.Context, cfg Config) (*router, error) {
+	if err := cfg.validate(); err != nil {
+		return nil, err
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	found, err := discover(ctx, &cfg)
+	if err != nil {
+		return nil, err
+	}
+	r := &router{
+		cfg: cfg, history: found.history, actives: found.actives,
+		links: map[string]*link{}, requests: map[*request]struct{}{},
+	}
+	r.changed.L = &r.mu
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.scouts.add(cfg.Addrs)
+	r.scouts.add(r.actives)
+	r.every(tick, r.sweep)
+	return r, nil
+}
+
+func (r *router) close() {
+	r.locked(func() { r.fail(ErrClosed) })
+	r.workers.Wait()
+}
+
+// fail stops the router for good.
+func (r *router) fail(err error) {
+	if r.err == nil {
+		r.err = err
+		r.stop()
+		r.changed.Broadcast()
+	}
+}
+
+func (r *router) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+// every runs f under the mutex, periodically, until the router stops.
+func (r *router) every(period time.Duration, f func()) {
+	r.workers.Go(func() {
+		ticker := time.NewTicker(period)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-r.ctx.Done():
+				return
+			case <-ticker.C:
+				r.locked(f)
+			}
+		}
+	})
+}
+
+// await lets go of the mutex until done returns true, the router stops or ctx ends.
+func (r *router) await(ctx context.Context, done func() bool) error {
+	defer context.AfterFunc(ctx, func() { r.locked(r.changed.Broadcast) })()
+	for ctx.Err() == nil {
+		if done() {
+			return nil
+		}
+		if r.err != nil {
+			return r.err
+		}
+		r.changed.Wait()
+	}
+	return ctx.Err()
+}
+
+// callAll submits the requests and waits for all their answers.
+func (r *router) callAll(ctx context.Context, requests ...*request) error {
+	for _, q := range requests {
+		r.submit(q)
+	}
+	err := r.await(ctx, func() bool {
+		for ; len(requests) > 0; requests = requests[1:] {
+			if _, waiting := r.requests[requests[0]]; waiting {
+				return false
+			}
+		}
+		return true
+	})
+	for _, q := range requests {
+		r.cancel(q)
+	}
+	if err == nil {
+		err = r.err
+	}
+	return err
+}
+
+func (r *router) submit(q *request) {
+	r.requests[q] = struct{}{}
+	r.send(q)
+}
+
+func (r *router) cancel(q *request) {
+	r.withdraw(q)
+	delete(r.requests, q)
+}
+
+func (r *router) send(q *request) {
+	if r.err != nil {
+		return
+	}
+	r.withdraw(q)
+	q.attempt++
+	q.addr = r.actives[q.partition]
+	q.link = r.linkTo(q.addr)
+	q.link.send(dueReply{request: q, attempt: q.attempt}, q.command()...)
+}
+
+// withdraw gives up the present attempt. Whatever it still brings is dropped.
+func (r *router) withdraw(q *request) {
+	if q.link != nil && q.standing {
+		q.link.send(dueReply{}, "CHANGES.CLOSE", strconv.Itoa(q.partition))
+	}
+	q.detach()
+}
+
+func (q *request) detach() {
+	if q.link != nil && q.standing {
+		delete(q.link.streams, q.partition)
+	}
+	q.link = nil
+}
+
+// retry sends q again after an attempt that is over. The first retry is free, as one redirect or
+// one closed connection is routine.
+func (r *router) retry(q *request) {
+	q.detach()
+	now := time.Now()
+	if q.troubled.IsZero() {
+		q.troubled = now
+		r.send(q)
+		return
+	}
+	q.retryAt = now.Add(pause(now.Sub(q.troubled)) - tick) // the sweep adds up to a tick
+}
+
+func (r *router) answer(q *request, reply any, refused error) {
+	if moved, ok := errors.AsType[*ServerError](refused); ok && code(moved) == "MOVED" {
+		r.actives[q.partition] = movedTo(moved)
+		r.retry(q)
+		return
+	}
+	if busy(refused) {
+		r.retry(q)
+		return
+	}
+	l := q.link
+	if q.standing && refused == nil {
+		q.troubled = time.Time{}
+		l.streams[q.partition] = q
+	} else {
+		q.detach()
+		delete(r.requests, q)
+	}
+	if err := q.answered(reply, refused); err != nil {
+		r.fail(err)
+	}
+	l.readMore()
+	r.changed.Broadcast()
+}
+
+// lose closes a link. The next sweep sends its requests again.
+func (r *router) lose(l *link, cause error) {
+	l.hangUp()
+	if r.links[l.addr] != l || r.err != nil {
+		return
+	}
+	delete(r.links, l.addr)
+	if hopeless(cause) {
+		r.fail(cause)
+		return
+	}
+	if len(l.streams) > 0 {
+		r.cfg.Logger.Warn("lost the connection to a node", "node", l.addr, "cause", cause)
+	}
+	now := time.Now()
+	for q := range r.requests {
+		if q.link == l {
+			if q.troubled.IsZero() {
+				q.troubled = now // no free retry: a node that hangs up at once would make it a hot loop
+			}
+			r.retry(q)
+		}
+	}
+}
+
+var errSilent = errors.New("no reply for " + silenceLimit.String())
+
+// sweep runs every tick. It retries what is due, and reads the map while anything looks wrong.
+func (r *router) sweep() {
+	now := time.Now()
+	for _, l := range r.links {
+		if l.silence(now) > silenceLimit {
+			r.lose(l, errSilent)
+		}
+	}
+	r.reroute(now)
+
+	troubled, youngest, oldest := false, time.Duration(0), time.Duration(0)
+	for q := range r.requests {
+		var age time.Duration
+		switch {
+		case !q.troubled.IsZero():
+			age = now.Sub(q.troubled)
+		case q.link != nil && q.link.overdue(now):
+			age = q.link.silence(now)
+		default:
+			continue
+		}
+		if !troubled || age < youngest {
+			youngest = age
+		}
+		troubled, oldest = true, max(oldest, age)
+	}
+	if troubled {
+		r.scout(now, pause(youngest))
+	} else {
+		r.scouts.rest(now)
+	}
+	if oldest > warnEvery && now.Sub(r.warned) > warnEvery {
+		r.warned = now
+		r.cfg.Logger.Warn("some partitions are out of reach; still trying", "for", oldest.Round(time.Second))
+	}
+}
+
+// reroute sends again each request whose pause is over, or whose node is in doubt and no longer
+// on the map.
+func (r *router) reroute(now time.Time) {
+	for q := range r.requests {
+		moved := r.actives[q.partition] != q.addr
+		if q.link == nil && (moved || !now.Before(q.retryAt)) || q.link != nil && moved && q.link.overdue(now) {
+			r.send(q)
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package changes
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+)
+
+// A stream is the Consumer's hold on one partition, across any number of the server's streams.
+type stream struct {
+	c         *Consumer
+	partition int
+	request   *request // the one that the stream depends on: an OPEN, or the step before it
+
+	placed    bool     // the positions below are set
+	fetched   Position // after the events queued; an OPEN resumes from here
+	delivered Position // after the events that Poll has returned
+
+	// log came with the last OPEN. It enters a position only with an event: until a rollback
+	// has been received, fetched may lie on a branch that only the older log describes.
+	log        []Fork
+	openedAt   time.Time
+	inSnapshot bool
+
+	target   uint64 // for Config.UntilNow: the lowest saved sequence that an OPEN has reported
+	finished bool
+
+	token       string // of a named consumer's claim
+	uncommitted bool
+}
+
+// start opens the stream at a saved position, or else at Config.From.
+func (s *stream) start(pos Position, saved bool) {
+	cfg := &s.c.r.cfg
+	if !saved {
+		pos = Position{History: s.c.r.history, NeedsSnapshot: cfg.From == Snapshot}
+	}
+	s.fetched, s.delivered, s.target = pos, pos, math.MaxUint64
+	s.placed = saved || cfg.From == Snapshot || cfg.From == Start && cfg.Name == ""
+	s.open()
+}
+
+func (s *stream) open() {
+	s.submit(&request{command: s.openCommand, answered: s.opened, standing: true})
+}
+
+// submit replaces the stream's request.
+func (s *stream) submit(q *request) {
+	if s.request != nil {
+		s.c.r.cancel(s.request)
+	}
+	q.partition, s.request = s.partition, q
+	s.c.r.submit(q)
+}
+
+func (s *stream) openCommand() []string {
+	cfg, pos := &s.c.r.cfg, s.fetched
+	args := []string{"CHANGES.OPEN", strconv.Itoa(s.partition)}
+	switch {
+	case pos.NeedsSnapshot:
+		args = append(args, "SNAPSHOT")
+	case !s.placed && cfg.From == Now:
+		args = append(args, "NOW")
+	case pos.Seq == 0:
+		args = append(args, "START")
+	default:
+		args = append(args, "FROM", pos.History.String(), pos.Branch.String(), strconv.FormatUint(pos.Seq, 10))
+		for _, f := range pos.Known {
+			args = append(args, "KNOWN", f.Branch.String(), strconv.FormatUint(f.Seq, 10))
+		}
+	}
+	if cfg.Resync {
+		args = append(args, "RESYNC")
+	}
+	for _, prefix := range cfg.Prefixes {
+		args = append(args, "PREFIX", prefix)
+	}
+	if cfg.Name != "" {
+		args = append(args, "OWNER", cfg.Name, s.token)
+	}
+	return args
+}
+
+func (s *stream) opened(reply any, refused error) error {
+	switch {
+	case code(refused) == "DEPOSED":
+		s.depose()
+		return nil
+	case code(refused) == "WRONGHISTORY":
+		return &WrongHistoryError{Partition: s.partition, Position: s.fetched.History}
+	case refused != nil:
+		return fmt.Errorf("open partition %d: %w", s.partition, refused)
+	}
+	f := fieldsOf(reply)
+	history, branch, seq, saved := f.id("history"), f.id("branch"), f.natural("seq"), f.natural("saved")
+	if s.log = f.log(); f.err != nil {
+		return f.err
+	}
+	if history != s.fetched.History {
+		return &WrongHistoryError{s.partition, s.fetched.History, history}
+	}
+	s.openedAt, s.inSnapshot, s.target = time.Now(), false, min(s.target, saved)
+
+	if !s.placed {
+		if s.c.r.cfg.From == Start {
+			seq = 0
+		}
+		s.fetched = s.at(branch, seq)
+		s.delivered = s.fetched
+		if s.c.group != nil {
+			s.commitStart()
+			return nil
+		}
+		s.placed = true
+	}
+	if seq == s.fetched.Seq { // else a rollback is on its way
+		s.finishIfDue()
+	}
+	return nil
+}
+
+func (s *stream) at(branch ID, seq uint64) Position {
+	return Position{History: s.fetched.History, Branch: branch, Seq: seq, Known: knownAt(s.log, branch)}
+}
+
+func (s *stream) finishIfDue() {
+	if s.c.r.cfg.UntilNow && !s.fetched.NeedsSnapshot && s.fetched.Seq >= s.target {
+		s.finished = true
+		s.c.r.cancel(s.request)
+	}
+}
+
+// receive checks an event, moves the position past it and queues it.
+func (s *stream) receive(e *Event) error {
+	if problem := s.check(e); problem != "" {
+		return &ContinuityError{s.partition, s.fetched, problem}
+	}
+	if e.Kind == KindEnd && e.Reason == Deposed && s.c.group != nil {
+		s.request.detach()
+		s.depose()
+		return nil
+	}
+	s.enqueue(e)
+	if e.Kind == KindEnd {
+		s.reopen(e.Reason)
+	} else {
+		s.finishIfDue()
+	}
+	return nil
+}
+
+func (s *stream) enqueue(e *Event) {
+	promised := e.Kind == KindRollback && e.Seq == 0 &&
+		(e.Reason == Trimmed || s.c.r.cfg.Resync || s.fetched.NeedsSnapshot)
+	switch {
+	case promised || e.Kind == KindSnapshotBegin:
+		s.fetched = Position{History: s.fetched.History, NeedsSnapshot: true}
+	case e.Kind != KindSnapshot && e.Kind != KindEnd:
+		s.fetched = s.at(e.Branch, e.Seq)
+	}
+	s.inSnapshot = e.Kind == KindSnapshotBegin || e.Kind == KindSnapshot
+	e.Resume = s.fetched
+	s.c.queue = append(s.c.queue, *e)
+}
+
+// reopen follows an end, at once unless that might spin.
+func (s *stream) reopen(reason Reason) {
+	q, now := s.request, time.Now()
+	q.detach()
+	switch {
+	case reason == ReadFailed:
+		q.troubled, q.retryAt = now, now.Add(maxPause)
+	case now.Sub(s.openedAt) < tick:
+		q.troubled, q.retryAt = now, now
+	default:
+		s.c.r.send(q)
+	}
+}
+
+// check says what, if anything, keeps an event from following the last.
+func (s *stream) check(e *Event) string {
+	switch e.Kind {
+	case KindChanges:
+		return s.checkChanges(e)
+	case KindRollback:
+		if e.Seq > s.fetched.Seq {
+			return fmt.Sprintf("a rollback forwards, to %d", e.Seq)
+		}
+	case KindSnapshot, KindSnapshotEnd:
+		if !s.inSnapshot {
+			return "part of a snapshot that never began"
+		}
+	}
+	return ""
+}
+
+func (s *stream) checkChanges(e *Event) string {
+	if s.fetched.NeedsSnapshot {
+		return "changes where a snapshot was due"
+	}
+	filtered, last := len(s.c.r.cfg.Prefixes) > 0, s.fetched.Seq
+	for i := range e.Changes {
+		seq := e.Changes[i].Seq
+		if seq <= last || !filtered && seq != last+1 {
+			return fmt.Sprintf("change %d follows %d", seq, last)
+		}
+		last = seq
+	}
+	if e.Seq < last || !filtered && e.Seq != last {
+		return fmt.Sprintf("position %d follows change %d", e.Seq, last)
+	}
+	return ""
+}
