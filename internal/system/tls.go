@@ -1,0 +1,137 @@
+package system
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"syscall"
+)
+
+const (
+	// sealBytes is how much plaintext is encrypted for one system call.
+	sealBytes = 64 << 10
+	// maxBacklogBytes stops a peer that asks for key updates and never reads the answers.
+	maxBacklogBytes = 4 * sealBytes
+)
+
+var (
+	// errWouldBlock is a temporary net.Error, after which crypto/tls can resume a read.
+	errWouldBlock error = syscall.EAGAIN
+	errBacklog          = errors.New("tls: the peer does not read what it asks for")
+)
+
+// tlsSocket is a connection with TLS.
+//
+// crypto/tls cannot resume a write, so the transport takes all ciphertext and
+// keeps what the kernel refuses. Write does not count the plaintext behind that
+// backlog as taken. The caller therefore offers it again at the next event, when
+// it is counted without being encrypted twice. So, as without TLS, whatever Write
+// has taken is with the kernel, and survives Close.
+type tlsSocket struct {
+	stream    *tls.Conn
+	transport *transport
+	sealed    int // bytes that are encrypted but not yet counted as taken
+}
+
+func (s *tlsSocket) Read(p []byte) (int, bool, error) {
+	if s.transport.socket.fd < 0 {
+		return 0, false, net.ErrClosed
+	}
+	s.transport.drained = false
+	total := 0
+	for total < len(p) {
+		n, err := s.stream.Read(p[total:])
+		total += n
+		switch {
+		case err == nil:
+		case errors.Is(err, errWouldBlock):
+			return total, false, nil
+		case total > 0:
+			return total, true, nil // crypto/tls repeats the error
+		default:
+			return 0, false, err
+		}
+	}
+	return total, true, nil
+}
+
+func (s *tlsSocket) Write(p []byte) (int, error) {
+	t, total := s.transport, 0
+	for {
+		if err := t.flush(); err != nil || len(t.backlog) > 0 {
+			return total, err
+		}
+		n := min(s.sealed, len(p)-total)
+		s.sealed -= n
+		if total += n; total == len(p) {
+			return total, nil
+		}
+		s.sealed = min(len(p)-total, sealBytes)
+		if err := s.seal(p[total:][:s.sealed]); err != nil || len(t.backlog) > 0 {
+			return total, err
+		}
+	}
+}
+
+// seal encrypts and sends p. Only ciphertext that the kernel refuses takes memory of the socket's own.
+func (s *tlsSocket) seal(p []byte) error {
+	t := s.transport
+	scratch := &t.socket.poller.ciphertext
+	t.backlog = (*scratch)[:0]
+	_, err := s.stream.Write(p)
+	*scratch = t.backlog
+	if err == nil {
+		err = t.flush()
+	}
+	t.backlog = append([]byte(nil), t.backlog...)
+	return err
+}
+
+func (s *tlsSocket) Close() error {
+	// The goodbye is a courtesy, sent if it fits.
+	_ = s.stream.CloseWrite()
+	_ = s.transport.flush()
+	return s.transport.socket.Close()
+}
+
+// transport carries ciphertext: over a blocking connection at first, and over a socket once attached.
+type transport struct {
+	net.Conn
+	socket  *socket
+	drained bool   // the kernel had no more during this tlsSocket.Read
+	backlog []byte // not yet with the kernel
+}
+
+func (t *transport) Read(p []byte) (int, error) {
+	if t.socket == nil {
+		return t.Conn.Read(p)
+	}
+	if t.drained {
+		return 0, errWouldBlock
+	}
+	n, more, err := t.socket.Read(p)
+	t.drained = !more
+	if n == 0 && err == nil {
+		err = errWouldBlock
+	}
+	return n, err
+}
+
+func (t *transport) Write(p []byte) (int, error) {
+	if t.socket == nil {
+		return t.Conn.Write(p)
+	}
+	if len(t.backlog) > maxBacklogBytes {
+		return 0, errBacklog
+	}
+	t.backlog = append(t.backlog, p...)
+	return len(p), nil
+}
+
+func (t *transport) flush() error {
+	n, err := t.socket.Write(t.backlog)
+	if t.backlog = t.backlog[n:]; len(t.backlog) == 0 {
+		t.backlog = nil
+	}
+	return err
+}
