@@ -1,0 +1,279 @@
+// Package check judges a record of what clients and consumers sent and got
+// against Baton's promises, P1 to P7. It shares no code with the server.
+//
+// It works in three passes. The first follows each stream alone (stream.go).
+// The second merges all streams into one history for each partition, and
+// replays it (history.go). The third asks Porcupine for an order of each
+// group's commands that gives both the replies and that history (linear.go).
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Options tune a check. The zero value is ready for use.
+type Options struct {
+	// Timeout bounds each search for an order. Running out is a violation. The default is 30 s.
+	Timeout time.Duration
+	// ExpirySlack is how much sooner than its deadline a key may expire, since the
+	// nodes' clocks differ from each other and from the record's. The default is 250 ms.
+	ExpirySlack time.Duration
+}
+
+// forever is later than every time in a record, with room to add to it.
+const forever = math.MaxInt64 / 2
+
+// call is a recorded call, with times that surely enclose it.
+type call struct {
+	*Event
+	sent, got int64
+	conn      connID
+	outcome   outcome
+}
+
+type connID struct {
+	source string
+	number int
+}
+
+type outcome uint8
+
+const (
+	answered outcome = iota
+	refused          // certainly not applied
+	doubtful         // perhaps applied, now or later
+)
+
+// refusals are the errors that mean "certainly not applied".
+var refusals = []string{
+	"MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS",
+	"NOSCRIPT", "OOM", "BUSY", "MISCONF", "EXECABORT", "DEPOSED",
+}
+
+func (c *call) args() []string { return c.Commands[0] }
+
+type checker struct {
+	Options
+	report     Report
+	calls      []*call
+	faults     faults
+	lossEnded  int64 // when the last restore or forced recovery was over, or zero
+	history    string
+	count      int
+	partitions map[int]*partition
+	marked     map[string]*call
+}
+
+// partition gathers what the record says of one partition.
+type partition struct {
+	id         int
+	groups     map[string][]*call
+	marked     []*call
+	views      []view
+	streams    []*stream
+	deliveries []delivery
+	snapshots  []*snapshot
+	named      map[string][]*call
+	history
+	writeWaits, streamWaits waits
+}
+
+func (k *checker) partition(id int) *partition {
+	if k.partitions[id] == nil {
+		k.partitions[id] = &partition{id: id, groups: map[string][]*call{}, named: map[string][]*call{}}
+	}
+	return k.partitions[id]
+}
+
+// Check judges the events of one or more sources. It uses real threads and
+// time, so call it outside the simulator.
+func Check(events []Event, options Options) Report {
+	options.Timeout = cmp.Or(options.Timeout, 30*time.Second)
+	options.ExpirySlack = cmp.Or(options.ExpirySlack, 250*time.Millisecond)
+	k := &checker{Options: options, partitions: map[int]*partition{}, marked: map[string]*call{}}
+	k.load(events)
+	if !k.learnLayout() {
+		return k.report
+	}
+	streams := connections{}
+	for _, c := range k.calls {
+		if strings.HasPrefix(c.args()[0], "CHANGES.") {
+			k.checkTimely(c)
+			k.followCall(streams, c)
+		} else {
+			k.fileCommand(c)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(k.partitions)) {
+		p := k.partitions[id]
+		k.mergeHistory(p)
+		k.checkWrites(p)
+		k.checkLingering(p)
+		for _, tag := range slices.Sorted(maps.Keys(p.groups)) {
+			k.checkGroup(p, tag)
+		}
+		for _, name := range slices.Sorted(maps.Keys(p.named)) {
+			k.checkNamed(p, name)
+		}
+		k.report.Waits = append(k.report.Waits, Wait{id, p.writeWaits.longest(), p.streamWaits.longest()})
+	}
+	return k.report
+}
+
+func (k *checker) load(events []Event) {
+	uncertainty := map[string]int64{}
+	called, finished := map[string]bool{}, map[string]bool{}
+	for _, e := range events {
+		if e.Kind == KindClock {
+			if _, again := uncertainty[e.Source]; again {
+				k.violate(RuleRecord, "two sources are named %q", e.Source)
+			}
+			uncertainty[e.Source] = int64(e.Uncertainty)
+		}
+	}
+	for i := range events {
+		e := &events[i]
+		u, ok := uncertainty[e.Source]
+		if !ok {
+			k.violate(RuleRecord, "source %q does not state its clock's uncertainty", e.Source)
+			uncertainty[e.Source] = 0
+		}
+		if len(uncertainty) == 1 {
+			u = 0 // one clock agrees with itself
+		}
+		c := &call{Event: e, sent: e.Sent - u, got: e.Got + u, conn: connID{e.Source, e.Conn}}
+		switch e.Kind {
+		case KindCall:
+			called[e.Source] = true
+			k.loadCall(c)
+		case KindWatch, KindFault:
+			k.faults.add(c)
+		case KindLoss:
+			k.lossEnded = max(k.lossEnded, c.got)
+		case KindStuck:
+			k.violate(RuleProgress, "%s", e.Note)
+		case KindFinished:
+			finished[e.Source] = true
+		case KindClock:
+		default:
+			k.violate(RuleRecord, "event %d is of unknown kind %q", i+1, e.Kind)
+		}
+	}
+	for _, source := range slices.Sorted(maps.Keys(called)) {
+		if !finished[source] {
+			k.violate(RuleProgress, "source %q did not finish its read-back and drain", source)
+		}
+	}
+	k.report.Timed = len(k.faults.nodes) > 0
+}
+
+func (k *checker) loadCall(c *call) {
+	if len(c.Commands) == 0 || c.Got < c.Sent || slices.ContainsFunc(c.Commands, func(args []string) bool { return len(args) == 0 }) {
+		k.violate(RuleRecord, "a call is empty, or was answered before it was sent").by(c)
+		return
+	}
+	code := Code(c.Reply)
+	switch {
+	case c.Answered() && (c.Reply != nil || len(c.Commands) == 1):
+		k.report.Answered++
+	case c.Answered(), c.Broken == "" && slices.Contains(refusals, code): // the first is an EXEC that WATCH stopped
+		c.outcome = refused
+		k.report.Refused++
+	default:
+		if c.Broken == "" && code != "UNKNOWN" {
+			k.violate(RuleReply, "a well-formed request got an error that is neither a refusal nor UNKNOWN").by(c)
+		}
+		c.outcome = doubtful
+		k.report.Doubtful++
+	}
+	if other := k.marked[c.Mark]; other != nil {
+		k.violate(RuleRecord, "two calls have one mark").by(other, c)
+	} else if c.Mark != "" {
+		k.marked[c.Mark] = c
+	}
+	k.calls = append(k.calls, c)
+}
+
+func (k *checker) learnLayout() bool {
+	for _, c := range k.calls {
+		if c.args()[0] != "CHANGES.INFO" || c.outcome != answered {
+			continue
+		}
+		if info, ok := k.parseInfo(c, InfoFields); ok && info.Partitions > 0 && info.Partitions <= Slots {
+			k.count = int(info.Partitions)
+		}
+	}
+	if k.count == 0 {
+		k.violate(RuleRecord, "no reply to CHANGES.INFO gives the number of partitions")
+	}
+	return k.count > 0
+}
+
+func (k *checker) parseInfo(c *call, fields []string) (Info, bool) {
+	info, err := ParseInfo(c.Reply, fields...)
+	if err != nil {
+		k.violate(RuleReply, "%v", err).by(c)
+		return info, false
+	}
+	if k.history = cmp.Or(k.history, info.History); info.History != "" && info.History != k.history {
+		k.violate(RuleReply, "the history id changed from %s", k.history).by(c)
+	}
+	return info, true
+}
+
+// shape returns a call's group and whether it may write, if the model knows it.
+func shape(c *call) (tag string, writes, known bool) {
+	commands := c.Commands
+	if n := len(commands); n > 2 && commands[0][0] == "MULTI" && commands[n-1][0] == "EXEC" {
+		commands = commands[1 : n-1]
+	} else if n > 1 {
+		return "", false, false
+	}
+	for i, args := range commands {
+		key, w, ok := describe(args)
+		if !ok || i > 0 && Tag(key) != tag {
+			return "", false, false
+		}
+		tag, writes = Tag(key), writes || w
+	}
+	return tag, writes, true
+}
+
+func (k *checker) fileCommand(c *call) {
+	tag, writes, known := shape(c)
+	if !known {
+		k.violate(RuleRecord, "the model does not know this call").by(c)
+		return
+	}
+	p := k.partition(PartitionOf(tag, k.count))
+	p.groups[tag] = append(p.groups[tag], c)
+	if c.Mark != "" {
+		p.marked = append(p.marked, c)
+	}
+	if writes && !c.Idle {
+		p.writeWaits.began(c.Sent)
+		if c.outcome == answered {
+			p.writeWaits.served(c.Got)
+		}
+	}
+}
+
+// afterLoss reports whether a call came after every restore and forced recovery.
+func (k *checker) afterLoss(c *call) bool { return k.lossEnded == 0 || c.sent > k.lossEnded }
+
+func (k *checker) violate(rule Rule, format string, args ...any) *Violation {
+	v := &Violation{Rule: rule, What: fmt.Sprintf(format, args...)}
+	if k.report.Counts == nil {
+		k.report.Counts = map[Rule]int{}
+	}
+	if k.report.Counts[rule]++; k.report.Counts[rule] <= examplesPerRule {
+		k.report.Violations = append(k.report.Violations, v)
+	}
+	return v
+}

@@ -1,0 +1,197 @@
+package check
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Kind says what an event records.
+type Kind string
+
+// The kinds.
+const (
+	// KindClock opens each source's events, and states its Uncertainty.
+	KindClock Kind = "clock"
+	// KindCall is one command, or one MULTI…EXEC, and what came back.
+	KindCall Kind = "call"
+	// KindWatch lists the cluster's Nodes, and states that the record holds
+	// every fault from Sent on. P5 is checked only from then.
+	KindWatch Kind = "watch"
+	// KindFault says that Nodes were not running, or not connected, from Sent
+	// to Got. A Got of zero means that the fault never ended.
+	KindFault Kind = "fault"
+	// KindLoss is a restore or a forced recovery, over by Got.
+	KindLoss Kind = "loss"
+	// KindStuck says that a healed cluster did not do what Note says.
+	KindStuck Kind = "stuck"
+	// KindFinished says that a workload read back its keys and drained its streams.
+	KindFinished Kind = "finished"
+)
+
+// Event is one line of a record. Times are nanoseconds on the source's clock.
+// A connection's calls stand in the order sent; other order does not matter, so
+// records merge by concatenation.
+type Event struct {
+	Kind   Kind   `json:"kind"`
+	Source string `json:"source"` // the recording process
+	Sent   int64  `json:"sent"`
+	Got    int64  `json:"got,omitempty"`
+
+	Who      string     `json:"who,omitempty"`
+	Conn     int        `json:"conn,omitempty"` // unique within the source
+	Node     string     `json:"node,omitempty"` // the client address that the node advertises
+	Commands [][]string `json:"commands,omitempty"`
+	// Reply answers the last command. It is nil, a string, an int64, an Error or a []any of these.
+	Reply any `json:"reply,omitempty"`
+	// Broken says why no reply came.
+	Broken string `json:"broken,omitempty"`
+	// Mark is text in angle brackets that this call, and no other, may write.
+	Mark string `json:"mark,omitempty"`
+	// Idle says that the caller let the reply wait, so Got does not time the node.
+	Idle bool `json:"idle,omitempty"`
+
+	// Uncertainty bounds the distance between the source's clock and true time.
+	Uncertainty time.Duration `json:"uncertainty,omitempty"`
+	Nodes       []string      `json:"nodes,omitempty"`
+	Note        string        `json:"note,omitempty"`
+}
+
+// Error is an error reply.
+type Error struct {
+	Text string `json:"error"`
+}
+
+// Recorder collects one process's events. It is safe for concurrent use.
+type Recorder struct {
+	source string
+	now    func() int64
+
+	mu     sync.Mutex
+	events []Event
+	conns  int
+}
+
+// NewRecorder starts a record. Its clock, now, gives positive nanoseconds and never jumps.
+func NewRecorder(source string, uncertainty time.Duration, now func() int64) *Recorder {
+	r := &Recorder{source: source, now: now}
+	r.Add(Event{Kind: KindClock, Sent: now(), Uncertainty: uncertainty})
+	return r
+}
+
+// Source names the recording process.
+func (r *Recorder) Source() string { return r.source }
+
+// Now reads the record's clock.
+func (r *Recorder) Now() int64 { return r.now() }
+
+// NewConn numbers a connection.
+func (r *Recorder) NewConn() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.conns++
+	return r.conns
+}
+
+// Add appends an event and returns its index.
+func (r *Recorder) Add(e Event) int {
+	e.Source = r.source
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.events = append(r.events, e)
+	return len(r.events) - 1
+}
+
+// Watch promises that every later fault of these nodes will be recorded.
+func (r *Recorder) Watch(nodes ...string) {
+	r.Add(Event{Kind: KindWatch, Sent: r.now(), Nodes: nodes})
+}
+
+// Fault records that nodes are about to stop, pause or lose a link, and returns
+// the function to call once they run and are connected again.
+func (r *Recorder) Fault(what string, nodes ...string) (end func()) {
+	i := r.Add(Event{Kind: KindFault, Sent: r.now(), Nodes: nodes, Note: what})
+	return func() {
+		now := r.now()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.events[i].Got = now
+	}
+}
+
+// Loss records that a restore or a forced recovery has just taken effect.
+func (r *Recorder) Loss(what string) {
+	now := r.now()
+	r.Add(Event{Kind: KindLoss, Sent: now, Got: now, Note: what})
+}
+
+// Stuck records that a healed cluster failed to make progress.
+func (r *Recorder) Stuck(what string) {
+	r.Add(Event{Kind: KindStuck, Sent: r.now(), Note: what})
+}
+
+// Events returns the record so far.
+func (r *Recorder) Events() []Event {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.events)
+}
+
+// Write writes events as JSON lines.
+func Write(w io.Writer, events []Event) error {
+	buffer := bufio.NewWriter(w)
+	encoder := json.NewEncoder(buffer)
+	encoder.SetEscapeHTML(false)
+	for i := range events {
+		if err := encoder.Encode(&events[i]); err != nil {
+			return err
+		}
+	}
+	return buffer.Flush()
+}
+
+// Read undoes Write.
+func Read(r io.Reader) ([]Event, error) {
+	decoder := json.NewDecoder(r)
+	decoder.UseNumber()
+	decoder.DisallowUnknownFields()
+	var events []Event
+	for {
+		var e Event
+		err := decoder.Decode(&e)
+		if errors.Is(err, io.EOF) {
+			return events, nil
+		}
+		if err == nil {
+			e.Reply, err = replyFromJSON(e.Reply)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("event %d: %w", len(events)+1, err)
+		}
+		events = append(events, e)
+	}
+}
+
+func replyFromJSON(v any) (_ any, err error) {
+	switch v := v.(type) {
+	case nil, string:
+		return v, nil
+	case json.Number:
+		return v.Int64()
+	case []any:
+		for i := 0; i < len(v) && err == nil; i++ {
+			v[i], err = replyFromJSON(v[i])
+		}
+		return v, err
+	case map[string]any:
+		if text, ok := v["error"].(string); ok {
+			return Error{text}, nil
+		}
+	}
+	return nil, fmt.Errorf("%v is not a reply", v)
+}

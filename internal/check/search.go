@@ -1,0 +1,102 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// search looks for an order of operations that a model allows.
+//
+// An operation in doubt may take effect at any later time, or never. Left at
+// that, each doubles the search. So "never" gets one place in the order: after
+// a closing operation that follows all others. Before it, a model must accept an
+// operation in doubt only where it has an effect.
+type search[S, O any] struct {
+	start S
+	step  func(state S, op O) []S // the states that op may lead to
+	done  func(state S) bool      // whether the history may end here; nil is always
+	equal func(a, b S) bool
+
+	operations []porcupine.Operation
+}
+
+type (
+	closing struct{}
+	closed  struct{}
+)
+
+func (s *search[S, O]) add(op O, c *call, inDoubt bool) {
+	o := porcupine.Operation{Input: op, Call: c.sent, Return: c.got, Metadata: c}
+	if inDoubt {
+		o.Return = forever + 1
+	}
+	s.operations = append(s.operations, o)
+}
+
+func (s *search[S, O]) model() porcupine.Model {
+	model := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{s.start} },
+		Step: func(state, input, _ any) (next []any) {
+			current, open := state.(S)
+			op, ordinary := input.(O)
+			if !open || !ordinary && (s.done == nil || s.done(current)) {
+				return []any{closed{}}
+			}
+			if ordinary {
+				for _, n := range s.step(current, op) {
+					next = append(next, n)
+				}
+			}
+			return next
+		},
+		Equal: func(a, b any) bool {
+			x, aOpen := a.(S)
+			y, bOpen := b.(S)
+			return aOpen == bOpen && (!aOpen || s.equal(x, y))
+		},
+	}
+	return model.ToModel()
+}
+
+func (s *search[S, O]) history() []porcupine.Operation {
+	return append(slices.Clip(s.operations), porcupine.Operation{Input: closing{}, Call: forever, Return: forever})
+}
+
+func (s *search[S, O]) run(timeout time.Duration) porcupine.CheckResult {
+	return porcupine.CheckOperationsTimeout(s.model(), s.history(), timeout)
+}
+
+// explain returns the longest order that a failed search found, a state that
+// it leads to, and the first answered call that is left out, if any is.
+func (s *search[S, O]) explain(timeout time.Duration) (order []*call, state S, stuck *call) {
+	_, info := porcupine.CheckOperationsVerbose(s.model(), s.history(), timeout)
+	var longest []int // Porcupine numbers operations in the order given
+	for _, partial := range info.PartialLinearizations()[0] {
+		if len(partial) > len(longest) || len(partial) == len(longest) && slices.Compare(partial, longest) < 0 {
+			longest = partial
+		}
+	}
+	states, placed := []S{s.start}, map[int]bool{}
+	for _, i := range longest {
+		if i == len(s.operations) {
+			break
+		}
+		var next []S
+		for _, current := range states {
+			for _, n := range s.step(current, s.operations[i].Input.(O)) {
+				if !slices.ContainsFunc(next, func(other S) bool { return s.equal(n, other) }) {
+					next = append(next, n)
+				}
+			}
+		}
+		states, placed[i], order = next, true, append(order, s.operations[i].Metadata.(*call))
+	}
+	for i, o := range s.operations {
+		if !placed[i] && o.Return < forever && (stuck == nil || o.Return < stuck.got) {
+			stuck = o.Metadata.(*call)
+		}
+	}
+	return order, states[len(states)-1], stuck
+}

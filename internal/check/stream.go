@@ -1,0 +1,323 @@
+package check
+
+import (
+	"slices"
+	"strings"
+)
+
+// connections holds each connection's open streams, by partition.
+type connections map[connID]map[int]*stream
+
+// stream is one CHANGES.OPEN and what followed it.
+type stream struct {
+	view
+	partition *partition
+	request   openRequest
+	phase     phase
+	seq       int64   // the last position delivered
+	last      *call   // the call that delivered it
+	split     bool    // the last change delivered did not end its transaction
+	alive     []*call // reads that would have carried its end, and did not
+	snapshot  *snapshot
+}
+
+type phase uint8
+
+const (
+	fresh       phase = iota // nothing has been delivered
+	rollbackDue              // the reply to OPEN implies one
+	rolledBack               // a rollback is all that has been delivered
+	snapshotDue
+	inSnapshot
+	flowing
+)
+
+type openRequest struct {
+	from         string
+	at           Position
+	resync       bool
+	prefixes     []string
+	owner, token string
+}
+
+// view is what a partition's active said of it, in reply to OPEN or LOG.
+type view struct {
+	*call
+	Info
+}
+
+// delivery is a `changes` event, which covers the sequences above after.
+type delivery struct {
+	*call
+	StreamEvent
+	stream *stream
+	after  int64
+}
+
+type snapshot struct {
+	*call // that ended it
+	Position
+	stream *stream
+	groups map[string]keyspace
+}
+
+func parseOpen(args []string) (r openRequest) {
+	args = slices.Concat(args, make([]string, 3)) // so that a request cut short reads as blanks
+	r.from = args[2]
+	for i := 2; i < len(args)-3; i++ {
+		switch args[i] {
+		case "FROM":
+			r.at, i = Position{args[i+2], number(args[i+3])}, i+3
+		case "RESYNC":
+			r.resync = true
+		case "PREFIX":
+			r.prefixes, i = append(r.prefixes, args[i+1]), i+1
+		case "OWNER":
+			r.owner, r.token, i = args[i+1], args[i+2], i+2
+		}
+	}
+	return r
+}
+
+func (r openRequest) filtered() bool { return len(r.prefixes) > 0 }
+
+func (r openRequest) wants(key string) bool {
+	return !r.filtered() || slices.ContainsFunc(r.prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+func (k *checker) followCall(all connections, c *call) {
+	args := c.args()
+	if all[c.conn] == nil {
+		all[c.conn] = map[int]*stream{}
+	}
+	open := all[c.conn]
+	switch {
+	case args[0] == "CHANGES.INFO":
+		return
+	case args[0] == "CHANGES.READ":
+		k.followRead(open, c)
+		return
+	case len(args) < 2:
+		k.violate(RuleRecord, "the call names no partition").by(c)
+		return
+	}
+	p := k.partition(int(number(args[1])))
+	switch {
+	case args[0] == "CHANGES.OPEN":
+		k.followOpen(open, p, c)
+	case args[0] == "CHANGES.CLOSE":
+		if c.outcome == answered {
+			delete(open, p.id)
+		}
+	case args[0] == "CHANGES.LOG":
+		k.addView(p, c, LogFields)
+	case args[0] == "CHANGES.CLAIM" && len(args) == 3, args[0] == "CHANGES.COMMIT" && len(args) == 6:
+		p.named[args[2]] = append(p.named[args[2]], c)
+	default:
+		k.violate(RuleRecord, "the checker does not know this call").by(c)
+	}
+}
+
+func (k *checker) addView(p *partition, c *call, fields []string) (view, bool) {
+	if c.outcome != answered {
+		return view{}, false
+	}
+	info, ok := k.parseInfo(c, fields)
+	if ok {
+		p.views = append(p.views, view{c, info})
+	}
+	return view{c, info}, ok
+}
+
+func (k *checker) followOpen(open map[int]*stream, p *partition, c *call) {
+	r := parseOpen(c.args())
+	if r.owner != "" {
+		p.named[r.owner] = append(p.named[r.owner], c)
+	}
+	if Code(c.Reply) != "DEPOSED" {
+		p.streamWaits.began(c.Sent)
+	}
+	v, ok := k.addView(p, c, OpenFields)
+	if !ok {
+		return
+	}
+	k.report.Streams++
+	p.streamWaits.served(c.Got)
+	s := &stream{view: v, partition: p, request: r, seq: v.Seq, last: c}
+	open[p.id], p.streams = s, append(p.streams, s)
+	switch {
+	case r.from == "SNAPSHOT":
+		s.phase = snapshotDue
+	case r.from == "NOW" && v.Seq != v.Saved, r.from != "NOW" && v.Seq > r.at.Seq:
+		k.violate(RuleSequence, "the stream starts at %d, which is not where it was asked to", v.Seq).by(c)
+	case v.Seq > v.Saved:
+		k.violate(RuleSaved, "the stream starts at %d, past the last saved change", v.Seq).by(c)
+	case v.Seq < r.at.Seq:
+		s.phase = rollbackDue
+	case r.at.Seq > 0 && !newLineage(v.Log).holds(r.at, 0):
+		k.violate(RuleBranch, "the stream continues from an abandoned branch, without a rollback").by(c)
+	}
+}
+
+func (k *checker) followRead(open map[int]*stream, c *call) {
+	if c.outcome != answered {
+		for _, s := range open {
+			s.partition.streamWaits.began(c.Sent)
+		}
+		return
+	}
+	events, err := ParseRead(c.Reply)
+	if err != nil {
+		k.violate(RuleReply, "%v", err).by(c)
+		return
+	}
+	for _, e := range events {
+		s := open[e.Partition]
+		if s == nil {
+			k.violate(RuleEnd, "partition %d has no open stream, yet delivered %s at %d", e.Partition, e.Kind, e.Seq).by(c)
+			continue
+		}
+		k.followEvent(s, c, e)
+		if s.last = c; e.Kind == "end" {
+			delete(open, e.Partition)
+		}
+	}
+	for _, e := range events {
+		if s := open[e.Partition]; s != nil {
+			k.checkWhole(s, c)
+			s.alive = append(s.alive, c)
+		}
+	}
+	if len(events) == 0 {
+		for _, s := range open {
+			s.alive = append(s.alive, c)
+		}
+	}
+}
+
+func (k *checker) checkWhole(s *stream, c *call) {
+	if s.split {
+		k.violate(RuleTransaction, "partition %d: a transaction stops short at %d", s.partition.id, s.seq).by(c)
+	}
+	s.split = false
+}
+
+var endReasons = []string{"epoch-changed", "lost-lease", "trimmed", "deposed", "stalled", "read-failed"}
+
+func (k *checker) followEvent(s *stream, c *call, e StreamEvent) {
+	p := s.partition
+	fail := func(rule Rule, what string) {
+		k.violate(rule, "partition %d, %s at %d after %d: %s", p.id, e.Kind, e.Seq, s.seq, what).by(s.call, s.last, c)
+	}
+	if s.phase == rollbackDue && e.Kind != "rollback" && e.Kind != "end" {
+		fail(RuleSequence, "the stream went back without a rollback")
+	}
+	if e.Branch > s.Log[len(s.Log)-1].Branch && e.Kind != "end" {
+		fail(RuleBranch, "its branch is newer than the stream's epoch")
+	}
+	switch e.Kind {
+	case "end":
+		k.report.Ends++
+		k.checkWhole(s, c)
+		if !slices.Contains(endReasons, e.Reason) || e.Reason == "deposed" && s.request.owner == "" {
+			fail(RuleEnd, "it gives no valid reason")
+		}
+		if (s.phase == fresh || s.phase == flowing) && e.Seq != s.seq {
+			fail(RuleEnd, "it is not at the last position delivered")
+		}
+		if e.Reason != "deposed" && !c.Idle {
+			p.streamWaits.began(c.Got)
+		}
+	case "rollback":
+		k.followRollback(s, e, fail)
+	case "changes":
+		if s.phase == snapshotDue || s.phase == inSnapshot {
+			fail(RuleSnapshot, "a snapshot had to end first")
+		}
+		if !inSequence(s, e) {
+			fail(RuleSequence, "there is a gap, a duplicate or a change out of order")
+		}
+		if n := len(e.Changes); n > 0 {
+			s.split = !e.Changes[n-1].Last
+		}
+		p.streamWaits.served(c.Got)
+		p.deliveries = append(p.deliveries, delivery{c, e, s, s.seq})
+		s.seq, s.phase = e.Seq, flowing
+	default:
+		k.followSnapshot(s, c, e, fail)
+	}
+}
+
+func inSequence(s *stream, e StreamEvent) bool {
+	seq := s.seq
+	for _, change := range e.Changes {
+		if change.Seq <= seq {
+			return false
+		}
+		seq = change.Seq
+	}
+	return seq <= e.Seq && (s.request.filtered() || int64(len(e.Changes)) == e.Seq-s.seq)
+}
+
+func (k *checker) followRollback(s *stream, e StreamEvent, fail func(Rule, string)) {
+	k.report.Rollbacks++
+	r := s.request
+	wholesale := e.Reason == "trimmed" || r.resync || r.from == "SNAPSHOT"
+	switch {
+	case s.last != s.call:
+		fail(RuleSequence, "it did not come first")
+	case e.Reason == "diverged" && k.lossEnded == 0:
+		fail(RuleRollback, "saved changes left history, with no restore or forced recovery")
+	case e.Reason != "diverged" && e.Reason != "trimmed" && (e.Reason != "requested" || !wholesale):
+		fail(RuleRollback, "it gives no valid reason")
+	case wholesale && e.Seq != 0, r.from != "SNAPSHOT" && e.Seq != s.seq:
+		fail(RuleSequence, "it is not where the stream starts")
+	case e.Seq > 0 && !newLineage(s.Log).holds(Position{r.at.Branch, e.Seq}, 0) && !s.sharesKnown(e.Seq):
+		fail(RuleBranch, "it keeps changes of an abandoned branch")
+	}
+	if s.seq, s.phase = e.Seq, rolledBack; wholesale {
+		s.phase = snapshotDue
+	}
+}
+
+// sharesKnown reports whether the KNOWN branches show that the consumer's changes
+// up to seq were made in a branch that the stream's log still holds.
+func (s *stream) sharesKnown(seq int64) bool {
+	args, branch := s.args(), ""
+	for i := range len(args) - 2 {
+		if args[i] == "KNOWN" && number(args[i+2]) <= seq && newLineage(s.Log).holds(Position{args[i+1], seq}, 0) {
+			branch = args[i+1]
+		} else if args[i] == "KNOWN" && number(args[i+2]) < seq {
+			branch = ""
+		}
+	}
+	return branch != ""
+}
+
+func (k *checker) followSnapshot(s *stream, c *call, e StreamEvent, fail func(Rule, string)) {
+	if e.Kind == "snapshot-begin" {
+		if s.phase == inSnapshot || s.phase == flowing || s.phase != snapshotDue && s.seq != 0 {
+			fail(RuleSnapshot, "no rollback to 0 came before it")
+		}
+		s.phase, s.snapshot = inSnapshot, &snapshot{Position: e.Position, stream: s, groups: map[string]keyspace{}}
+		return
+	}
+	if s.phase != inSnapshot || e.Position != s.snapshot.Position {
+		fail(RuleSnapshot, "no snapshot began at this position")
+		return
+	}
+	for _, change := range e.Changes {
+		tag := Tag(change.Key)
+		before := s.snapshot.groups[tag]
+		after, err := before.apply(change)
+		if err != nil || change.Seq != 0 || change.Op != "patch" && (change.Op != "put" || before.get(change.Key).exists()) {
+			fail(RuleSnapshot, "it is not one put for each key, and patches: see "+show(change.Key))
+		}
+		s.snapshot.groups[tag] = after
+	}
+	if e.Kind == "snapshot-end" {
+		s.snapshot.call = c
+		s.partition.snapshots = append(s.partition.snapshots, s.snapshot)
+		s.seq, s.phase = e.Seq, flowing
+	}
+}

@@ -1,0 +1,98 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// checkWrites checks what needs no search: a mark ties a call to its change.
+func (k *checker) checkWrites(p *partition) {
+	var saved, epochs floor
+	actives := map[string]*call{} // by branch
+	served := func(branch string, c *call) {
+		if other := cmp.Or(actives[branch], c); other.Node != c.Node {
+			k.violate(RuleOneActive, "partition %d: two nodes served branch %s", p.id, branch).by(other, c)
+		} else {
+			actives[branch] = other
+		}
+	}
+	for _, c := range p.marked {
+		switch change := p.marks[c.Mark]; {
+		case change == nil:
+		case c.outcome == refused:
+			k.violate(RuleRefused, "partition %d: a refused write is in the stream", p.id).by(c, change.first)
+		case c.outcome == answered && change.Seq > 0:
+			served(change.branch, c)
+			saved.add(k, c, change.Seq)
+		}
+	}
+	k.checkPipelines(p)
+	for _, d := range p.deliveries {
+		saved.add(k, d.call, d.Seq)
+	}
+	byEpoch := map[int64]view{}
+	for _, v := range p.views {
+		served(v.branch(), v.call)
+		saved.add(k, v.call, v.Saved)
+		epochs.add(k, v.call, v.Epoch)
+		if other, ok := byEpoch[v.Epoch]; ok && other.branch() != v.branch() && k.lossEnded == 0 {
+			k.violate(RuleOneActive, "partition %d: epoch %d has two branches", p.id, v.Epoch).by(other.call, v.call)
+		}
+		byEpoch[v.Epoch] = v
+	}
+	saved.seal()
+	epochs.seal()
+	for _, v := range p.views {
+		if f := saved.at(v.sent); f.value > v.Saved {
+			k.violate(RuleSaved, "partition %d: change %d was saved, but later only %d was", p.id, f.value, v.Saved).by(f.call, v.call)
+		}
+		if f := epochs.at(v.sent); f.value > v.Epoch {
+			k.violate(RuleOneActive, "partition %d: epoch %d served after epoch %d", p.id, v.Epoch, f.value).by(f.call, v.call)
+		}
+	}
+}
+
+// checkPipelines checks a connection's order across groups. The search does so within each.
+func (k *checker) checkPipelines(p *partition) {
+	previous := map[connID]*call{}
+	for _, c := range p.marked {
+		if change := p.marks[c.Mark]; change != nil && change.Seq > 0 {
+			if before := previous[c.conn]; before != nil && p.marks[before.Mark].Seq > change.Seq {
+				k.violate(RulePipeline, "partition %d: one connection's writes became changes %d, then %d",
+					p.id, p.marks[before.Mark].Seq, change.Seq).by(before, c)
+			}
+			previous[c.conn] = c
+		}
+	}
+}
+
+// floor gives the highest value that any reply had shown by a given time.
+type floor []fact
+
+type fact struct {
+	*call
+	at, value int64
+}
+
+func (f *floor) add(k *checker, c *call, value int64) {
+	if k.afterLoss(c) {
+		*f = append(*f, fact{c, c.got, value})
+	}
+}
+
+func (f floor) seal() {
+	slices.SortStableFunc(f, func(a, b fact) int { return cmp.Compare(a.at, b.at) })
+	for i := 1; i < len(f); i++ {
+		if f[i].value <= f[i-1].value {
+			f[i].call, f[i].value = f[i-1].call, f[i-1].value
+		}
+	}
+}
+
+func (f floor) at(t int64) fact {
+	if i := sort.Search(len(f), func(i int) bool { return f[i].at >= t }); i > 0 {
+		return f[i-1]
+	}
+	return fact{}
+}
