@@ -1,0 +1,11 @@
+package arena
+
+import "golang.org/x/sys/unix"
+
+const adviseReturn = unix.MADV_DONTNEED
+
+// preferHugePages saves a TLB miss on most lookups. A kernel without huge pages refuses, harmlessly.
+func preferHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) }
+
+// forbidHugePages stops the kernel from filling in absent pages to make a huge one.
+func forbidHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_NOHUGEPAGE) }

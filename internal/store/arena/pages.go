@@ -1,0 +1,172 @@
+package arena
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxDirtyPages is how many free pages stay resident, so that replacing large values causes no page faults.
+	maxDirtyPages = 32 << 20 / pageBytes
+	// returnPages is how many pages one call gives back to the system, beyond those that it freed.
+	returnPages = 1 << 20 / pageBytes
+	// smallArenaBytes is how far an arena grows before it asks for huge pages.
+	smallArenaBytes = 8 << 20
+	// maxFitTries bounds the search among spans that may be too short.
+	maxFitTries = 8
+)
+
+// pages hands out spans. Free neighbours in the same state are always merged.
+type pages struct {
+	mu     sync.Mutex
+	chunks []*chunk
+	idle   [inUse]freeSpans // by state
+}
+
+type freeSpans struct {
+	pages int
+	bins  [13]spanList // by the bit length of the page count
+}
+
+func (f *freeSpans) add(s *span) {
+	f.pages += int(s.pages)
+	f.bins[bits.Len16(s.pages)].push(s)
+}
+
+func (f *freeSpans) remove(s *span) {
+	f.pages -= int(s.pages)
+	f.bins[bits.Len16(s.pages)].remove(s)
+}
+
+// fit returns a short span of at least n pages, or nil.
+func (f *freeSpans) fit(n int) *span {
+	for _, bin := range f.bins[bits.Len(uint(n)):] {
+		for s, tries := bin.first, 0; s != nil && tries < maxFitTries; s, tries = s.next, tries+1 {
+			if int(s.pages) >= n {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
+func (p *pages) alloc(bytes int) *span {
+	n := pagesFor(bytes)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.idle[dirty].fit(n)
+	if s == nil {
+		s = p.idle[clean].fit(n)
+	}
+	if s == nil {
+		s = p.grow()
+	}
+	return p.cut(s, n)
+}
+
+// cut takes the first n pages of a free span.
+func (p *pages) cut(s *span, n int) *span {
+	c, idle := s.chunk(), &p.idle[s.state]
+	idle.remove(s)
+	if rest := int(s.pages) - n; rest > 0 {
+		idle.add(c.define(int(s.page)+n, rest, s.state))
+	}
+	return c.define(int(s.page), n, inUse)
+}
+
+func (p *pages) free(s *span) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	budget := int(s.pages) + returnPages
+	p.merge(s, dirty)
+	for idle := &p.idle[dirty]; idle.pages > maxDirtyPages && budget > 0; {
+		if s = idle.fit(returnPages); s == nil {
+			s = idle.fit(1)
+		}
+		s = p.cut(s, min(budget, int(s.pages)))
+		budget -= int(s.pages)
+		if c := s.chunk(); !c.returned {
+			c.returned = true
+			forbidHugePages(c.addr().bytes(chunkBytes))
+		}
+		// A refusal only leaves the pages resident.
+		_ = unix.Madvise(s.start().bytes(s.bytes()), adviseReturn)
+		p.merge(s, clean)
+	}
+}
+
+// merge lists s as free, joined to any neighbours in the same state.
+func (p *pages) merge(s *span, state spanState) {
+	c, idle := s.chunk(), &p.idle[state]
+	from, to := int(s.page), int(s.page+s.pages)
+	if from > headerPages {
+		if left := c.spanAt(from - 1); left.state == state {
+			idle.remove(left)
+			from = int(left.page)
+		}
+	}
+	if to < chunkPages {
+		if right := c.spanAt(to); right.state == state {
+			idle.remove(right)
+			to += int(right.pages)
+		}
+	}
+	idle.add(c.define(from, to-from, state))
+}
+
+// grow maps a chunk and returns its one free span. Like Go's own heap, it ends
+// the process if the system has no memory left.
+func (p *pages) grow() *span {
+	mapped, err := unix.MmapPtr(-1, 0, nil, 2*chunkBytes, unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE)
+	if err != nil {
+		panic(fmt.Sprintf("arena: map chunk %d: %v", len(p.chunks), err))
+	}
+	start := Addr(uintptr(mapped))
+	c := chunkOf(start + chunkBytes - 1)
+	unmap(start, c.addr())
+	unmap(c.addr()+chunkBytes, start+2*chunkBytes)
+
+	huge := c.addr().bytes(chunkBytes)
+	if len(p.chunks) == 0 {
+		forbidHugePages(huge[:smallArenaBytes])
+		huge = huge[smallArenaBytes:]
+	}
+	preferHugePages(huge)
+
+	p.chunks = append(p.chunks, c)
+	s := c.define(headerPages, chunkPages-headerPages, clean)
+	p.idle[clean].add(s)
+	return s
+}
+
+func (p *pages) resident() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return int64(len(p.chunks)*chunkPages-p.idle[clean].pages) * pageBytes
+}
+
+func (p *pages) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle = [inUse]freeSpans{}
+	for _, c := range p.chunks {
+		unmap(c.addr(), c.addr()+chunkBytes)
+	}
+	p.chunks = nil
+}
+
+func unmap(from, to Addr) {
+	if from == to {
+		return
+	}
+	if err := unix.MunmapPtr(from.Pointer(), uintptr(to-from)); err != nil {
+		panic(fmt.Sprintf("arena: unmap %#x to %#x: %v", from, to, err))
+	}
+}
+
+func (a Addr) bytes(n int) []byte { return unsafe.Slice((*byte)(a.Pointer()), n) }

@@ -1,0 +1,128 @@
+// Package store holds one partition copy's keyspace in memory: strings, hashes,
+// sets, sorted sets, lists and their deadlines.
+//
+// An active copy changes it through a Tx, which takes effect at once, encodes its
+// effects as changes, and can be undone until they are saved. A replica changes
+// it through Apply. Either may take a Snapshot meanwhile.
+//
+// Keys and values live in an Arena, outside the Go heap, in reference-counted
+// blocks that never change while they are shared. So undo, snapshots and copies
+// hold references instead of bytes. Byte slices that a Tx or a Value returns
+// point into those blocks and must not be written to. They stay valid until the
+// Tx ends, even if their key is changed meanwhile, so they may be passed back to
+// any mutator. Arguments are copied.
+package store
+
+import "errors"
+
+// Limits that callers check before they write. Apply and Put refuse more.
+const (
+	MaxKeyBytes   = 64 << 10
+	MaxValueBytes = 16 << 20 // for a string, a list's element, or a member's name or value
+)
+
+// ErrWrongType reports a key that holds another type than the one asked for.
+var ErrWrongType = errors.New("key holds another type")
+
+// Store is one keyspace. It is not safe for concurrent use, and its Tx and
+// Snapshot count as part of it.
+type Store struct {
+	memory
+	keys     *table // nil once closed
+	snapshot *Snapshot
+	undo     undoLog
+	tx       Tx
+	arena    *Arena
+}
+
+// New returns an empty store. The seed keys its hash, so clients must not know it.
+// Stores with the same seed can continue each other's scans.
+func New(a *Arena, seed uint64) *Store {
+	s := &Store{arena: a, memory: memory{heap: a.blocks.NewHeap(), seed: seed}}
+	s.keys, s.tx.store = newTable(&s.memory), s
+	return s
+}
+
+// Close frees the store, or leaves that to Reclaim if it is large. An open snapshot stays good.
+func (s *Store) Close() {
+	if s.keys == nil {
+		return
+	}
+	s.tx.finishEdit()
+	s.releaseUndo(len(s.undo.steps))
+	s.releaseTable(s.keys)
+	s.keys = nil
+	s.abandonIfUnused()
+}
+
+func (s *Store) abandonIfUnused() {
+	if s.keys == nil && s.snapshot == nil {
+		s.arena.adopt(&s.memory)
+	}
+}
+
+// Len counts the keys, those that are due but not yet expired included.
+func (s *Store) Len() int { return s.keys.count }
+
+// Expiring counts the keys that have a deadline.
+func (s *Store) Expiring() int { return s.keys.expiring }
+
+// Bytes is the store's share of its arena's Used.
+func (s *Store) Bytes() int64 { return s.heap.Used() }
+
+// Reclaim frees a little of what was too large to free at once, here or in a
+// closed store. Writes do so too; call it on a timer for the sake of idle stores.
+func (s *Store) Reclaim() (more bool) {
+	if s.keys != nil && s.hasGarbage() {
+		s.reclaim(reclaimBytes)
+		return s.hasGarbage() || s.arena.hasOrphans.Load()
+	}
+	return s.arena.Reclaim()
+}
+
+func (s *Store) find(key []byte) position { return s.keys.find(keyHash(s.hash(key)), key) }
+
+// swap is table.swap, made safe for the snapshot.
+func (s *Store) swap(p position, key []byte, v Value) (old Value) {
+	if s.snapshot != nil {
+		s.snapshot.preserve(p, key)
+	}
+	return s.keys.swap(p, v)
+}
+
+// replace is swap without undo.
+func (s *Store) replace(p position, key []byte, v Value) {
+	if old := s.swap(p, key, v); old.Exists() {
+		s.release(old.entry)
+	}
+}
+
+// touch changes the deadline of the key at p.
+func (s *Store) touch(p position, key []byte, deadline int64) {
+	s.swap(p, key, Value{entry: p.value().entry, deadline: deadline})
+}
+
+// own returns the large collection at p, in an entry that nothing else shares.
+// If that takes a new entry, it calls replace to store it.
+func (s *Store) own(p position, key []byte, replace func(position, []byte, Value)) entry {
+	if s.snapshot != nil {
+		s.snapshot.preserve(p, key)
+	}
+	v := p.value()
+	if v.entry.header().refs > 1 {
+		v.entry = s.clone(v.entry, key)
+		replace(p, key, v)
+	}
+	return v.entry
+}
+
+// clone returns e's value under a key. A large collection's trees are shared, not copied.
+func (m *memory) clone(e entry, key []byte) entry {
+	c := m.newEntry(e.typ(), key, e.value())
+	if e.isLarge() {
+		c.header().shape |= shapeLarge
+		c.large().names.root.retain()
+		c.large().ranks.root.retain()
+	}
+	return c
+}

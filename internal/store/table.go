@@ -1,0 +1,208 @@
+package store
+
+import "cmp"
+
+const (
+	placeCount = 1 << 32
+	// mergeKeys is how few keys two sibling segments must have to become one.
+	mergeKeys = maxSlots / 4
+)
+
+// table maps keys to entries by extendible hashing. A directory, indexed by the
+// first bits of a key's place, leads to a segment of at most maxSlots. Segments
+// grow, split and merge one at a time, so no write moves more than a thousand
+// keys. And since each covers a run of places, a place is a cursor that stays
+// good whatever the table does meanwhile.
+//
+// The table owns one reference to each entry in it.
+type table struct {
+	directory []*segment // nil when there are no keys
+	depth     uint8      // the directory has 1<<depth elements
+	count     int
+	expiring  int
+	sweep     sweep
+	mem       *memory
+	refs      int
+}
+
+func newTable(m *memory) *table {
+	return &table{mem: m, refs: 1, sweep: sweep{soonest: never, next: never}}
+}
+
+func (t *table) segmentAt(place uint64) *segment { return t.directory[place>>(32-t.depth)] }
+
+// position is where a key is, or would go. It is good until the table next changes.
+type position struct {
+	hash    keyHash
+	segment *segment // nil if the table is empty
+	index   int
+}
+
+func (t *table) find(h keyHash, key []byte) position {
+	if t.directory == nil {
+		return position{hash: h}
+	}
+	g := t.segmentAt(uint64(h.place()))
+	return position{h, g, g.find(h, key)}
+}
+
+func (p position) value() Value {
+	if p.segment == nil {
+		return Value{}
+	}
+	return p.segment.slots()[p.index].value()
+}
+
+// swap stores v at p, or removes the key if v is missing. It takes over v's
+// reference, and hands over that of the value that it returns.
+func (t *table) swap(p position, v Value) (old Value) {
+	old = p.value()
+	switch {
+	case v.Exists() && old.Exists():
+		p.segment.slots()[p.index] = newSlot(p.hash, v)
+		if old.deadline == 0 || v.deadline < old.deadline {
+			p.segment.note(p.index, v.deadline)
+		}
+	case v.Exists():
+		t.insert(p, newSlot(p.hash, v))
+	case old.Exists():
+		t.remove(p)
+	}
+	if old.deadline != 0 {
+		t.expiring--
+	}
+	if v.deadline != 0 {
+		t.expiring++
+		t.sweep.note(v.deadline)
+	}
+	return old
+}
+
+func (t *table) insert(p position, s slot) {
+	t.count++
+	place := p.hash.place()
+	if g := p.segment; g != nil && !g.isFull() {
+		g.fill(p.index, s, place)
+		g.count++
+		return
+	}
+	t.makeRoom(uint64(place)).add(s, place)
+}
+
+// makeRoom returns the segment for a place, once it is not full.
+func (t *table) makeRoom(place uint64) *segment {
+	if t.directory == nil {
+		t.directory = []*segment{{}}
+		t.directory[0].reset(t.mem, 0)
+	}
+	for {
+		switch g := t.segmentAt(place); {
+		case !g.isFull():
+			return g
+		case g.size < maxSlots:
+			g.resize(t.mem, int(g.count)+1)
+		default:
+			t.split(g, place)
+		}
+	}
+}
+
+func (t *table) split(g *segment, place uint64) {
+	if g.depth == t.depth {
+		doubled := make([]*segment, 2*len(t.directory))
+		for i := range doubled {
+			doubled[i] = t.directory[i/2]
+		}
+		t.directory, t.depth = doubled, t.depth+1
+	}
+	bit := uint32(g.span() / 2)
+	var counts [2]int
+	for i, s := range g.slots() {
+		if s.tagged != 0 {
+			counts[min(g.places()[i]&bit, 1)]++
+		}
+	}
+	halves := [2]*segment{{depth: g.depth + 1}, {depth: g.depth + 1}}
+	for i, half := range halves {
+		half.reset(t.mem, counts[i])
+		t.link(half, place&^uint64(bit)|uint64(i)*uint64(bit))
+	}
+	g.drain(t.mem, halves, bit)
+}
+
+// link points the directory at g, for all the places that g covers around the given one.
+func (t *table) link(g *segment, place uint64) {
+	end, shift := g.end(place), 32-t.depth
+	for i := (end - g.span()) >> shift; i < end>>shift; i++ {
+		t.directory[i] = g
+	}
+}
+
+func (t *table) remove(p position) {
+	g, place := p.segment, uint64(p.hash.place())
+	g.remove(p.index)
+	t.count--
+	// Merging as far as possible leaves an empty table with a single segment.
+	for g.depth > 0 && g.count <= mergeKeys {
+		sibling := t.segmentAt(place ^ g.span())
+		if sibling.depth != g.depth || g.count+sibling.count > mergeKeys {
+			break
+		}
+		g.resize(t.mem, int(g.count+sibling.count))
+		sibling.drain(t.mem, [2]*segment{g}, 0)
+		g.depth--
+		t.link(g, place)
+	}
+	switch {
+	case t.count == 0:
+		t.mem.heap.Free(g.block)
+		t.directory, t.depth = nil, 0
+	case g.count < g.size/4:
+		g.resize(t.mem, int(g.count))
+	}
+}
+
+// dismantle frees one more piece of a table that nothing uses.
+func (t *table) dismantle() (more bool) {
+	if len(t.directory) == 0 {
+		return false
+	}
+	g := t.directory[0]
+	for g.size > 0 {
+		s := g.slots()[g.size-1]
+		if g.size--; s.tagged != 0 {
+			t.mem.release(s.entry())
+			return true
+		}
+	}
+	t.mem.heap.Free(g.block)
+	t.directory = t.directory[1<<(t.depth-g.depth):]
+	return true
+}
+
+// rangeEnd returns the end of a run of places that starts at from, holds about
+// count keys, and lies within one segment.
+func (t *table) rangeEnd(from uint64, count int) uint64 {
+	if t.directory == nil {
+		return placeCount
+	}
+	g := t.segmentAt(from)
+	if count >= int(g.count) {
+		return g.end(from)
+	}
+	return min(g.end(from), from+cmp.Or(g.span()*uint64(count)/uint64(g.count), 1))
+}
+
+// each visits the keys with from <= place < to. Visit must not change the table.
+func (t *table) each(from, to uint64, visit func(keyHash, Value)) {
+	for t.directory != nil && from < to {
+		g := t.segmentAt(from)
+		slots := g.slots()
+		for i, place := range g.places() {
+			if uint64(place)-from < to-from && slots[i].tagged != 0 {
+				visit(keyHash(place)<<32|keyHash(uint16(slots[i].tagged)), slots[i].value())
+			}
+		}
+		from = g.end(from)
+	}
+}
