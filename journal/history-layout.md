@@ -4,8 +4,8 @@ A node has one journal, so that one sync saves a batch from all its partitions. 
 partition's records, and the journal holds them shuffled among all the others. Something has to regroup them without
 slowing the journal's syncs, which every write waits for.
 
-We chose segments (D below). Of the layouts that can read one partition cheaply, they take the least CPU and disturb
-the journal least. They lose to a retained journal on the cost of writing, and to per-partition files on every read.
+We chose segments (D below). Of the layouts that can read one partition cheaply, they take the least CPU and, flat out,
+leave the journal the lowest commit p99. They lose to a retained journal on the cost of writing, and to per-partition files on every read.
 
 ## The options
 
@@ -117,7 +117,7 @@ Commits of 32 KiB, back to back, on a newly fallocated ring. All four ways wrote
 |  | later | 173 (190) | 338 (622) | 112 (129) |
 
 - **The lap matters most.** The first write to a fallocated block must also record that the block now holds data, which costs 1.6 to 2.1 times the
-  latency and about twice the CPU. So reusing a ring pays, and filling it with zeros once would spare a new node the slow lap. B never leaves its first lap.
+  latency and 1.6 to 2.0 times the CPU. So reusing a ring pays, and filling it with zeros once would spare a new node the slow lap. B never leaves its first lap.
 - **`O_DIRECT` wins less than one would guess.** It is clearly ahead only on the first lap. Later its medians are better, but the runs overlap.
 - **`O_DSYNC` saves a system call and no time.** This disk has no forced-unit-access writes, so both ways end in a cache flush. A disk that has them may differ.
 - **A commit costs about 85 µs of CPU, and more after a sleep:** paced, the journal and its driver took about 350 µs a commit. That is most of the
