@@ -11,6 +11,9 @@ import (
 // localCluster is where `baton up` listens by default.
 const localCluster = "127.0.0.1:7000-7003"
 
+// connectionSettings are the flags that may also come from the environment.
+var connectionSettings = []string{"addr", "user", "password-file", "tls", "tls-ca"}
+
 // connection is the flags of every command that talks to a cluster.
 type connection struct {
 	flags        *pflag.FlagSet
@@ -21,7 +24,7 @@ type connection struct {
 	tlsCA        settings.Path
 }
 
-// addConnectionFlags declares the flags. Call options or client once they are parsed.
+// addConnectionFlags declares the flags. Call options once they are parsed.
 func addConnectionFlags(flags *pflag.FlagSet) *connection {
 	c := &connection{flags: flags}
 	flags.Var(&c.addrs, "addr", "client addresses of some nodes (default "+localCluster+")")
@@ -34,7 +37,7 @@ func addConnectionFlags(flags *pflag.FlagSet) *connection {
 
 // options returns the addresses, credentials and TLS configuration.
 func (c *connection) options() (client.Options, error) {
-	if err := settings.FromEnv(c.flags, "addr", "user", "password-file", "tls", "tls-ca"); err != nil {
+	if err := settings.FromEnv(c.flags, connectionSettings...); err != nil {
 		return client.Options{}, err
 	}
 	if !c.flags.Changed("addr") {
@@ -48,9 +51,4 @@ func (c *connection) options() (client.Options, error) {
 		options.TLS, err = auth.ClientTLS(c.tlsCA.String())
 	}
 	return options, err
-}
-
-func (c *connection) client() (*client.Client, error) {
-	options, err := c.options()
-	return client.New(options), err
 }

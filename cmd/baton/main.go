@@ -7,9 +7,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"example.com/baton/internal/settings"
 )
 
 func main() {
@@ -25,6 +30,7 @@ func main() {
 }
 
 func newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:   "baton",
 		Short: "A partitioned key-value server with ordered change streams",
@@ -37,9 +43,48 @@ follow each partition's changes in order.`,
   baton status`,
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		Version:       version(),
+		PersistentPreRun: func(cmd *cobra.Command, _ []string) {
+			for _, name := range unknownVariables(cmd.Root(), os.Environ()) {
+				cmd.PrintErrf("baton: %q is no setting, and is ignored\n", name)
+			}
+		},
 	}
+	root.SetVersionTemplate(versionLine())
+	addGroup(root, "Running:", newUpCommand(), newServeCommand(), newInitCommand())
+	addGroup(root, "Watching:", newStatusCommand(), newFollowCommand())
+	addGroup(root, "Operating:", newDrainCommand(), newUndrainCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newRecoverCommand())
+	root.AddCommand(newBenchCommand(), newVersionCommand())
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return errors.Join(err, fmt.Errorf("see '%s --help'", cmd.CommandPath()))
 	})
 	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID, cmd.Flags().SortFlags = title, false
+		root.AddCommand(cmd)
+	}
+}
+
+// unknownVariables returns the BATON_* variables that no command reads. They are
+// not errors, because container platforms set some of their own.
+func unknownVariables(root *cobra.Command, environ []string) (unknown []string) {
+	known := map[string]bool{}
+	for _, name := range slices.Concat(settings.Secrets, connectionSettings) {
+		known[settings.EnvName(name)] = true
+	}
+	for _, cmd := range root.Commands() {
+		if cmd.Flags().Lookup("config") != nil {
+			cmd.Flags().VisitAll(func(f *pflag.Flag) { known[settings.EnvName(f.Name)] = true })
+		}
+	}
+	for _, entry := range environ {
+		if name, _, _ := strings.Cut(entry, "="); strings.HasPrefix(name, settings.EnvPrefix) && !known[name] {
+			unknown = append(unknown, name)
+		}
+	}
+	return unknown
 }

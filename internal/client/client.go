@@ -56,6 +56,9 @@ type Client struct {
 // New returns a client.
 func New(options Options) *Client { return &Client{options: options} }
 
+// Addrs returns the addresses that the client was given.
+func (c *Client) Addrs() []string { return c.options.Addrs }
+
 // At returns a client with the same credentials that talks to one node only.
 func (c *Client) At(addr string) *Client {
 	options := c.options

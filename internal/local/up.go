@@ -97,7 +97,8 @@ func (s *Settings) args(i int) []string {
 	// Defaults are passed too, to replace what a node remembers of an earlier run.
 	s.nodeFlags.VisitAll(func(f *pflag.Flag) {
 		secret, isFile := strings.CutSuffix(f.Name, "-file")
-		if f.Value.String() != "" || !isFile || !slices.Contains(settings.Secrets, secret) {
+		inEnv := isFile && slices.Contains(settings.Secrets, secret) && os.Getenv(settings.EnvName(secret)) != ""
+		if f.Value.String() != "" || !inEnv {
 			args = append(args, "--"+f.Name+"="+f.Value.String())
 		}
 	})

@@ -1,0 +1,22 @@
+package serve
+
+import (
+	"errors"
+
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/node"
+	"example.com/baton/internal/web"
+)
+
+// runningNode is what this package needs of a node.Node.
+type runningNode interface {
+	web.Node
+	Failed() <-chan error
+	Stop()
+}
+
+type startFunc func(h host.Host, cfg node.Config, clients, peers host.Listener) (runningNode, error)
+
+func startNode(h host.Host, cfg node.Config, clients, peers host.Listener) (runningNode, error) {
+	return nil, errors.New("this build has no node.Start") // return node.Start(h, cfg, clients, peers)
+}
