@@ -17,6 +17,9 @@ type Event struct {
 	Reason Reason
 	// Resume is the position to store along with the event's effects.
 	Resume Position
+	// Token is a named consumer's claim on the partition. Later claims have higher ones, so a
+	// sink that processes share can refuse the late writes of one that was deposed.
+	Token uint64
 }
 
 // Kind tells events apart.

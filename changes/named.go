@@ -101,8 +101,8 @@ func (g *group) listed(reply any, refused error) error {
 		case s == nil && g.share[p]:
 			s = &stream{c: g.c, partition: p}
 			g.c.streams[p] = s
-			s.submit(call(p, s.claimed, "CHANGES.CLAIM", strconv.Itoa(p), g.c.r.cfg.Name))
-		case s != nil && s.token == "" && !g.share[p]:
+			s.submit(call(p, s.claimAnswered, "CHANGES.CLAIM", strconv.Itoa(p), g.c.r.cfg.Name))
+		case s != nil && !s.claimed && !g.share[p]:
 			s.depose()
 		}
 	}
@@ -125,12 +125,12 @@ func call(partition int, answered func(any, error) error, args ...string) *reque
 	return &request{partition: partition, command: func() []string { return args }, answered: answered}
 }
 
-func (s *stream) claimed(reply any, refused error) error {
+func (s *stream) claimAnswered(reply any, refused error) error {
 	if refused != nil {
 		return fmt.Errorf("claim partition %d: %w", s.partition, refused)
 	}
 	f := fieldsOf(reply)
-	s.token = strconv.FormatUint(f.natural("token"), 10)
+	s.claimed, s.token = true, f.natural("token")
 	pos, stored := Position{History: s.c.r.history}, f.values["seq"] != nil
 	if stored {
 		pos.Branch, pos.Seq = f.id("branch"), f.natural("seq")
@@ -174,7 +174,7 @@ func (s *stream) commit(stored func()) *request {
 			stored()
 		}
 		return nil
-	}, "CHANGES.COMMIT", strconv.Itoa(s.partition), s.c.r.cfg.Name, s.token, pos.Branch.String(), strconv.FormatUint(pos.Seq, 10))
+	}, "CHANGES.COMMIT", strconv.Itoa(s.partition), s.c.r.cfg.Name, decimal(s.token), pos.Branch.String(), decimal(pos.Seq))
 }
 
 // depose stops following the partition, and withdraws its events that Poll has not returned.
@@ -185,13 +185,13 @@ func (s *stream) depose() {
 	}
 	c.streams[s.partition] = nil
 	c.r.cancel(s.request)
-	if s.token == "" {
+	if !s.claimed {
 		return
 	}
 	c.queue = slices.DeleteFunc(c.queue, func(e Event) bool { return e.Partition == s.partition })
 	c.queue = append(c.queue, Event{
 		Partition: s.partition, Kind: KindEnd, Reason: Deposed,
-		Branch: s.delivered.Branch, Seq: s.delivered.Seq, Resume: s.delivered,
+		Branch: s.delivered.Branch, Seq: s.delivered.Seq, Resume: s.delivered, Token: s.token,
 	})
 }
 

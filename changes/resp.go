@@ -181,6 +181,8 @@ func (r *reader) value(depth int) any {
 	return nil
 }
 
+func decimal(n uint64) string { return strconv.FormatUint(n, 10) }
+
 func appendCommand(b []byte, args ...string) []byte {
 	b = append(strconv.AppendInt(append(b, '*'), int64(len(args)), 10), "\r\n"...)
 	for _, arg := range args {

@@ -26,7 +26,8 @@ type stream struct {
 	target   uint64 // for Config.UntilNow: the lowest saved sequence that an OPEN has reported
 	finished bool
 
-	token       string // of a named consumer's claim
+	claimed     bool // by a named consumer
+	token       uint64
 	uncommitted bool
 }
 
@@ -65,9 +66,9 @@ func (s *stream) openCommand() []string {
 	case pos.Seq == 0:
 		args = append(args, "START")
 	default:
-		args = append(args, "FROM", pos.History.String(), pos.Branch.String(), strconv.FormatUint(pos.Seq, 10))
+		args = append(args, "FROM", pos.History.String(), pos.Branch.String(), decimal(pos.Seq))
 		for _, f := range pos.Known {
-			args = append(args, "KNOWN", f.Branch.String(), strconv.FormatUint(f.Seq, 10))
+			args = append(args, "KNOWN", f.Branch.String(), decimal(f.Seq))
 		}
 	}
 	if cfg.Resync {
@@ -77,7 +78,7 @@ func (s *stream) openCommand() []string {
 		args = append(args, "PREFIX", prefix)
 	}
 	if cfg.Name != "" {
-		args = append(args, "OWNER", cfg.Name, s.token)
+		args = append(args, "OWNER", cfg.Name, decimal(s.token))
 	}
 	return args
 }
@@ -160,7 +161,7 @@ func (s *stream) enqueue(e *Event) {
 		s.fetched = s.at(e.Branch, e.Seq)
 	}
 	s.inSnapshot = e.Kind == KindSnapshotBegin || e.Kind == KindSnapshot
-	e.Resume = s.fetched
+	e.Resume, e.Token = s.fetched, s.token
 	s.c.queue = append(s.c.queue, *e)
 }
 

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	saveEvery   = 250 * time.Millisecond
-	lastSaveMax = 5 * time.Second
+	saveEvery       = 250 * time.Millisecond
+	saveTimeout     = 500 * time.Millisecond
+	lastSaveTimeout = 5 * time.Second
 )
 
 // Options holds the command's flags.
@@ -48,15 +49,18 @@ func Run(ctx context.Context, opts Options, stdout io.Writer) error {
 	}
 	defer consumer.Close()
 
-	f := follower{opts: opts, consumer: consumer, out: bufio.NewWriterSize(stdout, 256<<10), format: appendText}
+	f := follower{opts: opts, consumer: consumer, out: bufio.NewWriterSize(stdout, 256<<10), format: appendText, unsaved: true}
 	if opts.JSON {
 		f.format = appendJSON
 	}
-	err = unlessStopped(ctx, f.run(ctx))
+	err = f.run(ctx)
 	if f.unflushed {
 		return err
 	}
-	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastSaveMax)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastSaveTimeout)
 	defer cancel()
 	if saveErr := f.save(last); err == nil {
 		err = saveErr
@@ -78,44 +82,42 @@ type follower struct {
 	// format appends one line: that of a change, or of the event itself if the change is nil.
 	format    func([]byte, *changes.Event, *changes.Change) []byte
 	unflushed bool // the consumer's positions are ahead of the output
+	unsaved   bool // they are ahead of the file or the last commit
 }
 
 // run saves before it prints anything, which fixes "now" and finds an unwritable file early.
 func (f *follower) run(ctx context.Context) error {
-	for moved := true; ctx.Err() == nil; {
-		if moved {
-			if err := f.save(ctx); err != nil {
-				return err
-			}
+	for ctx.Err() == nil {
+		// A partition that is down must not hold up the output of the rest, so Commit is cut short.
+		if err := within(ctx, saveTimeout, f.save); err != nil {
+			return err
 		}
-		round, cancel := context.WithTimeout(ctx, saveEvery)
-		var err error
-		moved, err = f.printUntil(round)
-		err = unlessStopped(round, err)
-		cancel()
-		if errors.Is(err, io.EOF) && !f.unflushed {
-			return nil
-		}
-		if err != nil {
+		if err := within(ctx, saveEvery, f.printAll); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// printUntil prints events until there is an error, which is usually that ctx has ended.
-func (f *follower) printUntil(ctx context.Context) (moved bool, _ error) {
-	for ; ; moved = true {
+// within runs f for at most limit. Running out of time is no error.
+func within(ctx context.Context, limit time.Duration, f func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return unlessStopped(ctx, f(ctx))
+}
+
+func (f *follower) printAll(ctx context.Context) error {
+	for {
 		events, err := f.consumer.Poll(ctx)
 		if err != nil {
-			return moved, err
+			return err
 		}
-		f.unflushed = true
+		f.unsaved, f.unflushed = true, true
 		for i := range events {
 			f.print(&events[i])
 		}
 		if err := f.out.Flush(); err != nil {
-			return moved, fmt.Errorf("write the output: %w", err)
+			return fmt.Errorf("write the output: %w", err)
 		}
 		f.unflushed = false
 	}
@@ -131,12 +133,16 @@ func (f *follower) print(e *changes.Event) {
 	}
 }
 
-func (f *follower) save(ctx context.Context) error {
+func (f *follower) save(ctx context.Context) (err error) {
 	switch {
+	case !f.unsaved:
 	case f.opts.Name != "":
-		return f.consumer.Commit(ctx)
+		if err = f.consumer.Commit(ctx); err != nil {
+			err = fmt.Errorf("commit the positions: %w", err)
+		}
 	case f.opts.PositionFile != "":
-		return writePositions(f.opts.PositionFile, f.consumer.Positions())
+		err = writePositions(f.opts.PositionFile, f.consumer.Positions())
 	}
-	return nil
+	f.unsaved = err != nil
+	return err
 }

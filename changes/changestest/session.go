@@ -1,0 +1,189 @@
+package changestest
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/baton/changes"
+)
+
+const slotCount = 16384
+
+// A session is one connection. The cluster's mutex guards it.
+type session struct {
+	*Cluster
+	node    int
+	authed  bool
+	closed  bool
+	backlog [][]string
+	streams map[int]*stream
+}
+
+func (c *Cluster) accept(node int) {
+	for n := c.nodes[node]; ; {
+		conn, err := n.listener.Accept()
+		if err != nil {
+			return
+		}
+		c.update(func() {
+			if n.conns[conn] = true; n.dead {
+				conn.Close()
+			}
+		})
+		if c.opts.TLS != nil {
+			conn = tls.Server(conn, c.opts.TLS)
+		}
+		s := &session{Cluster: c, node: node, authed: c.opts.Password == "", streams: map[int]*stream{}}
+		c.workers.Go(func() { s.listen(conn) })
+		c.workers.Go(func() { s.serve(conn) })
+	}
+}
+
+func (s *session) listen(conn net.Conn) {
+	defer s.update(func() { s.closed = true })
+	for in := bufio.NewReader(conn); ; {
+		args, err := readCommand(in)
+		if err != nil {
+			return
+		}
+		s.update(func() { s.backlog = append(s.backlog, args) })
+	}
+}
+
+func (s *session) serve(conn net.Conn) {
+	defer conn.Close()
+	var out []byte
+	for {
+		reply, open := s.next()
+		if !open {
+			return
+		}
+		out = appendReply(out[:0], reply)
+		if _, err := conn.Write(out); err != nil {
+			return
+		}
+	}
+}
+
+func (s *session) next() (reply any, open bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.await(func() bool { return len(s.backlog) > 0 }) {
+		return nil, false
+	}
+	args := s.backlog[0]
+	s.backlog = s.backlog[1:]
+	return s.run(strings.ToUpper(args[0]), args[1:]), true
+}
+
+// await waits until the node is not frozen and ready is true. It returns false on a hang-up.
+func (s *session) await(ready func() bool) bool {
+	for !s.closed && (s.nodes[s.node].frozen || !ready()) {
+		s.changed.Wait()
+	}
+	return !s.closed
+}
+
+func (s *session) run(command string, args []string) any {
+	s.calls[command]++
+	if command == "AUTH" {
+		if s.authed = args[len(args)-1] == s.opts.Password; !s.authed {
+			return refusal("WRONGPASS invalid username-password pair")
+		}
+		return "OK"
+	}
+	if !s.authed {
+		return refusal("NOAUTH Authentication required.")
+	}
+	switch command {
+	case "CLUSTER":
+		return s.slots()
+	case "CHANGES.INFO":
+		return []any{"history", s.history, "partitions", len(s.partitions)}
+	case "CHANGES.READ":
+		return s.read(args)
+	case "CHANGES.CLOSE":
+		open := s.streams[int(number(args[0]))] != nil
+		delete(s.streams, int(number(args[0])))
+		return open
+	case "CHANGES.MEMBERS":
+		return s.routed(0, func(*partition) any { return s.announce(args[0], args[1], number(args[2])) })
+	case "CHANGES.OPEN":
+		return s.routed(int(number(args[0])), func(p *partition) any { return s.open(p, args) })
+	case "CHANGES.CLAIM", "CHANGES.COMMIT", "CHANGES.FORGET":
+		return s.routed(int(number(args[0])), func(p *partition) any { return s.control(p, command, args[1], args[2:]) })
+	}
+	return refusal("ERR unknown command")
+}
+
+func (s *session) routed(index int, f func(*partition) any) any {
+	p := s.partitions[index]
+	if p.active != s.node {
+		return refusal(fmt.Sprintf("MOVED %d %s", index*slotCount/len(s.partitions), s.addrs[p.active]))
+	}
+	return f(p)
+}
+
+func (s *session) slots() (ranges []any) {
+	actives := s.nodes[s.node].oldMap
+	if actives == nil {
+		actives = s.actives()
+	}
+	width := slotCount / len(actives)
+	for p, active := range actives {
+		addr := netip.MustParseAddrPort(s.addrs[active])
+		ranges = append(ranges, []any{p * width, (p+1)*width - 1, []any{addr.Addr(), int(addr.Port()), fmt.Sprintf("%040x", active)}})
+	}
+	return ranges
+}
+
+func (s *session) announce(name, member string, lifeMs uint64) (live []any) {
+	if s.members[name] == nil {
+		s.members[name] = map[string]time.Time{}
+	}
+	now := time.Now()
+	s.members[name][member] = now.Add(time.Duration(lifeMs) * time.Millisecond)
+	for _, member := range slices.Sorted(maps.Keys(s.members[name])) {
+		if s.members[name][member].After(now) {
+			live = append(live, member)
+		}
+	}
+	return live
+}
+
+func (s *session) control(p *partition, command, name string, args []string) any {
+	defer s.changed.Broadcast()
+	switch command {
+	case "CHANGES.FORGET":
+		delete(p.named, name)
+	case "CHANGES.COMMIT":
+		if !p.owns(name, number(args[0])) {
+			return deposed
+		}
+		p.named[name].position, p.named[name].rewound = &changes.Fork{Branch: id(args[1]), Seq: number(args[2])}, false
+	default:
+		if p.named[name] == nil {
+			p.named[name] = &named{}
+		}
+		n := p.named[name]
+		s.tokens++
+		if n.token = s.tokens; n.position == nil {
+			return []any{"token", n.token, "branch", nil, "seq", nil, "rewound", false}
+		}
+		return []any{"token", n.token, "branch", n.position.Branch, "seq", n.position.Seq, "rewound", n.rewound}
+	}
+	return "OK"
+}
+
+const deposed refusal = "DEPOSED the consumer has another owner"
+
+func (p *partition) owns(name string, token uint64) bool {
+	return p.named[name] != nil && p.named[name].token == token
+}

@@ -1,0 +1,113 @@
+package changes_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"example.com/baton/changes"
+	"example.com/baton/changes/changestest"
+)
+
+var faults = map[string]func(*changestest.Cluster){
+	"handover":       func(*changestest.Cluster) {},
+	"killed":         func(c *changestest.Cluster) { c.Kill(0) },
+	"frozen":         func(c *changestest.Cluster) { c.Freeze(0, true) },
+	"frozen+old-map": func(c *changestest.Cluster) { c.Freeze(0, true); c.KeepOldMap(1) },
+}
+
+// failOver strikes node 0, which is the only seed, and moves its partitions after a while. It
+// returns the time from the move until they have all delivered a new change.
+func failOver(t testing.TB, partitions int, fault func(*changestest.Cluster), detection time.Duration) time.Duration {
+	const nodes = 4
+	cluster := newCluster(t, nodes, partitions)
+	s := follow(t, cluster, changes.Config{From: changes.Now})
+	defer s.Close()
+	fault(cluster)
+	time.Sleep(detection)
+	moved := time.Now()
+	for p := 0; p < partitions; p += nodes {
+		cluster.Move(p, 2+p/nodes%2)
+		write(cluster, p, "after")
+	}
+	s.until(func() bool { return len(s.keys) == partitions/nodes })
+	waited := time.Since(moved)
+	for p := range s.keys {
+		s.expect(p, "after")
+	}
+	return waited
+}
+
+func TestFailover(t *testing.T) {
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			// Beyond this, the map was not what moved the streams: the connection timed out.
+			if waited := failOver(t, 16, fault, 100*time.Millisecond); waited > 4*time.Second {
+				t.Errorf("waited %v", waited)
+			}
+		})
+	}
+}
+
+func BenchmarkFailover(b *testing.B) {
+	for name, fault := range faults {
+		b.Run(name, func(b *testing.B) {
+			var waits []time.Duration
+			for b.Loop() {
+				waits = append(waits, failOver(b, 1024, fault, 200*time.Millisecond+rand.N(100*time.Millisecond)))
+			}
+			slices.Sort(waits)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "median-ms")
+			b.ReportMetric(waits[len(waits)-1].Seconds()*1000, "max-ms")
+		})
+	}
+}
+
+func TestSilenceAloneMovesNothing(t *testing.T) {
+	cluster := newCluster(t, 2, 2)
+	s := follow(t, cluster, changes.Config{From: changes.Now})
+	cluster.Freeze(0, true)
+	for ctx := patient(t); cluster.Calls("CLUSTER") < 5 && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	cluster.Freeze(0, false)
+	write(cluster, 0, "a")
+	s.expect(0, "a")
+	if maps, opens := cluster.Calls("CLUSTER"), cluster.Calls("CHANGES.OPEN"); maps < 5 || opens != 2 {
+		t.Errorf("%d map reads and %d opens", maps, opens)
+	}
+}
+
+func TestEveryChangeOnceUnderChurn(t *testing.T) {
+	const nodes, partitions, each = 3, 8, 400
+	cluster := newCluster(t, nodes, partitions)
+	s := follow(t, cluster, changes.Config{})
+	var want []string
+	for i := range each {
+		want = append(want, strconv.Itoa(i))
+	}
+	go func() {
+		random := rand.New(rand.NewPCG(1, 2))
+		for _, key := range want {
+			for p := range partitions {
+				write(cluster, p, key)
+			}
+			switch node := random.IntN(nodes); random.IntN(20) {
+			case 0:
+				cluster.Disconnect(node)
+			case 1:
+				cluster.Freeze(node, true)
+				time.AfterFunc(150*time.Millisecond, func() { cluster.Freeze(node, false) })
+			case 2, 3, 4, 5, 6, 7:
+				cluster.Move(random.IntN(partitions), node)
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	}()
+	for p := range partitions {
+		s.expect(p, want...)
+	}
+}

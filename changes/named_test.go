@@ -1,0 +1,139 @@
+package changes_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"example.com/baton/changes"
+)
+
+func TestCommitAndForget(t *testing.T) {
+	cluster := newCluster(t, 2, 4)
+	cfg := changes.Config{Addrs: cluster.Addrs(), Name: "n", UntilNow: true}
+	run := func(commit bool, want ...string) {
+		t.Helper()
+		s := follow(t, cluster, cfg).drain()
+		s.expect(1, want...)
+		if commit {
+			s.commit()
+		}
+		s.Close()
+	}
+	write(cluster, 1, "a")
+	run(true, "a")
+	write(cluster, 1, "b")
+	run(false, "b")
+	run(true, "b")
+	run(true)
+	if err := changes.Forget(patient(t), cfg); err != nil {
+		t.Fatal(err)
+	}
+	run(true, "a", "b")
+}
+
+func TestSuccessorKeepsTheFirstNow(t *testing.T) {
+	cluster := newCluster(t, 2, 4)
+	write(cluster, 1, "before")
+	follow(t, cluster, changes.Config{Name: "n", From: changes.Now}).Close()
+	write(cluster, 1, "a")
+	follow(t, cluster, changes.Config{Name: "n", From: changes.Now, UntilNow: true}).drain().expect(1, "a")
+}
+
+func TestCommitWaitsOutAFailover(t *testing.T) {
+	cluster := newCluster(t, 2, 2)
+	write(cluster, 0, "a")
+	s := follow(t, cluster, changes.Config{Name: "n"})
+	s.expect(0, "a")
+	cluster.Freeze(0, true)
+	time.AfterFunc(100*time.Millisecond, func() { cluster.Move(0, 1) })
+	s.commit()
+	s.Close()
+	follow(t, cluster, changes.Config{Addrs: cluster.Addrs(), Name: "n", UntilNow: true}).drain().expect(0)
+}
+
+func TestProcessesShareAndTheDeposedCannotCommit(t *testing.T) {
+	const partitions = 64
+	cluster := newCluster(t, 2, partitions)
+	cfg := changes.Config{Name: "n"}
+	for p := range partitions {
+		write(cluster, p, "a")
+	}
+	first := follow(t, cluster, cfg)
+	first.until(func() bool { return len(first.keys) == partitions })
+
+	second := follow(t, cluster, changes.Config{Name: "n", From: changes.Now}) // returns with its share claimed
+	taken := second.Positions()
+	if len(taken) == 0 || len(taken) == partitions {
+		t.Fatalf("the second process took %d partitions", len(taken))
+	}
+	first.commit()
+	first.until(func() bool { return first.count(changes.KindEnd, changes.Deposed) == len(taken) })
+	for p := range partitions {
+		write(cluster, p, "b")
+	}
+	for p := range partitions {
+		if _, moved := taken[p]; moved {
+			second.expect(p, "a", "b")
+		} else {
+			first.expect(p, "a", "b")
+		}
+	}
+	for p := range taken {
+		first.expect(p, "a")
+	}
+	second.Close() // without a commit, so the positions are still those from before "a"
+	for p := range taken {
+		first.expect(p, "a", "a", "b")
+	}
+}
+
+func TestUntilNowOutwaitsADeadPredecessor(t *testing.T) {
+	const partitions = 64
+	cluster := newCluster(t, 1, partitions)
+	for p := range partitions {
+		write(cluster, p, "a")
+	}
+	dead, err := net.Dial("tcp", cluster.Addrs()[0])
+	if err == nil {
+		defer dead.Close()
+		io.WriteString(dead, "*4\r\n$15\r\nCHANGES.MEMBERS\r\n$1\r\nn\r\n$4\r\ndead\r\n$4\r\n1000\r\n")
+		_, err = dead.Read(make([]byte, 64))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s := follow(t, cluster, changes.Config{Name: "n", UntilNow: true}).drain(); len(s.keys) != partitions {
+		t.Errorf("stopped after %d partitions", len(s.keys))
+	}
+}
+
+func TestRewoundIsARollback(t *testing.T) {
+	for resync, wantSeq := range map[bool]uint64{false: 1, true: 0} {
+		cluster := newCluster(t, 1, 1)
+		write(cluster, 0, "a", "lost")
+		cfg := changes.Config{Name: "n", UntilNow: true, Resync: resync}
+		s := follow(t, cluster, cfg).drain()
+		s.commit()
+		s.Close()
+		cluster.Rewind(0, 1)
+
+		s = follow(t, cluster, cfg).drain()
+		if e := s.others[0]; e.Reason != changes.Rewound || e.Seq != wantSeq || len(s.keys[0]) != int(1-wantSeq) {
+			t.Errorf("resync %v: got %+v and %v", resync, e, s.keys)
+		}
+		s.commit()
+		s.Close()
+		if s = follow(t, cluster, cfg).drain(); len(s.others) > 0 {
+			t.Errorf("resync %v: after a commit, got %+v", resync, s.others)
+		}
+	}
+}
+
+func TestCommitNeedsAName(t *testing.T) {
+	if follow(t, newCluster(t, 1, 1), changes.Config{}).Commit(context.Background()) == nil {
+		t.Error("no error")
+	}
+}
