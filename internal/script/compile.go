@@ -1,0 +1,134 @@
+package script
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+	"github.com/yuin/gopher-lua/parse"
+)
+
+// MaxSourceBytes bounds a script.
+const MaxSourceBytes = 256 << 10
+
+// The compiler takes time in the square of a tree's depth, and searches a list for each
+// constant. These bounds keep the worst script to a fraction of a second.
+const (
+	maxDepth          = 400
+	maxConstantSearch = 50_000_000
+)
+
+const chunkName = "user_script"
+
+// compile's errors are worded as Redis's, to follow "ERR ".
+func compile(source []byte) (*Script, error) {
+	if len(source) > MaxSourceBytes {
+		return nil, errors.New("script is longer than 256 KiB")
+	}
+	s := &Script{sourceBytes: len(source)}
+	body, err := s.cutShebang(source)
+	if err != nil {
+		return nil, err
+	}
+	if s.proto, err = compileBody(body); err != nil {
+		return nil, refusal("Error compiling script (new function): " + err.Error())
+	}
+	return s, nil
+}
+
+func compileBody(body []byte) (proto *lua.FunctionProto, err error) {
+	defer func() {
+		// The library panics on some scripts that pass its own limits.
+		if r := recover(); r != nil {
+			err = fmt.Errorf("%s: %v", chunkName, r)
+		}
+	}()
+	chunk, err := parse.Parse(bytes.NewReader(body), chunkName)
+	if syntax := (*parse.Error)(nil); errors.As(err, &syntax) {
+		if syntax.Pos.Line == parse.EOF {
+			syntax.Pos.Line, syntax.Token = 1+bytes.Count(body, []byte("\n")), "<eof>"
+		}
+		return nil, fmt.Errorf("%s:%d: %s near '%.80s'", chunkName, syntax.Pos.Line, syntax.Message, syntax.Token)
+	} else if err != nil {
+		return nil, err
+	}
+	shape := shape{distinct: map[string]bool{}}
+	if !shape.measure(reflect.ValueOf(chunk), 0) || shape.constants*len(shape.distinct) > maxConstantSearch {
+		return nil, errors.New(chunkName + ": script is nested too deeply or has too many constants")
+	}
+	return lua.Compile(chunk, chunkName)
+}
+
+// shape counts the names and literals in a syntax tree.
+type shape struct {
+	constants int
+	distinct  map[string]bool
+}
+
+// measure reports whether the tree is within maxDepth.
+func (s *shape) measure(v reflect.Value, depth int) bool {
+	switch v.Kind() {
+	case reflect.String:
+		s.constants++
+		s.distinct[v.String()] = true
+	case reflect.Interface:
+		return depth < maxDepth && s.measure(v.Elem(), depth+1)
+	case reflect.Pointer:
+		return s.measure(v.Elem(), depth)
+	case reflect.Slice:
+		for i := range v.Len() {
+			if !s.measure(v.Index(i), depth) {
+				return false
+			}
+		}
+	case reflect.Struct:
+		for i := range v.NumField() {
+			if !s.measure(v.Field(i), depth) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// cutShebang reads a first line such as "#!lua flags=no-writes", and leaves its line break.
+func (s *Script) cutShebang(source []byte) (body []byte, err error) {
+	if !bytes.HasPrefix(source, []byte("#!")) {
+		return source, nil
+	}
+	end := bytes.IndexByte(source, '\n')
+	if end < 0 {
+		return nil, refusal("Invalid script shebang")
+	}
+	words := strings.Fields(string(source[:end]))
+	if words[0] != "#!lua" {
+		return nil, refusal("Unexpected engine in script shebang: " + words[0])
+	}
+	for _, word := range words[1:] {
+		flags, ok := strings.CutPrefix(word, "flags=")
+		if !ok {
+			return nil, refusal("Unknown lua shebang option: " + word)
+		}
+		for _, flag := range strings.FieldsFunc(flags, func(r rune) bool { return r == ',' }) {
+			switch flag {
+			case "no-writes":
+				s.NoWrites = true
+			case "allow-oom", "allow-stale", "allow-cross-slot-keys": // what they permit still fails, each with its own error
+			case "no-cluster":
+				return nil, refusal("Can not run script on cluster, 'no-cluster' flag is set.")
+			default:
+				return nil, refusal("Unexpected flag in script shebang: " + flag)
+			}
+		}
+	}
+	s.DeclaresWrites = !s.NoWrites
+	return source[end:], nil
+}
+
+// refusal is an error in Redis's words.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
