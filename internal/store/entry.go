@@ -53,9 +53,20 @@ func (e entry) item() Item {
 	return Item{Name: b[:k:k], Value: b[k : k+v : k+v]}
 }
 
+func (e entry) size() int {
+	h := e.header()
+	if h.shape&shapeLong != 0 {
+		return longHeaderBytes + int(h.keyBytes+h.valueBytes)
+	}
+	return shortHeaderBytes + int(h.shape>>keyShift&maxShortKey+h.shape>>valueShift)
+}
+
 func (e entry) key() []byte { return e.item().Name }
 
 func (e entry) value() []byte { return e.item().Value }
+
+// prefetch asks for the whole of a typical entry at once, instead of its header and then the rest.
+func (e entry) prefetch() { arena.Prefetch(arena.Addr(e), 320) }
 
 func (e entry) retain() entry {
 	e.header().refs++

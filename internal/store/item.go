@@ -45,13 +45,24 @@ func uvarintBytes(n int) int { return (bits.Len(uint(n|1)) + 6) / 7 }
 
 // cutItem splits off the first item of a run that has passed checkItems.
 func cutItem(run []byte, t record.Type) (it Item, rest []byte) {
-	n, size := binary.Uvarint(run)
-	it.Name, rest = run[size:][:n:n], run[size+int(n):]
-	if t != record.List {
-		n, size = binary.Uvarint(rest)
-		it.Value, rest = rest[size:][:n-1:n-1], rest[size+int(n)-1:]
+	n, at := lengthAt(run, 0)
+	end := at + n
+	if it.Name = run[at:end:end]; t != record.List {
+		n, at = lengthAt(run, end)
+		end = at + n - 1
+		it.Value = run[at:end:end]
 	}
-	return it, rest
+	return it, run[end:]
+}
+
+// lengthAt decodes a uvarint that is known to be good, and returns the offset after it.
+func lengthAt(run []byte, at int) (n, next int) {
+	for shift := 0; ; shift += 7 {
+		b := run[at]
+		if n, at = n|int(b&0x7f)<<(shift&63), at+1; b < 0x80 {
+			return n, at
+		}
+	}
 }
 
 // skipItems returns what follows the first n items of a run.

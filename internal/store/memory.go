@@ -35,10 +35,11 @@ func (a *Arena) Used() int64 { return a.blocks.Used() }
 // Resident is Used plus the free space that has not gone back to the system.
 func (a *Arena) Resident() int64 { return a.blocks.Resident() }
 
-// Reclaim frees a little of what closed stores left behind. Store.Reclaim calls it too.
+// Reclaim frees a little of what closed stores left behind, or else returns a
+// little free memory to the system. Store.Reclaim calls it too.
 func (a *Arena) Reclaim() (more bool) {
 	if !a.hasOrphans.Load() {
-		return false
+		return a.blocks.Trim()
 	}
 	var m *memory
 	a.mu.Lock()
@@ -50,7 +51,7 @@ func (a *Arena) Reclaim() (more bool) {
 	if m != nil {
 		a.adopt(m)
 	}
-	return a.hasOrphans.Load()
+	return true
 }
 
 // adopt frees some of the garbage of a store that nothing uses, and keeps the rest for later.
@@ -92,7 +93,7 @@ func (m *memory) release(e entry) {
 		m.releaseNode(e.large().names.root)
 		m.releaseNode(e.large().ranks.root)
 	}
-	m.heap.Free(arena.Addr(e))
+	m.heap.Free(arena.Addr(e), e.size())
 }
 
 func (m *memory) releaseNode(n node) {
@@ -135,5 +136,5 @@ func (m *memory) reclaimFromNode() {
 		return
 	}
 	m.deadNodes = m.deadNodes[:last]
-	m.heap.Free(arena.Addr(n))
+	m.freeNode(n.body())
 }

@@ -55,8 +55,8 @@ type segment struct {
 
 // reset gives g new, empty slots, with room for count keys and some more.
 func (g *segment) reset(m *memory, count int) {
-	size := min(max(count*10/7, minSlots), maxSlots)
-	size = min(arena.Round(size*slotBytes)/slotBytes, maxSlots)
+	size := min(max(count*4/3+2, minSlots), maxSlots)
+	size = min(arena.Round(size*slotBytes)/slotBytes, maxSlots) // use the whole block
 	*g = segment{block: m.heap.Alloc(size * slotBytes), size: uint16(size), depth: g.depth, soonest: never}
 	for i := range g.groups {
 		g.groups[i] = never
@@ -64,10 +64,12 @@ func (g *segment) reset(m *memory, count int) {
 	clear(g.slots())
 }
 
-func (g *segment) slots() []slot { return (*[maxSlots]slot)(g.block.Pointer())[:g.size] }
+func (g *segment) free(m *memory) { m.heap.Free(g.block, int(g.size)*slotBytes) }
+
+func (g *segment) slots() []slot { return unsafe.Slice((*slot)(g.block.Pointer()), g.size) }
 
 func (g *segment) places() []uint32 {
-	return (*[maxSlots]uint32)((g.block + arena.Addr(g.size)*arena.Addr(unsafe.Sizeof(slot{}))).Pointer())[:g.size]
+	return unsafe.Slice((*uint32)(unsafe.Add(g.block.Pointer(), uintptr(g.size)*unsafe.Sizeof(slot{}))), g.size)
 }
 
 func (g *segment) isFull() bool { return int(g.count) >= int(g.size)*27/32 }
@@ -91,8 +93,14 @@ func (g *segment) after(i int) int {
 func (g *segment) find(h keyHash, key []byte) int {
 	slots := g.slots()
 	for i := g.home(uint16(h)); ; i = g.after(i) {
-		if s := slots[i]; s.tagged == 0 || uint16(s.tagged) == uint16(h) && bytes.Equal(s.entry().key(), key) {
+		s := slots[i]
+		if s.tagged == 0 {
 			return i
+		}
+		if uint16(s.tagged) == uint16(h) {
+			if s.entry().prefetch(); bytes.Equal(s.entry().key(), key) {
+				return i
+			}
 		}
 	}
 }
@@ -142,7 +150,7 @@ func (g *segment) drain(m *memory, to [2]*segment, bit uint32) {
 			to[min(places[i]&bit, 1)].add(s, places[i])
 		}
 	}
-	m.heap.Free(g.block)
+	g.free(m)
 }
 
 // resize fits g to count keys.

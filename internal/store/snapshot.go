@@ -6,7 +6,7 @@ const (
 	// maxPieceBytes bounds each change of a large collection, give or take one item.
 	maxPieceBytes = 64 << 10
 	// snapshotBudget bounds the keys and items that one call of Next handles.
-	snapshotBudget = 4096
+	snapshotBudget = 2048
 )
 
 // Snapshot reads out the exact state at its start while the store goes on changing.
@@ -90,6 +90,7 @@ func (sn *Snapshot) advance() (cost int) {
 	sn.place = min(sn.keys.rangeEnd(from, maxSlots), sn.before.rangeEnd(from, maxSlots))
 	sn.keys.each(from, sn.place, func(h keyHash, v Value) {
 		if sn.before.count == 0 || !sn.before.find(h, v.entry.key()).value().Exists() {
+			v.entry.prefetch()
 			v.entry.retain()
 			sn.queue = append(sn.queue, v)
 		}

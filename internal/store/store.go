@@ -75,7 +75,7 @@ func (s *Store) Bytes() int64 { return s.heap.Used() }
 func (s *Store) Reclaim() (more bool) {
 	if s.keys != nil && s.hasGarbage() {
 		s.reclaim(reclaimBytes)
-		return s.hasGarbage() || s.arena.hasOrphans.Load()
+		return true
 	}
 	return s.arena.Reclaim()
 }

@@ -16,13 +16,14 @@ const (
 //
 // The table owns one reference to each entry in it.
 type table struct {
-	directory []*segment // nil when there are no keys
-	depth     uint8      // the directory has 1<<depth elements
-	count     int
-	expiring  int
-	sweep     sweep
-	mem       *memory
-	refs      int
+	directory  []*segment // nil when there are no keys
+	depth      uint8      // the directory has 1<<depth elements
+	count      int
+	expiring   int
+	sweep      sweep
+	mem        *memory
+	refs       int
+	dismantled uint16 // how many slots of the first segment dismantle has passed
 }
 
 func newTable(m *memory) *table {
@@ -99,13 +100,17 @@ func (t *table) makeRoom(place uint64) *segment {
 		switch g := t.segmentAt(place); {
 		case !g.isFull():
 			return g
-		case g.size < maxSlots:
+		case g.size < t.splitSlots():
 			g.resize(t.mem, int(g.count)+1)
 		default:
 			t.split(g, place)
 		}
 	}
 }
+
+// splitSlots is the size from which a full segment splits. It differs between
+// stores, or a node's would all split at once and leave a glut of free memory.
+func (t *table) splitSlots() uint16 { return maxSlots - uint16(t.mem.hash(nil)%(maxSlots/2)) }
 
 func (t *table) split(g *segment, place uint64) {
 	if g.depth == t.depth {
@@ -155,7 +160,7 @@ func (t *table) remove(p position) {
 	}
 	switch {
 	case t.count == 0:
-		t.mem.heap.Free(g.block)
+		g.free(t.mem)
 		t.directory, t.depth = nil, 0
 	case g.count < g.size/4:
 		g.resize(t.mem, int(g.count))
@@ -168,15 +173,15 @@ func (t *table) dismantle() (more bool) {
 		return false
 	}
 	g := t.directory[0]
-	for g.size > 0 {
-		s := g.slots()[g.size-1]
-		if g.size--; s.tagged != 0 {
+	for t.dismantled < g.size {
+		s := g.slots()[t.dismantled]
+		if t.dismantled++; s.tagged != 0 {
 			t.mem.release(s.entry())
 			return true
 		}
 	}
-	t.mem.heap.Free(g.block)
-	t.directory = t.directory[1<<(t.depth-g.depth):]
+	g.free(t.mem)
+	t.directory, t.dismantled = t.directory[1<<(t.depth-g.depth):], 0
 	return true
 }
 

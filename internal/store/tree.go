@@ -29,6 +29,8 @@ type nodeBody struct {
 	counts    [fanout]uint32 // of the entries under each child
 }
 
+const leafBytes = int(unsafe.Offsetof(nodeBody{}.counts))
+
 func (n node) body() *nodeBody { return (*nodeBody)(arena.Addr(n).Pointer()) }
 
 func (n node) retain() {
@@ -37,12 +39,18 @@ func (n node) retain() {
 	}
 }
 
-func (m *memory) newNode(height uint16) node {
-	size := unsafe.Sizeof(nodeBody{})
+func nodeBytes(height uint16) int {
 	if height == 0 {
-		size = unsafe.Offsetof(nodeBody{}.counts)
+		return leafBytes
 	}
-	n := node(m.heap.Alloc(int(size)))
+	return int(unsafe.Sizeof(nodeBody{}))
+}
+
+// freeNode frees b alone, whatever its children.
+func (m *memory) freeNode(b *nodeBody) { m.heap.Free(b.addr(), nodeBytes(b.height)) }
+
+func (m *memory) newNode(height uint16) node {
+	n := node(m.heap.Alloc(nodeBytes(height)))
 	b := n.body()
 	b.refs, b.n, b.height = 1, 0, height
 	return n
@@ -80,7 +88,7 @@ func (b *nodeBody) firstName(i int) []byte {
 
 // search counts the children whose first entry is before (order, name), or is that very one.
 func (b *nodeBody) search(order uint64, name []byte) (n int, exact bool) {
-	// Reading every eighth order first lets their cache misses overlap.
+	arena.Prefetch(b.addr(), leafBytes)
 	orders := b.orders[:b.n]
 	for i := 7; i < len(orders); i += 8 {
 		if orders[i] < order {

@@ -153,8 +153,7 @@ func (m *memory) removeAt(t *tree, p *path, height int) arena.Addr {
 		if root.n == 1 {
 			only = node(root.children[0])
 		}
-		m.ownNode(&t.root)
-		m.heap.Free(arena.Addr(t.root))
+		m.freeNode(m.ownNode(&t.root))
 		t.root = only
 	}
 	return removed
@@ -164,7 +163,7 @@ func (m *memory) removeAt(t *tree, p *path, height int) arena.Addr {
 func (m *memory) mend(b *nodeBody, i int) {
 	child := b.child(i)
 	if child.n == 0 {
-		m.heap.Free(child.addr())
+		m.freeNode(child)
 		b.removeChild(i)
 		return
 	}
@@ -175,7 +174,7 @@ func (m *memory) mend(b *nodeBody, i int) {
 		if b.child(left).n+b.child(left+1).n <= fanout*3/4 {
 			right := m.ownChild(b, left+1)
 			m.ownChild(b, left).appendFrom(right, 0)
-			m.heap.Free(right.addr())
+			m.freeNode(right)
 			b.counts[left] += b.counts[left+1]
 			b.removeChild(left + 1)
 			return

@@ -2,14 +2,13 @@
 //
 // The arena maps chunks, cuts them into spans of whole pages, and cuts most
 // spans again into equal blocks. Such a span is a slab. An empty slab becomes
-// free pages, which any size can use and which go back to the system once there
-// are enough of them. Slabs belong to shards, each under its own lock, so that
+// free pages, which any size can use and which Trim returns to the system once
+// there are enough of them. Slabs belong to shards, each under its own lock, so that
 // owners seldom contend and yet a thousand owners do not each hold a part-used
 // slab of every size.
 package arena
 
 import (
-	"fmt"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -28,8 +27,9 @@ const (
 	maxClassBytes = 128 << 10
 	classCount    = fineClasses + 8*8
 
-	minSlabBytes  = 64 << 10
-	minSlabBlocks = 8
+	// Slabs are multiples of one size, so that reusing their pages leaves no crumbs.
+	slabUnitBytes = 64 << 10
+	minSlabBlocks = 6
 )
 
 // Addr is the address of a block. It is a multiple of 8 below 2^48, and never 0.
@@ -53,11 +53,20 @@ type shard struct {
 	partial  [classCount]spanList // the slabs that have room
 }
 
-// Used is the size of all live blocks, to within 0.4%.
+// Used is the size of all live and spare blocks, to within 0.4%.
 func (a *Arena) Used() int64 { return a.used.Load() }
 
 // Resident is the size of all pages that have not been returned to the system.
 func (a *Arena) Resident() int64 { return a.pages.resident() }
+
+// Trim returns a little surplus free memory to the system. Free never does, so
+// that it takes no longer when it happens to empty many slabs.
+func (a *Arena) Trim() (more bool) {
+	if a.pages.surplus.Load() {
+		a.pages.trim()
+	}
+	return a.pages.surplus.Load()
+}
 
 // Close unmaps everything. Nothing may use the arena or its blocks afterwards.
 func (a *Arena) Close() {
@@ -68,35 +77,12 @@ func (a *Arena) Close() {
 	a.used.Store(0)
 }
 
-// Heap is one owner's access to an arena. It is not safe for concurrent use.
-type Heap struct {
-	arena *Arena
-	shard *shard
-	used  int64
-}
-
-// NewHeap returns a heap that holds nothing.
-func (a *Arena) NewHeap() Heap {
-	return Heap{arena: a, shard: &a.shards[a.heaps.Add(1)%shardCount]}
-}
-
-// Used is the size of the heap's live blocks.
-func (h *Heap) Used() int64 { return h.used }
-
-// Alloc returns a block of at least n bytes, with any contents.
-func (h *Heap) Alloc(n int) Addr {
-	if n <= 0 || n > MaxBytes {
-		panic(fmt.Sprintf("arena: cannot allocate %d bytes", n))
-	}
-	if n > maxClassBytes {
-		return h.allocSpan(n)
-	}
-	class, size := classOf(n)
-	h.shard.mu.Lock()
-	partial := &h.shard.partial[class]
+// take returns a block of a class.
+func (sh *shard) take(p *pages, class, size int) Addr {
+	partial := &sh.partial[class]
 	slab := partial.first
 	if slab == nil {
-		slab = h.arena.pages.alloc(max(minSlabBytes, minSlabBlocks*size))
+		slab = p.alloc((minSlabBlocks*size + slabUnitBytes - 1) &^ (slabUnitBytes - 1))
 		slab.format(class, size)
 		partial.push(slab)
 	}
@@ -104,35 +90,7 @@ func (h *Heap) Alloc(n int) Addr {
 	if slab.live == slab.blocks {
 		partial.remove(slab)
 	}
-	h.charge(size)
-	h.shard.mu.Unlock()
 	return block
-}
-
-func (h *Heap) allocSpan(n int) Addr {
-	s := h.arena.pages.alloc(n)
-	s.blocks = 0
-	h.shard.mu.Lock()
-	h.charge(s.bytes())
-	h.shard.mu.Unlock()
-	return s.start()
-}
-
-// Free frees a block that h allocated.
-func (h *Heap) Free(block Addr) {
-	s := spanOf(block)
-	h.shard.mu.Lock()
-	empty := true
-	if s.blocks == 0 {
-		h.charge(-s.bytes())
-	} else {
-		h.charge(-int(s.blockBytes))
-		empty = h.shard.put(s, block)
-	}
-	h.shard.mu.Unlock()
-	if empty {
-		h.arena.pages.free(s)
-	}
 }
 
 // put returns a block to its slab, and reports whether the shard gave the slab up.
@@ -142,8 +100,7 @@ func (sh *shard) put(slab *span, block Addr) bool {
 		partial.push(slab) // in front, so the next Alloc gets a block that is in cache
 	}
 	slab.give(block)
-	// Keeping a small size's last slab spares short-lived blocks the arena-wide lock.
-	if slab.live > 0 || slab.class < fineClasses && partial.first == slab && slab.next == nil {
+	if slab.live > 0 {
 		return false
 	}
 	partial.remove(slab)
@@ -152,13 +109,11 @@ func (sh *shard) put(slab *span, block Addr) bool {
 
 // charge counts n more bytes. It writes the counter that all cores share only
 // when the shard has drifted from it.
-func (h *Heap) charge(n int) {
-	sh := h.shard
-	h.used += int64(n)
+func (sh *shard) charge(a *Arena, n int) {
 	sh.used += int64(n)
 	if drift := sh.used - sh.reported; max(drift, -drift) > sh.used>>8 {
 		sh.reported = sh.used
-		h.arena.used.Add(drift)
+		a.used.Add(drift)
 	}
 }
 

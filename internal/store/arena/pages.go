@@ -1,9 +1,11 @@
 package arena
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -12,7 +14,7 @@ import (
 const (
 	// maxDirtyPages is how many free pages stay resident, so that replacing large values causes no page faults.
 	maxDirtyPages = 32 << 20 / pageBytes
-	// returnPages is how many pages one call gives back to the system, beyond those that it freed.
+	// returnPages is how many pages one call gives back to the system.
 	returnPages = 1 << 20 / pageBytes
 	// smallArenaBytes is how far an arena grows before it asks for huge pages.
 	smallArenaBytes = 8 << 20
@@ -22,9 +24,10 @@ const (
 
 // pages hands out spans. Free neighbours in the same state are always merged.
 type pages struct {
-	mu     sync.Mutex
-	chunks []*chunk
-	idle   [inUse]freeSpans // by state
+	mu      sync.Mutex
+	chunks  []*chunk
+	idle    [inUse]freeSpans // by state
+	surplus atomic.Bool      // too many pages may be dirty
 }
 
 type freeSpans struct {
@@ -81,22 +84,37 @@ func (p *pages) cut(s *span, n int) *span {
 func (p *pages) free(s *span) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	budget := int(s.pages) + returnPages
 	p.merge(s, dirty)
-	for idle := &p.idle[dirty]; idle.pages > maxDirtyPages && budget > 0; {
-		if s = idle.fit(returnPages); s == nil {
-			s = idle.fit(1)
-		}
-		s = p.cut(s, min(budget, int(s.pages)))
-		budget -= int(s.pages)
-		if c := s.chunk(); !c.returned {
-			c.returned = true
-			forbidHugePages(c.addr().bytes(chunkBytes))
-		}
-		// A refusal only leaves the pages resident.
-		_ = unix.Madvise(s.start().bytes(s.bytes()), adviseReturn)
-		p.merge(s, clean)
+	p.surplus.Store(p.idle[dirty].pages > maxDirtyPages)
+}
+
+// trim returns up to returnPages to the system, if too many are dirty.
+func (p *pages) trim() {
+	s := p.cutSurplus()
+	if s == nil {
+		return
 	}
+	// A refusal only leaves the pages resident.
+	_ = unix.Madvise(s.start().bytes(s.bytes()), adviseReturn)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.merge(s, clean)
+}
+
+func (p *pages) cutSurplus() *span {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	idle := &p.idle[dirty]
+	if idle.pages <= maxDirtyPages {
+		p.surplus.Store(false)
+		return nil
+	}
+	s := cmp.Or(idle.fit(returnPages), idle.fit(1))
+	if c := s.chunk(); !c.returned {
+		c.returned = true
+		forbidHugePages(c.addr().bytes(chunkBytes))
+	}
+	return p.cut(s, min(returnPages, int(s.pages)))
 }
 
 // merge lists s as free, joined to any neighbours in the same state.
@@ -154,6 +172,7 @@ func (p *pages) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle = [inUse]freeSpans{}
+	p.surplus.Store(false)
 	for _, c := range p.chunks {
 		unmap(c.addr(), c.addr()+chunkBytes)
 	}

@@ -38,10 +38,10 @@ type span struct {
 
 	// The rest describes a slab, and is guarded by its shard's lock.
 	class      uint8
-	blocks     uint16 // 0 if the span is one large block
+	blocks     uint16
 	live       uint16
-	blockBytes uint32
-	freed      Addr // a list through the first word of each freed block
+	blockBytes uint32 // above maxClassBytes if the span is one block, and no slab
+	freed      Addr   // a list through the first word of each freed block
 }
 
 func pagesFor(n int) int { return (n + pageBytes - 1) / pageBytes }

@@ -1,0 +1,15 @@
+#include "textflag.h"
+
+// func Prefetch(a Addr, n int)
+TEXT ·Prefetch(SB), NOSPLIT, $0-16
+	MOVD a+0(FP), R0
+	MOVD n+8(FP), R1
+	ADD  R0, R1
+	AND  $~63, R0
+
+line:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  line
+	RET
