@@ -143,52 +143,61 @@ func BenchmarkHandOff(b *testing.B) {
 	joinWorker()
 }
 
-// BenchmarkIdleHeartbeats reports the share of a core that a node spends on
-// sockets alone when it and each of its peers ask each other 20 times a second.
+// BenchmarkIdleHeartbeats reports the share of a core that a node spends on sockets
+// alone when it and each of its peers ask each other 20 times a second. A prompt
+// node wakes for each message, and a lazy one only for its own next beat.
 func BenchmarkIdleHeartbeats(b *testing.B) {
 	for _, peers := range []int{2, 6, 10, 16, 32} {
-		b.Run(fmt.Sprint("peers=", peers), func(b *testing.B) {
-			const nodes, beats, interval = 40, 40, 50 * time.Millisecond
-			r := systemRig(b, nil)
-			pollers, sockets := make([]host.Poller, nodes), make([][]host.Socket, nodes)
-			for i := range pollers {
-				pollers[i] = r.poller()
-			}
-			attach := func(i int, c host.Conn) {
-				sockets[i] = append(sockets[i], must(pollers[i].Attach(c, uint32(len(sockets[i])))))
-			}
-			for i := range nodes * peers / 2 {
-				client, server := r.connect()
-				attach(i%nodes, client)
-				attach((i+1+i/nodes)%nodes, server)
-			}
-			before := processorTime()
-			for b.Loop() {
-				var joins []func()
-				for i := range nodes {
-					joins = append(joins, r.start(func() {
-						r.Sleep(interval * time.Duration(i) / nodes)
-						heartbeat(pollers[i], sockets[i], beats, interval)
-					}))
-				}
-				for _, join := range joins {
-					join()
-				}
-			}
-			b.ReportMetric(100*float64(processorTime()-before)/float64(b.Elapsed())/nodes, "%core/node")
-		})
+		b.Run(fmt.Sprint("prompt/peers=", peers), func(b *testing.B) { idleCluster(b, peers, false) })
+		b.Run(fmt.Sprint("lazy/peers=", peers), func(b *testing.B) { idleCluster(b, peers, true) })
 	}
 }
 
-func heartbeat(p host.Poller, sockets []host.Socket, beats int, interval time.Duration) {
-	buf := make([]byte, 256)
-	for range beats {
-		for _, s := range sockets {
-			must(s.Write([]byte("?")))
+const beatInterval = 50 * time.Millisecond
+
+func idleCluster(b *testing.B, peers int, lazy bool) {
+	const nodes = 40
+	r := systemRig(b, nil)
+	pollers, sockets := make([]host.Poller, nodes), make([][]host.Socket, nodes)
+	for i := range pollers {
+		pollers[i] = r.poller()
+	}
+	attach := func(i int, c host.Conn) {
+		sockets[i] = append(sockets[i], must(pollers[i].Attach(c, uint32(len(sockets[i])))))
+	}
+	for i := range nodes * peers / 2 {
+		client, server := r.connect()
+		attach(i%nodes, client)
+		attach((i+1+i/nodes)%nodes, server)
+	}
+	before := processorTime()
+	for b.Loop() {
+		var joins []func()
+		for i := range nodes {
+			joins = append(joins, r.start(func() {
+				r.Sleep(beatInterval * time.Duration(i) / nodes)
+				heartbeat(pollers[i], sockets[i], lazy)
+			}))
 		}
-		for next := now().Add(interval); now() < next; {
+		for _, join := range joins {
+			join()
+		}
+	}
+	b.ReportMetric(100*float64(processorTime()-before)/float64(b.Elapsed())/nodes, "%core/node")
+}
+
+func heartbeat(p host.Poller, sockets []host.Socket, lazy bool) {
+	buf := make([]byte, 256)
+	for range 40 {
+		for _, s := range sockets {
+			must(s.Write([]byte("?"))) // when lazy, the answer too
+		}
+		for next := now().Add(beatInterval); now() < next; {
+			if lazy {
+				time.Sleep(next.Sub(now()))
+			}
 			for _, token := range p.Wait(max(0, next.Sub(now())), nil) {
-				if n, _, _ := sockets[token].Read(buf); n > 0 && buf[n-1] == '?' {
+				if n, _, _ := sockets[token].Read(buf); !lazy && n > 0 && buf[n-1] == '?' {
 					must(sockets[token].Write([]byte("!")))
 				}
 			}
