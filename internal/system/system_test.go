@@ -210,3 +210,43 @@ func processorTime() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u)
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
+
+// BenchmarkIdlePoller reports what a process that does nothing but wake costs, the runtime's own threads included.
+func BenchmarkIdlePoller(b *testing.B) {
+	for _, gap := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond} {
+		b.Run(gap.String(), func(b *testing.B) {
+			p, before := systemRig(b, nil).poller(), processorTime()
+			for b.Loop() {
+				p.Wait(gap, nil)
+			}
+			b.ReportMetric(100*float64(processorTime()-before)/float64(b.Elapsed()), "%core")
+		})
+	}
+}
+
+// BenchmarkRoundTrip bounces a byte between two pollers that sleep while they wait.
+func BenchmarkRoundTrip(b *testing.B) {
+	r := systemRig(b, nil)
+	client, server := r.connect()
+	bounce := func(p host.Poller, s host.Socket, again func() bool) {
+		defer s.Close()
+		for buf := make([]byte, 2); again(); {
+			_, _ = s.Write(buf[:1])
+			for n, err := 0, error(nil); n == 0; {
+				p.Wait(time.Second, nil)
+				if n, _, err = s.Read(buf); err != nil {
+					return
+				}
+			}
+		}
+	}
+	near, far := r.poller(), r.poller()
+	join := r.start(func() {
+		must(server.Read(make([]byte, 1)))
+		bounce(far, must(far.Attach(server, 0)), func() bool { return true })
+	})
+	before := processorTime()
+	bounce(near, must(near.Attach(client, 0)), b.Loop)
+	b.ReportMetric(float64(processorTime()-before)/float64(b.N), "cpu-ns/op")
+	join()
+}
