@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -46,11 +44,8 @@ func syncData(fd int) error { return unix.Fdatasync(fd) }
 
 // eventQueue is an epoll instance with an eventfd to wake it.
 type eventQueue struct {
-	epoll, bell, n int
-	file           *os.File
-	raw            syscall.RawConn
-	try            func(uintptr) bool
-	events         [maxEvents]unix.EpollEvent
+	epoll, bell int
+	events      [maxEvents]unix.EpollEvent
 }
 
 func newEventQueue() (*eventQueue, error) {
@@ -69,10 +64,6 @@ func newEventQueue() (*eventQueue, error) {
 		_ = q.close()
 		return nil, err
 	}
-	unix.SetNonblock(q.epoll, true)
-	q.file = os.NewFile(uintptr(q.epoll), "epoll")
-	q.raw, _ = q.file.SyscallConn()
-	q.try = func(uintptr) bool { q.n, _ = q.wait(0); return q.n > 0 }
 	return q, nil
 }
 
@@ -93,14 +84,8 @@ func (q *eventQueue) wait(timeout time.Duration) (int, unix.Errno) {
 	if timeout < 0 {
 		limit = nil
 	}
-	var dl time.Time
-	if timeout > 0 {
-		dl = time.Now().Add(timeout)
-	}
-	q.file.SetReadDeadline(dl)
-	q.n = 0
-	q.raw.Read(q.try)
-	return q.n, 0
+	n, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(q.epoll), uintptr(unsafe.Pointer(&q.events)), maxEvents, uintptr(unsafe.Pointer(limit)), 0, 0)
+	return int(n), errno
 }
 
 // event describes the last wait's i-th event. The descriptor is negative for a wake-up.
@@ -114,4 +99,4 @@ func (q *eventQueue) wake() {
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(q.bell), uintptr(unsafe.Pointer(&one)), uintptr(len(one)))
 }
 
-func (q *eventQueue) close() error { return errors.Join(unix.Close(q.bell), q.file.Close()) }
+func (q *eventQueue) close() error { return errors.Join(unix.Close(q.bell), unix.Close(q.epoll)) }
