@@ -100,8 +100,8 @@ func (c *Consumer) Poll(ctx context.Context) ([]Event, error) {
 		// An end moves nothing, and may be that of a stream since lost to another process.
 		if e := &events[i]; e.Kind != KindEnd {
 			s := c.streams[e.Partition]
+			s.uncommitted = s.uncommitted || e.Kind != KindChanges || !s.delivered.same(e.Resume)
 			s.delivered = e.Resume
-			s.uncommitted = true
 		}
 	}
 	c.queue = nil

@@ -2,6 +2,7 @@ package changes
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -155,25 +156,27 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 // commitStart stores a new consumer's first position before anything is delivered. Otherwise a
 // successor would start from its own "now", and skip what this process had not finished.
 func (s *stream) commitStart() {
-	s.submit(s.commit(func() {
-		s.placed = true
-		s.open()
+	s.submit(s.commit(func(err error) error {
+		if err == nil {
+			s.placed = true
+			s.open()
+		}
+		return err
 	}))
 }
 
-// commit returns a request that stores the delivered position.
-func (s *stream) commit(stored func()) *request {
+// commit returns a request that stores the delivered position. It calls done unless deposed.
+func (s *stream) commit(done func(error) error) *request {
 	pos := s.delivered
 	return call(s.partition, func(_ any, refused error) error {
 		switch {
 		case code(refused) == "DEPOSED":
 			s.depose()
+			return nil
 		case refused != nil:
-			return fmt.Errorf("commit partition %d: %w", s.partition, refused)
-		default:
-			stored()
+			return done(fmt.Errorf("commit partition %d: %w", s.partition, refused))
 		}
-		return nil
+		return done(nil)
 	}, "CHANGES.COMMIT", strconv.Itoa(s.partition), s.c.r.cfg.Name, decimal(s.token), pos.Branch.String(), decimal(pos.Seq))
 }
 
@@ -199,7 +202,8 @@ func (s *stream) depose() {
 // once those are processed. It waits out failovers for as long as ctx allows.
 //
 // It skips a partition in mid-snapshot, and one that another process has taken: that process gets
-// the uncommitted events again, and this one an end with the reason Deposed.
+// the uncommitted events again, and this one an end with the reason Deposed. If a node refuses a
+// position, as it does one that a forced recovery has just lost, the Consumer goes on.
 func (c *Consumer) Commit(ctx context.Context) error {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()
@@ -207,16 +211,20 @@ func (c *Consumer) Commit(ctx context.Context) error {
 		return errUnnamed
 	}
 	var commits []*request
+	var refused error
 	for _, s := range c.streams {
 		if s == nil || !s.uncommitted || s.delivered.NeedsSnapshot {
 			continue
 		}
 		pos := s.delivered
-		commits = append(commits, s.commit(func() {
-			s.uncommitted = s.delivered.Branch != pos.Branch || s.delivered.Seq != pos.Seq
+		commits = append(commits, s.commit(func(err error) error {
+			s.uncommitted = err != nil || !s.delivered.same(pos)
+			refused = cmp.Or(refused, err)
+			return nil
 		}))
 	}
-	return c.r.callAll(ctx, commits...)
+	err := c.r.callAll(ctx, commits...)
+	return cmp.Or(err, refused)
 }
 
 // Forget removes the named consumer cfg.Name and its positions from the cluster. Stop its

@@ -34,6 +34,26 @@ func TestCommitAndForget(t *testing.T) {
 	run(true, "a", "b")
 }
 
+func TestSuccessorKeepsTheStartOfAnEmptyPartition(t *testing.T) {
+	cluster := newCluster(t, 1, 1)
+	follow(t, cluster, changes.Config{Name: "n", UntilNow: true}).drain().Close()
+	write(cluster, 0, "a")
+	follow(t, cluster, changes.Config{Name: "n", From: changes.Now, UntilNow: true}).drain().expect(0, "a")
+}
+
+func TestRefusedCommitIsNotFinal(t *testing.T) {
+	cluster := newCluster(t, 1, 1)
+	write(cluster, 0, "a", "lost")
+	s := follow(t, cluster, changes.Config{Name: "n"})
+	s.expect(0, "a", "lost")
+	cluster.Rewind(0, 1)
+	if s.Commit(patient(t)) == nil {
+		t.Error("a lost position was committed")
+	}
+	s.until(func() bool { return s.count(changes.KindRollback, changes.Diverged) == 1 })
+	s.commit()
+}
+
 func TestSuccessorKeepsTheFirstNow(t *testing.T) {
 	cluster := newCluster(t, 2, 4)
 	write(cluster, 1, "before")
@@ -99,7 +119,9 @@ func TestUntilNowOutwaitsADeadPredecessor(t *testing.T) {
 	dead, err := net.Dial("tcp", cluster.Addrs()[0])
 	if err == nil {
 		defer dead.Close()
-		io.WriteString(dead, "*4\r\n$15\r\nCHANGES.MEMBERS\r\n$1\r\nn\r\n$4\r\ndead\r\n$4\r\n1000\r\n")
+		_, err = io.WriteString(dead, "*4\r\n$15\r\nCHANGES.MEMBERS\r\n$1\r\nn\r\n$4\r\ndead\r\n$4\r\n1000\r\n")
+	}
+	if err == nil {
 		_, err = dead.Read(make([]byte, 64))
 	}
 	if err != nil {

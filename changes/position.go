@@ -120,6 +120,8 @@ func parsePosition(text string) (p Position, err error) {
 	return p, nil
 }
 
+func (p Position) same(q Position) bool { return p.Branch == q.Branch && p.Seq == q.Seq }
+
 // knownAt returns the newest entries of a failover log that lead up to branch.
 func knownAt(log []Fork, branch ID) []Fork {
 	for end := len(log); end > 0; end-- {

@@ -122,6 +122,9 @@ func (s *stream) opened(reply any, refused error) error {
 }
 
 func (s *stream) at(branch ID, seq uint64) Position {
+	if branch == 0 && len(s.log) > 0 {
+		branch = s.log[0].Branch // sequence 0 needs no branch, but a commit without one stores nothing
+	}
 	return Position{History: s.fetched.History, Branch: branch, Seq: seq, Known: knownAt(s.log, branch)}
 }
 

@@ -196,13 +196,16 @@ func (p *partition) branch() {
 	p.log = append(p.log, changes.Fork{Branch: changes.ID(p.epoch)<<32 | changes.ID(rand.Uint32()), Seq: p.saved()})
 }
 
-// branchOf returns the branch that made change seq, or the first for 0.
+// branchOf returns the branch that made change seq, or none for 0.
 func (p *partition) branchOf(seq uint64) changes.ID {
+	if seq == 0 {
+		return 0
+	}
 	later := slices.IndexFunc(p.log, func(f changes.Fork) bool { return f.Seq >= seq })
 	if later < 0 {
 		later = len(p.log)
 	}
-	return p.log[max(0, later-1)].Branch
+	return p.log[later-1].Branch
 }
 
 // agreed returns the last sequence that the partition shares with a consumer's history.

@@ -167,6 +167,9 @@ func (s *session) control(p *partition, command, name string, args []string) any
 		if !p.owns(name, number(args[0])) {
 			return deposed
 		}
+		if number(args[2]) > p.saved() {
+			return refusal("ERR the position is not in the partition's history")
+		}
 		p.named[name].position, p.named[name].rewound = &changes.Fork{Branch: id(args[1]), Seq: number(args[2])}, false
 	default:
 		if p.named[name] == nil {
@@ -174,7 +177,7 @@ func (s *session) control(p *partition, command, name string, args []string) any
 		}
 		n := p.named[name]
 		s.tokens++
-		if n.token = s.tokens; n.position == nil {
+		if n.token = s.tokens; n.position == nil || n.position.Branch == 0 {
 			return []any{"token", n.token, "branch", nil, "seq", nil, "rewound", false}
 		}
 		return []any{"token", n.token, "branch", n.position.Branch, "seq", n.position.Seq, "rewound", n.rewound}
