@@ -133,30 +133,41 @@ func dump(s *Store) (changes []byte) {
 
 func BenchmarkSnapshot(b *testing.B) {
 	s := newDriver(b, newTestArena(b), 1).fill(million).stores[0]
-	report := func(b *testing.B) { b.ReportMetric(float64(b.N)*million/b.Elapsed().Seconds(), "keys/s") }
-	b.Run("Write", func(b *testing.B) {
-		var buf []byte
-		for b.Loop() {
-			sn := s.Snapshot()
-			for done := false; !done; {
-				buf, done = sn.Next(buf[:0], 256<<10)
+	var buf []byte
+	for b.Loop() {
+		sn := s.Snapshot()
+		for done := false; !done; {
+			buf, done = sn.Next(buf[:0], 256<<10)
+		}
+		sn.Close()
+	}
+	b.ReportMetric(float64(b.N)*million/b.Elapsed().Seconds(), "keys/s")
+}
+
+// BenchmarkLoad applies snapshots of a million keys in all. Only a store with the
+// writer's seed gets them in the order of its own table.
+func BenchmarkLoad(b *testing.B) {
+	for _, c := range []struct{ stores, otherSeed int }{{1024, 1}, {64, 1}, {1, 1}, {1, 0}} {
+		b.Run(fmt.Sprintf("%+v", c), func(b *testing.B) {
+			var snapshots [][]byte
+			for _, s := range newDriver(b, newTestArena(b), c.stores).fill(million).stores {
+				snapshots = append(snapshots, dump(s))
 			}
-			sn.Close()
-		}
-		report(b)
-	})
-	b.Run("Load", func(b *testing.B) {
-		changes := dump(s)
-		var loads pauses
-		for b.Loop() {
-			a := NewArena()
-			loads.time(func() { must(b, New(a, 1).Apply(changes)) })
-			a.Close()
-		}
-		report(b)
-		// A virtual machine may pay its host for each page that it has not touched lately.
-		b.ReportMetric(million/slices.Min(loads).Seconds(), "best-keys/s")
-	})
+			var loads pauses
+			for b.Loop() {
+				a := NewArena()
+				loads.time(func() {
+					for i, changes := range snapshots {
+						must(b, New(a, uint64(i+c.otherSeed)).Apply(changes))
+					}
+				})
+				a.Close()
+			}
+			b.ReportMetric(float64(b.N)*million/b.Elapsed().Seconds(), "keys/s")
+			// A virtual machine may pay its host for each page that it has not touched lately.
+			b.ReportMetric(million/slices.Min(loads).Seconds(), "best-keys/s")
+		})
+	}
 }
 
 func BenchmarkSmallHashes(b *testing.B) {

@@ -34,9 +34,10 @@ func (m *memory) newPacked(t record.Type, key []byte, count int, runs ...[]byte)
 		size += len(run)
 	}
 	e := m.newBlankEntry(t, key, size)
-	b := append(e.value()[:0], byte(count))
+	b := e.value()
+	b[0], b = byte(count), b[1:]
 	for _, run := range runs {
-		b = append(b, run...)
+		b = b[copy(b, run):]
 	}
 	return e
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"math"
+	"math/bits"
 	"unsafe"
 
 	"example.com/baton/internal/store/arena"
@@ -53,11 +54,11 @@ type segment struct {
 	groups  [maxSlots / groupSlots]int64
 }
 
-// reset gives g new, empty slots, with room for count keys and some more.
-func (g *segment) reset(m *memory, count int) {
-	size := min(max(count*4/3+2, minSlots), maxSlots)
+// allocate gives g empty slots, with room to spare for the count keys that it is about to get.
+func (g *segment) allocate(m *memory, count int) {
+	size := min(max(count*7/5+2, minSlots), maxSlots)
 	size = min(arena.Round(size*slotBytes)/slotBytes, maxSlots) // use the whole block
-	*g = segment{block: m.heap.Alloc(size * slotBytes), size: uint16(size), depth: g.depth, soonest: never}
+	g.block, g.size, g.count, g.soonest = m.heap.Alloc(size*slotBytes), uint16(size), uint16(count), never
 	for i := range g.groups {
 		g.groups[i] = never
 	}
@@ -105,16 +106,6 @@ func (g *segment) find(h keyHash, key []byte) int {
 	}
 }
 
-// add stores a key that g does not hold.
-func (g *segment) add(s slot, place uint32) {
-	slots, i := g.slots(), g.home(uint16(s.tagged))
-	for slots[i].tagged != 0 {
-		i = g.after(i)
-	}
-	g.fill(i, s, place)
-	g.count++
-}
-
 func (g *segment) fill(i int, s slot, place uint32) {
 	g.slots()[i], g.places()[i] = s, place
 	g.note(i, s.deadline)
@@ -142,20 +133,63 @@ func (g *segment) remove(hole int) {
 	g.count--
 }
 
-// drain moves g's keys to the segment that the given bit of their place picks, and frees g's slots.
-func (g *segment) drain(m *memory, to [2]*segment, bit uint32) {
-	places := g.places()
-	for i, s := range g.slots() {
-		if s.tagged != 0 {
-			to[min(places[i]&bit, 1)].add(s, places[i])
+// slotSet has a bit for each slot that is taken. It finds
+// a free slot without the unpredictable branches of probing.
+type slotSet [maxSlots / 64]uint64
+
+// claim takes the first free slot from i on, wrapping at size.
+func (set *slotSet) claim(i, size int) int {
+	for {
+		free := bits.TrailingZeros64(^set[i/64] >> (i % 64))
+		if free == 64 {
+			i = i&^63 + 64
+		} else if i += free; i < size {
+			set[i/64] |= 1 << (i % 64)
+			return i
+		}
+		if i >= size {
+			i = 0
 		}
 	}
-	g.free(m)
 }
 
-// resize fits g to count keys.
-func (g *segment) resize(m *memory, count int) {
+// rebuild gives g new slots, with room to spare, for the keys in sources that have place&mask == want.
+func (g *segment) rebuild(m *memory, mask, want uint32, sources ...*segment) {
+	var picked [2][maxSlots]uint16
+	var counts [2]int
+	for k, src := range sources {
+		places, n := src.places(), 0
+		for i, s := range src.slots() {
+			picked[k][n] = uint16(i)
+			if places[i]&mask != want {
+				s.tagged = 0
+			}
+			if s.tagged != 0 {
+				n++
+			}
+		}
+		counts[k] = n
+	}
+	fresh := segment{depth: g.depth}
+	fresh.allocate(m, counts[0]+counts[1])
+	slots, places := fresh.slots(), fresh.places()
+	var taken slotSet
+	for k, src := range sources {
+		from, fromPlaces := src.slots(), src.places()
+		for _, i := range picked[k][:counts[k]] {
+			s := from[i]
+			to := taken.claim(fresh.home(uint16(s.tagged)), len(slots))
+			slots[to], places[to] = s, fromPlaces[i]
+			fresh.note(to, s.deadline)
+		}
+	}
+	*g = fresh
+}
+
+// resize fits g to its keys, and to a sibling's if one is given.
+func (g *segment) resize(m *memory, sibling ...*segment) {
 	old := *g
-	g.reset(m, count)
-	old.drain(m, [2]*segment{g}, 0)
+	sources := [2]*segment{&old}
+	g.rebuild(m, 0, 0, append(sources[:1], sibling...)...)
+	old.free(m)
 }

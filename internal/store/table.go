@@ -65,7 +65,7 @@ func (t *table) swap(p position, v Value) (old Value) {
 			p.segment.note(p.index, v.deadline)
 		}
 	case v.Exists():
-		t.insert(p, newSlot(p.hash, v))
+		t.insert(p, v)
 	case old.Exists():
 		t.remove(p)
 	}
@@ -79,38 +79,23 @@ func (t *table) swap(p position, v Value) (old Value) {
 	return old
 }
 
-func (t *table) insert(p position, s slot) {
-	t.count++
-	place := p.hash.place()
-	if g := p.segment; g != nil && !g.isFull() {
-		g.fill(p.index, s, place)
-		g.count++
-		return
-	}
-	t.makeRoom(uint64(place)).add(s, place)
-}
-
-// makeRoom returns the segment for a place, once it is not full.
-func (t *table) makeRoom(place uint64) *segment {
-	if t.directory == nil {
-		t.directory = []*segment{{}}
-		t.directory[0].reset(t.mem, 0)
-	}
-	for {
-		switch g := t.segmentAt(place); {
-		case !g.isFull():
-			return g
-		case g.size < t.splitSlots():
-			g.resize(t.mem, int(g.count)+1)
+func (t *table) insert(p position, v Value) {
+	for p.segment == nil || p.segment.isFull() {
+		switch g := p.segment; {
+		case g == nil:
+			t.directory = []*segment{{}}
+			t.directory[0].allocate(t.mem, 0)
+		case g.size < maxSlots:
+			g.resize(t.mem)
 		default:
-			t.split(g, place)
+			t.split(g, uint64(p.hash.place()))
 		}
+		p = t.find(p.hash, v.entry.key())
 	}
+	p.segment.fill(p.index, newSlot(p.hash, v), p.hash.place())
+	p.segment.count++
+	t.count++
 }
-
-// splitSlots is the size from which a full segment splits. It differs between
-// stores, or a node's would all split at once and leave a glut of free memory.
-func (t *table) splitSlots() uint16 { return maxSlots - uint16(t.mem.hash(nil)%(maxSlots/2)) }
 
 func (t *table) split(g *segment, place uint64) {
 	if g.depth == t.depth {
@@ -121,18 +106,12 @@ func (t *table) split(g *segment, place uint64) {
 		t.directory, t.depth = doubled, t.depth+1
 	}
 	bit := uint32(g.span() / 2)
-	var counts [2]int
-	for i, s := range g.slots() {
-		if s.tagged != 0 {
-			counts[min(g.places()[i]&bit, 1)]++
-		}
+	for _, side := range [...]uint32{0, bit} {
+		half := &segment{depth: g.depth + 1}
+		half.rebuild(t.mem, bit, side, g)
+		t.link(half, uint64(uint32(place)&^bit|side))
 	}
-	halves := [2]*segment{{depth: g.depth + 1}, {depth: g.depth + 1}}
-	for i, half := range halves {
-		half.reset(t.mem, counts[i])
-		t.link(half, place&^uint64(bit)|uint64(i)*uint64(bit))
-	}
-	g.drain(t.mem, halves, bit)
+	g.free(t.mem)
 }
 
 // link points the directory at g, for all the places that g covers around the given one.
@@ -153,8 +132,8 @@ func (t *table) remove(p position) {
 		if sibling.depth != g.depth || g.count+sibling.count > mergeKeys {
 			break
 		}
-		g.resize(t.mem, int(g.count+sibling.count))
-		sibling.drain(t.mem, [2]*segment{g}, 0)
+		g.resize(t.mem, sibling)
+		sibling.free(t.mem)
 		g.depth--
 		t.link(g, place)
 	}
@@ -163,7 +142,7 @@ func (t *table) remove(p position) {
 		g.free(t.mem)
 		t.directory, t.depth = nil, 0
 	case g.count < g.size/4:
-		g.resize(t.mem, int(g.count))
+		g.resize(t.mem)
 	}
 }
 

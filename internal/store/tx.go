@@ -16,6 +16,7 @@ type Tx struct {
 	buf    []byte
 	count  int
 	editor *Editor // the open one, if any
+	ended  bool    // by Commit or Abort
 	// replaying is set while Apply runs. Nothing is then logged, expired or kept for undo.
 	replaying bool
 }
@@ -24,7 +25,7 @@ type Tx struct {
 // must end with Commit or Abort before the next begins.
 func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx := &s.tx
-	tx.now, tx.buf, tx.count = nowMs, buf, 0
+	tx.now, tx.buf, tx.count, tx.ended = nowMs, buf, 0, false
 	return tx
 }
 
@@ -32,10 +33,12 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 func (tx *Tx) Now() int64 { return tx.now }
 
 // Changes returns Begin's buffer with the changes so far, and their number.
+// After Commit it is good until the next Release.
 func (tx *Tx) Changes() (buf []byte, count int) { return tx.buf, tx.count }
 
 // Commit keeps the undo under i, which must not be below any earlier commit's that is still held.
 func (tx *Tx) Commit(i record.Index) {
+	tx.ended = true
 	u := &tx.store.undo
 	for k := len(u.steps) - 1; k >= u.first && u.steps[k].index == uncommitted; k-- {
 		u.steps[k].index = i
@@ -45,6 +48,7 @@ func (tx *Tx) Commit(i record.Index) {
 // Abort undoes everything since Begin. The changes must then be thrown away.
 func (tx *Tx) Abort() {
 	tx.finishEdit()
+	tx.ended = true
 	tx.store.Undo(uncommitted - 1)
 }
 

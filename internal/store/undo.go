@@ -55,6 +55,9 @@ func (s *Store) Release(through record.Index) {
 		end++
 	}
 	s.releaseUndo(end)
+	if s.tx.ended {
+		s.tx.buf = nil // or each idle store would pin a buffer, however large
+	}
 	s.Reclaim()
 }
 
