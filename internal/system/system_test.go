@@ -232,7 +232,8 @@ func BenchmarkRoundTrip(b *testing.B) {
 		defer s.Close()
 		for buf := make([]byte, 2); again(); {
 			_, _ = s.Write(buf[:1])
-			for n, err := 0, error(nil); n == 0; {
+			for n := 0; n == 0; {
+				var err error
 				p.Wait(time.Second, nil)
 				if n, _, err = s.Read(buf); err != nil {
 					return
