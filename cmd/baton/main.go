@@ -18,6 +18,8 @@ import (
 )
 
 func main() {
+	cobra.EnableCommandSorting = false
+
 	// Every command's context ends on a signal. Later signals are ignored: a
 	// terminal's Ctrl-C reaches a node both directly and through `baton up`.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -30,7 +32,6 @@ func main() {
 }
 
 func newRootCommand() *cobra.Command {
-	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:   "baton",
 		Short: "A partitioned key-value server with ordered change streams",

@@ -37,7 +37,7 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	if err != nil {
 		return err
 	}
-	defer h.Close()
+	// h is never closed: a failed node's threads may write until the process ends, so the lock must last as long.
 	m, err := measure(h.Disk())
 	if err != nil {
 		return err

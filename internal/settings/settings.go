@@ -20,6 +20,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cast"
@@ -35,6 +36,8 @@ const MemoryFile = "settings.json"
 
 // Secrets names the settings that come from a variable or a file, never from a flag.
 var Secrets = []string{"password", "secret"}
+
+var errUnknown = errors.New("unknown setting")
 
 // EnvName returns the variable that holds a setting.
 func EnvName(name string) string {
@@ -54,7 +57,9 @@ func FromEnv(flags *pflag.FlagSet, names ...string) error {
 }
 
 func set(flag *pflag.Flag, text string) error {
-	if err := flag.Value.Set(text); err != nil {
+	if err := flag.Value.Set(text); errors.As(err, new(*strconv.NumError)) {
+		return fmt.Errorf("bad value %q: want %s", text, map[string]string{"int": "a whole number", "bool": "true or false"}[flag.Value.Type()])
+	} else if err != nil {
 		return fmt.Errorf("bad value %q: %w", text, err)
 	}
 	flag.Changed = true
@@ -105,7 +110,9 @@ func Load(flags *pflag.FlagSet) (*Memory, error) {
 		return nil, err
 	}
 	recalled, err := apply(flags, path, m.old)
-	if err != nil {
+	if errors.Is(err, errUnknown) {
+		return nil, fmt.Errorf("%w: is the folder another command's, or a newer version's?", err)
+	} else if err != nil {
 		return nil, err
 	}
 	m.Keep(recalled...)
@@ -147,7 +154,11 @@ func parse(text, format string) (map[string]any, error) {
 	v := viper.New()
 	v.SetConfigType(format)
 	err := v.ReadConfig(strings.NewReader(text))
-	return v.AllSettings(), err
+	values := map[string]any{}
+	for _, key := range v.AllKeys() { // AllSettings would drop those without a value
+		values[key] = v.Get(key)
+	}
+	return values, err
 }
 
 // apply fills unset flags from a file's values, and returns the names that it filled.
@@ -158,7 +169,7 @@ func apply(flags *pflag.FlagSet, path string, values map[string]any) (filled []s
 		case slices.Contains(Secrets, name):
 			return nil, fmt.Errorf("%s: put the %s in a file of its own, and name that with %s-file", path, name, name)
 		case flag == nil:
-			return nil, fmt.Errorf("%s: unknown setting %q", path, name)
+			return nil, fmt.Errorf("%s: %w %q", path, errUnknown, name)
 		case flag.Changed:
 			continue
 		}
@@ -180,6 +191,9 @@ func apply(flags *pflag.FlagSet, path string, values map[string]any) (filled []s
 func asText(value any, flagType string) (string, error) {
 	if text, ok := value.(string); ok {
 		return text, nil
+	}
+	if value == nil {
+		return "", errors.New("it has no value")
 	}
 	if list, ok := value.([]any); ok && flagType == (Addrs{}).Type() {
 		items, err := cast.ToStringSliceE(list)

@@ -18,6 +18,7 @@ export function element(tag, className, ...children) {
 /** Leaves an unchanged element alone, so that its text can be selected.
  * @param {HTMLElement} parent @param {(Node | string)[]} children */
 export function fill(parent, ...children) {
+  if (children.length === 1 && children[0] === parent.textContent) return;
   const next = element("div", "", ...children);
   const same = next.childNodes.length === parent.childNodes.length &&
     [...next.childNodes].every((child, i) => child.isEqualNode(parent.childNodes[i]));

@@ -104,11 +104,12 @@ class Block {
     const state = [!node.up && "down", node.drained && "drained", node.problem].filter(Boolean).join(", ");
     const [actives, replicas, pending] = [count("active"), count("replica"), count("pending")].map(whole);
     this.root.classList.toggle("down", !node.up);
-    this.root.title = [node.name, state, facts].filter(Boolean).join(" · ");
+    const counts = `${actives} active · ${replicas} replica${pending === "0" ? "" : ` · ${pending} pending`}`;
+    this.root.title = [node.name, state, facts, counts].filter(Boolean).join(" · ");
     fill(this.#name, node.name);
     fill(this.#state, state);
-    fill(this.#facts, facts);
-    fill(this.#counts, brief ? `${actives} + ${replicas}` : `${actives} active · ${replicas} replica${pending === "0" ? "" : ` · ${pending} pending`}`);
+    fill(this.#facts, brief ? "" : facts);
+    fill(this.#counts, brief ? `${actives} + ${replicas}` : counts);
   }
 
   /** Tiles run down each column and then across, so that a block also reads as a bar.
