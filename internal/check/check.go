@@ -19,12 +19,18 @@ import (
 
 // Options tune a check. The zero value is ready for use.
 type Options struct {
-	// Timeout bounds each search for an order. Running out is a violation. The default is 30 s.
+	// Timeout bounds each search for an order. Running out is a violation.
 	Timeout time.Duration
 	// ExpirySlack is how much sooner than its deadline a key may expire, since the
-	// nodes' clocks differ from each other and from the record's. The default is 250 ms.
+	// nodes' clocks differ from each other and from the record's.
 	ExpirySlack time.Duration
 }
+
+// Defaults for Options.
+const (
+	DefaultTimeout     = 30 * time.Second
+	DefaultExpirySlack = 250 * time.Millisecond
+)
 
 // forever is later than every time in a record, with room to add to it.
 const forever = math.MaxInt64 / 2
@@ -94,8 +100,8 @@ func (k *checker) partition(id int) *partition {
 // Check judges the events of one or more sources. It uses real threads and
 // time, so call it outside the simulator.
 func Check(events []Event, options Options) Report {
-	options.Timeout = cmp.Or(options.Timeout, 30*time.Second)
-	options.ExpirySlack = cmp.Or(options.ExpirySlack, 250*time.Millisecond)
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	options.ExpirySlack = cmp.Or(options.ExpirySlack, DefaultExpirySlack)
 	k := &checker{Options: options, partitions: map[int]*partition{}, marked: map[string]*call{}}
 	k.load(events)
 	if !k.learnLayout() {
@@ -174,8 +180,8 @@ func (k *checker) load(events []Event) {
 }
 
 func (k *checker) loadCall(c *call) {
-	if len(c.Commands) == 0 || c.Got < c.Sent || slices.ContainsFunc(c.Commands, func(args []string) bool { return len(args) == 0 }) {
-		k.violate(RuleRecord, "a call is empty, or was answered before it was sent").by(c)
+	if len(c.Commands) == 0 || c.Sent < 0 || c.Got < c.Sent || c.got >= forever || slices.ContainsFunc(c.Commands, func(args []string) bool { return len(args) == 0 }) {
+		k.violate(RuleRecord, "a call is empty, or its times are impossible").by(c)
 		return
 	}
 	code := Code(c.Reply)

@@ -24,13 +24,16 @@ type groupModel struct {
 	slack int64
 	// These excuse one kind of fault each, to tell which of them broke a history.
 	refusalsInDoubt, anyOrder bool
+	// noDoubtInGaps makes a stricter and much smaller search, which is tried first.
+	noDoubtInGaps bool
+	// early holds, for each gap in the guide, each lane's last operation that was answered before it.
+	early map[int][]int
 }
 
 type groupState struct {
-	keys    keyspace
-	next    int  // the step of the guide to use next
-	strayed bool // the keys have changed in the gap at next
-	lanes   []lane
+	keys  keyspace
+	next  int // the step of the guide to use next
+	lanes []lane
 }
 
 // lane is one connection's state.
@@ -65,6 +68,10 @@ func (k *checker) checkGroup(p *partition, tag string) {
 	}
 	k.report.Groups++
 	model := groupModel{guide: p.guide(tag), slack: int64(k.ExpirySlack)}
+	strict := model
+	if strict.noDoubtInGaps = true; strict.search(calls).run(k.Timeout) == porcupine.Ok {
+		return
+	}
 	switch s := model.search(calls); s.run(k.Timeout) {
 	case porcupine.Ok:
 	case porcupine.Unknown:
@@ -102,6 +109,7 @@ func (k *checker) diagnose(m groupModel, calls []*call) (Rule, string) {
 }
 
 func (m groupModel) search(calls []*call) *search[groupState, *operation] {
+	m.early = map[int][]int{}
 	s := &search[groupState, *operation]{step: m.step, done: m.done, equal: groupState.equal}
 	type connection struct {
 		lane, answered int
@@ -141,11 +149,22 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 		}
 	}
 	s.start.lanes = make([]lane, len(connections))
+	for i, step := range m.guide {
+		if !step.gap {
+			continue
+		}
+		m.early[i] = make([]int, len(connections))
+		for _, o := range s.operations {
+			if op := o.Input.(*operation); op.latest() < step.notBefore {
+				m.early[i][op.lane] = op.number
+			}
+		}
+	}
 	return s
 }
 
 func (s groupState) equal(o groupState) bool {
-	return s.next == o.next && s.strayed == o.strayed && s.keys.equal(o.keys) && slices.Equal(s.lanes, o.lanes)
+	return s.next == o.next && s.keys.equal(o.keys) && slices.Equal(s.lanes, o.lanes)
 }
 
 // changed returns the state with new keys, which ends any watch on those written.
@@ -160,7 +179,7 @@ func (s groupState) changed(keys keyspace, written ...string) groupState {
 }
 
 func (s groupState) advanced() groupState {
-	s.next, s.strayed = s.next+1, false
+	s.next++
 	return s
 }
 
@@ -179,6 +198,16 @@ func (m groupModel) drift(s groupState, by int64) (groupState, bool) {
 		}
 	}
 	return s.advanced(), !next.gap || s.keys.resembles(next.after)
+}
+
+// entered reports whether all that was answered before the gap at s.next has taken effect.
+func (m groupModel) entered(s groupState) bool {
+	for i, number := range m.early[s.next] {
+		if s.lanes[i].last < number {
+			return false
+		}
+	}
+	return true
 }
 
 func (m groupModel) due(e entry, by int64) bool { return e.deadline != 0 && e.deadline-m.slack <= by }
@@ -201,11 +230,11 @@ func (m groupModel) step(s groupState, op *operation) (states []groupState) {
 		switch {
 		case next.first != nil && next.first.got < op.sent:
 			// A consumer had the step before the call was sent, so the call comes after it.
-		case next.gap && op.latest() >= next.notBefore:
+		case next.gap && m.entered(s) && (!op.inDoubt || !m.noDoubtInGaps):
 			for _, expired := range m.expiries(s, op) {
 				states = m.run(states, expired, op, true)
 			}
-		case !s.strayed:
+		default:
 			states = m.run(states, s, op, false)
 		}
 	}
@@ -218,7 +247,6 @@ func (m groupModel) expiries(s groupState, op *operation) []groupState {
 	for _, e := range s.keys {
 		if m.due(e, op.latest()) && slices.ContainsFunc(op.Commands, func(args []string) bool { return slices.Contains(args, e.key) }) {
 			for _, before := range states {
-				before.strayed = true
 				states = append(states, before.changed(before.keys.with(entry{key: e.key}), e.key))
 			}
 		}
@@ -240,11 +268,11 @@ func (m groupModel) run(states []groupState, s groupState, op *operation, free b
 		return states
 	}
 	after := s.changed(machine.keys, machine.written...)
-	if after.lanes[op.lane].last = op.number; op.args()[0] == "WATCH" {
+	after.lanes[op.lane].last = max(s.lanes[op.lane].last, op.number)
+	if op.args()[0] == "WATCH" {
 		after.lanes[op.lane].watching = op.args()[1]
 	}
 	if free || !wrote {
-		after.strayed = s.strayed || wrote
 		return append(states, after)
 	}
 	if next := m.guide[s.next]; !next.gap && next.expired == "" && after.keys.resembles(next.after) {

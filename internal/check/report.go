@@ -61,14 +61,18 @@ func (v *Violation) String() string {
 	return s
 }
 
+// Outcome renders a call's reply, or why it had none.
+func (e *Event) Outcome() string {
+	if e.Broken != "" {
+		return fmt.Sprintf("no reply: %q", e.Broken)
+	}
+	return show(e.Reply)
+}
+
 // String renders a call on one line, with times in seconds.
 func (e *Event) String() string {
-	reply := show(e.Reply)
-	if e.Broken != "" {
-		reply = fmt.Sprintf("no reply: %q", e.Broken)
-	}
 	return fmt.Sprintf("%.6f +%.6f %q #%d to %q: %q → %s",
-		float64(e.Sent)/1e9, float64(e.Got-e.Sent)/1e9, e.Source+"/"+e.Who, e.Conn, e.Node, e.Commands, reply)
+		float64(e.Sent)/1e9, float64(e.Got-e.Sent)/1e9, e.Source+"/"+e.Who, e.Conn, e.Node, e.Commands, e.Outcome())
 }
 
 // Wait is how long a partition kept callers waiting at worst: from a write until

@@ -35,6 +35,7 @@ const (
 type openRequest struct {
 	from         string
 	at           Position
+	known        []Position
 	resync       bool
 	prefixes     []string
 	owner, token string
@@ -68,6 +69,8 @@ func parseOpen(args []string) (r openRequest) {
 		switch args[i] {
 		case "FROM":
 			r.at, i = Position{args[i+2], number(args[i+3])}, i+3
+		case "KNOWN":
+			r.known, i = append(r.known, Position{args[i+1], number(args[i+2])}), i+2
 		case "RESYNC":
 			r.resync = true
 		case "PREFIX":
@@ -154,7 +157,7 @@ func (k *checker) followOpen(open map[int]*stream, p *partition, c *call) {
 		k.violate(RuleSaved, "the stream starts at %d, past the last saved change", v.Seq).by(c)
 	case v.Seq < r.at.Seq:
 		s.phase = rollbackDue
-	case r.at.Seq > 0 && !newLineage(v.Log).holds(r.at, 0):
+	case r.at.Seq > 0 && !s.keeps(r.at.Seq):
 		k.violate(RuleBranch, "the stream continues from an abandoned branch, without a rollback").by(c)
 	}
 }
@@ -272,7 +275,7 @@ func (k *checker) followRollback(s *stream, e StreamEvent, fail func(Rule, strin
 		fail(RuleRollback, "it gives no valid reason")
 	case wholesale && e.Seq != 0, r.from != "SNAPSHOT" && e.Seq != s.seq:
 		fail(RuleSequence, "it is not where the stream starts")
-	case e.Seq > 0 && !newLineage(s.Log).holds(Position{r.at.Branch, e.Seq}, 0) && !s.sharesKnown(e.Seq):
+	case e.Seq > 0 && !s.keeps(e.Seq):
 		fail(RuleBranch, "it keeps changes of an abandoned branch")
 	}
 	if s.seq, s.phase = e.Seq, rolledBack; wholesale {
@@ -280,18 +283,13 @@ func (k *checker) followRollback(s *stream, e StreamEvent, fail func(Rule, strin
 	}
 }
 
-// sharesKnown reports whether the KNOWN branches show that the consumer's changes
-// up to seq were made in a branch that the stream's log still holds.
-func (s *stream) sharesKnown(seq int64) bool {
-	args, branch := s.args(), ""
-	for i := range len(args) - 2 {
-		if args[i] == "KNOWN" && number(args[i+2]) <= seq && newLineage(s.Log).holds(Position{args[i+1], seq}, 0) {
-			branch = args[i+1]
-		} else if args[i] == "KNOWN" && number(args[i+2]) < seq {
-			branch = ""
-		}
-	}
-	return branch != ""
+// keeps reports whether the consumer's changes up to seq are still history, by
+// the branch of its position or by one that it knew to hold them.
+func (s *stream) keeps(seq int64) bool {
+	held, known := newLineage(s.Log), newLineage(s.request.known)
+	return held.holds(Position{s.request.at.Branch, seq}, 0) || slices.ContainsFunc(s.request.known, func(b Position) bool {
+		return known.holds(Position{b.Branch, seq}, 0) && held.holds(Position{b.Branch, seq}, 0)
+	})
 }
 
 func (k *checker) followSnapshot(s *stream, c *call, e StreamEvent, fail func(Rule, string)) {

@@ -145,8 +145,8 @@ func (c *client) insist(partition int, batch func() []request) []check.Event {
 		}
 		last := calls[len(calls)-1]
 		if w.host.Now() > deadline {
-			w.record.Stuck(fmt.Sprintf("partition %d did not answer %s within %v: %s gave %v %s",
-				partition, last.Commands[0][0], w.config.Drain, last.Node, last.Reply, last.Broken))
+			w.record.Stuck(fmt.Sprintf("partition %d did not answer %s within %v: %s gave %s",
+				partition, last.Commands[0][0], w.config.Drain, last.Node, last.Outcome()))
 			return nil
 		}
 		w.sleep(w.config.Backoff / 4) // nodes may point at each other

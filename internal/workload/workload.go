@@ -12,8 +12,11 @@
 package workload
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,6 +88,24 @@ func Small(addrs []string) Config {
 	return c
 }
 
+// Validate refuses a Config that Start cannot run. It leaves Addrs to the caller.
+func (c Config) Validate() error {
+	for _, f := range c.Families {
+		if !slices.Contains(Families(), f) {
+			return fmt.Errorf("there is no family of commands %q: choose from %v", f, Families())
+		}
+	}
+	switch {
+	case min(c.Clients, c.Groups, c.Pipeline, len(c.Families)) < 1:
+		return errors.New("a workload needs at least one client, group, call in a batch and family of commands")
+	case min(c.Pause, c.GroupLife, c.TTL, c.Block, c.Whim, c.Haste, c.Backoff, c.Drain) <= 0:
+		return errors.New("a workload's pause, group life and other times must be positive")
+	case strings.ContainsAny(c.Run, "{}"):
+		return errors.New("a run's name cannot contain braces")
+	}
+	return nil
+}
+
 // patience is how long all but the hasty wait for a reply. It is past P5's
 // limit, so that the record shows a node that misses it.
 const patience = 6 * time.Second
@@ -101,6 +122,7 @@ type Workload struct {
 
 	// layout is set once, by the first of the clients' threads.
 	layout
+	refusal string // why it is not known
 
 	mu      sync.Mutex
 	groups  []*group // all that were used, oldest first
@@ -129,25 +151,36 @@ func Start(h Host, record *check.Recorder, config Config) *Workload {
 	return w
 }
 
+// Probe says why a workload could not start, if none of the nodes would answer it now.
+func Probe(h Host, config Config) (err error) {
+	w := &Workload{host: h, record: check.NewRecorder("probe", 0, func() int64 { return 1 }), config: config}
+	for _, addr := range config.Addrs {
+		c := w.dial("probe", addr, patience)
+		call := c.call("CHANGES.INFO")
+		if c.close(); call.Answered() {
+			return nil
+		}
+		err = errors.Join(err, fmt.Errorf("%s: %s", addr, call.Outcome()))
+	}
+	return cmp.Or(err, errors.New("a workload needs an address"))
+}
+
 // Finish stops the clients, writes to each partition, reads every key back and
 // waits until the consumers have every change. Call it on one of the host's
-// threads, once the faults are healed. What cannot be done goes in the record.
-func (w *Workload) Finish() {
+// threads, once the faults are healed. If it fails, the record fails its check.
+func (w *Workload) Finish() error {
 	w.stopping.Store(true)
 	w.clients.wait(host.Forever)
 	if w.partitions == 0 {
-		w.record.Stuck("no node answered CHANGES.INFO")
-		return
+		return fmt.Errorf("no node answered CHANGES.INFO: %s", w.refusal)
 	}
-	if !w.readBack() {
+	if !w.readBack() || !w.consumers.wait(w.config.Drain) {
 		w.abandoned.Store(true)
-	} else if !w.consumers.wait(w.config.Drain) {
-		w.abandoned.Store(true)
+		w.consumers.wait(host.Forever)
+		return errors.New("the cluster did not serve the final read-back and drain")
 	}
-	w.consumers.wait(host.Forever)
-	if !w.abandoned.Load() {
-		w.record.Add(check.Event{Kind: check.KindFinished, Sent: w.record.Now()})
-	}
+	w.record.Add(check.Event{Kind: check.KindFinished, Sent: w.record.Now()})
+	return nil
 }
 
 // readBack reports whether the cluster answered all of it.
@@ -206,6 +239,7 @@ func (w *Workload) learnLayout() bool {
 		call := c.exchange(pick(w, w.config.Addrs), plain("CHANGES.INFO"))[0]
 		info, err := check.ParseInfo(call.Reply, check.InfoFields...)
 		if err != nil || info.Partitions < 1 || info.Partitions > check.Slots {
+			w.refusal = call.Outcome()
 			w.sleep(w.config.Backoff)
 			continue
 		}

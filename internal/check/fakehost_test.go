@@ -1,0 +1,110 @@
+package check_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"example.com/baton/internal/check"
+	"example.com/baton/internal/host"
+)
+
+// fakeHost runs a workload on the virtual clock of a synctest bubble, with pipes to a fake cluster.
+type fakeHost struct {
+	cluster *fake
+	mu      sync.Mutex
+	random  *rand.Rand
+}
+
+func (*fakeHost) Now() host.Instant      { return host.Instant(time.Now().UnixNano()) }
+func (*fakeHost) Go(f func())            { go f() }
+func (*fakeHost) Sleep(d time.Duration)  { time.Sleep(d) }
+func (*fakeHost) NewSignal() host.Signal { return make(signal, 1) }
+
+func (h *fakeHost) Random() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.random.Uint64()
+}
+
+func (h *fakeHost) Dial(addr string, _ time.Duration) (host.Conn, error) {
+	near, far := net.Pipe()
+	go h.cluster.serve(addr, far)
+	return &pipe{Conn: near}, nil
+}
+
+type signal chan struct{}
+
+func (s signal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) Wait(timeout time.Duration) bool {
+	var expired <-chan time.Time
+	if timeout >= 0 {
+		expired = time.After(timeout)
+	}
+	select {
+	case <-s:
+		return true
+	case <-expired:
+		return false
+	}
+}
+
+type pipe struct {
+	net.Conn
+	timeout time.Duration
+}
+
+func (p *pipe) SetTimeout(d time.Duration) { p.timeout = d }
+
+func (p *pipe) Read(b []byte) (int, error) {
+	_ = p.SetReadDeadline(time.Now().Add(p.timeout))
+	return p.Conn.Read(b)
+}
+
+// readCommands queues a connection's commands, as a socket's buffer would.
+func readCommands(conn net.Conn, queue chan<- []string) {
+	defer close(queue)
+	r := bufio.NewReader(conn)
+	for {
+		var n int
+		if _, err := fmt.Fscanf(r, "*%d\r\n", &n); err != nil {
+			return
+		}
+		args := make([]string, n)
+		for i := range args {
+			_, _ = fmt.Fscanf(r, "$%d\r\n", &n)
+			b := make([]byte, n+2)
+			_, _ = io.ReadFull(r, b)
+			args[i] = string(b[:n])
+		}
+		queue <- args
+	}
+}
+
+func encode(b []byte, v any) []byte {
+	switch v := v.(type) {
+	case nil:
+		return append(b, "$-1\r\n"...)
+	case string:
+		return fmt.Appendf(b, "$%d\r\n%s\r\n", len(v), v)
+	case check.Error:
+		return fmt.Appendf(b, "-%s\r\n", v.Text)
+	case []any:
+		b = fmt.Appendf(b, "*%d\r\n", len(v))
+		for _, item := range v {
+			b = encode(b, item)
+		}
+		return b
+	}
+	return fmt.Appendf(b, ":%d\r\n", v)
+}
