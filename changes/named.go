@@ -2,7 +2,6 @@ package changes
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -202,8 +201,8 @@ func (s *stream) depose() {
 // once those are processed. It waits out failovers for as long as ctx allows.
 //
 // It skips a partition in mid-snapshot, and one that another process has taken: that process gets
-// the uncommitted events again, and this one an end with the reason Deposed. If a node refuses a
-// position, as it does one that a forced recovery has just lost, the Consumer goes on.
+// the uncommitted events again, and this one an end with the reason Deposed. It also skips a
+// position that a forced recovery has just lost, as Poll is about to return the rollback.
 func (c *Consumer) Commit(ctx context.Context) error {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()
@@ -211,7 +210,6 @@ func (c *Consumer) Commit(ctx context.Context) error {
 		return errUnnamed
 	}
 	var commits []*request
-	var refused error
 	for _, s := range c.streams {
 		if s == nil || !s.uncommitted || s.delivered.NeedsSnapshot {
 			continue
@@ -219,12 +217,13 @@ func (c *Consumer) Commit(ctx context.Context) error {
 		pos := s.delivered
 		commits = append(commits, s.commit(func(err error) error {
 			s.uncommitted = err != nil || !s.delivered.same(pos)
-			refused = cmp.Or(refused, err)
-			return nil
+			if lostPosition(err) {
+				return nil
+			}
+			return err
 		}))
 	}
-	err := c.r.callAll(ctx, commits...)
-	return cmp.Or(err, refused)
+	return c.r.callAll(ctx, commits...)
 }
 
 // Forget removes the named consumer cfg.Name and its positions from the cluster. Stop its

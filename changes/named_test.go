@@ -41,15 +41,13 @@ func TestSuccessorKeepsTheStartOfAnEmptyPartition(t *testing.T) {
 	follow(t, cluster, changes.Config{Name: "n", From: changes.Now, UntilNow: true}).drain().expect(0, "a")
 }
 
-func TestRefusedCommitIsNotFinal(t *testing.T) {
+func TestCommitOfALostPositionLeadsToTheRollback(t *testing.T) {
 	cluster := newCluster(t, 1, 1)
 	write(cluster, 0, "a", "lost")
 	s := follow(t, cluster, changes.Config{Name: "n"})
 	s.expect(0, "a", "lost")
 	cluster.Rewind(0, 1)
-	if s.Commit(patient(t)) == nil {
-		t.Error("a lost position was committed")
-	}
+	s.commit()
 	s.until(func() bool { return s.count(changes.KindRollback, changes.Diverged) == 1 })
 	s.commit()
 }

@@ -14,6 +14,10 @@ reading. They were found by tracing a crash through each step of the protocol; t
 The fourth was a wrong guess. The fake cluster gave sequence 0 the first branch, so every test passed, and only reading the server's
 rollback code showed the difference. The fake now does as the server does.
 
+The server also refuses a commit that is ahead of the partition, which happens when a forced recovery lands between `Poll` and
+`Commit`. At first `Commit` returned that error, and the fraud example exited in each of three runs under rewinds. Nothing is wrong at
+that point, as the rollback is on its way, so `Commit` now skips that partition.
+
 ## Fencing the sink
 
 A stale token stops a deposed process from moving a position, but not from writing the batch that it already holds. For plain
