@@ -10,9 +10,6 @@ import (
 	"example.com/baton/internal/resp"
 )
 
-// redisVersion is the version whose replies Baton gives. Clients choose features by it.
-const redisVersion = "7.2.4"
-
 // maxLabelBytes bounds a connection's name and its library's.
 const maxLabelBytes = 1024
 
@@ -113,7 +110,7 @@ func hello(c *Call) {
 	w.Proto = int(proto)
 	w.Map(7)
 	textField(w, "server", "redis")
-	textField(w, "version", redisVersion)
+	textField(w, "version", resp.RedisVersion)
 	intField(w, "proto", int(proto))
 	intField(w, "id", int(c.Client.ID))
 	textField(w, "mode", "cluster")

@@ -31,7 +31,7 @@ func info(c *Call) {
 		figures []figure
 	}{
 		{"Server", []figure{
-			{"redis_version", redisVersion}, {"server_name", "baton"}, {"baton_version", in.Version}, {"redis_mode", "cluster"},
+			{"redis_version", resp.RedisVersion}, {"server_name", "baton"}, {"baton_version", in.Version}, {"redis_mode", "cluster"},
 			{"process_id", in.ProcessID}, {"tcp_port", c.port()}, {"server_time_usec", c.Server.NowMs() * 1000},
 			{"uptime_in_seconds", in.UptimeMs / 1000}, {"uptime_in_days", in.UptimeMs / 86_400_000},
 		}},

@@ -2,6 +2,12 @@ package resp
 
 import "strconv"
 
+// The version of Redis whose replies Baton gives. Clients choose features by it.
+const (
+	RedisVersion       = "7.2.4"
+	RedisVersionNumber = 0x07_02_04
+)
+
 // Writer appends replies to Buf. Proto 3 selects RESP3, and anything else RESP2.
 type Writer struct {
 	Buf   []byte

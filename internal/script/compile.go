@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
+	"github.com/yuin/gopher-lua/ast"
 	"github.com/yuin/gopher-lua/parse"
 )
 
@@ -77,6 +78,9 @@ func (s *shape) measure(v reflect.Value, depth int) bool {
 	case reflect.Interface:
 		return depth < maxDepth && s.measure(v.Elem(), depth+1)
 	case reflect.Pointer:
+		if number, ok := v.Interface().(*ast.NumberExpr); ok && !strings.ContainsAny(number.Value, ".eExX") {
+			number.Value += ".0" // or the library would read 010 as 8
+		}
 		return s.measure(v.Elem(), depth)
 	case reflect.Slice:
 		for i := range v.Len() {

@@ -1,0 +1,208 @@
+package script
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// The builtins are Baton's own rather than the library's, which do unbounded work
+// in one call and differ from Lua's in ways that change results.
+
+// builtin reads its arguments from v, pushes its results and returns their number.
+type builtin struct {
+	name string
+	run  func(v *vm) int
+}
+
+func (v *vm) newBuiltin(b builtin, upvalues ...lua.LValue) *lua.LFunction {
+	return v.l.NewClosure(func(*lua.LState) int {
+		v.spend(stepsPerBuiltin + len(v.args())/4)
+		held, outer := v.held, v.builtin
+		v.builtin = b.name
+		results := b.run(v)
+		v.held, v.builtin = held, outer
+		return results
+	}, upvalues...)
+}
+
+// newLibrary returns a frozen table of functions.
+func (v *vm) newLibrary(builtins ...builtin) *lua.LTable {
+	t := v.l.CreateTable(0, len(builtins))
+	for _, b := range builtins {
+		t.RawSetString(b.name, v.newBuiltin(b))
+	}
+	t.Metatable = v.frozen
+	return t
+}
+
+func (v *vm) openLibraries() {
+	v.frozen = v.l.CreateTable(0, 0)
+	v.frozen.Metatable = v.frozen
+	v.null = v.l.NewUserData()
+
+	globals, strs := v.l.G.Global, v.newLibrary(stringBuiltins()...)
+	for _, b := range v.baseBuiltins() {
+		globals.RawSetString(b.name, v.newBuiltin(b))
+	}
+	globals.RawSetString("_G", globals)
+	globals.RawSetString("_VERSION", lua.LString(lua.LuaVersion))
+	globals.RawSetString("KEYS", lua.LFalse)
+	globals.RawSetString("ARGV", lua.LFalse)
+	globals.RawSetString("string", strs)
+	globals.RawSetString("table", v.newLibrary(tableBuiltins()...))
+	globals.RawSetString("math", v.mathLibrary())
+	globals.RawSetString("bit", v.newLibrary(bitBuiltins()...))
+	globals.RawSetString("cjson", v.jsonLibrary())
+	redis := v.redisLibrary()
+	globals.RawSetString("redis", redis)
+	globals.RawSetString("server", redis) // Valkey's name
+	globals.Metatable = v.newLibrary(builtin{"__index", func(v *vm) int {
+		v.failf("Script attempted to access nonexistent global variable '%.200s'", v.str(2))
+		return 0
+	}})
+
+	stringMeta := v.newLibrary(stringArithmetic()...)
+	stringMeta.RawSetString("__index", strs)
+	v.l.SetMetatable(lua.LString(""), stringMeta)
+}
+
+// args is valid until the next push or call.
+func (v *vm) args() []lua.LValue {
+	return v.state.reg.array[v.state.currentFrame.LocalBase:v.state.reg.top]
+}
+
+// arg counts from 1.
+func (v *vm) arg(i int) lua.LValue {
+	if args := v.args(); i <= len(args) {
+		return args[i-1]
+	}
+	return lua.LNil
+}
+
+// push returns the number of values, so that a builtin can end with it.
+func (v *vm) push(values ...lua.LValue) int {
+	for _, value := range values {
+		v.l.Push(value)
+	}
+	return len(values)
+}
+
+func (v *vm) pushInt(n int) int { return v.push(lua.LNumber(n)) }
+
+func (v *vm) badArg(i int, problem string) {
+	v.failf("bad argument #%d to '%s' (%s)", i, v.builtin, problem)
+}
+
+func (v *vm) wrongType(i int, expected string) {
+	got := "no value"
+	if i <= len(v.args()) {
+		got = v.arg(i).Type().String()
+	}
+	v.badArg(i, expected+" expected, got "+got)
+}
+
+func (v *vm) any(i int) lua.LValue {
+	if i > len(v.args()) {
+		v.badArg(i, "value expected")
+	}
+	return v.arg(i)
+}
+
+func (v *vm) table(i int) *lua.LTable {
+	t, ok := v.arg(i).(*lua.LTable)
+	if !ok {
+		v.wrongType(i, "table")
+	}
+	return t
+}
+
+func (v *vm) str(i int) string {
+	s, ok := v.toString(v.arg(i))
+	if !ok {
+		v.wrongType(i, "string")
+	}
+	return s
+}
+
+func (v *vm) number(i int) float64 {
+	n, ok := v.toNumber(v.arg(i))
+	if !ok {
+		v.wrongType(i, "number")
+	}
+	return n
+}
+
+// integer is kept small enough for sums not to overflow.
+func (v *vm) integer(i int) int { return int(max(min(truncate(v.number(i)), 1<<53), -1<<53)) }
+
+func (v *vm) integerOr(i, otherwise int) int {
+	if v.arg(i) == lua.LNil {
+		return otherwise
+	}
+	return v.integer(i)
+}
+
+// truncate is C's conversion on x86, whatever the machine.
+func truncate(f float64) int64 {
+	if f >= -(1<<63) && f < 1<<63 {
+		return int64(f)
+	}
+	return math.MinInt64
+}
+
+func (v *vm) toString(value lua.LValue) (string, bool) {
+	switch value := value.(type) {
+	case lua.LString:
+		return string(value), true
+	case lua.LNumber:
+		return v.formatNumber(float64(value)), true
+	}
+	return "", false
+}
+
+func (v *vm) toNumber(value lua.LValue) (float64, bool) {
+	switch value := value.(type) {
+	case lua.LNumber:
+		return float64(value), true
+	case lua.LString:
+		v.spend(3 + len(value))
+		return parseNumber(string(value))
+	}
+	return 0, false
+}
+
+const spaces = " \t\n\v\f\r"
+
+// parseNumber is C's strtod, with space allowed on either side.
+func parseNumber(s string) (float64, bool) {
+	if n, err := strconv.ParseUint(s, 10, 53); err == nil {
+		return float64(n), true
+	}
+	if s = strings.Trim(s, spaces); strings.ContainsAny(s, "xX") && !strings.ContainsAny(s, "pP") {
+		s += "p0"
+	}
+	f, err := strconv.ParseFloat(s, 64)
+	return f, !errors.Is(err, strconv.ErrSyntax) && !strings.Contains(s, "_")
+}
+
+// formatNumber is C's "%.14g".
+func (v *vm) formatNumber(f float64) string {
+	if f != 0 && math.Abs(f) < 1e14 && f == math.Trunc(f) {
+		v.spend(4)
+		return strconv.FormatInt(int64(f), 10)
+	}
+	if v.spend(12); !isFinite(f) {
+		return formatNotFinite(f)
+	}
+	return strconv.FormatFloat(f, 'g', 14, 64)
+}
+
+func isFinite(f float64) bool { return !math.IsNaN(f) && !math.IsInf(f, 0) }
+
+func formatNotFinite(f float64) string {
+	return strings.ToLower(strings.TrimPrefix(strconv.FormatFloat(f, 'g', -1, 64), "+"))
+}

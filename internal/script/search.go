@@ -1,0 +1,104 @@
+package script
+
+import (
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// find is string.find, or without positions string.match.
+func (v *vm) find(positions bool) int {
+	m := matcher{vm: v, subject: v.str(1)}
+	pattern := v.str(2)
+	from := min(max(position(v.integerOr(3, 1), len(m.subject))-1, 0), len(m.subject))
+	v.spend(len(pattern) / textPerStep)
+	if positions && (lua.LVAsBool(v.arg(4)) || !strings.ContainsAny(pattern, "^$*+?.([%-")) {
+		i := strings.Index(m.subject[from:], pattern)
+		if i < 0 {
+			v.spend((len(m.subject) - from) / textPerStep)
+			return v.push(lua.LNil)
+		}
+		v.spend(i / textPerStep)
+		return v.push(lua.LNumber(from+i+1), lua.LNumber(from+i+len(pattern)))
+	}
+	pattern, anchored := strings.CutPrefix(pattern, "^")
+	if !m.search(from, pattern, anchored) {
+		return v.push(lua.LNil)
+	}
+	if !positions {
+		return v.push(m.results()...)
+	}
+	return v.push(lua.LNumber(m.start+1), lua.LNumber(m.end)) + v.push(m.results()[:m.count]...)
+}
+
+func stringGMatch(v *vm) int {
+	subject, pattern, from := v.str(1), v.str(2), 0
+	v.allocate(4 * functionBytes)
+	// The strings are upvalues as well, so that a census finds them.
+	return v.push(v.newBuiltin(builtin{"gmatch", func(v *vm) int {
+		m := matcher{vm: v, subject: subject}
+		if !m.search(from, pattern, false) {
+			return 0
+		}
+		from = max(m.end, m.start+1)
+		return v.push(m.results()...)
+	}}, v.arg(1), v.arg(2)))
+}
+
+func stringGSub(v *vm) int {
+	m := matcher{vm: v, subject: v.str(1)}
+	pattern, anchored := strings.CutPrefix(v.str(2), "^")
+	replacement, most := v.arg(3), v.integerOr(4, len(m.subject)+1)
+	if t := replacement.Type(); t != lua.LTTable && t != lua.LTFunction && !lua.LVCanConvToString(replacement) {
+		v.badArg(3, "string/function/table expected")
+	}
+	var text []byte
+	copied, n := 0, 0
+	for from := 0; n < most && m.search(from, pattern, anchored); from = max(m.end, m.start+1) {
+		text = m.replace(v.appendText(text, m.subject[copied:m.start]), replacement)
+		if copied, n = m.end, n+1; anchored {
+			break
+		}
+	}
+	return v.push(lua.LString(stringOf(v.appendText(text, m.subject[copied:]))), lua.LNumber(n))
+}
+
+// replace appends what stands in for the latest match.
+func (m *matcher) replace(text []byte, replacement lua.LValue) []byte {
+	v, whole := m.vm, m.subject[m.start:m.end]
+	if template, ok := v.toString(replacement); ok {
+		for template != "" {
+			literal, rest, _ := strings.Cut(template, "%")
+			v.spend(2)
+			if text = v.appendText(text, literal); rest == "" {
+				break
+			}
+			piece := rest[:1]
+			if c := rest[0]; c == '0' {
+				piece = whole
+			} else if '1' <= c && c <= '9' {
+				if int(c-'1') >= max(m.count, 1) {
+					v.failf("invalid capture index")
+				}
+				piece, _ = v.toString(m.result(int(c - '1')))
+			}
+			text, template = v.appendText(text, piece), rest[1:]
+		}
+		return text
+	}
+	held := v.held
+	var value lua.LValue
+	if replacement.Type() == lua.LTTable {
+		value = v.l.GetTable(replacement, m.result(0))
+	} else {
+		value = v.call(replacement, m.results()...)
+	}
+	if v.held = held; lua.LVIsFalse(value) {
+		return v.appendText(text, whole)
+	}
+	piece, ok := v.toString(value)
+	if !ok {
+		v.failf("invalid replacement value (a %s)", value.Type())
+	}
+	return v.appendText(text, piece)
+}
