@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/client"
@@ -40,7 +39,6 @@ memory and disk evenly; a limit that you set applies to each node.`,
 			return local.Up(cmd.Context(), &s, memory, afterProgress{cmd.OutOrStdout(), progress}, progress.Show)
 		},
 	}
-	addLayoutFlags(cmd.Flags(), &s.Init)
 	s.Declare(cmd.Flags())
 	return cmd
 }
@@ -100,7 +98,7 @@ through in --addr, and say with --nodes how many to wait for.`,
 		Args: cobra.NoArgs,
 	}
 	cmd.Flags().IntVar(&init.Nodes, "nodes", 0, "number of nodes to wait for (default: those in --addr)")
-	addLayoutFlags(cmd.Flags(), &init)
+	local.DeclareLayout(cmd.Flags(), &init)
 	return operate(cmd, func(cmd *cobra.Command, o *operator.Operator, _ []string) (err error) {
 		listed := len(o.Client.Addrs())
 		if !cmd.Flags().Changed("nodes") {
@@ -114,11 +112,4 @@ through in --addr, and say with --nodes how many to wait for.`,
 		}
 		return o.Init(cmd.Context(), init)
 	})
-}
-
-// addLayoutFlags declares what is fixed when a cluster is created.
-func addLayoutFlags(flags *pflag.FlagSet, init *admin.Init) {
-	flags.IntVar(&init.Partitions, "partitions", client.DefaultPartitions, "number of partitions: a power of two up to 16384")
-	flags.IntVar(&init.Copies, "copies", 0, "copies of each partition (default: 3, or one on each node if there are fewer)")
-	flags.IntVar(&init.MinCopies, "min-copies", 0, "fewest copies on which a write is saved (default: 2)")
 }

@@ -36,11 +36,12 @@ type Settings struct {
 	nodeFlags   *pflag.FlagSet // those that declare node
 }
 
-// Declare adds the settings to flags, except for those of Init's layout.
+// Declare adds the settings to flags.
 func (s *Settings) Declare(flags *pflag.FlagSet) {
 	s.Dir = "baton-data"
 	flags.Var(&s.Dir, "dir", "folder that holds the nodes' folders")
 	flags.IntVar(&s.Init.Nodes, "nodes", 4, "number of nodes")
+	DeclareLayout(flags, &s.Init)
 	flags.IntVar(&s.Port, "port", 7000, "the first node's client port")
 	flags.IntVar(&s.Zones, "zones", 0, "deal the nodes into this many zones")
 	flags.Var(&s.Config, "config", "YAML, TOML or JSON file of settings")
@@ -48,6 +49,13 @@ func (s *Settings) Declare(flags *pflag.FlagSet) {
 	s.nodeFlags.SortFlags = false
 	s.node.Declare(s.nodeFlags)
 	flags.AddFlagSet(s.nodeFlags)
+}
+
+// DeclareLayout declares what is fixed when a cluster is created.
+func DeclareLayout(flags *pflag.FlagSet, init *admin.Init) {
+	flags.IntVar(&init.Partitions, "partitions", client.DefaultPartitions, "number of partitions: a power of two up to 16384")
+	flags.IntVar(&init.Copies, "copies", 0, "copies of each partition (default: 3, or one on each node if there are fewer)")
+	flags.IntVar(&init.MinCopies, "min-copies", 0, "fewest copies on which a write is saved (default: 2)")
 }
 
 func (s *Settings) complete(memory *settings.Memory) (err error) {
