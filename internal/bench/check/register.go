@@ -182,6 +182,12 @@ func (r *Register) Owed() (n int) {
 
 // confirm notes that an operation between start and now wrote or read w.
 func (r *Register) confirm(rules Rules, w *write, start, now int64) Kind {
+	// Operations that overlap can disagree too: each began after the other's version was confirmed.
+	if r.floor.version != w.version && w.confirmed < r.floor.start {
+		if other := r.find(r.floor.version); other != nil && other.confirmed < start {
+			return StaleRead
+		}
+	}
 	r.floor.raise(w.version, start)
 	first := w.confirmed == never
 	w.confirmed = min(w.confirmed, now)

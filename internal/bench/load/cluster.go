@@ -19,6 +19,8 @@ const Slots = 16384
 const (
 	silence      = int64(50 * time.Millisecond) // a node that says nothing for this long is in doubt
 	pollInterval = 20 * time.Millisecond
+	// pollPerRun spaces out polls for a large map, which would otherwise keep slow nodes slow.
+	pollPerRun   = 10 * time.Microsecond
 	calmInterval = int64(5 * time.Second)        // between polls while nothing is in doubt
 	pingInterval = int64(200 * time.Millisecond) // between pings of a node in doubt that answers them
 )
@@ -61,6 +63,7 @@ type Cluster struct {
 	nodes   []*node
 	byAddr  map[string]*node
 	turn    int
+	runs    int   // of slots, in the last map
 	learned int64 // when the newest news in owners was asked for
 	closed  bool
 }
@@ -174,12 +177,12 @@ func (c *Cluster) watch() {
 		case <-c.alarm:
 		case <-time.After(time.Duration(calmInterval)):
 		}
-		c.poll()
-		time.Sleep(pollInterval)
+		time.Sleep(c.poll())
 	}
 }
 
-func (c *Cluster) poll() {
+// poll asks its questions, and returns how long to wait before the next.
+func (c *Cluster) poll() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := Now()
@@ -195,6 +198,7 @@ func (c *Cluster) poll() {
 			c.ask(n, now, "PING")
 		}
 	}
+	return max(pollInterval, time.Duration(c.runs)*pollPerRun)
 }
 
 func (c *Cluster) ask(n *node, now int64, words ...string) {
@@ -232,7 +236,7 @@ func (c *Cluster) learn(from string, reply Reply, asked int64) error {
 	if asked < c.learned {
 		return nil
 	}
-	c.learned = asked
+	c.learned, c.runs = asked, len(runs)
 	for _, run := range runs {
 		fields := run.parts()
 		if len(fields) < 3 {

@@ -257,7 +257,9 @@ func (l *loop) finish(c call, ok bool, now int64) {
 			l.source = nil
 		}
 	}
-	if now < s.From {
+	// Valkey's replicas report a sync when the next WAITAOF asks, or else once a
+	// second. So a run's last batches are slow only because they are the last.
+	if now < s.From || l.WaitAOF && now > s.Until && c.sent > s.Until-silence {
 		return
 	}
 	if c.write && c.first != 0 {

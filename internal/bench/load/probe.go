@@ -14,8 +14,9 @@ import (
 // their own connections, often enough that one meets a failed node within a few
 // milliseconds. When one is overdue every partition is probed, and each is taken to
 // have been waiting since that one began, or since its own last success if that is
-// later. A probe is tried until it succeeds. So the figure errs only by the time
-// that it took to notice.
+// later. A probe is tried until it succeeds. So an outage is understated only by the
+// time that it took to meet it, while a cluster that is slow everywhere may be
+// charged for two probes in a row.
 type Probe struct {
 	Partitions int
 	// New returns a write to a partition that has been waiting since the given time.
