@@ -206,6 +206,9 @@ func (c *Call) scanOptions(args [][]byte, takesType bool) (o scanOptions, ok boo
 	return o, true
 }
 
+// wholeScanMembers is the size up to which one call scans a whole collection, as in Redis.
+const wholeScanMembers = 128
+
 // scanMembers makes HSCAN, SSCAN and ZSCAN.
 func scanMembers(t record.Type) func(*Call) {
 	return func(c *Call) {
@@ -224,6 +227,9 @@ func scanMembers(t record.Type) func(*Call) {
 		o, ok := c.scanOptions(c.Args[3:], false)
 		if !ok {
 			return
+		}
+		if v.Len() <= wholeScanMembers {
+			o.count = math.MaxInt32
 		}
 		var found resp.Writer // in RESP2, because a score is a string here in either protocol
 		n := 0

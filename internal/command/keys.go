@@ -60,7 +60,6 @@ func renameNX(c *Call) {
 
 func copyKey(c *Call) {
 	from, to, replace := c.Args[1], c.Args[2], false
-	var db int64
 	for args := c.Args[3:]; len(args) > 0; args = args[1:] {
 		ok := true
 		switch {
@@ -68,7 +67,9 @@ func copyKey(c *Call) {
 			replace = true
 		case Is(args[0], "db") && len(args) > 1:
 			args = args[1:]
+			var db int64
 			db, ok = c.integer(args[0])
+			ok = ok && (db == int64(int32(db)) || c.fail("ERR value is out of range, value must between -2147483648 and 2147483647"))
 			ok = ok && (db == 0 || c.fail("ERR DB index is out of range"))
 		default:
 			ok = c.fail(ErrTextSyntax)

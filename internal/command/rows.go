@@ -178,3 +178,6 @@ func topLevel() (all []*Spec) {
 func (s *Spec) Usage() string {
 	return strings.TrimSpace(strings.ToUpper(strings.ReplaceAll(s.Name, "|", " ")) + " " + s.syntax)
 }
+
+// Group is the family of commands that s belongs to, by Redis's name: "string", "sorted-set"…
+func (s *Spec) Group() string { return s.group }

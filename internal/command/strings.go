@@ -325,12 +325,10 @@ func getRange(c *Call) {
 	if !ok {
 		return
 	}
-	if stop < -int64(v.Len()) && (start >= 0 || start <= stop) {
-		stop = 0 // unlike a list's, a string's stop never falls before the start
-	}
-	from, to := span(start, stop, v.Len())
 	if start < 0 && stop < 0 && start > stop {
-		from, to = 0, 0
+		c.Out.Bulk(nil)
+		return
 	}
+	from, to := span(start, max(stop, -int64(v.Len())), v.Len()) // unlike a list's, stop never falls before the first
 	c.Out.Bulk(v.Bytes()[from:to])
 }

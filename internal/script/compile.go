@@ -4,23 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"reflect"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
-	"github.com/yuin/gopher-lua/ast"
 	"github.com/yuin/gopher-lua/parse"
 )
 
 // MaxSourceBytes bounds a script.
 const MaxSourceBytes = 256 << 10
-
-// The compiler takes time in the square of a tree's depth, and searches a list for each
-// constant. These bounds keep the worst script to a fraction of a second.
-const (
-	maxDepth          = 400
-	maxConstantSearch = 50_000_000
-)
 
 const chunkName = "user_script"
 
@@ -56,46 +47,10 @@ func compileBody(body []byte) (proto *lua.FunctionProto, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	shape := shape{distinct: map[string]bool{}}
-	if !shape.measure(reflect.ValueOf(chunk), 0) || shape.constants*len(shape.distinct) > maxConstantSearch {
+	if !prepare(chunk) {
 		return nil, errors.New(chunkName + ": script is nested too deeply or has too many constants")
 	}
 	return lua.Compile(chunk, chunkName)
-}
-
-// shape counts the names and literals in a syntax tree.
-type shape struct {
-	constants int
-	distinct  map[string]bool
-}
-
-// measure reports whether the tree is within maxDepth.
-func (s *shape) measure(v reflect.Value, depth int) bool {
-	switch v.Kind() {
-	case reflect.String:
-		s.constants++
-		s.distinct[v.String()] = true
-	case reflect.Interface:
-		return depth < maxDepth && s.measure(v.Elem(), depth+1)
-	case reflect.Pointer:
-		if number, ok := v.Interface().(*ast.NumberExpr); ok && !strings.ContainsAny(number.Value, ".eExX") {
-			number.Value += ".0" // or the library would read 010 as 8
-		}
-		return s.measure(v.Elem(), depth)
-	case reflect.Slice:
-		for i := range v.Len() {
-			if !s.measure(v.Index(i), depth) {
-				return false
-			}
-		}
-	case reflect.Struct:
-		for i := range v.NumField() {
-			if !s.measure(v.Field(i), depth) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // cutShebang reads a first line such as "#!lua flags=no-writes", and leaves its line break.

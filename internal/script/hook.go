@@ -111,7 +111,7 @@ func (v *vm) destination(object, key lua.LValue) *lua.LTable {
 
 func (v *vm) checkWritable(t *lua.LTable) {
 	if t == v.l.G.Global || t.Metatable == lua.LValue(v.frozen) {
-		v.failf("Attempt to modify a readonly table")
+		v.raise(v.text(where(v.state.currentFrame) + "Attempt to modify a readonly table"))
 	}
 }
 

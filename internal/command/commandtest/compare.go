@@ -1,0 +1,74 @@
+package commandtest
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Compare returns an error unless Baton's reply to a command agrees with Valkey's.
+// They may differ only in what Redis leaves open, such as a set's order, and in the
+// few places where Valkey has moved on from Redis 7.2.
+func Compare(args []string, baton, valkey Reply) error {
+	inner := args
+	if len(args) > 4 && (args[1] == callScript || args[1] == pcallScript) {
+		inner = args[4:]
+	}
+	name := strings.ToLower(inner[0])
+	if canonical(name, baton).String() == canonical(name, valkey).String() || closeInTime(name, baton, valkey) {
+		return nil
+	}
+	return fmt.Errorf("%q\n\tBaton:  %s\n\tValkey: %s", args, baton, valkey)
+}
+
+// clockSlackMs allows for the two servers running a command at different times.
+const clockSlackMs = 60_000
+
+func closeInTime(name string, a, b Reply) bool {
+	slack := map[string]int64{"ttl": clockSlackMs / 1000, "expiretime": clockSlackMs / 1000, "pttl": clockSlackMs, "pexpiretime": clockSlackMs}[name]
+	x, _ := strconv.ParseInt(a.Text, 10, 64)
+	y, _ := strconv.ParseInt(b.Text, 10, 64)
+	return slack > 0 && a.Kind == ':' && b.Kind == ':' && x > 0 && y > 0 && max(x-y, y-x) <= slack
+}
+
+// rewording turns Valkey's errors back into Redis 7.2's.
+var rewording = strings.NewReplacer()
+
+func canonical(name string, r Reply) Reply {
+	if r.Kind == '-' {
+		r.Text = rewording.Replace(r.Text)
+		return r
+	}
+	switch name {
+	case "smembers", "sinter", "sunion", "sdiff", "spop", "hkeys", "hvals", "keys":
+		return sorted(r, 1)
+	case "hgetall":
+		return sorted(r, 2)
+	case "lcs": // a map that has been through a script has no order
+		return sorted(r, 2)
+	case "sscan":
+		r.Parts = []Reply{r.Parts[0], sorted(r.Parts[1], 1)}
+	case "hscan", "zscan":
+		r.Parts = []Reply{r.Parts[0], sorted(r.Parts[1], 2)}
+	case "srandmember", "hrandfield", "zrandmember", "dump":
+		return shape(r)
+	}
+	return r
+}
+
+// sorted orders an aggregate's parts, in groups of size.
+func sorted(r Reply, size int) Reply {
+	groups := slices.Collect(slices.Chunk(r.Parts, size))
+	slices.SortFunc(groups, func(a, b []Reply) int { return strings.Compare(a[0].Text, b[0].Text) })
+	r.Parts = slices.Concat(groups...)
+	return r
+}
+
+func shape(r Reply) Reply {
+	out := Reply{Kind: r.Kind}
+	for _, part := range r.Parts {
+		out.Parts = append(out.Parts, shape(part))
+	}
+	return out
+}
