@@ -1,0 +1,61 @@
+# Checking commands and streams in one search
+
+## The problem
+
+Faults leave writes in doubt: `-UNKNOWN`, or no reply. Such a write may take effect at any later
+time or never, so each one can double a search for a linearizable order. A fault run has hundreds, and a
+search that times out proves nothing.
+
+The streams must also be tied to the commands: each acknowledged write once and whole, and no refused one.
+Unique values do that for `SET`. They cannot for `INCR`, `DEL` or `LPOP`, which write no value of their own.
+
+## Options
+
+1. **Plain Porcupine**, with short-lived groups of keys to keep each history small.
+2. **Settle doubts first**, by looking for each write's unique value in the stream, then search. Not built: it
+   leaves the writes without a value in doubt, and needs a second matcher for the stream.
+3. **Put the stream in the model.** The state holds a cursor into the group's stream. A write fits only
+   where its effect is the stream's next transaction, and every transaction must be used.
+
+Option 1 is option 3 with no stream, so both are in `internal/check/linear.go`: a workload without consumers gets it.
+These are single runs of about ten virtual seconds on the tests' fake cluster, with four groups at a time, some 12,000 events and
+about 700 calls in doubt. Each search had 4 s, on a busy 32-core machine.
+
+| A group's life | Plain | With the stream |
+|---|---|---|
+| 2 s (24 groups) | 2 groups timed out | 0.7 s in all |
+| The whole run (4 groups) | All 4 timed out | 2.7 s in all |
+
+With sixteen groups at a time, and so a quarter of the doubts in each, the plain search passed in 0.6 s. So
+rotating groups is enough until a bad fault piles doubts on one group, which is when the answer matters.
+
+## The choice
+
+Option 3. One search then shows linearizability, that the stream is exactly the applied writes, and that
+replaying it gives the final read-back. A record of the simulator's size (1,500 events) takes 16 ms.
+
+It has two costs.
+
+- **A failure does not say which promise broke.** So the checker searches again under one excuse at a time: keys may
+  expire early, refused calls may apply, pipelines may reorder, there is no stream. It names the first that helps.
+- **Trimmed history that no consumer saw guides nothing.** There the model runs free, and must come out at the next
+  snapshot. The report counts these gaps.
+
+## Traps
+
+These were found by reasoning, not by a failed run.
+
+- The first model let a write in doubt run free in any gap, even the endless one after the stream's last change.
+  Porcupine tries operations in the order of their calls, so it would have tried every subset of the unapplied writes there before the
+  read-back. Now a gap opens only once everything answered before it has been placed, and a first search keeps doubts out of gaps altogether.
+- Clients that wait for each reply cannot catch a frozen active's stale read: their read was sent before the
+  successor's write, so the old value is legal. The stale clients keep sending without reading.
+- A healthy status does not show that a corrupted disk is mended, since nothing may have read the damage yet.
+  The fault runner spoils no other disk until it has wiped that one.
+
+## Evidence that the checks can fail
+
+A test plants 33 bugs in the fake, one at a time, and requires each to be reported under its own rule. Over ten repeats, 28 were
+always caught in their first ten-second run, and the rarest took seven runs. The model's commands and scripts are also checked against Valkey 9.1.
+The first long run of the correct fake, about 1,500 seeds, raised one alarm. It was a real bug in the fake:
+an `end` that named the position of a snapshot which it had not delivered.
