@@ -47,7 +47,7 @@ func (p *pair) compare(args ...string) {
 	}
 	if err := commandtest.Compare(args, p.do(args...), want); err != nil {
 		p.t.Error(err)
-		if p.differences++; p.differences == 40 {
+		if p.differences++; p.differences == 10 {
 			p.t.FailNow()
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // grammar makes Lua programs that never fail, to try the library's compiler on. N is a number,
 // V any value, S a statement and B a block. The first three choices of each end the recursion.
 var grammar = map[string][]string{
-	"N": {"<n>", "<n>", "<k>", "(<N> + <N>)", "(<N> - <N>)", "(<N> * <k> % 7)", "(- <N>)", "(<V> and <N> or <N>)", "id(<N>)", "#{<N>, <N>}", "({<N>, 1})[1]", "t.n", "select('#', <V>, two())", "up()"},
+	"N": {"<n>", "<n>", "<k>", "(<N> + <N>)", "(<N> - <N>)", "(<N> * <k> % 7)", "(- <N>)", "((<V>) and <N> or <N>)", "id(<N>)", "#{<N>, <N>}", "({<N>, 1})[1]", "t.n", "select('#', <V>, two())", "up()"},
 	"V": {"<v>", "<c>", "<n>", "<N>", "(<V> and <V>)", "(<V> or <V>)", "<V> and <V>", "<V> or <V>", "(not <V>)", "(<V> == <V>)", "(<V> ~= <V>)", "(<N> < <N>)", "(<N> >= <N>)", "id(<V>)", "t[<k>]", "({x = <V>}).x", "(<k> .. 'x' .. <k>)", "(two())", "(function() return <V> end)()", "t:get(<k>)", "(function(...) return (...) end)(<V>)"},
 	"S": {
 		"<v> = <V>", "<n> = <N>", "log(<V>)", "<v>, <v> = <V>, <V>", "<n>, <v> = <N>", "<v>, <v>, <v> = <V>, two()", "t[<k>] = <V>", "t[<k>], <v> = <V>, <V>",

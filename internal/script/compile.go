@@ -3,11 +3,9 @@ package script
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
-	"github.com/yuin/gopher-lua/parse"
+	"example.com/baton/internal/script/codegen"
 )
 
 // MaxSourceBytes bounds a script.
@@ -25,32 +23,10 @@ func compile(source []byte) (*Script, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.proto, err = compileBody(body); err != nil {
+	if s.proto, err = codegen.Compile(body, chunkName); err != nil {
 		return nil, refusal("Error compiling script (new function): " + err.Error())
 	}
 	return s, nil
-}
-
-func compileBody(body []byte) (proto *lua.FunctionProto, err error) {
-	defer func() {
-		// The library panics on some scripts that pass its own limits.
-		if r := recover(); r != nil {
-			err = fmt.Errorf("%s: %v", chunkName, r)
-		}
-	}()
-	chunk, err := parse.Parse(bytes.NewReader(body), chunkName)
-	if syntax := (*parse.Error)(nil); errors.As(err, &syntax) {
-		if syntax.Pos.Line == parse.EOF {
-			syntax.Pos.Line, syntax.Token = 1+bytes.Count(body, []byte("\n")), "<eof>"
-		}
-		return nil, fmt.Errorf("%s:%d: %s near '%.80s'", chunkName, syntax.Pos.Line, syntax.Message, syntax.Token)
-	} else if err != nil {
-		return nil, err
-	}
-	if !prepare(chunk) {
-		return nil, errors.New(chunkName + ": script is nested too deeply or has too many constants")
-	}
-	return lua.Compile(chunk, chunkName)
 }
 
 // cutShebang reads a first line such as "#!lua flags=no-writes", and leaves its line break.

@@ -23,7 +23,8 @@ func (v *vm) Done() <-chan struct{} {
 // watched has a bit for each opcode that inspect knows.
 const watched uint64 = 1<<lua.OP_SETGLOBAL | 1<<lua.OP_SETTABLE | 1<<lua.OP_SETTABLEKS | 1<<lua.OP_GETTABLE |
 	1<<lua.OP_NEWTABLE | 1<<lua.OP_SETLIST | 1<<lua.OP_LEN | 1<<lua.OP_CONCAT | 1<<lua.OP_CLOSURE | 1<<lua.OP_VARARG |
-	1<<lua.OP_EQ | 1<<lua.OP_LT | 1<<lua.OP_LE | 1<<lua.OP_MOD | 1<<lua.OP_POW | 1<<lua.OP_FORPREP | 1<<lua.OP_CALL
+	1<<lua.OP_EQ | 1<<lua.OP_LT | 1<<lua.OP_LE | 1<<lua.OP_MOD | 1<<lua.OP_POW | 1<<lua.OP_FORPREP | 1<<lua.OP_CALL |
+	1<<lua.OP_TAILCALL | 1<<lua.OP_RETURN | 1<<lua.OP_CLOSE
 
 func (v *vm) inspect(f *frame, instruction uint32) {
 	a, b, c := int(instruction>>18&0xff), int(instruction&0x1ff), int(instruction>>9&0x1ff)
@@ -54,7 +55,11 @@ func (v *vm) inspect(f *frame, instruction uint32) {
 	case lua.OP_CONCAT:
 		v.prepareConcat(registers[b : c+1])
 	case lua.OP_CLOSURE:
-		v.grow(functionBytes + int(f.Fn.Proto.FunctionPrototypes[instruction&0x3ffff].NumUpvalues)*upvalueBytes)
+		upvalues := int(f.Fn.Proto.FunctionPrototypes[instruction&0x3ffff].NumUpvalues)
+		v.grow(functionBytes + upvalues*upvalueBytes)
+		v.spend(upvalues * v.state.openUpvalues() / 2)
+	case lua.OP_TAILCALL, lua.OP_RETURN, lua.OP_CLOSE:
+		v.spend(1 + v.state.openUpvalues()/2)
 	case lua.OP_VARARG:
 		v.spend(f.NArgs)
 	case lua.OP_CALL:

@@ -73,6 +73,14 @@ func callStackOf(l *lua.LState) callStack {
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(callStack)
 }
 
+// openUpvalues is the length of a list that the library walks whole.
+func (s *state) openUpvalues() (n int) {
+	for u := s.uvcache; u != nil; u = u.next {
+		n++
+	}
+	return n
+}
+
 // closeUpvalues detaches the upvalues of the registers from base on.
 func (s *state) closeUpvalues(base int) {
 	link := &s.uvcache

@@ -26,8 +26,8 @@ const (
 func init() {
 	// A table's array is as long as its highest index, up to this one.
 	lua.MaxArrayIndex = maxArrayLength + 1
-	// Otherwise each call of a function with "..." builds Lua 5.0's table "arg".
-	lua.CompatVarArg = false
+	// One instruction follows a chain of __index tables this far.
+	lua.MaxTableGetLoop = 20
 }
 
 // vm is one Lua state. It runs one script at a time, and nothing that a script

@@ -2,6 +2,7 @@ package commandtest
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,9 @@ func Compare(args []string, baton, valkey Reply) error {
 	if canonical(name, baton).String() == canonical(name, valkey).String() || closeInTime(name, baton, valkey) {
 		return nil
 	}
+	if name == "getex" && strings.HasPrefix(valkey.Text, "ERR") && (baton.Kind == '_' || strings.HasPrefix(baton.Text, "WRONGTYPE")) {
+		return nil // Valkey checks the time before the key, and Redis after
+	}
 	return fmt.Errorf("%q\n\tBaton:  %s\n\tValkey: %s", args, baton, valkey)
 }
 
@@ -33,11 +37,20 @@ func closeInTime(name string, a, b Reply) bool {
 }
 
 // rewording turns Valkey's errors back into Redis 7.2's.
-var rewording = strings.NewReplacer()
+var rewording = strings.NewReplacer(
+	"calling command from", "calling Redis command from",
+	"for this call", "for this redis lib call",
+	"Command arguments must", "Lua redis lib command arguments must",
+	"This Valkey command", "This Redis command",
+	"Unknown command called", "Unknown Redis command called",
+)
+
+// scriptName is what Valkey leaves out of a script's error.
+var scriptName = regexp.MustCompile(`script: [0-9a-f]{40},`)
 
 func canonical(name string, r Reply) Reply {
 	if r.Kind == '-' {
-		r.Text = rewording.Replace(r.Text)
+		r.Text = scriptName.ReplaceAllString(rewording.Replace(r.Text), "script:")
 		return r
 	}
 	switch name {

@@ -1,0 +1,185 @@
+package codegen
+
+import (
+	"slices"
+
+	lua "github.com/yuin/gopher-lua"
+	"github.com/yuin/gopher-lua/ast"
+)
+
+func (f *function) statements(list []ast.Stmt) {
+	for _, s := range list {
+		f.statement(s)
+		f.free = len(f.locals)
+	}
+}
+
+// block compiles statements in a new scope, which starts with the names.
+func (f *function) block(list []ast.Stmt, names ...string) {
+	first := len(f.locals)
+	f.reserve(len(names))
+	f.declare(names...)
+	f.statements(list)
+	f.detach(first)
+	f.forget(first)
+}
+
+func (f *function) statement(s ast.Stmt) {
+	defer f.leave(f.enter(s))
+	switch s := s.(type) {
+	case *ast.LocalAssignStmt:
+		f.localAssign(s)
+	case *ast.AssignStmt:
+		f.assign(s.Lhs, s.Rhs)
+	case *ast.FuncDefStmt:
+		target := s.Name.Func
+		if target == nil {
+			target = &ast.AttrGetExpr{Object: s.Name.Receiver, Key: &ast.StringExpr{Value: s.Name.Method}}
+			s.Func.ParList.Names = slices.Insert(s.Func.ParList.Names, 0, "self")
+		}
+		f.assign([]ast.Expr{target}, []ast.Expr{s.Func})
+	case *ast.FuncCallStmt:
+		call, ok := s.Expr.(*ast.FuncCallExpr)
+		if !ok {
+			panic(refusal("syntax error"))
+		}
+		f.call(lua.OP_CALL, call, 0)
+	case *ast.DoBlockStmt:
+		f.block(s.Stmts)
+	case *ast.IfStmt:
+		skip := f.jumpIf(s.Condition, false)
+		if f.block(s.Then); len(s.Else) > 0 {
+			end := f.jump()
+			f.patch(f.here(), skip...)
+			f.block(s.Else)
+			skip = []int{end}
+		}
+		f.patch(f.here(), skip...)
+	case *ast.WhileStmt, *ast.RepeatStmt, *ast.NumberForStmt, *ast.GenericForStmt:
+		f.loopStatement(s)
+	case *ast.BreakStmt:
+		if f.loop == nil {
+			panic(refusal("no loop to break"))
+		}
+		f.detach(f.loop.firstLocal)
+		f.loop.breaks = append(f.loop.breaks, f.jump())
+	case *ast.ReturnStmt:
+		f.returnStatement(s.Exprs)
+	default:
+		panic(refusal("Lua 5.1 has no goto"))
+	}
+}
+
+func (f *function) localAssign(s *ast.LocalAssignStmt) {
+	recursive := f.localFunctions[0]
+	if f.localFunctions = f.localFunctions[1:]; recursive {
+		register := f.reserve(1)
+		f.declare(s.Names...)
+		f.evaluate(s.Exprs[0], register)
+		return
+	}
+	f.pushExactly(s.Exprs, len(s.Names))
+	f.declare(s.Names...)
+}
+
+// assign works out every table, key and value before it changes anything, and then goes from right to left.
+func (f *function) assign(targets, values []ast.Expr) {
+	if len(targets) == 1 && len(values) == 1 {
+		switch target := targets[0].(type) {
+		case *ast.AttrGetExpr:
+			table := f.register(target.Object)
+			f.setField(table, target.Key, f.operand(target.Key), f.operand(values[0]))
+			return
+		case *ast.IdentExpr:
+			if l := f.visible[target.Value]; l != nil && l.owner == f {
+				f.evaluate(values[0], l.register)
+				return
+			}
+		}
+	}
+	tables := make([]int, len(targets))
+	for i, target := range targets {
+		if field, ok := target.(*ast.AttrGetExpr); ok {
+			tables[i] = f.push(field.Object)
+			f.push(field.Key)
+		}
+	}
+	first := f.pushExactly(values, len(targets))
+	for i, target := range slices.Backward(targets) {
+		switch target := target.(type) {
+		case *ast.AttrGetExpr:
+			f.setField(tables[i], target.Key, tables[i]+1, first+i)
+		case *ast.IdentExpr:
+			switch l := f.visible[target.Value]; {
+			case l == nil:
+				f.emitBx(lua.OP_SETGLOBAL, first+i, f.constant(checkName(target.Value)))
+			case l.owner == f:
+				f.emit(lua.OP_MOVE, l.register, first+i, 0)
+			default:
+				f.emit(lua.OP_SETUPVAL, first+i, f.upvalue(l), 0)
+			}
+		}
+	}
+}
+
+func (f *function) setField(table int, keyExpr ast.Expr, key, value int) {
+	if isName(keyExpr) {
+		f.emit(lua.OP_SETTABLEKS, table, key, value)
+	} else {
+		f.emit(lua.OP_SETTABLE, table, key, value)
+	}
+}
+
+func (f *function) returnStatement(values []ast.Expr) {
+	first := f.free
+	if len(values) == 1 {
+		if call, ok := values[0].(*ast.FuncCallExpr); ok && !call.AdjustRet {
+			f.call(lua.OP_TAILCALL, call, all)
+			f.emit(lua.OP_RETURN, first, 0, 0)
+			return
+		}
+	}
+	f.emit(lua.OP_RETURN, first, f.pushAll(values)+1, 0)
+}
+
+// hidden names the three registers that a for loop keeps for itself.
+var hidden = []string{"(for)", "(for)", "(for)"}
+
+func (f *function) loopStatement(s ast.Stmt) {
+	outer, first, start := f.loop, len(f.locals), f.here()
+	f.loop = &loop{firstLocal: first}
+	switch s := s.(type) {
+	case *ast.WhileStmt:
+		f.loop.breaks = f.jumpIf(s.Condition, false)
+		f.block(s.Stmts)
+		f.patch(start, f.jump())
+	case *ast.RepeatStmt: // the condition sees the body's locals
+		f.statements(s.Stmts)
+		done := f.jumpIf(s.Condition, true)
+		f.detach(first)
+		f.patch(start, f.jump())
+		f.patch(f.here(), done...)
+		f.detach(first)
+	case *ast.NumberForStmt:
+		if s.Step == nil {
+			s.Step = &ast.NumberExpr{Value: "1"}
+		}
+		f.pushExactly([]ast.Expr{s.Init, s.Limit, s.Step}, len(hidden))
+		f.declare(hidden...)
+		enter := f.emitBx(lua.OP_FORPREP, first, 0)
+		f.block(s.Stmts, s.Name)
+		f.patch(f.here(), enter)
+		f.patch(enter+1, f.emitBx(lua.OP_FORLOOP, first, 0))
+	case *ast.GenericForStmt:
+		f.pushExactly(s.Exprs, len(hidden))
+		f.declare(hidden...)
+		enter := f.jump()
+		f.block(s.Stmts, s.Names...)
+		f.patch(f.here(), enter)
+		f.emit(lua.OP_TFORLOOP, first, 0, len(s.Names))
+		f.patch(enter+1, f.jump())
+	}
+	f.patch(f.here(), f.loop.breaks...)
+	f.forget(first)
+	f.loop = outer
+}
