@@ -142,9 +142,11 @@ func randomMembers(t record.Type, option string) func(*Call) {
 	}
 }
 
+// maxRepeats is how many empty members fit in a reply.
+const maxRepeats = maxReplyBytes / 6
+
 // writeRandom writes n different members, or -n that may repeat.
 func (c *Call) writeRandom(v store.Value, n int, withValues bool) {
-	const leastMemberBytes = len("$0\r\n\r\n")
 	switch start := len(c.Out.Buf); {
 	case n >= v.Len() || !v.Exists():
 		c.pairs(v.Len(), withValues)
@@ -156,7 +158,7 @@ func (c *Call) writeRandom(v store.Value, n int, withValues bool) {
 		for _, rank := range c.sample(n, v.Len()) {
 			c.pair(v.Type(), v.At(rank), withValues)
 		}
-	case -n > maxReplyBytes/leastMemberBytes:
+	case -n > maxRepeats:
 		c.fail(errReplyTooLong)
 	default:
 		c.pairs(-n, withValues)

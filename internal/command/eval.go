@@ -12,15 +12,15 @@ import (
 // Budget bounds one run of a script.
 type Budget struct {
 	Steps        int         // of work, counted the same on every machine
-	Cancelled    func() bool // polled about every 50 µs; may be nil
+	Cancelled    func() bool // polled about every 100 µs; may be nil
 	RefuseGrowth bool        // the memory limit is reached, so commands that grow fail
 }
 
 const (
 	// QuickSteps take about half a millisecond, which an event loop can spare.
-	QuickSteps = 50_000
+	QuickSteps = 30_000
 	// FullSteps take about a second.
-	FullSteps = 100_000_000
+	FullSteps = 60_000_000
 )
 
 // The reasons for which a script is stopped. The caller must then abort the Tx.
@@ -33,9 +33,9 @@ var (
 
 // What the work behind a script costs, in steps.
 const (
-	stepsPerCommand    = 20
-	stepsPerMember     = 10
-	stepsPerSourceByte = 12
+	stepsPerCommand    = 10
+	stepsPerMember     = 6
+	stepsPerSourceByte = 8
 )
 
 // RunScript runs a Script command whose arguments have passed Slot. c.Tx is nil if it has no keys.

@@ -122,27 +122,27 @@ func restore(c *Call) {
 		return
 	}
 	deadline, ok := c.integer(c.Args[2])
-	if ok && deadline != 0 {
-		if deadline < 0 {
-			ok = c.fail("ERR Invalid TTL value, must be >= 0")
-		} else {
-			deadline, ok = c.deadline(deadline, unit)
-		}
+	if !ok || deadline < 0 && !c.fail("ERR Invalid TTL value, must be >= 0") {
+		return
 	}
-	switch end := len(payload) - crc32.Size; {
-	case !ok:
-	case len(payload) < dumpOverheadBytes || payload[0] != dumpVersion ||
-		crc32.Checksum(payload[:end], castagnoli) != binary.LittleEndian.Uint32(payload[end:]):
+	end := len(payload) - crc32.Size
+	if len(payload) < dumpOverheadBytes || payload[0] != dumpVersion ||
+		crc32.Checksum(payload[:end], castagnoli) != binary.LittleEndian.Uint32(payload[end:]) {
 		c.fail("ERR DUMP payload version or checksum are wrong")
+		return
+	}
+	if deadline != 0 {
+		deadline, ok = c.deadline(deadline, unit)
+	}
+	switch t := record.Type(payload[1]); {
+	case !ok:
 	case deadline != 0 && deadline <= c.Tx.Now():
 		c.Tx.Delete(key)
 		c.Out.OK()
+	case t == record.None || t > record.List || c.Tx.Put(key, t, payload[2:end], deadline) != nil:
+		c.fail("ERR Bad data format")
 	default:
-		if t := record.Type(payload[1]); t == record.None || t > record.List || c.Tx.Put(key, t, payload[2:end], deadline) != nil {
-			c.fail("ERR Bad data format")
-		} else {
-			c.Out.OK()
-		}
+		c.Out.OK()
 	}
 }
 

@@ -218,7 +218,7 @@ func linsert(c *Call) {
 }
 
 func lrem(c *Call) {
-	n, ok := c.negatable(c.Args[2])
+	n, ok := c.integer(c.Args[2])
 	if !ok {
 		return
 	}

@@ -1,15 +1,13 @@
 package command
 
 import (
-	"math"
-
 	"example.com/baton/internal/record"
 	"example.com/baton/internal/resp"
 	"example.com/baton/internal/store"
 )
 
 // A command's size is about how many members it will touch, told in constant time
-// for each key. Bad arguments may give any size, since Run refuses them at once.
+// for each key.
 
 const (
 	// heavySize is what an event loop can spare: about half a millisecond.
@@ -33,7 +31,6 @@ func partSize(v store.Value, n int) int {
 	if v.Type() == record.String {
 		return v.Len() / bytesPerMember
 	}
-	n = min(n, math.MaxInt32)
 	return n + n*(v.EncodedBytes()/v.Len())/bytesPerMember
 }
 
@@ -55,14 +52,24 @@ func wholeKeys(c *Call) (n int) {
 	return n
 }
 
-// byCount is for a count at Args[2], which may repeat members if it is negative.
+// byCount is for an optional count at Args[2].
 func byCount(c *Call) int {
 	if len(c.Args) < 3 {
 		return 0
 	}
 	n, _ := resp.ParseInt(c.Args[2])
 	v := c.Tx.Get(c.Args[1])
-	return partSize(v, max(min(int(n), v.Len()), -int(max(n, -math.MaxInt32))))
+	return partSize(v, max(min(int(n), v.Len()), 0))
+}
+
+// byRandomCount is byCount where a negative count repeats members.
+func byRandomCount(c *Call) int {
+	if len(c.Args) > 2 {
+		if n, _ := resp.ParseInt(c.Args[2]); -maxRepeats <= n && n < 0 {
+			return partSize(c.Tx.Get(c.Args[1]), int(-n))
+		}
+	}
+	return byCount(c)
 }
 
 // byCountOption is for a COUNT among the options.

@@ -22,10 +22,13 @@ func ParseInt(b []byte) (int64, bool) {
 		}
 		n = n*10 + uint64(c-'0')
 	}
-	if negative {
-		return -int64(n), n <= 1<<63
+	switch {
+	case negative && n <= 1<<63:
+		return -int64(n), true
+	case n < 1<<63:
+		return int64(n), true
 	}
-	return int64(n), n < 1<<63
+	return 0, false
 }
 
 // AppendFloat appends the shortest text that reads back as f, laid out as Redis does.

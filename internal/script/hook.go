@@ -12,7 +12,9 @@ import (
 //
 //	| opcode: 6 bits | A: 8 | C: 9 | B: 9 |
 func (v *vm) Done() <-chan struct{} {
-	v.spend(1)
+	if v.spend(1); v.state.reg.top > maxRegisters {
+		v.stop(ErrTooMuchMemory)
+	}
 	f := v.state.currentFrame
 	if instruction := f.Fn.Proto.Code[f.Pc-1]; watched>>(instruction>>26)&1 != 0 {
 		v.inspect(f, instruction)

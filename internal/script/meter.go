@@ -8,7 +8,7 @@ import (
 
 // The meter counts a run's work and memory, the same on every machine.
 //
-// Work is counted in steps of about 10 ns. Whatever can take longer pays first.
+// Work is counted in steps of about 15 ns. Whatever can take longer pays first.
 //
 // Go will not say how much memory one script holds, and most of what a script
 // allocates is soon garbage. So each allocation adds to an estimate that only rises.

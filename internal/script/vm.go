@@ -64,7 +64,7 @@ var vms = sync.Pool{New: func() any { return newVM() }}
 func newVM() *vm {
 	l := lua.NewState(lua.Options{
 		SkipOpenLibs: true, CallStackSize: maxCallDepth,
-		RegistrySize: idleRegisters, RegistryGrowStep: 4096, RegistryMaxSize: maxRegisters,
+		RegistrySize: idleRegisters, RegistryGrowStep: 4096, RegistryMaxSize: 4 * maxRegisters, // the hook stops a script first
 	})
 	v := &vm{Context: context.Background(), l: l, state: stateOf(l), stack: callStackOf(l)}
 	l.SetContext(v)
@@ -179,7 +179,7 @@ func (v *vm) failf(format string, args ...any) {
 // libraryError takes the errors that the library raises.
 func (v *vm) libraryError(l *lua.LState) {
 	message := l.Get(-1).String()
-	if strings.HasSuffix(message, " stack overflow") || strings.HasSuffix(message, " registry overflow") {
+	if strings.HasSuffix(message, " stack overflow") {
 		v.stop(ErrTooMuchMemory)
 	}
 	v.raise(v.text(message))

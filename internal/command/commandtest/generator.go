@@ -160,8 +160,8 @@ func (g *Generator) tame(spec *command.Spec, args []string) bool {
 		return n > -1000
 	case "hscan", "sscan", "zscan":
 		return args[2] == "0" || args[2] == "word" // any other cursor means something only to the server that gave it
-	case "lset":
-		return n < 1<<31 && n > -1<<31 // Redis wraps such an index around
+	case "lset", "lrem":
+		return n < 1<<31 && n > -1<<31 // Redis wraps a larger index around, and versions differ on such a count
 	case "setrange":
 		return n < 1000 || n > 1<<30
 	}
