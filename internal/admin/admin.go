@@ -8,6 +8,11 @@
 // operation can be interrupted and run again, and outlives the controller.
 package admin
 
+import "errors"
+
+// ErrRetry says that a request may not have taken effect, and is safe to send again.
+var ErrRetry = errors.New("there is no controller at the moment")
+
 // Op names a request.
 type Op string
 

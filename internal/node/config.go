@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/auth"
 	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/store"
 )
 
 // Config is a node's settings. Every field must be set unless it says otherwise.
@@ -20,6 +21,9 @@ type Config struct {
 	Authenticate func(user, password string) auth.Rights
 	Version      string
 	Log          *slog.Logger
+
+	// Arena holds the keys and values. It may be nil, unless the owner wants to unmap it afterwards.
+	Arena *store.Arena
 
 	Workers        int
 	MaxConnections int

@@ -27,6 +27,7 @@ func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // Member is one run of one node. A restarted node is a member nowhere until it is admitted again.
 type Member struct {
+	_    struct{} `cbor:",toarray"`
 	Node NodeID
 	Boot BootID
 }
@@ -47,6 +48,7 @@ type Node struct {
 	FirstBoot BootID
 	Down      bool // the controller takes it for failed
 	Away      bool // down for longer than the grace period, so its copies are placed elsewhere
+	Shunned   bool // it is up, but failed of late, and gets no new roles for now
 	Stopping  bool // this boot is handing its roles over before it exits
 	Drained   bool // an operator wants no copies on it
 	Voter     bool
@@ -54,6 +56,7 @@ type Node struct {
 
 // Entry says who holds a partition in one epoch.
 type Entry struct {
+	_       struct{}     `cbor:",toarray"`
 	Epoch   record.Epoch // zero until the cluster is laid out
 	Active  Member
 	Set     []Member // the active and the in-sync replicas
@@ -73,7 +76,8 @@ func (e *Entry) Holds(id NodeID) bool { return e.Names(id) || slices.Contains(e.
 // Settings are fixed when a cluster is created.
 type Settings struct {
 	Cluster    ID
-	History    ID // survives a restore
+	History    ID     // survives a restore
+	Seed       uint64 // keys the stores' hash, so that scan cursors survive a failover
 	Partitions int
 	Copies     int
 	MinCopies  int
@@ -86,7 +90,7 @@ type Settings struct {
 // Map is one version of the map.
 type Map struct {
 	Settings
-	Index uint64 // of the last Raft entry applied
+	Index uint64 // of the last Raft entry that changed it
 	// Formed says that every partition has served, so that an empty one has lost its data.
 	Formed   bool
 	LastNode NodeID
@@ -124,6 +128,15 @@ func (m *Map) Name(id NodeID) string {
 		return n.Name
 	}
 	return fmt.Sprintf("removed node %d", id)
+}
+
+// Names returns the nodes' names.
+func (m *Map) Names(ids []NodeID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = m.Name(id)
+	}
+	return names
 }
 
 // Live reports whether the member's process runs, as far as the map knows.

@@ -1,8 +1,6 @@
 package serve
 
 import (
-	"errors"
-
 	"example.com/baton/internal/host"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/web"
@@ -18,5 +16,5 @@ type runningNode interface {
 type startFunc func(h host.Host, cfg node.Config, clients, peers host.Listener) (runningNode, error)
 
 func startNode(h host.Host, cfg node.Config, clients, peers host.Listener) (runningNode, error) {
-	return nil, errors.New("this build has no node.Start") // return node.Start(h, cfg, clients, peers)
+	return node.Start(h, cfg, clients, peers)
 }

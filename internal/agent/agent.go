@@ -1,0 +1,245 @@
+// Package agent is a node's control plane. On one loop it exchanges heartbeats and leases
+// with its peers, keeps the map, lets the copies act on it, reports to the controller, and is
+// the controller while it leads the Raft group. No client command comes here.
+package agent
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/consensus"
+	"example.com/baton/internal/controller"
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/journal"
+	"example.com/baton/internal/loop"
+	"example.com/baton/internal/partition"
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/peer"
+	"example.com/baton/internal/replication"
+)
+
+// ErrRemoved stops a node that an operator has removed.
+var ErrRemoved = errors.New("this node has been removed from the cluster")
+
+// Node is what an agent needs of the rest of its node. It is called on the agent's loop, and must not block.
+type Node interface {
+	// Do starts the work that a round of ticks has left.
+	Do(*partition.Duties)
+	// MapChanged is told each map after the copies have been.
+	MapChanged(*partmap.Map)
+	// Full says which limit the node is at.
+	Full() partition.Limit
+	// Stuck reports that some worker makes no progress.
+	Stuck() bool
+	Census(Question) *Census
+	Fail(error)
+}
+
+// Config is an agent's settings.
+type Config struct {
+	Endpoint       *peer.Endpoint
+	Profile        partmap.Profile
+	Loop           *loop.Loop
+	Node           Node
+	Links          *replication.Links
+	Copies         []*partition.Copy
+	Journal        *journal.Journal
+	Clock          *Clock
+	Map            *atomic.Pointer[partmap.Map] // starts as a directory; only the agent stores to it
+	FailureTimeout time.Duration
+	RebuildAfter   time.Duration
+	Log            *slog.Logger
+}
+
+// Agent belongs to its loop. Its exported methods may be called by any thread.
+type Agent struct {
+	Config
+	host     host.Host
+	self     partmap.Member
+	task     *loop.Task
+	interval time.Duration // between heartbeats and ticks
+	ranAt    host.Instant
+	beatAt   host.Instant
+
+	peers map[partmap.NodeID]*contact
+	order []*contact // by id
+	group *consensus.Group
+
+	view       *partmap.Map
+	told       *partmap.Map // the last that the copies were given
+	deltas     []*consensus.Delta
+	encoded    []byte // view, if a subscriber has needed it whole
+	upstream   *contact
+	upstreamAt host.Instant // when it last knew of a controller
+	leaderAt   host.Instant // when this node last followed a Raft leader
+
+	controller *controller.Controller
+	term       uint64
+
+	held      []*partition.Copy
+	isHeld    []bool
+	attention atomic.Bool
+	tickAt    host.Instant
+	duties    partition.Duties
+	stopping  bool
+	reporting
+	calls
+	leader  atomic.Uint32 // the controller, as far as this node knows
+	problem atomic.Pointer[string]
+}
+
+// New opens the node's Raft state. Call Start once the copies are loaded.
+func New(cfg Config) (*Agent, error) {
+	a := &Agent{
+		Config: cfg, host: cfg.Endpoint.Host, self: cfg.Endpoint.Member, interval: cfg.FailureTimeout / 8,
+		peers: map[partmap.NodeID]*contact{}, view: cfg.Map.Load(), told: cfg.Map.Load(), isHeld: make([]bool, len(cfg.Copies)),
+	}
+	a.task, a.pending = cfg.Loop.NewTask(a.run), map[uint64]func(*Response){}
+	group, m, err := consensus.Open(consensus.Config{
+		Host: a.host, Loop: cfg.Loop, Self: a.self, Timeout: cfg.FailureTimeout, Wake: a.task, Fail: cfg.Node.Fail, Log: cfg.Log,
+		View: func() *partmap.Map { return a.view }, Applied: a.setMap,
+		Send: func(to partmap.NodeID, m *consensus.Message) { a.send(to, &message{Consensus: m}) },
+	})
+	if a.group = group; m != nil {
+		a.setMap(m, nil)
+	}
+	return a, err
+}
+
+// Start begins the agent's work.
+func (a *Agent) Start() {
+	a.Loop.Do(func() {
+		for _, c := range a.Copies {
+			a.hold(c)
+		}
+		a.ranAt = a.host.Now()
+		a.watchPeers(a.ranAt)
+		a.run()
+	})
+}
+
+// Post asks for a round of ticks.
+func (a *Agent) Post() {
+	a.attention.Store(true)
+	a.task.Post()
+}
+
+// Controller returns the controller, or 0 if this node knows of none.
+func (a *Agent) Controller() partmap.NodeID { return partmap.NodeID(a.leader.Load()) }
+
+// Problem says why this node does not vote, if it should and does not.
+func (a *Agent) Problem() string {
+	if p := a.problem.Load(); p != nil {
+		return *p
+	}
+	return ""
+}
+
+// StartStopping tells the cluster that this node is about to exit.
+func (a *Agent) StartStopping() {
+	a.Loop.Do(func() {
+		a.stopping = true
+		a.Post()
+	})
+}
+
+// Vote ends this node's wait for reports after a restart.
+func (a *Agent) Vote() { a.Loop.Do(a.group.Vote) }
+
+func (a *Agent) run() {
+	if a.ranAt == 0 {
+		return
+	}
+	now := a.host.Now()
+	if gap := now.Sub(a.ranAt); gap > 2*a.interval {
+		a.paused(gap-a.interval, now)
+	}
+	a.ranAt = now
+	if a.Node.Stuck() {
+		a.task.RunBy(now.Add(a.interval)) // silence gets this node failed over
+		return
+	}
+	next := a.group.Run(now)
+	a.findController(now)
+	if a.told != a.view {
+		a.tellCopies(now)
+	}
+	due := now >= a.beatAt
+	if due {
+		a.beatAt = now.Add(a.interval)
+		a.beat(now)
+	}
+	if a.attention.Swap(false) || due || now >= a.tickAt {
+		a.tick(now)
+	}
+	a.task.RunBy(min(next, a.beatAt, a.tickAt, a.report(now), a.decide(now)))
+}
+
+// paused keeps this node from blaming others for time in which it was not listening.
+func (a *Agent) paused(gap time.Duration, now host.Instant) {
+	for _, p := range a.order {
+		p.heardAt = min(p.heardAt.Add(gap), max(p.heardAt, now))
+	}
+	if a.controller != nil {
+		a.controller.Paused(now)
+	}
+}
+
+func (a *Agent) decide(now host.Instant) host.Instant {
+	if a.controller == nil {
+		return host.Never
+	}
+	if a.stopping && a.view.Node(a.self.Node).Stopping {
+		a.resign()
+	}
+	if !a.group.Idle() {
+		return host.Never
+	}
+	command, again := a.controller.Decide(a.view, now)
+	if command != nil && a.group.Propose(command) != nil {
+		a.controller.Retry()
+		return now.Add(a.interval)
+	}
+	return again
+}
+
+func (a *Agent) resign() {
+	a.group.Resign(func(id partmap.NodeID) bool {
+		n := a.view.Node(id)
+		return n != nil && !n.Down && !n.Stopping && !n.Drained
+	})
+}
+
+func (a *Agent) findController(now host.Instant) {
+	term, leading := a.group.Leading()
+	if a.controller != nil && (!leading || term != a.term) {
+		a.controller.Close()
+		a.controller = nil
+	}
+	if a.controller == nil && leading {
+		a.Log.Info("this node is the controller", "term", term)
+		a.term, a.controller = term, controller.New(controller.Config{
+			Self: a.self.Node, FailureTimeout: a.FailureTimeout, RebuildAfter: a.RebuildAfter, Log: a.Log, Resign: a.resign,
+			Probe: func(id partmap.NodeID) { a.send(id, &message{Probe: true}) },
+		}, now)
+		for _, r := range a.early {
+			a.controller.Report(r.from, r.report, now)
+		}
+	}
+	if leading || a.group.Leader() != a.self.Node {
+		a.early = nil
+	}
+	leader := a.group.Leader()
+	if leader == a.self.Node && !leading {
+		leader = 0
+	}
+	if leader = a.subscribe(leader, now); leader != a.Controller() {
+		a.leader.Store(uint32(leader))
+		a.reported, a.beatAt = nil, now // subscribers learn of it by heartbeat
+	}
+	if problem := a.group.Abstaining(); problem != a.Problem() {
+		a.problem.Store(&problem)
+	}
+}

@@ -1,0 +1,155 @@
+package agent
+
+import (
+	"errors"
+	"time"
+
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/controller"
+	"example.com/baton/internal/partition"
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/record"
+)
+
+const (
+	censusTimeout = 500 * time.Millisecond
+	callTimeout   = 3 * time.Second
+)
+
+// Question says what a census asks.
+type Question struct {
+	Log       bool // only Partition's failover log
+	Partition record.PartitionID
+}
+
+// Census is what one node knows of itself.
+type Census struct {
+	Node        partmap.NodeID
+	Problem     string
+	Usage       admin.Usage
+	Actives     []partition.Info
+	RoleChanges []admin.RoleChange
+	NowMs       int64
+	Full        partition.Limit
+	Log         record.FailoverLog
+}
+
+// Request is a call from one node to another. One field besides ID is set.
+type Request struct {
+	ID       uint64
+	Join     *partmap.Node  `cbor:",omitempty"`
+	Admin    *admin.Request `cbor:",omitempty"`
+	Census   *Question      `cbor:",omitempty"`
+	Everyone bool           `cbor:",omitempty"` // the census of every node that is up
+}
+
+// Response answers a Request.
+type Response struct {
+	ID uint64
+	controller.Result
+	Censuses []*Census
+	MapIndex uint64 // of a map in which the request has taken effect
+	Refusal  string
+	Retry    bool
+}
+
+// Err returns the refusal, if there is one.
+func (r *Response) Err() error {
+	switch {
+	case r.Retry:
+		return admin.ErrRetry
+	case r.Refusal != "":
+		return errors.New(r.Refusal)
+	}
+	return nil
+}
+
+type calls struct {
+	lastCall uint64
+	pending  map[uint64]func(*Response)
+}
+
+// Call sends a request to a node, which may be this one, and waits for the response.
+func (a *Agent) Call(to partmap.NodeID, q Request) *Response {
+	timeout := callTimeout
+	if q.Census != nil || q.Everyone {
+		timeout = 2 * censusTimeout
+	}
+	if to == 0 {
+		return &Response{Retry: true}
+	}
+	done, responses := a.host.NewSignal(), make(chan *Response, 1)
+	a.Loop.Do(func() {
+		a.call(to, q, timeout, func(r *Response) {
+			responses <- r
+			done.Notify()
+		})
+	})
+	if !done.Wait(2 * timeout) {
+		return &Response{Retry: true}
+	}
+	return <-responses
+}
+
+func (a *Agent) call(to partmap.NodeID, q Request, timeout time.Duration, done func(*Response)) {
+	if a.lastCall == 0 {
+		a.lastCall = uint64(a.self.Boot) // so that an answer to an earlier boot matches nothing
+	}
+	a.lastCall++
+	q.ID = a.lastCall
+	timer := a.Loop.NewTask(func() { a.heardResponse(&Response{ID: q.ID, Retry: true}) })
+	timer.RunBy(a.host.Now().Add(timeout))
+	a.pending[q.ID] = func(r *Response) {
+		timer.StopTimer()
+		done(r)
+	}
+	a.send(to, &message{Request: &q})
+}
+
+func (a *Agent) heardResponse(r *Response) {
+	if done := a.pending[r.ID]; done != nil {
+		delete(a.pending, r.ID)
+		done(r)
+	}
+}
+
+func (a *Agent) serve(from partmap.NodeID, q *Request) {
+	respond := func(r *Response) {
+		r.ID = q.ID
+		a.send(from, &message{Response: r})
+	}
+	switch {
+	case q.Census != nil:
+		respond(&Response{Censuses: []*Census{a.Node.Census(*q.Census)}})
+	case q.Everyone:
+		a.takeCensus(respond)
+	case a.controller == nil:
+		respond(&Response{Retry: true})
+	default:
+		a.controller.Submit(&controller.Request{Join: q.Join, Admin: q.Admin, Done: func(result controller.Result, err error) {
+			r := &Response{Result: result, MapIndex: a.view.Index, Retry: errors.Is(err, admin.ErrRetry)}
+			if err != nil {
+				r.Refusal = err.Error()
+			}
+			respond(r)
+		}})
+		a.task.Post()
+	}
+}
+
+func (a *Agent) takeCensus(respond func(*Response)) {
+	all, awaited := &Response{}, 1
+	gather := func(r *Response) {
+		all.Censuses = append(all.Censuses, r.Censuses...)
+		if awaited--; awaited == 0 {
+			respond(all)
+		}
+	}
+	for _, n := range a.view.Nodes {
+		if p := a.peers[n.ID]; n.ID != a.self.Node && (!n.Down || a.controller == nil) && (p == nil || !p.suspected) {
+			awaited++
+			a.call(n.ID, Request{Census: &Question{}}, censusTimeout, gather)
+		}
+	}
+	gather(&Response{Censuses: []*Census{a.Node.Census(Question{})}})
+}

@@ -1,0 +1,156 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/blockfile"
+	"example.com/baton/internal/consensus"
+	"example.com/baton/internal/controller"
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/loop"
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/peer"
+)
+
+const (
+	// maxQueuedBytes bounds what waits for a peer. Every message is repeated or can be done without.
+	maxQueuedBytes = 8 << 20
+	// idleTime is how long an unused connection is kept.
+	idleTime = 5 * time.Second
+)
+
+// message is one frame of a control connection, as CBOR. One field is set.
+type message struct {
+	Beat      *beat              `cbor:"1,keyasint,omitempty"`
+	Consensus *consensus.Message `cbor:"2,keyasint,omitempty"`
+	Report    *controller.Report `cbor:"3,keyasint,omitempty"`
+	Probe     bool               `cbor:"4,keyasint,omitempty"`
+	Update    *update            `cbor:"5,keyasint,omitempty"`
+	Request   *Request           `cbor:"6,keyasint,omitempty"`
+	Response  *Response          `cbor:"7,keyasint,omitempty"`
+}
+
+// contact is another node. Each side sends on the connection that it dialled.
+type contact struct {
+	id     partmap.NodeID
+	out    peer.Outbound
+	usedAt host.Instant
+	in     peer.Link
+	inTask *loop.Task
+	serial uint64
+	caller peer.Identity // who last dialled this node under that id
+
+	heartbeats
+	subscription
+}
+
+func (a *Agent) contact(id partmap.NodeID) *contact {
+	p := a.peers[id]
+	if p == nil {
+		p = &contact{id: id}
+		p.out = peer.Outbound{Endpoint: a.Endpoint, Loop: a.Loop, Task: a.Loop.NewTask(func() { a.flush(p) }), To: id, Purpose: peer.Control}
+		p.inTask = a.Loop.NewTask(func() { a.receive(p) })
+		i, _ := slices.BinarySearchFunc(a.order, id, func(p *contact, id partmap.NodeID) int { return cmp.Compare(p.id, id) })
+		a.peers[id], a.order = p, slices.Insert(slices.Clone(a.order), i, p)
+	}
+	return p
+}
+
+func (a *Agent) send(to partmap.NodeID, m *message) {
+	if to == a.self.Node {
+		a.Loop.Do(func() { _ = a.handle(nil, a.self, m, a.host.Now()) })
+		return
+	}
+	p := a.contact(to)
+	if p.usedAt = a.ranAt; p.out.Queued() < maxQueuedBytes {
+		p.out.Frame(func(b []byte) []byte { return append(b, peer.Encode(m)...) })
+	}
+	p.out.Task.Post()
+}
+
+func (a *Agent) flush(p *contact) {
+	err := p.out.Receive(func([]byte) error { return errors.New("the listener spoke") })
+	if err != nil || p.out.Flush() != nil {
+		p.out.Close()
+		a.group.LostContact(p.id)
+	}
+	if p.out.Connected() || p.out.Queued() == 0 && !p.watched {
+		return
+	}
+	addr := p.caller.PeerAddr
+	if n := a.view.Node(p.id); n != nil && (!n.Down || !p.in.Connected()) {
+		addr = n.PeerAddr
+	}
+	p.out.Connect(addr, a.host.Now())
+	if p.out.Err != nil {
+		a.dialFailed(p)
+	}
+}
+
+// Accept takes a control connection, in place of any that its node dialled before, so that
+// nothing is heard from an earlier boot after a later one. A later connection has a higher serial.
+func (a *Agent) Accept(c *peer.Conn, serial uint64) {
+	a.Loop.Do(func() {
+		p := a.contact(c.Remote.Member.Node)
+		if serial < p.serial {
+			_ = c.Close()
+			return
+		}
+		if p.in.Close(); p.out.Connected() && p.out.Remote.Member != c.Remote.Member {
+			p.out.Close() // that one is to its earlier boot
+		}
+		p.serial, p.caller = serial, c.Remote
+		p.out.Hurry()
+		if err := p.in.Attach(p.inTask, c); err != nil {
+			a.Log.Warn("cannot take a control connection", "peer", c.Remote.Name, "error", err)
+		}
+	})
+}
+
+func (a *Agent) receive(p *contact) {
+	var now host.Instant
+	err := p.in.Receive(func(payload []byte) error {
+		if now == 0 {
+			now = a.host.Now() // after the frame came, as leases and candidacies need
+		}
+		var m message
+		if err := blockfile.Decode(payload, &m); err != nil {
+			return err
+		}
+		return a.handle(p, p.caller.Member, &m, now)
+	})
+	if err != nil {
+		p.in.Close()
+		a.group.LostContact(p.id)
+	}
+}
+
+// handle takes a message from p, or with nil from this node.
+func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Instant) error {
+	switch {
+	case a.Node.Stuck():
+	case m.Beat != nil:
+		a.heardBeat(p, m.Beat, now)
+	case m.Consensus != nil:
+		return a.group.Step(from.Node, m.Consensus, now)
+	case m.Report != nil:
+		if a.controller != nil && a.view.Node(from.Node) != nil && a.controller.Report(from, m.Report, now) {
+			a.task.Post()
+		} else if a.controller == nil && a.group.Leader() == a.self.Node {
+			a.early = append(a.early, earlyReport{from, m.Report})
+		}
+	case m.Probe:
+		a.reported = nil
+		a.task.Post()
+	case m.Update != nil:
+		return a.heardUpdate(m.Update)
+	case m.Request != nil:
+		a.serve(from.Node, m.Request)
+	case m.Response != nil:
+		a.heardResponse(m.Response)
+	}
+	return nil
+}

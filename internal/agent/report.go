@@ -1,0 +1,80 @@
+package agent
+
+import (
+	"slices"
+
+	"example.com/baton/internal/controller"
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/partition"
+	"example.com/baton/internal/partmap"
+)
+
+// handOversPerTick spreads a node's handovers out, so that each is a short pause.
+const handOversPerTick = 32
+
+type reporting struct {
+	reported   *controller.Report // nil if the controller is owed one
+	reportedAt host.Instant
+	relevant   uint64 // the last map that changed one of this node's entries
+	// early holds reports that came between winning an election and leading.
+	early []earlyReport
+}
+
+type earlyReport struct {
+	from   partmap.Member
+	report *controller.Report
+}
+
+func (a *Agent) hold(c *partition.Copy) {
+	if !a.isHeld[c.ID()] {
+		a.isHeld[c.ID()], a.held = true, append(a.held, c)
+	}
+}
+
+// tick lets each copy that this node holds act on time.
+func (a *Agent) tick(now host.Instant) {
+	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view, Random: a.host.Random(), Full: a.full}
+	// Without a controller a handover could not end.
+	if a.Controller() != 0 && a.view.Formed {
+		t.HandOvers = max(0, handOversPerTick-len(a.duties.Proposals))
+	}
+	a.duties, a.tickAt = partition.Duties{Again: host.Never}, host.Never
+	if !a.view.LaidOut() {
+		return
+	}
+	a.held = slices.DeleteFunc(a.held, func(c *partition.Copy) bool {
+		a.isHeld[c.ID()] = c.Tick(&t, &a.duties)
+		return !a.isHeld[c.ID()]
+	})
+	a.tickAt = a.duties.Again
+	a.Node.Do(&a.duties)
+}
+
+func (a *Agent) full(id partmap.NodeID) partition.Limit {
+	if id == a.self.Node {
+		return a.Node.Full()
+	}
+	if p := a.peers[id]; p != nil {
+		return p.last.Full
+	}
+	return partition.NoLimit
+}
+
+// report tells the controller of any change at once, and of none now and then.
+func (a *Agent) report(now host.Instant) (next host.Instant) {
+	d := &a.duties
+	r := &controller.Report{
+		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.stopping,
+		Opening: min(d.Opening, 1), Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking,
+	}
+	r.Unreachable, r.Slow, next = a.suspects(now)
+	interval := controller.ReportInterval
+	if len(r.Unreachable)+len(r.Proposals)+len(r.Answers) > 0 {
+		interval = 2 * a.interval // in case it was lost
+	}
+	if to := a.Controller(); to != 0 && (a.reported == nil || now.Sub(a.reportedAt) >= interval || !r.Equal(a.reported)) {
+		a.reported, a.reportedAt = r, now
+		a.send(to, &message{Report: r})
+	}
+	return next
+}

@@ -1,0 +1,121 @@
+// Package blockfile is what every file but the journal is made of: a name for
+// its format, a version, and checksummed blocks.
+//
+//	| format: 8 | version: 4 | block… | end block |
+//	block: | length: 4 | checksum: 4 | bytes |
+//
+// A block's CRC-32C continues from the one before, so blocks cannot be mixed
+// up with leftovers of an earlier write. The end block is empty.
+package blockfile
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+)
+
+// Version is the format version of every file, the journal included.
+const Version = 1
+
+const (
+	preambleBytes = 12
+	headerBytes   = 8
+	maxBlockBytes = 64 << 20
+)
+
+// ErrCorrupt reports a file whose bytes are not what was written.
+var ErrCorrupt = errors.New("corrupt")
+
+// VersionError reports a file from a release that this one does not know.
+type VersionError struct{ Found uint32 }
+
+func (e VersionError) Error() string {
+	return fmt.Sprintf("format version %d is unknown to this release, which reads version %d", e.Found, Version)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum continues a CRC-32C over b.
+func Checksum(crc uint32, b []byte) uint32 { return crc32.Update(crc, castagnoli, b) }
+
+// Format names a kind of file, in eight bytes.
+type Format string
+
+// Encoder frames one file's blocks.
+type Encoder struct{ crc uint32 }
+
+// Start appends what a file begins with.
+func (e *Encoder) Start(b []byte, f Format) []byte {
+	b = binary.LittleEndian.AppendUint32(append(b, f...), Version)
+	e.crc = Checksum(0, b[len(b)-preambleBytes:])
+	return b
+}
+
+// Header appends the header that must precede block.
+func (e *Encoder) Header(b, block []byte) []byte {
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(block)))
+	e.crc = Checksum(Checksum(e.crc, b[len(b)-4:]), block)
+	return binary.LittleEndian.AppendUint32(b, e.crc)
+}
+
+// Reader reads one file's blocks.
+type Reader struct {
+	// Encoder continues the file after the last good block, which ends at Offset.
+	Encoder
+	Offset int64
+
+	r       io.Reader
+	version uint32
+	buf     []byte
+}
+
+// NewReader checks that r holds a file of format f.
+func NewReader(r io.Reader, f Format) (*Reader, error) {
+	var b [preambleBytes]byte
+	if err := readFull(r, b[:]); err != nil {
+		return nil, err
+	}
+	if Format(b[:8]) != f {
+		return nil, fmt.Errorf("%w: it does not start with %q", ErrCorrupt, f)
+	}
+	version := binary.LittleEndian.Uint32(b[8:])
+	return &Reader{Encoder: Encoder{Checksum(0, b[:])}, Offset: preambleBytes, r: r, version: version}, nil
+}
+
+// Next returns the next block, which is valid until the next call, or io.EOF at the end block.
+func (r *Reader) Next() ([]byte, error) {
+	var h [headerBytes]byte
+	if err := readFull(r.r, h[:]); err != nil {
+		return nil, err
+	}
+	size := int(binary.LittleEndian.Uint32(h[:]))
+	if size > maxBlockBytes {
+		return nil, fmt.Errorf("%w: a block of %d bytes at offset %d", ErrCorrupt, size, r.Offset)
+	}
+	r.buf = slices.Grow(r.buf[:0], size)[:size]
+	if err := readFull(r.r, r.buf); err != nil {
+		return nil, err
+	}
+	crc := Checksum(Checksum(r.crc, h[:4]), r.buf)
+	switch {
+	case crc != binary.LittleEndian.Uint32(h[4:]):
+		return nil, fmt.Errorf("%w: wrong checksum at offset %d", ErrCorrupt, r.Offset)
+	case r.version != Version: // only now, so that a flipped bit is not taken for a newer release
+		return nil, VersionError{r.version}
+	case size == 0:
+		return nil, io.EOF
+	}
+	r.crc, r.Offset = crc, r.Offset+int64(headerBytes+size)
+	return r.buf, nil
+}
+
+func readFull(r io.Reader, b []byte) error {
+	_, err := io.ReadFull(r, b)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: it ends early", ErrCorrupt)
+	}
+	return err
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/agent"
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/record"
+	"example.com/baton/internal/session"
+)
+
+// Admin carries out an operator's request. It blocks.
+func (n *Node) Admin(q admin.Request) (any, error) {
+	m := n.member.Load()
+	switch {
+	case q.Op == admin.OpNode:
+		self := describeNode(&n.cfg.Profile)
+		if self.Up = true; m != nil {
+			self.Cluster, self.Problem = m.endpoint.Cluster.String(), m.agent.Problem()
+		} else if n.entering.Load() {
+			return nil, fmt.Errorf("the node is loading its data: %w", admin.ErrRetry)
+		}
+		return &self, nil
+	case q.Op == admin.OpInit:
+		return nil, n.create(q.Init)
+	case q.Op == admin.OpJoin:
+		n.seeds.Store(&q.Seeds)
+		return nil, nil
+	case m == nil && n.entering.Load():
+		return nil, fmt.Errorf("the node is loading its data: %w", admin.ErrRetry)
+	case m == nil:
+		return nil, errors.New("this node is in no cluster yet: run baton init, or start it with --join")
+	}
+	switch q.Op {
+	case admin.OpVote:
+		m.agent.Vote()
+		return nil, nil
+	case admin.OpStatus:
+		return m.status(), nil
+	case admin.OpLog:
+		return m.failoverLog(q.Partition)
+	}
+	r := m.agent.Call(m.agent.Controller(), agent.Request{Admin: &q})
+	switch {
+	case r.Err() != nil || q.Op == admin.OpRemove:
+		return nil, r.Err()
+	case q.Op == admin.OpRecover:
+		return r.Losses, nil
+	}
+	// So that a status which follows at once shows the work as still to do.
+	for range 100 {
+		if m.view.Load().Index >= r.MapIndex {
+			break
+		}
+		m.host.Sleep(5 * time.Millisecond)
+	}
+	return r.Moves, nil
+}
+
+func describeNode(p *partmap.Profile) admin.Node {
+	return admin.Node{Name: p.Name, Addr: p.Addr, PeerAddr: p.PeerAddr, HTTPAddr: p.HTTPAddr, Zone: p.Zone, Machine: p.Machine}
+}
+
+func (m *member) failoverLog(p int) ([]admin.Branch, error) {
+	view := m.view.Load()
+	if p < 0 || p >= view.Partitions {
+		return nil, fmt.Errorf("there is no partition %d", p)
+	}
+	r := m.agent.Call(view.Entries[p].Active.Node, agent.Request{Census: &agent.Question{Log: true, Partition: record.PartitionID(p)}})
+	if r.Err() != nil {
+		return nil, fmt.Errorf("the partition's active does not answer: %w", r.Err())
+	}
+	branches := []admin.Branch{}
+	for _, b := range r.Censuses[0].Log {
+		branches = append(branches, admin.Branch{ID: b.ID.String(), Epoch: uint32(b.ID.Epoch()), Seq: uint64(b.Seq)})
+	}
+	return branches, nil
+}
+
+// latencyWindow holds two earlier readings, so that quantiles cover the last second or two.
+type latencyWindow struct {
+	older, newer session.Stats
+	newerAt      host.Instant
+}
+
+// Census describes this node. It runs on the control loop.
+func (m *member) Census(q agent.Question) *agent.Census {
+	c, now := &agent.Census{Node: m.Self(), Problem: m.agent.Problem()}, m.host.Now()
+	if q.Log {
+		c.Log = m.keeper.Copies[q.Partition].FailoverLog()
+		return c
+	}
+	s, w := m.server.Stats(), &m.latency
+	if now.Sub(w.newerAt) >= time.Second {
+		w.older, w.newer, w.newerAt = w.newer, s, now
+	}
+	c.Actives, c.RoleChanges, c.NowMs, c.Full = m.actives(), slices.Clone(m.roleChanges), m.ClockMs(now), m.Full()
+	c.Usage = admin.Usage{
+		MemoryBytes: m.env.Arena.Used(), MemoryLimit: m.cfg.MemoryLimit, HistoryBytes: m.keeper.Shelf.Bytes(), DiskFree: m.keeper.Free(),
+		Connections: int64(s.Connections), Reads: s.Reads.Total, Writes: s.Writes.Total,
+		ReadP99: s.Reads.Quantile(0.99, w.older.Reads).Seconds(), WriteP99: s.Writes.Quantile(0.99, w.older.Writes).Seconds(),
+	}
+	for _, a := range c.Actives {
+		c.Usage.Keys, c.Usage.Streams = c.Usage.Keys+int64(a.Keys), c.Usage.Streams+int64(a.Streams)
+	}
+	return c
+}

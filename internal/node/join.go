@@ -1,0 +1,168 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/bits"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/agent"
+	"example.com/baton/internal/blockfile"
+	"example.com/baton/internal/consensus"
+	"example.com/baton/internal/controller"
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/peer"
+	"example.com/baton/internal/record"
+)
+
+// The identity file is a block file with one identity, as CBOR.
+const (
+	identityFile                    = "identity"
+	identityFormat blockfile.Format = "batonnod"
+	maxCopies                       = 5
+)
+
+// identity is a node's place in its cluster, and enough of the map to find the others.
+type identity struct {
+	Node      partmap.NodeID
+	Directory *partmap.Map
+}
+
+// readIdentity returns nil for a new folder.
+func readIdentity(disk host.Disk) (*identity, error) {
+	var id identity
+	f, err := blockfile.Open(disk, identityFile, identityFormat)
+	if err == nil {
+		err = errors.Join(f.Value(&id), f.Close())
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		if journal, absent := disk.Open("journal", host.ReadOnly); absent == nil {
+			_ = journal.Close()
+		} else {
+			return nil, nil
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, blockfile.ErrCorrupt) {
+		return nil, fmt.Errorf("read %s: %w; which cluster the data belongs to is unknown, so move the folder aside and let the node join again", identityFile, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("read %s: %w", identityFile, err)
+	}
+	return &id, nil
+}
+
+func writeIdentity(disk host.Disk, id *identity) error {
+	w := blockfile.Create(disk, identityFile, identityFormat)
+	w.Value(id)
+	w.End()
+	return w.Commit(identityFile, 0)
+}
+
+var errInCluster = errors.New("this node is in a cluster already")
+
+// create makes this node the first of a new cluster.
+func (n *Node) create(q *admin.Init) error {
+	switch {
+	case q == nil || q.Nodes < 1 || q.Nodes > controller.MaxNodes:
+		return fmt.Errorf("a cluster has 1 to %d nodes", controller.MaxNodes)
+	case q.Partitions < 1 || q.Partitions > partmap.Slots || bits.OnesCount(uint(q.Partitions)) != 1:
+		return fmt.Errorf("the number of partitions must be a power of two up to %d", partmap.Slots)
+	case q.Copies < 1 || q.Copies > min(q.Nodes, maxCopies):
+		return fmt.Errorf("the number of copies must be from 1 to %d, and no more than the nodes", maxCopies)
+	case q.MinCopies < min(2, q.Copies) || q.MinCopies > q.Copies:
+		return fmt.Errorf("the least number of copies must be from %d to %d", min(2, q.Copies), q.Copies)
+	}
+	s := partmap.Settings{
+		Cluster: partmap.ID(n.host.Random() | 1), History: partmap.ID(n.host.Random() | 1), Seed: n.host.Random(),
+		Partitions: q.Partitions, Copies: q.Copies, MinCopies: q.MinCopies, Founders: q.Nodes, RestoredEpoch: record.Epoch(q.Epoch),
+	}
+	if q.History != "" {
+		history, err := strconv.ParseUint(q.History, 16, 64)
+		if err != nil || q.Epoch == 0 {
+			return errors.New("a restore needs the backup's history id and epoch")
+		}
+		s.History = partmap.ID(history)
+	}
+	if n.entering.Swap(true) {
+		return errInCluster
+	}
+	m := partmap.New(s, n.cfg.Profile, n.boot)
+	return n.settle(&identity{Node: 1, Directory: m.Directory(1)}, m)
+}
+
+// settle records the node's place in a cluster, and takes it. A founder brings the first map.
+func (n *Node) settle(id *identity, first *partmap.Map) (err error) {
+	if first != nil {
+		err = consensus.Create(n.host.Disk(), first)
+	} else {
+		err = consensus.Forget(n.host.Disk()) // a crash may have interrupted the creation of another cluster
+	}
+	if err == nil {
+		err = writeIdentity(n.host.Disk(), id)
+	}
+	if err == nil {
+		err = n.enter(id)
+	}
+	if err != nil {
+		n.fail(err)
+	}
+	return err
+}
+
+// seek asks the seeds in turn to let this node join, until one does or it founds a cluster.
+func (n *Node) seek() {
+	complained := map[string]bool{}
+	for pause := 10 * time.Millisecond; !n.entering.Load() && !n.stopped.Load(); pause = min(pause+pause/2, 250*time.Millisecond) {
+		for _, seed := range *n.seeds.Load() {
+			r, err := n.ask(seed)
+			if err == nil && !n.entering.Swap(true) {
+				_ = n.settle(&identity{Node: r.Node, Directory: r.Directory}, nil)
+			}
+			if n.entering.Load() {
+				return
+			}
+			if !complained[seed+err.Error()] && len(complained) < 64 {
+				complained[seed+err.Error()] = true
+				n.cfg.Log.Info("cannot join yet", "through", seed, "error", err)
+			}
+		}
+		n.host.Sleep(pause)
+	}
+}
+
+func (n *Node) ask(seed string) (*agent.Response, error) {
+	c, err := n.endpoint(0, 0).Dial(seed, 0, peer.Join)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	c.SetTimeout(5 * time.Second)
+	var r agent.Response
+	if err := c.SendValue(&partmap.Node{Profile: n.cfg.Profile, Boot: n.boot}); err != nil {
+		return nil, err
+	}
+	if err := c.ReceiveValue(&r); err != nil {
+		return nil, err
+	}
+	return &r, r.Err()
+}
+
+func (m *member) serveJoin(c *peer.Conn) {
+	defer c.Close()
+	var joiner partmap.Node
+	if c.ReceiveValue(&joiner) != nil {
+		return
+	}
+	// A node that has only lost its disk needs no controller, which may be waiting for its report.
+	r, view := &agent.Response{}, m.view.Load()
+	if i := slices.IndexFunc(view.Nodes, func(n *partmap.Node) bool { return n.PeerAddr == joiner.PeerAddr }); i >= 0 && m.agent.Controller() == 0 {
+		r.Node, r.Directory = view.Nodes[i].ID, view.Directory(view.Nodes[i].ID)
+	} else {
+		r = m.agent.Call(m.agent.Controller(), agent.Request{Join: &joiner})
+	}
+	_ = c.SendValue(r)
+}

@@ -1,0 +1,176 @@
+package node
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/agent"
+	"example.com/baton/internal/keeper"
+	"example.com/baton/internal/partition"
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/peer"
+	"example.com/baton/internal/replication"
+	"example.com/baton/internal/stats"
+	"example.com/baton/internal/store"
+)
+
+// keptRoleChanges is how many of its role changes a node remembers for status.
+const keptRoleChanges = 32
+
+// member is the part of a node that exists once it is in a cluster.
+type member struct {
+	*Node
+	links    *replication.Links
+	endpoint *peer.Endpoint
+	env      *partition.Env
+	keeper   *keeper.Keeper
+	agent    *agent.Agent
+	view     atomic.Pointer[partmap.Map]
+	expirers []*expirer
+
+	directory   *partmap.Map // as on disk
+	saving      atomic.Bool
+	reclaiming  atomic.Bool
+	roleChanges []admin.RoleChange // the control loop's, newest last
+	openings    [partmap.Settle + 1]stats.Histogram
+	lateOpens   atomic.Uint64
+	latency     latencyWindow
+}
+
+// enter loads the folder and starts to take part in the cluster.
+func (n *Node) enter(id *identity) error {
+	cfg, began := &n.cfg, n.host.Now()
+	n.id.Store(uint32(id.Node))
+	m := &member{Node: n, endpoint: n.endpoint(id.Directory.Cluster, id.Node), directory: id.Directory}
+	m.view.Store(id.Directory.Blank())
+	m.env = &partition.Env{
+		Self: m.endpoint.Member, Settings: id.Directory.Settings, Arena: cfg.Arena, Log: cfg.Log,
+		Lease: cfg.FailureTimeout / 2, FailureTimeout: cfg.FailureTimeout, HoldHistory: cfg.HoldHistory,
+	}
+	if cfg.Arena == nil {
+		m.env.Arena = store.NewArena()
+	}
+	var err error
+	m.keeper, err = keeper.Open(keeper.Config{
+		Host: n.host, Env: m.env, JournalBytes: cfg.JournalBytes, HistoryBudget: cfg.HistoryBudget, Threads: 2 * cfg.Workers, Fail: n.fail, Log: cfg.Log,
+	})
+	if err != nil {
+		return err
+	}
+	m.links = replication.New(replication.Config{
+		Endpoint: m.endpoint, Workers: n.workers, Copies: m.keeper.Copies, Keeper: m.keeper, Map: m.view.Load, Log: cfg.Log,
+	})
+	for _, w := range n.workers {
+		m.expirers = append(m.expirers, newExpirer(n, w))
+	}
+	m.agent, err = agent.New(agent.Config{
+		Endpoint: m.endpoint, Profile: cfg.Profile, Loop: n.control, Node: m, Links: m.links, Copies: m.keeper.Copies, Journal: m.keeper.Journal,
+		Clock: &n.clock, Map: &m.view, FailureTimeout: cfg.FailureTimeout, RebuildAfter: cfg.RebuildAfter, Log: cfg.Log,
+	})
+	if err != nil {
+		return err
+	}
+	m.env.Attention = m.agent
+	cfg.Log.Info("loaded", "cluster", id.Directory.Cluster.String(), "memory_bytes", m.env.Arena.Used(), "took", n.host.Now().Sub(began))
+	m.keeper.Start()
+	n.member.Store(m)
+	m.agent.Start()
+	return nil
+}
+
+// Fail stops the node.
+func (m *member) Fail(err error) { m.fail(err) }
+
+// Stuck reports that the node should fall silent.
+func (m *member) Stuck() bool { return m.watchdog.stuck.Load() || m.watchdog.broken.Load() }
+
+// Full says which limit the node is at.
+func (m *member) Full() partition.Limit {
+	if m.env.Arena.Used() >= m.cfg.MemoryLimit {
+		return partition.MemoryLimit
+	}
+	return m.keeper.Full()
+}
+
+// MapChanged opens the node to clients once its map is current, and remembers where the voters are.
+func (m *member) MapChanged(view *partmap.Map) {
+	self := view.Node(m.Self())
+	if self == nil || self.Boot != m.boot {
+		return
+	}
+	if view.LaidOut() {
+		m.current.Store(true)
+	}
+	directory := view.Directory(self.ID)
+	same := slices.EqualFunc(directory.Nodes, m.directory.Nodes, func(a, b *partmap.Node) bool { return a.PeerAddr == b.PeerAddr && a.Voter == b.Voter })
+	if !same && !m.saving.Swap(true) {
+		m.directory = directory
+		m.host.Go(func() {
+			if err := writeIdentity(m.host.Disk(), &identity{self.ID, directory}); err != nil {
+				m.cfg.Log.Warn("cannot save the list of voters", "error", err)
+			}
+			m.saving.Store(false)
+			m.control.Do(func() { m.MapChanged(m.view.Load()) })
+		})
+	}
+}
+
+// Do starts the work that a round of ticks has left.
+func (m *member) Do(d *partition.Duties) {
+	view := m.view.Load()
+	for _, c := range d.Expire {
+		m.expirers[int(c.ID())%len(m.expirers)].add(c)
+	}
+	for _, c := range d.Remove {
+		m.keeper.Remove(c, view.Entries[c.ID()])
+	}
+	for _, f := range d.FetchOld {
+		m.links.FetchOlder(f)
+	}
+	for _, o := range d.Openings {
+		m.opened(o)
+	}
+	if (m.env.Arena.Reclaim() || d.Reclaim) && !m.reclaiming.Swap(true) {
+		m.host.Go(m.reclaim)
+	}
+}
+
+// reclaim frees large deleted values sooner than a step at each tick would.
+func (m *member) reclaim() {
+	for more := true; more && !m.stopped.Load(); m.host.Sleep(time.Millisecond) {
+		more = m.env.Arena.Reclaim()
+		for _, c := range m.keeper.Copies {
+			more = c.Reclaim() || more
+		}
+	}
+	m.reclaiming.Store(false)
+}
+
+func (m *member) opened(o partition.Opening) {
+	e := o.Entry
+	if o.Failed != "" {
+		m.lateOpens.Add(1)
+		m.cfg.Log.Error("role change missed its deadline", "partition", o.Partition, "epoch", e.Epoch, "cause", e.Cause.String(), "reason", o.Failed)
+	} else {
+		m.openings[e.Cause].Observe(o.Took)
+		m.cfg.Log.Info("serving", "partition", o.Partition, "epoch", e.Epoch, "cause", e.Cause.String(), "map", e.Index, "copies", len(e.Set), "took", o.Took)
+	}
+	m.roleChanges = append(m.roleChanges[max(0, len(m.roleChanges)+1-keptRoleChanges):], admin.RoleChange{
+		Time: m.host.Wall(), Partition: int(o.Partition), Epoch: uint32(e.Epoch), Active: m.cfg.Name, Cause: e.Cause.String(), Seconds: o.Took.Seconds(), Failed: o.Failed,
+	})
+}
+
+func (m *member) actives() (infos []partition.Info) {
+	view := m.view.Load()
+	for p, e := range view.Entries {
+		if e.Active != m.endpoint.Member {
+			continue
+		}
+		if info, ok := m.keeper.Copies[p].Info(view); ok {
+			infos = append(infos, info)
+		}
+	}
+	return infos
+}

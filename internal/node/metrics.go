@@ -1,0 +1,145 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/stats"
+)
+
+// maxConsumerLabels bounds the one label whose values users choose.
+const maxConsumerLabels = 64
+
+// Collector returns the node's metrics.
+func (n *Node) Collector() prometheus.Collector { return collector{n} }
+
+type collector struct{ *Node }
+
+// Describe describes nothing, since which metrics there are depends on the node's state.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+// emitter sends metrics, each with at most one label given as name and value.
+type emitter chan<- prometheus.Metric
+
+func describe(name, help string, label []string) (*prometheus.Desc, []string) {
+	return prometheus.NewDesc("baton_"+name, help, label[:len(label)/2], nil), label[len(label)/2:]
+}
+
+func (e emitter) value(kind prometheus.ValueType, name, help string, v float64, label []string) {
+	desc, values := describe(name, help, label)
+	if m, err := prometheus.NewConstMetric(desc, kind, v, values...); err == nil { // a consumer's name may not be UTF-8
+		e <- m
+	}
+}
+
+func gauge[N int | int64 | uint64 | float64](e emitter, name, help string, v N, label ...string) {
+	e.value(prometheus.GaugeValue, name, help, float64(v), label)
+}
+
+func counter[N int64 | uint64](e emitter, name, help string, v N, label ...string) {
+	e.value(prometheus.CounterValue, name, help, float64(v), label)
+}
+
+func (e emitter) histogram(name, help string, c stats.Counts, label ...string) {
+	desc, values := describe(name, help, label)
+	e <- prometheus.MustNewConstHistogram(desc, c.Total, c.Sum.Seconds(), c.Cumulative(), values...)
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (c collector) Collect(ch chan<- prometheus.Metric) {
+	e, s := emitter(ch), c.server.Stats()
+	const latency, buffers = "Time from reading a command to releasing its reply.", "Memory in large buffers."
+	e.histogram("command_seconds", latency, s.Reads, "kind", "read")
+	e.histogram("command_seconds", latency, s.Writes, "kind", "write")
+	counter(e, "refusals_total", "Commands answered MOVED, TRYAGAIN or CLUSTERDOWN.", s.Refusals)
+	counter(e, "unknown_outcomes_total", "Writes answered UNKNOWN.", s.Unknowns)
+	gauge(e, "connections", "Client connections.", s.Connections)
+	gauge(e, "connections_limit", "Most client connections.", c.cfg.MaxConnections)
+	gauge(e, "buffer_bytes", buffers, s.BufferBytes, "use", "clients")
+	gauge(e, "buffer_bytes", buffers, s.StreamBytes, "use", "streams")
+	gauge(e, "stuck", "1 if a worker makes no progress.", oneIf(c.Healthy() != nil))
+	if m := c.member.Load(); m != nil {
+		gauge(e, "buffer_bytes", buffers, m.env.TailBytes(), "use", "log")
+		gauge(e, "buffer_bytes", buffers, m.keeper.Journal.Backlog(), "use", "journal")
+		m.collectStorage(e)
+		m.collectRoles(e)
+		m.collectActives(e)
+	}
+}
+
+func (m *member) collectStorage(e emitter) {
+	k := m.keeper
+	e.histogram("sync_seconds", "Time to write and sync one journal batch.", stats.Counts{}.Add(&k.Syncs))
+	counter(e, "journal_written_bytes_total", "Bytes of records synced to the journal.", k.Journal.Written())
+	gauge(e, "memory_bytes", "Memory that keys and values hold.", m.env.Arena.Used())
+	gauge(e, "memory_limit_bytes", "The limit on that.", m.cfg.MemoryLimit)
+	gauge(e, "history_bytes", "Size of the history on disk.", k.Shelf.Bytes())
+	gauge(e, "history_budget_bytes", "The budget for that.", m.cfg.HistoryBudget)
+	gauge(e, "disk_free_bytes", "Free space on the folder's file system.", k.Free())
+	gauge(e, "refusing_writes", "1 at the memory, disk or history limit.", oneIf(m.Full() != 0))
+}
+
+func (m *member) collectRoles(e emitter) {
+	view, self := m.view.Load(), m.endpoint.Member
+	for cause := range m.openings {
+		e.histogram("role_change_seconds", "Time from learning of an epoch to serving it, as its active.",
+			stats.Counts{}.Add(&m.openings[cause]), "cause", partmap.Cause(cause).String())
+	}
+	counter(e, "role_changes_late_total", "Role changes that missed their deadline.", m.lateOpens.Load())
+	var active, replica, pending, short, down, nodesDown int
+	for _, entry := range view.Entries {
+		live, member := 0, false
+		for _, other := range entry.Set {
+			live, member = live+oneIf(view.Live(other)), member || other == self
+		}
+		active, replica = active+oneIf(entry.Active == self), replica+oneIf(member && entry.Active != self)
+		pending += oneIf(!member && entry.Holds(self.Node))
+		short, down = short+oneIf(live < view.Copies), down+oneIf(live < view.MinCopies)
+	}
+	for _, n := range view.Nodes {
+		nodesDown += oneIf(n.Down)
+	}
+	const copies = "This node's copies."
+	gauge(e, "copies", copies, active, "role", "active")
+	gauge(e, "copies", copies, replica, "role", "replica")
+	gauge(e, "copies", copies, pending, "role", "pending")
+	gauge(e, "cluster_partitions_short", "Partitions with fewer live copies than they should have.", short)
+	gauge(e, "cluster_partitions_down", "Partitions with too few live copies to serve.", down)
+	gauge(e, "cluster_nodes_down", "Nodes that the controller takes for failed.", nodesDown)
+	gauge(e, "has_controller", "1 if this node knows of a controller.", oneIf(m.agent.Controller() != 0))
+	gauge(e, "is_controller", "1 on the controller.", oneIf(m.agent.Controller() == self.Node))
+}
+
+func (m *member) collectActives(e emitter) {
+	type lag struct {
+		changes uint64
+		seconds float64
+	}
+	var keys, streams, idle int
+	var replicaLag uint64
+	lags, nowMs := map[string]lag{}, m.ClockMs(m.host.Now())
+	for _, a := range m.actives() {
+		keys, streams, idle, replicaLag = keys+a.Keys, streams+a.Streams, idle+oneIf(a.Problem != ""), max(replicaLag, uint64(a.ReplicaLag))
+		for _, c := range a.Consumers {
+			name := c.Name
+			if _, known := lags[name]; !known && len(lags) >= maxConsumerLabels {
+				name = "other"
+			}
+			lags[name] = lag{lags[name].changes + uint64(c.Changes), max(lags[name].seconds, c.Seconds(nowMs))}
+		}
+	}
+	gauge(e, "keys", "Keys in this node's active copies.", keys)
+	gauge(e, "streams", "Consumers' open streams.", streams)
+	gauge(e, "actives_not_serving", "This node's active copies that refuse or park commands.", idle)
+	gauge(e, "replica_lag_records", "The most records that a replica of one of this node's actives has yet to sync.", replicaLag)
+	for name, l := range lags {
+		gauge(e, "consumer_lag_changes", "Changes on this node that a named consumer has not committed.", l.changes, "consumer", name)
+		gauge(e, "consumer_lag_seconds", "The age of the oldest of them.", l.seconds, "consumer", name)
+	}
+}

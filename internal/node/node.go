@@ -1,0 +1,267 @@
+// Package node wires one node together, on any host.
+package node
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/agent"
+	"example.com/baton/internal/blockfile"
+	"example.com/baton/internal/command"
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/keeper"
+	"example.com/baton/internal/loop"
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/peer"
+	"example.com/baton/internal/session"
+)
+
+// Node is one running node. It is safe for concurrent use.
+type Node struct {
+	cfg       Config
+	host      host.Host
+	boot      partmap.BootID
+	startedAt host.Instant
+	listeners []host.Listener
+	workers   []*loop.Loop
+	control   *loop.Loop
+	server    *session.Server
+	watchdog  watchdog
+	clock     agent.Clock
+
+	// entering is set once the node has, or is being given, a place in a cluster.
+	entering atomic.Bool
+	id       atomic.Uint32
+	seeds    atomic.Pointer[[]string]
+	member   atomic.Pointer[member] // set once its copies are loaded
+	current  atomic.Bool            // its map is of a cluster that is laid out and knows this boot
+
+	failed            chan error
+	stopping, stopped atomic.Bool
+}
+
+// Start loads the node's folder, and returns once it is running.
+func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error) {
+	n := &Node{
+		cfg: cfg, host: h, boot: partmap.BootID(h.Random() | 1), startedAt: h.Now(),
+		listeners: []host.Listener{clients, peers}, failed: make(chan error, 1),
+	}
+	if err := blockfile.RemoveTemporaries(h.Disk()); err != nil {
+		return nil, err
+	}
+	id, err := readIdentity(h.Disk())
+	if err != nil {
+		return nil, err
+	}
+	var loops []*loop.Loop
+	for range cfg.Workers + 1 {
+		l, err := loop.New(h)
+		if err != nil {
+			return nil, err
+		}
+		loops = append(loops, l)
+		h.Go(l.Run)
+	}
+	n.control, n.workers = loops[0], loops[1:]
+	n.server = session.NewServer(n, session.Config{
+		Host: h, Addr: cfg.Addr, Workers: n.workers, Authenticate: cfg.Authenticate, MaxConnections: cfg.MaxConnections, IdleTimeout: cfg.IdleTimeout,
+	})
+	n.seeds.Store(&cfg.Join)
+	n.entering.Store(id != nil)
+	h.Go(func() { n.watch(loops) })
+	h.Go(func() { n.server.Serve(clients) })
+	h.Go(func() { n.servePeers(peers) })
+	if id == nil {
+		h.Go(n.seek)
+	} else if err := n.enter(id); err != nil {
+		n.halt()
+		return nil, err
+	}
+	return n, nil
+}
+
+// Failed yields a fault after which the node must not go on, such as a failed sync.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+// fail takes the node out of the cluster at once, by silence, and tells its owner.
+func (n *Node) fail(err error) {
+	if !n.stopped.Load() && !n.watchdog.broken.Swap(true) {
+		n.failed <- err
+	}
+}
+
+// Stop hands the node's roles over, gives clients a moment to follow them, and stops it.
+func (n *Node) Stop() {
+	const handOverTime, lingerTime, quietTime, step = 10 * time.Second, 2 * time.Second, 200 * time.Millisecond, 10 * time.Millisecond
+	defer n.halt()
+	m := n.member.Load()
+	if n.stopping.Store(true); m == nil || !n.current.Load() {
+		return
+	}
+	m.agent.StartStopping()
+	began := n.host.Now()
+	for ledAt := began; m.canShed(); n.host.Sleep(step) {
+		now := n.host.Now()
+		if m.agent.Controller() != 0 {
+			ledAt = now
+		}
+		if now.Sub(began) > handOverTime || now.Sub(ledAt) > 2*n.cfg.FailureTimeout || n.Healthy() != nil {
+			return
+		}
+	}
+	for until, refusals := n.host.Now().Add(lingerTime), uint64(0); n.host.Now() < until && n.server.Stats().Connections > 0; n.host.Sleep(quietTime) {
+		now := n.server.Stats().Refusals + 1
+		if now == refusals {
+			return
+		}
+		refusals = now
+	}
+}
+
+// canShed reports whether this node has a role that another could take.
+func (m *member) canShed() bool {
+	view, self := m.view.Load(), m.endpoint.Member
+	staying := func(other partmap.Member) bool {
+		return other != self && view.Live(other) && !view.Node(other.Node).Stopping
+	}
+	for p, e := range view.Entries {
+		others := len(slices.DeleteFunc(slices.Clone(e.Set), func(other partmap.Member) bool { return !staying(other) }))
+		if e.Active == self && others > 0 || slices.Contains(e.Set, self) && others >= view.MinCopies || m.keeper.Copies[p].Parking(m.host.Now()) {
+			return true
+		}
+	}
+	return m.agent.Controller() == self.Node && slices.ContainsFunc(view.Nodes, func(n *partmap.Node) bool {
+		return n.Voter && !n.Drained && staying(partmap.Member{Node: n.ID, Boot: n.Boot})
+	})
+}
+
+func (n *Node) halt() {
+	n.stopped.Store(true)
+	for _, l := range n.listeners {
+		_ = l.Close()
+	}
+	for _, l := range append([]*loop.Loop{n.control}, n.workers...) {
+		l.Stop()
+	}
+	if m := n.member.Load(); m != nil {
+		m.links.Stop()
+		m.keeper.Stop()
+	}
+}
+
+// Healthy returns an error if the node should be restarted.
+func (n *Node) Healthy() error {
+	switch {
+	case n.watchdog.broken.Load():
+		return errors.New("the node has failed")
+	case n.watchdog.stuck.Load():
+		return errors.New("a worker is making no progress")
+	}
+	return nil
+}
+
+// Ready returns an error if clients should be sent elsewhere.
+func (n *Node) Ready() error {
+	switch m := n.member.Load(); {
+	case n.Healthy() != nil:
+		return n.Healthy()
+	case n.stopping.Load():
+		return errors.New("the node is stopping")
+	case n.Self() == 0:
+		return errors.New("the node is in no cluster yet")
+	case m == nil:
+		return errors.New("the node is loading its data")
+	case !n.current.Load() || n.Map().Node(n.Self()) == nil || n.Map().Node(n.Self()).Down:
+		return errors.New("the node has not been taken into the map yet")
+	}
+	return nil
+}
+
+// Map returns the map, once it is current.
+func (n *Node) Map() *partmap.Map {
+	if !n.current.Load() {
+		return nil
+	}
+	return n.member.Load().view.Load()
+}
+
+// Keeper returns the node's copies and files, once its map is current.
+func (n *Node) Keeper() *keeper.Keeper {
+	if !n.current.Load() {
+		return nil
+	}
+	return n.member.Load().keeper
+}
+
+// Self returns the node's id, or 0 if it is in no cluster.
+func (n *Node) Self() partmap.NodeID { return partmap.NodeID(n.id.Load()) }
+
+// ClockMs reads the clock of deadlines.
+func (n *Node) ClockMs(now host.Instant) int64 { return n.clock.NowMs(now) }
+
+// Info returns the figures for INFO.
+func (n *Node) Info() command.Info {
+	s := n.server.Stats()
+	info := command.Info{
+		Version: n.cfg.Version, ProcessID: os.Getpid(), UptimeMs: n.host.Now().Sub(n.startedAt).Milliseconds(),
+		Clients: s.Connections, MaxClients: n.cfg.MaxConnections, Connections: s.Accepted, Commands: s.Reads.Total + s.Writes.Total,
+		MaxMemoryBytes: n.cfg.MemoryLimit,
+	}
+	if m := n.member.Load(); m != nil {
+		info.MemoryBytes = m.env.Arena.Used()
+		for _, a := range m.actives() {
+			info.Keys, info.KeysWithDeadline = info.Keys+int64(a.Keys), info.KeysWithDeadline+int64(a.Expiring)
+		}
+	}
+	return info
+}
+
+// maxHandshakes bounds what strangers on the peer port can cost.
+const maxHandshakes = 1024
+
+func (n *Node) servePeers(l host.Listener) {
+	var serial atomic.Uint64
+	var shaking atomic.Int32
+	for {
+		raw, err := l.Accept()
+		if err != nil {
+			return
+		}
+		if shaking.Load() >= maxHandshakes {
+			_ = raw.Close()
+			continue
+		}
+		shaking.Add(1)
+		n.host.Go(func() {
+			m, order := n.member.Load(), uint64(0)
+			endpoint := n.endpoint(0, 0)
+			if m != nil {
+				endpoint = m.endpoint
+			}
+			c, purpose, err := endpoint.Accept(raw, func() { order = serial.Add(1) })
+			if shaking.Add(-1); err != nil {
+				n.cfg.Log.Debug("refused a peer", "from", raw.RemoteAddr().String(), "error", err)
+				return
+			}
+			switch purpose {
+			case peer.Control:
+				m.agent.Accept(c, order)
+			case peer.Replication:
+				m.links.Accept(c, order)
+			case peer.Bulk:
+				m.links.ServeBulk(c)
+			default:
+				m.serveJoin(c)
+			}
+		})
+	}
+}
+
+func (n *Node) endpoint(cluster partmap.ID, id partmap.NodeID) *peer.Endpoint {
+	return &peer.Endpoint{Host: n.host, Secret: n.cfg.Secret, Identity: peer.Identity{
+		Cluster: cluster, Member: partmap.Member{Node: id, Boot: n.boot}, Name: n.cfg.Name, PeerAddr: n.cfg.PeerAddr,
+	}}
+}

@@ -1,0 +1,142 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/agent"
+	"example.com/baton/internal/controller"
+	"example.com/baton/internal/partition"
+	"example.com/baton/internal/partmap"
+)
+
+var limitProblems = [...]string{
+	partition.MemoryLimit:  "it is at its memory limit",
+	partition.DiskLimit:    "its disk is full",
+	partition.HistoryLimit: "its history is full of changes that a named consumer has not read",
+}
+
+// status asks every node for its census, through the controller, which has connections to them all.
+func (m *member) status() *admin.Status {
+	leader := m.agent.Controller()
+	r := m.agent.Call(leader, agent.Request{Everyone: true})
+	if r.Err() != nil {
+		leader, r = 0, m.agent.Call(m.Self(), agent.Request{Everyone: true})
+	}
+	return composeStatus(m.view.Load(), leader, r.Censuses)
+}
+
+func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Census) *admin.Status {
+	s := &admin.Status{
+		Cluster: m.Cluster.String(), History: m.History.String(), Copies: m.Copies, MinCopies: m.MinCopies,
+		Problems: clusterProblems(m, leader), Partitions: []admin.Partition{}, Consumers: []admin.Consumer{}, RoleChanges: []admin.RoleChange{},
+	}
+	if leader != 0 {
+		s.Controller = m.Name(leader)
+	}
+	nodes := map[partmap.NodeID]*admin.Node{}
+	s.Nodes = make([]admin.Node, len(m.Nodes))
+	for i, n := range m.Nodes {
+		node := &s.Nodes[i]
+		*node, nodes[n.ID] = describeNode(&n.Profile), node
+		node.Cluster, node.Voter, node.Drained = s.Cluster, n.Voter, n.Drained
+	}
+	infos, consumers := make([]*partition.Info, m.Partitions), map[string]admin.Consumer{}
+	abstaining := false
+	for _, c := range censuses {
+		if node := nodes[c.Node]; node != nil {
+			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblems[c.Full])
+			if abstaining = abstaining || c.Problem != ""; node.Problem == "" && m.Node(c.Node).Shunned {
+				node.Problem = "it has failed or been slow of late, and gets no new roles for now"
+			}
+		}
+		s.RoleChanges = append(s.RoleChanges, c.RoleChanges...)
+		for i, info := range c.Actives {
+			if info.Epoch < m.Entries[info.Partition].Epoch {
+				continue
+			}
+			infos[info.Partition] = &c.Actives[i]
+			for _, lag := range info.Consumers {
+				sum := consumers[lag.Name]
+				sum.Name, sum.Partitions, sum.LagChanges = lag.Name, sum.Partitions+1, sum.LagChanges+uint64(lag.Changes)
+				sum.LagSeconds = max(sum.LagSeconds, lag.Seconds(c.NowMs))
+				consumers[lag.Name] = sum
+			}
+		}
+	}
+	s.Healthy = len(s.Problems) == 0 && !abstaining
+	s.Settled = s.Healthy
+	for p, e := range m.Entries {
+		if e.Epoch != 0 {
+			row := describePartition(m, p, infos[p], nodes)
+			s.Healthy = s.Healthy && row.Serving && len(row.Replicas)+1 >= m.Copies
+			s.Settled, s.Partitions = s.Settled && s.Healthy && row.Settled, append(s.Partitions, row)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(consumers)) {
+		s.Consumers = append(s.Consumers, consumers[name])
+	}
+	slices.SortStableFunc(s.RoleChanges, func(a, b admin.RoleChange) int { return b.Time.Compare(a.Time) })
+	s.RoleChanges = s.RoleChanges[:min(len(s.RoleChanges), 2*keptRoleChanges)]
+	return s
+}
+
+func clusterProblems(m *partmap.Map, leader partmap.NodeID) []string {
+	problems := []string{}
+	if leader == 0 {
+		voters := len(m.Voters())
+		problems = append(problems, fmt.Sprintf("there is no controller, so roles cannot change: that takes %d of the %d voters", voters/2+1, voters))
+	}
+	switch {
+	case m.Index == 0:
+		problems = append(problems, "this node has no map yet")
+	case !m.LaidOut():
+		problems = append(problems, fmt.Sprintf("waiting for the first nodes: %d of %d have joined", len(m.Nodes), m.Founders))
+	case !m.Formed:
+		problems = append(problems, "waiting for every partition to serve for the first time")
+	case len(m.Voters()) < controller.MaxVoters && slices.ContainsFunc(m.Nodes, func(n *partmap.Node) bool { return !n.Voter && !n.Down }):
+		problems = append(problems, "new nodes are being made voters")
+	}
+	return problems
+}
+
+func describePartition(m *partmap.Map, p int, info *partition.Info, nodes map[partmap.NodeID]*admin.Node) admin.Partition {
+	e, plan := m.Entries[p], m.Plan[p]
+	row := admin.Partition{ID: p, Epoch: uint32(e.Epoch), Active: m.Name(e.Active.Node), Replicas: []string{}, Pending: []string{}, Plan: m.Names(plan)}
+	row.Settled = len(e.Pending) == 0 && len(e.Set) == len(plan) && e.Active.Node == plan[0]
+	var absent []string
+	pending := slices.Clone(e.Pending)
+	for _, member := range e.Set {
+		node, live := nodes[member.Node], m.Live(member)
+		switch row.Settled = row.Settled && live && slices.Contains(plan, member.Node); {
+		case node == nil || !node.Up:
+			absent = append(absent, m.Name(member.Node))
+		case !live:
+			pending = append(pending, member.Node)
+		case member == e.Active:
+			node.Actives++
+		default:
+			row.Replicas, node.Replicas = append(row.Replicas, node.Name), node.Replicas+1
+		}
+	}
+	for _, id := range pending {
+		if node := nodes[id]; node != nil {
+			row.Pending, node.Pending = append(row.Pending, node.Name), node.Pending+1
+		}
+	}
+	switch {
+	case info != nil:
+		row.Seq, row.Problem, row.Serving = uint64(info.Seq), info.Problem, info.Problem == ""
+	case slices.ContainsFunc(e.Set, m.Live):
+		row.Problem = "its active does not answer, or is about to change"
+	case len(absent) > 0:
+		row.Problem = "no member is left: waiting for " + strings.Join(absent, ", ") + " to come back, or for baton recover"
+	default:
+		row.Problem = "no member is left: comparing the restarted nodes' copies; if all are empty or damaged, waiting for baton recover"
+	}
+	return row
+}

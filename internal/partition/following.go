@@ -1,0 +1,195 @@
+package partition
+
+import (
+	"errors"
+
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/record"
+)
+
+// Why a step of a fill or a stream is refused.
+var (
+	ErrEpochChanged = errors.New("the epoch has changed")
+	ErrTrimmed      = errors.New("the records have been trimmed")
+)
+
+// Inlet is a link from an active, as the copies that follow it see it.
+type Inlet struct {
+	*Ready[*Following]
+	From partmap.Member
+}
+
+// Following is the state of a replica or a pending copy, for one epoch and one link.
+type Following struct {
+	copy   *Copy
+	epoch  record.Epoch
+	inlet  *Inlet
+	listed bool
+
+	state followerState // unopened until its Position is sent
+	// told is the active's saved point. The copy's own never passes what it has synced, so that
+	// no snapshot gets ahead of the journal.
+	told     record.Index
+	acked    record.Index
+	fetching bool // older history
+}
+
+// Copy returns the copy that follows.
+func (f *Following) Copy() *Copy { return f.copy }
+
+// Epoch returns the epoch that it follows.
+func (f *Following) Epoch() record.Epoch { return f.epoch }
+
+// Active returns the member that it follows.
+func (f *Following) Active() partmap.Member { return f.inlet.From }
+
+func (f *Following) list() { f.inlet.add(f.copy, f, &f.listed) }
+
+// FromActive takes a message from an active. After Fill or Refill it returns who is to be filled.
+func (c *Copy) FromActive(in *Inlet, m *Message, now host.Instant) *Following {
+	c.lock()
+	defer c.unlock()
+	if m.Kind == Open {
+		c.startFollowing(in, m.Epoch, now)
+		return nil
+	}
+	f := c.follow
+	if f == nil || f.inlet != in || f.epoch != m.Epoch {
+		return nil
+	}
+	switch m.Kind {
+	case Start:
+		c.cut(m.Index)
+		f.state, f.acked = live, 0
+		c.files.hasHistory = c.files.hasHistory || m.Saved >= c.log.floor().Index
+		f.list()
+	case Fill:
+		c.cut(m.Index)
+		fallthrough
+	case Refill:
+		f.state, f.told = filling, 0
+		return f
+	case Append:
+		f.take(m.Index, m.Body, m.Saved)
+	}
+	return nil
+}
+
+func (c *Copy) startFollowing(in *Inlet, epoch record.Epoch, now host.Instant) {
+	if epoch < c.seal || epoch == c.seal && c.lead != nil {
+		return
+	}
+	if epoch > c.seal {
+		c.advance(epoch, false, now)
+	}
+	c.follow, c.joined = &Following{copy: c, epoch: epoch, inlet: in}, epoch
+	c.grant(now)
+	c.follow.list()
+	if c.entry.Epoch == epoch {
+		c.resettle()
+	}
+}
+
+func (f *Following) take(first record.Index, run record.Run, saved record.Index) {
+	c := f.copy
+	if first != c.log.last.Index+1 {
+		panic(c.broken("was sent record %d, but the log ends at %d", first, c.log.last.Index))
+	}
+	f.told = max(f.told, saved)
+	c.save(min(f.told, c.log.synced))
+	if len(run) > 0 {
+		c.append(run)
+	}
+}
+
+func (f *Following) synced() {
+	f.copy.save(min(f.told, f.copy.log.synced))
+	if f.state == live {
+		f.list()
+	}
+}
+
+// Pull appends what is to be sent to the active.
+func (f *Following) Pull(out []byte) []byte {
+	c := f.copy
+	c.lock()
+	defer c.unlock()
+	f.listed = false
+	m := Message{Partition: c.id, Epoch: f.epoch}
+	switch l := &c.log; {
+	case c.follow != f || c.files.replacing:
+		return out
+	case f.state == unopened:
+		// Branches before the saved point could only lead to a refill, as finding none does.
+		m.Kind, m.Index, m.Saved, m.Body = Position, l.last.Index, l.saved, encodeBranches(l.branches[max(0, l.branches.Find(l.saved)):])
+		f.state = asked
+	case f.state == live && l.synced > f.acked:
+		m.Kind, m.Index, f.acked = Ack, l.synced, l.synced
+	default:
+		return out
+	}
+	return m.append(out)
+}
+
+// grant promises not to open an epoch while a lease that was asked for before received may last.
+func (c *Copy) grant(received host.Instant) {
+	c.grantedUntil, c.grantedEpoch = max(c.grantedUntil, c.env.grantEnd(received)), c.seal
+}
+
+// Grant grants a lease, if this copy follows the member whose heartbeat came at received.
+func (c *Copy) Grant(to partmap.Member, received host.Instant) (Grant, bool) {
+	c.lock()
+	defer c.unlock()
+	if c.follow == nil || c.follow.inlet.From != to {
+		return Grant{}, false
+	}
+	c.grant(received)
+	return Grant{Partition: c.id, Epoch: c.seal, HasHistory: c.follow.state == live && !c.lacksHistory()}, true
+}
+
+func (c *Copy) lacksHistory() bool {
+	return !c.files.hasHistory && c.log.floor().Index > 0
+}
+
+// Unfollow tells the copy that a link from an active broke.
+func (c *Copy) Unfollow(in *Inlet, now host.Instant) {
+	c.lock()
+	defer c.unlock()
+	if c.follow != nil && c.follow.inlet == in {
+		c.follow = nil
+		c.unsettle(now)
+	}
+}
+
+// Next returns the index of the record that a fill should fetch next.
+func (f *Following) Next() (record.Index, error) {
+	c := f.copy
+	c.lock()
+	defer c.unlock()
+	if c.follow != f {
+		return 0, ErrEpochChanged
+	}
+	return c.log.last.Index + 1, nil
+}
+
+// Fill takes records that a fill has fetched.
+func (f *Following) Fill(s *Stretch) error {
+	c := f.copy
+	c.lock()
+	defer c.unlock()
+	if c.follow != f {
+		return ErrEpochChanged
+	}
+	f.take(s.First, s.Run, s.Saved)
+	return nil
+}
+
+// EndFill tells the active where the copy now stands, whether or not the fill got far.
+func (f *Following) EndFill() {
+	c := f.copy
+	c.lock()
+	defer c.unlock()
+	f.state = unopened
+	f.list()
+}

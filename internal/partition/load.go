@@ -1,0 +1,159 @@
+package partition
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"example.com/baton/internal/blockfile"
+	"example.com/baton/internal/history"
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/journal"
+	"example.com/baton/internal/record"
+)
+
+// Load rebuilds a copy that nothing else uses yet: from its snapshot, then its pieces in the
+// order written, then its journal entries. It applies no record beyond the saved point. If it
+// fails with blockfile.ErrCorrupt, the copy holds what came before the damage: call Salvage.
+func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.Entry) error {
+	err := c.loadSnapshot(disk)
+	generation := c.files.base.Generation
+	newest := generation
+	for i := range pieces {
+		newest = max(newest, pieces[i].Generation)
+	}
+	for i := range entries {
+		newest = max(newest, entries[i].Generation)
+	}
+	if err == nil && newest > generation {
+		err = errMissingSnapshot
+	}
+	if err == nil {
+		err = c.loadPieces(disk, slices.DeleteFunc(pieces, func(p history.Piece) bool { return p.Generation != generation }))
+	}
+	for i := 0; err == nil && i < len(entries); i++ {
+		if entries[i].Generation == generation {
+			err = c.replay(&entries[i])
+		}
+	}
+	c.files.base.Generation, c.log.synced = newest, c.log.last.Index
+	c.seal = c.log.branches.At(c.log.last.Index).Epoch()
+	c.joined = c.seal
+	return err
+}
+
+func (c *Copy) loadSnapshot(disk host.Disk) error {
+	s, err := history.OpenSnapshot(disk, c.id)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	c.files.base.Generation = s.Generation
+	keys := c.newStore()
+	for {
+		block, err := s.Next()
+		if errors.Is(err, io.EOF) {
+			c.replace(&s.Base, keys)
+			return nil
+		}
+		if err == nil {
+			err = keys.Apply(block)
+		}
+		if err != nil {
+			keys.Close()
+			return err
+		}
+	}
+}
+
+func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece) error {
+	l, snapshot := &c.log, c.files.base.Index
+	l.pieces = l.olderPieces(pieces)
+	var buf []byte
+	for _, p := range pieces {
+		if p.Last <= snapshot {
+			continue
+		}
+		buf = slices.Grow(buf[:0], int(p.Bytes))
+		run, err := p.Read(disk, p.First, buf)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w: %w", blockfile.ErrCorrupt, err)
+		}
+		if err == nil {
+			err = c.replay(&journal.Entry{First: p.First, Previous: p.Previous, Saved: p.Saved, Run: run})
+		}
+		if err != nil {
+			return err
+		}
+		if p.Last = l.agreeing(&p); p.Last > l.flushed && p.First <= l.flushed+1 {
+			l.pieces, l.flushed = append(cutPieces(l.pieces, p.First-1), p), p.Last
+		}
+		l.evict(c.applied)
+	}
+	return nil
+}
+
+// olderPieces returns the unbroken stretch of history that ends at the snapshot.
+func (l *log) olderPieces(all []history.Piece) []history.Piece {
+	var valid, chain []history.Piece
+	for _, p := range all {
+		if p.Last = l.agreeing(&p); p.Last >= p.First {
+			valid = append(valid, p)
+		}
+	}
+	slices.SortStableFunc(valid, func(a, b history.Piece) int { return cmp.Compare(a.First, b.First) })
+	end := record.Index(0)
+	for _, p := range valid {
+		if p.First > end+1 {
+			chain = nil
+		}
+		if p.Last > end {
+			chain, end = append(cutPieces(chain, p.First-1), p), p.Last
+		}
+	}
+	if end != l.last.Index {
+		return nil
+	}
+	return chain
+}
+
+// replay takes records as a follower once did. A record is known by its index and branch. One
+// that the log holds is skipped, and one that differs replaces the tail. Records that do not
+// follow from the log were cut off before the crash, unless their branch is not behind it.
+func (c *Copy) replay(e *journal.Entry) error {
+	l, i, branch := &c.log, e.First-1, e.Previous
+	follows := func() bool { return i <= l.last.Index && l.branches.At(i) == branch }
+	for r := range e.Run.All() {
+		followed := follows()
+		if i++; r.Kind() == record.KindBranch {
+			branch = r.Branch(i).ID
+		}
+		switch {
+		case i <= l.saved || follows():
+		case followed:
+			c.cut(i - 1)
+			c.remember(record.Run(r))
+		case branch >= l.branches.At(l.last.Index):
+			return fmt.Errorf("%w: the records before %d are missing", blockfile.ErrCorrupt, i)
+		default:
+			return nil
+		}
+	}
+	if follows() {
+		c.save(min(e.Saved, i))
+	}
+	return nil
+}
+
+// Salvage prepares a damaged copy for a snapshot that disowns its other files.
+// It keeps only what is known to be saved, and counts for little in a recovery until it is a member again.
+func (c *Copy) Salvage() {
+	c.cut(c.log.saved)
+	c.files.damaged = true
+	base, keys := c.currentBase(), c.keys()
+	base.Generation, c.data = base.Generation+1, nil
+	c.replace(&base, keys)
+}

@@ -1,0 +1,220 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/partition"
+	"example.com/baton/internal/record"
+	"example.com/baton/internal/resp"
+)
+
+// Errors that clients retry mean "certainly not applied". Any doubt is errUnknown.
+const (
+	errDown    = "CLUSTERDOWN The partition has no active at the moment"
+	errNoMap   = "CLUSTERDOWN This node is not serving yet"
+	errBusy    = "TRYAGAIN The partition is too busy; nothing was applied"
+	errLost    = "TRYAGAIN The active failed before the write was saved; nothing was applied"
+	errUnknown = "UNKNOWN The write may or may not have been saved"
+)
+
+// replies is a connection's output. Replies are written as their commands run, and sent
+// up to the first one whose gate is shut.
+type replies struct {
+	out        resp.Writer
+	sent       int
+	replyStart int // of the last offloaded command's reply
+	refusedEnd int
+
+	held          []heldReply
+	head, stamped int
+	wroteAt       host.Instant // when the socket last took something, or had nothing waiting
+	largeAt       host.Instant
+	// fewestCopies is the fewest that hold any write since the last WAIT, or 0 if one's outcome is unknown.
+	fewestCopies int
+}
+
+const anyCopies = 1 << 8
+
+type heldReply struct {
+	partition.Gate
+	start, end int
+	since      host.Instant
+	write      bool // the client meant to write, as opposed to a read that expired a key
+}
+
+func (r *replies) unsent() int { return len(r.out.Buf) - r.sent }
+
+func (r *replies) sendable() int {
+	if r.head < len(r.held) {
+		return r.held[r.head].start
+	}
+	return len(r.out.Buf)
+}
+
+// unwritten reports whether the client is what holds the replies up.
+func (r *replies) unwritten() bool { return r.sent < r.sendable() }
+
+// hold puts a gate before the reply that runs from start to the end of the output.
+func (s *session) hold(g *partition.Gate, start int, write bool) {
+	s.held = append(s.held, heldReply{Gate: *g, start: start, end: len(s.out.Buf), since: s.request.Now, write: write})
+}
+
+// release opens what gates it can. Pass a time read after their commands ran.
+func (s *session) release(now host.Instant) {
+	for ; s.stamped < len(s.held); s.stamped++ {
+		s.held[s.stamped].Stamp(now)
+	}
+	var reads, writes int
+	for ; s.head < len(s.held); s.head++ {
+		h := &s.held[s.head]
+		if !s.settle(h, now) {
+			break
+		}
+		if h.write {
+			writes++
+		} else {
+			reads++
+		}
+		if next := s.head + 1; next == len(s.held) || s.held[next].since != h.since {
+			s.worker.observe(now.Sub(h.since), &reads, &writes)
+		}
+	}
+	if s.head < len(s.held) {
+		s.worker.observe(now.Sub(s.held[s.head].since), &reads, &writes)
+	}
+	if s.head >= len(s.held)-s.head {
+		s.held, s.head = slices.Delete(s.held, 0, s.head), 0
+		s.stamped = len(s.held)
+	}
+}
+
+func (w *worker) observe(took time.Duration, reads, writes *int) {
+	if *reads > 0 {
+		w.reads.ObserveMany(took, *reads)
+	}
+	if *writes > 0 {
+		w.writes.ObserveMany(took, *writes)
+	}
+	*reads, *writes = 0, 0
+}
+
+// settle reports whether a reply may be sent, having replaced it by an error if need be.
+func (s *session) settle(h *heldReply, now host.Instant) bool {
+	v := h.Poll(s.task, now)
+	if v.Outcome == partition.Go {
+		if h.Wrote() {
+			s.fewestCopies = min(s.fewestCopies, h.Copies())
+		}
+		return true
+	}
+	if deadline := h.since.Add(partition.Deadline); v.Outcome == partition.Wait && now < deadline {
+		s.task.RunBy(min(v.Until, deadline))
+		return false
+	}
+	var w resp.Writer
+	w.Error(s.failure(&h.Gate, v, h.write))
+	s.out.Buf = slices.Replace(s.out.Buf, h.start, h.end, w.Buf...)
+	s.shift(s.head+1, len(w.Buf)-(h.end-h.start))
+	return true
+}
+
+// failure is the error for a reply whose gate did not open.
+func (s *session) failure(g *partition.Gate, v partition.Verdict, write bool) string {
+	if write && g.Wrote() && v.Outcome != partition.Lost {
+		s.worker.unknowns.Add(1)
+		s.fewestCopies = 0
+		return errUnknown
+	}
+	return s.refusal(v, g.Slot())
+}
+
+// refusal is the error for a command that was certainly not applied.
+func (s *session) refusal(v partition.Verdict, slot int) string {
+	s.worker.refusals.Add(1)
+	switch v.Outcome {
+	case partition.Moved:
+		if n := s.Map().Node(v.Active); n != nil && !n.Down {
+			return fmt.Sprintf("MOVED %d %s", slot, n.Addr)
+		}
+	case partition.Lost:
+		return errLost
+	case partition.Wait:
+		return errBusy
+	}
+	return errDown
+}
+
+// turnAway parks or refuses a command that the verdict does not let run, and reports whether it is done with.
+func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) (done bool) {
+	if v.Outcome == partition.Wait && s.park(v.Until, partition.Deadline) {
+		return false
+	}
+	if s.refused == nil {
+		s.refused = map[record.PartitionID]partition.Verdict{}
+	}
+	s.out.Error(s.refusal(v, slot))
+	s.refused[p], s.refusedEnd = v, len(s.out.Buf)
+	return true
+}
+
+// park reports whether the command may wait any longer.
+func (s *session) park(until host.Instant, patience time.Duration) bool {
+	if s.parkedAt == 0 {
+		s.parkedAt = s.request.Now
+	}
+	deadline := s.parkedAt.Add(patience)
+	s.task.RunBy(min(until, deadline))
+	return s.request.Now < deadline
+}
+
+func (r *replies) shift(from, by int) {
+	for i := from; i < len(r.held); i++ {
+		r.held[i].start, r.held[i].end = r.held[i].start+by, r.held[i].end+by
+	}
+	r.refusedEnd = min(r.refusedEnd+by, len(r.out.Buf))
+}
+
+func (s *session) flush(now host.Instant) error {
+	if len(s.out.Buf) > smallBytes {
+		s.largeAt = now
+	}
+	if !s.unwritten() {
+		return nil
+	}
+	// A pipeline's replies go in one write, unless that would keep them waiting for long.
+	if s.head < len(s.held) && s.sendable()-s.sent < smallBytes {
+		if until := s.held[s.head].since.Add(corkTime); now < until {
+			s.wroteAt = now
+			s.task.RunBy(until)
+			return nil
+		}
+	}
+	n, err := s.socket.Write(s.out.Buf[s.sent:s.sendable()])
+	if s.sent += n; n > 0 {
+		s.wroteAt = now
+	}
+	if s.sent > 0 && s.unsent() <= s.sent {
+		s.out.Buf = append(s.out.Buf[:0], s.out.Buf[s.sent:]...)
+		s.shift(s.head, -s.sent)
+		s.sent = 0
+	}
+	return err
+}
+
+// corkTime is how long replies wait for the write behind them in the pipeline.
+const corkTime = 10 * time.Millisecond
+
+// shrink frees a large buffer that is no longer used, and says when to try again.
+func (r *replies) shrink(now host.Instant) host.Instant {
+	if cap(r.out.Buf) <= smallBytes || len(r.out.Buf) > 0 {
+		return host.Never
+	}
+	if due := r.largeAt.Add(time.Second); now < due {
+		return due
+	}
+	r.out.Buf, r.held = nil, nil
+	return host.Never
+}

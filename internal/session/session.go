@@ -1,0 +1,271 @@
+package session
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"example.com/baton/internal/command"
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/loop"
+	"example.com/baton/internal/partition"
+	"example.com/baton/internal/record"
+	"example.com/baton/internal/resp"
+)
+
+const (
+	// smallBytes is the buffer memory that any connection may hold. More is charged to a budget.
+	smallBytes        = 32 << 10
+	bufferBudgetBytes = 512 << 20
+	// maxUnsentBytes is how far a client that pipelines may get ahead of reading its replies.
+	maxUnsentBytes = 64 << 20
+	maxHeldReplies = 4096
+	// turnCommands is how many commands a connection runs before the others get a turn.
+	turnCommands = 512
+	// stallTime is how long a client may leave a reply or a snapshot unread.
+	stallTime = time.Minute
+	authTime  = 10 * time.Second
+)
+
+// session is one client connection. Only its worker touches it, except while it is busy.
+type session struct {
+	*Server
+	worker *worker
+	host   host.Host
+	task   *loop.Task
+	socket *loop.Socket
+	client *command.Client
+	parser resp.Parser
+	call   command.Call
+
+	replies
+	request  partition.Request
+	heardAt  host.Instant
+	charged  [2]int64 // to Server.buffered and Server.streamed
+	admitted bool     // the first request in the input has been looked at before
+	parkedAt host.Instant
+	// busy says that another thread is running a command, which may use everything but replies.
+	busy bool
+	// slow says that the first request in the input is too long a job for the worker.
+	slow                 bool
+	eof, closing, closed bool
+
+	// refused repeats a partition's refusal to the commands that were sent before the client
+	// could have seen it, so that none overtakes one that will be sent again.
+	refused map[record.PartitionID]partition.Verdict
+
+	multi    transaction
+	reader   *reader
+	transfer transfer
+}
+
+func newSession(srv *Server, w *worker, id uint64, c host.Conn) *session {
+	s := &session{Server: srv, worker: w, host: srv.cfg.Host}
+	s.task, s.fewestCopies = w.NewTask(s.run), anyCopies
+	s.client = command.NewClient(id, c.RemoteAddr().String(), srv.cfg.Addr, srv.NowMs(), srv.Authenticate("default", ""))
+	s.call, s.request.Waker = command.Call{Out: &s.out, Client: s.client, Server: srv}, s.task
+	return s
+}
+
+func (s *session) attach(c host.Conn) {
+	var err error
+	if s.socket, err = s.task.Attach(c); err != nil {
+		s.closed = true
+		s.forget(s)
+	}
+	s.heardAt = s.host.Now()
+}
+
+func (s *session) run() {
+	if s.closed || s.socket == nil {
+		return
+	}
+	heard := false
+	if !s.busy && !s.eof && !s.closing && !s.admitted && s.hasRoom() {
+		if s.refused != nil && s.sent >= s.refusedEnd {
+			s.refused = nil
+		}
+		var err error
+		if heard, err = s.socket.Fill(); err != nil && !errors.Is(err, io.EOF) {
+			s.close()
+			return
+		}
+		s.eof = err != nil
+	}
+	now := s.host.Now()
+	if heard && s.client.Rights != 0 {
+		s.heardAt = now
+	}
+	drained := s.process(now)
+	if s.stamped < len(s.held) {
+		now = s.host.Now()
+	}
+	blocked := !s.hasRoom() || s.admitted && s.unsent() > 0
+	s.release(now)
+	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && (s.closing || s.eof && drained) {
+		s.close()
+		return
+	}
+	if blocked && s.hasRoom() && (!s.admitted || s.unsent() == 0) {
+		s.task.Post()
+	}
+	s.tidy(now)
+}
+
+func (s *session) hasRoom() bool {
+	unsent := s.unsent()
+	return len(s.held)-s.head < maxHeldReplies &&
+		(unsent < smallBytes/2 || s.client.Rights != 0 && unsent < maxUnsentBytes && s.buffered.Load() < bufferBudgetBytes/2)
+}
+
+// process runs requests until one has to wait. It reports whether no whole request is left.
+func (s *session) process(now host.Instant) (drained bool) {
+	if s.busy || s.closing {
+		return false
+	}
+	s.request.Now, s.request.NowMs = now, s.ClockMs(now)
+	for n := 0; !s.busy && !s.closing && s.hasRoom(); n++ {
+		if s.reader != nil && s.reader.polling && !s.poll() {
+			return false
+		}
+		if n == turnCommands {
+			s.task.Post()
+			return false
+		}
+		if s.parser.Limits = resp.Default; s.client.Rights == 0 {
+			s.parser.Limits = resp.Unauthenticated
+		}
+		args, size, err := s.parser.Parse(s.socket.Input())
+		switch {
+		case err != nil:
+			s.hangUp(err.Error())
+		case size == 0:
+			if len(s.socket.Input()) > smallBytes && s.buffered.Load() > bufferBudgetBytes {
+				s.hangUp("ERR too many large requests at once")
+			}
+			return true
+		case len(args) > 0 && !s.dispatch(args):
+			return false
+		default:
+			s.socket.Take(size)
+			s.admitted, s.parkedAt, s.slow = false, 0, false
+		}
+	}
+	return false
+}
+
+func (s *session) hangUp(why string) {
+	s.out.Error(why)
+	s.closing = true
+}
+
+// dispatch runs one request. If it returns false the request stays in the input, to be run again.
+func (s *session) dispatch(args [][]byte) (done bool) {
+	spec, why := command.Lookup(args)
+	if spec != nil && !s.admitted {
+		why = s.client.Admit(spec)
+	}
+	s.admitted, s.call.Args = true, args
+	slot := -1
+	if why == "" && (spec.Scope == command.Keyed || spec.Scope == command.Script) {
+		slot, why = spec.Slot(args)
+	}
+	switch {
+	case why != "":
+		s.multi.spoil()
+		s.out.Error(why)
+	case s.multi.open && !endsTransaction(spec):
+		s.enqueue(spec, args, slot)
+	case spec.Scope == command.Keyed || spec.Scope == command.Script:
+		return s.execute(&job{steps: []step{{spec, args}}, slot: slot})
+	case spec.Scope == command.Local:
+		spec.Run(&s.call)
+	case spec.Scope == command.Sweep:
+		s.sweep(spec)
+	default:
+		return handlers[spec.Name](s, args)
+	}
+	return true
+}
+
+// offload runs a command on another thread, which writes its reply to out and returns what
+// is then to be done on the worker, if anything.
+func (s *session) offload(start func(func()), work func(out *resp.Writer) (then func())) {
+	s.busy = true
+	out := &resp.Writer{Proto: s.out.Proto}
+	start(func() {
+		then := work(out)
+		s.worker.Do(func() {
+			s.busy, s.replyStart = false, len(s.out.Buf)
+			if s.out.Proto = out.Proto; len(s.out.Buf) == 0 && len(out.Buf) > cap(s.out.Buf) {
+				s.out.Buf = out.Buf
+			} else {
+				s.out.Raw(out.Buf)
+			}
+			if then != nil {
+				then()
+			}
+			if s.closed {
+				s.cleanUp()
+			}
+			s.run()
+		})
+	})
+}
+
+// tidy enforces the time limits and accounts for the buffers.
+func (s *session) tidy(now host.Instant) {
+	deadline := host.Never
+	switch {
+	case s.busy:
+		s.heardAt = now
+	case s.client.Rights == 0:
+		deadline = s.heardAt.Add(authTime)
+	case s.unwritten():
+		deadline = s.wroteAt.Add(stallTime)
+	case s.socket.InputBytes() > 16*smallBytes:
+		deadline = s.heardAt.Add(stallTime)
+	case s.cfg.IdleTimeout > 0 && (s.reader == nil || !s.reader.polling):
+		deadline = max(s.heardAt, s.wroteAt).Add(s.cfg.IdleTimeout)
+	}
+	if now >= deadline {
+		s.close()
+		return
+	}
+	s.task.RunBy(min(deadline, s.shrink(now)))
+	if !s.busy {
+		s.task.RunBy(min(s.reader.dropStalled(now), s.transfer.dropStalled(s, now)))
+	}
+	charge := [2]int64{int64(max(0, s.socket.InputBytes()-8*smallBytes) + s.multi.bytes), 0}
+	if large := int64(max(0, cap(s.out.Buf)-smallBytes)); s.reader != nil {
+		charge[1] = large
+	} else {
+		charge[0] += large
+	}
+	s.charge(charge)
+}
+
+func (s *session) charge(to [2]int64) {
+	if to != s.charged {
+		s.buffered.Add(to[0] - s.charged[0])
+		s.streamed.Add(to[1] - s.charged[1])
+		s.charged = to
+	}
+}
+
+func (s *session) close() {
+	s.closed = true
+	s.socket.Close()
+	s.task.StopTimer()
+	s.forget(s)
+	s.charge([2]int64{})
+	if !s.busy {
+		s.cleanUp()
+	}
+}
+
+func (s *session) cleanUp() {
+	s.multi.reset()
+	s.reader.closeAll()
+	s.transfer.close(s)
+}
