@@ -29,6 +29,13 @@ Against nine Valkey shards without durability, on 14 cores of a shared 32-core m
 ran at 4.39M checked operations a second in batches of 64, and 711,000 unpipelined. Checking one streamed change took
 0.83 µs while the machine was busy, so one consumer can check about 1.2M changes a second, less decoding.
 
-A version is forgotten only when its key is next written and its list is full. So memory climbs until
-cold keys have been written a few times: with 1M keys it was 563 MB after 45 s at 2.8M operations a second,
-and still rising. With 20,000 keys, 194M operations took 78 MB. A run of 30 minutes has not been made.
+## Memory
+
+A key's old versions are forgotten when it is next written and its list is full. At first one pass marked
+them as gone and only the next dropped them. So a list that had grown during a stall always kept about
+half its room, and never shrank: with 20,000 keys the lists took 13 MB after 20 s and 21 MB after 120 s. The first
+guess, that the threshold for shrinking was too lax, was wrong: changing it changed nothing.
+
+Now a pass also drops whatever was replaced by a write that was confirmed before the oldest request in flight
+began. The same lists take 5.3 MB after 10 s, and 5.9 MB after 40 s and 50 s. With 1M keys the process peaked at 315 MB
+in 20 s at 4.0M operations a second. A run of 30 minutes has not been made.

@@ -108,6 +108,19 @@ func TestAHotKeyPassesInBoundedMemory(t *testing.T) {
 	}
 }
 
+func TestMemoryComesBackAfterAStall(t *testing.T) {
+	w := newWorld(1, 0)
+	for n := range int64(100_000) {
+		if w.now = 2*n + 1; n > 10_000 {
+			w.checker.Advance(w.now)
+		}
+		w.register.EndWrite(Rules{}, w.register.BeginWrite(w.checker, Rules{}, w.now), Applied, w.now+1)
+	}
+	if w.checker.Retained() > 16 {
+		t.Errorf("retained %d", w.checker.Retained())
+	}
+}
+
 func TestVerdictsAgreeWithAFullSearch(t *testing.T) {
 	model := porcupine.Model{
 		Init: func() any { return Absent },

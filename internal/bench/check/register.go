@@ -219,16 +219,24 @@ func (r *Register) find(v Version) *write {
 // for half as many as it keeps, so that its cost per write is constant.
 func (r *Register) forget(c *Checker) {
 	now, oldest := c.now(), c.oldest.Load()
+	var settled write // the newest that every request in flight began after
+	for _, w := range r.writes {
+		if w.confirmed < oldest {
+			settled = w
+		}
+	}
 	kept := r.writes[:0]
 	for _, w := range r.writes {
-		if w.gone == never && r.floor.buries(w.version, w.confirmed) {
+		if w.confirmed < int64(settled.version) {
+			w.gone = min(w.gone, settled.confirmed)
+		} else if w.gone == never && r.floor.buries(w.version, w.confirmed) {
 			w.gone = now
 		}
 		if w.outcome == pending || w.outcome != Refused && (w.gone >= oldest || w.owed != 0) {
 			kept = append(kept, w)
 		}
 	}
-	if need := len(kept) + len(kept)/2 + 1; cap(kept) < need || cap(kept) > 8*need {
+	if need := len(kept) + len(kept)/2 + 1; cap(kept) < need || cap(kept) > 4*need {
 		kept = append(make([]write, 0, max(2*len(kept), 2)), kept...)
 		c.retained.Add(int64(cap(kept) - cap(r.writes)))
 	}
