@@ -1,0 +1,4 @@
+# Bugs, and what found them
+
+| What was wrong | What found it | The test that now guards it |
+|---|---|---|
