@@ -11,21 +11,27 @@ import (
 	"slices"
 
 	"example.com/baton/internal/host"
+	"example.com/baton/internal/testcluster"
 )
 
 // logName is the node's output. It is no part of its disk: it outlives a wipe.
 const logName = "log"
 
-// saveImage copies a stopped node's folder.
-func saveImage(dir, image string) error {
+// SaveImage copies a stopped node's folder.
+func SaveImage(dir, image string) error {
 	if err := os.CopyFS(image, os.DirFS(dir)); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(image, logName))
 }
 
-// corrupt flips one bit of one of a stopped node's data files, and says which.
-func corrupt(dir string, random *rand.Rand) (string, error) {
+// RestoreImage kills a node, and moves an image back in place of its folder.
+func RestoreImage(n *testcluster.Node, image string) error {
+	return errors.Join(n.Wipe(), os.CopyFS(n.Dir, os.DirFS(image)), os.RemoveAll(image))
+}
+
+// FlipBit flips one bit of one of a stopped node's data files, and says which.
+func FlipBit(dir string, random *rand.Rand) (string, error) {
 	var paths []string
 	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() && !slices.Contains([]string{logName, "pid", "settings.json"}, entry.Name()) {

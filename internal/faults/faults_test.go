@@ -135,7 +135,7 @@ func TestCorruptFlipsOneBitOfData(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		must(corrupt(dir, rand.New(rand.NewPCG(seed, 0))))
+		must(FlipBit(dir, rand.New(rand.NewPCG(seed, 0))))
 		flips := 0
 		for name, before := range files {
 			for i, b := range must(os.ReadFile(filepath.Join(dir, name))) {

@@ -32,8 +32,7 @@ type Options struct {
 type run struct {
 	Options
 	cluster *testcluster.Cluster
-	network *network
-	proxies []*proxy
+	wiring  *Wiring
 	record  *check.Recorder
 }
 
@@ -54,7 +53,7 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 	if options.Cluster.Dir == "" || options.Cluster.Partitions < 1 {
 		return nil, errors.New("a run needs a folder and a number of partitions")
 	}
-	r := &run{Options: options, network: newNetwork(), record: NewRecorder("run", 0)}
+	r := &run{Options: options, wiring: NewWiring(), record: NewRecorder("run", 0)}
 	defer func() { err = errors.Join(err, r.close()) }()
 	if err := r.start(ctx); err != nil {
 		return nil, err
@@ -78,32 +77,16 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 }
 
 func (r *run) start(ctx context.Context) (err error) {
-	var failed error
-	r.Cluster.Prepare = func(n *testcluster.Node) {
-		// Long enough that random bytes never look like it.
-		n.Name = fmt.Sprintf("node-%03d", n.Index)
-		p, err := r.network.add(n.Name, n.PeerAddr)
-		if err == nil {
-			r.proxies = append(r.proxies, p)
-			n.Flags = []string{"--peer-listen", p.back, "--peer-advertise", p.front}
-			err = p.open()
-		}
-		failed = errors.Join(failed, err)
-	}
+	r.Cluster.Prepare = r.wiring.Prepare
 	r.cluster, err = testcluster.Start(ctx, r.Cluster)
-	return errors.Join(failed, err)
+	return err
 }
 
 func (r *run) close() (err error) {
 	if r.cluster != nil {
 		err = r.cluster.Close()
 	}
-	for _, p := range r.proxies {
-		p.shut()
-		p.backReserved.Close()
-	}
-	r.network.closeAll()
-	return errors.Join(err, os.RemoveAll(r.images()))
+	return errors.Join(err, r.wiring.Close(), os.RemoveAll(r.images()))
 }
 
 func (r *run) images() string { return filepath.Join(r.Cluster.Dir, "images") }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -71,10 +70,10 @@ func (r *run) outage(ctx context.Context, f fault, nodes []int, meanwhile func(*
 				err = node.Terminate()
 			}
 			node.Kill()
-			r.proxies[i].shut()
+			r.wiring.proxies[i].shut()
 			err = errors.Join(err, meanwhile(node))
 			sleep(ctx, f.lasts)
-			return errors.Join(err, r.proxies[i].open(), node.Restart(ctx))
+			return errors.Join(err, r.wiring.proxies[i].open(), node.Restart(ctx))
 		})
 	}
 	return group.Wait()
@@ -86,7 +85,7 @@ func (r *run) image(n *testcluster.Node) string { return filepath.Join(r.images(
 func (r *run) prepareDisk(ctx context.Context, f fault) error {
 	if f.kind == OldDisk {
 		stop := fault{kind: Kill}
-		if err := r.outage(ctx, stop, f.nodes[:1], func(n *testcluster.Node) error { return saveImage(n.Dir, r.image(n)) }); err != nil {
+		if err := r.outage(ctx, stop, f.nodes[:1], func(n *testcluster.Node) error { return SaveImage(n.Dir, r.image(n)) }); err != nil {
 			return err
 		}
 	}
@@ -99,9 +98,9 @@ func (r *run) spoil(kind Kind, n *testcluster.Node, random *rand.Rand) error {
 	case Wipe:
 		return n.Wipe()
 	case OldDisk:
-		return errors.Join(n.Wipe(), os.CopyFS(n.Dir, os.DirFS(r.image(n))), os.RemoveAll(r.image(n)))
+		return RestoreImage(n, r.image(n))
 	case Corrupt:
-		where, err := corrupt(n.Dir, random)
+		where, err := FlipBit(n.Dir, random)
 		if err == nil {
 			r.Logf("  flipped a bit in %s", where)
 		}
@@ -127,7 +126,7 @@ func (r *run) cut(ctx context.Context, f fault, random *rand.Rand) error {
 		}
 	}
 	defer r.begin(f, ill, []string{" both ways", " outwards", " inwards"}[way])()
-	heal, err := r.network.cut(links, random.IntN(3) == 0)
+	heal, err := r.wiring.network.cut(links, random.IntN(3) == 0)
 	if err != nil {
 		return err
 	}
