@@ -129,6 +129,9 @@ func (m *member) Do(d *partition.Duties) {
 	for _, f := range d.FetchOld {
 		m.links.FetchOlder(f)
 	}
+	for _, h := range d.HandOvers {
+		m.cfg.Log.Info("handing over", "partition", h.Partition, "epoch", h.Epoch, "to", view.Name(h.Successor.Node))
+	}
 	for _, o := range d.Openings {
 		m.opened(o)
 	}

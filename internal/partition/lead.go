@@ -236,7 +236,7 @@ func (c *Copy) unrequire(f *Follower) {
 }
 
 // handOver parks new commands and, once the tail is saved, proposes the successor.
-func (c *Copy) handOver(t *Tick) {
+func (c *Copy) handOver(t *Tick, d *Duties) {
 	l := c.lead
 	if l.successor == (partmap.Member{}) {
 		to, ok := t.Map.Successor(c.id)
@@ -248,7 +248,7 @@ func (c *Copy) handOver(t *Tick) {
 			return
 		}
 		t.HandOvers--
-		l.successor = to
+		l.successor, d.HandOvers = to, append(d.HandOvers, Proposal{Partition: c.id, Epoch: c.seal, Successor: to})
 		c.unsettle(t.Now)
 	}
 	if c.log.saved == c.log.last.Index {

@@ -34,6 +34,7 @@ type Duties struct {
 	Remove    []*Copy
 	FetchOld  []*Following
 	Openings  []Opening
+	HandOvers []Proposal // those that have just begun
 	Proposals []Proposal
 	Answers   []Answer
 	Stalls    []Stall
@@ -130,7 +131,7 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 		c.wakeAll()
 	}
 	if l.proposal == nil {
-		c.handOver(t)
+		c.handOver(t, d)
 	}
 	if l.proposal == nil && l.branch.Index != 0 && l.successor == (partmap.Member{}) {
 		c.admit(t)
