@@ -74,12 +74,28 @@ func Dial(addr string, proto int) (*Conn, error) {
 
 // Do sends a command and reads its reply. An error reply is not an error.
 func (c *Conn) Do(args ...string) (Reply, error) {
-	var w resp.Writer
-	w.Strings(args...)
-	if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
+	if err := c.Send(args); err != nil {
 		return Reply{}, err
 	}
-	if _, err := c.Write(w.Buf); err != nil {
+	return c.Receive()
+}
+
+// Send sends commands in one write, and reads nothing.
+func (c *Conn) Send(commands ...[]string) error {
+	var w resp.Writer
+	for _, args := range commands {
+		w.Strings(args...)
+	}
+	if err := c.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	_, err := c.Write(w.Buf)
+	return err
+}
+
+// Receive reads the next reply.
+func (c *Conn) Receive() (Reply, error) {
+	if err := c.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return Reply{}, err
 	}
 	for {
