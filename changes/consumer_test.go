@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/changes/changestest"
+	"example.com/baton/internal/changestest"
 )
 
 func TestResumeSkipsAndRepeatsNothing(t *testing.T) {

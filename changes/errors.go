@@ -83,11 +83,6 @@ func busy(err error) bool {
 	return false
 }
 
-// lostPosition reports whether a commit was refused for being ahead of the partition.
-func lostPosition(err error) bool {
-	return code(err) != "" && strings.Contains(err.Error(), "not in the partition's history")
-}
-
 // hopeless reports whether an error that broke a connection would break the next one too.
 func hopeless(err error) bool {
 	_, auth := errors.AsType[*AuthError](err)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/changes/changestest"
+	"example.com/baton/internal/changestest"
 )
 
 var faults = map[string]func(*changestest.Cluster){

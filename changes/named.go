@@ -139,7 +139,9 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 	if f.err != nil {
 		return f.err
 	}
-	if rewound {
+	if cfg := &s.c.r.cfg; rewound && !stored && cfg.From != Start && !cfg.Resync {
+		s.rewound = cfg.From == Now // a snapshot starts with a rollback of its own
+	} else if rewound {
 		rollback := Event{Partition: s.partition, Kind: KindRollback, Reason: Rewound}
 		if !s.c.r.cfg.Resync {
 			rollback.Branch, rollback.Seq = pos.Branch, pos.Seq
@@ -155,6 +157,10 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 // commitStart stores a new consumer's first position before anything is delivered. Otherwise a
 // successor would start from its own "now", and skip what this process had not finished.
 func (s *stream) commitStart() {
+	if s.rewound {
+		s.rewound = false
+		s.c.queue = append(s.c.queue, Event{Partition: s.partition, Kind: KindRollback, Reason: Rewound, Resume: s.fetched, Token: s.token})
+	}
 	s.submit(s.commit(func(err error) error {
 		if err == nil {
 			s.placed = true
@@ -217,7 +223,7 @@ func (c *Consumer) Commit(ctx context.Context) error {
 		pos := s.delivered
 		commits = append(commits, s.commit(func(err error) error {
 			s.uncommitted = err != nil || !s.delivered.same(pos)
-			if lostPosition(err) {
+			if code(err) == "NOPOSITION" {
 				return nil
 			}
 			return err

@@ -157,3 +157,21 @@ func TestCommitNeedsAName(t *testing.T) {
 		t.Error("no error")
 	}
 }
+
+func TestRewoundBeforeTheFirstCommit(t *testing.T) {
+	for from, want := range map[changes.Origin]int{changes.Start: 1, changes.Snapshot: 1, changes.Now: 0} {
+		cluster := newCluster(t, 1, 1)
+		write(cluster, 0, "a", "lost")
+		cluster.Rewind(0, 1)
+		cfg := changes.Config{Name: "n", UntilNow: true, From: from}
+		s := follow(t, cluster, cfg).drain()
+		if len(s.others) == 0 || s.others[0].Kind != changes.KindRollback || s.others[0].Seq != 0 || len(s.keys[0]) != want {
+			t.Errorf("from %v: got %+v and %v", from, s.others, s.keys)
+		}
+		s.commit()
+		s.Close()
+		if s = follow(t, cluster, cfg).drain(); len(s.others) > 0 || len(s.keys[0]) > 0 {
+			t.Errorf("from %v: after a commit, got %+v and %v", from, s.others, s.keys)
+		}
+	}
+}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/changes/changestest"
+	"example.com/baton/internal/changestest"
 )
 
 // A sink records what a consumer delivers.

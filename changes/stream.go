@@ -29,6 +29,7 @@ type stream struct {
 	claimed     bool // by a named consumer
 	token       uint64
 	uncommitted bool
+	rewound     bool // a rollback is owed once "now" is known
 }
 
 // start opens the stream at a saved position, or else at Config.From.

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/changes/changestest"
+	"example.com/baton/internal/changestest"
 )
 
 const nodes, partitions = 3, 4

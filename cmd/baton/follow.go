@@ -3,10 +3,13 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"example.com/baton/changes"
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/client"
 	"example.com/baton/internal/follow"
 )
 
@@ -48,9 +51,48 @@ only to partitions that have no position yet.`,
 		if err != nil {
 			return err
 		}
-		opts.Addrs, opts.User, opts.Password, opts.TLS = login.Addrs, login.User, login.Password, login.TLS
-		opts.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		reach(&opts.Config, login, cmd)
 		return follow.Run(cmd.Context(), opts, cmd.OutOrStdout())
+	}
+	return cmd
+}
+
+// reach tells a consumer how to reach the cluster, and where to report that it cannot.
+func reach(cfg *changes.Config, login client.Options, cmd *cobra.Command) {
+	cfg.Addrs, cfg.User, cfg.Password, cfg.TLS = login.Addrs, login.User, login.Password, login.TLS
+	cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+}
+
+func newForgetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "forget CONSUMER",
+		Short: "Remove a named consumer and its positions",
+		Long: `Remove a named consumer and its positions, which frees any history that it holds.
+Stop its processes first, or they will start it afresh.`,
+		Example: "  baton forget audit",
+		Args:    namedArgs,
+	}
+	conn := addConnectionFlags(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		login, err := conn.options()
+		if err != nil {
+			return err
+		}
+		status, err := client.New(login).Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		cfg := changes.Config{Name: args[0]}
+		// A partition that is down may hold a name that the status lacks.
+		if status.Healthy && !slices.ContainsFunc(status.Consumers, func(c admin.Consumer) bool { return c.Name == cfg.Name }) {
+			return fmt.Errorf("there is no consumer %q: baton status lists them", cfg.Name)
+		}
+		reach(&cfg, login, cmd)
+		if err := changes.Forget(cmd.Context(), cfg); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "forgot %q\n", cfg.Name)
+		return err
 	}
 	return cmd
 }

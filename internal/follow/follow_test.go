@@ -16,7 +16,7 @@ import (
 	"unicode"
 
 	"example.com/baton/changes"
-	"example.com/baton/changes/changestest"
+	"example.com/baton/internal/changestest"
 )
 
 func setUp(t *testing.T) (*changestest.Cluster, Options) {

@@ -71,7 +71,8 @@ func (cs *consumers) current(name string) record.Consumer {
 // Claim is a named consumer's state after a change of owner.
 type Claim struct {
 	record.Consumer
-	// Rewound says that saved changes may have left history since the position was stored.
+	// Rewound says that saved changes may have left history since the last commit. That may be
+	// so of an unknown name too, since its records may have left with them.
 	Rewound bool
 }
 
@@ -102,8 +103,9 @@ func (c *Copy) ClaimConsumer(name string, r *Request) (claim Claim, g Gate, v Ve
 		}
 		// Tokens only grow, even past a Forget or a restore, and fit in a JavaScript number.
 		consumer.Owner = max(consumer.Owner+1, uint64(max(r.NowMs, c.log.timeMs))<<10|uint64(c.log.last.Index)&1023)
+		consumer.Claimed = c.lead.branch.ID
 		claim.Consumer = *consumer
-		claim.Rewound = consumer.Branch != 0 && slices.ContainsFunc(c.log.branches, func(b record.Branch) bool { return b.Lossy && b.ID > consumer.Branch })
+		claim.Rewound = slices.ContainsFunc(c.log.branches, func(b record.Branch) bool { return b.Lossy && b.ID > consumer.Heeded })
 		return nil
 	})
 	return claim, g, v, err
@@ -115,10 +117,13 @@ func (c *Copy) CommitConsumer(to record.Consumer, r *Request) (Gate, Verdict, er
 		if consumer.Owner == 0 || consumer.Owner != to.Owner {
 			return ErrDeposed
 		}
-		if to.Seq > c.log.savedPoint().Seq {
+		saved := c.log.savedPoint()
+		branch, keep := record.Agree(c.log.branches, saved, record.FailoverLog{{ID: to.Branch}}, record.Point{Seq: to.Seq})
+		if pruned := to.Branch < c.log.branches[0].ID; to.Seq > saved.Seq || keep.Seq < to.Seq && !pruned {
 			return ErrNoSuchPosition
 		}
-		*consumer = to
+		// The claim told the owner of earlier losses, and its stream of those before the position.
+		consumer.Branch, consumer.Seq, consumer.Heeded = to.Branch, to.Seq, max(consumer.Heeded, consumer.Claimed, branch)
 		return nil
 	})
 }

@@ -258,8 +258,11 @@ func (s *session) gated(p uint64, w *words, do func(*partition.Copy) (partition.
 }
 
 func consumerError(err error) string {
-	if errors.Is(err, partition.ErrDeposed) {
+	switch {
+	case errors.Is(err, partition.ErrDeposed):
 		return "DEPOSED " + err.Error()
+	case errors.Is(err, partition.ErrNoSuchPosition):
+		return "NOPOSITION " + err.Error()
 	}
 	return "ERR " + err.Error()
 }

@@ -168,17 +168,17 @@ func (s *session) control(p *partition, command, name string, args []string) any
 			return deposed
 		}
 		if number(args[2]) > p.saved() {
-			return refusal("ERR the position is not in the partition's history")
+			return refusal("NOPOSITION the position is not in the partition's history")
 		}
 		p.named[name].position, p.named[name].rewound = &changes.Fork{Branch: id(args[1]), Seq: number(args[2])}, false
 	default:
 		if p.named[name] == nil {
-			p.named[name] = &named{}
+			p.named[name] = &named{rewound: p.rewound}
 		}
 		n := p.named[name]
 		s.tokens++
 		if n.token = s.tokens; n.position == nil || n.position.Branch == 0 {
-			return []any{"token", n.token, "branch", nil, "seq", nil, "rewound", false}
+			return []any{"token", n.token, "branch", nil, "seq", nil, "rewound", n.rewound}
 		}
 		return []any{"token", n.token, "branch", n.position.Branch, "seq", n.position.Seq, "rewound", n.rewound}
 	}

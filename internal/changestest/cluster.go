@@ -1,4 +1,4 @@
-// Package changestest is a fake cluster for testing consumers. It speaks the stream commands over
+// Package changestest is a fake cluster for the consumer package's tests. It speaks the stream commands over
 // loopback, keeps everything in memory, and makes on demand the failovers, rollbacks and trims that
 // a real cluster makes rarely. It trusts its clients' syntax.
 package changestest
@@ -53,6 +53,7 @@ type partition struct {
 	changes []changes.Change
 	trimmed uint64
 	named   map[string]*named
+	rewound bool
 }
 
 type named struct {
@@ -133,6 +134,7 @@ func (c *Cluster) Rewind(partition int, seq uint64) {
 		p.changes, p.trimmed = p.changes[:seq:seq], min(p.trimmed, seq)
 		p.log = slices.DeleteFunc(p.log, func(f changes.Fork) bool { return f.Seq > seq })
 		p.branch()
+		p.rewound = true
 		for _, n := range p.named {
 			n.rewound = true
 			if n.position != nil && n.position.Seq > seq {
