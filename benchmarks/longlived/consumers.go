@@ -1,0 +1,219 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/changes"
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/bench"
+	"example.com/baton/internal/bench/load"
+)
+
+// drain polls until the consumer has passed each partition's sequence in until. The package checks for gaps
+// and repeats, so no rollback means that nothing was missed.
+func drain(ctx context.Context, c *changes.Consumer, until map[int]uint64) (bytes float64, err error) {
+	for len(until) > 0 {
+		events, err := c.Poll(ctx)
+		if err != nil {
+			return bytes, err
+		}
+		for _, e := range events {
+			if e.Kind != changes.KindChanges && e.Kind != changes.KindEnd {
+				return bytes, fmt.Errorf("partition %d: %v, %v", e.Partition, e.Kind, e.Reason)
+			}
+			for i := range e.Changes {
+				bytes += float64(len(e.Changes[i].Key) + len(e.Changes[i].Value))
+			}
+			if e.Seq >= until[e.Partition] {
+				delete(until, e.Partition)
+			}
+		}
+	}
+	return bytes, nil
+}
+
+// sequences returns the last change of each partition that is active on the node, or with "" on any.
+func sequences(status *admin.Status, node string) map[int]uint64 {
+	last := map[int]uint64{}
+	for _, p := range status.Partitions {
+		if p.Seq > 0 && (node == "" || p.Active == node) {
+			last[p.ID] = p.Seq
+		}
+	}
+	return last
+}
+
+// backfill reads one node's partitions from their first change, over and over, beside an on-sale at peak.
+func backfill(ctx context.Context) error {
+	return with(ctx, 4, *keys, bench.Onsale{Mix: "basic"}, nil, func(s subject) error {
+		if err := s.Preload(ctx); err != nil {
+			return err
+		}
+		peak, err := s.peak(ctx)
+		if err != nil {
+			return err
+		}
+		speed, err := s.rebuild(ctx, time.Second)
+		fmt.Printf("with no load: %.0f MB/s of keys and values\n", speed)
+		for round := 0; round < 3 && err == nil; round++ {
+			const d = 6 * time.Second
+			var alone, beside *bench.Report
+			if alone, err = s.run(ctx, peak, d); err != nil {
+				return err
+			}
+			var group errgroup.Group
+			group.Go(func() (err error) { beside, err = s.run(ctx, peak, d); return err })
+			group.Go(func() (err error) { speed, err = s.rebuild(ctx, d); return err })
+			if err = group.Wait(); err == nil {
+				fmt.Printf("at %.0f operations/s: %.0f MB/s; write p99 %.2f ms alone, %.2f ms beside it (%+.0f%%)\n",
+					peak, speed, alone.Write.P99, beside.Write.P99, 100*(beside.Write.P99/alone.Write.P99-1))
+			}
+		}
+		return err
+	})
+}
+
+// rebuild reads n0's history with a cold page cache until d has passed, and returns the MB/s.
+func (s subject) rebuild(ctx context.Context, d time.Duration) (float64, error) {
+	status, err := s.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	cfg := changes.Config{Addrs: s.Addrs()}
+	for p := range sequences(status, "n0") {
+		cfg.Partitions = append(cfg.Partitions, p)
+	}
+	var total float64
+	var took time.Duration
+	for took < d {
+		if err := dropCache(s.Node(0)); err != nil {
+			return 0, err
+		}
+		began := time.Now()
+		c, err := changes.Follow(ctx, cfg)
+		if err != nil {
+			return 0, err
+		}
+		bytes, err := drain(ctx, c, sequences(status, "n0"))
+		if c.Close(); err != nil {
+			return 0, err
+		}
+		total, took = total+bytes, took+time.Since(began)
+	}
+	return total / mb / took.Seconds(), nil
+}
+
+// stalled lets consumers fall behind, and compares the nodes' memory and role changes with how they were before.
+func stalled(ctx context.Context) error {
+	const nodes, sockets = 3, 100
+	return with(ctx, nodes, *keys, onlyWrites, nil, func(s subject) error {
+		if err := s.Preload(ctx); err != nil {
+			return err
+		}
+		watch := func(label string, bytes float64) error {
+			var most int64
+			err := s.write(ctx, bytes, func(float64) error {
+				now, _, err := s.Node(0).Resident()
+				most = max(most, now)
+				return err
+			})
+			times, moveErr := s.timeRoleChanges(ctx)
+			if err := errors.Join(err, moveErr); err != nil {
+				return err
+			}
+			fmt.Printf("%s: n0 held at most %.0f MB; %d role changes took %.2f ms at the median and %.2f ms at most\n",
+				label, float64(most)/mb, len(times), 1000*times[len(times)/2], 1000*times[len(times)-1])
+			return nil
+		}
+		if err := watch("no consumers", 1e9); err != nil {
+			return err
+		}
+		c, err := changes.Follow(ctx, changes.Config{Addrs: s.Addrs(), From: changes.Now})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		status, err := s.Status(ctx)
+		if err != nil {
+			return err
+		}
+		for range sockets {
+			conn, err := stall(s.Node(0).Addr, sequences(status, "n0"))
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+		}
+		if err := watch(fmt.Sprintf("one consumer that does not poll, and %d sockets with half-read replies", sockets), *gigabytes*1e9); err != nil {
+			return err
+		}
+		if status, err = s.Status(ctx); err != nil {
+			return err
+		}
+		began := time.Now()
+		bytes, err := drain(ctx, c, sequences(status, ""))
+		fmt.Printf("the consumer caught up on %.2f GB in %.1f s\n", bytes/1e9, time.Since(began).Seconds())
+		return err
+	})
+}
+
+// stall asks for more of some partitions' history than a socket holds, and reads only the start of it.
+func stall(addr string, partitions map[int]uint64) (net.Conn, error) {
+	conn, err := net.Dial("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	var request []byte
+	for p := range partitions {
+		request = load.AppendCommand(request, "CHANGES.OPEN", strconv.Itoa(p), "START")
+	}
+	for range 1000 {
+		request = load.AppendCommand(request, "CHANGES.READ", "BYTES", "4194304")
+	}
+	if _, err = conn.Write(request); err == nil {
+		_, err = io.CopyN(io.Discard, conn, 256<<10)
+	}
+	return conn, err
+}
+
+// timeRoleChanges moves some of n0's partitions to n1 and back, and returns the sorted times in seconds.
+func (s subject) timeRoleChanges(ctx context.Context) (times []float64, err error) {
+	status, err := s.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	began, moved := time.Now(), 0
+	for p := range sequences(status, "n0") {
+		for _, to := range []string{"n1", "n0"} {
+			if _, err := s.RunCLI(ctx, "move", strconv.Itoa(p), to); err != nil {
+				return nil, err
+			}
+		}
+		if moved++; moved == 8 {
+			break
+		}
+	}
+	if status, err = s.Status(ctx); err != nil {
+		return nil, err
+	}
+	for _, change := range status.RoleChanges {
+		if change.Time.After(began) {
+			times = append(times, change.Seconds)
+		}
+	}
+	if slices.Sort(times); len(times) == 0 {
+		return nil, errors.New("no role changed")
+	}
+	return times, nil
+}
