@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -100,15 +99,8 @@ through in --addr, and say with --nodes how many to wait for.`,
 	cmd.Flags().IntVar(&init.Nodes, "nodes", 0, "number of nodes to wait for (default: those in --addr)")
 	local.DeclareLayout(cmd.Flags(), &init)
 	return operate(cmd, func(cmd *cobra.Command, o *operator.Operator, _ []string) (err error) {
-		listed := len(o.Client.Addrs())
-		if !cmd.Flags().Changed("nodes") {
-			init.Nodes = listed
-		}
-		if init, err = client.CompleteInit(init); err != nil {
+		if init, err = completeFor(o, init, client.CompleteInit); err != nil {
 			return err
-		}
-		if init.Nodes < listed {
-			return fmt.Errorf("--nodes is %d, but --addr lists %d", init.Nodes, listed)
 		}
 		return o.Init(cmd.Context(), init)
 	})

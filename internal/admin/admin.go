@@ -50,8 +50,9 @@ type Init struct {
 	Partitions int `json:"partitions"`
 	Copies     int `json:"copies"`
 	MinCopies  int `json:"min_copies"`
-	// History and Epoch are set by a restore: the backup's history id and highest
-	// epoch. Each partition then waits for its snapshot before it serves.
+	// Backup, History and Epoch are set by a restore: the backup's id, history id and
+	// highest epoch. Each partition then waits for its snapshot before it serves.
+	Backup  string `json:"backup,omitempty"`
 	History string `json:"history,omitempty"`
 	Epoch   uint32 `json:"epoch,omitempty"`
 }

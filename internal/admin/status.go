@@ -10,7 +10,8 @@ type Status struct {
 	Settled    bool     `json:"settled"`
 	Cluster    string   `json:"cluster"`
 	History    string   `json:"history"`
-	Controller string   `json:"controller"` // empty while there is none
+	Backup     string   `json:"backup,omitempty"` // the one that it was restored from
+	Controller string   `json:"controller"`       // empty while there is none
 	Copies     int      `json:"copies"`
 	MinCopies  int      `json:"min_copies"`
 	Problems   []string `json:"problems"` // with the cluster as a whole

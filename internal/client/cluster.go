@@ -107,7 +107,7 @@ func (c *Client) Watch(ctx context.Context, done func(*admin.Status, error) bool
 			return nil
 		}
 		// A large cluster's status is costly, so leave the node idle for as long as it worked.
-		if err := pause(ctx, min(time.Second, max(pollEvery, time.Since(began)))); err != nil {
+		if err := Pause(ctx, min(time.Second, max(pollEvery, time.Since(began)))); err != nil {
 			return err
 		}
 	}
@@ -120,13 +120,14 @@ func (c *Client) Persist(ctx context.Context, req admin.Request, result any, wai
 			return err
 		}
 		waiting()
-		if err := pause(ctx, pollEvery); err != nil {
+		if err := Pause(ctx, pollEvery); err != nil {
 			return err
 		}
 	}
 }
 
-func pause(ctx context.Context, d time.Duration) error {
+// Pause waits for d, or until ctx ends.
+func Pause(ctx context.Context, d time.Duration) error {
 	select {
 	case <-time.After(d):
 		return nil

@@ -82,10 +82,11 @@ func (n *Node) create(q *admin.Init) error {
 	}
 	if q.History != "" {
 		history, err := strconv.ParseUint(q.History, 16, 64)
-		if err != nil || q.Epoch == 0 {
-			return errors.New("a restore needs the backup's history id and epoch")
+		backup, badBackup := strconv.ParseUint(q.Backup, 16, 64)
+		if err != nil || badBackup != nil || q.Epoch == 0 {
+			return errors.New("a restore needs the backup's id, history id and epoch")
 		}
-		s.History = partmap.ID(history)
+		s.History, s.Backup = partmap.ID(history), partmap.ID(backup)
 	}
 	if n.entering.Swap(true) {
 		return errInCluster

@@ -35,6 +35,9 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 		Cluster: m.Cluster.String(), History: m.History.String(), Copies: m.Copies, MinCopies: m.MinCopies,
 		Problems: clusterProblems(m, leader), Partitions: []admin.Partition{}, Consumers: []admin.Consumer{}, RoleChanges: []admin.RoleChange{},
 	}
+	if m.Backup != 0 {
+		s.Backup = m.Backup.String()
+	}
 	if leader != 0 {
 		s.Controller = m.Name(leader)
 	}

@@ -85,6 +85,7 @@ type Settings struct {
 	Founders int
 	// RestoredEpoch is the highest epoch in the backup that the cluster is made from, if any.
 	RestoredEpoch record.Epoch
+	Backup        ID // of that backup
 }
 
 // Map is one version of the map.

@@ -12,6 +12,7 @@ import (
 	"example.com/baton/internal/keeper"
 	"example.com/baton/internal/partition"
 	"example.com/baton/internal/peer"
+	"example.com/baton/internal/record"
 	"example.com/baton/internal/resp"
 )
 
@@ -20,12 +21,14 @@ import (
 //	BATON BACKUP p START      takes a snapshot, and returns its history.Base as CBOR
 //	BATON BACKUP p NEXT       returns its next block, or null
 //	BATON LOAD p START base   returns 1, or 0 if the partition has its snapshot already
-//	BATON LOAD p NEXT part…   takes one block, which may be split to keep within the value limit
+//	BATON LOAD p PART bytes   takes the start of a block that is too large for one request
+//	BATON LOAD p NEXT bytes   takes a block, or the rest of one
 //	BATON LOAD p END          installs the snapshot
 type transfer struct {
 	copy   *partition.Copy
 	out    *history.Snapshot
 	in     *keeper.Installer
+	parts  []byte
 	usedAt host.Instant
 }
 
@@ -147,7 +150,12 @@ func (s *session) batonLoad(args [][]byte) bool {
 				out.Flag(empty)
 			}
 			return v, nil
+		case command.Is(verb, "part") && t.in != nil && len(t.parts) <= record.MaxBytes:
+			t.parts = append(t.parts, data...)
 		case command.Is(verb, "next") && t.in != nil:
+			if t.parts != nil {
+				data, t.parts = append(t.parts, data...), nil
+			}
 			err = t.in.Add(data)
 		case command.Is(verb, "end") && t.in != nil:
 			err = t.in.Commit()

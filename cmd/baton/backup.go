@@ -1,0 +1,144 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/backup"
+	"example.com/baton/internal/operator"
+)
+
+const defaultParallel, maxParallel = 8, 256
+
+// transferCommand completes a command whose argument is a backup's folder.
+func transferCommand(cmd *cobra.Command, run func(ctx context.Context, o *operator.Operator, dir string, parallel int) error) *cobra.Command {
+	parallel := cmd.Flags().Int("parallel", defaultParallel, "partitions to work on at once")
+	cmd.Args = namedArgs
+	operate(cmd, func(cmd *cobra.Command, o *operator.Operator, args []string) error {
+		if *parallel < 1 || *parallel > maxParallel {
+			return fmt.Errorf("--parallel must be from 1 to %d, not %d", maxParallel, *parallel)
+		}
+		return run(cmd.Context(), o, args[0], *parallel)
+	})
+	cmd.ValidArgsFunction = cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs)
+	return cmd
+}
+
+func newBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup DIR",
+		Short: "Copy a running cluster's data to a folder, or verify such a copy",
+		Long: `Copy every partition to a new folder, while the cluster keeps serving.
+
+The backup has every write that was acknowledged before it began. Each partition is
+as it was at one moment, but different partitions are from different moments.`,
+		Example: "  baton backup /backups/monday\n  baton backup /backups/monday --verify",
+	}
+	onlyVerify := cmd.Flags().Bool("verify", false, "check the backup that is in DIR, and need no cluster")
+	return transferCommand(cmd, func(ctx context.Context, o *operator.Operator, dir string, parallel int) error {
+		if *onlyVerify {
+			_, err := verify(ctx, o, dir, parallel)
+			return err
+		}
+		m, err := showing(o, "backed up", func(p *backup.Progress) (*backup.Manifest, error) { return backup.Take(ctx, o.Client, dir, parallel, p) })
+		if err == nil {
+			fmt.Fprintln(o.Out, "backed up", describeBackup(m))
+		} else if ctx.Err() != nil {
+			return errors.New("interrupted; the unfinished backup has been removed")
+		}
+		return err
+	})
+}
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore DIR",
+		Short: "Create a cluster from a backup",
+		Long: `Verify a backup, create a cluster from it, and wait until that is healthy.
+
+Run it in place of baton init, on any number of new nodes. Consumers keep their
+positions: one that is ahead of the backup is told how far to roll back. If it is
+interrupted, run it again.`,
+		Example: "  baton restore /backups/monday --addr 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000",
+	}
+	var init admin.Init
+	cmd.Flags().IntVar(&init.Nodes, "nodes", 0, "number of nodes to wait for (default: those in --addr)")
+	cmd.Flags().IntVar(&init.Copies, "copies", 0, "copies of each partition (default: as before and at least 3, if there are nodes enough)")
+	cmd.Flags().IntVar(&init.MinCopies, "min-copies", 0, "fewest copies on which a write is saved (default: as before and at least 2)")
+	return transferCommand(cmd, func(ctx context.Context, o *operator.Operator, dir string, parallel int) error {
+		m, err := verify(ctx, o, dir, parallel)
+		if err != nil {
+			return err
+		}
+		if init, err = completeFor(o, init, m.Init); err != nil {
+			return err
+		}
+		status, err := showing(o, "loaded", func(p *backup.Progress) (*admin.Status, error) {
+			return backup.Restore(ctx, o.Client, dir, m, init, parallel, p)
+		})
+		if err == nil {
+			fmt.Fprintf(o.Out, "restored it as cluster %s on %s, with %s of each partition\n",
+				status.Cluster, english.Plural(len(status.Nodes), "node", ""), english.Plural(status.Copies, "copy", ""))
+		} else if ctx.Err() != nil {
+			return errors.New("interrupted; run it again to carry on")
+		}
+		return err
+	})
+}
+
+// completeFor fills in a new cluster's description, for the nodes in --addr unless it names more.
+func completeFor(o *operator.Operator, init admin.Init, complete func(admin.Init) (admin.Init, error)) (admin.Init, error) {
+	listed := len(o.Client.Addrs())
+	init.Nodes = cmp.Or(init.Nodes, listed)
+	init, err := complete(init)
+	if err == nil && init.Nodes < listed {
+		err = fmt.Errorf("--nodes is %d, but --addr lists %d", init.Nodes, listed)
+	}
+	return init, err
+}
+
+func verify(ctx context.Context, o *operator.Operator, dir string, parallel int) (*backup.Manifest, error) {
+	m, err := showing(o, "verified", func(p *backup.Progress) (*backup.Manifest, error) { return backup.Verify(ctx, dir, parallel, p) })
+	if err == nil {
+		fmt.Fprintln(o.Out, "verified", describeBackup(m))
+	}
+	return m, err
+}
+
+func describeBackup(m *backup.Manifest) string {
+	total := m.Total()
+	return fmt.Sprintf("%s %s in %s (%s) of cluster %s, as of %s",
+		humanize.Comma(total.Keys), english.PluralWord(int(total.Keys), "key", ""), english.Plural(len(m.Files), "partition", ""),
+		humanize.IBytes(uint64(total.Bytes)), operator.Printable(m.Cluster), m.Began.UTC().Format(time.RFC3339))
+}
+
+// showing shows work's progress until it returns.
+func showing[T any](o *operator.Operator, verb string, work func(*backup.Progress) (T, error)) (result T, err error) {
+	defer o.Progress.Clear()
+	var p backup.Progress
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = work(&p)
+	}()
+	for tick := time.Tick(100 * time.Millisecond); ; {
+		select {
+		case <-done:
+			return result, err
+		case <-tick:
+		}
+		line := fmt.Sprintf("%s %d of %d partitions, %s", verb, p.Done.Load(), p.Partitions.Load(), humanize.IBytes(uint64(p.Bytes.Load())))
+		if obstacle := p.Obstacle.Load(); obstacle != nil {
+			line += "; waiting: " + (*obstacle).Error()
+		}
+		o.Progress.Show(line)
+	}
+}
