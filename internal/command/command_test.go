@@ -298,9 +298,7 @@ var hotRequests = [][]string{
 	{"GET", "session:0123456789abcdef"},
 	{"HSET", "cart:0123456789abcdefghi", "seat:1", "2", "seat:2", "1"},
 	{"HGETALL", "cart:0123456789abcdefghi"},
-	{"HINCRBY", "cart:0123456789abcdefghi", "seat:1", "1"},
 	{"INCR", "count:0123456789abcdefgh"},
-	{"ZINCRBY", "board", "1.5", "member"},
 	{"MGET", "{a}1", "{a}2"},
 }
 

@@ -60,7 +60,10 @@ func authenticate(c *Call) {
 }
 
 func (c *Call) logIn(user, password string) bool {
-	rights := c.Server.Authenticate(user, password)
+	rights, slowed := c.Server.Authenticate(c.Client.Addr, user, password)
+	if slowed {
+		return c.fail("ERR too many wrong passwords from this address; try again in a second")
+	}
 	if rights == 0 {
 		return c.fail("WRONGPASS invalid username-password pair or user is disabled.")
 	}

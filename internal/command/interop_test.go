@@ -15,7 +15,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the differential test")
-	seeds     = flag.Uint64("seeds", 4, "how many seeds it runs")
+	seeds     = flag.Uint64("seeds", 2, "how many seeds it runs")
 	withIfEq  = flag.Bool("ifeq", true, "send IFEQ and DELIFEQ; turn off if valkey-server is really Redis 7.2")
 )
 

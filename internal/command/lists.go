@@ -244,7 +244,8 @@ func lrem(c *Call) {
 func lpos(c *Call) {
 	rank, most, within := int64(1), int64(1), int64(0)
 	counted := false
-	for options, ok := c.Args[3:], true; len(options) > 0; options = options[2:] {
+	for options := c.Args[3:]; len(options) > 0; options = options[2:] {
+		var ok bool
 		switch {
 		case len(options) > 1 && Is(options[0], "rank"):
 			rank, ok = c.negatable(options[1])

@@ -74,7 +74,11 @@ func (n *node) NowMs() int64               { return n.nowMs }
 func (n *node) Random() uint64             { return n.rand.Uint64() }
 func (n *node) Info() command.Info         { return command.Info{Keys: 3, MaxMemoryBytes: 1000} }
 
-func (n *node) Authenticate(user, password string) auth.Rights {
+func (n *node) Authenticate(_, user, password string) (auth.Rights, bool) {
+	return n.rights(user, password), false
+}
+
+func (n *node) rights(user, password string) auth.Rights {
 	return map[string]auth.Rights{"default:all": auth.All, "app:data": auth.Data, "indexer:streams": auth.Streams}[user+":"+password]
 }
 

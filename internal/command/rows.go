@@ -147,10 +147,9 @@ func init() {
 		for _, s := range g.specs {
 			byName.add(s)
 			for _, s := range s.family() {
-				s.group = g.name
-			}
-			if s.Scope == Keyed && (s.size != nil || s.arity < 0) {
-				s.Heavy = func(c *Call) bool { return s.sizeOf(c) > heavySize }
+				if s.group = g.name; s.size != nil || s.Scope == Keyed && s.arity < 0 {
+					s.Heavy = func(c *Call) bool { return s.sizeOf(c) > heavySize }
+				}
 			}
 		}
 	}

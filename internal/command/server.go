@@ -12,7 +12,7 @@ type Server interface {
 	Map() *partmap.Map
 	Self() partmap.NodeID
 	// Authenticate returns 0 for a wrong user or password.
-	Authenticate(user, password string) auth.Rights
+	Authenticate(from, user, password string) (rights auth.Rights, slowed bool)
 	// Clients returns the connections in any order, in a slice that the caller may change.
 	Clients() []*Client
 	// Kill closes a connection. One that kills itself should get its reply first.

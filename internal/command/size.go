@@ -112,3 +112,6 @@ func byOffset(c *Call) int {
 
 // byPayload is for RESTORE, whose members may be as short as two bytes.
 func byPayload(c *Call) int { return len(c.Args[3]) / 8 }
+
+// bySource is for SCRIPT LOAD, which compiles.
+func bySource(c *Call) int { return len(c.Args[2]) * stepsPerSourceByte / stepsPerMember }

@@ -40,6 +40,7 @@ type Spec struct {
 	// Run writes exactly one reply. If that is an error, it has changed nothing.
 	Run func(*Call)
 	// Heavy, if not nil, reports cheaply that Run would take too long for an event loop.
+	// Keyed commands have it, and of the Local ones SCRIPT LOAD.
 	Heavy func(*Call) bool
 	// Start returns nil after writing an error.
 	Start func(*Call) Sweeper

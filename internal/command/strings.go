@@ -146,7 +146,8 @@ func setFor(unit *timeUnit) func(*Call) {
 
 func getEx(c *Call) {
 	var life lifetime
-	for args, ok := c.Args[2:], true; len(args) > 0; {
+	for args := c.Args[2:]; len(args) > 0; {
+		var ok bool
 		if args, ok = life.cut(args, "persist"); !ok {
 			c.fail(ErrTextSyntax)
 			return

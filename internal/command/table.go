@@ -178,7 +178,7 @@ func table() []group {
 			container("SCRIPT", "Manages this node's cache of scripts.",
 				local("EXISTS sha1 [sha1 ...]", -3, scriptExists, "Says which scripts are cached.").needs(auth.Data).toAllNodes("agg_logical_and"),
 				local("FLUSH [ASYNC | SYNC]", -2, scriptFlush, "Empties the cache.").needs(auth.Data).toAllNodes("all_succeeded"),
-				local("LOAD script", 3, scriptLoad, "Caches a script and returns its SHA-1.").needs(auth.Data).toAllNodes("all_succeeded"),
+				local("LOAD script", 3, scriptLoad, "Caches a script and returns its SHA-1.").sized(bySource).needs(auth.Data).toAllNodes("all_succeeded"),
 			),
 		}},
 		{"connection", "Connections", []*Spec{

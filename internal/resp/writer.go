@@ -41,13 +41,13 @@ func (w *Writer) BigNumber(s string) {
 
 func (w *Writer) line(kind byte, s string) {
 	start := len(w.Buf)
-	b := append(append(w.Buf, kind), s...)
-	for i, c := range b[start:] {
+	w.Buf = append(append(w.Buf, kind), s...)
+	for i, c := range w.Buf[start:] {
 		if c == '\r' || c == '\n' {
-			b[start+i] = ' '
+			w.Buf[start+i] = ' '
 		}
 	}
-	w.Buf = append(b, '\r', '\n')
+	w.Buf = append(w.Buf, '\r', '\n')
 }
 
 func appendHeader(b []byte, kind byte, n int64) []byte {

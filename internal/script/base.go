@@ -12,7 +12,7 @@ func (v *vm) baseBuiltins() []builtin {
 	nextPair := v.newBuiltin(builtin{"next", baseNext})
 	nextIndex := v.newBuiltin(builtin{"ipairs", func(v *vm) int {
 		i := v.integer(2) + 1
-		if value := v.table(1).RawGetInt(i); value != lua.LNil {
+		if value := v.table().RawGetInt(i); value != lua.LNil {
 			return v.push(lua.LNumber(i), value)
 		}
 		return 0
@@ -21,9 +21,9 @@ func (v *vm) baseBuiltins() []builtin {
 		{"assert", baseAssert},
 		{"error", baseError},
 		{"getmetatable", func(v *vm) int { return v.push(v.metatableOf(v.any(1))) }},
-		{"ipairs", func(v *vm) int { return v.push(nextIndex, v.table(1), lua.LNumber(0)) }},
+		{"ipairs", func(v *vm) int { return v.push(nextIndex, v.table(), lua.LNumber(0)) }},
 		{"next", baseNext},
-		{"pairs", func(v *vm) int { return v.push(nextPair, v.table(1), lua.LNil) }},
+		{"pairs", func(v *vm) int { return v.push(nextPair, v.table(), lua.LNil) }},
 		{"pcall", basePCall},
 		{"rawequal", func(v *vm) int {
 			v.spend(lengthOf(v.any(1)) / bytesPerStep)
@@ -31,10 +31,10 @@ func (v *vm) baseBuiltins() []builtin {
 		}},
 		{"rawget", func(v *vm) int {
 			v.spend(lengthOf(v.arg(2)) / bytesPerStep)
-			return v.push(v.table(1).RawGet(v.any(2)))
+			return v.push(v.table().RawGet(v.any(2)))
 		}},
 		{"rawset", func(v *vm) int {
-			v.set(v.table(1), v.any(2), v.any(3))
+			v.set(v.table(), v.any(2), v.any(3))
 			return v.push(v.arg(1))
 		}},
 		{"select", baseSelect},
@@ -116,7 +116,7 @@ func (v *vm) metatableOf(value lua.LValue) lua.LValue {
 }
 
 func baseSetMetatable(v *vm) int {
-	t, meta := v.table(1), v.arg(2)
+	t, meta := v.table(), v.arg(2)
 	if len(v.args()) < 2 || meta != lua.LNil && meta.Type() != lua.LTTable {
 		v.badArg(2, "nil or table expected")
 	}
@@ -129,7 +129,7 @@ func baseSetMetatable(v *vm) int {
 }
 
 func baseNext(v *vm) int {
-	key, value := v.next(v.table(1), v.arg(2))
+	key, value := v.next(v.table(), v.arg(2))
 	if key == lua.LNil {
 		return v.push(key)
 	}
@@ -228,7 +228,7 @@ func (v *vm) describe(value lua.LValue) string {
 }
 
 func baseUnpack(v *vm) int {
-	t := v.table(1)
+	t := v.table()
 	first, last := v.integerOr(2, 1), v.integerOr(3, length(t))
 	n := max(last-first+1, 0)
 	if n > maxResults {

@@ -112,10 +112,11 @@ func (v *vm) any(i int) lua.LValue {
 	return v.arg(i)
 }
 
-func (v *vm) table(i int) *lua.LTable {
-	t, ok := v.arg(i).(*lua.LTable)
+// table returns the first argument.
+func (v *vm) table() *lua.LTable {
+	t, ok := v.arg(1).(*lua.LTable)
 	if !ok {
-		v.wrongType(i, "table")
+		v.wrongType(1, "table")
 	}
 	return t
 }

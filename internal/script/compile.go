@@ -13,6 +13,9 @@ const MaxSourceBytes = 256 << 10
 
 const chunkName = "user_script"
 
+// fixedNames are what scripts use most. A run passes their values as arguments.
+var fixedNames = []string{"KEYS", "ARGV", "redis.call", "tonumber"}
+
 // compile's errors are worded as Redis's, to follow "ERR ".
 func compile(source []byte) (*Script, error) {
 	if len(source) > MaxSourceBytes {
@@ -23,7 +26,7 @@ func compile(source []byte) (*Script, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.proto, err = codegen.Compile(body, chunkName); err != nil {
+	if s.proto, err = codegen.Compile(body, chunkName, fixedNames); err != nil {
 		return nil, refusal("Error compiling script (new function): " + err.Error())
 	}
 	return s, nil

@@ -171,26 +171,15 @@ func length(target *lua.LTable) int {
 }
 
 // prepareConcat also writes out the numbers, since the library would not print them as Lua does.
-func (v *vm) prepareConcat(operands []lua.LValue) {
-	size, plain := 0, true
-	for _, operand := range operands {
-		size += stringBytes + lengthOf(operand)
-		plain = plain && lua.LVCanConvToString(operand)
-	}
-	if !plain {
-		// Each __concat may return a string of any length, which is joined before the hook sees it.
-		// So it pays for the longest, and the next census puts the estimate right.
-		size = max(size, v.used)
-		v.used += size
-		v.spend(size / bytesPerStep)
-		v.grow(0)
+func (v *vm) prepareConcat(pair []lua.LValue) {
+	if !lua.LVCanConvToString(pair[0]) || !lua.LVCanConvToString(pair[1]) {
 		return
 	}
-	v.grow(size)
-	v.spend(len(operands))
-	for i, operand := range operands {
+	v.grow(stringBytes + lengthOf(pair[0]) + lengthOf(pair[1]))
+	v.spend(6)
+	for i, operand := range pair {
 		if n, ok := operand.(lua.LNumber); ok {
-			operands[i] = lua.LString(v.formatNumber(float64(n)))
+			pair[i] = lua.LString(v.formatNumber(float64(n)))
 		}
 	}
 }

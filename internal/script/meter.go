@@ -111,7 +111,10 @@ func (v *vm) census() (bytes int) {
 			}
 		}
 	}
-	visit(v.l.G.Global)
+	visit(v.l.G.Global, v.lastNext.table)
+	for value := range v.serials {
+		visit(value)
+	}
 	visit(v.state.reg.array...)
 	for len(pending) > 0 {
 		object := pending[len(pending)-1]

@@ -239,7 +239,8 @@ func fits(item string, c byte) bool {
 		return item[0] == c
 	}
 	set, negated := strings.CutPrefix(item[1:len(item)-1], "^")
-	for found := false; set != ""; {
+	for set != "" {
+		var found bool
 		switch {
 		case set[0] == '%' && len(set) > 1:
 			found, set = inClass(set[1], c), set[2:]

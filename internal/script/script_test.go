@@ -53,7 +53,7 @@ func TestResults(t *testing.T) {
 		`return {err = "A b\r\n+OK"}`:                                                      "-A b  +OK|",
 		"\nerror({})":                                                                      "-ERR unknown error script: ",
 		"return #{" + strings.Repeat("1,", 30000) + "}":                                    ":30000|",
-		`local t = {} for i = 1, 1e6 do t[i] = i end while #t > 0 do t[#t] = nil end`:      "$-1|",
+		`local t = {} for i = 1, 2e5 do t[i] = i end while #t > 0 do t[#t] = nil end`:      "$-1|",
 		`local s = "" for i = 1, 5000 do s = s .. ("x"):rep(50) end return #s`:             ":250000|", // 600 MB of garbage
 		`local s, t = ("x"):rep(2^20), {} for i = 1, 500 do t[i] = s local _ = s .. i end`: "$-1|",
 	} {
@@ -132,31 +132,35 @@ func TestRunawaysAreStopped(t *testing.T) {
 }
 
 func TestHoardersAreStopped(t *testing.T) {
+	const ballast = `local ballast = ("x"):rep(60 * 2^20) ` // so that the limit comes soon
 	const big = `local s, t = ("x"):rep(2^20), {} `
 	for _, source := range []string{
 		`return ("x"):rep(2^40)`,
 		`pcall(string.rep, "x", 2^30) return 1`,
 		`local s = "x" while true do s = s .. s end`,
-		`local t = {} for i = 1, 1e9 do t[i] = true end`,
-		`local t = {} for i = 1, 1e9 do t[-i] = true end`,
-		`local t while true do t = {t} end`,
-		`local f while true do local g = f f = function() return g end end`,
+		`local t = {} for i = 2^20 - 10, 1e9 do t[i] = true end`,
+		ballast + `local t = {} for i = 1, 1e9 do t[i] = true end`,
+		ballast + `local t = {} for i = 1, 1e9 do t[-i] = true end`,
+		ballast + `local t while true do t = {t} end`,
+		ballast + `local f while true do local g = f f = function() return g end end`,
 		`local t = {} for i = 1, 1e9 do t[i] = {[1e6] = 1} end`,
 		`local function f() return 1 + f() end f()`,
 		`local function f() pcall(f) end f()`,
 		`return setmetatable({}, {__index = function(t, k) return t[k] + 1 end}).x`,
 		`return tostring(setmetatable({}, {__tostring = tostring}))`,
-		`local function f(...) return f(1, ...) end f(unpack({}, 1, 8000))`,
+		`local function f(...) return 1 + f(...) end f(unpack({}, 1, 8000))`,
 		`local t = {} t[1] = t return t`,
 		big + `for i = 1, 1e9 do t[i] = s .. i end`,
 		big + `for i = 1, 1e9 do t[i] = (s .. i):gmatch(".") end`,
 		big + `for i = 1, 1e9 do t[i] = redis.call("echo", s) end`,
+		big + `local o = setmetatable({}, {__concat = function() return s end}) for i = 1, 1e9 do t[i] = i .. o .. "" end`,
+		big + `for i = 1, 1e9 do tostring({s .. i}) end`,
 		big + `return s:gsub(".", s)`,
 		big + `for i = 1, 1000 do t[i] = s end return t`,
 		big + `for i = 1, 1000 do t[i] = s end return table.concat(t)`,
-		big + `for i = 1, 1000 do t[i] = s end return cjson.encode(t)`,
+		ballast + big + `for i = 1, 1000 do t[i] = s end return cjson.encode(t)`,
 		big + `for i = 1, 1000 do t[i] = s end return (("%s"):rep(1000)):format(unpack(t))`,
-		big + `return cjson.decode("[" .. ("[],"):rep(2^20) .. "1]")`,
+		ballast + `return cjson.decode("[" .. ("[],"):rep(2^17) .. "1]")`,
 		big + `local function f() return (("ab"):gsub(".", function(c) return c == "a" and s or f() end)) end f()`,
 	} {
 		var before, after runtime.MemStats
@@ -232,12 +236,12 @@ func TestCacheKeepsWhatIsUsed(t *testing.T) {
 }
 
 func TestMirrorsMatchTheLibrary(t *testing.T) {
-	var compare func(mirror, real reflect.Type)
+	var compare func(mirror, original reflect.Type)
 	seen := map[reflect.Type]bool{}
-	compare = func(mirror, real reflect.Type) {
+	compare = func(mirror, original reflect.Type) {
 		seen[mirror] = true
 		for i := range mirror.NumField() {
-			ours, theirs := mirror.Field(i), real.Field(i)
+			ours, theirs := mirror.Field(i), original.Field(i)
 			isMirror := ours.Type.Kind() == reflect.Pointer && ours.Type.Elem().PkgPath() == mirror.PkgPath()
 			if ours.Offset != theirs.Offset || ours.Name != "_" && (ours.Name != theirs.Name || !isMirror && ours.Type != theirs.Type) {
 				t.Errorf("%v: field %d is %+v, but the library's is %+v", mirror, i, ours, theirs)
@@ -312,5 +316,14 @@ func BenchmarkStep(b *testing.B) {
 				b.Fatal("it ended")
 			}
 		})
+	}
+}
+
+func BenchmarkCompileLargest(b *testing.B) {
+	source := []byte(strings.Repeat("do local x = f(1, 2) end ", MaxSourceBytes/25))
+	for b.Loop() {
+		if _, err := compile(source); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 func tableBuiltins() []builtin {
 	return []builtin{
 		{"concat", tableConcat},
-		{"getn", func(v *vm) int { return v.pushInt(length(v.table(1))) }},
+		{"getn", func(v *vm) int { return v.pushInt(length(v.table())) }},
 		{"insert", tableInsert},
 		{"maxn", tableMaxN},
 		{"remove", tableRemove},
@@ -18,7 +18,7 @@ func tableBuiltins() []builtin {
 }
 
 func tableConcat(v *vm) int {
-	t, separator := v.table(1), ""
+	t, separator := v.table(), ""
 	if v.arg(2) != lua.LNil {
 		separator = v.str(2)
 	}
@@ -36,7 +36,7 @@ func tableConcat(v *vm) int {
 }
 
 func tableInsert(v *vm) int {
-	t, nargs := v.table(1), len(v.args())
+	t, nargs := v.table(), len(v.args())
 	end := length(t) + 1
 	if nargs != 2 && nargs != 3 {
 		v.failf("wrong number of arguments to 'insert'")
@@ -58,7 +58,7 @@ func tableInsert(v *vm) int {
 }
 
 func tableRemove(v *vm) int {
-	t := v.table(1)
+	t := v.table()
 	end := length(t)
 	at := v.integerOr(2, end)
 	if at < 1 || at > end {
@@ -69,7 +69,7 @@ func tableRemove(v *vm) int {
 }
 
 func tableMaxN(v *vm) int {
-	t := v.table(1)
+	t := v.table()
 	highest := lua.LNumber(length(t))
 	v.spend(len(inside(t).keys))
 	for _, key := range inside(t).keys {
@@ -81,14 +81,14 @@ func tableMaxN(v *vm) int {
 }
 
 func tableSort(v *vm) int {
-	t, less := v.table(1), v.arg(2)
+	t, less := v.table(), v.arg(2)
 	if less != lua.LNil && less.Type() != lua.LTFunction {
 		v.wrongType(2, "function")
 	}
 	// Sort a copy, since the comparison may change the table. On the stack, a census finds it.
 	sorted := v.newTable(length(t))
-	items := append(inside(sorted).array, inside(t).array...)
-	inside(sorted).array = items
+	inside(sorted).array = append(inside(sorted).array, inside(t).array...)
+	items := inside(sorted).array
 	v.push(sorted)
 	sort.Slice(items, func(i, j int) bool {
 		if less != lua.LNil {

@@ -15,7 +15,7 @@ import (
 
 const (
 	maxCallDepth  = 2000
-	idleRegisters = 256
+	idleRegisters = 128
 	maxRegisters  = 1 << 16
 	// maxResults bounds what one function may push, as in Lua.
 	maxResults = 8000
@@ -41,6 +41,9 @@ type vm struct {
 	frozen *lua.LTable // the metatable of every frozen table but the globals
 	null   *lua.LUserData
 
+	main                  lua.LFunction
+	redisCall, toNumberFn lua.LValue
+
 	callArgs  [][]byte
 	callReply resp.Writer
 
@@ -64,13 +67,15 @@ var vms = sync.Pool{New: func() any { return newVM() }}
 func newVM() *vm {
 	l := lua.NewState(lua.Options{
 		SkipOpenLibs: true, CallStackSize: maxCallDepth,
-		RegistrySize: idleRegisters, RegistryGrowStep: 4096, RegistryMaxSize: 4 * maxRegisters, // the hook stops a script first
+		RegistrySize: idleRegisters, RegistryGrowStep: 1024, RegistryMaxSize: 4 * maxRegisters, // the hook stops a script first
 	})
 	v := &vm{Context: context.Background(), l: l, state: stateOf(l), stack: callStackOf(l)}
 	l.SetContext(v)
 	l.Panic = v.libraryError
 	v.state.hasErrorFunc = true // or an error would detach the upvalues of frames that go on to catch it
 	v.openLibraries()
+	v.main.Env = l.G.Global
+	v.redisCall, v.toNumberFn = fieldOf(l.GetGlobal("redis"), "call"), l.GetGlobal("tonumber")
 	return v
 }
 
@@ -85,15 +90,29 @@ func (s *Script) Run(r Request) error {
 		r.Out.Buf = r.Out.Buf[:start]
 		return err // and the VM is dropped, since it was left in mid-instruction
 	}
-	if len(v.state.reg.array) == idleRegisters && cap(v.callReply.Buf) <= keptBytes && cap(v.callArgs) <= idleRegisters {
-		v.l.SetTop(0)
-		clear(v.state.reg.array)
-		clear(v.callArgs[:cap(v.callArgs)])
-		v.setInput(lua.LFalse, lua.LFalse)
-		v.run = run{}
-		vms.Put(v)
-	}
+	v.reset()
+	vms.Put(v)
 	return nil
+}
+
+// reset lets go of all that the run left behind.
+func (v *vm) reset() {
+	v.l.SetTop(0)
+	registers := v.state.reg.array
+	if len(registers) > idleRegisters {
+		v.state.reg.array = make([]lua.LValue, idleRegisters)
+	}
+	for i, value := range registers[:idleRegisters] {
+		if value != nil { // few are, and clearing the rest would cost write barriers
+			registers[i] = nil
+		}
+	}
+	if cap(v.callReply.Buf) > keptBytes || cap(v.callArgs) > idleRegisters {
+		v.callReply.Buf, v.callArgs = nil, nil
+	}
+	clear(v.callArgs[:cap(v.callArgs)])
+	v.setInput(lua.LFalse, lua.LFalse)
+	v.run, v.main.Proto = run{}, nil
 }
 
 func (v *vm) setInput(keys, args lua.LValue) {
@@ -107,10 +126,11 @@ func (v *vm) execute(s *Script) (err error) {
 			_ = recover()
 		}
 	}()
-	v.setInput(v.listOf(v.Keys), v.listOf(v.Args))
-	v.held = 0
-	v.push(v.l.NewFunctionFromProto(s.proto))
-	if failure := v.protect(0, 1); failure != nil {
+	keys, args := v.listOf(v.Keys), v.listOf(v.Args)
+	v.setInput(keys, args)
+	v.held, v.main.Proto = 0, s.proto
+	v.push(&v.main, keys, args, v.redisCall, v.toNumberFn)
+	if failure := v.protect(len(fixedNames), 1); failure != nil {
 		v.writeFailure(failure, s.SHA1)
 	} else {
 		v.writeValue(v.l.Get(-1), 0)

@@ -18,7 +18,8 @@ func StartValkey(t testing.TB) string {
 	addr := l.Addr().(*net.TCPAddr)
 	l.Close()
 	server := exec.CommandContext(t.Context(), "valkey-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(addr.Port),
-		"--save", "", "--databases", "1", "--dir", t.TempDir())
+		"--save", "", "--databases", "1", "--dir", t.TempDir(),
+		"--hash-max-listpack-value", "10000") // so that one HSCAN covers a small hash, however long its numbers grow
 	if err := server.Start(); err != nil {
 		t.Fatal(err)
 	}

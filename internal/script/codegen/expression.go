@@ -23,10 +23,8 @@ func (f *function) push(e ast.Expr) int { return f.evaluate(e, fresh) }
 
 // register is push, but leaves a local where it is.
 func (f *function) register(e ast.Expr) int {
-	if name, ok := e.(*ast.IdentExpr); ok {
-		if l := f.visible[name.Value]; l != nil && l.owner == f {
-			return l.register
-		}
+	if l := f.source(e); l != nil && l.owner == f {
+		return l.register
 	}
 	return f.push(e)
 }
@@ -88,16 +86,17 @@ func (f *function) evaluate(e ast.Expr, dest int) int {
 			f.emit(op, a, b, c)
 		}
 	}
-	switch e := e.(type) {
-	case *ast.IdentExpr:
-		switch l := f.visible[e.Value]; {
-		case l == nil:
-			f.emitBx(lua.OP_GETGLOBAL, result(), f.constant(checkName(e.Value)))
-		case l.owner == f:
+	if l := f.source(e); l != nil {
+		if l.owner == f {
 			finish(lua.OP_MOVE, l.register, 0)
-		default:
+		} else {
 			finish(lua.OP_GETUPVAL, f.upvalue(l), 0)
 		}
+		return dest
+	}
+	switch e := e.(type) {
+	case *ast.IdentExpr:
+		f.emitBx(lua.OP_GETGLOBAL, result(), f.constant(checkName(e.Value)))
 	case *ast.AttrGetExpr:
 		op := lua.OP_GETTABLE
 		if isName(e.Key) {
@@ -113,12 +112,8 @@ func (f *function) evaluate(e ast.Expr, dest int) int {
 	case *ast.UnaryNotOpExpr:
 		finish(lua.OP_NOT, f.register(e.Expr), 0)
 	case *ast.StringConcatOpExpr:
-		var last ast.Expr
-		for more := true; more; e, more = last.(*ast.StringConcatOpExpr) {
-			f.push(e.Lhs)
-			last = e.Rhs
-		}
-		finish(lua.OP_CONCAT, mark, f.push(last))
+		// Two at a time. A longer run could join what a __concat returns before the sandbox saw its size.
+		finish(lua.OP_CONCAT, f.push(e.Lhs), f.push(e.Rhs))
 	case *ast.RelationalOpExpr:
 		holds := f.jumpIf(e, true)
 		finish(lua.OP_LOADBOOL, 0, 1) // false, and skip the next

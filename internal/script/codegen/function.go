@@ -38,7 +38,10 @@ const (
 )
 
 // Compile returns the main function of a chunk. Errors start with name and the line.
-func Compile(source []byte, name string) (proto *lua.FunctionProto, err error) {
+//
+// fixed names globals, or their fields as in "a.b", that no script can change. The function
+// takes their values as its arguments, and reads them from registers rather than from tables.
+func Compile(source []byte, name string, fixed []string) (proto *lua.FunctionProto, err error) {
 	chunk, err := parse.Parse(bytes.NewReader(source), name)
 	if syntax := (*parse.Error)(nil); errors.As(err, &syntax) {
 		if syntax.Pos.Line == parse.EOF {
@@ -58,7 +61,7 @@ func Compile(source []byte, name string) (proto *lua.FunctionProto, err error) {
 			panic(r)
 		}
 	}()
-	return c.function(nil, true, chunk).proto, nil
+	return c.function(fixed, true, chunk).proto, nil
 }
 
 // findLocalFunctions says of each "local" in turn whether "function" follows. The syntax tree
@@ -104,6 +107,7 @@ type local struct {
 	owner    *function
 	register int
 	captured bool
+	fixed    bool
 	shadowed *local
 }
 
@@ -132,6 +136,9 @@ func (c *compiler) function(parameters []string, variadic bool, body []ast.Stmt)
 	}
 	f.reserve(len(parameters))
 	f.declare(parameters...)
+	for _, l := range f.locals {
+		l.fixed = c.depth == 0
+	}
 	f.statements(body)
 	f.emit(lua.OP_RETURN, 0, 1, 0)
 	f.forget(0)
@@ -163,6 +170,27 @@ func (f *function) declare(names ...string) {
 		l := &local{name: name, owner: f, register: len(f.locals), shadowed: f.visible[name]}
 		f.locals, f.visible[name] = append(f.locals, l), l
 	}
+}
+
+// variable returns the local that an assignment to name changes, or nil for a global.
+func (f *function) variable(name string) *local {
+	if l := f.visible[name]; l != nil && !l.fixed {
+		return l
+	}
+	return nil
+}
+
+// source returns the local that holds e's value, or nil.
+func (f *function) source(e ast.Expr) *local {
+	switch e := e.(type) {
+	case *ast.IdentExpr:
+		return f.visible[e.Value]
+	case *ast.AttrGetExpr:
+		if global, ok := e.Object.(*ast.IdentExpr); ok && f.variable(global.Value) == nil && isName(e.Key) {
+			return f.visible[global.Value+"."+e.Key.(*ast.StringExpr).Value]
+		}
+	}
+	return nil
 }
 
 // forget ends the scope of the locals from first on.

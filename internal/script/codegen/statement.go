@@ -91,7 +91,7 @@ func (f *function) assign(targets, values []ast.Expr) {
 			f.setField(table, target.Key, f.operand(target.Key), f.operand(values[0]))
 			return
 		case *ast.IdentExpr:
-			if l := f.visible[target.Value]; l != nil && l.owner == f {
+			if l := f.variable(target.Value); l != nil && l.owner == f {
 				f.evaluate(values[0], l.register)
 				return
 			}
@@ -110,7 +110,7 @@ func (f *function) assign(targets, values []ast.Expr) {
 		case *ast.AttrGetExpr:
 			f.setField(tables[i], target.Key, tables[i]+1, first+i)
 		case *ast.IdentExpr:
-			switch l := f.visible[target.Value]; {
+			switch l := f.variable(target.Value); {
 			case l == nil:
 				f.emitBx(lua.OP_SETGLOBAL, first+i, f.constant(checkName(target.Value)))
 			case l.owner == f:
