@@ -47,7 +47,8 @@ type Config struct {
 	Copies         []*partition.Copy
 	Journal        *journal.Journal
 	Clock          *Clock
-	Map            *atomic.Pointer[partmap.Map] // starts as a directory; only the agent stores to it
+	Map            *atomic.Pointer[partmap.Map]         // starts as a directory; only the agent stores to it
+	Observe        func(*partmap.Map, *consensus.Delta) // may be nil
 	FailureTimeout time.Duration
 	RebuildAfter   time.Duration
 	Log            *slog.Logger

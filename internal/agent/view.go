@@ -31,6 +31,9 @@ type subscription struct {
 
 // setMap takes a map from Raft or from the upstream. Both give only committed ones.
 func (a *Agent) setMap(m *partmap.Map, d *consensus.Delta) {
+	if a.Observe != nil {
+		a.Observe(m, d)
+	}
 	if m.Index <= a.view.Index {
 		return
 	}

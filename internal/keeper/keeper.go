@@ -162,6 +162,7 @@ func (k *Keeper) checkpoint() error {
 			return err
 		}
 		defer k.Shelf.Add(segment)
+		k.Log.Debug("wrote a checkpoint", "segment", segment.Number, "bytes", segment.Bytes)
 	}
 	for _, f := range flushes {
 		f.Finish(pieces[:f.Drafts])

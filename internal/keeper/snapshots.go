@@ -51,6 +51,7 @@ func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
 	if err := k.retry(partition.ParkTime, s.StartRename); err != nil {
 		return err
 	}
+	k.Log.Debug("took a snapshot", "partition", c.ID(), "seq", s.Base().Seq)
 	return w.Install()
 }
 
@@ -127,6 +128,7 @@ func (k *Keeper) remove(segment history.Segment) (hold partition.Hold) {
 	}
 	// The snapshots that stand in for the segment must be durable first.
 	if hold == partition.Free && !k.failed(k.disk.Sync()) {
+		k.Log.Debug("trimming history", "segment", segment.Number)
 		k.failed(k.Shelf.Remove(segment))
 	}
 	return hold
@@ -167,6 +169,9 @@ func (in *Installer) Commit() error {
 		return err
 	}
 	in.swap.Finish()
+	if in.swap.Base.Index > 0 {
+		k.Log.Debug("refilled a copy", "partition", in.swap.Partition(), "seq", in.swap.Base.Seq)
+	}
 	return nil
 }
 

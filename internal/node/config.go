@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/auth"
+	"example.com/baton/internal/consensus"
 	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/store"
 )
@@ -24,6 +25,8 @@ type Config struct {
 
 	// Arena holds the keys and values. It may be nil, unless the owner wants to unmap it afterwards.
 	Arena *store.Arena
+	// Observe, if set, is shown each map that reaches the node, and its delta if it came as one.
+	Observe func(*partmap.Map, *consensus.Delta)
 
 	Workers        int
 	MaxConnections int

@@ -67,7 +67,7 @@ func (n *Node) enter(id *identity) error {
 	}
 	m.agent, err = agent.New(agent.Config{
 		Endpoint: m.endpoint, Profile: cfg.Profile, Loop: n.control, Node: m, Links: m.links, Copies: m.keeper.Copies, Journal: m.keeper.Journal,
-		Clock: &n.clock, Map: &m.view, FailureTimeout: cfg.FailureTimeout, RebuildAfter: cfg.RebuildAfter, Log: cfg.Log,
+		Clock: &n.clock, Map: &m.view, Observe: cfg.Observe, FailureTimeout: cfg.FailureTimeout, RebuildAfter: cfg.RebuildAfter, Log: cfg.Log,
 	})
 	if err != nil {
 		return err
