@@ -34,8 +34,11 @@ func (s *session) quit([][]byte) bool {
 
 func (s *session) reset([][]byte) bool {
 	s.cleanUp()
+	if s.client.Rights != 0 {
+		s.heardAt = s.request.Now // only then, or RESET would put off logging in for ever
+	}
 	s.client.Reset()
-	s.out.Proto, s.heardAt = 2, s.request.Now
+	s.out.Proto = 2
 	s.out.Simple("RESET")
 	return true
 }

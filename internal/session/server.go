@@ -53,6 +53,7 @@ type Server struct {
 	buffered, streamed atomic.Int64
 	backfills          pool
 	members            members
+	guard              auth.Guard
 	accepted           atomic.Uint64
 
 	mu       rank.Mutex[rank.Connections]
@@ -107,9 +108,9 @@ func (srv *Server) forget(s *session) {
 	delete(srv.sessions, s.client.ID)
 }
 
-// Authenticate returns a user's rights.
-func (srv *Server) Authenticate(user, password string) auth.Rights {
-	return srv.cfg.Authenticate(user, password)
+// Authenticate returns a user's rights, unless the client at from has guessed too often.
+func (srv *Server) Authenticate(from, user, password string) (rights auth.Rights, slowed bool) {
+	return srv.guard.Check(srv.cfg.Authenticate, from, user, password, srv.cfg.Host.Now().Sub(0))
 }
 
 // Clients lists the connections.

@@ -24,7 +24,8 @@ const (
 	turnCommands = 512
 	// stallTime is how long a client may leave a reply or a snapshot unread.
 	stallTime = time.Minute
-	authTime  = 10 * time.Second
+	// authTime and authBytes are all that a connection gets until it has authenticated.
+	authTime, authBytes = 10 * time.Second, 32 << 10
 )
 
 // session is one client connection. Only its worker touches it, except while it is busy.
@@ -41,6 +42,7 @@ type session struct {
 	replies
 	request  partition.Request
 	heardAt  host.Instant
+	strange  int      // bytes of requests since it last had rights
 	charged  [2]int64 // to Server.buffered and Server.streamed
 	admitted bool     // the first request in the input has been looked at before
 	parkedAt host.Instant
@@ -62,7 +64,7 @@ type session struct {
 func newSession(srv *Server, w *worker, id uint64, c host.Conn) *session {
 	s := &session{Server: srv, worker: w, host: srv.cfg.Host}
 	s.task, s.fewestCopies = w.NewTask(s.run), anyCopies
-	s.client = command.NewClient(id, c.RemoteAddr().String(), srv.cfg.Addr, srv.NowMs(), srv.Authenticate("default", ""))
+	s.client = command.NewClient(id, c.RemoteAddr().String(), srv.cfg.Addr, srv.NowMs(), srv.cfg.Authenticate("default", ""))
 	s.call, s.request.Waker = command.Call{Out: &s.out, Client: s.client, Server: srv}, s.task
 	return s
 }
@@ -144,6 +146,8 @@ func (s *session) process(now host.Instant) (drained bool) {
 				s.hangUp("ERR too many large requests at once")
 			}
 			return true
+		case s.outstays(size):
+			s.hangUp(command.ErrTextNoAuth)
 		case len(args) > 0 && !s.dispatch(args):
 			return false
 		default:
@@ -152,6 +156,14 @@ func (s *session) process(now host.Instant) (drained bool) {
 		}
 	}
 	return false
+}
+
+// outstays counts a request against what may be sent before authentication.
+func (s *session) outstays(size int) bool {
+	if s.strange += size; s.client.Rights != 0 {
+		s.strange = 0
+	}
+	return s.strange > authBytes
 }
 
 func (s *session) hangUp(why string) {

@@ -63,11 +63,13 @@ type Server struct {
 	metrics  *prometheus.Registry
 	node     atomic.Pointer[Node]
 	overview overviewCache
+	guard    auth.Guard
+	began    time.Time
 }
 
 // New returns a server that has no node yet.
 func New(config Config) *Server {
-	s := &Server{config: config, metrics: prometheus.NewRegistry()}
+	s := &Server{config: config, metrics: prometheus.NewRegistry(), began: time.Now()}
 	build := prometheus.NewGauge(prometheus.GaugeOpts{
 		Name: "baton_build_info", Help: "Always 1, with the version as a label.", ConstLabels: prometheus.Labels{"version": config.Version},
 	})
@@ -136,12 +138,11 @@ func (s *Server) check(w http.ResponseWriter, r *http.Request, probe func(Node) 
 	if node := s.node.Load(); node != nil {
 		err = probe(*node)
 	}
-	switch {
-	case err == nil:
+	if err == nil {
 		_, _ = io.WriteString(w, "ok\n")
-	case s.rights(r) != 0 && !s.rebound(r):
+	} else if rights, _ := s.rights(r); rights != 0 && !s.rebound(r) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	default:
+	} else {
 		http.Error(w, "unavailable", http.StatusServiceUnavailable)
 	}
 }
@@ -149,9 +150,11 @@ func (s *Server) check(w http.ResponseWriter, r *http.Request, probe func(Node) 
 // require passes on the requests of users who have any of these rights.
 func (s *Server) require(anyOf auth.Rights, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch rights := s.rights(r); {
+		switch rights, slowed := s.rights(r); {
 		case s.rebound(r):
 			http.Error(w, "a node without a password answers only to localhost and its own address", http.StatusMisdirectedRequest)
+		case slowed:
+			http.Error(w, "too many wrong passwords from this address; try again in a second", http.StatusTooManyRequests)
 		case rights == 0:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Baton", charset="UTF-8"`)
 			http.Error(w, "a user and password are needed", http.StatusUnauthorized)
@@ -163,9 +166,9 @@ func (s *Server) require(anyOf auth.Rights, next http.Handler) http.Handler {
 	})
 }
 
-func (s *Server) rights(r *http.Request) auth.Rights {
+func (s *Server) rights(r *http.Request) (rights auth.Rights, slowed bool) {
 	user, password, _ := r.BasicAuth()
-	return s.config.Authenticate(cmp.Or(user, auth.DefaultUser), password)
+	return s.guard.Check(s.config.Authenticate, r.RemoteAddr, cmp.Or(user, auth.DefaultUser), password, time.Since(s.began))
 }
 
 // rebound reports a request for an open node under a stranger's name. Any web
