@@ -123,6 +123,18 @@ func readSegment(disk host.Disk, number uint64) (Segment, []Piece, error) {
 	return describe(number, pieces, f.Offset+endBlockBytes), pieces, nil
 }
 
+// Prefetch hints that the piece will be read soon.
+func (p *Piece) Prefetch(disk host.Disk) {
+	prefetch(disk, segmentName(p.Segment), p.offset, int(p.Bytes))
+}
+
+func prefetch(disk host.Disk, name string, offset int64, bytes int) {
+	if f, err := disk.Open(name, host.ReadOnly); err == nil {
+		f.Prefetch(offset, bytes)
+		_ = f.Close()
+	}
+}
+
 // Read returns the piece's records from index from on. It uses buf if that is
 // large enough, and fails with fs.ErrNotExist if the segment has been trimmed.
 func (p *Piece) Read(disk host.Disk, from record.Index, buf []byte) (record.Run, error) {

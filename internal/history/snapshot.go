@@ -61,6 +61,11 @@ type Snapshot struct {
 	file *blockfile.File // nil for a copy with no snapshot
 }
 
+// PrefetchSnapshot hints that the start of a copy's snapshot will be read soon.
+func PrefetchSnapshot(disk host.Disk, p record.PartitionID, bytes int) {
+	prefetch(disk, snapshotName(p), 0, bytes)
+}
+
 // OpenSnapshot opens a copy's snapshot.
 func OpenSnapshot(disk host.Disk, p record.PartitionID) (*Snapshot, error) {
 	s := &Snapshot{name: snapshotName(p)}

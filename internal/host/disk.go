@@ -41,6 +41,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	Size() (int64, error)
+	// Prefetch starts to read a range into the page cache, and does not wait. It is only a hint.
+	Prefetch(offset int64, bytes int)
 	// Allocate grows the file to size with zeros and reserves the space.
 	Allocate(size int64) error
 	// Sync makes earlier writes, and the size, survive a power cut.

@@ -163,6 +163,18 @@ func (s *Stream) Read(next record.Index, maxBytes int) (e Extent, more bool, end
 	return e, !e.Empty() && e.Last < c.log.saved, ""
 }
 
+// Upcoming appends the pieces that reading about so many bytes from index next on will need from disk.
+func (s *Stream) Upcoming(pieces []history.Piece, next record.Index, bytes int) []history.Piece {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	for bytes > 0 && c.log.floor().Index < next && next <= c.log.base.Index {
+		p := c.log.pieceOf(next)
+		pieces, next, bytes = append(pieces, *p), p.Last+1, bytes-int(p.Bytes)
+	}
+	return pieces
+}
+
 func (s *Stream) check() Reason {
 	if s.ended == "" && s.copy.leads(s.epoch) == nil {
 		return EpochChanged

@@ -25,6 +25,8 @@ const (
 	// linger is the least time between batches for a consumer that is keeping up.
 	linger          = 3 * time.Millisecond
 	backfillThreads = 4
+	// prefetchBytes is how far the disk works ahead of a consumer that is behind.
+	prefetchBytes = 8 << 20
 )
 
 // reader is a connection's streams. It holds their positions, and no changes.
@@ -53,6 +55,8 @@ type feed struct {
 	branch record.BranchID
 	seq    record.Seq
 	next   record.Index
+	// prefetched is the last record that the disk has been asked for, or 1 for a snapshot's start.
+	prefetched record.Index
 
 	rollback     partition.Reason // still to be told
 	wantSnapshot bool
@@ -155,6 +159,7 @@ func (s *session) poll() bool {
 		s.out.Buf = s.out.Buf[:b.start]
 		s.offload(s.backfills.run, func(out *resp.Writer) func() {
 			out.Buf, rest.out = append(make([]byte, 0, limit+limit/8), begun...), out
+			r.prefetch()
 			r.gather(&rest, true)
 			out.InsertArray(0, rest.events)
 			return nil
@@ -167,6 +172,30 @@ func (s *session) poll() bool {
 	}
 	r.polling, r.repliedAt = false, now
 	return !s.busy
+}
+
+// prefetch asks the disk for what the next few batches will read. A piece is small, and a
+// partition's pieces lie far apart, so reading one at a time would mostly wait.
+func (r *reader) prefetch() {
+	const snapshotBytes = prefetchBytes / 8
+	var pieces []history.Piece
+	for i, room := 0, prefetchBytes; i < len(r.queue) && room > 0; i++ {
+		f := r.queue[i]
+		if f.wantSnapshot {
+			if room -= snapshotBytes; f.prefetched == 0 {
+				history.PrefetchSnapshot(r.disk, f.Partition(), snapshotBytes)
+				f.prefetched = 1
+			}
+			continue
+		}
+		pieces = f.Upcoming(pieces[:0], f.next, prefetchBytes/len(r.queue))
+		for _, p := range pieces {
+			if room -= int(p.Bytes); p.Last > f.prefetched {
+				p.Prefetch(r.disk)
+				f.prefetched = p.Last
+			}
+		}
+	}
 }
 
 // gather gives the feeds turns until the batch is full or they are drained. Without

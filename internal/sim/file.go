@@ -213,6 +213,9 @@ func (f *file) Size() (size int64, err error) {
 	return size, err
 }
 
+// Prefetch does nothing, since there is no page cache.
+func (f *file) Prefetch(int64, int) {}
+
 func (f *file) Allocate(size int64) error {
 	d := f.folder.disk
 	return f.do("allocate", d.Latency, func() error {

@@ -160,6 +160,10 @@ func (f *file) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+func (f *file) Prefetch(offset int64, bytes int) {
+	_ = f.call("prefetch", func(fd int) error { return prefetch(fd, offset, bytes) })
+}
+
 func (f *file) Allocate(size int64) error {
 	return f.call("allocate", func(fd int) error {
 		if size == 0 {

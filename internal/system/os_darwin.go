@@ -31,6 +31,9 @@ func bypassCache(fd int) error {
 	return err
 }
 
+// prefetch does nothing: x/sys has no safe way to make the F_RDADVISE call.
+func prefetch(int, int64, int) error { return nil }
+
 func allocate(fd int, size int64) error {
 	var stat unix.Stat_t
 	if err := unix.Fstat(fd, &stat); err != nil || stat.Size >= size {

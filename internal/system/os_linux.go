@@ -38,6 +38,10 @@ func bypassCache(fd int) error {
 	return err
 }
 
+func prefetch(fd int, offset int64, bytes int) error {
+	return unix.Fadvise(fd, offset, int64(bytes), unix.FADV_WILLNEED)
+}
+
 func allocate(fd int, size int64) error { return unix.Fallocate(fd, 0, 0, size) }
 
 func syncData(fd int) error { return unix.Fdatasync(fd) }
