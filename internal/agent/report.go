@@ -10,7 +10,7 @@ import (
 )
 
 // handOversPerTick spreads a node's handovers out, so that each is a short pause.
-const handOversPerTick = 32
+const handOversPerTick = 8
 
 type reporting struct {
 	reported   *controller.Report // nil if the controller is owed one

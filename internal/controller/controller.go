@@ -59,6 +59,7 @@ type Controller struct {
 	dirty    bool
 	decided  uint64 // the map's index at the last decision
 	decideAt host.Instant
+	waveAt   host.Instant // when moves last started fills
 }
 
 // New returns the controller of a term that has just begun.
@@ -88,10 +89,11 @@ type draft struct {
 	*partmap.Command
 	before *partmap.Map
 	// m is the map after the command's changes to nodes and plan so far.
-	m      *partmap.Map
-	now    host.Instant
-	again  host.Instant
-	forced map[record.PartitionID]bool // recovered by an operator in this command
+	m       *partmap.Map
+	now     host.Instant
+	again   host.Instant
+	forced  map[record.PartitionID]bool // recovered by an operator in this command
+	filling map[partmap.NodeID]int      // copies that each node is sending or taking; nil between waves
 }
 
 func (d *draft) setNode(n *partmap.Node) {

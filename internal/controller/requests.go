@@ -73,12 +73,14 @@ func (d *draft) join(n *partmap.Node, result *Result) error {
 	switch at := slices.IndexFunc(d.m.Nodes, func(other *partmap.Node) bool { return other.PeerAddr == n.PeerAddr }); {
 	case at >= 0:
 		known = d.m.Nodes[at] // it has lost its disk
-	case known != nil && !known.Down:
+	case known != nil && (!known.Down || d.starting(known)):
 		return fmt.Errorf("a node named %q is running at %s", known.Name, known.Addr)
 	case known == nil && len(d.m.Nodes) >= MaxNodes:
 		return fmt.Errorf("a cluster has at most %d nodes", MaxNodes)
 	case known == nil:
 		known = &partmap.Node{Profile: n.Profile, ID: d.m.LastNode + 1, Boot: n.Boot, FirstBoot: n.Boot}
+		// It gets no copies until it has made its files and reports.
+		known.Down, known.Away = d.m.LaidOut(), d.m.LaidOut()
 		d.state(known.ID).heardAt = d.now
 		d.setNode(known)
 		d.refresh()
@@ -86,6 +88,12 @@ func (d *draft) join(n *partmap.Node, result *Result) error {
 	}
 	result.Node, result.Directory = known.ID, d.m.Directory(known.ID)
 	return nil
+}
+
+// starting reports whether a node has only just joined.
+func (d *draft) starting(n *partmap.Node) bool {
+	s := d.state(n.ID)
+	return s.report == nil && s.heardAt != 0 && d.now.Sub(s.heardAt) < silenceTime
 }
 
 func (d *draft) operate(q *admin.Request, result *Result) error {

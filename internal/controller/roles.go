@@ -193,7 +193,7 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (
 			(short > 0 || !n.Shunned && d.now >= d.state(id).shunUntil)
 	}
 	for _, id := range d.m.Plan[p] {
-		if available(id) && !next.Names(id) {
+		if available(id) && !next.Names(id) && (fit < d.m.Copies || slices.Contains(e.Pending, id) || d.mayFill(next.Active.Node, id)) {
 			pending = append(pending, id)
 		}
 	}

@@ -4,21 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 	"time"
 
-	"example.com/baton/internal/host"
 	"example.com/baton/internal/partition"
 	"example.com/baton/internal/peer"
 	"example.com/baton/internal/record"
 )
 
-const (
-	bulkTimeout = 5 * time.Second
-	// bulkBytesPerSecond paces the snapshots and older history that a node sends, so that clients
-	// come first. Recent records are not paced: a copy must be able to catch up with the writes.
-	bulkBytesPerSecond = 200 << 20
-)
+const bulkTimeout = 5 * time.Second
 
 type want uint8
 
@@ -34,6 +27,8 @@ type bulkRequest struct {
 	Partition record.PartitionID
 	Epoch     record.Epoch
 	Index     record.Index
+	// Paced is false for records written since the fill began, or it might never catch up.
+	Paced bool
 }
 
 // stretch describes the records in the next frame. If First is 0 there are none, and no such frame.
@@ -82,7 +77,7 @@ func (ls *Links) sendSnapshot(c *peer.Conn, q *bulkRequest, _ []byte) error {
 		if !source.Leads(q.Epoch) {
 			return partition.ErrEpochChanged
 		}
-		ls.pace.wait(ls.host, len(block))
+		ls.paceSending(len(block))
 		err = c.Send(block)
 	}
 	return err
@@ -102,8 +97,8 @@ func (ls *Links) sendRecords(c *peer.Conn, q *bulkRequest, buf []byte) error {
 		source.ReadFailed(&s.Extent, err)
 		return err
 	}
-	if q.Want == wantOlder {
-		ls.pace.wait(ls.host, len(s.Run))
+	if q.Want == wantOlder || q.Paced {
+		ls.paceSending(len(s.Run))
 	}
 	if err := c.SendValue(stretch{s.First, s.Last, s.Saved, s.Branch, s.Previous, s.Seq}); err != nil || s.Empty() {
 		return err
@@ -128,18 +123,4 @@ func fetch(c *peer.Conn, q bulkRequest) (s partition.Stretch, err error) {
 		return s, fmt.Errorf("records %d to %d: %w", h.First, h.Last, record.ErrMalformed)
 	}
 	return s, nil
-}
-
-// pacer spreads bytes over time, for any number of threads.
-type pacer struct{ next atomic.Int64 }
-
-func (p *pacer) wait(h host.Host, bytes int) {
-	const burst = 2 * time.Millisecond
-	now := h.Now()
-	if next := p.next.Load(); next < int64(now) {
-		p.next.CompareAndSwap(next, int64(now))
-	}
-	if ahead := host.Instant(p.next.Add(int64(bytes) * int64(time.Second) / bulkBytesPerSecond)).Sub(now); ahead > burst {
-		h.Sleep(ahead)
-	}
 }

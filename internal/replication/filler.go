@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"example.com/baton/internal/partition"
 	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/peer"
+	"example.com/baton/internal/record"
 )
 
 // olderBytes is how much older history goes into one segment.
@@ -125,6 +127,7 @@ func (f *filler) fetchSnapshot(to *partition.Following, q bulkRequest) error {
 	in := f.Keeper.Install(to.NewRefill(base))
 	defer in.Discard()
 	for {
+		began := f.host.Now()
 		block, err := f.conn.Receive()
 		if err != nil {
 			return err
@@ -135,11 +138,13 @@ func (f *filler) fetchSnapshot(to *partition.Following, q bulkRequest) error {
 		if err := in.Add(block); err != nil {
 			return err
 		}
+		f.paceTaking(&q, began, len(block))
 	}
 }
 
 func (f *filler) fetchRecords(to *partition.Following, q bulkRequest) (err error) {
-	for q.Want = wantRecords; !f.stopped.Load(); {
+	var backlogEnd record.Index
+	for q.Want, q.Paced = wantRecords, true; !f.stopped.Load(); {
 		if f.Keeper.Journal.Backlog() > 2<<20 { // so that members' records do not queue behind a fill's
 			f.host.Sleep(time.Millisecond)
 			continue
@@ -147,6 +152,7 @@ func (f *filler) fetchRecords(to *partition.Following, q bulkRequest) (err error
 		if q.Index, err = to.Next(); err != nil {
 			return err
 		}
+		began := f.host.Now()
 		s, err := fetch(f.conn, q)
 		if err != nil || s.Empty() {
 			return err
@@ -154,6 +160,11 @@ func (f *filler) fetchRecords(to *partition.Following, q bulkRequest) (err error
 		if err := to.Fill(&s); err != nil {
 			return err
 		}
+		if q.Paced {
+			f.paceTaking(&q, began, len(s.Run))
+		}
+		backlogEnd = cmp.Or(backlogEnd, s.Saved)
+		q.Paced = s.Last < backlogEnd
 	}
 	return nil
 }
@@ -165,6 +176,7 @@ func (f *filler) fetchOlder(to *partition.Following, q bulkRequest) (err error) 
 	var drafts []history.Draft
 	size, complete := 0, false
 	for q.Want = wantOlder; size < olderBytes && !complete; {
+		began := f.host.Now()
 		s, err := fetch(f.conn, q)
 		if err != nil {
 			return err
@@ -173,6 +185,7 @@ func (f *filler) fetchOlder(to *partition.Following, q bulkRequest) (err error) 
 			d := to.Draft(&s)
 			d.Add(bytes.Clone(s.Run), s.Last)
 			drafts, size, q.Index = append(drafts, d), size+len(s.Run), s.First
+			f.paceTaking(&q, began, len(s.Run))
 		}
 	}
 	if len(drafts) == 0 {

@@ -39,7 +39,8 @@ type Links struct {
 	host    host.Host
 	turn    atomic.Uint32 // spreads links over the workers
 	stopped atomic.Bool
-	pace    pacer
+
+	sending, taking pacer
 
 	mu        rank.Mutex[rank.Connections]
 	senders   map[partmap.NodeID]*sender

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"example.com/baton/internal/agent"
 	"example.com/baton/internal/settings"
 	"example.com/baton/internal/system"
 	"example.com/baton/internal/web"
@@ -115,6 +116,10 @@ func (p *plan) supervise(ctx context.Context, site *web.Server, start func() (ru
 
 	select {
 	case err := <-n.Failed():
+		if errors.Is(err, agent.ErrRemoved) { // no failure, so a supervisor should not restart it
+			p.config.Log.Warn("stopping", "cause", err)
+			return nil
+		}
 		return err
 	case <-ctx.Done():
 	}
