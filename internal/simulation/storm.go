@@ -1,0 +1,129 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"example.com/baton/internal/admin"
+)
+
+// storm is the state of a cluster's faults.
+type storm struct {
+	mix    []fault // nil before and after the storm
+	undos  []func()
+	strays int // machines whose time of day is wrong
+
+	// badDisk is the one server whose disk may have lost what it synced. It stays so until it has
+	// had the restart that brings the damage out, and the cluster has been healthy after that.
+	badDisk *server
+	latent  bool
+}
+
+// fault breaks something, or does what an operator might. It does nothing if it does not apply.
+type fault func(*cluster, *server)
+
+func (c *cluster) startStorm() {
+	c.mix = swarm(c.run, faults)
+	c.every(c.shape.gap, func() bool {
+		c.strike(pick(c.run, c.inService()...))
+		return c.mix != nil
+	})
+	c.every(time.Second, func() bool {
+		for _, s := range c.inService() {
+			s.images = append(s.images, s.Disk().Clone())
+		}
+		return c.mix != nil
+	})
+	c.every(100*time.Millisecond, func() bool {
+		c.checkBadDisk()
+		return c.mix != nil || c.badDisk != nil
+	})
+}
+
+func (c *cluster) strike(s *server) {
+	if c.mix != nil && s.inService {
+		pick(c.run, c.mix...)(c, s)
+	}
+}
+
+// ambush sometimes follows a turning point on a server, such as a new map, with a fault.
+func (c *cluster) ambush(s *server) {
+	if c.mix == nil || c.shape.ambushOdds == 0 || !c.oneIn(c.shape.ambushOdds) {
+		return
+	}
+	if c.oneIn(2) {
+		s = pick(c.run, c.inService()...)
+	}
+	c.world.After(c.anyUpTo(200*time.Millisecond, 10), func() { c.strike(s) })
+}
+
+// outage is how long a fault lasts.
+func (c *cluster) outage() time.Duration {
+	if c.mix == nil {
+		return c.upTo(50 * time.Millisecond)
+	}
+	return c.anyUpTo(c.shape.longest, pick(c.run, 0, 1, 6))
+}
+
+// forAWhile records a fault of some servers, and undoes it later, or when the storm ends.
+func (c *cluster) forAWhile(what string, undo func(), victims ...*server) {
+	c.did(what, victims)
+	var ends []func()
+	for _, s := range victims {
+		ends = append(ends, s.ail(what))
+	}
+	undone := false
+	once := func() {
+		if !undone {
+			undone = true
+			c.tracef("*** end of %s %v", what, victims)
+			undo()
+			for _, end := range ends {
+				end()
+			}
+		}
+	}
+	c.undos = append(c.undos, once)
+	c.world.After(c.outage(), once)
+}
+
+func (c *cluster) heal() {
+	c.tracef("*** heal")
+	c.mix = nil
+	for _, undo := range c.undos {
+		undo()
+	}
+	for _, s := range c.servers {
+		s.start()
+	}
+}
+
+// mayDamage makes s the server with the bad disk, if the promises still hold with that.
+func (c *cluster) mayDamage(s *server) bool {
+	if c.badDisk != nil && c.badDisk != s || c.shape.Copies < 2 || !c.latest.Formed {
+		return false
+	}
+	c.badDisk = s
+	return true
+}
+
+func (c *cluster) checkBadDisk() {
+	s, asked := c.badDisk, c.latest
+	if s == nil || c.latent {
+		return
+	}
+	pick(c.run, c.inService()...).ask(admin.Request{Op: admin.OpStatus}, func(answer any, err error) {
+		if err == nil && answer.(*admin.Status).Healthy && c.badDisk == s && !c.latent && asked == c.latest && c.whole() {
+			c.did("bad disks made good", s)
+			c.badDisk = nil
+		}
+	})
+}
+
+// retire takes a removed node's machine out of service. Its process runs on until it finds out.
+func (c *cluster) retire(name string) {
+	s := c.servers[slices.IndexFunc(c.servers, func(s *server) bool { return s.Name() == name })]
+	s.inService = false
+	s.ail("removed")
+	c.counts["nodes removed"]++
+}
