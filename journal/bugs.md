@@ -4,3 +4,6 @@
 |---|---|---|
 | `rewound` repeated on an idle partition, and was missing if the loss came before the first commit | reading the protocol | `TestRewoundBeforeTheFirstCommit`, `TestRewoundIsToldOnce` |
 | `CHANGES.COMMIT` took a position on an abandoned branch, and its refusal had no code of its own | reading the protocol | `TestRewoundIsToldOnce` |
+| A million keys that expired together filled the journal and the links, and held writes for 350 ms | `benchmarks/longlived expiry` | the same, and `TestMassExpiryLeavesWritesRunning` |
+| A disk could fill with no room left for the snapshots that a trim needs, deletes never freed any, and a node could not restart on it | reading the keeper | `TestFullDisk` |
+| An idle node kept the heap of its last burst: 489 resident bytes a key | `benchmarks/longlived memory` | `TestResidentBytesPerKey` |

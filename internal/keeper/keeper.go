@@ -58,6 +58,8 @@ type Keeper struct {
 	stopped              atomic.Bool
 	checkpointed         atomic.Int64 // Journal.Written at the last checkpoint
 	free                 atomic.Int64
+	unsnapshotted        atomic.Int64 // the room that it would take to snapshot every copy
+	fullHistory          int64        // the history's budget while the disk is full, or 0; the upkeep thread's
 	outOfSpace, unread   atomic.Bool
 
 	mu       rank.Mutex[rank.Leaf]
@@ -95,10 +97,11 @@ func (k *Keeper) Stop() {
 }
 
 // Full says whether the disk or the history has no room for more data. The disk counts as
-// full while there is still room to empty the journal, so that deletes can go on.
+// full while there is still room to empty the journal and for the snapshots that a trim needs,
+// so that deletes can go on.
 func (k *Keeper) Full() partition.Limit {
 	switch {
-	case k.outOfSpace.Load() || k.free.Load() < k.Journal.Size():
+	case k.outOfSpace.Load() || k.free.Load() < k.Journal.Size()+k.unsnapshotted.Load():
 		return partition.DiskLimit
 	case k.unread.Load():
 		return partition.HistoryLimit
@@ -136,8 +139,10 @@ func (k *Keeper) runCheckpoints() {
 		}
 		if k.checkpointDue() || k.outOfSpace.Load() || quiet && k.Env.TailBytes() > idleTailBytes || k.Journal.Congested() && k.Journal.Used() > 0 {
 			err := k.checkpoint()
-			if k.outOfSpace.Store(k.failed(err)); err != nil {
-				k.Log.Error("cannot write history", "error", err)
+			if known := k.outOfSpace.Swap(k.failed(err)); err != nil {
+				if !known {
+					k.Log.Error("cannot write history", "error", err)
+				}
 				k.Host.Sleep(idleInterval / 4)
 			}
 			k.upkeep.Notify()

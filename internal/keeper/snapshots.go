@@ -68,15 +68,18 @@ func (k *Keeper) takeSnapshots() (dataBytes int64) {
 		partition.Need
 	}
 	var candidates []candidate
-	var replay int64
+	var replay, growth, largest int64
 	for _, c := range k.Copies {
 		n := c.SnapshotNeed()
-		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent {
+		growth, largest = growth+max(0, n.DataBytes-n.SnapshotBytes), max(largest, n.DataBytes)
+		shrunk := n.SnapshotBytes > 2*n.DataBytes+history.SnapshotBlockBytes // so that deletes free the disk too
+		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk {
 			k.trySnapshot(c)
 		} else if n.ReplayBytes > 0 {
 			candidates = append(candidates, candidate{c, n})
 		}
 	}
+	k.unsnapshotted.Store(growth + largest) // a snapshot is written beside the one that it replaces
 	limit := max(dataBytes, min(replayBytes, k.HistoryBudget))
 	if replay <= limit {
 		return dataBytes
@@ -96,10 +99,17 @@ func (k *Keeper) takeSnapshots() (dataBytes int64) {
 // trim removes the oldest segments while the history is over its budget. It keeps at least half
 // as much as the data, since each turn of the history rewrites every snapshot.
 func (k *Keeper) trim(dataBytes int64) {
-	unread := false
+	budget, unread := max(k.HistoryBudget, dataBytes/2), false
+	// Deletes and expiry add history too. On a full disk they may use half of the room that is left.
+	if k.Full() != partition.DiskLimit {
+		k.fullHistory = 0
+	} else {
+		k.fullHistory = cmp.Or(k.fullHistory, k.Shelf.Bytes()+k.Journal.Size()/2)
+		budget = min(budget, k.fullHistory)
+	}
 	for _, segment := range k.Shelf.Segments() {
 		choked := k.outOfSpace.Load() && k.Journal.Used() > k.Journal.Size()*3/4 && k.free.Load() < k.Journal.Used()
-		if k.Shelf.Bytes() <= max(k.HistoryBudget, dataBytes/2) && !choked || k.stopped.Load() {
+		if k.Shelf.Bytes() <= budget && !choked || k.stopped.Load() {
 			break
 		}
 		if unread = k.remove(segment) == partition.Unread; unread {

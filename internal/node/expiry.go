@@ -2,13 +2,22 @@ package node
 
 import (
 	"slices"
+	"time"
 
+	"example.com/baton/internal/host"
 	"example.com/baton/internal/loop"
 	"example.com/baton/internal/partition"
 )
 
-// recordsPerTurn keeps a million keys that expire together from holding up a worker's clients.
-const recordsPerTurn = 4
+// A million keys that expire together must not hold up clients: neither on the worker, nor by
+// filling the journal and the links faster than they drain.
+const (
+	recordsPerTurn = 2
+	// windowBytes is how much expiry the node's workers may have logged and not saved.
+	windowBytes = 256 << 10
+	// windowTime is how long a record counts for that, so that a stalled partition delays no other's keys for long.
+	windowTime = 25 * time.Millisecond
+)
 
 // expirer logs the expiry of due keys, on one worker.
 type expirer struct {
@@ -17,6 +26,15 @@ type expirer struct {
 	task   *loop.Task
 	due    []*partition.Copy
 	txn    partition.Txn
+
+	unsaved      []unsavedExpiry // oldest first
+	unsavedBytes int
+}
+
+type unsavedExpiry struct {
+	partition.Gate
+	bytes int
+	until host.Instant
 }
 
 func newExpirer(n *Node, worker *loop.Loop) *expirer {
@@ -39,12 +57,33 @@ func (e *expirer) run() {
 	now := e.node.host.Now()
 	r := partition.Request{Now: now, NowMs: e.node.ClockMs(now), Waker: e.task}
 	for n := 0; n < recordsPerTurn && len(e.due) > 0; n++ {
-		c := e.due[0]
-		if e.due = e.due[1:]; c.Expire(&e.txn, &r) {
+		if !e.hasRoom(now) {
+			return
+		}
+		c, u := e.due[0], unsavedExpiry{until: now.Add(windowTime)}
+		var more bool
+		u.bytes, more = c.Expire(&e.txn, &r, &u.Gate)
+		if e.due = e.due[1:]; more {
 			e.due = append(e.due, c)
+		}
+		if u.bytes > 0 {
+			e.unsaved, e.unsavedBytes = append(e.unsaved, u), e.unsavedBytes+u.bytes
 		}
 	}
 	if len(e.due) > 0 {
 		e.task.Post()
 	}
+}
+
+// hasRoom reports whether more may be logged. If not, the task runs again when that may have changed.
+func (e *expirer) hasRoom(now host.Instant) bool {
+	for e.unsavedBytes >= windowBytes/len(e.node.workers) {
+		u := &e.unsaved[0]
+		if now < u.until && u.Poll(e.task, now).Outcome == partition.Wait {
+			e.task.RunBy(u.until)
+			return false
+		}
+		e.unsaved, e.unsavedBytes = e.unsaved[1:], e.unsavedBytes-u.bytes
+	}
+	return true
 }

@@ -17,6 +17,8 @@ var errMissingSnapshot = fmt.Errorf("%w: the snapshot is missing", blockfile.Err
 type files struct {
 	base        history.Base // of the snapshot on disk
 	replayBytes int64        // of the records after it
+	// snapshotBytes is the size that the snapshot's keys had in memory, which is about the file's.
+	snapshotBytes int64
 	// damaged is base.Damaged, until the copy is a member again.
 	damaged bool
 	// hasHistory says that the copy wants no older history than it has.

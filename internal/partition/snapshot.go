@@ -18,8 +18,8 @@ var (
 
 // Need is how much a copy would gain from a snapshot.
 type Need struct {
-	ReplayBytes, DataBytes int64
-	Urgent                 bool
+	ReplayBytes, DataBytes, SnapshotBytes int64
+	Urgent                                bool
 }
 
 // SnapshotNeed returns the copy's Need.
@@ -29,7 +29,7 @@ func (c *Copy) SnapshotNeed() Need {
 	if c.data == nil || c.loan != nil {
 		return Need{}
 	}
-	return Need{ReplayBytes: c.files.replayBytes, DataBytes: c.data.Bytes(), Urgent: c.files.rewrite}
+	return Need{ReplayBytes: c.files.replayBytes, DataBytes: c.data.Bytes(), SnapshotBytes: c.files.snapshotBytes, Urgent: c.files.rewrite}
 }
 
 // Snapshotting is a snapshot being taken, a little at a time, while the copy works.
@@ -38,6 +38,7 @@ type Snapshotting struct {
 	base        history.Base
 	keys        *store.Snapshot
 	replayBytes int64
+	dataBytes   int64
 	spoiled     bool
 	renaming    bool
 }
@@ -53,6 +54,7 @@ func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 		return nil, ErrSpoiled // its tail may never be saved
 	}
 	s := &Snapshotting{copy: c, base: c.currentBase(), keys: c.keys().Snapshot(), replayBytes: c.files.replayBytes}
+	s.dataBytes = c.data.Bytes()
 	c.files.snapshotting = s
 	return s, nil
 }
@@ -114,7 +116,7 @@ func (s *Snapshotting) Close(installed bool) error {
 		f.snapshotting = nil
 	}
 	if installed {
-		f.base, f.replayBytes = s.base, f.replayBytes-s.replayBytes
+		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.dataBytes
 		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
 		if n := slices.IndexFunc(c.log.pieces, func(p history.Piece) bool { return p.Last >= f.unreadable }); !f.rewrite && f.unreadable != 0 {
 			if n >= 0 && c.log.pieces[n].First <= f.unreadable && c.log.pieces[n].Last <= s.base.Index {
@@ -224,5 +226,5 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	}
 	c.log.reset(base)
 	c.data, c.applied, c.undo = keys, base.Index, false
-	c.consumers, c.files = consumers{saved: base.Consumers}, files{base: *base, damaged: base.Damaged}
+	c.consumers, c.files = consumers{saved: base.Consumers}, files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged}
 }

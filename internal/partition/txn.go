@@ -187,14 +187,22 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	return nil
 }
 
-// Expire logs the expiry of some keys that are due, and reports whether more are.
-func (c *Copy) Expire(t *Txn, r *Request) (more bool) {
+// Expire logs the expiry of some keys that are due, and reports whether more are. If it logs
+// any bytes, g opens when they are saved.
+func (c *Copy) Expire(t *Txn, r *Request, g *Gate) (bytes int, more bool) {
 	const keysPerRecord = 128
 	if c.Begin(t, AnySlot, true, r).Outcome != Go {
-		return false
+		return 0, false
 	}
 	more = t.Tx.ExpireDue(keysPerRecord)
-	return t.Commit(false, new(Gate)) == nil && more
+	changes, _ := t.Tx.Changes()
+	if t.Commit(false, g) != nil {
+		return 0, false
+	}
+	if g.Wrote() {
+		bytes = len(changes)
+	}
+	return bytes, more
 }
 
 // Parking reports whether commands may be waiting here to be told of a new active.

@@ -12,6 +12,7 @@ func pidPath(dir string) string { return filepath.Join(dir, "pid") }
 
 func writePid(dir string) error {
 	path := pidPath(dir)
+	_ = os.Remove(path) // on a full disk this makes the room, or at least leaves no stale id
 	if err := os.WriteFile(path+".new", fmt.Appendln(nil, os.Getpid()), 0o600); err != nil {
 		return err
 	}

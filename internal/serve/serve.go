@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"example.com/baton/internal/agent"
@@ -45,6 +46,7 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	}
 	s.size(&p.config, m)
 	s.tuneRuntime(&p.config, m)
+	go returnGarbage(ctx)
 
 	clients, err := system.Listen(p.clients.listen.String(), p.clientTLS)
 	if err != nil {
@@ -66,7 +68,9 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	if err := memory.Save(); err != nil {
 		return fmt.Errorf("remember the settings: %w", err)
 	}
-	if err := writePid(dir); err != nil {
+	if err := writePid(dir); errors.Is(err, syscall.ENOSPC) {
+		p.config.Log.Warn("cannot write the pid file", "error", err)
+	} else if err != nil {
 		return err
 	}
 	defer os.Remove(pidPath(dir))

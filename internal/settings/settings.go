@@ -12,6 +12,7 @@
 package settings
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -247,8 +248,12 @@ func (m *Memory) Save() error {
 	return WriteFile(filepath.Join(m.dir, MemoryFile), append(text, '\n'))
 }
 
-// WriteFile replaces a private file in one step that survives a power cut.
+// WriteFile replaces a private file in one step that survives a power cut. If the content is
+// the same it writes nothing, so that a node can restart on a full disk.
 func WriteFile(path string, content []byte) error {
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, content) {
+		return os.Chmod(path, 0o600)
+	}
 	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
