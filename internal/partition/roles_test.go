@@ -152,6 +152,7 @@ func TestActivePausedPastItsLeaseAnswersNothing(t *testing.T) {
 	r, w := a.read(), a.write()
 	k.exchange(a, b, c)
 	k.wait(partition.ParkTime)
+	a.tick()
 	want(t, "the read", r.outcome(), partition.Down)
 	want(t, "the write", w.outcome(), partition.Unknown)
 	s.drain()
