@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/baton/internal/history"
@@ -19,7 +20,7 @@ const (
 	maxBatchBytes     = 4 << 20
 	// streamBudgetBytes is shared by all batches in flight. As it fills, batches shrink to
 	// what any connection may hold, so stalled consumers slow the others but never stop them.
-	streamBudgetBytes = 64 << 20
+	streamBudgetBytes = 32 << 20
 	// inlineBytes is how much a worker encodes itself. A consumer that is further behind is served by another thread.
 	inlineBytes = 128 << 10
 	// linger is the least time between batches for a consumer that is keeping up.
@@ -42,7 +43,10 @@ type reader struct {
 	limit     int
 	repliedAt host.Instant
 	snapshots int // open files
+	lentBytes int // of the buffer that another thread is filling, which counts against the budget already
 }
+
+var scratches = sync.Pool{New: func() any { return new([history.PieceBytes]byte) }}
 
 // feed is one stream and its position.
 type feed struct {
@@ -57,6 +61,7 @@ type feed struct {
 	next   record.Index
 	// prefetched is the last record that the disk has been asked for, or 1 for a snapshot's start.
 	prefetched record.Index
+	inMemory   bool // its last extent was
 
 	rollback     partition.Reason // still to be told
 	wantSnapshot bool
@@ -155,14 +160,19 @@ func (s *session) poll() bool {
 	switch {
 	case len(r.queue) > 0 && b.size() < limit:
 		rest := batch{limit: limit, events: b.events}
-		begun := slices.Clone(s.out.Buf[b.start:])
-		s.out.Buf = s.out.Buf[:b.start]
+		begun := s.out.Buf // the last batch's buffer serves again, unless replies wait in it
+		if s.out.Buf = nil; b.start > 0 {
+			s.out.Buf, begun = begun[:b.start], slices.Clone(begun[b.start:])
+		}
+		r.lentBytes = max(cap(begun), limit+limit/8)
 		s.offload(s.backfills.run, func(out *resp.Writer) func() {
-			out.Buf, rest.out = append(make([]byte, 0, limit+limit/8), begun...), out
+			scratch := scratches.Get().(*[history.PieceBytes]byte)
+			defer scratches.Put(scratch)
+			out.Buf, rest.out, rest.scratch = slices.Grow(begun, max(0, limit+limit/8-len(begun))), out, scratch[:]
 			r.prefetch()
 			r.gather(&rest, true)
 			out.InsertArray(0, rest.events)
-			return nil
+			return func() { r.lentBytes = 0 }
 		})
 	case b.events == 0 && !hurry:
 		s.task.RunBy(r.until)
@@ -186,6 +196,9 @@ func (r *reader) prefetch() {
 				history.PrefetchSnapshot(r.disk, f.Partition(), snapshotBytes)
 				f.prefetched = 1
 			}
+			continue
+		}
+		if f.inMemory {
 			continue
 		}
 		pieces = f.Upcoming(pieces[:0], f.next, prefetchBytes/len(r.queue))
@@ -244,7 +257,7 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 	if e, more, f.ended = f.Read(f.next, b.limit-b.size()); e.Empty() {
 		return false, false
 	}
-	if e.OnDisk() {
+	if f.inMemory = !e.OnDisk(); !f.inMemory {
 		if !mayBlock {
 			return true, true
 		}
@@ -255,7 +268,7 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 				f.ended = partition.ReadFailed
 			}
 		}
-		if b.scratch = e.Run; f.ended != "" {
+		if f.ended != "" {
 			return false, false
 		}
 	}

@@ -250,7 +250,7 @@ func (s *session) tidy(now host.Instant) {
 	}
 	charge := [2]int64{int64(max(0, s.socket.InputBytes()-8*smallBytes) + s.multi.bytes), 0}
 	if large := int64(max(0, cap(s.out.Buf)-smallBytes)); s.reader != nil {
-		charge[1] = large
+		charge[1] = large + int64(s.reader.lentBytes)
 	} else {
 		charge[0] += large
 	}
