@@ -7,3 +7,4 @@
 | A million keys that expired together filled the journal and the links, and held writes for 350 ms | `benchmarks/longlived expiry` | the same, and `TestMassExpiryLeavesWritesRunning` |
 | A disk could fill with no room left for the snapshots that a trim needs, deletes never freed any, and a node could not restart on it | reading the keeper | `TestFullDisk` |
 | An idle node kept the heap of its last burst: 489 resident bytes a key | `benchmarks/longlived memory` | `TestResidentBytesPerKey` |
+| Batches were charged to the stream budget only once built, so 100 stalled consumers cost 189 MB | `benchmarks/longlived stalled` | `TestStalledConsumersHurtNobody` |
