@@ -35,6 +35,7 @@ func build(name string, race bool, tags string) (string, error) {
 	path := filepath.Join(strings.TrimSpace(string(root)), "bin", name)
 	aside := fmt.Sprintf("%s.%d", path, os.Getpid())
 	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-tags="+tags, "-buildvcs=false", "-o", aside, module+"/cmd/baton")
+	cmd.Dir = strings.TrimSpace(string(root)) // the caller may be in another module
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build baton: %w\n%s", err, out)
 	}
