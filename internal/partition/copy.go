@@ -42,6 +42,8 @@ type Env struct {
 	Log            *slog.Logger
 	// Attention is posted when a copy wants Tick before its time.
 	Attention loop.Waker
+	// Go runs long work on another thread. If it is nil, large records are applied in place.
+	Go func(func())
 
 	tailBytes atomic.Int64
 }
@@ -261,13 +263,48 @@ func (c *Copy) apply() {
 	}
 	data.Release(c.log.saved)
 	for c.applied < c.log.saved {
-		for r := range c.log.read(c.applied+1, c.log.saved, maxChunkBytes).Run.All() {
-			if c.applied++; r.Kind() != record.KindChanges {
-				continue
-			}
-			if err := data.Apply(r.Body()); err != nil {
-				panic(c.broken("record %d passed its checksum but cannot be applied: %v", c.applied, err))
-			}
+		e := c.log.read(c.applied+1, c.log.saved, maxChunkBytes)
+		if len(e.Run) > maxChunkBytes && c.env.Go != nil && (c.lead != nil || c.follow != nil) {
+			c.loan = &Txn{copy: c}
+			c.wake(&largeRecord{c.loan, e.Run})
+			return
+		}
+		c.finishApplying(e.Last, applyRun(data, e.Run))
+	}
+}
+
+func applyRun(data *store.Store, run record.Run) error {
+	for r := range run.All() {
+		if r.Kind() != record.KindChanges {
+			continue
+		}
+		if err := data.Apply(r.Body()); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+func (c *Copy) finishApplying(last record.Index, err error) {
+	if err != nil {
+		panic(c.broken("records %d to %d passed their checksums but cannot be applied: %v", c.applied+1, last, err))
+	}
+	c.applied = last
+}
+
+// largeRecord is applied on its own thread, with the keys on loan. One that changes a million
+// members would hold the lock past the failure timeout, and heartbeats need that lock.
+type largeRecord struct {
+	loan *Txn
+	run  record.Run
+}
+
+func (r *largeRecord) Post() {
+	c := r.loan.copy
+	c.env.Go(func() {
+		err := applyRun(c.data, r.run)
+		c.lock()
+		c.finishApplying(c.applied+1, err)
+		r.loan.end()
+	})
 }

@@ -244,8 +244,11 @@ func (c *Copy) handOver(t *Tick, d *Duties) {
 		if !ok || t.HandOvers == 0 || !c.serving() || f == nil || l.leaseUntil <= t.Now || len(l.required) != len(l.entry.Set)-1 {
 			return
 		}
-		if self := t.Map.Node(c.env.Self.Node); !self.Stopping && (!f.hasHistory || c.loan != nil) {
+		if self := t.Map.Node(c.env.Self.Node); !self.Stopping && !f.hasHistory {
 			return
+		}
+		if c.loan != nil {
+			c.loan.cancelled.Store(true)
 		}
 		t.HandOvers--
 		l.successor, d.HandOvers = to, append(d.HandOvers, Proposal{Partition: c.id, Epoch: c.seal, Successor: to})

@@ -116,7 +116,7 @@ func (t *Txn) Detach() {
 	t.copy.unlock()
 }
 
-// Cancelled reports that a detached Txn cannot commit, since the epoch has changed.
+// Cancelled reports that a detached Txn cannot commit, since its epoch has ended or is being handed over.
 func (t *Txn) Cancelled() bool { return t.cancelled.Load() }
 
 func (t *Txn) relock(detached bool) {
@@ -141,9 +141,18 @@ func (t *Txn) end() {
 
 // Abort undoes t.
 func (t *Txn) Abort(detached bool) {
-	t.relock(detached)
 	t.Tx.Abort()
+	t.relock(detached)
 	t.end()
+}
+
+// undo aborts t's Tx. A detached one may be long, so the lock is let go meanwhile.
+func (t *Txn) undo(detached bool) {
+	if detached {
+		t.copy.unlock()
+	}
+	t.Tx.Abort()
+	t.relock(detached)
 }
 
 // Commit logs t's changes, if any, and sets g to what its reply must wait for.
@@ -156,10 +165,10 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	t.buf, count = t.Tx.Changes()
 	switch {
 	case c.lead != l || l.successor != partmap.Member{}:
-		t.Tx.Abort()
+		t.undo(detached)
 		return ErrEpochChanged
 	case len(t.buf) > record.MaxBytes:
-		t.Tx.Abort()
+		t.undo(detached)
 		return ErrTooLarge
 	case count == 0:
 		t.Tx.Abort()
