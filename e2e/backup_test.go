@@ -1,0 +1,257 @@
+package e2e_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/backup"
+	"example.com/baton/internal/client"
+	"example.com/baton/internal/testcluster"
+)
+
+// succeeds returns a check for a call's error, as in succeeds(f())(t), which passes its result on.
+func succeeds[T any](result T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		noError(t, err)
+		return result
+	}
+}
+
+func noError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func saying(t testing.TB, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want an error with %q", err, want)
+	}
+}
+
+func soon(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("still waiting for %s", what)
+		}
+	}
+}
+
+func appOf(t testing.TB, c *testcluster.Cluster) *redis.ClusterClient {
+	app := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs(), ReadTimeout: 20 * time.Second})
+	t.Cleanup(func() { _ = app.Close() })
+	return app
+}
+
+// printedLine is a line of `baton follow --json`, or of the indexer's dump.
+type printedLine struct {
+	Type, Op, Key, Reason string
+	Partition             int
+	Seq                   uint64
+	Value                 any
+}
+
+func printedLines(t testing.TB, text string) (lines []printedLine) {
+	for line := range strings.Lines(text) {
+		lines = append(lines, printedLine{})
+		noError(t, json.Unmarshal([]byte(line), &lines[len(lines)-1]))
+	}
+	return lines
+}
+
+// churnSeats holds and frees seats, two in each transaction, until stop is called.
+func churnSeats(t *testing.T, app *redis.ClusterClient) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	for range 4 {
+		writers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				row := rand.IntN(1000)
+				_, _ = app.TxPipelined(ctx, func(tx redis.Pipeliner) error { // the stream shows which took effect
+					tx.Set(ctx, fmt.Sprintf("seat:{%d}:%d", row, rand.IntN(3)), rand.Int(), 0)
+					return tx.Del(ctx, fmt.Sprintf("seat:{%d}:%d", row, rand.IntN(6))).Err()
+				})
+			}
+		})
+	}
+	stop = func() { cancel(); writers.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestBackupUnderLoadRestoresAndRollsConsumersBack(t *testing.T) {
+	ctx, work := t.Context(), t.TempDir()
+	dir, positions, indexer := filepath.Join(work, "backup"), filepath.Join(work, "positions"), filepath.Join(work, "indexer")
+	if out, err := exec.Command("go", "build", "-C", "../examples", "-o", indexer, "./indexer").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	index := func(c *testcluster.Cluster) map[string]any {
+		cmd := exec.CommandContext(ctx, indexer, "--dump", "--dir", filepath.Join(work, "index"), "--addr", strings.Join(c.Addrs(), ","))
+		keys := map[string]any{}
+		for _, line := range printedLines(t, string(succeeds(cmd.Output())(t))) {
+			keys[line.Key] = line.Value
+		}
+		return keys
+	}
+	follow := func(c *testcluster.Cluster) []printedLine {
+		return printedLines(t, succeeds(c.RunCLI(ctx, "follow", "--until", "now", "--json", "--position-file", positions))(t))
+	}
+
+	old := testcluster.New(t, testcluster.Options{Partitions: 128})
+	app := appOf(t, old)
+	noError(t, app.HSet(ctx, "cart", "seat", "12A").Err())
+	noError(t, app.RPush(ctx, "queue", "ann", "bo").Err())
+	stop := churnSeats(t, app)
+	time.Sleep(time.Second)
+	before := succeeds(old.Status(ctx))(t)
+
+	// One node freezes during the backup, and the data then changes in later epochs too.
+	taken := make(chan error)
+	go func() { _, err := old.RunCLI(ctx, "backup", dir, "--parallel", "1"); taken <- err }()
+	soon(t, "the backup to begin", func() bool { files, _ := os.ReadDir(dir); return len(files) > 2 })
+	old.Node(1).Freeze()
+	noError(t, <-taken)
+	old.Node(1).Thaw()
+	noError(t, old.WaitSettled(ctx))
+	time.Sleep(500 * time.Millisecond)
+	stop()
+	noError(t, app.HSet(ctx, "cart", "seat", "too late").Err())
+	noError(t, app.Del(ctx, "queue").Err())
+
+	// Replaying the old cluster's changes up to each snapshot says what the backup must hold.
+	manifest := succeeds(backup.ReadManifest(dir))(t)
+	want, ahead, moved := map[string]any{}, map[int]uint64{}, false
+	for p, file := range manifest.Files {
+		if moved = moved || uint32(file.Epoch) > before.Partitions[p].Epoch; uint64(file.Seq) < before.Partitions[p].Seq {
+			t.Errorf("partition %d was backed up at %d, but had reached %d before", p, file.Seq, before.Partitions[p].Seq)
+		}
+	}
+	for _, line := range follow(old) {
+		switch at := uint64(manifest.Files[line.Partition].Seq); {
+		case line.Type != "change":
+		case line.Seq > at:
+			ahead[line.Partition] = at
+		case line.Op == "delete":
+			delete(want, line.Key)
+		default:
+			want[line.Key] = line.Value
+		}
+	}
+	if !moved || len(ahead) < 64 || reflect.DeepEqual(index(old), want) {
+		t.Fatalf("the test needs a role change during the backup (%t), and consumers ahead of it (on %d partitions)", moved, len(ahead))
+	}
+	noError(t, old.Close())
+
+	restored := testcluster.New(t, testcluster.Options{Nodes: 3, NoInit: true})
+	t.Log(succeeds(restored.RunCLI(ctx, "restore", dir))(t))
+	rollbacks := map[int]uint64{}
+	for _, line := range follow(restored) {
+		if rollbacks[line.Partition] = line.Seq; line.Type != "rollback" || line.Reason != "diverged" {
+			t.Errorf("want only rollbacks, got %+v", line)
+		}
+	}
+	if !maps.Equal(rollbacks, ahead) {
+		t.Errorf("rolled back to %v, want %v", rollbacks, ahead)
+	}
+	if got := index(restored); !reflect.DeepEqual(got, want) || int64(len(want)) != manifest.Total().Keys {
+		t.Errorf("the index has %d keys and the backup %d; they should equal the %d replayed", len(got), manifest.Total().Keys, len(want))
+	}
+	app = appOf(t, restored)
+	for key, value := range want {
+		if got := app.Get(ctx, key).Val(); strings.HasPrefix(key, "seat:") && got != value {
+			t.Fatalf("%s is %q, want %q", key, got, value)
+		}
+	}
+	noError(t, app.Set(ctx, "after", "restore", 0).Err())
+	if lines := follow(restored); len(lines) != 1 || lines[0].Seq != uint64(manifest.Files[lines[0].Partition].Seq)+1 {
+		t.Errorf("the next change should follow the backup's last: %+v", lines)
+	}
+	if s := succeeds(restored.Status(ctx))(t); s.History != before.History || s.Cluster == before.Cluster {
+		t.Errorf("want the same history in a new cluster, got %s in %s", s.History, s.Cluster)
+	}
+}
+
+func TestRestoreRefusesDamageAndCarriesOnAfterFailures(t *testing.T) {
+	ctx, dir, other := t.Context(), filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	old := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 256})
+	app, want := appOf(t, old), map[string]string{"largest": strings.Repeat("x", 16<<20)}
+	for i := range 2000 {
+		want[fmt.Sprint("key", i)] = fmt.Sprint(i)
+	}
+	for key, value := range want {
+		noError(t, app.Set(ctx, key, value, time.Hour).Err())
+	}
+	succeeds(old.RunCLI(ctx, "backup", dir))(t)
+	succeeds(old.RunCLI(ctx, "backup", other))(t)
+	assertPrivate(t, dir)
+	refused := func(c *testcluster.Cluster, why string, args ...string) {
+		t.Helper()
+		_, err := c.RunCLI(ctx, args...)
+		saying(t, err, why)
+	}
+	refused(old, "not empty", "backup", dir)
+	refused(old, "not made from this backup", "restore", dir)
+	noError(t, old.Close())
+
+	c := testcluster.New(t, testcluster.Options{NoInit: true})
+	path := filepath.Join(dir, "partition-00200")
+	good := succeeds(os.ReadFile(path))(t)
+	noError(t, os.WriteFile(path, good[:len(good)-1], 0o600))
+	refused(c, path, "backup", dir, "--verify")
+	refused(c, path, "restore", dir)
+	if n := succeeds(c.Client().At(c.Node(0).Addr).Node(ctx))(t); n.Cluster != "" {
+		t.Fatal("a damaged backup was made into a cluster")
+	}
+	noError(t, os.WriteFile(path, good, 0o600))
+	succeeds(c.RunCLI(ctx, "backup", dir, "--verify"))(t)
+
+	first := c.Command(ctx, "restore", dir, "--parallel", "1")
+	noError(t, first.Start())
+	soon(t, "a partition to be loaded", func() bool { files, _ := filepath.Glob(c.Node(2).Dir + "/snapshot-?????"); return len(files) > 4 })
+	noError(t, first.Process.Kill())
+	noError(t, c.Node(2).Wipe())
+	saying(t, first.Wait(), "killed")
+	noError(t, c.Wait(ctx, func(s *admin.Status) bool { return client.Count(s).Up == 3 }))
+	if n := client.Count(succeeds(c.Status(ctx))(t)).Serving; n == 256 {
+		t.Fatal("the restore ended before it was interrupted")
+	}
+	noError(t, c.Node(2).Restart(ctx))
+	refused(c, "not made from this backup", "restore", other)
+	succeeds(c.RunCLI(ctx, "restore", dir))(t)
+
+	// What was restored is on disk, and running it once more undoes nothing.
+	app, want["key0"] = appOf(t, c), "changed"
+	noError(t, app.Set(ctx, "key0", "changed", redis.KeepTTL).Err())
+	succeeds(c.RunCLI(ctx, "restore", dir))(t)
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	for _, n := range c.Nodes() {
+		noError(t, n.Restart(ctx))
+	}
+	noError(t, c.WaitSettled(ctx))
+	app = appOf(t, c)
+	for key, value := range want {
+		if got, ttl := app.Get(ctx, key).Val(), app.TTL(ctx, key).Val(); got != value || ttl < time.Minute {
+			t.Fatalf("%s is %.20q for %s, want %.20q", key, got, ttl, value)
+		}
+	}
+}
