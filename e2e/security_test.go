@@ -71,13 +71,13 @@ func (c *securedCluster) get(t *testing.T, path, user, password string) (status 
 	return response.StatusCode, string(succeeds(io.ReadAll(response.Body))(t))
 }
 
-// wire is a client connection without a client's manners.
-type wire struct {
+// rawConn is a client connection without a client's manners.
+type rawConn struct {
 	net.Conn
 	replies *bufio.Reader
 }
 
-func dialWire(t *testing.T, addr string, config *tls.Config) wire {
+func dialRaw(t *testing.T, addr string, config *tls.Config) rawConn {
 	conn := succeeds(net.Dial("tcp", addr))(t)
 	if config != nil {
 		config = config.Clone()
@@ -86,11 +86,11 @@ func dialWire(t *testing.T, addr string, config *tls.Config) wire {
 	}
 	t.Cleanup(func() { _ = conn.Close() })
 	noError(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
-	return wire{conn, bufio.NewReader(conn)}
+	return rawConn{conn, bufio.NewReader(conn)}
 }
 
 // ask returns the first line of the reply, or "closed".
-func (w wire) ask(request string) string {
+func (w rawConn) ask(request string) string {
 	_, _ = io.WriteString(w, request+"\r\n") // a refusal may come before all is sent
 	line, err := w.replies.ReadString('\n')
 	if os.IsTimeout(err) {
@@ -101,7 +101,7 @@ func (w wire) ask(request string) string {
 	return strings.TrimSpace(line)
 }
 
-func (w wire) expect(t *testing.T, request, prefix string) {
+func (w rawConn) expect(t *testing.T, request, prefix string) {
 	t.Helper()
 	if got := w.ask(request); !strings.HasPrefix(got, prefix) {
 		t.Errorf("%.60q was answered %.200q, want %q", request, got, prefix)
@@ -153,7 +153,7 @@ func TestSecuredCluster(t *testing.T) {
 
 func (c *securedCluster) testClientPort(t *testing.T) {
 	addr := c.Node(0).Addr
-	w := dialWire(t, addr, c.tls)
+	w := dialRaw(t, addr, c.tls)
 	for _, request := range []string{"PING", "GET k", "CLUSTER SLOTS", "INFO", "CHANGES.INFO", "BATON ADMIN {}", "BATON BACKUP 0 START", "HELLO 3", "MULTI"} {
 		w.expect(t, request, "-NOAUTH")
 	}
@@ -165,8 +165,8 @@ func (c *securedCluster) testClientPort(t *testing.T) {
 	w.expect(t, "PING", "+PONG")
 	w.expect(t, "RESET", "+RESET")
 	w.expect(t, "PING", "-NOAUTH")
-	dialWire(t, addr, nil).expect(t, "AUTH data hush-data", "closed")
-	dialWire(t, addr, succeeds(auth.ClientTLS(authtest.New(t).CAFile))(t)).expect(t, "AUTH data hush-data", "closed")
+	dialRaw(t, addr, nil).expect(t, "AUTH data hush-data", "closed")
+	dialRaw(t, addr, succeeds(auth.ClientTLS(authtest.New(t).CAFile))(t)).expect(t, "AUTH data hush-data", "closed")
 }
 
 func (c *securedCluster) testRights(t *testing.T) {
@@ -203,7 +203,7 @@ func (c *securedCluster) testPeerPort(t *testing.T) {
 	serveUntil(t, "wrong cluster secret", nil, ours...)
 	serveUntil(t, "cannot join yet", secret, join...)
 	serveUntil(t, "tls: ", secret, slices.Concat(join, tlsFlagsOf(stranger), []string{"--tls-ca", c.authority.CAFile})...)
-	_, err := dialWire(t, c.Node(0).PeerAddr, c.tls).Read(make([]byte, 1))
+	_, err := dialRaw(t, c.Node(0).PeerAddr, c.tls).Read(make([]byte, 1))
 	saying(t, err, "certificate required")
 	if s := succeeds(c.Status(t.Context()))(t); len(s.Nodes) != 3 {
 		t.Errorf("a stranger has joined: %+v", s.Nodes)
@@ -223,13 +223,13 @@ func (c *securedCluster) testHTTPPort(t *testing.T) {
 			}
 		}
 	}
-	dialWire(t, c.Node(0).HTTPAddr, nil).expect(t, "GET /healthz HTTP/1.0\r\n", "HTTP/1.0 400")
+	dialRaw(t, c.Node(0).HTTPAddr, nil).expect(t, "GET /healthz HTTP/1.0\r\n", "HTTP/1.0 400")
 }
 
 func (c *securedCluster) testGuessing(t *testing.T) {
 	for port, slowed := range map[string]func(password string) bool{
 		"client": func(password string) bool {
-			return strings.Contains(dialWire(t, c.Node(0).Addr, c.tls).ask("AUTH streams "+password), "too many wrong passwords")
+			return strings.Contains(dialRaw(t, c.Node(0).Addr, c.tls).ask("AUTH streams "+password), "too many wrong passwords")
 		},
 		"HTTP": func(password string) bool {
 			status, _ := c.get(t, "/metrics", "streams", password)
@@ -246,11 +246,11 @@ func (c *securedCluster) testGuessing(t *testing.T) {
 			t.Errorf("the %s port judged %d guesses, want up to %d", port, judged, most)
 		}
 	}
-	dialWire(t, c.Node(0).Addr, c.tls).expect(t, "AUTH data hush-data", "+OK")
+	dialRaw(t, c.Node(0).Addr, c.tls).expect(t, "AUTH data hush-data", "+OK")
 }
 
 func (c *securedCluster) testRenewal(t *testing.T) {
-	open := dialWire(t, c.Node(0).Addr, c.tls)
+	open := dialRaw(t, c.Node(0).Addr, c.tls)
 	open.expect(t, "AUTH data hush-data", "+OK")
 	c.authority.Issue("renewed")
 	for _, addr := range []string{c.Node(0).Addr, c.Node(0).PeerAddr, c.Node(0).HTTPAddr} {
@@ -328,18 +328,18 @@ func TestAConnectionCostsLittleUntilItAuthenticates(t *testing.T) {
 		Nodes: 1, Partitions: 1, Env: []string{"BATON_PASSWORD=hush-default"}, Login: client.Options{Password: "hush-default"},
 	})
 	n, began := c.Node(0), time.Now()
-	before, restless := residentMiB(t, n, "VmRSS"), dialWire(t, n.Addr, nil)
-	dialWire(t, n.Addr, nil).expect(t, "*11", "-ERR Protocol error")
-	dialWire(t, n.Addr, nil).expect(t, "*2\r\n$4\r\nAUTH\r\n$16385", "-ERR Protocol error")
-	chatty := dialWire(t, n.Addr, nil)
+	before, restless := residentMiB(t, n, "VmRSS"), dialRaw(t, n.Addr, nil)
+	dialRaw(t, n.Addr, nil).expect(t, "*11", "-ERR Protocol error")
+	dialRaw(t, n.Addr, nil).expect(t, "*2\r\n$4\r\nAUTH\r\n$16385", "-ERR Protocol error")
+	chatty := dialRaw(t, n.Addr, nil)
 	chatty.expect(t, strings.Repeat("\r\n", 17<<10)+"AUTH hush-default", "-NOAUTH")
 
-	var waiting []wire
+	var waiting []rawConn
 	for range 500 {
-		waiting = append(waiting, dialWire(t, n.Addr, nil))
+		waiting = append(waiting, dialRaw(t, n.Addr, nil))
 		waiting[len(waiting)-1].expect(t, "PING\r\n*2\r\n$4\r\nAUTH\r\n$16384\r\n"+strings.Repeat("x", 16000), "-NOAUTH")
 	}
-	dialWire(t, n.Addr, nil).expect(t, "AUTH hush-default", "+OK")
+	dialRaw(t, n.Addr, nil).expect(t, "AUTH hush-default", "+OK")
 	for restless.ask("RESET") == "+RESET" {
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -387,7 +387,7 @@ func TestLimitsRefuseAtOnceAndCostLittleMemory(t *testing.T) {
 		"prefixes":      {"CHANGES.OPEN 0 NOW " + strings.Join(many(65, "PREFIX %d"), " "), "-ERR"},
 		"consumer name": {"CHANGES.CLAIM 0 " + strings.Repeat("n", 129), "-ERR"},
 	} {
-		w, began := dialWire(t, n.Addr, nil), time.Now()
+		w, began := dialRaw(t, n.Addr, nil), time.Now()
 		if got := w.ask(test[0]); !strings.HasPrefix(got, test[1]) || time.Since(began) > 5*time.Second {
 			t.Errorf("past the limit on %s: %.200q after %s", limit, got, time.Since(began))
 		}
@@ -395,7 +395,7 @@ func TestLimitsRefuseAtOnceAndCostLittleMemory(t *testing.T) {
 	}
 
 	// until repeats a request for as long as it is accepted.
-	until := func(most int, refusal string, w wire, next func(i int) string) {
+	until := func(most int, refusal string, w rawConn, next func(i int) string) {
 		t.Helper()
 		for i := range most + 1 {
 			if got := w.ask(next(i)); !strings.HasPrefix(got, "+") {
@@ -407,7 +407,7 @@ func TestLimitsRefuseAtOnceAndCostLittleMemory(t *testing.T) {
 		}
 		t.Errorf("no %s after %d requests", refusal, most)
 	}
-	value, w := strings.Repeat("v", 1<<20), dialWire(t, n.Addr, nil)
+	value, w := strings.Repeat("v", 1<<20), dialRaw(t, n.Addr, nil)
 	w.expect(t, "MULTI", "+OK")
 	until(64, "-ERR", w, func(int) string { return request("SET", "k", value) })
 	w.expect(t, "EXEC", "-EXECABORT")
@@ -415,10 +415,10 @@ func TestLimitsRefuseAtOnceAndCostLittleMemory(t *testing.T) {
 	w.expect(t, "DEL 0", ":1")
 
 	// A client that asks for 4 GiB and reads none of it is made to wait.
-	succeeds(io.WriteString(dialWire(t, n.Addr, nil), strings.Repeat("GET 1\r\n", 4096)))(t)
+	succeeds(io.WriteString(dialRaw(t, n.Addr, nil), strings.Repeat("GET 1\r\n", 4096)))(t)
 	last := ""
 	for i := 0; i <= 40 && !strings.HasPrefix(last, "-"); i++ {
-		last = cmp.Or(dialWire(t, n.Addr, nil).ask("PING"), last)
+		last = cmp.Or(dialRaw(t, n.Addr, nil).ask("PING"), last)
 	}
 	if last != "-ERR max number of clients reached" {
 		t.Errorf("the 41st connection got %q", last)
