@@ -6,7 +6,8 @@ const (
 	firstReadBytes = 1 << 10
 	// keptReadBytes is as far as the input buffer grows for traffic alone. It
 	// grows further only to hold one large message, and shrinks afterwards.
-	keptReadBytes = 256 << 10
+	keptReadBytes   = 256 << 10
+	aheadBlockBytes = 64 << 10
 )
 
 // Socket is a connection on a loop, with its input buffer.
@@ -19,6 +20,10 @@ type Socket struct {
 	filled   bool // the last read filled the buffer
 	in       []byte
 	taken    int
+
+	// ahead is what ReadAhead has read and Fill has yet to deliver, and aheadErr what followed it.
+	ahead    [][]byte
+	aheadErr error
 }
 
 // Attach takes c over, and runs the task whenever c changes.
@@ -41,17 +46,47 @@ func (t *Task) Attach(c host.Conn) (*Socket, error) {
 // Fill reads once, which may move Input, and reports whether anything came. If
 // more is waiting it posts the task, so that one busy socket starves no other.
 func (s *Socket) Fill() (got bool, err error) {
-	if !s.readable {
-		return false, nil
+	if !s.Unread() {
+		return false, s.aheadErr
 	}
 	s.makeRoom()
 	room := s.in[len(s.in):cap(s.in)]
-	n, more, err := s.socket.Read(room)
-	s.in, s.readable, s.filled = s.in[:len(s.in)+n], more, n == len(room)
-	if more && err == nil {
+	var n int
+	if len(s.ahead) == 0 {
+		n, err = s.read(room)
+	} else {
+		n = copy(room, s.ahead[0])
+		if s.ahead[0] = s.ahead[0][n:]; len(s.ahead[0]) == 0 {
+			s.ahead[0], s.ahead = nil, s.ahead[1:]
+		}
 		s.task.Post()
 	}
+	s.in, s.filled = s.in[:len(s.in)+n], n == len(room)
 	return n > 0, err
+}
+
+func (s *Socket) read(p []byte) (n int, err error) {
+	if n, s.readable, err = s.socket.Read(p); s.readable && err == nil {
+		s.task.Post()
+	}
+	return n, err
+}
+
+// Unread reports whether Fill may have more to add to Input.
+func (s *Socket) Unread() bool { return len(s.ahead) > 0 || s.readable && s.aheadErr == nil }
+
+// ReadAhead reads once, for a later Fill, and leaves Input alone. It keeps what it reads in
+// blocks, since growing one large buffer would stop the thread for long.
+func (s *Socket) ReadAhead() {
+	if !s.readable || s.aheadErr != nil {
+		return
+	}
+	if n := len(s.ahead); n == 0 || len(s.ahead[n-1]) == cap(s.ahead[n-1]) {
+		s.ahead = append(s.ahead, make([]byte, 0, aheadBlockBytes))
+	}
+	last := &s.ahead[len(s.ahead)-1]
+	n, err := s.read((*last)[len(*last):cap(*last)])
+	*last, s.aheadErr = (*last)[:len(*last)+n], err
 }
 
 func (s *Socket) makeRoom() {
@@ -76,8 +111,8 @@ func (s *Socket) Take(n int) {
 	}
 }
 
-// InputBytes is the memory that the input buffer holds.
-func (s *Socket) InputBytes() int { return cap(s.in) }
+// InputBytes is the memory that the input holds.
+func (s *Socket) InputBytes() int { return cap(s.in) + len(s.ahead)*aheadBlockBytes }
 
 // Write takes as much of p as fits. If that is not all, the task runs when there is room.
 func (s *Socket) Write(p []byte) (int, error) {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -28,7 +29,8 @@ type job struct {
 	steps   []step
 	slot    int // or -1 if it has no keys
 	exec    bool
-	watches []partition.Watch
+	watched bool
+	watches []partition.Watch // until they have been checked
 }
 
 func (j *job) traits() (writes, grows, plain bool) {
@@ -68,9 +70,10 @@ func (s *session) execute(j *job) (done bool) {
 	if j.slot < 0 {
 		return s.executeKeyless(j)
 	}
+	start := len(s.out.Buf)
 	c, done := s.route(j.slot)
 	if c == nil {
-		return done
+		return done && s.abortWatch(j, start)
 	}
 	writes, grows, plain := j.traits()
 	t := &s.worker.txn
@@ -78,9 +81,8 @@ func (s *session) execute(j *job) (done bool) {
 		t = &partition.Txn{}
 	}
 	if v := c.Begin(t, j.slot, writes, &s.request); v.Outcome != partition.Go {
-		return s.turnAway(v, c.ID(), j.slot)
+		return s.turnAway(v, c.ID(), j.slot) && s.abortWatch(j, start)
 	}
-	start := len(s.out.Buf)
 	var g partition.Gate
 	var err error
 	switch {
@@ -102,7 +104,7 @@ func (s *session) execute(j *job) (done bool) {
 		err = finish(t, !plain, j.run(&s.call, t, command.QuickSteps), &g)
 	}
 	if err == nil {
-		s.hold(&g, start, writes)
+		s.holdJob(j, &g, start, writes)
 		return true
 	}
 	s.out.Buf = s.out.Buf[:start]
@@ -115,7 +117,33 @@ func (s *session) execute(j *job) (done bool) {
 }
 
 // clone lets a job outlive its caller's stack. Its arguments stay put while the session is busy.
-func (j *job) clone() *job { return &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec} }
+func (j *job) clone() *job {
+	return &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, watched: j.watched}
+}
+
+// abortWatch replaces the refusal of a watched transaction by the null that says "look again".
+// Clients answer MOVED or TRYAGAIN by resending the transaction without its WATCH.
+func (s *session) abortWatch(j *job, start int) (done bool) {
+	if j.watched {
+		s.out.Buf = s.out.Buf[:start]
+		s.out.NullArray()
+		s.refusedEnd = min(s.refusedEnd, len(s.out.Buf))
+	}
+	return true
+}
+
+func (s *session) holdJob(j *job, g *partition.Gate, start int, writes bool) {
+	s.hold(g, start, writes)
+	s.held[len(s.held)-1].watched = j.watched
+}
+
+func ownArgs(args [][]byte) [][]byte {
+	own := make([][]byte, len(args))
+	for i, arg := range args {
+		own[i] = bytes.Clone(arg)
+	}
+	return own
+}
 
 func (s *session) executeElsewhere(j *job, t *partition.Txn, writes bool) {
 	s.offload(s.host.Go, func(out *resp.Writer) func() {
@@ -126,6 +154,16 @@ func (s *session) executeElsewhere(j *job, t *partition.Txn, writes bool) {
 		}
 		if err != nil {
 			out.Buf = out.Buf[:0]
+		}
+		switch undone := errors.Is(err, partition.ErrEpochChanged) || errors.Is(err, command.ErrCancelled); {
+		case undone && j.watched:
+			out.NullArray()
+		case undone: // so a planned move costs a long command a redirect, like any other
+			for i := range j.steps {
+				j.steps[i].args = ownArgs(j.steps[i].args)
+			}
+			return func() { s.again = j }
+		case err != nil:
 			out.Error(jobError(err))
 		}
 		if err != nil || t == nil {
@@ -133,7 +171,7 @@ func (s *session) executeElsewhere(j *job, t *partition.Txn, writes bool) {
 		}
 		return func() {
 			s.request.Now = s.host.Now()
-			s.hold(&g, s.replyStart, writes)
+			s.holdJob(j, &g, s.replyStart, writes)
 		}
 	})
 }
@@ -160,11 +198,8 @@ func finish(t *partition.Txn, detached bool, err error, g *partition.Gate) error
 }
 
 func jobError(err error) string {
-	switch {
-	case errors.Is(err, partition.ErrTooLarge):
+	if errors.Is(err, partition.ErrTooLarge) {
 		return command.ErrTextTooLarge
-	case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled):
-		return "TRYAGAIN The partition changed roles while the command ran; nothing was applied"
 	}
 	return err.Error()
 }
@@ -258,9 +293,9 @@ func (s *session) sweep(spec *command.Spec) {
 		fail := func() func() {
 			if spec.Write && len(gates) > 0 {
 				out.Error(errUnknown)
-			} else {
-				out.Error("TRYAGAIN One of this node's partitions is changing roles")
+				return func() { s.wroteTo(0) }
 			}
+			out.Error("TRYAGAIN One of this node's partitions is changing roles")
 			return nil
 		}
 		for p, ok := sweeper.Next(); ok; p, ok = sweeper.Next() {
@@ -284,6 +319,12 @@ func (s *session) sweep(spec *command.Spec) {
 			}
 		}
 		sweeper.Finish(out)
-		return nil
+		return func() {
+			for i := range gates {
+				if gates[i].Wrote() {
+					s.wroteTo(gates[i].Copies())
+				}
+			}
+		}
 	})
 }

@@ -71,7 +71,7 @@ func (s *session) wait(args [][]byte) bool {
 		s.out.Int(local)
 	}
 	s.out.Int(int64(replicas))
-	s.fewestCopies = anyCopies
+	s.waited = true
 	return true
 }
 

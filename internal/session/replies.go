@@ -32,8 +32,17 @@ type replies struct {
 	head, stamped int
 	wroteAt       host.Instant // when the socket last took something, or had nothing waiting
 	largeAt       host.Instant
-	// fewestCopies is the fewest that hold any write since the last WAIT, or 0 if one's outcome is unknown.
+	// fewestCopies is the fewest that hold any of the writes that WAIT answers for, or 0 if one's
+	// outcome is unknown. They start afresh with the first write after a WAIT.
 	fewestCopies int
+	waited       bool
+}
+
+func (r *replies) wroteTo(copies int) {
+	if r.waited {
+		r.fewestCopies, r.waited = anyCopies, false
+	}
+	r.fewestCopies = min(r.fewestCopies, copies)
 }
 
 const anyCopies = 1 << 8
@@ -43,6 +52,7 @@ type heldReply struct {
 	start, end int
 	since      host.Instant
 	write      bool // the client meant to write, as opposed to a read that expired a key
+	watched    bool
 }
 
 func (r *replies) unsent() int { return len(r.out.Buf) - r.sent }
@@ -106,7 +116,7 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 	v := h.Poll(s.task, now)
 	if v.Outcome == partition.Go {
 		if h.Wrote() {
-			s.fewestCopies = min(s.fewestCopies, h.Copies())
+			s.wroteTo(h.Copies())
 		}
 		return true
 	}
@@ -114,8 +124,12 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 		s.task.RunBy(min(v.Until, deadline))
 		return false
 	}
-	var w resp.Writer
-	w.Error(s.failure(&h.Gate, v, h.write))
+	w := resp.Writer{Proto: s.out.Proto}
+	if why := s.failure(&h.Gate, v, h.write); h.watched && why != errUnknown {
+		w.NullArray()
+	} else {
+		w.Error(why)
+	}
 	s.out.Buf = slices.Replace(s.out.Buf, h.start, h.end, w.Buf...)
 	s.shift(s.head+1, len(w.Buf)-(h.end-h.start))
 	return true
@@ -125,7 +139,7 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 func (s *session) failure(g *partition.Gate, v partition.Verdict, write bool) string {
 	if write && g.Wrote() && v.Outcome != partition.Lost {
 		s.worker.unknowns.Add(1)
-		s.fewestCopies = 0
+		s.wroteTo(0)
 		return errUnknown
 	}
 	return s.refusal(v, g.Slot())

@@ -17,13 +17,17 @@ const (
 	// smallBytes is the buffer memory that any connection may hold. More is charged to a budget.
 	smallBytes        = 32 << 10
 	bufferBudgetBytes = 512 << 20
-	// maxUnsentBytes is how far a client that pipelines may get ahead of reading its replies.
-	maxUnsentBytes = 64 << 20
-	maxHeldReplies = 4096
+	// maxUnsentBytes is how far commands run ahead of a client that is not reading its replies.
+	// Many read only after sending a whole pipeline, so maxAheadBytes more are taken and kept.
+	maxUnsentBytes, maxAheadBytes = 8 << 20, 128 << 20
+	maxHeldReplies                = 4096
 	// turnCommands is how many commands a connection runs before the others get a turn.
 	turnCommands = 512
 	// stallTime is how long a client may leave a reply or a snapshot unread.
 	stallTime = time.Minute
+	// After a protocol error, input is dropped until it pauses for quietTime, or lingerTime passes.
+	// Closing on unread input would reset the connection, and the client would never see the error.
+	quietTime, lingerTime = 250 * time.Millisecond, 5 * time.Second
 	// authTime and authBytes are all that a connection gets until it has authenticated.
 	authTime, authBytes = 10 * time.Second, 32 << 10
 )
@@ -51,6 +55,9 @@ type session struct {
 	// slow says that the first request in the input is too long a job for the worker.
 	slow                 bool
 	eof, closing, closed bool
+	lingerUntil          host.Instant
+	// again is a job that a role change undid on another thread. It comes before the input.
+	again *job
 
 	// refused repeats a partition's refusal to the commands that were sent before the client
 	// could have seen it, so that none overtakes one that will be sent again.
@@ -83,10 +90,10 @@ func (s *session) run() {
 		return
 	}
 	heard := false
-	if !s.busy && !s.eof && !s.closing && !s.admitted && s.hasRoom() {
-		if s.refused != nil && s.sent >= s.refusedEnd {
-			s.refused = nil
-		}
+	if s.lingerUntil != 0 {
+		s.socket.Take(len(s.socket.Input()))
+	}
+	if !s.eof && (s.lingerUntil != 0 || !s.busy && !s.closing && !s.admitted && s.again == nil && s.hasRoom()) {
 		var err error
 		if heard, err = s.socket.Fill(); err != nil && !errors.Is(err, io.EOF) {
 			s.close()
@@ -104,9 +111,15 @@ func (s *session) run() {
 	}
 	blocked := !s.hasRoom() || s.admitted && s.unsent() > 0
 	s.release(now)
-	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && (s.closing || s.eof && drained) {
+	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && (s.closing && !s.lingers(now) || s.eof && drained) {
 		s.close()
 		return
+	}
+	if s.refused != nil && drained && s.sent >= s.refusedEnd && len(s.socket.Input()) == 0 && !s.socket.Unread() {
+		s.refused = nil
+	}
+	if s.unwritten() && !s.hasRoom() && s.client.Rights != 0 && s.socket.InputBytes() < maxAheadBytes && s.buffered.Load() < bufferBudgetBytes/2 {
+		s.socket.ReadAhead()
 	}
 	if blocked && s.hasRoom() && (!s.admitted || s.unsent() == 0) {
 		s.task.Post()
@@ -126,6 +139,12 @@ func (s *session) process(now host.Instant) (drained bool) {
 		return false
 	}
 	s.request.Now, s.request.NowMs = now, s.ClockMs(now)
+	if j := s.again; j != nil {
+		if !s.execute(j) {
+			return false
+		}
+		s.again, s.parkedAt, s.slow = nil, 0, false
+	}
 	for n := 0; !s.busy && !s.closing && s.hasRoom(); n++ {
 		if s.reader != nil && s.reader.polling && !s.poll() {
 			return false
@@ -168,7 +187,15 @@ func (s *session) outstays(size int) bool {
 
 func (s *session) hangUp(why string) {
 	s.out.Error(why)
-	s.closing = true
+	if s.closing = true; s.client.Rights != 0 {
+		s.heardAt, s.lingerUntil = s.request.Now, s.request.Now.Add(lingerTime)
+	}
+}
+
+func (s *session) lingers(now host.Instant) bool {
+	until := min(s.lingerUntil, s.heardAt.Add(quietTime))
+	s.task.RunBy(until)
+	return !s.eof && now < until
 }
 
 // dispatch runs one request. If it returns false the request stays in the input, to be run again.

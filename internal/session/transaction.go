@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"slices"
 
 	"example.com/baton/internal/command"
@@ -58,11 +57,7 @@ func (s *session) enqueue(spec *command.Spec, args [][]byte, slot int) {
 		return
 	}
 	if t.touch(slot); !t.spoiled {
-		own := make([][]byte, len(args))
-		for i, arg := range args {
-			own[i] = bytes.Clone(arg)
-		}
-		t.steps, t.bytes = append(t.steps, step{spec, own}), t.bytes+size
+		t.steps, t.bytes = append(t.steps, step{spec, ownArgs(args)}), t.bytes+size
 	}
 	s.out.Simple("QUEUED")
 }
@@ -101,7 +96,7 @@ func (s *session) exec([][]byte) bool {
 		s.out.Error(command.ErrTextExecAbort)
 	case len(t.slots) > 1:
 		s.out.Error(command.ErrTextCrossSlot)
-	case !s.execute(&job{steps: t.steps, slot: append(t.slots, -1)[0], exec: true, watches: t.watches}):
+	case !s.execute(&job{steps: t.steps, slot: append(t.slots, -1)[0], exec: true, watched: len(t.watches) > 0, watches: t.watches}):
 		return false
 	}
 	t.reset()
