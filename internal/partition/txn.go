@@ -80,6 +80,13 @@ func (c *Copy) admission(r *Request) Verdict {
 	return c.refusal()
 }
 
+// Admission is the verdict that Begin would give for the copy's role alone.
+func (c *Copy) Admission(r *Request) Verdict {
+	c.lock()
+	defer c.unlock()
+	return c.admission(r)
+}
+
 func (c *Copy) refusal() Verdict {
 	if active := c.entry.Active.Node; active != c.env.Self.Node && active != 0 {
 		return Verdict{Outcome: Moved, Active: active}

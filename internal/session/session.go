@@ -214,7 +214,7 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		s.multi.spoil()
 		s.out.Error(why)
 	case s.multi.open && !endsTransaction(spec):
-		s.enqueue(spec, args, slot)
+		return s.enqueue(spec, args, slot)
 	case spec.Scope == command.Keyed || spec.Scope == command.Script:
 		return s.execute(&job{steps: []step{{spec, args}}, slot: slot})
 	case spec.Scope == command.Local:

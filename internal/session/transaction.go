@@ -41,7 +41,7 @@ func endsTransaction(spec *command.Spec) bool {
 	return spec.Scope == command.Session && slices.Contains([]string{"exec", "discard", "multi", "watch", "quit", "reset"}, spec.Name)
 }
 
-func (s *session) enqueue(spec *command.Spec, args [][]byte, slot int) {
+func (s *session) enqueue(spec *command.Spec, args [][]byte, slot int) (done bool) {
 	t, size := &s.multi, 64
 	for _, arg := range args {
 		size += len(arg) + 24
@@ -50,16 +50,36 @@ func (s *session) enqueue(spec *command.Spec, args [][]byte, slot int) {
 	case spec.NoMulti || spec.Scope == command.Sweep || spec.Scope == command.Session && spec.Name != "unwatch":
 		t.spoil()
 		s.out.Error(command.ErrTextNoMulti)
-		return
+		return true
 	case len(t.steps) == maxQueuedCommands || t.bytes+size > record.MaxBytes || t.bytes > smallBytes && s.buffered.Load() > bufferBudgetBytes:
 		t.spoil()
 		s.out.Error("ERR a transaction holds at most 100,000 commands and 32 MiB")
-		return
+		return true
+	case slot >= 0 && len(t.slots) == 0:
+		// Refuse now what EXEC would, as Redis does: rueidis answers a redirected EXEC by resending
+		// it alone. A watch names a slot first, so a watched transaction is left to abortWatch.
+		if serves, done := s.serves(slot); !serves {
+			t.spoiled = t.spoiled || done
+			return done
+		}
 	}
 	if t.touch(slot); !t.spoiled {
 		t.steps, t.bytes = append(t.steps, step{spec, ownArgs(args)}), t.bytes+size
 	}
 	s.out.Simple("QUEUED")
+	return true
+}
+
+// serves reports whether commands on a slot would run now, and else parks or refuses this one.
+func (s *session) serves(slot int) (serves, done bool) {
+	c, done := s.route(slot)
+	if c == nil {
+		return false, done
+	}
+	if v := c.Admission(&s.request); v.Outcome != partition.Go {
+		return false, s.turnAway(v, c.ID(), slot)
+	}
+	return true, true
 }
 
 func (s *session) startMulti([][]byte) bool {
