@@ -121,6 +121,11 @@ func (a *Agent) chooseUpstream(now host.Instant) {
 			}
 		}
 	}
+	for _, p := range a.order { // a caller that the map does not know has a newer one, whose voters may all be new
+		if a.view.Node(p.id) == nil && p.id > a.view.LastNode && p.in.Connected() {
+			up = append(up, p.id)
+		}
+	}
 	if len(up) == 0 {
 		up = voters
 	}

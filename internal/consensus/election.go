@@ -113,7 +113,7 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 	_ = g.raft.Step(m) // it refuses only answers from nodes that are not voters
 	after := g.raft.BasicStatus()
 	if after.RaftState == raft.StateLeader && before.RaftState != raft.StateLeader {
-		g.Log.Debug("won an election", "term", after.GetTerm())
+		g.Log.Debug("won an election", "term", after.GetTerm(), "entries", g.last().Index)
 	}
 	if after.Lead == m.GetFrom() && slices.Contains([]pb.MessageType{pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap}, m.GetType()) {
 		g.heardAt = now

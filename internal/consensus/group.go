@@ -4,7 +4,6 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -36,8 +35,8 @@ type Message struct {
 
 // Delta is a command that changed the map.
 type Delta struct {
-	Base, Index uint64
-	Command     []byte
+	Base, Index, Term uint64
+	Command           []byte
 }
 
 // Config is what a group needs of its node.
@@ -205,7 +204,7 @@ func (g *Group) Run(now host.Instant) host.Instant {
 	for !g.writing {
 		if g.raft.HasReady() {
 			g.advance(g.raft.Ready())
-		} else if !g.answerCanvasses(now) {
+		} else if !g.adoptView() && !g.answerCanvasses(now) {
 			break
 		}
 	}
@@ -224,26 +223,42 @@ func (g *Group) advance(rd raft.Ready) {
 	if err := g.storage.Append(rd.Entries); err != nil {
 		panic(err)
 	}
-	for _, e := range rd.CommittedEntries {
-		g.apply(e)
+	applyAll := func() {
+		for _, e := range rd.CommittedEntries {
+			g.apply(e)
+		}
+	}
+	// A removed voter exits once it hears of that, so the commit must be on disk first: a node
+	// that forgot it would wait for that voter for ever.
+	late := slices.ContainsFunc(rd.CommittedEntries, changesVoters)
+	if !late {
+		applyAll()
 	}
 	// A leader may send before it has synced, since its own copy counts only after Advance.
-	_, early := g.Leading()
+	_, leading := g.Leading()
+	early := leading && !late
 	if early {
 		g.send(rd.Messages)
 	}
 	finish := func() {
+		if late {
+			applyAll()
+		}
 		if !early {
 			g.send(rd.Messages)
 		}
 		g.raft.Advance(rd)
 	}
-	if rd.MustSync || restored {
-		g.write(rd.Entries, restored, finish)
+	// A lone voter needs no reports, so no damage to the file may take it back to before it had company.
+	company := slices.ContainsFunc(rd.Entries, changesVoters) && len(g.current.Voters()) == 1
+	if rd.MustSync || restored || late {
+		g.write(rd.Entries, restored || company, finish)
 	} else {
 		finish()
 	}
 }
+
+func changesVoters(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }
 
 // write saves the hard state and new entries, or everything if the file is to start afresh.
 func (g *Group) write(entries []*pb.Entry, afresh bool, then func()) {
@@ -284,11 +299,18 @@ func (g *Group) send(messages []*pb.Message) {
 
 func (g *Group) restore(s *pb.Snapshot) {
 	m := &partmap.Map{}
-	if err := errors.Join(blockfile.Decode(s.GetData(), m), g.storage.ApplySnapshot(&pb.Snapshot{Metadata: s.GetMetadata()})); err != nil {
+	if err := blockfile.Decode(s.GetData(), m); err != nil {
 		panic(err)
 	}
-	g.current, g.applied = m, position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}
+	g.replaceLog(position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}, m)
 	g.Applied(m, nil)
+}
+
+func (g *Group) replaceLog(at position, m *partmap.Map) {
+	if err := g.storage.ApplySnapshot(&pb.Snapshot{Metadata: metadata(at, m)}); err != nil {
+		panic(err)
+	}
+	g.current, g.applied = m, at
 }
 
 // decode returns an entry's command, and its change of voters if it has one.
@@ -312,12 +334,16 @@ func (d *Delta) Apply(m *partmap.Map) *partmap.Map {
 	if err := blockfile.Decode(d.Command, &c); err != nil {
 		panic(fmt.Sprintf("Raft entry %d: %v", d.Index, err))
 	}
-	return m.Apply(&c, d.Index)
+	next := m.Apply(&c, d.Index)
+	if next != m {
+		next.Term = d.Term
+	}
+	return next
 }
 
 func (g *Group) apply(e *pb.Entry) {
 	data, change := decode(e)
-	d := &Delta{Base: g.current.Index, Index: e.GetIndex(), Command: data}
+	d := &Delta{Base: g.current.Index, Index: e.GetIndex(), Term: e.GetTerm(), Command: data}
 	g.applied = position{e.GetTerm(), e.GetIndex()}
 	if next := d.Apply(g.current); next != g.current {
 		if g.current = next; change != nil {

@@ -32,6 +32,10 @@ const (
 // later commit. So either the leader reports too, and vouches that this node's log is as long as it
 // remembers, or the reporters first move to the next term, which deposes it. A new leader remembers
 // nothing, so a node with an old or empty disk needs no new Raft id.
+//
+// Who votes may have changed too. A change is committed by the voters before it, so the node needs
+// its reports from the voters of the last map in its own log, and from each later set of voters that
+// a report shows. It may skip to a later set only by putting that map in its log: see adoptView.
 type rejoin struct {
 	abstaining bool
 	wanted     bool // a leader takes this node for a voter
@@ -131,6 +135,10 @@ func (g *Group) runRejoin(now host.Instant) host.Instant {
 		g.canvass = nil
 		return host.Never
 	}
+	if g.current == nil {
+		g.problem = "it has lost its map, and votes only once another node has sent one"
+		return host.Never
+	}
 	// The floor may rest on entries that were never committed and that no live voter holds,
 	// so a node whose elections stall collects reports again too.
 	if g.canvass == nil {
@@ -177,20 +185,37 @@ func (g *Group) collect(now host.Instant) host.Instant {
 	return g.askAt
 }
 
-// tally returns the voters that have not reported, and how many more reports are needed. The
-// node's own idea of who votes may be as old as its disk, so it goes by the newest that it has
-// heard of, and by any change to that which may have been committed.
+// adoptView makes the node's newest map part of its log, if that has other voters and there is no
+// leader to send it. Like answerCanvasses, it runs while all of Raft's state is on disk.
+func (g *Group) adoptView() (changed bool) {
+	view, own := g.View(), votersOf(g.current)
+	if view.Index <= g.applied.Index || g.Leader() != 0 {
+		return false
+	}
+	if ids := view.Voters(); slices.Equal(ids, own.IDs) || !slices.Contains(ids, g.Self.Node) && !slices.Contains(own.IDs, g.Self.Node) {
+		return false
+	}
+	at := position{view.Term, view.Index}
+	missing := g.positionOf(at.Index) != at
+	if missing {
+		g.replaceLog(at, view)
+	}
+	if g.hard.Commit = at.Index; g.hard.Term < at.Term {
+		g.hard.Term, g.hard.Vote = at.Term, uint64(g.Self.Node)
+	}
+	g.restartRaft()
+	g.write(nil, missing, func() {})
+	return true
+}
+
+// tally returns the voters that have not reported, and how many more reports are needed.
 func (g *Group) tally() (silent []partmap.NodeID, lacking int) {
 	own := g.standing(&Canvass{}, 0)
-	newest, logged := votersOf(g.View()), []voters{own.Logged}
+	later := []voters{own.Logged}
 	for _, id := range slices.Sorted(maps.Keys(g.reports)) {
-		s := g.reports[id]
-		if logged = append(logged, s.Logged); s.Applied.Index > newest.Index {
-			newest = s.Applied
-		}
+		later = append(later, g.reports[id].Applied, g.reports[id].Logged)
 	}
-	logged = slices.DeleteFunc(logged, func(v voters) bool { return v.Index <= newest.Index })
-	for _, v := range append(logged, newest) {
+	for _, v := range append(slices.DeleteFunc(later, func(v voters) bool { return v.Index <= own.Applied.Index }), own.Applied) {
 		others := slices.DeleteFunc(slices.Clone(v.IDs), func(id partmap.NodeID) bool { return id == g.Self.Node })
 		needed := min(len(v.IDs)-len(v.IDs)/2, len(others))
 		for _, id := range others {

@@ -41,7 +41,7 @@ func (c *Command) Empty() bool {
 // New returns the map of a cluster that its first node has just created.
 func New(s Settings, founder Profile, boot BootID) *Map {
 	first := &Node{Profile: founder, ID: 1, Boot: boot, FirstBoot: boot, Voter: true}
-	return (&Map{Settings: s, Index: 1, LastNode: 1, Nodes: []*Node{first}}).Blank()
+	return (&Map{Settings: s, Index: 1, Term: 1, LastNode: 1, Nodes: []*Node{first}}).Blank()
 }
 
 // Apply returns the map after the command at a Raft index. The two share what did not change.

@@ -92,6 +92,7 @@ type Settings struct {
 type Map struct {
 	Settings
 	Index uint64 // of the last Raft entry that changed it
+	Term  uint64 // of that entry
 	// Formed says that every partition has served, so that an empty one has lost its data.
 	Formed   bool
 	LastNode NodeID

@@ -18,6 +18,8 @@ type ledger struct {
 	next    map[uint64]uint64       // the index of the map that follows each
 	leaders map[uint64]partmap.Member
 	latest  *partmap.Map
+	// highest is the highest term that has had a leader, and seenIn what it was when latest came.
+	highest, seenIn uint64
 }
 
 func newLedger(r *run) *ledger {
@@ -25,7 +27,12 @@ func newLedger(r *run) *ledger {
 }
 
 // elected notes that a process leads a term.
-func (l *ledger) elected(term uint64, who partmap.Member) {
+func (l *ledger) elected(line logLine, who partmap.Member) {
+	term := line.number("term")
+	if line.message == "won an election" && term > l.seenIn && line.number("entries") < l.latest.Index {
+		l.violate("raft: node %d leads term %d without map %d", who.Node, term, l.latest.Index)
+	}
+	l.highest = max(l.highest, term)
 	if other, ok := l.leaders[term]; !ok {
 		l.counts["elections"]++
 	} else if other != who {
@@ -49,6 +56,7 @@ func (l *ledger) saw(name string, m *partmap.Map, d *consensus.Delta) (before *p
 		return nil
 	}
 	l.counts["maps"]++
+	l.seenIn = max(l.highest, m.Term)
 	before, l.latest, l.maps[m.Index] = l.latest, m, m
 	if l.trace != nil {
 		l.tracef("%s: map %d: %s", name, m.Index, describe(m))

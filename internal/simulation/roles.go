@@ -38,7 +38,7 @@ func (c *cluster) heard(s *server, l logLine) {
 	}
 	switch l.message {
 	case "won an election", "this node is the controller":
-		c.elected(l.number("term"), partmap.Member{Node: c.latest.NodeNamed(s.Name()).ID, Boot: partmap.BootID(s.starts)})
+		c.elected(l, partmap.Member{Node: c.latest.NodeNamed(s.Name()).ID, Boot: partmap.BootID(s.starts)})
 	case "serving":
 		id := epochID{l.number("partition"), l.number("epoch")}
 		if active := c.maps[l.number("map")].Entries[id.partition].Active; c.epochs[id].opened || c.maps[l.number("map")].Name(active.Node) != s.Name() {

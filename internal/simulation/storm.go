@@ -30,7 +30,9 @@ func (c *cluster) startStorm() {
 	})
 	c.every(time.Second, func() bool {
 		for _, s := range c.inService() {
-			s.images = append(s.images, s.Disk().Clone())
+			if c.latest.LaidOut() { // a disk from when its node was the only voter cannot be told from a current one
+				s.images = append(s.images, s.Disk().Clone())
+			}
 		}
 		return c.mix != nil
 	})

@@ -90,7 +90,7 @@ func (v *voter) serve(p *sim.Process) (err error) {
 		Fail: func(err error) { a.violate("node: %s failed: %v", v, err) },
 		Log: a.logger(v.Name(), func(l logLine) {
 			if l.message == "won an election" {
-				a.elected(l.number("term"), self)
+				a.elected(l, self)
 			} else if what, ok := countedLines[l.message]; ok {
 				a.counts[what]++
 			}
@@ -134,13 +134,13 @@ func (v *voter) run(p *sim.Process) {
 		}
 		v.proposeAt = now.Add(a.upTo(subscriptionGap))
 	case !v.group.Idle():
-		v.proposeAt = now.Add(a.upTo(a.proposalGap))
+		v.proposeAt = now.Add(a.upTo(20 * time.Millisecond))
 	case a.mix != nil && a.oneIn(16):
 		v.group.Resign(func(partmap.NodeID) bool { return a.oneIn(2) })
 		v.task.Post()
 	default:
 		_ = v.group.Propose(a.command(v)) // it is refused while the lead is being handed over
-		if v.proposeAt = now; a.mix != nil || a.proposalsEnd {
+		if v.proposeAt = now; a.firstVoters == 0 {
 			v.proposeAt = now.Add(a.upTo(2 * a.proposalGap))
 		}
 	}
@@ -157,7 +157,9 @@ func (v *voter) send(id partmap.NodeID, m *consensus.Message) {
 	switch raft.GetType() {
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
 	case pb.MsgVote, pb.MsgVoteResp, pb.MsgAppResp:
-		v.images = append(v.images, v.Disk().Clone())
+		if a.firstVoters == 0 { // see startStorm
+			v.images = append(v.images, v.Disk().Clone())
+		}
 		a.ambush(1, v, v, to)
 	default:
 		a.ambush(4, v, to)

@@ -18,16 +18,16 @@ type assembly struct {
 	voters  []*voter
 	founded *partmap.Map
 
-	mix          []func(*assembly, *voter) // nil before and after the storm
-	longest      time.Duration             // that a fault lasts
-	ambushOdds   int
-	changeOdds   int // one in this many commands changes the voters; 0 for none
-	proposalGap  time.Duration
-	lossOdds     int
-	forgetful    *voter // the one whose disk may have lost what it synced
-	forgottenTo  uint64 // the latest map at that moment
-	relearnedAt  uint64 // the event in which it applied a later one, or 0
-	proposalsEnd bool
+	mix         []func(*assembly, *voter) // nil before and after the storm
+	longest     time.Duration             // that a fault lasts
+	ambushOdds  int
+	changeOdds  int // one in this many commands changes the voters; 0 for none
+	proposalGap time.Duration
+	lossOdds    int
+	forgetful   *voter // the one whose disk may have lost what it synced
+	forgottenTo uint64 // the latest map at that moment
+	relearnedAt uint64 // the event in which it applied a later one, or 0
+	firstVoters int    // until the group has that many
 }
 
 func runVotes(r *run) error {
@@ -59,7 +59,7 @@ func runVotes(r *run) error {
 
 // found starts a group of which some or all of the nodes are voters.
 func (a *assembly) found(nodes int) error {
-	m := (&partmap.Map{Settings: partmap.Settings{Partitions: 1, Founders: nodes}, Index: 1, LastNode: partmap.NodeID(nodes)}).Blank()
+	m := (&partmap.Map{Settings: partmap.Settings{Partitions: 1, Founders: nodes}, Index: 1, Term: 1, LastNode: partmap.NodeID(nodes)}).Blank()
 	for i := range nodes {
 		v := &voter{assembly: a, Machine: a.world.NewMachine(fmt.Sprint("n", i+1)), id: partmap.NodeID(i + 1), links: make([]wire, nodes+1)}
 		v.Disk().SyncLatency = pick(a.run, time.Millisecond/2, time.Millisecond/2, 20*time.Millisecond)
@@ -72,11 +72,11 @@ func (a *assembly) found(nodes int) error {
 		v.directory = m.Directory(v.id)
 		v.start()
 	}
-	wanted := nodes
-	if a.changeOdds != 0 {
-		wanted = 2 + a.rand.IntN(nodes-1)
+	if a.firstVoters = nodes; a.changeOdds != 0 {
+		a.firstVoters = 2 + a.rand.IntN(nodes-1)
 	}
-	return a.await("the first voters", 5*time.Second, func() bool { return a.latest != nil && len(a.latest.Voters()) >= wanted })
+	defer func() { a.firstVoters = 0 }()
+	return a.await("the first voters", 5*time.Second, func() bool { return a.latest != nil && len(a.latest.Voters()) == a.firstVoters })
 }
 
 // command is what a leader proposes next. Each is unique, so that a fork shows.
@@ -85,7 +85,8 @@ func (a *assembly) command(leader *voter) *partmap.Command {
 	n := *pick(a.run, m.Nodes...)
 	n.HTTPAddr = fmt.Sprint(a.world.Events())
 	switch voters := len(m.Voters()); {
-	case a.mix == nil && !a.proposalsEnd:
+	case voters < a.firstVoters:
+		n = *m.Nodes[voters]
 		n.Voter = true
 	case a.mix == nil || a.changeOdds == 0 || !a.oneIn(a.changeOdds) || n.ID == leader.id:
 	case !n.Voter:
@@ -131,7 +132,7 @@ func (a *assembly) outage() time.Duration { return a.anyUpTo(a.longest, pick(a.r
 
 func (a *assembly) heal() {
 	a.tracef("*** heal")
-	a.mix, a.proposalsEnd = nil, true
+	a.mix = nil
 	for _, v := range a.voters {
 		for i := range v.links {
 			v.links[i].losesUntil = 0
