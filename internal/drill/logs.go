@@ -1,0 +1,107 @@
+package drill
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// entry is a line of a node's log. All nodes share this machine's clock.
+type entry struct {
+	Time             time.Time
+	Level, Msg       string
+	Partition, Epoch int
+	Cause            string
+	Took             time.Duration
+
+	node, text string
+}
+
+// entries returns what the nodes have logged since a time, in order.
+func (d *Drill) entries(since time.Time) (all []entry) {
+	for _, n := range d.Nodes() {
+		log, _ := n.Log() // a node that never started has none
+		for line := range strings.Lines(log) {
+			e := entry{node: n.Name, text: line}
+			if json.Unmarshal([]byte(line), &e) == nil && e.Time.After(since) {
+				all = append(all, e)
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b entry) int { return a.Time.Compare(b.Time) })
+	return all
+}
+
+func (d *Drill) warnings(most int) string {
+	var lines []string
+	for _, e := range d.entries(time.Time{}) {
+		if e.Level != "INFO" {
+			lines = append(lines, fmt.Sprintf("%s %.300s\n", e.node, strings.TrimSpace(e.text)))
+		}
+	}
+	return strings.Join(lines[max(0, len(lines)-most):], "")
+}
+
+// Durations are in order, shortest first.
+type Durations []time.Duration
+
+// Quantile returns the duration that a share q of them do not exceed.
+func (ds Durations) Quantile(q float64) time.Duration {
+	if len(ds) == 0 {
+		return 0
+	}
+	return ds[min(int(q*float64(len(ds))), len(ds)-1)]
+}
+
+func (ds Durations) String() string {
+	at := func(q float64) time.Duration { return ds.Quantile(q).Round(100 * time.Microsecond) }
+	return fmt.Sprintf("%d, p50 %v, p99 %v, longest %v", len(ds), at(0.5), at(0.99), at(1))
+}
+
+// RoleChanges sums up the nodes' logs.
+type RoleChanges struct {
+	// Openings run from an active's learning of an epoch to its serving.
+	Openings Durations
+	// Pauses run from an active's parking commands for a handover until a later epoch serves.
+	Pauses Durations
+	AtOnce int // the most partitions that were in such a pause
+	Missed int // openings that missed their deadline
+	Last   time.Time
+}
+
+// RoleChangesSince reads the logs.
+func (d *Drill) RoleChangesSince(since time.Time) (r RoleChanges) {
+	parked := map[int]entry{}
+	for _, e := range d.entries(since) {
+		switch e.Msg {
+		case "handing over":
+			if _, ok := parked[e.Partition]; !ok {
+				parked[e.Partition] = e
+			}
+			r.AtOnce = max(r.AtOnce, len(parked))
+		case "serving":
+			r.Openings, r.Last = append(r.Openings, e.Took), e.Time
+			if p, ok := parked[e.Partition]; ok && e.Epoch > p.Epoch {
+				r.Pauses = append(r.Pauses, e.Time.Sub(p.Time))
+				delete(parked, e.Partition)
+			}
+		case "role change missed its deadline":
+			r.Missed++
+		}
+	}
+	slices.Sort(r.Openings)
+	slices.Sort(r.Pauses)
+	return r
+}
+
+// logRoleChanges logs the role changes since a time, and fails if any was late.
+func (d *Drill) logRoleChanges(since time.Time) (RoleChanges, error) {
+	r := d.RoleChangesSince(since)
+	d.Logf("epochs opened: %v; handover pauses: %v, up to %d at once", r.Openings, r.Pauses, r.AtOnce)
+	if r.Missed > 0 || max(r.Openings.Quantile(1), r.Pauses.Quantile(1)) > Limit {
+		return r, fmt.Errorf("%d role changes missed their deadline, and the longest pause was %v", r.Missed, r.Pauses.Quantile(1))
+	}
+	return r, nil
+}
