@@ -8,3 +8,7 @@
 | A disk could fill with no room left for the snapshots that a trim needs, deletes never freed any, and a node could not restart on it | reading the keeper | `TestFullDisk` |
 | An idle node kept the heap of its last burst: 489 resident bytes a key | `benchmarks/longlived memory` | `TestResidentBytesPerKey` |
 | Batches were charged to the stream budget only once built, so 100 stalled consumers cost 189 MB | `benchmarks/longlived stalled` | `TestStalledConsumersHurtNobody` |
+| A rollback voided the receipt of a running sync, so if the active then died the restarted copy never answered the recovery | reading the cut | `TestCopyCutWhileItsSyncRunsStillAnswersARecovery` |
+| A renewal that came with a clock reading from just before the lease lapsed did not wake the reads that awaited it | reading the gate | `TestLeaseRenewedWithAnOldClockReadingStillWakesItsReaders` |
+| After a plain crash, records of an abandoned branch could be taken for a gap, which marked a whole copy damaged and dropped its tail | seeded crashes of the keeper | `TestRepeatedCrashesLoseNothingAcknowledged` |
+| A corrupt segment's removal was not synced, so after a power cut it condemned every copy a second time | seeded bit flips in the keeper's files | `TestFlippedBitOrLostFileNeverYieldsWrongKeys` |

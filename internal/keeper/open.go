@@ -54,6 +54,10 @@ func Open(cfg Config) (*Keeper, error) {
 			}
 		}
 	}
+	// Evidence that came back after a power cut would condemn the copies again.
+	if err := k.disk.Sync(); err != nil {
+		return nil, err
+	}
 	if k.Journal == nil {
 		if k.Journal, err = journal.Create(h, cfg.JournalBytes); err != nil {
 			return nil, err

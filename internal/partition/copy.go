@@ -92,6 +92,8 @@ type Copy struct {
 	waiters []waiter     // replies that await the saved point or a lease
 	parked  []loop.Waker // commands that await any change
 	streams []*Stream    // those of epoch seal
+	// leaseWanted says that a waiter awaits the lease, so that the next renewal wakes it.
+	leaseWanted bool
 }
 
 // New returns an empty copy. It counts as having granted every lease at boot.

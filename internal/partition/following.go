@@ -60,12 +60,12 @@ func (c *Copy) FromActive(in *Inlet, m *Message, now host.Instant) *Following {
 	}
 	switch m.Kind {
 	case Start:
-		c.cut(m.Index)
+		c.rollBack(m.Index)
 		f.state, f.acked = live, 0
 		c.files.hasHistory = c.files.hasHistory || m.Saved >= c.log.floor().Index
 		f.list()
 	case Fill:
-		c.cut(m.Index)
+		c.rollBack(m.Index)
 		fallthrough
 	case Refill:
 		f.state, f.told = filling, 0
@@ -74,6 +74,15 @@ func (c *Copy) FromActive(in *Inlet, m *Message, now host.Instant) *Following {
 		f.take(m.Index, m.Body, m.Saved)
 	}
 	return nil
+}
+
+// rollBack cuts the log. That voids the journal's receipts that are on their way, and the active
+// may never send another record, so it asks for a new one.
+func (c *Copy) rollBack(keep record.Index) {
+	if keep < c.log.last.Index {
+		c.cut(keep)
+		c.append(nil)
+	}
 }
 
 func (c *Copy) startFollowing(in *Inlet, epoch record.Epoch, now host.Instant) {

@@ -98,6 +98,7 @@ func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
 		return Verdict{Outcome: Unknown}
 	default:
 		c.waiters = append(c.waiters, waiter{g.index, w})
+		c.leaseWanted = c.leaseWanted || g.readBy != 0
 		return Verdict{Outcome: Wait, Until: until}
 	}
 }

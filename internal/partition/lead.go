@@ -186,7 +186,7 @@ func (c *Copy) Renew(from partmap.Member, lease Lease, now host.Instant) {
 }
 
 func (c *Copy) renew(f *Follower, asked, now host.Instant) {
-	l, before := c.lead, c.lead.leaseUntil
+	l := c.lead
 	f.leaseUntil = max(f.leaseUntil, asked.Add(c.env.Lease))
 	if l.renew(); l.leaseUntil <= now {
 		return
@@ -194,7 +194,8 @@ func (c *Copy) renew(f *Follower, asked, now host.Instant) {
 	if l.leaseLost = false; c.serving() {
 		c.resettle()
 	}
-	if before <= now {
+	if c.leaseWanted {
+		c.leaseWanted = false
 		c.wakeAll()
 	}
 }

@@ -31,13 +31,17 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.En
 	if err == nil && newest > generation {
 		err = errMissingSnapshot
 	}
+	var gap record.Index
 	if err == nil {
-		err = c.loadPieces(disk, slices.DeleteFunc(pieces, func(p history.Piece) bool { return p.Generation != generation }))
+		err = c.loadPieces(disk, slices.DeleteFunc(pieces, func(p history.Piece) bool { return p.Generation != generation }), &gap)
 	}
 	for i := 0; err == nil && i < len(entries); i++ {
 		if entries[i].Generation == generation {
-			err = c.replay(&entries[i])
+			c.replay(&entries[i], &gap)
 		}
+	}
+	if err == nil && gap != 0 {
+		err = fmt.Errorf("%w: the records before %d are missing", blockfile.ErrCorrupt, gap)
 	}
 	c.files.base.Generation, c.log.synced = newest, c.log.last.Index
 	c.seal = c.log.branches.At(c.log.last.Index).Epoch()
@@ -69,7 +73,7 @@ func (c *Copy) loadSnapshot(disk host.Disk) error {
 	}
 }
 
-func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece) error {
+func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, gap *record.Index) error {
 	l, snapshot := &c.log, c.files.base.Index
 	l.pieces = l.olderPieces(pieces)
 	var buf []byte
@@ -82,12 +86,10 @@ func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("%w: %w", blockfile.ErrCorrupt, err)
 		}
-		if err == nil {
-			err = c.replay(&journal.Entry{First: p.First, Previous: p.Previous, Saved: p.Saved, Run: run})
-		}
 		if err != nil {
 			return err
 		}
+		c.replay(&journal.Entry{First: p.First, Previous: p.Previous, Saved: p.Saved, Run: run}, gap)
 		if p.Last = l.agreeing(&p); p.Last > l.flushed && p.First <= l.flushed+1 {
 			l.pieces, l.flushed = append(cutPieces(l.pieces, p.First-1), p), p.Last
 		}
@@ -121,9 +123,11 @@ func (l *log) olderPieces(all []history.Piece) []history.Piece {
 }
 
 // replay takes records as a follower once did. A record is known by its index and branch. One
-// that the log holds is skipped, and one that differs replaces the tail. Records that do not
-// follow from the log were cut off before the crash, unless their branch is not behind it.
-func (c *Copy) replay(e *journal.Entry) error {
+// that the log holds is skipped, and one that differs replaces the tail.
+//
+// Records that do not follow from the log were cut off before the crash if their branch or their
+// saved point is behind it, or if later ones do follow. Otherwise gap is left at the first of them.
+func (c *Copy) replay(e *journal.Entry, gap *record.Index) {
 	l, i, branch := &c.log, e.First-1, e.Previous
 	follows := func() bool { return i <= l.last.Index && l.branches.At(i) == branch }
 	for r := range e.Run.All() {
@@ -136,16 +140,17 @@ func (c *Copy) replay(e *journal.Entry) error {
 		case followed:
 			c.cut(i - 1)
 			c.remember(record.Run(r))
-		case branch >= l.branches.At(l.last.Index):
-			return fmt.Errorf("%w: the records before %d are missing", blockfile.ErrCorrupt, i)
 		default:
-			return nil
+			if *gap == 0 && branch >= l.branches.At(l.last.Index) && e.Saved >= l.saved {
+				*gap = i
+			}
+			return
 		}
 	}
 	if follows() {
 		c.save(min(e.Saved, i))
+		*gap = 0
 	}
-	return nil
 }
 
 // Salvage prepares a damaged copy for a snapshot that disowns its other files.
