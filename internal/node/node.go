@@ -95,7 +95,7 @@ func (n *Node) fail(err error) {
 
 // Stop hands the node's roles over, gives clients a moment to follow them, and stops it.
 func (n *Node) Stop() {
-	const handOverTime, lingerTime, quietTime, step = 10 * time.Second, 2 * time.Second, 200 * time.Millisecond, 10 * time.Millisecond
+	const handOverTime, lingerTime, quietTime, step = 10 * time.Second, 3 * time.Second, 500 * time.Millisecond, 10 * time.Millisecond
 	defer n.halt()
 	m := n.member.Load()
 	if n.stopping.Store(true); m == nil || !n.current.Load() {
@@ -112,6 +112,7 @@ func (n *Node) Stop() {
 			return
 		}
 	}
+	// Clients learn of a move by being refused, and some reload their maps only a few times a second.
 	for until, refusals := n.host.Now().Add(lingerTime), uint64(0); n.host.Now() < until && n.server.Stats().Connections > 0; n.host.Sleep(quietTime) {
 		now := n.server.Stats().Refusals + 1
 		if now == refusals {

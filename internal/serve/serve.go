@@ -17,7 +17,7 @@ import (
 )
 
 // stopTimeout is well above the time that handing roles over takes. Exiting without is safe.
-const stopTimeout = 10 * time.Second
+const stopTimeout = 15 * time.Second
 
 // Run runs a node until ctx ends or the node fails. The process should then exit.
 func Run(ctx context.Context, s *Settings, memory *settings.Memory, version string, logTo io.Writer) error {
@@ -122,6 +122,7 @@ func (p *plan) supervise(ctx context.Context, site *web.Server, start func() (ru
 	case err := <-n.Failed():
 		if errors.Is(err, agent.ErrRemoved) { // no failure, so a supervisor should not restart it
 			p.config.Log.Warn("stopping", "cause", err)
+			n.Stop()
 			return nil
 		}
 		return err

@@ -89,11 +89,11 @@ func (s *session) run() {
 	if s.closed || s.socket == nil {
 		return
 	}
-	heard := false
+	heard, listened := false, s.listening()
 	if s.lingerUntil != 0 {
 		s.socket.Take(len(s.socket.Input()))
 	}
-	if !s.eof && (s.lingerUntil != 0 || !s.busy && !s.closing && !s.admitted && s.again == nil && s.hasRoom()) {
+	if listened {
 		var err error
 		if heard, err = s.socket.Fill(); err != nil && !errors.Is(err, io.EOF) {
 			s.close()
@@ -121,10 +121,15 @@ func (s *session) run() {
 	if s.unwritten() && !s.hasRoom() && s.client.Rights != 0 && s.socket.InputBytes() < maxAheadBytes && s.buffered.Load() < bufferBudgetBytes/2 {
 		s.socket.ReadAhead()
 	}
-	if blocked && s.hasRoom() && (!s.admitted || s.unsent() == 0) {
+	// The socket does not tell again of input that came while the session was not listening.
+	if blocked && s.hasRoom() && (!s.admitted || s.unsent() == 0) || !listened && s.listening() && s.socket.Unread() {
 		s.task.Post()
 	}
 	s.tidy(now)
+}
+
+func (s *session) listening() bool {
+	return !s.eof && (s.lingerUntil != 0 || !s.busy && !s.closing && !s.admitted && s.again == nil && s.hasRoom())
 }
 
 func (s *session) hasRoom() bool {
