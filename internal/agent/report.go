@@ -36,7 +36,7 @@ func (a *Agent) tick(now host.Instant) {
 	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view, Random: a.host.Random(), Full: a.full}
 	// Without a controller a handover could not end.
 	if a.Controller() != 0 && a.view.Formed {
-		t.HandOvers = max(0, handOversPerTick-len(a.duties.Proposals))
+		t.HandOvers = max(0, max(handOversPerTick, len(a.held)/128)-len(a.duties.Proposals))
 	}
 	a.duties, a.tickAt = partition.Duties{Again: host.Never}, host.Never
 	if !a.view.LaidOut() {

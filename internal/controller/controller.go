@@ -88,6 +88,8 @@ type draft struct {
 	*Controller
 	*partmap.Command
 	before *partmap.Map
+	// planned has the nodes that the plan was made for.
+	planned *partmap.Map
 	// m is the map after the command's changes to nodes and plan so far.
 	m       *partmap.Map
 	now     host.Instant
@@ -114,7 +116,7 @@ func (c *Controller) Decide(m *partmap.Map, now host.Instant) (*partmap.Command,
 	if !c.dirty && m.Index == c.decided && now < c.decideAt {
 		return nil, c.decideAt
 	}
-	d := &draft{Controller: c, Command: &partmap.Command{Base: m.Index}, before: m, m: m, now: now, again: now.Add(idleInterval)}
+	d := &draft{Controller: c, Command: &partmap.Command{Base: m.Index}, before: m, planned: m, m: m, now: now, again: now.Add(idleInterval)}
 	d.forced = map[record.PartitionID]bool{}
 	c.dirty, c.decided, c.base = false, m.Index, m.Index
 	d.judgeNodes()

@@ -24,7 +24,7 @@ func eligibleNodes(m *partmap.Map) (nodes []placement.Node) {
 
 // replanIfNeeded places the copies afresh if the command changes which nodes may hold them.
 func (d *draft) replanIfNeeded() {
-	if len(d.Plan) == 0 && (len(d.Nodes) > 0 || d.Remove != 0) && !slices.Equal(eligibleNodes(d.before), eligibleNodes(d.m)) {
+	if (len(d.Nodes) > 0 || d.Remove != 0) && !slices.Equal(eligibleNodes(d.planned), eligibleNodes(d.m)) {
 		d.setPlan(replan(d.m))
 	}
 }
@@ -39,7 +39,7 @@ func replan(m *partmap.Map) (rows []partmap.PlanRow) {
 }
 
 func (d *draft) setPlan(rows []partmap.PlanRow) {
-	d.Plan = rows
+	d.Plan = append(d.Plan, rows...) // a later row wins
 	d.refresh()
 }
 

@@ -45,7 +45,7 @@ func (c *Controller) answer(applied bool) {
 	c.inFlight = nil
 }
 
-// serveRequests takes every join, and one operation.
+// serveRequests takes every join and move, and one other operation.
 func (d *draft) serveRequests() {
 	for len(d.requests) > 0 {
 		r := d.requests[0]
@@ -61,7 +61,7 @@ func (d *draft) serveRequests() {
 			continue
 		}
 		d.inFlight = append(d.inFlight, r)
-		if d.refresh(); r.Join == nil {
+		if d.refresh(); r.Join == nil && r.Admin.Op != admin.OpMove {
 			d.dirty = len(d.requests) > 0
 			return
 		}
@@ -130,7 +130,9 @@ func (d *draft) adopt(q *admin.Request, result *Result, changed *partmap.Node, r
 	if changed != nil && *changed != *d.m.Node(changed.ID) {
 		d.setNode(changed)
 	}
-	d.setPlan(rows)
+	if d.setPlan(rows); q.Op != admin.OpMove {
+		d.planned = d.m
+	}
 }
 
 func (d *draft) checkRoomWithout(n *partmap.Node) error {
