@@ -64,7 +64,7 @@ func Run(ctx context.Context, o Options, script Script) (err error) {
 		}
 	}
 	o.Flags = slices.Concat([]string{
-		"--log-format", "json", "--journal-size", "128MiB", "--workers", strconv.Itoa(max(o.Workers, 1)),
+		"--log-format", "json", "--log-level", "debug", "--journal-size", "128MiB", "--workers", strconv.Itoa(max(o.Workers, 1)),
 	}, o.Flags)
 	o.Prepare = func(n *testcluster.Node) {
 		if o.Zones > 0 {

@@ -37,7 +37,7 @@ func (d *Drill) entries(since time.Time) (all []entry) {
 func (d *Drill) warnings(most int) string {
 	var lines []string
 	for _, e := range d.entries(time.Time{}) {
-		if e.Level != "INFO" {
+		if e.Level == "WARN" || e.Level == "ERROR" {
 			lines = append(lines, fmt.Sprintf("%s %.300s\n", e.node, strings.TrimSpace(e.text)))
 		}
 	}

@@ -35,6 +35,7 @@ type member struct {
 	reclaiming  atomic.Bool
 	roleChanges []admin.RoleChange // the control loop's, newest last
 	openings    [partmap.Settle + 1]stats.Histogram
+	roleLog     roleLog
 	lateOpens   atomic.Uint64
 	latency     latencyWindow
 }
@@ -96,6 +97,7 @@ func (m *member) Full() partition.Limit {
 
 // MapChanged opens the node to clients once its map is current, and remembers where the voters are.
 func (m *member) MapChanged(view *partmap.Map) {
+	m.roleLog.mapChanged(m.cfg.Log, view, m.agent.Controller() == m.Self())
 	self := view.Node(m.Self())
 	if self == nil || self.Boot != m.boot {
 		return
@@ -130,11 +132,12 @@ func (m *member) Do(d *partition.Duties) {
 		m.links.FetchOlder(f)
 	}
 	for _, h := range d.HandOvers {
-		m.cfg.Log.Info("handing over", "partition", h.Partition, "epoch", h.Epoch, "to", view.Name(h.Successor.Node))
+		m.cfg.Log.Debug("handing over", "partition", h.Partition, "epoch", h.Epoch, "to", view.Name(h.Successor.Node))
 	}
 	for _, o := range d.Openings {
 		m.opened(o)
 	}
+	m.roleLog.opened(m.cfg.Log, d, m.host.Now())
 	if (m.env.Arena.Reclaim() || d.Reclaim) && !m.reclaiming.Swap(true) {
 		m.host.Go(m.reclaim)
 	}
@@ -155,10 +158,10 @@ func (m *member) opened(o partition.Opening) {
 	e := o.Entry
 	if o.Failed != "" {
 		m.lateOpens.Add(1)
-		m.cfg.Log.Error("role change missed its deadline", "partition", o.Partition, "epoch", e.Epoch, "cause", e.Cause.String(), "reason", o.Failed)
+		m.cfg.Log.Debug("role change missed its deadline", "partition", o.Partition, "epoch", e.Epoch, "cause", e.Cause.String(), "reason", o.Failed)
 	} else {
 		m.openings[e.Cause].Observe(o.Took)
-		m.cfg.Log.Info("serving", "partition", o.Partition, "epoch", e.Epoch, "cause", e.Cause.String(), "map", e.Index, "copies", len(e.Set), "took", o.Took)
+		m.cfg.Log.Debug("serving", "partition", o.Partition, "epoch", e.Epoch, "cause", e.Cause.String(), "map", e.Index, "copies", len(e.Set), "took", o.Took)
 	}
 	m.roleChanges = append(m.roleChanges[max(0, len(m.roleChanges)+1-keptRoleChanges):], admin.RoleChange{
 		Time: m.host.Wall(), Partition: int(o.Partition), Epoch: uint32(e.Epoch), Active: m.cfg.Name, Cause: e.Cause.String(), Seconds: o.Took.Seconds(), Failed: o.Failed,
