@@ -116,7 +116,11 @@ func (c *Copy) serving() bool {
 func (c *Copy) openEpoch(t *Tick, d *Duties) {
 	l := c.lead
 	restoring := c.env.Settings.RestoredEpoch != 0 && !t.Map.Formed
-	if c.files.replacing || restoring && c.log.last.Index == 0 || t.NowMs == 0 {
+	if restoring && c.log.last.Index == 0 {
+		l.began = t.Now // the epoch's deadline runs from when the snapshot has come
+		return
+	}
+	if c.files.replacing || t.NowMs == 0 {
 		return
 	}
 	for _, f := range l.followers {
