@@ -1,0 +1,122 @@
+package e2e_test
+
+import (
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/baton/internal/testcluster/wire"
+)
+
+// servedDuring runs slow, and counts the writes that another client of the same node
+// completed meanwhile, on another partition. A blocked worker would allow one or two.
+func servedDuring(t *testing.T, c *wire.Cluster, key string, slow func()) (served int) {
+	other := c.Neighbour(key)
+	conn := c.Dial(other)
+	var done atomic.Bool
+	var bystander sync.WaitGroup
+	defer bystander.Wait()
+	defer done.Store(true)
+	bystander.Go(func() {
+		for ; !done.Load(); served++ {
+			if r, err := conn.Do("INCR", other); err != nil || r.Kind != ':' {
+				t.Errorf("a bystander got %v, %v", r, err)
+				return
+			}
+		}
+	})
+	slow()
+	return
+}
+
+const fewestServed = 10
+
+const runawayScript = `redis.call('SET', KEYS[1], 'spoiled') redis.call('SADD', KEYS[2], 'x') while true do pcall(function() while true do end end) end`
+
+func TestRunawayScriptIsStoppedAndUndone(t *testing.T) {
+	c := wire.New(t, "--workers", "1")
+	conn := c.Dial("{a}")
+	conn.Want("+OK", "SET", "{a}1", "sound")
+	runaway := []string{"EVAL", runawayScript, "2", "{a}1", "{a}2"}
+	if served := servedDuring(t, c, "{a}", func() { conn.Want("-ERR script ran for too long…", runaway...) }); served < fewestServed {
+		t.Errorf("the worker served %d other commands while the script ran", served)
+	}
+	conn.Want("-ERR script used too much memory…", "EVAL",
+		`redis.call('DEL', KEYS[1]) local t = {} for i = 1, 1000 do t[i] = string.rep('x', 1e6) .. i end`, "1", "{a}1")
+	if r := conn.Pipeline([]string{"MULTI"}, []string{"DEL", "{a}1"}, runaway, []string{"EXEC"})[3]; !strings.HasPrefix(r.Text, "ERR script ran") {
+		t.Errorf("a transaction with a runaway script gave %s", r)
+	}
+	conn.Want(`*[$"sound" _]`, "MGET", "{a}1", "{a}2")
+	if seq := c.Partition("{a}").Seq; seq > 1 {
+		t.Errorf("the partition has logged %d changes, want 1", seq)
+	}
+}
+
+func TestRunawayScriptsCannotHoldUpARoleChange(t *testing.T) {
+	const scripts = 200 // minutes of work
+	c := wire.New(t, "--workers", "1")
+	p, conn := c.Partition("{a}"), c.Dial("{a}")
+	conn.Want("+OK", "SET", "{a}1", "sound")
+	for range scripts {
+		c.Must(conn.Send([]string{"EVAL", runawayScript, "2", "{a}1", "{a}2"}))
+	}
+	codes := map[string]int{}
+	receive := func() {
+		r, err := conn.Receive()
+		c.Must(err)
+		codes[strings.Fields(r.Text)[0]]++
+	}
+	receive() // so the second is running now
+	c.Move("{a}", p.Replicas[0])
+	c.Dial("{a}").Want(`*[$"sound" _]`, "MGET", "{a}1", "{a}2")
+	for range scripts - 1 {
+		receive()
+	}
+	if codes["ERR"] > 5 || codes["ERR"]+codes["MOVED"] != scripts {
+		t.Errorf("the move should have cut the scripts short, but they ended in %v", codes)
+	}
+}
+
+func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
+	const members, batch = 1_000_000, 10_000
+	c := wire.New(t, "--workers", "1")
+	conn := c.Dial("{big}")
+	for from := 0; from < members; from += batch {
+		set, ranks := []string{"SADD", "{big}set"}, []string{"ZADD", "{big}ranks"}
+		for i := from; i < from+batch; i++ {
+			n := strconv.Itoa(i)
+			set, ranks = append(set, n), append(ranks, n, n)
+		}
+		conn.Want(":"+strconv.Itoa(batch), set...)
+		conn.Want(":"+strconv.Itoa(batch), ranks...)
+	}
+	epoch := c.Partition("{big}").Epoch
+	client := redis.NewClient(&redis.Options{Addr: c.Active("{big}").Addr, ReadTimeout: -1, MaxRetries: -1})
+	defer client.Close()
+	conn.Want(":1", "ZADD", "{big}ranks", "inf", "last")
+	for _, args := range [][]any{
+		{"SUNION", "{big}set", "{big}none"},
+		{"ZINTERCARD", 2, "{big}set", "{big}ranks"},
+		{"ZINTERSTORE", "{big}both", 2, "{big}set", "{big}ranks"},
+		{"ZREMRANGEBYRANK", "{big}ranks", 0, members - 1},
+	} {
+		served := servedDuring(t, c, "{big}", func() {
+			reply, err := client.Do(t.Context(), args...).Result()
+			if list, _ := reply.([]any); err != nil || reply != int64(members) && len(list) != members {
+				t.Fatalf("%v did not cover every member: %v", args, err)
+			}
+		})
+		t.Logf("%v: %d other commands served", args, served)
+		if served < fewestServed {
+			t.Errorf("the worker served %d other commands during %v", served, args)
+		}
+	}
+	conn.Want(":2", "DEL", "{big}set", "{big}both")
+	if now := c.Partition("{big}").Epoch; now != epoch {
+		t.Errorf("the heavy commands cost the partition %d role changes", now-epoch)
+	}
+}
