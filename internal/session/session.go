@@ -286,7 +286,10 @@ func (s *session) tidy(now host.Instant) {
 	} else {
 		charge[0] += large
 	}
-	s.charge(charge)
+	grew := charge[0] > s.charged[0]
+	if s.charge(charge); grew && s.unsent() > 8*smallBytes && s.buffered.Load() > bufferBudgetBytes {
+		s.close() // a reply's size is known only once it is built, so there is no refusing it
+	}
 }
 
 func (s *session) charge(to [2]int64) {
