@@ -21,7 +21,7 @@ type Consumer struct {
 	streams []*stream // by partition; nil if not followed
 	group   *group    // nil without Config.Name
 
-	// queue holds checked events for Poll, at most one READ's from each link. As there is only
+	// queue holds checked events for Poll, at most two READs' from each link. As there is only
 	// one, a partition's events stay in order when it moves between nodes.
 	queue   []Event
 	waiting []*link // whose events are in the queue
@@ -82,7 +82,7 @@ func (c *Consumer) start() error {
 }
 
 // Poll waits for events and returns all that have arrived, which are the caller's to keep. Each
-// node is read at most one batch ahead of Poll.
+// node is read at most two batches ahead of Poll.
 //
 // Poll rides out failures of nodes, for however long they last. Any error but ctx's is final; with
 // Config.UntilNow, the one that marks the end is io.EOF.
@@ -112,8 +112,7 @@ func (c *Consumer) Poll(ctx context.Context) ([]Event, error) {
 // release lets the links whose events have left the queue read on.
 func (c *Consumer) release() {
 	for _, l := range c.waiting {
-		l.reading = false
-		l.readMore()
+		l.release()
 	}
 	c.waiting = nil
 }
@@ -134,8 +133,7 @@ func (c *Consumer) receive(l *link, events []Event) {
 		queued = true
 	}
 	if !queued {
-		l.reading = false
-		l.readMore()
+		l.release()
 		return
 	}
 	c.waiting = append(c.waiting, l)

@@ -20,8 +20,10 @@ type link struct {
 	out     []byte
 	due     []dueReply       // in the order sent
 	streams map[int]*request // the open ones, by partition
-	// reading lasts from a READ until Poll has taken its events. That is the back pressure.
-	reading   bool
+	// asking lasts from a READ until its reply starts, and the reply is then held until Poll has
+	// taken its events. That is the back pressure.
+	asking    bool
+	held      int
 	roundTrip time.Duration
 	// heard is when the node last sent a byte or began to owe a reply, as time since started.
 	heard atomic.Int64
@@ -67,12 +69,18 @@ func (l *link) send(due dueReply, args ...string) {
 	}
 }
 
-// readMore asks for events, unless some are already on their way or waiting for Poll.
+// readMore asks for events, so that the node builds one batch while the last is decoded.
 func (l *link) readMore() {
-	if !l.reading && len(l.streams) > 0 {
-		l.reading = true
+	if !l.asking && l.held < 2 && len(l.streams) > 0 {
+		l.asking = true
 		l.send(dueReply{read: true}, readCommand...)
 	}
+}
+
+// release notes that a reply's events have been taken.
+func (l *link) release() {
+	l.held--
+	l.readMore()
 }
 
 // linkTo returns the link to a node, and starts one if there is none.
@@ -128,7 +136,12 @@ func (r *router) receive(l *link, d *decoder) error {
 		return d.err
 	}
 	var due []dueReply
-	r.locked(func() { due = l.due })
+	r.locked(func() {
+		if due = l.due; len(due) > 0 && due[0].read {
+			l.asking, l.held = false, l.held+1
+			l.readMore()
+		}
+	})
 	if len(due) == 0 {
 		if refused != nil {
 			return refused

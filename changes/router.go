@@ -31,7 +31,7 @@ const (
 type router struct {
 	cfg     Config
 	history ID
-	// deliver takes the events of a READ. It must clear link.reading when it has room for more.
+	// deliver takes the events of a READ. It must call link.release when it has room for more.
 	deliver func(*link, []Event)
 
 	ctx     context.Context

@@ -33,7 +33,7 @@ func drain(ctx context.Context, c *changes.Consumer, until map[int]uint64) (byte
 				return bytes, fmt.Errorf("partition %d: %v, %v", e.Partition, e.Kind, e.Reason)
 			}
 			for i := range e.Changes {
-				bytes += float64(len(e.Changes[i].Key) + len(e.Changes[i].Value))
+				bytes += float64(payload(&e.Changes[i]))
 			}
 			if e.Seq >= until[e.Partition] {
 				delete(until, e.Partition)
@@ -41,6 +41,15 @@ func drain(ctx context.Context, c *changes.Consumer, until map[int]uint64) (byte
 		}
 	}
 	return bytes, nil
+}
+
+// payload counts a change's key and value, and none of the framing.
+func payload(c *changes.Change) int {
+	n := len(c.Key) + len(c.Value)
+	for _, m := range c.Members {
+		n += len(m.Name) + len(m.Value)
+	}
+	return n
 }
 
 // sequences returns the last change of each partition that is active on the node, or with "" on any.
@@ -64,7 +73,7 @@ func backfill(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		speed, err := s.rebuild(ctx, time.Second)
+		speed, err := s.rebuild(ctx, 3*time.Second)
 		fmt.Printf("with no load: %.0f MB/s of keys and values\n", speed)
 		for round := 0; round < 3 && err == nil; round++ {
 			const d = 6 * time.Second
