@@ -1,5 +1,5 @@
 // Mirrors a Baton cluster in memory, using a stock Redis client and the commands in docs/streams.md.
-// It prints each change, or with --dump catches up and prints every key. It reads strings as UTF-8.
+// It prints each change, or with --dump or on SIGUSR2 catches up and prints every key. It reads strings as UTF-8.
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { Redis } from "ioredis";
@@ -75,6 +75,9 @@ async function followAll() {
   await Promise.all([...nodes].map(([addr, owned]) => followNode(addr, owned)));
 }
 
+const hangUp = () => connections.splice(0).forEach((redis) => redis.disconnect());
+process.once("SIGUSR2", () => ((flags.dump = true), hangUp()));
+
 // After any trouble, hang up on every node and start again from the positions.
 for (let done = false; !done; await sleep(100)) {
   try {
@@ -84,7 +87,7 @@ for (let done = false; !done; await sleep(100)) {
     if (mirrors.length === 0 || error instanceof RangeError || /WRONGHISTORY/.test(`${error}`)) throw error;
     console.error(`${error}`);
   } finally {
-    for (const redis of connections.splice(0)) redis.disconnect();
+    hangUp();
   }
 }
 for (const [key, { type, value, deadline }] of mirrors.flatMap((mirror) => [...mirror.keys])) {
