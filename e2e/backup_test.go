@@ -20,6 +20,7 @@ import (
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/backup"
 	"example.com/baton/internal/client"
+	"example.com/baton/internal/partition"
 	"example.com/baton/internal/testcluster"
 )
 
@@ -234,6 +235,10 @@ func TestRestoreRefusesDamageAndCarriesOnAfterFailures(t *testing.T) {
 		t.Fatal("the restore ended before it was interrupted")
 	}
 	noError(t, c.Node(2).Restart(ctx))
+	time.Sleep(partition.Deadline)
+	if strings.Contains(c.Logs(1000), "waiting for its snapshot") {
+		t.Error("waiting for the backup was taken for a failed role change")
+	}
 	refused(c, "not made from this backup", "restore", other)
 	succeeds(c.RunCLI(ctx, "restore", dir))(t)
 

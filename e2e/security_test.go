@@ -428,7 +428,17 @@ func TestLimitsRefuseAtOnceAndCostLittleMemory(t *testing.T) {
 	}
 	if peak := residentMiB(t, n, "VmHWM"); peak > 768 {
 		t.Errorf("the node's memory peaked at %d MiB", peak)
-	} else {
-		t.Logf("peak %d MiB", peak)
+	}
+}
+
+func TestUnreadRepliesShareOneBudget(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	dialRaw(t, c.Node(0).Addr, nil).expect(t, "SETRANGE large 16000000 x", ":")
+	for range 150 {
+		dialRaw(t, c.Node(0).Addr, nil).ask("GET large")
+	}
+	dialRaw(t, c.Node(0).Addr, nil).expect(t, "STRLEN large", ":")
+	if peak := residentMiB(t, c.Node(0), "VmHWM"); peak > 1400 {
+		t.Errorf("2,300 MiB of unread replies took %d MiB", peak)
 	}
 }

@@ -98,6 +98,12 @@ func (s *Server) Serve(l net.Listener, config *tls.Config) error {
 	l = netutil.LimitListener(l, maxConnections)
 	if config != nil {
 		l = tls.NewListener(l, config)
+		s.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "baton_certificate_expiry_timestamp_seconds", Help: "When the node's certificate expires.",
+		}, func() float64 {
+			cert, _ := config.GetCertificate(nil) // auth.NodeTLS's always has one
+			return float64(cert.Leaf.NotAfter.Unix())
+		}))
 	}
 	return s.http.Serve(l)
 }

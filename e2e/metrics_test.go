@@ -1,0 +1,126 @@
+package e2e_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/client"
+	"example.com/baton/internal/testcluster"
+)
+
+func scrape(t *testing.T, n *testcluster.Node) string {
+	response := succeeds(http.Get("http://" + n.HTTPAddr + "/metrics"))(t)
+	defer response.Body.Close()
+	return string(succeeds(io.ReadAll(response.Body))(t))
+}
+
+// metricSum adds up a series over the nodes that are running.
+func metricSum(t *testing.T, c *testcluster.Cluster, series string) (sum float64) {
+	for _, n := range slices.DeleteFunc(c.Nodes(), func(n *testcluster.Node) bool { return !n.Up() }) {
+		for line := range strings.Lines(scrape(t, n)) {
+			if value, ok := strings.CutPrefix(line, series+" "); ok {
+				sum += succeeds(strconv.ParseFloat(strings.TrimSpace(value), 64))(t)
+			}
+		}
+	}
+	return sum
+}
+
+func TestAlertsAndDocsNameTheMetricsThatExist(t *testing.T) {
+	c := newSecuredCluster(t)
+	app := c.as(t, "streams", "hush-streams")
+	for p := range 4 {
+		for i := range 100 {
+			noError(t, app.Do(t.Context(), "CHANGES.CLAIM", p, fmt.Sprint("consumer", i)).Err())
+		}
+	}
+	_, metrics := c.get(t, "/metrics", "data", "hush-data")
+	if n := strings.Count(metrics, "\nbaton_consumer_lag_seconds{"); n != 65 {
+		t.Errorf("100 consumers have %d labels, want 64 and one for the rest", n)
+	}
+	rules, docs := string(succeeds(os.ReadFile("../packaging/alerts.yaml"))(t)), string(succeeds(os.ReadFile("../docs/monitoring.md"))(t))
+	for _, used := range regexp.MustCompile(`(baton_\w+)(?:\{(\w+="\w+")\})?`).FindAllStringSubmatch(rules+docs, -1) {
+		if !regexp.MustCompile(`(?m)^(# TYPE )?` + used[1] + `[ {].*` + used[2]).MatchString(metrics) {
+			t.Errorf("there is no metric %s", used[0])
+		}
+	}
+	for _, name := range regexp.MustCompile(`(?:# TYPE|alert:) ([Bb]aton\w+)`).FindAllStringSubmatch(metrics+rules, -1) {
+		if !strings.Contains(docs, "`"+name[1]+"`") {
+			t.Errorf("docs/monitoring.md lacks %s", name[1])
+		}
+	}
+}
+
+func TestAFailoverCanBeFollowedInLogsAndMetrics(t *testing.T) {
+	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Flags: []string{"--log-format", "json"}})
+	noError(t, appOf(t, c).Set(ctx, "k", "v", 0).Err())
+	if writes, keys := metricSum(t, c, `baton_command_seconds_count{kind="write"}`), metricSum(t, c, "baton_keys"); writes != 1 || keys != 1 {
+		t.Errorf("one SET counts as %v writes and %v keys", writes, keys)
+	}
+	before, began := succeeds(c.Status(ctx))(t), time.Now()
+	victim := c.Named(before.Controller)
+	victim.Kill()
+	var after *admin.Status
+	noError(t, c.Wait(ctx, func(s *admin.Status) bool { after = s; return client.Count(s).Serving == 1024 && client.Count(s).Up == 3 }))
+
+	type line struct {
+		Time                                 time.Time
+		Node, Msg, Peer, Cause, Down, Epochs string
+		Map, Failover                        int
+	}
+	var lines []line
+	var moved int
+	find := func(match func(line) bool) (line, bool) {
+		i := slices.IndexFunc(lines, match)
+		return lines[max(i, 0)], i >= 0
+	}
+	for p, was := range before.Partitions {
+		if was.Active != victim.Name {
+			continue
+		}
+		moved++
+		var end line
+		soon(t, fmt.Sprint("partition ", p, " in the logs"), func() (found bool) {
+			if len(lines) > 0 {
+				if end, found = find(func(l line) bool {
+					return l.Node == after.Partitions[p].Active && slices.Contains(strings.Split(l.Epochs, ","), fmt.Sprintf("%d:%d", p, was.Epoch+1))
+				}); found {
+					return true
+				}
+			}
+			lines = nil
+			for text := range strings.Lines(c.Logs(1000)) {
+				if l := (line{}); json.Unmarshal([]byte(text), &l) == nil && l.Time.After(began) {
+					lines = append(lines, l)
+				}
+			}
+			return false
+		})
+		decision, decided := find(func(l line) bool { return l.Msg == "changing roles" && l.Map == end.Map && l.Failover > 0 && l.Down == victim.Name })
+		_, explained := find(func(l line) bool { return l.Msg == "node is down" && l.Node == decision.Node && l.Peer == victim.Name && l.Cause != "" })
+		if end.Cause != "failover" || !decided || !explained {
+			t.Fatalf("%+v does not lead back to a decision (%t) and its cause (%t)", end, decided, explained)
+		}
+	}
+	if t.Logf("%d failovers in %d lines", moved, len(lines)); moved == 0 || len(lines) > 50 {
+		t.Error("want some failovers, in at most 50 lines")
+	}
+	for series, want := range map[string]int{
+		`baton_role_change_seconds_count{cause="failover"}`: moved, `baton_copies{role="active"}`: 1024,
+		"baton_cluster_nodes_down": 3, "baton_cluster_partitions_short": 3 * 768, "baton_cluster_partitions_down": 0, "baton_is_controller": 1,
+	} {
+		if got := metricSum(t, c, series); got != float64(want) {
+			t.Errorf("%s adds up to %v, want %d", series, got, want)
+		}
+	}
+}
