@@ -15,10 +15,28 @@ import (
 
 // batch is the reply to one READ, being written. The records that it reads have passed their checksums.
 type batch struct {
-	out          *resp.Writer
-	start, limit int
-	events       int
-	scratch      []byte
+	out            *resp.Writer
+	start, limit   int
+	events         int
+	scratch        []byte
+	deadline, time repeated
+}
+
+// repeated writes integers that are long, and often the same as the last.
+type repeated struct {
+	value int64
+	size  int
+	text  [24]byte
+}
+
+func (r *repeated) write(out *resp.Writer, n int64) {
+	if r.size > 0 && r.value == n {
+		out.Raw(r.text[:r.size])
+		return
+	}
+	start := len(out.Buf)
+	out.Int(n)
+	r.value, r.size = n, copy(r.text[:], out.Buf[start:])
 }
 
 func (b *batch) size() int { return len(b.out.Buf) - b.start }
@@ -126,8 +144,8 @@ func (b *batch) change(c *record.Change, seq record.Seq, timeMs int64, last bool
 	default:
 		b.members(c)
 	}
-	out.Int(c.Deadline)
-	out.Int(timeMs)
+	b.deadline.write(out, c.Deadline)
+	b.time.write(out, timeMs)
 	out.Flag(last)
 }
 

@@ -20,14 +20,12 @@ const (
 	maxBatchBytes     = 4 << 20
 	// streamBudgetBytes is shared by all batches in flight. As it fills, batches shrink to
 	// what any connection may hold, so stalled consumers slow the others but never stop them.
-	streamBudgetBytes = 32 << 20
+	streamBudgetBytes = 16 << 20
 	// inlineBytes is how much a worker encodes itself. A consumer that is further behind is served by another thread.
 	inlineBytes = 128 << 10
 	// linger is the least time between batches for a consumer that is keeping up.
 	linger          = 3 * time.Millisecond
 	backfillThreads = 4
-	// prefetchBytes is how far the disk works ahead of a consumer that is behind.
-	prefetchBytes = 8 << 20
 )
 
 // reader is a connection's streams. It holds their positions, and no changes.
@@ -169,7 +167,7 @@ func (s *session) poll() bool {
 			scratch := scratches.Get().(*[history.PieceBytes]byte)
 			defer scratches.Put(scratch)
 			out.Buf, rest.out, rest.scratch = slices.Grow(begun, max(0, limit+limit/8-len(begun))), out, scratch[:]
-			r.prefetch()
+			r.prefetch(s.host)
 			r.gather(&rest, true)
 			out.InsertArray(0, rest.events)
 			return func() { r.lentBytes = 0 }
@@ -182,33 +180,6 @@ func (s *session) poll() bool {
 	}
 	r.polling, r.repliedAt = false, now
 	return !s.busy
-}
-
-// prefetch asks the disk for what the next few batches will read. A piece is small, and a
-// partition's pieces lie far apart, so reading one at a time would mostly wait.
-func (r *reader) prefetch() {
-	const snapshotBytes = prefetchBytes / 8
-	var pieces []history.Piece
-	for i, room := 0, prefetchBytes; i < len(r.queue) && room > 0; i++ {
-		f := r.queue[i]
-		if f.wantSnapshot {
-			if room -= snapshotBytes; f.prefetched == 0 {
-				history.PrefetchSnapshot(r.disk, f.Partition(), snapshotBytes)
-				f.prefetched = 1
-			}
-			continue
-		}
-		if f.inMemory {
-			continue
-		}
-		pieces = f.Upcoming(pieces[:0], f.next, prefetchBytes/len(r.queue))
-		for _, p := range pieces {
-			if room -= int(p.Bytes); p.Last > f.prefetched {
-				p.Prefetch(r.disk)
-				f.prefetched = p.Last
-			}
-		}
-	}
 }
 
 // gather gives the feeds turns until the batch is full or they are drained. Without
