@@ -167,7 +167,7 @@ func (g *Group) collect(now host.Instant) host.Instant {
 		if g.abstaining {
 			g.problem = fmt.Sprintf("it has restarted, and votes only once %d more of the voters have reported to it", lacking)
 		}
-	case g.canvass.MoveTo != 0 || vouched || len(g.reports) == 0:
+	case !g.abstaining || g.canvass.MoveTo != 0 || vouched || len(g.reports) == 0:
 		g.conclude(now)
 		return now
 	case g.enoughAt == 0 && len(silent) > 0:
@@ -192,7 +192,10 @@ func (g *Group) adoptView() (changed bool) {
 	if view.Index <= g.applied.Index || g.Leader() != 0 {
 		return false
 	}
-	if ids := view.Voters(); slices.Equal(ids, own.IDs) || !slices.Contains(ids, g.Self.Node) && !slices.Contains(own.IDs, g.Self.Node) {
+	ids := view.Voters()
+	// A lone voter's map may be long out of date, and it would ask nobody.
+	lone := slices.Equal(ids, []partmap.NodeID{g.Self.Node})
+	if lone || slices.Equal(ids, own.IDs) || !slices.Contains(ids, g.Self.Node) && !slices.Contains(own.IDs, g.Self.Node) {
 		return false
 	}
 	at := position{view.Term, view.Index}
@@ -215,7 +218,12 @@ func (g *Group) tally() (silent []partmap.NodeID, lacking int) {
 	for _, id := range slices.Sorted(maps.Keys(g.reports)) {
 		later = append(later, g.reports[id].Applied, g.reports[id].Logged)
 	}
-	for _, v := range append(slices.DeleteFunc(later, func(v voters) bool { return v.Index <= own.Applied.Index }), own.Applied) {
+	later = slices.DeleteFunc(later, func(v voters) bool { return v.Index <= own.Applied.Index })
+	if added := g.current.NewVoter; added != 0 && len(later) == 0 {
+		// A leader that had not yet applied the change may have committed its first entry without that voter.
+		later = append(later, voters{IDs: slices.DeleteFunc(g.current.Voters(), func(id partmap.NodeID) bool { return id == added })})
+	}
+	for _, v := range append(later, own.Applied) {
 		others := slices.DeleteFunc(slices.Clone(v.IDs), func(id partmap.NodeID) bool { return id == g.Self.Node })
 		needed := min(len(v.IDs)-len(v.IDs)/2, len(others))
 		for _, id := range others {
@@ -251,8 +259,8 @@ func (g *Group) conclude(now host.Instant) {
 	}
 	if g.abstaining {
 		g.Log.Info("voting again", "term", term, "reports", len(g.reports))
+		g.moveTo, g.spent = max(g.moveTo, term), term
 	}
-	g.moveTo, g.spent = max(g.moveTo, term), term
 	g.abstaining, g.canvass, g.reports, g.problem, g.vacantAt = false, nil, nil, "", 0
 	g.Wake.Post()
 }

@@ -50,11 +50,14 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 		return m
 	}
 	next := *m
-	next.Index, next.Formed = index, m.Formed || c.Formed
+	next.Index, next.Formed, next.NewVoter = index, m.Formed || c.Formed, 0
 	if len(c.Nodes) > 0 || c.Remove != 0 {
 		next.Nodes = slices.DeleteFunc(slices.Clone(m.Nodes), func(n *Node) bool { return n.ID == c.Remove })
 	}
 	for _, n := range c.Nodes {
+		if was := m.Node(n.ID); n.Voter && (was == nil || !was.Voter) {
+			next.NewVoter = n.ID
+		}
 		if i, ok := next.find(n.ID); ok {
 			next.Nodes[i] = n
 		} else {

@@ -96,6 +96,8 @@ type Map struct {
 	// Formed says that every partition has served, so that an empty one has lost its data.
 	Formed   bool
 	LastNode NodeID
+	// NewVoter is the node that the last command made a voter, if any.
+	NewVoter NodeID   `cbor:",omitempty"`
 	Nodes    []*Node  // in order of id
 	Entries  []*Entry // by partition
 	// Plan says where each partition's copies belong, the preferred active first.

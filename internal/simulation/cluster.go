@@ -69,6 +69,11 @@ func runCluster(r *run) error {
 			s.arena.Close()
 		}
 	}
+	for _, e := range c.record.Events() {
+		if r.trace != nil && e.Kind == check.KindCall {
+			fmt.Fprintln(r.trace, "call", e.String())
+		}
+	}
 	if err != nil {
 		return err
 	}

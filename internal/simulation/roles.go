@@ -52,7 +52,10 @@ func (c *cluster) heard(s *server, l logLine) {
 		}
 	case "a worker is stuck, so this node stops its heartbeats":
 		c.violate("P5: a worker is stuck on %s", s)
-	case "voting again", "loaded", "refilled a copy", "took a snapshot", "removed a copy":
+	case "voting again":
+		p := s.Process()
+		c.world.After(300*time.Millisecond, func() { s.votes = s.votes || p.Alive() })
+	case "loaded", "refilled a copy", "took a snapshot", "removed a copy":
 	default:
 		return
 	}

@@ -30,6 +30,7 @@ type server struct {
 	arena    *store.Arena
 	err      error // why it is about to exit
 	stopping bool
+	votes    bool // it has had time to catch up with the Raft log
 	// endOutage tells the record that the server runs again. It is nil while it does.
 	endOutage func()
 
@@ -93,7 +94,7 @@ func (s *server) end(powerCut bool) {
 	if s.arena != nil {
 		s.arena.Close()
 	}
-	s.node, s.arena, s.err, s.stopping = nil, nil, nil, false
+	s.node, s.arena, s.err, s.stopping, s.votes = nil, nil, nil, false, false
 }
 
 // restartLater is what a service manager does.

@@ -111,11 +111,14 @@ func (c *cluster) mayDamage(s *server) bool {
 
 func (c *cluster) checkBadDisk() {
 	s, asked := c.badDisk, c.latest
-	if s == nil || c.latent {
+	if s != nil && !s.inService {
+		c.badDisk = nil
+	}
+	if c.badDisk == nil || c.latent || !s.votes {
 		return
 	}
 	pick(c.run, c.inService()...).ask(admin.Request{Op: admin.OpStatus}, func(answer any, err error) {
-		if err == nil && answer.(*admin.Status).Healthy && c.badDisk == s && !c.latent && asked == c.latest && c.whole() {
+		if err == nil && answer.(*admin.Status).Healthy && c.badDisk == s && !c.latent && s.votes && asked == c.latest && c.whole() {
 			c.did("bad disks made good", s)
 			c.badDisk = nil
 		}

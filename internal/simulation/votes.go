@@ -27,6 +27,7 @@ type assembly struct {
 	forgetful   *voter // the one whose disk may have lost what it synced
 	forgottenTo uint64 // the latest map at that moment
 	relearnedAt uint64 // the event in which it applied a later one, or 0
+	removedAt   uint64 // the last map that removed a voter
 	firstVoters int    // until the group has that many
 }
 
@@ -76,7 +77,10 @@ func (a *assembly) found(nodes int) error {
 		a.firstVoters = 2 + a.rand.IntN(nodes-1)
 	}
 	defer func() { a.firstVoters = 0 }()
-	return a.await("the first voters", 5*time.Second, func() bool { return a.latest != nil && len(a.latest.Voters()) == a.firstVoters })
+	settled := uint64(a.firstVoters) + 3 // two commands after the last of them was added
+	return a.await("the first voters", 5*time.Second, func() bool {
+		return !slices.ContainsFunc(a.voters[:a.firstVoters], func(v *voter) bool { return v.applied < settled })
+	})
 }
 
 // command is what a leader proposes next. Each is unique, so that a fork shows.
@@ -103,7 +107,9 @@ func (a *assembly) command(leader *voter) *partmap.Command {
 // learned notes that a voter has applied a map. A Raft group writes each batch before it applies the
 // next, so a second map from after the damage shows that a bad disk holds all that it had lost.
 func (a *assembly) learned(v *voter, m *partmap.Map, d *consensus.Delta) {
-	a.saw(v.Name(), m, d)
+	if before := a.saw(v.Name(), m, d); before != nil && len(m.Voters()) < len(before.Voters()) {
+		a.removedAt = m.Index
+	}
 	switch {
 	case a.forgetful != v || m.Index <= a.forgottenTo+1:
 	case a.relearnedAt == 0:
@@ -186,7 +192,8 @@ func (a *assembly) forgetSome(what string, v *voter, most int) {
 }
 
 func (a *assembly) forget(what string, v *voter, image sim.Image) {
-	if a.forgetful == nil || a.forgetful == v {
+	// Removing a voter throws its disk away, so until the next command no other may be lost.
+	if (a.forgetful == nil || a.forgetful == v) && a.removedAt != a.latest.Index {
 		a.forgetful, a.forgottenTo, a.relearnedAt = v, a.latest.Index, 0
 		a.restart(what, v)
 		v.Disk().Restore(image)
