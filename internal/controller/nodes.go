@@ -107,8 +107,8 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 	if n.Down && s.downAt == 0 {
 		s.downAt = d.since - 1
 	}
-	// Another address is believed only of a node that is down, or two processes could share a name.
-	speaks := s.report != nil && s.heardAt > s.downAt && (n.Down || s.report.Profile.PeerAddr == n.PeerAddr)
+	// Another address is believed only of this node or one that is down, or two processes could share a name.
+	speaks := s.report != nil && s.heardAt > s.downAt && (n.Down || n.ID == d.Self || s.report.Profile.PeerAddr == n.PeerAddr)
 	switch restarted := speaks && s.boot != n.Boot; {
 	case restarted || speaks && n.Down:
 		if !n.Down && !n.Stopping {
