@@ -64,7 +64,8 @@ func Run(ctx context.Context, o Options, script Script) (err error) {
 		}
 	}
 	o.Flags = slices.Concat([]string{
-		"--log-format", "json", "--log-level", "debug", "--journal-size", "128MiB", "--workers", strconv.Itoa(max(o.Workers, 1)),
+		"--log-format", "json", "--log-level", "debug", "--log-level", "debug",
+		"--journal-size", "128MiB", "--workers", strconv.Itoa(max(o.Workers, 1)),
 	}, o.Flags)
 	o.Prepare = func(n *testcluster.Node) {
 		if o.Zones > 0 {
@@ -95,11 +96,12 @@ func (d *Drill) Fault(what string, nodes ...*testcluster.Node) (end func()) {
 
 // Cut stops what some nodes send to others, and if both is set, the replies too.
 func (d *Drill) Cut(from, to []*testcluster.Node, both bool) (heal func(), err error) {
-	if heal, err = d.wiring.Cut(from, to); err != nil || !both {
-		return heal, err
+	forth, err := d.wiring.Cut(from, to)
+	if err != nil || !both {
+		return forth, err
 	}
 	back, err := d.wiring.Cut(to, from)
-	return func() { heal(); back() }, err
+	return func() { forth(); back() }, err
 }
 
 // Controller returns the controller, and the other nodes.

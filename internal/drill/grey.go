@@ -64,7 +64,7 @@ func flap(ctx context.Context, _ *Drill, _ *testcluster.Node, others nodes) (nod
 // serving, and stay so for the rest of the time. Once it heals, all must go back into place.
 func Endure(fault Grey, lasts time.Duration) Script {
 	return func(ctx context.Context, d *Drill) error {
-		_, err := d.UnderLoad(ctx, func() error {
+		return d.Timely(ctx, func() error {
 			controller, others, err := d.Controller(ctx)
 			if err != nil {
 				return err
@@ -90,7 +90,6 @@ func Endure(fault Grey, lasts time.Duration) Script {
 			d.Logf("every role is back in place %v after it healed", time.Since(healed).Round(time.Millisecond))
 			return err
 		})
-		return err
 	}
 }
 
