@@ -22,6 +22,8 @@ var limitErrors = [...]string{
 type step struct {
 	spec *command.Spec
 	args [][]byte
+	// badKeys is the error for keys that cannot be made out. As in Redis, it waits for EXEC.
+	badKeys string
 }
 
 // job is what makes one log record: a command, a script or a transaction.
@@ -221,6 +223,8 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 	}
 	for _, st := range j.steps {
 		switch call.Args = st.args; {
+		case st.badKeys != "":
+			call.Out.Error(st.badKeys)
 		case st.spec.Scope == command.Script:
 			b := command.Budget{Steps: steps, RefuseGrowth: t != nil && t.Full != partition.NoLimit}
 			if t != nil && !quick {

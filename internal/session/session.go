@@ -212,16 +212,18 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 	s.admitted, s.call.Args = true, args
 	slot := -1
 	if why == "" && (spec.Scope == command.Keyed || spec.Scope == command.Script) {
-		slot, why = spec.Slot(args)
+		if slot, why = spec.Slot(args); why != "" && why != command.ErrTextCrossSlot && s.multi.open {
+			return s.enqueue(step{spec, args, why}, slot)
+		}
 	}
 	switch {
 	case why != "":
 		s.multi.spoil()
 		s.out.Error(why)
 	case s.multi.open && !endsTransaction(spec):
-		return s.enqueue(spec, args, slot)
+		return s.enqueue(step{spec: spec, args: args}, slot)
 	case spec.Scope == command.Keyed || spec.Scope == command.Script:
-		return s.execute(&job{steps: []step{{spec, args}}, slot: slot})
+		return s.execute(&job{steps: []step{{spec: spec, args: args}}, slot: slot})
 	case spec.Scope == command.Local:
 		spec.Run(&s.call)
 	case spec.Scope == command.Sweep:

@@ -41,9 +41,9 @@ func endsTransaction(spec *command.Spec) bool {
 	return spec.Scope == command.Session && slices.Contains([]string{"exec", "discard", "multi", "watch", "quit", "reset"}, spec.Name)
 }
 
-func (s *session) enqueue(spec *command.Spec, args [][]byte, slot int) (done bool) {
-	t, size := &s.multi, 64
-	for _, arg := range args {
+func (s *session) enqueue(st step, slot int) (done bool) {
+	t, spec, size := &s.multi, st.spec, 64
+	for _, arg := range st.args {
 		size += len(arg) + 24
 	}
 	switch {
@@ -64,7 +64,8 @@ func (s *session) enqueue(spec *command.Spec, args [][]byte, slot int) (done boo
 		}
 	}
 	if t.touch(slot); !t.spoiled {
-		t.steps, t.bytes = append(t.steps, step{spec, ownArgs(args)}), t.bytes+size
+		st.args = ownArgs(st.args)
+		t.steps, t.bytes = append(t.steps, st), t.bytes+size
 	}
 	s.out.Simple("QUEUED")
 	return true
