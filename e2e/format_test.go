@@ -1,0 +1,204 @@
+package e2e_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/blockfile"
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/peer"
+	"example.com/baton/internal/testcluster"
+)
+
+var writeFormat = flag.Bool("write-format", false, "add testdata/format-N.zip for the current format version; never replace a released one")
+
+// A format's archive holds a killed node's folder (n0/), a backup of it (backup/), and what its
+// streams had delivered (changes). Files are stored without their trailing zeros, and the
+// comment of each is its true size.
+func formatArchive(version int) string { return fmt.Sprintf("testdata/format-%d.zip", version) }
+
+// The archives' data is written in three rounds, which end up in snapshots, segments and the journal.
+var formatRounds = [3]string{`
+	SET string text | SET counter 41 | SET gone x | SET held x PXAT 4102444800000
+	HSET hash a 1 b 2 | SADD set a b | ZADD zset 1 a 2.5 b | RPUSH list a b c`, `
+	INCR counter | DEL gone | HDEL hash a | SREM set a | ZINCRBY zset 9 a | LPOP list`, `
+	APPEND string ! | PEXPIREAT hash 4102444800001 | HSET hash c 3 | SADD set c | ZADD zset -1 c | LINSERT list BEFORE c x`,
+}
+
+// What reads find in the end, and in the backup, which is taken after the first round.
+var formatReads = map[string][2]string{
+	"GET string": {"text!", "text"}, "GET counter": {"42", "41"}, "EXISTS gone": {"0", "1"},
+	"PEXPIRETIME held": {"4102444800000", "4102444800000"}, "PEXPIRETIME hash": {"4102444800001", "-1"},
+	"HGETALL hash": {"map[b:2 c:3]", "map[a:1 b:2]"}, "SMISMEMBER set a b c": {"[0 1 1]", "[1 1 0]"},
+	"ZRANGE zset 0 -1 WITHSCORES": {"[[c -1] [b 2.5] [a 10]]", "[[a 1] [b 2.5]]"}, "LRANGE list 0 -1": {"[b x c]", "[a b c]"},
+	"LLEN filler": {"600", "300"},
+}
+
+// commandsTo returns a func that runs a command, given as words, and prints its reply.
+func commandsTo(t *testing.T, c *testcluster.Cluster) func(string) string {
+	app := appOf(t, c)
+	return func(command string) string {
+		var args []any
+		for word := range strings.FieldsSeq(command) {
+			args = append(args, word)
+		}
+		return fmt.Sprint(succeeds(app.Do(t.Context(), args...).Result())(t))
+	}
+}
+
+func writeFormatArchive(t *testing.T) {
+	ctx, dir := t.Context(), t.TempDir()
+	c := testcluster.New(t, testcluster.Options{
+		Nodes: 1, Partitions: 4, Dir: dir, Flags: []string{"--machine", "m", "--history-budget", "1MiB", "--journal-size", "128MiB"},
+	})
+	for round, commands := range formatRounds {
+		do := commandsTo(t, c)
+		for _, command := range strings.FieldsFunc(commands, func(r rune) bool { return r == '|' || r == '\n' }) {
+			do(command)
+		}
+		if round == 2 {
+			break
+		}
+		do("RPUSH filler " + strings.Repeat(strings.Repeat("x", 900)+" ", 300)) // a quarter of the budget makes a segment
+		soon(t, "a segment", func() bool { return len(succeeds(filepath.Glob(dir+"/n0/history-*[0-9]"))(t)) > round })
+		succeeds(c.RunCLI(ctx, "follow", "--until", "now", "--name", fmt.Sprint("reader", round)))(t)
+		if round == 0 {
+			succeeds(c.RunCLI(ctx, "backup", filepath.Join(dir, "backup")))(t) // which also leaves snapshots on the node
+		}
+		noError(t, c.Node(0).Restart(ctx))
+		noError(t, c.WaitSettled(ctx))
+	}
+	noError(t, os.WriteFile(filepath.Join(dir, "changes"), []byte(succeeds(c.RunCLI(ctx, "follow", "--until", "now", "--json"))(t)), 0o600))
+	c.Node(0).Kill()
+
+	var packed bytes.Buffer
+	archive := zip.NewWriter(&packed)
+	noError(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || name == "n0/log" || name == "n0/pid" {
+			return err
+		}
+		content := succeeds(os.ReadFile(filepath.Join(dir, name)))(t)
+		w := succeeds(archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Comment: strconv.Itoa(len(content))}))(t)
+		_, err = w.Write(bytes.TrimRight(content, "\x00"))
+		return err
+	}))
+	noError(t, archive.Close())
+	noError(t, os.WriteFile(formatArchive(blockfile.Version), packed.Bytes(), 0o644))
+}
+
+func unpackFormat(t *testing.T, version int) (dir string) {
+	archive := succeeds(zip.OpenReader(formatArchive(version)))(t)
+	defer archive.Close()
+	dir = t.TempDir()
+	for _, file := range archive.File {
+		path := filepath.Join(dir, file.Name)
+		noError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		noError(t, os.WriteFile(path, succeeds(fs.ReadFile(archive, file.Name))(t), 0o600))
+		noError(t, os.Truncate(path, int64(succeeds(strconv.Atoi(file.Comment))(t))))
+	}
+	return dir
+}
+
+func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
+	if *writeFormat {
+		writeFormatArchive(t)
+	}
+	for version := 1; version <= blockfile.Version; version++ {
+		ctx, dir := t.Context(), unpackFormat(t, version)
+		opened := testcluster.New(t, testcluster.Options{Nodes: 1, Dir: dir, NoInit: true})
+		noError(t, opened.WaitSettled(ctx))
+		restored := testcluster.New(t, testcluster.Options{Nodes: 1, NoInit: true})
+		succeeds(restored.RunCLI(ctx, "restore", filepath.Join(dir, "backup")))(t)
+		for i, c := range []*testcluster.Cluster{opened, restored} {
+			do := commandsTo(t, c)
+			for command, want := range formatReads {
+				if got := do(command); got != want[i] {
+					t.Errorf("format %d: %s gives %s, want %s", version, command, got, want[i])
+				}
+			}
+			if log := c.Logs(1000); strings.Contains(log, "level=ERROR") {
+				t.Errorf("format %d was not read cleanly", version)
+			}
+		}
+		inOrder := func(text string) []printedLine {
+			lines := printedLines(t, text)
+			slices.SortStableFunc(lines, func(a, b printedLine) int { return a.Partition - b.Partition })
+			return lines
+		}
+		want := inOrder(string(succeeds(os.ReadFile(filepath.Join(dir, "changes")))(t)))
+		if got := inOrder(succeeds(opened.RunCLI(ctx, "follow", "--until", "now", "--json"))(t)); len(want) < 22 || !reflect.DeepEqual(got, want) {
+			t.Errorf("format %d: the %d changes streamed differ from the %d of before", version, len(got), len(want))
+		}
+		for name, unread := range map[string]int{"reader0": 13, "reader1": 6} {
+			if got := printedLines(t, succeeds(opened.RunCLI(ctx, "follow", "--until", "now", "--json", "--name", name))(t)); len(got) != unread {
+				t.Errorf("format %d: %s had %d changes to read, want %d", version, name, len(got), unread)
+			}
+		}
+	}
+}
+
+// raiseVersion makes a file look as a later release would have written it.
+func raiseVersion(file []byte) {
+	le := binary.LittleEndian
+	if string(file[:8]) != "batonjnl" {
+		le.PutUint32(file[8:], blockfile.Version+1)
+		le.PutUint32(file[16:], blockfile.Checksum(blockfile.Checksum(0, file[:16]), file[20:][:le.Uint32(file[12:])]))
+		return
+	}
+	for _, anchor := range [][]byte{file, file[host.BlockBytes:]} {
+		le.PutUint32(anchor[8:], blockfile.Version+1)
+		le.PutUint32(anchor[12:], blockfile.Checksum(blockfile.Checksum(0, anchor[:12]), anchor[16:40]))
+	}
+}
+
+func TestAFileOfAnUnknownVersionIsRefusedAndLeftAlone(t *testing.T) {
+	for _, kind := range []string{"identity", "raft", "journal", "history", "snapshot"} {
+		dir := filepath.Join(unpackFormat(t, blockfile.Version), "n0")
+		path := succeeds(filepath.Glob(filepath.Join(dir, kind+"*")))(t)[0]
+		file := succeeds(os.ReadFile(path))(t)
+		raiseVersion(file)
+		noError(t, os.WriteFile(path, file, 0o600))
+		log := serveUntil(t, "baton: ", nil, "--dir", dir, "--join", "")
+		if want := fmt.Sprintf("%s: format version %d is unknown", filepath.Base(path), blockfile.Version+1); !strings.Contains(log, want) {
+			t.Errorf("want %q in:\n%s", want, log)
+		}
+		if !bytes.Equal(succeeds(os.ReadFile(path))(t), file) {
+			t.Errorf("%s was changed", path)
+		}
+	}
+}
+
+func TestAPeerOfAnUnknownVersionIsRefused(t *testing.T) {
+	hello := peer.Encode(map[string]any{"Version": peer.Version + 1, "NewField": true})
+	le := binary.LittleEndian
+	hello = append(le.AppendUint32(le.AppendUint32(nil, uint32(len(hello))), blockfile.Checksum(0, hello)), hello...)
+	want := fmt.Sprintf("the peer speaks version %d, and this node %d", peer.Version+1, peer.Version)
+
+	later := succeeds(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer later.Close()
+	go func() {
+		for conn, err := later.Accept(); err == nil; conn, err = later.Accept() {
+			_, _ = conn.Write(hello)
+			_, _ = io.Copy(io.Discard, conn)
+			_ = conn.Close()
+		}
+	}()
+	serveUntil(t, want, nil, "--peer-join", later.Addr().String())
+
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1, Flags: []string{"--log-level", "debug"}})
+	succeeds(dialRaw(t, c.Node(0).PeerAddr, nil).Write(hello))(t)
+	soon(t, "the refusal to be logged", func() bool { return strings.Contains(c.Logs(100), want) })
+}
