@@ -89,6 +89,9 @@ type Agent struct {
 	calls
 	leader  atomic.Uint32 // the controller, as far as this node knows
 	problem atomic.Pointer[string]
+
+	guide     atomic.Uint32
+	inTouchAt host.Instant
 }
 
 // New opens the node's Raft state. Call Start once the copies are loaded.
@@ -159,6 +162,8 @@ func (a *Agent) run() {
 	}
 	a.ranAt = now
 	if a.Node.Stuck() {
+		a.chooseGuide(now)
+		a.tick(now)                       // so that the leases lapse, and the streams end
 		a.task.RunBy(now.Add(a.interval)) // silence gets this node failed over
 		return
 	}
@@ -171,6 +176,7 @@ func (a *Agent) run() {
 	if due {
 		a.beatAt = now.Add(a.interval)
 		a.beat(now)
+		a.chooseGuide(now)
 	}
 	if a.attention.Swap(false) || due || now >= a.tickAt {
 		a.tick(now)

@@ -197,6 +197,14 @@ func (n *Node) Keeper() *keeper.Keeper {
 	return n.member.Load().keeper
 }
 
+// Guide returns a node that knows better while this one is cut off, or else nil.
+func (n *Node) Guide() *partmap.Node {
+	if m := n.member.Load(); m != nil {
+		return m.view.Load().Node(m.agent.Guide())
+	}
+	return nil
+}
+
 // Self returns the node's id, or 0 if it is in no cluster.
 func (n *Node) Self() partmap.NodeID { return partmap.NodeID(n.id.Load()) }
 

@@ -15,6 +15,7 @@ import (
 const (
 	errDown    = "CLUSTERDOWN The partition has no active at the moment"
 	errNoMap   = "CLUSTERDOWN This node is not serving yet"
+	errAdrift  = "CLUSTERDOWN This node is cut off from the others, so its map may be old"
 	errBusy    = "TRYAGAIN The partition is too busy; nothing was applied"
 	errLost    = "TRYAGAIN The active failed before the write was saved; nothing was applied"
 	errUnknown = "UNKNOWN The write may or may not have been saved"
@@ -157,6 +158,9 @@ func (s *session) refusal(v partition.Verdict, slot int) string {
 		return errLost
 	case partition.Wait:
 		return errBusy
+	}
+	if n := s.Guide(); n != nil {
+		return fmt.Sprintf("MOVED %d %s", slot, n.Addr)
 	}
 	return errDown
 }

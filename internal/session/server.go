@@ -26,6 +26,8 @@ type Node interface {
 	Map() *partmap.Map
 	Keeper() *keeper.Keeper
 	Self() partmap.NodeID
+	// Guide is nil unless the node is cut off, so that its map may be old. Clients are then sent there.
+	Guide() *partmap.Node
 	// ClockMs is the clock of deadlines at an instant, or 0 if that is not set yet.
 	ClockMs(host.Instant) int64
 	Info() command.Info

@@ -224,6 +224,8 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		return s.enqueue(step{spec: spec, args: args}, slot)
 	case spec.Scope == command.Keyed || spec.Scope == command.Script:
 		return s.execute(&job{steps: []step{{spec: spec, args: args}}, slot: slot})
+	case spec.Scope == command.Local && givesMap(spec) && s.Guide() != nil:
+		s.out.Error(errAdrift)
 	case spec.Scope == command.Local:
 		spec.Run(&s.call)
 	case spec.Scope == command.Sweep:
@@ -232,6 +234,10 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		return handlers[spec.Name](s, args)
 	}
 	return true
+}
+
+func givesMap(spec *command.Spec) bool {
+	return spec.Name == "cluster|slots" || spec.Name == "cluster|shards" || spec.Name == "cluster|nodes"
 }
 
 // offload runs a command on another thread, which writes its reply to out and returns what
