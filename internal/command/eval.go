@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"strings"
 	"sync"
 
@@ -29,6 +30,8 @@ var (
 	ErrOverBudget    = script.ErrOverBudget
 	ErrTooMuchMemory = script.ErrTooMuchMemory
 	ErrCancelled     = script.ErrCancelled
+	// ErrOutOfMemory undoes a script, since clients take that reply to mean that nothing was applied.
+	ErrOutOfMemory = errors.New(ErrTextOutOfMemory)
 )
 
 // What the work behind a script costs, in steps.
@@ -39,8 +42,8 @@ const (
 )
 
 // RunScript runs a Script command whose arguments have passed Slot. c.Tx is nil if it has no keys.
-// Either it writes the reply and returns nil, or it writes nothing and returns ErrOverBudget,
-// ErrTooMuchMemory or ErrCancelled. A script that fails by its own error keeps its earlier writes.
+// Either it writes the reply and returns nil, or it writes nothing and returns one of the
+// reasons above. A script that fails by its own error keeps its earlier writes.
 func RunScript(c *Call, b Budget) error {
 	spec, cache := byName.find(c.Args[0]), c.Server.Scripts()
 	var s *script.Script
@@ -92,6 +95,9 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 		out.Error(errText)
 		return stepsPerCommand, nil
 	}
+	if s.Grows && h.refuseGrowth {
+		return 0, ErrOutOfMemory
+	}
 	if steps = stepsPerCommand + s.sizeOf(c)*stepsPerMember; steps > stepsLeft {
 		return 0, ErrOverBudget
 	}
@@ -114,8 +120,6 @@ func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 		return nil, "ERR This Redis command is not allowed from script"
 	case s.Write && h.readOnly:
 		return nil, "ERR Write commands are not allowed from read-only scripts."
-	case s.Grows && h.refuseGrowth:
-		return nil, ErrTextOutOfMemory
 	}
 	switch slot, errText := s.Slot(args); {
 	case errText == ErrTextCrossSlot || slot >= 0 && h.slot >= 0 && slot != h.slot:

@@ -37,6 +37,7 @@ func TestWhatScriptsMayCall(t *testing.T) {
 	n.budget.RefuseGrowth = true
 	n.expect(`
 		eval ` + call + ` 1 a set a v => -OOM…
+		eval "redis.call('del', '{a}2') redis.call('set', 'a', 'v')" 1 a => -OOM…
 		eval ` + call + ` 1 a del {a}2 => :1`)
 }
 
