@@ -51,7 +51,7 @@ func (a *Agent) setClock(now host.Instant) {
 	if !a.view.LaidOut() {
 		return
 	}
-	if c.waited == 0 {
+	if c.waited == 0 || a.Controller() == 0 { // without one a restarted node serves nothing, so waiting is free
 		c.waited = now
 	}
 	switch {
@@ -59,6 +59,11 @@ func (a *Agent) setClock(now host.Instant) {
 		c.offset.Store(median(clocks))
 	case outvoted || a.view.Copies == 1 && now.Sub(c.waited) > time.Second || len(walls) > 1 && now.Sub(c.waited) > time.Second:
 		c.offset.Store(median(walls))
+	case now.Sub(c.waited) > a.FailureTimeout/2:
+		// This node shares partitions with too few. It asks others, until the next map.
+		if n := a.view.Nodes[a.host.Random()%uint64(len(a.view.Nodes))]; n.ID != a.self.Node && !n.Down {
+			a.watch(a.contact(n.ID), firstContactTime, now)
+		}
 	}
 }
 

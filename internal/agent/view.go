@@ -143,9 +143,13 @@ func (a *Agent) tellCopies(now host.Instant) {
 		a.Node.Fail(ErrRemoved)
 	}
 	for _, p := range a.order {
-		if was, is := old.Node(p.id), m.Node(p.id); was != nil && is != nil && !is.Down && (was.Down || was.Boot != is.Boot) && p.suspected {
-			p.heardAt, p.refused = now.Add(a.FailureTimeout), false // it is back: look again before saying otherwise
+		was, is := old.Node(p.id), m.Node(p.id)
+		back := was != nil && is != nil && !is.Down && (was.Down || was.Boot != is.Boot)
+		if back && p.suspected {
+			p.heardAt, p.refused = now.Add(a.FailureTimeout), false // look again before saying otherwise
 			p.out.Hurry()
+		}
+		if back && (p.suspected || was.Boot != is.Boot) { // after a power cut, nothing tells an idle link that its other end is gone
 			a.Links.Reset(p.id)
 		}
 		a.feed(p, now)

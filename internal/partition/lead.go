@@ -261,6 +261,8 @@ func (c *Copy) handOver(t *Tick, d *Duties) {
 	}
 	if c.log.saved == c.log.last.Index {
 		l.proposal = &Proposal{Partition: c.id, Epoch: c.seal, Successor: l.successor}
+	} else if l.leaseLost {
+		l.successor = partmap.Member{} // the tail may have to wait for a new member, whom only this lead can admit
 	}
 }
 

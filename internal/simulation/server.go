@@ -145,6 +145,16 @@ func (s *server) ask(q admin.Request, done func(any, error)) {
 	}
 }
 
+// caughtUp reports whether the node's part in the Raft group is as good as before its restart.
+func (s *server) caughtUp() bool {
+	view := s.view()
+	if view == nil {
+		return false
+	}
+	self := view.NodeNamed(s.Name())
+	return s.votes || self != nil && self.Boot == self.FirstBoot
+}
+
 // view returns the node's map, if it runs and the cluster knows this boot.
 func (s *server) view() *partmap.Map {
 	if s.node == nil {

@@ -114,11 +114,11 @@ func (c *cluster) checkBadDisk() {
 	if s != nil && !s.inService {
 		c.badDisk = nil
 	}
-	if c.badDisk == nil || c.latent || !s.votes {
+	if c.badDisk == nil || c.latent || !s.caughtUp() {
 		return
 	}
 	pick(c.run, c.inService()...).ask(admin.Request{Op: admin.OpStatus}, func(answer any, err error) {
-		if err == nil && answer.(*admin.Status).Healthy && c.badDisk == s && !c.latent && s.votes && asked == c.latest && c.whole() {
+		if err == nil && answer.(*admin.Status).Healthy && c.badDisk == s && !c.latent && s.caughtUp() && asked == c.latest && c.whole() {
 			c.did("bad disks made good", s)
 			c.badDisk = nil
 		}
