@@ -1,0 +1,127 @@
+//go:build interop
+
+package interop
+
+import (
+	"net"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/rueidis"
+
+	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/interop/drivers"
+)
+
+// patience is how long a client with default options may take to find a new active.
+const patience = 30 * time.Second
+
+var installJS = sync.OnceValue(func() error { return drivers.Npm("ci") })
+
+func TestJavaScriptTypes(t *testing.T) {
+	if err := installJS(); err != nil {
+		t.Fatal(err)
+	}
+	if err := drivers.Npm("run", "check"); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestClientsWorkThroughFailover(t *testing.T) {
+	for _, name := range drivers.Names {
+		// redis-py 4.3.4 cannot refresh its map once the first node in it has failed, since it tries to
+		// copy a lock. So its default options meet the last node's failure, and the remedy the first's.
+		victim := firstSlotKey
+		if name == "redis-py" {
+			t.Run(name+" as recommended", func(t *testing.T) { failOver(t, name, true, firstSlotKey) })
+			victim = lastSlotKey
+		}
+		t.Run(name, func(t *testing.T) { failOver(t, name, false, victim) })
+	}
+}
+
+const firstSlotKey, lastSlotKey = "06S", "6ZJ" // slots 0 and 16383
+
+// failOver moves a partition under a client, and then kills the active of a key.
+func failOver(t *testing.T, name string, recommended bool, victimKey string) {
+	c := wire.New(t)
+	c.Must(installJS())
+	client, err := drivers.Connect(name, c.Addrs(), recommended)
+	c.Must(err)
+	defer client.Close()
+	load := drivers.Start(client, name)
+	defer load.Stop()
+	writing := func(when string) {
+		if _, err := load.Await(time.Now(), patience); err != nil {
+			t.Fatalf("%s: %v", when, err)
+		}
+	}
+	writing("at first")
+	key := name + "{0}"
+	p := c.Partition(key)
+	for _, node := range []string{p.Replicas[0], p.Active} {
+		c.Move(key, node)
+		writing("after a move")
+	}
+	if errors := load.Errors(); len(errors) > 0 {
+		t.Errorf("no node has failed, yet there were errors: %v", errors)
+	}
+
+	victim := c.Active(victimKey)
+	victim.Kill()
+	writing("after a kill")
+	c.Revive(victim)
+	writing("after the node's return")
+	load.Stop()
+	c.Must(load.Verify(t.Context(), c.Addrs()))
+}
+
+func TestRueidisCannotCacheWhatWillNotBeInvalidated(t *testing.T) {
+	c := wire.New(t)
+	c.Dial("price").Want("+OK", "SET", "price", "10")
+	for _, disabled := range []bool{false, true} {
+		client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: c.Addrs(), DisableCache: disabled})
+		c.Must(err)
+		defer client.Close()
+		for range 2 {
+			price := c.Dial("price").Call("INCR", "price").Text
+			got, err := client.DoCache(t.Context(), client.B().Get().Key("price").Cache(), time.Minute).ToString()
+			if disabled && got != price || !disabled && err == nil {
+				t.Errorf("with DisableCache %t and a price of %s, DoCache gave %q, %v", disabled, price, got, err)
+			}
+		}
+	}
+}
+
+func TestCommandLineTools(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{})
+	run := func(addr, program string, args ...string) string {
+		host, port, _ := net.SplitHostPort(addr)
+		out, err := exec.CommandContext(t.Context(), program, append([]string{"-h", host, "-p", port}, args...)...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s %q: %v: %s", program, args, err, out)
+		}
+		return strings.TrimSpace(string(out))
+	}
+	for i, addr := range c.Addrs() {
+		if got := run(addr, "valkey-cli", "-c", "INCR", "visits"); got != strconv.Itoa(i+1) {
+			t.Errorf("valkey-cli -c, started at node %d, printed %q", i, got)
+		}
+	}
+	out := run(c.Node(0).Addr, "redis-benchmark", "--cluster", "-n", "2000", "-r", "1000", "--csv")
+	for _, test := range strings.Fields("PING_INLINE PING_MBULK SET GET INCR LPUSH RPUSH LPOP RPOP SADD HSET SPOP ZADD ZPOPMIN LRANGE_600 MSET") {
+		if !strings.Contains(out, "\n\""+test) {
+			t.Fatalf("redis-benchmark did not finish %s:\n%s", test, out)
+		}
+	}
+	for _, addr := range c.Addrs() {
+		if keys, _ := strconv.Atoi(run(addr, "valkey-cli", "DBSIZE")); keys < 100 {
+			t.Errorf("redis-benchmark left %d keys on %s", keys, addr)
+		}
+	}
+}
