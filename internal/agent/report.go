@@ -9,7 +9,8 @@ import (
 	"example.com/baton/internal/partmap"
 )
 
-// handOversPerTick spreads a node's handovers out, so that each is a short pause.
+// handOversPerTick spreads a node's handovers out, and keeps them out of bursts of other role
+// changes, so that each is a short pause.
 const handOversPerTick = 8
 
 type reporting struct {
@@ -36,7 +37,7 @@ func (a *Agent) tick(now host.Instant) {
 	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view, Random: a.host.Random(), Full: a.full}
 	// Without a controller a handover could not end.
 	if a.Controller() != 0 && a.view.Formed {
-		t.HandOvers = max(0, max(handOversPerTick, len(a.held)/128)-len(a.duties.Proposals))
+		t.HandOvers = max(0, max(handOversPerTick, len(a.held)/128)-len(a.duties.Proposals)-a.duties.Changing)
 	}
 	a.duties, a.tickAt = partition.Duties{Again: host.Never}, host.Never
 	if !a.view.LaidOut() {

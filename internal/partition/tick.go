@@ -40,6 +40,7 @@ type Duties struct {
 	Stalls    []Stall
 	Lacking   []record.PartitionID // members without their older history
 	Opening   int                  // actives that are not serving yet
+	Changing  int                  // those of them that have only just begun
 	Reclaim   bool
 }
 
@@ -160,7 +161,9 @@ func (c *Copy) announce(t *Tick, d *Duties) {
 	l := c.lead
 	o := Opening{Partition: c.id, Entry: l.entry, Took: t.Now.Sub(l.began)}
 	if !l.open {
-		d.Opening++
+		if d.Opening++; o.Took < c.env.FailureTimeout {
+			d.Changing++
+		}
 	}
 	if !l.announced && (l.open || o.Took >= Deadline-Deadline/16) {
 		o.Failed = c.problem(t.Map)
