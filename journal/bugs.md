@@ -12,3 +12,9 @@
 | A renewal that came with a clock reading from just before the lease lapsed did not wake the reads that awaited it | reading the gate | `TestLeaseRenewedWithAnOldClockReadingStillWakesItsReaders` |
 | After a plain crash, records of an abandoned branch could be taken for a gap, which marked a whole copy damaged and dropped its tail | seeded crashes of the keeper | `TestRepeatedCrashesLoseNothingAcknowledged` |
 | A corrupt segment's removal was not synced, so after a power cut it condemned every copy a second time | seeded bit flips in the keeper's files | `TestFlippedBitOrLostFileNeverYieldsWrongKeys` |
+| A connection whose parked command was then refused never read the rest of its pipeline | `benchmarks/operations resize`: a write that waited 60 s | `TestAPipelineBehindAParkedCommandIsAnswered` |
+| Growing from 4 to 12 nodes started every fill at once, and healthy nodes were taken for failed | `benchmarks/operations resize` | the same |
+| A joining node was given copies before it could answer, and a removed one exited with an error and at once | `benchmarks/operations resize` | `TestGrowingShrinkingAndRestartingGoUnnoticed` |
+| A node that was cut off kept giving out its old map, so go-redis stayed with it | `benchmarks/operations deaf` | `TestGreyFailuresSettleAndStaySettled` |
+| A node that the watchdog had silenced never ended the streams on its other workers | a planted hang | `TestAHungWorkerIsReportedAndFailedOver` |
+| A node that went away in the same decision as a move kept its copies for good | reading the controller | `TestANodeGoesAwayDuringAMove` |
