@@ -18,3 +18,5 @@
 | A node that was cut off kept giving out its old map, so go-redis stayed with it | `benchmarks/operations deaf` | `TestGreyFailuresSettleAndStaySettled` |
 | A node that the watchdog had silenced never ended the streams on its other workers | a planted hang | `TestAHungWorkerIsReportedAndFailedOver` |
 | A node that went away in the same decision as a move kept its copies for good | reading the controller | `TestANodeGoesAwayDuringAMove` |
+| A voter acted on Raft entries that a killed process had written but not synced, so a later power cut could take them back | reading the Raft file | `TestKillAtEveryPointOfAWriteThenAPowerCut` |
+| Damage to the header of a journal batch over 8 MiB passed for a torn tail, and later batches stayed in the ring | reading the journal | `TestDamagedHeaderOfTheLargestBatchIsNotTakenForATornTail` |

@@ -116,7 +116,15 @@ func (f *file) read(storage *raft.MemoryStorage) (m *partmap.Map, err error) {
 	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blockfile.ErrCorrupt) {
 		return nil, fmt.Errorf("read %s: %w", fileName, err)
 	}
-	return m, nil
+	if f.offset == 0 {
+		return nil, nil
+	}
+	// What a killed process wrote may not be durable yet, and will now be counted as such.
+	out, err := f.disk.Open(fileName, host.Buffered)
+	if err != nil {
+		return nil, err
+	}
+	return m, errors.Join(out.Sync(), out.Close(), f.disk.Sync())
 }
 
 func (u *update) replay(storage *raft.MemoryStorage) error {

@@ -8,12 +8,13 @@ import (
 
 	"example.com/baton/internal/blockfile"
 	"example.com/baton/internal/host"
+	"example.com/baton/internal/record"
 )
 
 const (
 	readAheadBytes = 1 << 20
-	// searchBytes is how far past a bad batch Open looks for a good one.
-	searchBytes = 2 * batchLimitBytes
+	// searchBytes is how far past a bad batch Open looks for a good one: more than any batch's length.
+	searchBytes = 2*batchLimitBytes + record.MaxBytes
 )
 
 // Create makes an empty journal, in place of any other.
