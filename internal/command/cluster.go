@@ -5,6 +5,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"example.com/baton/internal/partmap"
@@ -24,9 +25,9 @@ type layout struct {
 	m             *partmap.Map
 	ranges        []slotRange // in order, and covering every slot once the cluster is laid out
 	byNode        map[partmap.NodeID][]slotRange
-	epoch         uint64    // the index of the latest change to a partition
-	slots, shards [2][]byte // in RESP2 and RESP3
-	nodes         string
+	epoch         uint64           // the index of the latest change to a partition
+	slots, shards [2]func() []byte // in RESP2 and RESP3
+	nodes         func() string
 }
 
 type slotRange struct {
@@ -71,9 +72,10 @@ func newLayout(m *partmap.Map, self partmap.NodeID) *layout {
 		l.byNode[r.node.ID] = append(l.byNode[r.node.ID], r)
 	}
 	for i := range 2 {
-		l.slots[i], l.shards[i] = l.encodeSlots(2+i), l.encodeShards(2+i)
+		l.slots[i] = sync.OnceValue(func() []byte { return l.encodeSlots(2 + i) })
+		l.shards[i] = sync.OnceValue(func() []byte { return l.encodeShards(2 + i) })
 	}
-	l.nodes = l.encodeNodes(self)
+	l.nodes = sync.OnceValue(func() string { return l.encodeNodes(self) })
 	return l
 }
 
@@ -89,18 +91,27 @@ func splitAddr(addr string) (host string, port int) {
 }
 
 func (l *layout) encodeSlots(proto int) []byte {
-	w := resp.Writer{Proto: proto}
+	holders, size := map[*partmap.Node][]byte{}, 16
+	for _, r := range l.ranges {
+		if holders[r.node] == nil {
+			w := resp.Writer{Proto: proto}
+			host, port := splitAddr(r.node.Addr)
+			w.Array(4)
+			w.BulkString(host)
+			w.Int(int64(port))
+			w.BulkString(l.nodeName(r.node.ID))
+			w.Map(0)
+			holders[r.node] = w.Buf
+		}
+		size += len(holders[r.node]) + 20
+	}
+	w := resp.Writer{Proto: proto, Buf: make([]byte, 0, size)}
 	w.Array(len(l.ranges))
 	for _, r := range l.ranges {
-		host, port := splitAddr(r.node.Addr)
 		w.Array(3)
 		w.Int(int64(r.first))
 		w.Int(int64(r.last))
-		w.Array(4)
-		w.BulkString(host)
-		w.Int(int64(port))
-		w.BulkString(l.nodeName(r.node.ID))
-		w.Map(0)
+		w.Raw(holders[r.node])
 	}
 	return w.Buf
 }
@@ -161,17 +172,17 @@ func (l *layout) encodeNodes(self partmap.NodeID) string {
 	return text.String()
 }
 
-func (c *Call) inProto(replies [2][]byte) {
+func (c *Call) inProto(replies [2]func() []byte) {
 	if c.Out.Resp3() {
-		c.Out.Raw(replies[1])
+		c.Out.Raw(replies[1]())
 	} else {
-		c.Out.Raw(replies[0])
+		c.Out.Raw(replies[0]())
 	}
 }
 
 func clusterSlots(c *Call)   { c.inProto(c.layout().slots) }
 func clusterShards(c *Call)  { c.inProto(c.layout().shards) }
-func clusterNodes(c *Call)   { c.Out.Verbatim(c.layout().nodes) }
+func clusterNodes(c *Call)   { c.Out.Verbatim(c.layout().nodes()) }
 func clusterMyID(c *Call)    { c.Out.BulkString(c.layout().nodeName(c.Server.Self())) }
 func clusterKeySlot(c *Call) { c.count(resp.Slot(c.Args[2])) }
 
