@@ -2,7 +2,7 @@
 
 // Longlived measures what a node needs to run for months, with consumers that are hours behind.
 //
-//	taskset -c 4-5 go run ./benchmarks/longlived --server-cpus 0-3 stalled|backfill|restart|memory|endless|expiry
+//	taskset -c 4-5 go run ./benchmarks/longlived --server-cpus 0-3 stalled|backfill|restart|memory|endless|expiry|pauses
 package main
 
 import (
@@ -37,11 +37,11 @@ var (
 	serverCPUs = pflag.String("server-cpus", "0-3", "cores for all the nodes, as for taskset")
 	keys       = pflag.Int("keys", bench.Defaults().Keys, "keys to preload")
 	gigabytes  = pflag.Float64("gb", 2, "restart: the node's data; stalled: how far behind on each node; endless: how much to write")
-	rate       = pflag.Float64("rate", 0, "backfill, restart: operations a second (default: find the peak)")
+	rate       = pflag.Float64("rate", 0, "operations a second; backfill finds the peak without it, and restart skips its rewrites")
 )
 
 var measurements = map[string]func(context.Context) error{
-	"stalled": stalled, "backfill": backfill, "restart": restart, "memory": memory, "endless": endless, "expiry": expiry,
+	"stalled": stalled, "backfill": backfill, "restart": restart, "memory": memory, "endless": endless, "expiry": expiry, "pauses": pauses,
 }
 
 func main() {

@@ -32,6 +32,7 @@ type member struct {
 
 	directory   *partmap.Map // as on disk
 	saving      atomic.Bool
+	warming     atomic.Bool
 	reclaiming  atomic.Bool
 	roleChanges []admin.RoleChange // the control loop's, newest last
 	openings    [partmap.Settle + 1]stats.Histogram
@@ -140,6 +141,12 @@ func (m *member) Do(d *partition.Duties) {
 	m.roleLog.opened(m.cfg.Log, d, m.host.Now())
 	if (m.env.Arena.Reclaim() || d.Reclaim) && !m.reclaiming.Swap(true) {
 		m.host.Go(m.reclaim)
+	}
+	if m.env.Arena.Cold() && !m.warming.Swap(true) {
+		m.host.Go(func() {
+			m.env.Arena.Warm()
+			m.warming.Store(false)
+		})
 	}
 }
 

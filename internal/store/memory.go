@@ -35,6 +35,12 @@ func (a *Arena) Used() int64 { return a.blocks.Used() }
 // Resident is Used plus the free space that has not gone back to the system.
 func (a *Arena) Resident() int64 { return a.blocks.Resident() }
 
+// Cold reports whether Warm has anything to do.
+func (a *Arena) Cold() bool { return a.blocks.Cold() }
+
+// Warm touches the memory that growth will need next. It may take many milliseconds.
+func (a *Arena) Warm() { a.blocks.Warm() }
+
 // Reclaim frees a little of what closed stores left behind, or else returns a
 // little free memory to the system. Store.Reclaim calls it too.
 func (a *Arena) Reclaim() (more bool) {

@@ -8,3 +8,5 @@ const adviseReturn = unix.MADV_FREE
 
 func preferHugePages([]byte) {}
 func forbidHugePages([]byte) {}
+
+func populate([]byte) {}

@@ -68,6 +68,13 @@ func (a *Arena) Trim() (more bool) {
 	return a.pages.surplus.Load()
 }
 
+// Cold reports whether the arena has grown since the last Warm.
+func (a *Arena) Cold() bool { return a.pages.cold.Load() }
+
+// Warm has the system provide the pages that will be needed next. On a virtual machine a fresh
+// huge page can take 10 ms, which is better spent here than under an owner's lock.
+func (a *Arena) Warm() { a.pages.warm() }
+
 // Close unmaps everything. Nothing may use the arena or its blocks afterwards.
 func (a *Arena) Close() {
 	for i := range a.shards {

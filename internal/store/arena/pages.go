@@ -18,6 +18,8 @@ const (
 	returnPages = 1 << 20 / pageBytes
 	// smallArenaBytes is how far an arena grows before it asks for huge pages.
 	smallArenaBytes = 8 << 20
+	// warmAheadPages is how far Warm touches pages before they are needed.
+	warmAheadPages = 4 << 20 / pageBytes
 	// maxFitTries bounds the search among spans that may be too short.
 	maxFitTries = 8
 )
@@ -28,6 +30,7 @@ type pages struct {
 	chunks  []*chunk
 	idle    [inUse]freeSpans // by state
 	surplus atomic.Bool      // too many pages may be dirty
+	cold    atomic.Bool      // fresh pages have been taken since the last warm
 }
 
 type freeSpans struct {
@@ -68,7 +71,26 @@ func (p *pages) alloc(bytes int) *span {
 	if s == nil {
 		s = p.grow()
 	}
+	if s.state == clean && (len(p.chunks) > 1 || int(s.page)*pageBytes > smallArenaBytes) {
+		p.cold.Store(true)
+	}
 	return p.cut(s, n)
+}
+
+// warm touches the pages that a growing arena will take next.
+func (p *pages) warm() {
+	var next []byte
+	p.mu.Lock()
+	if p.cold.Swap(false) {
+		c := p.chunks[len(p.chunks)-1]
+		if s := c.spanAt(chunkPages - 1); s.state == clean && !c.returned {
+			from := max(c.warmPages, int(s.page))
+			c.warmPages = max(from, min(int(s.page)+warmAheadPages, chunkPages))
+			next = c.addr().bytes(chunkBytes)[from*pageBytes : c.warmPages*pageBytes]
+		}
+	}
+	p.mu.Unlock()
+	populate(next)
 }
 
 // cut takes the first n pages of a free span.
@@ -173,6 +195,7 @@ func (p *pages) close() {
 	defer p.mu.Unlock()
 	p.idle = [inUse]freeSpans{}
 	p.surplus.Store(false)
+	p.cold.Store(false)
 	for _, c := range p.chunks {
 		unmap(c.addr(), c.addr()+chunkBytes)
 	}

@@ -15,7 +15,8 @@ const (
 //
 //	| chunk | span | span | ... |
 type chunk struct {
-	returned bool // some of its pages went back to the system
+	returned  bool // some of its pages went back to the system
+	warmPages int  // how many, from the first, have been touched or handed to Warm
 	// firstPage names the span that holds a page. For a free span only the
 	// first and last pages are kept right, which is all that merging needs.
 	firstPage [chunkPages]uint16
