@@ -1,0 +1,68 @@
+// Package internal_test keeps the direction of imports.
+package internal_test
+
+import (
+	"go/build"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// layers lists the packages that run inside a node, lowest first. Each may import only lower layers.
+var layers = []string{
+	"admin host rank record resp stats script/codegen store/arena",
+	"auth blockfile loop partmap script store",
+	"command history journal peer placement",
+	"consensus partition",
+	"controller keeper",
+	"replication session",
+	"agent",
+	"node",
+}
+
+// stateMachines also take files, sockets and randomness from nowhere but package host.
+const stateMachines = "agent blockfile consensus controller history journal keeper loop partition partmap peer placement record replication"
+
+var outsideWorld = []string{"os", "os/exec", "net", "net/http", "math/rand", "math/rand/v2", "crypto/rand"}
+
+const prefix = "example.com/baton/"
+
+func imports(t *testing.T, dir string) []string {
+	p, err := build.ImportDir(dir, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p.Imports
+}
+
+func TestImportsPointDownwards(t *testing.T) {
+	var lower []string
+	for _, layer := range layers {
+		for name := range strings.FieldsSeq(layer) {
+			for _, path := range imports(t, name) {
+				if strings.HasPrefix(path, prefix) && !slices.Contains(lower, strings.TrimPrefix(path, prefix+"internal/")) {
+					t.Errorf("%s imports %s, which is not in a lower layer", name, path)
+				}
+			}
+		}
+		lower = append(lower, strings.Fields(layer)...)
+	}
+}
+
+func TestStateMachinesReachTheWorldOnlyThroughTheHost(t *testing.T) {
+	for name := range strings.FieldsSeq(stateMachines) {
+		for _, path := range imports(t, name) {
+			if slices.Contains(outsideWorld, path) {
+				t.Errorf("%s imports %s", name, path)
+			}
+		}
+	}
+}
+
+func TestPublicClientImportsNothingOfTheServer(t *testing.T) {
+	for _, path := range imports(t, "../changes") {
+		if strings.HasPrefix(path, prefix) {
+			t.Errorf("it imports %s", path)
+		}
+	}
+}
