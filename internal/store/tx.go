@@ -89,11 +89,12 @@ func (tx *Tx) Put(key []byte, t record.Type, value []byte, deadline int64) error
 	return err
 }
 
-// SetDeadline replaces key's deadline, and reports whether the key exists.
+// SetDeadline replaces key's deadline, and reports whether the key exists. Setting
+// the same one again is a change too, or streams and watches would depend on the millisecond.
 func (tx *Tx) SetDeadline(key []byte, deadline int64) bool {
 	p := tx.find(key)
 	v := p.value()
-	if deadline = validDeadline(deadline); v.Exists() && v.deadline != deadline {
+	if deadline = validDeadline(deadline); v.Exists() && (v.deadline != 0 || deadline != 0) {
 		tx.log(record.Change{Op: record.Touch, Key: key, Deadline: deadline})
 		tx.keepKey(undoTouch, key, v.deadline)
 		tx.store.touch(p, key, deadline)
