@@ -20,3 +20,12 @@
 | A node that went away in the same decision as a move kept its copies for good | reading the controller | `TestANodeGoesAwayDuringAMove` |
 | A voter acted on Raft entries that a killed process had written but not synced, so a later power cut could take them back | reading the Raft file | `TestKillAtEveryPointOfAWriteThenAPowerCut` |
 | Damage to the header of a journal batch over 8 MiB passed for a torn tail, and later batches stayed in the ring | reading the journal | `TestDamagedHeaderOfTheLargestBatchIsNotTakenForATornTail` |
+| A restarted voter counted reports under a set of voters whose change it did not hold, so a leader could be elected without committed maps | simulator, family votes | `simulation.TestSample`, family votes |
+| The founder's Raft file, damaged, fell back to the map in which it was the lone voter, and it forked the map | simulator | `simulation.TestScenarios` |
+| The commit of a change of voters was not synced, so survivors of a crash could wait for ever for a removed node | simulator, family votes, and reading its trace | `simulation.TestScenarios` |
+| Two voters whose elections had stalled restarted each other's canvass for ever | simulator, family votes | `simulation.TestSample`, family votes |
+| A script that met a limit after a delete kept the delete and answered `OOM`, which means "not applied" | simulator | `command` eval tests, and `simulation.TestSample` |
+| A handover whose successor restarted before the tail was saved blocked the admission that the tail needed, for ever | simulator | `simulation.TestScenarios` |
+| An idle replication link to a machine that had lost power was kept for a minute, and held up a fill | simulator | `simulation.TestScenarios` |
+| After a whole restart a node set its clock from two that disagreed, so one wrong clock expired keys early | simulator | `simulation.TestScenarios` |
+| `PEXPIRE` to the same millisecond as the old deadline was not streamed, and did not end a `WATCH` | simulator | `simulation.TestSample` |
