@@ -48,7 +48,7 @@ func openBrowser(t *testing.T) *browser {
 	b.call("Target.attachToTarget", map[string]any{"targetId": tab.TargetID, "flatten": true}, &tab)
 	b.session = tab.SessionID
 	b.call("Runtime.enable", nil, nil)
-	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": 1280, "height": 860, "deviceScaleFactor": 1, "mobile": false}, nil)
+	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": 1280, "height": 900, "deviceScaleFactor": 1, "mobile": false}, nil)
 	return b
 }
 
@@ -97,7 +97,7 @@ func TestPageFollowsARealFailover(t *testing.T) {
 	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Env: []string{"BATON_PASSWORD=pw"}, Login: client.Options{Password: "pw"}})
 	names, rate := []string{"<img src=x onerror=alert(1)>"}, "1000"
 	if *pagePicture != "" {
-		names, rate = []string{"search-indexer", "fraud-scorer"}, "20000"
+		names, rate = []string{"search-indexer", "fraud-scorer"}, "6000"
 	}
 	commands := [][]string{{"bench", "onsale", "--keys", "50000", "--connections", "16", "--consumers", "0", "--duration", "10m", "--rate", rate}}
 	for _, name := range names {
@@ -107,6 +107,9 @@ func TestPageFollowsARealFailover(t *testing.T) {
 		cmd := c.Command(ctx, args...)
 		noError(t, cmd.Start())
 		t.Cleanup(func() { _ = cmd.Wait() })
+	}
+	if *pagePicture != "" {
+		time.Sleep(8 * time.Second) // until the keys are loaded
 	}
 	status := succeeds(c.Status(ctx))(t)
 	victim, b := c.Named(status.Partitions[0].Active), openBrowser(t)
@@ -120,7 +123,7 @@ func TestPageFollowsARealFailover(t *testing.T) {
 		t.Error("a consumer's name became an element")
 	}
 	if *pagePicture != "" {
-		time.Sleep(100 * time.Second) // to fill the plots
+		time.Sleep(24 * time.Second) // to fill the plots
 	}
 	const grid = `[...document.querySelectorAll("#nodes canvas")].map((canvas) => canvas.toDataURL()).join()`
 	drawn := b.evaluate(grid)
@@ -131,6 +134,10 @@ func TestPageFollowsARealFailover(t *testing.T) {
 	b.shows("#serving", "1,024 of 1,024")
 	b.shows(".node.down", victim.Name)
 	b.shows("#changes", "failover")
+	soon(t, "all failovers to be counted", func() bool {
+		return b.evaluate(`[...document.querySelectorAll("#changes tr")].filter((row) => row.cells[1].innerText === "failover")
+			.reduce((sum, row) => sum + Number(row.cells[3].innerText), 0)`) == "256"
+	})
 	now := succeeds(c.Status(ctx))(t).Partitions[0]
 	b.shows("#detail", `Active\s+`+now.Active)
 	b.shows("#log", fmt.Sprintf("^%08x", now.Epoch))

@@ -79,9 +79,11 @@ type Consumer struct {
 	LagSeconds float64 `json:"lag_seconds"` // the age of the oldest unread change
 }
 
-// RoleChange is one epoch's opening, as its active saw it.
+// RoleChange is the epochs that one map gave one active for one cause, described by the slowest to open.
 type RoleChange struct {
 	Time      time.Time `json:"time"`
+	Map       uint64    `json:"map"` // its index, as in the logs
+	Count     int       `json:"count"`
 	Partition int       `json:"partition"`
 	Epoch     uint32    `json:"epoch"`
 	Active    string    `json:"active"`

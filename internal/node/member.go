@@ -170,9 +170,18 @@ func (m *member) opened(o partition.Opening) {
 		m.openings[e.Cause].Observe(o.Took)
 		m.cfg.Log.Debug("serving", "partition", o.Partition, "epoch", e.Epoch, "cause", e.Cause.String(), "map", e.Index, "copies", len(e.Set), "took", o.Took)
 	}
-	m.roleChanges = append(m.roleChanges[max(0, len(m.roleChanges)+1-keptRoleChanges):], admin.RoleChange{
-		Time: m.host.Wall(), Partition: int(o.Partition), Epoch: uint32(e.Epoch), Active: m.cfg.Name, Cause: e.Cause.String(), Seconds: o.Took.Seconds(), Failed: o.Failed,
-	})
+	change := admin.RoleChange{
+		Time: m.host.Wall(), Map: e.Index, Count: 1, Partition: int(o.Partition), Epoch: uint32(e.Epoch),
+		Active: m.cfg.Name, Cause: e.Cause.String(), Seconds: o.Took.Seconds(), Failed: o.Failed,
+	}
+	// One map's epochs began together, so the latest to open is the slowest.
+	if i := slices.IndexFunc(m.roleChanges, func(c admin.RoleChange) bool {
+		return c.Map == e.Index && c.Cause == change.Cause && c.Failed == o.Failed
+	}); i >= 0 {
+		change.Count += m.roleChanges[i].Count
+		m.roleChanges = slices.Delete(m.roleChanges, i, i+1)
+	}
+	m.roleChanges = append(m.roleChanges[max(0, len(m.roleChanges)+1-keptRoleChanges):], change)
 }
 
 func (m *member) actives() (infos []partition.Info) {

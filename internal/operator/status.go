@@ -129,10 +129,15 @@ func roleChangeRows(s *admin.Status, now time.Time) [][]string {
 		if same[0].Failed != "" {
 			longest += ", FAILED: " + same[0].Failed
 		}
-		rows = append(rows, []string{
-			fmt.Sprint(len(same)), humanize.RelTime(same[0].Time, now, "ago", "from now"), same[0].Cause,
-			some(same, func(c admin.RoleChange) int { return c.Partition }), longest,
-		})
+		total := 0
+		for _, c := range same {
+			total += c.Count
+		}
+		partitions := some(same, func(c admin.RoleChange) int { return c.Partition })
+		if total > len(same) && !strings.HasSuffix(partitions, "…") {
+			partitions += ",…"
+		}
+		rows = append(rows, []string{fmt.Sprint(total), humanize.RelTime(same[0].Time, now, "ago", "from now"), same[0].Cause, partitions, longest})
 	}
 	return shorten(rows)
 }

@@ -19,10 +19,10 @@ func TestStatusForPeople(t *testing.T) {
 		Partitions: []admin.Partition{{Serving: true}},
 		Consumers:  []admin.Consumer{{Name: "quick", Partitions: 7}, {Name: "slow\n\x1b[2J", Partitions: 7, LagChanges: 9000, LagSeconds: 61.4}},
 		RoleChanges: []admin.RoleChange{
-			{Time: now.Add(-3 * time.Second), Partition: 0, Cause: "failover", Seconds: 0.01},
-			{Time: now.Add(-3 * time.Second), Partition: 1, Cause: "failover", Seconds: 4, Failed: "no replica"},
-			{Time: now.Add(-4 * time.Second), Partition: 2, Cause: "failover", Seconds: 0.25},
-			{Time: now.Add(-time.Hour), Partition: 0, Cause: "failover", Seconds: 0.02},
+			{Time: now.Add(-3 * time.Second), Count: 85, Partition: 0, Cause: "failover", Seconds: 0.01},
+			{Time: now.Add(-3 * time.Second), Count: 1, Partition: 1, Cause: "failover", Seconds: 4, Failed: "no replica"},
+			{Time: now.Add(-4 * time.Second), Count: 1, Partition: 2, Cause: "failover", Seconds: 0.25},
+			{Time: now.Add(-time.Hour), Count: 1, Partition: 0, Cause: "failover", Seconds: 0.02},
 		},
 	}
 	for id := range 6 {
@@ -46,7 +46,7 @@ CONSUMER         PARTITIONS  CHANGES BEHIND  LAG
 quick            7           0               0s
 
 ROLE CHANGES  WHEN           CAUSE     PARTITIONS  LONGEST
-2             3 seconds ago  failover  0,2         250ms
+86            3 seconds ago  failover  0,2,…       250ms
 1             3 seconds ago  failover  1           4s, FAILED: no replica
 1             1 hour ago     failover  0           20ms
 `

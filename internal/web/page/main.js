@@ -130,7 +130,7 @@ function showConsumers(consumers) {
   ]), "No named consumer has saved a position.");
 }
 
-/** One failure changes hundreds of roles at once, so they are shown in groups.
+/** A rebalance makes many maps a second, so they are shown in groups.
  * @param {RoleChange[]} changes */
 function showRoleChanges(changes) {
   const together = [...groups(changes, (c) => JSON.stringify([Math.floor(Date.parse(c.time) / 1000), c.cause, c.active, c.failed]))];
@@ -138,7 +138,7 @@ function showRoleChanges(changes) {
     const { time, cause, active, failed } = group[0];
     return [
       [new Date(time).toLocaleTimeString("en-GB"), "muted"], failed ? [`${cause}: ${failed}`, "bad"] : [cause], [active],
-      [whole(group.length), "number"], [duration(Math.max(...group.map((c) => c.seconds))), "number"],
+      [whole(group.reduce((sum, c) => sum + c.count, 0)), "number"], [duration(Math.max(...group.map((c) => c.seconds))), "number"],
     ];
   }), "None yet.");
 }

@@ -52,7 +52,7 @@ interface Consumer {
 
 interface RoleChange {
   time: string;
-  partition: number;
+  count: number;
   active: string;
   cause: string;
   seconds: number;
