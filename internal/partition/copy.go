@@ -82,8 +82,9 @@ type Copy struct {
 	data *store.Store // nil while the copy is empty
 	// applied is how much of the log data reflects. It passes the saved point only on
 	// an active, or a former one, and data then holds undo for the difference.
-	applied record.Index
-	undo    bool // the log was cut below what data reflects: undo down to applied
+	applied   record.Index
+	undo      bool // the log was cut below what data reflects: undo down to applied
+	undoBytes int  // about how much was cut
 	// loan has data to itself, outside the lock.
 	loan      *Txn
 	consumers consumers
@@ -207,10 +208,11 @@ func (c *Copy) cut(keep record.Index) {
 	if keep >= c.log.last.Index {
 		return
 	}
+	bytes := c.log.chunkBytes
 	c.log.cut(keep)
 	c.consumers.cut(keep)
 	if c.applied > keep {
-		c.applied, c.undo = keep, true
+		c.applied, c.undo, c.undoBytes = keep, true, c.undoBytes+bytes-c.log.chunkBytes
 	}
 	if s := c.files.snapshotting; s != nil && s.base.Index > keep {
 		s.spoiled = true
@@ -260,15 +262,24 @@ func (c *Copy) apply() {
 	}
 	data := c.keys()
 	if c.undo {
-		data.Undo(c.applied)
-		c.undo = false
+		to, long := c.applied, c.tooLong(c.undoBytes)
+		if c.undo, c.undoBytes = false, 0; long {
+			c.putAside(func() func() {
+				data.Undo(to)
+				return func() {}
+			})
+			return
+		}
+		data.Undo(to)
 	}
 	data.Release(c.log.saved)
 	for c.applied < c.log.saved {
 		e := c.log.read(c.applied+1, c.log.saved, maxChunkBytes)
-		if len(e.Run) > maxChunkBytes && c.env.Go != nil && (c.lead != nil || c.follow != nil) {
-			c.loan = &Txn{copy: c}
-			c.wake(&largeRecord{c.loan, e.Run})
+		if run, last := e.Run, e.Last; c.tooLong(len(run)) {
+			c.putAside(func() func() {
+				err := applyRun(data, run)
+				return func() { c.finishApplying(last, err) }
+			})
 			return
 		}
 		c.finishApplying(e.Last, applyRun(data, e.Run))
@@ -294,19 +305,30 @@ func (c *Copy) finishApplying(last record.Index, err error) {
 	c.applied = last
 }
 
-// largeRecord is applied on its own thread, with the keys on loan. One that changes a million
-// members would hold the lock past the failure timeout, and heartbeats need that lock.
-type largeRecord struct {
+// aside is work on the keys that is done on its own thread, with the keys on loan. Changing a
+// million members would hold the lock past the failure timeout, and heartbeats need that lock.
+type aside struct {
 	loan *Txn
-	run  record.Run
+	work func() (then func()) // then runs under the lock
 }
 
-func (r *largeRecord) Post() {
-	c := r.loan.copy
+// tooLong reports whether work on that many bytes of records should be put aside. While a copy
+// loads it has no role, and nobody is waiting for its lock.
+func (c *Copy) tooLong(bytes int) bool {
+	return bytes > maxChunkBytes && c.env.Go != nil && (c.lead != nil || c.follow != nil)
+}
+
+func (c *Copy) putAside(work func() (then func())) {
+	c.loan = &Txn{copy: c}
+	c.wake(&aside{c.loan, work})
+}
+
+func (a *aside) Post() {
+	c := a.loan.copy
 	c.env.Go(func() {
-		err := applyRun(c.data, r.run)
+		then := a.work()
 		c.lock()
-		c.finishApplying(c.applied+1, err)
-		r.loan.end()
+		then()
+		a.loan.end()
 	})
 }
