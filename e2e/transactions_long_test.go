@@ -6,9 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"example.com/baton/internal/testcluster"
 	"example.com/baton/internal/testcluster/wire"
 )
 
@@ -22,11 +24,15 @@ func servedDuring(t *testing.T, c *wire.Cluster, key string, slow func()) (serve
 	defer bystander.Wait()
 	defer done.Store(true)
 	bystander.Go(func() {
+		var longest time.Duration
+		defer func() { t.Logf("a bystander was served %d times, and waited at most %v", served, longest) }()
 		for ; !done.Load(); served++ {
+			start := time.Now()
 			if r, err := conn.Do("INCR", other); err != nil || r.Kind != ':' {
 				t.Errorf("a bystander got %v, %v", r, err)
 				return
 			}
+			longest = max(longest, time.Since(start))
 		}
 	})
 	slow()
@@ -110,13 +116,48 @@ func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 				t.Fatalf("%v did not cover every member: %v", args, err)
 			}
 		})
-		t.Logf("%v: %d other commands served", args, served)
 		if served < fewestServed {
 			t.Errorf("the worker served %d other commands during %v", served, args)
 		}
 	}
-	conn.Want(":2", "DEL", "{big}set", "{big}both")
+	servedDuring(t, c, "{big}", func() {
+		conn.Want("+OK", "RENAME", "{big}both", "{big}kept")
+		conn.Want(":1", "DEL", "{big}set")
+	})
 	if now := c.Partition("{big}").Epoch; now != epoch {
 		t.Errorf("the heavy commands cost the partition %d role changes", now-epoch)
 	}
+	// The replica that takes over may still be applying them.
+	c.Active("{big}").Kill()
+	c.Dial("{big}").Want(":"+strconv.Itoa(members), "ZCARD", "{big}kept")
+}
+
+func TestLargeUnsavedWriteIsUndone(t *testing.T) {
+	c := wire.New(t)
+	p, conn := c.Partition("{big}"), c.Dial("{big}")
+	conn.Want(":1", "SADD", "{big}", "kept")
+	add := []string{"SADD", "{big}"}
+	for i := range 200_000 {
+		add = append(add, strconv.Itoa(i))
+	}
+	conn.Want("+OK", "MULTI")
+	conn.Want("+QUEUED", add...)
+	// The replicas never take the write, and recover the partition without its active.
+	active, replicas := c.Named(p.Active), []*testcluster.Node{c.Named(p.Replicas[0]), c.Named(p.Replicas[1])}
+	for _, n := range replicas {
+		n.Freeze()
+	}
+	conn.Want("-UNKNOWN…", "EXEC")
+	active.Freeze()
+	for _, n := range replicas {
+		n.Kill()
+	}
+	for _, n := range replicas {
+		c.Must(n.Restart(t.Context()))
+	}
+	c.Dial("{big}").Want(":1", "SADD", "{big}", "later")
+	active.Thaw()
+	c.Revive()
+	c.Move("{big}", active.Name)
+	c.Dial("{big}").Want(":2", "SCARD", "{big}")
 }
