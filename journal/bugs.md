@@ -29,3 +29,12 @@
 | An idle replication link to a machine that had lost power was kept for a minute, and held up a fill | simulator | `simulation.TestScenarios` |
 | After a whole restart a node set its clock from two that disagreed, so one wrong clock expired keys early | simulator | `simulation.TestScenarios` |
 | `PEXPIRE` to the same millisecond as the old deadline was not streamed, and did not end a `WATCH` | simulator | `simulation.TestSample` |
+| A handover waited for a moment with no script running, so a pipeline of runaway scripts held it off for minutes | A move under 200 runaway scripts | `TestRunawayScriptsCannotHoldUpARoleChange` |
+| Replicas applied a million-member record under the partition's lock, missed their heartbeats and were declared down | `ZUNIONSTORE` on real nodes | `TestHeavyCommandsDoNotStallOtherPartitions` |
+| A watched `EXEC` could get `MOVED` or `TRYAGAIN`, which clients answer by resending it without the `WATCH` | Reading the session beside clients' retry rules | `TestRoleChangeAbortsAWatch` |
+| A transaction was redirected only at `EXEC`, which rueidis then resent without `MULTI` | rueidis under a planned move | `TestClientsWorkThroughFailover` |
+| A second `WAIT`, or one after `FLUSHALL`, counted replicas that were gone | Reading the session | `TestWaitAnswersTruthfully` |
+| Commands deep in a pipeline ran after earlier ones had been refused, if the partition came back meanwhile | Reading the session | `TestPipelineKeepsItsOrderThroughAMove` |
+| The server stopped reading from a client that was still sending a huge pipeline, and its 64 MiB reply buffer came with missed heartbeats | 200 MB of replies to one pipeline | `TestHugePipelinesComplete` |
+| After a protocol error the connection was closed on unread input, whose reset can destroy the error | Reading the session | `TestBadInputGetsAClearErrorAndHarmsNoOtherConnection` |
+| A wrong count of keys inside `MULTI` aborted the transaction; Redis queues it and runs the rest | The comparison with Valkey over the wire | `interop.TestRandomCommandsAgreeWithValkey` |
