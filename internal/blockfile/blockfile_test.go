@@ -54,7 +54,7 @@ func TestEveryFlippedBitAndEveryTruncationIsCorruption(t *testing.T) {
 
 func TestLeftoverOfAnotherWriteIsCorruption(t *testing.T) {
 	const firstEnds = preambleBytes + headerBytes + 3
-	mixed := append(encode([]byte("new"))[:firstEnds], encode([]byte("old"), []byte("two"))[firstEnds:]...)
+	mixed := slices.Concat(encode([]byte("new"))[:firstEnds], encode([]byte("old"), []byte("two"))[firstEnds:])
 	if blocks, err := decode(mixed); len(blocks) != 1 || !errors.Is(err, ErrCorrupt) {
 		t.Errorf("got %q, %v", blocks, err)
 	}

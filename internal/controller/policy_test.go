@@ -103,10 +103,10 @@ func (o *board) run(span time.Duration) {
 	}
 }
 
-func (o *board) operate(q admin.Request) (result Result, err error) {
-	o.Submit(&Request{Admin: &q, Done: func(r Result, e error) { result, err = r, e }})
+func (o *board) operate(q admin.Request) (err error) {
+	o.Submit(&Request{Admin: &q, Done: func(_ Result, e error) { err = e }})
 	o.run(20 * time.Millisecond)
-	return result, err
+	return err
 }
 
 func (o *board) String() string {
@@ -203,12 +203,12 @@ func TestRolePolicy(t *testing.T) {
 			o.reports[a].Proposals = []partition.Proposal{{Epoch: 1, Successor: o.member(b)}}
 		}, "ab +c: shrink"},
 		{"a move keeps the old copy until the new one has its history", func(o *board) {
-			_, _ = o.operate(admin.Request{Op: admin.OpMove, Node: "d", From: "c"})
+			_ = o.operate(admin.Request{Op: admin.OpMove, Node: "d", From: "c"})
 			o.reports[d].Lacking = []record.PartitionID{0}
 			o.propose(a, partition.Proposal{Admit: []partmap.Member{o.member(d)}})
 		}, "abcd: grow"},
 		{"and then drops it", func(o *board) {
-			_, _ = o.operate(admin.Request{Op: admin.OpMove, Node: "d", From: "c"})
+			_ = o.operate(admin.Request{Op: admin.OpMove, Node: "d", From: "c"})
 			o.propose(a, partition.Proposal{Admit: []partmap.Member{o.member(d)}})
 		}, "abd: shrink"},
 	})
@@ -270,12 +270,12 @@ func TestRecoveryPolicy(t *testing.T) {
 		{"an operator may accept the loss", oneAway(func(o *board) {
 			o.answer(a, 1, 5)
 			o.answer(b, 0, 0)
-			_, _ = o.operate(admin.Request{Op: admin.OpRecover})
+			_ = o.operate(admin.Request{Op: admin.OpRecover})
 		}), "a'bc: forced-recovery"},
 		{"a dry run changes nothing", oneAway(func(o *board) {
 			o.answer(a, 1, 5)
 			o.answer(b, 0, 0)
-			_, _ = o.operate(admin.Request{Op: admin.OpRecover, DryRun: true})
+			_ = o.operate(admin.Request{Op: admin.OpRecover, DryRun: true})
 		}), waits},
 	})
 }
@@ -299,7 +299,7 @@ func TestUnsafeOperationsAreRefused(t *testing.T) {
 	} {
 		o := newBoard(a, b, c)
 		before := o.m
-		if _, err := o.operate(q); err == nil || !strings.Contains(err.Error(), want) || o.m != before {
+		if err := o.operate(q); err == nil || !strings.Contains(err.Error(), want) || o.m != before {
 			t.Errorf("%+v: got %v, want %q", q, err, want)
 		}
 	}
@@ -328,7 +328,7 @@ func TestEveryEpochKeepsTheRulesWhateverIsReported(t *testing.T) {
 			case n == 3:
 				r.Slow, r.Stopping = []partmap.Member{o.member(other)}, dice.IntN(4) == 0
 			case n == 4:
-				_, _ = o.operate(admin.Request{Op: []admin.Op{admin.OpMove, admin.OpDrain, admin.OpUndrain}[dice.IntN(3)], Node: nameOf(other)})
+				_ = o.operate(admin.Request{Op: []admin.Op{admin.OpMove, admin.OpDrain, admin.OpUndrain}[dice.IntN(3)], Node: nameOf(other)})
 			case n < 7:
 				*r = Report{Profile: r.Profile}
 			case entry.Active == o.member(id) && n < 9:

@@ -253,7 +253,7 @@ func TestFileOfAnUnknownVersionStopsTheNodeAndIsLeftAlone(t *testing.T) {
 	r.boot(false)
 	preamble, header := []byte(history.SnapshotFormat+"\x02\x00\x00\x00"), []byte{1, 0, 0, 0}
 	crc := blockfile.Checksum(0, bytes.Join([][]byte{preamble, header, {0}}, nil))
-	content := append(append(preamble, header...), byte(crc), byte(crc>>8), byte(crc>>16), byte(crc>>24), 0) //nolint:gocritic // a new slice is meant
+	content := append(append(preamble, header...), byte(crc), byte(crc>>8), byte(crc>>16), byte(crc>>24), 0)
 	must(must(r.keeper.disk.Open("snapshot-00000", host.Buffered)).WriteAt(content, 0))
 	for range 2 {
 		r.machine.Process().Kill()
