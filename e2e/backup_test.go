@@ -122,6 +122,7 @@ func TestBackupUnderLoadRestoresAndRollsConsumersBack(t *testing.T) {
 	noError(t, app.RPush(ctx, "queue", "ann", "bo").Err())
 	stop := churnSeats(t, app)
 	time.Sleep(time.Second)
+	succeeds(old.RunCLI(ctx, "follow", "--until", "now", "--name", "audit"))(t)
 	before := succeeds(old.Status(ctx))(t)
 
 	// One node freezes during the backup, and the data then changes in later epochs too.
@@ -175,6 +176,15 @@ func TestBackupUnderLoadRestoresAndRollsConsumersBack(t *testing.T) {
 	if got := index(restored); !reflect.DeepEqual(got, want) || int64(len(want)) != manifest.Total().Keys {
 		t.Errorf("the index has %d keys and the backup %d; they should equal the %d replayed", len(got), manifest.Total().Keys, len(want))
 	}
+	rewound := map[int]bool{}
+	for _, line := range printedLines(t, succeeds(restored.RunCLI(ctx, "follow", "--until", "now", "--json", "--name", "audit"))(t)) {
+		if line.Type == "rollback" && line.Seq <= uint64(manifest.Files[line.Partition].Seq) {
+			rewound[line.Partition] = true
+		}
+	}
+	if len(rewound) != len(manifest.Files) {
+		t.Errorf("the named consumer was rolled back on %d partitions only", len(rewound))
+	}
 	app = appOf(t, restored)
 	for key, value := range want {
 		if got := app.Get(ctx, key).Val(); strings.HasPrefix(key, "seat:") && got != value {
@@ -200,6 +210,7 @@ func TestRestoreRefusesDamageAndCarriesOnAfterFailures(t *testing.T) {
 	for key, value := range want {
 		noError(t, app.Set(ctx, key, value, time.Hour).Err())
 	}
+	noError(t, app.HSet(ctx, "wide", want["largest"], want["largest"][1024:]).Err()) // nearly the largest request
 	succeeds(old.RunCLI(ctx, "backup", dir))(t)
 	succeeds(old.RunCLI(ctx, "backup", other))(t)
 	assertPrivate(t, dir)
@@ -254,6 +265,9 @@ func TestRestoreRefusesDamageAndCarriesOnAfterFailures(t *testing.T) {
 	}
 	noError(t, c.WaitSettled(ctx))
 	app = appOf(t, c)
+	if got := app.HGet(ctx, "wide", want["largest"]).Val(); got != want["largest"][1024:] {
+		t.Errorf("the largest member has a value of %d bytes", len(got))
+	}
 	for key, value := range want {
 		if got, ttl := app.Get(ctx, key).Val(), app.TTL(ctx, key).Val(); got != value || ttl < time.Minute {
 			t.Fatalf("%s is %.20q for %s, want %.20q", key, got, ttl, value)

@@ -101,9 +101,8 @@ func TestInstallFromACloneAndImportTheConsumer(t *testing.T) {
 		git clone --quiet --depth 1 "file://$SOURCE" clone
 		(cd clone && go install ./cmd/baton)
 		go mod init example.org/shop
-		go mod edit -replace example.com/baton=./clone
-		go get example.com/baton/changes
-		go build -o shop .
+		go mod edit -require example.com/baton@v0.0.0 -replace example.com/baton=./clone
+		go build -mod=mod -o shop .
 		rm -rf clone`, "SOURCE="+succeeds(filepath.Abs(".."))(t), "GOBIN="+dir, "GOWORK=off")
 	if got := shellIn(t, dir, "./shop "+runMainJob(t, dir)); got != "true EOF" {
 		t.Errorf("the consumer should have read the on-sale to its end, but printed %q", got)

@@ -48,7 +48,7 @@ func openBrowser(t *testing.T) *browser {
 	b.call("Target.attachToTarget", map[string]any{"targetId": tab.TargetID, "flatten": true}, &tab)
 	b.session = tab.SessionID
 	b.call("Runtime.enable", nil, nil)
-	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": 1280, "height": 900, "deviceScaleFactor": 1, "mobile": false}, nil)
+	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": 1280, "height": 1000, "deviceScaleFactor": 1, "mobile": false}, nil)
 	return b
 }
 
@@ -97,9 +97,9 @@ func TestPageFollowsARealFailover(t *testing.T) {
 	ctx, c := t.Context(), testcluster.New(t, testcluster.Options{Env: []string{"BATON_PASSWORD=pw"}, Login: client.Options{Password: "pw"}})
 	names, rate := []string{"<img src=x onerror=alert(1)>"}, "1000"
 	if *pagePicture != "" {
-		names, rate = []string{"search-indexer", "fraud-scorer"}, "6000"
+		names, rate = []string{"search-indexer", "fraud-scorer"}, "10000"
 	}
-	commands := [][]string{{"bench", "onsale", "--keys", "50000", "--connections", "16", "--consumers", "0", "--duration", "10m", "--rate", rate}}
+	commands := [][]string{{"bench", "onsale", "--keys", "50000", "--connections", "16", "--consumers", "0", "--probe=false", "--duration", "10m", "--rate", rate}}
 	for _, name := range names {
 		commands = append(commands, []string{"follow", "--name", name})
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,6 +35,9 @@ type partitionRow struct {
 }
 
 func newOverview(status *admin.Status, version string, now time.Time) *overview {
+	status.Nodes = slices.SortedFunc(slices.Values(status.Nodes), func(a, b admin.Node) int {
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name)) // n9 before n10
+	})
 	numbers := make(map[string]int, len(status.Nodes)) // from 1, so that an unknown name gives 0
 	for i, n := range status.Nodes {
 		numbers[n.Name] = i + 1
