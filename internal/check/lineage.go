@@ -57,6 +57,9 @@ func (k *checker) mergeLineage(p *partition) (l lineage) {
 			k.violate(RuleBranch, "partition %d: branch %v follows %v", p.id, b, a).by(views[0].call)
 		}
 	}
+	for i := len(l.branches) - 1; i > 0 && k.lossEnded != 0; i-- { // a loss also ends the branches before the one that it cuts
+		l.branches[i-1].Seq = min(l.branches[i-1].Seq, l.branches[i].Seq)
+	}
 	k.report.Branches += len(l.branches)
 	return l
 }

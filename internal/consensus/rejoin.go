@@ -122,13 +122,14 @@ func (g *Group) runRejoin(now host.Instant) host.Instant {
 	self := g.View().Node(g.Self.Node)
 	switch {
 	case g.abstaining && self != nil && self.FirstBoot == g.Self.Boot:
-		g.abstaining = false
+		g.abstaining, g.problem = false, ""
 		return host.Never
 	case g.abstaining && !g.wanted && (self == nil || !self.Voter):
 		g.canvass, g.problem = nil, ""
 		return host.Never
 	case g.abstaining:
 		if ready := g.bootAt.Add(candidacyTime + candidacyTime/16); now < ready && g.View().Founders+len(g.View().Nodes) > 2 {
+			g.problem = "it has just restarted, and does not vote yet"
 			return ready
 		}
 	case g.vacantAt == 0 || !g.last().behind(g.floor) || now.Sub(max(g.vacantAt, g.floorAt)) < stallTime:

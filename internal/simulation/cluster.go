@@ -22,13 +22,14 @@ const (
 // shape is what a seed chooses before anything runs.
 type shape struct {
 	admin.Init
-	node             node.Config
-	zones            int
-	storm            time.Duration // how long faults go on
-	gap, longest     time.Duration // the mean time between faults, and the most that one lasts
-	ambushOdds       int           // one in this many turning points is met by a fault; 0 for none
-	drifts           bool
-	faultsWhileFresh bool // faults begin before the cluster is laid out
+	node                     node.Config
+	zones                    int
+	storm                    time.Duration // how long faults go on
+	gap, longest             time.Duration // the mean time between faults, and the most that one lasts
+	ambushOdds               int           // one in this many turning points is met by a fault; 0 for none
+	drifts                   bool
+	ballast, siege, disaster bool
+	faultsWhileFresh         bool // faults begin before the cluster is laid out
 }
 
 func newShape(r *run) shape {
@@ -45,6 +46,7 @@ func newShape(r *run) shape {
 		zones: pick(r, 1, 2, 3), storm: 4*time.Second + r.upTo(8*time.Second),
 		gap: pick(r, 150*ms, 400*ms, 800*ms, 1500*ms), longest: pick(r, 500*ms, 2000*ms, 2000*ms, 8000*ms),
 		ambushOdds: pick(r, 0, 4, 16, 64), drifts: r.oneIn(3), faultsWhileFresh: r.oneIn(10),
+		ballast: r.oneIn(4), siege: r.oneIn(4), disaster: r.oneIn(16),
 	}
 }
 
@@ -107,12 +109,27 @@ func (c *cluster) exercise() error {
 	w := workload.Start(clients, c.record, load)
 
 	c.startStorm()
+	if c.shape.ballast {
+		clients.Go(func() { c.writeBallast(clients) })
+	}
+	if c.shape.disaster {
+		c.world.After(c.upTo(c.shape.storm), c.loseData)
+	}
 	if err := c.pass(c.shape.storm); err != nil {
 		return err
 	}
 	c.heal()
-	if err := c.settle(); err != nil {
+	restore := c.settle
+	if c.dataLost {
+		restore = c.recoverByForce
+	}
+	if err := restore(); err != nil {
 		return err
+	}
+	if c.shape.siege {
+		if err := c.besiege(); err != nil {
+			return err
+		}
 	}
 	finished := false
 	clients.Go(func() {

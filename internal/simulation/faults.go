@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/baton/internal/admin"
@@ -190,6 +191,11 @@ func corrupt(c *cluster, s *server) {
 	}
 	for range 1 + c.rand.IntN(3) {
 		name := pick(c.run, d.Files()...)
+		if c.oneIn(6) && !strings.HasSuffix(name, ".tmp") {
+			c.tracef("*** lost %s", name)
+			d.Lose(name)
+			break
+		}
 		c.tracef("*** flipped a bit in %s at offset %d", name, d.FlipBit(name))
 	}
 	c.damage("fault: corruption", s, func() {})

@@ -13,7 +13,11 @@ const roleLimit = 5 * time.Second
 type epochID struct{ partition, epoch uint64 }
 
 // epoch is what its active has said of one epoch.
-type epoch struct{ opened, failed bool }
+type epoch struct {
+	began          time.Duration
+	opened, failed bool
+	served         bool // it is a planned step, not a repair
+}
 
 // countedLines names the log lines that show what a run has exercised.
 var countedLines = map[string]string{
@@ -84,7 +88,8 @@ func (c *cluster) observe(s *server, m *partmap.Map, d *consensus.Delta) {
 
 // watchEpoch requires a new epoch to open, fail or be replaced in time, if its active and a majority are well.
 func (c *cluster) watchEpoch(p int, e *partmap.Entry) {
-	state, active := &epoch{}, c.serverOf(e.Active.Node)
+	state, active := &epoch{began: c.world.Now()}, c.serverOf(e.Active.Node)
+	state.served = e.Cause == partmap.Fill || e.Cause == partmap.Grow || e.Cause == partmap.HandOver || e.Cause == partmap.Shrink
 	c.epochs[epochID{uint64(p), uint64(e.Epoch)}] = state
 	c.world.After(roleLimit, func() {
 		if state.opened || state.failed || c.latest.Entries[p].Epoch != e.Epoch || !active.wellFor(roleLimit) {

@@ -15,8 +15,10 @@ type storm struct {
 
 	// badDisk is the one server whose disk may have lost what it synced. It stays so until it has
 	// had the restart that brings the damage out, and the cluster has been healthy after that.
-	badDisk *server
-	latent  bool
+	badDisk  *server
+	latent   bool
+	dataLost bool // beyond what the promises cover
+	held     bool // faults last until they are healed
 }
 
 // fault breaks something, or does what an operator might. It does nothing if it does not apply.
@@ -61,6 +63,9 @@ func (c *cluster) ambush(s *server) {
 
 // outage is how long a fault lasts.
 func (c *cluster) outage() time.Duration {
+	if c.held {
+		return time.Hour
+	}
 	if c.mix == nil {
 		return c.upTo(50 * time.Millisecond)
 	}
@@ -91,7 +96,7 @@ func (c *cluster) forAWhile(what string, undo func(), victims ...*server) {
 
 func (c *cluster) heal() {
 	c.tracef("*** heal")
-	c.mix = nil
+	c.mix, c.held = nil, false
 	for _, undo := range c.undos {
 		undo()
 	}
@@ -102,7 +107,7 @@ func (c *cluster) heal() {
 
 // mayDamage makes s the server with the bad disk, if the promises still hold with that.
 func (c *cluster) mayDamage(s *server) bool {
-	if c.badDisk != nil && c.badDisk != s || c.shape.Copies < 2 || !c.latest.Formed {
+	if c.badDisk != nil && c.badDisk != s || c.dataLost || c.shape.Copies < 2 || !c.latest.Formed {
 		return false
 	}
 	c.badDisk = s
