@@ -154,9 +154,13 @@ func TestDeposedOwnerCannotMoveThePosition(t *testing.T) {
 	conn.Want("-NOPOSITION …", "CHANGES.COMMIT", "0", "n", token, branch, "4")
 	conn.Want("-NOPOSITION …", "CHANGES.COMMIT", "0", "n", token, "7fffffff00000000", "2")
 	d.awaitLag("n", 2)
-	conn.Want("+OK", "CHANGES.FORGET", "0", "n")
-	if next := claim(); old >= token || token >= next { // they have as many digits
-		t.Errorf("the tokens were %s, %s and %s", old, token, next)
+
+	// Tokens grow even when a name is forgotten and claimed many times in a millisecond.
+	replies := conn.Pipeline(slices.Repeat([][]string{{"CHANGES.FORGET", "0", "n"}, {"CHANGES.CLAIM", "0", "n"}}, 1500)...)
+	for pair := range slices.Chunk(replies, 2) {
+		if old, token = token, pair[1].Parts[1].Text; token <= old { // they have as many digits
+			t.Fatalf("token %s follows %s", token, old)
+		}
 	}
 }
 

@@ -38,3 +38,4 @@
 | The server stopped reading from a client that was still sending a huge pipeline, and its 64 MiB reply buffer came with missed heartbeats | 200 MB of replies to one pipeline | `TestHugePipelinesComplete` |
 | After a protocol error the connection was closed on unread input, whose reset can destroy the error | Reading the session | `TestBadInputGetsAClearErrorAndHarmsNoOtherConnection` |
 | A wrong count of keys inside `MULTI` aborted the transaction; Redis queues it and runs the rest | The comparison with Valkey over the wire | `interop.TestRandomCommandsAgreeWithValkey` |
+| A token could fall if a name was forgotten and claimed again within a millisecond | writing down that tokens only grow | `TestDeposedOwnerCannotMoveThePosition` |

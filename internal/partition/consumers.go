@@ -20,6 +20,8 @@ var (
 type consumers struct {
 	saved   []record.Consumer
 	unsaved []control
+	// lastToken outlasts a Forget, for a claim within the same millisecond.
+	lastToken uint64
 }
 
 type control struct {
@@ -28,7 +30,7 @@ type control struct {
 }
 
 func (cs *consumers) propose(i record.Index, c record.Consumer) {
-	cs.unsaved = append(cs.unsaved, control{i, c})
+	cs.unsaved, cs.lastToken = append(cs.unsaved, control{i, c}), max(cs.lastToken, c.Owner)
 }
 
 func (cs *consumers) cut(keep record.Index) {
@@ -102,7 +104,7 @@ func (c *Copy) ClaimConsumer(name string, r *Request) (claim Claim, g Gate, v Ve
 			return ErrTooManyConsumers
 		}
 		// Tokens only grow, even past a Forget or a restore, and fit in a JavaScript number.
-		consumer.Owner = max(consumer.Owner+1, uint64(max(r.NowMs, c.log.timeMs))<<10|uint64(c.log.last.Index)&1023)
+		consumer.Owner = max(consumer.Owner+1, c.consumers.lastToken+1, uint64(max(r.NowMs, c.log.timeMs))<<10)
 		consumer.Claimed = c.lead.branch.ID
 		claim.Consumer = *consumer
 		claim.Rewound = slices.ContainsFunc(c.log.branches, func(b record.Branch) bool { return b.Lossy && b.ID > consumer.Heeded })
