@@ -68,6 +68,7 @@ type worker struct {
 	reads, writes stats.Histogram
 	refusals      atomic.Uint64
 	unknowns      atomic.Uint64
+	mailbox       mailbox
 }
 
 // NewServer returns a server with no connections.
@@ -75,6 +76,7 @@ func NewServer(n Node, cfg Config) *Server {
 	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, backfills: pool{host: cfg.Host, limit: backfillThreads}}
 	for _, l := range cfg.Workers {
 		s.workers = append(s.workers, &worker{Loop: l})
+		s.workers[len(s.workers)-1].openMailbox(s)
 	}
 	return s
 }
@@ -87,7 +89,7 @@ func (srv *Server) Serve(l host.Listener) {
 			return
 		}
 		id := srv.accepted.Add(1)
-		s := newSession(srv, srv.workers[id%uint64(len(srv.workers))], id, c)
+		s := srv.newSession(id, c)
 		srv.mu.Lock()
 		room := len(srv.sessions) < srv.cfg.MaxConnections
 		if room {
