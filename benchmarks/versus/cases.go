@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"example.com/baton/internal/bench"
 )
@@ -27,8 +29,8 @@ func allCases() []benchCase {
 		{name: "writes", workload: kv("string", 100)},
 		{name: "writes-pipelined", workload: kv("string", 100), pipelined: true},
 		{name: "hot-key", workload: bench.KV{Family: "string", Writes: 30, HotKey: true}},
-		{name: "hot-tag", workload: kv("hold", 100)},
 		{name: "lone-writer", workload: kv("string", 100), connections: 1},
+		{name: "hot-tag", workload: kv("hold", 100)},
 		{name: "onsale-basic", workload: bench.Onsale{Mix: "basic"}, pipelined: true},
 		{name: "onsale", workload: bench.Onsale{Mix: "full"}, pipelined: true},
 		{name: "onsale-followed", workload: bench.Onsale{Mix: "full"}, pipelined: true, consumers: 2},
@@ -48,6 +50,38 @@ func allCases() []benchCase {
 		}
 	}
 	return cases
+}
+
+// giveConnections fixes the connections of the cases that would search for them.
+func giveConnections(cases []benchCase, given map[string]int) error {
+	for name, n := range given {
+		if n < 1 || name != "all" && !slices.ContainsFunc(cases, func(c benchCase) bool { return c.name == name }) {
+			return fmt.Errorf("--connections needs a chosen case and a positive number, not %s=%d", name, n)
+		}
+	}
+	for i, c := range cases {
+		cases[i].connections = cmp.Or(given[c.name], c.connections, given["all"])
+	}
+	return nil
+}
+
+// groups puts together the neighbours that use the same data, so that they can share a cluster.
+func groups(cases []benchCase) (all [][]benchCase) {
+	for i, c := range cases {
+		if i == 0 || c.data() != cases[i-1].data() {
+			all = append(all, nil)
+		}
+		all[len(all)-1] = append(all[len(all)-1], c)
+	}
+	return all
+}
+
+// data is c without what can change between runs.
+func (c benchCase) data() benchCase {
+	if w, ok := c.workload.(bench.KV); ok {
+		c.workload = bench.KV{Family: w.Family, Members: w.Members}
+	}
+	return benchCase{workload: c.workload, valueSize: c.valueSize, consumers: c.consumers}
 }
 
 // config keeps the data's size about the same, whatever the size of a value.

@@ -129,6 +129,12 @@ func Open(cfg Config) (_ *Bench, err error) {
 	if cfg.Probe {
 		b.addProbes()
 	}
+	b.weigh()
+	return b, nil
+}
+
+// weigh samples each slot's share of the requests.
+func (b *Bench) weigh() {
 	b.weights = make([]float64, load.Slots)
 	for c, n := b.newCaller(), 0; n < 200_000; n++ {
 		o := c.next()
@@ -136,7 +142,6 @@ func Open(cfg Config) (_ *Bench, err error) {
 		b.weights[slot]++
 		o.Release()
 	}
-	return b, nil
 }
 
 // survey learns the partitions, and that the cluster can run the workload's scripts.

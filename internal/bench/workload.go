@@ -127,13 +127,27 @@ func (w KV) build(b *Bench) ([]step, error) {
 	if s.index == nil && b.Consumers > 0 {
 		return nil, fmt.Errorf("consumers cannot check the %s family", w.Family)
 	}
+	return w.steps(b, s, read, write), nil
+}
+
+// Remix changes a KV workload's Writes and HotKey between runs, and keeps its keys.
+func (b *Bench) Remix(w KV) error {
+	if old, ok := b.Workload.(KV); !ok || old.Family != w.Family || old.Members != w.Members || !(w.Writes >= 0 && w.Writes <= 100) {
+		return fmt.Errorf("cannot change from %v to %v", b.Workload, w)
+	}
+	b.Workload, b.steps = w, w.steps(b, b.steps[0].space, b.steps[0].command, b.steps[1].command)
+	b.weigh()
+	return nil
+}
+
+func (w KV) steps(b *Bench, s *space, read, write *command) []step {
 	choose := uniform(len(s.slots)) // so that most holds are granted
 	if w.HotKey {
 		choose = uniform(1)
 	} else if w.Family != "hold" {
 		choose = zipf(len(s.slots), b.Skew)
 	}
-	return []step{{100 - w.Writes, read, s, choose}, {w.Writes, write, s, choose}}, nil
+	return []step{{100 - w.Writes, read, s, choose}, {w.Writes, write, s, choose}}
 }
 
 // next draws an op.

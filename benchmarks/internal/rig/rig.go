@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"github.com/spf13/pflag"
 
 	"example.com/baton/internal/bench"
@@ -26,11 +27,14 @@ type Node interface {
 	// Restart kills the process if it runs, and starts another on its files.
 	Restart(ctx context.Context) error
 	Thaw()
+	Pid() int
 }
 
 // Cluster is a running system.
 type Cluster interface {
 	Addrs() []string
+	// Processes returns all the nodes.
+	Processes() []Node
 	// Actives returns the nodes that serve writes, and the controller if the system has one.
 	Actives(ctx context.Context) (nodes []Node, controller Node, err error)
 	// WaitSettled returns once every copy is in place.
@@ -126,6 +130,31 @@ func (r *Rig) With(ctx context.Context, s System, cfg bench.Config, use func(Clu
 	return use(cluster, b)
 }
 
+// CPUSeconds returns the processor time that a cluster's nodes have used.
+func CPUSeconds(c Cluster) (seconds float64, _ error) {
+	for _, n := range c.Processes() {
+		process, err := procfs.NewProc(n.Pid())
+		if err != nil {
+			return 0, err
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
+		}
+		seconds += stat.CPUTime()
+	}
+	return seconds, nil
+}
+
+// Audit reads every key back, and returns all the violations so far as an error.
+func Audit(ctx context.Context, b *bench.Bench) error {
+	err := b.ReadBack(ctx)
+	if found := b.Violations(); len(found) > 0 {
+		err = errors.Join(err, fmt.Errorf("violations: %v", found))
+	}
+	return err
+}
+
 // Median returns the middle of some figures, or the mean of the two in the middle.
 func Median(figures []float64) float64 {
 	sorted := slices.Sorted(slices.Values(figures))
@@ -133,7 +162,7 @@ func Median(figures []float64) float64 {
 }
 
 // Each returns one figure from each report.
-func Each(reports []*bench.Report, figure func(*bench.Report) float64) (figures []float64) {
+func Each[R any](reports []R, figure func(R) float64) (figures []float64) {
 	for _, r := range reports {
 		figures = append(figures, figure(r))
 	}

@@ -125,6 +125,13 @@ func (v *valkey) Addrs() (addrs []string) {
 	return addrs
 }
 
+func (v *valkey) Processes() (nodes []Node) {
+	for _, n := range v.nodes {
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
 func (v *valkey) Actives(ctx context.Context) (nodes []Node, controller Node, err error) {
 	for _, n := range v.nodes {
 		info, err := n.Info(ctx, "replication").Result()
@@ -162,8 +169,9 @@ func (v *valkey) Close() (err error) {
 	return err
 }
 
-func (n *valkeyNode) Freeze() { n.process.Signal(syscall.SIGSTOP) }
-func (n *valkeyNode) Thaw()   { n.process.Signal(syscall.SIGCONT) }
+func (n *valkeyNode) Pid() int { return n.process.Pid() }
+func (n *valkeyNode) Freeze()  { n.process.Signal(syscall.SIGSTOP) }
+func (n *valkeyNode) Thaw()    { n.process.Signal(syscall.SIGCONT) }
 
 func (n *valkeyNode) Kill() {
 	if n.process != nil {
