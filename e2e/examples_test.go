@@ -159,11 +159,11 @@ func (r *exampleRun) compare(cmd *exec.Cmd, prefix string) {
 	for _, addr := range r.Addrs() {
 		node := redis.NewClient(&redis.Options{Addr: addr})
 		defer node.Close()
-		keys := node.Scan(r.ctx, 0, prefix+"*", 1000).Iterator()
-		for keys.Next(r.ctx) {
-			want[keys.Val()] = fmt.Sprint(r.read(keys.Val()))
+		keys, err := node.Keys(r.ctx, prefix+"*").Result()
+		r.must(err)
+		for _, key := range keys {
+			want[key] = fmt.Sprint(r.read(key))
 		}
-		r.must(keys.Err())
 	}
 	if len(want) == 0 || !maps.Equal(got, want) {
 		maps.DeleteFunc(got, func(key, value string) bool {

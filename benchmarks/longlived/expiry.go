@@ -51,7 +51,9 @@ func expiry(ctx context.Context) error {
 		}
 		group.Go(func() error {
 			time.Sleep(time.Until(deadline))
-			defer func() { fmt.Printf("%d keys with one deadline were gone %.2f s after it\n", *keys, time.Since(deadline).Seconds()) }()
+			defer func() {
+				fmt.Printf("%d keys with one deadline were gone %.2f s after it\n", *keys, time.Since(deadline).Seconds())
+			}()
 			return s.Wait(ctx, func(status *admin.Status) bool {
 				left := int64(0)
 				for _, n := range status.Nodes {
