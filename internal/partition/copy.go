@@ -85,6 +85,10 @@ type Copy struct {
 	applied   record.Index
 	undo      bool // the log was cut below what data reflects: undo down to applied
 	undoBytes int  // about how much was cut
+	unapplied int  // bytes logged since apply last ran
+	// tickApplied is applied as Tick last saw it, and tickAppliedAt when that last moved or was level.
+	tickApplied   record.Index
+	tickAppliedAt host.Instant
 	// loan has data to itself, outside the lock.
 	loan      *Txn
 	consumers consumers
@@ -184,7 +188,7 @@ func (c *Copy) keys() *store.Store {
 func (c *Copy) append(run record.Run) {
 	e := journal.Entry{
 		Partition: c.id, Generation: c.files.base.Generation, Run: run,
-		First: c.log.last.Index + 1, Previous: c.log.branches.At(c.log.last.Index), Saved: c.log.saved,
+		First: c.log.last.Index + 1, Previous: c.log.branch.ID, Saved: c.log.saved,
 	}
 	c.remember(run)
 	if c.env.Journal.Append(&e, c, c.log.last.Index, c.log.cuts) {
@@ -200,7 +204,7 @@ func (c *Copy) remember(run record.Run) {
 			c.consumers.propose(c.log.last.Index, r.Consumer())
 		}
 	}
-	c.files.replayBytes += int64(len(run))
+	c.files.replayBytes, c.unapplied = c.files.replayBytes+int64(len(run)), c.unapplied+len(run)
 }
 
 // cut drops the records after keep, which must all be unsaved.
@@ -242,7 +246,9 @@ func (c *Copy) save(saved record.Index) {
 	}
 	c.log.saved = saved
 	c.consumers.save(saved)
-	c.apply()
+	if c.follow == nil || saved-min(saved, c.applied) >= applyRecords || c.unapplied >= applyBytes {
+		c.apply()
+	}
 	kept := c.waiters[:0]
 	for _, w := range c.waiters {
 		if w.index <= saved || c.lead == nil {
@@ -253,82 +259,4 @@ func (c *Copy) save(saved record.Index) {
 	}
 	clear(c.waiters[len(kept):])
 	c.waiters = kept
-}
-
-// apply brings data in line with the log, unless it is out on loan.
-func (c *Copy) apply() {
-	if c.loan != nil {
-		return
-	}
-	data := c.keys()
-	if c.undo {
-		to, long := c.applied, c.tooLong(c.undoBytes)
-		if c.undo, c.undoBytes = false, 0; long {
-			c.putAside(func() func() {
-				data.Undo(to)
-				return func() {}
-			})
-			return
-		}
-		data.Undo(to)
-	}
-	data.Release(c.log.saved)
-	for c.applied < c.log.saved {
-		e := c.log.read(c.applied+1, c.log.saved, maxChunkBytes)
-		if run, last := e.Run, e.Last; c.tooLong(len(run)) {
-			c.putAside(func() func() {
-				err := applyRun(data, run)
-				return func() { c.finishApplying(last, err) }
-			})
-			return
-		}
-		c.finishApplying(e.Last, applyRun(data, e.Run))
-	}
-}
-
-func applyRun(data *store.Store, run record.Run) error {
-	for r := range run.All() {
-		if r.Kind() != record.KindChanges {
-			continue
-		}
-		if err := data.Apply(r.Body()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Copy) finishApplying(last record.Index, err error) {
-	if err != nil {
-		panic(c.broken("records %d to %d passed their checksums but cannot be applied: %v", c.applied+1, last, err))
-	}
-	c.applied = last
-}
-
-// aside is work on the keys that is done on its own thread, with the keys on loan. Changing a
-// million members would hold the lock past the failure timeout, and heartbeats need that lock.
-type aside struct {
-	loan *Txn
-	work func() (then func()) // then runs under the lock
-}
-
-// tooLong reports whether work on that many bytes of records should be put aside. While a copy
-// loads it has no role, and nobody is waiting for its lock.
-func (c *Copy) tooLong(bytes int) bool {
-	return bytes > maxChunkBytes && c.env.Go != nil && (c.lead != nil || c.follow != nil)
-}
-
-func (c *Copy) putAside(work func() (then func())) {
-	c.loan = &Txn{copy: c}
-	c.wake(&aside{c.loan, work})
-}
-
-func (a *aside) Post() {
-	c := a.loan.copy
-	c.env.Go(func() {
-		then := a.work()
-		c.lock()
-		then()
-		a.loan.end()
-	})
 }

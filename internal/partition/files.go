@@ -51,7 +51,7 @@ func (c *Copy) StartFlush(drafts []history.Draft) ([]history.Draft, Flush) {
 			before, _ := l.at(next - 1)
 			var d history.Draft
 			d.Partition, d.Generation, d.First, d.Seq = c.id, c.files.base.Generation, next, before.Seq
-			d.Branch, d.Previous, d.Saved = e.Branch, l.branches.At(next-1), l.saved
+			d.Branch, d.Previous, d.Saved = e.Branch, l.branchAt(next-1), l.saved
 			drafts = append(drafts, d)
 		}
 		drafts[len(drafts)-1].Add(e.Run, e.Last)
@@ -76,6 +76,9 @@ func (f Flush) Finish(pieces []history.Piece) {
 		if p.Last >= p.First {
 			l.pieces, l.flushed = append(l.pieces, p), p.Last
 		}
+	}
+	if c.applied < l.saved {
+		c.apply()
 	}
 	l.evict(c.applied)
 }

@@ -39,6 +39,7 @@ type Follower struct {
 	leaseUntil host.Instant
 	hasHistory bool
 
+	inSet      bool
 	required   bool
 	requiredAt host.Instant
 	level      record.Index // the end of the log at that moment
@@ -117,7 +118,7 @@ func (c *Copy) FromFollower(from partmap.Member, m *Message, now host.Instant) {
 		if m.Index >= f.next {
 			panic(c.broken("node %d acknowledged record %d, but was sent only %d", from.Node, m.Index, f.next-1))
 		}
-		reached := !slices.Contains(f.lead.entry.Set, from) && f.lead.proposal == nil && f.acked < max(f.level, f.lead.branch.Index)
+		reached := !f.inSet && f.lead.proposal == nil && f.acked < max(f.level, f.lead.branch.Index)
 		f.acked = max(f.acked, m.Index)
 		if c.commit(); reached && f.acked >= max(f.level, f.lead.branch.Index) {
 			c.wake(c.env.Attention)
@@ -134,7 +135,7 @@ func (c *Copy) identify(f *Follower, from partmap.Member) *Follower {
 	l := f.lead
 	fresh := &Follower{copy: c, lead: l, Member: from, outlet: f.outlet, askedAt: f.askedAt}
 	l.followers[slices.Index(l.followers, f)], f.state = fresh, asked
-	if f.required && l.proposal == nil && !slices.Contains(l.entry.Set, f.Member) {
+	if f.required && l.proposal == nil && !f.inSet {
 		c.unrequire(f)
 	}
 	return fresh
@@ -203,6 +204,6 @@ func (c *Copy) ReadOlder(epoch record.Epoch, before record.Index) (s Stretch, er
 	default:
 		first, s.Seq = c.log.pieceOf(last).First, c.log.pieceOf(last).Seq
 	}
-	s.Extent, s.Previous = c.log.read(first, before-1, record.MaxBytes), c.log.branches.At(first-1)
+	s.Extent, s.Previous = c.log.read(first, before-1, record.MaxBytes), c.log.branchAt(first-1)
 	return s, nil
 }

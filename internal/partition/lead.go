@@ -88,7 +88,7 @@ func (c *Copy) newLead(e *partmap.Entry, outlets Outlets, now host.Instant) *lea
 	l := &lead{entry: e, began: now, stalledSince: now, writes: make([]record.Index, partmap.Slots/c.env.Settings.Partitions)}
 	for _, m := range e.Set {
 		if m != e.Active {
-			f := &Follower{copy: c, lead: l, Member: m, outlet: outlets(m.Node), required: true}
+			f := &Follower{copy: c, lead: l, Member: m, outlet: outlets(m.Node), inSet: true, required: true}
 			l.followers, l.required = append(l.followers, f), append(l.required, f)
 		}
 	}
@@ -213,7 +213,7 @@ func (c *Copy) admit(t *Tick) {
 	waiting := false
 	for _, f := range l.followers {
 		switch present := f.state == live && t.Map.Live(f.Member) && f.leaseUntil > t.Now; {
-		case slices.Contains(l.entry.Set, f.Member):
+		case f.inSet:
 		case f.required && (!present || t.Now.Sub(f.requiredAt) > c.env.FailureTimeout && f.acked < f.level):
 			c.unrequire(f)
 		case !f.required && present && f.acked >= l.branch.Index && f.acked+nearlyLevel >= c.log.saved:

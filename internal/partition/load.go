@@ -44,7 +44,7 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.En
 		err = fmt.Errorf("%w: the records before %d are missing", blockfile.ErrCorrupt, gap)
 	}
 	c.files.base.Generation, c.log.synced = newest, c.log.last.Index
-	c.seal = c.log.branches.At(c.log.last.Index).Epoch()
+	c.seal = c.log.branch.ID.Epoch()
 	c.joined = c.seal
 	return err
 }
@@ -129,7 +129,7 @@ func (l *log) olderPieces(all []history.Piece) []history.Piece {
 // saved point is behind it, or if later ones do follow. Otherwise gap is left at the first of them.
 func (c *Copy) replay(e *journal.Entry, gap *record.Index) {
 	l, i, branch := &c.log, e.First-1, e.Previous
-	follows := func() bool { return i <= l.last.Index && l.branches.At(i) == branch }
+	follows := func() bool { return i <= l.last.Index && l.branchAt(i) == branch }
 	for r := range e.Run.All() {
 		followed := follows()
 		if i++; r.Kind() == record.KindBranch {
@@ -141,7 +141,7 @@ func (c *Copy) replay(e *journal.Entry, gap *record.Index) {
 			c.cut(i - 1)
 			c.remember(record.Run(r))
 		default:
-			if *gap == 0 && branch >= l.branches.At(l.last.Index) && e.Saved >= l.saved {
+			if *gap == 0 && branch >= l.branch.ID && e.Saved >= l.saved {
 				*gap = i
 			}
 			return

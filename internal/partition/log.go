@@ -30,7 +30,8 @@ type log struct {
 	base       record.Point // just before the first chunk
 	baseTimeMs int64
 	last       record.Point
-	timeMs     int64 // the highest of any record
+	branch     record.Branch // the last of branches, kept here to spare each write a cache miss
+	timeMs     int64         // the highest of any record
 	flushed    record.Index
 	saved      record.Index
 	synced     record.Index
@@ -65,6 +66,20 @@ func (l *log) reset(b *history.Base) {
 		branches: slices.Clone(b.Branches), base: b.Point, last: b.Point, baseTimeMs: b.TimeMs, timeMs: b.TimeMs,
 		flushed: b.Index, saved: b.Index, synced: b.Index, cuts: l.cuts + 1, memory: l.memory,
 	}
+	l.setBranches(l.branches)
+}
+
+func (l *log) setBranches(branches record.FailoverLog) {
+	if l.branches, l.branch = branches, (record.Branch{}); len(branches) > 0 {
+		l.branch = branches[len(branches)-1]
+	}
+}
+
+func (l *log) branchAt(i record.Index) record.BranchID {
+	if i >= l.branch.Index {
+		return l.branch.ID
+	}
+	return l.branches.At(i)
 }
 
 func (l *log) charge(bytes int) {
@@ -87,7 +102,7 @@ func (l *log) append(r record.Record) {
 	k.ends = append(k.ends, uint32(len(k.data)))
 	l.last, l.timeMs = record.Point{Index: l.last.Index + 1, Seq: r.Seq()}, max(l.timeMs, r.TimeMs())
 	if branch {
-		l.branches = append(l.branches, r.Branch(l.last.Index))
+		l.setBranches(append(l.branches, r.Branch(l.last.Index)))
 	}
 }
 
@@ -108,7 +123,7 @@ func (l *log) cut(keep record.Index) {
 		l.charge(cap(k.data))
 	}
 	l.pieces = cutPieces(l.pieces, keep)
-	l.branches = l.branches[:l.branches.Find(keep)+1]
+	l.setBranches(l.branches[:l.branches.Find(keep)+1])
 	l.flushed, l.synced, l.cuts = min(l.flushed, keep), min(l.synced, keep), l.cuts+1
 }
 
@@ -207,7 +222,7 @@ func (l *log) read(from, through record.Index, maxBytes int) Extent {
 	if from > through {
 		return Extent{}
 	}
-	e := Extent{First: from, Branch: l.branches.At(from)}
+	e := Extent{First: from, Branch: l.branchAt(from)}
 	if from <= l.base.Index {
 		p := *l.pieceOf(from)
 		p.Last = min(p.Last, through)

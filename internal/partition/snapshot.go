@@ -47,7 +47,7 @@ type Snapshotting struct {
 func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 	c.lock()
 	defer c.unlock()
-	if c.loan != nil || c.files.snapshotting != nil || c.files.replacing {
+	if c.apply(); c.loan != nil || c.files.snapshotting != nil || c.files.replacing {
 		return nil, ErrBusy
 	}
 	if c.applied > c.log.saved && !c.serving() {

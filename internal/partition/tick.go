@@ -73,9 +73,10 @@ func (c *Copy) Tick(t *Tick, d *Duties) (held bool) {
 	c.lock()
 	defer c.unlock()
 	e := t.Map.Entries[c.id]
-	if c.files.damaged && slices.Contains(e.Set, c.env.Self) && c.log.branches.At(c.log.saved).Epoch() == e.Epoch {
+	if c.files.damaged && slices.Contains(e.Set, c.env.Self) && c.log.branchAt(c.log.saved).Epoch() == e.Epoch {
 		c.files.damaged, c.files.rewrite = false, true
 	}
+	c.applyLate(t)
 	d.Reclaim = c.reclaim() || d.Reclaim
 	switch {
 	case c.lead != nil:
@@ -115,7 +116,7 @@ func (c *Copy) tickFollower(t *Tick, d *Duties) {
 		}
 	}
 	if !member && e.Epoch == c.seal && e.Names(c.env.Self.Node) && !slices.ContainsFunc(e.Set, t.Map.Live) && c.log.synced == c.log.last.Index {
-		d.Answers = append(d.Answers, Answer{c.id, e.Epoch, c.log.branches.At(c.log.last.Index), c.log.last, c.files.damaged})
+		d.Answers = append(d.Answers, Answer{c.id, e.Epoch, c.log.branch.ID, c.log.last, c.files.damaged})
 	}
 }
 

@@ -3,8 +3,11 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"unsafe"
 
 	"example.com/baton/internal/record"
+	"example.com/baton/internal/store/arena"
 )
 
 var errNoSuchKey = errors.New("no such key")
@@ -32,6 +35,54 @@ func (s *Store) Apply(changes []byte) error {
 	}
 	return nil
 }
+
+// ApplyRun applies the changes of a run of records. It works in groups, and first asks for all
+// the memory that a group's lookups will need, so that their cache misses overlap.
+func (s *Store) ApplyRun(run record.Run) error {
+	const groupRecords, groupBytes = 16, 8 << 10
+	for len(run) > 0 {
+		prefetch(&run[0], min(len(run), groupBytes))
+		var bodies [groupRecords][]byte
+		var near [groupRecords][]slot
+		var tags [groupRecords]uint16
+		n := 0
+		for n < groupRecords && len(run) > 0 {
+			var r record.Record
+			if r, run = run.Cut(); r.Kind() == record.KindChanges {
+				bodies[n] = r.Body()
+				near[n], tags[n] = s.prefetchSlots(bodies[n])
+				n++
+			}
+		}
+		for i, slots := range near[:n] {
+			if k := slices.IndexFunc(slots, func(s slot) bool { return s.tagged != 0 && uint16(s.tagged) == tags[i] }); k >= 0 {
+				slots[k].entry().prefetch()
+			}
+		}
+		for _, body := range bodies[:n] {
+			if err := s.Apply(body); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// prefetchSlots asks for the slots among which the first change's key most likely is.
+func (s *Store) prefetchSlots(changes []byte) (near []slot, tag uint16) {
+	const nearSlots = 8
+	var c record.Change
+	if _, err := c.Cut(changes); err != nil || s.keys.directory == nil {
+		return nil, 0
+	}
+	h := keyHash(s.hash(c.Key))
+	g := s.keys.segmentAt(uint64(h.place()))
+	near = g.slots()[g.home(uint16(h)):]
+	prefetch(&near[0], nearSlots*int(unsafe.Sizeof(slot{})))
+	return near[:min(len(near), nearSlots)], uint16(h)
+}
+
+func prefetch[T any](p *T, bytes int) { arena.Prefetch(arena.Addr(uintptr(unsafe.Pointer(p))), bytes) }
 
 func (tx *Tx) apply(c *record.Change) error {
 	if c.Deadline < 0 {
