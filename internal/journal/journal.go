@@ -54,8 +54,11 @@ type Journal struct {
 	mu      rank.Mutex[rank.Journal]
 	waiting []*batch // the last is still open
 	spare   *batch
-	idle    bool // the thread wants a Post
+	posted  bool // somebody has been told to Post for what is waiting
 	closed  bool
+
+	wanted    atomic.Bool  // a Post awaits the end of a round
+	gathering atomic.Int32 // workers in a round
 
 	start, end atomic.Int64 // the ring's live part
 	backlog    atomic.Int64 // bytes appended and not yet synced
@@ -83,7 +86,7 @@ func (j *Journal) Append(e *Entry, owner Owner, last record.Index, tag uint32) (
 	}
 	b.data = e.append(b.data)
 	b.receipts = append(b.receipts, receipt{owner, last, tag})
-	post, j.idle = j.idle, false
+	post, j.posted = !j.posted, true
 	j.mu.Unlock()
 	return post
 }
@@ -101,8 +104,28 @@ func (j *Journal) open() *batch {
 	return b
 }
 
-// Post wakes the journal's thread.
-func (j *Journal) Post() { j.wake.Notify() }
+// Post has what is buffered written, at once or when a worker ends its round.
+func (j *Journal) Post() {
+	if j.wanted.Store(true); j.gathering.Load() == 0 {
+		j.kick()
+	}
+}
+
+// StartRound and EndRound bracket a worker's round. What it appends in between goes in one
+// batch, so batches grow with the load, and a lone write waits for no timer.
+func (j *Journal) StartRound() { j.gathering.Add(1) }
+
+// EndRound ends what StartRound began.
+func (j *Journal) EndRound() {
+	j.gathering.Add(-1)
+	j.kick()
+}
+
+func (j *Journal) kick() {
+	if j.wanted.Load() && j.wanted.Swap(false) {
+		j.wake.Notify()
+	}
+}
 
 // Probe makes an idle journal sync, so that SyncDelay shows when a slow disk has recovered.
 func (j *Journal) Probe() {
@@ -117,13 +140,16 @@ func (j *Journal) Probe() {
 func (j *Journal) Run(observe func(took time.Duration)) error {
 	defer j.file.Close()
 	var done *batch
-	for {
-		b, closed := j.take(done)
-		switch done = b; {
-		case closed:
-			return nil
-		case b == nil:
+	for more := false; ; {
+		if !more {
 			j.wake.Wait(host.Forever)
+		}
+		var b *batch
+		var closed bool
+		b, more, closed = j.take(done)
+		if done = b; closed {
+			return nil
+		} else if b == nil {
 			continue
 		}
 		took, err := j.write(b.data)
@@ -141,18 +167,19 @@ func (j *Journal) Run(observe func(took time.Duration)) error {
 }
 
 // take returns the oldest batch if the ring has room for it, and recycles the one that is done.
-func (j *Journal) take(done *batch) (b *batch, closed bool) {
+func (j *Journal) take(done *batch) (b *batch, more, closed bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if done != nil && cap(done.data) <= 2*batchLimitBytes {
 		j.spare = done
 	}
-	if j.idle = len(j.waiting) == 0; j.idle || j.Used()+int64(host.RoundUp(len(j.waiting[0].data))) > j.anchor.ringBytes {
-		return nil, j.closed
+	if len(j.waiting) == 0 || j.Used()+int64(host.RoundUp(len(j.waiting[0].data))) > j.anchor.ringBytes {
+		return nil, false, j.closed
 	}
 	b = j.waiting[0]
 	j.waiting = append(j.waiting[:0], j.waiting[1:]...)
-	return b, j.closed
+	j.posted = false
+	return b, len(j.waiting) > 0, j.closed
 }
 
 func (j *Journal) write(data []byte) (took time.Duration, err error) {
@@ -177,7 +204,7 @@ func (j *Journal) Close() {
 	j.mu.Lock()
 	j.closed = true
 	j.mu.Unlock()
-	j.Post()
+	j.wake.Notify()
 }
 
 // Start is the position of the last Release.
@@ -198,7 +225,7 @@ func (j *Journal) Release(p Position) error {
 	}
 	j.nextSlot = 1 - j.nextSlot
 	j.start.Store(int64(p))
-	j.Post()
+	j.wake.Notify()
 	return nil
 }
 

@@ -10,7 +10,7 @@ import (
 	"example.com/baton/internal/rank"
 )
 
-// Loop is one worker. Only Do, Stop, Progress and Task.Post may be called by other threads.
+// Loop is one worker. Only Do, Stop, SetBatcher, Progress and Task.Post may be called by other threads.
 type Loop struct {
 	host   host.Host
 	poller host.Poller
@@ -23,9 +23,19 @@ type Loop struct {
 	sockets []*Socket // by token
 	free    []uint32
 	stopped bool
+	batcher Batcher
 	// progress is odd while tasks run, and grows with each round of them.
 	progress atomic.Uint64
 }
+
+// Batcher gathers what a round gives it.
+type Batcher interface {
+	StartRound()
+	EndRound()
+}
+
+// SetBatcher tells b of every later round.
+func (l *Loop) SetBatcher(b Batcher) { l.Do(func() { l.batcher = b }) }
 
 // New returns a loop that is not yet running.
 func New(h host.Host) (*Loop, error) {
@@ -58,11 +68,17 @@ func (l *Loop) Run() {
 				round = heap.Pop(&l.timers).(*Task).claim(round)
 			}
 		}
+		batcher := l.batcher
+		if batcher != nil {
+			batcher.StartRound()
+		}
 		for _, t := range round {
 			t.queued.Store(false) // before it looks for work, so that no post is lost
 			t.run()
 		}
-		clear(round)
+		if clear(round); batcher != nil {
+			batcher.EndRound()
+		}
 		l.progress.Add(1)
 	}
 	for _, s := range l.sockets {

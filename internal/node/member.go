@@ -65,6 +65,7 @@ func (n *Node) enter(id *identity) error {
 		Endpoint: m.endpoint, Workers: n.workers, Copies: m.keeper.Copies, Keeper: m.keeper, Map: m.view.Load, Log: cfg.Log,
 	})
 	for _, w := range n.workers {
+		w.SetBatcher(m.keeper.Journal)
 		m.expirers = append(m.expirers, newExpirer(n, w))
 	}
 	m.agent, err = agent.New(agent.Config{

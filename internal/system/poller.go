@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,10 @@ import (
 
 // maxEvents is how many events one Wait takes. The kernel keeps the rest for the next.
 const maxEvents = 512
+
+// yieldInterval keeps a busy loop under the 10 ms after which the runtime's monitor takes
+// it for a hog, and then watches the process closely at a cost of several percent.
+const yieldInterval = 4 * time.Millisecond
 
 // The states of a poller. Wake makes a system call only to leave asleep, so
 // posting to a busy thread costs one atomic operation.
@@ -32,6 +37,7 @@ type poller struct {
 	sockets    []*socket // by descriptor
 	ciphertext []byte    // scratch space that its TLS sockets share
 	state      atomic.Int32
+	yieldedAt  time.Time
 
 	closing sync.RWMutex // keeps Wake off a descriptor that has been closed, and perhaps reused
 	closed  bool
@@ -80,6 +86,10 @@ func (p *poller) Wait(timeout time.Duration, tokens []uint32) []uint32 {
 		timeout = 0
 	}
 	start := time.Now()
+	if start.Sub(p.yieldedAt) > yieldInterval && timeout == 0 {
+		p.yieldedAt = start
+		runtime.Gosched()
+	}
 	n, err := p.queue.wait(timeout)
 	for err == unix.EINTR {
 		left := timeout
