@@ -1,0 +1,4 @@
+package serve
+
+// preferHugePages has nothing to ask of macOS.
+func preferHugePages() {}
