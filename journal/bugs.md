@@ -39,3 +39,4 @@
 | After a protocol error the connection was closed on unread input, whose reset can destroy the error | Reading the session | `TestBadInputGetsAClearErrorAndHarmsNoOtherConnection` |
 | A wrong count of keys inside `MULTI` aborted the transaction; Redis queues it and runs the rest | The comparison with Valkey over the wire | `interop.TestRandomCommandsAgreeWithValkey` |
 | A token could fall if a name was forgotten and claimed again within a millisecond | writing down that tokens only grow | `TestDeposedOwnerCannotMoveThePosition` |
+| A checkpoint just after a rollback could leave only the last of the cut records in the journal, and a power cut then looked like a gap | 2,000 seeds of keeper crashes | `TestRepeatedCrashesLoseNothingAcknowledged`, seed 902 |

@@ -193,7 +193,11 @@ func TestPowerCutAtEveryPointOfCheckpointSnapshotTrimCutAndRefill(t *testing.T) 
 }
 
 func TestRepeatedCrashesLoseNothingAcknowledged(t *testing.T) {
+	seeds := []uint64{902} // a checkpoint falls between a rollback and its sync
 	for seed := range uint64(100) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		r := newRig(t, seed)
 		for range 12 {
 			r.boot(false)

@@ -231,7 +231,7 @@ func (c *Copy) Synced(last record.Index, cuts uint32) {
 	if cuts != c.log.cuts {
 		return // the record may be gone; a cut is always followed by another append
 	}
-	c.log.synced = last
+	c.log.synced, c.files.rollingBack = last, false
 	if c.lead != nil {
 		c.commit()
 	} else if f := c.follow; f != nil {

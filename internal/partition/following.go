@@ -82,6 +82,7 @@ func (c *Copy) rollBack(keep record.Index) {
 	if keep < c.log.last.Index {
 		c.cut(keep)
 		c.append(nil)
+		c.files.rollingBack = true
 	}
 }
 
