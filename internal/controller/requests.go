@@ -182,6 +182,9 @@ func (d *draft) move(q *admin.Request, result *Result, to *partmap.Node) error {
 }
 
 func (d *draft) remove(q *admin.Request, n *partmap.Node) error {
+	if d.before.Node(n.ID) == nil {
+		return admin.ErrRetry // it joins in this very command, which must record that its id is taken
+	}
 	if err := d.checkRoomWithout(n); err != nil {
 		return err
 	}
