@@ -104,6 +104,17 @@ func (d *Disk) Clone() Image {
 	return Image{files}
 }
 
+// With returns the image with one file taken from another, or left out if that lacks it.
+func (i Image) With(name string, from Image) Image {
+	files := map[string]content{}
+	maps.Copy(files, i.files)
+	delete(files, name)
+	if c, ok := from.files[name]; ok {
+		files[name] = c
+	}
+	return Image{files}
+}
+
 // Restore replaces everything with an image, of this disk or another. No process may be running.
 func (d *Disk) Restore(image Image) {
 	if d.machine.process != nil {

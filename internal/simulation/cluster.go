@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/check"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/sim"
 	"example.com/baton/internal/workload"
 )
 
@@ -22,14 +23,16 @@ const (
 // shape is what a seed chooses before anything runs.
 type shape struct {
 	admin.Init
-	node                     node.Config
-	zones                    int
-	storm                    time.Duration // how long faults go on
-	gap, longest             time.Duration // the mean time between faults, and the most that one lasts
-	ambushOdds               int           // one in this many turning points is met by a fault; 0 for none
-	drifts                   bool
-	ballast, siege, disaster bool
-	faultsWhileFresh         bool // faults begin before the cluster is laid out
+	node             node.Config
+	zones            int
+	storm            time.Duration // how long faults go on
+	gap, longest     time.Duration // the mean time between faults, and the most that one lasts
+	ambushOdds       int           // one in this many turning points is met by a fault; 0 for none
+	drifts           bool
+	ballast          bool // large values are written too
+	siege            bool // one more fault follows the storm, and is held
+	disaster         bool // more disks are lost than the promises cover
+	faultsWhileFresh bool // faults begin before the cluster is laid out
 }
 
 func newShape(r *run) shape {
@@ -55,16 +58,21 @@ type cluster struct {
 	*ledger
 	shape   shape
 	servers []*server
+	addrs   []string // for clients
+	clients *sim.Process
+	load    *workload.Workload
 	record  *check.Recorder
 	epochs  map[epochID]*epoch
 	storm
 }
 
-func runCluster(r *run) error {
-	c := &cluster{ledger: newLedger(r), shape: newShape(r), epochs: map[epochID]*epoch{}}
+// runCluster founds a cluster, lets the plot break it and bring it back, and checks the outcome.
+func runCluster(r *run, shape shape, plot func(*cluster) error) error {
+	c := &cluster{ledger: newLedger(r), shape: shape, epochs: map[epochID]*epoch{}}
 	c.record = check.NewRecorder("sim", 0, func() int64 { return 1 + int64(r.world.Now()) })
 	r.tracef("%+v", c.shape)
-	err := c.exercise()
+	c.build()
+	err := inTurn(c.found, func() error { return plot(c) }, c.finishLoad, c.compareCopies)
 	r.world.Close()
 	for _, s := range c.servers {
 		if s.arena != nil {
@@ -97,53 +105,27 @@ func runCluster(r *run) error {
 	return nil
 }
 
-func (c *cluster) exercise() error {
-	addrs := c.build()
-	c.record.Watch(addrs...)
-	if err := c.found(); err != nil {
-		return err
+// startLoad starts the clients and consumers, unless they run already.
+func (c *cluster) startLoad() {
+	if c.load == nil {
+		config := workload.Small(c.addrs[:c.shape.Nodes])
+		config.Pause = pick(c.run, config.Pause, config.Pause, config.Pause/3)
+		c.load = workload.Start(c.clients, c.record, config)
 	}
-	load := workload.Small(addrs[:c.shape.Nodes])
-	load.Pause = pick(c.run, load.Pause, load.Pause, load.Pause/3)
-	clients := c.world.NewMachine("clients").Boot()
-	w := workload.Start(clients, c.record, load)
-
-	c.startStorm()
-	if c.shape.ballast {
-		clients.Go(func() { c.writeBallast(clients) })
-	}
-	if c.shape.disaster {
-		c.world.After(c.upTo(c.shape.storm), c.loseData)
-	}
-	if err := c.pass(c.shape.storm); err != nil {
-		return err
-	}
-	c.heal()
-	restore := c.settle
-	if c.dataLost {
-		restore = c.recoverByForce
-	}
-	if err := restore(); err != nil {
-		return err
-	}
-	if c.shape.siege {
-		if err := c.besiege(); err != nil {
-			return err
-		}
-	}
-	finished := false
-	clients.Go(func() {
-		_ = w.Finish() // if it fails, so does the record's check
-		finished = true
-	})
-	if err := c.await("the clients to finish", 10*load.Drain, func() bool { return finished }); err != nil {
-		return err
-	}
-	return c.compareCopies()
 }
 
-// build sets up the machines, and returns their client addresses.
-func (c *cluster) build() (addrs []string) {
+func (c *cluster) finishLoad() error {
+	c.startLoad()
+	finished := false
+	c.clients.Go(func() {
+		_ = c.load.Finish() // if it fails, so does the record's check
+		finished = true
+	})
+	return c.await("the clients to finish", 5*time.Minute, func() bool { return finished })
+}
+
+// build sets up the machines.
+func (c *cluster) build() {
 	w := c.world
 	w.Jitter = pick(c.run, w.Jitter, w.Jitter, 2*time.Millisecond)
 	w.Preempt, w.MaxPreempt = pick(c.run, 0.01, 0.05, 0.2), pick(c.run, time.Millisecond, time.Millisecond, 8*time.Millisecond)
@@ -158,15 +140,16 @@ func (c *cluster) build() (addrs []string) {
 			s.SetClockRate(pick(c.run, 0.976, 1, 1.024))
 		}
 		s.endOutage = s.ail("not started")
-		c.servers, addrs = append(c.servers, s), append(addrs, s.profile.Addr)
+		c.servers, c.addrs = append(c.servers, s), append(c.addrs, s.profile.Addr)
 	}
+	c.clients = w.NewMachine("clients").Boot()
+	c.record.Watch(c.addrs...)
 	c.every(20*time.Millisecond, func() bool {
 		for _, s := range c.servers {
 			s.supervise()
 		}
 		return true
 	})
-	return addrs
 }
 
 // found starts the first nodes and creates the cluster.

@@ -204,7 +204,12 @@ func corrupt(c *cluster, s *server) {
 func restoreOldDisk(c *cluster, s *server) {
 	if len(s.images) > 0 && c.mayDamage(s) {
 		c.crash("fault: old disk", c.oneIn(2), s)
-		s.Disk().Restore(pick(c.run, s.images...))
+		image := pick(c.run, s.images...)
+		if c.oneIn(4) { // only its copies are old, or only its votes
+			now := s.Disk().Clone()
+			image = pick(c.run, image.With("raft", now), now.With("raft", image))
+		}
+		s.Disk().Restore(image)
 	}
 }
 

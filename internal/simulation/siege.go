@@ -12,11 +12,11 @@ import (
 // sieges are the faults of one node or one link that a cluster must work around while they last.
 var sieges = []fault{kill, cutPower, pause, isolate, cutLink, stallDisk}
 
-// besiege holds one fault on a healthy cluster, and requires every partition to save a write meanwhile.
+// besiege holds one fault on a healthy cluster, and requires every partition to serve again in time.
 func (c *cluster) besiege() error {
 	victim := pick(c.run, c.inService()...)
 	spare := slices.DeleteFunc(slices.Clone(c.latest.Nodes), func(n *partmap.Node) bool { return n.Drained || n.Name == victim.Name() })
-	if c.shape.Copies < 2 || len(c.latest.Nodes) < 3 || len(spare) <= c.shape.MinCopies && len(spare) < len(c.latest.Nodes)-1 || len(spare) < c.shape.MinCopies {
+	if !c.shape.siege || c.shape.Copies < 2 || len(c.latest.Nodes) < 3 || len(spare) < c.shape.MinCopies {
 		return nil
 	}
 	c.counts["sieges"]++
@@ -73,6 +73,9 @@ func (c *cluster) loseData() {
 
 // recoverByForce is the operator who accepts the loss, once all the nodes are back.
 func (c *cluster) recoverByForce() error {
+	if !c.dataLost {
+		return nil
+	}
 	if err := c.pass(roleLimit); err != nil {
 		return err
 	}

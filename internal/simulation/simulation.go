@@ -43,18 +43,17 @@ type Result struct {
 
 // Run runs one seed. If trace is not nil, it gets the faults, the maps and the nodes' logs.
 func Run(family Family, seed uint64, trace io.Writer) Result {
-	w := sim.NewWorld(seed)
-	r := &run{world: w, rand: w.Rand(), trace: trace, counts: Counts{}}
+	r := newRun(seed, trace)
 	var err error
 	switch family {
 	case Cluster:
-		err = runCluster(r)
+		err = runCluster(r, newShape(r), (*cluster).weatherStorm)
 	case Votes:
 		err = runVotes(r)
 	default:
 		return Result{Err: fmt.Errorf("there is no family %q: choose %s or %s", family, Cluster, Votes)}
 	}
-	r.counts["simulated seconds"] = int(w.Now().Seconds())
+	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	if err != nil {
 		tags := ""
 		if rank.Checked {
@@ -62,7 +61,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		}
 		err = fmt.Errorf("%s seed %d: %w\nreplay: go run%s ./cmd/baton-sim --family %s --from %d --count 1 --trace", family, seed, err, tags, family, seed)
 	}
-	return Result{r.counts, w.Hash(), err}
+	return Result{r.counts, r.world.Hash(), err}
 }
 
 // run is what the families share.
@@ -72,6 +71,21 @@ type run struct {
 	trace     io.Writer
 	counts    Counts
 	violation error // the first
+}
+
+func newRun(seed uint64, trace io.Writer) *run {
+	w := sim.NewWorld(seed)
+	return &run{world: w, rand: w.Rand(), trace: trace, counts: Counts{}}
+}
+
+// inTurn takes steps until one fails.
+func inTurn(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *run) tracef(format string, args ...any) {

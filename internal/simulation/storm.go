@@ -24,6 +24,23 @@ type storm struct {
 // fault breaks something, or does what an operator might. It does nothing if it does not apply.
 type fault func(*cluster, *server)
 
+// weatherStorm is the plot of a seeded run.
+func (c *cluster) weatherStorm() error {
+	c.startLoad()
+	c.startStorm()
+	if c.shape.ballast {
+		c.clients.Go(func() { c.writeBallast(c.clients) })
+	}
+	if c.shape.disaster {
+		c.world.After(c.upTo(c.shape.storm), c.loseData)
+	}
+	if err := c.pass(c.shape.storm); err != nil {
+		return err
+	}
+	c.heal()
+	return inTurn(c.recoverByForce, c.settle, c.besiege)
+}
+
 func (c *cluster) startStorm() {
 	c.mix = swarm(c.run, faults)
 	c.every(c.shape.gap, func() bool {

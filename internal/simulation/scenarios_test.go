@@ -1,0 +1,195 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/sim"
+)
+
+// scenario scripts what a search once found, since a seed stops finding it when the code changes.
+type scenario struct {
+	name   string
+	layout admin.Init
+	plot   func(c *cluster, wait func(time.Duration))
+}
+
+const ms = time.Millisecond
+
+var scenarios = []scenario{
+	{"the founder's Raft file is damaged", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		founder := c.servers[0]
+		founder.end(false)
+		p := founder.Boot()
+		f, err := p.Disk().Open("raft", host.Buffered)
+		if err == nil {
+			_, err = f.WriteAt([]byte("damage"), 300+c.rand.Int64N(600))
+		}
+		if p.Kill(); err != nil {
+			c.violate("%v", err)
+		}
+		isolate(c, founder)
+		founder.start()
+		wait(3 * time.Second)
+	}},
+	{"the last but one voter is removed, and the power fails", admin.Init{Nodes: 2, Copies: 1, MinCopies: 1}, func(c *cluster, wait func(time.Duration)) {
+		c.servers[0].ask(admin.Request{Op: admin.OpDrain, Node: "n2"}, func(any, error) {})
+		wait(time.Second)
+		c.servers[0].ask(admin.Request{Op: admin.OpRemove, Node: "n2"}, func(any, error) {})
+		c.expect(c.await("the removal", time.Second, func() bool { return len(c.latest.Nodes) == 1 }))
+		c.servers[1].end(false)
+		cutPower(c, c.servers[0])
+	}},
+	{"a member restarts while a handover waits for it", admin.Init{Nodes: 3, Copies: 3, MinCopies: 3}, func(c *cluster, wait func(time.Duration)) {
+		c.startLoad()
+		successor, third := c.replicas()
+		stallDisk(c, third)
+		wait(800 * ms)
+		successor.ask(admin.Request{Op: admin.OpMove, Node: successor.Name()}, func(any, error) {})
+		wait(200 * ms)
+		kill(c, third)
+	}},
+	{"a member loses power while an idle link waits for it", admin.Init{Nodes: 3, Copies: 3, MinCopies: 3}, func(c *cluster, wait func(time.Duration)) {
+		successor, third := c.replicas()
+		pause(c, third)
+		successor.ask(admin.Request{Op: admin.OpMove, Node: successor.Name()}, func(any, error) {})
+		c.expect(c.await("the handover", time.Second, func() bool { return c.serverOf(c.latest.Entries[0].Active.Node) == successor }))
+		wait(20 * ms)
+		cutPower(c, third)
+		c.heal()
+		wait(roleLimit)
+		c.expectServing()
+	}},
+	{"two nodes start first, and one has a wrong clock", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		cutAllPower(c, nil)
+		c.servers[0].JumpWall(-time.Hour)
+		c.servers[0].start()
+		c.servers[1].start()
+		wait(3 * time.Second)
+		c.heal()
+		c.expect(c.settle())
+		for _, s := range c.inService() {
+			if off := c.clients.Wall().Sub(time.UnixMilli(s.node.ClockMs(s.Process().Now()))); off.Abs() > 100*ms {
+				c.violate("the clock of %s is %v behind", s, off)
+			}
+		}
+	}},
+	{"a node fails as soon as a restart looks done", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		kill(c, c.servers[1])
+		c.heal()
+		c.expect(c.settle())
+		c.held = true
+		kill(c, c.servers[0])
+		wait(roleLimit)
+		c.expectServing()
+	}},
+	{"a node is removed in the command in which it joins", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		slow := func(by time.Duration) {
+			for _, s := range c.inService()[:3] {
+				s.Disk().SyncLatency += by
+			}
+		}
+		slow(80 * ms) // so that requests queue behind the move
+		successor, _ := c.replicas()
+		successor.ask(admin.Request{Op: admin.OpMove, Node: successor.Name()}, func(any, error) {})
+		wait(10 * ms)
+		join(c, nil)
+		wait(30 * ms)
+		c.operate(admin.Request{Op: admin.OpRemove, Node: "n4"})
+		wait(time.Second)
+		slow(-80 * ms)
+	}},
+}
+
+// replicas returns those of partition 0. The second is never the founder, which is the controller.
+func (c *cluster) replicas() (first, second *server) {
+	active := c.serverOf(c.latest.Entries[0].Active.Node)
+	rest := slices.DeleteFunc(c.inService(), func(s *server) bool { return s == active })
+	return rest[0], rest[1]
+}
+
+func (c *cluster) expect(err error) {
+	if err != nil {
+		c.violate("%v", err)
+	}
+}
+
+func (c *cluster) expectServing() {
+	if why := c.whyStuck(0, c.latest.Entries[0]); why != "" {
+		c.violate("the partition is not serving: %s", why)
+	}
+}
+
+func TestScenarios(t *testing.T) {
+	for _, s := range scenarios {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(6) {
+				r := newRun(seed, nil)
+				shape := shape{Init: s.layout, node: newShape(r).node, zones: 1}
+				shape.Partitions = 1
+				err := runCluster(r, shape, func(c *cluster) error {
+					c.held = true
+					s.plot(c, func(d time.Duration) { c.expect(c.pass(d)) })
+					c.heal()
+					return c.settle()
+				})
+				if err != nil {
+					t.Errorf("seed %d: %v", seed, err)
+				}
+			}
+		})
+	}
+}
+
+// TestARunCanFail breaks the promises' limits on purpose, and expects each kind of check to notice.
+func TestARunCanFail(t *testing.T) {
+	for want, plot := range map[string]func(*cluster) error{
+		"P1": func(c *cluster) error { // every copy goes back in time
+			var images []sim.Image
+			for _, s := range c.inService() {
+				images = append(images, s.Disk().Clone())
+			}
+			c.startLoad()
+			err := c.pass(2 * time.Second)
+			for i, s := range c.inService() {
+				raft := s.Disk().Clone()
+				s.end(true)
+				s.Disk().Restore(images[i].With("raft", raft))
+			}
+			c.heal()
+			return errors.Join(err, c.settle())
+		},
+		"raft": func(c *cluster) error { // every voter goes back in time
+			var images []sim.Image
+			for _, s := range c.inService() {
+				images = append(images, s.Disk().Clone())
+			}
+			kill(c, c.servers[1])
+			err := c.settle()
+			for i, s := range c.inService() {
+				s.end(true)
+				s.Disk().Restore(images[i])
+			}
+			c.heal()
+			return errors.Join(err, c.settle())
+		},
+		"no progress": func(c *cluster) error {
+			c.world.Isolate(c.servers[2].Machine)
+			c.servers[2].end(true)
+			return c.settle()
+		},
+	} {
+		r := newRun(1, nil)
+		shape := shape{Init: admin.Init{Nodes: 3, Partitions: 2, Copies: 3, MinCopies: 2}, node: newShape(r).node, zones: 1}
+		if err := runCluster(r, shape, plot); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("want a failure of %s, got: %v", want, err)
+		}
+	}
+}
