@@ -351,6 +351,24 @@ func TestAConnectionCostsLittleUntilItAuthenticates(t *testing.T) {
 	}
 }
 
+func TestStrangersCannotKeepUsersOut(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{
+		Nodes: 1, Partitions: 1, Flags: []string{"--max-connections", "8"},
+		Env: []string{"BATON_PASSWORD=hush-default"}, Login: client.Options{Password: "hush-default"},
+	})
+	var users []rawConn
+	for range 7 {
+		for range 20 {
+			dialRaw(t, c.Node(0).Addr, nil).expect(t, "PING", "-NOAUTH")
+		}
+		users = append(users, dialRaw(t, c.Node(0).Addr, nil))
+		users[len(users)-1].expect(t, "AUTH hush-default", "+OK")
+	}
+	for _, user := range users {
+		user.expect(t, "PING", "+PONG")
+	}
+}
+
 func TestLimitsRefuseAtOnceAndCostLittleMemory(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{
 		Nodes: 1, Partitions: 1, Flags: []string{"--max-connections", "40", "--memory-limit", "32MiB", "--idle-timeout", "2s"},

@@ -58,8 +58,9 @@ type Server struct {
 	guard              auth.Guard
 	accepted           atomic.Uint64
 
-	mu       rank.Mutex[rank.Connections]
-	sessions map[uint64]*session
+	mu        rank.Mutex[rank.Connections]
+	sessions  map[uint64]*session
+	strangers strangers
 }
 
 type worker struct {
@@ -90,13 +91,7 @@ func (srv *Server) Serve(l host.Listener) {
 		}
 		id := srv.accepted.Add(1)
 		s := srv.newSession(id, c)
-		srv.mu.Lock()
-		room := len(srv.sessions) < srv.cfg.MaxConnections
-		if room {
-			srv.sessions[id] = s
-		}
-		srv.mu.Unlock()
-		if room {
+		if srv.seat(s) {
 			s.worker.Do(func() { s.attach(c) })
 			continue
 		}
@@ -109,7 +104,7 @@ func (srv *Server) Serve(l host.Listener) {
 func (srv *Server) forget(s *session) {
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
-	delete(srv.sessions, s.client.ID)
+	srv.unlist(s)
 }
 
 // Authenticate returns a user's rights, unless the client at from has guessed too often.

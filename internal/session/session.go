@@ -44,12 +44,13 @@ type session struct {
 	call   command.Call
 
 	replies
-	request  partition.Request
-	heardAt  host.Instant
-	strange  int      // bytes of requests since it last had rights
-	charged  [2]int64 // to Server.buffered and Server.streamed
-	admitted bool     // the first request in the input has been looked at before
-	parkedAt host.Instant
+	request      partition.Request
+	heardAt      host.Instant
+	stranger     bool     // it has never had rights
+	strangeBytes int      // of requests since it last had rights
+	charged      [2]int64 // to Server.buffered and Server.streamed
+	admitted     bool     // the first request in the input has been looked at before
+	parkedAt     host.Instant
 	// busy says that another thread is running a command, which may use everything but replies.
 	busy bool
 	// slow says that the first request in the input is too long a job for the worker.
@@ -107,6 +108,7 @@ func (s *session) run() {
 		s.heardAt = now
 	}
 	drained := s.process(now)
+	s.noteLogin()
 	if s.stamped < len(s.held) {
 		now = s.host.Now()
 	}
@@ -184,14 +186,6 @@ func (s *session) process(now host.Instant) (drained bool) {
 		}
 	}
 	return false
-}
-
-// outstays counts a request against what may be sent before authentication.
-func (s *session) outstays(size int) bool {
-	if s.strange += size; s.client.Rights != 0 {
-		s.strange = 0
-	}
-	return s.strange > authBytes
 }
 
 func (s *session) hangUp(why string) {

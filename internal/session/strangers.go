@@ -1,0 +1,73 @@
+package session
+
+// strangers are the connections that have never logged in. On a full node the oldest makes way
+// for a new one. A user logs in within a round trip, so strangers who hold connections open
+// cannot keep users out. It is guarded by Server.mu.
+type strangers struct {
+	ids    map[uint64]bool
+	oldest uint64 // none has a lower id
+}
+
+// add takes the newest connection. Ids are consecutive, so each is stepped over once.
+func (st *strangers) add(id uint64) {
+	if len(st.ids) == 0 {
+		st.ids, st.oldest = map[uint64]bool{}, id
+	}
+	st.ids[id] = true
+	st.first()
+}
+
+// first returns the oldest stranger, of which there must be one.
+func (st *strangers) first() uint64 {
+	for !st.ids[st.oldest] {
+		st.oldest++
+	}
+	return st.oldest
+}
+
+// seat lists a new session, if there is room or a stranger to turn out.
+func (srv *Server) seat(s *session) (room bool) {
+	var ousted *session
+	srv.mu.Lock()
+	if len(srv.sessions) >= srv.cfg.MaxConnections && len(srv.strangers.ids) > 0 {
+		ousted = srv.sessions[srv.strangers.first()]
+		srv.unlist(ousted)
+	}
+	if room = len(srv.sessions) < srv.cfg.MaxConnections; room {
+		if srv.sessions[s.client.ID], s.stranger = s, s.client.Rights == 0; s.stranger {
+			srv.strangers.add(s.client.ID)
+		}
+	}
+	srv.mu.Unlock()
+	if ousted != nil {
+		ousted.worker.Do(func() {
+			if !ousted.closed {
+				ousted.close()
+			}
+		})
+	}
+	return room
+}
+
+func (srv *Server) unlist(s *session) {
+	delete(srv.sessions, s.client.ID)
+	delete(srv.strangers.ids, s.client.ID)
+}
+
+// noteLogin takes a session that has just logged in off the strangers.
+func (s *session) noteLogin() {
+	if s.stranger && s.client.Rights != 0 {
+		s.stranger = false
+		s.Server.mu.Lock()
+		defer s.Server.mu.Unlock()
+		delete(s.strangers.ids, s.client.ID)
+	}
+}
+
+// outstays counts a request against what may be sent without rights.
+func (s *session) outstays(size int) bool {
+	if s.strangeBytes += size; s.client.Rights != 0 {
+		s.strangeBytes = 0
+	}
+	return s.strangeBytes > authBytes
+}
