@@ -40,3 +40,11 @@
 | A wrong count of keys inside `MULTI` aborted the transaction; Redis queues it and runs the rest | The comparison with Valkey over the wire | `interop.TestRandomCommandsAgreeWithValkey` |
 | A token could fall if a name was forgotten and claimed again within a millisecond | writing down that tokens only grow | `TestDeposedOwnerCannotMoveThePosition` |
 | A checkpoint just after a rollback could leave only the last of the cut records in the journal, and a power cut then looked like a gap | 2,000 seeds of keeper crashes | `TestRepeatedCrashesLoseNothingAcknowledged`, seed 902 |
+| A lone node that was restarted on another port never served again | Opening the kept data folder | `TestFoldersAndBackupsOfEveryFormatOpen` |
+| `RESET` restarted the time allowed for logging in, so a stranger could stay for ever | Reading the session | `TestAConnectionCostsLittleUntilItAuthenticates` |
+| Connections that never logged in could fill `max-connections` and keep users out | Listing the limits | `TestStrangersCannotKeepUsersOut` |
+| Each connection could hold one unread reply of any size outside the buffer budget | Listing the limits | `TestUnreadRepliesShareOneBudget` |
+| A restore that was run again could mix two backups of one history | Writing the restore | `TestRestoreRefusesDamageAndCarriesOnAfterFailures` |
+| Partitions that waited for a restore reported failed role changes | Reading the deadline | `TestRestoreRefusesDamageAndCarriesOnAfterFailures` |
+| Status counted a failover of 256 partitions as 64 role changes | Looking at the status page | `TestPageFollowsARealFailover` |
+| One failure logged a line for each partition, and none for the controller's decision | Reading the logging | `TestAFailoverCanBeFollowedInLogsAndMetrics` |
