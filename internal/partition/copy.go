@@ -78,7 +78,12 @@ type Copy struct {
 	// unsettled is when the copy last lost sight of a serving active, or 0 while it has one.
 	unsettled host.Instant
 
-	log  log
+	log log
+	// former is what the log had saved when it was last removed or replaced, for the replies still held.
+	former struct {
+		branches record.FailoverLog
+		saved    record.Index
+	}
 	data *store.Store // nil while the copy is empty
 	// applied is how much of the log data reflects. It passes the saved point only on
 	// an active, or a former one, and data then holds undo for the difference.

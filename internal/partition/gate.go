@@ -79,7 +79,7 @@ func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
 	if !g.saved {
 		// The branch is 0 if it has been pruned, or if the copy has been removed.
 		branch := c.log.branchAt(min(g.index, c.log.saved))
-		g.saved = c.log.saved >= g.index && branch == g.branch
+		g.saved = c.log.saved >= g.index && branch == g.branch || c.former.saved >= g.index && c.former.branches.At(g.index) == g.branch
 		g.copies = min(g.copies, uint8(len(c.entry.Set)))
 		lost = branch > g.branch || c.log.saved >= g.index && branch != 0 && branch < g.branch
 	}

@@ -224,6 +224,9 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	if c.data != nil {
 		c.data.Close()
 	}
+	if c.log.saved > 0 {
+		c.former.branches, c.former.saved = slices.Clone(c.log.branches), c.log.saved
+	}
 	c.log.reset(base)
 	c.data, c.applied, c.undo = keys, base.Index, false
 	c.consumers, c.files = consumers{saved: base.Consumers}, files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged}
