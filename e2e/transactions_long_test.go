@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/testcluster"
 	"example.com/baton/internal/testcluster/wire"
 )
 
@@ -142,17 +142,19 @@ func TestLargeUnsavedWriteIsUndone(t *testing.T) {
 	}
 	conn.Want("+OK", "MULTI")
 	conn.Want("+QUEUED", add...)
-	// The replicas never take the write, and recover the partition without its active.
-	active, replicas := c.Named(p.Active), []*testcluster.Node{c.Named(p.Replicas[0]), c.Named(p.Replicas[1])}
-	for _, n := range replicas {
+	// The others never take the write, and recover the partition without its active. They all
+	// stop together, or a replica might be dropped first and leave too few to recover from.
+	active := c.Named(p.Active)
+	others := slices.Delete(c.Nodes(), active.Index, active.Index+1)
+	for _, n := range others {
 		n.Freeze()
 	}
 	conn.Want("-UNKNOWN…", "EXEC")
 	active.Freeze()
-	for _, n := range replicas {
+	for _, n := range others {
 		n.Kill()
 	}
-	for _, n := range replicas {
+	for _, n := range others {
 		c.Must(n.Restart(t.Context()))
 	}
 	c.Dial("{big}").Want(":1", "SADD", "{big}", "later")
