@@ -121,6 +121,18 @@ func TestDeposedActiveNeverCallsADoubtfulWriteRefused(t *testing.T) {
 	want(t, "the write", w.outcome(), partition.Unknown)
 }
 
+func TestSavedWriteIsReportedAfterItsCopyIsRemoved(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	w := a.write()
+	k.settle(a, b, c)
+	k.epoch(partmap.Failover, set(b, c))
+	a.learn()
+	in := a.keeper.Install(a.NewRemoval(a.view.Entries[0]))
+	defer in.Discard()
+	want(t, "the removal", in.Commit(), nil)
+	want(t, "the write", w.outcome(), partition.Go)
+}
+
 func TestDemotionWakesAndAnswersEveryWaiter(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	k.prefer(b)
