@@ -48,3 +48,4 @@
 | Partitions that waited for a restore reported failed role changes | Reading the deadline | `TestRestoreRefusesDamageAndCarriesOnAfterFailures` |
 | Status counted a failover of 256 partitions as 64 role changes | Looking at the status page | `TestPageFollowsARealFailover` |
 | One failure logged a line for each partition, and none for the controller's decision | Reading the logging | `TestAFailoverCanBeFollowedInLogsAndMetrics` |
+| A saved write whose reply was still queued when its copy moved away held its connection for a second, and was called unknown | `benchmarks/operations resize`: a write that waited 4 s | `TestSavedWriteIsReportedAfterItsCopyIsRemoved` |
