@@ -119,14 +119,14 @@ func (p *proxy) serve(near net.Conn) {
 		return
 	}
 	n, r := p.network, &relay{link: link{unknown, p.node}, near: near, far: far}
-	n.update(func() { n.relays[r] = true })
+	n.quietly(func() { n.relays[r] = true })
 	go n.pump(r, far, near)
 	n.pump(r, near, far)
 }
 
 func (n *network) pump(r *relay, from, to net.Conn) {
-	defer n.update(func() { n.close(r) })
-	buffer := make([]byte, 32<<10)
+	defer n.quietly(func() { n.close(r) })
+	buffer := make([]byte, 8<<10)
 	for {
 		size, err := from.Read(buffer)
 		n.admit(r, from == r.near, buffer[:size]) // the connection's end must wait too
@@ -163,6 +163,13 @@ func (n *network) update(change func()) {
 	defer n.mu.Unlock()
 	change()
 	n.changed.Broadcast()
+}
+
+// quietly is update without waking what is held, of which a large cut has thousands.
+func (n *network) quietly(change func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
 }
 
 func (n *network) close(r *relay) {
