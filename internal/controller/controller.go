@@ -96,6 +96,7 @@ type draft struct {
 	again   host.Instant
 	forced  map[record.PartitionID]bool // recovered by an operator in this command
 	filling map[partmap.NodeID]int      // copies that each node is sending or taking; nil between waves
+	peers   map[[2]partmap.NodeID]bool  // pairs that share a partition in the plan; nil until needed
 }
 
 func (d *draft) setNode(n *partmap.Node) {

@@ -119,7 +119,7 @@ func (d *draft) grant(next *partmap.Entry, q *partition.Proposal) {
 	for _, m := range q.Admit {
 		if d.m.Live(m) {
 			others := slices.DeleteFunc(slices.Clone(next.Set), func(old partmap.Member) bool { return old.Node == m.Node })
-			next.Set, next.Cause = append(others, m), partmap.Grow
+			next.Set, next.Cause = slices.Concat(others, []partmap.Member{m}), partmap.Grow
 		}
 	}
 }
@@ -206,16 +206,7 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (
 	if coming >= short {
 		return pending
 	}
-	spares := slices.Clone(e.Pending)
-	for _, otherZone := range []bool{true, false} {
-		for i := range d.m.Nodes {
-			n := d.m.Nodes[(i+int(p))%len(d.m.Nodes)]
-			if !n.Drained && (n.Zone != d.m.Node(next.Active.Node).Zone) == otherZone {
-				spares = append(spares, n.ID)
-			}
-		}
-	}
-	for _, id := range spares {
+	for _, id := range slices.Concat(e.Pending, d.spares(p, d.m.Node(next.Active.Node))) {
 		if coming < short && available(id) && !next.Names(id) {
 			pending, coming = append(pending, id), coming+1
 		}
