@@ -76,8 +76,9 @@ func (d *Drill) UnderLoad(ctx context.Context, act func() error) (*Outcome, erro
 	if !verdict.OK() {
 		err = errors.Join(err, errors.New(verdict.String()))
 	}
-	d.Logf("on-sale: %.0f ops/s for %.0f s; write p99 %.1f ms; longest wait %.3f s for a write, %.3f s for a stream; failed attempts %v",
-		o.OpsPerSecond, o.Seconds, o.Write.P99, o.WriteWait.Seconds, o.StreamWait.Seconds, o.Errors)
+	d.Logf("on-sale: %.0f ops/s for %.0f s; write p99 %.1f ms; longest wait %.3f s for a write (partition %d, from %s), %.3f s for a stream; failed attempts %v",
+		o.OpsPerSecond, o.Seconds, o.Write.P99, o.WriteWait.Seconds, o.WriteWait.Partition, o.WriteWait.Began.Format("15:04:05.000"),
+		o.StreamWait.Seconds, o.Errors)
 	d.Logf("checker: %d calls, %d streams, %d ends; go-redis errors: %v", verdict.Answered, verdict.Streams, verdict.Ends, o.StockErrors)
 	return o, err
 }
