@@ -42,6 +42,14 @@ func (c *Copy) apply() {
 		}
 		data.Undo(to)
 	}
+	if saved := c.log.saved; c.largeWrite != 0 && saved >= c.largeWrite {
+		c.largeWrite = 0
+		c.putAside(func() func() {
+			data.Release(saved)
+			return func() {}
+		})
+		return
+	}
 	data.Release(c.log.saved)
 	for c.applied < c.log.saved {
 		e := c.log.read(c.applied+1, c.log.saved, maxChunkBytes)

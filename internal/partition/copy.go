@@ -90,7 +90,9 @@ type Copy struct {
 	applied   record.Index
 	undo      bool // the log was cut below what data reflects: undo down to applied
 	undoBytes int  // about how much was cut
-	unapplied int  // bytes logged since apply last ran
+	// largeWrite is a record whose undo will take long to release, or 0.
+	largeWrite record.Index
+	unapplied  int // bytes logged since apply last ran
 	// tickApplied is applied as Tick last saw it, and tickAppliedAt when that last moved or was level.
 	tickApplied   record.Index
 	tickAppliedAt host.Instant

@@ -191,6 +191,9 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	c.write(r)
 	c.applied = c.log.last.Index
 	t.Tx.Commit(c.applied)
+	if c.tooLong(len(r)) {
+		c.largeWrite = c.applied
+	}
 	if t.slot == AnySlot {
 		l.swept = c.applied
 	} else {
