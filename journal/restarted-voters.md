@@ -1,0 +1,32 @@
+# A restarted voter keeps its Raft id
+
+The design says that a node with an empty disk, or with less than the leader remembers, rejoins under a new Raft id. That is the usual advice, because
+the leader keeps each follower's match index for its whole term, and the library panics when a heartbeat commits past the end of the log.
+
+## Why not
+
+- A new id is two changes of voters, and they need a majority *without* the node. With two voters there is none. With three and one more down, there is none either, just when it is needed.
+- An old disk that nobody detects must already be safe under its old id. That is what the reports and the floor are for. An empty disk is only the oldest disk there is.
+- Node ids in the map, in handshakes and in Raft would part ways.
+
+## What we do instead
+
+The only thing that the new id bought was a leader that forgets. A new term buys that too, and the rule already has a way to force one: reporters move to the next term
+when the leader is not among them. So the leader *vouches* for a restarted node only if its log is at least as long as the leader remembers, in the leader's own term. If it does not vouch,
+the reporters move on, and the next leader starts from nothing. The cost is one election, in which no client waits.
+
+Comparing only lengths is not enough. An old disk can hold *other* entries at the same indexes, and a heartbeat would commit them.
+
+## Holes that we found on the way
+
+- **Who votes may have changed since the disk was written.** A node from a three-node past would ask two of twelve. Reports carry the voters of the reporter's map and of its log, and the
+  node needs enough reports under the newest, and under any change that may have been committed.
+- **An acknowledgement of the earlier boot can arrive after the leader has vouched.** Boot ids are random, so they give no order. The listener therefore speaks last in the handshake: a connection that
+  carries anything was accepted while its dialler lived, so the order of acceptance is the order of boots, and a later connection closes an earlier one.
+
+We thought that these two were all. The simulator's family of schedules for this rule found four more, listed in [bugs.md](bugs.md).
+
+## Elections
+
+The library draws its election timeout from `crypto/rand`, which a simulator cannot replay and which splits votes among 60 nodes. We tick only the leader. A follower forgets a leader that is silent for the failure
+timeout, or whose connection closes, and voters then campaign 30 ms apart in the order of their ids. A killed controller is thus replaced while the leases that it held are still running out, and costs nothing extra.

@@ -1,0 +1,27 @@
+# Each copy trims its own history
+
+The design has the active set one trim point for all copies, so that a failover costs no consumer its place. With [segments](history-layout.md) that are shared by all of a
+node's partitions, we changed that. We built only the choice; the comparison is by reasoning.
+
+## The problem with one trim point
+
+A segment can go only when every partition in it has let go. If each needs its active's word, one partition that is down, or one active that is cut off, pins every segment from then on, and the
+disk fills. The cure would be to copy the pinned pieces forward, which is compaction: the thing that segments were chosen to avoid.
+
+Nor would consumers gain. The common trim point would have to be the *latest* that any copy needs, since that copy's disk is the one that is full. A consumer behind it would lose its place at once,
+instead of only if there is a failover to that copy.
+
+## The choice
+
+A node removes its oldest segment when it is over its own budget, after taking the snapshots that this needs. Copies of a partition with equal budgets reach back about equally far.
+A consumer keeps its place through any failover if it is within the shortest of them, which is all that the design promised.
+
+The two things that did need agreement come from the log itself:
+
+- Named consumers' positions are control records, so every copy knows what is unread. With `--hold-history`, a copy that may not trim reports that it is full, and the active refuses writes.
+- A new copy fetches the older history after it is admitted. A handover to it, and the end of a move, wait for that.
+
+## What it costs
+
+Snapshots. Each turn of the history rewrites the snapshot of every partition that changed, however little. With a budget far below the data's size that would multiply the writes, so a node keeps
+at least half as much history as it has data.
