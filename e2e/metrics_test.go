@@ -71,7 +71,10 @@ func TestAFailoverCanBeFollowedInLogsAndMetrics(t *testing.T) {
 	victim := c.Named(before.Controller)
 	victim.Kill()
 	var after *admin.Status
-	noError(t, c.Wait(ctx, func(s *admin.Status) bool { after = s; return client.Count(s).Serving == 1024 && client.Count(s).Up == 3 }))
+	noError(t, c.Wait(ctx, func(s *admin.Status) bool {
+		after = s
+		return client.Count(s).Serving == 1024 && client.Count(s).Up == 3
+	}))
 
 	type line struct {
 		Time                                 time.Time
@@ -106,8 +109,12 @@ func TestAFailoverCanBeFollowedInLogsAndMetrics(t *testing.T) {
 			}
 			return false
 		})
-		decision, decided := find(func(l line) bool { return l.Msg == "changing roles" && l.Map == end.Map && l.Failover > 0 && l.Down == victim.Name })
-		_, explained := find(func(l line) bool { return l.Msg == "node is down" && l.Node == decision.Node && l.Peer == victim.Name && l.Cause != "" })
+		decision, decided := find(func(l line) bool {
+			return l.Msg == "changing roles" && l.Map == end.Map && l.Failover > 0 && l.Down == victim.Name
+		})
+		_, explained := find(func(l line) bool {
+			return l.Msg == "node is down" && l.Node == decision.Node && l.Peer == victim.Name && l.Cause != ""
+		})
 		if end.Cause != "failover" || !decided || !explained {
 			t.Fatalf("%+v does not lead back to a decision (%t) and its cause (%t)", end, decided, explained)
 		}

@@ -48,7 +48,9 @@ as it was at one moment, but different partitions are from different moments.`,
 			_, err := verify(ctx, o, dir, parallel)
 			return err
 		}
-		m, err := showing(o, "backed up", func(p *backup.Progress) (*backup.Manifest, error) { return backup.Take(ctx, o.Client, dir, parallel, p) })
+		m, err := showing(o, "backed up", func(p *backup.Progress) (*backup.Manifest, error) {
+			return backup.Take(ctx, o.Client, dir, parallel, p)
+		})
 		if err == nil {
 			fmt.Fprintln(o.Out, "backed up", describeBackup(m))
 		} else if ctx.Err() != nil {

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// FreeGuesses is how many wrong passwords a source may try at once. It earns another every GuessInterval.
-	FreeGuesses   = 20
+	// FreeGuesses is how many wrong passwords a source may try at once.
+	FreeGuesses = 20
+	// GuessInterval is how long it then takes to earn each further one.
 	GuessInterval = time.Second
 	// guardedSources is the size of each of the two generations in which sources are remembered.
 	guardedSources = 8192

@@ -88,6 +88,12 @@ type latencyWindow struct {
 	newerAt      host.Instant
 }
 
+func (w *latencyWindow) slide(server *session.Server, now host.Instant) {
+	if now.Sub(w.newerAt) >= time.Second {
+		w.older, w.newer, w.newerAt = w.newer, server.Stats(), now
+	}
+}
+
 // Census describes this node. It runs on the control loop.
 func (m *member) Census(q agent.Question) *agent.Census {
 	c, now := &agent.Census{Node: m.Self(), Problem: m.agent.Problem()}, m.host.Now()
@@ -96,9 +102,6 @@ func (m *member) Census(q agent.Question) *agent.Census {
 		return c
 	}
 	s, w := m.server.Stats(), &m.latency
-	if now.Sub(w.newerAt) >= time.Second {
-		w.older, w.newer, w.newerAt = w.newer, s, now
-	}
 	c.Actives, c.RoleChanges, c.NowMs, c.Full = m.actives(), slices.Clone(m.roleChanges), m.ClockMs(now), m.Full()
 	c.Usage = admin.Usage{
 		MemoryBytes: m.env.Arena.Used(), MemoryLimit: m.cfg.MemoryLimit, HistoryBytes: m.keeper.Shelf.Bytes(), DiskFree: m.keeper.Free(),

@@ -139,6 +139,7 @@ func (m *member) Do(d *partition.Duties) {
 	for _, o := range d.Openings {
 		m.opened(o)
 	}
+	m.latency.slide(m.server, m.host.Now())
 	m.roleLog.opened(m.cfg.Log, d, m.host.Now())
 	if (m.env.Arena.Reclaim() || d.Reclaim) && !m.reclaiming.Swap(true) {
 		m.host.Go(m.reclaim)

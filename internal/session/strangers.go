@@ -58,8 +58,8 @@ func (srv *Server) unlist(s *session) {
 func (s *session) noteLogin() {
 	if s.stranger && s.client.Rights != 0 {
 		s.stranger = false
-		s.Server.mu.Lock()
-		defer s.Server.mu.Unlock()
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		delete(s.strangers.ids, s.client.ID)
 	}
 }
