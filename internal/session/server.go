@@ -69,7 +69,6 @@ type worker struct {
 	reads, writes stats.Histogram
 	refusals      atomic.Uint64
 	unknowns      atomic.Uint64
-	mailbox       mailbox
 }
 
 // NewServer returns a server with no connections.
@@ -77,7 +76,6 @@ func NewServer(n Node, cfg Config) *Server {
 	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, backfills: pool{host: cfg.Host, limit: backfillThreads}}
 	for _, l := range cfg.Workers {
 		s.workers = append(s.workers, &worker{Loop: l})
-		s.workers[len(s.workers)-1].openMailbox(s)
 	}
 	return s
 }
@@ -90,7 +88,7 @@ func (srv *Server) Serve(l host.Listener) {
 			return
 		}
 		id := srv.accepted.Add(1)
-		s := srv.newSession(id, c)
+		s := newSession(srv, srv.workers[id%uint64(len(srv.workers))], id, c)
 		if srv.seat(s) {
 			s.worker.Do(func() { s.attach(c) })
 			continue

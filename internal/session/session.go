@@ -67,7 +67,6 @@ type session struct {
 	multi    transaction
 	reader   *reader
 	transfer transfer
-	errands  errands
 }
 
 func newSession(srv *Server, w *worker, id uint64, c host.Conn) *session {
@@ -132,7 +131,7 @@ func (s *session) run() {
 }
 
 func (s *session) listening() bool {
-	return !s.eof && (s.lingerUntil != 0 || !s.busy && !s.closing && !s.admitted && s.again == nil && len(s.errands.list) == 0 && s.hasRoom())
+	return !s.eof && (s.lingerUntil != 0 || !s.busy && !s.closing && !s.admitted && s.again == nil && s.hasRoom())
 }
 
 func (s *session) hasRoom() bool {
@@ -152,9 +151,6 @@ func (s *session) process(now host.Instant) (drained bool) {
 			return false
 		}
 		s.again, s.parkedAt, s.slow = nil, 0, false
-	}
-	if !s.handOver() {
-		return false
 	}
 	for n := 0; !s.busy && !s.closing && s.hasRoom(); n++ {
 		if s.reader != nil && s.reader.polling && !s.poll() {
