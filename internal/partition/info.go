@@ -55,6 +55,23 @@ func (l Lag) Seconds(nowMs int64) float64 {
 	return float64(max(0, nowMs-l.SinceMs)) / 1000
 }
 
+// Marks is how far a copy has come, for checks that compare copies.
+type Marks struct {
+	Synced, Saved record.Index
+	Opened        record.Epoch // that the copy has opened and still leads, or 0
+}
+
+// Marks returns them, in any role.
+func (c *Copy) Marks() Marks {
+	c.lock()
+	defer c.unlock()
+	m := Marks{Synced: c.log.synced, Saved: c.log.saved}
+	if c.lead != nil && c.lead.open {
+		m.Opened = c.seal
+	}
+	return m
+}
+
 // FailoverLog returns the newest of the copy's branches.
 func (c *Copy) FailoverLog() record.FailoverLog {
 	c.lock()

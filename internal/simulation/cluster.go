@@ -148,6 +148,7 @@ func (c *cluster) build() {
 		for _, s := range c.servers {
 			s.supervise()
 		}
+		c.audit()
 		return true
 	})
 }

@@ -73,6 +73,7 @@ func (c *cluster) observe(s *server, m *partmap.Map, d *consensus.Delta) {
 		return
 	}
 	c.checkEntries(before, m)
+	c.world.After(0, c.audit)
 	for _, n := range before.Nodes {
 		if m.Node(n.ID) == nil {
 			c.retire(n.Name)
