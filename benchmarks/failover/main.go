@@ -1,4 +1,4 @@
-// Command failover kills and freezes nodes during an on-sale, and prints a Markdown
+// Command failover kills, freezes and cuts off nodes during an on-sale, and prints a Markdown
 // table of the longest that any partition waited for a write and for its stream.
 package main
 
@@ -13,15 +13,18 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/benchmarks/internal/rig"
 	"example.com/baton/internal/bench"
 	"example.com/baton/internal/bench/load"
 )
 
+var allFaults = []string{"kill", "freeze", "isolate"}
+
 var (
 	trials      = pflag.Int("trials", 20, "trials of each fault; every other one hits the controller")
-	faults      = pflag.StringSlice("faults", []string{"kill", "freeze"}, "what to do to a node")
+	faults      = pflag.StringSlice("faults", allFaults, "what to do to a node")
 	rate        = pflag.Float64("rate", 100_000, "operations a second")
 	connections = pflag.Int("connections", 256, "connections")
 	pipeline    = pflag.Int("pipeline", 32, "most requests in flight on a connection")
@@ -38,19 +41,23 @@ const (
 func main() { rig.Main(4, run) }
 
 func run(ctx context.Context, r *rig.Rig) error {
-	if *trials < 1 || slices.ContainsFunc(*faults, func(f string) bool { return f != "kill" && f != "freeze" }) {
-		return errors.New("there must be a trial, and the faults are kill and freeze")
+	if *trials < 1 || slices.ContainsFunc(*faults, func(f string) bool { return !slices.Contains(allFaults, f) }) {
+		return fmt.Errorf("there must be a trial, and the faults are %v", allFaults)
 	}
 	fmt.Printf("%s %.0f operations a second; waits in seconds.\n\n", r, *rate)
 	rig.Header("System", "Fault", "Trials", "Writes, worst", "Writes, median", "Streams, worst", "Streams, median", "Violations")
 	var broken error
-	for _, s := range append(r.Batons(), r.Valkeys(rig.Impatient, 3)...) {
-		cfg := bench.Defaults()
-		cfg.Workload, cfg.Keys, cfg.Probe, cfg.Lifetime = bench.Onsale{Mix: *mix}, r.Keys, true, 24*time.Hour
-		if s.IsBaton {
-			cfg.Consumers = 2
+	for _, fault := range *faults {
+		systems := append(r.Batons(), r.Valkeys(rig.Impatient, 3)...)
+		if fault == "isolate" {
+			systems = r.WiredBatons()
 		}
-		for _, fault := range *faults {
+		for _, s := range systems {
+			cfg := bench.Defaults()
+			cfg.Workload, cfg.Keys, cfg.Probe, cfg.Lifetime = bench.Onsale{Mix: *mix}, r.Keys, true, 24*time.Hour
+			if s.IsBaton {
+				cfg.Consumers = 2
+			}
 			err := r.With(ctx, s, cfg, func(c rig.Cluster, b *bench.Bench) error {
 				err := series(ctx, s, c, b, fault)
 				if found := b.Violations(); s.IsBaton && len(found) > 0 {
@@ -79,7 +86,7 @@ func series(ctx context.Context, s rig.System, c rig.Cluster, b *bench.Bench, fa
 			nodes = slices.DeleteFunc(nodes, func(n rig.Node) bool { return n == victim })
 			label, victim = fault+" a node", nodes[rand.IntN(len(nodes))]
 		}
-		report, err := trial(ctx, b, victim, fault)
+		report, err := trial(ctx, c, b, victim, fault)
 		if err == nil {
 			err = c.WaitSettled(ctx)
 		}
@@ -116,22 +123,36 @@ func worstAndMedian(waits []float64) []string {
 }
 
 // trial fails a node under load, reads every key back without it, and brings it back.
-func trial(ctx context.Context, b *bench.Bench, victim rig.Node, fault string) (*bench.Report, error) {
-	strike := victim.Kill
-	if fault == "freeze" {
-		strike = victim.Freeze
-	}
-	defer time.AfterFunc(warmup+window+rand.N(window), strike).Stop()
-	report, err := b.Run(ctx, load.Shape{Rate: *rate, Connections: *connections, Pipeline: *pipeline, Warmup: warmup, Duration: 2*window + *outage})
-	if err == nil {
-		err = b.ReadBack(ctx)
-	}
-	if err != nil {
+func trial(ctx context.Context, c rig.Cluster, b *bench.Bench, victim rig.Node, fault string) (report *bench.Report, _ error) {
+	var running errgroup.Group
+	running.Go(func() (err error) {
+		report, err = b.Run(ctx, load.Shape{Rate: *rate, Connections: *connections, Pipeline: *pipeline, Warmup: warmup, Duration: 2*window + *outage})
+		return err
+	})
+	time.Sleep(warmup + window + rand.N(window))
+	heal, err := strike(c, victim, fault)
+	if err := errors.Join(err, running.Wait()); err != nil {
 		return nil, err
 	}
-	if fault == "freeze" {
-		victim.Thaw()
-		return report, nil
+	if err := b.ReadBack(ctx); err != nil {
+		return nil, err
 	}
-	return report, victim.Restart(ctx)
+	if heal == nil {
+		return report, victim.Restart(ctx)
+	}
+	heal()
+	return report, nil
+}
+
+// strike returns what undoes the fault, unless that is a restart.
+func strike(c rig.Cluster, victim rig.Node, fault string) (heal func(), _ error) {
+	switch fault {
+	case "isolate":
+		return c.(rig.Baton).Isolate(victim)
+	case "freeze":
+		victim.Freeze()
+		return victim.Thaw, nil
+	}
+	victim.Kill()
+	return nil, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/benchmarks/internal/rig"
 	"example.com/baton/internal/bench"
@@ -86,14 +87,18 @@ func onCluster(ctx context.Context, r *rig.Rig, entries []*entry, length time.Du
 func (e *entry) run(ctx context.Context, c rig.Cluster, b *bench.Bench, shape load.Shape, length time.Duration) (*bench.Report, error) {
 	shape.Duration, shape.WaitAOF = length, e.system.WaitAOF
 	shape.Warmup = max(length/5, time.Duration(shape.Connections)*200*time.Microsecond)
-	began := time.Now()
-	before, errBefore := rig.CPUSeconds(c)
+	var cores float64
+	var watching errgroup.Group
+	watching.Go(func() (err error) {
+		time.Sleep(shape.Warmup)
+		cores, err = rig.BusyCores(ctx, c, length)
+		return err
+	})
 	report, err := b.Run(ctx, shape)
-	after, errAfter := rig.CPUSeconds(c)
-	if err = errors.Join(err, errBefore, errAfter, ctx.Err()); err != nil {
+	if err = errors.Join(err, watching.Wait()); err != nil {
 		return nil, err
 	}
-	e.cores[report] = (after - before) / time.Since(began).Seconds()
+	e.cores[report] = cores
 	rig.Logf("%s, %s, %d × %d: %.0f ops/s, p99 %.1f ms, %.1f cores, %d given up",
 		e.name, e.title(), shape.Connections, shape.Pipeline, report.OpsPerSecond, p99(report), e.cores[report], report.GivenUp)
 	return report, nil

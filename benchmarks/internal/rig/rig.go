@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/spf13/pflag"
@@ -130,8 +131,18 @@ func (r *Rig) With(ctx context.Context, s System, cfg bench.Config, use func(Clu
 	return use(cluster, b)
 }
 
-// CPUSeconds returns the processor time that a cluster's nodes have used.
-func CPUSeconds(c Cluster) (seconds float64, _ error) {
+// BusyCores watches a cluster for a time, and returns how many cores its nodes kept busy.
+func BusyCores(ctx context.Context, c Cluster, d time.Duration) (float64, error) {
+	before, err := cpuSeconds(c)
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	after, errAfter := cpuSeconds(c)
+	return (after - before) / d.Seconds(), errors.Join(err, errAfter, ctx.Err())
+}
+
+func cpuSeconds(c Cluster) (seconds float64, _ error) {
 	for _, n := range c.Processes() {
 		process, err := procfs.NewProc(n.Pid())
 		if err != nil {

@@ -1,0 +1,149 @@
+// Command soak looks for failovers that no fault called for: at full load, in a surge, and when
+// thousands of connections arrive at once. It prints a Markdown table, and fails if a role
+// changed, if memory outgrew its bound, or if the overload outlasted the surge.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/redis/go-redis/v9"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/benchmarks/internal/rig"
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/bench"
+	"example.com/baton/internal/bench/load"
+)
+
+var (
+	duration    = pflag.Duration("duration", 30*time.Minute, "time at full load")
+	phase       = pflag.Duration("phase", 10*time.Second, "length of each later phase")
+	connections = pflag.Int("connections", 96, "connections, with pipelines of 32, that make the full load")
+	crowd       = pflag.Int("crowd", 10_000, "connections that arrive at once")
+	consumers   = pflag.Int("consumers", 2, "consumers that follow everything")
+)
+
+const (
+	pipeline = 32
+	// usualShare of the full load is the usual one. A surge is surgeFactor times the full load, on as many times the connections.
+	usualShare, surgeFactor = 0.7, 4
+	// growthBytes is how much a surge may add to a node: the budget of its clients' buffers.
+	growthBytes = 512 << 20
+)
+
+func main() { rig.Main(4, run) }
+
+func run(ctx context.Context, r *rig.Rig) (failed error) {
+	fmt.Printf("%s An on-sale with %d consumers; times in ms.\n\n", r, *consumers)
+	rig.Header("System", "Phase", "Offered", "Ops/s", "Write p50", "Write p99", "Longest wait", "Errors", "New epochs", "Most memory")
+	for _, s := range r.Batons() {
+		cfg := bench.Defaults()
+		cfg.Workload, cfg.Keys, cfg.Consumers, cfg.Probe = bench.Onsale{Mix: "full"}, r.Keys, *consumers, true
+		cfg.Lifetime += *duration + 5**phase
+		failed = errors.Join(failed, r.With(ctx, s, cfg, func(c rig.Cluster, b *bench.Bench) error {
+			k := &soak{name: s.Name, cluster: c.(rig.Baton), bench: b}
+			return errors.Join(k.phases(ctx), errors.Join(k.misses...), rig.Audit(ctx, b))
+		}))
+	}
+	return failed
+}
+
+type soak struct {
+	name       string
+	cluster    rig.Baton
+	bench      *bench.Bench
+	mostMemory int64 // that any node has held
+	misses     []error
+}
+
+func (k *soak) phases(ctx context.Context) error {
+	full, err := k.run(ctx, "full load", load.Shape{Connections: *connections, Duration: *duration})
+	if err != nil {
+		return err
+	}
+	usual := load.Shape{Rate: usualShare * full.OpsPerSecond, Connections: *connections, Duration: *phase}
+	before, err := k.run(ctx, "usual load", usual)
+	if err != nil {
+		return err
+	}
+	memory := k.mostMemory
+	if _, err := k.run(ctx, "surge", load.Shape{Rate: surgeFactor * full.OpsPerSecond, Connections: surgeFactor * *connections, Duration: *phase}); err != nil {
+		return err
+	}
+	if grown := k.mostMemory - memory; grown > growthBytes {
+		k.misses = append(k.misses, fmt.Errorf("the surge grew a node by %s", humanize.IBytes(uint64(grown))))
+	}
+	after, err := k.run(ctx, "after the surge", usual)
+	if err != nil {
+		return err
+	}
+	if after.GivenUp > 0 || after.Write.P50 > 2*before.Write.P50 {
+		k.misses = append(k.misses, errors.New("the overload outlasted the surge"))
+	}
+	var group errgroup.Group
+	group.Go(func() error {
+		_, err := k.run(ctx, humanize.Comma(int64(*crowd))+" connections arrive", usual)
+		return err
+	})
+	time.Sleep(*phase / 4)
+	return errors.Join(k.arrive(ctx), group.Wait())
+}
+
+// run prints a phase's row.
+func (k *soak) run(ctx context.Context, label string, shape load.Shape) (*bench.Report, error) {
+	before, err := k.cluster.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	shape.Pipeline = pipeline
+	report, err := k.bench.Run(ctx, shape)
+	after, statusErr := k.cluster.Status(ctx)
+	if err := errors.Join(err, statusErr); err != nil {
+		return nil, err
+	}
+	for _, n := range k.cluster.Nodes() {
+		_, most, err := n.Resident()
+		if err != nil {
+			return nil, err
+		}
+		k.mostMemory = max(k.mostMemory, most)
+	}
+	opened := epochs(after) - epochs(before)
+	if opened > 0 {
+		k.misses = append(k.misses, fmt.Errorf("%s: roles changed:\n%s", label, k.cluster.Logs(20)))
+	}
+	rig.Row(k.name, label, humanize.Comma(int64(shape.Rate)), humanize.Comma(int64(report.OpsPerSecond)),
+		fmt.Sprintf("%.1f", report.Write.P50), fmt.Sprintf("%.1f", report.Write.P99), fmt.Sprintf("%.0f", 1000*report.WriteWait.Seconds),
+		fmt.Sprint(report.Errors)[len("map"):], strconv.Itoa(opened), humanize.IBytes(uint64(k.mostMemory)))
+	return report, nil
+}
+
+func epochs(s *admin.Status) (sum int) {
+	for _, p := range s.Partitions {
+		sum += int(p.Epoch)
+	}
+	return sum
+}
+
+// arrive connects the crowd to one node, all at once, and keeps it there until each has had an answer.
+func (k *soak) arrive(ctx context.Context) error {
+	client := redis.NewClient(&redis.Options{
+		Addr: k.cluster.Node(0).Addr, PoolSize: *crowd, MaxRetries: -1, DialTimeout: *phase, ReadTimeout: *phase,
+		ReadBufferSize: 1 << 10, WriteBufferSize: 1 << 10,
+	})
+	defer client.Close()
+	began := time.Now()
+	var group errgroup.Group
+	for range *crowd {
+		group.Go(func() error { return client.Conn().Ping(ctx).Err() })
+	}
+	err := group.Wait()
+	rig.Logf("%s: %d connections were answered in %.2f s", k.name, client.PoolStats().TotalConns, time.Since(began).Seconds())
+	return err
+}
