@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/admin"
 	"example.com/baton/internal/bench/load"
 )
 
@@ -51,18 +50,16 @@ func expiry(ctx context.Context) error {
 		}
 		group.Go(func() error {
 			time.Sleep(time.Until(deadline))
-			defer func() {
-				fmt.Printf("%d keys with one deadline were gone %.2f s after it\n", *keys, time.Since(deadline).Seconds())
-			}()
-			return s.Wait(ctx, func(status *admin.Status) bool {
-				left := int64(0)
-				for _, n := range status.Nodes {
-					left += n.Keys
+			for {
+				left, err := client.DBSize(ctx).Result()
+				if err != nil || left <= int64(*keys) {
+					fmt.Printf("%d keys with one deadline were gone %.2f s after it\n", *keys, time.Since(deadline).Seconds())
+					return err
 				}
-				return left <= int64(*keys)
-			})
+				time.Sleep(250 * time.Millisecond)
+			}
 		})
-		during, err := s.run(ctx, writeRate, 4*time.Second)
+		during, err := s.run(ctx, writeRate, 8*time.Second)
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,11 @@ const (
 	windowBytes = 256 << 10
 	// windowTime is how long a record counts for that, so that a stalled partition delays no other's keys for long.
 	windowTime = 25 * time.Millisecond
+	// After working for workTime an expirer rests restFactor times as long, since saving and applying
+	// its records costs the cluster nine times as much. It stops resting once it has been behind for catchUpTime.
+	catchUpTime = 10 * time.Second
+	workTime    = 500 * time.Microsecond
+	restFactor  = 20
 )
 
 // expirer logs the expiry of due keys, on one worker.
@@ -29,6 +34,9 @@ type expirer struct {
 
 	unsaved      []unsavedExpiry // oldest first
 	unsavedBytes int
+	worked       time.Duration // since the last rest
+	behindSince  host.Instant  // when due was last empty
+	restUntil    host.Instant
 }
 
 type unsavedExpiry struct {
@@ -46,6 +54,9 @@ func newExpirer(n *Node, worker *loop.Loop) *expirer {
 // add may be called by any thread.
 func (e *expirer) add(c *partition.Copy) {
 	e.worker.Do(func() {
+		if len(e.due) == 0 {
+			e.behindSince = e.node.host.Now()
+		}
 		if !slices.Contains(e.due, c) {
 			e.due = append(e.due, c)
 			e.task.Post()
@@ -55,6 +66,11 @@ func (e *expirer) add(c *partition.Copy) {
 
 func (e *expirer) run() {
 	now := e.node.host.Now()
+	if now < e.restUntil {
+		e.task.RunBy(e.restUntil)
+		return
+	}
+	defer e.rest(now)
 	r := partition.Request{Now: now, NowMs: e.node.ClockMs(now), Waker: e.task}
 	for n := 0; n < recordsPerTurn && len(e.due) > 0; n++ {
 		if !e.hasRoom(now) {
@@ -72,6 +88,13 @@ func (e *expirer) run() {
 	}
 	if len(e.due) > 0 {
 		e.task.Post()
+	}
+}
+
+func (e *expirer) rest(began host.Instant) {
+	now := e.node.host.Now()
+	if e.worked += now.Sub(began); e.worked >= workTime && now.Sub(e.behindSince) < catchUpTime {
+		e.worked, e.restUntil = 0, now.Add(restFactor*min(e.worked, 4*workTime)) // more was probably a pause
 	}
 }
 
