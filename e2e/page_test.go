@@ -48,7 +48,7 @@ func openBrowser(t *testing.T) *browser {
 	b.call("Target.attachToTarget", map[string]any{"targetId": tab.TargetID, "flatten": true}, &tab)
 	b.session = tab.SessionID
 	b.call("Runtime.enable", nil, nil)
-	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": 1280, "height": 1000, "deviceScaleFactor": 1, "mobile": false}, nil)
+	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": 1280, "height": 960, "deviceScaleFactor": 1, "mobile": false}, nil)
 	return b
 }
 
@@ -108,11 +108,11 @@ func TestPageFollowsARealFailover(t *testing.T) {
 		noError(t, cmd.Start())
 		t.Cleanup(func() { _ = cmd.Wait() })
 	}
-	if *pagePicture != "" {
-		time.Sleep(8 * time.Second) // until the keys are loaded
-	}
 	status := succeeds(c.Status(ctx))(t)
 	victim, b := c.Named(status.Partitions[0].Active), openBrowser(t)
+	if *pagePicture != "" {
+		time.Sleep(10 * time.Second) // until the keys are loaded and the browser has started
+	}
 	b.call("Page.navigate", map[string]any{"url": "http://default:pw@" + c.Node((victim.Index+1)%4).HTTPAddr}, nil)
 	b.shows("#health", "^healthy$")
 	b.shows("#detail", `Active\s+`+victim.Name)
@@ -128,6 +128,8 @@ func TestPageFollowsARealFailover(t *testing.T) {
 	const grid = `[...document.querySelectorAll("#nodes canvas")].map((canvas) => canvas.toDataURL()).join()`
 	drawn := b.evaluate(grid)
 
+	noError(t, c.WaitSettled(ctx))
+	killed := time.Now()
 	victim.Kill()
 	b.shows("#health", "short of copies")
 	b.shows("#up", "3 of 4")
@@ -135,8 +137,17 @@ func TestPageFollowsARealFailover(t *testing.T) {
 	b.shows(".node.down", victim.Name)
 	b.shows("#changes", "failover")
 	soon(t, "all failovers to be counted", func() bool {
-		return b.evaluate(`[...document.querySelectorAll("#changes tr")].filter((row) => row.cells[1].innerText === "failover")
-			.reduce((sum, row) => sum + Number(row.cells[3].innerText), 0)`) == "256"
+		var ever, since int // on a starved machine, there may have been others before
+		for _, change := range succeeds(c.Status(ctx))(t).RoleChanges {
+			if change.Cause != "failover" {
+				continue
+			}
+			if ever += change.Count; change.Time.After(killed) {
+				since += change.Count
+			}
+		}
+		return since == 256 && b.evaluate(`[...document.querySelectorAll("#changes tr")].filter((row) => row.cells[1].innerText === "failover")
+			.reduce((sum, row) => sum + Number(row.cells[3].innerText), 0)`) == fmt.Sprint(ever)
 	})
 	now := succeeds(c.Status(ctx))(t).Partitions[0]
 	b.shows("#detail", `Active\s+`+now.Active)

@@ -50,3 +50,4 @@
 | One failure logged a line for each partition, and none for the controller's decision | Reading the logging | `TestAFailoverCanBeFollowedInLogsAndMetrics` |
 | A saved write whose reply was still queued when its copy moved away held its connection for a second, and was called unknown | `benchmarks/operations resize`: a write that waited 4 s | `TestSavedWriteIsReportedAfterItsCopyIsRemoved` |
 | After a split of 60 nodes, spare copies made every node a peer of every other, and the large side lost its controller | `benchmarks/operations split` | the same |
+| Times lost their fraction of a second between nodes, so status listed role changes out of order | The browser test counting one failover | `TestPageFollowsARealFailover` |

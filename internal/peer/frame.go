@@ -47,9 +47,11 @@ func checkFrame(header, payload []byte) error {
 	return nil
 }
 
+var encoder, _ = cbor.EncOptions{Time: cbor.TimeUnixMicro}.EncMode() // fails only for a bad option
+
 // Encode returns v as CBOR. Messages are plain data, so it cannot fail.
 func Encode(v any) []byte {
-	b, err := cbor.Marshal(v)
+	b, err := encoder.Marshal(v)
 	if err != nil {
 		panic(err)
 	}
