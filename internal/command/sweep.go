@@ -36,6 +36,7 @@ func (c *Call) newWalk() walk {
 	w := walk{stay: true}
 	if m := c.Server.Map(); m != nil {
 		self := c.Server.Self()
+		w.left = make([]record.PartitionID, 0, len(m.Entries))
 		for p, e := range m.Entries {
 			if e.Epoch != 0 && e.Active.Node == self {
 				w.left = append(w.left, record.PartitionID(p))
@@ -138,6 +139,8 @@ func scan(c *Call) Sweeper {
 	if s.scanOptions, ok = c.scanOptions(c.Args[2:], true); !ok {
 		return nil
 	}
+	const typicalKeyBytes = 48 // in a reply
+	s.found.Buf = make([]byte, 0, min(s.count, keysPerStep)*typicalKeyBytes)
 	s.left = slices.DeleteFunc(s.left, func(p record.PartitionID) bool { return uint64(p) < cursor>>32 })
 	if len(s.left) > 0 && uint64(s.left[0]) == cursor>>32 {
 		s.cursor = uint32(cursor)

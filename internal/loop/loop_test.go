@@ -130,3 +130,42 @@ func TestSocketDeliversEveryByteHoweverItIsReadAndTaken(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeMessageStaysUntilTheNextFillAndThenGivesItsBufferUp(t *testing.T) {
+	const size, messages = 3 * keptReadBytes, 4
+	w, h, l := simulated(t, 1)
+	port, client, whole := must(h.Listen("m:1")), w.NewMachine("client").Boot(), 0
+	var sockets []*Socket
+	for letter := range byte(3) { // so that they use each other's buffers
+		message := bytes.Repeat([]byte{letter + 1}, size)
+		client.Go(func() {
+			c := must(client.Dial("m:1", time.Second))
+			for range messages {
+				must(c.Write(message))
+				client.Sleep(time.Second)
+			}
+		})
+		conn := must(port.Accept())
+		var s *Socket
+		var taken []byte
+		task := l.NewTask(func() {
+			if bytes.Equal(taken, message) {
+				whole++
+			}
+			taken = nil
+			if must(s.Fill()); len(s.Input()) == size {
+				taken = s.Input()
+				s.Take(size)
+			}
+		})
+		l.Do(func() { s = must(task.Attach(conn)); sockets = append(sockets, s) })
+	}
+	if must(0, w.Run(time.Minute)); whole != 3*messages {
+		t.Errorf("%d messages were whole", whole)
+	}
+	for _, s := range sockets {
+		if s.InputBytes() > keptReadBytes {
+			t.Errorf("an idle socket holds %d bytes", s.InputBytes())
+		}
+	}
+}

@@ -1,6 +1,11 @@
 package loop
 
-import "example.com/baton/internal/host"
+import (
+	"math/bits"
+	"sync"
+
+	"example.com/baton/internal/host"
+)
 
 const (
 	firstReadBytes = 1 << 10
@@ -8,7 +13,26 @@ const (
 	// grows further only to hold one large message, and shrinks afterwards.
 	keptReadBytes   = 256 << 10
 	aheadBlockBytes = 64 << 10
+	// maxGuessBytes bounds the buffer that a message gets because the last one was large.
+	maxGuessBytes = 4 << 20
 )
+
+// largeBuffers holds spare input buffers above keptReadBytes, by the bit length of their size.
+var largeBuffers [bits.UintSize]sync.Pool
+
+// newBuffer returns an empty buffer whose size is a power of two.
+func newBuffer(size int) []byte {
+	if b, ok := largeBuffers[bits.Len(uint(size))].Get().(*[]byte); ok {
+		return (*b)[:0]
+	}
+	return make([]byte, 0, size)
+}
+
+func recycle(b []byte) {
+	if cap(b) > keptReadBytes {
+		largeBuffers[bits.Len(uint(cap(b)))].Put(new(b))
+	}
+}
 
 // Socket is a connection on a loop, with its input buffer.
 type Socket struct {
@@ -20,6 +44,10 @@ type Socket struct {
 	filled   bool // the last read filled the buffer
 	in       []byte
 	taken    int
+	// spent is a large buffer that has all been taken. If it was needed, guess is then its size,
+	// to which the next message that outgrows a buffer goes in one step.
+	spent []byte
+	guess int
 
 	// ahead is what ReadAhead has read and Fill has yet to deliver, and aheadErr what followed it.
 	ahead    [][]byte
@@ -46,6 +74,10 @@ func (t *Task) Attach(c host.Conn) (*Socket, error) {
 // Fill reads once, which may move Input, and reports whether anything came. If
 // more is waiting it posts the task, so that one busy socket starves no other.
 func (s *Socket) Fill() (got bool, err error) {
+	if s.spent != nil {
+		recycle(s.spent)
+		s.spent = nil
+	}
 	if !s.Unread() {
 		return false, s.aheadErr
 	}
@@ -93,7 +125,13 @@ func (s *Socket) makeRoom() {
 	rest, size := s.Input(), cap(s.in)
 	switch {
 	case len(rest) == size, s.filled && size < keptReadBytes:
-		s.in = append(make([]byte, 0, max(2*size, firstReadBytes)), rest...)
+		grown := max(2*size, firstReadBytes)
+		if len(rest) == size && size > 0 {
+			grown = max(grown, s.guess)
+		}
+		old := s.in
+		s.in = append(newBuffer(grown), rest...)
+		recycle(old)
 	case s.taken > 0:
 		s.in = append(s.in[:0], rest...)
 	}
@@ -107,12 +145,16 @@ func (s *Socket) Input() []byte { return s.in[s.taken:] }
 func (s *Socket) Take(n int) {
 	s.taken += n
 	if rest := s.Input(); cap(s.in) > keptReadBytes && len(rest) == 0 {
-		s.in, s.taken = nil, 0
+		if s.guess = 0; len(s.in) > keptReadBytes {
+			s.guess = min(cap(s.in), maxGuessBytes)
+		}
+		s.spent, s.in, s.taken = s.in, nil, 0
+		s.task.Post()
 	}
 }
 
 // InputBytes is the memory that the input holds.
-func (s *Socket) InputBytes() int { return cap(s.in) + len(s.ahead)*aheadBlockBytes }
+func (s *Socket) InputBytes() int { return cap(s.in) + cap(s.spent) + len(s.ahead)*aheadBlockBytes }
 
 // Write takes as much of p as fits. If that is not all, the task runs when there is room.
 func (s *Socket) Write(p []byte) (int, error) {

@@ -140,9 +140,9 @@ func (s *session) holdJob(j *job, g *partition.Gate, start int, writes bool) {
 }
 
 func ownArgs(args [][]byte) [][]byte {
-	own := make([][]byte, len(args))
+	own, all := make([][]byte, len(args)), bytes.Join(args, nil)
 	for i, arg := range args {
-		own[i] = bytes.Clone(arg)
+		own[i], all = all[:len(arg):len(arg)], all[len(arg):]
 	}
 	return own
 }

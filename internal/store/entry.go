@@ -68,6 +68,9 @@ func (e entry) value() []byte { return e.item().Value }
 // prefetch asks for the whole of a typical entry at once, instead of its header and then the rest.
 func (e entry) prefetch() { arena.Prefetch(arena.Addr(e), 320) }
 
+// prefetchKey asks for the header and a typical key.
+func (e entry) prefetchKey() { arena.Prefetch(arena.Addr(e), 48) }
+
 func (e entry) retain() entry {
 	e.header().refs++
 	return e

@@ -179,13 +179,20 @@ func (t *table) rangeEnd(from uint64, count int) uint64 {
 
 // each visits the keys with from <= place < to. Visit must not change the table.
 func (t *table) each(from, to uint64, visit func(keyHash, Value)) {
+	var indexes [maxSlots]uint16
 	for t.directory != nil && from < to {
 		g := t.segmentAt(from)
-		slots := g.slots()
-		for i, place := range g.places() {
+		slots, places := g.slots(), g.places()
+		// Entries lie all over memory, so they are asked for together before the first is read.
+		found := indexes[:0]
+		for i, place := range places {
 			if uint64(place)-from < to-from && slots[i].tagged != 0 {
-				visit(keyHash(place)<<32|keyHash(uint16(slots[i].tagged)), slots[i].value())
+				found = append(found, uint16(i))
+				slots[i].entry().prefetchKey()
 			}
+		}
+		for _, i := range found {
+			visit(keyHash(places[i])<<32|keyHash(uint16(slots[i].tagged)), slots[i].value())
 		}
 		from = g.end(from)
 	}
