@@ -32,6 +32,7 @@ type beat struct {
 	EchoBoot partmap.BootID
 	// Grants are the leases that answer it, each as | partition: 2 | epoch: 4 | has history: 1 |.
 	Grants []byte
+	Lease  time.Duration // of each
 
 	Watching   bool // the sender wants heartbeats back
 	Subscribed bool // and changes to the map
@@ -125,7 +126,7 @@ func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
 	if p.lastAt != 0 && now.Sub(p.lastAt) < a.FailureTimeout {
 		for _, c := range a.held {
 			if g, ok := c.Grant(p.lastBy, p.lastAt); ok {
-				b.Grants = binary.LittleEndian.AppendUint16(b.Grants, uint16(g.Partition))
+				b.Lease, b.Grants = g.For, binary.LittleEndian.AppendUint16(b.Grants, uint16(g.Partition))
 				b.Grants = append(binary.LittleEndian.AppendUint32(b.Grants, uint32(g.Epoch)), 0)
 				if g.HasHistory {
 					b.Grants[len(b.Grants)-1] = 1
@@ -149,7 +150,8 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 		}
 		for g := b.Grants; len(g) >= grantBytes; g = g[grantBytes:] {
 			grant := partition.Grant{
-				Partition: record.PartitionID(binary.LittleEndian.Uint16(g)), Epoch: record.Epoch(binary.LittleEndian.Uint32(g[2:])), HasHistory: g[6] != 0,
+				Partition: record.PartitionID(binary.LittleEndian.Uint16(g)), Epoch: record.Epoch(binary.LittleEndian.Uint32(g[2:])),
+				For: b.Lease, HasHistory: g[6] != 0,
 			}
 			if int(grant.Partition) < len(a.Copies) {
 				a.Copies[grant.Partition].Renew(p.lastBy, partition.Lease{Grant: grant, Asked: b.Echo}, now)

@@ -21,3 +21,14 @@ func TestLeaseOfASlowClockIsOutwaited(t *testing.T) {
 	k.now = granted.Add(k.now.Sub(granted) * 95 / 100) // as a's clock has it
 	a.wantSilent()
 }
+
+// Settings differ while an operator changes the failure timeout, one restart at a time.
+func TestLeaseIsNoLongerThanItsGranterWaits(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	a.keeper.Env.Lease = 4 * lease
+	a.hangUp(b) // so that the leases come with the followers' positions too
+	a.hangUp(c)
+	k.exchange(a, b, c)
+	k.epoch(partmap.Failover, set(b, c))
+	k.wantOutwaited(a, b, c)
+}

@@ -143,7 +143,8 @@ func (c *Copy) identify(f *Follower, from partmap.Member) *Follower {
 
 // negotiate decides how much of its log a follower keeps, and how it gets the rest.
 func (c *Copy) negotiate(f *Follower, m *Message, now host.Instant) {
-	_, keep := record.Agree(c.log.branches, c.log.last, decodeBranches(m.Body), record.Point{Index: m.Index})
+	lease, branches := decodePosition(m.Body)
+	_, keep := record.Agree(c.log.branches, c.log.last, branches, record.Point{Index: m.Index})
 	f.state, f.start, f.next, f.told = starting, Start, keep.Index+1, 0
 	switch {
 	case keep.Index < m.Saved, keep.Index < c.log.floor().Index, keep.Index == 0 && c.files.base.Index > 0:
@@ -153,7 +154,7 @@ func (c *Copy) negotiate(f *Follower, m *Message, now host.Instant) {
 	}
 	f.list()
 	if f.askedAt != 0 {
-		c.renew(f, f.askedAt, now)
+		c.renew(f, f.askedAt, lease, now)
 		f.askedAt = 0
 	}
 }

@@ -132,7 +132,7 @@ func (f *Following) Pull(out []byte) []byte {
 		return out
 	case f.state == unopened:
 		// Branches before the saved point could only lead to a refill, as finding none does.
-		m.Kind, m.Index, m.Saved, m.Body = Position, l.last.Index, l.saved, encodeBranches(l.branches[max(0, l.branches.Find(l.saved)):])
+		m.Kind, m.Index, m.Saved, m.Body = Position, l.last.Index, l.saved, encodePosition(c.env.Lease, l.branches[max(0, l.branches.Find(l.saved)):])
 		f.state = asked
 	case f.state == live && l.synced > f.acked:
 		m.Kind, m.Index, f.acked = Ack, l.synced, l.synced
@@ -155,7 +155,7 @@ func (c *Copy) Grant(to partmap.Member, received host.Instant) (Grant, bool) {
 		return Grant{}, false
 	}
 	c.grant(received)
-	return Grant{Partition: c.id, Epoch: c.seal, HasHistory: c.follow.state == live && !c.lacksHistory()}, true
+	return Grant{Partition: c.id, Epoch: c.seal, For: c.env.Lease, HasHistory: c.follow.state == live && !c.lacksHistory()}, true
 }
 
 func (c *Copy) lacksHistory() bool {

@@ -3,6 +3,7 @@ package partition
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/baton/internal/host"
 	"example.com/baton/internal/partmap"
@@ -185,13 +186,13 @@ func (c *Copy) Renew(from partmap.Member, lease Lease, now host.Instant) {
 	defer c.unlock()
 	if f := c.followerAt(from.Node, lease.Epoch); f != nil && f.Member == from {
 		f.hasHistory = lease.HasHistory
-		c.renew(f, lease.Asked, now)
+		c.renew(f, lease.Asked, lease.For, now)
 	}
 }
 
-func (c *Copy) renew(f *Follower, asked, now host.Instant) {
+func (c *Copy) renew(f *Follower, asked host.Instant, granted time.Duration, now host.Instant) {
 	l := c.lead
-	f.leaseUntil = max(f.leaseUntil, asked.Add(c.env.Lease))
+	f.leaseUntil = max(f.leaseUntil, asked.Add(min(granted, c.env.Lease)))
 	if l.renew(); l.leaseUntil <= now {
 		return
 	}

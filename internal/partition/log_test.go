@@ -89,7 +89,7 @@ func TestLogAgreesWithASlice(t *testing.T) {
 
 func FuzzMessage(f *testing.F) {
 	f.Add((&Message{Kind: Append, Partition: 3, Epoch: 2, Index: 7, Saved: 5, Body: record.Branch{ID: 1}.Record(9)}).append(nil))
-	f.Add((&Message{Kind: Position, Body: encodeBranches(record.FailoverLog{{ID: 1, Index: 1}, {ID: 2, Index: 9}})}).append(nil))
+	f.Add((&Message{Kind: Position, Body: encodePosition(1, record.FailoverLog{{ID: 1, Index: 1}, {ID: 2, Index: 9}})}).append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var m Message
 		rest, err := m.Cut(b)
@@ -99,7 +99,8 @@ func FuzzMessage(f *testing.F) {
 		if again := append(m.append(nil), rest...); !bytes.Equal(again, b) {
 			t.Errorf("%x came back as %x", b, again)
 		}
-		if branches := decodeBranches(m.Body); !reflect.DeepEqual(decodeBranches(encodeBranches(branches)), branches) {
+		lease, branches := decodePosition(m.Body)
+		if leaseAgain, again := decodePosition(encodePosition(lease, branches)); leaseAgain != lease || !reflect.DeepEqual(again, branches) {
 			t.Errorf("the branches in %x do not survive", m.Body)
 		}
 	})

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"encoding/binary"
+	"time"
 
 	"example.com/baton/internal/host"
 	"example.com/baton/internal/record"
@@ -15,7 +16,7 @@ type Kind uint8
 // fetches what it lacks on a connection of its own, and sends Position again.
 const (
 	Open     Kind = iota + 1 // asks the copy to follow, and for a lease
-	Position                 // its log ends at Index, is saved up to Saved, and has the branches in Body
+	Position                 // its log ends at Index, is saved up to Saved, and Body has its lease and branches
 	Start                    // keep the log up to Index; Saved is the active's trim point
 	Fill                     // Start, for a copy that is far behind
 	Refill                   // Start, for a copy that must take a snapshot
@@ -61,25 +62,31 @@ func (m *Message) Cut(b []byte) (rest []byte, err error) {
 	return b[end:], err
 }
 
-// A Position's body is | branch id: 8 | index: 8 |, repeated.
-func encodeBranches(branches record.FailoverLog) (b []byte) {
+// A Position's body is | lease in nanoseconds: 8 |, then | branch id: 8 | index: 8 |, repeated.
+func encodePosition(lease time.Duration, branches record.FailoverLog) []byte {
+	b := le.AppendUint64(nil, uint64(lease))
 	for _, branch := range branches {
 		b = le.AppendUint64(le.AppendUint64(b, uint64(branch.ID)), uint64(branch.Index))
 	}
 	return b
 }
 
-func decodeBranches(b []byte) (branches record.FailoverLog) {
+func decodePosition(b []byte) (lease time.Duration, branches record.FailoverLog) {
+	if len(b) >= 8 {
+		lease, b = time.Duration(le.Uint64(b)), b[8:]
+	}
 	for ; len(b) >= 16; b = b[16:] {
 		branches = append(branches, record.Branch{ID: record.BranchID(le.Uint64(b)), Index: record.Index(le.Uint64(b[8:]))})
 	}
-	return branches
+	return lease, branches
 }
 
 // Grant is one lease in a heartbeat. The holder counts it from when it asked.
 type Grant struct {
 	Partition record.PartitionID
 	Epoch     record.Epoch
+	// For is how long the granter will wait. Its settings may differ from the holder's.
+	For time.Duration
 	// HasHistory says that the granter has fetched the older history, so that it can take over.
 	HasHistory bool
 }
