@@ -169,14 +169,12 @@ func (k *Keeper) checkpoint() error {
 		defer k.Shelf.Add(segment)
 		k.Log.Debug("wrote a checkpoint", "segment", segment.Number, "bytes", segment.Bytes)
 	}
-	early := false
 	for _, f := range flushes {
-		early = early || f.Early
 		f.Finish(pieces[:f.Drafts])
 		pieces = pieces[f.Drafts:]
 	}
 	k.checkpointed.Store(written)
-	if end == k.Journal.Start() || early && k.Journal.Used() < k.Journal.Size()/2 { // a full ring syncs nothing
+	if end == k.Journal.Start() {
 		return nil
 	}
 	return k.Journal.Release(end)

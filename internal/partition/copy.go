@@ -238,7 +238,7 @@ func (c *Copy) Synced(last record.Index, cuts uint32) {
 	if cuts != c.log.cuts {
 		return // the record may be gone; a cut is always followed by another append
 	}
-	c.log.synced, c.files.rollingBack = last, false
+	c.log.synced = last
 	if c.lead != nil {
 		c.commit()
 	} else if f := c.follow; f != nil {

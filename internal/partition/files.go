@@ -21,8 +21,6 @@ type files struct {
 	snapshotBytes int64
 	// damaged is base.Damaged, until the copy is a member again.
 	damaged bool
-	// rollingBack is set from a rollback until the journal's next receipt.
-	rollingBack bool
 	// hasHistory says that the copy wants no older history than it has.
 	hasHistory bool
 	// rewrite asks for a new snapshot, after which the pieces up to unreadable are dropped.
@@ -40,9 +38,6 @@ type Flush struct {
 	copy   *Copy
 	cuts   uint32
 	Drafts int
-	// Early says that a rollback is not in the journal yet. If the journal were released, a
-	// crash could leave only the last of the records that were cut, which looks like a gap.
-	Early bool
 }
 
 // StartFlush appends the records that are in no segment yet.
@@ -62,7 +57,7 @@ func (c *Copy) StartFlush(drafts []history.Draft) ([]history.Draft, Flush) {
 		drafts[len(drafts)-1].Add(e.Run, e.Last)
 		next = e.Last + 1
 	}
-	return drafts, Flush{copy: c, cuts: l.cuts, Drafts: len(drafts) - start, Early: c.files.rollingBack}
+	return drafts, Flush{copy: c, cuts: l.cuts, Drafts: len(drafts) - start}
 }
 
 // Finish takes the copy's pieces of a durable segment, and frees the memory that held them.

@@ -82,7 +82,6 @@ func (c *Copy) rollBack(keep record.Index) {
 	if keep < c.log.last.Index {
 		c.cut(keep)
 		c.append(nil)
-		c.files.rollingBack = true
 	}
 }
 

@@ -31,17 +31,17 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.En
 	if err == nil && newest > generation {
 		err = errMissingSnapshot
 	}
-	var gap record.Index
+	var saved record.Index // the highest saved point that any record knew of
 	if err == nil {
-		err = c.loadPieces(disk, slices.DeleteFunc(pieces, func(p history.Piece) bool { return p.Generation != generation }), &gap)
+		err = c.loadPieces(disk, slices.DeleteFunc(pieces, func(p history.Piece) bool { return p.Generation != generation }), &saved)
 	}
 	for i := 0; err == nil && i < len(entries); i++ {
 		if entries[i].Generation == generation {
-			c.replay(&entries[i], &gap)
+			c.replay(&entries[i], &saved)
 		}
 	}
-	if err == nil && gap != 0 {
-		err = fmt.Errorf("%w: the records before %d are missing", blockfile.ErrCorrupt, gap)
+	if err == nil && saved > c.log.last.Index {
+		err = fmt.Errorf("%w: the saved records from %d to %d are missing", blockfile.ErrCorrupt, c.log.last.Index+1, saved)
 	}
 	c.files.base.Generation, c.log.synced = newest, c.log.last.Index
 	c.seal = c.log.branch.ID.Epoch()
@@ -73,7 +73,7 @@ func (c *Copy) loadSnapshot(disk host.Disk) error {
 	}
 }
 
-func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, gap *record.Index) error {
+func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, saved *record.Index) error {
 	l, snapshot := &c.log, c.files.base.Index
 	l.pieces = l.olderPieces(pieces)
 	var buf []byte
@@ -89,7 +89,7 @@ func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, gap *record.In
 		if err != nil {
 			return err
 		}
-		c.replay(&journal.Entry{First: p.First, Previous: p.Previous, Saved: p.Saved, Run: run}, gap)
+		c.replay(&journal.Entry{First: p.First, Previous: p.Previous, Saved: p.Saved, Run: run}, saved)
 		if p.Last = l.agreeing(&p); p.Last > l.flushed && p.First <= l.flushed+1 {
 			l.pieces, l.flushed = append(cutPieces(l.pieces, p.First-1), p), p.Last
 		}
@@ -125,9 +125,10 @@ func (l *log) olderPieces(all []history.Piece) []history.Piece {
 // replay takes records as a follower once did. A record is known by its index and branch. One
 // that the log holds is skipped, and one that differs replaces the tail.
 //
-// Records that do not follow from the log were cut off before the crash if their branch or their
-// saved point is behind it, or if later ones do follow. Otherwise gap is left at the first of them.
-func (c *Copy) replay(e *journal.Entry, gap *record.Index) {
+// Records that do not follow from the log prove nothing: they may be the last of a tail that was
+// cut before the crash. Their saved point does, since the copy had synced that far and never cuts below it.
+func (c *Copy) replay(e *journal.Entry, saved *record.Index) {
+	*saved = max(*saved, e.Saved)
 	l, i, branch := &c.log, e.First-1, e.Previous
 	follows := func() bool { return i <= l.last.Index && l.branchAt(i) == branch }
 	for r := range e.Run.All() {
@@ -141,15 +142,11 @@ func (c *Copy) replay(e *journal.Entry, gap *record.Index) {
 			c.cut(i - 1)
 			c.remember(record.Run(r))
 		default:
-			if *gap == 0 && branch >= l.branch.ID && e.Saved >= l.saved {
-				*gap = i
-			}
 			return
 		}
 	}
 	if follows() {
 		c.save(min(e.Saved, i))
-		*gap = 0
 	}
 }
 
