@@ -159,7 +159,10 @@ func (j *Journal) Run(observe func(took time.Duration)) error {
 		size := int64(len(b.data) - batchHeaderBytes)
 		j.backlog.Add(-size)
 		j.appended.Add(size)
-		for _, r := range b.receipts {
+		for i, r := range b.receipts {
+			if ahead, ok := b.receipts[min(i+4, len(b.receipts)-1)].owner.(interface{ Prefetch() }); ok {
+				ahead.Prefetch()
+			}
 			r.owner.Synced(r.last, r.tag)
 		}
 		observe(took)
