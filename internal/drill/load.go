@@ -146,21 +146,27 @@ func (d *Drill) shop(running context.Context, run string) (failures map[string]i
 
 const ballastBytes = 1024 // of a value
 
-// Ballast writes about so many bytes of changes, spread over at most so many keys.
+// Ballast writes about so many bytes of changes, spread over at most so many keys. It goes flat
+// out, which on few cores can cause a failover, so it sends a failed batch again.
 func (d *Drill) Ballast(ctx context.Context, bytes int64, keys int) error {
-	const batch, writers = 512, 8
+	const batch, writers, attempts = 512, 8, 5
 	stock := d.stockClient()
 	defer stock.Close()
 	value, writes := strings.Repeat("ballast.", ballastBytes/8), int(bytes/ballastBytes)
 	var group errgroup.Group
 	group.SetLimit(writers)
 	for first := 0; first < writes; first += batch {
-		group.Go(func() error {
-			pipe := stock.Pipeline()
-			for i := first; i < first+batch; i++ {
-				pipe.Set(ctx, "ballast:"+strconv.Itoa(i%keys), value, 0)
+		group.Go(func() (err error) {
+			for range attempts {
+				pipe := stock.Pipeline()
+				for i := first; i < first+batch; i++ {
+					pipe.Set(ctx, "ballast:"+strconv.Itoa(i%keys), value, 0)
+				}
+				if _, err = pipe.Exec(ctx); err == nil {
+					break
+				}
+				sleep(ctx, time.Second)
 			}
-			_, err := pipe.Exec(ctx)
 			return err
 		})
 	}
