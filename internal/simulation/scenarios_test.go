@@ -56,7 +56,10 @@ var scenarios = []scenario{
 		kill(c, third)
 	}},
 	{"a member loses power while an idle link waits for it", admin.Init{Nodes: 3, Copies: 3, MinCopies: 3}, func(c *cluster, wait func(time.Duration)) {
-		successor, third := c.replicas()
+		first, third := c.replicas()
+		successor := c.serverOf(c.latest.Entries[0].Active.Node) // it has a link to third already
+		first.ask(admin.Request{Op: admin.OpMove, Node: first.Name()}, func(any, error) {})
+		wait(time.Second)
 		pause(c, third)
 		successor.ask(admin.Request{Op: admin.OpMove, Node: successor.Name()}, func(any, error) {})
 		c.expect(c.await("the handover", time.Second, func() bool { return c.serverOf(c.latest.Entries[0].Active.Node) == successor }))

@@ -20,6 +20,9 @@ import (
 	"example.com/baton/internal/sim"
 )
 
+// maxEvents is far more than a sound run takes. It keeps a storm of messages from hanging a search.
+const maxEvents = 20_000_000
+
 // Family is a kind of run.
 type Family string
 
@@ -54,6 +57,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		return Result{Err: fmt.Errorf("there is no family %q: choose %s or %s", family, Cluster, Votes)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
+	r.counts["events"] = int(r.world.Events())
 	if err != nil {
 		tags := ""
 		if rank.Checked {
@@ -108,7 +112,12 @@ func (r *run) violate(format string, args ...any) {
 
 // await runs the world until done, and fails if that takes longer than limit or a rule is broken.
 func (r *run) await(what string, limit time.Duration, done func() bool) error {
-	err := r.world.RunUntil(func() bool { return r.violation != nil || done() }, limit)
+	err := r.world.RunUntil(func() bool {
+		if r.world.Events() == maxEvents {
+			r.violate("no progress: something spins, for the run has had %d events", maxEvents)
+		}
+		return r.violation != nil || done()
+	}, limit)
 	if errors.Is(err, sim.ErrTimeout) {
 		return fmt.Errorf("no progress: waited %v for %s", limit, what)
 	}

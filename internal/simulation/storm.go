@@ -44,7 +44,7 @@ func (c *cluster) weatherStorm() error {
 func (c *cluster) startStorm() {
 	c.mix = swarm(c.run, faults)
 	c.every(c.shape.gap, func() bool {
-		c.strike(pick(c.run, c.inService()...))
+		c.strikeMidWrite(pick(c.run, c.inService()...), pick(c.run, 0, 500))
 		return c.mix != nil
 	})
 	c.every(time.Second, func() bool {
@@ -65,6 +65,19 @@ func (c *cluster) strike(s *server) {
 	if c.mix != nil && s.inService {
 		pick(c.run, c.mix...)(c, s)
 	}
+}
+
+// strikeMidWrite looks a number of times for a moment at which the server has records that it has not synced.
+// At this gentle load, a random moment seldom finds any.
+func (c *cluster) strikeMidWrite(s *server, looks int) {
+	if looks > 0 && s.view() != nil && s.node.Keeper().Journal.Backlog() == 0 {
+		c.world.After(c.upTo(400*time.Microsecond), func() { c.strikeMidWrite(s, looks-1) })
+		return
+	}
+	if looks > 0 && s.view() != nil {
+		c.counts["faults in mid-write"]++
+	}
+	c.strike(s)
 }
 
 // ambush sometimes follows a turning point on a server, such as a new map, with a fault.
