@@ -17,9 +17,13 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"example.com/baton/changes"
 	"example.com/baton/internal/admin"
+	"example.com/baton/internal/client"
 	"example.com/baton/internal/testcluster"
 )
+
+const examplePassword = "the examples' password"
 
 // An exampleRun is one of the programs in examples/, beside a cluster.
 type exampleRun struct {
@@ -29,7 +33,10 @@ type exampleRun struct {
 }
 
 func newExampleRun(t *testing.T, argv ...string) *exampleRun {
-	return &exampleRun{argv: argv, depot: newDepot(t, testcluster.Options{Nodes: 3, Partitions: 8, Flags: []string{"--history-budget", "1MiB"}})}
+	return &exampleRun{argv: argv, depot: newDepot(t, testcluster.Options{
+		Nodes: 3, Partitions: 8, Flags: []string{"--history-budget", "1MiB"},
+		Env: []string{"BATON_PASSWORD=" + examplePassword}, Login: client.Options{Password: examplePassword},
+	})}
 }
 
 func buildExample(t *testing.T, name string) string {
@@ -42,6 +49,7 @@ func buildExample(t *testing.T, name string) string {
 
 func (r *exampleRun) command(more ...string) *exec.Cmd {
 	cmd := exec.CommandContext(r.ctx, r.argv[0], slices.Concat(r.argv[1:], more, []string{"--addr", strings.Join(r.Addrs(), ",")})...)
+	cmd.Env = append(cmd.Environ(), "BATON_PASSWORD="+examplePassword)
 	cmd.Stdout, cmd.Stderr = &bytes.Buffer{}, &bytes.Buffer{}
 	return cmd
 }
@@ -94,11 +102,16 @@ func (r *exampleRun) weather(processes int) {
 		r.shop(func() { r.bounce(node) })
 		r.shop(r.kill)
 	}
+	witness := r.follow(changes.Config{From: changes.Now, UntilNow: true}) // no example is ahead of it
+	positions := witness.Positions()
 	r.set("padding", 64, 1000, 8000)
 	r.delete(len(r.saved))
 	r.await("the history is trimmed", func(s *admin.Status) bool {
 		return !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.HistoryBytes > 1<<20 })
 	})
+	if r.follow(changes.Config{Positions: positions, UntilNow: true}).until(nil).snapshots == 0 {
+		r.t.Fatal("no position was trimmed")
+	}
 	r.start(processes)
 	var backup string
 	r.shop(func() { backup = r.backUp() })
@@ -157,7 +170,7 @@ func (r *exampleRun) compare(cmd *exec.Cmd, prefix string) {
 		}
 	}
 	for _, addr := range r.Addrs() {
-		node := redis.NewClient(&redis.Options{Addr: addr})
+		node := redis.NewClient(&redis.Options{Addr: addr, Password: examplePassword})
 		defer node.Close()
 		keys, err := node.Keys(r.ctx, prefix+"*").Result()
 		r.must(err)

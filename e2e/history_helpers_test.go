@@ -31,7 +31,7 @@ type depot struct {
 func newDepot(t *testing.T, options testcluster.Options) *depot {
 	d := &depot{Cluster: testcluster.New(t, options), t: t, saved: map[string]string{}}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	d.ctx, d.client = ctx, redis.NewClusterClient(&redis.ClusterOptions{Addrs: d.Addrs(), MaxRedirects: 30})
+	d.ctx, d.client = ctx, redis.NewClusterClient(&redis.ClusterOptions{Addrs: d.Addrs(), Password: options.Login.Password, MaxRedirects: 30})
 	t.Cleanup(func() { cancel(); _ = d.client.Close() })
 	return d
 }
@@ -131,7 +131,7 @@ type stringMirror struct {
 
 func (d *depot) follow(cfg changes.Config) *stringMirror {
 	d.t.Helper()
-	cfg.Addrs = d.Addrs()
+	cfg.Addrs, cfg.Password = d.Addrs(), d.client.Options().Password
 	c, err := changes.Follow(d.ctx, cfg)
 	d.must(err)
 	d.t.Cleanup(c.Close)
