@@ -1,0 +1,56 @@
+# Telling a failed node from a slow or half-connected one
+
+A false alarm costs a role change and never a right answer, so detection is policy. It still has to settle:
+a cluster that changes its mind every second serves badly, though it breaks no promise.
+
+## The design
+
+Nodes watch the peers that they share partitions with, and report whom they cannot reach. A peer counts as heard only when it echoes
+a newer heartbeat, which proves both directions, so a one-way cut looks the same from both ends. The controller probes an accused node.
+If it answers, only a link is cut, and of the two ends the one with more cut links loses its roles. If it does not, it is down.
+A node that fails again within 10 s gets no new roles for 2, then 8, then 30 s.
+
+## What the drills showed
+
+`go run ./benchmarks/operations` keeps each fault up for 20 s, on five nodes at 10,000 operations a second.
+
+| Fault | Last role change | Longest wait for a write |
+|---|---|---|
+| A node can hear but not send | 0.32 s | 0.37 s |
+| A node can send but not hear | 0.45 s | 0.50 s |
+| The controller cannot hear | 1.6 s | 1.4 s |
+| Two nodes are cut from each other | 0.30 s | 0.30 s |
+| A node freezes for 0.6 s in every 1.5 s | 1.8 s | 1.1 s |
+
+The roles settled at the first attempt. We had expected the trouble to be there, and it was with the clients instead.
+
+**A node that is cut off must not give out its map.** A node that could send but not hear was failed over in 0.5 s. But clients could still reach it,
+and its map still named it active. go-redis does not leave a node over `CLUSTERDOWN`, so it returned 858 errors in 20 s, for partitions that were being served next door.
+Our own consumers kept being sent back to a mute node by its `CLUSTER SLOTS`, and one stream waited 5.4 s.
+
+We considered three answers.
+
+- Refuse everything without a controller, as Redis does in a minority. That would stop partitions whose copies are all connected, which need no controller.
+- Close clients' connections. They would dial again, and ask the same node for its map.
+- Refuse only to describe the map, and turn `CLUSTERDOWN` into a `MOVED` to a peer that has fallen silent. That peer is probably on the other side, and any client reloads its map after a `MOVED`.
+
+We built the third (`agent/adrift.go`). A peer that refuses connections is dead rather than silent, so a cluster that has lost its majority to crashes still says `CLUSTERDOWN`.
+The price is that a new client gets no map from the small side of a split, even for partitions that are whole there.
+
+**Silence is not enough for a stuck node.** The watchdog stopped a hung node's control loop altogether. Its peers failed it over, but its
+healthy workers went on answering consumers with empty batches, because ending the streams of a lapsed lease is that loop's job. They waited until
+the process was killed. A stuck node now sends nothing and still ticks.
+
+**Most false alarms were our own doing.** Every one that we saw in planned work came from unpaced fills taking all the cores ([healing](healing.md)), or from giving
+copies to a node that was still making its journal. A joining node now counts as away until its first report.
+
+**Spares must come from an active's own peers.** When 60 nodes split 31 to 29, some 400 partitions need a second copy at once. We first spread
+those over all nodes, to share the work. That made nearly every node a peer of every other. On eight cores the heartbeats, and the test's proxies,
+then starved the large side, which needs every one of its votes: it lost its controller, and 90 s later 9 partitions were serving. With spares taken from existing peers, and cheaper
+proxies, all 922 that it could serve were serving after 1.8 s. We changed both at once, so we do not know each one's share.
+
+## What is left
+
+A flapping node is shunned for up to 30 s after its last failure, and its partitions have two copies meanwhile.
+A cut between two nodes leaves the partitions that one leads on the other with two copies until it heals: nothing moves the third.
+A slow disk is tested only in the simulator.
