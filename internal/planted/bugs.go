@@ -1,0 +1,173 @@
+package main
+
+// bugs each take one rule out of the server. Keep anchors short, so that they outlive edits nearby.
+var bugs = []bug{
+	// Saving.
+	{
+		name: "active-acks-before-sync", test: "partition.TestWriteWaitsForEveryMembersSync",
+		symptom: "P1",
+		edits:   []edit{{"partition/lead.go", "saved := c.lead, c.log.synced", "saved := c.lead, c.log.last.Index"}},
+	},
+	{
+		name: "replica-acks-before-sync", test: "partition.TestWriteWaitsForEveryMembersSync",
+		symptom: "P1",
+		edits: []edit{
+			{"partition/following.go", "c.append(run)", "c.append(run); f.synced()"},
+			{"partition/following.go", "l.synced > f.acked", "l.last.Index > f.acked"},
+			{"partition/following.go", "Ack, l.synced, l.synced", "Ack, l.last.Index, l.last.Index"},
+		},
+	},
+	{
+		name: "journal-never-syncs", test: "journal.TestPowerCutsKeepEverySyncedEntryOverManyLaps",
+		symptom: "P1 (saved|rollback)",
+		edits:   []edit{{"journal/journal.go", "j.file.Sync(); err != nil {\n\t\treturn 0,", "error(nil); err != nil {\n\t\treturn 0,"}},
+	},
+	{
+		name: "trims-without-a-snapshot", test: "keeper.TestRepeatedCrashesLoseNothingAcknowledged",
+		symptom: "no progress|P5 progress",
+		edits:   []edit{{"partition/files.go", "return NeedSnapshot", "return Free"}},
+	},
+
+	// Nothing unsaved escapes.
+	{
+		name: "streams-unsaved-changes", test: "partition.TestUnsavedWriteEscapesNeitherByReadNorByStream",
+		symptom: "P1 saved|P3 branch",
+		edits:   []edit{{"partition/stream.go", "c.log.read(next, c.log.saved,", "c.log.read(next, c.log.last.Index,"}},
+	},
+	{
+		name: "dirty-reads", test: "partition.TestUnsavedWriteEscapesNeitherByReadNorByStream",
+		symptom: "P6 linearizable",
+		edits:   []edit{{"partition/txn.go", "g.saved = g.index <= c.log.saved", "g.saved = true"}},
+	},
+	{
+		name: "no-undo", test: "partition.TestAbandonedWriteIsUndone",
+		symptom: "copies:|P2 replay|undo steps",
+		edits:   []edit{{"partition/apply.go", "if c.undo {", "if false {"}},
+	},
+	{
+		name:    "moved-for-a-write-that-ran",
+		symptom: "P7 refused",
+		edits:   []edit{{"session/replies.go", "write && g.Wrote() && v.Outcome != partition.Lost", "false"}},
+	},
+	{
+		name: "doubt-taken-for-loss", test: "partition.TestDeposedActiveNeverCallsADoubtfulWriteRefused",
+		symptom: "P7 refused",
+		edits:   []edit{{"partition/gate.go", "Outcome: Unknown", "Outcome: Lost"}},
+	},
+
+	// Leases and seals.
+	{
+		name: "no-lease-check-on-reads", test: "partition.TestActivePausedPastItsLeaseAnswersNothing",
+		symptom: "P6",
+		edits:   []edit{{"partition/gate.go", "readBy: host.Never", "readBy: 0"}},
+	},
+	{
+		name: "no-lease-wait", test: "partition.TestNewActiveOutwaitsTheLeaseThatItGranted",
+		symptom: "P6",
+		edits:   []edit{{"partition/lead.go", "t.Now < c.grantedUntil", "false"}},
+	},
+	{
+		name: "restart-forgets-leases", test: "partition.TestRestartedCopyOutwaitsLeasesOfItsEarlierBoot",
+		odds:  unseen,
+		edits: []edit{{"partition/copy.go", "env.grantEnd(boot)", "0"}},
+	},
+	{
+		name: "no-drift-margin", test: "partition.TestLeaseOfASlowClockIsOutwaited",
+		odds:  unseen,
+		edits: []edit{{"partition/copy.go", " + e.Lease/16", ""}},
+	},
+	{
+		name: "holder-sets-the-lease", test: "partition.TestLeaseIsNoLongerThanItsGranterWaits",
+		odds:  unseen,
+		edits: []edit{{"partition/lead.go", "min(granted, c.env.Lease)", "c.env.Lease"}},
+	},
+	{
+		name: "no-seal", test: "partition.TestSealedCopyHelpsNoEarlierEpoch",
+		symptom: "P1|was sent record", odds: rare,
+		edits: []edit{{"partition/following.go", "epoch < c.seal ||", "epoch < c.seal && c.lead != nil ||"}},
+	},
+	{
+		name: "serves-after-handing-over", test: "partition.TestActiveThatHandedBackServesOnlyUnderALaterEpoch",
+		odds: unseen,
+		edits: []edit{
+			{"partition/lead.go", "!l.leaseLost && l.successor == partmap.Member{}", "!l.leaseLost"},
+			{"partition/txn.go", "|| l.successor != partmap.Member{}", "|| false && l.successor != partmap.Member{}"},
+		},
+	},
+
+	// Members.
+	{
+		name:    "no-boot-id",
+		symptom: "P1|P4",
+		edits:   []edit{{"node/node.go", "partmap.BootID(h.Random() | 1)", "1"}},
+	},
+	{
+		name: "active-ignores-boot-ids", test: "partition.TestRestartedNodeIsNotTheMemberThatItWas",
+		symptom: "no progress",
+		edits:   []edit{{"partition/follower.go", "if f.Member == from {", "if f.Member = from; true {"}},
+	},
+	{
+		name: "admits-without-requiring", test: "partition.TestProposedCopyStaysRequiredUntilALaterEpoch",
+		symptom: "P1",
+		edits:   []edit{{"partition/lead.go", "c.log.last.Index, append(l.required, f)", "c.log.last.Index, l.required"}},
+	},
+	{
+		name: "recovers-on-one-answer", test: "controller.TestRecoveryPolicy",
+		symptom: "P1 (saved|rollback)", odds: rare,
+		edits: []edit{{"controller/recovery.go", "sound < 2", "sound < 1"}},
+	},
+	{
+		name: "recovers-from-the-shortest-log", test: "controller.TestRecoveryPolicy",
+		symptom: "P1 (saved|rollback)",
+		edits:   []edit{{"controller/recovery.go", "cmp.Compare(a.Index, b.Index)", "cmp.Compare(b.Index, a.Index)"}},
+	},
+
+	// Streams, watches and locks.
+	{
+		name: "no-epoch-check-on-stream-reads", test: "partition.TestNoConsumerStreamOutlivesItsEpoch",
+		symptom: "P3 (branch|lingering)",
+		edits:   []edit{{"partition/stream.go", "s.copy.leads(s.epoch) == nil", "false"}},
+	},
+	{
+		name: "no-rollback", test: "partition.TestConsumerResumesFromEveryPlaceAroundAPromotion",
+		symptom: "P2 sequence",
+		edits:   []edit{{"partition/stream.go", "o.Rollback = Diverged", ""}},
+	},
+	{
+		name: "trim-is-not-told", test: "partition.TestResumeFromABranchThatWasPruned",
+		symptom: "P2 sequence",
+		edits:   []edit{{"partition/stream.go", "o.Rollback = Trimmed", ""}},
+	},
+	{
+		name: "commit-wakes-no-stream", test: "partition.TestWriteAfterAReadersEmptyCheckWakesIt",
+		symptom: "P5 progress",
+		edits:   []edit{{"partition/lead.go", "range c.streams {", "range c.streams[:0] {"}},
+	},
+	{
+		name: "watch-outlives-its-epoch", test: "partition.TestWatchMissesNoWriteOnAnotherActive",
+		symptom: "P6 linearizable",
+		edits:   []edit{{"partition/watch.go", "w.lead != t.lead || t.lead.watches", "w.lead.watches"}},
+	},
+	{
+		name: "lock-inversion", test: "partition.TestNoConsumerStreamOutlivesItsEpoch",
+		symptom: "lock order",
+		edits:   []edit{{"partition/ready.go", "clear(r.items)", "for _, item := range r.items { if s, ok := any(item).(*Stream); ok { s.Check() } }"}},
+	},
+
+	// Votes.
+	{
+		name: "restarted-voter-votes-at-once", family: "votes", test: "consensus.TestRestartedVoterDoesNotAcknowledgeADeposedLeader",
+		symptom: "raft:",
+		edits:   []edit{{"consensus/rejoin.go", "g.bootAt = true, now", "g.bootAt = false, now"}},
+	},
+	{
+		name: "no-floor", family: "votes", test: "consensus.TestRestartedVoterSupportsNoLogBehindTheBestReported",
+		symptom: "raft:",
+		edits:   []edit{{"consensus/rejoin.go", "g.floor = s.Last", ""}},
+	},
+	{
+		name: "restarted-voter-votes-twice", family: "votes", test: "consensus.TestRestartedVoterDoesNotVoteTwiceInATerm",
+		odds:  unseen,
+		edits: []edit{{"consensus/rejoin.go", "g.spent = max(g.moveTo, term), term", "g.spent = g.moveTo, 0"}},
+	},
+}

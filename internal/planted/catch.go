@@ -1,0 +1,88 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// catch is a check's complaint.
+type catch struct {
+	seed        int
+	why, output string
+}
+
+func (c *catch) String() string {
+	return fmt.Sprintf("%.140s", strings.Join(strings.Fields(c.why), " "))
+}
+
+var (
+	testFailure = regexp.MustCompile(`(?m)^(?:\s+\w+\.go:\d+: |panic: )(.*)`)
+	seedFailure = regexp.MustCompile(`(?ms)^FAIL \w+ seed (\d+): (.*?)\nreplay:.*?\n`)
+	summary     = regexp.MustCompile(`\d+ seeds in `)
+)
+
+// test runs one test, and returns nil if it passes.
+func (b *build) test(ctx context.Context, test string) (*catch, error) {
+	pkg, name, _ := strings.Cut(test, ".")
+	binary, err := b.compile(ctx, "./internal/"+pkg, "test", "-c", "-vet=off")
+	if err != nil {
+		return nil, err
+	}
+	out, err := run(ctx, filepath.Join(b.root, "internal", pkg), binary, "-test.failfast", "-test.run=^"+name+"$")
+	if err == nil {
+		return nil, nil
+	}
+	if m := testFailure.FindStringSubmatch(out); m != nil {
+		return &catch{why: m[1], output: out}, nil
+	}
+	return nil, fmt.Errorf("%s: %w\n%s", test, err, out)
+}
+
+// simulate runs seeds from 1 up until one fails with the symptom, and returns nil if none does.
+func (b *build) simulate(ctx context.Context, family, symptom string, seeds int) (*catch, error) {
+	binary, err := b.compile(ctx, "./cmd/baton-sim", "build")
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	search := &search{symptom: regexp.MustCompile(symptom), stop: stop}
+	cmd := exec.CommandContext(ctx, binary, "--family", family, "--count", strconv.Itoa(seeds), "--max-failures", strconv.Itoa(seeds))
+	cmd.Stdout, cmd.Stderr = search, search
+	if err := cmd.Run(); search.caught == nil && !summary.Match(search.unread) {
+		return nil, fmt.Errorf("the simulator did not finish: %w\n%s", err, search.unread)
+	}
+	return search.caught, nil
+}
+
+// search reads the simulator's output as it comes. Waiting for the seeds in flight would be slow:
+// a broken cluster may thrash for as long as it is given.
+type search struct {
+	symptom *regexp.Regexp
+	stop    func()
+	unread  []byte
+	caught  *catch
+}
+
+func (s *search) Write(p []byte) (int, error) {
+	s.unread = append(s.unread, p...)
+	for s.caught == nil {
+		m := seedFailure.FindSubmatch(s.unread)
+		if m == nil {
+			break
+		}
+		seed, _ := strconv.Atoi(string(m[1]))
+		if at := s.symptom.FindIndex(m[2]); at != nil {
+			s.caught = &catch{seed, string(m[2][at[0]:]), string(m[0])}
+			s.stop()
+		}
+		_, s.unread, _ = bytes.Cut(s.unread, m[0])
+	}
+	return len(p), nil
+}
