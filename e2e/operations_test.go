@@ -186,23 +186,20 @@ func TestHistoryMovesWithItsCopies(t *testing.T) {
 }
 
 func TestAPipelineBehindAParkedCommandIsAnswered(t *testing.T) {
-	rehearse(t, smallDrill(4), func(r rehearsal) {
+	rehearse(t, smallDrill(3), func(r rehearsal) {
 		const commands = 500 // more than a connection's first read takes
 		p := r.status().Partitions[resp.Slot([]byte("k"))*64/16384]
 		r.Named(p.Active).Freeze()
-		time.Sleep(250 * time.Millisecond) // its replicas have noticed, and have not replaced it yet
-		var conns []net.Conn
-		for _, name := range p.Replicas {
-			conn := succeeds(net.Dial("tcp", r.Named(name).Addr))(t)
-			defer conn.Close()
-			succeeds(fmt.Fprint(conn, strings.Repeat("*2\r\n$4\r\nINCR\r\n$1\r\nk\r\n", commands)))(t)
-			conns = append(conns, conn)
-		}
-		for _, conn := range conns {
-			noError(t, conn.SetDeadline(time.Now().Add(2*drill.Limit)))
-			replies := bufio.NewReader(conn)
-			for range commands {
-				succeeds(replies.ReadString('\n'))(t)
+		r.Named(p.Replicas[0]).Freeze()
+		time.Sleep(400 * time.Millisecond) // the last copy has noticed, and parks commands until its patience ends
+		conn := succeeds(net.Dial("tcp", r.Named(p.Replicas[1]).Addr))(t)
+		defer conn.Close()
+		noError(t, conn.SetDeadline(time.Now().Add(2*drill.Limit)))
+		succeeds(fmt.Fprint(conn, strings.Repeat("*2\r\n$4\r\nINCR\r\n$1\r\nk\r\n", commands)))(t)
+		replies := bufio.NewReader(conn)
+		for range commands {
+			if reply := succeeds(replies.ReadString('\n'))(t); reply[0] != '-' {
+				t.Fatalf("a lone copy answered %q", reply)
 			}
 		}
 	})
