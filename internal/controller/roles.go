@@ -173,8 +173,12 @@ func (d *draft) withoutSpares(p record.PartitionID, e, next *partmap.Entry, fit 
 		return r == nil || r.MapIndex < e.Index || slices.Contains(n.lacking, id) ||
 			!slices.ContainsFunc(fit, func(m partmap.Member) bool { return m.Node == id })
 	})
+	// A former active parks commands only while it is a member. Dropped before its successor has the
+	// map, it would send clients to a node that sends them back.
+	r := d.reportOf(next.Active.Node)
+	handedOver := next.Cause != partmap.HandOver && (e.Cause != partmap.HandOver || r != nil && r.MapIndex >= e.Index)
 	keep := slices.DeleteFunc(slices.Clone(fit), func(m partmap.Member) bool {
-		return m != next.Active && (d.m.Node(m.Node).Stopping || moved && !slices.Contains(plan, m.Node))
+		return m != next.Active && (d.m.Node(m.Node).Stopping && handedOver || moved && !slices.Contains(plan, m.Node))
 	})
 	if len(keep) < d.m.MinCopies {
 		return fit
