@@ -56,3 +56,4 @@
 | Status said healthy in a restarted voter's first second, when one more failure would have stopped role changes | simulator, holding a fault after the cluster had settled | `simulation.TestScenarios` |
 | A node removed in the command in which it joined left its id free to be given out again | simulator | `simulation.TestScenarios` |
 | The checker kept branches that a forced recovery had cut, and reported disagreement | simulator | the simulator's runs that lose data |
+| A stopping active left the set in its handover, and could send clients to a successor that sent them back | `benchmarks/operations resize`: one `MOVED` reached go-redis's caller | `TestAStoppingActiveStaysAMemberUntilItsSuccessorKnows` |

@@ -9,6 +9,7 @@ import (
 
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/host"
+	"example.com/baton/internal/partition"
 	"example.com/baton/internal/partmap"
 )
 
@@ -88,5 +89,23 @@ func TestANodeGoesAwayDuringAMove(t *testing.T) {
 	}
 	if short := slices.IndexFunc(b.m.Entries, func(e *partmap.Entry) bool { return len(e.Set)+len(e.Pending) < 3 }); short >= 0 {
 		t.Fatalf("the rebuild of partition %d waits its turn", short)
+	}
+}
+
+func TestAStoppingActiveStaysAMemberUntilItsSuccessorKnows(t *testing.T) {
+	b := newBench(4)
+	e := b.m.Entries[0]
+	old, successor := e.Active, e.Set[1]
+	b.Report(old, &Report{
+		Profile: b.m.Node(old.Node).Profile, Stopping: true, Proposals: []partition.Proposal{{Epoch: e.Epoch, Successor: successor}},
+	}, b.now)
+	for range 2 {
+		if b.step(0, 0); b.m.Entries[0].Active != successor || !b.m.Entries[0].Names(old.Node) {
+			t.Fatalf("before the successor has reported: %+v", b.m.Entries[0])
+		}
+	}
+	b.Report(successor, &Report{Profile: b.m.Node(successor.Node).Profile, MapIndex: b.m.Index}, b.now)
+	if b.step(0, 0); b.m.Entries[0].Names(old.Node) {
+		t.Fatalf("after it has: %+v", b.m.Entries[0])
 	}
 }
