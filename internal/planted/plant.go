@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -90,7 +91,7 @@ func (b *bug) plant(root, scratch string) (*build, error) {
 // compile is never taken for one that was caught.
 func (b *build) compile(ctx context.Context, pkg string, verb ...string) (binary string, err error) {
 	binary = filepath.Join(b.dir, filepath.Base(pkg))
-	args := append(verb, "-tags=invariants", "-buildvcs=false", "-ldflags=-w", "-overlay", filepath.Join(b.dir, "overlay.json"), "-o", binary, pkg)
+	args := slices.Concat(verb, []string{"-tags=invariants", "-buildvcs=false", "-ldflags=-w", "-overlay", filepath.Join(b.dir, "overlay.json"), "-o", binary, pkg})
 	if out, err := run(ctx, b.root, "go", args...); err != nil {
 		return "", fmt.Errorf("compile %s: %w\n%s", pkg, err, out)
 	}
