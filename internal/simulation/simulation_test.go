@@ -1,3 +1,8 @@
+// The race detector makes a seed many times slower, and finds nothing in threads that take turns.
+// Run these with -tags invariants.
+
+//go:build !race
+
 package simulation
 
 import (
