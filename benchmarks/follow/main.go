@@ -1,5 +1,5 @@
-// Command follow times the ways to read a cluster's past: the Go consumer and `baton follow`,
-// from the start of history and from a snapshot. It prints a Markdown table.
+// Command follow times a backfill of a cluster's whole history, by the Go consumer and
+// by `baton follow`. It prints a Markdown table.
 package main
 
 import (
@@ -33,8 +33,7 @@ type reader struct {
 }
 
 var readers = []reader{
-	{"Go consumer, from the start", consume(changes.Start)},
-	{"Go consumer, from a snapshot", consume(changes.Snapshot)},
+	{"Go consumer", consume},
 	{"`baton follow`", follow()},
 	{"`baton follow --json`", follow("--json")},
 }
@@ -82,25 +81,23 @@ func (r reader) measure(ctx context.Context, system string, c rig.Baton) (err er
 	return nil
 }
 
-func consume(from changes.Origin) func(context.Context, rig.Baton) (int, error) {
-	return func(ctx context.Context, c rig.Baton) (count int, _ error) {
-		consumer, err := changes.Follow(ctx, changes.Config{Addrs: c.Addrs(), From: from, UntilNow: true})
-		if err != nil {
-			return 0, err
-		}
-		defer consumer.Close()
-		for err == nil {
-			var events []changes.Event
-			events, err = consumer.Poll(ctx)
-			for i := range events {
-				count += len(events[i].Changes)
-			}
-		}
-		if errors.Is(err, io.EOF) {
-			return count, nil
-		}
+func consume(ctx context.Context, c rig.Baton) (count int, _ error) {
+	consumer, err := changes.Follow(ctx, changes.Config{Addrs: c.Addrs(), UntilNow: true})
+	if err != nil {
 		return 0, err
 	}
+	defer consumer.Close()
+	for err == nil {
+		var events []changes.Event
+		events, err = consumer.Poll(ctx)
+		for i := range events {
+			count += len(events[i].Changes)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return count, nil
+	}
+	return 0, err
 }
 
 func follow(flags ...string) func(context.Context, rig.Baton) (int, error) {

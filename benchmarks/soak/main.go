@@ -7,11 +7,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/redis/go-redis/v9"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
@@ -92,7 +93,7 @@ func (k *soak) phases(ctx context.Context) error {
 		return err
 	})
 	time.Sleep(*phase / 4)
-	return errors.Join(k.arrive(ctx), group.Wait())
+	return errors.Join(k.arrive(), group.Wait())
 }
 
 // run prints a phase's row.
@@ -131,19 +132,39 @@ func epochs(s *admin.Status) (sum int) {
 	return sum
 }
 
-// arrive connects the crowd to one node, all at once, and keeps it there until each has had an answer.
-func (k *soak) arrive(ctx context.Context) error {
-	client := redis.NewClient(&redis.Options{
-		Addr: k.cluster.Node(0).Addr, PoolSize: *crowd, MaxRetries: -1, DialTimeout: *phase, ReadTimeout: *phase,
-		ReadBufferSize: 1 << 10, WriteBufferSize: 1 << 10,
-	})
-	defer client.Close()
+// arrive connects the crowd to one node as fast as it can, and keeps it there until each has had an answer.
+// A goroutine for each would hold up the load's own, and that would be counted against the cluster.
+func (k *soak) arrive() error {
+	const dialers, answer = 8, "+PONG\r\n"
 	began := time.Now()
+	conns := make([]net.Conn, *crowd)
 	var group errgroup.Group
-	for range *crowd {
-		group.Go(func() error { return client.Conn().Ping(ctx).Err() })
+	for first := range dialers {
+		group.Go(func() (err error) {
+			for i := first; i < len(conns) && err == nil; i += dialers {
+				if conns[i], err = net.DialTimeout("tcp", k.cluster.Node(0).Addr, *phase); err == nil {
+					_, err = io.WriteString(conns[i], "PING\r\n")
+				}
+			}
+			return err
+		})
 	}
 	err := group.Wait()
-	rig.Logf("%s: %d connections were answered in %.2f s", k.name, client.PoolStats().TotalConns, time.Since(began).Seconds())
+	for _, c := range conns {
+		if got := make([]byte, len(answer)); err == nil {
+			_ = c.SetDeadline(began.Add(*phase))
+			if _, err = io.ReadFull(c, got); err == nil && string(got) != answer {
+				err = fmt.Errorf("PING was answered %q", got)
+			}
+		}
+	}
+	if err == nil {
+		rig.Logf("%s: %d connections were answered in %.2f s", k.name, len(conns), time.Since(began).Seconds())
+	}
+	for _, c := range conns {
+		if c != nil {
+			c.Close()
+		}
+	}
 	return err
 }
