@@ -1,0 +1,58 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/baton/internal/testcluster"
+)
+
+// A page is answered by the worker if it is short and all saved, and else by another thread.
+func TestScanGivesEachKeyOnceWhateverThePageAndTheWrites(t *testing.T) {
+	const keys = 5000
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 16})
+	client := redis.NewClient(&redis.Options{Addr: c.Node(0).Addr})
+	defer client.Close()
+	fill := func(ctx context.Context) error {
+		pipe := client.Pipeline()
+		for i := range keys {
+			pipe.Set(ctx, fmt.Sprint("key:", i), "v", 0)
+		}
+		_, err := pipe.Exec(ctx)
+		return err
+	}
+	scan := func() {
+		for _, count := range []int64{20, 500, keys} {
+			seen, given := map[string]bool{}, 0
+			pages := client.Scan(t.Context(), 0, "", count).Iterator()
+			for ; pages.Next(t.Context()); given++ {
+				seen[pages.Val()] = true
+			}
+			if pages.Err() != nil || len(seen) != keys || given != keys {
+				t.Errorf("pages of %d gave %d keys, %d of them different: %v", count, given, len(seen), pages.Err())
+			}
+		}
+	}
+	if err := fill(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	scan()
+
+	ctx, stop := context.WithCancel(t.Context())
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for ctx.Err() == nil {
+			if err := fill(t.Context()); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	scan()
+	stop()
+	writing.Wait()
+}
