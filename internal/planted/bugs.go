@@ -73,7 +73,7 @@ var bugs = []bug{
 	},
 	{
 		name: "no-drift-margin", test: "partition.TestLeaseOfASlowClockIsOutwaited",
-		odds:  unseen,
+		symptom: "P6", odds: rare,
 		edits: []edit{{"partition/copy.go", " + e.Lease/16", ""}},
 	},
 	{
@@ -88,7 +88,7 @@ var bugs = []bug{
 	},
 	{
 		name: "serves-after-handing-over", test: "partition.TestActiveThatHandedBackServesOnlyUnderALaterEpoch",
-		odds: unseen,
+		symptom: "P6", odds: rare,
 		edits: []edit{
 			{"partition/lead.go", "!l.leaseLost && l.successor == partmap.Member{}", "!l.leaseLost"},
 			{"partition/txn.go", "|| l.successor != partmap.Member{}", "|| false && l.successor != partmap.Member{}"},

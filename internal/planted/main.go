@@ -23,7 +23,7 @@ import (
 )
 
 // seeds is how many the simulator is given. It stops at the first that fails.
-var seeds = map[odds]int{common: 2_000, rare: 10_000}
+var seeds = map[odds]int{common: 2_000, rare: 30_000}
 
 func main() {
 	long := flag.Bool("long", false, "also search for the bugs that the simulator seldom meets")
