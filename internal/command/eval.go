@@ -31,7 +31,7 @@ var (
 	ErrTooMuchMemory = script.ErrTooMuchMemory
 	ErrCancelled     = script.ErrCancelled
 	// ErrOutOfMemory undoes a script, since clients take that reply to mean that nothing was applied.
-	ErrOutOfMemory = errors.New(ErrTextOutOfMemory)
+	ErrOutOfMemory = errors.New(ErrTextOutOfMemory) //nolint:staticcheck // the text is Redis's
 )
 
 // What the work behind a script costs, in steps.

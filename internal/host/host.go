@@ -25,7 +25,7 @@ func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
 // Sub returns the time from u to t.
 func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t - u) }
 
-// Forever, like any negative timeout, waits without limit.
+// Forever waits without limit, like any negative timeout.
 const Forever time.Duration = -1
 
 // Host is one process's view of its machine. It is safe for concurrent use.
