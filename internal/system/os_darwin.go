@@ -105,3 +105,11 @@ func (q *eventQueue) wake() {
 }
 
 func (q *eventQueue) close() error { return unix.Close(q.kqueue) }
+
+// park is wait: idle cost does not matter in development.
+func (q *eventQueue) park(deadline time.Time) (int, unix.Errno) {
+	if deadline.IsZero() {
+		return q.wait(-1)
+	}
+	return q.wait(max(0, time.Until(deadline)))
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 	"unsafe"
 
@@ -49,7 +50,9 @@ func syncData(fd int) error { return unix.Fdatasync(fd) }
 // eventQueue is an epoll instance with an eventfd to wake it.
 type eventQueue struct {
 	epoll, bell int
-	events      [maxEvents]unix.EpollEvent
+	// perch is a second epoll instance, which Go's poller watches. It hears of the first only while park has armed it.
+	perch  *os.File
+	events [maxEvents]unix.EpollEvent
 }
 
 func newEventQueue() (*eventQueue, error) {
@@ -64,11 +67,39 @@ func newEventQueue() (*eventQueue, error) {
 		// Each write is an edge, so the bell is never read.
 		err = unix.EpollCtl(q.epoll, unix.EPOLL_CTL_ADD, q.bell, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: -1})
 	}
+	if err == nil {
+		err = q.makePerch()
+	}
 	if err != nil {
 		_ = q.close()
 		return nil, err
 	}
 	return q, nil
+}
+
+func (q *eventQueue) makePerch() error {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(unix.SetNonblock(fd, true), unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, q.epoll, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+	q.perch = os.NewFile(uintptr(fd), "poller")
+	return err
+}
+
+// park is wait without holding a thread.
+func (q *eventQueue) park(deadline time.Time) (n int, errno unix.Errno) {
+	raw, _ := q.perch.SyscallConn()
+	_ = q.perch.SetReadDeadline(deadline)
+	_ = raw.Read(func(fd uintptr) bool { // it fails only at the deadline
+		if n, errno = q.wait(0); n != 0 || errno != 0 {
+			return true
+		}
+		arm := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
+		_, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_CTL, fd, unix.EPOLL_CTL_MOD, uintptr(q.epoll), uintptr(unsafe.Pointer(&arm)), 0, 0)
+		return errno != 0
+	})
+	return n, errno
 }
 
 const unusualEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR | unix.EPOLLPRI
@@ -103,4 +134,6 @@ func (q *eventQueue) wake() {
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(q.bell), uintptr(unsafe.Pointer(&one)), uintptr(len(one)))
 }
 
-func (q *eventQueue) close() error { return errors.Join(unix.Close(q.bell), unix.Close(q.epoll)) }
+func (q *eventQueue) close() error {
+	return errors.Join(q.perch.Close(), unix.Close(q.bell), unix.Close(q.epoll))
+}

@@ -24,6 +24,9 @@ const maxEvents = 512
 // it for a hog, and then watches the process closely at a cost of several percent.
 const yieldInterval = 4 * time.Millisecond
 
+// A loop is quiet once it has waited for quietTime, and until briskWaits waits in a row are shorter.
+const quietTime, briskWaits = 2 * time.Millisecond, 32
+
 // The states of a poller. Wake makes a system call only to leave asleep, so
 // posting to a busy thread costs one atomic operation.
 const (
@@ -37,6 +40,8 @@ type poller struct {
 	sockets    []*socket // by descriptor
 	ciphertext []byte    // scratch space that its TLS sockets share
 	state      atomic.Int32
+	quiet      bool // it parks at once
+	brisk      int  // parks in a row that were short
 	yieldedAt  time.Time
 
 	closing sync.RWMutex // keeps Wake off a descriptor that has been closed, and perhaps reused
@@ -86,11 +91,7 @@ func (p *poller) Wait(timeout time.Duration, tokens []uint32) []uint32 {
 		timeout = 0
 	}
 	start := time.Now()
-	if start.Sub(p.yieldedAt) > yieldInterval && timeout == 0 {
-		p.yieldedAt = start
-		runtime.Gosched()
-	}
-	n, err := p.queue.wait(timeout)
+	n, err := p.sleep(timeout, start)
 	for err == unix.EINTR {
 		left := timeout
 		if timeout > 0 {
@@ -111,6 +112,37 @@ func (p *poller) Wait(timeout time.Duration, tokens []uint32) []uint32 {
 		}
 	}
 	return tokens
+}
+
+// sleep waits for events. A busy loop blocks in the kernel, which is quickest. But the runtime's
+// monitor answers a thread that stays blocked with a burst of polling, which on a quiet node costs
+// more than all else. So once a wait has run long, the loop parks in Go's own poller instead.
+func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.Errno) {
+	if start.Sub(p.yieldedAt) > yieldInterval && !p.quiet {
+		p.yieldedAt = start
+		runtime.Gosched()
+	}
+	if timeout >= 0 && timeout <= quietTime {
+		return p.queue.wait(timeout)
+	}
+	if !p.quiet {
+		if n, err = p.queue.wait(quietTime); n != 0 || err != 0 {
+			return n, err
+		}
+	}
+	var deadline time.Time
+	if timeout > 0 {
+		deadline = start.Add(timeout)
+	}
+	n, err = p.queue.park(deadline)
+	p.yieldedAt = time.Now()
+	if p.yieldedAt.Sub(start) > quietTime {
+		p.brisk = 0
+	} else {
+		p.brisk++
+	}
+	p.quiet = p.brisk < briskWaits
+	return n, err
 }
 
 func (p *poller) Wake() {
