@@ -159,10 +159,7 @@ func (j *Journal) Run(observe func(took time.Duration)) error {
 		size := int64(len(b.data) - batchHeaderBytes)
 		j.backlog.Add(-size)
 		j.appended.Add(size)
-		for i, r := range b.receipts {
-			if ahead, ok := b.receipts[min(i+4, len(b.receipts)-1)].owner.(interface{ Prefetch() }); ok {
-				ahead.Prefetch()
-			}
+		for _, r := range b.receipts {
 			r.owner.Synced(r.last, r.tag)
 		}
 		observe(took)

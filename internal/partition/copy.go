@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"example.com/baton/internal/host"
 	"example.com/baton/internal/journal"
@@ -100,14 +99,13 @@ type Copy struct {
 	// loan has data to itself, outside the lock.
 	loan      *Txn
 	consumers consumers
+	files     files
 
 	waiters []waiter     // replies that await the saved point or a lease
 	parked  []loop.Waker // commands that await any change
 	streams []*Stream    // those of epoch seal
 	// leaseWanted says that a waiter awaits the lease, so that the next renewal wakes it.
 	leaseWanted bool
-
-	files files // last, since no command or record needs much of it
 }
 
 // New returns an empty copy. It counts as having granted every lease at boot.
@@ -119,10 +117,6 @@ var noEntry = &partmap.Entry{}
 
 // ID is the partition's number.
 func (c *Copy) ID() record.PartitionID { return c.id }
-
-// Prefetch says that the copy is about to be used. A batch meets hundreds of copies, and
-// would otherwise wait for each to come from memory or from another core.
-func (c *Copy) Prefetch() { store.Prefetch(c, int(unsafe.Offsetof(c.files))+1) }
 
 func (c *Copy) lock() { c.mu.Lock() }
 

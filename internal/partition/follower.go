@@ -45,9 +45,6 @@ type Follower struct {
 	level      record.Index // the end of the log at that moment
 }
 
-// Prefetch says that Pull is about to be called.
-func (f *Follower) Prefetch() { f.copy.Prefetch() }
-
 func (f *Follower) list() { f.outlet.add(f.copy, f, &f.listed) }
 
 func (c *Copy) followerAt(node partmap.NodeID, epoch record.Epoch) *Follower {

@@ -23,9 +23,6 @@ import (
 // frameBytes is how much a link gathers before it waits for the socket.
 const frameBytes = 512 << 10
 
-// prefetched is how many copies ahead a link asks for.
-const prefetched = 4
-
 // Config is what replication needs of a node.
 type Config struct {
 	Endpoint *peer.Endpoint
@@ -66,21 +63,15 @@ func (ls *Links) nextWorker() *loop.Loop { return ls.Workers[int(ls.turn.Add(1))
 
 // each hands a frame's messages to their copies.
 func (ls *Links) each(payload []byte, handle func(*partition.Copy, *partition.Message)) (err error) {
-	var group [prefetched]partition.Message
+	var m partition.Message
 	for len(payload) > 0 {
-		n := 0
-		for ; n < len(group) && len(payload) > 0; n++ {
-			if payload, err = group[n].Cut(payload); err != nil {
-				return err
-			}
-			if int(group[n].Partition) >= len(ls.Copies) {
-				return fmt.Errorf("there is no partition %d", group[n].Partition)
-			}
-			ls.Copies[group[n].Partition].Prefetch()
+		if payload, err = m.Cut(payload); err != nil {
+			return err
 		}
-		for i := range n {
-			handle(ls.Copies[group[i].Partition], &group[i])
+		if int(m.Partition) >= len(ls.Copies) {
+			return fmt.Errorf("there is no partition %d", m.Partition)
 		}
+		handle(ls.Copies[m.Partition], &m)
 	}
 	return nil
 }
@@ -159,7 +150,6 @@ func (s *sender) send(now host.Instant) error {
 		s.link.Frame(func(out []byte) []byte {
 			n := 0
 			for limit := len(out) + frameBytes; n < len(s.queue) && len(out) < limit; n++ {
-				s.queue[min(n+prefetched, len(s.queue)-1)].Prefetch()
 				out = s.queue[n].Pull(out, now)
 			}
 			s.queue = slices.Delete(s.queue, 0, n)
@@ -240,8 +230,7 @@ func (r *receiver) run() {
 	}
 	r.queue = r.inlet.Take(r.queue[:0])
 	r.link.Frame(func(out []byte) []byte {
-		for i, f := range r.queue {
-			r.queue[min(i+prefetched, len(r.queue)-1)].Copy().Prefetch()
+		for _, f := range r.queue {
 			out = f.Pull(out)
 		}
 		return out

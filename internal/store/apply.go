@@ -41,7 +41,7 @@ func (s *Store) Apply(changes []byte) error {
 func (s *Store) ApplyRun(run record.Run) error {
 	const groupRecords, groupBytes = 16, 8 << 10
 	for len(run) > 0 {
-		Prefetch(&run[0], min(len(run), groupBytes))
+		prefetch(&run[0], min(len(run), groupBytes))
 		var bodies [groupRecords][]byte
 		var near [groupRecords][]slot
 		var tags [groupRecords]uint16
@@ -78,12 +78,11 @@ func (s *Store) prefetchSlots(changes []byte) (near []slot, tag uint16) {
 	h := keyHash(s.hash(c.Key))
 	g := s.keys.segmentAt(uint64(h.place()))
 	near = g.slots()[g.home(uint16(h)):]
-	Prefetch(&near[0], nearSlots*int(unsafe.Sizeof(slot{})))
+	prefetch(&near[0], nearSlots*int(unsafe.Sizeof(slot{})))
 	return near[:min(len(near), nearSlots)], uint16(h)
 }
 
-// Prefetch starts to load some bytes from p on.
-func Prefetch[T any](p *T, bytes int) { arena.Prefetch(arena.Addr(uintptr(unsafe.Pointer(p))), bytes) }
+func prefetch[T any](p *T, bytes int) { arena.Prefetch(arena.Addr(uintptr(unsafe.Pointer(p))), bytes) }
 
 func (tx *Tx) apply(c *record.Change) error {
 	if c.Deadline < 0 {
