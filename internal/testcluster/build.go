@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,35 +10,39 @@ import (
 	"sync"
 )
 
-var builds sync.Map // a binary's name → the func that builds it once
+type buildKey struct {
+	race bool
+	tags string
+}
 
-// Build builds ./cmd/baton into the module's bin folder, once in each process,
-// and returns its path.
+var builds sync.Map // a buildKey → the func that builds it once
+
+// Build builds ./cmd/baton into the module's bin folder, once in each process, and returns its path.
+// The file is named after its contents, so a process that builds other source does not replace it,
+// and a restarted node is the program that it was.
 func Build(race bool, tags string) (string, error) {
-	name := "baton-test"
-	if race {
-		name += "-race"
-	}
-	if tags != "" {
-		name += "-" + tags
-	}
-	once, _ := builds.LoadOrStore(name, sync.OnceValues(func() (string, error) { return build(name, race, tags) }))
+	once, _ := builds.LoadOrStore(buildKey{race, tags}, sync.OnceValues(func() (string, error) { return build(race, tags) }))
 	return once.(func() (string, error))()
 }
 
-func build(name string, race bool, tags string) (string, error) {
+func build(race bool, tags string) (string, error) {
 	const module = "example.com/baton"
-	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module).Output()
+	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module).Output()
 	if err != nil {
 		return "", fmt.Errorf("find the source of %s: %w", module, err)
 	}
-	// Other test processes may be building or running the same file, so swap it in whole.
-	path := filepath.Join(strings.TrimSpace(string(root)), "bin", name)
-	aside := fmt.Sprintf("%s.%d", path, os.Getpid())
+	root := strings.TrimSpace(string(out))
+	aside := filepath.Join(root, "bin", fmt.Sprintf("building-%d-%t-%s", os.Getpid(), race, tags))
 	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-tags="+tags, "-buildvcs=false", "-o", aside, module+"/cmd/baton")
-	cmd.Dir = strings.TrimSpace(string(root)) // the caller may be in another module
+	cmd.Dir = root // the caller may be in another module
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build baton: %w\n%s", err, out)
 	}
+	program, err := os.ReadFile(aside)
+	if err != nil {
+		return "", err
+	}
+	sum := sha256.Sum256(program)
+	path := filepath.Join(root, "bin", fmt.Sprintf("baton-test-%x", sum[:8]))
 	return path, os.Rename(aside, path)
 }
