@@ -33,7 +33,7 @@ def write(cluster: RedisCluster, script: str, kind: str, keys: list[str], member
     if kind == "command":
         cluster.sadd(keys[0], member)
     else:  # this version has no transactions on a cluster
-        cluster.eval(script, 2, *keys, member)
+        cluster.eval(script, 2, *keys, member)  # type: ignore[attr-defined]  # the stubs lack it
 
 
 def main(script: str, recommended: str, *addrs: str) -> None:
