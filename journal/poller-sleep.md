@@ -11,7 +11,7 @@ process busy. Three ways to sleep were timed on two cores of a busy virtual mach
 | Park on the epoll descriptor in Go's poller (d2d9fb1) | 1,126 µs | 4 µs | 2.8% | 0.63% |
 | Give the processor up first (`runtime.entersyscallblock`, by linkname) | 199 µs | 29 µs | 1.8% | 0.26% |
 
-**The choice is the plain call.** Parking makes a hand-off seven times quicker, probably because the woken goroutine
+**The choice is the plain call,** for a busy loop; a quiet one [turned out to need parking](write-path.md#what-an-idle-node-costs). Parking makes a hand-off seven times quicker, probably because the woken goroutine
 runs on the same thread. But Go's poller counts in milliseconds, so short waits are lost, and it idles no cheaper.
 The saving is small beside the disk sync that follows most hand-offs. Reaching into the runtime saves a little idle time, and ties us to its internals.
 
