@@ -29,8 +29,9 @@ func TestScanGivesEachKeyOnceWhateverThePageAndTheWrites(t *testing.T) {
 		for _, count := range []int64{20, 500, keys} {
 			seen, given := map[string]bool{}, 0
 			pages := client.Scan(t.Context(), 0, "", count).Iterator()
-			for ; pages.Next(t.Context()); given++ {
-				seen[pages.Val()] = true
+			for key := range pages.Vals(t.Context()) {
+				seen[key] = true
+				given++
 			}
 			if pages.Err() != nil || len(seen) != keys || given != keys {
 				t.Errorf("pages of %d gave %d keys, %d of them different: %v", count, given, len(seen), pages.Err())
