@@ -296,7 +296,10 @@ func (f *fake) open(s *fakeSession, args []string, w *resp.Writer) {
 		return
 	}
 	from := len(f.logs[p])
-	if args[2] == "FROM" {
+	switch args[2] {
+	case "START":
+		from = 0
+	case "FROM":
 		from, _ = strconv.Atoi(args[5])
 	}
 	s.streams[p] = &from
