@@ -57,3 +57,4 @@
 | A node removed in the command in which it joined left its id free to be given out again | simulator | `simulation.TestScenarios` |
 | The checker kept branches that a forced recovery had cut, and reported disagreement | simulator | the simulator's runs that lose data |
 | A stopping active left the set in its handover, and could send clients to a successor that sent them back | `benchmarks/operations resize`: one `MOVED` reached go-redis's caller | `TestAStoppingActiveStaysAMemberUntilItsSuccessorKnows` |
+| `baton init` and `baton restore` failed if a node was not listening yet, so the manual's own example of a restore was a race | following the manual | `TestCreateWaitsForANodeThatIsStarting` |

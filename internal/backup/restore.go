@@ -65,7 +65,7 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 
 // checkTarget refuses a node of any cluster but one that was created for this backup.
 func (m *Manifest) checkTarget(ctx context.Context, first *client.Client) error {
-	node, err := first.Node(ctx)
+	node, err := first.AwaitNode(ctx)
 	if err != nil || node.Cluster == "" {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"example.com/baton/internal/admin"
@@ -109,6 +110,19 @@ func TestCreate(t *testing.T) {
 			t.Errorf("%s: sent %q, created %t, %v", name, sent, created, err)
 		}
 		mu.Unlock()
+	}
+}
+
+func TestCreateWaitsForANodeThatIsStarting(t *testing.T) {
+	var asked atomic.Int32
+	addr := clienttest.Listen(t, "", func(admin.Request) (any, error) {
+		if asked.Add(1) <= 2 {
+			return nil, io.EOF
+		}
+		return admin.Node{Name: "a"}, nil
+	})
+	if created, err := New(Options{Addrs: []string{addr}}).Create(t.Context(), admin.Init{}); !created || err != nil {
+		t.Fatalf("created %t, %v", created, err)
 	}
 }
 

@@ -21,7 +21,10 @@ const (
 	defaultMinCopies  = 2
 )
 
-const pollEvery = 100 * time.Millisecond
+const (
+	pollEvery     = 100 * time.Millisecond
+	startPatience = 5 * time.Second
+)
 
 // CompleteInit checks a new cluster's description, and chooses its copies if they are zero.
 func CompleteInit(init admin.Init) (admin.Init, error) {
@@ -44,6 +47,19 @@ func CompleteInit(init admin.Init) (admin.Init, error) {
 	return init, nil
 }
 
+// AwaitNode is Node, for a node that may have been started a moment ago and not be listening yet.
+func (c *Client) AwaitNode(ctx context.Context) (admin.Node, error) {
+	for until := time.Now().Add(startPatience); ; {
+		node, err := c.Node(ctx)
+		if !errors.Is(err, ErrUnreachable) || time.Now().After(until) {
+			return node, err
+		}
+		if err := Pause(ctx, pollEvery); err != nil {
+			return node, err
+		}
+	}
+}
+
 // Create makes a cluster on the first address and has the others join it. If the
 // first node is in a cluster already, as after an interrupted Create, it only
 // does the joining and returns false.
@@ -51,7 +67,7 @@ func (c *Client) Create(ctx context.Context, init admin.Init) (created bool, err
 	addrs := c.options.Addrs
 	nodes := make([]admin.Node, len(addrs))
 	if err := c.each(func(i int, node *Client) (err error) {
-		nodes[i], err = node.Node(ctx)
+		nodes[i], err = node.AwaitNode(ctx)
 		return err
 	}); err != nil {
 		return false, err
