@@ -220,6 +220,8 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		return s.execute(&job{steps: []step{{spec: spec, args: args}}, slot: slot})
 	case spec.Scope == command.Local && givesMap(spec) && s.Guide() != nil:
 		s.out.Error(errAdrift)
+	case spec.Scope == command.Local && spec.Heavy != nil:
+		return s.executeKeyless(&job{steps: []step{{spec: spec, args: args}}, slot: -1})
 	case spec.Scope == command.Local:
 		spec.Run(&s.call)
 	case spec.Scope == command.Sweep:
