@@ -20,6 +20,8 @@ const (
 	maxQueuedBytes = 8 << 20
 	// idleTime is how long an unused connection is kept.
 	idleTime = 5 * time.Second
+	// complaintInterval keeps a peer that repeats a bad message from flooding the log.
+	complaintInterval = 10 * time.Second
 )
 
 // message is one frame of a control connection, as CBOR. One field is set.
@@ -42,6 +44,8 @@ type contact struct {
 	inTask *loop.Task
 	serial uint64
 	caller peer.Identity // who last dialled this node under that id
+
+	garbledAt host.Instant // when a message of its was last logged as undecodable
 
 	heartbeats
 	subscription
@@ -117,10 +121,15 @@ func (a *Agent) receive(p *contact) {
 			now = a.host.Now() // after the frame came, as leases and candidacies need
 		}
 		var m message
-		if err := blockfile.Decode(payload, &m); err != nil {
-			return err
+		err := blockfile.Decode(payload, &m)
+		if err == nil {
+			err = a.handle(p, p.caller.Member, &m, now)
 		}
-		return a.handle(p, p.caller.Member, &m, now)
+		if err != nil && (p.garbledAt == 0 || now.Sub(p.garbledAt) >= complaintInterval) {
+			p.garbledAt = now
+			a.Log.Warn("cannot decode a control message, so closing its connection", "peer", p.caller.Name, "bytes", len(payload), "error", err)
+		}
+		return err
 	})
 	if err != nil {
 		p.in.Close()
