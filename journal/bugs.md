@@ -58,3 +58,7 @@
 | The checker kept branches that a forced recovery had cut, and reported disagreement | simulator | the simulator's runs that lose data |
 | A stopping active left the set in its handover, and could send clients to a successor that sent them back | `benchmarks/operations resize`: one `MOVED` reached go-redis's caller | `TestAStoppingActiveStaysAMemberUntilItsSuccessorKnows` |
 | `baton init` and `baton restore` failed if a node was not listening yet, so the manual's own example of a restore was a race | following the manual | `TestCreateWaitsForANodeThatIsStarting` |
+| `/readyz` passed while a restarted voter still abstained, so a rolling restart that waited for it could lose the majority | Review | `TestARestartedVoterIsReadyOnlyOnceItVotes` |
+| A control message that could not be decoded closed its connection with no log line | Review | `TestAControlMessageThatCannotBeDecodedIsLoggedOnce` |
+| `SCRIPT LOAD` compiled on the event loop: 56 ms for 256 KiB | Review | `TestCompilingALargeScriptDoesNotStallTheWorker` |
+| A corrupt `identity` file stopped the node, though every other file is refilled | Review | `TestADamagedIdentityIsRestoredFromItsTwin` |

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -20,9 +22,11 @@ import (
 	"example.com/baton/internal/record"
 )
 
-// The identity file is a block file with one identity, as CBOR.
+// An identity file is a block file with one identity, as CBOR. It is the one file that peers
+// cannot refill, so it is kept twice. The first is written first, and so is never the older.
+var identityFiles = [...]string{"identity", "identity-twin"}
+
 const (
-	identityFile                    = "identity"
 	identityFormat blockfile.Format = "batonnod"
 	maxCopies                       = 5
 )
@@ -33,33 +37,61 @@ type identity struct {
 	Directory *partmap.Map
 }
 
-// readIdentity returns nil for a new folder.
-func readIdentity(disk host.Disk) (*identity, error) {
+// readIdentity returns nil for a new folder. It mends a file that is damaged or missing from the other.
+func readIdentity(disk host.Disk, log *slog.Logger) (id *identity, err error) {
+	var damage []error
+	for _, name := range identityFiles {
+		found, err := readIdentityFile(disk, name)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, blockfile.ErrCorrupt) {
+			damage = append(damage, err)
+		} else if err != nil {
+			return nil, err
+		}
+		id = cmp.Or(id, found)
+	}
+	switch err = errors.Join(damage...); {
+	case err == nil:
+	case id != nil:
+		log.Warn("restoring an identity file from its twin", "error", err)
+		if err := writeIdentity(disk, id); err != nil {
+			log.Warn("cannot restore an identity file", "error", err)
+		}
+	case errors.Is(err, blockfile.ErrCorrupt) || hasJournal(disk):
+		return nil, fmt.Errorf("%w; which cluster the data belongs to is unknown, so move the folder aside and let the node join again", err)
+	}
+	return id, nil
+}
+
+func hasJournal(disk host.Disk) bool {
+	journal, err := disk.Open("journal", host.ReadOnly)
+	if err == nil {
+		_ = journal.Close()
+	}
+	return err == nil
+}
+
+func readIdentityFile(disk host.Disk, name string) (*identity, error) {
 	var id identity
-	f, err := blockfile.Open(disk, identityFile, identityFormat)
+	f, err := blockfile.Open(disk, name, identityFormat)
 	if err == nil {
 		err = errors.Join(f.Value(&id), f.Close())
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		if journal, absent := disk.Open("journal", host.ReadOnly); absent == nil {
-			_ = journal.Close()
-		} else {
-			return nil, nil
-		}
-	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, blockfile.ErrCorrupt) {
-		return nil, fmt.Errorf("read %s: %w; which cluster the data belongs to is unknown, so move the folder aside and let the node join again", identityFile, err)
-	} else if err != nil {
-		return nil, fmt.Errorf("read %s: %w", identityFile, err)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", name, err)
 	}
 	return &id, nil
 }
 
 func writeIdentity(disk host.Disk, id *identity) error {
-	w := blockfile.Create(disk, identityFile, identityFormat)
-	w.Value(id)
-	w.End()
-	return w.Commit(identityFile, 0)
+	for _, name := range identityFiles {
+		w := blockfile.Create(disk, name, identityFormat)
+		w.Value(id)
+		w.End()
+		if err := w.Commit(name, 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 var errInCluster = errors.New("this node is in a cluster already")

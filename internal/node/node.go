@@ -52,7 +52,7 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 	if err := blockfile.RemoveTemporaries(h.Disk()); err != nil {
 		return nil, err
 	}
-	id, err := readIdentity(h.Disk())
+	id, err := readIdentity(h.Disk(), cfg.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +164,8 @@ func (n *Node) Healthy() error {
 	return nil
 }
 
-// Ready returns an error if clients should be sent elsewhere.
+// Ready returns an error if clients should be sent elsewhere, or if a rolling restart
+// should not go on to the next node: a voter that abstains is no part of a majority.
 func (n *Node) Ready() error {
 	switch m := n.member.Load(); {
 	case n.Healthy() != nil:
@@ -177,6 +178,8 @@ func (n *Node) Ready() error {
 		return errors.New("the node is loading its data")
 	case !n.current.Load() || n.Map().Node(n.Self()) == nil || n.Map().Node(n.Self()).Down:
 		return errors.New("the node has not been taken into the map yet")
+	case m.agent.Problem() != "":
+		return errors.New("the node is a voter, but " + m.agent.Problem())
 	}
 	return nil
 }
