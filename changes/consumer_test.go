@@ -111,8 +111,9 @@ func TestSlowCallerPushesBack(t *testing.T) {
 	s := follow(t, cluster, changes.Config{})
 	s.until(func() bool { return len(s.keys[0]) > 0 })
 	time.Sleep(200 * time.Millisecond)
-	if reads := cluster.Calls("CHANGES.READ"); reads > 4 { // the Poll may have taken two
-		t.Errorf("%d reads for one Poll", reads)
+	taken := len(s.keys[0]) / 100 // in the fake's batches
+	if reads := cluster.Calls("CHANGES.READ"); taken > 2 || reads > taken+2 {
+		t.Errorf("%d reads for one Poll, which took %d", reads, taken)
 	}
 	s.until(func() bool { return len(s.keys[0]) == 1000 })
 	s.Close()

@@ -85,6 +85,7 @@ func (r *exampleRun) shop(fault func()) {
 			commands := [][]any{
 				{"SET", seat, text}, {"SET", seat, text, "EX", 3600}, {"SET", seat, text, "PX", 50}, {"DEL", seat}, {"EXPIRE", seat, 7200},
 				{"HSET", cart, item, text}, {"HDEL", cart, item}, {"EXPIRE", cart, 7200}, {"RPUSH", queue, text, item}, {"LPOP", queue},
+				{"LINSERT", queue, "BEFORE", item, text}, {"LSET", queue, 1, text}, {"LREM", queue, 1, item},
 				{"SADD", tags, item}, {"SREM", tags, item}, {"ZADD", rank, n, item}, {"ZREM", rank, item},
 			}
 			r.client.Do(r.ctx, commands[rand.IntN(len(commands))]...)
@@ -95,7 +96,7 @@ func (r *exampleRun) shop(fault func()) {
 	time.Sleep(time.Second)
 }
 
-// weather takes the example through kills, failovers, a trim of its positions and a restore, and leaves it running.
+// weather takes the example through kills, failovers, a trim of its positions, a restore and a flush, and leaves it running.
 func (r *exampleRun) weather(processes int) {
 	for node := range 2 {
 		r.start(processes)
@@ -118,6 +119,18 @@ func (r *exampleRun) weather(processes int) {
 	r.shop(func() { r.bounce(2) })
 	r.restoreInPlace(backup)
 	r.shop(func() {})
+	// No snapshot follows from here on, so none can mend a change that was skipped or misapplied.
+	node := redis.NewClient(&redis.Options{Addr: r.Addrs()[0], Password: examplePassword})
+	defer node.Close()
+	r.shop(func() {
+		for range 3 {
+			r.kill()
+			r.start(processes)
+			time.Sleep(500 * time.Millisecond)
+		}
+		time.Sleep(time.Second) // until it is following again
+		r.must(node.FlushAll(r.ctx).Err())
+	})
 	time.Sleep(time.Second) // the last short holds expire
 }
 
@@ -158,8 +171,10 @@ func (r *exampleRun) compare(cmd *exec.Cmd, prefix string) {
 	if cmd.Process == nil {
 		r.must(cmd.Start())
 	}
-	if err := cmd.Wait(); err != nil {
-		r.t.Fatalf("%v: %s", err, cmd.Stderr)
+	if cmd.ProcessState == nil {
+		if err := cmd.Wait(); err != nil {
+			r.t.Fatalf("%v: %s", err, cmd.Stderr)
+		}
 	}
 	got, want := map[string]string{}, map[string]string{}
 	for line := range bytes.Lines(cmd.Stdout.(*bytes.Buffer).Bytes()) {

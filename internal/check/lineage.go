@@ -38,6 +38,10 @@ func (k *checker) mergeLineage(p *partition) (l lineage) {
 	views := slices.Clone(p.views)
 	slices.SortStableFunc(views, func(a, b view) int { return cmp.Compare(b.branch(), a.branch()) })
 	for _, v := range views {
+		// A loss excuses a step back between two logs, but never within one.
+		if !slices.IsSortedFunc(v.Log, func(a, b Position) int { return cmp.Compare(a.Seq, b.Seq) }) {
+			k.violate(RuleBranch, "partition %d: a failover log's sequences go back", p.id).by(v.call)
+		}
 		older := len(v.Log)
 		if len(l.branches) > 0 {
 			if older, _ = newLineage(v.Log).find(l.branches[0].Branch); older == len(v.Log) {

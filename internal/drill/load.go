@@ -144,10 +144,20 @@ func (d *Drill) shop(running context.Context, run string) (failures map[string]i
 	return failures, err
 }
 
+// failoverExplains reports whether err is one that a role change may cause.
+func failoverExplains(err error) bool {
+	var reply redis.Error
+	if !errors.As(err, &reply) {
+		return err != nil
+	}
+	code, _, _ := strings.Cut(reply.Error(), " ")
+	return code == "UNKNOWN" || code == "MOVED" || code == "TRYAGAIN" || code == "CLUSTERDOWN"
+}
+
 const ballastBytes = 1024 // of a value
 
 // Ballast writes about so many bytes of changes, spread over at most so many keys. It goes flat
-// out, which on few cores can cause a failover, so it sends a failed batch again.
+// out, which on few cores can cause a failover, so it sends again a batch that one has cut short.
 func (d *Drill) Ballast(ctx context.Context, bytes int64, keys int) error {
 	const batch, writers, attempts = 512, 8, 5
 	stock := d.stockClient()
@@ -162,9 +172,10 @@ func (d *Drill) Ballast(ctx context.Context, bytes int64, keys int) error {
 				for i := first; i < first+batch; i++ {
 					pipe.Set(ctx, "ballast:"+strconv.Itoa(i%keys), value, 0)
 				}
-				if _, err = pipe.Exec(ctx); err == nil {
+				if _, err = pipe.Exec(ctx); !failoverExplains(err) {
 					break
 				}
+				d.Logf("ballast: sending a batch again after: %v", err)
 				sleep(ctx, time.Second)
 			}
 			return err
