@@ -24,16 +24,21 @@ type groupModel struct {
 	slack int64
 	// These excuse one kind of fault each, to tell which of them broke a history.
 	refusalsInDoubt, anyOrder bool
-	// noDoubtInGaps makes a stricter and much smaller search, which is tried first.
-	noDoubtInGaps bool
+	// If rationed, only so many calls in doubt may take effect in gaps, where no stream says which did.
+	// Such a search is stricter and much smaller, so it is tried first.
+	rationed bool
+	ration   int
 	// early holds, for each gap in the guide, each lane's last operation that was answered before it.
 	early map[int][]int
 }
+
+const maxRation = 4
 
 type groupState struct {
 	keys  keyspace
 	next  int // the step of the guide to use next
 	lanes []lane
+	spent int // of the ration
 }
 
 // lane is one connection's state.
@@ -68,9 +73,11 @@ func (k *checker) checkGroup(p *partition, tag string) {
 	}
 	k.report.Groups++
 	model := groupModel{guide: p.guide(tag), slack: int64(k.ExpirySlack)}
-	strict := model
-	if strict.noDoubtInGaps = true; strict.search(calls).run(k.Timeout) == porcupine.Ok {
-		return
+	strict, verdict := model, porcupine.Illegal
+	for strict.rationed = true; verdict == porcupine.Illegal && strict.ration <= maxRation; strict.ration++ {
+		if verdict = strict.search(calls).run(k.Timeout); verdict == porcupine.Ok {
+			return
+		}
 	}
 	switch s := model.search(calls); s.run(k.Timeout) {
 	case porcupine.Ok:
@@ -164,7 +171,7 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 }
 
 func (s groupState) equal(o groupState) bool {
-	return s.next == o.next && s.keys.equal(o.keys) && slices.Equal(s.lanes, o.lanes)
+	return s.next == o.next && s.spent == o.spent && s.keys.equal(o.keys) && slices.Equal(s.lanes, o.lanes)
 }
 
 // changed returns the state with new keys, which ends any watch on those written.
@@ -230,8 +237,11 @@ func (m groupModel) step(s groupState, op *operation) (states []groupState) {
 		switch {
 		case next.first != nil && next.first.got < op.sent:
 			// A consumer had the step before the call was sent, so the call comes after it.
-		case next.gap && m.entered(s) && (!op.inDoubt || !m.noDoubtInGaps):
+		case next.gap && m.entered(s) && (!op.inDoubt || !m.rationed || s.spent < m.ration):
 			for _, expired := range m.expiries(s, op) {
+				if op.inDoubt && m.rationed {
+					expired.spent++
+				}
 				states = m.run(states, expired, op, true)
 			}
 		default:
