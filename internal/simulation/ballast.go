@@ -6,9 +6,14 @@ import (
 	"strings"
 	"time"
 
+	"example.com/baton/internal/history"
 	"example.com/baton/internal/resp"
 	"example.com/baton/internal/sim"
 )
+
+// ballastJournalBytes stands in for node.MinJournalBytes. A checkpoint is due once a third of the ring
+// is used, so the rest must hold any batch: an eighth of the ring and, with ballast, a whole piece.
+const ballastJournalBytes = 2 * history.PieceBytes
 
 // writeBallast writes values and collections that span many blocks, so that crashes tear
 // them and snapshots take many steps. Nobody reads them back, but all copies must agree on them.

@@ -39,7 +39,7 @@ func newShape(r *run) shape {
 	const ms = time.Millisecond
 	nodes := pick(r, 1, 2, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6, 7)
 	copies := min(nodes, pick(r, 1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 4, 5))
-	return shape{
+	s := shape{
 		Init: admin.Init{Nodes: nodes, Partitions: pick(r, 2, 2, 4, 8), Copies: copies, MinCopies: min(copies, pick(r, 2, 2, 2, 3))},
 		node: node.Config{
 			Version: "sim", Workers: pick(r, 1, 2), MaxConnections: 1000, MemoryLimit: 1 << 30,
@@ -51,6 +51,10 @@ func newShape(r *run) shape {
 		ambushOdds: pick(r, 0, 4, 16, 64), drifts: r.oneIn(3), faultsWhileFresh: r.oneIn(10),
 		ballast: r.oneIn(4), siege: r.oneIn(4), disaster: r.oneIn(16),
 	}
+	if s.ballast {
+		s.node.JournalBytes = max(s.node.JournalBytes, ballastJournalBytes)
+	}
+	return s
 }
 
 // cluster is one run of the family Cluster.
@@ -211,7 +215,7 @@ func (c *cluster) settle() error {
 	return err
 }
 
-// whole reports whether every server runs and has the latest map, in which every set is complete.
+// whole reports whether every server runs and has the latest map, in which it votes and every set is complete.
 func (c *cluster) whole() bool {
 	m := c.latest
 	for _, s := range c.inService() {
@@ -219,7 +223,7 @@ func (c *cluster) whole() bool {
 			return false
 		}
 	}
-	return m.Formed && !slices.ContainsFunc(m.Entries, func(e *partmap.Entry) bool {
+	return m.Formed && len(m.Voters()) == len(m.Nodes) && !slices.ContainsFunc(m.Entries, func(e *partmap.Entry) bool {
 		return len(e.Set) < m.Copies || slices.ContainsFunc(e.Set, func(member partmap.Member) bool { return !m.Live(member) })
 	})
 }

@@ -42,7 +42,7 @@ func (c *cluster) heard(s *server, l logLine) {
 	}
 	switch l.message {
 	case "won an election", "this node is the controller":
-		c.elected(l, partmap.Member{Node: c.latest.NodeNamed(s.Name()).ID, Boot: partmap.BootID(s.starts)})
+		c.elected(l, partmap.Member{Node: s.id, Boot: partmap.BootID(s.starts)})
 	case "serving":
 		id := epochID{l.number("partition"), l.number("epoch")}
 		if active := c.maps[l.number("map")].Entries[id.partition].Active; c.epochs[id].opened || c.maps[l.number("map")].Name(active.Node) != s.Name() {
@@ -69,6 +69,9 @@ func (c *cluster) heard(s *server, l logLine) {
 // observe checks a node's map.
 func (c *cluster) observe(s *server, m *partmap.Map, d *consensus.Delta) {
 	before := c.saw(s.Name(), m, d)
+	for _, n := range c.latest.Nodes {
+		c.serverOf(n.ID).id = n.ID
+	}
 	if before == nil {
 		return
 	}

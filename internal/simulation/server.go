@@ -23,7 +23,8 @@ type server struct {
 	profile partmap.Profile
 	images  []sim.Image // of its disk in the past
 
-	inService bool // it has been started, and not removed
+	id        partmap.NodeID // kept after its removal, for it may win an election before it finds out
+	inService bool           // it has been started, and not removed
 	starts    int
 	// These are of the running process. The node is nil until it has loaded.
 	node     *node.Node
