@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -31,8 +32,9 @@ func (d *depot) awaitLag(name string, changes uint64) {
 // A followProcess is `baton follow`, and how often it has printed each key.
 type followProcess struct {
 	*exec.Cmd
-	read sync.WaitGroup
-	keys map[string]int // complete after stop
+	read  sync.WaitGroup
+	keys  map[string]int // complete after stop
+	began atomic.Bool    // it has printed a change
 }
 
 func (d *depot) startFollow(args ...string) *followProcess {
@@ -45,6 +47,7 @@ func (d *depot) startFollow(args ...string) *followProcess {
 			var line struct{ Type, Key string }
 			if json.Unmarshal(lines.Bytes(), &line) == nil && line.Type == "change" { // a kill may cut the last line
 				f.keys[line.Key]++
+				f.began.Store(true)
 			}
 		}
 	})
@@ -122,7 +125,10 @@ func TestProcessesOfOneNameShareAndTakeOver(t *testing.T) {
 	const keys = 2000
 	d := newDepot(t, testcluster.Options{Nodes: 3, Partitions: 64})
 	a, b := d.startFollow("--name", "n"), d.startFollow("--name", "n")
-	d.awaitLag("n", 0)
+	for !a.began.Load() || !b.began.Load() { // until then, one may have every partition
+		d.set("early", 200, 200, 16)
+		d.awaitLag("n", 0)
+	}
 	d.set("first", keys, keys, 16)
 	d.awaitLag("n", 0)
 	_ = a.stop(syscall.SIGKILL)
@@ -130,8 +136,14 @@ func TestProcessesOfOneNameShareAndTakeOver(t *testing.T) {
 	d.set("second", keys, keys, 16)
 	d.awaitLag("n", 0)
 	d.must(b.stop(syscall.SIGTERM))
-	if len(a.keys) == 0 || len(a.keys) == keys {
-		t.Errorf("the first process printed %d of %d keys", len(a.keys), keys)
+	share := 0
+	for key := range a.keys {
+		if strings.HasPrefix(key, "first") {
+			share++
+		}
+	}
+	if share == 0 || share == keys {
+		t.Errorf("the first process printed %d of %d keys", share, keys)
 	}
 	for key := range d.saved {
 		if a.keys[key]+b.keys[key] == 0 {
