@@ -305,6 +305,21 @@ func TestUnsafeOperationsAreRefused(t *testing.T) {
 	}
 }
 
+// Without b's disk, one crash of a would leave a single answer, and the partition would wait for an operator.
+func TestDownNodeIsNotRemovedUntilItsCopyIsReplaced(t *testing.T) {
+	o, remove := newBoard(a, b), admin.Request{Op: admin.OpRemove, Node: "b"}
+	o.kill(b)
+	o.run(time.Second)
+	if err := o.operate(remove); err == nil || !strings.Contains(err.Error(), "still counts on") {
+		t.Fatalf("with %s, got %v", o, err)
+	}
+	o.propose(a, partition.Proposal{Admit: []partmap.Member{o.member(o.m.Entries[0].Pending[0])}})
+	o.run(time.Second)
+	if err := o.operate(remove); err != nil || o.m.Node(b) != nil {
+		t.Errorf("with %s, got %v", o, err)
+	}
+}
+
 // Whatever nodes report, and whomever the controller suspects, each epoch keeps the rules.
 func TestEveryEpochKeepsTheRulesWhateverIsReported(t *testing.T) {
 	causes := map[partmap.Cause]bool{}

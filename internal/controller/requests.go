@@ -195,6 +195,8 @@ func (d *draft) remove(q *admin.Request, n *partmap.Node) error {
 			return fmt.Errorf("%s still holds a copy of partition %d: drain it first", n.Name, p)
 		case !slices.ContainsFunc(e.Set, d.m.Live):
 			return fmt.Errorf("partition %d is waiting for %s: bring it back, or run baton recover", p, n.Name)
+		default: // the set has too few others, and one more crash would need this node's answer
+			return fmt.Errorf("partition %d still counts on the copy on %s: try again once it has been rebuilt elsewhere", p, n.Name)
 		}
 	}
 	voters := slices.DeleteFunc(d.m.Voters(), func(id partmap.NodeID) bool { return id == n.ID })
