@@ -8,12 +8,30 @@ package simulation
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// TestSample runs a fixed sample, and requires it to have reached each mechanism.
+func runSeeds(t *testing.T, family Family, first, count uint64) []Result {
+	results := make([]Result, count)
+	t.Run("seed", func(t *testing.T) {
+		for i := range count {
+			t.Run(fmt.Sprint(first+i), func(t *testing.T) {
+				t.Parallel()
+				if results[i] = Run(family, first+i, nil); results[i].Err != nil {
+					t.Error(results[i].Err)
+				}
+			})
+		}
+	})
+	return results
+}
+
+// TestSample runs a fixed sample, and goes on to later seeds until it has reached each mechanism.
+// Any change to the order of events moves the rare ones to other seeds. Every seed must pass.
 func TestSample(t *testing.T) {
+	const rounds = 6
 	for _, sample := range []struct {
 		family Family
 		seeds  uint64
@@ -26,25 +44,14 @@ func TestSample(t *testing.T) {
 		{Votes, 100, []string{"elections", "votes regained", "changes of voters", "bad disks made good"}},
 	} {
 		t.Run(string(sample.family), func(t *testing.T) {
-			results := make([]Result, sample.seeds)
-			t.Run("seed", func(t *testing.T) {
-				for seed := range sample.seeds {
-					t.Run(fmt.Sprint(seed), func(t *testing.T) {
-						t.Parallel()
-						if results[seed] = Run(sample.family, seed, nil); results[seed].Err != nil {
-							t.Error(results[seed].Err)
-						}
-					})
+			missing := sample.wanted
+			for round := uint64(0); round < rounds && len(missing) > 0; round++ {
+				for _, result := range runSeeds(t, sample.family, round*sample.seeds, sample.seeds) {
+					missing = slices.DeleteFunc(missing, func(what string) bool { return result.Counts[what] > 0 })
 				}
-			})
-			for _, what := range sample.wanted {
-				total := 0
-				for _, result := range results {
-					total += result.Counts[what]
-				}
-				if total == 0 {
-					t.Errorf("the sample had no %s", what)
-				}
+			}
+			if len(missing) > 0 {
+				t.Errorf("the sample had none of %q", missing)
 			}
 		})
 	}
