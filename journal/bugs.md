@@ -62,3 +62,5 @@
 | A control message that could not be decoded closed its connection with no log line | Review | `TestAControlMessageThatCannotBeDecodedIsLoggedOnce` |
 | `SCRIPT LOAD` compiled on the event loop: 56 ms for 256 KiB | Review | `TestCompilingALargeScriptDoesNotStallTheWorker` |
 | A corrupt `identity` file stopped the node, though every other file is refilled | Review | `TestADamagedIdentityIsRestoredFromItsTwin` |
+| A node that restarted with a lower `failure-timeout` outwaited only its new, shorter lease, so a cut-off active could answer stale reads | reviewing the fix for leases of different lengths | the scenario "the failure timeout is lowered on all but a cut-off active" |
+| A down node could be removed while a set still needed it, so one more crash left the partition waiting for `baton recover` | the simulator, about one seed in 15,000 | `TestDownNodeIsNotRemovedUntilItsCopyIsReplaced` |

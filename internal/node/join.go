@@ -17,6 +17,7 @@ import (
 	"example.com/baton/internal/consensus"
 	"example.com/baton/internal/controller"
 	"example.com/baton/internal/host"
+	"example.com/baton/internal/partition"
 	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/peer"
 	"example.com/baton/internal/record"
@@ -35,6 +36,21 @@ const (
 type identity struct {
 	Node      partmap.NodeID
 	Directory *partmap.Map
+	Lease     time.Duration // the longest that the node may have granted
+}
+
+// changeLease records a new length of lease before the node grants any. A restarted copy outwaits
+// only a lease of today's length, so the node first outwaits any longer one.
+func (n *Node) changeLease(id *identity) error {
+	if id.Lease == n.cfg.lease() {
+		return nil
+	}
+	if id.Lease > n.cfg.lease() {
+		n.cfg.Log.Info("the failure timeout is lower, so waiting for earlier leases to end", "lease", id.Lease)
+		n.host.Sleep(partition.Outwait(id.Lease))
+	}
+	id.Lease = n.cfg.lease()
+	return writeIdentity(n.host.Disk(), id)
 }
 
 // readIdentity returns nil for a new folder. It mends a file that is damaged or missing from the other.
@@ -134,7 +150,7 @@ func (n *Node) settle(id *identity, first *partmap.Map) (err error) {
 	} else {
 		err = consensus.Forget(n.host.Disk()) // a crash may have interrupted the creation of another cluster
 	}
-	if err == nil {
+	if id.Lease = n.cfg.lease(); err == nil {
 		err = writeIdentity(n.host.Disk(), id)
 	}
 	if err == nil {

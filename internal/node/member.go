@@ -41,6 +41,8 @@ type member struct {
 	latency     latencyWindow
 }
 
+func (c *Config) lease() time.Duration { return c.FailureTimeout / 2 }
+
 // enter loads the folder and starts to take part in the cluster.
 func (n *Node) enter(id *identity) error {
 	cfg, began := &n.cfg, n.host.Now()
@@ -49,7 +51,7 @@ func (n *Node) enter(id *identity) error {
 	m.view.Store(id.Directory.Blank())
 	m.env = &partition.Env{
 		Self: m.endpoint.Member, Settings: id.Directory.Settings, Arena: cfg.Arena, Log: cfg.Log,
-		Lease: cfg.FailureTimeout / 2, FailureTimeout: cfg.FailureTimeout, HoldHistory: cfg.HoldHistory, Go: n.host.Go,
+		Lease: cfg.lease(), FailureTimeout: cfg.FailureTimeout, HoldHistory: cfg.HoldHistory, Go: n.host.Go,
 	}
 	if cfg.Arena == nil {
 		m.env.Arena = store.NewArena()
@@ -112,7 +114,7 @@ func (m *member) MapChanged(view *partmap.Map) {
 	if !same && !m.saving.Swap(true) {
 		m.directory = directory
 		m.host.Go(func() {
-			if err := writeIdentity(m.host.Disk(), &identity{self.ID, directory}); err != nil {
+			if err := writeIdentity(m.host.Disk(), &identity{self.ID, directory, m.env.Lease}); err != nil {
 				m.cfg.Log.Warn("cannot save the list of voters", "error", err)
 			}
 			m.saving.Store(false)

@@ -53,6 +53,9 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 		return nil, err
 	}
 	id, err := readIdentity(h.Disk(), cfg.Log)
+	if id != nil {
+		err = n.changeLease(id)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -51,8 +51,10 @@ type Env struct {
 // TailBytes is the memory that all copies' logs hold.
 func (e *Env) TailBytes() int64 { return e.tailBytes.Load() }
 
-// grantEnd is when a lease granted at t has surely run out, if clock rates differ by at most 5%.
-func (e *Env) grantEnd(t host.Instant) host.Instant { return t.Add(e.Lease + e.Lease/16) }
+// Outwait is how long after its grant a lease has surely run out, if clock rates differ by at most 5%.
+func Outwait(lease time.Duration) time.Duration { return lease + lease/16 }
+
+func (e *Env) grantEnd(t host.Instant) host.Instant { return t.Add(Outwait(e.Lease)) }
 
 // Copy is safe for concurrent use.
 type Copy struct {

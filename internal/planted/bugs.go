@@ -74,7 +74,7 @@ var bugs = []bug{
 	{
 		name: "no-drift-margin", test: "partition.TestLeaseOfASlowClockIsOutwaited",
 		symptom: "P6", odds: rare,
-		edits: []edit{{"partition/copy.go", " + e.Lease/16", ""}},
+		edits: []edit{{"partition/copy.go", " + lease/16", ""}},
 	},
 	{
 		name: "holder-sets-the-lease", test: "partition.TestLeaseIsNoLongerThanItsGranterWaits",

@@ -108,6 +108,27 @@ var scenarios = []scenario{
 		wait(time.Second)
 		slow(-80 * ms)
 	}},
+	{"the failure timeout is lowered on all but a cut-off active", admin.Init{Nodes: 5, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		usual := c.shape.node.FailureTimeout
+		c.shape.node.FailureTimeout = 30 * time.Second
+		defer c.servers[0].ail("leases outlast a role change's deadline")()
+		cutAllPower(c, nil)
+		c.heal()
+		c.expect(c.settle())
+		c.held, c.shape.node.FailureTimeout = true, usual
+		active := c.serverOf(c.latest.Entries[0].Active.Node)
+		isolate(c, active)
+		for _, s := range c.others(active) {
+			s.end(false)
+			s.start()
+		}
+		wait(15 * time.Second)
+		if slices.ContainsFunc(c.others(active), func(s *server) bool { return s.node != nil }) {
+			c.violate("a node runs while the leases of its earlier boot may last")
+		}
+		wait(10 * time.Second)
+		active.end(false)
+	}},
 }
 
 // replicas returns those of partition 0. The second is never the founder, which is the controller.
