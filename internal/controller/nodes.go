@@ -162,7 +162,7 @@ func (d *draft) shun(id partmap.NodeID) {
 // controller is not: only its links are cut.
 func (d *draft) failed(n *partmap.Node, s *nodeState) string {
 	switch heard := max(s.heardAt, d.since); {
-	case d.now.Sub(heard) > silenceTime:
+	case d.now.Sub(heard) > max(silenceTime, d.FailureTimeout):
 		return "it has stopped reporting"
 	case s.accused == 0:
 		s.probedAt, s.accusers = 0, 0

@@ -320,6 +320,19 @@ func TestDownNodeIsNotRemovedUntilItsCopyIsReplaced(t *testing.T) {
 	}
 }
 
+// Reports go with heartbeats, which are an eighth of the failure timeout apart.
+func TestSilenceIsBorneForALongFailureTimeout(t *testing.T) {
+	o := newBoard(a, b, c)
+	o.FailureTimeout = 30 * time.Second
+	delete(o.reports, b)
+	if o.run(29 * time.Second); o.m.Node(b).Down {
+		t.Error("b is down too soon")
+	}
+	if o.run(2 * time.Second); !o.m.Node(b).Down {
+		t.Error("b is not down")
+	}
+}
+
 // Whatever nodes report, and whomever the controller suspects, each epoch keeps the rules.
 func TestEveryEpochKeepsTheRulesWhateverIsReported(t *testing.T) {
 	causes := map[partmap.Cause]bool{}
