@@ -89,7 +89,9 @@ func TestRunawayScriptsCannotHoldUpARoleChange(t *testing.T) {
 
 func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 	const members, batch = 1_000_000, 10_000
-	c := wire.New(t, "--workers", "1")
+	// Four nodes that copy 16 MB values on a few shared cores can pause, collector and all, for the
+	// default failure timeout. A worker that a command holds up is found by the watchdog instead.
+	c := wire.New(t, "--workers", "1", "--failure-timeout", "2s")
 	conn := c.Dial("{big}")
 	for from := 0; from < members; from += batch {
 		set, ranks := []string{"SADD", "{big}set"}, []string{"ZADD", "{big}ranks"}
@@ -126,6 +128,11 @@ func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 	})
 	if now := c.Partition("{big}").Epoch; now != epoch {
 		t.Errorf("the heavy commands cost the partition %d role changes", now-epoch)
+	}
+	for _, n := range c.Nodes() {
+		if strings.Contains(succeeds(n.Log())(t), "a worker is stuck") {
+			t.Errorf("the heavy commands held up the worker of %s", n.Name)
+		}
 	}
 	// The replica that takes over may still be applying them.
 	c.Active("{big}").Kill()
