@@ -1,0 +1,124 @@
+//go:build !race
+
+package node_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/admin"
+	"example.com/baton/internal/auth"
+	"example.com/baton/internal/controller"
+	"example.com/baton/internal/node"
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/sim"
+	"example.com/baton/internal/store"
+)
+
+var (
+	fleetNodes      = flag.Int("nodes", 144, "nodes in the simulated fleet, eight to a machine")
+	fleetPartitions = flag.Int("partitions", 256, "partitions in the simulated fleet")
+)
+
+type fleetNode struct {
+	*node.Node
+	process *sim.Process
+	partmap.Profile
+}
+
+type fleet struct {
+	*testing.T
+	world *sim.World
+	nodes []*fleetNode
+}
+
+func (f *fleet) add(i int) {
+	name, machine := fmt.Sprint("n", i), i/8
+	n := &fleetNode{process: f.world.NewMachine(name).Boot(), Profile: partmap.Profile{
+		Name: name, Addr: name + ":7000", PeerAddr: name + ":8000", Machine: fmt.Sprint("m", machine), Zone: fmt.Sprint("z", machine%3),
+	}}
+	cfg := node.Config{
+		Profile: n.Profile, Join: []string{"n0:8000"}, Log: slog.New(slog.DiscardHandler), Arena: store.NewArena(),
+		Authenticate: func(string, string) auth.Rights { return auth.All }, Workers: 1, MaxConnections: 1,
+		MemoryLimit: 1 << 30, JournalBytes: 1 << 20, HistoryBudget: 1 << 30, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: 10 * time.Second,
+	}
+	f.Cleanup(cfg.Arena.Close)
+	f.nodes = append(f.nodes, n)
+	n.process.Go(func() {
+		clients, clientsErr := n.process.Listen(n.Addr)
+		peers, peersErr := n.process.Listen(n.PeerAddr)
+		var err error
+		if n.Node, err = node.Start(n.process, cfg, clients, peers); err == nil && i == 0 {
+			_, err = n.Admin(admin.Request{Op: admin.OpInit, Init: &admin.Init{Nodes: *fleetNodes, Partitions: *fleetPartitions, Copies: 3, MinCopies: 2}})
+		}
+		if err = errors.Join(clientsErr, peersErr, err); err != nil {
+			panic(err)
+		}
+	})
+}
+
+// await runs the world until the last node's status is accepted, and logs how long that took in simulated time.
+func (f *fleet) await(what string, limit, interval time.Duration, accept func(*admin.Status) bool) (status *admin.Status) {
+	began, done := f.world.Now(), false
+	observer := f.nodes[len(f.nodes)-1]
+	observer.process.Go(func() {
+		for !done {
+			observer.process.Sleep(interval)
+			if s, err := observer.Admin(admin.Request{Op: admin.OpStatus}); err == nil {
+				status = s.(*admin.Status)
+				done = accept(status)
+			}
+		}
+	})
+	if err := f.world.RunUntil(func() bool { return done }, limit); err != nil || !done {
+		f.Fatalf("not %s within %v: %v", what, limit, err)
+	}
+	f.Logf("%s after %v", what, (f.world.Now() - began).Round(time.Millisecond))
+	return status
+}
+
+// lose silences some nodes for good, and waits until no partition is served by them or waits for them.
+func (f *fleet) lose(what string, victim func(*fleetNode) bool) {
+	lost := map[string]bool{}
+	f.nodes = slices.DeleteFunc(f.nodes, func(n *fleetNode) bool {
+		if lost[n.Name] = victim(n); lost[n.Name] {
+			n.process.Pause()
+		}
+		return lost[n.Name]
+	})
+	f.await("failed over from "+what, 5*time.Second, 100*time.Millisecond, func(s *admin.Status) bool {
+		return s.Controller != "" && !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.Up && lost[n.Name] }) &&
+			!slices.ContainsFunc(s.Partitions, func(p admin.Partition) bool { return !p.Serving || len(p.Replicas) == 0 })
+	})
+}
+
+// A fleet has more nodes than votes, so some get the map through voters, and lost voters are replaced.
+func TestAFleetWithMoreNodesThanVotesFormsAndHeals(t *testing.T) {
+	f := &fleet{T: t, world: sim.NewWorld(1)}
+	defer f.world.Close()
+	for i := range *fleetNodes {
+		f.add(i)
+	}
+	s := f.await("formed", 2*time.Minute, 500*time.Millisecond, func(s *admin.Status) bool { return s.Settled })
+
+	leading := f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n.Name == s.Controller })]
+	f.lose("the controller's machine", func(n *fleetNode) bool { return n.Machine == leading.Machine })
+	left := max(1, *fleetNodes/80) * 8
+	f.lose("a tenth of the machines, in one zone", func(n *fleetNode) bool {
+		if n.Zone != leading.Zone || left == 0 {
+			return false
+		}
+		left--
+		return true
+	})
+
+	f.await("rebuilt, with every vote in use", time.Minute, time.Second, func(s *admin.Status) bool {
+		voters := slices.DeleteFunc(slices.Clone(s.Nodes), func(n admin.Node) bool { return !n.Voter || !n.Up })
+		return s.Settled && len(voters) == min(controller.MaxVoters, len(f.nodes))
+	})
+}
