@@ -65,3 +65,4 @@
 | A node that restarted with a lower `failure-timeout` outwaited only its new, shorter lease, so a cut-off active could answer stale reads | reviewing the fix for leases of different lengths | the scenario "the failure timeout is lowered on all but a cut-off active" |
 | A down node could be removed while a set still needed it, so one more crash left the partition waiting for `baton recover` | the simulator, about one seed in 15,000 | `TestDownNodeIsNotRemovedUntilItsCopyIsReplaced` |
 | With a `failure-timeout` over 3 s a silent node was still failed after 3 s, and over 24 s so were healthy ones | the trace of a scenario with a long timeout | `TestSilenceIsBorneForALongFailureTimeout` |
+| The checker gave no verdict on a history with many doubtful writes in a trimmed gap | a simulator seed | `TestOneOfManyDoubtfulWritesIsFound` |

@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -94,6 +95,19 @@ func TestWrittenCases(t *testing.T) {
 		if got := slices.Collect(maps.Keys(report.Counts)); c.want == "" && !report.OK() || c.want != "" && !slices.Equal(got, []check.Rule{c.want}) {
 			t.Errorf("%s: want %q, got:\n%v", name, c.want, report)
 		}
+	}
+}
+
+// With no stream to say which of them took effect, trying every order of every subset would never end.
+func TestOneOfManyDoubtfulWritesIsFound(t *testing.T) {
+	var events []check.Event
+	for i := range int64(20) {
+		e := callAt("x", 100+i, fmt.Sprint("APPEND k ", i), check.Error{Text: "UNKNOWN outcome"})
+		e.Conn = int(i) + 1
+		events = append(events, e)
+	}
+	if report := check.Check(written(0, append(events, callAt("y", 900, "GET k", "19"))...), check.Options{}); !report.OK() {
+		t.Error(report)
 	}
 }
 
