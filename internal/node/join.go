@@ -29,7 +29,7 @@ var identityFiles = [...]string{"identity", "identity-twin"}
 
 const (
 	identityFormat blockfile.Format = "batonnod"
-	maxCopies                       = 5
+	maxCopies      int              = 5
 )
 
 // identity is a node's place in its cluster, and enough of the map to find the others.
