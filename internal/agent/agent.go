@@ -85,6 +85,7 @@ type Agent struct {
 	tickAt    host.Instant
 	duties    partition.Duties
 	stopping  bool
+	round     handOverRound
 	reporting
 	calls
 	leader  atomic.Uint32 // the controller, as far as this node knows

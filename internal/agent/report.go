@@ -9,10 +9,6 @@ import (
 	"example.com/baton/internal/partmap"
 )
 
-// handOversPerTick spreads a node's handovers out, and keeps them out of bursts of other role
-// changes, so that each is a short pause.
-const handOversPerTick = 8
-
 type reporting struct {
 	reported   *controller.Report // nil if the controller is owed one
 	reportedAt host.Instant
@@ -37,7 +33,7 @@ func (a *Agent) tick(now host.Instant) {
 	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view, Random: a.host.Random(), Full: a.full}
 	// Without a controller a handover could not end.
 	if a.Controller() != 0 && a.view.Formed {
-		t.HandOvers = max(0, max(handOversPerTick, len(a.held)/128)-len(a.duties.Proposals)-a.duties.Changing)
+		t.HandOvers = a.handOversAllowed(now)
 	}
 	a.duties, a.tickAt = partition.Duties{Again: host.Never}, host.Never
 	if !a.view.LaidOut() {
@@ -47,7 +43,7 @@ func (a *Agent) tick(now host.Instant) {
 		a.isHeld[c.ID()] = c.Tick(&t, &a.duties)
 		return !a.isHeld[c.ID()]
 	})
-	a.tickAt = a.duties.Again
+	a.tickAt = min(a.duties.Again, a.paceHandOvers(now))
 	a.Node.Do(&a.duties)
 }
 
@@ -66,7 +62,8 @@ func (a *Agent) report(now host.Instant) (next host.Instant) {
 	d := &a.duties
 	r := &controller.Report{
 		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.stopping,
-		Opening: min(d.Opening, 1), Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking,
+		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
+		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking,
 	}
 	r.Unreachable, r.Slow, next = a.suspects(now)
 	interval := controller.ReportInterval

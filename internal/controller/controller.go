@@ -26,6 +26,7 @@ type Report struct {
 	Unreachable []partmap.Member     `cbor:",omitempty"`
 	Slow        []partmap.Member     `cbor:",omitempty"` // much slower to sync than the reporter
 	Opening     int                  `cbor:",omitempty"`
+	Changing    bool                 `cbor:",omitempty"` // an epoch that it has only just learned of is not open yet
 	Proposals   []partition.Proposal `cbor:",omitempty"`
 	Answers     []partition.Answer   `cbor:",omitempty"`
 	Stalls      []partition.Stall    `cbor:",omitempty"`

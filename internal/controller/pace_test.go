@@ -104,6 +104,10 @@ func TestAStoppingActiveStaysAMemberUntilItsSuccessorKnows(t *testing.T) {
 			t.Fatalf("before the successor has reported: %+v", b.m.Entries[0])
 		}
 	}
+	b.Report(successor, &Report{Profile: b.m.Node(successor.Node).Profile, MapIndex: b.m.Index, Changing: true}, b.now)
+	if b.step(0, 0); !b.m.Entries[0].Names(old.Node) {
+		t.Fatalf("while the successor is opening its epoch: %+v", b.m.Entries[0])
+	}
 	b.Report(successor, &Report{Profile: b.m.Node(successor.Node).Profile, MapIndex: b.m.Index}, b.now)
 	if b.step(0, 0); b.m.Entries[0].Names(old.Node) {
 		t.Fatalf("after it has: %+v", b.m.Entries[0])

@@ -167,18 +167,19 @@ func (d *draft) best(p record.PartitionID, members []partmap.Member, n *news) pa
 // withoutSpares drops the replicas that are stopping, and those that the plan has replaced.
 func (d *draft) withoutSpares(p record.PartitionID, e, next *partmap.Entry, fit []partmap.Member, n *news) []partmap.Member {
 	plan := d.m.Plan[p]
+	// A former active parks commands only while it is a member. Dropped before its successor has the
+	// map, it would send clients to a node that sends them back. And a new epoch before the successor
+	// serves would make it start opening again, in the middle of the pause.
+	r := d.reportOf(next.Active.Node)
+	handedOver := next.Cause != partmap.HandOver && (e.Cause != partmap.HandOver || r != nil && r.MapIndex >= e.Index && !r.Changing)
 	// A move ends only once every planned copy is a member, and has said since that it has the history.
 	moved := next.Cause == partmap.Settle && slices.Contains(plan, next.Active.Node) && !slices.ContainsFunc(plan, func(id partmap.NodeID) bool {
 		r := d.reportOf(id)
 		return r == nil || r.MapIndex < e.Index || slices.Contains(n.lacking, id) ||
 			!slices.ContainsFunc(fit, func(m partmap.Member) bool { return m.Node == id })
 	})
-	// A former active parks commands only while it is a member. Dropped before its successor has the
-	// map, it would send clients to a node that sends them back.
-	r := d.reportOf(next.Active.Node)
-	handedOver := next.Cause != partmap.HandOver && (e.Cause != partmap.HandOver || r != nil && r.MapIndex >= e.Index)
 	keep := slices.DeleteFunc(slices.Clone(fit), func(m partmap.Member) bool {
-		return m != next.Active && (d.m.Node(m.Node).Stopping && handedOver || moved && !slices.Contains(plan, m.Node))
+		return m != next.Active && handedOver && (d.m.Node(m.Node).Stopping || moved && !slices.Contains(plan, m.Node))
 	})
 	if len(keep) < d.m.MinCopies {
 		return fit

@@ -35,6 +35,7 @@ type Duties struct {
 	FetchOld  []*Following
 	Openings  []Opening
 	HandOvers []Proposal // those that have just begun
+	Parked    int        // handovers that have begun and not ended
 	Proposals []Proposal
 	Answers   []Answer
 	Stalls    []Stall
@@ -134,6 +135,9 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 	}
 	if l.proposal == nil {
 		c.handOver(t, d)
+	}
+	if l.successor != (partmap.Member{}) {
+		d.Parked++
 	}
 	if l.proposal == nil && l.branch.Index != 0 && l.successor == (partmap.Member{}) {
 		c.admit(t)
