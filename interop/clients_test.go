@@ -113,8 +113,10 @@ func TestCommandLineTools(t *testing.T) {
 			t.Errorf("valkey-cli -c, started at node %d, printed %q", i, got)
 		}
 	}
-	out := run(c.Node(0).Addr, "redis-benchmark", "--cluster", "-n", "2000", "-r", "1000", "--csv")
-	for _, test := range strings.Fields("PING_INLINE PING_MBULK SET GET INCR LPUSH RPUSH LPOP RPOP SADD HSET SPOP ZADD ZPOPMIN LRANGE_600 MSET") {
+	// Valkey's default list goes on to XADD and functions, which Baton lacks.
+	const tests = "PING_INLINE,PING_MBULK,SET,GET,INCR,LPUSH,RPUSH,LPOP,RPOP,SADD,HSET,SPOP,ZADD,ZPOPMIN,LRANGE_600,MSET,MGET"
+	out := run(c.Node(0).Addr, "redis-benchmark", "--cluster", "-n", "2000", "-r", "1000", "--csv", "-t", tests)
+	for test := range strings.SplitSeq(tests, ",") {
 		if !strings.Contains(out, "\n\""+test) {
 			t.Fatalf("redis-benchmark did not finish %s:\n%s", test, out)
 		}
