@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-var readCommand = []string{"CHANGES.READ", "BLOCK", strconv.FormatInt(readBlock.Milliseconds(), 10)}
+// readBytes is twice the default. Only a consumer that is behind gets full batches, and on a busy
+// machine it spends less time on their bytes than on the wake-ups between them.
+const readBytes = 2 << 20
+
+var readCommand = []string{"CHANGES.READ", "BLOCK", strconv.FormatInt(readBlock.Milliseconds(), 10), "BYTES", strconv.Itoa(readBytes)}
 
 // A link is the one pipelined connection that carries a node's requests and streams. One goroutine
 // writes and another reads, so nobody else ever waits for the node. It is not redialled: the router
