@@ -66,3 +66,6 @@
 | A down node could be removed while a set still needed it, so one more crash left the partition waiting for `baton recover` | the simulator, about one seed in 15,000 | `TestDownNodeIsNotRemovedUntilItsCopyIsReplaced` |
 | With a `failure-timeout` over 3 s a silent node was still failed after 3 s, and over 24 s so were healthy ones | the trace of a scenario with a long timeout | `TestSilenceIsBorneForALongFailureTimeout` |
 | The checker gave no verdict on a history with many doubtful writes in a trimmed gap | a simulator seed | `TestOneOfManyDoubtfulWritesIsFound` |
+| The bench's fake cluster opened a stream at `START` from the present, so a consumer that reopened an empty partition saw a gap | CI on a busy machine | `bench.TestDoubtAndRefusalsAreNoViolation` |
+| Test processes shared one built binary, so a restarted node could be another build | Reading `testcluster.Build` | None: builds are named after their contents |
+| Valkey's `redis-benchmark` ends its default list with functions, which Baton lacks; the test had been finding Debian's | CI with its own tools first on `PATH` | `interop.TestCommandLineTools` |
