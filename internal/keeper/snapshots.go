@@ -52,7 +52,10 @@ func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
 		return err
 	}
 	k.Log.Debug("took a snapshot", "partition", c.ID(), "seq", s.Base().Seq)
-	return w.Install()
+	if err := w.Install(); err != nil || s.Base().Damaged || !c.Distrusted() {
+		return err
+	}
+	return k.disk.Sync() // the copy is about to count as mended
 }
 
 func (k *Keeper) trySnapshot(c *partition.Copy) bool {

@@ -101,6 +101,11 @@ func (m *member) Census(q agent.Question) *agent.Census {
 		c.Log = m.keeper.Copies[q.Partition].FailoverLog()
 		return c
 	}
+	for p, e := range m.view.Load().Entries {
+		if c.Problem == "" && e.Holds(c.Node) && m.keeper.Copies[p].Distrusted() {
+			c.Problem = "it is mending damaged copies"
+		}
+	}
 	s, w := m.server.Stats(), &m.latency
 	c.Actives, c.RoleChanges, c.NowMs, c.Full = m.actives(), slices.Clone(m.roleChanges), m.ClockMs(now), m.Full()
 	c.Usage = admin.Usage{

@@ -49,11 +49,11 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 		node.Cluster, node.Voter, node.Drained = s.Cluster, n.Voter, n.Drained
 	}
 	infos, consumers := make([]*partition.Info, m.Partitions), map[string]admin.Consumer{}
-	abstaining := false
+	recovering := false
 	for _, c := range censuses {
 		if node := nodes[c.Node]; node != nil {
 			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblems[c.Full])
-			if abstaining = abstaining || c.Problem != ""; node.Problem == "" && m.Node(c.Node).Shunned {
+			if recovering = recovering || c.Problem != ""; node.Problem == "" && m.Node(c.Node).Shunned {
 				node.Problem = "it has failed or been slow of late, and gets no new roles for now"
 			}
 		}
@@ -71,7 +71,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 			}
 		}
 	}
-	s.Healthy = len(s.Problems) == 0 && !abstaining
+	s.Healthy = len(s.Problems) == 0 && !recovering
 	s.Settled = s.Healthy
 	for p, e := range m.Entries {
 		if e.Epoch != 0 {

@@ -32,6 +32,13 @@ func (c *Copy) SnapshotNeed() Need {
 	return Need{ReplayBytes: c.files.replayBytes, DataBytes: c.data.Bytes(), SnapshotBytes: c.files.snapshotBytes, Urgent: c.files.rewrite}
 }
 
+// Distrusted reports whether the copy's files say that it is damaged, so that a recovery would not trust it.
+func (c *Copy) Distrusted() bool {
+	c.lock()
+	defer c.unlock()
+	return c.files.base.Damaged
+}
+
 // Snapshotting is a snapshot being taken, a little at a time, while the copy works.
 type Snapshotting struct {
 	copy        *Copy

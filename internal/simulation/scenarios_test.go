@@ -108,6 +108,23 @@ var scenarios = []scenario{
 		wait(time.Second)
 		slow(-80 * ms)
 	}},
+	{"the other disk is lost as soon as a damaged one looks mended", admin.Init{Nodes: 2, Copies: 2, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		c.startLoad()
+		wait(time.Second)
+		mended, lost := c.servers[0], c.servers[1]
+		mended.end(false)
+		p := mended.Boot()
+		f, err := p.Disk().Open("journal", host.Buffered)
+		if err == nil {
+			_, err = f.WriteAt(make([]byte, 2*host.BlockBytes), 0)
+		}
+		p.Kill()
+		c.expect(err)
+		c.heal()
+		c.expect(c.settle())
+		cutAllPower(c, nil)
+		lost.Disk().Wipe()
+	}},
 	{"the failure timeout is lowered on all but a cut-off active", admin.Init{Nodes: 5, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
 		usual := c.shape.node.FailureTimeout
 		c.shape.node.FailureTimeout = 30 * time.Second
