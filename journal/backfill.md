@@ -29,6 +29,15 @@ read 146 to 164 MB/s, and write p99 rose by 51 to 93%. At 125,000 it read 147 to
 competes with the load that times the writes, so we cannot say how much of the rise is the server's. We did not measure nodes with more cores. Lowering the backfill
 threads' priority is the obvious step, but they take partition locks, so a starved one would hold up writes.
 
+## Waiting, not working
+
+We were wrong to conclude that what remains is CPU. With eight cores for the nodes and four for the load and the consumer, all shared, a backfill ran at 103 MB/s while a profile showed
+a quarter of a core building batches and a quarter decoding them. Each batch passes through several threads in turn, and on a busy machine each waits for a core.
+So the Go package asks for 2 MiB in place of 1. Alternating the two on one cluster, on tmpfs at 30,000 operations a second, gave 100, 115 and 175 MB/s against 151, 150 and 193.
+
+It is still short of 200. At 100,000 operations a second on tmpfs it read 170 to 180 MB/s, and write p99 rose by 37 to 50%, from about 8 ms. On disk at 30,000 it read 146 to 188,
+and p99 rose by 22 to 81%. Building the next batch while the last is sent would hide more of the waiting, but would double what a stalled consumer pins, and we have not tried it.
+
 ## Stalled readers
 
 A hundred sockets that ask for 4 MiB batches and stop reading grew a node by 189 MB, against a budget of 64 MiB. Batches were charged once built, so

@@ -27,11 +27,34 @@ began are not paced, or a busy partition would never be caught up with. A dead n
 
 Slower waves made growth slower and the pauses no shorter, so we kept the faster ones.
 
+## Where a pause goes
+
+Joining the nodes' logs splits each pause in three. In a run with a p50 of 21 ms and a p99 of 82, the medians were 10 ms from parking until the controller's
+entry committed, 3 until the successor had the map, and 7 to open the epoch. All three stretch together, and none clusters at a tick or a heartbeat. Two things were ours:
+
+- **Handovers were a closed loop.** A node started another as soon as one ended, so they ran as fast as the cores allowed, and each queued behind the others' after-work:
+  clients reloading maps, streams reopening, copies being dropped. One that was parked but not yet proposed did not even count against the limit of eight.
+- **The successor opened twice.** The controller dropped the old copy as soon as the successor had the map. That is a new epoch, so an opening that was under way began again.
+  Of the 30 longest pauses that we looked at in the first half of that run, 22 ended in such an epoch.
+
+Now a node hands over four at a time and rests for three times as long as the round took (`agent/handovers.go`), and the old copy stays until the successor serves (1d79887).
+The machine was too busy for whole runs to be compared, so we alternated a short one: 4 nodes to 8, 200,000 keys, 5,000 operations a second, about 515 handovers.
+
+| Design | Pause p99 in each run, ms | Growing took |
+|---|---|---|
+| Before | 42, 52, 118 | 6.2 s |
+| Rounds and rests, and the later drop | 37, 28, 17 | 6.1 s |
+| The same, and no handover until the fills are over (never committed) | 61 | 8.5 s |
+
+Putting handovers after the fills looked obvious, and lost. Without the rests it was far worse (p50 104 ms in a whole run's growth, on a very busy machine), since all the
+handovers then came in one burst. That is what showed us the closed loop. The price of resting is throughput: a storm of planned moves goes more slowly.
+
 ## What we missed
 
-The target for a pause is 50 ms at p99, and we did not reach it. It takes three syncs in a row (the tail, the Raft entry and the branch record), and
-in the last run plain writes had a p99 of 44 ms. The long pauses come while a dozen nodes are filling on one disk; in the rolling restarts of
-four nodes the median was about 10 ms. We have not measured it with a disk to each node, nor tried finishing all fills before the first handover.
+The target for a pause is 50 ms at p99, and the whole run still does not reach it. On twelve shared cores it gave 72 ms (82 before), and 151 and 212 ms while other work
+swamped the machine; in one such run the nodes' threads waited for a core three times as long as they ran. Of the 177 pauses over 50 ms in the best run, 139 came in
+its first twelve seconds, while twelve nodes filled on those cores and one disk, and 2 in the rolling restart. A pause takes three syncs in a row (the tail, the Raft entry
+and the branch record), and plain writes had a p99 of 31 ms. We have not measured it with a machine to each node.
 
 ## Wrong guesses
 
