@@ -35,7 +35,7 @@ entry committed, 3 until the successor had the map, and 7 to open the epoch. All
 - **Handovers were a closed loop.** A node started another as soon as one ended, so they ran as fast as the cores allowed, and each queued behind the others' after-work:
   clients reloading maps, streams reopening, copies being dropped. One that was parked but not yet proposed did not even count against the limit of eight.
 - **The successor opened twice.** The controller dropped the old copy as soon as the successor had the map. That is a new epoch, so an opening that was under way began again.
-  Of the 30 longest pauses that we looked at in the first half of that run, 22 ended in such an epoch.
+  In that run 454 of 3,836 pauses ended in such an epoch, and 63 of the longest 100. Now 2 of 3,889 do.
 
 Now a node hands over four at a time and rests for three times as long as the round took (`agent/handovers.go`), and the old copy stays until the successor serves (1d79887).
 The machine was too busy for whole runs to be compared, so we alternated a short one: 4 nodes to 8, 200,000 keys, 5,000 operations a second, about 515 handovers.
@@ -51,8 +51,8 @@ handovers then came in one burst. That is what showed us the closed loop. The pr
 
 ## What we missed
 
-The target for a pause is 50 ms at p99, and the whole run still does not reach it. On twelve shared cores it gave 72 ms (82 before), and 151 and 212 ms while other work
-swamped the machine; in one such run the nodes' threads waited for a core three times as long as they ran. Of the 177 pauses over 50 ms in the best run, 139 came in
+The target for a pause is 50 ms at p99, and the whole run still does not reach it. On twelve shared cores it gave 72 ms (82 before), 92 with the folders in memory, and 151 and 212 ms while other work
+swamped the machine; in a run as busy as those the nodes' threads waited for a core three times as long as they ran. Of the 177 pauses over 50 ms in the best run, 139 came in
 its first twelve seconds, while twelve nodes filled on those cores and one disk, and 2 in the rolling restart. A pause takes three syncs in a row (the tail, the Raft entry
 and the branch record), and plain writes had a p99 of 31 ms. We have not measured it with a machine to each node.
 
