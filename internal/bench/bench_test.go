@@ -46,13 +46,26 @@ func run(t *testing.T, b *Bench, shape load.Shape) *Report {
 	return report
 }
 
+// runUntil doubles a run's length until it does enough, which depends on the machine. None may find a violation.
+func runUntil(t *testing.T, b *Bench, shape load.Shape, enough func(*Report) bool) *Report {
+	t.Helper()
+	for ; ; shape.Duration *= 2 {
+		report := run(t, b, shape)
+		if len(report.Violations) > 0 {
+			t.Fatalf("violations: %v", report.Violations)
+		}
+		if report.Ops > 0 && enough(report) {
+			return report
+		}
+		if shape.Duration > 10*time.Second {
+			t.Fatalf("a run of %v did too little: %+v", shape.Duration, report)
+		}
+	}
+}
+
 func runClean(t *testing.T, b *Bench, shape load.Shape) *Report {
 	t.Helper()
-	report := run(t, b, shape)
-	if len(report.Violations) > 0 || report.Ops == 0 {
-		t.Fatalf("%d operations, with violations %v", report.Ops, report.Violations)
-	}
-	return report
+	return runUntil(t, b, shape, func(*Report) bool { return true })
 }
 
 func has(violations []check.Violation, kind check.Kind) bool {
@@ -68,10 +81,12 @@ func TestRunsShareAClusterWithoutConfusion(t *testing.T) {
 	sameSeed := func(cfg *Config) { cfg.Seed = 1 }
 	first, second := open(t, f, sameSeed), open(t, f, sameSeed)
 	for _, b := range []*Bench{first, second, first} {
-		r := runClean(t, b, closedLoop(300*time.Millisecond))
-		if r.StreamLag.Count == 0 || r.Holds.Granted == 0 || r.Holds.Taken == 0 || len(r.Errors) > 0 {
-			t.Errorf("report: %+v", r)
-		}
+		runUntil(t, b, closedLoop(300*time.Millisecond), func(r *Report) bool {
+			if len(r.Errors) > 0 {
+				t.Errorf("errors: %v", r.Errors)
+			}
+			return r.StreamLag.Count > 0 && r.Holds.Granted > 0 && r.Holds.Taken > 0
+		})
 	}
 }
 
@@ -260,12 +275,9 @@ func TestDoubtAndRefusalsAreNoViolation(t *testing.T) {
 			mishaps[f.calls/20%len(mishaps)](args, w, run)
 		})
 	})
-	r := runClean(t, b, closedLoop(time.Second))
-	for _, kind := range []string{"UNKNOWN", "broken", "TRYAGAIN", "MOVED"} {
-		if r.Errors[kind] == 0 {
-			t.Errorf("no %s among %v", kind, r.Errors)
-		}
-	}
+	runUntil(t, b, closedLoop(time.Second), func(r *Report) bool {
+		return min(r.Errors["UNKNOWN"], r.Errors["broken"], r.Errors["TRYAGAIN"], r.Errors["MOVED"]) > 0
+	})
 	f.change(func() {
 		for value, n := range f.written {
 			if n > 1 {
@@ -343,13 +355,13 @@ func TestWritesCountOnlyOnceWaitAOFConfirmsThem(t *testing.T) {
 	b := open(t, f, nil)
 	shape := closedLoop(200 * time.Millisecond)
 	shape.WaitAOF = true
-	if r := runClean(t, b, shape); r.Write.Count == 0 || len(r.Errors) > 0 {
+	if r := runUntil(t, b, shape, func(r *Report) bool { return r.Write.Count > 0 }); len(r.Errors) > 0 {
 		t.Errorf("%d writes, errors %v", r.Write.Count, r.Errors)
 	}
 	f.change(func() {
 		f.fault = instead(func(args []string) bool { return args[0] == "WAITAOF" }, answer("*2\r\n:1\r\n:1\r\n"))
 	})
-	if r := runClean(t, b, shape); r.Write.Count > 0 || r.Errors["unconfirmed"] == 0 {
+	if r := runUntil(t, b, shape, func(r *Report) bool { return r.Errors["unconfirmed"] > 0 }); r.Write.Count > 0 {
 		t.Errorf("%d writes, errors %v", r.Write.Count, r.Errors)
 	}
 }
