@@ -71,3 +71,4 @@
 | Valkey's `redis-benchmark` ends its default list with functions, which Baton lacks; the test had been finding Debian's | CI with its own tools first on `PATH` | `interop.TestCommandLineTools` |
 | Status said healthy while a refilled copy was still marked as damaged on disk, so a restart and a second bad disk needed `baton recover` | the simulator, one seed in 47,000 | the scenario "the other disk is lost as soon as a damaged one looks mended" |
 | Handovers ran in a closed loop, and dropping the old copy made the successor open twice | Splitting the pauses of `operations resize` | `TestHandOversGoInRoundsWithARestBetween`, `TestAStoppingActiveStaysAMemberUntilItsSuccessorKnows` |
+| Older history that arrived after a trim was joined to the rest across a hole, so a stream could skip changes or crash its node | the simulator, one seed in 110,000 | `TestOlderHistoryIsTakenOnlyIfItMeetsThePieces` |

@@ -210,7 +210,12 @@ func (f *Following) AddOlder(pieces []history.Piece, complete bool) {
 	defer c.unlock()
 	l := &c.log
 	for _, p := range pieces {
-		if p.Generation != c.files.base.Generation || p.Last != l.floor().Index || l.agreeing(&p) != p.Last {
+		// The floor alone does not show a trim since the fetch began, if memory still has the records.
+		onDisk := l.flushed + 1
+		if len(l.pieces) > 0 {
+			onDisk = l.pieces[0].First
+		}
+		if p.Generation != c.files.base.Generation || p.Last != l.floor().Index || p.Last+1 != onDisk || l.agreeing(&p) != p.Last {
 			complete = true
 			break
 		}

@@ -225,6 +225,9 @@ func (l *log) read(from, through record.Index, maxBytes int) Extent {
 	e := Extent{First: from, Branch: l.branchAt(from)}
 	if from <= l.base.Index {
 		p := *l.pieceOf(from)
+		if p.First > from {
+			panic(fmt.Sprintf("the history lacks records %d to %d", from, p.First-1))
+		}
 		p.Last = min(p.Last, through)
 		e.Last, e.piece = p.Last, &p
 		return e
