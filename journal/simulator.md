@@ -24,7 +24,7 @@ keeps changing the voters, and takes a disk image at each vote and acknowledgeme
 | `votes` | 0.026 s | 21 simulated seconds, 8 old or empty disks, 11 changes of voters, 10 restarts that regain a vote |
 
 **Keep scenarios, not seeds.** A seed stops finding its bug as soon as anything changes the order of events: most failing seeds here passed after an unrelated
-commit. Seven bugs have a scripted scenario in `scenarios_test.go`, and each was seen to fail with its fix taken out. The first version of one passed without its fix.
+commit. Nine bugs have a scripted scenario in `scenarios_test.go`, and each was seen to fail with its fix taken out. The first version of one passed without its fix.
 
 **One bad disk at a time** is the limit of the promises, and it is easy to break by accident. A flipped bit or a failed sync can lie hidden, so the run cuts that
 machine's power before it counts the disk as good again, and then waits until the cluster is healthy and the node votes.
@@ -45,6 +45,43 @@ One flipped bit made it a cluster of its own. A lone voter now starts the file a
 
 **Healthy was said too soon.** A restarted node waits a second before it asks for reports, and status called that healthy. An operator who then restarted the next of three nodes
 would have stopped all role changes.
+
+## The long search
+
+Each search ran on the newest code, with `-tags invariants`, and moved on to fresh seeds after each fix.
+
+| Commit | Family | Seeds | Run | Failed |
+|---|---|---|---|---|
+| `776dd30` | `cluster` | from 100000, stopped early | not counted | 5: three for the journal's size, one removed winner, one removal too soon |
+| `6fa97c9`, `5cf3d8f`, `84a2095` | `cluster` | 100000 to 113699 | 13,700 | 0 |
+| `ccaa09a` | `cluster` | 113700 to 153399 | 39,700 | 1: 146836, healthy too soon |
+| `c5a4ad3` | `cluster` | 153400 to 217799 | 64,400 | 1: 202185, the hole in the history |
+| `c5a4ad3` | `votes` | 300000 to 319999 | 20,000 | 1: 318407, not fixed |
+| **`147e7a0`** | `cluster` | 217800 to 275699 | **57,900** | **0** |
+| **`147e7a0`** | `votes` | 400000 to 451999 | **52,000** | **0**, but 318407 still fails there |
+
+In all that is 175,700 seeds of `cluster`, of which 2 failed, and 72,000 of `votes`, of which 1 did. Seeds 1139 (the siege) and 1530 (the checker) had failed at `6f0cb6a`.
+
+At `147e7a0`, `cluster` covered 227 simulated hours: 92 million answered calls, 3.6 million in doubt, 212,544 failovers, 203,837 recoveries, 210,422 handovers, 102,417 refills, 1,033,974 trims,
+6.4 million streams, 339,718 rollbacks, 77,198 bad disks and 10,793 sieges. `votes` covered 267,016 elections, 594,279 changes of voters, 409,171 old or empty disks and 542,941 votes regained.
+
+Each failing seed was traced to its cause. The rarest was the worst.
+
+**A hole in the history.** A refilled copy fetches its older history on the side. If it meanwhile wrote a segment and trimmed it while memory still held those records, its floor did not move, and the older piece was
+accepted. Once memory let go, a stream read across the hole, and took a later piece for the missing one. The older piece must now meet the pieces on disk, and a read in a hole panics.
+
+**Healthy was said too soon, again.** A refilled copy stayed marked as damaged on disk until its next snapshot, up to a second after it was admitted. With two copies, a restart and the loss of the other disk then needed `baton recover`.
+
+**A down node could be removed while a set still named it.** One crash of the other member then left a single answer. Removal now waits for the rebuild.
+
+Four causes were in the tests.
+
+| What was wrong | What replaced it |
+|---|---|
+| A journal of 128 KiB could be handed a fetched piece of up to 256 KiB, and waited for room for ever. A real one is at least 128 MiB, and its largest batch 36 MiB. | Runs with large values have at least 512 KiB. The others keep the small rings. |
+| A siege could begin while a new node did not vote yet, so that cutting the other two apart left no majority. | A cluster counts as settled only once every node votes. No siege is skipped. |
+| A node won an election before it knew of its removal, as Raft allows, and the check looked it up in the latest map. | It is checked under the id that it had. |
+| The checker tried every order of a dozen doubtful writes in a trimmed gap, and ran out of time. | It first allows none of them to take effect, then one, up to four, and only then any. Each such search accepts less than the full one. |
 
 ## Wrong guesses
 
@@ -70,6 +107,8 @@ The last three rest on argument alone. The move to a new term covers most of wha
 
 ## What is still outside
 
+- **Seed 318407 of `votes` fails at `147e7a0`, and is not fixed.** A voter lost its vote while another's disk was bad, which is the limit below, though the run tries to keep to it. No map was lost, only three empty entries
+  that the former voter had committed. Made a voter again, it acknowledged entries that it did not hold, and then rejected the leader's without end. A node regains a vote that it lost only in a cluster of over 101.
 - A whole disk from when its node was the only voter cannot be told from a current one, unless another node calls it in its first second.
 - Removing a voter throws its disk away. Until the next map is committed, that is the one bad disk.
 - Only a minority of wall clocks is ever wrong, and with drift the check of expiry allows 5% of the run's length.
