@@ -50,7 +50,7 @@ func syncData(fd int) error { return unix.Fdatasync(fd) }
 // eventQueue is an epoll instance with an eventfd to wake it.
 type eventQueue struct {
 	epoll, bell int
-	// perch is a second epoll instance, which Go's poller watches. It hears of the first only while park has armed it.
+	// perch is a second epoll instance, which Go's poller watches. It holds the first only during park.
 	perch  *os.File
 	events [maxEvents]unix.EpollEvent
 }
@@ -82,7 +82,7 @@ func (q *eventQueue) makePerch() error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(unix.SetNonblock(fd, true), unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, q.epoll, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+	err = unix.SetNonblock(fd, true)
 	q.perch = os.NewFile(uintptr(fd), "poller")
 	return err
 }
@@ -91,14 +91,22 @@ func (q *eventQueue) makePerch() error {
 func (q *eventQueue) park(deadline time.Time) (n int, errno unix.Errno) {
 	raw, _ := q.perch.SyscallConn()
 	_ = q.perch.SetReadDeadline(deadline)
-	_ = raw.Read(func(fd uintptr) bool { // it fails only at the deadline
-		if n, errno = q.wait(0); n != 0 || errno != 0 {
-			return true
+	control := func(op uintptr) func(uintptr) {
+		return func(fd uintptr) {
+			event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}
+			if _, _, failed := unix.RawSyscall6(unix.SYS_EPOLL_CTL, fd, op, uintptr(q.epoll), uintptr(unsafe.Pointer(&event)), 0, 0); failed != 0 {
+				errno = failed
+			}
 		}
-		arm := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
-		_, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_CTL, fd, unix.EPOLL_CTL_MOD, uintptr(q.epoll), uintptr(unsafe.Pointer(&arm)), 0, 0)
-		return errno != 0
+	}
+	if _ = raw.Control(control(unix.EPOLL_CTL_ADD)); errno != 0 {
+		return 0, errno
+	}
+	_ = raw.Read(func(uintptr) bool { // it fails only at the deadline
+		n, errno = q.wait(0)
+		return n != 0 || errno != 0
 	})
+	_ = raw.Control(control(unix.EPOLL_CTL_DEL))
 	return n, errno
 }
 

@@ -24,8 +24,8 @@ const maxEvents = 512
 // it for a hog, and then watches the process closely at a cost of several percent.
 const yieldInterval = 4 * time.Millisecond
 
-// A loop is quiet once it has waited for quietTime, and until briskWaits waits in a row are shorter.
-const quietTime, briskWaits = 2 * time.Millisecond, 32
+// A loop is quiet once it has waited for quietTime, and until briskWaits waits in a row are under briskTime.
+const quietTime, briskTime, briskWaits = 8 * time.Millisecond, 2 * time.Millisecond, 32
 
 // The states of a poller. Wake makes a system call only to leave asleep, so
 // posting to a busy thread costs one atomic operation.
@@ -118,11 +118,11 @@ func (p *poller) Wait(timeout time.Duration, tokens []uint32) []uint32 {
 // monitor answers a thread that stays blocked with a burst of polling, which on a quiet node costs
 // more than all else. So once a wait has run long, the loop parks in Go's own poller instead.
 func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.Errno) {
-	if start.Sub(p.yieldedAt) > yieldInterval && !p.quiet {
+	if start.Sub(p.yieldedAt) > yieldInterval && timeout == 0 && !p.quiet {
 		p.yieldedAt = start
 		runtime.Gosched()
 	}
-	if timeout >= 0 && timeout <= quietTime {
+	if timeout >= 0 && (timeout <= briskTime || timeout <= quietTime && !p.quiet) {
 		return p.queue.wait(timeout)
 	}
 	if !p.quiet {
@@ -136,7 +136,7 @@ func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.
 	}
 	n, err = p.queue.park(deadline)
 	p.yieldedAt = time.Now()
-	if p.yieldedAt.Sub(start) > quietTime {
+	if p.yieldedAt.Sub(start) > briskTime {
 		p.brisk = 0
 	} else {
 		p.brisk++
