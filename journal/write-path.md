@@ -50,8 +50,12 @@ a thread that has been in `epoll_wait` for a while, and then polls every 20 µs 
 | Design | Share of a core, median node |
 |---|---|
 | Always block in the kernel | 8.5% |
-| **Block for up to 2 ms, then park in Go's poller** | 2.6% |
+| Block for up to 2 ms, then park in Go's poller | 2.6% |
 | Also send all heartbeats at the same moment of the cluster's clock | 2.7% |
 | Also ignore sockets for 5 ms after sending, to read them all at once | 4.2% |
 
-Each is one run on a machine whose load was changing, and the last two were not committed. Parking goes through a second epoll instance that is armed only while the loop is parked. Otherwise Go's poller would wake for every event of a busy loop too.
+Each is one run on a machine whose load was changing, and the last two were not committed. Parking goes through a second epoll instance that holds the first only while the loop is parked. Otherwise Go's poller would wake for every event of a busy loop too.
+
+**That first version cost busy nodes 13%,** which we found only because main came out no faster than the baseline without pipelining. With 400 connections it served 129 thousand operations a second (125–136) where
+the commit before had served 150 (140–159). We changed three suspects at once: a loop now blocks for 8 ms before it parks, yields only when it has work waiting, and is in the second epoll instance only while parked.
+That gave 155 (143–181) against 158 (148–164), and an idle node took 4.3%.
