@@ -25,4 +25,4 @@ for a stream, the controller changed twice, and two live nodes were taken for fa
 - **A consumer of 16,384 partitions** lagged a second even at 3,000 operations a second. `CLUSTER SLOTS` is then over a megabyte, and it is polled during a failover.
 - **Each change of map costs every node a pass over all partitions,** to find its own entries and its peers. That was half of the simulator's time.
 - **Every node holds the whole map, and an empty copy for every partition:** 45 to 50 MB resident with 16,384 partitions, against 28 with 512.
-- **An idle node** takes about 2.6% of a core on a busy machine ([write-path.md](write-path.md#what-an-idle-node-costs)), where 2% is the aim.
+- **An idle node** takes about 4% of a core with 24 on one machine ([write-path.md](write-path.md#what-an-idle-node-costs)), where 2% is the aim.
