@@ -89,9 +89,7 @@ func TestRunawayScriptsCannotHoldUpARoleChange(t *testing.T) {
 
 func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 	const members, batch = 1_000_000, 10_000
-	// Four nodes that copy 16 MB values on a few shared cores can pause, collector and all, for the
-	// default failure timeout. A worker that a command holds up is found by the watchdog instead.
-	c := wire.New(t, "--workers", "1", "--failure-timeout", "2s")
+	c := wire.New(t, "--workers", "1")
 	conn := c.Dial("{big}")
 	for from := 0; from < members; from += batch {
 		set, ranks := []string{"SADD", "{big}set"}, []string{"ZADD", "{big}ranks"}

@@ -62,3 +62,5 @@ applying and checkpointing its records are the rest. It stops resting after ten 
 
 A growing store paid for each new huge page under a partition's lock. Another thread now touches 4 MiB ahead. Write p99 while growing, in four pairs of runs on tmpfs, went
 from 2.5, 8.1, 5.9 and 9.6 ms to 7.5, 1.8, 2.5 and 5.9. The longest write did not improve, and a key costs 4 to 6 more bytes at a million keys.
+
+On a quiet machine at 250,000 operations a second it read 272 to 304 MB/s, so the speed had been the shared cores. Write p99 still rose by 9, 76 and 50%: a backfill is not paced, and that is the next thing to try.

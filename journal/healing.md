@@ -63,3 +63,5 @@ and the branch record), and plain writes had a p99 of 31 ms. We have not measure
 - We thought that a stopping active could leave the set in the epoch of its handover. But only a member parks commands. It sent clients on at once,
   to a successor whose map could still send them back. That is our explanation for the one `MOVED` that go-redis passed on. It now leaves an epoch later.
 - A node lingered until it had refused nobody for 200 ms. That is exactly how long go-redis waits between reloads of its map. It now waits for 500 ms.
+
+On a quiet machine at 20,000 operations a second, the same code paused for 17, 19 and 32 ms at p99 in three runs. So the rest of the gap was the shared cores, which we had suspected and could not show.

@@ -54,7 +54,7 @@ func runUntil(t *testing.T, b *Bench, shape load.Shape, enough func(*Report) boo
 		if len(report.Violations) > 0 {
 			t.Fatalf("violations: %v", report.Violations)
 		}
-		if report.Ops > 0 && enough(report) {
+		if enough(report) && report.Ops > 0 {
 			return report
 		}
 		if shape.Duration > 10*time.Second {
@@ -355,15 +355,21 @@ func TestWritesCountOnlyOnceWaitAOFConfirmsThem(t *testing.T) {
 	b := open(t, f, nil)
 	shape := closedLoop(200 * time.Millisecond)
 	shape.WaitAOF = true
-	if r := runUntil(t, b, shape, func(r *Report) bool { return r.Write.Count > 0 }); len(r.Errors) > 0 {
-		t.Errorf("%d writes, errors %v", r.Write.Count, r.Errors)
-	}
+	runUntil(t, b, shape, func(r *Report) bool {
+		if len(r.Errors) > 0 {
+			t.Errorf("%d writes, errors %v", r.Write.Count, r.Errors)
+		}
+		return r.Write.Count > 0
+	})
 	f.change(func() {
 		f.fault = instead(func(args []string) bool { return args[0] == "WAITAOF" }, answer("*2\r\n:1\r\n:1\r\n"))
 	})
-	if r := runUntil(t, b, shape, func(r *Report) bool { return r.Errors["unconfirmed"] > 0 }); r.Write.Count > 0 {
-		t.Errorf("%d writes, errors %v", r.Write.Count, r.Errors)
-	}
+	runUntil(t, b, shape, func(r *Report) bool {
+		if r.Write.Count > 0 {
+			t.Errorf("%d writes, errors %v", r.Write.Count, r.Errors)
+		}
+		return r.Errors["unconfirmed"] > 0
+	})
 }
 
 func TestZipfFollowsItsLaw(t *testing.T) {
