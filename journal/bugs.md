@@ -72,3 +72,5 @@
 | Status said healthy while a refilled copy was still marked as damaged on disk, so a restart and a second bad disk needed `baton recover` | the simulator, one seed in 47,000 | the scenario "the other disk is lost as soon as a damaged one looks mended" |
 | Handovers ran in a closed loop, and dropping the old copy made the successor open twice | Splitting the pauses of `operations resize` | `TestHandOversGoInRoundsWithARestBetween`, `TestAStoppingActiveStaysAMemberUntilItsSuccessorKnows` |
 | Older history that arrived after a trim was joined to the rest across a hole, so a stream could skip changes or crash its node | the simulator, one seed in 110,000 | `TestOlderHistoryIsTakenOnlyIfItMeetsThePieces` |
+| When a hung lock stopped the control loop too, the workers left went on telling consumers that nothing was new, and gave out the old map | `TestAHungWorkerIsReportedAndFailedOver`, 3 runs in 10 | `TestTheWorkersLeftSendClientsAwayWhileTheControlLoopHangs` |
+| A status waited 6 s for a node that had fallen silent after its `PING`, though others could answer | Looking for more of the last kind | `TestStatusDoesNotWaitForANodeThatFallsSilent` |

@@ -41,6 +41,12 @@ The price is that a new client gets no map from the small side of a split, even 
 healthy workers went on answering consumers with empty batches, because ending the streams of a lapsed lease is that loop's job. They waited until
 the process was killed. A stuck node now sends nothing and still ticks.
 
+That fix was half of one. If the worker hangs with a partition's lock, the tick hangs on it too. The other workers usually follow within a second, as
+each touches that partition, and a consumer leaves a silent connection at once; so the test passed, mostly. When one worker was spared, its consumers waited
+5.0 s, until the drill killed the node: 3 runs in 10. The figure looked just like the consumer's own 5 s timeout, and we searched there first, in vain. The watchdog's thread
+takes no partition's lock, so it now stands in for a control loop that has hung for the failure timeout: streams end, commands get `MOVED`, and the map and status
+are refused. We could instead have had consumers poll the map in calm times, but that costs every idle consumer, and mends only our own.
+
 **Most false alarms were our own doing.** Every one that we saw in planned work came from unpaced fills taking all the cores ([healing](healing.md)), or from giving
 copies to a node that was still making its journal. A joining node now counts as away until its first report.
 

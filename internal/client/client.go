@@ -2,7 +2,8 @@
 //
 // A frozen node accepts connections and never answers. So the client first finds
 // a node that answers PING, trying several at once if need be, and only then
-// sends the request, to that node alone.
+// sends the request, to that node alone. Only a status, which changes nothing, is asked
+// of a second node while the first still owes its answer.
 package client
 
 import (
@@ -14,6 +15,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +27,7 @@ import (
 
 const (
 	stagger        = 100 * time.Millisecond // before the next address is tried as well
+	statusPatience = time.Second            // before another node is asked as well
 	connectTimeout = 2 * time.Second
 	requestTimeout = 6 * time.Second // above the time in which a node must answer
 )
@@ -68,7 +71,7 @@ func (c *Client) At(addr string) *Client {
 
 // Do sends a request and decodes its result into result, which may be nil.
 func (c *Client) Do(ctx context.Context, req admin.Request, result any) error {
-	return c.untilFinal(ctx, func(conn *conn) (bool, error) {
+	return c.untilFinal(ctx, 1, func(ctx context.Context, conn *conn) (bool, error) {
 		err := conn.do(ctx, req, result)
 		return err == nil || errors.As(err, new(Refusal)), err
 	})
@@ -84,13 +87,16 @@ func (c *Client) Node(ctx context.Context) (admin.Node, error) {
 // Status returns the cluster's state. A node that is cut off has an old view,
 // so one that knows of no controller is believed only if no other does.
 func (c *Client) Status(ctx context.Context) (*admin.Status, error) {
+	var mu sync.Mutex
 	var best *admin.Status
-	err := c.untilFinal(ctx, func(conn *conn) (bool, error) {
+	err := c.untilFinal(ctx, 2, func(ctx context.Context, conn *conn) (bool, error) {
 		status := new(admin.Status)
 		if err := conn.do(ctx, admin.Request{Op: admin.OpStatus}, status); err != nil {
 			return false, err
 		}
-		if best == nil || status.Controller != "" || len(status.Nodes) > len(best.Nodes) {
+		mu.Lock()
+		defer mu.Unlock()
+		if best == nil || best.Controller == "" && (status.Controller != "" || len(status.Nodes) > len(best.Nodes)) {
 			best = status
 		}
 		return status.Controller != "", nil
@@ -101,32 +107,55 @@ func (c *Client) Status(ctx context.Context) (*admin.Status, error) {
 	return nil, err
 }
 
-// untilFinal runs try on one node after another until it calls an outcome final.
-func (c *Client) untilFinal(ctx context.Context, try func(*conn) (final bool, err error)) error {
+// untilFinal runs try on one node after another until it calls an outcome final. It does not wait
+// for long on a slow node while fewer than atOnce tries are running.
+func (c *Client) untilFinal(ctx context.Context, atOnce int, try func(context.Context, *conn) (final bool, err error)) error {
 	addrs := slices.Clone(c.options.Addrs)
 	if last, ok := c.answered.Load().(string); ok {
 		i := slices.Index(addrs, last)
 		addrs = slices.Concat(addrs[i:], addrs[:i])
 	}
-	outcome := ErrUnreachable
-	for tried := false; len(addrs) > 0; tried = true {
-		conn, err := c.firstToAnswer(ctx, addrs)
-		if err != nil {
-			if tried && ctx.Err() == nil {
-				break
-			}
-			return err
-		}
-		final, err := try(conn)
-		conn.Close()
-		if final {
-			c.answered.Store(conn.addr)
-			return err
-		}
-		outcome = err
-		addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == conn.addr })
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		addr  string
+		final bool
+		err   error
 	}
-	return outcome
+	outcomes, last := make(chan outcome, atOnce), outcome{err: ErrUnreachable}
+	for running := 0; len(addrs)+running > 0; {
+		if len(addrs) > 0 {
+			conn, err := c.firstToAnswer(ctx, addrs)
+			if err != nil {
+				if last.addr == "" && running == 0 || ctx.Err() != nil {
+					return err
+				}
+				addrs = nil
+				continue
+			}
+			addrs, running = slices.DeleteFunc(addrs, func(addr string) bool { return addr == conn.addr }), running+1
+			tries.Go(func() {
+				defer conn.Close()
+				final, err := try(ctx, conn)
+				outcomes <- outcome{conn.addr, final, err}
+			})
+		}
+		var impatient <-chan time.Time
+		if running < atOnce {
+			impatient = time.After(statusPatience)
+		}
+		select {
+		case <-impatient:
+		case last = <-outcomes:
+			if running--; last.final {
+				c.answered.Store(last.addr)
+				return last.err
+			}
+		}
+	}
+	return last.err
 }
 
 // firstToAnswer starts on the next address whenever one fails or is slow.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/client/clienttest"
@@ -76,6 +77,20 @@ func TestStatusPrefersANodeWithAController(t *testing.T) {
 		if status, err := New(Options{Addrs: addrs}).Status(t.Context()); err != nil || status.Cluster != want {
 			t.Errorf("got %+v, %v, want %s", status, err, want)
 		}
+	}
+}
+
+func TestStatusDoesNotWaitForANodeThatFallsSilent(t *testing.T) {
+	t.Parallel()
+	silent := clienttest.Listen(t, "", func(admin.Request) (any, error) {
+		<-t.Context().Done()
+		return nil, io.EOF
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), requestTimeout-time.Second)
+	defer cancel()
+	status, err := New(Options{Addrs: []string{silent, answering(t, admin.Status{Controller: "n2"}, nil)}}).Status(ctx)
+	if err != nil || status.Controller != "n2" {
+		t.Fatalf("got %+v, %v", status, err)
 	}
 }
 

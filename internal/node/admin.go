@@ -35,6 +35,8 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 		return nil, fmt.Errorf("the node is loading its data: %w", admin.ErrRetry)
 	case m == nil:
 		return nil, errors.New("this node is in no cluster yet: run baton init, or start it with --join")
+	case n.watchdog.guide.Load() != nil:
+		return nil, fmt.Errorf("the node has hung: %w", admin.ErrRetry)
 	}
 	switch q.Op {
 	case admin.OpVote:

@@ -35,6 +35,16 @@ type fleet struct {
 	*testing.T
 	world *sim.World
 	nodes []*fleetNode
+	init  admin.Init
+}
+
+func newFleet(t *testing.T, nodes, partitions int) *fleet {
+	f := &fleet{T: t, world: sim.NewWorld(1), init: admin.Init{Nodes: nodes, Partitions: partitions, Copies: 3, MinCopies: 2}}
+	for i := range nodes {
+		f.add(i)
+	}
+	t.Cleanup(f.world.Close)
+	return f
 }
 
 func (f *fleet) add(i int) {
@@ -54,7 +64,7 @@ func (f *fleet) add(i int) {
 		peers, peersErr := n.process.Listen(n.PeerAddr)
 		var err error
 		if n.Node, err = node.Start(n.process, cfg, clients, peers); err == nil && i == 0 {
-			_, err = n.Admin(admin.Request{Op: admin.OpInit, Init: &admin.Init{Nodes: *fleetNodes, Partitions: *fleetPartitions, Copies: 3, MinCopies: 2}})
+			_, err = n.Admin(admin.Request{Op: admin.OpInit, Init: &f.init})
 		}
 		if err = errors.Join(clientsErr, peersErr, err); err != nil {
 			panic(err)
@@ -99,11 +109,7 @@ func (f *fleet) lose(what string, victim func(*fleetNode) bool) {
 
 // A fleet has more nodes than votes, so some get the map through voters, and lost voters are replaced.
 func TestAFleetWithMoreNodesThanVotesFormsAndHeals(t *testing.T) {
-	f := &fleet{T: t, world: sim.NewWorld(1)}
-	defer f.world.Close()
-	for i := range *fleetNodes {
-		f.add(i)
-	}
+	f := newFleet(t, *fleetNodes, *fleetPartitions)
 	s := f.await("formed", 2*time.Minute, 500*time.Millisecond, func(s *admin.Status) bool { return s.Settled })
 
 	leading := f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n.Name == s.Controller })]

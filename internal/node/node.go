@@ -203,8 +203,11 @@ func (n *Node) Keeper() *keeper.Keeper {
 	return n.member.Load().keeper
 }
 
-// Guide returns a node that knows better while this one is cut off, or else nil.
+// Guide returns a node that knows better while this one is cut off or hung, or else nil.
 func (n *Node) Guide() *partmap.Node {
+	if guide := n.watchdog.guide.Load(); guide != nil {
+		return guide
+	}
 	if m := n.member.Load(); m != nil {
 		return m.view.Load().Node(m.agent.Guide())
 	}

@@ -2,10 +2,12 @@ package node
 
 import (
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/loop"
+	"example.com/baton/internal/partmap"
 )
 
 const (
@@ -18,9 +20,12 @@ const (
 type watchdog struct {
 	stuck  atomic.Bool // a loop makes no progress
 	broken atomic.Bool // the node has failed for good
+	// guide is where clients are sent while the control loop hangs.
+	guide atomic.Pointer[partmap.Node]
 }
 
 // watch reports any loop that hangs. The node then stops its heartbeats, and is failed over.
+// The control loop comes first.
 func (n *Node) watch(loops []*loop.Loop) {
 	rounds, looks := make([]uint64, len(loops)), make([]int, len(loops))
 	for !n.stopped.Load() {
@@ -38,5 +43,21 @@ func (n *Node) watch(loops []*loop.Loop) {
 			}
 		}
 		n.watchdog.stuck.Store(stuck)
+		n.standIn(time.Duration(looks[0]) * watchInterval)
 	}
+}
+
+// standIn sends clients away once the control loop has hung for so long that the peers have given
+// this node up. That is the loop's own job, and the workers that are left would otherwise go on
+// giving out an old map, and telling consumers that nothing is new.
+func (n *Node) standIn(hung time.Duration) {
+	var guide *partmap.Node
+	if m := n.Map(); m != nil && hung > n.cfg.FailureTimeout {
+		peers := slices.DeleteFunc(slices.Clone(m.Nodes), func(peer *partmap.Node) bool { return peer.Down || peer.ID == n.Self() })
+		if len(peers) > 0 {
+			guide = peers[n.host.Random()%uint64(len(peers))]
+		}
+	}
+	n.watchdog.guide.Store(guide)
+	n.server.SetShut(guide != nil)
 }

@@ -63,6 +63,9 @@ func (s *session) route(slot int) (c *partition.Copy, done bool) {
 		s.out.Error(s.refusal(v, slot))
 		return nil, true
 	}
+	if s.shut.Load() {
+		return nil, s.turnAway(partition.Verdict{Outcome: partition.Down}, p, slot)
+	}
 	return k.Copies[p], false
 }
 

@@ -121,6 +121,14 @@ func (r *reader) closeAll() {
 	}
 }
 
+// endAll has the next batch end every stream.
+func (r *reader) endAll(why partition.Reason) {
+	for _, p := range slices.Sorted(maps.Keys(r.feeds)) {
+		r.feeds[p].ended = why
+		r.enqueue(r.feeds[p])
+	}
+}
+
 // dropStalled frees the snapshots of a consumer that has stopped reading, and says when to look again.
 func (r *reader) dropStalled(now host.Instant) host.Instant {
 	if r == nil || r.snapshots == 0 {
@@ -141,6 +149,9 @@ func (r *reader) dropStalled(now host.Instant) host.Instant {
 // poll answers the waiting READ if it is time, and reports whether the connection may go on.
 func (s *session) poll() bool {
 	r, now := s.reader, s.request.Now
+	if s.shut.Load() {
+		r.endAll(partition.LostLease)
+	}
 	hurry := now >= r.until || len(s.socket.Input()) > 0 || s.eof
 	if due := r.repliedAt.Add(linger); !hurry && len(r.queue) == 0 && now < due {
 		s.task.RunBy(min(due, r.until))

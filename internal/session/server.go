@@ -57,6 +57,7 @@ type Server struct {
 	members            members
 	guard              auth.Guard
 	accepted           atomic.Uint64
+	shut               atomic.Bool
 
 	mu        rank.Mutex[rank.Connections]
 	sessions  map[uint64]*session
@@ -130,6 +131,20 @@ func (srv *Server) Kill(c *command.Client) {
 			s.closing = true
 			s.run()
 		})
+	}
+}
+
+// SetShut says whether to end every stream and refuse every partition's commands, whatever the
+// copies say. It is for a node whose copies have stopped hearing of the time and of the map.
+func (srv *Server) SetShut(shut bool) {
+	if srv.shut.Swap(shut) || !shut {
+		return
+	}
+	srv.mu.Lock()
+	sessions := maps.Clone(srv.sessions)
+	srv.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(sessions)) {
+		sessions[id].task.Post()
 	}
 }
 

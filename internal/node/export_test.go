@@ -1,0 +1,4 @@
+package node
+
+// OnControlLoop runs f on the control loop.
+func (n *Node) OnControlLoop(f func()) { n.control.Do(f) }
