@@ -258,8 +258,6 @@ func (g *Group) advance(rd raft.Ready) {
 	}
 }
 
-func changesVoters(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }
-
 // write saves the hard state and new entries, or everything if the file is to start afresh.
 func (g *Group) write(entries []*pb.Entry, afresh bool, then func()) {
 	u := g.hard
@@ -290,6 +288,9 @@ func (g *Group) write(entries []*pb.Entry, afresh bool, then func()) {
 
 func (g *Group) send(messages []*pb.Message) {
 	for _, m := range messages {
+		if g.asksLeaver(m) {
+			continue
+		}
 		g.Send(partmap.NodeID(m.GetTo()), &Message{Raft: marshal(m)})
 		if m.GetType() == pb.MsgSnap {
 			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // if it is lost, the next append is rejected

@@ -36,6 +36,7 @@ const (
 // Who votes may have changed too. A change is committed by the voters before it, so the node needs
 // its reports from the voters of the last map in its own log, and from each later set of voters that
 // a report shows. It may skip to a later set only by putting that map in its log: see adoptView.
+// And the voters before a change may act for a while after it: see voters.go.
 type rejoin struct {
 	abstaining bool
 	wanted     bool // a leader takes this node for a voter
@@ -69,18 +70,6 @@ type Standing struct {
 	Vouches bool
 	// Applied and Logged are the voters in its map, and after the rest of its log.
 	Applied, Logged voters
-}
-
-type voters struct {
-	Index uint64
-	IDs   []partmap.NodeID
-}
-
-func votersOf(m *partmap.Map) voters {
-	if m == nil {
-		return voters{}
-	}
-	return voters{m.Index, m.Voters()}
 }
 
 type ask struct {
@@ -215,17 +204,16 @@ func (g *Group) adoptView() (changed bool) {
 // tally returns the voters that have not reported, and how many more reports are needed.
 func (g *Group) tally() (silent []partmap.NodeID, lacking int) {
 	own := g.standing(&Canvass{}, 0)
-	later := []voters{own.Logged}
+	newest, later := own.Applied, []voters{own.Logged}
 	for _, id := range slices.Sorted(maps.Keys(g.reports)) {
-		later = append(later, g.reports[id].Applied, g.reports[id].Logged)
+		s := g.reports[id]
+		if later = append(later, s.Applied, s.Logged); s.Applied.Index > newest.Index {
+			newest = s.Applied
+		}
 	}
 	later = slices.DeleteFunc(later, func(v voters) bool { return v.Index <= own.Applied.Index })
-	if added := g.current.NewVoter; added != 0 && len(later) == 0 {
-		// A leader that had not yet applied the change may have committed its first entry without that voter.
-		later = append(later, voters{IDs: slices.DeleteFunc(g.current.Voters(), func(id partmap.NodeID) bool { return id == added })})
-	}
-	for _, v := range append(later, own.Applied) {
-		others := slices.DeleteFunc(slices.Clone(v.IDs), func(id partmap.NodeID) bool { return id == g.Self.Node })
+	for _, v := range append(later, own.Applied, voters{IDs: newest.former()}) {
+		others := without(v.IDs, g.Self.Node)
 		needed := min(len(v.IDs)-len(v.IDs)/2, len(others))
 		for _, id := range others {
 			if g.reports[id] != nil {

@@ -190,18 +190,13 @@ func TestVoterFarBehindGetsTheWholeMap(t *testing.T) {
 
 func TestOldDiskGoesByTheVotersThatOthersReport(t *testing.T) {
 	a, n := convene(t, 5)
-	setVoter := func(id partmap.NodeID, votes bool) {
-		n[1].edit(id, func(n *partmap.Node) { n.Voter = votes })
-		a.await("the change of voters", everything, func() bool { return n[1].view.Node(id).Voter == votes })
-		a.agree()
-	}
-	setVoter(4, false)
-	setVoter(5, false)
+	a.setVoter(4, false)
+	a.setVoter(5, false)
 	a.commit(n[1], "three", everything)
 	a.agree()
 	old, directory := n[3].Disk().Clone(), n[3].view
-	setVoter(4, true)
-	setVoter(5, true)
+	a.setVoter(4, true)
+	a.setVoter(5, true)
 	n[3].view = directory
 	a.restart(n[3], old)
 	if a.run(reportsAmong(1, 2, 3), 3*time.Second); n[3].votes() {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/baton/internal/consensus"
 	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/peer"
@@ -17,13 +19,17 @@ type ledger struct {
 	maps    map[uint64]*partmap.Map // by index
 	next    map[uint64]uint64       // the index of the map that follows each
 	leaders map[uint64]partmap.Member
+	terms   map[uint64]uint64 // of committed entries, by index
 	latest  *partmap.Map
 	// highest is the highest term that has had a leader, and seenIn what it was when latest came.
 	highest, seenIn uint64
+	committedIn     uint64 // the highest of terms
 }
 
 func newLedger(r *run) *ledger {
-	return &ledger{run: r, maps: map[uint64]*partmap.Map{}, next: map[uint64]uint64{}, leaders: map[uint64]partmap.Member{}}
+	return &ledger{
+		run: r, maps: map[uint64]*partmap.Map{}, next: map[uint64]uint64{}, leaders: map[uint64]partmap.Member{}, terms: map[uint64]uint64{},
+	}
 }
 
 // elected notes that a process leads a term.
@@ -39,6 +45,27 @@ func (l *ledger) elected(line logLine, who partmap.Member) {
 		l.violate("raft: two leaders in term %d: node %d and node %d", term, other.Node, who.Node)
 	}
 	l.leaders[term] = who
+}
+
+// sawAppend notes the committed entries that a message names, since the empty ones make no map.
+// It reports whether this is the first sign that a leader has committed in its term.
+func (l *ledger) sawAppend(name string, m *pb.Message) (first bool) {
+	if m.GetType() != pb.MsgApp {
+		return false
+	}
+	for _, e := range append([]*pb.Entry{{Index: m.Index, Term: m.LogTerm}}, m.GetEntries()...) {
+		index, term := e.GetIndex(), e.GetTerm()
+		if index > m.GetCommit() {
+			break
+		}
+		if known, ok := l.terms[index]; ok && known != term {
+			l.violate("raft: entry %d is committed in term %d, and on %s in term %d", index, known, name, term)
+		}
+		if l.terms[index] = term; term > l.committedIn {
+			l.committedIn, first = term, true
+		}
+	}
+	return first
 }
 
 // saw notes a node's map. If it is the first to have it, saw returns the one before.

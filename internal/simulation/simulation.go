@@ -1,8 +1,9 @@
 // Package simulation runs the code that ships on package sim's machines, and breaks them as a
 // seed dictates. It checks safety throughout, then heals every fault and demands progress.
 //
-// There are two families of runs. Cluster runs whole nodes under clients and consumers. Votes runs
+// There are three families of runs. Cluster runs whole nodes under clients and consumers. Votes runs
 // only the Raft group, which makes it cheap enough to search restarts during elections densely.
+// Membership does the same for bad disks during changes of voters.
 //
 // A seed replays exactly in the same kind of build. Only builds that check locks preempt
 // threads between blocking calls, so search with -tags invariants.
@@ -28,8 +29,9 @@ type Family string
 
 // The families.
 const (
-	Cluster Family = "cluster"
-	Votes   Family = "votes"
+	Cluster    Family = "cluster"
+	Votes      Family = "votes"
+	Membership Family = "membership"
 )
 
 // Counts says how often each thing happened, so that a run which exercised nothing shows.
@@ -53,8 +55,10 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		err = runCluster(r, newShape(r), (*cluster).weatherStorm)
 	case Votes:
 		err = runVotes(r)
+	case Membership:
+		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s or %s", family, Cluster, Votes)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s or %s", family, Cluster, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

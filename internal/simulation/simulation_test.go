@@ -42,6 +42,7 @@ func TestSample(t *testing.T) {
 			"streams ended", "streams rolled back", "streams from a snapshot", "calls in doubt", "bad disks made good", "damage found", "copies compared", "sieges",
 		}},
 		{Votes, 100, []string{"elections", "votes regained", "changes of voters", "bad disks made good"}},
+		{Membership, 200, []string{"changes of voters", "fault: cut off at a change of voters", "bad disks made good"}},
 	} {
 		t.Run(string(sample.family), func(t *testing.T) {
 			missing := sample.wanted
@@ -57,8 +58,11 @@ func TestSample(t *testing.T) {
 	}
 }
 
+// This seed once lost entries that a leaving voter had helped to commit.
+func TestSeedThatOnceFailed(t *testing.T) { runSeeds(t, Votes, 318407, 1) }
+
 func TestASeedReplaysExactly(t *testing.T) {
-	for _, family := range []Family{Cluster, Votes} {
+	for _, family := range []Family{Cluster, Votes, Membership} {
 		hashes := map[uint64]bool{}
 		for seed := range uint64(5) {
 			var trace bytes.Buffer

@@ -154,6 +154,9 @@ func (v *voter) send(id partmap.NodeID, m *consensus.Message) {
 	if err := proto.Unmarshal(m.Raft, &raft); err != nil {
 		panic(err)
 	}
+	if a.sawAppend(v.Name(), &raft) {
+		a.pounce(v)
+	}
 	switch raft.GetType() {
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
 	case pb.MsgVote, pb.MsgVoteResp, pb.MsgAppResp:

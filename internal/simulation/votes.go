@@ -24,6 +24,7 @@ type assembly struct {
 	changeOdds  int // one in this many commands changes the voters; 0 for none
 	proposalGap time.Duration
 	lossOdds    int
+	pounceOdds  int    // 0 outside the family Membership
 	forgetful   *voter // the one whose disk may have lost what it synced
 	forgottenTo uint64 // the latest map at that moment
 	relearnedAt uint64 // the event in which it applied a later one, or 0
@@ -33,20 +34,25 @@ type assembly struct {
 
 func runVotes(r *run) error {
 	const ms = time.Millisecond
-	defer r.world.Close()
 	a := &assembly{
 		ledger: newLedger(r), longest: pick(r, 100*ms, 1500*ms, 4000*ms), ambushOdds: pick(r, 3, 10, 30, 100),
 		changeOdds: pick(r, 0, 1, 2, 8), proposalGap: pick(r, 30*ms, 200*ms, 1000*ms), lossOdds: pick(r, 4, 20, 1000),
 	}
-	if err := a.found(pick(r, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7)); err != nil {
+	return a.weather(pick(r, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7), 150*ms, 500*ms, 1500*ms)
+}
+
+// weather founds a group, strikes it at one of these mean gaps, heals it and demands progress.
+func (a *assembly) weather(nodes int, gaps ...time.Duration) error {
+	defer a.world.Close()
+	if err := a.found(nodes); err != nil {
 		return err
 	}
-	a.mix = swarm(r, voterFaults)
-	a.every(pick(r, 150*ms, 500*ms, 1500*ms), func() bool {
-		a.strike(pick(r, a.voters...))
+	a.mix = swarm(a.run, voterFaults)
+	a.every(pick(a.run, gaps...), func() bool {
+		a.strike(pick(a.run, a.voters...))
 		return a.mix != nil
 	})
-	if err := a.pass(10*time.Second + r.upTo(20*time.Second)); err != nil {
+	if err := a.pass(10*time.Second + a.upTo(20*time.Second)); err != nil {
 		return err
 	}
 	a.heal()
@@ -109,6 +115,9 @@ func (a *assembly) command(leader *voter) *partmap.Command {
 func (a *assembly) learned(v *voter, m *partmap.Map, d *consensus.Delta) {
 	if before := a.saw(v.Name(), m, d); before != nil && len(m.Voters()) < len(before.Voters()) {
 		a.removedAt = m.Index
+	}
+	if d != nil && !slices.Equal(a.maps[d.Base].Voters(), m.Voters()) && v.group.Leader() == v.id {
+		a.pounce(v)
 	}
 	switch {
 	case a.forgetful != v || m.Index <= a.forgottenTo+1:
@@ -192,8 +201,8 @@ func (a *assembly) forgetSome(what string, v *voter, most int) {
 }
 
 func (a *assembly) forget(what string, v *voter, image sim.Image) {
-	// Removing a voter throws its disk away, so until the next command no other may be lost.
-	if (a.forgetful == nil || a.forgetful == v) && a.removedAt != a.latest.Index {
+	// Only Membership loses a disk just after a voter's removal. Votes spends its faults elsewhere.
+	if (a.forgetful == nil || a.forgetful == v) && (a.removedAt != a.latest.Index || a.pounceOdds != 0) {
 		a.forgetful, a.forgottenTo, a.relearnedAt = v, a.latest.Index, 0
 		a.restart(what, v)
 		v.Disk().Restore(image)
