@@ -155,10 +155,13 @@ func (a *assembly) send(l letter) {
 	}
 }
 
+// deliver leaves the sender's thread first, which could be preempted while the receiver restarts.
 func (a *assembly) deliver(l letter) {
-	if g := a.voters[l.to].Group; g != nil && a.voters[l.to].Process() != nil {
-		g.Loop.Do(func() { must(0, g.Step(l.from, l.Message, g.Host.Now())) })
-	}
+	a.world.After(0, func() {
+		if g := a.voters[l.to].Group; g != nil && a.voters[l.to].Process() != nil {
+			g.Loop.Do(func() { must(0, g.Step(l.from, l.Message, g.Host.Now())) })
+		}
+	})
 }
 
 func (a *assembly) run(passes filter, d time.Duration) {
