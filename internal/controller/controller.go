@@ -57,6 +57,7 @@ type Controller struct {
 	inFlight []*Request // in the last command proposed
 	base     uint64     // of that command
 
+	unrest   unrest
 	dirty    bool
 	decided  uint64 // the map's index at the last decision
 	decideAt host.Instant

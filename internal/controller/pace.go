@@ -22,7 +22,8 @@ func (d *draft) mayFill(from, to partmap.NodeID) bool {
 			return false
 		}
 		d.waveAt, d.filling = d.now, map[partmap.NodeID]int{}
-		for _, e := range d.m.Entries {
+		for _, p := range d.unrest.restless {
+			e := d.m.Entries[p]
 			for _, id := range e.Pending {
 				d.filling[e.Active.Node]++
 				d.filling[id]++

@@ -57,6 +57,8 @@ func (d *draft) layOut() {
 	present := !slices.ContainsFunc(d.m.Nodes, func(n *partmap.Node) bool { return d.reportOf(n.ID) == nil && !n.Down })
 	if len(nodes) >= d.m.Founders && present {
 		d.LayOut = placement.Plan(nodes, d.m.Partitions, d.m.Copies, nil)
+		// With each active's partitions side by side, clients get a range of slots for each node, not for each partition.
+		slices.SortFunc(d.LayOut, slices.Compare)
 	}
 }
 

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/baton/internal/partition"
@@ -55,30 +56,19 @@ func (d *draft) gatherNews() map[record.PartitionID]*news {
 
 // reconcile gives a new epoch to each partition whose roles should change.
 func (d *draft) reconcile() {
-	all, formed := d.gatherNews(), true
-	for i, e := range d.m.Entries {
-		p := record.PartitionID(i)
-		n := cmp.Or(all[p], &noNews)
-		if d.forced[p] || n == &noNews && d.m.Formed && d.atRest(e, d.m.Plan[p]) {
+	all := d.gatherNews()
+	for _, p := range union(d.findRestless(), slices.Collect(maps.Keys(all))) {
+		if d.forced[p] {
 			continue
 		}
-		if next, ok := d.nextEntry(p, e, n); ok {
+		if next, ok := d.nextEntry(p, d.m.Entries[p], cmp.Or(all[p], &noNews)); ok {
 			d.Changes = append(d.Changes, partmap.Change{Partition: p, Entry: next})
 		}
+	}
+	d.Formed = !d.m.Formed && !slices.ContainsFunc(d.m.Entries, func(e *partmap.Entry) bool {
 		r := d.reportOf(e.Active.Node)
-		formed = formed && d.m.Live(e.Active) && r != nil && r.MapIndex >= e.Index && r.Opening == 0
-	}
-	d.Formed = formed && !d.m.Formed
-}
-
-// atRest is the usual case, in which there is nothing to work out.
-func (d *draft) atRest(e *partmap.Entry, plan []partmap.NodeID) bool {
-	for _, m := range e.Set {
-		if s := d.nodes[m.Node]; !d.m.Live(m) || s.slow || len(s.cut) > 0 || d.m.Node(m.Node).Stopping || !slices.Contains(plan, m.Node) {
-			return false
-		}
-	}
-	return len(e.Set) == len(plan) && len(e.Pending) == 0
+		return !d.m.Live(e.Active) || r == nil || r.MapIndex < e.Index || r.Opening > 0
+	})
 }
 
 // nextEntry returns the partition's next epoch, if it needs one. Apart from an admission
