@@ -17,8 +17,8 @@ func (a *Agent) chooseGuide(now host.Instant) {
 	stuck, heard := a.Node.Stuck(), false
 	var silent []partmap.NodeID
 	for _, p := range a.order {
-		switch n := a.view.Node(p.id); {
-		case !p.watched || p.refused || n == nil || n.Down:
+		switch n := a.watchedNode(p); {
+		case n == nil || p.refused || n.Down:
 		case p.suspected || stuck:
 			silent = append(silent, p.id)
 		default:

@@ -17,6 +17,7 @@ import (
 	"example.com/baton/internal/partition"
 	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/peer"
+	"example.com/baton/internal/record"
 	"example.com/baton/internal/replication"
 )
 
@@ -44,7 +45,7 @@ type Config struct {
 	Loop           *loop.Loop
 	Node           Node
 	Links          *replication.Links
-	Copies         []*partition.Copy
+	Copies         *partition.Table
 	Journal        *journal.Journal
 	Clock          *Clock
 	Map            *atomic.Pointer[partmap.Map]         // starts as a directory; only the agent stores to it
@@ -69,7 +70,8 @@ type Agent struct {
 	group *consensus.Group
 
 	view       *partmap.Map
-	told       *partmap.Map // the last that the copies were given
+	told       *partmap.Map         // the last that the copies were given
+	own        []record.PartitionID // those that told gives or plans for this node, in order
 	deltas     []*consensus.Delta
 	encoded    []byte // view, if a subscriber has needed it whole
 	upstream   *contact
@@ -99,7 +101,7 @@ type Agent struct {
 func New(cfg Config) (*Agent, error) {
 	a := &Agent{
 		Config: cfg, host: cfg.Endpoint.Host, self: cfg.Endpoint.Member, interval: cfg.FailureTimeout / 8,
-		peers: map[partmap.NodeID]*contact{}, view: cfg.Map.Load(), told: cfg.Map.Load(), isHeld: make([]bool, len(cfg.Copies)),
+		peers: map[partmap.NodeID]*contact{}, view: cfg.Map.Load(), told: cfg.Map.Load(), isHeld: make([]bool, cfg.Copies.Partitions()),
 	}
 	a.task, a.pending = cfg.Loop.NewTask(a.run), map[uint64]func(*Response){}
 	group, m, err := consensus.Open(consensus.Config{
@@ -116,7 +118,7 @@ func New(cfg Config) (*Agent, error) {
 // Start begins the agent's work.
 func (a *Agent) Start() {
 	a.Loop.Do(func() {
-		for _, c := range a.Copies {
+		for _, c := range a.Copies.All() {
 			a.hold(c)
 		}
 		a.ranAt = a.host.Now()

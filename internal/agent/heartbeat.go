@@ -3,6 +3,7 @@ package agent
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -71,20 +72,18 @@ func (a *Agent) watch(p *contact, grace time.Duration, now host.Instant) {
 // watchPeers watches the nodes that share a partition with this one.
 func (a *Agent) watchPeers(now host.Instant) {
 	shared := map[partmap.NodeID]bool{}
-	for p, e := range a.view.Entries {
-		if !e.Holds(a.self.Node) && !slices.Contains(a.view.Plan[p], a.self.Node) {
-			continue
-		}
+	for _, p := range a.own {
+		e := a.told.Entries[p]
 		for _, m := range e.Set {
 			shared[m.Node] = true
 		}
-		for _, id := range slices.Concat(e.Pending, a.view.Plan[p]) {
+		for _, id := range slices.Concat(e.Pending, a.told.Plan[p]) {
 			shared[id] = true
 		}
 	}
-	for _, n := range a.view.Nodes {
-		if shared[n.ID] && n.ID != a.self.Node {
-			a.watch(a.contact(n.ID), firstContactTime, now)
+	for _, id := range slices.Sorted(maps.Keys(shared)) {
+		if id != a.self.Node && a.view.Node(id) != nil {
+			a.watch(a.contact(id), firstContactTime, now)
 		}
 	}
 	for _, p := range a.order {
@@ -153,8 +152,8 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 				Partition: record.PartitionID(binary.LittleEndian.Uint16(g)), Epoch: record.Epoch(binary.LittleEndian.Uint32(g[2:])),
 				For: b.Lease, HasHistory: g[6] != 0,
 			}
-			if int(grant.Partition) < len(a.Copies) {
-				a.Copies[grant.Partition].Renew(p.lastBy, partition.Lease{Grant: grant, Asked: b.Echo}, now)
+			if int(grant.Partition) < a.Copies.Partitions() {
+				a.Copies.Peek(grant.Partition).Renew(p.lastBy, partition.Lease{Grant: grant, Asked: b.Echo}, now)
 			}
 		}
 	}
@@ -183,12 +182,20 @@ func (a *Agent) dialFailed(p *contact) {
 	}
 }
 
+// watchedNode returns p's node, if it is watched and in the map.
+func (a *Agent) watchedNode(p *contact) *partmap.Node {
+	if !p.watched {
+		return nil
+	}
+	return a.view.Node(p.id)
+}
+
 // suspects lists the peers that this node cannot reach and those that are slow, and says when that may next change.
 func (a *Agent) suspects(now host.Instant) (unreachable, slow []partmap.Member, next host.Instant) {
 	next = host.Never
 	for _, p := range a.order {
-		n := a.view.Node(p.id)
-		if !p.watched || n == nil {
+		n := a.watchedNode(p)
+		if n == nil {
 			p.suspected = false
 			continue
 		}

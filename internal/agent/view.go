@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/host"
 	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/peer"
+	"example.com/baton/internal/record"
 )
 
 const (
@@ -155,16 +156,19 @@ func (a *Agent) tellCopies(now host.Instant) {
 		a.feed(p, now)
 	}
 	a.Map.Store(m)
-	for p, e := range m.Entries {
-		if e.Epoch == old.Entries[p].Epoch {
-			continue
-		}
-		a.Copies[p].SetEntry(e, a.Links.Outlet, now)
-		if e.Holds(a.self.Node) {
-			a.hold(a.Copies[p])
+	epochs, plans := m.Diff(old)
+	a.Copies.SetMap(m, epochs, a.Links.Outlet, now)
+	for _, p := range epochs {
+		if m.Entries[p].Holds(a.self.Node) {
+			a.hold(a.Copies.Get(p))
 			a.relevant = m.Index
 		}
 	}
+	a.own = slices.DeleteFunc(slices.Concat(a.own, epochs, plans), func(p record.PartitionID) bool {
+		return !m.Entries[p].Holds(a.self.Node) && !slices.Contains(m.Plan[p], a.self.Node)
+	})
+	slices.Sort(a.own)
+	a.own = slices.Clone(slices.Compact(a.own))
 	a.told = m
 	a.watchPeers(now)
 	a.Node.MapChanged(m)

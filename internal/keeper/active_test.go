@@ -134,7 +134,7 @@ func (a *actives) send(c *partition.Copy, n int) {
 }
 
 func (a *actives) refill(k *Keeper) {
-	c, saved := k.Copies[a.id], a.log[:a.saved]
+	c, saved := k.Copies.Get(a.id), a.log[:a.saved]
 	a.owed = a.owed[:min(len(a.owed), a.saved)]
 	f := a.tell(c, partition.Message{Kind: partition.Refill})
 	in := k.Install(f.NewRefill(history.Base{Point: saved.last(), Branches: saved.branches()}))
@@ -146,7 +146,7 @@ func (a *actives) refill(k *Keeper) {
 
 // step does one random thing to the copy.
 func (a *actives) step(k *Keeper) {
-	switch c, n := k.Copies[a.id], a.dice.IntN(40); {
+	switch c, n := k.Copies.Get(a.id), a.dice.IntN(40); {
 	case n < 3:
 		a.openEpoch()
 		a.connect(c)

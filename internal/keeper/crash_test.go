@@ -88,7 +88,7 @@ func (r *rig) boot(mayBeDamaged bool) {
 	}
 	k.Host.Go(func() { check(k.Journal.Run(func(time.Duration) {})) })
 	for p, a := range r.actives {
-		c, owed := k.Copies[p], a.owed
+		c, owed := k.Copies.Get(record.PartitionID(p)), a.owed
 		branches := c.FailoverLog()
 		at := a.connect(c)
 		if n := record.Index(len(owed)); !mayBeDamaged && n > at.Saved && (at.Index < n || branches.At(n) != owed[n-1].branch) {
@@ -119,7 +119,7 @@ func (r *rig) work(steps int) {
 		if segments := k.Shelf.Segments(); len(segments) > 2 {
 			k.remove(segments[0])
 		} else {
-			k.trySnapshot(k.Copies[dice.IntN(2)])
+			k.trySnapshot(k.Copies.Get(record.PartitionID(dice.IntN(2))))
 		}
 	})
 }
@@ -139,7 +139,7 @@ func (r *rig) verify() {
 	m := (&partmap.Map{Settings: k.Env.Settings}).Blank()
 	check(k.checkpoint())
 	for p, a := range r.actives {
-		c := k.Copies[p]
+		c := k.Copies.Get(record.PartitionID(p))
 		for a.sent < len(a.log) {
 			a.send(c, len(a.log))
 		}
@@ -239,7 +239,7 @@ func TestFlippedBitOrLostFileNeverYieldsWrongKeys(t *testing.T) {
 		}
 		r.boot(false) // the damage has been dealt with
 		for p, a := range r.actives {
-			c := r.keeper.Copies[p]
+			c := r.keeper.Copies.Get(record.PartitionID(p))
 			if saved := a.connect(c).Saved; !maps.Equal(r.keys(c), keysAfter(a.log[:saved].changes())) {
 				t.Fatalf("%s: the keys of partition %d differ", r.name, p)
 			}

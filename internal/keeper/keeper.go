@@ -47,7 +47,7 @@ type Config struct {
 // Keeper is safe for concurrent use.
 type Keeper struct {
 	Config
-	Copies  []*partition.Copy
+	Copies  *partition.Table
 	Journal *journal.Journal
 	Shelf   *history.Shelf
 	// Syncs is how long the journal's syncs take.
@@ -155,8 +155,9 @@ func (k *Keeper) checkpoint() error {
 	// Every entry before this position was in its copy's log before the flushes start.
 	end, written := k.Journal.End(), k.Journal.Written()
 	var drafts []history.Draft
-	flushes := make([]partition.Flush, len(k.Copies))
-	for i, c := range k.Copies {
+	copies := k.Copies.All()
+	flushes := make([]partition.Flush, len(copies))
+	for i, c := range copies {
 		drafts, flushes[i] = c.StartFlush(drafts)
 	}
 	var segment history.Segment

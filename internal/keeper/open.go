@@ -20,9 +20,7 @@ import (
 func Open(cfg Config) (*Keeper, error) {
 	h := cfg.Host
 	k := &Keeper{Config: cfg, disk: h.Disk(), checkpointer: h.NewSignal(), upkeep: h.NewSignal()}
-	for p, boot := 0, h.Now(); p < cfg.Env.Settings.Partitions; p++ {
-		k.Copies = append(k.Copies, partition.New(cfg.Env, record.PartitionID(p), boot))
-	}
+	k.Copies = partition.NewTable(cfg.Env, h.Now())
 	shelf, inventory, err := history.OpenShelf(k.disk)
 	if err != nil {
 		return nil, err
@@ -73,8 +71,8 @@ func (k *Keeper) load(inventory *history.Inventory, entries []journal.Entry, all
 		entries  []journal.Entry
 		snapshot bool
 	}
-	sources := make([]source, len(k.Copies))
-	errs := make([]error, len(k.Copies)+1)
+	sources := make([]source, k.Copies.Partitions())
+	errs := make([]error, k.Copies.Partitions()+1)
 	of := func(p record.PartitionID) *source {
 		if int(p) < len(sources) {
 			return &sources[p]
@@ -92,10 +90,11 @@ func (k *Keeper) load(inventory *history.Inventory, entries []journal.Entry, all
 		of(e.Partition).entries = append(of(e.Partition).entries, e)
 	}
 	inParallel(k.Host, k.Threads, len(sources), func(p int) {
-		c, s := k.Copies[p], &sources[p]
+		s := &sources[p]
 		if !s.snapshot && len(s.pieces)+len(s.entries) == 0 {
 			return
 		}
+		c := k.Copies.Get(record.PartitionID(p))
 		switch err := c.Load(k.disk, s.pieces, s.entries); {
 		case errors.Is(err, blockfile.ErrCorrupt):
 			k.Log.Error("a copy is damaged, and will be refilled from its peers", "partition", p, "error", err)

@@ -72,7 +72,7 @@ func (k *Keeper) takeSnapshots() (dataBytes int64) {
 	}
 	var candidates []candidate
 	var replay, growth, largest int64
-	for _, c := range k.Copies {
+	for _, c := range k.Copies.All() {
 		n := c.SnapshotNeed()
 		growth, largest = growth+max(0, n.DataBytes-n.SnapshotBytes), max(largest, n.DataBytes)
 		shrunk := n.SnapshotBytes > 2*n.DataBytes+history.SnapshotBlockBytes // so that deletes free the disk too
@@ -125,7 +125,7 @@ func (k *Keeper) trim(dataBytes int64) {
 
 func (k *Keeper) remove(segment history.Segment) (hold partition.Hold) {
 	var needy []*partition.Copy
-	for _, c := range k.Copies {
+	for _, c := range k.Copies.All() {
 		switch c.Holds(segment.Number) {
 		case partition.Unread:
 			return partition.Unread
@@ -136,7 +136,7 @@ func (k *Keeper) remove(segment history.Segment) (hold partition.Hold) {
 	for _, c := range needy {
 		k.trySnapshot(c)
 	}
-	for _, c := range k.Copies {
+	for _, c := range k.Copies.All() {
 		hold = max(hold, c.Trim(segment.Number))
 	}
 	// The snapshots that stand in for the segment must be durable first.

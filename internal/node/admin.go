@@ -100,11 +100,11 @@ func (w *latencyWindow) slide(server *session.Server, now host.Instant) {
 func (m *member) Census(q agent.Question) *agent.Census {
 	c, now := &agent.Census{Node: m.Self(), Problem: m.agent.Problem()}, m.host.Now()
 	if q.Log {
-		c.Log = m.keeper.Copies[q.Partition].FailoverLog()
+		c.Log = m.keeper.Copies.Peek(q.Partition).FailoverLog()
 		return c
 	}
-	for p, e := range m.view.Load().Entries {
-		if c.Problem == "" && e.Holds(c.Node) && m.keeper.Copies[p].Distrusted() {
+	for _, held := range m.keeper.Copies.All() {
+		if c.Problem == "" && m.view.Load().Entries[held.ID()].Holds(c.Node) && held.Distrusted() {
 			c.Problem = "it is mending damaged copies"
 		}
 	}

@@ -158,7 +158,7 @@ func (m *member) Do(d *partition.Duties) {
 func (m *member) reclaim() {
 	for more := true; more && !m.stopped.Load(); m.host.Sleep(time.Millisecond) {
 		more = m.env.Arena.Reclaim()
-		for _, c := range m.keeper.Copies {
+		for _, c := range m.keeper.Copies.All() {
 			more = c.Reclaim() || more
 		}
 	}
@@ -190,11 +190,11 @@ func (m *member) opened(o partition.Opening) {
 
 func (m *member) actives() (infos []partition.Info) {
 	view := m.view.Load()
-	for p, e := range view.Entries {
-		if e.Active != m.endpoint.Member {
+	for _, c := range m.keeper.Copies.All() {
+		if view.Entries[c.ID()].Active != m.endpoint.Member {
 			continue
 		}
-		if info, ok := m.keeper.Copies[p].Info(view); ok {
+		if info, ok := c.Info(view); ok {
 			infos = append(infos, info)
 		}
 	}

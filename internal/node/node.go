@@ -131,9 +131,10 @@ func (m *member) canShed() bool {
 	staying := func(other partmap.Member) bool {
 		return other != self && view.Live(other) && !view.Node(other.Node).Stopping
 	}
-	for p, e := range view.Entries {
+	for _, c := range m.keeper.Copies.All() {
+		e := view.Entries[c.ID()]
 		others := len(slices.DeleteFunc(slices.Clone(e.Set), func(other partmap.Member) bool { return !staying(other) }))
-		if e.Active == self && others > 0 || slices.Contains(e.Set, self) && others >= view.MinCopies || m.keeper.Copies[p].Parking(m.host.Now()) {
+		if e.Active == self && others > 0 || slices.Contains(e.Set, self) && others >= view.MinCopies || c.Parking(m.host.Now()) {
 			return true
 		}
 	}

@@ -35,8 +35,9 @@ func (r *roleLog) mapChanged(log *slog.Logger, m *partmap.Map, controller bool) 
 		return
 	}
 	var causes [partmap.Settle + 1]int
-	for p, e := range m.Entries {
-		causes[e.Cause] += oneIf(e.Epoch != before.Entries[p].Epoch)
+	epochs, _ := m.Diff(before)
+	for _, p := range epochs {
+		causes[m.Entries[p].Cause]++
 	}
 	var attrs []any
 	for cause, n := range causes {

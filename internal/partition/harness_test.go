@@ -166,7 +166,7 @@ func (n *node) boot() {
 	h := frozen{n.machine.Boot(), k}
 	n.keeper = must(keeper.Open(keeper.Config{Host: h, Env: env, JournalBytes: 1 << 20, Threads: 1, Log: env.Log, Fail: func(err error) { panic(err) }}))
 	h.Go(func() { _ = n.keeper.Journal.Run(func(time.Duration) {}) })
-	n.Copy, n.view, n.seen, n.filling = n.keeper.Copies[0], k.current.Blank(), 0, nil
+	n.Copy, n.view, n.seen, n.filling = n.keeper.Copies.Get(0), k.current.Blank(), 0, nil
 	n.outlets = map[partmap.NodeID]*partition.Ready[*partition.Follower]{}
 	k.change(partmap.Command{Nodes: []*partmap.Node{{ID: n.self.Node, Boot: n.self.Boot, Profile: partmap.Profile{Name: n.name}}}})
 }

@@ -139,3 +139,24 @@ func (m *Map) Blank() *Map {
 	blank.Entries, blank.Plan = slices.Repeat([]*Entry{{}}, m.Partitions), make([][]NodeID, m.Partitions)
 	return &blank
 }
+
+// Diff lists the partitions whose epoch, and those whose plan, differs from an older map's.
+// Maps share what did not change, so it looks into nothing else.
+func (m *Map) Diff(old *Map) (epochs, plans []record.PartitionID) {
+	if &m.Entries[0] != &old.Entries[0] {
+		for p, e := range m.Entries {
+			if was := old.Entries[p]; e != was && e.Epoch != was.Epoch {
+				epochs = append(epochs, record.PartitionID(p))
+			}
+		}
+	}
+	if &m.Plan[0] != &old.Plan[0] {
+		for p, row := range m.Plan {
+			was := old.Plan[p]
+			if shared := len(row) > 0 && len(row) == len(was) && &row[0] == &was[0]; !shared && !slices.Equal(row, was) {
+				plans = append(plans, record.PartitionID(p))
+			}
+		}
+	}
+	return epochs, plans
+}

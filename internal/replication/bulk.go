@@ -45,7 +45,7 @@ func (ls *Links) ServeBulk(c *peer.Conn) {
 	buf := make([]byte, 0, 256<<10)
 	for !ls.stopped.Load() {
 		var q bulkRequest
-		if c.ReceiveValue(&q) != nil || int(q.Partition) >= len(ls.Copies) {
+		if c.ReceiveValue(&q) != nil || int(q.Partition) >= ls.Copies.Partitions() {
 			return
 		}
 		serve := ls.sendRecords
@@ -60,7 +60,7 @@ func (ls *Links) ServeBulk(c *peer.Conn) {
 }
 
 func (ls *Links) sendSnapshot(c *peer.Conn, q *bulkRequest, _ []byte) error {
-	source := ls.Copies[q.Partition]
+	source := ls.Copies.Peek(q.Partition)
 	s, err := source.OpenSnapshot(ls.host.Disk(), q.Epoch)
 	if err != nil {
 		return err
@@ -84,7 +84,7 @@ func (ls *Links) sendSnapshot(c *peer.Conn, q *bulkRequest, _ []byte) error {
 }
 
 func (ls *Links) sendRecords(c *peer.Conn, q *bulkRequest, buf []byte) error {
-	source := ls.Copies[q.Partition]
+	source := ls.Copies.Peek(q.Partition)
 	read := source.ReadLog
 	if q.Want == wantOlder {
 		read = source.ReadOlder

@@ -27,7 +27,7 @@ const frameBytes = 512 << 10
 type Config struct {
 	Endpoint *peer.Endpoint
 	Workers  []*loop.Loop
-	Copies   []*partition.Copy
+	Copies   *partition.Table
 	Map      func() *partmap.Map
 	Keeper   *keeper.Keeper
 	Log      *slog.Logger
@@ -68,10 +68,10 @@ func (ls *Links) each(payload []byte, handle func(*partition.Copy, *partition.Me
 		if payload, err = m.Cut(payload); err != nil {
 			return err
 		}
-		if int(m.Partition) >= len(ls.Copies) {
+		if int(m.Partition) >= ls.Copies.Partitions() {
 			return fmt.Errorf("there is no partition %d", m.Partition)
 		}
-		handle(ls.Copies[m.Partition], &m)
+		handle(ls.Copies.Get(m.Partition), &m)
 	}
 	return nil
 }
@@ -168,7 +168,7 @@ func (s *sender) disconnect() {
 		return
 	}
 	s.link.Close()
-	for _, c := range s.Copies {
+	for _, c := range s.Copies.All() {
 		c.Unlink(s.link.To)
 	}
 }
@@ -255,7 +255,7 @@ func (r *receiver) close() {
 	}
 	r.link.Close()
 	now := r.host.Now()
-	for _, c := range r.Copies {
+	for _, c := range r.Copies.All() {
 		c.Unfollow(&r.inlet, now)
 	}
 }

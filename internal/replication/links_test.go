@@ -104,8 +104,8 @@ func (p *pair) boot(n *node) {
 	h.Go(func() {
 		for ; ; h.Sleep(5 * time.Millisecond) {
 			m, d := p.m, partition.Duties{}
-			k.Copies[0].SetEntry(m.Entries[0], n.Outlet, h.Now())
-			k.Copies[0].Tick(&partition.Tick{Now: h.Now(), NowMs: 1, Map: m, Full: func(partmap.NodeID) partition.Limit { return 0 }}, &d)
+			k.Copies.Get(0).SetEntry(m.Entries[0], n.Outlet, h.Now())
+			k.Copies.Get(0).Tick(&partition.Tick{Now: h.Now(), NowMs: 1, Map: m, Full: func(partmap.NodeID) partition.Limit { return 0 }}, &d)
 			for _, f := range d.FetchOld {
 				n.FetchOlder(f)
 			}
@@ -129,7 +129,7 @@ func (p *pair) write(n *node, records int) {
 		var txn partition.Txn
 		var g partition.Gate
 		for range records {
-			for n.Copies[0].Begin(&txn, 0, true, &partition.Request{Now: h.Now(), Waker: nobody{}}).Outcome != partition.Go {
+			for n.Copies.Get(0).Begin(&txn, 0, true, &partition.Request{Now: h.Now(), Waker: nobody{}}).Outcome != partition.Go {
 				h.Sleep(time.Millisecond)
 			}
 			p.written++
@@ -148,7 +148,7 @@ func (p *pair) write(n *node, records int) {
 // history returns all that an active has kept of its records up to some index.
 func (p *pair) history(n *node, last record.Index) (all []byte) {
 	for before := last + 1; ; {
-		s := must(n.Copies[0].ReadOlder(p.m.Entries[0].Epoch, before))
+		s := must(n.Copies.Get(0).ReadOlder(p.m.Entries[0].Epoch, before))
 		if must(0, s.Load(n.Process().Disk(), nil)); s.Empty() {
 			return all
 		}

@@ -75,8 +75,8 @@ func (s *session) target(p uint64, w *words) (c *partition.Copy, slot int, done 
 		w.fail(command.ErrTextSyntax)
 	case k == nil && w.why == "":
 		return nil, 0, s.awaitMap()
-	case k != nil && p >= uint64(len(k.Copies)):
-		w.fail(fmt.Sprintf("ERR there is no partition %d: they run from 0 to %d", p, len(k.Copies)-1))
+	case k != nil && p >= uint64(k.Copies.Partitions()):
+		w.fail(fmt.Sprintf("ERR there is no partition %d: they run from 0 to %d", p, k.Copies.Partitions()-1))
 	}
 	if w.why != "" {
 		s.out.Error(w.why)

@@ -66,7 +66,7 @@ func (s *session) route(slot int) (c *partition.Copy, done bool) {
 	if s.shut.Load() {
 		return nil, s.turnAway(partition.Verdict{Outcome: partition.Down}, p, slot)
 	}
-	return k.Copies[p], false
+	return k.Copies.Peek(p), false
 }
 
 // execute runs a job. Short ones run here, under the partition's lock if they are plain commands.

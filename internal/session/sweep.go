@@ -15,7 +15,7 @@ const quickSweepSteps = 3
 // sweep is a command on its way over this node's active partitions.
 type sweep struct {
 	command.Sweeper
-	copies []*partition.Copy
+	copies *partition.Table
 	write  bool
 
 	at           record.PartitionID // of the next step, if there is more
@@ -25,7 +25,7 @@ type sweep struct {
 
 // step takes the next step if the verdict is Go.
 func (w *sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
-	v := w.copies[w.at].Begin(t, partition.AnySlot, w.write, r)
+	v := w.copies.Peek(w.at).Begin(t, partition.AnySlot, w.write, r)
 	if v.Outcome != partition.Go {
 		return v
 	}

@@ -21,7 +21,7 @@ func (c *cluster) audit() {
 		marks := make([]partition.Marks, len(c.servers))
 		for i, s := range c.servers {
 			if s.view() != nil {
-				marks[i] = s.node.Keeper().Copies[p].Marks()
+				marks[i] = s.node.Keeper().Copies.Peek(record.PartitionID(p)).Marks()
 			}
 			if marks[i].Opened != 0 {
 				saved, opened = max(saved, marks[i].Saved), max(opened, marks[i].Opened)
@@ -49,7 +49,7 @@ func (s *server) memberOf(e *partmap.Entry) bool {
 // answersReads takes a read through its gate, as a connection would at this moment.
 func (s *server) answersReads(p int) bool {
 	r := partition.Request{Now: s.Process().Now(), Waker: nobody{}}
-	_, gate, verdict := s.node.Keeper().Copies[p].Describe(&r)
+	_, gate, verdict := s.node.Keeper().Copies.Peek(record.PartitionID(p)).Describe(&r)
 	if verdict.Outcome != partition.Go {
 		return false
 	}

@@ -41,7 +41,7 @@ func (c *cluster) compareMembers(p int) (level bool, err error) {
 		if s.view() == nil {
 			return false, nil
 		}
-		got, err := read(s.node.Keeper().Copies[p])
+		got, err := read(s.node.Keeper().Copies.Peek(record.PartitionID(p)))
 		switch {
 		case errors.Is(err, partition.ErrBusy), errors.Is(err, partition.ErrSpoiled):
 			return false, nil

@@ -7,6 +7,7 @@ import (
 
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/record"
 )
 
 // sieges are the faults of one node or one link that a cluster must work around while they last.
@@ -47,7 +48,7 @@ func (c *cluster) whyStuck(p int, e *partmap.Entry) string {
 	if s.view() == nil {
 		return "its active is down"
 	}
-	info, active := s.node.Keeper().Copies[p].Info(c.latest)
+	info, active := s.node.Keeper().Copies.Peek(record.PartitionID(p)).Info(c.latest)
 	if !active {
 		return "its active does not know"
 	}

@@ -1,0 +1,99 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/rank"
+	"example.com/baton/internal/record"
+)
+
+// Table is a node's copies. It is safe for concurrent use.
+//
+// In a large cluster a node has a part in few of the partitions, so a copy is made only when a file,
+// a peer or an entry that holds the node calls for it. Until then it would have held nothing but its
+// entry, so one made late starts from the latest map, and is as if it had been there since boot.
+type Table struct {
+	env   *Env
+	boot  host.Instant
+	slots []atomic.Pointer[Copy]
+
+	mu   rank.Mutex[rank.Leaf]
+	made []*Copy      // by partition; replaced, never changed
+	view *partmap.Map // nil before the first; each entry of it that holds the node has its copy
+}
+
+// NewTable returns the table of a node that has just booted.
+func NewTable(env *Env, boot host.Instant) *Table {
+	return &Table{env: env, boot: boot, slots: make([]atomic.Pointer[Copy], env.Settings.Partitions)}
+}
+
+// Partitions is the number of the cluster's partitions.
+func (t *Table) Partitions() int { return len(t.slots) }
+
+// All returns the copies that have been made, in order. Do not change the list.
+func (t *Table) All() []*Copy {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.made
+}
+
+// Get returns a partition's copy, and makes it if need be.
+func (t *Table) Get(p record.PartitionID) *Copy {
+	if c := t.slots[p].Load(); c != nil {
+		return c
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i, found := slices.BinarySearchFunc(t.made, p, func(c *Copy, p record.PartitionID) int { return cmp.Compare(c.id, p) })
+	if !found {
+		if i < len(t.made) { // otherwise it lies beyond the end of every list given out
+			t.made = slices.Clip(t.made)
+		}
+		t.made = slices.Insert(t.made, i, t.blank(p))
+		t.slots[p].Store(t.made[i])
+	}
+	return t.made[i]
+}
+
+// Peek is Get for a caller that changes no copy but an active. If there is none, it gets one
+// that refuses everything and is not kept, so that stray commands cannot fill the table.
+func (t *Table) Peek(p record.PartitionID) *Copy {
+	if c := t.slots[p].Load(); c != nil {
+		return c
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c := t.slots[p].Load(); c != nil {
+		return c
+	}
+	return t.blank(p)
+}
+
+func (t *Table) blank(p record.PartitionID) *Copy {
+	c := New(t.env, p, t.boot)
+	if t.view != nil {
+		c.entry, c.seal = t.view.Entries[p], t.view.Entries[p].Epoch
+	}
+	return c
+}
+
+// SetMap tells the copies a newer map, in which no entry differs from the last but the changed ones.
+func (t *Table) SetMap(m *partmap.Map, changed []record.PartitionID, outlets Outlets, now host.Instant) {
+	for _, p := range changed {
+		if m.Entries[p].Holds(t.env.Self.Node) {
+			t.Get(p)
+		}
+	}
+	t.mu.Lock()
+	t.view = m
+	t.mu.Unlock()
+	for _, p := range changed {
+		if c := t.slots[p].Load(); c != nil {
+			c.SetEntry(m.Entries[p], outlets, now)
+		}
+	}
+}
