@@ -166,6 +166,16 @@ var bugs = []bug{
 		edits:   []edit{{"consensus/rejoin.go", "g.floor = s.Last", ""}},
 	},
 	{
+		name: "leaving-voter-counts", family: "membership", test: "consensus.TestLeavingVoterCompletesNoMajority",
+		symptom: "raft:",
+		edits:   []edit{{"consensus/group.go", "if g.asksLeaver(m) {", "if false {"}},
+	},
+	{
+		name: "former-voters-not-asked", family: "membership", test: "consensus.TestRestartedVoterAsksTheFormerVotersUntilTheNextMapIsCommitted",
+		symptom: "raft:",
+		edits:   []edit{{"consensus/voters.go", "return without(v.IDs, v.Added)", "return v.IDs"}},
+	},
+	{
 		name: "restarted-voter-votes-twice", family: "votes", test: "consensus.TestRestartedVoterDoesNotVoteTwiceInATerm",
 		odds:  unseen,
 		edits: []edit{{"consensus/rejoin.go", "g.spent = max(g.moveTo, term), term", "g.spent = g.moveTo, 0"}},
