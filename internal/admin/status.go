@@ -6,7 +6,7 @@ import "time"
 type Status struct {
 	// Healthy says that every partition is serving, with all its copies.
 	Healthy bool `json:"healthy"`
-	// Settled says that it is healthy and every role is where the plan wants it.
+	// Settled says that it is healthy, every role is where the plan wants it, and no new node is about to get some.
 	Settled    bool     `json:"settled"`
 	Cluster    string   `json:"cluster"`
 	History    string   `json:"history"`

@@ -128,6 +128,7 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 			}
 		}
 	}
+	n.Joining = n.Joining && n.Down && d.now.Sub(max(s.heardAt, d.since)) < d.RebuildAfter
 	if speaks && !n.Down {
 		n.Stopping = s.report.Stopping
 	}

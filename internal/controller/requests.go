@@ -80,7 +80,7 @@ func (d *draft) join(n *partmap.Node, result *Result) error {
 	case known == nil:
 		known = &partmap.Node{Profile: n.Profile, ID: d.m.LastNode + 1, Boot: n.Boot, FirstBoot: n.Boot}
 		// It gets no copies until it has made its files and reports.
-		known.Down, known.Away = d.m.LaidOut(), d.m.LaidOut()
+		known.Down, known.Away, known.Joining = d.m.LaidOut(), d.m.LaidOut(), d.m.LaidOut()
 		d.state(known.ID).heardAt = d.now
 		d.setNode(known)
 		d.refresh()

@@ -47,6 +47,9 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 		node := &s.Nodes[i]
 		*node, nodes[n.ID] = describeNode(&n.Profile), node
 		node.Cluster, node.Voter, node.Drained = s.Cluster, n.Voter, n.Drained
+		if n.Joining {
+			node.Problem = "it has just joined, and is making its files"
+		}
 	}
 	infos, consumers := make([]*partition.Info, m.Partitions), map[string]admin.Consumer{}
 	recovering := false
@@ -72,7 +75,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 		}
 	}
 	s.Healthy = len(s.Problems) == 0 && !recovering
-	s.Settled = s.Healthy
+	s.Settled = s.Healthy && !slices.ContainsFunc(m.Nodes, func(n *partmap.Node) bool { return n.Joining })
 	for p, e := range m.Entries {
 		if e.Epoch != 0 {
 			row := describePartition(m, p, infos[p], nodes)

@@ -52,6 +52,8 @@ type Node struct {
 	Stopping  bool // this boot is handing its roles over before it exits
 	Drained   bool // an operator wants no copies on it
 	Voter     bool
+	// Joining says that it is new, and down only in that it has not reported yet. That lasts at most the grace period.
+	Joining bool `cbor:",omitempty"`
 }
 
 // Entry says who holds a partition in one epoch.

@@ -92,6 +92,17 @@ var scenarios = []scenario{
 		wait(roleLimit)
 		c.expectServing()
 	}},
+	{"a new node is slow to make its files", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		join(c, nil)
+		c.expect(c.await("the join", time.Second, func() bool { return len(c.latest.Nodes) == 4 }))
+		c.servers[3].Disk().Stall(time.Second)
+		wait(200 * ms)
+		var status *admin.Status
+		c.servers[0].ask(admin.Request{Op: admin.OpStatus}, func(answer any, _ error) { status, _ = answer.(*admin.Status) })
+		if wait(200 * ms); status == nil || !status.Healthy || status.Settled {
+			c.violate("the cluster should be healthy but not settled, since baton rebalance waits for that: %+v", status)
+		}
+	}},
 	{"a node is removed in the command in which it joins", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
 		slow := func(by time.Duration) {
 			for _, s := range c.inService()[:3] {
