@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -126,5 +127,29 @@ func TestKillingEveryNodeLosesNothingAndRollsNobodyBack(t *testing.T) {
 				t.Fatalf("%s reads %q (%v), and was streamed %d times", key, value, err, streamed[key])
 			}
 		}
+	}
+}
+
+func TestBenchWaitsForItsStartAndReportsEachRate(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 16})
+	start := time.Now().Add(3 * time.Second).Truncate(time.Second)
+	out, err := c.Command(t.Context(), "bench", "onsale", "--json", "--keys", "1000", "--connections", "4", "--duration", "500ms", "--warmup", "0s",
+		"--rate", "500,1000", "--start-at", start.Format(time.RFC3339)).Output()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	var rates []float64
+	for line := range bytes.Lines(out) {
+		var report bench.Report
+		if err := json.Unmarshal(line, &report); err != nil {
+			t.Fatal(err)
+		}
+		if report.WriteWait.Began.Before(start) {
+			t.Errorf("a write began at %v, before the start at %v", report.WriteWait.Began, start)
+		}
+		rates = append(rates, report.Rate)
+	}
+	if !slices.Equal(rates, []float64{500, 1000}) {
+		t.Errorf("got reports for the rates %v", rates)
 	}
 }

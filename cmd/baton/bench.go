@@ -13,6 +13,7 @@ import (
 
 	"example.com/baton/internal/bench"
 	"example.com/baton/internal/bench/load"
+	"example.com/baton/internal/client"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -63,7 +64,8 @@ func benchCommand(cmd *cobra.Command, cfg bench.Config, workload bench.Workload)
 	flags := cmd.Flags()
 	connection := addConnectionFlags(flags)
 	var shape load.Shape
-	flags.Float64Var(&shape.Rate, "rate", 0, "operations a second, in an open loop (default: a closed loop)")
+	rates := flags.Float64Slice("rate", []float64{0}, "operations a second in an open loop, or 0 for a closed one; several are run in turn")
+	startAt := flags.Time("start-at", time.Time{}, []string{time.RFC3339}, "preload, then wait until this `time`, to start with other machines")
 	flags.IntVar(&shape.Connections, "connections", 128, "connections in all, and at least one to each node")
 	flags.IntVar(&shape.Pipeline, "pipeline", 16, "most requests in flight on a connection")
 	flags.DurationVar(&shape.Duration, "duration", 10*time.Second, "how long to measure")
@@ -90,17 +92,27 @@ func benchCommand(cmd *cobra.Command, cfg bench.Config, workload bench.Workload)
 			cfg.Seed = *seed
 		}
 		cfg.Target, cfg.Workload = load.Target(options), workload
-		cfg.Lifetime += shape.Warmup + shape.Duration
-		report, err := runBench(cmd, cfg, shape)
-		if report == nil {
-			return err
+		var shapes []load.Shape
+		for _, shape.Rate = range *rates {
+			if err := bench.Validate(shape); err != nil {
+				return err
+			}
+			shapes = append(shapes, shape)
+			cfg.Lifetime += shape.Warmup + shape.Duration
 		}
-		if *asJSON {
-			err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(report))
-		} else {
+		cfg.Lifetime += max(time.Until(*startAt), 0)
+		reports, err := runBench(cmd, cfg, shapes, *startAt)
+		for i, report := range reports {
+			if *asJSON {
+				err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(report))
+				continue
+			}
+			if i > 0 {
+				fmt.Fprintln(cmd.OutOrStdout())
+			}
 			report.Print(cmd.OutOrStdout())
 		}
-		if len(report.Violations) > 0 {
+		if n := len(reports); n > 0 && len(reports[n-1].Violations) > 0 {
 			err = errors.Join(err, errors.New("the cluster broke a promise"))
 		}
 		return err
@@ -108,11 +120,8 @@ func benchCommand(cmd *cobra.Command, cfg bench.Config, workload bench.Workload)
 	return cmd
 }
 
-// runBench may return a report with an error, if only the read-back failed.
-func runBench(cmd *cobra.Command, cfg bench.Config, shape load.Shape) (*bench.Report, error) {
-	if err := bench.Validate(shape); err != nil {
-		return nil, err
-	}
+// runBench returns the reports that it has, even with an error. Each lists all violations so far.
+func runBench(cmd *cobra.Command, cfg bench.Config, shapes []load.Shape, startAt time.Time) (reports []*bench.Report, _ error) {
 	progress := cmd.ErrOrStderr()
 	cfg.Progress = func(elapsed time.Duration, done, failed int64) {
 		fmt.Fprintf(progress, "%5.0f s %12s ops/s %9s errors\n", elapsed.Seconds(), humanize.Comma(done), humanize.Comma(failed))
@@ -127,14 +136,22 @@ func runBench(cmd *cobra.Command, cfg bench.Config, shape load.Shape) (*bench.Re
 	if err := b.Preload(ctx); err != nil {
 		return nil, err
 	}
-	fmt.Fprintln(progress, "running")
-	report, err := b.Run(ctx, shape)
-	if err != nil {
+	if err := client.Pause(ctx, time.Until(startAt)); err != nil {
 		return nil, err
+	}
+	for _, shape := range shapes {
+		fmt.Fprintln(progress, "running")
+		report, err := b.Run(ctx, shape)
+		if err != nil {
+			return reports, err
+		}
+		if reports = append(reports, report); ctx.Err() != nil {
+			break
+		}
 	}
 	// An interrupt ends the load early, but not the checks.
 	fmt.Fprintln(progress, "reading back")
 	err = b.ReadBack(context.WithoutCancel(ctx))
-	report.Violations = b.Violations()
-	return report, err
+	reports[len(reports)-1].Violations = b.Violations()
+	return reports, err
 }
