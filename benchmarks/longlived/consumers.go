@@ -12,11 +12,8 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/baton/changes"
 	"example.com/baton/internal/admin"
-	"example.com/baton/internal/bench"
 	"example.com/baton/internal/bench/load"
 )
 
@@ -61,66 +58,6 @@ func sequences(status *admin.Status, node string) map[int]uint64 {
 		}
 	}
 	return last
-}
-
-// backfill reads one node's partitions from their first change, over and over, beside an on-sale at peak.
-func backfill(ctx context.Context) error {
-	return with(ctx, 4, *keys, bench.Onsale{Mix: "basic"}, nil, func(s subject) error {
-		if err := s.Preload(ctx); err != nil {
-			return err
-		}
-		peak, err := s.peak(ctx)
-		if err != nil {
-			return err
-		}
-		speed, err := s.rebuild(ctx, 3*time.Second)
-		fmt.Printf("with no load: %.0f MB/s of keys and values\n", speed)
-		for round := 0; round < 3 && err == nil; round++ {
-			const d = 6 * time.Second
-			var alone, beside *bench.Report
-			if alone, err = s.run(ctx, peak, d); err != nil {
-				return err
-			}
-			var group errgroup.Group
-			group.Go(func() (err error) { beside, err = s.run(ctx, peak, d); return err })
-			group.Go(func() (err error) { speed, err = s.rebuild(ctx, d); return err })
-			if err = group.Wait(); err == nil {
-				fmt.Printf("at %.0f operations/s: %.0f MB/s; write p99 %.2f ms alone, %.2f ms beside it (%+.0f%%)\n",
-					peak, speed, alone.Write.P99, beside.Write.P99, 100*(beside.Write.P99/alone.Write.P99-1))
-			}
-		}
-		return err
-	})
-}
-
-// rebuild reads n0's history with a cold page cache until d has passed, and returns the MB/s.
-func (s subject) rebuild(ctx context.Context, d time.Duration) (float64, error) {
-	status, err := s.Status(ctx)
-	if err != nil {
-		return 0, err
-	}
-	cfg := changes.Config{Addrs: s.Addrs()}
-	for p := range sequences(status, "n0") {
-		cfg.Partitions = append(cfg.Partitions, p)
-	}
-	var total float64
-	var took time.Duration
-	for took < d {
-		if err := dropCache(s.Node(0)); err != nil {
-			return 0, err
-		}
-		began := time.Now()
-		c, err := changes.Follow(ctx, cfg)
-		if err != nil {
-			return 0, err
-		}
-		bytes, err := drain(ctx, c, sequences(status, "n0"))
-		if c.Close(); err != nil {
-			return 0, err
-		}
-		total, took = total+bytes, took+time.Since(began)
-	}
-	return total / mb / took.Seconds(), nil
 }
 
 // stalled lets consumers fall behind, and compares the nodes' memory and role changes with how they were before.

@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -19,6 +21,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"example.com/baton/internal/bench"
@@ -33,11 +36,13 @@ const (
 )
 
 var (
-	program    = pflag.String("baton", "", "Baton program (default: build this one)")
-	serverCPUs = pflag.String("server-cpus", "0-3", "cores for all the nodes, as for taskset")
-	keys       = pflag.Int("keys", bench.Defaults().Keys, "keys to preload")
-	gigabytes  = pflag.Float64("gb", 2, "restart: the node's data; stalled: how far behind on each node; endless: how much to write")
-	rate       = pflag.Float64("rate", 0, "operations a second; backfill finds the peak without it, and restart skips its rewrites")
+	program     = pflag.String("baton", "", "Baton program (default: build this one)")
+	serverCPUs  = pflag.String("server-cpus", "0-3", "cores for all the nodes, as for taskset")
+	indexerCPUs = pflag.String("indexer-cpus", "4-5", "backfill: cores for the consumer, which is a process of its own")
+	traces      = pflag.String("traces", "", "backfill and pauses: a folder for n0's execution trace of each timed run")
+	keys        = pflag.Int("keys", bench.Defaults().Keys, "keys to preload")
+	gigabytes   = pflag.Float64("gb", 2, "restart: the node's data; stalled: how far behind on each node; endless: how much to write")
+	rate        = pflag.Float64("rate", 0, "operations a second; backfill finds the peak without it, and restart skips its rewrites")
 )
 
 var measurements = map[string]func(context.Context) error{
@@ -50,6 +55,8 @@ func main() {
 	err := fmt.Errorf("name one of %v", slices.Sorted(maps.Keys(measurements)))
 	if measure := measurements[pflag.Arg(0)]; measure != nil {
 		err = measure(ctx)
+	} else if pflag.Arg(0) == "indexer" && pflag.NArg() == 2 {
+		err = indexer(ctx, pflag.Arg(1))
 	}
 	stop()
 	if err != nil {
@@ -98,6 +105,24 @@ func (s subject) run(ctx context.Context, rate float64, d time.Duration) (*bench
 	return r, errors.Join(err, ctx.Err())
 }
 
+// traced is run, with an execution trace of n0 if --traces asks for one.
+func (s subject) traced(ctx context.Context, name string, rate float64, d time.Duration) (r *bench.Report, err error) {
+	var group errgroup.Group
+	if *traces != "" {
+		group.Go(func() error {
+			reply, err := http.Get(fmt.Sprintf("http://%s/debug/pprof/trace?seconds=%.0f", s.Node(0).HTTPAddr, d.Seconds()))
+			if err != nil {
+				return err
+			}
+			defer reply.Body.Close()
+			trace, err := io.ReadAll(reply.Body)
+			return errors.Join(err, os.WriteFile(filepath.Join(*traces, name+".trace"), trace, 0o600))
+		})
+	}
+	r, err = s.run(ctx, rate, d)
+	return r, errors.Join(err, group.Wait())
+}
+
 // write writes flat out until so many bytes of keys and values are saved, and calls each after every few seconds.
 func (s subject) write(ctx context.Context, bytes float64, each func(written float64) error) error {
 	for written := 0.0; written < bytes; {
@@ -135,10 +160,10 @@ func (s subject) peak(ctx context.Context) (float64, error) {
 }
 
 // dropCache takes a node's files out of the page cache.
-func dropCache(n *testcluster.Node) error {
-	entries, err := os.ReadDir(n.Dir)
+func dropCache(dir string) error {
+	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if f, openErr := os.Open(filepath.Join(n.Dir, entry.Name())); openErr == nil {
+		if f, openErr := os.Open(filepath.Join(dir, entry.Name())); openErr == nil {
 			err = errors.Join(err, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
 		}
 	}

@@ -3,11 +3,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"example.com/baton/internal/admin"
@@ -36,7 +34,7 @@ func (s subject) timeRestart(ctx context.Context, keys int) error {
 	n := s.Node(0)
 	n.Kill()
 	disk, err := n.DiskBytes()
-	if err := errors.Join(err, dropCache(n)); err != nil {
+	if err := errors.Join(err, dropCache(n.Dir)); err != nil {
 		return err
 	}
 	began := time.Now()
@@ -93,33 +91,4 @@ func endless(ctx context.Context) error {
 			return errors.Join(err, diskErr)
 		})
 	})
-}
-
-// pauses times writes on a lone node while it grows, while it takes no snapshots, and while it takes them all the time.
-func pauses(ctx context.Context) error {
-	for _, c := range []struct {
-		name, budget string
-		preload      bool
-	}{{"growing", "8GiB", false}, {"no snapshots", "8GiB", true}, {"snapshots", "1MiB", true}} {
-		err := with(ctx, 1, *keys, onlyWrites, []string{"--history-budget", c.budget, "--log-level", "debug"}, func(s subject) error {
-			if c.preload {
-				if err := s.Preload(ctx); err != nil {
-					return err
-				}
-			}
-			before, err := s.Node(0).Log()
-			r, runErr := s.run(ctx, cmp.Or(*rate, 50_000), 15*time.Second)
-			after, logErr := s.Node(0).Log()
-			if err := errors.Join(err, runErr, logErr); err != nil {
-				return err
-			}
-			fmt.Printf("%s: %.0f writes/s, %d snapshots: p99 %.1f ms, p99.9 %.1f ms, longest %.1f ms\n",
-				c.name, r.OpsPerSecond, strings.Count(after[len(before):], "took a snapshot"), r.Write.P99, r.Write.P999, r.Write.Max)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

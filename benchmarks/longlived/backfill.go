@@ -1,0 +1,117 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/changes"
+	"example.com/baton/internal/bench"
+)
+
+// backfill reads one node's partitions from their first change, over and over, beside an on-sale at peak.
+// Runs with and without it take turns, and each with is compared to the mean of its neighbours.
+func backfill(ctx context.Context) error {
+	const rounds, d = 3, 6 * time.Second
+	return with(ctx, 4, *keys, bench.Onsale{Mix: "basic"}, nil, func(s subject) error {
+		if err := s.Preload(ctx); err != nil {
+			return err
+		}
+		peak, err := s.peak(ctx)
+		if err != nil {
+			return err
+		}
+		speed, err := s.rebuild(ctx, d/2)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("with no load: %.0f MB/s of keys and values\n", speed)
+		before, err := s.traced(ctx, "alone", peak, d)
+		if err != nil {
+			return err
+		}
+		for range rounds {
+			var beside *bench.Report
+			var group errgroup.Group
+			group.Go(func() (err error) { beside, err = s.traced(ctx, "beside", peak, d); return err })
+			group.Go(func() (err error) { speed, err = s.rebuild(ctx, d); return err })
+			besideErr := group.Wait()
+			after, err := s.run(ctx, peak, d)
+			if err := errors.Join(besideErr, err); err != nil {
+				return err
+			}
+			fmt.Printf("at %.0f operations/s: %.0f MB/s; write p99 %.1f ms beside it, %.1f before and %.1f after (%+.0f%%)\n",
+				peak, speed, beside.Write.P99, before.Write.P99, after.Write.P99, 100*(2*beside.Write.P99/(before.Write.P99+after.Write.P99)-1))
+			before = after
+		}
+		return nil
+	})
+}
+
+// A rebuilding is the indexer's task.
+type rebuilding struct {
+	Addrs []string
+	Dir   string         // of the node that it reads
+	Until map[int]uint64 // each partition's last change
+	For   time.Duration
+}
+
+// rebuild has an indexer read n0's history until d has passed, and returns the MB/s. In this
+// process, the indexer's garbage and threads would hold up the load that times the writes.
+func (s subject) rebuild(ctx context.Context, d time.Duration) (speed float64, err error) {
+	status, err := s.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	task, err := json.Marshal(rebuilding{s.Addrs(), s.Node(0).Dir, sequences(status, "n0"), d})
+	self, selfErr := os.Executable()
+	if err := errors.Join(err, selfErr); err != nil {
+		return 0, err
+	}
+	cmd := exec.CommandContext(ctx, "taskset", "-c", *indexerCPUs, self, "indexer", string(task))
+	cmd.Stderr = os.Stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return 0, fmt.Errorf("indexer: %w", err)
+	}
+	_, err = fmt.Sscan(string(out), &speed)
+	return speed, err
+}
+
+// indexer starts each pass with a cold page cache, and prints its MB/s.
+func indexer(ctx context.Context, arg string) error {
+	var task rebuilding
+	if err := json.Unmarshal([]byte(arg), &task); err != nil {
+		return err
+	}
+	cfg := changes.Config{Addrs: task.Addrs, Partitions: slices.Collect(maps.Keys(task.Until))}
+	var total float64
+	var took time.Duration
+	for took < task.For {
+		if err := dropCache(task.Dir); err != nil {
+			return err
+		}
+		began := time.Now()
+		c, err := changes.Follow(ctx, cfg)
+		if err != nil {
+			return err
+		}
+		bytes, err := drain(ctx, c, maps.Clone(task.Until))
+		if c.Close(); err != nil {
+			return err
+		}
+		total, took = total+bytes, took+time.Since(began)
+	}
+	fmt.Println(total / mb / took.Seconds())
+	return nil
+}
