@@ -50,14 +50,16 @@ func (s subject) timeRestart(ctx context.Context, keys int) error {
 
 // memory divides all that the processes hold by the copies of keys.
 func memory(ctx context.Context) error {
+	const restTime = 5 * time.Second // in which a quiet node returns its garbage
 	for _, nodes := range []int{1, 4} {
 		err := with(ctx, nodes, *keys, onlyWrites, nil, func(s subject) error {
 			copies := float64(*keys * min(nodes, 3))
+			time.Sleep(restTime)
 			empty, _, err := s.resident()
 			if err := errors.Join(err, s.Preload(ctx)); err != nil {
 				return err
 			}
-			time.Sleep(5 * time.Second)
+			time.Sleep(restTime)
 			full, most, err := s.resident()
 			fmt.Printf("%d nodes, %d keys: %.0f MB empty; bytes a copy above that: %.0f at rest, %.0f at most while loading; %.0f at rest in all\n",
 				nodes, *keys, empty/mb, (full-empty)/copies, (most-empty)/copies, full/copies)

@@ -50,7 +50,6 @@ func (s *Settings) size(config *node.Config, m machine) {
 
 func (s *Settings) tuneRuntime(config *node.Config, m machine) {
 	runtime.GOMAXPROCS(config.Workers + spareThreads)
-	preferHugePages()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// Left alone, the collector lets the heap double. It is never squeezed close to the live data.
 		share := m.memory / int64(s.NodesPerMachine)

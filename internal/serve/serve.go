@@ -46,7 +46,7 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	}
 	s.size(&p.config, m)
 	s.tuneRuntime(&p.config, m)
-	go returnGarbage(ctx)
+	go tendHeap(ctx, newHugePages())
 
 	clients, err := system.Listen(p.clients.listen.String(), p.clientTLS)
 	if err != nil {

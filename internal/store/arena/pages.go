@@ -28,6 +28,7 @@ const (
 type pages struct {
 	mu      sync.Mutex
 	chunks  []*chunk
+	next    *chunk           // mapped ahead by warm, and not yet in use
 	idle    [inUse]freeSpans // by state
 	surplus atomic.Bool      // too many pages may be dirty
 	cold    atomic.Bool      // fresh pages have been taken since the last warm
@@ -71,7 +72,7 @@ func (p *pages) alloc(bytes int) *span {
 	if s == nil {
 		s = p.grow()
 	}
-	if s.state == clean && (len(p.chunks) > 1 || int(s.page)*pageBytes > smallArenaBytes) {
+	if s.state == clean && (len(p.chunks) > 1 || (int(s.page)+warmAheadPages/2)*pageBytes > smallArenaBytes) {
 		p.cold.Store(true)
 	}
 	return p.cut(s, n)
@@ -79,17 +80,26 @@ func (p *pages) alloc(bytes int) *span {
 
 // warm touches the pages that a growing arena will take next.
 func (p *pages) warm() {
-	var next []byte
+	var last, next []byte
 	p.mu.Lock()
 	if p.cold.Swap(false) {
-		c := p.chunks[len(p.chunks)-1]
-		if s := c.spanAt(chunkPages - 1); s.state == clean && !c.returned {
-			from := max(c.warmPages, int(s.page))
-			c.warmPages = max(from, min(int(s.page)+warmAheadPages, chunkPages))
-			next = c.addr().bytes(chunkBytes)[from*pageBytes : c.warmPages*pageBytes]
+		c, until := p.chunks[len(p.chunks)-1], chunkPages+warmAheadPages
+		if s := c.spanAt(chunkPages - 1); s.state == clean {
+			if until = int(s.page) + warmAheadPages; !c.returned {
+				from := max(c.warmPages, int(s.page))
+				c.warmPages = max(from, min(until, chunkPages))
+				last = c.addr().bytes(chunkBytes)[from*pageBytes : c.warmPages*pageBytes]
+			}
+		}
+		if until > chunkPages && !c.returned {
+			if p.next == nil {
+				p.next = p.mapChunk()
+			}
+			next = p.next.addr().bytes((until - chunkPages) * pageBytes)
 		}
 	}
 	p.mu.Unlock()
+	populate(last)
 	populate(next)
 }
 
@@ -158,9 +168,20 @@ func (p *pages) merge(s *span, state spanState) {
 	idle.add(c.define(from, to-from, state))
 }
 
-// grow maps a chunk and returns its one free span. Like Go's own heap, it ends
-// the process if the system has no memory left.
+// grow adds a chunk and returns its one free span.
 func (p *pages) grow() *span {
+	c := p.next
+	if p.next = nil; c == nil {
+		c = p.mapChunk()
+	}
+	p.chunks = append(p.chunks, c)
+	s := c.define(headerPages, chunkPages-headerPages, clean)
+	p.idle[clean].add(s)
+	return s
+}
+
+// mapChunk touches nothing. Like Go's own heap, it ends the process if the system has no memory left.
+func (p *pages) mapChunk() *chunk {
 	mapped, err := unix.MmapPtr(-1, 0, nil, 2*chunkBytes, unix.PROT_READ|unix.PROT_WRITE,
 		unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE)
 	if err != nil {
@@ -177,11 +198,7 @@ func (p *pages) grow() *span {
 		huge = huge[smallArenaBytes:]
 	}
 	preferHugePages(huge)
-
-	p.chunks = append(p.chunks, c)
-	s := c.define(headerPages, chunkPages-headerPages, clean)
-	p.idle[clean].add(s)
-	return s
+	return c
 }
 
 func (p *pages) resident() int64 {
@@ -196,6 +213,9 @@ func (p *pages) close() {
 	p.idle = [inUse]freeSpans{}
 	p.surplus.Store(false)
 	p.cold.Store(false)
+	if p.next != nil {
+		p.chunks, p.next = append(p.chunks, p.next), nil
+	}
 	for _, c := range p.chunks {
 		unmap(c.addr(), c.addr()+chunkBytes)
 	}

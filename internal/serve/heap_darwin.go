@@ -1,4 +1,0 @@
-package serve
-
-// preferHugePages has nothing to ask of macOS.
-func preferHugePages() {}

@@ -1,0 +1,61 @@
+package serve
+
+import (
+	"runtime"
+	"unsafe"
+)
+
+const (
+	// hugeHeapBytes covers the heap of a busy node.
+	hugeHeapBytes = 512 << 20
+	hugePageBytes = 2 << 20
+	// warmAheadBytes allows for gaps in the heap, and for its growth while the next pages are touched.
+	warmAheadBytes = 16 << 20
+)
+
+// hugePages is the low end of the Go heap, which has huge pages under it. A write touches the state
+// and the log of one partition in a thousand, so with small pages it misses the TLB at every step. Go
+// offers no setting for this, but it reuses its lowest addresses first, and advice outlives the object.
+//
+// The price is in the first touch. On a virtual machine a fresh huge page can take 8 ms, and the thread
+// that pays is usually a worker that is adding to a log, with the partition's lock held. So another
+// thread touches the pages first. It knows which: the heap does not outgrow its goal until the next collection.
+type hugePages struct {
+	start  uintptr
+	warmed uint64 // the most that has been touched since disown
+}
+
+func newHugePages() *hugePages {
+	low := make([]byte, hugeHeapBytes)
+	preferHugePages(low)
+	p := &hugePages{start: uintptr(unsafe.Pointer(&low[0]))}
+	runtime.GC()
+	return p
+}
+
+// warm makes resident what a heap with this goal will use. It starts from the bottom each
+// time, since the runtime returns pages by itself, and passing over one that is there costs little.
+func (p *hugePages) warm(goal uint64) {
+	if !hasHugePages {
+		return
+	}
+	bytes := min(goal+goal/8+warmAheadBytes, hugeHeapBytes)
+	p.warmed = max(p.warmed, bytes)
+	for at := uint64(0); at < bytes; at += hugePageBytes { // singly, since a call holds up any that maps memory
+		populate(p.start+uintptr(at), hugePageBytes)
+	}
+}
+
+// disown lets the runtime return what warm has touched. It returns only pages that it has used, so this uses them all.
+func (p *hugePages) disown() {
+	const pieceBytes = 64 << 10 // a span of its own, and small enough for most gaps
+	var pieces [][]byte
+	for end := p.start + uintptr(p.warmed); p.warmed > 0; {
+		piece := make([]byte, pieceBytes)
+		pieces = append(pieces, piece)
+		if p.warmed -= min(p.warmed, pieceBytes); uintptr(unsafe.Pointer(&piece[0])) >= end {
+			p.warmed = 0
+		}
+	}
+	runtime.KeepAlive(pieces)
+}
