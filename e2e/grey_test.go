@@ -16,3 +16,9 @@ func TestGreyFailuresSettleAndStaySettled(t *testing.T) {
 		})
 	}
 }
+
+func TestClocksAnHourOffFreeNoSeatEarlyOrLate(t *testing.T) {
+	o := smallDrill(5)
+	o.Planted = true
+	runDrill(t, o, drill.WrongClock(3*time.Second))
+}

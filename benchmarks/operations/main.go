@@ -25,6 +25,7 @@ func main() {
 		{Name: "zone", Options: cluster(9, func(o *drill.Options) { o.Zones = 3 }), Script: drill.LoseZone},
 		{Name: "two", Options: cluster(6, rebuildSoon), Script: drill.LoseTwo},
 		{Name: "split", Options: cluster(60, func(o *drill.Options) { o.Wired, o.Rate, o.Keys = true, 1000, 100_000 }), Script: drill.Split},
+		{Name: "clock", Options: cluster(9, func(o *drill.Options) { o.Planted = true }), Script: drill.WrongClock(10 * time.Second)},
 		{Name: "rebuild", Options: cluster(4, rebuildSoon), Script: drill.Rebuild(2e9, 30*time.Second)},
 	}
 	for _, name := range slices.Sorted(maps.Keys(drill.Greys)) {

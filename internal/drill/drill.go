@@ -27,7 +27,7 @@ type Options struct {
 	testcluster.Options
 	Zones   int  // node i is in zone i mod Zones
 	Wired   bool // links can be cut
-	Planted bool // the nodes can be made to Hang
+	Planted bool // the nodes can be made to Hang, and to have a WrongClock
 	Workers int  // of each node; 0 is one
 
 	Rate float64 // of the on-sale, in operations a second
@@ -59,12 +59,12 @@ func Run(ctx context.Context, o Options, script Script) (err error) {
 			return err
 		}
 		defer os.RemoveAll(dir)
-		if o.Binary, err = BuildPlanted(dir); err != nil {
+		if o.Binary, err = buildPlanted(dir); err != nil {
 			return err
 		}
 	}
 	o.Flags = slices.Concat([]string{
-		"--log-format", "json", "--log-level", "debug", "--log-level", "debug",
+		"--log-format", "json", "--log-level", "debug",
 		"--journal-size", "128MiB", "--workers", strconv.Itoa(max(o.Workers, 1)),
 	}, o.Flags)
 	o.Prepare = func(n *testcluster.Node) {

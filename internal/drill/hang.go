@@ -1,15 +1,8 @@
 package drill
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -23,7 +16,7 @@ const (
 	HangLocking = syscall.SIGUSR2 // it holds a partition's lock
 )
 
-const plant = `package partition
+const hangPlant = `package partition
 
 import (
 	"os"
@@ -46,37 +39,6 @@ func (c *Copy) plantedHang() {
 	}
 }
 `
-
-// BuildPlanted builds a program that hangs on a signal, in dir. The source tree is not touched.
-func BuildPlanted(dir string) (string, error) {
-	out, err := exec.Command("go", "list", "-f", "{{.Dir}}", "example.com/baton/internal/partition").Output()
-	if err != nil {
-		return "", fmt.Errorf("find the source: %w", err)
-	}
-	source := strings.TrimSpace(string(out))
-	txn, err := os.ReadFile(filepath.Join(source, "txn.go"))
-	if err != nil {
-		return "", err
-	}
-	at := bytes.Index(txn, []byte("func (c *Copy) Begin("))
-	if at < 0 {
-		return "", errors.New("Copy.Begin, where the hang is planted, has moved")
-	}
-	at += bytes.IndexByte(txn[at:], '\n') + 1
-	program, overlay, replace := filepath.Join(dir, "baton-planted"), filepath.Join(dir, "overlay.json"), map[string]string{}
-	for name, text := range map[string][]byte{"txn.go": slices.Insert(txn, at, []byte("c.plantedHang()\n")...), "plant.go": []byte(plant)} {
-		replace[filepath.Join(source, name)] = filepath.Join(dir, name)
-		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), text, 0o600))
-	}
-	text, _ := json.Marshal(map[string]any{"Replace": replace}) // strings cannot fail
-	if err = errors.Join(err, os.WriteFile(overlay, text, 0o600)); err != nil {
-		return "", err
-	}
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", program, "example.com/baton/cmd/baton").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build with a planted hang: %w\n%s", err, out)
-	}
-	return program, nil
-}
 
 // Hang hangs a worker of the controller, which must be a planted program. The watchdog must
 // show where, and the node be failed over, within the Limit.
