@@ -113,3 +113,5 @@ func (q *eventQueue) park(deadline time.Time) (int, unix.Errno) {
 	}
 	return q.wait(max(0, time.Until(deadline)))
 }
+
+func (*eventQueue) unpark() unix.Errno { return 0 }

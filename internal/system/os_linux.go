@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 	"unsafe"
 
@@ -50,13 +49,12 @@ func syncData(fd int) error { return unix.Fdatasync(fd) }
 // eventQueue is an epoll instance with an eventfd to wake it.
 type eventQueue struct {
 	epoll, bell int
-	// perch is a second epoll instance, which Go's poller watches. It holds the first only during park.
-	perch  *os.File
+	perch
 	events [maxEvents]unix.EpollEvent
 }
 
 func newEventQueue() (*eventQueue, error) {
-	q := &eventQueue{bell: -1}
+	q := &eventQueue{bell: -1, perch: perch{alarm: -1}}
 	var err error
 	if q.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, err
@@ -64,8 +62,7 @@ func newEventQueue() (*eventQueue, error) {
 	if _, errno := q.wait(0); errno != 0 {
 		err = fmt.Errorf("epoll_pwait2, which needs Linux 5.11: %w", errno)
 	} else if q.bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
-		// Each write is an edge, so the bell is never read.
-		err = unix.EpollCtl(q.epoll, unix.EPOLL_CTL_ADD, q.bell, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: -1})
+		err = q.wakeOn(q.bell)
 	}
 	if err == nil {
 		err = q.makePerch()
@@ -77,37 +74,9 @@ func newEventQueue() (*eventQueue, error) {
 	return q, nil
 }
 
-func (q *eventQueue) makePerch() error {
-	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return err
-	}
-	err = unix.SetNonblock(fd, true)
-	q.perch = os.NewFile(uintptr(fd), "poller")
-	return err
-}
-
-// park is wait without holding a thread.
-func (q *eventQueue) park(deadline time.Time) (n int, errno unix.Errno) {
-	raw, _ := q.perch.SyscallConn()
-	_ = q.perch.SetReadDeadline(deadline)
-	control := func(op uintptr) func(uintptr) {
-		return func(fd uintptr) {
-			event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}
-			if _, _, failed := unix.RawSyscall6(unix.SYS_EPOLL_CTL, fd, op, uintptr(q.epoll), uintptr(unsafe.Pointer(&event)), 0, 0); failed != 0 {
-				errno = failed
-			}
-		}
-	}
-	if _ = raw.Control(control(unix.EPOLL_CTL_ADD)); errno != 0 {
-		return 0, errno
-	}
-	_ = raw.Read(func(uintptr) bool { // it fails only at the deadline
-		n, errno = q.wait(0)
-		return n != 0 || errno != 0
-	})
-	_ = raw.Control(control(unix.EPOLL_CTL_DEL))
-	return n, errno
+// wakeOn watches a counter. Each step of it is an edge, so it is never read.
+func (q *eventQueue) wakeOn(fd int) error {
+	return unix.EpollCtl(q.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: -1})
 }
 
 const unusualEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR | unix.EPOLLPRI
@@ -143,5 +112,5 @@ func (q *eventQueue) wake() {
 }
 
 func (q *eventQueue) close() error {
-	return errors.Join(q.perch.Close(), unix.Close(q.bell), unix.Close(q.epoll))
+	return errors.Join(q.file.Close(), unix.Close(q.alarm), unix.Close(q.bell), unix.Close(q.epoll))
 }

@@ -122,7 +122,7 @@ func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.
 		p.yieldedAt = start
 		runtime.Gosched()
 	}
-	if timeout >= 0 && (timeout <= briskTime || timeout <= quietTime && !p.quiet) {
+	if timeout == 0 || timeout > 0 && timeout <= quietTime && !p.quiet {
 		return p.queue.wait(timeout)
 	}
 	if !p.quiet {
@@ -141,7 +141,9 @@ func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.
 	} else {
 		p.brisk++
 	}
-	p.quiet = p.brisk < briskWaits
+	if p.quiet = p.brisk < briskWaits; !p.quiet && err == 0 {
+		err = p.queue.unpark()
+	}
 	return n, err
 }
 
