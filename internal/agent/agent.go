@@ -32,6 +32,8 @@ type Node interface {
 	MapChanged(*partmap.Map)
 	// Full says which limit the node is at.
 	Full() partition.Limit
+	// Work returns a number that changes whenever a worker does anything.
+	Work() uint64
 	// Stuck reports that some worker makes no progress.
 	Stuck() bool
 	Census(Question) *Census
@@ -61,22 +63,21 @@ type Agent struct {
 	host     host.Host
 	self     partmap.Member
 	task     *loop.Task
-	interval time.Duration // between heartbeats and ticks
+	interval time.Duration // between heartbeats and ticks, except at rest
 	ranAt    host.Instant
 	beatAt   host.Instant
+	pace
 
 	peers map[partmap.NodeID]*contact
 	order []*contact // by id
 	group *consensus.Group
 
-	view       *partmap.Map
-	told       *partmap.Map         // the last that the copies were given
-	own        []record.PartitionID // those that told gives or plans for this node, in order
-	deltas     []*consensus.Delta
-	encoded    []byte // view, if a subscriber has needed it whole
-	upstream   *contact
-	upstreamAt host.Instant // when it last knew of a controller
-	leaderAt   host.Instant // when this node last followed a Raft leader
+	view    *partmap.Map
+	told    *partmap.Map         // the last that the copies were given
+	own     []record.PartitionID // those that told gives or plans for this node, in order
+	deltas  []*consensus.Delta
+	encoded []byte // view, if a subscriber has needed it whole
+	subscriber
 
 	controller *controller.Controller
 	term       uint64
@@ -103,6 +104,7 @@ func New(cfg Config) (*Agent, error) {
 		Config: cfg, host: cfg.Endpoint.Host, self: cfg.Endpoint.Member, interval: cfg.FailureTimeout / 8,
 		peers: map[partmap.NodeID]*contact{}, view: cfg.Map.Load(), told: cfg.Map.Load(), isHeld: make([]bool, cfg.Copies.Partitions()),
 	}
+	a.period = a.interval
 	a.task, a.pending = cfg.Loop.NewTask(a.run), map[uint64]func(*Response){}
 	group, m, err := consensus.Open(consensus.Config{
 		Host: a.host, Loop: cfg.Loop, Self: a.self, Timeout: cfg.FailureTimeout, Wake: a.task, Fail: cfg.Node.Fail, Log: cfg.Log,
@@ -160,8 +162,8 @@ func (a *Agent) run() {
 		return
 	}
 	now := a.host.Now()
-	if gap := now.Sub(a.ranAt); gap > 2*a.interval {
-		a.paused(gap-a.interval, now)
+	if gap := now.Sub(a.ranAt); gap > a.period+a.interval {
+		a.paused(gap-a.period, now)
 	}
 	a.ranAt = now
 	if a.Node.Stuck() {
@@ -177,7 +179,6 @@ func (a *Agent) run() {
 	}
 	due := now >= a.beatAt
 	if due {
-		a.beatAt = now.Add(a.interval)
 		a.beat(now)
 		a.chooseGuide(now)
 	}
@@ -247,7 +248,7 @@ func (a *Agent) findController(now host.Instant) {
 	}
 	if leader = a.subscribe(leader, now); leader != a.Controller() {
 		a.leader.Store(uint32(leader))
-		a.reported, a.beatAt = nil, now // subscribers learn of it by heartbeat
+		a.reported, a.beatAt, a.announce = nil, now, true // subscribers learn of it by heartbeat
 	}
 	if problem := a.group.Abstaining(); problem != a.Problem() {
 		a.problem.Store(&problem)

@@ -43,7 +43,7 @@ func (a *Agent) setClock(now host.Instant) {
 	// A median needs three clocks, where the cluster has that many.
 	outvoted := len(walls) >= min(3, len(a.view.Nodes))
 	if offset := c.offset.Load(); offset != 0 {
-		if step := int64(a.interval / slewRatio); outvoted {
+		if step := int64(a.period / slewRatio); outvoted {
 			c.offset.Store(offset + min(max(median(walls)-offset, -step), step))
 		}
 		return

@@ -37,6 +37,7 @@ type beat struct {
 
 	Watching   bool // the sender wants heartbeats back
 	Subscribed bool // and changes to the map
+	Busy       bool // it wants them at the full rate
 	MapIndex   uint64
 	Controller partmap.NodeID // the leader that the sender itself follows
 	SyncDelay  time.Duration
@@ -49,6 +50,8 @@ const grantBytes = 7
 
 type heartbeats struct {
 	watched bool
+	shares  bool // a partition with this node
+	askedAt host.Instant
 	last    beat
 	lastBy  partmap.Member
 	lastAt  host.Instant
@@ -87,27 +90,33 @@ func (a *Agent) watchPeers(now host.Instant) {
 		}
 	}
 	for _, p := range a.order {
-		p.watched = p.watched && (shared[p.id] && a.view.Node(p.id) != nil || p == a.upstream)
+		p.shares = shared[p.id] && a.view.Node(p.id) != nil
+		p.watched = p.watched && (p.shares || p == a.upstream)
 	}
 	a.Links.Retain(func(id partmap.NodeID) bool { return shared[id] })
 }
 
-func (a *Agent) beat(now host.Instant) {
-	b := beat{
+func (a *Agent) newBeat(now host.Instant) beat {
+	return beat{
 		Asked: now, MapIndex: a.view.Index, Controller: a.group.Leader(), SyncDelay: a.Journal.SyncDelay(now),
 		Full: a.Node.Full(), WallMs: a.host.Wall().UnixMilli(), ClockMs: a.Clock.NowMs(now),
 	}
-	if b.SyncDelay > slowSync/2 {
+}
+
+func (a *Agent) beat(now host.Instant) {
+	b := a.newBeat(now)
+	if b.Busy = a.setPace(now); b.SyncDelay > slowSync/2 {
 		a.Journal.Probe()
 	}
 	for _, p := range a.order {
 		switch {
-		case p.watched || p.last.Watching && now.Sub(p.lastAt) < redialTime:
+		case a.beatDue(p, now):
 			a.beatTo(p, b, now)
 		case p.out.Connected() && now.Sub(p.usedAt) > idleTime:
 			p.out.Close()
 		}
 	}
+	a.announce = false
 	a.setClock(now)
 }
 
@@ -133,6 +142,7 @@ func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
 			}
 		}
 	}
+	p.askedAt = now
 	a.send(p.id, &message{Beat: &b})
 }
 
@@ -161,6 +171,12 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 		p.slowSince = 0
 	} else if p.slowSince == 0 {
 		p.slowSince = now
+	}
+	if b.Busy && p.shares {
+		a.briskAt = now
+	}
+	if b.Subscribed && !p.watched {
+		a.beatTo(p, a.newBeat(now), now)
 	}
 	if a.feed(p, now); changed {
 		a.task.Post()
@@ -199,7 +215,7 @@ func (a *Agent) suspects(now host.Instant) (unreachable, slow []partmap.Member, 
 			p.suspected = false
 			continue
 		}
-		due := p.heardAt.Add(a.FailureTimeout)
+		due := p.heardAt.Add(a.patience(p))
 		was := p.suspected
 		if p.suspected = p.refused || now >= due; !p.suspected {
 			next = min(next, due)

@@ -24,7 +24,7 @@ type update struct {
 	Deltas []*consensus.Delta `cbor:",omitempty"`
 }
 
-// subscription is how a node that follows no Raft leader gets the map: from one voter, its upstream.
+// subscription is what an upstream has sent a subscriber.
 type subscription struct {
 	sent   uint64
 	sentAt host.Instant
@@ -86,57 +86,6 @@ func (a *Agent) feed(p *contact, now host.Instant) {
 	a.send(p.id, &message{Update: u})
 }
 
-// subscribe keeps an upstream while this node follows no leader, and returns the controller.
-func (a *Agent) subscribe(leader partmap.NodeID, now host.Instant) partmap.NodeID {
-	if leader != 0 {
-		a.leaderAt = now
-	}
-	old := a.upstream
-	if a.leaderAt != 0 && now.Sub(a.leaderAt) < a.FailureTimeout { // an election is quicker
-		if a.upstream = nil; old != nil {
-			a.watchPeers(now)
-		}
-		return leader
-	}
-	if old != nil && !old.suspected && a.view.Node(old.id) != nil {
-		if c := old.last.Controller; c != 0 && c != a.self.Node && now.Sub(old.lastAt) < a.FailureTimeout {
-			a.upstreamAt = now
-			return c
-		}
-		if now.Sub(a.upstreamAt) < resendTime {
-			return 0
-		}
-	}
-	if now.Sub(a.upstreamAt) >= a.interval {
-		a.chooseUpstream(now)
-	}
-	return 0
-}
-
-func (a *Agent) chooseUpstream(now host.Instant) {
-	var voters, up []partmap.NodeID
-	for _, n := range a.view.Nodes {
-		if n.Voter && n.ID != a.self.Node {
-			if voters = append(voters, n.ID); !n.Down && (a.peers[n.ID] == nil || !a.peers[n.ID].suspected) {
-				up = append(up, n.ID)
-			}
-		}
-	}
-	for _, p := range a.order { // a caller that the map does not know has a newer one, whose voters may all be new
-		if a.view.Node(p.id) == nil && p.id > a.view.LastNode && p.in.Connected() {
-			up = append(up, p.id)
-		}
-	}
-	if len(up) == 0 {
-		up = voters
-	}
-	if a.upstreamAt = now; len(up) > 0 {
-		a.upstream, a.beatAt = a.contact(up[a.host.Random()%uint64(len(up))]), now
-		a.watchPeers(now)
-		a.watch(a.upstream, a.FailureTimeout, now)
-	}
-}
-
 // tellCopies publishes a new map, and gives the copies their entries.
 func (a *Agent) tellCopies(now host.Instant) {
 	m, old := a.view, a.told
@@ -153,7 +102,10 @@ func (a *Agent) tellCopies(now host.Instant) {
 		if back && (p.suspected || was.Boot != is.Boot) { // after a power cut, nothing tells an idle link that its other end is gone
 			a.Links.Reset(p.id)
 		}
-		a.feed(p, now)
+		// Every join and new voter is a map. Until the layout, subscribers take them in batches.
+		if m.LaidOut() || m.Index > p.sent+keptDeltas/4 {
+			a.feed(p, now)
+		}
 	}
 	a.Map.Store(m)
 	epochs, plans := m.Diff(old)

@@ -28,6 +28,7 @@ var (
 type fleetNode struct {
 	*node.Node
 	process *sim.Process
+	meter   meter
 	partmap.Profile
 }
 
@@ -58,12 +59,13 @@ func (f *fleet) add(i int) {
 		MemoryLimit: 1 << 30, JournalBytes: 1 << 20, HistoryBudget: 1 << 30, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: 10 * time.Second,
 	}
 	f.Cleanup(cfg.Arena.Close)
+	n.meter.Host = n.process
 	f.nodes = append(f.nodes, n)
 	n.process.Go(func() {
 		clients, clientsErr := n.process.Listen(n.Addr)
 		peers, peersErr := n.process.Listen(n.PeerAddr)
 		var err error
-		if n.Node, err = node.Start(n.process, cfg, clients, peers); err == nil && i == 0 {
+		if n.Node, err = node.Start(&n.meter, cfg, clients, peers); err == nil && i == 0 {
 			_, err = n.Admin(admin.Request{Op: admin.OpInit, Init: &f.init})
 		}
 		if err = errors.Join(clientsErr, peersErr, err); err != nil {

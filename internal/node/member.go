@@ -91,6 +91,15 @@ func (m *member) Fail(err error) { m.fail(err) }
 // Stuck reports that the node should fall silent.
 func (m *member) Stuck() bool { return m.watchdog.stuck.Load() || m.watchdog.broken.Load() }
 
+// Work counts the workers' rounds.
+func (m *member) Work() (rounds uint64) {
+	for _, w := range m.workers {
+		round, _ := w.Progress()
+		rounds += round
+	}
+	return rounds
+}
+
 // Full says which limit the node is at.
 func (m *member) Full() partition.Limit {
 	if m.env.Arena.Used() >= m.cfg.MemoryLimit {

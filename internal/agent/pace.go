@@ -1,0 +1,62 @@
+package agent
+
+import (
+	"time"
+
+	"example.com/baton/internal/host"
+)
+
+// Nearly all that an idle node spends is on waking for heartbeats, so it sends few.
+//
+// A request for a lease is answered by the peer's next heartbeat, and stands until the one after.
+// So a lease of half the failure timeout never lapses while the period is under a quarter of it.
+// A node with work to do, or whose peer has, beats at an eighth, which leaves half of the lease for
+// delays. One at rest leaves an eighth of the lease: if it does lapse, nobody is waiting.
+//
+// An upstream that shares no partition with its subscriber grants no lease, and has many of them.
+// It is asked less often, and speaks only to answer or when the controller changes.
+type pace struct {
+	period  time.Duration // from the last heartbeat to the next
+	work    uint64        // the node's, at the last heartbeat
+	busyAt  host.Instant
+	briskAt host.Instant // when a peer last said that it was busy
+	// announce says that the next heartbeat goes to every subscriber.
+	announce bool
+}
+
+// restTime is how long a node has had nothing to do when it slows down.
+const restTime = time.Second
+
+// setPace sets the time of the next heartbeat, and reports whether this node is busy.
+func (a *Agent) setPace(now host.Instant) (busy bool) {
+	if work := a.Node.Work(); work != a.work || a.Controller() == 0 || a.duties.Opening > 0 {
+		a.work, a.busyAt = work, now
+	}
+	busy = now.Sub(a.busyAt) < restTime
+	if a.period = a.interval; !busy && now.Sub(a.briskAt) > a.FailureTimeout {
+		a.period = a.FailureTimeout * 7 / 32
+	}
+	a.beatAt = now.Add(a.period)
+	return busy
+}
+
+// beatDue reports whether this round of heartbeats has one for p.
+func (a *Agent) beatDue(p *contact, now host.Instant) bool {
+	asking := p.last.Watching && now.Sub(p.lastAt) < redialTime
+	switch {
+	case !p.watched:
+		return asking && (!p.last.Subscribed || a.announce)
+	case p == a.upstream && !p.shares && !asking:
+		return now.Sub(p.askedAt) >= a.patience(p)/4
+	}
+	return true
+}
+
+// patience is how long p may be silent. Before the layout there is nothing to fail over,
+// and the founder is the upstream of every other node.
+func (a *Agent) patience(p *contact) time.Duration {
+	if p == a.upstream && a.view.Index != 0 && !a.view.LaidOut() {
+		return max(a.FailureTimeout, redialTime)
+	}
+	return a.FailureTimeout
+}
