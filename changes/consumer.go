@@ -19,6 +19,7 @@ import (
 type Consumer struct {
 	r       *router   // its mutex guards the fields below
 	streams []*stream // by partition; nil if not followed
+	laggard int       // the partition that last failed a test of all
 	group   *group    // nil without Config.Name
 
 	// queue holds checked events for Poll, at most two READs' from each link. As there is only
@@ -70,8 +71,9 @@ func (c *Consumer) start() error {
 			return fmt.Errorf("there is no partition %d: the cluster has 0 to %d", p, count-1)
 		}
 	}
+	chosen := slices.Sorted(slices.Values(cfg.Partitions))
 	for p := range count {
-		if len(cfg.Partitions) == 0 || slices.Contains(cfg.Partitions, p) {
+		if _, ok := slices.BinarySearch(chosen, p); ok || len(chosen) == 0 {
 			s := &stream{c: c, partition: p}
 			c.streams[p] = s
 			pos, saved := cfg.Positions[p]
@@ -145,9 +147,16 @@ func (c *Consumer) caughtUp() bool {
 		c.all(func(s *stream) bool { return s.finished })
 }
 
-// all reports whether every followed partition passes the test.
+// all reports whether every followed partition passes the test. It is asked after every
+// reply, so it starts where it last stopped.
 func (c *Consumer) all(test func(*stream) bool) bool {
-	return !slices.ContainsFunc(c.streams, func(s *stream) bool { return s != nil && !test(s) })
+	for range c.streams {
+		if s := c.streams[c.laggard]; s != nil && !test(s) {
+			return false
+		}
+		c.laggard = (c.laggard + 1) % len(c.streams)
+	}
+	return true
 }
 
 // Positions returns where each followed partition stands after the events that Poll has returned.

@@ -111,3 +111,18 @@ func TestEveryChangeOnceUnderChurn(t *testing.T) {
 		s.expect(p, want...)
 	}
 }
+
+func TestAMapIsFetchedOnlyOnceItHasChanged(t *testing.T) {
+	cluster := newCluster(t, 3, 4)
+	s := follow(t, cluster, changes.Config{From: changes.Now})
+	cluster.Freeze(0, true)
+	for ctx := patient(t); cluster.Calls("CLUSTER INFO") < 6 && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	if asked, fetched := cluster.Calls("CLUSTER INFO"), cluster.Calls("CLUSTER SLOTS"); asked < 6 || fetched != 1 {
+		t.Errorf("the version was asked for %d times, and the map fetched %d times", asked, fetched)
+	}
+	cluster.Move(0, 1)
+	write(cluster, 0, "after")
+	s.expect(0, "after")
+}

@@ -21,9 +21,10 @@ type link struct {
 	hangUp context.CancelFunc
 	wake   chan struct{} // tells the writer that out has grown
 
-	out     []byte
-	due     []dueReply       // in the order sent
-	streams map[int]*request // the open ones, by partition
+	out      []byte
+	due      []dueReply       // in the order sent
+	requests requests         // whose present attempt is here
+	streams  map[int]*request // the open ones, by partition
 	// asking lasts from a READ until its reply starts, and the reply is then held until Poll has
 	// taken its events. That is the back pressure.
 	asking    bool
@@ -93,7 +94,7 @@ func (r *router) linkTo(addr string) *link {
 		return l
 	}
 	ctx, hangUp := context.WithCancel(r.ctx)
-	l := &link{addr: addr, hangUp: hangUp, wake: make(chan struct{}, 1), streams: map[int]*request{}}
+	l := &link{addr: addr, hangUp: hangUp, wake: make(chan struct{}, 1), requests: requests{}, streams: map[int]*request{}}
 	r.links[addr] = l
 	r.workers.Go(func() {
 		err := r.serve(ctx, l)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -24,9 +26,9 @@ const (
 // that has parked a command. No timeout tells those two apart both quickly and safely, so the
 // router does not try. Silence only makes it suspicious, and suspicion only makes it read the map
 // from one node after another, every tick. It leaves a silent node when the map names another.
-// A false alarm thus costs a few map reads, which lets the alarm be very sensitive.
+// It asks for the map's version first, so a false alarm costs little, and the alarm can be very sensitive.
 //
-// Maps carry no version, and the node asked may be behind. So the map never moves a request off a
+// The node asked may be behind. So the map never moves a request off a
 // link that is answering: that node will itself say MOVED, or end the stream.
 type router struct {
 	cfg     Config
@@ -42,11 +44,15 @@ type router struct {
 	changed  sync.Cond
 	err      error    // why the router stopped
 	actives  []string // by partition
+	version  string   // of the map that actives is, or empty if that is not known
 	links    map[string]*link
-	requests map[*request]struct{}
+	requests requests // all that are unanswered or standing
+	troubled requests // those whose attempts have begun to fail, which includes all that have no link
 	scouts   scouts
 	warned   time.Time
 }
+
+type requests map[*request]struct{}
 
 // A request is a command that is sent until its partition's active answers it.
 type request struct {
@@ -81,8 +87,8 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 		return nil, err
 	}
 	r := &router{
-		cfg: cfg, history: found.history, actives: found.actives,
-		links: map[string]*link{}, requests: map[*request]struct{}{},
+		cfg: cfg, history: found.history, actives: found.actives, version: found.version,
+		links: map[string]*link{}, requests: requests{}, troubled: requests{},
 	}
 	r.changed.L = &r.mu
 	r.ctx, r.stop = context.WithCancel(context.Background())
@@ -173,6 +179,7 @@ func (r *router) submit(q *request) {
 func (r *router) cancel(q *request) {
 	r.withdraw(q)
 	delete(r.requests, q)
+	delete(r.troubled, q)
 }
 
 func (r *router) send(q *request) {
@@ -183,6 +190,7 @@ func (r *router) send(q *request) {
 	q.attempt++
 	q.addr = r.actives[q.partition]
 	q.link = r.linkTo(q.addr)
+	q.link.requests[q] = struct{}{}
 	q.link.send(dueReply{request: q, attempt: q.attempt}, q.command()...)
 }
 
@@ -195,11 +203,18 @@ func (r *router) withdraw(q *request) {
 }
 
 func (q *request) detach() {
-	if q.link != nil && q.standing {
+	if q.link == nil {
+		return
+	}
+	if q.standing {
 		delete(q.link.streams, q.partition)
 	}
+	delete(q.link.requests, q)
 	q.link = nil
 }
+
+// trouble notes that q's attempts have begun to fail.
+func (r *router) trouble(q *request, now time.Time) { q.troubled, r.troubled[q] = now, struct{}{} }
 
 // retry sends q again after an attempt that is over. The first retry is free, as one redirect or
 // one closed connection is routine.
@@ -207,7 +222,7 @@ func (r *router) retry(q *request) {
 	q.detach()
 	now := time.Now()
 	if q.troubled.IsZero() {
-		q.troubled = now
+		r.trouble(q, now)
 		r.send(q)
 		return
 	}
@@ -216,7 +231,9 @@ func (r *router) retry(q *request) {
 
 func (r *router) answer(q *request, reply any, refused error) {
 	if moved, ok := errors.AsType[*ServerError](refused); ok && code(moved) == "MOVED" {
-		r.actives[q.partition] = movedTo(moved)
+		if to := movedTo(moved); to != r.actives[q.partition] {
+			r.actives[q.partition], r.version = to, ""
+		}
 		r.retry(q)
 		return
 	}
@@ -225,8 +242,9 @@ func (r *router) answer(q *request, reply any, refused error) {
 		return
 	}
 	l := q.link
+	q.troubled = time.Time{}
+	delete(r.troubled, q)
 	if q.standing && refused == nil {
-		q.troubled = time.Time{}
 		l.streams[q.partition] = q
 	} else {
 		q.detach()
@@ -254,13 +272,11 @@ func (r *router) lose(l *link, cause error) {
 		r.cfg.Logger.Warn("lost the connection to a node", "node", l.addr, "cause", cause)
 	}
 	now := time.Now()
-	for q := range r.requests {
-		if q.link == l {
-			if q.troubled.IsZero() {
-				q.troubled = now // no free retry: a node that hangs up at once would make it a hot loop
-			}
-			r.retry(q)
+	for q := range l.requests {
+		if q.troubled.IsZero() {
+			r.trouble(q, now) // no free retry: a node that hangs up at once would make it a hot loop
 		}
+		r.retry(q)
 	}
 }
 
@@ -277,7 +293,7 @@ func (r *router) sweep() {
 	r.reroute(now)
 
 	troubled, youngest, oldest := false, time.Duration(0), time.Duration(0)
-	for q := range r.requests {
+	for _, q := range r.doubtful(now) {
 		var age time.Duration
 		switch {
 		case !q.troubled.IsZero():
@@ -294,19 +310,34 @@ func (r *router) sweep() {
 	}
 	if troubled {
 		r.scout(now, pause(youngest))
-	} else {
-		r.scouts.rest(now)
 	}
+	r.scouts.rest(now)
 	if oldest > warnEvery && now.Sub(r.warned) > warnEvery {
 		r.warned = now
 		r.cfg.Logger.Warn("some partitions are out of reach; still trying", "for", oldest.Round(time.Second))
 	}
 }
 
+// doubtful lists the requests that are troubled, or whose node is overdue.
+func (r *router) doubtful(now time.Time) []*request {
+	list := slices.Collect(maps.Keys(r.troubled))
+	for _, l := range r.links {
+		if !l.overdue(now) {
+			continue
+		}
+		for q := range l.requests {
+			if q.troubled.IsZero() {
+				list = append(list, q)
+			}
+		}
+	}
+	return list
+}
+
 // reroute sends again each request whose pause is over, or whose node is in doubt and no longer
 // on the map.
 func (r *router) reroute(now time.Time) {
-	for q := range r.requests {
+	for _, q := range r.doubtful(now) {
 		moved := r.actives[q.partition] != q.addr
 		if q.link == nil && (moved || !now.Before(q.retryAt)) || q.link != nil && moved && q.link.overdue(now) {
 			r.send(q)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"strings"
 	"time"
 )
 
@@ -19,6 +20,7 @@ type scout struct {
 	addr     string
 	conn     *conn // owned by the goroutine that asks, while busy
 	busy     bool
+	sentAt   time.Time
 	failedAt time.Time
 }
 
@@ -36,8 +38,8 @@ func (ss *scouts) add(addrs []string) {
 	if ss.known == nil {
 		ss.known = map[string]bool{}
 	}
-	for _, addr := range addrs {
-		if !ss.known[addr] {
+	for i, addr := range addrs {
+		if (i == 0 || addr != addrs[i-1]) && !ss.known[addr] {
 			ss.known[addr] = true
 			ss.all = append(ss.all, &scout{addr: addr})
 		}
@@ -55,7 +57,7 @@ func (ss *scouts) next(now time.Time, pause time.Duration) *scout {
 	for i := range ss.all {
 		at := (ss.last + 1 + i) % len(ss.all)
 		if s := ss.all[at]; !s.busy && now.Sub(s.failedAt) > scoutPenalty {
-			ss.last, ss.sentAt, s.busy = at, now, true
+			ss.last, ss.sentAt, s.sentAt, s.busy = at, now, now, true
 			return s
 		}
 	}
@@ -64,11 +66,8 @@ func (ss *scouts) next(now time.Time, pause time.Duration) *scout {
 
 // rest closes the scouts' connections once they have gone unused for a while.
 func (ss *scouts) rest(now time.Time) {
-	if now.Sub(ss.sentAt) < silenceLimit {
-		return
-	}
 	for _, s := range ss.all {
-		if !s.busy && s.conn != nil {
+		if !s.busy && s.conn != nil && now.Sub(s.sentAt) >= silenceLimit {
 			go s.conn.close() // TLS may block on its goodbye
 			s.conn = nil
 		}
@@ -81,48 +80,66 @@ func (r *router) scout(now time.Time, pause time.Duration) {
 	if s == nil {
 		return
 	}
-	partitions := len(r.actives)
+	partitions, known := len(r.actives), r.version
 	r.workers.Go(func() {
-		actives, err := s.ask(r.ctx, &r.cfg, partitions)
+		m, err := s.ask(r.ctx, &r.cfg, partitions, known)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		s.busy = false
 		switch {
 		case err != nil:
 			s.failedAt = time.Now()
-		case now.After(r.scouts.applied):
-			r.scouts.applied, r.actives = now, actives
-			r.scouts.add(actives)
+		case m.actives != nil && now.After(r.scouts.applied):
+			r.scouts.applied, r.actives, r.version = now, m.actives, m.version
+			r.scouts.add(m.actives)
 			r.reroute(time.Now())
 		}
 	})
 }
 
-func (s *scout) ask(ctx context.Context, cfg *Config, partitions int) (actives []string, err error) {
+func (s *scout) ask(ctx context.Context, cfg *Config, partitions int, known string) (m activeMap, err error) {
 	if s.conn == nil {
 		if s.conn, err = dial(ctx, cfg, s.addr); err != nil {
-			return nil, err
+			return m, err
 		}
 	}
-	if actives, err = readMap(s.conn, partitions); err != nil {
+	if m, err = readMap(s.conn, partitions, known); err != nil {
 		s.conn.close()
 		s.conn = nil
 	}
-	return actives, err
+	return m, err
 }
 
-func readMap(c *conn, partitions int) ([]string, error) {
-	reply, err := c.call("CLUSTER", "SLOTS")
+// An activeMap names each partition's active.
+type activeMap struct {
+	version string // the actives are of this version, or of a later one
+	actives []string
+}
+
+// readMap leaves the actives out if the node's version is the known one.
+func readMap(c *conn, partitions int, known string) (m activeMap, err error) {
+	reply, err := c.call("CLUSTER", "INFO")
 	if err != nil {
-		return nil, err
+		return m, err
 	}
-	return parseSlots(reply, c.in.addr, partitions)
+	info, _ := reply.(string)
+	_, info, _ = strings.Cut(info, "cluster_current_epoch:")
+	if m.version, _, _ = strings.Cut(info, "\r\n"); m.version == "" {
+		return m, malformed("%s gave no epoch", c.in.addr)
+	}
+	if m.version == known {
+		return m, nil
+	}
+	if reply, err = c.call("CLUSTER", "SLOTS"); err == nil {
+		m.actives, err = parseSlots(reply, c.in.addr, partitions)
+	}
+	return m, err
 }
 
 // A cluster is what a seed says of its cluster.
 type cluster struct {
 	history ID
-	actives []string
+	activeMap
 }
 
 // discover asks all the seeds at once and believes the first that answers.
@@ -174,6 +191,6 @@ func describe(ctx context.Context, cfg *Config, addr string) (cluster, error) {
 	if f.check(partitions <= slotCount && bits.OnesCount64(partitions) == 1, "partitions"); f.err != nil {
 		return cluster{}, f.err
 	}
-	actives, err := readMap(c, int(partitions))
-	return cluster{history, actives}, err
+	m, err := readMap(c, int(partitions), "")
+	return cluster{history, m}, err
 }

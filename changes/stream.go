@@ -175,9 +175,11 @@ func (s *stream) reopen(reason Reason) {
 	q.detach()
 	switch {
 	case reason == ReadFailed:
-		q.troubled, q.retryAt = now, now.Add(maxPause)
+		s.c.r.trouble(q, now)
+		q.retryAt = now.Add(maxPause)
 	case now.Sub(s.openedAt) < tick:
-		q.troubled, q.retryAt = now, now
+		s.c.r.trouble(q, now)
+		q.retryAt = now
 	default:
 		s.c.r.send(q)
 	}

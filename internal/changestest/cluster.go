@@ -39,11 +39,12 @@ type Cluster struct {
 }
 
 type node struct {
-	listener net.Listener
-	conns    map[net.Conn]bool
-	frozen   bool
-	dead     bool
-	oldMap   []int // what it believes the actives to be, if it is behind
+	listener   net.Listener
+	conns      map[net.Conn]bool
+	frozen     bool
+	dead       bool
+	oldMap     []int // what it believes the actives to be, if it is behind
+	oldVersion int
 }
 
 type partition struct {
@@ -156,7 +157,7 @@ func (c *Cluster) Freeze(node int, frozen bool) {
 
 // KeepOldMap makes the node answer CLUSTER SLOTS with the present map from now on.
 func (c *Cluster) KeepOldMap(node int) {
-	c.update(func() { c.nodes[node].oldMap = c.actives() })
+	c.update(func() { c.nodes[node].oldMap, c.nodes[node].oldVersion = c.actives(), c.version() })
 }
 
 // Disconnect closes the node's connections.
@@ -182,6 +183,13 @@ func (c *Cluster) Calls(command string) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.calls[command]
+}
+
+func (c *Cluster) version() (epochs int) {
+	for _, p := range c.partitions {
+		epochs += p.epoch
+	}
+	return epochs
 }
 
 func (c *Cluster) actives() (actives []int) {

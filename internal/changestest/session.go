@@ -2,6 +2,7 @@ package changestest
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"maps"
@@ -104,6 +105,9 @@ func (s *session) run(command string, args []string) any {
 	}
 	switch command {
 	case "CLUSTER":
+		if s.calls["CLUSTER "+args[0]]++; args[0] == "INFO" {
+			return fmt.Sprintf("cluster_current_epoch:%d\r\n", cmp.Or(s.nodes[s.node].oldVersion, s.version()))
+		}
 		return s.slots()
 	case "CHANGES.INFO":
 		return []any{"history", s.history, "partitions", len(s.partitions)}
