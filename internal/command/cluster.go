@@ -172,6 +172,18 @@ func (l *layout) encodeNodes(self partmap.NodeID) string {
 	return text.String()
 }
 
+// describing refuses a command while the node has no map, as it has just after a restart. A client would
+// believe an empty one, and go-redis then fails every command until its next refresh. An error sends it elsewhere.
+func describing(reply func(*Call, *layout)) func(*Call) {
+	return func(c *Call) {
+		if l := c.layout(); len(l.ranges) > 0 {
+			reply(c, l)
+		} else {
+			c.Out.Error("CLUSTERDOWN This node has no map yet")
+		}
+	}
+}
+
 func (c *Call) inProto(replies [2]func() []byte) {
 	if c.Out.Resp3() {
 		c.Out.Raw(replies[1]())
@@ -180,9 +192,12 @@ func (c *Call) inProto(replies [2]func() []byte) {
 	}
 }
 
-func clusterSlots(c *Call)   { c.inProto(c.layout().slots) }
-func clusterShards(c *Call)  { c.inProto(c.layout().shards) }
-func clusterNodes(c *Call)   { c.Out.Verbatim(c.layout().nodes()) }
+var (
+	clusterSlots  = describing(func(c *Call, l *layout) { c.inProto(l.slots) })
+	clusterShards = describing(func(c *Call, l *layout) { c.inProto(l.shards) })
+	clusterNodes  = describing(func(c *Call, l *layout) { c.Out.Verbatim(l.nodes()) })
+)
+
 func clusterMyID(c *Call)    { c.Out.BulkString(c.layout().nodeName(c.Server.Self())) }
 func clusterKeySlot(c *Call) { c.count(resp.Slot(c.Args[2])) }
 
