@@ -13,7 +13,7 @@ func TestStreamsStampedeWhenANodeDies(t *testing.T) {
 func TestRoleChangesRaceStreamsAndBackfills(t *testing.T) {
 	o := smallDrill(3)
 	o.Workers, o.Race, o.Rate = 8, true, 100
-	runDrill(t, o, drill.Churn(1000, 4))
+	runDrill(t, o, drill.Churn(1000, 0, 4))
 }
 
 func TestAHungWorkerIsReportedAndFailedOver(t *testing.T) {
@@ -24,5 +24,5 @@ func TestAHungWorkerIsReportedAndFailedOver(t *testing.T) {
 }
 
 func TestRoleChangesGoOnBesideSlowConsumers(t *testing.T) {
-	runDrill(t, smallDrill(4), drill.Laggards(100<<20, 500, 0))
+	runDrill(t, smallDrill(4), drill.Laggards(100<<20, 1, 500, 0))
 }

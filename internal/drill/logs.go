@@ -67,6 +67,7 @@ type RoleChanges struct {
 	// Pauses run from an active's parking commands for a handover until a later epoch serves.
 	Pauses Durations
 	AtOnce int // the most partitions that were in such a pause
+	Burst  int // the most openings that overlapped
 	Missed int // openings that missed their deadline
 	Last   time.Time
 }
@@ -74,6 +75,7 @@ type RoleChanges struct {
 // RoleChangesSince reads the logs.
 func (d *Drill) RoleChangesSince(since time.Time) (r RoleChanges) {
 	parked := map[int]entry{}
+	var starts, ends []time.Time
 	for _, e := range d.entries(since) {
 		switch e.Msg {
 		case "handing over":
@@ -83,6 +85,7 @@ func (d *Drill) RoleChangesSince(since time.Time) (r RoleChanges) {
 			r.AtOnce = max(r.AtOnce, len(parked))
 		case "serving":
 			r.Openings, r.Last = append(r.Openings, e.Took), e.Time
+			starts, ends = append(starts, e.Time.Add(-e.Took)), append(ends, e.Time)
 			if p, ok := parked[e.Partition]; ok && e.Epoch > p.Epoch {
 				r.Pauses = append(r.Pauses, e.Time.Sub(p.Time))
 				delete(parked, e.Partition)
@@ -90,6 +93,11 @@ func (d *Drill) RoleChangesSince(since time.Time) (r RoleChanges) {
 		case "role change missed its deadline":
 			r.Missed++
 		}
+	}
+	slices.SortFunc(starts, time.Time.Compare)
+	for i, start := range starts {
+		over, _ := slices.BinarySearchFunc(ends, start, time.Time.Compare)
+		r.Burst = max(r.Burst, i+1-over)
 	}
 	slices.Sort(r.Openings)
 	slices.Sort(r.Pauses)
@@ -99,7 +107,7 @@ func (d *Drill) RoleChangesSince(since time.Time) (r RoleChanges) {
 // logRoleChanges logs the role changes since a time, and fails if any was late.
 func (d *Drill) logRoleChanges(since time.Time) (RoleChanges, error) {
 	r := d.RoleChangesSince(since)
-	d.Logf("epochs opened: %v; handover pauses: %v, up to %d at once", r.Openings, r.Pauses, r.AtOnce)
+	d.Logf("epochs opened: %v, up to %d at once; handover pauses: %v, up to %d at once", r.Openings, r.Burst, r.Pauses, r.AtOnce)
 	if r.Missed > 0 || max(r.Openings.Quantile(1), r.Pauses.Quantile(1)) > Limit {
 		return r, fmt.Errorf("%d role changes missed their deadline, and the longest pause was %v", r.Missed, r.Pauses.Quantile(1))
 	}

@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -135,9 +134,28 @@ func (d *Drill) awaitHistory(ctx context.Context) error {
 	})
 }
 
-// Churn makes so many handovers as fast as they go, while backfillers consumers keep opening
-// streams from the start, a few partitions at a time. None of either may take over the Limit.
-func Churn(handOvers, backfillers int) Script {
+// churnAndKill is churn, broken now and then by a node's crash and return. Handovers are paced to a
+// few for each node at a time, so it is a failover that changes hundreds of roles at once.
+func (d *Drill) churnAndKill(ctx context.Context, handOvers, kills int) (rate float64, err error) {
+	for i := 0; ; i++ {
+		part, err := d.churn(ctx, handOvers/(kills+1))
+		if rate += part / float64(kills+1); err != nil || i == kills {
+			return rate, err
+		}
+		victim := d.Node(i % len(d.Nodes()))
+		end := d.Fault("kill", victim)
+		victim.Kill()
+		if err := errors.Join(victim.Restart(ctx), d.WaitSettled(ctx)); err != nil {
+			return rate, err
+		}
+		end()
+	}
+}
+
+// Churn makes so many handovers as fast as they go, and so many kills among them, while backfillers
+// consumers keep opening streams from the start, a few partitions at a time. No role change or
+// stream request may take over the Limit.
+func Churn(handOvers, kills, backfillers int) Script {
 	const historyBytes, streamsEach = 16 << 20, 8
 	return func(ctx context.Context, d *Drill) error {
 		if err := errors.Join(d.Ballast(ctx, historyBytes, 4096), d.awaitHistory(ctx)); err != nil {
@@ -162,7 +180,7 @@ func Churn(handOvers, backfillers int) Script {
 					return err
 				})
 			}
-			rate, err := d.churn(ctx, handOvers)
+			rate, err := d.churnAndKill(ctx, handOvers, kills)
 			stop.Store(true)
 			err = errors.Join(err, group.Wait())
 			d.Logf("%.0f handovers a second; streams opened on disk, until their first change: %v", rate, waits.sorted())
@@ -193,60 +211,4 @@ func (d *Drill) backfill(ctx context.Context, book *ledger, partitions []int, wa
 		}
 		return len(flowing) < len(partitions)
 	})
-}
-
-// Laggards makes so many handovers with no slow consumers, and again while some, which are so many
-// bytes behind, read slowly or not at all. The speed may fall to no less than share of what it
-// was. The consumers must then catch up with no rollback.
-func Laggards(behind int64, handOvers int, share float64) Script {
-	const laggards = 4
-	return func(ctx context.Context, d *Drill) error {
-		if err := errors.Join(d.Ballast(ctx, behind, 100_000), d.awaitHistory(ctx)); err != nil {
-			return err
-		}
-		began := time.Now()
-		var hurry atomic.Bool
-		var read atomic.Int64
-		var group errgroup.Group
-		following, stop := context.WithCancel(ctx)
-		defer stop()
-		err := d.Timely(ctx, func() error {
-			alone, err := d.churn(ctx, handOvers)
-			if err != nil {
-				return err
-			}
-			book := newLedger()
-			for i := range laggards {
-				c, err := changes.Follow(ctx, changes.Config{Addrs: d.Addrs(), UntilNow: true})
-				if err != nil {
-					return err
-				}
-				group.Go(func() error {
-					defer c.Close()
-					return book.read(following, c, func(events []changes.Event) bool {
-						for _, e := range events {
-							read.Add(int64(len(e.Changes)) * ballastBytes)
-						}
-						for pause := 1 << (2 * i); pause > 0 && !hurry.Load(); pause-- { // from half a second to half a minute
-							sleep(following, 500*time.Millisecond)
-						}
-						return true
-					})
-				})
-			}
-			beside, err := d.churn(ctx, handOvers)
-			d.Logf("%.0f handovers a second alone, and %.0f beside %d consumers that ended %.2f GB behind on average",
-				alone, beside, laggards, float64(behind-read.Load()/laggards)/1e9)
-			if err == nil && beside < share*alone {
-				err = fmt.Errorf("slow consumers cut the speed of role changes to %.0f%%", 100*beside/alone)
-			}
-			return err
-		})
-		hurry.Store(true)
-		from := time.Now()
-		err = errors.Join(err, group.Wait())
-		d.Logf("the consumers caught up in %v", time.Since(from).Round(time.Millisecond))
-		_, late := d.logRoleChanges(began)
-		return errors.Join(err, late)
-	}
 }
