@@ -13,6 +13,9 @@ import (
 // A node with work to do, or whose peer has, beats at an eighth, which leaves half of the lease for
 // delays. One at rest leaves an eighth of the lease: if it does lapse, nobody is waiting.
 //
+// Nodes at rest also beat at the same times of day, and then doze for a moment, so that each wakes
+// once for all its peers. One whose clock is off only costs them a wake-up of their own.
+//
 // An upstream that shares no partition with its subscriber grants no lease, and has many of them.
 // It is asked less often, and speaks only to answer or when the controller changes.
 type pace struct {
@@ -24,8 +27,12 @@ type pace struct {
 	announce bool
 }
 
-// restTime is how long a node has had nothing to do when it slows down.
-const restTime = time.Second
+const (
+	// restTime is how long a node has had nothing to do when it slows down.
+	restTime = time.Second
+	// dozeTime covers the network, and the errors of clocks that are kept in step.
+	dozeTime = 4 * time.Millisecond
+)
 
 // setPace sets the time of the next heartbeat, and reports whether this node is busy.
 func (a *Agent) setPace(now host.Instant) (busy bool) {
@@ -34,7 +41,13 @@ func (a *Agent) setPace(now host.Instant) (busy bool) {
 	}
 	busy = now.Sub(a.busyAt) < restTime
 	if a.period = a.interval; !busy && now.Sub(a.briskAt) > a.FailureTimeout {
-		a.period = a.FailureTimeout * 7 / 32
+		slow := a.FailureTimeout * 7 / 32
+		if a.period = slow - time.Duration(a.host.Wall().UnixNano())%slow; a.period < slow/16 {
+			a.period += slow
+		}
+		if a.controller == nil {
+			a.Loop.Doze(min(dozeTime, slow/16))
+		}
 	}
 	a.beatAt = now.Add(a.period)
 	return busy

@@ -81,6 +81,8 @@ type Poller interface {
 	// or broken. Each change is reported once; extra reports are possible. It
 	// returns early after Wake, and at once if the timeout is zero.
 	Wait(timeout time.Duration, tokens []uint32) []uint32
+	// Doze sleeps, and leaves whatever happens meanwhile to the next Wait.
+	Doze(d time.Duration)
 	// Wake ends the current or the next Wait.
 	Wake()
 	Close() error

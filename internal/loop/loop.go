@@ -5,6 +5,7 @@ package loop
 import (
 	"container/heap"
 	"sync/atomic"
+	"time"
 
 	"example.com/baton/internal/host"
 	"example.com/baton/internal/rank"
@@ -23,6 +24,7 @@ type Loop struct {
 	sockets []*Socket // by token
 	free    []uint32
 	stopped bool
+	doze    time.Duration
 	batcher Batcher
 	// progress is odd while tasks run, and grows with each round of them.
 	progress atomic.Uint64
@@ -95,6 +97,10 @@ func (l *Loop) wait(tokens []uint32) []uint32 {
 	l.asleep = idle
 	l.mu.Unlock()
 	switch {
+	case idle && l.doze > 0:
+		l.poller.Doze(l.doze)
+		l.doze = 0
+		fallthrough
 	case !idle:
 		return l.poller.Wait(0, tokens)
 	case len(l.timers) == 0:
@@ -103,6 +109,10 @@ func (l *Loop) wait(tokens []uint32) []uint32 {
 		return l.poller.Wait(max(0, l.timers[0].due.Sub(l.host.Now())), tokens)
 	}
 }
+
+// Doze makes the loop, once it has nothing to do, ignore sockets, posts and timers for d.
+// What comes meanwhile then costs one wake-up between them.
+func (l *Loop) Doze(d time.Duration) { l.doze = d }
 
 // Do runs f once on the loop.
 func (l *Loop) Do(f func()) { l.NewTask(f).Post() }

@@ -40,6 +40,11 @@ func (p meteredPoller) Wait(timeout time.Duration, tokens []uint32) []uint32 {
 	return p.Poller.Wait(timeout, tokens)
 }
 
+func (p meteredPoller) Doze(d time.Duration) {
+	p.wakes++
+	p.Poller.Doze(d)
+}
+
 func (p meteredPoller) Attach(c host.Conn, token uint32) (host.Socket, error) {
 	p.sockets++
 	s, err := p.Poller.Attach(c, token)
@@ -120,8 +125,8 @@ func TestAnIdleNodesCostsDoNotGrowWithTheCluster(t *testing.T) {
 	if others.bytes > 2*usual.bytes || others.sockets > 2*usual.sockets || others.copies > 2*usual.copies {
 		t.Errorf("a node that does not vote spends %+v, and one of %d nodes %+v", others, nodes, usual)
 	}
-	// Waking takes about 70 µs, and there are timers besides, so 250 times a second come to 2% of a core.
-	if usual.wakes > 160 || others.wakes > 160 || median["voters"].wakes > 250 {
+	// Waking takes over 100 µs, and the runtime has timers besides.
+	if max(usual.wakes, others.wakes, median["voters"].wakes) > 80 {
 		t.Errorf("idle nodes wake too often: %+v, and in a small cluster %+v", median, usual)
 	}
 	const raftPackets = controller.MaxVoters * 20

@@ -161,6 +161,33 @@ func TestWaitsLastTheirTime(t *testing.T) {
 	})
 }
 
+func TestLongWaitsAndDozesLastTheirTimeAndLoseNoEvent(t *testing.T) {
+	onEveryHost(t, func(r rig) {
+		const d = quietTime + briskTime
+		p := r.poller()
+		client, server := r.connect()
+		s := must(p.Attach(server, 7))
+		lasts := func(what string, wait func()) {
+			p.Wait(0, nil)
+			start := r.Now()
+			if wait(); r.Now().Sub(start) < d {
+				r.Errorf("%s took %v", what, r.Now().Sub(start))
+			}
+		}
+		for range 3 {
+			lasts("a wait", func() { p.Wait(d, nil) })
+			lasts("a doze", func() {
+				must(client.Write([]byte{1}))
+				p.Doze(d)
+			})
+			r.await(p)
+			if n, _, err := s.Read(make([]byte, 8)); n != 1 {
+				r.Fatalf("read %d bytes: %v", n, err)
+			}
+		}
+	})
+}
+
 func TestNotificationsMergeAndAreKept(t *testing.T) {
 	onEveryHost(t, func(r rig) {
 		s := r.NewSignal()

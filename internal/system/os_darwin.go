@@ -115,3 +115,8 @@ func (q *eventQueue) park(deadline time.Time) (int, unix.Errno) {
 }
 
 func (*eventQueue) unpark() unix.Errno { return 0 }
+
+func (*eventQueue) doze(d time.Duration) unix.Errno {
+	time.Sleep(d)
+	return 0
+}

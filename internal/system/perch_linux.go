@@ -1,6 +1,8 @@
 package system
 
 import (
+	"cmp"
+	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -17,7 +19,7 @@ const alarmSlack = 200 * time.Microsecond
 // A deadline of Go's would spoil that: setting one wakes a second thread, and reaching it wakes a
 // third and the runtime's monitor. So the deadline is a kernel timer, and one more event in the queue.
 type perch struct {
-	// file is a second epoll instance, which Go's poller watches. It holds the first only
+	// file is a second epoll instance, which Go's poller watches. It holds the alarm, and the first only
 	// while perched, or Go's poller would wake for every event of a busy loop too.
 	file    *os.File
 	raw     syscall.RawConn
@@ -41,7 +43,7 @@ func (q *eventQueue) makePerch() error {
 	if q.alarm, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK); err != nil {
 		return err
 	}
-	return q.wakeOn(q.alarm)
+	return errors.Join(q.wakeOn(q.alarm), unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, q.alarm, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}))
 }
 
 // park is wait without holding a thread. Call unpark before the next wait that blocks.
@@ -59,9 +61,21 @@ func (q *eventQueue) park(deadline time.Time) (n int, errno unix.Errno) {
 	return n, errno
 }
 
-func (q *eventQueue) unpark() unix.Errno {
-	if errno := q.setAlarm(time.Time{}); errno != 0 {
+func (q *eventQueue) unpark() unix.Errno { return cmp.Or(q.setAlarm(time.Time{}), q.leave()) }
+
+// doze waits for the alarm alone.
+func (q *eventQueue) doze(d time.Duration) unix.Errno {
+	until := time.Now().Add(d)
+	if errno := cmp.Or(q.setAlarm(until), q.leave()); errno != 0 {
 		return errno
+	}
+	_ = q.raw.Read(func(uintptr) bool { return !time.Now().Before(until) })
+	return 0
+}
+
+func (q *eventQueue) leave() unix.Errno {
+	if !q.perched {
+		return 0
 	}
 	q.perched = false
 	return q.control(unix.EPOLL_CTL_DEL)

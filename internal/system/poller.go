@@ -147,6 +147,13 @@ func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.
 	return n, err
 }
 
+func (p *poller) Doze(d time.Duration) {
+	rank.AssertNoneHeld()
+	if err := p.queue.doze(d); err != 0 {
+		panic(fmt.Sprintf("doze: %v", err))
+	}
+}
+
 func (p *poller) Wake() {
 	if p.state.Load() == woken || p.state.Swap(woken) != asleep {
 		return
