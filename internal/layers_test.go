@@ -10,7 +10,7 @@ import (
 
 // layers lists the packages that run inside a node, lowest first. Each may import only lower layers.
 var layers = []string{
-	"admin host rank record resp stats script/codegen store/arena",
+	"admin host prefetch rank record resp stats script/codegen store/arena",
 	"auth blockfile loop partmap script store",
 	"command history journal peer placement",
 	"consensus partition",

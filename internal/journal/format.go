@@ -44,6 +44,8 @@ type Entry struct {
 	Run        record.Run
 }
 
+func (e *Entry) size() int { return entryHeaderBytes + len(e.Run) }
+
 func (e *Entry) append(b []byte) []byte {
 	b = le.AppendUint32(b, uint32(len(e.Run)))
 	b = le.AppendUint16(b, uint16(e.Partition))

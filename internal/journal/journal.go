@@ -1,10 +1,14 @@
 // Package journal is a node's one write-ahead log, shared by all its partitions.
 //
-// Workers append entries to a buffer under their partition's lock, so a partition's
-// entries are in log order. One thread takes the whole buffer, writes it as a
-// batch, syncs it and tells each entry's owner. Whatever arrives meanwhile is the
-// next batch. Nothing is visible to anybody because it is in the journal: that
-// is decided by the partition, once every member has synced.
+// Each worker appends entries to a lane of its own, under their partition's lock, and gets a
+// ticket. One thread sweeps all the lanes, merges their entries so that each partition's are in
+// log order, writes and syncs them, and publishes the ticket. Whatever arrives meanwhile is the next
+// sweep. That thread touches no partition: a copy compares tickets when it next needs to know, and
+// one that is waiting asks its lane for a reminder, which comes on the lane's worker. With one buffer
+// and a receipt for every entry, each write crossed between cores several times more.
+//
+// Nothing is visible to anybody because it is in the journal: that is decided by the partition,
+// once every member has synced.
 //
 // The file is a ring of fixed size, because overwriting costs half as much as
 // growing and cannot fail for lack of space. Checkpoints copy records to the history
@@ -13,13 +17,14 @@
 package journal
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/host"
-	"example.com/baton/internal/rank"
-	"example.com/baton/internal/record"
+	"example.com/baton/internal/loop"
+	"example.com/baton/internal/prefetch"
 )
 
 const (
@@ -27,22 +32,7 @@ const (
 	backlogLimitBytes = 16 << 20
 )
 
-// Owner hears when its records are on disk.
-type Owner interface {
-	// Synced is called on the journal's thread, with the values given to Append.
-	Synced(last record.Index, tag uint32)
-}
-
-type receipt struct {
-	owner Owner
-	last  record.Index
-	tag   uint32
-}
-
-type batch struct {
-	data     []byte
-	receipts []receipt
-}
+var errClosed = errors.New("the journal is closed")
 
 // Journal is safe for concurrent use.
 type Journal struct {
@@ -50,59 +40,39 @@ type Journal struct {
 	file   host.File
 	anchor anchor // its start is not kept current
 	wake   host.Signal
+	lanes  []*Lane // the first is its own
 
-	mu      rank.Mutex[rank.Journal]
-	waiting []*batch // the last is still open
-	spare   *batch
-	posted  bool // somebody has been told to Post for what is waiting
-	closed  bool
+	// Every write reads these, so they have a cache line that seldom changes.
+	_            [64]byte
+	open, synced atomic.Uint64 // tickets
+	backlog      atomic.Int64  // bytes appended and not yet synced
+	_            [64]byte
 
-	wanted    atomic.Bool  // a Post awaits the end of a round
-	gathering atomic.Int32 // workers in a round
+	wanted         atomic.Bool  // a Post awaits the end of a round
+	gathering      atomic.Int32 // workers in a round
+	probed, closed atomic.Bool
 
 	start, end atomic.Int64 // the ring's live part
-	backlog    atomic.Int64 // bytes appended and not yet synced
 	appended   atomic.Int64 // bytes since the process started
 	syncSince  atomic.Int64 // when the running sync began, or 0
 	syncTook   atomic.Int64 // a moving average
 	nextSlot   int          // the anchor that Release writes
+
+	// These are Run's.
+	taken, unmerged [][]stamped // by lane
+	batch           []byte
 }
 
 func newJournal(h host.Host, file host.File, a anchor) *Journal {
 	j := &Journal{host: h, file: file, anchor: a, wake: h.NewSignal()}
+	j.lanes = []*Lane{{journal: j, waker: loop.Signal{Signal: j.wake}}}
 	j.start.Store(int64(a.start))
+	j.open.Store(1)
 	return j
 }
 
-// Append buffers an entry whose last record is last. If it returns true, call Post
-// once no lock is held.
-func (j *Journal) Append(e *Entry, owner Owner, last record.Index, tag uint32) (post bool) {
-	size := entryHeaderBytes + len(e.Run)
-	j.backlog.Add(int64(size))
-	j.mu.Lock()
-	b := j.open()
-	if len(b.data)+size > cap(b.data) {
-		b.data = append(host.AlignedBuffer(2*len(b.data)+size), b.data...)
-	}
-	b.data = e.append(b.data)
-	b.receipts = append(b.receipts, receipt{owner, last, tag})
-	post, j.posted = !j.posted, true
-	j.mu.Unlock()
-	return post
-}
-
-func (j *Journal) open() *batch {
-	if n := len(j.waiting); n > 0 && int64(len(j.waiting[n-1].data)) < min(batchLimitBytes, j.anchor.ringBytes/8) {
-		return j.waiting[n-1]
-	}
-	b := j.spare
-	if j.spare = nil; b == nil {
-		b = &batch{data: host.AlignedBuffer(batchHeaderBytes)}
-	}
-	b.data, b.receipts = b.data[:batchHeaderBytes], b.receipts[:0]
-	j.waiting = append(j.waiting, b)
-	return b
-}
+// Synced is the last ticket whose entries are all on disk.
+func (j *Journal) Synced() Ticket { return Ticket(j.synced.Load()) }
 
 // Post has what is buffered written, at once or when a worker ends its round.
 func (j *Journal) Post() {
@@ -129,9 +99,7 @@ func (j *Journal) kick() {
 
 // Probe makes an idle journal sync, so that SyncDelay shows when a slow disk has recovered.
 func (j *Journal) Probe() {
-	j.mu.Lock()
-	j.open()
-	j.mu.Unlock()
+	j.probed.Store(true)
 	j.Post()
 }
 
@@ -139,47 +107,92 @@ func (j *Journal) Probe() {
 // can be known about the file, so the node must stop. It reports each batch to observe.
 func (j *Journal) Run(observe func(took time.Duration)) error {
 	defer j.file.Close()
-	var done *batch
-	for more := false; ; {
-		if !more {
-			j.wake.Wait(host.Forever)
-		}
-		var b *batch
-		var closed bool
-		b, more, closed = j.take(done)
-		if done = b; closed {
-			return nil
-		} else if b == nil {
-			continue
-		}
-		took, err := j.write(b.data)
-		if err != nil {
+	j.taken = make([][]stamped, len(j.lanes))
+	for j.wake.Wait(host.Forever); !j.closed.Load(); j.wake.Wait(host.Forever) {
+		t := Ticket(j.open.Add(1) - 1)
+		if err := j.sweep(t, observe); errors.Is(err, errClosed) {
+			break
+		} else if err != nil {
 			return fmt.Errorf("write %s: %w", fileName, err)
 		}
-		size := int64(len(b.data) - batchHeaderBytes)
-		j.backlog.Add(-size)
-		j.appended.Add(size)
-		for _, r := range b.receipts {
-			r.owner.Synced(r.last, r.tag)
+		j.synced.Store(uint64(t))
+		for _, l := range j.lanes[1:] {
+			if first := Ticket(l.awaited.Load()); first != 0 && first <= t {
+				l.waker.Post()
+			}
 		}
-		observe(took)
+		j.lanes[0].remind()
 	}
+	return nil
 }
 
-// take returns the oldest batch if the ring has room for it, and recycles the one that is done.
-func (j *Journal) take(done *batch) (b *batch, more, closed bool) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if done != nil && cap(done.data) <= 2*batchLimitBytes {
-		j.spare = done
+// sweep writes and syncs the entries of a ticket that has closed: in one batch, unless they are many.
+func (j *Journal) sweep(t Ticket, observe func(time.Duration)) error {
+	for i, l := range j.lanes {
+		if j.taken[i] = l.take(t, j.taken[i][:0]); len(j.taken[i]) > 0 {
+			j.unmerged = append(j.unmerged, j.taken[i])
+		}
 	}
-	if len(j.waiting) == 0 || j.Used()+int64(host.RoundUp(len(j.waiting[0].data))) > j.anchor.ringBytes {
-		return nil, false, j.closed
+	for probed := j.probed.Swap(false); probed || len(j.unmerged) > 0; probed = false {
+		j.merge()
+		if err := j.awaitRoom(); err != nil {
+			return err
+		}
+		took, err := j.write(j.batch)
+		if err != nil {
+			return err
+		}
+		size := int64(len(j.batch) - batchHeaderBytes)
+		j.backlog.Add(-size)
+		j.appended.Add(size)
+		observe(took)
 	}
-	b = j.waiting[0]
-	j.waiting = append(j.waiting[:0], j.waiting[1:]...)
-	j.posted = false
-	return b, len(j.waiting) > 0, j.closed
+	return nil
+}
+
+// merge moves entries into a new batch, lowest stamp first, until it is full or none is left.
+func (j *Journal) merge() {
+	const ahead, aheadBytes = 8, 512
+	if j.batch == nil || cap(j.batch) > 3*batchLimitBytes {
+		j.batch = host.AlignedBuffer(batchHeaderBytes)
+	}
+	b := j.batch[:batchHeaderBytes]
+	for limit := batchHeaderBytes + int(min(batchLimitBytes, j.anchor.ringBytes/8)); len(b) < limit && len(j.unmerged) > 0; {
+		first := 0
+		for i, entries := range j.unmerged {
+			if entries[0].stamp < j.unmerged[first][0].stamp {
+				first = i
+			}
+		}
+		entries := j.unmerged[first]
+		if len(entries) > ahead {
+			run := entries[ahead].Run
+			prefetch.Read(&run[0], min(len(run), aheadBytes))
+		}
+		if size := entries[0].size(); len(b)+size > cap(b) {
+			b = append(host.AlignedBuffer(2*len(b)+size), b...)
+		}
+		b, entries[0].Run = entries[0].append(b), nil
+		if j.unmerged[first] = entries[1:]; len(entries) == 1 {
+			j.unmerged = append(j.unmerged[:first], j.unmerged[first+1:]...)
+		}
+	}
+	j.batch = b
+}
+
+// awaitRoom returns once the ring has room for the batch.
+func (j *Journal) awaitRoom() error {
+	for waited := false; !j.closed.Load(); waited = true {
+		if j.Used()+int64(host.RoundUp(len(j.batch))) <= j.anchor.ringBytes {
+			if waited {
+				j.wake.Notify() // one of those that it took may have been for the next sweep
+			}
+			return nil
+		}
+		j.wake.Wait(host.Forever)
+		j.lanes[0].remind()
+	}
+	return errClosed
 }
 
 func (j *Journal) write(data []byte) (took time.Duration, err error) {
@@ -201,9 +214,7 @@ func (j *Journal) write(data []byte) (took time.Duration, err error) {
 
 // Close makes Run return. Entries that are not yet synced are dropped, as in a crash.
 func (j *Journal) Close() {
-	j.mu.Lock()
-	j.closed = true
-	j.mu.Unlock()
+	j.closed.Store(true)
 	j.wake.Notify()
 }
 
@@ -238,7 +249,7 @@ func (j *Journal) Used() int64 { return j.end.Load() - j.start.Load() }
 // Written is the size of all entries synced since the process started.
 func (j *Journal) Written() int64 { return j.appended.Load() }
 
-// Backlog is the size of the entries that are not yet synced.
+// Backlog is about the size of the entries that are not yet synced, and 0 only if there are none.
 func (j *Journal) Backlog() int64 { return j.backlog.Load() }
 
 // Congested reports that the disk is behind, so that writers should wait.

@@ -10,6 +10,7 @@ import (
 
 	"example.com/baton/internal/blockfile"
 	"example.com/baton/internal/host"
+	"example.com/baton/internal/loop"
 	"example.com/baton/internal/record"
 	"example.com/baton/internal/sim"
 )
@@ -21,7 +22,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// rig owns a journal whose entries are numbered 1, 2, 3…
+// rig owns a journal whose entries are numbered 1, 2, 3… Each takes a lane at random.
 type rig struct {
 	*Journal
 	t           *testing.T
@@ -31,6 +32,7 @@ type rig struct {
 	synced      record.Index
 	syncedEnd   Position // after the last batch whose receipts have all come
 	syncedAtEnd record.Index
+	stamp       Stamp
 	failure     error
 }
 
@@ -44,14 +46,23 @@ func newRig(t *testing.T, seed uint64, ringBytes int64) *rig {
 
 func (r *rig) run(j *Journal) {
 	r.Journal, r.syncedEnd = j, j.End()
-	r.machine.Process().Go(func() { r.failure = j.Run(func(time.Duration) { r.syncedEnd, r.syncedAtEnd = j.End(), r.synced }) })
+	j.Serve([]*loop.Loop{must(loop.New(r.machine.Process())), must(loop.New(r.machine.Process()))})
+	r.machine.Process().Go(func() { r.failure = j.Run(func(time.Duration) {}) })
 }
 
-func (r *rig) Synced(last record.Index, tag uint32) {
-	if last != r.synced+1 || tag != uint32(last) {
-		r.t.Errorf("the receipt for %d, with tag %d, follows that for %d", last, tag, r.synced)
+// receipt is the Owner of one entry.
+type receipt struct {
+	*rig
+	number record.Index
+}
+
+func (receipt) Prefetch() {}
+
+func (r receipt) Synced() {
+	if r.number != r.synced+1 {
+		r.t.Errorf("the receipt for %d follows that for %d", r.number, r.synced)
 	}
-	r.synced = last
+	r.synced, r.syncedEnd, r.syncedAtEnd = r.number, r.End(), r.number
 }
 
 func numbered(i record.Index, size int) Entry {
@@ -64,8 +75,12 @@ func numbered(i record.Index, size int) Entry {
 
 func (r *rig) add(size int) {
 	r.sizes = append(r.sizes, size)
-	if e := numbered(record.Index(len(r.sizes)), size); r.Append(&e, r, e.First, uint32(e.First)) {
-		r.Post()
+	e := numbered(record.Index(len(r.sizes)), size)
+	ticket, wake := r.lanes[r.world.Rand().IntN(len(r.lanes))].Append(&e, &r.stamp)
+	for _, w := range []loop.Waker{wake, r.Lane(nil).Remind(ticket, receipt{r, e.First})} {
+		if w != nil {
+			w.Post()
+		}
 	}
 }
 

@@ -66,8 +66,8 @@ func (n *Node) enter(id *identity) error {
 	m.links = replication.New(replication.Config{
 		Endpoint: m.endpoint, Workers: n.workers, Copies: m.keeper.Copies, Keeper: m.keeper, Map: m.view.Load, Log: cfg.Log,
 	})
+	m.keeper.Journal.Serve(n.workers)
 	for _, w := range n.workers {
-		w.SetBatcher(m.keeper.Journal)
 		m.expirers = append(m.expirers, newExpirer(n, w))
 	}
 	m.agent, err = agent.New(agent.Config{

@@ -80,7 +80,9 @@ type Copy struct {
 	// unsettled is when the copy last lost sight of a serving active, or 0 while it has one.
 	unsettled host.Instant
 
-	log log
+	log   log
+	lane  *journal.Lane // of the worker that last wrote
+	stamp journal.Stamp
 	// former is what the log had saved when it was last removed or replaced, for the replies still held.
 	former struct {
 		branches record.FailoverLog
@@ -137,7 +139,12 @@ func (c *Copy) unlock() {
 	}
 }
 
-func (c *Copy) wake(w loop.Waker) { c.wakes = append(c.wakes, w) }
+// wake has unlock post w, if there is one.
+func (c *Copy) wake(w loop.Waker) {
+	if w != nil {
+		c.wakes = append(c.wakes, w)
+	}
+}
 
 // wakeAll makes everything that waits on the copy look again.
 func (c *Copy) wakeAll() {
@@ -193,18 +200,6 @@ func (c *Copy) keys() *store.Store {
 	return c.data
 }
 
-// append adds records to the log and the journal.
-func (c *Copy) append(run record.Run) {
-	e := journal.Entry{
-		Partition: c.id, Generation: c.files.base.Generation, Run: run,
-		First: c.log.last.Index + 1, Previous: c.log.branch.ID, Saved: c.log.saved,
-	}
-	c.remember(run)
-	if c.env.Journal.Append(&e, c, c.log.last.Index, c.log.cuts) {
-		c.wake(c.env.Journal)
-	}
-}
-
 // remember adds records to the log in memory.
 func (c *Copy) remember(run record.Run) {
 	for r := range run.All() {
@@ -231,21 +226,6 @@ func (c *Copy) cut(keep record.Index) {
 		s.spoiled = true
 	}
 	c.apply()
-}
-
-// Synced is the journal's receipt.
-func (c *Copy) Synced(last record.Index, cuts uint32) {
-	c.lock()
-	defer c.unlock()
-	if cuts != c.log.cuts {
-		return // the record may be gone; a cut is always followed by another append
-	}
-	c.log.synced = last
-	if c.lead != nil {
-		c.commit()
-	} else if f := c.follow; f != nil {
-		f.synced()
-	}
 }
 
 // save moves the saved point.

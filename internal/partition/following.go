@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/baton/internal/host"
+	"example.com/baton/internal/journal"
 	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/record"
 )
@@ -18,6 +19,7 @@ var (
 type Inlet struct {
 	*Ready[*Following]
 	From partmap.Member
+	Lane *journal.Lane // of the link's worker, if it has one
 }
 
 // Following is the state of a replica or a pending copy, for one epoch and one link.
@@ -60,12 +62,12 @@ func (c *Copy) FromActive(in *Inlet, m *Message, now host.Instant) *Following {
 	}
 	switch m.Kind {
 	case Start:
-		c.rollBack(m.Index)
+		c.cut(m.Index)
 		f.state, f.acked = live, 0
 		c.files.hasHistory = c.files.hasHistory || m.Saved >= c.log.floor().Index
-		f.list()
+		f.synced()
 	case Fill:
-		c.rollBack(m.Index)
+		c.cut(m.Index)
 		fallthrough
 	case Refill:
 		f.state, f.told = filling, 0
@@ -76,15 +78,6 @@ func (c *Copy) FromActive(in *Inlet, m *Message, now host.Instant) *Following {
 	return nil
 }
 
-// rollBack cuts the log. That voids the journal's receipts that are on their way, and the active
-// may never send another record, so it asks for a new one.
-func (c *Copy) rollBack(keep record.Index) {
-	if keep < c.log.last.Index {
-		c.cut(keep)
-		c.append(nil)
-	}
-}
-
 func (c *Copy) startFollowing(in *Inlet, epoch record.Epoch, now host.Instant) {
 	if epoch < c.seal || epoch == c.seal && c.lead != nil {
 		return
@@ -93,6 +86,7 @@ func (c *Copy) startFollowing(in *Inlet, epoch record.Epoch, now host.Instant) {
 		c.advance(epoch, false, now)
 	}
 	c.follow, c.joined = &Following{copy: c, epoch: epoch, inlet: in}, epoch
+	c.useLane(in.Lane)
 	c.grant(now)
 	c.follow.list()
 	if c.entry.Epoch == epoch {
@@ -106,15 +100,15 @@ func (f *Following) take(first record.Index, run record.Run, saved record.Index)
 		panic(c.broken("was sent record %d, but the log ends at %d", first, c.log.last.Index))
 	}
 	f.told = max(f.told, saved)
-	c.save(min(f.told, c.log.synced))
-	if len(run) > 0 {
-		c.append(run)
-	}
+	c.save(min(f.told, c.synced()))
+	c.append(run)
+	c.awaitSync()
 }
 
 func (f *Following) synced() {
-	f.copy.save(min(f.told, f.copy.log.synced))
-	if f.state == live {
+	c := f.copy
+	c.save(min(f.told, c.synced()))
+	if c.awaitSync(); f.state == live {
 		f.list()
 	}
 }

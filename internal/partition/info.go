@@ -65,7 +65,7 @@ type Marks struct {
 func (c *Copy) Marks() Marks {
 	c.lock()
 	defer c.unlock()
-	m := Marks{Synced: c.log.synced, Saved: c.log.saved}
+	m := Marks{Synced: c.synced(), Saved: c.log.saved}
 	if c.lead != nil && c.lead.open {
 		m.Opened = c.seal
 	}

@@ -148,13 +148,20 @@ func (c *Copy) write(r record.Record) {
 			f.list()
 		}
 	}
+	if len(c.lead.required) == 0 {
+		c.awaitSync() // since no acknowledgement will come
+	}
 }
 
 // commit saves what every required copy has synced in this epoch.
 func (c *Copy) commit() {
-	l, saved := c.lead, c.log.synced
+	l, acked := c.lead, c.log.last.Index
 	for _, f := range l.required {
-		saved = min(saved, f.acked)
+		acked = min(acked, f.acked)
+	}
+	saved := min(acked, c.synced())
+	if saved < acked {
+		c.awaitSync()
 	}
 	if l.branch.Index == 0 || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.Settings.MinCopies {
 		return

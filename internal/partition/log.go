@@ -34,8 +34,8 @@ type log struct {
 	timeMs     int64         // the highest of any record
 	flushed    record.Index
 	saved      record.Index
-	synced     record.Index
-	cuts       uint32 // tells a receipt or checkpoint that its records may be gone
+	syncing
+	cuts uint32 // tells a checkpoint that its records may be gone
 
 	chunkBytes int
 	memory     *atomic.Int64 // the node's total of chunkBytes
@@ -64,7 +64,7 @@ func (l *log) reset(b *history.Base) {
 	l.charge(-l.chunkBytes)
 	*l = log{
 		branches: slices.Clone(b.Branches), base: b.Point, last: b.Point, baseTimeMs: b.TimeMs, timeMs: b.TimeMs,
-		flushed: b.Index, saved: b.Index, synced: b.Index, cuts: l.cuts + 1, memory: l.memory,
+		flushed: b.Index, saved: b.Index, syncing: syncing{synced: b.Index, earlier: b.Index}, cuts: l.cuts + 1, memory: l.memory,
 	}
 	l.setBranches(l.branches)
 }
@@ -124,7 +124,7 @@ func (l *log) cut(keep record.Index) {
 	}
 	l.pieces = cutPieces(l.pieces, keep)
 	l.setBranches(l.branches[:l.branches.Find(keep)+1])
-	l.flushed, l.synced, l.cuts = min(l.flushed, keep), min(l.synced, keep), l.cuts+1
+	l.flushed, l.synced, l.earlier, l.cuts = min(l.flushed, keep), min(l.synced, keep), min(l.earlier, keep), l.cuts+1
 }
 
 func cutPieces(pieces []history.Piece, keep record.Index) []history.Piece {

@@ -116,7 +116,7 @@ func (c *Copy) tickFollower(t *Tick, d *Duties) {
 			f.fetching, d.FetchOld = true, append(d.FetchOld, f)
 		}
 	}
-	if !member && e.Epoch == c.seal && e.Names(c.env.Self.Node) && !slices.ContainsFunc(e.Set, t.Map.Live) && c.log.synced == c.log.last.Index {
+	if !member && e.Epoch == c.seal && e.Names(c.env.Self.Node) && !slices.ContainsFunc(e.Set, t.Map.Live) && c.synced() == c.log.last.Index {
 		d.Answers = append(d.Answers, Answer{c.id, e.Epoch, c.log.branch.ID, c.log.last, c.files.damaged})
 	}
 }
@@ -179,7 +179,7 @@ func (c *Copy) announce(t *Tick, d *Duties) {
 // awaited returns the required copy that is furthest behind, if any is.
 func (c *Copy) awaited() (slowest *Follower) {
 	for _, f := range c.lead.required {
-		if f.acked < c.log.synced && (slowest == nil || f.acked < slowest.acked) {
+		if f.acked < c.synced() && (slowest == nil || f.acked < slowest.acked) {
 			slowest = f
 		}
 	}
@@ -198,7 +198,7 @@ func (c *Copy) findStall(t *Tick, d *Duties) {
 		if f.state != filling {
 			d.Stalls = append(d.Stalls, Stall{c.id, c.seal, f.Node})
 		}
-	} else if c.log.synced <= c.log.saved {
+	} else if c.synced() <= c.log.saved {
 		d.Stalls = append(d.Stalls, Stall{c.id, c.seal, c.env.Self.Node})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/host"
+	"example.com/baton/internal/journal"
 	"example.com/baton/internal/loop"
 	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/record"
@@ -60,6 +61,8 @@ const AnySlot = -1
 type Txn struct {
 	Tx   *store.Tx
 	Full Limit
+	// Lane is its owner's way into the journal, if that has one.
+	Lane *journal.Lane
 
 	copy      *Copy
 	lead      *lead
@@ -188,6 +191,7 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 		return nil
 	}
 	r := record.Finish(t.buf, record.KindChanges, c.log.last.Seq+record.Seq(count), max(t.Tx.Now(), c.log.timeMs))
+	c.useLane(t.Lane)
 	c.write(r)
 	c.applied = c.log.last.Index
 	t.Tx.Commit(c.applied)

@@ -6,7 +6,7 @@ var bugs = []bug{
 	{
 		name: "active-acks-before-sync", test: "partition.TestWriteWaitsForEveryMembersSync",
 		symptom: "P1",
-		edits:   []edit{{"partition/lead.go", "saved := c.lead, c.log.synced", "saved := c.lead, c.log.last.Index"}},
+		edits:   []edit{{"partition/lead.go", "min(acked, c.synced())", "acked"}},
 	},
 	{
 		name: "replica-acks-before-sync", test: "partition.TestWriteWaitsForEveryMembersSync",

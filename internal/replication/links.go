@@ -200,7 +200,7 @@ func (ls *Links) Accept(c *peer.Conn, serial uint64) {
 		r.worker = old.worker
 	}
 	r.task = r.worker.NewTask(r.run)
-	r.inlet = partition.Inlet{Ready: partition.NewReady[*partition.Following](r.task), From: c.Remote.Member}
+	r.inlet = partition.Inlet{Ready: partition.NewReady[*partition.Following](r.task), From: c.Remote.Member, Lane: ls.Keeper.Journal.Lane(r.worker)}
 	ls.receivers[c.Remote.Member.Node] = r
 	ls.mu.Unlock()
 	r.worker.Do(func() {

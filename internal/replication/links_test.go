@@ -90,6 +90,7 @@ func (p *pair) boot(n *node) {
 	endpoint := &peer.Endpoint{Host: h, Identity: peer.Identity{Cluster: 1, Member: n.self}}
 	n.Links = New(Config{Endpoint: endpoint, Workers: []*loop.Loop{worker}, Copies: k.Copies, Keeper: k, Map: func() *partmap.Map { return p.m }, Log: log})
 	p.change(partmap.Command{Nodes: []*partmap.Node{{ID: n.self.Node, Boot: n.self.Boot, Profile: partmap.Profile{PeerAddr: addr}}}})
+	k.Journal.Serve([]*loop.Loop{worker})
 	k.Start()
 	h.Go(worker.Run)
 	h.Go(func() {

@@ -58,6 +58,9 @@ func (s *session) route(slot int) (c *partition.Copy, done bool) {
 	if k == nil {
 		return nil, s.awaitMap()
 	}
+	if t := &s.worker.txn; t.Lane == nil {
+		t.Lane = k.Journal.Lane(s.worker.Loop)
+	}
 	p := k.Env.Settings.PartitionOf(slot)
 	if v, ok := s.refused[p]; ok {
 		s.out.Error(s.refusal(v, slot))

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"unsafe"
 
+	"example.com/baton/internal/prefetch"
 	"example.com/baton/internal/record"
-	"example.com/baton/internal/store/arena"
 )
 
 var errNoSuchKey = errors.New("no such key")
@@ -41,7 +41,7 @@ func (s *Store) Apply(changes []byte) error {
 func (s *Store) ApplyRun(run record.Run) error {
 	const groupRecords, groupBytes = 16, 8 << 10
 	for len(run) > 0 {
-		prefetch(&run[0], min(len(run), groupBytes))
+		prefetch.Read(&run[0], min(len(run), groupBytes))
 		var bodies [groupRecords][]byte
 		var near [groupRecords][]slot
 		var tags [groupRecords]uint16
@@ -78,11 +78,9 @@ func (s *Store) prefetchSlots(changes []byte) (near []slot, tag uint16) {
 	h := keyHash(s.hash(c.Key))
 	g := s.keys.segmentAt(uint64(h.place()))
 	near = g.slots()[g.home(uint16(h)):]
-	prefetch(&near[0], nearSlots*int(unsafe.Sizeof(slot{})))
+	prefetch.Read(&near[0], nearSlots*int(unsafe.Sizeof(slot{})))
 	return near[:min(len(near), nearSlots)], uint16(h)
 }
-
-func prefetch[T any](p *T, bytes int) { arena.Prefetch(arena.Addr(uintptr(unsafe.Pointer(p))), bytes) }
 
 func (tx *Tx) apply(c *record.Change) error {
 	if c.Deadline < 0 {

@@ -3,6 +3,7 @@ package store
 import (
 	"unsafe"
 
+	"example.com/baton/internal/prefetch"
 	"example.com/baton/internal/record"
 	"example.com/baton/internal/store/arena"
 )
@@ -66,10 +67,10 @@ func (e entry) key() []byte { return e.item().Name }
 func (e entry) value() []byte { return e.item().Value }
 
 // prefetch asks for the whole of a typical entry at once, instead of its header and then the rest.
-func (e entry) prefetch() { arena.Prefetch(arena.Addr(e), 320) }
+func (e entry) prefetch() { prefetch.ReadAt(uintptr(e), 320) }
 
 // prefetchKey asks for the header and a typical key.
-func (e entry) prefetchKey() { arena.Prefetch(arena.Addr(e), 48) }
+func (e entry) prefetchKey() { prefetch.ReadAt(uintptr(e), 48) }
 
 func (e entry) retain() entry {
 	e.header().refs++

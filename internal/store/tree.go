@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"unsafe"
 
+	"example.com/baton/internal/prefetch"
 	"example.com/baton/internal/store/arena"
 )
 
@@ -88,7 +89,7 @@ func (b *nodeBody) firstName(i int) []byte {
 
 // search counts the children whose first entry is before (order, name), or is that very one.
 func (b *nodeBody) search(order uint64, name []byte) (n int, exact bool) {
-	arena.Prefetch(b.addr(), leafBytes)
+	prefetch.ReadAt(uintptr(b.addr()), leafBytes)
 	orders := b.orders[:b.n]
 	for i := 7; i < len(orders); i += 8 {
 		if orders[i] < order {
