@@ -41,6 +41,18 @@ func (s *Spec) Slot(args [][]byte) (slot int, errText string) {
 	return slot, ""
 }
 
+// FirstKey guesses at the first key in args, for a hint. It returns nil if s is, or takes no keys.
+func (s *Spec) FirstKey(args [][]byte) []byte {
+	switch {
+	case s == nil:
+	case s.keys.first > 0 && s.keys.first < len(args):
+		return args[s.keys.first]
+	case s.keys.countAt > 0 && s.keys.countAt+1 < len(args):
+		return args[s.keys.countAt+1]
+	}
+	return nil
+}
+
 // Keys yields the keys in args, which have passed Lookup.
 func (s *Spec) Keys(args [][]byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

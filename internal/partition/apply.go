@@ -14,8 +14,24 @@ const (
 	applyTime    = time.Second
 )
 
+// applySoon follows a move of the saved point. An active has only undo to release, and leaves that to
+// its next write or tick, which have the keys in their cache anyway.
+func (c *Copy) applySoon() {
+	switch behind := c.log.saved - min(c.log.saved, c.applied); {
+	case c.unapplied >= applyBytes:
+		c.apply()
+	case c.lead != nil && behind == 0 && !c.undo && c.largeWrite == 0:
+		c.unreleased = true
+	case c.follow == nil || behind >= applyRecords:
+		c.apply()
+	}
+}
+
 // applyLate keeps a quiet replica's memory true, which matters at once when it is at the limit.
 func (c *Copy) applyLate(t *Tick) {
+	if c.unreleased {
+		c.apply()
+	}
 	switch {
 	case c.applied >= c.log.saved || c.applied != c.tickApplied:
 		c.tickApplied, c.tickAppliedAt = c.applied, t.Now
@@ -30,7 +46,7 @@ func (c *Copy) apply() {
 		return
 	}
 	data := c.keys()
-	c.unapplied = 0
+	c.unapplied, c.unreleased = 0, false
 	if c.undo {
 		to, long := c.applied, c.tooLong(c.undoBytes)
 		if c.undo, c.undoBytes = false, 0; long {

@@ -56,60 +56,62 @@ func Outwait(lease time.Duration) time.Duration { return lease + lease/16 }
 
 func (e *Env) grantEnd(t host.Instant) host.Instant { return t.Add(Outwait(e.Lease)) }
 
-// Copy is safe for concurrent use.
+// Copy is safe for concurrent use. What every write needs comes first, as far as Prefetch reaches.
 type Copy struct {
-	env *Env
-	id  record.PartitionID
-
 	mu    rank.Mutex[rank.Partition]
 	wakes []loop.Waker // posted by unlock
+	env   *Env
+	id    record.PartitionID
 
-	entry *partmap.Entry // the latest in this node's map
 	// seal is the highest epoch seen. No earlier one gets an acknowledgement or a lease.
-	seal record.Epoch
-	// joined is the highest epoch in which the copy led or followed.
-	joined record.Epoch
-	lead   *lead      // set while this is the active of epoch seal
-	follow *Following // set while it follows the active of epoch seal
+	seal   record.Epoch
+	entry  *partmap.Entry // the latest in this node's map
+	lead   *lead          // set while this is the active of epoch seal
+	follow *Following     // set while it follows the active of epoch seal
 	// tenure grows whenever the copy stops being active.
-	tenure    uint32
+	tenure uint32
+	// unsettled is when the copy last lost sight of a serving active, or 0 while it has one.
+	unsettled host.Instant
+
+	data *store.Store // nil while the copy is empty
+	// applied is how much of the log data reflects. It passes the saved point only on
+	// an active, or a former one, and data then holds undo for the difference.
+	applied    record.Index
+	undo       bool // the log was cut below what data reflects: undo down to applied
+	unreleased bool // data holds undo for records that are saved
+	// leaseWanted says that a waiter awaits the lease, so that the next renewal wakes it.
+	leaseWanted bool
+	// largeWrite is a record whose undo will take long to release, or 0.
+	largeWrite record.Index
+	unapplied  int // bytes logged since apply last ran
+	// loan has data to itself, outside the lock.
+	loan *Txn
+
+	waiters []waiter  // replies that await the saved point or a lease
+	streams []*Stream // those of epoch seal
+
+	lane      *journal.Lane // of the worker that last wrote
+	stamp     journal.Stamp
+	consumers consumers
+	log       log
+
+	files  files
+	parked []loop.Waker // commands that await any change
+	// joined is the highest epoch in which the copy led or followed.
+	joined    record.Epoch
 	deposedAt host.Instant
 	// grantedUntil is when every lease that the copy has granted will have run out.
 	grantedUntil host.Instant
 	grantedEpoch record.Epoch
-	// unsettled is when the copy last lost sight of a serving active, or 0 while it has one.
-	unsettled host.Instant
-
-	log   log
-	lane  *journal.Lane // of the worker that last wrote
-	stamp journal.Stamp
 	// former is what the log had saved when it was last removed or replaced, for the replies still held.
 	former struct {
 		branches record.FailoverLog
 		saved    record.Index
 	}
-	data *store.Store // nil while the copy is empty
-	// applied is how much of the log data reflects. It passes the saved point only on
-	// an active, or a former one, and data then holds undo for the difference.
-	applied   record.Index
-	undo      bool // the log was cut below what data reflects: undo down to applied
-	undoBytes int  // about how much was cut
-	// largeWrite is a record whose undo will take long to release, or 0.
-	largeWrite record.Index
-	unapplied  int // bytes logged since apply last ran
+	undoBytes int // about how much was cut
 	// tickApplied is applied as Tick last saw it, and tickAppliedAt when that last moved or was level.
 	tickApplied   record.Index
 	tickAppliedAt host.Instant
-	// loan has data to itself, outside the lock.
-	loan      *Txn
-	consumers consumers
-	files     files
-
-	waiters []waiter     // replies that await the saved point or a lease
-	parked  []loop.Waker // commands that await any change
-	streams []*Stream    // those of epoch seal
-	// leaseWanted says that a waiter awaits the lease, so that the next renewal wakes it.
-	leaseWanted bool
 }
 
 // New returns an empty copy. It counts as having granted every lease at boot.
@@ -235,9 +237,7 @@ func (c *Copy) save(saved record.Index) {
 	}
 	c.log.saved = saved
 	c.consumers.save(saved)
-	if c.follow == nil || saved-min(saved, c.applied) >= applyRecords || c.unapplied >= applyBytes {
-		c.apply()
-	}
+	c.applySoon()
 	kept := c.waiters[:0]
 	for _, w := range c.waiters {
 		if w.index <= saved || c.lead == nil {

@@ -15,8 +15,8 @@ var errMissingSnapshot = fmt.Errorf("%w: the snapshot is missing", blockfile.Err
 
 // files is what a copy knows of its files. Background threads do the I/O, between the steps here.
 type files struct {
+	replayBytes int64        // of the records after the snapshot
 	base        history.Base // of the snapshot on disk
-	replayBytes int64        // of the records after it
 	// snapshotBytes is the size that the snapshot's keys had in memory, which is about the file's.
 	snapshotBytes int64
 	// damaged is base.Damaged, until the copy is a member again.

@@ -17,7 +17,6 @@ import (
 // over, and from then on only a later epoch releases it from what the proposal implies.
 type lead struct {
 	entry  *partmap.Entry
-	began  host.Instant
 	branch record.Branch // its Index is 0 until the record is appended
 
 	followers []*Follower // the other nodes of the set, and the pending ones
@@ -26,16 +25,24 @@ type lead struct {
 	required   []*Follower
 	leaseUntil host.Instant
 	leaseLost  bool
-
-	open      bool           // the branch record is saved
-	announced bool           // the epoch's opening, or its failure to open, has been reported
-	successor partmap.Member // set while handing over
-	proposal  *Proposal
+	open       bool           // the branch record is saved
+	successor  partmap.Member // set while handing over
 
 	full    Limit
 	writes  []record.Index // the last write to each of the partition's slots
 	swept   record.Index   // the last write to any number of them
 	watches map[string]*watch
+
+	// room holds what the slices above point to in a usual cluster, so that one prefetch brings it all.
+	room struct {
+		followers, required [2]*Follower
+		members             [2]Follower
+		writes              [16]record.Index
+	}
+
+	began     host.Instant
+	announced bool // the epoch's opening, or its failure to open, has been reported
+	proposal  *Proposal
 
 	keys, expiring int // as last counted; they cannot be while data is out on loan
 
@@ -86,10 +93,14 @@ func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
 }
 
 func (c *Copy) newLead(e *partmap.Entry, outlets Outlets, now host.Instant) *lead {
-	l := &lead{entry: e, began: now, stalledSince: now, writes: make([]record.Index, partmap.Slots/c.env.Settings.Partitions)}
+	l := &lead{entry: e, began: now, stalledSince: now}
+	l.writes = append(l.room.writes[:0], make([]record.Index, partmap.Slots/c.env.Settings.Partitions)...)
+	l.followers, l.required = l.room.followers[:0], l.room.required[:0]
+	members := l.room.members[:0]
 	for _, m := range e.Set {
 		if m != e.Active {
-			f := &Follower{copy: c, lead: l, Member: m, outlet: outlets(m.Node), inSet: true, required: true}
+			members = append(members, Follower{copy: c, lead: l, Member: m, outlet: outlets(m.Node), inSet: true, required: true})
+			f := &members[len(members)-1]
 			l.followers, l.required = append(l.followers, f), append(l.required, f)
 		}
 	}

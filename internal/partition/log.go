@@ -23,22 +23,24 @@ const (
 //	  |--- pieces ---------------|
 //	                 |--- chunks -----------------------------|
 type log struct {
-	pieces   []history.Piece
-	chunks   []chunk
-	branches record.FailoverLog
-
-	base       record.Point // just before the first chunk
-	baseTimeMs int64
-	last       record.Point
-	branch     record.Branch // the last of branches, kept here to spare each write a cache miss
-	timeMs     int64         // the highest of any record
-	flushed    record.Index
-	saved      record.Index
+	chunks []chunk
+	base   record.Point // just before the first chunk
+	last   record.Point
+	branch record.Branch // the last of branches, kept here to spare each write a cache miss
+	timeMs int64         // the highest of any record
+	saved  record.Index
 	syncing
-	cuts uint32 // tells a checkpoint that its records may be gone
 
-	chunkBytes int
-	memory     *atomic.Int64 // the node's total of chunkBytes
+	// A write seldom needs the rest.
+	pieces     []history.Piece
+	branches   record.FailoverLog
+	baseTimeMs int64
+	flushed    record.Index
+	cuts       uint32 // tells a checkpoint that its records may be gone
+
+	chunkBytes   int
+	evictedBytes int           // by the last checkpoint, and so about what will come before the next
+	memory       *atomic.Int64 // the node's total of chunkBytes
 }
 
 // chunk holds records of one branch. Bytes once written never change, so readers
@@ -92,7 +94,7 @@ func (l *log) append(r record.Record) {
 	if n == 0 || branch || len(r) > cap(l.chunks[n-1].data)-len(l.chunks[n-1].data) {
 		size := len(r)
 		if !branch {
-			size = max(size, min(max(l.chunkBytes/2, minChunkBytes), maxChunkBytes))
+			size = max(size, min(max(l.chunkBytes/2, l.evictedBytes/4, minChunkBytes), maxChunkBytes))
 		}
 		l.chunks = append(l.chunks, chunk{first: l.last.Index + 1, seq: l.last.Seq, data: make([]byte, 0, size), ends: make([]uint32, 0, size/len(r))})
 		l.charge(size)
@@ -139,7 +141,8 @@ func cutPieces(pieces []history.Piece, keep record.Index) []history.Piece {
 // evict frees the chunks that are on disk and end at or before through.
 func (l *log) evict(through record.Index) {
 	n := 0
-	for ; n < len(l.chunks) && l.chunks[n].last() <= min(through, l.flushed, l.saved); n++ {
+	for l.evictedBytes = 0; n < len(l.chunks) && l.chunks[n].last() <= min(through, l.flushed, l.saved); n++ {
+		l.evictedBytes += len(l.chunks[n].data)
 		l.charge(-cap(l.chunks[n].data))
 	}
 	if n > 0 {

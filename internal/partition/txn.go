@@ -110,6 +110,10 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 	case writes && (c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved):
 		v = Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	default:
+		if writes && c.unreleased {
+			c.unreleased = false
+			c.data.Release(c.log.saved)
+		}
 		t.copy, t.lead, t.slot, t.Full = c, c.lead, slot, c.lead.full
 		t.Tx = c.data.Begin(max(r.NowMs, c.log.timeMs), record.Start(t.buf))
 		return v

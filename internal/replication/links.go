@@ -61,17 +61,27 @@ func (ls *Links) Stop() { ls.stopped.Store(true) }
 
 func (ls *Links) nextWorker() *loop.Loop { return ls.Workers[int(ls.turn.Add(1))%len(ls.Workers)] }
 
-// each hands a frame's messages to their copies.
-func (ls *Links) each(payload []byte, handle func(*partition.Copy, *partition.Message)) (err error) {
-	var m partition.Message
+// each hands a frame's messages to their copies, a group at a time.
+func (ls *Links) each(payload []byte, handle func(*partition.Copy, partition.Message)) (err error) {
+	var messages [partition.GroupSize]partition.Message
+	var visits [partition.GroupSize]partition.Visit
 	for len(payload) > 0 {
-		if payload, err = m.Cut(payload); err != nil {
-			return err
+		n := 0
+		for ; n < len(messages) && len(payload) > 0; n++ {
+			m := &messages[n]
+			if payload, err = m.Cut(payload); err != nil {
+				return err
+			}
+			if int(m.Partition) >= ls.Copies.Partitions() {
+				return fmt.Errorf("there is no partition %d", m.Partition)
+			}
+			visits[n] = partition.Visit{Copy: ls.Copies.Get(m.Partition), Bytes: len(m.Body)}
+			visits[n].Copy.Prefetch()
 		}
-		if int(m.Partition) >= ls.Copies.Partitions() {
-			return fmt.Errorf("there is no partition %d", m.Partition)
+		partition.Prepare(visits[:n])
+		for i := range n {
+			handle(visits[i].Copy, messages[i])
 		}
-		handle(ls.Copies.Get(m.Partition), &m)
 	}
 	return nil
 }
@@ -133,7 +143,7 @@ func (s *sender) run() {
 		return
 	}
 	err := s.link.Receive(func(payload []byte) error {
-		return s.each(payload, func(c *partition.Copy, m *partition.Message) { c.FromFollower(s.link.Remote.Member, m, now) })
+		return s.each(payload, func(c *partition.Copy, m partition.Message) { c.FromFollower(s.link.Remote.Member, &m, now) })
 	})
 	if err == nil && s.link.Connected() {
 		err = s.send(now)
@@ -150,6 +160,9 @@ func (s *sender) send(now host.Instant) error {
 		s.link.Frame(func(out []byte) []byte {
 			n := 0
 			for limit := len(out) + frameBytes; n < len(s.queue) && len(out) < limit; n++ {
+				if n%partition.GroupSize == 0 {
+					partition.PrepareToPull(s.queue[n:min(n+partition.GroupSize, len(s.queue))])
+				}
 				out = s.queue[n].Pull(out, now)
 			}
 			s.queue = slices.Delete(s.queue, 0, n)
@@ -242,8 +255,8 @@ func (r *receiver) run() {
 
 func (r *receiver) receive(payload []byte) error {
 	now := r.host.Now() // after the frame came, since Open asks for a lease
-	return r.each(payload, func(c *partition.Copy, m *partition.Message) {
-		if f := c.FromActive(&r.inlet, m, now); f != nil {
+	return r.each(payload, func(c *partition.Copy, m partition.Message) {
+		if f := c.FromActive(&r.inlet, &m, now); f != nil {
 			r.fill(job{following: f, kind: m.Kind})
 		}
 	})

@@ -86,6 +86,9 @@ func (p *Parser) Parse(buf []byte) (args [][]byte, n int, err error) {
 	return p.args, n, nil
 }
 
+// Reset forgets an incomplete request.
+func (p *Parser) Reset() { p.checked = 0 }
+
 // scan passes over count arguments from pos and returns their end, or 0.
 func (p *Parser) scan(buf []byte, pos, count int, collect bool) (int, error) {
 	for ; count > 0 && pos < len(buf); count-- {

@@ -79,10 +79,13 @@ func (s *session) release(now host.Instant) {
 		s.held[s.stamped].Stamp(now)
 	}
 	var reads, writes int
-	for ; s.head < len(s.held); s.head++ {
+	for fetched := s.head + 1; s.head < len(s.held); s.head++ {
 		h := &s.held[s.head]
 		if !s.settle(h, now) {
 			break
+		}
+		for ; fetched < min(len(s.held), s.head+partition.GroupSize); fetched++ {
+			s.held[fetched].Prefetch()
 		}
 		if h.write {
 			writes++

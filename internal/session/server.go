@@ -67,6 +67,7 @@ type Server struct {
 type worker struct {
 	*loop.Loop
 	txn           partition.Txn
+	scout         scout
 	reads, writes stats.Histogram
 	refusals      atomic.Uint64
 	unknowns      atomic.Uint64

@@ -152,7 +152,7 @@ func (s *session) process(now host.Instant) (drained bool) {
 		}
 		s.again, s.parkedAt, s.slow = nil, 0, false
 	}
-	for n := 0; !s.busy && !s.closing && s.hasRoom(); n++ {
+	for n, scouted := 0, 0; !s.busy && !s.closing && s.hasRoom(); n++ {
 		if s.reader != nil && s.reader.polling && !s.poll() {
 			return false
 		}
@@ -164,6 +164,9 @@ func (s *session) process(now host.Instant) (drained bool) {
 			s.parser.Limits = resp.Unauthenticated
 		}
 		args, size, err := s.parser.Parse(s.socket.Input())
+		if in := s.socket.Input(); n >= scouted && 0 < size && size < len(in) && size < smallBytes {
+			scouted = n + s.scout(in)
+		}
 		switch {
 		case err != nil:
 			s.hangUp(err.Error())

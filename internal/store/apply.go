@@ -3,8 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"unsafe"
 
 	"example.com/baton/internal/prefetch"
 	"example.com/baton/internal/record"
@@ -44,20 +42,18 @@ func (s *Store) ApplyRun(run record.Run) error {
 		prefetch.Read(&run[0], min(len(run), groupBytes))
 		var bodies [groupRecords][]byte
 		var near [groupRecords][]slot
-		var tags [groupRecords]uint16
+		var hashes [groupRecords]keyHash
 		n := 0
 		for n < groupRecords && len(run) > 0 {
 			var r record.Record
 			if r, run = run.Cut(); r.Kind() == record.KindChanges {
 				bodies[n] = r.Body()
-				near[n], tags[n] = s.prefetchSlots(bodies[n])
+				near[n], hashes[n] = s.prefetchSlots(bodies[n])
 				n++
 			}
 		}
 		for i, slots := range near[:n] {
-			if k := slices.IndexFunc(slots, func(s slot) bool { return s.tagged != 0 && uint16(s.tagged) == tags[i] }); k >= 0 {
-				slots[k].entry().prefetch()
-			}
+			prefetchMatch(slots, hashes[i])
 		}
 		for _, body := range bodies[:n] {
 			if err := s.Apply(body); err != nil {
@@ -69,17 +65,13 @@ func (s *Store) ApplyRun(run record.Run) error {
 }
 
 // prefetchSlots asks for the slots among which the first change's key most likely is.
-func (s *Store) prefetchSlots(changes []byte) (near []slot, tag uint16) {
-	const nearSlots = 8
+func (s *Store) prefetchSlots(changes []byte) (near []slot, h keyHash) {
 	var c record.Change
 	if _, err := c.Cut(changes); err != nil || s.keys.directory == nil {
 		return nil, 0
 	}
-	h := keyHash(s.hash(c.Key))
-	g := s.keys.segmentAt(uint64(h.place()))
-	near = g.slots()[g.home(uint16(h)):]
-	prefetch.Read(&near[0], nearSlots*int(unsafe.Sizeof(slot{})))
-	return near[:min(len(near), nearSlots)], uint16(h)
+	h = keyHash(s.hash(c.Key))
+	return s.keys.prefetchSlots(h), h
 }
 
 func (tx *Tx) apply(c *record.Change) error {

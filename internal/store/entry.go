@@ -66,8 +66,10 @@ func (e entry) key() []byte { return e.item().Name }
 
 func (e entry) value() []byte { return e.item().Value }
 
+const typicalEntryBytes = 320
+
 // prefetch asks for the whole of a typical entry at once, instead of its header and then the rest.
-func (e entry) prefetch() { prefetch.ReadAt(uintptr(e), 320) }
+func (e entry) prefetch() { prefetch.ReadAt(uintptr(e), typicalEntryBytes) }
 
 // prefetchKey asks for the header and a typical key.
 func (e entry) prefetchKey() { prefetch.ReadAt(uintptr(e), 48) }

@@ -33,13 +33,15 @@ type Store struct {
 	undo     undoLog
 	tx       Tx
 	arena    *Arena
+	first    table // what keys points to until a Clear, here so that one prefetch brings both
 }
 
 // New returns an empty store. The seed keys its hash, so clients must not know it.
 // Stores with the same seed can continue each other's scans.
 func New(a *Arena, seed uint64) *Store {
 	s := &Store{arena: a, memory: memory{heap: a.blocks.NewHeap(), seed: seed}}
-	s.keys, s.tx.store = newTable(&s.memory), s
+	s.first = *newTable(&s.memory)
+	s.keys, s.tx.store = &s.first, s
 	return s
 }
 

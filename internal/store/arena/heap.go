@@ -29,6 +29,14 @@ func (a *Arena) NewHeap() Heap {
 // Used is the size of the heap's live blocks. When it is 0, the heap has no spares either.
 func (h *Heap) Used() int64 { return h.used }
 
+// Spare returns the block that Alloc will try first, or 0.
+func (h *Heap) Spare() Addr {
+	if h.spareCount == 0 {
+		return 0
+	}
+	return h.spares[h.spareCount-1]
+}
+
 // Alloc returns a block of at least n bytes, with any contents.
 func (h *Heap) Alloc(n int) (block Addr) {
 	if n <= 0 || n > MaxBytes {
