@@ -95,23 +95,23 @@ func indexer(ctx context.Context, arg string) error {
 		return err
 	}
 	cfg := changes.Config{Addrs: task.Addrs, Partitions: slices.Collect(maps.Keys(task.Until))}
-	var total float64
-	var took time.Duration
-	for took < task.For {
+	timed, cancel := context.WithTimeout(ctx, task.For)
+	defer cancel()
+	total, began := 0.0, time.Now()
+	for timed.Err() == nil {
 		if err := dropCache(task.Dir); err != nil {
 			return err
 		}
-		began := time.Now()
 		c, err := changes.Follow(ctx, cfg)
 		if err != nil {
 			return err
 		}
-		bytes, err := drain(ctx, c, maps.Clone(task.Until))
-		if c.Close(); err != nil {
+		bytes, err := drain(timed, c, maps.Clone(task.Until))
+		if c.Close(); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
-		total, took = total+bytes, took+time.Since(began)
+		total += bytes
 	}
-	fmt.Println(total / mb / took.Seconds())
+	fmt.Println(total / mb / time.Since(began).Seconds())
 	return nil
 }

@@ -138,19 +138,27 @@ func (s subject) write(ctx context.Context, bytes float64, each func(written flo
 	return nil
 }
 
-// peak returns --rate, or else the highest load that keeps write p99 within 10 ms.
+// peak returns --rate, or else the highest load that keeps write p99 within 10 ms, to a tenth.
 func (s subject) peak(ctx context.Context) (float64, error) {
 	if *rate > 0 {
 		return *rate, nil
 	}
-	held := 0.0
-	for offered, misses := 20_000.0, 0; misses < 2; {
+	held, failed := 0.0, 0.0
+	for offered, misses := 50_000.0, 0; failed == 0 || failed > max(1.1*held, 10_000); {
 		r, err := s.run(ctx, offered, 2*time.Second)
 		if err != nil {
 			return 0, err
 		}
-		if misses++; r.Write.P99 <= 10 {
-			held, offered, misses = offered, offered*1.3, 0
+		switch misses++; {
+		case r.Write.P99 <= 10:
+			held = offered
+		case misses == 2:
+			failed = offered
+		default:
+			continue // one miss may be the disk's
+		}
+		if offered, misses = (held+failed)/2, 0; failed == 0 {
+			offered = 2 * held
 		}
 	}
 	if held == 0 {
