@@ -131,3 +131,23 @@ func FuzzSnapshotBase(f *testing.F) {
 		}
 	})
 }
+
+func TestVisitKeepsOneSegmentOpenUntilItEnds(t *testing.T) {
+	disk := boot(t).Disk()
+	shelf, segment, pieces := shelve(disk)
+	_, _, later := shelve(disk)
+	visit := &Visit{Disk: disk}
+	for _, p := range []Piece{later[0], pieces[0]} {
+		must(p.Read(visit, 1, nil))
+	}
+	if err := shelf.Remove(segment); err != nil {
+		t.Fatal(err)
+	}
+	if run, err := pieces[1].Read(visit, 3, nil); err != nil || !bytes.Equal(run, change(13)) {
+		t.Fatalf("read %x, %v from the open segment", run, err)
+	}
+	visit.End()
+	if _, err := pieces[1].Read(visit, 3, nil); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("a trimmed segment gave %v", err)
+	}
+}

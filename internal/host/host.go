@@ -37,6 +37,7 @@ type Host interface {
 	Random() uint64
 	// Go runs f on a new thread.
 	Go(f func())
+	// Sleep for no time offers the core to any thread that is waiting for it.
 	Sleep(d time.Duration)
 	NewSignal() Signal
 	NewPoller() (Poller, error)

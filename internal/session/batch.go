@@ -19,6 +19,7 @@ type batch struct {
 	start, limit   int
 	events         int
 	scratch        []byte
+	disk           history.Visit
 	deadline, time repeated
 }
 
@@ -91,19 +92,22 @@ func (b *batch) changes(f *feed, e *partition.Extent) {
 	}
 	b.event(f, "changes", e.Branch, seq)
 	b.out.Array(total)
+	whole := false // the feed wants all of the next record, so its changes need no counting
 	for r := range e.Run[:len(e.Run)-len(rest)].All() {
 		if r.Seq() > f.seq {
-			b.record(f, r)
+			b.record(f, r, whole)
+			whole = len(f.prefixes) == 0
 		}
 	}
 	f.branch = e.Branch
 }
 
-func (b *batch) record(f *feed, r record.Record) {
-	all, wanted := f.count(r.Body(), 0)
-	first := r.Seq() - record.Seq(all) + 1
-	if first <= f.seq {
-		_, wanted = f.count(r.Body(), int(f.seq-first+1))
+func (b *batch) record(f *feed, r record.Record, whole bool) {
+	first, wanted := f.seq+1, int(r.Seq()-f.seq)
+	if !whole {
+		all, _ := f.count(r.Body(), 0)
+		first = r.Seq() - record.Seq(all) + 1
+		_, wanted = f.count(r.Body(), int(f.seq+1-first))
 	}
 	var c record.Change
 	for body, seq := r.Body(), first; wanted > 0; seq++ {

@@ -36,11 +36,17 @@ func (r *reader) prefetch(h host.Host) {
 	}
 	if len(pieces)+len(snapshots) > 0 {
 		h.Go(func() { // asking takes a third as long as building the batch
+			var c courtesy
+			c.start(h)
+			disk := history.Visit{Disk: r.disk}
+			defer disk.End()
 			for _, p := range snapshots {
 				history.PrefetchSnapshot(r.disk, p, snapshotStartBytes)
+				c.giveWay()
 			}
 			for i := range pieces {
-				pieces[i].Prefetch(r.disk)
+				pieces[i].Prefetch(&disk)
+				c.giveWay()
 			}
 		})
 	}

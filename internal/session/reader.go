@@ -23,6 +23,8 @@ const (
 	streamBudgetBytes = 16 << 20
 	// inlineBytes is how much a worker encodes itself. A consumer that is further behind is served by another thread.
 	inlineBytes = 128 << 10
+	// sliceBytes is how much of a batch a worker sends in one round.
+	sliceBytes = 256 << 10
 	// linger is the least time between batches for a consumer that is keeping up.
 	linger          = 3 * time.Millisecond
 	backfillThreads = 4
@@ -42,6 +44,7 @@ type reader struct {
 	repliedAt host.Instant
 	snapshots int // open files
 	lentBytes int // of the buffer that another thread is filling, which counts against the budget already
+	courtesy  courtesy
 }
 
 var scratches = sync.Pool{New: func() any { return new([history.PieceBytes]byte) }}
@@ -58,8 +61,9 @@ type feed struct {
 	seq    record.Seq
 	next   record.Index
 	// prefetched is the last record that the disk has been asked for, or 1 for a snapshot's start.
-	prefetched record.Index
-	inMemory   bool // its last extent was
+	prefetched  record.Index
+	inMemory    bool // its last extent was
+	backfilling bool // its last extent was not, and had more after it, so a worker need not look
 
 	rollback     partition.Reason // still to be told
 	wantSnapshot bool
@@ -178,6 +182,9 @@ func (s *session) poll() bool {
 			scratch := scratches.Get().(*[history.PieceBytes]byte)
 			defer scratches.Put(scratch)
 			out.Buf, rest.out, rest.scratch = slices.Grow(begun, max(0, limit+limit/8-len(begun))), out, scratch[:]
+			rest.disk.Disk = r.disk
+			defer rest.disk.End()
+			r.courtesy.start(s.host)
 			r.prefetch(s.host)
 			r.gather(&rest, true)
 			out.InsertArray(0, rest.events)
@@ -231,19 +238,25 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 	}
 	if f.wantSnapshot {
 		if mayBlock {
+			r.courtesy.giveWay()
 			r.continueSnapshot(f, b)
 		}
 		return true, !mayBlock
 	}
+	if f.backfilling && !mayBlock {
+		return true, true
+	}
 	var e partition.Extent
-	if e, more, f.ended = f.Read(f.next, b.limit-b.size()); e.Empty() {
+	e, more, f.ended = f.Read(f.next, b.limit-b.size())
+	if f.backfilling = e.OnDisk() && more; e.Empty() {
 		return false, false
 	}
 	if f.inMemory = !e.OnDisk(); !f.inMemory {
 		if !mayBlock {
 			return true, true
 		}
-		err := e.Load(r.disk, b.scratch)
+		r.courtesy.giveWay()
+		err := e.Load(&b.disk, b.scratch)
 		if f.ended = f.Check(); err != nil {
 			f.copy.ReadFailed(&e, err)
 			if _, _, f.ended = f.Read(f.next, 0); f.ended == "" {

@@ -213,11 +213,18 @@ func (s *session) flush(now host.Instant) error {
 			return nil
 		}
 	}
-	n, err := s.socket.Write(s.out.Buf[s.sent:s.sendable()])
+	// Sending a whole batch of changes would keep the worker from its other connections for a millisecond.
+	end := s.sendable()
+	if s.reader != nil && len(s.out.Buf) <= 2*maxBatchBytes {
+		end = min(end, s.sent+sliceBytes)
+	}
+	n, err := s.socket.Write(s.out.Buf[s.sent:end])
 	if s.sent += n; n > 0 {
 		s.wroteAt = now
 	}
-	if s.sent > 0 && s.unsent() <= s.sent {
+	if s.sent == end && s.unwritten() {
+		s.task.Post()
+	} else if s.sent > 0 && s.unsent() <= s.sent {
 		s.out.Buf = append(s.out.Buf[:0], s.out.Buf[s.sent:]...)
 		s.shift(s.head, -s.sent)
 		s.sent = 0

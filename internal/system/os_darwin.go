@@ -26,6 +26,9 @@ func receive(fd int, p []byte) (int, unix.Errno) { return withErrno(unix.Read(fd
 
 func send(fd int, p []byte) (int, unix.Errno) { return withErrno(unix.Write(fd, p)) }
 
+// yield does nothing: Go has no way to make this call on macOS.
+func yield() {}
+
 func bypassCache(fd int) error {
 	_, err := unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1)
 	return err

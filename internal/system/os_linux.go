@@ -30,6 +30,9 @@ func send(fd int, p []byte) (int, unix.Errno) {
 	return int(n), errno
 }
 
+// yield is not raw, so that the runtime does not wait for a thread that has given up its core.
+func yield() { _, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
+
 func bypassCache(fd int) error {
 	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT)
 	if errors.Is(err, unix.EINVAL) {

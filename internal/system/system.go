@@ -58,6 +58,9 @@ func (*Host) Go(f func()) { go f() }
 // Sleep implements host.Host.
 func (*Host) Sleep(d time.Duration) {
 	rank.AssertNoneHeld()
+	if d == 0 {
+		yield()
+	}
 	time.Sleep(d)
 }
 
