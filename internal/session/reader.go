@@ -185,8 +185,6 @@ func (s *session) poll() bool {
 			rest.disk.Disk = r.disk
 			defer rest.disk.End()
 			r.courtesy.start(s.host)
-			began := s.host.Now()
-			defer func() { s.host.Sleep(s.host.Now().Sub(began) * 3 / 10) }()
 			r.prefetch(s.host)
 			r.gather(&rest, true)
 			out.InsertArray(0, rest.events)
