@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -23,60 +22,6 @@ import (
 	"example.com/baton/internal/partition"
 	"example.com/baton/internal/testcluster"
 )
-
-// succeeds returns a check for a call's error, as in succeeds(f())(t), which passes its result on.
-func succeeds[T any](result T, err error) func(testing.TB) T {
-	return func(t testing.TB) T {
-		t.Helper()
-		noError(t, err)
-		return result
-	}
-}
-
-func noError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func saying(t testing.TB, err error, want string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), want) {
-		t.Errorf("got %v, want an error with %q", err, want)
-	}
-}
-
-func soon(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("still waiting for %s", what)
-		}
-	}
-}
-
-func appOf(t testing.TB, c *testcluster.Cluster) *redis.ClusterClient {
-	app := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs(), ReadTimeout: 20 * time.Second})
-	t.Cleanup(func() { _ = app.Close() })
-	return app
-}
-
-// printedLine is a line of `baton follow --json`, or of the indexer's dump.
-type printedLine struct {
-	Type, Op, Key, Reason string
-	Partition             int
-	Seq                   uint64
-	Value                 any
-}
-
-func printedLines(t testing.TB, text string) (lines []printedLine) {
-	for line := range strings.Lines(text) {
-		lines = append(lines, printedLine{})
-		noError(t, json.Unmarshal([]byte(line), &lines[len(lines)-1]))
-	}
-	return lines
-}
 
 // churnSeats holds and frees seats, two in each transaction, until stop is called.
 func churnSeats(t *testing.T, app *redis.ClusterClient) (stop func()) {
@@ -100,10 +45,7 @@ func churnSeats(t *testing.T, app *redis.ClusterClient) (stop func()) {
 
 func TestBackupUnderLoadRestoresAndRollsConsumersBack(t *testing.T) {
 	ctx, work := t.Context(), t.TempDir()
-	dir, positions, indexer := filepath.Join(work, "backup"), filepath.Join(work, "positions"), filepath.Join(work, "indexer")
-	if out, err := exec.Command("go", "build", "-C", "../examples", "-o", indexer, "./indexer").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	dir, positions, indexer := filepath.Join(work, "backup"), filepath.Join(work, "positions"), buildExample(t, "indexer")
 	index := func(c *testcluster.Cluster) map[string]any {
 		cmd := exec.CommandContext(ctx, indexer, "--dump", "--dir", filepath.Join(work, "index"), "--addr", strings.Join(c.Addrs(), ","))
 		keys := map[string]any{}
@@ -214,21 +156,16 @@ func TestRestoreRefusesDamageAndCarriesOnAfterFailures(t *testing.T) {
 	succeeds(old.RunCLI(ctx, "backup", dir))(t)
 	succeeds(old.RunCLI(ctx, "backup", other))(t)
 	assertPrivate(t, dir)
-	refused := func(c *testcluster.Cluster, why string, args ...string) {
-		t.Helper()
-		_, err := c.RunCLI(ctx, args...)
-		saying(t, err, why)
-	}
-	refused(old, "not empty", "backup", dir)
-	refused(old, "not made from this backup", "restore", dir)
+	operate(t, old).refuses("not empty", "backup", dir)
+	operate(t, old).refuses("not made from this backup", "restore", dir)
 	noError(t, old.Close())
 
 	c := testcluster.New(t, testcluster.Options{NoInit: true})
 	path := filepath.Join(dir, "partition-00200")
 	good := succeeds(os.ReadFile(path))(t)
 	noError(t, os.WriteFile(path, good[:len(good)-1], 0o600))
-	refused(c, path, "backup", dir, "--verify")
-	refused(c, path, "restore", dir)
+	operate(t, c).refuses(path, "backup", dir, "--verify")
+	operate(t, c).refuses(path, "restore", dir)
 	if n := succeeds(c.Client().At(c.Node(0).Addr).Node(ctx))(t); n.Cluster != "" {
 		t.Fatal("a damaged backup was made into a cluster")
 	}
@@ -250,20 +187,14 @@ func TestRestoreRefusesDamageAndCarriesOnAfterFailures(t *testing.T) {
 	if strings.Contains(c.Logs(1000), "waiting for its snapshot") {
 		t.Error("waiting for the backup was taken for a failed role change")
 	}
-	refused(c, "not made from this backup", "restore", other)
+	operate(t, c).refuses("not made from this backup", "restore", other)
 	succeeds(c.RunCLI(ctx, "restore", dir))(t)
 
 	// What was restored is on disk, and running it once more undoes nothing.
 	app, want["key0"] = appOf(t, c), "changed"
 	noError(t, app.Set(ctx, "key0", "changed", redis.KeepTTL).Err())
 	succeeds(c.RunCLI(ctx, "restore", dir))(t)
-	for _, n := range c.Nodes() {
-		n.Kill()
-	}
-	for _, n := range c.Nodes() {
-		noError(t, n.Restart(ctx))
-	}
-	noError(t, c.WaitSettled(ctx))
+	operate(t, c).bounceAll()
 	app = appOf(t, c)
 	if got := app.HGet(ctx, "wide", want["largest"]).Val(); got != want["largest"][1024:] {
 		t.Errorf("the largest member has a value of %d bytes", len(got))

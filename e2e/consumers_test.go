@@ -97,17 +97,9 @@ func TestFilteredPositionsAdvanceAndOutliveEveryNode(t *testing.T) {
 		t.Fatalf("it printed:\n%s", out)
 	}
 	d.set("cart:", 500, 300, 16)
-	for _, n := range d.Nodes() {
-		n.Kill()
-	}
-	for _, n := range d.Nodes() {
-		d.must(n.Restart(d.ctx))
-	}
-	d.must(d.WaitSettled(d.ctx))
+	d.bounceAll()
 	d.awaitLag("audit", 300)
-	if out := d.cli("status"); !strings.Contains(out, "audit") {
-		t.Errorf("the status lacks the consumer:\n%s", out)
-	}
+	d.says("audit", "status")
 	if out := follow(); out != "" {
 		t.Fatalf("it printed:\n%s", out)
 	}
@@ -116,9 +108,7 @@ func TestFilteredPositionsAdvanceAndOutliveEveryNode(t *testing.T) {
 	if d.cli("forget", "audit"); len(d.status().Consumers) > 0 {
 		t.Error("the consumer is still listed")
 	}
-	if _, err := d.RunCLI(d.ctx, "forget", "audit"); err == nil || !strings.Contains(err.Error(), "no consumer") {
-		t.Errorf("forgetting it again: %v", err)
-	}
+	d.refuses("no consumer", "forget", "audit")
 }
 
 func TestProcessesOfOneNameShareAndTakeOver(t *testing.T) {

@@ -39,14 +39,6 @@ func newExampleRun(t *testing.T, argv ...string) *exampleRun {
 	})}
 }
 
-func buildExample(t *testing.T, name string) string {
-	program := filepath.Join(t.TempDir(), name)
-	if out, err := exec.Command("go", "build", "-C", "../examples", "-o", program, "./"+name).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	return program
-}
-
 func (r *exampleRun) command(more ...string) *exec.Cmd {
 	cmd := exec.CommandContext(r.ctx, r.argv[0], slices.Concat(r.argv[1:], more, []string{"--addr", strings.Join(r.Addrs(), ",")})...)
 	cmd.Env = append(cmd.Environ(), "BATON_PASSWORD="+examplePassword)

@@ -15,8 +15,8 @@ import (
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/drill"
 	"example.com/baton/internal/faults"
-	"example.com/baton/internal/resp"
 	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testcluster/wire"
 )
 
 func TestLosingAZoneLosesNothing(t *testing.T) {
@@ -64,10 +64,7 @@ func TestABadDiskIsRefilled(t *testing.T) {
 					}
 					return r.KeepsPlaces(ctx, 8<<20, func() error {
 						restart(spoil)
-						for p := range 64 {
-							noError(t, r.Client().Persist(ctx, admin.Request{Op: admin.OpMove, Partition: p, Node: n.Name}, nil, func() {}))
-						}
-						r.says("is active on n0", "move", "63", n.Name)
+						r.moveAll(n.Name)
 						return r.WaitSettled(ctx)
 					})
 				}))
@@ -86,17 +83,12 @@ func TestRecoverSaysWhatMayBeLostAndAsks(t *testing.T) {
 		}
 		r.says("no partition needs recovering", "recover")
 
-		before := r.status().Partitions
-		gone := before[0].Plan
+		before := r.status()
+		gone := before.Partitions[0].Plan
 		orphaned := func(p int) bool {
-			return !slices.ContainsFunc(before[p].Plan, func(name string) bool { return !slices.Contains(gone, name) })
+			return !slices.ContainsFunc(before.Partitions[p].Plan, func(name string) bool { return !slices.Contains(gone, name) })
 		}
-		for _, name := range gone {
-			r.Named(name).Freeze()
-		}
-		for _, name := range gone {
-			r.Named(name).Kill()
-		}
+		testcluster.KillAtOnce(r.Named(gone[0]), r.Named(gone[1]), r.Named(gone[2]))
 		onlyOrphansWait := func(s *admin.Status) bool {
 			return !slices.ContainsFunc(s.Partitions, func(p admin.Partition) bool {
 				return p.Serving == orphaned(p.ID) || !p.Serving && !strings.Contains(p.Problem, "baton recover")
@@ -123,7 +115,7 @@ func TestRecoverSaysWhatMayBeLostAndAsks(t *testing.T) {
 		for i := range 500 {
 			key := strconv.Itoa(i)
 			got, err := app.Get(ctx, key).Result()
-			if lost := orphaned(resp.Slot([]byte(key)) * 64 / 16384); lost && !errors.Is(err, redis.Nil) || !lost && got != key {
+			if lost := orphaned(wire.PartitionOf(before, key).ID); lost && !errors.Is(err, redis.Nil) || !lost && got != key {
 				t.Fatalf("key %s, lost: %t, reads %q, %v", key, lost, got, err)
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/baton/internal/bench"
+	"example.com/baton/internal/drill"
 	"example.com/baton/internal/testcluster"
 )
 
@@ -30,18 +30,12 @@ func TestOnSaleSurvivesAKillAndAFreeze(t *testing.T) {
 	var stdout, stderr bytes.Buffer
 	cmd := c.Command(ctx, append([]string{"bench", "onsale", "--json", "--duration", duration.String()}, load...)...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
+	noError(t, cmd.Start())
 	time.Sleep(duration / 5)
 	c.Node(0).Kill()
 	time.Sleep(time.Second)
-	if err := c.Node(0).Restart(ctx); err != nil {
-		t.Fatal(err)
-	}
-	if err := c.WaitHealthy(ctx); err != nil {
-		t.Fatal(err)
-	}
+	noError(t, c.Node(0).Restart(ctx))
+	noError(t, c.WaitHealthy(ctx))
 	c.Node(2).Freeze()
 	time.Sleep(freeze)
 	c.Node(2).Thaw()
@@ -49,14 +43,12 @@ func TestOnSaleSurvivesAKillAndAFreeze(t *testing.T) {
 		t.Fatalf("%v\n%s%s", err, &stdout, &stderr)
 	}
 	var report bench.Report
-	if err := json.Unmarshal(stdout.Bytes(), &report); err != nil {
-		t.Fatal(err)
-	}
+	noError(t, json.Unmarshal(stdout.Bytes(), &report))
 	t.Log(&stdout)
 	if len(report.Violations) > 0 || report.Ops == 0 || report.StreamEnds == 0 {
 		t.Errorf("want operations, ended streams and no violation")
 	}
-	if wait := max(report.WriteWait.Seconds, report.StreamWait.Seconds); wait > 5 {
+	if wait := max(report.WriteWait.Seconds, report.StreamWait.Seconds); wait > drill.Limit.Seconds() {
 		t.Errorf("a partition waited %.1f s", wait)
 	}
 	if err := c.WaitSettled(ctx); err != nil {
@@ -73,16 +65,11 @@ func TestKillingEveryNodeLosesNothingAndRollsNobodyBack(t *testing.T) {
 	}
 	positions, streamed := filepath.Join(t.TempDir(), "positions"), map[string]int{}
 	follow := func() {
-		out, err := c.RunCLI(ctx, "follow", "--from", "start", "--until", "now", "--json", "--position-file", positions)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for line := range strings.Lines(out) {
-			var event struct{ Type, Key string }
-			if err := json.Unmarshal([]byte(line), &event); err != nil || event.Type == "rollback" || event.Type == "snapshot" {
-				t.Fatalf("%v: %s", err, line)
+		for _, line := range printedLines(t, operate(t, c).cli("follow", "--from", "start", "--until", "now", "--json", "--position-file", positions)) {
+			if line.Type == "rollback" || line.Type == "snapshot" {
+				t.Fatalf("got %+v", line)
 			}
-			streamed[event.Key]++
+			streamed[line.Key]++
 		}
 	}
 
@@ -107,14 +94,7 @@ func TestKillingEveryNodeLosesNothingAndRollsNobodyBack(t *testing.T) {
 	}
 	nodes.Wait()
 	writers.Wait()
-	for _, n := range c.Nodes() {
-		if err := n.Restart(ctx); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := c.WaitSettled(ctx); err != nil {
-		t.Fatal(err)
-	}
+	operate(t, c).bounceAll()
 
 	follow()
 	client = connect()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"reflect"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,8 +14,8 @@ import (
 
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/drill"
-	"example.com/baton/internal/resp"
 	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testcluster/wire"
 )
 
 // smallDrill is a cluster and an on-sale that two cores can hold.
@@ -33,34 +32,15 @@ func runDrill(t *testing.T, o drill.Options, script drill.Script) {
 // rehearsal drives a drill's cluster through the command line, and fails the test on any error.
 type rehearsal struct {
 	*drill.Drill
-	t *testing.T
+	operator
 }
 
 func rehearse(t *testing.T, o drill.Options, play func(rehearsal)) {
 	t.Helper()
 	runDrill(t, o, func(_ context.Context, d *drill.Drill) error {
-		play(rehearsal{d, t})
+		play(rehearsal{d, operate(t, d.Cluster)})
 		return nil
 	})
-}
-
-func (r rehearsal) says(want string, args ...string) {
-	r.t.Helper()
-	out, err := r.RunCLI(r.t.Context(), args...)
-	if noError(r.t, err); !regexp.MustCompile(want).MatchString(out) {
-		r.t.Fatalf("baton %v printed no %q:\n%s", args, want, out)
-	}
-}
-
-func (r rehearsal) refuses(want string, args ...string) {
-	r.t.Helper()
-	_, err := r.RunCLI(r.t.Context(), args...)
-	saying(r.t, err, want)
-}
-
-func (r rehearsal) status() *admin.Status {
-	r.t.Helper()
-	return succeeds(r.Status(r.t.Context()))(r.t)
 }
 
 func (r rehearsal) plan() (rows [][]string) {
@@ -139,10 +119,7 @@ func TestOperationsOutliveTheControllerAndTheirCommand(t *testing.T) {
 			midway(true, "drain", "n4")
 			r.says("n4 is drained", "drain", "n4")
 			r.says("every role is in place", "undrain", "n4")
-			for p := range 64 {
-				noError(t, r.Client().Persist(ctx, admin.Request{Op: admin.OpMove, Partition: p, Node: "n0"}, nil, func() {}))
-			}
-			r.says("is active on n0", "move", "63", "n0")
+			r.moveAll("n0")
 			noError(t, r.WaitSettled(ctx))
 			midway(false, "rebalance")
 			noError(t, r.WaitSettled(ctx))
@@ -188,7 +165,7 @@ func TestHistoryMovesWithItsCopies(t *testing.T) {
 func TestAPipelineBehindAParkedCommandIsAnswered(t *testing.T) {
 	rehearse(t, smallDrill(3), func(r rehearsal) {
 		const commands = 500 // more than a connection's first read takes
-		p := r.status().Partitions[resp.Slot([]byte("k"))*64/16384]
+		p := wire.PartitionOf(r.status(), "k")
 		r.Named(p.Active).Freeze()
 		r.Named(p.Replicas[0]).Freeze()
 		time.Sleep(400 * time.Millisecond) // the last copy has noticed, and parks commands until its patience ends

@@ -316,11 +316,10 @@ func TestAPeerFromAnotherClusterIsRefused(t *testing.T) {
 	}
 }
 
-func residentMiB(t *testing.T, n *testcluster.Node, field string) int {
-	_, rest, _ := strings.Cut(string(succeeds(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.Pid())))(t)), field+":")
-	var kib int
-	succeeds(fmt.Sscan(rest, &kib))(t)
-	return kib >> 10
+func residentMiB(t *testing.T, n *testcluster.Node) (now, most int64) {
+	now, most, err := n.Resident()
+	noError(t, err)
+	return now >> 20, most >> 20
 }
 
 func TestAConnectionCostsLittleUntilItAuthenticates(t *testing.T) {
@@ -328,7 +327,8 @@ func TestAConnectionCostsLittleUntilItAuthenticates(t *testing.T) {
 		Nodes: 1, Partitions: 1, Env: []string{"BATON_PASSWORD=hush-default"}, Login: client.Options{Password: "hush-default"},
 	})
 	n, began := c.Node(0), time.Now()
-	before, restless := residentMiB(t, n, "VmRSS"), dialRaw(t, n.Addr, nil)
+	before, _ := residentMiB(t, n)
+	restless := dialRaw(t, n.Addr, nil)
 	dialRaw(t, n.Addr, nil).expect(t, "*11", "-ERR Protocol error")
 	dialRaw(t, n.Addr, nil).expect(t, "*2\r\n$4\r\nAUTH\r\n$16385", "-ERR Protocol error")
 	chatty := dialRaw(t, n.Addr, nil)
@@ -346,7 +346,8 @@ func TestAConnectionCostsLittleUntilItAuthenticates(t *testing.T) {
 	for _, w := range waiting {
 		w.expect(t, "", "closed")
 	}
-	if took, grew := time.Since(began), residentMiB(t, n, "VmRSS")-before; took > 20*time.Second || grew > 32 {
+	after, _ := residentMiB(t, n)
+	if took, grew := time.Since(began), after-before; took > 20*time.Second || grew > 32 {
 		t.Errorf("500 strangers held %d MiB for %s", grew, took)
 	}
 }
@@ -444,7 +445,7 @@ func TestLimitsRefuseAtOnceAndCostLittleMemory(t *testing.T) {
 	if _, err := w.replies.ReadByte(); err != io.EOF {
 		t.Errorf("an idle connection was not closed: %v", err)
 	}
-	if peak := residentMiB(t, n, "VmHWM"); peak > 768 {
+	if _, peak := residentMiB(t, n); peak > 768 {
 		t.Errorf("the node's memory peaked at %d MiB", peak)
 	}
 }
@@ -456,7 +457,7 @@ func TestUnreadRepliesShareOneBudget(t *testing.T) {
 		dialRaw(t, c.Node(0).Addr, nil).ask("GET large")
 	}
 	dialRaw(t, c.Node(0).Addr, nil).expect(t, "STRLEN large", ":")
-	if peak := residentMiB(t, c.Node(0), "VmHWM"); peak > 1400 {
+	if _, peak := residentMiB(t, c.Node(0)); peak > 1400 {
 		t.Errorf("2,300 MiB of unread replies took %d MiB", peak)
 	}
 }

@@ -17,12 +17,7 @@ import (
 func (d *Drill) lose(ctx context.Context, victims ...*testcluster.Node) (time.Duration, error) {
 	d.Fault("kill", victims...)
 	began := time.Now()
-	for _, n := range victims {
-		n.Freeze() // so that they go at one moment
-	}
-	for _, n := range victims {
-		n.Kill()
-	}
+	testcluster.KillAtOnce(victims...)
 	return await(ctx, began, without(d.Nodes(), victims...), func(s *admin.Status) bool { return servingWithout(s, victims...) })
 }
 

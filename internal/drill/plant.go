@@ -2,14 +2,14 @@ package drill
 
 import (
 	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"example.com/baton/internal/overlay"
 )
 
 // A plant adds a fault to the program that no real host lets us cause from outside.
@@ -30,7 +30,7 @@ func buildPlanted(dir string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("find the source: %w", err)
 	}
-	replace := map[string]string{}
+	files := map[string]string{}
 	for _, p := range plants {
 		path := filepath.Join(strings.TrimSpace(string(root)), "internal", p.file)
 		text, err := os.ReadFile(path)
@@ -42,22 +42,15 @@ func buildPlanted(dir string) (string, error) {
 			return "", fmt.Errorf("%s no longer has %q", p.file, p.function)
 		}
 		at += bytes.IndexByte(text[at:], '\n') + 1
-		for path, text := range map[string][]byte{
-			path: slices.Insert(text, at, []byte(p.first+"\n")...), filepath.Join(filepath.Dir(path), "plant.go"): []byte(p.source),
-		} {
-			replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
-			err = errors.Join(err, os.WriteFile(replace[path], text, 0o600))
-		}
-		if err != nil {
-			return "", err
-		}
+		files[path] = string(slices.Insert(text, at, []byte(p.first+"\n")...))
+		files[filepath.Join(filepath.Dir(path), "plant.go")] = p.source
 	}
-	program, overlay := filepath.Join(dir, "baton-planted"), filepath.Join(dir, "overlay.json")
-	text, _ := json.Marshal(map[string]any{"Replace": replace}) // strings cannot fail
-	if err := os.WriteFile(overlay, text, 0o600); err != nil {
+	flag, err := overlay.Write(dir, files)
+	if err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", program, "example.com/baton/cmd/baton").CombinedOutput(); err != nil {
+	program := filepath.Join(dir, "baton-planted")
+	if out, err := exec.Command("go", "build", "-buildvcs=false", flag, "-o", program, "example.com/baton/cmd/baton").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build with plants: %w\n%s", err, out)
 	}
 	return program, nil

@@ -12,6 +12,7 @@ import (
 
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/check"
+	"example.com/baton/internal/client"
 	"example.com/baton/internal/system"
 	"example.com/baton/internal/testcluster"
 	"example.com/baton/internal/workload"
@@ -141,9 +142,4 @@ func (r *run) awaitHealth(ctx context.Context) error {
 	return nil
 }
 
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-}
+func sleep(ctx context.Context, d time.Duration) { _ = client.Pause(ctx, d) }

@@ -3,13 +3,14 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"example.com/baton/internal/overlay"
 )
 
 // bug is one mistake, and the checks that must notice it.
@@ -62,7 +63,7 @@ func (b *bug) sources(root string) (map[string]string, error) {
 }
 
 // build is the module with one bug in it, or none. The source tree is never written to.
-type build struct{ root, dir string }
+type build struct{ root, dir, overlay string }
 
 func (b *bug) plant(root, scratch string) (*build, error) {
 	files, err := b.sources(root)
@@ -73,25 +74,15 @@ func (b *bug) plant(root, scratch string) (*build, error) {
 	if err != nil {
 		return nil, err
 	}
-	replace := map[string]string{}
-	for path, text := range files {
-		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
-		if err := os.WriteFile(replace[path], []byte(text), 0o600); err != nil {
-			return nil, err
-		}
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	if err != nil {
-		return nil, err
-	}
-	return &build{root, dir}, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600)
+	flag, err := overlay.Write(dir, files)
+	return &build{root, dir, flag}, err
 }
 
 // compile runs go build or go test -c. It is a step of its own, so that a bug which does not
 // compile is never taken for one that was caught.
 func (b *build) compile(ctx context.Context, pkg string, verb ...string) (binary string, err error) {
 	binary = filepath.Join(b.dir, filepath.Base(pkg))
-	args := slices.Concat(verb, []string{"-tags=invariants", "-buildvcs=false", "-ldflags=-w", "-overlay", filepath.Join(b.dir, "overlay.json"), "-o", binary, pkg})
+	args := slices.Concat(verb, []string{"-tags=invariants", "-buildvcs=false", "-ldflags=-w", b.overlay, "-o", binary, pkg})
 	if out, err := run(ctx, b.root, "go", args...); err != nil {
 		return "", fmt.Errorf("compile %s: %w\n%s", pkg, err, out)
 	}

@@ -94,6 +94,16 @@ func (n *Node) Kill() {
 	}
 }
 
+// KillAtOnce kills nodes so that none lives to see another go.
+func KillAtOnce(nodes ...*Node) {
+	for _, n := range nodes {
+		n.Freeze()
+	}
+	for _, n := range nodes {
+		n.Kill()
+	}
+}
+
 // Terminate sends SIGTERM, and returns once the process is gone. It reports an unclean exit.
 func (n *Node) Terminate() error {
 	if process := n.release(); process != nil {

@@ -82,7 +82,8 @@ func (c *Cluster) Must(err error) {
 	}
 }
 
-func partitionOf(s *admin.Status, key string) admin.Partition {
+// PartitionOf returns the key's row of a status.
+func PartitionOf(s *admin.Status, key string) admin.Partition {
 	return s.Partitions[resp.Slot([]byte(key))*len(s.Partitions)/partmap.Slots]
 }
 
@@ -93,7 +94,7 @@ func (c *Cluster) Await(key string, done func(admin.Partition) bool) (p admin.Pa
 		if len(s.Partitions) == 0 {
 			return false
 		}
-		p = partitionOf(s, key)
+		p = PartitionOf(s, key)
 		return p.Serving && c.Named(p.Active).Up() && done(p)
 	}))
 	return p
@@ -124,7 +125,7 @@ func (c *Cluster) Neighbour(key string) string {
 	c.Must(err)
 	for i := range partmap.Slots {
 		other := "neighbour" + strconv.Itoa(i)
-		if p, q := partitionOf(s, key), partitionOf(s, other); p.ID != q.ID && p.Active == q.Active {
+		if p, q := PartitionOf(s, key), PartitionOf(s, other); p.ID != q.ID && p.Active == q.Active {
 			return other
 		}
 	}

@@ -14,63 +14,25 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/admin"
 	"example.com/baton/internal/testcluster"
 )
 
 // A depot is a cluster with a stock client, and a record of the strings that were saved through it.
 type depot struct {
 	*testcluster.Cluster
-	t      *testing.T
-	ctx    context.Context
+	operator
 	client *redis.ClusterClient
 	saved  map[string]string
 	writes int
 }
 
 func newDepot(t *testing.T, options testcluster.Options) *depot {
-	d := &depot{Cluster: testcluster.New(t, options), t: t, saved: map[string]string{}}
+	c := testcluster.New(t, options)
+	d := &depot{Cluster: c, operator: operate(t, c), saved: map[string]string{}}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	d.ctx, d.client = ctx, redis.NewClusterClient(&redis.ClusterOptions{Addrs: d.Addrs(), Password: options.Login.Password, MaxRedirects: 30})
 	t.Cleanup(func() { cancel(); _ = d.client.Close() })
 	return d
-}
-
-func (d *depot) must(err error) {
-	d.t.Helper()
-	if err != nil {
-		d.t.Fatal(err)
-	}
-}
-
-func (d *depot) cli(args ...string) string {
-	d.t.Helper()
-	out, err := d.RunCLI(d.ctx, args...)
-	d.must(err)
-	return out
-}
-
-func (d *depot) await(what string, done func(*admin.Status) bool) {
-	d.t.Helper()
-	ctx, cancel := context.WithTimeout(d.ctx, 30*time.Second)
-	defer cancel()
-	if err := d.Wait(ctx, done); err != nil {
-		d.t.Fatalf("waiting until %s: %v", what, err)
-	}
-}
-
-func (d *depot) status() *admin.Status {
-	d.t.Helper()
-	s, err := d.Status(d.ctx)
-	d.must(err)
-	return s
-}
-
-// bounce kills a node, and returns once it has its roles back.
-func (d *depot) bounce(node int) {
-	d.t.Helper()
-	d.must(d.Node(node).Restart(d.ctx))
-	d.must(d.WaitSettled(d.ctx))
 }
 
 // restoreInPlace replaces the cluster by a backup, at the same addresses.
