@@ -35,13 +35,14 @@ func pauses(ctx context.Context) error {
 				}
 			}
 			before, err := s.Node(0).Log()
+			began := time.Now()
 			r, runErr := s.traced(ctx, c.name, cmp.Or(*rate, 50_000), pausesTime)
 			after, logErr := s.Node(0).Log()
 			if err := errors.Join(err, runErr, logErr); err != nil {
 				return err
 			}
-			fmt.Printf("%s: %.0f writes/s, %d snapshots: p99 %.1f ms, p99.9 %.1f ms, longest %.1f ms\n",
-				c.name, r.OpsPerSecond, strings.Count(after[len(before):], "took a snapshot"), r.Write.P99, r.Write.P999, r.Write.Max)
+			fmt.Printf("%s: %.0f writes/s, %d snapshots: p99 %.1f ms, p99.9 %.1f ms, longest %.1f ms, at %.2f s\n",
+				c.name, r.OpsPerSecond, strings.Count(after[len(before):], "took a snapshot"), r.Write.P99, r.Write.P999, r.Write.Max, r.WriteWait.Began.Sub(began).Seconds())
 			return nil
 		})
 		if err != nil {

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"runtime"
+	"time"
 	"unsafe"
 )
 
@@ -11,6 +12,7 @@ const (
 	hugePageBytes = 2 << 20
 	// warmAheadBytes allows for gaps in the heap, and for its growth while the next pages are touched.
 	warmAheadBytes = 16 << 20
+	warmRest       = time.Millisecond
 )
 
 // hugePages is the low end of the Go heap, which has huge pages under it. A write touches the state
@@ -41,8 +43,13 @@ func (p *hugePages) warm(goal uint64) {
 	}
 	bytes := min(goal+goal/8+warmAheadBytes, hugeHeapBytes)
 	p.warmed = max(p.warmed, bytes)
-	for at := uint64(0); at < bytes; at += hugePageBytes { // singly, since a call holds up any that maps memory
+	for at := uint64(0); at < bytes; at += hugePageBytes {
+		began := time.Now()
 		populate(p.start+uintptr(at), hugePageBytes)
+		// The kernel may hold this core for a whole fresh page. A sync that needs it three times should not wait for three.
+		if time.Since(began) > warmRest {
+			time.Sleep(warmRest)
+		}
 	}
 }
 
