@@ -94,6 +94,7 @@ func seating(event string, perSection int) naming {
 // add completes s as a space of n keys, and makes it part of the run.
 func (b *Bench) add(n int, s space) *space {
 	s.registers, s.slots = make([]check.Register, n), make([]uint16, n)
+	clear(s.registers) // so that their first touches are not timed as the first writes
 	var key []byte
 	for i := range s.slots {
 		key = s.name(key[:0], i)
