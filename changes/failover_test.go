@@ -81,6 +81,20 @@ func TestSilenceAloneMovesNothing(t *testing.T) {
 	}
 }
 
+func TestSlowNodesWhoseMapsDisagreeDoNotPassAStreamBackAndForth(t *testing.T) {
+	cluster := newCluster(t, 2, 2)
+	s := follow(t, cluster, changes.Config{From: changes.Now, Partitions: []int{0}})
+	cluster.KeepOldMap(0)
+	cluster.DelayOpens(0, 200*time.Millisecond)
+	cluster.DelayOpens(1, 200*time.Millisecond)
+	cluster.Move(0, 1)
+	write(cluster, 0, "after")
+	s.expect(0, "after")
+	if opens := cluster.Calls("CHANGES.OPEN"); opens > 8 {
+		t.Errorf("the stream was opened %d times", opens)
+	}
+}
+
 func TestEveryChangeOnceUnderChurn(t *testing.T) {
 	const nodes, partitions, each = 3, 8, 400
 	cluster := newCluster(t, nodes, partitions)

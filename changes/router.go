@@ -16,6 +16,7 @@ const (
 	maxPause     = 500 * time.Millisecond
 	readBlock    = 50 * time.Millisecond // so a healthy node speaks at least this often
 	lateAfter    = 25 * time.Millisecond
+	maxPatience  = time.Second     // for which a node may park a command
 	silenceLimit = 5 * time.Second // then a connection is replaced, in case only it is dead
 	warnEvery    = 10 * time.Second
 )
@@ -68,6 +69,9 @@ type request struct {
 	addr     string    // of the last attempt
 	retryAt  time.Time // unless the map changes first
 	troubled time.Time // when attempts began to fail, or zero
+
+	leftAt   time.Time     // when it last left a silent node
+	patience time.Duration // the silence that it must meet to leave another
 }
 
 // pause is the time between tries for a trouble of this age: a tick for as long as a failover may
@@ -339,8 +343,23 @@ func (r *router) doubtful(now time.Time) []*request {
 func (r *router) reroute(now time.Time) {
 	for _, q := range r.doubtful(now) {
 		moved := r.actives[q.partition] != q.addr
-		if q.link == nil && (moved || !now.Before(q.retryAt)) || q.link != nil && moved && q.link.overdue(now) {
+		if q.link == nil && (moved || !now.Before(q.retryAt)) || q.link != nil && moved && r.gainsByLeaving(q, now) {
 			r.send(q)
 		}
 	}
+}
+
+// gainsByLeaving reports whether q should give up its attempt for the node that the map names, and
+// counts it if so. Two slow nodes whose maps disagree would pass q back and forth faster than either
+// answers. So it goes only to a node that has been heard more lately, and waits longer each time.
+func (r *router) gainsByLeaving(q *request, now time.Time) bool {
+	if now.Sub(q.leftAt) > 2*maxPatience {
+		q.patience = 0
+	}
+	silence, other := q.link.silence(now), r.links[r.actives[q.partition]]
+	if !q.link.overdue(now) || silence < q.patience || other != nil && other.silence(now) >= silence {
+		return false
+	}
+	q.leftAt, q.patience = now, min(4*max(q.patience, lateAfter), maxPatience)
+	return true
 }

@@ -43,7 +43,8 @@ type node struct {
 	conns      map[net.Conn]bool
 	frozen     bool
 	dead       bool
-	oldMap     []int // what it believes the actives to be, if it is behind
+	delay      time.Duration // of each answer to an OPEN
+	oldMap     []int         // what it believes the actives to be, if it is behind
 	oldVersion int
 }
 
@@ -153,6 +154,11 @@ func (c *Cluster) Trim(partition int) {
 // Freeze makes the node keep its sockets open and answer nothing, or undoes that.
 func (c *Cluster) Freeze(node int, frozen bool) {
 	c.update(func() { c.nodes[node].frozen = frozen })
+}
+
+// DelayOpens makes the node take so long over each CHANGES.OPEN, as when it parks them.
+func (c *Cluster) DelayOpens(node int, d time.Duration) {
+	c.update(func() { c.nodes[node].delay = d })
 }
 
 // KeepOldMap makes the node answer CLUSTER SLOTS with the present map from now on.

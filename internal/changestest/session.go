@@ -120,6 +120,11 @@ func (s *session) run(command string, args []string) any {
 	case "CHANGES.MEMBERS":
 		return s.routed(0, func(*partition) any { return s.announce(args[0], args[1], number(args[2])) })
 	case "CHANGES.OPEN":
+		if delay := s.nodes[s.node].delay; delay > 0 {
+			s.mu.Unlock()
+			time.Sleep(delay)
+			s.mu.Lock()
+		}
 		return s.routed(int(number(args[0])), func(p *partition) any { return s.open(p, args) })
 	case "CHANGES.CLAIM", "CHANGES.COMMIT", "CHANGES.FORGET":
 		return s.routed(int(number(args[0])), func(p *partition) any { return s.control(p, command, args[1], args[2:]) })
