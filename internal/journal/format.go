@@ -53,7 +53,7 @@ func (e *Entry) append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(e.First))
 	b = le.AppendUint64(b, uint64(e.Previous))
 	b = le.AppendUint64(b, uint64(e.Saved))
-	return append(b, e.Run...)
+	return host.AppendLong(b, e.Run)
 }
 
 func appendEntries(entries []Entry, b []byte) ([]Entry, error) {

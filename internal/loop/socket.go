@@ -130,7 +130,7 @@ func (s *Socket) makeRoom() {
 			grown = max(grown, s.guess)
 		}
 		old := s.in
-		s.in = append(newBuffer(grown), rest...)
+		s.in = host.AppendLong(newBuffer(grown), rest)
 		recycle(old)
 	case s.taken > 0:
 		s.in = append(s.in[:0], rest...)

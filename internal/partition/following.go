@@ -50,6 +50,9 @@ func (f *Following) list() { f.inlet.add(f.copy, f, &f.listed) }
 
 // FromActive takes a message from an active. After Fill or Refill it returns who is to be filled.
 func (c *Copy) FromActive(in *Inlet, m *Message, now host.Instant) *Following {
+	if m.Kind == Append {
+		m.Body = keepable(m.Body)
+	}
 	c.lock()
 	defer c.unlock()
 	if m.Kind == Open {
@@ -178,13 +181,13 @@ func (f *Following) Next() (record.Index, error) {
 
 // Fill takes records that a fill has fetched.
 func (f *Following) Fill(s *Stretch) error {
-	c := f.copy
+	c, run := f.copy, keepable(s.Run)
 	c.lock()
 	defer c.unlock()
 	if c.follow != f {
 		return ErrEpochChanged
 	}
-	f.take(s.First, s.Run, s.Saved)
+	f.take(s.First, run, s.Saved)
 	return nil
 }
 

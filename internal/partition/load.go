@@ -140,7 +140,7 @@ func (c *Copy) replay(e *journal.Entry, saved *record.Index) {
 		case i <= l.saved || follows():
 		case followed:
 			c.cut(i - 1)
-			c.remember(record.Run(r))
+			c.remember(keepable(record.Run(r)))
 		default:
 			return
 		}

@@ -89,9 +89,30 @@ func (l *log) charge(bytes int) {
 	l.memory.Add(int64(bytes))
 }
 
+// large reports whether a record is too long to copy under the lock, which heartbeats need.
+// Filling 20 MB of fresh pages can take half the failure timeout.
+func large(r record.Record) bool { return len(r) > maxChunkBytes }
+
+// keepable returns a run that the log may be given: a copy, if the log would keep any of it.
+func keepable(run record.Run) record.Run {
+	if len(run) > maxChunkBytes {
+		for r := range run.All() {
+			if large(r) {
+				return host.AppendLong(nil, run)
+			}
+		}
+	}
+	return run
+}
+
+// append copies a record, unless it is large: the log then keeps those very bytes.
 func (l *log) append(r record.Record) {
 	n, branch := len(l.chunks), r.Kind() == record.KindBranch
-	if n == 0 || branch || len(r) > cap(l.chunks[n-1].data)-len(l.chunks[n-1].data) {
+	switch {
+	case large(r):
+		l.chunks = append(l.chunks, chunk{first: l.last.Index + 1, seq: l.last.Seq, data: slices.Clip(r)})
+		l.charge(len(r))
+	case n == 0 || branch || len(r) > cap(l.chunks[n-1].data)-len(l.chunks[n-1].data):
 		size := len(r)
 		if !branch {
 			size = max(size, min(max(l.chunkBytes/2, l.evictedBytes/4, minChunkBytes), maxChunkBytes))
@@ -100,7 +121,9 @@ func (l *log) append(r record.Record) {
 		l.charge(size)
 	}
 	k := &l.chunks[len(l.chunks)-1]
-	k.data = append(k.data, r...)
+	if !large(r) {
+		k.data = append(k.data, r...)
+	}
 	k.ends = append(k.ends, uint32(len(k.data)))
 	l.last, l.timeMs = record.Point{Index: l.last.Index + 1, Seq: r.Seq()}, max(l.timeMs, r.TimeMs())
 	if branch {

@@ -53,6 +53,9 @@ func TestLogAgreesWithASlice(t *testing.T) {
 				}
 			default:
 				body := bytes.Repeat([]byte{byte(dice.Uint32())}, 1<<dice.IntN(12))
+				if dice.IntN(200) == 0 {
+					body = bytes.Repeat(body[:1], maxChunkBytes)
+				}
 				add(record.Finish(append(record.Start(nil), body...), record.KindChanges, l.last.Seq+1+record.Seq(dice.IntN(3)), 0))
 			}
 			if !bytes.Equal(held, heldCopy) {
@@ -104,4 +107,14 @@ func FuzzMessage(f *testing.F) {
 			t.Errorf("the branches in %x do not survive", m.Body)
 		}
 	})
+}
+
+func TestALargeRecordIsCopiedBeforeTheLockAndNotUnderIt(t *testing.T) {
+	l := log{memory: new(atomic.Int64)}
+	received := record.Run(record.Finish(append(record.Start(nil), make([]byte, maxChunkBytes)...), record.KindChanges, 1, 0))
+	kept := keepable(received)
+	l.append(record.Record(kept))
+	if logged := l.read(1, 1, 1).Run; !bytes.Equal(logged, received) || &logged[0] != &kept[0] || &kept[0] == &received[0] {
+		t.Error("the log should hold the bytes that keepable made, and not the link's or a further copy")
+	}
 }

@@ -43,7 +43,7 @@ var le = binary.LittleEndian
 func (m *Message) append(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint16(append(b, byte(m.Kind)), uint16(m.Partition)), uint32(m.Epoch))
 	b = le.AppendUint64(le.AppendUint64(b, uint64(m.Index)), uint64(m.Saved))
-	return append(le.AppendUint32(b, uint32(len(m.Body))), m.Body...)
+	return host.AppendLong(le.AppendUint32(b, uint32(len(m.Body))), m.Body)
 }
 
 // Cut sets m to the first message in b, whose memory it shares, and returns what follows.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"example.com/baton/internal/host"
 	"example.com/baton/internal/record"
 )
 
@@ -224,5 +225,5 @@ func appendWhole(b []byte, op record.Op, key []byte, v Value) []byte {
 // appendChangeHead encodes c up to its value, which the caller appends in place.
 func appendChangeHead(b []byte, c record.Change, valueBytes int) []byte {
 	b = c.Append(b) // ends with the length of an empty value
-	return binary.AppendUvarint(b[:len(b)-1], uint64(valueBytes))
+	return host.GrowLong(binary.AppendUvarint(b[:len(b)-1], uint64(valueBytes)), valueBytes)
 }
