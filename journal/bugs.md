@@ -74,3 +74,5 @@
 | Older history that arrived after a trim was joined to the rest across a hole, so a stream could skip changes or crash its node | the simulator, one seed in 110,000 | `TestOlderHistoryIsTakenOnlyIfItMeetsThePieces` |
 | When a hung lock stopped the control loop too, the workers left went on telling consumers that nothing was new, and gave out the old map | `TestAHungWorkerIsReportedAndFailedOver`, 3 runs in 10 | `TestTheWorkersLeftSendClientsAwayWhileTheControlLoopHangs` |
 | A status waited 6 s for a node that had fallen silent after its `PING`, though others could answer | Looking for more of the last kind | `TestStatusDoesNotWaitForANodeThatFallsSilent` |
+| Two slow nodes whose maps disagreed passed a consumer's stream back and forth, for as long as that lasted | Tracing `TestRoleChangesRaceStreamsAndBackfills` on one core | `TestSlowNodesWhoseMapsDisagreeDoNotPassAStreamBackAndForth` |
+| A large record was copied under the partition's lock, which could cost a replica its heartbeats | Timing the lock in the heavy commands' test on two cores | `TestALargeRecordIsCopiedBeforeTheLockAndNotUnderIt` |

@@ -43,6 +43,16 @@ At rest a consumer made no map reads in 5 s, and 20 `READ`s a second to each nod
 map reads fell from 45 a second to 6 after 24 s. The pause is 1/200 of the age of the *youngest* trouble, so an old outage does not
 slow the answer to a new one.
 
+## A false alarm was not free
+
+We wrote that a false alarm costs a few map reads. It did only while the nodes' maps agreed. On two cores under the race detector, a stream once waited
+5.8 s amid handovers. We ran that drill on one core and traced each request: one partition's `OPEN` went from node to node 15 times in its first 0.9 s. Both nodes were
+slow, so both were overdue, and each map read named the other. Every move threw away an answer on its way, and added a `CLOSE` and an `OPEN` to the backlog that made
+the node late. With two fake nodes that take 200 ms over an `OPEN`, the stream did not flow within 20 s. It now does in about 0.5 s.
+
+Believing only the highest version of the map would end this too, but a restore lowers the version. So a request now moves only to a node that has been heard more lately
+than its own, and needs four times the silence for each further move, up to a second. The first move, which is the one that a failover needs, is as quick as it was.
+
 ## What it leaves
 
 A parked `OPEN` delays the healthy streams on its connection too, for up to a second. A second connection for opening cannot help,

@@ -19,3 +19,6 @@ the keys, so nobody can tell.
 
 - We let a handover wait for a moment with no loan. A pipeline of runaway scripts held it off for minutes. It now cancels the loan.
 - We thought only of the active. A replica applied the million-member record under its lock, missed its heartbeats and was declared down. Applying and undoing large records now borrow the keys too.
+- We took copying for free. A replica still copied that record under its lock, into the log and the journal, and on two cores that took up to 186 ms of the 300 after which
+  a node is down: the pages are fresh. One collector's pause also lasted 67 ms, and the runtime cannot interrupt a copy to begin one. The journal now copies on its own thread, the log keeps a copy made
+  before the lock is taken, and long copies go in steps. In five runs each, holds of over 30 ms fell from 13 to one, of 33 ms.
