@@ -76,3 +76,5 @@
 | A status waited 6 s for a node that had fallen silent after its `PING`, though others could answer | Looking for more of the last kind | `TestStatusDoesNotWaitForANodeThatFallsSilent` |
 | Two slow nodes whose maps disagreed passed a consumer's stream back and forth, for as long as that lasted | Tracing `TestRoleChangesRaceStreamsAndBackfills` on one core | `TestSlowNodesWhoseMapsDisagreeDoNotPassAStreamBackAndForth` |
 | A large record was copied under the partition's lock, which could cost a replica its heartbeats | Timing the lock in the heavy commands' test on two cores | `TestALargeRecordIsCopiedBeforeTheLockAndNotUnderIt` |
+| Every node that does not vote stayed subscribed to the founder, which is also the controller | Counting each simulated node's packets | `TestAnIdleNodesCostsDoNotGrowWithTheCluster` |
+| One late reply had a consumer fetch the whole map every 20 ms, which made more replies late | 128 nodes with 16,384 partitions | `TestAMapIsFetchedOnlyOnceItHasChanged`, `TestASweepLooksOnlyAtRequestsInDoubt` |

@@ -58,4 +58,4 @@ Each is one run on a machine whose load was changing, and the last two were not 
 
 **That first version cost busy nodes 13%,** which we found only because main came out no faster than the baseline without pipelining. With 400 connections it served 129 thousand operations a second (125–136) where
 the commit before had served 150 (140–159). We changed three suspects at once: a loop now blocks for 8 ms before it parks, yields only when it has work waiting, and is in the second epoll instance only while parked.
-That gave 155 (143–181) against 158 (148–164), and an idle node took 4.3%.
+That gave 155 (143–181) against 158 (148–164), and an idle node took 4.3%. [It now takes 1.2%.](node-costs.md#waking)
