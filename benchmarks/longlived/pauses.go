@@ -17,7 +17,7 @@ import (
 
 const pausesTime = 15 * time.Second
 
-// pauses times writes on a lone node while it grows, while it takes no snapshots, and while it takes them all the time.
+// pauses times writes on a lone node while it grows, while it writes and trims whole segments, and while it takes snapshots all the time.
 func pauses(ctx context.Context) error {
 	floor, err := bareSyncs(ctx)
 	if err != nil {
@@ -27,7 +27,7 @@ func pauses(ctx context.Context) error {
 	for _, c := range []struct {
 		name, budget string
 		preload      bool
-	}{{"growing", "8GiB", false}, {"checkpoints", "8GiB", true}, {"snapshots", "1MiB", true}} {
+	}{{"growing", "8GiB", false}, {"trims", "256MiB", true}, {"snapshots", "1MiB", true}} {
 		err := with(ctx, 1, *keys, onlyWrites, []string{"--history-budget", c.budget, "--log-level", "debug"}, func(s subject) error {
 			if c.preload {
 				if err := s.Preload(ctx); err != nil {

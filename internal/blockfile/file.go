@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"strings"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -17,6 +18,9 @@ const (
 	tempSuffix  = ".tmp"
 	bufferBytes = 1 << 20 // small enough that a write does not hold up the journal's
 )
+
+// buffers spares the collector: a trim may write a thousand snapshots in a row.
+var buffers = sync.Pool{New: func() any { return (*[bufferBytes]byte)(host.AlignedBuffer(bufferBytes)[:bufferBytes]) }}
 
 // Writer builds a file aside, so that it appears whole or not at all.
 // Its first error is kept, and returned by Finish.
@@ -62,16 +66,16 @@ func (w *Writer) Value(v any) {
 func (w *Writer) Raw(b []byte) {
 	for len(b) > 0 {
 		if len(w.buf) == cap(w.buf) {
-			w.makeRoom(len(b))
+			w.makeRoom()
 		}
 		n := min(len(b), cap(w.buf)-len(w.buf))
 		w.buf, b = append(w.buf, b[:n]...), b[n:]
 	}
 }
 
-func (w *Writer) makeRoom(wanted int) {
+func (w *Writer) makeRoom() {
 	if cap(w.buf) < bufferBytes {
-		w.buf = append(host.AlignedBuffer(min(4*(len(w.buf)+wanted), bufferBytes)), w.buf...)
+		w.buf = append(buffers.Get().(*[bufferBytes]byte)[:0], w.buf...)
 		return
 	}
 	w.flush()
@@ -94,7 +98,10 @@ func (w *Writer) Err() error { return w.err }
 
 // Finish syncs the file, and leaves room for it to grow to reserve bytes.
 func (w *Writer) Finish(reserve int64) error {
-	w.flush()
+	if w.flush(); cap(w.buf) == bufferBytes {
+		buffers.Put((*[bufferBytes]byte)(w.buf[:bufferBytes]))
+		w.buf = nil
+	}
 	if w.err == nil && reserve > w.written {
 		w.err = w.file.Allocate(reserve)
 	}

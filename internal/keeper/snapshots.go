@@ -14,6 +14,8 @@ import (
 // that may have as much log as data, which makes snapshots cost about half a write for each write.
 const replayBytes = 1 << 30
 
+const longestRest = 20 * time.Millisecond
+
 // retry repeats a step while the copy is busy.
 func (k *Keeper) retry(patience time.Duration, step func() error) error {
 	for until, pause := k.Host.Now().Add(patience), 100*time.Microsecond; ; pause = min(2*pause, 20*time.Millisecond) {
@@ -36,7 +38,7 @@ func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
 	defer func() { _ = k.retry(forever, func() error { return s.Close(err == nil) }) }()
 	w := history.CreateSnapshot(k.Host, c.ID(), s.Base())
 	defer w.Discard()
-	var block []byte
+	block := make([]byte, 0, history.SnapshotBlockBytes+history.SnapshotBlockBytes/8)
 	for done := false; !done && w.Err() == nil; {
 		if err := k.retry(partition.Deadline, func() (err error) { block, done, err = s.Next(block[:0]); return err }); err != nil {
 			return err
@@ -142,7 +144,10 @@ func (k *Keeper) remove(segment history.Segment) (hold partition.Hold) {
 	// The snapshots that stand in for the segment must be durable first.
 	if hold == partition.Free && !k.failed(k.disk.Sync()) {
 		k.Log.Debug("trimming history", "segment", segment.Number)
+		// Freeing a segment's blocks can hold the disk for 10 ms. Rest as long, so that no write waits for two.
+		began := k.Host.Now()
 		k.failed(k.Shelf.Remove(segment))
+		k.Host.Sleep(min(k.Host.Now().Sub(began), longestRest))
 	}
 	return hold
 }

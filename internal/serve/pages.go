@@ -41,7 +41,7 @@ func (p *hugePages) warm(goal uint64) {
 	if !hasHugePages {
 		return
 	}
-	bytes := min(goal+goal/8+warmAheadBytes, hugeHeapBytes)
+	bytes := min(goal+warmAheadBytes, hugeHeapBytes)
 	p.warmed = max(p.warmed, bytes)
 	for at := uint64(0); at < bytes; at += hugePageBytes {
 		began := time.Now()
