@@ -46,9 +46,9 @@ slow the answer to a new one.
 ## A false alarm was not free
 
 We wrote that a false alarm costs a few map reads. It did only while the nodes' maps agreed. On two cores under the race detector, a stream once waited
-5.8 s amid handovers. We ran that drill on one core and traced each request: one partition's `OPEN` went from node to node 15 times in its first 0.9 s. Both nodes were
+5.8 s amid handovers, probably for this reason. We ran that drill on one core and traced each request: one partition's `OPEN` went from node to node 15 times in its first 0.9 s. Both nodes were
 slow, so both were overdue, and each map read named the other. Every move threw away an answer on its way, and added a `CLOSE` and an `OPEN` to the backlog that made
-the node late. With two fake nodes that take 200 ms over an `OPEN`, the stream did not flow within 20 s. It now does in about 0.5 s.
+the node late. With two fake nodes that take 200 ms over an `OPEN`, the stream did not flow within 20 s. It now does in under 0.7 s.
 
 Believing only the highest version of the map would end this too, but a restore lowers the version. So a request now moves only to a node that has been heard more lately
 than its own, and needs four times the silence for each further move, up to a second. The first move, which is the one that a failover needs, is as quick as it was.
