@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"hash/crc32"
 	"net"
 	"strconv"
 	"strings"
@@ -154,7 +155,11 @@ func (f *fake) handle(s *fakeSession, args []string) []byte {
 	case "WAITAOF":
 		f.hooked(args, w, func(w *resp.Writer) { w.Raw([]byte("*2\r\n:1\r\n:2\r\n")) })
 	case "CLUSTER":
-		f.slots(w)
+		if args[1] == "INFO" { // any number will do that changes with the owners
+			w.BulkString(fmt.Sprintf("cluster_current_epoch:%d\r\n", crc32.ChecksumIEEE(fmt.Append(nil, f.owners))))
+		} else {
+			f.slots(w)
+		}
 	case "CHANGES.INFO":
 		w.Raw(fmt.Appendf(nil, "*4\r\n$7\r\nhistory\r\n$16\r\n%s\r\n$10\r\npartitions\r\n:%d\r\n", fakeID, fakePartitions))
 	case "CHANGES.OPEN":
