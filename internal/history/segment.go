@@ -77,11 +77,13 @@ func describe(number uint64, pieces []Piece, offset int64) Segment {
 	return s
 }
 
-func writeSegment(disk host.Disk, number uint64, drafts []Draft) (Segment, []Piece, error) {
+func writeSegment(disk host.Disk, number uint64, drafts []Draft, pace func(bytes int)) (Segment, []Piece, error) {
+	const summedPerWritten = 8
 	pieces, headers := make([]Piece, len(drafts)), make([]pieceHeader, len(drafts))
 	for i, d := range drafts {
 		for _, run := range d.Runs {
 			d.Checksum = blockfile.Checksum(d.Checksum, run)
+			pace(len(run) / summedPerWritten)
 		}
 		pieces[i], headers[i] = d.Piece, d.pieceHeader
 	}
@@ -96,6 +98,7 @@ func writeSegment(disk host.Disk, number uint64, drafts []Draft) (Segment, []Pie
 	for _, d := range drafts {
 		for _, run := range d.Runs {
 			w.Raw(run)
+			pace(len(run))
 		}
 	}
 	return s, pieces, w.Commit(segmentName(number), 0)

@@ -63,7 +63,12 @@ func OpenShelf(disk host.Disk) (*Shelf, Inventory, error) {
 // Write makes a durable segment of drafts. Add it once its pieces' copies know them,
 // so that it cannot be trimmed behind their backs.
 func (s *Shelf) Write(drafts []Draft) (Segment, []Piece, error) {
-	return writeSegment(s.disk, s.lastNumber.Add(1), drafts)
+	return s.WritePaced(drafts, func(int) {})
+}
+
+// WritePaced is Write, which tells pace of its work as it goes, counted in bytes written.
+func (s *Shelf) WritePaced(drafts []Draft, pace func(bytes int)) (Segment, []Piece, error) {
+	return writeSegment(s.disk, s.lastNumber.Add(1), drafts, pace)
 }
 
 // Add lists a segment.

@@ -164,7 +164,7 @@ func (k *Keeper) checkpoint() error {
 	var pieces []history.Piece
 	var err error
 	if len(drafts) > 0 {
-		if segment, pieces, err = k.Shelf.Write(drafts); err != nil {
+		if segment, pieces, err = k.Shelf.WritePaced(drafts, k.newPace().step); err != nil {
 			return err
 		}
 		defer k.Shelf.Add(segment)
