@@ -11,6 +11,7 @@ import (
 
 	"example.com/baton/internal/host"
 	"example.com/baton/internal/node"
+	"example.com/baton/internal/system"
 )
 
 const (
@@ -49,6 +50,7 @@ func (s *Settings) size(config *node.Config, m machine) {
 }
 
 func (s *Settings) tuneRuntime(config *node.Config, m machine) {
+	go system.ReserveDescriptors(config.MaxConnections)
 	runtime.GOMAXPROCS(config.Workers + spareThreads)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// Left alone, the collector lets the heap double. It is never squeezed close to the live data.
