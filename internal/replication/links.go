@@ -37,7 +37,7 @@ type Config struct {
 type Links struct {
 	Config
 	host    host.Host
-	turn    atomic.Uint32 // spreads links over the workers
+	turns   [2]atomic.Uint32 // spreads links over the workers
 	stopped atomic.Bool
 
 	sending, taking pacer
@@ -59,7 +59,11 @@ func New(cfg Config) *Links {
 // Stop ends the fills. Links end with their workers.
 func (ls *Links) Stop() { ls.stopped.Store(true) }
 
-func (ls *Links) nextWorker() *loop.Loop { return ls.Workers[int(ls.turn.Add(1))%len(ls.Workers)] }
+// nextWorker deals out half of the workers to the links that send, and half to those that receive.
+// With two, an active's followers are then served by one core, which finds the copy in its cache.
+func (ls *Links) nextWorker(half int) *loop.Loop {
+	return ls.Workers[(2*int(ls.turns[half].Add(1))+half)%len(ls.Workers)]
+}
 
 // each hands a frame's messages to their copies, a group at a time.
 func (ls *Links) each(payload []byte, handle func(*partition.Copy, partition.Message)) (err error) {
@@ -100,7 +104,7 @@ func (ls *Links) Outlet(id partmap.NodeID) *partition.Ready[*partition.Follower]
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.senders[id] == nil {
-		s, worker := &sender{Links: ls, wanted: true}, ls.nextWorker()
+		s, worker := &sender{Links: ls, wanted: true}, ls.nextWorker(0)
 		s.link = peer.Outbound{Endpoint: ls.Endpoint, Loop: worker, Task: worker.NewTask(s.run), To: id, Purpose: peer.Replication}
 		s.ready, ls.senders[id] = partition.NewReady[*partition.Follower](s.link.Task), s
 	}
@@ -209,7 +213,7 @@ func (ls *Links) Accept(c *peer.Conn, serial uint64) {
 		return
 	}
 	// Keeping the worker means that the old link is closed before the new one is read.
-	if r.worker = ls.nextWorker(); old != nil {
+	if r.worker = ls.nextWorker(1); old != nil {
 		r.worker = old.worker
 	}
 	r.task = r.worker.NewTask(r.run)

@@ -9,24 +9,25 @@ import (
 // recordOverheadBytes is about what a command's record holds beyond its request.
 const recordOverheadBytes = 32
 
-// scout reads ahead in a pipeline, so that its commands' cache misses overlap. It only guesses:
+// scout reads ahead of a worker, so that its commands' cache misses overlap. It only guesses:
 // whatever it finds, each request is parsed again and checked when its turn comes.
 type scout struct {
 	parser resp.Parser
 	visits []partition.Visit
 }
 
-// scout prepares the first few requests of the input, and returns how many it has passed.
-func (s *session) scout(in []byte) (requests int) {
-	k, sc := s.Keeper(), &s.worker.scout
-	if k == nil || s.client.Rights == 0 {
-		return partition.GroupSize
+// add notes the first few requests in a session's input, if they are small.
+func (sc *scout) add(s *session, requests int) {
+	k, in := s.Keeper(), s.socket.Input()
+	if k == nil || s.busy || s.client.Rights == 0 {
+		return
 	}
-	for in = in[:min(len(in), smallBytes)]; requests < partition.GroupSize; requests++ {
+	in = in[:min(len(in), smallBytes)]
+	for range requests {
 		args, size, _ := sc.parser.Parse(in)
 		if size == 0 {
 			sc.parser.Reset()
-			break
+			return
 		}
 		if in = in[size:]; len(args) < 2 {
 			continue
@@ -43,8 +44,11 @@ func (s *session) scout(in []byte) (requests int) {
 		v.Copy.Prefetch()
 		sc.visits = append(sc.visits, v)
 	}
+}
+
+// prepare asks for the memory of all that has been added.
+func (sc *scout) prepare() {
 	partition.Prepare(sc.visits)
 	clear(sc.visits)
 	sc.visits = sc.visits[:0]
-	return max(1, requests)
 }

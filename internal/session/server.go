@@ -66,6 +66,9 @@ type Server struct {
 
 type worker struct {
 	*loop.Loop
+	host          host.Host
+	line          []*session // with input to read
+	turn          *loop.Task
 	txn           partition.Txn
 	scout         scout
 	reads, writes stats.Histogram
@@ -77,7 +80,8 @@ type worker struct {
 func NewServer(n Node, cfg Config) *Server {
 	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, backfills: pool{host: cfg.Host, limit: backfillThreads}}
 	for _, l := range cfg.Workers {
-		s.workers = append(s.workers, &worker{Loop: l})
+		w := &worker{Loop: l, host: cfg.Host}
+		w.turn, s.workers = l.NewTask(w.takeTurn), append(s.workers, w)
 	}
 	return s
 }

@@ -51,6 +51,9 @@ type session struct {
 	charged      [2]int64 // to Server.buffered and Server.streamed
 	admitted     bool     // the first request in the input has been looked at before
 	parkedAt     host.Instant
+	inLine       bool // for its worker's turn
+	// What listen and work last found: it tried to read, something came, and no whole request is left.
+	listened, heard, drained bool
 	// busy says that another thread is running a command, which may use everything but replies.
 	busy bool
 	// slow says that the first request in the input is too long a job for the worker.
@@ -86,45 +89,68 @@ func (s *session) attach(c host.Conn) {
 	s.heardAt = s.host.Now()
 }
 
+// run is the session's task. Reading waits for a turn, and the rest is done at once.
 func (s *session) run() {
-	if s.closed || s.socket == nil {
+	switch {
+	case s.closed || s.socket == nil || s.inLine:
+	case s.listening() && s.socket.Unread():
+		s.worker.enqueue(s)
+	default:
+		s.listen()
+		now := s.host.Now()
+		if s.work(now); s.stamped < len(s.held) {
+			now = s.host.Now()
+		}
+		s.answer(now)
+	}
+}
+
+// listen reads once, if the session wants more input.
+func (s *session) listen() {
+	if s.heard, s.listened = false, !s.closed && s.listening(); !s.listened {
 		return
 	}
-	heard, listened := false, s.listening()
 	if s.lingerUntil != 0 {
 		s.socket.Take(len(s.socket.Input()))
 	}
-	if listened {
-		var err error
-		if heard, err = s.socket.Fill(); err != nil && !errors.Is(err, io.EOF) {
-			s.close()
-			return
-		}
-		s.eof = err != nil
+	var err error
+	if s.heard, err = s.socket.Fill(); err != nil && !errors.Is(err, io.EOF) {
+		s.close()
 	}
-	now := s.host.Now()
-	if heard && s.client.Rights != 0 {
+	s.eof = err != nil
+}
+
+// work runs the requests that have come. Pass a time read after listen.
+func (s *session) work(now host.Instant) {
+	if s.closed {
+		return
+	}
+	if s.heard && s.client.Rights != 0 {
 		s.heardAt = now
 	}
-	drained := s.process(now)
+	s.drained = s.process(now)
 	s.noteLogin()
-	if s.stamped < len(s.held) {
-		now = s.host.Now()
+}
+
+// answer sends the replies that may be given, and decides when to run again. Pass a time read after work.
+func (s *session) answer(now host.Instant) {
+	if s.closed {
+		return
 	}
 	blocked := !s.hasRoom() || s.admitted && s.unsent() > 0
 	s.release(now)
-	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && (s.closing && !s.lingers(now) || s.eof && drained) {
+	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && (s.closing && !s.lingers(now) || s.eof && s.drained) {
 		s.close()
 		return
 	}
-	if s.refused != nil && drained && s.sent >= s.refusedEnd && len(s.socket.Input()) == 0 && !s.socket.Unread() {
+	if s.refused != nil && s.drained && s.sent >= s.refusedEnd && len(s.socket.Input()) == 0 && !s.socket.Unread() {
 		s.refused = nil
 	}
 	if s.unwritten() && !s.hasRoom() && s.client.Rights != 0 && s.socket.InputBytes() < maxAheadBytes && s.buffered.Load() < bufferBudgetBytes/2 {
 		s.socket.ReadAhead()
 	}
 	// The socket does not tell again of input that came while the session was not listening.
-	if blocked && s.hasRoom() && (!s.admitted || s.unsent() == 0) || !listened && s.listening() && s.socket.Unread() {
+	if blocked && s.hasRoom() && (!s.admitted || s.unsent() == 0) || !s.listened && s.listening() && s.socket.Unread() {
 		s.task.Post()
 	}
 	s.tidy(now)
@@ -152,7 +178,7 @@ func (s *session) process(now host.Instant) (drained bool) {
 		}
 		s.again, s.parkedAt, s.slow = nil, 0, false
 	}
-	for n, scouted := 0, 0; !s.busy && !s.closing && s.hasRoom(); n++ {
+	for n := 0; !s.busy && !s.closing && s.hasRoom(); n++ {
 		if s.reader != nil && s.reader.polling && !s.poll() {
 			return false
 		}
@@ -164,8 +190,9 @@ func (s *session) process(now host.Instant) (drained bool) {
 			s.parser.Limits = resp.Unauthenticated
 		}
 		args, size, err := s.parser.Parse(s.socket.Input())
-		if in := s.socket.Input(); n >= scouted && 0 < size && size < len(in) && size < smallBytes {
-			scouted = n + s.scout(in)
+		if n%partition.GroupSize == 0 && 0 < size && size < len(s.socket.Input()) {
+			s.worker.scout.add(s, partition.GroupSize)
+			s.worker.scout.prepare()
 		}
 		switch {
 		case err != nil:
