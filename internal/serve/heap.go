@@ -2,11 +2,25 @@ package serve
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
+
+// heap is the runtime's account of it, in bytes but for percent.
+type heap struct{ allocated, objects, free, goal, live, percent uint64 }
+
+func readHeap() heap {
+	s := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"},
+	}
+	metrics.Read(s)
+	at := func(i int) uint64 { return s[i].Value.Uint64() }
+	return heap{at(0), at(1), at(2), at(3), at(4), at(5)}
+}
 
 // tendHeap keeps the heap's pages resident ahead of a busy node's need, and gives them back to
 // the system once it is quiet. The runtime collects only as the heap grows, and would keep them for minutes.
@@ -19,13 +33,8 @@ func tendHeap(ctx context.Context, pages *hugePages) {
 		// A node frees its log tails only after a quiet second or two, so collect thrice, so many intervals apart.
 		spacing = 3
 	)
-	samples := []metrics.Sample{
-		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/gc/heap/goal:bytes"},
-	}
-	metrics.Read(samples)
-	allocated := samples[0].Value.Uint64() // at the last tick
-	var grown, kept uint64                 // in the last interval; by the last return
+	allocated := readHeap().allocated // at the last tick
+	var grown, kept uint64            // in the last interval; by the last return
 	owed := 0
 	for tick, collected := time.Tick(interval), nextCollection(); ; {
 		ticked := false
@@ -37,27 +46,38 @@ func tendHeap(ctx context.Context, pages *hugePages) {
 		case <-tick:
 			ticked = true
 		}
-		metrics.Read(samples)
-		growing := samples[0].Value.Uint64() - allocated
+		h := readHeap()
+		if percent := garbagePercent(h.live); percent != h.percent && os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(int(percent))
+			h = readHeap()
+		}
+		growing := h.allocated - allocated
 		if ticked {
 			allocated, grown = allocated+growing, growing
 		}
 		if max(grown, growing) > busyBytes {
-			pages.warm(samples[3].Value.Uint64())
+			pages.warm(h.goal)
 		}
 		if !ticked || grown > quietBytes {
 			continue
 		}
-		if samples[1].Value.Uint64()+samples[2].Value.Uint64() > kept+surplusBytes || pages.warmed > 0 {
+		if h.objects+h.free > kept+surplusBytes || pages.warmed > 0 {
 			owed = 2*spacing + 1
 		}
 		if owed--; owed >= 0 && owed%spacing == 0 {
 			pages.disown()
 			debug.FreeOSMemory()
-			metrics.Read(samples)
-			allocated, kept = samples[0].Value.Uint64(), samples[1].Value.Uint64()
+			h = readHeap()
+			allocated, kept = h.allocated, h.objects
 		}
 	}
+}
+
+// garbagePercent lets a small heap double before it is collected, and a large one grow by half. Most of a large
+// one is buffers, which cost the collector little, and every byte that a stalled consumer pins would cost two.
+func garbagePercent(live uint64) uint64 {
+	const garbageBytes, step = 96 << 20, 25 // in steps, since a change stops the world
+	return min(max(100*garbageBytes/max(live, 1)/step*step, 50), 100)
 }
 
 // nextCollection returns a channel that is closed once the collector has run again.

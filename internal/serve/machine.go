@@ -53,7 +53,7 @@ func (s *Settings) tuneRuntime(config *node.Config, m machine) {
 	go system.ReserveDescriptors(config.MaxConnections)
 	runtime.GOMAXPROCS(config.Workers + spareThreads)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		// Left alone, the collector lets the heap double. It is never squeezed close to the live data.
+		// The heap is never squeezed close to the live data.
 		share := m.memory / int64(s.NodesPerMachine)
 		debug.SetMemoryLimit(max(share/10*9, config.MemoryLimit+config.MemoryLimit/4+256<<20))
 	}
