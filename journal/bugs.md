@@ -78,3 +78,7 @@
 | A large record was copied under the partition's lock, which could cost a replica its heartbeats | Timing the lock in the heavy commands' test on two cores | `TestALargeRecordIsCopiedBeforeTheLockAndNotUnderIt` |
 | Every node that does not vote stayed subscribed to the founder, which is also the controller | Counting each simulated node's packets | `TestAnIdleNodesCostsDoNotGrowWithTheCluster` |
 | One late reply had a consumer fetch the whole map every 20 ms, which made more replies late | 128 nodes with 16,384 partitions | `TestAMapIsFetchedOnlyOnceItHasChanged`, `TestASweepLooksOnlyAtRequestsInDoubt` |
+| While a voter was being removed, it could help to elect and commit, so one bad disk could lose committed entries | the simulator, one seed of `votes` in 72,000 | `TestLeavingVoterCompletesNoMajority`, and the family `membership` |
+| After a voter was added, a restarted node stopped asking the former voters too soon, so a term could have two leaders | Looking for more of the last kind | `TestRestartedVoterAsksTheFormerVotersUntilTheNextMapIsCommitted` |
+| Status said settled while a new node was making its files, so `baton rebalance` could return before it had a role | reading the status | the scenario "a new node is slow to make its files" |
+| A node that had just restarted gave an empty `CLUSTER SLOTS`, and go-redis then failed every command until its next refresh | `benchmarks/storms churn-race`, once it killed nodes | `TestCluster` |

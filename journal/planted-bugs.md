@@ -6,7 +6,7 @@ The simulator passed its first hundreds of seeds. That says either that the serv
 
 ## The choice
 
-`go run ./internal/planted` takes 30 rules out of the server, one at a time. Each is a few exact replacements of source text, which reach the compiler through `-overlay`.
+`go run ./internal/planted` takes 32 rules out of the server, one at a time. Each is a few exact replacements of source text, which reach the compiler through `-overlay`.
 
 | Option | Why not |
 |---|---|
@@ -17,12 +17,12 @@ The simulator passed its first hundreds of seeds. That says either that the serv
 Only the table was built. Its cost is that an anchor can go stale, as one did within minutes, so an ordinary test checks that each matches exactly once.
 
 A failure counts as a catch only if the planted build compiled, the complaint is the bug's own symptom, and the same test and seeds pass with no bug.
-The short run, which CI makes, took 105 s on 10 busy cores. `--long` also searches for the four bugs marked rare.
+The short run, which CI makes, took 105 s on 10 busy cores. `--long` also searches for the five bugs marked rare.
 
 ## What catches what
 
 "Failed" is failing seeds out of seeds run, counting from 1; a search stopped at about ten failures. "First" is the lowest, and changes with any edit to the server.
-Measured at `38d9858`, and the rows marked † at `6f0cb6a`. The last three rows are of the family `votes`.
+Measured at `38d9858`, and the rows marked † at `6f0cb6a`. The last five rows are of the Raft group alone: three of the family `votes`, and two of `membership`, at `07050dd`.
 
 | Bug | Failed | First | The simulator's complaint | Focused test |
 |---|---|---|---|---|
@@ -56,6 +56,8 @@ Measured at `38d9858`, and the rows marked † at `6f0cb6a`. The last three rows
 | A restarted voter votes at once | 16 of 198 | 18 | a leader lacks a map, or no progress | `TestRestartedVoterDoesNotAcknowledgeADeposedLeader` |
 | No floor | 4 of 600, at `0079ad9` | 95 | a leader lacks a map | `TestRestartedVoterSupportsNoLogBehindTheBestReported` |
 | A restarted voter votes twice † | **0 of 4,000** | | | `TestRestartedVoterDoesNotVoteTwiceInATerm` |
+| A leaving voter counts | 24 of 1,000 | 26 | an entry is committed in two terms | `TestLeavingVoterCompletesNoMajority` |
+| The former voters are not asked (rare) | 6 of 4,000 | 622 | the same, or two leaders in a term | `TestRestartedVoterAsksTheFormerVotersUntilTheNextMapIsCommitted` |
 
 ## What was missed, and what changed
 

@@ -24,7 +24,7 @@ Comparing only lengths is not enough. An old disk can hold *other* entries at th
 - **An acknowledgement of the earlier boot can arrive after the leader has vouched.** Boot ids are random, so they give no order. The listener therefore speaks last in the handshake: a connection that
   carries anything was accepted while its dialler lived, so the order of acceptance is the order of boots, and a later connection closes an earlier one.
 
-We thought that these two were all. The simulator's family of schedules for this rule found four more, listed in [bugs.md](bugs.md).
+We thought that these two were all. The simulator's family of schedules for this rule found four more, listed in [bugs.md](bugs.md), and later [two around changes of voters](changes-of-voters.md).
 
 ## Elections
 

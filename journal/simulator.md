@@ -17,11 +17,13 @@ partition to serve, because a run that heals everything cannot tell "works aroun
 
 **Give rule 10 a family of its own.** A whole cluster spends its time on heartbeats and clients. The family `votes` runs only the Raft group, under a leader that
 keeps changing the voters, and takes a disk image at each vote and acknowledgement, so that an old disk is often only one write old.
+The family `membership` is the same, with its faults aimed at [changes of voters](changes-of-voters.md).
 
 | Family | CPU a seed | What a seed holds |
 |---|---|---|
 | `cluster` | 0.18 s | 14 simulated seconds, 15 faults, 40 epochs, 1,800 calls, 5 restarts that regain a vote |
 | `votes` | 0.026 s | 21 simulated seconds, 8 old or empty disks, 11 changes of voters, 10 restarts that regain a vote |
+| `membership` | 0.019 s | 21 simulated seconds, 6 old or empty disks, 38 changes of voters, 9 leaders cut off just as they commit |
 
 **Keep scenarios, not seeds.** A seed stops finding its bug as soon as anything changes the order of events: most failing seeds here passed after an unrelated
 commit. Nine bugs have a scripted scenario in `scenarios_test.go`, and each was seen to fail with its fix taken out. The first version of one passed without its fix.
@@ -56,7 +58,7 @@ Each search ran on the newest code, with `-tags invariants`, and moved on to fre
 | `6fa97c9`, `5cf3d8f`, `84a2095` | `cluster` | 100000 to 113699 | 13,700 | 0 |
 | `ccaa09a` | `cluster` | 113700 to 153399 | 39,700 | 1: 146836, healthy too soon |
 | `c5a4ad3` | `cluster` | 153400 to 217799 | 64,400 | 1: 202185, the hole in the history |
-| `c5a4ad3` | `votes` | 300000 to 319999 | 20,000 | 1: 318407, not fixed |
+| `c5a4ad3` | `votes` | 300000 to 319999 | 20,000 | 1: 318407, the former voters |
 | **`147e7a0`** | `cluster` | 217800 to 275699 | **57,900** | **0** |
 | **`147e7a0`** | `votes` | 400000 to 451999 | **52,000** | **0**, but 318407 still fails there |
 
@@ -69,6 +71,8 @@ Each failing seed was traced to its cause. The rarest was the worst.
 
 **A hole in the history.** A refilled copy fetches its older history on the side. If it meanwhile wrote a segment and trimmed it while memory still held those records, its floor did not move, and the older piece was
 accepted. Once memory let go, a stream read across the hole, and took a later piece for the missing one. The older piece must now meet the pieces on disk, and a read in a hole panics.
+
+**The former voters could act behind a restarted node's back.** That was seed 318407, and [it has its own page](changes-of-voters.md). After the fix, 80,000 seeds of `votes` from 500000 passed, and 50,000 of `membership`.
 
 **Healthy was said too soon, again.** A refilled copy stayed marked as damaged on disk until its next snapshot, up to a second after it was admitted. With two copies, a restart and the loss of the other disk then needed `baton recover`.
 
@@ -107,9 +111,7 @@ The last three rest on argument alone. The move to a new term covers most of wha
 
 ## What is still outside
 
-- **Seed 318407 of `votes` fails at `147e7a0`, and is not fixed.** A voter lost its vote while another's disk was bad, which is the limit below, though the run tries to keep to it. No map was lost, only three empty entries
-  that the former voter had committed. Made a voter again, it acknowledged entries that it did not hold, and then rejected the leader's without end. A node regains a vote that it lost only in a cluster of over 101.
 - A whole disk from when its node was the only voter cannot be told from a current one, unless another node calls it in its first second.
-- Removing a voter throws its disk away. Until the next map is committed, that is the one bad disk.
+- If the only node that knows of a removal's commit loses its disk, the others may wait for the removed node's report. In `membership` that node always comes back.
 - Only a minority of wall clocks is ever wrong, and with drift the check of expiry allows 5% of the run's length.
 - There is no TLS, backup or restore in these runs, and no cluster of over nine nodes, so none with nodes that do not vote for long.

@@ -172,8 +172,8 @@ var bugs = []bug{
 	},
 	{
 		name: "former-voters-not-asked", family: "membership", test: "consensus.TestRestartedVoterAsksTheFormerVotersUntilTheNextMapIsCommitted",
-		symptom: "raft:",
-		edits:   []edit{{"consensus/voters.go", "return without(v.IDs, v.Added)", "return v.IDs"}},
+		symptom: "raft:", odds: rare,
+		edits: []edit{{"consensus/voters.go", "return without(v.IDs, v.Added)", "return v.IDs"}},
 	},
 	{
 		name: "restarted-voter-votes-twice", family: "votes", test: "consensus.TestRestartedVoterDoesNotVoteTwiceInATerm",
