@@ -22,7 +22,7 @@ import (
 // backfill reads one node's partitions from their first change, over and over, beside an on-sale at peak.
 // Runs with and without it take turns, and each with is compared to the mean of its neighbours.
 func backfill(ctx context.Context) error {
-	const rounds, d = 3, 6 * time.Second
+	const rounds, d = 3, 5 * time.Second
 	return with(ctx, 4, *keys, bench.Onsale{Mix: "basic"}, nil, func(s subject) error {
 		if err := s.Preload(ctx); err != nil {
 			return err

@@ -24,7 +24,7 @@ const (
 	// inlineBytes is how much a worker encodes itself. A consumer that is further behind is served by another thread.
 	inlineBytes = 128 << 10
 	// sliceBytes is how much of a batch a worker sends in one round.
-	sliceBytes = 256 << 10
+	sliceBytes = 512 << 10
 	// linger is the least time between batches for a consumer that is keeping up.
 	linger          = 3 * time.Millisecond
 	backfillThreads = 4
