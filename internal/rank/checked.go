@@ -25,7 +25,7 @@ func (m *Mutex[R]) Lock() {
 		update(0, bit&^held)
 		panic(fmt.Sprintf("lock order: taking %v while holding %v", bit, held))
 	}
-	m.mu.Lock()
+	lock(&m.mu)
 }
 
 // Unlock unlocks m.

@@ -8,6 +8,8 @@
 // interleaving shows on the first run of either half. Other builds pay nothing.
 package rank
 
+import "sync"
+
 // Rank is a place in the lock order.
 type Rank interface{ level() level }
 
@@ -32,3 +34,18 @@ func (Partition) level() level   { return 1 }
 func (Stream) level() level      { return 2 }
 func (Journal) level() level     { return 3 }
 func (Leaf) level() level        { return 4 }
+
+// spins is about 30 µs of trying.
+const spins = 30_000
+
+// lock keeps trying for longer than sync.Mutex would. Nothing blocks under these locks, so the holder
+// is seldom more than microseconds from the end. A worker that parks loses its thread, and with it
+// up to milliseconds for all its connections: on 8 cores that cost a quarter of the throughput.
+func lock(mu *sync.Mutex) {
+	for range spins {
+		if mu.TryLock() {
+			return
+		}
+	}
+	mu.Lock()
+}

@@ -11,7 +11,7 @@ const Checked = false
 type Mutex[R Rank] struct{ mu sync.Mutex }
 
 // Lock locks m.
-func (m *Mutex[R]) Lock() { m.mu.Lock() }
+func (m *Mutex[R]) Lock() { lock(&m.mu) }
 
 // Unlock unlocks m.
 func (m *Mutex[R]) Unlock() { m.mu.Unlock() }
