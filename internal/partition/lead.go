@@ -35,9 +35,9 @@ type lead struct {
 
 	// room holds what the slices above point to in a usual cluster, so that one prefetch brings it all.
 	room struct {
+		writes              [16]record.Index
 		followers, required [2]*Follower
 		members             [2]Follower
-		writes              [16]record.Index
 	}
 
 	began     host.Instant

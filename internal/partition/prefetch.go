@@ -43,7 +43,7 @@ func (v *Visit) prepare(step int) (more bool) {
 	c.mu.Lock()
 	switch {
 	case step == 0:
-		c.prefetchRole()
+		c.prefetchRole(v.Key == nil || v.Bytes > 0)
 		if more = v.Bytes > 0; more {
 			c.log.prefetchChunk()
 			prefetch.Write(&c.files, int(unsafe.Offsetof(c.files.base))+1)
@@ -63,8 +63,10 @@ func (c *Copy) Prefetch() {
 	prefetch.Write(c, int(unsafe.Offsetof(c.log)+unsafe.Offsetof(c.log.pieces)))
 }
 
-func (c *Copy) prefetchRole() {
-	if l := c.lead; l != nil {
+func (c *Copy) prefetchRole(write bool) {
+	if l := c.lead; l != nil && !write {
+		prefetch.Read(l, int(unsafe.Offsetof(l.room)+unsafe.Offsetof(l.room.followers)))
+	} else if l != nil {
 		prefetch.Write(l, int(unsafe.Offsetof(l.began)))
 		prefetch.Read(c.entry, int(unsafe.Offsetof(c.entry.Pending)))
 		prefetch.Write(unsafe.SliceData(c.waiters), 1)

@@ -1,13 +1,16 @@
 package session
 
 import (
+	"unsafe"
+
 	"example.com/baton/internal/command"
 	"example.com/baton/internal/partition"
+	"example.com/baton/internal/prefetch"
 	"example.com/baton/internal/resp"
 )
 
-// recordOverheadBytes is about what a command's record holds beyond its request.
-const recordOverheadBytes = 32
+// These are guesses: at what a command's record holds beyond its request, and at the size of its reply.
+const recordOverheadBytes, replyBytes = 32, 256
 
 // scout reads ahead of a worker, so that its commands' cache misses overlap. It only guesses:
 // whatever it finds, each request is parsed again and checked when its turn comes.
@@ -23,6 +26,8 @@ func (sc *scout) add(s *session, requests int) {
 		return
 	}
 	in = in[:min(len(in), smallBytes)]
+	prefetch.WriteAt(prefetch.End(s.out.Buf), min(requests*replyBytes, cap(s.out.Buf)-len(s.out.Buf)))
+	prefetch.WriteAt(prefetch.End(s.held), min(requests, cap(s.held)-len(s.held))*int(unsafe.Sizeof(heldReply{})))
 	for range requests {
 		args, size, _ := sc.parser.Parse(in)
 		if size == 0 {

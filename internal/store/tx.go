@@ -16,6 +16,7 @@ type Tx struct {
 	now    int64
 	buf    []byte
 	count  int
+	steps  int     // the length of the undo log at Begin
 	editor *Editor // the open one, if any
 	ended  bool    // by Commit or Abort
 	// replaying is set while Apply runs. Nothing is then logged, expired or kept for undo.
@@ -26,7 +27,7 @@ type Tx struct {
 // must end with Commit or Abort before the next begins.
 func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx := &s.tx
-	tx.now, tx.buf, tx.count, tx.ended = nowMs, buf, 0, false
+	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
 	return tx
 }
 
@@ -49,8 +50,9 @@ func (tx *Tx) Commit(i record.Index) {
 // Abort undoes everything since Begin. The changes must then be thrown away.
 func (tx *Tx) Abort() {
 	tx.finishEdit()
-	tx.ended = true
-	tx.store.Undo(uncommitted - 1)
+	if tx.ended = true; tx.count > 0 || len(tx.store.undo.steps) != tx.steps { // a read need not fetch the undo log
+		tx.store.Undo(uncommitted - 1)
+	}
 }
 
 // Len counts the keys, those that are due but not yet expired included.
