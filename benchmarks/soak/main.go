@@ -20,6 +20,7 @@ import (
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/bench"
 	"example.com/baton/internal/bench/load"
+	"example.com/baton/internal/system"
 )
 
 var (
@@ -41,6 +42,7 @@ const (
 func main() { rig.Main(4, run) }
 
 func run(ctx context.Context, r *rig.Rig) (failed error) {
+	system.ReserveDescriptors(2 * *crowd) // or growing the table would stall the load, and count against the cluster
 	fmt.Printf("%s An on-sale with %d consumers; times in ms.\n\n", r, *consumers)
 	rig.Header("System", "Phase", "Offered", "Ops/s", "Write p50", "Write p99", "Longest wait", "Errors", "New epochs", "Most memory")
 	for _, s := range r.Batons() {
