@@ -13,6 +13,7 @@ import (
 // named by index and branch, so the failover log settles its fate after any number of role changes.
 type Gate struct {
 	copy   *Copy
+	lead   *lead // that the command ran under
 	index  record.Index
 	branch record.BranchID
 	saved  bool
@@ -31,12 +32,12 @@ type waiter struct {
 }
 
 func (c *Copy) writeGate() Gate {
-	return Gate{copy: c, index: c.log.last.Index, branch: c.lead.branch.ID, wrote: true, copies: uint8(len(c.lead.entry.Set))}
+	return Gate{copy: c, lead: c.lead, index: c.log.last.Index, branch: c.lead.branch.ID, wrote: true, copies: uint8(len(c.lead.entry.Set))}
 }
 
 func (c *Copy) readGate(index record.Index) Gate {
 	l := c.lead
-	return Gate{copy: c, index: index, branch: l.branch.ID, saved: index <= c.log.saved, tenure: c.tenure, leaseUntil: l.leaseUntil, readBy: host.Never}
+	return Gate{copy: c, lead: l, index: index, branch: l.branch.ID, saved: index <= c.log.saved, tenure: c.tenure, leaseUntil: l.leaseUntil, readBy: host.Never}
 }
 
 // Partition returns the partition that the reply came from.
@@ -66,7 +67,7 @@ func (g *Gate) Stamp(now host.Instant) {
 
 // Poll says whether a stamped gate has opened. If the reply is to wait, w is posted later.
 func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
-	if g.saved && g.readBy == 0 {
+	if g.saved = g.saved || g.index <= record.Index(g.lead.saved.Load()); g.saved && g.readBy == 0 {
 		return Verdict{}
 	}
 	c := g.copy

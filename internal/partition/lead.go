@@ -3,6 +3,7 @@ package partition
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/host"
@@ -18,6 +19,8 @@ import (
 type lead struct {
 	entry  *partmap.Entry
 	branch record.Branch // its Index is 0 until the record is appended
+	// saved is how far this epoch has saved the log, for gates to read without the lock.
+	saved atomic.Uint64
 
 	followers []*Follower // the other nodes of the set, and the pending ones
 	// required must sync a record before it is saved, and grant the lease: the other
@@ -177,6 +180,7 @@ func (c *Copy) commit() {
 	if l.branch.Index == 0 || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.Settings.MinCopies {
 		return
 	}
+	l.saved.Store(uint64(saved))
 	c.save(saved)
 	for _, s := range c.streams {
 		s.list()

@@ -20,6 +20,7 @@ type Visit struct {
 	Bytes int
 
 	lookup store.Lookahead
+	done   bool
 }
 
 // GroupSize is how many visits to prepare at once. A core cannot wait for many more lines.
@@ -33,14 +34,19 @@ func Prepare(visits []Visit) {
 	for step, more := 0, true; more; step++ {
 		more = false
 		for i := range visits {
-			more = visits[i].prepare(step) || more
+			if v := &visits[i]; !v.done {
+				v.done = !v.prepare(step)
+				more = more || !v.done
+			}
 		}
 	}
 }
 
 func (v *Visit) prepare(step int) (more bool) {
 	c := v.Copy
-	c.mu.Lock()
+	if !c.mu.TryLock() {
+		return false // what another core is using would not stay in this one's cache
+	}
 	switch {
 	case step == 0:
 		c.prefetchRole(v.Key == nil || v.Bytes > 0)
@@ -119,6 +125,6 @@ func PrepareToPull(group []*Follower) {
 // Prefetch says that the gate is about to be polled.
 func (g *Gate) Prefetch() {
 	if !g.saved {
-		g.copy.Prefetch()
+		prefetch.Read(&g.lead.saved, 1)
 	}
 }

@@ -19,13 +19,27 @@ type Mutex[R Rank] struct{ mu sync.Mutex }
 
 // Lock locks m. It panics if the goroutine holds a lock of this rank or a later one.
 func (m *Mutex[R]) Lock() {
+	m.note()
+	lock(&m.mu)
+}
+
+// TryLock locks m if it is free, and reports whether it was. It keeps the order too.
+func (m *Mutex[R]) TryLock() bool {
+	bit, locked := m.note(), m.mu.TryLock()
+	if !locked {
+		update(0, bit)
+	}
+	return locked
+}
+
+func (m *Mutex[R]) note() ranks {
 	var r R
 	bit := ranks(1) << r.level()
 	if held := update(bit, 0); held >= bit {
 		update(0, bit&^held)
 		panic(fmt.Sprintf("lock order: taking %v while holding %v", bit, held))
 	}
-	lock(&m.mu)
+	return bit
 }
 
 // Unlock unlocks m.

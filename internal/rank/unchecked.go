@@ -13,6 +13,9 @@ type Mutex[R Rank] struct{ mu sync.Mutex }
 // Lock locks m.
 func (m *Mutex[R]) Lock() { lock(&m.mu) }
 
+// TryLock locks m if it is free, and reports whether it was.
+func (m *Mutex[R]) TryLock() bool { return m.mu.TryLock() }
+
 // Unlock unlocks m.
 func (m *Mutex[R]) Unlock() { m.mu.Unlock() }
 
