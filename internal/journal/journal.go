@@ -65,10 +65,6 @@ type Journal struct {
 
 func newJournal(h host.Host, file host.File, a anchor) *Journal {
 	j := &Journal{host: h, file: file, anchor: a, wake: h.NewSignal()}
-	if host.TradeOff("bell") {
-		p, _ := h.NewPoller()
-		j.wake = bell{p}
-	}
 	j.lanes = []*Lane{{journal: j, waker: loop.Signal{Signal: j.wake}}}
 	j.start.Store(int64(a.start))
 	j.open.Store(1)
@@ -266,14 +262,4 @@ func (j *Journal) SyncDelay(now host.Instant) time.Duration {
 		delay = max(delay, now.Sub(host.Instant(since)))
 	}
 	return delay
-}
-
-// bell wakes the journal through the kernel, without the Go scheduler.
-type bell struct{ host.Poller }
-
-func (b bell) Notify() { b.Wake() }
-
-func (b bell) Wait(d time.Duration) bool {
-	b.Poller.Wait(d, nil)
-	return true
 }

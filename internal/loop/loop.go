@@ -81,9 +81,6 @@ func (l *Loop) Run() {
 		if clear(round); batcher != nil {
 			batcher.EndRound()
 		}
-		if dozes && batcher != nil && len(tokens) > 0 {
-			l.doze = 300 * time.Microsecond
-		}
 		l.progress.Add(1)
 	}
 	for _, s := range l.sockets {
@@ -128,5 +125,3 @@ func (l *Loop) Progress() (round uint64, busy bool) {
 	round = l.progress.Load()
 	return round, round%2 == 1
 }
-
-var dozes = host.TradeOff("doze")

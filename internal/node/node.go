@@ -17,7 +17,6 @@ import (
 	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/peer"
 	"example.com/baton/internal/session"
-	"example.com/baton/internal/system"
 )
 
 // Node is one running node. It is safe for concurrent use.
@@ -67,13 +66,7 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 			return nil, err
 		}
 		loops = append(loops, l)
-		worker := len(loops) > 1
-		h.Go(func() {
-			if worker {
-				system.StartWorker(cfg.Name)
-			}
-			l.Run()
-		})
+		h.Go(l.Run)
 	}
 	n.control, n.workers = loops[0], loops[1:]
 	n.server = session.NewServer(n, session.Config{

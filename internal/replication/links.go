@@ -93,11 +93,10 @@ func (ls *Links) each(payload []byte, handle func(*partition.Copy, partition.Mes
 // sender is the link to a node that follows this one.
 type sender struct {
 	*Links
-	link      peer.Outbound
-	ready     *partition.Ready[*partition.Follower]
-	queue     []*partition.Follower
-	wanted    bool
-	heldUntil host.Instant // unless an answer comes first
+	link   peer.Outbound
+	ready  *partition.Ready[*partition.Follower]
+	queue  []*partition.Follower
+	wanted bool
 }
 
 // Outlet returns the list through which the link to a node pulls.
@@ -148,7 +147,6 @@ func (s *sender) run() {
 		return
 	}
 	err := s.link.Receive(func(payload []byte) error {
-		s.heldUntil = 0
 		return s.each(payload, func(c *partition.Copy, m partition.Message) { c.FromFollower(s.link.Remote.Member, &m, now) })
 	})
 	if err == nil && s.link.Connected() {
@@ -162,10 +160,6 @@ func (s *sender) run() {
 }
 
 func (s *sender) send(now host.Instant) error {
-	if now < s.heldUntil && len(s.queue) == 0 {
-		s.link.Task.RunBy(s.heldUntil)
-		return s.link.Flush()
-	}
 	if s.queue = s.ready.Take(s.queue); s.link.Queued() < frameBytes {
 		s.link.Frame(func(out []byte) []byte {
 			n := 0
@@ -174,10 +168,6 @@ func (s *sender) send(now host.Instant) error {
 					partition.PrepareToPull(s.queue[n:min(n+partition.GroupSize, len(s.queue))])
 				}
 				out = s.queue[n].Pull(out, now)
-			}
-			if n > 0 && holds {
-				s.link.Task.StopTimer()
-				s.heldUntil = now.Add(min(2*time.Millisecond, time.Duration(len(s.Map().Nodes)-1)*200*time.Microsecond))
 			}
 			s.queue = slices.Delete(s.queue, 0, n)
 			return out
@@ -286,5 +276,3 @@ func (r *receiver) close() {
 		c.Unfollow(&r.inlet, now)
 	}
 }
-
-var holds = host.TradeOff("hold")

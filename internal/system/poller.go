@@ -36,13 +36,13 @@ const (
 )
 
 type poller struct {
-	queue                *eventQueue
-	sockets              []*socket // by descriptor
-	ciphertext           []byte    // scratch space that its TLS sockets share
-	state                atomic.Int32
-	quiet                bool // it parks at once
-	brisk                int  // parks in a row that were short
-	offeredAt, yieldedAt time.Time
+	queue      *eventQueue
+	sockets    []*socket // by descriptor
+	ciphertext []byte    // scratch space that its TLS sockets share
+	state      atomic.Int32
+	quiet      bool // it parks at once
+	brisk      int  // parks in a row that were short
+	yieldedAt  time.Time
 
 	closing sync.RWMutex // keeps Wake off a descriptor that has been closed, and perhaps reused
 	closed  bool
@@ -118,9 +118,6 @@ func (p *poller) Wait(timeout time.Duration, tokens []uint32) []uint32 {
 // monitor answers a thread that stays blocked with a burst of polling, which on a quiet node costs
 // more than all else. So once a wait has run long, the loop parks in Go's own poller instead.
 func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.Errno) {
-	if n, err = p.beforeSleep(timeout, start); n != 0 || err != 0 {
-		return n, err
-	}
 	if start.Sub(p.yieldedAt) > yieldInterval && timeout == 0 && !p.quiet {
 		p.yieldedAt = start
 		runtime.Gosched()
