@@ -167,7 +167,8 @@ func (e *entry) print(first *entry) {
 	if missed := len(slices.DeleteFunc(slices.Clone(e.runs), within)); missed > 0 {
 		shown += fmt.Sprintf(" (over the limit in %d)", missed)
 	}
-	rig.Row(e.name, e.title(), shown, humanize.Comma(int64(slices.Min(e.speeds()))), fmt.Sprintf("%.2f", speed/rig.Median(first.speeds())),
+	rig.Row(e.name, e.title(), shown, humanize.Comma(int64(slices.Min(e.speeds()))), humanize.Comma(int64(slices.Max(e.speeds()))),
+		fmt.Sprintf("%.2f", speed/rig.Median(first.speeds())),
 		millis(func(r *bench.Report) float64 { return r.Read.P99 }),
 		millis(func(r *bench.Report) float64 { return r.Write.P50 }),
 		millis(func(r *bench.Report) float64 { return r.Write.P99 }),
