@@ -21,7 +21,7 @@ type (
 	Partition struct{}
 	// Stream guards a stream's buffer.
 	Stream struct{}
-	// Journal guards the journal's buffer.
+	// Journal guards a lane of the journal.
 	Journal struct{}
 	// Leaf guards anything under which no other lock is taken, such as a worker's queue.
 	Leaf struct{}
