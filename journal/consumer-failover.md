@@ -51,7 +51,8 @@ slow, so both were overdue, and each map read named the other. Every move threw 
 the node late. With two fake nodes that take 200 ms over an `OPEN`, the stream did not flow within 20 s. It now does in under 0.7 s.
 
 Believing only the highest version of the map would end this too, but a restore lowers the version. So a request now moves only to a node that has been heard more lately
-than its own, and needs four times the silence for each further move, up to a second. The first move, which is the one that a failover needs, is as quick as it was.
+than its own, and needs four times the silence for each further move, up to a second. The first move, which is the one that a failover needs, waits for no more silence than before.
+In the drill on two cores the longest wait for a stream was 0.65 to 3.1 s in seven runs before, and 0.36 to 0.44 s in five after, though the write path was improved meanwhile too.
 
 ## What it leaves
 
