@@ -82,3 +82,4 @@
 | After a voter was added, a restarted node stopped asking the former voters too soon, so a term could have two leaders | Looking for more of the last kind | `TestRestartedVoterAsksTheFormerVotersUntilTheNextMapIsCommitted` |
 | Status said settled while a new node was making its files, so `baton rebalance` could return before it had a role | reading the status | the scenario "a new node is slow to make its files" |
 | A node that had just restarted gave an empty `CLUSTER SLOTS`, and go-redis then failed every command until its next refresh | `benchmarks/storms churn-race`, once it killed nodes | `TestCluster` |
+| A map that was lost on its way to a node which shares no partition with its sender was not sent again until the map next changed | the simulator, `cluster` seed 601170 | the scenario "the map is lost on its way to a node that holds no copy" |

@@ -175,10 +175,11 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 	if b.Busy && p.shares {
 		a.briskAt = now
 	}
+	a.feed(p, now) // before the answer is queued, since it sends again only when nothing is
 	if b.Subscribed && !p.watched {
 		a.beatTo(p, a.newBeat(now), now)
 	}
-	if a.feed(p, now); changed {
+	if changed {
 		a.task.Post()
 	}
 }

@@ -103,6 +103,25 @@ var scenarios = []scenario{
 			c.violate("the cluster should be healthy but not settled, since baton rebalance waits for that: %+v", status)
 		}
 	}},
+	{"the map is lost on its way to a node that holds no copy", admin.Init{Nodes: 4, Copies: 2, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		idle := c.servers[1+slices.IndexFunc(c.servers[1:], func(s *server) bool { return !c.latest.Entries[0].Holds(c.latest.NodeNamed(s.Name()).ID) })]
+		idle.end(false)
+		idle.Disk().Wipe()
+		idle.start()
+		c.expect(c.await("its join", time.Second, func() bool { return idle.node != nil && idle.node.Self() != 0 }))
+		cuts := func(do func(a, b *sim.Machine)) {
+			for _, s := range c.others(idle) {
+				do(s.Machine, idle.Machine)
+			}
+		}
+		for range 200 { // each reset loses what the cut has held up
+			wait(c.upTo(ms / 2))
+			cuts(c.world.CutOneWay)
+			wait(ms)
+			idle.Process().ResetConnections(1)
+			cuts(c.world.Heal)
+		}
+	}},
 	{"a node is removed in the command in which it joins", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
 		slow := func(by time.Duration) {
 			for _, s := range c.inService()[:3] {
