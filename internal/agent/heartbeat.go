@@ -31,7 +31,6 @@ type beat struct {
 	Asked    host.Instant
 	Echo     host.Instant // the last Asked that the sender has heard
 	EchoBoot partmap.BootID
-	EchoAge  time.Duration // since the sender heard it
 	// Grants are the leases that answer it, each as | partition: 2 | epoch: 4 | has history: 1 |.
 	Grants []byte
 	Lease  time.Duration // of each
@@ -60,7 +59,6 @@ type heartbeats struct {
 	heardAt    host.Instant
 	echo       host.Instant
 	redialAt   host.Instant
-	path       path
 	refused    bool // nothing listens at its address, or not that node
 	suspected  bool
 	slowSince  host.Instant
@@ -133,7 +131,7 @@ func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
 		return
 	}
 	b.Echo, b.EchoBoot, b.Watching, b.Subscribed = p.last.Asked, p.lastBy.Boot, p.watched, p == a.upstream
-	if b.EchoAge = now.Sub(p.lastAt); p.lastAt != 0 && b.EchoAge < a.FailureTimeout {
+	if p.lastAt != 0 && now.Sub(p.lastAt) < a.FailureTimeout {
 		for _, c := range a.held {
 			if g, ok := c.Grant(p.lastBy, p.lastAt); ok {
 				b.Lease, b.Grants = g.For, binary.LittleEndian.AppendUint16(b.Grants, uint16(g.Partition))
@@ -158,9 +156,6 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 		if b.Echo > p.echo {
 			p.echo, p.heardAt, p.refused = b.Echo, now, false
 			changed = changed || p.suspected
-			if p.path.note(now.Sub(b.Echo) - b.EchoAge); p.shares {
-				a.Links.Space(p.id, p.path.standing())
-			}
 		}
 		for g := b.Grants; len(g) >= grantBytes; g = g[grantBytes:] {
 			grant := partition.Grant{

@@ -71,5 +71,5 @@ func (a *Agent) patience(p *contact) time.Duration {
 	if p == a.upstream && a.view.Index != 0 && !a.view.LaidOut() {
 		return max(a.FailureTimeout, redialTime)
 	}
-	return a.FailureTimeout + min(4*p.path.standing(), a.FailureTimeout)
+	return a.FailureTimeout
 }

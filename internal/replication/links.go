@@ -97,18 +97,6 @@ type sender struct {
 	ready  *partition.Ready[*partition.Follower]
 	queue  []*partition.Follower
 	wanted bool
-	gap    atomic.Int64 // the least time between frames
-	sentAt host.Instant
-}
-
-// Space has the link to a node send fewer and larger frames, while they wait in a queue on the way.
-func (ls *Links) Space(id partmap.NodeID, queue time.Duration) {
-	const harmless, longest = 2 * time.Millisecond, 50 * time.Millisecond
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if s := ls.senders[id]; s != nil {
-		s.gap.Store(int64(min(max(queue-harmless, 0), longest)))
-	}
 }
 
 // Outlet returns the list through which the link to a node pulls.
@@ -172,12 +160,7 @@ func (s *sender) run() {
 }
 
 func (s *sender) send(now host.Instant) error {
-	s.queue = s.ready.Take(s.queue)
-	if due := s.sentAt.Add(time.Duration(s.gap.Load())); now < due && len(s.queue) > 0 {
-		s.link.Task.RunBy(due)
-		return s.link.Flush()
-	}
-	if len(s.queue) > 0 && s.link.Queued() < frameBytes {
+	if s.queue = s.ready.Take(s.queue); s.link.Queued() < frameBytes {
 		s.link.Frame(func(out []byte) []byte {
 			n := 0
 			for limit := len(out) + frameBytes; n < len(s.queue) && len(out) < limit; n++ {
@@ -186,9 +169,7 @@ func (s *sender) send(now host.Instant) error {
 				}
 				out = s.queue[n].Pull(out, now)
 			}
-			if s.queue = slices.Delete(s.queue, 0, n); len(s.queue) == 0 {
-				s.sentAt = now
-			}
+			s.queue = slices.Delete(s.queue, 0, n)
 			return out
 		})
 	}
