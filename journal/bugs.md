@@ -83,3 +83,4 @@
 | Status said settled while a new node was making its files, so `baton rebalance` could return before it had a role | reading the status | the scenario "a new node is slow to make its files" |
 | A node that had just restarted gave an empty `CLUSTER SLOTS`, and go-redis then failed every command until its next refresh | `benchmarks/storms churn-race`, once it killed nodes | `TestCluster` |
 | A map that was lost on its way to a node which shares no partition with its sender was not sent again until the map next changed | the simulator, `cluster` seed 601170 | the scenario "the map is lost on its way to a node that holds no copy" |
+| A restarted node could refuse a write for want of a map and then redirect the read behind it, so go-redis sent them again out of order | `benchmarks/storms churn`, once it killed nodes | the scenario "a restarted node gets its map in the middle of a pipeline" |

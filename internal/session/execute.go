@@ -45,17 +45,18 @@ func (j *job) traits() (writes, grows, plain bool) {
 
 // awaitMap parks or refuses a command on a node that is not serving yet, and reports whether it is done with.
 func (s *session) awaitMap() (done bool) {
-	if s.Self() != 0 && s.park(s.request.Now.Add(10*time.Millisecond), partition.ParkTime) {
+	if !s.refusedAll && s.Self() != 0 && s.park(s.request.Now.Add(10*time.Millisecond), partition.ParkTime) {
 		return false
 	}
 	s.out.Error(errNoMap)
+	s.refusedAll, s.refusedEnd = true, len(s.out.Buf)
 	return true
 }
 
 // route returns the copy that holds a slot, or else parks or refuses the command.
 func (s *session) route(slot int) (c *partition.Copy, done bool) {
 	k := s.Keeper()
-	if k == nil {
+	if k == nil || s.refusedAll {
 		return nil, s.awaitMap()
 	}
 	if t := &s.worker.txn; t.Lane == nil {

@@ -66,6 +66,8 @@ type session struct {
 	// refused repeats a partition's refusal to the commands that were sent before the client
 	// could have seen it, so that none overtakes one that will be sent again.
 	refused map[record.PartitionID]partition.Verdict
+	// refusedAll does the same for the refusal of a node that had no map.
+	refusedAll bool
 
 	multi    transaction
 	reader   *reader
@@ -143,8 +145,8 @@ func (s *session) answer(now host.Instant) {
 		s.close()
 		return
 	}
-	if s.refused != nil && s.drained && s.sent >= s.refusedEnd && len(s.socket.Input()) == 0 && !s.socket.Unread() {
-		s.refused = nil
+	if (s.refused != nil || s.refusedAll) && s.drained && s.sent >= s.refusedEnd && len(s.socket.Input()) == 0 && !s.socket.Unread() {
+		s.refused, s.refusedAll = nil, false
 	}
 	if s.unwritten() && !s.hasRoom() && s.client.Rights != 0 && s.socket.InputBytes() < maxAheadBytes && s.buffered.Load() < bufferBudgetBytes/2 {
 		s.socket.ReadAhead()
