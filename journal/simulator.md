@@ -73,6 +73,7 @@ Each failing seed was traced to its cause. The rarest was the worst.
 accepted. Once memory let go, a stream read across the hole, and took a later piece for the missing one. The older piece must now meet the pieces on disk, and a read in a hole panics.
 
 **The former voters could act behind a restarted node's back.** That was seed 318407, and [it has its own page](changes-of-voters.md). After the fix, 80,000 seeds of `votes` from 500000 passed, and 50,000 of `membership`.
+Of 2,000 seeds of `cluster` from 600000, 601170 failed: a lost map was never sent again to a node that shared no partition with its sender. That is fixed too.
 
 **Healthy was said too soon, again.** A refilled copy stayed marked as damaged on disk until its next snapshot, up to a second after it was admitted. With two copies, a restart and the loss of the other disk then needed `baton recover`.
 
