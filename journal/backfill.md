@@ -1,9 +1,9 @@
 # A backfill is a pipeline of three slow things
 
-A consumer that rebuilds from zero should read 200 MB/s from a node. The first build read 75. We reached about 220 on an idle cluster,
-and **not** 200 at peak load, where it is 145 to 195.
+A consumer that rebuilds from zero should read 200 MB/s from a node. The first build read 75. At peak load it now reads about 200,
+and on the busiest cluster write p99 still rises by more than the half that is allowed. [The last section](#giving-way) has those figures.
 
-All figures are from `benchmarks/longlived`: four nodes and 1,024 partitions on four cores, with the load and the consumer on two more. MB are keys and
+The others are from `benchmarks/longlived`: four nodes and 1,024 partitions on four cores, with the load and the consumer on two more. MB are keys and
 values, without framing. The virtual machine and its disk were shared with other heavy work, so trust only large differences.
 
 ## Where the time went
@@ -22,7 +22,7 @@ A segment holds a small piece of every partition, and a stream reads one piece a
 - **A hint is not free.** `fadvise` allocates the pages and submits the reads before it returns: a third of the time of building a batch.
 - **A wrong guess:** our first figures, 48 and then 82 MB/s, made prefetching look weak. The benchmark was not counting the members of hashes.
 
-## What is still missed
+## Short of 200
 
 With the data on tmpfs, to keep other users of the disk out of it, 200 MB/s is still about the limit, so what remains is CPU. At 163,000 operations a second a backfill
 read 146 to 164 MB/s, and write p99 rose by 51 to 93%. At 125,000 it read 147 to 193, and p99 rose by 10 to 180%. With one core a node, a backfill takes a large part of a node, and the consumer
@@ -61,6 +61,45 @@ applying and checkpointing its records are the rest. It stops resting after ten 
 ## Fresh huge pages
 
 A growing store paid for each new huge page under a partition's lock. Another thread now touches 4 MiB ahead. Write p99 while growing, in four pairs of runs on tmpfs, went
-from 2.5, 8.1, 5.9 and 9.6 ms to 7.5, 1.8, 2.5 and 5.9. The longest write did not improve, and a key costs 4 to 6 more bytes at a million keys.
+from 2.5, 8.1, 5.9 and 9.6 ms to 7.5, 1.8, 2.5 and 5.9. The longest write did not improve, and a key costs 4 to 6 more bytes at a million keys. [That was half of the cause](pauses.md).
 
-On a quiet machine at 250,000 operations a second it read 272 to 304 MB/s, so the speed had been the shared cores. Write p99 still rose by 9, 76 and 50%: a backfill is not paced, and that is the next thing to try.
+## Giving way
+
+On a quiet machine at 250,000 operations a second it read 272 to 304 MB/s, so the speed had been the shared cores. Write p99 rose by 9, 76 and 50%. That benchmark
+ran the indexer inside the process that timed the writes, and 250,000 was not the peak. It now has a process of its own, and the peak is searched to a tenth.
+
+**It was not the collector, and hardly the disk.** A trace showed no more collections than without a backfill, and on tmpfs p99 rose as much. At 200 MB/s a backfill
+took 0.75 of a core: 0.24 to encode, 0.16 to read, 0.19 to prefetch, and 0.15 *on a worker*, mostly to send. The journal's thread spent 2.4 times as long in waits of over 0.5 ms for a core.
+
+We first took out what was plain waste (0b29312). Each piece had opened its segment twice, the worker had locked every stream's partition to learn again that it was behind, and each
+record had been parsed twice. Then we tried ways to step aside, switched at run time within one cluster: six clusters at their searched peaks, of 187,500 to 450,000
+operations a second, on a quiet machine with 8 cores for four nodes. Each figure is the median of twelve runs of 2 s. A run's p99 is divided by its cluster's median with no backfill.
+
+| Design | MB/s | Write p99, times | Range |
+|---|--:|--:|--:|
+| As it was | 248 | 1.46 | 0.9–7.3 |
+| The worker sends 256 KiB a round | 234 | 1.32 | 0.9–3.1 |
+| And `sched_yield` between pieces, for at most as long as it has worked | 205 | 1.52 | 0.8–3.5 |
+| That, and a rest of 30% after each batch (0243cc6) | 173 | 1.16 | 0.9–2.0 |
+| **Slices, and yield for up to ten times as long** | 218 | 1.18 | 0.7–1.5 |
+| That, with slices of 64 KiB and one prefetch for each piece read | 176 | 1.12 | 0.8–1.8 |
+
+Resting and yielding spare the writes alike, but a rest is paid for whether or not anyone wants the core, on an idle node too. A small allowance does nothing,
+probably because one yield uses it up. Slices of 512 KiB then read 190 MB/s where 256 read 167, on the busy machine with no worse a p99, so they were kept.
+
+**Not built.** A low priority could park a thread that holds a partition's lock, or that the collector is waiting for with the node stopped. Direct reads looked promising in a bare
+test: beside random reads of 48 KiB, a sync of 0.25 ms took 0.42 with four direct readers and 0.81 with 32 pieces prefetched. But prefetching four gave 0.39, so the gain was the short queue, which a slower disk could not afford.
+
+**The result is a miss.** These are three runs of three rounds each, in turn, on a quiet machine whose host grew busy. The write path became faster between the two commits, so the loads differ.
+
+| | Peak | MB/s | Rise of write p99 |
+|---|--:|--:|--:|
+| 23a4c08 | 375,000 | 224, 227, 254 | 32, 119, 63% |
+| | 237,500 | 247, 258, 251 | 65, 23, 36% |
+| | 200,000, with p99 at 13–49 ms even without | 197, 213, 204 | −10, 5, 16% |
+| 0f124d6 | 700,000 | 210, 211, 195 | 79, 75, 364% |
+| | 325,000 | 198, 213, 192 | 0, 11, 45% |
+| | 325,000 | 205, 211, 189 | 5, 12, 38% |
+
+This table alone would not show that giving way helps; the one above does. Yielding cannot spare the worker its sending, which is our guess for the run at 700,000. The next thing to try is to let the backfill's thread
+write to the socket, which needs a socket that two threads may use. The speed is that of building and sending a batch in turn, and overlapping them is still untried.

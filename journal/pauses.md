@@ -1,0 +1,60 @@
+# What holds a write for 20 ms
+
+No snapshot or collection may hold a request for more than 20 ms. A lone node at 50,000 writes a second showed 34 to 38 ms on tmpfs and 111 ms on disk, and we suspected the collector
+and the snapshots. We listed every long state of every goroutine in execution traces, and sampled kernel stacks. It was neither. Figures are from the busy machine unless they say otherwise.
+
+## Fresh huge pages in the Go heap
+
+Workers were *running* for 8 or 17 ms in the middle of a write. The kernel's stacks put 369 ms of 14 s in huge-page faults under the copy into a partition's log, with its lock held.
+We had [asked for huge pages under the heap](write-path.md#kept), and had warmed only the keys' memory. A new chunk of that also began with a cold page.
+
+| Option | Why not, or what it gave |
+|---|---|
+| Small pages | Not timed again: huge ones were part of a gain of a quarter in throughput. |
+| Small pages first, collapsed later | On paper: the collapse copies into a fresh huge page while the old ones are unmapped, which is the same stall. |
+| Warm by allocating and touching | On paper: it pushes the workers' allocations onto the cold pages above. |
+| **Populate up to the heap's goal after each collection** (059e152) | The longest write while growing, on tmpfs: 28, 15 and 26 ms before; 7.5 and 8.3 after. |
+
+The runtime reuses its lowest addresses, and the heap stays under its goal until the next collection, so the pages that will be needed are known.
+The catch is that the runtime returns only pages that it has used. A quiet node therefore allocates them all once before it gives them back. At rest a key costs about the same,
+but while loading it went from 500–530 bytes to 490–640. The thread rests after each cold page: in the traces a sync ended just as a page did, so it seems to have been waiting for that core.
+
+## The disk
+
+A bare loop of writes and syncs, beside one other thing. Each figure is the median over nine tries of the longest sync.
+
+| Beside it | ms |
+|---|--:|
+| Nothing | 0.5 |
+| Writing a segment of 48 MiB, 1 MiB at a time | 1.8 |
+| The same, 256 KiB at a time, which takes 30% longer | 0.9 |
+| Removing it, on ext4 mounted with `discard` | 7.3 |
+| Truncating it 4 MiB at a time | 1.8 |
+
+Writing is harmless, and stays at 1 MiB. Removal is not, and two in a row held a batch's write and then its sync. The keeper now rests between them. Truncating would be gentler,
+but a reader that has the file open would take the short read for corruption.
+
+The waits of 50 to 240 ms were in the journal's write or sync. Several came while the node was doing nothing else on the disk, and none came on the quiet machine: other programs were using it.
+So the benchmark now begins with the bare loop, as a control. It once took 75 ms with no node running.
+
+## The collector
+
+It did little harm, but two things were wasteful. Each snapshot left about 1.5 MB of buffers behind, so a run of them caused 119 collections in 15 s; with the buffers reused it is 17.
+And stalled consumers cost twice what they pinned, which grew a node by 86 to 128 MB against a limit of 128. A heap of over 96 MiB now grows by as little as half, and they cost 43 and 58 MB.
+
+A `RENAME` of a million members, with four nodes on two cores, held a replica's heartbeats for 186 ms during a collection. The collection was a symptom. The record was being copied into
+fresh pages under the partition's lock, in one step that the collector had to wait for too. Since such copies are made outside the lock and in steps (1a588fe), the longest stop in that run is 72 ms.
+
+## The result
+
+The longest write in ms, in three runs on the quiet machine's disk.
+
+| | 23a4c08 | 0f124d6 |
+|---|--:|--:|
+| Snapshots all the time | 15.3, 13.3, 11.9 | 9.4, 10.2, 10.1 |
+| Checkpoints and trims | 16.3, 18.3, 19.2 | 10.3, 11.9, 12.4 |
+| A new node | 33, 40, 52 | 41, 57, 42 |
+
+The last row is **not explained**. In five of those six runs the write was among the node's very first. We blamed the load's own page faults, which were real (0.4 s, now taken before the clock starts), and then its dialling,
+which takes 4 ms. On the busy machine the first writes mostly take under 20 ms, though one profile showed five huge-page faults before the warming had got ahead. That is the best guess.
+`longlived --traces DIR pauses` on a newly started machine should tell.
