@@ -13,7 +13,7 @@ We had [asked for huge pages under the heap](write-path.md#kept), and had warmed
 | Small pages | Not timed again: huge ones were part of a gain of a quarter in throughput. |
 | Small pages first, collapsed later | On paper: the collapse copies into a fresh huge page while the old ones are unmapped, which is the same stall. |
 | Warm by allocating and touching | On paper: it pushes the workers' allocations onto the cold pages above. |
-| **Populate up to the heap's goal after each collection** (059e152) | The longest write while growing, on tmpfs: 28, 15 and 26 ms before; 7.5 and 8.3 after. |
+| **Populate up to the heap's goal after each collection** (059e152) | The longest write while growing, on tmpfs: 28, 15 and 26 ms before; 7.5 and 8.3 after, but 8 to 26 in runs of only the first second. |
 
 The runtime reuses its lowest addresses, and the heap stays under its goal until the next collection, so the pages that will be needed are known.
 The catch is that the runtime returns only pages that it has used. A quiet node therefore allocates them all once before it gives them back. At rest a key costs about the same,
@@ -34,8 +34,8 @@ A bare loop of writes and syncs, beside one other thing. Each figure is the medi
 Writing is harmless, and stays at 1 MiB. Removal is not, and two in a row held a batch's write and then its sync. The keeper now rests between them. Truncating would be gentler,
 but a reader that has the file open would take the short read for corruption.
 
-The waits of 50 to 240 ms were in the journal's write or sync. Several came while the node was doing nothing else on the disk, and none came on the quiet machine: other programs were using it.
-So the benchmark now begins with the bare loop, as a control. It once took 75 ms with no node running.
+The waits of 50 to 240 ms were in the journal's write or sync. Several came while the node was doing nothing else on the disk, which other programs were using. The quiet machine had one, of 52 ms.
+So the benchmark now begins with the bare loop, as a control. Just before that run it took 75 ms with no node.
 
 ## The collector
 
