@@ -86,3 +86,4 @@
 | A restarted node could refuse a write for want of a map and then redirect the read behind it, so go-redis sent them again out of order | `benchmarks/storms churn`, once it killed nodes | the scenario "a restarted node gets its map in the middle of a pipeline" |
 | Workers paid 8 ms for each fresh huge page of the Go heap, and of a new chunk of keys, under a partition's lock | `benchmarks/longlived pauses`, with a trace and a kernel profile | `TestWarmPagesAreResidentUntilTheyAreGivenBack`, `TestWarmMapsTheNextChunkBeforeItIsNeeded` |
 | Trims in a row held the journal's write and then its sync, for up to 9 ms each | a trace of `benchmarks/longlived pauses` | its `trims` case |
+| On a crowded machine, heartbeats waited for locks whose holders had lost their core, so live nodes were failed over | eight nodes to a two-core machine, and a runtime trace | `TestHeartbeatsDoNotWaitForAWorkerThatHasLostItsCore` |

@@ -50,6 +50,13 @@ are refused. We could instead have had consumers poll the map in calm times, but
 **Most false alarms were our own doing.** Every one that we saw in planned work came from unpaced fills taking all the cores ([healing](healing.md)), or from giving
 copies to a node that was still making its journal. A joining node now counts as away until its first report.
 
+**A heartbeat must not wait for a worker.** With eight nodes to a two-core machine, flat-out load had a live node failed over every two or three seconds.
+We blamed the network, and built two remedies for that, in vain ([fleet.md](fleet.md#eight-nodes-to-a-machine)). But a bare echo server on the same machine always answered within 50 ms.
+A runtime trace then showed the control loop asleep for 110 to 290 ms in `Grant` and `Renew`. Waking for a heartbeat, it takes the worker's core, usually while
+the worker holds a partition's lock, and the kernel is in no hurry to run a thread that has had more than its share. The loop now passes by a lock that it cannot get in 30 µs, and puts
+off its round of ticks. In the same test its longest stall fell from 292 to 156 ms, and there was no failover in the 30 s after the first second.
+The price is that a worker which hangs with a lock may take a second longer to silence its node.
+
 **Spares must come from an active's own peers.** When 60 nodes split 31 to 29, some 400 partitions need a second copy at once. We first spread
 those over all nodes, to share the work. That made nearly every node a peer of every other. On eight cores the heartbeats, and the test's proxies,
 then starved the large side, which needs every one of its votes: it lost its controller, and 90 s later 9 partitions were serving. With spares taken from existing peers, and cheaper

@@ -87,6 +87,8 @@ type Agent struct {
 	attention atomic.Bool
 	tickAt    host.Instant
 	duties    partition.Duties
+	ticked    *partmap.Map // the view at the last round of ticks
+	tickedAt  host.Instant
 	stopping  bool
 	round     handOverRound
 	reporting

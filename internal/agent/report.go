@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"example.com/baton/internal/controller"
 	"example.com/baton/internal/host"
@@ -28,8 +29,23 @@ func (a *Agent) hold(c *partition.Copy) {
 	}
 }
 
+// putOff reports whether a round of ticks should wait, rather than hold up the heartbeats behind a
+// pinned copy. A report must reflect the map that it names, and a lock that is never freed must show.
+func (a *Agent) putOff(now host.Instant) bool {
+	const retry, longest = 5 * time.Millisecond, time.Second
+	if a.ticked != a.view || now.Sub(a.tickedAt) > longest || !slices.ContainsFunc(a.held, (*partition.Copy).Pinned) {
+		return false
+	}
+	a.tickAt = now.Add(retry)
+	return true
+}
+
 // tick lets each copy that this node holds act on time.
 func (a *Agent) tick(now host.Instant) {
+	if a.putOff(now) {
+		return
+	}
+	a.ticked, a.tickedAt = a.view, now
 	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view, Random: a.host.Random(), Full: a.full}
 	// Without a controller a handover could not end.
 	if a.Controller() != 0 && a.view.Formed {

@@ -143,9 +143,11 @@ func (c *Copy) grant(received host.Instant) {
 	c.grantedUntil, c.grantedEpoch = max(c.grantedUntil, c.env.grantEnd(received)), c.seal
 }
 
-// Grant grants a lease, if this copy follows the member whose heartbeat came at received.
+// Grant grants a lease, if this copy follows the member whose heartbeat came at received, and is not Pinned.
 func (c *Copy) Grant(to partmap.Member, received host.Instant) (Grant, bool) {
-	c.lock()
+	if !c.mu.LockSoon() {
+		return Grant{}, false
+	}
 	defer c.unlock()
 	if c.follow == nil || c.follow.inlet.From != to {
 		return Grant{}, false

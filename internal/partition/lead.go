@@ -202,9 +202,11 @@ func (l *lead) renew() {
 	}
 }
 
-// Renew takes a lease that a follower granted.
+// Renew takes a lease that a follower granted, unless the copy is Pinned.
 func (c *Copy) Renew(from partmap.Member, lease Lease, now host.Instant) {
-	c.lock()
+	if !c.mu.LockSoon() {
+		return
+	}
 	defer c.unlock()
 	if f := c.followerAt(from.Node, lease.Epoch); f != nil && f.Member == from {
 		f.hasHistory = lease.HasHistory

@@ -69,6 +69,19 @@ type Stall struct {
 	Node      partmap.NodeID
 }
 
+// Pinned reports that the copy's lock is held by a thread that seems not to be running.
+//
+// On a crowded machine a worker can lose its core for hundreds of milliseconds, often with a
+// lock held. A control loop that waited for it would fall silent, and the node be failed over.
+// So heartbeats pass such a copy by, which is no worse for it than a lost message.
+func (c *Copy) Pinned() bool {
+	if !c.mu.LockSoon() {
+		return true
+	}
+	c.mu.Unlock()
+	return false
+}
+
 // Tick lets the copy act on time. It reports whether the copy holds or does anything.
 func (c *Copy) Tick(t *Tick, d *Duties) (held bool) {
 	c.lock()

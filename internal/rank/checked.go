@@ -24,8 +24,13 @@ func (m *Mutex[R]) Lock() {
 }
 
 // TryLock locks m if it is free, and reports whether it was. It keeps the order too.
-func (m *Mutex[R]) TryLock() bool {
-	bit, locked := m.note(), m.mu.TryLock()
+func (m *Mutex[R]) TryLock() bool { return m.try((*sync.Mutex).TryLock) }
+
+// LockSoon locks m unless that would mean sleeping, and reports whether it did.
+func (m *Mutex[R]) LockSoon() bool { return m.try(spin) }
+
+func (m *Mutex[R]) try(lock func(*sync.Mutex) bool) bool {
+	bit, locked := m.note(), lock(&m.mu)
 	if !locked {
 		update(0, bit)
 	}

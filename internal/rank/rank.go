@@ -42,10 +42,16 @@ const spins = 30_000
 // is seldom more than microseconds from the end. A worker that parks loses its thread, and with it
 // up to milliseconds for all its connections: on 8 cores that cost a quarter of the throughput.
 func lock(mu *sync.Mutex) {
+	if !spin(mu) {
+		mu.Lock()
+	}
+}
+
+func spin(mu *sync.Mutex) (locked bool) {
 	for range spins {
 		if mu.TryLock() {
-			return
+			return true
 		}
 	}
-	mu.Lock()
+	return false
 }

@@ -16,6 +16,9 @@ func (m *Mutex[R]) Lock() { lock(&m.mu) }
 // TryLock locks m if it is free, and reports whether it was.
 func (m *Mutex[R]) TryLock() bool { return m.mu.TryLock() }
 
+// LockSoon locks m unless that would mean sleeping, and reports whether it did.
+func (m *Mutex[R]) LockSoon() bool { return spin(&m.mu) }
+
 // Unlock unlocks m.
 func (m *Mutex[R]) Unlock() { m.mu.Unlock() }
 
