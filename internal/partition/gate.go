@@ -65,6 +65,14 @@ func (g *Gate) Stamp(now host.Instant) {
 	}
 }
 
+// VouchFor opens the gate of a command that ran before g's write, which is saved, if both ran in one epoch.
+// It needs no lease: the log that the command saw was not abandoned, and g's write came next on it.
+func (g *Gate) VouchFor(earlier *Gate) {
+	if earlier.lead == g.lead {
+		earlier.saved, earlier.readBy = true, 0
+	}
+}
+
 // Poll says whether a stamped gate has opened. If the reply is to wait, w is posted later.
 func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
 	if g.saved = g.saved || g.index <= record.Index(g.lead.saved.Load()); g.saved && g.readBy == 0 {
@@ -94,7 +102,7 @@ func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
 	case !g.wrote && (lost || now >= until || g.tenure != c.tenure):
 		return c.refusal()
 	case lost:
-		return Verdict{Outcome: Lost}
+		return Verdict{Outcome: Lost, Active: c.refusal().Active}
 	case now >= until:
 		return Verdict{Outcome: Unknown}
 	default:

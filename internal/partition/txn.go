@@ -41,7 +41,7 @@ const (
 type Verdict struct {
 	Outcome
 	Until  host.Instant   // for Wait
-	Active partmap.NodeID // for Moved
+	Active partmap.NodeID // for Moved, and for Lost if the map names another
 }
 
 // Request is what any command brings to a copy.
@@ -202,15 +202,16 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	if c.tooLong(len(r)) {
 		c.largeWrite = c.applied
 	}
+	*g = c.writeGate()
 	if t.slot == AnySlot {
 		l.swept = c.applied
 	} else {
-		l.writes[t.slot&(len(l.writes)-1)] = c.applied
+		g.slot = uint16(t.slot & (len(l.writes) - 1))
+		l.writes[g.slot] = c.applied
 	}
 	if len(l.watches) > 0 {
 		l.touchWatches(r, c.applied)
 	}
-	*g = c.writeGate()
 	return nil
 }
 

@@ -47,7 +47,7 @@ var bugs = []bug{
 	{
 		name:    "moved-for-a-write-that-ran",
 		symptom: "P7 refused",
-		edits:   []edit{{"session/replies.go", "write && g.Wrote() && v.Outcome != partition.Lost", "false"}},
+		edits:   []edit{{"session/replies.go", "h.changed() && v.Outcome != partition.Lost", "false"}},
 	},
 	{
 		name: "doubt-taken-for-loss", test: "partition.TestDeposedActiveNeverCallsADoubtfulWriteRefused",

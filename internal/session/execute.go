@@ -63,8 +63,8 @@ func (s *session) route(slot int) (c *partition.Copy, done bool) {
 		t.Lane = k.Journal.Lane(s.worker.Loop)
 	}
 	p := k.Env.Settings.PartitionOf(slot)
-	if v, ok := s.refused[p]; ok {
-		s.out.Error(s.refusal(v, slot))
+	if r, ok := s.refused[p]; ok {
+		s.refuse(&s.out, r, slot)
 		return nil, true
 	}
 	if s.shut.Load() {
@@ -104,6 +104,7 @@ func (s *session) execute(j *job) (done bool) {
 		err, writes = t.Commit(false, &g), false
 	case s.slow:
 		t.Detach()
+		s.busyOn = c
 		s.executeElsewhere(j.clone(), t, writes)
 		return true
 	default:

@@ -1,24 +1,12 @@
 package session
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"example.com/baton/internal/host"
 	"example.com/baton/internal/partition"
-	"example.com/baton/internal/record"
 	"example.com/baton/internal/resp"
-)
-
-// Errors that clients retry mean "certainly not applied". Any doubt is errUnknown.
-const (
-	errDown    = "CLUSTERDOWN The partition has no active at the moment"
-	errNoMap   = "CLUSTERDOWN This node is not serving yet"
-	errAdrift  = "CLUSTERDOWN This node is cut off from the others, so its map may be old"
-	errBusy    = "TRYAGAIN The partition is too busy; nothing was applied"
-	errLost    = "TRYAGAIN The active failed before the write was saved; nothing was applied"
-	errUnknown = "UNKNOWN The write may or may not have been saved"
 )
 
 // replies is a connection's output. Replies are written as their commands run, and sent
@@ -54,7 +42,12 @@ type heldReply struct {
 	since      host.Instant
 	write      bool // the client meant to write, as opposed to a read that expired a key
 	watched    bool
+	// What judgeHeld found: it is to be refused whatever its gate says, or it must not be.
+	refused, overtaken bool
 }
+
+// changed reports whether the command has an effect if its record is saved.
+func (h *heldReply) changed() bool { return h.write && h.Wrote() }
 
 func (r *replies) unsent() int { return len(r.out.Buf) - r.sent }
 
@@ -118,66 +111,49 @@ func (w *worker) observe(took time.Duration, reads, writes *int) {
 // settle reports whether a reply may be sent, having replaced it by an error if need be.
 func (s *session) settle(h *heldReply, now host.Instant) bool {
 	v := h.Poll(s.task, now)
-	if v.Outcome == partition.Go {
+	if v.Outcome == partition.Go && !h.refused {
 		if h.Wrote() {
 			s.wroteTo(h.Copies())
 		}
 		return true
 	}
-	if deadline := h.since.Add(partition.Deadline); v.Outcome == partition.Wait && now < deadline {
-		s.task.RunBy(min(v.Until, deadline))
-		return false
-	}
 	w := resp.Writer{Proto: s.out.Proto}
-	if why := s.failure(&h.Gate, v, h.write); h.watched && why != errUnknown {
+	switch {
+	case h.refused && h.watched:
 		w.NullArray()
-	} else {
-		w.Error(why)
+	case h.refused:
+		s.refuse(&w, s.refused[h.Partition()], h.Slot())
+	case s.waits(h, v, now):
+		return false
+	case h.changed() && v.Outcome != partition.Lost:
+		s.worker.unknowns.Add(1)
+		s.wroteTo(0)
+		w.Error(errUnknown)
+	case h.watched:
+		s.worker.refusals.Add(1)
+		w.NullArray()
+	case h.overtaken:
+		s.worker.unknowns.Add(1)
+		w.Error(errOvertaken)
+	default:
+		s.startRefusing(h.Partition(), v)
+		return s.judgeHeld(h.Partition(), now) && s.settle(h, now)
 	}
 	s.out.Buf = slices.Replace(s.out.Buf, h.start, h.end, w.Buf...)
 	s.shift(s.head+1, len(w.Buf)-(h.end-h.start))
+	if h.refused {
+		s.refusedEnd = len(s.out.Buf)
+	}
 	return true
 }
 
-// failure is the error for a reply whose gate did not open.
-func (s *session) failure(g *partition.Gate, v partition.Verdict, write bool) string {
-	if write && g.Wrote() && v.Outcome != partition.Lost {
-		s.worker.unknowns.Add(1)
-		s.wroteTo(0)
-		return errUnknown
-	}
-	return s.refusal(v, g.Slot())
-}
-
-// refusal is the error for a command that was certainly not applied.
-func (s *session) refusal(v partition.Verdict, slot int) string {
-	s.worker.refusals.Add(1)
-	switch v.Outcome {
-	case partition.Moved:
-		if n := s.Map().Node(v.Active); n != nil && !n.Down {
-			return fmt.Sprintf("MOVED %d %s", slot, n.Addr)
-		}
-	case partition.Lost:
-		return errLost
-	case partition.Wait:
-		return errBusy
-	}
-	if n := s.Guide(); n != nil {
-		return fmt.Sprintf("MOVED %d %s", slot, n.Addr)
-	}
-	return errDown
-}
-
-// turnAway parks or refuses a command that the verdict does not let run, and reports whether it is done with.
-func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) (done bool) {
-	if v.Outcome == partition.Wait && s.park(v.Until, partition.Deadline) {
+// waits reports whether a reply is to wait for its gate any longer.
+func (s *session) waits(h *heldReply, v partition.Verdict, now host.Instant) bool {
+	deadline := h.since.Add(partition.Deadline)
+	if v.Outcome != partition.Wait || now >= deadline {
 		return false
 	}
-	if s.refused == nil {
-		s.refused = map[record.PartitionID]partition.Verdict{}
-	}
-	s.out.Error(s.refusal(v, slot))
-	s.refused[p], s.refusedEnd = v, len(s.out.Buf)
+	s.task.RunBy(min(v.Until, deadline))
 	return true
 }
 

@@ -56,6 +56,8 @@ type session struct {
 	listened, heard, drained bool
 	// busy says that another thread is running a command, which may use everything but replies.
 	busy bool
+	// busyOn is the copy that the command is running on, if it is a job with keys.
+	busyOn *partition.Copy
 	// slow says that the first request in the input is too long a job for the worker.
 	slow                 bool
 	eof, closing, closed bool
@@ -63,9 +65,8 @@ type session struct {
 	// again is a job that a role change undid on another thread. It comes before the input.
 	again *job
 
-	// refused repeats a partition's refusal to the commands that were sent before the client
-	// could have seen it, so that none overtakes one that will be sent again.
-	refused map[record.PartitionID]partition.Verdict
+	// refused is what each partition repeats to the commands that were sent before the client could have seen it.
+	refused map[record.PartitionID]refusal
 	// refusedAll does the same for the refusal of a node that had no map.
 	refusedAll bool
 
@@ -276,7 +277,7 @@ func (s *session) offload(start func(func()), work func(out *resp.Writer) (then 
 	start(func() {
 		then := work(out)
 		s.worker.Do(func() {
-			s.busy, s.replyStart = false, len(s.out.Buf)
+			s.busy, s.busyOn, s.replyStart = false, nil, len(s.out.Buf)
 			if s.out.Proto = out.Proto; len(s.out.Buf) == 0 && len(out.Buf) > cap(s.out.Buf) {
 				s.out.Buf = out.Buf
 			} else {

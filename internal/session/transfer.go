@@ -81,7 +81,7 @@ func (s *session) transferStep(args [][]byte, do func(c *partition.Copy, verb []
 		}
 		switch {
 		case v.Outcome != partition.Go:
-			out.Error(s.refusal(v, slot))
+			s.refuse(out, s.refusalFor(v), slot)
 		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, partition.ErrBusy), errors.Is(err, partition.ErrSpoiled):
 			out.Error("TRYAGAIN " + err.Error())
 		case err != nil:

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"slices"
@@ -123,34 +122,6 @@ var scenarios = []scenario{
 			cuts(c.world.Heal)
 		}
 	}},
-	{"a restarted node gets its map in the middle of a pipeline", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
-		s := c.servers[1]
-		s.end(false)
-		for _, other := range c.others(s) {
-			c.world.Cut(s.Machine, other.Machine)
-		}
-		s.start()
-		wait(500 * ms)
-		var replies []string
-		c.clients.Go(func() {
-			conn, err := c.clients.Dial(s.profile.Addr, time.Second)
-			if err != nil {
-				return
-			}
-			defer conn.Close()
-			_, err = conn.Write([]byte("SET k v\r\nGET k\r\n"))
-			for lines := bufio.NewScanner(conn); err == nil && len(replies) < 2 && lines.Scan(); {
-				replies = append(replies, lines.Text())
-			}
-		})
-		c.expect(c.await("the first refusal", 2*time.Second, func() bool { return len(replies) > 0 }))
-		for _, other := range c.others(s) {
-			c.world.Heal(s.Machine, other.Machine)
-		}
-		if wait(2 * time.Second); len(replies) != 2 || replies[0] != replies[1] {
-			c.violate("the read could overtake the write when a client sends them again: %q", replies)
-		}
-	}},
 	{"a node is removed in the command in which it joins", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
 		slow := func(by time.Duration) {
 			for _, s := range c.inService()[:3] {
@@ -227,7 +198,7 @@ func (c *cluster) expectServing() {
 }
 
 func TestScenarios(t *testing.T) {
-	for _, s := range scenarios {
+	for _, s := range slices.Concat(scenarios, pipelineScenarios) {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(6) {

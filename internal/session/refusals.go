@@ -1,0 +1,121 @@
+package session
+
+import (
+	"fmt"
+
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/partition"
+	"example.com/baton/internal/record"
+	"example.com/baton/internal/resp"
+)
+
+// Errors that clients retry mean "certainly not applied". Any doubt is errUnknown.
+const (
+	errDown      = "CLUSTERDOWN The partition has no active at the moment"
+	errNoMap     = "CLUSTERDOWN This node is not serving yet"
+	errAdrift    = "CLUSTERDOWN This node is cut off from the others, so its map may be old"
+	errBusy      = "TRYAGAIN The partition is too busy; nothing was applied"
+	errLost      = "TRYAGAIN The active failed before the write was saved; nothing was applied"
+	errUnknown   = "UNKNOWN The write may or may not have been saved"
+	errOvertaken = "UNKNOWN The command was not applied, but a later write on this connection may have been"
+)
+
+// A client sends refused commands again by itself, and picks the node and the moment by the error.
+// So a pipeline keeps its order on a partition only if the refused commands are the last of it, and
+// all get the same error. The first refusal is therefore kept and repeated, whatever the map does
+// meanwhile, until it has been sent and no input is left.
+//
+// A held reply can fail after later commands have run, so their fate is settled first. If none has
+// an effect they are all refused, even the reads that could be answered. If a later write is saved,
+// it proves the reads of its epoch right. Whatever else fails before a write that is or may be saved
+// gets errOvertaken, which no client sends again.
+
+// refusal is the error for a command that was certainly not applied.
+type refusal struct {
+	movedTo string // an address
+	text    string // if there is none
+}
+
+func (s *session) refusalFor(v partition.Verdict) refusal {
+	if v.Active != 0 {
+		if n := s.Map().Node(v.Active); n != nil && !n.Down {
+			return refusal{movedTo: n.Addr}
+		}
+	}
+	switch v.Outcome {
+	case partition.Lost:
+		return refusal{text: errLost}
+	case partition.Wait:
+		return refusal{text: errBusy}
+	}
+	if n := s.Guide(); n != nil {
+		return refusal{movedTo: n.Addr}
+	}
+	return refusal{text: errDown}
+}
+
+func (s *session) refuse(out *resp.Writer, r refusal, slot int) {
+	s.worker.refusals.Add(1)
+	if r.movedTo != "" {
+		r.text = fmt.Sprintf("MOVED %d %s", slot, r.movedTo)
+	}
+	out.Error(r.text)
+}
+
+// startRefusing lets no more commands run on a partition. A refusal that it already has stands.
+func (s *session) startRefusing(p record.PartitionID, v partition.Verdict) {
+	if s.refused == nil {
+		s.refused = map[record.PartitionID]refusal{}
+	}
+	if _, ok := s.refused[p]; !ok {
+		s.refused[p] = s.refusalFor(v)
+	}
+	s.refusedEnd = len(s.out.Buf)
+}
+
+// turnAway parks or refuses a command that the verdict does not let run, and reports whether it is done with.
+func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) (done bool) {
+	if v.Outcome == partition.Wait && s.park(v.Until, partition.Deadline) {
+		return false
+	}
+	s.startRefusing(p, v)
+	s.refuse(&s.out, s.refused[p], slot)
+	s.refusedEnd = len(s.out.Buf)
+	return true
+}
+
+// judgeHeld marks a partition's held replies, of which the first has failed. It reports
+// false if it has to wait for the outcome of a later command.
+func (s *session) judgeHeld(p record.PartitionID, now host.Instant) (done bool) {
+	if s.busyOn != nil && s.busyOn.ID() == p {
+		return false
+	}
+	var saved *partition.Gate
+	overtaken := false
+	for i := len(s.held) - 1; i >= s.head; i-- {
+		h := &s.held[i]
+		if h.Partition() != p {
+			continue
+		}
+		if h.overtaken = overtaken; saved != nil {
+			saved.VouchFor(&h.Gate)
+		}
+		if i == s.head || !h.changed() {
+			continue
+		}
+		v := h.Poll(s.task, now)
+		if s.waits(h, v, now) {
+			return false
+		}
+		if v.Outcome == partition.Go {
+			saved = &h.Gate
+		}
+		overtaken = overtaken || v.Outcome != partition.Lost
+	}
+	for i := s.head; i < len(s.held) && !overtaken; i++ {
+		if h := &s.held[i]; h.Partition() == p {
+			h.refused = true
+		}
+	}
+	return true
+}
