@@ -87,3 +87,6 @@
 | Workers paid 8 ms for each fresh huge page of the Go heap, and of a new chunk of keys, under a partition's lock | `benchmarks/longlived pauses`, with a trace and a kernel profile | `TestWarmPagesAreResidentUntilTheyAreGivenBack`, `TestWarmMapsTheNextChunkBeforeItIsNeeded` |
 | Trims in a row held the journal's write and then its sync, for up to 9 ms each | a trace of `benchmarks/longlived pauses` | its `trims` case |
 | On a crowded machine, heartbeats waited for locks whose holders had lost their core, so live nodes were failed over | eight nodes to a two-core machine, and a runtime trace | `TestHeartbeatsDoNotWaitForAWorkerThatHasLostItsCore` |
+| A repeated refusal could turn from `MOVED` to `CLUSTERDOWN` in the middle of a pipeline, and go-redis resends only the first kind | reading the session beside go-redis | the scenario "the active dies in the middle of a pipeline that is being redirected to it" |
+| A lost write got `TRYAGAIN` while the reads behind it got `MOVED` or were answered, so they overtook it | the same | the scenario "a write is lost, and reads have run behind it" |
+| A read that had no lease got `MOVED` though the write behind it was saved, so it saw that write when it was sent again | the same | the two scenarios "a read has no lease, and …" |
