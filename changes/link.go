@@ -7,16 +7,19 @@ import (
 	"time"
 )
 
-// readBytes is twice the default. Only a consumer that is behind gets full batches, and on a busy
-// machine it spends less time on their bytes than on the wake-ups between them.
-const readBytes = 2 << 20
-
-var readCommand = []string{"CHANGES.READ", "BLOCK", strconv.FormatInt(readBlock.Milliseconds(), 10), "BYTES", strconv.Itoa(readBytes)}
+// readBytes is the size of the batches to ask each of so many nodes for. They share one budget, so
+// a consumer that is behind holds little more of a large cluster than of a small one. The most is twice
+// the default: on a busy machine a consumer spends less time on bytes than on the wake-ups between them.
+func readBytes(nodes int) int {
+	const budget, least, most = 16 << 20, 32 << 10, 2 << 20
+	return min(max(budget/max(nodes, 1), least), most)
+}
 
 // A link is the one pipelined connection that carries a node's requests and streams. One goroutine
 // writes and another reads, so nobody else ever waits for the node. It is not redialled: the router
 // makes a new one. The router's mutex guards it.
 type link struct {
+	router *router
 	addr   string
 	hangUp context.CancelFunc
 	wake   chan struct{} // tells the writer that out has grown
@@ -78,7 +81,8 @@ func (l *link) send(due dueReply, args ...string) {
 func (l *link) readMore() {
 	if !l.asking && l.held < 2 && len(l.streams) > 0 {
 		l.asking = true
-		l.send(dueReply{read: true}, readCommand...)
+		block, bytes := strconv.FormatInt(readBlock.Milliseconds(), 10), strconv.Itoa(readBytes(len(l.router.links)))
+		l.send(dueReply{read: true}, "CHANGES.READ", "BLOCK", block, "BYTES", bytes)
 	}
 }
 
@@ -94,7 +98,7 @@ func (r *router) linkTo(addr string) *link {
 		return l
 	}
 	ctx, hangUp := context.WithCancel(r.ctx)
-	l := &link{addr: addr, hangUp: hangUp, wake: make(chan struct{}, 1), requests: requests{}, streams: map[int]*request{}}
+	l := &link{router: r, addr: addr, hangUp: hangUp, wake: make(chan struct{}, 1), requests: requests{}, streams: map[int]*request{}}
 	r.links[addr] = l
 	r.workers.Go(func() {
 		err := r.serve(ctx, l)

@@ -1,6 +1,8 @@
 package changes
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
@@ -36,4 +38,17 @@ func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 		r.cancel(q)
 	}
 	expect("once all are cancelled", 0)
+}
+
+func TestNodesShareOneBudgetForBatches(t *testing.T) {
+	for nodes, want := range map[int]string{4: "2097152", 64: "262144", 1000: "32768"} {
+		r := &router{links: map[string]*link{}}
+		for i := range nodes {
+			r.links[strconv.Itoa(i)] = &link{router: r, streams: map[int]*request{i: nil}}
+		}
+		l := r.links["0"]
+		if l.readMore(); !strings.HasSuffix(string(l.out), "\r\n"+want+"\r\n") {
+			t.Errorf("one node of %d was sent %q", nodes, l.out)
+		}
+	}
 }

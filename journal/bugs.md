@@ -90,3 +90,4 @@
 | A repeated refusal could turn from `MOVED` to `CLUSTERDOWN` in the middle of a pipeline, and go-redis resends only the first kind | reading the session beside go-redis | the scenario "the active dies in the middle of a pipeline that is being redirected to it" |
 | A lost write got `TRYAGAIN` while the reads behind it got `MOVED` or were answered, so they overtook it | the same | the scenario "a write is lost, and reads have run behind it" |
 | A read that had no lease got `MOVED` though the write behind it was saved, so it saw that write when it was sent again | the same | the two scenarios "a read has no lease, and …" |
+| A consumer that was behind held 4 MiB of every node, and the indexer made one batch of it all: 6.8 GB on 60 nodes | the fleet, where its machine ran out of memory | `TestNodesShareOneBudgetForBatches` |

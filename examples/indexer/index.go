@@ -17,7 +17,11 @@ import (
 	bleveindex "github.com/blevesearch/bleve_index_api"
 )
 
-const maxPartitions = 16384
+const (
+	maxPartitions = 16384
+	// batchChanges bounds a batch, since Bleve takes tens of kilobytes for each document in one.
+	batchChanges = 5000
+)
 
 // An index has a document for each key, with three fields: "text" to search, "partition" for
 // rollbacks, and "record", which later patches apply to.
@@ -77,8 +81,22 @@ func (ix index) positions() (changes.Positions, error) {
 	return positions, nil
 }
 
-// apply saves the events' effects and positions in one batch.
 func (ix index) apply(events []changes.Event) error {
+	for len(events) > 0 {
+		n := 0
+		for size := 0; n < len(events) && size < batchChanges; n++ {
+			size += len(events[n].Changes)
+		}
+		if err := ix.save(events[:n]); err != nil {
+			return err
+		}
+		events = events[n:]
+	}
+	return nil
+}
+
+// save saves the events' effects and positions in one batch.
+func (ix index) save(events []changes.Event) error {
 	batch := ix.NewBatch()
 	edits := edits{}
 	for _, e := range events {
