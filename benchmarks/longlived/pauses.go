@@ -15,7 +15,7 @@ import (
 	"example.com/baton/internal/system"
 )
 
-const pausesTime = 10 * time.Second
+const pausesTime = 15 * time.Second
 
 // pauses times writes on a lone node while it grows, while it writes and trims whole segments, and while it takes snapshots all the time.
 func pauses(ctx context.Context) error {
