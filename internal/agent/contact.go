@@ -45,7 +45,8 @@ type contact struct {
 	serial uint64
 	caller peer.Identity // who last dialled this node under that id
 
-	garbledAt host.Instant // when a message of its was last logged as undecodable
+	garbledAt   host.Instant // when a message of its was last logged as undecodable
+	spokeRaftAt host.Instant
 
 	heartbeats
 	subscription
@@ -144,6 +145,9 @@ func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Ins
 	case m.Beat != nil:
 		a.heardBeat(p, m.Beat, now)
 	case m.Consensus != nil:
+		if p != nil {
+			p.spokeRaftAt = now
+		}
 		return a.group.Step(from.Node, m.Consensus, now)
 	case m.Report != nil:
 		if a.controller != nil && a.view.Node(from.Node) != nil && a.controller.Report(from, m.Report, now) {

@@ -69,8 +69,8 @@ func (a *Agent) upstreams() (voters, up []partmap.NodeID) {
 // chooseUpstream tries a voter at random, since the last one was of no use.
 func (a *Agent) chooseUpstream(now host.Instant) {
 	voters, up := a.upstreams()
-	for _, p := range a.order { // a caller that the map does not know has a newer one, whose voters may all be new
-		if a.view.Node(p.id) == nil && p.id > a.view.LastNode && p.in.Connected() {
+	for _, p := range a.order {
+		if p.in.Connected() && a.knowsNewerVoters(p, now) {
 			up = append(up, p.id)
 		}
 	}
@@ -80,6 +80,16 @@ func (a *Agent) chooseUpstream(now host.Instant) {
 	if a.upstreamAt, a.trustUntil = now, 0; len(up) > 0 {
 		a.setUpstream(up[a.host.Random()%uint64(len(up))], now)
 	}
+}
+
+// knowsNewerVoters reports whether a caller has a newer map, whose voters may all be new: this
+// node's map does not have the caller yet, or gives no vote to one that takes part in Raft.
+func (a *Agent) knowsNewerVoters(p *contact, now host.Instant) bool {
+	n := a.view.Node(p.id)
+	if n == nil {
+		return p.id > a.view.LastNode
+	}
+	return !n.Voter && p.spokeRaftAt != 0 && now.Sub(p.spokeRaftAt) < redialTime
 }
 
 // reviewUpstream spreads the subscribers evenly over the voters, and spares the controller. All of

@@ -122,6 +122,23 @@ var scenarios = []scenario{
 			cuts(c.world.Heal)
 		}
 	}},
+	{"an old disk names no voter that is left", admin.Init{Nodes: 2, Copies: 2, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		old, leaver := c.servers[0], c.servers[1]
+		join(c, nil)
+		c.expect(c.await("the join", time.Second, func() bool { return len(c.latest.Nodes) == 3 }))
+		c.servers[2].Disk().Stall(time.Second) // so that it is in the map, but does not vote yet
+		old.ask(admin.Request{Op: admin.OpMove, Node: leaver.Name()}, func(any, error) {})
+		old.ask(admin.Request{Op: admin.OpMove, Node: old.Name()}, func(any, error) {})
+		wait(200 * ms)
+		image := old.Disk().Clone() // a later entry has put the join's commit on it
+		c.expect(c.settle())
+		for _, op := range []admin.Op{admin.OpDrain, admin.OpRemove} {
+			old.ask(admin.Request{Op: op, Node: leaver.Name()}, func(_ any, err error) { c.expect(err) })
+			wait(2 * time.Second)
+		}
+		old.end(false)
+		old.Disk().Restore(image)
+	}},
 	{"a node is removed in the command in which it joins", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
 		slow := func(by time.Duration) {
 			for _, s := range c.inService()[:3] {
