@@ -37,10 +37,11 @@ Probably a locked instruction mostly waits for the *stores* before it, into cold
 
 [Goroutines](event-loops.md) and [partition owners](partition-owner.md) did not win either.
 
-## What is left
+## What was left
 
 With one request in flight, 45% of a node's time is the one `send` of each reply, which on loopback includes waking the client, and 8% is the `recv`. Valkey pays the same.
 For pipelined writes the largest items are system calls (20%) and copying (12%): an active copies a value into the record, the store, the log, the journal, two links and the segment.
+[The next round](throughput.md) started from here, and made prefetching pay.
 
 # What an idle node costs
 
