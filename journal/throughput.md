@@ -46,7 +46,7 @@ and 2586436 removes it. Each was measured on the main branch of its moment.
 | `bell`: wake the journal through the kernel, not Go's scheduler | −1% | | busy |
 | A profile-guided build | 0% | 0% | busy |
 
-Pinning would have met the unpipelined target. But a pinned worker cannot leave a core that a checkpoint or the collector has taken, and nodes that share a machine
+Pinning might have met the unpipelined target. But a pinned worker cannot leave a core that a checkpoint or the collector has taken, and nodes that share a machine
 would have to be told which cores are theirs. It would also be fair only if Valkey's processes were placed by hand.
 
 For moderate load on many peers, we ran 35,000 writes a second over eight nodes, on the busy machine. `hold` keeps a link's next frame until the last is answered, and `doze` rests a worker for 300 µs
@@ -60,11 +60,12 @@ more connections raise p99 past the limit first. Turns, `pin`, `yield` and `bell
 **30% writes, pipelined.** Again 4.8 cores of 6. Of pipelined writes' time, system calls are 28% and the prefetch instructions themselves 12%. Lanes, prefetching, `slices` and `poll` were aimed at this.
 
 **One node, pipelined.** Under Zipf 0.99 one key gets 6.5% of all requests, and its partition's lines pass between cores on every one. On 8 cores spinning for locks was 16% of the profile
-before cd488e7, prefetching 14%, and 6.3 to 7.0 cores are busy. With all writes the one disk also takes 0.9 GB a second, of the 1.3 to 1.5 that it can; with its files in memory the node served 1.9M
+before cd488e7, prefetching 14%, and 6.3 to 7.0 cores are busy. With all writes the one disk also takes 0.9 GB a second; with its files in memory the node served 1.9M
 against 1.3M, though in another sitting. Lanes and spinning were the two designs. [Partition owners](partition-owner.md) have not been tried on 8 cores, and are the next thing to try.
 
-**Values of 1 MB** went from 0.9 to 1.1 times Valkey, which is within its range. The disk is the limit: each copy writes a value twice, which is 2.6 GB a second in all, while 3.9 cores of 6 are busy.
-Copying is 23% of the profile and checksums 18%. Writing a large record only once would need a new format, and was not built.
+**Values of 1 MB** went from 0.9 to 1.1 times Valkey, which is within its range. The disk seems to be the limit: each copy writes a value twice, which is 2.6 GB a second in all, while 3.9 cores of 6 are busy.
+Copying is 23% of the profile and checksums 18%. [Pooled buffers](wide.md) were one design; in the other a lane refers to the log, so that the worker no longer copies a value into the journal.
+Writing a large record only once would need a new format, and was not built.
 
 **When 10,000 connections arrive,** Linux doubles the table of descriptors several times, and each doubling can hold up a thread that wants one. The node now grows it at boot (7b19aa2).
 With that and turns, and the crowd coming from a process of its own, write p99 fell from 549 to 126 ms in one run each. In `benchmarks/soak`, where the crowd shares a process with the load,
