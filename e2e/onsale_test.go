@@ -114,7 +114,7 @@ func TestBenchWaitsForItsStartAndReportsEachRate(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 16})
 	start := time.Now().Add(3 * time.Second).Truncate(time.Second)
 	out, err := c.Command(t.Context(), "bench", "onsale", "--json", "--keys", "1000", "--connections", "4", "--duration", "500ms", "--warmup", "0s",
-		"--rate", "500,1000", "--start-at", start.Format(time.RFC3339)).Output()
+		"--rate", "500,1000", "--own-keys", "--start-at", start.Format(time.RFC3339)).Output()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}

@@ -30,6 +30,8 @@ type Config struct {
 	// Lifetime is how long the other keys last. Everything must be over by then.
 	Lifetime  time.Duration
 	Consumers int
+	// OwnKeys has the consumers ask only for this run's keys, so that they can keep up beside a far heavier load.
+	OwnKeys bool
 	// Probe adds a light write to every partition, to time outages precisely.
 	Probe bool
 	// Timeout is how long a request, or a consumer that makes no progress, is waited for.

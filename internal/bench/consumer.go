@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,8 +44,14 @@ func (b *Bench) follow(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, b.Timeout)
 	defer cancel()
 	t := b.Target
+	cfg := changes.Config{Addrs: t.Addrs, User: t.User, Password: t.Password, TLS: t.TLS, From: changes.Now}
+	for _, s := range b.spaces {
+		if kind, _, _ := strings.Cut(string(s.name(nil, 0)), b.tag()); b.OwnKeys {
+			cfg.Prefixes = append(cfg.Prefixes, kind+b.tag())
+		}
+	}
 	for range b.Consumers {
-		stream, err := changes.Follow(ctx, changes.Config{Addrs: t.Addrs, User: t.User, Password: t.Password, TLS: t.TLS, From: changes.Now})
+		stream, err := changes.Follow(ctx, cfg)
 		if err != nil {
 			return fmt.Errorf("start a consumer: %w", err)
 		}
@@ -102,6 +109,9 @@ func (c *consumer) receive(events []changes.Event) {
 func (c *consumer) change(partition int, change *changes.Change, now int64) {
 	sequence := &c.sequences[partition]
 	inOrder := sequence.Next(change.Seq)
+	if inOrder == check.StreamGap && c.OwnKeys {
+		inOrder = "" // a missing change of its own is still found, as never streamed
+	}
 	together, right := c.apply(change, now)
 	for _, kind := range [...]check.Kind{inOrder, right, sequence.Group(together, change.Last)} {
 		if kind != "" {
