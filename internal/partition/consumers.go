@@ -90,7 +90,7 @@ func (c *Copy) updateConsumer(name string, r *Request, edit func(*record.Consume
 	if err := edit(&consumer); err != nil {
 		return c.readGate(c.log.last.Index), Verdict{}, err
 	}
-	c.write(consumer.Record(c.log.last.Seq, max(r.NowMs, c.log.timeMs)))
+	c.write(consumer.Record(c.log.last.Seq, c.timeMs(r.NowMs, r.Now)))
 	if consumer.Owner != owner {
 		c.endStreams(Deposed, func(s *Stream) bool { return s.name == name })
 	}

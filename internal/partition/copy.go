@@ -92,6 +92,7 @@ type Copy struct {
 
 	lane      *journal.Lane // of the worker that last wrote
 	stamp     journal.Stamp
+	clock     clock
 	consumers consumers
 	log       log
 

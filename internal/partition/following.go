@@ -76,7 +76,9 @@ func (c *Copy) FromActive(in *Inlet, m *Message, now host.Instant) *Following {
 		f.state, f.told = filling, 0
 		return f
 	case Append:
-		f.take(m.Index, m.Body, m.Saved)
+		if f.take(m.Index, m.Body, m.Saved); len(m.Body) > 0 {
+			c.clock.heardMs, c.clock.heardAt = c.log.timeMs, now
+		}
 	}
 	return nil
 }

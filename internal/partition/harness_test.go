@@ -52,6 +52,7 @@ type node struct {
 	duties  partition.Duties // of the last tick
 	filling *partition.Following
 	refill  bool
+	aheadMs int64 // of its clock
 }
 
 // link is a replication connection from an active, with the bytes in flight each way.
@@ -198,10 +199,12 @@ func (n *node) learn() {
 	n.SetEntry(n.view.Entries[0], n.outlet, n.cluster.now)
 }
 
+func (n *node) nowMs() int64 { return nowMs + time.Duration(n.cluster.now).Milliseconds() + n.aheadMs }
+
 func (n *node) tick() {
 	n.duties = partition.Duties{Again: host.Never}
 	n.Tick(&partition.Tick{
-		Now: n.cluster.now, NowMs: nowMs, Map: n.view, Random: n.world.Rand().Uint64(), HandOvers: 1,
+		Now: n.cluster.now, NowMs: n.nowMs(), Map: n.view, Random: n.world.Rand().Uint64(), HandOvers: 1,
 		Full: func(partmap.NodeID) partition.Limit { return partition.NoLimit },
 	}, &n.duties)
 }

@@ -151,7 +151,8 @@ func (c *Copy) openEpoch(t *Tick, d *Duties) {
 		ID: record.NewBranchID(c.seal, uint32(t.Random)), Index: c.log.last.Index + 1, Seq: c.log.last.Seq,
 		Lossy: restoring || l.entry.Cause == partmap.ForcedRecovery,
 	}
-	c.write(l.branch.Record(max(t.NowMs, c.log.timeMs)))
+	c.clock.takeOver(t.NowMs, t.Now)
+	c.write(l.branch.Record(c.timeMs(t.NowMs, t.Now)))
 }
 
 // write appends a record on the active.

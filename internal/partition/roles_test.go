@@ -2,6 +2,7 @@ package partition_test
 
 import (
 	"testing"
+	"time"
 
 	"example.com/baton/internal/partition"
 	"example.com/baton/internal/partmap"
@@ -216,6 +217,29 @@ func TestNewActiveOutwaitsTheLeaseThatItGranted(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	k.epoch(partmap.Failover, set(b, c))
 	k.wantOutwaited(a, b, c)
+}
+
+func TestSuccessorsWhoseClocksAreAheadEndNoHoldEarly(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	b.aheadMs, c.aheadMs = 100, 200
+	ahead := func(n *node) int64 {
+		var txn partition.Txn
+		want(k, "verdict", n.Begin(&txn, 0, false, n.request(new(bell))).Outcome, partition.Go)
+		defer txn.Abort(false)
+		return txn.Tx.Now() - a.nowMs()
+	}
+	for _, members := range [][]*node{set(b, c, a), set(c, a, b)} {
+		k.epoch(partmap.Failover, members)
+		k.settle(members...)
+		k.wait(outwait)
+		k.settle(members...)
+		if ms := ahead(members[0]); ms < 0 || ms > 5 {
+			t.Errorf("on %s the partition's time is %d ms ahead of the first active's", members[0].name, ms)
+		}
+	}
+	k.wait(time.Minute)
+	k.settle(c, a, b)
+	want(k, "a minute later, ms ahead", ahead(c), c.aheadMs)
 }
 
 func TestEpochThatKeepsItsActiveStillOutwaitsLeases(t *testing.T) {

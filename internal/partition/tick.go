@@ -169,7 +169,7 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 	}
 	c.findStall(t, d)
 	if c.serving() && c.loan == nil {
-		if due := c.data.NextDeadline(); due != 0 && due <= max(t.NowMs, c.log.timeMs) {
+		if due := c.data.NextDeadline(); due != 0 && due <= c.timeMs(t.NowMs, t.Now) {
 			d.Expire = append(d.Expire, c)
 		}
 	}

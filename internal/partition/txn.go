@@ -115,7 +115,7 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 			c.data.Release(c.log.saved)
 		}
 		t.copy, t.lead, t.slot, t.Full = c, c.lead, slot, c.lead.full
-		t.Tx = c.data.Begin(max(r.NowMs, c.log.timeMs), record.Start(t.buf))
+		t.Tx = c.data.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
 		return v
 	}
 	c.unlock()

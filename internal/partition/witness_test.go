@@ -41,7 +41,7 @@ type reply struct {
 }
 
 func (n *node) request(w *bell) *partition.Request {
-	return &partition.Request{Now: n.cluster.now, NowMs: nowMs, Waker: w}
+	return &partition.Request{Now: n.cluster.now, NowMs: n.nowMs(), Waker: w}
 }
 
 func (n *node) command(writes bool) *reply {
