@@ -93,3 +93,4 @@
 | A consumer that was behind held 4 MiB of every node, and the indexer made one batch of it all: 6.8 GB on 60 nodes | the fleet, where its machine ran out of memory | `TestNodesShareOneBudgetForBatches` |
 | A voter whose old map named only voters that had since been removed never asked the others for a newer one, and stayed down | the simulator, in one seed of 5,400 | the scenario "an old disk names no voter that is left" |
 | A successor whose clock was ahead ended holds early by the difference: two of 2 s were over 50 ms short | the on-sale on 60 machines, as a restarted zone took its roles back | `TestSuccessorsWhoseClocksAreAheadEndNoHoldEarly` |
+| On 1,000 nodes, a status after a quiet spell dialled them all at once, and showed most as down | the fleet | `TestACensusAsksFewNodesAtOnceAndEndsOnce` |

@@ -14,6 +14,9 @@ import (
 const (
 	censusTimeout = 500 * time.Millisecond
 	callTimeout   = 3 * time.Second
+	// A census asks so many nodes at once, and is allowed so much more time for each node. It may have to
+	// dial them, and a thousand dials at once would nearly all be too late, as if their nodes were down.
+	censusWidth, censusTurn = 64, 3 * time.Millisecond
 )
 
 // Question says what a census asks.
@@ -74,6 +77,9 @@ func (a *Agent) Call(to partmap.NodeID, q Request) *Response {
 	timeout := callTimeout
 	if q.Census != nil || q.Everyone {
 		timeout = 2 * censusTimeout
+	}
+	if q.Everyone {
+		timeout += time.Duration(len(a.Map.Load().Nodes)) * censusTurn
 	}
 	if to == 0 {
 		return &Response{Retry: true}
@@ -138,18 +144,38 @@ func (a *Agent) serve(from partmap.NodeID, q *Request) {
 }
 
 func (a *Agent) takeCensus(respond func(*Response)) {
-	all, awaited := &Response{}, 1
-	gather := func(r *Response) {
-		all.Censuses = append(all.Censuses, r.Censuses...)
-		if awaited--; awaited == 0 {
-			respond(all)
-		}
-	}
+	all := &Response{Censuses: []*Census{a.Node.Census(Question{})}}
+	var others []partmap.NodeID
 	for _, n := range a.view.Nodes {
 		if p := a.peers[n.ID]; n.ID != a.self.Node && (!n.Down || a.controller == nil) && (p == nil || !p.suspected) {
-			awaited++
-			a.call(n.ID, Request{Census: &Question{}}, censusTimeout, gather)
+			others = append(others, n.ID)
 		}
 	}
-	gather(&Response{Censuses: []*Census{a.Node.Census(Question{})}})
+	width := censusWidth
+	if a.controller == nil {
+		width = len(others) // most of them may be silent
+	}
+	inTurns(others, width, func() { respond(all) }, func(id partmap.NodeID, done func()) {
+		a.call(id, Request{Census: &Question{}}, censusTimeout, func(r *Response) {
+			all.Censuses = append(all.Censuses, r.Censuses...)
+			done()
+		})
+	})
+}
+
+// inTurns starts a job for each node, no more than width at a time, and then calls finish.
+func inTurns(nodes []partmap.NodeID, width int, finish func(), start func(id partmap.NodeID, done func())) {
+	running := 1
+	var done func()
+	done = func() {
+		for running--; len(nodes) > 0 && running < width; {
+			id := nodes[0]
+			nodes, running = nodes[1:], running+1
+			start(id, done)
+		}
+		if running == 0 {
+			finish()
+		}
+	}
+	done()
 }
