@@ -82,6 +82,11 @@ func (c *cluster) observe(s *server, m *partmap.Map, d *consensus.Delta) {
 			c.retire(n.Name)
 		}
 	}
+	for _, n := range m.Nodes {
+		if before.Node(n.ID) == nil {
+			c.readmit(n.Name)
+		}
+	}
 	for p, e := range m.Entries {
 		if e.Index == m.Index {
 			c.watchEpoch(p, e)

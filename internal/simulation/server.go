@@ -34,6 +34,8 @@ type server struct {
 	votes    bool // it has had time to catch up with the Raft log
 	// endOutage tells the record that the server runs again. It is nil while it does.
 	endOutage func()
+	// endRemoval does the same for a removed server that joins again.
+	endRemoval func()
 
 	faults   int           // that touch it now
 	wellFrom time.Duration // when the last one ended

@@ -59,7 +59,10 @@ func TestSample(t *testing.T) {
 }
 
 // This seed once lost entries that a leaving voter had helped to commit.
-func TestSeedThatOnceFailed(t *testing.T) { runSeeds(t, Votes, 318407, 1) }
+func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Run("votes", func(t *testing.T) { runSeeds(t, Votes, 318407, 1) })
+	t.Run("cluster", func(t *testing.T) { runSeeds(t, Cluster, 2172587, 1) })
+}
 
 func TestASeedReplaysExactly(t *testing.T) {
 	for _, family := range []Family{Cluster, Votes, Membership} {

@@ -162,8 +162,20 @@ func (c *cluster) checkBadDisk() {
 
 // retire takes a removed node's machine out of service. Its process runs on until it finds out.
 func (c *cluster) retire(name string) {
-	s := c.servers[slices.IndexFunc(c.servers, func(s *server) bool { return s.Name() == name })]
-	s.inService = false
-	s.ail("removed")
+	s := c.named(name)
+	s.inService, s.endRemoval = false, s.ail("removed")
 	c.counts["nodes removed"]++
+}
+
+// readmit puts a retired machine back in service. Its folder was empty, so its process has joined as a new node.
+func (c *cluster) readmit(name string) {
+	if s := c.named(name); s.endRemoval != nil {
+		s.endRemoval()
+		s.inService, s.endRemoval = true, nil
+		s.restartLater() // in case it has died since it asked
+	}
+}
+
+func (c *cluster) named(name string) *server {
+	return c.servers[slices.IndexFunc(c.servers, func(s *server) bool { return s.Name() == name })]
 }
