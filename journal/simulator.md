@@ -110,6 +110,12 @@ Parts of rule 10 were taken out one at a time, and up to 4,000 seeds of `votes` 
 
 The last three rest on argument alone. The move to a new term covers most of what the first two of them are for.
 
+## A second long search
+
+At 9427122, 106,600 fresh seeds ran: 57,400 of `cluster`, and 24,600 each of `votes` and `membership`. One failed, `cluster` 2172587, and the fault was the simulator's.
+A node was removed while its folder was empty, so it joined again as a new one. The simulator had retired its machine and never restarted it, and then found that the cluster did not settle.
+Such a machine now goes back into service, and that seed is in the tests.
+
 ## What is still outside
 
 - A whole disk from when its node was the only voter cannot be told from a current one, unless another node calls it in its first second.
