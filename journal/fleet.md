@@ -42,7 +42,7 @@ The clock could not jump on any one node, yet a partition's time jumped whenever
 - Holding a successor back by a fixed margin fails for the second of two handovers in a row, and makes every expiry late.
 - A record cannot arrive before it was stamped, so a replica already knows a time that its active has passed. A successor now counts on from that, and makes up the difference at 0.5%.
 
-We built the third. It costs two stores for each batch of records, and normally leaves a successor behind by one network delay. A partition that is recovered after all its members restarted has no such record, and uses its node's clock.
+We built the third. A hold can still be short by 0.5% while a successor catches up, which is 10 ms of 2 s. It costs two stores for each batch of records, and normally leaves a successor behind by one network delay. A partition that is recovered after all its members restarted has no such record, and uses its node's clock.
 
 ## Whatever is asked of every node
 
@@ -53,7 +53,7 @@ We built the third. It costs two stores for each batch of records, and normally 
 
 We cut off 13 machines twice. The second time we kept the logs, and they show two separate faults.
 
-- **A consumer is slow to follow.** The last partition was failed over about 3 s after the cut, and the one whose stream waited 21 s was served again after 2. So the wait is in package `changes`. We have not found it. It asks the nodes for the map in a fixed order,
+- **A consumer is slow to follow.** Every partition was failed over within about 3 s of the cut, and the one whose stream waited 21 s was served again after 2. So the wait is in package `changes`. We have not found it. It asks the nodes for the map in a fixed order,
   in which those of one zone may be neighbours, and it believes an older map over a newer one.
 - **The controller does not survive their return.** There were twelve controllers in 12 s, and writes waited for that. Each new one is dialled by a thousand nodes at once, and we suspect that it then misses its own heartbeats. The loss of the controller's machine took four elections too.
 
