@@ -45,8 +45,9 @@ func (b *Bench) follow(ctx context.Context) error {
 	defer cancel()
 	t := b.Target
 	cfg := changes.Config{Addrs: t.Addrs, User: t.User, Password: t.Password, TLS: t.TLS, From: changes.Now}
-	for _, s := range b.spaces {
-		if kind, _, _ := strings.Cut(string(s.name(nil, 0)), b.tag()); b.OwnKeys {
+	if b.OwnKeys {
+		for _, s := range b.spaces {
+			kind, _, _ := strings.Cut(string(s.name(nil, 0)), b.tag())
 			cfg.Prefixes = append(cfg.Prefixes, kind+b.tag())
 		}
 	}

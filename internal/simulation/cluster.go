@@ -178,8 +178,10 @@ func (c *cluster) inService() []*server {
 	return slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return !s.inService })
 }
 
-func (c *cluster) serverOf(id partmap.NodeID) *server {
-	return c.servers[slices.IndexFunc(c.servers, func(s *server) bool { return s.Name() == c.latest.Name(id) })]
+func (c *cluster) serverOf(id partmap.NodeID) *server { return c.named(c.latest.Name(id)) }
+
+func (c *cluster) named(name string) *server {
+	return c.servers[slices.IndexFunc(c.servers, func(s *server) bool { return s.Name() == name })]
 }
 
 // settle waits until a node's status says that every role is where it belongs, and the map agrees.

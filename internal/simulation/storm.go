@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"example.com/baton/internal/admin"
@@ -174,8 +173,4 @@ func (c *cluster) readmit(name string) {
 		s.inService, s.endRemoval = true, nil
 		s.restartLater() // in case it has died since it asked
 	}
-}
-
-func (c *cluster) named(name string) *server {
-	return c.servers[slices.IndexFunc(c.servers, func(s *server) bool { return s.Name() == name })]
 }
