@@ -3,11 +3,14 @@ package drill
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"strings"
 	"syscall"
 	"time"
 
 	"example.com/baton/internal/admin"
+	"example.com/baton/internal/testcluster"
 )
 
 // The hangs that a planted program has. Each stops the next worker that starts a command.
@@ -62,10 +65,24 @@ func Hang(kind syscall.Signal) Script {
 			sleep(ctx, Limit-time.Since(began))
 			for _, e := range d.entries(began) {
 				if e.node == victim.Name && e.Level == "ERROR" && strings.Contains(e.text, "plantedHang") {
-					return d.timely("the watchdog logged the hung stack", e.Time.Sub(began), nil)
+					return errors.Join(d.timely("the watchdog logged the hung stack", e.Time.Sub(began), nil), showsStuck(victim))
 				}
 			}
 			return errors.New("the watchdog did not log the hung stack")
 		})
 	}
+}
+
+// showsStuck checks that a hung node's metrics, which its alert rests on, do not wait for the hung worker.
+func showsStuck(n *testcluster.Node) error {
+	response, err := (&http.Client{Timeout: Limit}).Get("http://" + n.HTTPAddr + "/metrics")
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	if err == nil && !strings.Contains(string(metrics), "\nbaton_stuck 1\n") {
+		err = errors.New("the metrics do not show the hang")
+	}
+	return err
 }

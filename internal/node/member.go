@@ -197,7 +197,11 @@ func (m *member) opened(o partition.Opening) {
 	m.roleChanges = append(m.roleChanges[max(0, len(m.roleChanges)+1-keptRoleChanges):], change)
 }
 
+// actives describes the copies that the node serves. A hung node has none, and one's lock may be held for good.
 func (m *member) actives() (infos []partition.Info) {
+	if m.watchdog.guide.Load() != nil {
+		return nil
+	}
 	view := m.view.Load()
 	for _, c := range m.keeper.Copies.All() {
 		if view.Entries[c.ID()].Active != m.endpoint.Member {
