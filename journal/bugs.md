@@ -94,3 +94,6 @@
 | A voter whose old map named only voters that had since been removed never asked the others for a newer one, and stayed down | the simulator, in one seed of 5,400 | the scenario "an old disk names no voter that is left" |
 | A successor whose clock was ahead ended holds early by the difference: two of 2 s were over 50 ms short | the on-sale on 60 machines, as a restarted zone took its roles back | `TestSuccessorsWhoseClocksAreAheadEndNoHoldEarly` |
 | On 1,000 nodes, a status after a quiet spell dialled them all at once, and showed most as down | the fleet | `TestACensusAsksFewNodesAtOnceAndEndsOnce` |
+| `FLUSHALL`, `SCAN` and the like ran behind a command that was refused, and commands ran behind them when they were. A flush that was sent again then deleted a later, acknowledged write | reading the session | the scenarios that name a sweep |
+| On a hung node those commands, `INFO` and the metrics waited for the hung worker's lock, or for 4 s | the same | `TestTheWorkersLeftSendClientsAwayWhileTheControlLoopHangs`, `TestAHungWorkerIsReportedAndFailedOver` |
+| `WAIT` was not run again when its write was saved if the client had replies unread, and so stalled its pipeline for up to 4 s | the same | the scenario "a command waits for a write, and its client reads nothing until it has sent all" |

@@ -12,6 +12,8 @@ import (
 // Sweeper runs a command over the partitions that were active here when it started,
 // a little at a time. It keeps nothing of its Call.
 type Sweeper interface {
+	// Left lists the partitions that Next may still name. Do not change the list.
+	Left() []record.PartitionID
 	// Next names the partition for the next Step, perhaps the same one again, or
 	// returns false when it is time to Finish. To skip a partition, just call Next again.
 	Next() (record.PartitionID, bool)
@@ -45,6 +47,8 @@ func (c *Call) newWalk() walk {
 	}
 	return w
 }
+
+func (w *walk) Left() []record.PartitionID { return w.left }
 
 func (w *walk) Next() (record.PartitionID, bool) {
 	if !w.stay && len(w.left) > 0 {

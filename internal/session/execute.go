@@ -45,30 +45,26 @@ func (j *job) traits() (writes, grows, plain bool) {
 
 // awaitMap parks or refuses a command on a node that is not serving yet, and reports whether it is done with.
 func (s *session) awaitMap() (done bool) {
-	if !s.refusedAll && s.Self() != 0 && s.park(s.request.Now.Add(10*time.Millisecond), partition.ParkTime) {
+	if s.refusedAll == "" && s.Self() != 0 && s.park(s.request.Now.Add(10*time.Millisecond), partition.ParkTime) {
 		return false
 	}
-	s.out.Error(errNoMap)
-	s.refusedAll, s.refusedEnd = true, len(s.out.Buf)
+	s.refuseAll(errNoMap)
 	return true
 }
 
 // route returns the copy that holds a slot, or else parks or refuses the command.
 func (s *session) route(slot int) (c *partition.Copy, done bool) {
 	k := s.Keeper()
-	if k == nil || s.refusedAll {
+	if k == nil {
 		return nil, s.awaitMap()
 	}
 	if t := &s.worker.txn; t.Lane == nil {
 		t.Lane = k.Journal.Lane(s.worker.Loop)
 	}
 	p := k.Env.Settings.PartitionOf(slot)
-	if r, ok := s.refused[p]; ok {
-		s.refuse(&s.out, r, slot)
+	if r, barred := s.bar(p); barred {
+		s.refuseFrom(p, r, slot)
 		return nil, true
-	}
-	if s.shut.Load() {
-		return nil, s.turnAway(partition.Verdict{Outcome: partition.Down}, p, slot)
 	}
 	return k.Copies.Peek(p), false
 }

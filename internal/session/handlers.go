@@ -56,7 +56,7 @@ func (s *session) wait(args [][]byte) bool {
 		s.out.Error(why)
 		return true
 	}
-	if s.head < len(s.held) {
+	if !s.settled() {
 		return false
 	}
 	replicas, local := 0, int64(1)

@@ -51,8 +51,10 @@ func (h *heldReply) changed() bool { return h.write && h.Wrote() }
 
 func (r *replies) unsent() int { return len(r.out.Buf) - r.sent }
 
+func (r *replies) holding() bool { return r.head < len(r.held) }
+
 func (r *replies) sendable() int {
-	if r.head < len(r.held) {
+	if r.holding() {
 		return r.held[r.head].start
 	}
 	return len(r.out.Buf)
@@ -89,13 +91,21 @@ func (s *session) release(now host.Instant) {
 			s.worker.observe(now.Sub(h.since), &reads, &writes)
 		}
 	}
-	if s.head < len(s.held) {
+	if s.holding() {
 		s.worker.observe(now.Sub(s.held[s.head].since), &reads, &writes)
 	}
 	if s.head >= len(s.held)-s.head {
 		s.held, s.head = slices.Delete(s.held, 0, s.head), 0
 		s.stamped = len(s.held)
 	}
+}
+
+// settled reports whether the outcome of every command so far is known. One that needs that waits in the input.
+func (s *session) settled() bool {
+	if s.holding() {
+		s.release(s.host.Now())
+	}
+	return !s.holding()
 }
 
 func (w *worker) observe(took time.Duration, reads, writes *int) {
@@ -136,7 +146,8 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 		s.worker.unknowns.Add(1)
 		w.Error(errOvertaken)
 	default:
-		s.startRefusing(h.Partition(), v)
+		s.startRefusing(h.Partition(), s.refusalFor(v))
+		s.refusedEnd = len(s.out.Buf)
 		return s.judgeHeld(h.Partition(), now) && s.settle(h, now)
 	}
 	s.out.Buf = slices.Replace(s.out.Buf, h.start, h.end, w.Buf...)
@@ -182,7 +193,7 @@ func (s *session) flush(now host.Instant) error {
 		return nil
 	}
 	// A pipeline's replies go in one write, unless that would keep them waiting for long.
-	if s.head < len(s.held) && s.sendable()-s.sent < smallBytes {
+	if s.holding() && s.sendable()-s.sent < smallBytes {
 		if until := s.held[s.head].since.Add(corkTime); now < until {
 			s.wroteAt = now
 			s.task.RunBy(until)

@@ -67,8 +67,8 @@ type session struct {
 
 	// refused is what each partition repeats to the commands that were sent before the client could have seen it.
 	refused map[record.PartitionID]refusal
-	// refusedAll does the same for the refusal of a node that had no map.
-	refusedAll bool
+	// refusedAll is what the other partitions repeat, after a sweep was refused or the node had no map.
+	refusedAll string
 
 	multi    transaction
 	reader   *reader
@@ -141,13 +141,16 @@ func (s *session) answer(now host.Instant) {
 		return
 	}
 	blocked := !s.hasRoom() || s.admitted && s.unsent() > 0
-	s.release(now)
+	held := s.holding()
+	if s.release(now); s.admitted && held && !s.holding() {
+		s.task.Post() // a command may be waiting for that, and its client not reading until it has run
+	}
 	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && (s.closing && !s.lingers(now) || s.eof && s.drained) {
 		s.close()
 		return
 	}
-	if (s.refused != nil || s.refusedAll) && s.drained && s.sent >= s.refusedEnd && len(s.socket.Input()) == 0 && !s.socket.Unread() {
-		s.refused, s.refusedAll = nil, false
+	if (s.refused != nil || s.refusedAll != "") && s.drained && s.sent >= s.refusedEnd && len(s.socket.Input()) == 0 && !s.socket.Unread() {
+		s.refused, s.refusedAll = nil, ""
 	}
 	if s.unwritten() && !s.hasRoom() && s.client.Rights != 0 && s.socket.InputBytes() < maxAheadBytes && s.buffered.Load() < bufferBudgetBytes/2 {
 		s.socket.ReadAhead()
@@ -258,7 +261,7 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 	case spec.Scope == command.Local:
 		spec.Run(&s.call)
 	case spec.Scope == command.Sweep:
-		s.sweep(spec)
+		return s.sweep(spec)
 	default:
 		return handlers[spec.Name](s, args)
 	}

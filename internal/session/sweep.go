@@ -39,21 +39,27 @@ func (w *sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
 }
 
 // sweep runs a command a little at a time. It moves to another thread once it is long or has to wait.
-func (s *session) sweep(spec *command.Spec) {
+// It first waits for the commands before it, since it must not overtake one that is then refused.
+func (s *session) sweep(spec *command.Spec) (done bool) {
 	k := s.Keeper()
 	if k == nil {
-		s.out.Error(errNoMap)
-		return
+		return s.awaitMap()
+	}
+	if !s.settled() {
+		return false
 	}
 	w := &sweep{Sweeper: spec.Start(&s.call), copies: k.Copies, write: spec.Write}
 	if w.Sweeper == nil {
-		return
+		return true
 	}
-	if w.at, w.more = w.Next(); !w.write && s.sweepHere(w) {
+	if r, barred := s.bar(w.Left()...); barred {
+		s.refuseAll(r.text)
+	} else if w.at, w.more = w.Next(); !w.write && s.sweepHere(w) {
 		w.Finish(&s.out)
-		return
+	} else {
+		s.offload(s.host.Go, func(out *resp.Writer) func() { return s.sweepElsewhere(w, out) })
 	}
-	s.offload(s.host.Go, func(out *resp.Writer) func() { return s.sweepElsewhere(w, out) })
+	return true
 }
 
 // sweepHere reports whether the reply may be given now.
@@ -85,8 +91,7 @@ func (s *session) sweepElsewhere(w *sweep, out *resp.Writer) (then func()) {
 		out.Error(errUnknown)
 		return func() { s.wroteTo(0) }
 	case w.failed:
-		out.Error("TRYAGAIN One of this node's partitions is changing roles")
-		return nil
+		return func() { s.refuseAll(errChanging) }
 	}
 	w.Finish(out)
 	return func() {

@@ -13,16 +13,33 @@ import (
 
 // pipelineScenarios check that a client which sends refused commands again cannot reorder them.
 var pipelineScenarios = []scenario{
-	{"a restarted node gets its map in the middle of a pipeline", threeCopies, func(c *cluster, wait func(time.Duration)) {
-		s := c.servers[1]
-		s.end(false)
-		c.eachLink(s, c.world.Cut)
-		s.start()
-		wait(500 * ms)
-		p := c.pipeline(s, "SET k v\r\nGET k\r\n")
-		c.expect(c.await("the first refusal", 2*time.Second, func() bool { return len(p.replies) > 0 }))
-		c.eachLink(s, c.world.Heal)
-		p.expect("-CLUSTERDOWN", "-CLUSTERDOWN")
+	{"a restarted node gets its map in the middle of a pipeline", threeCopies, func(c *cluster, _ func(time.Duration)) {
+		c.pipelineWithoutMap("SET k v\r\nGET k\r\n").expect("-CLUSTERDOWN", "-CLUSTERDOWN")
+	}},
+	{"a restarted node gets its map between a write and a sweep", threeCopies, func(c *cluster, _ func(time.Duration)) {
+		c.pipelineWithoutMap("SET k v\r\nDBSIZE", "", "\r\n").expect("-CLUSTERDOWN", "-CLUSTERDOWN")
+	}},
+	{"a restarted node gets its map between a sweep and a write", threeCopies, func(c *cluster, _ func(time.Duration)) {
+		c.pipelineWithoutMap("FLUSHALL\r\nSET k", "", " v\r\n").expect("-CLUSTERDOWN", "-CLUSTERDOWN")
+	}},
+	{"a partition comes back between a write and a sweep", threeCopies, func(c *cluster, _ func(time.Duration)) {
+		c.pipelineWhileDown("SET k v\r\nFLUSHALL", "", "\r\n").expect("-MOVED", "-CLUSTERDOWN")
+	}},
+	{"a partition comes back between a sweep and a write", threeCopies, func(c *cluster, _ func(time.Duration)) {
+		c.pipelineWhileDown("FLUSHALL\r\nSET k", "", " v\r\n").expect("-TRYAGAIN", "-TRYAGAIN")
+	}},
+	{"a sweep follows a write that belongs to another node", threeCopies, func(c *cluster, _ func(time.Duration)) {
+		replica, _ := c.replicas()
+		c.pipeline(replica, "SET k v\r\nDBSIZE\r\n").expect("-MOVED", ":0")
+	}},
+	{"a read has no lease, and a sweep is behind it", threeCopies, func(c *cluster, _ func(time.Duration)) {
+		active := c.activeOffTheController()
+		c.pipeline(active, "SET k v\r\n").expect("+OK")
+		p := c.pipelineWithoutLease(active, "GET k\r\nFLUSHALL\r\n")
+		successor := c.awaitSuccessor(active)
+		c.eachLink(active, c.world.Heal)
+		p.expect("-MOVED", "")                                            // refused, or it covers no partition
+		c.pipeline(successor, "EXISTS k\r\nDEL k\r\n").expect(":1", ":1") // as the read is sent again
 	}},
 	{"the active dies in the middle of a pipeline that is being redirected to it", threeCopies, func(c *cluster, wait func(time.Duration)) {
 		active := c.activeOffTheController()
@@ -52,6 +69,25 @@ var pipelineScenarios = []scenario{
 		c.pipelineWithoutLease(active, "GET k\r\nSET k v\r\n").expect("-UNKNOWN", "-UNKNOWN")
 		c.eachLink(active, c.world.Heal)
 	}},
+	{"a command waits for a write, and its client reads nothing until it has sent all", threeCopies, func(c *cluster, _ func(time.Duration)) {
+		active, sent := c.activeOffTheController(), false
+		echoes := strings.Repeat("ECHO "+strings.Repeat("x", 1<<10)+"\r\n", 1<<10) // more than the sockets hold
+		c.clients.Go(func() {
+			conn, err := c.clients.Dial(active.profile.Addr, time.Second)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			for _, part := range []string{echoes, "SET k v\r\nWAIT 0 0\r\n" + echoes, "DEL k\r\nDBSIZE\r\n" + echoes} {
+				active.Disk().Stall(100 * ms)
+				if _, err := conn.Write([]byte(part)); err != nil {
+					return
+				}
+			}
+			sent = true
+		})
+		c.expect(c.await("the pipeline's end", 700*ms, func() bool { return sent }))
+	}},
 }
 
 var threeCopies = admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}
@@ -70,18 +106,44 @@ func (c *cluster) pipeline(s *server, parts ...string) *pipeline {
 			return
 		}
 		defer conn.Close()
-		for i, part := range parts {
-			if i > 0 {
+		c.clients.Go(func() {
+			for _, part := range parts {
+				if _, err := conn.Write([]byte(part)); err != nil {
+					return
+				}
 				c.clients.Sleep(time.Second)
 			}
-			if _, err := conn.Write([]byte(part)); err != nil {
-				return
-			}
-		}
+		})
 		for lines := bufio.NewScanner(conn); len(p.replies) < strings.Count(strings.Join(parts, ""), "\n") && lines.Scan(); {
 			p.replies = append(p.replies, lines.Text())
 		}
 	})
+	return p
+}
+
+// pipelineWithoutMap sends parts to a restarted node, which gets its map once it has refused a command.
+func (c *cluster) pipelineWithoutMap(parts ...string) *pipeline {
+	s := c.servers[1]
+	s.end(false)
+	c.eachLink(s, c.world.Cut)
+	s.start()
+	c.expect(c.pass(500 * ms))
+	return c.pipeline(s, parts...).healOnceRefused()
+}
+
+// pipelineWhileDown sends parts to an active that has lost its lease, and gets it back once it has refused a command.
+func (c *cluster) pipelineWhileDown(parts ...string) *pipeline {
+	for _, s := range c.servers {
+		c.eachLink(s, c.world.Cut)
+	}
+	c.expect(c.pass(3 * time.Second))
+	return c.pipeline(c.serverOf(c.latest.Entries[0].Active.Node), parts...).healOnceRefused()
+}
+
+func (p *pipeline) healOnceRefused() *pipeline {
+	c := p.cluster
+	c.expect(c.await("the first refusal", 2*time.Second, func() bool { return len(p.replies) > 0 }))
+	c.world.HealAll()
 	return p
 }
 
