@@ -22,8 +22,9 @@ type Table struct {
 	slots []atomic.Pointer[Copy]
 
 	mu   rank.Mutex[rank.Leaf]
-	made []*Copy      // by partition; replaced, never changed
-	view *partmap.Map // nil before the first; each entry of it that holds the node has its copy
+	made []*Copy // by partition; replaced, never changed
+	// view is nil before the first map, and is set under mu. Each entry of it that holds the node has its copy.
+	view atomic.Pointer[partmap.Map]
 }
 
 // NewTable returns the table of a node that has just booted.
@@ -53,31 +54,50 @@ func (t *Table) Get(p record.PartitionID) *Copy {
 		if i < len(t.made) { // otherwise it lies beyond the end of every list given out
 			t.made = slices.Clip(t.made)
 		}
-		t.made = slices.Insert(t.made, i, t.blank(p))
+		t.made = slices.Insert(t.made, i, t.blank(p, t.entry(p)))
 		t.slots[p].Store(t.made[i])
 	}
 	return t.made[i]
 }
 
-// Peek is Get for a caller that changes no copy but an active. If there is none, it gets one
-// that refuses everything and is not kept, so that stray commands cannot fill the table.
-func (t *Table) Peek(p record.PartitionID) *Copy {
-	if c := t.slots[p].Load(); c != nil {
-		return c
+// Find returns a partition's copy if it has been made, and else the verdict that it would give
+// any command. So stray commands cannot fill the table.
+func (t *Table) Find(p record.PartitionID) (*Copy, Verdict) {
+	c, e := t.lookUp(p)
+	if c != nil {
+		return c, Verdict{}
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if c := t.slots[p].Load(); c != nil {
-		return c
-	}
-	return t.blank(p)
+	return nil, t.env.refusal(e)
 }
 
-func (t *Table) blank(p record.PartitionID) *Copy {
-	c := New(t.env, p, t.boot)
-	if t.view != nil {
-		c.entry, c.seal = t.view.Entries[p], t.view.Entries[p].Epoch
+// Peek is Get for a caller that changes no copy but an active. If there is none, it gets a blank one that is not kept.
+func (t *Table) Peek(p record.PartitionID) *Copy {
+	c, e := t.lookUp(p)
+	if c != nil {
+		return c
 	}
+	return t.blank(p, e)
+}
+
+// lookUp returns a partition's copy, or else an entry that does not hold the node.
+func (t *Table) lookUp(p record.PartitionID) (*Copy, *partmap.Entry) {
+	if c := t.slots[p].Load(); c != nil {
+		return c, nil
+	}
+	e := t.entry(p)
+	return t.slots[p].Load(), e // again, since a map may have come between the two
+}
+
+func (t *Table) entry(p record.PartitionID) *partmap.Entry {
+	if view := t.view.Load(); view != nil {
+		return view.Entries[p]
+	}
+	return noEntry
+}
+
+func (t *Table) blank(p record.PartitionID, e *partmap.Entry) *Copy {
+	c := New(t.env, p, t.boot)
+	c.entry, c.seal = e, e.Epoch
 	return c
 }
 
@@ -89,7 +109,7 @@ func (t *Table) SetMap(m *partmap.Map, changed []record.PartitionID, outlets Out
 		}
 	}
 	t.mu.Lock()
-	t.view = m
+	t.view.Store(m)
 	t.mu.Unlock()
 	for _, p := range changed {
 		if c := t.slots[p].Load(); c != nil {

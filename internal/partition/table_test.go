@@ -36,9 +36,16 @@ func TestATableKeepsOnlyTheCopiesThatItsNodeHasAPartIn(t *testing.T) {
 	joined := partmap.Entry{Active: moved.Active, Set: moved.Set, Pending: []partmap.NodeID{self}}
 	apply(partmap.Command{Changes: []partmap.Change{{Partition: 5, Entry: moved}, {Partition: 80, Entry: joined}}})
 	for p, e := range m.Entries {
-		if v := table.Peek(record.PartitionID(p)).Admission(&Request{Now: 1 << 40}); v.Outcome != Moved || v.Active != e.Active.Node {
+		v := table.Peek(record.PartitionID(p)).Admission(&Request{Now: 1 << 40})
+		if v.Outcome != Moved || v.Active != e.Active.Node {
 			t.Fatalf("partition %d is led by %d, but the verdict is %+v", p, e.Active.Node, v)
 		}
+		if c, found := table.Find(record.PartitionID(p)); (c != nil) != e.Holds(self) || c == nil && found != v {
+			t.Fatalf("for partition %d, Find gave %p and %+v", p, c, found)
+		}
+	}
+	if n := testing.AllocsPerRun(10, func() { table.Find(5) }); n != 0 {
+		t.Errorf("a stray command costs %v allocations", n)
 	}
 	wantMade(70, 80, 90)
 	if earlier[1].ID() != 90 {

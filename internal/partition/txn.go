@@ -90,8 +90,10 @@ func (c *Copy) Admission(r *Request) Verdict {
 	return c.admission(r)
 }
 
-func (c *Copy) refusal() Verdict {
-	if active := c.entry.Active.Node; active != c.env.Self.Node && active != 0 {
+func (c *Copy) refusal() Verdict { return c.env.refusal(c.entry) }
+
+func (e *Env) refusal(entry *partmap.Entry) Verdict {
+	if active := entry.Active.Node; active != e.Self.Node && active != 0 {
 		return Verdict{Outcome: Moved, Active: active}
 	}
 	return Verdict{Outcome: Down}

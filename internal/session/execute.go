@@ -66,7 +66,8 @@ func (s *session) route(slot int) (c *partition.Copy, done bool) {
 		s.refuseFrom(p, r, slot)
 		return nil, true
 	}
-	return k.Copies.Peek(p), false
+	c, v := k.Copies.Find(p)
+	return c, c == nil && s.turnAway(v, p, slot)
 }
 
 // execute runs a job. Short ones run here, under the partition's lock if they are plain commands.

@@ -42,7 +42,10 @@ func (sc *scout) add(s *session, requests int) {
 		if key == nil {
 			continue
 		}
-		v := partition.Visit{Copy: k.Copies.Peek(k.Env.Settings.PartitionOf(resp.Slot(key))), Key: key}
+		v := partition.Visit{Key: key}
+		if v.Copy, _ = k.Copies.Find(k.Env.Settings.PartitionOf(resp.Slot(key))); v.Copy == nil {
+			continue
+		}
 		if spec.Write || spec.Scope == command.Script {
 			v.Bytes = size + recordOverheadBytes
 		}

@@ -25,7 +25,10 @@ type sweep struct {
 
 // step takes the next step if the verdict is Go.
 func (w *sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
-	v := w.copies.Peek(w.at).Begin(t, partition.AnySlot, w.write, r)
+	c, v := w.copies.Find(w.at)
+	if c != nil {
+		v = c.Begin(t, partition.AnySlot, w.write, r)
+	}
 	if v.Outcome != partition.Go {
 		return v
 	}
