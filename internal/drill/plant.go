@@ -1,12 +1,9 @@
 package drill
 
 import (
-	"bytes"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"example.com/baton/internal/overlay"
@@ -14,14 +11,27 @@ import (
 
 // A plant adds a fault to the program that no real host lets us cause from outside.
 type plant struct {
-	file, function string // under internal/
-	first          string // the statement to start that function with
-	source         string // a new file beside it
+	file     string // under internal/
+	function string // its first line
+	first    string // the statement to start that function with
+	source   string // a new file beside it
 }
 
 var plants = []plant{
-	{"partition/txn.go", "func (c *Copy) Begin(", "c.plantedHang()", hangPlant},
-	{"system/system.go", "func (*Host) Wall(", "if d := plantedSkew(); d != 0 { return time.Now().Round(0).Add(d) }", clockPlant},
+	{"partition/txn.go", "func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {", "c.plantedHang()", hangPlant},
+	{"system/system.go", "func (*Host) Wall() time.Time {", "if d := plantedSkew(); d != 0 { return time.Now().Round(0).Add(d) }", clockPlant},
+}
+
+func plantedSources(root string) (overlay.Files, error) {
+	files := overlay.Files{}
+	for _, p := range plants {
+		path := filepath.Join(root, "internal", p.file)
+		if err := files.Replace(path, p.function, p.function+"\n"+p.first); err != nil {
+			return nil, fmt.Errorf("update internal/drill/plant.go: %w", err)
+		}
+		files[filepath.Join(filepath.Dir(path), "plant.go")] = p.source
+	}
+	return files, nil
 }
 
 // buildPlanted builds a program with the plants, in dir. The source tree is not touched.
@@ -30,22 +40,11 @@ func buildPlanted(dir string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("find the source: %w", err)
 	}
-	files := map[string]string{}
-	for _, p := range plants {
-		path := filepath.Join(strings.TrimSpace(string(root)), "internal", p.file)
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return "", err
-		}
-		at := bytes.Index(text, []byte(p.function))
-		if at < 0 {
-			return "", fmt.Errorf("%s no longer has %q", p.file, p.function)
-		}
-		at += bytes.IndexByte(text[at:], '\n') + 1
-		files[path] = string(slices.Insert(text, at, []byte(p.first+"\n")...))
-		files[filepath.Join(filepath.Dir(path), "plant.go")] = p.source
+	files, err := plantedSources(strings.TrimSpace(string(root)))
+	if err != nil {
+		return "", err
 	}
-	flag, err := overlay.Write(dir, files)
+	flag, err := files.Write(dir)
 	if err != nil {
 		return "", err
 	}

@@ -6,11 +6,31 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
-// Write puts files, given by their paths in the source tree, in dir. It returns the flag that
-// makes go build use them.
-func Write(dir string, files map[string]string) (flag string, err error) {
+// Files is the text of edited and added files, by their paths in the source tree.
+type Files map[string]string
+
+// Replace edits a file at an anchor, which must occur in it exactly once.
+func (files Files) Replace(path, anchor, with string) error {
+	text, edited := files[path]
+	if !edited {
+		source, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		text = string(source)
+	}
+	if n := strings.Count(text, anchor); n != 1 {
+		return fmt.Errorf("%s has %q %d times, not once", path, anchor, n)
+	}
+	files[path] = strings.Replace(text, anchor, with, 1)
+	return nil
+}
+
+// Write puts the files in dir, and returns the flag that makes go build use them.
+func (files Files) Write(dir string) (flag string, err error) {
 	replace := map[string]string{}
 	for path, text := range files {
 		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"example.com/baton/internal/overlay"
 )
@@ -42,22 +41,12 @@ const (
 // edit replaces text that occurs exactly once in a file under internal/.
 type edit struct{ file, old, new string }
 
-// sources returns the edited files by path.
-func (b *bug) sources(root string) (map[string]string, error) {
-	files := map[string]string{}
+func (b *bug) sources(root string) (overlay.Files, error) {
+	files := overlay.Files{}
 	for _, e := range b.edits {
-		path := filepath.Join(root, "internal", e.file)
-		if files[path] == "" {
-			text, err := os.ReadFile(path)
-			if err != nil {
-				return nil, err
-			}
-			files[path] = string(text)
+		if err := files.Replace(filepath.Join(root, "internal", e.file), e.old, e.new); err != nil {
+			return nil, fmt.Errorf("update %s in internal/planted/bugs.go: %w", b.name, err)
 		}
-		if n := strings.Count(files[path], e.old); n != 1 {
-			return nil, fmt.Errorf("%s has %q %d times, not once: update %s in internal/planted/bugs.go", e.file, e.old, n, b.name)
-		}
-		files[path] = strings.Replace(files[path], e.old, e.new, 1)
 	}
 	return files, nil
 }
@@ -74,7 +63,7 @@ func (b *bug) plant(root, scratch string) (*build, error) {
 	if err != nil {
 		return nil, err
 	}
-	flag, err := overlay.Write(dir, files)
+	flag, err := files.Write(dir)
 	return &build{root, dir, flag}, err
 }
 
