@@ -92,6 +92,7 @@ type Agent struct {
 	stopping  bool
 	round     handOverRound
 	reporting
+	relay
 	calls
 	leader  atomic.Uint32 // the controller, as far as this node knows
 	problem atomic.Pointer[string]
@@ -187,7 +188,7 @@ func (a *Agent) run() {
 	if a.attention.Swap(false) || due || now >= a.tickAt {
 		a.tick(now)
 	}
-	a.task.RunBy(min(next, a.beatAt, a.tickAt, a.report(now), a.decide(now)))
+	a.task.RunBy(min(next, a.beatAt, a.tickAt, a.report(now), a.passOn(now), a.decide(now)))
 }
 
 // paused keeps this node from blaming others for time in which it was not listening.
@@ -235,10 +236,12 @@ func (a *Agent) findController(now host.Instant) {
 		a.Log.Info("this node is the controller", "term", term)
 		a.term, a.controller = term, controller.New(controller.Config{
 			Self: a.self.Node, FailureTimeout: a.FailureTimeout, RebuildAfter: a.RebuildAfter, Log: a.Log, Resign: a.resign,
-			Probe: func(id partmap.NodeID) { a.send(id, &message{Probe: true}) },
+			Probe: func(id, via partmap.NodeID, asked host.Instant) {
+				a.send(via, &message{Probe: &probe{To: id, Asked: asked}})
+			},
 		}, now)
 		for _, r := range a.early {
-			a.controller.Report(r.from, r.report, now)
+			a.giveReport(r.via, r.signedReport, now)
 		}
 	}
 	if leading || a.group.Leader() != a.self.Node {
@@ -250,7 +253,11 @@ func (a *Agent) findController(now host.Instant) {
 	}
 	if leader = a.subscribe(leader, now); leader != a.Controller() {
 		a.leader.Store(uint32(leader))
-		a.reported, a.beatAt, a.announce = nil, now, true // subscribers learn of it by heartbeat
+		a.reported, a.probed, a.prober = nil, 0, 0
+		a.beatAt, a.announce = now, true // subscribers learn of it by heartbeat
+		for _, p := range a.order {
+			p.report = nil
+		}
 	}
 	if problem := a.group.Abstaining(); problem != a.Problem() {
 		a.problem.Store(&problem)

@@ -6,44 +6,18 @@ import (
 
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/controller"
-	"example.com/baton/internal/partition"
 	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/record"
 )
 
-const (
-	censusTimeout = 500 * time.Millisecond
-	callTimeout   = 3 * time.Second
-	// A census asks so many nodes at once, and is allowed so much more time for each node. It may have to
-	// dial them, and a thousand dials at once would nearly all be too late, as if their nodes were down.
-	censusWidth, censusTurn = 64, 3 * time.Millisecond
-)
-
-// Question says what a census asks.
-type Question struct {
-	Log       bool // only Partition's failover log
-	Partition record.PartitionID
-}
-
-// Census is what one node knows of itself.
-type Census struct {
-	Node        partmap.NodeID
-	Problem     string
-	Usage       admin.Usage
-	Actives     []partition.Info
-	RoleChanges []admin.RoleChange
-	NowMs       int64
-	Full        partition.Limit
-	Log         record.FailoverLog
-}
+const callTimeout = 3 * time.Second
 
 // Request is a call from one node to another. One field besides ID is set.
 type Request struct {
-	ID       uint64
-	Join     *partmap.Node  `cbor:",omitempty"`
-	Admin    *admin.Request `cbor:",omitempty"`
-	Census   *Question      `cbor:",omitempty"`
-	Everyone bool           `cbor:",omitempty"` // the census of every node that is up
+	ID     uint64
+	Join   *partmap.Node  `cbor:",omitempty"`
+	Admin  *admin.Request `cbor:",omitempty"`
+	Census *Question      `cbor:",omitempty"`
+	Scope  Scope          `cbor:",omitempty"`
 }
 
 // Response answers a Request.
@@ -75,11 +49,10 @@ type calls struct {
 // Call sends a request to a node, which may be this one, and waits for the response.
 func (a *Agent) Call(to partmap.NodeID, q Request) *Response {
 	timeout := callTimeout
-	if q.Census != nil || q.Everyone {
+	if q.Census != nil {
 		timeout = 2 * censusTimeout
-	}
-	if q.Everyone {
-		timeout += time.Duration(len(a.Map.Load().Nodes)) * censusTurn
+	} else if q.Scope != 0 {
+		timeout = 2*censusTimeout + time.Duration(len(a.Map.Load().Nodes))*censusTurn
 	}
 	if to == 0 {
 		return &Response{Retry: true}
@@ -127,8 +100,8 @@ func (a *Agent) serve(from partmap.NodeID, q *Request) {
 	switch {
 	case q.Census != nil:
 		respond(&Response{Censuses: []*Census{a.Node.Census(*q.Census)}})
-	case q.Everyone:
-		a.takeCensus(respond)
+	case q.Scope != 0:
+		a.takeCensus(q.Scope, respond)
 	case a.controller == nil:
 		respond(&Response{Retry: true})
 	default:
@@ -141,41 +114,4 @@ func (a *Agent) serve(from partmap.NodeID, q *Request) {
 		}})
 		a.task.Post()
 	}
-}
-
-func (a *Agent) takeCensus(respond func(*Response)) {
-	all := &Response{Censuses: []*Census{a.Node.Census(Question{})}}
-	var others []partmap.NodeID
-	for _, n := range a.view.Nodes {
-		if p := a.peers[n.ID]; n.ID != a.self.Node && (!n.Down || a.controller == nil) && (p == nil || !p.suspected) {
-			others = append(others, n.ID)
-		}
-	}
-	width := censusWidth
-	if a.controller == nil {
-		width = len(others) // most of them may be silent
-	}
-	inTurns(others, width, func() { respond(all) }, func(id partmap.NodeID, done func()) {
-		a.call(id, Request{Census: &Question{}}, censusTimeout, func(r *Response) {
-			all.Censuses = append(all.Censuses, r.Censuses...)
-			done()
-		})
-	})
-}
-
-// inTurns starts a job for each node, no more than width at a time, and then calls finish.
-func inTurns(nodes []partmap.NodeID, width int, finish func(), start func(id partmap.NodeID, done func())) {
-	running := 1
-	var done func()
-	done = func() {
-		for running--; len(nodes) > 0 && running < width; {
-			id := nodes[0]
-			nodes, running = nodes[1:], running+1
-			start(id, done)
-		}
-		if running == 0 {
-			finish()
-		}
-	}
-	done()
 }

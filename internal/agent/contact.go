@@ -29,10 +29,11 @@ type message struct {
 	Beat      *beat              `cbor:"1,keyasint,omitempty"`
 	Consensus *consensus.Message `cbor:"2,keyasint,omitempty"`
 	Report    *controller.Report `cbor:"3,keyasint,omitempty"`
-	Probe     bool               `cbor:"4,keyasint,omitempty"`
+	Probe     *probe             `cbor:"4,keyasint,omitempty"`
 	Update    *update            `cbor:"5,keyasint,omitempty"`
 	Request   *Request           `cbor:"6,keyasint,omitempty"`
 	Response  *Response          `cbor:"7,keyasint,omitempty"`
+	Relayed   []signedReport     `cbor:"8,keyasint,omitempty"`
 }
 
 // contact is another node. Each side sends on the connection that it dialled.
@@ -47,6 +48,7 @@ type contact struct {
 
 	garbledAt   host.Instant // when a message of its was last logged as undecodable
 	spokeRaftAt host.Instant
+	report      *controller.Report // its last that this node took to relay, to the present controller
 
 	heartbeats
 	subscription
@@ -150,14 +152,13 @@ func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Ins
 		}
 		return a.group.Step(from.Node, m.Consensus, now)
 	case m.Report != nil:
-		if a.controller != nil && a.view.Node(from.Node) != nil && a.controller.Report(from, m.Report, now) {
-			a.task.Post()
-		} else if a.controller == nil && a.group.Leader() == a.self.Node {
-			a.early = append(a.early, earlyReport{from, m.Report})
+		a.heardReport(p, from, m.Report, now)
+	case m.Relayed != nil:
+		for _, s := range m.Relayed {
+			a.giveReport(from.Node, s, now)
 		}
-	case m.Probe:
-		a.reported = nil
-		a.task.Post()
+	case m.Probe != nil:
+		a.heardProbe(from.Node, m.Probe)
 	case m.Update != nil:
 		return a.heardUpdate(m.Update)
 	case m.Request != nil:

@@ -13,14 +13,17 @@ import (
 type reporting struct {
 	reported   *controller.Report // nil if the controller is owed one
 	reportedAt host.Instant
-	relevant   uint64 // the last map that changed one of this node's entries
+	repeats    int            // of that report
+	probed     host.Instant   // what the last probe asked to have echoed
+	prober     partmap.NodeID // who passed it on, until it is answered
+	relevant   uint64         // the last map that changed one of this node's entries
 	// early holds reports that came between winning an election and leading.
 	early []earlyReport
 }
 
 type earlyReport struct {
-	from   partmap.Member
-	report *controller.Report
+	via partmap.NodeID
+	signedReport
 }
 
 func (a *Agent) hold(c *partition.Copy) {
@@ -77,18 +80,35 @@ func (a *Agent) full(id partmap.NodeID) partition.Limit {
 func (a *Agent) report(now host.Instant) (next host.Instant) {
 	d := &a.duties
 	r := &controller.Report{
-		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.stopping,
+		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.stopping, Probed: a.probed,
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking,
 	}
 	r.Unreachable, r.Slow, next = a.suspects(now)
 	interval := controller.ReportInterval
 	if len(r.Unreachable)+len(r.Proposals)+len(r.Answers) > 0 {
-		interval = 2 * a.interval // in case it was lost
+		interval = min(interval, 2*a.interval<<min(a.repeats, 8)) // it may have been lost, but more likely it is in a queue
 	}
-	if to := a.Controller(); to != 0 && (a.reported == nil || now.Sub(a.reportedAt) >= interval || !r.Equal(a.reported)) {
-		a.reported, a.reportedAt = r, now
-		a.send(to, &message{Report: r})
+	changed := a.reported == nil || !r.Equal(a.reported)
+	if a.Controller() == 0 || !changed && now.Sub(a.reportedAt) < interval {
+		return next
 	}
+	if a.repeats++; changed {
+		a.repeats = 0
+	}
+	a.send(a.reportTo(), &message{Report: r})
+	a.reported, a.reportedAt, a.prober = r, now, 0
 	return next
+}
+
+// reportTo says where the next report goes. The controller believes that a node is back, or has
+// restarted, only from the node itself: one connection keeps its boots in order, and two relays might not.
+func (a *Agent) reportTo() partmap.NodeID {
+	switch {
+	case a.prober != 0:
+		return a.prober
+	case a.upstream != nil && a.view.LaidOut() && a.view.Live(a.self):
+		return a.upstream.id
+	}
+	return a.Controller()
 }

@@ -117,7 +117,7 @@ func liking(subscriber, voter partmap.NodeID) uint64 {
 
 func (a *Agent) setUpstream(id partmap.NodeID, now host.Instant) {
 	a.upstream, a.beatAt, a.reviewedAt = a.contact(id), now, now
-	a.upstream.askedAt = 0
+	a.upstream.askedAt, a.reported = 0, nil
 	a.watchPeers(now)
 	a.watch(a.upstream, a.FailureTimeout, now)
 }

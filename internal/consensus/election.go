@@ -85,11 +85,12 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 		}
 		_ = g.raft.ForgetLeader()
 	}
-	wait, voters := g.turn()
 	if g.vacantAt == 0 {
+		wait, _ := g.turn()
 		g.vacantAt, g.campaignAt = now, now.Add(wait)
 	}
 	if now >= g.campaignAt {
+		_, voters := g.turn()
 		if g.campaignAt = now.Add(time.Duration(max(voters, 3)) * stagger); g.current != nil && !g.last().behind(g.floor) {
 			_ = g.raft.Campaign()
 		}

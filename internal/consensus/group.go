@@ -72,6 +72,8 @@ type Group struct {
 	encoded  *pb.Snapshot // of current, if a follower has needed it
 	proposed bool
 
+	heartbeatAnswer, appendAnswer answer
+
 	election
 	rejoin
 }
@@ -288,10 +290,11 @@ func (g *Group) write(entries []*pb.Entry, afresh bool, then func()) {
 
 func (g *Group) send(messages []*pb.Message) {
 	for _, m := range messages {
-		if g.asksLeaver(m) {
+		encoded := marshal(m)
+		if g.asksLeaver(m) || g.repeats(m, encoded) {
 			continue
 		}
-		g.Send(partmap.NodeID(m.GetTo()), &Message{Raft: marshal(m)})
+		g.Send(partmap.NodeID(m.GetTo()), &Message{Raft: encoded})
 		if m.GetType() == pb.MsgSnap {
 			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // if it is lost, the next append is rejected
 		}

@@ -178,14 +178,12 @@ func (g *Group) collect(now host.Instant) host.Instant {
 // adoptView makes the node's newest map part of its log, if that has other voters and there is no
 // leader to send it. Like answerCanvasses, it runs while all of Raft's state is on disk.
 func (g *Group) adoptView() (changed bool) {
-	view, own := g.View(), votersOf(g.current)
-	if view.Index <= g.applied.Index || g.Leader() != 0 {
+	view := g.View()
+	if view.Index <= g.applied.Index || g.Leader() != 0 || !g.votesIn(view) && !g.votesIn(g.current) {
 		return false
 	}
-	ids := view.Voters()
 	// A lone voter's map may be long out of date, and it would ask nobody.
-	lone := slices.Equal(ids, []partmap.NodeID{g.Self.Node})
-	if lone || slices.Equal(ids, own.IDs) || !slices.Contains(ids, g.Self.Node) && !slices.Contains(own.IDs, g.Self.Node) {
+	if ids := view.Voters(); slices.Equal(ids, []partmap.NodeID{g.Self.Node}) || slices.Equal(ids, votersOf(g.current).IDs) {
 		return false
 	}
 	at := position{view.Term, view.Index}

@@ -40,6 +40,14 @@ func votersOf(m *partmap.Map) voters {
 	return voters{m.Index, m.Voters(), m.NewVoter}
 }
 
+func (g *Group) votesIn(m *partmap.Map) bool {
+	if m == nil {
+		return false
+	}
+	self := m.Node(g.Self.Node)
+	return self != nil && self.Voter
+}
+
 // former returns the voters that may still elect and commit while this is the last map.
 func (v voters) former() []partmap.NodeID { return without(v.IDs, v.Added) }
 

@@ -22,6 +22,7 @@ const ReportInterval = time.Second
 type Report struct {
 	Profile     partmap.Profile
 	MapIndex    uint64
+	Probed      host.Instant         `cbor:",omitempty"` // when this controller sent the last probe that the node got
 	Stopping    bool                 `cbor:",omitempty"`
 	Unreachable []partmap.Member     `cbor:",omitempty"`
 	Slow        []partmap.Member     `cbor:",omitempty"` // much slower to sync than the reporter
@@ -41,8 +42,8 @@ type Config struct {
 	Self           partmap.NodeID
 	FailureTimeout time.Duration
 	RebuildAfter   time.Duration
-	// Probe asks a node to report at once.
-	Probe func(partmap.NodeID)
+	// Probe asks a node to report at once, and to echo the time. It goes through via, which may be that node.
+	Probe func(id, via partmap.NodeID, asked host.Instant)
 	// Resign asks for another controller.
 	Resign func()
 	Log    *slog.Logger
@@ -73,8 +74,20 @@ func New(cfg Config, now host.Instant) *Controller {
 func (c *Controller) Report(from partmap.Member, r *Report, now host.Instant) bool {
 	s := c.state(from.Node)
 	c.dirty = c.dirty || s.report == nil || s.boot != from.Boot || s.probedAt != 0 || s.downAt != 0 || !s.report.Equal(r)
-	s.report, s.boot, s.heardAt, s.probedAt = r, from.Boot, now, 0
+	s.report, s.boot, s.heardAt, s.probedAt, s.via = r, from.Boot, now, 0, 0
 	return c.dirty
+}
+
+// Relayed is Report for a node that is up, and whose upstream passed the report on. It may have waited
+// there, so it says nothing of a node that has since been judged, restarted or probed.
+func (c *Controller) Relayed(via partmap.NodeID, from partmap.Member, r *Report, now host.Instant) bool {
+	s := c.state(from.Node)
+	if s.downAt != 0 || s.report != nil && s.boot != from.Boot || r.Probed < s.probedAt {
+		return false
+	}
+	news := c.Report(from, r, now)
+	s.via = via
+	return news
 }
 
 // Paused tells the controller that it did not run for a while, so that silence then proves nothing.

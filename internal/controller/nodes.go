@@ -9,12 +9,10 @@ import (
 )
 
 const (
-	// silenceTime finds a failed node that nobody is watching.
-	silenceTime = 3 * ReportInterval
-	// An accused node has this long to answer a probe. Its accusers have waited already.
-	graceForSeveral, graceForOne = 20 * time.Millisecond, 100 * time.Millisecond
 	// A node that fails again within probation is shunned for longer each time.
 	probation = 10 * time.Second
+	// returnTime is how long a node that was cut off may take to reach its peers again. What it says of them until then is old news.
+	returnTime = 2 * time.Second
 )
 
 var shunTimes = [...]time.Duration{0, 2 * time.Second, 8 * time.Second, 30 * time.Second}
@@ -23,12 +21,11 @@ type nodeState struct {
 	report  *Report
 	boot    partmap.BootID
 	heardAt host.Instant
+	via     partmap.NodeID // the upstream that relayed the report, if one did
 
-	probedAt    host.Instant // 0 unless a probe is unanswered
-	probeGrace  time.Duration
-	probeAgain  host.Instant
-	accusers    int // at the last probe
+	trial
 	downAt      host.Instant
+	returnedAt  host.Instant // from being down, without a restart
 	strikes     int
 	shunUntil   host.Instant
 	trustedFrom host.Instant // when it last failed, or came back from failing
@@ -36,6 +33,7 @@ type nodeState struct {
 	// These are worked out afresh for each decision.
 	cut     []partmap.NodeID // up, but one of the two cannot reach the other
 	accused int
+	accuser partmap.NodeID // one of them, and the controller only if there is no other
 	slow    bool
 }
 
@@ -62,7 +60,11 @@ func (d *draft) judgeNodes() {
 		s := d.state(n.ID)
 		s.cut, s.accused, s.slow = s.cut[:0], 0, false
 	}
-	d.eachAccusation(func(_, accused *nodeState, _, _ partmap.NodeID) { accused.accused++ })
+	d.eachAccusation(func(_, accused *nodeState, from, _ partmap.NodeID) {
+		if accused.accused++; accused.accused == 1 || from != d.Self {
+			accused.accuser = from
+		}
+	})
 	for _, n := range d.m.Nodes {
 		if r := d.reportOf(n.ID); r != nil {
 			for _, m := range r.Slow {
@@ -92,7 +94,7 @@ func (d *draft) judgeNodes() {
 
 func (d *draft) eachAccusation(visit func(accuser, accused *nodeState, from, to partmap.NodeID)) {
 	for _, n := range d.m.Nodes {
-		if r := d.reportOf(n.ID); r != nil {
+		if r := d.reportOf(n.ID); r != nil && len(r.Unreachable) > 0 && !d.justReturned(n.ID) {
 			for _, m := range r.Unreachable {
 				if d.m.Live(m) {
 					visit(d.state(n.ID), d.state(m.Node), n.ID, m.Node)
@@ -100,6 +102,11 @@ func (d *draft) eachAccusation(visit func(accuser, accused *nodeState, from, to 
 			}
 		}
 	}
+}
+
+func (d *draft) justReturned(id partmap.NodeID) bool {
+	at := d.state(id).returnedAt
+	return at != 0 && d.now.Sub(at) < returnTime
 }
 
 func (d *draft) judge(n partmap.Node) partmap.Node {
@@ -115,6 +122,9 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 			d.strike(s)
 		}
 		d.Log.Info("node is up", "peer", n.Name, "restarted", restarted)
+		if s.returnedAt = d.now; restarted {
+			s.returnedAt = 0
+		}
 		name := n.Name
 		n.Profile, n.Boot, n.Down, n.Away, n.Stopping = s.report.Profile, s.boot, false, false, false
 		n.Name, s.downAt, s.accused, s.accusers = name, 0, 0, 0
@@ -157,41 +167,4 @@ func (d *draft) shun(id partmap.NodeID) {
 	s.shunUntil = d.now.Add(max(shunTimes[s.strikes], ReportInterval))
 	s.trustedFrom, n.Shunned = s.shunUntil, true
 	d.setNode(&n)
-}
-
-// failed says why a node is taken for failed, if it is. An accused node that still reaches the
-// controller is not: only its links are cut.
-func (d *draft) failed(n *partmap.Node, s *nodeState) string {
-	switch heard := max(s.heardAt, d.since); {
-	case d.now.Sub(heard) > max(silenceTime, d.FailureTimeout):
-		return "it has stopped reporting"
-	case s.accused == 0:
-		s.probedAt, s.accusers = 0, 0
-		return ""
-	case s.accused > s.accusers && s.accusers < 2:
-		s.probeGrace = graceForOne
-		if s.accused > 1 {
-			s.probeGrace = graceForSeveral
-		}
-		d.probe(n.ID, s)
-	case s.probedAt == 0 && d.now >= s.probeAgain:
-		s.probeGrace = d.FailureTimeout
-		d.probe(n.ID, s)
-	}
-	if s.probedAt == 0 {
-		return ""
-	}
-	if due := s.probedAt.Add(s.probeGrace); d.now < due {
-		d.again = min(d.again, due)
-		return ""
-	}
-	return "its peers cannot reach it"
-}
-
-func (d *draft) probe(id partmap.NodeID, s *nodeState) {
-	if s.probedAt == 0 {
-		s.probedAt = d.now
-		d.Probe(id)
-	}
-	s.accusers, s.probeAgain = s.accused, d.now.Add(d.FailureTimeout)
 }

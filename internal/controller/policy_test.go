@@ -34,8 +34,12 @@ func nameOf(id partmap.NodeID) string { return string(rune('a' + id - 1)) }
 func newBoard(set ...partmap.NodeID) *board {
 	o := &board{now: 1, boots: map[partmap.NodeID]partmap.BootID{}, reports: map[partmap.NodeID]*Report{}}
 	o.Controller = New(Config{
-		Self: e, FailureTimeout: 300 * time.Millisecond, RebuildAfter: time.Minute, Probe: func(partmap.NodeID) {}, Resign: func() {},
-		Log: slog.New(slog.DiscardHandler),
+		Self: e, FailureTimeout: 300 * time.Millisecond, RebuildAfter: time.Minute, Resign: func() {}, Log: slog.New(slog.DiscardHandler),
+		Probe: func(id, _ partmap.NodeID, asked host.Instant) {
+			if r := o.reports[id]; r != nil {
+				r.Probed = asked
+			}
+		},
 	}, o.now)
 	o.m = (&partmap.Map{Settings: partmap.Settings{Partitions: 1, Copies: len(set), MinCopies: min(2, len(set))}}).Blank()
 	first := &partmap.Command{LayOut: [][]partmap.NodeID{set}, Formed: true}

@@ -27,6 +27,7 @@ var (
 
 type fleetNode struct {
 	*node.Node
+	machine *sim.Machine
 	process *sim.Process
 	meter   meter
 	partmap.Profile
@@ -50,7 +51,7 @@ func newFleet(t *testing.T, nodes, partitions int) *fleet {
 
 func (f *fleet) add(i int) {
 	name, machine := fmt.Sprint("n", i), i/8
-	n := &fleetNode{process: f.world.NewMachine(name).Boot(), Profile: partmap.Profile{
+	n := &fleetNode{machine: f.world.NewMachine(name), Profile: partmap.Profile{
 		Name: name, Addr: name + ":7000", PeerAddr: name + ":8000", Machine: fmt.Sprint("m", machine), Zone: fmt.Sprint("z", machine%3),
 	}}
 	cfg := node.Config{
@@ -59,6 +60,7 @@ func (f *fleet) add(i int) {
 		MemoryLimit: 1 << 30, JournalBytes: 1 << 20, HistoryBudget: 1 << 30, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: 10 * time.Second,
 	}
 	f.Cleanup(cfg.Arena.Close)
+	n.process = n.machine.Boot()
 	n.meter.Host = n.process
 	f.nodes = append(f.nodes, n)
 	n.process.Go(func() {
@@ -94,6 +96,16 @@ func (f *fleet) await(what string, limit, interval time.Duration, accept func(*a
 	return status
 }
 
+func (f *fleet) named(name string) *fleetNode {
+	return f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n.Name == name })]
+}
+
+// aTenthIn chooses the nodes of a tenth of the machines, all in one zone.
+func (f *fleet) aTenthIn(zone string) func(*fleetNode) bool {
+	chosen := slices.DeleteFunc(slices.Clone(f.nodes), func(n *fleetNode) bool { return n.Zone != zone })[:max(1, f.init.Nodes/80)*8]
+	return func(n *fleetNode) bool { return slices.Contains(chosen, n) }
+}
+
 // lose silences some nodes for good, and waits until no partition is served by them or waits for them.
 func (f *fleet) lose(what string, victim func(*fleetNode) bool) {
 	lost := map[string]bool{}
@@ -114,16 +126,9 @@ func TestAFleetWithMoreNodesThanVotesFormsAndHeals(t *testing.T) {
 	f := newFleet(t, *fleetNodes, *fleetPartitions)
 	s := f.await("formed", 2*time.Minute, 500*time.Millisecond, func(s *admin.Status) bool { return s.Settled })
 
-	leading := f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n.Name == s.Controller })]
+	leading := f.named(s.Controller)
 	f.lose("the controller's machine", func(n *fleetNode) bool { return n.Machine == leading.Machine })
-	left := max(1, *fleetNodes/80) * 8
-	f.lose("a tenth of the machines, in one zone", func(n *fleetNode) bool {
-		if n.Zone != leading.Zone || left == 0 {
-			return false
-		}
-		left--
-		return true
-	})
+	f.lose("a tenth of the machines, in one zone", f.aTenthIn(leading.Zone))
 
 	f.await("rebuilt, with every vote in use", time.Minute, time.Second, func(s *admin.Status) bool {
 		voters := slices.DeleteFunc(slices.Clone(s.Nodes), func(n admin.Node) bool { return !n.Voter || !n.Up })

@@ -20,12 +20,12 @@ var limitProblems = [...]string{
 	partition.HistoryLimit: "its history is full of changes that a named consumer has not read",
 }
 
-// status asks every node for its census, through the controller, which has connections to them all.
+// status asks every node for its census, through the controller.
 func (m *member) status() *admin.Status {
 	leader := m.agent.Controller()
-	r := m.agent.Call(leader, agent.Request{Everyone: true})
+	r := m.agent.Call(leader, agent.Request{Scope: agent.Everyone})
 	if r.Err() != nil {
-		leader, r = 0, m.agent.Call(m.Self(), agent.Request{Everyone: true})
+		leader, r = 0, m.agent.Call(m.Self(), agent.Request{Scope: agent.Everyone})
 	}
 	return composeStatus(m.view.Load(), leader, r.Censuses)
 }

@@ -13,6 +13,9 @@ var origin = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Machine has a name on the network, a clock and a disk, and runs one process at a time.
 type Machine struct {
+	// Port limits the machine's packets, unless it is nil.
+	Port *Port
+
 	world   *World
 	name    string
 	disk    *Disk

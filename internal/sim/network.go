@@ -34,9 +34,29 @@ func (w *World) link(from, to *Machine) *link {
 
 func (l *link) open() bool { return !l.cut && !l.to.off }
 
+// latency sends one packet, and returns how long it takes.
 func (l *link) latency() time.Duration {
 	w := l.from.world
-	return w.Delay + l.delay + w.upTo(w.Jitter+l.jitter)
+	queued := l.from.Port.pass(w.now)
+	if l.open() {
+		queued = max(queued, l.to.Port.pass(w.now))
+	}
+	return queued + w.Delay + l.delay + w.upTo(w.Jitter+l.jitter)
+}
+
+// Port is a way onto the network that takes one packet at a time, in or out. Machines may share one.
+type Port struct {
+	PerPacket time.Duration
+	freeAt    time.Duration
+}
+
+// pass queues a packet, and returns how long until it is through.
+func (p *Port) pass(now time.Duration) time.Duration {
+	if p == nil {
+		return 0
+	}
+	p.freeAt = max(p.freeAt, now) + p.PerPacket
+	return p.freeAt - now
 }
 
 // Cut parts two machines. Like TCP, their connections hold data until the cut heals.

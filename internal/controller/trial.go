@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"time"
+
+	"example.com/baton/internal/host"
+	"example.com/baton/internal/partmap"
+)
+
+const (
+	// silenceTime finds a failed node that nobody is watching.
+	silenceTime = 3 * ReportInterval
+	// An accused node has at least this long to answer a probe. Its accusers have waited already.
+	graceForSeveral, graceForOne = 20 * time.Millisecond, 100 * time.Millisecond
+)
+
+// trial tells a failed node from one whose accusers are cut off or slow, by probing it.
+//
+// How soon a live node would answer depends on the load, the controller's own above all. So one
+// accuser is probed at the same time, as a witness, and the accused gets twice as long as that took.
+type trial struct {
+	probedAt   host.Instant // 0 unless a probe is unanswered
+	probeGrace time.Duration
+	probeAgain host.Instant
+	accusers   int // at the last probe
+	witness    partmap.NodeID
+	witnessed  host.Instant // when it answered; 0 until then
+	askedAt    host.Instant // when this node was last probed, for either reason
+}
+
+// failed says why a node is taken for failed, if it is. An accused node that still reaches the
+// controller is not: only its links are cut.
+func (d *draft) failed(n *partmap.Node, s *nodeState) string {
+	switch heard := max(s.heardAt, d.since); {
+	case d.now.Sub(heard) > max(silenceTime, d.FailureTimeout):
+		return "it has stopped reporting"
+	case s.accused == 0:
+		s.probedAt, s.accusers = 0, 0
+		return ""
+	case s.accused > s.accusers && s.accusers < 2:
+		s.probeGrace = graceForOne
+		if s.accused > 1 {
+			s.probeGrace = graceForSeveral
+		}
+		d.probe(n.ID, s)
+	case s.probedAt == 0 && d.now >= s.probeAgain:
+		s.probeGrace = d.FailureTimeout
+		d.probe(n.ID, s)
+	}
+	if s.probedAt == 0 {
+		return ""
+	}
+	if due := s.probedAt.Add(d.grace(s)); d.now < due {
+		d.again = min(d.again, due)
+		return ""
+	}
+	return "its peers cannot reach it"
+}
+
+// grace is how long the accused has to answer, by what is known so far.
+func (d *draft) grace(s *nodeState) time.Duration {
+	if w := d.state(s.witness); s.witnessed == 0 && w.report != nil && w.report.Probed >= s.probedAt {
+		s.witnessed = w.heardAt
+	}
+	if s.witnessed == 0 {
+		return max(s.probeGrace, d.FailureTimeout)
+	}
+	return max(s.probeGrace, min(2*s.witnessed.Sub(s.probedAt), d.FailureTimeout))
+}
+
+func (d *draft) probe(id partmap.NodeID, s *nodeState) {
+	if s.probedAt == 0 {
+		s.probedAt, s.witness, s.witnessed = d.now, s.accuser, 0
+		d.ask(id)
+		d.ask(s.witness)
+	}
+	s.accusers, s.probeAgain = s.accused, d.now.Add(d.FailureTimeout)
+}
+
+// ask sends a probe the way that the node's reports come, unless its upstream is in doubt too.
+func (d *draft) ask(id partmap.NodeID) {
+	s, via := d.state(id), id
+	if s.via != 0 && d.reportOf(s.via) != nil && d.state(s.via).accused == 0 {
+		via = s.via
+	}
+	if s.askedAt != d.now {
+		s.askedAt = d.now
+		d.Probe(id, via, d.now)
+	}
+}
