@@ -290,11 +290,12 @@ func (g *Group) write(entries []*pb.Entry, afresh bool, then func()) {
 
 func (g *Group) send(messages []*pb.Message) {
 	for _, m := range messages {
-		encoded := marshal(m)
-		if g.asksLeaver(m) || g.repeats(m, encoded) {
+		if g.asksLeaver(m) {
 			continue
 		}
-		g.Send(partmap.NodeID(m.GetTo()), &Message{Raft: encoded})
+		if encoded := marshal(m); !g.repeats(m, encoded) {
+			g.Send(partmap.NodeID(m.GetTo()), &Message{Raft: encoded})
+		}
 		if m.GetType() == pb.MsgSnap {
 			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // if it is lost, the next append is rejected
 		}
