@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"example.com/baton/internal/partition"
 	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/peer"
-	"example.com/baton/internal/record"
 )
 
 const (
@@ -21,6 +19,7 @@ const (
 	// redialTime is how long a silent peer keeps its connections.
 	redialTime = 1500 * time.Millisecond
 	// A peer is slow if its syncs take over slowSync, and slowFactor times this node's, for slowTime.
+	// An overloaded one is allowed two of its round trips more, since its syncs wait for a core too.
 	slowSync, slowFactor, slowTime = 100 * time.Millisecond, 8, time.Second
 )
 
@@ -31,9 +30,9 @@ type beat struct {
 	Asked    host.Instant
 	Echo     host.Instant // the last Asked that the sender has heard
 	EchoBoot partmap.BootID
-	// Grants are the leases that answer it, each as | partition: 2 | epoch: 4 | has history: 1 |.
-	Grants []byte
-	Lease  time.Duration // of each
+	Held     time.Duration // since the sender heard it
+	Grants   []byte        // the leases that answer it
+	Lease    time.Duration // of each
 
 	Watching   bool // the sender wants heartbeats back
 	Subscribed bool // and changes to the map
@@ -45,8 +44,6 @@ type beat struct {
 	WallMs     int64
 	ClockMs    int64
 }
-
-const grantBytes = 7
 
 type heartbeats struct {
 	watched bool
@@ -63,6 +60,11 @@ type heartbeats struct {
 	suspected  bool
 	slowSince  host.Instant
 	complained string
+
+	// The leases for its next heartbeat.
+	grants []byte
+	lease  time.Duration
+	trips
 }
 
 func (a *Agent) watch(p *contact, grace time.Duration, now host.Instant) {
@@ -108,13 +110,19 @@ func (a *Agent) beat(now host.Instant) {
 	if b.Busy = a.setPace(now); b.SyncDelay > slowSync/2 {
 		a.Journal.Probe()
 	}
+	a.setSlack(now)
+	var due []*contact
 	for _, p := range a.order {
 		switch {
 		case a.beatDue(p, now):
-			a.beatTo(p, b, now)
+			due = append(due, p)
 		case p.out.Connected() && now.Sub(p.usedAt) > idleTime:
 			p.out.Close()
 		}
+	}
+	a.grant(due, now)
+	for _, p := range due {
+		a.beatTo(p, b, now)
 	}
 	a.announce = false
 	a.setClock(now)
@@ -131,17 +139,7 @@ func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
 		return
 	}
 	b.Echo, b.EchoBoot, b.Watching, b.Subscribed = p.last.Asked, p.lastBy.Boot, p.watched, p == a.upstream
-	if p.lastAt != 0 && now.Sub(p.lastAt) < a.FailureTimeout {
-		for _, c := range a.held {
-			if g, ok := c.Grant(p.lastBy, p.lastAt); ok {
-				b.Lease, b.Grants = g.For, binary.LittleEndian.AppendUint16(b.Grants, uint16(g.Partition))
-				b.Grants = append(binary.LittleEndian.AppendUint32(b.Grants, uint32(g.Epoch)), 0)
-				if g.HasHistory {
-					b.Grants[len(b.Grants)-1] = 1
-				}
-			}
-		}
-	}
+	b.Held, b.Grants, b.Lease = now.Sub(p.lastAt), p.grants, p.lease
 	p.askedAt = now
 	a.send(p.id, &message{Beat: &b})
 }
@@ -154,20 +152,13 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 	p.last, p.lastBy, p.lastAt = *b, p.caller.Member, now
 	if b.EchoBoot == a.self.Boot {
 		if b.Echo > p.echo {
+			a.timeTrip(p, b, now)
 			p.echo, p.heardAt, p.refused = b.Echo, now, false
 			changed = changed || p.suspected
 		}
-		for g := b.Grants; len(g) >= grantBytes; g = g[grantBytes:] {
-			grant := partition.Grant{
-				Partition: record.PartitionID(binary.LittleEndian.Uint16(g)), Epoch: record.Epoch(binary.LittleEndian.Uint32(g[2:])),
-				For: b.Lease, HasHistory: g[6] != 0,
-			}
-			if int(grant.Partition) < a.Copies.Partitions() {
-				a.Copies.Peek(grant.Partition).Renew(p.lastBy, partition.Lease{Grant: grant, Asked: b.Echo}, now)
-			}
-		}
+		a.renew(p, now)
 	}
-	if b.SyncDelay < slowSync || b.SyncDelay < slowFactor*a.Journal.SyncDelay(now) {
+	if b.SyncDelay < slowSync+p.slack/4 || b.SyncDelay < slowFactor*a.Journal.SyncDelay(now) {
 		p.slowSince = 0
 	} else if p.slowSince == 0 {
 		p.slowSince = now
@@ -177,6 +168,7 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 	}
 	a.feed(p, now) // before the answer is queued, since it sends again only when nothing is
 	if b.Subscribed && !p.watched {
+		a.grant([]*contact{p}, now)
 		a.beatTo(p, a.newBeat(now), now)
 	}
 	if changed {
@@ -220,7 +212,7 @@ func (a *Agent) suspects(now host.Instant) (unreachable, slow []partmap.Member, 
 		was := p.suspected
 		if p.suspected = p.refused || now >= due; !p.suspected {
 			next = min(next, due)
-		} else if !was && !n.Down {
+		} else if p.suspectedAt = now; !was && !n.Down {
 			a.Log.Warn("cannot reach a peer", "peer", n.Name, "silent_for", now.Sub(min(p.heardAt, now)), "refused", p.refused)
 		}
 		switch {

@@ -24,7 +24,9 @@ type pace struct {
 	busyAt  host.Instant
 	briskAt host.Instant // when a peer last said that it was busy
 	// announce says that the next heartbeat goes to every subscriber.
-	announce bool
+	announce   bool
+	slack      time.Duration // the most that any peer has
+	unpinnedAt host.Instant  // when a pass last found no copy pinned
 }
 
 const (
@@ -63,13 +65,4 @@ func (a *Agent) beatDue(p *contact, now host.Instant) bool {
 		return now.Sub(p.askedAt) >= a.patience(p)/4
 	}
 	return true
-}
-
-// patience is how long p may be silent. Before the layout there is nothing to fail over,
-// and the founder is the upstream of every other node.
-func (a *Agent) patience(p *contact) time.Duration {
-	if p == a.upstream && a.view.Index != 0 && !a.view.LaidOut() {
-		return max(a.FailureTimeout, redialTime)
-	}
-	return a.FailureTimeout
 }

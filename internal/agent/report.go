@@ -36,7 +36,7 @@ func (a *Agent) hold(c *partition.Copy) {
 // pinned copy. A report must reflect the map that it names, and a lock that is never freed must show.
 func (a *Agent) putOff(now host.Instant) bool {
 	const retry, longest = 5 * time.Millisecond, time.Second
-	if a.ticked != a.view || now.Sub(a.tickedAt) > longest || !slices.ContainsFunc(a.held, (*partition.Copy).Pinned) {
+	if a.unpinnedAt == now || a.ticked != a.view || now.Sub(a.tickedAt) > longest || !slices.ContainsFunc(a.held, (*partition.Copy).Pinned) {
 		return false
 	}
 	a.tickAt = now.Add(retry)
@@ -49,7 +49,7 @@ func (a *Agent) tick(now host.Instant) {
 		return
 	}
 	a.ticked, a.tickedAt = a.view, now
-	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view, Random: a.host.Random(), Full: a.full}
+	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view, Random: a.host.Random(), Full: a.full, Slack: a.slack}
 	// Without a controller a handover could not end.
 	if a.Controller() != 0 && a.view.Formed {
 		t.HandOvers = a.handOversAllowed(now)

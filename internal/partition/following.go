@@ -145,17 +145,31 @@ func (c *Copy) grant(received host.Instant) {
 	c.grantedUntil, c.grantedEpoch = max(c.grantedUntil, c.env.grantEnd(received)), c.seal
 }
 
-// Grant grants a lease, if this copy follows the member whose heartbeat came at received, and is not Pinned.
-func (c *Copy) Grant(to partmap.Member, received host.Instant) (Grant, bool) {
+// Ask is a heartbeat's request for leases.
+type Ask struct {
+	From     partmap.Member
+	Received host.Instant
+}
+
+// What Grant returns in place of an index.
+const (
+	Nobody = -1 - iota // the copy follows none of them
+	Pinned             // see Copy.Pinned
+)
+
+// Grant grants a lease to the one of those asking that this copy follows, and returns its index.
+func (c *Copy) Grant(asks []Ask) (g Grant, to int) {
 	if !c.mu.LockSoon() {
-		return Grant{}, false
+		return g, Pinned
 	}
 	defer c.unlock()
-	if c.follow == nil || c.follow.inlet.From != to {
-		return Grant{}, false
+	for i, ask := range asks {
+		if c.follow != nil && c.follow.inlet.From == ask.From {
+			c.grant(ask.Received)
+			return Grant{Partition: c.id, Epoch: c.seal, For: c.env.Lease, HasHistory: c.follow.state == live && !c.lacksHistory()}, i
+		}
 	}
-	c.grant(received)
-	return Grant{Partition: c.id, Epoch: c.seal, For: c.env.Lease, HasHistory: c.follow.state == live && !c.lacksHistory()}, true
+	return g, Nobody
 }
 
 func (c *Copy) lacksHistory() bool {

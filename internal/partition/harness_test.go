@@ -53,6 +53,7 @@ type node struct {
 	filling *partition.Following
 	refill  bool
 	aheadMs int64 // of its clock
+	slack   time.Duration
 }
 
 // link is a replication connection from an active, with the bytes in flight each way.
@@ -204,7 +205,7 @@ func (n *node) nowMs() int64 { return nowMs + time.Duration(n.cluster.now).Milli
 func (n *node) tick() {
 	n.duties = partition.Duties{Again: host.Never}
 	n.Tick(&partition.Tick{
-		Now: n.cluster.now, NowMs: n.nowMs(), Map: n.view, Random: n.world.Rand().Uint64(), HandOvers: 1,
+		Now: n.cluster.now, NowMs: n.nowMs(), Map: n.view, Random: n.world.Rand().Uint64(), HandOvers: 1, Slack: n.slack,
 		Full: func(partmap.NodeID) partition.Limit { return partition.NoLimit },
 	}, &n.duties)
 }
@@ -277,7 +278,7 @@ func (n *node) reply(to *node) {
 // heartbeat asks for a lease, and reports whether one was granted.
 func (n *node) heartbeat(to *node) bool {
 	now := n.cluster.now
-	g, ok := to.Grant(n.self, now)
+	g, ok := grant(to.Copy, n.self, now)
 	if ok && g.Epoch < to.seen {
 		n.cluster.Fatalf("%s has seen epoch %d, but granted a lease for epoch %d", to.name, to.seen, g.Epoch)
 	}
@@ -327,3 +328,9 @@ func (n *node) fetchSnapshot(f *partition.Following, source *node) *keeper.Insta
 }
 
 func (n *node) disk() host.Disk { return n.machine.Process().Disk() }
+
+// grant asks a copy for a lease, among others who ask.
+func grant(c *partition.Copy, to partmap.Member, received host.Instant) (partition.Grant, bool) {
+	g, i := c.Grant([]partition.Ask{{}, {From: to, Received: received}})
+	return g, i == 1
+}

@@ -370,7 +370,7 @@ func TestLeaseRenewedWithAnOldClockReadingStillWakesItsReaders(t *testing.T) {
 	a.heartbeat(b)
 	k.wait(lease - 1)
 	asked := k.now
-	g, _ := b.Grant(a.self, asked)
+	g, _ := grant(b.Copy, a.self, asked)
 	k.wait(2) // the agent has read its clock, and is slow to reach this copy
 	r := a.read()
 	want(t, "with the lease lapsed", r.outcome(), partition.Wait)

@@ -49,6 +49,8 @@ type lead struct {
 
 	keys, expiring int // as last counted; they cannot be while data is out on loan
 
+	slack time.Duration // as of the last Tick
+
 	stalledAt    record.Index // the saved point at the last Tick
 	stalledSince host.Instant
 }
@@ -218,7 +220,8 @@ func (c *Copy) Renew(from partmap.Member, lease Lease, now host.Instant) {
 func (c *Copy) renew(f *Follower, asked host.Instant, granted time.Duration, now host.Instant) {
 	l := c.lead
 	f.leaseUntil = max(f.leaseUntil, asked.Add(min(granted, c.env.Lease)))
-	if l.renew(); l.leaseUntil <= now {
+	// Under overload a lease may run out on its way. It still vouches for what was read before its end.
+	if l.renew(); now.Sub(l.leaseUntil) >= l.slack {
 		return
 	}
 	if l.leaseLost = false; c.serving() {
@@ -238,9 +241,9 @@ func (c *Copy) admit(t *Tick) {
 	var level []partmap.Member
 	waiting := false
 	for _, f := range l.followers {
-		switch present := f.state == live && t.Map.Live(f.Member) && f.leaseUntil > t.Now; {
+		switch present := f.state == live && t.Map.Live(f.Member) && t.Now.Sub(f.leaseUntil) < t.Slack; {
 		case f.inSet:
-		case f.required && (!present || t.Now.Sub(f.requiredAt) > c.env.FailureTimeout && f.acked < f.level):
+		case f.required && (!present || t.Now.Sub(f.requiredAt) > c.env.FailureTimeout+t.Slack && f.acked < f.level):
 			c.unrequire(f)
 		case !f.required && present && f.acked >= l.branch.Index && f.acked+nearlyLevel >= c.log.saved:
 			f.required, f.requiredAt, f.level, l.required = true, t.Now, c.log.last.Index, append(l.required, f)

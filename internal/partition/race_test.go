@@ -179,7 +179,7 @@ func (r *racer) linkTo(to *racer, clock host.Host) func() {
 		}
 		eachMessage(&wire, func(m *partition.Message) { r.FromFollower(to.self, m, clock.Now()) })
 		asked := clock.Now()
-		if g, ok := to.Grant(r.self, clock.Now()); ok {
+		if g, ok := grant(to.Copy, r.self, clock.Now()); ok {
 			r.Renew(to.self, partition.Lease{Grant: g, Asked: asked}, clock.Now())
 		}
 	}

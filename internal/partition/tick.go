@@ -23,6 +23,8 @@ type Tick struct {
 	Map    *partmap.Map
 	Random uint64
 	Full   func(partmap.NodeID) Limit
+	// Slack is how much longer than usual peers may take, since the node or its network is overloaded.
+	Slack time.Duration
 	// HandOvers is how many more may start in this round.
 	HandOvers int
 }
@@ -140,9 +142,10 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 		c.openEpoch(t, d)
 	}
 	c.announce(t, d)
-	if lapsed := max(l.leaseUntil, l.began); l.open && !l.leaseLost && t.Now.Sub(lapsed) > c.env.FailureTimeout {
+	l.slack = t.Slack
+	if lapsed := max(l.leaseUntil, l.began); l.open && !l.leaseLost && t.Now.Sub(lapsed) > c.env.FailureTimeout+l.slack {
 		l.leaseLost = true
-		c.unsettle(lapsed)
+		c.unsettle(lapsed.Add(l.slack))
 		c.endStreams(LostLease, func(*Stream) bool { return true })
 		c.wakeAll()
 	}
@@ -204,7 +207,7 @@ func (c *Copy) findStall(t *Tick, d *Duties) {
 	if c.log.saved != l.stalledAt || c.log.saved == c.log.last.Index {
 		l.stalledAt, l.stalledSince = c.log.saved, t.Now
 	}
-	if t.Now.Sub(l.stalledSince) < stallTime {
+	if t.Now.Sub(l.stalledSince) < stallTime+t.Slack {
 		return
 	}
 	if f := c.awaited(); f != nil && f.acked < c.log.saved+1 || f != nil && !l.open {

@@ -18,7 +18,7 @@ func TestHeartbeatsDoNotWaitForAWorkerThatHasLostItsCore(t *testing.T) {
 	}()
 	<-holding
 	c.Renew(partmap.Member{}, Lease{}, 1)
-	if _, granted := c.Grant(partmap.Member{}, 1); granted || !c.Pinned() {
+	if _, to := c.Grant([]Ask{{}}); to != Pinned || !c.Pinned() {
 		t.Error("a copy whose lock is held granted a lease, or is not pinned")
 	}
 	close(resume)

@@ -242,7 +242,7 @@ func wantRefusal(k *cluster, n *node, epoch record.Epoch, intruder record.Branch
 			k.Fatalf("%s has seen epoch %d, but would be refilled in epoch %d", n.name, n.seen, epoch)
 		}
 	}
-	if _, granted := n.Grant(in.From, k.now); granted || len(in.Take(nil)) > 0 || !slices.Equal(n.FailoverLog(), before) {
+	if _, granted := grant(n.Copy, in.From, k.now); granted || len(in.Take(nil)) > 0 || !slices.Equal(n.FailoverLog(), before) {
 		k.Fatalf("%s has seen epoch %d, but followed epoch %d", n.name, n.seen, epoch)
 	}
 	if _, err := n.ReadLog(epoch, 1); epoch < n.seen && err == nil {

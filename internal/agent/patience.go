@@ -1,0 +1,69 @@
+package agent
+
+import (
+	"time"
+
+	"example.com/baton/internal/host"
+)
+
+// On an overloaded machine threads wait for cores and packets wait in queues, and a live peer can be
+// silent for longer than the failure timeout. Failing it over only adds work. Such a silence does not
+// come out of the blue: round trips are slow before it. So a peer may be silent for eight of the worst
+// recent round trips, if that is longer than the timeout. On a healthy network it never is.
+//
+// A round trip takes in both control loops and both ways through the network, so it shows trouble at
+// either end. A peer's own round trips count, and so do the second worst peer's: if two are slow, the
+// cause is probably on this machine, and the others' turn will come.
+//
+// What was asked before or during a suspicion does not count. That was an outage, and a node that
+// keeps freezing must not earn patience by it.
+const (
+	patientTrips = 8
+	// mostSlack is the most that is added to the failure timeout.
+	mostSlack = 900 * time.Millisecond
+	// tripHalfLife is how soon a slow round trip counts for half.
+	tripHalfLife = 3 * time.Second
+)
+
+// trips is what the round trips to one peer have shown.
+type trips struct {
+	worst       time.Duration
+	worstAt     host.Instant
+	suspectedAt host.Instant // the last time that it was
+	slack       time.Duration
+}
+
+func (t *trips) recent(now host.Instant) time.Duration {
+	return t.worst >> (now.Sub(t.worstAt) / tripHalfLife)
+}
+
+// timeTrip takes a heartbeat that echoes a newer one.
+func (a *Agent) timeTrip(p *contact, b *beat, now host.Instant) {
+	// A longer one would earn no more, and only be remembered for longer.
+	trip := min(now.Sub(b.Echo)-b.Held, (a.FailureTimeout+mostSlack)/patientTrips)
+	if !p.suspected && b.Echo > p.suspectedAt && trip >= p.recent(now) {
+		p.worst, p.worstAt = trip, now
+	}
+}
+
+// setSlack works out how much more than the failure timeout each peer gets.
+func (a *Agent) setSlack(now host.Instant) {
+	var first, second time.Duration
+	for _, p := range a.order {
+		trip := p.recent(now)
+		first, second = max(first, trip), max(second, min(first, trip))
+	}
+	for _, p := range a.order {
+		p.slack = max(0, patientTrips*max(p.recent(now), second)-a.FailureTimeout)
+	}
+	a.slack = max(0, patientTrips*first-a.FailureTimeout)
+}
+
+// patience is how long p may be silent. Before the layout there is nothing to fail over,
+// and the founder is the upstream of every other node.
+func (a *Agent) patience(p *contact) time.Duration {
+	if p == a.upstream && a.view.Index != 0 && !a.view.LaidOut() {
+		return max(a.FailureTimeout, redialTime)
+	}
+	return a.FailureTimeout + p.slack
+}

@@ -1,0 +1,88 @@
+//go:build !race
+
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/admin"
+)
+
+const ms = time.Millisecond
+
+// settled returns a fleet that has formed, and a node that is not its controller.
+func settled(t *testing.T) (*fleet, *fleetNode) {
+	f := newFleet(t, 24, 64)
+	s := f.await("formed", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled })
+	return f, f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n.Name != s.Controller })]
+}
+
+// queue delays all that the nodes send.
+func (f *fleet) queue(delay, jitter time.Duration) {
+	for _, from := range f.nodes {
+		for _, to := range f.nodes {
+			f.world.Slow(from.machine, to.machine, delay, jitter)
+		}
+	}
+}
+
+// noticed freezes a node, and returns how long it takes to be marked down.
+func (f *fleet) noticed(victim *fleetNode) time.Duration {
+	began, observer := f.world.Now(), f.nodes[len(f.nodes)-1]
+	if observer.Map().Node(victim.Self()).Down {
+		f.Fatal("it is down already")
+	}
+	victim.process.Pause()
+	if err := f.world.RunUntil(func() bool { return observer.Map().Node(victim.Self()).Down }, 10*time.Second); err != nil {
+		f.Fatal(err)
+	}
+	return f.world.Now() - began
+}
+
+func TestOverloadChangesNoRoles(t *testing.T) {
+	f, victim := settled(t)
+	before := victim.Map().Entries
+	f.queue(20*ms, 60*ms)
+	for range 5 {
+		f.run(time.Second)
+		victim.process.Pause()
+		f.run(500 * ms)
+		victim.process.Resume()
+	}
+	f.run(time.Second)
+	for p, e := range victim.Map().Entries {
+		if e.Epoch != before[p].Epoch {
+			t.Fatalf("partition %d has a new epoch, by %v", p, e.Cause)
+		}
+	}
+	if took := f.noticed(victim); took > 2*time.Second {
+		t.Errorf("a frozen node was noticed after %v", took)
+	}
+}
+
+func TestPatienceEndsWithTheOverload(t *testing.T) {
+	f, victim := settled(t)
+	f.queue(20*ms, 60*ms)
+	f.run(2 * time.Second)
+	f.queue(0, 0)
+	f.run(7 * time.Second)
+	if took := f.noticed(victim); took > 400*ms {
+		t.Errorf("a frozen node was noticed after %v", took)
+	}
+}
+
+func TestAnOutageEarnsNoPatience(t *testing.T) {
+	f, victim := settled(t)
+	f.world.ResetOnHeal = 0
+	for _, to := range f.nodes { // its answers pile up, and all come late
+		f.world.CutOneWay(victim.machine, to.machine)
+	}
+	f.run(time.Second)
+	f.world.HealAll()
+	f.run(time.Second)
+	if took := f.noticed(victim); took > 400*ms {
+		t.Errorf("a frozen node was noticed after %v", took)
+	}
+}
