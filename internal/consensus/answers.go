@@ -16,7 +16,7 @@ type answer struct {
 
 // repeats reports whether a reply tells the leader only what it was told a moment ago, and so need not be sent.
 //
-// A leader of a hundred voters would get 2,000 replies to heartbeats in a second. It meets each one from a voter that
+// A leader of sixty voters would get 1,200 replies to heartbeats in a second. It meets each one from a voter that
 // seems behind with an append, which is answered in turn. So once its network had a queue, the traffic would double
 // and the queue would never drain. It needs only one reply in two timeouts, to go on leading.
 func (g *Group) repeats(m *pb.Message, encoded []byte) bool {
@@ -27,7 +27,7 @@ func (g *Group) repeats(m *pb.Message, encoded []byte) bool {
 		return false
 	}
 	now := g.Host.Now()
-	if now.Sub(last.at) < g.Timeout*2/5 && bytes.Equal(encoded, last.message) {
+	if now.Sub(last.at) < g.patience()*2/5 && bytes.Equal(encoded, last.message) {
 		return true
 	}
 	*last = answer{encoded, now}

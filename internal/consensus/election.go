@@ -13,6 +13,8 @@ import (
 
 const (
 	ticksPerTimeout = 6
+	// busiestGroup is how many voters get heartbeats at the full rate. A larger group shares as many, and waits longer.
+	busiestGroup = 60
 	// stagger separates candidacies. Random timeouts would split the votes of 60 nodes.
 	stagger = 30 * time.Millisecond
 	// candidacyTime is how long a candidate counts votes. A node waits that out after boot,
@@ -31,6 +33,17 @@ type election struct {
 
 	candidateTerm uint64
 	candidateAt   host.Instant
+
+	counted *partmap.Map
+	voters  int // in that map
+}
+
+// patience is how long the leader may be silent.
+func (g *Group) patience() time.Duration {
+	if g.counted != g.current {
+		g.counted, g.voters = g.current, len(g.current.Voters())
+	}
+	return g.Timeout * time.Duration(max(g.voters, busiestGroup)) / busiestGroup
 }
 
 // LostContact tells the group that a node's connection has closed, so that a killed leader
@@ -73,13 +86,13 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		if now >= g.tickAt {
 			g.raft.Tick()
-			g.tickAt = now.Add(g.Timeout / ticksPerTimeout)
+			g.tickAt = now.Add(g.patience() / ticksPerTimeout)
 		}
 		g.leader, g.vacantAt, g.attempts = g.Self.Node, 0, 0
 		return g.tickAt
 	}
 	if g.Leader() != 0 {
-		if until := g.heardAt.Add(g.Timeout); now < until {
+		if until := g.heardAt.Add(g.patience()); now < until {
 			g.leader, g.vacantAt, g.attempts = g.Leader(), 0, 0
 			return until
 		}
@@ -103,7 +116,7 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 	switch m.GetType() {
 	case pb.MsgPreVote:
 		// The candidate heard the same last heartbeat, but its timer may be a little ahead.
-		if before.RaftState == raft.StateFollower && now.Sub(g.heardAt) > g.Timeout*3/4 {
+		if before.RaftState == raft.StateFollower && now.Sub(g.heardAt) > g.patience()*3/4 {
 			_ = g.raft.ForgetLeader()
 		}
 	case pb.MsgVoteResp:
@@ -128,7 +141,7 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 		if g.vacantAt == 0 {
 			g.vacantAt = now
 		}
-		g.campaignAt = now.Add(min(g.Timeout/4<<min(g.attempts, 5), candidacyTime) + wait)
+		g.campaignAt = now.Add(min(g.patience()/4<<min(g.attempts, 5), candidacyTime) + wait)
 		g.attempts++
 	}
 }

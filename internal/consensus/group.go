@@ -44,7 +44,7 @@ type Config struct {
 	Host host.Host
 	Loop *loop.Loop
 	Self partmap.Member
-	// Timeout is how long the leader may be silent.
+	// Timeout is how long the leader of a small group may be silent.
 	Timeout time.Duration
 	// View is the newest map that the node has from any source.
 	View func() *partmap.Map

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/admin"
-	"example.com/baton/internal/controller"
 	"example.com/baton/internal/host"
 )
 
@@ -129,7 +128,7 @@ func TestAnIdleNodesCostsDoNotGrowWithTheCluster(t *testing.T) {
 	if max(usual.wakes, others.wakes, median["voters"].wakes) > 80 {
 		t.Errorf("idle nodes wake too often: %+v, and in a small cluster %+v", median, usual)
 	}
-	const raftPackets = controller.MaxVoters * 20
+	const raftPackets = 1200
 	if most["controller"].packets > raftPackets+2*usual.packets {
 		t.Errorf("the controller sends %d packets a second: is it the upstream of others?", most["controller"].packets)
 	}
