@@ -79,8 +79,7 @@ type Agent struct {
 	encoded []byte // view, if a subscriber has needed it whole
 	subscriber
 
-	controller *controller.Controller
-	term       uint64
+	leading
 
 	held      []*partition.Copy
 	isHeld    []bool
@@ -201,38 +200,13 @@ func (a *Agent) paused(gap time.Duration, now host.Instant) {
 	}
 }
 
-func (a *Agent) decide(now host.Instant) host.Instant {
-	if a.controller == nil {
-		return host.Never
-	}
-	if a.stopping && a.view.Node(a.self.Node).Stopping {
-		a.resign()
-	}
-	if !a.group.Idle() {
-		return host.Never
-	}
-	command, again := a.controller.Decide(a.view, now)
-	if command != nil && a.group.Propose(command) != nil {
-		a.controller.Retry()
-		return now.Add(a.interval)
-	}
-	return again
-}
-
-func (a *Agent) resign() {
-	a.group.Resign(func(id partmap.NodeID) bool {
-		n := a.view.Node(id)
-		return n != nil && !n.Down && !n.Stopping && !n.Drained
-	})
-}
-
 func (a *Agent) findController(now host.Instant) {
-	term, leading := a.group.Leading()
-	if a.controller != nil && (!leading || term != a.term) {
+	term, leads := a.group.Leading()
+	if a.controller != nil && (!leads || term != a.term) {
 		a.controller.Close()
-		a.controller = nil
+		a.leading = leading{}
 	}
-	if a.controller == nil && leading {
+	if a.controller == nil && leads {
 		a.Log.Info("this node is the controller", "term", term)
 		a.term, a.controller = term, controller.New(controller.Config{
 			Self: a.self.Node, FailureTimeout: a.FailureTimeout, RebuildAfter: a.RebuildAfter, Log: a.Log, Resign: a.resign,
@@ -244,11 +218,11 @@ func (a *Agent) findController(now host.Instant) {
 			a.giveReport(r.via, r.signedReport, now)
 		}
 	}
-	if leading || a.group.Leader() != a.self.Node {
+	if leads || a.group.Leader() != a.self.Node {
 		a.early = nil
 	}
 	leader := a.group.Leader()
-	if leader == a.self.Node && !leading {
+	if leader == a.self.Node && !leads {
 		leader = 0
 	}
 	if leader = a.subscribe(leader, now); leader != a.Controller() {
