@@ -92,6 +92,7 @@
 | A read that had no lease got `MOVED` though the write behind it was saved, so it saw that write when it was sent again | the same | the two scenarios "a read has no lease, and …" |
 | A consumer that was behind held 4 MiB of every node, and the indexer made one batch of it all: 6.8 GB on 60 nodes | the fleet, where its machine ran out of memory | `TestNodesShareOneBudgetForBatches` |
 | A voter whose old map named only voters that had since been removed never asked the others for a newer one, and stayed down | the simulator, in one seed of 5,400 | the scenario "an old disk names no voter that is left" |
+| The same happened if the old map took the one voter that was left for failed, and the removed ones shared no partition with it | reviewing the fix for that | the scenario "an old disk takes the one voter that is left for failed" |
 | A successor whose clock was ahead ended holds early by the difference: two of 2 s were over 50 ms short | the on-sale on 60 machines, as a restarted zone took its roles back | `TestSuccessorsWhoseClocksAreAheadEndNoHoldEarly` |
 | On 1,000 nodes, a status after a quiet spell dialled them all at once, and showed most as down | the fleet | `TestACensusAsksFewNodesAtOnceAndEndsOnce` |
 | `FLUSHALL`, `SCAN` and the like ran behind a command that was refused, and commands ran behind them when they were. A flush that was sent again then deleted a later, acknowledged write | reading the session | the scenarios that name a sweep |

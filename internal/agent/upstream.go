@@ -83,13 +83,13 @@ func (a *Agent) chooseUpstream(now host.Instant) {
 }
 
 // knowsNewerVoters reports whether a caller has a newer map, whose voters may all be new: this
-// node's map does not have the caller yet, or gives no vote to one that takes part in Raft.
+// node's map does not have the caller yet, or takes one that is busy in Raft for failed or without a vote.
 func (a *Agent) knowsNewerVoters(p *contact, now host.Instant) bool {
 	n := a.view.Node(p.id)
 	if n == nil {
 		return p.id > a.view.LastNode
 	}
-	return !n.Voter && p.spokeRaftAt != 0 && now.Sub(p.spokeRaftAt) < redialTime
+	return (!n.Voter || n.Down) && p.spokeRaftAt != 0 && now.Sub(p.spokeRaftAt) < redialTime
 }
 
 // reviewUpstream spreads the subscribers evenly over the voters, and spares the controller. All of

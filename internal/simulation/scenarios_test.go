@@ -139,6 +139,33 @@ var scenarios = []scenario{
 		old.end(false)
 		old.Disk().Restore(image)
 	}},
+	{"an old disk takes the one voter that is left for failed", admin.Init{Nodes: 4, Copies: 2, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		old, stayer, leavers := c.servers[0], c.servers[1], c.servers[2:4]
+		tell := func(op admin.Op, s *server) {
+			err := admin.ErrRetry
+			for i := 0; i < 2 && errors.Is(err, admin.ErrRetry); i++ { // a controller resigns first
+				old.ask(admin.Request{Op: op, Node: s.Name()}, func(_ any, answer error) { err = answer })
+				wait(2 * time.Second)
+			}
+			c.expect(err)
+		}
+		for _, s := range leavers {
+			tell(admin.OpDrain, s) // so that nothing but the map says whether they are up
+		}
+		stayer.end(false)
+		wait(time.Second)
+		leavers[0].end(false)
+		leavers[0].start() // a later entry puts the failure's commit on the disk
+		wait(time.Second)
+		image := old.Disk().Clone()
+		stayer.start()
+		c.expect(c.settle())
+		for _, s := range leavers {
+			tell(admin.OpRemove, s)
+		}
+		old.end(false)
+		old.Disk().Restore(image)
+	}},
 	{"a node is removed in the command in which it joins", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
 		slow := func(by time.Duration) {
 			for _, s := range c.inService()[:3] {
