@@ -52,7 +52,7 @@ func Follow(ctx context.Context, cfg Config) (*Consumer, error) {
 }
 
 func (c *Consumer) start() error {
-	cfg, count := &c.r.cfg, len(c.r.actives)
+	cfg, count := &c.r.cfg, len(c.r.routes.actives)
 	c.streams = make([]*stream, count)
 	if cfg.Name != "" {
 		c.join()

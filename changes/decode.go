@@ -2,7 +2,6 @@ package changes
 
 import (
 	"net"
-	"strconv"
 	"strings"
 )
 
@@ -168,37 +167,6 @@ func (f *fields) log() []Fork {
 		log = append(log, Fork{f.asID("log", pair[0]), f.asNatural("log", pair[1])})
 	}
 	return log
-}
-
-// parseSlots turns the CLUSTER SLOTS reply of the node at from into each partition's active.
-func parseSlots(reply any, from string, partitions int) ([]string, error) {
-	actives := make([]string, partitions)
-	width := int64(slotCount / partitions)
-	ranges, _ := reply.([]any)
-	for _, item := range ranges {
-		entry, _ := item.([]any)
-		if len(entry) < 3 {
-			return nil, malformed("a slot range has no node")
-		}
-		first, ok1 := entry[0].(int64)
-		last, ok2 := entry[1].(int64)
-		node, _ := entry[2].([]any)
-		if !ok1 || !ok2 || first < 0 || first > last || last >= slotCount || len(node) < 2 {
-			return nil, malformed("a slot range is invalid")
-		}
-		host, _ := node[0].(string)
-		port, _ := node[1].(int64)
-		addr := nodeAddr(host, strconv.FormatInt(port, 10), from)
-		for p := first / width; p <= last/width; p++ {
-			actives[p] = addr
-		}
-	}
-	for p := range actives {
-		if actives[p] == "" {
-			actives[p] = from // it will redirect once it knows better
-		}
-	}
-	return actives, nil
 }
 
 // movedTo returns the address in a MOVED error.

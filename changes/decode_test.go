@@ -84,8 +84,8 @@ func FuzzDecode(f *testing.F) {
 		}
 		reply := (&reader{src: bytes.NewReader(data)}).value(0)
 		fieldsOf(reply).log()
-		if actives, err := parseSlots(reply, "a:1", 4); err == nil && len(actives) != 4 {
-			t.Fatal(actives)
+		if whole, err := parseNews(question{}, reply, "a:1", 4); err == nil && len(whole.actives) != 4 {
+			t.Fatal(whole)
 		}
 		movedTo(&ServerError{"a:1", string(data)})
 	})

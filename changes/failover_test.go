@@ -126,17 +126,30 @@ func TestEveryChangeOnceUnderChurn(t *testing.T) {
 	}
 }
 
-func TestAMapIsFetchedOnlyOnceItHasChanged(t *testing.T) {
-	cluster := newCluster(t, 3, 4)
+func TestOnlyWhatHasChangedIsFetched(t *testing.T) {
+	const partitions = 256
+	cluster := newCluster(t, 4, partitions)
 	s := follow(t, cluster, changes.Config{From: changes.Now})
 	cluster.Freeze(0, true)
-	for ctx := patient(t); cluster.Calls("CLUSTER INFO") < 6 && ctx.Err() == nil; {
-		time.Sleep(time.Millisecond)
+	for p := 0; p < 40; p += 4 {
+		cluster.Move(p, 1)
+		write(cluster, p, "after")
+		s.expect(p, "after")
 	}
-	if asked, fetched := cluster.Calls("CLUSTER INFO"), cluster.Calls("CLUSTER SLOTS"); asked < 6 || fetched != 1 {
-		t.Errorf("the version was asked for %d times, and the map fetched %d times", asked, fetched)
+	// On a slow machine the trouble may last long enough for the whole map to be read again.
+	if sent := cluster.ActivesSent(); sent >= 5*partitions {
+		t.Errorf("ten moves cost %d entries of the map", sent)
 	}
-	cluster.Move(0, 1)
+}
+
+func TestALoneStreamFindsALiveNodeAmongManyFrozenNeighbours(t *testing.T) {
+	const nodes = 32
+	cluster := newCluster(t, nodes, nodes)
+	s := follow(t, cluster, changes.Config{From: changes.Now, Partitions: []int{0}})
+	for node := range nodes / 2 {
+		cluster.Freeze(node, true)
+	}
+	cluster.Move(0, nodes-1)
 	write(cluster, 0, "after")
 	s.expect(0, "after")
 }

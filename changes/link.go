@@ -15,15 +15,28 @@ func readBytes(nodes int) int {
 	return min(max(budget/max(nodes, 1), least), most)
 }
 
+// readBlock is how long each of so many nodes may hold an empty READ, and so how often a healthy one
+// speaks. At rest they send 2,000 replies a second between them at most.
+func readBlock(nodes int) time.Duration {
+	return max(50*time.Millisecond, time.Duration(nodes)*time.Second/2000)
+}
+
+// linger is the least time between the replies of each of so many nodes, to a consumer that is keeping up.
+// They send 2,500 a second between them at most, where a thousand would otherwise send a packet for each change.
+func linger(nodes int) time.Duration { return time.Duration(nodes) * time.Second / 2500 }
+
 // A link is the one pipelined connection that carries a node's requests and streams. One goroutine
 // writes and another reads, so nobody else ever waits for the node. It is not redialled: the router
 // makes a new one. The router's mutex guards it.
 type link struct {
-	router *router
-	addr   string
-	hangUp context.CancelFunc
-	wake   chan struct{} // tells the writer that out has grown
+	router    *router
+	addr      string
+	dialledAt time.Time
+	hangUp    context.CancelFunc
+	wake      chan struct{} // tells the writer that out has grown
 
+	closed   bool
+	behindAt time.Time // when it last had an old map, or none
 	out      []byte
 	due      []dueReply       // in the order sent
 	requests requests         // whose present attempt is here
@@ -39,10 +52,13 @@ type link struct {
 
 // A dueReply says what to do with a reply. The zero value discards it.
 type dueReply struct {
-	read    bool
-	request *request
-	attempt int
+	block    time.Duration // of a READ
+	question *question
+	request  *request
+	attempt  int
 }
+
+func (d dueReply) read() bool { return d.block > 0 }
 
 var started = time.Now()
 
@@ -56,14 +72,17 @@ func (l *link) silence(now time.Time) time.Duration {
 	return now.Sub(started) - time.Duration(l.heard.Load())
 }
 
-// overdue reports whether the node might be frozen. It may as well have parked a command.
-func (l *link) overdue(now time.Time) bool {
+// lateness is how much longer the node has been silent than a healthy one should be.
+func (l *link) lateness(now time.Time) time.Duration {
 	allowed := lateAfter + 2*l.roundTrip
-	if len(l.due) > 0 && l.due[0].read {
-		allowed += readBlock
+	if len(l.due) > 0 {
+		allowed += l.due[0].block
 	}
-	return l.silence(now) > allowed
+	return l.silence(now) - allowed
 }
+
+// overdue reports whether the node might be frozen. It may as well have parked a command.
+func (l *link) overdue(now time.Time) bool { return l.lateness(now) > 0 }
 
 func (l *link) send(due dueReply, args ...string) {
 	if len(l.due) == 0 {
@@ -81,10 +100,13 @@ func (l *link) send(due dueReply, args ...string) {
 func (l *link) readMore() {
 	if !l.asking && l.held < 2 && len(l.streams) > 0 {
 		l.asking = true
-		block, bytes := strconv.FormatInt(readBlock.Milliseconds(), 10), strconv.Itoa(readBytes(len(l.router.links)))
-		l.send(dueReply{read: true}, "CHANGES.READ", "BLOCK", block, "BYTES", bytes)
+		nodes := l.router.width
+		l.send(dueReply{block: readBlock(nodes)}, "CHANGES.READ",
+			"BLOCK", milliseconds(readBlock(nodes)), "BYTES", strconv.Itoa(readBytes(nodes)), "LINGER", milliseconds(linger(nodes)))
 	}
 }
+
+func milliseconds(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) }
 
 // release notes that a reply's events have been taken.
 func (l *link) release() {
@@ -94,12 +116,19 @@ func (l *link) release() {
 
 // linkTo returns the link to a node, and starts one if there is none.
 func (r *router) linkTo(addr string) *link {
-	if l := r.links[addr]; l != nil {
-		return l
+	if r.links[addr] == nil {
+		r.links[addr] = r.newLink(addr)
+		r.width = max(r.width, len(r.links))
 	}
+	return r.links[addr]
+}
+
+func (r *router) newLink(addr string) *link {
 	ctx, hangUp := context.WithCancel(r.ctx)
-	l := &link{router: r, addr: addr, hangUp: hangUp, wake: make(chan struct{}, 1), requests: requests{}, streams: map[int]*request{}}
-	r.links[addr] = l
+	l := &link{
+		router: r, addr: addr, dialledAt: time.Now(), hangUp: hangUp,
+		wake: make(chan struct{}, 1), requests: requests{}, streams: map[int]*request{},
+	}
 	r.workers.Go(func() {
 		err := r.serve(ctx, l)
 		r.locked(func() { r.lose(l, err) })
@@ -146,7 +175,7 @@ func (r *router) receive(l *link, d *decoder) error {
 	}
 	var due []dueReply
 	r.locked(func() {
-		if due = l.due; len(due) > 0 && due[0].read {
+		if due = l.due; len(due) > 0 && due[0].read() {
 			l.asking, l.held = false, l.held+1
 			l.readMore()
 		}
@@ -160,14 +189,20 @@ func (r *router) receive(l *link, d *decoder) error {
 
 	var events []Event
 	var reply any
+	var heard news
 	switch {
-	case refused != nil && due[0].read:
+	case refused != nil && due[0].read():
 		return refused
 	case refused != nil:
-	case due[0].read:
+	case due[0].read():
 		events = d.events()
 	default:
 		reply = d.value(0)
+	}
+	if q := due[0].question; q != nil {
+		if heard.question = *q; refused == nil && d.err == nil {
+			heard, d.err = parseNews(*q, reply, l.addr, len(r.routes.actives))
+		}
 	}
 	if d.err != nil {
 		return d.err
@@ -178,8 +213,10 @@ func (r *router) receive(l *link, d *decoder) error {
 	l.due = l.due[1:]
 	switch q := due[0].request; {
 	case r.err != nil:
-	case due[0].read:
+	case due[0].read():
 		r.deliver(l, events)
+	case due[0].question != nil:
+		r.hear(l, heard, refused)
 	case q != nil && q.link == l && q.attempt == due[0].attempt:
 		r.answer(q, reply, refused)
 	}

@@ -53,7 +53,7 @@ func (g *group) settled() bool {
 }
 
 func (g *group) announce(life time.Duration, answered func(any, error) error) *request {
-	return call(0, answered, "CHANGES.MEMBERS", g.c.r.cfg.Name, g.self, strconv.FormatInt(life.Milliseconds(), 10))
+	return call(0, answered, "CHANGES.MEMBERS", g.c.r.cfg.Name, g.self, milliseconds(life))
 }
 
 func (g *group) beat() {
@@ -245,7 +245,7 @@ func Forget(ctx context.Context, cfg Config) error {
 	defer r.close()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	requests := make([]*request, len(r.actives))
+	requests := make([]*request, len(r.routes.actives))
 	for p := range requests {
 		requests[p] = call(p, func(_ any, refused error) error { return refused }, "CHANGES.FORGET", strconv.Itoa(p), cfg.Name)
 	}

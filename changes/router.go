@@ -14,7 +14,6 @@ import (
 const (
 	tick         = 20 * time.Millisecond // the shortest pause between map reads, and between retries
 	maxPause     = 500 * time.Millisecond
-	readBlock    = 50 * time.Millisecond // so a healthy node speaks at least this often
 	lateAfter    = 25 * time.Millisecond
 	maxPatience  = time.Second     // for which a node may park a command
 	silenceLimit = 5 * time.Second // then a connection is replaced, in case only it is dead
@@ -25,9 +24,9 @@ const (
 //
 // A dead node closes its sockets, but a frozen one says nothing, and neither does a healthy one
 // that has parked a command. No timeout tells those two apart both quickly and safely, so the
-// router does not try. Silence only makes it suspicious, and suspicion only makes it read the map
-// from one node after another, every tick. It leaves a silent node when the map names another.
-// It asks for the map's version first, so a false alarm costs little, and the alarm can be very sensitive.
+// router does not try. Silence only makes it suspicious, and suspicion only makes it ask a node,
+// every tick, what has changed in the map. It leaves a silent node when the map names another.
+// A false alarm thus costs little, and the alarm can be very sensitive.
 //
 // The node asked may be behind. So the map never moves a request off a
 // link that is answering: that node will itself say MOVED, or end the stream.
@@ -43,10 +42,10 @@ type router struct {
 
 	mu       sync.Mutex // guards what follows, the links, the requests and the Consumer
 	changed  sync.Cond
-	err      error    // why the router stopped
-	actives  []string // by partition
-	version  string   // of the map that actives is, or empty if that is not known
+	err      error // why the router stopped
+	routes   routes
 	links    map[string]*link
+	width    int      // the most links that it has had
 	requests requests // all that are unanswered or standing
 	troubled requests // those whose attempts have begun to fail, which includes all that have no link
 	scouts   scouts
@@ -91,13 +90,16 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 		return nil, err
 	}
 	r := &router{
-		cfg: cfg, history: found.history, actives: found.actives, version: found.version,
-		links: map[string]*link{}, requests: requests{}, troubled: requests{},
+		cfg: cfg, history: found.history, links: map[string]*link{}, requests: requests{}, troubled: requests{},
+		routes: routes{actives: make([]string, len(found.actives)), redirects: map[int]redirect{}},
+		scouts: scouts{known: map[string]bool{}, links: map[string]*link{}},
 	}
 	r.changed.L = &r.mu
 	r.ctx, r.stop = context.WithCancel(context.Background())
-	r.scouts.add(cfg.Addrs)
-	r.scouts.add(r.actives)
+	for _, addr := range cfg.Addrs {
+		r.scouts.add(addr)
+	}
+	r.learn(found.news)
 	r.every(tick, r.sweep)
 	return r, nil
 }
@@ -192,7 +194,7 @@ func (r *router) send(q *request) {
 	}
 	r.withdraw(q)
 	q.attempt++
-	q.addr = r.actives[q.partition]
+	q.addr = r.routes.active(q.partition)
 	q.link = r.linkTo(q.addr)
 	q.link.requests[q] = struct{}{}
 	q.link.send(dueReply{request: q, attempt: q.attempt}, q.command()...)
@@ -230,14 +232,12 @@ func (r *router) retry(q *request) {
 		r.send(q)
 		return
 	}
-	q.retryAt = now.Add(pause(now.Sub(q.troubled)) - tick) // the sweep adds up to a tick
+	q.retryAt = now.Add(max(pause(now.Sub(q.troubled)), linger(r.width)) - tick) // the sweep adds up to a tick
 }
 
 func (r *router) answer(q *request, reply any, refused error) {
 	if moved, ok := errors.AsType[*ServerError](refused); ok && code(moved) == "MOVED" {
-		if to := movedTo(moved); to != r.actives[q.partition] {
-			r.actives[q.partition], r.version = to, ""
-		}
+		r.routes.redirects[q.partition] = redirect{movedTo(moved), time.Now()}
 		r.retry(q)
 		return
 	}
@@ -264,6 +264,7 @@ func (r *router) answer(q *request, reply any, refused error) {
 // lose closes a link. The next sweep sends its requests again.
 func (r *router) lose(l *link, cause error) {
 	l.hangUp()
+	l.closed = true
 	if r.links[l.addr] != l || r.err != nil {
 		return
 	}
@@ -313,7 +314,7 @@ func (r *router) sweep() {
 		troubled, oldest = true, max(oldest, age)
 	}
 	if troubled {
-		r.scout(now, pause(youngest))
+		r.scout(now, youngest, oldest)
 	}
 	r.scouts.rest(now)
 	if oldest > warnEvery && now.Sub(r.warned) > warnEvery {
@@ -342,7 +343,7 @@ func (r *router) doubtful(now time.Time) []*request {
 // on the map.
 func (r *router) reroute(now time.Time) {
 	for _, q := range r.doubtful(now) {
-		moved := r.actives[q.partition] != q.addr
+		moved := r.routes.active(q.partition) != q.addr
 		if q.link == nil && (moved || !now.Before(q.retryAt)) || q.link != nil && moved && r.gainsByLeaving(q, now) {
 			r.send(q)
 		}
@@ -351,13 +352,13 @@ func (r *router) reroute(now time.Time) {
 
 // gainsByLeaving reports whether q should give up its attempt for the node that the map names, and
 // counts it if so. Two slow nodes whose maps disagree would pass q back and forth faster than either
-// answers. So it goes only to a node that has been heard more lately, and waits longer each time.
+// answers. So it goes only to a node that is less late, and waits longer each time.
 func (r *router) gainsByLeaving(q *request, now time.Time) bool {
 	if now.Sub(q.leftAt) > 2*maxPatience {
 		q.patience = 0
 	}
-	silence, other := q.link.silence(now), r.links[r.actives[q.partition]]
-	if !q.link.overdue(now) || silence < q.patience || other != nil && other.silence(now) >= silence {
+	late, other := q.link.lateness(now), r.links[r.routes.active(q.partition)]
+	if late <= 0 || q.link.silence(now) < q.patience || other != nil && other.lateness(now) >= late {
 		return false
 	}
 	q.leftAt, q.patience = now, min(4*max(q.patience, lateAfter), maxPatience)

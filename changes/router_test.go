@@ -1,7 +1,6 @@
 package changes
 
 import (
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -14,8 +13,8 @@ func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 		addr := string(rune('A' + n))
 		r.links[addr] = &link{addr: addr, hangUp: func() {}, requests: requests{}}
 		for range each {
-			r.actives = append(r.actives, addr)
-			q := &request{partition: len(r.actives) - 1, command: func() []string { return []string{"PING"} }}
+			r.routes.actives = append(r.routes.actives, addr)
+			q := &request{partition: len(r.routes.actives) - 1, command: func() []string { return []string{"PING"} }}
 			r.submit(q)
 		}
 	}
@@ -40,14 +39,12 @@ func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 	expect("once all are cancelled", 0)
 }
 
-func TestNodesShareOneBudgetForBatches(t *testing.T) {
-	for nodes, want := range map[int]string{4: "2097152", 64: "262144", 1000: "32768"} {
-		r := &router{links: map[string]*link{}}
-		for i := range nodes {
-			r.links[strconv.Itoa(i)] = &link{router: r, streams: map[int]*request{i: nil}}
-		}
-		l := r.links["0"]
-		if l.readMore(); !strings.HasSuffix(string(l.out), "\r\n"+want+"\r\n") {
+func TestNodesShareOneBudgetForBytesAndReplies(t *testing.T) {
+	for nodes, want := range map[int]string{
+		4: "BLOCK 50 BYTES 2097152 LINGER 1", 64: "BLOCK 50 BYTES 262144 LINGER 25", 1000: "BLOCK 500 BYTES 32768 LINGER 400",
+	} {
+		l := &link{router: &router{width: nodes}, streams: map[int]*request{0: nil}}
+		if l.readMore(); string(l.out) != string(appendCommand(nil, strings.Fields("CHANGES.READ "+want)...)) {
 			t.Errorf("one node of %d was sent %q", nodes, l.out)
 		}
 	}

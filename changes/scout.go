@@ -1,196 +1,137 @@
 package changes
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"math/bits"
-	"strings"
+	"math/rand/v2"
+	"slices"
 	"time"
 )
 
 const (
-	scoutPatience = 2 * tick               // then the next node is asked as well
-	scoutPenalty  = 250 * time.Millisecond // how long a node that failed is passed over
+	enoughSources = 3           // so that one with an old map holds nothing up
+	sourceLife    = time.Second // after which a scout is replaced, or a node that was behind is asked again
 )
 
-// A scout reads one node's map. It has its own connection, since a link may be stuck behind a
-// parked command, and keeps it only while there is trouble.
-type scout struct {
-	addr     string
-	conn     *conn // owned by the goroutine that asks, while busy
-	busy     bool
-	sentAt   time.Time
-	failedAt time.Time
-}
-
-// scouts has a scout for every node ever heard of, and takes them in turn, so that neither a
-// frozen node nor one with an old map can hold the router up.
+// scouts finds nodes to ask for the map, and spaces the questions out.
+//
+// A question goes to a random link that is answering, so it costs one packet each way, and dead nodes
+// cost nothing however many they are. If few links are answering, as when all are stuck behind parked
+// commands, one more node is dialled every tick, in a random order. Such a link is a scout: it
+// carries no requests, and is asked once it has answered a PING.
 type scouts struct {
-	all     []*scout
-	known   map[string]bool
-	last    int       // the index of the scout sent last
-	sentAt  time.Time // when that was
-	applied time.Time // when the router's map was asked for
+	addrs     []string // of every node ever heard of, shuffled
+	known     map[string]bool
+	turn      int
+	links     map[string]*link
+	dialledAt time.Time
+
+	askedAt    time.Time     // of the last question
+	answeredAt time.Time     // when the newest question that has an answer was asked
+	took       time.Duration // that answer
+	waitingAt  time.Time     // of the first question since an answer came, or zero
 }
 
-func (ss *scouts) add(addrs []string) {
-	if ss.known == nil {
-		ss.known = map[string]bool{}
-	}
-	for i, addr := range addrs {
-		if (i == 0 || addr != addrs[i-1]) && !ss.known[addr] {
-			ss.known[addr] = true
-			ss.all = append(ss.all, &scout{addr: addr})
-		}
+func (ss *scouts) add(addr string) {
+	if !ss.known[addr] {
+		ss.known[addr], ss.addrs = true, append(ss.addrs, addr)
+		last, other := len(ss.addrs)-1, rand.IntN(len(ss.addrs))
+		ss.addrs[last], ss.addrs[other] = ss.addrs[other], addr
 	}
 }
 
-// next returns the scout to send now, if any.
-func (ss *scouts) next(now time.Time, pause time.Duration) *scout {
-	if ss.all[ss.last].busy {
-		pause = max(pause, scoutPatience)
+// due reports whether it is time for a question. Slow answers space the questions out, or
+// a slow network would fill with copies of the same news, and get slower still.
+func (ss *scouts) due(now time.Time, pause time.Duration) bool {
+	slowness := ss.took
+	if !ss.waitingAt.IsZero() {
+		slowness = max(slowness, ss.askedAt.Sub(ss.waitingAt))
 	}
-	if now.Sub(ss.sentAt) < pause-tick/2 { // ticks jitter
-		return nil
-	}
-	for i := range ss.all {
-		at := (ss.last + 1 + i) % len(ss.all)
-		if s := ss.all[at]; !s.busy && now.Sub(s.failedAt) > scoutPenalty {
-			ss.last, ss.sentAt, s.sentAt, s.busy = at, now, now, true
-			return s
-		}
-	}
-	return nil
+	return now.Sub(ss.askedAt) >= max(pause, min(slowness/3, maxPause))-tick/2 // ticks jitter
 }
 
-// rest closes the scouts' connections once they have gone unused for a while.
+func (ss *scouts) asked(now time.Time) {
+	if ss.waitingAt.IsZero() || now.Sub(ss.askedAt) > 2*maxPause { // or that trouble is over
+		ss.waitingAt = now
+	}
+	ss.askedAt = now
+}
+
+func (ss *scouts) answered(askedAt, now time.Time) {
+	if askedAt.After(ss.answeredAt) {
+		ss.answeredAt, ss.took, ss.waitingAt = askedAt, now.Sub(askedAt), time.Time{}
+	}
+}
+
+// rest hangs up on the scouts that have had their time.
 func (ss *scouts) rest(now time.Time) {
-	for _, s := range ss.all {
-		if !s.busy && s.conn != nil && now.Sub(s.sentAt) >= silenceLimit {
-			go s.conn.close() // TLS may block on its goodbye
-			s.conn = nil
+	for addr, l := range ss.links {
+		if now.Sub(l.dialledAt) > 2*sourceLife && len(l.due) == 0 || l.silence(now) > silenceLimit {
+			l.hangUp()
+			delete(ss.links, addr)
 		}
 	}
 }
 
-// scout reads the map from the next node, unless the last read was less than pause ago.
-func (r *router) scout(now time.Time, pause time.Duration) {
-	s := r.scouts.next(now, pause)
-	if s == nil {
-		return
-	}
-	partitions, known := len(r.actives), r.version
-	r.workers.Go(func() {
-		m, err := s.ask(r.ctx, &r.cfg, partitions, known)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		s.busy = false
-		switch {
-		case err != nil:
-			s.failedAt = time.Now()
-		case m.actives != nil && now.After(r.scouts.applied):
-			r.scouts.applied, r.actives, r.version = now, m.actives, m.version
-			r.scouts.add(m.actives)
-			r.reroute(time.Now())
-		}
-	})
+// isSource reports whether a question would get a prompt and useful answer. A READ returns
+// as soon as a command is sent behind it.
+func (l *link) isSource(now time.Time) bool {
+	return !l.closed && !l.overdue(now) && now.Sub(l.behindAt) > sourceLife &&
+		!slices.ContainsFunc(l.due, func(d dueReply) bool { return !d.read() })
 }
 
-func (s *scout) ask(ctx context.Context, cfg *Config, partitions int, known string) (m activeMap, err error) {
-	if s.conn == nil {
-		if s.conn, err = dial(ctx, cfg, s.addr); err != nil {
-			return m, err
+// scout asks a node what has changed, for troubles whose ages are in this range.
+func (r *router) scout(now time.Time, youngest, oldest time.Duration) {
+	ss := &r.scouts
+	var sources []*link
+	aging := 0 // scouts that should have successors by the time they go
+	for _, l := range r.links {
+		if l.isSource(now) {
+			sources = append(sources, l)
 		}
 	}
-	if m, err = readMap(s.conn, partitions, known); err != nil {
-		s.conn.close()
-		s.conn = nil
-	}
-	return m, err
-}
-
-// An activeMap names each partition's active.
-type activeMap struct {
-	version string // the actives are of this version, or of a later one
-	actives []string
-}
-
-// readMap leaves the actives out if the node's version is the known one.
-func readMap(c *conn, partitions int, known string) (m activeMap, err error) {
-	reply, err := c.call("CLUSTER", "INFO")
-	if err != nil {
-		return m, err
-	}
-	info, _ := reply.(string)
-	_, info, _ = strings.Cut(info, "cluster_current_epoch:")
-	if m.version, _, _ = strings.Cut(info, "\r\n"); m.version == "" {
-		return m, malformed("%s gave no epoch", c.in.addr)
-	}
-	if m.version == known {
-		return m, nil
-	}
-	if reply, err = c.call("CLUSTER", "SLOTS"); err == nil {
-		m.actives, err = parseSlots(reply, c.in.addr, partitions)
-	}
-	return m, err
-}
-
-// A cluster is what a seed says of its cluster.
-type cluster struct {
-	history ID
-	activeMap
-}
-
-// discover asks all the seeds at once and believes the first that answers.
-func discover(ctx context.Context, cfg *Config) (cluster, error) {
-	asking, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		cluster
-		err error
-	}
-	results := make(chan result, len(cfg.Addrs))
-	for _, addr := range cfg.Addrs {
-		go func() {
-			found, err := describe(asking, cfg, addr)
-			// A node that has just started may not have the map yet.
-			for began := time.Now(); busy(err) && time.Since(began) < silenceLimit; {
-				time.Sleep(tick)
-				found, err = describe(asking, cfg, addr)
+	for _, l := range ss.links {
+		if l.isSource(now) {
+			if sources = append(sources, l); now.Sub(l.dialledAt) > sourceLife {
+				aging++
 			}
-			results <- result{found, err}
-		}()
-	}
-	var errs []error
-	for range cfg.Addrs {
-		res := <-results
-		if res.err == nil {
-			return res.cluster, nil
 		}
-		errs = append(errs, res.err)
 	}
-	if ctx.Err() != nil {
-		return cluster{}, ctx.Err()
+	if len(sources)-aging < enoughSources && now.Sub(ss.dialledAt) >= pause(youngest)-tick/2 {
+		r.dialScout(now)
 	}
-	return cluster{}, fmt.Errorf("connect to the cluster: %w", errors.Join(errs...))
+	if len(sources) > 0 && ss.due(now, pause(youngest)) {
+		ss.asked(now)
+		q := r.routes.question(now, oldest)
+		sources[rand.IntN(len(sources))].send(dueReply{question: &q}, "CLUSTER", "ACTIVES", decimal(q.since))
+	}
 }
 
-func describe(ctx context.Context, cfg *Config, addr string) (cluster, error) {
-	c, err := dial(ctx, cfg, addr)
-	if err != nil {
-		return cluster{}, err
+func (r *router) dialScout(now time.Time) {
+	ss := &r.scouts
+	for range ss.addrs {
+		ss.turn = (ss.turn + 1) % len(ss.addrs)
+		if addr := ss.addrs[ss.turn]; ss.links[addr] == nil || ss.links[addr].closed {
+			ss.links[addr], ss.dialledAt = r.newLink(addr), now
+			ss.links[addr].send(dueReply{}, "PING")
+			return
+		}
 	}
-	defer c.close()
-	reply, err := c.call("CHANGES.INFO")
-	if err != nil {
-		return cluster{}, err
+}
+
+// hear takes a node's answer to a question. A node refuses if it is cut off, or has no map.
+func (r *router) hear(l *link, n news, refused error) {
+	now := time.Now()
+	r.scouts.answered(n.at, now)
+	if refused != nil || n.version < n.since {
+		l.behindAt = now
 	}
-	f := fieldsOf(reply)
-	history, partitions := f.id("history"), f.natural("partitions")
-	if f.check(partitions <= slotCount && bits.OnesCount64(partitions) == 1, "partitions"); f.err != nil {
-		return cluster{}, f.err
+	if refused == nil && r.learn(n) && len(n.actives) > 0 {
+		r.reroute(now)
 	}
-	m, err := readMap(c, int(partitions), "")
-	return cluster{history, m}, err
+}
+
+func (r *router) learn(n news) bool {
+	for _, addr := range n.actives {
+		r.scouts.add(addr)
+	}
+	return r.routes.learn(n)
 }

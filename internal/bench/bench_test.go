@@ -288,9 +288,19 @@ func TestDoubtAndRefusalsAreNoViolation(t *testing.T) {
 }
 
 func TestAFrozenNodeIsLeftOnceItsSlotsMove(t *testing.T) {
+	t.Run("Baton", func(t *testing.T) { leaveAFrozenNode(t, false) })
+	t.Run("only CLUSTER SLOTS", func(t *testing.T) { leaveAFrozenNode(t, true) })
+}
+
+func leaveAFrozenNode(t *testing.T, slotsOnly bool) {
 	const outage = 500 * time.Millisecond
 	f := newFake(t, 3)
-	b := open(t, f, func(cfg *Config) { cfg.Timeout = time.Minute })
+	f.change(func() { f.slotsOnly = slotsOnly })
+	b := open(t, f, func(cfg *Config) {
+		if cfg.Timeout = time.Minute; slotsOnly {
+			cfg.Consumers = 0
+		}
+	})
 	time.AfterFunc(200*time.Millisecond, func() {
 		f.change(func() { f.frozen[0] = true })
 		time.Sleep(outage)
@@ -304,7 +314,16 @@ func TestAFrozenNodeIsLeftOnceItsSlotsMove(t *testing.T) {
 	if r.Errors["abandoned"] == 0 || r.Errors["timeout"] > 0 {
 		t.Errorf("errors: %v", r.Errors)
 	}
-	for _, w := range []Wait{r.WriteWait, r.StreamWait} {
+	f.change(func() {
+		if fetched := f.asked["SLOTS"]; !slotsOnly && fetched > 0 {
+			t.Errorf("the whole map was fetched %d times", fetched)
+		}
+	})
+	waits := []Wait{r.WriteWait}
+	if !slotsOnly {
+		waits = append(waits, r.StreamWait)
+	}
+	for _, w := range waits {
 		if t.Log(w.Seconds); w.Seconds < outage.Seconds()/2 || w.Seconds > 10 {
 			t.Errorf("a wait of %v s, after an outage of %v", w.Seconds, outage)
 		}

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"fmt"
-	"hash/crc32"
 	"net"
 	"strconv"
 	"strings"
@@ -23,15 +22,19 @@ const (
 type fake struct {
 	addrs []string
 
-	mu      sync.Mutex
-	owners  [fakePartitions]int
-	frozen  map[int]bool
-	closed  bool
-	store   map[string]*item
-	logs    [fakePartitions][]fakeChange
-	written map[string]int // how often each value was sent
-	fault   fault
-	calls   int
+	mu        sync.Mutex
+	owners    [fakePartitions]int
+	entries   [fakePartitions]struct{ owner, version int } // the map, as last told
+	version   int
+	slotsOnly bool           // as any other server
+	asked     map[string]int // how often each command came
+	frozen    map[int]bool
+	closed    bool
+	store     map[string]*item
+	logs      [fakePartitions][]fakeChange
+	written   map[string]int // how often each value was sent
+	fault     fault
+	calls     int
 }
 
 type item struct {
@@ -57,7 +60,7 @@ type fault struct {
 }
 
 func newFake(t *testing.T, nodes int) *fake {
-	f := &fake{frozen: map[int]bool{}, store: map[string]*item{}, written: map[string]int{}}
+	f := &fake{frozen: map[int]bool{}, store: map[string]*item{}, written: map[string]int{}, asked: map[string]int{}}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for node := range nodes {
@@ -149,16 +152,19 @@ func (f *fake) handle(s *fakeSession, args []string) []byte {
 		f.mu.Lock()
 	}
 	w := &resp.Writer{Proto: 2}
-	switch args[0] {
+	switch f.asked[args[0]]++; args[0] {
 	case "PING", "SCRIPT":
 		w.OK()
 	case "WAITAOF":
 		f.hooked(args, w, func(w *resp.Writer) { w.Raw([]byte("*2\r\n:1\r\n:2\r\n")) })
 	case "CLUSTER":
-		if args[1] == "INFO" { // any number will do that changes with the owners
-			w.BulkString(fmt.Sprintf("cluster_current_epoch:%d\r\n", crc32.ChecksumIEEE(fmt.Append(nil, f.owners))))
-		} else {
+		switch f.asked[args[1]]++; {
+		case args[1] == "SLOTS":
 			f.slots(w)
+		case f.slotsOnly:
+			w.Error("ERR unknown subcommand")
+		default:
+			f.actives(args[2], w)
 		}
 	case "CHANGES.INFO":
 		w.Raw(fmt.Appendf(nil, "*4\r\n$7\r\nhistory\r\n$16\r\n%s\r\n$10\r\npartitions\r\n:%d\r\n", fakeID, fakePartitions))
@@ -283,6 +289,27 @@ func (f *fake) execute(args []string, w *resp.Writer) (made []fakeChange) {
 		w.Error("ERR unknown command")
 	}
 	return made
+}
+
+func (f *fake) actives(version string, w *resp.Writer) {
+	since, _ := strconv.Atoi(version)
+	for p, owner := range f.owners {
+		if e := &f.entries[p]; e.owner != owner || e.version == 0 {
+			f.version++
+			e.owner, e.version = owner, f.version
+		}
+	}
+	w.Raw(fmt.Appendf(nil, "*6\r\n+version\r\n:%d\r\n+partitions\r\n:%d\r\n+actives\r\n", f.version, fakePartitions))
+	start, changed := len(w.Buf), 0
+	for p, owner := range f.owners {
+		if f.entries[p].version > since {
+			changed++
+			w.Array(2)
+			w.BulkString(f.addrs[owner])
+			w.Int(int64(p))
+		}
+	}
+	w.InsertArray(start, changed)
 }
 
 func (f *fake) slots(w *resp.Writer) {

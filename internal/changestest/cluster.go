@@ -29,27 +29,30 @@ type Cluster struct {
 	addrs   []string
 	workers sync.WaitGroup
 
-	mu         sync.Mutex
-	changed    sync.Cond
-	nodes      []*node
-	partitions []*partition
-	members    map[string]map[string]time.Time // name → member → end of life
-	tokens     uint64
-	calls      map[string]int
+	mu                   sync.Mutex
+	changed              sync.Cond
+	nodes                []*node
+	partitions           []*partition
+	members              map[string]map[string]time.Time // name → member → end of life
+	tokens               uint64
+	calls                map[string]int
+	version, activesSent int
 }
 
 type node struct {
-	listener   net.Listener
-	conns      map[net.Conn]bool
-	frozen     bool
-	dead       bool
-	delay      time.Duration // of each answer to an OPEN
-	oldMap     []int         // what it believes the actives to be, if it is behind
-	oldVersion int
+	listener net.Listener
+	conns    map[net.Conn]bool
+	frozen   bool
+	dead     bool
+	delay    time.Duration // of each answer to an OPEN
+	oldMap   []entry       // what it believes, if it is behind
 }
 
+// An entry is a partition's line in the map.
+type entry struct{ active, version int }
+
 type partition struct {
-	active  int
+	entry
 	epoch   int
 	log     []changes.Fork
 	changes []changes.Change
@@ -66,10 +69,10 @@ type named struct {
 
 // New starts a cluster that stops with the test.
 func New(t testing.TB, opts Options) *Cluster {
-	c := &Cluster{opts: opts, history: changes.ID(rand.Uint64()), members: map[string]map[string]time.Time{}, calls: map[string]int{}}
+	c := &Cluster{opts: opts, history: changes.ID(rand.Uint64()), members: map[string]map[string]time.Time{}, calls: map[string]int{}, version: 1}
 	c.changed.L = &c.mu
 	for p := range opts.Partitions {
-		c.partitions = append(c.partitions, &partition{active: p % opts.Nodes, named: map[string]*named{}})
+		c.partitions = append(c.partitions, &partition{entry: entry{p % opts.Nodes, 1}, named: map[string]*named{}})
 		c.partitions[p].branch()
 	}
 	t.Cleanup(func() {
@@ -124,7 +127,8 @@ func Put(key, value string) changes.Change {
 // Move starts a new epoch of the partition on the node.
 func (c *Cluster) Move(partition, node int) {
 	c.update(func() {
-		c.partitions[partition].active = node
+		c.version++
+		c.partitions[partition].entry = entry{node, c.version}
 		c.partitions[partition].branch()
 	})
 }
@@ -161,9 +165,9 @@ func (c *Cluster) DelayOpens(node int, d time.Duration) {
 	c.update(func() { c.nodes[node].delay = d })
 }
 
-// KeepOldMap makes the node answer CLUSTER SLOTS with the present map from now on.
+// KeepOldMap makes the node answer CLUSTER ACTIVES with the present map from now on.
 func (c *Cluster) KeepOldMap(node int) {
-	c.update(func() { c.nodes[node].oldMap, c.nodes[node].oldVersion = c.actives(), c.version() })
+	c.update(func() { c.nodes[node].oldMap = c.entries() })
 }
 
 // Disconnect closes the node's connections.
@@ -191,18 +195,18 @@ func (c *Cluster) Calls(command string) int {
 	return c.calls[command]
 }
 
-func (c *Cluster) version() (epochs int) {
-	for _, p := range c.partitions {
-		epochs += p.epoch
-	}
-	return epochs
+// ActivesSent counts the partitions that the nodes' replies to CLUSTER ACTIVES have named.
+func (c *Cluster) ActivesSent() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.activesSent
 }
 
-func (c *Cluster) actives() (actives []int) {
+func (c *Cluster) entries() (entries []entry) {
 	for _, p := range c.partitions {
-		actives = append(actives, p.active)
+		entries = append(entries, p.entry)
 	}
-	return actives
+	return entries
 }
 
 func (p *partition) saved() uint64 { return uint64(len(p.changes)) }

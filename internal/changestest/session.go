@@ -2,12 +2,10 @@ package changestest
 
 import (
 	"bufio"
-	"cmp"
 	"crypto/tls"
 	"fmt"
 	"maps"
 	"net"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -104,11 +102,10 @@ func (s *session) run(command string, args []string) any {
 		return refusal("NOAUTH Authentication required.")
 	}
 	switch command {
+	case "PING":
+		return "PONG"
 	case "CLUSTER":
-		if s.calls["CLUSTER "+args[0]]++; args[0] == "INFO" {
-			return fmt.Sprintf("cluster_current_epoch:%d\r\n", cmp.Or(s.nodes[s.node].oldVersion, s.version()))
-		}
-		return s.slots()
+		return s.activesSince(int(number(args[1])))
 	case "CHANGES.INFO":
 		return []any{"history", s.history, "partitions", len(s.partitions)}
 	case "CHANGES.READ":
@@ -140,17 +137,19 @@ func (s *session) routed(index int, f func(*partition) any) any {
 	return f(p)
 }
 
-func (s *session) slots() (ranges []any) {
-	actives := s.nodes[s.node].oldMap
-	if actives == nil {
-		actives = s.actives()
+func (s *session) activesSince(since int) any {
+	entries := s.nodes[s.node].oldMap
+	if entries == nil {
+		entries = s.entries()
 	}
-	width := slotCount / len(actives)
-	for p, active := range actives {
-		addr := netip.MustParseAddrPort(s.addrs[active])
-		ranges = append(ranges, []any{p * width, (p+1)*width - 1, []any{addr.Addr(), int(addr.Port()), fmt.Sprintf("%040x", active)}})
+	version, actives := 0, []any{}
+	for p, e := range entries {
+		if version = max(version, e.version); e.version > since {
+			actives = append(actives, []any{s.addrs[e.active], p})
+		}
 	}
-	return ranges
+	s.activesSent += len(actives)
+	return []any{"version", version, "partitions", len(entries), "actives", actives}
 }
 
 func (s *session) announce(name, member string, lifeMs uint64) (live []any) {

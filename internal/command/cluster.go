@@ -176,10 +176,13 @@ func (l *layout) encodeNodes(self partmap.NodeID) string {
 // believe an empty one, and go-redis then fails every command until its next refresh. An error sends it elsewhere.
 func describing(reply func(*Call, *layout)) func(*Call) {
 	return func(c *Call) {
-		if l := c.layout(); len(l.ranges) > 0 {
-			reply(c, l)
-		} else {
+		switch l := c.layout(); {
+		case c.Server.Guide() != nil:
+			c.Out.Error("CLUSTERDOWN This node is cut off from the others, so its map may be old")
+		case len(l.ranges) == 0:
 			c.Out.Error("CLUSTERDOWN This node has no map yet")
+		default:
+			reply(c, l)
 		}
 	}
 }
@@ -197,6 +200,48 @@ var (
 	clusterShards = describing(func(c *Call, l *layout) { c.inProto(l.shards) })
 	clusterNodes  = describing(func(c *Call, l *layout) { c.Out.Verbatim(l.nodes()) })
 )
+
+// clusterActives is what Baton's own clients poll. With 16,384 partitions CLUSTER SLOTS takes 1.6 MB,
+// and after a fault the map changes many times a second.
+var clusterActives = describing(func(c *Call, l *layout) {
+	since, ok := resp.ParseInt(c.Args[2])
+	if !ok || since < 0 {
+		c.Out.Error(ErrTextNotInteger)
+		return
+	}
+	c.Out.Map(3)
+	intField(c.Out, "version", int(l.epoch))
+	intField(c.Out, "partitions", l.m.Partitions)
+	c.Out.BulkString("actives")
+	start, nodes := len(c.Out.Buf), 0
+	if uint64(since) < l.epoch {
+		nodes = l.encodeActives(c.Out, uint64(since))
+	}
+	c.Out.InsertArray(start, nodes)
+})
+
+func (l *layout) encodeActives(w *resp.Writer, since uint64) (nodes int) {
+	var changed []record.PartitionID
+	for _, node := range l.m.Nodes {
+		changed = changed[:0]
+		for _, r := range l.byNode[node.ID] {
+			for p := l.m.PartitionOf(r.first); p <= l.m.PartitionOf(r.last); p++ {
+				if l.m.Entries[p].Index > since {
+					changed = append(changed, p)
+				}
+			}
+		}
+		if len(changed) > 0 {
+			nodes++
+			w.Array(1 + len(changed))
+			w.BulkString(node.Addr)
+			for _, p := range changed {
+				w.Int(int64(p))
+			}
+		}
+	}
+	return nodes
+}
 
 func clusterMyID(c *Call)    { c.Out.BulkString(c.layout().nodeName(c.Server.Self())) }
 func clusterKeySlot(c *Call) { c.count(resp.Slot(c.Args[2])) }

@@ -88,8 +88,17 @@ func TestCluster(t *testing.T) {
 		cluster nodes => $"` + one + ` 127.0.0.1:7001@8001 myself,master - 0 0 5 connected 0-4095 12288-16383\n` +
 		two + ` 127.0.0.1:7002@8002 master,fail? - 0 0 5 disconnected 4096-12287\n"
 		cluster info => $"cluster_state:ok\r\ncluster_slots_assigned:16384\r\ncluster_slots_ok:8192\r\n…`)
+	n.place(1, 2, 2, 1)
+	n.m.Entries[2].Index = 7
+	n.expect(`
+		cluster actives 0 => *[$"version" :7 $"partitions" :4 $"actives" *[*[$"127.0.0.1:7001" :0 :3] *[$"127.0.0.1:7002" :1 :2]]]
+		cluster actives 5 => *[$"version" :7 $"partitions" :4 $"actives" *[*[$"127.0.0.1:7002" :2]]]
+		cluster actives 7 => *[$"version" :7 $"partitions" :4 $"actives" *[]]
+		cluster actives 9 => *[$"version" :7 $"partitions" :4 $"actives" *[]]
+		cluster actives -1 => -ERR value is not an integer…`)
 	n.m = nil
 	n.expect(`
+		cluster actives 0 => -CLUSTERDOWN…
 		cluster slots => -CLUSTERDOWN…
 		cluster shards => -CLUSTERDOWN…
 		cluster nodes => -CLUSTERDOWN…

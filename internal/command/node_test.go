@@ -34,6 +34,8 @@ type node struct {
 
 const partitions = 4
 
+func (n *node) Guide() *partmap.Node { return nil }
+
 // newNode returns node 1, active for every partition. Node 2 is in the map too.
 func newNode(t testing.TB) *node {
 	n := &node{t: t, nowMs: 1_700_000_000_000, rand: rand.New(rand.NewPCG(1, 2)), budget: command.Budget{Steps: command.FullSteps}}

@@ -11,6 +11,8 @@ type Server interface {
 	// Map is nil before the cluster exists.
 	Map() *partmap.Map
 	Self() partmap.NodeID
+	// Guide is nil unless this node is cut off from the others.
+	Guide() *partmap.Node
 	// Authenticate returns 0 for a wrong user or password.
 	Authenticate(from, user, password string) (rights auth.Rights, slowed bool)
 	// Clients returns the connections in any order, in a slice that the caller may change.

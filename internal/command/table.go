@@ -206,6 +206,7 @@ func table() []group {
 		{"cluster", "Cluster", []*Spec{
 			local("ASKING", 1, replyOK, "Does nothing, since Baton never answers ASK."),
 			container("CLUSTER", "Describes the cluster as Redis would.",
+				local("ACTIVES version", 3, clusterActives, "Lists the actives of the partitions that have changed since a version of the map."),
 				local("INFO", 2, clusterInfo, "Returns the cluster's state."),
 				local("KEYSLOT key", 3, clusterKeySlot, "Returns a key's slot.").inScripts(),
 				local("MYID", 2, clusterMyID, "Returns this node's id."),
@@ -250,7 +251,7 @@ func table() []group {
 			streams("CHANGES.LOG partition", 2, "Returns a partition's failover log."),
 			streams("CHANGES.MEMBERS name member milliseconds", 4, "Returns a named consumer's live processes."),
 			streams("CHANGES.OPEN partition START | NOW | SNAPSHOT | FROM history branch seq [option ...]", -3, "Opens a stream."),
-			streams("CHANGES.READ [BLOCK milliseconds] [BYTES size]", -1, "Returns the next events of this connection's streams."),
+			streams("CHANGES.READ [BLOCK milliseconds] [BYTES size] [LINGER milliseconds]", -1, "Returns the next events of this connection's streams."),
 		}},
 	}
 }

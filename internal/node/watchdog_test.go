@@ -35,6 +35,7 @@ func TestTheWorkersLeftSendClientsAwayWhileTheControlLoopHangs(t *testing.T) {
 		expect(t, conn, "CHANGES.OPEN 0 NOW", "-MOVED")
 		expect(t, conn, "SET key value", "-MOVED")
 		expect(t, conn, "CLUSTER SLOTS", "-CLUSTERDOWN")
+		expect(t, conn, "CLUSTER ACTIVES 0", "-CLUSTERDOWN")
 		expect(t, conn, "DBSIZE", "-CLUSTERDOWN")
 		expect(t, conn, "FLUSHALL", "-CLUSTERDOWN")
 		if _, err := victim.Admin(admin.Request{Op: admin.OpStatus}); !errors.Is(err, admin.ErrRetry) {

@@ -51,6 +51,14 @@ func (w *words) number() uint64 {
 	return uint64(n)
 }
 
+func (w *words) wait(option string) time.Duration {
+	ms := w.number()
+	if ms > uint64(maxBlock.Milliseconds()) {
+		w.fail("ERR " + option + " is at most 60000")
+	}
+	return time.Duration(ms) * time.Millisecond
+}
+
 func (w *words) id() record.BranchID {
 	id, err := record.ParseBranchID(string(w.next()))
 	if err != nil {
@@ -196,17 +204,15 @@ func (s *session) changesOpen(args [][]byte) bool {
 }
 
 func (s *session) changesRead(args [][]byte) bool {
-	var block time.Duration
+	var block, linger time.Duration
 	limit := uint64(defaultBatchBytes)
 	w := &words{rest: args[1:]}
 	for w.more() {
 		switch word := w.next(); {
 		case command.Is(word, "block"):
-			if ms := w.number(); ms <= uint64(maxBlock.Milliseconds()) {
-				block = time.Duration(ms) * time.Millisecond
-			} else {
-				w.fail("ERR BLOCK is at most 60000")
-			}
+			block = w.wait("BLOCK")
+		case command.Is(word, "linger"):
+			linger = w.wait("LINGER")
 		case command.Is(word, "bytes"):
 			if limit = w.number(); limit == 0 || limit > maxBatchBytes {
 				w.fail("ERR BYTES is from 1 to 4194304")
@@ -224,6 +230,7 @@ func (s *session) changesRead(args [][]byte) bool {
 	}
 	r := s.streams()
 	r.polling, r.until, r.limit = true, s.request.Now.Add(block), int(limit)
+	r.linger = max(linger, minLinger)
 	return true
 }
 

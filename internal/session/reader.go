@@ -25,8 +25,8 @@ const (
 	inlineBytes = 128 << 10
 	// sliceBytes is how much of a batch a worker sends in one round.
 	sliceBytes = 512 << 10
-	// linger is the least time between batches for a consumer that is keeping up.
-	linger          = 3 * time.Millisecond
+	// minLinger is the least time between batches for a consumer that is keeping up.
+	minLinger       = 3 * time.Millisecond
 	backfillThreads = 4
 )
 
@@ -41,6 +41,7 @@ type reader struct {
 	polling   bool // a READ is waiting
 	until     host.Instant
 	limit     int
+	linger    time.Duration
 	repliedAt host.Instant
 	snapshots int // open files
 	lentBytes int // of the buffer that another thread is filling, which counts against the budget already
@@ -157,7 +158,7 @@ func (s *session) poll() bool {
 		r.endAll(partition.LostLease)
 	}
 	hurry := now >= r.until || len(s.socket.Input()) > 0 || s.eof
-	if due := r.repliedAt.Add(linger); !hurry && len(r.queue) == 0 && now < due {
+	if due := r.repliedAt.Add(r.linger); !hurry && len(r.queue) == 0 && now < due {
 		s.task.RunBy(min(due, r.until))
 		return false
 	}

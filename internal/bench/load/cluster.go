@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,12 +16,9 @@ import (
 const Slots = 16384
 
 const (
-	silence      = int64(50 * time.Millisecond) // a node that says nothing for this long is in doubt
-	pollInterval = 20 * time.Millisecond
-	// pollPerRun spaces out polls for a large map, which would otherwise keep slow nodes slow.
-	pollPerRun   = 10 * time.Microsecond
-	calmInterval = int64(5 * time.Second)        // between polls while nothing is in doubt
-	pingInterval = int64(200 * time.Millisecond) // between pings of a node in doubt that answers them
+	silence = int64(50 * time.Millisecond) // a node that says nothing for this long is in doubt
+	// longSilence is more than a live node takes to answer anything.
+	longSilence = int64(5 * time.Second)
 )
 
 var epoch = time.Now()
@@ -31,26 +27,15 @@ var epoch = time.Now()
 func Now() int64 { return int64(time.Since(epoch)) + 1 }
 
 type node struct {
-	id      int
-	addr    string
-	doubted atomic.Bool
-
-	// Cluster.mu guards these.
-	asking bool
-	asked  int64     // when it was last asked anything
-	failed bool      // that ended without an answer
-	conn   host.Conn // for asking
+	id                  int
+	addr                string
+	doubted, longSilent atomic.Bool
+	answered            atomic.Int64 // when it last answered its scout
+	scout
 }
 
-func (n *node) down(now int64) bool { return n.failed || n.asking && now-n.asked > silence }
-
-// Cluster keeps the map from slots to nodes fresh.
-//
-// While any node is in doubt it asks the next node for the map every 20 ms. Each
-// question has its own goroutine and a node has at most one outstanding, so a
-// frozen node holds nothing up. CLUSTER SLOTS carries no version, and a node that
-// lags could send slots back to the one that failed; so no slot moves to a node
-// that is not answering.
+// Cluster keeps the map from slots to nodes fresh. It asks Baton for what has
+// changed, with CLUSTER ACTIVES, and any other server for CLUSTER SLOTS.
 type Cluster struct {
 	target  Target
 	host    host.Host
@@ -59,13 +44,20 @@ type Cluster struct {
 	alarm   chan struct{}
 	stop    chan struct{}
 
-	mu      sync.Mutex
-	nodes   []*node
-	byAddr  map[string]*node
-	turn    int
-	runs    int   // of slots, in the last map
-	learned int64 // when the newest news in owners was asked for
-	closed  bool
+	mu     sync.Mutex
+	nodes  []*node
+	byAddr map[string]*node
+	turn   int // to be pinged
+	closed bool
+
+	version    int
+	actives    []*node       // by slot, as in that version; nil without CLUSTER ACTIVES
+	redirected map[int]int64 // the slots whose owner is from a MOVED, and when that came
+	runs       int           // of slots, in the last CLUSTER SLOTS
+
+	// When the map was asked for: last, first since an answer came (or 0), and last with an answer.
+	lastAsked, waiting, learned int64
+	took                        int64 // that answer
 }
 
 // Connect fetches the map from the first of the target's addresses that has it.
@@ -74,25 +66,37 @@ func Connect(target Target) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{target: target, host: h, byAddr: map[string]*node{}, alarm: make(chan struct{}, 1), stop: make(chan struct{})}
+	c := &Cluster{
+		target: target, host: h, byAddr: map[string]*node{}, redirected: map[int]int64{},
+		alarm: make(chan struct{}, 1), stop: make(chan struct{}),
+	}
 	errs := []error{errors.New("no node gave a whole map")}
 	for _, addr := range target.Addrs {
-		reply, err := c.call(addr, "CLUSTER", "SLOTS")
-		if err == nil {
-			err = c.learn(addr, reply, Now())
-		}
-		for slot := 0; err == nil && slot < Slots; slot++ {
-			if c.owner(slot) == nil {
-				err = fmt.Errorf("no node serves slot %d", slot)
-			}
-		}
-		if err == nil {
+		if err = c.fetch(addr); err == nil {
 			go c.watch()
 			return c, nil
 		}
 		errs = append(errs, fmt.Errorf("%s: %w", addr, err))
 	}
 	return nil, errors.Join(errs...)
+}
+
+func (c *Cluster) fetch(addr string) error {
+	c.version, c.actives = 0, make([]*node, Slots)
+	reply, err := c.call(addr, c.question()...)
+	if refusal, ok := errors.AsType[*ReplyError](err); ok && refusal.Command == "CLUSTER" && !strings.HasPrefix(refusal.Text, "CLUSTERDOWN") {
+		c.actives = nil
+		reply, err = c.call(addr, c.question()...)
+	}
+	if err == nil {
+		err = c.learn(addr, reply, Now())
+	}
+	for slot := 0; err == nil && slot < Slots; slot++ {
+		if c.owner(slot) == nil {
+			err = fmt.Errorf("no node serves slot %d", slot)
+		}
+	}
+	return err
 }
 
 // Close stops refreshing the map.
@@ -150,113 +154,13 @@ func (c *Cluster) doubt(n *node) {
 	}
 }
 
-// redirect follows "MOVED slot address", which from sent.
-func (c *Cluster) redirect(from *node, text string) {
-	c.doubt(from)
-	words := strings.Fields(text)
-	if len(words) != 3 {
-		return
-	}
-	slot, err := strconv.Atoi(words[1])
-	colon := strings.LastIndexByte(words[2], ':')
-	if err != nil || slot < 0 || slot >= Slots || colon < 0 {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.owner(slot) == from {
-		c.assign(slot, slot, c.node(from.addr, words[2][:colon], words[2][colon+1:]))
-	}
-}
-
-func (c *Cluster) watch() {
-	for {
-		select {
-		case <-c.stop:
-			return
-		case <-c.alarm:
-		case <-time.After(time.Duration(calmInterval)):
-		}
-		time.Sleep(c.poll())
-	}
-}
-
-// poll asks its questions, and returns how long to wait before the next.
-func (c *Cluster) poll() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := Now()
-	for range c.nodes {
-		c.turn++
-		if n := c.nodes[c.turn%len(c.nodes)]; !n.asking && !n.failed {
-			c.ask(n, now, "CLUSTER", "SLOTS")
-			break
-		}
-	}
-	for _, n := range c.nodes {
-		if !n.asking && (n.failed || now-n.asked > pingInterval && n.doubted.Swap(false)) {
-			c.ask(n, now, "PING")
-		}
-	}
-	return max(pollInterval, time.Duration(c.runs)*pollPerRun)
-}
-
-func (c *Cluster) ask(n *node, now int64, words ...string) {
-	n.asking, n.asked = true, now
-	conn := n.conn
-	go func() {
-		var reply Reply
-		var err error
-		if conn == nil {
-			conn, err = c.dial(n.addr, nil)
-		}
-		if err == nil {
-			reply, err = roundTrip(conn, words...)
-		}
-		if err == nil && words[0] == "CLUSTER" {
-			err = c.learn(n.addr, reply, now)
-		}
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		n.asking, n.failed, n.conn = false, err != nil, conn
-		if conn != nil && (err != nil || c.closed) {
-			conn.Close()
-			n.conn = nil
-		}
-	}()
-}
-
-var errBadMap = errors.New("malformed CLUSTER SLOTS reply")
-
-// learn applies a CLUSTER SLOTS reply, unless one that was asked for later has been applied.
-func (c *Cluster) learn(from string, reply Reply, asked int64) error {
-	runs := reply.parts()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if asked < c.learned {
+// nodeAt is node for an address in one piece, which may lack IPv6's brackets. It returns nil if there is no port.
+func (c *Cluster) nodeAt(from, addr string) *node {
+	colon := strings.LastIndexByte(addr, ':')
+	if colon < 0 {
 		return nil
 	}
-	c.learned, c.runs = asked, len(runs)
-	for _, run := range runs {
-		fields := run.parts()
-		if len(fields) < 3 {
-			return errBadMap
-		}
-		first, err1 := strconv.Atoi(string(fields[0][0].Text))
-		last, err2 := strconv.Atoi(string(fields[1][0].Text))
-		if err1 != nil || err2 != nil || first < 0 || last >= Slots {
-			return errBadMap
-		}
-		for i, holder := range fields[2:] {
-			if len(holder) < 3 {
-				return errBadMap
-			}
-			if n := c.node(from, string(holder[1].Text), string(holder[2].Text)); i == 0 {
-				c.assign(first, last, n)
-			}
-		}
-	}
-	return nil
+	return c.node(from, addr[:colon], addr[colon+1:])
 }
 
 // node returns the node at an address that from gave. An empty host means from's own.
@@ -271,18 +175,4 @@ func (c *Cluster) node(from, name, port string) *node {
 		c.nodes, c.byAddr[addr] = append(c.nodes, n), n
 	}
 	return n
-}
-
-func (c *Cluster) assign(first, last int, n *node) {
-	for slot := first; slot <= last; slot++ {
-		if c.owner(slot) == n {
-			continue
-		}
-		if n.down(Now()) {
-			c.doubt(n) // so that it is pinged, and the map asked for again
-			return
-		}
-		c.owners[slot].Store(n)
-		c.changes.Add(1)
-	}
 }

@@ -17,6 +17,7 @@ type conn struct {
 	inFlight fifo   // if WAITAOF was sent, a call with no request stands for it, last
 	unsynced []call // answered writes that await it
 	heard    int64  // when it last had news, or began to wait
+	outlived int64  // when its node was found alive after a long silence here, if later than heard
 	unsent   []byte
 	partial  []byte // the start of a reply
 	scanner  scanner
@@ -202,6 +203,10 @@ func (l *loop) watch(c *conn, now int64) {
 		l.drop(c, "timeout", now)
 		return
 	}
+	if !l.WaitAOF && c.stranded(now) { // WAITAOF may rightly wait for ever
+		l.drop(c, "stranded", now)
+		return
+	}
 	l.cluster.doubt(c.lane.node)
 	calls, wanted := c.inFlight.all(), false
 	for i, sent := range calls {
@@ -220,6 +225,21 @@ func (l *loop) watch(c *conn, now int64) {
 	if !wanted {
 		l.drop(c, "abandoned", now)
 	}
+}
+
+// stranded reports whether c stays silent though its node answers on another connection. After
+// a power cut or a split, TCP would take as long again as the outage to find that out.
+func (c *conn) stranded(now int64) bool {
+	switch n := c.lane.node; {
+	case now-c.heard < longSilence:
+	case c.outlived > c.heard:
+		return now-c.outlived > pingInterval // a node that thaws answers its connections in any order
+	case n.answered.Load()-c.heard >= longSilence:
+		c.outlived = now
+	default:
+		n.longSilent.Store(true)
+	}
+	return false
 }
 
 // drop closes c. Its calls fail with the given kind of error.

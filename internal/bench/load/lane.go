@@ -3,9 +3,13 @@ package load
 import (
 	"math"
 	"slices"
+	"time"
 
 	"example.com/baton/internal/host"
 )
+
+// redialPerNode keeps a loop to 2,000 dials a second, even if every node refuses.
+const redialPerNode = int64(500 * time.Microsecond)
 
 // lane is one loop's way to one node.
 type lane struct {
@@ -73,11 +77,11 @@ func (l *loop) tend(ln *lane, now int64) {
 	for ln.conns > want && len(ln.idle) > 0 && ln.idle[0].inFlight.len() == 0 {
 		l.drop(ln.idle[0], "", now)
 	}
-	if ln.refused || ln.dialing > 0 && now-ln.dialAt > silence {
+	if want > 0 && (ln.refused || ln.dialing > 0 && now-ln.dialAt > silence) {
 		l.cluster.doubt(ln.node)
 	}
 	if ln.refused {
-		if ln.dialing > 0 || now-ln.dialAt < int64(pollInterval) {
+		if ln.dialing > 0 || now-ln.dialAt < max(int64(pollInterval), int64(len(l.lanes))*redialPerNode) {
 			want = 0
 		}
 		want = min(want, ln.conns+1) // one at a time, until it answers

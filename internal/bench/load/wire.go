@@ -31,6 +31,8 @@ func (r Reply) String() string {
 	return strings.TrimSpace(s.String())
 }
 
+func (r Reply) number() (int, error) { return strconv.Atoi(string(r[0].Text)) }
+
 // split returns r's first whole reply, and the rest.
 func (r Reply) split() (first, rest Reply) {
 	n := 0

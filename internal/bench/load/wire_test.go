@@ -9,6 +9,7 @@ const twoRuns = "*2\r\n*3\r\n:0\r\n:99\r\n*2\r\n$0\r\n\r\n:7000\r\n*4\r\n:100\r\
 
 func FuzzReplies(f *testing.F) {
 	f.Add([]byte(twoRuns), "MOVED 3 :7002")
+	f.Add([]byte("*6\r\n+version\r\n:1\r\n+partitions\r\n:1\r\n+actives\r\n*1\r\n*2\r\n+a:1\r\n:0\r\n"), "MOVED 3 b:1")
 	f.Add([]byte("-ERR no\r\n+OK\r\n"), "MOVED")
 	f.Fuzz(func(t *testing.T, b []byte, moved string) {
 		whole, size, _ := new(scanner).scan(nil, b, 1)
@@ -19,14 +20,17 @@ func FuzzReplies(f *testing.F) {
 				t.Fatalf("%d of %d bytes gave %v, not %v", end, size, got, whole)
 			}
 		}
-		if c := (&Cluster{byAddr: map[string]*node{}}); size > 0 && c.learn("a:1", whole, 1) == nil && c.owner(3) != nil {
-			c.redirect(c.owner(3), moved)
+		for _, actives := range [][]*node{nil, make([]*node, Slots)} {
+			c := &Cluster{byAddr: map[string]*node{}, redirected: map[int]int64{}, actives: actives}
+			if size > 0 && c.learn("a:1", whole, 1) == nil && c.owner(3) != nil {
+				c.redirect(c.owner(3), moved)
+			}
 		}
 	})
 }
 
 func TestAStaleMapSendsNothingBackToANodeThatIsDown(t *testing.T) {
-	c := &Cluster{byAddr: map[string]*node{}}
+	c := &Cluster{byAddr: map[string]*node{}, redirected: map[int]int64{}}
 	reply, _, _ := new(scanner).scan(nil, []byte(twoRuns), 1)
 	expect := func(asked int64, want string) {
 		t.Helper()
