@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -36,7 +35,7 @@ type message struct {
 	Relayed   []signedReport     `cbor:"8,keyasint,omitempty"`
 }
 
-// contact is another node. Each side sends on the connection that it dialled.
+// contact is another node. Each side sends on the connection that it dialled, but for some heartbeats.
 type contact struct {
 	id     partmap.NodeID
 	out    peer.Outbound
@@ -59,7 +58,7 @@ func (a *Agent) contact(id partmap.NodeID) *contact {
 	if p == nil {
 		p = &contact{id: id}
 		p.out = peer.Outbound{Endpoint: a.Endpoint, Loop: a.Loop, Task: a.Loop.NewTask(func() { a.flush(p) }), To: id, Purpose: peer.Control}
-		p.inTask = a.Loop.NewTask(func() { a.receive(p) })
+		p.inTask = a.Loop.NewTask(func() { a.exchange(p, &p.in) })
 		i, _ := slices.BinarySearchFunc(a.order, id, func(p *contact, id partmap.NodeID) int { return cmp.Compare(p.id, id) })
 		a.peers[id], a.order = p, slices.Insert(slices.Clone(a.order), i, p)
 	}
@@ -72,18 +71,26 @@ func (a *Agent) send(to partmap.NodeID, m *message) {
 		return
 	}
 	p := a.contact(to)
-	if p.usedAt = a.ranAt; p.out.Queued() < maxQueuedBytes {
-		p.out.Frame(func(b []byte) []byte { return append(b, peer.Encode(m)...) })
+	link, task := &p.out.Link, p.out.Task
+	if m.Beat != nil && a.beatsBack(p) {
+		link, task = &p.in, p.inTask
 	}
-	p.out.Task.Post()
+	if p.usedAt = a.ranAt; link.Queued() < maxQueuedBytes {
+		link.Frame(func(b []byte) []byte { return append(b, peer.Encode(m)...) })
+	}
+	task.Post()
+}
+
+// beatsBack reports whether heartbeats to p go on the connection that brings its own. They then carry
+// TCP's acknowledgements of each other, where a connection for each way would send twice the packets.
+// Of two nodes that watch each other the later goes back, until it has reason to doubt that connection.
+func (a *Agent) beatsBack(p *contact) bool {
+	return p.in.Connected() && p.out.Connected() && p.lastBy == p.caller.Member && p.last.Watching &&
+		(!p.watched || p.id < a.self.Node && !p.suspected)
 }
 
 func (a *Agent) flush(p *contact) {
-	err := p.out.Receive(func([]byte) error { return errors.New("the listener spoke") })
-	if err != nil || p.out.Flush() != nil {
-		p.out.Close()
-		a.group.LostContact(p.id)
-	}
+	a.exchange(p, &p.out.Link)
 	if p.out.Connected() || p.out.Queued() == 0 && !p.watched {
 		return
 	}
@@ -117,9 +124,13 @@ func (a *Agent) Accept(c *peer.Conn, serial uint64) {
 	})
 }
 
-func (a *Agent) receive(p *contact) {
+// exchange reads and writes one of p's connections.
+func (a *Agent) exchange(p *contact, link *peer.Link) {
 	var now host.Instant
-	err := p.in.Receive(func(payload []byte) error {
+	err := link.Receive(func(payload []byte) error {
+		if link.Remote.Member != p.caller.Member {
+			return nil // only the order of its dials says which boot is the latest
+		}
 		if now == 0 {
 			now = a.host.Now() // after the frame came, as leases and candidacies need
 		}
@@ -134,8 +145,8 @@ func (a *Agent) receive(p *contact) {
 		}
 		return err
 	})
-	if err != nil {
-		p.in.Close()
+	if err != nil || link.Flush() != nil {
+		link.Close()
 		a.group.LostContact(p.id)
 	}
 }

@@ -148,6 +148,8 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 	changed := b.Controller != p.last.Controller && p == a.upstream
 	if p.lastBy != p.caller.Member {
 		p.sent = 0
+	} else if b.Asked < p.last.Asked {
+		return // overtaken on the other connection
 	}
 	p.last, p.lastBy, p.lastAt = *b, p.caller.Member, now
 	if b.EchoBoot == a.self.Boot {
