@@ -44,3 +44,15 @@ func TestWatchMissesNoWriteOnAnotherActive(t *testing.T) {
 	want(t, "unchanged before the write", before, true)
 	want(t, "unchanged after it", after, false)
 }
+
+func TestADeposedActiveNamesItsSuccessorBeforeItHasTheMap(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.epoch(partmap.HandOver, set(b, a, c))
+	b.learn()
+	b.tick()
+	b.send(a)
+	b.deliver(a)
+	k.wait(partition.ParkTime)
+	got := a.Admission(&partition.Request{Now: k.now, Waker: &bell{}})
+	want(t, "the refusal", got, partition.Verdict{Outcome: partition.Moved, Active: b.self.Node})
+}

@@ -90,7 +90,13 @@ func (c *Copy) Admission(r *Request) Verdict {
 	return c.admission(r)
 }
 
-func (c *Copy) refusal() Verdict { return c.env.refusal(c.entry) }
+// refusal names the active that the copy follows, if that one's link has outrun the map.
+func (c *Copy) refusal() Verdict {
+	if c.follow != nil && c.seal > c.entry.Epoch {
+		return Verdict{Outcome: Moved, Active: c.follow.inlet.From.Node}
+	}
+	return c.env.refusal(c.entry)
+}
 
 func (e *Env) refusal(entry *partmap.Entry) Verdict {
 	if active := entry.Active.Node; active != e.Self.Node && active != 0 {
