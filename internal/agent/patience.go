@@ -53,10 +53,14 @@ func (a *Agent) setSlack(now host.Instant) {
 		trip := p.recent(now)
 		first, second = max(first, trip), max(second, min(first, trip))
 	}
+	slack := func(trip time.Duration) time.Duration { return max(0, patientTrips*trip-a.FailureTimeout) }
 	for _, p := range a.order {
-		p.slack = max(0, patientTrips*max(p.recent(now), second)-a.FailureTimeout)
+		// Leaving an upstream fails nobody over, and a node that is slow to find one stops reporting.
+		if p.slack = slack(p.recent(now)); p.shares {
+			p.slack = max(p.slack, slack(second))
+		}
 	}
-	a.slack = max(0, patientTrips*first-a.FailureTimeout)
+	a.slack, a.group.Slack = slack(first), slack(second)
 }
 
 // patience is how long p may be silent. Before the layout there is nothing to fail over,

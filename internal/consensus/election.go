@@ -92,7 +92,7 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 		return g.tickAt
 	}
 	if g.Leader() != 0 {
-		if until := g.heardAt.Add(g.patience()); now < until {
+		if until := g.heardAt.Add(g.patience() + g.Slack); now < until {
 			g.leader, g.vacantAt, g.attempts = g.Leader(), 0, 0
 			return until
 		}
@@ -116,7 +116,7 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 	switch m.GetType() {
 	case pb.MsgPreVote:
 		// The candidate heard the same last heartbeat, but its timer may be a little ahead.
-		if before.RaftState == raft.StateFollower && now.Sub(g.heardAt) > g.patience()*3/4 {
+		if before.RaftState == raft.StateFollower && now.Sub(g.heardAt) > g.patience()*3/4+g.Slack/2 {
 			_ = g.raft.ForgetLeader()
 		}
 	case pb.MsgVoteResp:

@@ -60,6 +60,9 @@ type Config struct {
 // Group is this node's part in the Raft group.
 type Group struct {
 	Config
+	// Slack is how much longer than Timeout the leader may be silent, while the node or its network is overloaded.
+	Slack time.Duration
+
 	raft    *raft.RawNode
 	storage *raft.MemoryStorage
 	file    file

@@ -19,6 +19,10 @@ func settled(t *testing.T) (*fleet, *fleetNode) {
 	return f, f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return n.Name != s.Controller })]
 }
 
+func (f *fleet) controller() *fleetNode {
+	return f.named(f.await("led", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Controller != "" }).Controller)
+}
+
 // queue delays all that the nodes send.
 func (f *fleet) queue(delay, jitter time.Duration) {
 	for _, from := range f.nodes {
@@ -43,15 +47,17 @@ func (f *fleet) noticed(victim *fleetNode) time.Duration {
 
 func TestOverloadChangesNoRoles(t *testing.T) {
 	f, victim := settled(t)
-	before := victim.Map().Entries
+	before, controller := victim.Map().Entries, f.controller()
 	f.queue(20*ms, 60*ms)
-	for range 5 {
+	for _, starved := range []*fleetNode{victim, victim, victim, controller, controller} {
 		f.run(time.Second)
-		victim.process.Pause()
+		starved.process.Pause()
 		f.run(500 * ms)
-		victim.process.Resume()
+		starved.process.Resume()
 	}
-	f.run(time.Second)
+	if f.run(time.Second); f.controller() != controller {
+		t.Error("the controller was replaced")
+	}
 	for p, e := range victim.Map().Entries {
 		if e.Epoch != before[p].Epoch {
 			t.Fatalf("partition %d has a new epoch, by %v", p, e.Cause)
