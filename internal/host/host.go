@@ -89,7 +89,8 @@ type Poller interface {
 	Close() error
 }
 
-// Socket is a connection whose calls never block. Its Poller's thread owns it.
+// Socket is a connection whose calls never block. Its Poller's thread owns it. Another thread
+// may Write while the owner neither reads nor writes, and the owner may Close even then.
 type Socket interface {
 	// Read returns what has arrived, which may be nothing. If more is true,
 	// another Read may yield data or an error with no further event.

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -127,6 +128,40 @@ func TestSocketDeliversEveryByteHoweverItIsReadAndTaken(t *testing.T) {
 		l.Do(func() { s = must(task.Attach(conn)) })
 		if err := w.RunUntil(func() bool { return ended != nil }, time.Minute); err != nil || !bytes.Equal(append(got, s.Input()...), sent) {
 			t.Fatalf("seed %d: %d of %d bytes came, or others: %v, %v", seed, len(got), len(sent), ended, err)
+		}
+	}
+}
+
+func TestALentSocketLosesNoEvent(t *testing.T) {
+	for seed := range uint64(20) {
+		w, h, l := simulated(t, seed)
+		dice, port, client := w.Rand(), must(h.Listen("m:1")), w.NewMachine("client").Boot()
+		w.ShortIO = 0.3
+		const size = 4 << 20
+		var got int64
+		client.Go(func() { got = must(io.CopyN(io.Discard, must(client.Dial("m:1", time.Second)), size)) })
+		conn, rest, lent := must(port.Accept()), make([]byte, size), false
+		var s *Socket
+		var task *Task
+		task = l.NewTask(func() {
+			if lent || s.Full() || len(rest) == 0 {
+				return
+			}
+			socket := s.Lend()
+			lent = true
+			h.Go(func() {
+				rest = rest[must(socket.Write(rest)):]
+				h.Sleep(time.Duration(dice.IntN(2)) * time.Second) // room comes before it is back, or after
+				l.Do(func() {
+					s.Reclaim(len(rest) > 0)
+					lent = false
+					task.Post()
+				})
+			})
+		})
+		l.Do(func() { s = must(task.Attach(conn)) })
+		if err := w.RunUntil(func() bool { return got == size }, time.Hour); err != nil {
+			t.Fatalf("seed %d: %d bytes were never sent: %v", seed, len(rest), err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"io"
 	"math/bits"
 	"sync"
 
@@ -165,6 +166,18 @@ func (s *Socket) Write(p []byte) (int, error) {
 	s.full = n < len(p)
 	return n, err
 }
+
+// Full reports whether Write would take nothing.
+func (s *Socket) Full() bool { return s.full }
+
+// Lend lets another thread write. Until Reclaim, the loop may close the socket but not read or write it.
+func (s *Socket) Lend() io.Writer {
+	s.full = true // an event meanwhile clears it, so none is lost
+	return s.socket
+}
+
+// Reclaim ends a loan. Filled says that the last write took less than it was offered.
+func (s *Socket) Reclaim(filled bool) { s.full = s.full && filled }
 
 // Close closes the connection.
 func (s *Socket) Close() {

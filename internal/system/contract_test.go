@@ -346,6 +346,30 @@ func TestWhatWriteTakesSurvivesClose(t *testing.T) {
 	})
 }
 
+func TestASocketMayBeClosedWhileAnotherThreadWrites(t *testing.T) {
+	onEveryHost(t, func(r rig) {
+		client, server := r.connect()
+		s, sent := must(r.poller().Attach(server, 7)), pattern(16<<20)
+		var taken int
+		var ended error
+		join := r.start(func() {
+			for ; ended == nil; r.Sleep(time.Microsecond) {
+				var n int
+				n, ended = s.Write(sent[taken:min(taken+1000, len(sent))])
+				taken += n
+			}
+		})
+		got := make([]byte, 100_000)
+		must(io.ReadFull(client, got))
+		r.want(s.Close(), nil)
+		join()
+		r.want(ended, net.ErrClosed)
+		if got = append(got, must(io.ReadAll(client))...); len(got) < taken || !bytes.HasPrefix(sent, got) {
+			r.Errorf("got %d bytes that differ from the %d taken", len(got), taken)
+		}
+	})
+}
+
 func TestWritingToAClosedPeerFails(t *testing.T) {
 	onEveryHost(t, func(r rig) {
 		client, server := r.connect()

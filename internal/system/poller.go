@@ -36,13 +36,12 @@ const (
 )
 
 type poller struct {
-	queue      *eventQueue
-	sockets    []*socket // by descriptor
-	ciphertext []byte    // scratch space that its TLS sockets share
-	state      atomic.Int32
-	quiet      bool // it parks at once
-	brisk      int  // parks in a row that were short
-	yieldedAt  time.Time
+	queue     *eventQueue
+	sockets   []*socket // by descriptor
+	state     atomic.Int32
+	quiet     bool // it parks at once
+	brisk     int  // parks in a row that were short
+	yieldedAt time.Time
 
 	closing sync.RWMutex // keeps Wake off a descriptor that has been closed, and perhaps reused
 	closed  bool
@@ -193,6 +192,8 @@ type socket struct {
 	fd     int // negative once closed
 	token  uint32
 	drain  bool // a short read proves nothing
+
+	closing sync.Mutex // keeps another thread's Write off a descriptor that has been closed, and perhaps reused
 }
 
 func (s *socket) Read(p []byte) (int, bool, error) {
@@ -215,6 +216,8 @@ func (s *socket) Read(p []byte) (int, bool, error) {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
+	s.closing.Lock()
+	defer s.closing.Unlock()
 	if s.fd < 0 {
 		return 0, net.ErrClosed
 	}
@@ -232,6 +235,8 @@ func (s *socket) Write(p []byte) (int, error) {
 }
 
 func (s *socket) Close() error {
+	s.closing.Lock()
+	defer s.closing.Unlock()
 	fd := s.fd
 	if fd < 0 {
 		return net.ErrClosed

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"syscall"
 )
 
@@ -20,6 +21,9 @@ var (
 	errBacklog          = errors.New("tls: the peer does not read what it asks for")
 )
 
+// ciphertexts is scratch space that all TLS sockets share.
+var ciphertexts = sync.Pool{New: func() any { return new([]byte) }}
+
 // tlsSocket is a connection with TLS.
 //
 // crypto/tls cannot resume a write, so the transport takes all ciphertext and
@@ -31,6 +35,8 @@ type tlsSocket struct {
 	stream    *tls.Conn
 	transport *transport
 	sealed    int // bytes that are encrypted but not yet counted as taken
+
+	closing sync.Mutex // keeps the goodbye out of another thread's Write
 }
 
 func (s *tlsSocket) Read(p []byte) (int, bool, error) {
@@ -56,6 +62,8 @@ func (s *tlsSocket) Read(p []byte) (int, bool, error) {
 }
 
 func (s *tlsSocket) Write(p []byte) (int, error) {
+	s.closing.Lock()
+	defer s.closing.Unlock()
 	t, total := s.transport, 0
 	for {
 		if err := t.flush(); err != nil || len(t.backlog) > 0 {
@@ -76,7 +84,8 @@ func (s *tlsSocket) Write(p []byte) (int, error) {
 // seal encrypts and sends p. Only ciphertext that the kernel refuses takes memory of the socket's own.
 func (s *tlsSocket) seal(p []byte) error {
 	t := s.transport
-	scratch := &t.socket.poller.ciphertext
+	scratch := ciphertexts.Get().(*[]byte)
+	defer ciphertexts.Put(scratch)
 	t.backlog = (*scratch)[:0]
 	_, err := s.stream.Write(p)
 	*scratch = t.backlog
@@ -88,6 +97,8 @@ func (s *tlsSocket) seal(p []byte) error {
 }
 
 func (s *tlsSocket) Close() error {
+	s.closing.Lock()
+	defer s.closing.Unlock()
 	// The goodbye is a courtesy, sent if it fits.
 	_ = s.stream.CloseWrite()
 	_ = s.transport.flush()
