@@ -22,8 +22,8 @@ import (
 // backfill reads one node's partitions from their first change, over and over, beside an on-sale at peak.
 // Runs with and without it take turns, and each with is compared to the mean of its neighbours.
 func backfill(ctx context.Context) error {
-	const rounds, d = 3, 5 * time.Second
-	return with(ctx, 4, *keys, bench.Onsale{Mix: "basic"}, nil, func(s subject) error {
+	const rounds, d = 9, 5 * time.Second
+	return with(ctx, 4, *keys, bench.Onsale{Mix: "basic"}, []string{"--history-budget", "12GiB"}, func(s subject) error {
 		if err := s.Preload(ctx); err != nil {
 			return err
 		}
@@ -40,6 +40,8 @@ func backfill(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		var speeds, rises []float64
+		met := 0
 		for range rounds {
 			var beside *bench.Report
 			var group errgroup.Group
@@ -50,10 +52,16 @@ func backfill(ctx context.Context) error {
 			if err := errors.Join(besideErr, err); err != nil {
 				return err
 			}
+			rise := 100 * (2*beside.Write.P99/(before.Write.P99+after.Write.P99) - 1)
 			fmt.Printf("at %.0f operations/s: %.0f MB/s; write p99 %.1f ms beside it, %.1f before and %.1f after (%+.0f%%)\n",
-				peak, speed, beside.Write.P99, before.Write.P99, after.Write.P99, 100*(2*beside.Write.P99/(before.Write.P99+after.Write.P99)-1))
-			before = after
+				peak, speed, beside.Write.P99, before.Write.P99, after.Write.P99, rise)
+			if speeds, rises, before = append(speeds, speed), append(rises, rise), after; speed >= 200 && rise < 50 {
+				met++
+			}
 		}
+		slices.Sort(speeds)
+		slices.Sort(rises)
+		fmt.Printf("medians: %.0f MB/s and %+.0f%%; %d rounds of %d met both targets\n", speeds[rounds/2], rises[rounds/2], met, rounds)
 		return nil
 	})
 }
