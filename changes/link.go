@@ -25,6 +25,8 @@ func readBlock(nodes int) time.Duration {
 // They send 2,500 a second between them at most, where a thousand would otherwise send a packet for each change.
 func linger(nodes int) time.Duration { return time.Duration(nodes) * time.Second / 2500 }
 
+const bulkyBytes = 16 << 10
+
 // A link is the one pipelined connection that carries a node's requests and streams. One goroutine
 // writes and another reads, so nobody else ever waits for the node. It is not redialled: the router
 // makes a new one. The router's mutex guards it.
@@ -41,10 +43,13 @@ type link struct {
 	due      []dueReply       // in the order sent
 	requests requests         // whose present attempt is here
 	streams  map[int]*request // the open ones, by partition
-	// asking lasts from a READ until its reply starts, and the reply is then held until Poll has
-	// taken its events. That is the back pressure.
-	asking    bool
-	held      int
+	// asking lasts from a READ until its reply, which is then held until Poll has taken its events.
+	// That is the back pressure.
+	asking bool
+	held   int
+	// After a bulky reply the next READ goes as soon as another starts, so that the node builds one batch while
+	// the last is decoded. Otherwise it goes behind the OPENs that the reply calls for, in the same packet.
+	bulky     bool
 	roundTrip time.Duration
 	// heard is when the node last sent a byte or began to owe a reply, as time since started.
 	heard atomic.Int64
@@ -96,7 +101,7 @@ func (l *link) send(due dueReply, args ...string) {
 	}
 }
 
-// readMore asks for events, so that the node builds one batch while the last is decoded.
+// readMore asks for events, if there is room for them.
 func (l *link) readMore() {
 	if !l.asking && l.held < 2 && len(l.streams) > 0 {
 		l.asking = true
@@ -143,9 +148,10 @@ func (r *router) serve(ctx context.Context, l *link) error {
 	}
 	r.locked(func() { l.roundTrip = c.roundTrip })
 	r.workers.Go(func() { r.write(ctx, l, c) })
-	c.in.src = heardReader{c, l}
+	src := &heardReader{conn: c, link: l}
+	c.in.src = src
 	for d := (&decoder{reader: c.in}); ; {
-		if err := r.receive(l, d); err != nil {
+		if err := r.receive(l, d, src); err != nil {
 			return err
 		}
 	}
@@ -168,7 +174,7 @@ func (r *router) write(ctx context.Context, l *link, c *conn) {
 }
 
 // receive decodes one reply outside the mutex, then acts on it.
-func (r *router) receive(l *link, d *decoder) error {
+func (r *router) receive(l *link, d *decoder, src *heardReader) error {
 	refused := d.refusal() // also waits for the reply to start
 	if d.err != nil {
 		return d.err
@@ -176,8 +182,10 @@ func (r *router) receive(l *link, d *decoder) error {
 	var due []dueReply
 	r.locked(func() {
 		if due = l.due; len(due) > 0 && due[0].read() {
-			l.asking, l.held = false, l.held+1
-			l.readMore()
+			if l.held++; l.bulky {
+				l.asking = false
+				l.readMore()
+			}
 		}
 	})
 	if len(due) == 0 {
@@ -215,6 +223,11 @@ func (r *router) receive(l *link, d *decoder) error {
 	case r.err != nil:
 	case due[0].read():
 		r.deliver(l, events)
+		if !l.bulky {
+			l.asking = false
+			l.readMore()
+		}
+		l.bulky, src.bytes = src.bytes >= bulkyBytes, 0
 	case due[0].question != nil:
 		r.hear(l, heard, refused)
 	case q != nil && q.link == l && q.attempt == due[0].attempt:
@@ -225,12 +238,14 @@ func (r *router) receive(l *link, d *decoder) error {
 
 // heardReader counts part of a long reply as a sign of life.
 type heardReader struct {
-	conn *conn
-	link *link
+	conn  *conn
+	link  *link
+	bytes int // since the last READ's reply
 }
 
-func (h heardReader) Read(p []byte) (int, error) {
+func (h *heardReader) Read(p []byte) (int, error) {
 	n, err := h.conn.Read(p)
+	h.bytes += n
 	h.link.hear()
 	return n, err
 }
