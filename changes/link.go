@@ -43,9 +43,9 @@ type link struct {
 	due      []dueReply       // in the order sent
 	requests requests         // whose present attempt is here
 	streams  map[int]*request // the open ones, by partition
-	// asking lasts from a READ until its reply, which is then held until Poll has taken its events.
-	// That is the back pressure.
-	asking bool
+	// A READ counts as asking until its reply starts, and then as held until Poll has taken its
+	// events. There are two at most, which is the back pressure.
+	asking int
 	held   int
 	// After a bulky reply the next READ goes as soon as another starts, so that the node builds one batch while
 	// the last is decoded. Otherwise it goes behind the OPENs that the reply calls for, in the same packet.
@@ -101,14 +101,26 @@ func (l *link) send(due dueReply, args ...string) {
 	}
 }
 
-// readMore asks for events, if there is room for them.
+// readMore asks for events, if there is room for them. Any other command makes the READ before it return,
+// so a new one goes behind it at once. That saves a packet, and an OPEN's first events a round trip.
 func (l *link) readMore() {
-	if !l.asking && l.held < 2 && len(l.streams) > 0 {
-		l.asking = true
-		nodes := l.router.width
-		l.send(dueReply{block: readBlock(nodes)}, "CHANGES.READ",
-			"BLOCK", milliseconds(readBlock(nodes)), "BYTES", strconv.Itoa(readBytes(nodes)), "LINGER", milliseconds(linger(nodes)))
+	waiting := l.asking > 0 && l.due[len(l.due)-1].read()
+	if waiting || l.asking+l.held >= 2 || len(l.streams) == 0 && !l.opening() {
+		return
 	}
+	l.asking++
+	nodes := l.router.width
+	l.send(dueReply{block: readBlock(nodes)}, "CHANGES.READ",
+		"BLOCK", milliseconds(readBlock(nodes)), "BYTES", strconv.Itoa(readBytes(nodes)), "LINGER", milliseconds(linger(nodes)))
+}
+
+func (l *link) opening() bool {
+	for q := range l.requests {
+		if q.standing {
+			return true
+		}
+	}
+	return false
 }
 
 func milliseconds(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) }
@@ -166,7 +178,13 @@ func (r *router) write(ctx context.Context, l *link, c *conn) {
 			return
 		case <-l.wake:
 		}
-		r.locked(func() { out, l.out = l.out, out[:0] })
+		r.locked(func() {
+			l.readMore()
+			out, l.out = l.out, out[:0]
+		})
+		if len(out) == 0 {
+			continue
+		}
 		if _, err := c.Write(out); err != nil {
 			return
 		}
@@ -182,8 +200,7 @@ func (r *router) receive(l *link, d *decoder, src *heardReader) error {
 	var due []dueReply
 	r.locked(func() {
 		if due = l.due; len(due) > 0 && due[0].read() {
-			if l.held++; l.bulky {
-				l.asking = false
+			if l.asking, l.held = l.asking-1, l.held+1; l.bulky {
 				l.readMore()
 			}
 		}
@@ -223,10 +240,7 @@ func (r *router) receive(l *link, d *decoder, src *heardReader) error {
 	case r.err != nil:
 	case due[0].read():
 		r.deliver(l, events)
-		if !l.bulky {
-			l.asking = false
-			l.readMore()
-		}
+		l.readMore()
 		l.bulky, src.bytes = src.bytes >= bulkyBytes, 0
 	case due[0].question != nil:
 		r.hear(l, heard, refused)

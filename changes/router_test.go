@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,6 +38,24 @@ func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 		r.cancel(q)
 	}
 	expect("once all are cancelled", 0)
+}
+
+func TestAReadGoesBehindAnOpenWithoutWaitingForItsAnswer(t *testing.T) {
+	r := &router{links: map[string]*link{}, requests: requests{}, routes: routes{actives: []string{"a", "a", "a"}}}
+	l := &link{router: r, requests: requests{}}
+	r.links["a"] = l
+	var sent []bool
+	for p := range r.routes.actives {
+		r.submit(&request{partition: p, standing: true, command: func() []string { return []string{"CHANGES.OPEN"} }})
+		l.readMore()
+		l.readMore()
+	}
+	for _, due := range l.due {
+		sent = append(sent, due.read())
+	}
+	if want := []bool{false, true, false, true, false}; !slices.Equal(sent, want) { // and never more than two
+		t.Errorf("the READs were at %v, want %v", sent, want)
+	}
 }
 
 func TestNodesShareOneBudgetForBytesAndReplies(t *testing.T) {
