@@ -22,10 +22,8 @@ func readBlock(nodes int) time.Duration {
 }
 
 // linger is the least time between the replies of each of so many nodes, to a consumer that is keeping up.
-// They send 2,500 a second between them at most, where a thousand would otherwise send a packet for each change.
-func linger(nodes int) time.Duration { return time.Duration(nodes) * time.Second / 2500 }
-
-const bulkyBytes = 16 << 10
+// They send 5,000 a second between them at most, where a thousand would otherwise send a packet for each change.
+func linger(nodes int) time.Duration { return time.Duration(nodes) * time.Second / 5000 }
 
 // A link is the one pipelined connection that carries a node's requests and streams. One goroutine
 // writes and another reads, so nobody else ever waits for the node. It is not redialled: the router
@@ -43,13 +41,10 @@ type link struct {
 	due      []dueReply       // in the order sent
 	requests requests         // whose present attempt is here
 	streams  map[int]*request // the open ones, by partition
-	// A READ counts as asking until its reply starts, and then as held until Poll has taken its
-	// events. There are two at most, which is the back pressure.
-	asking int
-	held   int
-	// After a bulky reply the next READ goes as soon as another starts, so that the node builds one batch while
-	// the last is decoded. Otherwise it goes behind the OPENs that the reply calls for, in the same packet.
-	bulky     bool
+	// asking lasts from a READ until its reply starts, and the reply is then held until Poll has
+	// taken its events. That is the back pressure.
+	asking    bool
+	held      int
 	roundTrip time.Duration
 	// heard is when the node last sent a byte or began to owe a reply, as time since started.
 	heard atomic.Int64
@@ -101,26 +96,14 @@ func (l *link) send(due dueReply, args ...string) {
 	}
 }
 
-// readMore asks for events, if there is room for them. Any other command makes the READ before it return,
-// so a new one goes behind it at once. That saves a packet, and an OPEN's first events a round trip.
+// readMore asks for events, so that the node builds one batch while the last is decoded.
 func (l *link) readMore() {
-	waiting := l.asking > 0 && l.due[len(l.due)-1].read()
-	if waiting || l.asking+l.held >= 2 || len(l.streams) == 0 && !l.opening() {
-		return
+	if !l.asking && l.held < 2 && len(l.streams) > 0 {
+		l.asking = true
+		nodes := l.router.width
+		l.send(dueReply{block: readBlock(nodes)}, "CHANGES.READ",
+			"BLOCK", milliseconds(readBlock(nodes)), "BYTES", strconv.Itoa(readBytes(nodes)), "LINGER", milliseconds(linger(nodes)))
 	}
-	l.asking++
-	nodes := l.router.width
-	l.send(dueReply{block: readBlock(nodes)}, "CHANGES.READ",
-		"BLOCK", milliseconds(readBlock(nodes)), "BYTES", strconv.Itoa(readBytes(nodes)), "LINGER", milliseconds(linger(nodes)))
-}
-
-func (l *link) opening() bool {
-	for q := range l.requests {
-		if q.standing {
-			return true
-		}
-	}
-	return false
 }
 
 func milliseconds(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) }
@@ -160,10 +143,9 @@ func (r *router) serve(ctx context.Context, l *link) error {
 	}
 	r.locked(func() { l.roundTrip = c.roundTrip })
 	r.workers.Go(func() { r.write(ctx, l, c) })
-	src := &heardReader{conn: c, link: l}
-	c.in.src = src
+	c.in.src = heardReader{c, l}
 	for d := (&decoder{reader: c.in}); ; {
-		if err := r.receive(l, d, src); err != nil {
+		if err := r.receive(l, d); err != nil {
 			return err
 		}
 	}
@@ -178,13 +160,7 @@ func (r *router) write(ctx context.Context, l *link, c *conn) {
 			return
 		case <-l.wake:
 		}
-		r.locked(func() {
-			l.readMore()
-			out, l.out = l.out, out[:0]
-		})
-		if len(out) == 0 {
-			continue
-		}
+		r.locked(func() { out, l.out = l.out, out[:0] })
 		if _, err := c.Write(out); err != nil {
 			return
 		}
@@ -192,7 +168,7 @@ func (r *router) write(ctx context.Context, l *link, c *conn) {
 }
 
 // receive decodes one reply outside the mutex, then acts on it.
-func (r *router) receive(l *link, d *decoder, src *heardReader) error {
+func (r *router) receive(l *link, d *decoder) error {
 	refused := d.refusal() // also waits for the reply to start
 	if d.err != nil {
 		return d.err
@@ -200,9 +176,8 @@ func (r *router) receive(l *link, d *decoder, src *heardReader) error {
 	var due []dueReply
 	r.locked(func() {
 		if due = l.due; len(due) > 0 && due[0].read() {
-			if l.asking, l.held = l.asking-1, l.held+1; l.bulky {
-				l.readMore()
-			}
+			l.asking, l.held = false, l.held+1
+			l.readMore()
 		}
 	})
 	if len(due) == 0 {
@@ -240,8 +215,6 @@ func (r *router) receive(l *link, d *decoder, src *heardReader) error {
 	case r.err != nil:
 	case due[0].read():
 		r.deliver(l, events)
-		l.readMore()
-		l.bulky, src.bytes = src.bytes >= bulkyBytes, 0
 	case due[0].question != nil:
 		r.hear(l, heard, refused)
 	case q != nil && q.link == l && q.attempt == due[0].attempt:
@@ -252,14 +225,12 @@ func (r *router) receive(l *link, d *decoder, src *heardReader) error {
 
 // heardReader counts part of a long reply as a sign of life.
 type heardReader struct {
-	conn  *conn
-	link  *link
-	bytes int // since the last READ's reply
+	conn *conn
+	link *link
 }
 
-func (h *heardReader) Read(p []byte) (int, error) {
+func (h heardReader) Read(p []byte) (int, error) {
 	n, err := h.conn.Read(p)
-	h.bytes += n
 	h.link.hear()
 	return n, err
 }

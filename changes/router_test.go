@@ -1,7 +1,6 @@
 package changes
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,27 +39,9 @@ func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 	expect("once all are cancelled", 0)
 }
 
-func TestAReadGoesBehindAnOpenWithoutWaitingForItsAnswer(t *testing.T) {
-	r := &router{links: map[string]*link{}, requests: requests{}, routes: routes{actives: []string{"a", "a", "a"}}}
-	l := &link{router: r, requests: requests{}}
-	r.links["a"] = l
-	var sent []bool
-	for p := range r.routes.actives {
-		r.submit(&request{partition: p, standing: true, command: func() []string { return []string{"CHANGES.OPEN"} }})
-		l.readMore()
-		l.readMore()
-	}
-	for _, due := range l.due {
-		sent = append(sent, due.read())
-	}
-	if want := []bool{false, true, false, true, false}; !slices.Equal(sent, want) { // and never more than two
-		t.Errorf("the READs were at %v, want %v", sent, want)
-	}
-}
-
 func TestNodesShareOneBudgetForBytesAndReplies(t *testing.T) {
 	for nodes, want := range map[int]string{
-		4: "BLOCK 50 BYTES 2097152 LINGER 1", 64: "BLOCK 50 BYTES 262144 LINGER 25", 1000: "BLOCK 500 BYTES 32768 LINGER 400",
+		4: "BLOCK 50 BYTES 2097152 LINGER 0", 64: "BLOCK 50 BYTES 262144 LINGER 12", 1000: "BLOCK 500 BYTES 32768 LINGER 200",
 	} {
 		l := &link{router: &router{width: nodes}, streams: map[int]*request{0: nil}}
 		if l.readMore(); string(l.out) != string(appendCommand(nil, strings.Fields("CHANGES.READ "+want)...)) {
