@@ -23,6 +23,9 @@ const (
 	mostSlack = 900 * time.Millisecond
 	// tripHalfLife is how soon a slow round trip counts for half.
 	tripHalfLife = 3 * time.Second
+	// The failure timeout holds healthyTrips round trips of a healthy network. When standingTrips
+	// in a row are slower than that, the cause is a queue and not a pause.
+	healthyTrips, standingTrips = 10, 4
 )
 
 // trips is what the round trips to one peer have shown.
@@ -31,6 +34,7 @@ type trips struct {
 	worstAt     host.Instant
 	suspectedAt host.Instant // the last time that it was
 	slack       time.Duration
+	slowTrips   int // in a row
 }
 
 func (t *trips) recent(now host.Instant) time.Duration {
@@ -41,8 +45,16 @@ func (t *trips) recent(now host.Instant) time.Duration {
 func (a *Agent) timeTrip(p *contact, b *beat, now host.Instant) {
 	// A longer one would earn no more, and only be remembered for longer.
 	trip := min(now.Sub(b.Echo)-b.Held, (a.FailureTimeout+mostSlack)/patientTrips)
-	if !p.suspected && b.Echo > p.suspectedAt && trip >= p.recent(now) {
+	if p.suspected || b.Echo <= p.suspectedAt {
+		return
+	}
+	if trip >= p.recent(now) {
 		p.worst, p.worstAt = trip, now
+	}
+	if p.slowTrips++; trip < a.FailureTimeout/healthyTrips {
+		p.slowTrips = 0
+	} else if p.slowTrips >= standingTrips {
+		a.Links.Congested(p.id, now.Add(tripHalfLife))
 	}
 }
 

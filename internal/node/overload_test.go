@@ -3,11 +3,13 @@
 package node_test
 
 import (
+	"bufio"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/baton/internal/admin"
+	"example.com/baton/internal/sim"
 )
 
 const ms = time.Millisecond
@@ -90,5 +92,39 @@ func TestAnOutageEarnsNoPatience(t *testing.T) {
 	f.run(time.Second)
 	if took := f.noticed(victim); took > 400*ms {
 		t.Errorf("a frozen node was noticed after %v", took)
+	}
+}
+
+// Each write would need a packet to each replica, which is more than their ports take.
+func TestLinksGatherWritesWhenPacketsAreScarce(t *testing.T) {
+	const writes, interval = 10_000, 400 * time.Microsecond
+	f := newFleet(t, 3, 1)
+	f.world.ShortIO = 0
+	s := f.await("formed", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled })
+	active := f.named(s.Partitions[0].Active)
+	for _, n := range f.nodes {
+		if n != active {
+			n.machine.Port = &sim.Port{PerPacket: interval}
+		}
+	}
+	client, saved := f.world.NewMachine("client").Boot(), 0
+	client.Go(func() {
+		conn, err := client.Dial(active.Addr, time.Second)
+		if err != nil {
+			return
+		}
+		client.Go(func() {
+			for replies := bufio.NewScanner(conn); replies.Scan() && replies.Text() == "+OK"; {
+				saved++
+			}
+		})
+		for i := 0; i < writes && err == nil; i++ {
+			_, err = conn.Write([]byte("SET key value\r\n"))
+			client.Sleep(interval)
+		}
+	})
+	f.run(writes*interval + 500*ms)
+	if epoch := active.Map().Entries[0].Epoch; saved != writes || epoch != 1 {
+		t.Errorf("%d of %d writes were saved, and the epoch is %d", saved, writes, epoch)
 	}
 }

@@ -36,7 +36,8 @@ type Message struct {
 	Body      []byte
 }
 
-const messageHeaderBytes = 27
+// MessageHeaderBytes is the size of a message with no body.
+const MessageHeaderBytes = 27
 
 var le = binary.LittleEndian
 
@@ -48,13 +49,13 @@ func (m *Message) append(b []byte) []byte {
 
 // Cut sets m to the first message in b, whose memory it shares, and returns what follows.
 func (m *Message) Cut(b []byte) (rest []byte, err error) {
-	if len(b) < messageHeaderBytes || int(le.Uint32(b[23:])) > len(b)-messageHeaderBytes {
+	if len(b) < MessageHeaderBytes || int(le.Uint32(b[23:])) > len(b)-MessageHeaderBytes {
 		return nil, record.ErrMalformed
 	}
-	end := messageHeaderBytes + int(le.Uint32(b[23:]))
+	end := MessageHeaderBytes + int(le.Uint32(b[23:]))
 	*m = Message{
 		Kind: Kind(b[0]), Partition: record.PartitionID(le.Uint16(b[1:])), Epoch: record.Epoch(le.Uint32(b[3:])),
-		Index: record.Index(le.Uint64(b[7:])), Saved: record.Index(le.Uint64(b[15:])), Body: b[messageHeaderBytes:end],
+		Index: record.Index(le.Uint64(b[7:])), Saved: record.Index(le.Uint64(b[15:])), Body: b[MessageHeaderBytes:end],
 	}
 	if m.Kind == Append {
 		_, err = record.Run(m.Body).Check()

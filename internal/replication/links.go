@@ -97,6 +97,7 @@ type sender struct {
 	ready  *partition.Ready[*partition.Follower]
 	queue  []*partition.Follower
 	wanted bool
+	gathering
 }
 
 // Outlet returns the list through which the link to a node pulls.
@@ -125,12 +126,15 @@ func (ls *Links) Retain(wanted func(partmap.NodeID) bool) {
 	}
 }
 
+func (ls *Links) sender(id partmap.NodeID) *sender {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return ls.senders[id]
+}
+
 // Reset dials a node afresh, since after a cut TCP may take minutes to try again.
 func (ls *Links) Reset(id partmap.NodeID) {
-	ls.mu.Lock()
-	s := ls.senders[id]
-	ls.mu.Unlock()
-	if s != nil {
+	if s := ls.sender(id); s != nil {
 		s.link.Loop.Do(func() {
 			s.disconnect()
 			s.link.Hurry()
@@ -147,6 +151,7 @@ func (s *sender) run() {
 		return
 	}
 	err := s.link.Receive(func(payload []byte) error {
+		s.waitUntil = 0
 		return s.each(payload, func(c *partition.Copy, m partition.Message) { c.FromFollower(s.link.Remote.Member, &m, now) })
 	})
 	if err == nil && s.link.Connected() {
@@ -160,14 +165,21 @@ func (s *sender) run() {
 }
 
 func (s *sender) send(now host.Instant) error {
+	if now < s.waitUntil {
+		s.link.Task.RunBy(s.waitUntil)
+		return s.link.Flush()
+	}
 	if s.queue = s.ready.Take(s.queue); s.link.Queued() < frameBytes {
 		s.link.Frame(func(out []byte) []byte {
-			n := 0
-			for limit := len(out) + frameBytes; n < len(s.queue) && len(out) < limit; n++ {
+			n, start := 0, len(out)
+			for ; n < len(s.queue) && len(out) < start+frameBytes; n++ {
 				if n%partition.GroupSize == 0 {
 					partition.PrepareToPull(s.queue[n:min(n+partition.GroupSize, len(s.queue))])
 				}
 				out = s.queue[n].Pull(out, now)
+			}
+			if len(out)-start > n*partition.MessageHeaderBytes {
+				s.sentRecords(len(out)-start, now)
 			}
 			s.queue = slices.Delete(s.queue, 0, n)
 			return out
@@ -185,6 +197,7 @@ func (s *sender) disconnect() {
 		return
 	}
 	s.link.Close()
+	s.waitUntil = 0
 	for _, c := range s.Copies.All() {
 		c.Unlink(s.link.To)
 	}
