@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/bench/check"
+	"example.com/baton/internal/system"
 )
 
 // Request is one operation: a command, or a transaction.
@@ -64,6 +65,8 @@ type Plan struct {
 
 // Run carries out the plan. If ctx ends it stops early, but waits for what is in flight.
 func (c *Cluster) Run(ctx context.Context, plan Plan) (*Stats, error) {
+	const otherDescriptors = 1024
+	system.ReserveDescriptors(2*plan.Connections + otherDescriptors) // or growing the table would count against the first requests
 	begin := Now()
 	n := max(1, min(plan.Threads, plan.Connections/c.Nodes(plan.Weights)))
 	var loops []*loop
