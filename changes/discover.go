@@ -14,7 +14,7 @@ type cluster struct {
 	news    // the whole map
 }
 
-// discover asks all the seeds at once and believes the first that answers.
+// discover asks all the seeds at once and believes the first that answers. Only two at a time send their maps.
 func discover(ctx context.Context, cfg *Config) (cluster, error) {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -23,13 +23,14 @@ func discover(ctx context.Context, cfg *Config) (cluster, error) {
 		err error
 	}
 	results := make(chan result, len(cfg.Addrs))
+	fetching := make(chan struct{}, 2)
 	for _, addr := range cfg.Addrs {
 		go func() {
-			found, err := describe(asking, cfg, addr)
+			found, err := describe(asking, cfg, addr, fetching)
 			// A node that has just started may not have the map yet.
 			for began := time.Now(); busy(err) && time.Since(began) < silenceLimit; {
 				time.Sleep(tick)
-				found, err = describe(asking, cfg, addr)
+				found, err = describe(asking, cfg, addr, fetching)
 			}
 			results <- result{found, err}
 		}()
@@ -48,7 +49,7 @@ func discover(ctx context.Context, cfg *Config) (cluster, error) {
 	return cluster{}, fmt.Errorf("connect to the cluster: %w", errors.Join(errs...))
 }
 
-func describe(ctx context.Context, cfg *Config, addr string) (cluster, error) {
+func describe(ctx context.Context, cfg *Config, addr string, fetching chan struct{}) (cluster, error) {
 	c, err := dial(ctx, cfg, addr)
 	if err != nil {
 		return cluster{}, err
@@ -63,6 +64,8 @@ func describe(ctx context.Context, cfg *Config, addr string) (cluster, error) {
 	if f.check(partitions <= slotCount && bits.OnesCount64(partitions) == 1, "partitions"); f.err != nil {
 		return cluster{}, f.err
 	}
+	fetching <- struct{}{}
+	defer func() { <-fetching }()
 	if reply, err = c.call("CLUSTER", "ACTIVES", "0"); err != nil {
 		return cluster{}, err
 	}

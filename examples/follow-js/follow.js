@@ -15,7 +15,7 @@ const seeds = new Set(flags.addr.split(","));
 
 /** @param {string} addr @returns {Promise<(command: string, ...args: (string | number)[]) => Promise<any>>} */
 async function connect(addr) {
-  const options = { password: process.env.BATON_PASSWORD, lazyConnect: true, enableReadyCheck: false, commandTimeout: 2000 };
+  const options = { password: process.env.BATON_PASSWORD, lazyConnect: true, enableReadyCheck: false, connectTimeout: 2000, commandTimeout: 2000 };
   const redis = new Redis(addr, { ...options, protocol: 2, retryStrategy: () => null });
   connections.push(redis);
   await new Promise((resolve, reject) => redis.on("error", reject).connect().then(resolve, reject));

@@ -39,7 +39,7 @@ type job func(ctx context.Context, conn *client.Conn, p int) error
 func (a *actives) each(ctx context.Context, status *admin.Status, partitions []int, do job) error {
 	a.status.Store(status)
 	group, ctx := errgroup.WithContext(ctx) // which also ends when Wait returns
-	go a.watch(ctx, status.Cluster)
+	go a.watch(ctx, status)
 	var next atomic.Int64
 	for range min(a.parallel, len(partitions)) {
 		group.Go(func() error {
@@ -60,9 +60,10 @@ func (a *actives) each(ctx context.Context, status *admin.Status, partitions []i
 	return group.Wait()
 }
 
-func (a *actives) watch(ctx context.Context, cluster string) {
+func (a *actives) watch(ctx context.Context, first *admin.Status) {
+	nodes := a.client.Widened(first)
 	for client.Pause(ctx, lookEvery) == nil {
-		if s, err := a.client.Status(ctx); err == nil && s.Cluster == cluster && len(s.Partitions) > 0 {
+		if s, err := nodes.Status(ctx); err == nil && s.Cluster == first.Cluster && len(s.Partitions) > 0 {
 			a.status.Store(s)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
@@ -66,6 +67,19 @@ func (c *Client) Addrs() []string { return c.options.Addrs }
 func (c *Client) At(addr string) *Client {
 	options := c.options
 	options.Addrs = []string{addr}
+	return New(options)
+}
+
+// Widened returns a client that also knows a few of the status's nodes, and so outlasts those that c was given.
+func (c *Client) Widened(status *admin.Status) *Client {
+	const few = 16
+	options := c.options
+	options.Addrs = slices.Clone(options.Addrs)
+	for _, i := range rand.Perm(len(status.Nodes)) {
+		if n := status.Nodes[i]; n.Up && len(options.Addrs) < len(c.options.Addrs)+few && !slices.Contains(options.Addrs, n.Addr) {
+			options.Addrs = append(options.Addrs, n.Addr)
+		}
+	}
 	return New(options)
 }
 
@@ -158,18 +172,19 @@ func (c *Client) untilFinal(ctx context.Context, atOnce int, try func(context.Co
 	return last.err
 }
 
-// firstToAnswer starts on the next address whenever one fails or is slow.
+// firstToAnswer starts on the next address whenever one fails. While they are slow it doubles
+// their number, since the nodes that fail together are often neighbours in the list.
 func (c *Client) firstToAnswer(ctx context.Context, addrs []string) (*conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connected, failed := make(chan *conn), make(chan error, len(addrs))
 	var failures []string
 	var refusal error
-	for started := 0; len(failures) < len(addrs); {
-		if started < len(addrs) {
+	for started, batch := 0, 1; len(failures) < len(addrs); {
+		for upTo := min(started+batch, len(addrs)); started < upTo; started++ {
 			go c.offer(ctx, addrs[started], connected, failed)
-			started++
 		}
+		batch = 1
 		select {
 		case conn := <-connected:
 			return conn, nil
@@ -179,6 +194,7 @@ func (c *Client) firstToAnswer(ctx context.Context, addrs []string) (*conn, erro
 			}
 			failures = append(failures, err.Error())
 		case <-time.After(stagger):
+			batch = started
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}

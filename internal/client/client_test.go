@@ -32,6 +32,23 @@ func TestRequestFindsANodeThatCanAnswer(t *testing.T) {
 	}
 }
 
+func TestManyFrozenNeighboursCostLittle(t *testing.T) {
+	t.Parallel()
+	addrs := slices.Repeat([]string{clienttest.Frozen(t)}, 300) // one at a time, they would outlast the context
+	ctx, cancel := context.WithTimeout(t.Context(), 200*stagger)
+	defer cancel()
+	if node, err := New(Options{Addrs: append(addrs, answering(t, admin.Node{Name: "good"}, nil))}).Node(ctx); node.Name != "good" {
+		t.Errorf("got %+v, %v", node, err)
+	}
+}
+
+func TestAWidenedClientOutlastsItsAddresses(t *testing.T) {
+	status := &admin.Status{Nodes: []admin.Node{{Up: true, Addr: answering(t, admin.Node{Name: "other"}, nil)}}}
+	if node, err := New(Options{Addrs: []string{clienttest.Frozen(t)}}).Widened(status).Node(t.Context()); node.Name != "other" {
+		t.Errorf("got %+v, %v", node, err)
+	}
+}
+
 func TestRefusalIsFinal(t *testing.T) {
 	c := New(Options{Addrs: []string{answering(t, nil, errors.New("ERR too few copies"))}})
 	if err := c.Persist(t.Context(), admin.Request{Op: admin.OpDrain}, nil, func() { t.Fatal("retried") }); !errors.Is(err, Refusal("too few copies")) {
