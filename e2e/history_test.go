@@ -3,6 +3,8 @@
 package e2e_test
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"net"
 	"strconv"
@@ -12,6 +14,7 @@ import (
 	"example.com/baton/changes"
 	"example.com/baton/internal/admin"
 	"example.com/baton/internal/bench/load"
+	"example.com/baton/internal/resp"
 	"example.com/baton/internal/testcluster"
 )
 
@@ -36,6 +39,41 @@ func TestBackfillJoinsTheTailWhileWritesGoOn(t *testing.T) {
 	// The package refuses a gap or a repeat.
 	if m.until(func() bool { return m.changes >= d.writes }).wantAllSaved(); len(m.rollbacks)+m.snapshots > 0 {
 		t.Errorf("got the rollbacks %v and %d snapshots", m.rollbacks, m.snapshots)
+	}
+}
+
+func TestBatchesThatOutgrowTheSocketArriveWhole(t *testing.T) {
+	const writes = 4000
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	d.set("k", 1000, writes, 10_000)
+	request := load.AppendCommand(nil, "CHANGES.OPEN", "0", "START")
+	for range 100 {
+		request = load.AppendCommand(request, "CHANGES.READ", "BYTES", "4194304")
+	}
+	conn, err := net.Dial("tcp", d.Node(0).Addr)
+	d.must(err)
+	defer conn.Close()
+	d.must(conn.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = conn.Write(load.AppendCommand(request, "QUIT"))
+	d.must(err)
+	var replies bytes.Buffer
+	for ; err == nil; time.Sleep(time.Millisecond) { // more slowly than the node sends
+		_, err = io.CopyN(&replies, conn, 100_000)
+	}
+	seen, inChange := 0, false
+	for rest := replies.Bytes(); len(rest) > 0; {
+		e, next, ok := resp.CutElement(rest)
+		if inChange {
+			seen++
+			ok = string(e.Text) == strconv.Itoa(seen)
+		}
+		if !ok {
+			t.Fatalf("at change %d came %.40q", seen, rest)
+		}
+		rest, inChange = next, e.Len == 8 && bytes.HasPrefix(next, []byte(":")) // a change starts with its sequence
+	}
+	if seen != writes || !errors.Is(err, io.EOF) {
+		t.Errorf("got %d changes of %d, and then %v", seen, writes, err)
 	}
 }
 

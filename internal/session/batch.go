@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"strconv"
 
 	"example.com/baton/internal/history"
 	"example.com/baton/internal/partition"
@@ -15,32 +16,22 @@ import (
 
 // batch is the reply to one READ, being written. The records that it reads have passed their checksums.
 type batch struct {
-	out            *resp.Writer
-	start, limit   int
-	events         int
-	scratch        []byte
-	disk           history.Visit
-	deadline, time repeated
-}
-
-// repeated writes integers that are long, and often the same as the last.
-type repeated struct {
-	value int64
-	size  int
-	text  [24]byte
-}
-
-func (r *repeated) write(out *resp.Writer, n int64) {
-	if r.size > 0 && r.value == n {
-		out.Raw(r.text[:r.size])
-		return
-	}
-	start := len(out.Buf)
-	out.Int(n)
-	r.value, r.size = n, copy(r.text[:], out.Buf[start:])
+	out                 *resp.Writer
+	start, limit        int
+	events              int
+	read                int // bytes of records, whether or not a filter let them through
+	scratch             []byte
+	disk                history.Visit
+	seq, deadline, time counter
 }
 
 func (b *batch) size() int { return len(b.out.Buf) - b.start }
+
+// full also ends a batch whose filters drop nearly everything, which could otherwise read the whole history.
+func (b *batch) full() bool {
+	const readPerSent = 8
+	return b.size() >= b.limit || b.read >= readPerSent*b.limit
+}
 
 // event writes all of an event but its detail.
 func (b *batch) event(f *feed, kind string, branch record.BranchID, seq record.Seq) {
@@ -50,7 +41,7 @@ func (b *batch) event(f *feed, kind string, branch record.BranchID, seq record.S
 	hex.Encode(id[:], raw[:])
 	b.events++
 	b.out.Array(5)
-	b.out.Int(int64(f.Partition()))
+	b.out.Int(int64(f.partition))
 	b.out.BulkString(kind)
 	b.out.Bulk(id[:])
 	b.out.Int(int64(seq))
@@ -87,7 +78,7 @@ func (b *batch) changes(f *feed, e *partition.Extent) {
 			room, seq, total = room-len(r)-n*encodedBytes, r.Seq(), total+n
 		}
 	}
-	if seq == f.seq {
+	if b.read += len(e.Run) - len(rest); seq == f.seq {
 		return
 	}
 	b.event(f, "changes", e.Branch, seq)
@@ -121,6 +112,7 @@ func (b *batch) record(f *feed, r record.Record, whole bool) {
 
 func (b *batch) snapshot(f *feed, branch record.BranchID, base *history.Base, block []byte) {
 	_, wanted := f.count(block, 0)
+	b.read += len(block)
 	b.event(f, "snapshot", branch, base.Seq)
 	b.out.Array(wanted)
 	var c record.Change
@@ -133,11 +125,9 @@ func (b *batch) snapshot(f *feed, branch record.BranchID, base *history.Base, bl
 
 func (b *batch) change(c *record.Change, seq record.Seq, timeMs int64, last bool) {
 	out := b.out
-	out.Array(8)
-	out.Int(int64(seq))
-	out.BulkString(c.Op.String())
+	out.Buf = opWords[c.Op].append(b.seq.append(append(out.Buf, "*8\r\n"...), int64(seq)))
 	out.Bulk(c.Key)
-	out.BulkString(c.Type.String())
+	out.Buf = typeWords[c.Type].append(out.Buf)
 	switch c.Type {
 	case record.None:
 		out.Null()
@@ -148,13 +138,15 @@ func (b *batch) change(c *record.Change, seq record.Seq, timeMs int64, last bool
 	default:
 		b.members(c)
 	}
-	b.deadline.write(out, c.Deadline)
-	b.time.write(out, timeMs)
-	out.Flag(last)
+	if out.Buf = b.time.append(b.deadline.append(out.Buf, c.Deadline), timeMs); last {
+		out.Buf = append(out.Buf, ":1\r\n"...)
+	} else {
+		out.Buf = append(out.Buf, ":0\r\n"...)
+	}
 }
 
 func (b *batch) elements(c *record.Change) {
-	at, n, rest := len(b.out.Buf), 0, c.Value
+	at, n, rest := b.startArray(), 0, c.Value
 	if c.Op == record.Patch {
 		var start, count uint64
 		start, count, rest, _ = record.CutSplice(rest)
@@ -167,11 +159,11 @@ func (b *batch) elements(c *record.Change) {
 		element, rest, _ = record.CutElement(rest)
 		b.out.Bulk(element)
 	}
-	b.out.InsertArray(at, n)
+	b.endArray(at, n)
 }
 
 func (b *batch) members(c *record.Change) {
-	at, n := len(b.out.Buf), 0
+	at, n := b.startArray(), 0
 	for rest := c.Value; len(rest) > 0; n += 2 {
 		var m record.Member
 		m, rest, _ = record.CutMember(rest)
@@ -185,5 +177,20 @@ func (b *batch) members(c *record.Change) {
 			b.out.Bulk(m.Value)
 		}
 	}
-	b.out.InsertArray(at, n)
+	b.endArray(at, n)
+}
+
+// startArray leaves room for the header of a short array, which most are, and returns its place.
+func (b *batch) startArray() (at int) {
+	b.out.Buf = append(b.out.Buf, "*0\r\n"...)
+	return len(b.out.Buf) - 4
+}
+
+func (b *batch) endArray(at, n int) {
+	if n < 10 {
+		b.out.Buf[at+1] += byte(n)
+		return
+	}
+	var digits [20]byte
+	b.out.Buf = slices.Replace(b.out.Buf, at+1, at+2, strconv.AppendInt(digits[:0], int64(n), 10)...)
 }

@@ -5,14 +5,12 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/baton/internal/history"
 	"example.com/baton/internal/host"
 	"example.com/baton/internal/partition"
 	"example.com/baton/internal/record"
-	"example.com/baton/internal/resp"
 )
 
 const (
@@ -46,17 +44,17 @@ type reader struct {
 	snapshots int // open files
 	lentBytes int // of the buffer that another thread is filling, which counts against the budget already
 	courtesy  courtesy
+	throttle  throttle
 }
-
-var scratches = sync.Pool{New: func() any { return new([history.PieceBytes]byte) }}
 
 // feed is one stream and its position.
 type feed struct {
 	*partition.Stream
-	copy     *partition.Copy
-	epoch    record.Epoch
-	prefixes [][]byte
-	queued   bool
+	partition record.PartitionID
+	copy      *partition.Copy
+	epoch     record.Epoch
+	prefixes  [][]byte
+	queued    bool
 
 	branch record.BranchID
 	seq    record.Seq
@@ -82,7 +80,7 @@ func (s *session) streams() *reader {
 func (r *reader) open(c *partition.Copy, stream *partition.Stream, o *partition.Opened, prefixes [][]byte) {
 	r.close(c.ID())
 	f := &feed{
-		Stream: stream, copy: c, epoch: o.Epoch, prefixes: prefixes,
+		Stream: stream, partition: c.ID(), copy: c, epoch: o.Epoch, prefixes: prefixes,
 		branch: o.Branch, seq: o.Seq, next: o.Next, rollback: o.Rollback, wantSnapshot: o.Snapshot,
 	}
 	r.feeds[c.ID()] = f
@@ -157,6 +155,10 @@ func (s *session) poll() bool {
 	if s.shut.Load() {
 		r.endAll(partition.LostLease)
 	}
+	if now < r.throttle.due {
+		s.task.RunBy(r.throttle.due)
+		return false
+	}
 	hurry := now >= r.until || len(s.socket.Input()) > 0 || s.eof
 	if due := r.repliedAt.Add(r.linger); !hurry && len(r.queue) == 0 && now < due {
 		s.task.RunBy(min(due, r.until))
@@ -173,24 +175,7 @@ func (s *session) poll() bool {
 	r.gather(&b, false)
 	switch {
 	case len(r.queue) > 0 && b.size() < limit:
-		rest := batch{limit: limit, events: b.events}
-		begun := s.out.Buf // the last batch's buffer serves again, unless replies wait in it
-		if s.out.Buf = nil; b.start > 0 {
-			s.out.Buf, begun = begun[:b.start], slices.Clone(begun[b.start:])
-		}
-		r.lentBytes = max(cap(begun), limit+limit/8)
-		s.offload(s.backfills.run, func(out *resp.Writer) func() {
-			scratch := scratches.Get().(*[history.PieceBytes]byte)
-			defer scratches.Put(scratch)
-			out.Buf, rest.out, rest.scratch = slices.Grow(begun, max(0, limit+limit/8-len(begun))), out, scratch[:]
-			rest.disk.Disk = r.disk
-			defer rest.disk.End()
-			r.courtesy.start(s.host)
-			r.prefetch(s.host)
-			r.gather(&rest, true)
-			out.InsertArray(0, rest.events)
-			return func() { r.lentBytes = 0 }
-		})
+		s.backfill(&b, limit)
 	case b.events == 0 && !hurry:
 		s.task.RunBy(r.until)
 		return false
@@ -205,7 +190,7 @@ func (s *session) poll() bool {
 // mayBlock it passes over those that need the disk.
 func (r *reader) gather(b *batch, mayBlock bool) {
 	var later []*feed
-	for len(r.queue) > 0 && b.size() < b.limit {
+	for len(r.queue) > 0 && !b.full() {
 		f := r.queue[0]
 		r.queue, f.queued = r.queue[1:], false
 		switch more, blocked := r.turn(f, b, mayBlock); {

@@ -200,6 +200,9 @@ func (s *session) flush(now host.Instant) error {
 			return nil
 		}
 	}
+	if s.sendElsewhere() {
+		return nil
+	}
 	// Sending a whole batch of changes would keep the worker from its other connections for a millisecond.
 	end := s.sendable()
 	if s.reader != nil && len(s.out.Buf) <= 2*maxBatchBytes {
@@ -212,11 +215,15 @@ func (s *session) flush(now host.Instant) error {
 	if s.sent == end && s.unwritten() {
 		s.task.Post()
 	} else if s.sent > 0 && s.unsent() <= s.sent {
-		s.out.Buf = append(s.out.Buf[:0], s.out.Buf[s.sent:]...)
-		s.shift(s.head, -s.sent)
-		s.sent = 0
+		s.dropSent()
 	}
 	return err
+}
+
+func (r *replies) dropSent() {
+	r.out.Buf = append(r.out.Buf[:0], r.out.Buf[r.sent:]...)
+	r.shift(r.head, -r.sent)
+	r.sent = 0
 }
 
 // corkTime is how long replies wait for the write behind them in the pipeline.
