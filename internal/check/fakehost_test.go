@@ -11,6 +11,7 @@ import (
 
 	"example.com/baton/internal/check"
 	"example.com/baton/internal/host"
+	"example.com/baton/internal/system"
 )
 
 // fakeHost runs a workload on the virtual clock of a synctest bubble, with pipes to a fake cluster.
@@ -23,7 +24,7 @@ type fakeHost struct {
 func (*fakeHost) Now() host.Instant      { return host.Instant(time.Now().UnixNano()) }
 func (*fakeHost) Go(f func())            { go f() }
 func (*fakeHost) Sleep(d time.Duration)  { time.Sleep(d) }
-func (*fakeHost) NewSignal() host.Signal { return make(signal, 1) }
+func (*fakeHost) NewSignal() host.Signal { return new(system.Host).NewSignal() }
 
 func (h *fakeHost) Random() uint64 {
 	h.mu.Lock()
@@ -35,28 +36,6 @@ func (h *fakeHost) Dial(addr string, _ time.Duration) (host.Conn, error) {
 	near, far := net.Pipe()
 	go h.cluster.serve(addr, far)
 	return &pipe{Conn: near}, nil
-}
-
-type signal chan struct{}
-
-func (s signal) Notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s signal) Wait(timeout time.Duration) bool {
-	var expired <-chan time.Time
-	if timeout >= 0 {
-		expired = time.After(timeout)
-	}
-	select {
-	case <-s:
-		return true
-	case <-expired:
-		return false
-	}
 }
 
 type pipe struct {
