@@ -100,7 +100,8 @@ func (s *session) release(now host.Instant) {
 	}
 }
 
-// settled reports whether the outcome of every command so far is known. One that needs that waits in the input.
+// settled reports whether the outcome of every command so far is known. One that needs that waits
+// in the input, and is tried again when the gate that it found shut wakes the session.
 func (s *session) settled() bool {
 	if s.holding() {
 		s.release(s.host.Now())

@@ -141,10 +141,7 @@ func (s *session) answer(now host.Instant) {
 		return
 	}
 	blocked := !s.hasRoom() || s.admitted && s.unsent() > 0
-	held := s.holding()
-	if s.release(now); s.admitted && held && !s.holding() {
-		s.task.Post() // a command may be waiting for that, and its client not reading until it has run
-	}
+	s.release(now)
 	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && (s.closing && !s.lingers(now) || s.eof && s.drained) {
 		s.close()
 		return

@@ -37,8 +37,8 @@ var pipelineScenarios = []scenario{
 		c.pipeline(active, "SET k v\r\n").expect("+OK")
 		p := c.pipelineWithoutLease(active, "GET k\r\nFLUSHALL\r\n")
 		successor := c.awaitSuccessor(active)
+		p.expect("-", "-CLUSTERDOWN")
 		c.eachLink(active, c.world.Heal)
-		p.expect("-MOVED", "")                                            // refused, or it covers no partition
 		c.pipeline(successor, "EXISTS k\r\nDEL k\r\n").expect(":1", ":1") // as the read is sent again
 	}},
 	{"the active dies in the middle of a pipeline that is being redirected to it", threeCopies, func(c *cluster, wait func(time.Duration)) {
@@ -70,6 +70,7 @@ var pipelineScenarios = []scenario{
 		c.eachLink(active, c.world.Heal)
 	}},
 	{"a command waits for a write, and its client reads nothing until it has sent all", threeCopies, func(c *cluster, _ func(time.Duration)) {
+		c.world.SocketBytes = 256 << 10 // with much less, the sending alone takes seconds
 		active, sent := c.activeOffTheController(), false
 		echoes := strings.Repeat("ECHO "+strings.Repeat("x", 1<<10)+"\r\n", 1<<10) // more than the sockets hold
 		c.clients.Go(func() {
