@@ -99,3 +99,6 @@
 | `FLUSHALL`, `SCAN` and the like ran behind a command that was refused, and commands ran behind them when they were. A flush that was sent again then deleted a later, acknowledged write | reading the session | the scenarios that name a sweep |
 | On a hung node those commands, `INFO` and the metrics waited for the hung worker's lock, or for 4 s | the same | `TestTheWorkersLeftSendClientsAwayWhileTheControlLoopHangs`, `TestAHungWorkerIsReportedAndFailedOver` |
 | `WAIT` was not run again when its write was saved if the client had replies unread, and so stalled its pipeline for up to 4 s | the same | the scenario "a command waits for a write, and its client reads nothing until it has sent all" |
+| At 1,000 nodes a consumer and the load generator [filled their network with maps](consumer-failover.md#a-thousand-nodes-the-alarm-fed-itself) after a fault, and streams waited 35 s | the fleet, and then mock nodes behind a slow router | `TestOnlyWhatHasChangedIsFetched`, `TestSlowAnswersDoNotPileUp`, `TestAPollDoesNotGrowWithTheNodesInDoubt` |
+| After a power cut the load generator waited on dead connections until TCP retransmitted | the fleet | `TestAConnectionIsStrandedOnlyOnceItsNodeAnswersAnother` |
+| A command spent 100 ms on each dead address in its list, and a backup waited for as long as its given addresses were cut off | reading the clients | `TestManyFrozenNeighboursCostLittle`, `TestAWidenedClientOutlastsItsAddresses` |

@@ -9,12 +9,12 @@ under a second would abandon the node that is about to serve, and a longer one w
 
 ## The choice
 
-Silence decides nothing. A `READ` blocks for at most 50 ms, and a node that is 25 ms later than that (plus two round trips) is
-*overdue*. While anything is overdue, broken or being retried, the consumer reads `CLUSTER SLOTS` every 20 ms. A stream moves when
-its node is in doubt and the map names another. A false alarm costs a few map reads, so the alarm can be this sensitive.
+Silence decides nothing. A `READ` blocks for at most 50 ms (longer above 100 nodes), and a node that is 25 ms later than that (plus two round trips) is
+*overdue*. While anything is overdue, broken or being retried, the consumer asks about the map every 20 ms. A stream moves when
+its node is in doubt and the map names another. A false alarm costs a few small questions, so the alarm can be this sensitive.
 
-Maps have no version, and a cut-off node keeps answering with its old one. So the reads go to each node in turn, and the map never
-moves a stream off a node that is answering. They use their own connections, since the streams' may be stuck behind a parked `OPEN`.
+A cut-off node keeps answering with its old map for a while. So the questions go to different nodes, and the map never
+moves a stream off a node that is answering. The next two sections are from when each question fetched `CLUSTER SLOTS`, over a connection of its own.
 
 An open stream is kept as a request that outlives its answer. `OPEN`, `CLAIM`, `COMMIT` and `MEMBERS` thus share one retry path,
 and a commit to a frozen node is rescued the same way as a stream.
@@ -53,6 +53,53 @@ the node late. With two fake nodes that take 200 ms over an `OPEN`, the stream d
 Believing only the highest version of the map would end this too, but a restore lowers the version. So a request now moves only to a node that has been heard more lately
 than its own, and needs four times the silence for each further move, up to a second. The first move, which is the one that a failover needs, waits for no more silence than before.
 In the drill on two cores the longest wait for a stream was 0.65 to 3.1 s in seven runs before, and 0.36 to 0.44 s in five after, though the write path was improved meanwhile too.
+
+## A thousand nodes: the alarm fed itself
+
+On a fleet of 1,000 nodes a consumer took 21 and 35 s to follow a failover of 3 s. We suspected the order in which nodes were asked, with the dead as neighbours. That was wrong: the
+order came from the partitions, and placement scatters those.
+
+We rebuilt the fault with 1,000 mock nodes in one process, 16,384 partitions, and a router between namespaces that passed 6,400 packets a second each way (`tc tbf` with a cost for each packet).
+104 nodes were cut off, and failed over in ten steps from 1.5 to 2.4 s later. The map then went on changing ten times a second, as it does while copies are replaced. The mock's counters showed a loop:
+
+1. A thousand nodes, each speaking every 50 ms, are 20,000 packets a second. On that network nodes were always overdue, so the consumer was always asking.
+2. While the map stood still, that cost a `CLUSTER INFO`. Once it kept changing, every question fetched 1.6 MB, and a new one began every 40 ms, however many were unanswered.
+3. That filled the network, so maps took seconds, and nodes stayed overdue. The load generator, on the same machine, did the same and also pinged every node in doubt.
+
+Now `CLUSTER ACTIVES` sends only what has changed, and no older map is believed. A question goes behind the `READ` of a random link that is answering, so dead nodes cost nothing, and questions are
+spaced by a third of the time that answers take. The nodes share a budget of replies, as they do of bytes. Restores reuse versions, which is why we had none; trouble that lasts 5 s now reads the whole map.
+
+Each figure is the longest time from a change to its delivery, of which the failover is 2.4 s. Old and new took turns, three times each.
+
+| Network, and what else is on it | Before | After | Maps fetched, before | After |
+|---|--:|--:|--:|--:|
+| 30 MB/s, a queue of 2,000 packets; 10,000 changes a second | 6.6–6.9 s | 3.3–3.5 s | 30 MB/s | 25 kB/s |
+| 80 MB/s, a queue of 20,000; the load generator at 20,000 writes a second | 9.8–11.7 s | 4.3–5.2 s | 42 MB/s | 50 kB/s |
+
+In single runs on the second network, with the consumer alone, 8 dead nodes cost 3.0 s, 104 cost 3.2 to 3.3, and 336 in a row 3.9. With no limit on the network, 104 and 336 both cost 2.6 s.
+What is left is packets: 5,000 streams end and reopen, the queue grows to 0.6 s, and TCP sends much of it twice. A moved stream needs three such round trips.
+
+**The probes still swamp such a network.** They send 10,000 packets a second, and write to every partition every 250 ms while any is 25 ms late. With them the first network gave 27 s, before and after, and the second
+9 to 11 s. It gave 3.7 s with no fault at all. We left them, since fewer probes would time less.
+
+| Tried, and not kept | Result |
+|---|---|
+| A `READ` right behind the `OPEN`s, to save a round trip (ff919f6) | 3.5–3.6 s against 3.2–3.3 alone, and 3.3–4.7 against 4.1–5.1 beside a light load |
+| 2,500 or 1,500 replies a second, instead of 5,000 | 4.4 and 4.1 s against 3.3 alone, with more lag at all times |
+| At most 2,800 writes a second over all links | 3.7–3.9 s against 4.7–5.1 beside a light load, but as many retransmissions, and a cap on fast networks too |
+| Probes that wait for their last reply | Streams 7.5–8.0 s, and writes worse |
+
+The budget of replies trades lag for packets and CPU. With no limit on the network, three runs each:
+
+| 1,000 nodes | Replies a second | The consumer's cores | Lag p99 |
+|---|--:|--:|--:|
+| At rest | 18,000 → 2,000 | 0.56–0.65 → 0.14 | |
+| 50,000 changes a second | 31,000–43,000 → 5,000 | 1.2–1.4 → 0.42 | 15–104 → 200 ms |
+
+At 60 nodes the same load gained nothing that we could measure, and its median lag rose from 2 to 7 ms.
+
+The load generator had one more wait of its own. After a power cut, a connection with unanswered requests is found dead only when TCP next retransmits, and those intervals double.
+It now drops one that has been silent for 5 s while its node answers another. With three real nodes off for 14 s, its longest write wait fell from 26.8 to 15.3 s, in one run each.
 
 ## What it leaves
 
