@@ -20,42 +20,43 @@ import (
 )
 
 // backfill reads one node's partitions from their first change, over and over, beside an on-sale at peak.
-// Runs with and without it take turns, and each with is compared to the mean of its neighbours.
+// A shared machine's speed drifts, so each round finds the peak again, to a twentieth. A run with
+// the backfill is then compared to the mean of the runs just before and after it.
 func backfill(ctx context.Context) error {
-	const rounds, d = 9, 5 * time.Second
-	return with(ctx, 4, *keys, bench.Onsale{Mix: "basic"}, []string{"--history-budget", "12GiB"}, func(s subject) error {
+	const rounds, d = 9, 3 * time.Second
+	return with(ctx, 4, *keys, bench.Onsale{Mix: "basic"}, []string{"--history-budget", "16GiB"}, func(s subject) error {
 		if err := s.Preload(ctx); err != nil {
 			return err
 		}
-		peak, err := s.peak(ctx)
+		peak, err := s.peak(ctx, 100_000, 1.5)
 		if err != nil {
 			return err
 		}
-		speed, err := s.rebuild(ctx, d/2)
+		speed, err := s.rebuild(ctx, d)
 		if err != nil {
 			return err
 		}
 		fmt.Printf("with no load: %.0f MB/s of keys and values\n", speed)
-		before, err := s.traced(ctx, "alone", peak, d)
-		if err != nil {
-			return err
-		}
 		var speeds, rises []float64
 		met := 0
 		for range rounds {
+			if peak, err = s.peak(ctx, peak, 1.05); err != nil {
+				return err
+			}
+			before, beforeErr := s.traced(ctx, "alone", peak, d)
 			var beside *bench.Report
 			var group errgroup.Group
 			group.Go(func() (err error) { beside, err = s.traced(ctx, "beside", peak, d); return err })
 			group.Go(func() (err error) { speed, err = s.rebuild(ctx, d); return err })
 			besideErr := group.Wait()
 			after, err := s.run(ctx, peak, d)
-			if err := errors.Join(besideErr, err); err != nil {
+			if err := errors.Join(beforeErr, besideErr, err); err != nil {
 				return err
 			}
 			rise := 100 * (2*beside.Write.P99/(before.Write.P99+after.Write.P99) - 1)
 			fmt.Printf("at %.0f operations/s: %.0f MB/s; write p99 %.1f ms beside it, %.1f before and %.1f after (%+.0f%%)\n",
 				peak, speed, beside.Write.P99, before.Write.P99, after.Write.P99, rise)
-			if speeds, rises, before = append(speeds, speed), append(rises, rise), after; speed >= 200 && rise < 50 {
+			if speeds, rises = append(speeds, speed), append(rises, rise); speed >= 200 && rise < 50 {
 				met++
 			}
 		}

@@ -138,31 +138,27 @@ func (s subject) write(ctx context.Context, bytes float64, each func(written flo
 	return nil
 }
 
-// peak returns --rate, or else the highest load that keeps write p99 within 10 ms, to a tenth.
-func (s subject) peak(ctx context.Context) (float64, error) {
+// peak returns --rate, or else the highest load that keeps write p99 within 10 ms. It climbs or
+// falls from a guess, multiplying or dividing by step.
+func (s subject) peak(ctx context.Context, guess, step float64) (float64, error) {
 	if *rate > 0 {
 		return *rate, nil
 	}
 	held, failed := 0.0, 0.0
-	for offered, misses := 50_000.0, 0; failed == 0 || failed > max(1.1*held, 10_000); {
+	for offered, misses := guess, 0; held == 0 || failed == 0; {
+		if offered < 10_000 {
+			return 0, errors.New("no load keeps write p99 within 10 ms")
+		}
 		r, err := s.run(ctx, offered, 2*time.Second)
 		if err != nil {
 			return 0, err
 		}
 		switch misses++; {
 		case r.Write.P99 <= 10:
-			held = offered
-		case misses == 2:
-			failed = offered
-		default:
-			continue // one miss may be the disk's
+			held, offered, misses = offered, offered*step, 0
+		case misses == 2: // one may be the disk's
+			failed, offered, misses = offered, offered/step, 0
 		}
-		if offered, misses = (held+failed)/2, 0; failed == 0 {
-			offered = 2 * held
-		}
-	}
-	if held == 0 {
-		return 0, errors.New("no load keeps write p99 within 10 ms")
 	}
 	return held, nil
 }
