@@ -67,6 +67,7 @@ type Agent struct {
 	ranAt    host.Instant
 	beatAt   host.Instant
 	pace
+	strain
 
 	peers map[partmap.NodeID]*contact
 	order []*contact // by id
@@ -81,15 +82,16 @@ type Agent struct {
 
 	leading
 
-	held      []*partition.Copy
-	isHeld    []bool
-	attention atomic.Bool
-	tickAt    host.Instant
-	duties    partition.Duties
-	ticked    *partmap.Map // the view at the last round of ticks
-	tickedAt  host.Instant
-	stopping  bool
-	round     handOverRound
+	held       []*partition.Copy
+	isHeld     []bool
+	attention  atomic.Bool
+	tickAt     host.Instant
+	duties     partition.Duties
+	ticked     *partmap.Map // the view at the last round of ticks
+	tickedAt   host.Instant
+	unpinnedAt host.Instant // when granting leases last found no copy pinned
+	stopping   bool
+	round      handOverRound
 	reporting
 	relay
 	calls

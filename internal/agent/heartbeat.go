@@ -204,6 +204,7 @@ func (a *Agent) watchedNode(p *contact) *partmap.Node {
 // suspects lists the peers that this node cannot reach and those that are slow, and says when that may next change.
 func (a *Agent) suspects(now host.Instant) (unreachable, slow []partmap.Member, next host.Instant) {
 	next = host.Never
+	doubt := a.doubtsItself(now)
 	for _, p := range a.order {
 		n := a.watchedNode(p)
 		if n == nil {
@@ -219,6 +220,7 @@ func (a *Agent) suspects(now host.Instant) (unreachable, slow []partmap.Member, 
 		}
 		switch {
 		case n.Down: // said already, and it may be back under that boot id before the next report
+		case p.suspected && doubt && !p.refused && now.Sub(p.heardAt) < a.FailureTimeout+mostSlack:
 		case p.suspected:
 			unreachable = append(unreachable, partmap.Member{Node: n.ID, Boot: n.Boot})
 		case p.slowSince != 0 && now.Sub(p.slowSince) >= slowTime:

@@ -24,9 +24,7 @@ type pace struct {
 	busyAt  host.Instant
 	briskAt host.Instant // when a peer last said that it was busy
 	// announce says that the next heartbeat goes to every subscriber.
-	announce   bool
-	slack      time.Duration // the most that any peer has
-	unpinnedAt host.Instant  // when a pass last found no copy pinned
+	announce bool
 }
 
 const (

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/host"
@@ -27,6 +28,16 @@ const (
 	// in a row are slower than that, the cause is a queue and not a pause.
 	healthyTrips, standingTrips = 10, 4
 )
+
+// strain is what a node knows of its own overload.
+type strain struct {
+	slack  time.Duration // the most that any peer has
+	shown  atomic.Int64  // the same, for other threads
+	deafAt host.Instant  // when it last found that it heard none of its peers
+}
+
+// Slack is how much longer than the failure timeout this node now waits for its slowest peer.
+func (a *Agent) Slack() time.Duration { return time.Duration(a.shown.Load()) }
 
 // trips is what the round trips to one peer have shown.
 type trips struct {
@@ -73,6 +84,25 @@ func (a *Agent) setSlack(now host.Instant) {
 		}
 	}
 	a.slack, a.group.Slack = slack(first), slack(second)
+	a.shown.Store(int64(a.slack))
+}
+
+// doubtsItself reports whether all of this node's peers have lately been silent at once, as when a burst
+// fills its own queue with no warning. It should then be slow to accuse them. If it is cut off, they accuse it.
+func (a *Agent) doubtsItself(now host.Instant) bool {
+	const several = 3
+	peers, silent := 0, 0
+	for _, p := range a.order {
+		if p.shares && !p.refused {
+			if peers++; now.Sub(p.heardAt) > a.FailureTimeout/2 {
+				silent++
+			}
+		}
+	}
+	if silent == peers && peers >= several {
+		a.deafAt = now
+	}
+	return a.deafAt != 0 && now.Sub(a.deafAt) < a.FailureTimeout
 }
 
 // patience is how long p may be silent. Before the layout there is nothing to fail over,

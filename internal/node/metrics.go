@@ -112,6 +112,7 @@ func (m *member) collectRoles(e emitter) {
 	gauge(e, "cluster_partitions_short", "Partitions with fewer live copies than they should have.", short)
 	gauge(e, "cluster_partitions_down", "Partitions with too few live copies to serve.", down)
 	gauge(e, "cluster_nodes_down", "Nodes that the controller takes for failed.", nodesDown)
+	gauge(e, "peer_slack_seconds", "What slow round trips add to the failure timeout.", m.agent.Slack().Seconds())
 	gauge(e, "has_controller", "1 if this node knows of a controller.", oneIf(m.agent.Controller() != 0))
 	gauge(e, "is_controller", "1 on the controller.", oneIf(m.agent.Controller() == self.Node))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/admin"
+	"example.com/baton/internal/partmap"
 	"example.com/baton/internal/sim"
 )
 
@@ -126,5 +127,34 @@ func TestLinksGatherWritesWhenPacketsAreScarce(t *testing.T) {
 	f.run(writes*interval + 500*ms)
 	if epoch := active.Map().Entries[0].Epoch; saved != writes || epoch != 1 {
 		t.Errorf("%d of %d writes were saved, and the epoch is %d", saved, writes, epoch)
+	}
+}
+
+func TestANodeThatHearsNobodyIsSlowToAccuse(t *testing.T) {
+	f, victim := settled(t)
+	observer := f.controller()
+	var peers []*fleetNode
+	for _, n := range f.nodes {
+		if n != victim && slices.ContainsFunc(observer.Map().Plan, func(plan []partmap.NodeID) bool {
+			return slices.Contains(plan, n.Self()) && slices.Contains(plan, victim.Self())
+		}) {
+			peers = append(peers, n)
+		}
+	}
+	// The peers' ways to each other are slow already, which makes them patient. The victim has had no warning.
+	for _, from := range peers {
+		for _, to := range f.nodes {
+			if to != victim {
+				f.world.Slow(from.machine, to.machine, 100*ms, 0)
+			}
+		}
+	}
+	f.run(time.Second)
+	before := observer.Map().Index
+	for _, from := range peers {
+		f.world.Slow(from.machine, victim.machine, 500*ms, 0)
+	}
+	if f.run(2 * time.Second); observer.Map().Index != before {
+		t.Error("the map has changed")
 	}
 }
