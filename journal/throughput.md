@@ -69,4 +69,4 @@ Writing a large record only once would need a new format, and was not built.
 
 **When 10,000 connections arrive,** Linux doubles the table of descriptors several times, and each doubling can hold up a thread that wants one. The node now grows it at boot (7b19aa2).
 With that and turns, and the crowd coming from a process of its own, write p99 fell from 549 to 126 ms in one run each. In `benchmarks/soak`, where the crowd shares a process with the load,
-the median fell from 272 ms to 6 but p99 only from 952 to 554. We have not found what makes up that difference.
+the median fell from 272 ms to 6 but p99 only from 952 to 554. [The rest was the worker's own time](crowds.md).

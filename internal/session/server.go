@@ -69,6 +69,7 @@ type worker struct {
 	host          host.Host
 	line          []*session // with input to read
 	turn          *loop.Task
+	door          door
 	txn           partition.Txn
 	scout         scout
 	reads, writes stats.Histogram
@@ -81,7 +82,8 @@ func NewServer(n Node, cfg Config) *Server {
 	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, backfills: pool{host: cfg.Host, limit: backfillThreads}}
 	for _, l := range cfg.Workers {
 		w := &worker{Loop: l, host: cfg.Host}
-		w.turn, s.workers = l.NewTask(w.takeTurn), append(s.workers, w)
+		w.turn, w.door.task = l.NewTask(w.takeTurn), l.NewTask(w.door.run)
+		s.workers = append(s.workers, w)
 	}
 	return s
 }
@@ -96,7 +98,7 @@ func (srv *Server) Serve(l host.Listener) {
 		id := srv.accepted.Add(1)
 		s := newSession(srv, srv.workers[id%uint64(len(srv.workers))], id, c)
 		if srv.seat(s) {
-			s.worker.Do(func() { s.attach(c) })
+			s.worker.Do(func() { s.worker.door.add(func() { s.attach(c) }) })
 			continue
 		}
 		c.SetTimeout(10 * time.Millisecond)

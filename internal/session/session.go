@@ -339,9 +339,13 @@ func (s *session) charge(to [2]int64) {
 
 func (s *session) close() {
 	s.closed = true
-	s.socket.Close()
+	s.worker.door.add(func() {
+		if s.socket != nil {
+			s.socket.Close()
+		}
+		s.forget(s)
+	})
 	s.task.StopTimer()
-	s.forget(s)
 	s.charge([2]int64{})
 	if !s.busy {
 		s.cleanUp()
