@@ -110,13 +110,11 @@ func TestStalledConsumersHurtNobody(t *testing.T) {
 		return most
 	}
 	before, m := write(), d.follow(changes.Config{})
-	var request []byte
+	var all []int
 	for p := range partitions {
-		request = load.AppendCommand(request, "CHANGES.OPEN", strconv.Itoa(p), "START")
+		all = append(all, p)
 	}
-	for range 1000 {
-		request = load.AppendCommand(request, "CHANGES.READ", "BYTES", "4194304")
-	}
+	request := load.AskForHistory(all...)
 	var stalled []net.Conn
 	for range sockets {
 		conn, err := net.Dial("tcp", d.Node(0).Addr)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -120,14 +121,7 @@ func stall(addr string, partitions map[int]uint64) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	var request []byte
-	for p := range partitions {
-		request = load.AppendCommand(request, "CHANGES.OPEN", strconv.Itoa(p), "START")
-	}
-	for range 1000 {
-		request = load.AppendCommand(request, "CHANGES.READ", "BYTES", "4194304")
-	}
-	if _, err = conn.Write(request); err == nil {
+	if _, err = conn.Write(load.AskForHistory(slices.Sorted(maps.Keys(partitions))...)); err == nil {
 		_, err = io.CopyN(io.Discard, conn, 256<<10)
 	}
 	return conn, err

@@ -108,6 +108,17 @@ func AppendCommand(b []byte, words ...string) []byte {
 	return b
 }
 
+// AskForHistory returns a pipeline that asks for more of some partitions' history than a socket holds.
+func AskForHistory(partitions ...int) (request []byte) {
+	for _, p := range partitions {
+		request = AppendCommand(request, "CHANGES.OPEN", strconv.Itoa(p), "START")
+	}
+	for range 1000 {
+		request = AppendCommand(request, "CHANGES.READ", "BYTES", "4194304")
+	}
+	return request
+}
+
 func appendLength(b []byte, kind byte, n int) []byte {
 	return append(strconv.AppendInt(append(b, kind), int64(n), 10), '\r', '\n')
 }
