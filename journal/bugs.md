@@ -102,3 +102,5 @@
 | At 1,000 nodes a consumer and the load generator [filled their network with maps](consumer-failover.md#a-thousand-nodes-the-alarm-fed-itself) after a fault, and streams waited 35 s | the fleet, and then mock nodes behind a slow router | `TestOnlyWhatHasChangedIsFetched`, `TestSlowAnswersDoNotPileUp`, `TestAPollDoesNotGrowWithTheNodesInDoubt` |
 | After a power cut the load generator waited on dead connections until TCP retransmitted | the fleet | `TestAConnectionIsStrandedOnlyOnceItsNodeAnswersAnother` |
 | A command spent 100 ms on each dead address in its list, and a backup waited for as long as its given addresses were cut off | reading the clients | `TestManyFrozenNeighboursCostLittle`, `TestAWidenedClientOutlastsItsAddresses` |
+| On [overloaded machines](overload.md) live nodes were failed over, and actives whose leases came late said `CLUSTERDOWN` | the fleet, and then namespaces behind slow relays | `TestOverloadChangesNoRoles`, `TestAnOverloadedActiveServesOnLateLeases`, `TestANodeThatHearsNobodyIsSlowToAccuse`, `TestLinksGatherWritesWhenPacketsAreScarce` |
+| A deposed active that followed its successor before it had the map said `CLUSTERDOWN`, and not `MOVED` | the pipeline scenarios, with more seeds | `TestADeposedActiveNamesItsSuccessorBeforeItHasTheMap` |

@@ -8,6 +8,7 @@ a cluster that changes its mind every second serves badly, though it breaks no p
 Nodes watch the peers that they share partitions with, and report whom they cannot reach. A peer counts as heard only when it echoes
 a newer heartbeat, which proves both directions, so a one-way cut looks the same from both ends. The controller probes an accused node.
 If it answers, only a link is cut, and of the two ends the one with more cut links loses its roles. If it does not, it is down.
+Under [overload](overload.md), a peer may be silent for longer.
 A node that fails again within 10 s gets no new roles for 2, then 8, then 30 s.
 
 ## What the drills showed

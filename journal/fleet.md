@@ -26,7 +26,7 @@ Heartbeats measured the standing delay to each peer. A link then left that long 
 
 On 12 nodes with a machine each, spacing raised write p99 from 47 to 60 ms and cut the closed loop from 746,000 to 661,000. We removed both.
 The echo server then showed that the network never stalled for 50 ms, and a trace found heartbeats waiting for a partition's lock ([failure-detection.md](failure-detection.md)).
-That fix helped at 24 nodes, and did not end the trouble: the table in the manual is from after it. We have not traced a larger cluster.
+That fix helped at 24 nodes, and did not end the trouble: the table in the manual is from after it. [overload.md](overload.md) has the other causes.
 
 Throughput for each node falls by more than half from 24 nodes to 1,000, and we have not separated two causes. The needless failovers are one. The other is the load: at both 256 and 1,000 nodes
 each load machine reached about 280,000 a second, so they may have been the limit. A node's own connections, memory and idle traffic do not grow ([node-costs.md](node-costs.md)).
