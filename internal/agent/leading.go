@@ -23,6 +23,7 @@ func (a *Agent) decide(now host.Instant) host.Instant {
 	if a.stopping && a.view.Node(a.self.Node).Stopping {
 		a.resign()
 	}
+	a.controller.Inquire(a.view, now)
 	if !a.group.Idle() {
 		return host.Never
 	}

@@ -60,6 +60,7 @@ type Controller struct {
 
 	unrest   unrest
 	dirty    bool
+	accusing bool   // a report has accused somebody since the last inquiry
 	decided  uint64 // the map's index at the last decision
 	decideAt host.Instant
 	waveAt   host.Instant // when moves last started fills
@@ -74,6 +75,7 @@ func New(cfg Config, now host.Instant) *Controller {
 func (c *Controller) Report(from partmap.Member, r *Report, now host.Instant) bool {
 	s := c.state(from.Node)
 	c.dirty = c.dirty || s.report == nil || s.boot != from.Boot || s.probedAt != 0 || s.downAt != 0 || !s.report.Equal(r)
+	c.accusing = c.accusing || len(r.Unreachable) > 0
 	s.report, s.boot, s.heardAt, s.probedAt, s.via = r, from.Boot, now, 0, 0
 	return c.dirty
 }
@@ -91,12 +93,7 @@ func (c *Controller) Relayed(via partmap.NodeID, from partmap.Member, r *Report,
 }
 
 // Paused tells the controller that it did not run for a while, so that silence then proves nothing.
-func (c *Controller) Paused(now host.Instant) {
-	c.since = now
-	for _, s := range c.nodes {
-		s.probedAt, s.accusers = 0, 0
-	}
-}
+func (c *Controller) Paused(now host.Instant) { c.since = now }
 
 // draft is a command being put together.
 type draft struct {

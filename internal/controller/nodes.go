@@ -56,15 +56,11 @@ func (d *draft) reportOf(id partmap.NodeID) *Report {
 
 // judgeNodes decides which nodes are down, restarted, away or shunned, and which links are cut.
 func (d *draft) judgeNodes() {
+	d.inquire()
 	for _, n := range d.m.Nodes {
 		s := d.state(n.ID)
-		s.cut, s.accused, s.slow = s.cut[:0], 0, false
+		s.cut, s.slow = s.cut[:0], false
 	}
-	d.eachAccusation(func(_, accused *nodeState, from, _ partmap.NodeID) {
-		if accused.accused++; accused.accused == 1 || from != d.Self {
-			accused.accuser = from
-		}
-	})
 	for _, n := range d.m.Nodes {
 		if r := d.reportOf(n.ID); r != nil {
 			for _, m := range r.Slow {
@@ -127,11 +123,11 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 		}
 		name := n.Name
 		n.Profile, n.Boot, n.Down, n.Away, n.Stopping = s.report.Profile, s.boot, false, false, false
-		n.Name, s.downAt, s.accused, s.accusers = name, 0, 0, 0
+		n.Name, s.downAt, s.accused, s.trial = name, 0, 0, trial{}
 		s.shunUntil = d.now.Add(shunTimes[s.strikes])
 		s.trustedFrom = s.shunUntil
 	case !n.Down && n.ID != d.Self:
-		if why := d.failed(&n, s); why != "" {
+		if why := d.failed(s); why != "" {
 			d.Log.Warn("node is down", "peer", n.Name, "cause", why)
 			if n.Down, s.downAt, s.probedAt = true, d.now, 0; !n.Stopping {
 				d.strike(s)

@@ -28,29 +28,52 @@ type trial struct {
 	askedAt    host.Instant // when this node was last probed, for either reason
 }
 
+// Inquire starts the trials of nodes that are newly accused. Call it while the last command holds up
+// Decide, so that all who fail together are judged in the next one.
+func (c *Controller) Inquire(m *partmap.Map, now host.Instant) {
+	if c.accusing {
+		(&draft{Controller: c, m: m, now: now}).inquire()
+	}
+}
+
+// inquire counts the accusations, and probes the accused.
+func (d *draft) inquire() {
+	d.accusing = false
+	for _, n := range d.m.Nodes {
+		d.state(n.ID).accused = 0
+	}
+	d.eachAccusation(func(_, accused *nodeState, from, _ partmap.NodeID) {
+		if accused.accused++; accused.accused == 1 || from != d.Self {
+			accused.accuser = from
+		}
+	})
+	for _, n := range d.m.Nodes {
+		switch s := d.state(n.ID); {
+		case s.accused == 0 || n.ID == d.Self:
+			s.probedAt, s.accusers = 0, 0
+		case s.accused > s.accusers && s.accusers < 2:
+			s.probeGrace = graceForOne
+			if s.accused > 1 {
+				s.probeGrace = graceForSeveral
+			}
+			d.probe(n.ID, s)
+		case s.probedAt == 0 && d.now >= s.probeAgain:
+			s.probeGrace = d.FailureTimeout
+			d.probe(n.ID, s)
+		}
+	}
+}
+
 // failed says why a node is taken for failed, if it is. An accused node that still reaches the
 // controller is not: only its links are cut.
-func (d *draft) failed(n *partmap.Node, s *nodeState) string {
-	switch heard := max(s.heardAt, d.since); {
-	case d.now.Sub(heard) > max(silenceTime, d.FailureTimeout):
+func (d *draft) failed(s *nodeState) string {
+	if d.now.Sub(max(s.heardAt, d.since)) > max(silenceTime, d.FailureTimeout) {
 		return "it has stopped reporting"
-	case s.accused == 0:
-		s.probedAt, s.accusers = 0, 0
-		return ""
-	case s.accused > s.accusers && s.accusers < 2:
-		s.probeGrace = graceForOne
-		if s.accused > 1 {
-			s.probeGrace = graceForSeveral
-		}
-		d.probe(n.ID, s)
-	case s.probedAt == 0 && d.now >= s.probeAgain:
-		s.probeGrace = d.FailureTimeout
-		d.probe(n.ID, s)
 	}
 	if s.probedAt == 0 {
 		return ""
 	}
-	if due := s.probedAt.Add(d.grace(s)); d.now < due {
+	if due := max(s.probedAt, d.since).Add(d.grace(s)); d.now < due {
 		d.again = min(d.again, due)
 		return ""
 	}

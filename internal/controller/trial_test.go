@@ -96,3 +96,23 @@ func TestARelayedAnswerEndsATrial(t *testing.T) {
 	o.run(o.FailureTimeout + 10*time.Millisecond)
 	o.wantADown(t, false, "having answered")
 }
+
+func TestNodesAccusedDuringACommandAreJudgedInTheNext(t *testing.T) {
+	o := newBoard(a, b, c)
+	o.kill(a)
+	for id, r := range o.reports {
+		o.Report(o.member(id), r, o.now)
+	}
+	o.Inquire(o.m, o.now)
+	for id, r := range o.reports {
+		o.Report(o.member(id), r, o.now) // the witness has answered
+	}
+	o.Paused(o.now.Add(time.Second))
+	if command, _ := o.Decide(o.m, o.now.Add(time.Second)); command != nil {
+		t.Fatal("a verdict came straight after a pause, in which the answer may have come")
+	}
+	o.Paused(o.now.Add(2 * time.Second))
+	o.now = o.now.Add(2*time.Second + graceForSeveral)
+	o.run(10 * time.Millisecond)
+	o.wantADown(t, true, "at the first decision after its grace")
+}

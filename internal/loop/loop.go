@@ -26,7 +26,7 @@ type Loop struct {
 	stopped bool
 	doze    time.Duration
 	batcher Batcher
-	// progress is odd while tasks run, and grows with each round of them.
+	// progress is odd while tasks run, and grows with each of them.
 	progress atomic.Uint64
 }
 
@@ -77,6 +77,7 @@ func (l *Loop) Run() {
 		for _, t := range round {
 			t.queued.Store(false) // before it looks for work, so that no post is lost
 			t.run()
+			l.progress.Add(2)
 		}
 		if clear(round); batcher != nil {
 			batcher.EndRound()
@@ -120,8 +121,8 @@ func (l *Loop) Do(f func()) { l.NewTask(f).Post() }
 // Stop ends Run and closes the loop's sockets.
 func (l *Loop) Stop() { l.Do(func() { l.stopped = true }) }
 
-// Progress returns a number that changes with each round, and whether one is running.
-func (l *Loop) Progress() (round uint64, busy bool) {
-	round = l.progress.Load()
-	return round, round%2 == 1
+// Progress returns a number that changes with each round and each task, and whether a round is running.
+func (l *Loop) Progress() (step uint64, busy bool) {
+	step = l.progress.Load()
+	return step, step%2 == 1
 }

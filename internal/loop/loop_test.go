@@ -3,6 +3,7 @@ package loop
 import (
 	"bytes"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -74,6 +75,24 @@ func TestPostsMergeAndOneDuringARunIsKept(t *testing.T) {
 	l.Do(func() { task.Post(); task.Post() })
 	if must(0, w.Run(time.Second)); runs != 2 {
 		t.Errorf("it ran %d times", runs)
+	}
+}
+
+// The watchdog must not take a long round, such as a thousand nodes' joining, for a hang.
+func TestEachTaskOfARoundIsProgress(t *testing.T) {
+	w, _, l := simulated(t, 1)
+	seen := map[uint64]bool{}
+	for range 3 {
+		l.Do(func() {
+			step, busy := l.Progress()
+			seen[step] = busy
+		})
+	}
+	if err := w.Run(time.Second); err != nil {
+		t.Fatal(err)
+	}
+	if _, busy := l.Progress(); busy || len(seen) != 3 || slices.Contains(slices.Collect(maps.Values(seen)), false) {
+		t.Errorf("three tasks saw %v, and the idle loop is busy: %v", seen, busy)
 	}
 }
 

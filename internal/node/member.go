@@ -91,13 +91,13 @@ func (m *member) Fail(err error) { m.fail(err) }
 // Stuck reports that the node should fall silent.
 func (m *member) Stuck() bool { return m.watchdog.stuck.Load() || m.watchdog.broken.Load() }
 
-// Work counts the workers' rounds.
-func (m *member) Work() (rounds uint64) {
+// Work counts the workers' steps.
+func (m *member) Work() (steps uint64) {
 	for _, w := range m.workers {
-		round, _ := w.Progress()
-		rounds += round
+		step, _ := w.Progress()
+		steps += step
 	}
-	return rounds
+	return steps
 }
 
 // Full says which limit the node is at.
