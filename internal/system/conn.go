@@ -100,6 +100,9 @@ func (c *conn) RemoteAddr() net.Addr { return c.tcp.RemoteAddr() }
 // Close sends no TLS goodbye, since a stalled peer could hold that up for seconds.
 func (c *conn) Close() error { return c.tcp.Close() }
 
+// ResetOnClose makes closing one of this package's connections discard what its peer has not yet acknowledged.
+func ResetOnClose(c host.Conn) error { return c.(*conn).tcp.SetLinger(0) }
+
 // withDescriptor runs a system call on c's descriptor, again if a signal interrupts it.
 func withDescriptor(c syscall.Conn, do func(fd int) error) error {
 	raw, err := c.SyscallConn()

@@ -153,6 +153,12 @@ func (c *Cluster) dial(addr string, setup [][]string) (host.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Or the kernel would go on resending a write that was given up on. Arriving long after a cut
+	// has healed, it would reach the consumers then, and count as a stream's wait.
+	if err := system.ResetOnClose(conn); err != nil {
+		conn.Close()
+		return nil, err
+	}
 	conn.SetTimeout(callTimeout)
 	switch t := &c.target; {
 	case t.User != "":

@@ -1,7 +1,10 @@
 package load
 
 import (
+	"errors"
+	"net"
 	"reflect"
+	"syscall"
 	"testing"
 )
 
@@ -45,4 +48,30 @@ func TestAStaleMapSendsNothingBackToANodeThatIsDown(t *testing.T) {
 	expect(2, "b:7002")
 	old.failed = false
 	expect(3, "a:7000")
+}
+
+// A connection that ended in the usual way would still deliver the writes that were given up on.
+func TestAClosedConnectionIsReset(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	c := &Cluster{}
+	if c.host, err = c.target.network(); err != nil {
+		t.Fatal(err)
+	}
+	dialled, err := c.dial(listener.Addr().String(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	dialled.Close()
+	if _, err := accepted.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the node read %v", err)
+	}
 }
