@@ -158,3 +158,22 @@ func TestANodeThatHearsNobodyIsSlowToAccuse(t *testing.T) {
 		t.Error("the map has changed")
 	}
 }
+
+func TestAStalledDiskIsDroppedUnderOverload(t *testing.T) {
+	f := newFleet(t, 3, 1)
+	s := f.await("formed", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled })
+	f.queue(20*ms, 60*ms)
+	f.run(time.Second)
+	f.named(s.Partitions[0].Replicas[0]).machine.Disk().Stall(time.Minute)
+	client, done := f.world.NewMachine("client").Boot(), false
+	client.Go(func() {
+		if conn, err := client.Dial(f.named(s.Partitions[0].Active).Addr, time.Second); err == nil {
+			conn.SetTimeout(3 * time.Second)
+			expect(t, conn, "SET key value", "+OK")
+			done = true
+		}
+	})
+	if err := f.world.RunUntil(func() bool { return done }, time.Minute); err != nil || !done {
+		t.Fatal("the client did not finish: ", err)
+	}
+}
