@@ -27,7 +27,7 @@ So a median of a peer's own last round trips, which we tried first, rose too lat
 | 8 times the worst recent round trip, its own or the second worst peer's, halving in 0.5 s | 2 | 300 ms |
 | The same, halving in 3 s | 0 | 300 ms |
 
-We built the last (`agent/patience.go`), and add at most 0.9 s. The controller gets the same slack from its voters, and an active gives it to its leases.
+We built the last (`agent/patience.go`), and add at most 0.9 s. An active gives the same slack to its leases, and voters give it to the controller while a queue stands.
 Whether a read may be answered is decided as before. A lease that ran out on its way still covers what was read before its end, so it now wakes those readers.
 
 The kernel's run-queue delay would tell a starved machine from a frozen one, but would miss the queue in the network. A round trip sees both, needs nothing from the host, and is in the simulator for free.
@@ -60,5 +60,7 @@ We found nothing in a request's, a link's or a heartbeat's path that grows with 
 
 ## The price
 
-A node that really freezes or loses power within about 6 s of an overload, or of one long stall, is noticed up to 0.9 s later. One of twelve timed freezes and cuts at 70% of peak took 0.76 s, in a trial that was also too starved to hold its load.
+A node that really freezes or loses power within about 6 s of an overload, or of one long stall, is noticed up to 0.9 s later.
+At first one stall also made voters patient, and an election waits for the most patient of a majority. At 70% of peak on a busy host, two of eight freezes of the controller then took over 0.7 s.
+Now the worst of 15 takes 0.46 s, and the median 0.36. With no slack at all, the worst of eight took 0.38 s, and the median 0.35.
 A killed node is noticed as soon as ever, since its port refuses.

@@ -31,9 +31,10 @@ const (
 
 // strain is what a node knows of its own overload.
 type strain struct {
-	slack  time.Duration // the most that any peer has
-	shown  atomic.Int64  // the same, for other threads
-	deafAt host.Instant  // when it last found that it heard none of its peers
+	slack          time.Duration // the most that any peer has
+	shown          atomic.Int64  // the same, for other threads
+	congestedUntil host.Instant  // after the last sign of a standing queue to any peer
+	deafAt         host.Instant  // when it last found that it heard none of its peers
 }
 
 // Slack is how much longer than the failure timeout this node now waits for its slowest peer.
@@ -65,7 +66,8 @@ func (a *Agent) timeTrip(p *contact, b *beat, now host.Instant) {
 	if p.slowTrips++; trip < a.FailureTimeout/healthyTrips {
 		p.slowTrips = 0
 	} else if p.slowTrips >= standingTrips {
-		a.Links.Congested(p.id, now.Add(tripHalfLife))
+		a.congestedUntil = now.Add(tripHalfLife)
+		a.Links.Congested(p.id, a.congestedUntil)
 	}
 }
 
@@ -83,8 +85,12 @@ func (a *Agent) setSlack(now host.Instant) {
 			p.slack = max(p.slack, slack(second))
 		}
 	}
-	a.slack, a.group.Slack = slack(first), slack(second)
+	a.slack = slack(first)
 	a.shown.Store(int64(a.slack))
+	// One accuser can fail a node over, but an election waits for a majority. So it takes more than one stall to slow that.
+	if a.group.Slack = 0; now < a.congestedUntil {
+		a.group.Slack = slack(second)
+	}
 }
 
 // doubtsItself reports whether all of this node's peers have lately been silent at once, as when a burst
