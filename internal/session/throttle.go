@@ -11,8 +11,8 @@ const (
 	// backfillRate, or catchUpRatio times as fast as the journal if that is more.
 	busyRate, backfillRate = 4 << 20, 256 << 20
 	catchUpRatio           = 2
-	// throttleSlack is how much lost time a backfill may make up.
-	throttleSlack = 100 * time.Millisecond
+	// throttleSlack is how much lost time a backfill may make up. More would make it race just as the node recovers from a stall.
+	throttleSlack = 10 * time.Millisecond
 )
 
 // throttle spaces a backfill's batches while the node is taking writes.
