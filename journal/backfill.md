@@ -1,9 +1,9 @@
 # A backfill is a pipeline of three slow things
 
-A consumer that rebuilds from zero should read 200 MB/s from a node. The first build read 75. At peak load it now reads about 200,
-and on the busiest cluster write p99 still rises by more than the half that is allowed. [The last section](#giving-way) has those figures.
+A consumer that rebuilds from zero should read 200 MB/s from a node. The first build read 75. At peak load it now reads about 230,
+and write p99 rises by about a quarter, though in one round of four or five by more than the half that is allowed. [The last section](#cheaper-and-no-faster) has those figures.
 
-The others are from `benchmarks/longlived`: four nodes and 1,024 partitions on four cores, with the load and the consumer on two more. MB are keys and
+The first ones are from `benchmarks/longlived`: four nodes and 1,024 partitions on four cores, with the load and the consumer on two more. MB are keys and
 values, without framing. The virtual machine and its disk were shared with other heavy work, so trust only large differences.
 
 ## Where the time went
@@ -90,7 +90,7 @@ probably because one yield uses it up. Slices of 512 KiB then read 190 MB/s wher
 **Not built.** A low priority could park a thread that holds a partition's lock, or that the collector is waiting for with the node stopped. Direct reads looked promising in a bare
 test: beside random reads of 48 KiB, a sync of 0.25 ms took 0.42 with four direct readers and 0.81 with 32 pieces prefetched. But prefetching four gave 0.39, so the gain was the short queue, which a slower disk could not afford.
 
-**The result is a miss.** These are three runs of three rounds each, in turn, on a quiet machine whose host grew busy. The write path became faster between the two commits, so the loads differ.
+**The result was a miss.** These are three runs of three rounds each, in turn, on a quiet machine whose host grew busy. The write path became faster between the two commits, so the loads differ.
 
 | | Peak | MB/s | Rise of write p99 |
 |---|--:|--:|--:|
@@ -101,5 +101,48 @@ test: beside random reads of 48 KiB, a sync of 0.25 ms took 0.42 with four direc
 | | 325,000 | 198, 213, 192 | 0, 11, 45% |
 | | 325,000 | 205, 211, 189 | 5, 12, 38% |
 
-This table alone would not show that giving way helps; the one above does. Yielding cannot spare the worker its sending, which is our guess for the run at 700,000. The next thing to try is to let the backfill's thread
-write to the socket, which needs a socket that two threads may use. The speed is that of building and sending a batch in turn, and overlapping them is still untried.
+This table alone would not show that giving way helps; the one above does. Yielding cannot spare the worker its sending, which was our guess for the run at 700,000.
+
+## Cheaper, and no faster
+
+These are from the busy machine, with six cores for four nodes. Designs were switched at run time within one cluster, in runs of 2 s. P99 was too noisy to rank them, so we also took the
+nodes' own mean time to answer a write. Compare only within a group.
+
+| Load, and runs of each | Design | MB/s | Write p99, times | Mean write, times |
+|---|---|--:|--:|--:|
+| 650,000; 7 | The worker sends | 233 | 1.73 | 1.43 |
+| | The backfill's thread sends | 275 | 1.92 | 1.49 |
+| | That, from a warm page cache | 297 | 1.89 | 1.46 |
+| | That, cold and without giving way | 292 | 3.09 | 1.65 |
+| 375,000; 6 | The backfill's thread sends | 283 | 1.15 | 1.27 |
+| | That, under `SCHED_IDLE` in place of giving way | 201 | 1.16 | 1.33 |
+| | No backfill, but a busy loop on the indexer's cores | | 0.81 | 0.96 |
+| 475,000; 9 | The thread sends, and encoding is cheaper | 297 | 1.37 | 1.40 |
+| | **That, throttled** | 233 | 1.18 | 1.26 |
+| | Throttled, and one thread both prefetches and builds | 235 | 1.33 | 1.46 |
+| | Throttled, from a warm page cache | 253 | 1.23 | 1.23 |
+
+**The guess was wrong.** Taking the sending off the worker spared the writes nothing: the backfill only ran faster. It was kept because on an overloaded cluster it read 196 MB/s where the worker read 153.
+Nor did the lowest priority help. The cost follows the bytes, probably because a core here is half of a real one: the same encoding takes 19 or 33 µs from one run to the next.
+
+So we made the bytes cheaper, and kept the gain from turning into speed (6db8c0a).
+
+- **Encoding** takes 19 µs for 256 changes where it took 34 (`BenchmarkEncode`). Words are formatted once, and a number keeps all but the last four digits of the one before. Formatting
+  eight digits at a time with multiplications gained nothing.
+- **A throttle** holds a connection to 256 MiB of records a second while the node takes writes. A rest in proportion to the work would also slow a machine that barely reaches 200 MB/s, which a rate does not.
+  It rises to twice the journal's rate, so that a consumer always catches up. The wait is a timer on the worker, and holds no thread and no buffer.
+- **Not kept:** sending 64 KiB at a time, spreading the prefetches over the rest, and `SCHED_BATCH` with a long slice. In twelve runs each, none beat the plain throttle.
+- **Not built:** direct reads might save a quarter of the backfill's processor time, but a warm cache, which saves that and the disk too, hardly helped. Overlapping building and sending could only add speed.
+
+**The benchmark had been too easy at times.** The machine's speed drifts, and a peak that was found once often left write p99 at 6 or 7 ms. There even the old code passed nine rounds of nine. Each round now finds the peak again.
+
+| Nine rounds each | Median peak | MB/s | Rise of write p99: median, worst | Rounds that met both |
+|---|--:|--:|--:|--:|
+| Before, 67ef53c | 540,000 | 272 | 45, 160% | 6 |
+| 56b1aa7 | 678,000 | 237 | 28, 268% | 7 |
+| | 678,000 | 237 | 28, 136% | 6 |
+| | 532,000 | 234 | 26, 277% | 6 |
+
+The old code ran between the last two. The throttle then let a backfill make up 100 ms, so it raced at its start and after each stall. We cut that to 10 ms, which gave the
+[current figures](../docs/performance.md#long-lived-data). Their worst round is 103%, but the host was busier and the peaks lower, so the cut is not proved to be why.
+**Single rounds still miss.** At peak the queues are about to tip over, and they tip more often beside a backfill than without.

@@ -104,3 +104,5 @@
 | A command spent 100 ms on each dead address in its list, and a backup waited for as long as its given addresses were cut off | reading the clients | `TestManyFrozenNeighboursCostLittle`, `TestAWidenedClientOutlastsItsAddresses` |
 | On [overloaded machines](overload.md) live nodes were failed over, and actives whose leases came late said `CLUSTERDOWN` | the fleet, and then namespaces behind slow relays | `TestOverloadChangesNoRoles`, `TestAnOverloadedActiveServesOnLateLeases`, `TestANodeThatHearsNobodyIsSlowToAccuse`, `TestLinksGatherWritesWhenPacketsAreScarce` |
 | A deposed active that followed its successor before it had the map said `CLUSTERDOWN`, and not `MOVED` | the pipeline scenarios, with more seeds | `TestADeposedActiveNamesItsSuccessorBeforeItHasTheMap` |
+| The load generator's table of descriptors grew as it dialled, which [looked like a stall of a new node](pauses.md#a-new-nodes-stall-was-the-loads) | `perf trace` | `longlived pauses` |
+| A batch whose filter matched nothing could read on through gigabytes of history before it was sent | reading the code | `TestABatchEndsThoughItsFilterDropsEverything` |

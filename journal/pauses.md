@@ -55,6 +55,22 @@ The longest write in ms, in three runs on the quiet machine's disk.
 | Checkpoints and trims | 16.3, 18.3, 19.2 | 10.3, 11.9, 12.4 |
 | A new node | 33, 40, 52 | 41, 57, 42 |
 
-The last row is **not explained**. In five of those six runs the write was among the node's very first. We blamed the load's own page faults, which were real (0.4 s, now taken before the clock starts), and then its dialling,
-which takes 4 ms. On the busy machine the first writes mostly take under 20 ms, though one profile showed five huge-page faults before the warming had got ahead. That is the best guess.
-`longlived --traces DIR pauses` on a newly started machine should tell.
+One run of 5cbc510 on the busy machine, with a trace being taken, had a write of 24 ms among the snapshots. We did not find out why. The [current figures](../docs/performance.md#long-lived-data) are all under 15 ms.
+
+## A new node's stall was the load's
+
+In five of the six runs in the last row, the write was among the node's very first. We blamed the load's own page faults, which were real (0.4 s, now taken before the clock starts), then its dialling,
+and then fresh huge pages in the node. But with 2 GB of recently used memory held by another process, so that pages would be fresh, sixteen new nodes took 5 to 15 ms.
+
+A load with fifteen threads passes 64 descriptors as it dials. Linux then doubles the process's table, and every thread that wants a descriptor waits: `perf trace` showed `socket` taking 55 ms. That happens once in a process, and the new node
+was the benchmark's first case. It hid on the busy machine, where the load had fewer threads and inherited a larger table from its shell. Nodes already grew their table at boot, and now the load does too (67ef53c).
+
+| Longest write of a new node's first second, in ms, run in turn | | | | | |
+|---|--:|--:|--:|--:|--:|
+| Before | 51 | 39 | 27 | 61 | 59 |
+| After | 15 | 17 | 8 | 7 | 13 |
+
+## The price in memory
+
+With 250,000 keys a key takes 390 bytes, against a target of 350. The store itself uses 325, as with 4M. The other 16 MB do not grow with the keys: 7 MB are pages warmed ahead and the unused ends of huge pages and slabs,
+and most of the rest is buffers and log tails that a node keeps once it has taken writes. The target leaves room for 6 MB, so both would have to shrink, and the warming is what keeps writes under 20 ms. We left it.
