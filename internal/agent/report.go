@@ -90,7 +90,7 @@ func (a *Agent) report(now host.Instant) (next host.Instant) {
 		interval = min(interval, 2*a.interval<<min(a.repeats, 8)) // it may have been lost, but more likely it is in a queue
 	}
 	changed := a.reported == nil || !r.Equal(a.reported)
-	if a.Controller() == 0 || !changed && now.Sub(a.reportedAt) < interval {
+	if a.Controller() == 0 && a.prober == 0 || !changed && now.Sub(a.reportedAt) < interval {
 		return next
 	}
 	if a.repeats++; changed {

@@ -53,6 +53,7 @@ type Config struct {
 type Controller struct {
 	Config
 	since    host.Instant
+	paused   time.Duration // in all
 	nodes    map[partmap.NodeID]*nodeState
 	requests []*Request
 	inFlight []*Request // in the last command proposed
@@ -75,6 +76,9 @@ func New(cfg Config, now host.Instant) *Controller {
 func (c *Controller) Report(from partmap.Member, r *Report, now host.Instant) bool {
 	s := c.state(from.Node)
 	c.dirty = c.dirty || s.report == nil || s.boot != from.Boot || s.probedAt != 0 || s.downAt != 0 || !s.report.Equal(r)
+	if s.report == nil || r.Probed != s.report.Probed {
+		s.answeredAt = now
+	}
 	c.accusing = c.accusing || len(r.Unreachable) > 0
 	s.report, s.boot, s.heardAt, s.probedAt, s.via = r, from.Boot, now, 0, 0
 	return c.dirty
@@ -92,8 +96,10 @@ func (c *Controller) Relayed(via partmap.NodeID, from partmap.Member, r *Report,
 	return news
 }
 
-// Paused tells the controller that it did not run for a while, so that silence then proves nothing.
-func (c *Controller) Paused(now host.Instant) { c.since = now }
+// Paused tells the controller that it has not run for a while, so that silence then proves nothing.
+func (c *Controller) Paused(gap time.Duration, now host.Instant) {
+	c.since, c.paused = now, c.paused+gap
+}
 
 // draft is a command being put together.
 type draft struct {

@@ -127,7 +127,7 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 		s.shunUntil = d.now.Add(shunTimes[s.strikes])
 		s.trustedFrom = s.shunUntil
 	case !n.Down && n.ID != d.Self:
-		if why := d.failed(s); why != "" {
+		if why := d.failed(n.ID, s); why != "" {
 			d.Log.Warn("node is down", "peer", n.Name, "cause", why)
 			if n.Down, s.downAt, s.probedAt = true, d.now, 0; !n.Stopping {
 				d.strike(s)

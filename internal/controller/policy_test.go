@@ -89,15 +89,19 @@ func (o *board) answer(from partmap.NodeID, branch record.BranchID, last record.
 	return &o.reports[from].Answers[0]
 }
 
+func (o *board) report() {
+	for id := a; id <= e; id++ {
+		if r := o.reports[id]; r != nil {
+			sent := *r
+			sent.MapIndex = o.m.Index
+			o.Report(o.member(id), &sent, o.now)
+		}
+	}
+}
+
 func (o *board) run(span time.Duration) {
 	for until := o.now.Add(span); o.now < until; o.now = o.now.Add(10 * time.Millisecond) {
-		for id := a; id <= e; id++ {
-			if r := o.reports[id]; r != nil {
-				sent := *r
-				sent.MapIndex = o.m.Index
-				o.Report(o.member(id), &sent, o.now)
-			}
-		}
+		o.report()
 		if command, _ := o.Decide(o.m, o.now); command != nil {
 			old := o.m.Entries[0]
 			if o.m = o.m.Apply(command, o.m.Index+1); o.onEpoch != nil && o.m.Entries[0] != old {
@@ -162,7 +166,7 @@ func TestRolePolicy(t *testing.T) {
 		{"silence while the controller was paused proves nothing", func(o *board) {
 			delete(o.reports, b)
 			o.now = o.now.Add(time.Minute)
-			o.Paused(o.now)
+			o.Paused(time.Minute, o.now)
 		}, "abc: created"},
 		{"the active restarts", func(o *board) { o.restart(a) }, "bc +a: failover"},
 		{"the set never falls below two", func(o *board) { o.kill(a, b) }, "cab +d: failover"},

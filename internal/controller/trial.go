@@ -21,11 +21,13 @@ const (
 type trial struct {
 	probedAt   host.Instant // 0 unless a probe is unanswered
 	probeGrace time.Duration
+	paused     time.Duration // the controller's total at the probe
 	probeAgain host.Instant
 	accusers   int // at the last probe
 	witness    partmap.NodeID
 	witnessed  host.Instant // when it answered; 0 until then
 	askedAt    host.Instant // when this node was last probed, for either reason
+	answeredAt host.Instant
 }
 
 // Inquire starts the trials of nodes that are newly accused. Call it while the last command holds up
@@ -66,14 +68,18 @@ func (d *draft) inquire() {
 
 // failed says why a node is taken for failed, if it is. An accused node that still reaches the
 // controller is not: only its links are cut.
-func (d *draft) failed(s *nodeState) string {
-	if d.now.Sub(max(s.heardAt, d.since)) > max(silenceTime, d.FailureTimeout) {
+func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
+	if silence := d.now.Sub(max(s.heardAt, d.since)); silence > max(silenceTime, d.FailureTimeout) {
 		return "it has stopped reporting"
+	} else if silence > 2*ReportInterval && s.via != 0 {
+		s.via = 0 // it may only be looking for a new upstream
+		d.ask(id)
 	}
 	if s.probedAt == 0 {
 		return ""
 	}
-	if due := max(s.probedAt, d.since).Add(d.grace(s)); d.now < due {
+	// A pause only stops the clock. A large decision is one, so starting again might never end.
+	if due := s.probedAt.Add(d.grace(s) + d.paused - s.paused); d.now < due {
 		d.again = min(d.again, due)
 		return ""
 	}
@@ -83,7 +89,7 @@ func (d *draft) failed(s *nodeState) string {
 // grace is how long the accused has to answer, by what is known so far.
 func (d *draft) grace(s *nodeState) time.Duration {
 	if w := d.state(s.witness); s.witnessed == 0 && w.report != nil && w.report.Probed >= s.probedAt {
-		s.witnessed = w.heardAt
+		s.witnessed = w.answeredAt
 	}
 	if s.witnessed == 0 {
 		return max(s.probeGrace, d.FailureTimeout)
@@ -93,7 +99,7 @@ func (d *draft) grace(s *nodeState) time.Duration {
 
 func (d *draft) probe(id partmap.NodeID, s *nodeState) {
 	if s.probedAt == 0 {
-		s.probedAt, s.witness, s.witnessed = d.now, s.accuser, 0
+		s.probedAt, s.paused, s.witness, s.witnessed = d.now, d.paused, s.accuser, 0
 		d.ask(id)
 		d.ask(s.witness)
 	}

@@ -100,19 +100,29 @@ func TestARelayedAnswerEndsATrial(t *testing.T) {
 func TestNodesAccusedDuringACommandAreJudgedInTheNext(t *testing.T) {
 	o := newBoard(a, b, c)
 	o.kill(a)
-	for id, r := range o.reports {
-		o.Report(o.member(id), r, o.now)
-	}
+	o.report()
 	o.Inquire(o.m, o.now)
-	for id, r := range o.reports {
-		o.Report(o.member(id), r, o.now) // the witness has answered
+	o.report() // the witness has answered
+	pause := func() {
+		o.now = o.now.Add(time.Second)
+		o.Paused(time.Second, o.now)
 	}
-	o.Paused(o.now.Add(time.Second))
-	if command, _ := o.Decide(o.m, o.now.Add(time.Second)); command != nil {
-		t.Fatal("a verdict came straight after a pause, in which the answer may have come")
-	}
-	o.Paused(o.now.Add(2 * time.Second))
-	o.now = o.now.Add(2*time.Second + graceForSeveral)
+	pause()
+	o.run(10 * time.Millisecond)
+	o.wantADown(t, false, "straight after a pause, in which its answer may have come")
+	o.now = o.now.Add(graceForSeveral)
+	pause()
 	o.run(10 * time.Millisecond)
 	o.wantADown(t, true, "at the first decision after its grace")
+}
+
+func TestASubscriberThatFallsSilentIsAskedDirectlyFirst(t *testing.T) {
+	o := newBoard(a, b, c)
+	o.Relayed(d, o.member(a), o.reports[a], o.now)
+	delete(o.reports, a)
+	via, _ := o.probes()
+	if o.run(silenceTime - 500*time.Millisecond); via[a] != a {
+		t.Errorf("probes went %v", via)
+	}
+	o.wantADown(t, false, "before it could answer")
 }
