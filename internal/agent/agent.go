@@ -198,7 +198,7 @@ func (a *Agent) paused(gap time.Duration, now host.Instant) {
 		p.heardAt = min(p.heardAt.Add(gap), max(p.heardAt, now))
 	}
 	if a.controller != nil {
-		a.controller.Paused(gap+a.period, now)
+		a.controller.Paused(gap, now)
 	}
 }
 

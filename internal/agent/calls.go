@@ -49,10 +49,8 @@ type calls struct {
 // Call sends a request to a node, which may be this one, and waits for the response.
 func (a *Agent) Call(to partmap.NodeID, q Request) *Response {
 	timeout := callTimeout
-	if q.Census != nil {
-		timeout = 2 * censusTimeout
-	} else if q.Scope != 0 {
-		timeout = 2*censusTimeout + time.Duration(len(a.Map.Load().Nodes))*censusTurn
+	if q.Census != nil || q.Scope != 0 {
+		timeout = 2*censusTime(a.Map.Load()) + time.Duration(len(a.Map.Load().Nodes))*time.Millisecond
 	}
 	if to == 0 {
 		return &Response{Retry: true}

@@ -9,12 +9,14 @@ import (
 	"example.com/baton/internal/record"
 )
 
-const (
-	censusTimeout = 500 * time.Millisecond
-	// A census asks so many nodes at once, and is allowed so much more time for each node. It may have to
-	// dial them, and a thousand dials at once would nearly all be too late, as if their nodes were down.
-	censusWidth, censusTurn = 64, 3 * time.Millisecond
-)
+// censusWidth is how many nodes are asked at once. They may have to be dialled,
+// and a thousand dials at once would nearly all be too late, as if their nodes were down.
+const censusWidth = 64
+
+// censusTime is how long a node has to answer. In a large cluster its answer waits behind many others.
+func censusTime(m *partmap.Map) time.Duration {
+	return 500*time.Millisecond + time.Duration(len(m.Nodes))*time.Millisecond
+}
 
 // Question says what a census asks.
 type Question struct {
@@ -54,17 +56,17 @@ type censusTaker struct {
 func (a *Agent) takeCensus(scope Scope, respond func(*Response)) {
 	t := &censusTaker{Agent: a, heard: map[partmap.NodeID]bool{}}
 	t.add([]*Census{a.Node.Census(Question{})})
-	finish, alone := func() { respond(&t.all) }, Request{Census: &Question{}}
+	finish, alone, timeout := func() { respond(&t.all) }, Request{Census: &Question{}}, censusTime(a.view)
 	if scope == Subscribers {
 		now := a.host.Now()
-		t.ask(alone, censusTimeout/2, finish, func(n *partmap.Node) bool {
+		t.ask(alone, timeout/2, finish, func(n *partmap.Node) bool {
 			p := a.peers[n.ID]
 			return !n.Voter && p != nil && p.last.Subscribed && now.Sub(p.lastAt) < a.FailureTimeout
 		})
 		return
 	}
-	t.ask(Request{Scope: Subscribers}, censusTimeout, func() {
-		t.ask(alone, censusTimeout, finish, func(n *partmap.Node) bool { return !n.Voter })
+	t.ask(Request{Scope: Subscribers}, timeout, func() {
+		t.ask(alone, timeout, finish, func(n *partmap.Node) bool { return !n.Voter })
 	}, func(n *partmap.Node) bool { return n.Voter })
 }
 

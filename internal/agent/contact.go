@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/baton/internal/blockfile"
-	"example.com/baton/internal/consensus"
 	"example.com/baton/internal/controller"
 	"example.com/baton/internal/host"
 	"example.com/baton/internal/loop"
@@ -22,18 +20,6 @@ const (
 	// complaintInterval keeps a peer that repeats a bad message from flooding the log.
 	complaintInterval = 10 * time.Second
 )
-
-// message is one frame of a control connection, as CBOR. One field is set.
-type message struct {
-	Beat      *beat              `cbor:"1,keyasint,omitempty"`
-	Consensus *consensus.Message `cbor:"2,keyasint,omitempty"`
-	Report    *controller.Report `cbor:"3,keyasint,omitempty"`
-	Probe     *probe             `cbor:"4,keyasint,omitempty"`
-	Update    *update            `cbor:"5,keyasint,omitempty"`
-	Request   *Request           `cbor:"6,keyasint,omitempty"`
-	Response  *Response          `cbor:"7,keyasint,omitempty"`
-	Relayed   []signedReport     `cbor:"8,keyasint,omitempty"`
-}
 
 // contact is another node. Each side sends on the connection that it dialled, but for some heartbeats.
 type contact struct {
@@ -76,7 +62,7 @@ func (a *Agent) send(to partmap.NodeID, m *message) {
 		link, task = &p.in, p.inTask
 	}
 	if p.usedAt = a.ranAt; link.Queued() < maxQueuedBytes {
-		link.Frame(func(b []byte) []byte { return append(b, peer.Encode(m)...) })
+		link.Frame(func(b []byte) []byte { return append(b, m.encode()...) })
 	}
 	task.Post()
 }
@@ -134,8 +120,7 @@ func (a *Agent) exchange(p *contact, link *peer.Link) {
 		if now == 0 {
 			now = a.host.Now() // after the frame came, as leases and candidacies need
 		}
-		var m message
-		err := blockfile.Decode(payload, &m)
+		m, err := decodeMessage(payload)
 		if err == nil {
 			err = a.handle(p, p.caller.Member, &m, now)
 		}

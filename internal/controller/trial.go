@@ -78,8 +78,8 @@ func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
 	if s.probedAt == 0 {
 		return ""
 	}
-	// A pause only stops the clock. A large decision is one, so starting again might never end.
-	if due := s.probedAt.Add(d.grace(s) + d.paused - s.paused); d.now < due {
+	// Pauses add only so much. A large decision is one, and a busy controller is mostly paused.
+	if due := s.probedAt.Add(d.grace(s) + min(d.paused-s.paused, d.FailureTimeout)); d.now < due {
 		d.again = min(d.again, due)
 		return ""
 	}

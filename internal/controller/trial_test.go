@@ -104,8 +104,8 @@ func TestNodesAccusedDuringACommandAreJudgedInTheNext(t *testing.T) {
 	o.Inquire(o.m, o.now)
 	o.report() // the witness has answered
 	pause := func() {
-		o.now = o.now.Add(time.Second)
-		o.Paused(time.Second, o.now)
+		o.now = o.now.Add(200 * time.Millisecond)
+		o.Paused(200*time.Millisecond, o.now)
 	}
 	pause()
 	o.run(10 * time.Millisecond)
