@@ -96,6 +96,10 @@
 | A successor whose clock was ahead ended holds early by the difference: two of 2 s were over 50 ms short | the on-sale on 60 machines, as a restarted zone took its roles back | `TestSuccessorsWhoseClocksAreAheadEndNoHoldEarly` |
 | On 1,000 nodes, a status after a quiet spell dialled them all at once, and showed most as down | the fleet | `TestACensusAsksFewNodesAtOnceAndEndsOnce` |
 | At 1,000 nodes a tenth of the machines coming back unseated twelve controllers, and writes waited 12 s | the fleet, and then the simulator once [packets cost time](controller-traffic.md) | `TestTheControllerKeepsUpOnASlowNetwork` |
+| Each large decision counted as a pause of the controller, and began every trial again. A tenth of 1,000 nodes waited up to 9 s to be failed over | the fleet | `TestNodesAccusedDuringACommandAreJudgedInTheNext` |
+| The watchdog took the founder's long round of a thousand joins for a hang | the fleet | `TestEachTaskOfARoundIsProgress` |
+| A write that the load had given up on was delivered after a cut healed, and timed as a stream's wait of 16 s | the fleet, and then that partition's history | `TestAClosedConnectionIsReset` |
+| A request to join was held up in the network while its node joined another way and was removed. It then added a node that never came | the simulator, in one seed of 102,300 | `TestALateRequestToJoinDoesNotBringBackARemovedNode` |
 | `FLUSHALL`, `SCAN` and the like ran behind a command that was refused, and commands ran behind them when they were. A flush that was sent again then deleted a later, acknowledged write | reading the session | the scenarios that name a sweep |
 | On a hung node those commands, `INFO` and the metrics waited for the hung worker's lock, or for 4 s | the same | `TestTheWorkersLeftSendClientsAwayWhileTheControlLoopHangs`, `TestAHungWorkerIsReportedAndFailedOver` |
 | `WAIT` was not run again when its write was saved if the client had replies unread, and so stalled its pipeline for up to 4 s | the same | the scenario "a command waits for a write, and its client reads nothing until it has sent all" |

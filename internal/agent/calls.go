@@ -11,13 +11,14 @@ import (
 
 const callTimeout = 3 * time.Second
 
-// Request is a call from one node to another. One field besides ID is set.
+// Request is a call from one node to another. One of its last four fields is set.
 type Request struct {
-	ID     uint64
-	Join   *partmap.Node  `cbor:",omitempty"`
-	Admin  *admin.Request `cbor:",omitempty"`
-	Census *Question      `cbor:",omitempty"`
-	Scope  Scope          `cbor:",omitempty"`
+	ID       uint64
+	Removals int            `cbor:",omitempty"` // with a Join
+	Join     *partmap.Node  `cbor:",omitempty"`
+	Admin    *admin.Request `cbor:",omitempty"`
+	Census   *Question      `cbor:",omitempty"`
+	Scope    Scope          `cbor:",omitempty"`
 }
 
 // Response answers a Request.
@@ -103,7 +104,7 @@ func (a *Agent) serve(from partmap.NodeID, q *Request) {
 	case a.controller == nil:
 		respond(&Response{Retry: true})
 	default:
-		a.controller.Submit(&controller.Request{Join: q.Join, Admin: q.Admin, Done: func(result controller.Result, err error) {
+		a.controller.Submit(&controller.Request{Join: q.Join, Removals: q.Removals, Admin: q.Admin, Done: func(result controller.Result, err error) {
 			r := &Response{Result: result, MapIndex: a.view.Index, Retry: errors.Is(err, admin.ErrRetry)}
 			if err != nil {
 				r.Refusal = err.Error()

@@ -3,7 +3,7 @@ package agent
 import (
 	"errors"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"example.com/baton/internal/blockfile"
 	"example.com/baton/internal/consensus"
@@ -31,7 +31,7 @@ type message struct {
 func (m *message) encode() []byte {
 	b := peer.Encode(m)
 	if len(b) > packBytes {
-		return peer.Encode(&message{Packed: s2.Encode(nil, b)})
+		return peer.Encode(&message{Packed: snappy.Encode(nil, b)})
 	}
 	return b
 }
@@ -40,10 +40,10 @@ func decodeMessage(b []byte) (m message, err error) {
 	if err = blockfile.Decode(b, &m); err != nil || m.Packed == nil {
 		return m, err
 	}
-	if n, _ := s2.DecodedLen(m.Packed); n > maxUnpackedBytes {
+	if n, _ := snappy.DecodedLen(m.Packed); n > maxUnpackedBytes {
 		return m, errors.New("the message is too large")
 	}
-	if b, err = s2.Decode(nil, m.Packed); err != nil {
+	if b, err = snappy.Decode(nil, m.Packed); err != nil {
 		return m, err
 	}
 	m.Packed = nil

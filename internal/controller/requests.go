@@ -15,8 +15,10 @@ const MaxNodes = 4096
 
 // Request is a node's wish to join, or an operator's.
 type Request struct {
-	Join  *partmap.Node // its Profile and Boot
-	Admin *admin.Request
+	Join *partmap.Node // its Profile and Boot
+	// Removals is the count in the map of the node that passed the Join on.
+	Removals int
+	Admin    *admin.Request
 	// Done is called once the request has taken effect, or has been refused.
 	Done func(Result, error)
 
@@ -52,7 +54,7 @@ func (d *draft) serveRequests() {
 		d.requests = d.requests[1:]
 		var err error
 		if r.Join != nil {
-			err = d.join(r.Join, &r.result)
+			err = d.join(r.Join, r.Removals, &r.result)
 		} else {
 			err = d.operate(r.Admin, &r.result)
 		}
@@ -68,7 +70,7 @@ func (d *draft) serveRequests() {
 	}
 }
 
-func (d *draft) join(n *partmap.Node, result *Result) error {
+func (d *draft) join(n *partmap.Node, removals int, result *Result) error {
 	known := d.m.NodeNamed(n.Name)
 	switch at := slices.IndexFunc(d.m.Nodes, func(other *partmap.Node) bool { return other.PeerAddr == n.PeerAddr }); {
 	case at >= 0:
@@ -77,6 +79,8 @@ func (d *draft) join(n *partmap.Node, result *Result) error {
 		return fmt.Errorf("a node named %q is running at %s", known.Name, known.Addr)
 	case known == nil && len(d.m.Nodes) >= MaxNodes:
 		return fmt.Errorf("a cluster has at most %d nodes", MaxNodes)
+	case known == nil && removals < d.m.Removals():
+		return admin.ErrRetry // the request may have been held up while its node joined another way, and was removed
 	case known == nil:
 		known = &partmap.Node{Profile: n.Profile, ID: d.m.LastNode + 1, Boot: n.Boot, FirstBoot: n.Boot}
 		// It gets no copies until it has made its files and reports.

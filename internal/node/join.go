@@ -211,7 +211,7 @@ func (m *member) serveJoin(c *peer.Conn) {
 	if i := slices.IndexFunc(view.Nodes, func(n *partmap.Node) bool { return n.PeerAddr == joiner.PeerAddr }); i >= 0 && m.agent.Controller() == 0 {
 		r.Node, r.Directory = view.Nodes[i].ID, view.Directory(view.Nodes[i].ID)
 	} else {
-		r = m.agent.Call(m.agent.Controller(), agent.Request{Join: &joiner})
+		r = m.agent.Call(m.agent.Controller(), agent.Request{Join: &joiner, Removals: view.Removals()})
 	}
 	_ = c.SendValue(r)
 }

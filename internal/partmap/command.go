@@ -98,6 +98,9 @@ func (m *Map) layOut(plan [][]NodeID) {
 // LaidOut reports whether the partitions have copies yet.
 func (m *Map) LaidOut() bool { return m.Entries[0].Epoch != 0 }
 
+// Removals counts the nodes that have ever been removed.
+func (m *Map) Removals() int { return max(0, int(m.LastNode)-len(m.Nodes)) }
+
 // Voters lists the Raft group's voters.
 func (m *Map) Voters() []NodeID {
 	var ids []NodeID
