@@ -37,7 +37,7 @@ var pipelineScenarios = []scenario{
 		c.pipeline(active, "SET k v\r\n").expect("+OK")
 		p := c.pipelineWithoutLease(active, "GET k\r\nFLUSHALL\r\n")
 		successor := c.awaitSuccessor(active)
-		p.expect("-", "-CLUSTERDOWN")
+		p.expect("-MOVED", "-CLUSTERDOWN")
 		c.eachLink(active, c.world.Heal)
 		c.pipeline(successor, "EXISTS k\r\nDEL k\r\n").expect(":1", ":1") // as the read is sent again
 	}},
