@@ -77,7 +77,7 @@
 | Two slow nodes whose maps disagreed passed a consumer's stream back and forth, for as long as that lasted | Tracing `TestRoleChangesRaceStreamsAndBackfills` on one core | `TestSlowNodesWhoseMapsDisagreeDoNotPassAStreamBackAndForth` |
 | A large record was copied under the partition's lock, which could cost a replica its heartbeats | Timing the lock in the heavy commands' test on two cores | `TestALargeRecordIsCopiedBeforeTheLockAndNotUnderIt` |
 | Every node that does not vote stayed subscribed to the founder, which is also the controller | Counting each simulated node's packets | `TestAnIdleNodesCostsDoNotGrowWithTheCluster` |
-| One late reply had a consumer fetch the whole map every 20 ms, which made more replies late | 128 nodes with 16,384 partitions | `TestAMapIsFetchedOnlyOnceItHasChanged`, `TestASweepLooksOnlyAtRequestsInDoubt` |
+| One late reply had a consumer fetch the whole map every 20 ms, which made more replies late | 128 nodes with 16,384 partitions | `TestOnlyWhatHasChangedIsFetched`, `TestASweepLooksOnlyAtRequestsInDoubt` |
 | While a voter was being removed, it could help to elect and commit, so one bad disk could lose committed entries | the simulator, one seed of `votes` in 72,000 | `TestLeavingVoterCompletesNoMajority`, and the family `membership` |
 | After a voter was added, a restarted node stopped asking the former voters too soon, so a term could have two leaders | Looking for more of the last kind | `TestRestartedVoterAsksTheFormerVotersUntilTheNextMapIsCommitted` |
 | Status said settled while a new node was making its files, so `baton rebalance` could return before it had a role | reading the status | the scenario "a new node is slow to make its files" |
@@ -90,7 +90,7 @@
 | A repeated refusal could turn from `MOVED` to `CLUSTERDOWN` in the middle of a pipeline, and go-redis resends only the first kind | reading the session beside go-redis | the scenario "the active dies in the middle of a pipeline that is being redirected to it" |
 | A lost write got `TRYAGAIN` while the reads behind it got `MOVED` or were answered, so they overtook it | the same | the scenario "a write is lost, and reads have run behind it" |
 | A read that had no lease got `MOVED` though the write behind it was saved, so it saw that write when it was sent again | the same | the two scenarios "a read has no lease, and …" |
-| A consumer that was behind held 4 MiB of every node, and the indexer made one batch of it all: 6.8 GB on 60 nodes | the fleet, where its machine ran out of memory | `TestNodesShareOneBudgetForBatches` |
+| A consumer that was behind held 4 MiB of every node, and the indexer made one batch of it all: 6.8 GB on 60 nodes | the fleet, where its machine ran out of memory | `TestNodesShareOneBudgetForBytesAndReplies` |
 | A voter whose old map named only voters that had since been removed never asked the others for a newer one, and stayed down | the simulator, in one seed of 5,400 | the scenario "an old disk names no voter that is left" |
 | The same happened if the old map took the one voter that was left for failed, and the removed ones shared no partition with it | reviewing the fix for that | the scenario "an old disk takes the one voter that is left for failed" |
 | A successor whose clock was ahead ended holds early by the difference: two of 2 s were over 50 ms short | the on-sale on 60 machines, as a restarted zone took its roles back | `TestSuccessorsWhoseClocksAreAheadEndNoHoldEarly` |
