@@ -10,7 +10,7 @@ each between them, on the node's own cores and at a higher priority. A machine s
 its p99 was 18.9 ms, and that of the node's `PING` 18.7. A write crosses that network four times, so no load could meet 10 ms here. We still do not know what 60 nodes do on a plain network.
 
 A consumer of everything takes in about 150 MB a second, which such a machine only just can. From one that was also sending load, an echo took 54 ms at the median, against 2 from its neighbours.
-That is our explanation for the missed throughput and stream lag; we did not rerun with the consumers on machines of their own.
+With two consumers on load machines, the fleet served 1.47M of 1.5M and stream lag p99 was 1.2 and 5.7 s. With machines of their own it served all, and the lag was 55 ms.
 It also spoiled our first timing of a fault. The timing run's consumer fell 131 s behind, and the recorder beside it, which keeps all that it reads, was killed for memory. Hence `--own-keys`.
 
 ## Eight nodes to a machine
