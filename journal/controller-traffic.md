@@ -19,7 +19,7 @@ The rule that we took from it: whatever goes to or from the controller is either
 
 | Change | Why this way |
 |---|---|
-| Subscribers report, are probed and are counted through their upstream | Those connections are open already, and an upstream sends one bundle in 75 ms at most. The controller has 208 connections at any size, where it had 1,117. |
+| Subscribers report, are probed and are counted through their upstream | Those connections are open already, and an upstream sends one bundle in 75 ms at most. The controller of 1,000 nodes has 224 connections, where it had 1,117. |
 | A node that is down or has restarted still reports directly | One connection keeps its boots in order. Through two relays, an old report could revive a dead process. |
 | Repeats of a report back off | The first still comes after 75 ms, for the report that really was lost. |
 | A follower leaves out a reply that repeats its last | Raft needs one in two timeouts. Dropping a message is always safe. |
@@ -40,7 +40,7 @@ Each row below is one simulated run, in seconds. The first is from before the ch
 | | 400, 130 | 1.35 | 1.0 | 3.8 |
 | | 400, 200 | not in 3 | | |
 
-`TestTheControllerKeepsUpOnASlowNetwork` is that run with 240 nodes, and takes `-nodes`, `-partitions` and `-per-packet`. [The real machines](fleet.md#the-second-time) agreed with it.
+`TestTheControllerKeepsUpOnASlowNetwork` is that run with 240 nodes, and takes `-nodes`, `-partitions` and `-per-packet`. On [the real machines](fleet.md#the-second-time) the storm was gone too, and what remained was the controller's processor time.
 
 ## Tried and dropped
 

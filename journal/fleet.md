@@ -26,10 +26,18 @@ Heartbeats measured the standing delay to each peer. A link then left that long 
 
 On 12 nodes with a machine each, spacing raised write p99 from 47 to 60 ms and cut the closed loop from 746,000 to 661,000. We removed both.
 The echo server then showed that the network never stalled for 50 ms, and a trace found heartbeats waiting for a partition's lock ([failure-detection.md](failure-detection.md)).
-That fix helped at 24 nodes, and did not end the trouble: the table in the manual is from after it. [overload.md](overload.md) has the other causes.
+That fix helped at 24 nodes, and did not end the trouble: 2, 15, 129 and 93 live nodes were failed over at 24, 64, 256 and 1,000. [Patience that follows the round trips](overload.md) did.
 
-Throughput for each node falls by more than half from 24 nodes to 1,000, and we have not separated two causes. The needless failovers are one. The other is the load: at both 256 and 1,000 nodes
-each load machine reached about 280,000 a second, so they may have been the limit. A node's own connections, memory and idle traffic do not grow ([node-costs.md](node-costs.md)).
+## Throughput that seemed to fall
+
+A node served 5,160 operations a second in a cluster of 24, and 2,260 in one of 1,000. We blamed the needless failovers, and ending them changed nothing: 6,250 and 2,160.
+We then read every path for a cost that grows with the cluster, and found none. We guessed that the tunnels batch less among more machines, and their counters showed too little of that.
+
+What told was making the pipelines four times as deep. Throughput stayed the same, the servers went half idle, and every load generator used about one core, though it had been given four threads.
+**It uses no more threads than it has connections to each node,** and we had given it one. With three, the figure at 1,000 nodes is 5,510.
+
+That is still two thirds of what 24 nodes do, and the three threads are saturated in turn. With five, the load machines' tunnels are. The servers' machines are nearly saturated too, and send about as many packets
+as at 24 nodes for fewer operations, so some of the fall may be real. Telling would take twice the load machines.
 
 ## Two holds that ended early
 
@@ -49,12 +57,24 @@ We built the third. A hold can still be short by 0.5% while a successor catches 
 - **A consumer read 4 MiB ahead on each node,** and the indexer made one batch of all that: 6.8 GB on 60 nodes. The nodes now share one budget, and it takes 450 to 750 MB.
 - **A status dialled every node at once.** After a quiet spell, 171 of 1,000 answered within its half second, and the rest were shown as down. Asked 64 at a time, all answer in 1.6 s.
 
-## Still wrong at 1,000 nodes
+## The second time
 
-We cut off 13 machines twice. The second time we kept the logs, and they show two separate faults.
+The first run at 1,000 nodes left two faults when 13 machines were cut off. Their return unseated twelve controllers, and a stream waited 21 and 35 s for a failover of 3.
+The first was [a queue that never drained](controller-traffic.md). The second was probably not a wait at all.
 
-- **A consumer is slow to follow.** Every partition was failed over within about 3 s of the cut, and the one whose stream waited 21 s was served again after 2. So the wait is in package `changes`. We have not found it. It asks the nodes for the map in a fixed order,
-  in which those of one zone may be neighbours, and it believes an older map over a newer one.
-- **The controller does not survive their return.** There were twelve controllers in 12 s, and writes waited for that. Each new one is dialled by a thousand nodes at once, and we suspect that it then misses its own heartbeats. The loss of the controller's machine took four elections too.
+Mock nodes showed a real fault, [a flood of maps](consumer-failover.md#a-thousand-nodes-the-alarm-fed-itself), and we mended it. Then the real fleet gave 17.6 and 16.2 s in two of four timings.
+We read the second one's partition from its history: **the write that was timed had been sent as the cut began, and *applied* 16 s later.**
+The load had given it up and closed the connection, but the kernel went on resending, and got through once the old node was the active again. Such a write is in doubt, so no promise was broken.
+The 21 s had also ended just after a hand-back, and we had read that as a consumer that clung to the old node. The load now resets its connections, and [the manual](../docs/clients.md#resends) warns of late writes.
 
-At 184 nodes the same faults took 1.9 and 2.0 s. The simulator, which charges nothing for computing or for packets, shows neither.
+What was left was the controller's own slowness, which the simulator cannot show. These are the longest waits for a write in each cut of 13 machines, by the probes, in seconds.
+
+| Build | Waits | What the logs suggested next |
+|---|--:|---|
+| Relays, witnesses and rests (704c8f5) | 4.6, 3.8 | Six commands for one failure, since trials began only at a decision |
+| Trials begin at once (429c80f, 1b96f5b) | 3.5, 4.0, 3.5, **7.3**, **9.2**, 3.1, 2.7 | A decision on 5,000 partitions is a pause of the controller, and every pause began the trials again |
+| A pause only stops their clock (691625c) | 3.2, **5.3**, 4.3 | A starved controller is nearly always paused. And 300 kB for each of 100 voters took over a second to send |
+| Pauses add 300 ms at most, and large messages are compressed (c623e1d) | 4.95, 2.7, 3.7 | |
+
+Three cuts a build cannot show what each step gained, and the margin is thin. In two of sixteen cuts the controller was replaced though it had not been cut off, and we did not find out why.
+In the one that we profiled, its machine was down to 4% idle. A controller with cores of its own, or one that decides off its Raft loop, is the next thing to try.
