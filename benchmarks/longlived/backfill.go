@@ -19,52 +19,70 @@ import (
 	"example.com/baton/internal/bench"
 )
 
-// backfill reads one node's partitions from their first change, over and over, beside an on-sale at peak.
-// A shared machine's speed drifts, so each round finds the peak again, to a twentieth. A run with
-// the backfill is then compared to the mean of the runs just before and after it.
+const backfillTime = 3 * time.Second
+
+// backfill reads one node's partitions from their first change, over and over, beside an on-sale at --share of its peak.
 func backfill(ctx context.Context) error {
-	const rounds, d = 9, 3 * time.Second
-	return with(ctx, 4, *keys, bench.Onsale{Mix: "basic"}, []string{"--history-budget", "16GiB"}, func(s subject) error {
-		if err := s.Preload(ctx); err != nil {
-			return err
-		}
-		peak, err := s.peak(ctx, 100_000, 1.5)
+	// A fast machine writes more history in all the rounds than one cluster keeps.
+	const clusters, roundsEach = 3, 3
+	var speeds, rises []float64
+	met := 0
+	for range clusters {
+		err := with(ctx, 4, *keys, bench.Onsale{Mix: "basic"}, []string{"--history-budget", "16GiB"}, func(s subject) error {
+			if err := s.Preload(ctx); err != nil {
+				return err
+			}
+			peak, err := s.peak(ctx, 100_000, 1.5)
+			if err != nil {
+				return err
+			}
+			speed, err := s.rebuild(ctx, backfillTime)
+			if err != nil {
+				return err
+			}
+			fmt.Printf("with no load: %.0f MB/s of keys and values\n", speed)
+			for range roundsEach {
+				// A shared machine's speed drifts, so each round finds the peak again.
+				if peak, err = s.peak(ctx, peak, 1.05); err != nil {
+					return err
+				}
+				speed, rise, err := s.backfillRound(ctx, *share*peak)
+				if err != nil {
+					return err
+				}
+				if speeds, rises = append(speeds, speed), append(rises, rise); speed >= 200 && rise < 50 {
+					met++
+				}
+			}
+			return nil
+		})
 		if err != nil {
 			return err
 		}
-		speed, err := s.rebuild(ctx, d)
-		if err != nil {
-			return err
-		}
-		fmt.Printf("with no load: %.0f MB/s of keys and values\n", speed)
-		var speeds, rises []float64
-		met := 0
-		for range rounds {
-			if peak, err = s.peak(ctx, peak, 1.05); err != nil {
-				return err
-			}
-			before, beforeErr := s.traced(ctx, "alone", peak, d)
-			var beside *bench.Report
-			var group errgroup.Group
-			group.Go(func() (err error) { beside, err = s.traced(ctx, "beside", peak, d); return err })
-			group.Go(func() (err error) { speed, err = s.rebuild(ctx, d); return err })
-			besideErr := group.Wait()
-			after, err := s.run(ctx, peak, d)
-			if err := errors.Join(beforeErr, besideErr, err); err != nil {
-				return err
-			}
-			rise := 100 * (2*beside.Write.P99/(before.Write.P99+after.Write.P99) - 1)
-			fmt.Printf("at %.0f operations/s: %.0f MB/s; write p99 %.1f ms beside it, %.1f before and %.1f after (%+.0f%%)\n",
-				peak, speed, beside.Write.P99, before.Write.P99, after.Write.P99, rise)
-			if speeds, rises = append(speeds, speed), append(rises, rise); speed >= 200 && rise < 50 {
-				met++
-			}
-		}
-		slices.Sort(speeds)
-		slices.Sort(rises)
-		fmt.Printf("medians: %.0f MB/s and %+.0f%%; %d rounds of %d met both targets\n", speeds[rounds/2], rises[rounds/2], met, rounds)
-		return nil
-	})
+	}
+	slices.Sort(speeds)
+	slices.Sort(rises)
+	rounds := len(speeds)
+	fmt.Printf("medians: %.0f MB/s and %+.0f%%; %d rounds of %d met both targets\n", speeds[rounds/2], rises[rounds/2], met, rounds)
+	return nil
+}
+
+// backfillRound returns the indexer's MB/s, and by how many percent write p99 beside it exceeds the mean of the runs just before and after.
+func (s subject) backfillRound(ctx context.Context, rate float64) (speed, rise float64, err error) {
+	before, beforeErr := s.traced(ctx, "alone", rate, backfillTime)
+	var beside *bench.Report
+	var group errgroup.Group
+	group.Go(func() (err error) { beside, err = s.traced(ctx, "beside", rate, backfillTime); return err })
+	group.Go(func() (err error) { speed, err = s.rebuild(ctx, backfillTime); return err })
+	besideErr := group.Wait()
+	after, err := s.run(ctx, rate, backfillTime)
+	if err := errors.Join(beforeErr, besideErr, err); err != nil {
+		return 0, 0, err
+	}
+	rise = 100 * (2*beside.Write.P99/(before.Write.P99+after.Write.P99) - 1)
+	fmt.Printf("at %.0f operations/s: %.0f MB/s; write p99 %.1f ms beside it, %.1f before and %.1f after (%+.0f%%)\n",
+		rate, speed, beside.Write.P99, before.Write.P99, after.Write.P99, rise)
+	return speed, rise, nil
 }
 
 // A rebuilding is the indexer's task.

@@ -39,6 +39,7 @@ var (
 	program     = pflag.String("baton", "", "Baton program (default: build this one)")
 	serverCPUs  = pflag.String("server-cpus", "0-3", "cores for all the nodes, as for taskset")
 	indexerCPUs = pflag.String("indexer-cpus", "4-5", "backfill: cores for the consumer, which is a process of its own")
+	share       = pflag.Float64("share", 1, "backfill: the part of the peak to offer")
 	traces      = pflag.String("traces", "", "backfill and pauses: a folder for n0's execution trace of each timed run")
 	keys        = pflag.Int("keys", bench.Defaults().Keys, "keys to preload")
 	gigabytes   = pflag.Float64("gb", 2, "restart: the node's data; stalled: how far behind on each node; endless: how much to write")
