@@ -25,3 +25,19 @@ The two things that did need agreement come from the log itself:
 
 Snapshots. Each turn of the history rewrites the snapshot of every partition that changed, however little. With a budget far below the data's size that would multiply the writes, so a node keeps
 at least half as much history as it has data.
+
+## A copy that pins its segments
+
+We had missed that a copy can pin a segment all the same. An active that has stopped serving with an unsaved tail cannot take a snapshot, so the oldest segment stayed. The node was then still over its budget, and went
+on to the next segment, and the next, telling every other copy to let go of each. One busy copy thus cost the rest all their history on disk, and freed nothing.
+
+It showed on 144 nodes with small budgets and a fault every 3 s: a consumer that had been keeping up was rolled back 32 times. The simulator had trimmed nearly a million times without a complaint,
+because its checker accepts any rollback that is marked `trimmed`. The on-sale's checker accepts none.
+
+| Option | What goes wrong |
+|---|---|
+| Stop at the first pinned segment | A partition that is down for an hour stops all trimming, and the disk fills. |
+| Let go only of a segment that can be removed | The first one that the stuck copy is not in is recent, and removing it drops everything before it too. |
+| **That, and count pinned segments as gone** | The disk holds more than the budget until the partition is back. On a full disk they count again, and the others pay. |
+
+Only the last was built.

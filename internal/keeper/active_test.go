@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"example.com/baton/internal/history"
 	"example.com/baton/internal/partition"
@@ -94,6 +95,17 @@ func (a *actives) write() {
 	change.Value = fmt.Appendf(nil, "%*d", 1<<a.dice.IntN(13), a.dice.Uint32())
 	r := record.Finish(change.Append(record.Start(nil)), record.KindChanges, a.log.last().Seq+1, 1)
 	a.log = append(a.log, &entry{r, a.log[len(a.log)-1].branch})
+}
+
+// writeSaved brings the copy n more records, all saved.
+func (a *actives) writeSaved(k *Keeper, n int) {
+	for range n {
+		a.write()
+	}
+	for a.saved = len(a.log); a.sent < len(a.log); {
+		a.send(k.Copies.Get(a.id), n)
+	}
+	k.Host.Sleep(20 * time.Millisecond) // for the journal
 }
 
 func (a *actives) tell(c *partition.Copy, m partition.Message) *partition.Following {

@@ -134,7 +134,8 @@ func (r *rig) runFor(events uint64) (ended bool) {
 }
 
 // verify brings each copy level, makes it the active, and compares its history and keys with the model.
-func (r *rig) verify() {
+// It returns where each one's history begins.
+func (r *rig) verify() (oldest [2]record.Index) {
 	k := r.keeper
 	m := (&partmap.Map{Settings: k.Env.Settings}).Blank()
 	check(k.checkpoint())
@@ -152,6 +153,7 @@ func (r *rig) verify() {
 		for before := record.Index(len(a.log) + 1); ; {
 			s := must(c.ReadOlder(a.epoch()+1, before))
 			if check(s.Load(k.disk, nil)); s.Empty() {
+				oldest[p] = before
 				break
 			}
 			before = s.First
@@ -165,6 +167,7 @@ func (r *rig) verify() {
 			r.Fatalf("%s: the keys of partition %d differ", r.name, p)
 		}
 	}
+	return oldest
 }
 
 func (r *rig) keys(c *partition.Copy) map[string]string {

@@ -14,8 +14,6 @@ import (
 // that may have as much log as data, which makes snapshots cost about half a write for each write.
 const replayBytes = 1 << 30
 
-const longestRest = 20 * time.Millisecond
-
 // retry repeats a step while the copy is busy.
 func (k *Keeper) retry(patience time.Duration, step func() error) error {
 	for until, pause := k.Host.Now().Add(patience), 100*time.Microsecond; ; pause = min(2*pause, 20*time.Millisecond) {
@@ -99,57 +97,6 @@ func (k *Keeper) takeSnapshots() (dataBytes int64) {
 		}
 	}
 	return dataBytes
-}
-
-// trim removes the oldest segments while the history is over its budget. It keeps at least half
-// as much as the data, since each turn of the history rewrites every snapshot.
-func (k *Keeper) trim(dataBytes int64) {
-	budget, unread := max(k.HistoryBudget, dataBytes/2), false
-	// Deletes and expiry add history too. On a full disk they may use half of the room that is left.
-	if k.Full() != partition.DiskLimit {
-		k.fullHistory = 0
-	} else {
-		k.fullHistory = cmp.Or(k.fullHistory, k.Shelf.Bytes()+k.Journal.Size()/2)
-		budget = min(budget, k.fullHistory)
-	}
-	for _, segment := range k.Shelf.Segments() {
-		choked := k.outOfSpace.Load() && k.Journal.Used() > k.Journal.Size()*3/4 && k.free.Load() < k.Journal.Used()
-		if k.Shelf.Bytes() <= budget && !choked || k.stopped.Load() {
-			break
-		}
-		if unread = k.remove(segment) == partition.Unread; unread {
-			break
-		}
-		k.measure()
-	}
-	k.unread.Store(unread)
-}
-
-func (k *Keeper) remove(segment history.Segment) (hold partition.Hold) {
-	var needy []*partition.Copy
-	for _, c := range k.Copies.All() {
-		switch c.Holds(segment.Number) {
-		case partition.Unread:
-			return partition.Unread
-		case partition.NeedSnapshot:
-			needy = append(needy, c)
-		}
-	}
-	for _, c := range needy {
-		k.trySnapshot(c)
-	}
-	for _, c := range k.Copies.All() {
-		hold = max(hold, c.Trim(segment.Number))
-	}
-	// The snapshots that stand in for the segment must be durable first.
-	if hold == partition.Free && !k.failed(k.disk.Sync()) {
-		k.Log.Debug("trimming history", "segment", segment.Number)
-		// Freeing a segment's blocks can hold the disk for 10 ms. Rest as long, so that no write waits for two.
-		began := k.Host.Now()
-		k.failed(k.Shelf.Remove(segment))
-		k.Host.Sleep(min(k.Host.Now().Sub(began), longestRest))
-	}
-	return hold
 }
 
 // Installer builds a copy aside, in memory and on disk, and swaps it in.
