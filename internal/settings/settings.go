@@ -108,7 +108,7 @@ func Load(flags *pflag.FlagSet) (*Memory, error) {
 	path := filepath.Join(m.dir, MemoryFile)
 	var err error
 	if m.old, err = readFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, fmt.Errorf("%w: mend the file, or delete it and give all the settings again", err)
 	}
 	recalled, err := apply(flags, path, m.old)
 	if errors.Is(err, errUnknown) {

@@ -107,6 +107,14 @@ func TestPasswordFromVariableSurvivesRestartAndMove(t *testing.T) {
 	}
 }
 
+func TestUnreadableMemoryIsRefusedWithTheRemedy(t *testing.T) {
+	dir := t.TempDir()
+	write(t, filepath.Join(dir, MemoryFile), "")
+	if _, err := load("--dir", dir); err == nil || !strings.Contains(err.Error(), "delete it") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestFixedSettingCannotChange(t *testing.T) {
 	dir := t.TempDir()
 	e := start(t, "--dir", dir)
