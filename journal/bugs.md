@@ -110,3 +110,6 @@
 | A deposed active that followed its successor before it had the map said `CLUSTERDOWN`, and not `MOVED` | the pipeline scenarios, with more seeds | `TestADeposedActiveNamesItsSuccessorBeforeItHasTheMap` |
 | The load generator's table of descriptors grew as it dialled, which [looked like a stall of a new node](pauses.md#a-new-nodes-stall-was-the-loads) | `perf trace` | `longlived pauses` |
 | A batch whose filter matched nothing could read on through gigabytes of history before it was sent | reading the code | `TestABatchEndsThoughItsFilterDropsEverything` |
+| One copy that could not take a snapshot made a trim [drop all the other copies' history](trimming.md#a-copy-that-pins-its-segments), so live consumers were rolled back | the independent check, on 144 nodes under rapid faults | `TestABusyCopyCostsTheOthersNoHistory` |
+| The waits of pipelined stream requests added up, to 5.4 s | the same | `TestAPipelineOfStreamRequestsSharesOneDeadline` |
+| With a `failure-timeout` of many seconds, a role change's deadline was looked at only with each heartbeat, so its failure was reported late | a scenario, built without the `invariants` tag | `TestARoleChangeFailsInTimeThoughHeartbeatsAreRare` |

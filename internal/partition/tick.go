@@ -186,9 +186,13 @@ func (c *Copy) announce(t *Tick, d *Duties) {
 			d.Changing++
 		}
 	}
-	if !l.announced && (l.open || o.Took >= Deadline-Deadline/16) {
+	switch due := l.began.Add(Deadline - Deadline/16); {
+	case l.announced:
+	case l.open || t.Now >= due:
 		o.Failed = c.problem(t.Map)
 		l.announced, d.Openings = true, append(d.Openings, o)
+	default:
+		d.Again = min(d.Again, due) // with a long failure timeout, ticks are seconds apart
 	}
 }
 

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -18,6 +19,7 @@ const (
 	maxPrefixBytes   = 1 << 10
 	maxNameBytes     = 128
 	maxBlock         = time.Minute
+	leastHold        = 500 * time.Millisecond
 )
 
 // words reads a command's arguments in order, and keeps the first thing wrong with them.
@@ -76,7 +78,10 @@ func (w *words) name() string {
 }
 
 // target returns the copy of partition p once w has been read, or else parks or refuses the command.
+//
+// Its patience runs from when its pipeline came. Otherwise the waits for several partitions would add up, past P5's limit.
 func (s *session) target(p uint64, w *words) (c *partition.Copy, slot int, done bool) {
+	s.parkedAt = cmp.Or(s.backlogSince, s.request.Now)
 	k := s.Keeper()
 	switch {
 	case w.more():
@@ -186,7 +191,7 @@ func (s *session) changesOpen(args [][]byte) bool {
 	start := len(s.out.Buf)
 	if err != nil {
 		s.out.Error(consumerError(err))
-		s.hold(&o.Gate, start, false)
+		s.holdInTime(&o.Gate, start)
 		return true
 	}
 	// A rollback that was decided without the lease must never reach a READ, so decide again when it is back.
@@ -260,8 +265,14 @@ func (s *session) gated(p uint64, w *words, do func(*partition.Copy) (partition.
 	} else {
 		reply()
 	}
-	s.hold(&g, start, g.Wrote())
+	s.holdInTime(&g, start)
 	return true
+}
+
+// holdInTime holds a reply for what is left of the patience that target gave it, but for at least leastHold.
+func (s *session) holdInTime(g *partition.Gate, start int) {
+	s.hold(g, start, g.Wrote())
+	s.held[len(s.held)-1].since = max(s.parkedAt, s.request.Now.Add(leastHold-partition.Deadline))
 }
 
 func consumerError(err error) string {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"time"
@@ -51,7 +52,8 @@ type session struct {
 	charged      [2]int64 // to Server.buffered and Server.streamed
 	admitted     bool     // the first request in the input has been looked at before
 	parkedAt     host.Instant
-	inLine       bool // for its worker's turn
+	backlogSince host.Instant // since when there has always been input waiting, or 0
+	inLine       bool         // for its worker's turn
 	// What listen and work last found: it tried to read, something came, and no whole request is left.
 	listened, heard, drained bool
 	// busy says that another thread is running a command, which may use everything but replies.
@@ -131,7 +133,10 @@ func (s *session) work(now host.Instant) {
 	if s.heard && s.client.Rights != 0 {
 		s.heardAt = now
 	}
-	s.drained = s.process(now)
+	s.drained, s.backlogSince = s.process(now), cmp.Or(s.backlogSince, now)
+	if len(s.socket.Input()) == 0 && !s.socket.Unread() {
+		s.backlogSince = 0
+	}
 	s.noteLogin()
 }
 
