@@ -113,3 +113,4 @@
 | One copy that could not take a snapshot made a trim [drop all the other copies' history](trimming.md#a-copy-that-pins-its-segments), so live consumers were rolled back | the independent check, on 144 nodes under rapid faults | `TestABusyCopyCostsTheOthersNoHistory` |
 | The waits of pipelined stream requests added up, to 5.4 s | the same | `TestAPipelineOfStreamRequestsSharesOneDeadline` |
 | With a `failure-timeout` of many seconds, a role change's deadline was looked at only with each heartbeat, so its failure was reported late | a scenario, built without the `invariants` tag | `TestARoleChangeFailsInTimeThoughHeartbeatsAreRare` |
+| A voter lost its disk while a removal waited for its vote. The controller could commit nothing without it, and it could not join again without the controller, for good | the simulator, seed 6034677 | `TestScenarios` |

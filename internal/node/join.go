@@ -206,12 +206,12 @@ func (m *member) serveJoin(c *peer.Conn) {
 	if c.ReceiveValue(&joiner) != nil {
 		return
 	}
-	// A node that has only lost its disk needs no controller, which may be waiting for its report.
-	r, view := &agent.Response{}, m.view.Load()
-	if i := slices.IndexFunc(view.Nodes, func(n *partmap.Node) bool { return n.PeerAddr == joiner.PeerAddr }); i >= 0 && m.agent.Controller() == 0 {
+	r := m.agent.Call(m.agent.Controller(), agent.Request{Join: &joiner, Removals: m.view.Load().Removals()})
+	// A node that has only lost its disk needs no controller. There may be none until it has reported, or one that can commit nothing until it votes.
+	view := m.view.Load()
+	if i := slices.IndexFunc(view.Nodes, func(n *partmap.Node) bool { return n.PeerAddr == joiner.PeerAddr }); i >= 0 && r.Retry {
+		r = &agent.Response{}
 		r.Node, r.Directory = view.Nodes[i].ID, view.Directory(view.Nodes[i].ID)
-	} else {
-		r = m.agent.Call(m.agent.Controller(), agent.Request{Join: &joiner, Removals: view.Removals()})
 	}
 	_ = c.SendValue(r)
 }

@@ -182,6 +182,16 @@ var scenarios = []scenario{
 		wait(time.Second)
 		slow(-80 * ms)
 	}},
+	{"a voter loses its disk while a removal waits for its vote", admin.Init{Nodes: 3, Copies: 2, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		controller, emptied, leaver := c.servers[0], c.servers[1], c.servers[2]
+		controller.ask(admin.Request{Op: admin.OpDrain, Node: leaver.Name()}, func(_ any, err error) { c.expect(err) })
+		wait(2 * time.Second)
+		emptied.Disk().Stall(100 * ms)
+		controller.ask(admin.Request{Op: admin.OpRemove, Node: leaver.Name()}, func(any, error) {})
+		wait(20 * ms)
+		emptied.end(true)
+		emptied.Disk().Wipe()
+	}},
 	{"the other disk is lost as soon as a damaged one looks mended", admin.Init{Nodes: 2, Copies: 2, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
 		c.startLoad()
 		wait(time.Second)
