@@ -67,9 +67,9 @@ func pause(c *cluster, s *server) {
 	}
 }
 
-// jumpWall keeps to a minority of the clocks, since the cluster goes by their median.
+// jumpWall keeps to a minority of the clocks, since the cluster goes by their median. Only a majority of the voters is sure to be up.
 func jumpWall(c *cluster, s *server) {
-	if c.strays > 0 || len(c.latest.Nodes) < 3 {
+	if c.strays > 0 || len(c.latest.Voters()) < 3 {
 		return
 	}
 	by := pick(c.run, -time.Hour, -time.Second, time.Second, time.Hour)

@@ -104,7 +104,11 @@ func (c *cluster) watchEpoch(p int, e *partmap.Entry) {
 		if state.opened || state.failed || c.latest.Entries[p].Epoch != e.Epoch || !active.wellFor(roleLimit) {
 			return
 		}
-		if view := active.view(); view != nil && view.Live(e.Active) && 2*c.countWell(roleLimit) > len(c.latest.Nodes) {
+		view := active.view()
+		if view == nil || view.Index < e.Index && !c.canElect() { // only a controller can tell the active of its epoch
+			return
+		}
+		if view.Live(e.Active) && 2*c.countWell(roleLimit) > len(c.latest.Nodes) {
 			c.violate("P5: epoch %d of partition %d has neither opened nor failed on %s in %v", e.Epoch, p, active, roleLimit)
 		}
 	})
@@ -122,6 +126,17 @@ func (c *cluster) countWell(d time.Duration) (well int) {
 		}
 	}
 	return well
+}
+
+// canElect reports whether most voters have been well for roleLimit, leaving out restarted ones that may not vote yet.
+func (c *cluster) canElect() bool {
+	voters, able := c.latest.Voters(), 0
+	for _, id := range voters {
+		if s := c.serverOf(id); s.wellFor(roleLimit) && s.caughtUp() {
+			able++
+		}
+	}
+	return 2*able > len(voters)
 }
 
 func (c *cluster) calmFor(d time.Duration) bool { return c.countWell(d) == len(c.latest.Nodes) }

@@ -58,10 +58,11 @@ func TestSample(t *testing.T) {
 	}
 }
 
-// This seed once lost entries that a leaving voter had helped to commit.
+// The first once lost entries that a leaving voter had helped to commit. The others misled the simulator.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Run("votes", func(t *testing.T) { runSeeds(t, Votes, 318407, 1) })
 	t.Run("cluster", func(t *testing.T) { runSeeds(t, Cluster, 2172587, 1) })
+	t.Run("no election", func(t *testing.T) { runSeeds(t, Cluster, 6004110, 1) })
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
