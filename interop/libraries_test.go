@@ -35,9 +35,10 @@ func eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
-func newGoRedis(t *testing.T, c *wire.Cluster) *redis.ClusterClient {
+// newGoRedis returns a client that fetches the map again at that interval, or with 0 once a minute.
+func newGoRedis(t *testing.T, c *wire.Cluster, reload time.Duration) *redis.ClusterClient {
 	logging.Disable()
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs()})
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs(), ClusterStateReloadInterval: reload})
 	t.Cleanup(func() { client.Close() })
 	return client
 }
@@ -103,7 +104,7 @@ func TestExpressKeepsALoginAcrossFailover(t *testing.T) {
 func TestRedsyncNeverGrantsALockTwice(t *testing.T) {
 	c := wire.New(t)
 	// A lock that is held while its node fails stays held.
-	locks := redsync.New(goredis.NewPool(newGoRedis(t, c)))
+	locks := redsync.New(goredis.NewPool(newGoRedis(t, c, 0)))
 	held := locks.NewMutex("{seat}held", redsync.WithExpiry(time.Hour))
 	c.Must(held.Lock())
 
@@ -113,7 +114,8 @@ func TestRedsyncNeverGrantsALockTwice(t *testing.T) {
 	defer rivals.Wait()
 	defer stop()
 	for range 6 {
-		locks := redsync.New(goredis.NewPool(newGoRedis(t, c)))
+		// redsync gives up on a dead node before go-redis does, which then never asks for the map by itself.
+		locks := redsync.New(goredis.NewPool(newGoRedis(t, c, 500*time.Millisecond)))
 		rivals.Go(func() {
 			for ctx.Err() == nil {
 				if locks.NewMutex(held.Name()).TryLockContext(ctx) == nil {
@@ -210,7 +212,7 @@ func TestRateLimiterFlexibleCountsCorrectly(t *testing.T) {
 
 func TestRedisRateCountsCorrectly(t *testing.T) {
 	c := wire.New(t)
-	limiter := redis_rate.NewLimiter(newGoRedis(t, c))
+	limiter := redis_rate.NewLimiter(newGoRedis(t, c, 0))
 	checkLimiter(t, c, func(user string) (bool, error) {
 		result, err := limiter.Allow(t.Context(), user, redis_rate.Limit{Rate: 1, Period: time.Hour, Burst: quota})
 		return err == nil && result.Allowed == 1, err
