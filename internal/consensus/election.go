@@ -79,7 +79,10 @@ func (g *Group) turn() (wait time.Duration, voters int) {
 			}
 		}
 	}
-	return time.Duration(rank)*stagger + stagger/10, voters
+	if wait = time.Duration(rank)*stagger + stagger/10; g.leader == g.Self.Node {
+		wait += stagger / 2 // its successor has the same rank
+	}
+	return wait, voters
 }
 
 func (g *Group) runElection(now host.Instant) host.Instant {
@@ -141,7 +144,11 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 		if g.vacantAt == 0 {
 			g.vacantAt = now
 		}
-		g.campaignAt = now.Add(min(g.patience()/4<<min(g.attempts, 5), candidacyTime) + wait)
+		backoff := min(g.patience()/4<<min(g.attempts, 5), candidacyTime)
+		if g.attempts > 0 { // voters that count from different leaders can share a turn, and would split the votes for ever
+			wait += time.Duration(g.Host.Random() % uint64(backoff/2))
+		}
+		g.campaignAt = now.Add(backoff + wait)
 		g.attempts++
 	}
 }

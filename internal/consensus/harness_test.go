@@ -21,10 +21,11 @@ import (
 // if a term has two leaders, a voter votes twice in one, or an index is committed with two terms.
 type assembly struct {
 	*testing.T
-	world  *sim.World
-	voters []*voter // by id; 0 is unused
-	passes filter
-	first  *partmap.Map
+	world   *sim.World
+	voters  []*voter // by id; 0 is unused
+	passes  filter
+	first   *partmap.Map
+	latency time.Duration
 
 	leaders   map[uint64]partmap.NodeID
 	votes     map[[2]uint64]uint64 // by voter and term
@@ -157,7 +158,7 @@ func (a *assembly) send(l letter) {
 
 // deliver leaves the sender's thread first, which could be preempted while the receiver restarts.
 func (a *assembly) deliver(l letter) {
-	a.world.After(0, func() {
+	a.world.After(a.latency, func() {
 		if g := a.voters[l.to].Group; g != nil && a.voters[l.to].Process() != nil {
 			g.Loop.Do(func() { must(0, g.Step(l.from, l.Message, g.Host.Now())) })
 		}
