@@ -208,8 +208,9 @@ func (m *member) serveJoin(c *peer.Conn) {
 	}
 	r := m.agent.Call(m.agent.Controller(), agent.Request{Join: &joiner, Removals: m.view.Load().Removals()})
 	// A node that has only lost its disk needs no controller. There may be none until it has reported, or one that can commit nothing until it votes.
+	// One that never finished joining is awaited by nobody, and may have another id by now.
 	view := m.view.Load()
-	if i := slices.IndexFunc(view.Nodes, func(n *partmap.Node) bool { return n.PeerAddr == joiner.PeerAddr }); i >= 0 && r.Retry {
+	if i := slices.IndexFunc(view.Nodes, func(n *partmap.Node) bool { return n.PeerAddr == joiner.PeerAddr }); i >= 0 && r.Retry && !view.Nodes[i].Joining {
 		r = &agent.Response{}
 		r.Node, r.Directory = view.Nodes[i].ID, view.Directory(view.Nodes[i].ID)
 	}

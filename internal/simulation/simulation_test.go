@@ -58,11 +58,12 @@ func TestSample(t *testing.T) {
 	}
 }
 
-// The first once lost entries that a leaving voter had helped to commit. The others misled the simulator.
+// The journal's pages on the simulator and on bugs say what each found.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Run("votes", func(t *testing.T) { runSeeds(t, Votes, 318407, 1) })
 	t.Run("cluster", func(t *testing.T) { runSeeds(t, Cluster, 2172587, 1) })
 	t.Run("no election", func(t *testing.T) { runSeeds(t, Cluster, 6004110, 1) })
+	t.Run("joining", func(t *testing.T) { runSeeds(t, Cluster, 7060331, 1) })
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
