@@ -108,3 +108,26 @@ func (c *cluster) timePipeline(s *server, requests string) time.Duration {
 	}
 	return 0
 }
+
+// A consumer's write that comes after a long wait is saved as usual, and so is a slow one once the connection has been idle.
+func TestASharedDeadlineSparesLaterRequests(t *testing.T) {
+	r := newRun(1, nil)
+	shape := shape{Init: admin.Init{Nodes: 1, Partitions: 1, Copies: 1, MinCopies: 1}, node: newShape(r).node, zones: 1}
+	err := runCluster(r, shape, func(c *cluster) error {
+		c.held = true
+		s := c.servers[0]
+		defer s.ail("slow disk")()
+		// The node has input waiting all the while, since no part but the last ends a request.
+		trickled := c.pipeline(s, "CHANGES.", "C", "L", "A", "I", "M 0 name\r\n")
+		c.expect(c.pass(5 * time.Second))
+		trickled.expect("*8")
+		idle := c.pipeline(s, "PING\r\n", "", "", "", "", "CHANGES.FORGET 0 name\r\n")
+		c.expect(c.pass(4900 * ms))
+		s.Disk().Stall(time.Second)
+		idle.expect("+PONG", "+OK")
+		return c.settle()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

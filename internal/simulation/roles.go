@@ -15,6 +15,7 @@ type epochID struct{ partition, epoch uint64 }
 // epoch is what its active has said of one epoch.
 type epoch struct {
 	began          time.Duration
+	handingOver    time.Duration // since when, or 0
 	opened, failed bool
 	served         bool // it is a planned step, not a repair
 }
@@ -54,6 +55,11 @@ func (c *cluster) heard(s *server, l logLine) {
 		if c.calmFor(roleLimit) {
 			c.violate("P5: a role change failed on %s in a cluster with no fault: %v", s, l.attrs)
 		}
+	case "handing over":
+		if e := c.epochs[epochID{l.number("partition"), l.number("epoch")}]; e.handingOver == 0 {
+			e.handingOver = c.world.Now()
+		}
+		return
 	case "a worker is stuck, so this node stops its heartbeats":
 		c.violate("P5: a worker is stuck on %s", s)
 	case "voting again":

@@ -39,10 +39,11 @@ func (c *cluster) besiege() error {
 	return c.settle()
 }
 
-// whyStuck asks a partition's active whether it serves, unless its epoch is too new to say.
+// whyStuck asks a partition's active whether it serves, unless a planned step is too new to say.
 func (c *cluster) whyStuck(p int, e *partmap.Entry) string {
 	s := c.serverOf(e.Active.Node)
-	if state := c.epochs[epochID{uint64(p), uint64(e.Epoch)}]; c.world.Now()-state.began < 500*time.Millisecond && state.served {
+	recent := func(at time.Duration) bool { return c.world.Now()-at < 500*time.Millisecond }
+	if state := c.epochs[epochID{uint64(p), uint64(e.Epoch)}]; recent(state.began) && state.served || recent(state.handingOver) {
 		return ""
 	}
 	if s.view() == nil {
