@@ -115,4 +115,4 @@
 | With a `failure-timeout` of many seconds, a role change's deadline was looked at only with each heartbeat, so its failure was reported late | a scenario, built without the `invariants` tag | `TestARoleChangeFailsInTimeThoughHeartbeatsAreRare` |
 | A voter lost its disk while a removal waited for its vote. The controller could commit nothing without it, and it could not join again without the controller, for good | the simulator, seed 6034677 | `TestScenarios` |
 | A deposed controller had the same turn to stand as its successor. Where each needed the other's vote, they split the votes for ever | the simulator, seed 7108999 | `TestVotersThatShareATurnDoNotSplitTheVotesForEver` |
-| A node that was removed while still joining could be given its old id by a node with an old map, and leave its new one in the map | the simulator, seed 7060331 | `TestSeedsThatOnceFailed` |
+| A node that was removed while still joining could be given its old id by a node with an old map, and leave its new one in the map | the simulator, seed 7060331 | `TestScenarios` |

@@ -192,6 +192,24 @@ var scenarios = []scenario{
 		emptied.end(true)
 		emptied.Disk().Wipe()
 	}},
+	{"a node that never finished joining reaches only one with an old map", admin.Init{Nodes: 3, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
+		join(c, nil)
+		stale, joiner := c.servers[2], c.servers[3]
+		c.expect(c.await("the join", time.Second, func() bool { return len(c.latest.Nodes) == 4 }))
+		joiner.end(true)
+		joiner.Disk().Wipe()
+		wait(100 * ms)
+		for _, s := range c.servers[:2] {
+			c.world.Cut(s.Machine, stale.Machine)
+			c.world.Cut(s.Machine, joiner.Machine)
+		}
+		wait(time.Second)
+		joiner.start()
+		if wait(5 * time.Second); joiner.node.Self() != 0 {
+			c.violate("it took an id that the controller may have removed")
+		}
+		c.world.HealAll()
+	}},
 	{"the other disk is lost as soon as a damaged one looks mended", admin.Init{Nodes: 2, Copies: 2, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
 		c.startLoad()
 		wait(time.Second)

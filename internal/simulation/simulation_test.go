@@ -63,7 +63,6 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Run("votes", func(t *testing.T) { runSeeds(t, Votes, 318407, 1) })
 	t.Run("cluster", func(t *testing.T) { runSeeds(t, Cluster, 2172587, 1) })
 	t.Run("no election", func(t *testing.T) { runSeeds(t, Cluster, 6004110, 1) })
-	t.Run("joining", func(t *testing.T) { runSeeds(t, Cluster, 7060331, 1) })
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
