@@ -1,7 +1,7 @@
 # A backfill is a pipeline of three slow things
 
 A consumer that rebuilds from zero should read 200 MB/s from a node. The first build read 75. At peak load it now reads about 230,
-and write p99 rises by about a quarter, though in one round of four or five by more than the half that is allowed. [The last section](#cheaper-and-no-faster) has those figures.
+but write p99 rises by more than the half that is allowed in a quarter to a half of the rounds. [The last section](#on-faster-cores-it-misses) says why.
 
 The first ones are from `benchmarks/longlived`: four nodes and 1,024 partitions on four cores, with the load and the consumer on two more. MB are keys and
 values, without framing. The virtual machine and its disk were shared with other heavy work, so trust only large differences.
@@ -143,6 +143,25 @@ So we made the bytes cheaper, and kept the gain from turning into speed (6db8c0a
 | | 678,000 | 237 | 28, 136% | 6 |
 | | 532,000 | 234 | 26, 277% | 6 |
 
-The old code ran between the last two. The throttle then let a backfill make up 100 ms, so it raced at its start and after each stall. We cut that to 10 ms, which gave the
-[current figures](../docs/performance.md#long-lived-data). Their worst round is 103%, but the host was busier and the peaks lower, so the cut is not proved to be why.
+The old code ran between the last two. The throttle then let a backfill make up 100 ms, so it raced at its start and after each stall. We cut that to 10 ms, which gave
+rises of 44, 26 and 26% at median peaks of 459,000, 236,000 and 248,000, with 21 rounds of 27 within both limits. The worst round was 103%, but the host was busier and the peaks lower, so the cut is not proved to be why.
 **Single rounds still miss.** At peak the queues are about to tip over, and they tip more often beside a backfill than without.
+Three more runs on that busy host gave 30, 40 and 28%, with 23 rounds of 27 within both and a worst of 234%.
+
+## On faster cores it misses
+
+On a quiet machine with newer cores the same code peaked at 1.5M operations a second, and [met both limits in half of the rounds](../docs/performance.md#long-lived-data), and in 5 of 16 at the highest peaks.
+One more run, which we cut short, met them in 3 of 6; in it the host's speed fell to a quarter.
+
+The slower machine had flattered us. There p99 crept up to 10 ms well before the workers were saturated, so "peak" left room. Here it stays low until they are, and any loss of capacity starts a queue.
+We guessed the disk, which was writing 700 MB/s, but its requests took 0.1 ms with and without the backfill. So we ran the load in a closed loop, twelve times 2 s for each row, in turn.
+
+| Beside the load | Thousand operations a second, median | Write p99, ms |
+|---|--:|--:|
+| Nothing | 1,231 | 6.0 |
+| A busy loop on the indexer's cores | 1,177 | 6.5 |
+| A busy loop on the servers' cores, under `SCHED_IDLE` | 1,058 | 7.3 |
+| A backfill | 1,034 | 7.4 |
+
+A backfill costs 16%, and a loop that can never preempt a worker costs 14%, though nearly two of the six cores were idle. So the price is probably that of using a core's other hardware thread at all, and no priority can avoid it.
+A throttle that backs off when the workers are saturated would spare the writes, and miss 200 MB/s instead. We did not build it: p99 without a backfill varied too much here to show what it gains.

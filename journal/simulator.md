@@ -116,6 +116,22 @@ At 9427122, 106,600 fresh seeds ran: 57,400 of `cluster`, and 24,600 each of `vo
 A node was removed while its folder was empty, so it joined again as a new one. The simulator had retired its machine and never restarted it, and then found that the cluster did not settle.
 Such a machine now goes back into service, and that seed is in the tests.
 
+## A third
+
+A search that finds nothing proves little. After 100,000 seeds had passed at 581aef7, 150,000 more of `cluster`, on code that differed only in trims and deadlines, failed seven times.
+
+| Seed | What it found | Whose fault |
+|--:|---|---|
+| 6034677 | A removal waited for a voter that had lost its disk, which waited for the controller to let it in. | The server's, and for good |
+| 7108999 | A deposed controller and its successor stood at the same moment, term after term. We had replaced Raft's random timer by turns, and kept no randomness to break a tie. | The server's |
+| 7060331 | A node took its old id from an old map, after it had been removed and had joined again. | The server's |
+| 6004110 | An active had not heard of its epoch, with the controller dead and a restarted voter not voting yet. | The checker's |
+| 6028826 | The one wrong clock belonged to the only node that was up. | The simulator's |
+| 7076782 | A siege was judged 4 ms into a planned handover. | The checker's |
+| 7106295 | A voter's disk went back just as it committed a removal, and the removed node was stopped for good. | A [stated limit](../docs/promises.md#p5-nothing-hangs), left as it is |
+
+The first two cost all progress. Each needed several faults within milliseconds, and has a scripted test.
+
 ## What is still outside
 
 - A whole disk from when its node was the only voter cannot be told from a current one, unless another node calls it in its first second.

@@ -13,7 +13,7 @@ instead of only if there is a failover to that copy.
 
 ## The choice
 
-A node removes its oldest segment when it is over its own budget, after taking the snapshots that this needs. Copies of a partition with equal budgets reach back about equally far.
+A node removes its oldest segment when it is over its own budget, after taking the snapshots that this needs. Copies of a partition with equal budgets reach back about equally far, except just after a refill: one kept 25 s where its peers kept 46.
 A consumer keeps its place through any failover if it is within the shortest of them, which is all that the design promised.
 
 The two things that did need agreement come from the log itself:
