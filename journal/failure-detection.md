@@ -68,3 +68,8 @@ proxies, all 922 that it could serve were serving after 1.8 s. We changed both a
 A flapping node is shunned for up to 30 s after its last failure, and its partitions have two copies meanwhile.
 A cut between two nodes leaves the partitions that one leads on the other with two copies until it heals: nothing moves the third.
 A slow disk is tested only in the simulator.
+
+## What the fleet's changes cost a small cluster
+
+Nothing that we could measure. On four nodes, in turn with 5cbc510, the worst of 18 waits for a write went from 0.23 to 0.26 s for a kill, from 0.46 to 0.40 for a freeze, and from 0.53 to 0.43 for a cut (581aef7).
+Those differences are within what one build shows from sitting to sitting: 581aef7 then gave 0.21, 0.41 and 0.48 beside [today's figures](../docs/performance.md#failover).
