@@ -41,3 +41,12 @@ because its checker accepts any rollback that is marked `trimmed`. The on-sale's
 | **That, and count pinned segments as gone** | The disk holds more than the budget until the partition is back. On a full disk they count again, and the others pay. |
 
 Only the last was built.
+
+## A restart that forgot the history
+
+The same run, repeated on later code, rolled a live consumer back on two partitions. Their copy had taken its snapshots 0.2 s before a power cut, and after its last checkpoint. At boot a copy kept only pieces that
+reached its snapshot, and these stopped a few records short. Those records were in the journal, but replay skipped them, since the snapshot had them already. We had counted on the copy fetching its history
+again from a peer. It became the active first, and after a power cut of all nodes no peer need have it.
+
+Making each snapshot wait for a checkpoint would write a segment for each of a trim's hundreds of snapshots, and could not work on a full disk. So boot now takes those records from the journal, as they were in memory before.
+The crash tests had compared whatever history was left, and never asked where it began.

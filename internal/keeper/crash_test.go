@@ -157,6 +157,9 @@ func (r *rig) verify() (oldest [2]record.Index) {
 				break
 			}
 			before = s.First
+			if want := a.log[:before-1].last().Seq; s.Seq != want {
+				r.Fatalf("%s: record %d of partition %d follows sequence %d, want %d", r.name, before, p, s.Seq, want)
+			}
 			for got := range s.Run.All() {
 				if s.First++; !bytes.Equal(got, a.log[s.First-2].Record) {
 					r.Fatalf("%s: record %d of partition %d differs", r.name, s.First-1, p)

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -33,12 +32,13 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.En
 	}
 	var saved record.Index // the highest saved point that any record knew of
 	if err == nil {
-		err = c.loadPieces(disk, slices.DeleteFunc(pieces, func(p history.Piece) bool { return p.Generation != generation }), &saved)
+		pieces = slices.DeleteFunc(pieces, func(p history.Piece) bool { return p.Generation != generation })
+		entries = slices.DeleteFunc(entries, func(e journal.Entry) bool { return e.Generation != generation })
+		c.log.findHistory(pieces, entries)
+		err = c.loadPieces(disk, pieces, &saved)
 	}
 	for i := 0; err == nil && i < len(entries); i++ {
-		if entries[i].Generation == generation {
-			c.replay(&entries[i], &saved)
-		}
+		c.replay(&entries[i], &saved)
 	}
 	if err == nil && saved > c.log.last.Index {
 		err = fmt.Errorf("%w: the saved records from %d to %d are missing", blockfile.ErrCorrupt, c.log.last.Index+1, saved)
@@ -75,7 +75,6 @@ func (c *Copy) loadSnapshot(disk host.Disk) error {
 
 func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, saved *record.Index) error {
 	l, snapshot := &c.log, c.files.base.Index
-	l.pieces = l.olderPieces(pieces)
 	var buf []byte
 	for _, p := range pieces {
 		if p.Last <= snapshot {
@@ -96,30 +95,6 @@ func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, saved *record.
 		l.evict(c.applied)
 	}
 	return nil
-}
-
-// olderPieces returns the unbroken stretch of history that ends at the snapshot.
-func (l *log) olderPieces(all []history.Piece) []history.Piece {
-	var valid, chain []history.Piece
-	for _, p := range all {
-		if p.Last = l.agreeing(&p); p.Last >= p.First {
-			valid = append(valid, p)
-		}
-	}
-	slices.SortStableFunc(valid, func(a, b history.Piece) int { return cmp.Compare(a.First, b.First) })
-	end := record.Index(0)
-	for _, p := range valid {
-		if p.First > end+1 {
-			chain = nil
-		}
-		if p.Last > end {
-			chain, end = append(cutPieces(chain, p.First-1), p), p.Last
-		}
-	}
-	if end != l.last.Index {
-		return nil
-	}
-	return chain
 }
 
 // replay takes records as a follower once did. A record is known by its index and branch. One
