@@ -116,4 +116,4 @@
 | A voter lost its disk while a removal waited for its vote. The controller could commit nothing without it, and it could not join again without the controller, for good | the simulator, seed 6034677 | `TestScenarios` |
 | A deposed controller had the same turn to stand as its successor. Where each needed the other's vote, they split the votes for ever | the simulator, seed 7108999 | `TestVotersThatShareATurnDoNotSplitTheVotesForEver` |
 | A node that was removed while still joining could be given its old id by a node with an old map, and leave its new one in the map | the simulator, seed 7060331 | `TestScenarios` |
-| A copy whose snapshot was newer than its last checkpoint [lost all its history](trimming.md#a-restart-that-forgot-the-history) at a restart | the independent check, on 144 nodes under rapid faults | `TestARestartAfterASnapshotKeepsTheHistory` |
+| A copy whose snapshot was newer than its last checkpoint [lost all its history](trimming.md#a-restart-that-forgot-the-history) at a restart | the independent check, on 144 nodes under rapid faults | `TestARestartAfterASnapshotKeepsTheHistory`, `TestRepeatedCrashesCostNoHistory` |

@@ -49,4 +49,4 @@ reached its snapshot, and these stopped a few records short. Those records were 
 again from a peer. It became the active first, and after a power cut of all nodes no peer need have it.
 
 Making each snapshot wait for a checkpoint would write a segment for each of a trim's hundreds of snapshots, and could not work on a full disk. So boot now takes those records from the journal, as they were in memory before.
-The crash tests had compared whatever history was left, and never asked where it began.
+The crash tests had compared whatever history was left, and never asked where it began. One that does failed about half of its hundred seeds.

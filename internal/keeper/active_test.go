@@ -157,12 +157,12 @@ func (a *actives) refill(k *Keeper) {
 }
 
 // step does one random thing to the copy.
-func (a *actives) step(k *Keeper) {
+func (a *actives) step(k *Keeper, keepsAll bool) {
 	switch c, n := k.Copies.Get(a.id), a.dice.IntN(40); {
 	case n < 3:
 		a.openEpoch()
 		a.connect(c)
-	case n < 4 && a.saved > 0 && a.dice.IntN(3) == 0:
+	case n < 4 && !keepsAll && a.saved > 0 && a.dice.IntN(3) == 0:
 		a.refill(k)
 	case n < 7:
 		if len(a.log) > a.saved {

@@ -48,6 +48,8 @@ type rig struct {
 	keeper  *Keeper
 	logged  bytes.Buffer
 	busy    int // threads
+	// keepsAll leaves out trims and refills, the two things that may cost a copy history.
+	keepsAll bool
 }
 
 func newRig(t *testing.T, seed uint64) *rig {
@@ -113,10 +115,10 @@ func (r *rig) work(steps int) {
 		})
 	}
 	idle := func() bool { return steps < 0 }
-	repeat(200*time.Microsecond, func() bool { steps--; return idle() }, func() { r.actives[dice.IntN(2)].step(k) })
+	repeat(200*time.Microsecond, func() bool { steps--; return idle() }, func() { r.actives[dice.IntN(2)].step(k, r.keepsAll) })
 	repeat(4*time.Millisecond, idle, func() { check(k.checkpoint()) })
 	repeat(6*time.Millisecond, idle, func() {
-		if segments := k.Shelf.Segments(); len(segments) > 2 {
+		if segments := k.Shelf.Segments(); len(segments) > 2 && !r.keepsAll {
 			k.remove(segments[0])
 		} else {
 			k.trySnapshot(k.Copies.Get(record.PartitionID(dice.IntN(2))))

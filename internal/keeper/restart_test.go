@@ -1,6 +1,28 @@
 package keeper
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/baton/internal/record"
+)
+
+func TestRepeatedCrashesCostNoHistory(t *testing.T) {
+	for seed := range uint64(100) {
+		r := newRig(t, seed)
+		r.keepsAll = true
+		for range 12 {
+			r.boot(false)
+			r.work(300)
+			r.runFor(r.world.Rand().Uint64N(400))
+			r.machine.PowerCut()
+		}
+		r.boot(false)
+		if oldest := r.verify(); oldest != [2]record.Index{1, 1} {
+			t.Errorf("%s: the histories begin at records %v", r.name, oldest)
+		}
+		r.close()
+	}
+}
 
 func TestARestartAfterASnapshotKeepsTheHistory(t *testing.T) {
 	for name, checkpoints := range map[string]int{"it is all in the journal": 0, "its end is": 3} {
