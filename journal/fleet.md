@@ -78,3 +78,20 @@ What was left was the controller's own slowness, which the simulator cannot show
 
 Three cuts a build cannot show what each step gained, and the margin is thin. In two of sixteen cuts the controller was replaced though it had not been cut off, and we did not find out why.
 In the one that we profiled, its machine was down to 4% idle. A controller with cores of its own, or one that decides off its Raft loop, is the next thing to try.
+
+## The last check
+
+It took four rounds, each by a checker that had not written the code. No run lost an acknowledged write or gave a wrong read. All that went wrong was in one run: 144 nodes with 300 MB of history each, and a fault every few seconds.
+
+| Commit | That run | Other runs |
+|---|---|---|
+| 9d846f4 | Failed: [a trim dropped other copies' history](trimming.md#a-copy-that-pins-its-segments), and pipelined stream requests took 5.4 s | Four passed |
+| 3332f12 | Passed | Two passed. One broke the rule of 5 s while the recording machine itself was stalled, and passed when repeated at f6543b1. |
+| f6543b1 | Failed: [a restart dropped a copy's history](trimming.md#a-restart-that-forgot-the-history) | Two passed |
+| 93fadfe | Passed | One passed, but for a read-back that was timed into its power cut, and a planted stale read that the second checker missed |
+
+The second bug was there in the round that passed, so one pass of this run proves little. Each repeat was rebuilt from logs, with the same times and seeds but some settings inferred.
+Both bugs hid behind the word `trimmed`, which the record's checker and the simulator accept for any rollback. A rule that a trim must be explained by the budget would have found them, and is still to write.
+
+**Not explained.** On saturated machines a restarting node's control loop can stand for 2 s, and the watchdog then calls it stuck until it moves again. In the stacks that we read, it was decoding what looked like the map.
+After a power cut of all nodes it can take about a dozen terms before a controller lasts.
