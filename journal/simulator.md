@@ -130,7 +130,7 @@ A search that finds nothing proves little. After 100,000 seeds had passed at 581
 | 7076782 | A siege was judged 4 ms into a planned handover. | The checker's |
 | 7106295 | A voter's disk went back just as it committed a removal, and the removed node was stopped for good. | A [stated limit](../docs/promises.md#p5-nothing-hangs), left as it is |
 
-The first two cost all progress. Each needed a coincidence within milliseconds, and has a scripted test. After the fixes, 80,000 seeds of `cluster` and 30,000 each of `votes` and `membership` passed at f6543b1.
+The first two cost all progress. Each needed a coincidence within milliseconds, and has a scripted test. After the fixes, 80,000 seeds of `cluster` and 30,000 each of `votes` and `membership` passed at f6543b1, and 46,000 more of `cluster` at 93fadfe.
 
 ## What is still outside
 
