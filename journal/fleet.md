@@ -81,7 +81,7 @@ In the one that we profiled, its machine was down to 4% idle. A controller with 
 
 ## The last check
 
-It took four rounds, each by a checker that had not written the code. No run lost an acknowledged write or gave a wrong read. All that went wrong was in one run: 144 nodes with 300 MB of history each, and a fault every few seconds.
+It took four rounds, each by a checker that had not written the code. No run lost an acknowledged write or gave a wrong read. The server's bugs all showed in one run: 144 nodes with 300 MB of history each, and a fault every few seconds.
 
 | Commit | That run | Other runs |
 |---|---|---|
@@ -92,6 +92,9 @@ It took four rounds, each by a checker that had not written the code. No run los
 
 The second bug was there in the round that passed, so one pass of this run proves little. Each repeat was rebuilt from logs, with the same times and seeds but some settings inferred.
 Both bugs hid behind the word `trimmed`, which the record's checker and the simulator accept for any rollback. A rule that a trim must be explained by the budget would have found them, and is still to write.
+
+The pipeline's waits had added up because each request began its own. One deadline for every command in a backlog would have made a bulk load fail, since it waits often for the journal, so only stream requests share one.
+In the simulator six of them took 6.3 s before, and under 5 s after.
 
 **Not explained.** On saturated machines a restarting node's control loop can stand for 2 s, and the watchdog then calls it stuck until it moves again. In the stacks that we read, it was decoding what looked like the map.
 After a power cut of all nodes it can take about a dozen terms before a controller lasts.

@@ -118,7 +118,7 @@ Such a machine now goes back into service, and that seed is in the tests.
 
 ## A third
 
-A search that finds nothing proves little. After 100,000 seeds had passed at 581aef7, 150,000 more of `cluster`, on code that differed only in trims and deadlines, failed seven times.
+A search that finds nothing proves little. After 100,000 seeds had passed at 581aef7, 150,000 more of `cluster`, on nearly the same code, failed seven times.
 
 | Seed | What it found | Whose fault |
 |--:|---|---|
@@ -129,6 +129,8 @@ A search that finds nothing proves little. After 100,000 seeds had passed at 581
 | 6028826 | The one wrong clock belonged to the only node that was up. | The simulator's |
 | 7076782 | A siege was judged 4 ms into a planned handover. | The checker's |
 | 7106295 | A voter's disk went back just as it committed a removal, and the removed node was stopped for good. | A [stated limit](../docs/promises.md#p5-nothing-hangs), left as it is |
+
+For the tie we did not make a deposed controller stand last, which would cost 3 s among 101 voters when only its log will do. It stands half a turn after its successor, and each later attempt waits a random time too.
 
 The first two cost all progress. Each needed a coincidence within milliseconds, and has a scripted test. After the fixes, 80,000 seeds of `cluster` and 30,000 each of `votes` and `membership` passed at f6543b1, and 46,000 more of `cluster` at 93fadfe.
 
