@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/changestest"
+	"example.com/baton/internal/testing/changestest"
 )
 
 func TestResumeSkipsAndRepeatsNothing(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/changestest"
+	"example.com/baton/internal/testing/changestest"
 )
 
 var faults = map[string]func(*changestest.Cluster){

@@ -40,16 +40,16 @@ type router struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	mu       sync.Mutex // guards what follows, the links, the requests and the Consumer
-	changed  sync.Cond
-	err      error // why the router stopped
-	routes   routes
-	links    map[string]*link
-	width    int      // the most links that it has had
-	requests requests // all that are unanswered or standing
-	troubled requests // those whose attempts have begun to fail, which includes all that have no link
-	scouts   scouts
-	warned   time.Time
+	mu         sync.Mutex // guards what follows, the links, the requests and the Consumer
+	changed    sync.Cond
+	err        error // why the router stopped
+	routes     routes
+	links      map[string]*link
+	width      int      // the most links that it has had
+	requests   requests // all that are unanswered or standing
+	troubled   requests // those whose attempts have begun to fail, which includes all that have no link
+	mapSources mapSources
+	warned     time.Time
 }
 
 type requests map[*request]struct{}
@@ -91,13 +91,13 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 	}
 	r := &router{
 		cfg: cfg, history: found.history, links: map[string]*link{}, requests: requests{}, troubled: requests{},
-		routes: routes{actives: make([]string, len(found.actives)), redirects: map[int]redirect{}},
-		scouts: scouts{known: map[string]bool{}, links: map[string]*link{}},
+		routes:     routes{actives: make([]string, len(found.actives)), redirects: map[int]redirect{}},
+		mapSources: mapSources{known: map[string]bool{}, links: map[string]*link{}},
 	}
 	r.changed.L = &r.mu
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	for _, addr := range cfg.Addrs {
-		r.scouts.add(addr)
+		r.mapSources.add(addr)
 	}
 	r.learn(found.news)
 	r.every(tick, r.sweep)
@@ -314,9 +314,9 @@ func (r *router) sweep() {
 		troubled, oldest = true, max(oldest, age)
 	}
 	if troubled {
-		r.scout(now, youngest, oldest)
+		r.askForMap(now, youngest, oldest)
 	}
-	r.scouts.rest(now)
+	r.mapSources.rest(now)
 	if oldest > warnEvery && now.Sub(r.warned) > warnEvery {
 		r.warned = now
 		r.cfg.Logger.Warn("some partitions are out of reach; still trying", "for", oldest.Round(time.Second))

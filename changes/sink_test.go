@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/changestest"
+	"example.com/baton/internal/testing/changestest"
 )
 
 // A sink records what a consumer delivers.

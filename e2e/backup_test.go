@@ -16,11 +16,11 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/backup"
-	"example.com/baton/internal/client"
-	"example.com/baton/internal/partition"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/cli/backup"
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 // churnSeats holds and frees seats, two in each transaction, until stop is called.

@@ -15,9 +15,9 @@ import (
 	"testing"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/testcluster"
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 func (d *depot) awaitLag(name string, changes uint64) {

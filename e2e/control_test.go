@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/peer"
-	"example.com/baton/internal/system"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/platform/system"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 func TestAControlMessageThatCannotBeDecodedIsLoggedOnce(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 // A depot is a cluster with a stock client, and a record of the strings that were saved through it.

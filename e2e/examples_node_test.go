@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/baton/internal/admin"
+	"example.com/baton/internal/control/admin"
 )
 
 func TestJavaScriptConsumerEqualsTheCluster(t *testing.T) {

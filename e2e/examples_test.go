@@ -18,9 +18,9 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/client"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 const examplePassword = "the examples' password"

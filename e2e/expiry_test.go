@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 // awaitExpiries checks that so many keys expire, each once, with its name as its last value and not early.

@@ -17,10 +17,10 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/baton/internal/blockfile"
-	"example.com/baton/internal/host"
-	"example.com/baton/internal/peer"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 var writeFormat = flag.Bool("write-format", false, "add testdata/format-N.zip for the current format version; never replace a released one")

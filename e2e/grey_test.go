@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/drill"
+	"example.com/baton/internal/testing/drill"
 )
 
 func TestGreyFailuresSettleAndStaySettled(t *testing.T) {

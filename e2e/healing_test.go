@@ -12,11 +12,11 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/drill"
-	"example.com/baton/internal/faults"
-	"example.com/baton/internal/testcluster"
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/testing/drill"
+	"example.com/baton/internal/testing/faults"
+	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 func TestLosingAZoneLosesNothing(t *testing.T) {

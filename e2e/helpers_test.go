@@ -13,8 +13,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 // succeeds returns a check for a call's error, as in succeeds(f())(t), which passes its result on.

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/bench/load"
-	"example.com/baton/internal/resp"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/cli/bench/load"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 func (d *depot) resident() int64 {

@@ -12,10 +12,10 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/baton/internal/bench"
-	"example.com/baton/internal/local"
-	"example.com/baton/internal/serve"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/local"
+	"example.com/baton/internal/cli/serve"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 // shellIn runs commands as a user would type them, and returns what they print.

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 // TestFullDisk needs the right to mount a tmpfs.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 // wantRefusal checks the error of a write that adds data, and that the status explains it.

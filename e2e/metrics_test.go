@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/client"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 func scrape(t *testing.T, n *testcluster.Node) string {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/bench"
-	"example.com/baton/internal/drill"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/testing/drill"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 var fullOnSale = flag.Bool("full-onsale", false, "run the on-sale for 60 s, in a closed loop on 1M keys")

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/drill"
-	"example.com/baton/internal/testcluster"
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/testing/drill"
+	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 // smallDrill is a cluster and an on-sale that two cores can hold.

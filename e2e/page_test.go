@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/client"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 var pagePicture = flag.String("picture", "", "run a longer load, and save a PNG of the status page just after the failover")

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 func TestPipelineKeepsItsOrder(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 func TestARestartedVoterIsReadyOnlyOnceItVotes(t *testing.T) {

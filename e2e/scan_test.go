@@ -8,7 +8,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 // A page is answered by the worker if it is short and all saved, and else by another thread.

@@ -20,12 +20,12 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/auth"
-	"example.com/baton/internal/auth/authtest"
-	"example.com/baton/internal/client"
-	"example.com/baton/internal/local"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cli/local"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/auth/authtest"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 // Every secret of these tests starts with secretMark, so that a leak of any is easy to find.

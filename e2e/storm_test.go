@@ -3,7 +3,7 @@ package e2e_test
 import (
 	"testing"
 
-	"example.com/baton/internal/drill"
+	"example.com/baton/internal/testing/drill"
 )
 
 func TestStreamsStampedeWhenANodeDies(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 func TestCompilingALargeScriptDoesNotStallTheWorker(t *testing.T) {

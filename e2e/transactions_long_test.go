@@ -11,7 +11,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 // servedDuring runs slow, and counts the writes that another client of the same node

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 var (

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/command/commandtest"
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/front/command/commandtest"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 // ledger runs transactions and scripts that each add one entry to three keys, and remembers their fates.

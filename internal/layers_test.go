@@ -10,18 +10,23 @@ import (
 
 // layers lists the packages that run inside a node, lowest first. Each may import only lower layers.
 var layers = []string{
-	"admin host prefetch rank record resp stats script/codegen store/arena",
-	"auth blockfile loop partmap script store",
-	"command history journal peer placement",
-	"consensus partition",
-	"controller keeper",
-	"replication session",
-	"agent",
+	"control/admin front/resp front/script/codegen platform/host platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
+	"control/partmap front/auth front/script platform/loop storage/blockfile storage/store",
+	"control/placement front/command platform/peer storage/history storage/journal",
+	"control/consensus replica/partition",
+	"control/controller storage/keeper",
+	"front/session replica/replication",
+	"control/agent",
 	"node",
 }
 
 // stateMachines also take files, sockets and randomness from nowhere but package host.
-const stateMachines = "agent blockfile consensus controller history journal keeper loop partition partmap peer placement record replication"
+var stateMachines = []string{
+	"control/agent", "control/consensus", "control/controller", "control/partmap", "control/placement",
+	"platform/loop", "platform/peer",
+	"replica/partition", "replica/replication",
+	"storage/blockfile", "storage/history", "storage/journal", "storage/keeper", "storage/record",
+}
 
 var outsideWorld = []string{"os", "os/exec", "net", "net/http", "math/rand", "math/rand/v2", "crypto/rand"}
 
@@ -50,7 +55,7 @@ func TestImportsPointDownwards(t *testing.T) {
 }
 
 func TestStateMachinesReachTheWorldOnlyThroughTheHost(t *testing.T) {
-	for name := range strings.FieldsSeq(stateMachines) {
+	for _, name := range stateMachines {
 		for _, path := range imports(t, name) {
 			if slices.Contains(outsideWorld, path) {
 				t.Errorf("%s imports %s", name, path)

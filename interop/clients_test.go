@@ -13,8 +13,8 @@ import (
 
 	"github.com/redis/rueidis"
 
-	"example.com/baton/internal/testcluster"
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/testcluster/wire"
 	"example.com/baton/interop/drivers"
 )
 

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/baton/internal/command/commandtest"
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/front/command/commandtest"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 var (

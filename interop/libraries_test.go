@@ -22,7 +22,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
 
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/testing/testcluster/wire"
 	"example.com/baton/interop/drivers"
 )
 

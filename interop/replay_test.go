@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/testcluster/wire"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 var origins = []changes.Origin{changes.Start, changes.Snapshot}

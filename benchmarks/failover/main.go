@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/benchmarks/internal/rig"
-	"example.com/baton/internal/bench"
-	"example.com/baton/internal/bench/load"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/bench/load"
 )
 
 var allFaults = []string{"kill", "freeze", "isolate"}

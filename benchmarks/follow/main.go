@@ -17,8 +17,8 @@ import (
 
 	"example.com/baton/benchmarks/internal/rig"
 	"example.com/baton/changes"
-	"example.com/baton/internal/bench"
-	"example.com/baton/internal/bench/load"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/bench/load"
 )
 
 var (

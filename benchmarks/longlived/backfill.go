@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/bench"
+	"example.com/baton/internal/cli/bench"
 )
 
 const backfillTime = 3 * time.Second

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/bench/load"
+	"example.com/baton/internal/cli/bench/load"
+	"example.com/baton/internal/control/admin"
 )
 
 // drain polls until the consumer has passed each partition's sequence in until. The package checks for gaps

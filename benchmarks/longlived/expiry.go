@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/bench/load"
+	"example.com/baton/internal/cli/bench/load"
 )
 
 // expiry times seat holds' expire changes among long sessions, and then writes while as many keys expire at once.

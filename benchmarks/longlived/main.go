@@ -24,9 +24,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"example.com/baton/internal/bench"
-	"example.com/baton/internal/bench/load"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/bench/load"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/baton/internal/host"
-	"example.com/baton/internal/system"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/system"
 )
 
 const pausesTime = 15 * time.Second

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/baton/internal/admin"
+	"example.com/baton/internal/control/admin"
 )
 
 // restart kills a lone node after a preload, and again after rewrites that force snapshots.

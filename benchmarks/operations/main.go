@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/baton/internal/drill"
+	"example.com/baton/internal/testing/drill"
 )
 
 func cluster(nodes int, adjust func(*drill.Options)) drill.Options {

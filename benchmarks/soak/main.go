@@ -17,10 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/benchmarks/internal/rig"
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/bench"
-	"example.com/baton/internal/bench/load"
-	"example.com/baton/internal/system"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/bench/load"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/platform/system"
 )
 
 var (

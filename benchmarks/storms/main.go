@@ -4,8 +4,8 @@
 package main
 
 import (
-	"example.com/baton/internal/drill"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testing/drill"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 func main() {

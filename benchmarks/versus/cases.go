@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/baton/internal/bench"
+	"example.com/baton/internal/cli/bench"
 )
 
 // A benchCase is one workload, and the ways in which it may be driven.

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/benchmarks/internal/rig"
-	"example.com/baton/internal/bench"
-	"example.com/baton/internal/bench/load"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/bench/load"
 )
 
 // An entry is a system's best variant and shape for a case, and its measured runs.

@@ -3,8 +3,8 @@ package main
 import (
 	"math"
 
-	"example.com/baton/internal/bench"
-	"example.com/baton/internal/bench/load"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/bench/load"
 )
 
 const (

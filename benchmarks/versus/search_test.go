@@ -3,8 +3,8 @@ package main
 import (
 	"testing"
 
-	"example.com/baton/internal/bench"
-	"example.com/baton/internal/bench/load"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/bench/load"
 )
 
 // queue is a server with a fixed delay and a fixed cost for each request in flight.

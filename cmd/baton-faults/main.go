@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/baton/internal/check"
+	"example.com/baton/internal/testing/check"
 )
 
 func main() {

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/baton/internal/faults"
-	"example.com/baton/internal/system"
-	"example.com/baton/internal/workload"
+	"example.com/baton/internal/platform/system"
+	"example.com/baton/internal/testing/faults"
+	"example.com/baton/internal/testing/workload"
 )
 
 // load is the flags that shape a workload.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/baton/internal/faults"
+	"example.com/baton/internal/testing/faults"
 )
 
 func newRunCommand() *cobra.Command {

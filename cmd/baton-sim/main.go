@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/baton/internal/simulation"
+	"example.com/baton/internal/testing/simulation"
 )
 
 func main() {

@@ -11,9 +11,9 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/backup"
-	"example.com/baton/internal/operator"
+	"example.com/baton/internal/cli/backup"
+	"example.com/baton/internal/cli/operator"
+	"example.com/baton/internal/control/admin"
 )
 
 const defaultParallel, maxParallel = 8, 256

@@ -11,9 +11,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"example.com/baton/internal/bench"
-	"example.com/baton/internal/bench/load"
-	"example.com/baton/internal/client"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/bench/load"
+	"example.com/baton/internal/cli/client"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/pflag"
 
-	"example.com/baton/internal/auth"
-	"example.com/baton/internal/client"
-	"example.com/baton/internal/settings"
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cli/settings"
+	"example.com/baton/internal/front/auth"
 )
 
 // localCluster is where `baton up` listens by default.

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/baton/changes"
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/client"
-	"example.com/baton/internal/follow"
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cli/follow"
+	"example.com/baton/internal/control/admin"
 )
 
 var origins = map[string]changes.Origin{"start": changes.Start, "now": changes.Now, "snapshot": changes.Snapshot}

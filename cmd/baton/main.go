@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/baton/internal/settings"
+	"example.com/baton/internal/cli/settings"
 )
 
 func main() {

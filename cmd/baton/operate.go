@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/client"
-	"example.com/baton/internal/operator"
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cli/operator"
+	"example.com/baton/internal/control/admin"
 )
 
 const carriesOn = `

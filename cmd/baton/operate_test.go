@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/client/clienttest"
+	"example.com/baton/internal/cli/client/clienttest"
+	"example.com/baton/internal/control/admin"
 )
 
 // step is a request that a command must send next, and the answer that it gets.

@@ -5,12 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/client"
-	"example.com/baton/internal/local"
-	"example.com/baton/internal/operator"
-	"example.com/baton/internal/serve"
-	"example.com/baton/internal/settings"
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cli/local"
+	"example.com/baton/internal/cli/operator"
+	"example.com/baton/internal/cli/serve"
+	"example.com/baton/internal/cli/settings"
+	"example.com/baton/internal/control/admin"
 )
 
 func newUpCommand() *cobra.Command {

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/agent"
-	"example.com/baton/internal/host"
-	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/record"
-	"example.com/baton/internal/session"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/agent"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/session"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
 )
 
 // Admin carries out an operator's request. It blocks.

@@ -4,10 +4,10 @@ import (
 	"log/slog"
 	"time"
 
-	"example.com/baton/internal/auth"
-	"example.com/baton/internal/consensus"
-	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/store"
+	"example.com/baton/internal/control/consensus"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/storage/store"
 )
 
 // Config is a node's settings. Every field must be set unless it says otherwise.

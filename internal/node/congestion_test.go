@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/sim"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/testing/simhost"
 )
 
 var perPacket = flag.Duration("per-packet", 130*time.Microsecond, "what a packet costs a machine of the congested fleet")
@@ -21,10 +21,10 @@ func TestTheControllerKeepsUpOnASlowNetwork(t *testing.T) {
 	f := newFleet(t, max(*fleetNodes, 240), max(*fleetPartitions, 1024))
 	f.world.Delay, f.world.ShortIO = time.Millisecond, 0
 	s := f.await("formed", 2*time.Minute, 500*time.Millisecond, func(s *admin.Status) bool { return s.Settled })
-	ports := map[string]*sim.Port{}
+	ports := map[string]*simhost.Port{}
 	for _, n := range f.nodes {
 		if ports[n.Machine] == nil {
-			ports[n.Machine] = &sim.Port{PerPacket: *perPacket}
+			ports[n.Machine] = &simhost.Port{PerPacket: *perPacket}
 		}
 		n.machine.Port = ports[n.Machine]
 	}

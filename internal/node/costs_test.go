@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/host"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/platform/host"
 )
 
 // meter is a host that counts what its loops do.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/baton/internal/host"
-	"example.com/baton/internal/loop"
-	"example.com/baton/internal/partition"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/replica/partition"
 )
 
 // A million keys that expire together must not hold up clients: neither on the worker, nor by

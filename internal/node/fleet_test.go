@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/auth"
-	"example.com/baton/internal/controller"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/controller"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/node"
-	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/sim"
-	"example.com/baton/internal/store"
+	"example.com/baton/internal/storage/store"
+	"example.com/baton/internal/testing/simhost"
 )
 
 var (
@@ -27,21 +27,21 @@ var (
 
 type fleetNode struct {
 	*node.Node
-	machine *sim.Machine
-	process *sim.Process
+	machine *simhost.Machine
+	process *simhost.Process
 	meter   meter
 	partmap.Profile
 }
 
 type fleet struct {
 	*testing.T
-	world *sim.World
+	world *simhost.World
 	nodes []*fleetNode
 	init  admin.Init
 }
 
 func newFleet(t *testing.T, nodes, partitions int) *fleet {
-	f := &fleet{T: t, world: sim.NewWorld(1), init: admin.Init{Nodes: nodes, Partitions: partitions, Copies: 3, MinCopies: 2}}
+	f := &fleet{T: t, world: simhost.NewWorld(1), init: admin.Init{Nodes: nodes, Partitions: partitions, Copies: 3, MinCopies: 2}}
 	for i := range nodes {
 		f.add(i)
 	}

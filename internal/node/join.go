@@ -11,16 +11,16 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/agent"
-	"example.com/baton/internal/blockfile"
-	"example.com/baton/internal/consensus"
-	"example.com/baton/internal/controller"
-	"example.com/baton/internal/host"
-	"example.com/baton/internal/partition"
-	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/peer"
-	"example.com/baton/internal/record"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/agent"
+	"example.com/baton/internal/control/consensus"
+	"example.com/baton/internal/control/controller"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/record"
 )
 
 // An identity file is a block file with one identity, as CBOR. It is the one file that peers

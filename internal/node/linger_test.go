@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/admin"
+	"example.com/baton/internal/control/admin"
 )
 
 func TestLingerGathersChangesIntoOneReply(t *testing.T) {

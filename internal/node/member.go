@@ -5,15 +5,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/agent"
-	"example.com/baton/internal/keeper"
-	"example.com/baton/internal/partition"
-	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/peer"
-	"example.com/baton/internal/replication"
-	"example.com/baton/internal/stats"
-	"example.com/baton/internal/store"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/agent"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/platform/stats"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/replication"
+	"example.com/baton/internal/storage/keeper"
+	"example.com/baton/internal/storage/store"
 )
 
 // keptRoleChanges is how many of its role changes a node remembers for status.

@@ -3,8 +3,8 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/stats"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/stats"
 )
 
 // maxConsumerLabels bounds the one label whose values users choose.

@@ -8,15 +8,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/baton/internal/agent"
-	"example.com/baton/internal/blockfile"
-	"example.com/baton/internal/command"
-	"example.com/baton/internal/host"
-	"example.com/baton/internal/keeper"
-	"example.com/baton/internal/loop"
-	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/peer"
-	"example.com/baton/internal/session"
+	"example.com/baton/internal/control/agent"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/session"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/keeper"
 )
 
 // Node is one running node. It is safe for concurrent use.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/partmap"
-	"example.com/baton/internal/sim"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/testing/simhost"
 )
 
 const ms = time.Millisecond
@@ -105,7 +105,7 @@ func TestLinksGatherWritesWhenPacketsAreScarce(t *testing.T) {
 	active := f.named(s.Partitions[0].Active)
 	for _, n := range f.nodes {
 		if n != active {
-			n.machine.Port = &sim.Port{PerPacket: interval}
+			n.machine.Port = &simhost.Port{PerPacket: interval}
 		}
 	}
 	client, saved := f.world.NewMachine("client").Boot(), 0

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"example.com/baton/internal/host"
-	"example.com/baton/internal/partition"
-	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/agent"
-	"example.com/baton/internal/controller"
-	"example.com/baton/internal/partition"
-	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/agent"
+	"example.com/baton/internal/control/controller"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/replica/partition"
 )
 
 var limitProblems = [...]string{

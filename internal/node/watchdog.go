@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/baton/internal/loop"
-	"example.com/baton/internal/partmap"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/loop"
 )
 
 const (

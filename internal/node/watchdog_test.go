@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/baton/internal/admin"
-	"example.com/baton/internal/host"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/platform/host"
 )
 
 // The control loop hangs whenever a worker does with a partition's lock, as it ticks every copy.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/interop/drivers"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strconv"
 
-	"example.com/baton/internal/faults"
-	"example.com/baton/internal/testcluster"
+	"example.com/baton/internal/testing/faults"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 // Batons returns the versions of Baton to measure, with the settings that `baton up` gives.

@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/spf13/pflag"
 
-	"example.com/baton/internal/bench"
+	"example.com/baton/internal/cli/bench"
 )
 
 // Node is one server process.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/baton/internal/bench/load"
-	"example.com/baton/internal/local"
+	"example.com/baton/internal/cli/bench/load"
+	"example.com/baton/internal/cli/local"
 )
 
 const (

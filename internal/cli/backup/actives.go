@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
+)
+
+const (
+	lookEvery  = 250 * time.Millisecond
+	retryEvery = 50 * time.Millisecond
+	// patience is how long a partition may stay unavailable. It is far above any role change.
+	patience = 30 * time.Second
+)
+
+// actives runs jobs against partitions' actives, wherever those move.
+//
+// A step may rightly take minutes, as when a node snapshots a large partition, so there is
+// no timeout. A step is given up when the cluster says that its node is down.
+type actives struct {
+	client   *client.Client
+	parallel int
+	progress *Progress
+	status   atomic.Pointer[admin.Status]
+}
+
+// A job may be run again from its start, on another connection.
+type job func(ctx context.Context, conn *client.Conn, p int) error
+
+// each runs a job for each of the partitions, and stops at the first that fails for good.
+func (a *actives) each(ctx context.Context, status *admin.Status, partitions []int, do job) error {
+	a.status.Store(status)
+	group, ctx := errgroup.WithContext(ctx) // which also ends when Wait returns
+	go a.watch(ctx, status)
+	var next atomic.Int64
+	for range min(a.parallel, len(partitions)) {
+		group.Go(func() error {
+			conns := map[string]*client.Conn{}
+			defer func() {
+				for _, conn := range conns {
+					conn.Close()
+				}
+			}()
+			for i := next.Add(1) - 1; i < int64(len(partitions)); i = next.Add(1) - 1 {
+				if err := a.persist(ctx, conns, partitions[i], do); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (a *actives) watch(ctx context.Context, first *admin.Status) {
+	nodes := a.client.Widened(first)
+	for client.Pause(ctx, lookEvery) == nil {
+		if s, err := nodes.Status(ctx); err == nil && s.Cluster == first.Cluster && len(s.Partitions) > 0 {
+			a.status.Store(s)
+		}
+	}
+}
+
+func (a *actives) persist(ctx context.Context, conns map[string]*client.Conn, p int, do job) error {
+	var giveUpAt time.Time
+	for {
+		err := a.try(ctx, conns, p, do)
+		if giveUpAt.IsZero() {
+			giveUpAt = time.Now().Add(patience)
+		}
+		if err == nil {
+			a.progress.Done.Add(1)
+			a.progress.Obstacle.Store(nil)
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if err = fmt.Errorf("partition %d: %w", p, err); !errors.Is(err, client.ErrUnavailable) || time.Now().After(giveUpAt) {
+			return err
+		}
+		a.progress.Obstacle.Store(&err)
+		if err := client.Pause(ctx, retryEvery); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *actives) try(ctx context.Context, conns map[string]*client.Conn, p int, do job) (err error) {
+	row := a.status.Load().Partitions[p]
+	addr := a.addrIfUp(row.Active)
+	if addr == "" {
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, row.Problem)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for a.addrIfUp(row.Active) != "" {
+			if client.Pause(ctx, lookEvery) != nil {
+				return
+			}
+		}
+	}()
+	conn := conns[addr]
+	if delete(conns, addr); conn == nil {
+		if conn, err = a.client.Dial(ctx, addr); err != nil {
+			return err
+		}
+	}
+	if err = do(ctx, conn, p); err == nil {
+		conns[addr] = conn
+		return nil
+	}
+	if conn.Close(); ctx.Err() != nil {
+		return fmt.Errorf("%w: %s is down", client.ErrUnavailable, row.Active)
+	}
+	return err
+}
+
+func (a *actives) addrIfUp(name string) string {
+	nodes := a.status.Load().Nodes
+	if i := slices.IndexFunc(nodes, func(n admin.Node) bool { return n.Name == name && n.Up }); i >= 0 {
+		return nodes[i].Addr
+	}
+	return ""
+}

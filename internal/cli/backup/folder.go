@@ -1,0 +1,177 @@
+// Package backup copies a cluster's partitions to a folder, and from there into a new cluster.
+//
+// A backup is one snapshot for each partition, and a manifest that is written last:
+//
+//	partition-00000 …  block files of history.SnapshotFormat, as a node keeps them
+//	manifest           a block file with one Manifest, as CBOR
+//
+// Block checksums find damage within a file. The manifest's digests find a file that is
+// sound in itself, but belongs to another partition or another backup.
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/internal/cli/settings"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+const (
+	manifestName                    = "manifest"
+	manifestFormat blockfile.Format = "batonbak"
+	bufferBytes                     = 1 << 20
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	ID                partmap.ID
+	Cluster, History  string
+	Began             time.Time // the backup has every write that was acknowledged before then
+	Copies, MinCopies int
+	Files             []File // by partition
+}
+
+// File describes one partition's snapshot.
+type File struct {
+	Epoch       record.Epoch
+	Seq         record.Seq
+	Keys, Bytes int64
+	SHA256      [sha256.Size]byte
+}
+
+// Total sums the files' keys and bytes, and has their highest epoch.
+func (m *Manifest) Total() (total File) {
+	for _, f := range m.Files {
+		total.Epoch, total.Keys, total.Bytes = max(total.Epoch, f.Epoch), total.Keys+f.Keys, total.Bytes+f.Bytes
+	}
+	return total
+}
+
+// Progress counts the work done so far. Any thread may read it.
+type Progress struct {
+	Partitions, Done, Bytes atomic.Int64
+	// Obstacle is what last held a partition up, until one is next done.
+	Obstacle atomic.Pointer[error]
+}
+
+func filePath(dir string, p int) string { return filepath.Join(dir, fmt.Sprintf("partition-%05d", p)) }
+
+func (m *Manifest) write(dir string) error {
+	body, err := cbor.Marshal(m)
+	if err != nil {
+		return err
+	}
+	var e blockfile.Encoder
+	file := append(e.Header(e.Start(nil, manifestFormat), body), body...)
+	return settings.WriteFile(filepath.Join(dir, manifestName), e.Header(file, nil))
+}
+
+// ReadManifest reads the manifest of the backup in dir.
+func ReadManifest(dir string) (*Manifest, error) {
+	path := filepath.Join(dir, manifestName)
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is missing, so the folder holds no finished backup", path)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	m, err := decodeManifest(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
+}
+
+func decodeManifest(r io.Reader) (*Manifest, error) {
+	m := new(Manifest)
+	if err := eachBlock(r, manifestFormat, func(block []byte) error { return blockfile.Decode(block, m) }); err != nil {
+		return nil, err
+	}
+	if n := len(m.Files); n == 0 || n > partmap.Slots {
+		return nil, fmt.Errorf("%w: it lists %d partitions", blockfile.ErrCorrupt, n)
+	}
+	return m, nil
+}
+
+// eachBlock reads a whole block file, after which nothing may follow.
+func eachBlock(r io.Reader, format blockfile.Format, visit func([]byte) error) error {
+	blocks, err := blockfile.NewReader(r, format)
+	for err == nil {
+		var block []byte
+		if block, err = blocks.Next(); errors.Is(err, io.EOF) {
+			if n, _ := r.Read(make([]byte, 1)); n > 0 {
+				return fmt.Errorf("%w: it goes on after its end", blockfile.ErrCorrupt)
+			}
+			return nil
+		} else if err == nil {
+			err = visit(block)
+		}
+	}
+	return err
+}
+
+// read visits the blocks of a partition's snapshot, its history.Base first. They
+// can be trusted only once it has returned nil.
+func (m *Manifest) read(ctx context.Context, dir string, p int, visit func([]byte) error) error {
+	file, err := os.Open(filePath(dir, p))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	digest := sha256.New()
+	var refused error // which is no fault of the file's
+	err = eachBlock(bufio.NewReaderSize(io.TeeReader(file, digest), bufferBytes), history.SnapshotFormat, func(block []byte) error {
+		if refused = context.Cause(ctx); refused == nil {
+			refused = visit(block)
+		}
+		return refused
+	})
+	switch {
+	case refused != nil:
+		return refused
+	case err != nil:
+		return fmt.Errorf("%s: %w", file.Name(), err)
+	case !bytes.Equal(digest.Sum(nil), m.Files[p].SHA256[:]):
+		return fmt.Errorf("%s: %w: it is not the file that the manifest lists", file.Name(), blockfile.ErrCorrupt)
+	}
+	return nil
+}
+
+// Verify reads all of the backup in dir. Its error names a file that is damaged or missing.
+func Verify(ctx context.Context, dir string, parallel int, progress *Progress) (*Manifest, error) {
+	m, err := ReadManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	progress.Partitions.Store(int64(len(m.Files)))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallel)
+	for p := range m.Files {
+		group.Go(func() error {
+			defer progress.Done.Add(1)
+			return m.read(ctx, dir, p, func(block []byte) error {
+				progress.Bytes.Add(int64(len(block)))
+				return nil
+			})
+		})
+	}
+	return m, group.Wait()
+}

@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/front/resp"
+)
+
+// Init describes the cluster that the backup is restored into. Copies that init leaves open
+// are the backup's or the default, whichever is more, as far as the nodes allow.
+func (m *Manifest) Init(init admin.Init) (admin.Init, error) {
+	init.Partitions, init.History, init.Epoch, init.Backup = len(m.Files), m.History, uint32(m.Total().Epoch), m.ID.String()
+	usual, err := client.CompleteInit(init)
+	if init.Copies == 0 {
+		usual.Copies = min(max(usual.Copies, m.Copies), init.Nodes)
+	}
+	if init.MinCopies == 0 {
+		usual.MinCopies = min(max(usual.MinCopies, m.MinCopies), usual.Copies)
+	}
+	return usual, err
+}
+
+// Restore creates a cluster from nodes that are in none, loads the backup in dir, and returns
+// once the cluster is healthy. Verify the backup first. If the nodes are part of the way
+// through a restore of the same backup, it carries on from there.
+func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, init admin.Init, parallel int, progress *Progress) (*admin.Status, error) {
+	if err := m.checkTarget(ctx, c.At(c.Addrs()[0])); err != nil {
+		return nil, err
+	}
+	if _, err := c.Create(ctx, init); err != nil {
+		return nil, err
+	}
+	progress.Partitions.Store(int64(len(m.Files)))
+	a := &actives{client: c, parallel: parallel, progress: progress}
+	load := func(ctx context.Context, conn *client.Conn, p int) error { return m.load(ctx, conn, dir, p, progress) }
+
+	// An active may fail before it has passed its snapshot on, so keep loading whatever is not serving.
+	var final *admin.Status
+	var failure error
+	err := c.Watch(ctx, func(status *admin.Status, err error) bool {
+		if client.Whole(status, init.Nodes) {
+			final = status
+			return true
+		}
+		progress.Obstacle.Store(new(errors.New(client.Describe(status, err))))
+		if status == nil || len(status.Partitions) == 0 {
+			return false
+		}
+		var waiting []int
+		for _, row := range status.Partitions {
+			if !row.Serving {
+				waiting = append(waiting, row.ID)
+			}
+		}
+		progress.Done.Store(int64(len(m.Files) - len(waiting)))
+		failure = a.each(ctx, status, waiting, load)
+		return failure != nil
+	})
+	return final, errors.Join(err, failure)
+}
+
+// checkTarget refuses a node of any cluster but one that was created for this backup.
+func (m *Manifest) checkTarget(ctx context.Context, first *client.Client) error {
+	node, err := first.AwaitNode(ctx)
+	if err != nil || node.Cluster == "" {
+		return err
+	}
+	status, err := first.Status(ctx)
+	if err == nil && status.Backup != m.ID.String() {
+		err = fmt.Errorf("%s belongs to cluster %s, which was not made from this backup: a restore needs new nodes, and no baton init", node.Addr, node.Cluster)
+	}
+	return err
+}
+
+var errLoaded = errors.New("the partition has its snapshot already")
+
+func (m *Manifest) load(ctx context.Context, conn *client.Conn, dir string, p int, progress *Progress) error {
+	send := func(args ...any) (any, error) { return conn.Call(ctx, append([]any{"BATON", "LOAD", p}, args...)...) }
+	verb := "START"
+	err := m.read(ctx, dir, p, func(block []byte) error {
+		for ; len(block) > resp.MaxValueBytes; block = block[resp.MaxValueBytes:] {
+			if _, err := send("PART", block[:resp.MaxValueBytes]); err != nil {
+				return err
+			}
+		}
+		reply, err := send(verb, block)
+		if verb = "NEXT"; reply == int64(0) {
+			return errLoaded
+		}
+		progress.Bytes.Add(int64(len(block)))
+		return err
+	})
+	if errors.Is(err, errLoaded) {
+		return nil
+	} else if err == nil {
+		_, err = send("END")
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// Take backs a running cluster up into dir, which must be new or empty. If it fails it removes its files.
+func Take(ctx context.Context, c *client.Client, dir string, parallel int, progress *Progress) (*Manifest, error) {
+	began := time.Now()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(status.Partitions) == 0 {
+		return nil, fmt.Errorf("the cluster has no partitions yet: %s", client.Describe(status, nil))
+	}
+	if err := makeEmptyFolder(dir); err != nil {
+		return nil, err
+	}
+	m := &Manifest{
+		ID: partmap.ID(rand.Uint64() | 1), Cluster: status.Cluster, History: status.History, Began: began,
+		Copies: status.Copies, MinCopies: status.MinCopies, Files: make([]File, len(status.Partitions)),
+	}
+	all := make([]int, len(m.Files))
+	for p := range all {
+		all[p] = p
+	}
+	progress.Partitions.Store(int64(len(all)))
+	err = (&actives{client: c, parallel: parallel, progress: progress}).each(ctx, status, all, func(ctx context.Context, conn *client.Conn, p int) error {
+		return m.Files[p].write(filePath(dir, p), progress, func(verb string) (any, error) { return conn.Call(ctx, "BATON", "BACKUP", p, verb) })
+	})
+	if err == nil {
+		err = errors.Join(syncFolder(dir), syncFolder(filepath.Join(dir, ".."))) // the names come before the manifest
+	}
+	if err == nil {
+		err = m.write(dir)
+	}
+	if err != nil {
+		for p := range all {
+			_ = os.Remove(filePath(dir, p))
+		}
+		return nil, err
+	}
+	return m, nil
+}
+
+func makeEmptyFolder(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty: a backup needs a folder of its own", dir)
+	}
+	return err
+}
+
+func syncFolder(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return folder.Sync()
+}
+
+// write stores the blocks that ask returns, and describes them in f.
+func (f *File) write(path string, progress *Progress, ask func(verb string) (any, error)) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	*f = File{}
+	digest := sha256.New()
+	w := bufio.NewWriterSize(io.MultiWriter(file, digest), bufferBytes)
+	var e blockfile.Encoder
+	framing := e.Start(nil, history.SnapshotFormat)
+	for verb, note := "START", f.noteBase; ; verb, note, framing = "NEXT", f.noteKeys, framing[:0] {
+		reply, err := ask(verb)
+		if err != nil {
+			return err
+		}
+		text, _ := reply.(string)
+		block := []byte(text) // after the last comes the end block, which is empty
+		if err := note(block); err != nil {
+			return fmt.Errorf("the node's snapshot cannot be read: %w", err)
+		}
+		framing = e.Header(framing, block)
+		_, _ = w.Write(framing) // a failure is repeated
+		if _, err := w.Write(block); err != nil {
+			return err
+		}
+		f.Bytes += int64(len(framing) + len(block))
+		if progress.Bytes.Add(int64(len(block))); len(block) == 0 {
+			break
+		}
+	}
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	digest.Sum(f.SHA256[:0])
+	return file.Sync()
+}
+
+func (f *File) noteBase(block []byte) error {
+	var base history.Base
+	err := blockfile.Decode(block, &base)
+	f.Epoch, f.Seq = base.Branches.At(base.Index).Epoch(), base.Seq
+	return err
+}
+
+func (f *File) noteKeys(block []byte) (err error) {
+	for c := (record.Change{}); len(block) > 0 && err == nil; {
+		if block, err = c.Cut(block); c.Op == record.Put {
+			f.Keys++
+		}
+	}
+	return err
+}

@@ -1,0 +1,311 @@
+// Package client sends operators' requests to a cluster.
+//
+// A frozen node accepts connections and never answers. So the client first finds
+// a node that answers PING, trying several at once if need be, and only then
+// sends the request, to that node alone. Only a status, which changes nothing, is asked
+// of a second node while the first still owes its answer.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/maintnotifications"
+
+	"example.com/baton/internal/control/admin"
+)
+
+const (
+	stagger        = 100 * time.Millisecond // before the next address is tried as well
+	statusPatience = time.Second            // before another node is asked as well
+	connectTimeout = 2 * time.Second
+	requestTimeout = 6 * time.Second // above the time in which a node must answer
+)
+
+// ErrTryAgain means that the cluster has no controller for now, and did nothing.
+var ErrTryAgain = errors.New("the cluster has no controller")
+
+// ErrUnreachable means that no node answered. A request may still have taken effect.
+var ErrUnreachable = errors.New("no node answers")
+
+// Refusal is a node's reason for rejecting a request or a password.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// Options say how to reach a cluster.
+type Options struct {
+	Addrs          []string // client addresses of some of its nodes
+	User, Password string
+	TLS            *tls.Config // nil for plain TCP
+}
+
+// Client holds no connection between requests. It is safe for concurrent use.
+type Client struct {
+	options  Options
+	answered atomic.Value // the address that last answered, which is tried first
+}
+
+// New returns a client.
+func New(options Options) *Client { return &Client{options: options} }
+
+// Addrs returns the addresses that the client was given.
+func (c *Client) Addrs() []string { return c.options.Addrs }
+
+// At returns a client with the same credentials that talks to one node only.
+func (c *Client) At(addr string) *Client {
+	options := c.options
+	options.Addrs = []string{addr}
+	return New(options)
+}
+
+// Widened returns a client that also knows a few of the status's nodes, and so outlasts those that c was given.
+func (c *Client) Widened(status *admin.Status) *Client {
+	const few = 16
+	options := c.options
+	options.Addrs = slices.Clone(options.Addrs)
+	for _, i := range rand.Perm(len(status.Nodes)) {
+		if n := status.Nodes[i]; n.Up && len(options.Addrs) < len(c.options.Addrs)+few && !slices.Contains(options.Addrs, n.Addr) {
+			options.Addrs = append(options.Addrs, n.Addr)
+		}
+	}
+	return New(options)
+}
+
+// Do sends a request and decodes its result into result, which may be nil.
+func (c *Client) Do(ctx context.Context, req admin.Request, result any) error {
+	return c.untilFinal(ctx, 1, func(ctx context.Context, conn *conn) (bool, error) {
+		err := conn.do(ctx, req, result)
+		return err == nil || errors.As(err, new(Refusal)), err
+	})
+}
+
+// Node describes the first node that answers.
+func (c *Client) Node(ctx context.Context) (admin.Node, error) {
+	var node admin.Node
+	err := c.Do(ctx, admin.Request{Op: admin.OpNode}, &node)
+	return node, err
+}
+
+// Status returns the cluster's state. A node that is cut off has an old view,
+// so one that knows of no controller is believed only if no other does.
+func (c *Client) Status(ctx context.Context) (*admin.Status, error) {
+	var mu sync.Mutex
+	var best *admin.Status
+	err := c.untilFinal(ctx, 2, func(ctx context.Context, conn *conn) (bool, error) {
+		status := new(admin.Status)
+		if err := conn.do(ctx, admin.Request{Op: admin.OpStatus}, status); err != nil {
+			return false, err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if best == nil || best.Controller == "" && (status.Controller != "" || len(status.Nodes) > len(best.Nodes)) {
+			best = status
+		}
+		return status.Controller != "", nil
+	})
+	if best != nil {
+		return best, nil
+	}
+	return nil, err
+}
+
+// untilFinal runs try on one node after another until it calls an outcome final. It does not wait
+// for long on a slow node while fewer than atOnce tries are running.
+func (c *Client) untilFinal(ctx context.Context, atOnce int, try func(context.Context, *conn) (final bool, err error)) error {
+	addrs := slices.Clone(c.options.Addrs)
+	if last, ok := c.answered.Load().(string); ok {
+		i := slices.Index(addrs, last)
+		addrs = slices.Concat(addrs[i:], addrs[:i])
+	}
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		addr  string
+		final bool
+		err   error
+	}
+	outcomes, last := make(chan outcome, atOnce), outcome{err: ErrUnreachable}
+	for running := 0; len(addrs)+running > 0; {
+		if len(addrs) > 0 {
+			conn, err := c.firstToAnswer(ctx, addrs)
+			if err != nil {
+				if last.addr == "" && running == 0 || ctx.Err() != nil {
+					return err
+				}
+				addrs = nil
+				continue
+			}
+			addrs, running = slices.DeleteFunc(addrs, func(addr string) bool { return addr == conn.addr }), running+1
+			tries.Go(func() {
+				defer conn.Close()
+				final, err := try(ctx, conn)
+				outcomes <- outcome{conn.addr, final, err}
+			})
+		}
+		var impatient <-chan time.Time
+		if running < atOnce {
+			impatient = time.After(statusPatience)
+		}
+		select {
+		case <-impatient:
+		case last = <-outcomes:
+			if running--; last.final {
+				c.answered.Store(last.addr)
+				return last.err
+			}
+		}
+	}
+	return last.err
+}
+
+// firstToAnswer starts on the next address whenever one fails. While they are slow it doubles
+// their number, since the nodes that fail together are often neighbours in the list.
+func (c *Client) firstToAnswer(ctx context.Context, addrs []string) (*conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connected, failed := make(chan *conn), make(chan error, len(addrs))
+	var failures []string
+	var refusal error
+	for started, batch := 0, 1; len(failures) < len(addrs); {
+		for upTo := min(started+batch, len(addrs)); started < upTo; started++ {
+			go c.offer(ctx, addrs[started], connected, failed)
+		}
+		batch = 1
+		select {
+		case conn := <-connected:
+			return conn, nil
+		case err := <-failed:
+			if errors.As(err, new(Refusal)) {
+				refusal = err
+			}
+			failures = append(failures, err.Error())
+		case <-time.After(stagger):
+			batch = started
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	slices.Sort(failures)
+	return nil, fmt.Errorf("%w: %s", ErrUnreachable, strings.Join(failures[:min(len(failures), 4)], "; "))
+}
+
+func (c *Client) offer(ctx context.Context, addr string, connected chan<- *conn, failed chan<- error) {
+	conn, err := c.connect(ctx, addr)
+	if err != nil {
+		failed <- fmt.Errorf("%s: %w", addr, err)
+		return
+	}
+	select {
+	case connected <- conn:
+	case <-ctx.Done():
+		conn.Close()
+	}
+}
+
+// conn is one authenticated connection.
+type conn struct {
+	*redis.Client
+	addr   string
+	socket net.Conn
+}
+
+func (c *Client) connect(ctx context.Context, addr string) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	dial := new(net.Dialer).DialContext
+	if c.options.TLS != nil {
+		dial = (&tls.Dialer{Config: c.options.TLS}).DialContext
+	}
+	socket, err := dial(ctx, "tcp", addr)
+	if err != nil {
+		return nil, explain(ctx, err)
+	}
+	conn := &conn{addr: addr, socket: socket, Client: redis.NewClient(&redis.Options{
+		Addr:                     addr,
+		Dialer:                   func(context.Context, string, string) (net.Conn, error) { return socket, nil },
+		Username:                 c.options.User,
+		Password:                 c.options.Password,
+		Protocol:                 2,
+		MaxRetries:               -1,
+		ReadTimeout:              -1, // call closes the socket instead
+		PoolSize:                 1,
+		DisableIdentity:          true,
+		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+	})}
+	if _, err := conn.call(ctx, "PING"); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (c *conn) call(ctx context.Context, args ...any) (string, error) {
+	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
+	reply, err := c.Do(ctx, args...).Text()
+	if err != nil {
+		return "", explain(ctx, err)
+	}
+	return reply, nil
+}
+
+func (c *conn) do(ctx context.Context, req admin.Request, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	body, err := json.Marshal(req)
+	if err != nil {
+		return err
+	}
+	reply, err := c.call(ctx, "BATON", "ADMIN", body)
+	switch {
+	case errors.Is(err, ErrTryAgain), errors.As(err, new(Refusal)):
+		return err
+	case err != nil:
+		return fmt.Errorf("%w: %s: %w", ErrUnreachable, c.addr, err)
+	case result == nil:
+		return nil
+	}
+	if err := json.Unmarshal([]byte(reply), result); err != nil {
+		return fmt.Errorf("read the answer of %s: %w", c.addr, err)
+	}
+	return nil
+}
+
+// explain turns a failure into the errors that callers match and people read.
+func explain(ctx context.Context, err error) error {
+	var reply redis.Error
+	var network *net.OpError
+	switch {
+	case errors.As(err, &reply):
+		switch code, _, _ := strings.Cut(reply.Error(), " "); code {
+		case "TRYAGAIN":
+			return ErrTryAgain
+		case "NOAUTH":
+			return Refusal("the node wants a password: set BATON_PASSWORD or --password-file")
+		}
+		return Refusal(strings.TrimPrefix(reply.Error(), "ERR "))
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return errors.New("timed out")
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case errors.As(err, &network):
+		return network.Err
+	}
+	return err
+}

@@ -1,0 +1,130 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
+)
+
+// mapLag bounds how long a node that knows its controller may show the plan from before a change.
+const mapLag = 5 * time.Second
+
+// Replan sends a drain, undrain, move or rebalance, and waits until it is carried out.
+func (o *Operator) Replan(ctx context.Context, req admin.Request) error {
+	var moves []admin.Move
+	if err := o.request(ctx, req, &moves); err != nil {
+		return err
+	}
+	if req.DryRun {
+		rows := [][]string{{"PARTITION", "FROM", "TO"}}
+		for _, m := range moves {
+			rows = append(rows, []string{fmt.Sprint(m.Partition), strings.Join(m.From, ","), strings.Join(m.To, ",")})
+		}
+		table(o.Out, rows)
+		o.printf("would move %s\n", summarize(moves))
+		return nil
+	}
+	if len(moves) > 0 {
+		o.printf("moving %s\n", summarize(moves))
+	}
+	began, planSeen := time.Now(), len(moves) == 0
+	err := o.wait(ctx, func(status *admin.Status) (string, bool) {
+		planSeen = planSeen || shows(status, moves[0]) || time.Since(began) > mapLag
+		line, done := progress(req, status)
+		return line, done && planSeen
+	})
+	if err != nil {
+		return err
+	}
+	switch took := time.Since(began).Round(100 * time.Millisecond); req.Op {
+	case admin.OpDrain:
+		o.printf("%s is drained (%s)\n", Printable(req.Node), took)
+	case admin.OpMove:
+		o.printf("partition %d is active on %s (%s)\n", req.Partition, Printable(req.Node), took)
+	default:
+		o.printf("every role is in place (%s)\n", took)
+	}
+	return nil
+}
+
+func shows(status *admin.Status, move admin.Move) bool {
+	return move.Partition < len(status.Partitions) && !slices.Equal(status.Partitions[move.Partition].Plan, move.From)
+}
+
+func progress(req admin.Request, status *admin.Status) (line string, done bool) {
+	t := client.Count(status)
+	switch req.Op {
+	case admin.OpDrain:
+		// A cluster with a node down may not settle for a long time, and need not for this.
+		left := copiesOn(status, req.Node)
+		return fmt.Sprintf("%s left on %s", count(left, "copy"), req.Node), left == 0 && (status.Settled || t.Up < t.Nodes)
+	case admin.OpMove:
+		return fmt.Sprintf("moving partition %d", req.Partition), req.Partition < t.Partitions && status.Partitions[req.Partition].Settled
+	}
+	return fmt.Sprintf("%d of %d partitions in place", t.Settled, t.Partitions), status.Settled
+}
+
+func copiesOn(status *admin.Status, node string) (n int) {
+	for _, p := range status.Partitions {
+		if p.Active == node || slices.Contains(p.Replicas, node) || slices.Contains(p.Pending, node) {
+			n++
+		}
+	}
+	return n
+}
+
+func summarize(moves []admin.Move) string {
+	var copies, actives int
+	for _, m := range moves {
+		for i, node := range m.To {
+			if !slices.Contains(m.From, node) {
+				copies++
+			}
+			if i == 0 && slices.Index(m.From, node) != 0 {
+				actives++
+			}
+		}
+	}
+	return count(copies, "copy") + " and " + count(actives, "active role")
+}
+
+// Remove drains a node if it is up, has the cluster forget it, and waits until its copies are replaced.
+func (o *Operator) Remove(ctx context.Context, name string, dryRun bool) error {
+	status, err := o.Client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	named := func(n admin.Node) bool { return n.Name == name }
+	i := slices.IndexFunc(status.Nodes, named)
+	if i < 0 {
+		return fmt.Errorf("the cluster has no node named %q", name)
+	}
+	up := status.Nodes[i].Up
+	if up {
+		if err := o.Replan(ctx, admin.Request{Op: admin.OpDrain, Node: name, DryRun: dryRun}); err != nil {
+			return err
+		}
+	}
+	if !up || !dryRun { // a dry run has drained nothing, so this would be refused
+		if err := o.request(ctx, admin.Request{Op: admin.OpRemove, Node: name, DryRun: dryRun}, nil); err != nil {
+			return err
+		}
+	}
+	if dryRun {
+		o.printf("would remove %s\n", Printable(name))
+		return nil
+	}
+	if err := o.wait(ctx, func(status *admin.Status) (string, bool) {
+		line, done := progress(admin.Request{Op: admin.OpDrain, Node: name}, status)
+		return line, done && !slices.ContainsFunc(status.Nodes, named)
+	}); err != nil {
+		return err
+	}
+	o.printf("%s is removed\n", Printable(name))
+	return nil
+}

@@ -1,0 +1,146 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+)
+
+// electionTime is how long a cluster is given to find a controller by itself.
+const electionTime = 5 * time.Second
+
+var errDeclined = errors.New("not confirmed, so nothing more was done")
+
+// Recover restarts what waits for lost nodes, once the operator has accepted what that may lose.
+func (o *Operator) Recover(ctx context.Context, dryRun, yes bool) error {
+	status, err := o.awaitController(ctx)
+	if err != nil {
+		return err
+	}
+	if status.Controller == "" {
+		o.printf("The cluster has no controller.\n")
+		for _, problem := range status.Problems {
+			o.printf("  %s\n", Printable(problem))
+		}
+		o.printf("Restarted nodes wait to hear from enough others before they vote, in case their own disks are old.\n" +
+			"They can be told to vote now. If a disk is old, the cluster may forget role changes and lose saved writes.\n" +
+			"Starting the missing nodes is safe, and better if it can be done.\n")
+		if dryRun {
+			return nil
+		}
+		if err := o.confirm(ctx, "Tell the nodes that answer to vote?", yes); err != nil {
+			return err
+		}
+		if err := o.vote(ctx, status); err != nil {
+			return err
+		}
+	}
+
+	// What is done must be what was accepted, and nodes may come and go while a person thinks.
+	var accepted, losses []admin.Loss
+	for {
+		losses = nil
+		if err := o.request(ctx, admin.Request{Op: admin.OpRecover, DryRun: true}, &losses); err != nil {
+			return err
+		}
+		if len(losses) == 0 {
+			o.printf("no partition needs recovering by force, or can be\n")
+			return nil
+		}
+		if reflect.DeepEqual(losses, accepted) {
+			break
+		}
+		o.describe(losses)
+		if dryRun {
+			return nil
+		}
+		if err := o.confirm(ctx, "Recover them, and accept that loss?", yes); err != nil {
+			return err
+		}
+		accepted = losses
+	}
+	losses = nil
+	if err := o.request(ctx, admin.Request{Op: admin.OpRecover}, &losses); err != nil {
+		return err
+	}
+	if err := o.wait(ctx, func(status *admin.Status) (string, bool) {
+		return "recovering", !slices.ContainsFunc(losses, func(l admin.Loss) bool { return !status.Partitions[l.Partition].Serving })
+	}); err != nil {
+		return err
+	}
+	o.printf("recovered %s\n", count(len(losses), "partition"))
+	return nil
+}
+
+// awaitController returns the first status with a controller, or the last without.
+func (o *Operator) awaitController(ctx context.Context) (status *admin.Status, err error) {
+	if status, err = o.Client.Status(ctx); err != nil || status.Controller != "" {
+		return status, err
+	}
+	election, cancel := context.WithTimeout(ctx, electionTime)
+	defer cancel()
+	_ = o.Client.Watch(election, func(now *admin.Status, _ error) bool { // running out of time is an answer
+		if now != nil {
+			status = now
+		}
+		o.Progress.Show("waiting for a controller")
+		return status.Controller != ""
+	})
+	return status, ctx.Err()
+}
+
+func (o *Operator) vote(ctx context.Context, status *admin.Status) error {
+	failures := make([]error, len(status.Nodes))
+	var asking sync.WaitGroup
+	for i, n := range status.Nodes {
+		asking.Go(func() { failures[i] = o.Client.At(n.Addr).Do(ctx, admin.Request{Op: admin.OpVote}, nil) })
+	}
+	asking.Wait()
+	for i, err := range failures {
+		if err != nil {
+			o.printf("%s was not told: %s\n", Printable(status.Nodes[i].Name), Printable(err.Error()))
+		}
+	}
+	if !slices.Contains(failures, nil) {
+		return errors.New("no node could be told to vote")
+	}
+	return nil
+}
+
+func (o *Operator) describe(losses []admin.Loss) {
+	rows := [][]string{{"PARTITION", "KEEPS THE COPY ON", "UP TO CHANGE", "LATER ONES MAY BE ON"}}
+	for _, l := range losses {
+		rows = append(rows, []string{fmt.Sprint(l.Partition), l.Source, fmt.Sprint(l.Seq), strings.Join(l.Missing, ",")})
+	}
+	o.Progress.Clear()
+	table(o.Out, rows)
+	o.printf("%s can restart from these copies. Any later change is then lost for good, even if it was\n"+
+		"acknowledged and the missing nodes return. Consumers that saw one are told to roll back.\n", count(len(losses), "partition"))
+}
+
+func (o *Operator) confirm(ctx context.Context, question string, yes bool) error {
+	if yes {
+		return nil
+	}
+	o.printf("%s Type yes to go on: ", question)
+	answer := make(chan string, 1)
+	go func() {
+		line, _ := o.In.ReadString('\n') // no answer is a no
+		answer <- line
+	}()
+	select {
+	case line := <-answer:
+		if strings.EqualFold(strings.TrimSpace(line), "yes") {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errDeclined
+}

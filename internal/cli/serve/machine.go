@@ -1,0 +1,60 @@
+package serve
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"example.com/baton/internal/node"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/system"
+)
+
+const (
+	mostDefaultWorkers = 32
+	mostDefaultHistory = 8 << 30
+	// spareThreads lets the journal, peers and HTTP run while every worker blocks in its poller.
+	spareThreads = 4
+)
+
+// machine is what a process may use.
+type machine struct {
+	cores        int
+	memory, disk int64
+}
+
+func measure(disk host.Disk) (m machine, err error) {
+	ram, err := memlimit.FromSystem()
+	if err != nil {
+		return m, fmt.Errorf("find the machine's memory: %w", err)
+	}
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		ram = min(ram, limit)
+	}
+	m = machine{cores: runtime.GOMAXPROCS(0), memory: int64(ram)} // which heeds affinity and CPU quotas
+	_, m.disk, err = disk.Space()
+	return m, err
+}
+
+// size fills in the settings whose defaults depend on this node's share of the machine.
+// Keys and values get half of the memory: the rest is for buffers, fills and garbage.
+func (s *Settings) size(config *node.Config, m machine) {
+	nodes := int64(s.NodesPerMachine)
+	config.Workers = cmp.Or(s.Workers, max(1, min(m.cores/s.NodesPerMachine, mostDefaultWorkers)))
+	config.MemoryLimit = cmp.Or(int64(s.MemoryLimit), max(minBudget, m.memory/2/nodes))
+	config.HistoryBudget = cmp.Or(int64(s.HistoryBudget), max(minBudget, min(m.disk/10/nodes, mostDefaultHistory)))
+}
+
+func (s *Settings) tuneRuntime(config *node.Config, m machine) {
+	go system.ReserveDescriptors(config.MaxConnections)
+	runtime.GOMAXPROCS(config.Workers + spareThreads)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		// The heap is never squeezed close to the live data.
+		share := m.memory / int64(s.NodesPerMachine)
+		debug.SetMemoryLimit(max(share/10*9, config.MemoryLimit+config.MemoryLimit/4+256<<20))
+	}
+}

@@ -1,0 +1,143 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"example.com/baton/internal/cli/settings"
+	"example.com/baton/internal/cli/web"
+	"example.com/baton/internal/control/agent"
+	"example.com/baton/internal/platform/system"
+)
+
+// stopTimeout is well above the time that handing roles over takes. Exiting without is safe.
+const stopTimeout = 15 * time.Second
+
+// Run runs a node until ctx ends or the node fails. The process should then exit.
+func Run(ctx context.Context, s *Settings, memory *settings.Memory, version string, logTo io.Writer) error {
+	return run(ctx, s, memory, version, logTo, startNode)
+}
+
+func run(ctx context.Context, s *Settings, memory *settings.Memory, version string, logTo io.Writer, start startFunc) error {
+	p, err := s.plan(version, logTo)
+	if err != nil {
+		return err
+	}
+	s.Name = p.config.Name // a new address must not rename the node
+	if err := memory.Fix("name"); err != nil {
+		return err
+	}
+
+	dir := s.Dir.String()
+	h, err := system.Open(dir, p.peerTLS)
+	if err != nil {
+		return err
+	}
+	// h is never closed: a failed node's threads may write until the process ends, so the lock must last as long.
+	m, err := measure(h.Disk())
+	if err != nil {
+		return err
+	}
+	s.size(&p.config, m)
+	s.tuneRuntime(&p.config, m)
+	go tendHeap(ctx, newHugePages())
+
+	clients, err := system.Listen(p.clients.listen.String(), p.clientTLS)
+	if err != nil {
+		return fmt.Errorf("client port: %w", err)
+	}
+	defer clients.Close()
+	peers, err := system.Listen(p.peers.listen.String(), p.peerTLS)
+	if err != nil {
+		return fmt.Errorf("peer port: %w", err)
+	}
+	defer peers.Close()
+	site, err := p.serveHTTP()
+	if err != nil {
+		return fmt.Errorf("HTTP port: %w", err)
+	}
+	defer site.Close()
+
+	// Only the folder's owner writes to it, and only settings that got this far.
+	if err := memory.Save(); err != nil {
+		return fmt.Errorf("remember the settings: %w", err)
+	}
+	if err := writePid(dir); errors.Is(err, syscall.ENOSPC) {
+		p.config.Log.Warn("cannot write the pid file", "error", err)
+	} else if err != nil {
+		return err
+	}
+	defer os.Remove(pidPath(dir))
+
+	c := p.config
+	c.Log.Info("starting", "version", version, "dir", dir, "clients", c.Addr, "peers", c.PeerAddr, "http", c.HTTPAddr,
+		"tls", p.clientTLS != nil, "workers", c.Workers, "memory_limit", c.MemoryLimit, "history_budget", c.HistoryBudget)
+	if err := p.supervise(ctx, site, func() (runningNode, error) { return start(h, c, clients, peers) }); err != nil {
+		c.Log.Error("exiting", "error", err)
+		return err
+	}
+	c.Log.Info("stopped")
+	return nil
+}
+
+func (p *plan) serveHTTP() (*web.Server, error) {
+	l, err := net.ListenTCP("tcp", p.http.listen)
+	if err != nil {
+		return nil, err
+	}
+	name, _ := p.http.advertise.Split()
+	site := web.New(web.Config{Authenticate: p.config.Authenticate, Hosts: []string{name}, Version: p.config.Version, Log: p.config.Log})
+	go site.Serve(l, p.clientTLS) //nolint:errcheck // it retries failed accepts, and ends when closed
+	return site, nil
+}
+
+// supervise sees the node through its life. A signal need not wait for a long
+// load, because a node survives being cut short at any point.
+func (p *plan) supervise(ctx context.Context, site *web.Server, start func() (runningNode, error)) error {
+	var n runningNode
+	started := make(chan error, 1)
+	go func() {
+		var err error
+		if n, err = start(); err == nil {
+			err = site.Attach(n)
+		}
+		started <- err
+	}()
+	select {
+	case err := <-started:
+		if err != nil {
+			return err
+		}
+	case <-ctx.Done():
+		return nil
+	}
+
+	select {
+	case err := <-n.Failed():
+		if errors.Is(err, agent.ErrRemoved) { // no failure, so a supervisor should not restart it
+			p.config.Log.Warn("stopping", "cause", err)
+			n.Stop()
+			return nil
+		}
+		return err
+	case <-ctx.Done():
+	}
+	p.config.Log.Info("stopping", "cause", context.Cause(ctx))
+	stopped := make(chan struct{})
+	go func() {
+		n.Stop()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+		return nil
+	case <-time.After(stopTimeout):
+		return errors.New("the node did not stop in time")
+	}
+}

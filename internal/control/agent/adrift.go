@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+)
+
+// Guide returns a node to send clients to while this one is cut off, or else 0.
+//
+// Clients may still reach a node that its peers cannot. Its map then names it the active of
+// partitions that have moved on, and a client that believed that map would never leave. A peer
+// that has fallen silent is probably on the other side, and knows better. One that refuses
+// connections is dead, so a cluster that has simply lost its majority guides nobody.
+func (a *Agent) Guide() partmap.NodeID { return partmap.NodeID(a.guide.Load()) }
+
+func (a *Agent) chooseGuide(now host.Instant) {
+	stuck, heard := a.Node.Stuck(), false
+	var silent []partmap.NodeID
+	for _, p := range a.order {
+		switch n := a.watchedNode(p); {
+		case n == nil || p.refused || n.Down:
+		case p.suspected || stuck:
+			silent = append(silent, p.id)
+		default:
+			heard = true
+		}
+	}
+	if len(silent) == 0 || heard && a.Controller() != 0 {
+		a.inTouchAt = now
+	}
+	var guide partmap.NodeID
+	if now.Sub(a.inTouchAt) > a.FailureTimeout { // which an election does not take
+		guide = silent[a.host.Random()%uint64(len(silent))]
+	}
+	a.guide.Store(uint32(guide))
+}

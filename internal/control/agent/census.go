@@ -1,0 +1,116 @@
+package agent
+
+import (
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// censusWidth is how many nodes are asked at once. They may have to be dialled,
+// and a thousand dials at once would nearly all be too late, as if their nodes were down.
+const censusWidth = 64
+
+// censusTime is how long a node has to answer. In a large cluster its answer waits behind many others.
+func censusTime(m *partmap.Map) time.Duration {
+	return 500*time.Millisecond + time.Duration(len(m.Nodes))*time.Millisecond
+}
+
+// Question says what a census asks.
+type Question struct {
+	Log       bool // only Partition's failover log
+	Partition record.PartitionID
+}
+
+// Census is what one node knows of itself.
+type Census struct {
+	Node        partmap.NodeID
+	Problem     string
+	Usage       admin.Usage
+	Actives     []partition.Info
+	RoleChanges []admin.RoleChange
+	NowMs       int64
+	Full        partition.Limit
+	Log         record.FailoverLog
+}
+
+// Scope says whose census a request wants, besides that of the node asked.
+type Scope uint8
+
+// The scopes.
+const (
+	Subscribers Scope = iota + 1 // the nodes that get the map from it
+	Everyone                     // every node that is up
+)
+
+// censusTaker gathers one census.
+type censusTaker struct {
+	*Agent
+	all   Response
+	heard map[partmap.NodeID]bool
+}
+
+// takeCensus asks the voters, and each its subscribers, since those connections are open. It dials only whom that missed.
+func (a *Agent) takeCensus(scope Scope, respond func(*Response)) {
+	t := &censusTaker{Agent: a, heard: map[partmap.NodeID]bool{}}
+	t.add([]*Census{a.Node.Census(Question{})})
+	finish, alone, timeout := func() { respond(&t.all) }, Request{Census: &Question{}}, censusTime(a.view)
+	if scope == Subscribers {
+		now := a.host.Now()
+		t.ask(alone, timeout/2, finish, func(n *partmap.Node) bool {
+			p := a.peers[n.ID]
+			return !n.Voter && p != nil && p.last.Subscribed && now.Sub(p.lastAt) < a.FailureTimeout
+		})
+		return
+	}
+	t.ask(Request{Scope: Subscribers}, timeout, func() {
+		t.ask(alone, timeout, finish, func(n *partmap.Node) bool { return !n.Voter })
+	}, func(n *partmap.Node) bool { return n.Voter })
+}
+
+func (t *censusTaker) add(censuses []*Census) {
+	for _, c := range censuses {
+		if c != nil && !t.heard[c.Node] {
+			t.heard[c.Node], t.all.Censuses = true, append(t.all.Censuses, c)
+		}
+	}
+}
+
+// ask sends q to the chosen nodes that have not been heard and may be up, and then calls finish.
+func (t *censusTaker) ask(q Request, timeout time.Duration, finish func(), chosen func(*partmap.Node) bool) {
+	var ids []partmap.NodeID
+	for _, n := range t.view.Nodes {
+		if p := t.peers[n.ID]; !t.heard[n.ID] && chosen(n) && (!n.Down || t.controller == nil) && (p == nil || !p.suspected) {
+			ids = append(ids, n.ID)
+		}
+	}
+	width := censusWidth
+	if t.controller == nil {
+		width = len(ids) // most of them may be silent
+	}
+	inTurns(ids, width, finish, func(id partmap.NodeID, done func()) {
+		t.call(id, q, timeout, func(r *Response) {
+			t.add(r.Censuses)
+			done()
+		})
+	})
+}
+
+// inTurns starts a job for each node, no more than width at a time, and then calls finish.
+func inTurns(nodes []partmap.NodeID, width int, finish func(), start func(id partmap.NodeID, done func())) {
+	running := 1
+	var done func()
+	done = func() {
+		for running--; len(nodes) > 0 && running < width; {
+			id := nodes[0]
+			nodes, running = nodes[1:], running+1
+			start(id, done)
+		}
+		if running == 0 {
+			finish()
+		}
+	}
+	done()
+}

@@ -1,0 +1,166 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/control/controller"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/peer"
+)
+
+const (
+	// maxQueuedBytes bounds what waits for a peer. Every message is repeated or can be done without.
+	maxQueuedBytes = 8 << 20
+	// idleTime is how long an unused connection is kept.
+	idleTime = 5 * time.Second
+	// complaintInterval keeps a peer that repeats a bad message from flooding the log.
+	complaintInterval = 10 * time.Second
+)
+
+// contact is another node. Each side sends on the connection that it dialled, but for some heartbeats.
+type contact struct {
+	id     partmap.NodeID
+	out    peer.Outbound
+	usedAt host.Instant
+	in     peer.Link
+	inTask *loop.Task
+	serial uint64
+	caller peer.Identity // who last dialled this node under that id
+
+	garbledAt   host.Instant // when a message of its was last logged as undecodable
+	spokeRaftAt host.Instant
+	report      *controller.Report // its last that this node took to relay, to the present controller
+
+	heartbeats
+	subscription
+}
+
+func (a *Agent) contact(id partmap.NodeID) *contact {
+	p := a.peers[id]
+	if p == nil {
+		p = &contact{id: id}
+		p.out = peer.Outbound{Endpoint: a.Endpoint, Loop: a.Loop, Task: a.Loop.NewTask(func() { a.flush(p) }), To: id, Purpose: peer.Control}
+		p.inTask = a.Loop.NewTask(func() { a.exchange(p, &p.in) })
+		i, _ := slices.BinarySearchFunc(a.order, id, func(p *contact, id partmap.NodeID) int { return cmp.Compare(p.id, id) })
+		a.peers[id], a.order = p, slices.Insert(slices.Clone(a.order), i, p)
+	}
+	return p
+}
+
+func (a *Agent) send(to partmap.NodeID, m *message) {
+	if to == a.self.Node {
+		a.Loop.Do(func() { _ = a.handle(nil, a.self, m, a.host.Now()) })
+		return
+	}
+	p := a.contact(to)
+	link, task := &p.out.Link, p.out.Task
+	if m.Beat != nil && a.beatsBack(p) {
+		link, task = &p.in, p.inTask
+	}
+	if p.usedAt = a.ranAt; link.Queued() < maxQueuedBytes {
+		link.Frame(func(b []byte) []byte { return append(b, m.encode()...) })
+	}
+	task.Post()
+}
+
+// beatsBack reports whether heartbeats to p go on the connection that brings its own. They then carry
+// TCP's acknowledgements of each other, where a connection for each way would send twice the packets.
+// Of two nodes that watch each other the later goes back, until it has reason to doubt that connection.
+func (a *Agent) beatsBack(p *contact) bool {
+	return p.in.Connected() && p.out.Connected() && p.lastBy == p.caller.Member && p.last.Watching &&
+		(!p.watched || p.id < a.self.Node && !p.suspected)
+}
+
+func (a *Agent) flush(p *contact) {
+	a.exchange(p, &p.out.Link)
+	if p.out.Connected() || p.out.Queued() == 0 && !p.watched {
+		return
+	}
+	addr := p.caller.PeerAddr
+	if n := a.view.Node(p.id); n != nil && (!n.Down || !p.in.Connected()) {
+		addr = n.PeerAddr
+	}
+	p.out.Connect(addr, a.host.Now())
+	if p.out.Err != nil {
+		a.dialFailed(p)
+	}
+}
+
+// Accept takes a control connection, in place of any that its node dialled before, so that
+// nothing is heard from an earlier boot after a later one. A later connection has a higher serial.
+func (a *Agent) Accept(c *peer.Conn, serial uint64) {
+	a.Loop.Do(func() {
+		p := a.contact(c.Remote.Member.Node)
+		if serial < p.serial {
+			_ = c.Close()
+			return
+		}
+		if p.in.Close(); p.out.Connected() && p.out.Remote.Member != c.Remote.Member {
+			p.out.Close() // that one is to its earlier boot
+		}
+		p.serial, p.caller = serial, c.Remote
+		p.out.Hurry()
+		if err := p.in.Attach(p.inTask, c); err != nil {
+			a.Log.Warn("cannot take a control connection", "peer", c.Remote.Name, "error", err)
+		}
+	})
+}
+
+// exchange reads and writes one of p's connections.
+func (a *Agent) exchange(p *contact, link *peer.Link) {
+	var now host.Instant
+	err := link.Receive(func(payload []byte) error {
+		if link.Remote.Member != p.caller.Member {
+			return nil // only the order of its dials says which boot is the latest
+		}
+		if now == 0 {
+			now = a.host.Now() // after the frame came, as leases and candidacies need
+		}
+		m, err := decodeMessage(payload)
+		if err == nil {
+			err = a.handle(p, p.caller.Member, &m, now)
+		}
+		if err != nil && (p.garbledAt == 0 || now.Sub(p.garbledAt) >= complaintInterval) {
+			p.garbledAt = now
+			a.Log.Warn("cannot decode a control message, so closing its connection", "peer", p.caller.Name, "bytes", len(payload), "error", err)
+		}
+		return err
+	})
+	if err != nil || link.Flush() != nil {
+		link.Close()
+		a.group.LostContact(p.id)
+	}
+}
+
+// handle takes a message from p, or with nil from this node.
+func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Instant) error {
+	switch {
+	case a.Node.Stuck():
+	case m.Beat != nil:
+		a.heardBeat(p, m.Beat, now)
+	case m.Consensus != nil:
+		if p != nil {
+			p.spokeRaftAt = now
+		}
+		return a.group.Step(from.Node, m.Consensus, now)
+	case m.Report != nil:
+		a.heardReport(p, from, m.Report, now)
+	case m.Relayed != nil:
+		for _, s := range m.Relayed {
+			a.giveReport(from.Node, s, now)
+		}
+	case m.Probe != nil:
+		a.heardProbe(from.Node, m.Probe)
+	case m.Update != nil:
+		return a.heardUpdate(m.Update)
+	case m.Request != nil:
+		a.serve(from.Node, m.Request)
+	case m.Response != nil:
+		a.heardResponse(m.Response)
+	}
+	return nil
+}

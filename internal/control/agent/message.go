@@ -1,0 +1,52 @@
+package agent
+
+import (
+	"errors"
+
+	"github.com/klauspost/compress/snappy"
+
+	"example.com/baton/internal/control/consensus"
+	"example.com/baton/internal/control/controller"
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/storage/blockfile"
+)
+
+// Larger messages are compressed. One command can name thousands of partitions, with the same few members
+// in each, and a hundred copies of that would hold up all else that the controller sends.
+const packBytes, maxUnpackedBytes = 4 << 10, 256 << 20
+
+// message is one frame of a control connection, as CBOR. One field is set.
+type message struct {
+	Beat      *beat              `cbor:"1,keyasint,omitempty"`
+	Consensus *consensus.Message `cbor:"2,keyasint,omitempty"`
+	Report    *controller.Report `cbor:"3,keyasint,omitempty"`
+	Probe     *probe             `cbor:"4,keyasint,omitempty"`
+	Update    *update            `cbor:"5,keyasint,omitempty"`
+	Request   *Request           `cbor:"6,keyasint,omitempty"`
+	Response  *Response          `cbor:"7,keyasint,omitempty"`
+	Relayed   []signedReport     `cbor:"8,keyasint,omitempty"`
+	Packed    []byte             `cbor:"9,keyasint,omitempty"` // another message
+}
+
+func (m *message) encode() []byte {
+	b := peer.Encode(m)
+	if len(b) > packBytes {
+		return peer.Encode(&message{Packed: snappy.Encode(nil, b)})
+	}
+	return b
+}
+
+func decodeMessage(b []byte) (m message, err error) {
+	if err = blockfile.Decode(b, &m); err != nil || m.Packed == nil {
+		return m, err
+	}
+	if n, _ := snappy.DecodedLen(m.Packed); n > maxUnpackedBytes {
+		return m, errors.New("the message is too large")
+	}
+	if b, err = snappy.Decode(nil, m.Packed); err != nil {
+		return m, err
+	}
+	m.Packed = nil
+	err = blockfile.Decode(b, &m)
+	return m, err
+}

@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"time"
+
+	"example.com/baton/internal/platform/host"
+)
+
+// Nearly all that an idle node spends is on waking for heartbeats, so it sends few.
+//
+// A request for a lease is answered by the peer's next heartbeat, and stands until the one after.
+// So a lease of half the failure timeout never lapses while the period is under a quarter of it.
+// A node with work to do, or whose peer has, beats at an eighth, which leaves half of the lease for
+// delays. One at rest leaves an eighth of the lease: if it does lapse, nobody is waiting.
+//
+// Nodes at rest also beat at the same times of day, and then doze for a moment, so that each wakes
+// once for all its peers. One whose clock is off only costs them a wake-up of their own.
+//
+// An upstream that shares no partition with its subscriber grants no lease, and has many of them.
+// It is asked less often, and speaks only to answer or when the controller changes.
+type pace struct {
+	period  time.Duration // from the last heartbeat to the next
+	work    uint64        // the node's, at the last heartbeat
+	busyAt  host.Instant
+	briskAt host.Instant // when a peer last said that it was busy
+	// announce says that the next heartbeat goes to every subscriber.
+	announce bool
+}
+
+const (
+	// restTime is how long a node has had nothing to do when it slows down.
+	restTime = time.Second
+	// dozeTime covers the network, and the errors of clocks that are kept in step.
+	dozeTime = 4 * time.Millisecond
+)
+
+// setPace sets the time of the next heartbeat, and reports whether this node is busy.
+func (a *Agent) setPace(now host.Instant) (busy bool) {
+	if work := a.Node.Work(); work != a.work || a.Controller() == 0 || a.duties.Opening > 0 {
+		a.work, a.busyAt = work, now
+	}
+	busy = now.Sub(a.busyAt) < restTime
+	if a.period = a.interval; !busy && now.Sub(a.briskAt) > a.FailureTimeout {
+		slow := a.FailureTimeout * 7 / 32
+		if a.period = slow - time.Duration(a.host.Wall().UnixNano())%slow; a.period < slow/16 {
+			a.period += slow
+		}
+		if a.controller == nil {
+			a.Loop.Doze(min(dozeTime, slow/16))
+		}
+	}
+	a.beatAt = now.Add(a.period)
+	return busy
+}
+
+// beatDue reports whether this round of heartbeats has one for p.
+func (a *Agent) beatDue(p *contact, now host.Instant) bool {
+	asking := p.last.Watching && now.Sub(p.lastAt) < redialTime
+	switch {
+	case !p.watched:
+		return asking && (!p.last.Subscribed || a.announce)
+	case p == a.upstream && !p.shares && !asking:
+		return now.Sub(p.askedAt) >= a.patience(p)/4
+	}
+	return true
+}

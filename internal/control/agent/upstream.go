@@ -1,0 +1,123 @@
+package agent
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+)
+
+// subscriber is how a node that follows no Raft leader gets the map: from one voter, its upstream.
+type subscriber struct {
+	upstream   *contact
+	upstreamAt host.Instant // when it last knew of a controller
+	leaderAt   host.Instant // when this node last followed a Raft leader
+	// When the upstream was last compared with the other voters, and in which map.
+	reviewedAt host.Instant
+	reviewed   uint64
+	// trustUntil is how long a healthy upstream's word outlasts it, while the next one connects.
+	trustUntil host.Instant
+}
+
+// subscribe keeps an upstream while this node follows no leader, and returns the controller.
+func (a *Agent) subscribe(leader partmap.NodeID, now host.Instant) partmap.NodeID {
+	if leader != 0 {
+		a.leaderAt = now
+	}
+	old := a.upstream
+	if a.leaderAt != 0 && now.Sub(a.leaderAt) < a.FailureTimeout { // an election is quicker
+		if a.upstream = nil; old != nil {
+			a.watchPeers(now)
+		}
+		return leader
+	}
+	if old != nil && !old.suspected && a.view.Node(old.id) != nil {
+		if c := old.last.Controller; c != 0 && c != a.self.Node && now.Sub(old.lastAt) < a.patience(old) {
+			a.upstreamAt, a.trustUntil = now, 0
+			a.reviewUpstream(c, now)
+			return c
+		}
+		if now < a.trustUntil {
+			return a.Controller()
+		}
+		if now.Sub(a.upstreamAt) < resendTime {
+			return 0
+		}
+	}
+	if now.Sub(a.upstreamAt) >= a.interval {
+		a.chooseUpstream(now)
+	}
+	return 0
+}
+
+// upstreams lists the other voters, and those of them that seem to be up.
+func (a *Agent) upstreams() (voters, up []partmap.NodeID) {
+	for _, n := range a.view.Nodes {
+		if n.Voter && n.ID != a.self.Node {
+			if voters = append(voters, n.ID); !n.Down && (a.peers[n.ID] == nil || !a.peers[n.ID].suspected) {
+				up = append(up, n.ID)
+			}
+		}
+	}
+	return voters, up
+}
+
+// chooseUpstream tries a voter at random, since the last one was of no use.
+func (a *Agent) chooseUpstream(now host.Instant) {
+	voters, up := a.upstreams()
+	for _, p := range a.order {
+		if p.in.Connected() && a.knowsNewerVoters(p, now) {
+			up = append(up, p.id)
+		}
+	}
+	if len(up) == 0 {
+		up = voters
+	}
+	if a.upstreamAt, a.trustUntil = now, 0; len(up) > 0 {
+		a.setUpstream(up[a.host.Random()%uint64(len(up))], now)
+	}
+}
+
+// knowsNewerVoters reports whether a caller has a newer map, whose voters may all be new: this
+// node's map does not have the caller yet, or takes one that is busy in Raft for failed or without a vote.
+func (a *Agent) knowsNewerVoters(p *contact, now host.Instant) bool {
+	n := a.view.Node(p.id)
+	if n == nil {
+		return p.id > a.view.LastNode
+	}
+	return (!n.Voter || n.Down) && p.spokeRaftAt != 0 && now.Sub(p.spokeRaftAt) < redialTime
+}
+
+// reviewUpstream spreads the subscribers evenly over the voters, and spares the controller. All of
+// a new cluster's nodes start with its founder. Each has its own fixed order of preference, so a
+// change of voters moves few of them.
+func (a *Agent) reviewUpstream(controller partmap.NodeID, now host.Instant) {
+	if a.reviewed == a.view.Index || now.Sub(a.reviewedAt) < resendTime {
+		return
+	}
+	a.reviewed, a.reviewedAt = a.view.Index, now
+	_, up := a.upstreams()
+	if up = slices.DeleteFunc(up, func(id partmap.NodeID) bool { return id == controller }); len(up) == 0 {
+		return
+	}
+	best := slices.MaxFunc(up, func(x, y partmap.NodeID) int { return cmp.Compare(liking(a.self.Node, x), liking(a.self.Node, y)) })
+	if best != a.upstream.id {
+		a.setUpstream(best, now)
+		a.trustUntil = now.Add(a.FailureTimeout)
+	}
+}
+
+func liking(subscriber, voter partmap.NodeID) uint64 {
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(nil, uint64(subscriber)<<32|uint64(voter)))
+}
+
+func (a *Agent) setUpstream(id partmap.NodeID, now host.Instant) {
+	a.upstream, a.beatAt, a.reviewedAt = a.contact(id), now, now
+	a.upstream.askedAt, a.reported = 0, nil
+	a.watchPeers(now)
+	a.watch(a.upstream, a.FailureTimeout, now)
+}

@@ -1,0 +1,35 @@
+package consensus
+
+import (
+	"bytes"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/baton/internal/platform/host"
+)
+
+// answer is a follower's last reply of one kind.
+type answer struct {
+	message []byte
+	at      host.Instant
+}
+
+// repeats reports whether a reply tells the leader only what it was told a moment ago, and so need not be sent.
+//
+// A leader of sixty voters would get 1,200 replies to heartbeats in a second. It meets each one from a voter that
+// seems behind with an append, which is answered in turn. So once its network had a queue, the traffic would double
+// and the queue would never drain. It needs only one reply in two timeouts, to go on leading.
+func (g *Group) repeats(m *pb.Message, encoded []byte) bool {
+	last := &g.heartbeatAnswer
+	if m.GetType() == pb.MsgAppResp {
+		last = &g.appendAnswer
+	} else if m.GetType() != pb.MsgHeartbeatResp {
+		return false
+	}
+	now := g.Host.Now()
+	if now.Sub(last.at) < g.patience()*2/5 && bytes.Equal(encoded, last.message) {
+		return true
+	}
+	*last = answer{encoded, now}
+	return false
+}

@@ -1,0 +1,362 @@
+// Package consensus keeps the map in a Raft group. Raft itself is go.etcd.io/raft. This package
+// gives it a disk, decides when to hold elections, and keeps a restarted node, whose disk may be
+// old or empty, from doing harm. All of it runs on one loop, apart from the disk writes.
+package consensus
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/storage/blockfile"
+)
+
+// keptEntries is how many entries a voter may be behind before it needs the whole map.
+const keptEntries = 256
+
+// Message is what voters send each other. One field is set.
+type Message struct {
+	Raft     []byte    `cbor:"1,keyasint,omitempty"`
+	Canvass  *Canvass  `cbor:"2,keyasint,omitempty"`
+	Standing *Standing `cbor:"3,keyasint,omitempty"`
+}
+
+// Delta is a command that changed the map.
+type Delta struct {
+	Base, Index, Term uint64
+	Command           []byte
+}
+
+// Config is what a group needs of its node.
+type Config struct {
+	Host host.Host
+	Loop *loop.Loop
+	Self partmap.Member
+	// Timeout is how long the leader of a small group may be silent.
+	Timeout time.Duration
+	// View is the newest map that the node has from any source.
+	View func() *partmap.Map
+	Send func(partmap.NodeID, *Message)
+	// Applied is told each new map, and how it follows from the last, unless it came whole.
+	Applied func(*partmap.Map, *Delta)
+	// Wake is posted when the group needs Run.
+	Wake loop.Waker
+	Fail func(error)
+	Log  *slog.Logger
+}
+
+// Group is this node's part in the Raft group.
+type Group struct {
+	Config
+	// Slack is how much longer than Timeout the leader may be silent, while the node or its network is overloaded.
+	Slack time.Duration
+
+	raft    *raft.RawNode
+	storage *raft.MemoryStorage
+	file    file
+	hard    update // only its term, vote and commit: as last given to the disk
+	writing bool
+	written int // bytes of entries since the file's snapshot
+
+	current  *partmap.Map // as of applied; nil until the node has been sent one
+	applied  position
+	encoded  *pb.Snapshot // of current, if a follower has needed it
+	proposed bool
+
+	heartbeatAnswer, appendAnswer answer
+
+	election
+	rejoin
+}
+
+// Open reads the node's Raft file, and returns the group and the map that the file starts from, if any.
+func Open(cfg Config) (*Group, *partmap.Map, error) {
+	g := &Group{Config: cfg, storage: raft.NewMemoryStorage(), file: file{disk: cfg.Host.Disk()}}
+	var err error
+	if g.current, err = g.file.read(g.storage); err != nil {
+		return nil, nil, err
+	}
+	first, _ := g.storage.FirstIndex()
+	hard, _, _ := g.storage.InitialState()
+	g.applied, g.hard = g.positionOf(first-1), update{Term: hard.GetTerm(), Vote: hard.GetVote(), Commit: hard.GetCommit()}
+	g.restartRaft()
+	g.boot(cfg.Host.Now())
+	return g, g.current, nil
+}
+
+// restartRaft makes the library read its state afresh, as a follower.
+func (g *Group) restartRaft() {
+	var err error
+	g.raft, err = raft.NewRawNode(&raft.Config{
+		ID: uint64(g.Self.Node), Storage: storage{g.storage, g}, Applied: g.applied.Index,
+		// Only a leader is ticked, so ElectionTick is just how long it lasts without a majority.
+		HeartbeatTick: 1, ElectionTick: 2 * ticksPerTimeout, CheckQuorum: true, PreVote: true,
+		MaxInflightMsgs: 16, MaxSizePerMsg: 1 << 20, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		panic(err)
+	}
+}
+
+// storage makes snapshots and configurations from the applied map, when they are asked for.
+type storage struct {
+	*raft.MemoryStorage
+	g *Group
+}
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	return s.g.hard.hardState(), confState(s.g.current), nil
+}
+
+func (s storage) Snapshot() (*pb.Snapshot, error) {
+	if g := s.g; g.encoded.GetMetadata().GetIndex() != g.applied.Index {
+		g.encoded = &pb.Snapshot{Data: peer.Encode(g.current), Metadata: metadata(g.applied, g.current)}
+	}
+	return s.g.encoded, nil
+}
+
+func (g *Group) positionOf(index uint64) position {
+	term, _ := g.storage.Term(index)
+	return position{term, index}
+}
+
+func (g *Group) last() position {
+	index, _ := g.storage.LastIndex()
+	return g.positionOf(index)
+}
+
+func (g *Group) entriesAfter(index uint64) []*pb.Entry {
+	if index >= g.last().Index {
+		return nil
+	}
+	entries, err := g.storage.Entries(index+1, g.last().Index+1, math.MaxUint64)
+	if err != nil {
+		panic(err)
+	}
+	return entries
+}
+
+// Leader returns the leader that this node follows or is, or 0.
+func (g *Group) Leader() partmap.NodeID { return partmap.NodeID(g.raft.BasicStatus().Lead) }
+
+// Leading returns the term, if this node leads and its map holds all that earlier leaders did.
+func (g *Group) Leading() (term uint64, ok bool) {
+	s := g.raft.BasicStatus()
+	return s.GetTerm(), s.RaftState == raft.StateLeader && g.applied.Term == s.GetTerm()
+}
+
+// Idle reports whether a leader's last proposal has been applied.
+func (g *Group) Idle() bool { return !g.proposed && !g.writing && g.applied == g.last() }
+
+// Propose proposes a command, which may add or remove one voter.
+func (g *Group) Propose(c *partmap.Command) error {
+	data := peer.Encode(c)
+	g.Wake.Post()
+	before, after := g.current.Voters(), g.current.Apply(c, g.applied.Index+1).Voters()
+	kind := pb.ConfChangeAddNode
+	if len(after) < len(before) {
+		kind, before, after = pb.ConfChangeRemoveNode, after, before
+	}
+	var err error
+	if i := slices.IndexFunc(after, func(id partmap.NodeID) bool { return !slices.Contains(before, id) }); i >= 0 {
+		err = g.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(after[i])), Context: data})
+	} else {
+		err = g.raft.Propose(data)
+	}
+	g.proposed = err == nil
+	return err
+}
+
+// Step takes a message from another node. Pass a time read after it came.
+func (g *Group) Step(from partmap.NodeID, m *Message, now host.Instant) error {
+	g.Wake.Post()
+	switch {
+	case m.Canvass != nil:
+		g.canvassed(from, m.Canvass)
+	case m.Standing != nil:
+		g.heardStanding(from, m.Standing)
+	default:
+		msg := &pb.Message{}
+		if err := proto.Unmarshal(m.Raft, msg); err != nil {
+			return err
+		}
+		if g.admits(msg, now) {
+			g.stepElection(msg, now)
+		}
+	}
+	return nil
+}
+
+// Run does what is due, and returns when to call it again.
+func (g *Group) Run(now host.Instant) host.Instant {
+	next := g.runRejoin(now)
+	if !g.abstaining {
+		next = min(next, g.runElection(now))
+	}
+	for !g.writing {
+		if g.raft.HasReady() {
+			g.advance(g.raft.Ready())
+		} else if !g.adoptView() && !g.answerCanvasses(now) {
+			break
+		}
+	}
+	return next
+}
+
+func (g *Group) advance(rd raft.Ready) {
+	g.proposed = false
+	if !raft.IsEmptyHardState(rd.HardState) {
+		g.hard = update{Term: rd.GetTerm(), Vote: rd.GetVote(), Commit: rd.GetCommit()}
+	}
+	restored := !raft.IsEmptySnap(rd.Snapshot)
+	if restored {
+		g.restore(rd.Snapshot)
+	}
+	if err := g.storage.Append(rd.Entries); err != nil {
+		panic(err)
+	}
+	applyAll := func() {
+		for _, e := range rd.CommittedEntries {
+			g.apply(e)
+		}
+	}
+	// A removed voter exits once it hears of that, so the commit must be on disk first: a node
+	// that forgot it would wait for that voter for ever.
+	late := slices.ContainsFunc(rd.CommittedEntries, changesVoters)
+	if !late {
+		applyAll()
+	}
+	// A leader may send before it has synced, since its own copy counts only after Advance.
+	_, leading := g.Leading()
+	early := leading && !late
+	if early {
+		g.send(rd.Messages)
+	}
+	finish := func() {
+		if late {
+			applyAll()
+		}
+		if !early {
+			g.send(rd.Messages)
+		}
+		g.raft.Advance(rd)
+	}
+	// A lone voter needs no reports, so no damage to the file may take it back to before it had company.
+	company := slices.ContainsFunc(rd.Entries, changesVoters) && len(g.current.Voters()) == 1
+	if rd.MustSync || restored || late {
+		g.write(rd.Entries, restored || company, finish)
+	} else {
+		finish()
+	}
+}
+
+// write saves the hard state and new entries, or everything if the file is to start afresh.
+func (g *Group) write(entries []*pb.Entry, afresh bool, then func()) {
+	u := g.hard
+	for _, e := range entries {
+		g.written += len(e.GetData()) + 64
+	}
+	if afresh || g.file.offset == 0 || g.written > reserveBytes/4 {
+		u.Snapshot, entries, g.written = &snapshot{g.applied, g.current}, g.entriesAfter(g.applied.Index), 0
+		if g.applied.Index > keptEntries {
+			_ = g.storage.Compact(g.applied.Index - keptEntries) // fails only if that is compacted already
+		}
+	}
+	u.add(entries)
+	g.writing = true
+	g.Host.Go(func() {
+		err := g.file.write(&u)
+		g.Loop.Do(func() {
+			if err != nil {
+				g.Fail(err)
+				return
+			}
+			g.writing = false
+			then()
+			g.Wake.Post()
+		})
+	})
+}
+
+func (g *Group) send(messages []*pb.Message) {
+	for _, m := range messages {
+		if g.asksLeaver(m) {
+			continue
+		}
+		if encoded := marshal(m); !g.repeats(m, encoded) {
+			g.Send(partmap.NodeID(m.GetTo()), &Message{Raft: encoded})
+		}
+		if m.GetType() == pb.MsgSnap {
+			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // if it is lost, the next append is rejected
+		}
+	}
+}
+
+func (g *Group) restore(s *pb.Snapshot) {
+	m := &partmap.Map{}
+	if err := blockfile.Decode(s.GetData(), m); err != nil {
+		panic(err)
+	}
+	g.replaceLog(position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}, m)
+	g.Applied(m, nil)
+}
+
+func (g *Group) replaceLog(at position, m *partmap.Map) {
+	if err := g.storage.ApplySnapshot(&pb.Snapshot{Metadata: metadata(at, m)}); err != nil {
+		panic(err)
+	}
+	g.current, g.applied = m, at
+}
+
+// decode returns an entry's command, and its change of voters if it has one.
+func decode(e *pb.Entry) (data []byte, change *pb.ConfChange) {
+	if e.GetType() != pb.EntryConfChange {
+		return e.GetData(), nil
+	}
+	change = &pb.ConfChange{}
+	if err := proto.Unmarshal(e.GetData(), change); err != nil {
+		panic(err)
+	}
+	return change.GetContext(), change
+}
+
+// Apply returns the map after the delta.
+func (d *Delta) Apply(m *partmap.Map) *partmap.Map {
+	if len(d.Command) == 0 {
+		return m
+	}
+	var c partmap.Command
+	if err := blockfile.Decode(d.Command, &c); err != nil {
+		panic(fmt.Sprintf("Raft entry %d: %v", d.Index, err))
+	}
+	next := m.Apply(&c, d.Index)
+	if next != m {
+		next.Term = d.Term
+	}
+	return next
+}
+
+func (g *Group) apply(e *pb.Entry) {
+	data, change := decode(e)
+	d := &Delta{Base: g.current.Index, Index: e.GetIndex(), Term: e.GetTerm(), Command: data}
+	g.applied = position{e.GetTerm(), e.GetIndex()}
+	if next := d.Apply(g.current); next != g.current {
+		if g.current = next; change != nil {
+			g.raft.ApplyConfChange(change)
+		}
+		g.Applied(next, d)
+	}
+}

@@ -1,0 +1,296 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+)
+
+const (
+	canvassInterval = 50 * time.Millisecond
+	// leaderPatience is how long a node with enough reports waits for the leader's too.
+	leaderPatience = 200 * time.Millisecond
+	// stallTime is how long elections may fail before a floor is taken afresh.
+	stallTime = 2 * time.Second
+)
+
+// rejoin lets a restarted node vote, although its disk may have forgotten votes and entries.
+//
+// It abstains from Raft and canvasses the other voters. Any majority that counted its earlier
+// boot shares another voter with N − majority + 1 of them, so their reports bound what it
+// forgot. It then counts as having voted in their highest term, and supports no log that is behind
+// their best, the floor.
+//
+// That term's leader may still hold an acknowledgement from the earlier boot, and count it towards a
+// later commit. So either the leader reports too, and vouches that this node's log is as long as it
+// remembers, or the reporters first move to the next term, which deposes it. A new leader remembers
+// nothing, so a node with an old or empty disk needs no new Raft id.
+//
+// Who votes may have changed too. A change is committed by the voters before it, so the node needs
+// its reports from the voters of the last map in its own log, and from each later set of voters that
+// a report shows. It may skip to a later set only by putting that map in its log: see adoptView.
+// And the voters before a change may act for a while after it: see voters.go.
+type rejoin struct {
+	abstaining bool
+	wanted     bool // a leader takes this node for a voter
+	bootAt     host.Instant
+	floor      position
+
+	canvass  *Canvass // nil unless reports are being collected
+	reports  map[partmap.NodeID]*Standing
+	askAt    host.Instant
+	enoughAt host.Instant
+	floorAt  host.Instant
+	problem  string
+
+	moveTo uint64 // a term to enter, with no vote left in it
+	spent  uint64 // a term in which the earlier boot may have voted
+	asks   []ask
+}
+
+// Canvass asks a voter for its Standing.
+type Canvass struct {
+	Nonce  uint64
+	MoveTo uint64 // a term to enter first
+	Last   position
+}
+
+// Standing is a voter's report, of state that is on its disk.
+type Standing struct {
+	Nonce   uint64
+	Term    uint64
+	Last    position
+	Vouches bool
+	// Applied and Logged are the voters in its map, and after the rest of its log.
+	Applied, Logged voters
+}
+
+type ask struct {
+	from partmap.NodeID
+	*Canvass
+}
+
+func (g *Group) boot(now host.Instant) { g.abstaining, g.bootAt = true, now }
+
+// Abstaining says why the node does not vote yet, if it is a voter that does not.
+func (g *Group) Abstaining() string { return g.problem }
+
+// Vote ends the wait for reports, on an operator's word that the disk is current.
+func (g *Group) Vote() {
+	if g.abstaining {
+		g.conclude(g.Host.Now())
+	}
+}
+
+// admits filters Raft's messages.
+func (g *Group) admits(m *pb.Message, now host.Instant) bool {
+	g.wanted = true
+	switch kind := m.GetType(); {
+	case g.abstaining || g.mustMove():
+		return false
+	case kind == pb.MsgVote || kind == pb.MsgPreVote:
+		return !position{m.GetLogTerm(), m.GetIndex()}.behind(g.floor)
+	case kind == pb.MsgTimeoutNow:
+		return !g.last().behind(g.floor)
+	case kind == pb.MsgHeartbeat && m.GetCommit() > g.last().Index && m.GetTerm() >= g.hard.Term:
+		// The leader remembers more than there is, and the library would panic. Only Vote leads here.
+		g.boot(now.Add(-candidacyTime))
+		return false
+	}
+	return true
+}
+
+func (g *Group) runRejoin(now host.Instant) host.Instant {
+	self := g.View().Node(g.Self.Node)
+	switch {
+	case g.abstaining && self != nil && self.FirstBoot == g.Self.Boot:
+		g.abstaining, g.problem = false, ""
+		return host.Never
+	case g.abstaining && !g.wanted && (self == nil || !self.Voter):
+		g.canvass, g.problem = nil, ""
+		return host.Never
+	case g.abstaining:
+		if ready := g.bootAt.Add(candidacyTime + candidacyTime/16); now < ready && g.View().Founders+len(g.View().Nodes) > 2 {
+			g.problem = "it has just restarted, and does not vote yet"
+			return ready
+		}
+	case g.vacantAt == 0 || !g.last().behind(g.floor) || now.Sub(max(g.vacantAt, g.floorAt)) < stallTime:
+		g.canvass = nil
+		return host.Never
+	}
+	if g.current == nil {
+		g.problem = "it has lost its map, and votes only once another node has sent one"
+		return host.Never
+	}
+	// The floor may rest on entries that were never committed and that no live voter holds,
+	// so a node whose elections stall collects reports again too.
+	if g.canvass == nil {
+		g.startRound(0)
+	}
+	return g.collect(now)
+}
+
+func (g *Group) startRound(moveTo uint64) {
+	g.canvass = &Canvass{Nonce: g.Host.Random(), MoveTo: moveTo, Last: g.last()}
+	g.reports, g.askAt, g.enoughAt = map[partmap.NodeID]*Standing{}, 0, 0
+}
+
+func (g *Group) heardStanding(from partmap.NodeID, s *Standing) {
+	if g.canvass != nil && s.Nonce == g.canvass.Nonce {
+		g.reports[from] = s
+	}
+}
+
+func (g *Group) collect(now host.Instant) host.Instant {
+	silent, lacking := g.tally()
+	term, vouched := g.highestTerm()
+	switch {
+	case lacking > 0:
+		g.enoughAt = 0
+		if g.abstaining {
+			g.problem = fmt.Sprintf("it has restarted, and votes only once %d more of the voters have reported to it", lacking)
+		}
+	case !g.abstaining || g.canvass.MoveTo != 0 || vouched || len(g.reports) == 0:
+		g.conclude(now)
+		return now
+	case g.enoughAt == 0 && len(silent) > 0:
+		g.enoughAt = now
+	case len(silent) == 0 || now.Sub(g.enoughAt) >= leaderPatience:
+		g.startRound(term + 1)
+		return now
+	}
+	if now >= g.askAt {
+		g.askAt = now.Add(canvassInterval)
+		for _, id := range silent {
+			g.Send(id, &Message{Canvass: g.canvass})
+		}
+	}
+	return g.askAt
+}
+
+// adoptView makes the node's newest map part of its log, if that has other voters and there is no
+// leader to send it. Like answerCanvasses, it runs while all of Raft's state is on disk.
+func (g *Group) adoptView() (changed bool) {
+	view := g.View()
+	if view.Index <= g.applied.Index || g.Leader() != 0 || !g.votesIn(view) && !g.votesIn(g.current) {
+		return false
+	}
+	// A lone voter's map may be long out of date, and it would ask nobody.
+	if ids := view.Voters(); slices.Equal(ids, []partmap.NodeID{g.Self.Node}) || slices.Equal(ids, votersOf(g.current).IDs) {
+		return false
+	}
+	at := position{view.Term, view.Index}
+	missing := g.positionOf(at.Index) != at
+	if missing {
+		g.replaceLog(at, view)
+	}
+	if g.hard.Commit = at.Index; g.hard.Term < at.Term {
+		g.hard.Term, g.hard.Vote = at.Term, uint64(g.Self.Node)
+	}
+	g.restartRaft()
+	g.write(nil, missing, func() {})
+	return true
+}
+
+// tally returns the voters that have not reported, and how many more reports are needed.
+func (g *Group) tally() (silent []partmap.NodeID, lacking int) {
+	own := g.standing(&Canvass{}, 0)
+	newest, later := own.Applied, []voters{own.Logged}
+	for _, id := range slices.Sorted(maps.Keys(g.reports)) {
+		s := g.reports[id]
+		if later = append(later, s.Applied, s.Logged); s.Applied.Index > newest.Index {
+			newest = s.Applied
+		}
+	}
+	later = slices.DeleteFunc(later, func(v voters) bool { return v.Index <= own.Applied.Index })
+	for _, v := range append(later, own.Applied, voters{IDs: newest.former()}) {
+		others := without(v.IDs, g.Self.Node)
+		needed := min(len(v.IDs)-len(v.IDs)/2, len(others))
+		for _, id := range others {
+			if g.reports[id] != nil {
+				needed--
+			} else if !slices.Contains(silent, id) {
+				silent = append(silent, id)
+			}
+		}
+		lacking = max(lacking, needed)
+	}
+	return silent, lacking
+}
+
+func (g *Group) highestTerm() (term uint64, vouched bool) {
+	term = g.hard.Term
+	for _, s := range g.reports {
+		term = max(term, s.Term)
+	}
+	for _, s := range g.reports {
+		vouched = vouched || s.Vouches && s.Term == term
+	}
+	return term, vouched
+}
+
+func (g *Group) conclude(now host.Instant) {
+	term, _ := g.highestTerm()
+	g.floor, g.floorAt = position{}, now
+	for _, s := range g.reports {
+		if g.floor.behind(s.Last) {
+			g.floor = s.Last
+		}
+	}
+	if g.abstaining {
+		g.Log.Info("voting again", "term", term, "reports", len(g.reports))
+		g.moveTo, g.spent = max(g.moveTo, term), term
+	}
+	g.abstaining, g.canvass, g.reports, g.problem, g.vacantAt = false, nil, nil, "", 0
+	g.Wake.Post()
+}
+
+func (g *Group) canvassed(from partmap.NodeID, c *Canvass) {
+	g.moveTo = max(g.moveTo, c.MoveTo)
+	g.asks = append(slices.DeleteFunc(g.asks, func(a ask) bool { return a.from == from }), ask{from, c})
+}
+
+func (g *Group) mustMove() bool {
+	return g.moveTo > g.hard.Term || g.spent == g.hard.Term && g.spent != 0 && g.hard.Vote == raft.None
+}
+
+// answerCanvasses runs while all of Raft's state is on disk. It reports whether it has changed that state.
+func (g *Group) answerCanvasses(now host.Instant) (changed bool) {
+	if g.mustMove() {
+		g.hard.Term, g.hard.Vote = max(g.moveTo, g.hard.Term), uint64(g.Self.Node)
+		g.restartRaft()
+		g.write(nil, false, func() {})
+		wait, _ := g.turn()
+		g.vacantAt, g.campaignAt = now, now.Add(wait+stagger)
+		return true
+	}
+	for _, a := range g.asks {
+		g.Send(a.from, &Message{Standing: g.standing(a.Canvass, a.from)})
+	}
+	g.asks = nil
+	return false
+}
+
+func (g *Group) standing(c *Canvass, from partmap.NodeID) *Standing {
+	s := &Standing{Nonce: c.Nonce, Term: g.hard.Term, Last: g.last(), Applied: votersOf(g.current)}
+	if g.current != nil {
+		logged := g.current
+		for _, e := range g.entriesAfter(g.applied.Index) {
+			data, _ := decode(e)
+			logged = (&Delta{Index: e.GetIndex(), Command: data}).Apply(logged)
+		}
+		s.Logged = votersOf(logged)
+	}
+	if g.raft.BasicStatus().RaftState == raft.StateLeader {
+		match := g.raft.Status().Progress[uint64(from)].Match
+		s.Vouches = match == 0 || c.Last.Term == s.Term && c.Last.Index >= match
+	}
+	return s
+}

@@ -1,0 +1,170 @@
+// Package controller is the policy of the Raft group's leader: from the map and the nodes'
+// reports it decides the next command. It does no I/O, and nothing that it decides can break a
+// promise, only cost time: each command keeps to the rules for opening an epoch, whomever it suspects.
+package controller
+
+import (
+	"log/slog"
+	"reflect"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// ReportInterval is how often a node reports when nothing has changed.
+const ReportInterval = time.Second
+
+// Report is all that a node has to tell the controller. Each replaces the last.
+type Report struct {
+	Profile     partmap.Profile
+	MapIndex    uint64
+	Probed      host.Instant         `cbor:",omitempty"` // when this controller sent the last probe that the node got
+	Stopping    bool                 `cbor:",omitempty"`
+	Unreachable []partmap.Member     `cbor:",omitempty"`
+	Slow        []partmap.Member     `cbor:",omitempty"` // much slower to sync than the reporter
+	Opening     int                  `cbor:",omitempty"`
+	Changing    bool                 `cbor:",omitempty"` // an epoch that it has only just learned of is not open yet
+	Proposals   []partition.Proposal `cbor:",omitempty"`
+	Answers     []partition.Answer   `cbor:",omitempty"`
+	Stalls      []partition.Stall    `cbor:",omitempty"`
+	Lacking     []record.PartitionID `cbor:",omitempty"`
+}
+
+// Equal reports whether two reports say the same.
+func (r *Report) Equal(other *Report) bool { return reflect.DeepEqual(r, other) }
+
+// Config is a controller's settings.
+type Config struct {
+	Self           partmap.NodeID
+	FailureTimeout time.Duration
+	RebuildAfter   time.Duration
+	// Probe asks a node to report at once, and to echo the time. It goes through via, which may be that node.
+	Probe func(id, via partmap.NodeID, asked host.Instant)
+	// Resign asks for another controller.
+	Resign func()
+	Log    *slog.Logger
+}
+
+// Controller lasts for one term. What it knows beyond the map, it learns again from reports.
+type Controller struct {
+	Config
+	since    host.Instant
+	paused   time.Duration // in all
+	nodes    map[partmap.NodeID]*nodeState
+	requests []*Request
+	inFlight []*Request // in the last command proposed
+	base     uint64     // of that command
+
+	unsettled unsettled
+	dirty     bool
+	accusing  bool   // a report has accused somebody since the last inquiry
+	decided   uint64 // the map's index at the last decision
+	decideAt  host.Instant
+	waveAt    host.Instant // when moves last started fills
+}
+
+// New returns the controller of a term that has just begun.
+func New(cfg Config, now host.Instant) *Controller {
+	return &Controller{Config: cfg, since: now, nodes: map[partmap.NodeID]*nodeState{}}
+}
+
+// Report takes a node's report, and says whether Decide has news.
+func (c *Controller) Report(from partmap.Member, r *Report, now host.Instant) bool {
+	s := c.state(from.Node)
+	c.dirty = c.dirty || s.report == nil || s.boot != from.Boot || s.probedAt != 0 || s.downAt != 0 || !s.report.Equal(r)
+	if s.report == nil || r.Probed != s.report.Probed {
+		s.answeredAt = now
+	}
+	c.accusing = c.accusing || len(r.Unreachable) > 0
+	s.report, s.boot, s.heardAt, s.probedAt, s.via = r, from.Boot, now, 0, 0
+	return c.dirty
+}
+
+// Relayed is Report for a node that is up, and whose upstream passed the report on. It may have waited
+// there, so it says nothing of a node that has since been judged, restarted or probed.
+func (c *Controller) Relayed(via partmap.NodeID, from partmap.Member, r *Report, now host.Instant) bool {
+	s := c.state(from.Node)
+	if s.downAt != 0 || s.report != nil && s.boot != from.Boot || r.Probed < s.probedAt {
+		return false
+	}
+	news := c.Report(from, r, now)
+	s.via = via
+	return news
+}
+
+// Paused tells the controller that it has not run for a while, so that silence then proves nothing.
+func (c *Controller) Paused(gap time.Duration, now host.Instant) {
+	c.since, c.paused = now, c.paused+gap
+}
+
+// draft is a command being put together.
+type draft struct {
+	*Controller
+	*partmap.Command
+	before *partmap.Map
+	// planned has the nodes that the plan was made for.
+	planned *partmap.Map
+	// m is the map after the command's changes to nodes and plan so far.
+	m       *partmap.Map
+	now     host.Instant
+	again   host.Instant
+	forced  map[record.PartitionID]bool // recovered by an operator in this command
+	filling map[partmap.NodeID]int      // copies that each node is sending or taking; nil between waves
+	peers   map[[2]partmap.NodeID]bool  // pairs that share a partition in the plan; nil until needed
+}
+
+func (d *draft) setNode(n *partmap.Node) {
+	d.Nodes = append(slices.DeleteFunc(d.Nodes, func(other *partmap.Node) bool { return other.ID == n.ID }), n)
+}
+
+func (d *draft) refresh() {
+	changes := d.Changes
+	d.Changes = nil
+	d.m, d.Changes = d.before.Apply(d.Command, d.before.Index), changes
+}
+
+// Decide returns the next command, if any, and when to ask again. Call it only when the last
+// command has been applied to m.
+func (c *Controller) Decide(m *partmap.Map, now host.Instant) (*partmap.Command, host.Instant) {
+	const idleInterval = 250 * time.Millisecond
+	c.answer(m.Index != c.base)
+	if !c.dirty && m.Index == c.decided && now < c.decideAt {
+		return nil, c.decideAt
+	}
+	d := &draft{Controller: c, Command: &partmap.Command{Base: m.Index}, before: m, planned: m, m: m, now: now, again: now.Add(idleInterval)}
+	d.forced = map[record.PartitionID]bool{}
+	c.dirty, c.decided, c.base = false, m.Index, m.Index
+	d.judgeNodes()
+	d.serveRequests()
+	if m.LaidOut() {
+		d.replanIfNeeded()
+		d.reconcile()
+	}
+	if d.Empty() {
+		d.chooseVoters()
+	}
+	if d.Empty() && !m.LaidOut() {
+		d.layOut()
+	}
+	if c.decideAt = d.again; d.Empty() {
+		c.answer(true)
+		if c.dirty {
+			return nil, now
+		}
+		return nil, d.again
+	}
+	return d.Command, d.again
+}
+
+// Close ends the term.
+func (c *Controller) Close() {
+	c.inFlight, c.requests = append(c.inFlight, c.requests...), nil
+	c.answer(false)
+}
+
+// Retry says that the last command could not be proposed.
+func (c *Controller) Retry() { c.dirty = true }

@@ -1,0 +1,166 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+)
+
+const (
+	// A node that fails again within probation is shunned for longer each time.
+	probation = 10 * time.Second
+	// returnTime is how long a node that was cut off may take to reach its peers again. What it says of them until then is old news.
+	returnTime = 2 * time.Second
+)
+
+var shunTimes = [...]time.Duration{0, 2 * time.Second, 8 * time.Second, 30 * time.Second}
+
+type nodeState struct {
+	report  *Report
+	boot    partmap.BootID
+	heardAt host.Instant
+	via     partmap.NodeID // the upstream that relayed the report, if one did
+
+	trial
+	downAt      host.Instant
+	returnedAt  host.Instant // from being down, without a restart
+	strikes     int
+	shunUntil   host.Instant
+	trustedFrom host.Instant // when it last failed, or came back from failing
+
+	// These are worked out afresh for each decision.
+	cut     []partmap.NodeID // up, but one of the two cannot reach the other
+	accused int
+	accuser partmap.NodeID // one of them, and the controller only if there is no other
+	slow    bool
+}
+
+func (c *Controller) state(id partmap.NodeID) *nodeState {
+	s := c.nodes[id]
+	if s == nil {
+		s = &nodeState{}
+		c.nodes[id] = s
+	}
+	return s
+}
+
+// reportOf returns the current report of the process that the map names.
+func (d *draft) reportOf(id partmap.NodeID) *Report {
+	if n, s := d.m.Node(id), d.nodes[id]; n != nil && s != nil && s.boot == n.Boot && !n.Down {
+		return s.report
+	}
+	return nil
+}
+
+// judgeNodes decides which nodes are down, restarted, away or shunned, and which links are cut.
+func (d *draft) judgeNodes() {
+	d.inquire()
+	for _, n := range d.m.Nodes {
+		s := d.state(n.ID)
+		s.cut, s.slow = s.cut[:0], false
+	}
+	for _, n := range d.m.Nodes {
+		if r := d.reportOf(n.ID); r != nil {
+			for _, m := range r.Slow {
+				d.state(m.Node).slow = d.state(m.Node).slow || d.m.Live(m)
+			}
+		}
+	}
+	eligible := len(eligibleNodes(d.m))
+	for _, n := range d.m.Nodes {
+		next := d.judge(*n)
+		if next.Down && !next.Away && !next.Drained && eligible > d.m.Copies && d.now.Sub(d.state(n.ID).downAt) >= d.RebuildAfter {
+			next.Away, eligible = true, eligible-1
+			d.Log.Warn("node is away, so its copies will be rebuilt elsewhere", "peer", n.Name)
+		}
+		if next != *n {
+			d.setNode(new(next))
+		}
+	}
+	d.refresh()
+	d.eachAccusation(func(accuser, accused *nodeState, from, to partmap.NodeID) {
+		// Until the accused has answered a probe, it may simply be dead.
+		if (accused.probedAt == 0 || accused.probeGrace == d.FailureTimeout) && !slices.Contains(accuser.cut, to) {
+			accuser.cut, accused.cut = append(accuser.cut, to), append(accused.cut, from)
+		}
+	})
+}
+
+func (d *draft) eachAccusation(visit func(accuser, accused *nodeState, from, to partmap.NodeID)) {
+	for _, n := range d.m.Nodes {
+		if r := d.reportOf(n.ID); r != nil && len(r.Unreachable) > 0 && !d.justReturned(n.ID) {
+			for _, m := range r.Unreachable {
+				if d.m.Live(m) {
+					visit(d.state(n.ID), d.state(m.Node), n.ID, m.Node)
+				}
+			}
+		}
+	}
+}
+
+func (d *draft) justReturned(id partmap.NodeID) bool {
+	at := d.state(id).returnedAt
+	return at != 0 && d.now.Sub(at) < returnTime
+}
+
+func (d *draft) judge(n partmap.Node) partmap.Node {
+	s := d.state(n.ID)
+	if n.Down && s.downAt == 0 {
+		s.downAt = d.since - 1
+	}
+	// Another address is believed only of this node or one that is down, or two processes could share a name.
+	speaks := s.report != nil && s.heardAt > s.downAt && (n.Down || n.ID == d.Self || s.report.Profile.PeerAddr == n.PeerAddr)
+	switch restarted := speaks && s.boot != n.Boot; {
+	case restarted || speaks && n.Down:
+		if !n.Down && !n.Stopping {
+			d.strike(s)
+		}
+		d.Log.Info("node is up", "peer", n.Name, "restarted", restarted)
+		if s.returnedAt = d.now; restarted {
+			s.returnedAt = 0
+		}
+		name := n.Name
+		n.Profile, n.Boot, n.Down, n.Away, n.Stopping = s.report.Profile, s.boot, false, false, false
+		n.Name, s.downAt, s.accused, s.trial = name, 0, 0, trial{}
+		s.shunUntil = d.now.Add(shunTimes[s.strikes])
+		s.trustedFrom = s.shunUntil
+	case !n.Down && n.ID != d.Self:
+		if why := d.failed(n.ID, s); why != "" {
+			d.Log.Warn("node is down", "peer", n.Name, "cause", why)
+			if n.Down, s.downAt, s.probedAt = true, d.now, 0; !n.Stopping {
+				d.strike(s)
+			}
+		}
+	}
+	n.Joining = n.Joining && n.Down && d.now.Sub(max(s.heardAt, d.since)) < d.RebuildAfter
+	if speaks && !n.Down {
+		n.Stopping = s.report.Stopping
+	}
+	if s.slow || n.Shunned && s.shunUntil == 0 {
+		s.shunUntil = max(s.shunUntil, d.now.Add(shunTimes[max(s.strikes, 1)]))
+	}
+	n.Shunned = !n.Down && d.now < s.shunUntil
+	return n
+}
+
+func (d *draft) strike(s *nodeState) {
+	if s.trustedFrom != 0 && d.now.Sub(s.trustedFrom) < probation {
+		s.strikes = min(s.strikes+1, len(shunTimes)-1)
+	} else {
+		s.strikes = 0
+	}
+}
+
+// shun holds back a node that is up, but has just lost a role.
+func (d *draft) shun(id partmap.NodeID) {
+	s, n := d.state(id), *d.m.Node(id)
+	if n.Shunned || d.now < s.shunUntil {
+		return
+	}
+	d.strike(s)
+	s.shunUntil = d.now.Add(max(shunTimes[s.strikes], ReportInterval))
+	s.trustedFrom, n.Shunned = s.shunUntil, true
+	d.setNode(&n)
+}

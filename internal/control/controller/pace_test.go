@@ -1,0 +1,115 @@
+package controller
+
+import (
+	"log/slog"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+)
+
+// bench is a controller whose nodes report that all is well, and do nothing.
+type bench struct {
+	*Controller
+	m   *partmap.Map
+	now host.Instant
+}
+
+func newBench(nodes int) *bench {
+	b := &bench{now: host.Instant(time.Hour)}
+	b.Controller = New(Config{Self: 1, FailureTimeout: time.Second, RebuildAfter: time.Minute, Log: slog.New(slog.DiscardHandler)}, b.now)
+	b.m = partmap.New(partmap.Settings{Partitions: 256, Copies: 3, MinCopies: 2, Founders: nodes}, profileOf(1), 1)
+	for id := 2; id <= nodes; id++ {
+		b.join(id)
+	}
+	for range 2 * nodes {
+		b.step(time.Second, nodes)
+	}
+	return b
+}
+
+func profileOf(id int) partmap.Profile {
+	return partmap.Profile{Name: "n" + strconv.Itoa(id), PeerAddr: "peer" + strconv.Itoa(id)}
+}
+
+func (b *bench) join(id int) {
+	b.Submit(&Request{Join: &partmap.Node{Profile: profileOf(id), Boot: 1}, Done: func(Result, error) {}})
+}
+
+// step lets time pass, has the first few nodes report, and applies one decision.
+func (b *bench) step(d time.Duration, reporting int) {
+	b.now = b.now.Add(d)
+	for _, n := range b.m.Nodes[:min(reporting, len(b.m.Nodes))] {
+		b.Report(partmap.Member{Node: n.ID, Boot: 1}, &Report{Profile: n.Profile, MapIndex: b.m.Index}, b.now)
+	}
+	if c, _ := b.Decide(b.m, b.now); c != nil {
+		b.m = b.m.Apply(c, b.m.Index+1)
+	}
+}
+
+func (b *bench) pendingOn(id partmap.NodeID) (count int) {
+	for _, e := range b.m.Entries {
+		if slices.Contains(e.Pending, id) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestANewNodeIsFilledAFewCopiesAtATime(t *testing.T) {
+	b := newBench(4)
+	b.join(5)
+	if b.step(time.Second, 4); b.pendingOn(5) != 0 {
+		t.Fatal("a node was given copies before it reported")
+	}
+	for range 5 {
+		if b.step(time.Second, 5); b.pendingOn(5) != 8 {
+			t.Fatalf("%d copies are being filled", b.pendingOn(5))
+		}
+	}
+}
+
+func TestANodeGoesAwayDuringAMove(t *testing.T) {
+	b := newBench(5)
+	b.step(2*silenceTime, 4)
+	to := b.m.Plan[0][slices.IndexFunc(b.m.Plan[0][1:], func(id partmap.NodeID) bool { return id != 5 })+1]
+	b.Submit(&Request{Admin: &admin.Request{Op: admin.OpMove, Node: b.m.Name(to)}, Done: func(_ Result, err error) {
+		if err != nil {
+			t.Error(err)
+		}
+	}})
+	b.step(b.RebuildAfter, 4)
+	if !b.m.Node(5).Away || slices.ContainsFunc(b.m.Plan, func(row []partmap.NodeID) bool { return slices.Contains(row, 5) }) {
+		t.Fatal("the plan still counts on a node that is away")
+	}
+	if short := slices.IndexFunc(b.m.Entries, func(e *partmap.Entry) bool { return len(e.Set)+len(e.Pending) < 3 }); short >= 0 {
+		t.Fatalf("the rebuild of partition %d waits its turn", short)
+	}
+}
+
+func TestAStoppingActiveStaysAMemberUntilItsSuccessorKnows(t *testing.T) {
+	b := newBench(4)
+	e := b.m.Entries[0]
+	old, successor := e.Active, e.Set[1]
+	b.Report(old, &Report{
+		Profile: b.m.Node(old.Node).Profile, Stopping: true, Proposals: []partition.Proposal{{Epoch: e.Epoch, Successor: successor}},
+	}, b.now)
+	for range 2 {
+		if b.step(0, 0); b.m.Entries[0].Active != successor || !b.m.Entries[0].Names(old.Node) {
+			t.Fatalf("before the successor has reported: %+v", b.m.Entries[0])
+		}
+	}
+	b.Report(successor, &Report{Profile: b.m.Node(successor.Node).Profile, MapIndex: b.m.Index, Changing: true}, b.now)
+	if b.step(0, 0); !b.m.Entries[0].Names(old.Node) {
+		t.Fatalf("while the successor is opening its epoch: %+v", b.m.Entries[0])
+	}
+	b.Report(successor, &Report{Profile: b.m.Node(successor.Node).Profile, MapIndex: b.m.Index}, b.now)
+	if b.step(0, 0); b.m.Entries[0].Names(old.Node) {
+		t.Fatalf("after it has: %+v", b.m.Entries[0])
+	}
+}

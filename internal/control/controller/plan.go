@@ -1,0 +1,99 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/placement"
+	"example.com/baton/internal/storage/record"
+)
+
+// MaxVoters bounds the Raft group. Up to it every node votes, so that any majority can change roles.
+const MaxVoters = 101
+
+func eligibleNodes(m *partmap.Map) (nodes []placement.Node) {
+	for _, n := range m.Nodes {
+		if !n.Away && !n.Drained {
+			nodes = append(nodes, placement.Node{ID: n.ID, Zone: n.Zone, Machine: n.Machine})
+		}
+	}
+	return nodes
+}
+
+// replanIfNeeded places the copies afresh if the command changes which nodes may hold them.
+func (d *draft) replanIfNeeded() {
+	if (len(d.Nodes) > 0 || d.Remove != 0) && !slices.Equal(eligibleNodes(d.planned), eligibleNodes(d.m)) {
+		d.setPlan(replan(d.m))
+	}
+}
+
+func replan(m *partmap.Map) (rows []partmap.PlanRow) {
+	for p, row := range placement.Plan(eligibleNodes(m), m.Partitions, m.Copies, m.Plan) {
+		if !slices.Equal(row, m.Plan[p]) {
+			rows = append(rows, partmap.PlanRow{Partition: record.PartitionID(p), Nodes: row})
+		}
+	}
+	return rows
+}
+
+func (d *draft) setPlan(rows []partmap.PlanRow) {
+	d.Plan = append(d.Plan, rows...) // a later row wins
+	d.refresh()
+}
+
+func describeMoves(m *partmap.Map, rows []partmap.PlanRow) []admin.Move {
+	moves := []admin.Move{}
+	for _, row := range rows {
+		moves = append(moves, admin.Move{Partition: int(row.Partition), From: m.Names(m.Plan[row.Partition]), To: m.Names(row.Nodes)})
+	}
+	return moves
+}
+
+// layOut gives the partitions their first epoch, once the founders have joined and vote.
+func (d *draft) layOut() {
+	nodes := eligibleNodes(d.m)
+	present := !slices.ContainsFunc(d.m.Nodes, func(n *partmap.Node) bool { return d.reportOf(n.ID) == nil && !n.Down })
+	if len(nodes) >= d.m.Founders && present {
+		d.LayOut = placement.Plan(nodes, d.m.Partitions, d.m.Copies, nil)
+		// With each active's partitions side by side, clients get a range of slots for each node, not for each partition.
+		slices.SortFunc(d.LayOut, slices.Compare)
+	}
+}
+
+// chooseVoters adds one voter, from the zone and machine that have the fewest, or makes room
+// for one in place of a voter that stays away.
+func (d *draft) chooseVoters() {
+	if !d.m.LaidOut() && len(d.m.Nodes) < d.m.Founders {
+		return // so that the first to join do not take every vote
+	}
+	inZone, onMachine := map[string]int{}, map[string]int{}
+	var voters int
+	var candidates []*partmap.Node
+	var away *partmap.Node
+	for _, n := range d.m.Nodes {
+		switch {
+		case n.Voter:
+			voters, inZone[n.Zone], onMachine[n.Machine] = voters+1, inZone[n.Zone]+1, onMachine[n.Machine]+1
+			if n.Away {
+				away = n
+			}
+		case d.reportOf(n.ID) != nil && !n.Stopping && d.state(n.ID).accused == 0:
+			candidates = append(candidates, n)
+		}
+	}
+	switch {
+	case len(candidates) == 0:
+	case voters < MaxVoters:
+		n := *slices.MinFunc(candidates, func(a, b *partmap.Node) int {
+			return cmp.Or(cmp.Compare(inZone[a.Zone], inZone[b.Zone]), cmp.Compare(onMachine[a.Machine], onMachine[b.Machine]))
+		})
+		n.Voter = true
+		d.setNode(&n)
+	case away != nil:
+		n := *away
+		n.Voter = false
+		d.setNode(&n)
+	}
+}

@@ -1,0 +1,220 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/storage/record"
+)
+
+// MaxNodes bounds a cluster.
+const MaxNodes = 4096
+
+// Request is a node's wish to join, or an operator's.
+type Request struct {
+	Join *partmap.Node // its Profile and Boot
+	// Removals is the count in the map of the node that passed the Join on.
+	Removals int
+	Admin    *admin.Request
+	// Done is called once the request has taken effect, or has been refused.
+	Done func(Result, error)
+
+	result Result
+}
+
+// Result is what an operation did, or would do.
+type Result struct {
+	Moves     []admin.Move
+	Losses    []admin.Loss
+	Directory *partmap.Map // for a node that has joined
+	Node      partmap.NodeID
+}
+
+// Submit queues a request for the next decision.
+func (c *Controller) Submit(r *Request) { c.requests, c.dirty = append(c.requests, r), true }
+
+func (c *Controller) answer(applied bool) {
+	for _, r := range c.inFlight {
+		if applied {
+			r.Done(r.result, nil)
+		} else {
+			r.Done(Result{}, admin.ErrRetry)
+		}
+	}
+	c.inFlight = nil
+}
+
+// serveRequests takes every join and move, and one other operation.
+func (d *draft) serveRequests() {
+	for len(d.requests) > 0 {
+		r := d.requests[0]
+		d.requests = d.requests[1:]
+		var err error
+		if r.Join != nil {
+			err = d.join(r.Join, r.Removals, &r.result)
+		} else {
+			err = d.operate(r.Admin, &r.result)
+		}
+		if err != nil {
+			r.Done(Result{}, err)
+			continue
+		}
+		d.inFlight = append(d.inFlight, r)
+		if d.refresh(); r.Join == nil && r.Admin.Op != admin.OpMove {
+			d.dirty = len(d.requests) > 0
+			return
+		}
+	}
+}
+
+func (d *draft) join(n *partmap.Node, removals int, result *Result) error {
+	known := d.m.NodeNamed(n.Name)
+	switch at := slices.IndexFunc(d.m.Nodes, func(other *partmap.Node) bool { return other.PeerAddr == n.PeerAddr }); {
+	case at >= 0:
+		known = d.m.Nodes[at] // it has lost its disk
+	case known != nil && (!known.Down || d.starting(known)):
+		return fmt.Errorf("a node named %q is running at %s", known.Name, known.Addr)
+	case known == nil && len(d.m.Nodes) >= MaxNodes:
+		return fmt.Errorf("a cluster has at most %d nodes", MaxNodes)
+	case known == nil && removals < d.m.Removals():
+		return admin.ErrRetry // the request may have been held up while its node joined another way, and was removed
+	case known == nil:
+		known = &partmap.Node{Profile: n.Profile, ID: d.m.LastNode + 1, Boot: n.Boot, FirstBoot: n.Boot}
+		// It gets no copies until it has made its files and reports.
+		known.Down, known.Away, known.Joining = d.m.LaidOut(), d.m.LaidOut(), d.m.LaidOut()
+		d.state(known.ID).heardAt = d.now
+		d.setNode(known)
+		d.refresh()
+		d.Log.Info("node has joined", "peer", n.Name)
+	}
+	result.Node, result.Directory = known.ID, d.m.Directory(known.ID)
+	return nil
+}
+
+// starting reports whether a node has only just joined.
+func (d *draft) starting(n *partmap.Node) bool {
+	s := d.state(n.ID)
+	return s.report == nil && s.heardAt != 0 && d.now.Sub(s.heardAt) < silenceTime
+}
+
+func (d *draft) operate(q *admin.Request, result *Result) error {
+	if !d.m.LaidOut() && q.Op != admin.OpRemove {
+		return errors.New("the cluster is still waiting for its first nodes")
+	}
+	switch q.Op {
+	case admin.OpRecover:
+		result.Losses = d.forceRecovery(q.DryRun)
+		return nil
+	case admin.OpRebalance:
+		d.adopt(q, result, nil, replan(d.m))
+		return nil
+	}
+	n := d.m.NodeNamed(q.Node)
+	if n == nil {
+		return fmt.Errorf("there is no node named %q", q.Node)
+	}
+	switch q.Op {
+	case admin.OpDrain, admin.OpUndrain:
+		return d.drain(q, result, *n)
+	case admin.OpMove:
+		return d.move(q, result, n)
+	case admin.OpRemove:
+		return d.remove(q, n)
+	}
+	return fmt.Errorf("unknown operation %q", q.Op)
+}
+
+func (d *draft) adopt(q *admin.Request, result *Result, changed *partmap.Node, rows []partmap.PlanRow) {
+	if result.Moves = describeMoves(d.m, rows); q.DryRun {
+		return
+	}
+	if changed != nil && *changed != *d.m.Node(changed.ID) {
+		d.setNode(changed)
+	}
+	if d.setPlan(rows); q.Op != admin.OpMove {
+		d.planned = d.m
+	}
+}
+
+func (d *draft) checkRoomWithout(n *partmap.Node) error {
+	left := len(eligibleNodes(d.m))
+	if !n.Away && !n.Drained {
+		left--
+	}
+	if left < d.m.Copies && d.m.LaidOut() {
+		return fmt.Errorf("without %s, %d nodes would be left for %d copies of each partition: add a node first", n.Name, left, d.m.Copies)
+	}
+	return nil
+}
+
+func (d *draft) drain(q *admin.Request, result *Result, n partmap.Node) error {
+	if q.Op == admin.OpDrain {
+		if err := d.checkRoomWithout(&n); err != nil {
+			return err
+		}
+	}
+	n.Drained = q.Op == admin.OpDrain
+	d.adopt(q, result, &n, replan(d.m.Apply(&partmap.Command{Base: d.m.Index, Nodes: []*partmap.Node{&n}}, d.m.Index)))
+	return nil
+}
+
+func (d *draft) move(q *admin.Request, result *Result, to *partmap.Node) error {
+	if q.Partition < 0 || q.Partition >= d.m.Partitions {
+		return fmt.Errorf("there is no partition %d: they run from 0 to %d", q.Partition, d.m.Partitions-1)
+	}
+	if to.Down || to.Drained {
+		return fmt.Errorf("%s is down or drained, and cannot take a copy", to.Name)
+	}
+	row := slices.Clone(d.m.Plan[q.Partition])
+	at := slices.Index(row, to.ID)
+	if at < 0 && q.From != "" {
+		if at = slices.Index(d.m.Names(row), q.From); at < 0 {
+			return fmt.Errorf("%q holds no copy of partition %d", q.From, q.Partition)
+		}
+	} else if at < 0 { // replace a copy in the same zone, so that the zones stay apart, or else the active's
+		at = max(0, slices.IndexFunc(row, func(id partmap.NodeID) bool { return d.m.Node(id) == nil || d.m.Node(id).Zone == to.Zone }))
+	}
+	var rows []partmap.PlanRow
+	if row = slices.Insert(slices.Delete(row, at, at+1), 0, to.ID); !slices.Equal(row, d.m.Plan[q.Partition]) {
+		rows = append(rows, partmap.PlanRow{Partition: record.PartitionID(q.Partition), Nodes: row})
+	}
+	d.adopt(q, result, nil, rows)
+	return nil
+}
+
+func (d *draft) remove(q *admin.Request, n *partmap.Node) error {
+	if d.before.Node(n.ID) == nil {
+		return admin.ErrRetry // it joins in this very command, which must record that its id is taken
+	}
+	if err := d.checkRoomWithout(n); err != nil {
+		return err
+	}
+	for p, e := range d.m.Entries {
+		switch {
+		case !e.Names(n.ID):
+		case !n.Down:
+			return fmt.Errorf("%s still holds a copy of partition %d: drain it first", n.Name, p)
+		case !slices.ContainsFunc(e.Set, d.m.Live):
+			return fmt.Errorf("partition %d is waiting for %s: bring it back, or run baton recover", p, n.Name)
+		default: // the set has too few others, and one more crash would need this node's answer
+			return fmt.Errorf("partition %d still counts on the copy on %s: try again once it has been rebuilt elsewhere", p, n.Name)
+		}
+	}
+	voters := slices.DeleteFunc(d.m.Voters(), func(id partmap.NodeID) bool { return id == n.ID })
+	up := slices.DeleteFunc(slices.Clone(voters), func(id partmap.NodeID) bool { return d.m.Node(id).Down })
+	switch {
+	case len(up) <= len(voters)/2:
+		return fmt.Errorf("without %s, only %d of %d voters would be up", n.Name, len(up), len(voters))
+	case q.DryRun:
+	case n.ID == d.Self:
+		d.Resign()
+		return admin.ErrRetry
+	default:
+		d.Nodes = slices.DeleteFunc(d.Nodes, func(other *partmap.Node) bool { return other.ID == n.ID })
+		d.Remove = n.ID
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// news is what the reports say about one partition's current epoch.
+type news struct {
+	proposal *partition.Proposal
+	stalled  partmap.NodeID
+	answers  []answer
+	lacking  []partmap.NodeID
+}
+
+var noNews news
+
+func (d *draft) gatherNews() map[record.PartitionID]*news {
+	all := map[record.PartitionID]*news{}
+	about := func(p record.PartitionID, epoch record.Epoch) *news {
+		if int(p) >= d.m.Partitions || epoch != 0 && epoch != d.m.Entries[p].Epoch {
+			return &news{}
+		}
+		if all[p] == nil {
+			all[p] = &news{}
+		}
+		return all[p]
+	}
+	for _, n := range d.m.Nodes {
+		r := d.reportOf(n.ID)
+		if r == nil {
+			continue
+		}
+		for i, p := range r.Proposals {
+			about(p.Partition, p.Epoch).proposal = &r.Proposals[i]
+		}
+		for _, s := range r.Stalls {
+			about(s.Partition, s.Epoch).stalled = s.Node
+		}
+		for _, a := range r.Answers {
+			to := about(a.Partition, a.Epoch)
+			to.answers = append(to.answers, answer{a, partmap.Member{Node: n.ID, Boot: n.Boot}})
+		}
+		for _, p := range r.Lacking {
+			to := about(p, 0)
+			to.lacking = append(to.lacking, n.ID)
+		}
+	}
+	return all
+}
+
+// reconcile gives a new epoch to each partition whose roles should change.
+func (d *draft) reconcile() {
+	all := d.gatherNews()
+	for _, p := range union(d.findUnsettled(), slices.Collect(maps.Keys(all))) {
+		if d.forced[p] {
+			continue
+		}
+		if next, ok := d.nextEntry(p, d.m.Entries[p], cmp.Or(all[p], &noNews)); ok {
+			d.Changes = append(d.Changes, partmap.Change{Partition: p, Entry: next})
+		}
+	}
+	d.Formed = !d.m.Formed && !slices.ContainsFunc(d.m.Entries, func(e *partmap.Entry) bool {
+		r := d.reportOf(e.Active.Node)
+		return !d.m.Live(e.Active) || r == nil || r.MapIndex < e.Index || r.Opening > 0
+	})
+}
+
+// nextEntry returns the partition's next epoch, if it needs one. Apart from an admission
+// that the active proposed and a recovery, its set is a subset of the last, and its active a member.
+func (d *draft) nextEntry(p record.PartitionID, e *partmap.Entry, n *news) (next partmap.Entry, ok bool) {
+	next = partmap.Entry{Active: e.Active, Set: e.Set, Cause: partmap.Settle}
+	if !slices.ContainsFunc(e.Set, d.m.Live) {
+		return d.recover(p, e, n.answers)
+	}
+	if q := n.proposal; q != nil && d.m.Live(e.Active) {
+		d.grant(&next, q)
+	}
+	fit := d.fitMembers(p, &next, n)
+	if !slices.Contains(fit, next.Active) && (len(fit) > 0 || !d.m.Live(next.Active)) {
+		candidates := fit
+		if len(fit) == 0 {
+			candidates = slices.DeleteFunc(slices.Clone(next.Set), func(m partmap.Member) bool { return !d.m.Live(m) })
+		}
+		next.Active, next.Cause = d.best(p, candidates, n), partmap.Failover
+	}
+	if keep := d.withoutSpares(p, e, &next, fit, n); len(keep) >= d.m.MinCopies && len(keep) < len(next.Set) {
+		if next.Set = keep; next.Cause == partmap.Settle {
+			next.Cause = partmap.Shrink
+		}
+	}
+	next.Pending = d.pending(p, e, &next, len(fit))
+	if next.Cause == partmap.Settle && !slices.Equal(next.Pending, e.Pending) {
+		next.Cause = partmap.Fill
+	}
+	return next, next.Cause != partmap.Settle || n.proposal != nil
+}
+
+// grant does what the active proposed, if that is still wise. Either way a new epoch answers it.
+func (d *draft) grant(next *partmap.Entry, q *partition.Proposal) {
+	if slices.Contains(next.Set, q.Successor) && d.m.Live(q.Successor) {
+		next.Active, next.Cause = q.Successor, partmap.HandOver
+	}
+	for _, m := range q.Admit {
+		if d.m.Live(m) {
+			others := slices.DeleteFunc(slices.Clone(next.Set), func(old partmap.Member) bool { return old.Node == m.Node })
+			next.Set, next.Cause = slices.Concat(others, []partmap.Member{m}), partmap.Grow
+		}
+	}
+}
+
+// fitMembers returns the members that are live, and not to blame for holding the partition up.
+// Of two that cannot reach each other, the one with more cut links is to blame, or else the replica.
+func (d *draft) fitMembers(p record.PartitionID, e *partmap.Entry, n *news) (fit []partmap.Member) {
+	blamed := []partmap.NodeID{n.stalled}
+	for _, m := range e.Set {
+		s, active := d.state(m.Node), d.state(e.Active.Node)
+		switch cut := d.m.Live(e.Active) && slices.Contains(s.cut, e.Active.Node); {
+		case cut && len(active.cut) > len(s.cut):
+			blamed = append(blamed, e.Active.Node)
+		case cut || s.slow:
+			blamed = append(blamed, m.Node)
+		}
+	}
+	for _, m := range e.Set {
+		if !d.m.Live(m) {
+			continue
+		}
+		if !slices.Contains(blamed, m.Node) {
+			fit = append(fit, m)
+		} else if d.m.Entries[p].Names(m.Node) {
+			d.shun(m.Node)
+		}
+	}
+	return fit
+}
+
+// best picks an active: one that is staying, has all the history, and comes early in the plan.
+func (d *draft) best(p record.PartitionID, members []partmap.Member, n *news) partmap.Member {
+	cost := func(m partmap.Member) uint {
+		cost := min(uint(slices.Index(d.m.Plan[p], m.Node)), 63)
+		for i, bad := range []bool{d.m.Node(m.Node).Shunned, slices.Contains(n.lacking, m.Node), d.m.Node(m.Node).Stopping} {
+			if bad {
+				cost |= 64 << i
+			}
+		}
+		return cost
+	}
+	return slices.MinFunc(members, func(a, b partmap.Member) int { return cmp.Compare(cost(a), cost(b)) })
+}
+
+// withoutSpares drops the replicas that are stopping, and those that the plan has replaced.
+func (d *draft) withoutSpares(p record.PartitionID, e, next *partmap.Entry, fit []partmap.Member, n *news) []partmap.Member {
+	plan := d.m.Plan[p]
+	// A former active parks commands only while it is a member. Dropped before its successor has the
+	// map, it would send clients to a node that sends them back. And a new epoch before the successor
+	// serves would make it start opening again, in the middle of the pause.
+	r := d.reportOf(next.Active.Node)
+	handedOver := next.Cause != partmap.HandOver && (e.Cause != partmap.HandOver || r != nil && r.MapIndex >= e.Index && !r.Changing)
+	// A move ends only once every planned copy is a member, and has said since that it has the history.
+	moved := next.Cause == partmap.Settle && slices.Contains(plan, next.Active.Node) && !slices.ContainsFunc(plan, func(id partmap.NodeID) bool {
+		r := d.reportOf(id)
+		return r == nil || r.MapIndex < e.Index || slices.Contains(n.lacking, id) ||
+			!slices.ContainsFunc(fit, func(m partmap.Member) bool { return m.Node == id })
+	})
+	keep := slices.DeleteFunc(slices.Clone(fit), func(m partmap.Member) bool {
+		return m != next.Active && handedOver && (d.m.Node(m.Node).Stopping || moved && !slices.Contains(plan, m.Node))
+	})
+	if len(keep) < d.m.MinCopies {
+		return fit
+	}
+	return keep
+}
+
+// pending lists the planned copies that are not members, and if those cannot bring the
+// partition back to its least number of copies, others that can.
+func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (pending []partmap.NodeID) {
+	short := d.m.MinCopies - fit
+	available := func(id partmap.NodeID) bool {
+		n := d.m.Node(id)
+		return n != nil && !n.Down && !n.Stopping && !slices.Contains(next.Set, partmap.Member{Node: id, Boot: n.Boot}) &&
+			!slices.Contains(d.state(id).cut, next.Active.Node) && !slices.Contains(pending, id) &&
+			(short > 0 || !n.Shunned && d.now >= d.state(id).shunUntil)
+	}
+	for _, id := range d.m.Plan[p] {
+		if available(id) && !next.Names(id) && (fit < d.m.Copies || slices.Contains(e.Pending, id) || d.mayFill(next.Active.Node, id)) {
+			pending = append(pending, id)
+		}
+	}
+	coming := len(pending)
+	for _, m := range next.Set { // a restarted node that the set still names is filled without being listed
+		if n := d.m.Node(m.Node); n != nil && n.Boot != m.Boot && available(m.Node) {
+			coming++
+		}
+	}
+	if coming >= short {
+		return pending
+	}
+	for _, id := range slices.Concat(e.Pending, d.spares(p, d.m.Node(next.Active.Node))) {
+		if coming < short && available(id) && !next.Names(id) {
+			pending, coming = append(pending, id), coming+1
+		}
+	}
+	return pending
+}

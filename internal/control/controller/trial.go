@@ -1,0 +1,119 @@
+package controller
+
+import (
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+)
+
+const (
+	// silenceTime finds a failed node that nobody is watching.
+	silenceTime = 3 * ReportInterval
+	// An accused node has at least this long to answer a probe. Its accusers have waited already.
+	graceForSeveral, graceForOne = 20 * time.Millisecond, 100 * time.Millisecond
+)
+
+// trial tells a failed node from one whose accusers are cut off or slow, by probing it.
+//
+// How soon a live node would answer depends on the load, the controller's own above all. So one
+// accuser is probed at the same time, as a witness, and the accused gets twice as long as that took.
+type trial struct {
+	probedAt   host.Instant // 0 unless a probe is unanswered
+	probeGrace time.Duration
+	paused     time.Duration // the controller's total at the probe
+	probeAgain host.Instant
+	accusers   int // at the last probe
+	witness    partmap.NodeID
+	witnessed  host.Instant // when it answered; 0 until then
+	askedAt    host.Instant // when this node was last probed, for either reason
+	answeredAt host.Instant
+}
+
+// Inquire starts the trials of nodes that are newly accused. Call it while the last command holds up
+// Decide, so that all who fail together are judged in the next one.
+func (c *Controller) Inquire(m *partmap.Map, now host.Instant) {
+	if c.accusing {
+		(&draft{Controller: c, m: m, now: now}).inquire()
+	}
+}
+
+// inquire counts the accusations, and probes the accused.
+func (d *draft) inquire() {
+	d.accusing = false
+	for _, n := range d.m.Nodes {
+		d.state(n.ID).accused = 0
+	}
+	d.eachAccusation(func(_, accused *nodeState, from, _ partmap.NodeID) {
+		if accused.accused++; accused.accused == 1 || from != d.Self {
+			accused.accuser = from
+		}
+	})
+	for _, n := range d.m.Nodes {
+		switch s := d.state(n.ID); {
+		case s.accused == 0 || n.ID == d.Self:
+			s.probedAt, s.accusers = 0, 0
+		case s.accused > s.accusers && s.accusers < 2:
+			s.probeGrace = graceForOne
+			if s.accused > 1 {
+				s.probeGrace = graceForSeveral
+			}
+			d.probe(n.ID, s)
+		case s.probedAt == 0 && d.now >= s.probeAgain:
+			s.probeGrace = d.FailureTimeout
+			d.probe(n.ID, s)
+		}
+	}
+}
+
+// failed says why a node is taken for failed, if it is. An accused node that still reaches the
+// controller is not: only its links are cut.
+func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
+	if silence := d.now.Sub(max(s.heardAt, d.since)); silence > max(silenceTime, d.FailureTimeout) {
+		return "it has stopped reporting"
+	} else if silence > 2*ReportInterval && s.via != 0 {
+		s.via = 0 // it may only be looking for a new upstream
+		d.ask(id)
+	}
+	if s.probedAt == 0 {
+		return ""
+	}
+	// Pauses add only so much. A large decision is one, and a busy controller is mostly paused.
+	if due := s.probedAt.Add(d.grace(s) + min(d.paused-s.paused, d.FailureTimeout)); d.now < due {
+		d.again = min(d.again, due)
+		return ""
+	}
+	return "its peers cannot reach it"
+}
+
+// grace is how long the accused has to answer, by what is known so far.
+func (d *draft) grace(s *nodeState) time.Duration {
+	if w := d.state(s.witness); s.witnessed == 0 && w.report != nil && w.report.Probed >= s.probedAt {
+		s.witnessed = w.answeredAt
+	}
+	if s.witnessed == 0 {
+		return max(s.probeGrace, d.FailureTimeout)
+	}
+	return max(s.probeGrace, min(2*s.witnessed.Sub(s.probedAt), d.FailureTimeout))
+}
+
+func (d *draft) probe(id partmap.NodeID, s *nodeState) {
+	if s.probedAt == 0 {
+		s.probedAt, s.paused, s.witness, s.witnessed = d.now, d.paused, s.accuser, 0
+		d.ask(id)
+		d.ask(s.witness)
+	}
+	s.accusers, s.probeAgain = s.accused, d.now.Add(d.FailureTimeout)
+}
+
+// ask sends a probe the way that the node's reports come, unless its upstream is in doubt too.
+func (d *draft) ask(id partmap.NodeID) {
+	s, via := d.state(id), id
+	if s.via != 0 && d.reportOf(s.via) != nil && d.state(s.via).accused == 0 {
+		via = s.via
+	}
+	if s.askedAt != d.now {
+		s.askedAt = d.now
+		d.Probe(id, via, d.now)
+	}
+}

@@ -1,0 +1,128 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+)
+
+// probes makes the board's nodes ignore probes, and returns the way that the last one to each was sent.
+func (o *board) probes() (via map[partmap.NodeID]partmap.NodeID, asked *host.Instant) {
+	via, asked = map[partmap.NodeID]partmap.NodeID{}, new(host.Instant)
+	o.Probe = func(id, through partmap.NodeID, at host.Instant) { via[id], *asked = through, at }
+	return via, asked
+}
+
+func (o *board) wantADown(t *testing.T, want bool, when string) {
+	t.Helper()
+	if got := o.m.Node(a).Down; got != want {
+		t.Fatalf("%s: a is down: %v", when, got)
+	}
+}
+
+func TestTheAccusedGetsTwiceAsLongAsItsAccuserTook(t *testing.T) {
+	o := newBoard(a, b, c)
+	_, asked := o.probes()
+	o.kill(a)
+	o.run(100 * time.Millisecond)
+	for _, r := range o.reports {
+		r.Probed = *asked
+	}
+	o.run(90 * time.Millisecond)
+	o.wantADown(t, false, "190 ms after the probes")
+	o.run(20 * time.Millisecond)
+	o.wantADown(t, true, "210 ms after the probes")
+}
+
+func TestASilentWitnessDelaysAVerdictByOneTimeout(t *testing.T) {
+	o := newBoard(a, b, c)
+	o.probes()
+	o.kill(a)
+	o.run(o.FailureTimeout + 10*time.Millisecond)
+	o.wantADown(t, true, "after the timeout")
+}
+
+func TestANodeThatWasCutOffAccusesNobodyAtFirst(t *testing.T) {
+	o := newBoard(a, b, c)
+	own := o.reports[d]
+	o.kill(d)
+	o.run(time.Second)
+	for _, r := range o.reports {
+		r.Unreachable = nil
+	}
+	via, _ := o.probes()
+	o.reports[d] = own
+	o.accuse(d, a)
+	if o.run(returnTime); len(via) > 0 {
+		t.Fatalf("probed %v", via)
+	}
+	if o.run(time.Second); via[a] != a {
+		t.Fatal("an accusation that lasts is never looked into")
+	}
+}
+
+func TestARelayedReportIsNoSignOfLifeAfterAProbeOrAVerdict(t *testing.T) {
+	o := newBoard(a, b, c)
+	old, first := *o.reports[a], o.member(a)
+	o.Relayed(d, first, &old, o.now)
+	via, _ := o.probes()
+	o.kill(a)
+	for range 50 {
+		o.run(10 * time.Millisecond)
+		o.Relayed(d, first, &old, o.now)
+	}
+	if o.wantADown(t, true, "with its last report repeated"); via[a] != d {
+		t.Errorf("it was probed through %s, not its upstream", nameOf(via[a]))
+	}
+
+	o.restart(a)
+	o.Report(o.member(a), o.reports[a], o.now)
+	o.run(10 * time.Millisecond)
+	if o.Relayed(d, first, &old, o.now); o.state(a).boot != o.boots[a] {
+		t.Error("an earlier boot was heard after a later one")
+	}
+}
+
+func TestARelayedAnswerEndsATrial(t *testing.T) {
+	o := newBoard(a, b, c)
+	answer := *o.reports[a]
+	_, asked := o.probes()
+	o.kill(a)
+	o.run(10 * time.Millisecond)
+	answer.Probed = *asked
+	o.Relayed(d, o.member(a), &answer, o.now)
+	o.run(o.FailureTimeout + 10*time.Millisecond)
+	o.wantADown(t, false, "having answered")
+}
+
+func TestNodesAccusedDuringACommandAreJudgedInTheNext(t *testing.T) {
+	o := newBoard(a, b, c)
+	o.kill(a)
+	o.report()
+	o.Inquire(o.m, o.now)
+	o.report() // the witness has answered
+	pause := func() {
+		o.now = o.now.Add(200 * time.Millisecond)
+		o.Paused(200*time.Millisecond, o.now)
+	}
+	pause()
+	o.run(10 * time.Millisecond)
+	o.wantADown(t, false, "straight after a pause, in which its answer may have come")
+	o.now = o.now.Add(graceForSeveral)
+	pause()
+	o.run(10 * time.Millisecond)
+	o.wantADown(t, true, "at the first decision after its grace")
+}
+
+func TestASubscriberThatFallsSilentIsAskedDirectlyFirst(t *testing.T) {
+	o := newBoard(a, b, c)
+	o.Relayed(d, o.member(a), o.reports[a], o.now)
+	delete(o.reports, a)
+	via, _ := o.probes()
+	if o.run(silenceTime - 500*time.Millisecond); via[a] != a {
+		t.Errorf("probes went %v", via)
+	}
+	o.wantADown(t, false, "before it could answer")
+}

@@ -1,0 +1,165 @@
+package partmap
+
+import (
+	"slices"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// Command is one Raft entry: all that one event changes in the map.
+type Command struct {
+	// Base is the Index of the map that the controller saw. On any other the
+	// command does nothing, so each Change is a compare-and-swap on its epoch.
+	Base    uint64
+	Nodes   []*Node    `cbor:",omitempty"` // added or replaced
+	Remove  NodeID     `cbor:",omitempty"`
+	Plan    []PlanRow  `cbor:",omitempty"`
+	Changes []Change   `cbor:",omitempty"`
+	LayOut  [][]NodeID `cbor:",omitempty"` // the first plan, which also gives every partition its first epoch
+	Formed  bool       `cbor:",omitempty"`
+}
+
+// PlanRow replaces one partition's plan.
+type PlanRow struct {
+	_         struct{} `cbor:",toarray"`
+	Partition record.PartitionID
+	Nodes     []NodeID
+}
+
+// Change starts a partition's next epoch.
+type Change struct {
+	_         struct{} `cbor:",toarray"`
+	Partition record.PartitionID
+	Entry     Entry // its Epoch and Index are filled in
+}
+
+// Empty reports whether the command changes nothing.
+func (c *Command) Empty() bool {
+	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut) == 0 && c.Remove == 0 && !c.Formed
+}
+
+// New returns the map of a cluster that its first node has just created.
+func New(s Settings, founder Profile, boot BootID) *Map {
+	first := &Node{Profile: founder, ID: 1, Boot: boot, FirstBoot: boot, Voter: true}
+	return (&Map{Settings: s, Index: 1, Term: 1, LastNode: 1, Nodes: []*Node{first}}).Blank()
+}
+
+// Apply returns the map after the command at a Raft index. The two share what did not change.
+func (m *Map) Apply(c *Command, index uint64) *Map {
+	if c.Base != m.Index {
+		return m
+	}
+	next := *m
+	next.Index, next.Formed, next.NewVoter = index, m.Formed || c.Formed, 0
+	if len(c.Nodes) > 0 || c.Remove != 0 {
+		next.Nodes = slices.DeleteFunc(slices.Clone(m.Nodes), func(n *Node) bool { return n.ID == c.Remove })
+	}
+	for _, n := range c.Nodes {
+		if was := m.Node(n.ID); n.Voter && (was == nil || !was.Voter) {
+			next.NewVoter = n.ID
+		}
+		if i, ok := next.find(n.ID); ok {
+			next.Nodes[i] = n
+		} else {
+			next.Nodes, next.LastNode = slices.Insert(next.Nodes, i, n), max(next.LastNode, n.ID)
+		}
+	}
+	if len(c.Plan) > 0 {
+		next.Plan = slices.Clone(m.Plan)
+	}
+	for _, row := range c.Plan {
+		next.Plan[row.Partition] = row.Nodes
+	}
+	if len(c.Changes) > 0 {
+		next.Entries = slices.Clone(m.Entries)
+	}
+	for _, change := range c.Changes {
+		e := change.Entry
+		e.Epoch, e.Index = m.Entries[change.Partition].Epoch+1, index
+		next.Entries[change.Partition] = &e
+	}
+	if len(c.LayOut) > 0 {
+		next.layOut(c.LayOut)
+	}
+	return &next
+}
+
+func (m *Map) layOut(plan [][]NodeID) {
+	m.Plan, m.Entries = plan, make([]*Entry, len(plan))
+	for p, row := range plan {
+		e := &Entry{Epoch: m.RestoredEpoch + 1, Cause: Created, Index: m.Index}
+		for _, id := range row {
+			e.Set = append(e.Set, Member{Node: id, Boot: m.Node(id).Boot})
+		}
+		e.Active, m.Entries[p] = e.Set[0], e
+	}
+}
+
+// LaidOut reports whether the partitions have copies yet.
+func (m *Map) LaidOut() bool { return m.Entries[0].Epoch != 0 }
+
+// Removals counts the nodes that have ever been removed.
+func (m *Map) Removals() int { return max(0, int(m.LastNode)-len(m.Nodes)) }
+
+// Voters lists the Raft group's voters.
+func (m *Map) Voters() []NodeID {
+	var ids []NodeID
+	for _, n := range m.Nodes {
+		if n.Voter {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+// Successor returns the member to which a partition's active should hand over, if any:
+// the one that the plan prefers or, if the active is stopping, any that is not.
+func (m *Map) Successor(p record.PartitionID) (Member, bool) {
+	e, best := m.Entries[p], Member{}
+	active := m.Node(e.Active.Node)
+	for _, member := range e.Set {
+		switch {
+		case member == e.Active || !m.Live(member) || m.Node(member.Node).Stopping || m.Node(member.Node).Shunned:
+		case len(m.Plan[p]) > 0 && member.Node == m.Plan[p][0]:
+			return member, true
+		case active != nil && active.Stopping:
+			best = member
+		}
+	}
+	return best, best != Member{}
+}
+
+// Directory returns a map that has no roles, only what a node needs to find the others:
+// the settings, the voters and the node itself.
+func (m *Map) Directory(self NodeID) *Map {
+	nodes := slices.DeleteFunc(slices.Clone(m.Nodes), func(n *Node) bool { return !n.Voter && n.ID != self })
+	return &Map{Settings: m.Settings, Nodes: nodes}
+}
+
+// Blank gives a Directory an empty entry for each partition, so that it can stand in for a map.
+func (m *Map) Blank() *Map {
+	blank := *m
+	blank.Entries, blank.Plan = slices.Repeat([]*Entry{{}}, m.Partitions), make([][]NodeID, m.Partitions)
+	return &blank
+}
+
+// Diff lists the partitions whose epoch, and those whose plan, differs from an older map's.
+// Maps share what did not change, so it looks into nothing else.
+func (m *Map) Diff(old *Map) (epochs, plans []record.PartitionID) {
+	if &m.Entries[0] != &old.Entries[0] {
+		for p, e := range m.Entries {
+			if was := old.Entries[p]; e != was && e.Epoch != was.Epoch {
+				epochs = append(epochs, record.PartitionID(p))
+			}
+		}
+	}
+	if &m.Plan[0] != &old.Plan[0] {
+		for p, row := range m.Plan {
+			was := old.Plan[p]
+			if shared := len(row) > 0 && len(row) == len(was) && &row[0] == &was[0]; !shared && !slices.Equal(row, was) {
+				plans = append(plans, record.PartitionID(p))
+			}
+		}
+	}
+	return epochs, plans
+}

@@ -1,0 +1,163 @@
+// Package partmap is the map: the cluster's nodes and, for each partition, who
+// holds which role in which epoch. It is the Raft group's state machine. A Map
+// is never changed once published, so any thread may read it without a lock.
+package partmap
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// Slots is the number of Redis hash slots, and so the most partitions.
+const Slots = 16384
+
+// NodeID numbers a node, from 1. It is never reused, and is also the node's Raft id.
+type NodeID uint32
+
+// BootID is random, and new at each process start.
+type BootID uint64
+
+// ID names a cluster or a history.
+type ID uint64
+
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Member is one run of one node. A restarted node is a member nowhere until it is admitted again.
+type Member struct {
+	_    struct{} `cbor:",toarray"`
+	Node NodeID
+	Boot BootID
+}
+
+// Profile is what a node says about itself.
+type Profile struct {
+	Name                     string
+	Addr, PeerAddr, HTTPAddr string // as advertised: host:port
+	Zone, Machine            string
+}
+
+// Node is the map's view of a node.
+type Node struct {
+	Profile
+	ID   NodeID
+	Boot BootID // the latest that the controller has heard from
+	// FirstBoot joined under this id. That run alone knows that it has never voted.
+	FirstBoot BootID
+	Down      bool // the controller takes it for failed
+	Away      bool // down for longer than the grace period, so its copies are placed elsewhere
+	Shunned   bool // it is up, but failed of late, and gets no new roles for now
+	Stopping  bool // this boot is handing its roles over before it exits
+	Drained   bool // an operator wants no copies on it
+	Voter     bool
+	// Joining says that it is new, and down only in that it has not reported yet. That lasts at most the grace period.
+	Joining bool `cbor:",omitempty"`
+}
+
+// Entry says who holds a partition in one epoch.
+type Entry struct {
+	_       struct{}     `cbor:",toarray"`
+	Epoch   record.Epoch // zero until the cluster is laid out
+	Active  Member
+	Set     []Member // the active and the in-sync replicas
+	Pending []NodeID // being filled to join the set
+	Cause   Cause    // why this epoch began
+	Index   uint64   // of the Raft entry that began it
+}
+
+// Names reports whether the set names the node under any boot id.
+func (e *Entry) Names(id NodeID) bool {
+	return slices.ContainsFunc(e.Set, func(m Member) bool { return m.Node == id })
+}
+
+// Holds reports whether the node is named by the set or is pending.
+func (e *Entry) Holds(id NodeID) bool { return e.Names(id) || slices.Contains(e.Pending, id) }
+
+// Settings are fixed when a cluster is created.
+type Settings struct {
+	Cluster    ID
+	History    ID     // survives a restore
+	Seed       uint64 // keys the stores' hash, so that scan cursors survive a failover
+	Partitions int
+	Copies     int
+	MinCopies  int
+	// Founders is the number of nodes that must join before partitions are laid out.
+	Founders int
+	// RestoredEpoch is the highest epoch in the backup that the cluster is made from, if any.
+	RestoredEpoch record.Epoch
+	Backup        ID // of that backup
+}
+
+// Map is one version of the map.
+type Map struct {
+	Settings
+	Index uint64 // of the last Raft entry that changed it
+	Term  uint64 // of that entry
+	// Formed says that every partition has served, so that an empty one has lost its data.
+	Formed   bool
+	LastNode NodeID
+	// NewVoter is the node that the last command made a voter, if any.
+	NewVoter NodeID   `cbor:",omitempty"`
+	Nodes    []*Node  // in order of id
+	Entries  []*Entry // by partition
+	// Plan says where each partition's copies belong, the preferred active first.
+	// It gives no role, so changing it starts no epoch.
+	Plan [][]NodeID
+}
+
+// Node returns the node with this id, or nil.
+func (m *Map) Node(id NodeID) *Node {
+	if i, ok := m.find(id); ok {
+		return m.Nodes[i]
+	}
+	return nil
+}
+
+func (m *Map) find(id NodeID) (int, bool) {
+	i := sort.Search(len(m.Nodes), func(i int) bool { return m.Nodes[i].ID >= id })
+	return i, i < len(m.Nodes) && m.Nodes[i].ID == id
+}
+
+// NodeNamed returns the node with this name, or nil.
+func (m *Map) NodeNamed(name string) *Node {
+	if i := slices.IndexFunc(m.Nodes, func(n *Node) bool { return n.Name == name }); i >= 0 {
+		return m.Nodes[i]
+	}
+	return nil
+}
+
+// Name returns a node's name, for people.
+func (m *Map) Name(id NodeID) string {
+	if n := m.Node(id); n != nil {
+		return n.Name
+	}
+	return fmt.Sprintf("removed node %d", id)
+}
+
+// Names returns the nodes' names.
+func (m *Map) Names(ids []NodeID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = m.Name(id)
+	}
+	return names
+}
+
+// Live reports whether the member's process runs, as far as the map knows.
+func (m *Map) Live(member Member) bool {
+	n := m.Node(member.Node)
+	return n != nil && n.Boot == member.Boot && !n.Down
+}
+
+// PartitionOf returns the partition that holds a hash slot.
+func (s *Settings) PartitionOf(slot int) record.PartitionID {
+	return record.PartitionID(slot * s.Partitions / Slots)
+}
+
+// SlotsOf returns a partition's first and last hash slot.
+func (s *Settings) SlotsOf(p record.PartitionID) (first, last int) {
+	width := Slots / s.Partitions
+	return int(p) * width, (int(p)+1)*width - 1
+}

@@ -1,0 +1,266 @@
+package command
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
+)
+
+// Clients are told of actives only, each as a Redis primary. A node that appeared as
+// both primary and replica, as Baton's do, would make several of them misroute.
+
+// Topology keeps the replies that describe the latest map, because after a role
+// change every client asks at once.
+type Topology struct{ latest atomic.Pointer[layout] }
+
+// layout is one map as Redis clients see it.
+type layout struct {
+	m             *partmap.Map
+	ranges        []slotRange // in order, and covering every slot once the cluster is laid out
+	byNode        map[partmap.NodeID][]slotRange
+	epoch         uint64           // the index of the latest change to a partition
+	slots, shards [2]func() []byte // in RESP2 and RESP3
+	nodes         func() string
+}
+
+type slotRange struct {
+	first, last int
+	node        *partmap.Node
+}
+
+func (c *Call) layout() *layout {
+	m, cache := c.Server.Map(), &c.Server.Topology().latest
+	if m == nil {
+		m = noCluster
+	}
+	l := cache.Load()
+	if l == nil || l.m != m {
+		l = newLayout(m, c.Server.Self())
+		cache.Store(l)
+	}
+	return l
+}
+
+var noCluster = &partmap.Map{}
+
+func newLayout(m *partmap.Map, self partmap.NodeID) *layout {
+	l := &layout{m: m, byNode: map[partmap.NodeID][]slotRange{}}
+	for p, e := range m.Entries {
+		if e.Epoch == 0 || len(m.Nodes) == 0 {
+			continue
+		}
+		node := m.Node(e.Active.Node)
+		if node == nil {
+			node = m.Nodes[0] // some clients reject a gap, and any node can say that the partition is down
+		}
+		l.epoch = max(l.epoch, e.Index)
+		first, last := m.SlotsOf(record.PartitionID(p))
+		if n := len(l.ranges); n > 0 && l.ranges[n-1].node == node && l.ranges[n-1].last == first-1 {
+			l.ranges[n-1].last = last
+		} else {
+			l.ranges = append(l.ranges, slotRange{first, last, node})
+		}
+	}
+	for _, r := range l.ranges {
+		l.byNode[r.node.ID] = append(l.byNode[r.node.ID], r)
+	}
+	for i := range 2 {
+		l.slots[i] = sync.OnceValue(func() []byte { return l.encodeSlots(2 + i) })
+		l.shards[i] = sync.OnceValue(func() []byte { return l.encodeShards(2 + i) })
+	}
+	l.nodes = sync.OnceValue(func() string { return l.encodeNodes(self) })
+	return l
+}
+
+// nodeName has the 40 digits that Redis's node ids have.
+func (l *layout) nodeName(id partmap.NodeID) string {
+	return fmt.Sprintf("%08x%s%016x", uint32(id), l.m.Cluster, 0)
+}
+
+func splitAddr(addr string) (host string, port int) {
+	host, digits, _ := net.SplitHostPort(addr)
+	port, _ = strconv.Atoi(digits)
+	return host, port
+}
+
+func (l *layout) encodeSlots(proto int) []byte {
+	holders, size := map[*partmap.Node][]byte{}, 16
+	for _, r := range l.ranges {
+		if holders[r.node] == nil {
+			w := resp.Writer{Proto: proto}
+			host, port := splitAddr(r.node.Addr)
+			w.Array(4)
+			w.BulkString(host)
+			w.Int(int64(port))
+			w.BulkString(l.nodeName(r.node.ID))
+			w.Map(0)
+			holders[r.node] = w.Buf
+		}
+		size += len(holders[r.node]) + 20
+	}
+	w := resp.Writer{Proto: proto, Buf: make([]byte, 0, size)}
+	w.Array(len(l.ranges))
+	for _, r := range l.ranges {
+		w.Array(3)
+		w.Int(int64(r.first))
+		w.Int(int64(r.last))
+		w.Raw(holders[r.node])
+	}
+	return w.Buf
+}
+
+func (l *layout) encodeShards(proto int) []byte {
+	w := &resp.Writer{Proto: proto}
+	w.Array(len(l.byNode))
+	for _, node := range l.m.Nodes {
+		ranges := l.byNode[node.ID]
+		if ranges == nil {
+			continue
+		}
+		w.Map(2)
+		w.BulkString("slots")
+		w.Array(2 * len(ranges))
+		for _, r := range ranges {
+			w.Int(int64(r.first))
+			w.Int(int64(r.last))
+		}
+		host, port := splitAddr(node.Addr)
+		w.BulkString("nodes")
+		w.Array(1)
+		w.Map(7)
+		textField(w, "id", l.nodeName(node.ID))
+		intField(w, "port", port)
+		textField(w, "ip", host)
+		textField(w, "endpoint", host)
+		textField(w, "role", "master")
+		intField(w, "replication-offset", 0)
+		// Clients drop the slots of a failed shard. They must keep them until another node has them.
+		textField(w, "health", "online")
+	}
+	return w.Buf
+}
+
+func (l *layout) encodeNodes(self partmap.NodeID) string {
+	var text strings.Builder
+	for _, node := range l.m.Nodes {
+		ranges, flags, link := l.byNode[node.ID], "master", "connected"
+		switch {
+		case node.ID == self:
+			flags = "myself,master"
+		case node.Down && ranges == nil:
+			flags, link = "master,fail", "disconnected"
+		case node.Down:
+			flags, link = "master,fail?", "disconnected"
+		}
+		host, port := splitAddr(node.Addr)
+		_, peerPort := splitAddr(node.PeerAddr)
+		fmt.Fprintf(&text, "%s %s:%d@%d %s - 0 0 %d %s", l.nodeName(node.ID), host, port, peerPort, flags, l.epoch, link)
+		for _, r := range ranges {
+			if fmt.Fprintf(&text, " %d", r.first); r.last > r.first {
+				fmt.Fprintf(&text, "-%d", r.last)
+			}
+		}
+		text.WriteByte('\n')
+	}
+	return text.String()
+}
+
+// describing refuses a command while the node has no map, as it has just after a restart. A client would
+// believe an empty one, and go-redis then fails every command until its next refresh. An error sends it elsewhere.
+func describing(reply func(*Call, *layout)) func(*Call) {
+	return func(c *Call) {
+		switch l := c.layout(); {
+		case c.Server.Guide() != nil:
+			c.Out.Error("CLUSTERDOWN This node is cut off from the others, so its map may be old")
+		case len(l.ranges) == 0:
+			c.Out.Error("CLUSTERDOWN This node has no map yet")
+		default:
+			reply(c, l)
+		}
+	}
+}
+
+func (c *Call) inProto(replies [2]func() []byte) {
+	if c.Out.Resp3() {
+		c.Out.Raw(replies[1]())
+	} else {
+		c.Out.Raw(replies[0]())
+	}
+}
+
+var (
+	clusterSlots  = describing(func(c *Call, l *layout) { c.inProto(l.slots) })
+	clusterShards = describing(func(c *Call, l *layout) { c.inProto(l.shards) })
+	clusterNodes  = describing(func(c *Call, l *layout) { c.Out.Verbatim(l.nodes()) })
+)
+
+// clusterActives is what Baton's own clients poll. With 16,384 partitions CLUSTER SLOTS takes 1.6 MB,
+// and after a fault the map changes many times a second.
+var clusterActives = describing(func(c *Call, l *layout) {
+	since, ok := resp.ParseInt(c.Args[2])
+	if !ok || since < 0 {
+		c.Out.Error(ErrTextNotInteger)
+		return
+	}
+	c.Out.Map(3)
+	intField(c.Out, "version", int(l.epoch))
+	intField(c.Out, "partitions", l.m.Partitions)
+	c.Out.BulkString("actives")
+	start, nodes := len(c.Out.Buf), 0
+	if uint64(since) < l.epoch {
+		nodes = l.encodeActives(c.Out, uint64(since))
+	}
+	c.Out.InsertArray(start, nodes)
+})
+
+func (l *layout) encodeActives(w *resp.Writer, since uint64) (nodes int) {
+	var changed []record.PartitionID
+	for _, node := range l.m.Nodes {
+		changed = changed[:0]
+		for _, r := range l.byNode[node.ID] {
+			for p := l.m.PartitionOf(r.first); p <= l.m.PartitionOf(r.last); p++ {
+				if l.m.Entries[p].Index > since {
+					changed = append(changed, p)
+				}
+			}
+		}
+		if len(changed) > 0 {
+			nodes++
+			w.Array(1 + len(changed))
+			w.BulkString(node.Addr)
+			for _, p := range changed {
+				w.Int(int64(p))
+			}
+		}
+	}
+	return nodes
+}
+
+func clusterMyID(c *Call)    { c.Out.BulkString(c.layout().nodeName(c.Server.Self())) }
+func clusterKeySlot(c *Call) { c.count(resp.Slot(c.Args[2])) }
+
+// clusterInfo says ok while some partitions are down, as Redis does when it need not
+// cover all slots: ioredis would otherwise stop using those that are up.
+func clusterInfo(c *Call) {
+	l, state := c.layout(), "fail"
+	var assigned, down int
+	for _, r := range l.ranges {
+		if assigned += r.last - r.first + 1; r.node.Down {
+			down += r.last - r.first + 1
+		}
+	}
+	if assigned == partmap.Slots {
+		state = "ok"
+	}
+	c.Out.Verbatim(fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\n"+
+		"cluster_slots_pfail:0\r\ncluster_slots_fail:%d\r\ncluster_known_nodes:%d\r\ncluster_size:%d\r\n"+
+		"cluster_current_epoch:%d\r\ncluster_my_epoch:%[7]d\r\n",
+		state, assigned, assigned-down, down, max(len(l.m.Nodes), 1), len(l.byNode), l.epoch))
+}

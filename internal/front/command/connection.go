@@ -1,0 +1,285 @@
+package command
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/baton/internal/front/resp"
+)
+
+// maxLabelBytes bounds a connection's name and its library's.
+const maxLabelBytes = 1024
+
+func replyOK(c *Call) { c.Out.OK() }
+
+func ping(c *Call) {
+	switch len(c.Args) {
+	case 1:
+		c.Out.Simple("PONG")
+	case 2:
+		echo(c)
+	default:
+		c.fail(WrongArity("ping"))
+	}
+}
+
+func echo(c *Call) { c.Out.Bulk(c.Args[1]) }
+
+func selectDB(c *Call) {
+	if db, ok := c.integer(c.Args[1]); ok && (db == 0 || c.fail("ERR SELECT is not allowed in cluster mode")) {
+		c.Out.OK()
+	}
+}
+
+func timeNow(c *Call) {
+	var ms int64
+	if c.Tx != nil {
+		ms = c.Tx.Now() // a script must see the clock that its deadlines use
+	} else {
+		ms = c.Server.NowMs()
+	}
+	c.Out.Strings(strconv.FormatInt(ms/1000, 10), strconv.FormatInt(ms%1000*1000, 10))
+}
+
+func authenticate(c *Call) {
+	switch {
+	case len(c.Args) > 3:
+		c.fail(ErrTextSyntax)
+	case len(c.Args) == 3:
+		if c.logIn(string(c.Args[1]), string(c.Args[2])) {
+			c.Out.OK()
+		}
+	case c.Client.anonymous != 0:
+		c.fail("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+	case c.logIn(defaultUser, string(c.Args[1])):
+		c.Out.OK()
+	}
+}
+
+func (c *Call) logIn(user, password string) bool {
+	rights, slowed := c.Server.Authenticate(c.Client.Addr, user, password)
+	if slowed {
+		return c.fail("ERR too many wrong passwords from this address; try again in a second")
+	}
+	if rights == 0 {
+		return c.fail("WRONGPASS invalid username-password pair or user is disabled.")
+	}
+	c.Client.Rights = rights
+	c.Client.relabel(func(l *Labels) { l.User = user })
+	return true
+}
+
+func hello(c *Call) {
+	proto, name := int64(c.Client.Labels().Proto), c.Client.Labels().Name
+	var login [][]byte
+	if len(c.Args) > 1 {
+		var ok bool
+		if proto, ok = resp.ParseInt(c.Args[1]); !ok {
+			c.fail("ERR Protocol version is not an integer or out of range")
+			return
+		}
+		if proto != 2 && proto != 3 {
+			c.fail("NOPROTO unsupported protocol version")
+			return
+		}
+	}
+	for rest := c.Args[min(2, len(c.Args)):]; len(rest) > 0; {
+		switch {
+		case Is(rest[0], "auth") && len(rest) > 2:
+			login, rest = rest[1:3], rest[3:]
+		case Is(rest[0], "setname") && len(rest) > 1:
+			if !c.checkLabel(rest[1], "Client names") {
+				return
+			}
+			name, rest = string(rest[1]), rest[2:]
+		default:
+			c.fail("ERR Syntax error in HELLO option '" + clip(rest[0], 128) + "'")
+			return
+		}
+	}
+	if login != nil && !c.logIn(string(login[0]), string(login[1])) {
+		return
+	}
+	if c.Client.Rights == 0 {
+		c.fail("NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> AUTH <user> <pass> " +
+			"option can be used to authenticate the client and select the RESP protocol version at the same time")
+		return
+	}
+	c.Client.relabel(func(l *Labels) { l.Name, l.Proto = name, int(proto) })
+	w := c.Out
+	w.Proto = int(proto)
+	w.Map(7)
+	textField(w, "server", "redis")
+	textField(w, "version", resp.RedisVersion)
+	intField(w, "proto", int(proto))
+	intField(w, "id", int(c.Client.ID))
+	textField(w, "mode", "cluster")
+	textField(w, "role", "master")
+	w.BulkString("modules")
+	w.Array(0)
+}
+
+func textField(w *resp.Writer, name, value string) {
+	w.BulkString(name)
+	w.BulkString(value)
+}
+
+func intField(w *resp.Writer, name string, value int) {
+	w.BulkString(name)
+	w.Int(int64(value))
+}
+
+// checkLabel keeps out what would break a line of CLIENT LIST.
+func (c *Call) checkLabel(label []byte, what string) bool {
+	if slices.ContainsFunc(label, func(b byte) bool { return b < '!' || b > '~' }) {
+		return c.fail("ERR " + what + " cannot contain spaces, newlines or special characters.")
+	}
+	return len(label) <= maxLabelBytes || c.fail("ERR "+what+" cannot be longer than 1024 bytes.")
+}
+
+func aclWhoAmI(c *Call) { c.Out.BulkString(c.Client.Labels().User) }
+
+func clientID(c *Call) { c.Out.Int(int64(c.Client.ID)) }
+
+func clientGetName(c *Call) {
+	name := c.Client.Labels().Name
+	c.bulkOrNull([]byte(name), name != "")
+}
+
+func clientSetName(c *Call) {
+	if c.checkLabel(c.Args[2], "Client names") {
+		c.Client.relabel(func(l *Labels) { l.Name = string(c.Args[2]) })
+		c.Out.OK()
+	}
+}
+
+func clientSetInfo(c *Call) {
+	attribute, value := c.Args[2], c.Args[3]
+	set := func(l *Labels) { l.LibName = string(value) }
+	if Is(attribute, "lib-ver") {
+		set = func(l *Labels) { l.LibVersion = string(value) }
+	} else if !Is(attribute, "lib-name") {
+		c.fail("ERR Unrecognized option '" + clip(attribute, 128) + "'")
+		return
+	}
+	if c.checkLabel(value, string(attribute)) {
+		c.Client.relabel(set)
+		c.Out.OK()
+	}
+}
+
+// clientSwitch serves NO-EVICT and NO-TOUCH. Both always hold, since nothing is evicted.
+func clientSwitch(c *Call) {
+	if Is(c.Args[2], "on") || Is(c.Args[2], "off") || c.fail(ErrTextSyntax) {
+		c.Out.OK()
+	}
+}
+
+func clientInfo(c *Call) { c.describeClients([]*Client{c.Client}) }
+
+func (c *Call) describeClients(clients []*Client) {
+	slices.SortFunc(clients, func(a, b *Client) int { return cmp.Compare(a.ID, b.ID) })
+	var text strings.Builder
+	now := c.Server.NowMs()
+	for _, cl := range clients {
+		l := cl.Labels()
+		fmt.Fprintf(&text, "id=%d addr=%s laddr=%s name=%s age=%d db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
+			cl.ID, cl.Addr, cl.LocalAddr, l.Name, (now-cl.CreatedMs)/1000, l.User, l.Proto, l.LibName, l.LibVersion)
+	}
+	c.Out.Verbatim(text.String())
+}
+
+func clientList(c *Call) {
+	clients := c.Server.Clients()
+	switch args := c.Args[2:]; {
+	case len(args) == 0:
+	case len(args) == 2 && Is(args[0], "type"):
+		normal, ok := c.clientType(args[1])
+		if !ok {
+			return
+		}
+		if !normal {
+			clients = nil
+		}
+	case len(args) > 1 && Is(args[0], "id"):
+		wanted := map[uint64]bool{}
+		for _, arg := range args[1:] {
+			id, ok := resp.ParseInt(arg)
+			if !ok {
+				c.fail("ERR Invalid client ID")
+				return
+			}
+			wanted[uint64(id)] = true
+		}
+		clients = slices.DeleteFunc(clients, func(cl *Client) bool { return !wanted[cl.ID] })
+	default:
+		c.fail(ErrTextSyntax)
+		return
+	}
+	c.describeClients(clients)
+}
+
+// clientType reports whether arg names the one type that Baton's clients have.
+func (c *Call) clientType(arg []byte) (normal, ok bool) {
+	normal = Is(arg, "normal")
+	return normal, normal || Is(arg, "master") || Is(arg, "replica") || Is(arg, "slave") || Is(arg, "pubsub") ||
+		c.fail("ERR Unknown client type '"+clip(arg, 128)+"'")
+}
+
+func clientKill(c *Call) {
+	args, oldForm := c.Args[2:], len(c.Args) == 3
+	if oldForm {
+		args = [][]byte{[]byte("addr"), args[0]}
+	}
+	if len(args)%2 != 0 || len(args) > 12 {
+		c.fail(ErrTextSyntax)
+		return
+	}
+	victims, skipMe := c.Server.Clients(), !oldForm
+	keep := func(matches func(*Client) bool) {
+		victims = slices.DeleteFunc(victims, func(cl *Client) bool { return !matches(cl) })
+	}
+	for ; len(args) > 0; args = args[2:] {
+		switch filter, value := args[0], args[1]; {
+		case Is(filter, "id"):
+			id, ok := c.atLeast(value, 1, "ERR client-id should be greater than 0")
+			if !ok {
+				return
+			}
+			keep(func(cl *Client) bool { return cl.ID == uint64(id) })
+		case Is(filter, "type"):
+			normal, ok := c.clientType(value)
+			if !ok {
+				return
+			}
+			keep(func(*Client) bool { return normal })
+		case Is(filter, "addr"):
+			keep(func(cl *Client) bool { return cl.Addr == string(value) })
+		case Is(filter, "laddr"):
+			keep(func(cl *Client) bool { return cl.LocalAddr == string(value) })
+		case Is(filter, "user"):
+			keep(func(cl *Client) bool { return cl.Labels().User == string(value) })
+		case Is(filter, "skipme") && (Is(value, "yes") || Is(value, "no")):
+			skipMe = Is(value, "yes")
+		default:
+			c.fail(ErrTextSyntax)
+			return
+		}
+	}
+	keep(func(cl *Client) bool { return !skipMe || cl != c.Client })
+	slices.SortFunc(victims, func(a, b *Client) int { return cmp.Compare(a.ID, b.ID) })
+	switch {
+	case !oldForm:
+		c.count(len(victims))
+	case len(victims) == 0:
+		c.fail("ERR No such client")
+	default:
+		c.Out.OK()
+	}
+	for _, cl := range victims {
+		c.Server.Kill(cl)
+	}
+}

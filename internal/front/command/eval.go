@@ -1,0 +1,164 @@
+package command
+
+import (
+	"errors"
+	"strings"
+	"sync"
+
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/front/script"
+	"example.com/baton/internal/storage/record"
+)
+
+// Budget bounds one run of a script.
+type Budget struct {
+	Steps        int         // of work, counted the same on every machine
+	Cancelled    func() bool // polled about every 100 µs; may be nil
+	RefuseGrowth bool        // the memory limit is reached, so commands that grow fail
+}
+
+const (
+	// QuickSteps take about half a millisecond, which an event loop can spare.
+	QuickSteps = 30_000
+	// FullSteps take about a second.
+	FullSteps = 60_000_000
+)
+
+// The reasons for which a script is stopped. The caller must then abort the Tx.
+// Each one's text is the reply to give, if the script is not run again.
+var (
+	ErrOverBudget    = script.ErrOverBudget
+	ErrTooMuchMemory = script.ErrTooMuchMemory
+	ErrCancelled     = script.ErrCancelled
+	// ErrOutOfMemory undoes a script, since clients take that reply to mean that nothing was applied.
+	ErrOutOfMemory = errors.New(ErrTextOutOfMemory) //nolint:staticcheck // the text is Redis's
+)
+
+// What the work behind a script costs, in steps.
+const (
+	stepsPerCommand    = 10
+	stepsPerMember     = 6
+	stepsPerSourceByte = 8
+)
+
+// RunScript runs a Script command whose arguments have passed Slot. c.Tx is nil if it has no keys.
+// Either it writes the reply and returns nil, or it writes nothing and returns one of the
+// reasons above. A script that fails by its own error keeps its earlier writes.
+func RunScript(c *Call, b Budget) error {
+	spec, cache := byName.find(c.Args[0]), c.Server.Scripts()
+	var s *script.Script
+	if spec.Name == "evalsha" || spec.Name == "evalsha_ro" {
+		if s = cache.Find(c.Args[1]); s == nil {
+			c.fail("NOSCRIPT No matching script. Please use EVAL.")
+			return nil
+		}
+	} else if s = cache.FindSource(c.Args[1]); s == nil {
+		if b.Steps -= min(len(c.Args[1]), script.MaxSourceBytes) * stepsPerSourceByte; b.Steps <= 0 {
+			return ErrOverBudget
+		}
+		if s = c.loadScript(c.Args[1]); s == nil {
+			return nil
+		}
+	}
+	if s.DeclaresWrites && !spec.Write {
+		c.fail("ERR Can not execute a script with write flag using *_ro command.")
+		return nil
+	}
+	keys, args := c.counted(2)
+	host := hosts.Get().(*scriptHost)
+	*host = scriptHost{call: *c, slot: -1, readOnly: !spec.Write || s.NoWrites, refuseGrowth: b.RefuseGrowth}
+	if len(keys) > 0 {
+		host.slot = resp.Slot(keys[0])
+	}
+	err := s.Run(script.Request{Keys: keys, Args: args, Host: host, Out: c.Out, Steps: b.Steps, Cancelled: b.Cancelled})
+	*host = scriptHost{}
+	hosts.Put(host)
+	return err
+}
+
+var hosts = sync.Pool{New: func() any { return new(scriptHost) }}
+
+// scriptHost runs a script's commands.
+type scriptHost struct {
+	call                   Call
+	slot                   int
+	readOnly, refuseGrowth bool
+}
+
+func (h *scriptHost) Random() uint64 { return h.call.Server.Random() }
+
+func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps int, err error) {
+	c := &h.call
+	c.Args, c.Out = args, out
+	s, errText := h.admit(args)
+	if errText != "" {
+		out.Error(errText)
+		return stepsPerCommand, nil
+	}
+	if s.Grows && h.refuseGrowth {
+		return 0, ErrOutOfMemory
+	}
+	if steps = stepsPerCommand + s.sizeOf(c)*stepsPerMember; steps > stepsLeft {
+		return 0, ErrOverBudget
+	}
+	if s.Run(c); s.Write {
+		if changes, _ := c.Tx.Changes(); len(changes) > record.MaxBytes {
+			return 0, ErrTooMuchMemory
+		}
+	}
+	return steps, nil
+}
+
+func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
+	s, errText := Lookup(args)
+	switch {
+	case strings.HasPrefix(errText, "ERR unknown"):
+		return nil, "ERR Unknown Redis command called from script"
+	case s == nil:
+		return nil, "ERR Wrong number of args calling Redis command from script"
+	case s.NoScript:
+		return nil, "ERR This Redis command is not allowed from script"
+	case s.Write && h.readOnly:
+		return nil, "ERR Write commands are not allowed from read-only scripts."
+	}
+	switch slot, errText := s.Slot(args); {
+	case errText == ErrTextCrossSlot || slot >= 0 && h.slot >= 0 && slot != h.slot:
+		return nil, "ERR Script attempted to access keys that do not hash to the same slot"
+	case errText != "":
+		return nil, errText
+	case slot >= 0 && h.slot < 0:
+		return nil, "ERR Script attempted to access a key but declared none: pass a key of the same slot in KEYS"
+	}
+	return s, h.call.Client.permit(s)
+}
+
+// loadScript returns nil after writing an error.
+func (c *Call) loadScript(source []byte) *script.Script {
+	s, err := c.Server.Scripts().Load(source)
+	if err != nil {
+		c.fail("ERR " + err.Error())
+	}
+	return s
+}
+
+func scriptLoad(c *Call) {
+	if s := c.loadScript(c.Args[2]); s != nil {
+		c.Out.BulkString(s.SHA1)
+	}
+}
+
+func scriptExists(c *Call) {
+	c.Out.Array(len(c.Args) - 2)
+	for _, sha := range c.Args[2:] {
+		c.Out.Flag(c.Server.Scripts().Find(sha) != nil)
+	}
+}
+
+func scriptFlush(c *Call) {
+	if len(c.Args) > 3 || len(c.Args) == 3 && !isFlushMode(c.Args[2]) {
+		c.fail("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
+		return
+	}
+	c.Server.Scripts().Flush()
+	c.Out.OK()
+}

@@ -1,0 +1,136 @@
+package command
+
+import (
+	"iter"
+
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/store"
+)
+
+// keySpec says which arguments are keys: a fixed range, a counted run, or both.
+type keySpec struct {
+	first, last, step int // first is 0 if there is no range; last is -1 for the last argument
+	countAt           int // the argument that counts the keys after it, or 0
+	// count reads that argument. Each family of commands words its errors differently.
+	count func(args [][]byte, at int) (n int, errText string)
+}
+
+// Slot returns the hash slot of the keys in args, which have passed Lookup, or -1 if
+// there are none. A Keyed command always has keys. If errText is set, answer that.
+func (s *Spec) Slot(args [][]byte) (slot int, errText string) {
+	k := &s.keys
+	if k.last == 1 && k.countAt == 0 && len(args[1]) <= store.MaxKeyBytes {
+		return resp.Slot(args[1]), ""
+	}
+	if k.countAt > 0 {
+		if _, errText := k.count(args, k.countAt); errText != "" {
+			return -1, errText
+		}
+	}
+	slot = -1
+	for key := range s.Keys(args) {
+		if len(key) > store.MaxKeyBytes {
+			return -1, errKeyTooLong
+		}
+		next := resp.Slot(key)
+		if slot >= 0 && next != slot {
+			return -1, ErrTextCrossSlot
+		}
+		slot = next
+	}
+	return slot, ""
+}
+
+// FirstKey guesses at the first key in args, for a hint. It returns nil if s is, or takes no keys.
+func (s *Spec) FirstKey(args [][]byte) []byte {
+	switch {
+	case s == nil:
+	case s.keys.first > 0 && s.keys.first < len(args):
+		return args[s.keys.first]
+	case s.keys.countAt > 0 && s.keys.countAt+1 < len(args):
+		return args[s.keys.countAt+1]
+	}
+	return nil
+}
+
+// Keys yields the keys in args, which have passed Lookup.
+func (s *Spec) Keys(args [][]byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		k := &s.keys
+		last := k.last
+		if last < 0 {
+			last += len(args)
+		}
+		for i := k.first; 0 < i && i <= last; i += k.step {
+			if !yield(args[i]) {
+				return
+			}
+		}
+		if k.countAt == 0 {
+			return
+		}
+		n, _ := k.count(args, k.countAt)
+		for _, key := range args[k.countAt+1:][:n] {
+			if !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// counted splits the arguments after the count at Args[at], which has passed Slot.
+func (c *Call) counted(at int) (keys, rest [][]byte) {
+	n, _ := resp.ParseInt(c.Args[at])
+	return c.Args[at+1:][:n], c.Args[at+1:][n:]
+}
+
+const (
+	errNoKeys      = "ERR numkeys should be greater than 0"
+	errTooManyKeys = "ERR Number of keys can't be greater than number of args"
+)
+
+func countScriptKeys(args [][]byte, at int) (int, string) {
+	switch n, ok := resp.ParseInt(args[at]); {
+	case !ok:
+		return 0, ErrTextNotInteger
+	case n >= int64(len(args)-at):
+		return 0, errTooManyKeys
+	case n < 0:
+		return 0, "ERR Number of keys can't be negative"
+	default:
+		return int(n), ""
+	}
+}
+
+func countSortedSets(args [][]byte, at int) (int, string) {
+	switch n, ok := resp.ParseInt(args[at]); {
+	case !ok:
+		return 0, ErrTextNotInteger
+	case n < 1:
+		return 0, "ERR at least 1 input key is needed for '" + byName.find(args[0]).Name + "' command"
+	case n >= int64(len(args)-at):
+		return 0, ErrTextSyntax
+	default:
+		return int(n), ""
+	}
+}
+
+func countSets(args [][]byte, at int) (int, string) {
+	return countPositive(args[at], len(args)-at-1, errTooManyKeys)
+}
+
+// countPopKeys leaves room for the argument that says which end to pop.
+func countPopKeys(args [][]byte, at int) (int, string) {
+	return countPositive(args[at], len(args)-at-2, ErrTextSyntax)
+}
+
+func countPositive(arg []byte, most int, errTooMany string) (int, string) {
+	switch n, ok := resp.ParseInt(arg); {
+	case !ok || n < 1:
+		return 0, errNoKeys
+	case n > int64(most):
+		return 0, errTooMany
+	default:
+		return int(n), ""
+	}
+}

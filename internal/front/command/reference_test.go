@@ -1,0 +1,52 @@
+package command
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/front/auth"
+)
+
+var update = flag.Bool("update", false, "rewrite the tables in docs/commands.md")
+
+func TestReferenceIsCurrent(t *testing.T) {
+	const path, marker = "../../../docs/commands.md", "<!-- The rest is made by: go test ./internal/front/command -run Reference -update -->\n"
+	page, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	prose, _, _ := strings.Cut(string(page), marker)
+	want := prose + marker + reference()
+	if *update {
+		err = os.WriteFile(path, []byte(want), 0o644)
+	} else if string(page) != want {
+		t.Errorf("%s is out of date: run this test with -update", path)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func reference() string {
+	var text strings.Builder
+	for _, g := range groups {
+		fmt.Fprintf(&text, "\n### %s\n\n| Command | What it does | Right | Notes |\n|---|---|---|---|\n", g.title)
+		for _, top := range g.specs {
+			for _, s := range top.family() {
+				if s.subcommands != nil && s.Run == nil || strings.HasSuffix(s.Name, "|help") {
+					continue
+				}
+				rights := wordsOf(when(s.Rights&auth.Data != 0, "data"), when(s.Rights&auth.Streams != 0, "streams"),
+					when(s.Rights&auth.Admin != 0, "admin"), when(s.NoAuth, "before `AUTH`"))
+				notes := wordsOf(when(s.Grows, "grows"), when(s.Write && !s.Grows, "writes"),
+					when(s.Scope == Local && !s.NoScript, "also in scripts"), when(s.NoMulti, "not in `MULTI`"))
+				fmt.Fprintf(&text, "| `%s` | %s | %s | %s |\n",
+					strings.ReplaceAll(s.Usage(), "|", `\|`), s.summary, strings.Join(rights, ", "), strings.Join(notes, ", "))
+			}
+		}
+	}
+	return text.String()
+}

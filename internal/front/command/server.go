@@ -1,0 +1,56 @@
+package command
+
+import (
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/script"
+)
+
+// Server is the node, as commands see it. Any thread may call it.
+type Server interface {
+	// Map is nil before the cluster exists.
+	Map() *partmap.Map
+	Self() partmap.NodeID
+	// Guide is nil unless this node is cut off from the others.
+	Guide() *partmap.Node
+	// Authenticate returns 0 for a wrong user or password.
+	Authenticate(from, user, password string) (rights auth.Rights, slowed bool)
+	// Clients returns the connections in any order, in a slice that the caller may change.
+	Clients() []*Client
+	// Kill closes a connection. One that kills itself should get its reply first.
+	Kill(*Client)
+	// NowMs is the clock of deadlines, in Unix milliseconds.
+	NowMs() int64
+	Random() uint64
+	Info() Info
+
+	// Embedding Caches supplies these two.
+	Scripts() *script.Cache
+	Topology() *Topology
+}
+
+// Caches is what commands keep for a whole node. The zero value is ready for use.
+type Caches struct {
+	scripts  script.Cache
+	topology Topology
+}
+
+// Scripts returns the compiled scripts.
+func (c *Caches) Scripts() *script.Cache { return &c.scripts }
+
+// Topology returns the replies that describe the map.
+func (c *Caches) Topology() *Topology { return &c.topology }
+
+// Info is the figures behind INFO and CONFIG GET.
+type Info struct {
+	Version   string // Baton's own
+	ProcessID int
+	UptimeMs  int64
+
+	Clients, MaxClients int
+	Connections         uint64 // accepted since the start
+	Commands            uint64 // run since the start
+
+	MemoryBytes, MaxMemoryBytes int64 // of data; a limit of 0 is none
+	Keys, KeysWithDeadline      int64 // in the partitions that are active here
+}

@@ -1,0 +1,117 @@
+package command
+
+import (
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// A command's size is about how many members it will touch, told in constant time
+// for each key.
+
+const (
+	// heavySize is what an event loop can spare: about half a millisecond.
+	heavySize = 5000
+	// bytesPerMember is how much can be copied in the time of one member.
+	bytesPerMember = 256
+)
+
+func (s *Spec) sizeOf(c *Call) int {
+	if s.size == nil {
+		return len(c.Args)
+	}
+	return len(c.Args) + s.size(c)
+}
+
+// partSize is the size of n of v's items.
+func partSize(v store.Value, n int) int {
+	if v.Len() == 0 {
+		return 0
+	}
+	if v.Type() == record.String {
+		return v.Len() / bytesPerMember
+	}
+	return n + n*(v.EncodedBytes()/v.Len())/bytesPerMember
+}
+
+func (c *Call) keySize(key []byte) int {
+	v := c.Tx.Get(key)
+	return partSize(v, v.Len())
+}
+
+func wholeKey(c *Call) int { return c.keySize(c.Args[1]) }
+
+// wholeKeys is for commands that read all of every key.
+func wholeKeys(c *Call) (n int) {
+	if len(c.Args) > heavySize {
+		return 0 // heavy already
+	}
+	for key := range byName.find(c.Args[0]).Keys(c.Args) {
+		n += c.keySize(key)
+	}
+	return n
+}
+
+// byCount is for an optional count at Args[2].
+func byCount(c *Call) int {
+	if len(c.Args) < 3 {
+		return 0
+	}
+	n, _ := resp.ParseInt(c.Args[2])
+	v := c.Tx.Get(c.Args[1])
+	return partSize(v, max(min(int(n), v.Len()), 0))
+}
+
+// byRandomCount is byCount where a negative count repeats members.
+func byRandomCount(c *Call) int {
+	if len(c.Args) > 2 {
+		if n, _ := resp.ParseInt(c.Args[2]); -maxRepeats <= n && n < 0 {
+			return partSize(c.Tx.Get(c.Args[1]), int(-n))
+		}
+	}
+	return byCount(c)
+}
+
+// byCountOption is for a COUNT among the options.
+func byCountOption(c *Call) (n int) {
+	for i := 2; i+1 < len(c.Args); i++ {
+		if Is(c.Args[i], "count") {
+			count, _ := resp.ParseInt(c.Args[i+1])
+			n = max(n, int(count))
+		}
+	}
+	if n == 0 {
+		return 0
+	}
+	return min(n, wholeKeys(c))
+}
+
+func (c *Call) spanSizes() (inside, outside int) {
+	start, _ := resp.ParseInt(c.Args[2])
+	stop, _ := resp.ParseInt(c.Args[3])
+	v := c.Tx.Get(c.Args[1])
+	from, to := span(start, stop, v.Len())
+	return partSize(v, to-from), partSize(v, v.Len()-(to-from))
+}
+
+func insideSpan(c *Call) int {
+	n, _ := c.spanSizes()
+	return n
+}
+
+func outsideSpan(c *Call) int {
+	_, n := c.spanSizes()
+	return n
+}
+
+// byOffset is for SETRANGE, which can make a long string from a short request.
+func byOffset(c *Call) int {
+	offset, _ := resp.ParseInt(c.Args[2])
+	return wholeKey(c) + int(max(0, min(offset, store.MaxValueBytes)))/bytesPerMember
+}
+
+// byPayload is for RESTORE, whose members may be as short as two bytes.
+func byPayload(c *Call) int { return len(c.Args[3]) / 8 }
+
+// bySource is for SCRIPT LOAD, which compiles.
+func bySource(c *Call) int { return len(c.Args[2]) * stepsPerSourceByte / stepsPerMember }

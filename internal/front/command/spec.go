@@ -1,0 +1,135 @@
+// Package command holds the table of commands and runs them. Replies and errors
+// are those of Redis 7.2.
+//
+// A caller finds a request's Spec with Lookup, asks Client.Admit whether it may
+// run, finds its partition with Spec.Slot, and then acts on its Scope.
+package command
+
+import (
+	"strings"
+
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/store"
+)
+
+// Scope says what a command needs in order to run.
+type Scope uint8
+
+// The scopes.
+const (
+	Local   Scope = iota // Run, with no Tx
+	Keyed                // Run, with a Tx on the partition of its slot
+	Sweep                // Start, then a Tx on each partition that the Sweeper names
+	Script               // RunScript, with a Tx if it has a slot
+	Session              // the connection's own business, which it tells by Name
+)
+
+// Spec is one row of the table.
+type Spec struct {
+	Name   string // lower case; a subcommand's is "client|list"
+	Scope  Scope
+	Rights auth.Rights // all are needed; 0 admits any authenticated user
+
+	NoAuth   bool // runs before authentication
+	Write    bool // may change data
+	Grows    bool // may add data, and so is refused at the memory limit
+	NoScript bool
+	NoMulti  bool
+
+	// Run writes exactly one reply. If that is an error, it has changed nothing.
+	Run func(*Call)
+	// Heavy, if not nil, reports cheaply that Run would take too long for an event loop.
+	// Keyed commands have it, and of the Local ones SCRIPT LOAD.
+	Heavy func(*Call) bool
+	// Start returns nil after writing an error.
+	Start func(*Call) Sweeper
+
+	arity           int // arguments, the name included; -n means at least n
+	keys            keySpec
+	size            func(*Call) int // about how many members Run would touch; nil for a few
+	subcommands     []*Spec
+	tips            []string // how a cluster client should route it
+	group           string
+	syntax, summary string
+}
+
+// Call is one run of a command.
+type Call struct {
+	Args   [][]byte // the name first; never changed, nor kept after the run
+	Out    *resp.Writer
+	Tx     *store.Tx
+	Client *Client
+	Server Server
+}
+
+// Lookup finds the command that args name and checks their number. If it
+// returns nil, the string is the error to answer.
+func Lookup(args [][]byte) (*Spec, string) {
+	s := byName.find(args[0])
+	if s == nil {
+		return nil, unknownCommand(args)
+	}
+	if s.subcommands != nil && len(args) > 1 {
+		sub := s.subcommand(args[1])
+		if sub == nil {
+			return nil, "ERR unknown subcommand '" + clip(args[1], 128) + "'. Try " + strings.ToUpper(s.Name) + " HELP."
+		}
+		s = sub
+	}
+	if !s.takes(len(args)) {
+		return nil, WrongArity(s.Name)
+	}
+	return s, ""
+}
+
+func (s *Spec) takes(args int) bool { return args == s.arity || s.arity < 0 && args >= -s.arity }
+
+func (s *Spec) subcommand(name []byte) *Spec {
+	for _, sub := range s.subcommands {
+		if Is(name, sub.Name[len(s.Name)+1:]) {
+			return sub
+		}
+	}
+	return nil
+}
+
+func unknownCommand(args [][]byte) string {
+	quoted := ""
+	for _, arg := range args[1:] {
+		if len(quoted) >= 128 {
+			break
+		}
+		quoted += "'" + clip(arg, 128-len(quoted)) + "' "
+	}
+	return "ERR unknown command '" + clip(args[0], 128) + "', with args beginning with: " + quoted
+}
+
+// index finds commands by name in any case, without a lower-case copy. It is an
+// open-addressed table, kept mostly empty.
+type index [1024]*Spec
+
+var byName index
+
+func (x *index) home(name []byte) (h uint32) {
+	for _, c := range name[:min(len(name), 32)] {
+		h = h*33 + uint32(c|0x20)
+	}
+	return h % uint32(len(x))
+}
+
+func (x *index) add(s *Spec) {
+	i := x.home([]byte(s.Name))
+	for x[i] != nil {
+		i = (i + 1) % uint32(len(x))
+	}
+	x[i] = s
+}
+
+func (x *index) find(name []byte) *Spec {
+	i := x.home(name)
+	for x[i] != nil && !Is(name, x[i].Name) {
+		i = (i + 1) % uint32(len(x))
+	}
+	return x[i]
+}

@@ -1,0 +1,72 @@
+package script
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"example.com/baton/internal/front/script/codegen"
+)
+
+// MaxSourceBytes bounds a script.
+const MaxSourceBytes = 256 << 10
+
+const chunkName = "user_script"
+
+// fixedNames are what scripts use most. A run passes their values as arguments.
+var fixedNames = []string{"KEYS", "ARGV", "redis.call", "tonumber"}
+
+// compile's errors are worded as Redis's, to follow "ERR ".
+func compile(source []byte) (*Script, error) {
+	if len(source) > MaxSourceBytes {
+		return nil, errors.New("script is longer than 256 KiB")
+	}
+	s := &Script{sourceBytes: len(source)}
+	body, err := s.cutShebang(source)
+	if err != nil {
+		return nil, err
+	}
+	if s.proto, err = codegen.Compile(body, chunkName, fixedNames); err != nil {
+		return nil, refusal("Error compiling script (new function): " + err.Error())
+	}
+	return s, nil
+}
+
+// cutShebang reads a first line such as "#!lua flags=no-writes", and leaves its line break.
+func (s *Script) cutShebang(source []byte) (body []byte, err error) {
+	if !bytes.HasPrefix(source, []byte("#!")) {
+		return source, nil
+	}
+	end := bytes.IndexByte(source, '\n')
+	if end < 0 {
+		return nil, refusal("Invalid script shebang")
+	}
+	words := strings.Fields(string(source[:end]))
+	if words[0] != "#!lua" {
+		return nil, refusal("Unexpected engine in script shebang: " + words[0])
+	}
+	for _, word := range words[1:] {
+		flags, ok := strings.CutPrefix(word, "flags=")
+		if !ok {
+			return nil, refusal("Unknown lua shebang option: " + word)
+		}
+		for _, flag := range strings.FieldsFunc(flags, func(r rune) bool { return r == ',' }) {
+			switch flag {
+			case "no-writes":
+				s.NoWrites = true
+			case "allow-oom", "allow-stale", "allow-cross-slot-keys": // what they permit still fails, each with its own error
+			case "no-cluster":
+				return nil, refusal("Can not run script on cluster, 'no-cluster' flag is set.")
+			default:
+				return nil, refusal("Unexpected flag in script shebang: " + flag)
+			}
+		}
+	}
+	s.DeclaresWrites = !s.NoWrites
+	return source[end:], nil
+}
+
+// refusal is an error in Redis's words.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }

@@ -1,0 +1,47 @@
+// Package script runs Redis's Lua scripts on gopher-lua, in a sandbox that counts
+// their work and their memory.
+package script
+
+import (
+	"errors"
+	"sync/atomic"
+
+	lua "github.com/yuin/gopher-lua"
+
+	"example.com/baton/internal/front/resp"
+)
+
+// The reasons for which a run is stopped. No script can catch them. Their texts are error replies.
+var (
+	ErrOverBudget    = errors.New("ERR script ran for too long, and was stopped and undone")
+	ErrTooMuchMemory = errors.New("ERR script used too much memory, and was stopped and undone")
+	ErrCancelled     = errors.New("TRYAGAIN script was stopped and undone")
+)
+
+// Script is compiled, never changes, and may run on many threads at once.
+type Script struct {
+	SHA1 string
+	// What a first line such as "#!lua flags=no-writes" says. Without one, neither is set.
+	NoWrites, DeclaresWrites bool
+
+	proto       *lua.FunctionProto
+	sourceBytes int
+	used        atomic.Bool // since the cache last looked for a script to drop
+}
+
+// Host is all that a script can reach.
+type Host interface {
+	// Call runs a command, writes its reply and returns its cost. An error stops the script.
+	// It must neither change args nor keep them.
+	Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps int, err error)
+	Random() uint64
+}
+
+// Request is one run's input.
+type Request struct {
+	Keys, Args [][]byte
+	Host       Host
+	Out        *resp.Writer
+	Steps      int         // one is about an instruction's worth of time
+	Cancelled  func() bool // may be nil
+}

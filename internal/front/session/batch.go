@@ -1,0 +1,196 @@
+package session
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"slices"
+	"strconv"
+
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// batch is the reply to one READ, being written. The records that it reads have passed their checksums.
+type batch struct {
+	out                 *resp.Writer
+	start, limit        int
+	events              int
+	read                int // bytes of records, whether or not a filter let them through
+	scratch             []byte
+	disk                history.Visit
+	seq, deadline, time counter
+}
+
+func (b *batch) size() int { return len(b.out.Buf) - b.start }
+
+// full also ends a batch whose filters drop nearly everything, which could otherwise read the whole history.
+func (b *batch) full() bool {
+	const readPerSent = 8
+	return b.size() >= b.limit || b.read >= readPerSent*b.limit
+}
+
+// event writes all of an event but its detail.
+func (b *batch) event(f *feed, kind string, branch record.BranchID, seq record.Seq) {
+	var raw [8]byte
+	var id [16]byte
+	binary.BigEndian.PutUint64(raw[:], uint64(branch))
+	hex.Encode(id[:], raw[:])
+	b.events++
+	b.out.Array(5)
+	b.out.Int(int64(f.partition))
+	b.out.BulkString(kind)
+	b.out.Bulk(id[:])
+	b.out.Int(int64(seq))
+}
+
+func (f *feed) wants(c *record.Change) bool {
+	return len(f.prefixes) == 0 || c.Op == record.Clear || slices.ContainsFunc(f.prefixes, func(p []byte) bool { return bytes.HasPrefix(c.Key, p) })
+}
+
+// count returns how many changes a body holds, and how many the feed wants of those after the first skip.
+func (f *feed) count(body []byte, skip int) (all, wanted int) {
+	var c record.Change
+	for ; len(body) > 0; all++ {
+		if body, _ = c.Cut(body); all >= skip && f.wants(&c) {
+			wanted++
+		}
+	}
+	return all, wanted
+}
+
+// changes writes an event for the whole records of e that fit, and moves the feed past them.
+func (b *batch) changes(f *feed, e *partition.Extent) {
+	// A stream may start in the middle of a piece or of a record, so each record is measured first.
+	const encodedBytes = 80 // that a change gains as a reply
+	rest, seq, total := e.Run, f.seq, 0
+	for room := b.limit - b.size(); len(rest) > 0 && (room > 0 || seq == f.seq); f.next++ {
+		var r record.Record
+		if r, rest = rest.Cut(); r.Seq() > seq {
+			n := int(r.Seq() - seq)
+			if len(f.prefixes) > 0 {
+				all, _ := f.count(r.Body(), 0)
+				_, n = f.count(r.Body(), all-n)
+			}
+			room, seq, total = room-len(r)-n*encodedBytes, r.Seq(), total+n
+		}
+	}
+	if b.read += len(e.Run) - len(rest); seq == f.seq {
+		return
+	}
+	b.event(f, "changes", e.Branch, seq)
+	b.out.Array(total)
+	whole := false // the feed wants all of the next record, so its changes need no counting
+	for r := range e.Run[:len(e.Run)-len(rest)].All() {
+		if r.Seq() > f.seq {
+			b.record(f, r, whole)
+			whole = len(f.prefixes) == 0
+		}
+	}
+	f.branch = e.Branch
+}
+
+func (b *batch) record(f *feed, r record.Record, whole bool) {
+	first, wanted := f.seq+1, int(r.Seq()-f.seq)
+	if !whole {
+		all, _ := f.count(r.Body(), 0)
+		first = r.Seq() - record.Seq(all) + 1
+		_, wanted = f.count(r.Body(), int(f.seq+1-first))
+	}
+	var c record.Change
+	for body, seq := r.Body(), first; wanted > 0; seq++ {
+		if body, _ = c.Cut(body); seq > f.seq && f.wants(&c) {
+			wanted--
+			b.change(&c, seq, r.TimeMs(), wanted == 0)
+		}
+	}
+	f.seq = r.Seq()
+}
+
+func (b *batch) snapshot(f *feed, branch record.BranchID, base *history.Base, block []byte) {
+	_, wanted := f.count(block, 0)
+	b.read += len(block)
+	b.event(f, "snapshot", branch, base.Seq)
+	b.out.Array(wanted)
+	var c record.Change
+	for len(block) > 0 {
+		if block, _ = c.Cut(block); f.wants(&c) {
+			b.change(&c, 0, base.TimeMs, true)
+		}
+	}
+}
+
+func (b *batch) change(c *record.Change, seq record.Seq, timeMs int64, last bool) {
+	out := b.out
+	out.Buf = opWords[c.Op].append(b.seq.append(append(out.Buf, "*8\r\n"...), int64(seq)))
+	out.Bulk(c.Key)
+	out.Buf = typeWords[c.Type].append(out.Buf)
+	switch c.Type {
+	case record.None:
+		out.Null()
+	case record.String:
+		out.Bulk(c.Value)
+	case record.List:
+		b.elements(c)
+	default:
+		b.members(c)
+	}
+	if out.Buf = b.time.append(b.deadline.append(out.Buf, c.Deadline), timeMs); last {
+		out.Buf = append(out.Buf, ":1\r\n"...)
+	} else {
+		out.Buf = append(out.Buf, ":0\r\n"...)
+	}
+}
+
+func (b *batch) elements(c *record.Change) {
+	at, n, rest := b.startArray(), 0, c.Value
+	if c.Op == record.Patch {
+		var start, count uint64
+		start, count, rest, _ = record.CutSplice(rest)
+		b.out.Int(int64(start))
+		b.out.Int(int64(count))
+		n = 2
+	}
+	for ; len(rest) > 0; n++ {
+		var element []byte
+		element, rest, _ = record.CutElement(rest)
+		b.out.Bulk(element)
+	}
+	b.endArray(at, n)
+}
+
+func (b *batch) members(c *record.Change) {
+	at, n := b.startArray(), 0
+	for rest := c.Value; len(rest) > 0; n += 2 {
+		var m record.Member
+		m, rest, _ = record.CutMember(rest)
+		switch b.out.Bulk(m.Name); {
+		case m.Removed:
+			b.out.Null()
+		case c.Type == record.SortedSet:
+			var digits [32]byte
+			b.out.Bulk(resp.AppendFloat(digits[:0], math.Float64frombits(binary.LittleEndian.Uint64(m.Value))))
+		default:
+			b.out.Bulk(m.Value)
+		}
+	}
+	b.endArray(at, n)
+}
+
+// startArray leaves room for the header of a short array, which most are, and returns its place.
+func (b *batch) startArray() (at int) {
+	b.out.Buf = append(b.out.Buf, "*0\r\n"...)
+	return len(b.out.Buf) - 4
+}
+
+func (b *batch) endArray(at, n int) {
+	if n < 10 {
+		b.out.Buf[at+1] += byte(n)
+		return
+	}
+	var digits [20]byte
+	b.out.Buf = slices.Replace(b.out.Buf, at+1, at+2, strconv.AppendInt(digits[:0], int64(n), 10)...)
+}

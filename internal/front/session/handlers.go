@@ -1,0 +1,105 @@
+package session
+
+import (
+	"encoding/json"
+	"errors"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/resp"
+)
+
+// handlers run the table's Session commands. Each reports whether it is done, as dispatch does.
+var handlers map[string]func(*session, [][]byte) bool
+
+func init() {
+	handlers = map[string]func(*session, [][]byte) bool{
+		"multi": (*session).startMulti, "exec": (*session).exec, "discard": (*session).discard,
+		"watch": (*session).watch, "unwatch": (*session).unwatch,
+		"wait": (*session).wait, "waitaof": (*session).wait, "quit": (*session).quit, "reset": (*session).reset,
+		"changes.info": (*session).changesInfo, "changes.open": (*session).changesOpen, "changes.read": (*session).changesRead,
+		"changes.close": (*session).changesClose, "changes.log": (*session).changesLog,
+		"changes.claim": (*session).changesClaim, "changes.commit": (*session).changesCommit,
+		"changes.forget": (*session).changesForget, "changes.members": (*session).changesMembers,
+		"baton|admin": (*session).batonAdmin, "baton|backup": (*session).batonBackup, "baton|load": (*session).batonLoad,
+	}
+}
+
+func (s *session) quit([][]byte) bool {
+	s.out.OK()
+	s.closing = true
+	return true
+}
+
+func (s *session) reset([][]byte) bool {
+	s.cleanUp()
+	if s.client.Rights != 0 {
+		s.heardAt = s.request.Now // only then, or RESET would put off logging in for ever
+	}
+	s.client.Reset()
+	s.out.Proto = 2
+	s.out.Simple("RESET")
+	return true
+}
+
+// wait answers WAIT and WAITAOF. A write's own reply already says that it is synced on every
+// member, so they never block: they give the fewest replicas that this connection's writes have had.
+func (s *session) wait(args [][]byte) bool {
+	for _, arg := range args[1 : len(args)-1] {
+		if _, ok := resp.ParseInt(arg); !ok {
+			s.out.Error(command.ErrTextNotInteger)
+			return true
+		}
+	}
+	if _, why := command.ParseTimeout(args[len(args)-1]); why != "" {
+		s.out.Error(why)
+		return true
+	}
+	if !s.settled() {
+		return false
+	}
+	replicas, local := 0, int64(1)
+	if m := s.Map(); m != nil {
+		replicas = m.Copies - 1
+	}
+	if replicas = min(replicas, s.fewestCopies-1); s.fewestCopies == 0 {
+		replicas, local = 0, 0 // a write's outcome is unknown
+	}
+	if len(args) == 4 {
+		s.out.Array(2)
+		s.out.Int(local)
+	}
+	s.out.Int(int64(replicas))
+	s.waited = true
+	return true
+}
+
+func (s *session) batonAdmin(args [][]byte) bool {
+	var q admin.Request
+	if err := json.Unmarshal(args[2], &q); err != nil {
+		s.out.Error("ERR " + err.Error())
+		return true
+	}
+	if looks := q.Op == admin.OpNode || q.Op == admin.OpStatus || q.Op == admin.OpLog; !looks && s.client.Rights&auth.Admin == 0 {
+		s.out.Error("NOPERM this operation needs the admin right")
+		return true
+	}
+	s.offload(s.host.Go, func(out *resp.Writer) func() {
+		result, err := s.Admin(q)
+		var b []byte
+		if err == nil {
+			b, err = json.Marshal(result)
+		}
+		switch {
+		case errors.Is(err, admin.ErrRetry):
+			out.Error("TRYAGAIN " + err.Error())
+		case err != nil:
+			out.Error("ERR " + err.Error())
+		default:
+			out.Bulk(b)
+		}
+		return nil
+	})
+	return true
+}

@@ -1,0 +1,290 @@
+package session
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+const (
+	defaultBatchBytes = 1 << 20
+	maxBatchBytes     = 4 << 20
+	// streamBudgetBytes is shared by all batches in flight. As it fills, batches shrink to
+	// what any connection may hold, so stalled consumers slow the others but never stop them.
+	streamBudgetBytes = 16 << 20
+	// inlineBytes is how much a worker encodes itself. A consumer that is further behind is served by another thread.
+	inlineBytes = 128 << 10
+	// sliceBytes is how much of a batch a worker sends in one round.
+	sliceBytes = 512 << 10
+	// minLinger is the least time between batches for a consumer that is keeping up.
+	minLinger       = 3 * time.Millisecond
+	backfillThreads = 4
+)
+
+// reader is a connection's streams. It holds their positions, and no changes.
+type reader struct {
+	disk  host.Disk
+	ready *partition.Ready[*partition.Stream]
+	woken []*partition.Stream
+	feeds map[record.PartitionID]*feed
+	queue []*feed // those that may have something, in turn
+
+	polling   bool // a READ is waiting
+	until     host.Instant
+	limit     int
+	linger    time.Duration
+	repliedAt host.Instant
+	snapshots int // open files
+	lentBytes int // of the buffer that another thread is filling, which counts against the budget already
+	yielder   yielder
+	throttle  throttle
+}
+
+// feed is one stream and its position.
+type feed struct {
+	*partition.Stream
+	partition record.PartitionID
+	copy      *partition.Copy
+	epoch     record.Epoch
+	prefixes  [][]byte
+	queued    bool
+
+	branch record.BranchID
+	seq    record.Seq
+	next   record.Index
+	// prefetched is the last record that the disk has been asked for, or 1 for a snapshot's start.
+	prefetched  record.Index
+	inMemory    bool // its last extent was
+	backfilling bool // its last extent was not, and had more after it, so a worker need not look
+
+	rollback     partition.Reason // still to be told
+	wantSnapshot bool
+	snapshot     *history.Snapshot
+	ended        partition.Reason
+}
+
+func (s *session) streams() *reader {
+	if s.reader == nil {
+		s.reader = &reader{disk: s.host.Disk(), ready: partition.NewReady[*partition.Stream](s.task), feeds: map[record.PartitionID]*feed{}}
+	}
+	return s.reader
+}
+
+func (r *reader) open(c *partition.Copy, stream *partition.Stream, o *partition.Opened, prefixes [][]byte) {
+	r.close(c.ID())
+	f := &feed{
+		Stream: stream, partition: c.ID(), copy: c, epoch: o.Epoch, prefixes: prefixes,
+		branch: o.Branch, seq: o.Seq, next: o.Next, rollback: o.Rollback, wantSnapshot: o.Snapshot,
+	}
+	r.feeds[c.ID()] = f
+	r.enqueue(f)
+}
+
+func (r *reader) enqueue(f *feed) {
+	if !f.queued {
+		f.queued, r.queue = true, append(r.queue, f)
+	}
+}
+
+func (r *reader) close(p record.PartitionID) bool {
+	f := r.feeds[p]
+	if f == nil {
+		return false
+	}
+	f.Close()
+	r.closeSnapshot(f)
+	delete(r.feeds, p)
+	if f.queued {
+		r.queue = slices.DeleteFunc(r.queue, func(other *feed) bool { return other == f })
+	}
+	return true
+}
+
+func (r *reader) closeSnapshot(f *feed) {
+	if f.snapshot != nil {
+		f.snapshot.Close()
+		f.snapshot = nil
+		r.snapshots--
+	}
+}
+
+func (r *reader) closeAll() {
+	if r != nil {
+		r.queue = nil
+		for _, p := range slices.Sorted(maps.Keys(r.feeds)) {
+			r.close(p)
+		}
+	}
+}
+
+// endAll has the next batch end every stream.
+func (r *reader) endAll(why partition.Reason) {
+	for _, p := range slices.Sorted(maps.Keys(r.feeds)) {
+		r.feeds[p].ended = why
+		r.enqueue(r.feeds[p])
+	}
+}
+
+// dropStalled frees the snapshots of a consumer that has stopped reading, and says when to look again.
+func (r *reader) dropStalled(now host.Instant) host.Instant {
+	if r == nil || r.snapshots == 0 {
+		return host.Never
+	}
+	if due := r.repliedAt.Add(stallTime); now < due {
+		return due
+	}
+	for _, f := range r.queue {
+		if f.snapshot != nil {
+			r.closeSnapshot(f)
+			f.ended = partition.Stalled
+		}
+	}
+	return host.Never
+}
+
+// poll answers the waiting READ if it is time, and reports whether the connection may go on.
+func (s *session) poll() bool {
+	r, now := s.reader, s.request.Now
+	if s.shut.Load() {
+		r.endAll(partition.LostLease)
+	}
+	if now < r.throttle.due {
+		s.task.RunBy(r.throttle.due)
+		return false
+	}
+	hurry := now >= r.until || len(s.socket.Input()) > 0 || s.eof
+	if due := r.repliedAt.Add(r.linger); !hurry && len(r.queue) == 0 && now < due {
+		s.task.RunBy(min(due, r.until))
+		return false
+	}
+	r.woken = r.ready.Take(r.woken[:0])
+	for _, stream := range r.woken {
+		if f := r.feeds[stream.Partition()]; f != nil && f.Stream == stream {
+			r.enqueue(f)
+		}
+	}
+	limit := min(r.limit, max(int(streamBudgetBytes-s.streamed.Load())/8, smallBytes/2))
+	b := batch{out: &s.out, start: len(s.out.Buf), limit: min(limit, inlineBytes)}
+	r.gather(&b, false)
+	switch {
+	case len(r.queue) > 0 && b.size() < limit:
+		s.backfill(&b, limit)
+	case b.events == 0 && !hurry:
+		s.task.RunBy(r.until)
+		return false
+	default:
+		s.out.InsertArray(b.start, b.events)
+	}
+	r.polling, r.repliedAt = false, now
+	return !s.busy
+}
+
+// gather gives the feeds turns until the batch is full or they are drained. Without
+// mayBlock it passes over those that need the disk.
+func (r *reader) gather(b *batch, mayBlock bool) {
+	var later []*feed
+	for len(r.queue) > 0 && !b.full() {
+		f := r.queue[0]
+		r.queue, f.queued = r.queue[1:], false
+		switch more, blocked := r.turn(f, b, mayBlock); {
+		case f.ended != "":
+			b.event(f, "end", f.branch, f.seq)
+			b.out.BulkString(string(f.ended))
+			r.close(f.Partition())
+		case blocked:
+			later = append(later, f)
+		case more && f.snapshot != nil: // finish one snapshot before opening another
+			f.queued, r.queue = true, slices.Insert(r.queue, 0, f)
+		case more:
+			r.enqueue(f)
+		}
+	}
+	for _, f := range later {
+		r.enqueue(f)
+	}
+}
+
+// turn adds a feed's next event to the batch. Whatever comes from disk is checked against
+// the epoch after it has been read.
+func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
+	if f.ended != "" {
+		return false, false
+	}
+	if f.rollback != "" {
+		b.event(f, "rollback", f.branch, f.seq)
+		b.out.BulkString(string(f.rollback))
+		f.rollback = ""
+	}
+	if f.wantSnapshot {
+		if mayBlock {
+			r.yielder.giveWay()
+			r.continueSnapshot(f, b)
+		}
+		return true, !mayBlock
+	}
+	if f.backfilling && !mayBlock {
+		return true, true
+	}
+	var e partition.Extent
+	e, more, f.ended = f.Read(f.next, b.limit-b.size())
+	if f.backfilling = e.OnDisk() && more; e.Empty() {
+		return false, false
+	}
+	if f.inMemory = !e.OnDisk(); !f.inMemory {
+		if !mayBlock {
+			return true, true
+		}
+		r.yielder.giveWay()
+		err := e.Load(&b.disk, b.scratch)
+		if f.ended = f.Check(); err != nil {
+			f.copy.ReadFailed(&e, err)
+			if _, _, f.ended = f.Read(f.next, 0); f.ended == "" {
+				f.ended = partition.ReadFailed
+			}
+		}
+		if f.ended != "" {
+			return false, false
+		}
+	}
+	b.changes(f, &e)
+	return more || f.next <= e.Last, false
+}
+
+func (r *reader) continueSnapshot(f *feed, b *batch) {
+	var block []byte
+	var err error
+	begins := f.snapshot == nil
+	if begins {
+		if f.snapshot, err = f.copy.OpenSnapshot(r.disk, f.epoch); err == nil {
+			r.snapshots++
+		}
+	} else if block, err = f.snapshot.Next(); err != nil && !errors.Is(err, io.EOF) {
+		f.copy.ReadFailed(nil, err)
+	}
+	if f.ended = f.Check(); f.ended == "" && err != nil && !errors.Is(err, io.EOF) {
+		f.ended = partition.ReadFailed
+	}
+	if f.ended != "" {
+		return
+	}
+	base := &f.snapshot.Base
+	switch branch := base.Branches.At(base.Index); {
+	case begins:
+		b.event(f, "snapshot-begin", branch, base.Seq)
+		b.out.Null()
+	case err == nil:
+		b.snapshot(f, branch, base, block)
+	default:
+		b.event(f, "snapshot-end", branch, base.Seq)
+		b.out.Null()
+		f.branch, f.seq, f.next, f.wantSnapshot = branch, base.Seq, base.Index+1, false
+		r.closeSnapshot(f)
+	}
+}

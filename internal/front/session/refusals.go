@@ -1,0 +1,153 @@
+package session
+
+import (
+	"cmp"
+	"fmt"
+
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// Errors that clients retry mean "certainly not applied". Any doubt is errUnknown.
+const (
+	errDown      = "CLUSTERDOWN The partition has no active at the moment"
+	errNoMap     = "CLUSTERDOWN This node is not serving yet"
+	errAdrift    = "CLUSTERDOWN This node is cut off from the others, so its map may be old"
+	errChanging  = "TRYAGAIN One of this node's partitions is changing roles"
+	errBusy      = "TRYAGAIN The partition is too busy; nothing was applied"
+	errLost      = "TRYAGAIN The active failed before the write was saved; nothing was applied"
+	errUnknown   = "UNKNOWN The write may or may not have been saved"
+	errOvertaken = "UNKNOWN The command was not applied, but a later write on this connection may have been"
+)
+
+// A client sends refused commands again by itself, and picks the node and the moment by the error.
+// So a pipeline keeps its order on a partition only if the refused commands are the last of it, and
+// all get the same error. The first refusal is therefore kept and repeated, whatever the map does
+// meanwhile, until it has been sent and no input is left. A sweep is a command on each
+// partition that it covers, and its refusal is repeated by all.
+//
+// A held reply can fail after later commands have run, so their fate is settled first. If none has
+// an effect they are all refused, even the reads that could be answered. If a later write is saved,
+// it proves the reads of its epoch right. Whatever else fails before a write that is or may be saved
+// gets errOvertaken, which no client sends again.
+
+// refusal is the error for a command that was certainly not applied.
+type refusal struct {
+	movedTo string // an address
+	text    string // if there is none, or for a sweep, which cannot be redirected
+}
+
+func (s *session) refusalFor(v partition.Verdict) refusal {
+	if v.Active != 0 {
+		if n := s.Map().Node(v.Active); n != nil && !n.Down {
+			return refusal{movedTo: n.Addr, text: errChanging}
+		}
+	}
+	switch v.Outcome {
+	case partition.Lost:
+		return refusal{text: errLost}
+	case partition.Wait:
+		return refusal{text: errBusy}
+	}
+	if n := s.Guide(); n != nil {
+		return refusal{movedTo: n.Addr, text: errAdrift}
+	}
+	return refusal{text: errDown}
+}
+
+func (s *session) refuse(out *resp.Writer, r refusal, slot int) {
+	s.worker.refusals.Add(1)
+	if r.movedTo != "" {
+		r.text = fmt.Sprintf("MOVED %d %s", slot, r.movedTo)
+	}
+	out.Error(r.text)
+}
+
+// bar returns the refusal that a command on these partitions gets, whatever their copies would say.
+func (s *session) bar(partitions ...record.PartitionID) (r refusal, barred bool) {
+	for i := 0; s.refused != nil && i < len(partitions); i++ {
+		if r, barred = s.refused[partitions[i]]; barred {
+			return r, true
+		}
+	}
+	switch {
+	case s.refusedAll != "":
+		return refusal{text: s.refusedAll}, true
+	case s.shut.Load():
+		return s.refusalFor(partition.Verdict{Outcome: partition.Down}), true
+	}
+	return r, false
+}
+
+// startRefusing lets no more commands run on a partition. A refusal that it already has stands.
+func (s *session) startRefusing(p record.PartitionID, r refusal) (started bool) {
+	if _, stands := s.refused[p]; stands {
+		return false
+	}
+	if s.refused == nil {
+		s.refused = map[record.PartitionID]refusal{}
+	}
+	s.refused[p] = r
+	return true
+}
+
+// refuseFrom refuses a command, and those behind it on its partition.
+func (s *session) refuseFrom(p record.PartitionID, r refusal, slot int) {
+	started := s.startRefusing(p, r)
+	if s.refuse(&s.out, s.refused[p], slot); started {
+		s.refusedEnd = len(s.out.Buf)
+	}
+}
+
+// refuseAll refuses a command, and those behind it on every partition.
+func (s *session) refuseAll(text string) {
+	s.refuse(&s.out, refusal{text: text}, 0)
+	s.refusedAll, s.refusedEnd = cmp.Or(s.refusedAll, text), len(s.out.Buf)
+}
+
+// turnAway parks or refuses a command that the verdict does not let run, and reports whether it is done with.
+func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) (done bool) {
+	if v.Outcome == partition.Wait && s.park(v.Until, partition.Deadline) {
+		return false
+	}
+	s.refuseFrom(p, s.refusalFor(v), slot)
+	return true
+}
+
+// judgeHeld marks a partition's held replies, of which the first has failed. It reports
+// false if it has to wait for the outcome of a later command.
+func (s *session) judgeHeld(p record.PartitionID, now host.Instant) (done bool) {
+	if s.busyOn != nil && s.busyOn.ID() == p {
+		return false
+	}
+	var saved *partition.Gate
+	overtaken := false
+	for i := len(s.held) - 1; i >= s.head; i-- {
+		h := &s.held[i]
+		if h.Partition() != p {
+			continue
+		}
+		if h.overtaken = overtaken; saved != nil {
+			saved.VouchFor(&h.Gate)
+		}
+		if i == s.head || !h.changed() {
+			continue
+		}
+		v := h.Poll(s.task, now)
+		if s.waits(h, v, now) {
+			return false
+		}
+		if v.Outcome == partition.Go {
+			saved = &h.Gate
+		}
+		overtaken = overtaken || v.Outcome != partition.Lost
+	}
+	for i := s.head; i < len(s.held) && !overtaken; i++ {
+		if h := &s.held[i]; h.Partition() == p {
+			h.refused = true
+		}
+	}
+	return true
+}

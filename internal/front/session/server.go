@@ -1,0 +1,228 @@
+// Package session serves client connections. Each belongs to one worker, which reads its
+// requests, runs them under their partition's lock, and holds each reply until it may be given.
+package session
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/platform/stats"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/keeper"
+)
+
+// Node is what sessions need of the rest of their node. Any thread may call it.
+type Node interface {
+	// Map and Keeper are nil until the node has a current map of a cluster that is laid out.
+	Map() *partmap.Map
+	Keeper() *keeper.Keeper
+	Self() partmap.NodeID
+	// Guide is nil unless the node is cut off, so that its map may be old. Clients are then sent there.
+	Guide() *partmap.Node
+	// ClockMs is the clock of deadlines at an instant, or 0 if that is not set yet.
+	ClockMs(host.Instant) int64
+	Info() command.Info
+	// Admin may block.
+	Admin(admin.Request) (any, error)
+}
+
+// Config is a server's settings.
+type Config struct {
+	Host           host.Host
+	Addr           string
+	Workers        []*loop.Loop
+	Authenticate   func(user, password string) auth.Rights
+	MaxConnections int
+	IdleTimeout    time.Duration
+}
+
+// Server is a node's client port. It is safe for concurrent use.
+type Server struct {
+	Node
+	command.Caches
+	cfg     Config
+	workers []*worker
+	// buffered and streamed are the memory in large buffers, of ordinary and of streaming connections.
+	buffered, streamed atomic.Int64
+	backfills          pool
+	members            members
+	guard              auth.Guard
+	accepted           atomic.Uint64
+	shut               atomic.Bool
+
+	mu        rank.Mutex[rank.Connections]
+	sessions  map[uint64]*session
+	strangers strangers
+}
+
+type worker struct {
+	*loop.Loop
+	host          host.Host
+	line          []*session // with input to read
+	turn          *loop.Task
+	turnover      turnover
+	txn           partition.Txn
+	lookahead     lookahead
+	reads, writes stats.Histogram
+	refusals      atomic.Uint64
+	unknowns      atomic.Uint64
+}
+
+// NewServer returns a server with no connections.
+func NewServer(n Node, cfg Config) *Server {
+	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, backfills: pool{host: cfg.Host, limit: backfillThreads}}
+	for _, l := range cfg.Workers {
+		w := &worker{Loop: l, host: cfg.Host}
+		w.turn, w.turnover.task = l.NewTask(w.takeTurn), l.NewTask(w.turnover.run)
+		s.workers = append(s.workers, w)
+	}
+	return s
+}
+
+// Serve takes connections until the listener is closed.
+func (srv *Server) Serve(l host.Listener) {
+	for {
+		c, err := l.Accept()
+		if err != nil {
+			return
+		}
+		id := srv.accepted.Add(1)
+		s := newSession(srv, srv.workers[id%uint64(len(srv.workers))], id, c)
+		if srv.seat(s) {
+			s.worker.Do(func() { s.worker.turnover.add(func() { s.attach(c) }) })
+			continue
+		}
+		c.SetTimeout(10 * time.Millisecond)
+		_, _ = c.Write([]byte("-ERR max number of clients reached\r\n"))
+		_ = c.Close()
+	}
+}
+
+func (srv *Server) forget(s *session) {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	srv.unlist(s)
+}
+
+// Authenticate returns a user's rights, unless the client at from has guessed too often.
+func (srv *Server) Authenticate(from, user, password string) (rights auth.Rights, slowed bool) {
+	return srv.guard.Check(srv.cfg.Authenticate, from, user, password, srv.cfg.Host.Now().Sub(0))
+}
+
+// Clients lists the connections.
+func (srv *Server) Clients() (clients []*command.Client) {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(srv.sessions)) {
+		clients = append(clients, srv.sessions[id].client)
+	}
+	return clients
+}
+
+// Kill closes a connection once it has been given the replies that it is owed.
+func (srv *Server) Kill(c *command.Client) {
+	srv.mu.Lock()
+	s := srv.sessions[c.ID]
+	srv.mu.Unlock()
+	if s != nil {
+		s.worker.Do(func() {
+			s.closing = true
+			s.run()
+		})
+	}
+}
+
+// SetShut says whether to end every stream and refuse every partition's commands, whatever the
+// copies say. It is for a node whose copies have stopped hearing of the time and of the map.
+func (srv *Server) SetShut(shut bool) {
+	if srv.shut.Swap(shut) || !shut {
+		return
+	}
+	srv.mu.Lock()
+	sessions := maps.Clone(srv.sessions)
+	srv.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(sessions)) {
+		sessions[id].task.Post()
+	}
+}
+
+// NowMs is the clock of deadlines.
+func (srv *Server) NowMs() int64 {
+	if ms := srv.ClockMs(srv.cfg.Host.Now()); ms != 0 {
+		return ms
+	}
+	return srv.cfg.Host.Wall().UnixMilli()
+}
+
+// Random returns random bits.
+func (srv *Server) Random() uint64 { return srv.cfg.Host.Random() }
+
+// Stats is what a server has counted.
+type Stats struct {
+	Connections        int
+	Accepted           uint64
+	Reads, Writes      stats.Counts
+	Refusals, Unknowns uint64
+	BufferBytes        int64
+	StreamBytes        int64
+}
+
+// Stats returns the current counts.
+func (srv *Server) Stats() Stats {
+	s := Stats{Accepted: srv.accepted.Load(), BufferBytes: srv.buffered.Load(), StreamBytes: srv.streamed.Load()}
+	for _, w := range srv.workers {
+		s.Reads, s.Writes = s.Reads.Add(&w.reads), s.Writes.Add(&w.writes)
+		s.Refusals, s.Unknowns = s.Refusals+w.refusals.Load(), s.Unknowns+w.unknowns.Load()
+	}
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	s.Connections = len(srv.sessions)
+	return s
+}
+
+// pool runs jobs in order of arrival, on a bounded number of threads.
+type pool struct {
+	host  host.Host
+	limit int
+
+	mu      rank.Mutex[rank.Leaf]
+	jobs    []func() // at most one for each connection
+	threads int
+}
+
+func (p *pool) run(job func()) {
+	p.mu.Lock()
+	p.jobs = append(p.jobs, job)
+	start := p.threads < p.limit
+	if start {
+		p.threads++
+	}
+	p.mu.Unlock()
+	if start {
+		p.host.Go(func() {
+			for job := p.take(); job != nil; job = p.take() {
+				job()
+			}
+		})
+	}
+}
+
+func (p *pool) take() (job func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.jobs) == 0 {
+		p.threads--
+		return nil
+	}
+	job, p.jobs = p.jobs[0], p.jobs[1:]
+	return job
+}

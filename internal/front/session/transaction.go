@@ -1,0 +1,156 @@
+package session
+
+import (
+	"slices"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+const (
+	maxQueuedCommands = 100_000
+	maxWatches        = 10_000
+)
+
+// transaction is a connection's MULTI and WATCH state.
+type transaction struct {
+	open, spoiled bool
+	steps         []step
+	watches       []partition.Watch
+	slots         []int // the first two that it names: one is right, and two an error
+	bytes         int
+}
+
+func (t *transaction) spoil() { t.spoiled = t.open }
+
+func (t *transaction) touch(slot int) {
+	if slot >= 0 && len(t.slots) < 2 && !slices.Contains(t.slots, slot) {
+		t.slots = append(t.slots, slot)
+	}
+}
+
+func (t *transaction) reset() {
+	for _, w := range t.watches {
+		w.Close()
+	}
+	*t = transaction{}
+}
+
+func endsTransaction(spec *command.Spec) bool {
+	return spec.Scope == command.Session && slices.Contains([]string{"exec", "discard", "multi", "watch", "quit", "reset"}, spec.Name)
+}
+
+func (s *session) enqueue(st step, slot int) (done bool) {
+	t, spec, size := &s.multi, st.spec, 64
+	for _, arg := range st.args {
+		size += len(arg) + 24
+	}
+	switch {
+	case spec.NoMulti || spec.Scope == command.Sweep || spec.Scope == command.Session && spec.Name != "unwatch":
+		t.spoil()
+		s.out.Error(command.ErrTextNoMulti)
+		return true
+	case len(t.steps) == maxQueuedCommands || t.bytes+size > record.MaxBytes || t.bytes > smallBytes && s.buffered.Load() > bufferBudgetBytes:
+		t.spoil()
+		s.out.Error("ERR a transaction holds at most 100,000 commands and 32 MiB")
+		return true
+	case slot >= 0 && len(t.slots) == 0:
+		// Refuse now what EXEC would, as Redis does: rueidis answers a redirected EXEC by resending
+		// it alone. A watch names a slot first, so a watched transaction is left to abortWatch.
+		if serves, done := s.serves(slot); !serves {
+			t.spoiled = t.spoiled || done
+			return done
+		}
+	}
+	if t.touch(slot); !t.spoiled {
+		st.args = ownArgs(st.args)
+		t.steps, t.bytes = append(t.steps, st), t.bytes+size
+	}
+	s.out.Simple("QUEUED")
+	return true
+}
+
+// serves reports whether commands on a slot would run now, and else parks or refuses this one.
+func (s *session) serves(slot int) (serves, done bool) {
+	c, done := s.route(slot)
+	if c == nil {
+		return false, done
+	}
+	if v := c.Admission(&s.request); v.Outcome != partition.Go {
+		return false, s.turnAway(v, c.ID(), slot)
+	}
+	return true, true
+}
+
+func (s *session) startMulti([][]byte) bool {
+	if s.multi.open {
+		s.out.Error("ERR MULTI calls can not be nested")
+	} else {
+		s.multi.open = true
+		s.out.OK()
+	}
+	return true
+}
+
+func (s *session) discard([][]byte) bool {
+	if !s.multi.open {
+		s.out.Error("ERR DISCARD without MULTI")
+		return true
+	}
+	return s.unwatch(nil)
+}
+
+func (s *session) unwatch([][]byte) bool {
+	s.multi.reset()
+	s.out.OK()
+	return true
+}
+
+func (s *session) exec([][]byte) bool {
+	t := &s.multi
+	switch {
+	case !t.open:
+		s.out.Error("ERR EXEC without MULTI")
+		return true
+	case t.spoiled:
+		s.out.Error(command.ErrTextExecAbort)
+	case len(t.slots) > 1:
+		s.out.Error(command.ErrTextCrossSlot)
+	case !s.execute(&job{steps: t.steps, slot: append(t.slots, -1)[0], exec: true, watched: len(t.watches) > 0, watches: t.watches}):
+		return false
+	}
+	t.reset()
+	return true
+}
+
+func (s *session) watch(args [][]byte) bool {
+	spec, _ := command.Lookup(args)
+	slot, why := spec.Slot(args)
+	switch {
+	case s.multi.open:
+		why = "ERR WATCH inside MULTI is not allowed"
+	case len(s.multi.watches)+len(args)-1 > maxWatches || s.multi.bytes > record.MaxBytes:
+		why = "ERR a connection watches at most 10,000 keys"
+	}
+	if why != "" {
+		s.out.Error(why)
+		return true
+	}
+	c, done := s.route(slot)
+	if c == nil {
+		return done
+	}
+	t := &s.worker.txn
+	if v := c.Begin(t, slot, false, &s.request); v.Outcome != partition.Go {
+		return s.turnAway(v, c.ID(), slot)
+	}
+	for _, key := range args[1:] {
+		s.multi.watches, s.multi.bytes = append(s.multi.watches, t.Watch(key)), s.multi.bytes+len(key)+64
+	}
+	s.multi.touch(slot)
+	// The reply tells nothing, so it needs no gate. If the commit fails, so will the watch.
+	_ = t.Commit(false, new(partition.Gate))
+	s.out.OK()
+	return true
+}

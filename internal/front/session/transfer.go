@@ -1,0 +1,172 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/keeper"
+	"example.com/baton/internal/storage/record"
+)
+
+// transfer is a snapshot on its way to a backup or from one. A connection has one at a time:
+//
+//	BATON BACKUP p START      takes a snapshot, and returns its history.Base as CBOR
+//	BATON BACKUP p NEXT       returns its next block, or null
+//	BATON LOAD p START base   returns 1, or 0 if the partition has its snapshot already
+//	BATON LOAD p PART bytes   takes the start of a block that is too large for one request
+//	BATON LOAD p NEXT bytes   takes a block, or the rest of one
+//	BATON LOAD p END          installs the snapshot
+type transfer struct {
+	copy   *partition.Copy
+	out    *history.Snapshot
+	in     *keeper.Installer
+	parts  []byte
+	usedAt host.Instant
+}
+
+func (t *transfer) close(s *session) {
+	if old := *t; old.copy != nil {
+		s.host.Go(old.end)
+	}
+	*t = transfer{}
+}
+
+func (t transfer) end() {
+	if t.out != nil {
+		t.out.Close()
+	}
+	if t.in != nil {
+		t.in.Discard()
+	}
+}
+
+func (t *transfer) dropStalled(s *session, now host.Instant) host.Instant {
+	if t.copy == nil {
+		return host.Never
+	}
+	if due := t.usedAt.Add(stallTime); now < due {
+		return due
+	}
+	t.close(s)
+	return host.Never
+}
+
+// transferStep runs one of those commands on another thread.
+func (s *session) transferStep(args [][]byte, do func(c *partition.Copy, verb []byte, data []byte, out *resp.Writer) (partition.Verdict, error)) bool {
+	w := &words{rest: args[2:]}
+	p, verb := w.number(), w.next()
+	data := bytes.Join(w.rest, nil)
+	w.rest = nil
+	c, slot, done := s.target(p, w)
+	if c == nil {
+		return done
+	}
+	if command.Is(verb, "start") {
+		s.transfer.close(s)
+		s.transfer.copy = c
+	}
+	s.transfer.usedAt = s.request.Now
+	s.offload(s.host.Go, func(out *resp.Writer) func() {
+		v, err := partition.Verdict{}, errNoTransfer
+		if s.transfer.copy == c {
+			v, err = do(c, verb, data, out)
+		}
+		switch {
+		case v.Outcome != partition.Go:
+			s.refuse(out, s.refusalFor(v), slot)
+		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, partition.ErrBusy), errors.Is(err, partition.ErrSpoiled):
+			out.Error("TRYAGAIN " + err.Error())
+		case err != nil:
+			out.Error("ERR " + err.Error())
+		default:
+			return nil
+		}
+		return func() { s.transfer.close(s) }
+	})
+	return true
+}
+
+var errNoTransfer = errors.New("no such transfer has been started")
+
+func (s *session) batonBackup(args [][]byte) bool {
+	return s.transferStep(args, func(c *partition.Copy, verb, _ []byte, out *resp.Writer) (v partition.Verdict, err error) {
+		t := &s.transfer
+		if command.Is(verb, "next") && t.out != nil {
+			block, err := t.out.Next()
+			if errors.Is(err, io.EOF) {
+				out.Null()
+				return v, nil
+			} else if err == nil {
+				out.Bulk(block)
+			}
+			return v, err
+		}
+		if !command.Is(verb, "start") {
+			return v, errNoTransfer
+		}
+		// The lease shows that this copy holds every write that was acknowledged before now.
+		var d partition.Description
+		var g partition.Gate
+		w := s.newWaiter()
+		if v = w.until(func(r *partition.Request) (v partition.Verdict) { d, g, v = c.Describe(r); return v }); v.Outcome == partition.Go {
+			v = w.pass(&g)
+		}
+		if v.Outcome != partition.Go {
+			return v, nil
+		}
+		if err = s.Keeper().Snapshot(c); err == nil {
+			t.out, err = c.OpenSnapshot(s.host.Disk(), d.Epoch)
+		}
+		if err == nil {
+			out.Bulk(peer.Encode(&t.out.Base))
+		}
+		return v, err
+	})
+}
+
+func (s *session) batonLoad(args [][]byte) bool {
+	return s.transferStep(args, func(c *partition.Copy, verb, data []byte, out *resp.Writer) (v partition.Verdict, err error) {
+		switch t, m := &s.transfer, s.Map(); {
+		case m.RestoredEpoch == 0:
+			return v, errors.New("this cluster was not created by a restore")
+		case command.Is(verb, "start"):
+			var base history.Base
+			if blockfile.Decode(data, &base) != nil || base.Index == 0 || base.Branches.At(base.Index).Epoch() > m.RestoredEpoch {
+				return v, errors.New("the snapshot is not from this cluster's backup")
+			}
+			empty, v := c.AwaitsRestore()
+			if empty = empty && !m.Formed; empty {
+				t.in = s.Keeper().Install(c.NewRestore(base))
+			}
+			if v.Outcome == partition.Go {
+				out.Flag(empty)
+			}
+			return v, nil
+		case command.Is(verb, "part") && t.in != nil && len(t.parts) <= record.MaxBytes:
+			t.parts = append(t.parts, data...)
+		case command.Is(verb, "next") && t.in != nil:
+			if t.parts != nil {
+				data, t.parts = append(t.parts, data...), nil
+			}
+			err = t.in.Add(data)
+		case command.Is(verb, "end") && t.in != nil:
+			err = t.in.Commit()
+			t.in.Discard()
+			t.in = nil
+		default:
+			err = errNoTransfer
+		}
+		if err == nil {
+			out.OK()
+		}
+		return v, err
+	})
+}

@@ -1,0 +1,69 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"example.com/baton/internal/replica/partition"
+)
+
+const (
+	// turnTime is how long a worker takes new requests before it looks at its links again.
+	turnTime = 250 * time.Microsecond
+	// groupBytes of input end a group early: a pipeline is a group in itself.
+	groupBytes = 4 << 10
+)
+
+// Sessions with input wait in line for their worker, which serves the line in short turns.
+//
+// A write passes through some worker five times before it is answered: to be run, sent, logged,
+// acknowledged and released. If each pass waited for a round of hundreds of other requests, writes
+// would take several times as long as reads. So work that has begun goes first, and new work takes turns.
+//
+// A turn serves its sessions in groups, a phase at a time. A group shares two readings of the clock,
+// its cache misses overlap, and its replies leave together, which wakes a client's thread less often.
+
+// enqueue puts a session in line, unless it is.
+func (w *worker) enqueue(s *session) {
+	if !s.inLine {
+		s.inLine, w.line = true, append(w.line, s)
+		w.turn.Post()
+	}
+}
+
+func (w *worker) takeTurn() {
+	served := 0
+	for until := w.host.Now().Add(turnTime); served < len(w.line); {
+		group := w.line[served:]
+		group = group[:w.listen(group)]
+		served += len(group)
+		now := w.host.Now()
+		for _, s := range group {
+			s.work(now)
+		}
+		now = w.host.Now()
+		for _, s := range group {
+			s.inLine = false
+			s.answer(now)
+		}
+		if now >= until {
+			break
+		}
+	}
+	if w.line = slices.Delete(w.line, 0, served); len(w.line) > 0 {
+		w.turn.Post()
+	}
+}
+
+// listen reads the input of a group at the head of a line, and returns the group's size.
+func (w *worker) listen(line []*session) (n int) {
+	for bytes := 0; n < min(len(line), partition.GroupSize) && bytes < groupBytes; n++ {
+		s := line[n]
+		if s.listen(); !s.closed && len(line) > 1 {
+			bytes += len(s.socket.Input())
+			w.lookahead.add(s, 1)
+		}
+	}
+	w.lookahead.prepare()
+	return n
+}

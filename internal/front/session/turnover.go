@@ -1,0 +1,33 @@
+package session
+
+import "example.com/baton/internal/platform/loop"
+
+// turnoverGroup is how many connections a worker attaches or closes in one round.
+const turnoverGroup = 4
+
+// turnover makes connections come and go a few at a time.
+//
+// Attaching a connection, and above all closing one, costs the kernel as much as a dozen commands.
+// Done as they came, those of a crowd would keep the worker from its other clients and its links for
+// hundreds of milliseconds. An idle worker's rounds are short, so there the crowd loses nothing.
+type turnover struct {
+	task    *loop.Task
+	waiting []func() // at most two for each listed connection
+}
+
+// add must be called on the worker. Steps are taken in the order given.
+func (d *turnover) add(step func()) {
+	d.waiting = append(d.waiting, step)
+	d.task.Post()
+}
+
+func (d *turnover) run() {
+	group := d.waiting[:min(len(d.waiting), turnoverGroup)]
+	if d.waiting = d.waiting[len(group):]; len(d.waiting) > 0 {
+		d.task.Post()
+	}
+	for _, step := range group {
+		step()
+	}
+	clear(group)
+}

@@ -1,0 +1,102 @@
+// Package host is everything that a node takes from outside: time, randomness,
+// threads, the network and a disk. Package system supplies the real ones and
+// package simhost seeded ones, so the simulator runs the code that ships.
+//
+// Code that runs on a Host starts threads only with Go, and blocks only in the
+// methods declared here, never on a channel and never while it holds a lock.
+package host
+
+import (
+	"math"
+	"net"
+	"time"
+)
+
+// Instant is a reading of a clock that never jumps and runs through suspends.
+// Instants are positive, and those of different processes cannot be compared.
+type Instant int64
+
+// Never is later than every reading of the clock.
+const Never Instant = math.MaxInt64
+
+// Add returns the instant d after t.
+func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
+
+// Sub returns the time from u to t.
+func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t - u) }
+
+// Forever waits without limit, like any negative timeout.
+const Forever time.Duration = -1
+
+// Host is one process's view of its machine. It is safe for concurrent use.
+type Host interface {
+	Now() Instant
+	// Wall is the time of day, which may jump.
+	Wall() time.Time
+	// Random returns bits that an outsider cannot predict.
+	Random() uint64
+	// Go runs f on a new thread.
+	Go(f func())
+	// Sleep for no time offers the core to any thread that is waiting for it.
+	Sleep(d time.Duration)
+	NewSignal() Signal
+	NewPoller() (Poller, error)
+	// Dial connects to a peer port. It fails with syscall.ECONNREFUSED if the
+	// machine answers that nothing listens there.
+	Dial(addr string, timeout time.Duration) (Conn, error)
+	// Disk is the node's folder.
+	Disk() Disk
+}
+
+// Signal wakes one thread. Notifications merge, and one that comes before Wait is kept.
+type Signal interface {
+	// Notify never blocks.
+	Notify()
+	// Wait reports whether it was notified before the timeout.
+	Wait(timeout time.Duration) bool
+}
+
+// Listener yields connections that are ready for use: TLS, if any, is already agreed.
+type Listener interface {
+	// Accept fails only once the listener is closed.
+	Accept() (Conn, error)
+	Close() error
+}
+
+// Conn is a connection whose calls block, until a Poller takes it over.
+type Conn interface {
+	Read(p []byte) (int, error)
+	Write(p []byte) (int, error)
+	// SetTimeout bounds each later Read and Write. They then fail with os.ErrDeadlineExceeded.
+	SetTimeout(d time.Duration)
+	RemoteAddr() net.Addr
+	Close() error
+}
+
+// Poller lets one thread serve many sockets. Only Wake may be called by other threads.
+type Poller interface {
+	// Attach takes c over, even if it fails. The caller should try a first Read
+	// without waiting for an event.
+	Attach(c Conn, token uint32) (Socket, error)
+	// Wait appends the tokens of the sockets that have become readable, writable
+	// or broken. Each change is reported once; extra reports are possible. It
+	// returns early after Wake, and at once if the timeout is zero.
+	Wait(timeout time.Duration, tokens []uint32) []uint32
+	// Doze sleeps, and leaves whatever happens meanwhile to the next Wait.
+	Doze(d time.Duration)
+	// Wake ends the current or the next Wait.
+	Wake()
+	Close() error
+}
+
+// Socket is a connection whose calls never block. Its Poller's thread owns it. Another thread
+// may Write while the owner neither reads nor writes, and the owner may Close even then.
+type Socket interface {
+	// Read returns what has arrived, which may be nothing. If more is true,
+	// another Read may yield data or an error with no further event.
+	Read(p []byte) (n int, more bool, err error)
+	// Write takes as much as fits. If it takes less than all of p, an event
+	// follows when there is room, and the caller must then offer the rest again.
+	Write(p []byte) (int, error)
+	Close() error
+}

@@ -1,0 +1,128 @@
+// Package loop runs tasks on one thread. A loop owns its tasks and their sockets,
+// and other threads reach it only by posting to its queue.
+package loop
+
+import (
+	"container/heap"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/rank"
+)
+
+// Loop is one worker. Only Do, Stop, SetBatcher, Progress and Task.Post may be called by other threads.
+type Loop struct {
+	host   host.Host
+	poller host.Poller
+
+	mu     rank.Mutex[rank.Leaf]
+	queue  []*Task // each task at most once, so it is bounded by their number
+	asleep bool
+
+	timers  timers
+	sockets []*Socket // by token
+	free    []uint32
+	stopped bool
+	doze    time.Duration
+	batcher Batcher
+	// progress is odd while tasks run, and grows with each of them.
+	progress atomic.Uint64
+}
+
+// Batcher gathers what a round gives it.
+type Batcher interface {
+	StartRound()
+	EndRound()
+}
+
+// SetBatcher tells b of every later round.
+func (l *Loop) SetBatcher(b Batcher) { l.Do(func() { l.batcher = b }) }
+
+// New returns a loop that is not yet running.
+func New(h host.Host) (*Loop, error) {
+	poller, err := h.NewPoller()
+	if err != nil {
+		return nil, err
+	}
+	return &Loop{host: h, poller: poller}, nil
+}
+
+// Run works in rounds until Stop. A task posted during a round runs in the next,
+// so what one round's commands write reaches a link as one batch.
+func (l *Loop) Run() {
+	var tokens []uint32
+	var round []*Task
+	for !l.stopped {
+		tokens = l.wait(tokens[:0])
+		l.progress.Add(1)
+		l.mu.Lock()
+		round, l.queue, l.asleep = l.queue, round[:0], false
+		l.mu.Unlock()
+		for _, token := range tokens {
+			if s := l.sockets[token]; s != nil {
+				s.readable, s.full = true, false
+				round = s.task.claim(round)
+			}
+		}
+		if len(l.timers) > 0 {
+			for now := l.host.Now(); len(l.timers) > 0 && l.timers[0].due <= now; {
+				round = heap.Pop(&l.timers).(*Task).claim(round)
+			}
+		}
+		batcher := l.batcher
+		if batcher != nil {
+			batcher.StartRound()
+		}
+		for _, t := range round {
+			t.queued.Store(false) // before it looks for work, so that no post is lost
+			t.run()
+			l.progress.Add(2)
+		}
+		if clear(round); batcher != nil {
+			batcher.EndRound()
+		}
+		l.progress.Add(1)
+	}
+	for _, s := range l.sockets {
+		if s != nil {
+			s.Close()
+		}
+	}
+	_ = l.poller.Close()
+}
+
+func (l *Loop) wait(tokens []uint32) []uint32 {
+	l.mu.Lock()
+	idle := len(l.queue) == 0
+	l.asleep = idle
+	l.mu.Unlock()
+	switch {
+	case idle && l.doze > 0:
+		l.poller.Doze(l.doze)
+		l.doze = 0
+		fallthrough
+	case !idle:
+		return l.poller.Wait(0, tokens)
+	case len(l.timers) == 0:
+		return l.poller.Wait(host.Forever, tokens)
+	default:
+		return l.poller.Wait(max(0, l.timers[0].due.Sub(l.host.Now())), tokens)
+	}
+}
+
+// Doze makes the loop, once it has nothing to do, ignore sockets, posts and timers for d.
+// What comes meanwhile then costs one wake-up between them.
+func (l *Loop) Doze(d time.Duration) { l.doze = d }
+
+// Do runs f once on the loop.
+func (l *Loop) Do(f func()) { l.NewTask(f).Post() }
+
+// Stop ends Run and closes the loop's sockets.
+func (l *Loop) Stop() { l.Do(func() { l.stopped = true }) }
+
+// Progress returns a number that changes with each round and each task, and whether a round is running.
+func (l *Loop) Progress() (step uint64, busy bool) {
+	step = l.progress.Load()
+	return step, step%2 == 1
+}

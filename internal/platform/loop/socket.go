@@ -1,0 +1,187 @@
+package loop
+
+import (
+	"io"
+	"math/bits"
+	"sync"
+
+	"example.com/baton/internal/platform/host"
+)
+
+const (
+	firstReadBytes = 1 << 10
+	// keptReadBytes is as far as the input buffer grows for traffic alone. It
+	// grows further only to hold one large message, and shrinks afterwards.
+	keptReadBytes   = 256 << 10
+	aheadBlockBytes = 64 << 10
+	// maxGuessBytes bounds the buffer that a message gets because the last one was large.
+	maxGuessBytes = 4 << 20
+)
+
+// largeBuffers holds spare input buffers above keptReadBytes, by the bit length of their size.
+var largeBuffers [bits.UintSize]sync.Pool
+
+// newBuffer returns an empty buffer whose size is a power of two.
+func newBuffer(size int) []byte {
+	if b, ok := largeBuffers[bits.Len(uint(size))].Get().(*[]byte); ok {
+		return (*b)[:0]
+	}
+	return make([]byte, 0, size)
+}
+
+func recycle(b []byte) {
+	if cap(b) > keptReadBytes {
+		largeBuffers[bits.Len(uint(cap(b)))].Put(new(b))
+	}
+}
+
+// Socket is a connection on a loop, with its input buffer.
+type Socket struct {
+	socket   host.Socket
+	task     *Task
+	token    uint32
+	readable bool // a read may yield something
+	full     bool // a write would take nothing
+	filled   bool // the last read filled the buffer
+	in       []byte
+	taken    int
+	// spent is a large buffer that has all been taken. If it was needed, guess is then its size,
+	// to which the next message that outgrows a buffer goes in one step.
+	spent []byte
+	guess int
+
+	// ahead is what ReadAhead has read and Fill has yet to deliver, and aheadErr what followed it.
+	ahead    [][]byte
+	aheadErr error
+}
+
+// Attach takes c over, and runs the task whenever c changes.
+func (t *Task) Attach(c host.Conn) (*Socket, error) {
+	l := t.loop
+	if len(l.free) == 0 {
+		l.free, l.sockets = append(l.free, uint32(len(l.sockets))), append(l.sockets, nil)
+	}
+	token := l.free[len(l.free)-1]
+	socket, err := l.poller.Attach(c, token)
+	if err != nil {
+		return nil, err
+	}
+	s := &Socket{socket: socket, task: t, token: token, readable: true}
+	l.free, l.sockets[token] = l.free[:len(l.free)-1], s
+	t.Post()
+	return s, nil
+}
+
+// Fill reads once, which may move Input, and reports whether anything came. If
+// more is waiting it posts the task, so that one busy socket starves no other.
+func (s *Socket) Fill() (got bool, err error) {
+	if s.spent != nil {
+		recycle(s.spent)
+		s.spent = nil
+	}
+	if !s.Unread() {
+		return false, s.aheadErr
+	}
+	s.makeRoom()
+	room := s.in[len(s.in):cap(s.in)]
+	var n int
+	if len(s.ahead) == 0 {
+		n, err = s.read(room)
+	} else {
+		n = copy(room, s.ahead[0])
+		if s.ahead[0] = s.ahead[0][n:]; len(s.ahead[0]) == 0 {
+			s.ahead[0], s.ahead = nil, s.ahead[1:]
+		}
+		s.task.Post()
+	}
+	s.in, s.filled = s.in[:len(s.in)+n], n == len(room)
+	return n > 0, err
+}
+
+func (s *Socket) read(p []byte) (n int, err error) {
+	if n, s.readable, err = s.socket.Read(p); s.readable && err == nil {
+		s.task.Post()
+	}
+	return n, err
+}
+
+// Unread reports whether Fill may have more to add to Input.
+func (s *Socket) Unread() bool { return len(s.ahead) > 0 || s.readable && s.aheadErr == nil }
+
+// ReadAhead reads once, for a later Fill, and leaves Input alone. It keeps what it reads in
+// blocks, since growing one large buffer would stop the thread for long.
+func (s *Socket) ReadAhead() {
+	if !s.readable || s.aheadErr != nil {
+		return
+	}
+	if n := len(s.ahead); n == 0 || len(s.ahead[n-1]) == cap(s.ahead[n-1]) {
+		s.ahead = append(s.ahead, make([]byte, 0, aheadBlockBytes))
+	}
+	last := &s.ahead[len(s.ahead)-1]
+	n, err := s.read((*last)[len(*last):cap(*last)])
+	*last, s.aheadErr = (*last)[:len(*last)+n], err
+}
+
+func (s *Socket) makeRoom() {
+	rest, size := s.Input(), cap(s.in)
+	switch {
+	case len(rest) == size, s.filled && size < keptReadBytes:
+		grown := max(2*size, firstReadBytes)
+		if len(rest) == size && size > 0 {
+			grown = max(grown, s.guess)
+		}
+		old := s.in
+		s.in = host.AppendLong(newBuffer(grown), rest)
+		recycle(old)
+	case s.taken > 0:
+		s.in = append(s.in[:0], rest...)
+	}
+	s.taken = 0
+}
+
+// Input is what has been read and not yet taken.
+func (s *Socket) Input() []byte { return s.in[s.taken:] }
+
+// Take drops the first n bytes of Input. They stay in place until the next Fill.
+func (s *Socket) Take(n int) {
+	s.taken += n
+	if rest := s.Input(); cap(s.in) > keptReadBytes && len(rest) == 0 {
+		if s.guess = 0; len(s.in) > keptReadBytes {
+			s.guess = min(cap(s.in), maxGuessBytes)
+		}
+		s.spent, s.in, s.taken = s.in, nil, 0
+		s.task.Post()
+	}
+}
+
+// InputBytes is the memory that the input holds.
+func (s *Socket) InputBytes() int { return cap(s.in) + cap(s.spent) + len(s.ahead)*aheadBlockBytes }
+
+// Write takes as much of p as fits. If that is not all, the task runs when there is room.
+func (s *Socket) Write(p []byte) (int, error) {
+	if s.full || len(p) == 0 {
+		return 0, nil
+	}
+	n, err := s.socket.Write(p)
+	s.full = n < len(p)
+	return n, err
+}
+
+// Full reports whether Write would take nothing.
+func (s *Socket) Full() bool { return s.full }
+
+// Lend lets another thread write. Until Reclaim, the loop may close the socket but not read or write it.
+func (s *Socket) Lend() io.Writer {
+	s.full = true // an event meanwhile clears it, so none is lost
+	return s.socket
+}
+
+// Reclaim ends a loan. Filled says that the last write took less than it was offered.
+func (s *Socket) Reclaim(filled bool) { s.full = s.full && filled }
+
+// Close closes the connection.
+func (s *Socket) Close() {
+	l := s.task.loop
+	l.sockets[s.token], l.free = nil, append(l.free, s.token)
+	_ = s.socket.Close()
+}

@@ -1,0 +1,109 @@
+// Package peer is the connections between nodes: their handshake and their frames.
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/blockfile"
+)
+
+// A frame is | length: 4 | CRC-32C: 4 | payload |, little-endian.
+const (
+	frameHeaderBytes = 8
+	maxFrameBytes    = 64 << 20
+)
+
+var (
+	le          = binary.LittleEndian
+	errChecksum = errors.New("a frame has the wrong checksum")
+)
+
+func startFrame(b []byte) []byte { return le.AppendUint64(b, 0) }
+
+func sealFrame(frame []byte) {
+	le.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
+	le.PutUint32(frame[4:], blockfile.Checksum(0, frame[frameHeaderBytes:]))
+}
+
+func payloadBytes(header []byte, limit int) (int, error) {
+	n := int(le.Uint32(header))
+	if n > limit {
+		return 0, fmt.Errorf("a frame of %d bytes is over the limit of %d", n, limit)
+	}
+	return n, nil
+}
+
+func checkFrame(header, payload []byte) error {
+	if le.Uint32(header[4:]) != blockfile.Checksum(0, payload) {
+		return errChecksum
+	}
+	return nil
+}
+
+var encoder, _ = cbor.EncOptions{Time: cbor.TimeUnixMicro}.EncMode() // fails only for a bad option
+
+// Encode returns v as CBOR. Messages are plain data, so it cannot fail.
+func Encode(v any) []byte {
+	b, err := encoder.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}
+
+// Conn is a connection whose calls block.
+type Conn struct {
+	host.Conn
+	// Remote is who is at the other end.
+	Remote Identity
+
+	limit   int
+	in, out []byte
+}
+
+// Send writes one frame, made of the parts.
+func (c *Conn) Send(parts ...[]byte) error {
+	c.out = startFrame(c.out[:0])
+	for _, part := range parts {
+		c.out = append(c.out, part...)
+	}
+	sealFrame(c.out)
+	_, err := c.Write(c.out)
+	return err
+}
+
+// Receive reads one frame, which is valid until the next call. It reads nothing beyond it.
+func (c *Conn) Receive() ([]byte, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(c, header[:]); err != nil {
+		return nil, err
+	}
+	n, err := payloadBytes(header[:], c.limit)
+	if err != nil {
+		return nil, err
+	}
+	c.in = slices.Grow(c.in[:0], n)[:n]
+	if _, err := io.ReadFull(c, c.in); err != nil {
+		return nil, err
+	}
+	return c.in, checkFrame(header[:], c.in)
+}
+
+// SendValue sends v as CBOR.
+func (c *Conn) SendValue(v any) error { return c.Send(Encode(v)) }
+
+// ReceiveValue undoes SendValue.
+func (c *Conn) ReceiveValue(v any) error {
+	b, err := c.Receive()
+	if err != nil {
+		return err
+	}
+	return blockfile.Decode(b, v)
+}

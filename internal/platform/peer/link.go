@@ -1,0 +1,141 @@
+package peer
+
+import (
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+)
+
+const keptOutputBytes = 4 << 20
+
+// Link is a connection on a loop. It can gather frames before it has a socket.
+type Link struct {
+	Remote Identity
+	socket *loop.Socket
+	out    []byte
+	sent   int
+}
+
+// Attach hands c to the task's loop.
+func (l *Link) Attach(t *loop.Task, c *Conn) (err error) {
+	l.Remote = c.Remote
+	l.socket, err = t.Attach(c.Conn)
+	return err
+}
+
+// Connected reports whether the link has a socket.
+func (l *Link) Connected() bool { return l.socket != nil }
+
+// Frame queues a frame whose payload fill appends, unless it appends nothing.
+func (l *Link) Frame(fill func([]byte) []byte) {
+	start := len(l.out)
+	if l.out = fill(startFrame(l.out)); len(l.out) == start+frameHeaderBytes {
+		l.out = l.out[:start]
+	} else {
+		sealFrame(l.out[start:])
+	}
+}
+
+// Queued is the number of bytes that the socket has not yet taken.
+func (l *Link) Queued() int { return len(l.out) - l.sent }
+
+// Flush writes as much as the socket takes.
+func (l *Link) Flush() error {
+	if l.socket == nil {
+		return nil
+	}
+	n, err := l.socket.Write(l.out[l.sent:])
+	switch l.sent += n; {
+	case l.Queued() == 0 && cap(l.out) > keptOutputBytes:
+		l.out, l.sent = nil, 0
+	case l.Queued() <= l.sent:
+		l.out, l.sent = append(l.out[:0], l.out[l.sent:]...), 0
+	}
+	return err
+}
+
+// Receive reads once, and hands each whole frame's payload to handle, which must not keep it.
+func (l *Link) Receive(handle func(payload []byte) error) error {
+	s := l.socket
+	if s == nil {
+		return nil
+	}
+	_, readErr := s.Fill()
+	for l.socket == s && len(s.Input()) >= frameHeaderBytes {
+		in := s.Input()
+		n, err := payloadBytes(in, maxFrameBytes)
+		if err != nil {
+			return err
+		}
+		if len(in) < frameHeaderBytes+n {
+			break
+		}
+		payload := in[frameHeaderBytes : frameHeaderBytes+n]
+		s.Take(frameHeaderBytes + n)
+		if err := checkFrame(in, payload); err != nil {
+			return err
+		}
+		if err := handle(payload); err != nil {
+			return err
+		}
+	}
+	return readErr
+}
+
+// Close closes the socket and drops what is queued.
+func (l *Link) Close() {
+	if l.socket != nil {
+		l.socket.Close()
+	}
+	*l = Link{}
+}
+
+// Outbound is a link that this node dials, and dials again when it breaks.
+type Outbound struct {
+	Link
+	Endpoint *Endpoint
+	Loop     *loop.Loop
+	Task     *loop.Task // runs when a dial ends, and when the socket changes
+	To       partmap.NodeID
+	Purpose  Purpose
+	// Err is why the last dial failed, or nil if it did not.
+	Err error
+
+	dialling bool
+	backoff  time.Duration
+	retryAt  host.Instant
+}
+
+// Connect starts a dial if the link needs one and it is time.
+func (o *Outbound) Connect(addr string, now host.Instant) {
+	const minBackoff, maxBackoff = 10 * time.Millisecond, 250 * time.Millisecond
+	if o.Connected() || o.dialling {
+		return
+	}
+	if now < o.retryAt {
+		o.Task.RunBy(o.retryAt)
+		return
+	}
+	o.dialling, o.retryAt = true, now.Add(minBackoff)
+	o.Endpoint.Host.Go(func() {
+		c, err := o.Endpoint.Dial(addr, o.To, o.Purpose)
+		o.Loop.Do(func() {
+			if o.dialling = false; err == nil {
+				err = o.Attach(o.Task, c)
+			}
+			if o.Err = err; err == nil {
+				o.backoff = 0
+			} else {
+				o.Close()
+				o.backoff = min(max(2*o.backoff, minBackoff), maxBackoff)
+				o.retryAt = o.Endpoint.Host.Now().Add(o.backoff)
+			}
+			o.Task.Post()
+		})
+	})
+}
+
+// Hurry lets the next Connect dial at once, since the peer has shown a sign of life.
+func (o *Outbound) Hurry() { o.retryAt, o.Err = 0, nil }

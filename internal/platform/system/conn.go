@@ -1,0 +1,120 @@
+package system
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/rank"
+)
+
+// keepAlive frees, in about a minute, a connection whose other end vanished.
+// Package net sets TCP_NODELAY by itself.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 10 * time.Second, Count: 3}
+
+// Dial implements host.Host.
+func (h *Host) Dial(addr string, timeout time.Duration) (host.Conn, error) {
+	rank.AssertNoneHeld()
+	ctx := context.Background()
+	if timeout >= 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	tcp, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	c := newConn(tcp)
+	if cfg := h.peerTLS; cfg != nil {
+		if cfg.ServerName == "" {
+			cfg = cfg.Clone()
+			cfg.ServerName, _, _ = net.SplitHostPort(addr) // the dialer has parsed it
+		}
+		if err := c.secure(ctx, tls.Client, cfg); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// conn is a connection that Go's own poller still serves.
+type conn struct {
+	tcp       *net.TCPConn
+	stream    net.Conn   // tcp, or a *tls.Conn over transport
+	transport *transport // nil without TLS
+	timeout   atomic.Int64
+}
+
+func newConn(tcp net.Conn) *conn {
+	c := &conn{tcp: tcp.(*net.TCPConn), stream: tcp}
+	c.SetTimeout(host.Forever)
+	return c
+}
+
+// secure agrees TLS, or closes c.
+func (c *conn) secure(ctx context.Context, side func(net.Conn, *tls.Config) *tls.Conn, cfg *tls.Config) error {
+	c.transport = &transport{Conn: c.tcp}
+	stream := side(c.transport, cfg)
+	c.stream = stream
+	err := stream.HandshakeContext(ctx)
+	if err != nil {
+		c.Close()
+	}
+	return err
+}
+
+func (c *conn) SetTimeout(d time.Duration) { c.timeout.Store(int64(d)) }
+
+func (c *conn) deadline() time.Time {
+	if d := time.Duration(c.timeout.Load()); d >= 0 {
+		return time.Now().Add(d)
+	}
+	return time.Time{}
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	rank.AssertNoneHeld()
+	if err := c.tcp.SetReadDeadline(c.deadline()); err != nil {
+		return 0, err
+	}
+	return c.stream.Read(p)
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	rank.AssertNoneHeld()
+	if err := c.tcp.SetWriteDeadline(c.deadline()); err != nil {
+		return 0, err
+	}
+	return c.stream.Write(p)
+}
+
+func (c *conn) RemoteAddr() net.Addr { return c.tcp.RemoteAddr() }
+
+// Close sends no TLS goodbye, since a stalled peer could hold that up for seconds.
+func (c *conn) Close() error { return c.tcp.Close() }
+
+// ResetOnClose makes closing one of this package's connections discard what its peer has not yet acknowledged.
+func ResetOnClose(c host.Conn) error { return c.(*conn).tcp.SetLinger(0) }
+
+// withDescriptor runs a system call on c's descriptor, again if a signal interrupts it.
+func withDescriptor(c syscall.Conn, do func(fd int) error) error {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if closed := raw.Control(func(fd uintptr) {
+		for err = do(int(fd)); errors.Is(err, syscall.EINTR); {
+			err = do(int(fd))
+		}
+	}); closed != nil {
+		return closed
+	}
+	return err
+}

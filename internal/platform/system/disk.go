@@ -1,0 +1,191 @@
+package system
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/rank"
+)
+
+// ErrInUse says that a folder is locked.
+var ErrInUse = errors.New("another node is running in this folder")
+
+type disk struct {
+	root   string
+	folder *os.File // holds the lock, which the kernel drops when the process ends
+}
+
+func openDisk(dir string) (*disk, error) {
+	root, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeFolder(root); err != nil {
+		return nil, err
+	}
+	folder, err := os.OpenFile(root, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		folder.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrInUse
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return &disk{root: root, folder: folder}, nil
+}
+
+// makeFolder is os.MkdirAll with a sync of each parent, or a power cut could take the whole folder.
+func makeFolder(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeFolder(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(dir))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return parent.Sync()
+}
+
+func (d *disk) path(name string) string { return filepath.Join(d.root, name) }
+
+func (d *disk) Open(name string, mode host.Mode) (host.File, error) {
+	rank.AssertNoneHeld()
+	flags := os.O_RDWR | os.O_CREATE
+	if mode == host.ReadOnly {
+		flags = os.O_RDONLY
+	}
+	f, err := os.OpenFile(d.path(name), flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	opened := &file{File: f, direct: mode == host.Direct}
+	if opened.direct {
+		if err := opened.call("bypass cache", bypassCache); err != nil {
+			f.Close()
+			return nil, err
+		}
+	}
+	return opened, nil
+}
+
+func (d *disk) Rename(from, to string) error {
+	rank.AssertNoneHeld()
+	return os.Rename(d.path(from), d.path(to))
+}
+
+func (d *disk) Remove(name string) error {
+	rank.AssertNoneHeld()
+	return os.Remove(d.path(name))
+}
+
+func (d *disk) List() ([]string, error) {
+	rank.AssertNoneHeld()
+	entries, err := os.ReadDir(d.root)
+	var names []string
+	for _, e := range entries {
+		if !e.IsDir() { // a volume's root has lost+found
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
+func (d *disk) Sync() error {
+	rank.AssertNoneHeld()
+	return d.folder.Sync()
+}
+
+func (d *disk) Space() (free, total int64, err error) {
+	rank.AssertNoneHeld()
+	var s unix.Statfs_t
+	if err := unix.Statfs(d.root, &s); err != nil {
+		return 0, 0, &fs.PathError{Op: "statfs", Path: d.root, Err: err}
+	}
+	unit := uint64(s.Bsize)
+	return int64(s.Bavail * unit), int64(s.Blocks * unit), nil
+}
+
+type file struct {
+	*os.File
+	direct bool
+}
+
+// check enforces alignment itself, so that a mistake fails alike on every file system.
+func (f *file) check(op string, p []byte, off int64) error {
+	rank.AssertNoneHeld()
+	address := uintptr(unsafe.Pointer(unsafe.SliceData(p)))
+	if f.direct && len(p) > 0 && (address|uintptr(len(p))|uintptr(off))%host.BlockBytes != 0 {
+		return &fs.PathError{Op: op, Path: f.Name(), Err: unix.EINVAL}
+	}
+	return nil
+}
+
+func (f *file) ReadAt(p []byte, off int64) (int, error) {
+	if err := f.check("read", p, off); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(p, off)
+}
+
+func (f *file) WriteAt(p []byte, off int64) (int, error) {
+	if err := f.check("write", p, off); err != nil {
+		return 0, err
+	}
+	return f.File.WriteAt(p, off)
+}
+
+func (f *file) Size() (int64, error) {
+	rank.AssertNoneHeld()
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f *file) Prefetch(offset int64, bytes int) {
+	_ = f.call("prefetch", func(fd int) error { return prefetch(fd, offset, bytes) })
+}
+
+func (f *file) Allocate(size int64) error {
+	return f.call("allocate", func(fd int) error {
+		if size == 0 {
+			return nil
+		}
+		return allocate(fd, size)
+	})
+}
+
+func (f *file) Sync() error { return f.call("sync", syncData) }
+
+// Close can block: the last close of a removed file frees its blocks.
+func (f *file) Close() error {
+	rank.AssertNoneHeld()
+	return f.File.Close()
+}
+
+// call runs a system call on the file's descriptor, which stays open meanwhile.
+func (f *file) call(op string, do func(fd int) error) error {
+	rank.AssertNoneHeld()
+	if err := withDescriptor(f.File, do); err != nil {
+		return &fs.PathError{Op: op, Path: f.Name(), Err: err}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package system
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/rank"
+)
+
+const (
+	maxHandshakes    = 1024 // further clients wait in the kernel's backlog
+	handshakeTimeout = 5 * time.Second
+	acceptPause      = 20 * time.Millisecond
+)
+
+// Listener is a host.Listener on a TCP port.
+type Listener struct {
+	tcp   net.Listener
+	ready chan *conn
+	open  context.Context
+	stop  context.CancelFunc
+}
+
+var _ host.Listener = (*Listener)(nil)
+
+// Listen listens on addr, with TLS unless cfg is nil.
+func Listen(addr string, cfg *tls.Config) (*Listener, error) {
+	return listen(addr, cfg, maxHandshakes, handshakeTimeout)
+}
+
+func listen(addr string, cfg *tls.Config, handshakes int, timeout time.Duration) (*Listener, error) {
+	lc := net.ListenConfig{KeepAliveConfig: keepAlive}
+	lc.SetMultipathTCP(false) // sockets rely on plain TCP's short reads and writes
+	tcp, err := lc.Listen(context.Background(), "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	l := &Listener{tcp: tcp, ready: make(chan *conn)}
+	l.open, l.stop = context.WithCancel(context.Background())
+	go l.run(cfg, make(chan struct{}, handshakes), timeout)
+	return l, nil
+}
+
+func (l *Listener) run(cfg *tls.Config, handshakes chan struct{}, timeout time.Duration) {
+	for l.open.Err() == nil {
+		tcp, err := l.tcp.Accept()
+		if err != nil {
+			time.Sleep(acceptPause) // out of descriptors or memory, which passes
+			continue
+		}
+		c := newConn(tcp)
+		if cfg == nil {
+			l.deliver(c)
+			continue
+		}
+		handshakes <- struct{}{}
+		go func() {
+			defer func() { <-handshakes }()
+			ctx, cancel := context.WithTimeout(l.open, timeout)
+			defer cancel()
+			if c.secure(ctx, tls.Server, cfg) == nil {
+				l.deliver(c)
+			}
+		}()
+	}
+}
+
+func (l *Listener) deliver(c *conn) {
+	select {
+	case l.ready <- c:
+	case <-l.open.Done():
+		c.Close()
+	}
+}
+
+// Accept implements host.Listener. Once closed it fails with net.ErrClosed.
+func (l *Listener) Accept() (host.Conn, error) {
+	rank.AssertNoneHeld()
+	select {
+	case c := <-l.ready:
+		return c, nil
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Addr returns the address that is listened on.
+func (l *Listener) Addr() net.Addr { return l.tcp.Addr() }
+
+// Close implements host.Listener.
+func (l *Listener) Close() error {
+	l.stop()
+	return l.tcp.Close()
+}

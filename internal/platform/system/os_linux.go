@@ -1,0 +1,119 @@
+package system
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/baton/internal/platform/host"
+)
+
+// Calls that cannot block are raw: they skip the scheduler's bookkeeping.
+
+func now() host.Instant {
+	var t unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&t)), 0)
+	return host.Instant(t.Nano())
+}
+
+func receive(fd int, p []byte) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0)
+	return int(n), errno
+}
+
+func send(fd int, p []byte) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	return int(n), errno
+}
+
+// yield is not raw, so that the runtime does not wait for a thread that has given up its core.
+func yield() { _, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
+
+func bypassCache(fd int) error {
+	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT)
+	if errors.Is(err, unix.EINVAL) {
+		return nil // this file system has no direct I/O; Sync is as safe without
+	}
+	return err
+}
+
+func prefetch(fd int, offset int64, bytes int) error {
+	return unix.Fadvise(fd, offset, int64(bytes), unix.FADV_WILLNEED)
+}
+
+func allocate(fd int, size int64) error { return unix.Fallocate(fd, 0, 0, size) }
+
+func syncData(fd int) error { return unix.Fdatasync(fd) }
+
+// eventQueue is an epoll instance with an eventfd to wake it.
+type eventQueue struct {
+	epoll, bell int
+	idleWait
+	events [maxEvents]unix.EpollEvent
+}
+
+func newEventQueue() (*eventQueue, error) {
+	q := &eventQueue{bell: -1, idleWait: idleWait{alarm: -1}}
+	var err error
+	if q.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, err
+	}
+	if _, errno := q.wait(0); errno != 0 {
+		err = fmt.Errorf("epoll_pwait2, which needs Linux 5.11: %w", errno)
+	} else if q.bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
+		err = q.wakeOn(q.bell)
+	}
+	if err == nil {
+		err = q.makeIdleWait()
+	}
+	if err != nil {
+		_ = q.close()
+		return nil, err
+	}
+	return q, nil
+}
+
+// wakeOn watches a counter. Each step of it is an edge, so it is never read.
+func (q *eventQueue) wakeOn(fd int) error {
+	return unix.EpollCtl(q.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: -1})
+}
+
+const unusualEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR | unix.EPOLLPRI
+
+func (q *eventQueue) watch(fd int) error {
+	return unix.EpollCtl(q.epoll, unix.EPOLL_CTL_ADD, fd,
+		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLET | unusualEvents, Fd: int32(fd)})
+}
+
+func (q *eventQueue) wait(timeout time.Duration) (int, unix.Errno) {
+	span := unix.NsecToTimespec(int64(timeout))
+	limit := &span
+	if timeout == 0 {
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(q.epoll), uintptr(unsafe.Pointer(&q.events)), maxEvents, uintptr(unsafe.Pointer(limit)), 0, 0)
+		return int(n), errno
+	}
+	if timeout < 0 {
+		limit = nil
+	}
+	n, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(q.epoll), uintptr(unsafe.Pointer(&q.events)), maxEvents, uintptr(unsafe.Pointer(limit)), 0, 0)
+	return int(n), errno
+}
+
+// event describes the last wait's i-th event. The descriptor is negative for a wake-up.
+func (q *eventQueue) event(i int) (fd int, unusual bool) {
+	return int(q.events[i].Fd), q.events[i].Events&unusualEvents != 0
+}
+
+func (q *eventQueue) wake() {
+	var one [8]byte
+	binary.NativeEndian.PutUint64(one[:], 1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(q.bell), uintptr(unsafe.Pointer(&one)), uintptr(len(one)))
+}
+
+func (q *eventQueue) close() error {
+	return errors.Join(q.file.Close(), unix.Close(q.alarm), unix.Close(q.bell), unix.Close(q.epoll))
+}

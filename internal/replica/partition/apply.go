@@ -1,0 +1,116 @@
+package partition
+
+import (
+	"time"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// Nobody reads a replica's keys, so it lets saved records gather before it applies them. Their
+// cache misses then overlap. Whatever needs the keys to be current calls apply first.
+const (
+	applyRecords = 32
+	applyBytes   = 32 << 10
+	applyTime    = time.Second
+)
+
+// applySoon follows a move of the saved point. An active has only undo to release, and leaves that to
+// its next write or tick, which have the keys in their cache anyway.
+func (c *Copy) applySoon() {
+	switch behind := c.log.saved - min(c.log.saved, c.applied); {
+	case c.unapplied >= applyBytes:
+		c.apply()
+	case c.lead != nil && behind == 0 && !c.undo && c.largeWrite == 0:
+		c.unreleased = true
+	case c.follow == nil || behind >= applyRecords:
+		c.apply()
+	}
+}
+
+// applyLate keeps a quiet replica's memory true, which matters at once when it is at the limit.
+func (c *Copy) applyLate(t *Tick) {
+	if c.unreleased {
+		c.apply()
+	}
+	switch {
+	case c.applied >= c.log.saved || c.applied != c.tickApplied:
+		c.tickApplied, c.tickAppliedAt = c.applied, t.Now
+	case t.Now.Sub(c.tickAppliedAt) >= applyTime || t.Full(c.env.Self.Node) != NoLimit:
+		c.apply()
+	}
+}
+
+// apply brings data in line with the log, unless it is out on loan.
+func (c *Copy) apply() {
+	if c.loan != nil {
+		return
+	}
+	data := c.keys()
+	c.unapplied, c.unreleased = 0, false
+	if c.undo {
+		to, long := c.applied, c.tooLong(c.undoBytes)
+		if c.undo, c.undoBytes = false, 0; long {
+			c.putAside(func() func() {
+				data.Undo(to)
+				return func() {}
+			})
+			return
+		}
+		data.Undo(to)
+	}
+	if saved := c.log.saved; c.largeWrite != 0 && saved >= c.largeWrite {
+		c.largeWrite = 0
+		c.putAside(func() func() {
+			data.Release(saved)
+			return func() {}
+		})
+		return
+	}
+	data.Release(c.log.saved)
+	for c.applied < c.log.saved {
+		e := c.log.read(c.applied+1, c.log.saved, maxChunkBytes)
+		if run, last := e.Run, e.Last; c.tooLong(len(run)) {
+			c.putAside(func() func() {
+				err := data.ApplyRun(run)
+				return func() { c.finishApplying(last, err) }
+			})
+			return
+		}
+		c.finishApplying(e.Last, data.ApplyRun(e.Run))
+	}
+}
+
+func (c *Copy) finishApplying(last record.Index, err error) {
+	if err != nil {
+		panic(c.broken("records %d to %d passed their checksums but cannot be applied: %v", c.applied+1, last, err))
+	}
+	c.applied = last
+}
+
+// aside is work on the keys that is done on its own thread, with the keys on loan. Changing a
+// million members would hold the lock past the failure timeout, and heartbeats need that lock.
+type aside struct {
+	loan *Txn
+	work func() (then func()) // then runs under the lock
+}
+
+// tooLong reports whether work on that many bytes of records should be put aside. While a copy
+// loads it has no role, and nobody is waiting for its lock.
+func (c *Copy) tooLong(bytes int) bool {
+	return bytes > maxChunkBytes && c.env.Go != nil && (c.lead != nil || c.follow != nil)
+}
+
+func (c *Copy) putAside(work func() (then func())) {
+	c.loan = &Txn{copy: c}
+	c.wake(&aside{c.loan, work})
+}
+
+func (a *aside) Post() {
+	c := a.loan.copy
+	c.env.Go(func() {
+		then := a.work()
+		c.lock()
+		then()
+		a.loan.end()
+	})
+}

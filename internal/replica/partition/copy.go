@@ -1,0 +1,252 @@
+// Package partition is one node's copy of one partition, in any role.
+//
+// Everything about a copy stands behind its one lock: role, epoch, log, keys and
+// streams. Its methods are short steps. They start no thread, do no I/O, and take
+// the time as an argument. A step that gives somebody work notes a Waker, and
+// unlock posts those once the lock is free.
+//
+// A role change is the step that raises the seal. It tells nobody anything: each
+// stream, follower, fill and script remembers the epoch that it began under, and
+// finds out in its own next step. So there is no moment at which one can slip in
+// between a role changing and its streams being closed.
+package partition
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/storage/journal"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// ParkTime is how long commands and replies wait for a partition that is changing roles.
+const ParkTime = time.Second
+
+// Env is what a node's copies share.
+type Env struct {
+	Self     partmap.Member
+	Settings partmap.Settings
+	// Lease is how long a lease lasts for its holder. Granters add a margin for drift.
+	Lease time.Duration
+	// FailureTimeout is how long an active keeps its streams without a lease.
+	FailureTimeout time.Duration
+	HoldHistory    bool
+	Journal        *journal.Journal
+	Arena          *store.Arena
+	Log            *slog.Logger
+	// Attention is posted when a copy wants Tick before its time.
+	Attention loop.Waker
+	// Go runs long work on another thread. If it is nil, large records are applied in place.
+	Go func(func())
+
+	tailBytes atomic.Int64
+}
+
+// TailBytes is the memory that all copies' logs hold.
+func (e *Env) TailBytes() int64 { return e.tailBytes.Load() }
+
+// Outwait is how long after its grant a lease has surely run out, if clock rates differ by at most 5%.
+func Outwait(lease time.Duration) time.Duration { return lease + lease/16 }
+
+func (e *Env) grantEnd(t host.Instant) host.Instant { return t.Add(Outwait(e.Lease)) }
+
+// Copy is safe for concurrent use. What every write needs comes first, as far as Prefetch reaches.
+type Copy struct {
+	mu    rank.Mutex[rank.Partition]
+	wakes []loop.Waker // posted by unlock
+	env   *Env
+	id    record.PartitionID
+
+	// seal is the highest epoch seen. No earlier one gets an acknowledgement or a lease.
+	seal   record.Epoch
+	entry  *partmap.Entry // the latest in this node's map
+	lead   *lead          // set while this is the active of epoch seal
+	follow *Intake        // set while it follows the active of epoch seal
+	// tenure grows whenever the copy stops being active.
+	tenure uint32
+	// unsettled is when the copy last lost sight of a serving active, or 0 while it has one.
+	unsettled host.Instant
+
+	data *store.Store // nil while the copy is empty
+	// applied is how much of the log data reflects. It passes the saved point only on
+	// an active, or a former one, and data then holds undo for the difference.
+	applied    record.Index
+	undo       bool // the log was cut below what data reflects: undo down to applied
+	unreleased bool // data holds undo for records that are saved
+	// leaseWanted says that a waiter awaits the lease, so that the next renewal wakes it.
+	leaseWanted bool
+	// largeWrite is a record whose undo will take long to release, or 0.
+	largeWrite record.Index
+	unapplied  int // bytes logged since apply last ran
+	// loan has data to itself, outside the lock.
+	loan *Txn
+
+	waiters []waiter  // replies that await the saved point or a lease
+	streams []*Stream // those of epoch seal
+
+	lane      *journal.Lane // of the worker that last wrote
+	stamp     journal.Stamp
+	clock     clock
+	consumers consumers
+	log       log
+
+	files  files
+	parked []loop.Waker // commands that await any change
+	// joined is the highest epoch in which the copy led or followed.
+	joined    record.Epoch
+	deposedAt host.Instant
+	// grantedUntil is when every lease that the copy has granted will have run out.
+	grantedUntil host.Instant
+	grantedEpoch record.Epoch
+	// former is what the log had saved when it was last removed or replaced, for the replies still held.
+	former struct {
+		branches record.FailoverLog
+		saved    record.Index
+	}
+	undoBytes int // about how much was cut
+	// tickApplied is applied as Tick last saw it, and tickAppliedAt when that last moved or was level.
+	tickApplied   record.Index
+	tickAppliedAt host.Instant
+}
+
+// New returns an empty copy. It counts as having granted every lease at boot.
+func New(env *Env, id record.PartitionID, boot host.Instant) *Copy {
+	return &Copy{env: env, id: id, entry: noEntry, grantedUntil: env.grantEnd(boot), log: log{memory: &env.tailBytes}}
+}
+
+var noEntry = &partmap.Entry{}
+
+// ID is the partition's number.
+func (c *Copy) ID() record.PartitionID { return c.id }
+
+func (c *Copy) lock() { c.mu.Lock() }
+
+func (c *Copy) unlock() {
+	if len(c.wakes) == 0 {
+		c.mu.Unlock()
+		return
+	}
+	var room [8]loop.Waker
+	wakes := append(room[:0], c.wakes...)
+	clear(c.wakes)
+	c.wakes = c.wakes[:0]
+	c.mu.Unlock()
+	for _, w := range wakes {
+		w.Post()
+	}
+}
+
+// wake has unlock post w, if there is one.
+func (c *Copy) wake(w loop.Waker) {
+	if w != nil {
+		c.wakes = append(c.wakes, w)
+	}
+}
+
+// wakeAll makes everything that waits on the copy look again.
+func (c *Copy) wakeAll() {
+	for _, w := range c.waiters {
+		c.wake(w.waker)
+	}
+	c.wakes, c.waiters, c.parked = append(c.wakes, c.parked...), nil, nil
+}
+
+// advance seals the copy at a higher epoch, which ends all that the last one began.
+func (c *Copy) advance(epoch record.Epoch, staysActive bool, now host.Instant) {
+	if c.lead != nil && !staysActive {
+		c.tenure, c.deposedAt = c.tenure+1, now
+	}
+	c.seal, c.lead, c.follow = epoch, nil, nil
+	if c.loan != nil {
+		c.loan.cancelled.Store(true)
+	}
+	c.endStreams(EpochChanged, func(*Stream) bool { return true })
+	c.unsettle(now)
+	c.wakeAll()
+}
+
+func (c *Copy) unsettle(now host.Instant) {
+	if c.unsettled == 0 {
+		c.unsettled = now
+	}
+}
+
+func (c *Copy) resettle() {
+	if c.unsettled != 0 {
+		c.unsettled = 0
+		c.wakeAll()
+	}
+}
+
+// patienceEnds is when those who wait for this copy to settle are given an answer instead.
+func (c *Copy) patienceEnds() host.Instant {
+	if c.unsettled == 0 {
+		return host.Never
+	}
+	return c.unsettled.Add(ParkTime)
+}
+
+func (c *Copy) newStore() *store.Store {
+	return store.New(c.env.Arena, c.env.Settings.Seed+uint64(c.id))
+}
+
+func (c *Copy) keys() *store.Store {
+	if c.data == nil {
+		c.data = c.newStore()
+	}
+	return c.data
+}
+
+// remember adds records to the log in memory.
+func (c *Copy) remember(run record.Run) {
+	for r := range run.All() {
+		c.log.append(r)
+		if r.Kind() == record.KindConsumer {
+			c.consumers.propose(c.log.last.Index, r.Consumer())
+		}
+	}
+	c.files.replayBytes, c.unapplied = c.files.replayBytes+int64(len(run)), c.unapplied+len(run)
+}
+
+// cut drops the records after keep, which must all be unsaved.
+func (c *Copy) cut(keep record.Index) {
+	if keep >= c.log.last.Index {
+		return
+	}
+	bytes := c.log.chunkBytes
+	c.log.cut(keep)
+	c.consumers.cut(keep)
+	if c.applied > keep {
+		c.applied, c.undo, c.undoBytes = keep, true, c.undoBytes+bytes-c.log.chunkBytes
+	}
+	if s := c.files.snapshotting; s != nil && s.base.Index > keep {
+		s.spoiled = true
+	}
+	c.apply()
+}
+
+// save moves the saved point.
+func (c *Copy) save(saved record.Index) {
+	if saved <= c.log.saved {
+		return
+	}
+	c.log.saved = saved
+	c.consumers.save(saved)
+	c.applySoon()
+	kept := c.waiters[:0]
+	for _, w := range c.waiters {
+		if w.index <= saved || c.lead == nil {
+			c.wake(w.waker)
+		} else {
+			kept = append(kept, w)
+		}
+	}
+	clear(c.waiters[len(kept):])
+	c.waiters = kept
+}

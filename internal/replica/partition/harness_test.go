@@ -1,0 +1,336 @@
+package partition_test
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/keeper"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+	"example.com/baton/internal/testing/simhost"
+)
+
+// The harness runs real copies of one partition, and nothing happens unless a test says so:
+// no map arrives, no message moves, no journal syncs and no time passes. The test is the
+// controller. What reaches clients is checked by the witness, in witness_test.go.
+
+const (
+	lease          = 100 * time.Millisecond
+	outwait        = 2 * lease
+	failureTimeout = 300 * time.Millisecond
+	nowMs          = 1_800_000_000_000
+)
+
+type cluster struct {
+	*testing.T
+	witness
+	now     host.Instant
+	nodes   []*node
+	current *partmap.Map
+	entries map[record.Epoch]*partmap.Entry
+	links   map[[2]*node]*link
+}
+
+type node struct {
+	*partition.Copy
+	cluster *cluster
+	name    string
+	self    partmap.Member
+	world   *simhost.World // its own, so that its journal runs only when it is told to
+	machine *simhost.Machine
+	keeper  *keeper.Keeper
+	view    *partmap.Map
+	seen    record.Epoch // the highest that this boot was shown, in a map or by an active
+	outlets map[partmap.NodeID]*partition.Ready[*partition.Follower]
+	duties  partition.Duties // of the last tick
+	filling *partition.Intake
+	refill  bool
+	aheadMs int64 // of its clock
+	slack   time.Duration
+}
+
+// link is a replication connection from an active, with the bytes in flight each way.
+type link struct {
+	inlet     partition.Inlet
+	out, back []byte
+}
+
+// bell is a Waker that counts.
+type bell struct{ rung int }
+
+func (b *bell) Post() { b.rung++ }
+
+// frozen is a process that reads the test's clock.
+type frozen struct {
+	*simhost.Process
+	cluster *cluster
+}
+
+func (f frozen) Now() host.Instant     { return f.cluster.now }
+func (f frozen) Sleep(d time.Duration) { f.cluster.wait(d) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func want[T comparable](t testing.TB, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+// start returns four nodes, the first few of which are serving epoch 1 with a as the active.
+func start(t *testing.T, members int) (k *cluster, a, b, c, d *node) {
+	k = &cluster{T: t, now: 1, entries: map[record.Epoch]*partmap.Entry{}, links: map[[2]*node]*link{}}
+	k.current = (&partmap.Map{Settings: partmap.Settings{Partitions: 1, Copies: 3, MinCopies: 2}, Formed: true}).Blank()
+	for i, name := range []string{"a", "b", "c", "d"} {
+		n := &node{cluster: k, name: name, self: partmap.Member{Node: partmap.NodeID(i + 1)}, world: simhost.NewWorld(uint64(i))}
+		t.Cleanup(n.world.Close)
+		n.machine, k.nodes = n.world.NewMachine(name), append(k.nodes, n)
+		n.boot()
+	}
+	k.epoch(partmap.Created, k.nodes[:members])
+	k.settle(k.nodes...)
+	return k, k.nodes[0], k.nodes[1], k.nodes[2], k.nodes[3]
+}
+
+func set(activeFirst ...*node) []*node { return activeFirst }
+
+func (k *cluster) change(c partmap.Command) {
+	c.Base = k.current.Index
+	k.current = k.current.Apply(&c, c.Base+1)
+	k.entries[k.current.Entries[0].Epoch] = k.current.Entries[0]
+}
+
+// epoch starts the next epoch in the map. Nobody hears of it until they learn.
+func (k *cluster) epoch(cause partmap.Cause, members []*node, pending ...*node) {
+	e := partmap.Entry{Active: members[0].self, Cause: cause}
+	for _, n := range members {
+		e.Set = append(e.Set, n.self)
+	}
+	for _, n := range pending {
+		e.Pending = append(e.Pending, n.self.Node)
+	}
+	k.change(partmap.Command{Changes: []partmap.Change{{Entry: e}}})
+}
+
+// prefer makes the plan ask for a handover to n.
+func (k *cluster) prefer(n *node) {
+	k.change(partmap.Command{Plan: []partmap.PlanRow{{Nodes: []partmap.NodeID{n.self.Node}}}})
+}
+
+func (k *cluster) wait(d time.Duration) { k.now = k.now.Add(d) }
+
+// round returns one of each step that these nodes can take among themselves.
+func (k *cluster) round(nodes ...*node) (steps []func()) {
+	for _, n := range nodes {
+		steps = append(steps, n.learn, n.tick, n.sync, n.fill)
+		for _, to := range nodes {
+			if to != n {
+				steps = append(steps, func() { n.send(to) }, func() { n.deliver(to) }, func() { to.reply(n) }, func() { n.heartbeat(to) })
+			}
+		}
+	}
+	return append(steps, func() { k.wait(lease / 4) })
+}
+
+// run lets these nodes work among themselves for some rounds. The others are as good as frozen.
+func (k *cluster) run(rounds int, nodes ...*node) {
+	for range rounds {
+		for _, step := range k.round(nodes...) {
+			step()
+		}
+	}
+}
+
+// settle runs for long enough to open an epoch and fill a copy.
+func (k *cluster) settle(nodes ...*node) { k.run(12, nodes...) }
+
+func (n *node) boot() {
+	k := n.cluster
+	n.self.Boot++
+	env := &partition.Env{
+		Self: n.self, Settings: k.current.Settings, Lease: lease, FailureTimeout: failureTimeout,
+		Arena: store.NewArena(), Log: slog.New(slog.DiscardHandler), Attention: new(bell),
+	}
+	k.Cleanup(env.Arena.Close)
+	h := frozen{n.machine.Boot(), k}
+	n.keeper = must(keeper.Open(keeper.Config{Host: h, Env: env, JournalBytes: 1 << 20, Threads: 1, Log: env.Log, Fail: func(err error) { panic(err) }}))
+	h.Go(func() { _ = n.keeper.Journal.Run(func(time.Duration) {}) })
+	n.Copy, n.view, n.seen, n.filling = n.keeper.Copies.Get(0), k.current.Blank(), 0, nil
+	n.outlets = map[partmap.NodeID]*partition.Ready[*partition.Follower]{}
+	k.change(partmap.Command{Nodes: []*partmap.Node{{ID: n.self.Node, Boot: n.self.Boot, Profile: partmap.Profile{Name: n.name}}}})
+}
+
+// restart cuts the power and boots again, from an image of a disk if one is given.
+func (n *node) restart(image ...simhost.Image) {
+	n.machine.PowerCut()
+	for _, other := range n.cluster.nodes {
+		n.hangUp(other)
+		other.hangUp(n)
+	}
+	for _, i := range image {
+		n.machine.Disk().Restore(i)
+	}
+	n.boot()
+}
+
+func (n *node) outlet(id partmap.NodeID) *partition.Ready[*partition.Follower] {
+	if n.outlets[id] == nil {
+		n.outlets[id] = partition.NewReady[*partition.Follower](new(bell))
+	}
+	return n.outlets[id]
+}
+
+// learn gives n the current map.
+func (n *node) learn() {
+	n.view = n.cluster.current
+	n.seen = max(n.seen, n.view.Entries[0].Epoch)
+	n.SetEntry(n.view.Entries[0], n.outlet, n.cluster.now)
+}
+
+func (n *node) nowMs() int64 { return nowMs + time.Duration(n.cluster.now).Milliseconds() + n.aheadMs }
+
+func (n *node) tick() {
+	n.duties = partition.Duties{Again: host.Never}
+	n.Tick(&partition.Tick{
+		Now: n.cluster.now, NowMs: n.nowMs(), Map: n.view, Random: n.world.Rand().Uint64(), HandOvers: 1, Slack: n.slack,
+		Full: func(partmap.NodeID) partition.Limit { return partition.NoLimit },
+	}, &n.duties)
+}
+
+// sync lets n's journal write what it has. Any other use of n's disk may do so too.
+func (n *node) sync() {
+	if err := n.world.Run(50 * time.Millisecond); err != nil {
+		n.cluster.Fatal(err)
+	}
+}
+
+func (n *node) link(to *node) *link {
+	key := [2]*node{n, to}
+	if n.cluster.links[key] == nil {
+		n.cluster.links[key] = &link{inlet: partition.Inlet{Ready: partition.NewReady[*partition.Intake](new(bell)), From: n.self}}
+	}
+	return n.cluster.links[key]
+}
+
+// hangUp breaks n's link to another node, and loses what is in flight.
+func (n *node) hangUp(to *node) {
+	to.Unfollow(&n.link(to).inlet, n.cluster.now)
+	n.Unlink(to.self.Node)
+	delete(n.cluster.links, [2]*node{n, to})
+}
+
+// send puts what the active n has for a follower in flight.
+func (n *node) send(to *node) {
+	for l, more := n.link(to), true; more; {
+		followers := n.outlet(to.self.Node).Take(nil)
+		for _, f := range followers {
+			l.out = f.Pull(l.out, n.cluster.now)
+		}
+		more = len(followers) > 0
+	}
+}
+
+func eachMessage(wire *[]byte, take func(*partition.Message)) {
+	for len(*wire) > 0 {
+		var m partition.Message
+		*wire = must(m.Cut(*wire))
+		take(&m)
+	}
+}
+
+// deliver lets what n has sent arrive.
+func (n *node) deliver(to *node) {
+	eachMessage(&n.link(to).out, func(m *partition.Message) {
+		to.seen = max(to.seen, m.Epoch)
+		if f := to.FromActive(&n.link(to).inlet, m, n.cluster.now); f != nil {
+			to.filling, to.refill = f, m.Kind == partition.Refill
+		}
+	})
+}
+
+// reply carries a follower's position or acknowledgement back to an active.
+func (n *node) reply(to *node) {
+	l := to.link(n)
+	for _, f := range l.inlet.Take(nil) {
+		l.back = f.Pull(l.back)
+	}
+	eachMessage(&l.back, func(m *partition.Message) {
+		if m.Epoch < n.seen {
+			n.cluster.Fatalf("%s has seen epoch %d, but sent message kind %d in epoch %d", n.name, n.seen, m.Kind, m.Epoch)
+		}
+		to.FromFollower(n.self, m, n.cluster.now)
+	})
+}
+
+// heartbeat asks for a lease, and reports whether one was granted.
+func (n *node) heartbeat(to *node) bool {
+	now := n.cluster.now
+	g, ok := grant(to.Copy, n.self, now)
+	if ok && g.Epoch < to.seen {
+		n.cluster.Fatalf("%s has seen epoch %d, but granted a lease for epoch %d", to.name, to.seen, g.Epoch)
+	}
+	if ok {
+		n.Renew(to.self, partition.Lease{Grant: g, Asked: now}, now)
+	}
+	return ok
+}
+
+// fill fetches what the active told n to fetch, if anything.
+func (n *node) fill() {
+	f := n.filling
+	if n.filling = nil; f == nil {
+		return
+	}
+	defer f.EndFill()
+	source := n.cluster.nodes[slices.IndexFunc(n.cluster.nodes, func(o *node) bool { return o.self.Node == f.Active().Node })]
+	if n.refill {
+		in := n.fetchSnapshot(f, source)
+		if in == nil {
+			return
+		}
+		defer in.Discard()
+		if in.Commit() != nil {
+			return
+		}
+	}
+	for next, err := f.Next(); err == nil; next, err = f.Next() {
+		s, err := source.ReadLog(f.Epoch(), next)
+		if err != nil || s.Empty() || s.Load(source.disk(), nil) != nil || f.Fill(&s) != nil {
+			return
+		}
+	}
+}
+
+func (n *node) fetchSnapshot(f *partition.Intake, source *node) *keeper.Installer {
+	s, err := source.OpenSnapshot(source.disk(), f.Epoch())
+	if err != nil {
+		return nil
+	}
+	defer s.Close()
+	in := n.keeper.Install(f.NewRefill(s.Base))
+	for block, err := s.Next(); !errors.Is(err, io.EOF); block, err = s.Next() {
+		want(n.cluster, "copying a snapshot", errors.Join(err, in.Add(block)), nil)
+	}
+	return in
+}
+
+func (n *node) disk() host.Disk { return n.machine.Process().Disk() }
+
+// grant asks a copy for a lease, among others who ask.
+func grant(c *partition.Copy, to partmap.Member, received host.Instant) (partition.Grant, bool) {
+	g, i := c.Grant([]partition.Ask{{}, {From: to, Received: received}})
+	return g, i == 1
+}

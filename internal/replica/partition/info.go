@@ -1,0 +1,106 @@
+package partition
+
+import (
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/storage/record"
+)
+
+// problem says why an active is not serving, if it is not.
+func (c *Copy) problem(m *partmap.Map) string {
+	l := c.lead
+	switch f := c.awaited(); {
+	case c.serving():
+		return ""
+	case l.leaseLost:
+		return "the active has lost its lease"
+	case l.open:
+		return "handing over to " + m.Name(l.successor.Node)
+	case l.branch.Index == 0 && c.log.last.Index == 0 && m.RestoredEpoch != 0:
+		return "waiting for its snapshot from the backup"
+	case l.branch.Index == 0:
+		return "waiting for earlier leases to run out"
+	case f != nil && !m.Live(f.Member):
+		return "too few copies: waiting for one to replace that on " + m.Name(f.Node)
+	case f != nil:
+		return "waiting for " + m.Name(f.Node) + " to sync the branch record"
+	default:
+		return "waiting for the active's disk"
+	}
+}
+
+// Info is an active's state, for status and metrics.
+type Info struct {
+	Partition      record.PartitionID
+	Epoch          record.Epoch
+	Seq            record.Seq
+	Problem        string
+	Keys, Expiring int
+	Streams        int
+	ReplicaLag     record.Index // records
+	Consumers      []Lag
+}
+
+// Lag is how far behind a named consumer is.
+type Lag struct {
+	Name    string
+	Changes record.Seq
+	SinceMs int64 // the time of the oldest change that it has not read
+}
+
+// Seconds is the age of that change.
+func (l Lag) Seconds(nowMs int64) float64 {
+	if l.Changes == 0 {
+		return 0
+	}
+	return float64(max(0, nowMs-l.SinceMs)) / 1000
+}
+
+// Marks is how far a copy has come, for checks that compare copies.
+type Marks struct {
+	Synced, Saved record.Index
+	Opened        record.Epoch // that the copy has opened and still leads, or 0
+}
+
+// Marks returns them, in any role.
+func (c *Copy) Marks() Marks {
+	c.lock()
+	defer c.unlock()
+	m := Marks{Synced: c.synced(), Saved: c.log.saved}
+	if c.lead != nil && c.lead.open {
+		m.Opened = c.seal
+	}
+	return m
+}
+
+// FailoverLog returns the newest of the copy's branches.
+func (c *Copy) FailoverLog() record.FailoverLog {
+	c.lock()
+	defer c.unlock()
+	return c.describe().Branches
+}
+
+// Info describes the copy, if it is active.
+func (c *Copy) Info(m *partmap.Map) (info Info, active bool) {
+	c.lock()
+	defer c.unlock()
+	if c.lead == nil {
+		return info, false
+	}
+	info = Info{Partition: c.id, Epoch: c.seal, Seq: c.log.savedPoint().Seq, Problem: c.problem(m), Streams: len(c.streams)}
+	if c.data != nil && c.loan == nil {
+		c.lead.keys, c.lead.expiring = c.data.Len(), c.data.Expiring()
+	}
+	info.Keys, info.Expiring = c.lead.keys, c.lead.expiring
+	for _, f := range c.lead.required {
+		info.ReplicaLag = max(info.ReplicaLag, c.log.last.Index-max(f.acked, c.log.saved))
+	}
+	for _, consumer := range c.consumers.saved {
+		lag := Lag{Name: consumer.Name}
+		if consumer.Seq < info.Seq {
+			lag.Changes = info.Seq - consumer.Seq
+			_, lag.SinceMs = c.log.seek(max(consumer.Seq, c.log.floor().Seq))
+		}
+		info.Consumers = append(info.Consumers, lag)
+	}
+	return info, true
+}

@@ -1,0 +1,136 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/journal"
+	"example.com/baton/internal/storage/record"
+)
+
+// Load rebuilds a copy that nothing else uses yet: from its snapshot, then its pieces in the
+// order written, then its journal entries. It applies no record beyond the saved point. If it
+// fails with blockfile.ErrCorrupt, the copy holds what came before the damage: call Salvage.
+func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.Entry) error {
+	err := c.loadSnapshot(disk)
+	generation := c.files.base.Generation
+	newest := generation
+	for i := range pieces {
+		newest = max(newest, pieces[i].Generation)
+	}
+	for i := range entries {
+		newest = max(newest, entries[i].Generation)
+	}
+	if err == nil && newest > generation {
+		err = errMissingSnapshot
+	}
+	var saved record.Index // the highest saved point that any record knew of
+	if err == nil {
+		pieces = slices.DeleteFunc(pieces, func(p history.Piece) bool { return p.Generation != generation })
+		entries = slices.DeleteFunc(entries, func(e journal.Entry) bool { return e.Generation != generation })
+		c.log.findHistory(pieces, entries)
+		err = c.loadPieces(disk, pieces, &saved)
+	}
+	for i := 0; err == nil && i < len(entries); i++ {
+		c.replay(&entries[i], &saved)
+	}
+	if err == nil && saved > c.log.last.Index {
+		err = fmt.Errorf("%w: the saved records from %d to %d are missing", blockfile.ErrCorrupt, c.log.last.Index+1, saved)
+	}
+	c.files.base.Generation, c.log.synced = newest, c.log.last.Index
+	c.seal = c.log.branch.ID.Epoch()
+	c.joined = c.seal
+	return err
+}
+
+func (c *Copy) loadSnapshot(disk host.Disk) error {
+	s, err := history.OpenSnapshot(disk, c.id)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	c.files.base.Generation = s.Generation
+	keys := c.newStore()
+	for {
+		block, err := s.Next()
+		if errors.Is(err, io.EOF) {
+			c.replace(&s.Base, keys)
+			return nil
+		}
+		if err == nil {
+			err = keys.Apply(block)
+		}
+		if err != nil {
+			keys.Close()
+			return err
+		}
+	}
+}
+
+func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, saved *record.Index) error {
+	l, snapshot := &c.log, c.files.base.Index
+	var buf []byte
+	for _, p := range pieces {
+		if p.Last <= snapshot {
+			continue
+		}
+		buf = slices.Grow(buf[:0], int(p.Bytes))
+		run, err := p.Read(disk, p.First, buf)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w: %w", blockfile.ErrCorrupt, err)
+		}
+		if err != nil {
+			return err
+		}
+		c.replay(&journal.Entry{First: p.First, Previous: p.Previous, Saved: p.Saved, Run: run}, saved)
+		if p.Last = l.agreeing(&p); p.Last > l.flushed && p.First <= l.flushed+1 {
+			l.pieces, l.flushed = append(cutPieces(l.pieces, p.First-1), p), p.Last
+		}
+		l.evict(c.applied)
+	}
+	return nil
+}
+
+// replay takes records as a follower once did. A record is known by its index and branch. One
+// that the log holds is skipped, and one that differs replaces the tail.
+//
+// Records that do not follow from the log prove nothing: they may be the last of a tail that was
+// cut before the crash. Their saved point does, since the copy had synced that far and never cuts below it.
+func (c *Copy) replay(e *journal.Entry, saved *record.Index) {
+	*saved = max(*saved, e.Saved)
+	l, i, branch := &c.log, e.First-1, e.Previous
+	follows := func() bool { return i <= l.last.Index && l.branchAt(i) == branch }
+	for r := range e.Run.All() {
+		followed := follows()
+		if i++; r.Kind() == record.KindBranch {
+			branch = r.Branch(i).ID
+		}
+		switch {
+		case i <= l.saved || follows():
+		case followed:
+			c.cut(i - 1)
+			c.remember(keepable(record.Run(r)))
+		default:
+			return
+		}
+	}
+	if follows() {
+		c.save(min(e.Saved, i))
+	}
+}
+
+// Salvage prepares a damaged copy for a snapshot that disowns its other files.
+// It keeps only what is known to be saved, and counts for little in a recovery until it is a member again.
+func (c *Copy) Salvage() {
+	c.cut(c.log.saved)
+	c.files.damaged = true
+	base, keys := c.currentBase(), c.keys()
+	base.Generation, c.data = base.Generation+1, nil
+	c.replace(&base, keys)
+}

@@ -1,0 +1,273 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+const (
+	minChunkBytes = 512
+	maxChunkBytes = history.PieceBytes
+)
+
+// log is a copy's records: the older ones as pieces on disk, the newer ones as chunks in
+// memory. The two meet or overlap, and everything unsaved is in memory.
+//
+//	floor          base      flushed       saved   synced   last
+//	  |--- pieces ---------------|
+//	                 |--- chunks -----------------------------|
+type log struct {
+	chunks []chunk
+	base   record.Point // just before the first chunk
+	last   record.Point
+	branch record.Branch // the last of branches, kept here to spare each write a cache miss
+	timeMs int64         // the highest of any record
+	saved  record.Index
+	syncing
+
+	// A write seldom needs the rest.
+	pieces     []history.Piece
+	branches   record.FailoverLog
+	baseTimeMs int64
+	flushed    record.Index
+	cuts       uint32 // tells a checkpoint that its records may be gone
+
+	chunkBytes   int
+	evictedBytes int           // by the last checkpoint, and so about what will come before the next
+	memory       *atomic.Int64 // the node's total of chunkBytes
+}
+
+// chunk holds records of one branch. Bytes once written never change, so readers
+// keep slices of them after the lock is gone.
+type chunk struct {
+	first record.Index
+	seq   record.Seq // of the last change before it
+	data  []byte
+	ends  []uint32 // of each record
+}
+
+func (k *chunk) last() record.Index { return k.first + record.Index(len(k.ends)) - 1 }
+
+func (k *chunk) offset(i record.Index) uint32 {
+	if i == k.first {
+		return 0
+	}
+	return k.ends[i-k.first-1]
+}
+
+// reset empties the log, which then starts after a snapshot.
+func (l *log) reset(b *history.Base) {
+	l.charge(-l.chunkBytes)
+	*l = log{
+		branches: slices.Clone(b.Branches), base: b.Point, last: b.Point, baseTimeMs: b.TimeMs, timeMs: b.TimeMs,
+		flushed: b.Index, saved: b.Index, syncing: syncing{synced: b.Index, earlier: b.Index}, cuts: l.cuts + 1, memory: l.memory,
+	}
+	l.setBranches(l.branches)
+}
+
+func (l *log) setBranches(branches record.FailoverLog) {
+	if l.branches, l.branch = branches, (record.Branch{}); len(branches) > 0 {
+		l.branch = branches[len(branches)-1]
+	}
+}
+
+func (l *log) branchAt(i record.Index) record.BranchID {
+	if i >= l.branch.Index {
+		return l.branch.ID
+	}
+	return l.branches.At(i)
+}
+
+func (l *log) charge(bytes int) {
+	l.chunkBytes += bytes
+	l.memory.Add(int64(bytes))
+}
+
+// large reports whether a record is too long to copy under the lock, which heartbeats need.
+// Filling 20 MB of fresh pages can take half the failure timeout.
+func large(r record.Record) bool { return len(r) > maxChunkBytes }
+
+// keepable returns a run that the log may be given: a copy, if the log would keep any of it.
+func keepable(run record.Run) record.Run {
+	if len(run) > maxChunkBytes {
+		for r := range run.All() {
+			if large(r) {
+				return host.AppendLong(nil, run)
+			}
+		}
+	}
+	return run
+}
+
+// append copies a record, unless it is large: the log then keeps those very bytes.
+func (l *log) append(r record.Record) {
+	n, branch := len(l.chunks), r.Kind() == record.KindBranch
+	switch {
+	case large(r):
+		l.chunks = append(l.chunks, chunk{first: l.last.Index + 1, seq: l.last.Seq, data: slices.Clip(r)})
+		l.charge(len(r))
+	case n == 0 || branch || len(r) > cap(l.chunks[n-1].data)-len(l.chunks[n-1].data):
+		size := len(r)
+		if !branch {
+			size = max(size, min(max(l.chunkBytes/2, l.evictedBytes/4, minChunkBytes), maxChunkBytes))
+		}
+		l.chunks = append(l.chunks, chunk{first: l.last.Index + 1, seq: l.last.Seq, data: make([]byte, 0, size), ends: make([]uint32, 0, size/len(r))})
+		l.charge(size)
+	}
+	k := &l.chunks[len(l.chunks)-1]
+	if !large(r) {
+		k.data = append(k.data, r...)
+	}
+	k.ends = append(k.ends, uint32(len(k.data)))
+	l.last, l.timeMs = record.Point{Index: l.last.Index + 1, Seq: r.Seq()}, max(l.timeMs, r.TimeMs())
+	if branch {
+		l.setBranches(append(l.branches, r.Branch(l.last.Index)))
+	}
+}
+
+func (l *log) cut(keep record.Index) {
+	if keep < l.saved {
+		panic(fmt.Sprintf("cut to record %d, below the saved point %d", keep, l.saved))
+	}
+	l.last, _ = l.at(keep)
+	for n := len(l.chunks) - 1; n >= 0 && l.chunks[n].last() > keep; n-- {
+		k := &l.chunks[n]
+		l.charge(-cap(k.data))
+		if k.first > keep {
+			l.chunks = slices.Delete(l.chunks, n, n+1)
+			continue
+		}
+		end := k.offset(keep + 1)
+		k.data, k.ends = k.data[:end:end], k.ends[:keep+1-k.first] // capped, since a reader may hold the rest
+		l.charge(cap(k.data))
+	}
+	l.pieces = cutPieces(l.pieces, keep)
+	l.setBranches(l.branches[:l.branches.Find(keep)+1])
+	l.flushed, l.synced, l.earlier, l.cuts = min(l.flushed, keep), min(l.synced, keep), min(l.earlier, keep), l.cuts+1
+}
+
+func cutPieces(pieces []history.Piece, keep record.Index) []history.Piece {
+	for n := len(pieces) - 1; n >= 0 && pieces[n].Last > keep; n-- {
+		if pieces[n].Last = keep; pieces[n].First > keep {
+			pieces = pieces[:n]
+		}
+	}
+	return pieces
+}
+
+// evict frees the chunks that are on disk and end at or before through.
+func (l *log) evict(through record.Index) {
+	n := 0
+	for l.evictedBytes = 0; n < len(l.chunks) && l.chunks[n].last() <= min(through, l.flushed, l.saved); n++ {
+		l.evictedBytes += len(l.chunks[n].data)
+		l.charge(-cap(l.chunks[n].data))
+	}
+	if n > 0 {
+		l.base, l.baseTimeMs = l.at(l.chunks[n-1].last())
+		l.chunks = slices.Delete(l.chunks, 0, n)
+	}
+}
+
+func (l *log) chunkOf(i record.Index) *chunk {
+	n := len(l.chunks) - 1
+	if l.chunks[n].first > i {
+		n = sort.Search(n, func(k int) bool { return l.chunks[k].first > i }) - 1
+	}
+	return &l.chunks[n]
+}
+
+// at returns the point and time after record i, which is no older than base.
+func (l *log) at(i record.Index) (record.Point, int64) {
+	if i == l.base.Index {
+		return l.base, l.baseTimeMs
+	}
+	k := l.chunkOf(i)
+	r := record.Record(k.data[k.offset(i):])
+	return record.Point{Index: i, Seq: r.Seq()}, r.TimeMs()
+}
+
+func (l *log) savedPoint() record.Point {
+	p, _ := l.at(l.saved)
+	return p
+}
+
+// floor is the trim point: the log holds every record after it.
+func (l *log) floor() record.Point {
+	if len(l.pieces) > 0 && l.pieces[0].First <= l.base.Index {
+		return record.Point{Index: l.pieces[0].First - 1, Seq: l.pieces[0].Seq}
+	}
+	return l.base
+}
+
+// seek returns a record at or shortly before the one that holds the change after seq, and
+// its time. The sequence must lie between the floor and the saved point.
+func (l *log) seek(seq record.Seq) (record.Index, int64) {
+	if seq < l.base.Seq {
+		p := &l.pieces[sort.Search(len(l.pieces), func(k int) bool { return l.pieces[k].Seq > seq })-1]
+		return p.First, p.TimeMs
+	}
+	i := l.base.Index + 1 + record.Index(sort.Search(int(l.saved-l.base.Index), func(k int) bool {
+		p, _ := l.at(l.base.Index + 1 + record.Index(k))
+		return p.Seq > seq
+	}))
+	_, timeMs := l.at(min(i, l.saved))
+	return i, timeMs
+}
+
+// Extent is consecutive records of one branch, in memory or still on disk.
+type Extent struct {
+	First, Last record.Index
+	Branch      record.BranchID
+	Run         record.Run // nil until Load, if they are on disk
+	piece       *history.Piece
+}
+
+// Empty reports whether the extent holds no record.
+func (e *Extent) Empty() bool { return e.First == 0 }
+
+// OnDisk reports whether the extent needs Load.
+func (e *Extent) OnDisk() bool { return e.Run == nil && e.piece != nil }
+
+// Load reads the records if they are on disk, into buf if they fit.
+func (e *Extent) Load(disk host.Disk, buf []byte) (err error) {
+	if e.OnDisk() {
+		e.Run, err = e.piece.Read(disk, e.First, buf)
+	}
+	return err
+}
+
+// read returns records from from, which is above the floor, to at most through: about
+// maxBytes of them, but at least one, or the rest of a piece.
+func (l *log) read(from, through record.Index, maxBytes int) Extent {
+	if from > through {
+		return Extent{}
+	}
+	e := Extent{First: from, Branch: l.branchAt(from)}
+	if from <= l.base.Index {
+		p := *l.pieceOf(from)
+		if p.First > from {
+			panic(fmt.Sprintf("the history lacks records %d to %d", from, p.First-1))
+		}
+		p.Last = min(p.Last, through)
+		e.Last, e.piece = p.Last, &p
+		return e
+	}
+	k := l.chunkOf(from)
+	start, ends := k.offset(from), k.ends[from-k.first:min(through, k.last())-k.first+1]
+	if int(ends[len(ends)-1]-start) > maxBytes {
+		ends = ends[:max(1, sort.Search(len(ends), func(n int) bool { return int(ends[n]-start) > maxBytes }))]
+	}
+	end := ends[len(ends)-1]
+	e.Last, e.Run = from+record.Index(len(ends))-1, k.data[start:end:end]
+	return e
+}
+
+func (l *log) pieceOf(i record.Index) *history.Piece {
+	return &l.pieces[sort.Search(len(l.pieces), func(k int) bool { return l.pieces[k].Last >= i })]
+}

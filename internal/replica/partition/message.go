@@ -1,0 +1,99 @@
+package partition
+
+import (
+	"encoding/binary"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
+)
+
+// Kind says what a Message means.
+type Kind uint8
+
+// An epoch's conversation between its active and one other copy is Open, Position,
+// then Start. After a plain Start come Append and Ack. After Fill or Refill the copy
+// fetches what it lacks on a connection of its own, and sends Position again.
+const (
+	Open     Kind = iota + 1 // asks the copy to follow, and for a lease
+	Position                 // its log ends at Index, is saved up to Saved, and Body has its lease and branches
+	Start                    // keep the log up to Index; Saved is the active's trim point
+	Fill                     // Start, for a copy that is far behind
+	Refill                   // Start, for a copy that must take a snapshot
+	Append                   // Body is the records from Index on; the log is saved up to Saved
+	Ack                      // the log is synced up to Index
+)
+
+// Message is one step of that conversation. Numbers are little-endian:
+//
+//	| kind: 1 | partition: 2 | epoch: 4 | index: 8 | saved: 8 | body length: 4 | body |
+type Message struct {
+	Kind      Kind
+	Partition record.PartitionID
+	Epoch     record.Epoch
+	Index     record.Index
+	Saved     record.Index
+	Body      []byte
+}
+
+// MessageHeaderBytes is the size of a message with no body.
+const MessageHeaderBytes = 27
+
+var le = binary.LittleEndian
+
+func (m *Message) append(b []byte) []byte {
+	b = le.AppendUint32(le.AppendUint16(append(b, byte(m.Kind)), uint16(m.Partition)), uint32(m.Epoch))
+	b = le.AppendUint64(le.AppendUint64(b, uint64(m.Index)), uint64(m.Saved))
+	return host.AppendLong(le.AppendUint32(b, uint32(len(m.Body))), m.Body)
+}
+
+// Cut sets m to the first message in b, whose memory it shares, and returns what follows.
+func (m *Message) Cut(b []byte) (rest []byte, err error) {
+	if len(b) < MessageHeaderBytes || int(le.Uint32(b[23:])) > len(b)-MessageHeaderBytes {
+		return nil, record.ErrMalformed
+	}
+	end := MessageHeaderBytes + int(le.Uint32(b[23:]))
+	*m = Message{
+		Kind: Kind(b[0]), Partition: record.PartitionID(le.Uint16(b[1:])), Epoch: record.Epoch(le.Uint32(b[3:])),
+		Index: record.Index(le.Uint64(b[7:])), Saved: record.Index(le.Uint64(b[15:])), Body: b[MessageHeaderBytes:end],
+	}
+	if m.Kind == Append {
+		_, err = record.Run(m.Body).Check()
+	}
+	return b[end:], err
+}
+
+// A Position's body is | lease in nanoseconds: 8 |, then | branch id: 8 | index: 8 |, repeated.
+func encodePosition(lease time.Duration, branches record.FailoverLog) []byte {
+	b := le.AppendUint64(nil, uint64(lease))
+	for _, branch := range branches {
+		b = le.AppendUint64(le.AppendUint64(b, uint64(branch.ID)), uint64(branch.Index))
+	}
+	return b
+}
+
+func decodePosition(b []byte) (lease time.Duration, branches record.FailoverLog) {
+	if len(b) >= 8 {
+		lease, b = time.Duration(le.Uint64(b)), b[8:]
+	}
+	for ; len(b) >= 16; b = b[16:] {
+		branches = append(branches, record.Branch{ID: record.BranchID(le.Uint64(b)), Index: record.Index(le.Uint64(b[8:]))})
+	}
+	return lease, branches
+}
+
+// Grant is one lease in a heartbeat. The holder counts it from when it asked.
+type Grant struct {
+	Partition record.PartitionID
+	Epoch     record.Epoch
+	// For is how long the granter will wait. Its settings may differ from the holder's.
+	For time.Duration
+	// HasHistory says that the granter has fetched the older history, so that it can take over.
+	HasHistory bool
+}
+
+// Lease is a grant as its holder sees it.
+type Lease struct {
+	Grant
+	Asked host.Instant
+}

@@ -1,0 +1,130 @@
+package partition
+
+import (
+	"unsafe"
+
+	"example.com/baton/internal/platform/prefetch"
+	"example.com/baton/internal/storage/store"
+)
+
+// Visit is something that is about to be done with a copy, as one of many.
+//
+// Most of a command's time is spent waiting for memory: for the copy, then its keys, their table, a
+// slot and an entry, each of which is found through the one before. Prepare takes a group of visits
+// down that chain abreast, so that they wait together. Nothing depends on it but speed.
+type Visit struct {
+	Copy *Copy
+	// Key is the key that a command will look up, if any.
+	Key []byte
+	// Bytes is about how much will be appended to the log.
+	Bytes int
+
+	lookup store.Lookahead
+	done   bool
+}
+
+// GroupSize is how many visits to prepare at once. A core cannot wait for many more lines.
+const GroupSize = 16
+
+// Prepare asks for the memory that the visits will need. Each copy has had its Prefetch.
+func Prepare(visits []Visit) {
+	if len(visits) < 2 {
+		return
+	}
+	for step, more := 0, true; more; step++ {
+		more = false
+		for i := range visits {
+			if v := &visits[i]; !v.done {
+				v.done = !v.prepare(step)
+				more = more || !v.done
+			}
+		}
+	}
+}
+
+func (v *Visit) prepare(step int) (more bool) {
+	c := v.Copy
+	if !c.mu.TryLock() {
+		return false // what another core is using would not stay in this one's cache
+	}
+	switch {
+	case step == 0:
+		c.prefetchRole(v.Key == nil || v.Bytes > 0)
+		if more = v.Bytes > 0; more {
+			c.log.prefetchChunk()
+			prefetch.Write(&c.files, int(unsafe.Offsetof(c.files.base))+1)
+		}
+	case step == 1 && v.Bytes > 0:
+		c.log.prefetchRoom(v.Bytes)
+	}
+	if v.Key != nil && c.data != nil && c.loan == nil {
+		more = c.data.Prefetch(&v.lookup, step, v.Key, v.Bytes > 0)
+	}
+	c.mu.Unlock()
+	return more
+}
+
+// Prefetch says that the copy is about to be locked.
+func (c *Copy) Prefetch() {
+	prefetch.Write(c, int(unsafe.Offsetof(c.log)+unsafe.Offsetof(c.log.pieces)))
+}
+
+func (c *Copy) prefetchRole(write bool) {
+	if l := c.lead; l != nil && !write {
+		prefetch.Read(l, int(unsafe.Offsetof(l.room)+unsafe.Offsetof(l.room.followers)))
+	} else if l != nil {
+		prefetch.Write(l, int(unsafe.Offsetof(l.began)))
+		prefetch.Read(c.entry, int(unsafe.Offsetof(c.entry.Pending)))
+		prefetch.Write(unsafe.SliceData(c.waiters), 1)
+	} else if f := c.follow; f != nil {
+		prefetch.Write(f, int(unsafe.Sizeof(*f)))
+	}
+}
+
+func (l *log) prefetchChunk() {
+	if n := len(l.chunks); n > 0 {
+		prefetch.Write(&l.chunks[n-1], int(unsafe.Sizeof(chunk{})))
+	}
+}
+
+func (l *log) prefetchRoom(bytes int) {
+	const mostBytes = 512 // the processor finds its own way through more
+	if n := len(l.chunks); n > 0 {
+		prefetch.WriteAt(prefetch.End(l.chunks[n-1].data), min(bytes, mostBytes))
+		prefetch.WriteAt(prefetch.End(l.chunks[n-1].ends), 1)
+	}
+}
+
+// PrepareToPull asks for the memory that pulling from a group of followers will need.
+func PrepareToPull(group []*Follower) {
+	const recordBytes = 384
+	if len(group) < 2 {
+		return
+	}
+	for _, f := range group {
+		prefetch.Write(f, int(unsafe.Sizeof(*f)))
+	}
+	for _, f := range group {
+		f.copy.Prefetch()
+	}
+	for _, f := range group {
+		f.copy.mu.Lock()
+		f.copy.log.prefetchChunk()
+		f.copy.mu.Unlock()
+	}
+	for _, f := range group {
+		f.copy.mu.Lock()
+		if chunks := f.copy.log.chunks; len(chunks) > 0 {
+			prefetch.ReadAt(prefetch.End(chunks[len(chunks)-1].data)-recordBytes, recordBytes)
+			prefetch.ReadAt(prefetch.End(chunks[len(chunks)-1].ends)-8, 8)
+		}
+		f.copy.mu.Unlock()
+	}
+}
+
+// Prefetch says that the gate is about to be polled.
+func (g *Gate) Prefetch() {
+	if !g.saved {
+		prefetch.Read(&g.lead.saved, 1)
+	}
+}

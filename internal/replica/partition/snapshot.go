@@ -1,0 +1,240 @@
+package partition
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// Why a step of a snapshot or a swap is refused.
+var (
+	ErrBusy    = errors.New("the copy is busy") // try again shortly
+	ErrSpoiled = errors.New("the copy has been rolled back or replaced")
+)
+
+// Need is how much a copy would gain from a snapshot.
+type Need struct {
+	ReplayBytes, DataBytes, SnapshotBytes int64
+	Urgent                                bool
+}
+
+// SnapshotNeed returns the copy's Need.
+func (c *Copy) SnapshotNeed() Need {
+	c.lock()
+	defer c.unlock()
+	if c.data == nil || c.loan != nil {
+		return Need{}
+	}
+	return Need{ReplayBytes: c.files.replayBytes, DataBytes: c.data.Bytes(), SnapshotBytes: c.files.snapshotBytes, Urgent: c.files.rewrite}
+}
+
+// Distrusted reports whether the copy's files say that it is damaged, so that a recovery would not trust it.
+func (c *Copy) Distrusted() bool {
+	c.lock()
+	defer c.unlock()
+	return c.files.base.Damaged
+}
+
+// Snapshotting is a snapshot being taken, a little at a time, while the copy works.
+type Snapshotting struct {
+	copy        *Copy
+	base        history.Base
+	keys        *store.Snapshot
+	replayBytes int64
+	dataBytes   int64
+	spoiled     bool
+	renaming    bool
+}
+
+// StartSnapshot fixes the state that a snapshot will hold. End it with Close.
+func (c *Copy) StartSnapshot() (*Snapshotting, error) {
+	c.lock()
+	defer c.unlock()
+	if c.apply(); c.loan != nil || c.files.snapshotting != nil || c.files.replacing {
+		return nil, ErrBusy
+	}
+	if c.applied > c.log.saved && !c.serving() {
+		return nil, ErrSpoiled // its tail may never be saved
+	}
+	s := &Snapshotting{copy: c, base: c.currentBase(), keys: c.keys().Snapshot(), replayBytes: c.files.replayBytes}
+	s.dataBytes = c.data.Bytes()
+	c.files.snapshotting = s
+	return s, nil
+}
+
+func (c *Copy) currentBase() history.Base {
+	b := history.Base{Generation: c.files.base.Generation, Damaged: c.files.damaged, Consumers: c.consumers.at(c.applied)}
+	b.Point, b.TimeMs = c.log.at(c.applied)
+	b.Branches = slices.Clone(c.log.branches[:c.log.branches.Find(c.applied)+1])
+	return b
+}
+
+// Base is what the snapshot says besides the keys.
+func (s *Snapshotting) Base() *history.Base { return &s.base }
+
+// Next appends the next block of keys.
+func (s *Snapshotting) Next(buf []byte) (out []byte, done bool, err error) {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	switch {
+	case s.spoiled:
+		return buf, false, ErrSpoiled
+	case c.loan != nil:
+		return buf, false, ErrBusy
+	}
+	out, done = s.keys.Next(buf, history.SnapshotBlockBytes)
+	return out, done, nil
+}
+
+// StartRename takes the right to install the snapshot, once all that it holds is saved.
+func (s *Snapshotting) StartRename() error {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	switch {
+	case s.spoiled:
+		return ErrSpoiled
+	case c.log.saved < s.base.Index || c.files.renaming:
+		return ErrBusy
+	}
+	c.files.renaming, s.renaming = true, true
+	return nil
+}
+
+// Close ends the snapshot. After ErrBusy, call it again.
+func (s *Snapshotting) Close(installed bool) error {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	if c.loan != nil {
+		return ErrBusy
+	}
+	f := &c.files
+	if s.renaming {
+		f.renaming = false
+	}
+	if f.snapshotting == s {
+		s.keys.Close()
+		f.snapshotting = nil
+	}
+	if installed {
+		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.dataBytes
+		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
+		if n := slices.IndexFunc(c.log.pieces, func(p history.Piece) bool { return p.Last >= f.unreadable }); !f.rewrite && f.unreadable != 0 {
+			if n >= 0 && c.log.pieces[n].First <= f.unreadable && c.log.pieces[n].Last <= s.base.Index {
+				c.trim(n + 1)
+			}
+			f.unreadable = 0
+		}
+	}
+	return nil
+}
+
+// Swap replaces a whole copy by one that was built aside: a refill, a restore, or nothing.
+type Swap struct {
+	copy *Copy
+	Base history.Base
+	Keys *store.Store
+	// allowed is asked under the lock, when the copy is about to be replaced.
+	allowed func() bool
+}
+
+func (c *Copy) newSwap(base history.Base, allowed func() bool) *Swap {
+	c.lock()
+	base.Generation, base.Damaged = c.files.base.Generation+1, c.files.damaged && base.Index > 0
+	c.unlock()
+	return &Swap{copy: c, Base: base, Keys: c.newStore(), allowed: allowed}
+}
+
+// NewRefill returns a swap for the snapshot of the active that f follows.
+func (f *Intake) NewRefill(base history.Base) *Swap {
+	return f.copy.newSwap(base, func() bool { return f.copy.follow == f })
+}
+
+// NewRestore returns a swap for a backup's snapshot, on an active that is waiting for one.
+func (c *Copy) NewRestore(base history.Base) *Swap {
+	return c.newSwap(base, func() bool { return c.lead != nil && c.log.last.Index == 0 })
+}
+
+// AwaitsRestore says whether this is the active, and if so whether it is still empty.
+func (c *Copy) AwaitsRestore() (empty bool, v Verdict) {
+	c.lock()
+	defer c.unlock()
+	if c.lead == nil {
+		return false, c.refusal()
+	}
+	return c.log.last.Index == 0, Verdict{}
+}
+
+// NewRemoval returns a swap for an empty copy, which Tick asked for under entry e,
+// or nil if the copy is empty already.
+func (c *Copy) NewRemoval(e *partmap.Entry) *Swap {
+	c.lock()
+	empty := c.log.last.Index == 0 && !c.files.damaged
+	c.unlock()
+	if empty {
+		return nil
+	}
+	return c.newSwap(history.Base{}, func() bool { return c.entry == e && c.joined < e.Epoch })
+}
+
+// Partition returns the partition whose copy is replaced.
+func (s *Swap) Partition() record.PartitionID { return s.copy.id }
+
+// Start stops the copy, so that its snapshot file can be replaced.
+func (s *Swap) Start() error {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	switch f := &c.files; {
+	case !s.allowed() || f.base.Generation+1 != s.Base.Generation:
+		return ErrEpochChanged
+	case f.renaming || c.loan != nil:
+		return ErrBusy
+	default:
+		f.renaming, f.replacing = true, true
+		return nil
+	}
+}
+
+// Finish puts the new copy in place, once its snapshot is durable.
+func (s *Swap) Finish() {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	c.replace(&s.Base, s.Keys)
+	s.Keys = nil
+	if c.follow != nil && c.follow.state == unopened {
+		c.follow.list()
+	}
+	c.wakeAll()
+	c.wake(c.env.Attention)
+}
+
+// Discard frees the keys, unless they have been swapped in.
+func (s *Swap) Discard() {
+	if s.Keys != nil {
+		s.Keys.Close()
+	}
+}
+
+func (c *Copy) replace(base *history.Base, keys *store.Store) {
+	if s := c.files.snapshotting; s != nil {
+		s.spoiled = true
+		s.keys.Close()
+	}
+	if c.data != nil {
+		c.data.Close()
+	}
+	if c.log.saved > 0 {
+		c.former.branches, c.former.saved = slices.Clone(c.log.branches), c.log.saved
+	}
+	c.log.reset(base)
+	c.data, c.applied, c.undo = keys, base.Index, false
+	c.consumers, c.files = consumers{saved: base.Consumers}, files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged}
+}

@@ -1,0 +1,240 @@
+package partition
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// Reason says why a stream ends or rolls back.
+type Reason string
+
+// The reasons.
+const (
+	EpochChanged Reason = "epoch-changed"
+	LostLease    Reason = "lost-lease"
+	Trimmed      Reason = "trimmed"
+	Deposed      Reason = "deposed"
+	Stalled      Reason = "stalled"
+	ReadFailed   Reason = "read-failed"
+	Diverged     Reason = "diverged"
+	Requested    Reason = "requested"
+)
+
+// Origin says where a stream starts.
+type Origin uint8
+
+// The origins. A stream from the start is one from position zero.
+const (
+	FromPosition Origin = iota
+	FromNow
+	FromSnapshot
+)
+
+// StreamRequest is a consumer's request for a stream.
+type StreamRequest struct {
+	Origin
+	Branch record.BranchID
+	Seq    record.Seq
+	Known  record.FailoverLog
+	Resync bool
+	Name   string // of the named consumer, if any
+	Owner  uint64
+}
+
+// Description is a partition's log, as consumers see it.
+type Description struct {
+	Epoch          record.Epoch
+	Saved, Trimmed record.Seq
+	Branches       record.FailoverLog
+	Tenure         uint32 // changes if the copy stops being active
+}
+
+// Opened is the answer to a StreamRequest. It may be given only if the Gate opens.
+type Opened struct {
+	Description
+	Gate
+	Branch   record.BranchID // with Seq, where delivery starts
+	Seq      record.Seq
+	Rollback Reason // empty if there is none
+	Snapshot bool   // delivery starts with one; else at record Next
+	Next     record.Index
+}
+
+// Stream is a consumer's claim on the log of one epoch. Its reader keeps the position, and it
+// holds no changes.
+type Stream struct {
+	copy   *Copy
+	epoch  record.Epoch
+	ready  *Ready[*Stream]
+	listed bool
+	name   string
+	ended  Reason
+}
+
+func (s *Stream) list() { s.ready.add(s.copy, s, &s.listed) }
+
+// Partition returns the partition that the stream follows.
+func (s *Stream) Partition() record.PartitionID { return s.copy.id }
+
+func (c *Copy) describe() Description {
+	const maxBranches = 256
+	newest := c.log.branches[max(0, len(c.log.branches)-maxBranches):]
+	return Description{Epoch: c.seal, Saved: c.log.savedPoint().Seq, Trimmed: c.log.floor().Seq, Branches: slices.Clone(newest), Tenure: c.tenure}
+}
+
+// Describe describes an active's log.
+func (c *Copy) Describe(r *Request) (Description, Gate, Verdict) {
+	c.lock()
+	defer c.unlock()
+	if v := c.admission(r); v.Outcome != Go {
+		return Description{}, Gate{}, v
+	}
+	return c.describe(), c.readGate(c.log.saved), Verdict{}
+}
+
+// OpenStream checks the role, decides rollback, copies the failover log and registers
+// the stream, in one step. It fails with ErrDeposed for a stale owner.
+func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (*Stream, *Opened, Verdict, error) {
+	c.lock()
+	defer c.unlock()
+	if v := c.admission(r); v.Outcome != Go {
+		return nil, nil, v, nil
+	}
+	o := &Opened{Description: c.describe(), Gate: c.readGate(c.log.saved)}
+	if q.Name != "" && c.consumers.current(q.Name).Owner != q.Owner {
+		o.Gate = c.readGate(c.log.last.Index)
+		return nil, o, Verdict{}, ErrDeposed
+	}
+	c.decideRollback(q, o)
+	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name}
+	c.streams = append(c.streams, s)
+	return s, o, Verdict{}, nil
+}
+
+func (c *Copy) decideRollback(q *StreamRequest, o *Opened) {
+	saved, floor := c.log.savedPoint(), c.log.floor()
+	switch q.Origin {
+	case FromNow:
+		o.Branch, o.Seq, o.Next = c.lead.branch.ID, saved.Seq, saved.Index+1
+		return
+	case FromSnapshot:
+		o.Rollback, o.Snapshot = Requested, true
+		return
+	}
+	// Known branches count only up to the position's own: without its start, where the one
+	// before it ended is unknown.
+	known := record.FailoverLog{{ID: q.Branch}}
+	if i := slices.IndexFunc(q.Known, func(b record.Branch) bool { return b.ID == q.Branch }); i >= 0 {
+		known = q.Known[:i+1]
+	}
+	branch, keep := record.Agree(c.log.branches, saved, known, record.Point{Seq: q.Seq})
+	if keep.Seq < q.Seq {
+		o.Rollback = Diverged
+	}
+	pruned := branch == 0 && q.Branch < c.log.branches[0].ID
+	if keep.Seq < floor.Seq && (o.Rollback == "" || pruned) {
+		o.Rollback = Trimmed
+	}
+	if o.Snapshot = keep.Seq < floor.Seq || q.Resync && o.Rollback != ""; !o.Snapshot {
+		o.Branch, o.Seq = branch, keep.Seq
+		o.Next, _ = c.log.seek(keep.Seq)
+	}
+}
+
+// Read returns saved records from index next on, or why the stream has ended. If it
+// returns neither, the stream is listed as ready when that changes. The reader must not
+// deliver what it loads from disk before it has called Check.
+func (s *Stream) Read(next record.Index, maxBytes int) (e Extent, more bool, ended Reason) {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	s.listed = false
+	if ended = s.check(); ended == "" && next <= c.log.floor().Index {
+		ended = Trimmed
+	}
+	if ended != "" {
+		return e, false, ended
+	}
+	e = c.log.read(next, c.log.saved, maxBytes)
+	return e, !e.Empty() && e.Last < c.log.saved, ""
+}
+
+// Upcoming appends the pieces that reading about so many bytes from index next on will need from disk.
+func (s *Stream) Upcoming(pieces []history.Piece, next record.Index, bytes int) []history.Piece {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	for bytes > 0 && c.log.floor().Index < next && next <= c.log.base.Index {
+		p := c.log.pieceOf(next)
+		pieces, next, bytes = append(pieces, *p), p.Last+1, bytes-int(p.Bytes)
+	}
+	return pieces
+}
+
+func (s *Stream) check() Reason {
+	if s.ended == "" && s.copy.leads(s.epoch) == nil {
+		return EpochChanged
+	}
+	return s.ended
+}
+
+// Check returns why the stream has ended, if it has.
+func (s *Stream) Check() Reason {
+	s.copy.lock()
+	defer s.copy.unlock()
+	return s.check()
+}
+
+// Close forgets the stream.
+func (s *Stream) Close() {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	c.streams = slices.DeleteFunc(c.streams, func(other *Stream) bool { return other == s })
+}
+
+// endStreams wakes the readers of some streams. A new epoch has ended them already.
+func (c *Copy) endStreams(why Reason, match func(*Stream) bool) {
+	c.streams = slices.DeleteFunc(c.streams, func(s *Stream) bool {
+		if !match(s) {
+			return false
+		}
+		if why != EpochChanged {
+			s.ended = why
+		}
+		s.list()
+		return true
+	})
+}
+
+// OpenSnapshot opens the snapshot of the active of an epoch. The log holds every record after
+// it, until that is trimmed in its turn.
+func (c *Copy) OpenSnapshot(disk host.Disk, epoch record.Epoch) (*history.Snapshot, error) {
+	c.lock()
+	expected := c.files.base
+	c.unlock()
+	s, err := history.OpenSnapshot(disk, c.id)
+	if err == nil && s.Index < expected.Index {
+		s.Close()
+		err = errMissingSnapshot
+	}
+	if err != nil {
+		c.ReadFailed(nil, err)
+		return nil, err
+	}
+	c.lock()
+	current := c.leads(epoch) != nil && s.Generation == c.files.base.Generation
+	c.unlock()
+	if !current {
+		s.Close()
+		return nil, ErrEpochChanged
+	}
+	return s, nil
+}
+
+// ErrDeposed refuses a named consumer's former owner.
+var ErrDeposed = errors.New("the consumer has another owner")

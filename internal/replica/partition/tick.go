@@ -1,0 +1,224 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
+)
+
+const (
+	// Deadline is how long a role change or a command may take before it is reported as failed.
+	Deadline = 4 * time.Second
+	// stallTime is how long an active waits for a member that answers heartbeats, but not records.
+	stallTime = 2 * time.Second
+)
+
+// Tick is what a node knows when it lets its copies act on time.
+type Tick struct {
+	Now    host.Instant
+	NowMs  int64 // zero until the node's clock is set
+	Map    *partmap.Map
+	Random uint64
+	Full   func(partmap.NodeID) Limit
+	// Slack is how much longer than usual peers may take, since the node or its network is overloaded.
+	Slack time.Duration
+	// HandOvers is how many more may start in this round.
+	HandOvers int
+}
+
+// Duties gathers what a round of Tick leaves for the node to do.
+type Duties struct {
+	Again     host.Instant // when to tick next, at the latest
+	Expire    []*Copy
+	Remove    []*Copy
+	FetchOld  []*Intake
+	Openings  []Opening
+	HandOvers []Proposal // those that have just begun
+	Parked    int        // handovers that have begun and not ended
+	Proposals []Proposal
+	Answers   []Answer
+	Stalls    []Stall
+	Lacking   []record.PartitionID // members without their older history
+	Opening   int                  // actives that are not serving yet
+	Changing  int                  // those of them that have only just begun
+	Reclaim   bool
+}
+
+// Opening reports that an epoch has opened, or has missed its deadline.
+type Opening struct {
+	Partition record.PartitionID
+	Entry     *partmap.Entry
+	Took      time.Duration
+	Failed    string
+}
+
+// Answer is a restarted node's part in a recovery. Its copy is sealed at Epoch and synced.
+type Answer struct {
+	Partition record.PartitionID
+	Epoch     record.Epoch
+	Branch    record.BranchID
+	record.Point
+	Damaged bool
+}
+
+// Stall says that an active cannot save, for want of one member's acknowledgement.
+type Stall struct {
+	Partition record.PartitionID
+	Epoch     record.Epoch
+	Node      partmap.NodeID
+}
+
+// Pinned reports that the copy's lock is held by a thread that seems not to be running.
+//
+// On a crowded machine a worker can lose its core for hundreds of milliseconds, often with a
+// lock held. A control loop that waited for it would fall silent, and the node be failed over.
+// So heartbeats pass such a copy by, which is no worse for it than a lost message.
+func (c *Copy) Pinned() bool {
+	if !c.mu.LockSoon() {
+		return true
+	}
+	c.mu.Unlock()
+	return false
+}
+
+// Tick lets the copy act on time. It reports whether the copy holds or does anything.
+func (c *Copy) Tick(t *Tick, d *Duties) (held bool) {
+	c.lock()
+	defer c.unlock()
+	e := t.Map.Entries[c.id]
+	if c.files.damaged && slices.Contains(e.Set, c.env.Self) && c.log.branchAt(c.log.saved).Epoch() == e.Epoch {
+		c.files.damaged, c.files.rewrite = false, true
+	}
+	c.applyLate(t)
+	d.Reclaim = c.reclaim() || d.Reclaim
+	switch {
+	case c.lead != nil:
+		c.tickLead(t, d)
+	case c.files.replacing:
+	case e.Holds(c.env.Self.Node):
+		c.tickFollower(t, d)
+	case c.log.last.Index == 0 && !c.files.damaged:
+		return c.follow != nil
+	case c.joined < e.Epoch && len(e.Set) >= len(t.Map.Plan[c.id]) && !slices.Contains(t.Map.Plan[c.id], c.env.Self.Node):
+		d.Remove = append(d.Remove, c)
+	}
+	return true
+}
+
+// Reclaim frees a little of any large value that was deleted, and reports whether there is more.
+func (c *Copy) Reclaim() (more bool) {
+	c.lock()
+	defer c.unlock()
+	return c.reclaim()
+}
+
+func (c *Copy) reclaim() bool { return c.data != nil && c.loan == nil && c.data.Reclaim() }
+
+func (c *Copy) tickFollower(t *Tick, d *Duties) {
+	e, f := c.entry, c.follow
+	if f == nil || t.Now > c.grantedUntil {
+		c.unsettle(t.Now)
+	} else if e.Epoch == c.seal {
+		c.resettle()
+	}
+	member := slices.Contains(e.Set, c.env.Self)
+	if c.lacksHistory() {
+		d.Lacking = append(d.Lacking, c.id)
+		if member && f != nil && f.state == live && !f.fetching {
+			f.fetching, d.FetchOld = true, append(d.FetchOld, f)
+		}
+	}
+	if !member && e.Epoch == c.seal && e.Names(c.env.Self.Node) && !slices.ContainsFunc(e.Set, t.Map.Live) && c.synced() == c.log.last.Index {
+		d.Answers = append(d.Answers, Answer{c.id, e.Epoch, c.log.branch.ID, c.log.last, c.files.damaged})
+	}
+}
+
+func (c *Copy) tickLead(t *Tick, d *Duties) {
+	l := c.lead
+	if l.branch.Index == 0 {
+		c.openEpoch(t, d)
+	}
+	c.announce(t, d)
+	l.slack = t.Slack
+	if lapsed := max(l.leaseUntil, l.began); l.open && !l.leaseLost && t.Now.Sub(lapsed) > c.env.FailureTimeout+l.slack {
+		l.leaseLost = true
+		c.unsettle(lapsed.Add(l.slack))
+		c.endStreams(LostLease, func(*Stream) bool { return true })
+		c.wakeAll()
+	}
+	if l.proposal == nil {
+		c.handOver(t, d)
+	}
+	if l.successor != (partmap.Member{}) {
+		d.Parked++
+	}
+	if l.proposal == nil && l.branch.Index != 0 && l.successor == (partmap.Member{}) {
+		c.admit(t)
+	}
+	if l.proposal != nil {
+		d.Proposals = append(d.Proposals, *l.proposal)
+	}
+	l.full = t.Full(c.env.Self.Node)
+	for _, f := range l.followers {
+		if f.required {
+			l.full = max(l.full, t.Full(f.Node))
+		}
+		if f.state == live && f.told < c.log.saved && c.log.saved == l.stalledAt {
+			f.list() // otherwise the saved point travels with the next record
+		}
+	}
+	c.findStall(t, d)
+	if c.serving() && c.loan == nil {
+		if due := c.data.NextDeadline(); due != 0 && due <= c.timeMs(t.NowMs, t.Now) {
+			d.Expire = append(d.Expire, c)
+		}
+	}
+}
+
+func (c *Copy) announce(t *Tick, d *Duties) {
+	l := c.lead
+	o := Opening{Partition: c.id, Entry: l.entry, Took: t.Now.Sub(l.began)}
+	if !l.open {
+		if d.Opening++; o.Took < c.env.FailureTimeout {
+			d.Changing++
+		}
+	}
+	switch due := l.began.Add(Deadline - Deadline/16); {
+	case l.announced:
+	case l.open || t.Now >= due:
+		o.Failed = c.problem(t.Map)
+		l.announced, d.Openings = true, append(d.Openings, o)
+	default:
+		d.Again = min(d.Again, due) // with a long failure timeout, ticks are seconds apart
+	}
+}
+
+// awaited returns the required copy that is furthest behind, if any is.
+func (c *Copy) awaited() (slowest *Follower) {
+	for _, f := range c.lead.required {
+		if f.acked < c.synced() && (slowest == nil || f.acked < slowest.acked) {
+			slowest = f
+		}
+	}
+	return slowest
+}
+
+func (c *Copy) findStall(t *Tick, d *Duties) {
+	l := c.lead
+	if c.log.saved != l.stalledAt || c.log.saved == c.log.last.Index {
+		l.stalledAt, l.stalledSince = c.log.saved, t.Now
+	}
+	if t.Now.Sub(l.stalledSince) < stallTime+t.Slack {
+		return
+	}
+	if f := c.awaited(); f != nil && f.acked < c.log.saved+1 || f != nil && !l.open {
+		if f.state != filling {
+			d.Stalls = append(d.Stalls, Stall{c.id, c.seal, f.Node})
+		}
+	} else if c.synced() <= c.log.saved {
+		d.Stalls = append(d.Stalls, Stall{c.id, c.seal, c.env.Self.Node})
+	}
+}

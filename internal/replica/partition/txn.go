@@ -1,0 +1,249 @@
+package partition
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/journal"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// Limit is a resource that a member has run out of.
+type Limit uint8
+
+// The limits. At any of them, writes that add data are refused.
+const (
+	NoLimit Limit = iota
+	MemoryLimit
+	DiskLimit
+	HistoryLimit // the history budget is full of changes that a named consumer has not read
+)
+
+// Outcome says what becomes of a command or a reply.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Go      Outcome = iota
+	Wait            // ask again when woken, or at Until
+	Moved           // not applied: the map names another active
+	Down            // not applied: nobody is serving the partition
+	Lost            // not applied: it ran here, but on a branch that was abandoned
+	Unknown         // it ran here, and may or may not be saved
+)
+
+// Verdict is an outcome and its details.
+type Verdict struct {
+	Outcome
+	Until  host.Instant   // for Wait
+	Active partmap.NodeID // for Moved, and for Lost if the map names another
+}
+
+// Request is what any command brings to a copy.
+type Request struct {
+	Now   host.Instant // read after the command arrived
+	NowMs int64
+	Waker loop.Waker
+}
+
+// ErrTooLarge refuses a command whose changes exceed record.MaxBytes.
+var ErrTooLarge = errors.New("the changes are too large")
+
+// AnySlot marks a command that may touch any of the partition's slots.
+const AnySlot = -1
+
+// Txn is one command, transaction or script on an active. Its owner reuses it.
+type Txn struct {
+	Tx   *store.Tx
+	Full Limit
+	// Lane is its owner's way into the journal, if that has one.
+	Lane *journal.Lane
+
+	copy      *Copy
+	lead      *lead
+	slot      int
+	buf       []byte
+	cancelled atomic.Bool
+}
+
+// admission says whether the copy takes commands now, and else parks or refuses them.
+func (c *Copy) admission(r *Request) Verdict {
+	if c.serving() {
+		return Verdict{}
+	}
+	if until := c.patienceEnds(); until != host.Never && r.Now < until {
+		c.parked = append(c.parked, r.Waker)
+		return Verdict{Outcome: Wait, Until: until}
+	}
+	return c.refusal()
+}
+
+// Admission is the verdict that Begin would give for the copy's role alone.
+func (c *Copy) Admission(r *Request) Verdict {
+	c.lock()
+	defer c.unlock()
+	return c.admission(r)
+}
+
+// refusal names the active that the copy follows, if that one's link has outrun the map.
+func (c *Copy) refusal() Verdict {
+	if c.follow != nil && c.seal > c.entry.Epoch {
+		return Verdict{Outcome: Moved, Active: c.follow.inlet.From.Node}
+	}
+	return c.env.refusal(c.entry)
+}
+
+func (e *Env) refusal(entry *partmap.Entry) Verdict {
+	if active := entry.Active.Node; active != e.Self.Node && active != 0 {
+		return Verdict{Outcome: Moved, Active: active}
+	}
+	return Verdict{Outcome: Down}
+}
+
+// Begin starts t if the verdict is Go. It then returns with the partition locked, so do only
+// short work, and take no other lock, before Commit, Abort or Detach.
+func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
+	const maxUnsaved = 1 << 16 // records
+	c.lock()
+	v := c.admission(r)
+	switch {
+	case v.Outcome != Go:
+	case c.loan != nil:
+		c.parked, v = append(c.parked, r.Waker), Verdict{Outcome: Wait, Until: host.Never}
+	case writes && (c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved):
+		v = Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
+	default:
+		if writes && c.unreleased {
+			c.unreleased = false
+			c.data.Release(c.log.saved)
+		}
+		t.copy, t.lead, t.slot, t.Full = c, c.lead, slot, c.lead.full
+		t.Tx = c.data.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
+		return v
+	}
+	c.unlock()
+	return v
+}
+
+// Detach unlocks the partition for long work. It stays busy, so other commands wait, but
+// role changes and replication go on. Any thread may then finish t.
+func (t *Txn) Detach() {
+	t.cancelled.Store(false)
+	t.copy.loan = t
+	t.copy.unlock()
+}
+
+// Cancelled reports that a detached Txn cannot commit, since its epoch has ended or is being handed over.
+func (t *Txn) Cancelled() bool { return t.cancelled.Load() }
+
+func (t *Txn) relock(detached bool) {
+	if detached {
+		t.copy.lock()
+	}
+}
+
+func (t *Txn) end() {
+	const keptBytes = 64 << 10
+	c := t.copy
+	if cap(t.buf) > keptBytes {
+		t.buf = nil
+	}
+	if c.loan != nil {
+		c.loan = nil
+		c.apply()
+		c.wakes, c.parked = append(c.wakes, c.parked...), nil
+	}
+	c.unlock()
+}
+
+// Abort undoes t.
+func (t *Txn) Abort(detached bool) {
+	t.Tx.Abort()
+	t.relock(detached)
+	t.end()
+}
+
+// undo aborts t's Tx. A detached one may be long, so the lock is let go meanwhile.
+func (t *Txn) undo(detached bool) {
+	if detached {
+		t.copy.unlock()
+	}
+	t.Tx.Abort()
+	t.relock(detached)
+}
+
+// Commit logs t's changes, if any, and sets g to what its reply must wait for.
+// After ErrEpochChanged or ErrTooLarge it has been undone.
+func (t *Txn) Commit(detached bool, g *Gate) error {
+	t.relock(detached)
+	defer t.end()
+	c, l := t.copy, t.lead
+	var count int
+	t.buf, count = t.Tx.Changes()
+	switch {
+	case c.lead != l || l.successor != partmap.Member{}:
+		t.undo(detached)
+		return ErrEpochChanged
+	case len(t.buf) > record.MaxBytes:
+		t.undo(detached)
+		return ErrTooLarge
+	case count == 0:
+		t.Tx.Abort()
+		*g = c.readGate(c.log.last.Index)
+		if t.slot != AnySlot {
+			g.slot = uint16(t.slot & (len(l.writes) - 1))
+			g.index = max(l.swept, l.writes[g.slot])
+			g.saved = g.index <= c.log.saved
+		}
+		return nil
+	}
+	r := record.Finish(t.buf, record.KindChanges, c.log.last.Seq+record.Seq(count), max(t.Tx.Now(), c.log.timeMs))
+	c.useLane(t.Lane)
+	c.write(r)
+	c.applied = c.log.last.Index
+	t.Tx.Commit(c.applied)
+	if c.tooLong(len(r)) {
+		c.largeWrite = c.applied
+	}
+	*g = c.writeGate()
+	if t.slot == AnySlot {
+		l.swept = c.applied
+	} else {
+		g.slot = uint16(t.slot & (len(l.writes) - 1))
+		l.writes[g.slot] = c.applied
+	}
+	if len(l.watches) > 0 {
+		l.touchWatches(r, c.applied)
+	}
+	return nil
+}
+
+// Expire logs the expiry of some keys that are due, and reports whether more are. If it logs
+// any bytes, g opens when they are saved.
+func (c *Copy) Expire(t *Txn, r *Request, g *Gate) (bytes int, more bool) {
+	const keysPerRecord = 128
+	if c.Begin(t, AnySlot, true, r).Outcome != Go {
+		return 0, false
+	}
+	more = t.Tx.ExpireDue(keysPerRecord)
+	changes, _ := t.Tx.Changes()
+	if t.Commit(false, g) != nil {
+		return 0, false
+	}
+	if g.Wrote() {
+		bytes = len(changes)
+	}
+	return bytes, more
+}
+
+// Parking reports whether commands may be waiting here to be told of a new active.
+func (c *Copy) Parking(now host.Instant) bool {
+	c.lock()
+	defer c.unlock()
+	return len(c.parked) > 0 && c.unsettled != 0 && now < c.patienceEnds()
+}

@@ -1,0 +1,119 @@
+package blockfile
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/testing/simhost"
+)
+
+const format Format = "testfile"
+
+func encode(blocks ...[]byte) []byte {
+	var e Encoder
+	b := e.Start(nil, format)
+	for _, block := range append(blocks, nil) {
+		b = append(e.Header(b, block), block...)
+	}
+	return b
+}
+
+// drain returns nil only if it reaches the end block.
+func drain(r *Reader, err error) (blocks [][]byte, _ error) {
+	for err == nil {
+		var block []byte
+		if block, err = r.Next(); errors.Is(err, io.EOF) {
+			return blocks, nil
+		} else if err == nil {
+			blocks = append(blocks, bytes.Clone(block))
+		}
+	}
+	return blocks, err
+}
+
+func decode(b []byte) ([][]byte, error) { return drain(NewReader(bytes.NewReader(b), format)) }
+
+func TestEveryFlippedBitAndEveryTruncationIsCorruption(t *testing.T) {
+	file := encode([]byte("one"), []byte("two"))
+	for bit := range 8 * len(file) {
+		flipped := bytes.Clone(file)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		for _, damaged := range [][]byte{flipped, file[:bit/8]} {
+			if _, err := decode(damaged); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("%x: got %v", damaged, err)
+			}
+		}
+	}
+}
+
+func TestLeftoverOfAnotherWriteIsCorruption(t *testing.T) {
+	const firstEnds = preambleBytes + headerBytes + 3
+	mixed := slices.Concat(encode([]byte("new"))[:firstEnds], encode([]byte("old"), []byte("two"))[firstEnds:])
+	if blocks, err := decode(mixed); len(blocks) != 1 || !errors.Is(err, ErrCorrupt) {
+		t.Errorf("got %q, %v", blocks, err)
+	}
+}
+
+func TestUnknownVersionIsNotCorruption(t *testing.T) {
+	b := []byte(format + "\x02\x00\x00\x00")
+	e := Encoder{Checksum(0, b)}
+	if _, err := decode(e.Header(b, nil)); !errors.Is(err, VersionError{Found: 2}) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestFileAppearsWholeOrNotAtAllWhateverItsBlockSizes(t *testing.T) {
+	outcomes := map[bool]int{}
+	for seed := range uint64(200) {
+		w, dice := simhost.NewWorld(seed), rand.New(rand.NewPCG(seed, 0))
+		m := w.NewMachine("m")
+		var blocks [][]byte
+		for i := range dice.IntN(6) {
+			blocks = append(blocks, bytes.Repeat([]byte{byte(i + 1)}, 1+dice.IntN(1<<dice.IntN(22))))
+		}
+		h, committed := m.Boot(), false
+		h.Go(func() {
+			file := Create(h.Disk(), "f", format)
+			for _, b := range blocks {
+				file.Block(b)
+			}
+			file.End()
+			committed = file.Commit("f", 0) == nil
+		})
+		if err := w.Run(time.Duration(dice.IntN(2500)) * time.Microsecond); err != nil {
+			t.Fatal(err)
+		}
+		m.PowerCut()
+		disk := m.Boot().Disk()
+		if err := RemoveTemporaries(disk); err != nil || slices.Contains(m.Disk().Files(), "f"+tempSuffix) {
+			t.Fatalf("seed %d: a temporary is left: %v", seed, err)
+		}
+		f, err := Open(disk, "f", format)
+		if outcomes[err == nil]++; err == nil {
+			if got, err := drain(f.Reader, nil); err != nil || !slices.EqualFunc(got, blocks, bytes.Equal) {
+				t.Fatalf("seed %d: the file differs: %v", seed, err)
+			}
+		} else if committed || !errors.Is(err, fs.ErrNotExist) {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		w.Close()
+	}
+	if len(outcomes) != 2 {
+		t.Errorf("the cuts all fell on one side: %v", outcomes)
+	}
+}
+
+func FuzzReader(f *testing.F) {
+	f.Add(encode([]byte("one"), []byte("two")))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if blocks, err := decode(b); err == nil && !bytes.HasPrefix(b, encode(blocks...)) {
+			t.Errorf("%x was read as %q", b, blocks)
+		}
+	})
+}

@@ -1,0 +1,193 @@
+package blockfile
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/baton/internal/platform/host"
+)
+
+const (
+	tempSuffix  = ".tmp"
+	bufferBytes = 1 << 20 // small enough that a write does not hold up the journal's
+)
+
+// buffers spares the collector: a trim may write a thousand snapshots in a row.
+var buffers = sync.Pool{New: func() any { return (*[bufferBytes]byte)(host.AlignedBuffer(bufferBytes)[:bufferBytes]) }}
+
+// Writer builds a file aside, so that it appears whole or not at all.
+// Its first error is kept, and returned by Finish.
+type Writer struct {
+	disk    host.Disk
+	temp    string
+	file    host.File
+	encoder Encoder
+	buf     []byte
+	written int64
+	err     error
+}
+
+// Create starts a file under a temporary name. End with Rename or Discard.
+func Create(disk host.Disk, temp string, f Format) *Writer {
+	w := &Writer{disk: disk, temp: temp + tempSuffix, buf: host.AlignedBuffer(host.BlockBytes)}
+	w.file, w.err = disk.Open(w.temp, host.Direct)
+	w.buf = w.encoder.Start(w.buf, f)
+	return w
+}
+
+// Size is the number of bytes so far.
+func (w *Writer) Size() int64 { return w.written + int64(len(w.buf)) }
+
+// Encoder returns the state from which blocks can be appended to the finished file.
+func (w *Writer) Encoder() Encoder { return w.encoder }
+
+// Block adds a block that is not empty.
+func (w *Writer) Block(b []byte) {
+	var header [headerBytes]byte
+	w.Raw(w.encoder.Header(header[:0], b))
+	w.Raw(b)
+}
+
+// Value adds a block that holds v as CBOR.
+func (w *Writer) Value(v any) {
+	b, err := cbor.Marshal(v)
+	w.err = errors.Join(w.err, err)
+	w.Block(b)
+}
+
+// Raw adds bytes outside any block. They belong after the end block, and need a checksum of their own.
+func (w *Writer) Raw(b []byte) {
+	for len(b) > 0 {
+		if len(w.buf) == cap(w.buf) {
+			w.makeRoom()
+		}
+		n := min(len(b), cap(w.buf)-len(w.buf))
+		w.buf, b = append(w.buf, b[:n]...), b[n:]
+	}
+}
+
+func (w *Writer) makeRoom() {
+	if cap(w.buf) < bufferBytes {
+		w.buf = append(buffers.Get().(*[bufferBytes]byte)[:0], w.buf...)
+		return
+	}
+	w.flush()
+}
+
+func (w *Writer) flush() {
+	padded := w.buf[:host.RoundUp(len(w.buf))]
+	clear(padded[len(w.buf):])
+	if w.err == nil {
+		_, w.err = w.file.WriteAt(padded, w.written)
+	}
+	w.written, w.buf = w.written+int64(len(padded)), w.buf[:0]
+}
+
+// End adds the end block.
+func (w *Writer) End() { w.Block(nil) }
+
+// Err returns the first error so far.
+func (w *Writer) Err() error { return w.err }
+
+// Finish syncs the file, and leaves room for it to grow to reserve bytes.
+func (w *Writer) Finish(reserve int64) error {
+	if w.flush(); cap(w.buf) == bufferBytes {
+		buffers.Put((*[bufferBytes]byte)(w.buf[:bufferBytes]))
+		w.buf = nil
+	}
+	if w.err == nil && reserve > w.written {
+		w.err = w.file.Allocate(reserve)
+	}
+	if w.err == nil {
+		w.err = w.file.Sync()
+	}
+	if w.err != nil {
+		return fmt.Errorf("write %s: %w", w.temp, w.err)
+	}
+	return nil
+}
+
+// Rename gives a finished file its name. That is durable once the disk is synced.
+func (w *Writer) Rename(name string) error {
+	if err := w.disk.Rename(w.temp, name); err != nil {
+		return fmt.Errorf("rename %s: %w", w.temp, err)
+	}
+	file := w.file
+	w.file = nil
+	return file.Close()
+}
+
+// Commit finishes the file and renames it durably.
+func (w *Writer) Commit(name string, reserve int64) error {
+	defer w.Discard()
+	if err := w.Finish(reserve); err != nil {
+		return err
+	}
+	if err := w.Rename(name); err != nil {
+		return err
+	}
+	return w.disk.Sync()
+}
+
+// Discard removes the file, unless it has been renamed.
+func (w *Writer) Discard() {
+	if w.file != nil {
+		_, _ = w.file.Close(), w.disk.Remove(w.temp)
+		w.file = nil
+	}
+}
+
+// RemoveTemporaries removes the files that a crash left unfinished.
+func RemoveTemporaries(disk host.Disk) error {
+	names, err := disk.List()
+	for _, name := range names {
+		if strings.HasSuffix(name, tempSuffix) {
+			err = errors.Join(err, disk.Remove(name))
+		}
+	}
+	return err
+}
+
+// File is a Reader of a file on a disk.
+type File struct {
+	*Reader
+	io.Closer
+}
+
+// Open opens a file of format f.
+func Open(disk host.Disk, name string, f Format) (*File, error) {
+	file, err := disk.Open(name, host.ReadOnly)
+	if err != nil {
+		return nil, err
+	}
+	r, err := NewReader(bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), f)
+	if err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return &File{r, file}, nil
+}
+
+var decoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
+// Decode decodes CBOR, whose strings may hold any bytes.
+func Decode(b []byte, v any) error { return decoder.Unmarshal(b, v) }
+
+// Value decodes the next block, which Writer.Value wrote.
+func (r *Reader) Value(v any) error {
+	b, err := r.Next()
+	if err != nil {
+		return err
+	}
+	if err := Decode(b, v); err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return nil
+}

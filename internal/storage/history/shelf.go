@@ -1,0 +1,105 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/record"
+)
+
+// Shelf is a node's list of segments. It is safe for concurrent use.
+type Shelf struct {
+	disk       host.Disk
+	lastNumber atomic.Uint64
+	bytes      atomic.Int64
+
+	mu       rank.Mutex[rank.Leaf]
+	segments []Segment
+}
+
+// Inventory is what a folder holds.
+type Inventory struct {
+	Pieces    []Piece // in the order written
+	Snapshots []record.PartitionID
+	// Corrupt holds an error for each segment whose list of pieces could not be read.
+	Corrupt []error
+}
+
+// OpenShelf reads the list of pieces of every segment.
+func OpenShelf(disk host.Disk) (*Shelf, Inventory, error) {
+	s, inv := &Shelf{disk: disk}, Inventory{}
+	names, err := disk.List()
+	if err != nil {
+		return nil, inv, err
+	}
+	for _, name := range names {
+		var n uint64
+		if _, err := fmt.Sscanf(name, "snapshot-%d", &n); err == nil && name == snapshotName(record.PartitionID(n)) {
+			inv.Snapshots = append(inv.Snapshots, record.PartitionID(n))
+		}
+		if _, err := fmt.Sscanf(name, "history-%d", &n); err != nil || name != segmentName(n) {
+			continue
+		}
+		segment, pieces, err := readSegment(disk, n)
+		if errors.Is(err, blockfile.ErrCorrupt) {
+			segment, inv.Corrupt = Segment{Number: n}, append(inv.Corrupt, fmt.Errorf("read %s: %w", name, err))
+		} else if err != nil {
+			return nil, inv, fmt.Errorf("read %s: %w", name, err)
+		}
+		s.lastNumber.Store(n)
+		s.Add(segment)
+		inv.Pieces = append(inv.Pieces, pieces...)
+	}
+	return s, inv, nil
+}
+
+// Write makes a durable segment of drafts. Add it once its pieces' copies know them,
+// so that it cannot be trimmed behind their backs.
+func (s *Shelf) Write(drafts []Draft) (Segment, []Piece, error) {
+	return s.WritePaced(drafts, func(int) {})
+}
+
+// WritePaced is Write, which tells pace of its work as it goes, counted in bytes written.
+func (s *Shelf) WritePaced(drafts []Draft, pace func(bytes int)) (Segment, []Piece, error) {
+	return writeSegment(s.disk, s.lastNumber.Add(1), drafts, pace)
+}
+
+// Add lists a segment.
+func (s *Shelf) Add(segment Segment) {
+	s.bytes.Add(segment.Bytes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i, _ := slices.BinarySearchFunc(s.segments, segment, func(a, b Segment) int {
+		return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.Number, b.Number))
+	})
+	s.segments = slices.Insert(s.segments, i, segment)
+}
+
+// Segments lists the segments by the age of their records, oldest first.
+func (s *Shelf) Segments() []Segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.segments)
+}
+
+// Bytes is the size of all segments.
+func (s *Shelf) Bytes() int64 { return s.bytes.Load() }
+
+// Remove deletes a segment that no copy needs.
+func (s *Shelf) Remove(segment Segment) error {
+	if err := s.disk.Remove(segmentName(segment.Number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.bytes.Add(-segment.Bytes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.segments = slices.DeleteFunc(s.segments, func(other Segment) bool { return other.Number == segment.Number })
+	return nil
+}

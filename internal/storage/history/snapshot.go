@@ -1,0 +1,103 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/record"
+)
+
+// SnapshotFormat is a block file whose first block is a Base, as CBOR. The other
+// blocks hold changes that rebuild the partition's keys. Backups use it too.
+const SnapshotFormat blockfile.Format = "batonsnp"
+
+// SnapshotBlockBytes is the size at which a snapshot's blocks are cut.
+const SnapshotBlockBytes = 64 << 10
+
+// Base is all that a snapshot says besides the keys. A copy with no snapshot has the zero Base.
+type Base struct {
+	// Generation disowns the pieces and journal entries of whatever copy this one replaced.
+	Generation uint32
+	record.Point
+	TimeMs    int64
+	Branches  record.FailoverLog
+	Consumers []record.Consumer
+	// Damaged marks a copy that may have lost saved records, and has not been a member since.
+	Damaged bool
+}
+
+func snapshotName(p record.PartitionID) string { return fmt.Sprintf("snapshot-%05d", p) }
+
+// SnapshotWriter builds a snapshot aside.
+type SnapshotWriter struct {
+	*blockfile.Writer
+	partition record.PartitionID
+}
+
+// CreateSnapshot starts a snapshot. Add blocks, then call Finish and Install, or Discard.
+func CreateSnapshot(h host.Host, p record.PartitionID, base *Base) *SnapshotWriter {
+	w := blockfile.Create(h.Disk(), fmt.Sprintf("%s-%x", snapshotName(p), h.Random()), SnapshotFormat)
+	w.Value(base)
+	return &SnapshotWriter{w, p}
+}
+
+// Finish ends the snapshot and syncs it.
+func (w *SnapshotWriter) Finish() error {
+	w.End()
+	return w.Writer.Finish(0)
+}
+
+// Install makes it the copy's snapshot. That is durable once the disk is synced.
+func (w *SnapshotWriter) Install() error { return w.Rename(snapshotName(w.partition)) }
+
+// Snapshot is an open snapshot. It stays readable when a newer one is installed.
+type Snapshot struct {
+	Base
+	name string
+	file *blockfile.File // nil for a copy with no snapshot
+}
+
+// PrefetchSnapshot hints that the start of a copy's snapshot will be read soon.
+func PrefetchSnapshot(disk host.Disk, p record.PartitionID, bytes int) {
+	prefetch(disk, snapshotName(p), 0, bytes)
+}
+
+// OpenSnapshot opens a copy's snapshot.
+func OpenSnapshot(disk host.Disk, p record.PartitionID) (*Snapshot, error) {
+	s := &Snapshot{name: snapshotName(p)}
+	var err error
+	if s.file, err = blockfile.Open(disk, s.name, SnapshotFormat); errors.Is(err, fs.ErrNotExist) {
+		return s, nil
+	}
+	if err == nil {
+		err = s.file.Value(&s.Base)
+	}
+	if err != nil {
+		s.Close()
+		return nil, fmt.Errorf("read %s: %w", s.name, err)
+	}
+	return s, nil
+}
+
+// Next returns some changes, valid until the next call, or io.EOF.
+func (s *Snapshot) Next() ([]byte, error) {
+	if s.file == nil {
+		return nil, io.EOF
+	}
+	b, err := s.file.Next()
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = fmt.Errorf("read %s: %w", s.name, err)
+	}
+	return b, err
+}
+
+// Close closes the file.
+func (s *Snapshot) Close() {
+	if s.file != nil {
+		_ = s.file.Close()
+	}
+}

@@ -1,0 +1,219 @@
+// Package keeper looks after a node's folder. It loads the copies at boot, and then keeps the
+// journal, the memory tails, the time that a restart takes and the history all bounded:
+//
+//   - A checkpoint writes every copy's new records to one segment, and frees their room in the
+//     journal and in memory.
+//   - A snapshot replaces the records that a restart would replay for one copy.
+//   - A trim removes the oldest segment once the history is over its budget.
+//
+// All of it is done by two background threads, which hold a partition's lock only for moments.
+package keeper
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/platform/stats"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/journal"
+)
+
+const (
+	segmentBytes = 48 << 20
+	// idleTailBytes is how much memory the logs of an idle node may keep.
+	idleTailBytes = 4 << 20
+	idleInterval  = time.Second
+)
+
+// Config is a keeper's settings.
+type Config struct {
+	Host          host.Host
+	Env           *partition.Env // Open sets its Journal
+	JournalBytes  int64
+	HistoryBudget int64
+	Threads       int // for loading
+	// Fail is told of an error after which the disk cannot be trusted.
+	Fail func(error)
+	Log  *slog.Logger
+}
+
+// Keeper is safe for concurrent use.
+type Keeper struct {
+	Config
+	Copies  *partition.Table
+	Journal *journal.Journal
+	Shelf   *history.Shelf
+	// Syncs is how long the journal's syncs take.
+	Syncs stats.Histogram
+
+	disk                 host.Disk
+	checkpointer, upkeep host.Signal
+	stopped              atomic.Bool
+	checkpointed         atomic.Int64 // Journal.Written at the last checkpoint
+	free                 atomic.Int64
+	unsnapshotted        atomic.Int64 // the room that it would take to snapshot every copy
+	fullHistory          int64        // the history's budget while the disk is full, or 0; the upkeep thread's
+	outOfSpace, unread   atomic.Bool
+
+	mu       rank.Mutex[rank.Leaf]
+	removals []removal
+}
+
+type removal struct {
+	copy  *partition.Copy
+	entry *partmap.Entry
+}
+
+// Start starts the journal and the background threads.
+func (k *Keeper) Start() {
+	k.measure()
+	k.Host.Go(func() {
+		err := k.Journal.Run(func(took time.Duration) {
+			if k.Syncs.Observe(took); k.checkpointDue() {
+				k.checkpointer.Notify()
+			}
+		})
+		if err != nil {
+			k.Fail(err)
+		}
+	})
+	k.Host.Go(k.runCheckpoints)
+	k.Host.Go(k.runUpkeep)
+}
+
+// Stop ends the threads, soon.
+func (k *Keeper) Stop() {
+	k.stopped.Store(true)
+	k.Journal.Close()
+	k.checkpointer.Notify()
+	k.upkeep.Notify()
+}
+
+// Full says whether the disk or the history has no room for more data. The disk counts as
+// full while there is still room to empty the journal and for the snapshots that a trim needs,
+// so that deletes can go on.
+func (k *Keeper) Full() partition.Limit {
+	switch {
+	case k.outOfSpace.Load() || k.free.Load() < k.Journal.Size()+k.unsnapshotted.Load():
+		return partition.DiskLimit
+	case k.unread.Load():
+		return partition.HistoryLimit
+	}
+	return partition.NoLimit
+}
+
+// Free is the file system's free space.
+func (k *Keeper) Free() int64 { return k.free.Load() }
+
+func (k *Keeper) measure() {
+	if free, _, err := k.disk.Space(); err == nil {
+		k.free.Store(free)
+	}
+}
+
+// failed stops the node for any error but a full disk, and reports whether there was one.
+func (k *Keeper) failed(err error) bool {
+	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+		k.Fail(err)
+	}
+	return err != nil
+}
+
+func (k *Keeper) checkpointDue() bool {
+	return k.Journal.Written()-k.checkpointed.Load() >= min(segmentBytes, k.HistoryBudget/4) || k.Journal.Used() >= k.Journal.Size()/3
+}
+
+func (k *Keeper) runCheckpoints() {
+	for written := int64(0); !k.stopped.Load(); {
+		timedOut := !k.checkpointer.Wait(idleInterval)
+		quiet := timedOut && k.Journal.Written()-written < idleTailBytes/64
+		if timedOut {
+			written = k.Journal.Written()
+		}
+		if k.checkpointDue() || k.outOfSpace.Load() || quiet && k.Env.TailBytes() > idleTailBytes || k.Journal.Congested() && k.Journal.Used() > 0 {
+			err := k.checkpoint()
+			if known := k.outOfSpace.Swap(k.failed(err)); err != nil {
+				if !known {
+					k.Log.Error("cannot write history", "error", err)
+				}
+				k.Host.Sleep(idleInterval / 4)
+			}
+			k.upkeep.Notify()
+		}
+		k.measure()
+	}
+}
+
+func (k *Keeper) checkpoint() error {
+	// Every entry before this position was in its copy's log before the flushes start.
+	end, written := k.Journal.End(), k.Journal.Written()
+	var drafts []history.Draft
+	copies := k.Copies.All()
+	flushes := make([]partition.Flush, len(copies))
+	for i, c := range copies {
+		drafts, flushes[i] = c.StartFlush(drafts)
+	}
+	var segment history.Segment
+	var pieces []history.Piece
+	var err error
+	if len(drafts) > 0 {
+		if segment, pieces, err = k.Shelf.WritePaced(drafts, k.newPace().step); err != nil {
+			return err
+		}
+		defer k.Shelf.Add(segment)
+		k.Log.Debug("wrote a checkpoint", "segment", segment.Number, "bytes", segment.Bytes)
+	}
+	for _, f := range flushes {
+		f.Finish(pieces[:f.Drafts])
+		pieces = pieces[f.Drafts:]
+	}
+	k.checkpointed.Store(written)
+	if end == k.Journal.Start() {
+		return nil
+	}
+	return k.Journal.Release(end)
+}
+
+// Remove removes the files of a copy that the entry has no part for, if that still holds when its turn comes.
+func (k *Keeper) Remove(c *partition.Copy, e *partmap.Entry) {
+	k.mu.Lock()
+	listed := false
+	for i := range k.removals {
+		if k.removals[i].copy == c {
+			k.removals[i].entry, listed = e, true
+		}
+	}
+	if !listed {
+		k.removals = append(k.removals, removal{c, e})
+	}
+	k.mu.Unlock()
+	k.upkeep.Notify()
+}
+
+func (k *Keeper) runUpkeep() {
+	for !k.stopped.Load() {
+		k.upkeep.Wait(idleInterval)
+		k.mu.Lock()
+		removals := k.removals
+		k.removals = nil
+		k.mu.Unlock()
+		for _, r := range removals {
+			if s := r.copy.NewRemoval(r.entry); s != nil {
+				in := k.Install(s)
+				if in.Commit() == nil {
+					k.Log.Debug("removed a copy", "partition", r.copy.ID())
+				}
+				in.Discard()
+			}
+		}
+		k.trim(k.takeSnapshots())
+		k.measure()
+	}
+}

@@ -1,0 +1,129 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/journal"
+	"example.com/baton/internal/storage/record"
+)
+
+// Open loads every copy in the folder. Damage is not an error: a copy keeps what came
+// before it, is marked so that no recovery trusts it, and is refilled from its peers.
+func Open(cfg Config) (*Keeper, error) {
+	h := cfg.Host
+	k := &Keeper{Config: cfg, disk: h.Disk(), checkpointer: h.NewSignal(), upkeep: h.NewSignal()}
+	k.Copies = partition.NewTable(cfg.Env, h.Now())
+	shelf, inventory, err := history.OpenShelf(k.disk)
+	if err != nil {
+		return nil, err
+	}
+	var entries []journal.Entry
+	k.Shelf = shelf
+	k.Journal, entries, err = journal.Open(h)
+	lost := inventory.Corrupt // damage that may have hit any copy
+	switch missing := errors.Is(err, fs.ErrNotExist); {
+	case errors.Is(err, blockfile.ErrCorrupt), missing && shelf.Bytes()+int64(len(inventory.Snapshots)) > 0:
+		lost = append(lost, err)
+	case err != nil && !missing:
+		return nil, err
+	}
+	for _, err := range lost {
+		k.Log.Error("a file is damaged, so every copy here will be checked against its peers", "error", err)
+	}
+	if err := k.load(&inventory, entries, len(lost) > 0); err != nil {
+		return nil, err
+	}
+	// The salvaged snapshots must be durable before the evidence of the damage goes.
+	if err := k.disk.Sync(); err != nil {
+		return nil, err
+	}
+	for _, segment := range shelf.Segments() {
+		if segment.Bytes == 0 {
+			if err := shelf.Remove(segment); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// Evidence that came back after a power cut would condemn the copies again.
+	if err := k.disk.Sync(); err != nil {
+		return nil, err
+	}
+	if k.Journal == nil {
+		if k.Journal, err = journal.Create(h, cfg.JournalBytes); err != nil {
+			return nil, err
+		}
+	}
+	cfg.Env.Journal = k.Journal
+	return k, nil
+}
+
+func (k *Keeper) load(inventory *history.Inventory, entries []journal.Entry, allDamaged bool) error {
+	type source struct {
+		pieces   []history.Piece
+		entries  []journal.Entry
+		snapshot bool
+	}
+	sources := make([]source, k.Copies.Partitions())
+	errs := make([]error, k.Copies.Partitions()+1)
+	of := func(p record.PartitionID) *source {
+		if int(p) < len(sources) {
+			return &sources[p]
+		}
+		errs[len(sources)] = fmt.Errorf("the folder holds partition %d, but its cluster has only %d", p, len(sources))
+		return &source{}
+	}
+	for _, p := range inventory.Snapshots {
+		of(p).snapshot = true
+	}
+	for _, p := range inventory.Pieces {
+		of(p.Partition).pieces = append(of(p.Partition).pieces, p)
+	}
+	for _, e := range entries {
+		of(e.Partition).entries = append(of(e.Partition).entries, e)
+	}
+	inParallel(k.Host, k.Threads, len(sources), func(p int) {
+		s := &sources[p]
+		if !s.snapshot && len(s.pieces)+len(s.entries) == 0 {
+			return
+		}
+		c := k.Copies.Get(record.PartitionID(p))
+		switch err := c.Load(k.disk, s.pieces, s.entries); {
+		case errors.Is(err, blockfile.ErrCorrupt):
+			k.Log.Error("a copy is damaged, and will be refilled from its peers", "partition", p, "error", err)
+			fallthrough
+		case err == nil && allDamaged:
+			c.Salvage()
+			errs[p] = k.Snapshot(c)
+		default:
+			errs[p] = err
+		}
+	})
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+		return errs[i]
+	}
+	return nil
+}
+
+func inParallel(h host.Host, threads, jobs int, do func(job int)) {
+	var next, ended atomic.Int64
+	done := h.NewSignal()
+	for range threads {
+		h.Go(func() {
+			for job := next.Add(1) - 1; job < int64(jobs); job = next.Add(1) - 1 {
+				do(int(job))
+			}
+			if ended.Add(1) == int64(threads) {
+				done.Notify()
+			}
+		})
+	}
+	done.Wait(host.Forever)
+}

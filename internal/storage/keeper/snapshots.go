@@ -1,0 +1,147 @@
+package keeper
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/history"
+)
+
+// replayBytes is how much log any node may have to replay at boot. One with more data than
+// that may have as much log as data, which makes snapshots cost about half a write for each write.
+const replayBytes = 1 << 30
+
+// retry repeats a step while the copy is busy.
+func (k *Keeper) retry(patience time.Duration, step func() error) error {
+	for until, pause := k.Host.Now().Add(patience), 100*time.Microsecond; ; pause = min(2*pause, 20*time.Millisecond) {
+		err := step()
+		if !errors.Is(err, partition.ErrBusy) || k.Host.Now() > until || k.stopped.Load() {
+			return err
+		}
+		k.Host.Sleep(pause)
+	}
+}
+
+const forever = 100 * 365 * 24 * time.Hour
+
+// Snapshot writes a copy's snapshot while it goes on working.
+func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
+	var s *partition.Snapshotting
+	if err := k.retry(partition.Deadline, func() (err error) { s, err = c.StartSnapshot(); return err }); err != nil {
+		return err
+	}
+	defer func() { _ = k.retry(forever, func() error { return s.Close(err == nil) }) }()
+	w := history.CreateSnapshot(k.Host, c.ID(), s.Base())
+	defer w.Discard()
+	block := make([]byte, 0, history.SnapshotBlockBytes+history.SnapshotBlockBytes/8)
+	for done := false; !done && w.Err() == nil; {
+		if err := k.retry(partition.Deadline, func() (err error) { block, done, err = s.Next(block[:0]); return err }); err != nil {
+			return err
+		}
+		if len(block) > 0 {
+			w.Block(block)
+		}
+	}
+	if err := w.Finish(); err != nil {
+		return err
+	}
+	if err := k.retry(partition.ParkTime, s.StartRename); err != nil {
+		return err
+	}
+	k.Log.Debug("took a snapshot", "partition", c.ID(), "seq", s.Base().Seq)
+	if err := w.Install(); err != nil || s.Base().Damaged || !c.Distrusted() {
+		return err
+	}
+	return k.disk.Sync() // the copy is about to count as mended
+}
+
+func (k *Keeper) trySnapshot(c *partition.Copy) bool {
+	err := k.Snapshot(c)
+	return !errors.Is(err, partition.ErrBusy) && !errors.Is(err, partition.ErrSpoiled) && !k.failed(err)
+}
+
+// takeSnapshots snapshots the copies that gain most, until a restart is quick enough.
+// It returns the size of all the data.
+func (k *Keeper) takeSnapshots() (dataBytes int64) {
+	type candidate struct {
+		*partition.Copy
+		partition.Need
+	}
+	var candidates []candidate
+	var replay, growth, largest int64
+	for _, c := range k.Copies.All() {
+		n := c.SnapshotNeed()
+		growth, largest = growth+max(0, n.DataBytes-n.SnapshotBytes), max(largest, n.DataBytes)
+		shrunk := n.SnapshotBytes > 2*n.DataBytes+history.SnapshotBlockBytes // so that deletes free the disk too
+		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk {
+			k.trySnapshot(c)
+		} else if n.ReplayBytes > 0 {
+			candidates = append(candidates, candidate{c, n})
+		}
+	}
+	k.unsnapshotted.Store(growth + largest) // a snapshot is written beside the one that it replaces
+	limit := max(dataBytes, min(replayBytes, k.HistoryBudget))
+	if replay <= limit {
+		return dataBytes
+	}
+	gain := func(c candidate) float64 {
+		return float64(c.ReplayBytes) / float64(c.DataBytes+history.SnapshotBlockBytes)
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(gain(b), gain(a)) })
+	for _, c := range candidates {
+		if replay > limit && !k.stopped.Load() && k.trySnapshot(c.Copy) {
+			replay -= c.ReplayBytes
+		}
+	}
+	return dataBytes
+}
+
+// Installer builds a copy aside, in memory and on disk, and swaps it in.
+type Installer struct {
+	keeper *Keeper
+	swap   *partition.Swap
+	writer *history.SnapshotWriter
+}
+
+// Install starts to build a copy. End with Discard, after Commit or in place of it.
+func (k *Keeper) Install(s *partition.Swap) *Installer {
+	return &Installer{k, s, history.CreateSnapshot(k.Host, s.Partition(), &s.Base)}
+}
+
+// Add takes one block of a snapshot.
+func (in *Installer) Add(block []byte) error {
+	if err := in.swap.Keys.Apply(block); err != nil || len(block) == 0 {
+		return err
+	}
+	in.writer.Block(block)
+	return in.writer.Err()
+}
+
+// Commit replaces the copy.
+func (in *Installer) Commit() error {
+	k := in.keeper
+	if err := in.writer.Finish(); k.failed(err) {
+		return err
+	}
+	if err := k.retry(partition.Deadline, in.swap.Start); err != nil {
+		return err
+	}
+	if err := errors.Join(in.writer.Install(), k.disk.Sync()); err != nil {
+		k.Fail(err) // which copy the disk holds is now unknown
+		return err
+	}
+	in.swap.Finish()
+	if in.swap.Base.Index > 0 {
+		k.Log.Debug("refilled a copy", "partition", in.swap.Partition(), "seq", in.swap.Base.Seq)
+	}
+	return nil
+}
+
+// Discard frees whatever was not swapped in.
+func (in *Installer) Discard() {
+	in.writer.Discard()
+	in.swap.Discard()
+}

@@ -1,0 +1,162 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/baton/internal/platform/prefetch"
+	"example.com/baton/internal/storage/record"
+)
+
+var errNoSuchKey = errors.New("no such key")
+
+// Apply makes a run of encoded changes, from a log or a snapshot. It keeps no
+// undo, must not be called while any is held, and expires nothing by itself. A
+// change that is malformed, or does not fit its key, ends the run with an error
+// and has no effect; those before it stay.
+func (s *Store) Apply(changes []byte) error {
+	if held := len(s.undo.steps) - s.undo.first; held > 0 {
+		panic(fmt.Sprintf("store: Apply while %d undo steps are held", held))
+	}
+	s.Reclaim()
+	s.tx.replaying = true
+	defer func() { s.tx.replaying = false }()
+	for len(changes) > 0 {
+		var c record.Change
+		var err error
+		if changes, err = c.Cut(changes); err != nil {
+			return err
+		}
+		if err = s.tx.apply(&c); err != nil {
+			return fmt.Errorf("%v of %v %.64q: %w", c.Op, c.Type, string(c.Key), err)
+		}
+	}
+	return nil
+}
+
+// ApplyRun applies the changes of a run of records. It works in groups, and first asks for all
+// the memory that a group's lookups will need, so that their cache misses overlap.
+func (s *Store) ApplyRun(run record.Run) error {
+	const groupRecords, groupBytes = 16, 8 << 10
+	for len(run) > 0 {
+		prefetch.Read(&run[0], min(len(run), groupBytes))
+		var bodies [groupRecords][]byte
+		var near [groupRecords][]slot
+		var hashes [groupRecords]keyHash
+		n := 0
+		for n < groupRecords && len(run) > 0 {
+			var r record.Record
+			if r, run = run.Cut(); r.Kind() == record.KindChanges {
+				bodies[n] = r.Body()
+				near[n], hashes[n] = s.prefetchSlots(bodies[n])
+				n++
+			}
+		}
+		for i, slots := range near[:n] {
+			prefetchMatch(slots, hashes[i])
+		}
+		for _, body := range bodies[:n] {
+			if err := s.Apply(body); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// prefetchSlots asks for the slots among which the first change's key most likely is.
+func (s *Store) prefetchSlots(changes []byte) (near []slot, h keyHash) {
+	var c record.Change
+	if _, err := c.Cut(changes); err != nil || s.keys.directory == nil {
+		return nil, 0
+	}
+	h = keyHash(s.hash(c.Key))
+	return s.keys.prefetchSlots(h), h
+}
+
+func (tx *Tx) apply(c *record.Change) error {
+	if c.Deadline < 0 {
+		return record.ErrMalformed
+	}
+	switch c.Op {
+	case record.Put:
+		return tx.Put(c.Key, c.Type, c.Value, c.Deadline)
+	case record.Patch:
+		return tx.applyPatch(c)
+	case record.Touch:
+		if !tx.SetDeadline(c.Key, c.Deadline) {
+			return errNoSuchKey
+		}
+	case record.Delete, record.Expire:
+		tx.Delete(c.Key)
+	case record.Clear:
+		tx.Clear()
+	}
+	return nil
+}
+
+// decode returns a new entry for the value of a Put.
+func (m *memory) decode(key []byte, t record.Type, value []byte) (entry, error) {
+	if len(key) > MaxKeyBytes || t == record.None || t > record.List {
+		return 0, record.ErrMalformed
+	}
+	if t == record.String {
+		if len(value) > MaxValueBytes {
+			return 0, record.ErrMalformed
+		}
+		return m.newEntry(t, key, value), nil
+	}
+	count, err := checkItems(value, t, false)
+	switch {
+	case err != nil || count == 0:
+		return 0, record.ErrMalformed
+	case fitsPacked(count, len(value)) && isCanonical(value, t):
+		return m.newPacked(t, key, count, value), nil
+	}
+	return m.unpack(t, key, value), nil
+}
+
+func (tx *Tx) applyPatch(c *record.Change) error {
+	p := tx.find(c.Key)
+	switch v := p.value(); {
+	case !v.Exists():
+		return errNoSuchKey
+	case v.Type() != c.Type || c.Type == record.String:
+		return ErrWrongType
+	case c.Type == record.List:
+		return tx.applySplice(p, c)
+	}
+	if _, err := checkItems(c.Value, c.Type, true); err != nil {
+		return err
+	}
+	ed := tx.edit(p, c.Key, c.Type)
+	for rest := c.Value; len(rest) > 0; {
+		var m record.Member
+		if m, rest, _ = record.CutMember(rest); m.Removed {
+			ed.Remove(m.Name)
+		} else {
+			ed.Set(m.Name, m.Value)
+		}
+	}
+	ed.Done()
+	return nil
+}
+
+func (tx *Tx) applySplice(p position, c *record.Change) error {
+	start, count, run, err := record.CutSplice(c.Value)
+	if err != nil {
+		return err
+	}
+	n, err := checkItems(run, record.List, true)
+	switch length := p.value().Len(); {
+	case err != nil:
+		return err
+	case !isWithin(start, count, length):
+		return errSpliceRange
+	case n == 0 && int(count) == length:
+		tx.remove(p, c.Key)
+	default:
+		tx.splice(p, c.Key, int(start), int(count), run, n)
+	}
+	return nil
+}

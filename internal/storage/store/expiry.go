@@ -1,0 +1,93 @@
+package store
+
+import (
+	"slices"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// Expiry keeps no queue. Instead the table, each segment and each group of 64
+// slots has a lower bound on its deadlines. A write that sets an earlier deadline
+// lowers three numbers, and one that extends a deadline touches none. When the
+// table's bound passes, a sweep descends to the groups whose bounds have passed,
+// takes their due keys, and makes those bounds exact again.
+type sweep struct {
+	soonest int64  // the table's bound
+	place   uint64 // how far the sweep has come
+	next    int64  // a bound for the places before that
+}
+
+// sweepBudget bounds one call's search, in slots read. Passing over a segment counts for segmentCost.
+const (
+	sweepBudget = 32 << 10
+	segmentCost = 8
+)
+
+func (w *sweep) note(deadline int64) {
+	w.soonest, w.next = min(w.soonest, deadline), min(w.next, deadline)
+}
+
+// NextDeadline returns a time before which ExpireDue has nothing to do, or 0 if no key has a deadline.
+func (s *Store) NextDeadline() int64 {
+	if s.keys.expiring == 0 {
+		return 0
+	}
+	return s.keys.sweep.soonest
+}
+
+// ExpireDue expires up to maxKeys keys that are due, and reports whether there may be more.
+// It stops early once it has logged about a megabyte.
+func (tx *Tx) ExpireDue(maxKeys int) (more bool) {
+	const maxLogBytes = 1 << 20
+	t, w := tx.store.keys, &tx.store.keys.sweep
+	limit := len(tx.buf) + maxLogBytes
+	for budget := sweepBudget; isDue(tx.store.NextDeadline(), tx.now); {
+		if maxKeys <= 0 || budget <= 0 || len(tx.buf) >= limit {
+			return true
+		}
+		g := t.segmentAt(w.place)
+		if g.soonest > tx.now {
+			budget -= segmentCost
+			w.next = min(w.next, g.soonest)
+			if w.place = g.end(w.place); w.place == placeCount {
+				*w = sweep{soonest: w.next, next: never}
+			}
+			continue
+		}
+		budget -= groupSlots
+		var due [groupSlots]entry
+		for _, e := range g.takeDue(due[:0:min(maxKeys, groupSlots)], tx.now) {
+			tx.find(e.key())
+			maxKeys--
+		}
+	}
+	return false
+}
+
+// takeDue fills due from the group with the soonest bound, and sets the bounds
+// as they will be once the caller has removed those keys.
+func (g *segment) takeDue(due []entry, now int64) []entry {
+	group := slices.Index(g.groups[:], slices.Min(g.groups[:]))
+	soonest := int64(never)
+	for _, s := range g.slots()[group*groupSlots : min((group+1)*groupSlots, int(g.size))] {
+		if isDue(s.deadline, now) && len(due) < cap(due) {
+			due = append(due, s.entry())
+		} else if s.deadline != 0 {
+			soonest = min(soonest, s.deadline)
+		}
+	}
+	g.groups[group] = soonest
+	g.soonest = slices.Min(g.groups[:])
+	return due
+}
+
+// expire removes the due key at p.
+func (tx *Tx) expire(p position, key []byte) {
+	v := p.value()
+	if v.Len() <= record.MaxExpireValueBytes && v.EncodedBytes() <= record.MaxExpireValueBytes {
+		tx.logValue(record.Expire, key, v)
+	} else {
+		tx.log(record.Change{Op: record.Expire, Key: key, Deadline: v.deadline})
+	}
+	tx.swap(p, key, Value{})
+}

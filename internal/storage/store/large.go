@@ -1,0 +1,124 @@
+package store
+
+import (
+	"math"
+	"unsafe"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// large is the value of a collection that outgrew packing. Each item is an entry
+// of its own. The methods that change one need an entry that is not shared.
+type large struct {
+	names tree // hashes, sets and sorted sets, by nameOrder
+	ranks tree // sorted sets, by scoreOrder; and lists
+	count int
+	// encodedBytes is the size of the items in a Put. It is unknownBytes for a list
+	// that lost whole subtrees, whose items nobody visited.
+	encodedBytes int
+}
+
+const unknownBytes = -1
+
+func (e entry) large() *large { return (*large)(unsafe.Pointer(unsafe.SliceData(e.value()))) }
+
+func (m *memory) newLarge(t record.Type, key []byte) entry {
+	e := m.newBlankEntry(t, key, int(unsafe.Sizeof(large{})))
+	e.header().shape |= shapeLarge
+	*e.large() = large{}
+	return e
+}
+
+// ranked returns the tree that gives the items of a large collection their ranks.
+func (e entry) ranked() *tree {
+	if t := e.typ(); t == record.Hash || t == record.Set {
+		return &e.large().names
+	}
+	return &e.large().ranks
+}
+
+// tally counts an item in (1) or out (-1).
+func (e entry) tally(item entry, sign int) {
+	c := e.large()
+	if c.count += sign; c.encodedBytes != unknownBytes {
+		c.encodedBytes += sign * item.item().encodedBytes(e.typ())
+	}
+}
+
+// nameOrder is also a scan's cursor, so it fits the integers of JavaScript and Lua.
+func (m *memory) nameOrder(name []byte) uint64 { return m.hash(name) >> 16 }
+
+// scoreOrder maps scores to integers in the same order, with both zeros the same.
+func scoreOrder(score float64) uint64 {
+	if score < 0 {
+		return ^math.Float64bits(score)
+	}
+	return math.Float64bits(score) | 1<<63
+}
+
+// member returns the value of the member with a name.
+func (m *memory) member(e entry, name []byte) (value []byte, ok bool) {
+	var p path
+	if !p.seek(&e.large().names, m.nameOrder(name), name) {
+		return nil, false
+	}
+	return p.entry().value(), true
+}
+
+// setMember adds item, taking over its reference, and hands over the one that it replaced, or 0.
+func (m *memory) setMember(e, item entry) (old entry) {
+	var p path
+	c, name := e.large(), item.key()
+	if order := m.nameOrder(name); p.seek(&c.names, order, name) {
+		old = m.replaceAt(&c.names, &p, item)
+		m.forget(e, old)
+	} else {
+		m.insertAt(&c.names, &p, order, item)
+	}
+	e.tally(item, 1)
+	if e.typ() == record.SortedSet {
+		order := scoreOrder(item.item().Score())
+		p.seek(&c.ranks, order, name)
+		m.insertAt(&c.ranks, &p, order, item.retain())
+	}
+	return old
+}
+
+// removeMember hands over the item with a name, or 0.
+func (m *memory) removeMember(e entry, name []byte) (old entry) {
+	var p path
+	if c := e.large(); p.seek(&c.names, m.nameOrder(name), name) {
+		old = entry(m.removeAt(&c.names, &p, 0))
+		m.forget(e, old)
+	}
+	return old
+}
+
+// forget finishes the removal of an item that has left the tree of names.
+func (m *memory) forget(e, item entry) {
+	e.tally(item, -1)
+	if c := e.large(); e.typ() == record.SortedSet {
+		var p path
+		p.seek(&c.ranks, scoreOrder(item.item().Score()), item.key())
+		m.release(entry(m.removeAt(&c.ranks, &p, 0)))
+	}
+}
+
+// insertElement takes over item's reference.
+func (m *memory) insertElement(e entry, rank int, item entry) {
+	var p path
+	c := e.large()
+	p.seekRank(&c.ranks, rank, c.count)
+	m.insertAt(&c.ranks, &p, 0, item)
+	e.tally(item, 1)
+}
+
+// removeElement hands over the item at a rank.
+func (m *memory) removeElement(e entry, rank int) entry {
+	var p path
+	c := e.large()
+	p.seekRank(&c.ranks, rank, c.count)
+	item := entry(m.removeAt(&c.ranks, &p, 0))
+	e.tally(item, -1)
+	return item
+}

@@ -1,0 +1,44 @@
+package store
+
+import "example.com/baton/internal/storage/record"
+
+// Scan looks at about count keys from cursor, and visits those that are not due.
+// A scan starts and ends at cursor 0, and visits exactly once each key that
+// exists throughout. Visit must not use the Tx.
+func (tx *Tx) Scan(cursor uint32, count int, visit func(key []byte, t record.Type)) (next uint32) {
+	t, from := tx.store.keys, uint64(cursor)
+	for left := max(count, 1); left > 0 && from < placeCount; {
+		to := t.rangeEnd(from, left)
+		t.each(from, to, func(_ keyHash, v Value) {
+			if left--; !isDue(v.deadline, tx.now) {
+				visit(v.entry.key(), v.Type())
+			}
+		})
+		from = to
+	}
+	return uint32(from)
+}
+
+// RandomKey picks a key that is not due, by 64 random bits.
+func (tx *Tx) RandomKey(random uint64) (key []byte, ok bool) {
+	t := tx.store.keys
+	if t.count == 0 {
+		return nil, false
+	}
+	for place := random >> 32; place < random>>32+placeCount; {
+		g := t.segmentAt(place % placeCount)
+		var live [maxSlots]entry
+		n := uint32(0)
+		for _, s := range g.slots() {
+			if s.tagged != 0 && !isDue(s.deadline, tx.now) {
+				live[n] = s.entry()
+				n++
+			}
+		}
+		if n > 0 {
+			return live[uint32(random)%n].key(), true
+		}
+		place = g.end(place)
+	}
+	return nil, false
+}

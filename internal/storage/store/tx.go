@@ -1,0 +1,231 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
+)
+
+// Tx is one command, transaction or script. Every method that names a key first
+// expires it if it is due. Deadlines are Unix milliseconds, or 0 for none.
+type Tx struct {
+	store  *Store
+	now    int64
+	buf    []byte
+	count  int
+	steps  int     // the length of the undo log at Begin
+	editor *Editor // the open one, if any
+	ended  bool    // by Commit or Abort
+	// replaying is set while Apply runs. Nothing is then logged, expired or kept for undo.
+	replaying bool
+}
+
+// Begin starts a Tx that appends its changes to buf. One that changed anything
+// must end with Commit or Abort before the next begins.
+func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
+	tx := &s.tx
+	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
+	return tx
+}
+
+// Now is the time given to Begin.
+func (tx *Tx) Now() int64 { return tx.now }
+
+// Changes returns Begin's buffer with the changes so far, and their number.
+// After Commit it is good until the next Release.
+func (tx *Tx) Changes() (buf []byte, count int) { return tx.buf, tx.count }
+
+// Commit keeps the undo under i, which must not be below any earlier commit's that is still held.
+func (tx *Tx) Commit(i record.Index) {
+	tx.ended = true
+	u := &tx.store.undo
+	for k := len(u.steps) - 1; k >= u.first && u.steps[k].index == uncommitted; k-- {
+		u.steps[k].index = i
+	}
+}
+
+// Abort undoes everything since Begin. The changes must then be thrown away.
+func (tx *Tx) Abort() {
+	tx.finishEdit()
+	if tx.ended = true; tx.count > 0 || len(tx.store.undo.steps) != tx.steps { // a read need not fetch the undo log
+		tx.store.Undo(uncommitted - 1)
+	}
+}
+
+// Len counts the keys, those that are due but not yet expired included.
+func (tx *Tx) Len() int { return tx.store.Len() }
+
+// Get returns key's value, which reads as empty if there is none.
+func (tx *Tx) Get(key []byte) Value {
+	v := tx.find(key).value()
+	v.mem = &tx.store.memory
+	return v
+}
+
+// GetAs is Get, but returns ErrWrongType if the key exists with another type.
+func (tx *Tx) GetAs(key []byte, t record.Type) (Value, error) {
+	v := tx.Get(key)
+	if !v.canBe(t) {
+		return Value{}, ErrWrongType
+	}
+	return v, nil
+}
+
+// SetString replaces whatever key holds, and its deadline.
+func (tx *Tx) SetString(key, value []byte, deadline int64) {
+	p := tx.find(key)
+	v := Value{entry: tx.store.newEntry(record.String, key, value), deadline: validDeadline(deadline)}
+	tx.log(record.Change{Op: record.Put, Type: record.String, Key: key, Deadline: v.deadline, Value: value})
+	tx.swap(p, key, v)
+}
+
+// Put replaces whatever key holds with a value encoded as by Value.AppendTo. It
+// returns record.ErrMalformed, and changes nothing, for a bad or empty collection.
+func (tx *Tx) Put(key []byte, t record.Type, value []byte, deadline int64) error {
+	e, err := tx.store.decode(key, t, value)
+	if err == nil {
+		tx.put(tx.find(key), key, Value{entry: e, deadline: validDeadline(deadline)})
+	}
+	return err
+}
+
+// SetDeadline replaces key's deadline, and reports whether the key exists. Setting
+// the same one again is a change too, or streams and watches would depend on the millisecond.
+func (tx *Tx) SetDeadline(key []byte, deadline int64) bool {
+	p := tx.find(key)
+	v := p.value()
+	if deadline = validDeadline(deadline); v.Exists() && (v.deadline != 0 || deadline != 0) {
+		tx.log(record.Change{Op: record.Touch, Key: key, Deadline: deadline})
+		tx.keepKey(undoTouch, key, v.deadline)
+		tx.store.touch(p, key, deadline)
+	}
+	return v.Exists()
+}
+
+// Delete removes key, and reports whether it existed.
+func (tx *Tx) Delete(key []byte) bool {
+	p := tx.find(key)
+	existed := p.value().Exists()
+	if existed {
+		tx.remove(p, key)
+	}
+	return existed
+}
+
+// Copy gives to the value and deadline of from, and reports whether from exists.
+// It logs the whole value: see Value.EncodedBytes.
+func (tx *Tx) Copy(from, to []byte) bool {
+	v := tx.Get(from)
+	if v.Exists() && !bytes.Equal(from, to) {
+		v.entry = tx.store.clone(v.entry, to)
+		tx.put(tx.find(to), to, v)
+	}
+	return v.Exists()
+}
+
+// Rename is Copy, then Delete of from unless the two are the same.
+func (tx *Tx) Rename(from, to []byte) bool {
+	return tx.Copy(from, to) && (bytes.Equal(from, to) || tx.Delete(from))
+}
+
+// Clear removes every key.
+func (tx *Tx) Clear() {
+	s := tx.store
+	if s.Len() == 0 {
+		return
+	}
+	tx.log(record.Change{Op: record.Clear})
+	if tx.replaying {
+		s.releaseTable(s.keys)
+	} else {
+		s.undo.cleared = append(s.undo.cleared, s.keys)
+		s.undo.push(undoClear, 0, 0)
+	}
+	s.keys = newTable(&s.memory)
+}
+
+// validDeadline turns a time before 1970 into one that a change can carry and is as surely past.
+func validDeadline(deadline int64) int64 {
+	if deadline < 0 {
+		return 1
+	}
+	return deadline
+}
+
+// find looks key up, after expiring it if it is due.
+func (tx *Tx) find(key []byte) position {
+	if tx.editor != nil {
+		panic(fmt.Sprintf("store: key %q is used while an Editor is open", key))
+	}
+	p := tx.store.find(key)
+	if isDue(p.value().deadline, tx.now) && !tx.replaying {
+		tx.expire(p, key)
+		p = tx.store.keys.find(p.hash, key)
+	}
+	return p
+}
+
+// swap stores v at p, taking over its reference, and keeps undo.
+func (tx *Tx) swap(p position, key []byte, v Value) {
+	if old := tx.store.swap(p, key, v); old.Exists() {
+		tx.keep(undoReplace, old.entry, old.deadline)
+	} else if !tx.replaying {
+		tx.keep(undoCreate, v.entry.retain(), 0)
+	}
+}
+
+// keep adds an undo step, which takes over a reference to e.
+func (tx *Tx) keep(kind stepKind, e entry, n int64) {
+	if tx.replaying {
+		tx.store.releaseIfAny(e)
+	} else {
+		tx.store.undo.push(kind, e, n)
+	}
+}
+
+// keepKey adds an undo step that needs only a key. Holding the key's own entry
+// would make it shared, and so make the next write to a large collection copy nodes.
+func (tx *Tx) keepKey(kind stepKind, key []byte, n int64) {
+	if !tx.replaying {
+		tx.keep(kind, tx.store.newEntry(record.None, key, nil), n)
+	}
+}
+
+func (tx *Tx) put(p position, key []byte, v Value) {
+	tx.logValue(record.Put, key, v)
+	tx.swap(p, key, v)
+}
+
+func (tx *Tx) remove(p position, key []byte) {
+	tx.log(record.Change{Op: record.Delete, Key: key})
+	tx.swap(p, key, Value{})
+}
+
+func (tx *Tx) log(c record.Change) {
+	if !tx.replaying {
+		tx.buf = c.Append(tx.buf)
+		tx.count++
+	}
+}
+
+// logValue logs a change that carries the whole of v.
+func (tx *Tx) logValue(op record.Op, key []byte, v Value) {
+	if !tx.replaying {
+		tx.buf = appendWhole(tx.buf, op, key, v)
+		tx.count++
+	}
+}
+
+func appendWhole(b []byte, op record.Op, key []byte, v Value) []byte {
+	c := record.Change{Op: op, Type: v.Type(), Key: key, Deadline: v.deadline}
+	return v.AppendTo(appendChangeHead(b, c, v.EncodedBytes()))
+}
+
+// appendChangeHead encodes c up to its value, which the caller appends in place.
+func appendChangeHead(b []byte, c record.Change, valueBytes int) []byte {
+	b = c.Append(b) // ends with the length of an empty value
+	return host.GrowLong(binary.AppendUvarint(b[:len(b)-1], uint64(valueBytes)), valueBytes)
+}

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"math"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// undoLog lists, oldest first, how to take back each write that is not yet saved.
+// A step holds a reference to whatever the write displaced. Large collections
+// change in place, so their steps name single items; an undoEdit follows them
+// and says whose they are.
+type undoLog struct {
+	steps   []step
+	first   int      // steps before this have been released
+	cleared []*table // one for each undoClear
+}
+
+type step struct {
+	index record.Index // of the commit, or uncommitted
+	entry entry        // a counted reference, or 0
+	n     int64
+	kind  stepKind
+}
+
+const uncommitted = record.Index(math.MaxUint64)
+
+type stepKind uint8
+
+const (
+	undoReplace       stepKind = iota // put entry back, with deadline n
+	undoCreate                        // remove entry's key
+	undoTouch                         // give entry's key the deadline n
+	undoClear                         // put the last cleared table back
+	undoEdit                          // the item steps before this are about entry's key
+	undoSetMember                     // put the member entry back
+	undoAddMember                     // remove the member entry
+	undoRemoveElement                 // insert the element entry at rank n
+	undoInsertElement                 // remove the element at rank n
+)
+
+// maxIdleSteps is the capacity that an empty log may keep.
+const maxIdleSteps = 256
+
+// push adds a step, which takes over a reference to e.
+func (u *undoLog) push(kind stepKind, e entry, n int64) {
+	u.steps = append(u.steps, step{uncommitted, e, n, kind})
+}
+
+// Release frees the undo of the commits up to and including through.
+func (s *Store) Release(through record.Index) {
+	u := &s.undo
+	end := u.first
+	for through = min(through, uncommitted-1); end < len(u.steps) && u.steps[end].index <= through; {
+		end++
+	}
+	s.releaseUndo(end)
+	if s.tx.ended {
+		s.tx.buf = nil // or each idle store would pin a buffer, however large
+	}
+	s.Reclaim()
+}
+
+func (s *Store) releaseUndo(end int) {
+	u := &s.undo
+	for _, st := range u.steps[u.first:end] {
+		if st.entry != 0 {
+			s.release(st.entry)
+		} else if st.kind == undoClear {
+			s.releaseTable(u.cleared[0])
+			u.cleared[0], u.cleared = nil, u.cleared[1:]
+		}
+	}
+	u.first = end
+	if rest := u.steps[end:]; len(rest) <= end {
+		if cap(u.steps) > max(maxIdleSteps, 4*len(u.steps)) || cap(u.steps) > 64*maxIdleSteps {
+			u.steps = nil
+		}
+		u.steps, u.first = append(u.steps[:0], rest...), 0
+	}
+}
+
+// Undo reverts the commits above to, newest first.
+func (s *Store) Undo(to record.Index) {
+	u := &s.undo
+	var edited entry
+	for last := len(u.steps) - 1; last >= u.first && u.steps[last].index > to; last-- {
+		st := u.steps[last]
+		u.steps = u.steps[:last]
+		switch st.kind {
+		case undoReplace:
+			key := st.entry.key()
+			s.replace(s.find(key), key, Value{entry: st.entry.retain(), deadline: st.n})
+		case undoCreate:
+			key := st.entry.key()
+			s.replace(s.find(key), key, Value{})
+		case undoTouch:
+			key := st.entry.key()
+			s.touch(s.find(key), key, st.n)
+		case undoClear:
+			newest := len(u.cleared) - 1
+			s.releaseTable(s.keys)
+			s.keys, u.cleared[newest], u.cleared = u.cleared[newest], nil, u.cleared[:newest]
+		case undoEdit:
+			key := st.entry.key()
+			edited = s.own(s.find(key), key, s.replace)
+		case undoSetMember:
+			s.releaseIfAny(s.setMember(edited, st.entry.retain()))
+		case undoAddMember:
+			s.release(s.removeMember(edited, st.entry.key()))
+		case undoRemoveElement:
+			s.insertElement(edited, int(st.n), st.entry.retain())
+		case undoInsertElement:
+			s.release(s.removeElement(edited, int(st.n)))
+		}
+		s.releaseIfAny(st.entry)
+	}
+	s.Reclaim()
+}
+
+func (m *memory) releaseIfAny(e entry) {
+	if e != 0 {
+		m.release(e)
+	}
+}

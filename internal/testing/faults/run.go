@@ -1,0 +1,145 @@
+// Package faults breaks a real local cluster under a recorded workload.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/platform/system"
+	"example.com/baton/internal/testing/check"
+	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/workload"
+)
+
+// Options describe a run.
+type Options struct {
+	// Cluster needs Nodes, Partitions and Dir. The run sets Prepare.
+	Cluster  testcluster.Options
+	Workload workload.Config // the run sets Addrs
+	Seed     uint64
+	Kinds    []Kind
+	Duration time.Duration // no fault starts later
+	Patience time.Duration // how long a healed cluster may take to be healthy
+	Logf     func(format string, args ...any)
+}
+
+type run struct {
+	Options
+	cluster *testcluster.Cluster
+	wiring  *Wiring
+	record  *check.Recorder
+}
+
+// NewRecorder returns a recorder on the time of day, as it was when it was made.
+func NewRecorder(source string, uncertainty time.Duration) *check.Recorder {
+	start := time.Now()
+	return check.NewRecorder(source, uncertainty, func() int64 { return start.UnixNano() + int64(time.Since(start)) })
+}
+
+// Run starts a cluster, applies faults under load, heals them and returns the record.
+// The error says what the run itself saw go wrong, such as a node that crashed
+// or a cluster that stayed unhealthy. There may be a record to check all the same.
+func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
+	plan, err := newPlanner(options.Seed, options.Kinds, options.Cluster.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	if options.Cluster.Dir == "" || options.Cluster.Partitions < 1 {
+		return nil, errors.New("a run needs a folder and a number of partitions")
+	}
+	r := &run{Options: options, wiring: NewWiring(), record: NewRecorder("run", 0)}
+	defer func() { err = errors.Join(err, r.close()) }()
+	if err := r.start(ctx); err != nil {
+		return nil, err
+	}
+	r.Workload.Addrs = r.cluster.Addrs()
+	r.record.Watch(r.Workload.Addrs...)
+	load := workload.Start(&system.Host{}, r.record, r.Workload)
+	for end := time.Now().Add(r.Duration); err == nil && time.Now().Before(end); {
+		episode := plan.episode()
+		sleep(ctx, episode[0].lasts/2) // some faults strike a cluster that is still healing
+		err = errors.Join(r.play(ctx, episode), ctx.Err())
+	}
+	if err == nil {
+		err = r.awaitHealth(ctx)
+	}
+	if ctx.Err() == nil {
+		r.Logf("reading back and draining")
+		err = errors.Join(err, load.Finish())
+	}
+	return r.record.Events(), err
+}
+
+func (r *run) start(ctx context.Context) (err error) {
+	r.Cluster.Prepare = r.wiring.Prepare
+	r.cluster, err = testcluster.Start(ctx, r.Cluster)
+	return err
+}
+
+func (r *run) close() (err error) {
+	if r.cluster != nil {
+		err = r.cluster.Close()
+	}
+	return errors.Join(err, r.wiring.Close(), os.RemoveAll(r.images()))
+}
+
+func (r *run) images() string { return filepath.Join(r.Cluster.Dir, "images") }
+
+// play runs an episode's faults, and returns once all are healed.
+func (r *run) play(ctx context.Context, episode []fault) error {
+	first := episode[0]
+	if first.kind.spoilsDisk() {
+		if err := r.prepareDisk(ctx, first); err != nil {
+			return err
+		}
+	}
+	errs := make([]error, len(episode))
+	var group sync.WaitGroup
+	for i, f := range episode {
+		group.Go(func() {
+			sleep(ctx, f.after)
+			if err := r.strike(ctx, f); err != nil {
+				errs[i] = fmt.Errorf("%s: %w", f.kind, err)
+			}
+		})
+	}
+	group.Wait()
+	if err := errors.Join(errs...); err != nil || !first.kind.spoilsDisk() {
+		return err
+	}
+	return r.awaitHealth(ctx)
+}
+
+// awaitHealth demands every node up, and every partition with all its copies. It
+// must hold for longer than failures take to be noticed, so that it is no stale view.
+func (r *run) awaitHealth(ctx context.Context) error {
+	const steady = 1500 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	since := time.Now()
+	err := r.cluster.Wait(ctx, func(s *admin.Status) bool {
+		up := 0
+		for _, n := range s.Nodes {
+			if n.Up {
+				up++
+			}
+		}
+		if !s.Healthy || up < r.Cluster.Nodes {
+			since = time.Now()
+		}
+		return time.Since(since) > steady
+	})
+	if err != nil {
+		return fmt.Errorf("the healed cluster did not become healthy: %w", err)
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) { _ = client.Pause(ctx, d) }

@@ -1,0 +1,155 @@
+// Command planted shows that the checks can fail. It compiles one bug at a time into the server,
+// through go build's -overlay, and demands that the bug's focused test and the simulator both
+// catch it. It then runs the same test and seeds with no bug, since a catch means nothing if they fail anyway.
+//
+//	go run ./internal/testing/planted [--long] [NAME...]
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/signal"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// seeds is how many the simulator is given. It stops at the first that fails.
+var seeds = map[odds]int{common: 2_000, rare: 30_000}
+
+func main() {
+	long := flag.Bool("long", false, "also search for the bugs that the simulator seldom meets")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := hunt(ctx, flag.Args(), *long)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "planted:", err)
+		os.Exit(1)
+	}
+}
+
+// trial is one run of the command.
+type trial struct {
+	root, scratch string
+	long          bool
+
+	mu      sync.Mutex
+	tests   map[string]bool // that caught something
+	reached map[string]int  // the highest seed of each family that did
+	missed  []error
+}
+
+func hunt(ctx context.Context, names []string, long bool) error {
+	chosen, err := choose(names)
+	if err != nil {
+		return err
+	}
+	root, err := run(ctx, "", "go", "list", "-m", "-f", "{{.Dir}}", "example.com/baton")
+	if err != nil {
+		return fmt.Errorf("find the source: %w\n%s", err, root)
+	}
+	t := &trial{root: strings.TrimSpace(root), long: long, tests: map[string]bool{}, reached: map[string]int{}}
+	if t.scratch, err = os.MkdirTemp("", "planted"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(t.scratch)
+
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(1 + runtime.GOMAXPROCS(0)/8) // a build is mostly serial, and a search takes every core
+	for _, b := range chosen {
+		group.Go(func() error { return t.try(groupCtx, b) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := errors.Join(append(t.missed, t.control(ctx))...); err != nil {
+		return err
+	}
+	fmt.Printf("all %d caught, by tests and seeds that pass with no bug planted\n", len(chosen))
+	return nil
+}
+
+func choose(names []string) (chosen []bug, err error) {
+	if len(names) == 0 {
+		return bugs, nil
+	}
+	for _, name := range names {
+		i := slices.IndexFunc(bugs, func(b bug) bool { return b.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no bug %q in internal/testing/planted/bugs.go", name)
+		}
+		chosen = append(chosen, bugs[i])
+	}
+	return chosen, nil
+}
+
+// try plants one bug, and prints what catches it.
+func (t *trial) try(ctx context.Context, b bug) error {
+	planted, err := b.plant(t.root, t.scratch)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(planted.dir)
+	var byTest, bySeed *catch
+	if b.test != "" {
+		if byTest, err = planted.test(ctx, b.test); err != nil {
+			return fmt.Errorf("%s: %w", b.name, err)
+		}
+	}
+	simulated := b.odds == common || b.odds == rare && t.long
+	if simulated {
+		if bySeed, err = planted.simulate(ctx, b.familyName(), b.symptom, seeds[b.odds]); err != nil {
+			return fmt.Errorf("%s: %w", b.name, err)
+		}
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	fmt.Println(b.name)
+	if byTest != nil {
+		t.tests[b.test] = true
+		fmt.Printf("\t%s: %s\n", b.test, byTest)
+	} else if b.test != "" {
+		t.missed = append(t.missed, fmt.Errorf("%s missed %s", b.test, b.name))
+	}
+	if bySeed != nil {
+		t.reached[b.familyName()] = max(t.reached[b.familyName()], bySeed.seed)
+		fmt.Printf("\t%s seed %d: %s\n", b.familyName(), bySeed.seed, bySeed)
+	} else if simulated {
+		t.missed = append(t.missed, fmt.Errorf("%d seeds missed %s", seeds[b.odds], b.name))
+	}
+	return nil
+}
+
+// control requires the code that ships to pass all that caught a bug.
+func (t *trial) control(ctx context.Context) error {
+	clean, err := (&bug{name: "none"}).plant(t.root, t.scratch)
+	if err != nil {
+		return err
+	}
+	passes := func(c *catch, err error) error {
+		if c != nil {
+			return fmt.Errorf("a check fails with no bug planted: %s", c.output)
+		}
+		return err
+	}
+	for _, test := range slices.Sorted(maps.Keys(t.tests)) {
+		if err := passes(clean.test(ctx, test)); err != nil {
+			return err
+		}
+	}
+	for _, family := range slices.Sorted(maps.Keys(t.reached)) {
+		if err := passes(clean.simulate(ctx, family, "", t.reached[family])); err != nil {
+			return err
+		}
+	}
+	return nil
+}

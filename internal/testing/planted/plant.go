@@ -1,0 +1,86 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	"example.com/baton/internal/testing/overlay"
+)
+
+// bug is one mistake, and the checks that must notice it.
+type bug struct {
+	name  string
+	edits []edit
+	// test is the focused test, as package.Name. A bug without one is left to the simulator.
+	test string
+	// family is the kind of simulator run that meets the bug; "cluster" if empty.
+	family string
+	// symptom matches the simulator's complaint. A bug also changes timing, and a seed that
+	// then stumbles on some other fault has not caught it.
+	symptom string
+	odds    odds
+}
+
+func (b *bug) familyName() string { return cmp.Or(b.family, "cluster") }
+
+// odds says how readily the simulator catches a bug. Any edit to the server reshuffles what each
+// seed does, so a bug is given many times the seeds that it needs on average.
+type odds uint8
+
+const (
+	common odds = iota // every run demands a catch
+	rare               // only a long run does
+	unseen             // no search has caught it, so it is left to its test
+)
+
+// edit replaces text that occurs exactly once in a file under internal/.
+type edit struct{ file, old, new string }
+
+func (b *bug) sources(root string) (overlay.Files, error) {
+	files := overlay.Files{}
+	for _, e := range b.edits {
+		if err := files.Replace(filepath.Join(root, "internal", e.file), e.old, e.new); err != nil {
+			return nil, fmt.Errorf("update %s in internal/testing/planted/bugs.go: %w", b.name, err)
+		}
+	}
+	return files, nil
+}
+
+// build is the module with one bug in it, or none. The source tree is never written to.
+type build struct{ root, dir, overlay string }
+
+func (b *bug) plant(root, scratch string) (*build, error) {
+	files, err := b.sources(root)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := os.MkdirTemp(scratch, b.name)
+	if err != nil {
+		return nil, err
+	}
+	flag, err := files.Write(dir)
+	return &build{root, dir, flag}, err
+}
+
+// compile runs go build or go test -c. It is a step of its own, so that a bug which does not
+// compile is never taken for one that was caught.
+func (b *build) compile(ctx context.Context, pkg string, verb ...string) (binary string, err error) {
+	binary = filepath.Join(b.dir, filepath.Base(pkg))
+	args := slices.Concat(verb, []string{"-tags=invariants", "-buildvcs=false", "-ldflags=-w", b.overlay, "-o", binary, pkg})
+	if out, err := run(ctx, b.root, "go", args...); err != nil {
+		return "", fmt.Errorf("compile %s: %w\n%s", pkg, err, out)
+	}
+	return binary, nil
+}
+
+func run(ctx context.Context, dir, program string, args ...string) (string, error) {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Dir = dir
+	out, err := cmd.CombinedOutput()
+	return string(out), cmp.Or(ctx.Err(), err)
+}

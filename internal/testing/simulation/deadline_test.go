@@ -1,0 +1,133 @@
+package simulation
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+)
+
+// One replica after another falls silent for less than the failure timeout, so each request finds its partition without a lease.
+func TestAPipelineOfStreamRequestsSharesOneDeadline(t *testing.T) {
+	const open, log = "CHANGES.OPEN %d NOW\r\n", "CHANGES.LOG %d\r\n"
+	for name, requests := range map[string][]string{
+		"parked":               {open, open, open, open, open, open},
+		"parked and then held": {open, open, open, open, log},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRun(1, nil)
+			shape := shape{Init: admin.Init{Nodes: 7, Partitions: 8, Copies: 2, MinCopies: 2}, node: newShape(r).node, zones: 1}
+			shape.node.FailureTimeout = 3 * time.Second
+			var took time.Duration
+			err := runCluster(r, shape, func(c *cluster) error {
+				c.held = true
+				active, pipeline := c.servers[0], ""
+				replicas := c.others(active)[:len(requests)]
+				for p, replica := range replicas {
+					c.place(p, active, replica)
+					pipeline += fmt.Sprintf(requests[p], p)
+				}
+				for i, replica := range replicas {
+					c.clients.Go(func() {
+						c.clients.Sleep(time.Duration(i) * time.Second)
+						c.world.CutOneWay(replica.Machine, active.Machine)
+						c.clients.Sleep(2700 * ms)
+						c.world.Heal(replica.Machine, active.Machine)
+					})
+				}
+				c.expect(c.pass(1600 * ms))
+				c.clients.Go(func() { took = c.timePipeline(active, pipeline) })
+				c.expect(c.pass(10 * time.Second))
+				c.heal()
+				return c.settle()
+			})
+			if err != nil || took < 3*time.Second || took > roleLimit {
+				t.Errorf("the pipeline took %v, want it held up but answered within %v: %v", took, roleLimit, err)
+			}
+		})
+	}
+}
+
+// The simulator requires every epoch to open or fail within roleLimit. This one cannot open before a lease of 30 s has run out.
+func TestARoleChangeFailsInTimeThoughHeartbeatsAreRare(t *testing.T) {
+	r := newRun(1, nil)
+	shape := shape{Init: admin.Init{Nodes: 3, Partitions: 1, Copies: 3, MinCopies: 2}, node: newShape(r).node, zones: 1}
+	err := runCluster(r, shape, func(c *cluster) error {
+		restartWith := func(failureTimeout time.Duration) error {
+			defer c.servers[0].ail("leases outlast a role change's deadline")()
+			c.shape.node.FailureTimeout = failureTimeout
+			cutAllPower(c, nil)
+			c.heal()
+			return errors.Join(c.pass(2*time.Minute), c.settle())
+		}
+		c.expect(restartWith(time.Minute))
+		c.held = true
+		c.expect(c.pass(roleLimit))
+		failed := c.counts["role changes that failed"]
+		kill(c, c.serverOf(c.latest.Entries[0].Active.Node))
+		c.expect(c.await("the role change's failure", time.Minute, func() bool { return c.counts["role changes that failed"] > failed }))
+		return restartWith(shape.node.FailureTimeout) // the closing audit allows 5 s for a heartbeat
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// place moves the two copies of a partition to these nodes.
+func (c *cluster) place(p int, active, replica *server) {
+	for _, s := range []*server{replica, active} {
+		move := admin.Request{Op: admin.OpMove, Partition: p, Node: s.Name()}
+		if e := c.latest.Entries[p]; !e.Holds(c.latest.NodeNamed(s.Name()).ID) {
+			spare := slices.IndexFunc(e.Set, func(m partmap.Member) bool { return c.serverOf(m.Node) != replica })
+			move.From = c.serverOf(e.Set[spare].Node).Name()
+		}
+		s.ask(move, func(_ any, err error) { c.expect(err) })
+		c.expect(c.pass(5 * time.Second))
+	}
+}
+
+// timePipeline returns how long s takes to answer requests that are sent at once.
+func (c *cluster) timePipeline(s *server, requests string) time.Duration {
+	conn, err := c.clients.Dial(s.profile.Addr, time.Second)
+	if err != nil {
+		return 0
+	}
+	defer conn.Close()
+	began := c.world.Now()
+	_, err = conn.Write([]byte(requests + "PING\r\n"))
+	c.expect(err)
+	for lines := bufio.NewScanner(conn); lines.Scan(); {
+		if lines.Text() == "+PONG" {
+			return c.world.Now() - began
+		}
+	}
+	return 0
+}
+
+// A consumer's write that comes after a long wait is saved as usual, and so is a slow one once the connection has been idle.
+func TestASharedDeadlineSparesLaterRequests(t *testing.T) {
+	r := newRun(1, nil)
+	shape := shape{Init: admin.Init{Nodes: 1, Partitions: 1, Copies: 1, MinCopies: 1}, node: newShape(r).node, zones: 1}
+	err := runCluster(r, shape, func(c *cluster) error {
+		c.held = true
+		s := c.servers[0]
+		defer s.ail("slow disk")()
+		// The node has input waiting all the while, since no part but the last ends a request.
+		trickled := c.pipeline(s, "CHANGES.", "C", "L", "A", "I", "M 0 name\r\n")
+		c.expect(c.pass(5 * time.Second))
+		trickled.expect("*8")
+		idle := c.pipeline(s, "PING\r\n", "", "", "", "", "CHANGES.FORGET 0 name\r\n")
+		c.expect(c.pass(4900 * ms))
+		s.Disk().Stall(time.Second)
+		idle.expect("+PONG", "+OK")
+		return c.settle()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

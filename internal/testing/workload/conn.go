@@ -1,0 +1,129 @@
+package workload
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/testing/check"
+)
+
+// request is one call: a command, or MULTI…EXEC.
+type request struct {
+	commands [][]string
+	mark     string
+}
+
+func plain(args ...string) request { return request{commands: [][]string{args}} }
+
+// conn is a connection that records its calls. After a failure it stays broken.
+type conn struct {
+	w         *Workload
+	who, addr string
+	id        int
+	socket    host.Conn
+	reader    *bufio.Reader
+	err       error
+	pending   []check.Event // sent and not yet answered
+}
+
+func (w *Workload) dial(who, addr string, timeout time.Duration) *conn {
+	c := &conn{w: w, who: who, addr: addr, id: w.record.NewConn()}
+	if c.socket, c.err = w.host.Dial(addr, timeout); c.err != nil {
+		c.socket = nil
+		return c
+	}
+	c.socket.SetTimeout(timeout)
+	c.reader = bufio.NewReader(c.socket)
+	if w.config.Password != "" {
+		if reply := c.unrecorded("AUTH", w.config.Password); c.err == nil && reply != "OK" {
+			c.fail(fmt.Errorf("AUTH: %v", reply))
+		}
+	}
+	return c
+}
+
+func (c *conn) fail(err error) {
+	if c.err == nil {
+		c.err = err
+		_ = c.socket.Close()
+	}
+}
+
+func (c *conn) close() { c.fail(errors.New("closed")) }
+
+func (c *conn) write(commands [][]string) {
+	var b []byte
+	for _, args := range commands {
+		b = appendCommand(b, args)
+	}
+	if _, err := c.socket.Write(b); err != nil {
+		c.fail(err)
+	}
+}
+
+func (c *conn) read() any {
+	if c.err != nil {
+		return nil
+	}
+	reply, err := readReply(c.reader, 0)
+	if errors.Is(err, errMalformed) {
+		c.w.record.Stuck(c.addr + " sent a reply that is not RESP2")
+	}
+	if err != nil {
+		c.fail(err)
+	}
+	return reply
+}
+
+// unrecorded runs a command that is secret, or of no use to the checker.
+func (c *conn) unrecorded(args ...string) any {
+	if c.err == nil {
+		c.write([][]string{args})
+	}
+	return c.read()
+}
+
+// send writes requests in one piece. Those given to a broken connection are
+// certainly not sent, and stay out of the record.
+func (c *conn) send(requests ...request) {
+	var commands [][]string
+	for _, r := range requests {
+		call := check.Event{Who: c.who, Conn: c.id, Node: c.addr, Commands: r.commands, Mark: r.mark}
+		if c.err == nil {
+			call.Kind, call.Sent = check.KindCall, c.w.record.Now()
+			commands = append(commands, r.commands...)
+		}
+		c.pending = append(c.pending, call)
+	}
+	if len(commands) > 0 {
+		c.write(commands)
+	}
+}
+
+// receive returns a call for each request sent. Idle says that the caller has let the replies wait.
+func (c *conn) receive(idle bool) []check.Event {
+	calls := c.pending
+	c.pending = nil
+	for i := range calls {
+		call := &calls[i]
+		for range call.Commands {
+			call.Reply = c.read()
+		}
+		if c.err != nil {
+			call.Broken = c.err.Error()
+		}
+		if call.Kind == check.KindCall {
+			call.Got, call.Idle = c.w.record.Now(), idle
+			c.w.record.Add(*call)
+		}
+	}
+	return calls
+}
+
+func (c *conn) call(args ...string) check.Event {
+	c.send(plain(args...))
+	return c.receive(false)[0]
+}

@@ -1,0 +1,195 @@
+package workload
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/baton/internal/testing/check"
+)
+
+// Family is a kind of request that a workload may send.
+type Family string
+
+// The families. Transactions draw on the others; scripts use strings, hashes and lists.
+const (
+	Strings      Family = "strings"
+	Deadlines    Family = "deadlines"
+	Hashes       Family = "hashes"
+	Sets         Family = "sets"
+	SortedSets   Family = "zsets"
+	Lists        Family = "lists"
+	Transactions Family = "transactions"
+	Scripts      Family = "scripts"
+)
+
+// Families lists them all.
+func Families() []Family {
+	return []Family{Strings, Deadlines, Hashes, Sets, SortedSets, Lists, Transactions, Scripts}
+}
+
+// A group's keys are these prefixes followed by its tag.
+const (
+	register = "r:"
+	text     = "t:"
+	counter  = "c:"
+	hold     = "e:"
+	hash     = "h:"
+	set      = "s:"
+	zset     = "z:"
+	list     = "l:"
+)
+
+// group is a hash tag. A lane is a succession of groups in one partition.
+type group struct {
+	tag        string
+	partition  int
+	generation int64
+	recent     []string // the last few marks made for it; guarded by Workload.mu
+}
+
+func (g *group) key(prefix string) string { return prefix + "{" + g.tag + "}" }
+
+// group returns a lane's group. It depends only on the record's clock, so
+// processes on different machines meet on the same keys.
+func (w *Workload) group(lane int) *group {
+	generation := w.record.Now() / int64(w.config.GroupLife)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if g := w.current[lane]; g != nil && g.generation >= generation {
+		return g
+	}
+	g := &group{partition: w.lanes[lane], generation: generation, recent: []string{"none"}}
+	stem := fmt.Sprintf("%s.%d.%d.", w.config.Run, lane, generation)
+	for salt := 0; g.tag == "" || check.PartitionOf(g.tag, w.partitions) != g.partition; salt++ {
+		g.tag = stem + strconv.Itoa(salt)
+	}
+	w.current[lane], w.groups = g, append(w.groups, g)
+	return g
+}
+
+// readAll reads each key of a group whole.
+func (w *Workload) readAll(g *group) []request {
+	reads := []request{plain("GET", g.key(register)), plain("GET", g.key(text)), plain("GET", g.key(counter))}
+	add := func(f Family, args ...string) {
+		if slices.Contains(w.config.Families, f) {
+			reads = append(reads, plain(args...))
+		}
+	}
+	add(Deadlines, "GET", g.key(hold))
+	add(Hashes, "HGETALL", g.key(hash))
+	add(Sets, "SMEMBERS", g.key(set))
+	add(SortedSets, "ZRANGE", g.key(zset), "0", "-1", "WITHSCORES")
+	add(Lists, "LRANGE", g.key(list), "0", "-1")
+	return reads
+}
+
+// Placeholders in templates. A key prefix stands for the group's key.
+const (
+	theMark = "$mark" // a value that no other call writes
+	oldMark = "$old"  // a mark lately sent to the same group
+	aField  = "$field"
+	aScore  = "$score"
+	aTTL    = "$ttl"
+)
+
+var templates = map[Family][][]string{
+	Strings: {
+		{"GET", register}, {"GET", register}, {"GET", text}, {"GET", counter}, {"EXISTS", register},
+		{"SET", register, theMark}, {"SET", register, theMark, "NX"}, {"SET", register, theMark, "XX"},
+		{"SET", register, theMark, "GET"}, {"SET", register, theMark, "IFEQ", oldMark},
+		{"INCR", counter}, {"APPEND", text, theMark}, {"DEL", register}, {"DEL", text},
+	},
+	Deadlines: {
+		{"GET", hold}, {"GET", hold}, {"GET", hold}, {"SET", hold, theMark, "NX", "PX", aTTL},
+		{"SET", hold, theMark, "NX", "PX", aTTL}, {"SET", hold, theMark, "PX", aTTL},
+		{"PEXPIRE", hold, aTTL}, {"PERSIST", hold}, {"PEXPIRE", text, aTTL},
+	},
+	Hashes: {
+		{"HGETALL", hash}, {"HGET", hash, aField}, {"HSET", hash, aField, theMark},
+		{"HSET", hash, aField, theMark}, {"HDEL", hash, aField}, {"PEXPIRE", hash, aTTL},
+	},
+	Sets: {{"SMEMBERS", set}, {"SADD", set, theMark}, {"SREM", set, oldMark}},
+	SortedSets: {
+		{"ZRANGE", zset, "0", "-1", "WITHSCORES"}, {"ZADD", zset, aScore, theMark}, {"ZADD", zset, aScore, theMark},
+		{"ZREM", zset, oldMark}, {"ZPOPMIN", zset},
+	},
+	Lists: {{"LRANGE", list, "0", "-1"}, {"LPUSH", list, theMark}, {"RPUSH", list, theMark}, {"LPOP", list}, {"RPOP", list}},
+	Scripts: {
+		{"EVAL", check.ScriptRelease, "2", register, counter, oldMark},
+		{"EVAL", check.ScriptArchive, "2", register, list, theMark},
+		{"EVAL", check.ScriptTicket, "2", counter, hash, theMark},
+	},
+}
+
+func (c *client) request(g *group) request {
+	w := c.w
+	family := pick(w, w.config.Families)
+	if family != Transactions {
+		return g.remember(w, c.marked(c.command(g, family)...))
+	}
+	var commands [][]string
+	for range 2 + w.random(3) {
+		if family = pick(w, w.config.Families); family == Transactions || family == Scripts {
+			family = Strings
+		}
+		commands = append(commands, c.command(g, family))
+	}
+	return g.remember(w, c.transaction(commands...))
+}
+
+// command fills in all of a random template but the mark.
+func (c *client) command(g *group, family Family) []string {
+	w := c.w
+	args := slices.Clone(pick(w, templates[family]))
+	for i, arg := range args {
+		switch arg {
+		case register, text, counter, hold, hash, set, zset, list:
+			args[i] = g.key(arg)
+		case oldMark:
+			args[i] = g.recall(w, w.random(recentMarks))
+		case aField:
+			args[i] = pick(w, []string{"a", "b", "c"})
+		case aScore:
+			args[i] = strconv.Itoa(w.random(10))
+		case aTTL:
+			args[i] = strconv.FormatInt((20*time.Millisecond + w.about(w.config.TTL)).Milliseconds(), 10)
+		}
+	}
+	return args
+}
+
+const recentMarks = 3
+
+func (g *group) remember(w *Workload, r request) request {
+	if r.mark != "" {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		g.recent = append(g.recent[max(0, len(g.recent)-recentMarks+1):], r.mark)
+	}
+	return r
+}
+
+func (g *group) recall(w *Workload, i int) string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return g.recent[i%len(g.recent)]
+}
+
+func (c *client) marked(args ...string) request { return c.mark(plain(args...)) }
+
+func (c *client) transaction(commands ...[]string) request {
+	return c.mark(request{commands: slices.Concat([][]string{{"MULTI"}}, commands, [][]string{{"EXEC"}})})
+}
+
+func (c *client) mark(r request) request {
+	c.marks++
+	for _, args := range r.commands {
+		if i := slices.Index(args, theMark); i >= 0 {
+			r.mark = fmt.Sprintf("<%s.%s.%d>", c.w.record.Source(), c.name, c.marks)
+			args[i] = r.mark
+		}
+	}
+	return r
+}

@@ -1,0 +1,77 @@
+package workload
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"strconv"
+	"strings"
+
+	"example.com/baton/internal/testing/check"
+)
+
+// Limits on a reply, far above any that the workload asks for.
+const (
+	maxBulkBytes = 16 << 20
+	maxDepth     = 8
+)
+
+var errMalformed = errors.New("malformed reply")
+
+func appendCommand(b []byte, args []string) []byte {
+	b = appendHeader(b, '*', len(args))
+	for _, arg := range args {
+		b = append(append(appendHeader(b, '$', len(arg)), arg...), "\r\n"...)
+	}
+	return b
+}
+
+func appendHeader(b []byte, kind byte, n int) []byte {
+	return append(strconv.AppendInt(append(b, kind), int64(n), 10), "\r\n"...)
+}
+
+// readReply reads one RESP2 value, in the form of check.Event's Reply.
+func readReply(r *bufio.Reader, depth int) (any, error) {
+	raw, err := r.ReadSlice('\n')
+	if err != nil {
+		return nil, err
+	}
+	line, ok := strings.CutSuffix(string(raw[1:]), "\r\n")
+	kind := raw[0]
+	switch {
+	case !ok || depth > maxDepth:
+		return nil, errMalformed
+	case kind == '+':
+		return line, nil
+	case kind == '-':
+		return check.Error{Text: line}, nil
+	}
+	n, err := strconv.ParseInt(line, 10, 64)
+	switch {
+	case err != nil:
+		return nil, errMalformed
+	case kind == ':':
+		return n, nil
+	case n == -1 && (kind == '$' || kind == '*'):
+		return nil, nil
+	case n >= 0 && n <= maxBulkBytes && kind == '$':
+		bulk := make([]byte, n+2)
+		if _, err := io.ReadFull(r, bulk); err != nil {
+			return nil, err
+		}
+		if string(bulk[n:]) == "\r\n" {
+			return string(bulk[:n]), nil
+		}
+	case n >= 0 && kind == '*':
+		items := make([]any, 0, min(n, 64))
+		for range n {
+			item, err := readReply(r, depth+1)
+			if err != nil {
+				return nil, err
+			}
+			items = append(items, item)
+		}
+		return items, nil
+	}
+	return nil, errMalformed
+}
