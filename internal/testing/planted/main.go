@@ -84,7 +84,7 @@ func choose(names []string) (chosen []bug, err error) {
 	for _, name := range names {
 		i := slices.IndexFunc(bugs, func(b bug) bool { return b.name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("there is no bug %q in internal/testing/planted/bugs.go", name)
+			return nil, fmt.Errorf("there is no bug %q in internal/testing/planted", name)
 		}
 		chosen = append(chosen, bugs[i])
 	}

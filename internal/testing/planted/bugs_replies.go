@@ -1,0 +1,30 @@
+package main
+
+// These bugs let an unsaved write escape, or misreport its outcome.
+var _ = area([]bug{
+	{
+		name: "streams-unsaved-changes", test: "replica/partition.TestUnsavedWriteEscapesNeitherByReadNorByStream",
+		symptom: "P1 saved|P3 branch",
+		edits:   []edit{{"replica/partition/stream.go", "c.log.read(next, c.log.saved,", "c.log.read(next, c.log.last.Index,"}},
+	},
+	{
+		name: "dirty-reads", test: "replica/partition.TestUnsavedWriteEscapesNeitherByReadNorByStream",
+		symptom: "P6 linearizable",
+		edits:   []edit{{"replica/partition/txn.go", "g.saved = g.index <= c.log.saved", "g.saved = true"}},
+	},
+	{
+		name: "no-undo", test: "replica/partition.TestAbandonedWriteIsUndone",
+		symptom: "copies:|P2 replay|undo steps",
+		edits:   []edit{{"replica/partition/apply.go", "if c.undo {", "if false {"}},
+	},
+	{
+		name:    "moved-for-a-write-that-ran",
+		symptom: "P7 refused",
+		edits:   []edit{{"front/session/replies.go", "h.changed() && v.Outcome != partition.Lost", "false"}},
+	},
+	{
+		name: "doubt-taken-for-loss", test: "replica/partition.TestDeposedActiveNeverCallsADoubtfulWriteRefused",
+		symptom: "P7 refused",
+		edits:   []edit{{"replica/partition/gate.go", "Outcome: Unknown", "Outcome: Lost"}},
+	},
+})
