@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.com/baton/internal/platform/host"
@@ -59,7 +60,7 @@ func commandsTo(t *testing.T, c *testcluster.Cluster) func(string) string {
 	}
 }
 
-func writeFormatArchive(t *testing.T) {
+func makeFormatArchive(t *testing.T) []byte {
 	ctx, dir := t.Context(), t.TempDir()
 	c := testcluster.New(t, testcluster.Options{
 		Nodes: 1, Partitions: 4, Dir: dir, Flags: []string{"--machine", "m", "--history-budget", "1MiB", "--journal-size", "128MiB"},
@@ -96,12 +97,30 @@ func writeFormatArchive(t *testing.T) {
 		return err
 	}))
 	noError(t, archive.Close())
-	noError(t, os.WriteFile(formatArchive(blockfile.Version), packed.Bytes(), 0o644))
+	return packed.Bytes()
+}
+
+// draftArchive stands in for the archive of a version that is still a draft, and so has none in testdata.
+var draftArchive struct {
+	sync.Mutex
+	packed []byte
+}
+
+func readFormatArchive(t *testing.T, version int) []byte {
+	if version < blockfile.Version || blockfile.Draft == 0 {
+		return succeeds(os.ReadFile(formatArchive(version)))(t)
+	}
+	draftArchive.Lock()
+	defer draftArchive.Unlock()
+	if draftArchive.packed == nil {
+		draftArchive.packed = makeFormatArchive(t)
+	}
+	return draftArchive.packed
 }
 
 func unpackFormat(t *testing.T, version int) (dir string) {
-	archive := succeeds(zip.OpenReader(formatArchive(version)))(t)
-	defer archive.Close()
+	packed := readFormatArchive(t, version)
+	archive := succeeds(zip.NewReader(bytes.NewReader(packed), int64(len(packed))))(t)
 	dir = t.TempDir()
 	for _, file := range archive.File {
 		path := filepath.Join(dir, file.Name)
@@ -114,7 +133,7 @@ func unpackFormat(t *testing.T, version int) (dir string) {
 
 func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 	if *writeFormat {
-		writeFormatArchive(t)
+		noError(t, os.WriteFile(formatArchive(blockfile.Version), makeFormatArchive(t), 0o644))
 	}
 	for version := 1; version <= blockfile.Version; version++ {
 		ctx, dir := t.Context(), unpackFormat(t, version)

@@ -17,9 +17,6 @@ import (
 	"slices"
 )
 
-// Version is the format version of every file, the journal included.
-const Version = 1
-
 const (
 	preambleBytes = 12
 	headerBytes   = 8
@@ -28,13 +25,6 @@ const (
 
 // ErrCorrupt reports a file whose bytes are not what was written.
 var ErrCorrupt = errors.New("corrupt")
-
-// VersionError reports a file from a release that this one does not know.
-type VersionError struct{ Found uint32 }
-
-func (e VersionError) Error() string {
-	return fmt.Sprintf("format version %d is unknown to this release, which reads version %d", e.Found, Version)
-}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -49,7 +39,7 @@ type Encoder struct{ crc uint32 }
 
 // Start appends what a file begins with.
 func (e *Encoder) Start(b []byte, f Format) []byte {
-	b = binary.LittleEndian.AppendUint32(append(b, f...), Version)
+	b = binary.LittleEndian.AppendUint32(append(b, f...), uint32(Current))
 	e.crc = Checksum(0, b[len(b)-preambleBytes:])
 	return b
 }
@@ -66,10 +56,11 @@ type Reader struct {
 	// Encoder continues the file after the last good block, which ends at Offset.
 	Encoder
 	Offset int64
+	// Stamp is Format1 or Current, once Next has succeeded.
+	Stamp Stamp
 
-	r       io.Reader
-	version uint32
-	buf     []byte
+	r   io.Reader
+	buf []byte
 }
 
 // NewReader checks that r holds a file of format f.
@@ -81,8 +72,8 @@ func NewReader(r io.Reader, f Format) (*Reader, error) {
 	if Format(b[:8]) != f {
 		return nil, fmt.Errorf("%w: it does not start with %q", ErrCorrupt, f)
 	}
-	version := binary.LittleEndian.Uint32(b[8:])
-	return &Reader{Encoder: Encoder{Checksum(0, b[:])}, Offset: preambleBytes, r: r, version: version}, nil
+	stamp := Stamp(binary.LittleEndian.Uint32(b[8:]))
+	return &Reader{Encoder: Encoder{Checksum(0, b[:])}, Offset: preambleBytes, Stamp: stamp, r: r}, nil
 }
 
 // Next returns the next block, which is valid until the next call, or io.EOF at the end block.
@@ -103,8 +94,8 @@ func (r *Reader) Next() ([]byte, error) {
 	switch {
 	case crc != binary.LittleEndian.Uint32(h[4:]):
 		return nil, fmt.Errorf("%w: wrong checksum at offset %d", ErrCorrupt, r.Offset)
-	case r.version != Version: // only now, so that a flipped bit is not taken for a newer release
-		return nil, VersionError{r.version}
+	case r.Stamp.Check() != nil: // only now, so that a flipped bit is not taken for a newer release
+		return nil, r.Stamp.Check()
 	case size == 0:
 		return nil, io.EOF
 	}

@@ -2,6 +2,7 @@ package blockfile
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -61,10 +62,12 @@ func TestLeftoverOfAnotherWriteIsCorruption(t *testing.T) {
 }
 
 func TestUnknownVersionIsNotCorruption(t *testing.T) {
-	b := []byte(format + "\x02\x00\x00\x00")
-	e := Encoder{Checksum(0, b)}
-	if _, err := decode(e.Header(b, nil)); !errors.Is(err, VersionError{Found: 2}) {
-		t.Errorf("got %v", err)
+	for _, stamp := range []Stamp{Version + 1, Current ^ 1<<16, Current + 1<<16} {
+		b := binary.LittleEndian.AppendUint32([]byte(format), uint32(stamp))
+		e := Encoder{Checksum(0, b)}
+		if _, err := decode(e.Header(b, nil)); !errors.Is(err, VersionError{Found: stamp}) {
+			t.Errorf("version %v: got %v", stamp, err)
+		}
 	}
 }
 

@@ -82,7 +82,7 @@ type anchor struct {
 }
 
 func (a anchor) block() []byte {
-	b := le.AppendUint64(append(host.AlignedBuffer(host.BlockBytes), magic...), blockfile.Version)
+	b := le.AppendUint64(append(host.AlignedBuffer(host.BlockBytes), magic...), uint64(blockfile.Current))
 	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b, a.salt), uint64(a.ringBytes)), uint64(a.start))
 	le.PutUint32(b[12:], anchorChecksum(b))
 	return b[:host.BlockBytes]
@@ -96,8 +96,8 @@ func parseAnchor(b []byte) (anchor, error) {
 	if string(b[:8]) != magic || le.Uint32(b[12:]) != anchorChecksum(b) {
 		return anchor{}, fmt.Errorf("%w: no anchor", blockfile.ErrCorrupt)
 	}
-	if v := le.Uint32(b[8:]); v != blockfile.Version {
-		return anchor{}, blockfile.VersionError{Found: v}
+	if err := blockfile.Stamp(le.Uint32(b[8:])).Check(); err != nil {
+		return anchor{}, err
 	}
 	return anchor{salt: le.Uint64(b[16:]), ringBytes: int64(le.Uint64(b[24:])), start: Position(le.Uint64(b[32:]))}, nil
 }
