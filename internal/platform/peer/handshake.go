@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the version of everything that peers send each other.
-const Version = 1
+const Version = 2
 
 const (
 	handshakeTimeout = time.Second
@@ -65,6 +65,10 @@ type proof struct {
 // ErrRefused reports that a node answered, and is not the one wanted or will not talk.
 var ErrRefused = errors.New("refused")
 
+func otherVersion(theirs uint32) error {
+	return fmt.Errorf("%w: the peer speaks version %d of the peer protocol, and this node %d: stop all nodes, and start them with one release", ErrRefused, theirs, Version)
+}
+
 func (e *Endpoint) newHello() hello {
 	return hello{Version: Version, Nonce: [2]uint64{e.Host.Random(), e.Host.Random()}}
 }
@@ -107,7 +111,7 @@ func (e *Endpoint) introduce(c *Conn, mine hello) error {
 		return err
 	}
 	if theirs.Version != Version {
-		return fmt.Errorf("%w: the peer speaks version %d, and this node %d", ErrRefused, theirs.Version, Version)
+		return otherVersion(theirs.Version)
 	}
 	if err := c.SendValue(proof{MAC: e.mac("dialler", mine, theirs)}); err != nil {
 		return err
@@ -137,7 +141,7 @@ func (e *Endpoint) Accept(raw host.Conn, admitted func()) (c *Conn, purpose Purp
 			return err
 		}
 		if theirs.Version != Version {
-			return fmt.Errorf("%w: the peer speaks version %d, and this node %d", ErrRefused, theirs.Version, Version)
+			return otherVersion(theirs.Version)
 		}
 		if err := c.ReceiveValue(&claim); err != nil {
 			return err
