@@ -10,6 +10,7 @@ import (
 
 // layers lists the packages that run inside a node, lowest first. Each may import only lower layers.
 var layers = []string{
+	"platform/poison",
 	"control/admin front/resp front/script/codegen platform/host platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
 	"control/partmap front/auth front/script platform/loop storage/blockfile storage/store",
 	"control/placement front/command platform/peer storage/history storage/journal",

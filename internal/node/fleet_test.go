@@ -56,7 +56,7 @@ func (f *fleet) add(i int) {
 	}}
 	cfg := node.Config{
 		Profile: n.Profile, Join: []string{"n0:8000"}, Log: slog.New(slog.DiscardHandler), Arena: store.NewArena(),
-		Authenticate: func(string, string) auth.Rights { return auth.All }, Workers: 1, MaxConnections: 1,
+		Authenticate: func(string, string) auth.Rights { return auth.All }, Workers: 1, MaxConnections: node.DefaultMaxConnections,
 		MemoryLimit: 1 << 30, JournalBytes: 1 << 20, HistoryBudget: 1 << 30, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: 10 * time.Second,
 	}
 	f.Cleanup(cfg.Arena.Close)

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/poison"
 	"example.com/baton/internal/storage/history"
 )
 
@@ -27,6 +28,7 @@ func (s *session) backfill(begun *batch, limit int) {
 	s.lend(max(cap(buf), room), func(out *resp.Writer) {
 		scratch := scratches.Get().(*[history.PieceBytes]byte)
 		defer scratches.Put(scratch)
+		defer poison.Fill(scratch[:])
 		out.Buf, rest.out, rest.scratch = slices.Grow(buf, max(0, room-len(buf))), out, scratch[:]
 		rest.disk.Disk = r.disk
 		defer rest.disk.End()

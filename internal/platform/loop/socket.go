@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/poison"
 )
 
 const (
@@ -30,6 +31,7 @@ func newBuffer(size int) []byte {
 }
 
 func recycle(b []byte) {
+	poison.Fill(b)
 	if cap(b) > keptReadBytes {
 		largeBuffers[bits.Len(uint(cap(b)))].Put(new(b))
 	}
@@ -75,6 +77,7 @@ func (t *Task) Attach(c host.Conn) (*Socket, error) {
 // Fill reads once, which may move Input, and reports whether anything came. If
 // more is waiting it posts the task, so that one busy socket starves no other.
 func (s *Socket) Fill() (got bool, err error) {
+	poison.Fill(s.in[:s.taken])
 	if s.spent != nil {
 		recycle(s.spent)
 		s.spent = nil

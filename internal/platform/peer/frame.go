@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/poison"
 	"example.com/baton/internal/storage/blockfile"
 )
 
@@ -81,6 +82,7 @@ func (c *Conn) Send(parts ...[]byte) error {
 
 // Receive reads one frame, which is valid until the next call. It reads nothing beyond it.
 func (c *Conn) Receive() ([]byte, error) {
+	poison.Fill(c.in)
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(c, header[:]); err != nil {
 		return nil, err

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"example.com/baton/internal/platform/poison"
 )
 
 const (
@@ -93,6 +95,7 @@ func (s *tlsSocket) seal(p []byte) error {
 		err = t.flush()
 	}
 	t.backlog = append([]byte(nil), t.backlog...)
+	poison.Fill(*scratch)
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/poison"
 )
 
 const (
@@ -99,6 +100,7 @@ func (w *Writer) Err() error { return w.err }
 // Finish syncs the file, and leaves room for it to grow to reserve bytes.
 func (w *Writer) Finish(reserve int64) error {
 	if w.flush(); cap(w.buf) == bufferBytes {
+		poison.Fill(w.buf[:bufferBytes])
 		buffers.Put((*[bufferBytes]byte)(w.buf[:bufferBytes]))
 		w.buf = nil
 	}

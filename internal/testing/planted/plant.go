@@ -45,7 +45,7 @@ func (b *bug) sources(root string) (overlay.Files, error) {
 	files := overlay.Files{}
 	for _, e := range b.edits {
 		if err := files.Replace(filepath.Join(root, "internal", e.file), e.old, e.new); err != nil {
-			return nil, fmt.Errorf("update %s in internal/testing/planted/bugs.go: %w", b.name, err)
+			return nil, fmt.Errorf("update %s in internal/testing/planted: %w", b.name, err)
 		}
 	}
 	return files, nil
@@ -71,7 +71,7 @@ func (b *bug) plant(root, scratch string) (*build, error) {
 // compile is never taken for one that was caught.
 func (b *build) compile(ctx context.Context, pkg string, verb ...string) (binary string, err error) {
 	binary = filepath.Join(b.dir, filepath.Base(pkg))
-	args := slices.Concat(verb, []string{"-tags=invariants", "-buildvcs=false", "-ldflags=-w", b.overlay, "-o", binary, pkg})
+	args := slices.Concat(verb, []string{"-tags=invariants,interop", "-buildvcs=false", "-ldflags=-w", b.overlay, "-o", binary, pkg})
 	if out, err := run(ctx, b.root, "go", args...); err != nil {
 		return "", fmt.Errorf("compile %s: %w\n%s", pkg, err, out)
 	}

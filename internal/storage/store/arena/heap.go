@@ -1,6 +1,11 @@
 package arena
 
-import "fmt"
+import (
+	"fmt"
+	"unsafe"
+
+	"example.com/baton/internal/platform/poison"
+)
 
 const (
 	maxSpares     = 8
@@ -67,6 +72,7 @@ func (h *Heap) Alloc(n int) (block Addr) {
 // Free frees a block that h.Alloc(n) returned.
 func (h *Heap) Free(block Addr, n int) {
 	size := Round(n)
+	poison.Fill(unsafe.Slice((*byte)(block.Pointer()), n))
 	h.used -= int64(size)
 	if size > maxSpareBytes {
 		h.giveBack(block)
