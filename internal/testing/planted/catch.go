@@ -38,8 +38,8 @@ func (b *build) test(ctx context.Context, test string) (*catch, error) {
 	if err == nil {
 		return nil, nil
 	}
-	if m := testFailure.FindStringSubmatch(out); m != nil {
-		return &catch{why: m[1], output: out}, nil
+	if all := testFailure.FindAllStringSubmatch(out, -1); all != nil {
+		return &catch{why: all[len(all)-1][1], output: out}, nil // the earlier lines may be only logs
 	}
 	return nil, fmt.Errorf("%s: %w\n%s", test, err, out)
 }
