@@ -25,6 +25,8 @@ type Config struct {
 
 	// Arena holds the keys and values. It may be nil, unless the owner wants to unmap it afterwards.
 	Arena *store.Arena
+	// LongBytes may be zero. The simulator lowers it, so that small records take the path of large ones.
+	LongBytes int
 	// Observe, if set, is shown each map that reaches the node, and its delta if it came as one.
 	Observe func(*partmap.Map, *consensus.Delta)
 

@@ -51,7 +51,7 @@ func (n *Node) enter(id *identity) error {
 	m.view.Store(id.Directory.Blank())
 	m.env = &partition.Env{
 		Self: m.endpoint.Member, Settings: id.Directory.Settings, Arena: cfg.Arena, Log: cfg.Log,
-		Lease: cfg.lease(), FailureTimeout: cfg.FailureTimeout, HoldHistory: cfg.HoldHistory, Go: n.host.Go,
+		Lease: cfg.lease(), FailureTimeout: cfg.FailureTimeout, HoldHistory: cfg.HoldHistory, Go: n.host.Go, LongBytes: cfg.LongBytes,
 	}
 	if cfg.Arena == nil {
 		m.env.Arena = store.NewArena()

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/baton/internal/storage/record"
@@ -40,9 +41,9 @@ func (c *Copy) applyLate(t *Tick) {
 	}
 }
 
-// apply brings data in line with the log, unless it is out on loan.
+// apply brings data in line with the log, unless the keys are lent.
 func (c *Copy) apply() {
-	if c.loan != nil {
+	if c.keysLent() {
 		return
 	}
 	data := c.keys()
@@ -87,30 +88,32 @@ func (c *Copy) finishApplying(last record.Index, err error) {
 	c.applied = last
 }
 
-// aside is work on the keys that is done on its own thread, with the keys on loan. Changing a
-// million members would hold the lock past the failure timeout, and heartbeats need that lock.
+// aside is work on the keys that is done on its own thread. Changing a million members
+// would hold the lock for longer than a failover takes, and heartbeats need that lock.
 type aside struct {
-	loan *Txn
+	copy *Copy
 	work func() (then func()) // then runs under the lock
 }
 
-// tooLong reports whether work on that many bytes of records should be put aside. While a copy
-// loads it has no role, and nobody is waiting for its lock.
+// tooLong reports whether work on that many bytes of records should be put aside.
+// While a copy loads, nobody is waiting for its lock.
 func (c *Copy) tooLong(bytes int) bool {
-	return bytes > maxChunkBytes && c.env.Go != nil && (c.lead != nil || c.follow != nil)
+	return bytes > cmp.Or(c.env.LongBytes, maxChunkBytes) && c.role != loading
 }
 
 func (c *Copy) putAside(work func() (then func())) {
-	c.loan = &Txn{copy: c}
-	c.wake(&aside{c.loan, work})
+	c.lendKeys(background)
+	c.wake(&aside{c, work})
 }
 
+// Post starts the work, once the copy's lock is free.
 func (a *aside) Post() {
-	c := a.loan.copy
+	c := a.copy
 	c.env.Go(func() {
 		then := a.work()
 		c.lock()
+		defer c.unlock()
 		then()
-		a.loan.end()
+		c.takeKeysBack(background)
 	})
 }

@@ -5,10 +5,8 @@
 // the time as an argument. A step that gives somebody work notes a Waker, and
 // unlock posts those once the lock is free.
 //
-// A role change is the step that raises the seal. It tells nobody anything: each
-// stream, follower, fill and script remembers the epoch that it began under, and
-// finds out in its own next step. So there is no moment at which one can slip in
-// between a role changing and its streams being closed.
+// Roles and their changes are in roles.go. The active is in lead.go and follower.go, the copies that
+// follow it in intake.go, commands in txn.go and gate.go, and consumers' streams in stream.go.
 package partition
 
 import (
@@ -42,8 +40,10 @@ type Env struct {
 	Log            *slog.Logger
 	// Attention is posted when a copy wants Tick before its time.
 	Attention loop.Waker
-	// Go runs long work on another thread. If it is nil, large records are applied in place.
+	// Go runs long work on another thread.
 	Go func(func())
+	// LongBytes is the size of records above which applying them is long work. Zero means the default.
+	LongBytes int
 
 	tailBytes atomic.Int64
 }
@@ -65,6 +65,7 @@ type Copy struct {
 
 	// seal is the highest epoch seen. No earlier one gets an acknowledgement or a lease.
 	seal   record.Epoch
+	role   role
 	entry  *partmap.Entry // the latest in this node's map
 	lead   *lead          // set while this is the active of epoch seal
 	follow *Intake        // set while it follows the active of epoch seal
@@ -84,8 +85,9 @@ type Copy struct {
 	// largeWrite is a record whose undo will take long to release, or 0.
 	largeWrite record.Index
 	unapplied  int // bytes logged since apply last ran
-	// loan has data to itself, outside the lock.
-	loan *Txn
+	// keysOwner may use data. Any owner but the copy does so outside the lock.
+	keysOwner   keysOwner
+	longCommand *Txn // set while that is the owner
 
 	waiters []waiter  // replies that await the saved point or a lease
 	streams []*Stream // those of epoch seal
@@ -155,20 +157,6 @@ func (c *Copy) wakeAll() {
 		c.wake(w.waker)
 	}
 	c.wakes, c.waiters, c.parked = append(c.wakes, c.parked...), nil, nil
-}
-
-// advance seals the copy at a higher epoch, which ends all that the last one began.
-func (c *Copy) advance(epoch record.Epoch, staysActive bool, now host.Instant) {
-	if c.lead != nil && !staysActive {
-		c.tenure, c.deposedAt = c.tenure+1, now
-	}
-	c.seal, c.lead, c.follow = epoch, nil, nil
-	if c.loan != nil {
-		c.loan.cancelled.Store(true)
-	}
-	c.endStreams(EpochChanged, func(*Stream) bool { return true })
-	c.unsettle(now)
-	c.wakeAll()
 }
 
 func (c *Copy) unsettle(now host.Instant) {

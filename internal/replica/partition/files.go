@@ -28,9 +28,8 @@ type files struct {
 	unreadable record.Index
 
 	snapshotting *Snapshotting
-	// renaming is the right to replace the snapshot file. If replacing too, the whole
-	// copy is being swapped for another, and takes no part in anything meanwhile.
-	renaming, replacing bool
+	// renaming is the right to replace the snapshot file.
+	renaming bool
 }
 
 // Flush is one copy's part in a checkpoint.

@@ -81,7 +81,7 @@ func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
 	c := g.copy
 	c.lock()
 	defer c.unlock()
-	if g.readBy != 0 && g.tenure == c.tenure && c.lead != nil && c.lead.open && g.readBy < c.lead.leaseUntil {
+	if g.readBy != 0 && g.tenure == c.tenure && c.lead != nil && c.lead.opened() && g.readBy < c.lead.leaseUntil {
 		g.readBy = 0
 	}
 	lost := false

@@ -40,20 +40,21 @@ type cluster struct {
 
 type node struct {
 	*partition.Copy
-	cluster *cluster
-	name    string
-	self    partmap.Member
-	world   *simhost.World // its own, so that its journal runs only when it is told to
-	machine *simhost.Machine
-	keeper  *keeper.Keeper
-	view    *partmap.Map
-	seen    record.Epoch // the highest that this boot was shown, in a map or by an active
-	outlets map[partmap.NodeID]*partition.Ready[*partition.Follower]
-	duties  partition.Duties // of the last tick
-	filling *partition.Intake
-	refill  bool
-	aheadMs int64 // of its clock
-	slack   time.Duration
+	cluster  *cluster
+	name     string
+	self     partmap.Member
+	world    *simhost.World // its own, so that its journal runs only when it is told to
+	machine  *simhost.Machine
+	keeper   *keeper.Keeper
+	view     *partmap.Map
+	seen     record.Epoch // the highest that this boot was shown, in a map or by an active
+	outlets  map[partmap.NodeID]*partition.Ready[*partition.Follower]
+	duties   partition.Duties // of the last tick
+	filling  *partition.Intake
+	refill   bool
+	aheadMs  int64 // of its clock
+	slack    time.Duration
+	longWork []func() // put aside, and not yet done
 }
 
 // link is a replication connection from an active, with the bytes in flight each way.
@@ -135,7 +136,7 @@ func (k *cluster) wait(d time.Duration) { k.now = k.now.Add(d) }
 // round returns one of each step that these nodes can take among themselves.
 func (k *cluster) round(nodes ...*node) (steps []func()) {
 	for _, n := range nodes {
-		steps = append(steps, n.learn, n.tick, n.sync, n.fill)
+		steps = append(steps, n.learn, n.tick, n.sync, n.fill, n.work)
 		for _, to := range nodes {
 			if to != n {
 				steps = append(steps, func() { n.send(to) }, func() { n.deliver(to) }, func() { to.reply(n) }, func() { n.heartbeat(to) })
@@ -159,10 +160,11 @@ func (k *cluster) settle(nodes ...*node) { k.run(12, nodes...) }
 
 func (n *node) boot() {
 	k := n.cluster
-	n.self.Boot++
+	n.self.Boot, n.longWork = n.self.Boot+1, nil
 	env := &partition.Env{
 		Self: n.self, Settings: k.current.Settings, Lease: lease, FailureTimeout: failureTimeout,
 		Arena: store.NewArena(), Log: slog.New(slog.DiscardHandler), Attention: new(bell),
+		Go: func(work func()) { n.longWork = append(n.longWork, work) },
 	}
 	k.Cleanup(env.Arena.Close)
 	h := frozen{n.machine.Boot(), k}
@@ -208,6 +210,15 @@ func (n *node) tick() {
 		Now: n.cluster.now, NowMs: n.nowMs(), Map: n.view, Random: n.world.Rand().Uint64(), HandOvers: 1, Slack: n.slack,
 		Full: func(partmap.NodeID) partition.Limit { return partition.NoLimit },
 	}, &n.duties)
+}
+
+// work does what n has put aside for another thread.
+func (n *node) work() {
+	for len(n.longWork) > 0 {
+		work := n.longWork[0]
+		n.longWork = n.longWork[1:]
+		work()
+	}
 }
 
 // sync lets n's journal write what it has. Any other use of n's disk may do so too.

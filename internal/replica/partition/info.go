@@ -11,13 +11,13 @@ func (c *Copy) problem(m *partmap.Map) string {
 	switch f := c.awaited(); {
 	case c.serving():
 		return ""
-	case l.leaseLost:
+	case l.phase == leaseLost:
 		return "the active has lost its lease"
-	case l.open:
+	case l.phase == handingOver:
 		return "handing over to " + m.Name(l.successor.Node)
-	case l.branch.Index == 0 && c.log.last.Index == 0 && m.RestoredEpoch != 0:
+	case l.phase == outwaiting && c.log.last.Index == 0 && m.RestoredEpoch != 0:
 		return "waiting for its snapshot from the backup"
-	case l.branch.Index == 0:
+	case l.phase == outwaiting:
 		return "waiting for earlier leases to run out"
 	case f != nil && !m.Live(f.Member):
 		return "too few copies: waiting for one to replace that on " + m.Name(f.Node)
@@ -66,7 +66,7 @@ func (c *Copy) Marks() Marks {
 	c.lock()
 	defer c.unlock()
 	m := Marks{Synced: c.synced(), Saved: c.log.saved}
-	if c.lead != nil && c.lead.open {
+	if c.lead != nil && c.lead.opened() {
 		m.Opened = c.seal
 	}
 	return m
@@ -80,14 +80,14 @@ func (c *Copy) FailoverLog() record.FailoverLog {
 }
 
 // Info describes the copy, if it is active.
-func (c *Copy) Info(m *partmap.Map) (info Info, active bool) {
+func (c *Copy) Info(m *partmap.Map) (info Info, leads bool) {
 	c.lock()
 	defer c.unlock()
 	if c.lead == nil {
 		return info, false
 	}
 	info = Info{Partition: c.id, Epoch: c.seal, Seq: c.log.savedPoint().Seq, Problem: c.problem(m), Streams: len(c.streams)}
-	if c.data != nil && c.loan == nil {
+	if c.data != nil && !c.keysLent() {
 		c.lead.keys, c.lead.expiring = c.data.Len(), c.data.Expiring()
 	}
 	info.Keys, info.Expiring = c.lead.keys, c.lead.expiring

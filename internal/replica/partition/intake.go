@@ -88,7 +88,7 @@ func (c *Copy) startIntake(in *Inlet, epoch record.Epoch, now host.Instant) {
 		return
 	}
 	if epoch > c.seal {
-		c.advance(epoch, false, now)
+		c.becomeInactive(pending, epoch, now)
 	}
 	c.follow, c.joined = &Intake{copy: c, epoch: epoch, inlet: in}, epoch
 	c.useLane(in.Lane)
@@ -126,7 +126,7 @@ func (f *Intake) Pull(out []byte) []byte {
 	f.listed = false
 	m := Message{Partition: c.id, Epoch: f.epoch}
 	switch l := &c.log; {
-	case c.follow != f || c.files.replacing:
+	case c.follow != f || c.keysOwner == swap:
 		return out
 	case f.state == unopened:
 		// Branches before the saved point could only lead to a refill, as finding none does.

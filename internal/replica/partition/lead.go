@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,6 +17,7 @@ import (
 // over, and from then on only a later epoch releases it from what the proposal implies.
 type lead struct {
 	entry  *partmap.Entry
+	phase  phase
 	branch record.Branch // its Index is 0 until the record is appended
 	// saved is how far this epoch has saved the log, for gates to read without the lock.
 	saved atomic.Uint64
@@ -27,8 +27,6 @@ type lead struct {
 	// members, present or not, and the copies that are being admitted.
 	required   []*Follower
 	leaseUntil host.Instant
-	leaseLost  bool
-	open       bool           // the branch record is saved
 	successor  partmap.Member // set while handing over
 
 	full    Limit
@@ -66,37 +64,6 @@ type Proposal struct {
 // Outlets returns the list through which the link to a node pulls. It is called with no lock held.
 type Outlets func(partmap.NodeID) *Ready[*Follower]
 
-// SetEntry tells the copy its entry in a newer map.
-func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
-	var l *lead
-	if e.Active == c.env.Self {
-		l = c.newLead(e, outlets, now)
-	}
-	c.lock()
-	defer c.unlock()
-	if e.Epoch <= c.entry.Epoch {
-		return
-	}
-	c.entry = e
-	if e.Cause == partmap.HandOver && c.grantedEpoch == e.Epoch-1 {
-		c.grantedUntil = 0
-	}
-	if e.Epoch > c.seal {
-		if l != nil && c.lead == nil {
-			c.unsettled = 0 // however long it was in the dark, it is about to serve
-		}
-		c.advance(e.Epoch, l != nil, now)
-		if l != nil {
-			c.lead, c.joined = l, e.Epoch
-			l.renew()
-		}
-	}
-	if c.follow != nil || c.lead == nil && !e.Holds(c.env.Self.Node) {
-		c.resettle()
-	}
-	c.wakeAll()
-}
-
 func (c *Copy) newLead(e *partmap.Entry, outlets Outlets, now host.Instant) *lead {
 	l := &lead{entry: e, began: now, stalledSince: now}
 	l.writes = append(l.room.writes[:0], make([]record.Index, partmap.Slots/c.env.Settings.Partitions)...)
@@ -123,12 +90,6 @@ func (c *Copy) leads(epoch record.Epoch) *lead {
 	return c.lead
 }
 
-// serving reports whether commands may run. Their replies still need the lease.
-func (c *Copy) serving() bool {
-	l := c.lead
-	return l != nil && l.open && !l.leaseLost && l.successor == partmap.Member{}
-}
-
 // openEpoch appends the branch record, once the leases that this copy granted have run out.
 func (c *Copy) openEpoch(t *Tick, d *Duties) {
 	l := c.lead
@@ -137,7 +98,7 @@ func (c *Copy) openEpoch(t *Tick, d *Duties) {
 		l.began = t.Now // the epoch's deadline runs from when the snapshot has come
 		return
 	}
-	if c.files.replacing || t.NowMs == 0 {
+	if c.keysOwner == swap || t.NowMs == 0 {
 		return
 	}
 	for _, f := range l.followers {
@@ -149,12 +110,12 @@ func (c *Copy) openEpoch(t *Tick, d *Duties) {
 		d.Again = min(d.Again, c.grantedUntil)
 		return
 	}
-	l.branch = record.Branch{
+	branch := record.Branch{
 		ID: record.NewBranchID(c.seal, uint32(t.Random)), Index: c.log.last.Index + 1, Seq: c.log.last.Seq,
 		Lossy: restoring || l.entry.Cause == partmap.ForcedRecovery,
 	}
 	c.clock.takeOver(t.NowMs, t.Now)
-	c.write(l.branch.Record(c.timeMs(t.NowMs, t.Now)))
+	c.becomeOpening(branch, c.timeMs(t.NowMs, t.Now))
 }
 
 // write appends a record on the active.
@@ -180,7 +141,7 @@ func (c *Copy) commit() {
 	if saved < acked {
 		c.awaitSync()
 	}
-	if l.branch.Index == 0 || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.Settings.MinCopies {
+	if l.phase == outwaiting || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.Settings.MinCopies {
 		return
 	}
 	l.saved.Store(uint64(saved))
@@ -188,12 +149,11 @@ func (c *Copy) commit() {
 	for _, s := range c.streams {
 		s.list()
 	}
-	if !l.open {
-		l.open = true
-		c.resettle()
+	if l.phase == opening {
+		c.becomeServing()
 		c.wake(c.env.Attention)
 	}
-	if l.successor != (partmap.Member{}) && saved == c.log.last.Index {
+	if l.phase == handingOver && saved == c.log.last.Index {
 		c.wake(c.env.Attention)
 	}
 }
@@ -224,8 +184,8 @@ func (c *Copy) renew(f *Follower, asked host.Instant, granted time.Duration, now
 	if l.renew(); now.Sub(l.leaseUntil) >= l.slack {
 		return
 	}
-	if l.leaseLost = false; c.serving() {
-		c.resettle()
+	if l.phase == leaseLost {
+		c.becomeServing()
 	}
 	if c.leaseWanted {
 		c.leaseWanted = false
@@ -272,7 +232,7 @@ func (c *Copy) unrequire(f *Follower) {
 // handOver parks new commands and, once the tail is saved, proposes the successor.
 func (c *Copy) handOver(t *Tick, d *Duties) {
 	l := c.lead
-	if l.successor == (partmap.Member{}) {
+	if l.phase != handingOver {
 		to, ok := t.Map.Successor(c.id)
 		f := c.followerAt(to.Node, c.seal)
 		if !ok || t.HandOvers == 0 || !c.serving() || f == nil || l.leaseUntil <= t.Now || len(l.required) != len(l.entry.Set)-1 {
@@ -281,20 +241,11 @@ func (c *Copy) handOver(t *Tick, d *Duties) {
 		if self := t.Map.Node(c.env.Self.Node); !self.Stopping && !f.hasHistory {
 			return
 		}
-		if c.loan != nil {
-			c.loan.cancelled.Store(true)
-		}
 		t.HandOvers--
-		l.successor, d.HandOvers = to, append(d.HandOvers, Proposal{Partition: c.id, Epoch: c.seal, Successor: to})
-		c.unsettle(t.Now)
+		d.HandOvers = append(d.HandOvers, Proposal{Partition: c.id, Epoch: c.seal, Successor: to})
+		c.becomeHandingOver(to, t.Now)
 	}
 	if c.log.saved == c.log.last.Index {
 		l.proposal = &Proposal{Partition: c.id, Epoch: c.seal, Successor: l.successor}
-	} else if l.leaseLost {
-		l.successor = partmap.Member{} // the tail may have to wait for a new member, whom only this lead can admit
 	}
-}
-
-func (c *Copy) broken(format string, args ...any) string {
-	return fmt.Sprintf("partition %d, epoch %d: ", c.id, c.seal) + fmt.Sprintf(format, args...)
 }

@@ -18,6 +18,8 @@ import (
 // order written, then its journal entries. It applies no record beyond the saved point. If it
 // fails with blockfile.ErrCorrupt, the copy holds what came before the damage: call Salvage.
 func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.Entry) error {
+	c.becomeLoading()
+	defer c.finishLoading()
 	err := c.loadSnapshot(disk)
 	generation := c.files.base.Generation
 	newest := generation
@@ -44,8 +46,6 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.En
 		err = fmt.Errorf("%w: the saved records from %d to %d are missing", blockfile.ErrCorrupt, c.log.last.Index+1, saved)
 	}
 	c.files.base.Generation, c.log.synced = newest, c.log.last.Index
-	c.seal = c.log.branch.ID.Epoch()
-	c.joined = c.seal
 	return err
 }
 
@@ -128,6 +128,8 @@ func (c *Copy) replay(e *journal.Entry, saved *record.Index) {
 // Salvage prepares a damaged copy for a snapshot that disowns its other files.
 // It keeps only what is known to be saved, and counts for little in a recovery until it is a member again.
 func (c *Copy) Salvage() {
+	c.becomeLoading()
+	defer c.finishLoading()
 	c.cut(c.log.saved)
 	c.files.damaged = true
 	base, keys := c.currentBase(), c.keys()

@@ -57,7 +57,7 @@ func (v *Visit) prepare(step int) (more bool) {
 	case step == 1 && v.Bytes > 0:
 		c.log.prefetchRoom(v.Bytes)
 	}
-	if v.Key != nil && c.data != nil && c.loan == nil {
+	if v.Key != nil && c.data != nil && !c.keysLent() {
 		more = c.data.Prefetch(&v.lookup, step, v.Key, v.Bytes > 0)
 	}
 	c.mu.Unlock()

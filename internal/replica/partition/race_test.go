@@ -56,7 +56,7 @@ func TestRoleChangesRaceStreamsWritesAndDisconnects(t *testing.T) {
 		r := &racer{self: partmap.Member{Node: partmap.NodeID(i + 1), Boot: 1}, outlet: partition.NewReady[*partition.Follower](nobody{})}
 		env := &partition.Env{
 			Self: r.self, Settings: m.Settings, Lease: 5 * time.Millisecond, FailureTimeout: time.Minute,
-			Journal: must(journal.Create(h, 64<<20)), Arena: store.NewArena(), Log: slog.New(slog.DiscardHandler), Attention: nobody{},
+			Journal: must(journal.Create(h, 64<<20)), Arena: store.NewArena(), Log: slog.New(slog.DiscardHandler), Attention: nobody{}, Go: h.Go,
 		}
 		var syncer sync.WaitGroup
 		syncer.Go(func() { _ = env.Journal.Run(func(time.Duration) {}) })

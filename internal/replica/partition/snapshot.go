@@ -26,7 +26,7 @@ type Need struct {
 func (c *Copy) SnapshotNeed() Need {
 	c.lock()
 	defer c.unlock()
-	if c.data == nil || c.loan != nil {
+	if c.data == nil || c.keysLent() {
 		return Need{}
 	}
 	return Need{ReplayBytes: c.files.replayBytes, DataBytes: c.data.Bytes(), SnapshotBytes: c.files.snapshotBytes, Urgent: c.files.rewrite}
@@ -54,7 +54,7 @@ type Snapshotting struct {
 func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 	c.lock()
 	defer c.unlock()
-	if c.apply(); c.loan != nil || c.files.snapshotting != nil || c.files.replacing {
+	if c.apply(); c.keysLent() || c.files.snapshotting != nil {
 		return nil, ErrBusy
 	}
 	if c.applied > c.log.saved && !c.serving() {
@@ -84,7 +84,7 @@ func (s *Snapshotting) Next(buf []byte) (out []byte, done bool, err error) {
 	switch {
 	case s.spoiled:
 		return buf, false, ErrSpoiled
-	case c.loan != nil:
+	case c.keysLent():
 		return buf, false, ErrBusy
 	}
 	out, done = s.keys.Next(buf, history.SnapshotBlockBytes)
@@ -111,7 +111,7 @@ func (s *Snapshotting) Close(installed bool) error {
 	c := s.copy
 	c.lock()
 	defer c.unlock()
-	if c.loan != nil {
+	if c.keysLent() {
 		return ErrBusy
 	}
 	f := &c.files
@@ -194,10 +194,11 @@ func (s *Swap) Start() error {
 	switch f := &c.files; {
 	case !s.allowed() || f.base.Generation+1 != s.Base.Generation:
 		return ErrEpochChanged
-	case f.renaming || c.loan != nil:
+	case f.renaming || c.keysLent():
 		return ErrBusy
 	default:
-		f.renaming, f.replacing = true, true
+		f.renaming = true
+		c.lendKeys(swap)
 		return nil
 	}
 }
@@ -209,6 +210,7 @@ func (s *Swap) Finish() {
 	defer c.unlock()
 	c.replace(&s.Base, s.Keys)
 	s.Keys = nil
+	c.takeKeysBack(swap)
 	if c.follow != nil && c.follow.state == unopened {
 		c.follow.list()
 	}
@@ -235,6 +237,6 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 		c.former.branches, c.former.saved = slices.Clone(c.log.branches), c.log.saved
 	}
 	c.log.reset(base)
-	c.data, c.applied, c.undo = keys, base.Index, false
+	c.data, c.applied, c.undo, c.undoBytes, c.largeWrite = keys, base.Index, false, 0, 0
 	c.consumers, c.files = consumers{saved: base.Consumers}, files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged}
 }

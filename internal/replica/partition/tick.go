@@ -97,7 +97,7 @@ func (c *Copy) Tick(t *Tick, d *Duties) (held bool) {
 	switch {
 	case c.lead != nil:
 		c.tickLead(t, d)
-	case c.files.replacing:
+	case c.keysOwner == swap:
 	case e.Holds(c.env.Self.Node):
 		c.tickFollower(t, d)
 	case c.log.last.Index == 0 && !c.files.damaged:
@@ -115,7 +115,7 @@ func (c *Copy) Reclaim() (more bool) {
 	return c.reclaim()
 }
 
-func (c *Copy) reclaim() bool { return c.data != nil && c.loan == nil && c.data.Reclaim() }
+func (c *Copy) reclaim() bool { return c.data != nil && !c.keysLent() && c.data.Reclaim() }
 
 func (c *Copy) tickFollower(t *Tick, d *Duties) {
 	e, f := c.entry, c.follow
@@ -138,24 +138,20 @@ func (c *Copy) tickFollower(t *Tick, d *Duties) {
 
 func (c *Copy) tickLead(t *Tick, d *Duties) {
 	l := c.lead
-	if l.branch.Index == 0 {
+	if l.phase == outwaiting {
 		c.openEpoch(t, d)
 	}
 	c.announce(t, d)
 	l.slack = t.Slack
-	if lapsed := max(l.leaseUntil, l.began); l.open && !l.leaseLost && t.Now.Sub(lapsed) > c.env.FailureTimeout+l.slack {
-		l.leaseLost = true
-		c.unsettle(lapsed.Add(l.slack))
-		c.endStreams(LostLease, func(*Stream) bool { return true })
-		c.wakeAll()
-	}
 	if l.proposal == nil {
 		c.handOver(t, d)
 	}
-	if l.successor != (partmap.Member{}) {
-		d.Parked++
+	if lapsed := max(l.leaseUntil, l.began); l.opened() && l.phase != leaseLost && t.Now.Sub(lapsed) > c.env.FailureTimeout+l.slack {
+		c.loseLease(lapsed.Add(l.slack))
 	}
-	if l.proposal == nil && l.branch.Index != 0 && l.successor == (partmap.Member{}) {
+	if l.phase == handingOver {
+		d.Parked++
+	} else if l.proposal == nil && l.phase != outwaiting {
 		c.admit(t)
 	}
 	if l.proposal != nil {
@@ -171,7 +167,7 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 		}
 	}
 	c.findStall(t, d)
-	if c.serving() && c.loan == nil {
+	if c.serving() && !c.keysLent() {
 		if due := c.data.NextDeadline(); due != 0 && due <= c.timeMs(t.NowMs, t.Now) {
 			d.Expire = append(d.Expire, c)
 		}
@@ -181,14 +177,14 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 func (c *Copy) announce(t *Tick, d *Duties) {
 	l := c.lead
 	o := Opening{Partition: c.id, Entry: l.entry, Took: t.Now.Sub(l.began)}
-	if !l.open {
+	if !l.opened() {
 		if d.Opening++; o.Took < c.env.FailureTimeout {
 			d.Changing++
 		}
 	}
 	switch due := l.began.Add(Deadline - Deadline/16); {
 	case l.announced:
-	case l.open || t.Now >= due:
+	case l.opened() || t.Now >= due:
 		o.Failed = c.problem(t.Map)
 		l.announced, d.Openings = true, append(d.Openings, o)
 	default:
@@ -214,7 +210,7 @@ func (c *Copy) findStall(t *Tick, d *Duties) {
 	if t.Now.Sub(l.stalledSince) < stallTime+t.Slack {
 		return
 	}
-	if f := c.awaited(); f != nil && f.acked < c.log.saved+1 || f != nil && !l.open {
+	if f := c.awaited(); f != nil && f.acked < c.log.saved+1 || f != nil && !l.opened() {
 		if f.state != filling {
 			d.Stalls = append(d.Stalls, Stall{c.id, c.seal, f.Node})
 		}

@@ -113,7 +113,7 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 	v := c.admission(r)
 	switch {
 	case v.Outcome != Go:
-	case c.loan != nil:
+	case c.keysLent():
 		c.parked, v = append(c.parked, r.Waker), Verdict{Outcome: Wait, Until: host.Never}
 	case writes && (c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved):
 		v = Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
@@ -134,7 +134,8 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 // role changes and replication go on. Any thread may then finish t.
 func (t *Txn) Detach() {
 	t.cancelled.Store(false)
-	t.copy.loan = t
+	t.copy.lendKeys(longCommand)
+	t.copy.longCommand = t
 	t.copy.unlock()
 }
 
@@ -153,10 +154,8 @@ func (t *Txn) end() {
 	if cap(t.buf) > keptBytes {
 		t.buf = nil
 	}
-	if c.loan != nil {
-		c.loan = nil
-		c.apply()
-		c.wakes, c.parked = append(c.wakes, c.parked...), nil
+	if c.longCommand == t {
+		c.takeKeysBack(longCommand)
 	}
 	c.unlock()
 }
@@ -186,7 +185,7 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	var count int
 	t.buf, count = t.Tx.Changes()
 	switch {
-	case c.lead != l || l.successor != partmap.Member{}:
+	case c.lead != l || l.phase == handingOver:
 		t.undo(detached)
 		return ErrEpochChanged
 	case len(t.buf) > record.MaxBytes:

@@ -36,8 +36,8 @@ var _ = area([]bug{
 		name: "serves-after-handing-over", test: "replica/partition.TestActiveThatHandedBackServesOnlyUnderALaterEpoch",
 		symptom: "P6", odds: rare,
 		edits: []edit{
-			{"replica/partition/lead.go", "!l.leaseLost && l.successor == partmap.Member{}", "!l.leaseLost"},
-			{"replica/partition/txn.go", "|| l.successor != partmap.Member{}", "|| false && l.successor != partmap.Member{}"},
+			{"replica/partition/roles.go", "c.lead.phase == serving }", "(c.lead.phase == serving || c.lead.phase == handingOver) }"},
+			{"replica/partition/txn.go", "|| l.phase == handingOver", ""},
 		},
 	},
 })

@@ -44,6 +44,7 @@ func newShape(r *run) shape {
 		node: node.Config{
 			Version: "sim", Workers: pick(r, 1, 2), MaxConnections: 1000, MemoryLimit: 1 << 30,
 			JournalBytes: pick[int64](r, 128<<10, 256<<10, 1<<20), HistoryBudget: pick[int64](r, 8<<10, 32<<10, 64<<10, 1<<30),
+			LongBytes:      pick(r, 0, 0, 128, 4<<10),
 			FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: pick(r, time.Second, 3*time.Second, node.DefaultRebuildAfter),
 		},
 		zones: pick(r, 1, 2, 3), storm: 4*time.Second + r.upTo(8*time.Second),

@@ -1,0 +1,235 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
+)
+
+// This file holds every change of a copy's state. There are three states, all behind the copy's lock.
+//
+// The role is the copy's part in the newest epoch that it has seen, which is called its seal:
+//
+//	loading  Its files are being read. Nothing else uses it yet.
+//	dead     It has no part in the partition.
+//	pending  It is being filled to join the set, or follows an epoch that its map has yet to show.
+//	replica  It is in the set, and follows the active.
+//	active   It orders the partition's writes.
+//
+// A copy hears of an epoch from the map, or from that epoch's active, whichever is quicker. Either way
+// it seals first. Sealing tells nobody anything: each stream, follower, fill and script remembers the
+// epoch that it began under, and compares that with the seal in its own next step. So nothing can
+// slip in between a role changing and its streams being closed.
+//
+// An active goes through phases. Each epoch starts them again, even one that keeps its active:
+//
+//	outwaiting ──► opening ──► serving ──► handing over
+//	                            │   ▲           │ unless the successor has been proposed
+//	                            ▼   │           │
+//	                          lease lost ◄──────┘
+//
+// The owner of the keys is the copy itself, except while work that is too long for the lock has
+// borrowed them. Role changes and replication go on meanwhile, and commands wait.
+
+type role uint8
+
+const (
+	dead role = iota
+	loading
+	pending
+	replica
+	active
+)
+
+func (r role) String() string {
+	return [...]string{"dead", "loading", "pending", "replica", "active"}[r]
+}
+
+type phase uint8
+
+const (
+	outwaiting  phase = iota // for the leases that this copy granted to run out
+	opening                  // the branch record is appended, but not saved
+	serving                  // commands run; their replies still need the lease
+	leaseLost                // a required copy has been silent for too long, so commands are refused
+	handingOver              // commands are parked, for the successor
+)
+
+func (p phase) String() string {
+	return [...]string{"outwaiting", "opening", "serving", "lease lost", "handing over"}[p]
+}
+
+type keysOwner uint8
+
+const (
+	theCopy     keysOwner = iota
+	longCommand           // a command or script on another thread
+	background            // applying or undoing a large record
+	swap                  // the whole copy is being replaced, and takes no part in anything
+)
+
+func (o keysOwner) String() string {
+	return [...]string{"the copy", "a long command", "the background", "a swap"}[o]
+}
+
+// require panics unless a state is one of those that a transition may start from.
+func require[S comparable](c *Copy, transition string, state S, from ...S) {
+	if !slices.Contains(from, state) {
+		panic(c.broken("%s from %v", transition, state))
+	}
+}
+
+func (c *Copy) broken(format string, args ...any) string {
+	return fmt.Sprintf("partition %d, epoch %d: ", c.id, c.seal) + fmt.Sprintf(format, args...)
+}
+
+// Roles.
+
+func (c *Copy) becomeLoading() {
+	require(c, "becomeLoading", c.role, dead)
+	c.role = loading
+}
+
+// finishLoading seals the copy at the epoch of its last branch.
+func (c *Copy) finishLoading() {
+	require(c, "finishLoading", c.role, loading)
+	c.role, c.seal = dead, max(c.seal, c.log.branch.ID.Epoch())
+	c.joined = c.seal
+}
+
+// SetEntry tells the copy its entry in a newer map.
+func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
+	var l *lead
+	if e.Active == c.env.Self {
+		l = c.newLead(e, outlets, now)
+	}
+	c.lock()
+	defer c.unlock()
+	if e.Epoch <= c.entry.Epoch {
+		return
+	}
+	c.entry = e
+	if e.Cause == partmap.HandOver && c.grantedEpoch == e.Epoch-1 {
+		c.grantedUntil = 0
+	}
+	switch {
+	case e.Epoch < c.seal: // an active's link has outrun the map
+	case l != nil && e.Epoch > c.seal:
+		c.becomeActive(l, now)
+	case l == nil && slices.Contains(e.Set, c.env.Self):
+		c.becomeInactive(replica, e.Epoch, now)
+	case e.Holds(c.env.Self.Node):
+		c.becomeInactive(pending, e.Epoch, now)
+	default:
+		c.becomeInactive(dead, e.Epoch, now)
+	}
+	if c.follow != nil || c.lead == nil && !e.Holds(c.env.Self.Node) {
+		c.resettle()
+	}
+	c.wakeAll()
+}
+
+func (c *Copy) becomeActive(l *lead, now host.Instant) {
+	require(c, "becomeActive", c.role, dead, pending, replica, active)
+	if c.role != active {
+		c.unsettled = 0 // however long it was in the dark, it is about to serve
+	}
+	c.sealAt(l.entry.Epoch, now)
+	c.role, c.lead, c.joined = active, l, c.seal
+	l.renew()
+}
+
+// becomeInactive takes the role of a replica, a pending copy or a dead one. Within the sealed
+// epoch only the name of the role can change, when the map catches up with the active's link.
+func (c *Copy) becomeInactive(to role, epoch record.Epoch, now host.Instant) {
+	require(c, "becomeInactive", c.role, dead, pending, replica, active)
+	if c.role == active {
+		c.tenure, c.deposedAt = c.tenure+1, now
+	}
+	if epoch > c.seal || c.role == active {
+		c.sealAt(epoch, now)
+	}
+	c.role = to
+}
+
+// sealAt ends all that the last epoch began.
+func (c *Copy) sealAt(epoch record.Epoch, now host.Instant) {
+	if epoch <= c.seal {
+		panic(c.broken("sealed again at epoch %d", epoch))
+	}
+	c.seal, c.lead, c.follow = epoch, nil, nil
+	c.cancelLongCommand()
+	c.endStreams(EpochChanged, func(*Stream) bool { return true })
+	c.unsettle(now)
+	c.wakeAll()
+}
+
+// Phases.
+
+// serving reports whether commands may run.
+func (c *Copy) serving() bool { return c.lead != nil && c.lead.phase == serving }
+
+// opened reports whether the epoch's branch record is saved.
+func (l *lead) opened() bool { return l.phase > opening }
+
+func (c *Copy) becomeOpening(branch record.Branch, timeMs int64) {
+	l := c.lead
+	require(c, "becomeOpening", l.phase, outwaiting)
+	l.phase, l.branch = opening, branch
+	c.write(branch.Record(timeMs))
+}
+
+func (c *Copy) becomeServing() {
+	require(c, "becomeServing", c.lead.phase, opening, leaseLost)
+	c.lead.phase = serving
+	c.resettle()
+}
+
+// loseLease ends the streams, and answers those who wait. A handover is given up, since the tail may
+// now have to wait for a new member, whom only this active can admit. One that has been proposed
+// cannot be: the leases have been handed back, and only a later epoch lets the copy serve again.
+func (c *Copy) loseLease(since host.Instant) {
+	l := c.lead
+	require(c, "loseLease", l.phase, serving, handingOver)
+	if l.phase == serving || l.proposal == nil {
+		l.phase, l.successor = leaseLost, partmap.Member{}
+	}
+	c.unsettle(since)
+	c.endStreams(LostLease, func(*Stream) bool { return true })
+	c.wakeAll()
+}
+
+func (c *Copy) becomeHandingOver(to partmap.Member, now host.Instant) {
+	l := c.lead
+	require(c, "becomeHandingOver", l.phase, serving)
+	l.phase, l.successor = handingOver, to
+	c.cancelLongCommand()
+	c.unsettle(now)
+}
+
+// Owners of the keys.
+
+// keysLent reports that the keys must not be touched, even under the lock.
+func (c *Copy) keysLent() bool { return c.keysOwner != theCopy }
+
+func (c *Copy) lendKeys(to keysOwner) {
+	require(c, "lendKeys", c.keysOwner, theCopy)
+	c.keysOwner = to
+}
+
+// takeKeysBack applies what was logged meanwhile, and wakes the commands that waited.
+func (c *Copy) takeKeysBack(from keysOwner) {
+	require(c, "takeKeysBack", c.keysOwner, from)
+	c.keysOwner, c.longCommand = theCopy, nil
+	c.apply()
+	c.wakes, c.parked = append(c.wakes, c.parked...), nil
+}
+
+func (c *Copy) cancelLongCommand() {
+	if c.longCommand != nil {
+		c.longCommand.cancelled.Store(true)
+	}
+}
