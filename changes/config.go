@@ -37,7 +37,8 @@ type Config struct {
 	Resync bool
 
 	// Name makes this process a member of a named consumer. Members share the partitions, and
-	// Commit stores their positions in the cluster. It excludes Partitions and Positions.
+	// Commit stores their positions in the cluster. It excludes Partitions and Positions. A name
+	// keeps the Prefixes and Resync that it was first used with, and refuses others.
 	Name string
 
 	// Logger, if set, is told when a node is lost and while partitions stay out of reach.
@@ -60,6 +61,17 @@ func (c *Config) validate() error {
 		return errors.New("a named consumer keeps its positions in the cluster, so it cannot be given others")
 	}
 	return nil
+}
+
+// appendFilter adds the options that decide what a stream delivers to a command.
+func (c *Config) appendFilter(args []string) []string {
+	if c.Resync {
+		args = append(args, "RESYNC")
+	}
+	for _, prefix := range c.Prefixes {
+		args = append(args, "PREFIX", prefix)
+	}
+	return args
 }
 
 // An Origin is where a partition with no position starts.

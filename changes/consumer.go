@@ -38,7 +38,7 @@ func Follow(ctx context.Context, cfg Config) (*Consumer, error) {
 	c := &Consumer{r: r}
 	r.locked(func() {
 		r.deliver = c.receive
-		if err = c.start(); err == nil && cfg.From == Now {
+		if err = c.start(ctx); err == nil && cfg.From == Now {
 			err = r.await(ctx, func() bool {
 				return (c.group == nil || c.group.joined()) && c.all(func(s *stream) bool { return s.placed })
 			})
@@ -51,12 +51,11 @@ func Follow(ctx context.Context, cfg Config) (*Consumer, error) {
 	return c, nil
 }
 
-func (c *Consumer) start() error {
+func (c *Consumer) start(ctx context.Context) error {
 	cfg, count := &c.r.cfg, len(c.r.routes.actives)
 	c.streams = make([]*stream, count)
 	if cfg.Name != "" {
-		c.join()
-		return nil
+		return c.join(ctx)
 	}
 	for p, pos := range cfg.Positions {
 		if pos.History != c.r.history {

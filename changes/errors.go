@@ -20,6 +20,22 @@ func (e *WrongHistoryError) Error() string {
 	return fmt.Sprintf("the position of partition %d is from history %v, and this cluster holds other data", e.Partition, e.Position)
 }
 
+// MismatchError means that a name was first used with other Prefixes or another Resync. Going on
+// would commit past changes that its other processes want.
+type MismatchError struct{ Name, Problem string }
+
+func (e *MismatchError) Error() string {
+	return fmt.Sprintf("consumer %q: %s; use the same options, choose another name, or forget this one", e.Name, e.Problem)
+}
+
+// mismatch gives a MISMATCH refusal its type, and passes any other error on.
+func (c *Config) mismatch(refused error) error {
+	if e, ok := errors.AsType[*ServerError](refused); ok && code(e) == "MISMATCH" {
+		return &MismatchError{c.Name, strings.TrimPrefix(e.Message, "MISMATCH ")}
+	}
+	return refused
+}
+
 // AuthError means that a node refused the user or the password, or wants one.
 type AuthError struct{ Addr, Message string }
 

@@ -47,7 +47,7 @@ const (
 	Diverged  Reason = "diverged"  // the position's changes have left history
 	Trimmed   Reason = "trimmed"   // the changes after the position are gone; also ends a stream
 	Requested Reason = "requested" // the consumer asked for a snapshot
-	Rewound   Reason = "rewound"   // a restore or forced recovery followed the last Commit
+	Rewound   Reason = "rewound"   // a restore, a forced recovery or an unfinished snapshot followed the last Commit
 )
 
 // The reasons for an end.

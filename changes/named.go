@@ -38,10 +38,19 @@ type group struct {
 	joinedAt time.Time
 }
 
-func (c *Consumer) join() {
+// join first checks the name's options in partition 0, which all its processes ask. Checks in their
+// own shares alone would pass two that began together with different options.
+func (c *Consumer) join(ctx context.Context) error {
+	cfg := &c.r.cfg
+	bind := call(0, func(_ any, refused error) error { return cfg.mismatch(refused) },
+		cfg.appendFilter([]string{"CHANGES.BIND", "0", cfg.Name})...)
+	if err := c.r.callAll(ctx, bind); err != nil {
+		return err
+	}
 	c.group = &group{c: c, self: rand.Text()}
 	c.group.beat()
 	c.r.every(heartbeatEvery, c.group.beat)
+	return nil
 }
 
 func (g *group) joined() bool { return g.members != nil }
@@ -135,31 +144,44 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 	if stored {
 		pos.Branch, pos.Seq = f.id("branch"), f.natural("seq")
 	}
-	rewound := f.natural("rewound") != 0
+	rewound, keep := f.natural("rewound") != 0, f.natural("keep")
 	if f.err != nil {
 		return f.err
 	}
-	if cfg := &s.c.r.cfg; rewound && !stored && cfg.From != Start && !cfg.Resync {
-		s.rewound = cfg.From == Now // a snapshot starts with a rollback of its own
-	} else if rewound {
-		rollback := Event{Partition: s.partition, Kind: KindRollback, Reason: Rewound}
-		if !s.c.r.cfg.Resync {
-			rollback.Branch, rollback.Seq = pos.Branch, pos.Seq
+	switch cfg := &s.c.r.cfg; {
+	case !rewound:
+	case cfg.Resync || cfg.From == Snapshot && pos.Seq == 0:
+		pos, stored = Position{History: pos.History, NeedsSnapshot: true}, true
+		if cfg.Resync { // else the snapshot's own rollback will do
+			s.tellRewound(0, pos)
 		}
-		s.fetched = pos
-		s.enqueue(&rollback)
-		pos, stored = s.fetched, true
+	case !stored && cfg.From == Now:
+		s.rewound = true
+	default:
+		s.tellRewound(keep, pos)
+		stored = true
 	}
 	s.start(pos, stored)
 	return nil
 }
 
+// tellRewound queues the rollback that a claim reported. The stream resumes later than keep if the
+// name began there with Now.
+func (s *stream) tellRewound(keep uint64, resume Position) {
+	e := Event{Partition: s.partition, Kind: KindRollback, Reason: Rewound, Seq: keep, Resume: resume, Token: s.token}
+	if keep == resume.Seq {
+		e.Branch = resume.Branch
+	}
+	s.c.queue = append(s.c.queue, e)
+}
+
 // commitStart stores a new consumer's first position before anything is delivered. Otherwise a
-// successor would start from its own "now", and skip what this process had not finished.
+// successor would start from its own "now", and skip what this process had not finished. A rollback
+// that the sink is owed stays owed.
 func (s *stream) commitStart() {
 	if s.rewound {
 		s.rewound = false
-		s.c.queue = append(s.c.queue, Event{Partition: s.partition, Kind: KindRollback, Reason: Rewound, Resume: s.fetched, Token: s.token})
+		s.tellRewound(0, s.fetched)
 	}
 	s.submit(s.commit(func(err error) error {
 		if err == nil {
@@ -167,12 +189,13 @@ func (s *stream) commitStart() {
 			s.open()
 		}
 		return err
-	}))
+	}, "INITIAL"))
 }
 
 // commit returns a request that stores the delivered position. It calls done unless deposed.
-func (s *stream) commit(done func(error) error) *request {
+func (s *stream) commit(done func(error) error, options ...string) *request {
 	pos := s.delivered
+	args := []string{"CHANGES.COMMIT", strconv.Itoa(s.partition), s.c.r.cfg.Name, decimal(s.token), pos.Branch.String(), decimal(pos.Seq)}
 	return call(s.partition, func(_ any, refused error) error {
 		switch {
 		case code(refused) == "DEPOSED":
@@ -182,7 +205,7 @@ func (s *stream) commit(done func(error) error) *request {
 			return done(fmt.Errorf("commit partition %d: %w", s.partition, refused))
 		}
 		return done(nil)
-	}, "CHANGES.COMMIT", strconv.Itoa(s.partition), s.c.r.cfg.Name, decimal(s.token), pos.Branch.String(), decimal(pos.Seq))
+	}, append(args, options...)...)
 }
 
 // depose stops following the partition, and withdraws its events that Poll has not returned.

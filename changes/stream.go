@@ -72,12 +72,7 @@ func (s *stream) openCommand() []string {
 			args = append(args, "KNOWN", f.Branch.String(), decimal(f.Seq))
 		}
 	}
-	if cfg.Resync {
-		args = append(args, "RESYNC")
-	}
-	for _, prefix := range cfg.Prefixes {
-		args = append(args, "PREFIX", prefix)
-	}
+	args = cfg.appendFilter(args)
 	if cfg.Name != "" {
 		args = append(args, "OWNER", cfg.Name, decimal(s.token))
 	}
@@ -92,7 +87,7 @@ func (s *stream) opened(reply any, refused error) error {
 	case code(refused) == "WRONGHISTORY":
 		return &WrongHistoryError{Partition: s.partition, Position: s.fetched.History}
 	case refused != nil:
-		return fmt.Errorf("open partition %d: %w", s.partition, refused)
+		return fmt.Errorf("open partition %d: %w", s.partition, s.c.r.cfg.mismatch(refused))
 	}
 	f := fieldsOf(reply)
 	history, branch, seq, saved := f.id("history"), f.id("branch"), f.natural("seq"), f.natural("saved")

@@ -78,10 +78,25 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 		e.Epoch, e.Index = m.Entries[change.Partition].Epoch+1, index
 		next.Entries[change.Partition] = &e
 	}
+	if slices.ContainsFunc(c.Changes, func(change Change) bool { return m.Entries[change.Partition].Cause == ForcedRecovery }) {
+		next.Forced = m.forcedEpochs()
+	}
 	if len(c.LayOut) > 0 {
 		next.layOut(c.LayOut)
 	}
 	return &next
+}
+
+// forcedEpochs returns a copy of Forced that includes the present epochs.
+func (m *Map) forcedEpochs() []record.Epoch {
+	forced := make([]record.Epoch, len(m.Entries))
+	copy(forced, m.Forced)
+	for p, e := range m.Entries {
+		if e.Cause == ForcedRecovery {
+			forced[p] = e.Epoch
+		}
+	}
+	return forced
 }
 
 func (m *Map) layOut(plan [][]NodeID) {

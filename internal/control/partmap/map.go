@@ -105,6 +105,22 @@ type Map struct {
 	// Plan says where each partition's copies belong, the preferred active first.
 	// It gives no role, so changing it starts no epoch.
 	Plan [][]NodeID
+	// Forced holds each partition's last past epoch that began with a forced recovery. It is nil until one has.
+	Forced []record.Epoch `cbor:",omitempty"`
+}
+
+// LossEpoch returns a partition's last epoch that began with a restore or a forced recovery, or 0.
+// The map remembers it because that epoch may be replaced before any log does.
+func (m *Map) LossEpoch(p record.PartitionID) record.Epoch {
+	switch e := m.Entries[p]; {
+	case e.Cause == ForcedRecovery:
+		return e.Epoch
+	case m.Forced != nil && m.Forced[p] != 0:
+		return m.Forced[p]
+	case m.RestoredEpoch != 0:
+		return m.RestoredEpoch + 1
+	}
+	return 0
 }
 
 // Node returns the node with this id, or nil.

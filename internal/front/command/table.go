@@ -243,9 +243,10 @@ func table() []group {
 			local("TIME", 1, timeNow, "Returns the clock that deadlines use.").inScripts(),
 		}},
 		{"changes", "Streams", []*Spec{
+			streams("CHANGES.BIND partition name [RESYNC] [PREFIX prefix ...]", -3, "Ties a named consumer to its options, or checks them."),
 			streams("CHANGES.CLAIM partition name", 3, "Takes over a named consumer."),
 			streams("CHANGES.CLOSE partition", 2, "Closes a stream."),
-			streams("CHANGES.COMMIT partition name token branch seq", 6, "Stores a named consumer's position."),
+			streams("CHANGES.COMMIT partition name token branch seq [INITIAL]", -6, "Stores a named consumer's position."),
 			streams("CHANGES.FORGET partition name", 3, "Removes a named consumer."),
 			streams("CHANGES.INFO", 1, "Returns the history id and the number of partitions."),
 			streams("CHANGES.LOG partition", 2, "Returns a partition's failover log."),

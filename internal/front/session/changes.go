@@ -77,6 +77,15 @@ func (w *words) name() string {
 	return string(name)
 }
 
+// prefix adds the next word to a list of prefixes.
+func (w *words) prefix(prefixes [][]byte) [][]byte {
+	prefix := w.next()
+	if len(prefixes) == maxPrefixes || len(prefix) > maxPrefixBytes {
+		w.fail("ERR PREFIX takes at most 64 prefixes of 1 KiB")
+	}
+	return append(prefixes, bytes.Clone(prefix))
+}
+
 // target returns the copy of partition p once w has been read, or else parks or refuses the command.
 //
 // Its patience runs from when its pipeline came. Otherwise the waits for several partitions would add up, past P5's limit.
@@ -161,16 +170,15 @@ func (s *session) parseOpen(w *words) (q partition.StreamRequest, prefixes [][]b
 		case command.Is(word, "resync"):
 			q.Resync = true
 		case command.Is(word, "prefix"):
-			prefix := w.next()
-			if len(prefixes) == maxPrefixes || len(prefix) > maxPrefixBytes {
-				w.fail("ERR PREFIX takes at most 64 prefixes of 1 KiB")
-			}
-			prefixes = append(prefixes, bytes.Clone(prefix))
+			prefixes = w.prefix(prefixes)
 		case command.Is(word, "owner"):
 			q.Name, q.Owner = w.name(), w.number()
 		default:
 			w.fail(command.ErrTextSyntax)
 		}
+	}
+	if q.Name != "" {
+		q.Filter = record.NewFilter(prefixes, q.Resync)
 	}
 	return q, prefixes
 }
@@ -281,6 +289,8 @@ func consumerError(err error) string {
 		return "DEPOSED " + err.Error()
 	case errors.Is(err, partition.ErrNoSuchPosition):
 		return "NOPOSITION " + err.Error()
+	case errors.Is(err, partition.ErrMismatch):
+		return "MISMATCH " + err.Error()
 	}
 	return "ERR " + err.Error()
 }

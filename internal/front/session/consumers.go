@@ -5,11 +5,33 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
+
+func (s *session) changesBind(args [][]byte) bool {
+	w := &words{rest: args[1:]}
+	p, name := w.number(), w.name()
+	var prefixes [][]byte
+	resync := false
+	for w.more() {
+		switch word := w.next(); {
+		case command.Is(word, "resync"):
+			resync = true
+		case command.Is(word, "prefix"):
+			prefixes = w.prefix(prefixes)
+		default:
+			w.fail(command.ErrTextSyntax)
+		}
+	}
+	filter := record.NewFilter(prefixes, resync)
+	return s.gated(p, w, func(c *partition.Copy) (partition.Gate, partition.Verdict, error) {
+		return c.BindConsumer(name, filter, &s.request)
+	}, s.out.OK)
+}
 
 func (s *session) changesClaim(args [][]byte) bool {
 	w := &words{rest: args[1:]}
@@ -19,7 +41,7 @@ func (s *session) changesClaim(args [][]byte) bool {
 		claim, g, v, err = c.ClaimConsumer(name, &s.request)
 		return g, v, err
 	}, func() {
-		s.out.Map(4)
+		s.out.Map(5)
 		s.number("token", claim.Owner)
 		if claim.Branch != 0 {
 			s.text("branch", claim.Branch.String())
@@ -32,6 +54,7 @@ func (s *session) changesClaim(args [][]byte) bool {
 		}
 		s.out.BulkString("rewound")
 		s.out.Flag(claim.Rewound)
+		s.number("keep", uint64(claim.Keep))
 	})
 }
 
@@ -39,8 +62,12 @@ func (s *session) changesCommit(args [][]byte) bool {
 	w := &words{rest: args[1:]}
 	p := w.number()
 	to := record.Consumer{Name: w.name(), Owner: w.number(), Branch: w.id(), Seq: record.Seq(w.number())}
+	initial := w.more()
+	if initial && !command.Is(w.next(), "initial") {
+		w.fail(command.ErrTextSyntax)
+	}
 	return s.gated(p, w, func(c *partition.Copy) (partition.Gate, partition.Verdict, error) {
-		return c.CommitConsumer(to, &s.request)
+		return c.CommitConsumer(to, initial, &s.request)
 	}, s.out.OK)
 }
 

@@ -20,7 +20,7 @@ func init() {
 		"wait": (*session).wait, "waitaof": (*session).wait, "quit": (*session).quit, "reset": (*session).reset,
 		"changes.info": (*session).changesInfo, "changes.open": (*session).changesOpen, "changes.read": (*session).changesRead,
 		"changes.close": (*session).changesClose, "changes.log": (*session).changesLog,
-		"changes.claim": (*session).changesClaim, "changes.commit": (*session).changesCommit,
+		"changes.bind": (*session).changesBind, "changes.claim": (*session).changesClaim, "changes.commit": (*session).changesCommit,
 		"changes.forget": (*session).changesForget, "changes.members": (*session).changesMembers,
 		"baton|admin": (*session).batonAdmin, "baton|backup": (*session).batonBackup, "baton|load": (*session).batonLoad,
 	}

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"example.com/baton/internal/storage/record"
@@ -14,6 +15,7 @@ const MaxConsumers = 256
 var (
 	ErrTooManyConsumers = errors.New("the partition has too many named consumers")
 	ErrNoSuchPosition   = errors.New("the position is not in the partition's history")
+	ErrMismatch         = errors.New("the name is bound to other options")
 )
 
 // consumers is what the log's control records say: as of the saved point, and since.
@@ -58,24 +60,42 @@ func (cs *consumers) at(i record.Index) []record.Consumer {
 	return all
 }
 
-func (cs *consumers) current(name string) record.Consumer {
+func (cs *consumers) current(name string) record.Consumer { return cs.latest(name).Consumer }
+
+// latest returns a consumer's last record. Its index is 0 if it is saved.
+func (cs *consumers) latest(name string) control {
 	for _, u := range slices.Backward(cs.unsaved) {
 		if u.Name == name {
-			return u.Consumer
+			return u
 		}
 	}
 	if i := slices.IndexFunc(cs.saved, func(c record.Consumer) bool { return c.Name == name }); i >= 0 {
-		return cs.saved[i]
+		return control{Consumer: cs.saved[i]}
 	}
-	return record.Consumer{Name: name}
+	return control{Consumer: record.Consumer{Name: name}}
 }
+
+// What a sink is owed
+//
+// A stored position tells a name's next owner what the sink holds. Two things make that untrue,
+// and both are kept in the log until a commit shows that the sink has dealt with them.
+//
+// A loss: after a restore or a forced recovery the sink may hold changes that are gone. The first
+// branch after one is Lossy, and a claim is Rewound while such a branch is newer than Heeded.
+//
+// A reset: a sink that is sent a snapshot first drops the partition. If it stops there, its old
+// position is wrong, though a copy with more history would resume from it. So a stream that starts
+// with a snapshot is not answered until Reset is saved, and a claim is then Rewound to 0. A commit
+// of the old position may still be on its way, and must not clear that. It lies before the trim
+// point and the snapshot does not, so the trim point tells the two apart.
 
 // Claim is a named consumer's state after a change of owner.
 type Claim struct {
 	record.Consumer
-	// Rewound says that saved changes may have left history since the last commit. That may be
-	// so of an unknown name too, since its records may have left with them.
+	// Rewound says that the sink must forget every change after Keep. That may be so of an unknown
+	// name too, since its records may have left history along with the changes.
 	Rewound bool
+	Keep    record.Seq
 }
 
 // updateConsumer logs the consumer as edit leaves it. These records are never refused for lack of space.
@@ -90,31 +110,105 @@ func (c *Copy) updateConsumer(name string, r *Request, edit func(*record.Consume
 	if err := edit(&consumer); err != nil {
 		return c.readGate(c.log.last.Index), Verdict{}, err
 	}
-	c.write(consumer.Record(c.log.last.Seq, c.timeMs(r.NowMs, r.Now)))
+	c.writeConsumer(consumer, r)
 	if consumer.Owner != owner {
 		c.endStreams(Deposed, func(s *Stream) bool { return s.name == name })
 	}
 	return c.writeGate(), Verdict{}, nil
 }
 
+func (c *Copy) writeConsumer(consumer record.Consumer, r *Request) {
+	c.write(consumer.Record(c.log.last.Seq, c.timeMs(r.NowMs, r.Now)))
+}
+
+// newOwner gives a consumer the next token. Tokens only grow, even past a Forget or a restore,
+// and fit in a JavaScript number.
+func (c *Copy) newOwner(consumer *record.Consumer, r *Request) error {
+	if consumer.Owner == 0 && len(c.consumers.at(c.log.last.Index)) >= MaxConsumers {
+		return ErrTooManyConsumers
+	}
+	consumer.Owner = max(consumer.Owner+1, c.consumers.lastToken+1, uint64(max(r.NowMs, c.log.timeMs))<<10)
+	return nil
+}
+
+// bind ties a name to the first filter that it is used with. With another, a process would
+// commit past changes that it never delivered.
+func bind(consumer *record.Consumer, filter record.Filter) error {
+	switch bound := consumer.Filter; {
+	case !consumer.Bound:
+		consumer.Bound, consumer.Filter = true, filter
+	case bound.Prefixes != filter.Prefixes && bound.Prefixes == record.NewFilter(nil, false).Prefixes:
+		return fmt.Errorf("%w: it was first used with no prefixes", ErrMismatch)
+	case bound.Prefixes != filter.Prefixes:
+		return fmt.Errorf("%w: it was first used with other prefixes", ErrMismatch)
+	case bound.Resync && !filter.Resync:
+		return fmt.Errorf("%w: it was first used with resync", ErrMismatch)
+	case !bound.Resync && filter.Resync:
+		return fmt.Errorf("%w: it was first used without resync", ErrMismatch)
+	}
+	return nil
+}
+
+// BindConsumer checks a name's filter or, if it has none, stores this one. It deposes nobody.
+func (c *Copy) BindConsumer(name string, filter record.Filter, r *Request) (Gate, Verdict, error) {
+	return c.updateConsumer(name, r, func(consumer *record.Consumer) error {
+		if err := bind(consumer, filter); err != nil || consumer.Owner != 0 {
+			return err
+		}
+		return c.newOwner(consumer, r)
+	})
+}
+
 // ClaimConsumer gives a named consumer a new owner.
 func (c *Copy) ClaimConsumer(name string, r *Request) (claim Claim, g Gate, v Verdict, err error) {
 	g, v, err = c.updateConsumer(name, r, func(consumer *record.Consumer) error {
-		if consumer.Owner == 0 && len(c.consumers.at(c.log.last.Index)) >= MaxConsumers {
-			return ErrTooManyConsumers
+		if err := c.newOwner(consumer, r); err != nil {
+			return err
 		}
-		// Tokens only grow, even past a Forget or a restore, and fit in a JavaScript number.
-		consumer.Owner = max(consumer.Owner+1, c.consumers.lastToken+1, uint64(max(r.NowMs, c.log.timeMs))<<10)
 		consumer.Claimed = c.lead.branch.ID
-		claim.Consumer = *consumer
-		claim.Rewound = slices.ContainsFunc(c.log.branches, func(b record.Branch) bool { return b.Lossy && b.ID > consumer.Heeded })
+		if consumer.Reset { // the new token shuts out the commits of old positions
+			consumer.Branch, consumer.Seq = c.log.branches[0].ID, 0
+		}
+		lost := slices.ContainsFunc(c.log.branches, func(b record.Branch) bool { return b.Lossy && b.ID > consumer.Heeded })
+		claim = Claim{Consumer: *consumer, Rewound: lost || consumer.Reset, Keep: consumer.Seq}
+		if consumer.Heeded == 0 { // the position only says where the name began
+			claim.Keep = 0
+		}
 		return nil
 	})
 	return claim, g, v, err
 }
 
-// CommitConsumer stores a named consumer's position, if to has the current owner.
-func (c *Copy) CommitConsumer(to record.Consumer, r *Request) (Gate, Verdict, error) {
+// admitOwner checks the request for a named consumer's stream, and logs what it tells of the sink.
+func (c *Copy) admitOwner(q *StreamRequest, o *Opened, r *Request) error {
+	was := c.consumers.current(q.Name)
+	consumer := was
+	err := bind(&consumer, q.Filter)
+	if was.Owner == 0 || was.Owner != q.Owner {
+		err = ErrDeposed
+	}
+	if err != nil {
+		o.Gate = c.readGate(c.log.last.Index)
+		return err
+	}
+	if o.Snapshot {
+		if !consumer.Reset {
+			consumer.Reset, consumer.Branch, consumer.Seq = true, 0, 0
+		}
+		consumer.Seq = max(consumer.Seq, c.log.floor().Seq)
+	}
+	if consumer != was {
+		c.writeConsumer(consumer, r)
+	}
+	if o.Snapshot {
+		o.Gate = c.readGate(max(c.log.saved, c.consumers.latest(q.Name).index))
+	}
+	return nil
+}
+
+// CommitConsumer stores a named consumer's position, if to has the current owner. An initial
+// position only says where a name starts, so it replaces none and settles nothing that is owed.
+func (c *Copy) CommitConsumer(to record.Consumer, initial bool, r *Request) (Gate, Verdict, error) {
 	return c.updateConsumer(to.Name, r, func(consumer *record.Consumer) error {
 		if consumer.Owner == 0 || consumer.Owner != to.Owner {
 			return ErrDeposed
@@ -124,8 +218,15 @@ func (c *Copy) CommitConsumer(to record.Consumer, r *Request) (Gate, Verdict, er
 		if pruned := to.Branch < c.log.branches[0].ID; to.Seq > saved.Seq || keep.Seq < to.Seq && !pruned {
 			return ErrNoSuchPosition
 		}
-		// The claim told the owner of earlier losses, and its stream of those before the position.
-		consumer.Branch, consumer.Seq, consumer.Heeded = to.Branch, to.Seq, max(consumer.Heeded, consumer.Claimed, branch)
+		switch {
+		case initial && consumer.Branch == 0 && !consumer.Reset:
+			consumer.Branch, consumer.Seq = to.Branch, to.Seq
+		case initial, consumer.Reset && to.Seq < min(consumer.Seq, saved.Seq): // from before the snapshot
+		default:
+			// The claim told the owner of earlier losses, and its stream of those before the position.
+			consumer.Branch, consumer.Seq, consumer.Reset = to.Branch, to.Seq, false
+			consumer.Heeded = max(consumer.Heeded, consumer.Claimed, branch)
+		}
 		return nil
 	})
 }

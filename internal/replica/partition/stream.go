@@ -43,6 +43,7 @@ type StreamRequest struct {
 	Resync bool
 	Name   string // of the named consumer, if any
 	Owner  uint64
+	Filter record.Filter // that the name must be bound to
 }
 
 // Description is a partition's log, as consumers see it.
@@ -97,7 +98,7 @@ func (c *Copy) Describe(r *Request) (Description, Gate, Verdict) {
 }
 
 // OpenStream checks the role, decides rollback, copies the failover log and registers
-// the stream, in one step. It fails with ErrDeposed for a stale owner.
+// the stream, in one step. It fails with ErrDeposed for a stale owner, and ErrMismatch for another filter.
 func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (*Stream, *Opened, Verdict, error) {
 	c.lock()
 	defer c.unlock()
@@ -105,11 +106,12 @@ func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (
 		return nil, nil, v, nil
 	}
 	o := &Opened{Description: c.describe(), Gate: c.readGate(c.log.saved)}
-	if q.Name != "" && c.consumers.current(q.Name).Owner != q.Owner {
-		o.Gate = c.readGate(c.log.last.Index)
-		return nil, o, Verdict{}, ErrDeposed
-	}
 	c.decideRollback(q, o)
+	if q.Name != "" {
+		if err := c.admitOwner(q, o, r); err != nil {
+			return nil, o, Verdict{}, err
+		}
+	}
 	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name}
 	c.streams = append(c.streams, s)
 	return s, o, Verdict{}, nil

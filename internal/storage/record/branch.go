@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sort"
 	"strconv"
 )
@@ -103,10 +104,16 @@ func Agree(a FailoverLog, aLast Point, b FailoverLog, bLast Point) (BranchID, Po
 	return 0, Point{}
 }
 
-// Prune drops the branches that end before the change at floor, the trim point.
+// Prune drops the branches that end before the change at floor, the trim point. The oldest that
+// stays is Lossy if any of them was, since a consumer may not have heard of the loss yet.
 func (f FailoverLog) Prune(floor Seq) FailoverLog {
+	lossy := false
 	for len(f) > 1 && f[1].Seq < floor {
-		f = f[1:]
+		lossy, f = lossy || f[0].Lossy, f[1:]
+	}
+	if lossy {
+		f = slices.Clone(f)
+		f[0].Lossy = true
 	}
 	return f
 }

@@ -84,7 +84,7 @@ func (run Run) Check() (count int, err error) {
 		r := Record(run[:size])
 		ok := r.Kind() == KindChanges ||
 			r.Kind() == KindBranch && len(r.Body()) == branchBodyBytes ||
-			r.Kind() == KindConsumer && len(r.Body()) > consumerFixedBytes
+			r.Kind() == KindConsumer && isConsumer(r.Body())
 		if !ok {
 			return 0, ErrMalformed
 		}

@@ -62,6 +62,7 @@ type partition struct {
 }
 
 type named struct {
+	keep     uint64 // the last commit after a delivery
 	token    uint64
 	position *changes.Fork
 	rewound  bool

@@ -114,6 +114,8 @@ func (s *session) run(command string, args []string) any {
 		open := s.streams[int(number(args[0]))] != nil
 		delete(s.streams, int(number(args[0])))
 		return open
+	case "CHANGES.BIND":
+		return s.routed(int(number(args[0])), func(*partition) any { return "OK" })
 	case "CHANGES.MEMBERS":
 		return s.routed(0, func(*partition) any { return s.announce(args[0], args[1], number(args[2])) })
 	case "CHANGES.OPEN":
@@ -178,7 +180,11 @@ func (s *session) control(p *partition, command, name string, args []string) any
 		if number(args[2]) > p.saved() {
 			return refusal("NOPOSITION the position is not in the partition's history")
 		}
-		p.named[name].position, p.named[name].rewound = &changes.Fork{Branch: id(args[1]), Seq: number(args[2])}, false
+		n, initial := p.named[name], len(args) > 3
+		n.position = &changes.Fork{Branch: id(args[1]), Seq: number(args[2])}
+		if !initial {
+			n.keep, n.rewound = n.position.Seq, false
+		}
 	default:
 		if p.named[name] == nil {
 			p.named[name] = &named{rewound: p.rewound}
@@ -186,9 +192,9 @@ func (s *session) control(p *partition, command, name string, args []string) any
 		n := p.named[name]
 		s.tokens++
 		if n.token = s.tokens; n.position == nil || n.position.Branch == 0 {
-			return []any{"token", n.token, "branch", nil, "seq", nil, "rewound", n.rewound}
+			return []any{"token", n.token, "branch", nil, "seq", nil, "rewound", n.rewound, "keep", 0}
 		}
-		return []any{"token", n.token, "branch", n.position.Branch, "seq", n.position.Seq, "rewound", n.rewound}
+		return []any{"token", n.token, "branch", n.position.Branch, "seq", n.position.Seq, "rewound", n.rewound, "keep", min(n.keep, n.position.Seq)}
 	}
 	return "OK"
 }

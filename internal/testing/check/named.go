@@ -13,7 +13,18 @@ type ownership struct {
 	// hidden says that a claim in doubt made the owner, and no reply has shown
 	// that yet. Another claim now would make that one pointless, so none is tried.
 	hidden bool
+	reset  reset
 }
+
+// reset says whether the sink was told to drop the partition since the last commit that counted.
+type reset uint8
+
+const (
+	noReset reset = iota
+	// maybeReset follows an OPEN whose reply does not show whether it starts with a snapshot.
+	maybeReset
+	surelyReset
+)
 
 const (
 	noOwner      = -1
@@ -26,26 +37,61 @@ type claimOp struct {
 	token            int64
 	at               Position
 	inDoubt, deposed bool
+	reset            reset // of an OPEN
+
+	// Of a claim: it said rewound, a loss may explain that, and the tokens whose OPENs failed. Those
+	// may have stored a reset first.
+	rewound, afterLoss bool
+	failedOpens        map[int64]bool
+}
+
+func (o ownership) claim(op claimOp) (next []ownership) {
+	if op.failedOpens[o.token] {
+		o.reset = max(o.reset, maybeReset)
+	}
+	if op.inDoubt {
+		return []ownership{{unknownOwner, o.at, true, o.reset}}
+	}
+	if o.reset != noReset && op.rewound && op.at.Seq == 0 {
+		next = append(next, ownership{op.token, op.at, false, surelyReset})
+	}
+	if o.reset != surelyReset && op.at == o.at && (!op.rewound || op.afterLoss) {
+		next = append(next, ownership{op.token, o.at, false, noReset})
+	}
+	return next
 }
 
 func (o ownership) step(op claimOp) []ownership {
 	switch {
-	case op.name == "CHANGES.CLAIM" && !o.hidden && op.inDoubt:
-		return []ownership{{unknownOwner, o.at, true}}
 	case op.name == "CHANGES.CLAIM":
-		if !o.hidden && op.at == o.at {
-			return []ownership{{op.token, o.at, false}}
+		if !o.hidden {
+			return o.claim(op)
 		}
 	case op.deposed:
 		if op.token != o.token {
-			return []ownership{{o.token, o.at, false}}
+			return []ownership{{o.token, o.at, false, o.reset}}
 		}
 	case op.token == o.token && op.name == "CHANGES.COMMIT":
-		return []ownership{{o.token, op.at, false}}
+		// A position from before the snapshot leaves the reset in place.
+		return []ownership{{o.token, op.at, false, min(o.reset, maybeReset)}}
 	case op.token == o.token:
+		o.reset = max(o.reset, op.reset)
 		return []ownership{o}
 	}
 	return nil
+}
+
+// resetBy tells from an OPEN's reply whether its stream starts with a snapshot.
+func resetBy(c *call) reset {
+	r := parseOpen(c.args())
+	opened, err := ParseInfo(c.Reply, OpenFields...)
+	switch {
+	case err != nil || r.from == "NOW" || opened.Seq > 0:
+		return noReset
+	case r.from == "SNAPSHOT" || r.at.Seq > 0:
+		return surelyReset
+	}
+	return maybeReset
 }
 
 func (k *checker) checkNamed(p *partition, name string) {
@@ -57,16 +103,20 @@ func (k *checker) checkNamed(p *partition, name string) {
 	s := search[ownership, claimOp]{
 		start: ownership{token: noOwner}, step: ownership.step, equal: func(a, b ownership) bool { return a == b },
 	}
-	claims := map[int64]*call{}
+	claims, failedOpens := map[int64]*call{}, map[int64]bool{}
 	for _, c := range calls {
 		args := c.args()
-		op := claimOp{name: args[0], inDoubt: c.outcome == doubtful, deposed: Code(c.Reply) == "DEPOSED"}
-		if c.outcome == refused && !op.deposed || op.inDoubt && op.name == "CHANGES.OPEN" {
+		op := claimOp{name: args[0], inDoubt: c.outcome == doubtful, deposed: Code(c.Reply) == "DEPOSED", failedOpens: failedOpens}
+		if op.name == "CHANGES.OPEN" && !op.deposed && c.outcome != answered {
+			failedOpens[number(parseOpen(args).token)] = true
+			continue
+		}
+		if c.outcome == refused && !op.deposed {
 			continue
 		}
 		switch {
 		case op.name == "CHANGES.OPEN":
-			op.token = number(parseOpen(args).token)
+			op.token, op.reset = number(parseOpen(args).token), resetBy(c)
 		case op.name == "CHANGES.COMMIT":
 			op.token, op.at = number(args[3]), Position{args[4], number(args[5])}
 		case !op.inDoubt:
@@ -74,10 +124,11 @@ func (k *checker) checkNamed(p *partition, name string) {
 			if !ok {
 				return
 			}
-			if claims[info.Token] != nil || info.Rewound != 0 && k.lossEnded == 0 {
-				k.violate(RuleFencing, "partition %d: a claim repeats a token, or is rewound without a loss", p.id).by(claims[info.Token], c)
+			if claims[info.Token] != nil {
+				k.violate(RuleFencing, "partition %d: a claim repeats a token", p.id).by(claims[info.Token], c)
 			}
 			op.token, op.at, claims[info.Token] = info.Token, info.Position, c
+			op.rewound, op.afterLoss = info.Rewound != 0, k.lossEnded != 0
 		}
 		s.add(op, c, op.inDoubt)
 	}

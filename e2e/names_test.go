@@ -1,0 +1,79 @@
+package e2e_test
+
+import (
+	"testing"
+
+	"example.com/baton/changes"
+	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/testcluster/wire"
+)
+
+func TestNameRefusesOtherPrefixesOrResync(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4})
+	follow := func(options ...string) []string {
+		return append([]string{"follow", "--name", "n", "--until", "now"}, options...)
+	}
+	d.cli(follow("--prefix", "seat:", "--prefix", "cart:")...)
+	d.set("seat:", 10, 10, 16)
+	d.bounceAll()
+	d.refuses("first used with other prefixes", follow("--prefix", "cart:")...)
+	d.refuses("first used with other prefixes", follow()...)
+	d.refuses("first used without resync", follow("--prefix", "seat:", "--prefix", "cart:", "--resync")...)
+
+	conn := wire.Dial(t, d.Node(0).Addr, 2)
+	token := conn.Call("CHANGES.CLAIM", "3", "n").Parts[1].Text
+	conn.Want("-MISMATCH …", "CHANGES.OPEN", "3", "START", "PREFIX", "cart:", "OWNER", "n", token)
+
+	d.follow(changes.Config{Name: "n", Prefixes: []string{"cart:", "seat:"}, UntilNow: true}).until(nil).wantAllSaved()
+	d.cli("forget", "n")
+	d.cli(follow()...)
+}
+
+func TestNameThatStoppedInMidSnapshotStartsOver(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	cfg := changes.Config{Name: "n", UntilNow: true}
+	catchUp := func() *stringMirror {
+		m := d.follow(cfg).until(nil)
+		defer m.Close()
+		d.must(m.Commit(d.ctx))
+		return m
+	}
+	d.set("k", 100, 100, 16)
+	catchUp()
+
+	// This owner's sink drops the partition, and the owner goes no further.
+	conn := wire.Dial(t, d.Node(0).Addr, 2)
+	token := conn.Call("CHANGES.CLAIM", "0", "n").Parts[1].Text
+	conn.Call("CHANGES.OPEN", "0", "SNAPSHOT", "OWNER", "n", token)
+	d.bounceAll()
+
+	catchUp().wantAllSaved()
+	if m := catchUp(); len(m.rollbacks) > 0 || m.changes > 0 {
+		t.Errorf("after a commit it got rollbacks %v and %d changes", m.rollbacks, m.changes)
+	}
+}
+
+func TestNameFromNowIsRewoundThoughItsFirstRunFailed(t *testing.T) {
+	const partitions = 4
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: partitions})
+	cfg := changes.Config{Name: "n", From: changes.Now, UntilNow: true}
+	d.set("kept", 100, 100, 16)
+	backup := d.backUp()
+	d.follow(cfg).Close()
+	d.set("lost", 100, 100, 16)
+	d.restoreInPlace(backup)
+
+	d.follow(cfg).Close()
+	clear(d.saved)
+	d.set("new", 100, 100, 16)
+	for _, want := range []int{partitions, 0} {
+		m := d.follow(cfg).until(nil)
+		if got := m.rollbacks[changes.Rewound]; got != want {
+			t.Fatalf("%d partitions were rewound, want %d", got, want)
+		}
+		m.wantAllSaved()
+		clear(d.saved)
+		d.must(m.Commit(d.ctx))
+		m.Close()
+	}
+}

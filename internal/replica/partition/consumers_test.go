@@ -1,0 +1,100 @@
+package partition_test
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// saved requires that a step on a named consumer was taken, and lets the set save it.
+func (n *node) saved(g partition.Gate, v partition.Verdict, err error) {
+	k := n.cluster
+	k.Helper()
+	want(k, "the refusal", err, nil)
+	want(k, "the verdict", v.Outcome, partition.Go)
+	k.run(3, k.nodes...)
+	want(k, "the outcome", g.Poll(new(bell), k.now).Outcome, partition.Go)
+}
+
+func (n *node) claim() partition.Claim {
+	n.cluster.Helper()
+	claim, g, v, err := n.ClaimConsumer("n", n.request(new(bell)))
+	n.saved(g, v, err)
+	return claim
+}
+
+func (n *node) commit(claim partition.Claim, at partition.StreamRequest, initial bool) {
+	n.cluster.Helper()
+	n.saved(n.CommitConsumer(record.Consumer{Name: "n", Owner: claim.Owner, Branch: at.Branch, Seq: at.Seq}, initial, n.request(new(bell))))
+}
+
+func (n *node) now() partition.StreamRequest {
+	return n.open(partition.StreamRequest{Origin: partition.FromNow}).position()
+}
+
+func TestResetOutlivesTheOwnerAndTheActive(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.save(a, b, c)
+	claim, old := a.claim(), a.now()
+	a.commit(claim, old, false)
+	k.save(a, b, c)
+	a.trim()
+
+	old.Name, old.Owner = "n", claim.Owner
+	want(t, "the stream opens before the reset is saved", a.open(old) != nil, false)
+	k.settle(a, b, c)
+	want(t, "the rollback", a.open(old).Rollback, partition.Trimmed)
+	a.commit(claim, old, false) // sent before the rollback was delivered
+
+	k.epoch(partmap.Settle, set(b, a, c)) // b still has the changes after the old position
+	k.settle(a, b, c)
+	for range 2 {
+		claim = b.claim()
+		want(t, "rewound to 0", claim.Rewound && claim.Keep == 0 && claim.Seq == 0, true)
+	}
+	b.commit(claim, b.now(), false)
+	claim = b.claim()
+	want(t, "rewound after a commit", claim.Rewound, false)
+	want(t, "the position", claim.Seq, 2)
+}
+
+func TestLossIsToldUntilACommitAfterDelivery(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	for _, cause := range []partmap.Cause{partmap.ForcedRecovery, partmap.Settle} {
+		k.epoch(cause, set(a, b, c))
+		k.settle(a, b, c)
+		k.save(a, b, c)
+	}
+	a.trim()
+	want(t, "branches kept", len(a.FailoverLog()), 1)
+
+	a.commit(a.claim(), a.now(), true)
+	claim := a.claim()
+	want(t, "rewound to 0", claim.Rewound && claim.Keep == 0, true)
+	want(t, "the start", claim.Seq, 2)
+	a.commit(claim, a.now(), false)
+	want(t, "rewound after a commit", a.claim().Rewound, false)
+}
+
+func TestNameKeepsItsFirstFilter(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	seats := record.NewFilter([][]byte{[]byte("seat:")}, false)
+	first := a.open(partition.StreamRequest{Name: "n", Owner: a.claim().Owner, Filter: seats})
+	a.saved(a.BindConsumer("n", seats, a.request(new(bell))))
+	want(t, "the end of the owner's stream", first.stream.Check(), "")
+
+	a.trim()
+	k.recoverAll(a, b, c)
+	q := partition.StreamRequest{Name: "n", Owner: a.claim().Owner}
+	for _, q.Filter = range []record.Filter{record.NewFilter(nil, false), {Prefixes: seats.Prefixes, Resync: true}} {
+		_, _, _, err := a.OpenStream(&q, first.ready, a.request(new(bell)))
+		want(t, "a stream is refused", errors.Is(err, partition.ErrMismatch), true)
+		_, _, err = a.BindConsumer("n", q.Filter, a.request(new(bell)))
+		want(t, "a binding is refused", errors.Is(err, partition.ErrMismatch), true)
+	}
+	a.saved(a.ForgetConsumer("n", a.request(new(bell))))
+	a.saved(a.BindConsumer("n", q.Filter, a.request(new(bell))))
+}
