@@ -1,0 +1,68 @@
+package once
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/baton/internal/front/resp"
+)
+
+// Status says what became of a request.
+type Status uint8
+
+// The statuses, and what an answer's Bytes then are.
+const (
+	Done    Status = iota // the reply to the commands in RESP, an Open's id in digits, or nothing
+	Skipped               // nothing: an empty write has used the number, so the commands never run
+	Gone                  // nothing: the id is lost, so the write may or may not have run
+	Retry                 // the text of the refusal. An earlier sending of a write may have run.
+)
+
+var statuses = [...]string{Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry"}
+
+func (s Status) String() string { return statuses[s] }
+
+// Answer is a node's reply to one request: an array of an integer, a simple string and a bulk string.
+type Answer struct {
+	Tag uint64
+	Status
+	Bytes []byte
+}
+
+// Append writes the answer, which is the same in RESP2 and RESP3.
+func (a Answer) Append(b []byte) []byte {
+	w := resp.Writer{Buf: append(b, answerStart...)}
+	w.Int(int64(a.Tag))
+	w.Buf = append(append(append(w.Buf, '+'), statuses[a.Status]...), "\r\n"...)
+	w.Bulk(a.Bytes)
+	return w.Buf
+}
+
+const answerStart = "*3\r\n"
+
+// ErrNotAnswer says that a link's next reply is a push, or answers an untagged request.
+var ErrNotAnswer = errors.New("the reply is not a tagged answer")
+
+// Cut reads the answer at the start of b, and returns its length, or 0 if it is incomplete. Bytes points into b.
+func (a *Answer) Cut(b []byte) (n int, err error) {
+	const start = answerStart + ":"
+	if begun := min(len(b), len(start)); string(b[:begun]) != start[:begun] {
+		return 0, ErrNotAnswer
+	} else if begun < len(start) {
+		return 0, nil
+	}
+	var parts [3]resp.Element
+	rest, whole := b[len(answerStart):], false
+	for i := range parts {
+		if parts[i], rest, whole = resp.CutElement(rest); !whole {
+			return 0, nil
+		}
+	}
+	tag, ok := Number(parts[0].Text)
+	status := slices.Index(statuses[:], string(parts[1].Text))
+	if !ok || status < 0 || parts[2].Kind != '$' {
+		return 0, ErrNotAnswer
+	}
+	*a = Answer{tag, Status(status), parts[2].Text}
+	return len(b) - len(rest), nil
+}

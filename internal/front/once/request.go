@@ -1,0 +1,125 @@
+// Package once is the wire form of tagged requests, which a client may send again without
+// a write taking effect twice. Nodes and gateways both use it. docs/once.md has the rules.
+package once
+
+import (
+	"math"
+	"strconv"
+
+	"example.com/baton/internal/front/resp"
+)
+
+// Verb is the kind of a request.
+type Verb uint8
+
+// The verbs.
+const (
+	Open    Verb = iota // ONCE.OPEN tag partition
+	Write               // ONCE.WRITE tag partition protocol id number floor [count argument ...] ...
+	Read                // ONCE.READ tag partition protocol count argument ... [count argument ...] ...
+	Watch               // ONCE.WATCH tag partition name key ...
+	Unwatch             // ONCE.UNWATCH tag partition name ...
+)
+
+var verbs = [...]struct {
+	name    string
+	numbers int // that follow the name
+}{Open: {"ONCE.OPEN", 2}, Write: {"ONCE.WRITE", 6}, Read: {"ONCE.READ", 3}, Watch: {"ONCE.WATCH", 3}, Unwatch: {"ONCE.UNWATCH", 2}}
+
+func (v Verb) String() string { return verbs[v].name }
+
+const (
+	// Window is how far a write's number may be ahead of its floor: number < floor + Window.
+	Window = 4096
+	// MaxArgs and MaxBytes bound what follows a request's header, counts included. A request
+	// past the protocol's own limits would close the link, so the sender must refuse it first.
+	MaxArgs, MaxBytes = 1<<20 - 8, 32<<20 - 256
+	// MaxWatches is how many keys one link may watch.
+	MaxWatches = 1 << 17
+)
+
+// Header is the start of a request. Its numbers are below 1<<63.
+type Header struct {
+	Verb
+	Tag       uint64
+	Partition int
+	// Proto is the version of RESP, 2 or 3, in which a Read or a Write wants its reply.
+	Proto int
+	// ID, Number and Floor are a Write's.
+	ID, Number, Floor uint64
+	// Name is a Watch's.
+	Name uint64
+}
+
+// Append writes the start of a request, which so many more arguments must follow.
+func (h *Header) Append(b []byte, more int) []byte {
+	w, v := resp.Writer{Buf: b}, verbs[h.Verb]
+	w.Array(1 + v.numbers + more)
+	w.BulkString(v.name)
+	numbers := [...]uint64{h.Tag, uint64(h.Partition), uint64(h.Proto), h.ID, h.Number, h.Floor}
+	if h.Verb == Watch {
+		numbers[2] = h.Name
+	}
+	for _, n := range numbers[:v.numbers] {
+		w.Buf = AppendNumber(w.Buf, n)
+	}
+	return w.Buf
+}
+
+// AppendNumber writes one argument: a command's count, or a watch's name.
+func AppendNumber(b []byte, n uint64) []byte {
+	var digits [20]byte
+	w := resp.Writer{Buf: b}
+	w.Bulk(strconv.AppendUint(digits[:0], n, 10))
+	return w.Buf
+}
+
+// AppendCommand writes a command after its count, which makes 1+len(args) arguments.
+func AppendCommand(b []byte, args [][]byte) []byte {
+	w := resp.Writer{Buf: AppendNumber(b, uint64(len(args)))}
+	for _, arg := range args {
+		w.Bulk(arg)
+	}
+	return w.Buf
+}
+
+// Cut reads the header of a request, whose first argument has shown it to be of h.Verb, and returns the other arguments.
+func (h *Header) Cut(args [][]byte) (rest [][]byte, ok bool) {
+	count := verbs[h.Verb].numbers
+	if len(args) <= count {
+		return nil, false
+	}
+	var numbers [6]uint64
+	for i := range count {
+		if numbers[i], ok = Number(args[1+i]); !ok {
+			return nil, false
+		}
+	}
+	h.Tag, h.Partition = numbers[0], int(min(numbers[1], math.MaxInt32))
+	switch h.Verb {
+	case Read, Write:
+		h.Proto, h.ID, h.Number, h.Floor = int(numbers[2]), numbers[3], numbers[4], numbers[5]
+		ok = h.Proto == 2 || h.Proto == 3
+	case Watch:
+		h.Name = numbers[2]
+	}
+	return args[1+count:], ok
+}
+
+// Number reads an argument that AppendNumber wrote.
+func Number(arg []byte) (uint64, bool) {
+	n, ok := resp.ParseInt(arg)
+	return uint64(n), ok && n >= 0
+}
+
+// CutCommand reads a command after its count.
+func CutCommand(args [][]byte) (command, rest [][]byte, ok bool) {
+	if len(args) == 0 {
+		return nil, nil, false
+	}
+	n, ok := Number(args[0])
+	if !ok || n == 0 || n >= uint64(len(args)) {
+		return nil, nil, false
+	}
+	return args[1 : 1+n], args[1+n:], true
+}
