@@ -12,9 +12,12 @@ import (
 
 // Budget bounds one run of a script.
 type Budget struct {
-	Steps        int         // of work, counted the same on every machine
-	Cancelled    func() bool // polled about every 100 µs; may be nil
-	RefuseGrowth bool        // the memory limit is reached, so commands that grow fail
+	Steps     int         // of work, counted the same on every machine
+	Cancelled func() bool // polled about every 100 µs; may be nil
+	// OutOfMemory says that the memory limit is reached. A script may still grow where Redis lets it.
+	OutOfMemory bool
+	// OutOfDisk, if not empty, is the reply for a limit on disk or history. No script may grow then.
+	OutOfDisk string
 }
 
 const (
@@ -30,8 +33,6 @@ var (
 	ErrOverBudget    = script.ErrOverBudget
 	ErrTooMuchMemory = script.ErrTooMuchMemory
 	ErrCancelled     = script.ErrCancelled
-	// ErrOutOfMemory undoes a script, since clients take that reply to mean that nothing was applied.
-	ErrOutOfMemory = errors.New(ErrTextOutOfMemory) //nolint:staticcheck // the text is Redis's
 )
 
 // What the work behind a script costs, in steps.
@@ -43,7 +44,7 @@ const (
 
 // RunScript runs a Script command whose arguments have passed Slot. c.Tx is nil if it has no keys.
 // Either it writes the reply and returns nil, or it writes nothing and returns one of the
-// reasons above. A script that fails by its own error keeps its earlier writes.
+// reasons above, or b.OutOfDisk. A script that fails by its own error keeps its earlier writes.
 func RunScript(c *Call, b Budget) error {
 	spec, cache := byName.find(c.Args[0]), c.Server.Scripts()
 	var s *script.Script
@@ -64,9 +65,14 @@ func RunScript(c *Call, b Budget) error {
 		c.fail("ERR Can not execute a script with write flag using *_ro command.")
 		return nil
 	}
+	outOfMemory := b.OutOfMemory && !s.AllowOOM
+	if s.DeclaresWrites && outOfMemory {
+		c.fail(ErrTextOutOfMemory)
+		return nil
+	}
 	keys, args := c.counted(2)
 	host := hosts.Get().(*scriptHost)
-	*host = scriptHost{call: *c, slot: -1, readOnly: !spec.Write || s.NoWrites, refuseGrowth: b.RefuseGrowth}
+	*host = scriptHost{call: *c, slot: -1, readOnly: !spec.Write || s.NoWrites, outOfMemory: outOfMemory, outOfDisk: b.OutOfDisk}
 	if len(keys) > 0 {
 		host.slot = resp.Slot(keys[0])
 	}
@@ -80,9 +86,13 @@ var hosts = sync.Pool{New: func() any { return new(scriptHost) }}
 
 // scriptHost runs a script's commands.
 type scriptHost struct {
-	call                   Call
-	slot                   int
-	readOnly, refuseGrowth bool
+	call     Call
+	slot     int
+	readOnly bool
+	// outOfMemory ends at the first write. As in Redis, a script that has begun to write may finish,
+	// so one that deletes a hold can also count the freed seat.
+	outOfMemory bool
+	outOfDisk   string
 }
 
 func (h *scriptHost) Random() uint64 { return h.call.Server.Random() }
@@ -95,13 +105,14 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 		out.Error(errText)
 		return stepsPerCommand, nil
 	}
-	if s.Grows && h.refuseGrowth {
-		return 0, ErrOutOfMemory
+	if s.Grows && h.outOfDisk != "" {
+		return 0, errors.New(h.outOfDisk) // which undoes the script, as clients take that reply to mean
 	}
 	if steps = stepsPerCommand + s.sizeOf(c)*stepsPerMember; steps > stepsLeft {
 		return 0, ErrOverBudget
 	}
 	if s.Run(c); s.Write {
+		h.outOfMemory = false
 		if changes, _ := c.Tx.Changes(); len(changes) > record.MaxBytes {
 			return 0, ErrTooMuchMemory
 		}
@@ -120,6 +131,8 @@ func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 		return nil, "ERR This Redis command is not allowed from script"
 	case s.Write && h.readOnly:
 		return nil, "ERR Write commands are not allowed from read-only scripts."
+	case s.Grows && h.outOfMemory:
+		return nil, ErrTextOutOfMemory
 	}
 	switch slot, errText := s.Slot(args); {
 	case errText == ErrTextCrossSlot || slot >= 0 && h.slot >= 0 && slot != h.slot:

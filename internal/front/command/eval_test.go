@@ -1,6 +1,7 @@
 package command_test
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/baton/internal/front/command"
@@ -34,11 +35,37 @@ func TestWhatScriptsMayCall(t *testing.T) {
 		eval_ro ` + call + ` 1 a del a => -ERR Write commands are not allowed from read-only scripts.
 		eval "#!lua flags=no-writes\nreturn redis.pcall('del', 'a')" 1 a => -ERR Write commands are not allowed…
 		eval_ro "#!lua\nreturn 1" 0 => -ERR Can not execute a script with write flag…`)
-	n.budget.RefuseGrowth = true
+	n.budget.OutOfDisk = "OOM the disk is full"
 	n.expect(`
-		eval ` + call + ` 1 a set a v => -OOM…
-		eval "redis.call('del', '{a}2') redis.call('set', 'a', 'v')" 1 a => -OOM…
+		eval ` + call + ` 1 a set a v => -OOM the disk is full
+		eval "redis.call('del', '{a}2') redis.call('set', 'a', 'v')" 1 a => -OOM the disk is full
+		eval "#!lua flags=allow-oom\nredis.call('set', 'a', 'v')" 1 a => -OOM the disk is full
 		eval ` + call + ` 1 a del {a}2 => :1`)
+}
+
+// atTheMemoryLimit is scripts and what they answer there. The differential test shows them to Valkey too.
+var atTheMemoryLimit = [][2]string{
+	{"return redis.call('incr', 'k')", "-OOM…"},
+	{"redis.call('get', 'k') return redis.pcall('incr', 'k').err:sub(1, 3)", `$"OOM"`},
+	{"redis.call('del', '{k}hold') return redis.call('incr', 'k')", ":1"},
+	{"#!lua\nreturn redis.call('del', 'k')", "-OOM…"},
+	{"#!lua flags=allow-oom\nreturn redis.call('incr', 'k')", ":2"},
+	{"#!lua flags=no-writes\nreturn redis.call('get', 'k')", `$"2"`},
+}
+
+func TestScriptsAtTheMemoryLimit(t *testing.T) {
+	n := newNode(t)
+	n.budget.OutOfMemory = true
+	for _, c := range atTheMemoryLimit {
+		n.expect(fmt.Sprintf("eval %q 1 k => %s", c[0], c[1]))
+	}
+}
+
+func TestNoScriptFlagIsIgnored(t *testing.T) {
+	newNode(t).expect(`
+		eval "#!lua flags=allow-stale\nreturn 1" 0 => -ERR the script flag 'allow-stale' is not supported…
+		script load "#!lua flags=no-writes,allow-cross-slot-keys\nreturn 1" => -ERR the script flag 'allow-cross-slot-keys' is not supported…
+		eval "#!lua flags=no-cluster\nreturn 1" 0 => -ERR Can not run script on cluster…`)
 }
 
 func TestStoppedScriptsAreUndoneAndFailedOnesAreNot(t *testing.T) {

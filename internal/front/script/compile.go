@@ -54,7 +54,12 @@ func (s *Script) cutShebang(source []byte) (body []byte, err error) {
 			switch flag {
 			case "no-writes":
 				s.NoWrites = true
-			case "allow-oom", "allow-stale", "allow-cross-slot-keys": // what they permit still fails, each with its own error
+			case "allow-oom":
+				s.AllowOOM = true
+			case "allow-stale":
+				return nil, refusal("the script flag 'allow-stale' is not supported, since no copy serves stale data")
+			case "allow-cross-slot-keys":
+				return nil, refusal("the script flag 'allow-cross-slot-keys' is not supported, since a script's keys must be in one slot")
 			case "no-cluster":
 				return nil, refusal("Can not run script on cluster, 'no-cluster' flag is set.")
 			default:

@@ -21,8 +21,8 @@ var (
 // Script is compiled, never changes, and may run on many threads at once.
 type Script struct {
 	SHA1 string
-	// What a first line such as "#!lua flags=no-writes" says. Without one, neither is set.
-	NoWrites, DeclaresWrites bool
+	// What a first line such as "#!lua flags=no-writes" says. Without one, none is set.
+	NoWrites, DeclaresWrites, AllowOOM bool
 
 	proto       *lua.FunctionProto
 	sourceBytes int

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -115,7 +116,7 @@ func (s *session) execute(j *job) (done bool) {
 		return true
 	}
 	s.out.Buf = s.out.Buf[:start]
-	if overBudget := errors.Is(err, command.ErrOverBudget); overBudget || errors.Is(err, partition.ErrEpochChanged) {
+	if overBudget := errors.Is(err, command.ErrOverBudget) || errors.Is(err, errOnlyExpired); overBudget || errors.Is(err, partition.ErrEpochChanged) {
 		s.slow = overBudget
 		return s.execute(j)
 	}
@@ -162,7 +163,7 @@ func (s *session) executeElsewhere(j *job, t *partition.Txn, writes bool) {
 		if err != nil {
 			out.Buf = out.Buf[:0]
 		}
-		switch undone := errors.Is(err, partition.ErrEpochChanged) || errors.Is(err, command.ErrCancelled); {
+		switch undone := errors.Is(err, partition.ErrEpochChanged) || errors.Is(err, command.ErrCancelled) || errors.Is(err, errOnlyExpired); {
 		case undone && j.watched:
 			out.NullArray()
 		case undone: // so a planned move costs a long command a redirect, like any other
@@ -196,7 +197,13 @@ func (s *session) executeKeyless(j *job) (done bool) {
 	return true
 }
 
+// errOnlyExpired says that a job met so many due keys that only their expiry was logged. It must run again.
+var errOnlyExpired = errors.New("only expiries were logged")
+
 func finish(t *partition.Txn, detached bool, err error, g *partition.Gate) error {
+	if t.Tx.KeepOnlyExpiries() {
+		return cmp.Or(t.Commit(detached, g), errOnlyExpired)
+	}
 	if err != nil {
 		t.Abort(detached)
 		return err
@@ -231,7 +238,10 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 		case st.badKeys != "":
 			call.Out.Error(st.badKeys)
 		case st.spec.Scope == command.Script:
-			b := command.Budget{Steps: steps, RefuseGrowth: t != nil && t.Full != partition.NoLimit}
+			b := command.Budget{Steps: steps, OutOfMemory: t != nil && t.Full == partition.MemoryLimit}
+			if t != nil && !b.OutOfMemory {
+				b.OutOfDisk = limitErrors[t.Full]
+			}
 			if t != nil && !quick {
 				b.Cancelled = t.Cancelled
 			}

@@ -84,10 +84,44 @@ func (g *segment) takeDue(due []entry, now int64) []entry {
 // expire removes the due key at p.
 func (tx *Tx) expire(p position, key []byte) {
 	v := p.value()
-	if v.Len() <= record.MaxExpireValueBytes && v.EncodedBytes() <= record.MaxExpireValueBytes {
+	doomed := len(tx.buf) > record.MaxBytes // it cannot commit, so spare the copying
+	if !doomed && v.Len() <= record.MaxExpireValueBytes && v.EncodedBytes() <= record.MaxExpireValueBytes {
 		tx.logValue(record.Expire, key, v)
 	} else {
 		tx.log(record.Change{Op: record.Expire, Key: key, Deadline: v.deadline})
 	}
 	tx.swap(p, key, Value{})
+}
+
+// KeepOnlyExpiries rescues a Tx whose changes do not fit in a record because it met many keys that were
+// due: an expiry carries the key's value, so even a read can log too much. It undoes the Tx, expires as many
+// of those keys as surely fit, and returns true. The caller must then commit, and run its command again.
+// A Tx that fits is left alone, and one that is too large by its own writes stays too large.
+func (tx *Tx) KeepOnlyExpiries() bool {
+	if len(tx.buf) <= record.MaxBytes {
+		return false
+	}
+	tx.finishEdit()
+	var keys [][]byte
+	changes := tx.buf
+	for rest := changes[tx.start:]; len(rest) > 0; {
+		var c record.Change
+		if rest, _ = c.Cut(rest); c.Op == record.Expire {
+			keys = append(keys, c.Key)
+		}
+	}
+	if keys == nil {
+		return false
+	}
+	tx.Abort()
+	tx.store.Begin(tx.now, slices.Clone(changes[:tx.start]))
+	for _, key := range keys {
+		if tx.find(key); len(tx.buf) > record.MaxBytes/2 {
+			break
+		}
+	}
+	if tx.count == 0 { // the Tx itself had made them due, so it is still too large
+		tx.buf = changes
+	}
+	return tx.count > 0
 }

@@ -14,13 +14,16 @@ import (
 type Tx struct {
 	store  *Store
 	now    int64
+	nowUs  int64 // 0 until NowUs is called
 	buf    []byte
+	start  int // where the changes begin in buf
 	count  int
 	steps  int     // the length of the undo log at Begin
 	editor *Editor // the open one, if any
 	ended  bool    // by Commit or Abort
 	// replaying is set while Apply runs. Nothing is then logged, expired or kept for undo.
 	replaying bool
+	latestUs  int64 // that NowUs has returned in any Tx of this store
 }
 
 // Begin starts a Tx that appends its changes to buf. One that changed anything
@@ -28,11 +31,22 @@ type Tx struct {
 func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx := &s.tx
 	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
+	tx.nowUs, tx.start = 0, len(buf)
 	return tx
 }
 
 // Now is the time given to Begin.
 func (tx *Tx) Now() int64 { return tx.now }
+
+// NowUs is Now in microseconds, whose last three digits come from clockUs. It stays the same within
+// a Tx, and is later in each Tx that asks, because scripts use it as a member's name or a place in line.
+func (tx *Tx) NowUs(clockUs int64) int64 {
+	if tx.nowUs == 0 {
+		tx.nowUs = max(tx.now*1000+clockUs%1000, tx.latestUs+1)
+		tx.latestUs = tx.nowUs
+	}
+	return tx.nowUs
+}
 
 // Changes returns Begin's buffer with the changes so far, and their number.
 // After Commit it is good until the next Release.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
 
 	"example.com/baton/internal/storage/record"
 )
@@ -216,12 +217,24 @@ func (v Value) CountBelowScore(score float64, orEqual bool) int {
 	return v.countBelow(order, nil, false)
 }
 
-// CountBelowName is CountBelowScore for names, in a sorted set whose scores are all the same.
+// CountBelowName is CountBelowScore for names. It is exact if the names rise with the ranks, as they
+// do when all scores are the same. For any other order Redis defines no answer.
 func (v Value) CountBelowName(name []byte, orEqual bool) int {
-	if !v.Exists() {
-		return 0
+	isBelow := func(it Item) bool {
+		c := bytes.Compare(it.Name, name)
+		return c < 0 || c == 0 && orEqual
 	}
-	return v.countBelow(scoreOrder(v.At(0).Score()), name, orEqual)
+	switch {
+	case !v.Exists():
+		return 0
+	case !v.isLarge():
+		rank, _ := findPackedPlace(v.run(), isBelow)
+		return rank
+	}
+	if order := scoreOrder(v.At(0).Score()); order == scoreOrder(v.At(v.Len()-1).Score()) {
+		return v.countBelow(order, name, orEqual)
+	}
+	return sort.Search(v.Len(), func(rank int) bool { return !isBelow(v.At(rank)) })
 }
 
 func (v Value) countBelow(order uint64, name []byte, orEqual bool) int {
