@@ -36,7 +36,7 @@ func newOnsaleCommand() *cobra.Command {
   baton bench onsale --rate 200000 --duration 1m`,
 	}
 	var onsale bench.Onsale
-	cmd.Flags().StringVar(&onsale.Mix, "mix", "full", "basic (strings, hashes and SET NX) or full (also scripts and transactions)")
+	cmd.Flags().StringVar(&onsale.Mix, "mix", "full", "basic (strings, hashes and SET NX), full (also scripts and transactions) or hot (a fifth of the load on one event)")
 	cfg := bench.Defaults()
 	cfg.Consumers, cfg.Probe = 2, true
 	return benchCommand(cmd, cfg, &onsale)
@@ -71,6 +71,7 @@ func benchCommand(cmd *cobra.Command, cfg bench.Config, workload bench.Workload)
 	flags.DurationVar(&shape.Duration, "duration", 10*time.Second, "how long to measure")
 	flags.DurationVar(&shape.Warmup, "warmup", time.Second, "how long to run before measuring")
 	flags.BoolVar(&shape.WaitAOF, "waitaof", false, "send WAITAOF 1 2 0 with each batch that has writes")
+	flags.BoolVar(&shape.Resend, "resend", false, "follow a write in doubt with a new one, and time both as one request")
 	flags.IntVar(&cfg.Consumers, "consumers", cfg.Consumers, "consumers that follow every partition")
 	flags.BoolVar(&cfg.OwnKeys, "own-keys", false, "have the consumers follow only this run's keys")
 	flags.BoolVar(&cfg.Probe, "probe", cfg.Probe, "add light writes to every partition, to time outages precisely")

@@ -231,6 +231,9 @@ func (b *Bench) ReadBack(ctx context.Context) error {
 	return nil
 }
 
+// MapChanges returns the last few times at which the load saw slots move.
+func (b *Bench) MapChanges() []int64 { return b.cluster.Moves() }
+
 // Violations returns every broken promise so far.
 func (b *Bench) Violations() []check.Violation { return b.checker.Violations() }
 
@@ -295,8 +298,10 @@ func (b *Bench) Run(ctx context.Context, shape load.Shape) (*Report, error) {
 			return o
 		}}
 	}
-	for _, c := range b.consumers {
-		c.measureFrom(load.Now() + int64(shape.Warmup))
+	plan.Started = func(from int64) {
+		for _, c := range b.consumers {
+			c.measureFrom(from, shape.Trace)
+		}
 	}
 	stats, err := b.cluster.Run(ctx, plan)
 	if err != nil {

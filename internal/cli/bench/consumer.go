@@ -23,11 +23,12 @@ type consumer struct {
 	advanced  atomic.Int64     // when it last received one of the run's writes
 	stop      func()
 
-	mu   sync.Mutex // guards the rest, and is held while a batch is checked
-	from int64
-	lag  load.Histogram
-	wait load.Wait
-	ends int64
+	mu       sync.Mutex // guards the rest, and is held while a batch is checked
+	from     int64
+	lag      load.Histogram
+	wait     load.Wait
+	ends     int64
+	timeline *load.Timeline
 }
 
 func (b *Bench) newConsumer() *consumer {
@@ -82,10 +83,13 @@ func (c *consumer) run(stream *changes.Consumer) {
 	}
 }
 
-func (c *consumer) measureFrom(from int64) {
+func (c *consumer) measureFrom(from int64, trace bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.from, c.lag, c.wait, c.ends = from, load.NewHistogram(), load.Wait{}, 0
+	c.from, c.lag, c.wait, c.ends, c.timeline = from, load.NewHistogram(), load.Wait{}, 0, nil
+	if trace {
+		c.timeline = load.NewTimeline(from)
+	}
 }
 
 func (c *consumer) receive(events []changes.Event) {
@@ -129,7 +133,14 @@ func (c *consumer) apply(change *changes.Change, now int64) (together int, _ che
 		if i < 0 {
 			continue
 		}
-		if i >= len(s.slots) {
+		value := change.Value
+		switch m := change.Members; {
+		case s.fields && len(m) == 1:
+			i, value = fieldIndex(m[0].Name), m[0].Value
+		case len(m) == 2:
+			value = cartValue(m[0].Name, m[0].Value, m[1].Name, m[1].Value)
+		}
+		if i < 0 || i >= len(s.slots) {
 			return 0, check.InventedValue
 		}
 		cursor := &c.cursors[n][i]
@@ -139,10 +150,6 @@ func (c *consumer) apply(change *changes.Change, now int64) (together int, _ che
 			return 0, cursor.Expire(s.rules, now)
 		default:
 			return 0, check.InventedValue
-		}
-		value := change.Value
-		if m := change.Members; len(m) == 2 {
-			value = cartValue(m[0].Name, m[0].Value, m[1].Name, m[1].Value)
 		}
 		v, head, ok := s.version(i, value)
 		if !ok || change.Op == changes.OpPut && change.DeadlineMs == 0 {
@@ -157,7 +164,11 @@ func (c *consumer) apply(change *changes.Change, now int64) (together int, _ che
 			}
 			c.wait.Extend(load.Wait{Slot: int(s.slots[i]), Since: max(since, c.from), End: now})
 		}
-		return s.registers[i].Deliver(s.rules, c.number, cursor, v, now)
+		delivery, kind := s.registers[i].Deliver(s.rules, c.number, cursor, v, now)
+		if s != c.probes {
+			c.timeline.Streamed(load.Wait{Slot: int(s.slots[i]), Since: delivery.Due, End: now})
+		}
+		return delivery.Changes, kind
 	}
 	return 0, ""
 }

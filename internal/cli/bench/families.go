@@ -96,19 +96,30 @@ func appendMember(b []byte, id uint64) []byte {
 
 func (o *op) member(b []byte) []byte { return appendMember(b, uint64(o.keys[0].i)) }
 
+// fieldIndex undoes member. It returns -1 for any other name.
+func fieldIndex(name []byte) int {
+	i, err := strconv.ParseUint(string(name), 16, 31)
+	if err != nil {
+		return -1
+	}
+	return int(i)
+}
+
 // judgeAdded accepts the count of new members from a write to one. After the preload there are none.
 func judgeAdded(o *op, reply load.Reply, _ int64) bool {
 	return is(reply, ':', "0") || !o.caller.preloaded && is(reply, ':', "1")
 }
 
+var getField = &command{name: "HGET", judge: judgeValue, send: func(o *op, out []byte) []byte {
+	return o.member(o.begin(out, 3, "HGET", 0))
+}}
+
+var setField = &command{name: "HSET", write: true, judge: judgeAdded, send: func(o *op, out []byte) []byte {
+	return o.value(o.member(o.begin(out, 4, "HSET", 0)), 0)
+}}
+
 func hashFamily(b *Bench, w KV) (s *space, read, write *command) {
-	read = &command{name: "HGET", judge: judgeValue, send: func(o *op, out []byte) []byte {
-		return o.member(o.begin(out, 3, "HGET", 0))
-	}}
-	write = &command{name: "HSET", write: true, judge: judgeAdded, send: func(o *op, out []byte) []byte {
-		return o.value(o.member(o.begin(out, 4, "HSET", 0)), 0)
-	}}
-	return b.addCollections(w, write, read), read, write
+	return b.addCollections(w, setField, getField), getField, setField
 }
 
 // zsetFamily makes each member's score its version.

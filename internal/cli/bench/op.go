@@ -2,6 +2,7 @@ package bench
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"example.com/baton/internal/cli/bench/check"
 	"example.com/baton/internal/cli/bench/load"
@@ -79,7 +80,7 @@ func (o *op) Route() (slot int, write bool) {
 	return int(o.keys[0].space.slots[o.keys[0].i]), o.write
 }
 
-func (o *op) Append(b []byte, now int64) ([]byte, int) {
+func (o *op) Append(b []byte, due, now int64) ([]byte, int) {
 	o.start, o.declined, o.sequel = now, false, false
 	switch {
 	case o.unchecked:
@@ -87,7 +88,7 @@ func (o *op) Append(b []byte, now int64) ([]byte, int) {
 		for i := range o.keys {
 			k := &o.keys[i]
 			rules := k.space.rules
-			if o.caller.preloaded {
+			if rules.Queued = time.Duration(now - due); o.caller.preloaded {
 				rules.Changes = uint8(len(o.keys))
 			}
 			k.version = k.register().BeginWrite(o.caller.checker, rules, now)

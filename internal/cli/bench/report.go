@@ -40,6 +40,7 @@ type Report struct {
 	GivenUp    int64            `json:"given_up"` // operations that never succeeded
 
 	Violations []check.Violation `json:"violations"`
+	Timeline   *load.Timeline    `json:"-"` // if the Shape asked for one
 }
 
 // Wait is the longest that any partition kept something waiting.
@@ -62,7 +63,7 @@ func (b *Bench) report(shape load.Shape, s *load.Stats, callers []*caller) *Repo
 		MeanBatch: float64(s.Sent) / float64(max(s.Batches, 1)),
 		Seconds:   time.Duration(max(s.Until-s.From, 0)).Seconds(), Ops: s.Done,
 		Read: s.Reads.Latency(), Write: s.Writes.Latency(), WriteWait: b.wait(s.WriteWait),
-		Probes: s.Probes, Errors: s.Errors, GivenUp: s.GivenUp, Violations: b.Violations(),
+		Probes: s.Probes, Errors: s.Errors, GivenUp: s.GivenUp, Violations: b.Violations(), Timeline: s.Timeline,
 	}
 	if r.Seconds > 0 {
 		r.OpsPerSecond = float64(r.Ops) / r.Seconds
@@ -77,6 +78,7 @@ func (b *Bench) report(shape load.Shape, s *load.Stats, callers []*caller) *Repo
 		lag.Add(c.lag)
 		wait.Extend(c.wait)
 		r.StreamEnds += c.ends
+		r.Timeline.Add(c.timeline)
 		c.mu.Unlock()
 	}
 	r.StreamLag, r.StreamWait = lag.Latency(), b.wait(wait)

@@ -30,6 +30,7 @@ type space struct {
 	naming
 	size      int // of a value
 	headed    bool
+	fields    bool // its registers are the fields of one hash
 	rules     check.Rules
 	preload   *command // makes a key, or nil if keys start absent
 	read      *command // reads one back, or nil if registers are not used

@@ -36,7 +36,7 @@ func startValkey(t *testing.T) *redis.Client {
 
 func TestEveryWorkloadPassesOnValkeyUntilItLosesItsData(t *testing.T) {
 	valkey := startValkey(t)
-	workloads := []Workload{Onsale{Mix: "basic"}, Onsale{Mix: "full"}}
+	workloads := []Workload{Onsale{Mix: "basic"}, Onsale{Mix: "full"}, Onsale{Mix: "hot"}}
 	for _, family := range Families() {
 		workloads = append(workloads, KV{Family: family, Writes: 30, Members: 20})
 	}

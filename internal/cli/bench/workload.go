@@ -27,7 +27,8 @@ type step struct {
 
 // Onsale is shoppers using their sessions and carts, and competing for seats.
 type Onsale struct {
-	// Mix is "basic" for strings, hashes and SET NX alone, or "full".
+	// Mix is "basic" for strings, hashes and SET NX alone, "full", or "hot", which gives
+	// a fifth of the full mix's load to one event.
 	Mix string
 }
 
@@ -36,8 +37,8 @@ const seatsPerSection = 100
 func (w Onsale) String() string { return "onsale, " + w.Mix + " mix" }
 
 func (w Onsale) build(b *Bench) ([]step, error) {
-	if w.Mix != "basic" && w.Mix != "full" {
-		return nil, fmt.Errorf("the mix is basic or full, not %q", w.Mix)
+	if w.Mix != "basic" && w.Mix != "full" && w.Mix != "hot" {
+		return nil, fmt.Errorf("the mix is basic, full or hot, not %q", w.Mix)
 	}
 	if b.ValueSize < headBytes+stampBytes {
 		return nil, fmt.Errorf("the on-sale needs values of at least %d bytes", headBytes+stampBytes)
@@ -50,9 +51,16 @@ func (w Onsale) build(b *Bench) ([]step, error) {
 	if w.Mix == "basic" {
 		return append(steps, step{12, putCart, carts, shopper}, step{6, holdSeat, seats, seat}), nil
 	}
-	return append(steps,
+	steps = append(steps,
 		step{10, putCart, carts, shopper}, step{2, checkout(b.addOrders(b.shoppers)), carts, shopper},
-		step{4, holdSeat, seats, seat}, step{2, b.holdSeats(seatsPerSection), seats, seat}), nil
+		step{4, holdSeat, seats, seat}, step{2, b.holdSeats(seatsPerSection), seats, seat})
+	if w.Mix == "hot" {
+		for i := range steps {
+			steps[i].percent *= 1 - hotPercent/100.0
+		}
+		steps = append(steps, b.hotEvent()...)
+	}
+	return steps, nil
 }
 
 func (b *Bench) addSessions(n int) *space {

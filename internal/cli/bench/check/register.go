@@ -34,6 +34,8 @@ type Rules struct {
 	// Changes is how many keys the write's command changes at once. It is zero
 	// for a write that consumers are not to receive.
 	Changes uint8
+	// Queued is how long the write had been due when it began.
+	Queued time.Duration
 }
 
 // A hold's deadline is set by one node's clock and perhaps enforced by another's.
@@ -50,8 +52,9 @@ func (r Rules) expired(w *write, t int64) bool { return w.confirmed < t-int64(r.
 
 type write struct {
 	version   Version
-	confirmed int64  // it had taken effect by then, or never
-	gone      int64  // it had been replaced by then, or never
+	confirmed int64 // it had taken effect by then, or never
+	gone      int64 // it had been replaced by then, or never
+	queuedUs  uint32
 	owed      uint16 // the consumers that have yet to receive it
 	changes   uint8
 	outcome   Outcome
@@ -100,7 +103,7 @@ func (r *Register) BeginWrite(c *Checker, rules Rules, now int64) Version {
 		r.forget(c)
 	}
 	r.newest = max(r.newest+1, Version(now))
-	w := write{version: r.newest, confirmed: never, gone: never, changes: rules.Changes}
+	w := write{version: r.newest, confirmed: never, gone: never, changes: rules.Changes, queuedUs: uint32(rules.Queued.Microseconds())}
 	if rules.Changes > 0 {
 		w.owed = c.consumers
 	}

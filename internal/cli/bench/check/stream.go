@@ -6,30 +6,36 @@ type Cursor struct {
 	newest Version // the highest that it has received
 }
 
-// Deliver judges a consumer's receipt of v before now, and returns how many
-// changes v's command made.
-func (r *Register) Deliver(rules Rules, consumer int, at *Cursor, v Version, now int64) (changes int, _ Kind) {
+// Delivery describes a write that a consumer has received. It is zero for one that it should not have.
+type Delivery struct {
+	Changes int   // that its command made
+	Due     int64 // when its request should first have been sent
+}
+
+// Deliver judges a consumer's receipt of v before now.
+func (r *Register) Deliver(rules Rules, consumer int, at *Cursor, v Version, now int64) (d Delivery, _ Kind) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	w := r.find(v)
 	switch {
 	case w == nil && (v > r.newest || v <= 0):
-		return 0, InventedValue
+		return d, InventedValue
 	case w != nil && w.outcome == Refused:
-		return 0, RefusedApplied
+		return d, RefusedApplied
 	case w == nil || w.owed&(1<<consumer) == 0:
-		return 0, StreamRepeat
+		return d, StreamRepeat
 	}
 	w.owed &^= 1 << consumer
+	d = Delivery{Changes: int(w.changes), Due: int64(v) - 1000*int64(w.queuedUs)}
 	if w.confirmed < int64(at.newest) {
-		return int(w.changes), StreamOrder
+		return d, StreamOrder
 	}
 	// The stream fixes the order of writes that overlapped, and reads must agree with it.
 	if previous := r.find(at.last); previous != nil {
 		previous.gone = min(previous.gone, now)
 	}
 	*at = Cursor{last: v, newest: max(at.newest, v)}
-	return int(w.changes), r.confirm(rules, w, int64(v), now)
+	return d, r.confirm(rules, w, int64(v), now)
 }
 
 // Expire judges a consumer's receipt, before now, of the expiry of the version that it received last.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,9 @@ import (
 const Slots = 16384
 
 const (
-	silence = int64(50 * time.Millisecond) // a node that says nothing for this long is in doubt
+	// shortSilence is how long a node that has lost a slot is given to answer for it, as it does after a handover.
+	shortSilence = int64(10 * time.Millisecond)
+	silence      = int64(20 * time.Millisecond) // a node that says nothing for this long is in doubt
 	// longSilence is more than a live node takes to answer anything.
 	longSilence = int64(5 * time.Second)
 )
@@ -49,6 +52,7 @@ type Cluster struct {
 	byAddr map[string]*node
 	turn   int // to be pinged
 	closed bool
+	moves  []int64 // when slots last changed owners
 
 	version    int
 	actives    []*node       // by slot, as in that version; nil without CLUSTER ACTIVES
@@ -132,6 +136,13 @@ func (c *Cluster) Nodes(weights []float64) int {
 		}
 	}
 	return len(owners)
+}
+
+// Moves returns the last few times at which slots changed owners, at least a Step apart.
+func (c *Cluster) Moves() []int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.moves)
 }
 
 func (c *Cluster) call(addr string, words ...string) (Reply, error) {

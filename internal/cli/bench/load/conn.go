@@ -48,7 +48,7 @@ func (l *loop) send(ln *lane) {
 			next.first = now
 		}
 		var replies int
-		out, replies = next.request.Append(out, now)
+		out, replies = next.request.Append(out, next.due, now)
 		next.sent, next.replies, writes = now, uint8(replies), writes || next.write
 		c.inFlight.push(next)
 	}
@@ -196,7 +196,7 @@ func (l *loop) synced(c *conn, reply Reply, now int64) {
 // watch looks at a connection that awaits replies. Once it has been silent for a
 // while, each call on it is abandoned as soon as the map has moved its slot.
 func (l *loop) watch(c *conn, now int64) {
-	if now-c.heard < silence {
+	if now-c.heard < shortSilence {
 		return
 	}
 	if now-c.heard > int64(l.Timeout) {
@@ -207,7 +207,9 @@ func (l *loop) watch(c *conn, now int64) {
 		l.drop(c, "stranded", now)
 		return
 	}
-	l.cluster.doubt(c.lane.node)
+	if now-c.heard >= silence {
+		l.cluster.doubt(c.lane.node)
+	}
 	calls, wanted := c.inFlight.all(), false
 	for i, sent := range calls {
 		switch {

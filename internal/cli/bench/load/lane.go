@@ -14,7 +14,7 @@ const redialPerNode = int64(500 * time.Microsecond)
 // lane is one loop's way to one node.
 type lane struct {
 	node    *node
-	queue   fifo
+	queue   queue
 	idle    []*conn
 	share   int // the connections that it should have
 	conns   int // those that it has, or is dialing
@@ -64,9 +64,10 @@ func (l *loop) reroute() {
 		if ln.share = 0; weights[ln] > 0 {
 			ln.share = max(1, int(math.Floor(shared)-math.Floor(before)))
 		}
-		for range ln.queue.len() {
+		waiting := ln.queue
+		for ln.queue = (queue{}); waiting.len() > 0; {
 			l.backlog--
-			l.enqueue(ln.queue.pop())
+			l.enqueue(waiting.pop())
 		}
 	}
 }
@@ -91,7 +92,7 @@ func (l *loop) tend(ln *lane, now int64) {
 		ln.dialAt = now
 		go l.dial(ln)
 	}
-	if waiting := ln.queue.all(); ln.conns == ln.dialing {
+	if waiting := ln.queue.inOrder.all(); ln.conns == ln.dialing {
 		// A closed loop's calls are due when they are sent, or would have been.
 		for i := len(waiting) - 1; i >= 0; i-- {
 			if waiting[i].due == 0 {
@@ -101,7 +102,7 @@ func (l *loop) tend(ln *lane, now int64) {
 			}
 		}
 	}
-	for ln.queue.len() > 0 && l.late(ln.queue.all()[0], now) {
+	for ln.queue.len() > 0 && l.late(ln.queue.oldest(), now) {
 		l.backlog--
 		l.countError("timeout")
 		l.finish(ln.queue.pop(), false, now)

@@ -19,7 +19,7 @@ import (
 type Request interface {
 	Route() (slot int, write bool)
 	// Append starts an attempt, to be sent after now, and says how many replies it gets.
-	Append(b []byte, now int64) (_ []byte, replies int)
+	Append(b []byte, due, now int64) (_ []byte, replies int)
 	// Answer judges the attempt's replies, of which the last is no error that a
 	// healthy node may give. The reply's memory is only lent.
 	Answer(reply Reply, now int64) check.Outcome
@@ -48,6 +48,11 @@ type Shape struct {
 	Timeout time.Duration `json:"-"`
 	// WaitAOF sends WAITAOF 1 2 0 with each batch that has writes. They count once it confirms them.
 	WaitAOF bool `json:"waitaof"`
+	// Resend follows a write in doubt with a new one, as an application would, so that every request is
+	// timed until it has succeeded.
+	Resend bool `json:"resend"`
+	// Trace keeps a Timeline, which takes about 300 KB a second for each thread.
+	Trace bool `json:"-"`
 }
 
 // Plan is one run.
@@ -59,6 +64,8 @@ type Plan struct {
 	Setup   [][]string // commands for each new connection
 	Probe   *Probe
 	Checker *check.Checker
+	// Started, if not nil, is told when the measured time will begin, before any request is made.
+	Started func(from int64)
 	// Progress, if not nil, is told each second how many requests succeeded and how many errors there were.
 	Progress func(elapsed time.Duration, done, errors int64)
 }
@@ -81,6 +88,10 @@ func (c *Cluster) Run(ctx context.Context, plan Plan) (*Stats, error) {
 	if plan.Probe != nil {
 		loops = append(loops, newProbeLoop(c, &plan, begin))
 	}
+	from := begin + int64(plan.Warmup)
+	if plan.Started != nil {
+		plan.Started(from)
+	}
 	errs := make([]error, len(loops))
 	var running sync.WaitGroup
 	for i, l := range loops {
@@ -94,7 +105,9 @@ func (c *Cluster) Run(ctx context.Context, plan Plan) (*Stats, error) {
 	supervise(&plan, loops, begin, ended)
 
 	total := newStats()
-	total.Threads = n
+	if total.Threads = n; plan.Trace {
+		total.Timeline = NewTimeline(from)
+	}
 	for i, l := range loops {
 		if errs[i] != nil {
 			return nil, errs[i]

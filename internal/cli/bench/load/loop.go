@@ -13,10 +13,12 @@ import (
 )
 
 const (
-	tickInterval = int64(5 * time.Millisecond)
+	tickInterval = int64(2 * time.Millisecond)
 	// maxBacklog bounds the requests that one loop keeps waiting. An open loop sheds the rest.
 	maxBacklog = 1 << 18
 	never      = math.MaxInt64
+	// lastBatches is the end of a run in which WAITAOF's are not timed.
+	lastBatches = int64(50 * time.Millisecond)
 )
 
 // call is a request on its way.
@@ -70,6 +72,9 @@ func newLoop(c *Cluster, plan *Plan, shape Shape, begin int64) *loop {
 	if !l.isJob() {
 		l.stats.Until = l.stats.From + int64(l.Duration)
 	}
+	if shape.Trace {
+		l.stats.Timeline = NewTimeline(l.stats.From)
+	}
 	l.oldest.Store(begin)
 	return l
 }
@@ -86,7 +91,7 @@ func (l *loop) run(ctx context.Context) (err error) {
 	var nextTick int64
 	for {
 		now := Now()
-		if now >= nextTick {
+		if now >= nextTick || l.cluster.changes.Load() != l.mapSeen {
 			if ctx.Err() != nil {
 				l.stats.Until = min(l.stats.Until, now)
 			}
@@ -118,6 +123,7 @@ func (l *loop) arrive(now int64) int64 {
 		// Arrivals are a Poisson process. A loop that has fallen behind makes them in
 		// runs, so that it still reads its replies.
 		for n := 0; n < 4096 && int64(l.nextDue) <= min(now, l.stats.Until); n++ {
+			l.stats.Timeline.arrived(int64(l.nextDue), now, l.backlog >= maxBacklog)
 			if l.backlog < maxBacklog {
 				l.start(l.source(), int64(l.nextDue))
 			} else {
@@ -221,8 +227,8 @@ func (l *loop) fail(c call, kind string, outcome check.Outcome, retry bool, now 
 		outcome = check.Refused
 	}
 	c.request.End(outcome, now)
-	// Jobs and probes go on after a write in doubt, but with a new write.
-	retry = retry && outcome == check.Refused || l.isJob() || l.prober != nil
+	// Those who go on after a write in doubt do so with a new write.
+	retry = retry && (outcome == check.Refused || l.Resend) || l.isJob() || l.prober != nil
 	switch {
 	case !retry || l.late(c, now):
 		l.finish(c, false, now)
@@ -259,9 +265,10 @@ func (l *loop) finish(c call, ok bool, now int64) {
 	}
 	// Valkey's replicas report a sync when the next WAITAOF asks, or else once a
 	// second. So a run's last batches are slow only because they are the last.
-	if now < s.From || l.WaitAOF && now > s.Until && c.sent > s.Until-silence {
+	if now < s.From || l.WaitAOF && now > s.Until && c.sent > s.Until-lastBatches {
 		return
 	}
+	s.Timeline.finished(&c, l.cluster.owner(int(c.slot)), ok, now)
 	if c.write && c.first != 0 {
 		s.WriteWait.Extend(Wait{Slot: int(c.slot), Since: max(c.first, s.From), End: now})
 	}
@@ -281,25 +288,4 @@ func (l *loop) finish(c call, ok bool, now int64) {
 func (l *loop) countError(kind string) {
 	l.stats.Errors[kind]++
 	l.errors.Add(1)
-}
-
-// fifo is a queue whose memory is reused.
-type fifo struct {
-	calls []call
-	head  int
-}
-
-func (q *fifo) len() int    { return len(q.calls) - q.head }
-func (q *fifo) all() []call { return q.calls[q.head:] }
-
-func (q *fifo) push(c call) {
-	if len(q.calls) == cap(q.calls) && q.head >= q.len() {
-		q.calls, q.head = q.calls[:copy(q.calls, q.all())], 0
-	}
-	q.calls = append(q.calls, c)
-}
-
-func (q *fifo) pop() call {
-	q.head++
-	return q.calls[q.head-1]
 }

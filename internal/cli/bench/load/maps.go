@@ -6,6 +6,8 @@ import (
 	"strings"
 )
 
+const keptMoves = 1000
+
 var (
 	errBadMap = errors.New("the map is malformed")
 	errOldMap = errors.New("the map is old")
@@ -124,5 +126,8 @@ func (c *Cluster) assign(slot int, n *node) {
 	default:
 		c.owners[slot].Store(n)
 		c.changes.Add(1)
+		if now, n := Now(), len(c.moves); n == 0 || now-c.moves[n-1] >= Step {
+			c.moves = append(c.moves[max(0, n-keptMoves):], now)
+		}
 	}
 }

@@ -10,11 +10,14 @@ import (
 
 const (
 	pollInterval = 20 * time.Millisecond
+	// quickPollInterval is for CLUSTER ACTIVES, whose answer is empty until something changes.
+	quickPollInterval = 4 * time.Millisecond
 	// pollPerRun spaces out questions for a large CLUSTER SLOTS, which would otherwise keep slow nodes slow.
 	pollPerRun    = 10 * time.Microsecond
 	maxPause      = int64(500 * time.Millisecond)
 	calmInterval  = 5 * time.Second               // between polls while nothing is in doubt
 	pingInterval  = int64(200 * time.Millisecond) // between pings of one node
+	downAfter     = int64(50 * time.Millisecond)  // without an answer to a question
 	pingsPerPoll  = 8
 	enoughSources = 3 // so that one with an old map holds nothing up
 )
@@ -27,11 +30,15 @@ type monitor struct {
 	failed bool  // that ended without an answer
 }
 
-func (s *monitor) down(now int64) bool { return s.failed || s.asking && now-s.asked > silence }
+func (s *monitor) down(now int64) bool { return s.failed || s.asking && now-s.asked > downAfter }
 
-// watch polls every 20 ms while any node is in doubt. Each question has its own goroutine and a
+// watch polls while any node is in doubt. Each question has its own goroutine and a
 // node has at most one outstanding, so a frozen node holds nothing up.
 func (c *Cluster) watch() {
+	interval := pollInterval
+	if c.actives != nil {
+		interval = quickPollInterval
+	}
 	for {
 		select {
 		case <-c.stop:
@@ -40,7 +47,7 @@ func (c *Cluster) watch() {
 		case <-time.After(calmInterval):
 		}
 		c.poll(Now())
-		time.Sleep(pollInterval)
+		time.Sleep(interval)
 	}
 }
 

@@ -66,6 +66,7 @@ type Stats struct {
 	Probes        int64
 	// WriteWait is the longest that a partition took to accept a write, over all attempts.
 	WriteWait Wait
+	Timeline  *Timeline // if the Shape asked for one
 }
 
 func newStats() *Stats {
@@ -79,6 +80,7 @@ func (s *Stats) add(other *Stats, probes bool) {
 		return
 	}
 	s.From, s.Until = other.From, max(s.Until, other.Until)
+	s.Timeline.Add(other.Timeline)
 	s.Done += other.Done
 	s.Reads.Add(other.Reads)
 	s.Writes.Add(other.Writes)
