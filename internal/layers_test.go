@@ -11,8 +11,8 @@ import (
 // layers lists the packages that run inside a node, lowest first. Each may import only lower layers.
 var layers = []string{
 	"platform/poison",
-	"control/admin front/resp front/script/codegen platform/host platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
-	"control/partmap front/auth front/script platform/loop storage/blockfile storage/store",
+	"control/admin control/timing front/resp front/script/codegen platform/host platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
+	"control/detect control/partmap front/auth front/script platform/loop storage/blockfile storage/store",
 	"control/placement front/command platform/peer storage/history storage/journal",
 	"control/consensus replica/partition",
 	"control/controller storage/keeper",
@@ -23,7 +23,7 @@ var layers = []string{
 
 // stateMachines also take files, sockets and randomness from nowhere but package host.
 var stateMachines = []string{
-	"control/agent", "control/consensus", "control/controller", "control/partmap", "control/placement",
+	"control/agent", "control/consensus", "control/controller", "control/detect", "control/partmap", "control/placement",
 	"platform/loop", "platform/peer",
 	"replica/partition", "replica/replication",
 	"storage/blockfile", "storage/history", "storage/journal", "storage/keeper", "storage/record",

@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/control/consensus"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/storage/store"
 )
@@ -42,6 +43,15 @@ type Config struct {
 	FailureTimeout time.Duration
 	// RebuildAfter is how long a node may stay down before its copies are rebuilt elsewhere.
 	RebuildAfter time.Duration
+	// Timing may be nil. The simulator sets it, in place of the durations that follow from those two.
+	Timing *timing.Config
+}
+
+func (c *Config) timing() *timing.Config {
+	if c.Timing != nil {
+		return c.Timing
+	}
+	return timing.New(c.FailureTimeout, c.RebuildAfter)
 }
 
 // Defaults for Config.

@@ -41,17 +41,20 @@ type member struct {
 	latency     latencyWindow
 }
 
-func (c *Config) lease() time.Duration { return c.FailureTimeout / 2 }
+func (c *Config) lease() time.Duration { return c.timing().Lease }
 
 // enter loads the folder and starts to take part in the cluster.
 func (n *Node) enter(id *identity) error {
-	cfg, began := &n.cfg, n.host.Now()
+	cfg, times, began := &n.cfg, n.cfg.timing(), n.host.Now()
+	if err := times.Check(); err != nil {
+		return err
+	}
 	n.id.Store(uint32(id.Node))
 	m := &member{Node: n, endpoint: n.endpoint(id.Directory.Cluster, id.Node), directory: id.Directory}
 	m.view.Store(id.Directory.Blank())
 	m.env = &partition.Env{
 		Self: m.endpoint.Member, Settings: id.Directory.Settings, Arena: cfg.Arena, Log: cfg.Log,
-		Lease: cfg.lease(), FailureTimeout: cfg.FailureTimeout, HoldHistory: cfg.HoldHistory, Go: n.host.Go, LongBytes: cfg.LongBytes,
+		Lease: times.Lease, FailureTimeout: times.Silence, HoldHistory: cfg.HoldHistory, Go: n.host.Go, LongBytes: cfg.LongBytes,
 	}
 	if cfg.Arena == nil {
 		m.env.Arena = store.NewArena()
@@ -72,7 +75,7 @@ func (n *Node) enter(id *identity) error {
 	}
 	m.agent, err = agent.New(agent.Config{
 		Endpoint: m.endpoint, Profile: cfg.Profile, Loop: n.control, Node: m, Links: m.links, Copies: m.keeper.Copies, Journal: m.keeper.Journal,
-		Clock: &n.clock, Map: &m.view, Observe: cfg.Observe, FailureTimeout: cfg.FailureTimeout, RebuildAfter: cfg.RebuildAfter, Log: cfg.Log,
+		Clock: &n.clock, Map: &m.view, Observe: cfg.Observe, Timing: times, Log: cfg.Log,
 	})
 	if err != nil {
 		return err

@@ -10,13 +10,6 @@ import (
 	"example.com/baton/internal/platform/loop"
 )
 
-const (
-	watchInterval = 250 * time.Millisecond
-	// stuckLooks is how many looks in a row must find a loop at the same task. Counting
-	// looks, not time, keeps a frozen process from blaming its workers when it thaws.
-	stuckLooks = 8
-)
-
 type watchdog struct {
 	stuck  atomic.Bool // a loop makes no progress
 	broken atomic.Bool // the node has failed for good
@@ -27,9 +20,12 @@ type watchdog struct {
 // watch reports any loop that hangs. The node then stops its heartbeats, and is failed over.
 // The control loop comes first.
 func (n *Node) watch(loops []*loop.Loop) {
+	// Counting looks, not time, keeps a frozen process from blaming its workers when it thaws.
+	times := n.cfg.timing()
+	stuckLooks := int(times.Stuck / times.Look)
 	steps, looks := make([]uint64, len(loops)), make([]int, len(loops))
 	for !n.stopped.Load() {
-		n.host.Sleep(watchInterval)
+		n.host.Sleep(times.Look)
 		stuck := false
 		for i, l := range loops {
 			step, busy := l.Progress()
@@ -43,16 +39,16 @@ func (n *Node) watch(loops []*loop.Loop) {
 			}
 		}
 		n.watchdog.stuck.Store(stuck)
-		n.standIn(time.Duration(looks[0]) * watchInterval)
+		n.standIn(time.Duration(looks[0])*times.Look > times.Silence)
 	}
 }
 
 // standIn sends clients away once the control loop has hung for so long that the peers have given
 // this node up. That is the loop's own job, and the workers that are left would otherwise go on
 // giving out an old map, and telling consumers that nothing is new.
-func (n *Node) standIn(hung time.Duration) {
+func (n *Node) standIn(hung bool) {
 	var guide *partmap.Node
-	if m := n.Map(); m != nil && hung > n.cfg.FailureTimeout {
+	if m := n.Map(); m != nil && hung {
 		peers := slices.DeleteFunc(slices.Clone(m.Nodes), func(peer *partmap.Node) bool { return peer.Down || peer.ID == n.Self() })
 		if len(peers) > 0 {
 			guide = peers[n.host.Random()%uint64(len(peers))]

@@ -1,17 +1,21 @@
 // Package agent is a node's control plane. On one loop it exchanges heartbeats and leases
 // with its peers, keeps the map, lets the copies act on it, reports to the controller, and is
 // the controller while it leads the Raft group. No client command comes here.
+//
+// Agent owns the connections and the heartbeats, and joins up four parts that know nothing of each
+// other: holdings (the copies' ticks and leases), a detect.Detector (whom to suspect), a mapFeed
+// (the newest map, and updates for subscribers) and a driver (the controller, while this node leads).
 package agent
 
 import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"example.com/baton/internal/control/consensus"
-	"example.com/baton/internal/control/controller"
+	"example.com/baton/internal/control/detect"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/peer"
@@ -42,82 +46,71 @@ type Node interface {
 
 // Config is an agent's settings.
 type Config struct {
-	Endpoint       *peer.Endpoint
-	Profile        partmap.Profile
-	Loop           *loop.Loop
-	Node           Node
-	Links          *replication.Links
-	Copies         *partition.Table
-	Journal        *journal.Journal
-	Clock          *Clock
-	Map            *atomic.Pointer[partmap.Map]         // starts as a directory; only the agent stores to it
-	Observe        func(*partmap.Map, *consensus.Delta) // may be nil
-	FailureTimeout time.Duration
-	RebuildAfter   time.Duration
-	Log            *slog.Logger
+	Endpoint *peer.Endpoint
+	Profile  partmap.Profile
+	Loop     *loop.Loop
+	Node     Node
+	Links    *replication.Links
+	Copies   *partition.Table
+	Journal  *journal.Journal
+	Clock    *Clock
+	Map      *atomic.Pointer[partmap.Map]         // starts as a directory; only the agent stores to it
+	Observe  func(*partmap.Map, *consensus.Delta) // may be nil
+	Timing   *timing.Config
+	Log      *slog.Logger
 }
 
 // Agent belongs to its loop. Its exported methods may be called by any thread.
 type Agent struct {
 	Config
-	host     host.Host
-	self     partmap.Member
-	task     *loop.Task
-	interval time.Duration // between heartbeats and ticks, except at rest
-	ranAt    host.Instant
-	beatAt   host.Instant
-	pace
-	overload
+	host      host.Host
+	self      partmap.Member
+	task      *loop.Task
+	ranAt     host.Instant
+	attention atomic.Bool // a copy wants a round of ticks
 
 	peers map[partmap.NodeID]*contact
 	order []*contact // by id
 	group *consensus.Group
 
-	view    *partmap.Map
-	told    *partmap.Map         // the last that the copies were given
-	own     []record.PartitionID // those that told gives or plans for this node, in order
-	deltas  []*consensus.Delta
-	encoded []byte // view, if a subscriber has needed it whole
+	holdings holdings
+	detector *detect.Detector
+	maps     mapFeed
+	driver   driver
+
+	told      *partmap.Map         // the last map that the copies were given
+	own       []record.PartitionID // those that told gives or plans for this node, in order
+	inTouchAt host.Instant         // when this node last had no reason to guide clients away
+	pace
 	subscriber
-
-	leading
-
-	held       []*partition.Copy
-	isHeld     []bool
-	attention  atomic.Bool
-	tickAt     host.Instant
-	duties     partition.Duties
-	ticked     *partmap.Map // the view at the last round of ticks
-	tickedAt   host.Instant
-	unpinnedAt host.Instant // when granting leases last found no copy pinned
-	stopping   bool
-	round      handOverRound
 	reporting
 	relay
 	calls
-	leader  atomic.Uint32 // the controller, as far as this node knows
-	problem atomic.Pointer[string]
 
-	guide     atomic.Uint32
-	inTouchAt host.Instant
+	// For other threads.
+	leader, guide atomic.Uint32
+	slack         atomic.Int64
+	problem       atomic.Pointer[string]
 }
 
 // New opens the node's Raft state. Call Start once the copies are loaded.
 func New(cfg Config) (*Agent, error) {
 	a := &Agent{
-		Config: cfg, host: cfg.Endpoint.Host, self: cfg.Endpoint.Member, interval: cfg.FailureTimeout / 8,
-		peers: map[partmap.NodeID]*contact{}, view: cfg.Map.Load(), told: cfg.Map.Load(), isHeld: make([]bool, cfg.Copies.Partitions()),
+		Config: cfg, host: cfg.Endpoint.Host, self: cfg.Endpoint.Member, peers: map[partmap.NodeID]*contact{}, told: cfg.Map.Load(),
+		holdings: holdings{timing: cfg.Timing, table: cfg.Copies, isHeld: make([]bool, cfg.Copies.Partitions())},
+		detector: detect.New(cfg.Timing),
 	}
-	a.period = a.interval
-	a.task, a.pending = cfg.Loop.NewTask(a.run), map[uint64]func(*Response){}
+	a.task, a.pending, a.period = cfg.Loop.NewTask(a.run), map[uint64]func(*Response){}, cfg.Timing.Beat
+	a.maps = mapFeed{newest: a.told, observe: cfg.Observe, wake: a.task}
 	group, m, err := consensus.Open(consensus.Config{
-		Host: a.host, Loop: cfg.Loop, Self: a.self, Timeout: cfg.FailureTimeout, Wake: a.task, Fail: cfg.Node.Fail, Log: cfg.Log,
-		View: func() *partmap.Map { return a.view }, Applied: a.setMap,
+		Host: a.host, Loop: cfg.Loop, Self: a.self, Timing: cfg.Timing, Wake: a.task, Fail: cfg.Node.Fail, Log: cfg.Log,
+		View: a.view, Applied: a.maps.set,
 		Send: func(to partmap.NodeID, m *consensus.Message) { a.send(to, &message{Consensus: m}) },
 	})
-	if a.group = group; m != nil {
-		a.setMap(m, nil)
+	if m != nil {
+		a.maps.set(m, nil)
 	}
+	a.group, a.driver = group, driver{self: a.self.Node, timing: cfg.Timing, log: cfg.Log, group: group, view: a.view, send: a.send}
 	return a, err
 }
 
@@ -125,7 +118,7 @@ func New(cfg Config) (*Agent, error) {
 func (a *Agent) Start() {
 	a.Loop.Do(func() {
 		for _, c := range a.Copies.All() {
-			a.hold(c)
+			a.holdings.hold(c)
 		}
 		a.ranAt = a.host.Now()
 		a.watchPeers(a.ranAt)
@@ -153,7 +146,7 @@ func (a *Agent) Problem() string {
 // StartStopping tells the cluster that this node is about to exit.
 func (a *Agent) StartStopping() {
 	a.Loop.Do(func() {
-		a.stopping = true
+		a.holdings.stopping = true
 		a.Post()
 	})
 }
@@ -166,65 +159,55 @@ func (a *Agent) run() {
 		return
 	}
 	now := a.host.Now()
-	if gap := now.Sub(a.ranAt); gap > a.period+a.interval {
-		a.paused(gap-a.period, now)
+	if gap := now.Sub(a.ranAt); gap > a.period+a.Timing.Beat {
+		a.detector.Paused(gap-a.period, now)
+		a.driver.paused(gap-a.period, now)
 	}
 	a.ranAt = now
 	if a.Node.Stuck() {
 		a.chooseGuide(now)
-		a.tick(now)                       // so that the leases lapse, and the streams end
-		a.task.RunBy(now.Add(a.interval)) // silence gets this node failed over
+		a.tick(now)                          // so that the leases lapse, and the streams end
+		a.task.RunBy(now.Add(a.Timing.Beat)) // silence gets this node failed over
 		return
 	}
 	next := a.group.Run(now)
 	a.findController(now)
-	if a.told != a.view {
-		a.tellCopies(now)
+	if a.told != a.view() {
+		a.publish(now)
 	}
 	due := now >= a.beatAt
 	if due {
 		a.beat(now)
 		a.chooseGuide(now)
 	}
-	if a.attention.Swap(false) || due || now >= a.tickAt {
+	if a.attention.Swap(false) || due || now >= a.holdings.tickAt {
 		a.tick(now)
 	}
-	a.task.RunBy(min(next, a.beatAt, a.tickAt, a.report(now), a.passOn(now), a.decide(now)))
+	a.task.RunBy(min(next, a.beatAt, a.holdings.tickAt, a.report(now), a.passOn(now), a.driver.decide(now)))
 }
 
-// paused keeps this node from blaming others for time in which it was not listening.
-func (a *Agent) paused(gap time.Duration, now host.Instant) {
-	for _, p := range a.order {
-		p.heardAt = min(p.heardAt.Add(gap), max(p.heardAt, now))
+// tick lets each copy that this node holds act on time.
+func (a *Agent) tick(now host.Instant) {
+	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view(), Random: a.host.Random(), Full: a.full, Slack: a.Slack()}
+	if a.holdings.tick(t, a.Controller() != 0) {
+		a.Node.Do(&a.holdings.duties)
 	}
-	if a.controller != nil {
-		a.controller.Paused(gap, now)
+}
+
+func (a *Agent) full(id partmap.NodeID) partition.Limit {
+	if id == a.self.Node {
+		return a.Node.Full()
 	}
+	if p := a.peers[id]; p != nil {
+		return p.last.Full
+	}
+	return partition.NoLimit
 }
 
 func (a *Agent) findController(now host.Instant) {
-	term, leads := a.group.Leading()
-	if a.controller != nil && (!leads || term != a.term) {
-		a.controller.Close()
-		a.leading = leading{}
-	}
-	if a.controller == nil && leads {
-		a.Log.Info("this node is the controller", "term", term)
-		a.term, a.controller = term, controller.New(controller.Config{
-			Self: a.self.Node, FailureTimeout: a.FailureTimeout, RebuildAfter: a.RebuildAfter, Log: a.Log, Resign: a.resign,
-			Probe: func(id, via partmap.NodeID, asked host.Instant) {
-				a.send(via, &message{Probe: &probe{To: id, Asked: asked}})
-			},
-		}, now)
-		for _, r := range a.early {
-			a.giveReport(r.via, r.signedReport, now)
-		}
-	}
-	if leads || a.group.Leader() != a.self.Node {
-		a.early = nil
-	}
+	a.driver.followRaft(now)
 	leader := a.group.Leader()
-	if leader == a.self.Node && !leads {
+	if leader == a.self.Node && !a.driver.leads() {
 		leader = 0
 	}
 	if leader = a.subscribe(leader, now); leader != a.Controller() {

@@ -9,8 +9,6 @@ import (
 	"example.com/baton/internal/control/partmap"
 )
 
-const callTimeout = 3 * time.Second
-
 // Request is a call from one node to another. One of its last four fields is set.
 type Request struct {
 	ID       uint64
@@ -49,7 +47,7 @@ type calls struct {
 
 // Call sends a request to a node, which may be this one, and waits for the response.
 func (a *Agent) Call(to partmap.NodeID, q Request) *Response {
-	timeout := callTimeout
+	timeout := a.Timing.Call
 	if q.Census != nil || q.Scope != 0 {
 		timeout = 2*censusTime(a.Map.Load()) + time.Duration(len(a.Map.Load().Nodes))*time.Millisecond
 	}
@@ -101,16 +99,8 @@ func (a *Agent) serve(from partmap.NodeID, q *Request) {
 		respond(&Response{Censuses: []*Census{a.Node.Census(*q.Census)}})
 	case q.Scope != 0:
 		a.takeCensus(q.Scope, respond)
-	case a.controller == nil:
-		respond(&Response{Retry: true})
 	default:
-		a.controller.Submit(&controller.Request{Join: q.Join, Removals: q.Removals, Admin: q.Admin, Done: func(result controller.Result, err error) {
-			r := &Response{Result: result, MapIndex: a.view.Index, Retry: errors.Is(err, admin.ErrRetry)}
-			if err != nil {
-				r.Refusal = err.Error()
-			}
-			respond(r)
-		}})
+		a.driver.submit(q, respond)
 		a.task.Post()
 	}
 }

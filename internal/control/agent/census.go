@@ -56,12 +56,12 @@ type censusTaker struct {
 func (a *Agent) takeCensus(scope Scope, respond func(*Response)) {
 	t := &censusTaker{Agent: a, heard: map[partmap.NodeID]bool{}}
 	t.add([]*Census{a.Node.Census(Question{})})
-	finish, alone, timeout := func() { respond(&t.all) }, Request{Census: &Question{}}, censusTime(a.view)
+	finish, alone, timeout := func() { respond(&t.all) }, Request{Census: &Question{}}, censusTime(a.view())
 	if scope == Subscribers {
 		now := a.host.Now()
 		t.ask(alone, timeout/2, finish, func(n *partmap.Node) bool {
 			p := a.peers[n.ID]
-			return !n.Voter && p != nil && p.last.Subscribed && now.Sub(p.lastAt) < a.FailureTimeout
+			return !n.Voter && p != nil && p.last.Subscribed && now.Sub(p.lastAt) < a.Timing.Silence
 		})
 		return
 	}
@@ -81,13 +81,13 @@ func (t *censusTaker) add(censuses []*Census) {
 // ask sends q to the chosen nodes that have not been heard and may be up, and then calls finish.
 func (t *censusTaker) ask(q Request, timeout time.Duration, finish func(), chosen func(*partmap.Node) bool) {
 	var ids []partmap.NodeID
-	for _, n := range t.view.Nodes {
-		if p := t.peers[n.ID]; !t.heard[n.ID] && chosen(n) && (!n.Down || t.controller == nil) && (p == nil || !p.suspected) {
+	for _, n := range t.view().Nodes {
+		if p := t.peers[n.ID]; !t.heard[n.ID] && chosen(n) && (!n.Down || !t.driver.leads()) && (p == nil || !p.Suspected()) {
 			ids = append(ids, n.ID)
 		}
 	}
 	width := censusWidth
-	if t.controller == nil {
+	if !t.driver.leads() {
 		width = len(ids) // most of them may be silent
 	}
 	inTurns(ids, width, finish, func(id partmap.NodeID, done func()) {

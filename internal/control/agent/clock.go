@@ -20,12 +20,15 @@ type Clock struct {
 }
 
 // NowMs returns Unix milliseconds, or 0 if the clock is not set yet.
-func (c *Clock) NowMs(now host.Instant) int64 {
+func (c *Clock) NowMs(now host.Instant) int64 { return c.NowUs(now) / 1000 }
+
+// NowUs is NowMs in microseconds.
+func (c *Clock) NowUs(now host.Instant) int64 {
 	offset := c.offset.Load()
 	if offset == 0 {
 		return 0
 	}
-	return (int64(now) + offset) / int64(time.Millisecond)
+	return (int64(now) + offset) / int64(time.Microsecond)
 }
 
 func (a *Agent) setClock(now host.Instant) {
@@ -33,7 +36,7 @@ func (a *Agent) setClock(now host.Instant) {
 	offsetOf := func(ms int64, at host.Instant) int64 { return ms*int64(time.Millisecond) - int64(at) }
 	walls, clocks := []int64{a.host.Wall().UnixNano() - int64(now)}, []int64(nil)
 	for _, p := range a.order {
-		if p.lastAt == 0 || now.Sub(p.lastAt) > a.FailureTimeout || now.Sub(p.last.Echo) > a.FailureTimeout || p.last.EchoBoot != a.self.Boot {
+		if p.lastAt == 0 || now.Sub(p.lastAt) > a.Timing.Silence || now.Sub(p.last.Echo) > a.Timing.Silence || p.last.EchoBoot != a.self.Boot {
 			continue // only an echo shows that a heartbeat has not been lying in a buffer
 		}
 		if walls = append(walls, offsetOf(p.last.WallMs, p.lastAt)); p.last.ClockMs != 0 {
@@ -41,14 +44,14 @@ func (a *Agent) setClock(now host.Instant) {
 		}
 	}
 	// A median needs three clocks, where the cluster has that many.
-	outvoted := len(walls) >= min(3, len(a.view.Nodes))
+	outvoted := len(walls) >= min(3, len(a.view().Nodes))
 	if offset := c.offset.Load(); offset != 0 {
 		if step := int64(a.period / slewRatio); outvoted {
 			c.offset.Store(offset + min(max(median(walls)-offset, -step), step))
 		}
 		return
 	}
-	if !a.view.LaidOut() {
+	if !a.view().LaidOut() {
 		return
 	}
 	if c.waited == 0 || a.Controller() == 0 { // without one a restarted node serves nothing, so waiting is free
@@ -57,12 +60,12 @@ func (a *Agent) setClock(now host.Instant) {
 	switch {
 	case len(clocks) > 0:
 		c.offset.Store(median(clocks))
-	case outvoted || a.view.Copies == 1 && now.Sub(c.waited) > time.Second || len(walls) > 1 && now.Sub(c.waited) > time.Second:
+	case outvoted || a.view().Copies == 1 && now.Sub(c.waited) > time.Second || len(walls) > 1 && now.Sub(c.waited) > time.Second:
 		c.offset.Store(median(walls))
-	case now.Sub(c.waited) > a.FailureTimeout/2:
+	case now.Sub(c.waited) > a.Timing.Silence/2:
 		// This node shares partitions with too few. It asks others, until the next map.
-		if n := a.view.Nodes[a.host.Random()%uint64(len(a.view.Nodes))]; n.ID != a.self.Node && !n.Down {
-			a.watch(a.contact(n.ID), firstContactTime, now)
+		if n := a.view().Nodes[a.host.Random()%uint64(len(a.view().Nodes))]; n.ID != a.self.Node && !n.Down {
+			a.contact(n.ID).Watch(a.Timing.FirstContact, now)
 		}
 	}
 }

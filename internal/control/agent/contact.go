@@ -2,10 +2,13 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"example.com/baton/internal/control/controller"
+	"example.com/baton/internal/control/detect"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -15,8 +18,6 @@ import (
 const (
 	// maxQueuedBytes bounds what waits for a peer. Every message is repeated or can be done without.
 	maxQueuedBytes = 8 << 20
-	// idleTime is how long an unused connection is kept.
-	idleTime = 5 * time.Second
 	// complaintInterval keeps a peer that repeats a bad message from flooding the log.
 	complaintInterval = 10 * time.Second
 )
@@ -35,6 +36,10 @@ type contact struct {
 	spokeRaftAt host.Instant
 	report      *controller.Report // its last that this node took to relay, to the present controller
 
+	complained string // why it last refused a connection
+	logged     bool   // that it is suspected
+
+	*detect.Peer
 	heartbeats
 	subscription
 }
@@ -42,7 +47,7 @@ type contact struct {
 func (a *Agent) contact(id partmap.NodeID) *contact {
 	p := a.peers[id]
 	if p == nil {
-		p = &contact{id: id}
+		p = &contact{id: id, Peer: a.detector.Add()}
 		p.out = peer.Outbound{Endpoint: a.Endpoint, Loop: a.Loop, Task: a.Loop.NewTask(func() { a.flush(p) }), To: id, Purpose: peer.Control}
 		p.inTask = a.Loop.NewTask(func() { a.exchange(p, &p.in) })
 		i, _ := slices.BinarySearchFunc(a.order, id, func(p *contact, id partmap.NodeID) int { return cmp.Compare(p.id, id) })
@@ -72,21 +77,36 @@ func (a *Agent) send(to partmap.NodeID, m *message) {
 // Of two nodes that watch each other the later goes back, until it has reason to doubt that connection.
 func (a *Agent) beatsBack(p *contact) bool {
 	return p.in.Connected() && p.out.Connected() && p.lastBy == p.caller.Member && p.last.Watching &&
-		(!p.watched || p.id < a.self.Node && !p.suspected)
+		(!p.Watched() || p.id < a.self.Node && !p.Suspected())
 }
 
 func (a *Agent) flush(p *contact) {
 	a.exchange(p, &p.out.Link)
-	if p.out.Connected() || p.out.Queued() == 0 && !p.watched {
+	if p.out.Connected() || p.out.Queued() == 0 && !p.Watched() {
 		return
 	}
 	addr := p.caller.PeerAddr
-	if n := a.view.Node(p.id); n != nil && (!n.Down || !p.in.Connected()) {
+	if n := a.view().Node(p.id); n != nil && (!n.Down || !p.in.Connected()) {
 		addr = n.PeerAddr
 	}
 	p.out.Connect(addr, a.host.Now())
 	if p.out.Err != nil {
 		a.dialFailed(p)
+	}
+}
+
+// dialFailed spares a killed peer's failover the wait for silence.
+func (a *Agent) dialFailed(p *contact) {
+	err := p.out.Err
+	if refused := errors.Is(err, peer.ErrRefused); refused && err.Error() != p.complained {
+		p.complained = err.Error()
+		a.Log.Warn("cannot connect to a peer", "peer", a.view().Name(p.id), "error", err)
+	} else if !refused && !errors.Is(err, syscall.ECONNREFUSED) {
+		return
+	}
+	if !p.Refused() {
+		p.Refuse()
+		a.task.Post()
 	}
 }
 
@@ -156,7 +176,7 @@ func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Ins
 	case m.Probe != nil:
 		a.heardProbe(from.Node, m.Probe)
 	case m.Update != nil:
-		return a.heardUpdate(m.Update)
+		return a.maps.take(m.Update)
 	case m.Request != nil:
 		a.serve(from.Node, m.Request)
 	case m.Response != nil:

@@ -14,28 +14,28 @@ type handOverRound struct {
 }
 
 // handOversAllowed returns how many may start now. Other role changes count against them.
-func (a *Agent) handOversAllowed(now host.Instant) int {
-	if a.round.began != 0 || now < a.round.restUntil {
+func (h *holdings) handOversAllowed(now host.Instant) int {
+	if h.round.began != 0 || now < h.round.restUntil {
 		return 0
 	}
-	most := max(4, len(a.held)/256)
-	if a.stopping {
+	most := max(4, len(h.held)/256)
+	if h.stopping {
 		most *= 2
 	}
-	return max(0, most-a.duties.Changing)
+	return max(0, most-h.duties.Changing)
 }
 
 // paceHandOvers follows a tick, and returns when another round may start, if that is still to come.
-func (a *Agent) paceHandOvers(now host.Instant) host.Instant {
+func (h *holdings) paceHandOvers(now host.Instant) host.Instant {
 	const restFactor = 3
-	r := &a.round
+	r := &h.round
 	switch took := now.Sub(r.began); {
-	case len(a.duties.HandOvers) > 0:
+	case len(h.duties.HandOvers) > 0:
 		r.began = now
-	case r.began != 0 && (a.duties.Parked == 0 || took > a.FailureTimeout): // one that is stuck holds up no others
-		longest := a.FailureTimeout / 2
-		if a.stopping { // it has only seconds
-			longest = a.interval
+	case r.began != 0 && (h.duties.Parked == 0 || took > h.timing.Silence): // one that is stuck holds up no others
+		longest := h.timing.Silence / 2
+		if h.stopping { // it has only seconds
+			longest = h.timing.Beat
 		}
 		r.began, r.restUntil = 0, now.Add(min(restFactor*took, longest))
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 )
@@ -20,7 +21,7 @@ func TestHandOversGoInRoundsWithARestBetween(t *testing.T) {
 		"stuck":    {took: 321 * ms, rest: 160 * ms, stuck: 1, most: 4},
 		"stopping": {stopping: true, took: 200 * ms, rest: 40 * ms, most: 8},
 	} {
-		a := &Agent{Config: Config{FailureTimeout: 320 * ms}, interval: 40 * ms, stopping: c.stopping}
+		a := &holdings{timing: &timing.Config{Silence: 320 * ms, Beat: 40 * ms}, stopping: c.stopping}
 		began := host.Instant(time.Hour)
 		ended := began.Add(c.took)
 		want := func(at host.Instant, allowed int) {

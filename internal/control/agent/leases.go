@@ -2,33 +2,37 @@ package agent
 
 import (
 	"encoding/binary"
+	"time"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
-// A heartbeat lists each lease as | partition: 2 | epoch: 4 | has history: 1 |.
+// grants is the leases that one heartbeat carries. The rest of the agent only passes it along.
+type grants struct {
+	_    struct{}      `cbor:",toarray"`
+	List []byte        // each is | partition: 2 | epoch: 4 | has history: 1 |
+	For  time.Duration // the length of each
+}
+
 const grantBytes = 7
 
-// grant answers the last heartbeats of these peers, in one pass over the copies, for beatTo to send.
-func (a *Agent) grant(peers []*contact, now host.Instant) {
-	asks := make([]partition.Ask, len(peers))
-	for i, p := range peers {
-		if p.grants = p.grants[:0]; p.lastAt != 0 && now.Sub(p.lastAt) < a.patience(p) {
-			asks[i] = partition.Ask{From: p.lastBy, Received: p.lastAt}
-		}
-	}
-	a.unpinnedAt = now
-	for _, c := range a.held {
+// grant answers some peers' last heartbeats, in one pass over the copies. An empty Ask gets no leases.
+func (h *holdings) grant(asks []partition.Ask, now host.Instant) []grants {
+	answers := make([]grants, len(asks))
+	h.unpinnedAt = now
+	for _, c := range h.held {
 		switch g, to := c.Grant(asks); to {
 		case partition.Pinned:
-			a.unpinnedAt = 0
+			h.unpinnedAt = 0
 		case partition.Nobody:
 		default:
-			peers[to].grants, peers[to].lease = appendGrant(peers[to].grants, g), g.For
+			answers[to].List, answers[to].For = appendGrant(answers[to].List, g), g.For
 		}
 	}
+	return answers
 }
 
 func appendGrant(b []byte, g partition.Grant) []byte {
@@ -39,15 +43,15 @@ func appendGrant(b []byte, g partition.Grant) []byte {
 	return append(b, 0)
 }
 
-// renew gives the copies the leases in p's last heartbeat.
-func (a *Agent) renew(p *contact, now host.Instant) {
-	for g := p.last.Grants; len(g) >= grantBytes; g = g[grantBytes:] {
+// renew gives the copies the leases with which a peer answered the heartbeat sent at asked.
+func (h *holdings) renew(from partmap.Member, leases grants, asked, now host.Instant) {
+	for g := leases.List; len(g) >= grantBytes; g = g[grantBytes:] {
 		grant := partition.Grant{
 			Partition: record.PartitionID(binary.LittleEndian.Uint16(g)), Epoch: record.Epoch(binary.LittleEndian.Uint32(g[2:])),
-			For: p.last.Lease, HasHistory: g[6] != 0,
+			For: leases.For, HasHistory: g[6] != 0,
 		}
-		if int(grant.Partition) < a.Copies.Partitions() {
-			a.Copies.Peek(grant.Partition).Renew(p.lastBy, partition.Lease{Grant: grant, Asked: p.last.Echo}, now)
+		if int(grant.Partition) < h.table.Partitions() {
+			h.table.Peek(grant.Partition).Renew(from, partition.Lease{Grant: grant, Asked: asked}, now)
 		}
 	}
 }

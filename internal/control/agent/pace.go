@@ -19,6 +19,7 @@ import (
 // An upstream that shares no partition with its subscriber grants no lease, and has many of them.
 // It is asked less often, and speaks only to answer or when the controller changes.
 type pace struct {
+	beatAt  host.Instant
 	period  time.Duration // from the last heartbeat to the next
 	work    uint64        // the node's, at the last heartbeat
 	busyAt  host.Instant
@@ -27,26 +28,19 @@ type pace struct {
 	announce bool
 }
 
-const (
-	// restTime is how long a node has had nothing to do when it slows down.
-	restTime = time.Second
-	// dozeTime covers the network, and the errors of clocks that are kept in step.
-	dozeTime = 4 * time.Millisecond
-)
-
 // setPace sets the time of the next heartbeat, and reports whether this node is busy.
 func (a *Agent) setPace(now host.Instant) (busy bool) {
-	if work := a.Node.Work(); work != a.work || a.Controller() == 0 || a.duties.Opening > 0 {
+	if work := a.Node.Work(); work != a.work || a.Controller() == 0 || a.holdings.duties.Opening > 0 {
 		a.work, a.busyAt = work, now
 	}
-	busy = now.Sub(a.busyAt) < restTime
-	if a.period = a.interval; !busy && now.Sub(a.briskAt) > a.FailureTimeout {
-		slow := a.FailureTimeout * 7 / 32
+	busy = now.Sub(a.busyAt) < a.Timing.RestAfter
+	if a.period = a.Timing.Beat; !busy && now.Sub(a.briskAt) > a.Timing.Silence {
+		slow := a.Timing.RestBeat
 		if a.period = slow - time.Duration(a.host.Wall().UnixNano())%slow; a.period < slow/16 {
 			a.period += slow
 		}
-		if a.controller == nil {
-			a.Loop.Doze(min(dozeTime, slow/16))
+		if !a.driver.leads() {
+			a.Loop.Doze(a.Timing.Doze)
 		}
 	}
 	a.beatAt = now.Add(a.period)
@@ -55,12 +49,12 @@ func (a *Agent) setPace(now host.Instant) (busy bool) {
 
 // beatDue reports whether this round of heartbeats has one for p.
 func (a *Agent) beatDue(p *contact, now host.Instant) bool {
-	asking := p.last.Watching && now.Sub(p.lastAt) < redialTime
+	asking := p.last.Watching && now.Sub(p.lastAt) < a.Timing.Redial
 	switch {
-	case !p.watched:
+	case !p.Watched():
 		return asking && (!p.last.Subscribed || a.announce)
-	case p == a.upstream && !p.shares && !asking:
-		return now.Sub(p.askedAt) >= a.patience(p)/4
+	case p == a.upstream && !p.Shares && !asking:
+		return now.Sub(p.askedAt) >= p.Patience()/4
 	}
 	return true
 }

@@ -8,9 +8,6 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// routineDelay is how long an upstream may keep a report that says nothing new.
-const routineDelay = controller.ReportInterval / 4
-
 // relay is an upstream's part in reporting. It gathers its subscribers' reports for the controller,
 // and passes probes back. So the controller talks only to the voters, on connections that Raft
 // keeps open, and what it is sent in a second does not grow with the cluster or with its troubles.
@@ -44,13 +41,13 @@ func (a *Agent) heardReport(p *contact, from partmap.Member, r *controller.Repor
 }
 
 func (a *Agent) gather(p *contact, r *controller.Report, now host.Instant) {
-	due := a.relayedAt.Add(2 * a.interval)
+	due := a.relayedAt.Add(2 * a.Timing.Beat)
 	switch last := p.report; {
 	case last == nil:
 	case r.Probed != last.Probed:
 		due = now
 	case r.Equal(last):
-		due = now.Add(routineDelay)
+		due = now.Add(a.Timing.Report / 4) // it says nothing new
 	}
 	if len(a.bundle) == 0 || due < a.relayAt {
 		a.relayAt = due
@@ -77,14 +74,7 @@ func (a *Agent) passOn(now host.Instant) host.Instant {
 
 // giveReport hands the controller a report that came from, or through, the given node.
 func (a *Agent) giveReport(via partmap.NodeID, s signedReport, now host.Instant) {
-	switch {
-	case a.controller == nil:
-		if a.group.Leader() == a.self.Node {
-			a.early = append(a.early, earlyReport{via, s})
-		}
-	case s.Report == nil || a.view.Node(s.From.Node) == nil:
-	case via == s.From.Node && a.controller.Report(s.From, s.Report, now),
-		via != s.From.Node && a.view.Live(s.From) && a.controller.Relayed(via, s.From, s.Report, now):
+	if a.driver.report(via, s, now) {
 		a.task.Post()
 	}
 }

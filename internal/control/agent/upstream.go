@@ -29,14 +29,14 @@ func (a *Agent) subscribe(leader partmap.NodeID, now host.Instant) partmap.NodeI
 		a.leaderAt = now
 	}
 	old := a.upstream
-	if a.leaderAt != 0 && now.Sub(a.leaderAt) < a.FailureTimeout { // an election is quicker
+	if a.leaderAt != 0 && now.Sub(a.leaderAt) < a.Timing.Silence { // an election is quicker
 		if a.upstream = nil; old != nil {
 			a.watchPeers(now)
 		}
 		return leader
 	}
-	if old != nil && !old.suspected && a.view.Node(old.id) != nil {
-		if c := old.last.Controller; c != 0 && c != a.self.Node && now.Sub(old.lastAt) < a.patience(old) {
+	if old != nil && !old.Suspected() && a.view().Node(old.id) != nil {
+		if c := old.last.Controller; c != 0 && c != a.self.Node && now.Sub(old.lastAt) < old.Patience() {
 			a.upstreamAt, a.trustUntil = now, 0
 			a.reviewUpstream(c, now)
 			return c
@@ -44,11 +44,11 @@ func (a *Agent) subscribe(leader partmap.NodeID, now host.Instant) partmap.NodeI
 		if now < a.trustUntil {
 			return a.Controller()
 		}
-		if now.Sub(a.upstreamAt) < resendTime {
+		if now.Sub(a.upstreamAt) < a.Timing.Resend {
 			return 0
 		}
 	}
-	if now.Sub(a.upstreamAt) >= a.interval {
+	if now.Sub(a.upstreamAt) >= a.Timing.Beat {
 		a.chooseUpstream(now)
 	}
 	return 0
@@ -56,9 +56,9 @@ func (a *Agent) subscribe(leader partmap.NodeID, now host.Instant) partmap.NodeI
 
 // upstreams lists the other voters, and those of them that seem to be up.
 func (a *Agent) upstreams() (voters, up []partmap.NodeID) {
-	for _, n := range a.view.Nodes {
+	for _, n := range a.view().Nodes {
 		if n.Voter && n.ID != a.self.Node {
-			if voters = append(voters, n.ID); !n.Down && (a.peers[n.ID] == nil || !a.peers[n.ID].suspected) {
+			if voters = append(voters, n.ID); !n.Down && (a.peers[n.ID] == nil || !a.peers[n.ID].Suspected()) {
 				up = append(up, n.ID)
 			}
 		}
@@ -85,21 +85,21 @@ func (a *Agent) chooseUpstream(now host.Instant) {
 // knowsNewerVoters reports whether a caller has a newer map, whose voters may all be new: this
 // node's map does not have the caller yet, or takes one that is busy in Raft for failed or without a vote.
 func (a *Agent) knowsNewerVoters(p *contact, now host.Instant) bool {
-	n := a.view.Node(p.id)
+	n := a.view().Node(p.id)
 	if n == nil {
-		return p.id > a.view.LastNode
+		return p.id > a.view().LastNode
 	}
-	return (!n.Voter || n.Down) && p.spokeRaftAt != 0 && now.Sub(p.spokeRaftAt) < redialTime
+	return (!n.Voter || n.Down) && p.spokeRaftAt != 0 && now.Sub(p.spokeRaftAt) < a.Timing.Redial
 }
 
 // reviewUpstream spreads the subscribers evenly over the voters, and spares the controller. All of
 // a new cluster's nodes start with its founder. Each has its own fixed order of preference, so a
 // change of voters moves few of them.
 func (a *Agent) reviewUpstream(controller partmap.NodeID, now host.Instant) {
-	if a.reviewed == a.view.Index || now.Sub(a.reviewedAt) < resendTime {
+	if a.reviewed == a.view().Index || now.Sub(a.reviewedAt) < a.Timing.Resend {
 		return
 	}
-	a.reviewed, a.reviewedAt = a.view.Index, now
+	a.reviewed, a.reviewedAt = a.view().Index, now
 	_, up := a.upstreams()
 	if up = slices.DeleteFunc(up, func(id partmap.NodeID) bool { return id == controller }); len(up) == 0 {
 		return
@@ -107,7 +107,7 @@ func (a *Agent) reviewUpstream(controller partmap.NodeID, now host.Instant) {
 	best := slices.MaxFunc(up, func(x, y partmap.NodeID) int { return cmp.Compare(liking(a.self.Node, x), liking(a.self.Node, y)) })
 	if best != a.upstream.id {
 		a.setUpstream(best, now)
-		a.trustUntil = now.Add(a.FailureTimeout)
+		a.trustUntil = now.Add(a.Timing.Silence)
 	}
 }
 
@@ -119,5 +119,5 @@ func (a *Agent) setUpstream(id partmap.NodeID, now host.Instant) {
 	a.upstream, a.beatAt, a.reviewedAt = a.contact(id), now, now
 	a.upstream.askedAt, a.reported = 0, nil
 	a.watchPeers(now)
-	a.watch(a.upstream, a.FailureTimeout, now)
+	a.upstream.Watch(a.Timing.Silence, now)
 }

@@ -15,14 +15,11 @@ const (
 	ticksPerTimeout = 6
 	// busiestGroup is how many voters get heartbeats at the full rate. A larger group shares as many, and waits longer.
 	busiestGroup = 60
-	// stagger separates candidacies. Random timeouts would split the votes of 60 nodes.
-	stagger = 30 * time.Millisecond
-	// candidacyTime is how long a candidate counts votes. A node waits that out after boot,
-	// so a vote that it has forgotten has either elected somebody or never will.
-	candidacyTime = time.Second
 )
 
-// election decides when to campaign, in place of the library's random timer.
+// election decides when to campaign, in place of the library's random timer, which would split the votes
+// of 60 nodes. Voters stand in turn. A candidate counts votes only for Timing.Candidacy, and a node waits
+// that out after boot, so a vote that it has forgotten has either elected somebody or never will.
 type election struct {
 	leader     partmap.NodeID // the last one known
 	heardAt    host.Instant
@@ -43,7 +40,7 @@ func (g *Group) patience() time.Duration {
 	if g.counted != g.current {
 		g.counted, g.voters = g.current, len(g.current.Voters())
 	}
-	return g.Timeout * time.Duration(max(g.voters, busiestGroup)) / busiestGroup
+	return g.Timing.Election * time.Duration(max(g.voters, busiestGroup)) / busiestGroup
 }
 
 // LostContact tells the group that a node's connection has closed, so that a killed leader
@@ -79,8 +76,8 @@ func (g *Group) turn() (wait time.Duration, voters int) {
 			}
 		}
 	}
-	if wait = time.Duration(rank)*stagger + stagger/10; g.leader == g.Self.Node {
-		wait += stagger / 2 // its successor has the same rank
+	if wait = time.Duration(rank)*g.Timing.Stagger + g.Timing.Stagger/10; g.leader == g.Self.Node {
+		wait += g.Timing.Stagger / 2 // its successor has the same rank
 	}
 	return wait, voters
 }
@@ -107,7 +104,7 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 	}
 	if now >= g.campaignAt {
 		_, voters := g.turn()
-		if g.campaignAt = now.Add(time.Duration(max(voters, 3)) * stagger); g.current != nil && !g.last().behind(g.floor) {
+		if g.campaignAt = now.Add(time.Duration(max(voters, 3)) * g.Timing.Stagger); g.current != nil && !g.last().behind(g.floor) {
 			_ = g.raft.Campaign()
 		}
 	}
@@ -123,7 +120,7 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 			_ = g.raft.ForgetLeader()
 		}
 	case pb.MsgVoteResp:
-		if now.Sub(g.candidateAt) > candidacyTime {
+		if now.Sub(g.candidateAt) > g.Timing.Candidacy {
 			return
 		}
 	}
@@ -144,7 +141,7 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 		if g.vacantAt == 0 {
 			g.vacantAt = now
 		}
-		backoff := min(g.patience()/4<<min(g.attempts, 5), candidacyTime)
+		backoff := min(g.patience()/4<<min(g.attempts, 5), g.Timing.Candidacy)
 		if g.attempts > 0 { // voters that count from different leaders can share a turn, and would split the votes for ever
 			wait += time.Duration(g.Host.Random() % uint64(backoff/2))
 		}

@@ -21,7 +21,7 @@ func TestVotersThatShareATurnDoNotSplitTheVotesForEver(t *testing.T) {
 				v.Loop.Do(func() {
 					v.leader, v.campaignAt = lastLeaders[v.id], v.Host.Now().Add(100*time.Millisecond)
 					if v.id == 3 {
-						v.campaignAt = v.campaignAt.Add(stagger)
+						v.campaignAt = v.campaignAt.Add(usual.Stagger)
 					}
 					v.Wake.Post()
 				})

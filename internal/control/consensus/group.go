@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/peer"
@@ -41,11 +42,10 @@ type Delta struct {
 
 // Config is what a group needs of its node.
 type Config struct {
-	Host host.Host
-	Loop *loop.Loop
-	Self partmap.Member
-	// Timeout is how long the leader of a small group may be silent.
-	Timeout time.Duration
+	Host   host.Host
+	Loop   *loop.Loop
+	Self   partmap.Member
+	Timing *timing.Config
 	// View is the newest map that the node has from any source.
 	View func() *partmap.Map
 	Send func(partmap.NodeID, *Message)
@@ -60,7 +60,7 @@ type Config struct {
 // Group is this node's part in the Raft group.
 type Group struct {
 	Config
-	// Slack is how much longer than Timeout the leader may be silent, while the node or its network is overloaded.
+	// Slack is how much longer than usual the leader may be silent, while the node or its network is overloaded.
 	Slack time.Duration
 
 	raft    *raft.RawNode

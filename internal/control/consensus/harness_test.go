@@ -13,9 +13,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/testing/simhost"
 )
+
+var usual = timing.New(300*time.Millisecond, time.Minute)
 
 // assembly runs real groups on simulated machines, and the test says which messages pass. It fails
 // if a term has two leaders, a voter votes twice in one, or an index is committed with two terms.
@@ -116,7 +119,7 @@ func (a *assembly) restart(v *voter, image ...simhost.Image) {
 		}
 	}
 	g, m, err := Open(Config{
-		Host: h, Loop: l, Self: partmap.Member{Node: v.id, Boot: v.boot}, Timeout: 300 * time.Millisecond, Wake: task,
+		Host: h, Loop: l, Self: partmap.Member{Node: v.id, Boot: v.boot}, Timing: usual, Wake: task,
 		View: func() *partmap.Map { return v.view }, Applied: applied, Fail: func(err error) { panic(err) }, Log: slog.New(slog.DiscardHandler),
 		Send: func(to partmap.NodeID, m *Message) { a.send(letter{from: v.id, to: to, Message: m}) },
 	})

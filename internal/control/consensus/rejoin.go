@@ -4,21 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
-)
-
-const (
-	canvassInterval = 50 * time.Millisecond
-	// leaderPatience is how long a node with enough reports waits for the leader's too.
-	leaderPatience = 200 * time.Millisecond
-	// stallTime is how long elections may fail before a floor is taken afresh.
-	stallTime = 2 * time.Second
 )
 
 // rejoin lets a restarted node vote, although its disk may have forgotten votes and entries.
@@ -101,7 +92,7 @@ func (g *Group) admits(m *pb.Message, now host.Instant) bool {
 		return !g.last().behind(g.floor)
 	case kind == pb.MsgHeartbeat && m.GetCommit() > g.last().Index && m.GetTerm() >= g.hard.Term:
 		// The leader remembers more than there is, and the library would panic. Only Vote leads here.
-		g.boot(now.Add(-candidacyTime))
+		g.boot(now.Add(-g.Timing.Candidacy))
 		return false
 	}
 	return true
@@ -117,11 +108,11 @@ func (g *Group) runRejoin(now host.Instant) host.Instant {
 		g.canvass, g.problem = nil, ""
 		return host.Never
 	case g.abstaining:
-		if ready := g.bootAt.Add(candidacyTime + candidacyTime/16); now < ready && g.View().Founders+len(g.View().Nodes) > 2 {
+		if ready := g.bootAt.Add(g.Timing.Candidacy + g.Timing.Candidacy/16); now < ready && g.View().Founders+len(g.View().Nodes) > 2 {
 			g.problem = "it has just restarted, and does not vote yet"
 			return ready
 		}
-	case g.vacantAt == 0 || !g.last().behind(g.floor) || now.Sub(max(g.vacantAt, g.floorAt)) < stallTime:
+	case g.vacantAt == 0 || !g.last().behind(g.floor) || now.Sub(max(g.vacantAt, g.floorAt)) < g.Timing.ElectionStall:
 		g.canvass = nil
 		return host.Never
 	}
@@ -162,12 +153,12 @@ func (g *Group) collect(now host.Instant) host.Instant {
 		return now
 	case g.enoughAt == 0 && len(silent) > 0:
 		g.enoughAt = now
-	case len(silent) == 0 || now.Sub(g.enoughAt) >= leaderPatience:
+	case len(silent) == 0 || now.Sub(g.enoughAt) >= g.Timing.LeaderReport:
 		g.startRound(term + 1)
 		return now
 	}
 	if now >= g.askAt {
-		g.askAt = now.Add(canvassInterval)
+		g.askAt = now.Add(g.Timing.Canvass)
 		for _, id := range silent {
 			g.Send(id, &Message{Canvass: g.canvass})
 		}
@@ -268,7 +259,7 @@ func (g *Group) answerCanvasses(now host.Instant) (changed bool) {
 		g.restartRaft()
 		g.write(nil, false, func() {})
 		wait, _ := g.turn()
-		g.vacantAt, g.campaignAt = now, now.Add(wait+stagger)
+		g.vacantAt, g.campaignAt = now, now.Add(wait+g.Timing.Stagger)
 		return true
 	}
 	for _, a := range g.asks {

@@ -34,7 +34,7 @@ func TestRestartedVoterDoesNotAcknowledgeADeposedLeader(t *testing.T) {
 		a.await("a new leader", among(2, 3), func() bool { return a.leader() == n[2] })
 		a.commit(n[2], "kept", among(2, 3))
 		restart3()
-		a.run(nothing, 2*candidacyTime)
+		a.run(nothing, 2*usual.Candidacy)
 		n[1].Process().Resume()
 		n[1].propose("stale")
 		a.run(among(1, 3), 3*time.Second)
@@ -50,7 +50,7 @@ func TestRestartedVoterSupportsNoLogBehindTheBestReported(t *testing.T) {
 		a.commit(n[1], "kept", among(1, 3))
 		restart3()
 		a.await("the reports", reportsAmong(1, 2, 3), n[3].votes)
-		a.run(among(2, 3), 3*stallTime) // neither its own old log nor the other's may win
+		a.run(among(2, 3), 3*usual.ElectionStall) // neither its own old log nor the other's may win
 		if a.leader() != nil {
 			a.Error("a log without the commit leads")
 		}
@@ -97,7 +97,7 @@ func TestVoteThatComesLateElectsNobody(t *testing.T) {
 		return false
 	}, func() bool { return vote.raft != nil })
 	n[1].Process().Pause()
-	a.run(nothing, candidacyTime+time.Millisecond)
+	a.run(nothing, usual.Candidacy+time.Millisecond)
 	n[1].campaignAt = n[1].Host.Now().Add(time.Second) // its timer is not what ends the candidacy
 	a.deliver(vote)
 	n[1].Process().Resume()

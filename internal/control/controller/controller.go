@@ -10,13 +10,11 @@ import (
 	"time"
 
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
-
-// ReportInterval is how often a node reports when nothing has changed.
-const ReportInterval = time.Second
 
 // Report is all that a node has to tell the controller. Each replaces the last.
 type Report struct {
@@ -39,9 +37,8 @@ func (r *Report) Equal(other *Report) bool { return reflect.DeepEqual(r, other) 
 
 // Config is a controller's settings.
 type Config struct {
-	Self           partmap.NodeID
-	FailureTimeout time.Duration
-	RebuildAfter   time.Duration
+	Self   partmap.NodeID
+	Timing *timing.Config
 	// Probe asks a node to report at once, and to echo the time. It goes through via, which may be that node.
 	Probe func(id, via partmap.NodeID, asked host.Instant)
 	// Resign asks for another controller.
@@ -130,12 +127,11 @@ func (d *draft) refresh() {
 // Decide returns the next command, if any, and when to ask again. Call it only when the last
 // command has been applied to m.
 func (c *Controller) Decide(m *partmap.Map, now host.Instant) (*partmap.Command, host.Instant) {
-	const idleInterval = 250 * time.Millisecond
 	c.answer(m.Index != c.base)
 	if !c.dirty && m.Index == c.decided && now < c.decideAt {
 		return nil, c.decideAt
 	}
-	d := &draft{Controller: c, Command: &partmap.Command{Base: m.Index}, before: m, planned: m, m: m, now: now, again: now.Add(idleInterval)}
+	d := &draft{Controller: c, Command: &partmap.Command{Base: m.Index}, before: m, planned: m, m: m, now: now, again: now.Add(c.Timing.Review)}
 	d.forced = map[record.PartitionID]bool{}
 	c.dirty, c.decided, c.base = false, m.Index, m.Index
 	d.judgeNodes()

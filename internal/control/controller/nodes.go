@@ -2,20 +2,10 @@ package controller
 
 import (
 	"slices"
-	"time"
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 )
-
-const (
-	// A node that fails again within probation is shunned for longer each time.
-	probation = 10 * time.Second
-	// returnTime is how long a node that was cut off may take to reach its peers again. What it says of them until then is old news.
-	returnTime = 2 * time.Second
-)
-
-var shunTimes = [...]time.Duration{0, 2 * time.Second, 8 * time.Second, 30 * time.Second}
 
 type nodeState struct {
 	report  *Report
@@ -71,7 +61,7 @@ func (d *draft) judgeNodes() {
 	eligible := len(eligibleNodes(d.m))
 	for _, n := range d.m.Nodes {
 		next := d.judge(*n)
-		if next.Down && !next.Away && !next.Drained && eligible > d.m.Copies && d.now.Sub(d.state(n.ID).downAt) >= d.RebuildAfter {
+		if next.Down && !next.Away && !next.Drained && eligible > d.m.Copies && d.now.Sub(d.state(n.ID).downAt) >= d.Timing.RebuildAfter {
 			next.Away, eligible = true, eligible-1
 			d.Log.Warn("node is away, so its copies will be rebuilt elsewhere", "peer", n.Name)
 		}
@@ -82,7 +72,7 @@ func (d *draft) judgeNodes() {
 	d.refresh()
 	d.eachAccusation(func(accuser, accused *nodeState, from, to partmap.NodeID) {
 		// Until the accused has answered a probe, it may simply be dead.
-		if (accused.probedAt == 0 || accused.probeGrace == d.FailureTimeout) && !slices.Contains(accuser.cut, to) {
+		if (accused.probedAt == 0 || accused.probeGrace == d.Timing.Silence) && !slices.Contains(accuser.cut, to) {
 			accuser.cut, accused.cut = append(accuser.cut, to), append(accused.cut, from)
 		}
 	})
@@ -102,7 +92,7 @@ func (d *draft) eachAccusation(visit func(accuser, accused *nodeState, from, to 
 
 func (d *draft) justReturned(id partmap.NodeID) bool {
 	at := d.state(id).returnedAt
-	return at != 0 && d.now.Sub(at) < returnTime
+	return at != 0 && d.now.Sub(at) < d.Timing.Return
 }
 
 func (d *draft) judge(n partmap.Node) partmap.Node {
@@ -124,7 +114,7 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 		name := n.Name
 		n.Profile, n.Boot, n.Down, n.Away, n.Stopping = s.report.Profile, s.boot, false, false, false
 		n.Name, s.downAt, s.accused, s.trial = name, 0, 0, trial{}
-		s.shunUntil = d.now.Add(shunTimes[s.strikes])
+		s.shunUntil = d.now.Add(d.Timing.Shun[s.strikes])
 		s.trustedFrom = s.shunUntil
 	case !n.Down && n.ID != d.Self:
 		if why := d.failed(n.ID, s); why != "" {
@@ -134,20 +124,20 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 			}
 		}
 	}
-	n.Joining = n.Joining && n.Down && d.now.Sub(max(s.heardAt, d.since)) < d.RebuildAfter
+	n.Joining = n.Joining && n.Down && d.now.Sub(max(s.heardAt, d.since)) < d.Timing.RebuildAfter
 	if speaks && !n.Down {
 		n.Stopping = s.report.Stopping
 	}
 	if s.slow || n.Shunned && s.shunUntil == 0 {
-		s.shunUntil = max(s.shunUntil, d.now.Add(shunTimes[max(s.strikes, 1)]))
+		s.shunUntil = max(s.shunUntil, d.now.Add(d.Timing.Shun[max(s.strikes, 1)]))
 	}
 	n.Shunned = !n.Down && d.now < s.shunUntil
 	return n
 }
 
 func (d *draft) strike(s *nodeState) {
-	if s.trustedFrom != 0 && d.now.Sub(s.trustedFrom) < probation {
-		s.strikes = min(s.strikes+1, len(shunTimes)-1)
+	if s.trustedFrom != 0 && d.now.Sub(s.trustedFrom) < d.Timing.Probation {
+		s.strikes = min(s.strikes+1, len(d.Timing.Shun)-1)
 	} else {
 		s.strikes = 0
 	}
@@ -160,7 +150,7 @@ func (d *draft) shun(id partmap.NodeID) {
 		return
 	}
 	d.strike(s)
-	s.shunUntil = d.now.Add(max(shunTimes[s.strikes], ReportInterval))
+	s.shunUntil = d.now.Add(max(d.Timing.Shun[s.strikes], d.Timing.Report))
 	s.trustedFrom, n.Shunned = s.shunUntil, true
 	d.setNode(&n)
 }

@@ -1,23 +1,16 @@
 package controller
 
-import (
-	"time"
-
-	"example.com/baton/internal/control/partmap"
-)
-
-// waveInterval gathers the fills that moves start into a few commands, since each command costs
-// every voter a sync.
-const waveInterval = 100 * time.Millisecond
+import "example.com/baton/internal/control/partmap"
 
 // mayFill says whether a move may start to fill a copy now, and if so counts it.
 //
 // A new plan may move most copies. Starting them all would give every partition a new epoch at
 // one moment, and waste the work if the plan changed again. So each node sends and takes only a
-// few at a time. A partition that is short of copies does not ask.
+// few at a time, in waves, since each command costs every voter a sync.
+// A partition that is short of copies does not ask.
 func (d *draft) mayFill(from, to partmap.NodeID) bool {
 	if d.filling == nil {
-		if due := d.waveAt.Add(waveInterval); d.now < due {
+		if due := d.waveAt.Add(d.Timing.Wave); d.now < due {
 			d.again = min(d.again, due)
 			return false
 		}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 )
@@ -22,7 +23,7 @@ type bench struct {
 
 func newBench(nodes int) *bench {
 	b := &bench{now: host.Instant(time.Hour)}
-	b.Controller = New(Config{Self: 1, FailureTimeout: time.Second, RebuildAfter: time.Minute, Log: slog.New(slog.DiscardHandler)}, b.now)
+	b.Controller = New(Config{Self: 1, Timing: timing.New(time.Second, time.Minute), Log: slog.New(slog.DiscardHandler)}, b.now)
 	b.m = partmap.New(partmap.Settings{Partitions: 256, Copies: 3, MinCopies: 2, Founders: nodes}, profileOf(1), 1)
 	for id := 2; id <= nodes; id++ {
 		b.join(id)
@@ -76,14 +77,14 @@ func TestANewNodeIsFilledAFewCopiesAtATime(t *testing.T) {
 
 func TestANodeGoesAwayDuringAMove(t *testing.T) {
 	b := newBench(5)
-	b.step(2*silenceTime, 4)
+	b.step(2*b.Timing.Unreported, 4)
 	to := b.m.Plan[0][slices.IndexFunc(b.m.Plan[0][1:], func(id partmap.NodeID) bool { return id != 5 })+1]
 	b.Submit(&Request{Admin: &admin.Request{Op: admin.OpMove, Node: b.m.Name(to)}, Done: func(_ Result, err error) {
 		if err != nil {
 			t.Error(err)
 		}
 	}})
-	b.step(b.RebuildAfter, 4)
+	b.step(b.Timing.RebuildAfter, 4)
 	if !b.m.Node(5).Away || slices.ContainsFunc(b.m.Plan, func(row []partmap.NodeID) bool { return slices.Contains(row, 5) }) {
 		t.Fatal("the plan still counts on a node that is away")
 	}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -34,7 +35,7 @@ func nameOf(id partmap.NodeID) string { return string(rune('a' + id - 1)) }
 func newBoard(set ...partmap.NodeID) *board {
 	o := &board{now: 1, boots: map[partmap.NodeID]partmap.BootID{}, reports: map[partmap.NodeID]*Report{}}
 	o.Controller = New(Config{
-		Self: e, FailureTimeout: 300 * time.Millisecond, RebuildAfter: time.Minute, Resign: func() {}, Log: slog.New(slog.DiscardHandler),
+		Self: e, Timing: timing.New(300*time.Millisecond, time.Minute), Resign: func() {}, Log: slog.New(slog.DiscardHandler),
 		Probe: func(id, _ partmap.NodeID, asked host.Instant) {
 			if r := o.reports[id]; r != nil {
 				r.Probed = asked
@@ -162,7 +163,7 @@ func TestRolePolicy(t *testing.T) {
 		{"nothing happens", func(o *board) { o.run(time.Minute) }, "abc: created"},
 		{"the active dies", func(o *board) { o.kill(a) }, "bc: failover"},
 		{"a replica dies", func(o *board) { o.kill(b) }, "ac: shrink"},
-		{"a node dies unwatched", func(o *board) { delete(o.reports, b); o.run(silenceTime) }, "ac: shrink"},
+		{"a node dies unwatched", func(o *board) { delete(o.reports, b); o.run(o.Timing.Unreported) }, "ac: shrink"},
 		{"silence while the controller was paused proves nothing", func(o *board) {
 			delete(o.reports, b)
 			o.now = o.now.Add(time.Minute)
@@ -331,7 +332,7 @@ func TestDownNodeIsNotRemovedUntilItsCopyIsReplaced(t *testing.T) {
 // Reports go with heartbeats, which are an eighth of the failure timeout apart.
 func TestSilenceIsBorneForALongFailureTimeout(t *testing.T) {
 	o := newBoard(a, b, c)
-	o.FailureTimeout = 30 * time.Second
+	o.Timing = timing.New(30*time.Second, time.Minute)
 	delete(o.reports, b)
 	if o.run(29 * time.Second); o.m.Node(b).Down {
 		t.Error("b is down too soon")

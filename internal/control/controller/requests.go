@@ -97,7 +97,7 @@ func (d *draft) join(n *partmap.Node, removals int, result *Result) error {
 // starting reports whether a node has only just joined.
 func (d *draft) starting(n *partmap.Node) bool {
 	s := d.state(n.ID)
-	return s.report == nil && s.heardAt != 0 && d.now.Sub(s.heardAt) < silenceTime
+	return s.report == nil && s.heardAt != 0 && d.now.Sub(s.heardAt) < d.Timing.Unreported
 }
 
 func (d *draft) operate(q *admin.Request, result *Result) error {

@@ -7,13 +7,6 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-const (
-	// silenceTime finds a failed node that nobody is watching.
-	silenceTime = 3 * ReportInterval
-	// An accused node has at least this long to answer a probe. Its accusers have waited already.
-	graceForSeveral, graceForOne = 20 * time.Millisecond, 100 * time.Millisecond
-)
-
 // trial tells a failed node from one whose accusers are cut off or slow, by probing it.
 //
 // How soon a live node would answer depends on the load, the controller's own above all. So one
@@ -54,13 +47,13 @@ func (d *draft) inquire() {
 		case s.accused == 0 || n.ID == d.Self:
 			s.probedAt, s.accusers = 0, 0
 		case s.accused > s.accusers && s.accusers < 2:
-			s.probeGrace = graceForOne
+			s.probeGrace = d.Timing.GraceForOne
 			if s.accused > 1 {
-				s.probeGrace = graceForSeveral
+				s.probeGrace = d.Timing.GraceForSeveral
 			}
 			d.probe(n.ID, s)
 		case s.probedAt == 0 && d.now >= s.probeAgain:
-			s.probeGrace = d.FailureTimeout
+			s.probeGrace = d.Timing.Silence
 			d.probe(n.ID, s)
 		}
 	}
@@ -69,9 +62,9 @@ func (d *draft) inquire() {
 // failed says why a node is taken for failed, if it is. An accused node that still reaches the
 // controller is not: only its links are cut.
 func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
-	if silence := d.now.Sub(max(s.heardAt, d.since)); silence > max(silenceTime, d.FailureTimeout) {
+	if silence := d.now.Sub(max(s.heardAt, d.since)); silence > d.Timing.Unreported {
 		return "it has stopped reporting"
-	} else if silence > 2*ReportInterval && s.via != 0 {
+	} else if silence > 2*d.Timing.Report && s.via != 0 {
 		s.via = 0 // it may only be looking for a new upstream
 		d.ask(id)
 	}
@@ -79,7 +72,7 @@ func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
 		return ""
 	}
 	// Pauses add only so much. A large decision is one, and a busy controller is mostly paused.
-	if due := s.probedAt.Add(d.grace(s) + min(d.paused-s.paused, d.FailureTimeout)); d.now < due {
+	if due := s.probedAt.Add(d.grace(s) + min(d.paused-s.paused, d.Timing.Silence)); d.now < due {
 		d.again = min(d.again, due)
 		return ""
 	}
@@ -92,9 +85,9 @@ func (d *draft) grace(s *nodeState) time.Duration {
 		s.witnessed = w.answeredAt
 	}
 	if s.witnessed == 0 {
-		return max(s.probeGrace, d.FailureTimeout)
+		return max(s.probeGrace, d.Timing.Silence)
 	}
-	return max(s.probeGrace, min(2*s.witnessed.Sub(s.probedAt), d.FailureTimeout))
+	return max(s.probeGrace, min(2*s.witnessed.Sub(s.probedAt), d.Timing.Silence))
 }
 
 func (d *draft) probe(id partmap.NodeID, s *nodeState) {
@@ -103,7 +96,7 @@ func (d *draft) probe(id partmap.NodeID, s *nodeState) {
 		d.ask(id)
 		d.ask(s.witness)
 	}
-	s.accusers, s.probeAgain = s.accused, d.now.Add(d.FailureTimeout)
+	s.accusers, s.probeAgain = s.accused, d.now.Add(d.Timing.Silence)
 }
 
 // ask sends a probe the way that the node's reports come, unless its upstream is in doubt too.

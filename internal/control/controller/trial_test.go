@@ -40,7 +40,7 @@ func TestASilentWitnessDelaysAVerdictByOneTimeout(t *testing.T) {
 	o := newBoard(a, b, c)
 	o.probes()
 	o.kill(a)
-	o.run(o.FailureTimeout + 10*time.Millisecond)
+	o.run(o.Timing.Silence + 10*time.Millisecond)
 	o.wantADown(t, true, "after the timeout")
 }
 
@@ -55,7 +55,7 @@ func TestANodeThatWasCutOffAccusesNobodyAtFirst(t *testing.T) {
 	via, _ := o.probes()
 	o.reports[d] = own
 	o.accuse(d, a)
-	if o.run(returnTime); len(via) > 0 {
+	if o.run(o.Timing.Return); len(via) > 0 {
 		t.Fatalf("probed %v", via)
 	}
 	if o.run(time.Second); via[a] != a {
@@ -93,7 +93,7 @@ func TestARelayedAnswerEndsATrial(t *testing.T) {
 	o.run(10 * time.Millisecond)
 	answer.Probed = *asked
 	o.Relayed(d, o.member(a), &answer, o.now)
-	o.run(o.FailureTimeout + 10*time.Millisecond)
+	o.run(o.Timing.Silence + 10*time.Millisecond)
 	o.wantADown(t, false, "having answered")
 }
 
@@ -110,7 +110,7 @@ func TestNodesAccusedDuringACommandAreJudgedInTheNext(t *testing.T) {
 	pause()
 	o.run(10 * time.Millisecond)
 	o.wantADown(t, false, "straight after a pause, in which its answer may have come")
-	o.now = o.now.Add(graceForSeveral)
+	o.now = o.now.Add(o.Timing.GraceForSeveral)
 	pause()
 	o.run(10 * time.Millisecond)
 	o.wantADown(t, true, "at the first decision after its grace")
@@ -121,7 +121,7 @@ func TestASubscriberThatFallsSilentIsAskedDirectlyFirst(t *testing.T) {
 	o.Relayed(d, o.member(a), o.reports[a], o.now)
 	delete(o.reports, a)
 	via, _ := o.probes()
-	if o.run(silenceTime - 500*time.Millisecond); via[a] != a {
+	if o.run(o.Timing.Unreported - 500*time.Millisecond); via[a] != a {
 		t.Errorf("probes went %v", via)
 	}
 	o.wantADown(t, false, "before it could answer")

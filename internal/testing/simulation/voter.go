@@ -9,6 +9,7 @@ import (
 
 	"example.com/baton/internal/control/consensus"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -85,7 +86,7 @@ func (v *voter) serve(p *simhost.Process) (err error) {
 	}
 	v.task = v.loop.NewTask(func() { v.run(p) })
 	group, m, err := consensus.Open(consensus.Config{
-		Host: p, Loop: v.loop, Self: self, Timeout: node.DefaultFailureTimeout, Wake: v.task,
+		Host: p, Loop: v.loop, Self: self, Timing: timing.New(node.DefaultFailureTimeout, node.DefaultRebuildAfter), Wake: v.task,
 		View: func() *partmap.Map { return v.view }, Send: v.send, Applied: v.apply,
 		Fail: func(err error) { a.violate("node: %s failed: %v", v, err) },
 		Log: a.logger(v.Name(), func(l logLine) {

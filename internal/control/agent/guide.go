@@ -18,8 +18,8 @@ func (a *Agent) chooseGuide(now host.Instant) {
 	var silent []partmap.NodeID
 	for _, p := range a.order {
 		switch n := a.watchedNode(p); {
-		case n == nil || p.refused || n.Down:
-		case p.suspected || stuck:
+		case n == nil || p.Refused() || n.Down:
+		case p.Suspected() || stuck:
 			silent = append(silent, p.id)
 		default:
 			heard = true
@@ -29,7 +29,7 @@ func (a *Agent) chooseGuide(now host.Instant) {
 		a.inTouchAt = now
 	}
 	var guide partmap.NodeID
-	if now.Sub(a.inTouchAt) > a.FailureTimeout { // which an election does not take
+	if now.Sub(a.inTouchAt) > a.Timing.Silence { // which an election does not take
 		guide = silent[a.host.Random()%uint64(len(silent))]
 	}
 	a.guide.Store(uint32(guide))

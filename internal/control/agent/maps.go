@@ -1,0 +1,134 @@
+package agent
+
+import (
+	"slices"
+
+	"example.com/baton/internal/control/consensus"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/record"
+)
+
+// keptDeltas is how many changes a subscriber may be behind before it needs the whole map.
+const keptDeltas = 256
+
+// update brings a subscriber's map up to date: whole, or by deltas.
+type update struct {
+	Map    []byte             `cbor:",omitempty"`
+	Deltas []*consensus.Delta `cbor:",omitempty"`
+}
+
+// subscription is what an upstream has sent a subscriber.
+type subscription struct {
+	sent   uint64
+	sentAt host.Instant
+}
+
+// mapFeed holds the newest map that this node has, and the changes that led to it, for its subscribers.
+type mapFeed struct {
+	newest  *partmap.Map
+	deltas  []*consensus.Delta
+	encoded []byte                               // newest, if a subscriber has needed it whole
+	observe func(*partmap.Map, *consensus.Delta) // may be nil
+	wake    loop.Waker                           // posted at each new map
+}
+
+// set takes a map from Raft or from the upstream. Both give only committed ones.
+func (f *mapFeed) set(m *partmap.Map, d *consensus.Delta) {
+	if f.observe != nil {
+		f.observe(m, d)
+	}
+	if m.Index <= f.newest.Index {
+		return
+	}
+	if d == nil || d.Base != f.newest.Index {
+		f.deltas = nil
+	} else {
+		f.deltas = append(f.deltas[max(0, len(f.deltas)+1-keptDeltas):], d)
+	}
+	f.newest, f.encoded = m, nil
+	f.wake.Post()
+}
+
+// take applies an update from the upstream.
+func (f *mapFeed) take(u *update) error {
+	if u.Map != nil {
+		m := &partmap.Map{}
+		if err := blockfile.Decode(u.Map, m); err != nil {
+			return err
+		}
+		f.set(m, nil)
+	}
+	for _, d := range u.Deltas {
+		if d.Base == f.newest.Index {
+			f.set(d.Apply(f.newest), d)
+		}
+	}
+	return nil
+}
+
+// since returns the update for a subscriber whose map has this index.
+func (f *mapFeed) since(index uint64) *update {
+	if i := slices.IndexFunc(f.deltas, func(d *consensus.Delta) bool { return d.Base == index }); i >= 0 {
+		return &update{Deltas: f.deltas[i:]}
+	}
+	if f.encoded == nil {
+		f.encoded = peer.Encode(f.newest)
+	}
+	return &update{Map: f.encoded}
+}
+
+// view is the newest map that this node has.
+func (a *Agent) view() *partmap.Map { return a.maps.newest }
+
+// feed brings p up to date, if it subscribes to this node.
+func (a *Agent) feed(p *contact, now host.Instant) {
+	if !p.last.Subscribed || now.Sub(p.lastAt) > a.Timing.Redial {
+		return
+	}
+	if p.sent < p.last.MapIndex || now.Sub(p.sentAt) > a.Timing.Resend && p.out.Queued() == 0 {
+		p.sent = p.last.MapIndex
+	}
+	if p.sent < a.view().Index {
+		a.send(p.id, &message{Update: a.maps.since(p.sent)})
+		p.sent, p.sentAt = a.view().Index, now
+	}
+}
+
+// publish gives a new map to the subscribers, the copies and the rest of the node.
+func (a *Agent) publish(now host.Instant) {
+	m, old := a.view(), a.told
+	if m.Node(a.self.Node) == nil && m.LastNode >= a.self.Node {
+		a.Node.Fail(ErrRemoved)
+	}
+	for _, p := range a.order {
+		if was, is := old.Node(p.id), m.Node(p.id); was != nil && is != nil && !is.Down && (was.Down || was.Boot != is.Boot) {
+			a.lookAgain(p, was.Boot != is.Boot, now)
+		}
+		// Every join and new voter is a map. Until the layout, subscribers take them in batches.
+		if m.LaidOut() || m.Index > p.sent+keptDeltas/4 {
+			a.feed(p, now)
+		}
+	}
+	a.Map.Store(m)
+	epochs, plans := m.Diff(old)
+	a.Copies.SetMap(m, epochs, a.Links.Outlet, now)
+	for _, p := range epochs {
+		if m.Entries[p].Holds(a.self.Node) {
+			a.holdings.hold(a.Copies.Get(p))
+			a.relevant = m.Index
+		}
+	}
+	a.own = slices.DeleteFunc(slices.Concat(a.own, epochs, plans), func(p record.PartitionID) bool {
+		return !m.Entries[p].Holds(a.self.Node) && !slices.Contains(m.Plan[p], a.self.Node)
+	})
+	slices.Sort(a.own)
+	a.own = slices.Clone(slices.Compact(a.own))
+	a.told = m
+	a.watchPeers(now)
+	a.Node.MapChanged(m)
+	a.attention.Store(true)
+}

@@ -1,0 +1,112 @@
+// Package timing holds every duration of the control plane, and checks how they relate.
+//
+// None of them is needed for a right answer, apart from Lease and Candidacy, which are outwaited.
+// The rest decide only how soon a failure is mended, and how often a live node is taken for failed.
+package timing
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+)
+
+// Config is a node's durations. It does not change while the node runs.
+type Config struct {
+	// Heartbeats.
+	Beat      time.Duration // between heartbeats, while a node or one of its peers is busy
+	RestBeat  time.Duration // and at rest
+	RestAfter time.Duration // with nothing to do, before a node is at rest
+	Doze      time.Duration // in which a resting node gathers its peers' heartbeats
+	Lease     time.Duration // that a heartbeat grants
+
+	// Suspicion.
+	Silence       time.Duration // that a peer is allowed
+	MostSlack     time.Duration // that slow round trips may add
+	TripHalfLife  time.Duration // after which a slow round trip counts for half
+	CongestedTrip time.Duration // several in a row that are this slow show a queue
+	FirstContact  time.Duration // extra for a new peer, which has to connect
+	SlowSync      time.Duration // a peer's syncs may always take this long
+	SlowFor       time.Duration // before a peer counts as slow
+
+	// Connections between agents.
+	Redial         time.Duration // of silence, before a peer is dialled afresh
+	IdleConnection time.Duration // before one that is unused is closed
+	Resend         time.Duration // before a change of the map that was not confirmed counts as lost
+	Call           time.Duration // for the answer to a request
+
+	// Elections.
+	Election      time.Duration // that the leader of a small group may be silent
+	Stagger       time.Duration // between one voter's candidacy and the next
+	Candidacy     time.Duration // for which a candidate counts votes; all nodes must agree on it
+	Canvass       time.Duration // between a restarted voter's requests for reports
+	LeaderReport  time.Duration // that it waits for the leader's, once it has enough others
+	ElectionStall time.Duration // of failed elections, before it collects reports again
+
+	// The controller.
+	Report          time.Duration    // between a node's reports, when nothing changes
+	Unreported      time.Duration    // before a node that nobody accuses is taken for failed
+	GraceForSeveral time.Duration    // the least that a node has to answer a probe, if several accuse it
+	GraceForOne     time.Duration    // and if one does
+	Return          time.Duration    // that a node which was cut off may take to reach its peers again
+	Probation       time.Duration    // within which a second failure is a strike
+	Shun            [4]time.Duration // that a node gets no new roles, by its strikes
+	Wave            time.Duration    // between commands that start fills for moves
+	Review          time.Duration    // between decisions, when there is no news
+	RebuildAfter    time.Duration    // that a node may be down before its copies are placed elsewhere
+
+	// The watchdog.
+	Look  time.Duration // between its looks at the loops
+	Stuck time.Duration // that a loop may spend on one task
+}
+
+// New returns the durations for a node's two settings.
+func New(failureTimeout, rebuildAfter time.Duration) *Config {
+	const ms, s = time.Millisecond, time.Second
+	t := failureTimeout
+	return &Config{
+		Beat: t / 8, RestBeat: t * 7 / 32, RestAfter: s, Doze: min(4*ms, t*7/512), Lease: t / 2,
+		Silence: t, MostSlack: 900 * ms, TripHalfLife: 3 * s, CongestedTrip: t / 10, FirstContact: s, SlowSync: 100 * ms, SlowFor: s,
+		Redial: max(1500*ms, t), IdleConnection: max(5*s, t), Resend: s, Call: 3 * s,
+		Election: t, Stagger: min(30*ms, t/8), Candidacy: s, Canvass: 50 * ms, LeaderReport: 200 * ms, ElectionStall: 2 * s,
+		Report: s, Unreported: max(3*s, t), GraceForSeveral: min(20*ms, t/8), GraceForOne: min(100*ms, t/2),
+		Return: 2 * s, Probation: 10 * s, Shun: [...]time.Duration{0, 2 * s, 8 * s, 30 * s},
+		Wave: 100 * ms, Review: 250 * ms, RebuildAfter: rebuildAfter,
+		Look: 250 * ms, Stuck: 2 * s,
+	}
+}
+
+// Check reports each duration that is not positive, and each pair that is the wrong way round.
+func (c *Config) Check() error {
+	var wrong []error
+	for field, value := range reflect.ValueOf(*c).Fields() {
+		if d, ok := value.Interface().(time.Duration); ok && d <= 0 {
+			wrong = append(wrong, fmt.Errorf("%s is %v, but must be positive", field.Name, d))
+		}
+	}
+	for _, r := range []struct {
+		short, long time.Duration
+		rule, why   string
+	}{
+		{c.Beat, c.RestBeat, "Beat <= RestBeat", "resting would cost more than working"},
+		{8 * c.Doze, c.RestBeat, "8 Doze <= RestBeat", "dozing would make heartbeats late"},
+		{2*c.RestBeat + c.Doze, c.Lease, "2 RestBeat + Doze <= Lease", "leases would lapse at rest"},
+		{4 * c.RestBeat, c.Silence, "4 RestBeat <= Silence", "one late heartbeat would raise suspicion"},
+		{c.Silence, c.Redial, "Silence <= Redial", "a peer in good standing would lose its connections"},
+		{c.Redial, c.IdleConnection, "Redial <= IdleConnection", "a connection in use would be closed"},
+		{4 * c.Stagger, c.Election, "4 Stagger <= Election", "taking turns would outlast the timeout"},
+		{c.Stagger, c.Candidacy, "Stagger <= Candidacy", "a candidate would give up within its turn"},
+		{2 * c.Canvass, c.LeaderReport, "2 Canvass <= LeaderReport", "one lost request would depose the leader"},
+		{c.Candidacy, c.ElectionStall, "Candidacy <= ElectionStall", "one election would count as a stall"},
+		{3 * c.Report, c.Unreported, "3 Report <= Unreported", "one lost report would fail a node"},
+		{c.Silence, c.Unreported, "Silence <= Unreported", "reports, which go with heartbeats, would come too late"},
+		{c.GraceForSeveral, c.GraceForOne, "GraceForSeveral <= GraceForOne", "a second witness would delay a verdict"},
+		{c.GraceForOne, c.Silence, "GraceForOne <= Silence", "a trial would outlast the silence that began it"},
+		{4 * c.Look, c.Stuck, "4 Look <= Stuck", "the watchdog would judge by too few looks"},
+	} {
+		if r.short > r.long {
+			wrong = append(wrong, fmt.Errorf("%s does not hold (%v and %v), so %s", r.rule, r.short, r.long, r.why))
+		}
+	}
+	return errors.Join(wrong...)
+}
