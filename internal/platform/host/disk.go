@@ -20,9 +20,16 @@ const (
 	// Direct is Buffered without the page cache. Offsets, lengths and memory
 	// must be multiples of BlockBytes.
 	Direct
+	// Uncached is ReadOnly for a reader that checks the disk: it reads what
+	// the disk holds, and leaves nothing in the page cache.
+	Uncached
 )
 
-// Disk is one flat folder. A full disk fails calls with syscall.ENOSPC.
+// Reading reports whether the mode only reads a file that exists.
+func (m Mode) Reading() bool { return m == ReadOnly || m == Uncached }
+
+// Disk is one flat folder. A full disk or a spent quota fails calls with syscall.ENOSPC,
+// and a read of bytes that the disk has lost fails with syscall.EIO.
 type Disk interface {
 	Open(name string, mode Mode) (File, error)
 	// Rename replaces any file named to. Those who have that file open keep reading it.
@@ -41,9 +48,12 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	Size() (int64, error)
+	// ReadCached reads as much as needs no wait for the disk, which may be nothing.
+	ReadCached(p []byte, offset int64) int
 	// Prefetch starts to read a range into the page cache, and does not wait. It is only a hint.
 	Prefetch(offset int64, bytes int)
 	// Allocate grows the file to size with zeros and reserves the space.
+	// A file system that copies on write can still be too full to overwrite it.
 	Allocate(size int64) error
 	// Sync makes earlier writes, and the size, survive a power cut.
 	Sync() error

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -68,14 +69,15 @@ func (d *disk) path(name string) string { return filepath.Join(d.root, name) }
 func (d *disk) Open(name string, mode host.Mode) (host.File, error) {
 	rank.AssertNoneHeld()
 	flags := os.O_RDWR | os.O_CREATE
-	if mode == host.ReadOnly {
+	if mode.Reading() {
 		flags = os.O_RDONLY
 	}
 	f, err := os.OpenFile(d.path(name), flags, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, plain(err)
 	}
-	opened := &file{File: f, direct: mode == host.Direct}
+	opened := &file{File: f, direct: mode == host.Direct, uncached: mode == host.Uncached}
+	opened.evict()
 	if opened.direct {
 		if err := opened.call("bypass cache", bypassCache); err != nil {
 			f.Close()
@@ -87,12 +89,12 @@ func (d *disk) Open(name string, mode host.Mode) (host.File, error) {
 
 func (d *disk) Rename(from, to string) error {
 	rank.AssertNoneHeld()
-	return os.Rename(d.path(from), d.path(to))
+	return plain(os.Rename(d.path(from), d.path(to)))
 }
 
 func (d *disk) Remove(name string) error {
 	rank.AssertNoneHeld()
-	return os.Remove(d.path(name))
+	return plain(os.Remove(d.path(name)))
 }
 
 func (d *disk) List() ([]string, error) {
@@ -109,7 +111,7 @@ func (d *disk) List() ([]string, error) {
 
 func (d *disk) Sync() error {
 	rank.AssertNoneHeld()
-	return d.folder.Sync()
+	return plain(d.folder.Sync())
 }
 
 func (d *disk) Space() (free, total int64, err error) {
@@ -118,13 +120,20 @@ func (d *disk) Space() (free, total int64, err error) {
 	if err := unix.Statfs(d.root, &s); err != nil {
 		return 0, 0, &fs.PathError{Op: "statfs", Path: d.root, Err: err}
 	}
-	unit := uint64(s.Bsize)
+	unit := spaceUnit(&s)
 	return int64(s.Bavail * unit), int64(s.Blocks * unit), nil
 }
 
 type file struct {
 	*os.File
-	direct bool
+	direct, uncached bool
+}
+
+// evict drops an uncached file from the page cache. It is only a hint.
+func (f *file) evict() {
+	if f.uncached {
+		_ = f.call("evict", evict)
+	}
 }
 
 // check enforces alignment itself, so that a mistake fails alike on every file system.
@@ -141,14 +150,22 @@ func (f *file) ReadAt(p []byte, off int64) (int, error) {
 	if err := f.check("read", p, off); err != nil {
 		return 0, err
 	}
-	return f.File.ReadAt(p, off)
+	n, err := f.File.ReadAt(p, off)
+	return n, plain(err)
+}
+
+func (f *file) ReadCached(p []byte, off int64) (n int) {
+	rank.AssertNoneHeld()
+	_ = withDescriptor(f.File, func(fd int) (err error) { n, err = readCached(fd, p, off); return err })
+	return max(n, 0)
 }
 
 func (f *file) WriteAt(p []byte, off int64) (int, error) {
 	if err := f.check("write", p, off); err != nil {
 		return 0, err
 	}
-	return f.File.WriteAt(p, off)
+	n, err := f.File.WriteAt(p, off)
+	return n, plain(err)
 }
 
 func (f *file) Size() (int64, error) {
@@ -165,12 +182,29 @@ func (f *file) Prefetch(offset int64, bytes int) {
 }
 
 func (f *file) Allocate(size int64) error {
-	return f.call("allocate", func(fd int) error {
-		if size == 0 {
-			return nil
+	if size == 0 {
+		return nil
+	}
+	err := f.call("allocate", func(fd int) error { return allocate(fd, size) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.writeZeros(size)
+	}
+	return err
+}
+
+// writeZeros is Allocate for a file system that cannot reserve space any other way, such as NFS 3.
+func (f *file) writeZeros(size int64) error {
+	const stepBytes = 1 << 20
+	zeros := host.AlignedBuffer(stepBytes)[:stepBytes]
+	end, err := f.Size()
+	for ; err == nil && end < size; end += stepBytes {
+		n := int(min(stepBytes, size-end))
+		if f.direct {
+			n = host.RoundUp(n)
 		}
-		return allocate(fd, size)
-	})
+		_, err = f.WriteAt(zeros[:n], end)
+	}
+	return err
 }
 
 func (f *file) Sync() error { return f.call("sync", syncData) }
@@ -178,6 +212,7 @@ func (f *file) Sync() error { return f.call("sync", syncData) }
 // Close can block: the last close of a removed file frees its blocks.
 func (f *file) Close() error {
 	rank.AssertNoneHeld()
+	f.evict()
 	return f.File.Close()
 }
 
@@ -185,7 +220,18 @@ func (f *file) Close() error {
 func (f *file) call(op string, do func(fd int) error) error {
 	rank.AssertNoneHeld()
 	if err := withDescriptor(f.File, do); err != nil {
-		return &fs.PathError{Op: op, Path: f.Name(), Err: err}
+		return &fs.PathError{Op: op, Path: f.Name(), Err: plain(err)}
 	}
 	return nil
+}
+
+// plain adds, to the errors that file systems have for a full or damaged disk, the one that host.Disk promises.
+func plain(err error) error {
+	switch errno, _ := errors.AsType[unix.Errno](err); {
+	case errno == unix.EDQUOT:
+		return fmt.Errorf("%w (%w)", err, unix.ENOSPC)
+	case slices.Contains(lostBytes, errno):
+		return fmt.Errorf("%w (%w)", err, unix.EIO)
+	}
+	return err
 }

@@ -37,6 +37,14 @@ func bypassCache(fd int) error {
 // prefetch does nothing: x/sys has no safe way to make the F_RDADVISE call.
 func prefetch(int, int64, int) error { return nil }
 
+func readCached(int, []byte, int64) (int, error) { return 0, nil }
+
+func evict(fd int) error { return bypassCache(fd) }
+
+var lostBytes = []unix.Errno{unix.EBADMSG}
+
+func spaceUnit(s *unix.Statfs_t) uint64 { return uint64(s.Bsize) }
+
 func allocate(fd int, size int64) error {
 	var stat unix.Stat_t
 	if err := unix.Fstat(fd, &stat); err != nil || stat.Size >= size {

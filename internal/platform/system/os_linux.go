@@ -45,6 +45,18 @@ func prefetch(fd int, offset int64, bytes int) error {
 	return unix.Fadvise(fd, offset, int64(bytes), unix.FADV_WILLNEED)
 }
 
+func readCached(fd int, p []byte, offset int64) (int, error) {
+	return unix.Preadv2(fd, [][]byte{p}, offset, unix.RWF_NOWAIT)
+}
+
+func evict(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) }
+
+// lostBytes is a file system's bad checksum, its broken structure, and a drive's medium and integrity errors.
+var lostBytes = []unix.Errno{unix.EBADMSG, unix.EUCLEAN, unix.ENODATA, unix.EILSEQ}
+
+// spaceUnit is the unit of the block counts. Bsize is only the best size for a transfer.
+func spaceUnit(s *unix.Statfs_t) uint64 { return uint64(s.Frsize) }
+
 func allocate(fd int, size int64) error { return unix.Fallocate(fd, 0, 0, size) }
 
 func syncData(fd int) error { return unix.Fdatasync(fd) }

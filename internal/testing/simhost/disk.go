@@ -23,14 +23,17 @@ type Disk struct {
 	// FailSyncs is the number of coming syncs that fail with EIO. As on Linux, a
 	// file's writes then stay readable, but some are never made safe, even by a later sync.
 	FailSyncs int
+	// CopyOnWrite makes every write need free space, even over what the file holds already, as on btrfs.
+	CopyOnWrite bool
 
-	machine       *Machine
-	live, durable map[string]*inode
-	unsynced      []renaming
-	changes       uint64 // numbers the writes and renamings
-	used          int64
-	stalledUntil  time.Duration
-	stalled       waitList
+	machine        *Machine
+	live, durable  map[string]*inode
+	unsynced       []renaming
+	changes        uint64 // numbers the writes and renamings
+	used           int64
+	stalledUntil   time.Duration
+	readsHangUntil time.Duration
+	stalled        waitList
 }
 
 // renaming is one change to the folder. A creation has no old name, and a removal no new one.
@@ -64,33 +67,18 @@ func (d *Disk) Stall(duration time.Duration) {
 	w.wakeAll(d.stalled)
 }
 
+// HangReads makes every read wait until d has passed, while other calls go on. Zero ends that.
+func (d *Disk) HangReads(duration time.Duration) {
+	w := d.machine.world
+	d.readsHangUntil = w.now + duration
+	w.wakeAll(d.stalled)
+}
+
 // Files returns the files' names in order.
 func (d *Disk) Files() []string { return slices.Sorted(maps.Keys(d.live)) }
 
 // Used returns the bytes that files take up.
 func (d *Disk) Used() int64 { return d.used }
-
-// Lose makes a file disappear for good, as a repair of the file system might. That syncs the folder.
-func (d *Disk) Lose(name string) {
-	if f := d.live[name]; f != nil {
-		d.unref(f)
-		delete(d.live, name)
-		d.durable, d.unsynced = maps.Clone(d.live), nil
-	}
-}
-
-// FlipBit flips a random bit in a block of the file that has been written, and
-// returns the byte's offset, or -1 if there is no such block.
-func (d *Disk) FlipBit(name string) int64 {
-	f, dice := d.live[name], d.machine.world.dice
-	if f == nil || len(f.live.blocks) == 0 {
-		return -1
-	}
-	start := slices.Sorted(maps.Keys(f.live.blocks))[dice.IntN(len(f.live.blocks))] * host.BlockBytes
-	offset := start + dice.Int64N(min(host.BlockBytes, f.live.size-start))
-	f.flip(offset, 1<<dice.IntN(8))
-	return offset
-}
 
 // Image is a disk's files at one moment.
 type Image struct{ files map[string]content }

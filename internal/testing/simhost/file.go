@@ -59,7 +59,7 @@ func (f folder) Open(name string, mode host.Mode) (host.File, error) {
 	opened := &file{folder: f, name: name, mode: mode}
 	err := f.do("open", name, d.Latency, func() error {
 		if d.live[name] == nil {
-			if mode == host.ReadOnly || name == "" {
+			if mode.Reading() || name == "" {
 				return syscall.ENOENT
 			}
 			d.rename("", name, &inode{live: newContent(), durable: newContent(), refs: 1})
@@ -145,11 +145,20 @@ func (f *file) misplaced(p []byte, off int64) bool {
 }
 
 func (f *file) ReadAt(p []byte, off int64) (n int, err error) {
-	err = f.do("read", f.folder.disk.Latency, func() error {
-		if f.misplaced(p, off) {
+	inode := f.inode // a read that has begun outlives Close
+	for d, process := f.folder.disk, f.folder.process; process.world.now < d.readsHangUntil; {
+		process.park(&d.stalled, d.readsHangUntil)
+	}
+	err = f.folder.do("read", f.name, f.folder.disk.Latency, func() error {
+		switch {
+		case inode == nil:
+			return fs.ErrClosed
+		case f.misplaced(p, off):
 			return syscall.EINVAL
+		case inode.live.unreadable(off, len(p)):
+			return syscall.EIO
 		}
-		n = f.inode.live.read(p, off)
+		n = inode.live.read(p, off)
 		return nil
 	})
 	if err == nil && n < len(p) {
@@ -175,12 +184,14 @@ func (f *file) WriteAt(p []byte, off int64) (n int, err error) {
 	}
 	err = f.do("write", d.Latency, func() error {
 		switch part := blocksOf(w.dice.Int64N(int64(max(len(p), 1)))); {
-		case f.mode == host.ReadOnly:
+		case f.mode.Reading():
 			return syscall.EBADF
 		case f.misplaced(p, off):
 			return syscall.EINVAL
 		case len(p) == 0:
 			return nil
+		case d.CopyOnWrite && int64(len(p)) > d.free():
+			return syscall.ENOSPC
 		case countDown(&d.FailWrites):
 			return cmp.Or(writeTo(part), error(syscall.EIO))
 		case part > 0 && w.chance(0.25):
@@ -213,6 +224,9 @@ func (f *file) Size() (size int64, err error) {
 	return size, err
 }
 
+// ReadCached reads nothing, since there is no page cache.
+func (f *file) ReadCached([]byte, int64) int { return 0 }
+
 // Prefetch does nothing, since there is no page cache.
 func (f *file) Prefetch(int64, int) {}
 
@@ -220,7 +234,7 @@ func (f *file) Allocate(size int64) error {
 	d := f.folder.disk
 	return f.do("allocate", d.Latency, func() error {
 		switch {
-		case f.mode == host.ReadOnly:
+		case f.mode.Reading():
 			return syscall.EBADF
 		case size > wholeBlocks(f.inode.live.size)+d.free():
 			return syscall.ENOSPC

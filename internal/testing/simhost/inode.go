@@ -41,7 +41,17 @@ func (c content) read(p []byte, off int64) int {
 	return len(p)
 }
 
-var zeros block
+// zeros is every missing block, and badSector every block that reads fail on, until it is written again.
+var zeros, badSector block
+
+func (c content) unreadable(off int64, length int) bool {
+	for at := off &^ (host.BlockBytes - 1); at < min(off+int64(length), c.size); at += host.BlockBytes {
+		if c.blocks[at/host.BlockBytes] == &badSector {
+			return true
+		}
+	}
+	return false
+}
 
 type inode struct {
 	live, durable content
@@ -104,24 +114,4 @@ func (f *inode) losePower(survives func() bool) {
 		}
 	}
 	f.live = c.clone()
-}
-
-// flip changes a byte in every version.
-func (f *inode) flip(offset int64, mask byte) {
-	index := offset / host.BlockBytes
-	flipped := func(b *block) *block {
-		b = b.editable()
-		b[offset%host.BlockBytes] ^= mask
-		return b
-	}
-	for _, c := range []content{f.live, f.durable} {
-		if b := c.blocks[index]; b != nil {
-			c.blocks[index] = flipped(b)
-		}
-	}
-	for i, e := range f.unsynced {
-		if e.block != nil && e.index == index {
-			f.unsynced[i].block = flipped(e.block)
-		}
-	}
 }
