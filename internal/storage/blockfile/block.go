@@ -23,9 +23,6 @@ const (
 	maxBlockBytes = 64 << 20
 )
 
-// ErrCorrupt reports a file whose bytes are not what was written.
-var ErrCorrupt = errors.New("corrupt")
-
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum continues a CRC-32C over b.
