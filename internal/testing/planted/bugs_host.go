@@ -10,7 +10,7 @@ var _ = area([]bug{
 	{
 		name: "folder-sync-does-nothing", test: "platform/system.TestEverySyncReachesTheKernel",
 		odds:  unseen,
-		edits: []edit{{"platform/system/disk.go", "return d.folder.Sync()", "return nil"}},
+		edits: []edit{{"platform/system/disk.go", "return plain(d.folder.Sync())", "return nil"}},
 	},
 	{
 		name: "new-folder-is-not-synced", test: "platform/system.TestEverySyncReachesTheKernel",
