@@ -115,6 +115,7 @@ func (m *member) Census(q agent.Question) *agent.Census {
 		Connections: int64(s.Connections), Reads: s.Reads.Total, Writes: s.Writes.Total,
 		ReadP99: s.Reads.Quantile(0.99, w.older.Reads).Seconds(), WriteP99: s.Writes.Quantile(0.99, w.older.Writes).Seconds(),
 	}
+	c.Usage.LackingHistory, c.Usage.HistoryWarning = m.lackingHistory(), m.keeper.Backlog().Warning()
 	for _, a := range c.Actives {
 		c.Usage.Keys, c.Usage.Streams = c.Usage.Keys+int64(a.Keys), c.Usage.Streams+int64(a.Streams)
 	}

@@ -81,6 +81,9 @@ func (m *member) collectStorage(e emitter) {
 	gauge(e, "memory_limit_bytes", "The limit on that.", m.cfg.MemoryLimit)
 	gauge(e, "history_bytes", "Size of the history on disk.", k.Shelf.Bytes())
 	gauge(e, "history_budget_bytes", "The budget for that.", m.cfg.HistoryBudget)
+	gauge(e, "history_unread_bytes", "History from the slowest named consumer's position on.", k.Backlog().Bytes)
+	gauge(e, "history_unread_limit_bytes", "The size at which that is trimmed, or writes are refused.", k.Backlog().Limit)
+	gauge(e, "copies_lacking_history", "Copies that are still fetching older history.", m.lackingHistory())
 	gauge(e, "disk_free_bytes", "Free space on the folder's file system.", k.Free())
 	gauge(e, "refusing_writes", "1 at the memory, disk or history limit.", oneIf(m.Full() != 0))
 }

@@ -55,7 +55,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 	recovering := false
 	for _, c := range censuses {
 		if node := nodes[c.Node]; node != nil {
-			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblems[c.Full])
+			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblems[c.Full], historyProblem(&c.Usage))
 			if recovering = recovering || c.Problem != ""; node.Problem == "" && m.Node(c.Node).Shunned {
 				node.Problem = "it has failed or been slow of late, and gets no new roles for now"
 			}
@@ -76,6 +76,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 	}
 	s.Healthy = len(s.Problems) == 0 && !recovering
 	s.Settled = s.Healthy && !slices.ContainsFunc(m.Nodes, func(n *partmap.Node) bool { return n.Joining })
+	s.Settled = s.Settled && !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.LackingHistory > 0 })
 	for p, e := range m.Entries {
 		if e.Epoch != 0 {
 			row := describePartition(m, p, infos[p], nodes)

@@ -6,7 +6,7 @@ import "time"
 type Status struct {
 	// Healthy says that every partition is serving, with all its copies.
 	Healthy bool `json:"healthy"`
-	// Settled says that it is healthy, every role is where the plan wants it, and no new node is about to get some.
+	// Settled says that it is healthy, every role is where the plan wants it, every copy has its history, and no new node is about to get some.
 	Settled    bool     `json:"settled"`
 	Cluster    string   `json:"cluster"`
 	History    string   `json:"history"`
@@ -55,6 +55,10 @@ type Usage struct {
 	// ReadP99 and WriteP99 cover the last second or two, in seconds.
 	ReadP99  float64 `json:"read_p99"`
 	WriteP99 float64 `json:"write_p99"`
+	// LackingHistory counts its copies that are still fetching older history.
+	LackingHistory int `json:"lacking_history"`
+	// HistoryWarning names a named consumer whose unread history is over the budget, or has taken half of its room.
+	HistoryWarning string `json:"history_warning,omitempty"`
 }
 
 // Partition is the state of one partition.

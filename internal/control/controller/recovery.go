@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"example.com/baton/internal/control/admin"
@@ -33,8 +34,15 @@ func (d *draft) recover(p record.PartitionID, e *partmap.Entry, answers []answer
 	return d.recovered(p, e, d.highest(p, answers).from, partmap.Recovery), true
 }
 
+// highest returns the answer with the longest log. Among equals a damaged copy comes last,
+// since it has its history still to fetch, and otherwise the plan decides.
 func (d *draft) highest(p record.PartitionID, answers []answer) answer {
-	rank := func(a answer) uint { return uint(slices.Index(d.m.Plan[p], a.from.Node)) }
+	rank := func(a answer) uint {
+		if a.Damaged {
+			return math.MaxUint
+		}
+		return min(uint(slices.Index(d.m.Plan[p], a.from.Node)), math.MaxUint-1)
+	}
 	return slices.MaxFunc(answers, func(a, b answer) int {
 		return cmp.Or(cmp.Compare(a.Branch, b.Branch), cmp.Compare(a.Index, b.Index), cmp.Compare(rank(b), rank(a)))
 	})

@@ -67,6 +67,7 @@ func (b *batch) changes(f *feed, e *partition.Extent) {
 	// A stream may start in the middle of a piece or of a record, so each record is measured first.
 	const encodedBytes = 80 // that a change gains as a reply
 	rest, seq, total := e.Run, f.seq, 0
+	f.next = e.First // a stream that waited for older history learns its place only now
 	for room := b.limit - b.size(); len(rest) > 0 && (room > 0 || seq == f.seq); f.next++ {
 		var r record.Record
 		if r, rest = rest.Cut(); r.Seq() > seq {

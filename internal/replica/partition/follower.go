@@ -74,7 +74,7 @@ func (f *Follower) Pull(out []byte, now host.Instant) []byte {
 	case unopened:
 		m.Kind, f.state, f.askedAt = Open, asked, now
 	case starting:
-		m.Kind, m.Index, m.Saved, f.state = f.start, f.next-1, c.log.floor().Index, filling
+		m.Kind, m.Index, f.state = f.start, f.next-1, filling
 		if f.start == Start {
 			f.state = live
 			f.list()
@@ -187,24 +187,4 @@ func (c *Copy) ReadLog(epoch record.Epoch, from record.Index) (s Stretch, err er
 		return s, nil
 	}
 	return Stretch{Extent: c.log.read(from, c.log.last.Index, maxChunkBytes), Saved: c.log.saved}, nil
-}
-
-// ReadOlder returns the records that end just before index before, or none if they are trimmed.
-func (c *Copy) ReadOlder(epoch record.Epoch, before record.Index) (s Stretch, err error) {
-	c.lock()
-	defer c.unlock()
-	if c.leads(epoch) == nil || before > c.log.saved+1 {
-		return s, ErrEpochChanged
-	}
-	var first record.Index
-	switch last := before - 1; {
-	case before <= c.log.floor().Index+1:
-		return s, nil
-	case last > c.log.base.Index:
-		first, s.Seq = c.log.chunkOf(last).first, c.log.chunkOf(last).seq
-	default:
-		first, s.Seq = c.log.pieceOf(last).First, c.log.pieceOf(last).Seq
-	}
-	s.Extent, s.Previous = c.log.read(first, before-1, record.MaxBytes), c.log.branchAt(first-1)
-	return s, nil
 }

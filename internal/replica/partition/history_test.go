@@ -28,7 +28,8 @@ func (n *node) trim(earlier ...history.Segment) {
 	last := n.checkpoint()
 	want(n.cluster, "taking a snapshot", n.keeper.Snapshot(n.Copy), nil)
 	for _, segment := range append(earlier, last) {
-		want(n.cluster, "the hold on a segment", n.Trim(segment.Number), partition.Free)
+		_, hold := n.Trim(segment.Number, partition.Unread)
+		want(n.cluster, "the hold on a segment", hold, partition.Free)
 		want(n.cluster, "removing it", errors.Join(n.disk().Sync(), n.keeper.Shelf.Remove(segment)), nil)
 	}
 }

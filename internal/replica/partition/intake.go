@@ -32,9 +32,8 @@ type Intake struct {
 	state followerState // unopened until its Position is sent
 	// told is the active's saved point. The copy's own never passes what it has synced, so that
 	// no snapshot gets ahead of the journal.
-	told     record.Index
-	acked    record.Index
-	fetching bool // older history
+	told  record.Index
+	acked record.Index
 }
 
 // Copy returns the copy that follows.
@@ -67,7 +66,6 @@ func (c *Copy) FromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 	case Start:
 		c.cut(m.Index)
 		f.state, f.acked = live, 0
-		c.files.hasHistory = c.files.hasHistory || m.Saved >= c.log.floor().Index
 		f.synced()
 	case Fill:
 		c.cut(m.Index)
@@ -170,10 +168,6 @@ func (c *Copy) Grant(asks []Ask) (g Grant, to int) {
 		}
 	}
 	return g, Nobody
-}
-
-func (c *Copy) lacksHistory() bool {
-	return !c.files.hasHistory && c.log.floor().Index > 0
 }
 
 // Unfollow tells the copy that a link from an active broke.

@@ -36,7 +36,7 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.En
 	if err == nil {
 		pieces = slices.DeleteFunc(pieces, func(p history.Piece) bool { return p.Generation != generation })
 		entries = slices.DeleteFunc(entries, func(e journal.Entry) bool { return e.Generation != generation })
-		c.log.findHistory(pieces, entries)
+		c.findHistory(pieces, entries)
 		err = c.loadPieces(disk, pieces, &saved)
 	}
 	for i := 0; err == nil && i < len(entries); i++ {

@@ -9,36 +9,46 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// findHistory gives a log that starts at its snapshot the unbroken stretch of records before that.
-// A snapshot can be newer than the last checkpoint, so the end of the stretch may be only in the journal.
-func (l *log) findHistory(pieces []history.Piece, entries []journal.Entry) {
-	chain, end := l.newestChain(pieces)
+// findHistory gives a log that starts at its snapshot the records before that. A snapshot can be
+// newer than the last checkpoint, so the last of them may be only in the journal.
+func (c *Copy) findHistory(pieces []history.Piece, entries []journal.Entry) {
+	l := &c.log
+	chosen := l.choosePieces(pieces)
+	var end record.Index
+	if n := len(chosen); n > 0 {
+		end = chosen[n-1].Last
+	}
 	if end < l.last.Index {
 		l.prepend(l.journaledAfter(end, entries))
 	}
-	if end == l.flushed {
-		l.pieces = chain
-	}
+	c.files.older.detached = l.reattach(chosen)
 }
 
-// newestChain returns the last unbroken stretch of the pieces that the log agrees with, and where it ends.
-func (l *log) newestChain(all []history.Piece) (chain []history.Piece, end record.Index) {
-	var valid []history.Piece
+// choosePieces returns, in order and without overlap, pieces that the log agrees with. Of two that hold
+// a record it takes the one written later, which may have been fetched because the other is damaged.
+func (l *log) choosePieces(all []history.Piece) (chosen []history.Piece) {
+	var rest, candidates []history.Piece
 	for _, p := range all {
 		if p.Last = l.agreeing(&p); p.Last >= p.First {
-			valid = append(valid, p)
+			rest = append(rest, p)
 		}
 	}
-	slices.SortStableFunc(valid, func(a, b history.Piece) int { return cmp.Compare(a.First, b.First) })
-	for _, p := range valid {
-		if p.First > end+1 {
-			chain = nil
+	slices.SortStableFunc(rest, func(a, b history.Piece) int { return cmp.Compare(b.Last, a.Last) })
+	for next := l.last.Index; len(rest)+len(candidates) > 0; {
+		if len(candidates) == 0 {
+			next = min(next, rest[0].Last)
 		}
-		if p.Last > end {
-			chain, end = append(cutPieces(chain, p.First-1), p), p.Last
+		for ; len(rest) > 0 && rest[0].Last >= next; rest = rest[1:] {
+			candidates = append(candidates, rest[0])
+		}
+		if candidates = slices.DeleteFunc(candidates, func(p history.Piece) bool { return p.First > next }); len(candidates) > 0 {
+			p := slices.MaxFunc(candidates, func(a, b history.Piece) int { return cmp.Compare(a.Segment, b.Segment) })
+			p.Last, next = next, p.First-1
+			chosen = append(chosen, p)
 		}
 	}
-	return chain, end
+	slices.Reverse(chosen)
+	return chosen
 }
 
 // journaledAfter returns the journal's records after end that lead up to the log's last without a gap.

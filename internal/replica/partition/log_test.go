@@ -49,7 +49,8 @@ func TestLogAgreesWithASlice(t *testing.T) {
 				}
 			case 5:
 				if len(l.pieces) > 0 && l.pieces[0].Last <= l.saved && dice.IntN(3) == 0 {
-					c.trim(1)
+					c.files.base.Index = l.saved
+					c.Trim(l.pieces[0].Segment, Free)
 				}
 			default:
 				body := bytes.Repeat([]byte{byte(dice.Uint32())}, 1<<dice.IntN(12))

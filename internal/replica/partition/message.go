@@ -17,7 +17,7 @@ type Kind uint8
 const (
 	Open     Kind = iota + 1 // asks the copy to follow, and for a lease
 	Position                 // its log ends at Index, is saved up to Saved, and Body has its lease and branches
-	Start                    // keep the log up to Index; Saved is the active's trim point
+	Start                    // keep the log up to Index
 	Fill                     // Start, for a copy that is far behind
 	Refill                   // Start, for a copy that must take a snapshot
 	Append                   // Body is the records from Index on; the log is saved up to Saved

@@ -125,12 +125,6 @@ func (s *Snapshotting) Close(installed bool) error {
 	if installed {
 		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.dataBytes
 		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
-		if n := slices.IndexFunc(c.log.pieces, func(p history.Piece) bool { return p.Last >= f.unreadable }); !f.rewrite && f.unreadable != 0 {
-			if n >= 0 && c.log.pieces[n].First <= f.unreadable && c.log.pieces[n].Last <= s.base.Index {
-				c.trim(n + 1)
-			}
-			f.unreadable = 0
-		}
 	}
 	return nil
 }

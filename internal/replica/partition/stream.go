@@ -61,7 +61,7 @@ type Opened struct {
 	Branch   record.BranchID // with Seq, where delivery starts
 	Seq      record.Seq
 	Rollback Reason // empty if there is none
-	Snapshot bool   // delivery starts with one; else at record Next
+	Snapshot bool   // delivery starts with one; else at record Next, which is 0 while older history is awaited
 	Next     record.Index
 }
 
@@ -74,6 +74,7 @@ type Stream struct {
 	listed bool
 	name   string
 	ended  Reason
+	from   record.Seq // where it opened
 }
 
 func (s *Stream) list() { s.ready.add(s.copy, s, &s.listed) }
@@ -84,7 +85,7 @@ func (s *Stream) Partition() record.PartitionID { return s.copy.id }
 func (c *Copy) describe() Description {
 	const maxBranches = 256
 	newest := c.log.branches[max(0, len(c.log.branches)-maxBranches):]
-	return Description{Epoch: c.seal, Saved: c.log.savedPoint().Seq, Trimmed: c.log.floor().Seq, Branches: slices.Clone(newest), Tenure: c.tenure}
+	return Description{Epoch: c.seal, Saved: c.log.savedPoint().Seq, Trimmed: c.trimPoint().Seq, Branches: slices.Clone(newest), Tenure: c.tenure}
 }
 
 // Describe describes an active's log.
@@ -112,13 +113,13 @@ func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (
 			return nil, o, Verdict{}, err
 		}
 	}
-	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name}
+	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name, from: o.Seq}
 	c.streams = append(c.streams, s)
 	return s, o, Verdict{}, nil
 }
 
 func (c *Copy) decideRollback(q *StreamRequest, o *Opened) {
-	saved, floor := c.log.savedPoint(), c.log.floor()
+	saved, floor := c.log.savedPoint(), c.trimPoint()
 	switch q.Origin {
 	case FromNow:
 		o.Branch, o.Seq, o.Next = c.lead.branch.ID, saved.Seq, saved.Index+1
@@ -143,7 +144,7 @@ func (c *Copy) decideRollback(q *StreamRequest, o *Opened) {
 	}
 	if o.Snapshot = keep.Seq < floor.Seq || q.Resync && o.Rollback != ""; !o.Snapshot {
 		o.Branch, o.Seq = branch, keep.Seq
-		o.Next, _ = c.log.seek(keep.Seq)
+		o.Next = c.log.locate(keep.Seq)
 	}
 }
 
@@ -155,10 +156,11 @@ func (s *Stream) Read(next record.Index, maxBytes int) (e Extent, more bool, end
 	c.lock()
 	defer c.unlock()
 	s.listed = false
-	if ended = s.check(); ended == "" && next <= c.log.floor().Index {
+	next, gone := s.reach(next)
+	if ended = s.check(); ended == "" && gone {
 		ended = Trimmed
 	}
-	if ended != "" {
+	if ended != "" || next == 0 {
 		return e, false, ended
 	}
 	e = c.log.read(next, c.log.saved, maxBytes)

@@ -34,14 +34,15 @@ type Duties struct {
 	Again     host.Instant // when to tick next, at the latest
 	Expire    []*Copy
 	Remove    []*Copy
-	FetchOld  []*Intake
+	FetchOld  []*Fetch
+	Absences  []Absence
 	Openings  []Opening
 	HandOvers []Proposal // those that have just begun
 	Parked    int        // handovers that have begun and not ended
 	Proposals []Proposal
 	Answers   []Answer
 	Stalls    []Stall
-	Lacking   []record.PartitionID // members without their older history
+	Lacking   []record.PartitionID // copies that are still after older history
 	Opening   int                  // actives that are not serving yet
 	Changing  int                  // those of them that have only just begun
 	Reclaim   bool
@@ -97,9 +98,11 @@ func (c *Copy) Tick(t *Tick, d *Duties) (held bool) {
 	switch {
 	case c.lead != nil:
 		c.tickLead(t, d)
+		c.tickHistory(t, d)
 	case c.keysOwner == swap:
 	case e.Holds(c.env.Self.Node):
 		c.tickFollower(t, d)
+		c.tickHistory(t, d)
 	case c.log.last.Index == 0 && !c.files.damaged:
 		return c.follow != nil
 	case c.joined < e.Epoch && len(e.Set) >= len(t.Map.Plan[c.id]) && !slices.Contains(t.Map.Plan[c.id], c.env.Self.Node):
@@ -125,12 +128,6 @@ func (c *Copy) tickFollower(t *Tick, d *Duties) {
 		c.resettle()
 	}
 	member := slices.Contains(e.Set, c.env.Self)
-	if c.lacksHistory() {
-		d.Lacking = append(d.Lacking, c.id)
-		if member && f != nil && f.state == live && !f.fetching {
-			f.fetching, d.FetchOld = true, append(d.FetchOld, f)
-		}
-	}
 	if !member && e.Epoch == c.seal && e.Names(c.env.Self.Node) && !slices.ContainsFunc(e.Set, t.Map.Live) && c.synced() == c.log.last.Index {
 		d.Answers = append(d.Answers, Answer{c.id, e.Epoch, c.log.branch.ID, c.log.last, c.files.damaged})
 	}

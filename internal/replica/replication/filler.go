@@ -1,9 +1,10 @@
 package replication
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/control/partmap"
@@ -13,77 +14,85 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// olderBytes is how much older history goes into one segment.
-const olderBytes = 16 << 20
+// retryPause follows a failed job, so that a source that keeps failing is not asked in a tight loop.
+const retryPause = 50 * time.Millisecond
 
+// job brings a copy level with its active.
 type job struct {
 	intake *partition.Intake
-	kind   partition.Kind // Fill, Refill, or 0 for older history
+	kind   partition.Kind // Fill or Refill
 }
 
-// filler fetches from one node, for one copy at a time. It has a thread while it has jobs.
+// filler fetches from one node, for one copy at a time. It has a thread while it has work.
+// Fills come before older history, since a partition may be short of a copy.
 type filler struct {
 	*Links
-	source       partmap.NodeID
-	fills, older []job // guarded by Links.mu
-	conn         *peer.Conn
+	source partmap.NodeID
+	fills  []job              // guarded by Links.mu
+	older  []*partition.Fetch // likewise
+	conn   *peer.Conn
 }
 
-// FetchOlder fetches the history that a new member lacks, once no copy is waiting to be filled.
-func (ls *Links) FetchOlder(f *partition.Intake) { ls.fill(job{intake: f}) }
-
 func (ls *Links) fill(j job) {
-	source := j.intake.Active().Node
+	ls.enqueue(j.intake.Active().Node, func(f *filler) { f.fills = append(f.fills, j) })
+}
+
+// enqueue has add give work to a source's filler, and starts that if need be.
+func (ls *Links) enqueue(source partmap.NodeID, add func(*filler)) {
 	ls.mu.Lock()
 	f, running := ls.fillers[source]
 	if !running {
 		f = &filler{Links: ls, source: source}
 		ls.fillers[source] = f
 	}
-	if j.kind == 0 {
-		f.older = append(f.older, j)
-	} else {
-		f.fills = append(f.fills, j)
-	}
+	add(f)
 	ls.mu.Unlock()
 	if !running {
 		ls.host.Go(f.run)
 	}
 }
 
-func (f *filler) take() (j job, ok bool) {
+// take returns the next piece of work. If there is none, the filler has ended.
+func (f *filler) take() (work func() error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch {
-	case len(f.fills) > 0:
-		j, f.fills = f.fills[0], f.fills[1:]
-	case len(f.older) > 0:
-		j, f.older = f.older[0], f.older[1:]
-	default:
-		delete(f.fillers, f.source)
-		return j, false
+	if len(f.fills) > 0 {
+		j := f.fills[0]
+		f.fills = f.fills[1:]
+		return func() error { return f.bringLevel(j) }
 	}
-	return j, true
+	if len(f.older) > 0 {
+		i := max(0, slices.IndexFunc(f.older, func(o *partition.Fetch) bool { return o.Urgent }))
+		o := f.older[i]
+		f.older = slices.Delete(f.older, i, i+1)
+		return func() error { return f.fetchOlder(o) }
+	}
+	delete(f.fillers, f.source)
+	return nil
 }
 
 func (f *filler) run() {
 	defer f.hangUp()
-	for j, ok := f.take(); ok && !f.stopped.Load(); j, ok = f.take() {
-		if _, err := j.intake.Next(); err != nil {
-			continue
-		}
-		if err := f.do(j); err != nil {
-			f.Log.Debug("fill failed", "partition", j.intake.Copy().ID(), "error", err)
-			if f.hangUp(); !errors.Is(err, partition.ErrEpochChanged) {
-				f.host.Sleep(50 * time.Millisecond)
-			}
-		}
-		if j.kind == 0 {
-			j.intake.EndOlder()
-		} else {
-			j.intake.EndFill()
+	for work := f.take(); work != nil && !f.stopped.Load(); work = f.take() {
+		if err := work(); err != nil {
+			f.Log.Debug("fill failed", "from", f.Map().Name(f.source), "error", err)
+			f.hangUp()
 		}
 	}
+}
+
+func (f *filler) connect() (err error) {
+	if f.conn != nil {
+		return nil
+	}
+	node := f.Map().Node(f.source)
+	if node == nil {
+		return errors.New("the source is not in this node's map")
+	}
+	if f.conn, err = f.Endpoint.Dial(node.PeerAddr, f.source, peer.Bulk); err == nil {
+		f.conn.SetTimeout(bulkTimeout)
+	}
+	return err
 }
 
 func (f *filler) hangUp() {
@@ -93,27 +102,26 @@ func (f *filler) hangUp() {
 	}
 }
 
-func (f *filler) do(j job) (err error) {
-	if f.conn == nil {
-		node := f.Map().Node(f.source)
-		if node == nil {
-			return errors.New("the active is not in this node's map yet")
-		}
-		if f.conn, err = f.Endpoint.Dial(node.PeerAddr, f.source, peer.Bulk); err != nil {
-			return err
-		}
-		f.conn.SetTimeout(bulkTimeout)
+func (f *filler) bringLevel(j job) error {
+	if _, err := j.intake.Next(); err != nil {
+		return nil // its epoch has ended while it waited
 	}
+	defer j.intake.EndFill()
 	q := bulkRequest{Partition: j.intake.Copy().ID(), Epoch: j.intake.Epoch()}
-	switch j.kind {
-	case 0:
-		return f.fetchOlder(j.intake, q)
-	case partition.Refill:
-		if err := f.fetchSnapshot(j.intake, q); err != nil {
-			return err
-		}
+	err := f.connect()
+	if err == nil && j.kind == partition.Refill {
+		err = f.fetchSnapshot(j.intake, q)
 	}
-	return f.fetchRecords(j.intake, q)
+	if err == nil {
+		err = f.fetchRecords(j.intake, q)
+	}
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(err, partition.ErrEpochChanged) {
+		f.host.Sleep(retryPause)
+	}
+	return fmt.Errorf("partition %d: %w", q.Partition, err)
 }
 
 func (f *filler) fetchSnapshot(to *partition.Intake, q bulkRequest) error {
@@ -138,7 +146,7 @@ func (f *filler) fetchSnapshot(to *partition.Intake, q bulkRequest) error {
 		if err := in.Add(block); err != nil {
 			return err
 		}
-		f.paceTaking(&q, began, len(block))
+		f.paceTaking(began, len(block), f.moving(q.Partition))
 	}
 }
 
@@ -157,45 +165,14 @@ func (f *filler) fetchRecords(to *partition.Intake, q bulkRequest) (err error) {
 		if err != nil || s.Empty() {
 			return err
 		}
-		if err := to.Fill(&s); err != nil {
+		if err := to.Fill(&s.Stretch); err != nil {
 			return err
 		}
 		if q.Paced {
-			f.paceTaking(&q, began, len(s.Run))
+			f.paceTaking(began, len(s.Run), f.moving(q.Partition))
 		}
 		backlogEnd = cmp.Or(backlogEnd, s.Saved)
-		q.Paced = s.Last < backlogEnd
+		q.Paced = s.Last < backlogEnd && !s.hurry
 	}
 	return nil
-}
-
-func (f *filler) fetchOlder(to *partition.Intake, q bulkRequest) (err error) {
-	if q.Index, err = to.OlderWanted(); err != nil {
-		return err
-	}
-	var drafts []history.Draft
-	size, complete := 0, false
-	for q.Want = wantOlder; size < olderBytes && !complete; {
-		began := f.host.Now()
-		s, err := fetch(f.conn, q)
-		if err != nil {
-			return err
-		}
-		if complete = s.Empty(); !complete {
-			d := to.Draft(&s)
-			d.Add(bytes.Clone(s.Run), s.Last)
-			drafts, size, q.Index = append(drafts, d), size+len(s.Run), s.First
-			f.paceTaking(&q, began, len(s.Run))
-		}
-	}
-	if len(drafts) == 0 {
-		to.AddOlder(nil, true)
-		return nil
-	}
-	segment, pieces, err := f.Keeper.Shelf.Write(drafts)
-	if err == nil {
-		to.AddOlder(pieces, complete)
-		f.Keeper.Shelf.Add(segment)
-	}
-	return err
 }

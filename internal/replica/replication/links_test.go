@@ -149,7 +149,8 @@ func (p *pair) write(n *node, records int) {
 // history returns all that an active has kept of its records up to some index.
 func (p *pair) history(n *node, last record.Index) (all []byte) {
 	for before := last + 1; ; {
-		s := must(n.Copies.Get(0).ReadOlder(p.m.Entries[0].Epoch, before))
+		c := n.Copies.Get(0)
+		s, _ := c.ReadOlder(before-1, c.FailoverLog().At(before-1))
 		if must(0, s.Load(n.Process().Disk(), nil)); s.Empty() {
 			return all
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
 )
 
 // Clients come first. A node sends fills at a fixed top rate. It takes them for only a share of
@@ -39,11 +40,17 @@ func (ls *Links) paceSending(bytes int) {
 	ls.sending.spend(ls.host, ls.host.Now(), transferTime(bytes, sendBytesPerSecond))
 }
 
+// moving reports whether a partition has all its copies, so that filling one more is a move and not healing.
+func (ls *Links) moving(p record.PartitionID) bool {
+	m := ls.Map()
+	return len(m.Entries[p].Set) >= m.Copies
+}
+
 // paceTaking follows a step of a fill that began at some time.
-func (f *filler) paceTaking(q *bulkRequest, began host.Instant, bytes int) {
-	cost := min(f.host.Now().Sub(began), transferTime(bytes, floorBytesPerSecond*moveRest))
-	if m := f.Map(); len(m.Entries[q.Partition].Set) >= m.Copies {
+func (ls *Links) paceTaking(began host.Instant, bytes int, move bool) {
+	cost := min(ls.host.Now().Sub(began), transferTime(bytes, floorBytesPerSecond*moveRest))
+	if move {
 		cost *= moveRest
 	}
-	f.taking.spend(f.host, began, cost)
+	ls.taking.spend(ls.host, began, cost)
 }

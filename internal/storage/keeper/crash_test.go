@@ -119,7 +119,7 @@ func (r *rig) work(steps int) {
 	repeat(4*time.Millisecond, idle, func() { check(k.checkpoint()) })
 	repeat(6*time.Millisecond, idle, func() {
 		if segments := k.Shelf.Segments(); len(segments) > 2 && !r.keepsAll {
-			k.remove(segments[0])
+			k.remove(segments[0], SetBudget, partition.Unread)
 		} else {
 			k.trySnapshot(k.Copies.Get(record.PartitionID(dice.IntN(2))))
 		}
@@ -153,7 +153,7 @@ func (r *rig) verify() (oldest [2]record.Index) {
 		check(k.checkpoint())
 		k.Host.Sleep(20 * time.Millisecond)
 		for before := record.Index(len(a.log) + 1); ; {
-			s := must(c.ReadOlder(a.epoch()+1, before))
+			s, _ := c.ReadOlder(before-1, c.FailoverLog().At(before-1))
 			if check(s.Load(k.disk, nil)); s.Empty() {
 				oldest[p] = before
 				break

@@ -38,7 +38,9 @@ type Config struct {
 	Env           *partition.Env // Open sets its Journal
 	JournalBytes  int64
 	HistoryBudget int64
-	Threads       int // for loading
+	// BudgetIsDefault says that the operator set no budget, so that named consumers outrank it.
+	BudgetIsDefault bool
+	Threads         int // for loading
 	// Fail is told of an error after which the disk cannot be trusted.
 	Fail func(error)
 	Log  *slog.Logger
@@ -59,8 +61,8 @@ type Keeper struct {
 	checkpointed         atomic.Int64 // Journal.Written at the last checkpoint
 	free                 atomic.Int64
 	unsnapshotted        atomic.Int64 // the room that it would take to snapshot every copy
-	fullHistory          int64        // the history's budget while the disk is full, or 0; the upkeep thread's
-	outOfSpace, unread   atomic.Bool
+	outOfSpace           atomic.Bool
+	trimming
 
 	mu       rank.Mutex[rank.Leaf]
 	removals []removal

@@ -1,38 +1,123 @@
 package keeper
 
+// Which history a node keeps.
+//
+// Some claims want history gone and others want it kept. A segment is trimmed when the strongest claim
+// against it outranks every hold on it, and the trim states that claim as its cause. From weakest to strongest:
+//
+//	default budget   trims   unless the operator set one
+//	named consumers  keep    what they have not committed
+//	set budget       trims
+//	fills            keep    what a new copy has yet to fetch, up to fillMargin budgets
+//	disk reserve     trims   so that writes go on
+//	hold-history     keeps   what named consumers have not committed, and refuses writes instead
+//
+// A limit on the age of history would be one more Cause, the strongest: pressure would return it for a segment
+// that is too old, and overruled would return every hold but NeedSnapshot.
+
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 )
 
-const longestRest = 20 * time.Millisecond
+const (
+	longestRest = 20 * time.Millisecond
+	// fillMargin is how many times its budget the history may take while a fill needs it.
+	fillMargin = 4
+	// sparedShare is the part of the disk, one in so many, that history beyond the budget leaves to other programs.
+	sparedShare = 20
+)
 
-// trim removes the oldest segments while the history is over its budget. It keeps at least half
-// as much as the data, since each turn of the history rewrites every snapshot.
+// Cause is the claim for which a segment is trimmed.
+type Cause uint8
+
+// The causes, weakest first.
+const (
+	noCause Cause = iota
+	DefaultBudget
+	SetBudget
+	DiskReserve
+)
+
+func (c Cause) String() string { return [...]string{"none", "default-budget", "budget", "disk"}[c] }
+
+// trimming is the keeper's state between trims.
+type trimming struct {
+	fullHistory int64       // the most history while the disk is full, or 0; the upkeep thread's
+	unread      atomic.Bool // hold-history is keeping what would have been trimmed
+	filling     atomic.Bool // a fill is
+	backlog     atomic.Pointer[Backlog]
+}
+
+// limits is the size of history at which each cause sets in.
+type limits struct{ budget, disk int64 }
+
+// limits works them out. A node keeps at least half as much history as data, since each turn of the
+// history rewrites every snapshot.
+func (k *Keeper) limits(dataBytes int64) limits {
+	l := limits{budget: max(k.HistoryBudget, dataBytes/2)}
+	// Trimming starts one journal's size before the disk counts as full, so that it has time to make room.
+	fits := k.Shelf.Bytes() + k.free.Load() - 2*k.Journal.Size() - k.unsnapshotted.Load()
+	_, diskBytes, _ := k.disk.Space()
+	least := min(l.budget, max(dataBytes, k.Journal.Size())/2)
+	l.disk = max(least, min(fits, l.budget), fits-diskBytes/sparedShare)
+	// Deletes and expiry add history too. On a full disk they may use half of the room that is left.
+	if k.Full() == partition.DiskLimit {
+		k.fullHistory = cmp.Or(k.fullHistory, k.Shelf.Bytes()+k.Journal.Size()/2)
+		l.disk = min(l.disk, k.fullHistory)
+	} else {
+		k.fullHistory = 0
+	}
+	return l
+}
+
+// pressure returns the strongest claim against a history of this size.
+func (k *Keeper) pressure(bytes int64, l limits) Cause {
+	choked := k.outOfSpace.Load() && k.Journal.Used() > k.Journal.Size()*3/4 && k.free.Load() < k.Journal.Used()
+	switch {
+	case bytes > l.disk || choked:
+		return DiskReserve
+	case bytes <= l.budget:
+		return noCause
+	case k.BudgetIsDefault:
+		return DefaultBudget
+	}
+	return SetBudget
+}
+
+// overruled returns the holds that a cause outranks.
+func (k *Keeper) overruled(cause Cause, bytes int64, l limits) (holds partition.Hold) {
+	if cause >= SetBudget && !k.Env.HoldHistory {
+		holds |= partition.Unread
+	}
+	if cause >= DiskReserve || bytes > fillMargin*l.budget {
+		holds |= partition.Filling
+	}
+	return holds
+}
+
+// trim removes the oldest segments for as long as there is a cause that outranks the holds on them.
 //
 // A copy that cannot take a snapshot pins its segments, for as long as its partition is down. They are passed
 // over, and count as gone unless the disk is full: otherwise the other copies would pay with their newer history.
 func (k *Keeper) trim(dataBytes int64) {
-	budget, full := max(k.HistoryBudget, dataBytes/2), k.Full() == partition.DiskLimit
-	// Deletes and expiry add history too. On a full disk they may use half of the room that is left.
-	if full {
-		k.fullHistory = cmp.Or(k.fullHistory, k.Shelf.Bytes()+k.Journal.Size()/2)
-		budget = min(budget, k.fullHistory)
-	} else {
-		k.fullHistory = 0
-	}
+	full := k.Full() == partition.DiskLimit
 	var pinned int64
-	hold := partition.Free
+	var cause Cause
+	var kept partition.Hold
 	for _, segment := range k.Shelf.Segments() {
-		choked := k.outOfSpace.Load() && k.Journal.Used() > k.Journal.Size()*3/4 && k.free.Load() < k.Journal.Used()
-		if k.Shelf.Bytes()-pinned <= budget && !choked || k.stopped.Load() {
+		bytes := k.Shelf.Bytes() - pinned
+		l := k.limits(dataBytes)
+		if cause = k.pressure(bytes, l); cause == noCause || k.stopped.Load() {
 			break
 		}
-		if hold = k.remove(segment); hold == partition.Unread {
+		hold := k.remove(segment, cause, k.overruled(cause, bytes, l))
+		if kept = hold &^ partition.NeedSnapshot; kept != partition.Free {
 			break
 		}
 		if hold != partition.Free && !full {
@@ -40,29 +125,38 @@ func (k *Keeper) trim(dataBytes int64) {
 		}
 		k.measure()
 	}
-	k.unread.Store(hold == partition.Unread)
+	k.unread.Store(kept&partition.Unread != 0 && cause >= SetBudget)
+	k.filling.Store(kept&partition.Filling != 0)
+	k.watchBacklog(k.limits(dataBytes))
 }
 
+// KeepsForFill reports whether history is over its budget for the sake of a fill, which should then hurry.
+func (k *Keeper) KeepsForFill() bool { return k.filling.Load() }
+
 // remove takes the snapshots that a segment needs and removes it, or says what still holds it.
-func (k *Keeper) remove(segment history.Segment) (hold partition.Hold) {
+func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partition.Hold) (hold partition.Hold) {
 	var needy []*partition.Copy
 	for _, c := range k.Copies.All() {
-		switch c.Holds(segment.Number) {
-		case partition.Unread:
-			return partition.Unread
+		switch h := c.Holds(segment.Number) &^ overruled; h {
+		case partition.Free:
 		case partition.NeedSnapshot:
 			needy = append(needy, c)
+		default:
+			return h
 		}
 	}
 	for _, c := range needy {
 		k.trySnapshot(c)
 	}
 	// No copy gives up history for a segment that stays.
-	if slices.ContainsFunc(needy, func(c *partition.Copy) bool { return c.Holds(segment.Number) == partition.NeedSnapshot }) {
+	if slices.ContainsFunc(needy, func(c *partition.Copy) bool { return c.Holds(segment.Number)&partition.NeedSnapshot != 0 }) {
 		return partition.NeedSnapshot
 	}
 	for _, c := range k.Copies.All() {
-		hold = max(hold, c.Trim(segment.Number))
+		through, h := c.Trim(segment.Number, overruled)
+		if hold |= h; through != 0 {
+			k.Log.Debug("trimmed a copy", "partition", c.ID(), "seq", through, "cause", cause.String())
+		}
 	}
 	if hold != partition.Free {
 		return hold
@@ -71,7 +165,7 @@ func (k *Keeper) remove(segment history.Segment) (hold partition.Hold) {
 	if k.failed(k.disk.Sync()) {
 		return partition.NeedSnapshot
 	}
-	k.Log.Debug("trimming history", "segment", segment.Number)
+	k.Log.Debug("trimming history", "segment", segment.Number, "cause", cause.String())
 	// Freeing a segment's blocks can hold the disk for 10 ms. Rest as long, so that no write waits for two.
 	began := k.Host.Now()
 	k.failed(k.Shelf.Remove(segment))

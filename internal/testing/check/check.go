@@ -24,6 +24,9 @@ type Options struct {
 	// ExpirySlack is how much sooner than its deadline a key may expire, since the
 	// nodes' clocks differ from each other and from the record's.
 	ExpirySlack time.Duration
+	// Trims lists, in order, every time that a copy gave up history. Unless TrimsKnown, any stream may be told "trimmed".
+	Trims      []Trim
+	TrimsKnown bool
 }
 
 // Defaults for Options.
@@ -107,6 +110,7 @@ func Check(events []Event, options Options) Report {
 	if !k.learnLayout() {
 		return k.report
 	}
+	k.checkTrims()
 	streams := connections{}
 	for _, c := range k.calls {
 		if strings.HasPrefix(c.args()[0], "CHANGES.") {

@@ -14,6 +14,7 @@ const (
 	RuleStreamed     Rule = "P1 streamed"      // a group's stream is exactly the effect of its applied calls
 	RuleSaved        Rule = "P1 saved"         // a new stream knows of every change acknowledged or delivered
 	RuleRollback     Rule = "P1 rollback"      // saved changes leave history only by a restore or a forced recovery
+	RuleTrim         Rule = "P1 trim"          // history is given up only for a stated cause that held, and only then is a stream told so
 	RuleSequence     Rule = "P2 sequence"      // a stream has no gap, duplicate or reordering
 	RuleAgreement    Rule = "P2 agreement"     // all consumers get the same change at each sequence
 	RuleTransaction  Rule = "P2 transaction"   // a transaction is delivered whole

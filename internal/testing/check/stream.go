@@ -228,10 +228,16 @@ func (k *checker) followEvent(s *stream, c *call, e StreamEvent) {
 		if (s.phase == fresh || s.phase == flowing) && e.Seq != s.seq {
 			fail(RuleEnd, "it is not at the last position delivered")
 		}
+		if e.Reason == "trimmed" {
+			k.checkTrimmed(s, c, s.seq-1) // it may lack only records that hold no change
+		}
 		if e.Reason != "deposed" && !c.Idle {
 			p.streamWaits.began(c.Got)
 		}
 	case "rollback":
+		if e.Reason == "trimmed" {
+			k.checkTrimmed(s, c, s.request.at.Seq)
+		}
 		k.followRollback(s, e, fail)
 	case "changes":
 		if s.phase == snapshotDue || s.phase == inSnapshot {

@@ -24,6 +24,6 @@ var _ = area([]bug{
 	{
 		name: "trims-without-a-snapshot", test: "storage/keeper.TestRepeatedCrashesLoseNothingAcknowledged",
 		symptom: "no progress|P5 progress",
-		edits:   []edit{{"replica/partition/files.go", "return NeedSnapshot", "return Free"}},
+		edits:   []edit{{"replica/partition/holds.go", "hold |= NeedSnapshot", ""}},
 	},
 })

@@ -68,6 +68,7 @@ type cluster struct {
 	load    *workload.Workload
 	record  *check.Recorder
 	epochs  map[epochID]*epoch
+	trims   []check.Trim
 	storm
 }
 
@@ -92,7 +93,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	if err != nil {
 		return err
 	}
-	options := check.Options{}
+	options := check.Options{Trims: c.trims}
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ExpirySlack = check.DefaultExpirySlack + r.world.Now()/20
 	}

@@ -158,7 +158,8 @@ func slowDisk(c *cluster, s *server) {
 func fillDisk(c *cluster, s *server) {
 	d := s.Disk()
 	d.Capacity = d.Used() + pick[int64](c.run, 0, 8<<10, 64<<10)
-	c.forAWhile("fault: full disk", func() { d.Capacity = 1 << 40 }, s)
+	s.diskShortUntil = c.world.Now() + time.Hour
+	c.forAWhile("fault: full disk", func() { d.Capacity, s.diskShortUntil = 1<<40, c.world.Now() }, s)
 }
 
 func failWrite(c *cluster, s *server) {

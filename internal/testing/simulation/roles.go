@@ -25,6 +25,7 @@ var countedLines = map[string]string{
 	"wrote a checkpoint":              "checkpoints",
 	"took a snapshot":                 "snapshots",
 	"trimming history":                "trims",
+	"fetched older history":           "fetches of older history",
 	"refilled a copy":                 "refills",
 	"removed a copy":                  "copies removed",
 	"voting again":                    "votes regained",
@@ -32,6 +33,7 @@ var countedLines = map[string]string{
 	"role change missed its deadline": "role changes that failed",
 
 	"a copy is damaged, and will be refilled from its peers":                  "damage found",
+	"history is damaged, and will be fetched from another copy":               "damage found",
 	"a file is damaged, and will be replaced from memory":                     "damage found",
 	"a file is damaged, so every copy here will be checked against its peers": "damage found",
 }
@@ -44,6 +46,9 @@ func (c *cluster) heard(s *server, l logLine) {
 	switch l.message {
 	case "won an election", "this node is the controller":
 		c.elected(l, partmap.Member{Node: s.id, Boot: partmap.BootID(s.starts)})
+	case "trimmed a copy", "no other copy has older history":
+		c.noteTrim(s, l)
+		return
 	case "serving":
 		id := epochID{l.number("partition"), l.number("epoch")}
 		if active := c.maps[l.number("map")].Entries[id.partition].Active; c.epochs[id].opened || c.maps[l.number("map")].Name(active.Node) != s.Name() {

@@ -39,6 +39,8 @@ type server struct {
 
 	faults   int           // that touch it now
 	wellFrom time.Duration // when the last one ended
+	// diskShortUntil is when its disk last got its room back, or far ahead while it has none.
+	diskShortUntil time.Duration
 }
 
 func (s *server) String() string { return s.Name() }

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/replica/partition"
+)
+
+// seekHistory starts the fetches of older history that a round of ticks has left, and logs the searches that have ended.
+func (m *member) seekHistory(d *partition.Duties) {
+	for _, f := range d.FetchOld {
+		m.links.FetchOlder(f)
+	}
+	for _, a := range d.Absences {
+		// A restart ends so for every copy that had trimmed. Only damage or a missing node makes it news.
+		level := slog.LevelDebug
+		if a.Damaged || len(a.Silent) > 0 {
+			level = slog.LevelWarn
+		}
+		m.cfg.Log.Log(context.Background(), level, "no other copy has older history", "partition", a.Partition, "seq", a.Seq,
+			"record", a.Index, "branch", a.Branch.String(), "damaged", a.Damaged, "silent", m.view.Load().Names(a.Silent))
+	}
+}
+
+// lackingHistory counts the node's copies that are still after older history.
+func (m *member) lackingHistory() (copies int) {
+	view := m.view.Load()
+	for _, c := range m.keeper.Copies.All() {
+		if view.Entries[c.ID()].Holds(m.Self()) && c.LacksHistory() {
+			copies++
+		}
+	}
+	return copies
+}
+
+// historyProblem is what status says of a node's history, if anything.
+func historyProblem(u *admin.Usage) string {
+	if u.HistoryWarning == "" && u.LackingHistory > 0 {
+		return fmt.Sprintf("it is fetching older history for %d of its copies", u.LackingHistory)
+	}
+	return u.HistoryWarning
+}

@@ -1,0 +1,155 @@
+package partition
+
+import (
+	"slices"
+	"sort"
+
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// Hold is a set of reasons why a copy would rather keep a segment. The keeper weighs them.
+type Hold uint8
+
+// Free is the empty set.
+const Free Hold = 0
+
+// The reasons.
+const (
+	NeedSnapshot Hold = 1 << iota // the segment has records that are not yet in the copy's snapshot
+	Unread                        // a named consumer has not read them
+	Filling                       // a copy that is being filled has not fetched them
+)
+
+// prefix is a copy's history up to the end of its part in a segment.
+type prefix struct {
+	detached, attached int // how many pieces of each list
+	last               history.Piece
+	// end is the last change in it. Before a gap that is not known, and it is the last in the gap.
+	end record.Seq
+}
+
+func (c *Copy) prefixThrough(segment uint64) (p prefix, found bool) {
+	l, detached := &c.log, c.files.older.detached
+	inSegment := func(p history.Piece) bool { return p.Segment == segment }
+	if n := lastWhere(l.pieces, inSegment); n > 0 {
+		p = prefix{detached: len(detached), attached: n, last: l.pieces[n-1]}
+		if n < len(l.pieces) {
+			p.end = l.pieces[n].Seq
+		} else {
+			point, _ := l.at(l.flushed)
+			p.end = point.Seq
+		}
+		return p, true
+	}
+	n := lastWhere(detached, inSegment)
+	if n == 0 {
+		return p, false
+	}
+	if p = (prefix{detached: n, last: detached[n-1], end: l.piecesStart().Seq}); n < len(detached) {
+		p.end = detached[n].Seq
+	}
+	return p, true
+}
+
+func (c *Copy) holdOn(p *prefix) (hold Hold) {
+	// A consumer before the trim point has lost its place already. One that waits for older history has not.
+	from, to := c.trimPoint().Seq, min(p.end, c.log.savedPoint().Seq)
+	if slices.ContainsFunc(c.consumers.saved, func(r record.Consumer) bool { return from <= r.Seq && r.Seq < to }) {
+		hold |= Unread
+	}
+	if slices.ContainsFunc(c.files.pins, func(pin *Pin) bool { return c.log.floor().Index < pin.next && pin.next <= p.last.Last }) {
+		hold |= Filling
+	}
+	if p.last.Last > c.files.base.Index {
+		hold |= NeedSnapshot
+	}
+	return hold
+}
+
+// Holds says why the copy would rather keep a segment.
+func (c *Copy) Holds(segment uint64) Hold {
+	c.lock()
+	defer c.unlock()
+	if p, found := c.prefixThrough(segment); found {
+		return c.holdOn(&p)
+	}
+	return Free
+}
+
+// Trim drops the copy's history up to the end of its part in a segment, and returns the last change dropped,
+// or 0. If the copy has holds on it besides the overruled ones, it drops nothing and returns those.
+func (c *Copy) Trim(segment uint64, overruled Hold) (through record.Seq, hold Hold) {
+	c.lock()
+	defer c.unlock()
+	p, found := c.prefixThrough(segment)
+	if !found {
+		return 0, Free
+	}
+	if hold = c.holdOn(&p) &^ overruled; hold != Free {
+		return 0, hold
+	}
+	l, o := &c.log, &c.files.older
+	l.pieces, o.detached = slices.Delete(l.pieces, 0, p.attached), slices.Delete(o.detached, 0, p.detached)
+	point := record.Point{Index: p.last.Last, Seq: p.end}
+	if p.attached == 0 {
+		point.Seq = p.last.Seq // too early a guess only makes a stream wait before it is told
+	}
+	o.trimmed = later(o.trimmed, point)
+	l.branches = l.branches.Prune(min(l.floor().Seq, o.trimmed.Seq))
+	c.historyMoved()
+	return p.end, Free
+}
+
+// Pin puts the Filling hold on the records that a fill has yet to fetch, until it is released.
+type Pin struct {
+	copy *Copy
+	next record.Index // guarded by the copy's lock
+}
+
+// Pin returns a pin on the records after the copy's snapshot.
+func (c *Copy) Pin() *Pin {
+	c.lock()
+	defer c.unlock()
+	pin := &Pin{c, c.files.base.Index + 1}
+	c.files.pins = append(c.files.pins, pin)
+	return pin
+}
+
+// Partition returns the partition whose records are pinned.
+func (p *Pin) Partition() record.PartitionID { return p.copy.id }
+
+// MoveTo pins the records from next on.
+func (p *Pin) MoveTo(next record.Index) {
+	p.copy.lock()
+	defer p.copy.unlock()
+	p.next = next
+}
+
+// Release ends the pin.
+func (p *Pin) Release() {
+	c := p.copy
+	c.lock()
+	defer c.unlock()
+	c.files.pins = slices.DeleteFunc(c.files.pins, func(other *Pin) bool { return other == p })
+}
+
+// OldestUnread returns the segment that holds the oldest change which a named consumer has yet to read
+// and still can, and that consumer's name. The name is empty if there is no such change on disk.
+func (c *Copy) OldestUnread() (segment uint64, name string) {
+	c.lock()
+	defer c.unlock()
+	l := &c.log
+	flushed, _ := l.at(min(l.flushed, l.saved))
+	from, oldest := c.trimPoint().Seq, flushed.Seq
+	for _, r := range c.consumers.saved {
+		if from <= r.Seq && r.Seq < oldest {
+			oldest, name = r.Seq, r.Name
+		}
+	}
+	if name == "" || len(l.pieces) == 0 {
+		return 0, ""
+	}
+	after := sort.Search(len(l.pieces), func(k int) bool { return l.pieces[k].Seq > oldest })
+	return l.pieces[max(after, 1)-1].Segment, name
+}

@@ -1,0 +1,57 @@
+package keeper
+
+import "fmt"
+
+// Backlog is the history that a node keeps for its slowest named consumer.
+type Backlog struct {
+	Consumer string // empty if every one has read all the history on disk
+	// Bytes is the size of the history from that consumer's position on.
+	Bytes int64
+	// Limit is the size at which the oldest of it is trimmed or, with hold-history, writes are refused.
+	Limit int64
+	// Alarming says that it is over the budget or past half of the limit.
+	Alarming bool
+}
+
+// Warning describes an alarming backlog, and is empty for any other.
+func (b Backlog) Warning() string {
+	if !b.Alarming {
+		return ""
+	}
+	return fmt.Sprintf("the named consumer %q has not read %d MiB of its history, and there is room for %d MiB", b.Consumer, b.Bytes>>20, b.Limit>>20)
+}
+
+// Backlog returns the backlog as of the last trim.
+func (k *Keeper) Backlog() Backlog {
+	if b := k.backlog.Load(); b != nil {
+		return *b
+	}
+	return Backlog{}
+}
+
+func (k *Keeper) watchBacklog(l limits) {
+	b := Backlog{Limit: l.disk}
+	if !k.BudgetIsDefault {
+		b.Limit = min(l.disk, l.budget)
+	}
+	readers := map[uint64]string{}
+	for _, c := range k.Copies.All() {
+		if segment, name := c.OldestUnread(); name != "" {
+			readers[segment] = name
+		}
+	}
+	for _, segment := range k.Shelf.Segments() {
+		if b.Consumer == "" {
+			b.Consumer = readers[segment.Number]
+		}
+		if b.Consumer != "" {
+			b.Bytes += segment.Bytes
+		}
+	}
+	b.Alarming = b.Bytes > min(l.budget, b.Limit/2)
+	if b.Alarming && !k.Backlog().Alarming {
+		k.Log.Warn("a named consumer is far behind: let it catch up, or remove it with baton forget",
+			"consumer", b.Consumer, "unread_bytes", b.Bytes, "limit_bytes", b.Limit)
+	}
+	k.backlog.Store(&b)
+}

@@ -1,0 +1,58 @@
+package check
+
+import "slices"
+
+// Trim is one copy giving up a partition's history. Clients cannot see that, so whoever runs the nodes notes
+// the cause that the node stated, and what was measured outside the node at that moment.
+type Trim struct {
+	At        int64 // by the record's clock
+	Node      string
+	Partition int
+	Through   int64 // the last change given up
+	Cause     string
+
+	HistoryBytes, Budget int64 // of the node
+	BudgetIsDefault      bool
+	DiskShort            bool // its disk has been nearly full of late
+	DiskLost             bool // some disk has lost what it had synced
+	HeldElsewhere        bool // a node that is well has the last change
+}
+
+// CauseLost is the cause of a Trim by which a copy found no other to fetch from. The rest are the keeper's.
+const CauseLost = "lost"
+
+// justified reports whether the stated cause was so.
+func (t *Trim) justified() bool {
+	switch t.Cause {
+	case "budget", "default-budget":
+		return t.HistoryBytes > t.Budget && t.BudgetIsDefault == (t.Cause == "default-budget")
+	case "disk":
+		return t.DiskShort
+	case CauseLost:
+		return t.DiskLost && !t.HeldElsewhere
+	}
+	return false
+}
+
+// checkTrims verifies each trim's cause. A copy may also fail to find what another has trimmed.
+func (k *checker) checkTrims() {
+	through := map[int]int64{}
+	for _, t := range k.Trims {
+		if t.justified() {
+			through[t.Partition] = max(through[t.Partition], t.Through)
+		} else if t.Cause != CauseLost || t.Through > through[t.Partition] {
+			k.violate(RuleTrim, "history was given up for a cause that did not hold: %+v", t)
+		}
+	}
+}
+
+// checkTrimmed requires that a stream which is told "trimmed" at a position wanted a change that had been.
+func (k *checker) checkTrimmed(s *stream, c *call, seq int64) {
+	// After a restore or a forced recovery, one sequence can stand for two changes.
+	if !k.TrimsKnown || k.lossEnded != 0 {
+		return
+	}
+	if !slices.ContainsFunc(k.Trims, func(t Trim) bool { return t.Partition == s.partition.id && t.Through > seq && t.At <= c.got }) {
+		k.violate(RuleTrim, "partition %d: a stream at %d was told \"trimmed\", but no copy had given up the next change", s.partition.id, seq).by(s.call, c)
+	}
+}
