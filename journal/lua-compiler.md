@@ -36,6 +36,6 @@ That took a four-seat hold from 6.3 µs to 5.2 µs (best of 25 runs on a busy ma
 
 ## What it costs
 
-- The generator depends on the library's instruction format, and sets one unexported field.
+- The generator depended on the library's instruction format, and set one unexported field, until `lua-interpreter.md`.
 - The tree does not tell `local function f` from `local f = function`, so the source is scanned a second time for that.
-- `a .. b .. c` is two instructions. A longer run could join what a `__concat` returns before the sandbox saw its size.
+- `a .. b .. c` is two instructions.

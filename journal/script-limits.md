@@ -1,5 +1,7 @@
 # Stopping a script at the same point every time
 
+The hook described here has since given way to an interpreter of our own (`lua-interpreter.md`). The steps and the census remain.
+
 A script that passes its time or memory limit must be stopped and undone. Time cannot be wall time: the simulator must replay a
 run, and a busy machine should not fail a script that an idle one passes. Memory cannot be Go's figure, which is for the whole process.
 

@@ -5,6 +5,7 @@ package command_test
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
@@ -85,6 +86,35 @@ func TestScriptsAgreeWithValkey(t *testing.T) {
 		for line := range strings.Lines(string(scripts)) {
 			if line = strings.TrimSpace(line); line != "" && !strings.HasPrefix(line, "--") {
 				p.compare("EVAL", line, "2", "{k}1", "{k}2", "010", "2.5", "text")
+			}
+		}
+	}
+}
+
+func TestScriptsAtTheMemoryLimitAgreeWithValkey(t *testing.T) {
+	p := newPair(t, commandtest.StartValkey(t), 2)
+	if _, err := p.valkey.Do("CONFIG", "SET", "maxmemory", "1"); err != nil {
+		t.Fatal(err)
+	}
+	p.budget.OutOfMemory = true
+	for _, c := range atTheMemoryLimit {
+		p.compare("EVAL", c[0], "1", "k")
+	}
+}
+
+func TestRangesOfNamesWhoseScoresDifferAgreeWithValkey(t *testing.T) {
+	p, r := newPair(t, commandtest.StartValkey(t), 2), rand.New(rand.NewPCG(*firstSeed, 0))
+	for _, members := range []int{5, 50, 500} {
+		end := func() string {
+			name := fmt.Sprintf("m%03d", r.IntN(members))
+			return []string{"[" + name, "(" + name, "[" + name, "(" + name, "-", "+"}[r.IntN(6)]
+		}
+		for range 50 {
+			for i := range members {
+				p.compare("ZADD", "z", fmt.Sprint(i/2), fmt.Sprintf("m%03d", i))
+			}
+			for _, name := range []string{"ZRANGEBYLEX", "ZREVRANGEBYLEX", "ZLEXCOUNT", "ZREMRANGEBYLEX"} {
+				p.compare(name, "z", end(), end())
 			}
 		}
 	}

@@ -3,14 +3,16 @@
 package command_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"strings"
 	"testing"
 
 	"example.com/baton/internal/front/command/commandtest"
 )
 
-// grammar makes Lua programs that never fail, to try the library's compiler on. N is a number,
+// grammar makes Lua programs that never fail, to try the compiler and the interpreter on. N is a number,
 // V any value, S a statement and B a block. The first three choices of each end the recursion.
 var grammar = map[string][]string{
 	"N": {"<n>", "<n>", "<k>", "(<N> + <N>)", "(<N> - <N>)", "(<N> * <k> % 7)", "(- <N>)", "((<V>) and <N> or <N>)", "id(<N>)", "#{<N>, <N>}", "({<N>, 1})[1]", "t.n", "select('#', <V>, two())", "up()"},
@@ -58,6 +60,24 @@ func TestRandomProgramsAgreeWithValkey(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		for range 1000 {
 			p.compare("EVAL", expand(r, programFrame, 0), "0")
+		}
+	}
+}
+
+// Which border # names depends on how the table grew. Baton follows Lua until a key is removed.
+func TestLengthsOfSparseTablesAgreeWithValkey(t *testing.T) {
+	p := newPair(t, commandtest.StartValkey(t), 2)
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		r := rand.New(rand.NewPCG(seed, 0))
+		for range 1000 {
+			program := "local lengths, t = {}, {" + strings.Repeat("1, ", r.IntN(5)) + "} "
+			for i := range 1 + r.IntN(30) {
+				program += []string{
+					fmt.Sprintf("t[%d] = 1", 1+r.IntN(12)), fmt.Sprintf("t[%d] = 1", 1+r.IntN(40)), fmt.Sprintf("t.k%d = 1", i),
+					"t[#t + 1] = 1", "table.insert(t, 1)",
+				}[r.IntN(5)] + " lengths[#lengths + 1] = #t "
+			}
+			p.compare("EVAL", program+"return lengths", "0")
 		}
 	}
 }

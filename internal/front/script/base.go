@@ -6,21 +6,23 @@ import (
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"example.com/baton/internal/front/script/codegen"
 )
 
-func (v *vm) baseBuiltins() []builtin {
-	nextPair := v.newBuiltin(builtin{"next", baseNext})
-	nextIndex := v.newBuiltin(builtin{"ipairs", func(v *vm) int {
+func baseBuiltins() []builtin {
+	nextPair := newBuiltin(builtin{"next", baseNext})
+	nextIndex := newBuiltin(builtin{"ipairs", func(v *vm) int {
 		i := v.integer(2) + 1
-		if value := v.table().RawGetInt(i); value != lua.LNil {
-			return v.push(lua.LNumber(i), value)
+		if value := v.table().item(i); value != lua.LNil {
+			return v.push(number(float64(i)), value)
 		}
 		return 0
 	}})
 	return []builtin{
 		{"assert", baseAssert},
 		{"error", baseError},
-		{"getmetatable", func(v *vm) int { return v.push(v.metatableOf(v.any(1))) }},
+		{"getmetatable", baseGetMetatable},
 		{"ipairs", func(v *vm) int { return v.push(nextIndex, v.table(), lua.LNumber(0)) }},
 		{"next", baseNext},
 		{"pairs", func(v *vm) int { return v.push(nextPair, v.table(), lua.LNil) }},
@@ -30,8 +32,7 @@ func (v *vm) baseBuiltins() []builtin {
 			return v.push(lua.LBool(v.arg(1) == v.any(2)))
 		}},
 		{"rawget", func(v *vm) int {
-			v.spend(lengthOf(v.arg(2)) / bytesPerStep)
-			return v.push(v.table().RawGet(v.any(2)))
+			return v.push(v.get(v.table(), v.any(2)))
 		}},
 		{"rawset", func(v *vm) int {
 			v.set(v.table(), v.any(2), v.any(3))
@@ -61,11 +62,7 @@ func baseAssert(v *vm) int {
 func baseError(v *vm) int {
 	value, level := v.arg(1), v.integerOr(2, 1)
 	if message, ok := v.toString(value); ok && level > 0 {
-		f := v.state.currentFrame
-		for ; level > 0 && f != nil; level-- {
-			f = f.Parent
-		}
-		value = v.text(where(f) + message)
+		value = v.text(v.where(v.depth-1-level) + message)
 	}
 	v.raise(value)
 	return 0
@@ -73,10 +70,11 @@ func baseError(v *vm) int {
 
 // basePCall gives a command's error as its text, as Redis does.
 func basePCall(v *vm) int {
-	fn := v.any(1)
-	v.l.Insert(fn, 1)
-	v.args()[0] = lua.LTrue
-	caught := v.protect(len(v.args())-2, lua.MultRet)
+	v.push(v.any(1)) // makes room for the first result
+	args := v.args()
+	copy(args[1:], args)
+	args[0] = lua.LTrue
+	caught := v.protect(len(args)-2, codegen.All)
 	if caught == nil {
 		return len(v.args())
 	}
@@ -88,9 +86,9 @@ func basePCall(v *vm) int {
 
 func baseXPCall(v *vm) int {
 	fn, handler := v.arg(1), v.any(2)
-	v.l.SetTop(2)
+	v.top = v.frame().base + 2
 	v.push(lua.LTrue, fn)
-	caught := v.protect(0, lua.MultRet)
+	caught := v.protect(0, codegen.All)
 	if caught == nil {
 		return len(v.args()) - 2
 	}
@@ -102,17 +100,21 @@ func baseXPCall(v *vm) int {
 
 // fieldOf returns a field of a table, or nil for any other value.
 func fieldOf(value lua.LValue, name string) lua.LValue {
-	if t, ok := value.(*lua.LTable); ok {
-		return t.RawGetString(name)
+	if t, ok := value.(*table); ok && t != nil {
+		return t.field(name)
 	}
 	return lua.LNil
 }
 
-func (v *vm) metatableOf(value lua.LValue) lua.LValue {
-	if meta := v.l.GetMetatable(value); meta != lua.LValue(v.frozen) {
-		return meta
+func baseGetMetatable(v *vm) int {
+	meta := v.metatableOf(v.any(1))
+	if meta == nil {
+		return v.push(lua.LNil)
 	}
-	return lua.LNil
+	if mask := meta.field("__metatable"); mask != lua.LNil {
+		return v.push(mask)
+	}
+	return v.push(meta)
 }
 
 func baseSetMetatable(v *vm) int {
@@ -120,11 +122,11 @@ func baseSetMetatable(v *vm) int {
 	if len(v.args()) < 2 || meta != lua.LNil && meta.Type() != lua.LTTable {
 		v.badArg(2, "nil or table expected")
 	}
-	if fieldOf(t.Metatable, "__metatable") != lua.LNil {
+	if fieldOf(t.meta, "__metatable") != lua.LNil {
 		v.failf("cannot change a protected metatable")
 	}
 	v.checkWritable(t)
-	t.Metatable = meta
+	t.meta, _ = meta.(*table)
 	return v.push(t)
 }
 
@@ -134,33 +136,6 @@ func baseNext(v *vm) int {
 		return v.push(key)
 	}
 	return v.push(key, value)
-}
-
-// next pays for the holes that it passes, and for removed keys unless it is going on from its last answer.
-func (v *vm) next(target *lua.LTable, key lua.LValue) (nextKey, value lua.LValue) {
-	t := inside(target)
-	v.spend(4 + lengthOf(key)/(bytesPerStep/4))
-	if v.lastNext.table != lua.LValue(target) || key == lua.LNil || v.lastNext.key != key {
-		v.spend(2 * (len(t.keys) - len(t.dict) - len(t.strdict)))
-	}
-	n, isNumber := key.(lua.LNumber)
-	if key == lua.LNil || isNumber && n >= 1 && n <= maxArrayLength && n == lua.LNumber(int(n)) {
-		for i := int(n); i < len(t.array); i++ {
-			if v.spend(1); t.array[i] != lua.LNil {
-				nextKey, value = lua.LNumber(i+1), t.array[i]
-				break
-			}
-		}
-		// The array may have shrunk since, and the library only goes on to the maps from its very end.
-		if key = lua.LNumber(len(t.array)); len(t.array) == 0 {
-			key = lua.LNil
-		}
-	}
-	if nextKey == nil {
-		nextKey, value = target.Next(key)
-	}
-	v.lastNext.table, v.lastNext.key = target, nextKey
-	return nextKey, value
 }
 
 func baseSelect(v *vm) int {
@@ -201,7 +176,7 @@ func baseToNumber(v *vm) int {
 
 func baseToString(v *vm) int {
 	value := v.any(1)
-	if method := v.l.GetMetaField(value, "__tostring"); method != lua.LNil {
+	if method := v.metamethod(value, "__tostring"); method != lua.LNil {
 		return v.push(v.call(method, value))
 	}
 	if value.Type() == lua.LTString {
@@ -229,21 +204,14 @@ func (v *vm) describe(value lua.LValue) string {
 
 func baseUnpack(v *vm) int {
 	t := v.table()
-	first, last := v.integerOr(2, 1), v.integerOr(3, length(t))
+	first, last := v.integerOr(2, 1), v.integerOr(3, v.length(t))
 	n := max(last-first+1, 0)
 	if n > maxResults {
 		v.failf("too many results to unpack")
 	}
 	v.spend(n)
 	for i := first; i <= last; i++ {
-		v.push(itemOf(t, i))
+		v.push(t.item(i))
 	}
 	return n
-}
-
-func itemOf(t *lua.LTable, i int) lua.LValue {
-	if 1 <= i && i <= maxArrayLength {
-		return t.RawGetInt(i)
-	}
-	return t.RawGetH(lua.LNumber(i))
 }

@@ -9,70 +9,59 @@ import (
 	lua "github.com/yuin/gopher-lua"
 )
 
-// The builtins are Baton's own rather than the library's, which do unbounded work
-// in one call and differ from Lua's in ways that change results.
-
 // builtin reads its arguments from v, pushes its results and returns their number.
 type builtin struct {
 	name string
 	run  func(v *vm) int
 }
 
-func (v *vm) newBuiltin(b builtin, upvalues ...lua.LValue) *lua.LFunction {
-	return v.l.NewClosure(func(*lua.LState) int {
-		v.spend(stepsPerBuiltin + len(v.args())/4)
-		held, outer := v.held, v.builtin
-		v.builtin = b.name
-		results := b.run(v)
-		v.held, v.builtin = held, outer
-		return results
-	}, upvalues...)
+// newBuiltin returns b as a value. kept is what its closure holds, for a census to find.
+func newBuiltin(b builtin, kept ...lua.LValue) *function {
+	f := &function{builtin: b}
+	for _, value := range kept {
+		f.upvalues = append(f.upvalues, &upvalue{at: closed, value: value})
+	}
+	return f
 }
 
 // newLibrary returns a frozen table of functions.
-func (v *vm) newLibrary(builtins ...builtin) *lua.LTable {
-	t := v.l.CreateTable(0, len(builtins))
+func (v *vm) newLibrary(builtins ...builtin) *table {
+	t := &table{frozen: true}
 	for _, b := range builtins {
-		t.RawSetString(b.name, v.newBuiltin(b))
+		v.define(t, b.name, newBuiltin(b))
 	}
-	t.Metatable = v.frozen
 	return t
 }
 
-func (v *vm) openLibraries() {
-	v.frozen = v.l.CreateTable(0, 0)
-	v.frozen.Metatable = v.frozen
-	v.null = v.l.NewUserData()
+// define sets a field of a table that scripts cannot change.
+func (v *vm) define(t *table, name string, value lua.LValue) { v.put(t, lua.LString(name), value) }
 
-	globals, strs := v.l.G.Global, v.newLibrary(stringBuiltins()...)
-	for _, b := range v.baseBuiltins() {
-		globals.RawSetString(b.name, v.newBuiltin(b))
-	}
-	globals.RawSetString("_G", globals)
-	globals.RawSetString("_VERSION", lua.LString(lua.LuaVersion))
-	globals.RawSetString("KEYS", lua.LFalse)
-	globals.RawSetString("ARGV", lua.LFalse)
-	globals.RawSetString("string", strs)
-	globals.RawSetString("table", v.newLibrary(tableBuiltins()...))
-	globals.RawSetString("math", v.mathLibrary())
-	globals.RawSetString("bit", v.newLibrary(bitBuiltins()...))
-	globals.RawSetString("cjson", v.jsonLibrary())
+func (v *vm) openLibraries() {
+	globals, strs := v.newLibrary(baseBuiltins()...), v.newLibrary(stringBuiltins()...)
+	v.define(globals, "_G", globals)
+	v.define(globals, "_VERSION", lua.LString(lua.LuaVersion))
+	v.define(globals, "KEYS", lua.LFalse)
+	v.define(globals, "ARGV", lua.LFalse)
+	v.define(globals, "string", strs)
+	v.define(globals, "table", v.newLibrary(tableBuiltins()...))
+	v.define(globals, "math", v.mathLibrary())
+	v.define(globals, "bit", v.newLibrary(bitBuiltins()...))
+	v.define(globals, "cjson", v.jsonLibrary())
 	redis := v.redisLibrary()
-	globals.RawSetString("redis", redis)
-	globals.RawSetString("server", redis) // Valkey's name
-	globals.Metatable = v.newLibrary(builtin{"__index", func(v *vm) int {
+	v.define(globals, "redis", redis)
+	v.define(globals, "server", redis) // Valkey's name
+	globals.meta = v.newLibrary(builtin{"__index", func(v *vm) int {
 		v.failf("Script attempted to access nonexistent global variable '%.200s'", v.str(2))
 		return 0
 	}})
 
-	stringMeta := v.newLibrary(stringArithmetic()...)
-	stringMeta.RawSetString("__index", strs)
-	v.l.SetMetatable(lua.LString(""), stringMeta)
+	v.globals, v.stringMeta = globals, v.newLibrary()
+	v.define(v.stringMeta, "__index", strs)
 }
 
 // args is valid until the next push or call.
 func (v *vm) args() []lua.LValue {
-	return v.state.reg.array[v.state.currentFrame.LocalBase:v.state.reg.top]
+	return v.stack[v.frame().base:v.top]
 }
 
 // arg counts from 1.
@@ -85,16 +74,15 @@ func (v *vm) arg(i int) lua.LValue {
 
 // push returns the number of values, so that a builtin can end with it.
 func (v *vm) push(values ...lua.LValue) int {
-	for _, value := range values {
-		v.l.Push(value)
-	}
+	v.reserve(v.top + len(values))
+	v.top += copy(v.stack[v.top:], values)
 	return len(values)
 }
 
-func (v *vm) pushInt(n int) int { return v.push(lua.LNumber(n)) }
+func (v *vm) pushInt(n int) int { return v.push(number(float64(n))) }
 
 func (v *vm) badArg(i int, problem string) {
-	v.failf("bad argument #%d to '%s' (%s)", i, v.builtin, problem)
+	v.failf("bad argument #%d to '%s' (%s)", i, v.frame().function.name, problem)
 }
 
 func (v *vm) wrongType(i int, expected string) {
@@ -113,8 +101,8 @@ func (v *vm) any(i int) lua.LValue {
 }
 
 // table returns the first argument.
-func (v *vm) table() *lua.LTable {
-	t, ok := v.arg(1).(*lua.LTable)
+func (v *vm) table() *table {
+	t, ok := v.arg(1).(*table)
 	if !ok {
 		v.wrongType(1, "table")
 	}

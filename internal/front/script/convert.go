@@ -32,7 +32,7 @@ func (v *vm) readValue(b []byte) (value lua.LValue, rest []byte) {
 		t := v.newTable(e.Len)
 		for i := range e.Len {
 			value, b = v.readValue(b)
-			t.RawSetInt(i+1, value)
+			t.items[i] = value
 		}
 		return t, b
 	case '%':
@@ -72,8 +72,8 @@ func (v *vm) writeValue(value lua.LValue, depth int) {
 		v.Out.BulkString(string(value))
 	case lua.LNumber:
 		v.Out.Int(truncate(float64(value)))
-	case *lua.LTable:
-		if inside(value).strdict == nil || !v.writeTagged(value, depth) {
+	case *table:
+		if len(value.fields) == 0 || !v.writeTagged(value, depth) {
 			v.writeArray(value, depth)
 		}
 	case lua.LBool:
@@ -90,43 +90,43 @@ func (v *vm) writeValue(value lua.LValue, depth int) {
 	}
 }
 
-func (v *vm) writeArray(t *lua.LTable, depth int) {
+func (v *vm) writeArray(t *table, depth int) {
 	n := 0
-	for t.RawGetInt(n+1) != lua.LNil {
+	for t.item(n+1) != lua.LNil {
 		n++
 	}
 	v.Out.Array(n)
-	for _, item := range inside(t).array[:n] {
-		v.writeValue(item, depth+1)
+	for i := range n {
+		v.writeValue(t.item(i+1), depth+1)
 	}
 }
 
 // writeTagged writes a table such as {ok = "OK"}, if it is one.
-func (v *vm) writeTagged(t *lua.LTable, depth int) bool {
+func (v *vm) writeTagged(t *table, depth int) bool {
 	text := func(holder lua.LValue, name string) (string, bool) {
 		s, ok := fieldOf(holder, name).(lua.LString)
 		v.allocate(len(s))
 		return string(s), ok
 	}
-	verbatim := t.RawGetString("verbatim_string")
+	verbatim := t.field("verbatim_string")
 	format, hasFormat := text(verbatim, "format")
 	if s, ok := text(t, "err"); ok {
 		v.writeError(s)
 	} else if s, ok := text(t, "ok"); ok {
 		v.Out.Simple(s)
-	} else if f, ok := t.RawGetString("double").(lua.LNumber); ok {
+	} else if f, ok := t.field("double").(lua.LNumber); ok {
 		v.Out.Double(float64(f))
 	} else if s, ok := text(t, "big_number"); ok {
 		v.Out.BigNumber(s)
 	} else if s, ok := text(verbatim, "string"); ok && hasFormat {
 		v.Out.VerbatimAs(format, s)
-	} else if entries, ok := t.RawGetString("map").(*lua.LTable); ok {
+	} else if entries, ok := t.field("map").(*table); ok {
 		v.Out.Map(v.count(entries))
 		for key, value := range v.pairs(entries) {
 			v.writeValue(key, depth+1)
 			v.writeValue(value, depth+1)
 		}
-	} else if entries, ok := t.RawGetString("set").(*lua.LTable); ok {
+	} else if entries, ok := t.field("set").(*table); ok {
 		v.Out.Set(v.count(entries))
 		for key := range v.pairs(entries) {
 			v.writeValue(key, depth+1)
@@ -137,7 +137,7 @@ func (v *vm) writeTagged(t *lua.LTable, depth int) bool {
 	return true
 }
 
-func (v *vm) pairs(t *lua.LTable) func(yield func(key, value lua.LValue) bool) {
+func (v *vm) pairs(t *table) func(yield func(key, value lua.LValue) bool) {
 	return func(yield func(key, value lua.LValue) bool) {
 		for key, value := v.next(t, lua.LNil); key != lua.LNil && yield(key, value); {
 			key, value = v.next(t, key)
@@ -145,7 +145,7 @@ func (v *vm) pairs(t *lua.LTable) func(yield func(key, value lua.LValue) bool) {
 	}
 }
 
-func (v *vm) count(t *lua.LTable) (n int) {
+func (v *vm) count(t *table) (n int) {
 	for range v.pairs(t) {
 		n++
 	}

@@ -11,7 +11,7 @@ import (
 
 // cjson takes strings as bytes. encoding/json would replace those that are not UTF-8.
 
-func (v *vm) jsonLibrary() *lua.LTable {
+func (v *vm) jsonLibrary() *table {
 	oneArgument := func(v *vm) {
 		if len(v.args()) != 1 {
 			v.badArg(1, "expected 1 argument")
@@ -33,7 +33,7 @@ func (v *vm) jsonLibrary() *lua.LTable {
 			return v.push(value)
 		}},
 	)
-	t.RawSetString("null", v.null)
+	v.define(t, "null", jsonNull{})
 	return t
 }
 
@@ -52,26 +52,26 @@ func (v *vm) appendJSON(b []byte, value lua.LValue, depth int) []byte {
 		return v.appendText(b, v.formatNumber(float64(value)))
 	case lua.LBool:
 		return v.appendText(b, value.String())
-	case *lua.LTable:
+	case *table:
 		if depth++; depth > maxNesting {
 			v.failf("Cannot serialise, excessive nesting (%d)", depth)
 		}
 		if n := v.jsonLength(value); n > 0 {
 			b = v.appendText(b, "[")
 			for i := range n {
-				b = v.appendText(v.appendJSON(b, itemOf(value, i+1), depth), ",")
+				b = v.appendText(v.appendJSON(b, value.item(i+1), depth), ",")
 			}
 			return append(b[:len(b)-1], ']')
 		}
 		return v.appendObject(b, value, depth)
-	case *lua.LFunction:
+	case *function:
 		v.failf("Cannot serialise function: type not supported")
 	}
 	return v.appendText(b, "null")
 }
 
 // jsonLength is the length of a table whose keys are all positive integers, or else 0.
-func (v *vm) jsonLength(t *lua.LTable) int {
+func (v *vm) jsonLength(t *table) int {
 	highest, items := lua.LNumber(0), 0
 	for key := range v.pairs(t) {
 		n, ok := key.(lua.LNumber)
@@ -86,7 +86,7 @@ func (v *vm) jsonLength(t *lua.LTable) int {
 	return int(highest)
 }
 
-func (v *vm) appendObject(b []byte, t *lua.LTable, depth int) []byte {
+func (v *vm) appendObject(b []byte, t *table, depth int) []byte {
 	b = v.appendText(b, "{")
 	start := len(b)
 	for key, value := range v.pairs(t) {
@@ -174,7 +174,7 @@ func (d *decoder) value(depth int) lua.LValue {
 	case d.take("false"):
 		return lua.LFalse
 	case d.take("null"):
-		return d.vm.null
+		return jsonNull{}
 	}
 	end := d.at
 	for end < len(d.text) && (inClass('w', d.text[end]) || strings.IndexByte("+-.", d.text[end]) >= 0) {

@@ -5,13 +5,14 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"strconv"
 
 	lua "github.com/yuin/gopher-lua"
 )
 
-func (v *vm) mathLibrary() *lua.LTable {
+func (v *vm) mathLibrary() *table {
 	unary := func(name string, f func(float64) float64) builtin {
-		return builtin{name, func(v *vm) int { return v.push(lua.LNumber(f(v.number(1)))) }}
+		return builtin{name, func(v *vm) int { return v.push(number(f(v.number(1)))) }}
 	}
 	binary := func(name string, f func(v *vm, x, y float64) float64) builtin {
 		return builtin{name, func(v *vm) int { return v.push(lua.LNumber(f(v, v.number(1), v.number(2)))) }}
@@ -29,7 +30,7 @@ func (v *vm) mathLibrary() *lua.LTable {
 	}
 	t := v.newLibrary(
 		unary("abs", math.Abs), unary("ceil", math.Ceil), unary("floor", math.Floor), unary("sqrt", math.Sqrt),
-		unary("exp", math.Exp), unary("log", math.Log), unary("log10", math.Log10),
+		unary("exp", math.Exp), unary("log", math.Log), unary("log10", log10),
 		unary("sin", math.Sin), unary("cos", math.Cos), unary("tan", math.Tan),
 		unary("asin", math.Asin), unary("acos", math.Acos), unary("atan", math.Atan),
 		unary("sinh", math.Sinh), unary("cosh", math.Cosh), unary("tanh", math.Tanh),
@@ -53,13 +54,26 @@ func (v *vm) mathLibrary() *lua.LTable {
 			return 0
 		}},
 	)
-	t.RawSetString("pi", lua.LNumber(math.Pi))
-	t.RawSetString("huge", lua.LNumber(math.Inf(1)))
+	v.define(t, "pi", lua.LNumber(math.Pi))
+	v.define(t, "huge", lua.LNumber(math.Inf(1)))
 	return t
 }
 
+// log10 is exact at the powers of ten, as C's is and Go's is not. Scripts count digits with it.
+func log10(x float64) float64 {
+	rough := math.Log10(x)
+	if !(math.Abs(rough) < 308) {
+		return rough
+	}
+	whole := math.Round(rough)
+	nearest, _ := strconv.ParseFloat("1e"+strconv.Itoa(int(whole)), 64) // math.Pow10 may be a bit off
+	return whole + math.Log1p((x-nearest)/nearest)/math.Ln10
+}
+
 func fmod(v *vm, x, y float64) float64 {
-	v.spendOnModulo(x, y)
+	_, high := math.Frexp(x)
+	_, low := math.Frexp(y)
+	v.spend(max(high-low, 0)) // math.Mod loops once for each bit of the quotient
 	return math.Mod(x, y)
 }
 
@@ -85,37 +99,6 @@ func mathRandom(v *vm) int {
 		v.badArg(nargs, "interval is empty")
 	}
 	return v.pushInt(low + v.random.IntN(high-low+1))
-}
-
-// stringArithmetic is the metamethods behind ARGV[1] + 1. Left to itself, the library reads "010" as 8.
-func stringArithmetic() []builtin {
-	operator := func(name string, f func(v *vm, x, y float64) float64) builtin {
-		return builtin{name, func(v *vm) int {
-			left, right := v.arg(1), v.arg(len(v.args()))
-			x, okLeft := v.toNumber(left)
-			y, okRight := v.toNumber(right)
-			if okLeft && okRight {
-				return v.push(lua.LNumber(f(v, x, y)))
-			}
-			if method := v.l.GetMetaField(right, name); method != lua.LNil && right.Type() != lua.LTString {
-				return v.push(v.call(method, left, right))
-			}
-			if okLeft {
-				left = right
-			}
-			v.failf("attempt to perform arithmetic on a %s value", left.Type())
-			return 0
-		}}
-	}
-	return []builtin{
-		operator("__add", func(_ *vm, x, y float64) float64 { return x + y }),
-		operator("__sub", func(_ *vm, x, y float64) float64 { return x - y }),
-		operator("__mul", func(_ *vm, x, y float64) float64 { return x * y }),
-		operator("__div", func(_ *vm, x, y float64) float64 { return x / y }),
-		operator("__mod", func(_ *vm, x, y float64) float64 { return x - float64(math.Floor(x/y)*y) }),
-		operator("__unm", func(_ *vm, x, _ float64) float64 { return -x }),
-		operator("__pow", power),
-	}
 }
 
 // word is an argument of the bit library: a number modulo 2³².

@@ -17,20 +17,18 @@ import (
 
 const (
 	maxMemoryBytes = 64 << 20
-	maxArrayLength = 1 << 20
 
 	stepsPerPoll    = 5000
 	stepsPerBuiltin = 3
 	bytesPerStep    = 32 // allocated, copied or hashed
 	textPerStep     = 4  // looked at a byte at a time
 
-	// About what the library allocates.
+	// About what Go allocates.
 	slotBytes     = 16
 	numberBytes   = 8
 	stringBytes   = 16
-	tableBytes    = 112
-	mapsBytes     = 600 // for a table's first key outside its array
-	entryBytes    = 160
+	tableBytes    = 80
+	fieldBytes    = 96 // with its place in the index
 	functionBytes = 80
 	upvalueBytes  = 56
 )
@@ -100,39 +98,38 @@ func (v *vm) census() (bytes int) {
 				if bytes += stringBytes; len(value) < sharedStringBytes || isNew(unsafe.Pointer(unsafe.StringData(string(value)))) {
 					bytes += len(value)
 				}
-			case *lua.LTable:
-				if isNew(unsafe.Pointer(value)) {
+			case *table:
+				if value != nil && isNew(unsafe.Pointer(value)) {
 					pending = append(pending, value)
 				}
-			case *lua.LFunction:
+			case *function:
 				if isNew(unsafe.Pointer(value)) {
 					pending = append(pending, value)
 				}
 			}
 		}
 	}
-	visit(v.l.G.Global, v.lastNext.table)
+	visit(v.globals)
 	for value := range v.serials {
 		visit(value)
 	}
-	visit(v.state.reg.array...)
+	clear(v.stack[v.top:]) // what ended calls left there
+	visit(v.stack[:v.top]...)
 	for len(pending) > 0 {
 		object := pending[len(pending)-1]
 		pending = pending[:len(pending)-1]
 		switch object := object.(type) {
-		case *lua.LTable:
-			t := inside(object)
-			bytes += tableBytes + cap(t.array)*slotBytes + min(len(t.keys), 1)*mapsBytes + len(t.keys)*entryBytes
-			visit(t.Metatable)
-			visit(t.array...)
-			for _, key := range t.keys {
-				visit(key, object.RawGetH(key))
-				work += stepsPerObject + lengthOf(key)/bytesPerStep
+		case *table:
+			bytes += tableBytes + len(object.items)*slotBytes + cap(object.fields)*fieldBytes
+			visit(object.meta)
+			visit(object.items...)
+			for _, f := range object.fields {
+				visit(f.key, f.value)
 			}
-		case *lua.LFunction:
-			bytes += functionBytes + len(object.Upvalues)*upvalueBytes
-			for _, u := range object.Upvalues {
-				visit(u.Value())
+		case *function:
+			bytes += functionBytes + len(object.upvalues)*upvalueBytes
+			for _, u := range object.upvalues {
+				visit(u.value)
 			}
 		}
 		v.spend(work)
@@ -157,12 +154,4 @@ func (v *vm) text(s string) lua.LValue {
 func (v *vm) appendText(b []byte, s string) []byte {
 	v.allocate(len(s))
 	return append(b, s...)
-}
-
-func (v *vm) newTable(length int) *lua.LTable {
-	if length > maxArrayLength {
-		v.stop(ErrTooMuchMemory)
-	}
-	v.allocate(tableBytes + length*slotBytes)
-	return v.l.CreateTable(length, 0)
 }

@@ -12,7 +12,7 @@ import (
 
 const replicateAll = 3
 
-func (v *vm) redisLibrary() *lua.LTable {
+func (v *vm) redisLibrary() *table {
 	t := v.newLibrary(
 		builtin{"call", func(v *vm) int { return v.command(true) }},
 		builtin{"pcall", func(v *vm) int { return v.command(false) }},
@@ -28,22 +28,22 @@ func (v *vm) redisLibrary() *lua.LTable {
 		}},
 	)
 	for i, level := range []string{"LOG_DEBUG", "LOG_VERBOSE", "LOG_NOTICE", "LOG_WARNING"} {
-		t.RawSetString(level, lua.LNumber(i))
+		v.define(t, level, lua.LNumber(i))
 	}
-	t.RawSetString("REPL_ALL", lua.LNumber(replicateAll))
-	t.RawSetString("REDIS_VERSION", lua.LString(resp.RedisVersion))
-	t.RawSetString("REDIS_VERSION_NUM", lua.LNumber(resp.RedisVersionNumber))
+	v.define(t, "REPL_ALL", lua.LNumber(replicateAll))
+	v.define(t, "REDIS_VERSION", lua.LString(resp.RedisVersion))
+	v.define(t, "REDIS_VERSION_NUM", lua.LNumber(resp.RedisVersionNumber))
 	return t
 }
 
 // wrap returns {name = value}.
-func (v *vm) wrap(name, value lua.LValue) *lua.LTable {
+func (v *vm) wrap(name, value lua.LValue) *table {
 	t := v.newTable(0)
 	v.set(t, name, value)
 	return t
 }
 
-func (v *vm) errorTable(text string) *lua.LTable { return v.wrap(lua.LString("err"), v.text(text)) }
+func (v *vm) errorTable(text string) *table { return v.wrap(lua.LString("err"), v.text(text)) }
 
 // require raises an error as a command would.
 func (v *vm) require(holds bool, errText string) {
@@ -68,7 +68,7 @@ func (v *vm) command(raises bool) int {
 		v.allocate(len(out.Buf))
 	}
 	failed := raises && out.Buf[0] == '-'
-	if !failed && v.state.currentFrame.NRet == 0 {
+	if !failed && v.frame().wanted == 0 {
 		return 0 // the call is a statement, so do not build {ok = "OK"} for nobody
 	}
 	value, _ := v.readValue(out.Buf)

@@ -1,14 +1,16 @@
-// Package script runs Redis's Lua scripts on gopher-lua, in a sandbox that counts
-// their work and their memory.
+// Package script runs Redis's Lua scripts, in an interpreter that counts their work and their memory.
+//
+// gopher-lua supplies the parser and the types of plain values. Package codegen compiles the syntax
+// tree, and interpret runs the result. Tables, functions and the builtins are this package's own,
+// since each must pay for its work before it does it.
 package script
 
 import (
 	"errors"
 	"sync/atomic"
 
-	lua "github.com/yuin/gopher-lua"
-
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/front/script/codegen"
 )
 
 // The reasons for which a run is stopped. No script can catch them. Their texts are error replies.
@@ -24,7 +26,7 @@ type Script struct {
 	// What a first line such as "#!lua flags=no-writes" says. Without one, none is set.
 	NoWrites, DeclaresWrites, AllowOOM bool
 
-	proto       *lua.FunctionProto
+	proto       *codegen.Proto
 	sourceBytes int
 	used        atomic.Bool // since the cache last looked for a script to drop
 }

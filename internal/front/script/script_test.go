@@ -3,12 +3,9 @@ package script
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"runtime"
 	"strings"
 	"testing"
-
-	lua "github.com/yuin/gopher-lua"
 
 	"example.com/baton/internal/front/resp"
 )
@@ -41,9 +38,15 @@ func runWith(t testing.TB, source string, r Request) (string, error) {
 
 func TestResults(t *testing.T) {
 	for source, want := range map[string]string{
-		`return {1, 2.9, "a", true, false, {ok = "x"}, nil, 5}`:    "*6|:1|:2|$1|a|:1|$-1|+x|",
-		`local a, b = 1, 2 a, b = b, a return a .. b`:              "$2|21|",
-		`return redis.call("echo", 0.1 + 0.2) .. " " .. 0.1 + 0.2`: "$23|0.30000000000000004 0.3|",
+		`return {1, 2.9, "a", true, false, {ok = "x"}, nil, 5}`:                  "*6|:1|:2|$1|a|:1|$-1|+x|",
+		`local a, b = 1, 2 a, b = b, a return a .. b`:                            "$2|21|",
+		`return redis.call("echo", 0.1 + 0.2) .. " " .. 0.1 + 0.2`:               "$23|0.30000000000000004 0.3|",
+		`local t = {} t[5] = 1 return #t`:                                        ":0|",
+		`local t = {} t[5] = 1 table.insert(t, "a") return {t[1], #{1, nil, 3}}`: "*2|$1|a|:3|",
+		`return #setmetatable({1}, {__len = function() return 9 end})`:           ":1|",
+		`return {math.floor(math.log10(1e15)), tostring(1 % 0.1)}`:               "*2|:15|$1|0|",
+		`local goto = {goto = "goto"} return goto.goto`:                          "$4|goto|",
+		`local t = {} for i = 1, 1e4 do t[i * 1e3] = {[1e6] = 1} end return #t`:  ":0|",
 		`return "010" + 010`: ":20|",
 		`local n = 0 local function f() n = n + 1 end pcall(error) f() return n`:           ":1|",
 		`return cjson.encode(cjson.decode('{"b":[1,null],"a":"\\u00e9"}'))`:                "$23|{\"b\":[1,null],\"a\":\"é\"}|",
@@ -204,7 +207,8 @@ func TestRefusedScripts(t *testing.T) {
 	for source, want := range map[string]string{
 		"\nreturn +":                       "Error compiling script (new function): user_script:2: syntax error near '+'",
 		"break":                            "no loop to break",
-		"goto x ::x::":                     "no goto",
+		"goto x":                           "error near 'x'",
+		"::x::":                            "no labels",
 		"return function() return ... end": "outside a vararg function",
 		"return " + strings.Repeat("not ", 5000) + "1": "too many syntax levels",
 		strings.Repeat("local x ", 300):                "too complex",
@@ -232,28 +236,6 @@ func TestCacheKeepsWhatIsUsed(t *testing.T) {
 	}
 	if c.Len() != maxCachedScripts || c.Find([]byte(cold.SHA1)) != nil {
 		t.Errorf("%d scripts are cached, and the cold one is %v", c.Len(), c.Find([]byte(cold.SHA1)))
-	}
-}
-
-func TestMirrorsMatchTheLibrary(t *testing.T) {
-	var compare func(mirror, original reflect.Type)
-	seen := map[reflect.Type]bool{}
-	compare = func(mirror, original reflect.Type) {
-		seen[mirror] = true
-		for i := range mirror.NumField() {
-			ours, theirs := mirror.Field(i), original.Field(i)
-			isMirror := ours.Type.Kind() == reflect.Pointer && ours.Type.Elem().PkgPath() == mirror.PkgPath()
-			if ours.Offset != theirs.Offset || ours.Name != "_" && (ours.Name != theirs.Name || !isMirror && ours.Type != theirs.Type) {
-				t.Errorf("%v: field %d is %+v, but the library's is %+v", mirror, i, ours, theirs)
-			} else if isMirror && !seen[ours.Type.Elem()] {
-				compare(ours.Type.Elem(), theirs.Type.Elem())
-			}
-		}
-	}
-	compare(reflect.TypeFor[state](), reflect.TypeFor[lua.LState]())
-	compare(reflect.TypeFor[table](), reflect.TypeFor[lua.LTable]())
-	if len(seen) != 5 {
-		t.Errorf("compared %d types", len(seen))
 	}
 }
 

@@ -35,7 +35,7 @@ func stringGMatch(v *vm) int {
 	subject, pattern, from := v.str(1), v.str(2), 0
 	v.allocate(4 * functionBytes)
 	// The strings are upvalues as well, so that a census finds them.
-	return v.push(v.newBuiltin(builtin{"gmatch", func(v *vm) int {
+	return v.push(newBuiltin(builtin{"gmatch", func(v *vm) int {
 		m := matcher{vm: v, subject: subject}
 		if !m.search(from, pattern, false) {
 			return 0
@@ -89,7 +89,7 @@ func (m *matcher) replace(text []byte, replacement lua.LValue) []byte {
 	held := v.held
 	var value lua.LValue
 	if replacement.Type() == lua.LTTable {
-		value = v.l.GetTable(replacement, m.result(0))
+		value = v.index(replacement, m.result(0))
 	} else {
 		value = v.call(replacement, m.results()...)
 	}

@@ -1,57 +1,44 @@
-// Package codegen compiles Lua 5.1 for gopher-lua's VM, using that library's parser.
-//
-// It stands in for the library's own compiler, whose optimisations break ordinary
-// programs: "a, b = b, a" does not swap, and "x = f() and y" can leave x unchanged.
-// This one optimises nothing across instructions, and takes time linear in the source.
+// Package codegen compiles Lua 5.1 for package script's interpreter, using gopher-lua's parser.
+// It optimises nothing across instructions, and takes time linear in the source.
 package codegen
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
-	"reflect"
+	"strings"
 
 	lua "github.com/yuin/gopher-lua"
 	"github.com/yuin/gopher-lua/ast"
 	"github.com/yuin/gopher-lua/parse"
 )
 
-// What the instruction format allows:
-//
-//	| opcode: 6 bits | A: 8 | C: 9 | B: 9 |    or    | opcode: 6 | A: 8 | Bx: 18 |
-//
-// An operand B or C with its top bit set names a constant rather than a register.
+// These limits are Lua's, but for maxDepth, which is higher.
 const (
 	maxRegisters = 250
 	maxUpvalues  = 60
-	maxBC        = 1<<9 - 1
-	maxBx        = 1<<18 - 1
-	constantBit  = 1 << 8
-	jumpBias     = maxBx >> 1
-)
-
-const (
-	maxDepth = 1000
-	// maxNameBytes bounds the keys that the VM hashes in instructions that nobody meters.
-	maxNameBytes = 255
+	maxDepth     = 1000
 )
 
 // Compile returns the main function of a chunk. Errors start with name and the line.
 //
 // fixed names globals, or their fields as in "a.b", that no script can change. The function
 // takes their values as its arguments, and reads them from registers rather than from tables.
-func Compile(source []byte, name string, fixed []string) (proto *lua.FunctionProto, err error) {
+func Compile(source []byte, name string, fixed []string) (proto *Proto, err error) {
+	c := &compiler{line: 1, visible: map[string]*local{}}
+	source = c.hideGoto(source)
 	chunk, err := parse.Parse(bytes.NewReader(source), name)
 	if syntax := (*parse.Error)(nil); errors.As(err, &syntax) {
 		if syntax.Pos.Line == parse.EOF {
 			syntax.Pos.Line, syntax.Token = 1+bytes.Count(source, []byte("\n")), "<eof>"
 		}
-		return nil, fmt.Errorf("%s:%d: %s near '%.80s'", name, syntax.Pos.Line, syntax.Message, syntax.Token)
+		return nil, fmt.Errorf("%s:%d: %s near '%.80s'", name, syntax.Pos.Line, syntax.Message, c.restoreGoto(syntax.Token))
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	c := &compiler{name: name, line: 1, visible: map[string]*local{}, localFunctions: findLocalFunctions(source)}
+	c.localFunctions = findLocalFunctions(source)
 	defer func() {
 		switch r := recover().(type) {
 		case nil:
@@ -62,6 +49,24 @@ func Compile(source []byte, name string, fixed []string) (proto *lua.FunctionPro
 		}
 	}()
 	return c.function(fixed, true, chunk).proto, nil
+}
+
+// hideGoto lets "goto" be a name, as it is in Lua 5.1, though the parser reserves it. It spells those four
+// letters another way wherever they stand, and restoreGoto changes them back in names and strings.
+// The other spelling ends in the source's own digest, so the source cannot hold it.
+func (c *compiler) hideGoto(source []byte) []byte {
+	if !bytes.Contains(source, []byte("goto")) {
+		return source
+	}
+	c.gotoAlias = fmt.Sprintf("goto%.8x", sha256.Sum256(source))
+	return bytes.ReplaceAll(source, []byte("goto"), []byte(c.gotoAlias))
+}
+
+func (c *compiler) restoreGoto(text string) string {
+	if c.gotoAlias == "" {
+		return text
+	}
+	return strings.ReplaceAll(text, c.gotoAlias, "goto")
 }
 
 // findLocalFunctions says of each "local" in turn whether "function" follows. The syntax tree
@@ -83,7 +88,7 @@ func findLocalFunctions(source []byte) (isFunction []bool) {
 type refusal string
 
 type compiler struct {
-	name           string
+	gotoAlias      string
 	line, depth    int
 	visible        map[string]*local
 	localFunctions []bool
@@ -115,7 +120,7 @@ type local struct {
 // at the bottom, then the temporaries of the current statement.
 type function struct {
 	*compiler
-	proto     *lua.FunctionProto
+	proto     *Proto
 	locals    []*local
 	upvalues  []*local
 	constants map[any]int
@@ -130,27 +135,15 @@ type loop struct {
 
 func (c *compiler) function(parameters []string, variadic bool, body []ast.Stmt) *function {
 	f := &function{compiler: c, constants: map[any]int{}}
-	f.proto = &lua.FunctionProto{SourceName: c.name, LineDefined: c.line, NumUsedRegisters: 2}
-	if variadic {
-		f.proto.IsVarArg = lua.VarArgIsVarArg
-	}
+	f.proto = &Proto{Parameters: len(parameters), Variadic: variadic}
 	f.reserve(len(parameters))
 	f.declare(parameters...)
 	for _, l := range f.locals {
 		l.fixed = c.depth == 0
 	}
 	f.statements(body)
-	f.emit(lua.OP_RETURN, 0, 1, 0)
+	f.emit(Return, 0, 0, 0)
 	f.forget(0)
-	f.proto.NumParameters, f.proto.NumUpvalues = uint8(len(parameters)), uint8(len(f.upvalues))
-
-	// The VM reads names from an unexported copy of the constants.
-	names := make([]string, len(f.proto.Constants))
-	for i, constant := range f.proto.Constants {
-		s, _ := constant.(lua.LString)
-		names[i] = string(s)
-	}
-	*(*[]string)(reflect.ValueOf(f.proto).Elem().FieldByName("stringConstants").Addr().UnsafePointer()) = names
 	return f
 }
 
@@ -159,8 +152,7 @@ func (f *function) reserve(n int) int {
 	if f.free += n; f.free > maxRegisters {
 		panic(refusal("function or expression too complex"))
 	}
-	// One to spare, which the VM's tail call drops.
-	f.proto.NumUsedRegisters = max(f.proto.NumUsedRegisters, uint8(f.free+1))
+	f.proto.Registers = max(f.proto.Registers, f.free)
 	return f.free - n
 }
 
@@ -186,8 +178,9 @@ func (f *function) source(e ast.Expr) *local {
 	case *ast.IdentExpr:
 		return f.visible[e.Value]
 	case *ast.AttrGetExpr:
-		if global, ok := e.Object.(*ast.IdentExpr); ok && f.variable(global.Value) == nil && isName(e.Key) {
-			return f.visible[global.Value+"."+e.Key.(*ast.StringExpr).Value]
+		global, isName := e.Object.(*ast.IdentExpr)
+		if field, isText := e.Key.(*ast.StringExpr); isName && isText && f.variable(global.Value) == nil {
+			return f.visible[global.Value+"."+field.Value]
 		}
 	}
 	return nil
@@ -205,7 +198,7 @@ func (f *function) forget(first int) {
 func (f *function) detach(first int) {
 	for _, l := range f.locals[first:] {
 		if l.captured {
-			f.emit(lua.OP_CLOSE, first, 0, 0)
+			f.emit(Close, first, 0, 0)
 			return
 		}
 	}
@@ -225,52 +218,36 @@ func (f *function) upvalue(l *local) int {
 	return len(f.upvalues) - 1
 }
 
+// constant returns the operand that names a value.
 func (f *function) constant(value lua.LValue) int {
 	var key any = value
-	if n, ok := value.(lua.LNumber); ok {
-		key = math.Float64bits(float64(n)) // -0 is not 0
+	switch v := value.(type) {
+	case lua.LNumber:
+		key = math.Float64bits(float64(v)) // -0 is not 0
+	case lua.LString:
+		value = lua.LString(f.restoreGoto(string(v)))
 	}
 	i, ok := f.constants[key]
 	if !ok {
 		i = len(f.proto.Constants)
 		f.constants[key], f.proto.Constants = i, append(f.proto.Constants, value)
 	}
-	return i
+	return ^i
 }
 
-func checkName(name string) lua.LString {
-	if len(name) > maxNameBytes {
-		panic(refusal("name is too long"))
-	}
-	return lua.LString(name)
-}
-
-func (f *function) word(w uint32) (pc int) {
+func (f *function) emit(op Op, a, b, c int) (pc int) {
 	p := f.proto
-	p.Code, p.DbgSourcePositions = append(p.Code, w), append(p.DbgSourcePositions, f.line)
+	p.Code, p.Lines = append(p.Code, Instruction{op, uint8(a), int32(b), int32(c)}), append(p.Lines, int32(f.line))
 	return len(p.Code) - 1
-}
-
-func (f *function) emit(op, a, b, c int) { f.word(uint32(op<<26 | a<<18 | c<<9 | b)) }
-
-func (f *function) emitBx(op, a, bx int) (pc int) {
-	if bx > maxBx {
-		panic(refusal("function is too large"))
-	}
-	return f.word(uint32(op<<26 | a<<18 | bx))
 }
 
 func (f *function) here() int { return len(f.proto.Code) }
 
 // jump emits a jump whose target patch will set.
-func (f *function) jump() int { return f.emitBx(lua.OP_JMP, 0, 0) }
+func (f *function) jump() int { return f.emit(Jump, 0, 0, 0) }
 
 func (f *function) patch(target int, jumps ...int) {
 	for _, pc := range jumps {
-		offset := target - (pc + 1)
-		if max(offset, -offset) > jumpBias {
-			panic(refusal("control structure too long"))
-		}
-		f.proto.Code[pc] |= uint32(offset + jumpBias)
+		f.proto.Code[pc].B = int32(target)
 	}
 }

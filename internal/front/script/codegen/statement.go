@@ -43,7 +43,7 @@ func (f *function) statement(s ast.Stmt) {
 		if !ok {
 			panic(refusal("syntax error"))
 		}
-		f.call(lua.OP_CALL, call, 0)
+		f.call(Call, call, 0)
 	case *ast.DoBlockStmt:
 		f.block(s.Stmts)
 	case *ast.IfStmt:
@@ -66,7 +66,7 @@ func (f *function) statement(s ast.Stmt) {
 	case *ast.ReturnStmt:
 		f.returnStatement(s.Exprs)
 	default:
-		panic(refusal("Lua 5.1 has no goto"))
+		panic(refusal("Lua 5.1 has no labels"))
 	}
 }
 
@@ -88,7 +88,7 @@ func (f *function) assign(targets, values []ast.Expr) {
 		switch target := targets[0].(type) {
 		case *ast.AttrGetExpr:
 			table := f.register(target.Object)
-			f.setField(table, target.Key, f.operand(target.Key), f.operand(values[0]))
+			f.emit(SetField, table, f.operand(target.Key), f.operand(values[0]))
 			return
 		case *ast.IdentExpr:
 			if l := f.variable(target.Value); l != nil && l.owner == f {
@@ -108,25 +108,17 @@ func (f *function) assign(targets, values []ast.Expr) {
 	for i, target := range slices.Backward(targets) {
 		switch target := target.(type) {
 		case *ast.AttrGetExpr:
-			f.setField(tables[i], target.Key, tables[i]+1, first+i)
+			f.emit(SetField, tables[i], tables[i]+1, first+i)
 		case *ast.IdentExpr:
 			switch l := f.variable(target.Value); {
 			case l == nil:
-				f.emitBx(lua.OP_SETGLOBAL, first+i, f.constant(checkName(target.Value)))
+				f.emit(SetGlobal, first+i, f.constant(lua.LString(target.Value)), 0)
 			case l.owner == f:
-				f.emit(lua.OP_MOVE, l.register, first+i, 0)
+				f.emit(Move, l.register, first+i, 0)
 			default:
-				f.emit(lua.OP_SETUPVAL, first+i, f.upvalue(l), 0)
+				f.emit(SetUpvalue, first+i, f.upvalue(l), 0)
 			}
 		}
-	}
-}
-
-func (f *function) setField(table int, keyExpr ast.Expr, key, value int) {
-	if isName(keyExpr) {
-		f.emit(lua.OP_SETTABLEKS, table, key, value)
-	} else {
-		f.emit(lua.OP_SETTABLE, table, key, value)
 	}
 }
 
@@ -134,12 +126,12 @@ func (f *function) returnStatement(values []ast.Expr) {
 	first := f.free
 	if len(values) == 1 {
 		if call, ok := values[0].(*ast.FuncCallExpr); ok && !call.AdjustRet {
-			f.call(lua.OP_TAILCALL, call, all)
-			f.emit(lua.OP_RETURN, first, 0, 0)
+			f.call(TailCall, call, All)
+			f.emit(Return, first, All, 0)
 			return
 		}
 	}
-	f.emit(lua.OP_RETURN, first, f.pushAll(values)+1, 0)
+	f.emit(Return, first, f.pushAll(values), 0)
 }
 
 // hidden names the three registers that a for loop keeps for itself.
@@ -166,18 +158,17 @@ func (f *function) loopStatement(s ast.Stmt) {
 		}
 		f.pushExactly([]ast.Expr{s.Init, s.Limit, s.Step}, len(hidden))
 		f.declare(hidden...)
-		enter := f.emitBx(lua.OP_FORPREP, first, 0)
+		enter := f.emit(ForPrepare, first, 0, 0)
 		f.block(s.Stmts, s.Name)
 		f.patch(f.here(), enter)
-		f.patch(enter+1, f.emitBx(lua.OP_FORLOOP, first, 0))
+		f.emit(ForNumber, first, enter+1, 0)
 	case *ast.GenericForStmt:
 		f.pushExactly(s.Exprs, len(hidden))
 		f.declare(hidden...)
 		enter := f.jump()
 		f.block(s.Stmts, s.Names...)
 		f.patch(f.here(), enter)
-		f.emit(lua.OP_TFORLOOP, first, 0, len(s.Names))
-		f.patch(enter+1, f.jump())
+		f.emit(ForEach, first, enter+1, len(s.Names))
 	}
 	f.patch(f.here(), f.loop.breaks...)
 	f.forget(first)
