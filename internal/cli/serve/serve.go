@@ -45,6 +45,7 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 		return err
 	}
 	s.size(&p.config, m)
+	fitDescriptors(&p.config)
 	s.tuneRuntime(&p.config, m)
 	go tendHeap(ctx, newHugePages())
 

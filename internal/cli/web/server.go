@@ -25,6 +25,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/platform/system"
 )
 
 //go:embed page/*.html page/*.css page/*.js page/*.svg
@@ -95,7 +96,7 @@ func (s *Server) Attach(node Node) error {
 
 // Serve answers on l, with TLS unless config is nil, until Close.
 func (s *Server) Serve(l net.Listener, config *tls.Config) error {
-	l = netutil.LimitListener(l, maxConnections)
+	l = netutil.LimitListener(l, min(maxConnections, system.MaxStrangers()))
 	if config != nil {
 		l = tls.NewListener(l, config)
 		s.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{

@@ -14,13 +14,23 @@ type Client struct {
 	ID              uint64
 	Addr, LocalAddr string // host:port
 	CreatedMs       int64
-	Rights          auth.Rights // 0 until it authenticates
+	Access
 
 	labels    atomic.Pointer[Labels]
 	anonymous auth.Rights
 	tracking  bool
 	caching   cachingState
 }
+
+// Access is what a connection may reach. AUTH and SELECT change it, also inside a transaction.
+type Access struct {
+	Rights auth.Rights // 0 until it authenticates
+	// noDatabase says that the last SELECT failed. Some clients do not tell their caller,
+	// whose commands would then run on another database than it believes.
+	noDatabase bool
+}
+
+const errNoDatabase = "ERR the last SELECT failed, so this connection has no database until one succeeds"
 
 // Labels is what a connection has said of itself. A published value never changes.
 type Labels struct {
@@ -40,7 +50,7 @@ func NewClient(id uint64, addr, localAddr string, nowMs int64, anonymous auth.Ri
 
 // Reset does RESET's part. The caller must also return its Writer to RESP2.
 func (cl *Client) Reset() {
-	cl.Rights, cl.tracking, cl.caching = cl.anonymous, false, notCaching
+	cl.Access, cl.tracking, cl.caching = Access{Rights: cl.anonymous}, false, notCaching
 	cl.relabel(func(l *Labels) { l.Name, l.User, l.Proto = "", defaultUser, 2 })
 }
 
@@ -63,12 +73,31 @@ func (cl *Client) Admit(s *Spec) (errText string) {
 	return cl.permit(s)
 }
 
+// Refused notes a request that was answered with an error before it could run.
+func (cl *Client) Refused(args [][]byte) {
+	if Is(args[0], "select") && (len(args) != 2 || string(args[1]) != "0") {
+		cl.noDatabase = true
+	}
+}
+
+// Readmit is Admit for a queued command, at EXEC: the commands before it may have changed the Access.
+func (cl *Client) Readmit(s *Spec) (errText string) { return cl.permit(s) }
+
+// Restore takes back what an undone transaction, or a script, did to the Access.
+func (cl *Client) Restore(a Access) {
+	if cl.noDatabase = a.noDatabase; cl.Rights != a.Rights {
+		cl.Rights = a.Rights // only then, since the worker reads it while a script runs elsewhere
+	}
+}
+
 func (cl *Client) permit(s *Spec) (errText string) {
 	switch {
 	case cl.Rights == 0 && !s.NoAuth:
 		return ErrTextNoAuth
 	case cl.Rights&s.Rights != s.Rights:
 		return "NOPERM User " + cl.Labels().User + " has no permissions to run the '" + s.Name + "' command"
+	case cl.noDatabase && (s.Scope == Keyed || s.Scope == Sweep || s.Scope == Script || s.Name == "watch"):
+		return errNoDatabase
 	}
 	return ""
 }

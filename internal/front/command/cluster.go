@@ -18,11 +18,15 @@ import (
 
 // Topology keeps the replies that describe the latest map, because after a role
 // change every client asks at once.
-type Topology struct{ latest atomic.Pointer[layout] }
+type Topology struct {
+	TLS    bool // the client ports need it. Set this before any command runs.
+	latest atomic.Pointer[layout]
+}
 
 // layout is one map as Redis clients see it.
 type layout struct {
 	m             *partmap.Map
+	tls           bool
 	ranges        []slotRange // in order, and covering every slot once the cluster is laid out
 	byNode        map[partmap.NodeID][]slotRange
 	epoch         uint64           // the index of the latest change to a partition
@@ -42,7 +46,7 @@ func (c *Call) layout() *layout {
 	}
 	l := cache.Load()
 	if l == nil || l.m != m {
-		l = newLayout(m, c.Server.Self())
+		l = newLayout(m, c.Server.Self(), c.Server.Topology().TLS)
 		cache.Store(l)
 	}
 	return l
@@ -50,8 +54,8 @@ func (c *Call) layout() *layout {
 
 var noCluster = &partmap.Map{}
 
-func newLayout(m *partmap.Map, self partmap.NodeID) *layout {
-	l := &layout{m: m, byNode: map[partmap.NodeID][]slotRange{}}
+func newLayout(m *partmap.Map, self partmap.NodeID, tls bool) *layout {
+	l := &layout{m: m, tls: tls, byNode: map[partmap.NodeID][]slotRange{}}
 	for p, e := range m.Entries {
 		if e.Epoch == 0 || len(m.Nodes) == 0 {
 			continue
@@ -88,6 +92,12 @@ func splitAddr(addr string) (host string, port int) {
 	host, digits, _ := net.SplitHostPort(addr)
 	port, _ = strconv.Atoi(digits)
 	return host, port
+}
+
+// Endpoint writes an address as Redis Cluster does. Clients cut it at the last colon, so an IPv6 host has no brackets.
+func Endpoint(addr string) string {
+	host, port := splitAddr(addr)
+	return host + ":" + strconv.Itoa(port)
 }
 
 func (l *layout) encodeSlots(proto int) []byte {
@@ -134,9 +144,15 @@ func (l *layout) encodeShards(proto int) []byte {
 		host, port := splitAddr(node.Addr)
 		w.BulkString("nodes")
 		w.Array(1)
-		w.Map(7)
+		ports := []string{"port"}
+		if l.tls {
+			ports = append(ports, "tls-port")
+		}
+		w.Map(6 + len(ports))
 		textField(w, "id", l.nodeName(node.ID))
-		intField(w, "port", port)
+		for _, name := range ports {
+			intField(w, name, port)
+		}
 		textField(w, "ip", host)
 		textField(w, "endpoint", host)
 		textField(w, "role", "master")

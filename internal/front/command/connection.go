@@ -29,7 +29,9 @@ func ping(c *Call) {
 func echo(c *Call) { c.Out.Bulk(c.Args[1]) }
 
 func selectDB(c *Call) {
-	if db, ok := c.integer(c.Args[1]); ok && (db == 0 || c.fail("ERR SELECT is not allowed in cluster mode")) {
+	db, ok := c.integer(c.Args[1])
+	ok = ok && (db == 0 || c.fail("ERR SELECT is not allowed in cluster mode"))
+	if c.Client.noDatabase = !ok; ok {
 		c.Out.OK()
 	}
 }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"encoding/hex"
 	"slices"
 	"strings"
@@ -65,3 +66,15 @@ func unescape(s []byte) (c byte, width int) {
 }
 
 func isSpace(c byte) bool { return c == ' ' || '\t' <= c && c <= '\r' }
+
+// isHTTP recognises the start of an HTTP request. A web page can send one to any port that its
+// browser reaches, and each line of the body would otherwise run as a command.
+func isHTTP(words [][]byte) bool {
+	if len(words) == 3 && bytes.HasPrefix(words[2], []byte("HTTP/")) {
+		target := words[1]
+		if bytes.HasPrefix(target, []byte("/")) || string(target) == "*" || bytes.Contains(target, []byte("://")) {
+			return true
+		}
+	}
+	return len(words) > 0 && (bytes.EqualFold(words[0], []byte("POST")) || bytes.EqualFold(words[0], []byte("Host:")))
+}

@@ -169,5 +169,8 @@ func (p *Parser) parseInline(buf []byte) ([][]byte, int, error) {
 	if !p.split(buf[:n-1]) {
 		return nil, 0, ProtocolError("unbalanced quotes in request")
 	}
+	if isHTTP(p.args) {
+		return nil, 0, ProtocolError("this port speaks the Redis protocol, not HTTP")
+	}
 	return p.args, n, nil
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/front/command"
@@ -202,17 +203,18 @@ func (s *session) changesOpen(args [][]byte) bool {
 		s.holdInTime(&o.Gate, start)
 		return true
 	}
-	// A rollback that was decided without the lease must never reach a READ, so decide again when it is back.
-	now := s.host.Now()
-	if o.Stamp(now); o.Poll(s.task, now).Outcome != partition.Go {
-		stream.Close()
-		return s.turnAway(partition.Verdict{Outcome: partition.Wait, Until: now.Add(10 * time.Millisecond)}, c.ID(), slot)
-	}
-	r.open(c, stream, o, prefixes)
 	s.out.Map(6)
 	s.describe(&o.Description)
 	s.text("branch", o.Branch.String())
 	s.number("seq", uint64(o.Seq))
+	// A rollback that a deposed active decided must never reach a READ, so the stream is read only once its reply is given.
+	s.holdInTime(&o.Gate, start).then = func(given bool) {
+		if given {
+			r.open(c, stream, o, prefixes)
+		} else {
+			stream.Close()
+		}
+	}
 	return true
 }
 
@@ -251,10 +253,17 @@ func (s *session) changesClose(args [][]byte) bool {
 	w := &words{rest: args[1:]}
 	if p := w.number(); w.why != "" {
 		s.out.Error(w.why)
+	} else if s.opening(p) && !s.settled() {
+		return false
 	} else {
 		s.out.Flag(p <= 1<<16-1 && s.streams().close(record.PartitionID(p)))
 	}
 	return true
+}
+
+// opening reports whether an OPEN of partition p is held.
+func (s *session) opening(p uint64) bool {
+	return slices.ContainsFunc(s.held, func(h heldReply) bool { return h.then != nil && uint64(h.Partition()) == p })
 }
 
 // gated runs a step on a partition's active, and holds the reply that it then writes.
@@ -278,9 +287,10 @@ func (s *session) gated(p uint64, w *words, do func(*partition.Copy) (partition.
 }
 
 // holdInTime holds a reply for what is left of the patience that target gave it, but for at least leastHold.
-func (s *session) holdInTime(g *partition.Gate, start int) {
-	s.hold(g, start, g.Wrote())
-	s.held[len(s.held)-1].since = max(s.parkedAt, s.request.Now.Add(leastHold-partition.Deadline))
+func (s *session) holdInTime(g *partition.Gate, start int) *heldReply {
+	h := s.hold(g, start, g.Wrote())
+	h.since = max(s.parkedAt, s.request.Now.Add(leastHold-partition.Deadline))
+	return h
 }
 
 func consumerError(err error) string {

@@ -32,6 +32,7 @@ type job struct {
 	steps   []step
 	slot    int // or -1 if it has no keys
 	exec    bool
+	access  command.Access // at EXEC, for each attempt to start from
 	watched bool
 	watches []partition.Watch // until they have been checked
 }
@@ -126,7 +127,7 @@ func (s *session) execute(j *job) (done bool) {
 
 // clone lets a job outlive its caller's stack. Its arguments stay put while the session is busy.
 func (j *job) clone() *job {
-	return &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, watched: j.watched}
+	return &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, watched: j.watched}
 }
 
 // abortWatch replaces the refusal of a watched transaction by the null that says "look again".
@@ -231,12 +232,17 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 		call.Tx = t.Tx
 	}
 	if j.exec {
+		call.Client.Restore(j.access)
 		call.Out.Array(len(j.steps))
 	}
 	for _, st := range j.steps {
+		why := st.badKeys
+		if j.exec {
+			why = cmp.Or(call.Client.Readmit(st.spec), why)
+		}
 		switch call.Args = st.args; {
-		case st.badKeys != "":
-			call.Out.Error(st.badKeys)
+		case why != "":
+			call.Out.Error(why)
 		case st.spec.Scope == command.Script:
 			b := command.Budget{Steps: steps, OutOfMemory: t != nil && t.Full == partition.MemoryLimit}
 			if t != nil && !b.OutOfMemory {
@@ -245,7 +251,9 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 			if t != nil && !quick {
 				b.Cancelled = t.Cancelled
 			}
-			if err := command.RunScript(call, b); err != nil {
+			access := call.Client.Access // a script's SELECT lasts only as long as the script
+			err := command.RunScript(call, b)
+			if call.Client.Restore(access); err != nil {
 				return err
 			}
 		case st.spec.Scope == command.Session:

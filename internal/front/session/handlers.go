@@ -33,6 +33,9 @@ func (s *session) quit([][]byte) bool {
 }
 
 func (s *session) reset([][]byte) bool {
+	if !s.settled() {
+		return false // an OPEN may be held
+	}
 	s.cleanUp()
 	if s.client.Rights != 0 {
 		s.heardAt = s.request.Now // only then, or RESET would put off logging in for ever

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
@@ -60,7 +61,7 @@ func (s *session) refusalFor(v partition.Verdict) refusal {
 func (s *session) refuse(out *resp.Writer, r refusal, slot int) {
 	s.worker.refusals.Add(1)
 	if r.movedTo != "" {
-		r.text = fmt.Sprintf("MOVED %d %s", slot, r.movedTo)
+		r.text = fmt.Sprintf("MOVED %d %s", slot, command.Endpoint(r.movedTo))
 	}
 	out.Error(r.text)
 }

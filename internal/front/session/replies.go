@@ -44,6 +44,8 @@ type heldReply struct {
 	watched    bool
 	// What judgeHeld found: it is to be refused whatever its gate says, or it must not be.
 	refused, overtaken bool
+	// then, if set, is told whether the reply is given as it was written.
+	then func(given bool)
 }
 
 // changed reports whether the command has an effect if its record is saved.
@@ -64,8 +66,16 @@ func (r *replies) sendable() int {
 func (r *replies) unwritten() bool { return r.sent < r.sendable() }
 
 // hold puts a gate before the reply that runs from start to the end of the output.
-func (s *session) hold(g *partition.Gate, start int, write bool) {
+func (s *session) hold(g *partition.Gate, start int, write bool) *heldReply {
 	s.held = append(s.held, heldReply{Gate: *g, start: start, end: len(s.out.Buf), since: s.request.Now, write: write})
+	return &s.held[len(s.held)-1]
+}
+
+func (h *heldReply) conclude(given bool) {
+	if then := h.then; then != nil {
+		h.then = nil
+		then(given)
+	}
 }
 
 // release opens what gates it can. Pass a time read after their commands ran.
@@ -126,6 +136,7 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 		if h.Wrote() {
 			s.wroteTo(h.Copies())
 		}
+		h.conclude(true)
 		return true
 	}
 	w := resp.Writer{Proto: s.out.Proto}
@@ -151,6 +162,7 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 		s.refusedEnd = len(s.out.Buf)
 		return s.judgeHeld(h.Partition(), now) && s.settle(h, now)
 	}
+	h.conclude(false)
 	s.out.Buf = slices.Replace(s.out.Buf, h.start, h.end, w.Buf...)
 	s.shift(s.head+1, len(w.Buf)-(h.end-h.start))
 	if h.refused {

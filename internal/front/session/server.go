@@ -39,6 +39,7 @@ type Node interface {
 type Config struct {
 	Host           host.Host
 	Addr           string
+	TLS            bool
 	Workers        []*loop.Loop
 	Authenticate   func(user, password string) auth.Rights
 	MaxConnections int
@@ -57,6 +58,7 @@ type Server struct {
 	members            members
 	guard              auth.Guard
 	accepted           atomic.Uint64
+	ousting            atomic.Int32 // strangers that have lost their seats, and still hold descriptors
 	shut               atomic.Bool
 
 	mu        rank.Mutex[rank.Connections]
@@ -80,6 +82,7 @@ type worker struct {
 // NewServer returns a server with no connections.
 func NewServer(n Node, cfg Config) *Server {
 	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, backfills: pool{host: cfg.Host, limit: backfillThreads}}
+	s.Topology().TLS = cfg.TLS
 	for _, l := range cfg.Workers {
 		w := &worker{Loop: l, host: cfg.Host}
 		w.turn, w.turnover.task = l.NewTask(w.takeTurn), l.NewTask(w.turnover.run)
@@ -91,6 +94,9 @@ func NewServer(n Node, cfg Config) *Server {
 // Serve takes connections until the listener is closed.
 func (srv *Server) Serve(l host.Listener) {
 	for {
+		for srv.ousting.Load() >= maxOusting {
+			srv.cfg.Host.Sleep(time.Millisecond)
+		}
 		c, err := l.Accept()
 		if err != nil {
 			return

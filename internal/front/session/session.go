@@ -251,6 +251,7 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 	switch {
 	case why != "":
 		s.multi.spoil()
+		s.client.Refused(args)
 		s.out.Error(why)
 	case s.multi.open && !endsTransaction(spec):
 		return s.enqueue(step{spec: spec, args: args}, slot)
@@ -358,6 +359,9 @@ func (s *session) close() {
 }
 
 func (s *session) cleanUp() {
+	for i := range s.held {
+		s.held[i].conclude(false)
+	}
 	s.multi.reset()
 	s.reader.closeAll()
 	s.transfer.close(s)

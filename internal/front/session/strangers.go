@@ -8,6 +8,9 @@ type strangers struct {
 	oldest uint64 // none has a lower id
 }
 
+// maxOusting bounds how far a flood of strangers can take the open connections past their limit.
+const maxOusting = 16
+
 // add takes the newest connection. Ids are consecutive, so each is stepped over once.
 func (st *strangers) add(id uint64) {
 	if len(st.ids) == 0 {
@@ -40,10 +43,12 @@ func (srv *Server) seat(s *session) (room bool) {
 	}
 	srv.mu.Unlock()
 	if ousted != nil {
+		srv.ousting.Add(1)
 		ousted.worker.Do(func() {
 			if !ousted.closed {
 				ousted.close()
 			}
+			ousted.worker.turnover.add(func() { srv.ousting.Add(-1) })
 		})
 	}
 	return room

@@ -117,7 +117,7 @@ func (s *session) exec([][]byte) bool {
 		s.out.Error(command.ErrTextExecAbort)
 	case len(t.slots) > 1:
 		s.out.Error(command.ErrTextCrossSlot)
-	case !s.execute(&job{steps: t.steps, slot: append(t.slots, -1)[0], exec: true, watched: len(t.watches) > 0, watches: t.watches}):
+	case !s.execute(&job{steps: t.steps, slot: append(t.slots, -1)[0], exec: true, access: s.client.Access, watched: len(t.watches) > 0, watches: t.watches}):
 		return false
 	}
 	t.reset()

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	maxHandshakes    = 1024 // further clients wait in the kernel's backlog
 	handshakeTimeout = 5 * time.Second
 	acceptPause      = 20 * time.Millisecond
 )
@@ -26,9 +25,9 @@ type Listener struct {
 
 var _ host.Listener = (*Listener)(nil)
 
-// Listen listens on addr, with TLS unless cfg is nil.
+// Listen listens on addr, with TLS unless cfg is nil. Beyond MaxStrangers handshakes, clients wait in the kernel's backlog.
 func Listen(addr string, cfg *tls.Config) (*Listener, error) {
-	return listen(addr, cfg, maxHandshakes, handshakeTimeout)
+	return listen(addr, cfg, MaxStrangers(), handshakeTimeout)
 }
 
 func listen(addr string, cfg *tls.Config, handshakes int, timeout time.Duration) (*Listener, error) {

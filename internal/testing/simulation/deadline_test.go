@@ -14,7 +14,8 @@ import (
 
 // One replica after another falls silent for less than the failure timeout, so each request finds its partition without a lease.
 func TestAPipelineOfStreamRequestsSharesOneDeadline(t *testing.T) {
-	const open, log = "CHANGES.OPEN %d NOW\r\n", "CHANGES.LOG %d\r\n"
+	// OPENs alone would wait side by side. CLOSE waits for its OPEN, which makes the waits follow each other.
+	const open, log = "CHANGES.OPEN %d NOW\r\nCHANGES.CLOSE %[1]d\r\n", "CHANGES.LOG %d\r\n"
 	for name, requests := range map[string][]string{
 		"parked":               {open, open, open, open, open, open},
 		"parked and then held": {open, open, open, open, log},
@@ -120,7 +121,7 @@ func TestASharedDeadlineSparesLaterRequests(t *testing.T) {
 		// The node has input waiting all the while, since no part but the last ends a request.
 		trickled := c.pipeline(s, "CHANGES.", "C", "L", "A", "I", "M 0 name\r\n")
 		c.expect(c.pass(5 * time.Second))
-		trickled.expect("*8")
+		trickled.expect("*10")
 		idle := c.pipeline(s, "PING\r\n", "", "", "", "", "CHANGES.FORGET 0 name\r\n")
 		c.expect(c.pass(4900 * ms))
 		s.Disk().Stall(time.Second)
