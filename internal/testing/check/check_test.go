@@ -137,6 +137,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 		{scenario{bug: "early expiry"}, check.RuleExpiry},
 		{scenario{bug: "no fence"}, check.RuleFencing},
 		{scenario{bug: "position forgotten"}, check.RuleFencing},
+		{scenario{bug: "reset forgotten", trim: true, tune: busy}, check.RuleFencing},
 		{scenario{bug: "refused write applied"}, check.RuleRefused},
 		{scenario{bug: "refused increment applied"}, check.RuleRefused},
 		{scenario{bug: "strange error"}, check.RuleReply},

@@ -40,6 +40,7 @@ type fakePartition struct {
 	trimmed   int
 	token     int
 	committed []any
+	rewound   int // 1 from a named consumer's snapshot until a commit after it
 }
 
 func newFake(bug string, seed uint64) *fake {

@@ -46,12 +46,14 @@ func (s *session) streamCommand(id int, args []string) any {
 		if p.token++; s.bug == "position forgotten" {
 			p.committed = []any{nil, nil}
 		}
-		return []any{"token", p.token, "branch", p.committed[0], "seq", p.committed[1], "rewound", 0}
+		return []any{"token", p.token, "branch", p.committed[0], "seq", p.committed[1], "rewound", p.rewound}
 	case "CHANGES.COMMIT":
 		if atoi(args[3]) != p.token && s.bug != "no fence" {
 			return check.Error{Text: "DEPOSED by a later claim"}
 		}
-		p.committed = []any{args[4], atoi(args[5])}
+		if p.rewound == 0 || atoi(args[5]) >= p.trimmed {
+			p.committed, p.rewound = []any{args[4], atoi(args[5])}, 0
+		}
 		return "OK"
 	case "CHANGES.OPEN":
 		stream := &fakeStream{branch: p.branch(), at: noBranch}
@@ -106,6 +108,9 @@ func (s *session) place(id int, stream *fakeStream, args []string) []any {
 		reason = "trimmed"
 	}
 	snapshot := reason != "" && (reason != "diverged" || slices.Contains(args, "RESYNC"))
+	if snapshot && stream.token != 0 && s.bug != "reset forgotten" {
+		p.committed, p.rewound = []any{p.branches[0].Branch, 0}, 1
+	}
 	if snapshot || stream.seq == 0 {
 		stream.at, stream.seq = noBranch, 0
 	}
