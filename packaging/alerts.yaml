@@ -67,6 +67,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.consumer }} is {{ $value | humanizeDuration }} behind."}
+      - alert: BatonUnreadHistoryNearLimit
+        expr: baton_history_unread_bytes / baton_history_unread_limit_bytes > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is running out of room for the changes that a named consumer has not read."}
       - alert: BatonMemoryNearLimit
         expr: baton_memory_bytes / baton_memory_limit_bytes > 0.8
         for: 5m

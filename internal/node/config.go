@@ -37,6 +37,8 @@ type Config struct {
 	MemoryLimit    int64         // for keys and values
 	JournalBytes   int64         // fixed when the folder is first used
 	HistoryBudget  int64
+	// BudgetIsDefault says that the operator set none, so history is kept past it for named consumers.
+	BudgetIsDefault bool
 	// HoldHistory refuses writes rather than trim what a named consumer has not read.
 	HoldHistory bool
 	// FailureTimeout is how long a peer may be silent. All nodes should agree on it.

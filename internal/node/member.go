@@ -61,7 +61,8 @@ func (n *Node) enter(id *identity) error {
 	}
 	var err error
 	m.keeper, err = keeper.Open(keeper.Config{
-		Host: n.host, Env: m.env, JournalBytes: cfg.JournalBytes, HistoryBudget: cfg.HistoryBudget, Threads: 2 * cfg.Workers, Fail: n.fail, Log: cfg.Log,
+		Host: n.host, Env: m.env, JournalBytes: cfg.JournalBytes, HistoryBudget: cfg.HistoryBudget, BudgetIsDefault: cfg.BudgetIsDefault,
+		Threads: 2 * cfg.Workers, Fail: n.fail, Log: cfg.Log,
 	})
 	if err != nil {
 		return err
@@ -144,9 +145,7 @@ func (m *member) Do(d *partition.Duties) {
 	for _, c := range d.Remove {
 		m.keeper.Remove(c, view.Entries[c.ID()])
 	}
-	for _, f := range d.FetchOld {
-		m.links.FetchOlder(f)
-	}
+	m.seekHistory(d)
 	for _, h := range d.HandOvers {
 		m.cfg.Log.Debug("handing over", "partition", h.Partition, "epoch", h.Epoch, "to", view.Name(h.Successor.Node))
 	}

@@ -77,7 +77,7 @@ func (c *Common) Declare(flags *pflag.FlagSet) {
 	flags.IntVar(&c.Workers, "workers", 0, "threads that serve clients (default: one for each core, up to 32)")
 	flags.IntVar(&c.MaxConnections, "max-connections", node.DefaultMaxConnections, "most client connections")
 	flags.Var(&c.MemoryLimit, "memory-limit", "most memory for keys and values (default: half of what the process may use)")
-	flags.Var(&c.HistoryBudget, "history-budget", "disk for past changes (default: a tenth of the disk, up to 8GiB)")
+	flags.Var(&c.HistoryBudget, "history-budget", "disk for past changes (default: a tenth of the disk, up to 8GiB, and more for named consumers)")
 	flags.Var(&c.JournalSize, "journal-size", "size of the journal, fixed when the folder is first used")
 	flags.BoolVar(&c.HoldHistory, "hold-history", false, "refuse writes rather than trim what a named consumer has not read")
 	flags.DurationVar(&c.IdleTimeout, "idle-timeout", 0, "close client connections that are silent for this long (default: never)")

@@ -245,6 +245,7 @@ func TestRecoveryPolicy(t *testing.T) {
 		{"the longer log wins, and the set stays", all(func(o *board) { o.answer(a, 1, 5); o.answer(b, 1, 6) }), "b'ac: recovery"},
 		{"a later branch beats a longer log", all(func(o *board) { o.answer(a, 1, 9); o.answer(c, 2, 6) }), "c'ab: recovery"},
 		{"a tie goes by the plan", all(func(o *board) { o.answer(c, 1, 5); o.answer(b, 1, 5) }), "b'ac: recovery"},
+		{"a damaged copy loses a tie", all(func(o *board) { o.answer(a, 1, 5).Damaged = true; o.answer(b, 1, 5); o.answer(c, 1, 5) }), "b'ac: recovery"},
 		{"two answers suffice while the third node stays away", oneAway(func(o *board) { o.answer(a, 1, 5); o.answer(b, 1, 5) }), "a'bc: recovery"},
 		{"an answer for an earlier epoch does not count", func(o *board) {
 			o.propose(a, partition.Proposal{})

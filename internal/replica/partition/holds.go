@@ -77,28 +77,29 @@ func (c *Copy) Holds(segment uint64) Hold {
 	return Free
 }
 
-// Trim drops the copy's history up to the end of its part in a segment, and returns the last change dropped,
-// or 0. If the copy has holds on it besides the overruled ones, it drops nothing and returns those.
-func (c *Copy) Trim(segment uint64, overruled Hold) (through record.Seq, hold Hold) {
+// Trim drops the copy's history up to the end of its part in a segment, and returns where that is, or zero
+// if it has no part there. If the copy has holds on it besides the overruled ones, it drops nothing and returns those.
+func (c *Copy) Trim(segment uint64, overruled Hold) (through record.Point, hold Hold) {
 	c.lock()
 	defer c.unlock()
 	p, found := c.prefixThrough(segment)
 	if !found {
-		return 0, Free
+		return through, Free
 	}
 	if hold = c.holdOn(&p) &^ overruled; hold != Free {
-		return 0, hold
+		return through, hold
 	}
 	l, o := &c.log, &c.files.older
 	l.pieces, o.detached = slices.Delete(l.pieces, 0, p.attached), slices.Delete(o.detached, 0, p.detached)
-	point := record.Point{Index: p.last.Last, Seq: p.end}
+	through = record.Point{Index: p.last.Last, Seq: p.end}
+	point := through
 	if p.attached == 0 {
 		point.Seq = p.last.Seq // too early a guess only makes a stream wait before it is told
 	}
 	o.trimmed = later(o.trimmed, point)
 	l.branches = l.branches.Prune(min(l.floor().Seq, o.trimmed.Seq))
 	c.historyMoved()
-	return p.end, Free
+	return through, Free
 }
 
 // Pin puts the Filling hold on the records that a fill has yet to fetch, until it is released.

@@ -17,7 +17,7 @@ const bulkTimeout = 5 * time.Second
 type want uint8
 
 const (
-	wantSnapshot want = iota // its Base, its blocks, then an empty frame
+	wantSnapshot want = iota // its Base, its blocks, then an empty frame; a byte before each block says whether to hurry
 	wantRecords              // a stretch that starts at Index
 	wantOlder                // a stretch that ends with record Index of Branch, from a copy in any role
 )
@@ -124,7 +124,11 @@ func (u *supplier) sendSnapshot(source *partition.Copy, q *bulkRequest) error {
 			return partition.ErrEpochChanged
 		}
 		u.paceSending(len(block))
-		err = u.conn.Send(block)
+		hurry := []byte{0}
+		if u.Keeper.KeepsForFill() {
+			hurry[0] = 1
+		}
+		err = u.conn.Send(hurry, block)
 	}
 	return err
 }

@@ -136,17 +136,18 @@ func (f *filler) fetchSnapshot(to *partition.Intake, q bulkRequest) error {
 	defer in.Discard()
 	for {
 		began := f.host.Now()
-		block, err := f.conn.Receive()
+		frame, err := f.conn.Receive()
 		if err != nil {
 			return err
 		}
-		if len(block) == 0 {
+		if len(frame) == 0 {
 			return in.Commit()
 		}
+		hurry, block := frame[0] != 0, frame[1:]
 		if err := in.Add(block); err != nil {
 			return err
 		}
-		f.paceTaking(began, len(block), f.moving(q.Partition))
+		f.paceTaking(began, len(block), !hurry && f.moving(q.Partition))
 	}
 }
 

@@ -154,8 +154,8 @@ func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partitio
 	}
 	for _, c := range k.Copies.All() {
 		through, h := c.Trim(segment.Number, overruled)
-		if hold |= h; through != 0 {
-			k.Log.Debug("trimmed a copy", "partition", c.ID(), "seq", through, "cause", cause.String())
+		if hold |= h; through.Index != 0 {
+			k.Log.Debug("trimmed a copy", "partition", c.ID(), "seq", through.Seq, "cause", cause.String())
 		}
 	}
 	if hold != partition.Free {

@@ -52,6 +52,7 @@ func newShape(r *run) shape {
 		ambushOdds: pick(r, 0, 4, 16, 64), drifts: r.oneIn(3), faultsWhileFresh: r.oneIn(10),
 		ballast: r.oneIn(4), siege: r.oneIn(4), disaster: r.oneIn(16),
 	}
+	s.node.BudgetIsDefault = r.oneIn(3)
 	if s.ballast {
 		s.node.JournalBytes = max(s.node.JournalBytes, ballastJournalBytes)
 	}
@@ -93,7 +94,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	if err != nil {
 		return err
 	}
-	options := check.Options{Trims: c.trims}
+	options := check.Options{Trims: c.trims, TrimsKnown: true}
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ExpirySlack = check.DefaultExpirySlack + r.world.Now()/20
 	}

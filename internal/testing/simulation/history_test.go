@@ -208,3 +208,37 @@ func (c *cluster) readOn(s *server, at *partition.StreamRequest) {
 		next = e.Last + 1
 	}
 }
+
+// More is written than the budget holds while the snapshot is on its way.
+func TestAFillIsNotTrimmedAway(t *testing.T) {
+	r := newRun(1, nil)
+	shape := shape{Init: admin.Init{Nodes: 2, Partitions: 1, Copies: 1, MinCopies: 1}, node: newShape(r).node, zones: 1}
+	shape.node.JournalBytes, shape.node.HistoryBudget, shape.node.BudgetIsDefault = 1<<20, 1<<20, false
+	err := runCluster(r, shape, func(c *cluster) error {
+		const keys = 1000
+		active, written, moved := c.active(), 0, false
+		target := c.others(active)[0]
+		c.clients.Go(func() {
+			conn, err := c.clients.Dial(active.profile.Addr, time.Second)
+			for replies := bufio.NewScanner(conn); err == nil && !moved; written++ {
+				_, err = fmt.Fprintf(conn, "SET ballast%d %s\r\n", written%keys, strings.Repeat("x", historyValueBytes))
+				replies.Scan()
+			}
+		})
+		c.expect(c.await("the keys", time.Minute, func() bool { return written > 2*keys }))
+		c.world.Slow(active.Machine, target.Machine, 20*ms, 0)
+		target.ask(admin.Request{Op: admin.OpMove, Node: target.Name()}, func(_ any, err error) { c.expect(err) })
+		c.expect(c.await("the snapshot", 10*time.Second, func() bool { return c.counts["refills"] > 0 }))
+		c.world.Slow(active.Machine, target.Machine, 0, 0)
+		c.awaitMember(target)
+		if moved = true; c.counts["refills"] != 1 {
+			c.violate("the copy was refilled %d times", c.counts["refills"])
+		}
+		c.expect(c.settle())
+		c.pipeline(c.active(), "FLUSHALL\r\n").expect("+OK")
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -17,7 +17,7 @@ const trimTime = 10 * time.Second
 func (c *cluster) noteTrim(s *server, l logLine) {
 	t := check.Trim{
 		At: c.record.Now(), Node: s.Name(), Partition: int(l.number("partition")), Through: int64(l.number("seq")), Cause: check.CauseLost,
-		HistoryBytes: s.Disk().UsedBy("history-"), Budget: c.shape.node.HistoryBudget,
+		HistoryBytes: s.Disk().UsedBy("history-"), Budget: c.shape.node.HistoryBudget, BudgetIsDefault: c.shape.node.BudgetIsDefault,
 		DiskShort: s.diskShortUntil > 0 && c.world.Now() < s.diskShortUntil+trimTime,
 		DiskLost:  c.dataLost || c.badDisk != nil || c.counts["bad disks made good"] > 0,
 	}

@@ -1,0 +1,98 @@
+package partition
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// piece holds one change in each record.
+func piece(segment uint64, first, last record.Index) (p history.Piece) {
+	p.Segment, p.First, p.Last, p.Seq, p.Branch = segment, first, last, record.Seq(first-1), 1
+	return p
+}
+
+func spans(pieces []history.Piece) (s string) {
+	for _, p := range pieces {
+		s += fmt.Sprintf("%d:%d-%d ", p.Segment, p.First, p.Last)
+	}
+	return s
+}
+
+// seeker returns the active on node 1 of three, whose log has these pieces and nothing in memory.
+func seeker(pieces ...history.Piece) (*Copy, *partmap.Map) {
+	m := &partmap.Map{Nodes: []*partmap.Node{{ID: 1}, {ID: 2}, {ID: 3}}, Entries: []*partmap.Entry{{}}, Plan: [][]partmap.NodeID{{1, 2, 3}}}
+	c := New(&Env{Self: partmap.Member{Node: 1}}, 0, 0)
+	last := pieces[len(pieces)-1].Last
+	c.files.base = history.Base{Point: record.Point{Index: last, Seq: record.Seq(last)}, Branches: record.FailoverLog{{ID: 1, Index: 1}}}
+	c.log.reset(&c.files.base)
+	c.log.pieces, c.lead = pieces, &lead{}
+	return c, m
+}
+
+// The copy is fetching 8 to 13. Were it to trim 14 and 15 meanwhile, the older piece would lead up to a hole.
+func TestOlderHistoryIsTakenOnlyIfItMeetsThePieces(t *testing.T) {
+	for trimmed, want := range []string{"9:8-13 1:14-15 2:16-18 ", "2:16-18 ", ""} {
+		c, m := seeker(piece(1, 14, 15), piece(2, 16, 18))
+		f := c.askNext(m)
+		c.Trim(uint64(trimmed), Free)
+		if f.Finish([]history.Piece{piece(9, 8, 13)}, Supplied, m); spans(c.log.pieces) != want {
+			t.Errorf("with %d segments trimmed, the pieces are %s, want %s", trimmed, spans(c.log.pieces), want)
+		}
+	}
+}
+
+func TestOnlyTheDamagedPieceIsFetchedAndARestartPrefersIt(t *testing.T) {
+	all := []history.Piece{piece(1, 1, 10), piece(2, 11, 20), piece(3, 21, 30)}
+	c, m := seeker(all[0], all[1], all[2])
+	c.losePiece(&Extent{First: 15, Last: 20, piece: &all[1]})
+	f := c.askNext(m)
+	if f.Last != 20 || f.Until != 10 || !c.Mending() {
+		t.Fatalf("it fetches from %d back to %d", f.Last, f.Until)
+	}
+	fetched := []history.Piece{piece(4, 15, 20), piece(4, 8, 14)} // a peer's pieces end elsewhere
+	const want = "1:1-7 4:8-14 4:15-20 3:21-30 "
+	if next := f.Finish(fetched, Supplied, m); next != nil || c.Mending() || spans(c.log.pieces) != want {
+		t.Errorf("the pieces are %s, and it goes on with %+v", spans(c.log.pieces), next)
+	}
+	if got := spans(c.log.choosePieces(append(all, fetched...))); got != want {
+		t.Errorf("after a restart the pieces are %s", got)
+	}
+}
+
+func TestHistoryIsGivenUpOnlyWhenNoCopyCanHaveIt(t *testing.T) {
+	const soon, late = host.Instant(1), host.Instant(1 + SourcePatience)
+	for name, test := range map[string]struct {
+		answer Supply // of every node that is up
+		down   bool   // node 3 is
+		at     host.Instant
+		gone   bool
+	}{
+		"all refuse":                       {NeverHad, false, soon, true},
+		"they do not answer":               {Unanswered, false, soon, false},
+		"one is down":                      {NeverHad, true, soon, false},
+		"one has been down for long":       {NeverHad, true, late, true},
+		"one is down, and one had trimmed": {TrimmedOut, true, soon, true},
+	} {
+		c, m := seeker(piece(1, 14, 15))
+		m.Node(3).Down = test.down
+		for _, now := range []host.Instant{soon, soon, test.at} {
+			for f, _ := c.nextFetch(m, now); f != nil; {
+				f = f.Finish(nil, test.answer, m)
+			}
+		}
+		if _, gone := (&Stream{copy: c, from: 5}).reach(0); gone != test.gone {
+			t.Errorf("%s: a stream is told that the history is gone: %t", name, gone)
+		}
+		if m.Node(3).Down = false; test.down {
+			c.askNext(m).Finish([]history.Piece{piece(2, 1, 13)}, Supplied, m)
+			if next, gone := (&Stream{copy: c, from: 5}).reach(0); next != 1 || gone {
+				t.Errorf("%s: once the node is back, a stream starts at record %d", name, next)
+			}
+		}
+	}
+}
