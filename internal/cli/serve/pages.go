@@ -12,7 +12,9 @@ const (
 	hugePageBytes = 2 << 20
 	// warmAheadBytes allows for gaps in the heap, and for its growth while the next pages are touched.
 	warmAheadBytes = 16 << 20
-	warmRest       = time.Millisecond
+	// pieceBytes is a span of its own, and small enough for most gaps.
+	pieceBytes = 64 << 10
+	warmRest   = time.Millisecond
 )
 
 // hugePages is the low end of the Go heap, which has huge pages under it. A write touches the state
@@ -22,6 +24,9 @@ const (
 // The price is in the first touch. On a virtual machine a fresh huge page can take 8 ms, and the thread
 // that pays is usually a worker that is adding to a log, with the partition's lock held. So another
 // thread touches the pages first. It knows which: the heap does not outgrow its goal until the next collection.
+//
+// Go promises none of this, so nothing but speed depends on it. Neither the advice nor the touch changes a byte, and
+// pages are touched only while the runtime is seen to allocate there. A Go that stops doing so fails this package's tests.
 type hugePages struct {
 	start  uintptr
 	warmed uint64 // the most that has been touched since disown
@@ -38,10 +43,11 @@ func newHugePages() *hugePages {
 // warm makes resident what a heap with this goal will use. It starts from the bottom each
 // time, since the runtime returns pages by itself, and passing over one that is there costs little.
 func (p *hugePages) warm(goal uint64) {
-	if !hasHugePages {
+	bytes := min(goal+warmAheadBytes, hugeHeapBytes)
+	// One look is enough for as long as the pages stay warm.
+	if !hasHugePages || p.warmed == 0 && !p.inUse() {
 		return
 	}
-	bytes := min(goal+warmAheadBytes, hugeHeapBytes)
 	p.warmed = max(p.warmed, bytes)
 	for at := uint64(0); at < bytes; at += hugePageBytes {
 		began := time.Now()
@@ -53,14 +59,35 @@ func (p *hugePages) warm(goal uint64) {
 	}
 }
 
+// inUse reports whether the runtime puts a new object into these pages.
+func (p *hugePages) inUse() bool {
+	const pieces = warmAheadBytes / pieceBytes // enough to fill the gaps that lie below
+	held := make([][]byte, 0, pieces)
+	defer runtime.KeepAlive(&held)
+	for range pieces {
+		piece, offset := p.allocate()
+		if held = append(held, piece); offset >= 0 {
+			return offset < hugeHeapBytes
+		}
+	}
+	return false
+}
+
+// allocate returns a new piece of the heap and its distance from start.
+//
+//go:noinline
+func (p *hugePages) allocate() (piece []byte, offset int64) {
+	piece = make([]byte, pieceBytes)
+	return piece, int64(uintptr(unsafe.Pointer(&piece[0])) - p.start)
+}
+
 // disown lets the runtime return what warm has touched. It returns only pages that it has used, so this uses them all.
 func (p *hugePages) disown() {
-	const pieceBytes = 64 << 10 // a span of its own, and small enough for most gaps
 	var pieces [][]byte
-	for end := p.start + uintptr(p.warmed); p.warmed > 0; {
-		piece := make([]byte, pieceBytes)
+	for end := p.warmed; p.warmed > 0; {
+		piece, offset := p.allocate()
 		pieces = append(pieces, piece)
-		if p.warmed -= min(p.warmed, pieceBytes); uintptr(unsafe.Pointer(&piece[0])) >= end {
+		if p.warmed -= min(p.warmed, pieceBytes); offset >= int64(end) {
 			p.warmed = 0
 		}
 	}

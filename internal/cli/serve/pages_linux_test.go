@@ -12,15 +12,9 @@ import (
 func TestWarmPagesAreResidentUntilTheyAreGivenBack(t *testing.T) {
 	const goal = 128 << 20
 	p := newHugePages()
-	resident := func() (bytes int) {
-		pages := make([]byte, goal/os.Getpagesize())
-		if _, _, errno := unix.Syscall(unix.SYS_MINCORE, p.start, goal, uintptr(unsafe.Pointer(&pages[0]))); errno != 0 {
-			t.Fatal(errno)
-		}
-		for _, page := range pages {
-			bytes += int(page&1) * os.Getpagesize()
-		}
-		return bytes
+	resident := func() int { return residentBytes(t, p.start, goal) }
+	if !p.inUse() {
+		t.Fatal("this Go does not reuse the heap's lowest addresses first, so the heap has no huge pages")
 	}
 	debug.FreeOSMemory()
 	p.warm(goal)
@@ -32,4 +26,27 @@ func TestWarmPagesAreResidentUntilTheyAreGivenBack(t *testing.T) {
 	if got := resident(); got > goal/10 {
 		t.Fatalf("%d of %d bytes are still resident", got, goal)
 	}
+}
+
+func TestPagesThatTheHeapDoesNotUseAreLeftAlone(t *testing.T) {
+	elsewhere, err := unix.Mmap(-1, 0, hugeHeapBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Munmap(elsewhere) //nolint:errcheck // the test is over
+	p := &hugePages{start: uintptr(unsafe.Pointer(&elsewhere[0]))}
+	if p.warm(32 << 20); residentBytes(t, p.start, hugeHeapBytes) > 0 {
+		t.Error("memory that is not the heap's was made resident")
+	}
+}
+
+func residentBytes(t *testing.T, start uintptr, length int) (bytes int) {
+	pages := make([]byte, length/os.Getpagesize())
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, start, uintptr(length), uintptr(unsafe.Pointer(&pages[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	for _, page := range pages {
+		bytes += int(page&1) * os.Getpagesize()
+	}
+	return bytes
 }
