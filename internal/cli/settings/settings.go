@@ -9,14 +9,14 @@
 //
 // The folder remembers flags and variables, and of a file only its name. So a
 // bare restart repeats the last start, and an edit to the file takes effect.
+//
+// The settings that say who may log in count as one. Any of them, given anew,
+// makes the folder forget the others, or a replaced password would live on.
 package settings
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -24,16 +24,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/spf13/cast"
 	"github.com/spf13/pflag"
-	"github.com/spf13/viper"
 )
 
 // EnvPrefix starts the name of every variable that holds a setting.
 const EnvPrefix = "BATON_"
-
-// MemoryFile is where a folder keeps its settings.
-const MemoryFile = "settings.json"
 
 // Secrets names the settings that come from a variable or a file, never from a flag.
 var Secrets = []string{"password", "secret"}
@@ -58,7 +53,7 @@ func FromEnv(flags *pflag.FlagSet, names ...string) error {
 }
 
 func set(flag *pflag.Flag, text string) error {
-	if err := flag.Value.Set(text); errors.As(err, new(*strconv.NumError)) {
+	if err := inDecimal(flag.Value).Set(text); errors.As(err, new(*strconv.NumError)) {
 		return fmt.Errorf("bad value %q: want %s", text, map[string]string{"int": "a whole number", "bool": "true or false"}[flag.Value.Type()])
 	} else if err != nil {
 		return fmt.Errorf("bad value %q: %w", text, err)
@@ -67,99 +62,110 @@ func set(flag *pflag.Flag, text string) error {
 	return nil
 }
 
-// Memory is what a folder remembers of its settings.
-type Memory struct {
-	dir     string
-	flags   *pflag.FlagSet
-	old     map[string]any
-	next    map[string]string // what Save writes
-	secrets map[string]string // given in variables, so Save must keep them too
-}
-
 // Load fills flags from every source. The flags must include "dir" and "config".
 func Load(flags *pflag.FlagSet) (*Memory, error) {
-	var names []string
-	flags.VisitAll(func(f *pflag.Flag) { names = append(names, f.Name) })
-	if err := FromEnv(flags, slices.DeleteFunc(names, func(name string) bool { return name == "help" })...); err != nil {
-		return nil, err
-	}
-	m := &Memory{flags: flags, next: map[string]string{}, secrets: map[string]string{}}
-	for _, name := range Secrets {
-		file := flags.Lookup(name + "-file")
-		if secret := os.Getenv(EnvName(name)); secret != "" && file != nil && !file.Changed {
-			if strings.ContainsAny(secret, "\r\n\uFFFD") {
-				return nil, fmt.Errorf("%s must be one line of UTF-8 text", EnvName(name))
+	m := &Memory{arguments: map[string]string{}}
+	flags.Visit(func(f *pflag.Flag) { m.arguments[f.Name] = f.Value.String() })
+	return m, m.load(flags, readMemory)
+}
+
+// Reload fills new flags as a restart with the same arguments would, so it sees edits to the file.
+// It trusts m over the folder, and changes neither.
+func (m *Memory) Reload(flags *pflag.FlagSet) error {
+	for name, text := range m.arguments {
+		if flag := flags.Lookup(name); flag != nil {
+			if err := set(flag, text); err != nil {
+				return fmt.Errorf("--%s: %w", name, err)
 			}
-			m.secrets[name], file.Changed = secret, true
 		}
+	}
+	return new(Memory).load(flags, func(string) (map[string]string, error) { return maps.Clone(m.next), nil })
+}
+
+func (m *Memory) load(flags *pflag.FlagSet, recall func(dir string) (map[string]string, error)) error {
+	m.flags, m.next, m.secrets = flags, map[string]string{}, map[string]string{}
+	if err := m.applyEnv(); err != nil {
+		return err
 	}
 	flags.VisitAll(func(f *pflag.Flag) {
 		if f.Changed && f.Name != "dir" {
 			m.Keep(f.Name)
 		}
 	})
-
-	if err := m.applyConfig(); err != nil {
-		return nil, err
+	configPath, config, err := m.readConfig()
+	if err == nil {
+		_, err = apply(flags, configPath, config)
 	}
-	if m.dir = flags.Lookup("dir").Value.String(); m.dir == "" {
-		return nil, errors.New("--dir is required")
-	}
-	path := filepath.Join(m.dir, MemoryFile)
-	var err error
-	if m.old, err = readFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: mend the file, or delete it and give all the settings again", err)
-	}
-	recalled, err := apply(flags, path, m.old)
-	if errors.Is(err, errUnknown) {
-		return nil, fmt.Errorf("%w: is the folder another command's, or a newer version's?", err)
-	} else if err != nil {
-		return nil, err
-	}
-	m.Keep(recalled...)
-	if slices.Contains(recalled, "config") {
-		return m, m.applyConfig()
-	}
-	return m, nil
-}
-
-func (m *Memory) applyConfig() error {
-	path := m.flags.Lookup("config").Value.String()
-	if path == "" {
-		return nil
-	}
-	values, err := readFile(path)
 	if err != nil {
-		return fmt.Errorf("config: %w", err)
+		return err
 	}
-	_, err = apply(m.flags, path, values)
+
+	if m.dir = flags.Lookup("dir").Value.String(); m.dir == "" {
+		return errors.New("--dir is required")
+	}
+	if m.old, err = recall(m.dir); err != nil {
+		return err
+	}
+	if !flags.Changed("config") {
+		if err := m.applyRemembered("config"); err != nil {
+			return err
+		}
+		if configPath, config, err = m.readConfig(); err != nil {
+			return err
+		}
+	}
+	m.forgetReplacedLogins(config)
+	if err := m.applyRemembered(slices.Collect(maps.Keys(m.old))...); err != nil {
+		return err
+	}
+	_, err = apply(flags, configPath, config)
 	return err
 }
 
-func readFile(path string) (map[string]any, error) {
-	text, err := ReadText(path)
-	if err != nil {
-		return nil, err
+func (m *Memory) applyEnv() error {
+	var names []string
+	m.flags.VisitAll(func(f *pflag.Flag) { names = append(names, f.Name) })
+	if err := FromEnv(m.flags, slices.DeleteFunc(names, func(name string) bool { return name == "help" })...); err != nil {
+		return err
 	}
-	values, err := parse(text, strings.ToLower(strings.TrimPrefix(filepath.Ext(path), ".")))
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	for _, name := range Secrets {
+		if file := m.flags.Lookup(name + "-file"); file != nil && !file.Changed {
+			secret, err := Secret(name, "")
+			if err != nil {
+				return err
+			}
+			if secret != "" {
+				m.secrets[name], file.Changed = secret, true
+			}
+		}
 	}
-	return values, nil
+	return nil
 }
 
-func parse(text, format string) (map[string]any, error) {
-	if !slices.Contains([]string{"yaml", "yml", "toml", "json"}, format) {
-		return nil, errors.New("the name must end in .yaml, .toml or .json")
+func (m *Memory) readConfig() (path string, values map[string]any, err error) {
+	if path = m.flags.Lookup("config").Value.String(); path == "" {
+		return "", nil, nil
 	}
-	v := viper.New()
-	v.SetConfigType(format)
-	err := v.ReadConfig(strings.NewReader(text))
+	if values, err = readFile(path); err != nil {
+		return "", nil, fmt.Errorf("config: %w", err)
+	}
+	return path, values, nil
+}
+
+// applyRemembered fills those of the named flags that are unset and remembered, and goes on remembering them.
+func (m *Memory) applyRemembered(names ...string) error {
 	values := map[string]any{}
-	for _, key := range v.AllKeys() { // AllSettings would drop those without a value
-		values[key] = v.Get(key)
+	for _, name := range names {
+		if text, ok := m.old[name]; ok {
+			values[name] = text
+		}
 	}
-	return values, err
+	recalled, err := apply(m.flags, filepath.Join(m.dir, MemoryFile), values)
+	if errors.Is(err, errUnknown) {
+		return fmt.Errorf("%w: is the folder another command's, or a newer version's?", err)
+	}
+	m.Keep(recalled...)
+	return err
 }
 
 // apply fills unset flags from a file's values, and returns the names that it filled.
@@ -187,87 +193,4 @@ func apply(flags *pflag.FlagSet, path string, values map[string]any) (filled []s
 		filled = append(filled, name)
 	}
 	return filled, nil
-}
-
-func asText(value any, flagType string) (string, error) {
-	if text, ok := value.(string); ok {
-		return text, nil
-	}
-	if value == nil {
-		return "", errors.New("it has no value")
-	}
-	if list, ok := value.([]any); ok && flagType == (Addrs{}).Type() {
-		items, err := cast.ToStringSliceE(list)
-		return strings.Join(items, ","), err
-	}
-	if flagType == "string" || flagType == Path("").Type() {
-		// The spelling is gone by now: 1.10 has become 1.1, and 010 has become 8.
-		return "", errors.New("want text: put the value in quotes")
-	}
-	return cast.ToStringE(value)
-}
-
-// Keep makes Save remember these flags' present values, wherever they came from.
-func (m *Memory) Keep(names ...string) {
-	for _, name := range names {
-		flag := m.flags.Lookup(name)
-		text := flag.Value.String()
-		// A file inside the folder moves with it.
-		if inside, ok := strings.CutPrefix(text, m.dir+"/"); ok && m.dir != "" && flag.Value.Type() == Path("").Type() {
-			text = inside
-		}
-		m.next[name] = text
-	}
-}
-
-// Fix is Keep for settings that cannot change once the folder has been used.
-func (m *Memory) Fix(names ...string) error {
-	for _, name := range names {
-		now := m.flags.Lookup(name).Value.String()
-		if was, ok := m.old[name]; ok && cast.ToString(was) != now {
-			return fmt.Errorf("%s was created with --%s %v, which cannot become %s: leave it out, or use another --dir", m.dir, name, was, now)
-		}
-	}
-	m.Keep(names...)
-	return nil
-}
-
-// Save writes the settings to the folder. Secrets from variables go to files of
-// their own, or a bare restart would bring the node up without its password.
-func (m *Memory) Save() error {
-	for name, secret := range m.secrets {
-		if err := WriteFile(filepath.Join(m.dir, name), []byte(secret+"\n")); err != nil {
-			return err
-		}
-		m.next[name+"-file"] = name
-	}
-	text, err := json.MarshalIndent(m.next, "", "  ")
-	if err != nil {
-		return err
-	}
-	return WriteFile(filepath.Join(m.dir, MemoryFile), append(text, '\n'))
-}
-
-// WriteFile replaces a private file in one step that survives a power cut. If the content is
-// the same it writes nothing, so that a node can restart on a full disk.
-func WriteFile(path string, content []byte) error {
-	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, content) {
-		return os.Chmod(path, 0o600)
-	}
-	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(content)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -13,16 +13,25 @@ import (
 )
 
 type example struct {
-	dir, config, passwordFile Path
-	zone                      string
-	workers                   int
-	limit                     Size
-	join                      Addrs
+	dir, config, passwordFile, usersFile Path
+	zone                                 string
+	workers                              int
+	limit                                Size
+	join                                 Addrs
 	*Memory
 }
 
 func load(args ...string) (e *example, err error) {
+	e, flags := declare()
+	if err = flags.Parse(args); err == nil {
+		e.Memory, err = Load(flags)
+	}
+	return e, err
+}
+
+func declare() (*example, *pflag.FlagSet) {
 	e, flags := new(example), pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.Var(&e.usersFile, "users-file", "")
 	flags.Var(&e.dir, "dir", "")
 	flags.Var(&e.config, "config", "")
 	flags.Var(&e.passwordFile, "password-file", "")
@@ -30,10 +39,8 @@ func load(args ...string) (e *example, err error) {
 	flags.IntVar(&e.workers, "workers", 0, "")
 	flags.Var(&e.limit, "memory-limit", "")
 	flags.Var(&e.join, "join", "")
-	if err = flags.Parse(args); err == nil {
-		e.Memory, err = Load(flags)
-	}
-	return e, err
+	UseDecimal(flags)
+	return e, flags
 }
 
 // start loads and saves, as a node's start does.
@@ -85,9 +92,9 @@ func TestBareRestartRepeatsTheLastStartAndSeesEdits(t *testing.T) {
 func TestPasswordFromVariableSurvivesRestartAndMove(t *testing.T) {
 	dir, moved := t.TempDir(), filepath.Join(t.TempDir(), "moved")
 	start(t, "--dir", dir, "--password-file", write(t, filepath.Join(t.TempDir(), "old"), "old"))
-	t.Setenv("BATON_PASSWORD", " new one ")
+	t.Setenv("BATON_PASSWORD", "new one")
 	first := start(t, "--dir", dir)
-	if got, err := Secret("password", first.passwordFile); got != " new one " || err != nil {
+	if got, err := Secret("password", first.passwordFile); got != "new one" || err != nil {
 		t.Fatalf("got %q, %v", got, err)
 	}
 	t.Setenv("BATON_PASSWORD", "")
@@ -96,7 +103,7 @@ func TestPasswordFromVariableSurvivesRestartAndMove(t *testing.T) {
 		t.Fatal(err)
 	}
 	e := start(t, "--dir", moved)
-	if got, err := Secret("password", e.passwordFile); got != " new one " || err != nil {
+	if got, err := Secret("password", e.passwordFile); got != "new one" || err != nil {
 		t.Fatalf("after a move: got %q, %v", got, err)
 	}
 	if info, err := os.Stat(e.passwordFile.String()); err != nil || info.Mode().Perm() != 0o600 {
@@ -152,7 +159,10 @@ func TestFilesAsEditorsSaveThem(t *testing.T) {
 		"zoen: a":                       `unknown setting "zoen"`,
 		"zoen:":                         `unknown setting "zoen"`,
 		"memory-limit:":                 `memory-limit: it has no value`,
-		"zone: 1.10":                    "zone: want text",
+		"zone: {a: b}":                  "zone: want one plain value",
+		"zone: a\nZone: b":              "already defined",
+		"zone: a\n---\nusers-file: u":   "line 2: a second YAML document",
+		"workers=4":                     "want lines such as",
 		"zone: a\nzone: b":              "already defined",
 		"workers: 1.5":                  `workers: bad value "1.5": want a whole number`,
 		"memory-limit: 1,5GB":           "memory-limit: bad value",
@@ -164,6 +174,134 @@ func TestFilesAsEditorsSaveThem(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%.40q: got %v, want %q", text, err, want)
 		}
+	}
+}
+
+func TestValuesMeanWhatTheySpell(t *testing.T) {
+	for name, text := range map[string]string{
+		"a.yaml": "---\nZone: 1.10\nworkers: 010\nmemory-limit: 1e9\n---\n# nothing more\n",
+		"a.json": `{"zone": 1.10, "workers": "010", "memory-limit": 1e9}`,
+		"a.toml": "zone = '1.10'\nworkers = 10\nmemory-limit = 1e9",
+	} {
+		if e := start(t, "--dir", t.TempDir(), "--config", write(t, filepath.Join(t.TempDir(), name), text)); e.zone != "1.10" || e.workers != 10 || e.limit != 1e9 {
+			t.Errorf("%s: got %+v", name, e)
+		}
+	}
+	t.Setenv("BATON_WORKERS", "010")
+	if variable, flag := start(t, "--dir", t.TempDir()), start(t, "--dir", t.TempDir(), "--workers", "0020"); variable.workers != 10 || flag.workers != 20 {
+		t.Errorf("the variable gave %d, and the flag %d", variable.workers, flag.workers)
+	}
+	for _, c := range [][3]string{
+		{"a.toml", "zone = 1.10", "zone: want text"},
+		{"a.toml", "\nzone = a", "line 2"},
+		{"a.json", `{"zone": "a", "zone": "b"}`, "already defined"},
+		{"a.json", `{"zone": "a"} {"users-file": "u"}`, "after top-level value"},
+	} {
+		if _, err := load("--dir", t.TempDir(), "--config", write(t, filepath.Join(t.TempDir(), c[0]), c[1])); err == nil || !strings.Contains(err.Error(), c[2]) {
+			t.Errorf("%q: got %v", c, err)
+		}
+	}
+}
+
+func TestNothingUnseenSlipsIntoAPassword(t *testing.T) {
+	for _, password := range []string{"hunter2 ", " hunter2", "hunter2\t", "hunter2\u00a0", "hunter2\u200b"} {
+		_, fromFile := Secret("password", Path(write(t, filepath.Join(t.TempDir(), "pw"), password+"\r\n")))
+		t.Setenv("BATON_PASSWORD", password)
+		_, fromVariable := load("--dir", t.TempDir())
+		for _, err := range []error{fromFile, fromVariable} {
+			if err == nil || !strings.Contains(err.Error(), "ends with a space") || strings.Contains(err.Error(), "hunter2") {
+				t.Errorf("%q: got %v", password, err)
+			}
+		}
+	}
+}
+
+func TestLoginsAreReplacedWhole(t *testing.T) {
+	elsewhere := t.TempDir()
+	users, config := write(t, filepath.Join(elsewhere, "users"), ""), filepath.Join(elsewhere, "c.yaml")
+	for name, c := range map[string]struct {
+		config        string
+		args          []string
+		keepsPassword bool
+	}{
+		"by a flag":                {"", []string{"--users-file", users}, false},
+		"by the file, named again": {"users-file: users", []string{"--config", config}, false},
+		"by an edit to the file":   {"users-file: users", nil, false},
+		"not by other settings":    {"workers: 2", []string{"--config", config, "--zone", "a"}, true},
+	} {
+		dir := t.TempDir()
+		t.Setenv("BATON_PASSWORD", "old")
+		start(t, "--dir", dir, "--config", write(t, config, ""))
+		t.Setenv("BATON_PASSWORD", "")
+		write(t, config, c.config)
+		for _, e := range []*example{start(t, append(c.args, "--dir", dir)...), start(t, "--dir", dir)} {
+			_, onDisk := os.Stat(filepath.Join(dir, "password"))
+			if password, err := Secret("password", e.passwordFile); err != nil || (password == "old") != c.keepsPassword || (onDisk == nil) != c.keepsPassword {
+				t.Errorf("%s: the password is %q, %v; its file: %v", name, password, err, onDisk)
+			}
+		}
+	}
+
+	dir := t.TempDir()
+	t.Setenv("BATON_PASSWORD", "both")
+	start(t, "--dir", dir, "--config", write(t, config, "users-file: users"))
+	t.Setenv("BATON_PASSWORD", "")
+	if e := start(t, "--dir", dir); e.passwordFile == "" || e.usersFile == "" {
+		t.Errorf("a bare restart lost one of two logins: %+v", e)
+	}
+	start(t, "--dir", dir, "--config", "", "--users-file", users)
+	t.Setenv("BATON_PASSWORD", "new")
+	if e := start(t, "--dir", dir); e.usersFile != "" || !slices.Equal(e.Forgotten, []string{"users-file"}) {
+		t.Errorf("a password did not replace the users: %+v, %v", e, e.Forgotten)
+	}
+}
+
+func TestNoFlippedBitChangesWhatAFolderRemembers(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv("BATON_PASSWORD", "hunter2")
+	start(t, "--dir", dir, "--zone", "a", "--workers", "3")
+	t.Setenv("BATON_PASSWORD", "")
+	for _, name := range []string{MemoryFile, "password", "password.sum"} {
+		path := filepath.Join(dir, name)
+		whole, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for bit := range 8 * len(whole) {
+			flipped := slices.Clone(whole)
+			flipped[bit/8] ^= 1 << (bit % 8)
+			write(t, path, string(flipped))
+			if e, err := load("--dir", dir); err == nil {
+				if password, err := Secret("password", e.passwordFile); err == nil && (password != "hunter2" || e.zone != "a" || e.workers != 3) {
+					t.Fatalf("%q was believed: %+v, %q", flipped, e, password)
+				}
+			}
+		}
+		write(t, path, string(whole))
+	}
+}
+
+func TestSettingsOfFormat1AreRecalled(t *testing.T) {
+	dir := t.TempDir()
+	write(t, filepath.Join(dir, "password"), "hunter2\n")
+	write(t, filepath.Join(dir, MemoryFile), `{"password-file": "password", "workers": "3"}`)
+	for range 2 {
+		e := start(t, "--dir", dir)
+		if password, err := Secret("password", e.passwordFile); password != "hunter2" || e.workers != 3 {
+			t.Errorf("got %+v, %q, %v", e, password, err)
+		}
+	}
+}
+
+func TestReloadSeesEditsAndKeepsTheRest(t *testing.T) {
+	dir, config := t.TempDir(), write(t, filepath.Join(t.TempDir(), "c.yaml"), "workers: 1\nzone: file")
+	start(t, "--dir", dir, "--memory-limit", "1GiB")
+	running := start(t, "--dir", dir, "--config", config, "--zone", "flag", "--join", "a:1-2")
+	write(t, config, "workers: 2\nzone: edited")
+	write(t, filepath.Join(dir, MemoryFile), "{}")
+	e, flags := declare()
+	if err := running.Reload(flags); err != nil || e.workers != 2 || e.zone != "flag" || e.limit != 1<<30 || len(e.join) != 2 {
+		t.Errorf("got %+v, %v", e, err)
 	}
 }
 

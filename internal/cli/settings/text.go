@@ -32,21 +32,3 @@ func ReadText(path string) (string, error) {
 	}
 	return string(text), nil
 }
-
-// Secret returns the one line of the file that the flag --NAME-file gives, or
-// without a file the variable BATON_NAME. No flag holds a secret itself, because
-// anyone on the machine can read a process's arguments.
-func Secret(name string, file Path) (string, error) {
-	if file == "" {
-		return os.Getenv(EnvName(name)), nil
-	}
-	text, err := ReadText(string(file))
-	if err != nil {
-		return "", fmt.Errorf("%s-file: %w", name, err)
-	}
-	secret := strings.TrimRight(text, "\r\n")
-	if secret == "" || strings.ContainsAny(secret, "\r\n") {
-		return "", fmt.Errorf("%s-file: %s must hold one line, the %s", name, file, name)
-	}
-	return secret, nil
-}

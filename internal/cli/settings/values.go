@@ -6,11 +6,13 @@ import (
 	"math"
 	"net"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
 )
 
 // Size is a flag that holds a number of bytes, written as 512MiB, 4GB or 1024.
@@ -132,3 +134,28 @@ func (a Addrs) String() string { return strings.Join(a, ",") }
 
 // Type implements pflag.Value.
 func (Addrs) Type() string { return "host:port,…" }
+
+// decimal is a flag of whole numbers that reads 010 as ten, where pflag would read eight.
+type decimal struct{ pflag.Value }
+
+var leadingZeros = regexp.MustCompile(`\b0+(\d)`)
+
+func (d decimal) Set(text string) error {
+	return d.Value.Set(leadingZeros.ReplaceAllString(text, "$1"))
+}
+
+func inDecimal(value pflag.Value) pflag.Value {
+	if strings.HasPrefix(strings.TrimPrefix(value.Type(), "u"), "int") {
+		return decimal{value}
+	}
+	return value
+}
+
+// UseDecimal makes the command line's whole numbers read as those of the other sources do.
+func UseDecimal(flags *pflag.FlagSet) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		if _, isList := f.Value.(pflag.SliceValue); !isList { // whose items pflag reads in decimal
+			f.Value = inDecimal(f.Value)
+		}
+	})
+}

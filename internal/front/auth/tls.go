@@ -1,13 +1,19 @@
 package auth
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // reloadEvery is how old a loaded certificate may be when a handshake uses it.
@@ -19,15 +25,51 @@ func ClientTLS(caFile string) (*tls.Config, error) {
 	if caFile == "" {
 		return config, nil
 	}
-	pem, err := os.ReadFile(caFile)
+	text, err := readPEM(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("tls-ca: %w", err)
 	}
 	config.RootCAs = x509.NewCertPool()
-	if !config.RootCAs.AppendCertsFromPEM(pem) {
+	if !config.RootCAs.AppendCertsFromPEM(text) {
 		return nil, fmt.Errorf("tls-ca: %s holds no certificate in PEM form", caFile)
 	}
 	return config, nil
+}
+
+// readPEM takes a file as editors save it, or several such joined. The library would
+// pass over a block that follows a byte order mark, or that is cut short, without a word.
+func readPEM(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	text = bytes.ReplaceAll(text, []byte("\uFEFF"), nil)
+	unread := bytes.Count(text, []byte("-----BEGIN "))
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		unread--
+	}
+	if unread > 0 {
+		return nil, fmt.Errorf("%s has a PEM block that is damaged or cut short", path)
+	}
+	return text, nil
+}
+
+// CheckOwnCertificate fails if peers with this same configuration, from NodeTLS, would refuse the node.
+func CheckOwnCertificate(peers *tls.Config) error {
+	cert, _ := peers.GetCertificate(nil) // NodeTLS's always has one
+	options := x509.VerifyOptions{Roots: peers.RootCAs, Intermediates: x509.NewCertPool()}
+	for _, der := range cert.Certificate[1:] {
+		if intermediate, err := x509.ParseCertificate(der); err == nil {
+			options.Intermediates.AddCert(intermediate)
+		}
+	}
+	if _, err := cert.Leaf.Verify(options); err != nil {
+		return fmt.Errorf("tls-ca does not accept tls-cert: %w", err)
+	}
+	return nil
 }
 
 // NodeTLS returns a node's configuration for its client and HTTP ports, and the
@@ -64,7 +106,10 @@ type keyPair struct {
 
 func (p *keyPair) load() error {
 	p.read = time.Now()
-	cert, err := tls.LoadX509KeyPair(p.certFile, p.keyFile)
+	certText, certErr := readPEM(p.certFile)
+	keyText, keyErr := readPEM(p.keyFile)
+	cert, err := tls.X509KeyPair(certText, keyText)
+	err = cmp.Or(certErr, keyErr, err)
 	if err != nil {
 		return fmt.Errorf("tls-cert and tls-key: %w", err)
 	}

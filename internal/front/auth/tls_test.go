@@ -5,8 +5,11 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
 
 	"example.com/baton/internal/front/auth/authtest"
 )
@@ -80,5 +83,47 @@ func TestCertificateReloadsAndOutlivesABrokenFile(t *testing.T) {
 		if err := os.WriteFile(a.KeyFile, []byte("half"), 0o600); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func edit(t *testing.T, path string, change func(text string) string) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(path, []byte(change(string(text))), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestPEMFilesAsEditorsSaveThem(t *testing.T) {
+	other, err := os.ReadFile(authtest.New(t).CAFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, save := range map[string]func(string) string{
+		"a byte order mark": func(text string) string { return "\uFEFF" + strings.ReplaceAll(text, "\n", "\r\n") },
+		"UTF-16": func(text string) string {
+			wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+			return wide
+		},
+		"two files joined": func(text string) string { return "\uFEFF" + text + "\uFEFF" + text },
+	} {
+		a := authtest.New(t)
+		for _, path := range []string{a.CertFile, a.KeyFile, a.CAFile} {
+			edit(t, path, save)
+		}
+		if name == "two files joined" {
+			edit(t, a.CAFile, func(text string) string { return string(other) + text })
+		}
+		_, peers := nodeTLS(t, a)
+		if _, err := handshake(t, peers, peers); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	a := authtest.New(t)
+	edit(t, a.CAFile, func(text string) string { return text + string(other[:len(other)/2]) })
+	if _, err := ClientTLS(a.CAFile); err == nil || !strings.Contains(err.Error(), "cut short") {
+		t.Errorf("half an authority gave %v", err)
 	}
 }

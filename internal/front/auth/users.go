@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"unicode"
 )
 
 // DefaultUser is the user of a client that gives only a password.
@@ -19,34 +20,55 @@ var rightNames = map[string]Rights{"data": Data, "streams": Streams, "admin": Ad
 type Users map[string]user
 
 type user struct {
-	digest [sha256.Size]byte
-	rights Rights
+	digests [][sha256.Size]byte // of its password, or of both during a rotation
+	rights  Rights
+}
+
+// maxPasswords lets clients change to a new password while the old one still works.
+const maxPasswords = 2
+
+// Open reports whether clients need no password.
+func (u Users) Open() bool { return len(u) == 0 }
+
+// RightsOf returns what a user may do once it has logged in.
+func (u Users) RightsOf(name string) Rights {
+	if u.Open() && name == DefaultUser {
+		return All
+	}
+	return u[name].rights
 }
 
 // Authenticate returns a user's rights, or none for a wrong name or password.
 // It compares digests, so its time tells nothing of the password or its length.
 func (u Users) Authenticate(name, password string) Rights {
-	if len(u) == 0 && name == DefaultUser {
-		return All
+	if u.Open() {
+		return u.RightsOf(name)
 	}
-	known, digest := u[name], sha256.Sum256([]byte(password))
-	if subtle.ConstantTimeCompare(known.digest[:], digest[:]) == 0 || password == "" {
+	known, digest, matches := u[name], sha256.Sum256([]byte(password)), 0
+	for _, candidate := range known.digests {
+		matches |= subtle.ConstantTimeCompare(candidate[:], digest[:])
+	}
+	if matches == 0 || password == "" {
 		return 0
 	}
 	return known.rights
 }
 
-// SetPassword gives the default user a password and every right.
-func (u Users) SetPassword(password string) error {
+// SetPassword gives the default user every right, and a password or two.
+func (u Users) SetPassword(passwords ...string) error {
 	if _, ok := u[DefaultUser]; ok {
 		return errors.New(`the users file has a user "default", so no other password may be set for it`)
 	}
-	u[DefaultUser] = user{sha256.Sum256([]byte(password)), All}
+	added := user{rights: All}
+	for _, password := range passwords {
+		added.digests = append(added.digests, sha256.Sum256([]byte(password)))
+	}
+	u[DefaultUser] = added
 	return nil
 }
 
 // ParseUsers reads a users file. Its errors quote nothing, since any word of a
-// mistyped line may be a password.
+// mistyped line may be a password. A user's second password has a line of its own.
 //
 //	# name   rights        password, or sha256: and its digest in hexadecimal
 //	shop     data          kJ8mQ2vXw9
@@ -73,24 +95,35 @@ func (u Users) add(fields []string) error {
 	if len(fields) != 3 {
 		return fmt.Errorf("want three words (name, rights, password), not %d", len(fields))
 	}
-	if _, ok := u[fields[0]]; ok {
-		return errors.New("this user is listed twice")
+	if strings.ContainsFunc(fields[0]+fields[2], isInvisible) {
+		return errors.New("the name or the password has an invisible character")
 	}
-	added := user{digest: sha256.Sum256([]byte(fields[2]))}
+	var rights Rights
 	for name := range strings.SplitSeq(fields[1], ",") {
 		right, ok := rightNames[name]
 		if !ok {
 			return errors.New("the rights must be data, streams, admin or all, joined by commas")
 		}
-		added.rights |= right
+		rights |= right
 	}
+	digest := sha256.Sum256([]byte(fields[2]))
 	if digits, ok := strings.CutPrefix(fields[2], "sha256:"); ok {
-		digest, err := hex.DecodeString(digits)
-		if err != nil || len(digest) != sha256.Size {
+		decoded, err := hex.DecodeString(digits)
+		if err != nil || len(decoded) != sha256.Size {
 			return errors.New("sha256: must be followed by 64 hexadecimal digits")
 		}
-		copy(added.digest[:], digest)
+		copy(digest[:], decoded)
 	}
-	u[fields[0]] = added
-	return nil
+	switch earlier, listed := u[fields[0]]; {
+	case listed && earlier.rights != rights:
+		return errors.New("this user is listed twice, with different rights")
+	case len(earlier.digests) == maxPasswords:
+		return errors.New("this user has two passwords already")
+	default:
+		u[fields[0]] = user{append(earlier.digests, digest), rights}
+		return nil
+	}
 }
+
+// isInvisible is true of what pasting leaves behind, such as a space of no width or a byte order mark.
+func isInvisible(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Cf) }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAuthenticate(t *testing.T) {
-	users, err := ParseUsers(fmt.Sprintf("# staff\r\nshop data pa#ss\r\n\r\nindexer\tdata,streams sha256:%x\nops all root\nblank all sha256:%x",
+	users, err := ParseUsers(fmt.Sprintf("# staff\r\nshop data pa#ss\r\n\r\nindexer\tdata,streams sha256:%x\nops all root\nops all next\nblank all sha256:%x",
 		sha256.Sum256([]byte("hidden")), sha256.Sum256(nil)))
 	if err != nil {
 		t.Fatal(err)
@@ -26,6 +26,7 @@ func TestAuthenticate(t *testing.T) {
 		{users, "indexer", "hidden", Data | Streams},
 		{users, "indexer", fmt.Sprintf("sha256:%x", sha256.Sum256([]byte("hidden"))), 0},
 		{users, "ops", "root", All},
+		{users, "ops", "next", All},
 		{users, "shop", "root", 0},
 		{users, "nobody", "root", 0},
 		{users, "blank", "", 0},
@@ -51,6 +52,8 @@ func TestBadUsersFileIsRefusedWithoutQuotingIt(t *testing.T) {
 		"shop data hunter2 more":           "line 1: want three words",
 		"\nshop hunter2 data":              "line 2: the rights",
 		"shop data hunter2\nshop all x":    "line 2: this user is listed twice",
+		"a all 1\na all 2\na all hunter2":  "line 3: this user has two passwords already",
+		"shop data hunter2\u200b":          "line 1: the name or the password has an invisible character",
 		"shop data sha256:hunter2":         "64 hexadecimal",
 		"shop data,,streams hunter2\nmore": "line 1: the rights",
 	} {

@@ -75,6 +75,6 @@ const (
 	Close    // closures get their own copies of the registers from R[A] on
 )
 
-// All, as a count of registers, is as many as there are: a call or "..." leaves
+// All is a count of registers that means as many as there are: a call or "..." leaves
 // its values at the top of the stack, and the next instruction takes them.
 const All = -1
