@@ -9,9 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// pagesAtStart is made as a node makes it: before the heap has large gaps.
+var pagesAtStart = newHugePages()
+
 func TestWarmPagesAreResidentUntilTheyAreGivenBack(t *testing.T) {
 	const goal = 128 << 20
-	p := newHugePages()
+	p := pagesAtStart
 	resident := func() int { return residentBytes(t, p.start, goal) }
 	if !p.inUse() {
 		t.Fatal("this Go does not reuse the heap's lowest addresses first, so the heap has no huge pages")
