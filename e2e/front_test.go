@@ -1,11 +1,13 @@
 package e2e_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -75,6 +77,34 @@ func TestRightsAreCheckedAgainAtExec(t *testing.T) {
 	}
 }
 
+func TestMoreClientsThanDescriptorsAreRefusedAndHarmNothing(t *testing.T) {
+	limited := filepath.Join(t.TempDir(), "baton")
+	script := fmt.Sprintf("#!/bin/sh\nulimit -n 1024\nexec %q \"$@\"\n", succeeds(testcluster.Build(false, ""))(t))
+	noError(t, os.WriteFile(limited, []byte(script), 0o700))
+	node := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 4, Binary: limited, Flags: []string{"--journal-size", "128MiB", "--workers", "2"}}).Node(0)
+	writer := wire.Dial(t, node.Addr, 2)
+	answers := map[string]int{}
+	for range 1100 {
+		c := dialRaw(t, node.Addr, nil)
+		if answer := c.ask("PING"); answer == "+PONG" {
+			answers[answer]++
+		} else if answers["refused"]++; answer == "no answer" {
+			t.Fatal("a client was neither served nor refused")
+		}
+	}
+	for _, addr := range []string{node.HTTPAddr, node.PeerAddr} {
+		for range 300 {
+			dialRaw(t, addr, nil)
+		}
+	}
+	if answers["+PONG"] < 700 || answers["refused"] == 0 {
+		t.Errorf("the clients got %v", answers)
+	}
+	for i := range 200 { // more than the journal holds, so the node must open files
+		writer.Want("+OK", "SET", strconv.Itoa(i%8), strings.Repeat("x", 1<<20))
+	}
+}
+
 func TestARedirectWritesAnIPv6AddressAsRedisDoes(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Nodes: 2, Copies: 2, Partitions: 4, Prepare: func(n *testcluster.Node) {
 		for _, addr := range []*string{&n.Addr, &n.PeerAddr, &n.HTTPAddr} {
@@ -92,5 +122,18 @@ func TestARedirectWritesAnIPv6AddressAsRedisDoes(t *testing.T) {
 	}
 	if n := succeeds(appOf(t, c).Incr(t.Context(), "n").Result())(t); n != 2 || redirects != 1 {
 		t.Errorf("go-redis counted %d, after %d redirects", n, redirects)
+	}
+}
+
+func TestShardsNameTheTLSPort(t *testing.T) {
+	c := newSecuredCluster(t)
+	shards := succeeds(c.as(t, "data", "hush-data").ClusterShards(t.Context()).Result())(t)
+	for _, shard := range shards {
+		if n := shard.Nodes[0]; n.TLSPort == 0 || n.TLSPort != n.Port {
+			t.Errorf("the shard's node is %+v", n)
+		}
+	}
+	if len(shards) != 3 {
+		t.Errorf("%d shards", len(shards))
 	}
 }

@@ -33,6 +33,8 @@ type Config struct {
 
 	Workers        int
 	MaxConnections int
+	MaxHandshakes  int           // bounds what strangers on the peer port can cost; zero means 1,024
+	TLS            bool          // the client port has it
 	IdleTimeout    time.Duration // closes a client connection that sends nothing; zero never does
 	MemoryLimit    int64         // for keys and values
 	JournalBytes   int64         // fixed when the folder is first used
@@ -59,6 +61,7 @@ func (c *Config) timing() *timing.Config {
 // Defaults for Config.
 const (
 	DefaultMaxConnections = 16000
+	defaultMaxHandshakes  = 1024
 	DefaultJournalBytes   = 256 << 20
 	MinJournalBytes       = 128 << 20
 	DefaultFailureTimeout = 300 * time.Millisecond

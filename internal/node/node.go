@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"slices"
@@ -70,7 +71,7 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 	}
 	n.control, n.workers = loops[0], loops[1:]
 	n.server = session.NewServer(n, session.Config{
-		Host: h, Addr: cfg.Addr, Workers: n.workers, Authenticate: cfg.Authenticate, MaxConnections: cfg.MaxConnections, IdleTimeout: cfg.IdleTimeout,
+		Host: h, Addr: cfg.Addr, TLS: cfg.TLS, Workers: n.workers, Authenticate: cfg.Authenticate, MaxConnections: cfg.MaxConnections, IdleTimeout: cfg.IdleTimeout,
 	})
 	n.seeds.Store(&cfg.Join)
 	n.entering.Store(id != nil)
@@ -238,9 +239,6 @@ func (n *Node) Info() command.Info {
 	return info
 }
 
-// maxHandshakes bounds what strangers on the peer port can cost.
-const maxHandshakes = 1024
-
 func (n *Node) servePeers(l host.Listener) {
 	var serial atomic.Uint64
 	var shaking atomic.Int32
@@ -249,7 +247,7 @@ func (n *Node) servePeers(l host.Listener) {
 		if err != nil {
 			return
 		}
-		if shaking.Load() >= maxHandshakes {
+		if int(shaking.Load()) >= cmp.Or(n.cfg.MaxHandshakes, defaultMaxHandshakes) {
 			_ = raw.Close()
 			continue
 		}

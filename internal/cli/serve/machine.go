@@ -61,6 +61,7 @@ func (s *Settings) tuneRuntime(config *node.Config, m machine) {
 
 // fitDescriptors keeps connections from using up the descriptors that the node's files need.
 func fitDescriptors(config *node.Config) {
+	config.MaxHandshakes = system.MaxStrangers()
 	if most := system.MaxClients(config.Workers); most < config.MaxConnections {
 		config.Log.Warn("the limit on open files allows fewer clients than max-connections; raise it with ulimit -n or LimitNOFILE",
 			"open_files", system.DescriptorLimit(), "clients", most, "max_connections", config.MaxConnections)

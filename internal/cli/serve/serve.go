@@ -46,6 +46,7 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	}
 	s.size(&p.config, m)
 	fitDescriptors(&p.config)
+	p.config.TLS = p.clientTLS != nil
 	s.tuneRuntime(&p.config, m)
 	go tendHeap(ctx, newHugePages())
 
