@@ -24,6 +24,7 @@ package partition
 // whenever a new copy became the active first. See journal/trimming.md.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,13 +49,16 @@ type older struct {
 	round
 }
 
-// round is what the other copies have said about the record just before the pieces.
+// round is what the other nodes have said about the record just before the pieces.
 type round struct {
 	refused []partmap.NodeID
+	failed  []partmap.NodeID // they did not answer, the latest last
 	// excused says that one of them trimmed it. It was then past some node's claims, so a silent node is not awaited.
 	excused bool
-	began   host.Instant
-	turn    int // so that a node that fails is not the next to be asked
+	// waitingSince is when only silent nodes were left. Those that had refused may get the record from one
+	// of them meanwhile, so they are asked once more, and lastCall is set.
+	waitingSince host.Instant
+	lastCall     bool
 }
 
 // piecesStart is the point just before the unbroken stretch on disk.
@@ -173,12 +177,14 @@ type Fetch struct {
 func (f *Fetch) Partition() record.PartitionID { return f.copy.id }
 
 func (c *Copy) tickHistory(t *Tick, d *Duties) {
-	f, gaveUp := c.nextFetch(t.Map, t.Now)
-	if f != nil {
-		d.FetchOld = append(d.FetchOld, f)
+	if c.searchIsOver(t.Map, t.Now) {
+		o, start := &c.files.older, c.log.piecesStart()
+		d.Absences = append(d.Absences, Absence{c.id, start, c.log.branchAt(start.Index), o.mending, c.unrefused(t.Map)})
+		o.absent = start
+		c.historyMoved()
 	}
-	if gaveUp != nil {
-		d.Absences = append(d.Absences, *gaveUp)
+	if f := c.askNext(t.Map); f != nil {
+		d.FetchOld = append(d.FetchOld, f)
 	}
 	if c.lacksHistory() {
 		d.Lacking = append(d.Lacking, c.id)
@@ -195,23 +201,26 @@ type Absence struct {
 	Silent  []partmap.NodeID
 }
 
-// nextFetch picks the next node to ask. If none is left, it moves the horizon up to the pieces.
-func (c *Copy) nextFetch(m *partmap.Map, now host.Instant) (*Fetch, *Absence) {
-	if f := c.askNext(m); f != nil || c.files.older.fetching != nil || !c.maySearch() || !c.lacksHistory() {
-		return f, nil
+// searchIsOver reports whether every other node has refused, or has been waited for long enough.
+func (c *Copy) searchIsOver(m *partmap.Map, now host.Instant) bool {
+	o := &c.files.older
+	if !c.lacksHistory() || !c.maySearch() {
+		return false
 	}
-	o, start := &c.files.older, c.log.piecesStart()
-	if o.began == 0 {
-		o.began = now
+	left := c.unrefused(m)
+	if slices.ContainsFunc(left, func(id partmap.NodeID) bool { return !m.Node(id).Down && !slices.Contains(o.failed, id) }) {
+		return false
 	}
-	silent := c.unasked(m)
-	if len(silent) > 0 && !o.excused && now.Sub(o.began) < SourcePatience {
-		return nil, nil
+	if len(left) > 0 && !o.excused {
+		if o.waitingSince = cmp.Or(o.waitingSince, now); now.Sub(o.waitingSince) < SourcePatience {
+			return false
+		}
 	}
-	absence := &Absence{c.id, start, c.log.branchAt(start.Index), o.mending, silent}
-	o.absent = start
-	c.historyMoved()
-	return nil, absence
+	if (o.waitingSince != 0 || len(o.failed) > 0) && !o.lastCall {
+		o.refused, o.lastCall = nil, true
+		return false
+	}
+	return true
 }
 
 // maySearch reports whether the copy's log is one that stays, and its pieces start among saved records.
@@ -229,13 +238,14 @@ func (c *Copy) askNext(m *partmap.Map) *Fetch {
 		return nil
 	}
 	o.detached = l.reattach(o.detached) // a cut can make them meet
-	running := slices.DeleteFunc(c.unasked(m), func(id partmap.NodeID) bool { return m.Node(id).Down })
+	running := slices.DeleteFunc(c.unrefused(m), func(id partmap.NodeID) bool { return m.Node(id).Down })
 	if len(running) == 0 || !c.maySearch() {
 		return nil
 	}
+	source := slices.MinFunc(running, func(a, b partmap.NodeID) int { return slices.Index(o.failed, a) - slices.Index(o.failed, b) })
 	last := l.piecesStart().Index
 	o.fetching = &Fetch{
-		copy: c, generation: c.files.base.Generation, Source: running[o.turn%len(running)],
+		copy: c, generation: c.files.base.Generation, Source: source,
 		Last: last, Until: c.unwanted().Index, Branch: l.branchAt(last), Urgent: c.lead != nil,
 	}
 	if n := len(o.detached); n > 0 && o.detached[n-1].Last < last {
@@ -244,8 +254,8 @@ func (c *Copy) askNext(m *partmap.Map) *Fetch {
 	return o.fetching
 }
 
-// unasked lists the other nodes that may hold a copy, and have not refused in this round.
-func (c *Copy) unasked(m *partmap.Map) (nodes []partmap.NodeID) {
+// unrefused lists the other nodes that may hold a copy, and have not refused in this round.
+func (c *Copy) unrefused(m *partmap.Map) (nodes []partmap.NodeID) {
 	add := func(ids ...partmap.NodeID) {
 		for _, id := range ids {
 			if id != c.env.Self.Node && !slices.Contains(c.files.older.refused, id) && !slices.Contains(nodes, id) && m.Node(id) != nil {
@@ -318,7 +328,7 @@ func (f *Fetch) Finish(pieces []history.Piece, answer Supply, m *partmap.Map) (n
 	asked := f.Last // the record that the answer is about
 	for _, p := range pieces {
 		if p.Last == l.piecesStart().Index && p.Last > o.trimmed.Index && l.agreeing(&p) == p.Last {
-			l.pieces, o.round = slices.Insert(l.pieces, 0, p), round{turn: o.turn}
+			l.pieces, o.round = slices.Insert(l.pieces, 0, p), round{}
 			if p.Last <= o.absent.Index {
 				o.absent = record.Point{}
 			}
@@ -328,7 +338,7 @@ func (f *Fetch) Finish(pieces []history.Piece, answer Supply, m *partmap.Map) (n
 	o.detached = l.reattach(o.detached)
 	switch {
 	case answer == Unanswered:
-		o.turn++
+		o.failed = append(slices.DeleteFunc(o.failed, func(id partmap.NodeID) bool { return id == f.Source }), f.Source)
 	case answer != Supplied && asked == l.piecesStart().Index:
 		o.refused, o.excused = append(o.refused, f.Source), o.excused || answer == TrimmedOut
 	}

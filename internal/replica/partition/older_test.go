@@ -34,6 +34,17 @@ func seeker(pieces ...history.Piece) (*Copy, *partmap.Map) {
 	return c, m
 }
 
+// search ticks, and answers the fetches that follow.
+func (c *Copy) search(m *partmap.Map, now host.Instant, answer func(partmap.NodeID) Supply) {
+	var d Duties
+	c.tickHistory(&Tick{Map: m, Now: now}, &d)
+	for _, f := range d.FetchOld {
+		for f != nil {
+			f = f.Finish(nil, answer(f.Source), m)
+		}
+	}
+}
+
 // The copy is fetching 8 to 13. Were it to trim 14 and 15 meanwhile, the older piece would lead up to a hole.
 func TestOlderHistoryIsTakenOnlyIfItMeetsThePieces(t *testing.T) {
 	for trimmed, want := range []string{"9:8-13 1:14-15 2:16-18 ", "2:16-18 ", ""} {
@@ -74,16 +85,15 @@ func TestHistoryIsGivenUpOnlyWhenNoCopyCanHaveIt(t *testing.T) {
 	}{
 		"all refuse":                       {NeverHad, false, soon, true},
 		"they do not answer":               {Unanswered, false, soon, false},
+		"they have not for long":           {Unanswered, false, late, true},
 		"one is down":                      {NeverHad, true, soon, false},
 		"one has been down for long":       {NeverHad, true, late, true},
 		"one is down, and one had trimmed": {TrimmedOut, true, soon, true},
 	} {
 		c, m := seeker(piece(1, 14, 15))
 		m.Node(3).Down = test.down
-		for _, now := range []host.Instant{soon, soon, test.at} {
-			for f, _ := c.nextFetch(m, now); f != nil; {
-				f = f.Finish(nil, test.answer, m)
-			}
+		for _, now := range []host.Instant{soon, soon, soon, test.at, test.at} {
+			c.search(m, now, func(partmap.NodeID) Supply { return test.answer })
 		}
 		if _, gone := (&Stream{copy: c, from: 5}).reach(0); gone != test.gone {
 			t.Errorf("%s: a stream is told that the history is gone: %t", name, gone)
@@ -94,5 +104,16 @@ func TestHistoryIsGivenUpOnlyWhenNoCopyCanHaveIt(t *testing.T) {
 				t.Errorf("%s: once the node is back, a stream starts at record %d", name, next)
 			}
 		}
+	}
+}
+
+// Node 2 refuses, and then fetches the history from node 3, which fails and is removed.
+func TestANodeThatRefusedIsAskedAgainBeforeHistoryIsGivenUp(t *testing.T) {
+	c, m := seeker(piece(1, 14, 15))
+	c.search(m, 1, func(id partmap.NodeID) Supply { return map[partmap.NodeID]Supply{2: NeverHad, 3: Unanswered}[id] })
+	m.Nodes = m.Nodes[:2]
+	var d Duties
+	if c.tickHistory(&Tick{Map: m, Now: 2}, &d); len(d.Absences) > 0 || len(d.FetchOld) != 1 || d.FetchOld[0].Source != 2 {
+		t.Errorf("it gives up %+v, and fetches %+v", d.Absences, d.FetchOld)
 	}
 }
