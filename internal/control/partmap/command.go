@@ -10,13 +10,14 @@ import (
 type Command struct {
 	// Base is the Index of the map that the controller saw. On any other the
 	// command does nothing, so each Change is a compare-and-swap on its epoch.
-	Base    uint64
-	Nodes   []*Node    `cbor:",omitempty"` // added or replaced
-	Remove  NodeID     `cbor:",omitempty"`
-	Plan    []PlanRow  `cbor:",omitempty"`
-	Changes []Change   `cbor:",omitempty"`
-	LayOut  [][]NodeID `cbor:",omitempty"` // the first plan, which also gives every partition its first epoch
-	Formed  bool       `cbor:",omitempty"`
+	Base     uint64
+	Nodes    []*Node    `cbor:",omitempty"` // added or replaced
+	Remove   NodeID     `cbor:",omitempty"`
+	Plan     []PlanRow  `cbor:",omitempty"`
+	Changes  []Change   `cbor:",omitempty"`
+	LayOut   [][]NodeID `cbor:",omitempty"` // the first plan, which also gives every partition its first epoch
+	Formed   bool       `cbor:",omitempty"`
+	SkewByMs int64      `cbor:",omitempty"` // added to the map's SkewMs
 }
 
 // PlanRow replaces one partition's plan.
@@ -35,7 +36,7 @@ type Change struct {
 
 // Empty reports whether the command changes nothing.
 func (c *Command) Empty() bool {
-	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut) == 0 && c.Remove == 0 && !c.Formed
+	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut) == 0 && c.Remove == 0 && !c.Formed && c.SkewByMs == 0
 }
 
 // New returns the map of a cluster that its first node has just created.
@@ -51,6 +52,7 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 	}
 	next := *m
 	next.Index, next.Formed, next.NewVoter = index, m.Formed || c.Formed, 0
+	next.SkewMs += c.SkewByMs
 	if len(c.Nodes) > 0 || c.Remove != 0 {
 		next.Nodes = slices.DeleteFunc(slices.Clone(m.Nodes), func(n *Node) bool { return n.ID == c.Remove })
 	}

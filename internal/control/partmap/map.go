@@ -48,12 +48,14 @@ type Node struct {
 	FirstBoot BootID
 	Down      bool // the controller takes it for failed
 	Away      bool // down for longer than the grace period, so its copies are placed elsewhere
-	Shunned   bool // it is up, but failed of late, and gets no new roles for now
+	Shunned   bool // it is up, but failed or was slow of late, and is made no active for now
 	Stopping  bool // this boot is handing its roles over before it exits
 	Drained   bool // an operator wants no copies on it
 	Voter     bool
 	// Joining says that it is new, and down only in that it has not reported yet. That lasts at most the grace period.
 	Joining bool `cbor:",omitempty"`
+	// Slow says in what it is much slower than its peers. It then keeps only the roles that others cannot take.
+	Slow Slowness `cbor:",omitempty"`
 }
 
 // Entry says who holds a partition in one epoch.
@@ -87,7 +89,11 @@ type Settings struct {
 	Founders int
 	// RestoredEpoch is the highest epoch in the backup that the cluster is made from, if any.
 	RestoredEpoch record.Epoch
-	Backup        ID // of that backup
+	Backup        ID    // of that backup
+	RestoredMs    int64 `cbor:",omitempty"` // the time of its newest record
+	// SkewMs is how far the steady clock, by which deadlines and records are kept, is ahead of the time
+	// of day. The controller changes it when the nodes' clocks are corrected.
+	SkewMs int64 `cbor:",omitempty"`
 }
 
 // Map is one version of the map.

@@ -1,0 +1,16 @@
+package partmap
+
+// Slowness is a way in which a node is much slower than its peers.
+type Slowness uint8
+
+// The ways.
+const (
+	KeepsUp     Slowness = iota
+	SlowNetwork          // its answers take long on their way
+	SlowDisk             // its syncs take long
+	SlowProcess          // it keeps stopping, or waits long for a core
+)
+
+var slownessNames = [...]string{"nothing", "network", "disk", "processor"}
+
+func (s Slowness) String() string { return slownessNames[min(s, SlowProcess)] }
