@@ -190,10 +190,13 @@ func TestRestoreRefusesDamageAndCarriesOnAfterFailures(t *testing.T) {
 	operate(t, c).refuses("not made from this backup", "restore", other)
 	succeeds(c.RunCLI(ctx, "restore", dir))(t)
 
-	// What was restored is on disk, and running it once more undoes nothing.
+	// What was restored is on disk. Running it once more undoes nothing, and claims nothing.
+	if out := succeeds(c.RunCLI(ctx, "restore", dir))(t); !strings.Contains(out, "an earlier run had loaded 256 of the 256") {
+		t.Errorf("a restore with nothing to do says %q", out)
+	}
 	app, want["key0"] = appOf(t, c), "changed"
 	noError(t, app.Set(ctx, "key0", "changed", redis.KeepTTL).Err())
-	succeeds(c.RunCLI(ctx, "restore", dir))(t)
+	operate(t, c).refuses("1 of its 256 partitions have changed since", "restore", dir)
 	operate(t, c).bounceAll()
 	app = appOf(t, c)
 	if got := app.HGet(ctx, "wide", want["largest"]).Val(); got != want["largest"][1024:] {

@@ -12,8 +12,8 @@ import (
 var layers = []string{
 	"platform/poison",
 	"control/admin control/timing front/resp front/script/codegen platform/host platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
-	"control/detect control/partmap front/auth front/script platform/loop storage/blockfile storage/store",
-	"control/placement front/command platform/peer storage/history storage/journal",
+	"control/detect control/partmap front/auth front/script platform/diskguard platform/loop storage/blockfile storage/store",
+	"control/placement front/command platform/peer storage/history storage/journal storage/scrub",
 	"control/consensus replica/partition",
 	"control/controller storage/keeper",
 	"front/session replica/replication",
@@ -24,9 +24,9 @@ var layers = []string{
 // stateMachines also take files, sockets and randomness from nowhere but package host.
 var stateMachines = []string{
 	"control/agent", "control/consensus", "control/controller", "control/detect", "control/partmap", "control/placement",
-	"platform/loop", "platform/peer",
+	"platform/diskguard", "platform/loop", "platform/peer",
 	"replica/partition", "replica/replication",
-	"storage/blockfile", "storage/history", "storage/journal", "storage/keeper", "storage/record",
+	"storage/blockfile", "storage/history", "storage/journal", "storage/keeper", "storage/record", "storage/scrub",
 }
 
 var outsideWorld = []string{"os", "os/exec", "net", "net/http", "math/rand", "math/rand/v2", "crypto/rand"}

@@ -83,16 +83,20 @@ interrupted, run it again.`,
 		if init, err = completeFor(o, init, m.Init); err != nil {
 			return err
 		}
-		status, err := showing(o, "loaded", func(p *backup.Progress) (*admin.Status, error) {
+		r, err := showing(o, "loaded", func(p *backup.Progress) (*backup.Restored, error) {
 			return backup.Restore(ctx, o.Client, dir, m, init, parallel, p)
 		})
-		if err == nil {
-			fmt.Fprintf(o.Out, "restored it as cluster %s on %s, with %s of each partition\n",
-				status.Cluster, english.Plural(len(status.Nodes), "node", ""), english.Plural(status.Copies, "copy", ""))
-		} else if ctx.Err() != nil {
+		if err != nil && ctx.Err() != nil {
 			return errors.New("interrupted; run it again to carry on")
+		} else if err != nil {
+			return err
 		}
-		return err
+		fmt.Fprintf(o.Out, "restored it as cluster %s on %s, with %s of each partition\n",
+			r.Cluster, english.Plural(len(r.Nodes), "node", ""), english.Plural(r.Copies, "copy", ""))
+		if earlier := len(m.Files) - r.Loaded; earlier > 0 {
+			fmt.Fprintf(o.Out, "an earlier run had loaded %d of the %d partitions, and those are left as they were\n", earlier, len(m.Files))
+		}
+		return nil
 	})
 }
 

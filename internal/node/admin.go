@@ -42,6 +42,8 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	case admin.OpVote:
 		m.agent.Vote()
 		return nil, nil
+	case admin.OpScrub:
+		return m.scrub(q.Pass), nil
 	case admin.OpStatus:
 		return m.status(), nil
 	case admin.OpLog:
@@ -108,6 +110,9 @@ func (m *member) Census(q agent.Question) *agent.Census {
 			c.Problem = "it is mending damaged copies"
 		}
 	}
+	if c.Problem == "" && m.folder.scrubber.Mending() {
+		c.Problem = "it is mending damaged files"
+	}
 	s, w := m.server.Stats(), &m.latency
 	c.Actives, c.RoleChanges, c.NowMs, c.Full = m.actives(), slices.Clone(m.roleChanges), m.ClockMs(now), m.Full()
 	c.Usage = admin.Usage{
@@ -115,6 +120,7 @@ func (m *member) Census(q agent.Question) *agent.Census {
 		Connections: int64(s.Connections), Reads: s.Reads.Total, Writes: s.Writes.Total,
 		ReadP99: s.Reads.Quantile(0.99, w.older.Reads).Seconds(), WriteP99: s.Writes.Quantile(0.99, w.older.Writes).Seconds(),
 	}
+	c.Usage.DamagedFiles, _, _ = m.folder.scrubber.Counts()
 	c.Usage.LackingHistory, c.Usage.HistoryWarning = m.lackingHistory(), m.keeper.Backlog().Warning()
 	for _, a := range c.Actives {
 		c.Usage.Keys, c.Usage.Streams = c.Usage.Keys+int64(a.Keys), c.Usage.Streams+int64(a.Streams)

@@ -55,12 +55,12 @@ func (n *Node) create(q *admin.Init) error {
 // settle records the node's place in a cluster, and takes it. A founder brings the first map.
 func (n *Node) settle(id *identity, first *partmap.Map) (err error) {
 	if first != nil {
-		err = consensus.Create(n.host.Disk(), first)
+		err = consensus.Create(n.host, id.Node, first)
 	} else {
 		err = consensus.Forget(n.host.Disk()) // a crash may have interrupted the creation of another cluster
 	}
 	if id.Lease = n.cfg.lease(); err == nil {
-		err = writeIdentity(n.host.Disk(), id)
+		err = n.folder.saveIdentity(id)
 	}
 	if err == nil {
 		err = n.enter(id)

@@ -13,6 +13,7 @@ import (
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/replica/replication"
 	"example.com/baton/internal/storage/keeper"
+	"example.com/baton/internal/storage/scrub"
 	"example.com/baton/internal/storage/store"
 )
 
@@ -53,7 +54,7 @@ func (n *Node) enter(id *identity) error {
 	m := &member{Node: n, endpoint: n.endpoint(id.Directory.Cluster, id.Node), directory: id.Directory}
 	m.view.Store(id.Directory.Blank())
 	m.env = &partition.Env{
-		Self: m.endpoint.Member, Settings: id.Directory.Settings, Arena: cfg.Arena, Log: cfg.Log,
+		Self: m.endpoint.Member, Settings: id.Directory.Settings, Arena: cfg.Arena, Log: cfg.Log, Scrubber: n.folder.scrubber,
 		Lease: times.Lease, FailureTimeout: times.Silence, HoldHistory: cfg.HoldHistory, Go: n.host.Go, LongBytes: cfg.LongBytes,
 	}
 	if cfg.Arena == nil {
@@ -76,13 +77,15 @@ func (n *Node) enter(id *identity) error {
 	}
 	m.agent, err = agent.New(agent.Config{
 		Endpoint: m.endpoint, Profile: cfg.Profile, Loop: n.control, Node: m, Links: m.links, Copies: m.keeper.Copies, Journal: m.keeper.Journal,
-		Clock: &n.clock, Map: &m.view, Observe: cfg.Observe, Timing: times, Log: cfg.Log,
+		Clock: &n.clock, Map: &m.view, Observe: cfg.Observe, Timing: times, Log: cfg.Log, Scrubber: n.folder.scrubber,
 	})
 	if err != nil {
 		return err
 	}
 	m.env.Attention = m.agent
 	cfg.Log.Info("loaded", "cluster", id.Directory.Cluster.String(), "memory_bytes", m.env.Arena.Used(), "took", n.host.Now().Sub(began))
+	n.guard.Arm()
+	n.host.Go(func() { n.folder.scrubber.Run(scrub.DefaultRest) })
 	m.keeper.Start()
 	n.member.Store(m)
 	m.agent.Start()
@@ -127,7 +130,7 @@ func (m *member) MapChanged(view *partmap.Map) {
 	if !same && !m.saving.Swap(true) {
 		m.directory = directory
 		m.host.Go(func() {
-			if err := writeIdentity(m.host.Disk(), &identity{self.ID, directory, m.env.Lease}); err != nil {
+			if err := m.folder.saveIdentity(&identity{self.ID, directory, m.env.Lease}); err != nil {
 				m.cfg.Log.Warn("cannot save the list of voters", "error", err)
 			}
 			m.saving.Store(false)

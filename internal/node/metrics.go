@@ -68,6 +68,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 		gauge(e, "buffer_bytes", buffers, m.env.TailBytes(), "use", "log")
 		gauge(e, "buffer_bytes", buffers, m.keeper.Journal.Backlog(), "use", "journal")
 		m.collectStorage(e)
+		m.collectScrub(e)
 		m.collectRoles(e)
 		m.collectActives(e)
 	}

@@ -13,10 +13,10 @@ import (
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/session"
+	"example.com/baton/internal/platform/diskguard"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/peer"
-	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/keeper"
 )
 
@@ -24,6 +24,8 @@ import (
 type Node struct {
 	cfg       Config
 	host      host.Host
+	guard     *diskguard.Guard
+	folder    *folder
 	boot      partmap.BootID
 	startedAt host.Instant
 	listeners []host.Listener
@@ -50,10 +52,9 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 		cfg: cfg, host: h, boot: partmap.BootID(h.Random() | 1), startedAt: h.Now(),
 		listeners: []host.Listener{clients, peers}, failed: make(chan error, 1),
 	}
-	if err := blockfile.RemoveTemporaries(h.Disk()); err != nil {
-		return nil, err
-	}
-	id, err := readIdentity(h.Disk(), cfg.Log)
+	n.guard = diskguard.New(h, cfg.Log, n.fail, n.stopped.Load)
+	h, n.host, n.folder = n.guard, n.guard, newFolder(n.guard, cfg.Log)
+	id, err := n.folder.open()
 	if id != nil {
 		err = n.changeLease(id)
 	}
@@ -155,6 +156,7 @@ func (n *Node) halt() {
 	if m := n.member.Load(); m != nil {
 		m.links.Stop()
 		m.keeper.Stop()
+		n.folder.scrubber.Stop()
 	}
 }
 

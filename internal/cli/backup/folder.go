@@ -5,8 +5,8 @@
 //	partition-00000 …  block files of history.SnapshotFormat, as a node keeps them
 //	manifest           a block file with one Manifest, as CBOR
 //
-// Block checksums find damage within a file. The manifest's digests find a file that is
-// sound in itself, but belongs to another partition or another backup.
+// Block checksums find damage within a file. Its label shows a file that belongs to another partition or
+// another backup. So do the manifest's digests, which also cover backups of format 1, whose files have no labels.
 package backup
 
 import (
@@ -73,13 +73,24 @@ type Progress struct {
 
 func filePath(dir string, p int) string { return filepath.Join(dir, fmt.Sprintf("partition-%05d", p)) }
 
+// A backup's files are labelled with its id.
+func (m *Manifest) owner() blockfile.Owner { return blockfile.Owner{Cluster: uint64(m.ID)} }
+
+func (m *Manifest) label() blockfile.Label {
+	return blockfile.Label{Format: manifestFormat, Owner: m.owner()}
+}
+
+func (m *Manifest) fileLabel(p int) blockfile.Label {
+	return history.SnapshotLabel(m.owner(), record.PartitionID(p))
+}
+
 func (m *Manifest) write(dir string) error {
 	body, err := cbor.Marshal(m)
 	if err != nil {
 		return err
 	}
 	var e blockfile.Encoder
-	file := append(e.Header(e.Start(nil, manifestFormat), body), body...)
+	file := append(e.Header(e.Start(nil, m.label()), body), body...)
 	return settings.WriteFile(filepath.Join(dir, manifestName), e.Header(file, nil))
 }
 
@@ -102,7 +113,11 @@ func ReadManifest(dir string) (*Manifest, error) {
 
 func decodeManifest(r io.Reader) (*Manifest, error) {
 	m := new(Manifest)
-	if err := eachBlock(r, manifestFormat, func(block []byte) error { return blockfile.Decode(block, m) }); err != nil {
+	blocks, err := blockfile.NewReader(r, manifestFormat)
+	if err == nil {
+		err = eachBlock(blocks, r, func(block []byte) error { return blockfile.Decode(block, m) })
+	}
+	if err != nil {
 		return nil, err
 	}
 	if n := len(m.Files); n == 0 || n > partmap.Slots {
@@ -111,9 +126,8 @@ func decodeManifest(r io.Reader) (*Manifest, error) {
 	return m, nil
 }
 
-// eachBlock reads a whole block file, after which nothing may follow.
-func eachBlock(r io.Reader, format blockfile.Format, visit func([]byte) error) error {
-	blocks, err := blockfile.NewReader(r, format)
+// eachBlock reads all the blocks that come from r, after which nothing may follow.
+func eachBlock(blocks *blockfile.Reader, r io.Reader, visit func([]byte) error) (err error) {
 	for err == nil {
 		var block []byte
 		if block, err = blocks.Next(); errors.Is(err, io.EOF) {
@@ -137,8 +151,16 @@ func (m *Manifest) read(ctx context.Context, dir string, p int, visit func([]byt
 	}
 	defer file.Close()
 	digest := sha256.New()
+	r := bufio.NewReaderSize(io.TeeReader(file, digest), bufferBytes)
+	blocks, err := blockfile.NewReader(r, history.SnapshotFormat)
+	if err == nil && blocks.Labelled {
+		err = blocks.Expect(m.fileLabel(p))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", file.Name(), err)
+	}
 	var refused error // which is no fault of the file's
-	err = eachBlock(bufio.NewReaderSize(io.TeeReader(file, digest), bufferBytes), history.SnapshotFormat, func(block []byte) error {
+	err = eachBlock(blocks, r, func(block []byte) error {
 		if refused = context.Cause(ctx); refused == nil {
 			refused = visit(block)
 		}

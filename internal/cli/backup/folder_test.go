@@ -25,7 +25,7 @@ func smallBackup(t testing.TB) (dir string) {
 		put := record.Change{Op: record.Put, Type: record.String, Key: fmt.Append(nil, "key", p)}
 		base := history.Base{Point: record.Point{Index: 2, Seq: 1}, Branches: record.FailoverLog{{ID: record.NewBranchID(record.Epoch(7+p), 1), Index: 1}}}
 		replies := []any{string(peer.Encode(&base)), string(put.Append(nil)), nil}
-		if err := m.Files[p].write(filePath(dir, p), new(Progress), func(string) (reply any, _ error) {
+		if err := m.Files[p].write(filePath(dir, p), m.fileLabel(p), new(Progress), func(string) (reply any, _ error) {
 			reply, replies = replies[0], replies[1:]
 			return reply, nil
 		}); err != nil {
@@ -96,10 +96,10 @@ func TestARestoreIsAsSafeAsItsNodesAllow(t *testing.T) {
 
 func FuzzManifest(f *testing.F) {
 	file := contents(f, filepath.Join(smallBackup(f), manifestName))
-	f.Add(file[20 : len(file)-8])
+	f.Add(file[52 : len(file)-8])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var e blockfile.Encoder
-		file := e.Header(append(e.Header(e.Start(nil, manifestFormat), body), body...), nil)
+		file := e.Header(append(e.Header(e.Start(nil, new(Manifest).label()), body), body...), nil)
 		if m, err := decodeManifest(bytes.NewReader(file)); err == nil && len(m.Files) == 0 {
 			t.Error("a backup of nothing")
 		}

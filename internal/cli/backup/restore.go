@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/control/admin"
@@ -24,10 +25,18 @@ func (m *Manifest) Init(init admin.Init) (admin.Init, error) {
 	return usual, err
 }
 
+// Restored is the outcome of a restore.
+type Restored struct {
+	*admin.Status
+	// Loaded counts the partitions that this run loaded. An earlier one loaded the others.
+	Loaded int
+}
+
 // Restore creates a cluster from nodes that are in none, loads the backup in dir, and returns
 // once the cluster is healthy. Verify the backup first. If the nodes are part of the way
-// through a restore of the same backup, it carries on from there.
-func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, init admin.Init, parallel int, progress *Progress) (*admin.Status, error) {
+// through a restore of the same backup, it carries on from there. If nothing is left to load and
+// the data has changed since, it fails: the cluster is then not what the caller asked for.
+func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, init admin.Init, parallel int, progress *Progress) (*Restored, error) {
 	if err := m.checkTarget(ctx, c.At(c.Addrs()[0])); err != nil {
 		return nil, err
 	}
@@ -36,7 +45,10 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 	}
 	progress.Partitions.Store(int64(len(m.Files)))
 	a := &actives{client: c, parallel: parallel, progress: progress}
-	load := func(ctx context.Context, conn *client.Conn, p int) error { return m.load(ctx, conn, dir, p, progress) }
+	loaded := make([]atomic.Bool, len(m.Files))
+	load := func(ctx context.Context, conn *client.Conn, p int) error {
+		return m.load(ctx, conn, dir, p, progress, &loaded[p])
+	}
 
 	// An active may fail before it has passed its snapshot on, so keep loading whatever is not serving.
 	var final *admin.Status
@@ -60,7 +72,22 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 		failure = a.each(ctx, status, waiting, load)
 		return failure != nil
 	})
-	return final, errors.Join(err, failure)
+	if err := errors.Join(err, failure); err != nil {
+		return nil, err
+	}
+	r, changed := &Restored{Status: final}, 0
+	for _, row := range final.Partitions {
+		if loaded[row.ID].Load() {
+			r.Loaded++
+		} else if row.Seq != uint64(m.Files[row.ID].Seq) {
+			changed++
+		}
+	}
+	if r.Loaded == 0 && changed > 0 {
+		return nil, fmt.Errorf("nothing was loaded: cluster %s was restored from this backup before, and %d of its %d partitions have changed since; "+
+			"to get the backup's data again, restore onto new nodes", final.Cluster, changed, len(m.Files))
+	}
+	return r, nil
 }
 
 // checkTarget refuses a node of any cluster but one that was created for this backup.
@@ -78,7 +105,7 @@ func (m *Manifest) checkTarget(ctx context.Context, first *client.Client) error 
 
 var errLoaded = errors.New("the partition has its snapshot already")
 
-func (m *Manifest) load(ctx context.Context, conn *client.Conn, dir string, p int, progress *Progress) error {
+func (m *Manifest) load(ctx context.Context, conn *client.Conn, dir string, p int, progress *Progress, loaded *atomic.Bool) error {
 	send := func(args ...any) (any, error) { return conn.Call(ctx, append([]any{"BATON", "LOAD", p}, args...)...) }
 	verb := "START"
 	err := m.read(ctx, dir, p, func(block []byte) error {
@@ -97,6 +124,7 @@ func (m *Manifest) load(ctx context.Context, conn *client.Conn, dir string, p in
 	if errors.Is(err, errLoaded) {
 		return nil
 	} else if err == nil {
+		loaded.Store(true) // whatever the reply, which may be lost
 		_, err = send("END")
 	}
 	return err

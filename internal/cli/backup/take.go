@@ -42,7 +42,7 @@ func Take(ctx context.Context, c *client.Client, dir string, parallel int, progr
 	}
 	progress.Partitions.Store(int64(len(all)))
 	err = (&actives{client: c, parallel: parallel, progress: progress}).each(ctx, status, all, func(ctx context.Context, conn *client.Conn, p int) error {
-		return m.Files[p].write(filePath(dir, p), progress, func(verb string) (any, error) { return conn.Call(ctx, "BATON", "BACKUP", p, verb) })
+		return m.Files[p].write(filePath(dir, p), m.fileLabel(p), progress, func(verb string) (any, error) { return conn.Call(ctx, "BATON", "BACKUP", p, verb) })
 	})
 	if err == nil {
 		err = errors.Join(syncFolder(dir), syncFolder(filepath.Join(dir, ".."))) // the names come before the manifest
@@ -80,7 +80,7 @@ func syncFolder(dir string) error {
 }
 
 // write stores the blocks that ask returns, and describes them in f.
-func (f *File) write(path string, progress *Progress, ask func(verb string) (any, error)) error {
+func (f *File) write(path string, label blockfile.Label, progress *Progress, ask func(verb string) (any, error)) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func (f *File) write(path string, progress *Progress, ask func(verb string) (any
 	digest := sha256.New()
 	w := bufio.NewWriterSize(io.MultiWriter(file, digest), bufferBytes)
 	var e blockfile.Encoder
-	framing := e.Start(nil, history.SnapshotFormat)
+	framing := e.Start(nil, label)
 	for verb, note := "START", f.noteBase; ; verb, note, framing = "NEXT", f.noteKeys, framing[:0] {
 		reply, err := ask(verb)
 		if err != nil {

@@ -83,6 +83,9 @@ func nodeRows(s *admin.Status) [][]string {
 		if n.Drained {
 			state += ", drained"
 		}
+		if n.DamagedFiles > 0 {
+			state += ", found " + count(int(n.DamagedFiles), "damaged file")
+		}
 		if n.Problem != "" {
 			state += ": " + n.Problem
 		}

@@ -42,6 +42,7 @@ type Request struct {
 	DryRun    bool     `json:"dry_run,omitempty"` // return the result and change nothing
 	Seeds     []string `json:"seeds,omitempty"`   // peer addresses
 	Init      *Init    `json:"init,omitempty"`
+	Pass      uint64   `json:"pass,omitempty"` // of a scrub
 }
 
 // Init describes a new cluster. It is laid out once Nodes nodes have joined.

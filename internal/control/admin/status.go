@@ -48,6 +48,7 @@ type Usage struct {
 	MemoryLimit  int64  `json:"memory_limit"`
 	HistoryBytes int64  `json:"history_bytes"`
 	DiskFree     int64  `json:"disk_free"`
+	DamagedFiles int64  `json:"damaged_files"` // found since it started
 	Connections  int64  `json:"connections"`
 	Streams      int64  `json:"streams"`
 	Reads        uint64 `json:"reads"`  // since it started

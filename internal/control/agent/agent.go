@@ -23,6 +23,7 @@ import (
 	"example.com/baton/internal/replica/replication"
 	"example.com/baton/internal/storage/journal"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/scrub"
 )
 
 // ErrRemoved stops a node that an operator has removed.
@@ -58,6 +59,7 @@ type Config struct {
 	Observe  func(*partmap.Map, *consensus.Delta) // may be nil
 	Timing   *timing.Config
 	Log      *slog.Logger
+	Scrubber *scrub.Scrubber
 }
 
 // Agent belongs to its loop. Its exported methods may be called by any thread.
@@ -104,7 +106,7 @@ func New(cfg Config) (*Agent, error) {
 	a.maps = mapFeed{newest: a.told, observe: cfg.Observe, wake: a.task}
 	group, m, err := consensus.Open(consensus.Config{
 		Host: a.host, Loop: cfg.Loop, Self: a.self, Timing: cfg.Timing, Wake: a.task, Fail: cfg.Node.Fail, Log: cfg.Log,
-		View: a.view, Applied: a.maps.set,
+		View: a.view, Applied: a.maps.set, Scrubber: cfg.Scrubber,
 		Send: func(to partmap.NodeID, m *consensus.Message) { a.send(to, &message{Consensus: m}) },
 	})
 	if m != nil {

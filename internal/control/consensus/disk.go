@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
+	"syscall"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -19,7 +22,8 @@ import (
 // ones are appended into space that was reserved, so that a full disk does not stop a vote.
 // It ends at the first bad block: whatever that loses makes an old disk, which any restart allows for.
 const (
-	fileName                      = "raft"
+	// FileName is the Raft file's name.
+	FileName                      = "raft"
 	fileFormat   blockfile.Format = "batonrft"
 	reserveBytes                  = 8 << 20
 )
@@ -56,75 +60,132 @@ func (u *update) add(entries []*pb.Entry) {
 	}
 }
 
-// file is used by one thread at a time.
+func label(owner blockfile.Owner) blockfile.Label {
+	return blockfile.Label{Format: fileFormat, Owner: owner}
+}
+
+// FileUpgrade says how to label a Raft file of format 1.
+func FileUpgrade(owner blockfile.Owner) blockfile.Upgrade {
+	return blockfile.Upgrade{Label: label(owner), Reserve: reserveBytes}
+}
+
+// file is used by one thread at a time, apart from its atomic fields.
 type file struct {
-	disk    host.Disk
+	host    host.Host
+	owner   blockfile.Owner
 	encoder blockfile.Encoder
 	offset  int64 // 0 until the file exists
+
+	rewrites int
+	synced   atomic.Pointer[extent] // nil while the file is being replaced
+	damaged  atomic.Bool            // the next write must be afresh
+}
+
+func newFile(h host.Host, m *partmap.Map, self partmap.NodeID) *file {
+	return &file{host: h, owner: blockfile.Owner{Cluster: uint64(m.Cluster), Node: uint32(self)}}
 }
 
 // Create writes the Raft file of a new cluster's first node.
-func Create(disk host.Disk, m *partmap.Map) error {
-	return (&file{disk: disk}).write(&update{Term: 1, Commit: 1, Snapshot: &snapshot{position{1, 1}, m}})
+func Create(h host.Host, self partmap.NodeID, m *partmap.Map) error {
+	return newFile(h, m, self).replace(peer.Encode(&update{Term: 1, Commit: 1, Snapshot: &snapshot{position{1, 1}, m}}))
 }
 
 // Forget removes the Raft file, if there is one.
 func Forget(disk host.Disk) error {
-	if err := disk.Remove(fileName); !errors.Is(err, fs.ErrNotExist) {
+	if err := disk.Remove(FileName); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
+// write waits for room if the disk is full. Until then the node takes no part in the group.
 func (f *file) write(u *update) error {
-	block := peer.Encode(u)
+	const fullPause = 100 * time.Millisecond
+	block, write := peer.Encode(u), f.append
 	if u.Snapshot != nil {
-		w := blockfile.Create(f.disk, fileName, fileFormat)
-		w.Block(block)
-		f.encoder, f.offset = w.Encoder(), w.Size()
-		return w.Commit(fileName, f.offset+reserveBytes)
+		write = f.replace
 	}
-	out, err := f.disk.Open(fileName, host.Buffered)
+	for {
+		if err := write(block); !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		f.host.Sleep(fullPause)
+	}
+}
+
+func (f *file) replace(block []byte) error {
+	f.synced.Store(nil)
+	w := blockfile.Create(f.host.Disk(), FileName, label(f.owner))
+	w.Block(block)
+	encoder, offset := w.Encoder(), w.Size()
+	if err := w.Commit(FileName, offset+reserveBytes); err != nil {
+		return err
+	}
+	f.rewrites++
+	f.damaged.Store(false)
+	f.advance(encoder, offset)
+	return nil
+}
+
+func (f *file) append(block []byte) error {
+	out, err := f.host.Disk().Open(FileName, host.Buffered)
 	if err != nil {
 		return err
 	}
 	defer out.Close()
-	b := append(f.encoder.Header(nil, block), block...)
+	encoder := f.encoder
+	b := append(encoder.Header(nil, block), block...)
 	if _, err := out.WriteAt(b, f.offset); err != nil {
-		return fmt.Errorf("write %s: %w", fileName, err)
+		return fmt.Errorf("write %s: %w", FileName, err)
 	}
-	f.offset += int64(len(b))
-	return out.Sync()
+	if err := out.Sync(); err != nil {
+		return err
+	}
+	f.advance(encoder, f.offset+int64(len(b)))
+	return nil
 }
 
-// read replays the file into storage, and returns the map of its snapshot.
-func (f *file) read(storage *raft.MemoryStorage) (m *partmap.Map, err error) {
-	r, err := blockfile.Open(f.disk, fileName, fileFormat)
+func (f *file) advance(encoder blockfile.Encoder, offset int64) {
+	f.encoder, f.offset = encoder, offset
+	f.synced.Store(&extent{f.rewrites, offset, encoder})
+}
+
+// read replays the file into storage, and returns the map of its snapshot. It tells found of any damage.
+func (f *file) read(storage *raft.MemoryStorage, found func(error)) (m *partmap.Map, err error) {
+	disk := f.host.Disk()
+	r, err := blockfile.Open(disk, FileName, label(f.owner))
+	if err == nil {
+		defer r.Close()
+	}
 	for err == nil {
 		var u update
 		if err = r.Value(&u); err != nil {
-			_ = r.Close()
 			break
 		}
-		if f.encoder, f.offset = r.Encoder, r.Offset; u.Snapshot != nil {
+		if f.advance(r.Encoder, r.Offset); u.Snapshot != nil {
 			m = u.Snapshot.Map
 		}
 		if err := u.replay(storage); err != nil {
-			return nil, errors.Join(fmt.Errorf("read %s: %w", fileName, err), r.Close())
+			return nil, blockfile.ReadError(FileName, err)
 		}
 	}
-	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blockfile.ErrCorrupt) {
-		return nil, fmt.Errorf("read %s: %w", fileName, err)
+	switch {
+	case !blockfile.Damaged(err):
+		return nil, blockfile.ReadError(FileName, err)
+	case errors.Is(err, fs.ErrNotExist): // a node has none until it hears from a leader
+	case f.offset == 0 || !r.EndsInZeros():
+		found(blockfile.ReadError(FileName, fmt.Errorf("%w, or a crash tore its last write", err)))
+		f.damaged.Store(f.offset > 0) // else there is nothing to write yet
 	}
 	if f.offset == 0 {
 		return nil, nil
 	}
 	// What a killed process wrote may not be durable yet, and will now be counted as such.
-	out, err := f.disk.Open(fileName, host.Buffered)
+	out, err := disk.Open(FileName, host.Buffered)
 	if err != nil {
 		return nil, err
 	}
-	return m, errors.Join(out.Sync(), out.Close(), f.disk.Sync())
+	return m, errors.Join(out.Sync(), out.Close(), disk.Sync())
 }
 
 func (u *update) replay(storage *raft.MemoryStorage) error {

@@ -18,7 +18,7 @@ func founded() *partmap.Map {
 
 func termOnDisk(m *simhost.Machine) uint64 {
 	storage := raft.NewMemoryStorage()
-	must((&file{disk: m.Boot().Disk()}).read(storage))
+	must(newFile(m.Boot(), founded(), 1).read(storage, func(error) {}))
 	hard, _, _ := storage.InitialState()
 	return hard.GetTerm()
 }
@@ -30,7 +30,7 @@ func TestKillAtEveryPointOfAWriteThenAPowerCut(t *testing.T) {
 		m := w.NewMachine("m")
 		h, synced := m.Boot(), uint64(0)
 		h.Go(func() {
-			f := &file{disk: h.Disk()}
+			f := newFile(h, founded(), 1)
 			for term := uint64(1); ; term++ {
 				u := &update{Term: term}
 				if term%2 == 1 {
@@ -53,16 +53,17 @@ func TestKillAtEveryPointOfAWriteThenAPowerCut(t *testing.T) {
 func FuzzRaftFile(f *testing.F) {
 	w := simhost.NewWorld(1)
 	defer w.Close()
-	disk := w.NewMachine("m").Boot().Disk()
-	must(0, Create(disk, founded()))
-	f.Add(must(io.ReadAll(io.NewSectionReader(must(disk.Open(fileName, host.ReadOnly)), 0, 600))))
+	h := w.NewMachine("m").Boot()
+	disk := h.Disk()
+	must(0, Create(h, 1, founded()))
+	f.Add(must(io.ReadAll(io.NewSectionReader(must(disk.Open(FileName, host.ReadOnly)), 0, 600))))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		w := simhost.NewWorld(1)
 		defer w.Close()
-		disk := w.NewMachine("m").Boot().Disk()
-		must(must(disk.Open(fileName, host.Buffered)).WriteAt(content, 0))
-		raftFile := &file{disk: disk}
-		if m, err := raftFile.read(raft.NewMemoryStorage()); err == nil && (m != nil && m.Name(1) != "n1" || raftFile.offset > int64(len(content))) {
+		h := w.NewMachine("m").Boot()
+		must(must(h.Disk().Open(FileName, host.Buffered)).WriteAt(content, 0))
+		raftFile := newFile(h, founded(), 1)
+		if m, err := raftFile.read(raft.NewMemoryStorage(), func(error) {}); err == nil && (m != nil && m.Name(1) != "n1" || raftFile.offset > int64(len(content))) {
 			t.Errorf("read %+v up to offset %d", m, raftFile.offset)
 		}
 	})

@@ -22,6 +22,7 @@ import (
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/peer"
 	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/scrub"
 )
 
 // keptEntries is how many entries a voter may be behind before it needs the whole map.
@@ -55,6 +56,8 @@ type Config struct {
 	Wake loop.Waker
 	Fail func(error)
 	Log  *slog.Logger
+	// Scrubber, unless it is nil, checks the Raft file and is told of its damage.
+	Scrubber *scrub.Scrubber
 }
 
 // Group is this node's part in the Raft group.
@@ -65,7 +68,7 @@ type Group struct {
 
 	raft    *raft.RawNode
 	storage *raft.MemoryStorage
-	file    file
+	file    *file
 	hard    update // only its term, vote and commit: as last given to the disk
 	writing bool
 	written int // bytes of entries since the file's snapshot
@@ -83,9 +86,10 @@ type Group struct {
 
 // Open reads the node's Raft file, and returns the group and the map that the file starts from, if any.
 func Open(cfg Config) (*Group, *partmap.Map, error) {
-	g := &Group{Config: cfg, storage: raft.NewMemoryStorage(), file: file{disk: cfg.Host.Disk()}}
+	g := &Group{Config: cfg, storage: raft.NewMemoryStorage(), file: newFile(cfg.Host, cfg.View(), cfg.Self.Node)}
+	cfg.Scrubber.Add(g)
 	var err error
-	if g.current, err = g.file.read(g.storage); err != nil {
+	if g.current, err = g.file.read(g.storage, cfg.Scrubber.Found); err != nil {
 		return nil, nil, err
 	}
 	first, _ := g.storage.FirstIndex()
@@ -209,7 +213,7 @@ func (g *Group) Run(now host.Instant) host.Instant {
 	for !g.writing {
 		if g.raft.HasReady() {
 			g.advance(g.raft.Ready())
-		} else if !g.adoptView() && !g.answerCanvasses(now) {
+		} else if !g.adoptView() && !g.answerCanvasses(now) && !g.mend() {
 			break
 		}
 	}

@@ -87,7 +87,7 @@ func convene(t *testing.T, voters int) (*assembly, []*voter) {
 		a.voters = append(a.voters, &voter{Machine: a.world.NewMachine(fmt.Sprint("n", id)), id: id, view: m})
 	}
 	for _, v := range a.voters[1:] {
-		must(0, Create(v.Boot().Disk(), m))
+		must(0, Create(v.Boot(), v.id, m))
 		v.Process().Kill()
 	}
 	for _, v := range a.voters[1:] {

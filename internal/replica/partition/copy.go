@@ -20,6 +20,7 @@ import (
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/storage/journal"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/scrub"
 	"example.com/baton/internal/storage/store"
 )
 
@@ -38,6 +39,7 @@ type Env struct {
 	Journal        *journal.Journal
 	Arena          *store.Arena
 	Log            *slog.Logger
+	Scrubber       *scrub.Scrubber // is told of damaged files; may be nil
 	// Attention is posted when a copy wants Tick before its time.
 	Attention loop.Waker
 	// Go runs long work on another thread.

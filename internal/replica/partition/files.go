@@ -1,9 +1,7 @@
 package partition
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
@@ -97,15 +95,17 @@ func (l *log) agreeing(p *history.Piece) record.Index {
 // ReadFailed tells the copy that an extent, or with nil its snapshot, could not be read. Its keys in
 // memory are whole, so it writes a new snapshot if a restart would need the file. Damaged history is fetched again.
 func (c *Copy) ReadFailed(e *Extent, err error) {
-	if !errors.Is(err, blockfile.ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
+	if !blockfile.Damaged(err) {
 		return
 	}
 	if e == nil {
 		c.lock()
 		c.files.rewrite = true
 		c.unlock()
+		c.env.Scrubber.Found(err)
 		c.env.Log.Error("a file is damaged, and will be replaced from memory", "partition", c.id, "error", err)
 	} else if c.losePiece(e) {
+		c.env.Scrubber.Found(err)
 		c.env.Log.Error("history is damaged, and will be fetched from another copy", "partition", c.id, "error", err)
 	}
 }

@@ -30,7 +30,7 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.En
 		newest = max(newest, entries[i].Generation)
 	}
 	if err == nil && newest > generation {
-		err = errMissingSnapshot
+		err = blockfile.ReadError(history.SnapshotName(c.id), fmt.Errorf("%w, or is an older one", errMissingSnapshot))
 	}
 	var saved record.Index // the highest saved point that any record knew of
 	if err == nil {
@@ -44,13 +44,14 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.En
 	}
 	if err == nil && saved > c.log.last.Index {
 		err = fmt.Errorf("%w: the saved records from %d to %d are missing", blockfile.ErrCorrupt, c.log.last.Index+1, saved)
+		err = blockfile.ReadError(history.SnapshotName(c.id)+" or the history after it", err)
 	}
 	c.files.base.Generation, c.log.synced = newest, c.log.last.Index
 	return err
 }
 
 func (c *Copy) loadSnapshot(disk host.Disk) error {
-	s, err := history.OpenSnapshot(disk, c.id)
+	s, err := history.OpenSnapshot(disk, c.env.Owner(), c.id)
 	if err != nil {
 		return err
 	}
@@ -124,6 +125,10 @@ func (c *Copy) replay(e *journal.Entry, saved *record.Index) {
 		c.save(min(e.Saved, i))
 	}
 }
+
+// Distrust prepares a copy that loaded well, but may lack its newest records, for a snapshot that says
+// so. It keeps its history, and counts for little in a recovery until it is a member again.
+func (c *Copy) Distrust() { c.files.damaged = true }
 
 // Salvage prepares a damaged copy for a snapshot that disowns its other files.
 // It keeps only what is known to be saved, and counts for little in a recovery until it is a member again.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/testing/simhost"
@@ -18,7 +19,7 @@ func TestLogAgreesWithASlice(t *testing.T) {
 	for seed := range uint64(60) {
 		dice, world := rand.New(rand.NewPCG(seed, 0)), simhost.NewWorld(seed)
 		disk := world.NewMachine("m").Boot().Disk()
-		shelf, _, _ := history.OpenShelf(disk)
+		shelf, _, _ := history.OpenShelf(disk, blockfile.Owner{})
 		c := &Copy{env: &Env{}, log: log{memory: new(atomic.Int64)}}
 		l, epoch := &c.log, record.Epoch(0)
 		var model []record.Record

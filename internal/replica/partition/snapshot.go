@@ -27,7 +27,7 @@ func (c *Copy) SnapshotNeed() Need {
 	c.lock()
 	defer c.unlock()
 	if c.data == nil || c.keysLent() {
-		return Need{}
+		return Need{Urgent: c.files.rewrite && c.data == nil}
 	}
 	return Need{ReplayBytes: c.files.replayBytes, DataBytes: c.data.Bytes(), SnapshotBytes: c.files.snapshotBytes, Urgent: c.files.rewrite}
 }

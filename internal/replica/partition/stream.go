@@ -218,14 +218,7 @@ func (c *Copy) endStreams(why Reason, match func(*Stream) bool) {
 // OpenSnapshot opens the snapshot of the active of an epoch. The log holds every record after
 // it, until that is trimmed in its turn.
 func (c *Copy) OpenSnapshot(disk host.Disk, epoch record.Epoch) (*history.Snapshot, error) {
-	c.lock()
-	expected := c.files.base
-	c.unlock()
-	s, err := history.OpenSnapshot(disk, c.id)
-	if err == nil && s.Index < expected.Index {
-		s.Close()
-		err = errMissingSnapshot
-	}
+	s, err := c.openOwnSnapshot(disk)
 	if err != nil {
 		c.ReadFailed(nil, err)
 		return nil, err

@@ -1,11 +1,12 @@
 // Package blockfile is what every file but the journal is made of: a name for
 // its format, a version, and checksummed blocks.
 //
-//	| format: 8 | version: 4 | block… | end block |
+//	| format: 8 | version: 4 | label block | block… | end block |
 //	block: | length: 4 | checksum: 4 | bytes |
 //
-// A block's CRC-32C continues from the one before, so blocks cannot be mixed
-// up with leftovers of an earlier write. The end block is empty.
+// The label says whose the file is and where it belongs. Each block's CRC-32C continues from the one
+// before, and so from the label: a block is valid only at its own position, in its own file.
+// The end block is empty. Files of format 1 have no label.
 package blockfile
 
 import (
@@ -28,17 +29,17 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum continues a CRC-32C over b.
 func Checksum(crc uint32, b []byte) uint32 { return crc32.Update(crc, castagnoli, b) }
 
-// Format names a kind of file, in eight bytes.
-type Format string
-
 // Encoder frames one file's blocks.
 type Encoder struct{ crc uint32 }
 
 // Start appends what a file begins with.
-func (e *Encoder) Start(b []byte, f Format) []byte {
-	b = binary.LittleEndian.AppendUint32(append(b, f...), uint32(Current))
+func (e *Encoder) Start(b []byte, l Label) []byte { return e.start(b, l, Current) }
+
+func (e *Encoder) start(b []byte, l Label, contents Stamp) []byte {
+	b = binary.LittleEndian.AppendUint32(append(b, l.Format...), uint32(Current))
 	e.crc = Checksum(0, b[len(b)-preambleBytes:])
-	return b
+	label := labelBlock{l.Owner, l.Place, contents}.encode()
+	return append(e.Header(b, label), label...)
 }
 
 // Header appends the header that must precede block.
@@ -53,14 +54,17 @@ type Reader struct {
 	// Encoder continues the file after the last good block, which ends at Offset.
 	Encoder
 	Offset int64
-	// Stamp is Format1 or Current, once Next has succeeded.
+	// Stamp is the format of the blocks' contents: Format1 or Current.
 	Stamp Stamp
+	// Label has only its Format, unless the file is Labelled.
+	Label    Label
+	Labelled bool
 
 	r   io.Reader
 	buf []byte
 }
 
-// NewReader checks that r holds a file of format f.
+// NewReader checks that r holds a file of format f, whoever's it is. Follow it with Expect.
 func NewReader(r io.Reader, f Format) (*Reader, error) {
 	var b [preambleBytes]byte
 	if err := readFull(r, b[:]); err != nil {
@@ -69,12 +73,28 @@ func NewReader(r io.Reader, f Format) (*Reader, error) {
 	if Format(b[:8]) != f {
 		return nil, fmt.Errorf("%w: it does not start with %q", ErrCorrupt, f)
 	}
-	stamp := Stamp(binary.LittleEndian.Uint32(b[8:]))
-	return &Reader{Encoder: Encoder{Checksum(0, b[:])}, Offset: preambleBytes, Stamp: stamp, r: r}, nil
+	blocks := &Reader{
+		Encoder: Encoder{Checksum(0, b[:])}, Offset: preambleBytes,
+		Stamp: Stamp(binary.LittleEndian.Uint32(b[8:])), Label: Label{Format: f}, r: r,
+	}
+	if blocks.Stamp != Format1 {
+		if err := blocks.readLabel(); err != nil {
+			return nil, err
+		}
+	}
+	return blocks, nil
 }
 
 // Next returns the next block, which is valid until the next call, or io.EOF at the end block.
 func (r *Reader) Next() ([]byte, error) {
+	block, err := r.block()
+	if err == nil && len(block) == 0 {
+		return nil, io.EOF
+	}
+	return block, err
+}
+
+func (r *Reader) block() ([]byte, error) {
 	var h [headerBytes]byte
 	if err := readFull(r.r, h[:]); err != nil {
 		return nil, err
@@ -88,13 +108,8 @@ func (r *Reader) Next() ([]byte, error) {
 		return nil, err
 	}
 	crc := Checksum(Checksum(r.crc, h[:4]), r.buf)
-	switch {
-	case crc != binary.LittleEndian.Uint32(h[4:]):
+	if crc != binary.LittleEndian.Uint32(h[4:]) {
 		return nil, fmt.Errorf("%w: wrong checksum at offset %d", ErrCorrupt, r.Offset)
-	case r.Stamp.Check() != nil: // only now, so that a flipped bit is not taken for a newer release
-		return nil, r.Stamp.Check()
-	case size == 0:
-		return nil, io.EOF
 	}
 	r.crc, r.Offset = crc, r.Offset+int64(headerBytes+size)
 	return r.buf, nil
@@ -105,5 +120,5 @@ func readFull(r io.Reader, b []byte) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: it ends early", ErrCorrupt)
 	}
-	return err
+	return Classify(err)
 }

@@ -16,9 +16,11 @@ import (
 
 const format Format = "testfile"
 
+var label = Label{Format: format, Owner: Owner{Cluster: 7, Node: 2}, Place: 3}
+
 func encode(blocks ...[]byte) []byte {
 	var e Encoder
-	b := e.Start(nil, format)
+	b := e.Start(nil, label)
 	for _, block := range append(blocks, nil) {
 		b = append(e.Header(b, block), block...)
 	}
@@ -38,7 +40,13 @@ func drain(r *Reader, err error) (blocks [][]byte, _ error) {
 	return blocks, err
 }
 
-func decode(b []byte) ([][]byte, error) { return drain(NewReader(bytes.NewReader(b), format)) }
+func decode(b []byte) ([][]byte, error) {
+	r, err := NewReader(bytes.NewReader(b), format)
+	if err == nil {
+		err = r.Expect(label)
+	}
+	return drain(r, err)
+}
 
 func TestEveryFlippedBitAndEveryTruncationIsCorruption(t *testing.T) {
 	file := encode([]byte("one"), []byte("two"))
@@ -54,7 +62,7 @@ func TestEveryFlippedBitAndEveryTruncationIsCorruption(t *testing.T) {
 }
 
 func TestLeftoverOfAnotherWriteIsCorruption(t *testing.T) {
-	const firstEnds = preambleBytes + headerBytes + 3
+	const firstEnds = preambleBytes + headerBytes + 24 + headerBytes + 3
 	mixed := slices.Concat(encode([]byte("new"))[:firstEnds], encode([]byte("old"), []byte("two"))[firstEnds:])
 	if blocks, err := decode(mixed); len(blocks) != 1 || !errors.Is(err, ErrCorrupt) {
 		t.Errorf("got %q, %v", blocks, err)
@@ -82,7 +90,7 @@ func TestFileAppearsWholeOrNotAtAllWhateverItsBlockSizes(t *testing.T) {
 		}
 		h, committed := m.Boot(), false
 		h.Go(func() {
-			file := Create(h.Disk(), "f", format)
+			file := Create(h.Disk(), "f", label)
 			for _, b := range blocks {
 				file.Block(b)
 			}
@@ -97,7 +105,7 @@ func TestFileAppearsWholeOrNotAtAllWhateverItsBlockSizes(t *testing.T) {
 		if err := RemoveTemporaries(disk); err != nil || slices.Contains(m.Disk().Files(), "f"+tempSuffix) {
 			t.Fatalf("seed %d: a temporary is left: %v", seed, err)
 		}
-		f, err := Open(disk, "f", format)
+		f, err := Open(disk, "f", label)
 		if outcomes[err == nil]++; err == nil {
 			if got, err := drain(f.Reader, nil); err != nil || !slices.EqualFunc(got, blocks, bytes.Equal) {
 				t.Fatalf("seed %d: the file differs: %v", seed, err)

@@ -2,6 +2,7 @@ package blockfile
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -36,10 +37,13 @@ type Writer struct {
 }
 
 // Create starts a file under a temporary name. End with Rename or Discard.
-func Create(disk host.Disk, temp string, f Format) *Writer {
+func Create(disk host.Disk, temp string, l Label) *Writer { return CreateAs(disk, temp, l, Current) }
+
+// CreateAs is Create for blocks that are copied from a file with that Stamp.
+func CreateAs(disk host.Disk, temp string, l Label, contents Stamp) *Writer {
 	w := &Writer{disk: disk, temp: temp + tempSuffix, buf: host.AlignedBuffer(host.BlockBytes)}
 	w.file, w.err = disk.Open(w.temp, host.Direct)
-	w.buf = w.encoder.Start(w.buf, f)
+	w.buf = w.encoder.start(w.buf, l, contents)
 	return w
 }
 
@@ -72,6 +76,21 @@ func (w *Writer) Raw(b []byte) {
 		n := min(len(b), cap(w.buf)-len(w.buf))
 		w.buf, b = append(w.buf, b[:n]...), b[n:]
 	}
+}
+
+// CopyRaw adds a file's bytes from an offset on, like Raw. Those that the disk has lost
+// become zeros, which their own checksums will show, so they cost no more than they did.
+func (w *Writer) CopyRaw(from host.File, offset int64) {
+	size, err := from.Size()
+	for buf := make([]byte, 16*host.BlockBytes); err == nil && w.err == nil && offset < size; offset += int64(len(buf)) {
+		stretch := buf[:min(int64(len(buf)), size-offset)]
+		if _, err = from.ReadAt(stretch, offset); Damaged(Classify(err)) {
+			clear(stretch)
+			err = nil
+		}
+		w.Raw(stretch)
+	}
+	w.err = errors.Join(w.err, err)
 }
 
 func (w *Writer) makeRoom() {
@@ -160,14 +179,38 @@ func RemoveTemporaries(disk host.Disk) error {
 // File is a Reader of a file on a disk.
 type File struct {
 	*Reader
-	io.Closer
+	file host.File
 }
 
-// Open opens a file of format f.
-func Open(disk host.Disk, name string, f Format) (*File, error) {
-	file, err := disk.Open(name, host.ReadOnly)
+// Close closes the file.
+func (f *File) Close() error { return f.file.Close() }
+
+// EndsInZeros reports whether what follows the last good block is room that was never written:
+// one that is too short to tell, or that cannot be read, is not.
+func (f *File) EndsInZeros() bool {
+	b := make([]byte, 16*host.BlockBytes)
+	_, err := f.file.ReadAt(b, f.Offset)
+	return err == nil && len(bytes.TrimLeft(b, "\x00")) == 0
+}
+
+// Open opens a file that must have that label.
+func Open(disk host.Disk, name string, l Label) (*File, error) {
+	f, err := Inspect(disk, name, l.Format)
 	if err != nil {
 		return nil, err
+	}
+	if err := f.Expect(l); err != nil {
+		_ = f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// Inspect opens a file of format f, whatever its label.
+func Inspect(disk host.Disk, name string, f Format) (*File, error) {
+	file, err := disk.Open(name, host.ReadOnly)
+	if err != nil {
+		return nil, Classify(err)
 	}
 	r, err := NewReader(bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), f)
 	if err != nil {

@@ -21,6 +21,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+var owner = blockfile.Owner{Cluster: 9, Node: 1}
+
 func boot(t testing.TB) *simhost.Process {
 	w := simhost.NewWorld(1)
 	t.Cleanup(w.Close)
@@ -39,7 +41,7 @@ func change(seq record.Seq) record.Run {
 
 // shelve writes a segment in which each of two partitions has records 1 to 3.
 func shelve(disk host.Disk) (*Shelf, Segment, []Piece) {
-	shelf, _, _ := OpenShelf(disk)
+	shelf, _, _ := OpenShelf(disk, owner)
 	drafts := make([]Draft, 2)
 	for p := range drafts {
 		drafts[p].Partition, drafts[p].First = record.PartitionID(p), 1
@@ -56,7 +58,7 @@ func TestShelfFindsItsPiecesAgain(t *testing.T) {
 	disk := boot(t).Disk()
 	first, segment, pieces := shelve(disk)
 	overwrite(disk, "history-1", 0, []byte("somebody's notes"))
-	shelf, inventory, err := OpenShelf(disk)
+	shelf, inventory, err := OpenShelf(disk, owner)
 	if err != nil || !reflect.DeepEqual(inventory, Inventory{Pieces: pieces}) || shelf.Bytes() != first.Bytes() {
 		t.Fatalf("got %+v, %v", inventory, err)
 	}
@@ -77,13 +79,13 @@ func TestShelfFindsItsPiecesAgain(t *testing.T) {
 func TestOpenSnapshotOutlivesItsReplacement(t *testing.T) {
 	h := boot(t)
 	install := func(base Base, block string) {
-		w := CreateSnapshot(h, 7, &base)
+		w := CreateSnapshot(h, owner, 7, &base)
 		w.Block([]byte(block))
 		must(0, errors.Join(w.Finish(), w.Install()))
 	}
 	base := Base{Generation: 2, Point: record.Point{Index: 5, Seq: 4}, Branches: record.FailoverLog{{ID: 1, Index: 1}}, Consumers: []record.Consumer{{Name: "\xff"}}}
 	install(base, "old")
-	s := must(OpenSnapshot(h.Disk(), 7))
+	s := must(OpenSnapshot(h.Disk(), owner, 7))
 	defer s.Close()
 	install(Base{}, "new")
 	if block := must(s.Next()); string(block) != "old" || !reflect.DeepEqual(s.Base, base) {
@@ -103,7 +105,7 @@ func FuzzSegment(f *testing.F) {
 		disk := boot(t).Disk()
 		_, segment, _ := shelve(disk)
 		overwrite(disk, segmentName(segment.Number), int64(offset), damage)
-		_, inventory, err := OpenShelf(disk)
+		_, inventory, err := OpenShelf(disk, owner)
 		if err != nil || len(inventory.Pieces)+2*len(inventory.Corrupt) != 2 {
 			t.Fatalf("got %+v, %v", inventory, err)
 		}
@@ -123,10 +125,10 @@ func FuzzSnapshotBase(f *testing.F) {
 			return
 		}
 		disk := boot(t).Disk()
-		w := blockfile.Create(disk, "f", SnapshotFormat)
+		w := blockfile.Create(disk, "f", SnapshotLabel(owner, 0))
 		w.Block(base)
-		must(0, w.Commit(snapshotName(0), 0))
-		if _, err := OpenSnapshot(disk, 0); err != nil && !errors.Is(err, blockfile.ErrCorrupt) {
+		must(0, w.Commit(SnapshotName(0), 0))
+		if _, err := OpenSnapshot(disk, owner, 0); err != nil && !errors.Is(err, blockfile.ErrCorrupt) {
 			t.Error(err)
 		}
 	})

@@ -66,6 +66,24 @@ type Segment struct {
 
 func segmentName(number uint64) string { return fmt.Sprintf("history-%012d", number) }
 
+func segmentLabel(owner blockfile.Owner, number uint64) blockfile.Label {
+	return blockfile.Label{Format: segmentFormat, Owner: owner, Place: number}
+}
+
+// index is a segment's list of pieces, as its file has it.
+type index struct {
+	block []byte
+	stamp blockfile.Stamp
+}
+
+// create starts a segment's file, up to where its records begin.
+func (s *Shelf) create(number uint64, list index) *blockfile.Writer {
+	w := blockfile.CreateAs(s.disk, segmentName(number), segmentLabel(s.owner, number), list.stamp)
+	w.Block(list.block)
+	w.End()
+	return w
+}
+
 func describe(number uint64, pieces []Piece, offset int64) Segment {
 	s := Segment{Number: number}
 	for i := range pieces {
@@ -77,7 +95,7 @@ func describe(number uint64, pieces []Piece, offset int64) Segment {
 	return s
 }
 
-func writeSegment(disk host.Disk, number uint64, drafts []Draft, pace func(bytes int)) (Segment, []Piece, error) {
+func (s *Shelf) writeSegment(number uint64, drafts []Draft, pace func(bytes int)) (Segment, []Piece, error) {
 	const summedPerWritten = 8
 	pieces, headers := make([]Piece, len(drafts)), make([]pieceHeader, len(drafts))
 	for i, d := range drafts {
@@ -87,43 +105,52 @@ func writeSegment(disk host.Disk, number uint64, drafts []Draft, pace func(bytes
 		}
 		pieces[i], headers[i] = d.Piece, d.pieceHeader
 	}
-	index, err := binary.Append(nil, binary.LittleEndian, headers)
+	block, err := binary.Append(nil, binary.LittleEndian, headers)
 	if err != nil {
 		return Segment{}, nil, err
 	}
-	w := blockfile.Create(disk, segmentName(number), segmentFormat)
-	w.Block(index)
-	w.End()
-	s := describe(number, pieces, w.Size())
+	list := index{block, blockfile.Current}
+	w := s.create(number, list)
+	segment := describe(number, pieces, w.Size())
 	for _, d := range drafts {
 		for _, run := range d.Runs {
 			w.Raw(run)
 			pace(len(run))
 		}
 	}
-	return s, pieces, w.Commit(segmentName(number), 0)
+	if err = w.Commit(segmentName(number), 0); err == nil {
+		s.keepIndex(number, list)
+	}
+	return segment, pieces, err
 }
 
-func readSegment(disk host.Disk, number uint64) (Segment, []Piece, error) {
-	f, err := blockfile.Open(disk, segmentName(number), segmentFormat)
+// readIndex also returns the offset at which the records begin.
+func (s *Shelf) readIndex(disk host.Disk, number uint64) (list index, offset int64, err error) {
+	f, err := blockfile.Open(disk, segmentName(number), segmentLabel(s.owner, number))
 	if err != nil {
-		return Segment{}, nil, err
+		return list, 0, err
 	}
 	defer f.Close()
-	index, err := f.Next()
+	block, err := f.Next()
+	const endBlockBytes = 8
+	return index{block, f.Stamp}, f.Offset + endBlockBytes, err
+}
+
+func (s *Shelf) readSegment(number uint64) (Segment, []Piece, error) {
+	list, offset, err := s.readIndex(s.disk, number)
 	if err != nil {
 		return Segment{}, nil, err
 	}
-	headers := make([]pieceHeader, len(index)/binary.Size(pieceHeader{}))
-	if _, err := binary.Decode(index, binary.LittleEndian, headers); err != nil {
+	headers := make([]pieceHeader, len(list.block)/binary.Size(pieceHeader{}))
+	if _, err := binary.Decode(list.block, binary.LittleEndian, headers); err != nil {
 		return Segment{}, nil, fmt.Errorf("%w: %w", blockfile.ErrCorrupt, err)
 	}
 	pieces := make([]Piece, len(headers))
 	for i, h := range headers {
 		pieces[i].pieceHeader = h
 	}
-	const endBlockBytes = 8
-	return describe(number, pieces, f.Offset+endBlockBytes), pieces, nil
+	s.keepIndex(number, list)
+	return describe(number, pieces, offset), pieces, nil
 }
 
 // Prefetch hints that the piece will be read soon.
@@ -143,7 +170,7 @@ func prefetch(disk host.Disk, name string, offset int64, bytes int) {
 func (p *Piece) Read(disk host.Disk, from record.Index, buf []byte) (record.Run, error) {
 	f, err := disk.Open(segmentName(p.Segment), host.ReadOnly)
 	if err != nil {
-		return nil, err
+		return nil, blockfile.ReadError(segmentName(p.Segment), err)
 	}
 	defer f.Close()
 	if cap(buf) < int(p.Bytes) {
@@ -154,7 +181,7 @@ func (p *Piece) Read(disk host.Disk, from record.Index, buf []byte) (record.Run,
 		err = blockfile.ErrCorrupt
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s at offset %d: %w", segmentName(p.Segment), p.offset, err)
+		return nil, blockfile.ReadError(segmentName(p.Segment), fmt.Errorf("the records at offset %d: %w", p.offset, err))
 	}
 	return run.Slice(int(from-p.First), int(p.Last+1-p.First)), nil
 }

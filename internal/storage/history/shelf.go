@@ -17,11 +17,14 @@ import (
 // Shelf is a node's list of segments. It is safe for concurrent use.
 type Shelf struct {
 	disk       host.Disk
+	owner      blockfile.Owner
 	lastNumber atomic.Uint64
 	bytes      atomic.Int64
 
 	mu       rank.Mutex[rank.Leaf]
 	segments []Segment
+	// indexes holds each segment's list of pieces, so that damage to it costs no history while the node runs.
+	indexes map[uint64]index
 }
 
 // Inventory is what a folder holds.
@@ -32,26 +35,39 @@ type Inventory struct {
 	Corrupt []error
 }
 
+// LabelOf returns the label that a file of that name must have, if it is a snapshot's or a segment's name.
+func LabelOf(name string, owner blockfile.Owner) (_ blockfile.Label, ok bool) {
+	var n uint64
+	if _, err := fmt.Sscanf(name, "snapshot-%d", &n); err == nil && name == SnapshotName(record.PartitionID(n)) {
+		return SnapshotLabel(owner, record.PartitionID(n)), true
+	}
+	if _, err := fmt.Sscanf(name, "history-%d", &n); err == nil && name == segmentName(n) {
+		return segmentLabel(owner, n), true
+	}
+	return blockfile.Label{}, false
+}
+
 // OpenShelf reads the list of pieces of every segment.
-func OpenShelf(disk host.Disk) (*Shelf, Inventory, error) {
-	s, inv := &Shelf{disk: disk}, Inventory{}
+func OpenShelf(disk host.Disk, owner blockfile.Owner) (*Shelf, Inventory, error) {
+	s, inv := &Shelf{disk: disk, owner: owner, indexes: map[uint64]index{}}, Inventory{}
 	names, err := disk.List()
 	if err != nil {
 		return nil, inv, err
 	}
 	for _, name := range names {
-		var n uint64
-		if _, err := fmt.Sscanf(name, "snapshot-%d", &n); err == nil && name == snapshotName(record.PartitionID(n)) {
-			inv.Snapshots = append(inv.Snapshots, record.PartitionID(n))
+		label, _ := LabelOf(name, owner)
+		if label.Format == SnapshotFormat {
+			inv.Snapshots = append(inv.Snapshots, record.PartitionID(label.Place))
 		}
-		if _, err := fmt.Sscanf(name, "history-%d", &n); err != nil || name != segmentName(n) {
+		if label.Format != segmentFormat {
 			continue
 		}
-		segment, pieces, err := readSegment(disk, n)
-		if errors.Is(err, blockfile.ErrCorrupt) {
-			segment, inv.Corrupt = Segment{Number: n}, append(inv.Corrupt, fmt.Errorf("read %s: %w", name, err))
+		n := label.Place
+		segment, pieces, err := s.readSegment(n)
+		if err = blockfile.ReadError(name, err); errors.Is(err, blockfile.ErrCorrupt) {
+			segment, inv.Corrupt = Segment{Number: n}, append(inv.Corrupt, err)
 		} else if err != nil {
-			return nil, inv, fmt.Errorf("read %s: %w", name, err)
+			return nil, inv, err
 		}
 		s.lastNumber.Store(n)
 		s.Add(segment)
@@ -68,7 +84,7 @@ func (s *Shelf) Write(drafts []Draft) (Segment, []Piece, error) {
 
 // WritePaced is Write, which tells pace of its work as it goes, counted in bytes written.
 func (s *Shelf) WritePaced(drafts []Draft, pace func(bytes int)) (Segment, []Piece, error) {
-	return writeSegment(s.disk, s.lastNumber.Add(1), drafts, pace)
+	return s.writeSegment(s.lastNumber.Add(1), drafts, pace)
 }
 
 // Add lists a segment.
@@ -100,6 +116,7 @@ func (s *Shelf) Remove(segment Segment) error {
 	s.bytes.Add(-segment.Bytes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	delete(s.indexes, segment.Number)
 	s.segments = slices.DeleteFunc(s.segments, func(other Segment) bool { return other.Number == segment.Number })
 	return nil
 }

@@ -30,7 +30,18 @@ type Base struct {
 	Damaged bool
 }
 
-func snapshotName(p record.PartitionID) string { return fmt.Sprintf("snapshot-%05d", p) }
+// Before reports whether a copy had this snapshot earlier than the other.
+func (b *Base) Before(other *Base) bool {
+	return b.Generation < other.Generation || b.Generation == other.Generation && b.Index < other.Index
+}
+
+// SnapshotName is the name of a partition's snapshot file.
+func SnapshotName(p record.PartitionID) string { return fmt.Sprintf("snapshot-%05d", p) }
+
+// SnapshotLabel is the label of a partition's snapshot.
+func SnapshotLabel(owner blockfile.Owner, p record.PartitionID) blockfile.Label {
+	return blockfile.Label{Format: SnapshotFormat, Owner: owner, Place: uint64(p)}
+}
 
 // SnapshotWriter builds a snapshot aside.
 type SnapshotWriter struct {
@@ -39,8 +50,8 @@ type SnapshotWriter struct {
 }
 
 // CreateSnapshot starts a snapshot. Add blocks, then call Finish and Install, or Discard.
-func CreateSnapshot(h host.Host, p record.PartitionID, base *Base) *SnapshotWriter {
-	w := blockfile.Create(h.Disk(), fmt.Sprintf("%s-%x", snapshotName(p), h.Random()), SnapshotFormat)
+func CreateSnapshot(h host.Host, owner blockfile.Owner, p record.PartitionID, base *Base) *SnapshotWriter {
+	w := blockfile.Create(h.Disk(), fmt.Sprintf("%s-%x", SnapshotName(p), h.Random()), SnapshotLabel(owner, p))
 	w.Value(base)
 	return &SnapshotWriter{w, p}
 }
@@ -52,7 +63,7 @@ func (w *SnapshotWriter) Finish() error {
 }
 
 // Install makes it the copy's snapshot. That is durable once the disk is synced.
-func (w *SnapshotWriter) Install() error { return w.Rename(snapshotName(w.partition)) }
+func (w *SnapshotWriter) Install() error { return w.Rename(SnapshotName(w.partition)) }
 
 // Snapshot is an open snapshot. It stays readable when a newer one is installed.
 type Snapshot struct {
@@ -63,14 +74,14 @@ type Snapshot struct {
 
 // PrefetchSnapshot hints that the start of a copy's snapshot will be read soon.
 func PrefetchSnapshot(disk host.Disk, p record.PartitionID, bytes int) {
-	prefetch(disk, snapshotName(p), 0, bytes)
+	prefetch(disk, SnapshotName(p), 0, bytes)
 }
 
 // OpenSnapshot opens a copy's snapshot.
-func OpenSnapshot(disk host.Disk, p record.PartitionID) (*Snapshot, error) {
-	s := &Snapshot{name: snapshotName(p)}
+func OpenSnapshot(disk host.Disk, owner blockfile.Owner, p record.PartitionID) (*Snapshot, error) {
+	s := &Snapshot{name: SnapshotName(p)}
 	var err error
-	if s.file, err = blockfile.Open(disk, s.name, SnapshotFormat); errors.Is(err, fs.ErrNotExist) {
+	if s.file, err = blockfile.Open(disk, s.name, SnapshotLabel(owner, p)); errors.Is(err, fs.ErrNotExist) {
 		return s, nil
 	}
 	if err == nil {
@@ -78,10 +89,16 @@ func OpenSnapshot(disk host.Disk, p record.PartitionID) (*Snapshot, error) {
 	}
 	if err != nil {
 		s.Close()
-		return nil, fmt.Errorf("read %s: %w", s.name, err)
+		return nil, blockfile.ReadError(s.name, err)
 	}
 	return s, nil
 }
+
+// Name is the file's name.
+func (s *Snapshot) Name() string { return s.name }
+
+// Missing reports whether there was no file.
+func (s *Snapshot) Missing() bool { return s.file == nil }
 
 // Next returns some changes, valid until the next call, or io.EOF.
 func (s *Snapshot) Next() ([]byte, error) {
@@ -90,7 +107,7 @@ func (s *Snapshot) Next() ([]byte, error) {
 	}
 	b, err := s.file.Next()
 	if err != nil && !errors.Is(err, io.EOF) {
-		err = fmt.Errorf("read %s: %w", s.name, err)
+		err = blockfile.ReadError(s.name, err)
 	}
 	return b, err
 }

@@ -177,7 +177,7 @@ func (r *rig) verify() (oldest [2]record.Index) {
 
 func (r *rig) keys(c *partition.Copy) map[string]string {
 	check(r.keeper.Snapshot(c))
-	s := must(history.OpenSnapshot(r.keeper.disk, c.ID()))
+	s := must(history.OpenSnapshot(r.keeper.disk, r.keeper.Env.Owner(), c.ID()))
 	defer s.Close()
 	var changes []byte
 	for block, err := s.Next(); !errors.Is(err, io.EOF); block, err = s.Next() {

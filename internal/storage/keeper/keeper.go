@@ -64,8 +64,9 @@ type Keeper struct {
 	outOfSpace           atomic.Bool
 	trimming
 
-	mu       rank.Mutex[rank.Leaf]
-	removals []removal
+	mu         rank.Mutex[rank.Leaf]
+	removals   []removal
+	badIndexes []history.Segment // found by the scrub, for the upkeep thread to mend
 }
 
 type removal struct {
@@ -215,6 +216,7 @@ func (k *Keeper) runUpkeep() {
 				in.Discard()
 			}
 		}
+		k.rewriteIndexes()
 		k.trim(k.takeSnapshots())
 		k.measure()
 	}

@@ -21,24 +21,27 @@ func Open(cfg Config) (*Keeper, error) {
 	h := cfg.Host
 	k := &Keeper{Config: cfg, disk: h.Disk(), checkpointer: h.NewSignal(), upkeep: h.NewSignal()}
 	k.Copies = partition.NewTable(cfg.Env, h.Now())
-	shelf, inventory, err := history.OpenShelf(k.disk)
+	shelf, inventory, err := history.OpenShelf(k.disk, cfg.Env.Owner())
 	if err != nil {
 		return nil, err
 	}
 	var entries []journal.Entry
 	k.Shelf = shelf
 	k.Journal, entries, err = journal.Open(h)
+	err = blockfile.Classify(err)
 	lost := inventory.Corrupt // damage that may have hit any copy
+	lostJournal := false
 	switch missing := errors.Is(err, fs.ErrNotExist); {
 	case errors.Is(err, blockfile.ErrCorrupt), missing && shelf.Bytes()+int64(len(inventory.Snapshots)) > 0:
-		lost = append(lost, err)
+		lost, lostJournal = append(lost, blockfile.ReadError("journal", err)), true
 	case err != nil && !missing:
 		return nil, err
 	}
 	for _, err := range lost {
+		k.Env.Scrubber.Found(err)
 		k.Log.Error("a file is damaged, so every copy here will be checked against its peers", "error", err)
 	}
-	if err := k.load(&inventory, entries, len(lost) > 0); err != nil {
+	if err := k.load(&inventory, entries, lostJournal); err != nil {
 		return nil, err
 	}
 	// The salvaged snapshots must be durable before the evidence of the damage goes.
@@ -62,10 +65,11 @@ func Open(cfg Config) (*Keeper, error) {
 		}
 	}
 	cfg.Env.Journal = k.Journal
+	cfg.Env.Scrubber.Add(k)
 	return k, nil
 }
 
-func (k *Keeper) load(inventory *history.Inventory, entries []journal.Entry, allDamaged bool) error {
+func (k *Keeper) load(inventory *history.Inventory, entries []journal.Entry, lostJournal bool) error {
 	type source struct {
 		pieces   []history.Piece
 		entries  []journal.Entry
@@ -97,10 +101,14 @@ func (k *Keeper) load(inventory *history.Inventory, entries []journal.Entry, all
 		c := k.Copies.Get(record.PartitionID(p))
 		switch err := c.Load(k.disk, s.pieces, s.entries); {
 		case errors.Is(err, blockfile.ErrCorrupt):
+			k.Env.Scrubber.Found(err)
 			k.Log.Error("a copy is damaged, and will be refilled from its peers", "partition", p, "error", err)
 			fallthrough
-		case err == nil && allDamaged:
+		case err == nil && lostJournal:
 			c.Salvage()
+			errs[p] = k.Snapshot(c)
+		case err == nil && len(inventory.Corrupt) > 0:
+			c.Distrust()
 			errs[p] = k.Snapshot(c)
 		default:
 			errs[p] = err

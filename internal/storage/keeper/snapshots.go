@@ -34,7 +34,7 @@ func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
 		return err
 	}
 	defer func() { _ = k.retry(forever, func() error { return s.Close(err == nil) }) }()
-	w := history.CreateSnapshot(k.Host, c.ID(), s.Base())
+	w := history.CreateSnapshot(k.Host, k.Env.Owner(), c.ID(), s.Base())
 	defer w.Discard()
 	block := make([]byte, 0, history.SnapshotBlockBytes+history.SnapshotBlockBytes/8)
 	for done := false; !done && w.Err() == nil; {
@@ -52,7 +52,7 @@ func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
 		return err
 	}
 	k.Log.Debug("took a snapshot", "partition", c.ID(), "seq", s.Base().Seq)
-	if err := w.Install(); err != nil || s.Base().Damaged || !c.Distrusted() {
+	if err := w.Install(); err != nil || s.Base().Damaged || !c.Distrusted() && !c.Rewriting() {
 		return err
 	}
 	return k.disk.Sync() // the copy is about to count as mended
@@ -108,7 +108,7 @@ type Installer struct {
 
 // Install starts to build a copy. End with Discard, after Commit or in place of it.
 func (k *Keeper) Install(s *partition.Swap) *Installer {
-	return &Installer{k, s, history.CreateSnapshot(k.Host, s.Partition(), &s.Base)}
+	return &Installer{k, s, history.CreateSnapshot(k.Host, k.Env.Owner(), s.Partition(), &s.Base)}
 }
 
 // Add takes one block of a snapshot.

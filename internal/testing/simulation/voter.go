@@ -77,7 +77,7 @@ func (v *voter) serve(p *simhost.Process) (err error) {
 		return err
 	}
 	if v.id == 1 && v.boot == 1 {
-		if err := consensus.Create(p.Disk(), a.founded); err != nil {
+		if err := consensus.Create(p, v.id, a.founded); err != nil {
 			return err
 		}
 	}
