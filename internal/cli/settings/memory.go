@@ -20,7 +20,7 @@ const MemoryFile = "settings.json"
 
 // The entries of that file that are no settings. Format 1 has neither.
 const (
-	checksumEntry     = "checksum"         // of all the others
+	checksumEntry     = "checksums"        // one for each of the others, so that an operator may delete a line
 	configLoginsEntry = "logins-in-config" // those of logins that the config file had
 )
 
@@ -55,14 +55,22 @@ func readMemory(dir string) (map[string]string, error) {
 			return nil, fmt.Errorf("%s: %s: %w", path, name, err)
 		}
 	}
-	sum, summed := entries[checksumEntry]
-	if delete(entries, checksumEntry); summed && sum != checksumOf(entries) {
-		return nil, fmt.Errorf("%s is damaged: %s, or delete its %q line if you changed it yourself", path, remedy, checksumEntry)
+	sums, summed := entries[checksumEntry]
+	delete(entries, checksumEntry)
+	for _, sum := range checksumsOf(entries) {
+		if summed && !strings.Contains(sums, sum) {
+			return nil, fmt.Errorf("%s is damaged: %s, or delete its %q line if you changed a value yourself", path, remedy, checksumEntry)
+		}
 	}
 	return entries, nil
 }
 
-func checksumOf(entries map[string]string) string { return checksum(fmt.Sprintf("%q", entries)) }
+func checksumsOf(entries map[string]string) (sums []string) {
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		sums = append(sums, checksum(name+"="+entries[name]))
+	}
+	return sums
+}
 
 // forgetReplacedLogins drops the remembered logins if any is given now, or is new in the config file.
 func (m *Memory) forgetReplacedLogins(config map[string]any) {
@@ -125,7 +133,7 @@ func (m *Memory) Save() error {
 		m.next[name+"-file"] = name
 	}
 	entries := maps.Clone(m.next)
-	entries[checksumEntry] = checksumOf(m.next)
+	entries[checksumEntry] = strings.Join(checksumsOf(m.next), " ")
 	text, err := json.MarshalIndent(entries, "", "  ")
 	if err == nil {
 		err = WriteFile(filepath.Join(m.dir, MemoryFile), append(text, '\n'))

@@ -281,6 +281,16 @@ func TestNoFlippedBitChangesWhatAFolderRemembers(t *testing.T) {
 	}
 }
 
+func TestADeletedLineIsForgotten(t *testing.T) {
+	dir := t.TempDir()
+	start(t, "--dir", dir, "--zone", "a", "--workers", "3")
+	text, _ := ReadText(filepath.Join(dir, MemoryFile))
+	write(t, filepath.Join(dir, MemoryFile), strings.Replace(text, `"workers": "3",`, "", 1))
+	if e := start(t, "--dir", dir); e.workers != 0 || e.zone != "a" {
+		t.Errorf("got %+v", e)
+	}
+}
+
 func TestSettingsOfFormat1AreRecalled(t *testing.T) {
 	dir := t.TempDir()
 	write(t, filepath.Join(dir, "password"), "hunter2\n")
