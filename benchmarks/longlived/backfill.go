@@ -1,6 +1,4 @@
-//go:build linux
-
-package main
+package longlived
 
 import (
 	"context"
@@ -105,7 +103,7 @@ func (s subject) rebuild(ctx context.Context, d time.Duration) (speed float64, e
 	if err := errors.Join(err, selfErr); err != nil {
 		return 0, err
 	}
-	cmd := exec.CommandContext(ctx, "taskset", "-c", *indexerCPUs, self, "indexer", string(task))
+	cmd := exec.CommandContext(ctx, "taskset", "-c", *indexerCPUs, self, "longlived", "indexer", string(task))
 	cmd.Stderr = os.Stderr
 	out, err := cmd.Output()
 	if err != nil {

@@ -1,4 +1,4 @@
-package main
+package versus
 
 import (
 	"cmp"
@@ -34,6 +34,7 @@ func allCases() []benchCase {
 		{name: "onsale-basic", workload: bench.Onsale{Mix: "basic"}, pipelined: true},
 		{name: "onsale", workload: bench.Onsale{Mix: "full"}, pipelined: true},
 		{name: "onsale-followed", workload: bench.Onsale{Mix: "full"}, pipelined: true, consumers: 2},
+		{name: "onsale-hot", workload: bench.Onsale{Mix: "hot"}, pipelined: true},
 		{name: "wide-connections-10000", workload: kv("string", 30), connections: 10_000},
 		{name: "wide-scan", workload: kv("scan", 0)},
 	}
@@ -63,17 +64,6 @@ func giveConnections(cases []benchCase, given map[string]int) error {
 		cases[i].connections = cmp.Or(given[c.name], c.connections, given["all"])
 	}
 	return nil
-}
-
-// groups puts together the neighbours that use the same data, so that they can share a cluster.
-func groups(cases []benchCase) (all [][]benchCase) {
-	for i, c := range cases {
-		if i == 0 || c.data() != cases[i-1].data() {
-			all = append(all, nil)
-		}
-		all[len(all)-1] = append(all[len(all)-1], c)
-	}
-	return all
 }
 
 // data is c without what can change between runs.

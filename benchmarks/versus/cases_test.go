@@ -1,13 +1,15 @@
-package main
+package versus
 
 import (
 	"slices"
 	"testing"
+
+	"example.com/baton/benchmarks/rig"
 )
 
 func TestOnlyCasesWithTheSameDataShareACluster(t *testing.T) {
 	var shared []string
-	for _, group := range groups(allCases()) {
+	for _, group := range rig.Runs(allCases(), benchCase.data) {
 		for _, c := range group[1:] {
 			shared = append(shared, c.name)
 		}

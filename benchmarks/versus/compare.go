@@ -1,4 +1,4 @@
-package main
+package versus
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/baton/benchmarks/internal/rig"
+	"example.com/baton/benchmarks/rig"
 	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cli/bench/load"
 )

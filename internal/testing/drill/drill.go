@@ -1,6 +1,6 @@
 // Package drill rehearses operations and failures on a real cluster during an on-sale, and checks
 // that every promise holds. Each drill takes its size from the caller: e2e runs them small, and
-// benchmarks/operations and benchmarks/storms run them at full size for their figures.
+// the benchmarks named operations and storms run them at full size for their figures.
 package drill
 
 import (
@@ -15,7 +15,6 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/testing/check"
-	"example.com/baton/internal/testing/faults"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -26,7 +25,6 @@ const Limit = 5 * time.Second
 type Options struct {
 	testcluster.Options
 	Zones   int  // node i is in zone i mod Zones
-	Wired   bool // links can be cut
 	Planted bool // the nodes can be made to Hang, and to have a WrongClock
 	Workers int  // of each node; 0 is one
 
@@ -45,14 +43,12 @@ type Drill struct {
 	Options Options
 	Logf    func(format string, args ...any)
 
-	wiring *faults.Wiring
 	record *check.Recorder // of the load that is running
 }
 
 // Run starts a cluster, plays a script on it and removes it.
 func Run(ctx context.Context, o Options, script Script) (err error) {
-	d := &Drill{Options: o, Logf: o.Logf, wiring: faults.NewWiring()}
-	defer func() { err = errors.Join(err, d.wiring.Close()) }()
+	d := &Drill{Options: o, Logf: o.Logf}
 	if o.Planted {
 		dir, err := os.MkdirTemp("", "baton-planted-")
 		if err != nil {
@@ -70,9 +66,6 @@ func Run(ctx context.Context, o Options, script Script) (err error) {
 	o.Prepare = func(n *testcluster.Node) {
 		if o.Zones > 0 {
 			n.Flags = append(n.Flags, "--zone", "z"+strconv.Itoa(n.Index%o.Zones))
-		}
-		if o.Wired {
-			d.wiring.Prepare(n)
 		}
 	}
 	if d.Cluster, err = testcluster.Start(ctx, o.Options); err != nil {
@@ -94,27 +87,13 @@ func (d *Drill) Fault(what string, nodes ...*testcluster.Node) (end func()) {
 	return d.record.Fault(what, addrs...)
 }
 
-// Cut stops what some nodes send to others, and if both is set, the replies too.
-func (d *Drill) Cut(from, to []*testcluster.Node, both bool) (heal func(), err error) {
-	forth, err := d.wiring.Cut(from, to)
-	if err != nil || !both {
-		return forth, err
-	}
-	back, err := d.wiring.Cut(to, from)
-	return func() { forth(); back() }, err
-}
-
 // Controller returns the controller, and the other nodes.
 func (d *Drill) Controller(ctx context.Context) (controller *testcluster.Node, others []*testcluster.Node, err error) {
 	err = d.Wait(ctx, func(s *admin.Status) bool {
 		controller = d.Named(s.Controller)
 		return controller != nil
 	})
-	return controller, without(d.Nodes(), controller), err
-}
-
-func without(nodes []*testcluster.Node, some ...*testcluster.Node) []*testcluster.Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n *testcluster.Node) bool { return slices.Contains(some, n) })
+	return controller, d.Except(controller), err
 }
 
 func among(nodes []*testcluster.Node, name string) bool {

@@ -18,7 +18,7 @@ func (d *Drill) lose(ctx context.Context, victims ...*testcluster.Node) (time.Du
 	d.Fault("kill", victims...)
 	began := time.Now()
 	testcluster.KillAtOnce(victims...)
-	return await(ctx, began, without(d.Nodes(), victims...), func(s *admin.Status) bool { return servingWithout(s, victims...) })
+	return await(ctx, began, d.Except(victims...), func(s *admin.Status) bool { return servingWithout(s, victims...) })
 }
 
 // LoseZone kills every node in the controller's zone.
@@ -50,7 +50,7 @@ func LoseTwo(ctx context.Context, d *Drill) error {
 				}
 			}
 		}
-		partner := slices.MaxFunc(without(d.Nodes(), controller), func(a, b *testcluster.Node) int { return shared[a.Name] - shared[b.Name] })
+		partner := slices.MaxFunc(d.Except(controller), func(a, b *testcluster.Node) int { return shared[a.Name] - shared[b.Name] })
 		began := time.Now()
 		took, err := d.lose(ctx, controller, partner)
 		if err == nil {
@@ -125,12 +125,12 @@ func (d *Drill) moveAmong(ctx context.Context, side []*testcluster.Node, p int) 
 // having seen no rollback, that shows that no history has forked.
 func (d *Drill) Unforked(context.Context) error {
 	served := map[[2]int]string{}
-	for _, e := range d.entries(time.Time{}) {
+	for _, e := range d.Entries(time.Time{}) {
 		if key := [2]int{e.Partition, e.Epoch}; e.Msg == "serving" {
 			if other, ok := served[key]; ok {
-				return fmt.Errorf("both %s and %s opened epoch %d of partition %d", other, e.node, e.Epoch, e.Partition)
+				return fmt.Errorf("both %s and %s opened epoch %d of partition %d", other, e.Node, e.Epoch, e.Partition)
 			}
-			served[key] = e.node
+			served[key] = e.Node
 		}
 	}
 	return nil
@@ -155,8 +155,10 @@ func Rebuild(bytes int64, limit time.Duration) Script {
 			if err := d.WaitHealthy(ctx); err != nil {
 				return err
 			}
-			done, log := time.Now(), d.entries(began)
-			away := slices.IndexFunc(log, func(e entry) bool { return e.Msg == "node is away, so its copies will be rebuilt elsewhere" })
+			done, log := time.Now(), d.Entries(began)
+			away := slices.IndexFunc(log, func(e testcluster.Entry) bool {
+				return e.Msg == "node is away, so its copies will be rebuilt elsewhere"
+			})
 			if away < 0 {
 				return errors.New("no controller logged the start of a rebuild")
 			}

@@ -18,11 +18,11 @@ type Grey func(ctx context.Context, d *Drill, controller *testcluster.Node, othe
 // Greys are the grey failures, by name. They need a wired cluster.
 var Greys = map[string]Grey{
 	"mute": func(_ context.Context, d *Drill, _ *testcluster.Node, others nodes) (nodes, func(), error) {
-		heal, err := d.Cut(others[:1], without(d.Nodes(), others[0]), false)
+		heal, err := d.Cut(others[:1], d.Except(others[0]), false)
 		return others[:1], heal, err
 	},
 	"deaf": func(_ context.Context, d *Drill, _ *testcluster.Node, others nodes) (nodes, func(), error) {
-		heal, err := d.Cut(without(d.Nodes(), others[0]), others[:1], false)
+		heal, err := d.Cut(d.Except(others[0]), others[:1], false)
 		return others[:1], heal, err
 	},
 	"deaf-controller": func(_ context.Context, d *Drill, controller *testcluster.Node, others nodes) (nodes, func(), error) {
@@ -45,19 +45,8 @@ var Greys = map[string]Grey{
 }
 
 // flap freezes a node for twice the failure timeout, again and again.
-func flap(ctx context.Context, _ *Drill, _ *testcluster.Node, others nodes) (nodes, func(), error) {
-	ctx, stop := context.WithCancel(ctx)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		for ctx.Err() == nil {
-			others[0].Freeze()
-			sleep(ctx, 600*time.Millisecond)
-			others[0].Thaw()
-			sleep(ctx, 900*time.Millisecond)
-		}
-	}()
-	return others[:1], func() { stop(); <-done }, nil
+func flap(_ context.Context, _ *Drill, _ *testcluster.Node, others nodes) (nodes, func(), error) {
+	return others[:1], others[0].Stutter(600*time.Millisecond, 900*time.Millisecond), nil
 }
 
 // Endure keeps up a grey failure. Roles must stop changing within the Limit, with every partition
@@ -76,7 +65,7 @@ func Endure(fault Grey, lasts time.Duration) Script {
 			}
 			defer d.Fault("grey", ill...)()
 			sleep(ctx, lasts)
-			s, err := d.Client().At(without(d.Nodes(), ill...)[0].Addr).Status(ctx)
+			s, err := d.Client().At(d.Except(ill...)[0].Addr).Status(ctx)
 			changes := d.RoleChangesSince(began)
 			heal()
 			healed := time.Now()

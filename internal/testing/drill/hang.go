@@ -63,8 +63,8 @@ func Hang(kind syscall.Signal) Script {
 				return err
 			}
 			sleep(ctx, Limit-time.Since(began))
-			for _, e := range d.entries(began) {
-				if e.node == victim.Name && e.Level == "ERROR" && strings.Contains(e.text, "plantedHang") {
+			for _, e := range d.Entries(began) {
+				if e.Node == victim.Name && e.Level == "ERROR" && strings.Contains(e.Text, "plantedHang") {
 					return errors.Join(d.timely("the watchdog logged the hung stack", e.Time.Sub(began), nil), showsStuck(victim))
 				}
 			}

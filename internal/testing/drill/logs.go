@@ -1,44 +1,19 @@
 package drill
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"example.com/baton/internal/testing/testcluster"
 )
-
-// entry is a line of a node's log. All nodes share this machine's clock.
-type entry struct {
-	Time             time.Time
-	Level, Msg       string
-	Partition, Epoch int
-	Cause            string
-	Took             time.Duration
-
-	node, text string
-}
-
-// entries returns what the nodes have logged since a time, in order.
-func (d *Drill) entries(since time.Time) (all []entry) {
-	for _, n := range d.Nodes() {
-		log, _ := n.Log() // a node that never started has none
-		for line := range strings.Lines(log) {
-			e := entry{node: n.Name, text: line}
-			if json.Unmarshal([]byte(line), &e) == nil && e.Time.After(since) {
-				all = append(all, e)
-			}
-		}
-	}
-	slices.SortFunc(all, func(a, b entry) int { return a.Time.Compare(b.Time) })
-	return all
-}
 
 func (d *Drill) warnings(most int) string {
 	var lines []string
-	for _, e := range d.entries(time.Time{}) {
+	for _, e := range d.Entries(time.Time{}) {
 		if e.Level == "WARN" || e.Level == "ERROR" {
-			lines = append(lines, fmt.Sprintf("%s %.300s\n", e.node, strings.TrimSpace(e.text)))
+			lines = append(lines, fmt.Sprintf("%s %.300s\n", e.Node, strings.TrimSpace(e.Text)))
 		}
 	}
 	return strings.Join(lines[max(0, len(lines)-most):], "")
@@ -74,9 +49,9 @@ type RoleChanges struct {
 
 // RoleChangesSince reads the logs.
 func (d *Drill) RoleChangesSince(since time.Time) (r RoleChanges) {
-	parked := map[int]entry{}
+	parked := map[int]testcluster.Entry{}
 	var starts, ends []time.Time
-	for _, e := range d.entries(since) {
+	for _, e := range d.Entries(since) {
 		switch e.Msg {
 		case "handing over":
 			if _, ok := parked[e.Partition]; !ok {

@@ -34,6 +34,9 @@ func Kinds() []Kind {
 
 func (k Kind) spoilsDisk() bool { return k == Wipe || k == OldDisk || k == Corrupt }
 
+// unknown stands for no node.
+const unknown = -1
+
 // fault is one planned fault.
 type fault struct {
 	kind  Kind

@@ -20,7 +20,7 @@ import (
 
 // Options describe a run.
 type Options struct {
-	// Cluster needs Nodes, Partitions and Dir. The run sets Prepare.
+	// Cluster needs Nodes, Partitions and Dir. The run sets Wired.
 	Cluster  testcluster.Options
 	Workload workload.Config // the run sets Addrs
 	Seed     uint64
@@ -33,7 +33,6 @@ type Options struct {
 type run struct {
 	Options
 	cluster *testcluster.Cluster
-	wiring  *Wiring
 	record  *check.Recorder
 }
 
@@ -54,11 +53,12 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 	if options.Cluster.Dir == "" || options.Cluster.Partitions < 1 {
 		return nil, errors.New("a run needs a folder and a number of partitions")
 	}
-	r := &run{Options: options, wiring: NewWiring(), record: NewRecorder("run", 0)}
-	defer func() { err = errors.Join(err, r.close()) }()
-	if err := r.start(ctx); err != nil {
+	r := &run{Options: options, record: NewRecorder("run", 0)}
+	r.Cluster.Wired = true
+	if r.cluster, err = testcluster.Start(ctx, r.Cluster); err != nil {
 		return nil, err
 	}
+	defer func() { err = errors.Join(err, r.cluster.Close(), os.RemoveAll(r.images())) }()
 	r.Workload.Addrs = r.cluster.Addrs()
 	r.record.Watch(r.Workload.Addrs...)
 	load := workload.Start(&system.Host{}, r.record, r.Workload)
@@ -75,19 +75,6 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 		err = errors.Join(err, load.Finish())
 	}
 	return r.record.Events(), err
-}
-
-func (r *run) start(ctx context.Context) (err error) {
-	r.Cluster.Prepare = r.wiring.Prepare
-	r.cluster, err = testcluster.Start(ctx, r.Cluster)
-	return err
-}
-
-func (r *run) close() (err error) {
-	if r.cluster != nil {
-		err = r.cluster.Close()
-	}
-	return errors.Join(err, r.wiring.Close(), os.RemoveAll(r.images()))
 }
 
 func (r *run) images() string { return filepath.Join(r.Cluster.Dir, "images") }

@@ -70,10 +70,9 @@ func (r *run) outage(ctx context.Context, f fault, nodes []int, meanwhile func(*
 				err = node.Terminate()
 			}
 			node.Kill()
-			r.wiring.proxies[i].shut()
 			err = errors.Join(err, meanwhile(node))
 			sleep(ctx, f.lasts)
-			return errors.Join(err, r.wiring.proxies[i].open(), node.Restart(ctx))
+			return errors.Join(err, node.Restart(ctx))
 		})
 	}
 	return group.Wait()
@@ -109,6 +108,13 @@ func (r *run) spoil(kind Kind, n *testcluster.Node, random *rand.Rand) error {
 	return nil
 }
 
+func (r *run) nodes(indexes []int) (nodes []*testcluster.Node) {
+	for _, i := range indexes {
+		nodes = append(nodes, r.cluster.Node(i))
+	}
+	return nodes
+}
+
 func (r *run) cut(ctx context.Context, f fault, random *rand.Rand) error {
 	side, others := f.nodes[:1], f.nodes[1:]
 	ill, way := side, random.IntN(3)
@@ -119,14 +125,15 @@ func (r *run) cut(ctx context.Context, f fault, random *rand.Rand) error {
 		side, others = f.nodes[:len(f.nodes)/2], f.nodes[len(f.nodes)/2:]
 		ill, way = side, 0
 	}
-	var links []link
-	for _, a := range side {
-		for _, b := range others {
-			links = append(links, [][]link{{{a, b}, {b, a}}, {{a, b}}, {{b, a}}}[way]...)
-		}
-	}
 	defer r.begin(f, ill, []string{" both ways", " outwards", " inwards"}[way])()
-	heal, err := r.wiring.network.cut(links, random.IntN(3) == 0)
+	from, to, cut := r.nodes(side), r.nodes(others), r.cluster.Cut
+	if way == 2 {
+		from, to = to, from
+	}
+	if random.IntN(3) == 0 {
+		cut = r.cluster.Sever
+	}
+	heal, err := cut(from, to, way == 0)
 	if err != nil {
 		return err
 	}

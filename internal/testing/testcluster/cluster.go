@@ -32,6 +32,8 @@ type Options struct {
 	Nodes, Partitions, Copies, MinCopies int
 	// NoInit starts the nodes and creates no cluster.
 	NoInit bool
+	// Wired puts a proxy in every link between nodes, so that links can be cut. Node i is then named node-00<i>.
+	Wired bool
 
 	// Binary is the program to run. Without it ./cmd/baton is built, with Race and Tags.
 	Binary string
@@ -53,6 +55,7 @@ type Options struct {
 type Cluster struct {
 	options Options
 	tempDir string
+	network *network
 
 	mu    sync.Mutex
 	nodes []*Node
@@ -92,7 +95,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	c := &Cluster{options: options}
+	c := &Cluster{options: options, network: newNetwork()}
 	if options.Dir == "" {
 		if c.tempDir, err = os.MkdirTemp("", "baton-cluster-"); err != nil {
 			return nil, err
@@ -175,16 +178,17 @@ func (c *Cluster) Status(ctx context.Context) (*admin.Status, error) { return c.
 // WaitHealthy waits until every partition serves with all its copies, and the
 // cluster has noticed which nodes are running.
 func (c *Cluster) WaitHealthy(ctx context.Context) error {
-	return c.Wait(ctx, func(s *admin.Status) bool { return s.Healthy && c.agrees(s) })
+	return c.Wait(ctx, func(s *admin.Status) bool { return s.Healthy && c.Agrees(s) })
 }
 
 // WaitSettled is WaitHealthy, and also waits until every role is where the plan wants it.
 func (c *Cluster) WaitSettled(ctx context.Context) error {
-	return c.Wait(ctx, func(s *admin.Status) bool { return s.Settled && c.agrees(s) })
+	return c.Wait(ctx, func(s *admin.Status) bool { return s.Settled && c.Agrees(s) })
 }
 
-// agrees keeps a wait from passing on the health of the moment before a fault or a join.
-func (c *Cluster) agrees(s *admin.Status) bool {
+// Agrees reports whether a status knows which nodes are running. It keeps a wait from passing on the
+// health of the moment before a fault or a join.
+func (c *Cluster) Agrees(s *admin.Status) bool {
 	for _, n := range c.Nodes() {
 		i := slices.IndexFunc(s.Nodes, func(listed admin.Node) bool { return listed.Name == n.Name })
 		if up := i >= 0 && s.Nodes[i].Up; up != n.Up() {
@@ -221,7 +225,7 @@ func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
 func (c *Cluster) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, c.options.Binary, args...)
 	cmd.Env = append(c.env(), settings.EnvName("addr")+"="+strings.Join(c.Addrs(), ","))
-	cmd.SysProcAttr = endWithParent()
+	cmd.SysProcAttr = EndWithParent()
 	return cmd
 }
 
@@ -261,7 +265,10 @@ func (c *Cluster) crashes() (err error) {
 func (c *Cluster) Close() error {
 	for _, n := range c.Nodes() {
 		n.Kill()
-		n.ports.release()
+		if n.releasePorts(); n.proxy != nil {
+			n.proxy.releaseBack()
+		}
 	}
+	c.network.closeAll()
 	return errors.Join(c.crashes(), os.RemoveAll(c.tempDir))
 }

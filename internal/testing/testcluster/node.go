@@ -26,8 +26,9 @@ type Node struct {
 	Flags []string
 	CPUs  string
 
-	cluster *Cluster
-	ports   reservation
+	cluster      *Cluster
+	releasePorts func()
+	proxy        *proxy // at its peer address, if the cluster is wired
 
 	mu      sync.Mutex
 	process *local.Process // nil once its end has been accounted for
@@ -36,7 +37,7 @@ type Node struct {
 }
 
 func (c *Cluster) newNode() (*Node, error) {
-	port, held, err := reservePorts(0, serve.PeerOffset, serve.HTTPOffset)
+	port, release, err := ReservePorts(0, serve.PeerOffset, serve.HTTPOffset)
 	if err != nil {
 		return nil, err
 	}
@@ -45,10 +46,18 @@ func (c *Cluster) newNode() (*Node, error) {
 	n := &Node{
 		Index: len(c.nodes), Name: name, Dir: filepath.Join(c.options.Dir, name),
 		Addr: loopback(port), PeerAddr: loopback(port + serve.PeerOffset), HTTPAddr: loopback(port + serve.HTTPOffset),
-		cluster: c, ports: held,
+		cluster: c, releasePorts: release,
 	}
 	c.nodes = append(c.nodes, n)
-	c.mu.Unlock()
+	if c.options.Wired {
+		n.Name = fmt.Sprintf("node-%03d", n.Index) // long enough that random bytes never look like it
+		if n.proxy, err = c.network.add(n.Name, n.PeerAddr); err == nil {
+			n.Flags = []string{"--peer-listen", n.proxy.back, "--peer-advertise", n.proxy.front}
+		}
+	}
+	if c.mu.Unlock(); err != nil {
+		return nil, err
+	}
 	if c.options.Prepare != nil {
 		c.options.Prepare(n)
 	}
@@ -58,6 +67,9 @@ func (c *Cluster) newNode() (*Node, error) {
 // Restart starts the node, after killing it if it runs, and returns once it answers.
 func (n *Node) Restart(ctx context.Context) error {
 	n.Kill()
+	if err := n.proxy.open(); err != nil {
+		return err
+	}
 	c := n.cluster
 	args := slices.Concat([]string{
 		c.options.Binary, "serve", "--dir", n.Dir, "--name", n.Name, "--listen", n.Addr, "--join", strings.Join(c.Addrs(), ","),
@@ -68,7 +80,7 @@ func (n *Node) Restart(ctx context.Context) error {
 		args = slices.Insert(args, 2, "--nodes-per-machine", strconv.Itoa(c.options.Nodes))
 	}
 	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Env, cmd.SysProcAttr = c.env(), endWithParent()
+	cmd.Env, cmd.SysProcAttr = c.env(), EndWithParent()
 	process, err := local.Start(cmd, n.Dir)
 	if err != nil {
 		return err
@@ -92,6 +104,7 @@ func (n *Node) Kill() {
 		process.Signal(syscall.SIGKILL)
 		<-process.Exited()
 	}
+	n.proxy.shut()
 }
 
 // KillAtOnce kills nodes so that none lives to see another go.
@@ -107,6 +120,7 @@ func KillAtOnce(nodes ...*Node) {
 // Terminate sends SIGTERM, and returns once the process is gone. It reports an unclean exit.
 func (n *Node) Terminate() error {
 	if process := n.release(); process != nil {
+		defer n.proxy.shut()
 		return process.Terminate()
 	}
 	return fmt.Errorf("%s is not running", n.Name)

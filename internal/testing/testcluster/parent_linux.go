@@ -2,5 +2,5 @@ package testcluster
 
 import "syscall"
 
-// endWithParent keeps a test that panics or times out from leaving processes behind.
-func endWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
+// EndWithParent keeps a test that panics or times out from leaving processes behind.
+func EndWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }

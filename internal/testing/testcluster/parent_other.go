@@ -4,5 +4,5 @@ package testcluster
 
 import "syscall"
 
-// endWithParent asks for nothing: only Linux has a parent-death signal.
-func endWithParent() *syscall.SysProcAttr { return nil }
+// EndWithParent asks for nothing: only Linux has a parent-death signal.
+func EndWithParent() *syscall.SysProcAttr { return nil }

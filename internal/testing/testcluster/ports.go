@@ -25,12 +25,13 @@ func (r reservation) release() {
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
-// reservePorts finds a base such that the port at each offset from it is free.
-func reservePorts(offsets ...int) (base int, held reservation, err error) {
+// ReservePorts finds a base such that the port at each offset from it is free, and keeps them so until release.
+func ReservePorts(offsets ...int) (base int, release func(), err error) {
 	for range 200 {
+		var held reservation
 		base = lowestPort + rand.IntN(highestPort-lowestPort)
 		if held, err = reserveAt(base, offsets); err == nil {
-			return base, held, nil
+			return base, held.release, nil
 		}
 	}
 	return 0, nil, fmt.Errorf("find free ports: %w", err)
@@ -66,10 +67,10 @@ func FreePort(t testing.TB, nodes int) int {
 	for i := range nodes {
 		offsets = append(offsets, i, i+serve.PeerOffset, i+serve.HTTPOffset)
 	}
-	port, held, err := reservePorts(offsets...)
+	port, release, err := ReservePorts(offsets...)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(held.release)
+	t.Cleanup(release)
 	return port
 }

@@ -3,32 +3,19 @@
 package workload
 
 import (
-	"net"
-	"os/exec"
 	"strconv"
 	"testing"
 	"time"
 
 	"example.com/baton/internal/platform/system"
 	"example.com/baton/internal/testing/check"
+	"example.com/baton/internal/testing/valkey"
 )
 
 // TestModelAgreesWithValkey runs the clients on real sockets against a server
 // that is known to be right, so that the model is not only checked against itself.
 func TestModelAgreesWithValkey(t *testing.T) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	free.Close()
-	server := exec.Command("valkey-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(free.Addr().(*net.TCPAddr).Port),
-		"--save", "", "--dir", t.TempDir(), "--requirepass", "sesame")
-	if err := server.Start(); err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _, _ = server.Process.Kill(), server.Wait() }()
-
-	config := Default([]string{free.Addr().String()})
+	config := Default([]string{valkey.New(t, "--requirepass", "sesame").Addr})
 	config.Password, config.Groups, config.GroupLife, config.TTL = "sesame", 4, 300*time.Millisecond, 30*time.Millisecond
 	h := &system.Host{}
 	record := check.NewRecorder("test", 0, func() int64 { return int64(h.Now()) })

@@ -1,6 +1,6 @@
-// Command versus finds the highest load that Baton and Valkey Cluster each hold
+// Package versus finds the highest load that Baton and Valkey Cluster each hold
 // with p99 at or under 10 ms, on the same cores, and prints a Markdown table.
-package main
+package versus
 
 import (
 	"context"
@@ -11,36 +11,42 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/baton/benchmarks/internal/rig"
+	"example.com/baton/benchmarks/rig"
 )
 
 var (
-	pattern  = pflag.String("cases", "", "regular expression for whole names of cases (default: all but the wide-.* ones)")
-	list     = pflag.Bool("list", false, "list the cases")
-	repeats  = pflag.Int("repeats", 5, "measured runs of each system, each on a fresh cluster")
-	duration = pflag.Duration("duration", 10*time.Second, "length of a measured run")
-	glance   = pflag.Duration("search-duration", 2*time.Second, "length of a run while searching")
-	steps    = pflag.Int("search-steps", 6, "runs at each depth of pipeline while searching")
-	depths   = pflag.IntSlice("pipelines", []int{16, 32, 64}, "depths to try in the pipelined cases")
-	shards   = pflag.IntSlice("shards", []int{2, 3, 6}, "numbers of Valkey shards to try")
-	volatile = pflag.Bool("volatile", false, "also measure Valkey with no durability")
-	given    = pflag.StringToInt("connections", nil, "connections for cases, as mixed=512,writes=256, in place of a search; all=N is for the rest")
-	alone    = pflag.StringArray("alone", nil, "cores for one Baton node, to measure in place of the clusters; repeat it to compare")
-	quick    = pflag.Bool("quick", false, "default to a short search, 3 shards and one run of 3 s")
+	flags = pflag.NewFlagSet("versus", pflag.ContinueOnError)
+
+	pattern  = flags.String("cases", "", "regular expression for whole names of cases (default: all but the wide-.* ones)")
+	list     = flags.Bool("list", false, "list the cases")
+	repeats  = flags.Int("repeats", 5, "measured runs of each system, each on a fresh cluster")
+	duration = flags.Duration("duration", 10*time.Second, "length of a measured run")
+	glance   = flags.Duration("search-duration", 2*time.Second, "length of a run while searching")
+	steps    = flags.Int("search-steps", 6, "runs at each depth of pipeline while searching")
+	depths   = flags.IntSlice("pipelines", []int{16, 32, 64}, "depths to try in the pipelined cases")
+	shards   = flags.IntSlice("shards", []int{2, 3, 6}, "numbers of Valkey shards to try")
+	volatile = flags.Bool("volatile", false, "also measure Valkey with no durability")
+	given    = flags.StringToInt("connections", nil, "connections for cases, as mixed=512,writes=256, in place of a search; all=N is for the rest")
+	alone    = flags.StringArray("alone", nil, "cores for one Baton node, to measure in place of the clusters; repeat it to compare")
+	quick    = flags.Bool("quick", false, "default to a short search, 3 shards and one run of 3 s")
 )
 
 var quickDefaults = map[string]string{
 	"repeats": "1", "duration": "3s", "search-duration": "1s", "search-steps": "3", "pipelines": "32", "shards": "3",
 }
 
-func main() { rig.Main(3, run) }
+// Command returns the benchmark.
+func Command() *cobra.Command {
+	return rig.Benchmark{Name: "versus", Short: "Find the highest load that Baton and Valkey each hold with p99 within 10 ms", Flags: flags, Nodes: 3, Valkey: true, Run: run}.Command()
+}
 
 func run(ctx context.Context, r *rig.Rig) error {
 	for name, value := range quickDefaults {
-		if *quick && !pflag.CommandLine.Changed(name) {
-			if err := pflag.Set(name, value); err != nil {
+		if *quick && !flags.Changed(name) {
+			if err := flags.Set(name, value); err != nil {
 				return err
 			}
 		}
@@ -82,7 +88,7 @@ func run(ctx context.Context, r *rig.Rig) error {
 	}
 	fmt.Printf("%s Medians of %d runs of %v; times in ms.\n\n", r, *repeats, *duration)
 	rig.Header("Case", "System", "Ops/s", "Worst run", "Best run", "Ratio", "Read p99", "Write p50", "Write p99", "Lag p99", "Cores busy", "Connections × pipeline")
-	for _, group := range groups(cases) {
+	for _, group := range rig.Runs(cases, benchCase.data) {
 		table, err := compare(ctx, r, group, systems)
 		if err != nil {
 			return fmt.Errorf("%s: %w", group[0].name, err)

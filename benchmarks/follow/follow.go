@@ -1,6 +1,6 @@
-// Command follow times a backfill of a cluster's whole history, by the Go consumer and
+// Package follow times a backfill of a cluster's whole history, by the Go consumer and
 // by `baton follow`. It prints a Markdown table.
-package main
+package follow
 
 import (
 	"bytes"
@@ -13,17 +13,20 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.com/baton/benchmarks/internal/rig"
+	"example.com/baton/benchmarks/rig"
 	"example.com/baton/changes"
 	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cli/bench/load"
 )
 
 var (
-	writing = pflag.Duration("writing", 10*time.Second, "how long to write first, as fast as possible")
-	repeats = pflag.Int("repeats", 3, "runs of each reader")
+	flags = pflag.NewFlagSet("follow", pflag.ContinueOnError)
+
+	writing = flags.Duration("writing", 10*time.Second, "how long to write first, as fast as possible")
+	repeats = flags.Int("repeats", 3, "runs of each reader")
 )
 
 // A reader reads up to the present, and returns how many changes or lines that took.
@@ -38,7 +41,10 @@ var readers = []reader{
 	{"`baton follow --json`", follow("--json")},
 }
 
-func main() { rig.Main(3, run) }
+// Command returns the benchmark.
+func Command() *cobra.Command {
+	return rig.Benchmark{Name: "follow", Short: "Time a backfill of a cluster's whole history", Flags: flags, Nodes: 3, Run: run}.Command()
+}
 
 func run(ctx context.Context, r *rig.Rig) error {
 	if *repeats < 1 {

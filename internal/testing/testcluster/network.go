@@ -1,11 +1,8 @@
-package faults
+package testcluster
 
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"io"
-	"math/rand/v2"
 	"net"
 	"sync"
 )
@@ -49,43 +46,35 @@ func newNetwork() *network {
 
 // proxy stands at a node's advertised peer address.
 type proxy struct {
-	network      *network
-	node         int
-	front, back  string
-	listener     net.Listener
-	backReserved io.Closer
+	network     *network
+	node        int
+	front, back string
+
+	mu          sync.Mutex
+	listener    net.Listener
+	releaseBack func()
 }
 
 // add prepares a proxy at front for the next node, which must listen at the proxy's back.
 // No node's name may contain another's.
 func (n *network) add(name, front string) (*proxy, error) {
-	back, reserved, err := reservePort()
+	back, release, err := ReservePorts(0)
 	if err != nil {
 		return nil, err
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.names = append(n.names, name)
-	return &proxy{network: n, node: len(n.names) - 1, front: front, back: back, backReserved: reserved}, nil
+	return &proxy{network: n, node: len(n.names) - 1, front: front, back: loopback(back), releaseBack: release}, nil
 }
 
-// reservePort finds a port above testcluster's and below the kernel's own. Holding
-// its UDP twin keeps other runs off it while the node is down.
-func reservePort() (addr string, reserved io.Closer, err error) {
-	for range 200 {
-		addr = fmt.Sprintf("127.0.0.1:%d", 30100+rand.IntN(2600))
-		var l net.Listener
-		if l, err = net.Listen("tcp", addr); err == nil {
-			l.Close()
-			if reserved, err = net.ListenPacket("udp", addr); err == nil {
-				return addr, reserved, nil
-			}
-		}
-	}
-	return "", nil, fmt.Errorf("find a free port: %w", err)
-}
-
+// open does nothing to a nil proxy, and nor does shut.
 func (p *proxy) open() (err error) {
+	if p == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if p.listener != nil {
 		return nil
 	}
@@ -106,6 +95,11 @@ func (p *proxy) open() (err error) {
 
 // shut makes callers see a refusal, as they would from a dead node's own port.
 func (p *proxy) shut() {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if p.listener != nil {
 		p.listener.Close()
 		p.listener = nil
@@ -126,7 +120,7 @@ func (p *proxy) serve(near net.Conn) {
 
 func (n *network) pump(r *relay, from, to net.Conn) {
 	defer n.quietly(func() { n.close(r) })
-	buffer := make([]byte, 8<<10)
+	buffer := make([]byte, 32<<10)
 	for {
 		size, err := from.Read(buffer)
 		n.admit(r, from == r.near, buffer[:size]) // the connection's end must wait too

@@ -1,7 +1,7 @@
-// Command soak looks for failovers that no fault called for: at full load, in a surge, and when
+// Package soak looks for failovers that no fault called for: at full load, in a surge, and when
 // thousands of connections arrive at once. It prints a Markdown table, and fails if a role
 // changed, if memory outgrew its bound, or if the overload outlasted the surge.
-package main
+package soak
 
 import (
 	"context"
@@ -13,10 +13,11 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/baton/benchmarks/internal/rig"
+	"example.com/baton/benchmarks/rig"
 	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cli/bench/load"
 	"example.com/baton/internal/control/admin"
@@ -24,11 +25,13 @@ import (
 )
 
 var (
-	duration    = pflag.Duration("duration", 30*time.Minute, "time at full load")
-	phase       = pflag.Duration("phase", 10*time.Second, "length of each later phase")
-	connections = pflag.Int("connections", 96, "connections, with pipelines of 32, that make the full load")
-	crowd       = pflag.Int("crowd", 10_000, "connections that arrive at once")
-	consumers   = pflag.Int("consumers", 2, "consumers that follow everything")
+	flags = pflag.NewFlagSet("soak", pflag.ContinueOnError)
+
+	duration    = flags.Duration("duration", 30*time.Minute, "time at full load")
+	phase       = flags.Duration("phase", 10*time.Second, "length of each later phase")
+	connections = flags.Int("connections", 96, "connections, with pipelines of 32, that make the full load")
+	crowd       = flags.Int("crowd", 10_000, "connections that arrive at once")
+	consumers   = flags.Int("consumers", 2, "consumers that follow everything")
 )
 
 const (
@@ -39,7 +42,10 @@ const (
 	growthBytes = 512 << 20
 )
 
-func main() { rig.Main(4, run) }
+// Command returns the benchmark.
+func Command() *cobra.Command {
+	return rig.Benchmark{Name: "soak", Short: "Look for failovers that no fault called for, at full load and in surges", Flags: flags, Nodes: 4, Run: run}.Command()
+}
 
 func run(ctx context.Context, r *rig.Rig) (failed error) {
 	system.ReserveDescriptors(2 * *crowd) // or growing the table would stall the load, and count against the cluster

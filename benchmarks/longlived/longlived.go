@@ -1,9 +1,5 @@
-//go:build linux
-
-// Longlived measures what a node needs to run for months, with consumers that are hours behind.
-//
-//	taskset -c 4-5 go run ./benchmarks/longlived --server-cpus 0-3 stalled|backfill|restart|memory|endless|expiry|pauses
-package main
+// Package longlived measures what a node needs to run for months, with consumers that are hours behind.
+package longlived
 
 import (
 	"context"
@@ -13,13 +9,13 @@ import (
 	"maps"
 	"net/http"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
+	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -36,34 +32,36 @@ const (
 )
 
 var (
-	program     = pflag.String("baton", "", "Baton program (default: build this one)")
-	serverCPUs  = pflag.String("server-cpus", "0-3", "cores for all the nodes, as for taskset")
-	indexerCPUs = pflag.String("indexer-cpus", "4-5", "backfill: cores for the consumer, which is a process of its own")
-	share       = pflag.Float64("share", 1, "backfill: the part of the peak to offer")
-	traces      = pflag.String("traces", "", "backfill and pauses: a folder for n0's execution trace of each timed run")
-	keys        = pflag.Int("keys", bench.Defaults().Keys, "keys to preload")
-	gigabytes   = pflag.Float64("gb", 2, "restart: the node's data; stalled: how far behind on each node; endless: how much to write")
-	rate        = pflag.Float64("rate", 0, "operations a second; backfill finds the peak without it, and restart skips its rewrites")
+	flags = pflag.NewFlagSet("longlived", pflag.ContinueOnError)
+
+	program     = flags.String("baton", "", "Baton program (default: build this one)")
+	serverCPUs  = flags.String("server-cpus", "0-3", "cores for all the nodes, as for taskset")
+	indexerCPUs = flags.String("indexer-cpus", "4-5", "backfill: cores for the consumer, which is a process of its own")
+	share       = flags.Float64("share", 1, "backfill: the part of the peak to offer")
+	traces      = flags.String("traces", "", "backfill and pauses: a folder for n0's execution trace of each timed run")
+	keys        = flags.Int("keys", bench.Defaults().Keys, "keys to preload")
+	gigabytes   = flags.Float64("gb", 2, "restart: the node's data; stalled: how far behind on each node; endless: how much to write")
+	rate        = flags.Float64("rate", 0, "operations a second; backfill finds the peak without it, and restart skips its rewrites")
 )
 
 var measurements = map[string]func(context.Context) error{
 	"stalled": stalled, "backfill": backfill, "restart": restart, "memory": memory, "endless": endless, "expiry": expiry, "pauses": pauses,
 }
 
-func main() {
-	pflag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := fmt.Errorf("name one of %v", slices.Sorted(maps.Keys(measurements)))
-	if measure := measurements[pflag.Arg(0)]; measure != nil {
-		err = measure(ctx)
-	} else if pflag.Arg(0) == "indexer" && pflag.NArg() == 2 {
-		err = indexer(ctx, pflag.Arg(1))
+// Command returns the benchmark.
+func Command() *cobra.Command {
+	names := slices.Sorted(maps.Keys(measurements))
+	cmd := &cobra.Command{
+		Use: "longlived " + strings.Join(names, "|"), Short: "Measure what a node needs to run for months",
+		ValidArgs: names, Args: cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		RunE: func(cmd *cobra.Command, args []string) error { return measurements[args[0]](cmd.Context()) },
 	}
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
+	cmd.Flags().AddFlagSet(flags)
+	cmd.AddCommand(&cobra.Command{
+		Use: "indexer TASK", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return indexer(cmd.Context(), args[0]) },
+	})
+	return cmd
 }
 
 // A subject is a cluster, and a checked load for it.

@@ -7,18 +7,18 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/client"
 )
 
 // Node is one server process.
@@ -58,36 +58,46 @@ type Rig struct {
 	batons               []string
 	valkey               string
 	serverCPUs, loadCPUs string
-	dir                  string
-	port, nodes          int
+	nodes                int
+	serveFlags           []string
+	// Dir is where clusters' folders go, or empty for the temporary folder.
+	Dir string
 	// Keys is how many to preload.
 	Keys int
 }
 
-// Main declares the flags that all benchmarks share, parses the command line, moves this
-// process to the load's cores and calls run. A signal ends run's context.
-func Main(nodes int, run func(context.Context, *Rig) error) {
-	r := &Rig{}
-	pflag.StringArrayVar(&r.batons, "baton", []string{""}, "Baton program, or none; repeat it to compare versions (default: build this one)")
-	pflag.StringVar(&r.valkey, "valkey", "valkey-server", "Valkey program, or none")
-	pflag.StringVar(&r.serverCPUs, "server-cpus", "0-5", "cores for all of a system's nodes, as for taskset")
-	pflag.StringVar(&r.loadCPUs, "load-cpus", fmt.Sprintf("6-%d", max(6, min(runtime.NumCPU()-1, 19))), "cores for the load")
-	pflag.StringVar(&r.dir, "dir", "", "folder on the disk to measure (default: the temporary folder)")
-	pflag.IntVar(&r.port, "port", 7400, "first port for Valkey, which also uses those 10,000 higher")
-	pflag.IntVar(&r.nodes, "nodes", nodes, "Baton nodes")
-	pflag.IntVar(&r.Keys, "keys", bench.Defaults().Keys, "keys to preload")
-	pflag.Parse()
+// Benchmark is one subcommand.
+type Benchmark struct {
+	Name, Short string
+	Flags       *pflag.FlagSet // its own
+	Nodes       int            // of Baton, by default; 0 if it has several sizes
+	Valkey      bool           // is measured too, by default
+	Run         func(context.Context, *Rig) error
+}
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := r.pin()
-	if err == nil {
-		err = run(ctx, r)
+// Command adds the flags that all benchmarks share. It moves this process to the load's cores before Run.
+func (b Benchmark) Command() *cobra.Command {
+	r, cmd, valkey := &Rig{}, &cobra.Command{Use: b.Name, Short: b.Short, Args: cobra.NoArgs}, "none"
+	if b.Valkey {
+		valkey = "valkey-server"
 	}
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
+	flags := cmd.Flags()
+	flags.AddFlagSet(b.Flags)
+	flags.StringArrayVar(&r.batons, "baton", []string{""}, "Baton program, none, or '' to build this one; repeat it to compare versions")
+	flags.StringArrayVar(&r.serveFlags, "serve", nil, "a flag for every Baton node, as in --serve=--history-budget=1GiB; may be repeated")
+	flags.StringVar(&r.valkey, "valkey", valkey, "Valkey program, or none")
+	flags.StringVar(&r.serverCPUs, "server-cpus", "0-5", "cores for all of a system's nodes, as for taskset")
+	flags.StringVar(&r.loadCPUs, "load-cpus", fmt.Sprintf("6-%d", max(6, min(runtime.NumCPU()-1, 19))), "cores for the load")
+	flags.StringVar(&r.Dir, "dir", "", "folder on the disk to measure (default: the temporary folder)")
+	flags.IntVar(&r.nodes, "nodes", b.Nodes, "Baton nodes")
+	flags.IntVar(&r.Keys, "keys", bench.Defaults().Keys, "keys to preload")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := r.pin(); err != nil {
+			return err
+		}
+		return b.Run(cmd.Context(), r)
 	}
+	return cmd
 }
 
 func (r *Rig) pin() error {
@@ -100,12 +110,16 @@ func (r *Rig) pin() error {
 }
 
 func (r *Rig) String() string {
-	return fmt.Sprintf("Servers on cores %s, load on cores %s; %d Baton nodes; %d keys.", r.serverCPUs, r.loadCPUs, r.nodes, r.Keys)
+	var nodes string
+	if r.nodes > 0 {
+		nodes = fmt.Sprintf(" %d Baton nodes;", r.nodes)
+	}
+	return fmt.Sprintf("Servers on cores %s, load on cores %s;%s %d keys.", r.serverCPUs, r.loadCPUs, nodes, r.Keys)
 }
 
 // With starts a fresh cluster of s, preloads it, calls use and removes the cluster.
 func (r *Rig) With(ctx context.Context, s System, cfg bench.Config, use func(Cluster, *bench.Bench) error) (err error) {
-	dir, err := os.MkdirTemp(r.dir, "baton-benchmark-")
+	dir, err := os.MkdirTemp(r.Dir, "baton-benchmark-")
 	if err != nil {
 		return err
 	}
@@ -133,28 +147,24 @@ func (r *Rig) With(ctx context.Context, s System, cfg bench.Config, use func(Clu
 
 // BusyCores watches a cluster for a time, and returns how many cores its nodes kept busy.
 func BusyCores(ctx context.Context, c Cluster, d time.Duration) (float64, error) {
-	before, err := cpuSeconds(c)
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	after, errAfter := cpuSeconds(c)
-	return (after - before) / d.Seconds(), errors.Join(err, errAfter, ctx.Err())
+	before, err := processorTime(c)
+	began := time.Now()
+	paused := client.Pause(ctx, d)
+	after, errAfter := processorTime(c)
+	return float64(after-before) / float64(time.Since(began)), errors.Join(err, errAfter, paused)
 }
 
-func cpuSeconds(c Cluster) (seconds float64, _ error) {
+// processorTime reads each process's own clock, since /proc counts in ticks that are too coarse for an idle node.
+func processorTime(c Cluster) (sum time.Duration, _ error) {
+	const scheduled = 2 // Linux's CPUCLOCK_SCHED, as clock_getcpuclockid(3) uses it
 	for _, n := range c.Processes() {
-		process, err := procfs.NewProc(n.Pid())
-		if err != nil {
-			return 0, err
+		var t unix.Timespec
+		if err := unix.ClockGettime(int32(^n.Pid()<<3|scheduled), &t); err != nil {
+			return 0, fmt.Errorf("read the processor time of process %d: %w", n.Pid(), err)
 		}
-		stat, err := process.Stat()
-		if err != nil {
-			return 0, err
-		}
-		seconds += stat.CPUTime()
+		sum += time.Duration(t.Nano())
 	}
-	return seconds, nil
+	return sum, nil
 }
 
 // Audit reads every key back, and returns all the violations so far as an error.
@@ -178,6 +188,17 @@ func Each[R any](reports []R, figure func(R) float64) (figures []float64) {
 		figures = append(figures, figure(r))
 	}
 	return figures
+}
+
+// Runs puts together the neighbours that have the same key, so that they can share a cluster.
+func Runs[T any, K comparable](items []T, key func(T) K) (runs [][]T) {
+	for i, item := range items {
+		if i == 0 || key(item) != key(items[i-1]) {
+			runs = append(runs, nil)
+		}
+		runs[len(runs)-1] = append(runs[len(runs)-1], item)
+	}
+	return runs
 }
 
 // Header prints the head of a Markdown table.

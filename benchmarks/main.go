@@ -1,0 +1,30 @@
+// Command benchmarks measures Baton on real processes that it starts itself. It needs Linux.
+// docs/benchmarking.md explains each benchmark.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"example.com/baton/benchmarks/drills"
+	"example.com/baton/benchmarks/failover"
+	"example.com/baton/benchmarks/follow"
+	"example.com/baton/benchmarks/longlived"
+	"example.com/baton/benchmarks/soak"
+	"example.com/baton/benchmarks/versus"
+)
+
+func main() {
+	root := &cobra.Command{Use: "benchmarks", Short: "Measure Baton on clusters of real processes", SilenceUsage: true}
+	root.CompletionOptions.DisableDefaultCmd = true
+	root.AddCommand(failover.Command(), versus.Command(), soak.Command(), follow.Command(), drills.Operations(), drills.Storms(), longlived.Command())
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	if stop(); err != nil {
+		os.Exit(1)
+	}
+}
