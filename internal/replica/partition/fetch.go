@@ -1,0 +1,185 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// SourcePatience is how long a copy waits for a node that may hold its older history and does not answer.
+// It asks that node later all the same, but streams are told meanwhile that the history is gone.
+const SourcePatience = time.Minute
+
+// round is what the other nodes have said about the record just before the pieces.
+type round struct {
+	refused []partmap.NodeID
+	failed  []partmap.NodeID // they did not answer, the latest last
+	// excused says that one of them trimmed it. It was then past some node's claims, so a silent node is not awaited.
+	excused bool
+	// waitingSince is when only silent nodes were left. Those that had refused may get the record from one
+	// of them meanwhile, so they are asked once more, and lastCall is set.
+	waitingSince host.Instant
+	lastCall     bool
+}
+
+// Fetch is one request to one node for older history. End it with Finish.
+type Fetch struct {
+	copy       *Copy
+	generation uint32
+	Source     partmap.NodeID
+	// Last is the newest record that is wanted, and Branch its branch. Those up to Until are not wanted.
+	Last, Until record.Index
+	Branch      record.BranchID
+	// Urgent says that the copy is the active, so that consumers may be waiting.
+	Urgent bool
+}
+
+// Partition returns the partition whose history is wanted.
+func (f *Fetch) Partition() record.PartitionID { return f.copy.id }
+
+func (c *Copy) tickHistory(t *Tick, d *Duties) {
+	if c.searchIsOver(t.Map, t.Now) {
+		o, start := &c.files.older, c.log.piecesStart()
+		d.Absences = append(d.Absences, Absence{c.id, start, c.log.branchAt(start.Index), o.mending, c.unrefused(t.Map)})
+		o.absent = start
+		c.historyMoved()
+	}
+	if f := c.askNext(t.Map); f != nil {
+		d.FetchOld = append(d.FetchOld, f)
+	}
+	if c.lacksHistory() {
+		d.Lacking = append(d.Lacking, c.id)
+	}
+}
+
+// Absence says that a copy has found no other with the history up to some point.
+type Absence struct {
+	Partition record.PartitionID
+	record.Point
+	Branch record.BranchID
+	// Damaged says that this copy had it, in a file that was damaged. Silent lists the nodes that did not answer.
+	Damaged bool
+	Silent  []partmap.NodeID
+}
+
+// searchIsOver reports whether every other node has refused, or has been waited for long enough.
+func (c *Copy) searchIsOver(m *partmap.Map, now host.Instant) bool {
+	o := &c.files.older
+	if !c.lacksHistory() || !c.maySearch() {
+		return false
+	}
+	left := c.unrefused(m)
+	if slices.ContainsFunc(left, func(id partmap.NodeID) bool { return !m.Node(id).Down && !slices.Contains(o.failed, id) }) {
+		return false
+	}
+	if len(left) > 0 && !o.excused {
+		if o.waitingSince = cmp.Or(o.waitingSince, now); now.Sub(o.waitingSince) < SourcePatience {
+			return false
+		}
+	}
+	if (o.waitingSince != 0 || len(o.failed) > 0) && !o.lastCall {
+		o.refused, o.lastCall = nil, true
+		return false
+	}
+	return true
+}
+
+// maySearch reports whether the copy's log is one that stays, and its pieces start among saved records.
+func (c *Copy) maySearch() bool {
+	settled := c.lead != nil || c.follow != nil && c.follow.state == live
+	start := c.log.piecesStart().Index
+	return settled && c.unwanted().Index < start && start <= c.log.saved
+}
+
+// askNext returns a fetch from a running node that has not refused, if the copy wants one.
+// Even past the horizon it asks a node that has come since, as that may have been away with the history.
+func (c *Copy) askNext(m *partmap.Map) *Fetch {
+	l, o := &c.log, &c.files.older
+	if o.fetching != nil || !c.maySearch() {
+		return nil
+	}
+	o.detached = l.reattach(o.detached) // a cut can make them meet
+	running := slices.DeleteFunc(c.unrefused(m), func(id partmap.NodeID) bool { return m.Node(id).Down })
+	if len(running) == 0 || !c.maySearch() {
+		return nil
+	}
+	source := slices.MinFunc(running, func(a, b partmap.NodeID) int { return slices.Index(o.failed, a) - slices.Index(o.failed, b) })
+	last := l.piecesStart().Index
+	o.fetching = &Fetch{
+		copy: c, generation: c.files.base.Generation, Source: source,
+		Last: last, Until: c.unwanted().Index, Branch: l.branchAt(last), Urgent: c.lead != nil,
+	}
+	if n := len(o.detached); n > 0 && o.detached[n-1].Last < last {
+		o.fetching.Until = max(o.fetching.Until, o.detached[n-1].Last)
+	}
+	return o.fetching
+}
+
+// unrefused lists the other nodes that may hold a copy, and have not refused in this round.
+func (c *Copy) unrefused(m *partmap.Map) (nodes []partmap.NodeID) {
+	add := func(ids ...partmap.NodeID) {
+		for _, id := range ids {
+			if id != c.env.Self.Node && !slices.Contains(c.files.older.refused, id) && !slices.Contains(nodes, id) && m.Node(id) != nil {
+				nodes = append(nodes, id)
+			}
+		}
+	}
+	for _, member := range m.Entries[c.id].Set {
+		add(member.Node)
+	}
+	add(m.Entries[c.id].Pending...)
+	add(m.Plan[c.id]...)
+	return nodes
+}
+
+// Draft returns a draft of fetched records, which keeps their memory.
+func (f *Fetch) Draft(s *Stretch) (d history.Draft) {
+	d.Partition, d.Generation, d.First, d.Seq, d.Branch, d.Previous = f.copy.id, f.generation, s.First, s.Seq, s.Branch, s.Previous
+	d.Add(s.Run, s.Last)
+	return d
+}
+
+// Finish puts the fetched pieces, newest first, before the copy's own, and takes the source's last answer.
+// It returns the fetch that should follow, if any. After a failure that is left to Tick.
+func (f *Fetch) Finish(pieces []history.Piece, answer Supply, m *partmap.Map) (next *Fetch) {
+	c := f.copy
+	c.lock()
+	defer c.unlock()
+	l, o := &c.log, &c.files.older
+	if o.fetching != f {
+		return nil // the copy has been replaced
+	}
+	o.fetching = nil
+	asked := f.Last // the record that the answer is about
+	for _, p := range pieces {
+		if p.Last == l.piecesStart().Index && p.Last > o.trimmed.Index && l.agreeing(&p) == p.Last {
+			l.pieces, o.round = slices.Insert(l.pieces, 0, p), round{}
+			if p.Last <= o.absent.Index {
+				o.absent = record.Point{}
+			}
+		}
+		asked = p.First - 1
+	}
+	o.detached = l.reattach(o.detached)
+	switch {
+	case answer == Unanswered:
+		o.failed = append(slices.DeleteFunc(o.failed, func(id partmap.NodeID) bool { return id == f.Source }), f.Source)
+	case answer != Supplied && asked == l.piecesStart().Index:
+		o.refused, o.excused = append(o.refused, f.Source), o.excused || answer == TrimmedOut
+	}
+	if len(pieces) > 0 {
+		c.historyMoved()
+	}
+	if answer == Unanswered {
+		return nil
+	}
+	if next = c.askNext(m); next == nil {
+		c.wake(c.env.Attention)
+	}
+	return next
+}

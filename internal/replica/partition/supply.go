@@ -1,0 +1,42 @@
+package partition
+
+import (
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// Supply is a node's answer to a request for older history.
+type Supply uint8
+
+// The answers.
+const (
+	Unanswered Supply = iota
+	Supplied
+	NeverHad   // or lost it
+	TrimmedOut // it had the record, and trimmed it
+)
+
+// ReadOlder returns some records that end with the one at an index of a branch. The copy may be in any role.
+func (c *Copy) ReadOlder(last record.Index, branch record.BranchID) (s Stretch, supply Supply) {
+	c.lock()
+	defer c.unlock()
+	l, o := &c.log, &c.files.older
+	var first record.Index
+	detached := lastWhere(o.detached, func(p history.Piece) bool { return p.First <= last && last <= p.Last && p.Branch == branch })
+	switch held := l.floor().Index < last && last <= l.last.Index && l.branchAt(last) == branch; {
+	case held && last > l.base.Index:
+		first, s.Seq = l.chunkOf(last).first, l.chunkOf(last).seq
+	case held:
+		first, s.Seq = l.pieceOf(last).First, l.pieceOf(last).Seq
+	case detached > 0:
+		p := o.detached[detached-1]
+		p.Last = last
+		return Stretch{Extent: Extent{First: p.First, Last: last, Branch: branch, piece: &p}, Seq: p.Seq, Previous: p.Previous}, Supplied
+	case last <= o.trimmed.Index || last <= o.absent.Index && o.excused:
+		return s, TrimmedOut
+	default:
+		return s, NeverHad
+	}
+	s.Extent, s.Previous = l.read(first, last, record.MaxBytes), l.branchAt(first-1)
+	return s, Supplied
+}
