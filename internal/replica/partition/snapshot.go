@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -26,10 +27,16 @@ type Need struct {
 func (c *Copy) SnapshotNeed() Need {
 	c.lock()
 	defer c.unlock()
-	if c.data == nil || c.keysLent() {
-		return Need{Urgent: c.files.rewrite && c.data == nil}
+	f := &c.files
+	switch {
+	case c.data == nil:
+		return Need{Urgent: f.rewrite}
+	case c.keysLent(): // it can take no snapshot now, but its size still counts towards the history's budget
+		size := cmp.Or(f.dataBytes, f.snapshotBytes)
+		return Need{DataBytes: size, SnapshotBytes: min(size, f.snapshotBytes)}
 	}
-	return Need{ReplayBytes: c.files.replayBytes, DataBytes: c.data.Bytes(), SnapshotBytes: c.files.snapshotBytes, Urgent: c.files.rewrite}
+	f.dataBytes = c.data.Bytes()
+	return Need{ReplayBytes: f.replayBytes, DataBytes: f.dataBytes, SnapshotBytes: f.snapshotBytes, Urgent: f.rewrite}
 }
 
 // Distrusted reports whether the copy's files say that it is damaged, so that a recovery would not trust it.
