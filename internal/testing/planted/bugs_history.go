@@ -1,0 +1,15 @@
+package main
+
+// These bugs give up history that should have been kept.
+var _ = area([]bug{
+	{
+		name: "trims-inside-the-budget", test: "storage/keeper.TestTheStrongestClaimOnHistoryDecides",
+		symptom: "P1 trim",
+		edits:   []edit{{"storage/keeper/trim.go", "case bytes <= l.budget:", "case bytes <= l.budget/2:"}},
+	},
+	{
+		name: "asks-no-copy-for-history", test: "replica/partition.TestHistoryIsGivenUpOnlyWhenNoCopyCanHaveIt",
+		symptom: "P1 trim",
+		edits:   []edit{{"replica/partition/fetch.go", "id != c.env.Self.Node &&", "false &&"}},
+	},
+})
