@@ -82,6 +82,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk left."}
+      - alert: BatonDamagedFiles
+        expr: baton_damaged_files_total > 0 unless baton_damaged_files_total == baton_damaged_files_total offset 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has found damaged files in the last hour. It mends them, but its disk may be failing."}
       - alert: BatonBuffersNearBudget
         expr: baton_buffer_bytes{use="clients"} > 256 * 2^20
         for: 2m

@@ -128,3 +128,19 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestNeitherAFileNorItsBlocksPassForAnothers(t *testing.T) {
+	ours := encode([]byte("same"))
+	for _, other := range []Label{
+		{format, Owner{Cluster: 8, Node: 2}, 3}, {format, Owner{Cluster: 7, Node: 1}, 3}, {format, Owner{Cluster: 7, Node: 2}, 4},
+	} {
+		var e Encoder
+		head := e.Start(nil, other)
+		theirs := e.Header(append(e.Header(slices.Clone(head), []byte("same")), "same"...), nil)
+		for _, file := range [][]byte{theirs, slices.Concat(ours[:len(head)], theirs[len(head):])} {
+			if blocks, err := decode(file); len(blocks) > 0 || !errors.Is(err, ErrCorrupt) {
+				t.Errorf("%v: got %q, %v", other, blocks, err)
+			}
+		}
+	}
+}
