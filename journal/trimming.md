@@ -18,8 +18,8 @@ A consumer keeps its place through any failover if it is within the shortest of 
 
 The two things that did need agreement come from the log itself:
 
-- Named consumers' positions are control records, so every copy knows what is unread. With `--hold-history`, a copy that may not trim reports that it is full, and the active refuses writes.
-- A new copy fetches the older history after it is admitted. A handover to it, and the end of a move, wait for that.
+- Named consumers' positions are control records, so every copy knows what is unread, and [weighs that against its budget](claims-on-history.md) by itself.
+- A copy that lacks older history [fetches it from any other](missing-history.md). A handover to it, and the end of a move, wait for that.
 
 ## What it costs
 
@@ -32,7 +32,7 @@ We had missed that a copy can pin a segment all the same. An active that has sto
 on to the next segment, and the next, telling every other copy to let go of each. One busy copy thus cost the rest all their history on disk, and freed nothing.
 
 It showed on 144 nodes with small budgets and a fault every 3 s: a consumer that had been keeping up was rolled back 32 times. The simulator had trimmed nearly a million times without a complaint,
-because its checker accepts any rollback that is marked `trimmed`. The on-sale's checker accepts none.
+because its checker then accepted any rollback that was marked `trimmed`. The on-sale's checker accepts none.
 
 | Option | What goes wrong |
 |---|---|

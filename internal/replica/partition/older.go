@@ -23,7 +23,7 @@ package partition
 // This file keeps track of what is missing, fetch.go asks for it, and supply.go answers.
 //
 // The simpler design, in which only a replica fetches and only from its active, lost the history
-// whenever a new copy became the active first. See journal/trimming.md.
+// whenever a new copy became the active first. See journal/missing-history.md.
 
 import (
 	"slices"

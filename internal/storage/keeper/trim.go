@@ -12,6 +12,8 @@ package keeper
 //	disk reserve     trims   so that writes go on
 //	hold-history     keeps   what named consumers have not committed, and refuses writes instead
 //
+// The order is argued in journal/claims-on-history.md.
+//
 // A limit on the age of history would be one more Cause, the strongest: pressure would return it for a segment
 // that is too old, and overruled would return every hold but NeedSnapshot.
 

@@ -211,11 +211,19 @@ func (c *cluster) readOn(s *server, at *partition.StreamRequest) {
 
 // More is written than the budget holds while the snapshot is on its way.
 func TestAFillIsNotTrimmedAway(t *testing.T) {
-	r := newRun(1, nil)
+	for seed := range uint64(4) {
+		if err := moveUnderWrites(newRun(seed, nil)); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func moveUnderWrites(r *run) error {
 	shape := shape{Init: admin.Init{Nodes: 2, Partitions: 1, Copies: 1, MinCopies: 1}, node: newShape(r).node, zones: 1}
 	shape.node.JournalBytes, shape.node.HistoryBudget, shape.node.BudgetIsDefault = 1<<20, 1<<20, false
-	err := runCluster(r, shape, func(c *cluster) error {
+	return runCluster(r, shape, func(c *cluster) error {
 		const keys = 1000
+		c.world.SocketBytes = 256 << 10 // with the delay below, the snapshot then takes about a second
 		active, written, moved := c.active(), 0, false
 		target := c.others(active)[0]
 		c.clients.Go(func() {
@@ -238,7 +246,4 @@ func TestAFillIsNotTrimmedAway(t *testing.T) {
 		c.pipeline(c.active(), "FLUSHALL\r\n").expect("+OK")
 		return nil
 	})
-	if err != nil {
-		t.Error(err)
-	}
 }

@@ -1,0 +1,46 @@
+# The claims on history have one order
+
+## The problem
+
+A trim had one rule, the budget, and two exceptions that were written into it: `hold-history` and a full disk. Three things went wrong with that.
+
+- The default budget of 8 GiB dropped what a named consumer had not read after an estimated 17 minutes at peak, with most of the disk free. The cure on offer, `hold-history`, turns an idle consumer into refused writes.
+- A full disk refused writes while gigabytes of history sat inside their budget.
+- A move of a large, busy partition started again and again, because the records after its snapshot were trimmed while the snapshot was on its way.
+
+Each wanted one more exception, and an age limit will want another.
+
+## The choice
+
+Copies only say who would miss a segment: a named consumer, a fill, a restart. The keeper works out the strongest claim against it, and trims if that outranks them all. `keeper/trim.go` has the order.
+
+- **A set budget outranks named consumers, and the default does not.** An operator who wrote a number meant it. A default is our guess, and should not cost anyone data.
+- **The disk outranks both budgets.** Refusing writes stops every application, while a trim costs a consumer one snapshot. Trimming starts a journal's size before writes would be refused. It stops at half the size of the data, below which each checkpoint would rewrite every snapshot.
+- **History past the budget spares a twentieth of the disk,** so that a forgotten name does not starve other programs. History inside the budget does not, since a twentieth of a large shared disk may never be free.
+- **A fill outranks a set budget, up to four times it.** Without a bound a slow fill would make the budget meaningless. While history is kept for a fill, the source tells it to hurry, and it drops the gentle pace of a move.
+
+We considered giving a fill its records live and buffering them on the new node. That needs no room on the source, but it is a second log with its own crash states. The pin is about 30 lines.
+
+## Figures
+
+A move of a partition with 1.2 GB of keys that takes 45 MB/s, with `--history-budget 256MiB` and so a budget of about 600 MiB. Two real nodes on a busy 32-core machine, one run each.
+
+| | Before | After |
+|---|---|---|
+| Snapshots fetched | 4, and not done after 75 s | 1, done after 21 s |
+| Most history on a node | 719 MiB | 920 MiB |
+
+The pin and the hurrying were measured only together.
+
+## Checking a cause
+
+A trim logs its cause. The simulator measures the same moment from outside the node: the size of its history files, whether its disk was short, whether any disk has been lost and whether a well peer
+holds the record. The checker's rule `P1 trim` fails a cause that did not hold, and a stream that is told `trimmed` with no such trim behind it. Two planted bugs, a trim at half the budget and a search
+that asks nobody, are caught by the third and the first seed.
+
+The rule does not check the order of the claims, since a replica may learn of a commit after it trims. `TestTheStrongestClaimOnHistoryDecides` does. Runs of real processes give the checker no trims, so there it accepts any.
+
+## A budget that flickered
+
+The test of the fill failed once the simulator began to treat ordinary writes as long ones. A copy whose keys were lent to a long command reported a size of zero, so for that pass the budget fell from half the data to the bare setting,
+and the margin for the fill with it. That had always been so: a partition with a busy script lost its share of the budget. A copy now reports the size that it last had.
