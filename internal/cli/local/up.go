@@ -27,10 +27,11 @@ type supervisor struct {
 	client    *client.Client
 	progress  func(line string)
 	processes []*Process // by node; nil for one that somebody else started
+	reloads   <-chan struct{}
 }
 
 // Up starts the cluster, prints a line to out once it is healthy, and stops the
-// nodes that it started when ctx ends. It restarts no node that dies.
+// nodes that it started when ctx ends. It passes SIGHUP on, and restarts no node that dies.
 func Up(ctx context.Context, s *Settings, memory *settings.Memory, out io.Writer, progress func(line string)) error {
 	if err := s.complete(memory); err != nil {
 		return err
@@ -41,6 +42,7 @@ func Up(ctx context.Context, s *Settings, memory *settings.Memory, out io.Writer
 	}
 	u := &supervisor{Settings: s, client: c, progress: progress, processes: make([]*Process, s.Init.Nodes)}
 	defer u.stop()
+	ctx, u.reloads = hangups(ctx)
 	if err := u.run(ctx, memory, out); ctx.Err() == nil {
 		return err
 	}
@@ -79,9 +81,17 @@ func (u *supervisor) run(ctx context.Context, memory *settings.Memory, out io.Wr
 			}
 		})
 	}
-	watchers.Wait()
-	<-ctx.Done()
-	return nil
+	defer watchers.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-u.reloads:
+			for _, p := range u.started {
+				p.Signal(syscall.SIGHUP)
+			}
+		}
+	}
 }
 
 // started yields the nodes that this run started.
