@@ -59,15 +59,15 @@ func (p *hugePages) warm(goal uint64) {
 	}
 }
 
-// inUse reports whether the runtime puts a new object into these pages.
+// inUse reports whether the runtime puts new objects into these pages.
 func (p *hugePages) inUse() bool {
-	const pieces = warmAheadBytes / pieceBytes // enough to fill the gaps that lie below
+	const pieces = warmAheadBytes / pieceBytes // enough to fill the gaps below, and the pages that each processor has set aside
 	held := make([][]byte, 0, pieces)
 	defer runtime.KeepAlive(&held)
 	for range pieces {
 		piece, offset := p.allocate()
-		if held = append(held, piece); offset >= 0 {
-			return offset < hugeHeapBytes
+		if held = append(held, piece); 0 <= offset && offset < hugeHeapBytes {
+			return true
 		}
 	}
 	return false
