@@ -14,7 +14,9 @@ const (
 	warmAheadBytes = 16 << 20
 	// pieceBytes is a span of its own, and small enough for most gaps.
 	pieceBytes = 64 << 10
-	warmRest   = time.Millisecond
+	// strayPieces may land elsewhere first: in gaps below, and in the pages that each processor has set aside.
+	strayPieces = 256
+	warmRest    = time.Millisecond
 )
 
 // hugePages is the low end of the Go heap, which has huge pages under it. A write touches the state
@@ -61,10 +63,9 @@ func (p *hugePages) warm(goal uint64) {
 
 // inUse reports whether the runtime puts new objects into these pages.
 func (p *hugePages) inUse() bool {
-	const pieces = warmAheadBytes / pieceBytes // enough to fill the gaps below, and the pages that each processor has set aside
-	held := make([][]byte, 0, pieces)
+	held := make([][]byte, 0, strayPieces)
 	defer runtime.KeepAlive(&held)
-	for range pieces {
+	for range strayPieces {
 		piece, offset := p.allocate()
 		if held = append(held, piece); 0 <= offset && offset < hugeHeapBytes {
 			return true
@@ -84,12 +85,12 @@ func (p *hugePages) allocate() (piece []byte, offset int64) {
 // disown lets the runtime return what warm has touched. It returns only pages that it has used, so this uses them all.
 func (p *hugePages) disown() {
 	var pieces [][]byte
-	for end := p.warmed; p.warmed > 0; {
+	for elsewhere := 0; p.warmed > 0 && elsewhere < strayPieces; {
 		piece, offset := p.allocate()
-		pieces = append(pieces, piece)
-		if p.warmed -= min(p.warmed, pieceBytes); offset >= int64(end) {
-			p.warmed = 0
+		if pieces = append(pieces, piece); offset < 0 || offset >= int64(p.warmed) {
+			elsewhere++
 		}
 	}
+	p.warmed = 0
 	runtime.KeepAlive(pieces)
 }
