@@ -109,8 +109,8 @@ func parseTOML(text string, add func(string, any)) error {
 
 // parseJSON goes name by name, since Unmarshal would let a second one replace the first.
 func parseJSON(text string, add func(string, any)) error {
-	if err := json.Unmarshal([]byte(text), new(json.RawMessage)); err != nil {
-		return err
+	if syntax := (*json.SyntaxError)(nil); errors.As(json.Unmarshal([]byte(text), new(json.RawMessage)), &syntax) {
+		return fmt.Errorf("line %d: %w", 1+strings.Count(text[:syntax.Offset], "\n"), syntax)
 	}
 	tokens := json.NewDecoder(strings.NewReader(text))
 	tokens.UseNumber()

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -46,7 +47,7 @@ func SecretsOf(name string, file Path) ([]string, error) {
 	if sum, err := os.ReadFile(file.String() + sumSuffix); !errors.Is(err, fs.ErrNotExist) && string(sum) != checksum(text) {
 		return nil, fmt.Errorf("%s is damaged: set %s again, or delete %[1]s%[3]s if you changed the file yourself", file, EnvName(name), sumSuffix)
 	}
-	lines := strings.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' })
+	lines := slices.DeleteFunc(strings.Split(text, "\n"), func(line string) bool { return strings.TrimSpace(line) == "" })
 	if len(lines) != 1 && len(lines) != 2 {
 		return nil, fmt.Errorf("%s-file: %s must hold one line, the %s, or two while it is being changed", name, file, name)
 	}

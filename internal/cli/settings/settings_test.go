@@ -143,11 +143,11 @@ func TestFilesAsEditorsSaveThem(t *testing.T) {
 	}
 	const plain = "zone: zürich\r\npassword-file: pw\r\n"
 	for name, text := range map[string]string{
-		"crlf.yaml": plain, "bom.YML": "\uFEFF" + plain, "wide.yaml": utf16(unicode.UseBOM, plain),
+		"crlf.yaml": plain, "cr.toml": "zone = 'zürich'\rpassword-file = 'pw'\r", "bom.YML": "\uFEFF" + plain, "wide.yaml": utf16(unicode.UseBOM, plain),
 		"bom.json": "\uFEFF" + `{"zone": "zürich", "password-file": "pw"}`, "a.toml": "zone = 'zürich'\r\npassword-file = 'pw'",
 	} {
 		dir := t.TempDir()
-		write(t, filepath.Join(dir, "pw"), utf16(unicode.UseBOM, "hunter2\r\n"))
+		write(t, filepath.Join(dir, "pw"), utf16(unicode.UseBOM, "hunter2\r\n \r\n"))
 		e := start(t, "--dir", t.TempDir(), "--config", write(t, filepath.Join(dir, name), text))
 		if password, err := Secret("password", e.passwordFile); e.zone != "zürich" || password != "hunter2" {
 			t.Errorf("%s: got %q, %q, %v", name, e.zone, password, err)
@@ -195,7 +195,7 @@ func TestValuesMeanWhatTheySpell(t *testing.T) {
 		{"a.toml", "zone = 1.10", "zone: want text"},
 		{"a.toml", "\nzone = a", "line 2"},
 		{"a.json", `{"zone": "a", "zone": "b"}`, "already defined"},
-		{"a.json", `{"zone": "a"} {"users-file": "u"}`, "after top-level value"},
+		{"a.json", "{}\n{\"users-file\": \"u\"}", "line 2: invalid character '{' after top-level value"},
 	} {
 		if _, err := load("--dir", t.TempDir(), "--config", write(t, filepath.Join(t.TempDir(), c[0]), c[1])); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("%q: got %v", c, err)

@@ -13,7 +13,7 @@ import (
 const maxFileBytes = 1 << 20
 
 // ReadText returns the text of a small file that a person wrote: UTF-8, or
-// UTF-16 with a byte order mark.
+// UTF-16 with a byte order mark. Its lines end in "\n", however they were saved.
 func ReadText(path string) (string, error) {
 	f, err := os.Open(path)
 	if err != nil {
@@ -30,5 +30,5 @@ func ReadText(path string) (string, error) {
 	case len(text) > maxFileBytes:
 		return "", fmt.Errorf("%s is larger than %s", path, Size(maxFileBytes))
 	}
-	return string(text), nil
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), nil
 }
