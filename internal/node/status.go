@@ -35,6 +35,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 		Cluster: m.Cluster.String(), History: m.History.String(), Copies: m.Copies, MinCopies: m.MinCopies,
 		Problems: clusterProblems(m, leader), Partitions: []admin.Partition{}, Consumers: []admin.Consumer{}, RoleChanges: []admin.RoleChange{},
 	}
+	s.ClockSkew = float64(m.SkewMs) / 1000
 	if m.Backup != 0 {
 		s.Backup = m.Backup.String()
 	}
@@ -56,8 +57,8 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 	for _, c := range censuses {
 		if node := nodes[c.Node]; node != nil {
 			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblems[c.Full], historyProblem(&c.Usage))
-			if recovering = recovering || c.Problem != ""; node.Problem == "" && m.Node(c.Node).Shunned {
-				node.Problem = "it has failed or been slow of late, and gets no new roles for now"
+			if recovering = recovering || c.Problem != ""; node.Problem == "" {
+				node.Problem = cmp.Or(standing(m.Node(c.Node)), clockProblem(c.Usage.ClockOffset))
 			}
 		}
 		s.RoleChanges = append(s.RoleChanges, c.RoleChanges...)

@@ -65,6 +65,9 @@ func printStatus(w io.Writer, s *admin.Status, now time.Time) {
 	for _, problem := range s.Problems {
 		fmt.Fprintf(w, "problem: %s\n", Printable(problem))
 	}
+	if s.ClockSkew != 0 {
+		fmt.Fprintf(w, "note: the nodes' clocks have been set by %+.0f s in all; lifetimes were kept, and times of day follow the clocks\n", -s.ClockSkew)
+	}
 	for _, rows := range [][][]string{nodeRows(s), stalledRows(s), consumerRows(s), roleChangeRows(s, now)} {
 		if len(rows) > 1 {
 			fmt.Fprintln(w)

@@ -15,6 +15,9 @@ type Status struct {
 	Copies     int      `json:"copies"`
 	MinCopies  int      `json:"min_copies"`
 	Problems   []string `json:"problems"` // with the cluster as a whole
+	// ClockSkew is how far the clock by which deadlines are kept is ahead of the time of day, in seconds.
+	// It is zero unless the nodes' clocks have been corrected.
+	ClockSkew float64 `json:"clock_skew"`
 
 	Nodes       []Node       `json:"nodes"`
 	Partitions  []Partition  `json:"partitions"`
@@ -56,6 +59,8 @@ type Usage struct {
 	// ReadP99 and WriteP99 cover the last second or two, in seconds.
 	ReadP99  float64 `json:"read_p99"`
 	WriteP99 float64 `json:"write_p99"`
+	// ClockOffset is how far its wall clock is ahead of the cluster's time of day, in seconds.
+	ClockOffset float64 `json:"clock_offset"`
 	// LackingHistory counts its copies that are still fetching older history.
 	LackingHistory int `json:"lacking_history"`
 	// HistoryWarning names a named consumer whose unread history is over the budget, or has taken half of its room.

@@ -43,6 +43,7 @@ func timeNow(c *Call) {
 	} else {
 		ms = c.Server.NowMs()
 	}
+	ms -= c.skewMs()
 	c.Out.Strings(strconv.FormatInt(ms/1000, 10), strconv.FormatInt(ms%1000*1000, 10))
 }
 

@@ -21,11 +21,29 @@ func (c *Call) badExpiry() bool {
 	return c.fail("ERR invalid expire time in '" + c.name() + "' command")
 }
 
-// deadline turns n units into Unix milliseconds, which may have passed.
+// skewMs is how far the steady clock, by which deadlines are kept, is ahead of the time of day.
+func (c *Call) skewMs() int64 {
+	if m := c.Server.Map(); m != nil {
+		return m.SkewMs
+	}
+	return 0
+}
+
+// shift adds ms to a positive time, without overflow, and without making it the zero that means none.
+func shift(timeMs, ms int64) int64 {
+	if sum, ok := add(timeMs, ms); ok {
+		return max(sum, 1)
+	}
+	return math.MaxInt64
+}
+
+// deadline turns n units into a time of the steady clock, which may have passed.
 func (c *Call) deadline(n int64, unit *timeUnit) (int64, bool) {
 	ms, ok := n*unit.ms, math.MinInt64/unit.ms <= n && n <= math.MaxInt64/unit.ms
 	if ok && !unit.absolute {
 		ms, ok = add(ms, c.Tx.Now())
+	} else if ms > 0 {
+		ms = shift(ms, c.skewMs())
 	}
 	return ms, ok || c.badExpiry()
 }
@@ -94,7 +112,9 @@ func timeToLive(unit *timeUnit) func(*Call) {
 		case ms == 0:
 			c.Out.Int(-1)
 		default:
-			if !unit.absolute {
+			if unit.absolute {
+				ms = shift(ms, -c.skewMs())
+			} else {
 				ms -= c.Tx.Now()
 			}
 			c.Out.Int(ms/unit.ms + ms%unit.ms*2/unit.ms)

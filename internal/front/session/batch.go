@@ -19,7 +19,8 @@ type batch struct {
 	out                 *resp.Writer
 	start, limit        int
 	events              int
-	read                int // bytes of records, whether or not a filter let them through
+	read                int   // bytes of records, whether or not a filter let them through
+	skewMs              int64 // from the steady clock of records to the time of day
 	scratch             []byte
 	disk                history.Visit
 	seq, deadline, time counter
@@ -139,11 +140,19 @@ func (b *batch) change(c *record.Change, seq record.Seq, timeMs int64, last bool
 	default:
 		b.members(c)
 	}
-	if out.Buf = b.time.append(b.deadline.append(out.Buf, c.Deadline), timeMs); last {
+	if out.Buf = b.time.append(b.deadline.append(out.Buf, b.timeOfDay(c.Deadline)), b.timeOfDay(timeMs)); last {
 		out.Buf = append(out.Buf, ":1\r\n"...)
 	} else {
 		out.Buf = append(out.Buf, ":0\r\n"...)
 	}
+}
+
+// timeOfDay converts a time of the steady clock. Zero, which means none, stays so.
+func (b *batch) timeOfDay(ms int64) int64 {
+	if ms == 0 || b.skewMs == 0 {
+		return ms
+	}
+	return max(1, min(ms, math.MaxInt64+min(b.skewMs, 0))-b.skewMs)
 }
 
 func (b *batch) elements(c *record.Change) {

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+)
+
+// standing says why a node that is up does not get the roles that the plan gives it, if it does not.
+func standing(n *partmap.Node) string {
+	switch {
+	case n.Slow != partmap.KeepsUp:
+		return fmt.Sprintf("its %v is much slower than its peers', so it keeps only the roles that no other can take", n.Slow)
+	case n.Shunned:
+		return "it has failed or been slow of late, and is made no active for now"
+	}
+	return ""
+}
+
+// clockOffset is how far the wall clock is ahead of the cluster's time of day, or 0 before that is known.
+func (m *member) clockOffset() time.Duration {
+	ms := m.ClockMs(m.host.Now())
+	if ms == 0 {
+		return 0
+	}
+	return m.host.Wall().Sub(time.UnixMilli(ms - m.view.Load().SkewMs))
+}
+
+func clockProblem(offsetSeconds float64) string {
+	switch offset := time.Duration(offsetSeconds * float64(time.Second)); {
+	case offset > time.Second:
+		return fmt.Sprintf("its clock is %v ahead of the cluster's", offset.Round(time.Second))
+	case offset < -time.Second:
+		return fmt.Sprintf("its clock is %v behind the cluster's", -offset.Round(time.Second))
+	}
+	return ""
+}
