@@ -47,6 +47,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Partitions have kept failing over for 15 minutes."}
+      - alert: BatonClockWrong
+        expr: abs(baton_clock_offset_seconds) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the cluster's."}
       - alert: BatonSlowWrites
         expr: histogram_quantile(0.99, rate(baton_command_seconds_bucket{kind="write"}[5m])) > 0.05
         for: 10m
