@@ -57,10 +57,18 @@ follow each partition's changes in order.`,
 	addGroup(root, "Operating:", newDrainCommand(), newUndrainCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newRecoverCommand(), newScrubCommand())
 	addGroup(root, "Backing up:", newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newBenchCommand(), newVersionCommand())
+	useDecimal(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return errors.Join(err, fmt.Errorf("see '%s --help'", cmd.CommandPath()))
 	})
 	return root
+}
+
+func useDecimal(cmd *cobra.Command) {
+	settings.UseDecimal(cmd.Flags())
+	for _, sub := range cmd.Commands() {
+		useDecimal(sub)
+	}
 }
 
 func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
