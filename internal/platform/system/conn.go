@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -20,28 +22,63 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interv
 // Dial implements host.Host.
 func (h *Host) Dial(addr string, timeout time.Duration) (host.Conn, error) {
 	rank.AssertNoneHeld()
+	hostname, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := h.names.resolve(hostname)
+	if err != nil {
+		return nil, err
+	}
 	ctx := context.Background()
 	if timeout >= 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	dialer := net.Dialer{KeepAliveConfig: keepAlive}
-	tcp, err := dialer.DialContext(ctx, "tcp", addr)
+	tcp, err := connect(ctx, ips, port, timeout)
 	if err != nil {
 		return nil, err
 	}
 	c := newConn(tcp)
-	if cfg := h.peerTLS; cfg != nil {
+	if cfg := h.peerTLS.Load(); cfg != nil {
 		if cfg.ServerName == "" {
 			cfg = cfg.Clone()
-			cfg.ServerName, _, _ = net.SplitHostPort(addr) // the dialer has parsed it
+			cfg.ServerName = hostname
 		}
 		if err := c.secure(ctx, tls.Client, cfg); err != nil {
-			return nil, err
+			return nil, blameTLS(err)
 		}
 	}
 	return c, nil
+}
+
+// connect tries the addresses in turn. A silent one gets only half the time, if there are others.
+func connect(ctx context.Context, ips []netip.Addr, port string, timeout time.Duration) (tcp net.Conn, err error) {
+	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	if len(ips) > 1 && timeout > 0 {
+		dialer.Timeout = timeout / 2
+	}
+	for _, ip := range ips {
+		if tcp, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port)); err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return tcp, err
+}
+
+// blameTLS marks the failures that come of certificates, or of a peer without TLS. In TLS 1.3 a
+// listener checks the dialler's certificate last, so its refusal comes with the first read.
+func blameTLS(err error) error {
+	switch op, _ := errors.AsType[*net.OpError](err); {
+	case op != nil && op.Op == "remote error":
+		return fmt.Errorf("%w: the peer does not accept this node's certificate or settings: %w", host.ErrTLS, err)
+	case errors.As(err, new(*tls.CertificateVerificationError)):
+		return fmt.Errorf("%w: the peer's certificate is bad: %w", host.ErrTLS, err)
+	case errors.As(err, new(tls.RecordHeaderError)):
+		return fmt.Errorf("%w: %w", host.ErrTLS, err)
+	}
+	return err
 }
 
 // conn is a connection that Go's own poller still serves.
@@ -84,7 +121,11 @@ func (c *conn) Read(p []byte) (int, error) {
 	if err := c.tcp.SetReadDeadline(c.deadline()); err != nil {
 		return 0, err
 	}
-	return c.stream.Read(p)
+	n, err := c.stream.Read(p)
+	if err != nil && c.transport != nil {
+		err = blameTLS(err)
+	}
+	return n, err
 }
 
 func (c *conn) Write(p []byte) (int, error) {

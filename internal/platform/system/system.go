@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -15,7 +16,8 @@ import (
 // Host is a process that has a node's folder to itself.
 type Host struct {
 	disk    *disk
-	peerTLS *tls.Config
+	peerTLS atomic.Pointer[tls.Config]
+	names   names
 }
 
 var _ host.Host = (*Host)(nil)
@@ -27,8 +29,13 @@ func Open(dir string, peerTLS *tls.Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Host{disk: d, peerTLS: peerTLS}, nil
+	h := &Host{disk: d}
+	h.SetPeerTLS(peerTLS)
+	return h, nil
 }
+
+// SetPeerTLS changes what later dials use.
+func (h *Host) SetPeerTLS(cfg *tls.Config) { h.peerTLS.Store(cfg) }
 
 // Close unlocks the folder.
 func (h *Host) Close() error { return h.disk.folder.Close() }
