@@ -1,0 +1,37 @@
+// The race detector makes the search many times slower, and it has one thread.
+
+//go:build !race
+
+package main
+
+import "testing"
+
+var (
+	three       = bounds{voters: 3, terms: 3, entries: 1, restarts: 1, badDisks: 1}
+	five        = bounds{voters: 5, terms: 2, restarts: 1, badDisks: 1}
+	threeCloned = bounds{voters: 3, terms: 2, entries: 1, restarts: 1, badDisks: 1, clone: true}
+	fiveCloned  = bounds{voters: 5, terms: 2, badDisks: 1, clone: true}
+)
+
+func TestNoScheduleBreaksAPromise(t *testing.T) {
+	t.Parallel()
+	for _, b := range []bounds{three, five, threeCloned, fiveCloned} {
+		if o := search(b); o.broken != "" || !o.rejoined {
+			t.Errorf("%+v: a bad disk was made good: %t\n%s", b, o.rejoined, o)
+		}
+	}
+}
+
+func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
+	for without, b := range map[part]bounds{
+		lastReport: three, floor: three, spentVote: three, nextTerm: three, vouchCheck: three, bootWait: five,
+		fence: threeCloned, saveClaim: threeCloned, gossip: fiveCloned, endCandidacy: fiveCloned,
+	} {
+		t.Run(string(without), func(t *testing.T) {
+			t.Parallel()
+			if b.without = without; search(b).broken == "" {
+				t.Error("no promise is broken without it")
+			}
+		})
+	}
+}
