@@ -89,7 +89,7 @@ func (d *draft) nextEntry(p record.PartitionID, e *partmap.Entry, n *news) (next
 		}
 		next.Active, next.Cause = d.best(p, candidates, n), partmap.Failover
 	}
-	if keep := d.withoutSpares(p, e, &next, fit, n); len(keep) >= d.m.MinCopies && len(keep) < len(next.Set) {
+	if keep := d.withoutSpares(p, e, &next, fit, n); len(keep) >= d.m.MinCopies && len(keep) < len(next.Set) && !d.hasty(next.Set, keep) {
 		if next.Set = keep; next.Cause == partmap.Settle {
 			next.Cause = partmap.Shrink
 		}
@@ -99,6 +99,13 @@ func (d *draft) nextEntry(p record.PartitionID, e *partmap.Entry, n *news) (next
 		next.Cause = partmap.Fill
 	}
 	return next, next.Cause != partmap.Settle || n.proposal != nil
+}
+
+// hasty reports whether a set would drop a restarted node in favour of one that has not reported yet. After
+// a power cut that one may never return, and the partition would wait for it with two good copies at hand.
+func (d *draft) hasty(set, keep []partmap.Member) bool {
+	return slices.ContainsFunc(keep, func(m partmap.Member) bool { return d.reportOf(m.Node) == nil }) &&
+		slices.ContainsFunc(set, func(m partmap.Member) bool { return !d.m.Live(m) && d.reportOf(m.Node) != nil })
 }
 
 // grant does what the active proposed, if that is still wise. Either way a new epoch answers it.
