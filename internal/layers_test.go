@@ -14,7 +14,7 @@ var layers = []string{
 	"control/admin control/timing front/resp front/script/codegen platform/host platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
 	"control/detect control/partmap front/auth front/script platform/diskguard platform/loop storage/blockfile storage/store",
 	"control/placement front/command platform/peer storage/history storage/journal storage/scrub",
-	"control/consensus replica/partition",
+	"control/consensus control/finder replica/partition",
 	"control/controller storage/keeper",
 	"front/session replica/replication",
 	"control/agent",
@@ -23,7 +23,7 @@ var layers = []string{
 
 // stateMachines also take files, sockets and randomness from nowhere but package host.
 var stateMachines = []string{
-	"control/agent", "control/consensus", "control/controller", "control/detect", "control/partmap", "control/placement",
+	"control/agent", "control/consensus", "control/controller", "control/detect", "control/finder", "control/partmap", "control/placement",
 	"platform/diskguard", "platform/loop", "platform/peer",
 	"replica/partition", "replica/replication",
 	"storage/blockfile", "storage/history", "storage/journal", "storage/keeper", "storage/record", "storage/scrub",

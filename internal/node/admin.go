@@ -21,7 +21,7 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	case q.Op == admin.OpNode:
 		self := describeNode(&n.cfg.Profile)
 		if self.Up = true; m != nil {
-			self.Cluster, self.Problem = m.endpoint.Cluster.String(), m.agent.Problem()
+			self.Cluster, self.Problem = m.endpoint.Cluster.String(), m.problem()
 		} else if n.entering.Load() {
 			return nil, fmt.Errorf("the node is loading its data: %w", admin.ErrRetry)
 		}
@@ -100,7 +100,7 @@ func (w *latencyWindow) slide(server *session.Server, now host.Instant) {
 
 // Census describes this node. It runs on the control loop.
 func (m *member) Census(q agent.Question) *agent.Census {
-	c, now := &agent.Census{Node: m.Self(), Problem: m.agent.Problem()}, m.host.Now()
+	c, now := &agent.Census{Node: m.Self(), Problem: m.problem()}, m.host.Now()
 	if q.Log {
 		c.Log = m.keeper.Copies.Peek(q.Partition).FailoverLog()
 		return c

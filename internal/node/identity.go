@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/peer"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -12,6 +13,7 @@ type identity struct {
 	Node      partmap.NodeID
 	Directory *partmap.Map
 	Lease     time.Duration // the longest that the node may have granted
+	Claims    []peer.Claim  `cbor:",omitempty"` // its address book
 }
 
 // changeLease records a new length of lease before the node grants any. A restarted copy outwaits

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/control/admin"
@@ -13,6 +15,7 @@ import (
 	"example.com/baton/internal/control/consensus"
 	"example.com/baton/internal/control/controller"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/peer"
 	"example.com/baton/internal/storage/record"
 )
@@ -71,11 +74,21 @@ func (n *Node) settle(id *identity, first *partmap.Map) (err error) {
 	return err
 }
 
-// seek asks the seeds in turn to let this node join, until one does or it founds a cluster.
+// seek asks the seeds to let this node join, until one does or it founds a cluster.
 func (n *Node) seek() {
 	complained := map[string]bool{}
+	complain := func(through string, err error) {
+		if !complained[through+err.Error()] && len(complained) < 64 {
+			complained[through+err.Error()] = true
+			n.cfg.Log.Info("cannot join yet", "through", through, "error", err)
+		}
+	}
 	for pause := 10 * time.Millisecond; !n.entering.Load() && !n.stopped.Load(); pause = min(pause+pause/2, 250*time.Millisecond) {
-		for _, seed := range *n.seeds.Load() {
+		seeds, err := n.survey(*n.seeds.Load(), complain)
+		if err != nil {
+			complain("", err)
+		}
+		for _, seed := range seeds {
 			r, err := n.ask(seed)
 			if err == nil && !n.entering.Swap(true) {
 				_ = n.settle(&identity{Node: r.Node, Directory: r.Directory}, nil)
@@ -83,21 +96,67 @@ func (n *Node) seek() {
 			if n.entering.Load() {
 				return
 			}
-			if !complained[seed+err.Error()] && len(complained) < 64 {
-				complained[seed+err.Error()] = true
-				n.cfg.Log.Info("cannot join yet", "through", seed, "error", err)
-			}
+			complain(seed.addr, err)
 		}
 		n.host.Sleep(pause)
 	}
 }
 
-func (n *Node) ask(seed string) (*agent.Response, error) {
-	c, err := n.endpoint(0, 0).Dial(seed, 0, peer.Join)
+// seed is an address to join through, and the cluster that answered there.
+type seed struct {
+	addr    string
+	cluster partmap.ID
+	err     error
+}
+
+// survey returns the seeds at which a cluster answers, or an error if they are not all of one.
+func (n *Node) survey(addrs []string, complain func(addr string, err error)) ([]seed, error) {
+	const most = 16
+	seeds := make([]seed, min(len(addrs), most))
+	var left atomic.Int32
+	left.Store(int32(len(seeds)))
+	done, first := n.host.NewSignal(), int(n.host.Random()>>33)
+	for i := range seeds {
+		s := &seeds[i]
+		s.addr = addrs[(first+i)%len(addrs)]
+		n.host.Go(func() {
+			var c *peer.Conn
+			if c, s.err = n.outsider.Dial(s.addr, 0, peer.Join); s.err == nil {
+				s.cluster = c.Remote.Cluster
+				_ = c.Close()
+			}
+			if left.Add(-1) == 0 {
+				done.Notify()
+			}
+		})
+	}
+	if len(seeds) > 0 {
+		done.Wait(host.Forever)
+	}
+	seeds = slices.DeleteFunc(seeds, func(s seed) bool {
+		if s.err != nil {
+			complain(s.addr, s.err)
+		}
+		return s.err != nil
+	})
+	slices.SortFunc(seeds, func(a, b seed) int { return cmp.Compare(slices.Index(addrs, a.addr), slices.Index(addrs, b.addr)) })
+	for _, s := range seeds {
+		if a := seeds[0]; s.cluster != a.cluster {
+			return nil, fmt.Errorf("the addresses to join are of different clusters: %s is in %s, and %s in %s", a.addr, a.cluster, s.addr, s.cluster)
+		}
+	}
+	return seeds, nil
+}
+
+func (n *Node) ask(s seed) (*agent.Response, error) {
+	c, err := n.outsider.Dial(s.addr, 0, peer.Join)
 	if err != nil {
 		return nil, err
 	}
 	defer c.Close()
+	if c.Remote.Cluster != s.cluster {
+		return nil, errors.New("the address leads to more than one cluster")
+	}
 	c.SetTimeout(5 * time.Second)
 	var r agent.Response
 	if err := c.SendValue(&partmap.Node{Profile: n.cfg.Profile, Boot: n.boot}); err != nil {
@@ -115,13 +174,17 @@ func (m *member) serveJoin(c *peer.Conn) {
 	if c.ReceiveValue(&joiner) != nil {
 		return
 	}
+	if m.member.Load() == nil {
+		_ = c.SendValue(&agent.Response{Refusal: "this node is loading its data"})
+		return
+	}
 	r := m.agent.Call(m.agent.Controller(), agent.Request{Join: &joiner, Removals: m.view.Load().Removals()})
 	// A node that has only lost its disk needs no controller. There may be none until it has reported, or one that can commit nothing until it votes.
-	// One that never finished joining is awaited by nobody, and may have another id by now.
+	// If its name is in use elsewhere, its finder stops it. One that never finished joining is awaited by nobody, and may have another id by now.
 	view := m.view.Load()
-	if i := slices.IndexFunc(view.Nodes, func(n *partmap.Node) bool { return n.PeerAddr == joiner.PeerAddr }); i >= 0 && r.Retry && !view.Nodes[i].Joining {
+	if known := view.NodeNamed(joiner.Name); known != nil && r.Retry && !known.Joining {
 		r = &agent.Response{}
-		r.Node, r.Directory = view.Nodes[i].ID, view.Directory(view.Nodes[i].ID)
+		r.Node, r.Directory = known.ID, view.Directory(known.ID)
 	}
 	_ = c.SendValue(r)
 }

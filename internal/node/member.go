@@ -7,6 +7,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/agent"
+	"example.com/baton/internal/control/finder"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/peer"
 	"example.com/baton/internal/platform/stats"
@@ -28,11 +29,11 @@ type member struct {
 	env      *partition.Env
 	keeper   *keeper.Keeper
 	agent    *agent.Agent
+	finder   *finder.Finder
 	view     atomic.Pointer[partmap.Map]
 	expirers []*expirer
 
-	directory   *partmap.Map // as on disk
-	saving      atomic.Bool
+	saved       addresses
 	warming     atomic.Bool
 	reclaiming  atomic.Bool
 	roleChanges []admin.RoleChange // the control loop's, newest last
@@ -51,8 +52,11 @@ func (n *Node) enter(id *identity) error {
 		return err
 	}
 	n.id.Store(uint32(id.Node))
-	m := &member{Node: n, endpoint: n.endpoint(id.Directory.Cluster, id.Node), directory: id.Directory}
+	m := &member{Node: n, endpoint: n.endpoint(id.Directory.Cluster, id.Node)}
 	m.view.Store(id.Directory.Blank())
+	if err := m.startFinder(id); err != nil {
+		return err
+	}
 	m.env = &partition.Env{
 		Self: m.endpoint.Member, Settings: id.Directory.Settings, Arena: cfg.Arena, Log: cfg.Log, Scrubber: n.folder.scrubber,
 		Lease: times.Lease, FailureTimeout: times.Silence, HoldHistory: cfg.HoldHistory, Go: n.host.Go, LongBytes: cfg.LongBytes,
@@ -88,6 +92,7 @@ func (n *Node) enter(id *identity) error {
 	n.host.Go(func() { n.folder.scrubber.Run(scrub.DefaultRest) })
 	m.keeper.Start()
 	n.member.Store(m)
+	m.finder.Release()
 	m.agent.Start()
 	return nil
 }
@@ -118,25 +123,10 @@ func (m *member) Full() partition.Limit {
 // MapChanged opens the node to clients once its map is current, and remembers where the voters are.
 func (m *member) MapChanged(view *partmap.Map) {
 	m.roleLog.mapChanged(m.cfg.Log, view, m.agent.Controller() == m.Self())
-	self := view.Node(m.Self())
-	if self == nil || self.Boot != m.boot {
-		return
-	}
-	if view.LaidOut() {
+	if self := view.Node(m.Self()); self != nil && self.Boot == m.boot && view.LaidOut() {
 		m.current.Store(true)
 	}
-	directory := view.Directory(self.ID)
-	same := slices.EqualFunc(directory.Nodes, m.directory.Nodes, func(a, b *partmap.Node) bool { return a.PeerAddr == b.PeerAddr && a.Voter == b.Voter })
-	if !same && !m.saving.Swap(true) {
-		m.directory = directory
-		m.host.Go(func() {
-			if err := m.folder.saveIdentity(&identity{self.ID, directory, m.env.Lease}); err != nil {
-				m.cfg.Log.Warn("cannot save the list of voters", "error", err)
-			}
-			m.saving.Store(false)
-			m.control.Do(func() { m.MapChanged(m.view.Load()) })
-		})
-	}
+	m.saveAddresses()
 }
 
 // Do starts the work that a round of ticks has left.

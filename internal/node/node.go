@@ -36,11 +36,13 @@ type Node struct {
 	clock     agent.Clock
 
 	// entering is set once the node has, or is being given, a place in a cluster.
-	entering atomic.Bool
-	id       atomic.Uint32
-	seeds    atomic.Pointer[[]string]
-	member   atomic.Pointer[member] // set once its copies are loaded
-	current  atomic.Bool            // its map is of a cluster that is laid out and knows this boot
+	entering  atomic.Bool
+	id        atomic.Uint32
+	seeds     atomic.Pointer[[]string]
+	outsider  *peer.Endpoint         // for as long as it is in no cluster
+	answering atomic.Pointer[member] // set once it answers peers under its id
+	member    atomic.Pointer[member] // set once its copies are loaded
+	current   atomic.Bool            // its map is of a cluster that is laid out and knows this boot
 
 	failed            chan error
 	stopping, stopped atomic.Bool
@@ -74,6 +76,7 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 	n.server = session.NewServer(n, session.Config{
 		Host: h, Addr: cfg.Addr, TLS: cfg.TLS, Workers: n.workers, Authenticate: cfg.Authenticate, MaxConnections: cfg.MaxConnections, IdleTimeout: cfg.IdleTimeout,
 	})
+	n.outsider = n.endpoint(0, 0)
 	n.seeds.Store(&cfg.Join)
 	n.entering.Store(id != nil)
 	h.Go(func() { n.watch(loops) })
@@ -255,8 +258,8 @@ func (n *Node) servePeers(l host.Listener) {
 		}
 		shaking.Add(1)
 		n.host.Go(func() {
-			m, order := n.member.Load(), uint64(0)
-			endpoint := n.endpoint(0, 0)
+			m, order := n.answering.Load(), uint64(0)
+			endpoint := n.outsider
 			if m != nil {
 				endpoint = m.endpoint
 			}
@@ -272,6 +275,8 @@ func (n *Node) servePeers(l host.Listener) {
 				m.links.Accept(c, order)
 			case peer.Bulk:
 				m.links.ServeBulk(c)
+			case peer.Find:
+				m.finder.Serve(c)
 			default:
 				m.serveJoin(c)
 			}
@@ -280,7 +285,7 @@ func (n *Node) servePeers(l host.Listener) {
 }
 
 func (n *Node) endpoint(cluster partmap.ID, id partmap.NodeID) *peer.Endpoint {
-	return &peer.Endpoint{Host: n.host, Secret: n.cfg.Secret, Identity: peer.Identity{
+	return &peer.Endpoint{Host: n.host, Secrets: func() []string { return []string{n.cfg.Secret} }, Log: n.cfg.Log, Identity: peer.Identity{
 		Cluster: cluster, Member: partmap.Member{Node: id, Boot: n.boot}, Name: n.cfg.Name, PeerAddr: n.cfg.PeerAddr,
 	}}
 }

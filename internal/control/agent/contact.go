@@ -67,6 +67,7 @@ func (a *Agent) send(to partmap.NodeID, m *message) {
 		link, task = &p.in, p.inTask
 	}
 	if p.usedAt = a.ranAt; link.Queued() < maxQueuedBytes {
+		a.tellClaims(link)
 		link.Frame(func(b []byte) []byte { return append(b, m.encode()...) })
 	}
 	task.Post()
@@ -81,7 +82,9 @@ func (a *Agent) beatsBack(p *contact) bool {
 }
 
 func (a *Agent) flush(p *contact) {
-	a.exchange(p, &p.out.Link)
+	if a.exchange(p, &p.out.Link); p.out.Connected() && a.Endpoint.Book.Replaced(&p.out.Remote) {
+		p.out.Close()
+	}
 	if p.out.Connected() || p.out.Queued() == 0 && !p.Watched() {
 		return
 	}
@@ -134,6 +137,9 @@ func (a *Agent) Accept(c *peer.Conn, serial uint64) {
 func (a *Agent) exchange(p *contact, link *peer.Link) {
 	var now host.Instant
 	err := link.Receive(func(payload []byte) error {
+		if a.Endpoint.Book.Replaced(&link.Remote) {
+			return errReplaced
+		}
 		if link.Remote.Member != p.caller.Member {
 			return nil // only the order of its dials says which boot is the latest
 		}
@@ -159,13 +165,18 @@ func (a *Agent) exchange(p *contact, link *peer.Link) {
 // handle takes a message from p, or with nil from this node.
 func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Instant) error {
 	switch {
+	case m.Claims != nil:
+		a.Endpoint.Book.Learn(m.Claims...)
 	case a.Node.Stuck():
 	case m.Beat != nil:
 		a.heardBeat(p, m.Beat, now)
+	case m.Consensus != nil && m.Consensus.Canvass != nil && !a.Endpoint.Book.Saved(from.Node):
+		// A report promises to shut the replaced process out for good. The canvass will be repeated.
 	case m.Consensus != nil:
 		if p != nil {
 			p.spokeRaftAt = now
 		}
+		a.group.HeedClaims(a.Endpoint.Book.Edition(), now)
 		return a.group.Step(from.Node, m.Consensus, now)
 	case m.Report != nil:
 		a.heardReport(p, from, m.Report, now)

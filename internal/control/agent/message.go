@@ -26,6 +26,7 @@ type message struct {
 	Response  *Response          `cbor:"7,keyasint,omitempty"`
 	Relayed   []signedReport     `cbor:"8,keyasint,omitempty"`
 	Packed    []byte             `cbor:"9,keyasint,omitempty"` // another message
+	Claims    []peer.Claim       `cbor:"15,keyasint,omitempty"`
 }
 
 func (m *message) encode() []byte {

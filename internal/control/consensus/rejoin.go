@@ -44,6 +44,8 @@ type rejoin struct {
 	moveTo uint64 // a term to enter, with no vote left in it
 	spent  uint64 // a term in which the earlier boot may have voted
 	asks   []ask
+
+	claims uint64 // the edition of the address book that was last heeded
 }
 
 // Canvass asks a voter for its Standing.
@@ -77,6 +79,14 @@ func (g *Group) Abstaining() string { return g.problem }
 func (g *Group) Vote() {
 	if g.abstaining {
 		g.conclude(g.Host.Now())
+	}
+}
+
+// HeedClaims ends a candidacy if a process has been replaced since the last call. That process may have
+// voted for this node after its successor collected reports. Call it before Step, with the address book's edition.
+func (g *Group) HeedClaims(edition uint64, now host.Instant) {
+	if edition != g.claims {
+		g.claims, g.candidateAt = edition, now.Add(-2*g.Timing.Candidacy)
 	}
 }
 

@@ -100,8 +100,7 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 	if n.Down && s.downAt == 0 {
 		s.downAt = d.since - 1
 	}
-	// Another address is believed only of this node or one that is down, or two processes could share a name.
-	speaks := s.report != nil && s.heardAt > s.downAt && (n.Down || n.ID == d.Self || s.report.Profile.PeerAddr == n.PeerAddr)
+	speaks := s.report != nil && s.heardAt > s.downAt
 	switch restarted := speaks && s.boot != n.Boot; {
 	case restarted || speaks && n.Down:
 		if !n.Down && !n.Stopping {

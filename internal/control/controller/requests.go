@@ -70,11 +70,11 @@ func (d *draft) serveRequests() {
 	}
 }
 
+// join gives a node with an empty folder its id. The name alone says whether it is a known one, since addresses are reused.
 func (d *draft) join(n *partmap.Node, removals int, result *Result) error {
 	known := d.m.NodeNamed(n.Name)
-	switch at := slices.IndexFunc(d.m.Nodes, func(other *partmap.Node) bool { return other.PeerAddr == n.PeerAddr }); {
-	case at >= 0:
-		known = d.m.Nodes[at] // it has lost its disk
+	switch {
+	case known != nil && known.PeerAddr == n.PeerAddr: // it has lost its disk
 	case known != nil && (!known.Down || d.starting(known)):
 		return fmt.Errorf("a node named %q is running at %s", known.Name, known.Addr)
 	case known == nil && len(d.m.Nodes) >= MaxNodes:

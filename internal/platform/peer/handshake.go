@@ -5,6 +5,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/control/partmap"
@@ -28,6 +31,7 @@ const (
 	Replication                    // records from the dialler, and acknowledgements back
 	Bulk                           // snapshots and old records, which the dialler asks for
 	Join                           // a node that is in no cluster asks to enter this one
+	Find                           // a node asks any other where the rest are
 )
 
 // Identity is who a node is. Cluster and Node are zero until it has joined a cluster.
@@ -40,9 +44,16 @@ type Identity struct {
 
 // Endpoint is this node's end of its connections.
 type Endpoint struct {
-	Host   host.Host
-	Secret string
+	Host host.Host
+	// Secrets returns the cluster's secret, or both while it is being changed. Nil, or none, means the empty one.
+	Secrets func() []string
+	Log     *slog.Logger // may be nil
 	Identity
+	Book Book
+	// Held is set until the node has loaded its data and is sure of its address. Meanwhile it only joins and finds.
+	Held atomic.Bool
+
+	complaints complaints
 }
 
 // The handshake is hello, hello, proof, proof. The dialler proves the secret first, so a stranger
@@ -54,10 +65,11 @@ type hello struct {
 	Purpose Purpose
 	From    Identity
 	To      partmap.NodeID
+	Claim   Claim // the dialler's latest
 }
 
 type proof struct {
-	MAC     []byte
+	MACs    [][]byte // the dialler's has one for each of its secrets
 	From    Identity
 	Refusal string
 }
@@ -73,21 +85,53 @@ func (e *Endpoint) newHello() hello {
 	return hello{Version: Version, Nonce: [2]uint64{e.Host.Random(), e.Host.Random()}}
 }
 
-func (e *Endpoint) mac(transcript ...any) []byte {
-	h := hmac.New(sha256.New, []byte(e.Secret))
-	h.Write(Encode(transcript))
-	return h.Sum(nil)
+func (e *Endpoint) secrets() []string {
+	if e.Secrets != nil {
+		if secrets := e.Secrets(); len(secrets) > 0 {
+			return secrets
+		}
+	}
+	return []string{""}
 }
 
-// Dial connects to node to, or with Join to any node.
-func (e *Endpoint) Dial(addr string, to partmap.NodeID, purpose Purpose) (*Conn, error) {
-	raw, err := e.Host.Dial(addr, handshakeTimeout)
-	if err != nil {
-		return nil, err
+func sign(secrets []string, transcript ...any) (macs [][]byte) {
+	for _, secret := range secrets {
+		h := hmac.New(sha256.New, []byte(secret))
+		h.Write(Encode(transcript))
+		macs = append(macs, h.Sum(nil))
 	}
-	mine := e.newHello()
-	mine.Purpose, mine.From, mine.To = purpose, e.Identity, to
-	return shake(raw, func(c *Conn) error { return e.introduce(c, mine) })
+	return macs
+}
+
+// proven returns those of the secrets under which the proof signs the transcript.
+func (p *proof) proven(secrets []string, transcript ...any) (shared []string) {
+	for i, want := range sign(secrets, transcript...) {
+		if slices.ContainsFunc(p.MACs, func(got []byte) bool { return hmac.Equal(got, want) }) {
+			shared = append(shared, secrets[i])
+		}
+	}
+	return shared
+}
+
+// forMembers reports whether only a node that has its place in the cluster may have such a connection.
+func (p Purpose) forMembers() bool { return p != Join && p != Find }
+
+var errHeld = errors.New("this node is not sure of its address yet")
+
+// Dial connects to node to, at the address that it has claimed or else at addr. With Join or Find, to is 0 and any node will do.
+func (e *Endpoint) Dial(addr string, to partmap.NodeID, purpose Purpose) (c *Conn, err error) {
+	if purpose.forMembers() && e.Held.Load() {
+		return nil, errHeld
+	}
+	addr = e.Book.Addr(to, addr)
+	raw, err := e.Host.Dial(addr, handshakeTimeout)
+	if err == nil {
+		mine := e.newHello()
+		mine.Purpose, mine.From, mine.To, mine.Claim = purpose, e.Identity, to, e.Book.Latest(e.Member.Node)
+		c, err = shake(raw, func(c *Conn) error { return e.introduce(c, mine) })
+	}
+	e.complaints.note(e.Log, addr, err, e.Host)
+	return c, err
 }
 
 func shake(raw host.Conn, steps func(*Conn) error) (*Conn, error) {
@@ -113,7 +157,8 @@ func (e *Endpoint) introduce(c *Conn, mine hello) error {
 	if theirs.Version != Version {
 		return otherVersion(theirs.Version)
 	}
-	if err := c.SendValue(proof{MAC: e.mac("dialler", mine, theirs)}); err != nil {
+	secrets := e.secrets()
+	if err := c.SendValue(proof{MACs: sign(secrets, "dialler", mine, theirs)}); err != nil {
 		return err
 	}
 	switch err := c.ReceiveValue(&answer); {
@@ -121,7 +166,7 @@ func (e *Endpoint) introduce(c *Conn, mine hello) error {
 		return err
 	case answer.Refusal != "":
 		return fmt.Errorf("%w: %q", ErrRefused, answer.Refusal)
-	case !hmac.Equal(answer.MAC, e.mac("listener", mine, theirs, answer.From)):
+	case len(answer.proven(secrets, "listener", mine, theirs, answer.From)) == 0:
 		return fmt.Errorf("%w: the peer does not know the cluster secret", ErrRefused)
 	}
 	c.Remote = answer.From
@@ -133,7 +178,7 @@ func (e *Endpoint) Accept(raw host.Conn, admitted func()) (c *Conn, purpose Purp
 	c, err = shake(raw, func(c *Conn) error {
 		mine := e.newHello()
 		var theirs hello
-		var claim proof
+		var offered proof
 		if err := c.ReceiveValue(&theirs); err != nil {
 			return err
 		}
@@ -143,16 +188,17 @@ func (e *Endpoint) Accept(raw host.Conn, admitted func()) (c *Conn, purpose Purp
 		if theirs.Version != Version {
 			return otherVersion(theirs.Version)
 		}
-		if err := c.ReceiveValue(&claim); err != nil {
+		if err := c.ReceiveValue(&offered); err != nil {
 			return err
 		}
-		if why := e.refusal(&theirs, hmac.Equal(claim.MAC, e.mac("dialler", theirs, mine))); why != "" {
+		shared := offered.proven(e.secrets(), "dialler", theirs, mine)
+		if why := e.refusal(&theirs, len(shared) > 0); why != "" {
 			_ = c.SendValue(proof{Refusal: why})
 			return fmt.Errorf("%w: %s", ErrRefused, why)
 		}
 		admitted()
 		c.Remote, purpose = theirs.From, theirs.Purpose
-		return c.SendValue(proof{MAC: e.mac("listener", theirs, mine, e.Identity), From: e.Identity})
+		return c.SendValue(proof{MACs: sign(shared, "listener", theirs, mine, e.Identity), From: e.Identity})
 	})
 	return c, purpose, err
 }
@@ -167,8 +213,17 @@ func (e *Endpoint) refusal(h *hello, proved bool) string {
 		return ""
 	case h.From.Cluster != e.Cluster:
 		return "this node is in another cluster"
+	case h.Purpose == Find:
+		return ""
 	case h.To != e.Member.Node || h.From.Member.Node == e.Member.Node:
 		return "another node has this address now"
+	case e.Held.Load():
+		return "this node is still starting"
+	case h.Claim.after(e.Book.Latest(h.Claim.Node)) && e.Book.contested(h.Claim):
+		return "the caller's node is running at another address"
+	}
+	if e.Book.Learn(h.Claim); e.Book.Replaced(&h.From) {
+		return "the caller's node has since claimed the address " + e.Book.Latest(h.From.Member.Node).Addr
 	}
 	return ""
 }

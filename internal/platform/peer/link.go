@@ -13,6 +13,8 @@ const keptOutputBytes = 4 << 20
 // Link is a connection on a loop. It can gather frames before it has a socket.
 type Link struct {
 	Remote Identity
+	// Told is the edition of the address book that the link has carried.
+	Told   uint64
 	socket *loop.Socket
 	out    []byte
 	sent   int

@@ -42,10 +42,16 @@ func newPair(t testing.TB) *pair {
 	p.ShortIO = 0.3
 	h := p.NewMachine("listener").Boot()
 	p.port = must(h.Listen(addr))
-	p.listener = Endpoint{h, "secret", Identity{Cluster: 7, Member: partmap.Member{Node: 1, Boot: 10}, Name: "n1"}}
-	p.dialler = Endpoint{p.NewMachine("dialler").Boot(), "secret", Identity{Cluster: 7, Member: partmap.Member{Node: 2, Boot: 20}, Name: "n2"}}
+	p.listener = Endpoint{Host: h, Secrets: secrets("secret"), Identity: Identity{Cluster: 7, Member: partmap.Member{Node: 1, Boot: 10}, Name: "n1"}}
+	p.dialler = Endpoint{Host: p.NewMachine("dialler").Boot(), Secrets: secrets("secret"), Identity: Identity{
+		Cluster: 7, Member: partmap.Member{Node: 2, Boot: 20}, Name: "n2", PeerAddr: "here",
+	}}
 	return p
 }
+
+func secrets(all ...string) func() []string { return func() []string { return all } }
+
+func claim(serial uint64, addr string) Claim { return Claim{Node: 2, Serial: serial, Addr: addr} }
 
 // meet accepts one connection while dial runs, and waits for the listener's verdict.
 func (p *pair) meet(dial func()) {
@@ -73,10 +79,29 @@ func TestHandshake(t *testing.T) {
 		purpose Purpose
 		refusal string
 	}{
-		"members":                  {func(*pair) {}, Control, ""},
-		"a newcomer":               {func(p *pair) { p.dialler.Identity = Identity{} }, Join, ""},
-		"a wrong secret":           {func(p *pair) { p.dialler.Secret = "other" }, Control, "wrong cluster secret"},
-		"a newcomer with none":     {func(p *pair) { p.dialler.Secret = "" }, Join, "wrong cluster secret"},
+		"members":                     {func(*pair) {}, Control, ""},
+		"a newcomer":                  {func(p *pair) { p.dialler.Identity = Identity{} }, Join, ""},
+		"a wrong secret":              {func(p *pair) { p.dialler.Secrets = secrets("other") }, Control, "wrong cluster secret"},
+		"a newcomer with none":        {func(p *pair) { p.dialler.Secrets = nil }, Join, "wrong cluster secret"},
+		"a dialler with two secrets":  {func(p *pair) { p.dialler.Secrets = secrets("new", "secret") }, Control, ""},
+		"a listener with two":         {func(p *pair) { p.listener.Secrets = secrets("new", "secret") }, Control, ""},
+		"two wrong secrets":           {func(p *pair) { p.dialler.Secrets = secrets("a", "b") }, Control, "wrong cluster secret"},
+		"a listener that is held":     {func(p *pair) { p.listener.Held.Store(true) }, Control, "still starting"},
+		"a finder that is held":       {func(p *pair) { p.listener.Held.Store(true); p.dialler.Held.Store(true) }, Find, ""},
+		"a finder of another cluster": {func(p *pair) { p.dialler.Cluster++ }, Find, "another cluster"},
+		"a replaced process":          {func(p *pair) { p.listener.Book.Learn(claim(1, "there")) }, Control, "claimed the address there"},
+		"a later claim": {func(p *pair) {
+			p.listener.Book.Learn(claim(1, "there"))
+			p.dialler.Book.Learn(claim(2, "here"))
+		}, Control, ""},
+		"the loser of a tie": {func(p *pair) {
+			p.listener.Book.Learn(claim(1, "there"))
+			p.dialler.Book.Learn(claim(1, "here"))
+		}, Control, "claimed the address there"},
+		"a contested claim": {func(p *pair) {
+			p.listener.Book.Contests = func(Claim) bool { return true }
+			p.dialler.Book.Learn(claim(1, "here"))
+		}, Control, "running at another address"},
 		"another cluster":          {func(p *pair) { p.dialler.Cluster++ }, Replication, "another cluster"},
 		"a listener in no cluster": {func(p *pair) { p.listener.Cluster = 0 }, Join, "no cluster yet"},
 		"an address that moved":    {func(p *pair) { p.listener.Member.Node = 3 }, Bulk, "another node has this address"},
@@ -135,15 +160,15 @@ func TestDiallerRefusesAnotherVersionAndAListenerThatCannotProveTheSecret(t *tes
 func TestProofIsGoodForOneConnectionOnly(t *testing.T) {
 	p := newPair(t)
 	mine := hello{Version: Version, Purpose: Control, From: p.dialler.Identity, To: 1}
-	var mac []byte
+	var mac [][]byte
 	for _, good := range []bool{true, false} {
 		p.meet(func() {
 			c := p.raw()
 			var theirs hello
 			if must(0, errors.Join(c.SendValue(mine), c.ReceiveValue(&theirs))); mac == nil {
-				mac = p.dialler.mac("dialler", mine, theirs)
+				mac = sign(p.dialler.secrets(), "dialler", mine, theirs)
 			}
-			must(0, c.SendValue(proof{MAC: mac}))
+			must(0, c.SendValue(proof{MACs: mac}))
 		})
 		if p.admitted != good {
 			t.Errorf("admitted is %t: %v", p.admitted, p.err)
@@ -226,7 +251,7 @@ func FuzzFrames(f *testing.F) {
 }
 
 func FuzzHandshake(f *testing.F) {
-	f.Add(Encode(hello{Version: Version, Purpose: Join}), Encode(proof{MAC: make([]byte, 32)}))
+	f.Add(Encode(hello{Version: Version, Purpose: Join}), Encode(proof{MACs: [][]byte{make([]byte, 32)}}))
 	f.Fuzz(func(t *testing.T, hello, proof []byte) {
 		p := newPair(t)
 		if p.meet(func() { _, _ = p.raw().Write(slices.Concat(frame(hello), frame(proof))) }); p.admitted || p.err == nil {

@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"os"
@@ -58,6 +59,9 @@ func (p *Port) pass(now time.Duration) time.Duration {
 	p.freeAt = max(p.freeAt, now) + p.PerPacket
 	return p.freeAt - now
 }
+
+// Route makes later dials to an address reach that port of a machine, whatever its name.
+func (w *World) Route(addr string, to *Machine) { w.routes[addr] = to }
 
 // Cut parts two machines. Like TCP, their connections hold data until the cut heals.
 func (w *World) Cut(a, b *Machine) {
@@ -195,7 +199,7 @@ func (p *Process) connect(addr string, deadline host.Instant) (*endpoint, error)
 	if err != nil {
 		return nil, err
 	}
-	target := w.machine(name)
+	target := cmp.Or(w.routes[addr], w.machine(name))
 	if target == nil {
 		return nil, &net.DNSError{Err: "no such host", Name: name, IsNotFound: true}
 	}

@@ -56,6 +56,7 @@ type World struct {
 	failure    error
 
 	machines []*Machine
+	routes   map[string]*Machine // by address
 	links    map[[2]*Machine]*link
 	held     []*endpoint // whose inbound data waits for a cut to heal
 
@@ -73,7 +74,7 @@ func NewWorld(seed uint64) *World {
 		SocketBytes: 256 << 10, ShortIO: 0.02, ResetOnHeal: 0.25,
 		Preempt: 0.05, MaxPreempt: time.Millisecond,
 		seed: seed, dice: rand.New(rand.NewPCG(seed, 1)), rand: rand.New(rand.NewPCG(seed, 2)),
-		links: map[[2]*Machine]*link{},
+		links: map[[2]*Machine]*link{}, routes: map[string]*Machine{},
 	}
 }
 

@@ -14,6 +14,7 @@ var faults = []fault{
 	isolate, split, cutLink, delay, resetConnections,
 	stallDisk, slowDisk, fillDisk, failWrite, failSync, corrupt, restoreOldDisk, wipe,
 	move, join, drain, remove,
+	moveFolders, swapAddresses, cloneFolder,
 }
 
 func (c *cluster) crash(what string, powerCut bool, victims ...*server) {

@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/agent"
 	"example.com/baton/internal/control/consensus"
+	"example.com/baton/internal/control/finder"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/node"
@@ -21,11 +22,14 @@ type server struct {
 	*simhost.Machine
 	cluster *cluster
 	profile partmap.Profile
+	seeds   []string        // in place of all the others, if it is not nil
 	images  []simhost.Image // of its disk in the past
 
 	id        partmap.NodeID // kept after its removal, for it may win an election before it finds out
 	inService bool           // it has been started, and not removed
 	starts    int
+	moves     int  // to a new peer address
+	cloned    bool // so it may find that its place has been taken
 	// These are of the running process. The node is nil until it has loaded.
 	node     *node.Node
 	arena    *store.Arena
@@ -43,7 +47,7 @@ type server struct {
 	diskShortUntil time.Duration
 }
 
-func (s *server) String() string { return s.Name() }
+func (s *server) String() string { return s.Machine.Name() }
 
 // ail records that a fault touches the server, until end is called.
 func (s *server) ail(what string) (end func()) {
@@ -66,12 +70,15 @@ func (s *server) start() {
 	cfg := c.shape.node
 	cfg.Profile, cfg.Arena = s.profile, s.arena
 	cfg.Authenticate = func(string, string) auth.Rights { return auth.All }
-	cfg.Log = c.logger(s.Name(), func(l logLine) { c.heard(s, l) })
+	cfg.Log = c.logger(s.String(), func(l logLine) { c.heard(s, l) })
 	cfg.Observe = func(m *partmap.Map, d *consensus.Delta) { c.observe(s, m, d) }
 	for _, other := range c.servers {
 		if other != s && other.inService {
-			cfg.Join = append(cfg.Join, other.profile.PeerAddr)
+			cfg.Join = append(cfg.Join, other.seedAddr())
 		}
+	}
+	if s.seeds != nil {
+		cfg.Join = s.seeds
 	}
 	p.Go(func() {
 		clients, clientsErr := p.Listen(s.profile.Addr)
@@ -114,16 +121,20 @@ func (s *server) restartLater() {
 
 var errStopped = errors.New("stopped")
 
-// supervise ends a process that has failed or stopped. Only a fault may make it fail.
-func (s *server) supervise() {
-	c := s.cluster
+// failure returns why the process is about to exit, if it is.
+func (s *server) failure() error {
 	if s.node != nil && s.err == nil {
 		select {
 		case s.err = <-s.node.Failed():
 		default:
 		}
 	}
-	err := s.err
+	return s.err
+}
+
+// supervise ends a process that has failed or stopped. Only a fault may make it fail.
+func (s *server) supervise() {
+	c, err := s.cluster, s.failure()
 	if err == nil {
 		return
 	}
@@ -133,6 +144,8 @@ func (s *server) supervise() {
 	case errors.Is(err, agent.ErrRemoved):
 		s.inService = false
 	case errors.Is(err, errStopped):
+	case errors.Is(err, finder.ErrDuplicate) && (s.cloned || s.moves > 0 && c.badDisk == s): // an old disk may not know its own claim
+		c.counts["exits of replaced processes"]++
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.ENOSPC):
 		c.counts["exits for disk errors"]++
 	case c.badDisk == s && strings.Contains(err.Error(), "move the folder aside"):

@@ -1,0 +1,248 @@
+// Package finder lets nodes find each other when their addresses change, and keeps two copies of one
+// folder from both running.
+//
+// A node is its folder. A folder that starts at a new address may have been moved, or copied while the
+// original runs on, and nothing in it tells which. So a live incumbent wins. The process asks its old
+// address, and has every node that it can reach ask too. If anything answers there under its id, it
+// stops. Once a majority of the voters, itself included, has found nothing, it makes a peer.Claim.
+//
+// None of that needs the map to change, so it works when all nodes have moved at once. Whoever is asked
+// passes on the addresses of the nodes that it has met, so one live address leads to the rest.
+//
+// The incumbent may have been only paused or cut off. Safety therefore rests on the order of claims, not
+// on the asking: a node that knows of a claim takes nothing more from a process at an earlier address,
+// tells the claim before it says anything else to a peer, and saves it before it helps the claimant
+// to vote. Package testing/votemodel shows that each of these is needed. The newcomer is then just a node
+// that has restarted on a disk that may be old, which the rules allow for. The replaced process soon has
+// no controller, asks around like any node without one, learns of the claim and stops.
+package finder
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/peer"
+)
+
+const (
+	// lookTime is how long a node that starts at its usual address waits to hear otherwise.
+	lookTime = 100 * time.Millisecond
+	// askInterval is the least time between two questions to one address.
+	askInterval = 250 * time.Millisecond
+	// wordTime is how long a node's word that the old address is vacant counts.
+	wordTime = 3 * time.Second
+	// A node without a controller asks around, first after the shorter time and at last once in the longer.
+	firstSearch, slowestSearch = 500 * time.Millisecond, 2 * time.Second
+)
+
+// ErrDuplicate stops a process whose node runs, or has since run, at another address.
+var ErrDuplicate = errors.New("two processes have run from copies of one folder")
+
+// Config is what a finder needs of its node. The functions may be called by any thread.
+type Config struct {
+	Endpoint *peer.Endpoint // held, until the finder releases it
+	Loop     *loop.Loop
+	// Home is the node's address according to its folder, unless the book has a claim.
+	Home  string
+	Map   func() *partmap.Map // may be just a directory
+	Seeds func() []string
+	// Led reports whether the node knows of a controller.
+	Led  func() bool
+	Fail func(error)
+	Log  *slog.Logger
+}
+
+// Finder belongs to its loop. Its exported methods may be called by any thread.
+type Finder struct {
+	Config
+	host host.Host
+	self partmap.NodeID
+	task *loop.Task
+
+	startedAt host.Instant
+	started   host.Signal // nil once Start has been told to return
+	startErr  error
+	stopped   bool
+	sure      bool // of its address
+	loaded    bool
+	problem   atomic.Pointer[string]
+
+	voters int // the fewest in any map that it has heard of, since its own may be old
+	places []*place
+	met    atomic.Pointer[[]string] // the addresses of nodes that have asked or answered, newest last
+
+	lostAt, searchAt host.Instant
+}
+
+// New returns a finder that answers others. Call Start next.
+func New(cfg Config) *Finder {
+	f := &Finder{Config: cfg, host: cfg.Endpoint.Host, self: cfg.Endpoint.Member.Node, voters: len(cfg.Map().Voters())}
+	f.task = cfg.Loop.NewTask(f.run)
+	f.met.Store(new([]string))
+	return f
+}
+
+// Start waits for a first look at the node's last address, and fails if the node runs there.
+func (f *Finder) Start() error {
+	started := f.host.NewSignal()
+	f.Loop.Do(func() {
+		f.startedAt, f.started = f.host.Now(), started
+		f.run()
+	})
+	started.Wait(host.Forever)
+	return f.startErr
+}
+
+// Release lets the endpoint talk to the cluster, as soon as the node is sure of its address.
+func (f *Finder) Release() {
+	f.Loop.Do(func() {
+		f.loaded = true
+		f.run()
+	})
+}
+
+// Post tells the finder that the book has changed.
+func (f *Finder) Post() { f.task.Post() }
+
+// Problem says what a node at a new address is waiting for, if anything.
+func (f *Finder) Problem() string {
+	if p := f.problem.Load(); p != nil {
+		return *p
+	}
+	return ""
+}
+
+// lastAddr is where the node last ran, as far as is known.
+func (f *Finder) lastAddr() string { return f.Endpoint.Book.Addr(f.self, f.Home) }
+
+func (f *Finder) run() {
+	if f.startedAt == 0 || f.stopped {
+		return
+	}
+	switch now, last := f.host.Now(), f.lastAddr(); {
+	case last != f.Endpoint.PeerAddr && f.sure:
+		f.stop(fmt.Errorf("%w: the other has taken this node's place, at %s; if it is gone for good, start this one again", ErrDuplicate, last))
+	case last != f.Endpoint.PeerAddr:
+		f.move(last, now)
+	case !f.sure:
+		f.look(now)
+	default:
+		f.search(now)
+	}
+	if f.sure && f.loaded && !f.stopped {
+		f.Endpoint.Held.Store(false)
+	}
+}
+
+func (f *Finder) stop(err error) {
+	f.stopped = true
+	if f.Endpoint.Held.Store(true); f.started == nil {
+		f.Fail(err)
+		return
+	}
+	f.startErr = err
+	f.endStart()
+}
+
+func (f *Finder) endStart() {
+	if started := f.started; started != nil {
+		f.started = nil
+		started.Notify()
+	}
+}
+
+func (f *Finder) becomeSure() {
+	f.sure = true
+	f.problem.Store(nil)
+	f.endStart()
+	f.task.Post()
+}
+
+// look is the start of a node at its usual address. A copy may have claimed another meanwhile, or may advertise the same one.
+func (f *Finder) look(now host.Instant) {
+	const few = 3
+	if len(f.places) == 0 {
+		addrs := []string{f.Endpoint.PeerAddr, f.pick(f.Seeds())}
+		for voters := f.voterAddrs(); len(addrs) < 2+few; {
+			addrs = append(addrs, f.pick(voters))
+		}
+		f.ask(addrs, "", now)
+	}
+	own := f.place(f.Endpoint.PeerAddr)
+	told := slices.ContainsFunc(f.places, func(p *place) bool { return p.node != 0 && p.node != f.self })
+	waiting := own.asking || !told && slices.ContainsFunc(f.places, func(p *place) bool { return p.asking })
+	if until := f.startedAt.Add(lookTime); waiting && now < until {
+		f.task.RunBy(until)
+	} else {
+		f.becomeSure()
+	}
+}
+
+// move claims this process's address, once enough nodes have found the last one vacant.
+func (f *Finder) move(last string, now host.Instant) {
+	var witnesses []*place
+	for _, p := range f.places {
+		if p.foundVacant(last, now) && !slices.ContainsFunc(witnesses, func(w *place) bool { return w.node == p.node }) {
+			witnesses = append(witnesses, p)
+		}
+	}
+	lacking := f.voters/2 + 1 - len(witnesses)
+	if self := f.Map().Node(f.self); self != nil && self.Voter {
+		lacking--
+	}
+	tried := f.place(last).endedAt != 0
+	if tried {
+		f.endStart()
+	}
+	if lacking > 0 || !tried {
+		f.problem.Store(new(fmt.Sprintf("it has a new address, and waits until %d more of the nodes have found nothing at its old one, %s", max(lacking, 1), last)))
+		f.ask(slices.Concat([]string{last}, f.Seeds(), f.voterAddrs(), f.addrs()), last, now)
+		f.task.RunBy(now.Add(askInterval))
+		return
+	}
+	f.Log.Info("this node has a new address", "old", last, "new", f.Endpoint.PeerAddr)
+	f.Endpoint.Book.Learn(peer.Claim{Node: f.self, Serial: f.Endpoint.Book.Latest(f.self).Serial + 1, Addr: f.Endpoint.PeerAddr})
+	f.becomeSure()
+	for _, p := range witnesses { // they may know no other way to this node
+		f.start(p, "", now)
+	}
+}
+
+// search asks around while there is no controller, in case the others have moved or this process has been replaced.
+func (f *Finder) search(now host.Instant) {
+	switch {
+	case f.Led():
+		f.lostAt, f.searchAt = 0, now.Add(firstSearch)
+	case f.lostAt == 0:
+		f.lostAt, f.searchAt = now, now.Add(firstSearch)
+	case now >= f.searchAt:
+		f.ask([]string{f.pick(f.Seeds()), f.pick(f.voterAddrs()), f.pick(f.addrs())}, "", now)
+		f.searchAt = now.Add(min(max(now.Sub(f.lostAt)/8, askInterval), slowestSearch))
+	}
+	f.task.RunBy(f.searchAt)
+}
+
+// pick returns one of the addresses at random, or "".
+func (f *Finder) pick(addrs []string) string {
+	if len(addrs) == 0 {
+		return ""
+	}
+	return addrs[f.host.Random()%uint64(len(addrs))]
+}
+
+// voterAddrs returns the last known addresses of the other voters. Any thread may call it.
+func (f *Finder) voterAddrs() (addrs []string) {
+	for _, n := range f.Map().Nodes {
+		if n.Voter && n.ID != f.self {
+			addrs = append(addrs, f.Endpoint.Book.Addr(n.ID, n.PeerAddr))
+		}
+	}
+	return addrs
+}
