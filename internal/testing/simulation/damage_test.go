@@ -152,6 +152,9 @@ func (c *cluster) snapshotAll() {
 }
 
 func (c *cluster) checkKeys() {
+	if c.violation != nil {
+		return // a node may be down
+	}
 	c.talk(c.activeOf("b"), "HLEN b", fmt.Sprint(":", historyChanges))
 	c.talk(c.activeOf("a"), "HLEN a", ":6")
 	for p, key := range []string{"b", "a"} {
@@ -214,7 +217,9 @@ func (c *cluster) damageAndMend(kind string, older simhost.Image, harm func(*tar
 	}
 	c.checkKeys()
 	c.readFromTheStart()
-	c.scrub(s)
+	if c.scrub(s); c.violation != nil {
+		return
+	}
 	// A journal holds space that is free, where damage does no harm, and its last batch may be torn by any crash.
 	if damagedFiles(s) == 0 && kind != "journal" && !mayPassForOld && !unchanged {
 		c.violate("nobody noticed the damage to %s", t.name)
