@@ -162,12 +162,10 @@ type disk struct {
 }
 
 func (d disk) Open(name string, mode host.Mode) (host.File, error) {
-	if !mode.Reading() || !d.guard.armed.Load() {
-		f, err := d.Disk.Open(name, mode)
-		if err != nil {
-			return nil, err
-		}
-		return writer{f, d.guard, name}, nil
+	if !mode.Reading() {
+		return d.openWriter(name, mode)
+	} else if !d.guard.armed.Load() {
+		return d.Disk.Open(name, mode)
 	}
 	var f host.File
 	ran, err := d.guard.run(call{name, -1}, func() (err error) { f, err = d.Disk.Open(name, mode); return err }, func() {
@@ -233,15 +231,36 @@ type writer struct {
 	host.File
 	guard *Guard
 	name  string
+	// reserved is the room that the file's user counts on, even if damage has since cut the file short.
+	reserved atomic.Int64
 }
 
-func (w writer) WriteAt(p []byte, offset int64) (int, error) {
+func (d disk) openWriter(name string, mode host.Mode) (host.File, error) {
+	f, err := d.Disk.Open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	size, err := f.Size()
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	w := &writer{File: f, guard: d.guard, name: name}
+	w.reserved.Store(size)
+	return w, nil
+}
+
+func (w *writer) Allocate(size int64) error {
+	err := w.File.Allocate(size)
+	if err == nil {
+		w.reserved.Store(max(size, w.reserved.Load()))
+	}
+	return err
+}
+
+func (w *writer) WriteAt(p []byte, offset int64) (int, error) {
 	for first := true; ; first = false {
 		n, err := w.File.WriteAt(p, offset)
-		if !errors.Is(err, syscall.ENOSPC) || w.guard.stopped() {
-			return n, err
-		}
-		if size, sizeErr := w.Size(); sizeErr != nil || offset+int64(len(p)) > size {
+		if !errors.Is(err, syscall.ENOSPC) || w.guard.stopped() || offset+int64(len(p)) > w.reserved.Load() {
 			return n, err
 		}
 		if first {

@@ -106,6 +106,7 @@ func TestOnAFullDiskAnOverwriteWaitsAndGrowthFails(t *testing.T) {
 	if _, err := f.WriteAt([]byte("longer"), 0); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("growing: %v", err)
 	}
+	r.disk.Truncate("0", 1)
 	if _, err := f.WriteAt([]byte("over"), 0); err != nil || r.world.Now() < time.Minute {
 		t.Errorf("overwriting: %v after %v", err, r.world.Now())
 	}
