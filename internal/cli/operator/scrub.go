@@ -52,11 +52,12 @@ func (o *Operator) scrubNode(ctx context.Context, n admin.Node) error {
 		}
 		if s.Read && !s.Mending {
 			break
-		} else if s.Read {
-			o.Progress.Show(name + " is mending its files")
-		} else {
-			o.Progress.Show(name + " is reading its files")
 		}
+		doing := "reading"
+		if s.Read {
+			doing = "mending"
+		}
+		o.Progress.Show(name + " is " + doing + " its files")
 		if err := client.Pause(ctx, pause); err != nil {
 			return err
 		}

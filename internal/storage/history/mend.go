@@ -14,6 +14,12 @@ func (s *Shelf) keepIndex(number uint64, list index) {
 	s.indexes[number] = list
 }
 
+func (s *Shelf) dropIndex(number uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.indexes, number)
+}
+
 func (s *Shelf) index(number uint64) (list index, shelved bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -110,13 +110,13 @@ func (s *Shelf) Bytes() int64 { return s.bytes.Load() }
 
 // Remove deletes a segment that no copy needs.
 func (s *Shelf) Remove(segment Segment) error {
+	s.dropIndex(segment.Number) // first, or a scrub could take the file for missing
 	if err := s.disk.Remove(segmentName(segment.Number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	s.bytes.Add(-segment.Bytes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.indexes, segment.Number)
 	s.segments = slices.DeleteFunc(s.segments, func(other Segment) bool { return other.Number == segment.Number })
 	return nil
 }
