@@ -2,7 +2,6 @@ package controller
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"example.com/baton/internal/control/admin"
@@ -37,14 +36,9 @@ func (d *draft) recover(p record.PartitionID, e *partmap.Entry, answers []answer
 // highest returns the answer with the longest log. Among equals a damaged copy comes last,
 // since it has its history still to fetch, and otherwise the plan decides.
 func (d *draft) highest(p record.PartitionID, answers []answer) answer {
-	rank := func(a answer) uint {
-		if a.Damaged {
-			return math.MaxUint
-		}
-		return min(uint(slices.Index(d.m.Plan[p], a.from.Node)), math.MaxUint-1)
-	}
+	flaws := func(a answer) []uint { return []uint{oneIf(a.Damaged), d.placeInPlan(p, a.from.Node)} }
 	return slices.MaxFunc(answers, func(a, b answer) int {
-		return cmp.Or(cmp.Compare(a.Branch, b.Branch), cmp.Compare(a.Index, b.Index), cmp.Compare(rank(b), rank(a)))
+		return cmp.Or(cmp.Compare(a.Branch, b.Branch), cmp.Compare(a.Index, b.Index), slices.Compare(flaws(b), flaws(a)))
 	})
 }
 

@@ -10,50 +10,6 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// news is what the reports say about one partition's current epoch.
-type news struct {
-	proposal *partition.Proposal
-	stalled  partmap.NodeID
-	answers  []answer
-	lacking  []partmap.NodeID
-}
-
-var noNews news
-
-func (d *draft) gatherNews() map[record.PartitionID]*news {
-	all := map[record.PartitionID]*news{}
-	about := func(p record.PartitionID, epoch record.Epoch) *news {
-		if int(p) >= d.m.Partitions || epoch != 0 && epoch != d.m.Entries[p].Epoch {
-			return &news{}
-		}
-		if all[p] == nil {
-			all[p] = &news{}
-		}
-		return all[p]
-	}
-	for _, n := range d.m.Nodes {
-		r := d.reportOf(n.ID)
-		if r == nil {
-			continue
-		}
-		for i, p := range r.Proposals {
-			about(p.Partition, p.Epoch).proposal = &r.Proposals[i]
-		}
-		for _, s := range r.Stalls {
-			about(s.Partition, s.Epoch).stalled = s.Node
-		}
-		for _, a := range r.Answers {
-			to := about(a.Partition, a.Epoch)
-			to.answers = append(to.answers, answer{a, partmap.Member{Node: n.ID, Boot: n.Boot}})
-		}
-		for _, p := range r.Lacking {
-			to := about(p, 0)
-			to.lacking = append(to.lacking, n.ID)
-		}
-	}
-	return all
-}
-
 // reconcile gives a new epoch to each partition whose roles should change.
 func (d *draft) reconcile() {
 	all := d.gatherNews()
@@ -147,41 +103,62 @@ func (d *draft) fitMembers(p record.PartitionID, e *partmap.Entry, n *news) (fit
 	return fit
 }
 
-// best picks an active: one that is staying, has all the history, and comes early in the plan.
+// best picks an active. In order of weight, it is not stopping, has its older history, is not shunned,
+// and comes early in the plan.
 func (d *draft) best(p record.PartitionID, members []partmap.Member, n *news) partmap.Member {
-	cost := func(m partmap.Member) uint {
-		cost := min(uint(slices.Index(d.m.Plan[p], m.Node)), 63)
-		for i, bad := range []bool{d.m.Node(m.Node).Shunned, slices.Contains(n.lacking, m.Node), d.m.Node(m.Node).Stopping} {
-			if bad {
-				cost |= 64 << i
-			}
-		}
-		return cost
+	flaws := func(m partmap.Member) []uint {
+		node := d.m.Node(m.Node)
+		return []uint{oneIf(node.Stopping), oneIf(slices.Contains(n.lacking, m.Node)), oneIf(node.Shunned), d.placeInPlan(p, m.Node)}
 	}
-	return slices.MinFunc(members, func(a, b partmap.Member) int { return cmp.Compare(cost(a), cost(b)) })
+	return slices.MinFunc(members, func(a, b partmap.Member) int { return slices.Compare(flaws(a), flaws(b)) })
+}
+
+// placeInPlan is 0 for the preferred active, and highest for a node that the plan does not name.
+func (d *draft) placeInPlan(p record.PartitionID, id partmap.NodeID) uint {
+	return uint(slices.Index(d.m.Plan[p], id))
+}
+
+func oneIf(b bool) uint {
+	if b {
+		return 1
+	}
+	return 0
 }
 
 // withoutSpares drops the replicas that are stopping, and those that the plan has replaced.
 func (d *draft) withoutSpares(p record.PartitionID, e, next *partmap.Entry, fit []partmap.Member, n *news) []partmap.Member {
+	if d.handingOver(e, next) {
+		return fit
+	}
 	plan := d.m.Plan[p]
-	// A former active parks commands only while it is a member. Dropped before its successor has the
-	// map, it would send clients to a node that sends them back. And a new epoch before the successor
-	// serves would make it start opening again, in the middle of the pause.
-	r := d.reportOf(next.Active.Node)
-	handedOver := next.Cause != partmap.HandOver && (e.Cause != partmap.HandOver || r != nil && r.MapIndex >= e.Index && !r.Changing)
-	// A move ends only once every planned copy is a member, and has said since that it has the history.
-	moved := next.Cause == partmap.Settle && slices.Contains(plan, next.Active.Node) && !slices.ContainsFunc(plan, func(id partmap.NodeID) bool {
-		r := d.reportOf(id)
-		return r == nil || r.MapIndex < e.Index || slices.Contains(n.lacking, id) ||
-			!slices.ContainsFunc(fit, func(m partmap.Member) bool { return m.Node == id })
-	})
+	moved := next.Cause == partmap.Settle && slices.Contains(plan, next.Active.Node) && d.planIsMet(p, e, fit, n)
 	keep := slices.DeleteFunc(slices.Clone(fit), func(m partmap.Member) bool {
-		return m != next.Active && handedOver && (d.m.Node(m.Node).Stopping || moved && !slices.Contains(plan, m.Node))
+		return m != next.Active && (d.m.Node(m.Node).Stopping || moved && !slices.Contains(plan, m.Node))
 	})
 	if len(keep) < d.m.MinCopies {
 		return fit
 	}
 	return keep
+}
+
+// handingOver reports whether a successor has been named and does not serve yet. No member is dropped meanwhile.
+// The former active parks commands only while it is a member: without that it would send clients to a node that
+// has no new map yet, and sends them back. And a new epoch would make the successor start opening again.
+func (d *draft) handingOver(e, next *partmap.Entry) bool {
+	r := d.reportOf(next.Active.Node)
+	serves := r != nil && r.MapIndex >= e.Index && !r.Changing
+	return next.Cause == partmap.HandOver || e.Cause == partmap.HandOver && !serves
+}
+
+// planIsMet reports whether every planned copy is a fit member, and has said in this epoch that it has its history.
+func (d *draft) planIsMet(p record.PartitionID, e *partmap.Entry, fit []partmap.Member, n *news) bool {
+	for _, id := range d.m.Plan[p] {
+		r, member := d.reportOf(id), slices.ContainsFunc(fit, func(m partmap.Member) bool { return m.Node == id })
+		if !member || r == nil || r.MapIndex < e.Index || slices.Contains(n.lacking, id) {
+			return false
+		}
+	}
+	return true
 }
 
 // pending lists the planned copies that are not members, and if those cannot bring the

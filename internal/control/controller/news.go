@@ -1,0 +1,52 @@
+package controller
+
+import (
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// news is what the reports say about one partition's current epoch.
+type news struct {
+	proposal *partition.Proposal
+	stalled  partmap.NodeID
+	answers  []answer
+	lacking  []partmap.NodeID // those whose copies are still after older history
+}
+
+var noNews news
+
+// gatherNews sorts the nodes' reports by partition, and drops what they say of other epochs.
+func (d *draft) gatherNews() map[record.PartitionID]*news {
+	all := map[record.PartitionID]*news{}
+	about := func(p record.PartitionID, epoch record.Epoch) *news {
+		if int(p) >= d.m.Partitions || epoch != 0 && epoch != d.m.Entries[p].Epoch {
+			return &news{}
+		}
+		if all[p] == nil {
+			all[p] = &news{}
+		}
+		return all[p]
+	}
+	for _, n := range d.m.Nodes {
+		r := d.reportOf(n.ID)
+		if r == nil {
+			continue
+		}
+		for i, p := range r.Proposals {
+			about(p.Partition, p.Epoch).proposal = &r.Proposals[i]
+		}
+		for _, s := range r.Stalls {
+			about(s.Partition, s.Epoch).stalled = s.Node
+		}
+		for _, a := range r.Answers {
+			to := about(a.Partition, a.Epoch)
+			to.answers = append(to.answers, answer{a, partmap.Member{Node: n.ID, Boot: n.Boot}})
+		}
+		for _, p := range r.Lacking {
+			to := about(p, 0)
+			to.lacking = append(to.lacking, n.ID)
+		}
+	}
+	return all
+}
