@@ -52,7 +52,7 @@ func Follow(ctx context.Context, cfg Config) (*Consumer, error) {
 }
 
 func (c *Consumer) start(ctx context.Context) error {
-	cfg, count := &c.r.cfg, len(c.r.routes.actives)
+	cfg, count := &c.r.cfg, c.r.routes.Partitions()
 	c.streams = make([]*stream, count)
 	if cfg.Name != "" {
 		return c.join(ctx)

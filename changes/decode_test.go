@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+
+	"example.com/baton/client"
 )
 
 // sampleRead is written out from docs/streams.md, independently of the fake cluster.
@@ -19,9 +21,9 @@ var sampleRead = strings.ReplaceAll("*2 *5 :7 $7 changes $16 00000002000000ab :1
 	"*5 :7 $3 end $16 00000002000000ab :12 $10 lost-lease ", " ", "\r\n")
 
 func decode(src io.Reader) ([]Event, error) {
-	d := decoder{reader: &reader{src: src}}
+	d := decoder{Reader: client.NewReader(src, "a:1")}
 	events := d.events()
-	return events, d.err
+	return events, d.Err()
 }
 
 func TestDecodeDocumentedReply(t *testing.T) {
@@ -57,6 +59,7 @@ func putsReply(events, changes, valueBytes int) []byte {
 }
 
 func TestDecodeAcrossChunks(t *testing.T) {
+	const chunkBytes = 128 << 10 // what a Reader allocates at a time
 	for _, size := range []int{1000, chunkBytes, 5*chunkBytes + 1} {
 		count := 4*chunkBytes/size + 2
 		events, err := decode(bytes.NewReader(putsReply(1, count, size)))
@@ -82,23 +85,13 @@ func FuzzDecode(f *testing.F) {
 		if (err1 == nil) != (err2 == nil) || err1 == nil && !reflect.DeepEqual(whole, trickled) {
 			t.Fatalf("whole: %v, %v; byte by byte: %v, %v", whole, err1, trickled, err2)
 		}
-		reply := (&reader{src: bytes.NewReader(data)}).value(0)
+		reply := client.NewReader(bytes.NewReader(data), "a:1").Value()
 		fieldsOf(reply).log()
-		if whole, err := parseNews(question{}, reply, "a:1", 4); err == nil && len(whole.actives) != 4 {
+		if whole, err := client.ParseNews(client.Question{}, reply, "a:1", 4); err == nil && len(whole.Actives) != 4 {
 			t.Fatal(whole)
 		}
-		movedTo(&ServerError{"a:1", string(data)})
+		client.MovedTo(&ServerError{Addr: "a:1", Message: "MOVED " + string(data)})
 	})
-}
-
-func TestMovedTo(t *testing.T) {
-	for message, want := range map[string]string{
-		"MOVED 1 b:2": "b:2", "MOVED 1 :2": "a:2", "MOVED 1 ::1:2": "[::1]:2", "MOVED 1 [::1]:2": "[::1]:2",
-	} {
-		if got := movedTo(&ServerError{"a:1", message}); got != want {
-			t.Errorf("%s: got %s", message, got)
-		}
-	}
 }
 
 func FuzzPosition(f *testing.F) {
@@ -119,13 +112,13 @@ func BenchmarkDecode(b *testing.B) {
 	for _, shape := range [][3]int{{16, 170, 256}, {256, 1, 256}, {16, 500, 16}} {
 		b.Run(fmt.Sprintf("events=%d/changes=%d/value=%d", shape[0], shape[1], shape[2]), func(b *testing.B) {
 			reply, src := putsReply(shape[0], shape[1], shape[2]), &bytes.Reader{}
-			d := decoder{reader: &reader{src: src}}
+			d := decoder{Reader: client.NewReader(src, "a:1")}
 			b.SetBytes(int64(len(reply)))
 			b.ReportAllocs()
 			for b.Loop() {
 				src.Reset(reply)
-				if d.events(); d.err != nil {
-					b.Fatal(d.err)
+				if d.events(); d.Err() != nil {
+					b.Fatal(d.Err())
 				}
 			}
 		})

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"math/bits"
 	"time"
+
+	"example.com/baton/client"
 )
 
 // A cluster is what a seed says of its cluster.
 type cluster struct {
 	history ID
-	news    // the whole map
+	whole   client.News
 }
 
 // discover asks all the seeds at once and believes the first that answers. Only two at a time send their maps.
@@ -50,25 +52,47 @@ func discover(ctx context.Context, cfg *Config) (cluster, error) {
 }
 
 func describe(ctx context.Context, cfg *Config, addr string, fetching chan struct{}) (cluster, error) {
-	c, err := dial(ctx, cfg, addr)
+	c, err := cfg.dial(ctx, addr)
 	if err != nil {
 		return cluster{}, err
 	}
-	defer c.close()
-	reply, err := c.call("CHANGES.INFO")
+	defer c.Close()
+	ask := func(args ...string) (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+		defer cancel()
+		reply, err := c.Call(ctx, args...)
+		return reply, silent(addr, err)
+	}
+	reply, err := ask("CHANGES.INFO")
 	if err != nil {
 		return cluster{}, err
 	}
 	f := fieldsOf(reply)
-	history, partitions := f.id("history"), f.natural("partitions")
-	if f.check(partitions <= slotCount && bits.OnesCount64(partitions) == 1, "partitions"); f.err != nil {
-		return cluster{}, f.err
+	history, partitions := f.id("history"), f.Natural("partitions")
+	if f.Check(partitions <= client.Slots && bits.OnesCount64(partitions) == 1, "partitions"); f.Err() != nil {
+		return cluster{}, f.Err()
 	}
 	fetching <- struct{}{}
 	defer func() { <-fetching }()
-	if reply, err = c.call("CLUSTER", "ACTIVES", "0"); err != nil {
+	q := client.Question{At: time.Now()}
+	if reply, err = ask(q.Command()...); err != nil {
 		return cluster{}, err
 	}
-	whole, err := parseNews(question{at: time.Now()}, reply, addr, int(partitions))
+	whole, err := client.ParseNews(q, reply, addr, int(partitions))
 	return cluster{history, whole}, err
+}
+
+func (c *Config) dial(ctx context.Context, addr string) (*client.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	defer cancel()
+	conn, err := client.Dial(ctx, addr, client.Login{User: c.User, Password: c.Password, TLS: c.TLS})
+	return conn, silent(addr, err)
+}
+
+// silent keeps a node's silence from passing for the end of the caller's context.
+func silent(addr string, err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%s: %w", addr, errSilent)
+	}
+	return err
 }

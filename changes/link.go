@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"example.com/baton/client"
 )
 
 // readBytes is the size of the batches to ask each of so many nodes for. They share one budget, so
@@ -53,7 +55,7 @@ type link struct {
 // A dueReply says what to do with a reply. The zero value discards it.
 type dueReply struct {
 	block    time.Duration // of a READ
-	question *question
+	question *client.Question
 	request  *request
 	attempt  int
 }
@@ -89,7 +91,7 @@ func (l *link) send(due dueReply, args ...string) {
 		l.hear()
 	}
 	l.due = append(l.due, due)
-	l.out = appendCommand(l.out, args...)
+	l.out = client.AppendCommand(l.out, args...)
 	select {
 	case l.wake <- struct{}{}:
 	default:
@@ -107,6 +109,8 @@ func (l *link) readMore() {
 }
 
 func milliseconds(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) }
+
+func decimal(n uint64) string { return strconv.FormatUint(n, 10) }
 
 // release notes that a reply's events have been taken.
 func (l *link) release() {
@@ -137,22 +141,23 @@ func (r *router) newLink(addr string) *link {
 }
 
 func (r *router) serve(ctx context.Context, l *link) error {
-	c, err := dial(ctx, &r.cfg, l.addr)
+	c, err := r.cfg.dial(ctx, l.addr)
 	if err != nil {
 		return err
 	}
-	r.locked(func() { l.roundTrip = c.roundTrip })
+	defer c.Close()
+	context.AfterFunc(ctx, func() { c.Close() })
+	r.locked(func() { l.roundTrip = c.RoundTrip })
 	r.workers.Go(func() { r.write(ctx, l, c) })
-	c.in.src = heardReader{c, l}
-	for d := (&decoder{reader: c.in}); ; {
+	for d := (&decoder{Reader: client.NewReader(heardReader{c, l}, l.addr)}); ; {
 		if err := r.receive(l, d); err != nil {
 			return err
 		}
 	}
 }
 
-func (r *router) write(ctx context.Context, l *link, c *conn) {
-	defer c.close()
+func (r *router) write(ctx context.Context, l *link, c *client.Conn) {
+	defer c.Close()
 	var out []byte
 	for {
 		select {
@@ -169,9 +174,9 @@ func (r *router) write(ctx context.Context, l *link, c *conn) {
 
 // receive decodes one reply outside the mutex, then acts on it.
 func (r *router) receive(l *link, d *decoder) error {
-	refused := d.refusal() // also waits for the reply to start
-	if d.err != nil {
-		return d.err
+	refused := d.Refusal() // also waits for the reply to start
+	if d.Err() != nil {
+		return d.Err()
 	}
 	var due []dueReply
 	r.locked(func() {
@@ -189,7 +194,7 @@ func (r *router) receive(l *link, d *decoder) error {
 
 	var events []Event
 	var reply any
-	var heard news
+	var heard client.News
 	switch {
 	case refused != nil && due[0].read():
 		return refused
@@ -197,15 +202,17 @@ func (r *router) receive(l *link, d *decoder) error {
 	case due[0].read():
 		events = d.events()
 	default:
-		reply = d.value(0)
+		reply = d.Value()
 	}
 	if q := due[0].question; q != nil {
-		if heard.question = *q; refused == nil && d.err == nil {
-			heard, d.err = parseNews(*q, reply, l.addr, len(r.routes.actives))
+		if heard.Question = *q; refused == nil && d.Err() == nil {
+			var err error
+			heard, err = client.ParseNews(*q, reply, l.addr, r.routes.Partitions())
+			d.Fail(err)
 		}
 	}
-	if d.err != nil {
-		return d.err
+	if d.Err() != nil {
+		return d.Err()
 	}
 
 	r.mu.Lock()
@@ -225,7 +232,7 @@ func (r *router) receive(l *link, d *decoder) error {
 
 // heardReader counts part of a long reply as a sign of life.
 type heardReader struct {
-	conn *conn
+	conn *client.Conn
 	link *link
 }
 

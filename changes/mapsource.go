@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"example.com/baton/client"
 )
 
 const (
@@ -100,8 +102,8 @@ func (r *router) askForMap(now time.Time, youngest, oldest time.Duration) {
 	}
 	if len(sources) > 0 && ms.due(now, pause(youngest)) {
 		ms.asked(now)
-		q := r.routes.question(now, oldest)
-		sources[rand.IntN(len(sources))].send(dueReply{question: &q}, "CLUSTER", "ACTIVES", decimal(q.since))
+		q := r.routes.Question(now, oldest)
+		sources[rand.IntN(len(sources))].send(dueReply{question: &q}, q.Command()...)
 	}
 }
 
@@ -118,20 +120,20 @@ func (r *router) dialSource(now time.Time) {
 }
 
 // hear takes a node's answer to a question. A node refuses if it is cut off, or has no map.
-func (r *router) hear(l *link, n news, refused error) {
+func (r *router) hear(l *link, n client.News, refused error) {
 	now := time.Now()
-	r.mapSources.answered(n.at, now)
-	if refused != nil || n.version < n.since {
+	r.mapSources.answered(n.At, now)
+	if refused != nil || n.Version < n.Since {
 		l.behindAt = now
 	}
-	if refused == nil && r.learn(n) && len(n.actives) > 0 {
+	if refused == nil && r.learn(n) && len(n.Actives) > 0 {
 		r.reroute(now)
 	}
 }
 
-func (r *router) learn(n news) bool {
-	for _, addr := range n.actives {
+func (r *router) learn(n client.News) bool {
+	for _, addr := range n.Actives {
 		r.mapSources.add(addr)
 	}
-	return r.routes.learn(n)
+	return r.routes.Learn(n)
 }

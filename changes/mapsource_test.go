@@ -1,15 +1,17 @@
 package changes
 
 import (
-	"slices"
 	"strconv"
 	"testing"
 	"time"
+
+	"example.com/baton/client"
 )
 
 // fleet returns a router whose nodes each owe a READ. The first so many have been silent for a minute.
 func fleet(nodes, dead int, now time.Time) *router {
-	r := &router{links: map[string]*link{}, routes: routes{version: 7}}
+	r := &router{links: map[string]*link{}, routes: client.NewMap(0)}
+	r.routes.Learn(client.News{Version: 7})
 	for n := range nodes {
 		l := &link{due: []dueReply{{block: time.Hour}}}
 		if l.heard.Store(int64(now.Sub(started))); n < dead {
@@ -64,34 +66,4 @@ func TestSlowAnswersDoNotPileUp(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestWhichNewsIsBelieved(t *testing.T) {
-	now := time.Now()
-	rs := routes{actives: make([]string, 2), redirects: map[int]redirect{}}
-	hear := func(why string, since, version uint64, actives map[int]string, want ...string) {
-		t.Helper()
-		now = now.Add(tick)
-		rs.learn(news{question{since, now}, version, actives})
-		if got := []string{rs.active(0), rs.active(1)}; !slices.Equal(got, want) {
-			t.Errorf("after %s, the actives are %v, want %v", why, got, want)
-		}
-	}
-	hear("the first map", 0, 5, map[int]string{0: "a", 1: "b"}, "a", "b")
-	hear("a change", 5, 9, map[int]string{0: "c"}, "c", "b")
-	hear("an older change", 5, 7, map[int]string{0: "a"}, "c", "b")
-	hear("an older map", 0, 5, map[int]string{0: "a", 1: "b"}, "c", "b")
-
-	rs.redirects[1] = redirect{"d", now}
-	hear("a redirect, and a node that is behind", 9, 7, nil, "c", "d")
-	hear("a node that is not", 9, 9, nil, "c", "b")
-
-	if q := rs.question(now, time.Minute); q.since != 9 {
-		t.Errorf("the whole map is asked for again at once")
-	}
-	if now = now.Add(2 * silenceLimit); rs.question(now, 0).since != 9 || rs.question(now, time.Minute).since != 0 {
-		t.Errorf("the whole map should be asked for in lasting trouble, and only then")
-	}
-	hear("a restore", 0, 2, map[int]string{0: "e", 1: "f"}, "e", "f")
-	hear("late news from before it", 9, 10, map[int]string{0: "a"}, "e", "f")
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"example.com/baton/client"
 )
 
 const (
@@ -139,14 +141,14 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 		return fmt.Errorf("claim partition %d: %w", s.partition, refused)
 	}
 	f := fieldsOf(reply)
-	s.claimed, s.token = true, f.natural("token")
-	pos, stored := Position{History: s.c.r.history}, f.values["seq"] != nil
+	s.claimed, s.token = true, f.Natural("token")
+	pos, stored := Position{History: s.c.r.history}, f.Value("seq") != nil
 	if stored {
-		pos.Branch, pos.Seq = f.id("branch"), f.natural("seq")
+		pos.Branch, pos.Seq = f.id("branch"), f.Natural("seq")
 	}
-	rewound, keep := f.natural("rewound") != 0, f.natural("keep")
-	if f.err != nil {
-		return f.err
+	rewound, keep := f.Natural("rewound") != 0, f.Natural("keep")
+	if f.Err() != nil {
+		return f.Err()
 	}
 	switch cfg := &s.c.r.cfg; {
 	case !rewound:
@@ -198,7 +200,7 @@ func (s *stream) commit(done func(error) error, options ...string) *request {
 	args := []string{"CHANGES.COMMIT", strconv.Itoa(s.partition), s.c.r.cfg.Name, decimal(s.token), pos.Branch.String(), decimal(pos.Seq)}
 	return call(s.partition, func(_ any, refused error) error {
 		switch {
-		case code(refused) == "DEPOSED":
+		case client.Code(refused) == "DEPOSED":
 			s.depose()
 			return nil
 		case refused != nil:
@@ -246,7 +248,7 @@ func (c *Consumer) Commit(ctx context.Context) error {
 		pos := s.delivered
 		commits = append(commits, s.commit(func(err error) error {
 			s.uncommitted = err != nil || !s.delivered.same(pos)
-			if code(err) == "NOPOSITION" {
+			if client.Code(err) == "NOPOSITION" {
 				return nil
 			}
 			return err
@@ -268,7 +270,7 @@ func Forget(ctx context.Context, cfg Config) error {
 	defer r.close()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	requests := make([]*request, len(r.routes.actives))
+	requests := make([]*request, r.routes.Partitions())
 	for p := range requests {
 		requests[p] = call(p, func(_ any, refused error) error { return refused }, "CHANGES.FORGET", strconv.Itoa(p), cfg.Name)
 	}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"example.com/baton/client"
 )
 
 const (
@@ -43,7 +45,7 @@ type router struct {
 	mu         sync.Mutex // guards what follows, the links, the requests and the Consumer
 	changed    sync.Cond
 	err        error // why the router stopped
-	routes     routes
+	routes     *client.Map
 	links      map[string]*link
 	width      int      // the most links that it has had
 	requests   requests // all that are unanswered or standing
@@ -91,7 +93,7 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 	}
 	r := &router{
 		cfg: cfg, history: found.history, links: map[string]*link{}, requests: requests{}, troubled: requests{},
-		routes:     routes{actives: make([]string, len(found.actives)), redirects: map[int]redirect{}},
+		routes:     client.NewMap(len(found.whole.Actives)),
 		mapSources: mapSources{known: map[string]bool{}, links: map[string]*link{}},
 	}
 	r.changed.L = &r.mu
@@ -99,7 +101,7 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 	for _, addr := range cfg.Addrs {
 		r.mapSources.add(addr)
 	}
-	r.learn(found.news)
+	r.learn(found.whole)
 	r.every(tick, r.sweep)
 	return r, nil
 }
@@ -194,7 +196,7 @@ func (r *router) send(q *request) {
 	}
 	r.withdraw(q)
 	q.attempt++
-	q.addr = r.routes.active(q.partition)
+	q.addr = r.routes.Active(q.partition)
 	q.link = r.linkTo(q.addr)
 	q.link.requests[q] = struct{}{}
 	q.link.send(dueReply{request: q, attempt: q.attempt}, q.command()...)
@@ -236,8 +238,8 @@ func (r *router) retry(q *request) {
 }
 
 func (r *router) answer(q *request, reply any, refused error) {
-	if moved, ok := errors.AsType[*ServerError](refused); ok && code(moved) == "MOVED" {
-		r.routes.redirects[q.partition] = redirect{movedTo(moved), time.Now()}
+	if addr, moved := client.MovedTo(refused); moved {
+		r.routes.Redirect(q.partition, addr, time.Now())
 		r.retry(q)
 		return
 	}
@@ -343,7 +345,7 @@ func (r *router) doubtful(now time.Time) []*request {
 // on the map.
 func (r *router) reroute(now time.Time) {
 	for _, q := range r.doubtful(now) {
-		moved := r.routes.active(q.partition) != q.addr
+		moved := r.routes.Active(q.partition) != q.addr
 		if q.link == nil && (moved || !now.Before(q.retryAt)) || q.link != nil && moved && r.gainsByLeaving(q, now) {
 			r.send(q)
 		}
@@ -357,7 +359,7 @@ func (r *router) gainsByLeaving(q *request, now time.Time) bool {
 	if now.Sub(q.leftAt) > 2*maxPatience {
 		q.patience = 0
 	}
-	late, other := q.link.lateness(now), r.links[r.routes.active(q.partition)]
+	late, other := q.link.lateness(now), r.links[r.routes.Active(q.partition)]
 	if late <= 0 || q.link.silence(now) < q.patience || other != nil && other.lateness(now) >= late {
 		return false
 	}

@@ -4,17 +4,19 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/baton/client"
 )
 
 func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 	const nodes, each = 100, 16
-	r := &router{links: map[string]*link{}, requests: requests{}, troubled: requests{}}
+	r := &router{links: map[string]*link{}, requests: requests{}, troubled: requests{}, routes: client.NewMap(nodes * each)}
 	for n := range nodes {
 		addr := string(rune('A' + n))
 		r.links[addr] = &link{addr: addr, hangUp: func() {}, requests: requests{}}
-		for range each {
-			r.routes.actives = append(r.routes.actives, addr)
-			q := &request{partition: len(r.routes.actives) - 1, command: func() []string { return []string{"PING"} }}
+		for i := range each {
+			r.routes.Learn(client.News{Actives: map[int]string{n*each + i: addr}})
+			q := &request{partition: n*each + i, command: func() []string { return []string{"PING"} }}
 			r.submit(q)
 		}
 	}
@@ -44,7 +46,7 @@ func TestNodesShareOneBudgetForBytesAndReplies(t *testing.T) {
 		4: "BLOCK 50 BYTES 2097152 LINGER 0", 64: "BLOCK 50 BYTES 262144 LINGER 12", 1000: "BLOCK 500 BYTES 32768 LINGER 200",
 	} {
 		l := &link{router: &router{width: nodes}, streams: map[int]*request{0: nil}}
-		if l.readMore(); string(l.out) != string(appendCommand(nil, strings.Fields("CHANGES.READ "+want)...)) {
+		if l.readMore(); string(l.out) != string(client.AppendCommand(nil, strings.Fields("CHANGES.READ "+want)...)) {
 			t.Errorf("one node of %d was sent %q", nodes, l.out)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"strconv"
 	"time"
+
+	"example.com/baton/client"
 )
 
 // A stream is the Consumer's hold on one partition, across any number of the server's streams.
@@ -81,18 +83,18 @@ func (s *stream) openCommand() []string {
 
 func (s *stream) opened(reply any, refused error) error {
 	switch {
-	case code(refused) == "DEPOSED":
+	case client.Code(refused) == "DEPOSED":
 		s.depose()
 		return nil
-	case code(refused) == "WRONGHISTORY":
+	case client.Code(refused) == "WRONGHISTORY":
 		return &WrongHistoryError{Partition: s.partition, Position: s.fetched.History}
 	case refused != nil:
 		return fmt.Errorf("open partition %d: %w", s.partition, s.c.r.cfg.mismatch(refused))
 	}
 	f := fieldsOf(reply)
-	history, branch, seq, saved := f.id("history"), f.id("branch"), f.natural("seq"), f.natural("saved")
-	if s.log = f.log(); f.err != nil {
-		return f.err
+	history, branch, seq, saved := f.id("history"), f.id("branch"), f.Natural("seq"), f.Natural("saved")
+	if s.log = f.log(); f.Err() != nil {
+		return f.Err()
 	}
 	if history != s.fetched.History {
 		return &WrongHistoryError{s.partition, s.fetched.History, history}

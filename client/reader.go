@@ -1,4 +1,4 @@
-package changes
+package client
 
 import (
 	"bytes"
@@ -13,11 +13,11 @@ const (
 	maxDepth     = 8
 )
 
-// A reader parses RESP2 without copying. It reads into chunks that it never reuses, so the strings
+// A Reader parses RESP2 without copying. It reads into chunks that it never reuses, so the strings
 // that it returns can point into them, and the collector frees a chunk with its last string.
 //
 // The first error sticks, and later calls return zeros, so a decoder need only check in its loops.
-type reader struct {
+type Reader struct {
 	src  io.Reader
 	addr string // names the node in errors
 	buf  []byte // buf[pos:] is unparsed, and its spare capacity takes the next read
@@ -25,14 +25,21 @@ type reader struct {
 	err  error
 }
 
-func (r *reader) fail(err error) {
+// NewReader returns a Reader of the replies that the node at addr sends.
+func NewReader(src io.Reader, addr string) *Reader { return &Reader{src: src, addr: addr} }
+
+// Err returns the first error: a *ProtocolError, one from the source, or one given to Fail.
+func (r *Reader) Err() error { return r.err }
+
+// Fail stops the Reader with err, unless it has stopped already.
+func (r *Reader) Fail(err error) {
 	if r.err == nil {
 		r.err = err
 	}
 }
 
 // fill buffers n unparsed bytes. A chunk at most doubles, so a false length allocates little.
-func (r *reader) fill(n int) bool {
+func (r *Reader) fill(n int) bool {
 	for r.err == nil && len(r.buf)-r.pos < n {
 		if len(r.buf) == cap(r.buf) {
 			rest := r.buf[r.pos:]
@@ -42,14 +49,14 @@ func (r *reader) fill(n int) bool {
 		got, err := r.src.Read(r.buf[len(r.buf):cap(r.buf)])
 		r.buf = r.buf[:len(r.buf)+got]
 		if got == 0 {
-			r.fail(err)
+			r.Fail(err)
 		}
 	}
 	return r.err == nil
 }
 
 // peek returns the next value's type marker, or 0 after an error.
-func (r *reader) peek() byte {
+func (r *Reader) peek() byte {
 	if r.err != nil || r.pos == len(r.buf) && !r.fill(1) {
 		return 0
 	}
@@ -57,7 +64,7 @@ func (r *reader) peek() byte {
 }
 
 // line returns the text between the next marker and its CRLF.
-func (r *reader) line() []byte {
+func (r *Reader) line() []byte {
 	for seen := 0; r.fill(seen + 1); {
 		rest := r.buf[r.pos:]
 		i := bytes.IndexByte(rest[seen:], '\n')
@@ -67,7 +74,7 @@ func (r *reader) line() []byte {
 			r.pos += end + 1
 			return rest[1 : end-1 : end-1]
 		case i >= 0 || len(rest) > maxLineBytes:
-			r.fail(malformed("line %.40q has no CRLF", rest))
+			r.Fail(malformed("line %.40q has no CRLF", rest))
 		}
 		seen = len(rest)
 	}
@@ -75,9 +82,9 @@ func (r *reader) line() []byte {
 }
 
 // number parses a line that holds the given marker and an integer.
-func (r *reader) number(marker byte) int64 {
+func (r *Reader) number(marker byte) int64 {
 	if got := r.peek(); got != marker {
-		r.fail(malformed("got %q where %q was due", got, marker))
+		r.Fail(malformed("got %q where %q was due", got, marker))
 		return 0
 	}
 	// Nearly every number is short, unsigned and wholly buffered.
@@ -93,30 +100,33 @@ func (r *reader) number(marker byte) int64 {
 	text := r.line()
 	n, err := strconv.ParseInt(string(text), 10, 64)
 	if err != nil {
-		r.fail(malformed("%.40q is not a number", text))
+		r.Fail(malformed("%.40q is not a number", text))
 		return 0
 	}
 	return n
 }
 
-// natural parses an integer that cannot be negative.
-func (r *reader) natural() int64 {
+// Int parses an integer.
+func (r *Reader) Int() int64 { return r.number(':') }
+
+// Natural parses an integer that cannot be negative.
+func (r *Reader) Natural() int64 {
 	n := r.number(':')
 	if n < 0 {
-		r.fail(malformed("%d is negative", n))
+		r.Fail(malformed("%d is negative", n))
 	}
 	return n
 }
 
 // length parses the header of an array or a bulk string. It returns -1 for a null of either sort.
-func (r *reader) length(marker byte) int {
+func (r *Reader) length(marker byte) int {
 	got := r.peek()
 	if got != '$' && got != '*' {
 		got = marker
 	}
 	n := r.number(got)
 	if n != -1 && (n < 0 || n > math.MaxInt32-2 || got != marker) {
-		r.fail(malformed("got %c%d where %q was due", got, n, marker))
+		r.Fail(malformed("got %c%d where %q was due", got, n, marker))
 	}
 	if r.err != nil {
 		return -1
@@ -124,15 +134,18 @@ func (r *reader) length(marker byte) int {
 	return int(n)
 }
 
-// tuple parses the header of an array of exactly n values.
-func (r *reader) tuple(n int) {
+// Array parses the header of an array, and returns its length, or -1 for a null.
+func (r *Reader) Array() int { return r.length('*') }
+
+// Tuple parses the header of an array of exactly n values.
+func (r *Reader) Tuple(n int) {
 	if got := r.length('*'); got != n {
-		r.fail(malformed("got %d values where %d were due", got, n))
+		r.Fail(malformed("got %d values where %d were due", got, n))
 	}
 }
 
-// bytes parses a string. Only a null gives nil.
-func (r *reader) bytes() []byte {
+// Bytes parses a string. Only a null gives nil.
+func (r *Reader) Bytes() []byte {
 	if r.peek() == '+' {
 		return r.line()
 	}
@@ -142,28 +155,30 @@ func (r *reader) bytes() []byte {
 	}
 	b := r.buf[r.pos:]
 	if b[n] != '\r' || b[n+1] != '\n' {
-		r.fail(malformed("a string runs past its length"))
+		r.Fail(malformed("a string runs past its length"))
 	}
 	r.pos += n + 2
 	return b[:n:n]
 }
 
-// refusal parses an error reply, if that is what comes next.
-func (r *reader) refusal() error {
+// Refusal parses an error reply, if that is what comes next. It waits for the next reply to start.
+func (r *Reader) Refusal() error {
 	if r.peek() != '-' {
 		return nil
 	}
 	return refusal(r.addr, string(r.line()))
 }
 
-// value parses anything but an error into nil, an int64, a string or a []any.
-func (r *reader) value(depth int) any {
+// Value parses anything but an error into nil, an int64, a string or a []any.
+func (r *Reader) Value() any { return r.value(0) }
+
+func (r *Reader) value(depth int) any {
 	switch r.peek() {
 	case ':':
 		return r.number(':')
 	case '*':
 		if depth == maxDepth {
-			r.fail(malformed("arrays nest too deeply"))
+			r.Fail(malformed("arrays nest too deeply"))
 		}
 		n := r.length('*')
 		if n < 0 {
@@ -175,15 +190,14 @@ func (r *reader) value(depth int) any {
 		}
 		return items
 	}
-	if b := r.bytes(); b != nil {
+	if b := r.Bytes(); b != nil {
 		return string(b)
 	}
 	return nil
 }
 
-func decimal(n uint64) string { return strconv.FormatUint(n, 10) }
-
-func appendCommand(b []byte, args ...string) []byte {
+// AppendCommand appends a command as a node expects it.
+func AppendCommand(b []byte, args ...string) []byte {
 	b = append(strconv.AppendInt(append(b, '*'), int64(len(args)), 10), "\r\n"...)
 	for _, arg := range args {
 		b = append(strconv.AppendInt(append(b, '$'), int64(len(arg)), 10), "\r\n"...)

@@ -1,0 +1,96 @@
+// Package client holds what every Go client of a Baton cluster needs: a connection to a node
+// ([Dial]), a parser of its replies ([Reader]), the meaning of its refusals ([Code], [Busy],
+// [MovedTo]) and a copy of the map that says which node serves each partition ([Map]).
+//
+// It retries nothing, since only the caller knows which commands are safe to repeat. Package
+// changes and the baton command are built on it. It needs only the standard library.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+// Login says how to connect to a cluster's nodes. The zero value is plain TCP with no password.
+type Login struct {
+	User     string // empty for the default user
+	Password string
+	TLS      *tls.Config // nil for plain TCP
+}
+
+// A Conn is a connection to a node, logged in. Use Call for one command at a time. To pipeline,
+// write with AppendCommand and parse the replies with a Reader of your own.
+type Conn struct {
+	net.Conn
+	// RoundTrip is how long TCP took to connect.
+	RoundTrip time.Duration
+
+	socket net.Conn // under any TLS
+	in     *Reader
+}
+
+// Dial connects to a node and logs in. ctx bounds only this call.
+func Dial(ctx context.Context, addr string, login Login) (*Conn, error) {
+	began := time.Now()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Conn: socket, socket: socket, RoundTrip: time.Since(began)}
+	if login.TLS != nil {
+		err = c.secure(ctx, addr, login.TLS.Clone())
+	}
+	c.in = NewReader(c.Conn, addr)
+	switch {
+	case err != nil:
+	case login.User != "":
+		_, err = c.Call(ctx, "AUTH", login.User, login.Password)
+	case login.Password != "":
+		_, err = c.Call(ctx, "AUTH", login.Password)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Conn) secure(ctx context.Context, addr string, cfg *tls.Config) error {
+	if cfg.ServerName == "" {
+		cfg.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	stream := tls.Client(c.socket, cfg)
+	c.Conn = stream
+	err := stream.HandshakeContext(ctx)
+	if errors.As(err, new(tls.RecordHeaderError)) {
+		return fmt.Errorf("the node does not use TLS: %w", err)
+	}
+	return err
+}
+
+// Call sends a command and returns its reply: nil, an int64, a string or a []any. A node's refusal
+// is a *ServerError or an *AuthError. After any other error the command may or may not have run,
+// and the connection is of no more use. If ctx ends first, that error is ctx's.
+func (c *Conn) Call(ctx context.Context, args ...string) (reply any, err error) {
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	if _, err := c.Write(AppendCommand(nil, args...)); err != nil {
+		c.in.Fail(err)
+	}
+	if err = c.in.Refusal(); err == nil {
+		reply = c.in.Value()
+	}
+	switch {
+	case c.in.Err() == nil:
+		return reply, err
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	}
+	return nil, c.in.Err()
+}
+
+// Close may be called from any goroutine. It sends no TLS goodbye, which a frozen node could hold up.
+func (c *Conn) Close() error { return c.socket.Close() }

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"net"
+	"strconv"
+	"time"
+)
+
+// Slots is the number of hash slots. Partition p of n holds those from p × Slots / n.
+const Slots = 16384
+
+// mapPatience is how long trouble lasts before a Map doubts its own version.
+const mapPatience = 5 * time.Second
+
+// A Map is what a client knows of where each partition's active is. It does no I/O: send a node
+// the command of a Question, and give the News in its reply to Learn. It is not safe for concurrent use.
+type Map struct {
+	version uint64
+	actives []string // by partition, exactly as in that version, since news holds only what has changed
+	// redirects overrule the map until it has been checked again. They cannot be written into it: one
+	// may come from a node that is behind, and no later news would then mention the partition.
+	redirects map[int]redirect
+
+	confirmedAt time.Time // when a node last had this version or a later one
+	wholeAt     time.Time // when the whole map was last read
+}
+
+type redirect struct {
+	addr string
+	at   time.Time
+}
+
+// NewMap returns a Map of so many partitions, which knows no actives yet.
+func NewMap(partitions int) *Map {
+	return &Map{actives: make([]string, partitions), redirects: map[int]redirect{}}
+}
+
+// Partitions returns how many partitions there are.
+func (m *Map) Partitions() int { return len(m.actives) }
+
+// Active returns the address to send a partition's commands to.
+func (m *Map) Active(partition int) string {
+	if to, ok := m.redirects[partition]; ok {
+		return to.addr
+	}
+	return m.actives[partition]
+}
+
+// Redirect notes what MOVED said. It holds until Learn believes the answer to a later Question.
+func (m *Map) Redirect(partition int, addr string, now time.Time) {
+	m.redirects[partition] = redirect{addr, now}
+}
+
+// A Question asks for the changes after a version of the map, which for 0 is all of it.
+type Question struct {
+	Since uint64
+	At    time.Time // when it was asked
+}
+
+// Command returns the command that asks q.
+func (q Question) Command() []string {
+	return []string{"CLUSTER", "ACTIVES", strconv.FormatUint(q.Since, 10)}
+}
+
+// Question returns what to ask when a partition has been out of reach for so long. A restore or a
+// forced recovery can use version numbers again, so lasting trouble is a reason to read the whole
+// map now and then.
+func (m *Map) Question(now time.Time, trouble time.Duration) Question {
+	if trouble > mapPatience && now.Sub(m.wholeAt) > mapPatience {
+		return Question{0, now}
+	}
+	return Question{m.version, now}
+}
+
+// News is the answer to a Question.
+type News struct {
+	Question
+	Version uint64
+	Actives map[int]string // of the partitions that have changed
+}
+
+// Learn reports whether it believed the news. An older map is believed only once no node that
+// knows the present one can be found.
+func (m *Map) Learn(n News) bool {
+	forsaken := n.Since == 0 && n.At.Sub(m.confirmedAt) > mapPatience
+	if n.Since > m.version || n.Version < m.version && !forsaken {
+		return false
+	}
+	m.version, m.confirmedAt = n.Version, n.At
+	if n.Since == 0 {
+		m.wholeAt = n.At
+	}
+	for p, addr := range n.Actives {
+		m.actives[p] = addr
+	}
+	for p, to := range m.redirects {
+		if to.at.Before(n.At) {
+			delete(m.redirects, p)
+		}
+	}
+	return true
+}
+
+// ParseNews reads the answer that the node at from gave to q, in a cluster of so many partitions.
+func ParseNews(q Question, reply any, from string, partitions int) (News, error) {
+	f := FieldsOf(reply)
+	n := News{q, f.Natural("version"), map[int]string{}}
+	for _, row := range f.Rows("actives", 1) {
+		addr, _ := row[0].(string)
+		host, port, err := net.SplitHostPort(addr)
+		f.Check(err == nil, "actives")
+		addr = nodeAddr(host, port, from)
+		for _, item := range row[1:] {
+			p, ok := item.(int64)
+			f.Check(ok && 0 <= p && p < int64(partitions), "actives")
+			n.Actives[int(p)] = addr
+		}
+	}
+	f.Check(q.Since > 0 || len(n.Actives) == partitions, "actives")
+	return n, f.Err()
+}
