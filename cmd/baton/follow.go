@@ -52,7 +52,7 @@ only to partitions that have no position yet.`,
 			return err
 		}
 		reach(&opts.Config, login, cmd)
-		return follow.Run(cmd.Context(), opts, cmd.OutOrStdout())
+		return client.Advise(follow.Run(cmd.Context(), opts, cmd.OutOrStdout()))
 	}
 	return cmd
 }

@@ -13,15 +13,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/redis/go-redis/v9"
-	"github.com/redis/go-redis/v9/maintnotifications"
 
 	"example.com/baton/internal/control/admin"
 )
@@ -85,7 +81,7 @@ func (c *Client) Widened(status *admin.Status) *Client {
 
 // Do sends a request and decodes its result into result, which may be nil.
 func (c *Client) Do(ctx context.Context, req admin.Request, result any) error {
-	return c.untilFinal(ctx, 1, func(ctx context.Context, conn *conn) (bool, error) {
+	return c.untilFinal(ctx, 1, func(ctx context.Context, conn *Conn) (bool, error) {
 		err := conn.do(ctx, req, result)
 		return err == nil || errors.As(err, new(Refusal)), err
 	})
@@ -103,7 +99,7 @@ func (c *Client) Node(ctx context.Context) (admin.Node, error) {
 func (c *Client) Status(ctx context.Context) (*admin.Status, error) {
 	var mu sync.Mutex
 	var best *admin.Status
-	err := c.untilFinal(ctx, 2, func(ctx context.Context, conn *conn) (bool, error) {
+	err := c.untilFinal(ctx, 2, func(ctx context.Context, conn *Conn) (bool, error) {
 		status := new(admin.Status)
 		if err := conn.do(ctx, admin.Request{Op: admin.OpStatus}, status); err != nil {
 			return false, err
@@ -123,7 +119,7 @@ func (c *Client) Status(ctx context.Context) (*admin.Status, error) {
 
 // untilFinal runs try on one node after another until it calls an outcome final. It does not wait
 // for long on a slow node while fewer than atOnce tries are running.
-func (c *Client) untilFinal(ctx context.Context, atOnce int, try func(context.Context, *conn) (final bool, err error)) error {
+func (c *Client) untilFinal(ctx context.Context, atOnce int, try func(context.Context, *Conn) (final bool, err error)) error {
 	addrs := slices.Clone(c.options.Addrs)
 	if last, ok := c.answered.Load().(string); ok {
 		i := slices.Index(addrs, last)
@@ -174,10 +170,10 @@ func (c *Client) untilFinal(ctx context.Context, atOnce int, try func(context.Co
 
 // firstToAnswer starts on the next address whenever one fails. While they are slow it doubles
 // their number, since the nodes that fail together are often neighbours in the list.
-func (c *Client) firstToAnswer(ctx context.Context, addrs []string) (*conn, error) {
+func (c *Client) firstToAnswer(ctx context.Context, addrs []string) (*Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	connected, failed := make(chan *conn), make(chan error, len(addrs))
+	connected, failed := make(chan *Conn), make(chan error, len(addrs))
 	var failures []string
 	var refusal error
 	for started, batch := 0, 1; len(failures) < len(addrs); {
@@ -206,7 +202,7 @@ func (c *Client) firstToAnswer(ctx context.Context, addrs []string) (*conn, erro
 	return nil, fmt.Errorf("%w: %s", ErrUnreachable, strings.Join(failures[:min(len(failures), 4)], "; "))
 }
 
-func (c *Client) offer(ctx context.Context, addr string, connected chan<- *conn, failed chan<- error) {
+func (c *Client) offer(ctx context.Context, addr string, connected chan<- *Conn, failed chan<- error) {
 	conn, err := c.connect(ctx, addr)
 	if err != nil {
 		failed <- fmt.Errorf("%s: %w", addr, err)
@@ -219,61 +215,15 @@ func (c *Client) offer(ctx context.Context, addr string, connected chan<- *conn,
 	}
 }
 
-// conn is one authenticated connection.
-type conn struct {
-	*redis.Client
-	addr   string
-	socket net.Conn
-}
-
-func (c *Client) connect(ctx context.Context, addr string) (*conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	dial := new(net.Dialer).DialContext
-	if c.options.TLS != nil {
-		dial = (&tls.Dialer{Config: c.options.TLS}).DialContext
-	}
-	socket, err := dial(ctx, "tcp", addr)
-	if err != nil {
-		return nil, explain(ctx, err)
-	}
-	conn := &conn{addr: addr, socket: socket, Client: redis.NewClient(&redis.Options{
-		Addr:                     addr,
-		Dialer:                   func(context.Context, string, string) (net.Conn, error) { return socket, nil },
-		Username:                 c.options.User,
-		Password:                 c.options.Password,
-		Protocol:                 2,
-		MaxRetries:               -1,
-		ReadTimeout:              -1, // call closes the socket instead
-		PoolSize:                 1,
-		DisableIdentity:          true,
-		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
-	})}
-	if _, err := conn.call(ctx, "PING"); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	return conn, nil
-}
-
-func (c *conn) call(ctx context.Context, args ...any) (string, error) {
-	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
-	reply, err := c.Do(ctx, args...).Text()
-	if err != nil {
-		return "", explain(ctx, err)
-	}
-	return reply, nil
-}
-
-func (c *conn) do(ctx context.Context, req admin.Request, result any) error {
+func (c *Conn) do(ctx context.Context, req admin.Request, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	body, err := json.Marshal(req)
 	if err != nil {
 		return err
 	}
-	reply, err := c.call(ctx, "BATON", "ADMIN", body)
-	switch {
+	reply, err := c.conn.Call(ctx, "BATON", "ADMIN", string(body))
+	switch err = explain(err); {
 	case errors.Is(err, ErrTryAgain), errors.As(err, new(Refusal)):
 		return err
 	case err != nil:
@@ -281,31 +231,9 @@ func (c *conn) do(ctx context.Context, req admin.Request, result any) error {
 	case result == nil:
 		return nil
 	}
-	if err := json.Unmarshal([]byte(reply), result); err != nil {
+	text, _ := reply.(string)
+	if err := json.Unmarshal([]byte(text), result); err != nil {
 		return fmt.Errorf("read the answer of %s: %w", c.addr, err)
 	}
 	return nil
-}
-
-// explain turns a failure into the errors that callers match and people read.
-func explain(ctx context.Context, err error) error {
-	var reply redis.Error
-	var network *net.OpError
-	switch {
-	case errors.As(err, &reply):
-		switch code, _, _ := strings.Cut(reply.Error(), " "); code {
-		case "TRYAGAIN":
-			return ErrTryAgain
-		case "NOAUTH":
-			return Refusal("the node wants a password: set BATON_PASSWORD or --password-file")
-		}
-		return Refusal(strings.TrimPrefix(reply.Error(), "ERR "))
-	case errors.Is(ctx.Err(), context.DeadlineExceeded):
-		return errors.New("timed out")
-	case ctx.Err() != nil:
-		return ctx.Err()
-	case errors.As(err, &network):
-		return network.Err
-	}
-	return err
 }

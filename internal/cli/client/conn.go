@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 
-	"github.com/redis/go-redis/v9"
+	public "example.com/baton/client"
 )
 
 // ErrUnavailable means that a node is out of reach, or is not serving a partition at
@@ -14,7 +15,10 @@ import (
 var ErrUnavailable = errors.New("unavailable")
 
 // Conn is one authenticated connection, for commands that depend on those before them.
-type Conn struct{ conn *conn }
+type Conn struct {
+	conn *public.Conn
+	addr string
+}
 
 // Dial connects to one node.
 func (c *Client) Dial(ctx context.Context, addr string) (*Conn, error) {
@@ -22,22 +26,42 @@ func (c *Client) Dial(ctx context.Context, addr string) (*Conn, error) {
 	if err != nil {
 		return nil, transient(addr, err)
 	}
-	return &Conn{conn}, nil
+	return conn, nil
 }
 
-// Call returns a command's reply: a string, an int64 or nil. It waits for as long as ctx lasts.
+// connect returns a connection to a node that has answered PING.
+func (c *Client) connect(ctx context.Context, addr string) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := public.Dial(ctx, addr, public.Login{User: c.options.User, Password: c.options.Password, TLS: c.options.TLS})
+	if err != nil {
+		return nil, explain(err)
+	}
+	if _, err := conn.Call(ctx, "PING"); err != nil {
+		conn.Close()
+		return nil, explain(err)
+	}
+	return &Conn{conn, addr}, nil
+}
+
+// Call returns a command's reply: a string, an int64, a []any or nil. It waits for as long as ctx lasts.
 func (c *Conn) Call(ctx context.Context, args ...any) (any, error) {
-	defer context.AfterFunc(ctx, func() { c.conn.socket.Close() })()
-	reply, err := c.conn.Do(ctx, args...).Result()
-	if err == nil || errors.Is(err, redis.Nil) {
+	words := make([]string, len(args))
+	for i, arg := range args {
+		if b, ok := arg.([]byte); ok {
+			words[i] = string(b)
+		} else {
+			words[i] = fmt.Sprint(arg)
+		}
+	}
+	reply, err := c.conn.Call(ctx, words...)
+	if err == nil {
 		return reply, nil
 	}
-	switch code, _, _ := strings.Cut(err.Error(), " "); code {
-	case "MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING":
-	default:
-		err = explain(ctx, err)
+	if _, moved := public.MovedTo(err); moved || public.Busy(err) {
+		return nil, transient(c.addr, errors.New(public.Message(err)))
 	}
-	return nil, transient(c.conn.addr, err)
+	return nil, transient(c.addr, explain(err))
 }
 
 // Close closes the connection.
@@ -48,4 +72,35 @@ func transient(addr string, err error) error {
 		return fmt.Errorf("%s: %w", addr, err)
 	}
 	return fmt.Errorf("%s is %w: %w", addr, ErrUnavailable, err)
+}
+
+var advice = map[string]Refusal{
+	"NOAUTH": "the node wants a password: set BATON_PASSWORD or --password-file",
+	"NOTLS":  "the node takes only TLS connections: pass --tls, or --tls-ca with its authority's file",
+}
+
+// Advise replaces a refusal that a flag would have avoided by one that names the flag. It passes any other error on.
+func Advise(err error) error {
+	if refusal, ok := advice[public.Code(err)]; ok {
+		return refusal
+	}
+	return err
+}
+
+// explain turns a failure into the errors that callers match and people read.
+func explain(err error) error {
+	var network *net.OpError
+	switch code := public.Code(err); {
+	case code == "TRYAGAIN":
+		return ErrTryAgain
+	case advice[code] != "":
+		return Advise(err)
+	case code != "":
+		return Refusal(strings.TrimPrefix(public.Message(err), "ERR "))
+	case errors.Is(err, context.DeadlineExceeded):
+		return errors.New("timed out")
+	case errors.As(err, &network):
+		return network.Err
+	}
+	return err
 }

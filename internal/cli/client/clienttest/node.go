@@ -47,8 +47,6 @@ func Serve(conn io.ReadWriteCloser, password string, handle Handler) {
 	for args := read(in); len(args) > 0; args = read(in) {
 		reply := "+OK"
 		switch name, last := strings.ToUpper(args[0]), args[len(args)-1]; {
-		case name == "HELLO":
-			reply = "-ERR unknown command"
 		case name == "AUTH":
 			if allowed = last == password; !allowed {
 				reply = "-WRONGPASS invalid username-password pair"
