@@ -98,8 +98,10 @@ func (c *Consumer) Poll(ctx context.Context) ([]Event, error) {
 	}
 	events := c.queue
 	for i := range events {
+		e := &events[i]
+		e.History = c.r.history
 		// An end moves nothing, and may be that of a stream since lost to another process.
-		if e := &events[i]; e.Kind != KindEnd {
+		if e.Kind != KindEnd {
 			s := c.streams[e.Partition]
 			s.uncommitted = s.uncommitted || e.Kind != KindChanges || !s.delivered.same(e.Resume)
 			s.delivered = e.Resume
@@ -170,6 +172,9 @@ func (c *Consumer) Positions() Positions {
 	}
 	return positions
 }
+
+// History returns the id of the cluster's data, which every event carries too.
+func (c *Consumer) History() ID { return c.r.history }
 
 // PartitionCount returns how many partitions the cluster has.
 func (c *Consumer) PartitionCount() int { return len(c.streams) }

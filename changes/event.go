@@ -6,7 +6,10 @@ import "strconv"
 type Event struct {
 	Partition int
 	Kind      Kind
-	// Branch and Seq say where the stream stands after the event. (Partition, Branch, a
+	// History names the cluster's data. A cluster that is created anew has another, and numbers
+	// its changes from 1 again.
+	History ID
+	// Branch and Seq say where the stream stands after the event. (History, Partition, Branch, a
 	// change's Seq) names that change for good.
 	Branch ID
 	Seq    uint64

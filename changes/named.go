@@ -185,7 +185,7 @@ func (s *stream) commitStart() {
 		s.rewound = false
 		s.tellRewound(0, s.fetched)
 	}
-	s.submit(s.commit(func(err error) error {
+	s.submit(s.commit(s.delivered, func(err error) error {
 		if err == nil {
 			s.placed = true
 			s.open()
@@ -194,9 +194,8 @@ func (s *stream) commitStart() {
 	}, "INITIAL"))
 }
 
-// commit returns a request that stores the delivered position. It calls done unless deposed.
-func (s *stream) commit(done func(error) error, options ...string) *request {
-	pos := s.delivered
+// commit returns a request that stores a position. It calls done unless deposed.
+func (s *stream) commit(pos Position, done func(error) error, options ...string) *request {
 	args := []string{"CHANGES.COMMIT", strconv.Itoa(s.partition), s.c.r.cfg.Name, decimal(s.token), pos.Branch.String(), decimal(pos.Seq)}
 	return call(s.partition, func(_ any, refused error) error {
 		switch {
@@ -237,16 +236,42 @@ func (s *stream) depose() {
 func (c *Consumer) Commit(ctx context.Context) error {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()
+	positions := Positions{}
+	for p, s := range c.streams {
+		if s != nil {
+			positions[p] = s.delivered
+		}
+	}
+	return c.commit(ctx, positions)
+}
+
+// CommitEvents is Commit for a sink that lags behind Poll. It stores the position after each
+// partition's last event among these, so that event and all before it must have been processed.
+func (c *Consumer) CommitEvents(ctx context.Context, events ...Event) error {
+	c.r.mu.Lock()
+	defer c.r.mu.Unlock()
+	positions := Positions{}
+	for i := range events {
+		// An event from before the partition was lost says nothing of what its next owners did.
+		e := &events[i]
+		if s := c.streams[e.Partition]; s != nil && s.token == e.Token && e.Kind != KindEnd {
+			positions[e.Partition] = e.Resume
+		}
+	}
+	return c.commit(ctx, positions)
+}
+
+func (c *Consumer) commit(ctx context.Context, positions Positions) error {
 	if c.group == nil {
 		return errUnnamed
 	}
 	var commits []*request
-	for _, s := range c.streams {
-		if s == nil || !s.uncommitted || s.delivered.NeedsSnapshot {
+	for p, pos := range positions {
+		s := c.streams[p]
+		if !s.uncommitted || pos.NeedsSnapshot {
 			continue
 		}
-		pos := s.delivered
-		commits = append(commits, s.commit(func(err error) error {
+		commits = append(commits, s.commit(pos, func(err error) error {
 			s.uncommitted = err != nil || !s.delivered.same(pos)
 			if client.Code(err) == "NOPOSITION" {
 				return nil

@@ -175,3 +175,23 @@ func TestRewoundBeforeTheFirstCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitEventsLeavesLaterOnesForTheNextOwner(t *testing.T) {
+	cluster := newCluster(t, 1, 1)
+	cfg := changes.Config{Name: "n"}
+	s := follow(t, cluster, cfg)
+	write(cluster, 0, "a")
+	first, err := s.Poll(patient(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	write(cluster, 0, "b")
+	s.expect(0, "b")
+	stale := changes.Event{Resume: s.Positions()[0], Token: first[0].Token - 1}
+	if err := s.CommitEvents(patient(t), append(first, stale)...); err != nil {
+		t.Fatal(err)
+	}
+	s.Close()
+	cfg.UntilNow = true
+	follow(t, cluster, cfg).drain().expect(0, "b")
+}

@@ -43,6 +43,9 @@ func follow(t testing.TB, cluster *changestest.Cluster, cfg changes.Config) *sin
 func (s *sink) poll(ctx context.Context) error {
 	events, err := s.Poll(ctx)
 	for _, e := range events {
+		if e.History == 0 || e.History != e.Resume.History {
+			s.t.Errorf("an event has the wrong history: %+v", e)
+		}
 		if e.Kind != changes.KindChanges && e.Kind != changes.KindSnapshot {
 			s.others = append(s.others, e)
 		}

@@ -1,12 +1,21 @@
 // Package follow is the body of `baton follow`: it prints a cluster's changes.
+//
+// Its one rule is that a saved position never skips a line. Three things uphold that.
+//
+//   - A position is saved only once the reader has taken the output before it. Writing is not
+//     enough: what sits in a pipe dies with its reader. So the printer notes where in the output
+//     each event ends, and the saver asks the output how far the reader has come.
+//   - A line that tells the sink to drop a partition makes the old position wrong, so that fact is
+//     saved before the line is printed. For a name, the cluster does this.
+//   - A run that is killed leaves no part of a line for the next run's first line to join.
 package follow
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"example.com/baton/changes"
@@ -16,6 +25,8 @@ const (
 	saveEvery       = 250 * time.Millisecond
 	saveTimeout     = 500 * time.Millisecond
 	lastSaveTimeout = 5 * time.Second
+	stopGrace       = time.Second // for the reader to take what was polled before a signal
+	drainEvery      = 5 * time.Millisecond
 )
 
 // Options holds the command's flags.
@@ -28,44 +39,38 @@ type Options struct {
 }
 
 // Run prints changes until ctx ends or, with UntilNow, until it has caught up. Both return nil.
-// A position is saved only once the output before it is flushed, so a crash repeats lines and
-// never skips one.
+// If ctx ends while stdout is blocked, Run returns and leaves that one write behind.
 func Run(ctx context.Context, opts Options, stdout io.Writer) error {
+	f := &follower{format: appendText, named: opts.Name != ""}
+	if opts.JSON {
+		f.format = appendJSON
+	}
+	var err error
 	if opts.PositionFile != "" {
-		if opts.Name != "" {
+		if f.named {
 			return errors.New("a named consumer keeps its positions in the cluster, so it takes no position file")
 		}
-		var err error
-		if opts.Positions, err = readPositions(opts.PositionFile); err != nil {
+		if f.file, err = openPositionFile(opts.PositionFile, &opts.Config); err != nil {
 			return err
 		}
+		opts.Positions = f.file.positions
 	}
-	consumer, err := changes.Follow(ctx, opts.Config)
-	if _, wrong := errors.AsType[*changes.WrongHistoryError](err); wrong && opts.PositionFile != "" {
+	f.consumer, err = changes.Follow(ctx, opts.Config)
+	if _, wrong := errors.AsType[*changes.WrongHistoryError](err); wrong && f.file != nil {
 		return fmt.Errorf("position file %s: %w; remove the file to start afresh", opts.PositionFile, err)
 	}
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
-	defer consumer.Close()
-
-	f := follower{opts: opts, consumer: consumer, out: bufio.NewWriterSize(stdout, 256<<10), format: appendText, unsaved: true}
-	if opts.JSON {
-		f.format = appendJSON
+	defer f.consumer.Close()
+	if f.file != nil { // this fixes "now", and finds an unwritable file early
+		f.file.positions = f.consumer.Positions()
+		if err := f.file.write(); err != nil {
+			return err
+		}
 	}
-	err = f.run(ctx)
-	if f.unflushed {
-		return err
-	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastSaveTimeout)
-	defer cancel()
-	if saveErr := f.save(last); err == nil {
-		err = saveErr
-	}
-	return err
+	f.out = newOutput(stdout)
+	return f.run(ctx)
 }
 
 func unlessStopped(ctx context.Context, err error) error {
@@ -75,74 +80,160 @@ func unlessStopped(ctx context.Context, err error) error {
 	return err
 }
 
+// A follower prints on one goroutine and saves on another, so a blocked output holds up neither
+// the saving of what was taken nor a signal.
 type follower struct {
-	opts     Options
 	consumer *changes.Consumer
-	out      *bufio.Writer
+	out      *output
 	// format appends one line: that of a change, or of the event itself if the change is nil.
-	format    func([]byte, *changes.Event, *changes.Change) []byte
-	unflushed bool // the consumer's positions are ahead of the output
-	unsaved   bool // they are ahead of the file or the last commit
+	format func([]byte, *changes.Event, *changes.Change) []byte
+	named  bool
+
+	mu       sync.Mutex
+	file     *positionFile // nil if there is none
+	progress progress
 }
 
-// run saves before it prints anything, which fixes "now" and finds an unwritable file early.
+func (f *follower) keepsPositions() bool { return f.named || f.file != nil }
+
 func (f *follower) run(ctx context.Context) error {
-	for ctx.Err() == nil {
-		// A partition that is down must not hold up the output of the rest, so Commit is cut short.
-		if err := within(ctx, saveTimeout, f.save); err != nil {
-			return err
+	writing, abandon := context.WithCancel(context.WithoutCancel(ctx))
+	defer abandon()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopGrace, abandon) })()
+	printed := make(chan error, 1)
+	go func() {
+		defer f.out.close()
+		printed <- f.print(ctx, writing)
+	}()
+
+	ticker := time.NewTicker(saveEvery)
+	defer ticker.Stop()
+	var failure error
+	for printing := true; ; {
+		select {
+		case failure = <-printed:
+			printing = false
+			ticker.Reset(drainEvery)
+		case <-ticker.C:
+		case <-writing.Done():
 		}
-		if err := within(ctx, saveEvery, f.printAll); err != nil {
+		waiting, err := f.noteTaken()
+		if errors.Is(err, errReaderGone) && ctx.Err() != nil { // Ctrl-C stops a whole pipeline
+			return nil
+		}
+		if err != nil {
+			return errors.Join(failure, err)
+		}
+		if writing.Err() != nil || !printing && (!waiting || failure != nil) {
+			return errors.Join(failure, f.saveWithin(ctx, lastSaveTimeout))
+		}
+		// A partition that is down must not hold up the rest, so a commit is cut short.
+		if err := f.saveWithin(ctx, saveTimeout); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
 	}
-	return nil
 }
 
-// within runs f for at most limit. Running out of time is no error.
-func within(ctx context.Context, limit time.Duration, f func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	return unlessStopped(ctx, f(ctx))
-}
-
-func (f *follower) printAll(ctx context.Context) error {
+// print polls until ctx ends or the consumer has caught up. It finishes a batch while writing lasts.
+func (f *follower) print(ctx, writing context.Context) error {
 	for {
 		events, err := f.consumer.Poll(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return unlessStopped(ctx, err)
+		}
+		resets, err := f.saveResets(events)
 		if err != nil {
 			return err
 		}
-		f.unsaved, f.unflushed = true, true
 		for i := range events {
-			f.print(&events[i])
+			e := &events[i]
+			if e.Kind != changes.KindChanges && e.Kind != changes.KindSnapshot {
+				f.out.add(writing, f.format(f.out.buf, e, nil))
+			}
+			for k := range e.Changes {
+				f.out.add(writing, f.format(f.out.buf, e, &e.Changes[k]))
+			}
+			if last, reset := resets[e.Partition]; f.keepsPositions() && e.Kind != changes.KindEnd && (!reset || i > last) {
+				f.mu.Lock()
+				f.progress.printed(e, f.out.added)
+				f.mu.Unlock()
+			}
 		}
-		if err := f.out.Flush(); err != nil {
-			return fmt.Errorf("write the output: %w", err)
+		if err := f.out.flush(writing); err != nil {
+			return unlessStopped(writing, fmt.Errorf("write the output: %w", err))
 		}
-		f.unflushed = false
 	}
 }
 
-// print leaves write errors to Flush, which repeats them.
-func (f *follower) print(e *changes.Event) {
-	if e.Kind != changes.KindChanges && e.Kind != changes.KindSnapshot {
-		_, _ = f.out.Write(f.format(f.out.AvailableBuffer(), e, nil))
+// saveResets voids the positions of the partitions that a batch tells the sink to drop. It returns
+// the place in the batch of each one's last event that leaves it with no position.
+func (f *follower) saveResets(events []changes.Event) (resets map[int]int, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	resets, changed := map[int]int{}, false
+	for i := range events {
+		if e := &events[i]; e.Resume.NeedsSnapshot {
+			resets[e.Partition] = i
+		}
 	}
-	for i := range e.Changes {
-		_, _ = f.out.Write(f.format(f.out.AvailableBuffer(), e, &e.Changes[i]))
+	for partition, i := range resets {
+		f.progress.forget(partition)
+		if f.file != nil && !f.file.positions[partition].NeedsSnapshot {
+			f.file.positions[partition], changed = events[i].Resume, true
+		}
 	}
+	if changed {
+		err = f.file.write()
+	}
+	return resets, err
 }
 
-func (f *follower) save(ctx context.Context) (err error) {
+// noteTaken finds out how far the reader has come, and reports whether it has events still to take.
+func (f *follower) noteTaken() (waiting bool, err error) {
+	f.mu.Lock()
+	waiting = f.progress.waiting()
+	f.mu.Unlock()
+	if !waiting {
+		return false, nil
+	}
+	taken, err := f.out.taken()
+	if err != nil {
+		return true, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.progress.advance(taken)
+	return f.progress.waiting(), nil
+}
+
+// saveWithin saves the positions after the events that the reader has taken.
+func (f *follower) saveWithin(ctx context.Context, limit time.Duration) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	events := f.progress.unsaved()
 	switch {
-	case !f.unsaved:
-	case f.opts.Name != "":
-		if err = f.consumer.Commit(ctx); err != nil {
-			err = fmt.Errorf("commit the positions: %w", err)
+	case len(events) == 0:
+		return nil
+	case f.named:
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
+		defer cancel()
+		f.mu.Unlock() // the printer goes on meanwhile, and only this goroutine adds to what is unsaved
+		err := f.consumer.CommitEvents(ctx, events...)
+		f.mu.Lock()
+		if err != nil {
+			return fmt.Errorf("commit the positions: %w", err)
 		}
-	case f.opts.PositionFile != "":
-		err = writePositions(f.opts.PositionFile, f.consumer.Positions())
+	default:
+		for _, e := range events {
+			f.file.positions[e.Partition] = e.Resume
+		}
+		if err := f.file.write(); err != nil {
+			return err
+		}
 	}
-	f.unsaved = err != nil
-	return err
+	f.progress.saved()
+	return nil
 }

@@ -48,10 +48,10 @@ func TestFormats(t *testing.T) {
 	expect(t, opts, `p1 #0 rollback trimmed`, `p1 #1 snapshot-begin`,
 		`p1 #1 snapshot put "seat" "\x1b[2J\n" expires 1970-01-01T00:00:02.500Z`, `p1 #1 snapshot-end`)
 	expect(t, inJSON,
-		`{"type":"rollback","partition":1,"branch":"B","seq":0,"reason":"trimmed"}`,
-		`{"type":"snapshot-begin","partition":1,"branch":"B","seq":1}`,
-		`{"type":"snapshot","partition":1,"branch":"B","seq":1,"op":"put","key":"seat","value_type":"string","value":"\u001b[2J\n","deadline":2500,"time":7,"last":true}`,
-		`{"type":"snapshot-end","partition":1,"branch":"B","seq":1}`)
+		`{"type":"rollback","partition":1,"history":"B","branch":"B","seq":0,"reason":"trimmed"}`,
+		`{"type":"snapshot-begin","partition":1,"history":"B","branch":"B","seq":1}`,
+		`{"type":"snapshot","partition":1,"history":"B","branch":"B","seq":1,"op":"put","key":"seat","value_type":"string","value":"\u001b[2J\n","deadline":2500,"time":7,"last":true}`,
+		`{"type":"snapshot-end","partition":1,"history":"B","branch":"B","seq":1}`)
 
 	cluster.Write(1,
 		changes.Change{Op: changes.OpPatch, Type: changes.TypeHash, Key: []byte("h"), Members: []changes.Member{{Name: []byte("\xff"), Value: []byte("1")}, {Name: []byte("b")}}},
@@ -59,9 +59,9 @@ func TestFormats(t *testing.T) {
 		changes.Change{Op: changes.OpDelete, Key: []byte("seat")})
 	expect(t, opts, `p1 #2 patch "h" {"\xff":"1","b":null}`, `p1 #3 patch "l" at 1 remove 2 insert ["é",""]`, `p1 #4 delete "seat"`)
 	expect(t, inJSON,
-		`{"type":"change","partition":1,"branch":"B","seq":2,"encoding":"base64","op":"patch","key":"aA==","value_type":"hash","value":{"/w==":"MQ==","Yg==":null},"deadline":0,"time":0,"last":false}`,
-		`{"type":"change","partition":1,"branch":"B","seq":3,"op":"patch","key":"l","value_type":"list","value":["é",""],"index":1,"remove":2,"deadline":0,"time":0,"last":false}`,
-		`{"type":"change","partition":1,"branch":"B","seq":4,"op":"delete","key":"seat","value_type":"none","value":null,"deadline":0,"time":0,"last":true}`)
+		`{"type":"change","partition":1,"history":"B","branch":"B","seq":2,"encoding":"base64","op":"patch","key":"aA==","value_type":"hash","value":{"/w==":"MQ==","Yg==":null},"deadline":0,"time":0,"last":false}`,
+		`{"type":"change","partition":1,"history":"B","branch":"B","seq":3,"op":"patch","key":"l","value_type":"list","value":["é",""],"index":1,"remove":2,"deadline":0,"time":0,"last":false}`,
+		`{"type":"change","partition":1,"history":"B","branch":"B","seq":4,"op":"delete","key":"seat","value_type":"none","value":null,"deadline":0,"time":0,"last":true}`)
 }
 
 type writerFunc func([]byte) (int, error)
@@ -69,30 +69,23 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
 
 func TestPositionsFollowTheOutput(t *testing.T) {
-	for name, keep := range map[string]func(*Options){
-		"file": func(o *Options) { o.PositionFile = filepath.Join(t.TempDir(), "at") },
-		"name": func(o *Options) { o.Name = "n" },
-	} {
-		t.Run(name, func(t *testing.T) {
-			cluster, opts := setUp(t)
-			keep(&opts)
-			cluster.Write(0, changestest.Put("a", "1"))
-			full := writerFunc(func([]byte) (int, error) { return 0, io.ErrShortWrite })
-			if err := Run(t.Context(), opts, full); !errors.Is(err, io.ErrShortWrite) {
-				t.Fatalf("got %v", err)
-			}
-			expect(t, opts, `p0 #1 put "a" "1"`)
+	eachKeeper(t, func(t *testing.T, cluster *changestest.Cluster, opts Options) {
+		cluster.Write(0, changestest.Put("a", "1"))
+		full := writerFunc(func([]byte) (int, error) { return 0, io.ErrShortWrite })
+		if err := Run(t.Context(), opts, full); !errors.Is(err, io.ErrShortWrite) {
+			t.Fatalf("got %v", err)
+		}
+		expect(t, opts, `p0 #1 put "a" "1"`)
 
-			cluster.Write(0, changestest.Put("b", "2"))
-			endless := opts
-			endless.UntilNow = false
-			ctx, interrupt := context.WithCancel(t.Context())
-			if err := Run(ctx, endless, writerFunc(func(b []byte) (int, error) { interrupt(); return len(b), nil })); err != nil {
-				t.Fatal(err)
-			}
-			expect(t, opts)
-		})
-	}
+		cluster.Write(0, changestest.Put("b", "2"))
+		endless := opts
+		endless.UntilNow = false
+		ctx, interrupt := context.WithCancel(t.Context())
+		if err := Run(ctx, endless, writerFunc(func(b []byte) (int, error) { interrupt(); return len(b), nil })); err != nil {
+			t.Fatal(err)
+		}
+		expect(t, opts)
+	})
 }
 
 func TestPositionFile(t *testing.T) {
@@ -118,6 +111,7 @@ func TestPositionFile(t *testing.T) {
 		"null":                               "holds no positions",
 		good[:20]:                            "unexpected end of JSON input at byte 20",
 		strings.Replace(good, ":1", ":x", 1): `"x" is not a sequence number`,
+		`{"format":3}`:                       "has format 3",
 		`{"0":"00000000000000aa/snapshot"}`:  "from history 00000000000000aa",
 	} {
 		replace(text)
@@ -134,7 +128,7 @@ func TestPositionFile(t *testing.T) {
 func FuzzPositionFile(f *testing.F) {
 	f.Add([]byte("\ufeff{\r\n\"0\":\"00000000000000aa/snapshot\"}"))
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		if positions, err := parsePositions(raw); err == nil && len(positions) == 0 {
+		if stored, err := parsePositions(raw); err == nil && len(stored.Positions) == 0 {
 			t.Fatal("accepted a file with no positions")
 		}
 	})

@@ -17,7 +17,8 @@ import (
 func appendJSON(b []byte, e *changes.Event, c *changes.Change) []byte {
 	b = append(append(b, `{"type":"`...), lineType(e)...)
 	b = strconv.AppendInt(append(b, `","partition":`...), int64(e.Partition), 10)
-	b, _ = e.Branch.AppendText(append(b, `,"branch":"`...))
+	b, _ = e.History.AppendText(append(b, `,"history":"`...))
+	b, _ = e.Branch.AppendText(append(b, `","branch":"`...))
 	b = strconv.AppendUint(append(b, `","seq":`...), lineSeq(e, c), 10)
 	if e.Reason != "" {
 		b = appendString(append(b, `,"reason":`...), []byte(e.Reason))

@@ -5,7 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
 
 	"example.com/baton/changes"
 	"github.com/google/renameio/v2"
@@ -13,50 +17,107 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// readPositions returns none if the file does not exist. An editor or a shell may have added a
-// byte order mark or CRLFs.
-func readPositions(path string) (changes.Positions, error) {
-	raw, err := os.ReadFile(path)
+const positionsFormat = 2
+
+// storedPositions is what a position file holds. One of format 1 holds only the positions.
+type storedPositions struct {
+	Format int `json:"format"`
+	// Prefixes are sorted, and quoted as in Go since JSON holds only Unicode. Under others the
+	// positions would skip changes that were never printed.
+	Prefixes  []string          `json:"prefixes,omitempty"`
+	Positions changes.Positions `json:"positions"`
+}
+
+// A positionFile keeps the positions of the partitions that this process follows.
+type positionFile struct {
+	path      string
+	prefixes  []string
+	positions changes.Positions
+	partial   bool // the file may hold other partitions too
+}
+
+func openPositionFile(path string, cfg *changes.Config) (*positionFile, error) {
+	f := &positionFile{path: path, partial: len(cfg.Partitions) > 0}
+	for _, prefix := range slices.Compact(slices.Sorted(slices.Values(cfg.Prefixes))) {
+		f.prefixes = append(f.prefixes, strconv.Quote(prefix))
+	}
+	var err error
+	f.positions, err = f.read()
+	return f, err
+}
+
+// read returns no positions if the file does not exist.
+func (f *positionFile) read() (changes.Positions, error) {
+	raw, err := os.ReadFile(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return changes.Positions{}, nil
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the position file: %w", err)
 	}
-	positions, err := parsePositions(raw)
-	if err != nil {
-		return nil, fmt.Errorf("position file %s is damaged: %w; restore it, or remove it to start afresh", path, err)
+	stored, err := parsePositions(raw)
+	switch {
+	case stored.Format > positionsFormat:
+		return nil, fmt.Errorf("position file %s has format %d, and this release reads up to %d", f.path, stored.Format, positionsFormat)
+	case err != nil:
+		return nil, fmt.Errorf("position file %s is damaged: %w; restore it, or remove it to start afresh", f.path, err)
+	case stored.Format != 0 && !slices.Equal(stored.Prefixes, f.prefixes):
+		return nil, fmt.Errorf("position file %s is for the prefixes %v, not %v; give the same ones, or use another file", f.path, stored.Prefixes, f.prefixes)
 	}
-	return positions, nil
+	return stored.Positions, nil
 }
 
-func parsePositions(raw []byte) (changes.Positions, error) {
+// parsePositions allows for the byte order mark or CRLFs that an editor or a shell may have added.
+func parsePositions(raw []byte) (stored storedPositions, err error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), raw)
 	if err != nil {
-		return nil, err
+		return stored, err
 	}
 	if len(text) == 0 {
-		return nil, errors.New("it is empty")
+		return stored, errors.New("it is empty")
 	}
-	var positions changes.Positions
-	err = json.Unmarshal(text, &positions)
+	if err = json.Unmarshal(text, &stored); err == nil && stored.Format == 0 {
+		err = json.Unmarshal(text, &stored.Positions)
+	}
 	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return nil, fmt.Errorf("%w at byte %d", err, syntax.Offset)
+		return stored, fmt.Errorf("%w at byte %d", err, syntax.Offset)
 	}
-	if err == nil && len(positions) == 0 {
+	if err == nil && len(stored.Positions) == 0 {
 		err = errors.New("it holds no positions")
 	}
-	return positions, err
+	return stored, err
 }
 
-// writePositions replaces the file in one step, so a crash leaves the old one or the new.
-func writePositions(path string, positions changes.Positions) error {
-	text, err := json.MarshalIndent(positions, "", "")
-	if err == nil {
-		err = renameio.WriteFile(path, append(text, '\n'), 0o644)
-	}
-	if err != nil {
-		return fmt.Errorf("write the position file %s: %w", path, err)
+// write replaces the file in one step, so a crash leaves the old one or the new.
+func (f *positionFile) write() error {
+	if err := f.replace(); err != nil {
+		return fmt.Errorf("write the position file %s: %w", f.path, err)
 	}
 	return nil
+}
+
+func (f *positionFile) replace() error {
+	folder, err := os.Open(filepath.Dir(f.path))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	stored := storedPositions{positionsFormat, f.prefixes, f.positions}
+	if f.partial { // other processes may be keeping the other partitions up to date
+		if _, err := lock(folder); err != nil {
+			return err
+		}
+		if stored.Positions, err = f.read(); err != nil {
+			return err
+		}
+		maps.Copy(stored.Positions, f.positions)
+	}
+	text, err := json.MarshalIndent(stored, "", "")
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(f.path, append(text, '\n'), 0o644); err != nil {
+		return err
+	}
+	return folder.Sync() // an older file might lack a reset that has since been printed
 }

@@ -1,0 +1,90 @@
+package follow
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+)
+
+// A regularFile is written by one run after another, or by several processes of a name at once.
+// Any of them may be killed inside a write. So each write first removes a torn last line, whose
+// change comes again since no position past it was saved. A lock keeps the others out meanwhile.
+type regularFile struct {
+	file *os.File
+	// twin is the same file opened for reading too, with a lock of its own. It is nil if that is not allowed.
+	twin *os.File
+}
+
+func openRegularFile(file *os.File) regularFile {
+	f := regularFile{file: file}
+	_ = control(file, func(fd int) (err error) {
+		f.twin, err = os.OpenFile(fmt.Sprint("/dev/fd/", fd), os.O_RDWR, 0)
+		return err
+	})
+	return f
+}
+
+func (f regularFile) Close() error { return f.twin.Close() }
+
+// untaken syncs, or a power cut could keep a position and lose the lines before it.
+func (f regularFile) untaken() (int, error) { return 0, f.file.Sync() }
+
+func (f regularFile) writeSome(_ context.Context, lines []byte) (int, error) {
+	if f.twin != nil {
+		unlock, err := lock(f.twin)
+		if err != nil {
+			return 0, err
+		}
+		defer unlock()
+		if err := f.endLastLine(); err != nil {
+			return 0, err
+		}
+	}
+	return f.file.Write(lines)
+}
+
+// ownLine matches a line of either format that was cut anywhere.
+var ownLine = regexp.MustCompile(`^(\{"type":"(change|rollback|snapshot|end)|\{"?[a-z]*"?:?"?[a-z]*$|p[0-9]+ #|p[0-9]* ?$)`)
+
+// endLastLine makes the file end in a newline. Text that this command did not write is kept.
+func (f regularFile) endLastLine() error {
+	size, err := f.twin.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	start, err := f.lineStart(size)
+	if err != nil || start == size {
+		return err
+	}
+	torn := make([]byte, min(size-start, 64))
+	if _, err := f.twin.ReadAt(torn, start); err != nil {
+		return err
+	}
+	if ownLine.Match(torn) {
+		err = f.twin.Truncate(start)
+	} else {
+		_, err = f.twin.WriteAt([]byte{'\n'}, size)
+	}
+	if err == nil {
+		_, err = f.file.Seek(0, io.SeekEnd) // unless it appends, its offset is the old end
+	}
+	return err
+}
+
+// lineStart returns the offset after the last newline before end.
+func (f regularFile) lineStart(end int64) (int64, error) {
+	for size := int64(1); end > 0; size = 64 << 10 {
+		chunk := make([]byte, min(end, size))
+		end -= int64(len(chunk))
+		if _, err := f.twin.ReadAt(chunk, end); err != nil {
+			return 0, err
+		}
+		if i := bytes.LastIndexByte(chunk, '\n'); i >= 0 {
+			return end + int64(i) + 1, nil
+		}
+	}
+	return 0, nil
+}

@@ -1,0 +1,80 @@
+package follow
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/baton/changes"
+	"example.com/baton/internal/testing/changestest"
+)
+
+func TestRunForOnePartitionKeepsTheOthersPositions(t *testing.T) {
+	cluster, opts := setUp(t)
+	opts.From, opts.PositionFile = changes.Now, filepath.Join(t.TempDir(), "at")
+	expect(t, opts)
+	cluster.Write(0, changestest.Put("a", "1"))
+	cluster.Write(1, changestest.Put("b", "2"))
+	first, second := opts, opts
+	first.Partitions, second.Partitions = []int{0}, []int{1}
+	expect(t, first, `p0 #1 put "a" "1"`)
+	expect(t, opts, `p1 #1 put "b" "2"`)
+
+	// Nor does a run undo what another saves meanwhile.
+	cluster.Write(0, changestest.Put("c", "3"))
+	cluster.Write(1, changestest.Put("d", "4"))
+	if err := Run(t.Context(), first, writerFunc(func(b []byte) (int, error) { return len(b), Run(t.Context(), second, io.Discard) })); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, opts)
+}
+
+func TestResetIsSavedBeforeItIsPrinted(t *testing.T) {
+	cluster, opts := setUp(t)
+	opts.PositionFile = filepath.Join(t.TempDir(), "at")
+	cluster.Write(0, changestest.Put("a", "1"))
+	expect(t, opts, `p0 #1 put "a" "1"`)
+	cluster.Write(0, changestest.Put("b", "2"))
+	cluster.Trim(0)
+	var atFirstLine []byte
+	if err := Run(t.Context(), opts, writerFunc(func([]byte) (int, error) {
+		atFirstLine = must(os.ReadFile(opts.PositionFile))
+		return 0, io.ErrShortWrite
+	})); err == nil {
+		t.Fatal("no error")
+	}
+	for _, text := range [][]byte{atFirstLine, must(os.ReadFile(opts.PositionFile))} {
+		if strings.Count(string(text), "/snapshot") != 1 {
+			t.Errorf("the file holds %s", text)
+		}
+	}
+	if err := Run(t.Context(), opts, io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, opts)
+}
+
+func TestFileOfFormat1OpensAndThenKeepsItsPrefixes(t *testing.T) {
+	cluster, opts := setUp(t)
+	cluster.Write(0, changestest.Put("a", "1"))
+	consumer := must(changes.Follow(t.Context(), opts.Config))
+	defer consumer.Close()
+	must(consumer.Poll(t.Context()))
+	opts.PositionFile, opts.Prefixes = filepath.Join(t.TempDir(), "at"), []string{"a", "\xff"}
+	if err := os.WriteFile(opts.PositionFile, must(json.MarshalIndent(consumer.Positions(), "", "")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Write(0, changestest.Put("a", "2"))
+	expect(t, opts, `p0 #2 put "a" "2"`)
+
+	for _, opts.Prefixes = range [][]string{nil, {"a"}, {"a", "\xfe"}} {
+		if err := Run(t.Context(), opts, io.Discard); err == nil || !strings.Contains(err.Error(), `is for the prefixes ["a" "\xff"]`) {
+			t.Errorf("%q: got %v", opts.Prefixes, err)
+		}
+	}
+	opts.Prefixes = []string{"\xff", "a"}
+	expect(t, opts)
+}
