@@ -45,4 +45,4 @@ require (
 	modernc.org/memory v1.12.1 // indirect
 )
 
-replace example.com/baton => ../
+replace example.com/baton => ../library

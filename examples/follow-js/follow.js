@@ -1,5 +1,5 @@
 // Mirrors a Baton cluster in memory, using a stock Redis client and the commands in docs/streams.md.
-// It prints each change, or with --dump or on SIGUSR2 catches up and prints every key. It reads strings as UTF-8.
+// It prints each change after its history id and partition, or with --dump or on SIGUSR2 catches up and prints every key. It reads strings as UTF-8.
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { Redis } from "ioredis";
@@ -50,7 +50,7 @@ async function followNode(addr, partitions) {
       if (kind === "rollback" || kind === "snapshot-begin") mirrors[p] = { keys: new Map() }; // and no position
       for (const change of kind === "changes" || kind === "snapshot" ? (detail ?? []) : []) {
         apply(mirrors[p].keys, change);
-        if (!flags.dump) console.log(JSON.stringify([p, ...change]));
+        if (!flags.dump) console.log(JSON.stringify([opened.get(p)?.history, p, ...change]));
       }
       if (kind !== "changes" && kind !== "snapshot-end") continue;
       mirrors[p].from = ["FROM", opened.get(p)?.history, branch, seq];

@@ -53,6 +53,9 @@ func run(ctx context.Context, cfg changes.Config) error {
 		return err
 	}
 	defer consumer.Close()
+	if err := transact(db, func(tx *sql.Tx) error { return checkHistory(tx, consumer.History()) }); err != nil {
+		return fmt.Errorf("%s: %w", *path, err)
+	}
 
 	for {
 		events, err := consumer.Poll(ctx)
@@ -81,6 +84,19 @@ func setUp(ctx context.Context, tx *sql.Tx, cfg changes.Config) error {
 		return err
 	}
 	return changes.Forget(ctx, cfg)
+}
+
+// checkHistory ties the database to one cluster's data. A cluster that was created anew, even at
+// the same addresses, knows nothing of the holds and tokens in it.
+func checkHistory(tx *sql.Tx, history changes.ID) error {
+	if _, err := tx.Exec(`CREATE TABLE IF NOT EXISTS source AS SELECT ? AS history`, history.String()); err != nil {
+		return err
+	}
+	var stored string
+	if err := tx.QueryRow(`SELECT history FROM source`).Scan(&stored); err != nil || stored == history.String() {
+		return err
+	}
+	return fmt.Errorf("it is from history %s, and this cluster's is %v; remove it to start afresh", stored, history)
 }
 
 func score(tx *sql.Tx, events []changes.Event) error {

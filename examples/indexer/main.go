@@ -2,6 +2,7 @@
 //
 // Each batch of the index holds both changes and the positions after them. The two are saved
 // together or not at all, so every change takes effect exactly once, however the process dies.
+// A position names its history, so an index of another cluster's data is refused.
 package main
 
 import (

@@ -83,12 +83,10 @@ func TestWhatADeadReaderLeftComesAgain(t *testing.T) {
 
 				r, w = open()
 				defer r.Close()
-				defer w.Close()
-				wait = start(t.Context(), t, opts, w)
-				line := make([]byte, 100)
-				line = line[:must(r.Read(line))]
-				if err := wait(); err != nil || string(line) != "p0 #1 put \"a\" \"1\"\n" {
-					t.Fatalf("got %q and %v", line, err)
+				done := make(chan error, 1)
+				go func() { done <- Run(t.Context(), opts, w); w.Close() }()
+				if text, err := must(io.ReadAll(r)), <-done; err != nil || string(text) != "p0 #1 put \"a\" \"1\"\n" {
+					t.Fatalf("got %q and %v", text, err)
 				}
 				expect(t, opts)
 			})
