@@ -65,10 +65,10 @@ func TestStateMachinesReachTheWorldOnlyThroughTheHost(t *testing.T) {
 	}
 }
 
-func TestPublicClientImportsNothingOfTheServer(t *testing.T) {
-	for _, path := range imports(t, "../changes") {
-		if strings.HasPrefix(path, prefix) {
-			t.Errorf("it imports %s", path)
+func TestPublicPackagesImportNothingOfTheServer(t *testing.T) {
+	for _, path := range slices.Concat(imports(t, "../changes"), imports(t, "../client")) {
+		if strings.HasPrefix(path, prefix) && path != prefix+"client" {
+			t.Errorf("a public package imports %s", path)
 		}
 	}
 }
