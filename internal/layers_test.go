@@ -13,6 +13,7 @@ var layers = []string{
 	"platform/poison",
 	"control/admin control/timing front/resp front/script/codegen platform/host platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
 	"control/detect control/partmap front/auth front/script platform/diskguard platform/loop storage/blockfile storage/store",
+	"storage/frame",
 	"control/placement front/command platform/peer storage/history storage/journal storage/scrub",
 	"control/consensus control/finder replica/partition",
 	"control/controller storage/keeper",
@@ -26,7 +27,7 @@ var stateMachines = []string{
 	"control/agent", "control/consensus", "control/controller", "control/detect", "control/finder", "control/partmap", "control/placement",
 	"platform/diskguard", "platform/loop", "platform/peer",
 	"replica/partition", "replica/replication",
-	"storage/blockfile", "storage/history", "storage/journal", "storage/keeper", "storage/record", "storage/scrub",
+	"storage/blockfile", "storage/frame", "storage/history", "storage/journal", "storage/keeper", "storage/record", "storage/scrub",
 }
 
 var outsideWorld = []string{"os", "os/exec", "net", "net/http", "math/rand", "math/rand/v2", "crypto/rand"}

@@ -1,9 +1,9 @@
-// Package agent is a node's control plane. On one loop it exchanges heartbeats and leases
+// Package agent is a node's control plane. On one loop it exchanges heartbeats
 // with its peers, keeps the map, lets the copies act on it, reports to the controller, and is
 // the controller while it leads the Raft group. No client command comes here.
 //
 // Agent owns the connections and the heartbeats, and joins up four parts that know nothing of each
-// other: holdings (the copies' ticks and leases), a detect.Detector (whom to suspect), a mapFeed
+// other: holdings (the copies' ticks), a detect.Detector (whom to suspect), a mapFeed
 // (the newest map, and updates for subscribers) and a driver (the controller, while this node leads).
 package agent
 
@@ -168,7 +168,7 @@ func (a *Agent) run() {
 	a.ranAt = now
 	if a.Node.Stuck() {
 		a.chooseGuide(now)
-		a.tick(now)                          // so that the leases lapse, and the streams end
+		a.tick(now)                          // so that the streams end once the replicas leave
 		a.task.RunBy(now.Add(a.Timing.Beat)) // silence gets this node failed over
 		return
 	}
@@ -190,10 +190,16 @@ func (a *Agent) run() {
 
 // tick lets each copy that this node holds act on time.
 func (a *Agent) tick(now host.Instant) {
-	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view(), Random: a.host.Random(), Full: a.full, Slack: a.Slack()}
+	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view(), Random: a.host.Random(), Full: a.full, Doubted: a.doubted, Slack: a.Slack()}
 	if a.holdings.tick(t, a.Controller() != 0) {
 		a.Node.Do(&a.holdings.duties)
 	}
+}
+
+// doubted reports that a peer has missed two heartbeats. A node that is stuck doubts them all.
+func (a *Agent) doubted(id partmap.NodeID) bool {
+	p := a.peers[id]
+	return a.Node.Stuck() || p != nil && p.Watched() && (p.Suspected() || p.Silence(a.ranAt) > 5*a.Timing.RestBeat/2)
 }
 
 func (a *Agent) full(id partmap.NodeID) partition.Limit {

@@ -8,7 +8,7 @@ import (
 	"example.com/baton/internal/replica/partition"
 )
 
-// beat is a heartbeat. Each side sends one on its own timer, and each both asks for leases
+// beat is a heartbeat. Each side sends one on its own timer, and each both asks for an echo
 // and answers the other's last request, so a pair of nodes needs only two messages a period.
 type beat struct {
 	_        struct{} `cbor:",toarray"`
@@ -16,7 +16,6 @@ type beat struct {
 	Echo     host.Instant // the last Asked that the sender has heard
 	EchoBoot partmap.BootID
 	Held     time.Duration // since the sender heard it
-	Grants   grants        // the leases that answer it
 
 	Watching   bool // the sender wants heartbeats back
 	Subscribed bool // and changes to the map
@@ -51,32 +50,16 @@ func (a *Agent) beat(now host.Instant) {
 	if b.Busy = a.setPace(now); b.SyncDelay > a.Timing.SlowSync/2 {
 		a.Journal.Probe()
 	}
-	var due []*contact
 	for _, p := range a.order {
 		switch {
 		case a.beatDue(p, now):
-			due = append(due, p)
+			a.beatTo(p, b, now)
 		case p.out.Connected() && now.Sub(p.usedAt) > a.Timing.IdleConnection:
 			p.out.Close()
 		}
 	}
-	a.beatAll(due, b, now)
 	a.announce = false
 	a.setClock(now)
-}
-
-// beatAll sends each of these peers a heartbeat, with the leases that answer its last.
-func (a *Agent) beatAll(peers []*contact, b beat, now host.Instant) {
-	asks := make([]partition.Ask, len(peers))
-	for i, p := range peers {
-		if p.lastAt != 0 && now.Sub(p.lastAt) < p.Patience() {
-			asks[i] = partition.Ask{From: p.lastBy, Received: p.lastAt}
-		}
-	}
-	for i, leases := range a.holdings.grant(asks, now) {
-		b.Grants = leases
-		a.beatTo(peers[i], b, now)
-	}
 }
 
 func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
@@ -110,7 +93,6 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 				a.Links.Congested(p.id, until)
 			}
 		}
-		a.holdings.renew(p.lastBy, b.Grants, b.Echo, now)
 	}
 	p.Synced(b.SyncDelay, a.Journal.SyncDelay(now), now)
 	if b.Busy && p.Shares {
@@ -118,7 +100,7 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 	}
 	a.feed(p, now) // before the answer is queued, since it sends again only when nothing is
 	if b.Subscribed && !p.Watched() {
-		a.beatAll([]*contact{p}, a.newBeat(now), now)
+		a.beatTo(p, a.newBeat(now), now)
 	}
 	if changed {
 		a.task.Post()

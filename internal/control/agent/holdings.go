@@ -17,13 +17,12 @@ type holdings struct {
 	held   []*partition.Copy
 	isHeld []bool // by partition
 
-	duties     partition.Duties // that the last round left
-	tickAt     host.Instant     // when the next is due, if no heartbeat comes first
-	ticked     *partmap.Map     // the map at the last round
-	tickedAt   host.Instant
-	unpinnedAt host.Instant // when granting leases last found no copy pinned
-	round      handOverRound
-	stopping   bool // the node is about to exit
+	duties   partition.Duties // that the last round left
+	tickAt   host.Instant     // when the next is due, if no heartbeat comes first
+	ticked   *partmap.Map     // the map at the last round
+	tickedAt host.Instant
+	round    handOverRound
+	stopping bool // the node is about to exit
 }
 
 func (h *holdings) hold(c *partition.Copy) {
@@ -36,7 +35,7 @@ func (h *holdings) hold(c *partition.Copy) {
 // pinned copy. A report must reflect the map that it names, and a lock that is never freed must show.
 func (h *holdings) putOff(m *partmap.Map, now host.Instant) bool {
 	const retry = 5 * time.Millisecond
-	if h.unpinnedAt == now || h.ticked != m || now.Sub(h.tickedAt) > h.timing.Stuck/2 || !slices.ContainsFunc(h.held, (*partition.Copy).Pinned) {
+	if h.ticked != m || now.Sub(h.tickedAt) > h.timing.Stuck/2 || !slices.ContainsFunc(h.held, (*partition.Copy).Pinned) {
 		return false
 	}
 	h.tickAt = now.Add(retry)

@@ -8,15 +8,10 @@ import (
 
 // Nearly all that an idle node spends is on waking for heartbeats, so it sends few.
 //
-// A request for a lease is answered by the peer's next heartbeat, and stands until the one after.
-// So a lease of half the failure timeout never lapses while the period is under a quarter of it.
-// A node with work to do, or whose peer has, beats at an eighth, which leaves half of the lease for
-// delays. One at rest leaves an eighth of the lease: if it does lapse, nobody is waiting.
-//
 // Nodes at rest also beat at the same times of day, and then doze for a moment, so that each wakes
 // once for all its peers. One whose clock is off only costs them a wake-up of their own.
 //
-// An upstream that shares no partition with its subscriber grants no lease, and has many of them.
+// An upstream that shares no partition with its subscriber has many subscribers.
 // It is asked less often, and speaks only to answer or when the controller changes.
 type pace struct {
 	beatAt  host.Instant

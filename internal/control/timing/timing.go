@@ -1,6 +1,6 @@
 // Package timing holds every duration of the control plane, and checks how they relate.
 //
-// None of them is needed for a right answer, apart from Lease and Candidacy, which are outwaited.
+// None of them is needed for a right answer, apart from Candidacy, which is outwaited.
 // The rest decide only how soon a failure is mended, and how often a live node is taken for failed.
 package timing
 
@@ -18,7 +18,9 @@ type Config struct {
 	RestBeat  time.Duration // and at rest
 	RestAfter time.Duration // with nothing to do, before a node is at rest
 	Doze      time.Duration // in which a resting node gathers its peers' heartbeats
-	Lease     time.Duration // that a heartbeat grants
+
+	// Lease is the shortest that an active asks for. It spares reads the ordinary jitter of a busy machine.
+	Lease time.Duration
 
 	// Suspicion.
 	Silence       time.Duration // that a peer is allowed
@@ -65,7 +67,7 @@ func New(failureTimeout, rebuildAfter time.Duration) *Config {
 	const ms, s = time.Millisecond, time.Second
 	t := failureTimeout
 	return &Config{
-		Beat: t / 8, RestBeat: t * 7 / 32, RestAfter: s, Doze: min(4*ms, t*7/512), Lease: t / 2,
+		Beat: t / 8, RestBeat: t * 7 / 32, RestAfter: s, Doze: min(4*ms, t*7/512), Lease: 16 * ms,
 		Silence: t, MostSlack: 900 * ms, TripHalfLife: 3 * s, CongestedTrip: t / 10, FirstContact: s, SlowSync: 100 * ms, SlowFor: s,
 		Redial: max(1500*ms, t), IdleConnection: max(5*s, t), Resend: s, Call: 3 * s,
 		Election: t, Stagger: min(30*ms, t/8), Candidacy: s, Canvass: 50 * ms, LeaderReport: 200 * ms, ElectionStall: 2 * s,
@@ -90,7 +92,6 @@ func (c *Config) Check() error {
 	}{
 		{c.Beat, c.RestBeat, "Beat <= RestBeat", "resting would cost more than working"},
 		{8 * c.Doze, c.RestBeat, "8 Doze <= RestBeat", "dozing would make heartbeats late"},
-		{2*c.RestBeat + c.Doze, c.Lease, "2 RestBeat + Doze <= Lease", "leases would lapse at rest"},
 		{4 * c.RestBeat, c.Silence, "4 RestBeat <= Silence", "one late heartbeat would raise suspicion"},
 		{c.Silence, c.Redial, "Silence <= Redial", "a peer in good standing would lose its connections"},
 		{c.Redial, c.IdleConnection, "Redial <= IdleConnection", "a connection in use would be closed"},

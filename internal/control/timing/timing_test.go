@@ -16,9 +16,9 @@ func TestEverySettingGivesDurationsThatFit(t *testing.T) {
 
 func TestCheckNamesWhatDoesNotFit(t *testing.T) {
 	for want, spoil := range map[string]func(*Config){
-		"Wave is 0s":                 func(c *Config) { c.Wave = 0 },
-		"2 RestBeat + Doze <= Lease": func(c *Config) { c.Lease = c.RestBeat },
-		"3 Report <= Unreported":     func(c *Config) { c.Report = c.Unreported },
+		"Wave is 0s":             func(c *Config) { c.Wave = 0 },
+		"Beat <= RestBeat":       func(c *Config) { c.Beat = 2 * c.RestBeat },
+		"3 Report <= Unreported": func(c *Config) { c.Report = c.Unreported },
 	} {
 		c := New(time.Second, time.Minute)
 		spoil(c)

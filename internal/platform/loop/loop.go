@@ -30,7 +30,7 @@ type Loop struct {
 	progress atomic.Uint64
 }
 
-// Batcher gathers what a round gives it.
+// Batcher gathers what a round gives it. Tasks that StartRound posts run in that round.
 type Batcher interface {
 	StartRound()
 	EndRound()
@@ -56,6 +56,13 @@ func (l *Loop) Run() {
 	for !l.stopped {
 		tokens = l.wait(tokens[:0])
 		l.progress.Add(1)
+		batcher := l.batcher
+		if batcher != nil {
+			l.mu.Lock()
+			l.asleep = false
+			l.mu.Unlock()
+			batcher.StartRound()
+		}
 		l.mu.Lock()
 		round, l.queue, l.asleep = l.queue, round[:0], false
 		l.mu.Unlock()
@@ -69,10 +76,6 @@ func (l *Loop) Run() {
 			for now := l.host.Now(); len(l.timers) > 0 && l.timers[0].due <= now; {
 				round = heap.Pop(&l.timers).(*Task).claim(round)
 			}
-		}
-		batcher := l.batcher
-		if batcher != nil {
-			batcher.StartRound()
 		}
 		for _, t := range round {
 			t.queued.Store(false) // before it looks for work, so that no post is lost

@@ -58,6 +58,5 @@ func TestATickDuringASwapLeavesTheKeysAlone(t *testing.T) {
 
 // intake returns n's side of its conversation with an active, by telling it to refill.
 func (n *node) intake(active *node) *partition.Intake {
-	m := partition.Message{Kind: partition.Refill, Epoch: n.seen}
-	return n.FromActive(&active.link(n).inlet, &m, n.cluster.now)
+	return n.take(active.link(n).inlet, partition.Packet(partition.Message{Kind: partition.Refill, Epoch: n.seen}))
 }

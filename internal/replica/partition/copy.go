@@ -7,6 +7,7 @@
 //
 // Roles and their changes are in roles.go. The active is in lead.go and follower.go, the copies that
 // follow it in intake.go, commands in txn.go and gate.go, and consumers' streams in stream.go.
+// A replication link's two ends are in outlet.go and inlet.go, and its leases in lease.go.
 package partition
 
 import (
@@ -18,6 +19,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/journal"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/scrub"
@@ -31,9 +33,9 @@ const ParkTime = time.Second
 type Env struct {
 	Self     partmap.Member
 	Settings partmap.Settings
-	// Lease is how long a lease lasts for its holder. Granters add a margin for drift.
+	// Lease is the shortest that an active asks for.
 	Lease time.Duration
-	// FailureTimeout is how long an active keeps its streams without a lease.
+	// FailureTimeout is how long an active keeps its streams while a required copy does not answer.
 	FailureTimeout time.Duration
 	HoldHistory    bool
 	Journal        *journal.Journal
@@ -52,11 +54,6 @@ type Env struct {
 
 // TailBytes is the memory that all copies' logs hold.
 func (e *Env) TailBytes() int64 { return e.tailBytes.Load() }
-
-// Outwait is how long after its grant a lease has surely run out, if clock rates differ by at most 5%.
-func Outwait(lease time.Duration) time.Duration { return lease + lease/16 }
-
-func (e *Env) grantEnd(t host.Instant) host.Instant { return t.Add(Outwait(e.Lease)) }
 
 // Copy is safe for concurrent use. What every write needs comes first, as far as Prefetch reaches.
 type Copy struct {
@@ -82,8 +79,6 @@ type Copy struct {
 	applied    record.Index
 	undo       bool // the log was cut below what data reflects: undo down to applied
 	unreleased bool // data holds undo for records that are saved
-	// leaseWanted says that a waiter awaits the lease, so that the next renewal wakes it.
-	leaseWanted bool
 	// largeWrite is a record whose undo will take long to release, or 0.
 	largeWrite record.Index
 	unapplied  int // bytes logged since apply last ran
@@ -94,8 +89,7 @@ type Copy struct {
 	waiters []waiter  // replies that await the saved point or a lease
 	streams []*Stream // those of epoch seal
 
-	lane      *journal.Lane // of the worker that last wrote
-	stamp     journal.Stamp
+	lane      *frame.Lane // of the worker that last wrote
 	clock     clock
 	consumers consumers
 	log       log
@@ -105,7 +99,7 @@ type Copy struct {
 	// joined is the highest epoch in which the copy led or followed.
 	joined    record.Epoch
 	deposedAt host.Instant
-	// grantedUntil is when every lease that the copy has granted will have run out.
+	// grantedUntil is when the leases of the copy's earlier intakes will have run out.
 	grantedUntil host.Instant
 	grantedEpoch record.Epoch
 	// former is what the log had saved when it was last removed or replaced, for the replies still held.
@@ -121,7 +115,7 @@ type Copy struct {
 
 // New returns an empty copy. It counts as having granted every lease at boot.
 func New(env *Env, id record.PartitionID, boot host.Instant) *Copy {
-	return &Copy{env: env, id: id, entry: noEntry, grantedUntil: env.grantEnd(boot), log: log{memory: &env.tailBytes}}
+	return &Copy{env: env, id: id, entry: noEntry, grantedUntil: boot.Add(Outwait(MaxLease)), log: log{memory: &env.tailBytes}}
 }
 
 var noEntry = &partmap.Entry{}
@@ -129,7 +123,12 @@ var noEntry = &partmap.Entry{}
 // ID is the partition's number.
 func (c *Copy) ID() record.PartitionID { return c.id }
 
-func (c *Copy) lock() { c.mu.Lock() }
+// lock also brings the saved point up to date, so that no step acts on an old one.
+func (c *Copy) lock() {
+	if c.mu.Lock(); len(c.log.marks) > 0 {
+		c.catchUp()
+	}
+}
 
 func (c *Copy) unlock() {
 	if len(c.wakes) == 0 {
@@ -153,12 +152,17 @@ func (c *Copy) wake(w loop.Waker) {
 	}
 }
 
-// wakeAll makes everything that waits on the copy look again.
-func (c *Copy) wakeAll() {
+func (c *Copy) wakeWaiters() {
 	for _, w := range c.waiters {
 		c.wake(w.waker)
 	}
-	c.wakes, c.waiters, c.parked = append(c.wakes, c.parked...), nil, nil
+	c.waiters = nil
+}
+
+// wakeAll makes everything that waits on the copy look again.
+func (c *Copy) wakeAll() {
+	c.wakeWaiters()
+	c.wakes, c.parked = append(c.wakes, c.parked...), nil
 }
 
 func (c *Copy) unsettle(now host.Instant) {

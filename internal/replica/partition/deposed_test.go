@@ -15,6 +15,7 @@ func TestAbandonedWriteIsUndone(t *testing.T) {
 	a.write()
 	k.epoch(partmap.Failover, set(b, a, c))
 	a.learn()
+	b.learn() // before the write reaches it
 	k.settle(a, b, c)
 	k.epoch(partmap.Failover, set(a, b, c))
 	k.settle(a, b, c)

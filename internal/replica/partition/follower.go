@@ -5,6 +5,7 @@ import (
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -18,34 +19,47 @@ const (
 	asked                         // a Position is awaited
 	starting                      // start is still to be sent
 	filling                       // it is fetching by itself, and will send a Position
-	live
+	live                          // it is being sent records
+	left                          // it has sealed at a later epoch
 )
 
 // Follower is the active's stream to one other copy: a position in the log, bound to an
 // epoch. Unlike a consumer's stream it reads past the saved point.
+//
+// At first its link pulls records from the log. Once a member has been sent them all, it is carried:
+// its link joins the route of the active's frames, and no step is taken for it alone any more.
 type Follower struct {
+	// What every command needs comes first.
+	outlet *Outlet
+	queue  *frame.Queue // its link's, while it is carried
+	acked  record.Index
+	// silentSince is 0 while the link's answers speak for the copy: from its Position until it leaves.
+	silentSince host.Instant
+	lastLease   host.Instant // the end of its lease when they stopped
+	level       record.Index // the end of the log when it became required, if it is no member
+	state       followerState
+	start       Kind
+	listed      bool // to be pulled
+	awaitsLease bool // likewise, among the lessees
+	hasHistory  bool
+	inSet       bool
+	required    bool
+
 	partmap.Member // a pending copy's boot is zero until it answers
 	copy           *Copy
 	lead           *lead
-	outlet         *Ready[*Follower]
-	listed         bool
-
-	state      followerState
-	start      Kind
-	askedAt    host.Instant // when Open was sent; 0 once the lease that it asked for is counted
-	next       record.Index
-	told       record.Index // the saved point that it was last sent
-	acked      record.Index
-	leaseUntil host.Instant
-	hasHistory bool
-
-	inSet      bool
-	required   bool
-	requiredAt host.Instant
-	level      record.Index // the end of the log at that moment
+	next           record.Index // to be pulled
+	told           record.Index // the saved point that it was last sent, but for frames
+	requiredAt     host.Instant
 }
 
-func (f *Follower) list() { f.outlet.add(f.copy, f, &f.listed) }
+func (f *Follower) list() { f.outlet.ready.add(f.copy, f, &f.listed) }
+
+func (f *Follower) obsolete() bool {
+	f.copy.lock()
+	defer f.copy.unlock()
+	return f.copy.lead != f.lead
+}
 
 func (c *Copy) followerAt(node partmap.NodeID, epoch record.Epoch) *Follower {
 	if l := c.leads(epoch); l != nil {
@@ -58,21 +72,35 @@ func (c *Copy) followerAt(node partmap.NodeID, epoch record.Epoch) *Follower {
 	return nil
 }
 
-// Pull appends what is to be sent to this follower, and lists it again if there is more.
-func (f *Follower) Pull(out []byte, now host.Instant) []byte {
+// pull appends what is to be sent to this follower, and lists it again if there is more.
+func (f *Follower) pull(out []byte) []byte {
 	c := f.copy
 	c.lock()
-	if f.listed = false; c.lead != f.lead {
-		c.unlock()
+	m := f.nextMessage()
+	c.unlock()
+	if m.Kind == Start {
+		f.outlet.pulls = append(f.outlet.pulls, pull{f, m.Index})
+	} else if m.Kind == Append {
+		f.outlet.pulls = append(f.outlet.pulls, pull{f, m.last})
+	}
+	if m.Kind == 0 {
 		return out
 	}
-	if f.state == live && f.next <= c.log.base.Index {
+	return m.Append(out)
+}
+
+func (f *Follower) nextMessage() (m Message) {
+	c := f.copy
+	if f.listed = false; c.lead != f.lead {
+		return m
+	}
+	if f.state == live && f.queue == nil && f.next <= c.log.base.Index {
 		f.state, f.start = starting, Fill // it has fallen out of the memory tail
 	}
-	m := Message{Partition: c.id, Epoch: c.seal}
+	m.Partition, m.Epoch = c.id, c.seal
 	switch f.state {
 	case unopened:
-		m.Kind, f.state, f.askedAt = Open, asked, now
+		m.Kind, f.state = Open, asked
 	case starting:
 		m.Kind, m.Index, f.state = f.start, f.next-1, filling
 		if f.start == Start {
@@ -80,49 +108,75 @@ func (f *Follower) Pull(out []byte, now host.Instant) []byte {
 			f.list()
 		}
 	case live:
-		e := c.log.read(f.next, c.log.last.Index, maxChunkBytes)
-		if !e.Empty() || f.told < c.log.saved {
-			m.Kind, m.Index, m.Saved, m.Body, f.told = Append, f.next, c.log.saved, e.Run, c.log.saved
+		if f.told < c.log.saved {
+			m.Kind = Saved
 		}
-		if f.next = max(f.next, e.Last+1); f.next <= c.log.last.Index {
+		if m.Saved, f.told = c.log.saved, c.log.saved; f.queue != nil {
+			break
+		}
+		if e := c.log.read(f.next, c.log.last.Index, maxChunkBytes); !e.Empty() {
+			m.Kind, m.Index, m.Body, m.last, f.next = Append, f.next, e.Run, e.Last, e.Last+1
+		}
+		if f.next <= c.log.last.Index {
 			f.list()
+		} else if f.inSet && len(f.lead.route) < frame.MaxRoute {
+			f.queue = f.outlet.queue
+			c.reroute()
 		}
 	}
-	c.unlock()
-	if m.Kind == 0 {
-		return out
-	}
-	return m.append(out)
+	return m
 }
 
-// Unlink tells the active that its link to a node broke, so that the conversation starts again.
-func (c *Copy) Unlink(node partmap.NodeID) {
+// synced says that the follower has synced records that were pulled for it.
+func (f *Follower) synced(index record.Index) {
+	c := f.copy
+	c.lock()
+	defer c.unlock()
+	if c.lead != f.lead || f.silentSince != 0 {
+		return
+	}
+	goal := max(f.level, f.lead.branch.Index)
+	if !f.inSet && f.lead.proposal == nil && f.acked < goal && index >= goal {
+		c.wake(c.env.Attention)
+	}
+	f.acked = max(f.acked, index)
+	c.commit()
+}
+
+// silence stops counting the link's answers for a follower: its leases, and its frames from now on.
+func (c *Copy) silence(f *Follower, to followerState, now host.Instant) {
+	c.disturb()
+	if f.silentSince == 0 {
+		f.lastLease, f.silentSince = f.leaseUntil(), min(now, f.unansweredSince())
+	}
+	f.state, f.queue = to, nil
+	c.reroute()
+}
+
+// unlink tells the active that its link to a node broke, so that the conversation starts again.
+func (c *Copy) unlink(node partmap.NodeID, now host.Instant) {
 	c.lock()
 	defer c.unlock()
 	if f := c.followerAt(node, c.seal); f != nil && f.state != unopened {
-		f.state = unopened
+		c.silence(f, unopened, now)
 		f.list()
 	}
 }
 
-// FromFollower takes a Position or an Ack.
-func (c *Copy) FromFollower(from partmap.Member, m *Message, now host.Instant) {
+func (c *Copy) fromFollower(from partmap.Member, m *Message, now host.Instant) {
 	c.lock()
 	defer c.unlock()
 	f := c.followerAt(from.Node, m.Epoch)
 	switch {
 	case f == nil:
 	case m.Kind == Position && (f.state == asked || f.state == filling):
-		c.negotiate(c.identify(f, from), m, now)
-	case m.Kind == Ack && f.state == live && f.Member == from:
-		if m.Index >= f.next {
-			panic(c.broken("node %d acknowledged record %d, but was sent only %d", from.Node, m.Index, f.next-1))
-		}
-		reached := !f.inSet && f.lead.proposal == nil && f.acked < max(f.level, f.lead.branch.Index)
-		f.acked = max(f.acked, m.Index)
-		if c.commit(); reached && f.acked >= max(f.level, f.lead.branch.Index) {
+		c.negotiate(c.identify(f, from), m)
+	case m.Kind == History && f.Member == from:
+		if f.hasHistory = m.Index != 0; f.hasHistory {
 			c.wake(c.env.Attention)
 		}
+	case m.Kind == Leave:
+		c.silence(f, left, now)
 	}
 }
 
@@ -133,7 +187,7 @@ func (c *Copy) identify(f *Follower, from partmap.Member) *Follower {
 		return f
 	}
 	l := f.lead
-	fresh := &Follower{copy: c, lead: l, Member: from, outlet: f.outlet, askedAt: f.askedAt}
+	fresh := &Follower{copy: c, lead: l, Member: from, outlet: f.outlet}
 	l.followers[slices.Index(l.followers, f)], f.state = fresh, asked
 	if f.required && l.proposal == nil && !f.inSet {
 		c.unrequire(f)
@@ -142,10 +196,9 @@ func (c *Copy) identify(f *Follower, from partmap.Member) *Follower {
 }
 
 // negotiate decides how much of its log a follower keeps, and how it gets the rest.
-func (c *Copy) negotiate(f *Follower, m *Message, now host.Instant) {
-	lease, branches := decodePosition(m.Body)
-	_, keep := record.Agree(c.log.branches, c.log.last, branches, record.Point{Index: m.Index})
-	f.state, f.start, f.next, f.told = starting, Start, keep.Index+1, 0
+func (c *Copy) negotiate(f *Follower, m *Message) {
+	_, keep := record.Agree(c.log.branches, c.log.last, decodeBranches(m.Body), record.Point{Index: m.Index})
+	f.state, f.start, f.next, f.told, f.silentSince, f.hasHistory = starting, Start, keep.Index+1, 0, 0, false
 	switch {
 	case keep.Index < m.Saved, keep.Index < c.log.floor().Index, keep.Index == 0 && c.files.base.Index > 0:
 		f.start = Refill
@@ -153,9 +206,8 @@ func (c *Copy) negotiate(f *Follower, m *Message, now host.Instant) {
 		f.start = Fill
 	}
 	f.list()
-	if f.askedAt != 0 {
-		c.renew(f, f.askedAt, lease, now)
-		f.askedAt = 0
+	if f.lead.opened() {
+		f.outlet.lessees.add(c, f, &f.awaitsLease)
 	}
 }
 

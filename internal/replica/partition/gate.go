@@ -3,6 +3,7 @@ package partition
 import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -13,7 +14,8 @@ import (
 // named by index and branch, so the failover log settles its fate after any number of role changes.
 type Gate struct {
 	copy   *Copy
-	lead   *lead // that the command ran under
+	lead   *lead        // that the command ran under
+	frame  *frame.Frame // if set, the record is saved once that is complete, unless the active's calm has changed
 	index  record.Index
 	branch record.BranchID
 	saved  bool
@@ -21,6 +23,7 @@ type Gate struct {
 	copies uint8  // in the set that a write ran under
 	slot   uint16 // counted from the partition's first
 
+	calm       uint32
 	tenure     uint32
 	leaseUntil host.Instant // as it stood at the read
 	readBy     host.Instant // 0 once the lease is known to have held
@@ -32,12 +35,37 @@ type waiter struct {
 }
 
 func (c *Copy) writeGate() Gate {
-	return Gate{copy: c, lead: c.lead, index: c.log.last.Index, branch: c.lead.branch.ID, wrote: true, copies: uint8(len(c.lead.entry.Set))}
+	l := c.lead
+	g := Gate{copy: c, lead: l, index: c.log.last.Index, branch: l.branch.ID, wrote: true, copies: uint8(len(l.entry.Set))}
+	g.await(c.log.marks[len(c.log.marks)-1])
+	return g
 }
 
 func (c *Copy) readGate(index record.Index) Gate {
 	l := c.lead
-	return Gate{copy: c, lead: l, index: index, branch: l.branch.ID, saved: index <= c.log.saved, tenure: c.tenure, leaseUntil: l.leaseUntil, readBy: host.Never}
+	g := Gate{copy: c, lead: l, index: index, branch: l.branch.ID, tenure: c.tenure, leaseUntil: l.leaseUntil(), readBy: host.Never}
+	if g.saved = index <= c.log.saved; !g.saved {
+		g.await(c.log.markOf(index))
+	}
+	return g
+}
+
+func (g *Gate) await(m mark) {
+	if m.calm != 0 {
+		g.frame, g.calm = m.frame, m.calm
+	}
+}
+
+// pollFrame settles the gate's record without the copy's lock, as is usual, and reports whether w will be posted.
+// Each time the frame is looked at before the calm, since whoever ends the calm then looks at the frames.
+func (g *Gate) pollFrame(w loop.Waker) (waits bool) {
+	waits = !g.frame.Progress().Settled() && g.frame.Await(w)
+	complete := g.frame.Progress().Complete()
+	calm := g.lead.calm.Load() == g.calm
+	if g.saved = complete && calm; g.saved || !waits || !calm {
+		g.frame = nil
+	}
+	return g.frame != nil
 }
 
 // Partition returns the partition that the reply came from.
@@ -75,13 +103,16 @@ func (g *Gate) VouchFor(earlier *Gate) {
 
 // Poll says whether a stamped gate has opened. If the reply is to wait, w is posted later.
 func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
-	if g.saved = g.saved || g.index <= record.Index(g.lead.saved.Load()); g.saved && g.readBy == 0 {
+	if !g.saved && g.frame != nil && g.pollFrame(w) {
+		return Verdict{Outcome: Wait, Until: host.Never}
+	}
+	if g.saved && g.readBy == 0 {
 		return Verdict{}
 	}
 	c := g.copy
 	c.lock()
 	defer c.unlock()
-	if g.readBy != 0 && g.tenure == c.tenure && c.lead != nil && c.lead.opened() && g.readBy < c.lead.leaseUntil {
+	if g.readBy != 0 && g.tenure == c.tenure && c.lead != nil && c.lead.opened() && g.readBy < c.lead.leaseUntil() {
 		g.readBy = 0
 	}
 	lost := false
@@ -107,7 +138,9 @@ func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
 		return Verdict{Outcome: Unknown}
 	default:
 		c.waiters = append(c.waiters, waiter{g.index, w})
-		c.leaseWanted = c.leaseWanted || g.readBy != 0
+		if c.awaitFrames(); g.readBy != 0 && c.lead != nil && c.lead.opened() {
+			c.awaitLease(g.readBy, now)
+		}
 		return Verdict{Outcome: Wait, Until: until}
 	}
 }

@@ -48,19 +48,20 @@ type node struct {
 	keeper   *keeper.Keeper
 	view     *partmap.Map
 	seen     record.Epoch // the highest that this boot was shown, in a map or by an active
-	outlets  map[partmap.NodeID]*partition.Ready[*partition.Follower]
+	outlets  map[partmap.NodeID]*partition.Outlet
 	duties   partition.Duties // of the last tick
 	filling  *partition.Intake
 	refill   bool
-	aheadMs  int64 // of its clock
+	heardAt  map[partmap.NodeID]host.Instant // by heartbeat
+	aheadMs  int64                           // of its clock
 	slack    time.Duration
 	longWork []func() // put aside, and not yet done
 }
 
-// link is a replication connection from an active, with the bytes in flight each way.
+// link is a replication connection from an active, with the packets in flight.
 type link struct {
-	inlet     partition.Inlet
-	out, back []byte
+	inlet *partition.Inlet
+	out   [][]byte
 }
 
 // bell is a Waker that counts.
@@ -162,7 +163,7 @@ func (n *node) boot() {
 	k := n.cluster
 	n.self.Boot, n.longWork = n.self.Boot+1, nil
 	env := &partition.Env{
-		Self: n.self, Settings: k.current.Settings, Lease: lease, FailureTimeout: failureTimeout,
+		Self: n.self, Settings: k.current.Settings, FailureTimeout: failureTimeout,
 		Arena: store.NewArena(), Log: slog.New(slog.DiscardHandler), Attention: new(bell),
 		Go: func(work func()) { n.longWork = append(n.longWork, work) },
 	}
@@ -171,7 +172,8 @@ func (n *node) boot() {
 	n.keeper = must(keeper.Open(keeper.Config{Host: h, Env: env, JournalBytes: 1 << 20, Threads: 1, Log: env.Log, Fail: func(err error) { panic(err) }}))
 	h.Go(func() { _ = n.keeper.Journal.Run(func(time.Duration) {}) })
 	n.Copy, n.view, n.seen, n.filling = n.keeper.Copies.Get(0), k.current.Blank(), 0, nil
-	n.outlets = map[partmap.NodeID]*partition.Ready[*partition.Follower]{}
+	n.heardAt = map[partmap.NodeID]host.Instant{}
+	n.outlets = map[partmap.NodeID]*partition.Outlet{}
 	k.change(partmap.Command{Nodes: []*partmap.Node{{ID: n.self.Node, Boot: n.self.Boot, Profile: partmap.Profile{Name: n.name}}}})
 }
 
@@ -188,9 +190,9 @@ func (n *node) restart(image ...simhost.Image) {
 	n.boot()
 }
 
-func (n *node) outlet(id partmap.NodeID) *partition.Ready[*partition.Follower] {
+func (n *node) outlet(id partmap.NodeID) *partition.Outlet {
 	if n.outlets[id] == nil {
-		n.outlets[id] = partition.NewReady[*partition.Follower](new(bell))
+		n.outlets[id] = partition.NewOutlet(new(bell), lease)
 	}
 	return n.outlets[id]
 }
@@ -208,7 +210,8 @@ func (n *node) tick() {
 	n.duties = partition.Duties{Again: host.Never}
 	n.Tick(&partition.Tick{
 		Now: n.cluster.now, NowMs: n.nowMs(), Map: n.view, Random: n.world.Rand().Uint64(), HandOvers: 1, Slack: n.slack,
-		Full: func(partmap.NodeID) partition.Limit { return partition.NoLimit },
+		Full:    func(partmap.NodeID) partition.Limit { return partition.NoLimit },
+		Doubted: func(id partmap.NodeID) bool { return n.cluster.now.Sub(n.heardAt[id]) > lease },
 	}, &n.duties)
 }
 
@@ -231,72 +234,83 @@ func (n *node) sync() {
 func (n *node) link(to *node) *link {
 	key := [2]*node{n, to}
 	if n.cluster.links[key] == nil {
-		n.cluster.links[key] = &link{inlet: partition.Inlet{Ready: partition.NewReady[*partition.Intake](new(bell)), From: n.self}}
+		n.cluster.links[key] = &link{inlet: partition.NewInlet(n.self, nil, new(bell))}
 	}
 	return n.cluster.links[key]
 }
 
 // hangUp breaks n's link to another node, and loses what is in flight.
 func (n *node) hangUp(to *node) {
-	to.Unfollow(&n.link(to).inlet, n.cluster.now)
-	n.Unlink(to.self.Node)
+	n.link(to).inlet.Close(to.keeper.Copies, n.cluster.now)
+	n.outlet(to.self.Node).Reset(to.self.Node, n.keeper.Copies, n.cluster.now)
 	delete(n.cluster.links, [2]*node{n, to})
 }
 
 // send puts what the active n has for a follower in flight.
 func (n *node) send(to *node) {
-	for l, more := n.link(to), true; more; {
-		followers := n.outlet(to.self.Node).Take(nil)
-		for _, f := range followers {
-			l.out = f.Pull(l.out, n.cluster.now)
+	l, o := n.link(to), n.outlet(to.self.Node)
+	for sent := -1; sent < len(l.out); {
+		sent = len(l.out)
+		for _, send := range []func([]byte, host.Instant) ([]byte, bool){o.SendFrames, o.SendMessages} {
+			if packet, _ := send(nil, n.cluster.now); len(packet) > 0 {
+				l.out = append(l.out, packet)
+			}
 		}
-		more = len(followers) > 0
-	}
-}
-
-func eachMessage(wire *[]byte, take func(*partition.Message)) {
-	for len(*wire) > 0 {
-		var m partition.Message
-		*wire = must(m.Cut(*wire))
-		take(&m)
 	}
 }
 
 // deliver lets what n has sent arrive.
 func (n *node) deliver(to *node) {
-	eachMessage(&n.link(to).out, func(m *partition.Message) {
-		to.seen = max(to.seen, m.Epoch)
-		if f := to.FromActive(&n.link(to).inlet, m, n.cluster.now); f != nil {
-			to.filling, to.refill = f, m.Kind == partition.Refill
-		}
-	})
-}
-
-// reply carries a follower's position or acknowledgement back to an active.
-func (n *node) reply(to *node) {
-	l := to.link(n)
-	for _, f := range l.inlet.Take(nil) {
-		l.back = f.Pull(l.back)
+	l := n.link(to)
+	for _, packet := range l.out {
+		to.take(l.inlet, packet)
 	}
-	eachMessage(&l.back, func(m *partition.Message) {
-		if m.Epoch < n.seen {
-			n.cluster.Fatalf("%s has seen epoch %d, but sent message kind %d in epoch %d", n.name, n.seen, m.Kind, m.Epoch)
-		}
-		to.FromFollower(n.self, m, n.cluster.now)
-	})
+	l.out = nil
+	to.seen = max(to.seen, to.Seal())
 }
 
-// heartbeat asks for a lease, and reports whether one was granted.
+// take gives n a packet, and returns who is to be filled, if anybody is.
+func (n *node) take(in *partition.Inlet, packet []byte) (filled *partition.Intake) {
+	want(n.cluster, "taking a packet", in.TakePacket(packet, n.keeper.Copies, n.cluster.now, func(f *partition.Intake, kind partition.Kind) {
+		filled, n.filling, n.refill = f, f, kind == partition.Refill
+	}), nil)
+	return filled
+}
+
+// reply carries a follower's answer back to an active.
+func (n *node) reply(to *node) { n.lateReply(to, 0) }
+
+func (n *node) lateReply(to *node, delay time.Duration) {
+	k := n.cluster
+	answer := to.link(n).inlet.Answer(nil)
+	if k.wait(delay); len(answer) == 0 {
+		return
+	}
+	for _, m := range partition.Messages(answer) {
+		if m.Epoch < n.seen && m.Kind != partition.Leave {
+			k.Fatalf("%s has seen epoch %d, but sent message kind %d in epoch %d", n.name, n.seen, m.Kind, m.Epoch)
+		}
+	}
+	saved, leased := to.Marks().Saved, to.LeaseFrom(n.self.Node)
+	want(k, "taking an answer", to.outlet(n.self.Node).TakeAnswer(answer, n.self, to.keeper.Copies, k.now), nil)
+	if epoch := to.Seal(); epoch < n.seen && (to.Marks().Saved > saved || to.LeaseFrom(n.self.Node) > leased) {
+		k.Fatalf("%s has seen epoch %d, but its answer saved records or granted a lease in epoch %d", n.name, n.seen, epoch)
+	}
+}
+
+// heartbeat asks for a lease, behind whatever is in flight, and reports whether n then holds one.
 func (n *node) heartbeat(to *node) bool {
-	now := n.cluster.now
-	g, ok := grant(to.Copy, n.self, now)
-	if ok && g.Epoch < to.seen {
-		n.cluster.Fatalf("%s has seen epoch %d, but granted a lease for epoch %d", to.name, to.seen, g.Epoch)
-	}
-	if ok {
-		n.Renew(to.self, partition.Lease{Grant: g, Asked: now}, now)
-	}
-	return ok
+	n.lateHeartbeat(to, 0)
+	return n.LeaseFrom(to.self.Node) > n.cluster.now
+}
+
+// lateHeartbeat is one whose answer takes so long to come.
+func (n *node) lateHeartbeat(to *node, delay time.Duration) {
+	l := n.link(to)
+	n.heardAt[to.self.Node], to.heardAt[n.self.Node] = n.cluster.now, n.cluster.now
+	l.out = append(l.out, n.outlet(to.self.Node).AskForLease(n.cluster.now))
+	n.deliver(to)
+	to.lateReply(n, delay)
 }
 
 // fill fetches what the active told n to fetch, if anything.
@@ -339,9 +353,3 @@ func (n *node) fetchSnapshot(f *partition.Intake, source *node) *keeper.Installe
 }
 
 func (n *node) disk() host.Disk { return n.machine.Process().Disk() }
-
-// grant asks a copy for a lease, among others who ask.
-func grant(c *partition.Copy, to partmap.Member, received host.Instant) (partition.Grant, bool) {
-	g, i := c.Grant([]partition.Ask{{}, {From: to, Received: received}})
-	return g, i == 1
-}

@@ -241,8 +241,7 @@ func TestCopyTakesABranchOnlyAfterTheRecordsBeforeIt(t *testing.T) {
 	a.copyTo(b)
 	b.reply(a)
 	a.send(b)
-	var start partition.Message
-	a.link(b).out = a.link(b).out[:len(a.link(b).out)-len(must(start.Cut(a.link(b).out)))]
+	a.link(b).out = a.link(b).out[:1] // the Start, and none of the records
 	a.deliver(b)
 	a.restart()
 	if behind, whole := b.answer(), a.answer(); behind.Branch >= whole.Branch {
@@ -371,10 +370,10 @@ func TestLeaseRenewedWithAnOldClockReadingStillWakesItsReaders(t *testing.T) {
 	a.heartbeat(b)
 	k.wait(lease - 1)
 	asked := k.now
-	g, _ := grant(b.Copy, a.self, asked)
-	k.wait(2) // the agent has read its clock, and is slow to reach this copy
+	b.take(a.link(b).inlet, a.outlet(b.self.Node).AskForLease(asked))
+	k.wait(2) // the link has read its clock, and is slow to reach this copy
 	r := a.read()
 	want(t, "with the lease lapsed", r.outcome(), partition.Wait)
-	a.Renew(b.self, partition.Lease{Grant: g, Asked: asked}, asked)
+	want(t, "the answer", a.outlet(b.self.Node).TakeAnswer(a.link(b).inlet.Answer(nil), b.self, a.keeper.Copies, asked), nil)
 	want(t, "woken", r.rung > 0, true)
 }

@@ -65,7 +65,8 @@ type Marks struct {
 func (c *Copy) Marks() Marks {
 	c.lock()
 	defer c.unlock()
-	m := Marks{Synced: c.synced(), Saved: c.log.saved}
+	c.countUnsettled()
+	m := Marks{Synced: c.log.synced, Saved: c.log.saved}
 	if c.lead != nil && c.lead.opened() {
 		m.Opened = c.seal
 	}

@@ -5,7 +5,6 @@ import (
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/storage/journal"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -14,13 +13,6 @@ var (
 	ErrEpochChanged = errors.New("the epoch has changed")
 	ErrTrimmed      = errors.New("the records have been trimmed")
 )
-
-// Inlet is a link from an active, as the copies that follow it see it.
-type Inlet struct {
-	*Ready[*Intake]
-	From partmap.Member
-	Lane *journal.Lane // of the link's worker, if it has one
-}
 
 // Intake is the state of a replica or a pending copy, for one epoch and one link.
 type Intake struct {
@@ -32,8 +24,8 @@ type Intake struct {
 	state followerState // unopened until its Position is sent
 	// told is the active's saved point. The copy's own never passes what it has synced, so that
 	// no snapshot gets ahead of the journal.
-	told  record.Index
-	acked record.Index
+	told        record.Index
+	toldHistory bool // what its last History message said
 }
 
 // Copy returns the copy that follows.
@@ -45,10 +37,10 @@ func (f *Intake) Epoch() record.Epoch { return f.epoch }
 // Active returns the member that it follows.
 func (f *Intake) Active() partmap.Member { return f.inlet.From }
 
-func (f *Intake) list() { f.inlet.add(f.copy, f, &f.listed) }
+func (f *Intake) list() { f.inlet.ready.add(f.copy, f, &f.listed) }
 
-// FromActive takes a message from an active. After Fill or Refill it returns who is to be filled.
-func (c *Copy) FromActive(in *Inlet, m *Message, now host.Instant) *Intake {
+// fromActive takes a message from an active. After Fill or Refill it returns who is to be filled.
+func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 	if m.Kind == Append {
 		m.Body = keepable(m.Body)
 	}
@@ -65,18 +57,22 @@ func (c *Copy) FromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 	switch m.Kind {
 	case Start:
 		c.cut(m.Index)
-		f.state, f.acked = live, 0
-		f.synced()
+		f.state = live
+		f.tellHistory()
+		in.awaitFrame(c.log.lastFrame())
 	case Fill:
 		c.cut(m.Index)
 		fallthrough
 	case Refill:
-		f.state, f.told = filling, 0
+		f.state, f.told, f.toldHistory = filling, 0, false
 		return f
 	case Append:
-		if f.take(m.Index, m.Body, m.Saved); len(m.Body) > 0 {
-			c.clock.heardMs, c.clock.heardAt = c.log.timeMs, now
-		}
+		f.take(m.Index, m.Body, m.Saved)
+		c.clock.heardMs, c.clock.heardAt = c.log.timeMs, now
+		in.awaitFrame(c.log.lastFrame())
+	case Saved:
+		f.told = max(f.told, m.Saved)
+		f.save()
 	}
 	return nil
 }
@@ -88,13 +84,24 @@ func (c *Copy) startIntake(in *Inlet, epoch record.Epoch, now host.Instant) {
 	if epoch > c.seal {
 		c.becomeInactive(pending, epoch, now)
 	}
+	c.endIntake()
 	c.follow, c.joined = &Intake{copy: c, epoch: epoch, inlet: in}, epoch
-	c.useLane(in.Lane)
-	c.grant(now)
+	c.useLane(in.lane)
 	c.follow.list()
 	if c.entry.Epoch == epoch {
 		c.resettle()
 	}
+}
+
+// endIntake takes the copy out of its link's acknowledgements and leases. The order is rule 3 of lease.go.
+func (c *Copy) endIntake() {
+	f := c.follow
+	if f == nil {
+		return
+	}
+	c.follow = nil
+	f.list()
+	c.grantedUntil, c.grantedEpoch = max(c.grantedUntil, host.Instant(f.inlet.promise.Load())), f.epoch
 }
 
 func (f *Intake) take(first record.Index, run record.Run, saved record.Index) {
@@ -103,79 +110,53 @@ func (f *Intake) take(first record.Index, run record.Run, saved record.Index) {
 		panic(c.broken("was sent record %d, but the log ends at %d", first, c.log.last.Index))
 	}
 	f.told = max(f.told, saved)
-	c.save(min(f.told, c.synced()))
-	c.append(run)
-	c.awaitSync()
+	f.save()
+	c.append(run, c.env.Journal.Route(), 0)
 }
 
-func (f *Intake) synced() {
-	c := f.copy
-	c.save(min(f.told, c.synced()))
-	if c.awaitSync(); f.state == live {
+func (f *Intake) save() { f.copy.save(min(f.told, f.copy.log.synced)) }
+
+func (f *Intake) hasHistory() bool { return f.state == live && !f.copy.lacksHistory() }
+
+// tellHistory has the active told whether the copy has its older history, if that has changed.
+func (f *Intake) tellHistory() {
+	if f.hasHistory() != f.toldHistory {
 		f.list()
 	}
 }
 
-// Pull appends what is to be sent to the active.
-func (f *Intake) Pull(out []byte) []byte {
+// pull appends what is to be sent to the active.
+func (f *Intake) pull(out []byte) []byte {
 	c := f.copy
 	c.lock()
 	defer c.unlock()
 	f.listed = false
 	m := Message{Partition: c.id, Epoch: f.epoch}
 	switch l := &c.log; {
-	case c.follow != f || c.keysOwner == swap:
+	case c.follow != f:
+		m.Kind = Leave
+	case c.keysOwner == swap:
 		return out
 	case f.state == unopened:
 		// Branches before the saved point could only lead to a refill, as finding none does.
-		m.Kind, m.Index, m.Saved, m.Body = Position, l.last.Index, l.saved, encodePosition(c.env.Lease, l.branches[max(0, l.branches.Find(l.saved)):])
+		m.Kind, m.Index, m.Saved, m.Body = Position, l.last.Index, l.saved, encodeBranches(l.branches[max(0, l.branches.Find(l.saved)):])
 		f.state = asked
-	case f.state == live && l.synced > f.acked:
-		m.Kind, m.Index, f.acked = Ack, l.synced, l.synced
+	case f.hasHistory() != f.toldHistory:
+		if m.Kind, f.toldHistory = History, !f.toldHistory; f.toldHistory {
+			m.Index = 1
+		}
 	default:
 		return out
 	}
-	return m.append(out)
+	return m.Append(out)
 }
 
-// grant promises not to open an epoch while a lease that was asked for before received may last.
-func (c *Copy) grant(received host.Instant) {
-	c.grantedUntil, c.grantedEpoch = max(c.grantedUntil, c.env.grantEnd(received)), c.seal
-}
-
-// Ask is a heartbeat's request for leases.
-type Ask struct {
-	From     partmap.Member
-	Received host.Instant
-}
-
-// What Grant returns in place of an index.
-const (
-	Nobody = -1 - iota // the copy follows none of them
-	Pinned             // see Copy.Pinned
-)
-
-// Grant grants a lease to the one of those asking that this copy follows, and returns its index.
-func (c *Copy) Grant(asks []Ask) (g Grant, to int) {
-	if !c.mu.LockSoon() {
-		return g, Pinned
-	}
-	defer c.unlock()
-	for i, ask := range asks {
-		if c.follow != nil && c.follow.inlet.From == ask.From {
-			c.grant(ask.Received)
-			return Grant{Partition: c.id, Epoch: c.seal, For: c.env.Lease, HasHistory: c.follow.state == live && !c.lacksHistory()}, i
-		}
-	}
-	return g, Nobody
-}
-
-// Unfollow tells the copy that a link from an active broke.
-func (c *Copy) Unfollow(in *Inlet, now host.Instant) {
+// unfollow tells the copy that a link from an active broke.
+func (c *Copy) unfollow(in *Inlet, now host.Instant) {
 	c.lock()
 	defer c.unlock()
 	if c.follow != nil && c.follow.inlet == in {
-		c.follow = nil
+		c.endIntake()
 		c.unsettle(now)
 	}
 }

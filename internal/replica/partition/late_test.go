@@ -2,18 +2,9 @@ package partition_test
 
 import (
 	"testing"
-	"time"
 
 	"example.com/baton/internal/replica/partition"
 )
-
-// lateHeartbeat is one whose answer takes so long to come.
-func (n *node) lateHeartbeat(to *node, delay time.Duration) {
-	asked := n.cluster.now
-	g, _ := grant(to.Copy, n.self, asked)
-	n.cluster.wait(delay)
-	n.Renew(to.self, partition.Lease{Grant: g, Asked: asked}, n.cluster.now)
-}
 
 func TestALeaseThatRanOutOnItsWayVouchesOnlyForEarlierReads(t *testing.T) {
 	k, a, b, _, _ := start(t, 2)
@@ -38,7 +29,7 @@ func TestAnOverloadedActiveServesOnLateLeases(t *testing.T) {
 	}
 	s.drain()
 	want(t, "the stream's end", s.ended, "")
-	k.wait(2 * failureTimeout)
+	k.wait(3*failureTimeout + 1) // since that tick asked for a lease
 	a.tick()
 	s.drain()
 	want(t, "the stream's end once no lease comes", s.ended, partition.LostLease)

@@ -1,12 +1,14 @@
 package partition
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -19,15 +21,18 @@ type lead struct {
 	entry  *partmap.Entry
 	phase  phase
 	branch record.Branch // its Index is 0 until the record is appended
-	// saved is how far this epoch has saved the log, for gates to read without the lock.
-	saved atomic.Uint64
+	// calm changes whenever a complete frame may no longer mean a saved write, or those who
+	// await frames must look at the copy again. Gates read it without the lock. It is never 0.
+	calm atomic.Uint32
+	// route is the journal, and the links of the followers that are carried.
+	route frame.Route
+	told  record.Index // the saved point in the last entry of a frame
 
 	followers []*Follower // the other nodes of the set, and the pending ones
 	// required must sync a record before it is saved, and grant the lease: the other
 	// members, present or not, and the copies that are being admitted.
-	required   []*Follower
-	leaseUntil host.Instant
-	successor  partmap.Member // set while handing over
+	required  []*Follower
+	successor partmap.Member // set while handing over
 
 	full    Limit
 	writes  []record.Index // the last write to each of the partition's slots
@@ -61,23 +66,24 @@ type Proposal struct {
 	Successor partmap.Member // naming one hands back every lease of this epoch
 }
 
-// Outlets returns the list through which the link to a node pulls. It is called with no lock held.
-type Outlets func(partmap.NodeID) *Ready[*Follower]
+// Outlets returns this end of the link to a node. It is called with no lock held.
+type Outlets func(partmap.NodeID) *Outlet
 
 func (c *Copy) newLead(e *partmap.Entry, outlets Outlets, now host.Instant) *lead {
-	l := &lead{entry: e, began: now, stalledSince: now}
+	l := &lead{entry: e, began: now, stalledSince: now, route: c.env.Journal.Route()}
+	l.calm.Store(1)
 	l.writes = append(l.room.writes[:0], make([]record.Index, partmap.Slots/c.env.Settings.Partitions)...)
 	l.followers, l.required = l.room.followers[:0], l.room.required[:0]
 	members := l.room.members[:0]
 	for _, m := range e.Set {
 		if m != e.Active {
-			members = append(members, Follower{copy: c, lead: l, Member: m, outlet: outlets(m.Node), inSet: true, required: true})
+			members = append(members, Follower{copy: c, lead: l, Member: m, outlet: outlets(m.Node), silentSince: now, inSet: true, required: true})
 			f := &members[len(members)-1]
 			l.followers, l.required = append(l.followers, f), append(l.required, f)
 		}
 	}
 	for _, id := range e.Pending {
-		l.followers = append(l.followers, &Follower{copy: c, lead: l, Member: partmap.Member{Node: id}, outlet: outlets(id)})
+		l.followers = append(l.followers, &Follower{copy: c, lead: l, Member: partmap.Member{Node: id}, outlet: outlets(id), silentSince: now})
 	}
 	return l
 }
@@ -112,7 +118,7 @@ func (c *Copy) openEpoch(t *Tick, d *Duties) {
 	}
 	branch := record.Branch{
 		ID: record.NewBranchID(c.seal, uint32(t.Random)), Index: c.log.last.Index + 1, Seq: c.log.last.Seq,
-		Lossy: restoring || l.entry.Cause == partmap.ForcedRecovery,
+		Lossy: c.log.branchAt(c.log.last.Index).Epoch() < t.Map.LossEpoch(c.id),
 	}
 	c.clock.takeOver(t.NowMs, t.Now)
 	c.becomeOpening(branch, c.timeMs(t.NowMs, t.Now))
@@ -120,31 +126,56 @@ func (c *Copy) openEpoch(t *Tick, d *Duties) {
 
 // write appends a record on the active.
 func (c *Copy) write(r record.Record) {
-	c.append(record.Run(r))
-	for _, f := range c.lead.followers {
-		if f.state == live {
-			f.list()
+	l, calm := c.lead, uint32(0)
+	carried := len(l.route) - 1
+	if carried == len(l.required) {
+		calm = l.calm.Load()
+	}
+	c.append(record.Run(r), l.route, calm)
+	if l.told = c.log.saved; carried < len(l.followers) {
+		for _, f := range l.followers {
+			if f.state == live && f.queue == nil {
+				f.list()
+			}
 		}
 	}
-	if len(c.lead.required) == 0 {
-		c.awaitSync() // since no acknowledgement will come
+	if calm == 0 || len(c.streams) > 0 || l.phase != serving {
+		c.awaitFrames()
+	}
+}
+
+// reroute follows a change in which followers are carried. Partitions with the same ones share frames.
+func (c *Copy) reroute() {
+	l := c.lead
+	l.route = slices.Clip(c.env.Journal.Route())
+	for _, f := range slices.SortedFunc(slices.Values(l.followers), func(a, b *Follower) int { return cmp.Compare(a.Node, b.Node) }) {
+		if f.queue != nil {
+			l.route = append(l.route, f.queue)
+		}
+	}
+}
+
+// disturb sends the gates that await frames back to the copy. What they have let pass is counted first.
+func (c *Copy) disturb() {
+	if c.lead == nil {
+		return
+	}
+	c.lead.calm.Add(1)
+	c.catchUp()
+	for _, m := range c.log.marks {
+		c.wake(m.frame)
 	}
 }
 
 // commit saves what every required copy has synced in this epoch.
 func (c *Copy) commit() {
-	l, acked := c.lead, c.log.last.Index
+	l, saved := c.lead, c.log.synced
 	for _, f := range l.required {
-		acked = min(acked, f.acked)
-	}
-	saved := min(acked, c.synced())
-	if saved < acked {
-		c.awaitSync()
+		saved = min(saved, max(f.acked, f.level)) // one that is being admitted is proposed only once it is level
 	}
 	if l.phase == outwaiting || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.Settings.MinCopies {
 		return
 	}
-	l.saved.Store(uint64(saved))
 	c.save(saved)
 	for _, s := range c.streams {
 		s.list()
@@ -158,41 +189,6 @@ func (c *Copy) commit() {
 	}
 }
 
-func (l *lead) renew() {
-	l.leaseUntil = host.Never
-	for _, f := range l.required {
-		l.leaseUntil = min(l.leaseUntil, f.leaseUntil)
-	}
-}
-
-// Renew takes a lease that a follower granted, unless the copy is Pinned.
-func (c *Copy) Renew(from partmap.Member, lease Lease, now host.Instant) {
-	if !c.mu.LockSoon() {
-		return
-	}
-	defer c.unlock()
-	if f := c.followerAt(from.Node, lease.Epoch); f != nil && f.Member == from {
-		f.hasHistory = lease.HasHistory
-		c.renew(f, lease.Asked, lease.For, now)
-	}
-}
-
-func (c *Copy) renew(f *Follower, asked host.Instant, granted time.Duration, now host.Instant) {
-	l := c.lead
-	f.leaseUntil = max(f.leaseUntil, asked.Add(min(granted, c.env.Lease)))
-	// Under overload a lease may run out on its way. It still vouches for what was read before its end.
-	if l.renew(); now.Sub(l.leaseUntil) >= l.slack {
-		return
-	}
-	if l.phase == leaseLost {
-		c.becomeServing()
-	}
-	if c.leaseWanted {
-		c.leaseWanted = false
-		c.wakeAll()
-	}
-}
-
 // admit starts to require a copy that is nearly level, and proposes it once it holds
 // the whole log as of that moment.
 func (c *Copy) admit(t *Tick) {
@@ -201,13 +197,12 @@ func (c *Copy) admit(t *Tick) {
 	var level []partmap.Member
 	waiting := false
 	for _, f := range l.followers {
-		switch present := f.state == live && t.Map.Live(f.Member) && t.Now.Sub(f.leaseUntil) < t.Slack; {
+		switch present := f.state == live && t.Map.Live(f.Member) && f.answers(t); {
 		case f.inSet:
 		case f.required && (!present || t.Now.Sub(f.requiredAt) > c.env.FailureTimeout+t.Slack && f.acked < f.level):
 			c.unrequire(f)
 		case !f.required && present && f.acked >= l.branch.Index && f.acked+nearlyLevel >= c.log.saved && !c.awaitsHistoryOf(f, t.Map):
 			f.required, f.requiredAt, f.level, l.required = true, t.Now, c.log.last.Index, append(l.required, f)
-			l.renew()
 			fallthrough
 		case f.required:
 			if waiting = waiting || f.acked < f.level; f.acked >= f.level {
@@ -224,9 +219,8 @@ func (c *Copy) admit(t *Tick) {
 func (c *Copy) unrequire(f *Follower) {
 	l := c.lead
 	f.required, l.required = false, slices.DeleteFunc(l.required, func(r *Follower) bool { return r == f })
-	l.renew()
 	c.commit()
-	c.wakeAll()
+	c.wakeWaiters()
 }
 
 // handOver parks new commands and, once the tail is saved, proposes the successor.
@@ -235,7 +229,10 @@ func (c *Copy) handOver(t *Tick, d *Duties) {
 	if l.phase != handingOver {
 		to, ok := t.Map.Successor(c.id)
 		f := c.followerAt(to.Node, c.seal)
-		if !ok || t.HandOvers == 0 || !c.serving() || f == nil || l.leaseUntil <= t.Now || len(l.required) != len(l.entry.Set)-1 {
+		if !ok || t.HandOvers == 0 || !c.serving() || f == nil || len(l.required) != len(l.entry.Set)-1 {
+			return
+		}
+		if slices.ContainsFunc(l.required, func(f *Follower) bool { return !f.answers(t) }) {
 			return
 		}
 		if self := t.Map.Node(c.env.Self.Node); !self.Stopping && !f.hasHistory {

@@ -9,15 +9,15 @@ import (
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/history"
-	"example.com/baton/internal/storage/journal"
 	"example.com/baton/internal/storage/record"
 )
 
 // Load rebuilds a copy that nothing else uses yet: from its snapshot, then its pieces in the
 // order written, then its journal entries. It applies no record beyond the saved point. If it
 // fails with blockfile.ErrCorrupt, the copy holds what came before the damage: call Salvage.
-func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.Entry) error {
+func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []frame.Entry) error {
 	c.becomeLoading()
 	defer c.finishLoading()
 	err := c.loadSnapshot(disk)
@@ -35,7 +35,7 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []journal.En
 	var saved record.Index // the highest saved point that any record knew of
 	if err == nil {
 		pieces = slices.DeleteFunc(pieces, func(p history.Piece) bool { return p.Generation != generation })
-		entries = slices.DeleteFunc(entries, func(e journal.Entry) bool { return e.Generation != generation })
+		entries = slices.DeleteFunc(entries, func(e frame.Entry) bool { return e.Generation != generation })
 		c.findHistory(pieces, entries)
 		err = c.loadPieces(disk, pieces, &saved)
 	}
@@ -89,7 +89,7 @@ func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, saved *record.
 		if err != nil {
 			return err
 		}
-		c.replay(&journal.Entry{First: p.First, Previous: p.Previous, Saved: p.Saved, Run: run}, saved)
+		c.replay(&frame.Entry{First: p.First, Previous: p.Previous, Saved: p.Saved, Run: run}, saved)
 		if p.Last = l.agreeing(&p); p.Last > l.flushed && p.First <= l.flushed+1 {
 			l.pieces, l.flushed = append(cutPieces(l.pieces, p.First-1), p), p.Last
 		}
@@ -103,7 +103,7 @@ func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, saved *record.
 //
 // Records that do not follow from the log prove nothing: they may be the last of a tail that was
 // cut before the crash. Their saved point does, since the copy had synced that far and never cuts below it.
-func (c *Copy) replay(e *journal.Entry, saved *record.Index) {
+func (c *Copy) replay(e *frame.Entry, saved *record.Index) {
 	*saved = max(*saved, e.Saved)
 	l, i, branch := &c.log, e.First-1, e.Previous
 	follows := func() bool { return i <= l.last.Index && l.branchAt(i) == branch }

@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/history"
-	"example.com/baton/internal/storage/journal"
 	"example.com/baton/internal/storage/record"
 )
 
 // findHistory gives a log that starts at its snapshot the records before that. A snapshot can be
 // newer than the last checkpoint, so the last of them may be only in the journal.
-func (c *Copy) findHistory(pieces []history.Piece, entries []journal.Entry) {
+func (c *Copy) findHistory(pieces []history.Piece, entries []frame.Entry) {
 	l := &c.log
 	chosen := l.choosePieces(pieces)
 	var end record.Index
@@ -52,7 +52,7 @@ func (l *log) choosePieces(all []history.Piece) (chosen []history.Piece) {
 }
 
 // journaledAfter returns the journal's records after end that lead up to the log's last without a gap.
-func (l *log) journaledAfter(end record.Index, entries []journal.Entry) (records []record.Record) {
+func (l *log) journaledAfter(end record.Index, entries []frame.Entry) (records []record.Record) {
 	found := map[record.Index]record.Record{}
 	for _, e := range entries {
 		i, branch := e.First, e.Previous

@@ -66,7 +66,7 @@ func (l *log) reset(b *history.Base) {
 	l.charge(-l.chunkBytes)
 	*l = log{
 		branches: slices.Clone(b.Branches), base: b.Point, last: b.Point, baseTimeMs: b.TimeMs, timeMs: b.TimeMs,
-		flushed: b.Index, saved: b.Index, syncing: syncing{synced: b.Index, earlier: b.Index}, cuts: l.cuts + 1, memory: l.memory,
+		flushed: b.Index, saved: b.Index, syncing: syncing{synced: b.Index}, cuts: l.cuts + 1, memory: l.memory,
 	}
 	l.setBranches(l.branches)
 }
@@ -149,7 +149,8 @@ func (l *log) cut(keep record.Index) {
 	}
 	l.pieces = cutPieces(l.pieces, keep)
 	l.setBranches(l.branches[:l.branches.Find(keep)+1])
-	l.flushed, l.synced, l.earlier, l.cuts = min(l.flushed, keep), min(l.synced, keep), min(l.earlier, keep), l.cuts+1
+	l.flushed, l.cuts = min(l.flushed, keep), l.cuts+1
+	l.syncing.cut(keep)
 }
 
 func cutPieces(pieces []history.Piece, keep record.Index) []history.Piece {

@@ -93,19 +93,19 @@ func TestLogAgreesWithASlice(t *testing.T) {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add((&Message{Kind: Append, Partition: 3, Epoch: 2, Index: 7, Saved: 5, Body: record.Branch{ID: 1}.Record(9)}).append(nil))
-	f.Add((&Message{Kind: Position, Body: encodePosition(1, record.FailoverLog{{ID: 1, Index: 1}, {ID: 2, Index: 9}})}).append(nil))
+	f.Add((&Message{Kind: Append, Partition: 3, Epoch: 2, Index: 7, Saved: 5, Body: record.Branch{ID: 1}.Record(9)}).Append(nil))
+	f.Add((&Message{Kind: Position, Body: encodeBranches(record.FailoverLog{{ID: 1, Index: 1}, {ID: 2, Index: 9}})}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var m Message
 		rest, err := m.Cut(b)
 		if err != nil {
 			return
 		}
-		if again := append(m.append(nil), rest...); !bytes.Equal(again, b) {
+		if again := append(m.Append(nil), rest...); !bytes.Equal(again, b) {
 			t.Errorf("%x came back as %x", b, again)
 		}
-		lease, branches := decodePosition(m.Body)
-		if leaseAgain, again := decodePosition(encodePosition(lease, branches)); leaseAgain != lease || !reflect.DeepEqual(again, branches) {
+		branches := decodeBranches(m.Body)
+		if again := decodeBranches(encodeBranches(branches)); !reflect.DeepEqual(again, branches) {
 			t.Errorf("the branches in %x do not survive", m.Body)
 		}
 	})

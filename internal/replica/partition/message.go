@@ -2,26 +2,29 @@ package partition
 
 import (
 	"encoding/binary"
-	"time"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 )
 
 // Kind says what a Message means.
 type Kind uint8
 
-// An epoch's conversation between its active and one other copy is Open, Position,
-// then Start. After a plain Start come Append and Ack. After Fill or Refill the copy
-// fetches what it lacks on a connection of its own, and sends Position again.
+// An epoch's conversation between its active and one other copy is Open, Position, then Start.
+// After a plain Start come records: in Append messages until the copy is level, and then in frames.
+// They are acknowledged by the packet. After Fill or Refill the copy fetches what it lacks on a
+// connection of its own, and sends Position again.
 const (
-	Open     Kind = iota + 1 // asks the copy to follow, and for a lease
-	Position                 // its log ends at Index, is saved up to Saved, and Body has its lease and branches
+	Open     Kind = iota + 1 // asks the copy to follow
+	Position                 // its log ends at Index, is saved up to Saved, and Body has its branches
 	Start                    // keep the log up to Index
 	Fill                     // Start, for a copy that is far behind
 	Refill                   // Start, for a copy that must take a snapshot
 	Append                   // Body is the records from Index on; the log is saved up to Saved
-	Ack                      // the log is synced up to Index
+	Saved                    // the log is saved up to Saved
+	History                  // Index is 1 if the copy has its older history, so that it can take over, and else 0
+	Leave                    // the copy has sealed: later answers on this link say nothing of it
 )
 
 // Message is one step of that conversation. Numbers are little-endian:
@@ -34,6 +37,7 @@ type Message struct {
 	Index     record.Index
 	Saved     record.Index
 	Body      []byte
+	last      record.Index // of the records in Body; the sender's own note
 }
 
 // MessageHeaderBytes is the size of a message with no body.
@@ -41,7 +45,8 @@ const MessageHeaderBytes = 27
 
 var le = binary.LittleEndian
 
-func (m *Message) append(b []byte) []byte {
+// Append appends the message's bytes.
+func (m *Message) Append(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint16(append(b, byte(m.Kind)), uint16(m.Partition)), uint32(m.Epoch))
 	b = le.AppendUint64(le.AppendUint64(b, uint64(m.Index)), uint64(m.Saved))
 	return host.AppendLong(le.AppendUint32(b, uint32(len(m.Body))), m.Body)
@@ -63,37 +68,25 @@ func (m *Message) Cut(b []byte) (rest []byte, err error) {
 	return b[end:], err
 }
 
-// A Position's body is | lease in nanoseconds: 8 |, then | branch id: 8 | index: 8 |, repeated.
-func encodePosition(lease time.Duration, branches record.FailoverLog) []byte {
-	b := le.AppendUint64(nil, uint64(lease))
+// cutEntry is Cut for a frame's entry, which means the same as an Append.
+func (m *Message) cutEntry(b []byte) (rest []byte, err error) {
+	var e frame.Entry
+	rest, err = e.Cut(b)
+	*m = Message{Kind: Append, Partition: e.Partition, Epoch: e.Epoch, Index: e.First, Saved: e.Saved, Body: e.Run}
+	return rest, err
+}
+
+// A Position's body is | branch id: 8 | index: 8 |, repeated.
+func encodeBranches(branches record.FailoverLog) (b []byte) {
 	for _, branch := range branches {
 		b = le.AppendUint64(le.AppendUint64(b, uint64(branch.ID)), uint64(branch.Index))
 	}
 	return b
 }
 
-func decodePosition(b []byte) (lease time.Duration, branches record.FailoverLog) {
-	if len(b) >= 8 {
-		lease, b = time.Duration(le.Uint64(b)), b[8:]
-	}
+func decodeBranches(b []byte) (branches record.FailoverLog) {
 	for ; len(b) >= 16; b = b[16:] {
 		branches = append(branches, record.Branch{ID: record.BranchID(le.Uint64(b)), Index: record.Index(le.Uint64(b[8:]))})
 	}
-	return lease, branches
-}
-
-// Grant is one lease in a heartbeat. The holder counts it from when it asked.
-type Grant struct {
-	Partition record.PartitionID
-	Epoch     record.Epoch
-	// For is how long the granter will wait. Its settings may differ from the holder's.
-	For time.Duration
-	// HasHistory says that the granter has fetched the older history, so that it can take over.
-	HasHistory bool
-}
-
-// Lease is a grant as its holder sees it.
-type Lease struct {
-	Grant
-	Asked host.Instant
+	return branches
 }

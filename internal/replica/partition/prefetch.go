@@ -71,11 +71,10 @@ func (c *Copy) Prefetch() {
 
 func (c *Copy) prefetchRole(write bool) {
 	if l := c.lead; l != nil && !write {
-		prefetch.Read(l, int(unsafe.Offsetof(l.room)+unsafe.Offsetof(l.room.followers)))
+		prefetch.Read(l, int(unsafe.Offsetof(l.began)))
 	} else if l != nil {
 		prefetch.Write(l, int(unsafe.Offsetof(l.began)))
 		prefetch.Read(c.entry, int(unsafe.Offsetof(c.entry.Pending)))
-		prefetch.Write(unsafe.SliceData(c.waiters), 1)
 	} else if f := c.follow; f != nil {
 		prefetch.Write(f, int(unsafe.Sizeof(*f)))
 	}
@@ -95,36 +94,9 @@ func (l *log) prefetchRoom(bytes int) {
 	}
 }
 
-// PrepareToPull asks for the memory that pulling from a group of followers will need.
-func PrepareToPull(group []*Follower) {
-	const recordBytes = 384
-	if len(group) < 2 {
-		return
-	}
-	for _, f := range group {
-		prefetch.Write(f, int(unsafe.Sizeof(*f)))
-	}
-	for _, f := range group {
-		f.copy.Prefetch()
-	}
-	for _, f := range group {
-		f.copy.mu.Lock()
-		f.copy.log.prefetchChunk()
-		f.copy.mu.Unlock()
-	}
-	for _, f := range group {
-		f.copy.mu.Lock()
-		if chunks := f.copy.log.chunks; len(chunks) > 0 {
-			prefetch.ReadAt(prefetch.End(chunks[len(chunks)-1].data)-recordBytes, recordBytes)
-			prefetch.ReadAt(prefetch.End(chunks[len(chunks)-1].ends)-8, 8)
-		}
-		f.copy.mu.Unlock()
-	}
-}
-
 // Prefetch says that the gate is about to be polled.
 func (g *Gate) Prefetch() {
 	if !g.saved {
-		prefetch.Read(&g.lead.saved, 1)
+		prefetch.Read(&g.lead.calm, 1)
 	}
 }

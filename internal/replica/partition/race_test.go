@@ -13,6 +13,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/system"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/journal"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -25,10 +26,11 @@ func (nobody) Post() {}
 // racer is a copy whose every caller is a goroutine of its own.
 type racer struct {
 	*partition.Copy
+	table  *partition.Table
 	self   partmap.Member
 	view   atomic.Pointer[partmap.Map]
 	told   atomic.Uint32 // the last epoch for which SetEntry has returned
-	outlet *partition.Ready[*partition.Follower]
+	outlet *partition.Outlet
 }
 
 // Two copies swap roles as fast as they can, while their link breaks, writers write and consumers
@@ -53,15 +55,16 @@ func TestRoleChangesRaceStreamsWritesAndDisconnects(t *testing.T) {
 		if clock == nil {
 			clock = h
 		}
-		r := &racer{self: partmap.Member{Node: partmap.NodeID(i + 1), Boot: 1}, outlet: partition.NewReady[*partition.Follower](nobody{})}
+		r := &racer{self: partmap.Member{Node: partmap.NodeID(i + 1), Boot: 1}, outlet: partition.NewOutlet(nobody{}, 5*time.Millisecond)}
 		env := &partition.Env{
-			Self: r.self, Settings: m.Settings, Lease: 5 * time.Millisecond, FailureTimeout: time.Minute,
-			Journal: must(journal.Create(h, 64<<20)), Arena: store.NewArena(), Log: slog.New(slog.DiscardHandler), Attention: nobody{}, Go: h.Go,
+			Self: r.self, Settings: m.Settings, FailureTimeout: time.Minute,
+			Journal: must(journal.Create(h, blockfile.Owner{}, 64<<20)), Arena: store.NewArena(), Log: slog.New(slog.DiscardHandler), Attention: nobody{}, Go: h.Go,
 		}
 		var syncer sync.WaitGroup
 		syncer.Go(func() { _ = env.Journal.Run(func(time.Duration) {}) })
 		t.Cleanup(func() { env.Journal.Close(); syncer.Wait(); env.Arena.Close() })
-		r.Copy, racers[i] = partition.New(env, 0, clock.Now()), r
+		r.table = partition.NewTable(env, clock.Now())
+		r.Copy, racers[i] = r.table.Get(0), r
 		r.view.Store(m)
 	}
 	defer threads.Wait()
@@ -76,6 +79,7 @@ func TestRoleChangesRaceStreamsWritesAndDisconnects(t *testing.T) {
 		repeat(func() {
 			r.Tick(&partition.Tick{
 				Now: clock.Now(), NowMs: nowMs, Map: r.view.Load(), Full: func(partmap.NodeID) partition.Limit { return partition.NoLimit },
+				Doubted: func(partmap.NodeID) bool { return false },
 			}, new(partition.Duties))
 		})
 		repeat(func() {
@@ -137,7 +141,7 @@ func TestRoleChangesRaceStreamsWritesAndDisconnects(t *testing.T) {
 		for i := range racers {
 			r := racers[(i+int(epoch))%2]
 			r.view.Store(m)
-			r.SetEntry(m.Entries[0], func(partmap.NodeID) *partition.Ready[*partition.Follower] { return r.outlet }, clock.Now())
+			r.SetEntry(m.Entries[0], func(partmap.NodeID) *partition.Outlet { return r.outlet }, clock.Now())
 			r.told.Store(uint32(epoch))
 			runtime.Gosched()
 		}
@@ -156,31 +160,28 @@ func TestRoleChangesRaceStreamsWritesAndDisconnects(t *testing.T) {
 // activeOf keeps each active for two epochs.
 func activeOf(epoch record.Epoch) int { return int(epoch / 2 % 2) }
 
-// linkTo returns a step that moves messages and a lease between two copies, and sometimes breaks their link.
+// linkTo returns a step that moves packets between two copies, and sometimes breaks their link.
 func (r *racer) linkTo(to *racer, clock host.Host) func() {
 	var in *partition.Inlet
 	return func() {
 		if in == nil {
-			in = &partition.Inlet{Ready: partition.NewReady[*partition.Intake](nobody{}), From: r.self}
+			in = partition.NewInlet(r.self, nil, nobody{})
 		}
-		var wire []byte
-		for _, f := range r.outlet.Take(nil) {
-			wire = f.Pull(wire, clock.Now())
-		}
-		if len(wire) > 0 && clock.Random()%16 == 0 {
-			to.Unfollow(in, clock.Now())
-			r.Unlink(to.self.Node)
+		frames, _ := r.outlet.SendFrames(nil, clock.Now())
+		messages, _ := r.outlet.SendMessages(nil, clock.Now())
+		if len(frames)+len(messages) > 0 && clock.Random()%16 == 0 {
+			in.Close(to.table, clock.Now())
+			r.outlet.Reset(to.self.Node, r.table, clock.Now())
 			in = nil
 			return
 		}
-		eachMessage(&wire, func(m *partition.Message) { to.FromActive(in, m, clock.Now()) })
-		for _, f := range in.Take(nil) {
-			wire = f.Pull(wire)
+		for _, packet := range [][]byte{frames, messages} {
+			if len(packet) > 0 {
+				must(0, in.TakePacket(packet, to.table, clock.Now(), func(*partition.Intake, partition.Kind) {}))
+			}
 		}
-		eachMessage(&wire, func(m *partition.Message) { r.FromFollower(to.self, m, clock.Now()) })
-		asked := clock.Now()
-		if g, ok := grant(to.Copy, r.self, clock.Now()); ok {
-			r.Renew(to.self, partition.Lease{Grant: g, Asked: asked}, clock.Now())
+		if answer := in.Answer(nil); len(answer) > 0 {
+			must(0, r.outlet.TakeAnswer(answer, to.self, r.table, clock.Now()))
 		}
 	}
 }

@@ -112,9 +112,6 @@ func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
 		return
 	}
 	c.entry = e
-	if e.Cause == partmap.HandOver && c.grantedEpoch == e.Epoch-1 {
-		c.grantedUntil = 0
-	}
 	switch {
 	case e.Epoch < c.seal: // an active's link has outrun the map
 	case l != nil && e.Epoch > c.seal:
@@ -125,6 +122,9 @@ func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
 		c.becomeInactive(pending, e.Epoch, now)
 	default:
 		c.becomeInactive(dead, e.Epoch, now)
+	}
+	if e.Cause == partmap.HandOver && c.grantedEpoch == e.Epoch-1 {
+		c.grantedUntil = 0
 	}
 	if c.follow != nil || c.lead == nil && !e.Holds(c.env.Self.Node) {
 		c.resettle()
@@ -139,7 +139,6 @@ func (c *Copy) becomeActive(l *lead, now host.Instant) {
 	}
 	c.sealAt(l.entry.Epoch, now)
 	c.role, c.lead, c.joined = active, l, c.seal
-	l.renew()
 }
 
 // becomeInactive takes the role of a replica, a pending copy or a dead one. Within the sealed
@@ -160,7 +159,9 @@ func (c *Copy) sealAt(epoch record.Epoch, now host.Instant) {
 	if epoch <= c.seal {
 		panic(c.broken("sealed again at epoch %d", epoch))
 	}
-	c.seal, c.lead, c.follow = epoch, nil, nil
+	c.disturb()
+	c.endIntake()
+	c.seal, c.lead = epoch, nil
 	c.cancelLongCommand()
 	c.endStreams(EpochChanged, func(*Stream) bool { return true })
 	c.unsettle(now)
@@ -197,6 +198,7 @@ func (c *Copy) loseLease(since host.Instant) {
 	if l.phase == serving || l.proposal == nil {
 		l.phase, l.successor = leaseLost, partmap.Member{}
 	}
+	c.disturb()
 	c.unsettle(since)
 	c.endStreams(LostLease, func(*Stream) bool { return true })
 	c.wakeAll()
@@ -207,6 +209,7 @@ func (c *Copy) becomeHandingOver(to partmap.Member, now host.Instant) {
 	require(c, "becomeHandingOver", l.phase, serving)
 	l.phase, l.successor = handingOver, to
 	c.cancelLongCommand()
+	c.awaitFrames()
 	c.unsettle(now)
 }
 

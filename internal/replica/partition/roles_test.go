@@ -270,6 +270,30 @@ func TestSealedCopyHelpsNoEarlierEpoch(t *testing.T) {
 	b.wantServing()
 }
 
+// The link acknowledges the packet all the same, since it may hold other partitions' records.
+func TestAFrameThatASealedCopyIgnoredSavesNothing(t *testing.T) {
+	k, a, b, _, _ := start(t, 2)
+	k.epoch(partmap.Failover, set(b, a))
+	b.learn()
+	w := a.write()
+	k.exchange(a, b)
+	want(t, "the write", w.outcome(), partition.Wait)
+}
+
+func TestAWriteWhoseLinkBreaksWaitsForTheNextConnection(t *testing.T) {
+	k, a, b, _, _ := start(t, 2)
+	w := a.write()
+	want(t, "at first", w.outcome(), partition.Wait)
+	a.send(b)
+	a.hangUp(b)
+	a.sync()
+	want(t, "with its frame dropped", w.outcome(), partition.Wait)
+	rung := w.rung
+	k.exchange(a, b)
+	want(t, "woken", w.rung > rung, true)
+	want(t, "once it has been sent again", w.outcome(), partition.Go)
+}
+
 func TestRestartedCopyIsSealedAtItsLastBranch(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	k.epoch(partmap.Failover, set(b, c))

@@ -23,6 +23,7 @@ func TestSnapshotOfAWriteThatIsRolledBackIsNeverInstalled(t *testing.T) {
 
 	k.epoch(partmap.Failover, set(b, a, c))
 	a.learn()
+	b.learn() // before the write reaches it
 	k.settle(a, b, c)
 	k.save(b, a, c)
 	want(t, "the write", abandoned.outcome(), partition.Lost)

@@ -115,6 +115,7 @@ func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (
 	}
 	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name, from: o.Seq}
 	c.streams = append(c.streams, s)
+	c.awaitFrames()
 	return s, o, Verdict{}, nil
 }
 

@@ -2,86 +2,142 @@ package partition
 
 import (
 	"cmp"
+	"slices"
+	"sort"
 
-	"example.com/baton/internal/storage/journal"
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 )
 
-// syncing is how a log learns, from the journal's tickets, how much of it is on disk. Nobody tells
-// it: an active's own sync has usually ended by the time that its last acknowledgement comes.
+// syncing is how a log learns which disks hold its records. Nobody tells it: it keeps the frames
+// that they went into, and looks at them whenever the copy is next locked. A copy that somebody is
+// waiting on asks the frames for a reminder.
 type syncing struct {
-	synced  record.Index   // as last worked out
-	earlier record.Index   // the last record with an earlier ticket than the last record's
-	ticket  journal.Ticket // the last record's
-	awaited journal.Ticket // the last for which it asked to be reminded
+	synced record.Index // on this node's disk, as last seen
+	marks  []mark       // oldest first
+	room   [2]mark      // for the marks, so that they come into the cache with the copy
 }
 
-func (s *syncing) catchUp(done journal.Ticket, last record.Index) {
-	switch {
-	case done >= s.ticket:
-		s.synced = last
-	case done == s.ticket-1:
-		s.synced = s.earlier
+// mark is a frame that has some of the log's records.
+type mark struct {
+	frame *frame.Frame
+	last  record.Index
+	epoch record.Epoch
+	// calm is the active's calm at the last of them, if the frame goes to every required copy, and else 0.
+	calm     uint32
+	reminded bool
+}
+
+// lastFrame returns the frame of the last record, unless that is known to be synced.
+func (s *syncing) lastFrame() *frame.Frame {
+	if len(s.marks) == 0 {
+		return nil
+	}
+	return s.marks[len(s.marks)-1].frame
+}
+
+// markOf returns the mark of an unsaved record, or an empty one if its frame has been settled.
+func (s *syncing) markOf(i record.Index) mark {
+	if n := sort.Search(len(s.marks), func(k int) bool { return s.marks[k].last >= i }); n < len(s.marks) {
+		return s.marks[n]
+	}
+	return mark{}
+}
+
+func (s *syncing) cut(keep record.Index) {
+	s.synced = min(s.synced, keep)
+	for i := range s.marks {
+		s.marks[i].last = min(s.marks[i].last, keep)
 	}
 }
 
-// append adds records to the log and the journal.
-func (c *Copy) append(run record.Run) {
+// append adds records to the log, and to frames of a route.
+func (c *Copy) append(run record.Run, route frame.Route, calm uint32) {
 	l := &c.log
 	before, previous := l.last.Index, l.branch.ID
 	c.remember(run)
-	for last := before; last < l.last.Index; { // the journal copies them from the log, later
+	for last := before; last < l.last.Index; { // from the log, since a frame does not copy a large record
 		x := l.read(last+1, l.last.Index, record.MaxBytes)
-		e := journal.Entry{Partition: c.id, Generation: c.files.base.Generation, First: x.First, Previous: previous, Saved: l.saved, Run: x.Run}
-		ticket, wake := c.journalLane().Append(&e, &c.stamp)
-		if ticket != l.ticket {
-			l.catchUp(c.env.Journal.Synced(), last)
-			l.earlier, l.ticket = last, ticket
+		e := frame.Entry{Partition: c.id, Epoch: c.seal, Generation: c.files.base.Generation, First: x.First, Previous: previous, Saved: l.saved, Run: x.Run}
+		f, wake := cmp.Or(c.lane, c.env.Journal.Lane(nil)).Append(&e, route, l.lastFrame())
+		if l.marks == nil {
+			l.marks = l.room[:0]
 		}
+		if f != l.lastFrame() {
+			l.marks = append(l.marks, mark{frame: f})
+		}
+		m := &l.marks[len(l.marks)-1]
+		m.last, m.epoch, m.calm = x.Last, c.seal, calm
 		c.wake(wake)
 		last, previous = x.Last, x.Branch
 	}
 }
 
-func (c *Copy) journalLane() *journal.Lane {
-	if c.lane == nil {
-		c.lane = c.env.Journal.Lane(nil)
-	}
-	return c.lane
-}
+// useLane sends later entries by a lane, if one is given.
+func (c *Copy) useLane(lane *frame.Lane) { c.lane = cmp.Or(lane, c.lane) }
 
-// useLane sends later entries and reminders by a lane, if one is given.
-func (c *Copy) useLane(lane *journal.Lane) { c.lane = cmp.Or(lane, c.lane) }
-
-// synced returns the last record that is on this node's disk.
-func (c *Copy) synced() record.Index {
-	l := &c.log
-	if l.synced < l.last.Index {
-		l.catchUp(c.env.Journal.Synced(), l.last.Index)
+// catchUp counts the frames that have been settled, and moves the saved point.
+func (c *Copy) catchUp() {
+	l, n := &c.log, 0
+	for ; n < len(l.marks); n++ {
+		m := &l.marks[n]
+		p := m.frame.Progress()
+		// The replicas of an earlier epoch may never answer, and no longer count.
+		if !p.Settled() && (m.epoch == c.seal || !p.Journalled()) {
+			break
+		}
+		c.count(m, p)
 	}
-	return l.synced
-}
-
-// awaitSync has Synced called when there is more on disk than synced last said, unless that was all.
-func (c *Copy) awaitSync() {
-	l := &c.log
-	ticket := l.ticket
-	if l.synced < l.earlier {
-		ticket--
+	if n == 0 {
+		return
 	}
-	if l.synced < l.last.Index && ticket != l.awaited {
-		l.awaited = ticket
-		c.wake(c.journalLane().Remind(ticket, c))
+	if l.marks = slices.Delete(l.marks, 0, n); len(l.marks) == 0 {
+		l.marks = nil
 	}
-}
-
-// Synced is the journal's reminder.
-func (c *Copy) Synced() {
-	c.lock()
-	defer c.unlock()
 	if c.lead != nil {
 		c.commit()
-	} else if f := c.follow; f != nil {
-		f.synced()
+	} else if c.follow != nil {
+		c.follow.save()
 	}
 }
+
+// count notes which disks hold a mark's records, and so all before them.
+func (c *Copy) count(m *mark, p frame.Progress) {
+	if p.Journalled() {
+		c.log.synced = max(c.log.synced, m.last)
+	}
+	if l := c.leads(m.epoch); l != nil {
+		for _, f := range l.required {
+			if f.queue != nil && p.Reached(f.queue) {
+				f.acked = max(f.acked, m.last)
+			}
+		}
+	}
+}
+
+// countUnsettled notes how far the oldest unsettled frame has come, which shows who is being waited for.
+func (c *Copy) countUnsettled() {
+	if marks := c.log.marks; len(marks) > 0 {
+		c.count(&marks[0], marks[0].frame.Progress())
+	}
+}
+
+// awaitFrames has the copy catch up as soon as each of its frames is settled.
+func (c *Copy) awaitFrames() {
+	for i := len(c.log.marks) - 1; i >= 0 && !c.log.marks[i].reminded; i-- {
+		m := &c.log.marks[i]
+		if m.reminded = true; !m.frame.Remind((*reminder)(c)) {
+			c.wake((*reminder)(c))
+		}
+	}
+}
+
+// reminder is a copy, as frames see it. Locking the copy is all that it takes to catch up.
+type reminder Copy
+
+func (r *reminder) Post() {
+	(*Copy)(r).lock()
+	(*Copy)(r).unlock()
+}
+
+func (r *reminder) Prefetch() { (*Copy)(r).Prefetch() }

@@ -53,7 +53,7 @@ func TestATableKeepsOnlyTheCopiesThatItsNodeHasAPartIn(t *testing.T) {
 	}
 
 	late := table.Get(5)
-	if late.FromActive(&Inlet{}, &Message{Kind: Open, Partition: 5, Epoch: 1}, 1); late.follow != nil || late.seal != 2 {
+	if late.fromActive(&Inlet{}, &Message{Kind: Open, Partition: 5, Epoch: 1}, 1); late.follow != nil || late.seal != 2 {
 		t.Errorf("a copy made in epoch 2 is sealed at %d, and follows %+v", late.seal, late.follow)
 	}
 	wantMade(5, 70, 80, 90)

@@ -25,6 +25,8 @@ type Tick struct {
 	Full   func(partmap.NodeID) Limit
 	// Slack is how much longer than usual peers may take, since the node or its network is overloaded.
 	Slack time.Duration
+	// Doubted reports that a node has missed heartbeats, and may be about to be failed over.
+	Doubted func(partmap.NodeID) bool
 	// HandOvers is how many more may start in this round.
 	HandOvers int
 }
@@ -76,7 +78,7 @@ type Stall struct {
 //
 // On a crowded machine a worker can lose its core for hundreds of milliseconds, often with a
 // lock held. A control loop that waited for it would fall silent, and the node be failed over.
-// So heartbeats pass such a copy by, which is no worse for it than a lost message.
+// So a round of ticks is put off while a copy is pinned.
 func (c *Copy) Pinned() bool {
 	if !c.mu.LockSoon() {
 		return true
@@ -122,13 +124,16 @@ func (c *Copy) reclaim() bool { return c.data != nil && !c.keysLent() && c.data.
 
 func (c *Copy) tickFollower(t *Tick, d *Duties) {
 	e, f := c.entry, c.follow
-	if f == nil || t.Now > c.grantedUntil {
+	if f == nil || t.Doubted(f.inlet.From.Node) {
 		c.unsettle(t.Now)
 	} else if e.Epoch == c.seal {
 		c.resettle()
 	}
+	if f != nil {
+		f.tellHistory()
+	}
 	member := slices.Contains(e.Set, c.env.Self)
-	if !member && e.Epoch == c.seal && e.Names(c.env.Self.Node) && !slices.ContainsFunc(e.Set, t.Map.Live) && c.synced() == c.log.last.Index {
+	if !member && e.Epoch == c.seal && e.Names(c.env.Self.Node) && !slices.ContainsFunc(e.Set, t.Map.Live) && c.log.synced == c.log.last.Index {
 		d.Answers = append(d.Answers, Answer{c.id, e.Epoch, c.log.branch.ID, c.log.last, c.files.damaged})
 	}
 }
@@ -139,13 +144,10 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 		c.openEpoch(t, d)
 	}
 	c.announce(t, d)
-	l.slack = t.Slack
 	if l.proposal == nil {
 		c.handOver(t, d)
 	}
-	if lapsed := max(l.leaseUntil, l.began); l.opened() && l.phase != leaseLost && t.Now.Sub(lapsed) > c.env.FailureTimeout+l.slack {
-		c.loseLease(lapsed.Add(l.slack))
-	}
+	c.tickLease(t)
 	if l.phase == handingOver {
 		d.Parked++
 	} else if l.proposal == nil && l.phase != outwaiting {
@@ -159,7 +161,7 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 		if f.required {
 			l.full = max(l.full, t.Full(f.Node))
 		}
-		if f.state == live && f.told < c.log.saved && c.log.saved == l.stalledAt {
+		if f.state == live && f.told < c.log.saved && (f.queue == nil || l.told < c.log.saved) && c.log.saved == l.stalledAt {
 			f.list() // otherwise the saved point travels with the next record
 		}
 	}
@@ -191,8 +193,9 @@ func (c *Copy) announce(t *Tick, d *Duties) {
 
 // awaited returns the required copy that is furthest behind, if any is.
 func (c *Copy) awaited() (slowest *Follower) {
+	c.countUnsettled()
 	for _, f := range c.lead.required {
-		if f.acked < c.synced() && (slowest == nil || f.acked < slowest.acked) {
+		if f.acked < c.log.synced && (slowest == nil || f.acked < slowest.acked) {
 			slowest = f
 		}
 	}
@@ -211,7 +214,7 @@ func (c *Copy) findStall(t *Tick, d *Duties) {
 		if f.state != filling {
 			d.Stalls = append(d.Stalls, Stall{c.id, c.seal, f.Node})
 		}
-	} else if c.synced() <= c.log.saved {
+	} else if c.log.synced <= c.log.saved {
 		d.Stalls = append(d.Stalls, Stall{c.id, c.seal, c.env.Self.Node})
 	}
 }

@@ -235,14 +235,14 @@ func TestNoReplicationStreamOutlivesItsEpoch(t *testing.T) {
 }
 
 func wantRefusal(k *cluster, n *node, epoch record.Epoch, intruder record.Branch) {
-	in := &partition.Inlet{Ready: partition.NewReady[*partition.Intake](new(bell)), From: partmap.Member{Node: 99}}
+	in := partition.NewInlet(partmap.Member{Node: 99}, nil, new(bell))
 	before := n.FailoverLog()
 	for _, m := range []partition.Message{{Kind: partition.Open}, {Kind: partition.Start}, {Kind: partition.Append, Index: 1, Body: intruder.Record(nowMs)}, {Kind: partition.Refill}} {
-		if m.Epoch = epoch; n.FromActive(in, &m, k.now) != nil {
+		if m.Epoch = epoch; n.take(in, partition.Packet(m)) != nil {
 			k.Fatalf("%s has seen epoch %d, but would be refilled in epoch %d", n.name, n.seen, epoch)
 		}
 	}
-	if _, granted := grant(n.Copy, in.From, k.now); granted || len(in.Take(nil)) > 0 || !slices.Equal(n.FailoverLog(), before) {
+	if len(partition.Messages(in.Answer(nil))) > 0 || !slices.Equal(n.FailoverLog(), before) {
 		k.Fatalf("%s has seen epoch %d, but followed epoch %d", n.name, n.seen, epoch)
 	}
 	if _, err := n.ReadLog(epoch, 1); epoch < n.seen && err == nil {

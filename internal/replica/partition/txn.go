@@ -8,7 +8,7 @@ import (
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
-	"example.com/baton/internal/storage/journal"
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
@@ -61,12 +61,13 @@ const AnySlot = -1
 type Txn struct {
 	Tx   *store.Tx
 	Full Limit
-	// Lane is its owner's way into the journal, if that has one.
-	Lane *journal.Lane
+	// Lane is its worker's, if it has one.
+	Lane *frame.Lane
 
 	copy      *Copy
 	lead      *lead
 	slot      int
+	began     host.Instant
 	buf       []byte
 	cancelled atomic.Bool
 }
@@ -122,7 +123,7 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 			c.unreleased = false
 			c.data.Release(c.log.saved)
 		}
-		t.copy, t.lead, t.slot, t.Full = c, c.lead, slot, c.lead.full
+		t.copy, t.lead, t.slot, t.began, t.Full = c, c.lead, slot, r.Now, c.lead.full
 		t.Tx = c.data.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
 		return v
 	}
@@ -193,11 +194,12 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 		return ErrTooLarge
 	case count == 0:
 		t.Tx.Abort()
-		*g = c.readGate(c.log.last.Index)
-		if t.slot != AnySlot {
-			g.slot = uint16(t.slot & (len(l.writes) - 1))
-			g.index = max(l.swept, l.writes[g.slot])
-			g.saved = g.index <= c.log.saved
+		if c.keepLease(t.began); t.slot == AnySlot {
+			*g = c.readGate(c.log.last.Index)
+		} else {
+			slot := t.slot & (len(l.writes) - 1)
+			*g = c.readGate(max(l.swept, l.writes[slot]))
+			g.slot = uint16(slot)
 		}
 		return nil
 	}

@@ -4,7 +4,6 @@
 package replication
 
 import (
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -19,9 +18,6 @@ import (
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/keeper"
 )
-
-// frameBytes is how much a link gathers before it waits for the socket.
-const frameBytes = 512 << 10
 
 // Config is what replication needs of a node.
 type Config struct {
@@ -60,56 +56,30 @@ func New(cfg Config) *Links {
 func (ls *Links) Stop() { ls.stopped.Store(true) }
 
 // nextWorker deals out half of the workers to the links that send, and half to those that receive.
-// With two, an active's followers are then served by one core, which finds the copy in its cache.
+// With two, one core then sends each frame to both replicas, and finds it in its cache.
 func (ls *Links) nextWorker(half int) *loop.Loop {
 	return ls.Workers[(2*int(ls.turns[half].Add(1))+half)%len(ls.Workers)]
-}
-
-// each hands a frame's messages to their copies, a group at a time.
-func (ls *Links) each(payload []byte, handle func(*partition.Copy, partition.Message)) (err error) {
-	var messages [partition.GroupSize]partition.Message
-	var visits [partition.GroupSize]partition.Visit
-	for len(payload) > 0 {
-		n := 0
-		for ; n < len(messages) && len(payload) > 0; n++ {
-			m := &messages[n]
-			if payload, err = m.Cut(payload); err != nil {
-				return err
-			}
-			if int(m.Partition) >= ls.Copies.Partitions() {
-				return fmt.Errorf("there is no partition %d", m.Partition)
-			}
-			visits[n] = partition.Visit{Copy: ls.Copies.Get(m.Partition), Bytes: len(m.Body)}
-			visits[n].Copy.Prefetch()
-		}
-		partition.Prepare(visits[:n])
-		for i := range n {
-			handle(visits[i].Copy, messages[i])
-		}
-	}
-	return nil
 }
 
 // sender is the link to a node that follows this one.
 type sender struct {
 	*Links
 	link   peer.Outbound
-	ready  *partition.Ready[*partition.Follower]
-	queue  []*partition.Follower
+	outlet *partition.Outlet
 	wanted bool
 	gathering
 }
 
-// Outlet returns the list through which the link to a node pulls.
-func (ls *Links) Outlet(id partmap.NodeID) *partition.Ready[*partition.Follower] {
+// Outlet returns the actives' end of the link to a node.
+func (ls *Links) Outlet(id partmap.NodeID) *partition.Outlet {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.senders[id] == nil {
 		s, worker := &sender{Links: ls, wanted: true}, ls.nextWorker(0)
 		s.link = peer.Outbound{Endpoint: ls.Endpoint, Loop: worker, Task: worker.NewTask(s.run), To: id, Purpose: peer.Replication}
-		s.ready, ls.senders[id] = partition.NewReady[*partition.Follower](s.link.Task), s
+		s.outlet, ls.senders[id] = partition.NewOutlet(s.link.Task, ls.Keeper.Env.Lease), s
 	}
-	return ls.senders[id].ready
+	return ls.senders[id].outlet
 }
 
 // Retain closes the links to all but these nodes. Call it after each change of map.
@@ -147,15 +117,15 @@ func (s *sender) run() {
 	now, node := s.host.Now(), s.Map().Node(s.link.To)
 	if !s.wanted || node == nil {
 		s.disconnect()
-		s.queue = s.ready.Take(s.queue)
+		s.outlet.Forget()
 		return
 	}
-	err := s.link.Receive(func(payload []byte) error {
-		s.waitUntil = 0
-		return s.each(payload, func(c *partition.Copy, m partition.Message) { c.FromFollower(s.link.Remote.Member, &m, now) })
+	err := s.link.Receive(func(answer []byte) error {
+		s.unanswered = false
+		return s.outlet.TakeAnswer(answer, s.link.Remote.Member, s.Copies, now)
 	})
 	if err == nil && s.link.Connected() {
-		err = s.send(now)
+		err = s.send()
 	}
 	if err != nil {
 		s.Log.Debug("replication link broke", "to", node.Name, "error", err)
@@ -164,32 +134,38 @@ func (s *sender) run() {
 	s.link.Connect(node.PeerAddr, now)
 }
 
-func (s *sender) send(now host.Instant) error {
-	if now < s.waitUntil {
-		s.link.Task.RunBy(s.waitUntil)
-		return s.link.Flush()
-	}
-	if s.queue = s.ready.Take(s.queue); s.link.Queued() < frameBytes {
-		s.link.Frame(func(out []byte) []byte {
-			n, start := 0, len(out)
-			for ; n < len(s.queue) && len(out) < start+frameBytes; n++ {
-				if n%partition.GroupSize == 0 {
-					partition.PrepareToPull(s.queue[n:min(n+partition.GroupSize, len(s.queue))])
+func (s *sender) send() error {
+	var moreMessages, moreFrames bool
+	if now := s.host.Now(); s.link.Queued() < partition.PacketBytes {
+		if !s.gathers(now) {
+			s.link.Frame(func(out []byte) []byte {
+				start := len(out)
+				if out, moreFrames = s.outlet.SendFrames(out, now); len(out) > start {
+					s.unanswered = len(out)-start < smallPacketBytes
 				}
-				out = s.queue[n].Pull(out, now)
-			}
-			if len(out)-start > n*partition.MessageHeaderBytes {
-				s.sentRecords(len(out)-start, now)
-			}
-			s.queue = slices.Delete(s.queue, 0, n)
+				return out
+			})
+		}
+		s.link.Frame(func(out []byte) []byte {
+			out, moreMessages = s.outlet.SendMessages(out, now)
 			return out
 		})
+	} else {
+		moreFrames = true
 	}
 	err := s.link.Flush()
-	if len(s.queue) > 0 && s.link.Queued() < frameBytes {
+	if (moreMessages || moreFrames) && s.link.Queued() < partition.PacketBytes {
 		s.link.Task.Post()
 	}
 	return err
+}
+
+// WaitingSince is when the oldest packet was sent that a node has yet to answer, or 0 if there is none.
+func (ls *Links) WaitingSince(id partmap.NodeID) host.Instant {
+	if s := ls.sender(id); s != nil {
+		return s.outlet.WaitingSince()
+	}
+	return 0
 }
 
 func (s *sender) disconnect() {
@@ -197,10 +173,8 @@ func (s *sender) disconnect() {
 		return
 	}
 	s.link.Close()
-	s.waitUntil = 0
-	for _, c := range s.Copies.All() {
-		c.Unlink(s.link.To)
-	}
+	s.unanswered = false
+	s.outlet.Reset(s.link.To, s.Copies, s.host.Now())
 }
 
 // receiver is a link from a node that this one follows.
@@ -209,8 +183,7 @@ type receiver struct {
 	link   peer.Link
 	worker *loop.Loop
 	task   *loop.Task
-	inlet  partition.Inlet
-	queue  []*partition.Intake
+	inlet  *partition.Inlet
 	serial uint64
 }
 
@@ -230,7 +203,7 @@ func (ls *Links) Accept(c *peer.Conn, serial uint64) {
 		r.worker = old.worker
 	}
 	r.task = r.worker.NewTask(r.run)
-	r.inlet = partition.Inlet{Ready: partition.NewReady[*partition.Intake](r.task), From: c.Remote.Member, Lane: ls.Keeper.Journal.Lane(r.worker)}
+	r.inlet = partition.NewInlet(c.Remote.Member, ls.Keeper.Journal.Lane(r.worker), r.task)
 	ls.receivers[c.Remote.Member.Node] = r
 	ls.mu.Unlock()
 	r.worker.Do(func() {
@@ -258,25 +231,15 @@ func (r *receiver) run() {
 	} else {
 		err = r.link.Receive(r.receive)
 	}
-	r.queue = r.inlet.Take(r.queue[:0])
-	r.link.Frame(func(out []byte) []byte {
-		for _, f := range r.queue {
-			out = f.Pull(out)
-		}
-		return out
-	})
+	r.link.Frame(r.inlet.Answer)
 	if err != nil || r.link.Flush() != nil {
 		r.close()
 	}
 }
 
-func (r *receiver) receive(payload []byte) error {
-	now := r.host.Now() // after the frame came, since Open asks for a lease
-	return r.each(payload, func(c *partition.Copy, m partition.Message) {
-		if f := c.FromActive(&r.inlet, &m, now); f != nil {
-			r.fill(job{intake: f, kind: m.Kind})
-		}
-	})
+func (r *receiver) receive(packet []byte) error {
+	now := r.host.Now() // after the packet came, since it asks for a lease
+	return r.inlet.TakePacket(packet, r.Copies, now, func(f *partition.Intake, kind partition.Kind) { r.fill(job{intake: f, kind: kind}) })
 }
 
 func (r *receiver) close() {
@@ -284,8 +247,5 @@ func (r *receiver) close() {
 		return
 	}
 	r.link.Close()
-	now := r.host.Now()
-	for _, c := range r.Copies.All() {
-		c.Unfollow(&r.inlet, now)
-	}
+	r.inlet.Close(r.Copies, r.host.Now())
 }

@@ -106,7 +106,7 @@ func (p *pair) boot(n *node) {
 		for ; ; h.Sleep(5 * time.Millisecond) {
 			m, d := p.m, partition.Duties{}
 			k.Copies.Get(0).SetEntry(m.Entries[0], n.Outlet, h.Now())
-			k.Copies.Get(0).Tick(&partition.Tick{Now: h.Now(), NowMs: 1, Map: m, Full: func(partmap.NodeID) partition.Limit { return 0 }}, &d)
+			k.Copies.Get(0).Tick(&partition.Tick{Now: h.Now(), NowMs: 1, Map: m, Full: func(partmap.NodeID) partition.Limit { return 0 }, Doubted: func(partmap.NodeID) bool { return false }}, &d)
 			for _, f := range d.FetchOld {
 				n.FetchOlder(f)
 			}

@@ -1,215 +1,170 @@
 // Package journal is a node's one write-ahead log, shared by all its partitions.
 //
-// Each worker appends entries to a lane of its own, under their partition's lock, and gets a
-// ticket. One thread sweeps all the lanes, merges their entries so that each partition's are in
-// log order, writes and syncs them, and publishes the ticket. Whatever arrives meanwhile is the next
-// sweep. That thread touches no partition: a copy compares tickets when it next needs to know, and
-// one that is waiting asks its lane for a reminder, which comes on the lane's worker. With one buffer
-// and a receipt for every entry, each write crossed between cores several times more.
-//
-// Nothing is visible to anybody because it is in the journal: that is decided by the partition,
-// once every member has synced.
+// Workers publish frames to its queue. All that are waiting are written and synced as one batch, and
+// whatever arrives meanwhile is the next. The journal touches no partition: it only marks each frame
+// as being on this disk. Nothing is visible to anybody because of that. The partition decides, once
+// every member has synced.
 //
 // The file is a ring of fixed size, because overwriting costs half as much as
 // growing and cannot fail for lack of space. Checkpoints copy records to the history
-// files and Release their room. When the ring is full the thread waits, Backlog
+// files and Release their room. When the ring is full the next batch waits, Backlog
 // grows, and workers stop taking writes.
 package journal
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
-	"example.com/baton/internal/platform/prefetch"
+	"example.com/baton/internal/storage/frame"
 )
 
 const (
-	batchLimitBytes   = 4 << 20 // a batch passes this by at most one entry
+	batchLimitBytes   = 4 << 20 // a batch passes this by at most one frame
 	backlogLimitBytes = 16 << 20
 )
-
-var errClosed = errors.New("the journal is closed")
 
 // Journal is safe for concurrent use.
 type Journal struct {
 	host   host.Host
-	file   host.File
+	file   atomic.Pointer[host.File]
 	anchor anchor // its start is not kept current
 	wake   host.Signal
-	lanes  []*Lane // the first is its own
+	route  frame.Route // to its queue alone
+	lanes  map[*loop.Loop]*frame.Lane
 
-	// Every write reads these, so they have a cache line that seldom changes.
-	_            [64]byte
-	open, synced atomic.Uint64 // tickets
-	backlog      atomic.Int64  // bytes appended and not yet synced
-	_            [64]byte
-
-	wanted         atomic.Bool  // a Post awaits the end of a round
-	gathering      atomic.Int32 // workers in a round
 	probed, closed atomic.Bool
+	unwitnessed    atomic.Bool               // the last batch has entries
+	nextFile       atomic.Pointer[host.File] // to be used from the next batch on
 
 	start, end atomic.Int64 // the ring's live part
-	appended   atomic.Int64 // bytes since the process started
+	synced     atomic.Int64 // bytes of frames since the process started
 	syncSince  atomic.Int64 // when the running sync began, or 0
 	syncTook   atomic.Int64 // a moving average
 	nextSlot   int          // the anchor that Release writes
 
 	// These are Run's.
-	taken, unmerged [][]stamped // by lane
-	batch           []byte
+	waiting []frame.Delivery
+	batched int // how many of them the batch holds
+	batch   batch
+	seed    uint32
 }
 
 func newJournal(h host.Host, file host.File, a anchor) *Journal {
-	j := &Journal{host: h, file: file, anchor: a, wake: h.NewSignal()}
-	j.lanes = []*Lane{{journal: j, waker: loop.Signal{Signal: j.wake}}}
+	j := &Journal{host: h, anchor: a, wake: h.NewSignal(), seed: uint32(h.Random())}
+	j.route, j.lanes = frame.Route{frame.NewQueue(loop.Signal{Signal: j.wake})}, map[*loop.Loop]*frame.Lane{nil: frame.NewLane(nil)}
+	j.file.Store(&file)
 	j.start.Store(int64(a.start))
-	j.open.Store(1)
 	return j
 }
 
-// Synced is the last ticket whose entries are all on disk.
-func (j *Journal) Synced() Ticket { return Ticket(j.synced.Load()) }
-
-// Post has what is buffered written, at once or when a worker ends its round.
-func (j *Journal) Post() {
-	if j.wanted.Store(true); j.gathering.Load() == 0 {
-		j.kick()
+// Serve gives each worker a lane. Call it before anything is appended.
+func (j *Journal) Serve(workers []*loop.Loop) {
+	for _, w := range workers {
+		j.lanes[w] = frame.NewLane(w)
+		w.SetBatcher(j.lanes[w])
 	}
 }
 
-// StartRound and EndRound bracket a worker's round. What it appends in between goes in one
-// batch, so batches grow with the load, and a lone write waits for no timer.
-func (j *Journal) StartRound() { j.gathering.Add(1) }
+// Lane returns a worker's lane, or for nil the one that other threads share.
+func (j *Journal) Lane(worker *loop.Loop) *frame.Lane { return j.lanes[worker] }
 
-// EndRound ends what StartRound began.
-func (j *Journal) EndRound() {
-	j.gathering.Add(-1)
-	j.kick()
-}
-
-func (j *Journal) kick() {
-	if j.wanted.Load() && j.wanted.Swap(false) {
-		j.wake.Notify()
-	}
-}
+// Route is that of frames that go to the journal and nowhere else.
+func (j *Journal) Route() frame.Route { return j.route }
 
 // Probe makes an idle journal sync, so that SyncDelay shows when a slow disk has recovered.
 func (j *Journal) Probe() {
 	j.probed.Store(true)
-	j.Post()
+	j.wake.Notify()
+}
+
+// Witness follows the last entries by an empty batch, so that damage to them cannot pass for a torn write.
+// Call it when the journal has gone quiet.
+func (j *Journal) Witness() {
+	if j.unwitnessed.Load() {
+		j.Probe()
+	}
 }
 
 // Run writes batches until Close, or until a write or sync fails. After that nothing
 // can be known about the file, so the node must stop. It reports each batch to observe.
 func (j *Journal) Run(observe func(took time.Duration)) error {
-	defer j.file.Close()
-	j.taken = make([][]stamped, len(j.lanes))
-	for j.wake.Wait(host.Forever); !j.closed.Load(); j.wake.Wait(host.Forever) {
-		t := Ticket(j.open.Add(1) - 1)
-		if err := j.sweep(t, observe); errors.Is(err, errClosed) {
-			break
-		} else if err != nil {
-			return fmt.Errorf("write %s: %w", fileName, err)
+	defer func() { _ = (*j.file.Load()).Close() }()
+	for !j.closed.Load() {
+		if file := j.nextFile.Load(); file != nil {
+			_ = (*j.file.Swap(file)).Close()
+			j.nextFile.Store(nil)
 		}
-		j.synced.Store(uint64(t))
-		for _, l := range j.lanes[1:] {
-			if first := Ticket(l.awaited.Load()); first != 0 && first <= t {
-				l.waker.Post()
-			}
+		if !j.gather() {
+			j.wake.Wait(host.Forever)
+			continue
 		}
-		j.lanes[0].remind()
-	}
-	return nil
-}
-
-// sweep writes and syncs the entries of a ticket that has closed: in one batch, unless they are many.
-func (j *Journal) sweep(t Ticket, observe func(time.Duration)) error {
-	for i, l := range j.lanes {
-		if j.taken[i] = l.take(t, j.taken[i][:0]); len(j.taken[i]) > 0 {
-			j.unmerged = append(j.unmerged, j.taken[i])
+		began := j.host.Now()
+		j.syncSince.Store(int64(began))
+		if err := j.write(); err != nil {
+			return fmt.Errorf("write %s: %w", FileName, err)
 		}
-	}
-	for probed := j.probed.Swap(false); probed || len(j.unmerged) > 0; probed = false {
-		j.merge()
-		if err := j.awaitRoom(); err != nil {
-			return err
-		}
-		took, err := j.write(j.batch)
-		if err != nil {
-			return err
-		}
-		size := int64(len(j.batch) - batchHeaderBytes)
-		j.backlog.Add(-size)
-		j.appended.Add(size)
+		took := j.host.Now().Sub(began)
+		j.syncTook.Store((j.syncTook.Load() + int64(took)) / 2)
+		j.syncSince.Store(0)
+		j.settle()
 		observe(took)
 	}
 	return nil
 }
 
-// merge moves entries into a new batch, lowest stamp first, until it is full or none is left.
-func (j *Journal) merge() {
-	const ahead, aheadBytes = 8, 512
-	if j.batch == nil || cap(j.batch) > 3*batchLimitBytes {
-		j.batch = host.AlignedBuffer(batchHeaderBytes)
-	}
-	b := j.batch[:batchHeaderBytes]
-	for limit := batchHeaderBytes + int(min(batchLimitBytes, j.anchor.ringBytes/8)); len(b) < limit && len(j.unmerged) > 0; {
-		first := 0
-		for i, entries := range j.unmerged {
-			if entries[0].stamp < j.unmerged[first][0].stamp {
-				first = i
-			}
+// gather builds the next batch, and reports whether there is one that the ring has room for.
+func (j *Journal) gather() bool {
+	if j.batched == 0 {
+		j.waiting = j.route[0].Take(j.waiting)
+		// An empty batch is not worth waiting for room.
+		if probed := j.probed.Swap(false); len(j.waiting) == 0 && (!probed || j.Used() > j.Size()/2) {
+			return false
 		}
-		entries := j.unmerged[first]
-		if len(entries) > ahead {
-			run := entries[ahead].Run
-			prefetch.Read(&run[0], min(len(run), aheadBytes))
-		}
-		if size := entries[0].size(); len(b)+size > cap(b) {
-			b = append(host.AlignedBuffer(2*len(b)+size), b...)
-		}
-		b, entries[0].Run = entries[0].append(b), nil
-		if j.unmerged[first] = entries[1:]; len(entries) == 1 {
-			j.unmerged = append(j.unmerged[:first], j.unmerged[first+1:]...)
+		j.startBatch()
+		for limit := len(j.batch.bytes) + int(min(batchLimitBytes, j.Size()/8)); j.batched < len(j.waiting) && len(j.batch.bytes) < limit; j.batched++ {
+			j.batch.add(j.waiting[j.batched].Bytes())
 		}
 	}
-	j.batch = b
+	return j.batched == 0 || j.Used()+int64(host.RoundUp(len(j.batch.bytes))) <= j.Size()
 }
 
-// awaitRoom returns once the ring has room for the batch.
-func (j *Journal) awaitRoom() error {
-	for waited := false; !j.closed.Load(); waited = true {
-		if j.Used()+int64(host.RoundUp(len(j.batch))) <= j.anchor.ringBytes {
-			if waited {
-				j.wake.Notify() // one of those that it took may have been for the next sweep
-			}
-			return nil
-		}
-		j.wake.Wait(host.Forever)
-		j.lanes[0].remind()
-	}
-	return errClosed
+func (j *Journal) startBatch() {
+	j.seed++
+	j.batch.start(j.seed)
 }
 
-func (j *Journal) write(data []byte) (took time.Duration, err error) {
-	began := j.host.Now()
-	j.syncSince.Store(int64(began))
-	data = j.anchor.seal(data, j.End())
-	if err := j.anchor.transfer(j.file.WriteAt, data, j.End()); err != nil {
-		return 0, err
+func (j *Journal) write() error {
+	file, data := *j.file.Load(), j.batch.seal(j.anchor.salt, j.End())
+	if err := j.anchor.transfer(file.WriteAt, data, j.End()); err != nil {
+		return err
 	}
-	if err := j.file.Sync(); err != nil {
-		return 0, err
+	if err := file.Sync(); err != nil {
+		return err
 	}
 	j.end.Add(int64(len(data)))
-	took = j.host.Now().Sub(began)
-	j.syncTook.Store((j.syncTook.Load() + int64(took)) / 2)
-	j.syncSince.Store(0)
-	return took, nil
+	j.unwitnessed.Store(j.batch.contents.count() > 0)
+	return nil
+}
+
+// settle tells the batch's frames that they are on this disk.
+func (j *Journal) settle() {
+	for _, d := range j.waiting[:j.batched] {
+		j.synced.Add(int64(d.Size()))
+		d.Synced()
+	}
+	j.waiting, j.batched = slices.Delete(j.waiting, 0, j.batched), 0
+}
+
+// replaceFile returns once every later batch will be written to the new file.
+func (j *Journal) replaceFile(file host.File) {
+	j.nextFile.Store(&file)
+	for j.wake.Notify(); j.nextFile.Load() != nil && !j.closed.Load(); {
+		j.host.Sleep(time.Millisecond)
+	}
 }
 
 // Close makes Run return. Entries that are not yet synced are dropped, as in a crash.
@@ -226,13 +181,13 @@ func (j *Journal) End() Position { return Position(j.end.Load()) }
 
 // Release lets the ring overwrite all that lies before p. One thread may call it.
 func (j *Journal) Release(p Position) error {
-	a := j.anchor
+	a, file := j.anchor, *j.file.Load()
 	a.start = p
-	if _, err := j.file.WriteAt(a.block(), int64(j.nextSlot)*host.BlockBytes); err != nil {
-		return fmt.Errorf("write %s: %w", fileName, err)
+	if _, err := file.WriteAt(a.block(), int64(j.nextSlot)*host.BlockBytes); err != nil {
+		return fmt.Errorf("write %s: %w", FileName, err)
 	}
-	if err := j.file.Sync(); err != nil {
-		return fmt.Errorf("sync %s: %w", fileName, err)
+	if err := file.Sync(); err != nil {
+		return fmt.Errorf("sync %s: %w", FileName, err)
 	}
 	j.nextSlot = 1 - j.nextSlot
 	j.start.Store(int64(p))
@@ -247,10 +202,13 @@ func (j *Journal) Size() int64 { return j.anchor.ringBytes }
 func (j *Journal) Used() int64 { return j.end.Load() - j.start.Load() }
 
 // Written is the size of all entries synced since the process started.
-func (j *Journal) Written() int64 { return j.appended.Load() }
+func (j *Journal) Written() int64 { return j.synced.Load() }
 
-// Backlog is about the size of the entries that are not yet synced, and 0 only if there are none.
-func (j *Journal) Backlog() int64 { return j.backlog.Load() }
+// Backlog is the size of the published entries that are not yet synced.
+func (j *Journal) Backlog() int64 {
+	synced := j.synced.Load()
+	return j.route[0].Published() - synced
+}
 
 // Congested reports that the disk is behind, so that writers should wait.
 func (j *Journal) Congested() bool { return j.Backlog() > backlogLimitBytes }

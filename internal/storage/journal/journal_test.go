@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/testing/simhost"
 )
@@ -22,7 +23,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// rig owns a journal whose entries are numbered 1, 2, 3… Each takes a lane at random.
+var owner = blockfile.Owner{Cluster: 7, Node: 3}
+
+// rig owns a journal whose entries are numbered 1, 2, 3… Entry i is of partition i+1.
 type rig struct {
 	*Journal
 	t           *testing.T
@@ -32,7 +35,7 @@ type rig struct {
 	synced      record.Index
 	syncedEnd   Position // after the last batch whose receipts have all come
 	syncedAtEnd record.Index
-	stamp       Stamp
+	damaged     []record.PartitionID // as of the last reopening
 	failure     error
 }
 
@@ -40,13 +43,12 @@ func newRig(t *testing.T, seed uint64, ringBytes int64) *rig {
 	r := &rig{t: t, world: simhost.NewWorld(seed)}
 	t.Cleanup(r.world.Close)
 	r.machine = r.world.NewMachine("m")
-	r.run(must(Create(r.machine.Boot(), ringBytes)))
+	r.run(must(Create(r.machine.Boot(), owner, ringBytes)))
 	return r
 }
 
 func (r *rig) run(j *Journal) {
 	r.Journal, r.syncedEnd = j, j.End()
-	j.Serve([]*loop.Loop{must(loop.New(r.machine.Process())), must(loop.New(r.machine.Process()))})
 	r.machine.Process().Go(func() { r.failure = j.Run(func(time.Duration) {}) })
 }
 
@@ -58,17 +60,17 @@ type receipt struct {
 
 func (receipt) Prefetch() {}
 
-func (r receipt) Synced() {
+func (r receipt) Post() {
 	if r.number != r.synced+1 {
 		r.t.Errorf("the receipt for %d follows that for %d", r.number, r.synced)
 	}
 	r.synced, r.syncedEnd, r.syncedAtEnd = r.number, r.End(), r.number
 }
 
-func numbered(i record.Index, size int) Entry {
+func numbered(i record.Index, size int) frame.Entry {
 	body := append(record.Start(nil), bytes.Repeat([]byte{byte(i)}, size)...)
-	return Entry{
-		Partition: record.PartitionID(i + 1), Generation: uint32(i + 2), First: i, Previous: record.BranchID(i + 3), Saved: i + 4,
+	return frame.Entry{
+		Partition: record.PartitionID(i + 1), Epoch: record.Epoch(i + 5), Generation: uint32(i + 2), First: i, Previous: record.BranchID(i + 3), Saved: i + 4,
 		Run: record.Run(record.Finish(body, record.KindChanges, record.Seq(i), 0)),
 	}
 }
@@ -76,12 +78,15 @@ func numbered(i record.Index, size int) Entry {
 func (r *rig) add(size int) {
 	r.sizes = append(r.sizes, size)
 	e := numbered(record.Index(len(r.sizes)), size)
-	ticket, wake := r.lanes[r.world.Rand().IntN(len(r.lanes))].Append(&e, &r.stamp)
-	for _, w := range []loop.Waker{wake, r.Lane(nil).Remind(ticket, receipt{r, e.First})} {
-		if w != nil {
-			w.Post()
-		}
-	}
+	f, wake := r.Lane(nil).Append(&e, r.Route(), nil)
+	f.Remind(receipt{r, e.First})
+	wake.Post()
+}
+
+func encode(e frame.Entry) []byte { return append(e.AppendHeader(nil), e.Run...) }
+
+func (r *rig) awaitSync() {
+	must(0, r.world.RunUntil(func() bool { return int(r.synced) == len(r.sizes) }, time.Minute))
 }
 
 // batches syncs one batch for each size, and returns where each starts in the file.
@@ -89,27 +94,31 @@ func (r *rig) batches(sizes ...int) (offsets []int64) {
 	for _, size := range sizes {
 		offsets = append(offsets, ringOffset+int64(r.End())%r.Size())
 		r.add(size)
-		must(0, r.world.RunUntil(func() bool { return int(r.synced) == len(r.sizes) }, time.Minute))
+		r.awaitSync()
 	}
 	return offsets
 }
 
 func (r *rig) overwrite(offset int64, b []byte) {
-	f := must(r.machine.Process().Disk().Open(fileName, host.Buffered))
+	f := must(r.machine.Process().Disk().Open(FileName, host.Buffered))
 	must(f.WriteAt(b, offset))
 	must(0, errors.Join(f.Sync(), f.Close()))
 }
 
-// reopen cuts the power, and returns the first and last number found. All between must be whole.
+// reopen cuts the power, and returns the first and last number found. All between must be whole, or reported.
 func (r *rig) reopen() (first, last record.Index, err error) {
 	r.t.Helper()
 	r.machine.PowerCut()
-	j, entries, err := Open(r.machine.Boot())
-	for i, e := range entries {
-		first, last = entries[0].First, e.First
-		if want := numbered(last, r.sizes[last-1]); last != first+record.Index(i) || !bytes.Equal(e.append(nil), want.append(nil)) {
-			r.t.Fatalf("entry %d after %d is not what was written", i, first)
+	j, found, err := Open(r.machine.Boot(), owner)
+	r.damaged = found.Damaged
+	for _, e := range found.Entries {
+		for first = found.Entries[0].First; last != 0 && slices.Contains(r.damaged, record.PartitionID(last+2)); {
+			last++
 		}
+		if last != 0 && e.First != last+1 || !bytes.Equal(encode(e), encode(numbered(e.First, r.sizes[e.First-1]))) {
+			r.t.Fatalf("the entry after %d is not what was written", last)
+		}
+		last = e.First
 	}
 	if err == nil {
 		r.run(j)
@@ -149,33 +158,158 @@ func TestPowerCutsKeepEverySyncedEntryOverManyLaps(t *testing.T) {
 	}
 }
 
-func TestTornTailIsToldFromCorruption(t *testing.T) {
-	const twoBlocks = host.BlockBytes + 100
+func TestTornTailIsToldFromDamage(t *testing.T) {
+	const twoBlocks, firstItem = host.BlockBytes + 100, batchHeaderBytes + listingBytes
 	for name, c := range map[string]struct {
-		batch   int
-		at      int64
-		corrupt bool
+		batch      int
+		at         int64
+		torn, lost bool
 	}{
-		"the last header":        {3, 0, false},
-		"the last body":          {3, twoBlocks, false},
-		"a salt before it":       {2, 0, true},
-		"a position before it":   {2, 8, true},
-		"a length before it":     {1, 18, true},
-		"a checksum before it":   {1, 20, true},
-		"the body of the first":  {0, twoBlocks, true},
-		"an entry's header in 2": {2, batchHeaderBytes, true},
+		"the last header":        {batch: 3, torn: true},
+		"the last body":          {batch: 3, at: twoBlocks, torn: true},
+		"a salt before it":       {batch: 2},
+		"a position before it":   {batch: 2, at: 8},
+		"a length before it":     {batch: 1, at: 18},
+		"a checksum before it":   {batch: 1, at: 20},
+		"a listing before it":    {batch: 1, at: batchHeaderBytes},
+		"the body of the first":  {batch: 0, at: twoBlocks, lost: true},
+		"an entry's header in 2": {batch: 2, at: firstItem + itemChecksumBytes, lost: true},
 	} {
 		for _, wrapped := range []bool{false, true} {
 			r := newRig(t, 1, 16*host.BlockBytes)
 			if wrapped {
-				r.batches(12*host.BlockBytes - 100)
+				r.batches(12*host.BlockBytes - 200)
 				must(0, r.Release(r.End()))
 			}
-			before := r.synced
+			wantLast, wantDamaged := r.synced+4, []record.PartitionID(nil)
+			if c.torn {
+				wantLast--
+			} else if c.lost {
+				wantDamaged = append(wantDamaged, record.PartitionID(int(r.synced)+c.batch+2))
+			}
 			r.overwrite(r.batches(twoBlocks, twoBlocks, twoBlocks, twoBlocks)[c.batch]+c.at, []byte("junk"))
-			_, last, err := r.reopen()
-			if errors.Is(err, blockfile.ErrCorrupt) != c.corrupt || max(last, before) != before+record.Index(c.batch) {
-				t.Errorf("damage to %s: found entries up to %d after %d: %v", name, last, before, err)
+			if _, last, err := r.reopen(); err != nil || last != wantLast || !slices.Equal(r.damaged, wantDamaged) {
+				t.Errorf("damage to %s: found entries up to %d, not %d, and damage to %v: %v", name, last, wantLast, r.damaged, err)
+			}
+		}
+	}
+}
+
+// crowd syncs a batch of small entries that spans three blocks, and returns where it lies in the file.
+func (r *rig) crowd() (offset, length int64) {
+	offset = ringOffset + int64(r.End())
+	for range 30 {
+		r.add(300)
+	}
+	r.awaitSync()
+	return offset, int64(r.batch.contents.length)
+}
+
+func TestAFlippedBitCostsAtMostOnePartition(t *testing.T) {
+	for at, length := int64(0), int64(1); at < length; at += 1 + at/128*6 {
+		r := newRig(t, 1, 32*host.BlockBytes)
+		r.batches(1)
+		var offset int64
+		offset, length = r.crowd()
+		flipped := []byte{r.batch.bytes[at] ^ 1<<(at%8)}
+		r.Witness()
+		must(0, r.world.Run(time.Second))
+		r.overwrite(offset+at, flipped)
+		_, last, err := r.reopen()
+		if inItems := at >= batchHeaderBytes+listingBytes; err != nil || len(r.damaged) > 1 || inItems != (len(r.damaged) == 1) || last < r.synced-1 {
+			t.Fatalf("at byte %d: found entries up to %d of %d, and damage to %v: %v", at, last, r.synced, r.damaged, err)
+		}
+	}
+}
+
+func TestALostBlockCostsOnlyThePartitionsInIt(t *testing.T) {
+	for name, lose := range map[string]func(*rig, int64){
+		"zeroed":     func(r *rig, offset int64) { r.overwrite(offset, make([]byte, host.BlockBytes)) },
+		"unreadable": func(r *rig, offset int64) { r.machine.Disk().BreakSector(FileName, offset) },
+	} {
+		for block := range int64(3) {
+			r := newRig(t, 1, 32*host.BlockBytes)
+			offset, _ := r.crowd()
+			r.batches(1)
+			lose(r, offset+block*host.BlockBytes)
+			if _, last, err := r.reopen(); err != nil || last != r.synced || len(r.damaged) == 0 || len(r.damaged) > host.BlockBytes/300 {
+				t.Errorf("block %d %s: found entries up to %d of %d, and damage to %v: %v", block, name, last, r.synced, r.damaged, err)
+			}
+		}
+	}
+}
+
+func TestDamageThatCannotBeBoundedCondemnsEverything(t *testing.T) {
+	for name, damage := range map[string]func(*rig, []int64){
+		"two batches in a row": func(r *rig, at []int64) { r.overwrite(at[1], make([]byte, 2*host.BlockBytes)) },
+		"an unreadable end":    func(r *rig, at []int64) { r.machine.Disk().BreakSector(FileName, at[3]) },
+		"another node's anchors": func(r *rig, _ []int64) {
+			a := r.anchor
+			a.owner.Node++
+			r.overwrite(0, append(a.block(), a.block()...))
+		},
+	} {
+		r := newRig(t, 1, 16*host.BlockBytes)
+		damage(r, r.batches(1, 1, 1, 1))
+		if _, _, err := r.reopen(); !errors.Is(err, blockfile.ErrCorrupt) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestVerifyFindsDamageAndMendRemovesIt(t *testing.T) {
+	for name, damage := range map[string]func(*rig, []int64){
+		"a batch":        func(r *rig, at []int64) { r.overwrite(at[0]+60, []byte("junk")) },
+		"a batch header": func(r *rig, at []int64) { r.overwrite(at[0], []byte("junk")) },
+		"the last batch": func(r *rig, at []int64) { r.overwrite(at[1]+60, []byte("junk")) },
+		"an anchor":      func(r *rig, _ []int64) { r.overwrite(host.BlockBytes+33, []byte("junk")) },
+		"the file":       func(r *rig, _ []int64) { must(0, r.machine.Process().Disk().Remove(FileName)) },
+	} {
+		r := newRig(t, 1, 16*host.BlockBytes)
+		disk, at := r.machine.Process().Disk(), r.batches(100, 100)
+		whole := r.Verify(disk)
+		damage(r, at)
+		damaged := r.Verify(disk)
+		mended := errors.New("not done")
+		r.machine.Process().Go(func() { mended = r.Mend(func() error { return r.Release(r.End()) }) })
+		must(0, r.world.Run(time.Second))
+		r.batches(100)
+		after := r.Verify(disk)
+		first, last, err := r.reopen()
+		if !blockfile.Damaged(damaged) || errors.Join(whole, mended, after, err) != nil || first != 3 || last != 3 || len(r.damaged) > 0 {
+			t.Errorf("%s: %v, then %v; mending gave %v, %v, and entries %d to %d: %v", name, whole, damaged, mended, after, first, last, err)
+		}
+	}
+}
+
+func TestAFullJournalOfFormat1IsUpgradedThroughAPowerCutAtAnyPoint(t *testing.T) {
+	for cutAfter := time.Duration(0); cutAfter < 20*time.Millisecond; cutAfter += 250 * time.Microsecond {
+		r := newRig(t, uint64(cutAfter), 2*host.BlockBytes)
+		a, b := r.anchor, make([]byte, format1BatchHeaderBytes, 2*host.BlockBytes)
+		for a.stamp, a.owner = blockfile.Format1, (blockfile.Owner{}); len(b) < cap(b)-100; {
+			r.sizes = append(r.sizes, 1)
+			b = append(b, slices.Delete(encode(numbered(record.Index(len(r.sizes)), 1)), 6, 10)...) // it had no epoch
+		}
+		le.PutUint64(b, a.salt)
+		le.PutUint32(b[16:], uint32(len(b)))
+		le.PutUint32(b[20:], batchChecksum(b))
+		r.overwrite(0, slices.Concat(a.block(), a.block(), b))
+
+		r.machine.PowerCut()
+		h := r.machine.Boot()
+		h.Go(func() { _, _, _ = Open(h, owner) })
+		must(0, r.world.Run(cutAfter))
+		for range 2 {
+			r.machine.PowerCut()
+			j, found, err := Open(r.machine.Boot(), owner)
+			if err != nil || len(found.Entries) != len(r.sizes) || j.anchor.stamp != blockfile.Current {
+				t.Fatalf("after %v: found %d of %d entries: %v", cutAfter, len(found.Entries), len(r.sizes), err)
+			}
+			for i, e := range found.Entries {
+				want := numbered(record.Index(i+1), 1)
+				if want.Epoch = 0; !bytes.Equal(encode(e), encode(want)) {
+					t.Fatalf("entry %d has changed", i+1)
+				}
 			}
 		}
 	}
@@ -184,8 +318,8 @@ func TestTornTailIsToldFromCorruption(t *testing.T) {
 func TestDamagedHeaderOfTheLargestBatchIsNotTakenForATornTail(t *testing.T) {
 	r := newRig(t, 1, 2*record.MaxBytes)
 	r.overwrite(r.batches(record.MaxBytes-record.HeaderBytes, 1)[0], []byte("junk"))
-	if _, _, err := r.reopen(); !errors.Is(err, blockfile.ErrCorrupt) {
-		t.Errorf("got %v", err)
+	if first, last, err := r.reopen(); err != nil || first != 1 || last != 2 {
+		t.Errorf("found entries %d to %d: %v", first, last, err)
 	}
 }
 
@@ -194,13 +328,13 @@ func TestDamagedAnchorLosesNothingInSilence(t *testing.T) {
 		for _, lapped := range []bool{false, true} {
 			r := newRig(t, 1, 4*host.BlockBytes)
 			r.batches(1, 1)
-			must(0, r.Release(r.End())) // into the second slot
+			must(0, r.Release(r.End())) // into the first slot
 			if r.batches(1); lapped {
 				r.batches(1, 1)
 			}
 			r.overwrite(slot*host.BlockBytes+33, []byte("junk"))
 			_, last, err := r.reopen()
-			if lost := slot == 1 && lapped; errors.Is(err, blockfile.ErrCorrupt) != lost || !lost && last != r.synced {
+			if lost := slot == 0 && lapped; errors.Is(err, blockfile.ErrCorrupt) != lost || !lost && last != r.synced {
 				t.Errorf("slot %d, lapped %t: found up to %d of %d: %v", slot, lapped, last, r.synced, err)
 			}
 		}
@@ -220,7 +354,7 @@ func TestUnknownVersionIsRefusedAndNotTakenForDamage(t *testing.T) {
 
 func TestMissingJournalIsNotCreatedByOpening(t *testing.T) {
 	r := newRig(t, 1, 4*host.BlockBytes)
-	r.machine.Disk().Lose(fileName)
+	r.machine.Disk().Lose(FileName)
 	if _, _, err := r.reopen(); !errors.Is(err, fs.ErrNotExist) || len(r.machine.Disk().Files()) > 0 {
 		t.Errorf("got %v, and files %v", err, r.machine.Disk().Files())
 	}
@@ -259,26 +393,11 @@ func TestWhatOpenFindsAfterAKillSurvivesAPowerCut(t *testing.T) {
 		r.add(1)
 		must(0, r.world.Run(time.Duration(seed)*5*time.Microsecond))
 		r.machine.Process().Kill()
-		_, found, _ := Open(r.machine.Boot())
-		if _, last, err := r.reopen(); err != nil || int(last) < len(found) {
-			t.Fatalf("seed %d: found %d entries, then %d: %v", seed, len(found), last, err)
+		_, found, _ := Open(r.machine.Boot(), owner)
+		if _, last, err := r.reopen(); err != nil || int(last) < len(found.Entries) {
+			t.Fatalf("seed %d: found %d entries, then %d: %v", seed, len(found.Entries), last, err)
 		}
 	}
-}
-
-func FuzzEntries(f *testing.F) {
-	e := numbered(7, 3)
-	f.Add(e.append(e.append(nil)))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		entries, err := appendEntries(nil, b)
-		var again []byte
-		for _, e := range entries {
-			again = e.append(again)
-		}
-		if !bytes.HasPrefix(b, again) || err == nil && len(again) != len(b) {
-			t.Errorf("%x came back as %x", b, again)
-		}
-	})
 }
 
 func FuzzOpen(f *testing.F) {

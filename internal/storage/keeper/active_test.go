@@ -1,11 +1,13 @@
 package keeper
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -71,8 +73,10 @@ type actives struct {
 	opened  int // the index of the epoch's branch record
 	saved   int
 
-	inlet *partition.Inlet
-	sent  int
+	inlet   *partition.Inlet
+	copies  *partition.Table
+	through []int // for each packet on it, how much of the log it vouches for, or -1
+	sent    int
 	// owed is what the copy has acknowledged, and has not been told to cut since.
 	owed modelLog
 }
@@ -103,65 +107,82 @@ func (a *actives) writeSaved(k *Keeper, n int) {
 		a.write()
 	}
 	for a.saved = len(a.log); a.sent < len(a.log); {
-		a.send(k.Copies.Get(a.id), n)
+		a.send(n)
 	}
 	k.Host.Sleep(20 * time.Millisecond) // for the journal
 }
 
-func (a *actives) tell(c *partition.Copy, m partition.Message) *partition.Intake {
-	m.Epoch = a.epoch()
-	return c.FromActive(a.inlet, &m, 1)
+// tell sends a packet with one message, which is to be answered once it is synced.
+func (a *actives) tell(m partition.Message) (filled *partition.Intake) {
+	const answerWhenSynced = 4
+	m.Partition, m.Epoch = a.id, a.epoch()
+	switch a.through = append(a.through, -1); m.Kind {
+	case partition.Start, partition.Append:
+		a.through[len(a.through)-1] = a.sent
+	}
+	check(a.inlet.TakePacket(m.Append([]byte{answerWhenSynced, 0, 0, 0, 0}), a.copies, 1, func(f *partition.Intake, _ partition.Kind) { filled = f }))
+	return filled
 }
 
-func (a *actives) listen() (m partition.Message) {
-	for _, f := range a.inlet.Take(nil) {
-		if b := f.Pull(nil); len(b) > 0 {
-			must(m.Cut(b))
+// listen takes the copy's answer, and returns its position if it gives one.
+func (a *actives) listen() (at partition.Message) {
+	answer := a.inlet.Answer(nil)
+	if len(answer) == 0 {
+		return at
+	}
+	for _, last := range a.through[:binary.LittleEndian.Uint64(answer[8:])] {
+		if last >= 0 {
+			a.owed = a.log[:last]
 		}
 	}
-	if m.Kind == partition.Ack {
-		a.owed = a.log[:m.Index]
+	for b := answer[16:]; len(b) > 0; {
+		var m partition.Message
+		if b = must(m.Cut(b)); m.Kind == partition.Position {
+			at = m
+		}
 	}
-	return m
+	return at
 }
 
 // connect starts to replicate, and returns the copy's position.
-func (a *actives) connect(c *partition.Copy) (at partition.Message) {
-	a.inlet = &partition.Inlet{Ready: partition.NewReady[*partition.Intake](nobody{})}
-	a.tell(c, partition.Message{Kind: partition.Open})
+func (a *actives) connect(k *Keeper) (at partition.Message) {
+	c := k.Copies.Get(a.id)
+	a.copies = k.Copies
+	a.inlet, a.through = partition.NewInlet(partmap.Member{}, nil, nobody{}), nil
+	a.tell(partition.Message{Kind: partition.Open})
 	at = a.listen()
 	_, keep := record.Agree(a.log.branches(), a.log.last(), c.FailoverLog(), record.Point{Index: at.Index})
 	a.sent, a.owed = int(keep.Index), a.owed[:a.owed.common(a.log)]
-	a.tell(c, partition.Message{Kind: partition.Start, Index: keep.Index})
+	a.tell(partition.Message{Kind: partition.Start, Index: keep.Index})
 	return at
 }
 
 // send sends up to n records of one branch.
-func (a *actives) send(c *partition.Copy, n int) {
+func (a *actives) send(n int) {
 	m := partition.Message{Kind: partition.Append, Index: record.Index(a.sent + 1), Saved: record.Index(a.saved)}
 	for first := a.sent; a.sent < min(first+n, len(a.log)) && a.log[a.sent].branch == a.log[first].branch; a.sent++ {
 		m.Body = append(m.Body, a.log[a.sent].Record...)
 	}
-	a.tell(c, m)
+	a.tell(m)
 }
 
 func (a *actives) refill(k *Keeper) {
-	c, saved := k.Copies.Get(a.id), a.log[:a.saved]
+	saved := a.log[:a.saved]
 	a.owed = a.owed[:min(len(a.owed), a.saved)]
-	f := a.tell(c, partition.Message{Kind: partition.Refill})
+	f := a.tell(partition.Message{Kind: partition.Refill})
 	in := k.Install(f.NewRefill(history.Base{Point: saved.last(), Branches: saved.branches()}))
 	defer in.Discard()
 	check(in.Add(saved.changes()))
 	check(in.Commit())
-	a.connect(c)
+	a.connect(k)
 }
 
 // step does one random thing to the copy.
 func (a *actives) step(k *Keeper, keepsAll bool) {
-	switch c, n := k.Copies.Get(a.id), a.dice.IntN(40); {
+	switch n := a.dice.IntN(40); {
 	case n < 3:
 		a.openEpoch()
-		a.connect(c)
+		a.connect(k)
 	case n < 4 && !keepsAll && a.saved > 0 && a.dice.IntN(3) == 0:
 		a.refill(k)
 	case n < 7:
@@ -171,7 +192,7 @@ func (a *actives) step(k *Keeper, keepsAll bool) {
 	case n < 20:
 		a.write()
 	case n < 32:
-		a.send(c, 1+a.dice.IntN(3))
+		a.send(1 + a.dice.IntN(3))
 	default:
 		a.listen()
 	}

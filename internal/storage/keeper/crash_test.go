@@ -92,7 +92,7 @@ func (r *rig) boot(mayBeDamaged bool) {
 	for p, a := range r.actives {
 		c, owed := k.Copies.Get(record.PartitionID(p)), a.owed
 		branches := c.FailoverLog()
-		at := a.connect(c)
+		at := a.connect(k)
 		if n := record.Index(len(owed)); !mayBeDamaged && n > at.Saved && (at.Index < n || branches.At(n) != owed[n-1].branch) {
 			r.Fatalf("%s: partition %d acknowledged record %d of branch %v, but has %d of %v", r.name, p, n, owed[n-1].branch, at.Index, branches)
 		}
@@ -140,11 +140,12 @@ func (r *rig) runFor(events uint64) (ended bool) {
 func (r *rig) verify() (oldest [2]record.Index) {
 	k := r.keeper
 	m := (&partmap.Map{Settings: k.Env.Settings}).Blank()
+	k.Host.Sleep(partition.Outwait(partition.MaxLease))
 	check(k.checkpoint())
 	for p, a := range r.actives {
 		c := k.Copies.Get(record.PartitionID(p))
 		for a.sent < len(a.log) {
-			a.send(c, len(a.log))
+			a.send(len(a.log))
 		}
 		m.Entries[p] = &partmap.Entry{Epoch: a.epoch() + 1, Active: k.Env.Self, Set: []partmap.Member{k.Env.Self}}
 		c.SetEntry(m.Entries[p], nil, k.Host.Now())
@@ -248,7 +249,7 @@ func TestFlippedBitOrLostFileNeverYieldsWrongKeys(t *testing.T) {
 		r.boot(false) // the damage has been dealt with
 		for p, a := range r.actives {
 			c := r.keeper.Copies.Get(record.PartitionID(p))
-			if saved := a.connect(c).Saved; !maps.Equal(r.keys(c), keysAfter(a.log[:saved].changes())) {
+			if saved := a.connect(r.keeper).Saved; !maps.Equal(r.keys(c), keysAfter(a.log[:saved].changes())) {
 				t.Fatalf("%s: the keys of partition %d differ", r.name, p)
 			}
 		}

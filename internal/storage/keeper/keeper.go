@@ -60,6 +60,7 @@ type Keeper struct {
 	stopped              atomic.Bool
 	checkpointed         atomic.Int64 // Journal.Written at the last checkpoint
 	free                 atomic.Int64
+	badJournal           atomic.Bool  // a scrub has found it damaged
 	unsnapshotted        atomic.Int64 // the room that it would take to snapshot every copy
 	outOfSpace           atomic.Bool
 	trimming
@@ -139,6 +140,12 @@ func (k *Keeper) runCheckpoints() {
 		quiet := timedOut && k.Journal.Written()-written < idleTailBytes/64
 		if timedOut {
 			written = k.Journal.Written()
+		}
+		if quiet {
+			k.Journal.Witness()
+		}
+		if k.badJournal.Load() && !k.failed(k.Journal.Mend(k.checkpoint)) {
+			k.badJournal.Store(false)
 		}
 		if k.checkpointDue() || k.outOfSpace.Load() || quiet && k.Env.TailBytes() > idleTailBytes || k.Journal.Congested() && k.Journal.Used() > 0 {
 			err := k.checkpoint()

@@ -6,10 +6,12 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/journal"
 	"example.com/baton/internal/storage/record"
@@ -25,15 +27,14 @@ func Open(cfg Config) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	var entries []journal.Entry
+	var found journal.Found
 	k.Shelf = shelf
-	k.Journal, entries, err = journal.Open(h)
-	err = blockfile.Classify(err)
+	k.Journal, found, err = journal.Open(h, cfg.Env.Owner())
 	lost := inventory.Corrupt // damage that may have hit any copy
 	lostJournal := false
 	switch missing := errors.Is(err, fs.ErrNotExist); {
 	case errors.Is(err, blockfile.ErrCorrupt), missing && shelf.Bytes()+int64(len(inventory.Snapshots)) > 0:
-		lost, lostJournal = append(lost, blockfile.ReadError("journal", err)), true
+		lost, lostJournal = append(lost, err), true
 	case err != nil && !missing:
 		return nil, err
 	}
@@ -41,7 +42,7 @@ func Open(cfg Config) (*Keeper, error) {
 		k.Env.Scrubber.Found(err)
 		k.Log.Error("a file is damaged, so every copy here will be checked against its peers", "error", err)
 	}
-	if err := k.load(&inventory, entries, lostJournal); err != nil {
+	if err := k.load(&inventory, &found, lostJournal); err != nil {
 		return nil, err
 	}
 	// The salvaged snapshots must be durable before the evidence of the damage goes.
@@ -60,20 +61,26 @@ func Open(cfg Config) (*Keeper, error) {
 		return nil, err
 	}
 	if k.Journal == nil {
-		if k.Journal, err = journal.Create(h, cfg.JournalBytes); err != nil {
+		if k.Journal, err = journal.Create(h, cfg.Env.Owner(), cfg.JournalBytes); err != nil {
 			return nil, err
 		}
 	}
 	cfg.Env.Journal = k.Journal
+	if len(found.Damaged) > 0 { // likewise
+		if err := k.checkpoint(); err != nil && !errors.Is(err, syscall.ENOSPC) {
+			return nil, err
+		}
+	}
 	cfg.Env.Scrubber.Add(k)
 	return k, nil
 }
 
-func (k *Keeper) load(inventory *history.Inventory, entries []journal.Entry, lostJournal bool) error {
+func (k *Keeper) load(inventory *history.Inventory, found *journal.Found, lostJournal bool) error {
 	type source struct {
 		pieces   []history.Piece
-		entries  []journal.Entry
+		entries  []frame.Entry
 		snapshot bool
+		damaged  bool // in the journal
 	}
 	sources := make([]source, k.Copies.Partitions())
 	errs := make([]error, k.Copies.Partitions()+1)
@@ -90,16 +97,23 @@ func (k *Keeper) load(inventory *history.Inventory, entries []journal.Entry, los
 	for _, p := range inventory.Pieces {
 		of(p.Partition).pieces = append(of(p.Partition).pieces, p)
 	}
-	for _, e := range entries {
+	for _, e := range found.Entries {
 		of(e.Partition).entries = append(of(e.Partition).entries, e)
+	}
+	for _, p := range found.Damaged {
+		of(p).damaged = true
 	}
 	inParallel(k.Host, k.Threads, len(sources), func(p int) {
 		s := &sources[p]
-		if !s.snapshot && len(s.pieces)+len(s.entries) == 0 {
+		if !s.snapshot && !s.damaged && len(s.pieces)+len(s.entries) == 0 {
 			return
 		}
 		c := k.Copies.Get(record.PartitionID(p))
-		switch err := c.Load(k.disk, s.pieces, s.entries); {
+		err := c.Load(k.disk, s.pieces, s.entries)
+		if s.damaged && (err == nil || errors.Is(err, blockfile.ErrCorrupt)) {
+			err = blockfile.ReadError(journal.FileName, fmt.Errorf("%w: some of this partition's entries", blockfile.ErrCorrupt))
+		}
+		switch {
 		case errors.Is(err, blockfile.ErrCorrupt):
 			k.Env.Scrubber.Found(err)
 			k.Log.Error("a copy is damaged, and will be refilled from its peers", "partition", p, "error", err)

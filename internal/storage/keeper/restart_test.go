@@ -41,9 +41,9 @@ func TestARestartAfterASnapshotKeepsTheHistory(t *testing.T) {
 				for range 5 {
 					a.write()
 				}
-				a.send(c, 5)
+				a.send(5)
 				a.openEpoch()
-				a.connect(c)
+				a.connect(k)
 			}
 			a.writeSaved(k, 3)
 			check(k.Snapshot(c))

@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/journal"
 	"example.com/baton/internal/storage/scrub"
 )
 
@@ -15,7 +16,12 @@ import (
 //   - A snapshot is written again from the keys in memory.
 //   - A segment's list of pieces is written again from memory.
 //   - A piece's records are fetched from another copy.
+//   - The journal's entries are written to a segment, from memory.
 func (k *Keeper) Scrub(p *scrub.Pass) {
+	if !k.badJournal.Load() && p.Checked(journal.FileName, k.Journal.Verify(p.Disk)) {
+		k.badJournal.Store(true)
+		k.checkpointer.Notify()
+	}
 	for _, c := range k.Copies.All() {
 		if p.Stopped() {
 			return
@@ -91,5 +97,5 @@ func (k *Keeper) Mending() bool {
 	k.mu.Lock()
 	indexes := len(k.badIndexes)
 	k.mu.Unlock()
-	return indexes > 0 || slices.ContainsFunc(k.Copies.All(), func(c *partition.Copy) bool { return c.Rewriting() || c.Mending() })
+	return indexes > 0 || k.badJournal.Load() || slices.ContainsFunc(k.Copies.All(), func(c *partition.Copy) bool { return c.Rewriting() || c.Mending() })
 }

@@ -15,17 +15,47 @@ var _ = area([]bug{
 	{
 		name: "restart-forgets-leases", test: "replica/partition.TestRestartedCopyOutwaitsLeasesOfItsEarlierBoot",
 		odds:  unseen,
-		edits: []edit{{"replica/partition/copy.go", "env.grantEnd(boot)", "0"}},
+		edits: []edit{{"replica/partition/copy.go", "boot.Add(Outwait(MaxLease))", "0"}},
 	},
 	{
 		name: "no-drift-margin", test: "replica/partition.TestLeaseOfASlowClockIsOutwaited",
 		symptom: "P6", odds: rare,
-		edits: []edit{{"replica/partition/copy.go", " + lease/16", ""}},
+		edits: []edit{{"replica/partition/lease.go", " + lease/16", ""}},
 	},
 	{
-		name: "holder-sets-the-lease", test: "replica/partition.TestLeaseIsNoLongerThanItsGranterWaits",
+		name: "lease-outlasts-a-restart", test: "replica/partition.TestLeaseIsNoLongerThanARestartWouldOutwait",
 		odds:  unseen,
-		edits: []edit{{"replica/partition/lead.go", "min(granted, c.env.Lease)", "c.env.Lease"}},
+		edits: []edit{{"replica/partition/inlet.go", "lease > MaxLease", "false"}},
+	},
+	{
+		name: "restart-outwaits-the-shortest-lease", test: "replica/partition.TestALongerLeaseIsOutwaitedForLonger",
+		odds:  unseen,
+		edits: []edit{{"replica/partition/copy.go", "Outwait(MaxLease)", "Outwait(env.Lease)"}},
+	},
+	{
+		name: "short-lease-ends-a-long-promise", test: "replica/partition.TestAShortLeaseDoesNotCutALongOneShort",
+		odds:  unseen,
+		edits: []edit{{"replica/partition/inlet.go", "max(in.promise.Load(), ", "max(0, "}},
+	},
+	{
+		name: "lease-counts-from-its-answer", test: "replica/partition.TestALeaseCountsFromWhenItWasAskedFor",
+		odds:  unseen,
+		edits: []edit{{"replica/partition/outlet.go", "f.sentAt.Add(f.lease))", "now.Add(f.lease))"}},
+	},
+	{
+		name: "link-lease-covers-the-sealed", test: "replica/partition.TestALinksLaterLeasesDoNotCountForACopyThatHasSealed",
+		symptom: "P1|P6",
+		edits:   []edit{{"replica/partition/follower.go", "c.silence(f, left, now)", ""}},
+	},
+	{
+		name: "any-members-lease-will-do", test: "replica/partition.TestReadAwaitingALeaseIsWokenByItsRenewal",
+		odds:  unseen,
+		edits: []edit{{"replica/partition/lease.go", "until = min(until, f.leaseUntil())", "until = max(until%host.Never, f.leaseUntil())"}},
+	},
+	{
+		name: "closed-link-ends-the-wait", test: "replica/partition.TestAClosedConnectionEndsNoWait",
+		odds:  unseen,
+		edits: []edit{{"replica/partition/inlet.go", "	for _, c := range copies.All() {", "	in.promise.Store(0)\n	for _, c := range copies.All() {"}},
 	},
 	{
 		name: "no-seal", test: "replica/partition.TestSealedCopyHelpsNoEarlierEpoch",

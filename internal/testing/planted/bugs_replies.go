@@ -10,7 +10,7 @@ var _ = area([]bug{
 	{
 		name: "dirty-reads", test: "replica/partition.TestUnsavedWriteEscapesNeitherByReadNorByStream",
 		symptom: "P6 linearizable",
-		edits:   []edit{{"replica/partition/txn.go", "g.saved = g.index <= c.log.saved", "g.saved = true"}},
+		edits:   []edit{{"replica/partition/gate.go", "g.saved = index <= c.log.saved;", "g.saved = true;"}},
 	},
 	{
 		name: "no-undo", test: "replica/partition.TestAbandonedWriteIsUndone",

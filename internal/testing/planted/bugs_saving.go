@@ -5,21 +5,36 @@ var _ = area([]bug{
 	{
 		name: "active-acks-before-sync", test: "replica/partition.TestWriteWaitsForEveryMembersSync",
 		symptom: "P1",
-		edits:   []edit{{"replica/partition/lead.go", "min(acked, c.synced())", "acked"}},
+		edits: []edit{
+			{"storage/frame/frame.go", "p.state&p.frame.all == p.frame.all", "(p.state|1)&p.frame.all == p.frame.all"},
+			{"replica/partition/gate.go", "g.saved = complete && calm", "g.saved = complete && calm && len(g.lead.route) > 1"},
+			{"replica/partition/lead.go", "c.lead, c.log.synced", "c.lead, c.log.last.Index"},
+		},
 	},
 	{
 		name: "replica-acks-before-sync", test: "replica/partition.TestWriteWaitsForEveryMembersSync",
 		symptom: "P1",
-		edits: []edit{
-			{"replica/partition/intake.go", "c.append(run)", "c.append(run); f.synced()"},
-			{"replica/partition/intake.go", "l.synced > f.acked", "l.last.Index > f.acked"},
-			{"replica/partition/intake.go", "Ack, l.synced, l.synced", "Ack, l.last.Index, l.last.Index"},
-		},
+		edits:   []edit{{"replica/partition/inlet.go", "synced = in.unsynced[0].packet - 1", ""}},
+	},
+	{
+		name: "frame-outlives-a-seal", test: "replica/partition.TestAFrameThatASealedCopyIgnoredSavesNothing",
+		symptom: "P1|P6",
+		edits:   []edit{{"replica/partition/gate.go", "g.lead.calm.Load() == g.calm", "true"}},
+	},
+	{
+		name: "dropped-frame-counts", test: "replica/partition.TestAWriteWhoseLinkBreaksWaitsForTheNextConnection",
+		symptom: "P1",
+		edits:   []edit{{"storage/frame/frame.go", "d.settle(d.bit << settledShift)", "d.Synced()"}},
+	},
+	{
+		name: "lanes-pass-each-other", test: "storage/frame.TestEachQueueGetsAPartitionsEntriesInOrder",
+		odds:  unseen,
+		edits: []edit{{"storage/frame/lane.go", "l = last.lane", ""}},
 	},
 	{
 		name: "journal-never-syncs", test: "storage/journal.TestPowerCutsKeepEverySyncedEntryOverManyLaps",
 		symptom: "P1 (saved|rollback)",
-		edits:   []edit{{"storage/journal/journal.go", "j.file.Sync(); err != nil {\n\t\treturn 0,", "error(nil); err != nil {\n\t\treturn 0,"}},
+		edits:   []edit{{"storage/journal/journal.go", "file.Sync(); err != nil {\n\t\treturn err", "error(nil); err != nil {\n\t\treturn err"}},
 	},
 	{
 		name: "trims-without-a-snapshot", test: "storage/keeper.TestRepeatedCrashesLoseNothingAcknowledged",

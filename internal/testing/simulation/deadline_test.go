@@ -54,13 +54,13 @@ func TestAPipelineOfStreamRequestsSharesOneDeadline(t *testing.T) {
 	}
 }
 
-// The simulator requires every epoch to open or fail within roleLimit. This one cannot open before a lease of 30 s has run out.
+// The simulator requires every epoch to open or fail within roleLimit. This one cannot open, since the survivors' disks stall.
 func TestARoleChangeFailsInTimeThoughHeartbeatsAreRare(t *testing.T) {
 	r := newRun(1, nil)
 	shape := shape{Init: admin.Init{Nodes: 3, Partitions: 1, Copies: 3, MinCopies: 2}, node: newShape(r).node, zones: 1}
 	err := runCluster(r, shape, func(c *cluster) error {
 		restartWith := func(failureTimeout time.Duration) error {
-			defer c.servers[0].ail("leases outlast a role change's deadline")()
+			defer c.servers[0].ail("the failure timeout outlasts a role change's deadline")()
 			c.shape.node.FailureTimeout = failureTimeout
 			cutAllPower(c, nil)
 			c.heal()
@@ -70,7 +70,12 @@ func TestARoleChangeFailsInTimeThoughHeartbeatsAreRare(t *testing.T) {
 		c.held = true
 		c.expect(c.pass(roleLimit))
 		failed := c.counts["role changes that failed"]
+		epoch := c.latest.Entries[0].Epoch
 		kill(c, c.serverOf(c.latest.Entries[0].Active.Node))
+		c.expect(c.await("the role change", time.Minute, func() bool { return c.latest.Entries[0].Epoch > epoch }))
+		for _, m := range c.latest.Entries[0].Set {
+			c.serverOf(m.Node).Disk().Stall(30 * time.Second)
+		}
 		c.expect(c.await("the role change's failure", time.Minute, func() bool { return c.counts["role changes that failed"] > failed }))
 		return restartWith(shape.node.FailureTimeout) // the closing audit allows 5 s for a heartbeat
 	})

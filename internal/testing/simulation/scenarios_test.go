@@ -10,6 +10,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -230,7 +231,7 @@ var scenarios = []scenario{
 	{"the failure timeout is lowered on all but a cut-off active", admin.Init{Nodes: 5, Copies: 3, MinCopies: 2}, func(c *cluster, wait func(time.Duration)) {
 		usual := c.shape.node.FailureTimeout
 		c.shape.node.FailureTimeout = 30 * time.Second
-		defer c.servers[0].ail("leases outlast a role change's deadline")()
+		defer c.servers[0].ail("the failure timeout outlasts a role change's deadline")()
 		cutAllPower(c, nil)
 		c.heal()
 		c.expect(c.settle())
@@ -241,11 +242,11 @@ var scenarios = []scenario{
 			s.end(false)
 			s.start()
 		}
-		wait(15 * time.Second)
-		if slices.ContainsFunc(c.others(active), func(s *server) bool { return s.node != nil }) {
-			c.violate("a node runs while the leases of its earlier boot may last")
+		wait(partition.Outwait(partition.MaxLease))
+		if active.answersReads(0) {
+			c.violate("a lease lasts longer than a restarted node waits")
 		}
-		wait(10 * time.Second)
+		wait(25 * time.Second)
 		active.end(false)
 	}},
 }

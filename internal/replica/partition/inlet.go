@@ -1,0 +1,107 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/frame"
+)
+
+// Inlet is the followers' end of one connection from another node's actives. Like an Outlet it does no
+// I/O. It acknowledges whole packets, so a copy is visited once for each record, when that comes.
+type Inlet struct {
+	From  partmap.Member
+	lane  *frame.Lane // of the link's worker, if it has one
+	waker loop.Waker
+	ready *Ready[*Intake] // have a message to send
+	// promise is when every lease that the link has granted will have run out.
+	promise atomic.Int64
+
+	// The rest belongs to the link's thread.
+	received uint64
+	unsynced []unsynced
+	owed     []uint64 // the packets that are to be answered once they are synced
+	hurried  bool     // one is to be answered at once
+	pulling  []*Intake
+}
+
+// unsynced is a frame that holds some of a packet's records.
+type unsynced struct {
+	packet uint64
+	frame  *frame.Frame
+}
+
+// NewInlet returns an inlet that posts w when it may have an answer to send.
+func NewInlet(from partmap.Member, lane *frame.Lane, w loop.Waker) *Inlet {
+	return &Inlet{From: from, lane: lane, waker: w, ready: NewReady[*Intake](w)}
+}
+
+// TakePacket takes a packet that came before now. It calls fill for each copy that is told to Fill or Refill.
+func (in *Inlet) TakePacket(packet []byte, copies *Table, now host.Instant, fill func(*Intake, Kind)) error {
+	flags, lease, body, err := cutPacketHeader(packet)
+	if err != nil {
+		return err
+	}
+	if lease > MaxLease {
+		return fmt.Errorf("it asks for a lease of %v, which a restart would not outwait", lease)
+	}
+	in.promise.Store(max(in.promise.Load(), int64(now.Add(Outwait(lease)))))
+	cut := (*Message).Cut
+	if flags&hasEntries != 0 {
+		cut = (*Message).cutEntry
+	}
+	in.received, in.hurried = in.received+1, in.hurried || flags&answerAtOnce != 0
+	if flags&answerWhenSynced != 0 {
+		in.owed = append(in.owed, in.received)
+	}
+	return copies.each(body, cut, func(c *Copy, m *Message) {
+		if f := c.fromActive(in, m, now); f != nil {
+			fill(f, m.Kind)
+		}
+	})
+}
+
+// awaitFrame keeps the packet that is being taken from counting as synced before a frame is.
+func (in *Inlet) awaitFrame(f *frame.Frame) {
+	u := unsynced{in.received, f}
+	if n := len(in.unsynced); f != nil && (n == 0 || in.unsynced[n-1] != u) {
+		in.unsynced = append(in.unsynced, u)
+		f.Await(in.waker)
+	}
+}
+
+// Answer appends an answer, if one is due.
+func (in *Inlet) Answer(out []byte) []byte {
+	n, synced := 0, in.received
+	for n < len(in.unsynced) && in.unsynced[n].frame.Progress().Journalled() {
+		n++
+	}
+	if in.unsynced = slices.Delete(in.unsynced, 0, n); len(in.unsynced) > 0 {
+		synced = in.unsynced[0].packet - 1
+	}
+	paid, _ := slices.BinarySearch(in.owed, synced+1)
+	start := len(out)
+	out = appendAnswerHeader(out, in.received, synced)
+	// Only now, so that a copy which sealed before this sync or this promise has its Leave in this answer.
+	in.pulling = in.ready.Take(in.pulling[:0])
+	for _, f := range in.pulling {
+		out = f.pull(out)
+	}
+	clear(in.pulling)
+	if len(out) == start+answerHeaderBytes && paid == 0 && !in.hurried {
+		return out[:start]
+	}
+	in.owed, in.hurried = slices.Delete(in.owed, 0, paid), false
+	return out
+}
+
+// Close tells the copies that the connection has broken.
+func (in *Inlet) Close(copies *Table, now host.Instant) {
+	for _, c := range copies.All() {
+		c.unfollow(in, now)
+	}
+}

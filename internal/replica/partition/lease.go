@@ -1,0 +1,143 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+)
+
+// An active answers a read from its own memory, so it must know that no successor has written since.
+// A lease tells it that: each other member promises to open no epoch until a certain time. A failover
+// has to wait for the promise to run out, so leases are short, and are renewed by the replication link:
+//
+//  1. Every packet from an active asks for a lease, and names its length. An answer says how many
+//     packets have come. The active counts a lease from when it sent the packet.
+//  2. The granter promises that length and a margin for drift, from after the packet came.
+//  3. One lease covers all the copies that follow on the link. A copy that seals queues a Leave message
+//     and then notes the link's promise as it stands, which is what it outwaits. Any later promise is
+//     answered behind the Leave, and the link keeps order, so the active never counts it for that copy.
+//  4. An active needs a lease from every required copy.
+//  5. Only time ends the wait, or a handover. A closed connection does not, and a restarted
+//     copy counts as having just promised MaxLease.
+//
+// Writes renew leases as they flow. A read asks for a renewal once half of the lease is used, and waits
+// for one if it has lapsed. So a link at rest is silent, and no round trip is too long for a read:
+// a lease that has run out on its way still vouches for what was read before its end.
+
+// MaxLease is part of the peer protocol, since a restarted node cannot know what it has promised.
+const MaxLease = 150 * time.Millisecond
+
+// Outwait is how long after its grant a lease has surely run out, if clock rates differ by at most 5%.
+func Outwait(lease time.Duration) time.Duration { return lease + lease/16 }
+
+// roundTrips estimates how long a link's answers take, as TCP does, but too slowly for one hiccup to count.
+type roundTrips struct{ mean, deviation, minLease time.Duration }
+
+func (r *roundTrips) observe(trip time.Duration) {
+	const inertia = 32
+	trip = min(trip, 2*r.lease())
+	r.deviation += ((trip - r.mean).Abs() - r.deviation) / inertia
+	r.mean += (trip - r.mean) / inertia
+}
+
+// lease is twice a slow round trip, since it is renewed when half is used.
+func (r *roundTrips) lease() time.Duration {
+	return min(max(2*(r.mean+4*r.deviation), r.minLease), MaxLease)
+}
+
+// leaseUntil is when the first of the active's leases ends.
+func (l *lead) leaseUntil() host.Instant {
+	until := host.Never
+	for _, f := range l.required {
+		until = min(until, f.leaseUntil())
+	}
+	return until
+}
+
+func (f *Follower) leaseUntil() host.Instant {
+	if f.silentSince == 0 {
+		return host.Instant(f.outlet.leaseUntil.Load())
+	}
+	return f.lastLease
+}
+
+// keepLease makes sure that leases which outlast now are held, or have been asked for.
+func (c *Copy) keepLease(now host.Instant) {
+	for _, f := range c.lead.required {
+		c.wake(f.outlet.wantLease(now))
+	}
+}
+
+// awaitLease has the copy's waiters woken when leases that outlast a moment may have come.
+func (c *Copy) awaitLease(past, now host.Instant) {
+	c.keepLease(now)
+	for _, f := range c.lead.required {
+		if f.leaseUntil() <= past {
+			f.outlet.lessees.add(c, f, &f.awaitsLease)
+		}
+	}
+	if c.lead.leaseUntil() > past { // a link renewed it before the follower was listed
+		c.wakeWaiters()
+	}
+}
+
+// renewed follows an answer on the link of a follower that was awaited.
+func (f *Follower) renewed(now host.Instant) {
+	c := f.copy
+	c.lock()
+	defer c.unlock()
+	if f.awaitsLease = false; c.lead != f.lead {
+		return
+	}
+	if c.lead.phase == leaseLost && now.Sub(c.lead.unansweredSince()) <= c.leasePatience() {
+		c.becomeServing()
+	}
+	c.wakeWaiters()
+}
+
+// unansweredSince is when the active began to wait in vain for a required copy, or Never.
+func (l *lead) unansweredSince() host.Instant {
+	since := host.Never
+	for _, f := range l.required {
+		since = min(since, f.unansweredSince())
+	}
+	return since
+}
+
+func (f *Follower) unansweredSince() host.Instant {
+	if f.silentSince != 0 {
+		return f.silentSince
+	}
+	return f.outlet.unansweredSince()
+}
+
+// answers reports that the follower has kept the active waiting for no longer than a lease can last.
+func (f *Follower) answers(t *Tick) bool {
+	return f.silentSince == 0 && t.Now.Sub(f.unansweredSince()) < MaxLease+t.Slack
+}
+
+func (c *Copy) leasePatience() time.Duration { return c.env.FailureTimeout + c.lead.slack }
+
+// tickLease finds out whether an active is still heard. Reads ask for leases by themselves. Streams
+// and unsaved writes only wait, and would do so for ever on an active that has been cut off.
+func (c *Copy) tickLease(t *Tick) {
+	l := c.lead
+	if l.slack = t.Slack; !l.opened() {
+		return
+	}
+	since := l.unansweredSince()
+	switch lost := t.Now.Sub(since) > c.leasePatience(); {
+	case lost && l.phase != leaseLost:
+		c.loseLease(since.Add(l.slack))
+	case !lost && l.phase == leaseLost:
+		c.becomeServing()
+	}
+	doubted := func(f *Follower) bool { return t.Doubted(f.Node) }
+	switch stalled := c.log.saved == l.stalledAt && c.log.saved < c.log.last.Index; {
+	case l.phase == leaseLost:
+		c.awaitLease(t.Now, t.Now)
+	case stalled || len(c.streams) > 0 && slices.ContainsFunc(l.required, doubted):
+		c.keepLease(t.Now)
+	}
+}

@@ -1,0 +1,230 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/frame"
+	"example.com/baton/internal/storage/record"
+)
+
+// PacketBytes is about the most that a packet holds, unless it has a larger record.
+const PacketBytes = 512 << 10
+
+// Outlet is the actives' end of a link to one other node. It does no I/O: the link's thread
+// calls its exported methods, and carries the bytes. Copies reach it from any thread.
+type Outlet struct {
+	waker   loop.Waker
+	ready   *Ready[*Follower] // have a message to send
+	lessees *Ready[*Follower] // await the next answer
+
+	// These are instants, and 0 if there is none.
+	_          [64]byte
+	leaseUntil atomic.Int64
+	renewAt    atomic.Int64 // from then on a read asks for a new lease
+	wantedAt   atomic.Int64 // when one did, unless the request has been sent
+	_          [64]byte
+	askedAt    atomic.Int64 // when the oldest unanswered request of that kind was sent
+	waitingAt  atomic.Int64 // when the oldest packet was sent whose answer is owed
+
+	// The rest belongs to the link's thread.
+	queue   *frame.Queue // of this connection
+	pulling []*Follower
+	unsent  []frame.Delivery
+	trips   roundTrips
+	spare   []*Follower
+
+	// flights are the packets that are not known to be synced, of which the first received are known to have come.
+	flights  []flight
+	received int
+	synced   uint64           // how many came before them
+	frames   []frame.Delivery // in those packets
+	pulls    []pull           // likewise
+}
+
+// flight is a packet that has been sent.
+type flight struct {
+	sentAt        host.Instant
+	lease         time.Duration
+	flags         packetFlags
+	frames, pulls int
+}
+
+// pull says that a follower has the log up to an index, once it has synced a packet.
+type pull struct {
+	follower *Follower
+	index    record.Index
+}
+
+// NewOutlet returns an outlet that posts w when it has something to send.
+// Its leases last at least minLease, and longer if its round trips call for that.
+func NewOutlet(w loop.Waker, minLease time.Duration) *Outlet {
+	return &Outlet{
+		waker: w, ready: NewReady[*Follower](w), lessees: NewReady[*Follower](nil),
+		queue: frame.NewQueue(w), trips: roundTrips{minLease: minLease},
+	}
+}
+
+// wantLease returns who must be posted, so that a lease which outlasts now is asked for.
+func (o *Outlet) wantLease(now host.Instant) loop.Waker {
+	if int64(now) >= o.renewAt.Load() && o.wantedAt.Load() == 0 && o.wantedAt.CompareAndSwap(0, int64(now)) {
+		return o.waker
+	}
+	return nil
+}
+
+func (o *Outlet) unansweredSince() host.Instant {
+	for _, at := range []int64{o.askedAt.Load(), o.wantedAt.Load()} {
+		if at != 0 {
+			return host.Instant(at)
+		}
+	}
+	return host.Never
+}
+
+// WaitingSince is when the oldest packet was sent that the other node has yet to answer in full,
+// or 0 if there is none. Any thread may call it.
+func (o *Outlet) WaitingSince() host.Instant { return host.Instant(o.waitingAt.Load()) }
+
+// SendMessages appends a packet with the followers' messages, or with a bare request for a lease,
+// if there are any. It reports whether more are waiting.
+func (o *Outlet) SendMessages(out []byte, now host.Instant) (_ []byte, more bool) {
+	o.pulling = o.ready.Take(o.pulling)
+	start, pulls, n := len(out), len(o.pulls), 0
+	for out = append(out, make([]byte, packetHeaderBytes)...); n < len(o.pulling) && len(out)-start < PacketBytes; n++ {
+		out = o.pulling[n].pull(out)
+	}
+	o.pulling = slices.Delete(o.pulling, 0, n)
+	if len(out) == start+packetHeaderBytes && o.wantedAt.Load() == 0 {
+		return out[:start], false
+	}
+	o.launch(out[start:], flight{pulls: len(o.pulls) - pulls}, now)
+	return out, len(o.pulling) > 0
+}
+
+// SendFrames appends a packet with published frames, if there are any. It reports whether more are waiting.
+func (o *Outlet) SendFrames(out []byte, now host.Instant) (_ []byte, more bool) {
+	if o.unsent = o.queue.Take(o.unsent); len(o.unsent) == 0 {
+		return out, false
+	}
+	start, n := len(out), 0
+	for out = append(out, make([]byte, packetHeaderBytes)...); n < len(o.unsent) && len(out)-start < PacketBytes; n++ {
+		head, tail := o.unsent[n].Bytes()
+		out = host.AppendLong(append(out, head...), tail)
+	}
+	o.frames, o.unsent = append(o.frames, o.unsent[:n]...), slices.Delete(o.unsent, 0, n)
+	o.launch(out[start:], flight{flags: hasEntries, frames: n}, now)
+	return out, len(o.unsent) > 0
+}
+
+// launch fills in a packet's header, and notes what its answers will mean.
+func (o *Outlet) launch(packet []byte, f flight, now host.Instant) {
+	f.sentAt, f.lease = now, o.trips.lease().Truncate(time.Microsecond)
+	if f.frames+f.pulls > 0 {
+		f.flags |= answerWhenSynced
+	}
+	if o.wantedAt.Load() != 0 {
+		f.flags |= answerAtOnce
+		o.askedAt.CompareAndSwap(0, o.wantedAt.Load())
+		o.renewAt.Store(int64(now.Add(f.lease / 2)))
+		o.wantedAt.Store(0)
+	}
+	if f.flags&(answerAtOnce|answerWhenSynced) != 0 {
+		o.waitingAt.CompareAndSwap(0, int64(now))
+	}
+	putPacketHeader(packet, f.flags, f.lease)
+	o.flights = append(o.flights, f)
+}
+
+// TakeAnswer takes what the other node has sent. Its messages come first, since a Leave limits the rest.
+func (o *Outlet) TakeAnswer(answer []byte, from partmap.Member, copies *Table, now host.Instant) error {
+	received, synced, messages, err := cutAnswerHeader(answer)
+	if err != nil {
+		return err
+	}
+	if synced < o.synced || received < max(synced, o.synced+uint64(o.received)) || received > o.synced+uint64(len(o.flights)) {
+		return fmt.Errorf("it has received %d packets and synced %d, of %d", received, synced, o.synced+uint64(len(o.flights)))
+	}
+	if err := copies.each(messages, (*Message).Cut, func(c *Copy, m *Message) { c.fromFollower(from, m, now) }); err != nil {
+		return err
+	}
+	o.countLeases(int(received-o.synced), now)
+	o.countSyncs(int(synced - o.synced))
+	o.noteWaits()
+	o.spare = o.lessees.Take(o.spare[:0])
+	for _, f := range o.spare {
+		f.renewed(now)
+	}
+	clear(o.spare)
+	return nil
+}
+
+func (o *Outlet) countLeases(received int, now host.Instant) {
+	until, renewAt, timed := o.leaseUntil.Load(), o.renewAt.Load(), false
+	for _, f := range o.flights[o.received:received] {
+		until, renewAt = max(until, int64(f.sentAt.Add(f.lease))), max(renewAt, int64(f.sentAt.Add(f.lease/2)))
+		if !timed && f.flags&(answerAtOnce|answerWhenSynced) != 0 {
+			o.trips.observe(now.Sub(f.sentAt))
+			timed = true
+		}
+	}
+	o.received = received
+	o.leaseUntil.Store(until)
+	o.renewAt.Store(renewAt)
+}
+
+func (o *Outlet) countSyncs(packets int) {
+	frames, pulls := 0, 0
+	for _, f := range o.flights[:packets] {
+		frames, pulls = frames+f.frames, pulls+f.pulls
+	}
+	for _, p := range o.pulls[:pulls] {
+		p.follower.synced(p.index)
+	}
+	for _, d := range o.frames[:frames] {
+		d.Synced()
+	}
+	o.flights, o.frames, o.pulls = slices.Delete(o.flights, 0, packets), slices.Delete(o.frames, 0, frames), slices.Delete(o.pulls, 0, pulls)
+	o.received, o.synced = o.received-packets, o.synced+uint64(packets)
+}
+
+func (o *Outlet) noteWaits() {
+	var askedAt, waitingAt host.Instant
+	for i, f := range o.flights {
+		asks := i >= o.received && f.flags&answerAtOnce != 0
+		if waitingAt == 0 && (asks || f.flags&answerWhenSynced != 0) {
+			waitingAt = f.sentAt
+		}
+		if asks {
+			askedAt = f.sentAt
+			break
+		}
+	}
+	o.askedAt.Store(int64(askedAt))
+	o.waitingAt.Store(int64(waitingAt))
+}
+
+// Reset follows a broken connection to a node. Every conversation with it starts again on the next.
+func (o *Outlet) Reset(to partmap.NodeID, copies *Table, now host.Instant) {
+	for _, c := range copies.All() {
+		c.unlink(to, now)
+	}
+	for _, at := range []*atomic.Int64{&o.leaseUntil, &o.renewAt, &o.askedAt, &o.waitingAt} {
+		at.Store(0)
+	}
+	o.queue.Close()
+	for _, d := range append(o.frames, o.unsent...) {
+		d.Drop()
+	}
+	o.queue, o.unsent, o.flights, o.frames, o.pulls, o.received, o.synced = frame.NewQueue(o.waker), nil, nil, nil, nil, 0, 0
+}
+
+// Forget lets go of the followers of past epochs, while there is no connection to pull from them.
+func (o *Outlet) Forget() {
+	o.pulling = slices.DeleteFunc(o.ready.Take(o.pulling), (*Follower).obsolete)
+}

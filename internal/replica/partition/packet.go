@@ -1,0 +1,77 @@
+package partition
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// A link carries packets from one node's actives to another node, and answers back. Packets are
+// numbered from 1 on each connection. Numbers are little-endian:
+//
+//	packet: | flags: 1 | lease in microseconds: 4 | Message… or frame.Entry… |
+//	answer: | packets received: 8 | packets synced: 8 | Message… |
+const (
+	packetHeaderBytes = 5
+	answerHeaderBytes = 16
+)
+
+type packetFlags uint8
+
+const (
+	hasEntries       packetFlags = 1 << iota // and no messages
+	answerAtOnce                             // since a read wants the lease
+	answerWhenSynced                         // since it has records
+)
+
+func putPacketHeader(b []byte, flags packetFlags, lease time.Duration) {
+	b[0] = byte(flags)
+	le.PutUint32(b[1:], uint32(lease/time.Microsecond))
+}
+
+func cutPacketHeader(b []byte) (flags packetFlags, lease time.Duration, rest []byte, err error) {
+	if len(b) < packetHeaderBytes {
+		return 0, 0, nil, record.ErrMalformed
+	}
+	return packetFlags(b[0]), time.Duration(le.Uint32(b[1:])) * time.Microsecond, b[packetHeaderBytes:], nil
+}
+
+func appendAnswerHeader(b []byte, received, synced uint64) []byte {
+	return le.AppendUint64(le.AppendUint64(b, received), synced)
+}
+
+func cutAnswerHeader(b []byte) (received, synced uint64, rest []byte, err error) {
+	if len(b) < answerHeaderBytes {
+		return 0, 0, nil, record.ErrMalformed
+	}
+	return le.Uint64(b), le.Uint64(b[8:]), b[answerHeaderBytes:], nil
+}
+
+// each hands the messages in b to their copies, a group at a time.
+func (t *Table) each(b []byte, cut func(*Message, []byte) ([]byte, error), handle func(*Copy, *Message)) (err error) {
+	if len(b) == 0 {
+		return nil
+	}
+	var messages [GroupSize]Message
+	var visits [GroupSize]Visit
+	for len(b) > 0 {
+		n := 0
+		for ; n < len(messages) && len(b) > 0; n++ {
+			m := &messages[n]
+			if b, err = cut(m, b); err != nil {
+				return err
+			}
+			if int(m.Partition) >= t.Partitions() {
+				return fmt.Errorf("there is no partition %d", m.Partition)
+			}
+			visits[n] = Visit{Copy: t.Get(m.Partition), Bytes: len(m.Body)}
+			visits[n].Copy.Prefetch()
+		}
+		Prepare(visits[:n])
+		for i := range n {
+			handle(visits[i].Copy, &messages[i])
+		}
+	}
+	return nil
+}

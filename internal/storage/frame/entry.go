@@ -1,0 +1,62 @@
+package frame
+
+import (
+	"encoding/binary"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// Entry is some consecutive records of one partition. It replaces any records that the log held
+// from First on, unless they are the same. Numbers are little-endian:
+//
+//	| length of the records: 4 | partition: 2 | epoch: 4 | generation: 4 | first: 8 | previous: 8 | saved: 8 | records |
+type Entry struct {
+	Partition  record.PartitionID
+	Epoch      record.Epoch    // under which they were written or taken
+	Generation uint32          // of the copy; it grows when the copy is refilled or removed
+	First      record.Index    // of the first record
+	Previous   record.BranchID // of the record before it
+	Saved      record.Index    // the saved point at the time
+	Run        record.Run
+}
+
+// EntryHeaderBytes is the size of an entry without its records.
+const EntryHeaderBytes = 38
+
+var le = binary.LittleEndian
+
+// AppendHeader appends all of the entry but its records.
+func (e *Entry) AppendHeader(b []byte) []byte {
+	var h [EntryHeaderBytes]byte
+	le.PutUint32(h[0:], uint32(len(e.Run)))
+	le.PutUint16(h[4:], uint16(e.Partition))
+	le.PutUint32(h[6:], uint32(e.Epoch))
+	le.PutUint32(h[10:], e.Generation)
+	le.PutUint64(h[14:], uint64(e.First))
+	le.PutUint64(h[22:], uint64(e.Previous))
+	le.PutUint64(h[30:], uint64(e.Saved))
+	return append(b, h[:]...)
+}
+
+// Measure returns the partition and the whole size of the entry whose header starts b.
+func Measure(b []byte) (record.PartitionID, int) {
+	return record.PartitionID(le.Uint16(b[4:])), EntryHeaderBytes + int(le.Uint32(b))
+}
+
+// Cut sets e to the first entry in b, whose memory it shares, and returns what follows.
+func (e *Entry) Cut(b []byte) (rest []byte, err error) {
+	if len(b) < EntryHeaderBytes {
+		return nil, record.ErrMalformed
+	}
+	partition, size := Measure(b)
+	if size > len(b) {
+		return nil, record.ErrMalformed
+	}
+	*e = Entry{
+		Partition: partition, Epoch: record.Epoch(le.Uint32(b[6:])), Generation: le.Uint32(b[10:]),
+		First: record.Index(le.Uint64(b[14:])), Previous: record.BranchID(le.Uint64(b[22:])),
+		Saved: record.Index(le.Uint64(b[30:])), Run: b[EntryHeaderBytes:size],
+	}
+	_, err = e.Run.Check()
+	return b[size:], err
+}

@@ -1,0 +1,163 @@
+package frame
+
+import (
+	"slices"
+	"sync"
+
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/poison"
+	"example.com/baton/internal/platform/rank"
+)
+
+// fullBytes is the size at which a frame takes no more entries. Longer records get a frame of their own.
+const fullBytes = 32 << 10
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Lane is one worker's open frames. Any thread may use it, but it is quick because few do.
+type Lane struct {
+	// worker starts a round of the lane's worker. A lane with none does its work on the caller's thread.
+	worker loop.Waker
+	spare  []*Frame // StartRound's
+
+	mu      rank.Mutex[rank.Journal]
+	inRound bool
+	open    []*Frame // oldest first
+	settled []*Frame
+	_       [64]byte // keeps the next lane off this one's cache lines
+}
+
+// NewLane returns a lane for a worker, whose rounds it must be told of, or for nil one that needs no worker.
+func NewLane(worker *loop.Loop) *Lane {
+	if worker == nil {
+		return &Lane{}
+	}
+	return &Lane{worker: worker.NewTask(func() {})}
+}
+
+// Append adds an entry to a frame, and returns it. The caller holds the partition's lock, gives the
+// frame of its last entry if there is one, and posts wake, if that is set, once it holds no lock.
+// The entry's records must never change.
+func (l *Lane) Append(e *Entry, route Route, last *Frame) (f *Frame, wake loop.Waker) {
+	if last != nil && last.state.Load()&published == 0 {
+		l = last.lane
+	}
+	l.mu.Lock()
+	large := len(e.Run) > fullBytes
+	if !large {
+		f = l.find(route, last)
+	}
+	if f == nil {
+		if len(l.open) == 0 && !l.inRound {
+			wake = l
+		}
+		f = &Frame{all: 1<<len(route) - 1, lane: l, route: route, entries: buffers.Get().(*[]byte)}
+		l.open = append(l.open, f)
+	}
+	if *f.entries = e.AppendHeader(*f.entries); large {
+		f.tail = e.Run
+	} else {
+		*f.entries = append(*f.entries, e.Run...)
+	}
+	l.mu.Unlock()
+	return f, wake
+}
+
+// find returns an open frame of a route that has room, and will not be published before last.
+func (l *Lane) find(route Route, last *Frame) *Frame {
+	for _, f := range slices.Backward(l.open) {
+		if slices.Equal(f.route, route) {
+			if f.size() < fullBytes {
+				return f
+			}
+			return nil
+		}
+		if f == last {
+			break
+		}
+	}
+	return nil
+}
+
+// Post has the lane publish its frames soon.
+func (l *Lane) Post() {
+	if l.worker != nil {
+		l.worker.Post()
+	} else {
+		l.EndRound()
+	}
+}
+
+// StartRound wakes those who await frames that have been settled since the last round.
+func (l *Lane) StartRound() {
+	l.mu.Lock()
+	settled := l.settled
+	l.inRound, l.settled = true, l.spare
+	l.mu.Unlock()
+	for _, f := range settled {
+		f.finish()
+	}
+	clear(settled)
+	l.spare = settled[:0]
+}
+
+// EndRound publishes the open frames.
+func (l *Lane) EndRound() {
+	var room [8]loop.Waker
+	var dropped []Delivery
+	wakes := room[:0]
+	l.mu.Lock()
+	for _, f := range l.open {
+		for i, q := range f.route {
+			d := Delivery{f, 1 << i}
+			if taken, first := q.add(d); !taken {
+				dropped = append(dropped, d)
+			} else if first {
+				wakes = append(wakes, q.waker)
+			}
+		}
+		f.state.Or(published) // only now may the same partitions use other lanes
+	}
+	clear(l.open)
+	l.inRound, l.open = false, l.open[:0]
+	l.mu.Unlock()
+	for _, w := range wakes {
+		w.Post()
+	}
+	for _, d := range dropped {
+		d.Drop()
+	}
+}
+
+// takeBack hands a settled frame to the lane's worker, whose cache is likely to hold those who wait.
+func (l *Lane) takeBack(f *Frame) {
+	l.mu.Lock() // also waits out an Await that found the frame unsettled
+	if l.worker == nil {
+		l.mu.Unlock()
+		f.finish()
+		return
+	}
+	l.settled = append(l.settled, f)
+	first := len(l.settled) == 1
+	l.mu.Unlock()
+	if first {
+		l.worker.Post()
+	}
+}
+
+func (f *Frame) finish() {
+	const ahead = 8
+	f.Post()
+	for i := -ahead; i < len(f.owners); i++ {
+		if i+ahead < len(f.owners) {
+			f.owners[i+ahead].Prefetch()
+		}
+		if i >= 0 {
+			f.owners[i].Post()
+		}
+	}
+	poison.Fill(*f.entries)
+	*f.entries = (*f.entries)[:0]
+	buffers.Put(f.entries)
+	f.entries, f.tail, f.owners = nil, nil, nil
+}
