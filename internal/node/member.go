@@ -124,6 +124,7 @@ func (m *member) Full() partition.Limit {
 func (m *member) MapChanged(view *partmap.Map) {
 	m.roleLog.mapChanged(m.cfg.Log, view, m.agent.Controller() == m.Self())
 	if self := view.Node(m.Self()); self != nil && self.Boot == m.boot && view.LaidOut() {
+		m.server.MapChanged(view)
 		m.current.Store(true)
 	}
 	m.saveAddresses()

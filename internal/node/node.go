@@ -273,6 +273,8 @@ func (n *Node) servePeers(l host.Listener) {
 				m.agent.Accept(c, order)
 			case peer.Replication:
 				m.links.Accept(c, order)
+			case peer.Client:
+				n.server.Adopt(c.Conn)
 			case peer.Bulk:
 				m.links.ServeBulk(c)
 			case peer.Find:

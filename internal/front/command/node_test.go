@@ -154,6 +154,9 @@ func (n *node) sweep(s command.Sweeper) {
 		return
 	}
 	for p, ok := s.Next(); ok; p, ok = s.Next() {
+		if n.m.Entries[p].Active.Node != n.Self() {
+			continue
+		}
 		_ = n.inTx(p, func(tx *store.Tx) error {
 			s.Step(tx)
 			return nil

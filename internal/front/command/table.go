@@ -225,6 +225,7 @@ func table() []group {
 				session("ADMIN request", 3, "Runs an operator's request, with the rights that it needs.").outsideMulti(),
 				session("BACKUP argument [argument ...]", -3, "Reads data for baton backup.").needs(auth.Admin).outsideMulti(),
 				session("LOAD argument [argument ...]", -3, "Writes data for baton restore.").needs(auth.Admin).outsideMulti(),
+				session("SWEEP partition command [argument ...]", -4, "Runs a whole-node command on one partition, with the rights that it needs.").outsideMulti(),
 			),
 			container("COMMAND", "Describes every command.",
 				local("COUNT", 2, commandCount, "Counts the commands."),

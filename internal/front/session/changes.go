@@ -91,7 +91,7 @@ func (w *words) prefix(prefixes [][]byte) [][]byte {
 //
 // Its patience runs from when its pipeline came. Otherwise the waits for several partitions would add up, past P5's limit.
 func (s *session) target(p uint64, w *words) (c *partition.Copy, slot int, done bool) {
-	s.parkedAt = cmp.Or(s.backlogSince, s.request.Now)
+	s.op.since = cmp.Or(s.backlogSince, s.request.Now)
 	k := s.Keeper()
 	switch {
 	case w.more():
@@ -208,7 +208,11 @@ func (s *session) changesOpen(args [][]byte) bool {
 	s.text("branch", o.Branch.String())
 	s.number("seq", uint64(o.Seq))
 	// A rollback that a deposed active decided must never reach a READ, so the stream is read only once its reply is given.
-	s.holdInTime(&o.Gate, start).then = func(given bool) {
+	h := s.holdInTime(&o.Gate, start)
+	if !h.Wrote() {
+		h.since = s.op.since // CLOSE may wait for it, so any extra time would add up
+	}
+	h.then = func(given bool) {
 		if given {
 			r.open(c, stream, o, prefixes)
 		} else {
@@ -244,8 +248,9 @@ func (s *session) changesRead(args [][]byte) bool {
 		return false // one batch in flight
 	}
 	r := s.streams()
-	r.polling, r.until, r.limit = true, s.request.Now.Add(block), int(limit)
-	r.linger = max(linger, minLinger)
+	r.until, r.limit, r.linger = s.request.Now.Add(block), int(limit), max(linger, minLinger)
+	s.op.listens = true
+	s.continueWith(s.poll)
 	return true
 }
 
@@ -289,7 +294,7 @@ func (s *session) gated(p uint64, w *words, do func(*partition.Copy) (partition.
 // holdInTime holds a reply for what is left of the patience that target gave it, but for at least leastHold.
 func (s *session) holdInTime(g *partition.Gate, start int) *heldReply {
 	h := s.hold(g, start, g.Wrote())
-	h.since = max(s.parkedAt, s.request.Now.Add(leastHold-partition.Deadline))
+	h.since = max(s.op.since, s.request.Now.Add(leastHold-partition.Deadline))
 	return h
 }
 

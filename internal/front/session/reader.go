@@ -36,8 +36,7 @@ type reader struct {
 	feeds map[record.PartitionID]*feed
 	queue []*feed // those that may have something, in turn
 
-	polling   bool // a READ is waiting
-	until     host.Instant
+	until     host.Instant // when the waiting READ is due
 	limit     int
 	linger    time.Duration
 	repliedAt host.Instant
@@ -149,8 +148,8 @@ func (r *reader) dropStalled(now host.Instant) host.Instant {
 	return host.Never
 }
 
-// poll answers the waiting READ if it is time, and reports whether the connection may go on.
-func (s *session) poll() bool {
+// poll answers the waiting READ if it is time.
+func (s *session) poll() (done bool) {
 	r, now := s.reader, s.request.Now
 	if s.shut.Load() {
 		r.endAll(partition.LostLease)
@@ -182,8 +181,8 @@ func (s *session) poll() bool {
 	default:
 		s.out.InsertArray(b.start, b.events)
 	}
-	r.polling, r.repliedAt = false, now
-	return !s.busy
+	r.repliedAt = now
+	return true
 }
 
 // gather gives the feeds turns until the batch is full or they are drained. Without

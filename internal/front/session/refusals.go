@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
@@ -18,6 +19,7 @@ const (
 	errAdrift    = "CLUSTERDOWN This node is cut off from the others, so its map may be old"
 	errChanging  = "TRYAGAIN One of this node's partitions is changing roles"
 	errBusy      = "TRYAGAIN The partition is too busy; nothing was applied"
+	errBehind    = "TRYAGAIN An earlier command on this connection was refused, so this one was not applied"
 	errLost      = "TRYAGAIN The active failed before the write was saved; nothing was applied"
 	errUnknown   = "UNKNOWN The write may or may not have been saved"
 	errOvertaken = "UNKNOWN The command was not applied, but a later write on this connection may have been"
@@ -29,10 +31,40 @@ const (
 // meanwhile, until it has been sent and no input is left. A sweep is a command on each
 // partition that it covers, and its refusal is repeated by all.
 //
+// MOVED is followed command by command, but go-redis answers TRYAGAIN and CLUSTERDOWN by sending a
+// whole pipeline again. So no write on any partition runs behind one of those.
+//
 // A held reply can fail after later commands have run, so their fate is settled first. If none has
 // an effect they are all refused, even the reads that could be answered. If a later write is saved,
 // it proves the reads of its epoch right. Whatever else fails before a write that is or may be saved
-// gets errOvertaken, which no client sends again.
+// gets errOvertaken, which no client sends again. So does a reply that would be TRYAGAIN or
+// CLUSTERDOWN, if a write has run behind it on another partition.
+
+// refusals is what a session repeats to the commands that were sent before the client could have seen it.
+type refusals struct {
+	refused map[record.PartitionID]refusal
+	// refusedAll is for the other partitions, after a sweep was refused or the node had no map.
+	refusedAll    string
+	refusesWrites bool
+	burstBytes    int // of the requests since the input last ran dry
+}
+
+// endBurst forgets the refusals once they have been sent. Call it when no input is left.
+func (s *session) endBurst(now host.Instant) {
+	// A client writes a long pipeline a buffer at a time, so input that ends with a buffer may well go on.
+	const bufferBytes = 4 << 10
+	if s.burstBytes%bufferBytes != 0 {
+		s.burstBytes = 0
+	}
+	if s.refused == nil && !s.refusesWrites || s.sent < s.refusedEnd {
+		return
+	}
+	if quiet := s.heardAt.Add(quietTime); s.burstBytes != 0 && now < quiet {
+		s.task.RunBy(quiet)
+		return
+	}
+	s.refusals = refusals{}
+}
 
 // refusal is the error for a command that was certainly not applied.
 type refusal struct {
@@ -40,9 +72,9 @@ type refusal struct {
 	text    string // if there is none, or for a sweep, which cannot be redirected
 }
 
-func (s *session) refusalFor(v partition.Verdict) refusal {
+func (srv *Server) refusalFor(v partition.Verdict) refusal {
 	if v.Active != 0 {
-		if n := s.Map().Node(v.Active); n != nil && !n.Down {
+		if n := srv.Map().Node(v.Active); n != nil && !n.Down {
 			return refusal{movedTo: n.Addr, text: errChanging}
 		}
 	}
@@ -52,24 +84,29 @@ func (s *session) refusalFor(v partition.Verdict) refusal {
 	case partition.Wait:
 		return refusal{text: errBusy}
 	}
-	if n := s.Guide(); n != nil {
+	if n := srv.Guide(); n != nil {
 		return refusal{movedTo: n.Addr, text: errAdrift}
 	}
 	return refusal{text: errDown}
 }
 
-func (s *session) refuse(out *resp.Writer, r refusal, slot int) {
-	s.worker.refusals.Add(1)
+// wording is the refusal's text, for a command on a slot.
+func (r refusal) wording(slot int) string {
 	if r.movedTo != "" {
-		r.text = fmt.Sprintf("MOVED %d %s", slot, command.Endpoint(r.movedTo))
+		return fmt.Sprintf("MOVED %d %s", slot, command.Endpoint(r.movedTo))
 	}
-	out.Error(r.text)
+	return r.text
 }
 
-// bar returns the refusal that a command on these partitions gets, whatever their copies would say.
-func (s *session) bar(partitions ...record.PartitionID) (r refusal, barred bool) {
-	for i := 0; s.refused != nil && i < len(partitions); i++ {
-		if r, barred = s.refused[partitions[i]]; barred {
+func (s *session) refuse(out *resp.Writer, r refusal, slot int) {
+	s.worker.refusals.Add(1)
+	out.Error(r.wording(slot))
+}
+
+// bar returns the refusal that a command on a partition gets, whatever its copy would say.
+func (s *session) bar(p record.PartitionID) (r refusal, barred bool) {
+	if s.refused != nil {
+		if r, barred = s.refused[p]; barred {
 			return r, true
 		}
 	}
@@ -90,7 +127,7 @@ func (s *session) startRefusing(p record.PartitionID, r refusal) (started bool) 
 	if s.refused == nil {
 		s.refused = map[record.PartitionID]refusal{}
 	}
-	s.refused[p] = r
+	s.refused[p], s.refusesWrites = r, s.refusesWrites || r.movedTo == ""
 	return true
 }
 
@@ -105,7 +142,7 @@ func (s *session) refuseFrom(p record.PartitionID, r refusal, slot int) {
 // refuseAll refuses a command, and those behind it on every partition.
 func (s *session) refuseAll(text string) {
 	s.refuse(&s.out, refusal{text: text}, 0)
-	s.refusedAll, s.refusedEnd = cmp.Or(s.refusedAll, text), len(s.out.Buf)
+	s.refusedAll, s.refusesWrites, s.refusedEnd = cmp.Or(s.refusedAll, text), true, len(s.out.Buf)
 }
 
 // turnAway parks or refuses a command that the verdict does not let run, and reports whether it is done with.
@@ -117,10 +154,53 @@ func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) 
 	return true
 }
 
+// settle reports whether a reply may be sent, having replaced it by an error if need be.
+func (s *session) settle(h *heldReply, now host.Instant) bool {
+	v := h.Poll(s.task, now)
+	if v.Outcome == partition.Go && !h.refused {
+		if h.Wrote() {
+			s.wroteTo(h.Copies())
+		}
+		h.conclude(true)
+		return true
+	}
+	w := resp.Writer{Proto: s.out.Proto}
+	switch {
+	case h.refused && h.watched:
+		w.NullArray()
+	case h.refused:
+		s.refuse(&w, s.refused[h.Partition()], h.Slot())
+	case s.waits(h, v, now):
+		return false
+	case h.changed() && v.Outcome != partition.Lost:
+		s.worker.unknowns.Add(1)
+		s.wroteTo(0)
+		w.Error(errUnknown)
+	case h.watched:
+		s.worker.refusals.Add(1)
+		w.NullArray()
+	case h.overtaken:
+		s.worker.unknowns.Add(1)
+		w.Error(errOvertaken)
+	default:
+		s.startRefusing(h.Partition(), s.refusalFor(v))
+		s.refusedEnd = len(s.out.Buf)
+		return s.judgeHeld(h.Partition(), now) && s.settle(h, now)
+	}
+	h.conclude(false)
+	s.out.Buf = slices.Replace(s.out.Buf, h.start, h.end, w.Buf...)
+	s.shift(s.head+1, len(w.Buf)-(h.end-h.start))
+	if h.refused {
+		s.refusedEnd = len(s.out.Buf)
+	}
+	return true
+}
+
 // judgeHeld marks a partition's held replies, of which the first has failed. It reports
 // false if it has to wait for the outcome of a later command.
 func (s *session) judgeHeld(p record.PartitionID, now host.Instant) (done bool) {
-	if s.busyOn != nil && s.busyOn.ID() == p {
+	resendsAll := s.refused[p].movedTo == ""
+	if s.busyOn != nil && (s.busyOn.ID() == p || resendsAll) {
 		return false
 	}
 	var saved *partition.Gate
@@ -128,6 +208,7 @@ func (s *session) judgeHeld(p record.PartitionID, now host.Instant) (done bool) 
 	for i := len(s.held) - 1; i >= s.head; i-- {
 		h := &s.held[i]
 		if h.Partition() != p {
+			overtaken = overtaken || resendsAll && h.changed()
 			continue
 		}
 		if h.overtaken = overtaken; saved != nil {

@@ -9,7 +9,7 @@ import (
 	"example.com/baton/internal/replica/partition"
 )
 
-// replies is a connection's output. Replies are written as their commands run, and sent
+// replies is an executor's output. Replies are written as their commands run, and sent
 // up to the first one whose gate is shut.
 type replies struct {
 	out        resp.Writer
@@ -66,9 +66,9 @@ func (r *replies) sendable() int {
 func (r *replies) unwritten() bool { return r.sent < r.sendable() }
 
 // hold puts a gate before the reply that runs from start to the end of the output.
-func (s *session) hold(g *partition.Gate, start int, write bool) *heldReply {
-	s.held = append(s.held, heldReply{Gate: *g, start: start, end: len(s.out.Buf), since: s.request.Now, write: write})
-	return &s.held[len(s.held)-1]
+func (x *executor) hold(g *partition.Gate, start int, write bool) *heldReply {
+	x.held = append(x.held, heldReply{Gate: *g, start: start, end: len(x.out.Buf), since: x.request.Now, write: write})
+	return &x.held[len(x.held)-1]
 }
 
 func (h *heldReply) conclude(given bool) {
@@ -79,44 +79,43 @@ func (h *heldReply) conclude(given bool) {
 }
 
 // release opens what gates it can. Pass a time read after their commands ran.
-func (s *session) release(now host.Instant) {
-	for ; s.stamped < len(s.held); s.stamped++ {
-		s.held[s.stamped].Stamp(now)
+func (x *executor) release(now host.Instant) {
+	for ; x.stamped < len(x.held); x.stamped++ {
+		x.held[x.stamped].Stamp(now)
 	}
 	var reads, writes int
-	for fetched := s.head + 1; s.head < len(s.held); s.head++ {
-		h := &s.held[s.head]
-		if !s.settle(h, now) {
+	for fetched := x.head + 1; x.head < len(x.held); x.head++ {
+		h := &x.held[x.head]
+		if !x.owner.settle(h, now) {
 			break
 		}
-		for ; fetched < min(len(s.held), s.head+partition.GroupSize); fetched++ {
-			s.held[fetched].Prefetch()
+		for ; fetched < min(len(x.held), x.head+partition.GroupSize); fetched++ {
+			x.held[fetched].Prefetch()
 		}
 		if h.write {
 			writes++
 		} else {
 			reads++
 		}
-		if next := s.head + 1; next == len(s.held) || s.held[next].since != h.since {
-			s.worker.observe(now.Sub(h.since), &reads, &writes)
+		if next := x.head + 1; next == len(x.held) || x.held[next].since != h.since {
+			x.worker.observe(now.Sub(h.since), &reads, &writes)
 		}
 	}
-	if s.holding() {
-		s.worker.observe(now.Sub(s.held[s.head].since), &reads, &writes)
+	if x.holding() {
+		x.worker.observe(now.Sub(x.held[x.head].since), &reads, &writes)
 	}
-	if s.head >= len(s.held)-s.head {
-		s.held, s.head = slices.Delete(s.held, 0, s.head), 0
-		s.stamped = len(s.held)
+	if x.head >= len(x.held)-x.head {
+		x.held, x.head = slices.Delete(x.held, 0, x.head), 0
+		x.stamped = len(x.held)
 	}
 }
 
-// settled reports whether the outcome of every command so far is known. One that needs that waits
-// in the input, and is tried again when the gate that it found shut wakes the session.
-func (s *session) settled() bool {
-	if s.holding() {
-		s.release(s.host.Now())
+// settled reports whether the outcome of every command so far is known. If not, the gate that is shut will wake the task.
+func (x *executor) settled() bool {
+	if x.holding() {
+		x.release(x.host.Now())
 	}
-	return !s.holding()
+	return !x.holding()
 }
 
 func (w *worker) observe(took time.Duration, reads, writes *int) {
@@ -129,66 +128,14 @@ func (w *worker) observe(took time.Duration, reads, writes *int) {
 	*reads, *writes = 0, 0
 }
 
-// settle reports whether a reply may be sent, having replaced it by an error if need be.
-func (s *session) settle(h *heldReply, now host.Instant) bool {
-	v := h.Poll(s.task, now)
-	if v.Outcome == partition.Go && !h.refused {
-		if h.Wrote() {
-			s.wroteTo(h.Copies())
-		}
-		h.conclude(true)
-		return true
-	}
-	w := resp.Writer{Proto: s.out.Proto}
-	switch {
-	case h.refused && h.watched:
-		w.NullArray()
-	case h.refused:
-		s.refuse(&w, s.refused[h.Partition()], h.Slot())
-	case s.waits(h, v, now):
-		return false
-	case h.changed() && v.Outcome != partition.Lost:
-		s.worker.unknowns.Add(1)
-		s.wroteTo(0)
-		w.Error(errUnknown)
-	case h.watched:
-		s.worker.refusals.Add(1)
-		w.NullArray()
-	case h.overtaken:
-		s.worker.unknowns.Add(1)
-		w.Error(errOvertaken)
-	default:
-		s.startRefusing(h.Partition(), s.refusalFor(v))
-		s.refusedEnd = len(s.out.Buf)
-		return s.judgeHeld(h.Partition(), now) && s.settle(h, now)
-	}
-	h.conclude(false)
-	s.out.Buf = slices.Replace(s.out.Buf, h.start, h.end, w.Buf...)
-	s.shift(s.head+1, len(w.Buf)-(h.end-h.start))
-	if h.refused {
-		s.refusedEnd = len(s.out.Buf)
-	}
-	return true
-}
-
 // waits reports whether a reply is to wait for its gate any longer.
-func (s *session) waits(h *heldReply, v partition.Verdict, now host.Instant) bool {
+func (x *executor) waits(h *heldReply, v partition.Verdict, now host.Instant) bool {
 	deadline := h.since.Add(partition.Deadline)
 	if v.Outcome != partition.Wait || now >= deadline {
 		return false
 	}
-	s.task.RunBy(min(v.Until, deadline))
+	x.task.RunBy(min(v.Until, deadline))
 	return true
-}
-
-// park reports whether the command may wait any longer.
-func (s *session) park(until host.Instant, patience time.Duration) bool {
-	if s.parkedAt == 0 {
-		s.parkedAt = s.request.Now
-	}
-	deadline := s.parkedAt.Add(patience)
-	s.task.RunBy(min(until, deadline))
-	return s.request.Now < deadline
 }
 
 func (r *replies) shift(from, by int) {
@@ -198,39 +145,13 @@ func (r *replies) shift(from, by int) {
 	r.refusedEnd = min(r.refusedEnd+by, len(r.out.Buf))
 }
 
-func (s *session) flush(now host.Instant) error {
-	if len(s.out.Buf) > smallBytes {
-		s.largeAt = now
+// adopt appends a reply that was built elsewhere, without copying it if that can be done.
+func (r *replies) adopt(reply []byte) {
+	if len(r.out.Buf) == 0 && len(reply) > cap(r.out.Buf) {
+		r.out.Buf = reply
+	} else {
+		r.out.Raw(reply)
 	}
-	if !s.unwritten() {
-		return nil
-	}
-	// A pipeline's replies go in one write, unless that would keep them waiting for long.
-	if s.holding() && s.sendable()-s.sent < smallBytes {
-		if until := s.held[s.head].since.Add(corkTime); now < until {
-			s.wroteAt = now
-			s.task.RunBy(until)
-			return nil
-		}
-	}
-	if s.sendElsewhere() {
-		return nil
-	}
-	// Sending a whole batch of changes would keep the worker from its other connections for a millisecond.
-	end := s.sendable()
-	if s.reader != nil && len(s.out.Buf) <= 2*maxBatchBytes {
-		end = min(end, s.sent+sliceBytes)
-	}
-	n, err := s.socket.Write(s.out.Buf[s.sent:end])
-	if s.sent += n; n > 0 {
-		s.wroteAt = now
-	}
-	if s.sent == end && s.unwritten() {
-		s.task.Post()
-	} else if s.sent > 0 && s.unsent() <= s.sent {
-		s.dropSent()
-	}
-	return err
 }
 
 func (r *replies) dropSent() {
@@ -238,9 +159,6 @@ func (r *replies) dropSent() {
 	r.shift(r.head, -r.sent)
 	r.sent = 0
 }
-
-// corkTime is how long replies wait for the write behind them in the pipeline.
-const corkTime = 10 * time.Millisecond
 
 // shrink frees a large buffer that is no longer used, and says when to try again.
 func (r *replies) shrink(now host.Instant) host.Instant {

@@ -1,5 +1,6 @@
-// Package session serves client connections. Each belongs to one worker, which reads its
-// requests, runs them under their partition's lock, and holds each reply until it may be given.
+// Package session serves client connections. Each belongs to one worker, and has three parts.
+// The session reads requests and sends replies. Its executor runs one operation at a time, under
+// the partition's lock, and parks it if it has to wait. The executor's queue holds each reply until it may be given.
 package session
 
 import (
@@ -31,6 +32,8 @@ type Node interface {
 	// ClockMs is the clock of deadlines at an instant, or 0 if that is not set yet.
 	ClockMs(host.Instant) int64
 	Info() command.Info
+	// DialPeer blocks until it has a connection that the other node has given to Server.Adopt.
+	DialPeer(*partmap.Node) (host.Conn, error)
 	// Admin may block.
 	Admin(admin.Request) (any, error)
 }
@@ -60,6 +63,7 @@ type Server struct {
 	accepted           atomic.Uint64
 	ousting            atomic.Int32 // strangers that have lost their seats, and still hold descriptors
 	shut               atomic.Bool
+	tenures            atomic.Pointer[tenures]
 
 	mu        rank.Mutex[rank.Connections]
 	sessions  map[uint64]*session
@@ -101,15 +105,29 @@ func (srv *Server) Serve(l host.Listener) {
 		if err != nil {
 			return
 		}
-		id := srv.accepted.Add(1)
-		s := newSession(srv, srv.workers[id%uint64(len(srv.workers))], id, c)
-		if srv.seat(s) {
-			s.worker.Do(func() { s.worker.turnover.add(func() { s.attach(c) }) })
-			continue
-		}
-		c.SetTimeout(10 * time.Millisecond)
-		_, _ = c.Write([]byte("-ERR max number of clients reached\r\n"))
-		_ = c.Close()
+		srv.welcome(c, srv.cfg.Authenticate("default", ""))
+	}
+}
+
+// Adopt serves a connection from another node of the cluster, which has every right.
+func (srv *Server) Adopt(c host.Conn) { srv.welcome(c, auth.All) }
+
+func (srv *Server) welcome(c host.Conn, rights auth.Rights) {
+	id := srv.accepted.Add(1)
+	s := newSession(srv, srv.workers[id%uint64(len(srv.workers))], id, c, rights)
+	if srv.seat(s) {
+		s.worker.Do(func() { s.worker.turnover.add(func() { s.attach(c) }) })
+		return
+	}
+	c.SetTimeout(10 * time.Millisecond)
+	_, _ = c.Write([]byte("-ERR max number of clients reached\r\n"))
+	_ = c.Close()
+}
+
+// MapChanged must be told each current map, by one thread, before Node.Map first gives one.
+func (srv *Server) MapChanged(m *partmap.Map) {
+	if old := srv.tenures.Load(); old == nil || old.Map != m {
+		srv.tenures.Store(old.advance(m, srv.Self(), srv.cfg.Host.Now()))
 	}
 }
 

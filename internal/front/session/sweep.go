@@ -1,107 +1,233 @@
 package session
 
 import (
+	"maps"
+	"math"
 	"slices"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
-// quickSweepSteps is how many steps of a read the worker takes itself: enough for a usual page of SCAN.
-const quickSweepSteps = 3
+// A client covers the cluster by sending SCAN, KEYS or FLUSHALL to each node that its map calls an active.
+// That map may be old, and the nodes are asked at different times. If each node covered only its present
+// partitions, one that moved would be missed by both its old active and its new one, with no error.
+//
+// So those sweeps also cover the partitions that the node has lately given up, by forwarding each step to
+// the present active. Whichever map the client has, the node that it names for a partition then covers it.
+// The client's map may also be newer than the node's. So a sweep waits for a replica that has lost
+// sight of its active, and covers it if it becomes active.
 
-// sweep is a command on its way over this node's active partitions.
+const (
+	// quickSweepSteps is how many steps the worker takes itself: enough for a usual page of SCAN.
+	quickSweepSteps = 3
+	everyPartition  = -1
+)
+
+// sweep is a command on its way over partitions, and the steps of its operation.
 type sweep struct {
 	command.Sweeper
-	copies *partition.Table
-	write  bool
+	x       *executor
+	write   bool
+	tenures *tenures
+	since   host.Instant // it covers the tenures that ended after this
+	only    bool         // it covers one partition, wherever that is
 
-	at           record.PartitionID // of the next step, if there is more
-	more, failed bool
-	gates        []partition.Gate // one for each partition
+	at        record.PartitionID // of the next step, if there is more
+	more      bool
+	failure   partition.Verdict // Go until it fails
+	gates     []partition.Gate  // of the steps, less those that have opened
+	copies    int               // the fewest that hold one of its writes, or 0 if there are none
+	forwarder forwarder
+	touched   bool // a write of it may take effect
+	reply     resp.Writer
 }
 
-// step takes the next step if the verdict is Go.
+// newSweep returns nil after writing an error.
+func (x *executor) newSweep(spec *command.Spec, only int) *sweep {
+	sweeper := spec.Start(&x.call)
+	if sweeper == nil {
+		return nil
+	}
+	w := &sweep{Sweeper: sweeper, x: x, write: spec.Write, tenures: x.tenures.Load(), since: host.Never, only: only != everyPartition}
+	if w.only {
+		w.Confine(record.PartitionID(only))
+	} else if reach := w.Reach(); reach > 0 {
+		w.since = x.request.Now.Add(-reach)
+	}
+	w.reply.Proto = x.out.Proto
+	w.next()
+	return w
+}
+
+func (w *sweep) owes(p record.PartitionID) bool { return w.only || w.tenures.answersFor(p, w.since) }
+
+// next moves on to the next partition that the sweep may have to cover.
+func (w *sweep) next() {
+	for w.at, w.more = w.Next(); w.more; w.at, w.more = w.Next() {
+		if w.owes(w.at) || w.since != host.Never && w.tenures.Entries[w.at].Names(w.tenures.self) {
+			return
+		}
+	}
+	w.Finish(&w.reply)
+}
+
+// step takes the next step here, if the verdict is Go.
 func (w *sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
-	c, v := w.copies.Find(w.at)
+	c, v := w.x.Keeper().Copies.Find(w.at)
 	if c != nil {
 		v = c.Begin(t, partition.AnySlot, w.write, r)
 	}
-	if v.Outcome != partition.Go {
+	switch {
+	case v.Outcome == partition.Go:
+	case v.Outcome == partition.Wait || w.owes(w.at) || w.x.Guide() != nil:
 		return v
+	default: // it is a replica, and stays one
+		w.next()
+		return partition.Verdict{}
 	}
 	w.Step(t.Tx)
-	if n := len(w.gates); n == 0 || w.gates[n-1].Partition() != w.at {
-		w.gates = append(w.gates, partition.Gate{})
+	var g partition.Gate
+	if t.Commit(false, &g) != nil {
+		return partition.Verdict{Outcome: partition.Down}
 	}
-	w.failed = t.Commit(false, &w.gates[len(w.gates)-1]) != nil
-	w.at, w.more = w.Next()
+	g.Stamp(w.x.host.Now())
+	w.gates, w.touched = append(w.gates, g), w.touched || w.write
+	w.next()
 	return v
 }
 
-// sweep runs a command a little at a time. It moves to another thread once it is long or has to wait.
+func (w *sweep) forwards(v partition.Verdict) bool {
+	return v.Outcome == partition.Moved && w.since != host.Never && w.owes(w.at)
+}
+
+// resume goes as far as it can. When it reports true, the sweep has ended unless the executor is busy.
+func (w *sweep) resume() (done bool) {
+	x := w.x
+	for n := 0; w.more && w.failure.Outcome == partition.Go; n++ {
+		if n == quickSweepSteps {
+			return w.offload()
+		}
+		gates := len(w.gates)
+		switch v := w.step(&x.worker.txn, &x.request); {
+		case v.Outcome == partition.Go:
+			if x.op.since = 0; len(w.gates) == gates {
+				n-- // passing over a replica is no work
+			}
+		case w.forwards(v):
+			return w.offload()
+		case v.Outcome == partition.Wait && x.park(v.Until, partition.Deadline):
+			return false
+		default:
+			w.failure = v
+		}
+	}
+	for ; len(w.gates) > 0 && w.failure.Outcome == partition.Go; w.gates = w.gates[1:] {
+		g := &w.gates[0]
+		if w.failure = g.Poll(x.task, x.host.Now()); w.failure.Outcome == partition.Wait && x.park(w.failure.Until, partition.Deadline) {
+			w.failure = partition.Verdict{}
+			return false
+		}
+		if g.Wrote() && (w.copies == 0 || g.Copies() < w.copies) {
+			w.copies = g.Copies()
+		}
+	}
+	return true
+}
+
+// offload has another thread take steps, until one has to wait.
+func (w *sweep) offload() (done bool) {
+	x := w.x
+	x.offload(x.host.Go, func(*resp.Writer) func() {
+		defer w.forwarder.close()
+		for t := new(partition.Txn); w.more && w.failure.Outcome == partition.Go; {
+			now := x.host.Now()
+			v := w.step(t, &partition.Request{Now: now, NowMs: x.ClockMs(now), Waker: x.task})
+			if w.forwards(v) {
+				v = w.forward(v.Active)
+			}
+			if v.Outcome == partition.Wait {
+				break
+			}
+			w.failure = v
+		}
+		return func() { x.op.since = 0 }
+	})
+	return false
+}
+
+// sweep runs a command over the node's partitions, or only one.
 // It first waits for the commands before it, since it must not overtake one that is then refused.
-func (s *session) sweep(spec *command.Spec) (done bool) {
-	k := s.Keeper()
-	if k == nil {
+func (s *session) sweep(spec *command.Spec, only int) (done bool) {
+	if s.Keeper() == nil {
 		return s.awaitMap()
 	}
 	if !s.settled() {
 		return false
 	}
-	w := &sweep{Sweeper: spec.Start(&s.call), copies: k.Copies, write: spec.Write}
-	if w.Sweeper == nil {
+	w := s.newSweep(spec, only)
+	if w == nil {
 		return true
 	}
-	if r, barred := s.bar(w.Left()...); barred {
-		s.refuseAll(r.text)
-	} else if w.at, w.more = w.Next(); !w.write && s.sweepHere(w) {
-		w.Finish(&s.out)
-	} else {
-		s.offload(s.host.Go, func(out *resp.Writer) func() { return s.sweepElsewhere(w, out) })
+	if text := s.barSweep(w); text != "" {
+		s.refuseAll(text)
+		return true
 	}
+	s.continueWith(func() bool {
+		switch {
+		case !w.resume():
+			return false
+		case w.failure.Outcome == partition.Go:
+			if s.adopt(w.reply.Buf); w.copies > 0 {
+				s.wroteTo(w.copies)
+			}
+		case w.touched:
+			s.out.Error(errUnknown)
+			s.wroteTo(0)
+		default:
+			s.refuseAll(errChanging)
+		}
+		return true
+	})
 	return true
 }
 
-// sweepHere reports whether the reply may be given now.
-func (s *session) sweepHere(w *sweep) bool {
-	for n := 0; w.more; n++ {
-		if n == quickSweepSteps || w.step(&s.worker.txn, &s.request).Outcome != partition.Go || w.failed {
-			return false
-		}
-	}
-	now := s.host.Now()
-	return !slices.ContainsFunc(w.gates, func(g partition.Gate) bool {
-		g.Stamp(now)
-		return g.Poll(s.task, now).Outcome != partition.Go
-	})
-}
-
-func (s *session) sweepElsewhere(w *sweep, out *resp.Writer) (then func()) {
-	waiter, t := s.newWaiter(), &partition.Txn{}
-	for w.more && !w.failed {
-		if waiter.until(func(r *partition.Request) partition.Verdict { return w.step(t, r) }).Outcome != partition.Go {
-			w.failed = true
-		}
-	}
-	for i := 0; i < len(w.gates) && !w.failed; i++ {
-		w.failed = waiter.pass(&w.gates[i]).Outcome != partition.Go
-	}
-	switch {
-	case w.failed && w.write && len(w.gates) > 0:
-		out.Error(errUnknown)
-		return func() { s.wroteTo(0) }
-	case w.failed:
-		return func() { s.refuseAll(errChanging) }
-	}
-	w.Finish(out)
-	return func() {
-		for i := range w.gates {
-			if w.gates[i].Wrote() {
-				s.wroteTo(w.gates[i].Copies())
+// barSweep returns the error of a refusal that stands in a sweep's way, if any does.
+func (s *session) barSweep(w *sweep) string {
+	if s.refused != nil {
+		for _, p := range slices.Sorted(maps.Keys(s.refused)) {
+			if w.owes(p) {
+				return s.refused[p].text
 			}
 		}
 	}
+	const noPartition = math.MaxUint16
+	if r, barred := s.bar(noPartition); barred {
+		return r.text
+	}
+	if w.write && s.refusesWrites {
+		return errBehind
+	}
+	return ""
+}
+
+// batonSweep serves BATON SWEEP, which is what a node sends to forward a step.
+func (s *session) batonSweep(args [][]byte) bool {
+	w := &words{rest: args[2:]}
+	p := w.number()
+	spec, why := command.Lookup(w.rest)
+	if m := s.Map(); why == "" && (spec.Scope != command.Sweep || m != nil && p >= uint64(m.Partitions)) {
+		why = command.ErrTextSyntax
+	} else if why == "" {
+		why = s.client.Readmit(spec)
+	}
+	if w.fail(why); w.why != "" {
+		s.out.Error(w.why)
+		return true
+	}
+	s.call.Args = w.rest
+	return s.sweep(spec, int(p))
 }

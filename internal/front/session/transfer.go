@@ -26,6 +26,7 @@ import (
 //	BATON LOAD p END          installs the snapshot
 type transfer struct {
 	copy   *partition.Copy
+	epoch  record.Epoch // of a backup
 	out    *history.Snapshot
 	in     *keeper.Installer
 	parts  []byte
@@ -69,8 +70,18 @@ func (s *session) transferStep(args [][]byte, do func(c *partition.Copy, verb []
 	if c == nil {
 		return done
 	}
+	var confirm func()
 	if command.Is(verb, "start") {
 		s.transfer.close(s)
+		if command.Is(args[1], "backup") {
+			// The gate shows that this copy holds every write that was acknowledged before now.
+			d, g, v := c.Describe(&s.request)
+			if v.Outcome != partition.Go {
+				return s.turnAway(v, c.ID(), slot)
+			}
+			g.Stamp(s.host.Now())
+			s.transfer.epoch, confirm = d.Epoch, func() { s.hold(&g, s.replyStart, false).since = s.host.Now() }
+		}
 		s.transfer.copy = c
 	}
 	s.transfer.usedAt = s.request.Now
@@ -87,7 +98,7 @@ func (s *session) transferStep(args [][]byte, do func(c *partition.Copy, verb []
 		case err != nil:
 			out.Error("ERR " + err.Error())
 		default:
-			return nil
+			return confirm
 		}
 		return func() { s.transfer.close(s) }
 	})
@@ -112,18 +123,8 @@ func (s *session) batonBackup(args [][]byte) bool {
 		if !command.Is(verb, "start") {
 			return v, errNoTransfer
 		}
-		// The lease shows that this copy holds every write that was acknowledged before now.
-		var d partition.Description
-		var g partition.Gate
-		w := s.newWaiter()
-		if v = w.until(func(r *partition.Request) (v partition.Verdict) { d, g, v = c.Describe(r); return v }); v.Outcome == partition.Go {
-			v = w.pass(&g)
-		}
-		if v.Outcome != partition.Go {
-			return v, nil
-		}
 		if err = s.Keeper().Snapshot(c); err == nil {
-			t.out, err = c.OpenSnapshot(s.host.Disk(), d.Epoch)
+			t.out, err = c.OpenSnapshot(s.host.Disk(), t.epoch)
 		}
 		if err == nil {
 			out.Bulk(peer.Encode(&t.out.Base))

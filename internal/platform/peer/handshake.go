@@ -31,6 +31,7 @@ const (
 	Replication                    // records from the dialler, and acknowledgements back
 	Bulk                           // snapshots and old records, which the dialler asks for
 	Join                           // a node that is in no cluster asks to enter this one
+	Client                         // the dialler speaks as a client with every right, to forward a sweep
 	Find                           // a node asks any other where the rest are
 )
 

@@ -1,0 +1,120 @@
+package command
+
+import (
+	"math"
+	"strconv"
+	"time"
+
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// scanner serves SCAN and KEYS. SCAN's cursor stays exact as a JavaScript number:
+//
+//	| when it began: 7 bits | partition: 14 bits | cursor within the partition: 32 bits |
+//
+// The time counts periods of scanPeriod. It lets a scan of up to 31 hours cover every partition that has left since it began.
+type scanner struct {
+	walk
+	scanOptions // count falls as keys are visited
+	all         bool
+	began       uint64
+	found       resp.Writer
+	foundCount  int
+}
+
+const (
+	scanPeriod                 = 15 * time.Minute
+	scanPeriods                = 1 << 7
+	partitionShift, beganShift = 32, 46
+)
+
+func keys(c *Call) Sweeper {
+	if !c.checkPattern(c.Args[1]) {
+		return nil
+	}
+	return &scanner{walk: c.newWalk(sweepReach), all: true, scanOptions: scanOptions{count: math.MaxInt, pattern: append([]byte{}, c.Args[1]...)}}
+}
+
+func scan(c *Call) Sweeper {
+	cursor, ok := c.cursor(c.Args[1])
+	if !ok {
+		return nil
+	}
+	now := time.Duration(c.Server.NowMs()) * time.Millisecond
+	period := uint64(now / scanPeriod)
+	s := &scanner{walk: c.newWalk(sweepReach), began: period % scanPeriods}
+	if s.scanOptions, ok = c.scanOptions(c.Args[2:], true); !ok {
+		return nil
+	}
+	const typicalKeyBytes = 48 // in a reply
+	s.found.Buf = make([]byte, 0, min(s.count, keysPerStep)*typicalKeyBytes)
+	if cursor != 0 {
+		s.began = cursor >> beganShift % scanPeriods
+		s.reach += time.Duration((period-s.began)%scanPeriods)*scanPeriod + now%scanPeriod
+		s.at, s.cursor = int(cursor%(1<<beganShift)>>partitionShift), uint32(cursor)
+		s.left = max(0, s.partitions-s.at)
+	}
+	return s
+}
+
+func (s *scanner) Step(tx *store.Tx) {
+	s.stepped(tx.Scan(s.cursor, min(s.count, keysPerStep), func(key []byte, t record.Type) {
+		if s.count--; (s.typeName == nil || Is(s.typeName, t.String())) && s.wants(key) {
+			s.found.Bulk(key)
+			s.foundCount++
+		}
+	}))
+}
+
+func (s *scanner) stepped(cursor uint32) {
+	s.cursor, s.stay, s.enough = cursor, cursor != 0, s.count <= 0 || len(s.found.Buf) > maxReplyBytes
+}
+
+// Request asks for a large page whatever COUNT says, since each page costs a connection.
+func (s *scanner) Request() []string {
+	request := []string{"SCAN", strconv.FormatUint(uint64(s.cursor), 10), "COUNT", strconv.Itoa(keysPerStep)}
+	if s.pattern != nil {
+		request = append(request, "MATCH", string(s.pattern))
+	}
+	if s.typeName != nil {
+		request = append(request, "TYPE", string(s.typeName))
+	}
+	return request
+}
+
+func (s *scanner) Merge(reply []byte) bool {
+	var parts [3]resp.Element // the pair, the cursor and the list of keys
+	for i := range parts {
+		parts[i], reply, _ = resp.CutElement(reply)
+	}
+	cursor, err := strconv.ParseUint(string(parts[1].Text), 10, 32)
+	if err != nil || parts[2].Kind != '*' {
+		return false
+	}
+	s.found.Raw(reply)
+	if s.foundCount += parts[2].Len; cursor != 0 {
+		s.count -= keysPerStep
+	} else {
+		s.count -= parts[2].Len
+	}
+	s.stepped(uint32(cursor))
+	return true
+}
+
+func (s *scanner) Finish(w *resp.Writer) {
+	switch {
+	case s.all && s.enough:
+		w.Error(errReplyTooLong + ": use SCAN")
+	case s.all:
+		w.Array(s.foundCount)
+		w.Raw(s.found.Buf)
+	case s.left == 0:
+		writeScan(w, 0, s.foundCount, s.found.Buf)
+	case s.confined:
+		writeScan(w, uint64(s.cursor), s.foundCount, s.found.Buf)
+	default:
+		writeScan(w, s.began<<beganShift|uint64(s.at)<<partitionShift|uint64(s.cursor), s.foundCount, s.found.Buf)
+	}
+}

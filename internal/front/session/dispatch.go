@@ -1,0 +1,59 @@
+package session
+
+import "example.com/baton/internal/front/command"
+
+// dispatch starts one request, and reports false if it has to wait.
+func (s *session) dispatch(args [][]byte) (done bool) {
+	spec, why := command.Lookup(args)
+	if spec != nil {
+		why = s.client.Admit(spec)
+	}
+	slot := -1
+	if why == "" && (spec.Scope == command.Keyed || spec.Scope == command.Script) {
+		slot, why = spec.Slot(args)
+		if why != "" && why != command.ErrTextCrossSlot && s.multi.open {
+			return s.start(step{spec, args, why}, slot)
+		}
+	}
+	if why != "" {
+		s.multi.spoil()
+		s.client.Refused(args)
+		s.out.Error(why)
+		return true
+	}
+	return s.start(step{spec: spec, args: args}, slot)
+}
+
+func (s *session) start(st step, slot int) (done bool) {
+	if done = s.perform(st, slot); !done {
+		s.op.step = func() bool { return s.perform(st, slot) }
+	}
+	return done
+}
+
+// perform is the first step of a request that has been admitted.
+func (s *session) perform(st step, slot int) (done bool) {
+	spec := st.spec
+	switch s.call.Args = st.args; {
+	case s.multi.open && !endsTransaction(spec):
+		return s.enqueue(st, slot)
+	case spec.Scope == command.Keyed || spec.Scope == command.Script:
+		return s.execute(&job{steps: []step{st}, slot: slot})
+	case spec.Scope == command.Local && givesMap(spec) && (s.Guide() != nil || s.Map() == nil):
+		s.refusesWrites = true // the reply is CLUSTERDOWN
+		spec.Run(&s.call)
+	case spec.Scope == command.Local && spec.Heavy != nil:
+		s.runKeyless(&job{steps: []step{st}, slot: -1})
+	case spec.Scope == command.Local:
+		spec.Run(&s.call)
+	case spec.Scope == command.Sweep:
+		return s.sweep(spec, everyPartition)
+	default:
+		return handlers[spec.Name](s, st.args)
+	}
+	return true
+}
+
+func givesMap(spec *command.Spec) bool {
+	return spec.Name == "cluster|slots" || spec.Name == "cluster|shards" || spec.Name == "cluster|nodes" || spec.Name == "cluster|actives"
+}

@@ -1,0 +1,146 @@
+package session
+
+import (
+	"errors"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/keeper"
+	"example.com/baton/internal/storage/record"
+)
+
+// executor runs requests one after another, and queues their replies. It knows nothing of
+// sockets, nor of how refusals are worded and ordered. Only its worker touches it, except while it is busy.
+type executor struct {
+	*Server
+	worker *worker
+	host   host.Host
+	task   *loop.Task
+	owner  owner
+	client *command.Client
+	call   command.Call
+
+	replies
+	request partition.Request
+	op      operation
+	// busy says that another thread is working for it, which may use everything but replies.
+	busy bool
+	// busyOn is the copy that the work is running on, if it is a job with keys.
+	busyOn *partition.Copy
+}
+
+// owner feeds an executor, and takes its replies.
+type owner interface {
+	// run is the executor's task.
+	run()
+	// retry is the next step of a job that was undone on another thread.
+	retry(*job) (done bool)
+	// settle reports whether the first held reply is done with.
+	settle(*heldReply, host.Instant) bool
+}
+
+func (x *executor) init(srv *Server, w *worker, o owner, client *command.Client) {
+	x.Server, x.worker, x.host, x.owner, x.client = srv, w, srv.cfg.Host, o, client
+	x.task = w.NewTask(o.run)
+	x.call, x.request.Waker = command.Call{Out: &x.out, Client: client, Server: srv}, x.task
+}
+
+// setTime gives the requests that run next a reading of the clock, which was taken after they arrived.
+func (x *executor) setTime(now host.Instant) { x.request.Now, x.request.NowMs = now, x.ClockMs(now) }
+
+// locate returns the node's copy of a partition, or else the verdict that turns a command away.
+func (x *executor) locate(k *keeper.Keeper, p record.PartitionID) (*partition.Copy, partition.Verdict) {
+	if t := &x.worker.txn; t.Lane == nil {
+		t.Lane = k.Journal.Lane(x.worker.Loop)
+	}
+	return k.Copies.Find(p)
+}
+
+// attempt runs a job on a copy and queues its reply, unless the verdict says otherwise.
+//
+// Short jobs run here, under the partition's lock if they are plain commands. One that turns
+// out long is undone, and run again on another thread with the partition marked busy.
+func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
+	start := len(x.out.Buf)
+	writes, grows, plain := j.traits()
+	t := &x.worker.txn
+	if x.op.slow {
+		t = &partition.Txn{}
+	}
+	if v := c.Begin(t, j.slot, writes, &x.request); v.Outcome != partition.Go {
+		return v
+	}
+	var g partition.Gate
+	var err error
+	switch {
+	case grows && t.Full != partition.NoLimit:
+		t.Abort(false)
+		x.out.Error(limitErrors[t.Full])
+		return partition.Verdict{}
+	case !t.Unchanged(j.watches):
+		x.out.NullArray()
+		err, writes = t.Commit(false, &g), false
+	case x.op.slow:
+		t.Detach()
+		x.busyOn = c
+		x.runElsewhere(j.clone(), t, writes)
+		return partition.Verdict{}
+	default:
+		if !plain {
+			t.Detach()
+		}
+		err = finish(t, !plain, j.run(&x.call, t, command.QuickSteps), &g)
+	}
+	if err == nil {
+		x.hold(&g, start, writes).watched = j.watched
+		return partition.Verdict{}
+	}
+	x.out.Buf = x.out.Buf[:start]
+	if overBudget := errors.Is(err, command.ErrOverBudget) || errors.Is(err, errOnlyExpired); overBudget || errors.Is(err, partition.ErrEpochChanged) {
+		x.op.slow = overBudget
+		return x.attempt(j, c)
+	}
+	x.out.Error(jobError(err))
+	return partition.Verdict{}
+}
+
+// runKeyless runs a job that needs no copy.
+func (x *executor) runKeyless(j *job) {
+	start := len(x.out.Buf)
+	switch err := j.run(&x.call, nil, command.QuickSteps); {
+	case errors.Is(err, command.ErrOverBudget):
+		x.out.Buf = x.out.Buf[:start]
+		x.runElsewhere(j.clone(), nil, false)
+	case err != nil:
+		x.out.Buf = x.out.Buf[:start]
+		x.out.Error(jobError(err))
+	}
+}
+
+func (x *executor) runElsewhere(j *job, t *partition.Txn, writes bool) {
+	x.offload(x.host.Go, func(out *resp.Writer) func() {
+		var g partition.Gate
+		err := j.run(&command.Call{Out: out, Client: x.client, Server: x.Server}, t, command.FullSteps)
+		if t != nil {
+			err = finish(t, true, err, &g)
+		}
+		if err != nil {
+			out.Buf = out.Buf[:0]
+		}
+		switch {
+		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errOnlyExpired):
+			return func() { x.continueWith(func() bool { return x.owner.retry(j) }) }
+		case err != nil:
+			out.Error(jobError(err))
+		case t != nil:
+			return func() {
+				x.request.Now = x.host.Now()
+				x.hold(&g, x.replyStart, writes).watched = j.watched
+			}
+		}
+		return nil
+	})
+}

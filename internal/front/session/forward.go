@@ -1,0 +1,93 @@
+package session
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+)
+
+// forwarder holds a sweep's connections to other nodes. Its calls block.
+type forwarder struct {
+	nodes []partmap.NodeID
+	conns []host.Conn
+	// failingSince is when the present step was first refused, or 0.
+	failingSince host.Instant
+}
+
+// forward has a partition's active take the sweep's next step. If the verdict is Go, the step has been
+// taken or should be tried again: the other node may be changing roles, or have a later map.
+func (w *sweep) forward(to partmap.NodeID) partition.Verdict {
+	f, h := &w.forwarder, w.x.host
+	if conn := f.connect(w.x.Server, to); conn != nil {
+		var request resp.Writer
+		request.Strings(slices.Concat([]string{"BATON", "SWEEP", strconv.Itoa(int(w.at))}, w.Request())...)
+		reply, err := exchange(conn, request.Buf)
+		refused := err == nil && reply[0] == '-' && !bytes.HasPrefix(reply, []byte("-UNKNOWN"))
+		w.touched = w.touched || w.write && !refused
+		if err == nil && w.Merge(reply) {
+			f.failingSince = 0
+			w.next()
+			return partition.Verdict{}
+		}
+		if f.close(); w.write && !refused {
+			return partition.Verdict{Outcome: partition.Unknown}
+		}
+	}
+	if f.failingSince == 0 {
+		f.failingSince = h.Now()
+	}
+	if h.Now().Sub(f.failingSince) >= partition.ParkTime {
+		return partition.Verdict{Outcome: partition.Down}
+	}
+	h.Sleep(10 * time.Millisecond)
+	return partition.Verdict{}
+}
+
+func (f *forwarder) connect(srv *Server, to partmap.NodeID) host.Conn {
+	if i := slices.Index(f.nodes, to); i >= 0 {
+		return f.conns[i]
+	}
+	node := srv.Map().Node(to)
+	if node == nil || node.Down {
+		return nil
+	}
+	conn, err := srv.DialPeer(node)
+	if err != nil {
+		return nil
+	}
+	conn.SetTimeout(partition.Deadline)
+	f.nodes, f.conns = append(f.nodes, to), append(f.conns, conn)
+	return conn
+}
+
+func (f *forwarder) close() {
+	for _, conn := range f.conns {
+		_ = conn.Close()
+	}
+	f.nodes, f.conns = nil, nil
+}
+
+// exchange sends a request, and returns its whole reply.
+func exchange(conn host.Conn, request []byte) (reply []byte, err error) {
+	if _, err := conn.Write(request); err != nil {
+		return nil, err
+	}
+	for checked, missing := 0, 1; missing > 0; {
+		if e, rest, ok := resp.CutElement(reply[checked:]); ok {
+			checked, missing = len(reply)-len(rest), missing-1+e.Len
+			continue
+		}
+		reply = slices.Grow(reply, 16<<10)
+		n, err := conn.Read(reply[len(reply):cap(reply)])
+		if reply = reply[:len(reply)+n]; n == 0 && err != nil {
+			return nil, err
+		}
+	}
+	return reply, nil
+}

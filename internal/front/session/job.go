@@ -1,0 +1,140 @@
+package session
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+var limitErrors = [...]string{
+	partition.MemoryLimit:  command.ErrTextOutOfMemory,
+	partition.DiskLimit:    "OOM command not allowed when a node's disk is full.",
+	partition.HistoryLimit: "OOM command not allowed when the history is full of changes that a named consumer has not read.",
+}
+
+type step struct {
+	spec *command.Spec
+	args [][]byte
+	// badKeys is the error for keys that cannot be made out. As in Redis, it waits for EXEC.
+	badKeys string
+}
+
+// job is what makes one log record: a command, a script or a transaction.
+type job struct {
+	steps   []step
+	slot    int // or -1 if it has no keys
+	exec    bool
+	access  command.Access // at EXEC, for each attempt to start from
+	watched bool
+	watches []partition.Watch // until they have been checked
+}
+
+func (j *job) writes() bool {
+	return slices.ContainsFunc(j.steps, func(st step) bool { return st.spec.Write })
+}
+
+func (j *job) traits() (writes, grows, plain bool) {
+	plain = true
+	for _, st := range j.steps {
+		writes, grows, plain = writes || st.spec.Write, grows || st.spec.Grows && st.spec.Scope == command.Keyed, plain && st.spec.Scope == command.Keyed
+	}
+	return writes, grows, plain
+}
+
+// clone lets a job outlive its caller's stack. Its arguments stay put until its operation ends.
+func (j *job) clone() *job {
+	return &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, watched: j.watched}
+}
+
+func ownArgs(args [][]byte) [][]byte {
+	own, all := make([][]byte, len(args)), bytes.Join(args, nil)
+	for i, arg := range args {
+		own[i], all = all[:len(arg):len(arg)], all[len(arg):]
+	}
+	return own
+}
+
+// errOnlyExpired says that a job met so many due keys that only their expiry was logged. It must run again.
+var errOnlyExpired = errors.New("only expiries were logged")
+
+func finish(t *partition.Txn, detached bool, err error, g *partition.Gate) error {
+	if t.Tx.KeepOnlyExpiries() {
+		return cmp.Or(t.Commit(detached, g), errOnlyExpired)
+	}
+	if err != nil {
+		t.Abort(detached)
+		return err
+	}
+	return t.Commit(detached, g)
+}
+
+func jobError(err error) string {
+	if errors.Is(err, partition.ErrTooLarge) {
+		return command.ErrTextTooLarge
+	}
+	return err.Error()
+}
+
+var errReplyTooLarge = errors.New("ERR the transaction's reply would be larger than 512 MiB")
+
+// run writes the job's reply. After an error, its changes and what it wrote must be dropped.
+func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
+	const quickCommands = 256
+	quick, start := steps == command.QuickSteps, len(call.Out.Buf)
+	if quick && len(j.steps) > quickCommands {
+		return command.ErrOverBudget
+	}
+	if call.Tx = nil; t != nil {
+		call.Tx = t.Tx
+	}
+	if j.exec {
+		call.Client.Restore(j.access)
+		call.Out.Array(len(j.steps))
+	}
+	for _, st := range j.steps {
+		why := st.badKeys
+		if j.exec {
+			why = cmp.Or(call.Client.Readmit(st.spec), why)
+		}
+		switch call.Args = st.args; {
+		case why != "":
+			call.Out.Error(why)
+		case st.spec.Scope == command.Script:
+			b := command.Budget{Steps: steps, OutOfMemory: t != nil && t.Full == partition.MemoryLimit}
+			if t != nil && !b.OutOfMemory {
+				b.OutOfDisk = limitErrors[t.Full]
+			}
+			if t != nil && !quick {
+				b.Cancelled = t.Cancelled
+			}
+			access := call.Client.Access // a script's SELECT lasts only as long as the script
+			err := command.RunScript(call, b)
+			if call.Client.Restore(access); err != nil {
+				return err
+			}
+		case st.spec.Scope == command.Session:
+			call.Out.OK() // UNWATCH, which EXEC implies
+		case quick && st.spec.Heavy != nil && st.spec.Heavy(call):
+			return command.ErrOverBudget
+		default:
+			st.spec.Run(call)
+		}
+		if !j.exec {
+			continue
+		}
+		if len(call.Out.Buf)-start > bufferBudgetBytes {
+			return errReplyTooLarge
+		}
+		if t != nil {
+			if changes, _ := t.Tx.Changes(); len(changes) > record.MaxBytes {
+				return partition.ErrTooLarge
+			}
+		}
+	}
+	return nil
+}

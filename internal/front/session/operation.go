@@ -1,0 +1,74 @@
+package session
+
+import (
+	"time"
+
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+)
+
+// operation is the request that an executor is working on.
+//
+// All waiting has one form. A step that cannot go on leaves the executor's task as the waker with
+// whatever it waits for, calls park to set a deadline, and returns false. The step is then called
+// again whenever the task runs, until it returns true. It must put up with being called for no reason.
+// A request that has more to do than its first step names the next with continueWith, and one that has
+// long work lends the executor to another thread with offload.
+//
+// No input is read meanwhile, so the request's arguments stay where they are.
+type operation struct {
+	step  func() (done bool) // to be called next, if any
+	since host.Instant       // when it began to wait
+	// listens says that the step needs no arguments, and wants to know of more input.
+	listens bool
+	// slow says that its job is too long for the worker.
+	slow bool
+}
+
+// resume takes the operation's steps, and reports whether it has ended.
+func (x *executor) resume() (ended bool) {
+	for x.op.step != nil && !x.busy {
+		step := x.op.step
+		if x.op.step = nil; !step() {
+			x.op.step = step
+			return false
+		}
+	}
+	if !x.busy {
+		x.op = operation{}
+	}
+	return !x.busy
+}
+
+// continueWith names the step that follows the present one, which must return true.
+func (x *executor) continueWith(step func() (done bool)) { x.op.step = step }
+
+// park has the operation resumed by until, and reports whether it may wait any longer.
+func (x *executor) park(until host.Instant, patience time.Duration) bool {
+	if x.op.since == 0 {
+		x.op.since = x.request.Now
+	}
+	deadline := x.op.since.Add(patience)
+	x.task.RunBy(min(until, deadline))
+	return x.request.Now < deadline
+}
+
+// parked reports whether an operation is waiting, and keeps the input from being read.
+func (x *executor) parked() bool { return x.op.step != nil && !x.op.listens }
+
+// offload has another thread do some work, which writes its reply to out and returns what
+// is then to be done on the worker, if anything.
+func (x *executor) offload(start func(func()), work func(out *resp.Writer) (then func())) {
+	x.busy = true
+	out := &resp.Writer{Proto: x.out.Proto}
+	start(func() {
+		then := work(out)
+		x.worker.Do(func() {
+			x.busy, x.busyOn, x.replyStart, x.out.Proto = false, nil, len(x.out.Buf), out.Proto
+			if x.adopt(out.Buf); then != nil {
+				then()
+			}
+			x.owner.run()
+		})
+	})
+}

@@ -1,0 +1,46 @@
+package session
+
+import (
+	"slices"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
+)
+
+// tenures is a map, and when this node last stopped being each partition's active. It never changes.
+type tenures struct {
+	*partmap.Map
+	self  partmap.NodeID
+	ended []host.Instant // 0 if it never has. What ended before the node started counts as ending then.
+}
+
+// advance returns the tenures of a later map. The receiver is nil before the first.
+func (t *tenures) advance(m *partmap.Map, self partmap.NodeID, now host.Instant) *tenures {
+	if t == nil {
+		t = &tenures{Map: m.Blank(), ended: make([]host.Instant, m.Partitions)}
+	}
+	next, copied := &tenures{m, self, t.ended}, false
+	changed, _ := m.Diff(t.Map)
+	for _, p := range changed {
+		was, is := t.Entries[p], m.Entries[p]
+		missedSome := is.Epoch != was.Epoch+1
+		if is.Active.Node != self && (was.Active.Node == self || missedSome && slices.Contains(m.FormerActives(p), self)) {
+			if !copied {
+				next.ended, copied = slices.Clone(t.ended), true
+			}
+			next.ended[p] = now
+		}
+	}
+	return next
+}
+
+// answersFor reports whether a map from any time after since may have sent clients here for a partition.
+func (t *tenures) answersFor(p record.PartitionID, since host.Instant) bool {
+	active := t.Entries[p].Active.Node
+	if active == t.self || since == host.Never {
+		return active == t.self
+	}
+	// CLUSTER SLOTS gives the first node the partitions whose active has been removed.
+	return t.ended[p] != 0 && t.ended[p] >= since || t.Nodes[0].ID == t.self && t.Node(active) == nil
+}
