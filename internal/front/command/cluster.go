@@ -217,24 +217,44 @@ var (
 	clusterNodes  = describing(func(c *Call, l *layout) { c.Out.Verbatim(l.nodes()) })
 )
 
-// clusterActives is what Baton's own clients poll. With 16,384 partitions CLUSTER SLOTS takes 1.6 MB,
+// clusterActives is what Baton's own clients use. With 16,384 partitions CLUSTER SLOTS takes 1.6 MB,
 // and after a fault the map changes many times a second.
-var clusterActives = describing(func(c *Call, l *layout) {
-	since, ok := resp.ParseInt(c.Args[2])
-	if !ok || since < 0 {
-		c.Out.Error(ErrTextNotInteger)
-		return
+func clusterActives(c *Call) { Actives(c) }
+
+// Actives answers CLUSTER ACTIVES or FOLLOW, and returns the version that the client then knows.
+func Actives(c *Call) (version uint64, ok bool) {
+	describing(func(c *Call, l *layout) {
+		since, valid := resp.ParseInt(c.Args[2])
+		if ok = valid && since >= 0 || c.fail(ErrTextNotInteger); ok {
+			l.writeActives(c.Out, uint64(since))
+			version = max(l.epoch, uint64(since))
+		}
+	})(c)
+	return version, ok
+}
+
+// PushActives writes a push of what has changed since a version, if anything has, and returns the later version.
+func PushActives(c *Call, since uint64) (version uint64) {
+	l := c.layout()
+	if l.epoch > since {
+		c.Out.Push(2)
+		c.Out.BulkString("actives")
+		l.writeActives(c.Out, since)
 	}
-	c.Out.Map(3)
-	intField(c.Out, "version", int(l.epoch))
-	intField(c.Out, "partitions", l.m.Partitions)
-	c.Out.BulkString("actives")
-	start, nodes := len(c.Out.Buf), 0
-	if uint64(since) < l.epoch {
-		nodes = l.encodeActives(c.Out, uint64(since))
+	return max(l.epoch, since)
+}
+
+func (l *layout) writeActives(w *resp.Writer, since uint64) {
+	w.Map(3)
+	intField(w, "version", int(l.epoch))
+	intField(w, "partitions", l.m.Partitions)
+	w.BulkString("actives")
+	start, nodes := len(w.Buf), 0
+	if since < l.epoch {
+		nodes = l.encodeActives(w, since)
 	}
-	c.Out.InsertArray(start, nodes)
-})
+	w.InsertArray(start, nodes)
+}
 
 func (l *layout) encodeActives(w *resp.Writer, since uint64) (nodes int) {
 	var changed []record.PartitionID

@@ -19,7 +19,7 @@ func CutElement(b []byte) (e Element, rest []byte, ok bool) {
 	case '+', '-', ':', ',', '#', '(', '_':
 		e.Text, rest, ok = bytes.Cut(b[1:], []byte("\r\n"))
 		return e, rest, ok
-	case '$', '=', '*', '%', '~':
+	case '$', '=', '*', '%', '~', '>':
 	default:
 		return e, nil, false
 	}

@@ -164,6 +164,15 @@ func (w *Writer) Set(n int) {
 	}
 }
 
+// Push starts a message of n parts that answers no request, which in RESP2 is an array.
+func (w *Writer) Push(n int) {
+	if w.Resp3() {
+		w.Buf = appendHeader(w.Buf, '>', int64(n))
+	} else {
+		w.Array(n)
+	}
+}
+
 // InsertArray makes an array of the n replies written since Buf had length at.
 // It is for when their number is not known beforehand.
 func (w *Writer) InsertArray(at, n int) {

@@ -23,7 +23,7 @@ func init() {
 		"changes.bind": (*session).changesBind, "changes.claim": (*session).changesClaim, "changes.commit": (*session).changesCommit,
 		"changes.forget": (*session).changesForget, "changes.members": (*session).changesMembers,
 		"baton|admin": (*session).batonAdmin, "baton|backup": (*session).batonBackup, "baton|load": (*session).batonLoad,
-		"baton|sweep": (*session).batonSweep,
+		"baton|sweep": (*session).batonSweep, "cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,
 	}
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -9,15 +10,33 @@ import (
 // corkTime is how long replies wait for the write behind them in the pipeline.
 const corkTime = 10 * time.Millisecond
 
+// lent reports whether another thread has the output.
+func (s *session) lent() bool { return s.reader != nil && s.reader.lentBytes > 0 }
+
+// insertUnasked puts the pushes and tagged answers before the first held reply.
+func (s *session) insertUnasked() {
+	if len(s.out.Buf) == 0 {
+		s.out.Buf, s.unasked = s.unasked, s.out.Buf
+	} else {
+		s.out.Buf = slices.Insert(s.out.Buf, s.sendable(), s.unasked...)
+		s.shift(s.head, len(s.unasked))
+	}
+	s.unasked, s.urgent = s.unasked[:0], true
+}
+
 func (s *session) flush(now host.Instant) error {
+	if len(s.unasked) > 0 && !s.lent() {
+		s.insertUnasked()
+	}
 	if len(s.out.Buf) > smallBytes {
 		s.largeAt = now
 	}
 	if !s.unwritten() {
+		s.urgent = false
 		return nil
 	}
 	// A pipeline's replies go in one write, unless that would keep them waiting for long.
-	if s.holding() && s.sendable()-s.sent < smallBytes {
+	if s.holding() && !s.urgent && s.sendable()-s.sent < smallBytes {
 		if until := s.held[s.head].since.Add(corkTime); now < until {
 			s.wroteAt = now
 			s.task.RunBy(until)

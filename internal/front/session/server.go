@@ -76,6 +76,7 @@ type worker struct {
 	line          []*session // with input to read
 	turn          *loop.Task
 	turnover      turnover
+	audience      audience
 	txn           partition.Txn
 	lookahead     lookahead
 	reads, writes stats.Histogram
@@ -90,6 +91,7 @@ func NewServer(n Node, cfg Config) *Server {
 	for _, l := range cfg.Workers {
 		w := &worker{Loop: l, host: cfg.Host}
 		w.turn, w.turnover.task = l.NewTask(w.takeTurn), l.NewTask(w.turnover.run)
+		w.audience = audience{task: l.NewTask(func() { s.announce(w) }), actives: map[uint64]*session{}, failovers: map[uint64]*session{}}
 		s.workers = append(s.workers, w)
 	}
 	return s
@@ -128,6 +130,9 @@ func (srv *Server) welcome(c host.Conn, rights auth.Rights) {
 func (srv *Server) MapChanged(m *partmap.Map) {
 	if old := srv.tenures.Load(); old == nil || old.Map != m {
 		srv.tenures.Store(old.advance(m, srv.Self(), srv.cfg.Host.Now()))
+		for _, w := range srv.workers {
+			w.audience.task.Post()
+		}
 	}
 }
 

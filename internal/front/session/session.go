@@ -50,10 +50,15 @@ type session struct {
 	eof, closing, closed     bool
 	lingerUntil              host.Instant
 
+	// unasked is pushes and tagged answers on their way into the output. They pass the held replies.
+	unasked []byte
+	urgent  bool // the output has some of them, so it is not corked
+
 	refusals
-	multi    transaction
-	reader   *reader
-	transfer transfer
+	following following
+	multi     transaction
+	reader    *reader
+	transfer  transfer
 }
 
 func newSession(srv *Server, w *worker, id uint64, c host.Conn, rights auth.Rights) *session {
@@ -128,7 +133,9 @@ func (s *session) answer(now host.Instant) {
 		return
 	}
 	blocked := !s.hasRoom() || s.parked() && s.unsent() > 0
-	s.release(now)
+	if s.release(now); s.following.actives || s.following.failovers {
+		s.tell()
+	}
 	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && (s.closing && !s.lingers(now) || s.eof && s.drained) {
 		s.close()
 		return
@@ -217,7 +224,7 @@ func (s *session) tidy(now host.Instant) {
 		deadline = s.wroteAt.Add(stallTime)
 	case s.socket.InputBytes() > 16*smallBytes:
 		deadline = s.heardAt.Add(stallTime)
-	case s.cfg.IdleTimeout > 0 && s.op.step == nil:
+	case s.cfg.IdleTimeout > 0 && s.op.step == nil && !s.following.actives:
 		deadline = max(s.heardAt, s.wroteAt).Add(s.cfg.IdleTimeout)
 	}
 	if now >= deadline {
@@ -267,6 +274,7 @@ func (s *session) cleanUp() {
 	for i := range s.held {
 		s.held[i].conclude(false)
 	}
+	s.follow(following{})
 	s.multi.reset()
 	s.reader.closeAll()
 	s.transfer.close(s)

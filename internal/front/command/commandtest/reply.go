@@ -34,7 +34,7 @@ func CutReply(b []byte) (r Reply, rest []byte, ok bool) {
 // String gives the kind, then the text or the parts: *[$"a" :1 _].
 func (r Reply) String() string {
 	switch r.Kind {
-	case '*', '%', '~':
+	case '*', '%', '~', '>':
 		parts := make([]string, len(r.Parts))
 		for i, part := range r.Parts {
 			parts[i] = part.String()

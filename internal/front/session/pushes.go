@@ -1,0 +1,149 @@
+package session
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/loop"
+)
+
+// A request to a frozen node gets no error, so its client has no reason to fetch the map. The other nodes
+// tell it instead. Nothing is queued for a client: it remembers how much it has been told, and is told
+// the rest in one piece once its socket has room.
+
+// following is what a session has asked to be told of the map.
+type following struct {
+	actives, failovers bool
+	version            uint64 // of the actives that it knows
+	failover           uint64 // the index of the last that it knows
+	told               uint64 // the index of the map that those were last compared with
+}
+
+// audience is a worker's sessions that follow the map.
+type audience struct {
+	task               *loop.Task
+	actives, failovers map[uint64]*session
+	failover           uint64 // the index of the last that they were woken for
+}
+
+// announce wakes a worker's followers. Baton's own clients are few, and go first.
+// Stock clients may be thousands, so they take turns with the work of the failover itself.
+func (srv *Server) announce(w *worker) {
+	a := &w.audience
+	for _, id := range slices.Sorted(maps.Keys(a.actives)) {
+		a.actives[id].task.Post()
+	}
+	if last := srv.tenures.Load().lastFailover(); last != a.failover {
+		a.failover = last
+		for _, id := range slices.Sorted(maps.Keys(a.failovers)) {
+			w.turnover.add(a.failovers[id].task.Post)
+		}
+	}
+}
+
+func (s *session) follow(f following) {
+	s.following = f
+	enlist := func(list map[uint64]*session, wanted bool) {
+		if delete(list, s.client.ID); wanted {
+			list[s.client.ID] = s
+		}
+	}
+	enlist(s.worker.audience.actives, f.actives)
+	enlist(s.worker.audience.failovers, f.failovers)
+}
+
+// clusterFollow waits for the replies before it, since a push would pass them and so its own.
+func (s *session) clusterFollow([][]byte) bool {
+	if !s.settled() {
+		return false
+	}
+	f := s.following
+	if version, ok := command.Actives(&s.call); ok {
+		f.actives, f.version, f.told = true, version, 0
+		s.follow(f)
+	}
+	return true
+}
+
+// maintNotifications takes the request of stock clients to be told of failovers. Addresses are always as advertised.
+func (s *session) maintNotifications(args [][]byte) bool {
+	switch on := command.Is(args[2], "on"); {
+	case !on && !command.Is(args[2], "off") || len(args)%2 == 0:
+		s.out.Error(command.ErrTextSyntax)
+	case on && !s.out.Resp3():
+		s.out.Error("ERR notifications need RESP3")
+	default:
+		f := s.following
+		f.failovers, f.failover = on, s.tenures.Load().lastFailover()
+		s.follow(f)
+		s.out.OK()
+	}
+	return true
+}
+
+// tell adds the pushes that the session is owed.
+func (s *session) tell() {
+	f, t := &s.following, s.tenures.Load()
+	if t == nil || t.Index == f.told || s.socket.Full() {
+		return
+	}
+	call := command.Call{Out: &resp.Writer{Buf: s.unasked, Proto: s.out.Proto}, Server: s.Server}
+	if f.told = t.Index; f.actives {
+		f.version = command.PushActives(&call, f.version)
+	}
+	for _, n := range t.failovers {
+		if f.failovers && n.index > f.failover && s.out.Resp3() {
+			call.Out.Raw(n.push)
+			f.failover = n.index
+		}
+	}
+	s.unasked = call.Out.Buf
+}
+
+// failover is the SMIGRATED push of one map.
+type failover struct {
+	index uint64
+	push  []byte
+}
+
+// smigrated tells of the slots that a failed node has lost, in the form of Redis Enterprise:
+//
+//	SMIGRATED  serial  [[source, target, "0-15,64-79"] ...]
+//
+// It is nil if there are none. Planned moves are left to MOVED, since node-redis and redis-py pause or
+// drop their connections to a source. So are IPv6 addresses, which both would cut at the first colon.
+func smigrated(old, m *partmap.Map) []byte {
+	var moves [][2]string
+	slots := map[[2]string][]string{}
+	changed, _ := m.Diff(old)
+	for _, p := range changed {
+		was := old.Entries[p].Active
+		from, to := old.Node(was.Node), m.Node(m.Entries[p].Active.Node)
+		if from == nil || to == nil || from.ID == to.ID || m.Live(was) || strings.Count(from.Addr+to.Addr, ":") != 2 {
+			continue
+		}
+		move := [2]string{from.Addr, to.Addr}
+		if slots[move] == nil {
+			moves = append(moves, move)
+		}
+		first, last := m.SlotsOf(p)
+		slots[move] = append(slots[move], fmt.Sprintf("%d-%d", first, last))
+	}
+	if moves == nil {
+		return nil
+	}
+	w := resp.Writer{Proto: 3}
+	w.Push(3)
+	w.BulkString("SMIGRATED")
+	w.Int(int64(m.Index))
+	w.Array(len(moves))
+	for _, move := range moves {
+		w.Strings(move[0], move[1], strings.Join(slots[move], ","))
+	}
+	return w.Buf
+}
