@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
@@ -151,48 +150,6 @@ func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) 
 		return false
 	}
 	s.refuseFrom(p, s.refusalFor(v), slot)
-	return true
-}
-
-// settle reports whether a reply may be sent, having replaced it by an error if need be.
-func (s *session) settle(h *heldReply, now host.Instant) bool {
-	v := h.Poll(s.task, now)
-	if v.Outcome == partition.Go && !h.refused {
-		if h.Wrote() {
-			s.wroteTo(h.Copies())
-		}
-		h.conclude(true)
-		return true
-	}
-	w := resp.Writer{Proto: s.out.Proto}
-	switch {
-	case h.refused && h.watched:
-		w.NullArray()
-	case h.refused:
-		s.refuse(&w, s.refused[h.Partition()], h.Slot())
-	case s.waits(h, v, now):
-		return false
-	case h.changed() && v.Outcome != partition.Lost:
-		s.worker.unknowns.Add(1)
-		s.wroteTo(0)
-		w.Error(errUnknown)
-	case h.watched:
-		s.worker.refusals.Add(1)
-		w.NullArray()
-	case h.overtaken:
-		s.worker.unknowns.Add(1)
-		w.Error(errOvertaken)
-	default:
-		s.startRefusing(h.Partition(), s.refusalFor(v))
-		s.refusedEnd = len(s.out.Buf)
-		return s.judgeHeld(h.Partition(), now) && s.settle(h, now)
-	}
-	h.conclude(false)
-	s.out.Buf = slices.Replace(s.out.Buf, h.start, h.end, w.Buf...)
-	s.shift(s.head+1, len(w.Buf)-(h.end-h.start))
-	if h.refused {
-		s.refusedEnd = len(s.out.Buf)
-	}
 	return true
 }
 

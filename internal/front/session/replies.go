@@ -128,6 +128,48 @@ func (w *worker) observe(took time.Duration, reads, writes *int) {
 	*reads, *writes = 0, 0
 }
 
+// settle reports whether a reply may be sent, having replaced it by an error if need be.
+func (s *session) settle(h *heldReply, now host.Instant) bool {
+	v := h.Poll(s.task, now)
+	if v.Outcome == partition.Go && !h.refused {
+		if h.Wrote() {
+			s.wroteTo(h.Copies())
+		}
+		h.conclude(true)
+		return true
+	}
+	w := resp.Writer{Proto: s.out.Proto}
+	switch {
+	case h.refused && h.watched:
+		w.NullArray()
+	case h.refused:
+		s.refuse(&w, s.refused[h.Partition()], h.Slot())
+	case s.waits(h, v, now):
+		return false
+	case h.changed() && v.Outcome != partition.Lost:
+		s.worker.unknowns.Add(1)
+		s.wroteTo(0)
+		w.Error(errUnknown)
+	case h.watched:
+		s.worker.refusals.Add(1)
+		w.NullArray()
+	case h.overtaken:
+		s.worker.unknowns.Add(1)
+		w.Error(errOvertaken)
+	default:
+		s.startRefusing(h.Partition(), s.refusalFor(v))
+		s.refusedEnd = len(s.out.Buf)
+		return s.judgeHeld(h.Partition(), now) && s.settle(h, now)
+	}
+	h.conclude(false)
+	s.out.Buf = slices.Replace(s.out.Buf, h.start, h.end, w.Buf...)
+	s.shift(s.head+1, len(w.Buf)-(h.end-h.start))
+	if h.refused {
+		s.refusedEnd = len(s.out.Buf)
+	}
+	return true
+}
+
 // waits reports whether a reply is to wait for its gate any longer.
 func (x *executor) waits(h *heldReply, v partition.Verdict, now host.Instant) bool {
 	deadline := h.since.Add(partition.Deadline)
