@@ -54,6 +54,18 @@ func (cl *Client) Reset() {
 	cl.relabel(func(l *Labels) { l.Name, l.User, l.Proto = "", defaultUser, 2 })
 }
 
+// Fork returns a client of the same user and access, on which commands with keys may run apart from this one's.
+func (cl *Client) Fork() *Client {
+	fork := &Client{ID: cl.ID, Addr: cl.Addr, LocalAddr: cl.LocalAddr, CreatedMs: cl.CreatedMs, Access: cl.Access}
+	fork.labels.Store(cl.labels.Load())
+	return fork
+}
+
+// Matches reports whether a fork, which may be nil, is up to date.
+func (cl *Client) Matches(fork *Client) bool {
+	return fork != nil && fork.Access == cl.Access && fork.labels.Load() == cl.labels.Load()
+}
+
 // Labels returns the latest labels.
 func (cl *Client) Labels() Labels { return *cl.labels.Load() }
 

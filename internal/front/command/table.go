@@ -245,6 +245,11 @@ func table() []group {
 			local("INFO [section ...]", -1, info, "Returns this node's figures."),
 			local("TIME", 1, timeNow, "Returns the clock that deadlines use.").inScripts(),
 		}},
+		{"once", "Tagged requests", []*Spec{
+			session("ONCE.READ tag partition protocol count argument [argument ...]", -6, "Runs commands that only read, and answers under a tag.").outsideMulti(),
+			session("ONCE.UNWATCH tag partition name [name ...]", -4, "Ends named watches.").outsideMulti(),
+			session("ONCE.WATCH tag partition name key [key ...]", -5, "Watches keys under a name.").outsideMulti(),
+		}},
 		{"changes", "Streams", []*Spec{
 			streams("CHANGES.BIND partition name [RESYNC] [PREFIX prefix ...]", -3, "Ties a named consumer to its options, or checks them."),
 			streams("CHANGES.CLAIM partition name", 3, "Takes over a named consumer."),

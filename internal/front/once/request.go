@@ -28,6 +28,9 @@ var verbs = [...]struct {
 
 func (v Verb) String() string { return verbs[v].name }
 
+// HeaderArgs is how many of a request's arguments its header takes, the verb included.
+func (v Verb) HeaderArgs() int { return 1 + verbs[v].numbers }
+
 const (
 	// Window is how far a write's number may be ahead of its floor: number < floor + Window.
 	Window = 4096

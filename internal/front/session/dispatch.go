@@ -49,7 +49,11 @@ func (s *session) perform(st step, slot int) (done bool) {
 	case spec.Scope == command.Sweep:
 		return s.sweep(spec, everyPartition)
 	default:
-		return handlers[spec.Name](s, st.args)
+		verb, tagged := verbOf(spec)
+		if !tagged {
+			return handlers[spec.Name](s, st.args)
+		}
+		s.tagged(verb, st.args)
 	}
 	return true
 }

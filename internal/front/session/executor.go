@@ -121,9 +121,13 @@ func (x *executor) runKeyless(j *job) {
 }
 
 func (x *executor) runElsewhere(j *job, t *partition.Txn, writes bool) {
+	client := x.client
+	if j.tagged {
+		client = client.Fork() // other lanes go on using it
+	}
 	x.offload(x.host.Go, func(out *resp.Writer) func() {
 		var g partition.Gate
-		err := j.run(&command.Call{Out: out, Client: x.client, Server: x.Server}, t, command.FullSteps)
+		err := j.run(&command.Call{Out: out, Client: client, Server: x.Server}, t, command.FullSteps)
 		if t != nil {
 			err = finish(t, true, err, &g)
 		}
@@ -143,4 +147,16 @@ func (x *executor) runElsewhere(j *job, t *partition.Txn, writes bool) {
 		}
 		return nil
 	})
+}
+
+// watchKeys starts to watch keys of one slot, if the verdict is Go. What it tells needs no gate: if the commit fails, so will the watches.
+func (x *executor) watchKeys(c *partition.Copy, slot int, keys [][]byte) (watches []partition.Watch, v partition.Verdict) {
+	t := &x.worker.txn
+	if v = c.Begin(t, slot, false, &x.request); v.Outcome == partition.Go {
+		for _, key := range keys {
+			watches = append(watches, t.Watch(key))
+		}
+		_ = t.Commit(false, new(partition.Gate))
+	}
+	return watches, v
 }

@@ -30,6 +30,8 @@ type job struct {
 	slot    int // or -1 if it has no keys
 	exec    bool
 	access  command.Access // at EXEC, for each attempt to start from
+	tagged  bool           // it came on a link
+	failure string         // the error that is its reply, if that is known without running it
 	watched bool
 	watches []partition.Watch // until they have been checked
 }
@@ -46,9 +48,22 @@ func (j *job) traits() (writes, grows, plain bool) {
 	return writes, grows, plain
 }
 
-// clone lets a job outlive its caller's stack. Its arguments stay put until its operation ends.
+func (j *job) missesScript(srv *Server) bool {
+	return slices.ContainsFunc(j.steps, func(st step) bool {
+		return (st.spec.Name == "evalsha" || st.spec.Name == "evalsha_ro") && st.badKeys == "" && srv.Scripts().Find(st.args[1]) == nil
+	})
+}
+
+// clone lets a job outlive its caller's stack. A session's arguments stay put until its operation ends, but a link reads on.
 func (j *job) clone() *job {
-	return &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, watched: j.watched}
+	clone := &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, tagged: j.tagged, watched: j.watched}
+	if j.tagged {
+		clone.watches = slices.Clone(j.watches)
+		for i := range clone.steps {
+			clone.steps[i].args = ownArgs(clone.steps[i].args)
+		}
+	}
+	return clone
 }
 
 func ownArgs(args [][]byte) [][]byte {

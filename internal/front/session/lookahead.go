@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/replica/partition"
@@ -38,6 +39,9 @@ func (la *lookahead) add(s *session, requests int) {
 			continue
 		}
 		spec, _ := command.Lookup(args)
+		if spec != nil && spec.Scope == command.Session {
+			spec, args = firstCommand(spec, args)
+		}
 		key := spec.FirstKey(args)
 		if key == nil {
 			continue
@@ -59,4 +63,16 @@ func (la *lookahead) prepare() {
 	partition.Prepare(la.visits)
 	clear(la.visits)
 	la.visits = la.visits[:0]
+}
+
+// firstCommand returns the one inside a tagged request, if there is one.
+func firstCommand(spec *command.Spec, args [][]byte) (*command.Spec, [][]byte) {
+	verb, tagged := verbOf(spec)
+	if tagged && (verb == once.Read || verb == once.Write) {
+		if inner, _, ok := once.CutCommand(args[min(len(args), verb.HeaderArgs()):]); ok {
+			spec, _ = command.Lookup(inner)
+			return spec, inner
+		}
+	}
+	return nil, nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
@@ -44,6 +45,10 @@ type heldReply struct {
 	watched    bool
 	// What judgeHeld found: it is to be refused whatever its gate says, or it must not be.
 	refused, overtaken bool
+	// free says that it has no gate. Only a lane holds such replies, and gives each a tag and a status.
+	free, tagged bool
+	status       once.Status
+	tag          uint64
 	// then, if set, is told whether the reply is given as it was written.
 	then func(given bool)
 }
@@ -78,11 +83,15 @@ func (h *heldReply) conclude(given bool) {
 	}
 }
 
+func (r *replies) stamp(now host.Instant) {
+	for ; r.stamped < len(r.held); r.stamped++ {
+		r.held[r.stamped].Stamp(now)
+	}
+}
+
 // release opens what gates it can. Pass a time read after their commands ran.
 func (x *executor) release(now host.Instant) {
-	for ; x.stamped < len(x.held); x.stamped++ {
-		x.held[x.stamped].Stamp(now)
-	}
+	x.stamp(now)
 	var reads, writes int
 	for fetched := x.head + 1; x.head < len(x.held); x.head++ {
 		h := &x.held[x.head]
@@ -90,7 +99,9 @@ func (x *executor) release(now host.Instant) {
 			break
 		}
 		for ; fetched < min(len(x.held), x.head+partition.GroupSize); fetched++ {
-			x.held[fetched].Prefetch()
+			if h := &x.held[fetched]; !h.free {
+				h.Prefetch()
+			}
 		}
 		if h.write {
 			writes++
@@ -200,16 +211,4 @@ func (r *replies) dropSent() {
 	r.out.Buf = append(r.out.Buf[:0], r.out.Buf[r.sent:]...)
 	r.shift(r.head, -r.sent)
 	r.sent = 0
-}
-
-// shrink frees a large buffer that is no longer used, and says when to try again.
-func (r *replies) shrink(now host.Instant) host.Instant {
-	if cap(r.out.Buf) <= smallBytes || len(r.out.Buf) > 0 {
-		return host.Never
-	}
-	if due := r.largeAt.Add(time.Second); now < due {
-		return due
-	}
-	r.out.Buf, r.held = nil, nil
-	return host.Never
 }

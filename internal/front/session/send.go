@@ -62,3 +62,15 @@ func (s *session) flush(now host.Instant) error {
 	}
 	return err
 }
+
+// shrink frees the large buffers that are no longer used, and says when to try again.
+func (s *session) shrink(now host.Instant) host.Instant {
+	if max(cap(s.out.Buf), cap(s.unasked)) <= smallBytes || len(s.out.Buf)+len(s.unasked) > 0 {
+		return host.Never
+	}
+	if due := s.largeAt.Add(time.Second); now < due {
+		return due
+	}
+	s.out.Buf, s.unasked, s.held = nil, nil, nil
+	return host.Never
+}

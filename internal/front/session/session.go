@@ -56,6 +56,7 @@ type session struct {
 
 	refusals
 	following following
+	link      *link
 	multi     transaction
 	reader    *reader
 	transfer  transfer
@@ -88,7 +89,7 @@ func (s *session) run() {
 	default:
 		s.listen()
 		now := s.host.Now()
-		if s.work(now); s.stamped < len(s.held) {
+		if s.work(now); s.stamped < len(s.held) || s.link != nil {
 			now = s.host.Now()
 		}
 		s.answer(now)
@@ -133,12 +134,16 @@ func (s *session) answer(now host.Instant) {
 		return
 	}
 	blocked := !s.hasRoom() || s.parked() && s.unsent() > 0
+	s.link.release(now)
 	if s.release(now); s.following.actives || s.following.failovers {
 		s.tell()
 	}
-	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && (s.closing && !s.lingers(now) || s.eof && s.drained) {
+	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && s.link.idle() && (s.closing && !s.lingers(now) || s.eof && s.drained) {
 		s.close()
 		return
+	}
+	if s.link != nil && s.takesAnswers() {
+		s.link.unstall()
 	}
 	if s.drained && s.noInput() {
 		s.endBurst(now)
@@ -158,8 +163,8 @@ func (s *session) listening() bool {
 }
 
 func (s *session) hasRoom() bool {
-	unsent := s.unsent()
-	return len(s.held)-s.head < maxHeldReplies &&
+	unsent := s.unsent() + len(s.unasked)
+	return len(s.held)-s.head < maxHeldReplies && s.link.hasRoom() &&
 		(unsent < smallBytes/2 || s.client.Rights != 0 && unsent < maxUnsentBytes && s.buffered.Load() < bufferBudgetBytes/2)
 }
 
@@ -235,7 +240,7 @@ func (s *session) tidy(now host.Instant) {
 	if !s.busy {
 		s.task.RunBy(min(s.reader.dropStalled(now), s.transfer.dropStalled(s, now)))
 	}
-	charge := [2]int64{int64(max(0, s.socket.InputBytes()-8*smallBytes) + s.multi.bytes), 0}
+	charge := [2]int64{int64(max(0, s.socket.InputBytes()-8*smallBytes) + s.multi.bytes + s.link.heldBytes() + max(0, cap(s.unasked)-smallBytes)), 0}
 	if large := int64(max(0, cap(s.out.Buf)-smallBytes)); s.reader != nil {
 		charge[1] = large + int64(s.reader.lentBytes)
 	} else {
@@ -264,6 +269,7 @@ func (s *session) close() {
 		s.forget(s)
 	})
 	s.task.StopTimer()
+	s.link.close()
 	s.charge([2]int64{})
 	if !s.busy {
 		s.cleanUp()

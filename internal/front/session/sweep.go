@@ -42,8 +42,8 @@ type sweep struct {
 	gates     []partition.Gate  // of the steps, less those that have opened
 	copies    int               // the fewest that hold one of its writes, or 0 if there are none
 	forwarder forwarder
-	touched   bool // a write of it may take effect
-	reply     resp.Writer
+	touched   bool        // a write of it may take effect
+	reply     resp.Writer // if another thread has written it, since it may be large
 }
 
 // newSweep returns nil after writing an error.
@@ -72,7 +72,15 @@ func (w *sweep) next() {
 			return
 		}
 	}
-	w.Finish(&w.reply)
+}
+
+// answer writes the reply of a sweep that has succeeded.
+func (w *sweep) answer() {
+	if w.reply.Buf != nil {
+		w.x.adopt(w.reply.Buf)
+	} else {
+		w.Finish(&w.x.out)
+	}
 }
 
 // step takes the next step here, if the verdict is Go.
@@ -154,6 +162,9 @@ func (w *sweep) offload() (done bool) {
 			}
 			w.failure = v
 		}
+		if !w.more {
+			w.Finish(&w.reply)
+		}
 		return func() { x.op.since = 0 }
 	})
 	return false
@@ -181,7 +192,7 @@ func (s *session) sweep(spec *command.Spec, only int) (done bool) {
 		case !w.resume():
 			return false
 		case w.failure.Outcome == partition.Go:
-			if s.adopt(w.reply.Buf); w.copies > 0 {
+			if w.answer(); w.copies > 0 {
 				s.wroteTo(w.copies)
 			}
 		case w.touched:

@@ -42,10 +42,7 @@ func endsTransaction(spec *command.Spec) bool {
 }
 
 func (s *session) enqueue(st step, slot int) (done bool) {
-	t, spec, size := &s.multi, st.spec, 64
-	for _, arg := range st.args {
-		size += len(arg) + 24
-	}
+	t, spec, size := &s.multi, st.spec, 64+argBytes(st.args)
 	switch {
 	case spec.NoMulti || spec.Scope == command.Sweep || spec.Scope == command.Session && spec.Name != "unwatch":
 		t.spoil()
@@ -141,16 +138,12 @@ func (s *session) watch(args [][]byte) bool {
 	if c == nil {
 		return done
 	}
-	t := &s.worker.txn
-	if v := c.Begin(t, slot, false, &s.request); v.Outcome != partition.Go {
+	watches, v := s.watchKeys(c, slot, args[1:])
+	if v.Outcome != partition.Go {
 		return s.turnAway(v, c.ID(), slot)
 	}
-	for _, key := range args[1:] {
-		s.multi.watches, s.multi.bytes = append(s.multi.watches, t.Watch(key)), s.multi.bytes+len(key)+64
-	}
+	s.multi.watches, s.multi.bytes = append(s.multi.watches, watches...), s.multi.bytes+argBytes(args[1:])+40*len(watches)
 	s.multi.touch(slot)
-	// The reply tells nothing, so it needs no gate. If the commit fails, so will the watch.
-	_ = t.Commit(false, new(partition.Gate))
 	s.out.OK()
 	return true
 }

@@ -35,6 +35,7 @@ type caller struct {
 	cluster *cluster
 	conn    host.Conn
 	replies []commandtest.Reply // not yet taken
+	deaf    bool                // it reads nothing for now
 }
 
 func (c *cluster) call(s *server) *caller {
@@ -47,6 +48,9 @@ func (c *cluster) call(s *server) *caller {
 		}
 		var in []byte
 		for block := make([]byte, 64<<10); err == nil; {
+			for k.deaf {
+				c.clients.Sleep(ms)
+			}
 			var n int
 			n, err = conn.Read(block)
 			in = append(in, block[:n]...)

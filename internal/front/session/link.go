@@ -1,0 +1,207 @@
+package session
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// A link carries the requests of many callers, so one partition's wait must not be everybody's.
+// Each partition therefore gets a lane: an executor of its own, with its own parked operation and queue
+// of replies. The session hands each tagged request to its lane and reads on, and a lane hands each
+// answer back as soon as its gate opens. docs/once.md has the protocol.
+
+const (
+	// A link is not read while its lanes hold this much.
+	maxLinkRequests, maxLinkBytes = 1 << 16, 64 << 20
+	errMalformed                  = "ERR the tagged request is malformed, or names no partition of this cluster"
+)
+
+// link is the part of a session that serves tagged requests. Its methods accept nil.
+type link struct {
+	lanes map[uint32]*lane
+	// client is a copy of the session's, which may be in use on another thread.
+	client *command.Client
+	// touched lists the lanes that have run requests since the session last answered,
+	// and stalled those that wait for the socket to take earlier answers.
+	touched, stalled []*lane
+
+	requests, bytes         int // that the lanes hold
+	watchedKeys, watchBytes int
+}
+
+// verbOf returns the verb of a tagged request.
+func verbOf(spec *command.Spec) (v once.Verb, tagged bool) {
+	switch spec.Name {
+	case "once.write":
+		return once.Write, true
+	case "once.read":
+		return once.Read, true
+	case "once.open":
+		return once.Open, true
+	case "once.watch":
+		return once.Watch, true
+	case "once.unwatch":
+		return once.Unwatch, true
+	}
+	return 0, false
+}
+
+// tagged takes a tagged request. It never has to wait.
+func (s *session) tagged(verb once.Verb, args [][]byte) {
+	h := once.Header{Verb: verb}
+	args, ok := h.Cut(args)
+	k := s.Keeper()
+	if !ok || !wellFormed(verb, args) || k != nil && h.Partition >= k.Copies.Partitions() {
+		s.out.Error(errMalformed)
+		return
+	}
+	if k == nil {
+		s.refuseTagged(h.Tag, errNoMap)
+		return
+	}
+	if s.link == nil {
+		s.link = &link{lanes: map[uint32]*lane{}}
+	}
+	ln, p := s.link, record.PartitionID(h.Partition)
+	if !s.client.Matches(ln.client) {
+		ln.client = s.client.Fork()
+	}
+	l := ln.lanes[uint32(p)]
+	if l == nil {
+		slot, _ := k.Env.Settings.SlotsOf(p)
+		c, v := s.locate(k, p)
+		if c == nil { // so stray requests make no lanes
+			s.refuseTagged(h.Tag, s.refusalFor(v).wording(slot))
+			return
+		}
+		l = newLane(s, c, slot)
+		ln.lanes[uint32(p)] = l
+	}
+	if l.submit(&h, args); !l.touched {
+		l.touched, ln.touched = true, append(ln.touched, l)
+	}
+}
+
+func wellFormed(verb once.Verb, args [][]byte) (ok bool) {
+	switch verb {
+	case once.Open:
+		return len(args) == 0
+	case once.Watch:
+		return len(args) > 0
+	case once.Unwatch:
+		return !slices.ContainsFunc(args, func(name []byte) bool { _, ok := once.Number(name); return !ok })
+	}
+	ok = len(args) > 0 || verb == once.Write
+	for ok && len(args) > 0 {
+		_, args, ok = once.CutCommand(args)
+	}
+	return ok
+}
+
+func (s *session) refuseTagged(tag uint64, why string) {
+	s.worker.refusals.Add(1)
+	s.give(once.Answer{Tag: tag, Status: once.Retry, Bytes: []byte(why)})
+}
+
+// give queues an answer for the socket.
+func (s *session) give(a once.Answer) { s.unasked = a.Append(s.unasked) }
+
+// takesAnswers reports whether lanes may run more requests, as far as the socket goes.
+func (s *session) takesAnswers() bool { return s.unsent()+len(s.unasked) < maxUnsentBytes }
+
+func (ln *link) hasRoom() bool {
+	return ln == nil || ln.requests < maxLinkRequests && ln.bytes < maxLinkBytes
+}
+
+func (ln *link) idle() bool { return ln == nil || ln.requests == 0 }
+
+func (ln *link) heldBytes() int {
+	if ln == nil {
+		return 0
+	}
+	return ln.bytes + ln.watchBytes
+}
+
+// release gives the answers that have come of the requests just read. Pass a time read after they ran.
+func (ln *link) release(now host.Instant) {
+	if ln == nil {
+		return
+	}
+	for _, l := range ln.touched {
+		l.touched = false
+		l.answer(now, false)
+	}
+	ln.touched = ln.touched[:0]
+}
+
+// unstall lets the lanes go on that waited for the socket.
+func (ln *link) unstall() {
+	for _, l := range ln.stalled {
+		l.stalled = false
+		l.task.Post()
+	}
+	ln.stalled = ln.stalled[:0]
+}
+
+// close drops the requests that have not begun.
+func (ln *link) close() {
+	if ln == nil {
+		return
+	}
+	for _, p := range slices.Sorted(maps.Keys(ln.lanes)) {
+		l := ln.lanes[p]
+		l.task.StopTimer()
+		l.queue, l.closed = nil, true
+		for name := range l.watches {
+			l.unwatch(name)
+		}
+	}
+}
+
+// namedWatch is one ONCE.WATCH.
+type namedWatch struct {
+	keys        []partition.Watch
+	slot, bytes int
+}
+
+func (l *lane) watch(keys [][]byte) (done bool) {
+	ln, name := l.session.link, l.header.Name
+	l.unwatch(name)
+	w, args := namedWatch{bytes: argBytes(keys)}, append([][]byte{[]byte("watch")}, keys...)
+	spec, _ := command.Lookup(args)
+	why := l.client.Readmit(spec)
+	if why == "" {
+		w.slot, why = l.slotOf(spec, args, -1)
+	}
+	if why == "" && (ln.watchedKeys+len(keys) > once.MaxWatches || ln.watchBytes+w.bytes > record.MaxBytes) {
+		why = "ERR a link watches at most 131,072 keys and 32 MiB"
+	}
+	if why != "" {
+		l.out.Error(why)
+		return true
+	}
+	var v partition.Verdict
+	if w.keys, v = l.watchKeys(l.copy, w.slot, keys); v.Outcome != partition.Go {
+		return l.turnAway(v)
+	}
+	if l.watches == nil {
+		l.watches = map[uint64]namedWatch{}
+	}
+	l.watches[name], ln.watchedKeys, ln.watchBytes = w, ln.watchedKeys+len(keys), ln.watchBytes+w.bytes
+	return true
+}
+
+func (l *lane) unwatch(name uint64) {
+	ln, w := l.session.link, l.watches[name]
+	for _, key := range w.keys {
+		key.Close()
+	}
+	ln.watchedKeys, ln.watchBytes = ln.watchedKeys-len(w.keys), ln.watchBytes-w.bytes
+	delete(l.watches, name)
+}
