@@ -49,11 +49,14 @@ type Env struct {
 	// LongBytes is the size of records above which applying them is long work. Zero means the default.
 	LongBytes int
 
-	tailBytes atomic.Int64
+	tailBytes, replyBytes atomic.Int64
 }
 
 // TailBytes is the memory that all copies' logs hold.
 func (e *Env) TailBytes() int64 { return e.tailBytes.Load() }
+
+// DataBytes is the memory that counts towards the limit: keys, values and the stored replies of numbered writes.
+func (e *Env) DataBytes() int64 { return e.Arena.Used() + e.replyBytes.Load() }
 
 // Copy is safe for concurrent use. What every write needs comes first, as far as Prefetch reaches.
 type Copy struct {
@@ -89,10 +92,10 @@ type Copy struct {
 	waiters []waiter  // replies that await the saved point or a lease
 	streams []*Stream // those of epoch seal
 
-	lane      *frame.Lane // of the worker that last wrote
-	clock     clock
-	consumers consumers
-	log       log
+	lane  *frame.Lane // of the worker that last wrote
+	clock clock
+	metadata
+	log log
 
 	files  files
 	parked []loop.Waker // commands that await any change
@@ -115,7 +118,9 @@ type Copy struct {
 
 // New returns an empty copy. It counts as having granted every lease at boot.
 func New(env *Env, id record.PartitionID, boot host.Instant) *Copy {
-	return &Copy{env: env, id: id, entry: noEntry, grantedUntil: boot.Add(Outwait(MaxLease)), log: log{memory: &env.tailBytes}}
+	c := &Copy{env: env, id: id, entry: noEntry, grantedUntil: boot.Add(Outwait(MaxLease))}
+	c.log.memory, c.requests.memory = &env.tailBytes, &env.replyBytes
+	return c
 }
 
 var noEntry = &partmap.Entry{}
@@ -201,9 +206,7 @@ func (c *Copy) keys() *store.Store {
 func (c *Copy) remember(run record.Run) {
 	for r := range run.All() {
 		c.log.append(r)
-		if r.Kind() == record.KindConsumer {
-			c.consumers.propose(c.log.last.Index, r.Consumer())
-		}
+		c.note(c.log.last.Index, r, c.log.saved)
 	}
 	c.files.replayBytes, c.unapplied = c.files.replayBytes+int64(len(run)), c.unapplied+len(run)
 }
@@ -215,7 +218,7 @@ func (c *Copy) cut(keep record.Index) {
 	}
 	bytes := c.log.chunkBytes
 	c.log.cut(keep)
-	c.consumers.cut(keep)
+	c.cutTo(keep)
 	if c.applied > keep {
 		c.applied, c.undo, c.undoBytes = keep, true, c.undoBytes+bytes-c.log.chunkBytes
 	}
@@ -231,7 +234,7 @@ func (c *Copy) save(saved record.Index) {
 		return
 	}
 	c.log.saved = saved
-	c.consumers.save(saved)
+	c.saveThrough(saved)
 	c.applySoon()
 	kept := c.waiters[:0]
 	for _, w := range c.waiters {

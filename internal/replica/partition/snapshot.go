@@ -74,8 +74,9 @@ func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 }
 
 func (c *Copy) currentBase() history.Base {
-	b := history.Base{Generation: c.files.base.Generation, Damaged: c.files.damaged, Consumers: c.consumers.at(c.applied)}
+	b := history.Base{Generation: c.files.base.Generation, Damaged: c.files.damaged}
 	b.Point, b.TimeMs = c.log.at(c.applied)
+	c.storeIn(&b)
 	b.Branches = slices.Clone(c.log.branches[:c.log.branches.Find(c.applied)+1])
 	return b
 }
@@ -130,6 +131,7 @@ func (s *Snapshotting) Close(installed bool) error {
 		f.snapshotting = nil
 	}
 	if installed {
+		s.base.Requesters = nil
 		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.dataBytes
 		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
 	}
@@ -239,5 +241,7 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	}
 	c.log.reset(base)
 	c.data, c.applied, c.undo, c.undoBytes, c.largeWrite = keys, base.Index, false, 0, 0
-	c.consumers, c.files = consumers{saved: base.Consumers}, files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged}
+	c.loadFrom(base)
+	base.Requesters = nil // or they would stay in memory until the next snapshot
+	c.files = files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged}
 }

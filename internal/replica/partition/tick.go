@@ -96,6 +96,7 @@ func (c *Copy) Tick(t *Tick, d *Duties) (held bool) {
 		c.files.damaged, c.files.rewrite = false, true
 	}
 	c.applyLate(t)
+	c.sweepIDs(t)
 	d.Reclaim = c.reclaim() || d.Reclaim
 	switch {
 	case c.lead != nil:

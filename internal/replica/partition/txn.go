@@ -69,6 +69,7 @@ type Txn struct {
 	slot      int
 	began     host.Instant
 	buf       []byte
+	outcome   record.Outcome // its ID is 0 unless the write is numbered
 	cancelled atomic.Bool
 }
 
@@ -152,7 +153,7 @@ func (t *Txn) relock(detached bool) {
 func (t *Txn) end() {
 	const keptBytes = 64 << 10
 	c := t.copy
-	if cap(t.buf) > keptBytes {
+	if t.outcome = (record.Outcome{}); cap(t.buf) > keptBytes {
 		t.buf = nil
 	}
 	if c.longCommand == t {
@@ -177,22 +178,29 @@ func (t *Txn) undo(detached bool) {
 	t.relock(detached)
 }
 
-// Commit logs t's changes, if any, and sets g to what its reply must wait for.
+// Commit logs t's changes, if any, and a numbered write's outcome in any case. It sets g to what its reply must wait for.
 // After ErrEpochChanged or ErrTooLarge it has been undone.
 func (t *Txn) Commit(detached bool, g *Gate) error {
+	var count int
+	numbered := t.outcome.ID != 0
+	t.buf, count = t.Tx.Changes()
+	size := len(t.buf)
+	if numbered {
+		if size += len(t.outcome.Text) + record.OutcomeBytes; size <= record.MaxBytes {
+			t.buf = t.outcome.Append(t.buf)
+		}
+	}
 	t.relock(detached)
 	defer t.end()
 	c, l := t.copy, t.lead
-	var count int
-	t.buf, count = t.Tx.Changes()
 	switch {
 	case c.lead != l || l.phase == handingOver:
 		t.undo(detached)
 		return ErrEpochChanged
-	case len(t.buf) > record.MaxBytes:
+	case size > record.MaxBytes:
 		t.undo(detached)
 		return ErrTooLarge
-	case count == 0:
+	case count == 0 && !numbered:
 		t.Tx.Abort()
 		if c.keepLease(t.began); t.slot == AnySlot {
 			*g = c.readGate(c.log.last.Index)
@@ -204,18 +212,28 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 		return nil
 	}
 	r := record.Finish(t.buf, record.KindChanges, c.log.last.Seq+record.Seq(count), max(t.Tx.Now(), c.log.timeMs))
+	if numbered {
+		r.MarkOutcome()
+	}
 	c.useLane(t.Lane)
 	c.write(r)
 	c.applied = c.log.last.Index
-	t.Tx.Commit(c.applied)
+	if count > 0 {
+		t.Tx.Commit(c.applied)
+	} else {
+		t.Tx.Abort()
+	}
 	if c.tooLong(len(r)) {
 		c.largeWrite = c.applied
 	}
-	*g = c.writeGate()
-	if t.slot == AnySlot {
-		l.swept = c.applied
-	} else {
+	if *g = c.writeGate(); t.slot != AnySlot {
 		g.slot = uint16(t.slot & (len(l.writes) - 1))
+	}
+	switch {
+	case count == 0: // no read need wait for it
+	case t.slot == AnySlot:
+		l.swept = c.applied
+	default:
 		l.writes[g.slot] = c.applied
 	}
 	if len(l.watches) > 0 {

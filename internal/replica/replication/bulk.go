@@ -112,7 +112,12 @@ func (u *supplier) sendSnapshot(source *partition.Copy, q *bulkRequest) error {
 		return err
 	}
 	defer s.Close()
-	for err = u.conn.SendValue(&s.Base); err == nil; {
+	for block := range s.Blocks() {
+		if err := u.conn.Send(block); err != nil {
+			return err
+		}
+	}
+	for err == nil {
 		var block []byte
 		if block, err = s.Next(); errors.Is(err, io.EOF) {
 			return u.conn.Send()

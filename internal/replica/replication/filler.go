@@ -129,7 +129,7 @@ func (f *filler) fetchSnapshot(to *partition.Intake, q bulkRequest) error {
 	if err := f.conn.SendValue(q); err != nil {
 		return err
 	}
-	if err := f.conn.ReceiveValue(&base); err != nil {
+	if err := base.ReadBlocks(f.conn.Receive); err != nil {
 		return err
 	}
 	in := f.Keeper.Install(to.NewRefill(base))

@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/record"
 )
 
-// SnapshotFormat is a block file whose first block is a Base, as CBOR. The other
+// SnapshotFormat is a block file that starts with the blocks of a Base, as CBOR. The other
 // blocks hold changes that rebuild the partition's keys. Backups use it too.
 const SnapshotFormat blockfile.Format = "batonsnp"
 
@@ -26,8 +30,50 @@ type Base struct {
 	TimeMs    int64
 	Branches  record.FailoverLog
 	Consumers []record.Consumer
+	// Requesters can be too long for one block, so Blocks gives them some of their own. Backups leave them out.
+	Requesters []record.Requester `cbor:"-"`
 	// Damaged marks a copy that may have lost saved records, and has not been a member since.
 	Damaged bool
+}
+
+// baseBlock is the first of a Base's blocks.
+type baseBlock struct {
+	*Base
+	RequesterBytes int `cbor:",omitempty"`
+}
+
+// Blocks yields the base as it is stored and sent.
+func (b *Base) Blocks() iter.Seq[[]byte] {
+	var requesters []byte
+	if len(b.Requesters) > 0 {
+		requesters = encode(b.Requesters)
+	}
+	return func(yield func([]byte) bool) {
+		if yield(encode(baseBlock{b, len(requesters)})) {
+			slices.Chunk(requesters, SnapshotBlockBytes)(yield)
+		}
+	}
+}
+
+// ReadBlocks sets the base from what Blocks yielded.
+func (b *Base) ReadBlocks(next func() ([]byte, error)) error {
+	first := baseBlock{Base: b}
+	block, err := next()
+	if err == nil {
+		err = decode(block, &first)
+	}
+	var requesters []byte
+	for err == nil && len(requesters) < first.RequesterBytes {
+		block, err = next()
+		requesters = append(requesters, block...)
+	}
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: the snapshot ends in its base", blockfile.ErrCorrupt)
+	}
+	if err != nil || len(requesters) == 0 {
+		return err
+	}
+	return decode(requesters, &b.Requesters)
 }
 
 // Before reports whether a copy had this snapshot earlier than the other.
@@ -52,7 +98,9 @@ type SnapshotWriter struct {
 // CreateSnapshot starts a snapshot. Add blocks, then call Finish and Install, or Discard.
 func CreateSnapshot(h host.Host, owner blockfile.Owner, p record.PartitionID, base *Base) *SnapshotWriter {
 	w := blockfile.Create(h.Disk(), fmt.Sprintf("%s-%x", SnapshotName(p), h.Random()), SnapshotLabel(owner, p))
-	w.Value(base)
+	for block := range base.Blocks() {
+		w.Block(block)
+	}
 	return &SnapshotWriter{w, p}
 }
 
@@ -85,7 +133,7 @@ func OpenSnapshot(disk host.Disk, owner blockfile.Owner, p record.PartitionID) (
 		return s, nil
 	}
 	if err == nil {
-		err = s.file.Value(&s.Base)
+		err = s.ReadBlocks(s.file.Next)
 	}
 	if err != nil {
 		s.Close()
@@ -117,4 +165,19 @@ func (s *Snapshot) Close() {
 	if s.file != nil {
 		_ = s.file.Close()
 	}
+}
+
+func encode(v any) []byte {
+	b, err := cbor.Marshal(v)
+	if err != nil {
+		panic(err) // a base is plain data
+	}
+	return b
+}
+
+func decode(b []byte, v any) error {
+	if err := blockfile.Decode(b, v); err != nil {
+		return fmt.Errorf("%w: %s", blockfile.ErrCorrupt, err.Error())
+	}
+	return nil
 }

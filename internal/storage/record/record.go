@@ -38,7 +38,7 @@ const HeaderBytes = 21
 
 // Record is one encoded record. Numbers are little-endian:
 //
-//	| size, header included: 4 | kind: 1 | seq: 8 | time: 8 | body |
+//	| size, header included: 4 | kind: 1 | seq: 8 | time: 8 | body | Outcome, if any |
 //
 // Whatever holds records supplies their index and their checksum.
 type Record []byte
@@ -56,7 +56,7 @@ func Finish(b []byte, kind Kind, seq Seq, timeMs int64) Record {
 }
 
 // Kind says what the body holds.
-func (r Record) Kind() Kind { return Kind(r[4]) }
+func (r Record) Kind() Kind { return Kind(r[4] &^ hasOutcome) }
 
 // Seq is the sequence of the last change in or before r.
 func (r Record) Seq() Seq { return Seq(binary.LittleEndian.Uint64(r[5:])) }
@@ -64,8 +64,8 @@ func (r Record) Seq() Seq { return Seq(binary.LittleEndian.Uint64(r[5:])) }
 // TimeMs is the partition's clock when r was made. It never falls along a log.
 func (r Record) TimeMs() int64 { return int64(binary.LittleEndian.Uint64(r[13:])) }
 
-// Body is what follows the header.
-func (r Record) Body() []byte { return r[HeaderBytes:] }
+// Body is what follows the header, up to any outcome.
+func (r Record) Body() []byte { return r[HeaderBytes:r.outcomeStart()] }
 
 // Run is records laid end to end.
 type Run []byte
@@ -82,6 +82,9 @@ func (run Run) Check() (count int, err error) {
 			return 0, ErrMalformed
 		}
 		r := Record(run[:size])
+		if !r.outcomeIsWhole() {
+			return 0, ErrMalformed
+		}
 		ok := r.Kind() == KindChanges ||
 			r.Kind() == KindBranch && len(r.Body()) == branchBodyBytes ||
 			r.Kind() == KindConsumer && isConsumer(r.Body())

@@ -21,7 +21,7 @@ var _ = area([]bug{
 	{
 		name: "record-of-any-size", test: "replica/partition.TestARecordOverTheLimitIsRefusedAndUndone",
 		odds:  unseen,
-		edits: []edit{{"replica/partition/txn.go", "len(t.buf) > record.MaxBytes", "false"}},
+		edits: []edit{{"replica/partition/txn.go", "size > record.MaxBytes", "false"}},
 	},
 	{
 		name: "rollback-spoils-no-snapshot", test: "replica/partition.TestSnapshotOfAWriteThatIsRolledBackIsNeverInstalled",

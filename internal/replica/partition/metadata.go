@@ -1,0 +1,40 @@
+package partition
+
+import (
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// metadata is all that a log says besides its keys. It follows the log on every copy, through
+// appends, cuts, snapshots and refills. A new kind needs a line in each of these methods, and no more.
+type metadata struct {
+	requests  requests
+	consumers consumers
+}
+
+// note takes record i, which has just been appended.
+func (m *metadata) note(i record.Index, r record.Record, saved record.Index) {
+	if r.HasOutcome() {
+		m.requests.note(i, r, saved)
+	} else if r.Kind() == record.KindConsumer {
+		m.consumers.propose(i, r.Consumer())
+	}
+}
+
+// cutTo forgets the records after keep, which are unsaved.
+func (m *metadata) cutTo(keep record.Index) {
+	m.requests.cut(keep)
+	m.consumers.cut(keep)
+}
+
+func (m *metadata) saveThrough(saved record.Index) { m.consumers.save(saved) }
+
+// storeIn adds the metadata to a snapshot, which is at or after the saved point.
+func (m *metadata) storeIn(b *history.Base) {
+	b.Requesters, b.Consumers = m.requests.at(b.Index), m.consumers.at(b.Index)
+}
+
+func (m *metadata) loadFrom(b *history.Base) {
+	m.requests.reset(b.Requesters)
+	m.consumers = consumers{saved: b.Consumers}
+}

@@ -1,0 +1,165 @@
+package partition
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
+)
+
+// requests is the table of request ids, as the whole log has it. Each fact carries the index of its
+// record, so the table can be cut with the log, and read as of any record from the saved point on.
+// That keeps it in step with the keys. A newer table would report lost writes, and an older one repeat them.
+type requests struct {
+	recent  *requester // the last one used, which is seldom out of the cache
+	byID    map[record.RequestID]*requester
+	sweepAt host.Instant
+	bytes   int64         // of the long replies
+	memory  *atomic.Int64 // the node's total of bytes
+}
+
+type requester struct {
+	id      record.RequestID
+	first   uint64 // the number of replies[0]
+	replies []reply
+	usedMs  int64
+	expired record.Index // 0 until it is
+	opened  record.Index
+	user    string
+}
+
+// reply is empty if its write was skipped.
+type reply struct {
+	index record.Index
+	text  string
+}
+
+func (q *requester) next() uint64 { return q.first + uint64(len(q.replies)) }
+
+func (rs *requests) find(id record.RequestID) *requester {
+	if q := rs.recent; q == nil || q.id != id {
+		rs.recent = rs.byID[id]
+	}
+	return rs.recent
+}
+
+// keepText returns a record's reply. The commonest are spared an allocation on every copy.
+func keepText(r record.Record, b []byte) string {
+	if large(r) && len(b) > len(r)/2 { // too long to copy under the lock, and the log never changes it
+		return unsafe.String(&b[0], len(b))
+	}
+	switch string(b) {
+	case "+OK\r\n":
+		return "+OK\r\n"
+	case ":1\r\n":
+		return ":1\r\n"
+	case ":0\r\n":
+		return ":0\r\n"
+	}
+	return string(b)
+}
+
+// charge counts replies as memory, with a sign of 1 or -1. Short ones are not worth a write to shared memory.
+func (rs *requests) charge(replies []reply, sign int64) {
+	const shortBytes = 128
+	for _, r := range replies {
+		if n := int64(len(r.text)); n > shortBytes {
+			rs.bytes += sign * n
+			rs.memory.Add(sign * n)
+		}
+	}
+}
+
+func (rs *requests) add(q *requester) {
+	if rs.byID == nil {
+		rs.byID = map[record.RequestID]*requester{}
+	}
+	rs.byID[q.id], rs.recent = q, q
+	rs.charge(q.replies, 1)
+}
+
+func (rs *requests) remove(q *requester) {
+	rs.charge(q.replies, -1)
+	delete(rs.byID, q.id)
+	rs.recent = nil
+}
+
+// note takes the outcome in record i.
+func (rs *requests) note(i record.Index, r record.Record, saved record.Index) {
+	o := r.Outcome()
+	switch q := rs.find(o.ID); {
+	case o.Step == record.Opened:
+		rs.add(&requester{id: o.ID, user: string(o.Text), opened: i, first: 1, usedMs: r.TimeMs()})
+	case q == nil: // a restore drops the table
+	case o.Step == record.Expired:
+		q.expired = i
+	default:
+		n := 0 // an unsaved reply stays, whatever the floor, since it may have to be cut
+		for n < len(q.replies) && q.first+uint64(n) < o.Floor && q.replies[n].index <= saved {
+			n++
+		}
+		rs.charge(q.replies[:n], -1)
+		q.replies = append(slices.Delete(q.replies, 0, n), reply{i, keepText(r, o.Text)})
+		q.first, q.usedMs = q.first+uint64(n), r.TimeMs()
+		rs.charge(q.replies[len(q.replies)-1:], 1)
+	}
+}
+
+// through returns how many of the replies are in records up to i.
+func (q *requester) through(i record.Index) int {
+	n := len(q.replies)
+	for n > 0 && q.replies[n-1].index > i {
+		n--
+	}
+	return n
+}
+
+func (rs *requests) cut(keep record.Index) {
+	for _, q := range rs.byID {
+		if q.opened > keep {
+			rs.remove(q)
+			continue
+		}
+		n := q.through(keep)
+		rs.charge(q.replies[n:], -1)
+		if q.replies = slices.Delete(q.replies, n, len(q.replies)); q.expired > keep {
+			q.expired = 0
+		}
+	}
+}
+
+func (rs *requests) sorted() []*requester {
+	return slices.SortedFunc(maps.Values(rs.byID), func(a, b *requester) int { return cmp.Compare(a.id, b.id) })
+}
+
+// at returns the table as of a record at or after the saved point.
+func (rs *requests) at(i record.Index) (all []record.Requester) {
+	for _, q := range rs.sorted() {
+		if q.opened > i || q.expired != 0 && q.expired <= i {
+			continue
+		}
+		stored := record.Requester{ID: q.id, User: q.user, UsedMs: q.usedMs, First: q.first}
+		for _, r := range q.replies[:q.through(i)] {
+			stored.Replies = append(stored.Replies, r.text)
+		}
+		all = append(all, stored)
+	}
+	return all
+}
+
+// reset replaces the table by a snapshot's.
+func (rs *requests) reset(all []record.Requester) {
+	rs.memory.Add(-rs.bytes)
+	*rs = requests{memory: rs.memory}
+	for _, stored := range all {
+		q := &requester{id: stored.ID, user: stored.User, usedMs: stored.UsedMs, first: stored.First}
+		for _, text := range stored.Replies {
+			q.replies = append(q.replies, reply{text: text})
+		}
+		rs.add(q)
+	}
+}

@@ -1,0 +1,90 @@
+package record
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// RequestID names a series of numbered writes to one partition. It is never 0, and is below 2^63.
+type RequestID uint64
+
+// Step says what an Outcome does to its id.
+type Step uint8
+
+// The steps.
+const (
+	Ran     Step = iota + 1 // a numbered write ran, and Text is its reply
+	Skipped                 // its number was used up by an empty write
+	Opened                  // the id was given to the user in Text
+	Expired                 // the id was dropped
+)
+
+// Window is how far a write's number may be above its floor, and no further.
+const Window = 4096
+
+// Outcome is a change to a partition's table of request ids. It ends the record of the write that it
+// reports, so that the two are saved or lost together:
+//
+//	| header | changes | text | id: 8 | number: 8 | number less floor: 2 | step: 1 | length of the text: 4 |
+//
+// The record is of KindChanges, with hasOutcome set in its kind. It may have no changes.
+type Outcome struct {
+	Step
+	ID     RequestID
+	Number uint64
+	Floor  uint64 // the id's replies below it are no longer wanted
+	Text   []byte
+}
+
+const (
+	hasOutcome = 0x80
+	// OutcomeBytes is the size of an outcome without its text.
+	OutcomeBytes = 23
+)
+
+// Append ends a record's body with the outcome. Follow it with Finish and MarkOutcome.
+func (o *Outcome) Append(b []byte) []byte {
+	le := binary.LittleEndian
+	for part := range slices.Chunk(o.Text, 256<<10) { // one long copy would hold up the collector
+		b = append(b, part...)
+	}
+	b = le.AppendUint64(le.AppendUint64(b, uint64(o.ID)), o.Number)
+	return le.AppendUint32(append(le.AppendUint16(b, uint16(o.Number-o.Floor)), byte(o.Step)), uint32(len(o.Text)))
+}
+
+// MarkOutcome says in a finished record's header that it ends with an outcome.
+func (r Record) MarkOutcome() { r[4] |= hasOutcome }
+
+// HasOutcome reports whether the record ends with an outcome.
+func (r Record) HasOutcome() bool { return r[4]&hasOutcome != 0 }
+
+// outcomeStart is where the record's outcome begins, or its length if it has none.
+func (r Record) outcomeStart() int {
+	if !r.HasOutcome() {
+		return len(r)
+	}
+	return len(r) - OutcomeBytes - int(binary.LittleEndian.Uint32(r[len(r)-4:]))
+}
+
+// Outcome decodes the record's outcome, whose Text shares its memory.
+func (r Record) Outcome() Outcome {
+	le, fixed := binary.LittleEndian, r[len(r)-OutcomeBytes:]
+	number := le.Uint64(fixed[8:])
+	return Outcome{
+		Step: Step(fixed[18]), ID: RequestID(le.Uint64(fixed)), Number: number, Floor: number - uint64(le.Uint16(fixed[16:])),
+		Text: r[r.outcomeStart() : len(r)-OutcomeBytes],
+	}
+}
+
+func (r Record) outcomeIsWhole() bool {
+	return !r.HasOutcome() || r.Kind() == KindChanges && r.outcomeStart() >= HeaderBytes
+}
+
+// Requester is an id's entry in the table, as a snapshot holds it.
+type Requester struct {
+	ID      RequestID
+	User    string
+	UsedMs  int64    // the time of its last record
+	First   uint64   // the number of the first reply
+	Replies []string // up to its last number; that of a skipped write is empty
+}
