@@ -122,6 +122,7 @@ func (m *member) Census(q agent.Question) *agent.Census {
 	}
 	c.Usage.DamagedFiles, _, _ = m.folder.scrubber.Counts()
 	c.Usage.LackingHistory, c.Usage.HistoryWarning = m.lackingHistory(), m.keeper.Backlog().Warning()
+	c.Usage.ClockOffset = m.clockOffset().Seconds()
 	for _, a := range c.Actives {
 		c.Usage.Keys, c.Usage.Streams = c.Usage.Keys+int64(a.Keys), c.Usage.Streams+int64(a.Streams)
 	}

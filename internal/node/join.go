@@ -47,6 +47,7 @@ func (n *Node) create(q *admin.Init) error {
 			return errors.New("a restore needs the backup's id, history id and epoch")
 		}
 		s.History, s.Backup = partmap.ID(history), partmap.ID(backup)
+		s.RestoredMs, s.SkewMs = q.TimeMs, q.SkewMs
 	}
 	if n.entering.Swap(true) {
 		return errInCluster

@@ -45,6 +45,7 @@ type Manifest struct {
 	Cluster, History  string
 	Began             time.Time // the backup has every write that was acknowledged before then
 	Copies, MinCopies int
+	SkewMs            int64  // of the clock by which its deadlines are kept, from the time of day
 	Files             []File // by partition
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/history"
 )
 
 // Init describes the cluster that the backup is restored into. Copies that init leaves open
@@ -38,6 +41,9 @@ type Restored struct {
 // the data has changed since, it fails: the cluster is then not what the caller asked for.
 func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, init admin.Init, parallel int, progress *Progress) (*Restored, error) {
 	if err := m.checkTarget(ctx, c.At(c.Addrs()[0])); err != nil {
+		return nil, err
+	}
+	if err := m.setClock(ctx, dir, &init); err != nil {
 		return nil, err
 	}
 	if _, err := c.Create(ctx, init); err != nil {
@@ -88,6 +94,20 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 			"to get the backup's data again, restore onto new nodes", final.Cluster, changed, len(m.Files))
 	}
 	return r, nil
+}
+
+// setClock lets the new cluster's steady clock carry on from the backup's, whatever the wall clocks did in between.
+func (m *Manifest) setClock(ctx context.Context, dir string, init *admin.Init) error {
+	enough := errors.New("only the first block is wanted")
+	init.SkewMs = m.SkewMs
+	for p := range m.Files {
+		var base history.Base
+		if err := m.read(ctx, dir, p, func(block []byte) error { return cmp.Or(blockfile.Decode(block, &base), enough) }); !errors.Is(err, enough) {
+			return err
+		}
+		init.TimeMs = max(init.TimeMs, base.TimeMs)
+	}
+	return nil
 }
 
 // checkTarget refuses a node of any cluster but one that was created for this backup.

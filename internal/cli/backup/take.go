@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -36,6 +37,7 @@ func Take(ctx context.Context, c *client.Client, dir string, parallel int, progr
 		ID: partmap.ID(rand.Uint64() | 1), Cluster: status.Cluster, History: status.History, Began: began,
 		Copies: status.Copies, MinCopies: status.MinCopies, Files: make([]File, len(status.Partitions)),
 	}
+	m.SkewMs = int64(math.Round(status.ClockSkew * 1000))
 	all := make([]int, len(m.Files))
 	for p := range all {
 		all[p] = p

@@ -56,6 +56,9 @@ type Init struct {
 	Backup  string `json:"backup,omitempty"`
 	History string `json:"history,omitempty"`
 	Epoch   uint32 `json:"epoch,omitempty"`
+	// So are TimeMs and SkewMs: the time of the backup's newest record, and the skew of the clock that gave it.
+	TimeMs int64 `json:"time_ms,omitempty"`
+	SkewMs int64 `json:"skew_ms,omitempty"`
 }
 
 // Move is a change to one partition's plan. Nodes are listed active first.

@@ -82,6 +82,7 @@ type Agent struct {
 
 	told      *partmap.Map         // the last map that the copies were given
 	own       []record.PartitionID // those that told gives or plans for this node, in order
+	loggedMs  int64                // the time of the newest record that it loaded
 	inTouchAt host.Instant         // when this node last had no reason to guide clients away
 	pace
 	subscriber
@@ -121,6 +122,7 @@ func (a *Agent) Start() {
 	a.Loop.Do(func() {
 		for _, c := range a.Copies.All() {
 			a.holdings.hold(c)
+			a.loggedMs = max(a.loggedMs, c.LoggedMs())
 		}
 		a.ranAt = a.host.Now()
 		a.watchPeers(a.ranAt)
@@ -176,6 +178,9 @@ func (a *Agent) run() {
 	a.findController(now)
 	if a.told != a.view() {
 		a.publish(now)
+		if a.Clock.NowMs(now) == 0 {
+			a.setClock(now) // epochs wait for it
+		}
 	}
 	due := now >= a.beatAt
 	if due {

@@ -11,15 +11,24 @@ import (
 // slewRatio is how many times slower than time passes the clock is corrected.
 const slewRatio = 100
 
-// Clock is the clock of deadlines. It cannot jump, or one wrong wall clock would free every held
-// seat. It starts from the median of the peers' clocks, advances with the host's steady clock,
-// and only slews towards the median of their wall clocks.
+// Clock is the cluster's steady clock, by which deadlines and records are kept.
+//
+// It cannot jump, or one wrong wall clock would free every held seat. It starts from the median of the
+// peers' steady clocks, advances with the host's, and only slews towards the median of their wall clocks.
+//
+// Slewing would take days to follow wall clocks that were put right by an hour. So when most of them agree
+// on a time that is further off than Timing.ClockStep, the clock runs on as it was, and the controller puts
+// the difference in the map, as its SkewMs. Lifetimes are counted on the steady clock, and so hold. Times
+// of day, such as those of EXPIREAT and TIME, are converted on their way in and out.
+//
+// After a stop of the whole cluster the clock starts from the wall clocks and that skew. If that would put
+// it behind what the logs hold, the wall clocks were set back meanwhile, and the skew first grows to fit.
 type Clock struct {
 	offset atomic.Int64 // from an Instant to Unix nanoseconds; 0 until it is set
 	waited host.Instant
 }
 
-// NowMs returns Unix milliseconds, or 0 if the clock is not set yet.
+// NowMs returns Unix milliseconds plus the map's skew, or 0 if the clock is not set yet.
 func (c *Clock) NowMs(now host.Instant) int64 { return c.NowUs(now) / 1000 }
 
 // NowUs is NowMs in microseconds.
@@ -31,47 +40,98 @@ func (c *Clock) NowUs(now host.Instant) int64 {
 	return (int64(now) + offset) / int64(time.Microsecond)
 }
 
-func (a *Agent) setClock(now host.Instant) {
-	c := a.Clock
-	offsetOf := func(ms int64, at host.Instant) int64 { return ms*int64(time.Millisecond) - int64(at) }
-	walls, clocks := []int64{a.host.Wall().UnixNano() - int64(now)}, []int64(nil)
+// readings is what this node and its peers say the time is, each as an offset from this node's Instants.
+type readings struct {
+	walls  []time.Duration
+	clocks []time.Duration // the peers' steady ones, where they are set
+	logged time.Duration   // the newest time that any has in a log, while the clock is not set
+}
+
+func offsetOf(ms int64, at host.Instant) time.Duration {
+	return time.Duration(ms)*time.Millisecond - time.Duration(at)
+}
+
+func (a *Agent) readClocks(now host.Instant) readings {
+	r := readings{walls: []time.Duration{time.Duration(a.host.Wall().UnixNano() - int64(now))}}
+	loggedMs := max(a.loggedMs, a.view().RestoredMs)
 	for _, p := range a.order {
 		if p.lastAt == 0 || now.Sub(p.lastAt) > a.Timing.Silence || now.Sub(p.last.Echo) > a.Timing.Silence || p.last.EchoBoot != a.self.Boot {
 			continue // only an echo shows that a heartbeat has not been lying in a buffer
 		}
-		if walls = append(walls, offsetOf(p.last.WallMs, p.lastAt)); p.last.ClockMs != 0 {
-			clocks = append(clocks, offsetOf(p.last.ClockMs, p.lastAt))
+		if r.walls = append(r.walls, offsetOf(p.last.WallMs, p.lastAt)); p.last.ClockMs != 0 {
+			r.clocks = append(r.clocks, offsetOf(p.last.ClockMs, p.lastAt))
+		}
+		loggedMs = max(loggedMs, p.last.LoggedMs)
+	}
+	r.logged = offsetOf(loggedMs, now)
+	return r
+}
+
+// agreed reports whether most of the wall clocks are within step of their median.
+func (r *readings) agreed(step time.Duration) bool {
+	wall, near := median(r.walls), 0
+	for _, w := range r.walls {
+		if (w - wall).Abs() <= step {
+			near++
 		}
 	}
-	// A median needs three clocks, where the cluster has that many.
-	outvoted := len(walls) >= min(3, len(a.view().Nodes))
-	if offset := c.offset.Load(); offset != 0 {
-		if step := int64(a.period / slewRatio); outvoted {
-			c.offset.Store(offset + min(max(median(walls)-offset, -step), step))
-		}
-		return
-	}
-	if !a.view().LaidOut() {
-		return
-	}
-	if c.waited == 0 || a.Controller() == 0 { // without one a restarted node serves nothing, so waiting is free
-		c.waited = now
-	}
+	return 2*near > len(r.walls)
+}
+
+// setClock sets or slews the clock. As the controller, it also keeps the map's skew right.
+func (a *Agent) setClock(now host.Instant) {
+	r, m, step := a.readClocks(now), a.view(), a.Timing.ClockStep
+	offset, skew := time.Duration(a.Clock.offset.Load()), time.Duration(m.SkewMs)*time.Millisecond
+	enough := len(r.walls) >= min(3, len(m.Nodes)) // for a median to outvote one wrong clock
+	wall := median(r.walls)
 	switch {
-	case len(clocks) > 0:
-		c.offset.Store(median(clocks))
-	case outvoted || a.view().Copies == 1 && now.Sub(c.waited) > time.Second || len(walls) > 1 && now.Sub(c.waited) > time.Second:
-		c.offset.Store(median(walls))
-	case now.Sub(c.waited) > a.Timing.Silence/2:
-		// This node shares partitions with too few. It asks others, until the next map.
-		if n := a.view().Nodes[a.host.Random()%uint64(len(a.view().Nodes))]; n.ID != a.self.Node && !n.Down {
-			a.contact(n.ID).Watch(a.Timing.FirstContact, now)
+	case offset != 0 && enough:
+		most := a.period / slewRatio
+		a.Clock.offset.Store(int64(offset + min(max(wall+skew-offset, -most), most)))
+		if found := median(append(r.clocks, offset)) - wall; (found-skew).Abs() > step && r.agreed(step) {
+			if found.Abs() <= step { // the wall clocks are back where they were
+				found = 0
+			}
+			a.correctSkew(found)
 		}
+	case offset != 0 || !m.LaidOut():
+	case len(r.clocks) > 0:
+		a.Clock.offset.Store(int64(median(r.clocks)))
+	case !a.mayStartClock(len(r.walls), enough, now):
+	case r.logged-(wall+skew) > step:
+		a.correctSkew(r.logged - wall)
+	default:
+		a.Clock.offset.Store(int64(wall + skew))
 	}
 }
 
+func (a *Agent) correctSkew(skew time.Duration) {
+	if a.driver.leads() {
+		a.driver.controller.CorrectSkew(a.view().SkewMs, skew.Milliseconds())
+	}
+}
+
+// mayStartClock reports whether the clock may start from so many wall clocks. If not, it looks for more.
+func (a *Agent) mayStartClock(walls int, enough bool, now host.Instant) bool {
+	c, m := a.Clock, a.view()
+	// Only a map that knows this boot is sure to have the latest skew. Until then the node serves nothing, so waiting is free.
+	if c.waited == 0 || !m.Live(a.self) {
+		c.waited = now
+	}
+	waited := now.Sub(c.waited)
+	if enough || (m.Copies == 1 || walls > 1) && waited > a.Timing.ClockWait {
+		return m.Live(a.self)
+	}
+	if waited > a.Timing.Silence/2 { // this node shares partitions with too few, so it asks others until the next map
+		if n := m.Nodes[a.host.Random()%uint64(len(m.Nodes))]; n.ID != a.self.Node && !n.Down {
+			a.contact(n.ID).Watch(a.Timing.FirstContact, now)
+		}
+	}
+	return false
+}
+
 // median takes the earlier of two, since a late deadline does less harm than an early one.
-func median(offsets []int64) int64 {
+func median(offsets []time.Duration) time.Duration {
 	slices.Sort(offsets)
 	return offsets[(len(offsets)-1)/2]
 }

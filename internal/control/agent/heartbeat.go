@@ -25,7 +25,8 @@ type beat struct {
 	SyncDelay  time.Duration
 	Full       partition.Limit
 	WallMs     int64
-	ClockMs    int64
+	ClockMs    int64 // 0 until its steady clock is set
+	LoggedMs   int64 // until then, the time of its newest record
 }
 
 // heartbeats is the state of the exchange with one peer.
@@ -39,10 +40,14 @@ type heartbeats struct {
 }
 
 func (a *Agent) newBeat(now host.Instant) beat {
-	return beat{
+	b := beat{
 		Asked: now, MapIndex: a.view().Index, Controller: a.group.Leader(), SyncDelay: a.Journal.SyncDelay(now),
 		Full: a.Node.Full(), WallMs: a.host.Wall().UnixMilli(), ClockMs: a.Clock.NowMs(now),
 	}
+	if b.ClockMs == 0 {
+		b.LoggedMs = a.loggedMs
+	}
+	return b
 }
 
 func (a *Agent) beat(now host.Instant) {

@@ -61,7 +61,8 @@ type Controller struct {
 	accusing  bool   // a report has accused somebody since the last inquiry
 	decided   uint64 // the map's index at the last decision
 	decideAt  host.Instant
-	waveAt    host.Instant // when moves last started fills
+	skew      struct{ fromMs, toMs int64 } // the last correction asked for
+	waveAt    host.Instant                 // when moves last started fills
 }
 
 // New returns the controller of a term that has just begun.
@@ -96,6 +97,11 @@ func (c *Controller) Relayed(via partmap.NodeID, from partmap.Member, r *Report,
 // Paused tells the controller that it has not run for a while, so that silence then proves nothing.
 func (c *Controller) Paused(gap time.Duration, now host.Instant) {
 	c.since, c.paused = now, c.paused+gap
+}
+
+// CorrectSkew asks to change the map's SkewMs, if that is still fromMs.
+func (c *Controller) CorrectSkew(fromMs, toMs int64) {
+	c.skew.fromMs, c.skew.toMs, c.dirty = fromMs, toMs, true
 }
 
 // draft is a command being put together.
@@ -135,6 +141,7 @@ func (c *Controller) Decide(m *partmap.Map, now host.Instant) (*partmap.Command,
 	d.forced = map[record.PartitionID]bool{}
 	c.dirty, c.decided, c.base = false, m.Index, m.Index
 	d.judgeNodes()
+	d.correctSkew()
 	d.serveRequests()
 	if m.LaidOut() {
 		d.replanIfNeeded()
@@ -154,6 +161,14 @@ func (c *Controller) Decide(m *partmap.Map, now host.Instant) (*partmap.Command,
 		return nil, d.again
 	}
 	return d.Command, d.again
+}
+
+func (d *draft) correctSkew() {
+	if s := d.skew; s.fromMs == d.m.SkewMs && s.toMs != s.fromMs {
+		d.SkewByMs = s.toMs - s.fromMs
+		d.Log.Warn("the nodes' clocks have been set, so times of day are converted from now on", "by", time.Duration(-d.SkewByMs)*time.Millisecond)
+	}
+	d.skew.toMs = d.skew.fromMs
 }
 
 // Close ends the term.

@@ -57,6 +57,10 @@ type Config struct {
 	Review          time.Duration    // between decisions, when there is no news
 	RebuildAfter    time.Duration    // that a node may be down before its copies are placed elsewhere
 
+	// The steady clock.
+	ClockStep time.Duration // wall clocks that are further off than this were set, and have not drifted
+	ClockWait time.Duration // for a third wall clock, before it starts from fewer
+
 	// The watchdog.
 	Look  time.Duration // between its looks at the loops
 	Stuck time.Duration // that a loop may spend on one task
@@ -74,7 +78,7 @@ func New(failureTimeout, rebuildAfter time.Duration) *Config {
 		Report: s, Unreported: max(3*s, t), GraceForSeveral: min(20*ms, t/8), GraceForOne: min(100*ms, t/2),
 		Return: 2 * s, Probation: 10 * s, Shun: [...]time.Duration{0, 2 * s, 8 * s, 30 * s},
 		Wave: 100 * ms, Review: 250 * ms, RebuildAfter: rebuildAfter,
-		Look: 250 * ms, Stuck: 2 * s,
+		ClockStep: s, ClockWait: s, Look: 250 * ms, Stuck: 2 * s,
 	}
 }
 

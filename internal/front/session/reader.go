@@ -171,6 +171,9 @@ func (s *session) poll() (done bool) {
 	}
 	limit := min(r.limit, max(int(streamBudgetBytes-s.streamed.Load())/8, smallBytes/2))
 	b := batch{out: &s.out, start: len(s.out.Buf), limit: min(limit, inlineBytes)}
+	if m := s.Map(); m != nil {
+		b.skewMs = m.SkewMs
+	}
 	r.gather(&b, false)
 	switch {
 	case len(r.queue) > 0 && b.size() < limit:

@@ -25,15 +25,32 @@ type clock struct {
 	since   host.Instant
 }
 
-func (k *clock) takeOver(nodeMs int64, now host.Instant) {
-	if k.heardAt != 0 {
+// takeOver starts an active's time. A node's clock starts no earlier than the logs that it knows of. If this
+// log is ahead all the same, time counts on from its end, since standing still would keep every key alive.
+func (c *Copy) takeOver(nodeMs int64, now host.Instant) {
+	if k := &c.clock; k.heardAt != 0 {
 		ahead := nodeMs - k.heardMs - now.Sub(k.heardAt).Milliseconds()
 		*k = clock{lagMs: min(max(ahead, 0), mostLagMs), since: now}
 	}
+	if c.log.timeMs > nodeMs-min(c.clock.lag(now), 0)+mostLagMs {
+		c.clock = clock{lagMs: nodeMs - c.log.timeMs, since: now}
+	}
+}
+
+// lag is what is left of lagMs, which is negative if the partition is ahead of its node.
+func (k *clock) lag(now host.Instant) int64 {
+	madeUp := int64(max(now.Sub(k.since), 0) / (lagRatio * time.Millisecond))
+	return k.lagMs - min(max(k.lagMs, -madeUp), madeUp)
 }
 
 // timeMs is the time of an active's deadlines and records. It never runs behind the log.
 func (c *Copy) timeMs(nodeMs int64, now host.Instant) int64 {
-	madeUp := int64(max(now.Sub(c.clock.since), 0) / (lagRatio * time.Millisecond))
-	return max(nodeMs-max(c.clock.lagMs-madeUp, 0), c.log.timeMs)
+	return max(nodeMs-c.clock.lag(now), c.log.timeMs)
+}
+
+// LoggedMs is the time of the copy's newest record.
+func (c *Copy) LoggedMs() int64 {
+	c.lock()
+	defer c.unlock()
+	return c.log.timeMs
 }

@@ -120,7 +120,7 @@ func (c *Copy) openEpoch(t *Tick, d *Duties) {
 		ID: record.NewBranchID(c.seal, uint32(t.Random)), Index: c.log.last.Index + 1, Seq: c.log.last.Seq,
 		Lossy: c.log.branchAt(c.log.last.Index).Epoch() < t.Map.LossEpoch(c.id),
 	}
-	c.clock.takeOver(t.NowMs, t.Now)
+	c.takeOver(t.NowMs, t.Now)
 	c.becomeOpening(branch, c.timeMs(t.NowMs, t.Now))
 }
 
