@@ -111,7 +111,8 @@ func (f *folder) open() (*identity, error) {
 		if file.err == nil && file.id.owner() != chosen.id.owner() {
 			file.err = blockfile.ReadError(identityFiles[i], fmt.Errorf("%w: it is %v", blockfile.ErrCorrupt, file.id.label()))
 		}
-		if file.err != nil && (chosen.labelled || !errors.Is(file.err, fs.ErrNotExist)) { // early folders had no twin
+		// Early folders had no twin, and neither has one whose node was killed as it joined.
+		if file.err != nil && (!errors.Is(file.err, fs.ErrNotExist) || chosen.labelled && hasJournal(disk)) {
 			f.scrubber.Found(file.err)
 		}
 		whole = whole && file.labelled && bytes.Equal(file.block, chosen.block)

@@ -164,8 +164,8 @@ func (c *cluster) checkKeys() {
 	}
 }
 
-// scrub does what baton scrub does, and returns the damaged files.
-func (c *cluster) scrub(s *server) []string {
+// scrubAndMend does what baton scrub does, and returns the damaged files.
+func (c *cluster) scrubAndMend(s *server) []string {
 	result := &admin.Scrub{}
 	c.every(20*ms, func() bool {
 		s.ask(admin.Request{Op: admin.OpScrub, Pass: result.Pass}, func(answer any, err error) {
@@ -217,17 +217,17 @@ func (c *cluster) damageAndMend(kind string, older simhost.Image, harm func(*tar
 	}
 	c.checkKeys()
 	c.readFromTheStart()
-	if c.scrub(s); c.violation != nil {
+	if c.scrubAndMend(s); c.violation != nil {
 		return
 	}
 	// A journal holds space that is free, where damage does no harm, and its last batch may be torn by any crash.
 	if damagedFiles(s) == 0 && kind != "journal" && !mayPassForOld && !unchanged {
 		c.violate("nobody noticed the damage to %s", t.name)
 	}
-	if left := c.scrub(s); len(left) > 0 {
+	if left := c.scrubAndMend(s); len(left) > 0 {
 		c.violate("%q are still damaged after a scrub", left)
 	}
-	if c.restartAll(func() {}); c.violation == nil && (len(c.scrub(s)) > 0 || damagedFiles(s) > 0) {
+	if c.restartAll(func() {}); c.violation == nil && (len(c.scrubAndMend(s)) > 0 || damagedFiles(s) > 0) {
 		c.violate("a restart found %d damaged files in a folder that was mended", damagedFiles(s))
 	}
 	c.readFromTheStart()

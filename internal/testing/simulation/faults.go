@@ -12,7 +12,7 @@ import (
 var faults = []fault{
 	kill, cutPower, cutAllPower, killSeveral, stop, pause, jumpWall,
 	isolate, split, cutLink, delay, resetConnections,
-	stallDisk, slowDisk, fillDisk, failWrite, failSync, corrupt, restoreOldDisk, wipe,
+	stallDisk, hangReads, slowDisk, fillDisk, failWrite, failSync, corrupt, scrub, restoreOldDisk, wipe,
 	move, join, drain, remove,
 	moveFolders, swapAddresses, cloneFolder,
 }
@@ -150,6 +150,11 @@ func stallDisk(c *cluster, s *server) {
 	c.forAWhile("fault: stalled disk", func() { s.Disk().Stall(0) }, s)
 }
 
+func hangReads(c *cluster, s *server) {
+	s.Disk().HangReads(time.Hour)
+	c.forAWhile("fault: hung reads", func() { s.Disk().HangReads(0) }, s)
+}
+
 func slowDisk(c *cluster, s *server) {
 	extra := c.anyUpTo(600*time.Millisecond, 4)
 	s.Disk().SyncLatency += extra
@@ -158,6 +163,7 @@ func slowDisk(c *cluster, s *server) {
 
 func fillDisk(c *cluster, s *server) {
 	d := s.Disk()
+	d.CopyOnWrite = c.oneIn(3)
 	d.Capacity = d.Used() + pick[int64](c.run, 0, 8<<10, 64<<10)
 	s.diskShortUntil = c.world.Now() + time.Hour
 	c.forAWhile("fault: full disk", func() { d.Capacity, s.diskShortUntil = 1<<40, c.world.Now() }, s)
@@ -198,9 +204,33 @@ func corrupt(c *cluster, s *server) {
 			d.Lose(name)
 			break
 		}
-		c.tracef("*** flipped a bit in %s at offset %d", name, d.FlipBit(name))
+		switch offset, other := d.AnyOffset(name), pick(c.run, d.Files()...); c.rand.IntN(8) {
+		case 0, 1:
+			c.tracef("*** broke the sector of %s at offset %d", name, offset)
+			d.BreakSector(name, offset)
+		case 2:
+			c.tracef("*** zeroed the block of %s at offset %d", name, offset)
+			d.Zero(name, offset)
+		case 3:
+			c.tracef("*** cut %s short at offset %d", name, offset)
+			d.Truncate(name, offset)
+		case 4:
+			c.tracef("*** copied %s over %s", other, name)
+			d.Replace(name, d.Clone(), other)
+		default:
+			c.tracef("*** flipped a bit in %s at offset %d", name, offset)
+			d.Flip(name, offset)
+		}
+	}
+	if c.oneIn(2) {
+		scrub(c, s)
 	}
 	c.damage("fault: corruption", s, func() {})
+}
+
+func scrub(c *cluster, s *server) {
+	c.did("operation: scrub", s)
+	s.ask(admin.Request{Op: admin.OpScrub}, func(any, error) {})
 }
 
 func restoreOldDisk(c *cluster, s *server) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"example.com/baton/internal/control/consensus"
@@ -49,6 +50,11 @@ func (c *cluster) heard(s *server, l logLine) {
 	case "trimmed a copy", "no other copy has older history":
 		c.noteTrim(s, l)
 		return
+	case "a file is damaged":
+		// A clone has what its original had, and a crash may tear the last write to the Raft file.
+		if c.mix != nil && slices.Contains(c.servers, s) && !s.everDamaged && !c.dataLost && l.value("file").String() != "raft" {
+			c.violate("node: %s took a sound file for damaged: %v", s, l.attrs)
+		}
 	case "serving":
 		id := epochID{l.number("partition"), l.number("epoch")}
 		if active := c.maps[l.number("map")].Entries[id.partition].Active; c.epochs[id].opened || c.maps[l.number("map")].Name(active.Node) != s.Name() {

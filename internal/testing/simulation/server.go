@@ -43,6 +43,8 @@ type server struct {
 
 	faults   int           // that touch it now
 	wellFrom time.Duration // when the last one ended
+	// everDamaged says that its disk has lost something, or been replaced by one that may have.
+	everDamaged bool
 	// diskShortUntil is when its disk last got its room back, or far ahead while it has none.
 	diskShortUntil time.Duration
 }
@@ -139,6 +141,7 @@ func (s *server) supervise() {
 		return
 	}
 	c.tracef("*** %s exits: %v", s, err)
+	served := s.view() != nil
 	s.end(false)
 	switch {
 	case errors.Is(err, agent.ErrRemoved):
@@ -146,10 +149,10 @@ func (s *server) supervise() {
 	case errors.Is(err, errStopped):
 	case errors.Is(err, finder.ErrDuplicate) && (s.cloned || s.moves > 0 && c.badDisk == s): // an old disk may not know its own claim
 		c.counts["exits of replaced processes"]++
-	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.ENOSPC):
-		c.counts["exits for disk errors"]++
 	case c.badDisk == s && strings.Contains(err.Error(), "move the folder aside"):
 		s.Disk().Wipe()
+	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.ENOSPC) && !served:
+		c.counts["exits for disk errors"]++
 	default:
 		c.violate("node: %s failed for no good reason: %v", s, err)
 	}

@@ -139,7 +139,7 @@ func (c *cluster) mayDamage(s *server) bool {
 	if c.badDisk != nil && c.badDisk != s || c.dataLost || c.shape.Copies < 2 || !c.latest.Formed {
 		return false
 	}
-	c.badDisk = s
+	c.badDisk, s.everDamaged = s, true
 	return true
 }
 
