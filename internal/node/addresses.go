@@ -14,9 +14,12 @@ const saveRetry = 500 * time.Millisecond
 
 // addresses is what a node keeps in its identity file to find the others. It belongs to the control loop.
 type addresses struct {
-	directory       *partmap.Map
-	edition         uint64 // of the address book
+	identity               // as on disk
+	edition         uint64 // of the address book in it
 	saving, failing bool
+
+	claim   peer.Claim // the node's own, which the book gets only once it is saved
+	claimed func()     // nil unless that is awaited
 }
 
 // startFinder makes the node answer under its id, and fails if another process does so already.
@@ -24,10 +27,10 @@ func (m *member) startFinder(id *identity) error {
 	book := &m.endpoint.Book
 	book.Learn(id.Claims...)
 	book.MarkSaved(book.Edition())
-	m.saved = addresses{directory: id.Directory, edition: book.Edition()}
+	m.saved = addresses{identity: *id, edition: book.Edition()}
 	m.finder = finder.New(finder.Config{
 		Endpoint: m.endpoint, Loop: m.control, Home: id.Directory.Node(id.Node).PeerAddr,
-		Map: m.view.Load, Seeds: func() []string { return *m.seeds.Load() }, Led: m.led, Fail: m.fail, Log: m.cfg.Log,
+		Map: m.view.Load, Seeds: func() []string { return *m.seeds.Load() }, Save: m.saveClaim, Led: m.led, Fail: m.fail, Log: m.cfg.Log,
 	})
 	book.Contests, book.Changed = m.contests, func() {
 		m.finder.Post()
@@ -49,36 +52,46 @@ func (m *member) contests(c peer.Claim) bool {
 // problem says why this node takes no part in elections, if it should and does not.
 func (m *member) problem() string { return cmp.Or(m.finder.Problem(), m.agent.Problem()) }
 
+func (m *member) saveClaim(c peer.Claim, saved func()) {
+	m.saved.claim, m.saved.claimed = c, saved
+	m.saveAddresses()
+}
+
 // saveAddresses writes the identity file if the voters or any address have changed.
 func (m *member) saveAddresses() {
-	if m.member.Load() == nil || m.saved.saving {
-		return // MapChanged, or the write under way, calls it again
+	s, view, book := &m.saved, m.view.Load(), &m.endpoint.Book
+	if s.saving {
+		return // it is called again after that write
 	}
-	view, book, directory := m.view.Load(), &m.endpoint.Book, m.saved.directory
-	if self := view.Node(m.Self()); self != nil && self.Boot == m.boot {
-		directory = view.Directory(self.ID)
+	id, claimed := s.identity, s.claimed
+	if self := view.Node(id.Node); self != nil && self.Boot == m.boot {
+		id.Directory = view.Directory(id.Node)
 		book.Forget(func(id partmap.NodeID) bool { return id <= view.LastNode && view.Node(id) == nil })
 	}
 	claims, edition := book.Since(0)
-	if edition == m.saved.edition && slices.EqualFunc(directory.Nodes, m.saved.directory.Nodes, func(a, b *partmap.Node) bool {
+	if id.Claims = claims; claimed != nil {
+		id.Claims = append(claims, s.claim)
+	} else if edition == s.edition && slices.EqualFunc(id.Directory.Nodes, s.Directory.Nodes, func(a, b *partmap.Node) bool {
 		return a.PeerAddr == b.PeerAddr && a.Voter == b.Voter
 	}) {
 		return
 	}
-	m.saved.saving = true
-	id := &identity{Node: m.Self(), Directory: directory, Lease: m.env.Lease, Claims: claims}
+	s.saving = true
 	m.host.Go(func() {
-		err := m.folder.saveIdentity(id)
+		err := m.folder.saveIdentity(&id)
 		if err != nil {
 			m.host.Sleep(saveRetry)
 		}
 		m.control.Do(func() {
-			if m.saved.saving = false; err == nil {
-				m.saved = addresses{directory: directory, edition: edition}
-				book.MarkSaved(edition)
-			} else if !m.saved.failing {
-				m.saved.failing = true
-				m.cfg.Log.Warn("cannot save the other nodes' addresses, and will keep trying", "error", err)
+			if err != nil && !s.failing {
+				m.cfg.Log.Warn("cannot save the nodes' addresses, and will keep trying", "error", err)
+			}
+			if s.saving, s.failing = false, err != nil; err == nil {
+				s.identity, s.edition = id, edition
+				if book.MarkSaved(edition); claimed != nil {
+					s.claimed = nil
+					claimed()
+				}
 			}
 			m.saveAddresses()
 		})

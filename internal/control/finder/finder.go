@@ -45,7 +45,7 @@ const (
 // ErrDuplicate stops a process whose node runs, or has since run, at another address.
 var ErrDuplicate = errors.New("two processes have run from copies of one folder")
 
-// Config is what a finder needs of its node. The functions may be called by any thread.
+// Config is what a finder needs of its node. The functions but Save may be called by any thread.
 type Config struct {
 	Endpoint *peer.Endpoint // held, until the finder releases it
 	Loop     *loop.Loop
@@ -53,6 +53,8 @@ type Config struct {
 	Home  string
 	Map   func() *partmap.Map // may be just a directory
 	Seeds func() []string
+	// Save puts a claim on the node's disk and then calls saved, both on the loop.
+	Save func(c peer.Claim, saved func())
 	// Led reports whether the node knows of a controller.
 	Led  func() bool
 	Fail func(error)
@@ -71,6 +73,7 @@ type Finder struct {
 	startErr  error
 	stopped   bool
 	sure      bool // of its address
+	claiming  bool // its claim is on the way to the disk
 	loaded    bool
 	problem   atomic.Pointer[string]
 
@@ -123,7 +126,7 @@ func (f *Finder) Problem() string {
 func (f *Finder) lastAddr() string { return f.Endpoint.Book.Addr(f.self, f.Home) }
 
 func (f *Finder) run() {
-	if f.startedAt == 0 || f.stopped {
+	if f.startedAt == 0 || f.stopped || f.claiming {
 		return
 	}
 	switch now, last := f.host.Now(), f.lastAddr(); {
@@ -207,12 +210,19 @@ func (f *Finder) move(last string, now host.Instant) {
 		f.task.RunBy(now.Add(askInterval))
 		return
 	}
-	f.Log.Info("this node has a new address", "old", last, "new", f.Endpoint.PeerAddr)
-	f.Endpoint.Book.Learn(peer.Claim{Node: f.self, Serial: f.Endpoint.Book.Latest(f.self).Serial + 1, Addr: f.Endpoint.PeerAddr})
-	f.becomeSure()
-	for _, p := range witnesses { // they may know no other way to this node
-		f.start(p, "", now)
-	}
+	// The disk comes first, or the next start could take this process for a rival.
+	claim := peer.Claim{Node: f.self, Serial: f.Endpoint.Book.Latest(f.self).Serial + 1, Addr: f.Endpoint.PeerAddr}
+	f.claiming = true
+	f.problem.Store(new("it has a new address, and is saving that"))
+	f.Save(claim, func() {
+		f.Log.Info("this node has a new address", "old", last, "new", claim.Addr)
+		f.claiming = false
+		f.Endpoint.Book.Learn(claim)
+		f.becomeSure()
+		for _, p := range witnesses { // they may know no other way to this node
+			f.start(p, "", f.host.Now())
+		}
+	})
 }
 
 // search asks around while there is no controller, in case the others have moved or this process has been replaced.
