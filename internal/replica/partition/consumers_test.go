@@ -61,6 +61,24 @@ func TestResetOutlivesTheOwnerAndTheActive(t *testing.T) {
 	want(t, "the position", claim.Seq, 2)
 }
 
+func TestLossIsToldThoughItsEpochNeverOpened(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.save(a, b, c)
+	a.commit(a.claim(), a.now(), false)
+	k.epoch(partmap.ForcedRecovery, set(b, c))
+	for range 2 {
+		k.epoch(partmap.Settle, set(b, c))
+	}
+	k.settle(k.nodes...)
+	claim := b.claim()
+	want(t, "rewound to the position", claim.Rewound && claim.Keep == 1, true)
+
+	b.commit(claim, b.now(), false)
+	k.epoch(partmap.Settle, set(c, b))
+	k.settle(k.nodes...)
+	want(t, "rewound again", c.claim().Rewound, false)
+}
+
 func TestLossIsToldUntilACommitAfterDelivery(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	for _, cause := range []partmap.Cause{partmap.ForcedRecovery, partmap.Settle} {
