@@ -246,9 +246,11 @@ func table() []group {
 			local("TIME", 1, timeNow, "Returns the clock that deadlines use.").inScripts(),
 		}},
 		{"once", "Tagged requests", []*Spec{
+			session("ONCE.OPEN tag partition", 3, "Returns a new id, for numbering writes.").outsideMulti(),
 			session("ONCE.READ tag partition protocol count argument [argument ...]", -6, "Runs commands that only read, and answers under a tag.").outsideMulti(),
 			session("ONCE.UNWATCH tag partition name [name ...]", -4, "Ends named watches.").outsideMulti(),
 			session("ONCE.WATCH tag partition name key [key ...]", -5, "Watches keys under a name.").outsideMulti(),
+			session("ONCE.WRITE tag partition protocol id number floor [count argument ...]", -7, "Runs commands at most once, and answers under a tag.").outsideMulti(),
 		}},
 		{"changes", "Streams", []*Spec{
 			streams("CHANGES.BIND partition name [RESYNC] [PREFIX prefix ...]", -3, "Ties a named consumer to its options, or checks them."),

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -26,6 +27,7 @@ type executor struct {
 	replies
 	request partition.Request
 	op      operation
+	status  once.Status // of a lane's operation
 	// busy says that another thread is working for it, which may use everything but replies.
 	busy bool
 	// busyOn is the copy that the work is running on, if it is a job with keys.
@@ -66,23 +68,34 @@ func (x *executor) locate(k *keeper.Keeper, p record.PartitionID) (*partition.Co
 func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 	start := len(x.out.Buf)
 	writes, grows, plain := j.traits()
+	missesScript := j.tagged && !plain && j.missesScript(x.Server)
 	t := &x.worker.txn
 	if x.op.slow {
 		t = &partition.Txn{}
 	}
-	if v := c.Begin(t, j.slot, writes, &x.request); v.Outcome != partition.Go {
+	if v := c.Begin(t, j.slot, writes, &x.request); v.Outcome != partition.Go || j.numbered != nil && !x.takeTurn(j, t) {
 		return v
+	}
+	if grows && t.Full != partition.NoLimit {
+		j.fail(limitErrors[t.Full])
 	}
 	var g partition.Gate
 	var err error
 	switch {
-	case grows && t.Full != partition.NoLimit:
+	case j.failure != "" && j.numbered == nil:
 		t.Abort(false)
-		x.out.Error(limitErrors[t.Full])
+		x.out.Error(j.failure)
+		return partition.Verdict{}
+	case j.failure != "":
+		x.out.Error(j.failure)
+		err = j.commit(t, false, x.out.Buf[start:], &g)
+	case missesScript:
+		t.Abort(false)
+		x.refuseTag(errNoScript)
 		return partition.Verdict{}
 	case !t.Unchanged(j.watches):
 		x.out.NullArray()
-		err, writes = t.Commit(false, &g), false
+		err, writes = j.commit(t, false, x.out.Buf[start:], &g), false
 	case x.op.slow:
 		t.Detach()
 		x.busyOn = c
@@ -92,19 +105,23 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 		if !plain {
 			t.Detach()
 		}
-		err = finish(t, !plain, j.run(&x.call, t, command.QuickSteps), &g)
+		err = j.run(&x.call, t, command.QuickSteps)
+		err = j.finish(t, !plain, err, x.out.Buf[start:], &g)
 	}
 	if err == nil {
 		x.hold(&g, start, writes).watched = j.watched
 		return partition.Verdict{}
 	}
 	x.out.Buf = x.out.Buf[:start]
-	if overBudget := errors.Is(err, command.ErrOverBudget) || errors.Is(err, errOnlyExpired); overBudget || errors.Is(err, partition.ErrEpochChanged) {
-		x.op.slow = overBudget
-		return x.attempt(j, c)
+	switch x.op.slow = errors.Is(err, command.ErrOverBudget) || errors.Is(err, errOnlyExpired); {
+	case x.op.slow, errors.Is(err, partition.ErrEpochChanged):
+	case j.numbered != nil:
+		j.fail(jobError(err))
+	default:
+		x.out.Error(jobError(err))
+		return partition.Verdict{}
 	}
-	x.out.Error(jobError(err))
-	return partition.Verdict{}
+	return x.attempt(j, c)
 }
 
 // runKeyless runs a job that needs no copy.
@@ -129,14 +146,18 @@ func (x *executor) runElsewhere(j *job, t *partition.Txn, writes bool) {
 		var g partition.Gate
 		err := j.run(&command.Call{Out: out, Client: client, Server: x.Server}, t, command.FullSteps)
 		if t != nil {
-			err = finish(t, true, err, &g)
+			err = j.finish(t, true, err, out.Buf, &g)
 		}
 		if err != nil {
 			out.Buf = out.Buf[:0]
 		}
+		retry := func() { x.continueWith(func() bool { return x.owner.retry(j) }) }
 		switch {
 		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errOnlyExpired):
-			return func() { x.continueWith(func() bool { return x.owner.retry(j) }) }
+			return retry
+		case err != nil && j.numbered != nil:
+			j.fail(jobError(err))
+			return retry
 		case err != nil:
 			out.Error(jobError(err))
 		case t != nil:

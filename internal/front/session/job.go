@@ -26,22 +26,26 @@ type step struct {
 
 // job is what makes one log record: a command, a script or a transaction.
 type job struct {
-	steps   []step
-	slot    int // or -1 if it has no keys
-	exec    bool
-	access  command.Access // at EXEC, for each attempt to start from
-	tagged  bool           // it came on a link
-	failure string         // the error that is its reply, if that is known without running it
-	watched bool
-	watches []partition.Watch // until they have been checked
+	steps    []step
+	slot     int // or -1 if it has no keys
+	exec     bool
+	access   command.Access      // at EXEC, for each attempt to start from
+	tagged   bool                // it came on a link
+	numbered *partition.Numbered // if it is such a write
+	failure  string              // the error that is its reply, if that is known without running it
+	watched  bool
+	watches  []partition.Watch // until they have been checked
 }
+
+// fail leaves the job nothing to do but give an error.
+func (j *job) fail(text string) { j.failure, j.steps, j.watches = text, nil, nil }
 
 func (j *job) writes() bool {
 	return slices.ContainsFunc(j.steps, func(st step) bool { return st.spec.Write })
 }
 
 func (j *job) traits() (writes, grows, plain bool) {
-	plain = true
+	writes, plain = j.numbered != nil, true
 	for _, st := range j.steps {
 		writes, grows, plain = writes || st.spec.Write, grows || st.spec.Grows && st.spec.Scope == command.Keyed, plain && st.spec.Scope == command.Keyed
 	}
@@ -56,7 +60,7 @@ func (j *job) missesScript(srv *Server) bool {
 
 // clone lets a job outlive its caller's stack. A session's arguments stay put until its operation ends, but a link reads on.
 func (j *job) clone() *job {
-	clone := &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, tagged: j.tagged, watched: j.watched}
+	clone := &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, tagged: j.tagged, numbered: j.numbered, watched: j.watched}
 	if j.tagged {
 		clone.watches = slices.Clone(j.watches)
 		for i := range clone.steps {
@@ -77,13 +81,22 @@ func ownArgs(args [][]byte) [][]byte {
 // errOnlyExpired says that a job met so many due keys that only their expiry was logged. It must run again.
 var errOnlyExpired = errors.New("only expiries were logged")
 
-func finish(t *partition.Txn, detached bool, err error, g *partition.Gate) error {
+// finish ends the Txn of a job that has run, and given that error and reply.
+func (j *job) finish(t *partition.Txn, detached bool, err error, reply []byte, g *partition.Gate) error {
 	if t.Tx.KeepOnlyExpiries() {
+		t.KeepTurn()
 		return cmp.Or(t.Commit(detached, g), errOnlyExpired)
 	}
 	if err != nil {
 		t.Abort(detached)
 		return err
+	}
+	return j.commit(t, detached, reply, g)
+}
+
+func (j *job) commit(t *partition.Txn, detached bool, reply []byte, g *partition.Gate) error {
+	if j.numbered != nil {
+		t.Reply(reply)
 	}
 	return t.Commit(detached, g)
 }
@@ -131,6 +144,11 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 			err := command.RunScript(call, b)
 			if call.Client.Restore(access); err != nil {
 				return err
+			}
+		case st.spec.Scope == command.Sweep: // a numbered FLUSHALL, which is one step on one partition
+			if sweeper := st.spec.Start(call); sweeper != nil {
+				sweeper.Step(t.Tx)
+				sweeper.Finish(call.Out)
 			}
 		case st.spec.Scope == command.Session:
 			call.Out.OK() // UNWATCH, which EXEC implies

@@ -16,7 +16,6 @@ const (
 	keptLaneBytes = 8 << 10
 
 	errInDoubt   = "TRYAGAIN The write may or may not have been saved"
-	errNoScript  = "NOSCRIPT No matching script. Please use EVAL."
 	errElsewhere = "ERR the keys are not in the partition that the request names"
 	errNotTagged = "ERR the command cannot run in a tagged request"
 	errReadOnly  = "ERR ONCE.READ cannot run a command that may write"
@@ -31,12 +30,12 @@ type lane struct {
 	copy      *partition.Copy
 	firstSlot int
 
-	// header is that of the operation, if one is running, and status what its answer will say.
-	header  once.Header
-	status  once.Status
-	running bool
-	steps   []step // room for its job's
-	queue   []taggedRequest
+	// header is that of the operation, if one is running.
+	header   once.Header
+	numbered partition.Numbered
+	running  bool
+	steps    []step // room for its job's
+	queue    []taggedRequest
 
 	watches map[uint64]namedWatch
 
@@ -184,13 +183,8 @@ func (l *lane) turnAway(v partition.Verdict) (done bool) {
 	if v.Outcome == partition.Wait && l.park(v.Until, partition.Deadline) {
 		return false
 	}
-	l.refuse(l.refusalFor(v).wording(l.firstSlot))
+	l.refuseTag(l.refusalFor(v).wording(l.firstSlot))
 	return true
-}
-
-func (l *lane) refuse(why string) {
-	l.worker.refusals.Add(1)
-	l.status, l.out.Buf = once.Retry, append(l.out.Buf, why...)
 }
 
 // perform is the first step of a request.
@@ -204,12 +198,15 @@ func (l *lane) perform(args [][]byte) (done bool) {
 		return true
 	case l.shut.Load():
 		return l.turnAway(partition.Verdict{Outcome: partition.Down})
+	case verb == once.Open:
+		return l.open()
 	case verb == once.Watch:
 		return l.watch(args)
 	}
 	j := job{slot: -1, access: l.client.Access, tagged: true}
-	j.failure = l.assemble(&j, args)
-	switch {
+	switch j.failure = l.assemble(&j, args); {
+	case l.header.Verb == once.Write:
+		l.number(&j)
 	case j.failure != "":
 		l.out.Error(j.failure)
 		return true
@@ -220,10 +217,6 @@ func (l *lane) perform(args [][]byte) (done bool) {
 }
 
 func (l *lane) retry(j *job) (done bool) {
-	if j.missesScript(l.Server) {
-		l.refuse(errNoScript)
-		return true
-	}
 	v := l.attempt(j, l.copy)
 	return v.Outcome == partition.Go || l.turnAway(v)
 }
@@ -328,7 +321,7 @@ func (l *lane) sweep(st step) (done bool) {
 			if w.failure.Outcome == partition.Go {
 				w.answer()
 			} else {
-				l.refuse(l.refusalFor(w.failure).wording(l.firstSlot))
+				l.refuseTag(l.refusalFor(w.failure).wording(l.firstSlot))
 			}
 			return true
 		})

@@ -27,6 +27,7 @@ type link struct {
 	lanes map[uint32]*lane
 	// client is a copy of the session's, which may be in use on another thread.
 	client *command.Client
+	user   string
 	// touched lists the lanes that have run requests since the session last answered,
 	// and stalled those that wait for the socket to take earlier answers.
 	touched, stalled []*lane
@@ -70,7 +71,7 @@ func (s *session) tagged(verb once.Verb, args [][]byte) {
 	}
 	ln, p := s.link, record.PartitionID(h.Partition)
 	if !s.client.Matches(ln.client) {
-		ln.client = s.client.Fork()
+		ln.client, ln.user = s.client.Fork(), s.client.Labels().User
 	}
 	l := ln.lanes[uint32(p)]
 	if l == nil {

@@ -115,6 +115,9 @@ func (t *Txn) Reply(b []byte) {
 	}
 }
 
+// KeepTurn has Commit log only t's changes, and leave its number unused. It is for a write that must start again.
+func (t *Txn) KeepTurn() { t.outcome = record.Outcome{} }
+
 // sweepIDs drops the ids that have been idle for too long, and forgets those whose expiry is saved.
 func (c *Copy) sweepIDs(t *Tick) {
 	rs := &c.requests

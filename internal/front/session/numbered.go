@@ -1,0 +1,70 @@
+package session
+
+import (
+	"strconv"
+
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// A numbered write is a job like any other, with two differences. The partition's table is asked first
+// whether it is to run, and its reply is logged with its changes, whatever that reply is.
+
+const (
+	errNoScript  = "NOSCRIPT No matching script. Please use EVAL."
+	errOutOfTurn = "TRYAGAIN The write is out of turn: an earlier number has yet to run, or it is outside the window"
+)
+
+// open gives the link's user a new id.
+func (l *lane) open() (done bool) {
+	id, g, v := l.copy.OpenID(l.session.link.user, l.host.Random(), &l.request)
+	if v.Outcome != partition.Go {
+		return l.turnAway(v)
+	}
+	start := len(l.out.Buf)
+	l.out.Buf = strconv.AppendUint(l.out.Buf, uint64(id), 10)
+	l.hold(&g, start, true)
+	return true
+}
+
+// number makes a job the write that the lane's header names.
+func (l *lane) number(j *job) {
+	h := &l.header
+	l.numbered = partition.Numbered{User: l.session.link.user, ID: record.RequestID(h.ID), Number: h.Number, Floor: h.Floor}
+	if j.numbered = &l.numbered; j.failure != "" {
+		j.fail(j.failure)
+		j.slot = l.firstSlot
+	}
+}
+
+// takeTurn reports whether a numbered write is to run. If not, it has ended t and queued the answer.
+func (x *executor) takeTurn(j *job, t *partition.Txn) (runs bool) {
+	var g partition.Gate
+	start := len(x.out.Buf)
+	x.status = once.Done
+	switch turn, reply := t.TakeTurn(j.numbered, &g); turn {
+	case partition.Runs:
+		if len(j.steps) == 0 && !j.exec && j.failure == "" {
+			x.status = once.Skipped
+		}
+		return true
+	case partition.OutOfTurn:
+		x.refuseTag(errOutOfTurn)
+		return false
+	case partition.Gone:
+		x.status = once.Gone
+	case partition.Repeated:
+		if x.out.Buf = append(x.out.Buf, reply...); reply == "" {
+			x.status = once.Skipped
+		}
+	}
+	x.hold(&g, start, true)
+	return false
+}
+
+// refuseTag makes a lane's answer a refusal.
+func (x *executor) refuseTag(why string) {
+	x.worker.refusals.Add(1)
+	x.status, x.out.Buf = once.Retry, append(x.out.Buf, why...)
+}
