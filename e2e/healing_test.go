@@ -14,7 +14,6 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/testing/drill"
-	"example.com/baton/internal/testing/faults"
 	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 )
@@ -45,9 +44,9 @@ func TestABadDiskIsRefilled(t *testing.T) {
 	image := filepath.Join(t.TempDir(), "image")
 	for name, spoil := range map[string]func(*testcluster.Node) error{
 		"empty": (*testcluster.Node).Wipe,
-		"old":   func(n *testcluster.Node) error { return faults.RestoreImage(n, image) },
+		"old":   func(n *testcluster.Node) error { return testcluster.RestoreImage(n, image) },
 		"corrupt": func(n *testcluster.Node) error {
-			return faults.Garble(n.Dir, rand.New(rand.NewPCG(1, 1)))
+			return testcluster.Garble(n.Dir, rand.New(rand.NewPCG(1, 1)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -60,7 +59,7 @@ func TestABadDiskIsRefilled(t *testing.T) {
 				}
 				noError(t, r.Timely(ctx, func() error {
 					if name == "old" {
-						restart(func(n *testcluster.Node) error { return faults.SaveImage(n.Dir, image) })
+						restart(func(n *testcluster.Node) error { return testcluster.SaveImage(n.Dir, image) })
 					}
 					return r.KeepsPlaces(ctx, 8<<20, func() error {
 						restart(spoil)

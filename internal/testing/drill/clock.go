@@ -11,22 +11,6 @@ import (
 	"example.com/baton/internal/control/admin"
 )
 
-// clockPlant shifts the time of day by what a link beside the node's folder says.
-const clockPlant = `package system
-
-import (
-	"os"
-	"slices"
-	"time"
-)
-
-func plantedSkew() time.Duration {
-	text, _ := os.Readlink(os.Args[slices.Index(os.Args, "--dir")+1] + ".skew")
-	d, _ := time.ParseDuration(text)
-	return d
-}
-`
-
 // WrongClock sets the clocks of the controller and another node, which must be planted programs, an
 // hour ahead and an hour behind. After a while it restarts each, still wrong. The on-sale would
 // find any seat that was freed early or late.

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -55,8 +57,10 @@ func Run(ctx context.Context, o Options, script Script) (err error) {
 			return err
 		}
 		defer os.RemoveAll(dir)
-		if o.Binary, err = buildPlanted(dir); err != nil {
-			return err
+		o.Binary = filepath.Join(dir, "baton")
+		plant := exec.CommandContext(ctx, "go", "run", "example.com/baton/internal/testing/planted", "--build", o.Binary, "hang", "wrong-clock")
+		if out, err := plant.CombinedOutput(); err != nil {
+			return fmt.Errorf("build with planted faults: %w\n%s", err, out)
 		}
 	}
 	o.Flags = slices.Concat([]string{

@@ -19,30 +19,6 @@ const (
 	HangLocking = syscall.SIGUSR2 // it holds a partition's lock
 )
 
-const hangPlant = `package partition
-
-import (
-	"os"
-	"os/signal"
-	"syscall"
-)
-
-var planted = make(chan os.Signal, 1)
-
-func init() { signal.Notify(planted, syscall.SIGUSR1, syscall.SIGUSR2) }
-
-func (c *Copy) plantedHang() {
-	select {
-	case s := <-planted:
-		if s == syscall.SIGUSR2 {
-			c.lock()
-		}
-		select {}
-	default:
-	}
-}
-`
-
 // Hang hangs a worker of the controller, which must be a planted program. The watchdog must
 // show where, and the node be failed over, within the Limit.
 func Hang(kind syscall.Signal) Script {

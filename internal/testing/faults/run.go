@@ -1,4 +1,4 @@
-// Package faults breaks a real local cluster under a recorded workload.
+// Package faults plays a random plan of testcluster's faults on a real local cluster, under a recorded workload.
 package faults
 
 import (

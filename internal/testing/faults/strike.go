@@ -84,7 +84,7 @@ func (r *run) image(n *testcluster.Node) string { return filepath.Join(r.images(
 func (r *run) prepareDisk(ctx context.Context, f fault) error {
 	if f.kind == OldDisk {
 		stop := fault{kind: Kill}
-		if err := r.outage(ctx, stop, f.nodes[:1], func(n *testcluster.Node) error { return SaveImage(n.Dir, r.image(n)) }); err != nil {
+		if err := r.outage(ctx, stop, f.nodes[:1], func(n *testcluster.Node) error { return testcluster.SaveImage(n.Dir, r.image(n)) }); err != nil {
 			return err
 		}
 	}
@@ -97,9 +97,9 @@ func (r *run) spoil(kind Kind, n *testcluster.Node, random *rand.Rand) error {
 	case Wipe:
 		return n.Wipe()
 	case OldDisk:
-		return RestoreImage(n, r.image(n))
+		return testcluster.RestoreImage(n, r.image(n))
 	case Corrupt:
-		where, err := FlipBit(n.Dir, random)
+		where, err := testcluster.FlipBit(n.Dir, random)
 		if err == nil {
 			r.Logf("  flipped a bit in %s", where)
 		}

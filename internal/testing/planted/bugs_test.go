@@ -14,7 +14,7 @@ import (
 )
 
 func TestEveryBugStillFitsTheSource(t *testing.T) {
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, faults) {
 		files, err := b.sources("../../..")
 		if err != nil {
 			t.Error(err)

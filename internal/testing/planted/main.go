@@ -3,6 +3,8 @@
 // catch it. It then runs the same test and seeds with no bug, since a catch means nothing if they fail anyway.
 //
 //	go run ./internal/testing/planted [--long] [NAME...]
+//
+// With --build it only builds baton with the named bugs or faults, for a drill or for baton-faults to run.
 package main
 
 import (
@@ -27,9 +29,10 @@ var seeds = map[odds]int{common: 2_000, rare: 30_000}
 
 func main() {
 	long := flag.Bool("long", false, "also search for the bugs that the simulator seldom meets")
+	program := flag.String("build", "", "only build baton with the named bugs or faults, at this `path`")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := hunt(ctx, flag.Args(), *long)
+	err := hunt(ctx, flag.Args(), *long, *program)
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, "planted:", err)
 		os.Exit(1)
@@ -47,8 +50,14 @@ type trial struct {
 	missed  []error
 }
 
-func hunt(ctx context.Context, names []string, long bool) error {
-	chosen, err := choose(names)
+func hunt(ctx context.Context, names []string, long bool, program string) error {
+	known := bugs
+	if program != "" {
+		if known = slices.Concat(bugs, faults); len(names) == 0 {
+			return errors.New("name what to plant")
+		}
+	}
+	chosen, err := choose(known, names)
 	if err != nil {
 		return err
 	}
@@ -61,6 +70,9 @@ func hunt(ctx context.Context, names []string, long bool) error {
 		return err
 	}
 	defer os.RemoveAll(t.scratch)
+	if program != "" {
+		return buildProgram(ctx, t.root, t.scratch, program, chosen)
+	}
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(1 + runtime.GOMAXPROCS(0)/8) // a build is mostly serial, and a search takes every core
@@ -77,16 +89,16 @@ func hunt(ctx context.Context, names []string, long bool) error {
 	return nil
 }
 
-func choose(names []string) (chosen []bug, err error) {
+func choose(known []bug, names []string) (chosen []bug, err error) {
 	if len(names) == 0 {
 		return bugs, nil
 	}
 	for _, name := range names {
-		i := slices.IndexFunc(bugs, func(b bug) bool { return b.name == name })
+		i := slices.IndexFunc(known, func(b bug) bool { return b.name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("there is no bug %q in internal/testing/planted", name)
 		}
-		chosen = append(chosen, bugs[i])
+		chosen = append(chosen, known[i])
 	}
 	return chosen, nil
 }

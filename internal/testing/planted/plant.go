@@ -8,8 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-
-	"example.com/baton/internal/testing/overlay"
 )
 
 // bug is one mistake, and the checks that must notice it.
@@ -38,13 +36,13 @@ const (
 	unseen             // no search has caught it, so it is left to its test
 )
 
-// edit replaces text that occurs exactly once in a file under internal/.
+// edit replaces text that occurs exactly once in a file under internal/. Without old, it adds the file.
 type edit struct{ file, old, new string }
 
-func (b *bug) sources(root string) (overlay.Files, error) {
-	files := overlay.Files{}
+func (b *bug) sources(root string) (overlay, error) {
+	files := overlay{}
 	for _, e := range b.edits {
-		if err := files.Replace(filepath.Join(root, "internal", e.file), e.old, e.new); err != nil {
+		if err := files.replace(filepath.Join(root, "internal", e.file), e.old, e.new); err != nil {
 			return nil, fmt.Errorf("update %s in internal/testing/planted: %w", b.name, err)
 		}
 	}
@@ -63,7 +61,7 @@ func (b *bug) plant(root, scratch string) (*build, error) {
 	if err != nil {
 		return nil, err
 	}
-	flag, err := files.Write(dir)
+	flag, err := files.write(dir)
 	return &build{root, dir, flag}, err
 }
 
@@ -76,6 +74,22 @@ func (b *build) compile(ctx context.Context, pkg string, verb ...string) (binary
 		return "", fmt.Errorf("compile %s: %w\n%s", pkg, err, out)
 	}
 	return binary, nil
+}
+
+// buildProgram builds baton as it ships, but with all the chosen bugs and faults.
+func buildProgram(ctx context.Context, root, scratch, program string, chosen []bug) error {
+	all := bug{name: "program"}
+	for _, b := range chosen {
+		all.edits = append(all.edits, b.edits...)
+	}
+	planted, err := all.plant(root, scratch)
+	if err != nil {
+		return err
+	}
+	if out, err := run(ctx, "", "go", "build", "-buildvcs=false", planted.overlay, "-o", program, "example.com/baton/cmd/baton"); err != nil {
+		return fmt.Errorf("%w\n%s", err, out)
+	}
+	return nil
 }
 
 func run(ctx context.Context, dir, program string, args ...string) (string, error) {

@@ -1,4 +1,4 @@
-package faults
+package testcluster
 
 import (
 	"bytes"
@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/testing/testcluster"
 )
 
 // logName is the node's output. It is no part of its disk: it outlives a wipe.
@@ -26,7 +25,7 @@ func SaveImage(dir, image string) error {
 }
 
 // RestoreImage kills a node, and moves an image back in place of its folder.
-func RestoreImage(n *testcluster.Node, image string) error {
+func RestoreImage(n *Node, image string) error {
 	return errors.Join(n.Wipe(), os.CopyFS(n.Dir, os.DirFS(image)), os.RemoveAll(image))
 }
 

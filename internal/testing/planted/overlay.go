@@ -1,5 +1,4 @@
-// Package overlay lets go build see edited source files, while the source tree is not touched.
-package overlay
+package main
 
 import (
 	"encoding/json"
@@ -9,11 +8,15 @@ import (
 	"strings"
 )
 
-// Files is the text of edited and added files, by their paths in the source tree.
-type Files map[string]string
+// overlay is the text of edited and added files, by their paths. It lets go build see them, while the source tree is not touched.
+type overlay map[string]string
 
-// Replace edits a file at an anchor, which must occur in it exactly once.
-func (files Files) Replace(path, anchor, with string) error {
+// replace edits a file at an anchor, which must occur in it exactly once. With no anchor it adds the file.
+func (files overlay) replace(path, anchor, with string) error {
+	if anchor == "" {
+		files[path] = with
+		return nil
+	}
 	text, edited := files[path]
 	if !edited {
 		source, err := os.ReadFile(path)
@@ -29,8 +32,8 @@ func (files Files) Replace(path, anchor, with string) error {
 	return nil
 }
 
-// Write puts the files in dir, and returns the flag that makes go build use them.
-func (files Files) Write(dir string) (flag string, err error) {
+// write puts the files in dir, and returns the flag that makes go build use them.
+func (files overlay) write(dir string) (flag string, err error) {
 	replace := map[string]string{}
 	for path, text := range files {
 		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))

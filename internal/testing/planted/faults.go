@@ -1,0 +1,60 @@
+package main
+
+// faults are what no real host lets a drill cause from outside. They are planted as bugs are, but
+// lie dormant until the drill sets them off, so nothing is expected to catch them.
+var faults = []bug{
+	{name: "hang", edits: []edit{
+		prepend("replica/partition/txn.go", "func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {", "c.plantedHang()"),
+		{file: "replica/partition/plant.go", new: hangPlant},
+	}},
+	{name: "wrong-clock", edits: []edit{
+		prepend("platform/system/system.go", "func (*Host) Wall() time.Time {", "if d := plantedSkew(); d != 0 { return time.Now().Round(0).Add(d) }"),
+		{file: "platform/system/plant.go", new: clockPlant},
+	}},
+}
+
+// prepend starts a function with a statement.
+func prepend(file, function, statement string) edit {
+	return edit{file, function, function + "\n" + statement}
+}
+
+// hangPlant stops the next worker that starts a command after a signal: with SIGUSR2, under a partition's lock.
+const hangPlant = `package partition
+
+import (
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+var planted = make(chan os.Signal, 1)
+
+func init() { signal.Notify(planted, syscall.SIGUSR1, syscall.SIGUSR2) }
+
+func (c *Copy) plantedHang() {
+	select {
+	case s := <-planted:
+		if s == syscall.SIGUSR2 {
+			c.lock()
+		}
+		select {}
+	default:
+	}
+}
+`
+
+// clockPlant shifts the time of day by what a link beside the node's folder says.
+const clockPlant = `package system
+
+import (
+	"os"
+	"slices"
+	"time"
+)
+
+func plantedSkew() time.Duration {
+	text, _ := os.Readlink(os.Args[slices.Index(os.Args, "--dir")+1] + ".skew")
+	d, _ := time.ParseDuration(text)
+	return d
+}
+`
