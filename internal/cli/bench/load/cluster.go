@@ -33,17 +33,19 @@ type node struct {
 	id                  int
 	addr                string
 	doubted, longSilent atomic.Bool
+	subscribed          atomic.Bool
 	answered            atomic.Int64 // when it last answered its monitor
 	monitor
 }
 
-// Cluster keeps the map from slots to nodes fresh. It asks Baton for what has
-// changed, with CLUSTER ACTIVES, and any other server for CLUSTER SLOTS.
+// Cluster keeps the map from slots to nodes fresh. Baton pushes what has changed, after CLUSTER FOLLOW.
+// While a node is in doubt it is also asked, with CLUSTER ACTIVES, and any other server for CLUSTER SLOTS.
 type Cluster struct {
 	target  Target
 	host    host.Host
 	owners  [Slots]atomic.Pointer[node]
 	changes atomic.Int64 // counts changes to owners
+	pushing atomic.Int32 // nodes that push the map
 	alarm   chan struct{}
 	stop    chan struct{}
 
@@ -77,6 +79,9 @@ func Connect(target Target) (*Cluster, error) {
 	errs := []error{errors.New("no node gave a whole map")}
 	for _, addr := range target.Addrs {
 		if err = c.fetch(addr); err == nil {
+			for i := 0; i < subscriptions && c.actives != nil; i++ {
+				go c.subscribe()
+			}
 			go c.watch()
 			return c, nil
 		}

@@ -10,7 +10,7 @@ import (
 
 const (
 	pollInterval = 20 * time.Millisecond
-	// quickPollInterval is for CLUSTER ACTIVES, whose answer is empty until something changes.
+	// quickPollInterval is for a Baton that pushes nothing. Its answer is empty until something changes.
 	quickPollInterval = 4 * time.Millisecond
 	// pollPerRun spaces out questions for a large CLUSTER SLOTS, which would otherwise keep slow nodes slow.
 	pollPerRun    = 10 * time.Microsecond
@@ -35,10 +35,6 @@ func (s *monitor) down(now int64) bool { return s.failed || s.asking && now-s.as
 // watch polls while any node is in doubt. Each question has its own goroutine and a
 // node has at most one outstanding, so a frozen node holds nothing up.
 func (c *Cluster) watch() {
-	interval := pollInterval
-	if c.actives != nil {
-		interval = quickPollInterval
-	}
 	for {
 		select {
 		case <-c.stop:
@@ -47,7 +43,11 @@ func (c *Cluster) watch() {
 		case <-time.After(calmInterval):
 		}
 		c.poll(Now())
-		time.Sleep(interval)
+		if c.actives != nil && c.pushing.Load() == 0 {
+			time.Sleep(quickPollInterval)
+		} else {
+			time.Sleep(pollInterval)
+		}
 	}
 }
 

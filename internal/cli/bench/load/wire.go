@@ -182,24 +182,37 @@ func (e *ReplyError) Error() string { return fmt.Sprintf("%s was answered %q", e
 
 // roundTrip sends one command and waits for its reply.
 func roundTrip(conn host.Conn, words ...string) (Reply, error) {
-	if _, err := conn.Write(AppendCommand(nil, words...)); err != nil {
+	return (&replies{conn: conn}).ask(words...)
+}
+
+// replies reads from a blocking connection, and keeps what came after the last reply.
+type replies struct {
+	conn   host.Conn
+	unread []byte
+}
+
+func (r *replies) ask(words ...string) (Reply, error) {
+	if _, err := r.conn.Write(AppendCommand(nil, words...)); err != nil {
 		return nil, err
 	}
-	var s scanner
-	for b := []byte(nil); ; {
-		b = slices.Grow(b, 512)
-		n, err := conn.Read(b[len(b):cap(b)])
-		if err != nil {
-			return nil, err
+	reply, err := r.next()
+	if err == nil && reply[0].Kind == '-' {
+		return nil, &ReplyError{Command: words[0], Text: string(reply[0].Text)}
+	}
+	return reply, err
+}
+
+func (r *replies) next() (Reply, error) {
+	for s := new(scanner); ; {
+		reply, size, err := s.scan(nil, r.unread, 1)
+		if size > 0 || err != nil {
+			r.unread = r.unread[size:]
+			return reply, err
 		}
-		b = b[:len(b)+n]
-		switch reply, size, err := s.scan(nil, b, 1); {
-		case err != nil:
+		b := slices.Grow(r.unread, 512)
+		n, err := r.conn.Read(b[len(b):cap(b)])
+		if r.unread = b[:len(b)+n]; err != nil {
 			return nil, err
-		case size > 0 && reply[0].Kind == '-':
-			return nil, &ReplyError{Command: words[0], Text: string(reply[0].Text)}
-		case size > 0:
-			return reply, nil
 		}
 	}
 }
