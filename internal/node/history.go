@@ -27,6 +27,9 @@ func (m *member) seekHistory(d *partition.Duties) {
 
 // lackingHistory counts the node's copies that are still after older history.
 func (m *member) lackingHistory() (copies int) {
+	if m.watchdog.guide.Load() != nil { // a stuck worker may hold a copy's lock
+		return 0
+	}
 	view := m.view.Load()
 	for _, c := range m.keeper.Copies.All() {
 		if view.Entries[c.ID()].Holds(m.Self()) && c.LacksHistory() {
