@@ -87,6 +87,22 @@ The test of the lease wait ran on one clock, and passed with no margin for drift
 - We expected the lease wait to be the easiest to catch. But a lease is half the failure timeout, so when a silent active is replaced it has run out anyway.
 - We expected the race test to find the lock inversion. It never takes a consumer's list of ready streams, and the rank check sees only the paths that run.
 
+## Bugs that the simulator cannot meet
+
+Before the write path was rebuilt, a review planted more, and neither the storage packages' tests nor 500 seeds caught any. The simulator replaces the real
+host, and its workload is too light and its values too small. Each of the twelve now has a test, in `bugs_host.go` and `bugs_buffers.go`.
+
+| Bug | How a test sees it |
+|---|---|
+| The real sync of a file, a folder or a new folder's parent does nothing | A test cannot cut the power. But a seccomp filter can make one thread's syncs fail, and only a call that reaches the kernel brings the error back. |
+| The clock stops in a suspend | A time namespace shows a child process the clocks as they are after one. |
+| The active, or a replica, ignores its journal's backlog | With a disk stalled, 16 MiB of 97 on offer are sent to a replica. With either bug, 64 or more. |
+| A large record keeps a link's or a fill's buffer | Test builds overwrite each buffer on release, so the copy fails at once. |
+| No bound on unsaved records or on a record's size; a rollback spoils no snapshot | Scripted on one partition. |
+| The log is overwritten after a cut | Only by a test of the log itself. We found no way to it through the protocol, where a cut is followed by a branch record, which starts a new chunk. |
+
+The drills' hung worker and wrong clock were planted by a second copy of the overlay code. They are now entries here, and `--build` puts any entry into a real program.
+
 ## Still outside
 
 The simulator misses three, which rest on their scripted tests. It gives all nodes one failure timeout. We think that the other two are hidden by a second defence:
