@@ -16,13 +16,12 @@ type Config struct {
 	partmap.Profile
 	// Join lists peer addresses through which a node with no cluster joins one. It may be empty.
 	Join []string
-	// Secret is what peers prove to each other. It may be empty on loopback.
-	Secret string
-	// Authenticate returns a user's rights, or none for a wrong password. A
-	// connection starts with the rights of user "default" with an empty password.
-	Authenticate func(user, password string) auth.Rights
-	Version      string
-	Log          *slog.Logger
+	// Users returns who may log in, and Secrets what peers prove to each other. Each is asked
+	// at every login or handshake, so its answer may change. Nil means none.
+	Users   func() auth.Users
+	Secrets func() []string
+	Version string
+	Log     *slog.Logger
 
 	// Arena holds the keys and values. It may be nil, unless the owner wants to unmap it afterwards.
 	Arena *store.Arena

@@ -14,7 +14,6 @@ import (
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/controller"
 	"example.com/baton/internal/control/partmap"
-	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/storage/store"
 	"example.com/baton/internal/testing/simhost"
@@ -56,7 +55,7 @@ func (f *fleet) add(i int) {
 	}}
 	cfg := node.Config{
 		Profile: n.Profile, Join: []string{"n0:8000"}, Log: slog.New(slog.DiscardHandler), Arena: store.NewArena(),
-		Authenticate: func(string, string) auth.Rights { return auth.All }, Workers: 1, MaxConnections: node.DefaultMaxConnections,
+		Workers: 1, MaxConnections: node.DefaultMaxConnections,
 		MemoryLimit: 1 << 30, JournalBytes: 1 << 20, HistoryBudget: 1 << 30, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: 10 * time.Second,
 	}
 	f.Cleanup(cfg.Arena.Close)

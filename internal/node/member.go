@@ -114,7 +114,7 @@ func (m *member) Work() (steps uint64) {
 
 // Full says which limit the node is at.
 func (m *member) Full() partition.Limit {
-	if m.env.Arena.Used() >= m.cfg.MemoryLimit {
+	if m.env.Arena.Used() >= m.limits().MemoryLimit {
 		return partition.MemoryLimit
 	}
 	return m.keeper.Full()

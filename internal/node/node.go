@@ -34,6 +34,7 @@ type Node struct {
 	server    *session.Server
 	watchdog  watchdog
 	clock     agent.Clock
+	reloaded  atomic.Pointer[Limits] // nil while those of cfg hold
 
 	// entering is set once the node has, or is being given, a place in a cluster.
 	entering  atomic.Bool
@@ -74,7 +75,7 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 	}
 	n.control, n.workers = loops[0], loops[1:]
 	n.server = session.NewServer(n, session.Config{
-		Host: h, Addr: cfg.Addr, TLS: cfg.TLS, Workers: n.workers, Authenticate: cfg.Authenticate, MaxConnections: cfg.MaxConnections, IdleTimeout: cfg.IdleTimeout,
+		Host: h, Addr: cfg.Addr, TLS: cfg.TLS, Workers: n.workers, Users: cfg.Users, MaxConnections: cfg.MaxConnections, IdleTimeout: cfg.IdleTimeout,
 	})
 	n.outsider = n.endpoint(0, 0)
 	n.seeds.Store(&cfg.Join)
@@ -227,13 +228,16 @@ func (n *Node) Self() partmap.NodeID { return partmap.NodeID(n.id.Load()) }
 // ClockMs reads the clock of deadlines.
 func (n *Node) ClockMs(now host.Instant) int64 { return n.clock.NowMs(now) }
 
+// ClockUs is ClockMs in microseconds.
+func (n *Node) ClockUs(now host.Instant) int64 { return n.clock.NowUs(now) }
+
 // Info returns the figures for INFO.
 func (n *Node) Info() command.Info {
 	s := n.server.Stats()
 	info := command.Info{
 		Version: n.cfg.Version, ProcessID: os.Getpid(), UptimeMs: n.host.Now().Sub(n.startedAt).Milliseconds(),
-		Clients: s.Connections, MaxClients: n.cfg.MaxConnections, Connections: s.Accepted, Commands: s.Reads.Total + s.Writes.Total,
-		MaxMemoryBytes: n.cfg.MemoryLimit,
+		Clients: s.Connections, MaxClients: n.limits().MaxConnections, Connections: s.Accepted, Commands: s.Reads.Total + s.Writes.Total,
+		MaxMemoryBytes: n.limits().MemoryLimit,
 	}
 	if m := n.member.Load(); m != nil {
 		info.MemoryBytes = m.env.Arena.Used()
@@ -287,7 +291,7 @@ func (n *Node) servePeers(l host.Listener) {
 }
 
 func (n *Node) endpoint(cluster partmap.ID, id partmap.NodeID) *peer.Endpoint {
-	return &peer.Endpoint{Host: n.host, Secrets: func() []string { return []string{n.cfg.Secret} }, Log: n.cfg.Log, Identity: peer.Identity{
+	return &peer.Endpoint{Host: n.host, Secrets: n.cfg.Secrets, Log: n.cfg.Log, Identity: peer.Identity{
 		Cluster: cluster, Member: partmap.Member{Node: id, Boot: n.boot}, Name: n.cfg.Name, PeerAddr: n.cfg.PeerAddr,
 	}}
 }

@@ -10,6 +10,7 @@ import (
 type runningNode interface {
 	web.Node
 	Failed() <-chan error
+	Reconfigure(node.Limits)
 	Stop()
 }
 

@@ -2,7 +2,6 @@ package serve
 
 import (
 	"cmp"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -10,9 +9,7 @@ import (
 	"strings"
 	"unicode"
 
-	"example.com/baton/internal/cli/settings"
 	"example.com/baton/internal/control/partmap"
-	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/node"
 )
 
@@ -21,8 +18,9 @@ const maxLabelBytes = 128
 // plan is a node's settings, checked and made ready to use. Making one changes nothing.
 type plan struct {
 	ports
-	config             node.Config // without what depends on the machine's size
-	clientTLS, peerTLS *tls.Config
+	config node.Config // without what depends on the machine's size
+	*credentials
+	logLevel *slog.LevelVar
 }
 
 func (s *Settings) plan(version string, logTo io.Writer) (p *plan, err error) {
@@ -40,23 +38,13 @@ func (s *Settings) plan(version string, logTo io.Writer) (p *plan, err error) {
 	if err != nil {
 		return nil, err
 	}
-	users, secret, err := s.credentials()
-	if err != nil {
+	p.logLevel = new(slog.LevelVar)
+	log := s.logger(logTo, p.logLevel).With("node", profile.Name)
+	if p.credentials, err = s.credentials(p.exposed(), log); err != nil {
 		return nil, err
 	}
-	if addr := p.exposed(); addr != nil {
-		if lacks := missing(users, secret); lacks != "" {
-			return nil, fmt.Errorf("other machines can reach %s, so the node needs %s", addr, lacks)
-		}
-	}
-	log := s.logger(logTo).With("node", profile.Name)
-	if s.TLSCert != "" {
-		if p.clientTLS, p.peerTLS, err = auth.NodeTLS(s.TLSCert.String(), s.TLSKey.String(), s.TLSCA.String(), log); err != nil {
-			return nil, err
-		}
-	}
 	p.config = node.Config{
-		Profile: profile, Join: p.seeds, Secret: secret, Authenticate: users.Authenticate, Version: version, Log: log,
+		Profile: profile, Join: p.seeds, Version: version, Log: log,
 		MaxConnections: s.MaxConnections, IdleTimeout: s.IdleTimeout, JournalBytes: int64(s.JournalSize),
 		BudgetIsDefault: s.HistoryBudget == 0, HoldHistory: s.HoldHistory, FailureTimeout: s.FailureTimeout, RebuildAfter: s.RebuildAfter,
 	}
@@ -83,46 +71,13 @@ func notInLabel(r rune) bool {
 	return !unicode.IsPrint(r) || r == ' ' || r == ',' || r == unicode.ReplacementChar
 }
 
-func (c *Common) credentials() (users auth.Users, secret string, err error) {
-	users = auth.Users{}
-	if c.UsersFile != "" {
-		text, err := settings.ReadText(c.UsersFile.String())
-		if err != nil {
-			return nil, "", fmt.Errorf("users-file: %w", err)
-		}
-		if users, err = auth.ParseUsers(text); err != nil {
-			return nil, "", fmt.Errorf("users-file: %s: %w", c.UsersFile, err)
-		}
-	}
-	password, err := settings.Secret("password", c.PasswordFile)
-	if password != "" {
-		err = users.SetPassword(password)
-	}
-	if err != nil {
-		return nil, "", err
-	}
-	if secret, err = settings.Secret("secret", c.SecretFile); secret != "" && len(secret) < minSecretBytes {
-		// Whoever sees one handshake can try guesses at leisure.
-		err = fmt.Errorf("the cluster secret must be at least %d bytes long; `openssl rand -hex 32` makes a good one", minSecretBytes)
-	}
-	return users, secret, err
-}
-
-// missing names what a node lacks to be safe on a network.
-func missing(users auth.Users, secret string) string {
-	var lacks []string
-	if len(users) == 0 {
-		lacks = append(lacks, "a client password (BATON_PASSWORD, --password-file or --users-file)")
-	}
-	if secret == "" {
-		lacks = append(lacks, "a cluster secret (BATON_SECRET or --secret-file)")
-	}
-	return strings.Join(lacks, " and ")
-}
-
-func (c *Common) logger(w io.Writer) *slog.Logger {
-	var level slog.Level
+func (c *Common) level() (level slog.Level) {
 	_ = level.UnmarshalText([]byte(c.LogLevel)) // Check has tried it
+	return level
+}
+
+func (c *Common) logger(w io.Writer, level *slog.LevelVar) *slog.Logger {
+	level.Set(c.level())
 	options := &slog.HandlerOptions{Level: level}
 	if c.LogFormat == "json" {
 		return slog.New(slog.NewJSONHandler(w, options))

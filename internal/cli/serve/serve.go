@@ -2,11 +2,13 @@ package serve
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"os/signal"
 	"syscall"
 	"time"
 
@@ -19,12 +21,14 @@ import (
 // stopTimeout is well above the time that handing roles over takes. Exiting without is safe.
 const stopTimeout = 15 * time.Second
 
-// Run runs a node until ctx ends or the node fails. The process should then exit.
+// Run runs a node until ctx ends or the node fails. The process should then exit. SIGHUP reloads its settings.
 func Run(ctx context.Context, s *Settings, memory *settings.Memory, version string, logTo io.Writer) error {
-	return run(ctx, s, memory, version, logTo, startNode)
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP) // for good, or one could kill a node that is stopping
+	return run(ctx, s, memory, version, logTo, startNode, hangups)
 }
 
-func run(ctx context.Context, s *Settings, memory *settings.Memory, version string, logTo io.Writer, start startFunc) error {
+func run(ctx context.Context, s *Settings, memory *settings.Memory, version string, logTo io.Writer, start startFunc, hangups <-chan os.Signal) error {
 	p, err := s.plan(version, logTo)
 	if err != nil {
 		return err
@@ -40,27 +44,33 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 		return err
 	}
 	// h is never closed: a failed node's threads may write until the process ends, so the lock must last as long.
+	if err := guardFolder(dir, p.Users); err != nil {
+		return err
+	}
 	m, err := measure(h.Disk())
 	if err != nil {
 		return err
 	}
+	r := &reloader{settings: s, started: p, memory: memory, host: h, machine: m, log: p.config.Log}
+	r.current.Store(p.credentials)
+	p.config.Users, p.config.Secrets = r.users, r.secrets
 	s.size(&p.config, m)
 	fitDescriptors(&p.config)
 	p.config.TLS = p.clientTLS != nil
 	s.tuneRuntime(&p.config, m)
 	go tendHeap(ctx, newHugePages())
 
-	clients, err := system.Listen(p.clients.listen.String(), p.clientTLS)
+	clients, err := system.Listen(p.clients.listen.String(), r.clientTLS())
 	if err != nil {
 		return fmt.Errorf("client port: %w", err)
 	}
 	defer clients.Close()
-	peers, err := system.Listen(p.peers.listen.String(), p.peerTLS)
+	peers, err := system.Listen(p.peers.listen.String(), r.peerTLS())
 	if err != nil {
 		return fmt.Errorf("peer port: %w", err)
 	}
 	defer peers.Close()
-	site, err := p.serveHTTP()
+	site, err := p.serveHTTP(r.clientTLS())
 	if err != nil {
 		return fmt.Errorf("HTTP port: %w", err)
 	}
@@ -80,7 +90,11 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	c := p.config
 	c.Log.Info("starting", "version", version, "dir", dir, "clients", c.Addr, "peers", c.PeerAddr, "http", c.HTTPAddr,
 		"tls", p.clientTLS != nil, "workers", c.Workers, "memory_limit", c.MemoryLimit, "history_budget", c.HistoryBudget)
-	if err := p.supervise(ctx, site, func() (runningNode, error) { return start(h, c, clients, peers) }); err != nil {
+	for _, name := range memory.Forgotten {
+		c.Log.Warn("other logins were given, so the folder has forgotten these", "setting", name)
+	}
+	reloads := func(n runningNode) { r.run(ctx, hangups, n) }
+	if err := p.supervise(ctx, site, reloads, func() (runningNode, error) { return start(h, c, clients, peers) }); err != nil {
 		c.Log.Error("exiting", "error", err)
 		return err
 	}
@@ -88,20 +102,20 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	return nil
 }
 
-func (p *plan) serveHTTP() (*web.Server, error) {
+func (p *plan) serveHTTP(secured *tls.Config) (*web.Server, error) {
 	l, err := net.ListenTCP("tcp", p.http.listen)
 	if err != nil {
 		return nil, err
 	}
 	name, _ := p.http.advertise.Split()
-	site := web.New(web.Config{Authenticate: p.config.Authenticate, Hosts: []string{name}, Version: p.config.Version, Log: p.config.Log})
-	go site.Serve(l, p.clientTLS) //nolint:errcheck // it retries failed accepts, and ends when closed
+	site := web.New(web.Config{Users: p.config.Users, Hosts: []string{name}, Version: p.config.Version, Log: p.config.Log})
+	go site.Serve(l, secured) //nolint:errcheck // it retries failed accepts, and ends when closed
 	return site, nil
 }
 
 // supervise sees the node through its life. A signal need not wait for a long
 // load, because a node survives being cut short at any point.
-func (p *plan) supervise(ctx context.Context, site *web.Server, start func() (runningNode, error)) error {
+func (p *plan) supervise(ctx context.Context, site *web.Server, reloads func(runningNode), start func() (runningNode, error)) error {
 	var n runningNode
 	started := make(chan error, 1)
 	go func() {
@@ -120,6 +134,7 @@ func (p *plan) supervise(ctx context.Context, site *web.Server, start func() (ru
 		return nil
 	}
 
+	go reloads(n)
 	select {
 	case err := <-n.Failed():
 		if errors.Is(err, agent.ErrRemoved) { // no failure, so a supervisor should not restart it

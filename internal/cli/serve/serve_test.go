@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -116,11 +117,13 @@ type scriptedNode struct {
 	failed   chan error
 	attached chan struct{}
 	stopped  bool
+	hangups  chan os.Signal
 }
 
-func (n *scriptedNode) Failed() <-chan error { close(n.attached); return n.failed }
-func (n *scriptedNode) Stop()                { n.stopped = true }
-func (n *scriptedNode) Ready() error         { return nil }
+func (n *scriptedNode) Failed() <-chan error    { close(n.attached); return n.failed }
+func (n *scriptedNode) Stop()                   { n.stopped = true }
+func (n *scriptedNode) Reconfigure(node.Limits) {}
+func (n *scriptedNode) Ready() error            { return nil }
 func (n *scriptedNode) Collector() prometheus.Collector {
 	return prometheus.NewGauge(prometheus.GaugeOpts{Name: "scripted"})
 }
@@ -128,7 +131,7 @@ func (n *scriptedNode) Collector() prometheus.Collector {
 // serving runs a node until the function that it returns is called, with a fault or with nil for a signal.
 func serving(t *testing.T, dir, args string, log io.Writer) (*scriptedNode, func(fault error) error) {
 	s, memory := parse(t, dir, args)
-	n := &scriptedNode{failed: make(chan error), attached: make(chan struct{})}
+	n := &scriptedNode{failed: make(chan error), attached: make(chan struct{}), hangups: make(chan os.Signal)}
 	ctx, signal := context.WithCancel(t.Context())
 	t.Cleanup(signal)
 	done := make(chan error)
@@ -137,7 +140,7 @@ func serving(t *testing.T, dir, args string, log io.Writer) (*scriptedNode, func
 		done <- run(ctx, s, memory, "test", log, func(h host.Host, config node.Config, _, _ host.Listener) (runningNode, error) {
 			process, n.config = h, config
 			return n, nil
-		})
+		}, n.hangups)
 	}()
 	select {
 	case err := <-done:
@@ -193,8 +196,8 @@ func TestANodesLife(t *testing.T) {
 	}
 
 	again, end := serving(t, dir, "", &log)
-	if c := again.config; c.Profile != first.config.Profile || c.Secret != goodSecret ||
-		c.Authenticate("default", "") != 0 || c.Authenticate("default", "hunter2") != auth.All {
+	if c := again.config; c.Profile != first.config.Profile || !slices.Equal(c.Secrets(), []string{goodSecret}) ||
+		c.Users().Authenticate("default", "") != 0 || c.Users().Authenticate("default", "hunter2") != auth.All {
 		t.Errorf("a bare restart gave %+v", c)
 	}
 	fault := errors.New("sync failed")

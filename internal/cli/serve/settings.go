@@ -16,7 +16,6 @@ import (
 
 const (
 	maxWorkers        = 256
-	minSecretBytes    = 16
 	minFailureTimeout = 50 * time.Millisecond
 	maxFailureTimeout = time.Minute
 	minBudget         = 1 << 20

@@ -70,16 +70,22 @@ func Load(flags *pflag.FlagSet) (*Memory, error) {
 }
 
 // Reload fills new flags as a restart with the same arguments would, so it sees edits to the file.
-// It trusts m over the folder, and changes neither.
-func (m *Memory) Reload(flags *pflag.FlagSet) error {
+// It trusts m over the folder, and changes neither. It returns the settings that differ from the start's.
+func (m *Memory) Reload(flags *pflag.FlagSet) (changed []string, err error) {
 	for name, text := range m.arguments {
 		if flag := flags.Lookup(name); flag != nil {
 			if err := set(flag, text); err != nil {
-				return fmt.Errorf("--%s: %w", name, err)
+				return nil, fmt.Errorf("--%s: %w", name, err)
 			}
 		}
 	}
-	return new(Memory).load(flags, func(string) (map[string]string, error) { return maps.Clone(m.next), nil })
+	err = new(Memory).load(flags, func(string) (map[string]string, error) { return maps.Clone(m.next), nil })
+	flags.VisitAll(func(f *pflag.Flag) {
+		if f.Value.String() != m.flags.Lookup(f.Name).Value.String() {
+			changed = append(changed, f.Name)
+		}
+	})
+	return changed, err
 }
 
 func (m *Memory) load(flags *pflag.FlagSet, recall func(dir string) (map[string]string, error)) error {

@@ -310,7 +310,7 @@ func TestReloadSeesEditsAndKeepsTheRest(t *testing.T) {
 	write(t, config, "workers: 2\nzone: edited")
 	write(t, filepath.Join(dir, MemoryFile), "{}")
 	e, flags := declare()
-	if err := running.Reload(flags); err != nil || e.workers != 2 || e.zone != "flag" || e.limit != 1<<30 || len(e.join) != 2 {
+	if changed, err := running.Reload(flags); err != nil || !slices.Equal(changed, []string{"workers"}) || e.workers != 2 || e.zone != "flag" || e.limit != 1<<30 || len(e.join) != 2 {
 		t.Errorf("got %+v, %v", e, err)
 	}
 }

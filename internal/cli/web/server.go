@@ -49,7 +49,8 @@ type Node interface {
 
 // Config is the HTTP port's settings.
 type Config struct {
-	Authenticate func(user, password string) auth.Rights
+	// Users returns who may log in now.
+	Users func() auth.Users
 	// Hosts are the names by which a node without passwords may be asked for, besides localhost.
 	Hosts   []string
 	Version string
@@ -175,13 +176,13 @@ func (s *Server) require(anyOf auth.Rights, next http.Handler) http.Handler {
 
 func (s *Server) rights(r *http.Request) (rights auth.Rights, slowed bool) {
 	user, password, _ := r.BasicAuth()
-	return s.guard.Check(s.config.Authenticate, r.RemoteAddr, cmp.Or(user, auth.DefaultUser), password, time.Since(s.began))
+	return s.guard.Check(s.config.Users(), r.RemoteAddr, cmp.Or(user, auth.DefaultUser), password, time.Since(s.began))
 }
 
 // rebound reports a request for an open node under a stranger's name. Any web
 // page can point its own name at 127.0.0.1 and have a browser read from there.
 func (s *Server) rebound(r *http.Request) bool {
-	if s.config.Authenticate(auth.DefaultUser, "") == 0 {
+	if !s.config.Users().Open() {
 		return false
 	}
 	host := (&url.URL{Host: r.Host}).Hostname()

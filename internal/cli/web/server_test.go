@@ -46,7 +46,7 @@ func (f *failingOver) Admin(req admin.Request) (any, error) {
 }
 
 func loading(users auth.Users) *Server {
-	return New(Config{Authenticate: users.Authenticate, Hosts: []string{"node.test"}, Log: slog.New(slog.DiscardHandler)})
+	return New(Config{Users: func() auth.Users { return users }, Hosts: []string{"node.test"}, Log: slog.New(slog.DiscardHandler)})
 }
 
 func running(t *testing.T, users auth.Users) *Server {

@@ -42,11 +42,3 @@ func TestWhichNodesCanBePeers(t *testing.T) {
 		}
 	}
 }
-
-func usersOf(text string) Users {
-	users, err := ParseUsers(text)
-	if err != nil {
-		panic(err)
-	}
-	return users
-}

@@ -23,10 +23,18 @@ const (
 // a no. So a source that has used up its guesses has no password looked at, right or wrong.
 // A source is one user name at one address, so it cannot lock others out. A wrong password
 // that it tried lately is no new guess, so neither can a client with an outdated one.
+//
+// Memory is bounded, so sources are forgotten in time. Each user has a record of its own, and
+// all names that are no user's share one. So only guesses at the same user, from thousands of
+// other addresses that each have guesses of their own, can push a source out.
 type Guard struct {
-	mu           rank.Mutex[rank.Leaf]
-	newer, older map[digest]guesser
+	mu        rank.Mutex[rank.Leaf]
+	users     map[string]*guessers
+	strangers guessers // are slowed too, or the limit would show who exists
 }
+
+// guessers remembers sources for two generations.
+type guessers struct{ newer, older map[digest]guesser }
 
 type digest [16]byte
 
@@ -40,35 +48,54 @@ type guesser struct {
 	wrong     [2]digest     // its last guesses
 }
 
-// Check calls authenticate for a client at from (host:port), unless it has guessed too
-// often. now is the reading of a clock that does not jump.
-func (g *Guard) Check(authenticate func(user, password string) Rights, from, user, password string, now time.Duration) (rights Rights, slowed bool) {
+// Check authenticates a client, unless it has guessed too often. now is the reading of a clock that does not jump.
+//
+// from is the client's host:port. Whoever passes logins on for others, as a gateway does, must give each client's
+// own address and never its own. Any other text, such as a socket's user id, is a place of its own too.
+func (g *Guard) Check(users Users, from, user, password string, now time.Duration) (rights Rights, slowed bool) {
 	source, guess := digestOf(network(from)+" "+user), digestOf(password)
-	rights = authenticate(user, password)
+	rights = users.Authenticate(user, password)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s, known := g.newer[source]
+	record := g.recordOf(users, user)
+	s, known := record.newer[source]
 	if !known {
-		s, known = g.older[source]
+		s, known = record.older[source]
 	}
 	switch {
 	case guess == s.wrong[0] || guess == s.wrong[1]:
-		return 0, false
+		return rights, false // it may have become right, for a client that had the new password before this node
 	case known && s.paidUntil-now > (FreeGuesses-1)*GuessInterval:
 		return 0, true
 	case rights != 0:
 		return rights, false
 	}
-	if g.newer == nil || len(g.newer) >= guardedSources {
-		g.newer, g.older = map[digest]guesser{}, g.newer
+	if record.newer == nil || len(record.newer) >= guardedSources {
+		record.newer, record.older = map[digest]guesser{}, record.newer
 	}
-	g.newer[source] = guesser{max(s.paidUntil, now) + GuessInterval, [2]digest{guess, s.wrong[0]}}
+	record.newer[source] = guesser{max(s.paidUntil, now) + GuessInterval, [2]digest{guess, s.wrong[0]}}
 	return 0, false
+}
+
+func (g *Guard) recordOf(users Users, name string) *guessers {
+	if users.RightsOf(name) == 0 {
+		return &g.strangers
+	}
+	if g.users == nil {
+		g.users = map[string]*guessers{}
+	}
+	if g.users[name] == nil {
+		g.users[name] = new(guessers)
+	}
+	return g.users[name]
 }
 
 // network returns what one machine controls of an address: with IPv6, that is a whole /64.
 func network(from string) string {
-	addr, _ := netip.ParseAddrPort(from)
+	addr, err := netip.ParseAddrPort(from)
+	if err != nil {
+		return from
+	}
 	ip := addr.Addr().Unmap()
 	prefix, _ := ip.Prefix(min(ip.BitLen(), 64))
 	return prefix.String()

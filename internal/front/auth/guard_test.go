@@ -6,12 +6,15 @@ import (
 	"time"
 )
 
-func onlyRight(_, password string) Rights {
-	if password == "right" {
-		return Data
+func usersOf(text string) Users {
+	users, err := ParseUsers(text)
+	if err != nil {
+		panic(err)
 	}
-	return 0
+	return users
 }
+
+var onlyRight = usersOf("shop data right\nops data right")
 
 func TestGuardSlowsOnlyTheGuesser(t *testing.T) {
 	var g Guard
@@ -51,7 +54,46 @@ func TestGuardForgetsOldSources(t *testing.T) {
 	for i := range 5 * guardedSources {
 		g.Check(onlyRight, "192.0.2.1:1", fmt.Sprint(i), "wrong", 0)
 	}
-	if n := len(g.newer) + len(g.older); n > 2*guardedSources {
+	if n := len(g.strangers.newer) + len(g.strangers.older); n > 2*guardedSources || len(g.users) > 0 {
 		t.Errorf("%d sources are remembered", n)
+	}
+}
+
+func TestGuessesAtOtherNamesDoNotLiftTheLimit(t *testing.T) {
+	var g Guard
+	judged := 0
+	for round := range 3 {
+		for i := range 2 * FreeGuesses {
+			if _, slowed := g.Check(onlyRight, "192.0.2.1:1", "shop", fmt.Sprint(round, i), 0); !slowed {
+				judged++
+			}
+		}
+		for i := range 2*guardedSources + 1 {
+			g.Check(onlyRight, "192.0.2.1:1", fmt.Sprint(round, i), "wrong", 0)
+			g.Check(onlyRight, fmt.Sprintf("[2001:db8:%x::]:1", i), "ops", "wrong", 0)
+		}
+	}
+	if judged != FreeGuesses {
+		t.Errorf("%d guesses were judged, want %d", judged, FreeGuesses)
+	}
+}
+
+func TestClientsBehindOneGatewayAreSlowedApart(t *testing.T) {
+	var g Guard
+	for i := range 2 * FreeGuesses {
+		g.Check(onlyRight, "uid 1000", "shop", fmt.Sprint(i), 0)
+	}
+	for from, want := range map[string]Rights{"uid 1000": 0, "uid 1001": Data} {
+		if rights, _ := g.Check(onlyRight, from, "shop", "right", 0); rights != want {
+			t.Errorf("%s has rights %b, want %b", from, rights, want)
+		}
+	}
+}
+
+func TestAPasswordThatCameTooEarlyWorksOnceItIsListed(t *testing.T) {
+	var g Guard
+	g.Check(onlyRight, "192.0.2.1:1", "shop", "new", 0)
+	if rights, _ := g.Check(usersOf("shop data right\nshop data new"), "192.0.2.1:1", "shop", "new", 0); rights != Data {
+		t.Error("it is still taken for wrong")
 	}
 }

@@ -66,6 +66,12 @@ func (cl *Client) Matches(fork *Client) bool {
 	return fork != nil && fork.Access == cl.Access && fork.labels.Load() == cl.labels.Load()
 }
 
+// LostRights reports whether the client logged in with a right that its user no longer has.
+// One that needed no login, such as a peer, has none to lose.
+func (cl *Client) LostRights(users auth.Users) bool {
+	return cl.anonymous == 0 && cl.Rights&^users.RightsOf(cl.Labels().User) != 0
+}
+
 // Labels returns the latest labels.
 func (cl *Client) Labels() Labels { return *cl.labels.Load() }
 

@@ -37,14 +37,12 @@ func selectDB(c *Call) {
 }
 
 func timeNow(c *Call) {
-	var ms int64
+	us := c.Server.NowUs()
 	if c.Tx != nil {
-		ms = c.Tx.Now() // a script must see the clock that its deadlines use
-	} else {
-		ms = c.Server.NowMs()
+		us = c.Tx.NowUs(us) // a script must see the clock that its deadlines use
 	}
-	ms -= c.skewMs()
-	c.Out.Strings(strconv.FormatInt(ms/1000, 10), strconv.FormatInt(ms%1000*1000, 10))
+	us -= c.skewMs() * 1000
+	c.Out.Strings(strconv.FormatInt(us/1e6, 10), strconv.FormatInt(us%1e6, 10))
 }
 
 func authenticate(c *Call) {

@@ -104,3 +104,22 @@ func BenchmarkSeatHold(b *testing.B) {
 		run()
 	}
 }
+
+func TestTimeTellsScriptsApart(t *testing.T) {
+	const window = `local t = redis.call('time') local now = t[1] * 1e6 + t[2]
+		if redis.call('zcard', KEYS[1]) >= 100 then return 0 end
+		redis.call('zadd', KEYS[1], now, now) return 1`
+	n, admitted := newNode(t), 0
+	n.extraUs = 250
+	n.expect(`
+		time => *[$"1700000000" $"250"]
+		eval "return {redis.call('time')[2], redis.call('time')[2]}" 1 k => *[$"250" $"250"]`)
+	for i := range 2000 {
+		if n.nowMs += int64(i % 50 / 49); n.do("eval", window, "1", "k").String() == ":1" {
+			admitted++
+		}
+	}
+	if admitted != 100 {
+		t.Errorf("a limit of 100 admitted %d", admitted)
+	}
+}

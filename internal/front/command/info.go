@@ -32,7 +32,7 @@ func info(c *Call) {
 	}{
 		{"Server", []figure{
 			{"redis_version", resp.RedisVersion}, {"server_name", "baton"}, {"baton_version", in.Version}, {"redis_mode", "cluster"},
-			{"process_id", in.ProcessID}, {"tcp_port", c.port()}, {"server_time_usec", (c.Server.NowMs() - c.skewMs()) * 1000},
+			{"process_id", in.ProcessID}, {"tcp_port", c.port()}, {"server_time_usec", c.Server.NowUs() - c.skewMs()*1000},
 			{"uptime_in_seconds", in.UptimeMs / 1000}, {"uptime_in_days", in.UptimeMs / 86_400_000},
 		}},
 		{"Clients", []figure{{"connected_clients", in.Clients}, {"maxclients", in.MaxClients}}},

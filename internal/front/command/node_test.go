@@ -24,6 +24,7 @@ type node struct {
 	mirrors []*store.Store // are given only the changes
 	index   record.Index
 	nowMs   int64
+	extraUs int64
 	rand    *rand.Rand
 	budget  command.Budget
 
@@ -73,6 +74,7 @@ func (n *node) Self() partmap.NodeID       { return 1 }
 func (n *node) Clients() []*command.Client { return append([]*command.Client(nil), n.clients...) }
 func (n *node) Kill(c *command.Client)     { n.killed = append(n.killed, c) }
 func (n *node) NowMs() int64               { return n.nowMs }
+func (n *node) NowUs() int64               { return n.nowMs*1000 + n.extraUs }
 func (n *node) Random() uint64             { return n.rand.Uint64() }
 func (n *node) Info() command.Info         { return command.Info{Keys: 3, MaxMemoryBytes: 1000} }
 

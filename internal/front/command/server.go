@@ -21,6 +21,8 @@ type Server interface {
 	Kill(*Client)
 	// NowMs is the clock of deadlines, in Unix milliseconds.
 	NowMs() int64
+	// NowUs is NowMs in microseconds.
+	NowUs() int64
 	Random() uint64
 	Info() Info
 

@@ -31,6 +31,8 @@ type Node interface {
 	Guide() *partmap.Node
 	// ClockMs is the clock of deadlines at an instant, or 0 if that is not set yet.
 	ClockMs(host.Instant) int64
+	// ClockUs is ClockMs in microseconds.
+	ClockUs(host.Instant) int64
 	Info() command.Info
 	// DialPeer blocks until it has a connection that the other node has given to Server.Adopt.
 	DialPeer(*partmap.Node) (host.Conn, error)
@@ -44,7 +46,7 @@ type Config struct {
 	Addr           string
 	TLS            bool
 	Workers        []*loop.Loop
-	Authenticate   func(user, password string) auth.Rights
+	Users          func() auth.Users // nil means none
 	MaxConnections int
 	IdleTimeout    time.Duration
 }
@@ -60,14 +62,16 @@ type Server struct {
 	backfills          pool
 	members            members
 	guard              auth.Guard
+	idleTimeout        atomic.Int64 // a Duration
 	accepted           atomic.Uint64
 	ousting            atomic.Int32 // strangers that have lost their seats, and still hold descriptors
 	shut               atomic.Bool
 	tenures            atomic.Pointer[tenures]
 
-	mu        rank.Mutex[rank.Connections]
-	sessions  map[uint64]*session
-	strangers strangers
+	mu             rank.Mutex[rank.Connections]
+	sessions       map[uint64]*session
+	strangers      strangers
+	maxConnections int
 }
 
 type worker struct {
@@ -87,6 +91,7 @@ type worker struct {
 // NewServer returns a server with no connections.
 func NewServer(n Node, cfg Config) *Server {
 	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, backfills: pool{host: cfg.Host, limit: backfillThreads}}
+	s.Reconfigure(cfg.MaxConnections, cfg.IdleTimeout)
 	s.Topology().TLS = cfg.TLS
 	for _, l := range cfg.Workers {
 		w := &worker{Loop: l, host: cfg.Host}
@@ -107,7 +112,7 @@ func (srv *Server) Serve(l host.Listener) {
 		if err != nil {
 			return
 		}
-		srv.welcome(c, srv.cfg.Authenticate("default", ""))
+		srv.welcome(c, srv.users().Authenticate("default", ""))
 	}
 }
 
@@ -144,7 +149,7 @@ func (srv *Server) forget(s *session) {
 
 // Authenticate returns a user's rights, unless the client at from has guessed too often.
 func (srv *Server) Authenticate(from, user, password string) (rights auth.Rights, slowed bool) {
-	return srv.guard.Check(srv.cfg.Authenticate, from, user, password, srv.cfg.Host.Now().Sub(0))
+	return srv.guard.Check(srv.users(), from, user, password, srv.cfg.Host.Now().Sub(0))
 }
 
 // Clients lists the connections.
@@ -185,11 +190,14 @@ func (srv *Server) SetShut(shut bool) {
 }
 
 // NowMs is the clock of deadlines.
-func (srv *Server) NowMs() int64 {
-	if ms := srv.ClockMs(srv.cfg.Host.Now()); ms != 0 {
-		return ms
+func (srv *Server) NowMs() int64 { return srv.NowUs() / 1000 }
+
+// NowUs is NowMs in microseconds.
+func (srv *Server) NowUs() int64 {
+	if us := srv.ClockUs(srv.cfg.Host.Now()); us != 0 {
+		return us
 	}
-	return srv.cfg.Host.Wall().UnixMilli()
+	return srv.cfg.Host.Wall().UnixMicro()
 }
 
 // Random returns random bits.

@@ -229,8 +229,8 @@ func (s *session) tidy(now host.Instant) {
 		deadline = s.wroteAt.Add(stallTime)
 	case s.socket.InputBytes() > 16*smallBytes:
 		deadline = s.heardAt.Add(stallTime)
-	case s.cfg.IdleTimeout > 0 && s.op.step == nil && !s.following.actives:
-		deadline = max(s.heardAt, s.wroteAt).Add(s.cfg.IdleTimeout)
+	case s.idleTimeout.Load() > 0 && s.op.step == nil && !s.following.actives:
+		deadline = max(s.heardAt, s.wroteAt).Add(time.Duration(s.idleTimeout.Load()))
 	}
 	if now >= deadline {
 		s.close()

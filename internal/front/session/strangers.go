@@ -32,11 +32,11 @@ func (st *strangers) first() uint64 {
 func (srv *Server) seat(s *session) (room bool) {
 	var ousted *session
 	srv.mu.Lock()
-	if len(srv.sessions) >= srv.cfg.MaxConnections && len(srv.strangers.ids) > 0 {
+	if len(srv.sessions) >= srv.maxConnections && len(srv.strangers.ids) > 0 {
 		ousted = srv.sessions[srv.strangers.first()]
 		srv.unlist(ousted)
 	}
-	if room = len(srv.sessions) < srv.cfg.MaxConnections; room {
+	if room = len(srv.sessions) < srv.maxConnections; room {
 		if srv.sessions[s.client.ID], s.stranger = s, s.client.Rights == 0; s.stranger {
 			srv.strangers.add(s.client.ID)
 		}

@@ -11,7 +11,6 @@ import (
 	"example.com/baton/internal/control/consensus"
 	"example.com/baton/internal/control/finder"
 	"example.com/baton/internal/control/partmap"
-	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/storage/store"
 	"example.com/baton/internal/testing/simhost"
@@ -71,7 +70,6 @@ func (s *server) start() {
 	s.arena = store.NewArena()
 	cfg := c.shape.node
 	cfg.Profile, cfg.Arena = s.profile, s.arena
-	cfg.Authenticate = func(string, string) auth.Rights { return auth.All }
 	cfg.Log = c.logger(s.String(), func(l logLine) { c.heard(s, l) })
 	cfg.Observe = func(m *partmap.Map, d *consensus.Delta) { c.observe(s, m, d) }
 	for _, other := range c.servers {

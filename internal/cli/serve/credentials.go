@@ -1,0 +1,94 @@
+package serve
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"example.com/baton/internal/cli/settings"
+	"example.com/baton/internal/front/auth"
+)
+
+// credentials is everything by which a node admits clients and peers. It is read, checked and replaced as one.
+type credentials struct {
+	auth.Credentials
+	hasSecret          bool
+	clientTLS, peerTLS *tls.Config // nil without TLS
+}
+
+// credentials reads them. exposed, unless it is nil, is an address of the node that other machines can reach.
+func (c *Common) credentials(exposed *net.TCPAddr, log *slog.Logger) (*credentials, error) {
+	users, err := c.users()
+	if err != nil {
+		return nil, err
+	}
+	secrets, err := settings.SecretsOf("secret", c.SecretFile)
+	if err != nil {
+		return nil, err
+	}
+	set := &credentials{hasSecret: len(secrets) > 0}
+	if set.Credentials, err = auth.NewCredentials(users, secrets); err != nil {
+		return nil, err
+	}
+	if lacks := missing(users, secrets); exposed != nil && lacks != "" {
+		return nil, fmt.Errorf("other machines can reach %s, so the node needs %s", exposed, lacks)
+	}
+	if c.TLSCert != "" {
+		set.clientTLS, set.peerTLS, err = auth.NodeTLS(c.TLSCert.String(), c.TLSKey.String(), c.TLSCA.String(), log)
+	}
+	return set, err
+}
+
+func (c *Common) users() (auth.Users, error) {
+	users := auth.Users{}
+	if c.UsersFile != "" {
+		text, err := settings.ReadText(c.UsersFile.String())
+		if err != nil {
+			return nil, fmt.Errorf("users-file: %w", err)
+		}
+		if users, err = auth.ParseUsers(text); err != nil {
+			return nil, fmt.Errorf("users-file: %s: %w", c.UsersFile, err)
+		}
+	}
+	passwords, err := settings.SecretsOf("password", c.PasswordFile)
+	if len(passwords) > 0 {
+		err = users.SetPassword(passwords...)
+	}
+	return users, err
+}
+
+const aPassword = "a client password (BATON_PASSWORD, --password-file or --users-file)"
+
+// missing names what a node lacks to be safe on a network.
+func missing(users auth.Users, secrets []string) string {
+	var lacks []string
+	if users.Open() {
+		lacks = append(lacks, aPassword)
+	}
+	if len(secrets) == 0 {
+		lacks = append(lacks, "a cluster secret (BATON_SECRET or --secret-file)")
+	}
+	return strings.Join(lacks, " and ")
+}
+
+// guardedFile marks a folder that has been served with passwords. It stands apart from the
+// remembered settings, so that losing those cannot open the data to anyone.
+const guardedFile = "guarded"
+
+// guardFolder marks the folder, or refuses to serve a marked one without passwords.
+func guardFolder(dir string, users auth.Users) error {
+	mark := filepath.Join(dir, guardedFile)
+	if !users.Open() {
+		return settings.WriteFile(mark, nil)
+	}
+	for _, sign := range []string{mark, filepath.Join(dir, "password")} { // format 1 has no mark
+		if _, err := os.Lstat(sign); !os.IsNotExist(err) {
+			return fmt.Errorf("this folder's data had a password, so the node needs %s; to serve it to anyone, delete %s", aPassword, sign)
+		}
+	}
+	return nil
+}

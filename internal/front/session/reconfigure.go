@@ -1,0 +1,37 @@
+package session
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/front/auth"
+)
+
+func (srv *Server) users() auth.Users {
+	if srv.cfg.Users == nil {
+		return nil
+	}
+	return srv.cfg.Users()
+}
+
+// Reconfigure sets new limits. A lower maxConnections closes nobody, and a connection learns of a new idleTimeout when it is next heard.
+//
+// It also closes the connections whose user is gone or has lost a right, and with them their streams and
+// queued transactions. A change of password closes none, so a rotation disturbs nobody.
+func (srv *Server) Reconfigure(maxConnections int, idleTimeout time.Duration) {
+	srv.idleTimeout.Store(int64(idleTimeout))
+	srv.mu.Lock()
+	srv.maxConnections = maxConnections
+	sessions := maps.Clone(srv.sessions)
+	srv.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(sessions)) {
+		// On its worker, so that a login that read the old users has finished.
+		s := sessions[id]
+		s.worker.Do(func() {
+			if s.client.LostRights(srv.users()) {
+				srv.Kill(s.client)
+			}
+		})
+	}
+}
