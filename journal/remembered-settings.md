@@ -12,8 +12,8 @@ cases, not timed. Only the last was built.
 | **Above a remembered file, below a file named now** | None found. A bare restart repeats the last start, and naming the file again puts it in charge. |
 
 Sources are applied strongest first, each through the flag's own parser, and fill only what is unset. Viper
-parses the file and nothing more: its getters turn a value that they cannot convert into zero, and a wrong
-setting must be named.
+once parsed the file. It dropped a second YAML document, and read `workers: 010` as 8 before the flag saw it. Each format's own
+parser now hands over values as they are spelled.
 
 ## Secrets are remembered too
 
@@ -29,8 +29,8 @@ operator had chosen it. `--nodes-per-machine` is remembered instead, and the siz
 ## Silent misreads that are now refused
 
 - The size parser drops commas, so `1,5GB` would be 15 GB.
-- YAML hands over `zone: 1.10` as the number 1.1. A text setting must now be text in the file.
-- Viper's `AllSettings` leaves out a key with no value, misspelt or not. The keys are read with `AllKeys`.
+- TOML hands over `zone = 1.10` as the number 1.1, so there a text setting must be text.
+- A key with no value, or one given twice.
 
 ## A wrong first guess
 

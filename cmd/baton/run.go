@@ -62,7 +62,8 @@ func newServeCommand() *cobra.Command {
 
 Each setting comes from a flag, a variable such as BATON_MEMORY_LIMIT, or the
 --config file. The folder remembers them, so --dir alone restarts the node. On
-SIGINT or SIGTERM the node hands its roles over before it exits.
+SIGINT or SIGTERM the node hands its roles over before it exits. On SIGHUP it
+reloads its users, secrets, certificates and limits.
 
 To listen on anything but loopback, a node needs a client password (BATON_PASSWORD,
 --password-file or --users-file) and a cluster secret (BATON_SECRET or --secret-file).`,
