@@ -37,12 +37,14 @@ func (t *target) sibling() string {
 	return append(names, "snapshot-00001")[0]
 }
 
-var harms = []struct {
+type harm struct {
 	name string
 	do   func(t *target)
 	// stale says that the result may look like an old disk, which a node that was stopped cannot tell.
 	stale bool
-}{
+}
+
+var harms = []harm{
 	{"flipped at its head", func(t *target) { t.disk.Flip(t.name, t.head) }, false},
 	{"flipped in its middle", func(t *target) { t.disk.Flip(t.name, t.middle) }, false},
 	{"zeroed at its head", func(t *target) { t.disk.Zero(t.name, t.head) }, false},
@@ -63,13 +65,10 @@ func TestEveryKindOfDamageToEveryKindOfFile(t *testing.T) {
 	for _, kind := range fileKinds {
 		for i, harm := range harms {
 			for when, stopped := range map[string]bool{"running": false, "stopped": true} {
-				if kind == "journal" && !stopped {
-					continue // the scrub does not read the journal yet
-				}
 				t.Run(fmt.Sprintf("%s %s, %s", kind, harm.name, when), func(t *testing.T) {
 					t.Parallel()
 					if err := withHistory(uint64(i), func(c *cluster, older simhost.Image) {
-						c.damageAndMend(kind, older, harm.do, stopped, harm.stale && stopped)
+						c.damageAndMend(kind, older, harm, stopped)
 					}); err != nil {
 						t.Error(err)
 					}
@@ -78,6 +77,9 @@ func TestEveryKindOfDamageToEveryKindOfFile(t *testing.T) {
 		}
 	}
 }
+
+// lastValue is easy to find in a journal.
+var lastValue = strings.Repeat("z", 100)
 
 // withHistory runs a plot on two partitions that have snapshots, segments after those, and records in the journal
 // after those. The plot is given the disk of the first one's active, as it was before all that.
@@ -97,7 +99,9 @@ func withHistory(seed uint64, plot func(c *cluster, older simhost.Image)) error 
 		c.write("b", 90, 8<<10)
 		c.write("a", 3, 8<<10)
 		c.expect(c.pass(time.Second))
-		c.write("b", 10, 8<<10)
+		c.write("b", 9, 8<<10)
+		c.talk(c.active(), "HSET b last "+lastValue, ":1")
+		c.expect(c.pass(3 * time.Second))
 		plot(c, older)
 		c.heal()
 		c.expect(c.settle())
@@ -194,7 +198,7 @@ func (c *cluster) restartAll(meanwhile func()) {
 	c.expect(c.settle())
 }
 
-func (c *cluster) damageAndMend(kind string, older simhost.Image, harm func(*target), stopped, mayPassForOld bool) {
+func (c *cluster) damageAndMend(kind string, older simhost.Image, harm harm, stopped bool) {
 	s := c.active()
 	t := &target{disk: s.Disk(), kind: kind, older: older, now: s.Disk().Clone(), peer: c.others(s)[0].Disk().Clone()}
 	names := filesOfKind(t.now, kind)
@@ -204,12 +208,12 @@ func (c *cluster) damageAndMend(kind string, older simhost.Image, harm func(*tar
 	}
 	t.head, t.middle = 30, int64(len(t.now.Read(t.name)))/2
 	if kind == "journal" {
-		t.middle = int64(strings.LastIndex(string(t.now.Read(t.name)), strings.Repeat("x", 100)))
+		t.middle = int64(strings.Index(string(t.now.Read(t.name)), lastValue))
 	}
 	if stopped {
-		c.restartAll(func() { harm(t) })
+		c.restartAll(func() { harm.do(t) })
 	} else {
-		harm(t)
+		harm.do(t)
 	}
 	unchanged := slices.Contains(s.Disk().Files(), t.name) && kind != "journal" && slices.Equal(s.Disk().Clone().Read(t.name), t.now.Read(t.name))
 	if c.violation != nil {
@@ -220,8 +224,9 @@ func (c *cluster) damageAndMend(kind string, older simhost.Image, harm func(*tar
 	if c.scrubAndMend(s); c.violation != nil {
 		return
 	}
-	// A journal holds space that is free, where damage does no harm, and its last batch may be torn by any crash.
-	if damagedFiles(s) == 0 && kind != "journal" && !mayPassForOld && !unchanged {
+	// A journal opens with either of its anchors, and the next checkpoint writes over the bad one.
+	spareAnchor := kind == "journal" && stopped && strings.HasSuffix(harm.name, "head")
+	if hidden := stopped && harm.stale || unchanged || spareAnchor; damagedFiles(s) == 0 && !hidden {
 		c.violate("nobody noticed the damage to %s", t.name)
 	}
 	if left := c.scrubAndMend(s); len(left) > 0 {
