@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,9 @@ const carriesOn = `
 It shows progress and returns when done. If it is interrupted the cluster carries
 on, and it can be run again.`
 
+// statusPatience keeps a frozen node from holding up a status, which is most wanted just then.
+const statusPatience = 200 * time.Millisecond
+
 // operate gives cmd the connection flags, and has it call run with an operator.
 func operate(cmd *cobra.Command, run func(cmd *cobra.Command, o *operator.Operator, args []string) error) *cobra.Command {
 	conn := addConnectionFlags(cmd.Flags())
@@ -27,8 +31,19 @@ func operate(cmd *cobra.Command, run func(cmd *cobra.Command, o *operator.Operat
 		if err != nil {
 			return err
 		}
+		c := client.New(options)
+		switch cmd.Name() {
+		case "init", "restore", "backup": // these check their addresses themselves, if they use them
+		case "status":
+			c, err = c.OneCluster(cmd.Context(), statusPatience)
+		default:
+			c, err = c.OneCluster(cmd.Context(), client.IdentityPatience)
+		}
+		if err != nil {
+			return err
+		}
 		return run(cmd, &operator.Operator{
-			Client: client.New(options), In: bufio.NewReader(cmd.InOrStdin()), Out: cmd.OutOrStdout(), Progress: operator.NewProgress(cmd.ErrOrStderr()),
+			Client: c, In: bufio.NewReader(cmd.InOrStdin()), Out: cmd.OutOrStdout(), Progress: operator.NewProgress(cmd.ErrOrStderr()),
 		}, args)
 	}
 	cmd.ValidArgsFunction = func(cmd *cobra.Command, args []string, _ string) (names []cobra.Completion, _ cobra.ShellCompDirective) {

@@ -115,6 +115,10 @@ func (a *actives) try(ctx context.Context, conns map[string]*client.Conn, p int,
 		if conn, err = a.client.Dial(ctx, addr); err != nil {
 			return err
 		}
+		if err := conn.Confirm(ctx, a.status.Load().Cluster); err != nil {
+			conn.Close()
+			return err
+		}
 	}
 	if err = do(ctx, conn, p); err == nil {
 		conns[addr] = conn

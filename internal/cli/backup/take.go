@@ -23,6 +23,10 @@ import (
 // Take backs a running cluster up into dir, which must be new or empty. If it fails it removes its files.
 func Take(ctx context.Context, c *client.Client, dir string, parallel int, progress *Progress) (*Manifest, error) {
 	began := time.Now()
+	c, err := c.OneCluster(ctx, client.IdentityPatience)
+	if err != nil {
+		return nil, err
+	}
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err

@@ -100,7 +100,7 @@ func (o *Operator) vote(ctx context.Context, status *admin.Status) error {
 	failures := make([]error, len(status.Nodes))
 	var asking sync.WaitGroup
 	for i, n := range status.Nodes {
-		asking.Go(func() { failures[i] = o.Client.At(n.Addr).Do(ctx, admin.Request{Op: admin.OpVote}, nil) })
+		asking.Go(func() { failures[i] = o.Client.DoAt(ctx, n, admin.Request{Op: admin.OpVote}) })
 	}
 	asking.Wait()
 	for i, err := range failures {

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+)
+
+// IdentityPatience is how long a command that changes or copies something should wait for a silent address.
+const IdentityPatience = 2 * time.Second
+
+// OneCluster asks every address which cluster it is in, and fails if they differ. The client that it returns leaves
+// out those that did not say, since they could be anyone's. After the first answer it waits for the rest at most for patience.
+func (c *Client) OneCluster(ctx context.Context, patience time.Duration) (*Client, error) {
+	addrs := c.options.Addrs
+	if len(addrs) < 2 {
+		return c, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var first sync.Once
+	var asking sync.WaitGroup
+	clusters := make([]string, len(addrs))
+	for i, addr := range addrs {
+		asking.Go(func() {
+			if node, err := c.At(addr).Node(ctx); err == nil && node.Cluster != "" {
+				clusters[i] = node.Cluster
+				first.Do(func() { time.AfterFunc(patience, cancel) })
+			}
+		})
+	}
+	asking.Wait()
+	members, known := map[string][]string{}, c.options
+	for i, cluster := range clusters {
+		if cluster != "" {
+			members[cluster] = append(members[cluster], addrs[i])
+			known.Addrs = members[cluster]
+		}
+	}
+	if len(members) <= 1 {
+		return New(known), nil // with no answer at all, the request itself will say why
+	}
+	var groups []string
+	for cluster, addrs := range members {
+		groups = append(groups, fmt.Sprintf("cluster %s is at %s", cluster, strings.Join(addrs, ", ")))
+	}
+	slices.Sort(groups)
+	return nil, fmt.Errorf("the addresses are of different clusters, so give only those of one: %s", strings.Join(groups, "; "))
+}
+
+// Confirm fails unless the connection is to a node of the cluster.
+func (c *Conn) Confirm(ctx context.Context, cluster string) error {
+	var node admin.Node
+	if err := c.do(ctx, admin.Request{Op: admin.OpNode}, &node); err != nil {
+		return transient(c.addr, err)
+	}
+	if node.Cluster != cluster {
+		return transient(c.addr, errors.New("a node that is not of this cluster has the address now"))
+	}
+	return nil
+}
+
+// DoAt sends a request to one node of a status, if its address still leads to that cluster.
+func (c *Client) DoAt(ctx context.Context, n admin.Node, req admin.Request) error {
+	conn, err := c.Dial(ctx, n.Addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := conn.Confirm(ctx, n.Cluster); err != nil {
+		return err
+	}
+	return conn.do(ctx, req, nil)
+}
