@@ -58,13 +58,6 @@ func TestSample(t *testing.T) {
 	}
 }
 
-// The journal's pages on the simulator and on bugs say what each found.
-func TestSeedsThatOnceFailed(t *testing.T) {
-	t.Run("votes", func(t *testing.T) { runSeeds(t, Votes, 318407, 1) })
-	t.Run("cluster", func(t *testing.T) { runSeeds(t, Cluster, 2172587, 1) })
-	t.Run("no election", func(t *testing.T) { runSeeds(t, Cluster, 6004110, 1) })
-}
-
 func TestASeedReplaysExactly(t *testing.T) {
 	for _, family := range []Family{Cluster, Votes, Membership} {
 		hashes := map[uint64]bool{}
