@@ -100,7 +100,7 @@ func (w *latencyWindow) slide(server *session.Server, now host.Instant) {
 
 // Census describes this node. It runs on the control loop.
 func (m *member) Census(q agent.Question) *agent.Census {
-	c, now := &agent.Census{Node: m.Self(), Problem: m.problem()}, m.host.Now()
+	c, now := &agent.Census{Node: m.Self(), Problem: m.problem(), Abstains: m.agent.Problem() != ""}, m.host.Now()
 	if q.Log {
 		c.Log = m.keeper.Copies.Peek(q.Partition).FailoverLog()
 		return c

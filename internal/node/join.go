@@ -20,8 +20,6 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-const maxCopies = 5
-
 var errInCluster = errors.New("this node is in a cluster already")
 
 // create makes this node the first of a new cluster.
@@ -31,14 +29,17 @@ func (n *Node) create(q *admin.Init) error {
 		return fmt.Errorf("a cluster has 1 to %d nodes", controller.MaxNodes)
 	case q.Partitions < 1 || q.Partitions > partmap.Slots || bits.OnesCount(uint(q.Partitions)) != 1:
 		return fmt.Errorf("the number of partitions must be a power of two up to %d", partmap.Slots)
-	case q.Copies < 1 || q.Copies > min(q.Nodes, maxCopies):
-		return fmt.Errorf("the number of copies must be from 1 to %d, and no more than the nodes", maxCopies)
-	case q.MinCopies < min(2, q.Copies) || q.MinCopies > q.Copies:
-		return fmt.Errorf("the least number of copies must be from %d to %d", min(2, q.Copies), q.Copies)
+	}
+	goal := partmap.Goal{Copies: q.Copies, MinCopies: q.MinCopies}
+	if err := goal.Check(q.Nodes); err != nil {
+		return err
+	}
+	if q.Grow {
+		goal = partmap.Goal{Copies: max(q.Copies, partmap.SafeCopies), MinCopies: max(q.MinCopies, 2)}
 	}
 	s := partmap.Settings{
 		Cluster: partmap.ID(n.host.Random() | 1), History: partmap.ID(n.host.Random() | 1), Seed: n.host.Random(),
-		Partitions: q.Partitions, Copies: q.Copies, MinCopies: q.MinCopies, Founders: q.Nodes, RestoredEpoch: record.Epoch(q.Epoch),
+		Partitions: q.Partitions, Copies: q.Copies, MinCopies: q.MinCopies, Goal: goal, Founders: q.Nodes, RestoredEpoch: record.Epoch(q.Epoch),
 	}
 	if q.History != "" {
 		history, err := strconv.ParseUint(q.History, 16, 64)

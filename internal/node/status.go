@@ -36,6 +36,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 		Problems: clusterProblems(m, leader), Partitions: []admin.Partition{}, Consumers: []admin.Consumer{}, RoleChanges: []admin.RoleChange{},
 	}
 	s.ClockSkew = float64(m.SkewMs) / 1000
+	s.Problems, s.Warnings = append(s.Problems, blockedElection(m, leader, censuses)...), warnings(m)
 	if m.Backup != 0 {
 		s.Backup = m.Backup.String()
 	}
@@ -76,7 +77,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 		}
 	}
 	s.Healthy = len(s.Problems) == 0 && !recovering
-	s.Settled = s.Healthy && !slices.ContainsFunc(m.Nodes, func(n *partmap.Node) bool { return n.Joining })
+	s.Settled = s.Healthy && !m.Growing() && !slices.ContainsFunc(m.Nodes, func(n *partmap.Node) bool { return n.Joining })
 	s.Settled = s.Settled && !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.LackingHistory > 0 })
 	for p, e := range m.Entries {
 		if e.Epoch != 0 {

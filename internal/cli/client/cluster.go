@@ -17,7 +17,6 @@ import (
 const (
 	DefaultPartitions = 1024
 	MaxNodes          = 1000
-	defaultCopies     = 3
 	defaultMinCopies  = 2
 )
 
@@ -29,7 +28,7 @@ const (
 // CompleteInit checks a new cluster's description, and chooses its copies if they are zero.
 func CompleteInit(init admin.Init) (admin.Init, error) {
 	if init.Copies == 0 {
-		init.Copies = min(defaultCopies, init.Nodes)
+		init.Copies, init.Grow = min(partmap.SafeCopies, init.Nodes), true
 	}
 	if init.MinCopies == 0 {
 		init.MinCopies = min(defaultMinCopies, init.Copies)

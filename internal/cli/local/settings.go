@@ -54,7 +54,7 @@ func (s *Settings) Declare(flags *pflag.FlagSet) {
 // DeclareLayout declares what is fixed when a cluster is created.
 func DeclareLayout(flags *pflag.FlagSet, init *admin.Init) {
 	flags.IntVar(&init.Partitions, "partitions", client.DefaultPartitions, "number of partitions: a power of two up to 16384")
-	flags.IntVar(&init.Copies, "copies", 0, "copies of each partition (default: 3, or one on each node if there are fewer)")
+	flags.IntVar(&init.Copies, "copies", 0, "copies of each partition (default: 3, or one on each node until there are that many)")
 	flags.IntVar(&init.MinCopies, "min-copies", 0, "fewest copies on which a write is saved (default: 2)")
 }
 

@@ -14,7 +14,7 @@ import (
 // mapLag bounds how long a node that knows its controller may show the plan from before a change.
 const mapLag = 5 * time.Second
 
-// Replan sends a drain, undrain, move or rebalance, and waits until it is carried out.
+// Replan sends a drain, undrain, move, rebalance or change of copies, and waits until it is carried out.
 func (o *Operator) Replan(ctx context.Context, req admin.Request) error {
 	var moves []admin.Move
 	if err := o.request(ctx, req, &moves); err != nil {
@@ -44,6 +44,8 @@ func (o *Operator) Replan(ctx context.Context, req admin.Request) error {
 	switch took := time.Since(began).Round(100 * time.Millisecond); req.Op {
 	case admin.OpDrain:
 		o.printf("%s is drained (%s)\n", Printable(req.Node), took)
+	case admin.OpCopies:
+		o.printf("every partition has %s (%s)\n", count(req.Copies, "copy"), took)
 	case admin.OpMove:
 		o.printf("partition %d is active on %s (%s)\n", req.Partition, Printable(req.Node), took)
 	default:

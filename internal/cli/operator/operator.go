@@ -83,8 +83,10 @@ func (o *Operator) Init(ctx context.Context, init admin.Init) error {
 	switch {
 	case created:
 		o.printf("created cluster %s on %s, with %s\n", final.Cluster, count(len(final.Nodes), "node"), layout)
-	case len(final.Partitions) != init.Partitions || final.Copies != init.Copies || final.MinCopies != init.MinCopies:
-		return fmt.Errorf("cluster %s exists already, with %s and --min-copies %d, and that cannot change", final.Cluster, layout, final.MinCopies)
+	case len(final.Partitions) != init.Partitions:
+		return fmt.Errorf("cluster %s exists already, with %s, and its partitions cannot change", final.Cluster, layout)
+	case !init.Grow && final.Copies != init.Copies || (!init.Grow || init.MinCopies > 2) && final.MinCopies != init.MinCopies:
+		return fmt.Errorf("cluster %s exists already, with %s and --min-copies %d: baton copies changes those", final.Cluster, layout, final.MinCopies)
 	default:
 		o.printf("cluster %s exists already, on %s, with %s\n", final.Cluster, count(len(final.Nodes), "node"), layout)
 	}

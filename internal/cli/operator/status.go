@@ -32,6 +32,7 @@ func (o *Operator) Status(ctx context.Context, asJSON bool) error {
 	}
 	// Scripts iterate over these, so none may be null.
 	nonNil(&status.Problems)
+	nonNil(&status.Warnings)
 	nonNil(&status.Nodes)
 	nonNil(&status.Partitions)
 	nonNil(&status.Consumers)
@@ -67,6 +68,9 @@ func printStatus(w io.Writer, s *admin.Status, now time.Time) {
 	}
 	if s.ClockSkew != 0 {
 		fmt.Fprintf(w, "note: the nodes' clocks have been set by %+.0f s in all; lifetimes were kept, and times of day follow the clocks\n", -s.ClockSkew)
+	}
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(w, "warning: %s\n", Printable(warning))
 	}
 	for _, rows := range [][][]string{nodeRows(s), stalledRows(s), consumerRows(s), roleChangeRows(s, now)} {
 		if len(rows) > 1 {

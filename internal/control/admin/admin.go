@@ -28,6 +28,7 @@ const (
 	OpRemove    Op = "remove"    // forgets Node, which must hold no live copy: drain it first
 	OpMove      Op = "move"      // []Move: makes Node the active of Partition, in place of From's copy if need be
 	OpRebalance Op = "rebalance" // []Move
+	OpCopies    Op = "copies"    // []Move: sets Copies and, unless it is zero, MinCopies
 	OpRecover   Op = "recover"   // []Loss: restarts waiting partitions from the best copy that answers
 	// OpVote tells the node that was asked to vote without the reports that a restart needs.
 	OpVote Op = "vote"
@@ -39,6 +40,8 @@ type Request struct {
 	Node      string   `json:"node,omitempty"`
 	From      string   `json:"from,omitempty"`
 	Partition int      `json:"partition,omitempty"`
+	Copies    int      `json:"copies,omitempty"`
+	MinCopies int      `json:"min_copies,omitempty"`
 	DryRun    bool     `json:"dry_run,omitempty"` // return the result and change nothing
 	Seeds     []string `json:"seeds,omitempty"`   // peer addresses
 	Init      *Init    `json:"init,omitempty"`
@@ -51,6 +54,8 @@ type Init struct {
 	Partitions int `json:"partitions"`
 	Copies     int `json:"copies"`
 	MinCopies  int `json:"min_copies"`
+	// Grow says that Copies was not the operator's choice, and rises to three as nodes join.
+	Grow bool `json:"grow,omitempty"`
 	// Backup, History and Epoch are set by a restore: the backup's id, history id and
 	// highest epoch. Each partition then waits for its snapshot before it serves.
 	Backup  string `json:"backup,omitempty"`

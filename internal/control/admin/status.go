@@ -15,6 +15,7 @@ type Status struct {
 	Copies     int      `json:"copies"`
 	MinCopies  int      `json:"min_copies"`
 	Problems   []string `json:"problems"` // with the cluster as a whole
+	Warnings   []string `json:"warnings"` // risks that leave it healthy
 	// ClockSkew is how far the clock by which deadlines are kept is ahead of the time of day, in seconds.
 	// It is zero unless the nodes' clocks have been corrected.
 	ClockSkew float64 `json:"clock_skew"`

@@ -27,6 +27,7 @@ type Question struct {
 // Census is what one node knows of itself.
 type Census struct {
 	Node        partmap.NodeID
+	Abstains    bool // it is a voter that may not vote yet
 	Problem     string
 	Usage       admin.Usage
 	Actives     []partition.Info

@@ -22,9 +22,9 @@ func eligibleNodes(m *partmap.Map) (nodes []placement.Node) {
 	return nodes
 }
 
-// replanIfNeeded places the copies afresh if the command changes which nodes may hold them.
+// replanIfNeeded places the copies afresh if the command changes which nodes may hold them, or how many there are.
 func (d *draft) replanIfNeeded() {
-	if (len(d.Nodes) > 0 || d.Remove != 0) && !slices.Equal(eligibleNodes(d.planned), eligibleNodes(d.m)) {
+	if d.growCopies() || (len(d.Nodes) > 0 || d.Remove != 0) && !slices.Equal(eligibleNodes(d.planned), eligibleNodes(d.m)) {
 		d.setPlan(replan(d.m))
 	}
 }

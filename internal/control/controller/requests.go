@@ -108,6 +108,8 @@ func (d *draft) operate(q *admin.Request, result *Result) error {
 	case admin.OpRecover:
 		result.Losses = d.forceRecovery(q.DryRun)
 		return nil
+	case admin.OpCopies:
+		return d.setCopies(q, result)
 	case admin.OpRebalance:
 		d.adopt(q, result, nil, replan(d.m))
 		return nil
@@ -145,7 +147,7 @@ func (d *draft) checkRoomWithout(n *partmap.Node) error {
 		left--
 	}
 	if left < d.m.Copies && d.m.LaidOut() {
-		return fmt.Errorf("without %s, %d nodes would be left for %d copies of each partition: add a node first", n.Name, left, d.m.Copies)
+		return fmt.Errorf("without %s, %d nodes would be left for %d copies of each partition: add a node first, or lower that with baton copies", n.Name, left, d.m.Copies)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ type Command struct {
 	Plan     []PlanRow  `cbor:",omitempty"`
 	Changes  []Change   `cbor:",omitempty"`
 	LayOut   [][]NodeID `cbor:",omitempty"` // the first plan, which also gives every partition its first epoch
+	Counts   *Counts    `cbor:",omitempty"`
 	Formed   bool       `cbor:",omitempty"`
 	SkewByMs int64      `cbor:",omitempty"` // added to the map's SkewMs
 }
@@ -36,7 +37,7 @@ type Change struct {
 
 // Empty reports whether the command changes nothing.
 func (c *Command) Empty() bool {
-	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut) == 0 && c.Remove == 0 && !c.Formed && c.SkewByMs == 0
+	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut) == 0 && c.Remove == 0 && !c.Formed && c.Counts == nil && c.SkewByMs == 0
 }
 
 // New returns the map of a cluster that its first node has just created.
@@ -53,6 +54,9 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 	next := *m
 	next.Index, next.Formed, next.NewVoter = index, m.Formed || c.Formed, 0
 	next.SkewMs += c.SkewByMs
+	if n := c.Counts; n != nil {
+		next.Copies, next.MinCopies, next.Goal = n.Copies, n.MinCopies, n.Goal
+	}
 	if len(c.Nodes) > 0 || c.Remove != 0 {
 		next.Nodes = slices.DeleteFunc(slices.Clone(m.Nodes), func(n *Node) bool { return n.ID == c.Remove })
 	}

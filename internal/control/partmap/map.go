@@ -77,7 +77,7 @@ func (e *Entry) Names(id NodeID) bool {
 // Holds reports whether the node is named by the set or is pending.
 func (e *Entry) Holds(id NodeID) bool { return e.Names(id) || slices.Contains(e.Pending, id) }
 
-// Settings are fixed when a cluster is created.
+// Settings are fixed when a cluster is created, apart from the numbers of copies.
 type Settings struct {
 	Cluster    ID
 	History    ID     // survives a restore
@@ -85,6 +85,7 @@ type Settings struct {
 	Partitions int
 	Copies     int
 	MinCopies  int
+	Goal       Goal
 	// Founders is the number of nodes that must join before partitions are laid out.
 	Founders int
 	// RestoredEpoch is the highest epoch in the backup that the cluster is made from, if any.

@@ -100,7 +100,7 @@ func (p *planner) keepCurrent() {
 	for partition, row := range p.current {
 		kept = kept[:0]
 		for _, id := range row {
-			if n := byID[id]; n != nil && n.domain.take() {
+			if n := byID[id]; n != nil && len(kept) < p.copies && n.domain.take() {
 				kept = append(kept, n)
 			}
 		}

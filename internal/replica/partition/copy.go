@@ -50,6 +50,14 @@ type Env struct {
 	LongBytes int
 
 	tailBytes, replyBytes atomic.Int64
+	laterMinCopies        atomic.Int32 // from the latest map, since Settings are as they were at the start
+}
+
+func (e *Env) minCopies() int {
+	if n := e.laterMinCopies.Load(); n != 0 {
+		return int(n)
+	}
+	return e.Settings.MinCopies
 }
 
 // TailBytes is the memory that all copies' logs hold.

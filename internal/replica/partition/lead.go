@@ -173,7 +173,7 @@ func (c *Copy) commit() {
 	for _, f := range l.required {
 		saved = min(saved, max(f.acked, f.level)) // one that is being admitted is proposed only once it is level
 	}
-	if l.phase == outwaiting || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.Settings.MinCopies {
+	if l.phase == outwaiting || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.minCopies() {
 		return
 	}
 	c.save(saved)

@@ -103,6 +103,7 @@ func (t *Table) blank(p record.PartitionID, e *partmap.Entry) *Copy {
 
 // SetMap tells the copies a newer map, in which no entry differs from the last but the changed ones.
 func (t *Table) SetMap(m *partmap.Map, changed []record.PartitionID, outlets Outlets, now host.Instant) {
+	t.env.laterMinCopies.Store(int32(m.MinCopies))
 	for _, p := range changed {
 		if m.Entries[p].Holds(t.env.Self.Node) {
 			t.Get(p)

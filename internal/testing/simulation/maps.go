@@ -98,17 +98,20 @@ func (l *ledger) saw(name string, m *partmap.Map, d *consensus.Delta) (before *p
 func (l *ledger) checkEntries(before, m *partmap.Map) {
 	for p, e := range m.Entries {
 		old := before.Entries[p]
+		if m.MinCopies > before.MinCopies && len(e.Set) < m.MinCopies {
+			l.violate("map: the least number of copies rose above those of partition %d in map %d", p, m.Index)
+		}
 		if e.Epoch == old.Epoch && bytes.Equal(peer.Encode(e), peer.Encode(old)) {
 			continue
 		}
 		l.counts["epochs: "+e.Cause.String()]++
-		if why := breach(before, old, e); why != "" {
+		if why := breach(m.MinCopies, old, e); why != "" {
 			l.violate("map: %s: partition %d went from %s to %s in map %d", why, p, describeEntry(before, old), describeEntry(m, e), m.Index)
 		}
 	}
 }
 
-func breach(before *partmap.Map, old, e *partmap.Entry) string {
+func breach(minCopies int, old, e *partmap.Entry) string {
 	added := slices.DeleteFunc(slices.Clone(e.Set), func(m partmap.Member) bool { return slices.Contains(old.Set, m) })
 	nodes := map[partmap.NodeID]bool{}
 	for _, m := range e.Set {
@@ -121,7 +124,7 @@ func breach(before *partmap.Map, old, e *partmap.Entry) string {
 		return "the active must be a member"
 	case len(nodes) != len(e.Set) || slices.ContainsFunc(e.Pending, e.Names):
 		return "a node must hold one copy"
-	case len(e.Set) < before.MinCopies:
+	case len(e.Set) < minCopies:
 		return "a set must keep its least number of copies"
 	case old.Epoch == 0 || e.Cause == partmap.ForcedRecovery:
 	case e.Cause == partmap.Recovery:

@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+)
+
+// Two of three voters are up, but one has restarted. Status must say why there is no controller, and
+// the check of P5 must not expect one.
+func TestARestartedVoterBlocksAnElectionAndStatusSaysSo(t *testing.T) {
+	underLoad(t, nodes(3), func(c *cluster, wait func(time.Duration)) {
+		const want = "2 of the 3 voters are up, but those that have restarted (n2) may not vote until enough others have reported to them: start one more of n1"
+		says := func() bool { return strings.Contains(strings.Join(c.status(c.servers[2]).Problems, "\n"), want) }
+		kill(c, c.servers[0])
+		if wait(roleLimit + time.Second); says() || !c.canElect() {
+			c.violate("two voters that have not restarted are taken to be blocked")
+		}
+		defer c.servers[2].ail("no controller")()
+		kill(c, c.servers[1])
+		c.servers[1].start()
+		if wait(2 * time.Second); !says() {
+			c.violate("status does not name the cause: %q", c.status(c.servers[2]).Problems)
+		}
+	})
+}
+
+func TestTheCheckOfRoleChangesCountsNoVoterThatAbstains(t *testing.T) {
+	r := newRun(1, nil)
+	err := runCluster(r, shape{Init: nodes(3), node: newShape(r).node, zones: 1}, func(c *cluster) error {
+		c.expect(c.settle())
+		c.held = true
+		c.crash("fault: crash of several", false, c.servers[:2]...)
+		c.servers[1].start()
+		if c.expect(c.pass(roleLimit + time.Second)); c.countWell(roleLimit) != 2 || c.canElect() {
+			c.violate("with %d nodes well, the check expects an election: %t", c.countWell(roleLimit), c.canElect())
+		}
+		c.heal()
+		return c.settle()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// The simulator must put such a machine back in service, or it waits for ever for a node that nothing restarts.
+func TestANodeThatIsRemovedWhileItsFolderIsEmptyJoinsAsANewOne(t *testing.T) {
+	underLoad(t, nodes(4), func(c *cluster, wait func(time.Duration)) {
+		emptied := c.servers[3]
+		emptied.end(false)
+		emptied.Disk().Wipe()
+		isolate(c, emptied)
+		emptied.start()
+		wait(time.Second)
+		c.servers[0].ask(admin.Request{Op: admin.OpRemove, Node: emptied.Name()}, func(any, error) {})
+		c.expect(c.await("the removal", roleLimit, func() bool { return len(c.latest.Nodes) == 3 }))
+		c.heal()
+		c.expect(c.await("the join", roleLimit, func() bool { return c.latest.Node(5) != nil }))
+		kill(c, emptied)
+		c.expectAt(emptied)
+	})
+}
