@@ -64,7 +64,7 @@ func (n *Node) settle(id *identity, first *partmap.Map) (err error) {
 	} else {
 		err = consensus.Forget(n.host.Disk()) // a crash may have interrupted the creation of another cluster
 	}
-	if id.Lease = n.cfg.lease(); err == nil {
+	if err == nil {
 		err = n.folder.saveIdentity(id)
 	}
 	if err == nil {

@@ -43,8 +43,6 @@ type member struct {
 	latency     latencyWindow
 }
 
-func (c *Config) lease() time.Duration { return c.timing().Lease }
-
 // enter loads the folder and starts to take part in the cluster.
 func (n *Node) enter(id *identity) error {
 	cfg, times, began := &n.cfg, n.cfg.timing(), n.host.Now()

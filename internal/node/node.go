@@ -58,9 +58,6 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 	n.guard = diskguard.New(h, cfg.Log, n.fail, n.stopped.Load)
 	h, n.host, n.folder = n.guard, n.guard, newFolder(n.guard, cfg.Log)
 	id, err := n.folder.open()
-	if id != nil {
-		err = n.changeLease(id)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func TestALongerLeaseIsOutwaitedForLonger(t *testing.T) {
 func TestAShortLeaseDoesNotCutALongOneShort(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	k.slowLinks(a, b, c)
-	for range 100 {
+	for range 400 { // quick answers make the next leases short
 		a.heartbeat(b)
 	}
 	k.epoch(partmap.Failover, set(b, c))

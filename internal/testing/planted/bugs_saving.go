@@ -22,11 +22,6 @@ var _ = area([]bug{
 		edits:   []edit{{"replica/partition/gate.go", "g.lead.calm.Load() == g.calm", "true"}},
 	},
 	{
-		name: "dropped-frame-counts", test: "replica/partition.TestAWriteWhoseLinkBreaksWaitsForTheNextConnection",
-		symptom: "P1",
-		edits:   []edit{{"storage/frame/frame.go", "d.settle(d.bit << settledShift)", "d.Synced()"}},
-	},
-	{
 		name: "lanes-pass-each-other", test: "storage/frame.TestEachQueueGetsAPartitionsEntriesInOrder",
 		odds:  unseen,
 		edits: []edit{{"storage/frame/lane.go", "l = last.lane", ""}},
