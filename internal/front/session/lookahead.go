@@ -18,6 +18,7 @@ const recordOverheadBytes, replyBytes = 32, 256
 type lookahead struct {
 	parser resp.Parser
 	visits []partition.Visit
+	lanes  []*lane
 }
 
 // add notes the first few requests in a session's input, if they are small.
@@ -47,7 +48,8 @@ func (la *lookahead) add(s *session, requests int) {
 			continue
 		}
 		v := partition.Visit{Key: key}
-		if v.Copy, _ = k.Copies.Find(k.Env.Settings.PartitionOf(resp.Slot(key))); v.Copy == nil {
+		p := k.Env.Settings.PartitionOf(resp.Slot(key))
+		if v.Copy, _ = k.Copies.Find(p); v.Copy == nil {
 			continue
 		}
 		if spec.Write || spec.Scope == command.Script {
@@ -55,14 +57,26 @@ func (la *lookahead) add(s *session, requests int) {
 		}
 		v.Copy.Prefetch()
 		la.visits = append(la.visits, v)
+		if s.link != nil {
+			if l := s.link.lanes[uint32(p)]; l != nil {
+				prefetch.Write(l, int(unsafe.Sizeof(*l)))
+				la.lanes = append(la.lanes, l)
+			}
+		}
 	}
 }
 
 // prepare asks for the memory of all that has been added.
 func (la *lookahead) prepare() {
 	partition.Prepare(la.visits)
+	for _, l := range la.lanes {
+		prefetch.WriteAt(prefetch.End(l.out.Buf), 1)
+		prefetch.WriteAt(prefetch.End(l.held), int(unsafe.Sizeof(heldReply{})))
+		prefetch.WriteAt(prefetch.End(l.steps[:0]), 1)
+	}
 	clear(la.visits)
-	la.visits = la.visits[:0]
+	clear(la.lanes)
+	la.visits, la.lanes = la.visits[:0], la.lanes[:0]
 }
 
 // firstCommand returns the one inside a tagged request, if there is one.

@@ -52,10 +52,12 @@ func (v *Visit) prepare(step int) (more bool) {
 		c.prefetchRole(v.Key == nil || v.Bytes > 0)
 		if more = v.Bytes > 0; more {
 			c.log.prefetchChunk()
+			c.requests.prefetchRecent()
 			prefetch.Write(&c.files, int(unsafe.Offsetof(c.files.base))+1)
 		}
 	case step == 1 && v.Bytes > 0:
 		c.log.prefetchRoom(v.Bytes)
+		c.requests.prefetchReplies()
 	}
 	if v.Key != nil && c.data != nil && !c.keysLent() {
 		more = c.data.Prefetch(&v.lookup, step, v.Key, v.Bytes > 0)
@@ -91,6 +93,18 @@ func (l *log) prefetchRoom(bytes int) {
 	if n := len(l.chunks); n > 0 {
 		prefetch.WriteAt(prefetch.End(l.chunks[n-1].data), min(bytes, mostBytes))
 		prefetch.WriteAt(prefetch.End(l.chunks[n-1].ends), 1)
+	}
+}
+
+func (rs *requests) prefetchRecent() {
+	if q := rs.recent; q != nil {
+		prefetch.Write(q, int(unsafe.Sizeof(*q)))
+	}
+}
+
+func (rs *requests) prefetchReplies() {
+	if q := rs.recent; q != nil && len(q.replies) > 0 {
+		prefetch.Write(&q.replies[0], min(len(q.replies)+1, 4)*int(unsafe.Sizeof(reply{})))
 	}
 }
 

@@ -103,10 +103,20 @@ func (rs *requests) note(i record.Index, r record.Record, saved record.Index) {
 			n++
 		}
 		rs.charge(q.replies[:n], -1)
-		q.replies = append(slices.Delete(q.replies, 0, n), reply{i, keepText(r, o.Text)})
+		q.replies = append(dropFirst(q.replies, n), reply{i, keepText(r, o.Text)})
 		q.first, q.usedMs = q.first+uint64(n), r.TimeMs()
 		rs.charge(q.replies[len(q.replies)-1:], 1)
 	}
+}
+
+// dropFirst moves a few replies up, which keeps their array in use. A hot partition has thousands, which stay where they are.
+func dropFirst(replies []reply, n int) []reply {
+	const few = 16
+	if len(replies)-n <= few {
+		return slices.Delete(replies, 0, n)
+	}
+	clear(replies[:n])
+	return replies[n:]
 }
 
 // through returns how many of the replies are in records up to i.
