@@ -27,7 +27,7 @@ func (m *member) seekHistory(d *partition.Duties) {
 
 // lackingHistory counts the node's copies that are still after older history.
 func (m *member) lackingHistory() (copies int) {
-	if m.watchdog.guide.Load() != nil { // a stuck worker may hold a copy's lock
+	if m.hung() {
 		return 0
 	}
 	view := m.view.Load()

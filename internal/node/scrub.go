@@ -14,7 +14,7 @@ func (m *member) scrub(pass uint64) *admin.Scrub {
 func (m *member) collectScrub(e emitter) {
 	damaged, passes, bytes := m.folder.scrubber.Counts()
 	counter(e, "damaged_files_total", "Files that were found damaged.", damaged)
-	gauge(e, "mending", "1 while damage that was found has yet to be mended.", oneIf(m.folder.scrubber.Mending()))
+	gauge(e, "mending", "1 while damage that was found has yet to be mended.", oneIf(!m.hung() && m.folder.scrubber.Mending()))
 	counter(e, "scrubs_total", "Times that all the files have been checked.", passes)
 	counter(e, "scrub_read_bytes_total", "Bytes read to check them.", bytes)
 }

@@ -57,3 +57,6 @@ func (n *Node) standIn(hung bool) {
 	n.watchdog.guide.Store(guide)
 	n.server.SetShut(guide != nil)
 }
+
+// hung reports that a copy's lock may never be released. Metrics must then take none, since the alert for a stuck node rests on them.
+func (n *Node) hung() bool { return n.watchdog.guide.Load() != nil }

@@ -4,7 +4,7 @@ package main
 // Keep anchors short, so that they outlive edits nearby.
 var bugs []bug
 
-func area(list []bug) []bug {
+func area(list []bug) struct{} { //nolint:unparam // only a call with a result can stand at a file's top level
 	bugs = append(bugs, list...)
-	return list
+	return struct{}{}
 }
