@@ -179,7 +179,7 @@ func raiseVersion(file []byte) {
 	}
 	for _, anchor := range [][]byte{file, file[host.BlockBytes:]} {
 		le.PutUint32(anchor[8:], blockfile.Version+1)
-		le.PutUint32(anchor[12:], blockfile.Checksum(blockfile.Checksum(0, anchor[:12]), anchor[16:40]))
+		le.PutUint32(anchor[12:], blockfile.Checksum(blockfile.Checksum(0, anchor[:12]), anchor[16:56]))
 	}
 }
 
