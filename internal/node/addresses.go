@@ -70,7 +70,7 @@ func (m *member) saveAddresses() {
 	}
 	claims, edition := book.Since(0)
 	if id.Claims = claims; claimed != nil {
-		id.Claims = append(claims, s.claim)
+		id.Claims = append(id.Claims, s.claim)
 	} else if edition == s.edition && slices.EqualFunc(id.Directory.Nodes, s.Directory.Nodes, func(a, b *partmap.Node) bool {
 		return a.PeerAddr == b.PeerAddr && a.Voter == b.Voter
 	}) {

@@ -2,8 +2,10 @@ package partmap
 
 import "fmt"
 
-// A partition should have SafeCopies, so that a write is still saved on two nodes while a third is down.
-const SafeCopies, MaxCopies = 3, 5
+// SafeCopies lets a write be saved on two nodes while a third is down.
+const SafeCopies = 3
+
+const maxCopies = 5
 
 // Goal is the numbers of copies that a cluster works towards, as far as its nodes allow. The zero Goal changes nothing.
 type Goal struct{ Copies, MinCopies int }
@@ -17,8 +19,8 @@ type Counts struct {
 // Check says why a cluster of this many nodes cannot have the goal's numbers.
 func (g Goal) Check(nodes int) error {
 	switch least := min(2, g.Copies); {
-	case g.Copies < 1 || g.Copies > min(nodes, MaxCopies):
-		return fmt.Errorf("the number of copies must be from 1 to %d, and no more than the nodes that can hold them, %d", MaxCopies, nodes)
+	case g.Copies < 1 || g.Copies > min(nodes, maxCopies):
+		return fmt.Errorf("the number of copies must be from 1 to %d, and no more than the nodes that can hold them, %d", maxCopies, nodes)
 	case g.MinCopies < least || g.MinCopies > g.Copies:
 		return fmt.Errorf("the least number of copies must be from %d to %d", least, g.Copies)
 	}
