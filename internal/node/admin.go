@@ -116,7 +116,7 @@ func (m *member) Census(q agent.Question) *agent.Census {
 	s, w := m.server.Stats(), &m.latency
 	c.Actives, c.RoleChanges, c.NowMs, c.Full = m.actives(), slices.Clone(m.roleChanges), m.ClockMs(now), m.Full()
 	c.Usage = admin.Usage{
-		MemoryBytes: m.env.Arena.Used(), MemoryLimit: m.limits().MemoryLimit, HistoryBytes: m.keeper.Shelf.Bytes(), DiskFree: m.keeper.Free(),
+		MemoryBytes: m.env.DataBytes(), MemoryLimit: m.limits().MemoryLimit, HistoryBytes: m.keeper.Shelf.Bytes(), DiskFree: m.keeper.Free(),
 		Connections: int64(s.Connections), Reads: s.Reads.Total, Writes: s.Writes.Total,
 		ReadP99: s.Reads.Quantile(0.99, w.older.Reads).Seconds(), WriteP99: s.Writes.Quantile(0.99, w.older.Writes).Seconds(),
 	}

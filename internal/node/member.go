@@ -85,7 +85,7 @@ func (n *Node) enter(id *identity) error {
 		return err
 	}
 	m.env.Attention = m.agent
-	cfg.Log.Info("loaded", "cluster", id.Directory.Cluster.String(), "memory_bytes", m.env.Arena.Used(), "took", n.host.Now().Sub(began))
+	cfg.Log.Info("loaded", "cluster", id.Directory.Cluster.String(), "memory_bytes", m.env.DataBytes(), "took", n.host.Now().Sub(began))
 	n.guard.Arm()
 	n.host.Go(func() { n.folder.scrubber.Run(scrub.DefaultRest) })
 	m.keeper.Start()
@@ -112,7 +112,7 @@ func (m *member) Work() (steps uint64) {
 
 // Full says which limit the node is at.
 func (m *member) Full() partition.Limit {
-	if m.env.Arena.Used() >= m.limits().MemoryLimit {
+	if m.env.DataBytes() >= m.limits().MemoryLimit {
 		return partition.MemoryLimit
 	}
 	return m.keeper.Full()

@@ -78,7 +78,7 @@ func (m *member) collectStorage(e emitter) {
 	k := m.keeper
 	e.histogram("sync_seconds", "Time to write and sync one journal batch.", stats.Counts{}.Add(&k.Syncs))
 	counter(e, "journal_written_bytes_total", "Bytes of records synced to the journal.", k.Journal.Written())
-	gauge(e, "memory_bytes", "Memory that keys and values hold.", m.env.Arena.Used())
+	gauge(e, "memory_bytes", "Memory that keys and values hold.", m.env.DataBytes())
 	gauge(e, "memory_limit_bytes", "The limit on that.", m.limits().MemoryLimit)
 	gauge(e, "history_bytes", "Size of the history on disk.", k.Shelf.Bytes())
 	gauge(e, "history_budget_bytes", "The budget for that.", m.cfg.HistoryBudget)

@@ -52,8 +52,9 @@ func (a *Answer) Cut(b []byte) (n int, err error) {
 		return 0, nil
 	}
 	var parts [3]resp.Element
-	rest, whole := b[len(answerStart):], false
+	rest := b[len(answerStart):]
 	for i := range parts {
+		var whole bool
 		if parts[i], rest, whole = resp.CutElement(rest); !whole {
 			return 0, nil
 		}

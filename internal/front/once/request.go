@@ -36,7 +36,8 @@ const (
 	Window = 4096
 	// MaxArgs and MaxBytes bound what follows a request's header, counts included. A request
 	// past the protocol's own limits would close the link, so the sender must refuse it first.
-	MaxArgs, MaxBytes = 1<<20 - 8, 32<<20 - 256
+	MaxArgs  = 1<<20 - 8
+	MaxBytes = 32<<20 - 256
 	// MaxWatches is how many keys one link may watch.
 	MaxWatches = 1 << 17
 )

@@ -229,7 +229,7 @@ func (s *session) tidy(now host.Instant) {
 		deadline = s.wroteAt.Add(stallTime)
 	case s.socket.InputBytes() > 16*smallBytes:
 		deadline = s.heardAt.Add(stallTime)
-	case s.idleTimeout.Load() > 0 && s.op.step == nil && !s.following.actives:
+	case s.idleTimeout.Load() > 0 && s.op.step == nil && s.link.idle() && !s.following.actives:
 		deadline = max(s.heardAt, s.wroteAt).Add(time.Duration(s.idleTimeout.Load()))
 	}
 	if now >= deadline {

@@ -227,10 +227,13 @@ func (s *session) barSweep(w *sweep) string {
 
 // batonSweep serves BATON SWEEP, which is what a node sends to forward a step.
 func (s *session) batonSweep(args [][]byte) bool {
-	w := &words{rest: args[2:]}
+	m, w := s.Map(), &words{rest: args[2:]}
+	if m == nil {
+		return s.awaitMap()
+	}
 	p := w.number()
 	spec, why := command.Lookup(w.rest)
-	if m := s.Map(); why == "" && (spec.Scope != command.Sweep || m != nil && p >= uint64(m.Partitions)) {
+	if why == "" && (spec.Scope != command.Sweep || p >= uint64(m.Partitions)) {
 		why = command.ErrTextSyntax
 	} else if why == "" {
 		why = s.client.Readmit(spec)

@@ -20,8 +20,7 @@ func TestAPipelineOfStreamRequestsSharesOneDeadline(t *testing.T) {
 		"parked":               {open, open, open, open, open, open},
 		"parked and then held": {open, open, open, open, log},
 	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRun(1, nil)
+		underSeeds(t, name, 4, func(t *testing.T, r *run) {
 			shape := shape{Init: admin.Init{Nodes: 7, Partitions: 8, Copies: 2, MinCopies: 2}, node: newShape(r).node, zones: 1}
 			shape.node.FailureTimeout = 3 * time.Second
 			var took time.Duration
@@ -50,6 +49,15 @@ func TestAPipelineOfStreamRequestsSharesOneDeadline(t *testing.T) {
 			if err != nil || took < 3*time.Second || took > roleLimit {
 				t.Errorf("the pipeline took %v, want it held up but answered within %v: %v", took, roleLimit, err)
 			}
+		})
+	}
+}
+
+func underSeeds(t *testing.T, name string, seeds uint64, test func(*testing.T, *run)) {
+	for seed := uint64(1); seed <= seeds; seed++ {
+		t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, newRun(seed, nil))
 		})
 	}
 }

@@ -130,7 +130,7 @@ func TestWritesThatAreSentAgainAfterAFailoverCountOnce(t *testing.T) {
 }
 
 func TestOnePartitionsTroubleStopsNoWriteOnAnother(t *testing.T) {
-	playHalfDown(t, func(c *cluster, k *caller, down, live string, fail func()) {
+	playHalfDown(t, func(_ *cluster, k *caller, down, live string, fail func()) {
 		doomed, w := k.openID(0), k.openID(1)
 		fail()
 		doomed.write(1, 1, "DEL "+down)
