@@ -131,3 +131,6 @@ func (*eventQueue) doze(d time.Duration) unix.Errno {
 	time.Sleep(d)
 	return 0
 }
+
+// NewFlusher implements host.File.
+func (*file) NewFlusher() host.Flusher { return nil }

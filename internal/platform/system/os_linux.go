@@ -14,7 +14,7 @@ import (
 
 // Calls that cannot block are raw: they skip the scheduler's bookkeeping.
 
-func now() host.Instant {
+func bootTime() host.Instant {
 	var t unix.Timespec
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&t)), 0)
 	return host.Instant(t.Nano())

@@ -69,7 +69,7 @@ func (c *Copy) apply() {
 	}
 	data.Release(c.log.saved)
 	for c.applied < c.log.saved {
-		e := c.log.read(c.applied+1, c.log.saved, maxChunkBytes)
+		e := c.log.peek(c.applied+1, c.log.saved, maxChunkBytes)
 		if run, last := e.Run, e.Last; c.tooLong(len(run)) {
 			c.putAside(func() func() {
 				err := data.ApplyRun(run)

@@ -45,7 +45,7 @@ func (c *Copy) StartFlush(drafts []history.Draft) ([]history.Draft, Flush) {
 	defer c.unlock()
 	l, start := &c.log, len(drafts)
 	for next := l.flushed + 1; next <= l.last.Index; {
-		e := l.read(next, l.last.Index, record.MaxBytes)
+		e := l.peek(next, l.last.Index, record.MaxBytes)
 		if n := len(drafts) - 1; n < start || drafts[n].Branch != e.Branch || int(drafts[n].Bytes)+len(e.Run) > history.PieceBytes {
 			before, _ := l.at(next - 1)
 			var d history.Draft

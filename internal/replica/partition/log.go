@@ -11,11 +11,6 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-const (
-	minChunkBytes = 512
-	maxChunkBytes = history.PieceBytes
-)
-
 // log is a copy's records: the older ones as pieces on disk, the newer ones as chunks in
 // memory. The two meet or overlap, and everything unsaved is in memory.
 //
@@ -41,24 +36,6 @@ type log struct {
 	chunkBytes   int
 	evictedBytes int           // by the last checkpoint, and so about what will come before the next
 	memory       *atomic.Int64 // the node's total of chunkBytes
-}
-
-// chunk holds records of one branch. Bytes once written never change, so readers
-// keep slices of them after the lock is gone.
-type chunk struct {
-	first record.Index
-	seq   record.Seq // of the last change before it
-	data  []byte
-	ends  []uint32 // of each record
-}
-
-func (k *chunk) last() record.Index { return k.first + record.Index(len(k.ends)) - 1 }
-
-func (k *chunk) offset(i record.Index) uint32 {
-	if i == k.first {
-		return 0
-	}
-	return k.ends[i-k.first-1]
 }
 
 // reset empties the log, which then starts after a snapshot.
@@ -117,8 +94,10 @@ func (l *log) append(r record.Record) {
 		if !branch {
 			size = max(size, min(max(l.chunkBytes/2, l.evictedBytes/4, minChunkBytes), maxChunkBytes))
 		}
-		l.chunks = append(l.chunks, chunk{first: l.last.Index + 1, seq: l.last.Seq, data: make([]byte, 0, size), ends: make([]uint32, 0, size/len(r))})
-		l.charge(size)
+		k := newChunk(size, len(r))
+		k.first, k.seq = l.last.Index+1, l.last.Seq
+		l.chunks = append(l.chunks, k)
+		l.charge(cap(k.data))
 	}
 	k := &l.chunks[len(l.chunks)-1]
 	if !large(r) {
@@ -171,6 +150,9 @@ func (l *log) evict(through record.Index) {
 	}
 	if n > 0 {
 		l.base, l.baseTimeMs = l.at(l.chunks[n-1].last())
+		for i := range n {
+			l.chunks[i].free()
+		}
 		l.chunks = slices.Delete(l.chunks, 0, n)
 	}
 }
@@ -246,6 +228,14 @@ func (e *Extent) Load(disk host.Disk, buf []byte) (err error) {
 // read returns records from from, which is above the floor, to at most through: about
 // maxBytes of them, but at least one, or the rest of a piece.
 func (l *log) read(from, through record.Index, maxBytes int) Extent {
+	if l.base.Index < from && from <= through {
+		l.chunkOf(from).spare = nil
+	}
+	return l.peek(from, through, maxBytes)
+}
+
+// peek is read for a caller that is done with the records before they can be evicted.
+func (l *log) peek(from, through record.Index, maxBytes int) Extent {
 	if from > through {
 		return Extent{}
 	}

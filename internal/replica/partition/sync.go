@@ -57,7 +57,10 @@ func (c *Copy) append(run record.Run, route frame.Route, calm uint32) {
 	before, previous := l.last.Index, l.branch.ID
 	c.remember(run)
 	for last := before; last < l.last.Index; { // from the log, since a frame does not copy a large record
-		x := l.read(last+1, l.last.Index, record.MaxBytes)
+		x := l.peek(last+1, l.last.Index, record.MaxBytes)
+		if frame.Keeps(x.Run) {
+			x = l.read(x.First, x.Last, record.MaxBytes)
+		}
 		e := frame.Entry{Partition: c.id, Epoch: c.seal, Generation: c.files.base.Generation, First: x.First, Previous: previous, Saved: l.saved, Run: x.Run}
 		f, wake := cmp.Or(c.lane, c.env.Journal.Lane(nil)).Append(&e, route, l.lastFrame())
 		if l.marks == nil {

@@ -7,10 +7,14 @@ import (
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/poison"
 	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/storage/record"
 )
 
 // fullBytes is the size at which a frame takes no more entries. Longer records get a frame of their own.
 const fullBytes = 32 << 10
+
+// Keeps reports whether a frame would refer to the records, rather than copy them.
+func Keeps(run record.Run) bool { return len(run) > fullBytes }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -37,13 +41,13 @@ func NewLane(worker *loop.Loop) *Lane {
 
 // Append adds an entry to a frame, and returns it. The caller holds the partition's lock, gives the
 // frame of its last entry if there is one, and posts wake, if that is set, once it holds no lock.
-// The entry's records must never change.
+// If the frame Keeps the records, they must never change.
 func (l *Lane) Append(e *Entry, route Route, last *Frame) (f *Frame, wake loop.Waker) {
 	if last != nil && last.state.Load()&published == 0 {
 		l = last.lane
 	}
 	l.mu.Lock()
-	large := len(e.Run) > fullBytes
+	large := Keeps(e.Run)
 	if !large {
 		f = l.find(route, last)
 	}

@@ -1,9 +1,10 @@
 package frame
 
 import (
+	"sync/atomic"
+
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/rank"
-	"sync/atomic"
 )
 
 // Queue holds the published frames for one destination: a journal, or one connection to a replica.

@@ -37,8 +37,7 @@ type Journal struct {
 	lanes  map[*loop.Loop]*frame.Lane
 
 	probed, closed atomic.Bool
-	unwitnessed    atomic.Bool               // the last batch has entries
-	nextFile       atomic.Pointer[host.File] // to be used from the next batch on
+	unwitnessed    atomic.Bool // the last batch has entries
 
 	start, end atomic.Int64 // the ring's live part
 	synced     atomic.Int64 // bytes of frames since the process started
@@ -46,27 +45,22 @@ type Journal struct {
 	syncTook   atomic.Int64 // a moving average
 	nextSlot   int          // the anchor that Release writes
 
-	// These are Run's.
-	waiting []frame.Delivery
-	batched int // how many of them the batch holds
-	batch   batch
-	seed    uint32
+	writing
+
+	// These belong to whoever has the turn.
+	waiting  []frame.Delivery
+	gathered bool // the batch has been built, and is not yet synced
+	batched  int  // how many of them the batch holds
+	batch    batch
+	seed     uint32
 }
 
 func newJournal(h host.Host, file host.File, a anchor) *Journal {
 	j := &Journal{host: h, anchor: a, wake: h.NewSignal(), seed: uint32(h.Random())}
-	j.route, j.lanes = frame.Route{frame.NewQueue(loop.Signal{Signal: j.wake})}, map[*loop.Loop]*frame.Lane{nil: frame.NewLane(nil)}
+	j.route, j.lanes = frame.Route{frame.NewQueue((*threadWaker)(j))}, map[*loop.Loop]*frame.Lane{nil: frame.NewLane(nil)}
 	j.file.Store(&file)
 	j.start.Store(int64(a.start))
 	return j
-}
-
-// Serve gives each worker a lane. Call it before anything is appended.
-func (j *Journal) Serve(workers []*loop.Loop) {
-	for _, w := range workers {
-		j.lanes[w] = frame.NewLane(w)
-		w.SetBatcher(j.lanes[w])
-	}
 }
 
 // Lane returns a worker's lane, or for nil the one that other threads share.
@@ -89,42 +83,16 @@ func (j *Journal) Witness() {
 	}
 }
 
-// Run writes batches until Close, or until a write or sync fails. After that nothing
-// can be known about the file, so the node must stop. It reports each batch to observe.
-func (j *Journal) Run(observe func(took time.Duration)) error {
-	defer func() { _ = (*j.file.Load()).Close() }()
-	for !j.closed.Load() {
-		if file := j.nextFile.Load(); file != nil {
-			_ = (*j.file.Swap(file)).Close()
-			j.nextFile.Store(nil)
-		}
-		if !j.gather() {
-			j.wake.Wait(host.Forever)
-			continue
-		}
-		began := j.host.Now()
-		j.syncSince.Store(int64(began))
-		if err := j.write(); err != nil {
-			return fmt.Errorf("write %s: %w", FileName, err)
-		}
-		took := j.host.Now().Sub(began)
-		j.syncTook.Store((j.syncTook.Load() + int64(took)) / 2)
-		j.syncSince.Store(0)
-		j.settle()
-		observe(took)
-	}
-	return nil
-}
-
 // gather builds the next batch, and reports whether there is one that the ring has room for.
 func (j *Journal) gather() bool {
-	if j.batched == 0 {
+	if !j.gathered {
 		j.waiting = j.route[0].Take(j.waiting)
 		// An empty batch is not worth waiting for room.
 		if probed := j.probed.Swap(false); len(j.waiting) == 0 && (!probed || j.Used() > j.Size()/2) {
 			return false
 		}
 		j.startBatch()
+		j.gathered = true
 		for limit := len(j.batch.bytes) + int(min(batchLimitBytes, j.Size()/8)); j.batched < len(j.waiting) && len(j.batch.bytes) < limit; j.batched++ {
 			j.batch.add(j.waiting[j.batched].Bytes())
 		}
@@ -145,9 +113,14 @@ func (j *Journal) write() error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	j.end.Add(int64(len(data)))
-	j.unwitnessed.Store(j.batch.contents.count() > 0)
+	j.advance()
 	return nil
+}
+
+// advance follows the sync of a batch.
+func (j *Journal) advance() {
+	j.end.Add(int64(host.RoundUp(len(j.batch.bytes))))
+	j.unwitnessed.Store(j.batch.contents.count() > 0)
 }
 
 // settle tells the batch's frames that they are on this disk.
@@ -156,15 +129,7 @@ func (j *Journal) settle() {
 		j.synced.Add(int64(d.Size()))
 		d.Synced()
 	}
-	j.waiting, j.batched = slices.Delete(j.waiting, 0, j.batched), 0
-}
-
-// replaceFile returns once every later batch will be written to the new file.
-func (j *Journal) replaceFile(file host.File) {
-	j.nextFile.Store(&file)
-	for j.wake.Notify(); j.nextFile.Load() != nil && !j.closed.Load(); {
-		j.host.Sleep(time.Millisecond)
-	}
+	j.waiting, j.batched, j.gathered = slices.Delete(j.waiting, 0, j.batched), 0, false
 }
 
 // Close makes Run return. Entries that are not yet synced are dropped, as in a crash.

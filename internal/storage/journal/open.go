@@ -96,9 +96,11 @@ func (r *reader) replay(owner blockfile.Owner) (slot int, err error) {
 	if err := r.file.Sync(); err != nil {
 		return 0, err
 	}
-	if r.anchor, slot, _, err = readAnchors(r.file); err != nil {
+	var both bool
+	if r.anchor, slot, both, err = readAnchors(r.file); err != nil {
 		return 0, err
 	}
+	r.Flawed = !both && r.stamp != blockfile.Format1 // which starts with one
 	if r.stamp != blockfile.Format1 && r.owner != owner {
 		return 0, fmt.Errorf("%w: it belongs to %v, not to %v", blockfile.ErrCorrupt, r.owner, owner)
 	}

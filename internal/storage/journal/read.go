@@ -23,6 +23,8 @@ type Found struct {
 	Entries []frame.Entry
 	// Damaged lists the partitions that have lost synced entries. All others are whole.
 	Damaged []record.PartitionID
+	// Flawed says that something in the file is damaged, whether or not that cost any entries.
+	Flawed bool
 }
 
 // reader reads the ring, one batch at a time.
@@ -32,8 +34,6 @@ type reader struct {
 	file host.File
 	next Position // of the batch to read
 	last contents // of the one before
-	// mended counts the batches that could be read only with the help of the next.
-	mended int
 
 	at         Position
 	buf        []byte     // never reused, since entries point into it
@@ -200,6 +200,6 @@ func (r *reader) mend(later Position) error {
 		}
 		offset += size
 	}
-	r.next, r.mended = later, r.mended+1
+	r.next, r.Flawed = later, true
 	return nil
 }

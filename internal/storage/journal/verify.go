@@ -34,7 +34,7 @@ func (j *Journal) verify(r *reader) error {
 	}
 	for r.anchor, r.next = a, start; r.next < end; r.next = max(r.next, j.Start()) {
 		at := r.next
-		r.Entries, r.mended = r.Entries[:0], 0
+		r.Entries, r.Flawed = r.Entries[:0], false
 		more, err := r.step()
 		if at < j.Start() { // released meanwhile, and perhaps overwritten
 			r.next = at
@@ -43,7 +43,7 @@ func (j *Journal) verify(r *reader) error {
 		if err != nil {
 			return err
 		}
-		if !more || r.mended > 0 {
+		if !more || r.Flawed {
 			return fmt.Errorf("%w: the batch at position %d is not as it was written", blockfile.ErrCorrupt, at)
 		}
 	}

@@ -71,6 +71,10 @@ func Open(cfg Config) (*Keeper, error) {
 			return nil, err
 		}
 	}
+	if found.Flawed && !lostJournal {
+		k.badJournal.Store(true)
+		k.Env.Scrubber.Found(blockfile.ReadError(journal.FileName, blockfile.ErrCorrupt))
+	}
 	cfg.Env.Scrubber.Add(k)
 	return k, nil
 }

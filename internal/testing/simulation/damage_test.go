@@ -224,9 +224,7 @@ func (c *cluster) damageAndMend(kind string, older simhost.Image, harm harm, sto
 	if c.scrubAndMend(s); c.violation != nil {
 		return
 	}
-	// A journal opens with either of its anchors, and the next checkpoint writes over the bad one.
-	spareAnchor := kind == "journal" && stopped && strings.HasSuffix(harm.name, "head")
-	if hidden := stopped && harm.stale || unchanged || spareAnchor; damagedFiles(s) == 0 && !hidden {
+	if hidden := stopped && harm.stale || unchanged; damagedFiles(s) == 0 && !hidden {
 		c.violate("nobody noticed the damage to %s", t.name)
 	}
 	if left := c.scrubAndMend(s); len(left) > 0 {

@@ -1,0 +1,65 @@
+package partition
+
+import (
+	"math/bits"
+	"strings"
+	"sync"
+	"syscall"
+
+	"example.com/baton/internal/platform/poison"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+const (
+	minChunkBytes = 512
+	maxChunkBytes = history.PieceBytes
+)
+
+// chunk holds records of one branch. Bytes once written never change, so readers
+// keep slices of them after the lock is gone.
+type chunk struct {
+	first record.Index
+	seq   record.Seq // of the last change before it
+	data  []byte
+	ends  []uint32 // of each record
+	// spare is where the memory goes back to when the chunk is evicted. It is nil once a reader may be holding some.
+	spare *chunk
+}
+
+func (k *chunk) last() record.Index { return k.first + record.Index(len(k.ends)) - 1 }
+
+func (k *chunk) offset(i record.Index) uint32 {
+	if i == k.first {
+		return 0
+	}
+	return k.ends[i-k.first-1]
+}
+
+// spareChunks has evicted chunks, by the power of two of their size. Every record passes through a chunk on
+// each copy, so fresh ones would be most of the collector's work, and most of the pages that the kernel clears.
+var spareChunks [32]sync.Pool
+
+var freshChunks = func() bool { v, _ := syscall.Getenv("TRADE_OFF"); return strings.Contains(v, "fresh") }()
+
+// newChunk returns an empty chunk with room for at least size bytes, of records about as long as recordBytes.
+func newChunk(size, recordBytes int) chunk {
+	if size < minChunkBytes || freshChunks {
+		return chunk{data: make([]byte, 0, size), ends: make([]uint32, 0, size/recordBytes)}
+	}
+	class := bits.Len(uint(size - 1))
+	spare, _ := spareChunks[class].Get().(*chunk)
+	if spare == nil {
+		spare = &chunk{data: make([]byte, 0, 1<<class), ends: make([]uint32, 0, 1<<class/recordBytes)}
+	}
+	return chunk{data: spare.data, ends: spare.ends, spare: spare}
+}
+
+// free lets the chunk's memory be used again, unless a reader may still have some.
+func (k *chunk) free() {
+	if k.spare != nil {
+		poison.Fill(k.data)
+		k.spare.ends = k.ends[:0]
+		spareChunks[bits.Len(uint(cap(k.spare.data)-1))].Put(k.spare)
+	}
+}
