@@ -27,7 +27,7 @@ type executor struct {
 	replies
 	request partition.Request
 	op      operation
-	status  once.Status // of a lane's operation
+	status  once.Status // of a track's operation
 	// busy says that another thread is working for it, which may use everything but replies.
 	busy bool
 	// busyOn is the copy that the work is running on, if it is a job with keys.
@@ -140,7 +140,7 @@ func (x *executor) runKeyless(j *job) {
 func (x *executor) runElsewhere(j *job, t *partition.Txn, writes bool) {
 	client := x.client
 	if j.tagged {
-		client = client.Fork() // other lanes go on using it
+		client = client.Fork() // other tracks go on using it
 	}
 	x.offload(x.host.Go, func(out *resp.Writer) func() {
 		var g partition.Gate

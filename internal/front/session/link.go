@@ -12,27 +12,27 @@ import (
 )
 
 // A link carries the requests of many callers, so one partition's wait must not be everybody's.
-// Each partition therefore gets a lane: an executor of its own, with its own parked operation and queue
-// of replies. The session hands each tagged request to its lane and reads on, and a lane hands each
+// Each partition therefore gets a track: an executor of its own, with its own parked operation and queue
+// of replies. The session hands each tagged request to its track and reads on, and a track hands each
 // answer back as soon as its gate opens. docs/once.md has the protocol.
 
 const (
-	// A link is not read while its lanes hold this much.
+	// A link is not read while its tracks hold this much.
 	maxLinkRequests, maxLinkBytes = 1 << 16, 64 << 20
 	errMalformed                  = "ERR the tagged request is malformed, or names no partition of this cluster"
 )
 
 // link is the part of a session that serves tagged requests. Its methods accept nil.
 type link struct {
-	lanes map[uint32]*lane
+	tracks map[uint32]*track
 	// client is a copy of the session's, which may be in use on another thread.
 	client *command.Client
 	user   string
-	// touched lists the lanes that have run requests since the session last answered,
+	// touched lists the tracks that have run requests since the session last answered,
 	// and stalled those that wait for the socket to take earlier answers.
-	touched, stalled []*lane
+	touched, stalled []*track
 
-	requests, bytes         int // that the lanes hold
+	requests, bytes         int // that the tracks hold
 	watchedKeys, watchBytes int
 }
 
@@ -67,25 +67,25 @@ func (s *session) tagged(verb once.Verb, args [][]byte) {
 		return
 	}
 	if s.link == nil {
-		s.link = &link{lanes: map[uint32]*lane{}}
+		s.link = &link{tracks: map[uint32]*track{}}
 	}
 	ln, p := s.link, record.PartitionID(h.Partition)
 	if !s.client.Matches(ln.client) {
 		ln.client, ln.user = s.client.Fork(), s.client.Labels().User
 	}
-	l := ln.lanes[uint32(p)]
-	if l == nil {
+	tr := ln.tracks[uint32(p)]
+	if tr == nil {
 		slot, _ := k.Env.Settings.SlotsOf(p)
 		c, v := s.locate(k, p)
-		if c == nil { // so stray requests make no lanes
+		if c == nil { // so stray requests make no tracks
 			s.refuseTagged(h.Tag, s.refusalFor(v).wording(slot))
 			return
 		}
-		l = newLane(s, c, slot)
-		ln.lanes[uint32(p)] = l
+		tr = newTrack(s, c, slot)
+		ln.tracks[uint32(p)] = tr
 	}
-	if l.submit(&h, args); !l.touched {
-		l.touched, ln.touched = true, append(ln.touched, l)
+	if tr.submit(&h, args); !tr.touched {
+		tr.touched, ln.touched = true, append(ln.touched, tr)
 	}
 }
 
@@ -113,7 +113,7 @@ func (s *session) refuseTagged(tag uint64, why string) {
 // give queues an answer for the socket.
 func (s *session) give(a once.Answer) { s.unasked = a.Append(s.unasked) }
 
-// takesAnswers reports whether lanes may run more requests, as far as the socket goes.
+// takesAnswers reports whether tracks may run more requests, as far as the socket goes.
 func (s *session) takesAnswers() bool { return s.unsent()+len(s.unasked) < maxUnsentBytes }
 
 func (ln *link) hasRoom() bool {
@@ -134,18 +134,18 @@ func (ln *link) release(now host.Instant) {
 	if ln == nil {
 		return
 	}
-	for _, l := range ln.touched {
-		l.touched = false
-		l.answer(now, false)
+	for _, tr := range ln.touched {
+		tr.touched = false
+		tr.answer(now, false)
 	}
 	ln.touched = ln.touched[:0]
 }
 
-// unstall lets the lanes go on that waited for the socket.
+// unstall lets the tracks go on that waited for the socket.
 func (ln *link) unstall() {
-	for _, l := range ln.stalled {
-		l.stalled = false
-		l.task.Post()
+	for _, tr := range ln.stalled {
+		tr.stalled = false
+		tr.task.Post()
 	}
 	ln.stalled = ln.stalled[:0]
 }
@@ -155,12 +155,12 @@ func (ln *link) close() {
 	if ln == nil {
 		return
 	}
-	for _, p := range slices.Sorted(maps.Keys(ln.lanes)) {
-		l := ln.lanes[p]
-		l.task.StopTimer()
-		l.queue, l.closed = nil, true
-		for name := range l.watches {
-			l.unwatch(name)
+	for _, p := range slices.Sorted(maps.Keys(ln.tracks)) {
+		tr := ln.tracks[p]
+		tr.task.StopTimer()
+		tr.queue, tr.closed = nil, true
+		for name := range tr.watches {
+			tr.unwatch(name)
 		}
 	}
 }
@@ -171,38 +171,38 @@ type namedWatch struct {
 	slot, bytes int
 }
 
-func (l *lane) watch(keys [][]byte) (done bool) {
-	ln, name := l.session.link, l.header.Name
-	l.unwatch(name)
+func (tr *track) watch(keys [][]byte) (done bool) {
+	ln, name := tr.session.link, tr.header.Name
+	tr.unwatch(name)
 	w, args := namedWatch{bytes: argBytes(keys)}, append([][]byte{[]byte("watch")}, keys...)
 	spec, _ := command.Lookup(args)
-	why := l.client.Readmit(spec)
+	why := tr.client.Readmit(spec)
 	if why == "" {
-		w.slot, why = l.slotOf(spec, args, -1)
+		w.slot, why = tr.slotOf(spec, args, -1)
 	}
 	if why == "" && (ln.watchedKeys+len(keys) > once.MaxWatches || ln.watchBytes+w.bytes > record.MaxBytes) {
 		why = "ERR a link watches at most 131,072 keys and 32 MiB"
 	}
 	if why != "" {
-		l.out.Error(why)
+		tr.out.Error(why)
 		return true
 	}
 	var v partition.Verdict
-	if w.keys, v = l.watchKeys(l.copy, w.slot, keys); v.Outcome != partition.Go {
-		return l.turnAway(v)
+	if w.keys, v = tr.watchKeys(tr.copy, w.slot, keys); v.Outcome != partition.Go {
+		return tr.turnAway(v)
 	}
-	if l.watches == nil {
-		l.watches = map[uint64]namedWatch{}
+	if tr.watches == nil {
+		tr.watches = map[uint64]namedWatch{}
 	}
-	l.watches[name], ln.watchedKeys, ln.watchBytes = w, ln.watchedKeys+len(keys), ln.watchBytes+w.bytes
+	tr.watches[name], ln.watchedKeys, ln.watchBytes = w, ln.watchedKeys+len(keys), ln.watchBytes+w.bytes
 	return true
 }
 
-func (l *lane) unwatch(name uint64) {
-	ln, w := l.session.link, l.watches[name]
+func (tr *track) unwatch(name uint64) {
+	ln, w := tr.session.link, tr.watches[name]
 	for _, key := range w.keys {
 		key.Close()
 	}
 	ln.watchedKeys, ln.watchBytes = ln.watchedKeys-len(w.keys), ln.watchBytes-w.bytes
-	delete(l.watches, name)
+	delete(tr.watches, name)
 }

@@ -18,7 +18,7 @@ const recordOverheadBytes, replyBytes = 32, 256
 type lookahead struct {
 	parser resp.Parser
 	visits []partition.Visit
-	lanes  []*lane
+	tracks []*track
 }
 
 // add notes the first few requests in a session's input, if they are small.
@@ -58,9 +58,9 @@ func (la *lookahead) add(s *session, requests int) {
 		v.Copy.Prefetch()
 		la.visits = append(la.visits, v)
 		if s.link != nil {
-			if l := s.link.lanes[uint32(p)]; l != nil {
-				prefetch.Write(l, int(unsafe.Sizeof(*l)))
-				la.lanes = append(la.lanes, l)
+			if tr := s.link.tracks[uint32(p)]; tr != nil {
+				prefetch.Write(tr, int(unsafe.Sizeof(*tr)))
+				la.tracks = append(la.tracks, tr)
 			}
 		}
 	}
@@ -69,14 +69,14 @@ func (la *lookahead) add(s *session, requests int) {
 // prepare asks for the memory of all that has been added.
 func (la *lookahead) prepare() {
 	partition.Prepare(la.visits)
-	for _, l := range la.lanes {
-		prefetch.WriteAt(prefetch.End(l.out.Buf), 1)
-		prefetch.WriteAt(prefetch.End(l.held), int(unsafe.Sizeof(heldReply{})))
-		prefetch.WriteAt(prefetch.End(l.steps[:0]), 1)
+	for _, tr := range la.tracks {
+		prefetch.WriteAt(prefetch.End(tr.out.Buf), 1)
+		prefetch.WriteAt(prefetch.End(tr.held), int(unsafe.Sizeof(heldReply{})))
+		prefetch.WriteAt(prefetch.End(tr.steps[:0]), 1)
 	}
 	clear(la.visits)
-	clear(la.lanes)
-	la.visits, la.lanes = la.visits[:0], la.lanes[:0]
+	clear(la.tracks)
+	la.visits, la.tracks = la.visits[:0], la.tracks[:0]
 }
 
 // firstCommand returns the one inside a tagged request, if there is one.

@@ -17,24 +17,24 @@ const (
 )
 
 // open gives the link's user a new id.
-func (l *lane) open() (done bool) {
-	id, g, v := l.copy.OpenID(l.session.link.user, l.host.Random(), &l.request)
+func (tr *track) open() (done bool) {
+	id, g, v := tr.copy.OpenID(tr.session.link.user, tr.host.Random(), &tr.request)
 	if v.Outcome != partition.Go {
-		return l.turnAway(v)
+		return tr.turnAway(v)
 	}
-	start := len(l.out.Buf)
-	l.out.Buf = strconv.AppendUint(l.out.Buf, uint64(id), 10)
-	l.hold(&g, start, true)
+	start := len(tr.out.Buf)
+	tr.out.Buf = strconv.AppendUint(tr.out.Buf, uint64(id), 10)
+	tr.hold(&g, start, true)
 	return true
 }
 
-// number makes a job the write that the lane's header names.
-func (l *lane) number(j *job) {
-	h := &l.header
-	l.numbered = partition.Numbered{User: l.session.link.user, ID: record.RequestID(h.ID), Number: h.Number, Floor: h.Floor}
-	if j.numbered = &l.numbered; j.failure != "" {
+// number makes a job the write that the track's header names.
+func (tr *track) number(j *job) {
+	h := &tr.header
+	tr.numbered = partition.Numbered{User: tr.session.link.user, ID: record.RequestID(h.ID), Number: h.Number, Floor: h.Floor}
+	if j.numbered = &tr.numbered; j.failure != "" {
 		j.fail(j.failure)
-		j.slot = l.firstSlot
+		j.slot = tr.firstSlot
 	}
 }
 
@@ -63,7 +63,7 @@ func (x *executor) takeTurn(j *job, t *partition.Txn) (runs bool) {
 	return false
 }
 
-// refuseTag makes a lane's answer a refusal.
+// refuseTag makes a track's answer a refusal.
 func (x *executor) refuseTag(why string) {
 	x.worker.refusals.Add(1)
 	x.status, x.out.Buf = once.Retry, append(x.out.Buf, why...)

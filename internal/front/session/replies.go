@@ -45,7 +45,7 @@ type heldReply struct {
 	watched    bool
 	// What judgeHeld found: it is to be refused whatever its gate says, or it must not be.
 	refused, overtaken bool
-	// free says that it has no gate. Only a lane holds such replies, and gives each a tag and a status.
+	// free says that it has no gate. Only a track holds such replies, and gives each a tag and a status.
 	free, tagged bool
 	status       once.Status
 	tag          uint64

@@ -111,7 +111,7 @@ func TestNamedWatches(t *testing.T) {
 }
 
 // The answers come to far more than a node holds for a client, and a slow disk keeps the first of them back.
-func TestALaneRunsOnlyAsFarAheadAsItsAnswersAreRead(t *testing.T) {
+func TestALinkRunsOnlyAsFarAheadAsItsAnswersAreRead(t *testing.T) {
 	play(t, oneNodeOfTwoPartitions, func(c *cluster) {
 		const requests, valueBytes = 1000, 32 << 10
 		c.world.SocketBytes, c.world.ShortIO = 1<<20, 0
