@@ -57,3 +57,33 @@ func TestScanGivesEachKeyOnceWhateverThePageAndTheWrites(t *testing.T) {
 	stop()
 	writing.Wait()
 }
+
+func TestAClientWithAnOldMapScansAndFlushesEveryKey(t *testing.T) {
+	const keys = 3000
+	c := testcluster.New(t, testcluster.Options{Partitions: 16})
+	app := appOf(t, c)
+	succeeds(app.Pipelined(t.Context(), func(pipe redis.Pipeliner) error {
+		for i := range keys {
+			pipe.Set(t.Context(), fmt.Sprint("key:", i), "v", 0)
+		}
+		return nil
+	}))(t)
+	noError(t, c.Node(3).Terminate())
+	noError(t, c.Node(3).Restart(t.Context()))
+	noError(t, c.WaitSettled(t.Context()))
+
+	seen := map[string]bool{}
+	for _, addr := range c.Addrs()[:3] { // as a map from the node's absence lists them
+		node := redis.NewClient(&redis.Options{Addr: addr})
+		defer node.Close()
+		pages := node.Scan(t.Context(), 0, "", 50).Iterator()
+		for key := range pages.Vals(t.Context()) {
+			seen[key] = true
+		}
+		noError(t, pages.Err())
+		noError(t, node.FlushAll(t.Context()).Err())
+	}
+	if left := succeeds(app.DBSize(t.Context()).Result())(t); len(seen) != keys || left != 0 {
+		t.Errorf("the scan found %d keys of %d, and the flush left %d", len(seen), keys, left)
+	}
+}
