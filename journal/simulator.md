@@ -114,7 +114,7 @@ The last three rest on argument alone. The move to a new term covers most of wha
 
 At 9427122, 106,600 fresh seeds ran: 57,400 of `cluster`, and 24,600 each of `votes` and `membership`. One failed, `cluster` 2172587, and the fault was the simulator's.
 A node was removed while its folder was empty, so it joined again as a new one. The simulator had retired its machine and never restarted it, and then found that the cluster did not settle.
-Such a machine now goes back into service, and that seed is in the tests.
+Such a machine now goes back into service, and a test scripts it.
 
 ## A third
 

@@ -30,7 +30,7 @@ With one bad disk at a time, no promise is broken. Times are for one core.
 | 5 | 2 | 1 | 1 | | 3,626,553 | 31 |
 | 3 | 2 | 1 | 1 | yes | 2,955,729 | 9 |
 | 3 | 3 | 1 | 1 | yes | 54,683,382 | 261 |
-| 5 | 2 | 0 | 0 | yes | 727,598 | 5 |
+| 5 | 2 | 1 | 0 | yes | 34,480,412 | 401 |
 
 Five voters with a clone and a restart did not fit in 9 GB. With two bad disks at a time, three voters elect two leaders in 14 steps, as the promises warn.
 

@@ -14,7 +14,7 @@ var faults = []fault{
 	isolate, split, cutLink, delay, resetConnections,
 	stallDisk, hangReads, slowDisk, fillDisk, failWrite, failSync, corrupt, scrub, restoreOldDisk, wipe,
 	move, join, drain, remove,
-	moveFolders, swapAddresses, cloneFolder,
+	moveFolders, swapAddresses, cloneFolder, changeCopies,
 }
 
 func (c *cluster) crash(what string, powerCut bool, victims ...*server) {
