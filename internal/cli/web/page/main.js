@@ -64,7 +64,7 @@ function showHealth(text, tone, problems) {
 function showSummary(nodes, o) {
   const serving = o.partitions.filter((p) => p.x === undefined);
   const stalled = [...groups(o.partitions.filter((p) => p.x), (p) => p.x ?? "")].sort((a, b) => b.length - a.length);
-  const problems = [...(o.problems ?? []), ...stalled.slice(0, 3).map((group) => `${whole(group.length)} not serving: ${group[0].x}`)];
+  const problems = [...(o.problems ?? []), ...(o.warnings ?? []), ...stalled.slice(0, 3).map((group) => `${whole(group.length)} not serving: ${group[0].x}`)];
   if (o.healthy) showHealth(o.settled ? "healthy" : "healthy, moving roles", "good", problems);
   else if (serving.length > 0 && stalled.length === 0) showHealth("short of copies", "warn", problems);
   else showHealth(serving.length > 0 ? "partly serving" : "not serving", "bad", problems);

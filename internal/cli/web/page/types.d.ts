@@ -9,6 +9,7 @@ interface Overview {
   controller: string;
   copies: number;
   problems: string[] | null;
+  warnings: string[] | null;
   nodes: ClusterNode[] | null;
   partitions: Partition[];
   consumers: Consumer[] | null;
