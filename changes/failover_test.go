@@ -153,3 +153,31 @@ func TestALoneStreamFindsALiveNodeAmongManyFrozenNeighbours(t *testing.T) {
 	write(cluster, 0, "after")
 	s.expect(0, "after")
 }
+
+func TestAStreamLeavesANodeThatStillAnswersAsSoonAsTheMapDoes(t *testing.T) {
+	cluster := newCluster(t, 2, 2)
+	s := follow(t, cluster, changes.Config{From: changes.Now})
+	cluster.KeepOldMap(0) // cut off: it goes on answering, and never ends the stream
+	cluster.Move(0, 1)
+	write(cluster, 0, "after")
+	s.expect(0, "after")
+	if ends := s.count(changes.KindEnd, changes.EpochChanged); ends != 1 {
+		t.Errorf("the stream ended %d times", ends)
+	}
+}
+
+func TestANewActiveThatIsBehindDoesNotSendAStreamBackToTheFrozenOne(t *testing.T) {
+	cluster := newCluster(t, 2, 2)
+	s := follow(t, cluster, changes.Config{From: changes.Now})
+	cluster.Freeze(0, true)
+	cluster.Misdirect(1, 0, 3)
+	cluster.Move(0, 1)
+	write(cluster, 0, "after")
+	s.expect(0, "after")
+	cluster.Freeze(0, false)
+	write(cluster, 1, "later")
+	s.expect(1, "later")
+	if opens := cluster.Calls("CHANGES.OPEN"); opens != 2+3+1 {
+		t.Errorf("%d opens", opens)
+	}
+}

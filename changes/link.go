@@ -31,14 +31,11 @@ func linger(nodes int) time.Duration { return time.Duration(nodes) * time.Second
 // writes and another reads, so nobody else ever waits for the node. It is not redialled: the router
 // makes a new one. The router's mutex guards it.
 type link struct {
-	router    *router
-	addr      string
-	dialledAt time.Time
-	hangUp    context.CancelFunc
-	wake      chan struct{} // tells the writer that out has grown
+	router *router
+	addr   string
+	hangUp context.CancelFunc
+	wake   chan struct{} // tells the writer that out has grown
 
-	closed   bool
-	behindAt time.Time // when it last had an old map, or none
 	out      []byte
 	due      []dueReply       // in the order sent
 	requests requests         // whose present attempt is here
@@ -54,10 +51,9 @@ type link struct {
 
 // A dueReply says what to do with a reply. The zero value discards it.
 type dueReply struct {
-	block    time.Duration // of a READ
-	question *client.Question
-	request  *request
-	attempt  int
+	block   time.Duration // of a READ
+	request *request
+	attempt int
 }
 
 func (d dueReply) read() bool { return d.block > 0 }
@@ -74,17 +70,10 @@ func (l *link) silence(now time.Time) time.Duration {
 	return now.Sub(started) - time.Duration(l.heard.Load())
 }
 
-// lateness is how much longer the node has been silent than a healthy one should be.
-func (l *link) lateness(now time.Time) time.Duration {
-	allowed := lateAfter + 2*l.roundTrip
-	if len(l.due) > 0 {
-		allowed += l.due[0].block
-	}
-	return l.silence(now) - allowed
-}
-
 // overdue reports whether the node might be frozen. It may as well have parked a command.
-func (l *link) overdue(now time.Time) bool { return l.lateness(now) > 0 }
+func (l *link) overdue(now time.Time) bool {
+	return len(l.due) > 0 && l.silence(now) > lateAfter+2*l.roundTrip+l.due[0].block
+}
 
 func (l *link) send(due dueReply, args ...string) {
 	if len(l.due) == 0 {
@@ -130,7 +119,7 @@ func (r *router) linkTo(addr string) *link {
 func (r *router) newLink(addr string) *link {
 	ctx, hangUp := context.WithCancel(r.ctx)
 	l := &link{
-		router: r, addr: addr, dialledAt: time.Now(), hangUp: hangUp,
+		router: r, addr: addr, hangUp: hangUp,
 		wake: make(chan struct{}, 1), requests: requests{}, streams: map[int]*request{},
 	}
 	r.workers.Go(func() {
@@ -194,7 +183,6 @@ func (r *router) receive(l *link, d *decoder) error {
 
 	var events []Event
 	var reply any
-	var heard client.News
 	switch {
 	case refused != nil && due[0].read():
 		return refused
@@ -203,13 +191,6 @@ func (r *router) receive(l *link, d *decoder) error {
 		events = d.events()
 	default:
 		reply = d.Value()
-	}
-	if q := due[0].question; q != nil {
-		if heard.Question = *q; refused == nil && d.Err() == nil {
-			var err error
-			heard, err = client.ParseNews(*q, reply, l.addr, r.routes.Partitions())
-			d.Fail(err)
-		}
 	}
 	if d.Err() != nil {
 		return d.Err()
@@ -222,8 +203,6 @@ func (r *router) receive(l *link, d *decoder) error {
 	case r.err != nil:
 	case due[0].read():
 		r.deliver(l, events)
-	case due[0].question != nil:
-		r.hear(l, heard, refused)
 	case q != nil && q.link == l && q.attempt == due[0].attempt:
 		r.answer(q, reply, refused)
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -14,24 +12,22 @@ import (
 )
 
 const (
-	tick         = 20 * time.Millisecond // the shortest pause between map reads, and between retries
+	tick         = 50 * time.Millisecond // between looks at what is late
 	maxPause     = 500 * time.Millisecond
 	lateAfter    = 25 * time.Millisecond
-	maxPatience  = time.Second     // for which a node may park a command
 	silenceLimit = 5 * time.Second // then a connection is replaced, in case only it is dead
 	warnEvery    = 10 * time.Second
 )
 
 // A router gets each request to its partition's active, wherever that goes.
 //
-// A dead node closes its sockets, but a frozen one says nothing, and neither does a healthy one
-// that has parked a command. No timeout tells those two apart both quickly and safely, so the
-// router does not try. Silence only makes it suspicious, and suspicion only makes it ask a node,
-// every tick, what has changed in the map. It leaves a silent node when the map names another.
-// A false alarm thus costs little, and the alarm can be very sensitive.
+// The map alone says where that is. A few nodes push it (see feeds), its version only rises, and a
+// request moves the moment that the map names another node for it.
 //
-// The node asked may be behind. So the map never moves a request off a
-// link that is answering: that node will itself say MOVED, or end the stream.
+// Silence moves nothing, since a frozen node and a healthy one that has parked a command look alike.
+// Nor does MOVED, which has no version. It shows that the node's map and the router's differ, but not
+// which is newer, and just after a failover it may name the dead node. So the request is sent to the
+// same node again shortly, unless a push moves it first. Both only make the router doubt its feeds.
 type router struct {
 	cfg     Config
 	history ID
@@ -42,16 +38,18 @@ type router struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	mu         sync.Mutex // guards what follows, the links, the requests and the Consumer
-	changed    sync.Cond
-	err        error // why the router stopped
-	routes     *client.Map
-	links      map[string]*link
-	width      int      // the most links that it has had
-	requests   requests // all that are unanswered or standing
-	troubled   requests // those whose attempts have begun to fail, which includes all that have no link
-	mapSources mapSources
-	warned     time.Time
+	mu       sync.Mutex // guards what follows, the links, the requests and the Consumer
+	changed  sync.Cond
+	err      error // why the router stopped
+	routes   *client.Map
+	links    map[string]*link
+	width    int      // the most links that it has had
+	requests requests // all that are unanswered or standing
+	troubled requests // those whose attempts have begun to fail, which includes all that have no link
+	feeds    feeds
+	retries  *time.Timer
+	retryAt  time.Time // when that fires, or zero
+	warned   time.Time
 }
 
 type requests map[*request]struct{}
@@ -64,20 +62,21 @@ type request struct {
 	answered func(reply any, refused error) error
 	// standing marks an OPEN. It outlives its answer, and is sent again if its link is lost.
 	standing bool
+	// ended is told when the map takes a standing request away from a node that has answered it.
+	ended func()
 
 	link     *link // nil between attempts
 	attempt  int
 	addr     string    // of the last attempt
 	retryAt  time.Time // unless the map changes first
-	troubled time.Time // when attempts began to fail, or zero
-
-	leftAt   time.Time     // when it last left a silent node
-	patience time.Duration // the silence that it must meet to leave another
+	troubled time.Time // when attempts at that address began to fail, or zero
 }
 
-// pause is the time between tries for a trouble of this age: a tick for as long as a failover may
-// take, then longer.
-func pause(age time.Duration) time.Duration { return min(max(age/200, tick), maxPause) }
+// pause is the time between tries for a trouble of this age. It is short at first, as a node is seldom
+// more than a millisecond behind the map. It stays at 20 ms for as long as a failover may take.
+func pause(age time.Duration) time.Duration {
+	return min(max(min(age/2, 20*time.Millisecond), age/200, time.Millisecond), maxPause)
+}
 
 // connect learns the cluster from the seeds. The caller sets deliver before it opens a stream.
 func connect(ctx context.Context, cfg Config) (*router, error) {
@@ -93,15 +92,16 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 	}
 	r := &router{
 		cfg: cfg, history: found.history, links: map[string]*link{}, requests: requests{}, troubled: requests{},
-		routes:     client.NewMap(len(found.whole.Actives)),
-		mapSources: mapSources{known: map[string]bool{}, links: map[string]*link{}},
+		routes: client.NewMap(len(found.whole.Actives)),
+		feeds:  feeds{known: map[string]bool{}},
 	}
 	r.changed.L = &r.mu
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	for _, addr := range cfg.Addrs {
-		r.mapSources.add(addr)
+		r.feeds.add(addr)
 	}
 	r.learn(found.whole)
+	r.locked(r.sweep)
 	r.every(tick, r.sweep)
 	return r, nil
 }
@@ -221,35 +221,82 @@ func (q *request) detach() {
 	q.link = nil
 }
 
-// trouble notes that q's attempts have begun to fail.
-func (r *router) trouble(q *request, now time.Time) { q.troubled, r.troubled[q] = now, struct{}{} }
+// retry sends q again after a pause, and at least after this long.
+func (r *router) retry(q *request, now time.Time, least time.Duration) {
+	if q.detach(); q.troubled.IsZero() {
+		q.troubled, r.troubled[q] = now, struct{}{}
+	}
+	q.retryAt = now.Add(max(pause(now.Sub(q.troubled)), linger(r.width), least))
+	r.wakeAt(q.retryAt)
+}
 
-// retry sends q again after an attempt that is over. The first retry is free, as one redirect or
-// one closed connection is routine.
-func (r *router) retry(q *request) {
-	q.detach()
-	now := time.Now()
-	if q.troubled.IsZero() {
-		r.trouble(q, now)
-		r.send(q)
+func (r *router) wakeAt(at time.Time) {
+	if !r.retryAt.IsZero() && !at.Before(r.retryAt) {
 		return
 	}
-	q.retryAt = now.Add(max(pause(now.Sub(q.troubled)), linger(r.width)) - tick) // the sweep adds up to a tick
+	if r.retries != nil {
+		r.retries.Stop()
+	}
+	r.retryAt, r.retries = at, time.AfterFunc(time.Until(at), func() { r.locked(r.resend) })
+}
+
+// resend sends the requests whose pause is over.
+func (r *router) resend() {
+	now := time.Now()
+	r.retryAt = time.Time{}
+	for q := range r.troubled {
+		switch {
+		case q.link != nil:
+		case q.retryAt.After(now):
+			r.wakeAt(q.retryAt)
+		default:
+			r.send(q)
+		}
+	}
+}
+
+func (r *router) calm(q *request) {
+	q.troubled = time.Time{}
+	delete(r.troubled, q)
+}
+
+// learn reports whether it believed the news. If so, the requests that it concerns have moved.
+func (r *router) learn(n client.News) bool {
+	moves := false
+	for p, addr := range n.Actives {
+		r.feeds.add(addr)
+		moves = moves || addr != r.routes.Active(p)
+	}
+	if !r.routes.Learn(n) {
+		return false
+	}
+	if moves {
+		r.reroute()
+	}
+	return true
+}
+
+func (r *router) reroute() {
+	for q := range r.requests {
+		if q.addr == r.routes.Active(q.partition) {
+			continue
+		}
+		if q.link != nil && q.link.streams[q.partition] == q {
+			q.ended()
+		}
+		r.calm(q)
+		r.send(q)
+	}
+	r.changed.Broadcast()
 }
 
 func (r *router) answer(q *request, reply any, refused error) {
-	if addr, moved := client.MovedTo(refused); moved {
-		r.routes.Redirect(q.partition, addr, time.Now())
-		r.retry(q)
-		return
-	}
-	if busy(refused) {
-		r.retry(q)
+	if busy(refused) || client.Code(refused) == "MOVED" {
+		r.retry(q, time.Now(), 0)
 		return
 	}
 	l := q.link
-	q.troubled = time.Time{}
-	delete(r.troubled, q)
+	r.calm(q)
 	if q.standing && refused == nil {
 		l.streams[q.partition] = q
 	} else {
@@ -263,10 +310,9 @@ func (r *router) answer(q *request, reply any, refused error) {
 	r.changed.Broadcast()
 }
 
-// lose closes a link. The next sweep sends its requests again.
+// lose closes a link, and sends its requests again.
 func (r *router) lose(l *link, cause error) {
 	l.hangUp()
-	l.closed = true
 	if r.links[l.addr] != l || r.err != nil {
 		return
 	}
@@ -280,16 +326,13 @@ func (r *router) lose(l *link, cause error) {
 	}
 	now := time.Now()
 	for q := range l.requests {
-		if q.troubled.IsZero() {
-			r.trouble(q, now) // no free retry: a node that hangs up at once would make it a hot loop
-		}
-		r.retry(q)
+		r.retry(q, now, 0)
 	}
 }
 
 var errSilent = errors.New("no reply for " + silenceLimit.String())
 
-// sweep runs every tick. It retries what is due, and reads the map while anything looks wrong.
+// sweep runs every tick. It replaces connections that seem dead, and has the feeds tended.
 func (r *router) sweep() {
 	now := time.Now()
 	for _, l := range r.links {
@@ -297,72 +340,28 @@ func (r *router) sweep() {
 			r.lose(l, errSilent)
 		}
 	}
-	r.reroute(now)
-
-	troubled, youngest, oldest := false, time.Duration(0), time.Duration(0)
-	for _, q := range r.doubtful(now) {
-		var age time.Duration
-		switch {
-		case !q.troubled.IsZero():
-			age = now.Sub(q.troubled)
-		case q.link != nil && q.link.overdue(now):
-			age = q.link.silence(now)
-		default:
-			continue
-		}
-		if !troubled || age < youngest {
+	var youngest, oldest time.Duration
+	for _, age := range r.troubles(now) {
+		if oldest = max(oldest, age); age >= tick && (youngest == 0 || age < youngest) {
 			youngest = age
 		}
-		troubled, oldest = true, max(oldest, age)
 	}
-	if troubled {
-		r.askForMap(now, youngest, oldest)
-	}
-	r.mapSources.rest(now)
+	r.tendFeeds(now, youngest, oldest)
 	if oldest > warnEvery && now.Sub(r.warned) > warnEvery {
 		r.warned = now
 		r.cfg.Logger.Warn("some partitions are out of reach; still trying", "for", oldest.Round(time.Second))
 	}
 }
 
-// doubtful lists the requests that are troubled, or whose node is overdue.
-func (r *router) doubtful(now time.Time) []*request {
-	list := slices.Collect(maps.Keys(r.troubled))
+// troubles returns the age of each troubled request, and the silence of each overdue node that has any request.
+func (r *router) troubles(now time.Time) (ages []time.Duration) {
+	for q := range r.troubled {
+		ages = append(ages, now.Sub(q.troubled))
+	}
 	for _, l := range r.links {
-		if !l.overdue(now) {
-			continue
-		}
-		for q := range l.requests {
-			if q.troubled.IsZero() {
-				list = append(list, q)
-			}
+		if len(l.requests) > 0 && l.overdue(now) {
+			ages = append(ages, l.silence(now))
 		}
 	}
-	return list
-}
-
-// reroute sends again each request whose pause is over, or whose node is in doubt and no longer
-// on the map.
-func (r *router) reroute(now time.Time) {
-	for _, q := range r.doubtful(now) {
-		moved := r.routes.Active(q.partition) != q.addr
-		if q.link == nil && (moved || !now.Before(q.retryAt)) || q.link != nil && moved && r.gainsByLeaving(q, now) {
-			r.send(q)
-		}
-	}
-}
-
-// gainsByLeaving reports whether q should give up its attempt for the node that the map names, and
-// counts it if so. Two slow nodes whose maps disagree would pass q back and forth faster than either
-// answers. So it goes only to a node that is less late, and waits longer each time.
-func (r *router) gainsByLeaving(q *request, now time.Time) bool {
-	if now.Sub(q.leftAt) > 2*maxPatience {
-		q.patience = 0
-	}
-	late, other := q.link.lateness(now), r.links[r.routes.Active(q.partition)]
-	if late <= 0 || q.link.silence(now) < q.patience || other != nil && other.lateness(now) >= late {
-		return false
-	}
-	q.leftAt, q.patience = now, min(4*max(q.patience, lateAfter), maxPatience)
-	return true
+	return ages
 }

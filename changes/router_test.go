@@ -20,11 +20,12 @@ func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 			r.submit(q)
 		}
 	}
+	r.retryAt = started // so that nothing is sent again
 	now := time.Now().Add(time.Second)
 	expect := func(when string, want int) {
 		t.Helper()
-		if got := len(r.doubtful(now)); got != want {
-			t.Errorf("%s, %d requests are in doubt, want %d", when, got, want)
+		if got := len(r.troubles(now)); got != want {
+			t.Errorf("%s, there are %d troubles, want %d", when, got, want)
 		}
 	}
 	for addr, l := range r.links {
@@ -32,9 +33,9 @@ func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 			l.due = nil
 		}
 	}
-	expect("with one node overdue", each)
+	expect("with one node overdue", 1)
 	r.lose(r.links["B"], errSilent)
-	expect("with another lost", 2*each)
+	expect("with another lost", 1+each)
 	for q := range r.requests {
 		r.cancel(q)
 	}

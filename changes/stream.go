@@ -9,6 +9,9 @@ import (
 	"example.com/baton/client"
 )
 
+// shortLife is the least time between the openings of a stream that keeps ending.
+const shortLife = 10 * time.Millisecond
+
 // A stream is the Consumer's hold on one partition, across any number of the server's streams.
 type stream struct {
 	c         *Consumer
@@ -46,7 +49,12 @@ func (s *stream) start(pos Position, saved bool) {
 }
 
 func (s *stream) open() {
-	s.submit(&request{command: s.openCommand, answered: s.opened, standing: true})
+	s.submit(&request{command: s.openCommand, answered: s.opened, ended: s.moved, standing: true})
+}
+
+// moved queues the end that the old active would send, if it is alive, once the stream has left it.
+func (s *stream) moved() {
+	s.enqueue(&Event{Partition: s.partition, Kind: KindEnd, Reason: EpochChanged, Branch: s.fetched.Branch, Seq: s.fetched.Seq})
 }
 
 // submit replaces the stream's request.
@@ -172,11 +180,9 @@ func (s *stream) reopen(reason Reason) {
 	q.detach()
 	switch {
 	case reason == ReadFailed:
-		s.c.r.trouble(q, now)
-		q.retryAt = now.Add(maxPause)
-	case now.Sub(s.openedAt) < tick:
-		s.c.r.trouble(q, now)
-		q.retryAt = now
+		s.c.r.retry(q, now, maxPause)
+	case now.Sub(s.openedAt) < shortLife:
+		s.c.r.retry(q, now, shortLife-now.Sub(s.openedAt))
 	default:
 		s.c.r.send(q)
 	}

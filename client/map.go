@@ -13,7 +13,8 @@ const Slots = 16384
 const mapPatience = 5 * time.Second
 
 // A Map is what a client knows of where each partition's active is. It does no I/O: send a node
-// the command of a Question, and give the News in its reply to Learn. It is not safe for concurrent use.
+// the command of a Question, and give the News in its reply to Learn, or use [Conn.FollowMap].
+// It is not safe for concurrent use.
 type Map struct {
 	version uint64
 	actives []string // by partition, exactly as in that version, since news holds only what has changed
@@ -37,6 +38,9 @@ func NewMap(partitions int) *Map {
 
 // Partitions returns how many partitions there are.
 func (m *Map) Partitions() int { return len(m.actives) }
+
+// Version returns the version of the map.
+func (m *Map) Version() uint64 { return m.version }
 
 // Active returns the address to send a partition's commands to.
 func (m *Map) Active(partition int) string {
@@ -86,7 +90,9 @@ func (m *Map) Learn(n News) bool {
 	if n.Since > m.version || n.Version < m.version && !forsaken {
 		return false
 	}
-	m.version, m.confirmedAt = n.Version, n.At
+	if m.version = n.Version; n.At.After(m.confirmedAt) {
+		m.confirmedAt = n.At
+	}
 	if n.Since == 0 {
 		m.wholeAt = n.At
 	}

@@ -40,12 +40,13 @@ type Cluster struct {
 }
 
 type node struct {
-	listener net.Listener
-	conns    map[net.Conn]bool
-	frozen   bool
-	dead     bool
-	delay    time.Duration // of each answer to an OPEN
-	oldMap   []entry       // what it believes, if it is behind
+	listener        net.Listener
+	conns           map[net.Conn]bool
+	frozen          bool
+	dead            bool
+	delay           time.Duration // of each answer to an OPEN
+	oldMap          []entry       // what it believes, if it is behind
+	wrongTo, wrongs int           // see Misdirect
 }
 
 // An entry is a partition's line in the map.
@@ -166,9 +167,14 @@ func (c *Cluster) DelayOpens(node int, d time.Duration) {
 	c.update(func() { c.nodes[node].delay = d })
 }
 
-// KeepOldMap makes the node answer CLUSTER ACTIVES with the present map from now on.
+// KeepOldMap makes the node describe the present map from now on, and push nothing.
 func (c *Cluster) KeepOldMap(node int) {
 	c.update(func() { c.nodes[node].oldMap = c.entries() })
+}
+
+// Misdirect makes the node answer so many requests for partitions with MOVED to another, as one that is behind does.
+func (c *Cluster) Misdirect(node, to, requests int) {
+	c.update(func() { c.nodes[node].wrongTo, c.nodes[node].wrongs = to, requests })
 }
 
 // Disconnect closes the node's connections.
@@ -196,7 +202,7 @@ func (c *Cluster) Calls(command string) int {
 	return c.calls[command]
 }
 
-// ActivesSent counts the partitions that the nodes' replies to CLUSTER ACTIVES have named.
+// ActivesSent counts the partitions that the nodes have named in their news of the map.
 func (c *Cluster) ActivesSent() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()

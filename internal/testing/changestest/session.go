@@ -23,6 +23,8 @@ type session struct {
 	closed  bool
 	backlog [][]string
 	streams map[int]*stream
+	follows bool // the map
+	told    int  // the version of it that the client knows
 }
 
 func (c *Cluster) accept(node int) {
@@ -74,12 +76,19 @@ func (s *session) serve(conn net.Conn) {
 func (s *session) next() (reply any, open bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.await(func() bool { return len(s.backlog) > 0 }) {
+	if !s.await(func() bool { return len(s.backlog) > 0 || s.hasNews() }) {
 		return nil, false
+	}
+	if s.hasNews() {
+		return []any{"actives", s.activesSince(s.told)}, true
 	}
 	args := s.backlog[0]
 	s.backlog = s.backlog[1:]
 	return s.run(strings.ToUpper(args[0]), args[1:]), true
+}
+
+func (s *session) hasNews() bool {
+	return s.follows && s.nodes[s.node].oldMap == nil && s.version > s.told
 }
 
 // await waits until the node is not frozen and ready is true. It returns false on a hang-up.
@@ -105,6 +114,7 @@ func (s *session) run(command string, args []string) any {
 	case "PING":
 		return "PONG"
 	case "CLUSTER":
+		s.follows = args[0] == "FOLLOW"
 		return s.activesSince(int(number(args[1])))
 	case "CHANGES.INFO":
 		return []any{"history", s.history, "partitions", len(s.partitions)}
@@ -133,8 +143,12 @@ func (s *session) run(command string, args []string) any {
 
 func (s *session) routed(index int, f func(*partition) any) any {
 	p := s.partitions[index]
-	if p.active != s.node {
-		return refusal(fmt.Sprintf("MOVED %d %s", index*slotCount/len(s.partitions), s.addrs[p.active]))
+	active := p.active
+	if n := s.nodes[s.node]; n.wrongs > 0 {
+		active, n.wrongs = n.wrongTo, n.wrongs-1
+	}
+	if active != s.node {
+		return refusal(fmt.Sprintf("MOVED %d %s", index*slotCount/len(s.partitions), s.addrs[active]))
 	}
 	return f(p)
 }
@@ -150,7 +164,7 @@ func (s *session) activesSince(since int) any {
 			actives = append(actives, []any{s.addrs[e.active], p})
 		}
 	}
-	s.activesSent += len(actives)
+	s.activesSent, s.told = s.activesSent+len(actives), max(since, version)
 	return []any{"version", version, "partitions", len(entries), "actives", actives}
 }
 

@@ -97,6 +97,9 @@ func (s *session) read(args []string) (events []any) {
 	defer time.AfterFunc(block, func() { s.update(func() {}) }).Stop()
 	s.await(func() bool {
 		for index, st := range s.streams {
+			if s.nodes[s.node].oldMap != nil && st.epoch != st.p.epoch {
+				continue // the node has not heard
+			}
 			event, ended := st.next()
 			if event != nil {
 				events = append(events, event)

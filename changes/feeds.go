@@ -1,0 +1,160 @@
+package changes
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/baton/client"
+)
+
+const (
+	enoughFeeds   = 3 // so that the node that fails, and one more, hold nothing up
+	longestRefeed = time.Second
+)
+
+// A feed is a connection on which a node pushes the map. It carries nothing else, so no push waits
+// behind a batch that the consumer has no room for.
+type feed struct {
+	addr      string
+	dialledAt time.Time
+	hangUp    context.CancelFunc
+	answered  bool
+}
+
+// feeds keeps a few nodes pushing the map.
+//
+// A feed that is frozen or cut off looks like one with no news. So while requests are in trouble and
+// no push mends it, feeds are dialled to further nodes, and each that answers replaces the oldest.
+type feeds struct {
+	open      []*feed  // oldest first
+	addrs     []string // of every node ever heard of, shuffled
+	known     map[string]bool
+	turn      int
+	dialledAt time.Time
+	shortAt   time.Time // since when too few have answered, or zero
+}
+
+func (fs *feeds) add(addr string) {
+	if !fs.known[addr] {
+		fs.known[addr], fs.addrs = true, append(fs.addrs, addr)
+		last, other := len(fs.addrs)-1, rand.IntN(len(fs.addrs))
+		fs.addrs[last], fs.addrs[other] = fs.addrs[other], addr
+	}
+}
+
+func (fs *feeds) drop(f *feed) {
+	f.hangUp()
+	fs.open = slices.DeleteFunc(fs.open, func(other *feed) bool { return other == f })
+}
+
+func (fs *feeds) answering() []*feed {
+	return slices.DeleteFunc(slices.Clone(fs.open), func(f *feed) bool { return !f.answered })
+}
+
+// wanted returns how many feeds to dial, when the youngest trouble has this age, or 0 for none.
+func (fs *feeds) wanted(now time.Time, trouble time.Duration) int {
+	missing := min(enoughFeeds, len(fs.addrs)) - len(fs.answering())
+	switch {
+	case missing <= 0:
+		fs.shortAt = time.Time{}
+	case fs.shortAt.IsZero():
+		fs.shortAt = now
+	}
+	due := func(age time.Duration) bool { return now.Sub(fs.dialledAt) >= min(age/4, longestRefeed) }
+	switch {
+	case missing > 0 && due(now.Sub(fs.shortAt)):
+		return missing
+	case trouble > 0 && due(trouble):
+		return 1
+	}
+	return 0
+}
+
+// tendFeeds dials what is wanted for troubles whose ages are in this range.
+func (r *router) tendFeeds(now time.Time, youngest, oldest time.Duration) {
+	fs := &r.feeds
+	for _, f := range slices.Clone(fs.open) {
+		if !f.answered && now.Sub(f.dialledAt) > silenceLimit {
+			fs.drop(f)
+		}
+	}
+	for range fs.wanted(now, youngest) {
+		if !fs.shortAt.IsZero() { // as after a restore, when every node's map seems old
+			oldest = max(oldest, now.Sub(fs.shortAt))
+		}
+		if addr, ok := r.nextFeed(now, youngest > 0); ok {
+			r.dialFeed(addr, r.routes.Question(now, oldest))
+		}
+	}
+}
+
+// nextFeed takes the nodes in turn. It prefers those that are not known to be late, so dead
+// nodes cost nothing however many they are. In trouble it will ask a node that has answered again.
+func (r *router) nextFeed(now time.Time, again bool) (addr string, ok bool) {
+	fs := &r.feeds
+	turn, best := fs.turn, 0
+	for i := range fs.addrs {
+		at := (fs.turn + 1 + i) % len(fs.addrs)
+		worth := 4
+		if l := r.links[fs.addrs[at]]; l != nil && l.overdue(now) {
+			worth = 2
+		}
+		for _, f := range fs.open {
+			if f.addr == fs.addrs[at] {
+				if worth--; !again || !f.answered {
+					worth = 0
+				}
+			}
+		}
+		if worth > best {
+			turn, best = at, worth
+		}
+	}
+	fs.turn = turn
+	return fs.addrs[turn], best > 0
+}
+
+func (r *router) dialFeed(addr string, q client.Question) {
+	ctx, hangUp := context.WithCancel(r.ctx)
+	f := &feed{addr: addr, dialledAt: q.At, hangUp: hangUp}
+	r.feeds.open, r.feeds.dialledAt = append(r.feeds.open, f), q.At
+	partitions := r.routes.Partitions()
+	r.workers.Go(func() {
+		conn, err := r.cfg.dial(ctx, addr)
+		if err == nil {
+			defer conn.Close()
+			err = conn.FollowMap(ctx, q, partitions, func(n client.News) { r.locked(func() { r.hear(f, n) }) })
+		}
+		r.locked(func() {
+			if r.feeds.drop(f); hopeless(err) {
+				r.fail(err)
+			}
+		})
+	})
+}
+
+// hear takes a feed's first answer, or a push.
+func (r *router) hear(f *feed, n client.News) {
+	fs := &r.feeds
+	if r.err != nil || !slices.Contains(fs.open, f) {
+		return
+	}
+	// Feeds repeat each other, so a push that is late is no fault. But a node that starts out behind
+	// may be cut off, and one that counts from a version that a restore has undone pushes too little.
+	if believed := r.learn(n); !believed && (!f.answered || n.Since > r.routes.Version()) {
+		fs.drop(f)
+		return
+	}
+	if f.answered {
+		return
+	}
+	if i := slices.IndexFunc(fs.open, func(other *feed) bool { return other.addr == f.addr && other != f }); i >= 0 {
+		fs.drop(fs.open[i])
+	}
+	if others := fs.answering(); len(others) >= enoughFeeds {
+		fs.drop(others[0])
+	}
+	f.answered = true
+}
