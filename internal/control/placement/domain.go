@@ -92,6 +92,7 @@ func (p *planner) buildDomains(nodes []Node) {
 	zones := map[string]*zone{}
 	machines := map[[2]string]*domain{}
 	var bounded []*domain
+	usual := usualLimit(nodes)
 	for _, n := range slices.SortedFunc(slices.Values(nodes), func(a, b Node) int { return cmp.Compare(a.ID, b.ID) }) {
 		z := zones[n.Zone]
 		if z == nil {
@@ -103,7 +104,7 @@ func (p *planner) buildDomains(nodes []Node) {
 			machines[key] = &domain{parent: &z.domain}
 			bounded = append(bounded, machines[key])
 		}
-		added := &node{id: n.ID, domain: &domain{parent: machines[key], most: 1}}
+		added := &node{id: n.ID, limit: cmp.Or(n.Limit, usual), domain: &domain{parent: machines[key], most: 1}}
 		p.nodes, z.nodes = append(p.nodes, added), append(z.nodes, added)
 	}
 	p.setBounds()

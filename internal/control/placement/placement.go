@@ -4,13 +4,15 @@
 // Its aims, each yielding to those before it:
 //
 //  1. A partition's copies are in different zones, then on different machines (domain.go).
-//  2. Nodes hold even shares of the copies (route.go), and of the actives (actives.go).
+//  2. Nodes hold copies in proportion to their memory (route.go), and even shares of the actives (actives.go).
 //  3. A node shares partitions with few peers, however large the cluster.
 //  4. Few copies move.
 //
 // The third aim is met by moving partitions in groups that have the same holders
 // (group.go), and by passing copies along a chain of existing peers where a direct
 // move would make a new one.
+//
+// All four yield to one rule, which Fit applies to a plan: no node is filled to its limit (memory.go).
 package placement
 
 import (
@@ -24,6 +26,7 @@ import (
 type Node struct {
 	ID            partmap.NodeID
 	Zone, Machine string
+	Limit         int64 // on its memory, in bytes, or 0 if that is not known
 }
 
 // Plan returns the holders of each partition, the active first and then the
@@ -64,6 +67,7 @@ type planner struct {
 type node struct {
 	id     partmap.NodeID
 	domain *domain
+	limit  int64
 	load   int // copies held
 	quota  int // copies that it should hold
 	groups []*group
@@ -109,27 +113,33 @@ func (p *planner) keepCurrent() {
 	}
 }
 
-// setQuotas deals the copies out one at a time. The fullest nodes come first in
-// each round, so that the odd copies stay where they are.
+// setQuotas deals the copies out in rounds. The largest nodes take one in each round, and smaller
+// ones sit some out. The fullest come first, so that the odd copies stay where they are.
 func (p *planner) setQuotas() {
 	partitions := len(p.current)
 	shares := map[*domain]*domain{}
 	type claim struct {
 		*node
-		share *domain
+		share  *domain
+		credit int64
 	}
 	var open []claim
 	for _, n := range p.nodes {
-		open = append(open, claim{n, n.domain.scaled(partitions, shares)})
+		open = append(open, claim{node: n, share: n.domain.scaled(partitions, shares)})
 	}
 	slices.SortStableFunc(open, func(a, b claim) int { return cmp.Compare(b.load, a.load) })
 	for len(open) > 0 {
+		largest := slices.MaxFunc(open, func(a, b claim) int { return cmp.Compare(a.limit, b.limit) }).limit
 		still := open[:0]
 		for _, c := range open {
-			if c.share.take() {
-				c.quota++
-				still = append(still, c)
+			// Rounding to the nearest keeps like machines, whose limits differ by a few pages, in step.
+			if c.credit += c.limit; 2*c.credit >= largest {
+				if !c.share.take() {
+					continue
+				}
+				c.quota, c.credit = c.quota+1, c.credit-largest
 			}
+			still = append(still, c)
 		}
 		open = still
 	}
@@ -157,6 +167,20 @@ func (p *planner) prune(round int) (pruned bool) {
 		}
 	}
 	return pruned
+}
+
+// usualLimit is the median of the limits that are known. It stands in for the others.
+func usualLimit(nodes []Node) int64 {
+	var limits []int64
+	for _, n := range nodes {
+		if n.Limit > 0 {
+			limits = append(limits, n.Limit)
+		}
+	}
+	if slices.Sort(limits); len(limits) == 0 {
+		return 1
+	}
+	return limits[len(limits)/2]
 }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }

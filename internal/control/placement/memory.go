@@ -1,0 +1,143 @@
+package placement
+
+import (
+	"slices"
+
+	"example.com/baton/internal/control/partmap"
+)
+
+// A node at its memory limit refuses the writes of every partition that it holds. So a copy too many
+// does more harm than a copy too few, and memory outranks every aim of a plan.
+//
+// Plan counts copies, in proportion to the nodes' limits, and knows no sizes. Fit then takes back each copy
+// that a node has no room for, and finds it another place if there is one. A copy that a node is to lose
+// makes no room until it has gone, since moves end in any order. Nothing is ever taken from a node that has it.
+
+// A node is given copies up to givePercent of its limit, which leaves room for the writes that come meanwhile.
+// If the data grows so that they would take it past keepPercent, it loses those that have not arrived.
+const givePercent, keepPercent = 90, 95
+
+// Memory is what is known of the partitions' sizes and of where they are.
+type Memory struct {
+	// Bytes is the size of one copy of each partition.
+	Bytes []int64
+	// Has lists, for each partition, the nodes that a copy costs nothing more.
+	Has [][]partmap.NodeID
+	// Serving lists, for each partition, those of them that are in its set.
+	Serving [][]partmap.NodeID
+}
+
+// Room follows how much each node would hold.
+type Room struct {
+	Memory
+	nodes   map[partmap.NodeID]Node
+	load    map[partmap.NodeID]int64
+	counted [][]partmap.NodeID // by partition, beside Has
+}
+
+// NewRoom starts from what the nodes have.
+func NewRoom(nodes []Node, m Memory) *Room {
+	r := &Room{Memory: m, nodes: map[partmap.NodeID]Node{}, load: map[partmap.NodeID]int64{}, counted: make([][]partmap.NodeID, len(m.Bytes))}
+	for _, n := range nodes {
+		r.nodes[n.ID] = n
+	}
+	for p, ids := range m.Has {
+		for _, id := range ids {
+			r.load[id] += m.Bytes[p]
+		}
+	}
+	return r
+}
+
+// With returns what a node would hold with a copy of partition p.
+func (r *Room) With(id partmap.NodeID, p int) int64 {
+	if r.holds(id, p) {
+		return r.load[id]
+	}
+	return r.load[id] + r.Bytes[p]
+}
+
+func (r *Room) holds(id partmap.NodeID, p int) bool {
+	return slices.Contains(r.Has[p], id) || slices.Contains(r.counted[p], id)
+}
+
+// Fits reports whether a node may be given a copy of partition p. One whose limit is not known may.
+func (r *Room) Fits(id partmap.NodeID, p int) bool { return r.fits(id, p, givePercent) }
+
+func (r *Room) fits(id partmap.NodeID, p int, percent int64) bool {
+	limit := r.nodes[id].Limit
+	return limit == 0 || r.Bytes[p] == 0 || r.holds(id, p) || r.With(id, p) <= limit/100*percent
+}
+
+// Count notes that a node is to get a copy of partition p.
+func (r *Room) Count(id partmap.NodeID, p int) {
+	if !r.holds(id, p) {
+		r.load[id], r.counted[p] = r.With(id, p), append(r.counted[p], id)
+	}
+}
+
+// Fit returns the plan nearest to wanted that fills no node. Where no node has room, a row keeps a
+// holder that it should have lost, or else is short. Rows that stay the same are shared with wanted.
+func Fit(nodes []Node, m Memory, copies int, wanted, current [][]partmap.NodeID) [][]partmap.NodeID {
+	r := NewRoom(nodes, m)
+	for _, promised := range [...]bool{true, false} {
+		for p, row := range wanted {
+			for _, id := range row {
+				if promised && slices.Contains(current[p], id) && r.fits(id, p, keepPercent) || !promised && r.Fits(id, p) {
+					r.Count(id, p)
+				}
+			}
+		}
+	}
+	rows := slices.Clone(wanted)
+	for p, row := range rows {
+		unfit := func(id partmap.NodeID) bool { return r.nodes[id].ID == 0 || !r.holds(id, p) }
+		if len(row) < min(copies, len(nodes)) || slices.ContainsFunc(row, unfit) {
+			rows[p] = r.complete(slices.DeleteFunc(slices.Clone(row), unfit), p, nodes, min(copies, len(nodes)))
+		}
+	}
+	return rows
+}
+
+// complete fills a row's empty places as far as there is room.
+func (r *Room) complete(row []partmap.NodeID, p int, nodes []Node, copies int) []partmap.NodeID {
+	for len(row) < copies {
+		var best partmap.NodeID
+		var least [4]int64
+		for _, n := range nodes {
+			if slices.Contains(row, n.ID) || !r.Fits(n.ID, p) || n.Limit == 0 && !r.holds(n.ID, p) {
+				continue
+			}
+			if cost := r.cost(n, row, p); best == 0 || slices.Compare(cost[:], least[:]) < 0 {
+				best, least = n.ID, cost
+			}
+		}
+		if best == 0 {
+			break
+		}
+		r.Count(best, p)
+		row = append(row, best)
+	}
+	for _, id := range r.Serving[p] {
+		if len(row) < copies && !slices.Contains(row, id) {
+			row = append(row, id)
+		}
+	}
+	return row
+}
+
+// cost ranks n as one more holder: by the holders that share its zone, and its machine, then by
+// whether data must move, and then by how full it would be.
+func (r *Room) cost(n Node, row []partmap.NodeID, p int) (cost [4]int64) {
+	for _, id := range row {
+		if other := r.nodes[id]; other.Zone == n.Zone {
+			if cost[0]++; other.Machine == n.Machine {
+				cost[1]++
+			}
+		}
+	}
+	if !r.holds(n.ID, p) {
+		cost[2], cost[3] = 1, r.With(n.ID, p)*1000/n.Limit
+	}
+	return cost
+}
