@@ -265,7 +265,7 @@ func (p pauses) report(b *testing.B, name string) {
 // BenchmarkPauses times the single calls that work on a million keys or members. Run it with -v.
 func BenchmarkPauses(b *testing.B) {
 	for b.Loop() {
-		var grow, expire, next, write, remove, reclaim pauses
+		var grow, expire, next, write, remove, reclaim, compact pauses
 		d := newDriver(b, newTestArena(b), 1)
 		for i := range million {
 			grow.time(func() { d.set(i, benchNow) })
@@ -296,11 +296,30 @@ func BenchmarkPauses(b *testing.B) {
 				reclaim.time(func() { more = s.Reclaim() })
 			}
 		}
+		compactSparse(b, &compact)
+		compact.report(b, "Compact")
 		grow.report(b, "SET of a new key")
 		expire.report(b, "ExpireDue(256)")
 		next.report(b, "Snapshot.Next")
 		write.report(b, "write during snapshot")
 		remove.report(b, "Close or Clear")
 		reclaim.report(b, "Reclaim")
+	}
+}
+
+// compactSparse times a pass over what is left of a million keys once half have been deleted.
+func compactSparse(b *testing.B, steps *pauses) {
+	a := newTestArena(b)
+	d := newDriver(b, a, 1).fill(million)
+	for i := range million {
+		if tx, key := d.begin(i); rand.IntN(2) == 0 {
+			tx.Delete(key)
+			d.commit(tx)
+		}
+	}
+	a.BeginCompaction()
+	defer a.EndCompaction()
+	for more := true; more; {
+		steps.time(func() { more = d.stores[0].Compact() })
 	}
 }

@@ -19,7 +19,7 @@ type Lookahead struct{ hash keyHash }
 // the one before has asked for, so take it for many keys before the next. The store may change in between.
 func (s *Store) Prefetch(l *Lookahead, step int, key []byte, write bool) (more bool) {
 	if step == 0 {
-		prefetch.Write(s, int(unsafe.Sizeof(*s)))
+		prefetch.Write(s, int(unsafe.Offsetof(s.compaction)))
 		return true
 	}
 	t := s.keys

@@ -210,6 +210,12 @@ func (w *world) step() {
 		requireHolds(w, "replica", w.replica, w.saved)
 	}
 	w.stepSnapshot()
+	if w.IntN(4) == 0 {
+		w.arena.EndCompaction()
+		w.arena.BeginCompaction()
+	}
+	w.active.Compact()
+	w.replica.Compact()
 }
 
 func (w *world) release(n int) {

@@ -34,6 +34,8 @@ type Store struct {
 	tx       Tx
 	arena    *Arena
 	first    table // what keys points to until a Clear, here so that one prefetch brings both
+
+	compaction compaction // last, since no write needs it
 }
 
 // New returns an empty store. The seed keys its hash, so clients must not know it.

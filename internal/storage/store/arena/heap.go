@@ -21,14 +21,15 @@ type Heap struct {
 	shard *shard
 	used  int64
 
-	spareCount int
+	spareBytes int32 // the largest that it keeps
+	spareCount int32
 	spareSizes [maxSpares]uint16
 	spares     [maxSpares]Addr
 }
 
 // NewHeap returns a heap that holds nothing.
 func (a *Arena) NewHeap() Heap {
-	return Heap{arena: a, shard: &a.shards[a.heaps.Add(1)%shardCount]}
+	return Heap{arena: a, shard: &a.shards[a.heaps.Add(1)%shardCount], spareBytes: maxSpareBytes}
 }
 
 // Used is the size of the heap's live blocks. When it is 0, the heap has no spares either.
@@ -62,7 +63,7 @@ func (h *Heap) Alloc(n int) (block Addr) {
 		block, s.blockBytes = s.start(), uint32(size)
 	} else {
 		class, _ := classOf(size)
-		block = h.shard.take(&h.arena.pages, class, size)
+		block = h.shard.take(h.arena, class, size)
 	}
 	h.shard.charge(h.arena, size)
 	h.shard.mu.Unlock()
@@ -74,7 +75,7 @@ func (h *Heap) Free(block Addr, n int) {
 	size := Round(n)
 	poison.Fill(unsafe.Slice((*byte)(block.Pointer()), n))
 	h.used -= int64(size)
-	if size > maxSpareBytes {
+	if size > int(h.spareBytes) {
 		h.giveBack(block)
 	} else {
 		if h.spareCount == maxSpares {
@@ -98,10 +99,10 @@ func (h *Heap) giveBack(blocks ...Addr) {
 	h.shard.mu.Lock()
 	for _, block := range blocks {
 		s := spanOf(block)
-		h.shard.charge(h.arena, -int(s.blockBytes))
 		if s.blockBytes > maxClassBytes || h.shard.put(s, block) {
 			emptied.push(s)
 		}
+		h.shard.charge(h.arena, -int(s.blockBytes))
 	}
 	h.shard.mu.Unlock()
 	for s := emptied.first; s != nil; s = emptied.first {

@@ -1,6 +1,9 @@
 package arena
 
-import "unsafe"
+import (
+	"sync/atomic"
+	"unsafe"
+)
 
 const (
 	pageBytes  = 16 << 10 // a whole number of system pages on Apple silicon too
@@ -41,8 +44,9 @@ type span struct {
 	class      uint8
 	blocks     uint16
 	live       uint16
-	blockBytes uint32 // above maxClassBytes if the span is one block, and no slab
-	freed      Addr   // a list through the first word of each freed block
+	blockBytes uint32        // above maxClassBytes if the span is one block, and no slab
+	verdict    atomic.Uint32 // on compacting it, which may be read without the lock
+	freed      Addr          // a list through the first word of each freed block
 }
 
 func pagesFor(n int) int { return (n + pageBytes - 1) / pageBytes }
@@ -74,10 +78,13 @@ func (s *span) start() Addr { return s.chunk().addr() + Addr(s.page)*pageBytes }
 
 func (s *span) bytes() int { return int(s.pages) * pageBytes }
 
-func (s *span) format(class, blockBytes int) {
+func (s *span) format(class, blockBytes int, pass uint32) {
 	s.class, s.blockBytes, s.blocks = uint8(class), uint32(blockBytes), uint16(s.bytes()/blockBytes)
 	s.live, s.freed = 0, 0
+	s.verdict.Store(spared(pass))
 }
+
+func (s *span) room() int { return int(s.blocks - s.live) }
 
 func (s *span) take() Addr {
 	block := s.freed
