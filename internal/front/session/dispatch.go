@@ -11,7 +11,10 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 	slot := -1
 	if why == "" && (spec.Scope == command.Keyed || spec.Scope == command.Script) {
 		slot, why = spec.Slot(args)
-		if why != "" && why != command.ErrTextCrossSlot && s.multi.open {
+		switch {
+		case why == "" && !s.multi.open: // what perform would do, by the shortest way
+			return s.execute(&job{steps: []step{{spec: spec, args: args}}, slot: slot}) || s.postpone(step{spec: spec, args: args}, slot)
+		case why != "" && why != command.ErrTextCrossSlot && s.multi.open:
 			return s.start(step{spec, args, why}, slot)
 		}
 	}
@@ -25,10 +28,12 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 }
 
 func (s *session) start(st step, slot int) (done bool) {
-	if done = s.perform(st, slot); !done {
-		s.op.step = func() bool { return s.perform(st, slot) }
-	}
-	return done
+	return s.perform(st, slot) || s.postpone(st, slot)
+}
+
+func (s *session) postpone(st step, slot int) (done bool) {
+	s.op.step = func() bool { return s.perform(st, slot) }
+	return false
 }
 
 // perform is the first step of a request that has been admitted.

@@ -72,8 +72,10 @@ func (r *replies) unwritten() bool { return r.sent < r.sendable() }
 
 // hold puts a gate before the reply that runs from start to the end of the output.
 func (x *executor) hold(g *partition.Gate, start int, write bool) *heldReply {
-	x.held = append(x.held, heldReply{Gate: *g, start: start, end: len(x.out.Buf), since: x.request.Now, write: write})
-	return &x.held[len(x.held)-1]
+	x.held = append(x.held, heldReply{})
+	h := &x.held[len(x.held)-1] // filled in place, which spares a copy
+	h.Gate, h.start, h.end, h.since, h.write = *g, start, len(x.out.Buf), x.request.Now, write
+	return h
 }
 
 func (h *heldReply) conclude(given bool) {
