@@ -42,7 +42,7 @@ type Config struct {
 	BudgetIsDefault bool
 	// HoldHistory refuses writes rather than trim what a named consumer has not read.
 	HoldHistory bool
-	// FailureTimeout is how long a peer may be silent. All nodes should agree on it.
+	// FailureTimeout is the least that a peer may keep a write waiting. Measured delays raise it.
 	FailureTimeout time.Duration
 	// RebuildAfter is how long a node may stay down before its copies are rebuilt elsewhere.
 	RebuildAfter time.Duration
@@ -63,6 +63,6 @@ const (
 	defaultMaxHandshakes  = 1024
 	DefaultJournalBytes   = 256 << 20
 	MinJournalBytes       = 128 << 20
-	DefaultFailureTimeout = 300 * time.Millisecond
+	DefaultFailureTimeout = 50 * time.Millisecond
 	DefaultRebuildAfter   = time.Minute
 )

@@ -34,13 +34,14 @@ type fleetNode struct {
 
 type fleet struct {
 	*testing.T
-	world *simhost.World
-	nodes []*fleetNode
-	init  admin.Init
+	world  *simhost.World
+	nodes  []*fleetNode
+	init   admin.Init
+	adjust []func(i int, cfg *node.Config)
 }
 
-func newFleet(t *testing.T, nodes, partitions int) *fleet {
-	f := &fleet{T: t, world: simhost.NewWorld(1), init: admin.Init{Nodes: nodes, Partitions: partitions, Copies: 3, MinCopies: 2}}
+func newFleet(t *testing.T, nodes, partitions int, adjust ...func(i int, cfg *node.Config)) *fleet {
+	f := &fleet{T: t, world: simhost.NewWorld(1), init: admin.Init{Nodes: nodes, Partitions: partitions, Copies: 3, MinCopies: 2}, adjust: adjust}
 	for i := range nodes {
 		f.add(i)
 	}
@@ -57,6 +58,9 @@ func (f *fleet) add(i int) {
 		Profile: n.Profile, Join: []string{"n0:8000"}, Log: slog.New(slog.DiscardHandler), Arena: store.NewArena(),
 		Workers: 1, MaxConnections: node.DefaultMaxConnections,
 		MemoryLimit: 1 << 30, JournalBytes: 1 << 20, HistoryBudget: 1 << 30, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: 10 * time.Second,
+	}
+	for _, adjust := range f.adjust {
+		adjust(i, &cfg)
 	}
 	f.Cleanup(cfg.Arena.Close)
 	n.process = n.machine.Boot()

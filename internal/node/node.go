@@ -114,7 +114,7 @@ func (n *Node) Stop() {
 		if m.agent.Controller() != 0 {
 			ledAt = now
 		}
-		if now.Sub(began) > handOverTime || now.Sub(ledAt) > 2*n.cfg.FailureTimeout || n.Healthy() != nil {
+		if now.Sub(began) > handOverTime || now.Sub(ledAt) > 2*m.agent.Timing.Silence || n.Healthy() != nil {
 			return
 		}
 	}
@@ -186,6 +186,8 @@ func (n *Node) Ready() error {
 		return errors.New("the node is loading its data")
 	case !n.current.Load() || n.Map().Node(n.Self()) == nil || n.Map().Node(n.Self()).Down:
 		return errors.New("the node has not been taken into the map yet")
+	case m.syncHangs():
+		return errors.New("the node's disk does not answer")
 	case m.agent.Problem() != "":
 		return errors.New("the node is a voter, but " + m.agent.Problem())
 	}

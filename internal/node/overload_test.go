@@ -141,10 +141,10 @@ func TestANodeThatHearsNobodyIsSlowToAccuse(t *testing.T) {
 			peers = append(peers, n)
 		}
 	}
-	// The peers' ways to each other are slow already, which makes them patient. The victim has had no warning.
-	for _, from := range peers {
+	// The others' ways to each other are slow already, which makes them patient. The victim has had no warning.
+	for _, from := range f.nodes {
 		for _, to := range f.nodes {
-			if to != victim {
+			if from != victim && to != victim {
 				f.world.Slow(from.machine, to.machine, 100*ms, 0)
 			}
 		}
@@ -152,7 +152,7 @@ func TestANodeThatHearsNobodyIsSlowToAccuse(t *testing.T) {
 	f.run(time.Second)
 	before := observer.Map().Index
 	for _, from := range peers {
-		f.world.Slow(from.machine, victim.machine, 500*ms, 0)
+		f.world.Slow(from.machine, victim.machine, 900*ms, 0)
 	}
 	if f.run(2 * time.Second); observer.Map().Index != before {
 		t.Error("the map has changed")

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 )
 
 // standing says why a node that is up does not get the roles that the plan gives it, if it does not.
 func standing(n *partmap.Node) string {
 	switch {
-	case n.Slow != partmap.KeepsUp:
+	case n.Slow != admin.KeepsUp:
 		return fmt.Sprintf("its %v is much slower than its peers', so it keeps only the roles that no other can take", n.Slow)
 	case n.Shunned:
 		return "it has failed or been slow of late, and is made no active for now"
@@ -35,4 +36,15 @@ func clockProblem(offsetSeconds float64) string {
 		return fmt.Sprintf("its clock is %v behind the cluster's", -offset.Round(time.Second))
 	}
 	return ""
+}
+
+// Commands counts those that the node has answered.
+func (m *member) Commands() uint64 {
+	s := m.server.Stats()
+	return s.Reads.Total + s.Writes.Total
+}
+
+// syncHangs reports whether the disk has stopped answering.
+func (m *member) syncHangs() bool {
+	return m.keeper.Journal.SyncDelay(m.host.Now()) > m.agent.Timing.HungSync
 }

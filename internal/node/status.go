@@ -49,7 +49,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 		node := &s.Nodes[i]
 		*node, nodes[n.ID] = describeNode(&n.Profile), node
 		node.Cluster, node.Voter, node.Drained = s.Cluster, n.Voter, n.Drained
-		if n.Joining {
+		if node.Problem = standing(n); n.Joining { // a slow node may well miss the census
 			node.Problem = "it has just joined, and is making its files"
 		}
 	}
@@ -57,9 +57,9 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 	recovering := false
 	for _, c := range censuses {
 		if node := nodes[c.Node]; node != nil {
-			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblems[c.Full], historyProblem(&c.Usage))
+			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblems[c.Full], standing(m.Node(c.Node)), historyProblem(&c.Usage))
 			if recovering = recovering || c.Problem != ""; node.Problem == "" {
-				node.Problem = cmp.Or(standing(m.Node(c.Node)), clockProblem(c.Usage.ClockOffset))
+				node.Problem = clockProblem(c.Usage.ClockOffset)
 			}
 		}
 		s.RoleChanges = append(s.RoleChanges, c.RoleChanges...)

@@ -80,7 +80,7 @@ func (c *Common) Declare(flags *pflag.FlagSet) {
 	flags.Var(&c.JournalSize, "journal-size", "size of the journal, fixed when the folder is first used")
 	flags.BoolVar(&c.HoldHistory, "hold-history", false, "refuse writes rather than trim what a named consumer has not read")
 	flags.DurationVar(&c.IdleTimeout, "idle-timeout", 0, "close client connections that are silent for this long (default: never)")
-	flags.DurationVar(&c.FailureTimeout, "failure-timeout", node.DefaultFailureTimeout, "how long a peer may be silent; the same on all nodes")
+	flags.DurationVar(&c.FailureTimeout, "failure-timeout", node.DefaultFailureTimeout, "the least that a peer may keep a write waiting; measured delays raise it")
 	flags.DurationVar(&c.RebuildAfter, "rebuild-after", node.DefaultRebuildAfter, "how long a node may be down before its copies are rebuilt elsewhere")
 	flags.StringVar(&c.LogFormat, "log-format", "text", "text or json")
 	flags.StringVar(&c.LogLevel, "log-level", "info", "debug, info, warn or error")

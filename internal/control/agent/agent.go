@@ -39,6 +39,8 @@ type Node interface {
 	Full() partition.Limit
 	// Work returns a number that changes whenever a worker does anything.
 	Work() uint64
+	// Commands counts those that the node has answered.
+	Commands() uint64
 	// Stuck reports that some worker makes no progress.
 	Stuck() bool
 	Census(Question) *Census
@@ -69,7 +71,8 @@ type Agent struct {
 	self      partmap.Member
 	task      *loop.Task
 	ranAt     host.Instant
-	attention atomic.Bool // a copy wants a round of ticks
+	dueAt     host.Instant // when it should next run, at the latest
+	attention atomic.Bool  // a copy wants a round of ticks
 
 	peers map[partmap.NodeID]*contact
 	order []*contact // by id
@@ -80,10 +83,11 @@ type Agent struct {
 	maps     mapFeed
 	driver   driver
 
-	told      *partmap.Map         // the last map that the copies were given
-	own       []record.PartitionID // those that told gives or plans for this node, in order
-	loggedMs  int64                // the time of the newest record that it loaded
-	inTouchAt host.Instant         // when this node last had no reason to guide clients away
+	told         *partmap.Map         // the last map that the copies were given
+	own          []record.PartitionID // those that told gives or plans for this node, in order
+	loggedMs     int64                // the time of the newest record that it loaded
+	lookedAtWork uint64               // the node's, when the detector was last shown the waiting writes
+	inTouchAt    host.Instant         // when this node last had no reason to guide clients away
 	pace
 	subscriber
 	reporting
@@ -163,18 +167,18 @@ func (a *Agent) run() {
 		return
 	}
 	now := a.host.Now()
-	if gap := now.Sub(a.ranAt); gap > a.period+a.Timing.Beat {
-		a.detector.Paused(gap-a.period, now)
-		a.driver.paused(gap-a.period, now)
+	if late := now.Sub(a.dueAt); a.dueAt != 0 && late > 0 {
+		a.detector.Paused(late, now)
+		a.driver.paused(late, now)
 	}
 	a.ranAt = now
 	if a.Node.Stuck() {
 		a.chooseGuide(now)
-		a.tick(now)                          // so that the streams end once the replicas leave
-		a.task.RunBy(now.Add(a.Timing.Beat)) // silence gets this node failed over
+		a.tick(now)                     // so that the streams end once the replicas leave
+		a.runBy(now.Add(a.Timing.Beat)) // silence gets this node failed over
 		return
 	}
-	next := a.group.Run(now)
+	next := min(a.look(now), a.group.Run(now))
 	a.findController(now)
 	if a.told != a.view() {
 		a.publish(now)
@@ -190,7 +194,13 @@ func (a *Agent) run() {
 	if a.attention.Swap(false) || due || now >= a.holdings.tickAt {
 		a.tick(now)
 	}
-	a.task.RunBy(min(next, a.beatAt, a.holdings.tickAt, a.report(now), a.passOn(now), a.driver.decide(now)))
+	a.report(now)
+	a.runBy(min(next, a.beatAt, a.holdings.tickAt, a.passOn(now), a.driver.decide(now)))
+}
+
+func (a *Agent) runBy(due host.Instant) {
+	a.dueAt = due
+	a.task.RunBy(due)
 }
 
 // tick lets each copy that this node holds act on time.

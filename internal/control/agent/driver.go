@@ -92,6 +92,12 @@ func (d *driver) submit(q *Request, respond func(*Response)) {
 	}})
 }
 
+func (d *driver) setTimeout(measured time.Duration) {
+	if d.leads() {
+		d.controller.Timeout = measured
+	}
+}
+
 func (d *driver) paused(gap time.Duration, now host.Instant) {
 	if d.leads() {
 		d.controller.Paused(gap, now)
@@ -142,6 +148,6 @@ func (d *driver) rest(now host.Instant) host.Instant {
 func (d *driver) resign() {
 	d.group.Resign(func(id partmap.NodeID) bool {
 		n := d.view().Node(id)
-		return n != nil && !n.Down && !n.Stopping && !n.Drained
+		return n != nil && !n.Down && !n.Stopping && !n.Drained && n.Slow == admin.KeepsUp
 	})
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"example.com/baton/internal/control/detect"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
@@ -17,12 +18,14 @@ type beat struct {
 	EchoBoot partmap.BootID
 	Held     time.Duration // since the sender heard it
 
-	Watching   bool // the sender wants heartbeats back
-	Subscribed bool // and changes to the map
-	Busy       bool // it wants them at the full rate
+	Watching   bool          // the sender wants heartbeats back
+	Subscribed bool          // and changes to the map
+	Busy       bool          // it wants them at the full rate
+	Challenge  bool          // and one at once
+	Next       time.Duration // until the sender's next
 	MapIndex   uint64
 	Controller partmap.NodeID // the leader that the sender itself follows
-	SyncDelay  time.Duration
+	Vitals     detect.Vitals
 	Full       partition.Limit
 	WallMs     int64
 	ClockMs    int64 // 0 until its steady clock is set
@@ -41,8 +44,9 @@ type heartbeats struct {
 
 func (a *Agent) newBeat(now host.Instant) beat {
 	b := beat{
-		Asked: now, MapIndex: a.view().Index, Controller: a.group.Leader(), SyncDelay: a.Journal.SyncDelay(now),
-		Full: a.Node.Full(), WallMs: a.host.Wall().UnixMilli(), ClockMs: a.Clock.NowMs(now),
+		Asked: now, MapIndex: a.view().Index, Controller: a.group.Leader(), Busy: a.busy, Next: max(a.beatAt.Sub(now), 1),
+		Vitals: a.detector.Measured(detect.Vitals{Sync: a.Journal.SyncDelay(now), Commands: a.Node.Commands(), Written: uint64(a.Journal.Written())}, now),
+		Full:   a.Node.Full(), WallMs: a.host.Wall().UnixMilli(), ClockMs: a.Clock.NowMs(now),
 	}
 	if b.ClockMs == 0 {
 		b.LoggedMs = a.loggedMs
@@ -51,8 +55,9 @@ func (a *Agent) newBeat(now host.Instant) beat {
 }
 
 func (a *Agent) beat(now host.Instant) {
+	a.setPace(now)
 	b := a.newBeat(now)
-	if b.Busy = a.setPace(now); b.SyncDelay > a.Timing.SlowSync/2 {
+	if b.Vitals.Sync > a.Timing.SlowDelay/2 {
 		a.Journal.Probe()
 	}
 	for _, p := range a.order {
@@ -90,21 +95,20 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 		return // overtaken on the other connection
 	}
 	p.last, p.lastBy, p.lastAt = *b, p.caller.Member, now
-	if b.EchoBoot == a.self.Boot {
-		if b.Echo > p.echo {
-			p.Echoed(b.Echo, now.Sub(b.Echo)-b.Held, now)
-			p.echo, changed = b.Echo, changed || p.Suspected()
-			if until := p.CongestedUntil(); until > now {
-				a.Links.Congested(p.id, until)
-			}
-		}
+	heard := detect.Heartbeat{Next: b.Next, Vitals: b.Vitals}
+	if b.EchoBoot == a.self.Boot && b.Echo > p.echo {
+		heard.Asked, heard.Trip, p.echo = b.Echo, now.Sub(b.Echo)-b.Held, b.Echo
 	}
-	p.Synced(b.SyncDelay, a.Journal.SyncDelay(now), now)
+	p.Heard(heard, now)
+	if until := p.CongestedUntil(); until > now {
+		a.Links.Congested(p.id, until)
+	}
+	changed = changed || p.Suspected()
 	if b.Busy && p.Shares {
 		a.briskAt = now
 	}
 	a.feed(p, now) // before the answer is queued, since it sends again only when nothing is
-	if b.Subscribed && !p.Watched() {
+	if b.Challenge || b.Subscribed && !p.Watched() {
 		a.beatTo(p, a.newBeat(now), now)
 	}
 	if changed {

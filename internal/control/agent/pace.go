@@ -17,19 +17,20 @@ type pace struct {
 	beatAt  host.Instant
 	period  time.Duration // from the last heartbeat to the next
 	work    uint64        // the node's, at the last heartbeat
+	busy    bool
 	busyAt  host.Instant
 	briskAt host.Instant // when a peer last said that it was busy
 	// announce says that the next heartbeat goes to every subscriber.
 	announce bool
 }
 
-// setPace sets the time of the next heartbeat, and reports whether this node is busy.
-func (a *Agent) setPace(now host.Instant) (busy bool) {
+// setPace finds whether this node is busy, and sets the time of the next heartbeat.
+func (a *Agent) setPace(now host.Instant) {
 	if work := a.Node.Work(); work != a.work || a.Controller() == 0 || a.holdings.duties.Opening > 0 {
 		a.work, a.busyAt = work, now
 	}
-	busy = now.Sub(a.busyAt) < a.Timing.RestAfter
-	if a.period = a.Timing.Beat; !busy && now.Sub(a.briskAt) > a.Timing.Silence {
+	a.busy = now.Sub(a.busyAt) < a.Timing.RestAfter
+	if a.period = a.Timing.Beat; !a.busy && now.Sub(a.briskAt) > a.Timing.Silence {
 		slow := a.Timing.RestBeat
 		if a.period = slow - time.Duration(a.host.Wall().UnixNano())%slow; a.period < slow/16 {
 			a.period += slow
@@ -39,7 +40,6 @@ func (a *Agent) setPace(now host.Instant) (busy bool) {
 		}
 	}
 	a.beatAt = now.Add(a.period)
-	return busy
 }
 
 // beatDue reports whether this round of heartbeats has one for p.

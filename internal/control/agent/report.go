@@ -16,28 +16,27 @@ type reporting struct {
 }
 
 // report tells the controller of any change at once, and of none now and then.
-func (a *Agent) report(now host.Instant) (next host.Instant) {
+func (a *Agent) report(now host.Instant) {
 	d := &a.holdings.duties
 	r := &controller.Report{
 		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.holdings.stopping, Probed: a.probed,
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking,
 	}
-	r.Unreachable, r.Slow, next = a.suspects(now)
+	r.Unreachable, r.Slow = a.suspects(now)
 	interval := a.Timing.Report
 	if len(r.Unreachable)+len(r.Proposals)+len(r.Answers) > 0 {
 		interval = min(interval, 2*a.Timing.Beat<<min(a.repeats, 8)) // it may have been lost, but more likely it is in a queue
 	}
 	changed := a.reported == nil || !r.Equal(a.reported)
 	if a.Controller() == 0 && a.prober == 0 || !changed && now.Sub(a.reportedAt) < interval {
-		return next
+		return
 	}
 	if a.repeats++; changed {
 		a.repeats = 0
 	}
 	a.send(a.reportTo(), &message{Report: r})
 	a.reported, a.reportedAt, a.prober = r, now, 0
-	return next
 }
 
 // reportTo says where the next report goes. The controller believes that a node is back, or has

@@ -5,11 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/controller"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 )
 
-// Slack is how much longer than usual this node now waits for its slowest peer.
+// Slack is what measured delays now add to the least timeout.
 func (a *Agent) Slack() time.Duration { return time.Duration(a.slack.Load()) }
 
 // watchPeers watches the nodes that share a partition with this one, and its upstream.
@@ -48,26 +50,54 @@ func (a *Agent) watchedNode(p *contact) *partmap.Node {
 	return a.view().Node(p.id)
 }
 
-// suspects lists the peers that this node cannot reach and those that are slow, and says when that may next change.
-func (a *Agent) suspects(now host.Instant) (unreachable, slow []partmap.Member, next host.Instant) {
-	next = a.detector.Judge(now)
-	a.slack.Store(int64(a.detector.Slack()))
-	a.group.Slack = a.detector.LeaderSlack(now)
+// look shows the detector which writes wait, and acts on what it finds. It returns when to look again.
+func (a *Agent) look(now host.Instant) (next host.Instant) {
+	work, waiting := a.Node.Work(), false
 	for _, p := range a.order {
-		n, fresh := a.watchedNode(p), p.Suspected() && !p.logged
-		if p.logged = p.Suspected(); n == nil || n.Down {
-			continue // said already, and it may be back under that boot id before the next report
-		}
-		if fresh {
-			a.Log.Warn("cannot reach a peer", "peer", n.Name, "silent_for", p.Silence(now), "refused", p.Refused())
-		}
-		if p.Accused(now) {
-			unreachable = append(unreachable, partmap.Member{Node: n.ID, Boot: n.Boot})
-		} else if p.Slow(now) {
-			slow = append(slow, p.lastBy)
+		if p.Shares {
+			since := a.Links.WaitingSince(p.id)
+			p.Waiting(since, now)
+			waiting = waiting || since != 0 && !p.Suspected()
 		}
 	}
-	return unreachable, slow, next
+	next = a.detector.Judge(now)
+	timeout := a.detector.Timeout()
+	if waiting || work != a.lookedAtWork {
+		a.lookedAtWork, next = work, min(next, now.Add(timeout/4))
+	}
+	a.slack.Store(int64(timeout - a.Timing.Timeout))
+	a.group.Timeout = timeout
+	a.driver.setTimeout(timeout)
+	for _, p := range a.order {
+		if p.TakeChallenge(now) {
+			b := a.newBeat(now)
+			b.Challenge = true
+			a.beatTo(p, b, now)
+		}
+		if n := a.watchedNode(p); p.Suspected() && !p.logged && n != nil && !n.Down {
+			a.Log.Warn("cannot reach a peer", "peer", n.Name, "silent_for", p.Silence(now), "timeout", p.Timeout(), "refused", p.Refused())
+			a.group.LostContact(p.id)
+		}
+		p.logged = p.Suspected()
+	}
+	return next
+}
+
+// suspects lists the peers that this node cannot reach, and those that are slow.
+func (a *Agent) suspects(now host.Instant) (unreachable []partmap.Member, slow []controller.Laggard) {
+	for _, p := range a.order {
+		n := a.watchedNode(p)
+		if n == nil {
+			continue
+		}
+		if p.Accused(now) && !n.Down { // one that is down may be back under that boot id before the next report
+			unreachable = append(unreachable, partmap.Member{Node: n.ID, Boot: n.Boot})
+		}
+		if cause := p.Slow(now); cause != admin.KeepsUp {
+			slow = append(slow, controller.Laggard{Member: p.lastBy, Cause: cause})
+		}
+	}
+	return unreachable, slow
 }
 
 // lookAgain gives a peer that the map has taken back a fresh start.

@@ -11,7 +11,7 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// subscriber is how a node that follows no Raft leader gets the map: from one voter, its upstream.
+// subscriber is how a node that follows no Raft leader, or whose disk is stalled, gets the map: from one voter, its upstream.
 type subscriber struct {
 	upstream   *contact
 	upstreamAt host.Instant // when it last knew of a controller
@@ -29,6 +29,12 @@ func (a *Agent) subscribe(leader partmap.NodeID, now host.Instant) partmap.NodeI
 		a.leaderAt = now
 	}
 	old := a.upstream
+	if leader != 0 && leader != a.self.Node && a.group.Stalled(now) { // Raft gives it no map that is not on its disk
+		if old == nil || old.id != leader {
+			a.setUpstream(leader, now)
+		}
+		return leader
+	}
 	if a.leaderAt != 0 && now.Sub(a.leaderAt) < a.Timing.Silence { // an election is quicker
 		if a.upstream = nil; old != nil {
 			a.watchPeers(now)

@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 )
@@ -21,12 +23,14 @@ const (
 // of 60 nodes. Voters stand in turn. A candidate counts votes only for Timing.Candidacy, and a node waits
 // that out after boot, so a vote that it has forgotten has either elected somebody or never will.
 type election struct {
-	leader     partmap.NodeID // the last one known
-	heardAt    host.Instant
-	vacantAt   host.Instant // when this node last lost its leader; 0 while it has one
-	campaignAt host.Instant
-	attempts   int
-	tickAt     host.Instant
+	leader      partmap.NodeID // the last one known
+	heardAt     host.Instant
+	vacantAt    host.Instant // when this node last lost its leader; 0 while it has one
+	campaignAt  host.Instant
+	attempts    int
+	yielded     bool         // it has let another go first since it last stood
+	unhurriedAt host.Instant // when the disk last had nothing to write
+	tickAt      host.Instant
 
 	candidateTerm uint64
 	candidateAt   host.Instant
@@ -35,7 +39,7 @@ type election struct {
 	voters  int // in that map
 }
 
-// patience is how long the leader may be silent.
+// patience is how long the leader may be silent while nothing waits for it.
 func (g *Group) patience() time.Duration {
 	if g.counted != g.current {
 		g.counted, g.voters = g.current, len(g.current.Voters())
@@ -43,8 +47,32 @@ func (g *Group) patience() time.Duration {
 	return g.Timing.Election * time.Duration(max(g.voters, busiestGroup)) / busiestGroup
 }
 
-// LostContact tells the group that a node's connection has closed, so that a killed leader
-// is replaced at once. If it is alive, the pre-vote fails and nothing changes.
+// timeout is how long a node may keep something waiting, by what this one has measured.
+func (g *Group) timeout() time.Duration { return max(g.Timeout, g.Timing.Timeout) }
+
+// bySize scales a duration for a large group, whose messages take long to go round, and whose elections cost more.
+func bySize(d time.Duration, voters int) time.Duration {
+	const fewVoters = 16
+	return d * time.Duration(max(voters, fewVoters)) / fewVoters
+}
+
+// stagger separates candidacies by enough for one to reach all the voters, as far as measured delays tell.
+func (g *Group) stagger(voters int) time.Duration {
+	return min(bySize(g.timeout()/10, voters), g.Timing.Stagger)
+}
+
+// allowedSilence is how long the leader may be silent before this node stands, unless it has other reasons to.
+func (g *Group) allowedSilence() time.Duration {
+	return max(g.patience(), g.timeout()+2*g.patience()/ticksPerTimeout)
+}
+
+// Stalled reports whether the disk has held up the group for a whole timeout. Its map may then be old.
+func (g *Group) Stalled(now host.Instant) bool {
+	return g.writing && now.Sub(g.unhurriedAt) > g.timeout()
+}
+
+// LostContact tells the group that a node's connection has closed, or that the node is suspected, so that
+// a failed leader is replaced at once. If it is alive, the pre-vote fails and nothing changes.
 func (g *Group) LostContact(id partmap.NodeID) {
 	if id == g.Leader() && id != g.Self.Node {
 		g.heardAt = 0
@@ -66,23 +94,45 @@ func (g *Group) Resign(fit func(partmap.NodeID) bool) {
 	}
 }
 
-// turn is how long this node lets the voters before it try, counting round from the last leader.
+// turn is how long this node lets the voters before it try. They count round from the last leader. Those that share
+// a partition with it go first, since they are the first to notice its silence, and slow ones go last.
 func (g *Group) turn() (wait time.Duration, voters int) {
-	rank := 0
-	for _, n := range g.View().Nodes {
+	m, near := g.View(), map[partmap.NodeID]bool{}
+	for _, row := range m.Plan {
+		if slices.Contains(row, g.leader) {
+			for _, id := range row {
+				near[id] = true
+			}
+		}
+	}
+	place := func(id partmap.NodeID) uint64 {
+		place := uint64(id - g.leader) // unsigned, so it wraps round
+		if n := m.Node(id); n != nil && n.Slow != admin.KeepsUp {
+			return place + 2<<32
+		} else if !near[id] {
+			return place + 1<<32
+		}
+		return place
+	}
+	rank, own := 0, place(g.Self.Node)
+	for _, n := range m.Nodes {
 		if n.Voter && !n.Down && n.ID != g.leader {
-			if voters++; n.ID-g.leader < g.Self.Node-g.leader { // unsigned, so it wraps round
+			if voters++; place(n.ID) < own {
 				rank++
 			}
 		}
 	}
-	if wait = time.Duration(rank)*g.Timing.Stagger + g.Timing.Stagger/10; g.leader == g.Self.Node {
-		wait += g.Timing.Stagger / 2 // its successor has the same rank
+	stagger := g.stagger(voters)
+	if wait = time.Duration(rank)*stagger + stagger/10; g.leader == g.Self.Node {
+		wait += stagger / 2 // its successor has the same rank
 	}
 	return wait, voters
 }
 
 func (g *Group) runElection(now host.Instant) host.Instant {
+	if !g.writing {
+		g.unhurriedAt = now
+	}
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		if now >= g.tickAt {
 			g.raft.Tick()
@@ -92,7 +142,7 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 		return g.tickAt
 	}
 	if g.Leader() != 0 {
-		if until := g.heardAt.Add(g.patience() + g.Slack); now < until {
+		if until := g.heardAt.Add(g.allowedSilence()); now < until {
 			g.leader, g.vacantAt, g.attempts = g.Leader(), 0, 0
 			return until
 		}
@@ -100,11 +150,15 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 	}
 	if g.vacantAt == 0 {
 		wait, _ := g.turn()
-		g.vacantAt, g.campaignAt = now, now.Add(wait)
+		g.vacantAt, g.campaignAt, g.yielded = now, now.Add(wait), false
+	}
+	if g.writing { // it may be saving a candidacy, and is woken when it has
+		return host.Never
 	}
 	if now >= g.campaignAt {
 		_, voters := g.turn()
-		if g.campaignAt = now.Add(time.Duration(max(voters, 3)) * g.Timing.Stagger); g.current != nil && !g.last().behind(g.floor) {
+		g.campaignAt, g.yielded = now.Add(time.Duration(max(voters, 3))*g.stagger(voters)), false
+		if g.current != nil && !g.last().behind(g.floor) {
 			_ = g.raft.Campaign()
 		}
 	}
@@ -115,10 +169,7 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 	before := g.raft.BasicStatus()
 	switch m.GetType() {
 	case pb.MsgPreVote:
-		// The candidate heard the same last heartbeat, but its timer may be a little ahead.
-		if before.RaftState == raft.StateFollower && now.Sub(g.heardAt) > g.patience()*3/4+g.Slack/2 {
-			_ = g.raft.ForgetLeader()
-		}
+		g.heardCandidate(m, before.RaftState, now)
 	case pb.MsgVoteResp:
 		if now.Sub(g.candidateAt) > g.Timing.Candidacy {
 			return
@@ -147,5 +198,20 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 		}
 		g.campaignAt = now.Add(backoff + wait)
 		g.attempts++
+	}
+}
+
+// heardCandidate prepares for a pre-vote. The candidate may have had more reason to doubt the leader, such as a
+// write that waits for it. So a voter supports it once a heartbeat is overdue and most of a timeout has passed.
+// It also lets that candidate go first, but only once, since it may be one that cannot win.
+func (g *Group) heardCandidate(m *pb.Message, state raft.StateType, now host.Instant) {
+	overdue := max(g.patience()/ticksPerTimeout+g.timeout()/4, g.timeout()*3/4)
+	if state == raft.StateFollower && now.Sub(g.heardAt) > min(bySize(overdue, g.voters), g.allowedSilence()*3/4) {
+		_ = g.raft.ForgetLeader()
+	}
+	if g.Leader() == 0 && !g.yielded && !(position{m.GetLogTerm(), m.GetIndex()}).behind(g.last()) {
+		wait, voters := g.turn()
+		g.vacantAt, g.yielded = cmp.Or(g.vacantAt, now), true
+		g.campaignAt = max(g.campaignAt, now.Add(wait+3*g.stagger(voters)))
 	}
 }

@@ -63,8 +63,8 @@ type Config struct {
 // Group is this node's part in the Raft group.
 type Group struct {
 	Config
-	// Slack is how much longer than usual the leader may be silent, while the node or its network is overloaded.
-	Slack time.Duration
+	// Timeout is how long a node may keep something waiting, as measured. It may be zero.
+	Timeout time.Duration
 
 	raft    *raft.RawNode
 	storage *raft.MemoryStorage

@@ -23,7 +23,7 @@ type Report struct {
 	Probed      host.Instant         `cbor:",omitempty"` // when this controller sent the last probe that the node got
 	Stopping    bool                 `cbor:",omitempty"`
 	Unreachable []partmap.Member     `cbor:",omitempty"`
-	Slow        []partmap.Member     `cbor:",omitempty"` // much slower to sync than the reporter
+	Slow        []Laggard            `cbor:",omitempty"`
 	Opening     int                  `cbor:",omitempty"`
 	Changing    bool                 `cbor:",omitempty"` // an epoch that it has only just learned of is not open yet
 	Proposals   []partition.Proposal `cbor:",omitempty"`
@@ -49,6 +49,9 @@ type Config struct {
 // Controller lasts for one term. What it knows beyond the map, it learns again from reports.
 type Controller struct {
 	Config
+	// Timeout is how long a node may keep something waiting, as measured. It may be zero.
+	Timeout time.Duration
+
 	since    host.Instant
 	paused   time.Duration // in all
 	nodes    map[partmap.NodeID]*nodeState
@@ -77,6 +80,9 @@ func (c *Controller) Report(from partmap.Member, r *Report, now host.Instant) bo
 	if s.report == nil || r.Probed != s.report.Probed {
 		s.answeredAt = now
 	}
+	if s.probedAt != 0 {
+		s.answerTook = now.Sub(s.probedAt)
+	}
 	c.accusing = c.accusing || len(r.Unreachable) > 0
 	s.report, s.boot, s.heardAt, s.probedAt, s.via = r, from.Boot, now, 0, 0
 	return c.dirty
@@ -96,7 +102,9 @@ func (c *Controller) Relayed(via partmap.NodeID, from partmap.Member, r *Report,
 
 // Paused tells the controller that it has not run for a while, so that silence then proves nothing.
 func (c *Controller) Paused(gap time.Duration, now host.Instant) {
-	c.since, c.paused = now, c.paused+gap
+	if c.paused += gap; gap > c.Timing.Silence/4 {
+		c.since = now
+	}
 }
 
 // CorrectSkew asks to change the map's SkewMs, if that is still fromMs.

@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 )
@@ -14,17 +15,15 @@ type nodeState struct {
 	via     partmap.NodeID // the upstream that relayed the report, if one did
 
 	trial
-	downAt      host.Instant
-	returnedAt  host.Instant // from being down, without a restart
-	strikes     int
-	shunUntil   host.Instant
-	trustedFrom host.Instant // when it last failed, or came back from failing
+	downAt     host.Instant
+	returnedAt host.Instant // from being down, without a restart
+	standing
 
 	// These are worked out afresh for each decision.
-	cut     []partmap.NodeID // up, but one of the two cannot reach the other
-	accused int
-	accuser partmap.NodeID // one of them, and the controller only if there is no other
-	slow    bool
+	cut      []partmap.NodeID // up, but one of the two cannot reach the other
+	accused  int
+	credible int            // accusers that are not accused themselves
+	accuser  partmap.NodeID // one of them, and the controller only if there is no other
 }
 
 func (c *Controller) state(id partmap.NodeID) *nodeState {
@@ -49,15 +48,9 @@ func (d *draft) judgeNodes() {
 	d.inquire()
 	for _, n := range d.m.Nodes {
 		s := d.state(n.ID)
-		s.cut, s.slow = s.cut[:0], false
+		s.cut = s.cut[:0]
 	}
-	for _, n := range d.m.Nodes {
-		if r := d.reportOf(n.ID); r != nil {
-			for _, m := range r.Slow {
-				d.state(m.Node).slow = d.state(m.Node).slow || d.m.Live(m)
-			}
-		}
-	}
+	d.findSlow()
 	eligible := len(eligibleNodes(d.m))
 	for _, n := range d.m.Nodes {
 		next := d.judge(*n)
@@ -72,7 +65,7 @@ func (d *draft) judgeNodes() {
 	d.refresh()
 	d.eachAccusation(func(accuser, accused *nodeState, from, to partmap.NodeID) {
 		// Until the accused has answered a probe, it may simply be dead.
-		if (accused.probedAt == 0 || accused.probeGrace == d.Timing.Silence) && !slices.Contains(accuser.cut, to) {
+		if accused.cutAt != 0 && d.now >= accused.cutAt && !slices.Contains(accuser.cut, to) {
 			accuser.cut, accused.cut = append(accuser.cut, to), append(accused.cut, from)
 		}
 	})
@@ -104,22 +97,24 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 	switch restarted := speaks && s.boot != n.Boot; {
 	case restarted || speaks && n.Down:
 		if !n.Down && !n.Stopping {
-			d.strike(s)
+			d.strike(&s.shunned)
 		}
 		d.Log.Info("node is up", "peer", n.Name, "restarted", restarted)
 		if s.returnedAt = d.now; restarted {
-			s.returnedAt = 0
+			s.returnedAt, s.keptOut, s.slow = 0, penalty{}, admin.KeepsUp
+			n.Slow = admin.KeepsUp
 		}
 		name := n.Name
 		n.Profile, n.Boot, n.Down, n.Away, n.Stopping = s.report.Profile, s.boot, false, false, false
 		n.Name, s.downAt, s.accused, s.trial = name, 0, 0, trial{}
-		s.shunUntil = d.now.Add(d.Timing.Shun[s.strikes])
-		s.trustedFrom = s.shunUntil
+		if s.shunned.until = d.now.Add(d.Timing.Shun[s.shunned.strikes]); !restarted {
+			s.shunned.until = max(s.shunned.until, d.now.Add(d.Timing.StrikeMemory)) // in which it would show if it limps
+		}
 	case !n.Down && n.ID != d.Self:
 		if why := d.failed(n.ID, s); why != "" {
 			d.Log.Warn("node is down", "peer", n.Name, "cause", why)
 			if n.Down, s.downAt, s.probedAt = true, d.now, 0; !n.Stopping {
-				d.strike(s)
+				d.strike(&s.shunned)
 			}
 		}
 	}
@@ -127,29 +122,6 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 	if speaks && !n.Down {
 		n.Stopping = s.report.Stopping
 	}
-	if s.slow || n.Shunned && s.shunUntil == 0 {
-		s.shunUntil = max(s.shunUntil, d.now.Add(d.Timing.Shun[max(s.strikes, 1)]))
-	}
-	n.Shunned = !n.Down && d.now < s.shunUntil
+	d.judgeStanding(&n, s)
 	return n
-}
-
-func (d *draft) strike(s *nodeState) {
-	if s.trustedFrom != 0 && d.now.Sub(s.trustedFrom) < d.Timing.Probation {
-		s.strikes = min(s.strikes+1, len(d.Timing.Shun)-1)
-	} else {
-		s.strikes = 0
-	}
-}
-
-// shun holds back a node that is up, but has just lost a role.
-func (d *draft) shun(id partmap.NodeID) {
-	s, n := d.state(id), *d.m.Node(id)
-	if n.Shunned || d.now < s.shunUntil {
-		return
-	}
-	d.strike(s)
-	s.shunUntil = d.now.Add(max(d.Timing.Shun[s.strikes], d.Timing.Report))
-	s.trustedFrom, n.Shunned = s.shunUntil, true
-	d.setNode(&n)
 }

@@ -35,7 +35,7 @@ func nameOf(id partmap.NodeID) string { return string(rune('a' + id - 1)) }
 func newBoard(set ...partmap.NodeID) *board {
 	o := &board{now: 1, boots: map[partmap.NodeID]partmap.BootID{}, reports: map[partmap.NodeID]*Report{}}
 	o.Controller = New(Config{
-		Self: e, Timing: timing.New(300*time.Millisecond, time.Minute), Resign: func() {}, Log: slog.New(slog.DiscardHandler),
+		Self: e, Timing: timing.New(50*time.Millisecond, time.Minute), Resign: func() {}, Log: slog.New(slog.DiscardHandler),
 		Probe: func(id, _ partmap.NodeID, asked host.Instant) {
 			if r := o.reports[id]; r != nil {
 				r.Probed = asked
@@ -180,7 +180,7 @@ func TestRolePolicy(t *testing.T) {
 		{"the active's disk stalls while its network is healthy", func(o *board) {
 			o.reports[a].Stalls = []partition.Stall{{Epoch: 1, Node: a}}
 		}, "bc: failover"},
-		{"a replica is slow", func(o *board) { o.reports[a].Slow = []partmap.Member{o.member(c)} }, "ab: shrink"},
+		{"a replica is slow", func(o *board) { o.reports[a].Slow = []Laggard{{Member: o.member(c), Cause: admin.SlowDisk}} }, "ab: shrink"},
 		{"a stall of an earlier epoch", func(o *board) {
 			withoutC(o)
 			o.reports[a].Stalls = []partition.Stall{{Epoch: 1, Node: a}}
@@ -193,7 +193,7 @@ func TestRolePolicy(t *testing.T) {
 			withoutC(o)
 			o.propose(a, partition.Proposal{Admit: []partmap.Member{o.member(c)}})
 			o.restart(c)
-		}, "ab: fill"},
+		}, "ab +c: settle"},
 		{"an admission of an earlier epoch", func(o *board) {
 			o.propose(a, partition.Proposal{Admit: []partmap.Member{o.member(d)}})
 			delayed := o.reports[a].Proposals
@@ -364,7 +364,7 @@ func TestEveryEpochKeepsTheRulesWhateverIsReported(t *testing.T) {
 			case n == 2 && other != id:
 				o.accuse(id, other)
 			case n == 3:
-				r.Slow, r.Stopping = []partmap.Member{o.member(other)}, dice.IntN(4) == 0
+				r.Slow, r.Stopping = []Laggard{{Member: o.member(other), Cause: admin.SlowDisk}}, dice.IntN(4) == 0
 			case n == 4:
 				_ = o.operate(admin.Request{Op: []admin.Op{admin.OpMove, admin.OpDrain, admin.OpUndrain}[dice.IntN(3)], Node: nameOf(other)})
 			case n < 7:

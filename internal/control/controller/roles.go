@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -86,7 +87,7 @@ func (d *draft) fitMembers(p record.PartitionID, e *partmap.Entry, n *news) (fit
 		switch cut := d.m.Live(e.Active) && slices.Contains(s.cut, e.Active.Node); {
 		case cut && len(active.cut) > len(s.cut):
 			blamed = append(blamed, e.Active.Node)
-		case cut || s.slow:
+		case cut || s.slow != admin.KeepsUp:
 			blamed = append(blamed, m.Node)
 		}
 	}
@@ -169,7 +170,7 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (
 		n := d.m.Node(id)
 		return n != nil && !n.Down && !n.Stopping && !slices.Contains(next.Set, partmap.Member{Node: id, Boot: n.Boot}) &&
 			!slices.Contains(d.state(id).cut, next.Active.Node) && !slices.Contains(pending, id) &&
-			(short > 0 || !n.Shunned && d.now >= d.state(id).shunUntil)
+			(short > 0 || d.now >= d.state(id).keptOut.until)
 	}
 	for _, id := range d.m.Plan[p] {
 		if available(id) && !next.Names(id) && (fit < d.m.Copies || slices.Contains(e.Pending, id) || d.mayFill(next.Active.Node, id)) {

@@ -11,16 +11,22 @@ import (
 //
 // How soon a live node would answer depends on the load, the controller's own above all. So one
 // accuser is probed at the same time, as a witness, and the accused gets twice as long as that took.
+//
+// Two accusers have waited a timeout each, so the accused has next to no other grace. One may be wrong about
+// which end is at fault, and so may any that is accused itself, so then it has a timeout more. If it answers,
+// and is still accused once its answers to its accusers should have come too, only those links are cut.
 type trial struct {
 	probedAt   host.Instant // 0 unless a probe is unanswered
 	probeGrace time.Duration
 	paused     time.Duration // the controller's total at the probe
 	probeAgain host.Instant
-	accusers   int // at the last probe
+	cutAt      host.Instant // from when accusations mean cut links; 0 until it has answered
+	accusers   int          // at the last probe
 	witness    partmap.NodeID
 	witnessed  host.Instant // when it answered; 0 until then
 	askedAt    host.Instant // when this node was last probed, for either reason
 	answeredAt host.Instant
+	answerTook time.Duration
 }
 
 // Inquire starts the trials of nodes that are newly accused. Call it while the last command holds up
@@ -35,28 +41,45 @@ func (c *Controller) Inquire(m *partmap.Map, now host.Instant) {
 func (d *draft) inquire() {
 	d.accusing = false
 	for _, n := range d.m.Nodes {
-		d.state(n.ID).accused = 0
+		d.state(n.ID).accused, d.state(n.ID).credible = 0, 0
 	}
 	d.eachAccusation(func(_, accused *nodeState, from, _ partmap.NodeID) {
 		if accused.accused++; accused.accused == 1 || from != d.Self {
 			accused.accuser = from
 		}
 	})
+	d.eachAccusation(func(accuser, accused *nodeState, _, _ partmap.NodeID) {
+		if accuser.accused == 0 {
+			accused.credible++
+		}
+	})
 	for _, n := range d.m.Nodes {
 		switch s := d.state(n.ID); {
-		case s.accused == 0 || n.ID == d.Self:
-			s.probedAt, s.accusers = 0, 0
-		case s.accused > s.accusers && s.accusers < 2:
-			s.probeGrace = d.Timing.GraceForOne
-			if s.accused > 1 {
-				s.probeGrace = d.Timing.GraceForSeveral
-			}
+		case s.accused == 0:
+			s.probedAt, s.accusers, s.cutAt = 0, 0, 0
+		case n.ID != d.Self && max(s.credible, 1) > s.accusers && s.accusers < 2:
+			s.probeGrace, s.cutAt = d.byAccusers(s, 16), 0
 			d.probe(n.ID, s)
-		case s.probedAt == 0 && d.now >= s.probeAgain:
+		case s.probedAt != 0:
+		case s.cutAt == 0:
+			s.cutAt = d.now.Add(max(d.byAccusers(s, 4), min(2*s.answerTook, d.Timing.Silence)))
+		case n.ID != d.Self && d.now >= s.probeAgain:
 			s.probeGrace = d.Timing.Silence
 			d.probe(n.ID, s)
 		}
+		if s := d.state(n.ID); d.now < s.cutAt {
+			d.again = min(d.again, s.cutAt)
+		}
 	}
+}
+
+// byAccusers returns a timeout if the node has at most one credible accuser, and otherwise that divided by so much.
+func (d *draft) byAccusers(s *nodeState, divisor time.Duration) time.Duration {
+	timeout := min(max(d.Timeout, d.Timing.Timeout), d.Timing.Silence)
+	if s.credible > 1 {
+		return timeout / divisor
+	}
+	return timeout
 }
 
 // failed says why a node is taken for failed, if it is. An accused node that still reaches the
@@ -96,7 +119,7 @@ func (d *draft) probe(id partmap.NodeID, s *nodeState) {
 		d.ask(id)
 		d.ask(s.witness)
 	}
-	s.accusers, s.probeAgain = s.accused, d.now.Add(d.Timing.Silence)
+	s.accusers, s.probeAgain = max(s.credible, 1), d.now.Add(d.Timing.Silence)
 }
 
 // ask sends a probe the way that the node's reports come, unless its upstream is in doubt too.

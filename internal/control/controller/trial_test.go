@@ -110,7 +110,7 @@ func TestNodesAccusedDuringACommandAreJudgedInTheNext(t *testing.T) {
 	pause()
 	o.run(10 * time.Millisecond)
 	o.wantADown(t, false, "straight after a pause, in which its answer may have come")
-	o.now = o.now.Add(o.Timing.GraceForSeveral)
+	o.now = o.now.Add(20 * time.Millisecond)
 	pause()
 	o.run(10 * time.Millisecond)
 	o.wantADown(t, true, "at the first decision after its grace")

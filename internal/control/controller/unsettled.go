@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/storage/record"
 )
@@ -21,7 +22,7 @@ type unsettled struct {
 func (d *draft) findUnsettled() []record.PartitionID {
 	u, sound, kept := &d.unsettled, make(map[partmap.Member]bool, len(d.m.Nodes)), 0
 	for _, n := range d.m.Nodes {
-		if s, m := d.state(n.ID), (partmap.Member{Node: n.ID, Boot: n.Boot}); !n.Down && !n.Stopping && !s.slow && len(s.cut) == 0 {
+		if s, m := d.state(n.ID), (partmap.Member{Node: n.ID, Boot: n.Boot}); !n.Down && !n.Stopping && s.slow == admin.KeepsUp && len(s.cut) == 0 {
 			if sound[m] = true; u.sound[m] {
 				kept++
 			}

@@ -1,10 +1,21 @@
 // Package detect decides which peers a node suspects. Observations go in, and suspicions come out:
 // it reads no clock and sends nothing. A wrong suspicion costs a role change, and never a right answer.
+//
+// A silent peer matters once something waits for it. That is a write that it has not acknowledged, or,
+// since its own clients are probably waiting, a heartbeat that it promised while serving them and has not sent.
+// After a quarter of the timeout the peer is challenged: it is sent a heartbeat that its control loop answers
+// at once, however slow its disk or busy its workers. If the rest of the timeout passes with no answer, it
+// is suspected. When nothing waits, the same happens only after several heartbeats have been missed. So
+// heartbeats can be rare, and a short timeout costs packets only while something is wrong.
+//
+// The timeout follows the delays that heartbeats meet (delays.go). A peer that answers, but always much
+// later than the others, is slow and not silent (slow.go).
 package detect
 
 import (
 	"time"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/platform/host"
 )
@@ -14,10 +25,10 @@ type Detector struct {
 	timing *timing.Config
 	peers  []*Peer
 
-	worstTrip, secondTrip time.Duration // of different peers
-	congestedUntil        host.Instant  // after the last sign of a standing queue to any peer
-	deafAt                host.Instant  // when it last found that it heard none of its peers
-	doubtsItself          bool
+	timeout time.Duration
+	deafAt  host.Instant // when it last found that it heard none of its peers
+	own     condition
+	pauses  stalls // its own
 }
 
 // Peer is what a detector knows of another node.
@@ -28,17 +39,33 @@ type Peer struct {
 	// Patient allows it the silence that ends a connection.
 	Patient bool
 
-	watched     bool
-	heardAt     host.Instant // when it last echoed a newer heartbeat, which proves both directions
-	refused     bool
-	suspected   bool
-	suspectedAt host.Instant // the last time that it was
-	slowSince   host.Instant
-	trips
+	watched      bool
+	heardAt      host.Instant // when it last echoed a newer heartbeat, which proves both directions
+	beatDue      host.Instant // when it has promised its next heartbeat, or 0
+	serving      bool         // it has answered commands of late
+	waitingSince host.Instant // the oldest write that waits for it, or 0
+	ackedAt      host.Instant // when it was last found to have acknowledged one
+	challengedAt host.Instant // 0 unless a challenge is unanswered
+	repeatAt     host.Instant // when to send that again
+	refused      bool
+	suspected    bool
+
+	delays
+	condition
+	strikes
+}
+
+// Heartbeat is what a peer's heartbeat shows.
+type Heartbeat struct {
+	// Asked is when this node sent the heartbeat that it echoes, or 0 if that was echoed before.
+	Asked host.Instant
+	Trip  time.Duration // of that one, less the time for which the peer held it
+	Next  time.Duration // until its next, or 0 if it promises none
+	Vitals
 }
 
 // New returns a detector with no peers.
-func New(t *timing.Config) *Detector { return &Detector{timing: t} }
+func New(t *timing.Config) *Detector { return &Detector{timing: t, timeout: t.Timeout} }
 
 // Add returns a new peer, which is not watched yet.
 func (d *Detector) Add() *Peer {
@@ -56,54 +83,112 @@ func (p *Peer) Watch(grace time.Duration, now host.Instant) {
 }
 
 // Unwatch expects nothing more from the peer.
-func (p *Peer) Unwatch() { p.watched, p.suspected = false, false }
+func (p *Peer) Unwatch() { p.watched, p.suspected, p.beatDue, p.challengedAt = false, false, 0, 0 }
 
 // Forgive forgets the peer's silence, and counts it again after some grace.
 func (p *Peer) Forgive(grace time.Duration, now host.Instant) {
-	p.heardAt, p.refused = now.Add(grace), false
+	p.heardAt, p.refused, p.challengedAt = now.Add(grace), false, 0
 }
 
-// Echoed takes the peer's answer to a newer heartbeat than it had answered before.
-func (p *Peer) Echoed(asked host.Instant, trip time.Duration, now host.Instant) {
-	p.timeTrip(asked, trip, now)
-	p.heardAt, p.refused = now, false
-}
-
-// Synced takes how long the peer's syncs take, and this node's.
-// An overloaded peer is allowed two of its round trips more, since its syncs wait for a core too.
-func (p *Peer) Synced(its, own time.Duration, now host.Instant) {
-	const slowFactor = 8
-	if its < p.d.timing.SlowSync+p.slack()/4 || its < slowFactor*own {
-		p.slowSince = 0
-	} else if p.slowSince == 0 {
-		p.slowSince = now
+// Heard takes a heartbeat from the peer.
+func (p *Peer) Heard(h Heartbeat, now host.Instant) {
+	if h.Asked != 0 {
+		p.heardAt, p.refused, p.challengedAt = now, false, 0
 	}
+	if p.watched {
+		p.measure(h, now)
+	}
+	p.serving = (p.commands > 0 || h.Commands != p.counted.Commands) && p.Slow(now) == admin.KeepsUp
+	if p.beatDue = 0; h.Next > 0 && p.Shares {
+		p.beatDue = now.Add(h.Next)
+	}
+}
+
+// Waiting says since when a write has waited for the peer, or with 0 that none does.
+//
+// If the one before has been acknowledged, the peer is at work. A control loop that is late then holds
+// nobody up, and has as long as at rest.
+func (p *Peer) Waiting(since, now host.Instant) {
+	if p.waitingSince != 0 && since != p.waitingSince && p.Silence(now) < p.Patience()-p.Timeout() {
+		p.ackedAt, p.challengedAt = now, 0
+	}
+	p.waitingSince = since
 }
 
 // Refuse says that nothing listens at the peer's address, or not that node.
 func (p *Peer) Refuse() { p.refused = true }
 
-// Paused keeps this node from blaming others for time in which it was not listening.
-func (d *Detector) Paused(gap time.Duration, now host.Instant) {
+// Paused says that this node has woken late. It blames nobody for time in which it was not listening.
+func (d *Detector) Paused(late time.Duration, now host.Instant) {
+	d.pauses.add(now.Add(-late), late, now, d.timing)
 	for _, p := range d.peers {
-		p.heardAt = min(p.heardAt.Add(gap), max(p.heardAt, now))
+		if p.challengedAt != 0 {
+			p.challengedAt = min(p.challengedAt.Add(late), now)
+		}
 	}
 }
 
-// Judge brings the suspicions up to date, and returns when they may next change with no new observation.
+// Judge brings the suspicions up to date, and returns when it next has something to do with no new observation.
 func (d *Detector) Judge(now host.Instant) (next host.Instant) {
-	d.weighTrips(now)
+	d.setTimeout(now)
 	d.doubtItself(now)
 	next = host.Never
 	for _, p := range d.peers {
-		due := p.heardAt.Add(p.Patience())
-		if p.suspected = p.watched && (p.refused || now >= due); p.suspected {
-			p.suspectedAt = now
-		} else if p.watched {
-			next = min(next, due)
+		if p.watched {
+			next = min(next, p.judge(now))
 		}
 	}
 	return next
+}
+
+func (p *Peer) judge(now host.Instant) (next host.Instant) {
+	quarter := p.Timeout() / 4
+	if p.challengedAt == 0 && !p.refused {
+		p.suspected = false
+		if due := p.awaitedSince().Add(quarter); now < due {
+			return due
+		}
+		p.challengedAt, p.repeatAt = now, now
+	}
+	due := p.challengedAt.Add(3 * quarter)
+	if p.suspected = p.suspected || p.refused || now >= due; p.suspected {
+		return host.Never
+	}
+	if p.repeatAt <= now {
+		return min(due, now.Add(quarter))
+	}
+	return min(due, p.repeatAt)
+}
+
+// awaitedSince is when the peer's silence began to matter, or will.
+func (p *Peer) awaitedSince() host.Instant {
+	since := p.heardAt.Add(p.Patience() - p.Timeout())
+	if p.waitingSince != 0 {
+		since = min(since, p.waitingSince)
+	}
+	if p.serving && p.beatDue != 0 {
+		since = min(since, max(p.beatDue, p.ackedAt))
+	}
+	return max(since, p.heardAt)
+}
+
+// TakeChallenge reports whether the peer should be challenged now. A challenge is repeated, since
+// TCP finds a lost packet at once if another follows it, and otherwise only after 200 ms.
+func (p *Peer) TakeChallenge(now host.Instant) bool {
+	if p.challengedAt == 0 || p.suspected || now < p.repeatAt {
+		return false
+	}
+	p.repeatAt = now.Add(p.Timeout() / 4)
+	return true
+}
+
+// Patience is how long the peer may be silent while nothing waits for it.
+func (p *Peer) Patience() time.Duration {
+	t := p.d.timing
+	if p.Patient {
+		return max(t.Redial, p.Timeout())
+	}
+	return max(t.Silence, p.Timeout()+2*t.RestBeat)
 }
 
 // Watched reports whether heartbeats are expected from the peer.
@@ -121,22 +206,19 @@ func (p *Peer) Silence(now host.Instant) time.Duration { return max(0, now.Sub(p
 // Accused reports whether this node is sure enough of its suspicion to tell the controller.
 func (p *Peer) Accused(now host.Instant) bool {
 	t := p.d.timing
-	return p.suspected && (!p.d.doubtsItself || p.refused || p.Silence(now) >= t.Silence+t.MostSlack)
+	doubted := p.d.deafAt != 0 && now.Sub(p.d.deafAt) < p.d.timeout
+	return p.suspected && (!doubted || p.refused || p.Silence(now) >= t.Silence+t.MostSlack)
 }
 
-// Slow reports whether the peer's syncs stay much slower than this node's.
-func (p *Peer) Slow(now host.Instant) bool {
-	return p.watched && !p.suspected && p.slowSince != 0 && now.Sub(p.slowSince) >= p.d.timing.SlowFor
-}
-
-// doubtItself finds whether all of this node's peers have lately been silent at once, as when a burst
-// fills its own queue with no warning. It is then slow to accuse them. If it is cut off, they accuse it.
+// doubtItself finds whether all of this node's peers are silent at once, as when a burst fills
+// its own queue with no warning. It is then slow to accuse them. If it is cut off, they accuse it.
 func (d *Detector) doubtItself(now host.Instant) {
 	const several = 3
+	overdue := func(since host.Instant) bool { return since != 0 && now.Sub(since) > d.timeout/4 }
 	peers, silent := 0, 0
 	for _, p := range d.peers {
 		if p.Shares && !p.refused {
-			if peers++; p.Silence(now) > d.timing.Silence/2 {
+			if peers++; overdue(p.challengedAt) || overdue(p.beatDue) {
 				silent++
 			}
 		}
@@ -144,5 +226,4 @@ func (d *Detector) doubtItself(now host.Instant) {
 	if silent == peers && peers >= several {
 		d.deafAt = now
 	}
-	d.doubtsItself = d.deafAt != 0 && now.Sub(d.deafAt) < d.timing.Silence
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -55,7 +56,7 @@ type Node struct {
 	// Joining says that it is new, and down only in that it has not reported yet. That lasts at most the grace period.
 	Joining bool `cbor:",omitempty"`
 	// Slow says in what it is much slower than its peers. It then keeps only the roles that others cannot take.
-	Slow Slowness `cbor:",omitempty"`
+	Slow admin.Slowness `cbor:",omitempty"`
 }
 
 // Entry says who holds a partition in one epoch.

@@ -22,14 +22,17 @@ type Config struct {
 	// Lease is the shortest that an active asks for. It spares reads the ordinary jitter of a busy machine.
 	Lease time.Duration
 
-	// Suspicion.
-	Silence       time.Duration // that a peer is allowed
-	MostSlack     time.Duration // that slow round trips may add
-	TripHalfLife  time.Duration // after which a slow round trip counts for half
-	CongestedTrip time.Duration // several in a row that are this slow show a queue
+	// Suspicion. See package detect.
+	Timeout       time.Duration // the least that a peer may keep something waiting; measured delays raise it
+	MostSlack     time.Duration // by which they may raise it
+	Silence       time.Duration // the least that a peer may be silent while nothing waits for it
+	StallHalfLife time.Duration // after which a measured delay counts for half
+	CongestedTrip time.Duration // several round trips in a row that are this slow show a queue
 	FirstContact  time.Duration // extra for a new peer, which has to connect
-	SlowSync      time.Duration // a peer's syncs may always take this long
-	SlowFor       time.Duration // before a peer counts as slow
+	SlowDelay     time.Duration // a peer's heartbeats and syncs may always take this long
+	StrikeGap     time.Duration // between two signs that a peer is slow, for both to count
+	StrikeMemory  time.Duration // for which they count
+	HungSync      time.Duration // after which a node is not ready
 
 	// Connections between agents.
 	Redial         time.Duration // of silence, before a peer is dialled afresh
@@ -38,24 +41,22 @@ type Config struct {
 	Call           time.Duration // for the answer to a request
 
 	// Elections.
-	Election      time.Duration // that the leader of a small group may be silent
-	Stagger       time.Duration // between one voter's candidacy and the next
+	Election      time.Duration // that the leader of a small group may be silent while nothing waits for it; it beats six times in that
+	Stagger       time.Duration // the most between one voter's candidacy and the next
 	Candidacy     time.Duration // for which a candidate counts votes; all nodes must agree on it
 	Canvass       time.Duration // between a restarted voter's requests for reports
 	LeaderReport  time.Duration // that it waits for the leader's, once it has enough others
 	ElectionStall time.Duration // of failed elections, before it collects reports again
 
 	// The controller.
-	Report          time.Duration    // between a node's reports, when nothing changes
-	Unreported      time.Duration    // before a node that nobody accuses is taken for failed
-	GraceForSeveral time.Duration    // the least that a node has to answer a probe, if several accuse it
-	GraceForOne     time.Duration    // and if one does
-	Return          time.Duration    // that a node which was cut off may take to reach its peers again
-	Probation       time.Duration    // within which a second failure is a strike
-	Shun            [4]time.Duration // that a node gets no new roles, by its strikes
-	Wave            time.Duration    // between commands that start fills for moves
-	Review          time.Duration    // between decisions, when there is no news
-	RebuildAfter    time.Duration    // that a node may be down before its copies are placed elsewhere
+	Report       time.Duration    // between a node's reports, when nothing changes
+	Unreported   time.Duration    // before a node that nobody accuses is taken for failed
+	Return       time.Duration    // that a node which was cut off may take to reach its peers again
+	Probation    time.Duration    // within which a second failure is a strike
+	Shun         [4]time.Duration // that a node which has failed or been slow is held back, by its strikes
+	Wave         time.Duration    // between commands that start fills for moves
+	Review       time.Duration    // between decisions, when there is no news
+	RebuildAfter time.Duration    // that a node may be down before its copies are placed elsewhere
 
 	// The steady clock.
 	ClockStep time.Duration // wall clocks that are further off than this were set, and have not drifted
@@ -66,17 +67,18 @@ type Config struct {
 	Stuck time.Duration // that a loop may spend on one task
 }
 
-// New returns the durations for a node's two settings.
+// New returns the durations for a node's two settings. Neither changes anything that its peers expect
+// of it, such as how often it sends heartbeats, so nodes need not agree on them.
 func New(failureTimeout, rebuildAfter time.Duration) *Config {
 	const ms, s = time.Millisecond, time.Second
-	t := failureTimeout
+	silence := failureTimeout + 250*ms
 	return &Config{
-		Beat: t / 8, RestBeat: t * 7 / 32, RestAfter: s, Doze: min(4*ms, t*7/512), Lease: 16 * ms,
-		Silence: t, MostSlack: 900 * ms, TripHalfLife: 3 * s, CongestedTrip: t / 10, FirstContact: s, SlowSync: 100 * ms, SlowFor: s,
-		Redial: max(1500*ms, t), IdleConnection: max(5*s, t), Resend: s, Call: 3 * s,
-		Election: t, Stagger: min(30*ms, t/8), Candidacy: s, Canvass: 50 * ms, LeaderReport: 200 * ms, ElectionStall: 2 * s,
-		Report: s, Unreported: max(3*s, t), GraceForSeveral: min(20*ms, t/8), GraceForOne: min(100*ms, t/2),
-		Return: 2 * s, Probation: 10 * s, Shun: [...]time.Duration{0, 2 * s, 8 * s, 30 * s},
+		Beat: 37500 * time.Microsecond, RestBeat: 65625 * time.Microsecond, RestAfter: s, Doze: 4 * ms, Lease: 16 * ms,
+		Timeout: failureTimeout, MostSlack: 900 * ms, Silence: silence, StallHalfLife: 3 * s, CongestedTrip: 30 * ms, FirstContact: s,
+		SlowDelay: max(50*ms, failureTimeout), StrikeGap: 150 * ms, StrikeMemory: 1200 * ms, HungSync: s,
+		Redial: max(1500*ms, silence), IdleConnection: max(5*s, silence), Resend: s, Call: 3 * s,
+		Election: 300 * ms, Stagger: 30 * ms, Candidacy: s, Canvass: 50 * ms, LeaderReport: 200 * ms, ElectionStall: 2 * s,
+		Report: s, Unreported: max(3*s, silence), Return: 2 * s, Probation: 10 * s, Shun: [...]time.Duration{0, 2 * s, 8 * s, 30 * s},
 		Wave: 100 * ms, Review: 250 * ms, RebuildAfter: rebuildAfter,
 		ClockStep: s, ClockWait: s, Look: 250 * ms, Stuck: 2 * s,
 	}
@@ -105,8 +107,10 @@ func (c *Config) Check() error {
 		{c.Candidacy, c.ElectionStall, "Candidacy <= ElectionStall", "one election would count as a stall"},
 		{3 * c.Report, c.Unreported, "3 Report <= Unreported", "one lost report would fail a node"},
 		{c.Silence, c.Unreported, "Silence <= Unreported", "reports, which go with heartbeats, would come too late"},
-		{c.GraceForSeveral, c.GraceForOne, "GraceForSeveral <= GraceForOne", "a second witness would delay a verdict"},
-		{c.GraceForOne, c.Silence, "GraceForOne <= Silence", "a trial would outlast the silence that began it"},
+		{c.Timeout, c.Silence, "Timeout <= Silence", "waiting for a peer would make a node more patient"},
+		{2 * c.Beat, c.StrikeGap, "2 Beat <= StrikeGap", "one stall would earn two strikes"},
+		{4 * c.StrikeGap, c.StrikeMemory, "4 StrikeGap <= StrikeMemory", "no peer could be found slow"},
+		{c.Review, c.Report, "Review <= Report", "a slow node would be let back in between two decisions"},
 		{4 * c.Look, c.Stuck, "4 Look <= Stuck", "the watchdog would judge by too few looks"},
 	} {
 		if r.short > r.long {

@@ -1,4 +1,4 @@
-package partmap
+package admin
 
 // Slowness is a way in which a node is much slower than its peers.
 type Slowness uint8

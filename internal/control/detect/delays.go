@@ -1,0 +1,116 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/timing"
+	"example.com/baton/internal/platform/host"
+)
+
+// On an overloaded machine threads wait for cores and packets wait in queues, and a live peer can be silent
+// for longer than the least timeout. Failing it over only adds work. Such a silence does not come out of the
+// blue: shorter ones come before it. So each heartbeat is a measurement, of its round trip and of how much later
+// it came than promised, and the timeout is a multiple of the delays that keep coming back.
+//
+// Two things must not raise it. One hiccup says nothing about the next second, so what counts for a peer
+// is its second longest stall. And a peer that alone keeps stalling should lose its roles, not earn patience,
+// so what counts for the node is its second worst peer. If two are bad, the cause is probably here or everywhere.
+// A peer earns for itself only what its distance needs.
+const (
+	// stallsPerTimeout leaves room for a stall that is much longer than those seen so far.
+	stallsPerTimeout = 6
+	// tripsPerTimeout lets a distant peer answer a challenge.
+	tripsPerTimeout = 3
+)
+
+// stall is a delay, which counts for half after each Timing.StallHalfLife.
+type stall struct {
+	length time.Duration
+	ended  host.Instant
+}
+
+func (s stall) weight(now host.Instant, t *timing.Config) time.Duration {
+	return s.length >> (now.Sub(s.ended) / t.StallHalfLife)
+}
+
+// stalls keeps the two longest recent stalls that did not overlap.
+type stalls struct{ longest, second stall }
+
+func (s *stalls) add(began host.Instant, length time.Duration, now host.Instant, t *timing.Config) {
+	// A longer one would earn no more, and only be remembered for longer.
+	length = min(length, (t.Timeout+t.MostSlack)/stallsPerTimeout)
+	switch next := (stall{length, now}); {
+	case began <= s.longest.ended: // the same stall, seen again
+		s.longest.length = max(s.longest.length, length)
+	case length >= s.longest.weight(now, t):
+		s.longest, s.second = next, s.longest
+	case length >= s.second.weight(now, t):
+		s.second = next
+	}
+}
+
+// delays is what one peer's heartbeats have met.
+type delays struct {
+	stalls         stalls
+	recurring      time.Duration    // the second of them, as of the last Judge
+	trips          [4]time.Duration // the last ones, newest first
+	congestedUntil host.Instant
+}
+
+func (p *Peer) measure(h Heartbeat, now host.Instant) {
+	t := p.d.timing
+	began, delay := h.Asked, time.Duration(0)
+	if h.Asked != 0 {
+		copy(p.trips[1:], p.trips[:])
+		if p.trips[0], delay = h.Trip, h.Trip; p.distance() >= t.CongestedTrip {
+			p.congestedUntil = now.Add(t.StallHalfLife)
+		}
+	}
+	if late := now.Sub(p.beatDue); p.beatDue != 0 && late > delay {
+		began, delay = p.beatDue, late
+	}
+	if delay > 0 {
+		p.stalls.add(began, delay, now, t)
+	}
+	p.condition.update(h.Vitals, now, t)
+	p.compare(delay, now)
+}
+
+// distance is the shortest of the last round trips. A pause lengthens one of them, and only a long way or a queue all.
+func (p *Peer) distance() time.Duration { return slices.Min(p.trips[:]) }
+
+func (d *Detector) setTimeout(now host.Instant) {
+	var worst, second time.Duration
+	peers := 0
+	for _, p := range d.peers {
+		p.recurring = min(p.stalls.second.weight(now, d.timing), p.stalls.longest.weight(now, d.timing))
+		if p.watched && p.Slow(now) == admin.KeepsUp {
+			worst, second, peers = max(worst, p.recurring), max(second, min(worst, p.recurring)), peers+1
+		}
+	}
+	if peers == 1 {
+		second = worst
+	}
+	d.timeout = max(d.timing.Timeout, stallsPerTimeout*second)
+}
+
+// Timeout is how long a peer that is not distant may keep something waiting, as of the last Judge.
+func (d *Detector) Timeout() time.Duration { return d.timeout }
+
+// Timeout is how long the peer may keep something waiting.
+func (p *Peer) Timeout() time.Duration {
+	t := p.d.timing
+	own := min(max(tripsPerTimeout*p.distance(), t.Timeout), t.Timeout+t.MostSlack)
+	if !p.Shares { // leaving an upstream fails nobody over, and a node that is slow to find one stops reporting
+		return max(own, stallsPerTimeout*p.recurring)
+	}
+	return max(own, p.d.timeout)
+}
+
+// RoundTrip is how long a round trip to the peer's control loop takes at worst, hiccups apart. It is zero before the first.
+func (p *Peer) RoundTrip() time.Duration { return max(p.distance(), p.recurring) }
+
+// CongestedUntil says for how long packets to the peer may be taken to wait in a queue.
+func (p *Peer) CongestedUntil() host.Instant { return p.congestedUntil }

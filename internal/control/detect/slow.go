@@ -1,0 +1,123 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/timing"
+	"example.com/baton/internal/platform/host"
+)
+
+// A node that limps answers in the end, and so is never silent for long, yet every write that it has a copy of
+// waits for it. Each heartbeat is therefore compared with those of the other peers. It earns a strike if it was delayed, or
+// says that a sync was, by more than Timing.SlowDelay and slowFactor times what is usual. When all are
+// overloaded, what is usual rises, and nobody is slow. A node that does more work than the others is
+// allowed as much more delay, since its partitions would make their next node just as slow.
+// Strikes are spaced, so that only trouble that lasts, or keeps coming back, adds up to slowStrikes.
+const slowFactor, slowStrikes = 8, 4
+
+// Less work than this, in a second, excuses nothing.
+const lightCommands, lightBytes = 5000, 5 << 20
+
+// Vitals is what a node measures of itself, and tells its peers.
+type Vitals struct {
+	_        struct{}      `cbor:",toarray"`
+	Sync     time.Duration // how long its syncs take, or the running one has
+	Pause    time.Duration // the longest of late by which its control loop woke late
+	Commands uint64        // since it started
+	Written  uint64        // bytes of its journal, since it started
+}
+
+// condition is a node's last vitals, and how much work it does in a second.
+type condition struct {
+	vitals          Vitals
+	commands, bytes float64
+	counted         Vitals // when those were last worked out
+	countedAt       host.Instant
+}
+
+func (c *condition) update(v Vitals, now host.Instant, t *timing.Config) {
+	c.vitals = v
+	if span := now.Sub(c.countedAt); span >= t.StrikeGap {
+		rate := func(is, was uint64) float64 { return float64(is-min(is, was)) / span.Seconds() }
+		c.commands, c.bytes = rate(v.Commands, c.counted.Commands), rate(v.Written, c.counted.Written)
+		c.counted, c.countedAt = v, now
+	}
+}
+
+// Measured takes this node's own vitals, and returns them with its pauses filled in.
+func (d *Detector) Measured(v Vitals, now host.Instant) Vitals {
+	v.Pause = d.pauses.longest.weight(now, d.timing)
+	d.own.update(v, now, d.timing)
+	return v
+}
+
+// strikes is when a peer was last much slower than the others.
+type strikes struct {
+	at        [slowStrikes]host.Instant // newest first
+	cause     admin.Slowness
+	slowUntil host.Instant
+}
+
+// Slow says in what the peer is much slower than the others, if it is.
+func (p *Peer) Slow(now host.Instant) admin.Slowness {
+	if now < p.slowUntil {
+		return p.cause
+	}
+	return admin.KeepsUp
+}
+
+func (p *Peer) compare(delay time.Duration, now host.Instant) {
+	t, s := p.d.timing, &p.strikes
+	if !p.Shares || now.Sub(s.at[0]) < t.StrikeGap {
+		return
+	}
+	cause := p.slowness(delay)
+	if cause == admin.KeepsUp {
+		return
+	}
+	copy(s.at[1:], s.at[:])
+	s.at[0], s.cause = now, cause
+	if first := s.at[slowStrikes-1]; now < s.slowUntil || first != 0 && now.Sub(first) <= t.StrikeMemory {
+		s.slowUntil = now.Add(t.StrikeMemory)
+	}
+}
+
+// slowness says in what the peer's last heartbeat, which met this delay, shows it to be slow.
+func (p *Peer) slowness(delay time.Duration) admin.Slowness {
+	t, own := p.d.timing, &p.d.own
+	if max(delay, p.vitals.Sync) < t.SlowDelay {
+		return admin.KeepsUp
+	}
+	var delays, syncs, commands, bytes []float64
+	for _, other := range p.d.peers {
+		if other != p && other.Shares && !other.suspected {
+			delays, syncs = append(delays, float64(other.RoundTrip())), append(syncs, float64(other.vitals.Sync))
+			commands, bytes = append(commands, other.commands), append(bytes, other.bytes)
+		}
+	}
+	exceeds := func(delay time.Duration, usual, work, usualWork float64) bool {
+		return float64(delay) >= max(float64(t.SlowDelay), slowFactor*usual)*max(1, work/usualWork)
+	}
+	cause := admin.SlowNetwork
+	if exceeds(p.vitals.Sync, max(median(syncs), float64(own.vitals.Sync)), p.bytes, max(median(bytes), own.bytes, lightBytes)) &&
+		float64(p.vitals.Sync) >= 2*median(delays) { // where all wait for cores, so do their syncs
+		cause, delay = admin.SlowDisk, p.vitals.Sync
+	} else if len(delays) == 0 || !exceeds(delay, median(delays), p.commands, max(median(commands), own.commands, lightCommands)) {
+		return admin.KeepsUp
+	}
+	if p.vitals.Pause >= delay/2 { // which makes its packets and its syncs seem slow too
+		return admin.SlowProcess
+	}
+	return cause
+}
+
+// median takes the higher of two, and is zero of none.
+func median(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
