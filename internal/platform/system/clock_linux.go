@@ -1,8 +1,6 @@
 package system
 
 import (
-	"os"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,12 +27,7 @@ const clockSlip = 100 * time.Microsecond
 
 var systemClock = clock{origin: time.Now()}
 
-var callsKernel = strings.Contains(os.Getenv("TRADE_OFF"), "syscall")
-
 func now() host.Instant {
-	if callsKernel {
-		return bootTime()
-	}
 	t := time.Now()
 	return systemClock.read(t.Sub(systemClock.origin), time.Duration(t.UnixNano()), bootOffset)
 }

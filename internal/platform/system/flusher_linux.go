@@ -2,8 +2,6 @@ package system
 
 import (
 	"fmt"
-	"os"
-	"strings"
 	"sync/atomic"
 	"unsafe"
 
@@ -52,21 +50,19 @@ func (f *file) NewFlusher() host.Flusher {
 		return nil
 	}
 	fl := &flusher{file: f}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&fl.ring)), 0); errno != 0 || strings.Contains(os.Getenv("TRADE_OFF"), "thread") {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&fl.ring)), 0); errno != 0 {
 		return nil
 	}
 	fl.list[0] = &fl.request
 	return fl
 }
 
-var noWait = map[bool]uint32{true: unix.RWF_NOWAIT}[strings.Contains(os.Getenv("TRADE_OFF"), "nowait")]
-
 func (fl *flusher) Start(p []byte, offset int64, own host.Poller) bool {
 	rank.AssertNoneHeld()
 	fl.buffer = p
 	return withDescriptor(fl.file.File, func(fd int) error {
 		fl.request = controlBlock{
-			rwFlags: unix.RWF_DSYNC | noWait, opcode: opcodeWrite, fd: uint32(fd), buffer: uint64(uintptr(unsafe.Pointer(&p[0]))), length: uint64(len(p)),
+			rwFlags: unix.RWF_DSYNC, opcode: opcodeWrite, fd: uint32(fd), buffer: uint64(uintptr(unsafe.Pointer(&p[0]))), length: uint64(len(p)),
 			offset: offset, flags: flagEventFD, eventFD: uint32(own.(*poller).queue.bell),
 		}
 		if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, uintptr(unsafe.Pointer(fl.ring)), 1, uintptr(unsafe.Pointer(&fl.list))); errno != 0 {

@@ -142,6 +142,9 @@ func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.
 	}
 	if p.quiet = p.brisk < briskWaits; !p.quiet && err == 0 {
 		err = p.queue.unpark()
+		// This thread was the one watching Go's poller, and will not go back to it. A new goroutine makes the
+		// runtime send another, or loops that are still parked would wait up to 10 ms for its monitor to look.
+		go func() {}()
 	}
 	return n, err
 }

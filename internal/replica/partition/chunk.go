@@ -2,9 +2,7 @@ package partition
 
 import (
 	"math/bits"
-	"strings"
 	"sync"
-	"syscall"
 
 	"example.com/baton/internal/platform/poison"
 	"example.com/baton/internal/storage/history"
@@ -40,11 +38,9 @@ func (k *chunk) offset(i record.Index) uint32 {
 // each copy, so fresh ones would be most of the collector's work, and most of the pages that the kernel clears.
 var spareChunks [32]sync.Pool
 
-var freshChunks = func() bool { v, _ := syscall.Getenv("TRADE_OFF"); return strings.Contains(v, "fresh") }()
-
 // newChunk returns an empty chunk with room for at least size bytes, of records about as long as recordBytes.
 func newChunk(size, recordBytes int) chunk {
-	if size < minChunkBytes || freshChunks {
+	if size < minChunkBytes {
 		return chunk{data: make([]byte, 0, size), ends: make([]uint32, 0, size/recordBytes)}
 	}
 	class := bits.Len(uint(size - 1))

@@ -78,9 +78,7 @@ func (f *Follower) pull(out []byte) []byte {
 	c.lock()
 	m := f.nextMessage()
 	c.unlock()
-	if m.Kind == Start {
-		f.outlet.pulls = append(f.outlet.pulls, pull{f, m.Index})
-	} else if m.Kind == Append {
+	if m.Kind == Start || m.Kind == Append {
 		f.outlet.pulls = append(f.outlet.pulls, pull{f, m.last})
 	}
 	if m.Kind == 0 {
@@ -104,7 +102,7 @@ func (f *Follower) nextMessage() (m Message) {
 	case starting:
 		m.Kind, m.Index, f.state = f.start, f.next-1, filling
 		if f.start == Start {
-			f.state = live
+			f.state, m.last = live, m.Index
 			f.list()
 		}
 	case live:

@@ -37,7 +37,7 @@ type Message struct {
 	Index     record.Index
 	Saved     record.Index
 	Body      []byte
-	last      record.Index // of the records in Body; the sender's own note
+	last      record.Index // that the copy holds once it has synced a Start or Append; not sent
 }
 
 // MessageHeaderBytes is the size of a message with no body.

@@ -55,10 +55,12 @@ func New(cfg Config) *Links {
 // Stop ends the fills. Links end with their workers.
 func (ls *Links) Stop() { ls.stopped.Store(true) }
 
-// nextWorker deals out half of the workers to the links that send, and half to those that receive.
-// With two, one core then sends each frame to both replicas, and finds it in its cache.
-func (ls *Links) nextWorker(half int) *loop.Loop {
-	return ls.Workers[(2*int(ls.turns[half].Add(1))+half)%len(ls.Workers)]
+// nextWorker deals the workers out in turn, to the links that send or to those that receive.
+// Receiving costs four times as much, so each kind is spread by itself, from opposite ends.
+func (ls *Links) nextWorker(receives int) *loop.Loop {
+	n := len(ls.Workers)
+	turn := int(ls.turns[receives].Add(1)) % n
+	return ls.Workers[[...]int{turn, n - 1 - turn}[receives]]
 }
 
 // sender is the link to a node that follows this one.
