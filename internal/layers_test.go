@@ -12,7 +12,7 @@ import (
 var layers = []string{
 	"platform/poison",
 	"control/admin control/timing front/resp front/script/codegen platform/host platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
-	"control/detect control/partmap front/auth front/once front/script platform/diskguard platform/loop storage/blockfile storage/store",
+	"control/detect control/partmap front/auth front/once front/script platform/diskguard platform/loop platform/scheduler storage/blockfile storage/store",
 	"storage/frame",
 	"control/placement front/command platform/peer storage/history storage/journal storage/scrub",
 	"control/consensus control/finder replica/partition",
@@ -25,7 +25,7 @@ var layers = []string{
 // stateMachines also take files, sockets and randomness from nowhere but package host.
 var stateMachines = []string{
 	"control/agent", "control/consensus", "control/controller", "control/detect", "control/finder", "control/partmap", "control/placement",
-	"platform/diskguard", "platform/loop", "platform/peer",
+	"platform/diskguard", "platform/loop", "platform/peer", "platform/scheduler",
 	"replica/partition", "replica/replication",
 	"storage/blockfile", "storage/frame", "storage/history", "storage/journal", "storage/keeper", "storage/record", "storage/scrub",
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -17,11 +18,8 @@ const (
 	windowBytes = 256 << 10
 	// windowTime is how long a record counts for that, so that a stalled partition delays no other's keys for long.
 	windowTime = 25 * time.Millisecond
-	// After working for workTime an expirer rests restFactor times as long, since saving and applying
-	// its records costs the cluster nine times as much. It stops resting once it has been behind for catchUpTime.
+	// catchUpTime is how long an expirer stays behind before it ignores its share, lest a flood of short-lived keys outrun it.
 	catchUpTime = 10 * time.Second
-	workTime    = 500 * time.Microsecond
-	restFactor  = 20
 )
 
 // expirer logs the expiry of due keys, on one worker.
@@ -34,9 +32,7 @@ type expirer struct {
 
 	unsaved      []unsavedExpiry // oldest first
 	unsavedBytes int
-	worked       time.Duration // since the last rest
-	behindSince  host.Instant  // when due was last empty
-	restUntil    host.Instant
+	behindSince  host.Instant // when due was last empty
 }
 
 type unsavedExpiry struct {
@@ -66,11 +62,13 @@ func (e *expirer) add(c *partition.Copy) {
 
 func (e *expirer) run() {
 	now := e.node.host.Now()
-	if now < e.restUntil {
-		e.task.RunBy(e.restUntil)
-		return
+	if share := e.node.server.Scheduler; len(e.due) > 0 && now.Sub(e.behindSince) < catchUpTime {
+		if due := share.Due(scheduler.Expiry); now < due {
+			e.task.RunBy(due)
+			return
+		}
+		defer share.Book(scheduler.Expiry, now, 0)
 	}
-	defer e.rest(now)
 	r := partition.Request{Now: now, NowMs: e.node.ClockMs(now), Waker: e.task}
 	for n := 0; n < recordsPerTurn && len(e.due) > 0; n++ {
 		if !e.hasRoom(now) {
@@ -88,13 +86,6 @@ func (e *expirer) run() {
 	}
 	if len(e.due) > 0 {
 		e.task.Post()
-	}
-}
-
-func (e *expirer) rest(began host.Instant) {
-	now := e.node.host.Now()
-	if e.worked += now.Sub(began); e.worked >= workTime && now.Sub(e.behindSince) < catchUpTime {
-		e.worked, e.restUntil = 0, now.Add(restFactor*min(e.worked, 4*workTime)) // more was probably a pause
 	}
 }
 

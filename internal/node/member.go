@@ -64,7 +64,7 @@ func (n *Node) enter(id *identity) error {
 	}
 	var err error
 	m.keeper, err = keeper.Open(keeper.Config{
-		Host: n.host, Env: m.env, JournalBytes: cfg.JournalBytes, HistoryBudget: cfg.HistoryBudget, BudgetIsDefault: cfg.BudgetIsDefault,
+		Host: n.host, Env: m.env, Scheduler: n.server.Scheduler, JournalBytes: cfg.JournalBytes, HistoryBudget: cfg.HistoryBudget, BudgetIsDefault: cfg.BudgetIsDefault,
 		Threads: 2 * cfg.Workers, Fail: n.fail, Log: cfg.Log,
 	})
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/platform/stats"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/keeper"
@@ -55,8 +56,10 @@ type Config struct {
 type Server struct {
 	Node
 	command.Caches
-	cfg     Config
-	workers []*worker
+	// Scheduler is the whole node's. It is steered by how long this server's writes take.
+	Scheduler *scheduler.Scheduler
+	cfg       Config
+	workers   []*worker
 	// buffered and streamed are the memory in large buffers, of ordinary and of streaming connections.
 	buffered, streamed atomic.Int64
 	backfills          pool
@@ -99,7 +102,15 @@ func NewServer(n Node, cfg Config) *Server {
 		w.audience = audience{task: l.NewTask(func() { s.announce(w) }), actives: map[uint64]*session{}, failovers: map[uint64]*session{}}
 		s.workers = append(s.workers, w)
 	}
+	s.Scheduler = scheduler.New(cfg.Host, len(cfg.Workers), s.writeTimes)
 	return s
+}
+
+func (srv *Server) writeTimes() (writes stats.Counts) {
+	for _, w := range srv.workers {
+		writes = writes.Add(&w.writes)
+	}
+	return writes
 }
 
 // Serve takes connections until the listener is closed.

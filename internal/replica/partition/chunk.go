@@ -14,13 +14,15 @@ const (
 	maxChunkBytes = history.PieceBytes
 )
 
-// chunk holds records of one branch. Bytes once written never change, so readers
-// keep slices of them after the lock is gone.
+// chunk holds records of one branch, and then perhaps the branch records that follow. So do pieces and
+// extents, and an epoch without changes costs none of them. Bytes once written never change, so
+// readers keep slices of them after the lock is gone.
 type chunk struct {
 	first record.Index
 	seq   record.Seq // of the last change before it
 	data  []byte
 	ends  []uint32 // of each record
+	ended bool     // a branch record has followed its own branch
 	// spare is where the memory goes back to when the chunk is evicted. It is nil once a reader may be holding some.
 	spare *chunk
 }

@@ -139,8 +139,17 @@ func (c *Copy) unrefused(m *partmap.Map) (nodes []partmap.NodeID) {
 
 // Draft returns a draft of fetched records, which keeps their memory.
 func (f *Fetch) Draft(s *Stretch) (d history.Draft) {
-	d.Partition, d.Generation, d.First, d.Seq, d.Branch, d.Previous = f.copy.id, f.generation, s.First, s.Seq, s.Branch, s.Previous
-	d.Add(s.Run, s.Last)
+	d.Partition, d.Generation, d.Saved = f.copy.id, f.generation, s.Last
+	d.First, d.Seq, d.Branch, d.Previous = s.First, s.Seq, s.Branch, s.Previous
+	run := s.Run
+	for i, rest := s.First, run; i <= min(f.Until+1, s.Last); i++ { // the log may not list the branches that it does not want
+		r, after := rest.Cut()
+		if i > d.First && r.Kind() == record.KindBranch {
+			d.First, d.Seq, d.Branch, d.Previous, run = i, r.Seq(), r.Branch(i).ID, d.Branch, rest
+		}
+		rest = after
+	}
+	d.Add(run, s.Last)
 	return d
 }
 

@@ -45,7 +45,7 @@ func (c *Copy) StartFlush(drafts []history.Draft) ([]history.Draft, Flush) {
 	defer c.unlock()
 	l, start := &c.log, len(drafts)
 	for next := l.flushed + 1; next <= l.last.Index; {
-		e := l.peek(next, l.last.Index, record.MaxBytes)
+		e := l.peek(next, max(l.branchEnd(next), l.saved), record.MaxBytes) // see agreeing
 		if n := len(drafts) - 1; n < start || drafts[n].Branch != e.Branch || int(drafts[n].Bytes)+len(e.Run) > history.PieceBytes {
 			before, _ := l.at(next - 1)
 			var d history.Draft
@@ -83,15 +83,16 @@ func (f Flush) Finish(pieces []history.Piece) {
 }
 
 // agreeing returns the last record of p that the log holds too, or an index before p.
+// A piece goes beyond its own branch only if all of it was saved, and no log ever cuts that.
 func (l *log) agreeing(p *history.Piece) record.Index {
 	k := l.branches.Find(p.First)
-	if k < 0 || l.branches[k].ID != p.Branch {
+	switch {
+	case k < 0 || l.branches[k].ID != p.Branch:
 		return p.First - 1
+	case p.Last <= p.Saved:
+		return min(p.Last, max(l.branchEnd(p.First), l.saved))
 	}
-	if k+1 < len(l.branches) {
-		return min(p.Last, l.branches[k+1].Index-1)
-	}
-	return min(p.Last, l.last.Index)
+	return min(p.Last, l.branchEnd(p.First))
 }
 
 // ReadFailed tells the copy that an extent, or with nil its snapshot, could not be read. Its keys in

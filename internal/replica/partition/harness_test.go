@@ -10,6 +10,7 @@ import (
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/keeper"
 	"example.com/baton/internal/storage/record"
@@ -169,7 +170,7 @@ func (n *node) boot() {
 	}
 	k.Cleanup(env.Arena.Close)
 	h := frozen{n.machine.Boot(), k}
-	n.keeper = must(keeper.Open(keeper.Config{Host: h, Env: env, JournalBytes: 1 << 20, Threads: 1, Log: env.Log, Fail: func(err error) { panic(err) }}))
+	n.keeper = must(keeper.Open(keeper.Config{Host: h, Env: env, Scheduler: scheduler.New(h, 1, scheduler.NoClients), JournalBytes: 1 << 20, Threads: 1, Log: env.Log, Fail: func(err error) { panic(err) }}))
 	h.Go(func() { _ = n.keeper.Journal.Run(func(time.Duration) {}) })
 	n.Copy, n.view, n.seen, n.filling = n.keeper.Copies.Get(0), k.current.Blank(), 0, nil
 	n.heardAt = map[partmap.NodeID]host.Instant{}

@@ -61,6 +61,14 @@ func (l *log) branchAt(i record.Index) record.BranchID {
 	return l.branches.At(i)
 }
 
+// branchEnd returns the last record of the branch that holds record i.
+func (l *log) branchEnd(i record.Index) record.Index {
+	if k := l.branches.Find(i) + 1; k < len(l.branches) {
+		return l.branches[k].Index - 1
+	}
+	return l.last.Index
+}
+
 func (l *log) charge(bytes int) {
 	l.chunkBytes += bytes
 	l.memory.Add(int64(bytes))
@@ -89,10 +97,10 @@ func (l *log) append(r record.Record) {
 	case large(r):
 		l.chunks = append(l.chunks, chunk{first: l.last.Index + 1, seq: l.last.Seq, data: slices.Clip(r)})
 		l.charge(len(r))
-	case n == 0 || branch || len(r) > cap(l.chunks[n-1].data)-len(l.chunks[n-1].data):
-		size := len(r)
-		if !branch {
-			size = max(size, min(max(l.chunkBytes/2, l.evictedBytes/4, minChunkBytes), maxChunkBytes))
+	case n == 0 || l.chunks[n-1].ended && !branch || len(r) > cap(l.chunks[n-1].data)-len(l.chunks[n-1].data):
+		size := max(len(r), min(max(l.chunkBytes/2, l.evictedBytes/4, minChunkBytes), maxChunkBytes))
+		if n > 0 && l.chunks[n-1].ended { // or a write in each epoch would make the chunks grow and stay empty
+			size = max(len(r), min(size, 2*len(l.chunks[n-1].data)))
 		}
 		k := newChunk(size, len(r))
 		k.first, k.seq = l.last.Index+1, l.last.Seq
@@ -103,6 +111,7 @@ func (l *log) append(r record.Record) {
 	if !large(r) {
 		k.data = append(k.data, r...)
 	}
+	k.ended = branch && len(k.ends) > 0
 	k.ends = append(k.ends, uint32(len(k.data)))
 	l.last, l.timeMs = record.Point{Index: l.last.Index + 1, Seq: r.Seq()}, max(l.timeMs, r.TimeMs())
 	if branch {
@@ -203,7 +212,7 @@ func (l *log) seek(seq record.Seq) (record.Index, int64) {
 	return i, timeMs
 }
 
-// Extent is consecutive records of one branch, in memory or still on disk.
+// Extent is consecutive records, in memory or still on disk. Any that are not of its Branch are branch records.
 type Extent struct {
 	First, Last record.Index
 	Branch      record.BranchID
@@ -213,6 +222,17 @@ type Extent struct {
 
 // Empty reports whether the extent holds no record.
 func (e *Extent) Empty() bool { return e.First == 0 }
+
+// LastBranch returns the branch of a loaded extent's last record.
+func (e *Extent) LastBranch() record.BranchID {
+	branch := e.Branch
+	for r := range e.Run.All() {
+		if r.Kind() == record.KindBranch {
+			branch = r.Branch(0).ID
+		}
+	}
+	return branch
+}
 
 // OnDisk reports whether the extent needs Load.
 func (e *Extent) OnDisk() bool { return e.Run == nil && e.piece != nil }

@@ -68,8 +68,13 @@ func TestLogAgreesWithASlice(t *testing.T) {
 			var got, want []byte
 			for next := floor.Index + 1; next <= l.last.Index; {
 				e := l.read(next, l.last.Index, maxBytes)
-				if err := e.Load(disk, nil); err != nil || e.First != next || e.Branch != l.branches.At(e.Last) || e.Branch == 0 {
+				if err := e.Load(disk, nil); err != nil || e.First != next || e.LastBranch() != l.branches.At(e.Last) || e.Branch == 0 {
 					t.Fatalf("seed %d: reading from %d gave %d to %d of branch %v: %v", seed, next, e.First, e.Last, e.Branch, err)
+				}
+				for i := e.First; i <= e.Last; i++ {
+					if l.branches.At(i) != e.Branch && model[i-1].Kind() != record.KindBranch {
+						t.Fatalf("seed %d: change %d is not of its extent's branch", seed, i)
+					}
 				}
 				got, next, held = append(got, e.Run...), e.Last+1, e.Run
 			}

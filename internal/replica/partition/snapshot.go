@@ -131,7 +131,7 @@ func (s *Snapshotting) Close(installed bool) error {
 		f.snapshotting = nil
 	}
 	if installed {
-		s.base.Requesters = nil
+		s.base.Requesters, s.base.Branches = nil, nil
 		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.dataBytes
 		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
 	}
@@ -242,6 +242,6 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	c.log.reset(base)
 	c.data, c.applied, c.undo, c.undoBytes, c.largeWrite = keys, base.Index, false, 0, 0
 	c.loadFrom(base)
-	base.Requesters = nil // or they would stay in memory until the next snapshot
+	base.Requesters, base.Branches = nil, nil // or they would stay in memory until the next snapshot
 	c.files = files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged}
 }

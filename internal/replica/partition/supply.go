@@ -22,7 +22,9 @@ func (c *Copy) ReadOlder(last record.Index, branch record.BranchID) (s Stretch, 
 	defer c.unlock()
 	l, o := &c.log, &c.files.older
 	var first record.Index
-	detached := lastWhere(o.detached, func(p history.Piece) bool { return p.First <= last && last <= p.Last && p.Branch == branch })
+	detached := lastWhere(o.detached, func(p history.Piece) bool {
+		return p.First <= last && last <= l.agreeing(&p) && l.branchAt(last) == branch
+	})
 	switch held := l.floor().Index < last && last <= l.last.Index && l.branchAt(last) == branch; {
 	case held && last > l.base.Index:
 		first, s.Seq = l.chunkOf(last).first, l.chunkOf(last).seq
@@ -31,7 +33,7 @@ func (c *Copy) ReadOlder(last record.Index, branch record.BranchID) (s Stretch, 
 	case detached > 0:
 		p := o.detached[detached-1]
 		p.Last = last
-		return Stretch{Extent: Extent{First: p.First, Last: last, Branch: branch, piece: &p}, Seq: p.Seq, Previous: p.Previous}, Supplied
+		return Stretch{Extent: Extent{First: p.First, Last: last, Branch: p.Branch, piece: &p}, Seq: p.Seq, Previous: p.Previous}, Supplied
 	case last <= o.trimmed.Index || last <= o.absent.Index && o.excused:
 		return s, TrimmedOut
 	default:

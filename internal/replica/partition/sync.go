@@ -72,7 +72,7 @@ func (c *Copy) append(run record.Run, route frame.Route, calm uint32) {
 		m := &l.marks[len(l.marks)-1]
 		m.last, m.epoch, m.calm = x.Last, c.seal, calm
 		c.wake(wake)
-		last, previous = x.Last, x.Branch
+		last, previous = x.Last, l.branchAt(x.Last)
 	}
 }
 

@@ -9,13 +9,21 @@ import (
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
 
-// retryPause follows a failed job, so that a source that keeps failing is not asked in a tight loop.
-const retryPause = 50 * time.Millisecond
+const (
+	// retryPause follows a failed job, so that a source that keeps failing is not asked in a tight loop.
+	retryPause = 50 * time.Millisecond
+	// A small copy's fill is mostly waiting for syncs, so a source with work has several fillers: one in any case, up
+	// to fillersPerSource while the node has fewer than fillersPerNode, and twice as many for urgent fills.
+	fillersPerSource, fillersPerNode = 4, 8
+	// fillBacklogBytes is how far a fill lets the journal fall behind, since members' records queue behind its own.
+	fillBacklogBytes = 1 << 20
+)
 
 // job brings a copy level with its active.
 type job struct {
@@ -23,59 +31,97 @@ type job struct {
 	kind   partition.Kind // Fill or Refill
 }
 
-// filler fetches from one node, for one copy at a time. It has a thread while it has work.
-// Fills come before older history, since a partition may be short of a copy.
+// source is the work that waits for one node. Links.mu guards it.
+type source struct {
+	id      partmap.NodeID
+	fills   []job
+	older   []*partition.Fetch
+	fillers int
+}
+
+// filler fetches from one source, for one copy at a time. It has a thread and a connection.
 type filler struct {
 	*Links
-	source partmap.NodeID
-	fills  []job              // guarded by Links.mu
-	older  []*partition.Fetch // likewise
+	source *source
 	conn   *peer.Conn
 }
 
 func (ls *Links) fill(j job) {
-	ls.enqueue(j.intake.Active().Node, func(f *filler) { f.fills = append(f.fills, j) })
+	ls.enqueue(j.intake.Active().Node, ls.classOf(j), func(s *source) { s.fills = append(s.fills, j) })
 }
 
-// enqueue has add give work to a source's filler, and starts that if need be.
-func (ls *Links) enqueue(source partmap.NodeID, add func(*filler)) {
+// enqueue has add give a source work, and starts another filler if it may have one.
+func (ls *Links) enqueue(id partmap.NodeID, class scheduler.Class, add func(*source)) {
 	ls.mu.Lock()
-	f, running := ls.fillers[source]
-	if !running {
-		f = &filler{Links: ls, source: source}
-		ls.fillers[source] = f
+	s := cmp.Or(ls.sources[id], &source{id: id})
+	ls.sources[id] = s
+	add(s)
+	start := ls.mayFill(s, class)
+	if start {
+		s.fillers, ls.fillers = s.fillers+1, ls.fillers+1
 	}
-	add(f)
 	ls.mu.Unlock()
-	if !running {
-		ls.host.Go(f.run)
+	if start {
+		ls.host.Go((&filler{Links: ls, source: s}).run)
 	}
 }
 
-// take returns the next piece of work. If there is none, the filler has ended.
+func (ls *Links) mayFill(s *source, class scheduler.Class) bool {
+	return s.fillers == 0 || s.fillers < fillersPerSource && ls.fillers < fillersPerNode || class == scheduler.Urgent && s.fillers < 2*fillersPerSource
+}
+
+func (ls *Links) classOf(j job) scheduler.Class {
+	m, p := ls.Map(), j.intake.Copy().ID()
+	if m.Entries[p].Epoch < j.intake.Epoch() {
+		return scheduler.Urgent // for all that this node can tell
+	}
+	return classOf(m, p, ls.Endpoint.Member)
+}
+
+// mostUrgent returns the place of the fill that should come next, or -1 if there is none.
+func (ls *Links) mostUrgent(s *source) (place int, class scheduler.Class) {
+	place, class = -1, scheduler.Classes
+	for i, j := range s.fills {
+		if c := ls.classOf(j); c < class {
+			place, class = i, c
+		}
+	}
+	return place, class
+}
+
+// take returns the next piece of work, or nil to end the filler. Fills come before older history.
 func (f *filler) take() (work func() error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.fills) > 0 {
-		j := f.fills[0]
-		f.fills = f.fills[1:]
-		return func() error { return f.bringLevel(j) }
+	s := f.source
+	s.fillers, f.fillers = s.fillers-1, f.fillers-1
+	switch i, class := f.mostUrgent(s); {
+	case !f.mayFill(s, class):
+		return nil
+	case i >= 0:
+		j := s.fills[i]
+		s.fills = slices.Delete(s.fills, i, i+1)
+		work = func() error { return f.bringLevel(j) }
+	case len(s.older) > 0:
+		i := max(0, slices.IndexFunc(s.older, func(o *partition.Fetch) bool { return o.Urgent }))
+		o := s.older[i]
+		s.older = slices.Delete(s.older, i, i+1)
+		work = func() error { return f.fetchOlder(o) }
+	default:
+		if s.fillers == 0 {
+			delete(f.sources, s.id)
+		}
+		return nil
 	}
-	if len(f.older) > 0 {
-		i := max(0, slices.IndexFunc(f.older, func(o *partition.Fetch) bool { return o.Urgent }))
-		o := f.older[i]
-		f.older = slices.Delete(f.older, i, i+1)
-		return func() error { return f.fetchOlder(o) }
-	}
-	delete(f.fillers, f.source)
-	return nil
+	s.fillers, f.fillers = s.fillers+1, f.fillers+1
+	return work
 }
 
 func (f *filler) run() {
 	defer f.hangUp()
 	for work := f.take(); work != nil && !f.stopped.Load(); work = f.take() {
 		if err := work(); err != nil {
-			f.Log.Debug("fill failed", "from", f.Map().Name(f.source), "error", err)
+			f.Log.Debug("fill failed", "from", f.Map().Name(f.source.id), "error", err)
 			f.hangUp()
 		}
 	}
@@ -85,12 +131,12 @@ func (f *filler) connect() (err error) {
 	if f.conn != nil {
 		return nil
 	}
-	node := f.Map().Node(f.source)
+	node := f.Map().Node(f.source.id)
 	if node == nil {
 		return errors.New("the source is not in this node's map")
 	}
-	if f.conn, err = f.Endpoint.Dial(node.PeerAddr, f.source, peer.Bulk); err == nil {
-		f.conn.SetTimeout(bulkTimeout)
+	if f.conn, err = f.Endpoint.Dial(node.PeerAddr, node.ID, peer.Bulk); err == nil {
+		f.conn.SetTimeout(fillerTimeout)
 	}
 	return err
 }
@@ -112,8 +158,8 @@ func (f *filler) bringLevel(j job) error {
 	if err == nil && j.kind == partition.Refill {
 		err = f.fetchSnapshot(j.intake, q)
 	}
-	if err == nil {
-		err = f.fetchRecords(j.intake, q)
+	for more := true; err == nil && more; {
+		more, err = f.fetchRecords(j.intake, &q)
 	}
 	if err == nil {
 		return nil
@@ -134,46 +180,50 @@ func (f *filler) fetchSnapshot(to *partition.Intake, q bulkRequest) error {
 	}
 	in := f.Keeper.Install(to.NewRefill(base))
 	defer in.Discard()
-	for {
-		began := f.host.Now()
+	for class := scheduler.Urgent; ; {
 		frame, err := f.conn.Receive()
 		if err != nil {
 			return err
 		}
-		if len(frame) == 0 {
+		if len(frame) < len(advice{}) {
+			defer f.scheduler.Book(class, f.host.Now(), 0) // its syncs need no core, and so no place
 			return in.Commit()
 		}
-		hurry, block := frame[0] != 0, frame[1:]
-		if err := in.Add(block); err != nil {
+		block := frame[len(advice{}):]
+		class = advice(frame).heed(f.scheduler)
+		f.scheduler.Run(class, func(j *scheduler.Job) {
+			err = in.Add(block)
+			j.Step(len(block))
+		})
+		if err != nil {
 			return err
 		}
-		f.paceTaking(began, len(block), !hurry && f.moving(q.Partition))
 	}
 }
 
-func (f *filler) fetchRecords(to *partition.Intake, q bulkRequest) (err error) {
-	var backlogEnd record.Index
-	for q.Want, q.Paced = wantRecords, true; !f.stopped.Load(); {
-		if f.Keeper.Journal.Backlog() > 2<<20 { // so that members' records do not queue behind a fill's
-			f.host.Sleep(time.Millisecond)
-			continue
-		}
-		if q.Index, err = to.Next(); err != nil {
-			return err
-		}
-		began := f.host.Now()
-		s, err := fetch(f.conn, q)
-		if err != nil || s.Empty() {
-			return err
-		}
-		if err := to.Fill(&s.Stretch); err != nil {
-			return err
-		}
-		if q.Paced {
-			f.paceTaking(began, len(s.Run), f.moving(q.Partition))
-		}
-		backlogEnd = cmp.Or(backlogEnd, s.Saved)
-		q.Paced = s.Last < backlogEnd && !s.hurry
+// fetchRecords takes one answer, and reports whether it had any. The log may have grown since it ended.
+func (f *filler) fetchRecords(to *partition.Intake, q *bulkRequest) (more bool, err error) {
+	if q.Index, err = to.Next(); err != nil {
+		return false, err
 	}
-	return nil
+	q.Want = wantRecords
+	err = f.conn.SendValue(q)
+	for next := q.Index; err == nil && !f.stopped.Load(); {
+		s, h, failed := receiveStretch(f.conn)
+		switch {
+		case failed != nil || s.Empty():
+			return next > q.Index, failed
+		case s.First != next:
+			return false, fmt.Errorf("asked for record %d, and was sent %d: %w", next, s.First, record.ErrMalformed)
+		}
+		for f.Keeper.Journal.Backlog() > fillBacklogBytes && !f.stopped.Load() {
+			f.host.Sleep(time.Millisecond)
+		}
+		f.scheduler.Run(h.Advice.heed(f.scheduler), func(j *scheduler.Job) {
+			err = to.Fill(&s)
+			j.Step(len(s.Run))
+		})
+		next, q.Until = s.Last+1, cmp.Or(q.Until, s.Saved)
+	}
+	return false, err
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/peer"
 	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/keeper"
 )
@@ -32,23 +33,23 @@ type Config struct {
 // Links is a node's replication. It is safe for concurrent use.
 type Links struct {
 	Config
-	host    host.Host
-	turns   [2]atomic.Uint32 // spreads links over the workers
-	stopped atomic.Bool
-
-	sending, taking pacer
+	host      host.Host
+	scheduler *scheduler.Scheduler
+	turns     [2]atomic.Uint32 // spreads links over the workers
+	stopped   atomic.Bool
 
 	mu        rank.Mutex[rank.Connections]
 	senders   map[partmap.NodeID]*sender
 	receivers map[partmap.NodeID]*receiver
-	fillers   map[partmap.NodeID]*filler
+	sources   map[partmap.NodeID]*source
+	fillers   int // of all sources
 }
 
 // New returns a node's replication, with no links yet.
 func New(cfg Config) *Links {
 	return &Links{
-		Config: cfg, host: cfg.Endpoint.Host,
-		senders: map[partmap.NodeID]*sender{}, receivers: map[partmap.NodeID]*receiver{}, fillers: map[partmap.NodeID]*filler{},
+		Config: cfg, host: cfg.Endpoint.Host, scheduler: cfg.Keeper.Scheduler,
+		senders: map[partmap.NodeID]*sender{}, receivers: map[partmap.NodeID]*receiver{}, sources: map[partmap.NodeID]*source{},
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/keeper"
@@ -85,7 +86,7 @@ func (p *pair) boot(n *node) {
 	env := &partition.Env{Self: n.self, Settings: p.m.Settings, Lease: time.Millisecond, FailureTimeout: time.Hour, Arena: store.NewArena(), Log: log, Attention: nobody{}, Go: h.Go}
 	p.Cleanup(env.Arena.Close)
 	must(0, blockfile.RemoveTemporaries(h.Disk()))
-	k := must(keeper.Open(keeper.Config{Host: h, Env: env, JournalBytes: 2 << 20, HistoryBudget: n.budget, Threads: 1, Log: log, Fail: func(err error) { panic(err) }}))
+	k := must(keeper.Open(keeper.Config{Host: h, Env: env, Scheduler: scheduler.New(h, 1, scheduler.NoClients), JournalBytes: 2 << 20, HistoryBudget: n.budget, Threads: 1, Log: log, Fail: func(err error) { panic(err) }}))
 	worker, port := must(loop.New(h)), must(h.Listen(addr))
 	endpoint := &peer.Endpoint{Host: h, Identity: peer.Identity{Cluster: 1, Member: n.self}}
 	n.Links = New(Config{Endpoint: endpoint, Workers: []*loop.Loop{worker}, Copies: k.Copies, Keeper: k, Map: func() *partmap.Map { return p.m }, Log: log})

@@ -14,6 +14,7 @@ import (
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
@@ -74,7 +75,7 @@ func (r *rig) open() (err error) {
 		FailureTimeout: time.Hour, Arena: r.arena, Log: log, Attention: nobody{},
 	}
 	check(blockfile.RemoveTemporaries(h.Disk()))
-	r.keeper, err = Open(Config{Host: h, Env: env, JournalBytes: 512 << 10, Threads: 2, Fail: check, Log: log})
+	r.keeper, err = Open(Config{Host: h, Env: env, Scheduler: scheduler.New(h, 1, scheduler.NoClients), JournalBytes: 512 << 10, Threads: 2, Fail: check, Log: log})
 	return err
 }
 

@@ -19,6 +19,7 @@ import (
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/platform/stats"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
@@ -36,6 +37,7 @@ const (
 type Config struct {
 	Host          host.Host
 	Env           *partition.Env // Open sets its Journal
+	Scheduler     *scheduler.Scheduler
 	JournalBytes  int64
 	HistoryBudget int64
 	// BudgetIsDefault says that the operator set no budget, so that named consumers outrank it.
@@ -80,6 +82,7 @@ func (k *Keeper) Start() {
 	k.measure()
 	k.Host.Go(func() {
 		err := k.Journal.Run(func(took time.Duration) {
+			k.Scheduler.Journalled(k.Journal.Written())
 			if k.Syncs.Observe(took); k.checkpointDue() {
 				k.checkpointer.Notify()
 			}
@@ -174,7 +177,7 @@ func (k *Keeper) checkpoint() error {
 	var pieces []history.Piece
 	var err error
 	if len(drafts) > 0 {
-		if segment, pieces, err = k.Shelf.WritePaced(drafts, k.newPace().step); err != nil {
+		if segment, pieces, err = k.writeSegment(drafts); err != nil {
 			return err
 		}
 		defer k.Shelf.Add(segment)
@@ -189,6 +192,18 @@ func (k *Keeper) checkpoint() error {
 		return nil
 	}
 	return k.Journal.Release(end)
+}
+
+// writeSegment takes its time, unless the journal is filling up.
+func (k *Keeper) writeSegment(drafts []history.Draft) (segment history.Segment, pieces []history.Piece, err error) {
+	k.Scheduler.Run(scheduler.Checkpoint, func(j *scheduler.Job) {
+		segment, pieces, err = k.Shelf.WritePaced(drafts, func(bytes int) {
+			if !k.stopped.Load() && k.Journal.Used() <= k.Journal.Size()/2 && !k.Journal.Congested() {
+				j.Step(bytes)
+			}
+		})
+	})
+	return segment, pieces, err
 }
 
 // Remove removes the files of a copy that the entry has no part for, if that still holds when its turn comes.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 )
@@ -29,6 +30,11 @@ const forever = 100 * 365 * 24 * time.Hour
 
 // Snapshot writes a copy's snapshot while it goes on working.
 func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
+	k.Scheduler.Run(scheduler.Snapshot, func(j *scheduler.Job) { err = k.snapshot(c, j) })
+	return err
+}
+
+func (k *Keeper) snapshot(c *partition.Copy, j *scheduler.Job) (err error) {
 	var s *partition.Snapshotting
 	if err := k.retry(partition.Deadline, func() (err error) { s, err = c.StartSnapshot(); return err }); err != nil {
 		return err
@@ -44,6 +50,7 @@ func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
 		if len(block) > 0 {
 			w.Block(block)
 		}
+		j.Step(len(block))
 	}
 	if err := w.Finish(); err != nil {
 		return err

@@ -1,0 +1,126 @@
+package scheduler
+
+// How much room clients leave.
+//
+// Spare cores, disk and network cannot be read off any one counter, and what matters is only whether
+// clients wait. So the scheduler watches the mean time from running a write until it is saved. That covers
+// the workers, the journal, the links and the replicas, and a long tail moves it too.
+//
+// It learns the usual time while no work wants more than its floor. While some does, it compares each
+// period with what it can tolerate, and moves the level up or down in proportion to the difference.
+// So the mean settles at the tolerated time, unless the work reaches its floor or its cap first.
+// If writes stay slow at the floor, the work is not the cause, and that slowly becomes the usual time.
+
+import (
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/stats"
+)
+
+const (
+	period = 20 * time.Millisecond
+	// Writes may take toleratedRatio times as long as usual, and toleratedExtra more.
+	toleratedRatio = 1.15
+	toleratedExtra = 150 * time.Microsecond
+	// gain is how far the level rises in a period without clients. It falls by up to four times that.
+	gain = 0.1
+	// The usual time follows the real one within about these times: when nothing wants room, and when there is none.
+	learnTime, resignTime = 2 * time.Second, 20 * time.Second
+)
+
+// Strain is how long writes take, in units of the tolerated time. It is 0 if there are none.
+type Strain float32
+
+const mostStrain Strain = 5
+
+type room struct {
+	level  float64 // from 0 for the floors to 1 for the caps
+	wanted bool    // in this period
+	usual  time.Duration
+	strain Strain // in the last period
+
+	heard   Strain // from other nodes in this period, summed
+	hearsay int
+
+	journalRate              float64 // in bytes a second
+	journalled, journalledAt int64   // now, and when the period began
+	at                       host.Instant
+	writes                   stats.Counts
+}
+
+// Journalled tells the scheduler of a sync, after which the journal has taken so many bytes in all.
+// A node with no writes thus never wakes for the scheduler's sake.
+func (s *Scheduler) Journalled(bytes int64) {
+	s.mu.Lock()
+	s.room.journalled = bytes
+	s.mu.Unlock()
+	s.look(s.host.Now())
+}
+
+// Strain returns what this node's clients have just felt.
+func (s *Scheduler) Strain() Strain {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.room.strain
+}
+
+// Heed takes another node's Strain into account. A node that is being filled may have no clients,
+// but the writes of other nodes' clients wait for it.
+func (s *Scheduler) Heed(strain Strain) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.room.heard, s.room.hearsay = s.room.heard+strain, s.room.hearsay+1
+}
+
+// look ends the period, if it is time.
+func (s *Scheduler) look(now host.Instant) {
+	if due := s.lookAt.Load(); int64(now) < due || !s.lookAt.CompareAndSwap(due, int64(now.Add(period))) {
+		return
+	}
+	writes := s.writes()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now > s.room.at && writes.Total >= s.room.writes.Total { // unless this thread was overtaken
+		s.room.judge(now, writes)
+	}
+}
+
+func (r *room) judge(now host.Instant, writes stats.Counts) {
+	elapsed := now.Sub(r.at)
+	rate := float64(r.journalled-r.journalledAt) / elapsed.Seconds()
+	r.journalRate += (rate - r.journalRate) * min(1, float64(elapsed)/float64(3*period))
+
+	var mean time.Duration
+	if n := writes.Total - r.writes.Total; n > 0 {
+		mean = (writes.Sum - r.writes.Sum) / time.Duration(n)
+		r.learn(mean, elapsed)
+	}
+	r.strain = min(mostStrain, Strain(float64(mean)/(toleratedRatio*float64(r.usual)+float64(toleratedExtra))))
+	strain := max(r.strain, r.heard/Strain(max(1, r.hearsay)))
+	switch periods := float64(elapsed) / float64(period); {
+	case strain == 0:
+		r.level += gain * periods
+	case r.wanted:
+		r.level += gain * float64(1-strain)
+	default:
+		r.level -= gain * periods // so that new work starts gently
+	}
+	r.level = min(max(r.level, 0), 1)
+	r.at, r.writes, r.journalledAt, r.wanted, r.heard, r.hearsay = now, writes, r.journalled, false, 0, 0
+}
+
+func (r *room) learn(mean, elapsed time.Duration) {
+	within := learnTime
+	switch {
+	case r.usual == 0:
+		r.usual = mean
+		return
+	case r.wanted && r.level > 0 && mean > r.usual:
+		return
+	case r.wanted:
+		within = resignTime
+	}
+	mean = min(mean, 4*r.usual) // a failover is not usual
+	r.usual += time.Duration(float64(mean-r.usual) * min(1, float64(elapsed)/float64(within)))
+}

@@ -1,0 +1,259 @@
+// Package scheduler shares a node's time among the work that is not a short request: long commands,
+// streams, fills, expiry and upkeep.
+//
+// Work comes in classes (class.go), and is done in steps. Three things hold it back:
+//
+//   - A class has a few places. Work waits in line for one, so a crowd of long jobs is never a crowd of
+//     threads, and heartbeats and workers always find a core.
+//   - A class has a share of the node's time. Each step is booked against it, and the next step waits
+//     until the share has paid for that. Time is what is counted, so a slow core or disk slows the work by itself.
+//   - The share moves between the class's floor and its cap, by how long clients' writes are taking (room.go).
+//
+// No class waits for another, so each gets its floor whatever the others do.
+//
+// Priorities of the operating system would be simpler. But a starved thread may hold a partition's lock,
+// or keep the collector waiting with the whole node stopped, and they do nothing for the disk. See journal/scheduler.md.
+package scheduler
+
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/platform/stats"
+)
+
+const (
+	// credit is how much unused time a class may save up.
+	credit = 10 * time.Millisecond
+	// leastRest is the shortest wait that is worth a sleep.
+	leastRest = 500 * time.Microsecond
+	// longestRest is the most that one step can cost. A longer one was probably a pause of the process.
+	longestRest = 100 * time.Millisecond
+	// yieldAfter is how long a job works before it offers its core to another thread.
+	yieldAfter = 50 * time.Microsecond
+	// stepBytes are booked however quickly they went.
+	stepBytes = 256 << 10
+	// A job that has had its place for tenure lets another have it, and goes on. Up to mostOverstaying of a class may.
+	tenure          = 50 * time.Millisecond
+	mostOverstaying = 6
+)
+
+// Scheduler is safe for concurrent use.
+type Scheduler struct {
+	host    host.Host
+	workers int
+	writes  func() stats.Counts
+	lookAt  atomic.Int64 // when the room is next due to be judged
+
+	mu      rank.Mutex[rank.Leaf]
+	room    room
+	classes [Classes]account
+	lanes   map[any][]func(*Job) // for each key with a job in line or running, the jobs behind that
+}
+
+// account is what a class has used, and who waits for it.
+type account struct {
+	placed, overstaying int
+	line                []func() // each takes a place that has come free
+
+	paidAt host.Instant // when its share will have paid for its steps
+	// floorPaidAt is the same for its floor. The class is doing better than that while this lies ahead.
+	floorPaidAt host.Instant
+	Usage
+}
+
+// Usage is what a class has done since the node started.
+type Usage struct {
+	Worked time.Duration
+	Bytes  int64
+}
+
+// New returns the scheduler of a node with so many workers. Writes reads how long its clients' writes have taken.
+func New(h host.Host, workers int, writes func() stats.Counts) *Scheduler {
+	return &Scheduler{host: h, workers: workers, writes: writes, room: room{at: h.Now()}, lanes: map[any][]func(*Job){}}
+}
+
+// NoClients is the writes of a node that has none.
+func NoClients() stats.Counts { return stats.Counts{} }
+
+// Places is how many jobs of one class work at once, on a node with so many workers.
+func Places(workers int) int { return max(2, workers/2) }
+
+// Go does some work on another thread, in its turn.
+func (s *Scheduler) Go(class Class, work func(*Job)) {
+	start := func() { s.host.Go(func() { s.work(class, work) }) }
+	if s.takePlace(class, func() func() { return start }) {
+		start()
+	}
+}
+
+// GoInLane is Go for work that would only wait for other work with the same key. Such jobs run one at a
+// time, and each joins the line only when the last has ended, so one key cannot crowd out the others.
+func (s *Scheduler) GoInLane(class Class, key any, work func(*Job)) {
+	s.mu.Lock()
+	behind, open := s.lanes[key]
+	s.lanes[key] = append(behind, work)
+	s.mu.Unlock()
+	if !open {
+		s.advance(class, key)
+	}
+}
+
+func (s *Scheduler) advance(class Class, key any) {
+	s.mu.Lock()
+	lane := s.lanes[key]
+	if len(lane) == 0 {
+		delete(s.lanes, key)
+		s.mu.Unlock()
+		return
+	}
+	work := lane[0]
+	lane[0], s.lanes[key] = nil, lane[1:]
+	s.mu.Unlock()
+	s.Go(class, func(j *Job) {
+		work(j)
+		s.advance(class, key)
+	})
+}
+
+// Run does some work on the calling thread, in its turn. The work must not wait for the network.
+func (s *Scheduler) Run(class Class, work func(*Job)) {
+	var turn host.Signal
+	if !s.takePlace(class, func() func() { turn = s.host.NewSignal(); return turn.Notify }) {
+		turn.Wait(host.Forever)
+	}
+	s.work(class, work)
+}
+
+// takePlace reports whether a place was free. If not, it puts in line what waiter returns.
+func (s *Scheduler) takePlace(class Class, waiter func() func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a := &s.classes[class]
+	if a.placed >= Places(s.workers) {
+		a.line = append(a.line, waiter())
+		return false
+	}
+	a.placed++
+	return true
+}
+
+func (s *Scheduler) leavePlace(class Class) {
+	s.mu.Lock()
+	a := &s.classes[class]
+	if len(a.line) == 0 {
+		a.placed--
+		s.mu.Unlock()
+		return
+	}
+	next := a.line[0]
+	a.line[0], a.line = nil, a.line[1:]
+	s.mu.Unlock()
+	next()
+}
+
+func (s *Scheduler) work(class Class, work func(*Job)) {
+	j := &Job{scheduler: s, class: class}
+	j.restUntil(s.Due(class), s.host.Now())
+	j.began = j.since
+	work(j)
+	if s.Book(class, j.since, j.bytes); !j.overstays {
+		s.leavePlace(class)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.classes[class].overstaying--
+}
+
+// Job is work that is running. Only its thread may use it.
+type Job struct {
+	scheduler    *Scheduler
+	class        Class
+	began, since host.Instant // the job, and what is still to be booked
+	bytes        int
+	overstays    bool
+}
+
+// Step counts the work since the last step, which handled so many bytes, and returns when it is time for more.
+// Call it with no lock held.
+func (j *Job) Step(bytes int) {
+	s := j.scheduler
+	now := s.host.Now()
+	if j.bytes += bytes; now.Sub(j.since) < yieldAfter && j.bytes < stepBytes {
+		return
+	}
+	due, aboveFloor := s.book(j.class, j.since, now, j.bytes)
+	if j.bytes = 0; !j.overstays && now.Sub(j.began) > tenure {
+		j.overstay()
+	}
+	// The kernel would let this thread finish a slice of milliseconds while a worker waits for its core.
+	if due.Sub(now) < leastRest && aboveFloor {
+		s.host.Sleep(0)
+		now = s.host.Now()
+	}
+	j.restUntil(due, now)
+}
+
+// Old reports whether the job has run for so long that it must take steps, even if others are waiting for it to end.
+func (j *Job) Old() bool { return j.scheduler.host.Now().Sub(j.began) > tenure }
+
+func (j *Job) restUntil(due, now host.Instant) {
+	if j.since = now; due.Sub(now) >= leastRest {
+		j.scheduler.host.Sleep(due.Sub(now))
+		j.since = j.scheduler.host.Now()
+	}
+}
+
+// overstay keeps a few very long jobs from holding up all the shorter ones. They still share their class's time.
+func (j *Job) overstay() {
+	s := j.scheduler
+	s.mu.Lock()
+	a := &s.classes[j.class]
+	if j.overstays = len(a.line) > 0 && a.overstaying < mostOverstaying; j.overstays {
+		a.overstaying++
+	}
+	s.mu.Unlock()
+	if j.overstays {
+		s.leavePlace(j.class)
+	}
+}
+
+// Due is when a class may take its next step. Work on a worker, which must not sleep, waits for that with a timer.
+func (s *Scheduler) Due(class Class) host.Instant {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.classes[class].paidAt
+}
+
+// Book counts a step that was taken outside any Job, from began until now.
+func (s *Scheduler) Book(class Class, began host.Instant, bytes int) {
+	s.book(class, began, s.host.Now(), bytes)
+}
+
+func (s *Scheduler) book(class Class, began, now host.Instant, bytes int) (due host.Instant, aboveFloor bool) {
+	s.look(now)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a, p, took := &s.classes[class], &policies[class], now.Sub(began)
+	a.Worked, a.Bytes = a.Worked+took, a.Bytes+int64(bytes)
+	cost, floorCost := p.cost(took, bytes, s.workers, &s.room)
+	a.paidAt = max(a.paidAt, began.Add(-credit)).Add(min(cost, took+longestRest))
+	a.floorPaidAt = min(max(a.floorPaidAt, began.Add(-credit)).Add(floorCost), now.Add(2*credit))
+	if p.cap > 0 && (!p.routine || a.floorPaidAt > now) {
+		s.room.wanted = true
+	}
+	return a.paidAt, a.floorPaidAt > now
+}
+
+// Usage returns what each class has done, and how much of the way from their floors to their caps they are given.
+func (s *Scheduler) Usage() (classes [Classes]Usage, room float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.classes {
+		classes[i] = s.classes[i].Usage
+	}
+	return classes, s.room.level
+}

@@ -1,0 +1,53 @@
+package replication
+
+import (
+	"testing"
+	"time"
+)
+
+const roundTrip = 10 * time.Millisecond
+
+// timeFill fills b over a slow network, and returns how long that took until it was proposed with all its history.
+func (p *pair) timeFill() time.Duration {
+	p.world.Slow(p.a.Machine, p.b.Machine, roundTrip/2, 0)
+	p.world.Slow(p.b.Machine, p.a.Machine, roundTrip/2, 0)
+	p.epoch([]*node{p.a}, p.b.self.Node)
+	began := p.world.Now()
+	p.await("the fill", func() bool { return len(p.a.duties.Proposals) > 0 && !p.b.Copies.Get(0).LacksHistory() })
+	return p.world.Now() - began
+}
+
+func TestPastEpochsCostAFillNothing(t *testing.T) {
+	p := newPair(t, 1, 1<<30)
+	p.write(p.a, 1)
+	for range 500 {
+		p.epoch([]*node{p.a})
+		must(0, p.world.Run(10*time.Millisecond))
+	}
+	p.write(p.a, 1000) // which moves them to disk
+	c := p.a.Copies.Get(0)
+	pieces := 0
+	for _, segment := range p.a.Keeper.Shelf.Segments() {
+		pieces += len(c.ExtentsIn(nil, segment.Number))
+	}
+	if pieces == 0 || pieces > 30 {
+		t.Errorf("the history is in %d pieces", pieces)
+	}
+	if took := p.timeFill(); took > 30*roundTrip {
+		t.Errorf("the fill took %v", took)
+	}
+}
+
+// Each of these epochs has a change, and so is a piece of its own.
+func TestOlderHistoryTakesNoRoundTripForEachPiece(t *testing.T) {
+	p := newPair(t, 1, 1<<30)
+	for range 300 {
+		p.epoch([]*node{p.a})
+		must(0, p.world.Run(10*time.Millisecond))
+		p.write(p.a, 1)
+	}
+	must(0, p.a.Keeper.Snapshot(p.a.Copies.Get(0)))
+	if took := p.timeFill(); took > 30*roundTrip {
+		t.Errorf("the fill took %v", took)
+	}
+}

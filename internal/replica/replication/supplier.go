@@ -1,0 +1,166 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/platform/scheduler"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/history"
+)
+
+// supplier answers one filler. It pins the records that the fill at hand has yet to fetch.
+type supplier struct {
+	*Links
+	conn *peer.Conn
+	buf  []byte
+	pin  *partition.Pin
+}
+
+// ServeBulk answers a filler's requests until one fails.
+func (ls *Links) ServeBulk(c *peer.Conn) {
+	defer c.Close()
+	c.SetTimeout(supplierTimeout)
+	u := &supplier{Links: ls, conn: c, buf: make([]byte, 0, history.PieceBytes)}
+	defer u.unpin()
+	for !ls.stopped.Load() {
+		var q bulkRequest
+		if c.ReceiveValue(&q) != nil || int(q.Partition) >= ls.Copies.Partitions() {
+			return
+		}
+		switch err := u.serve(&q); {
+		case errors.Is(err, partition.ErrTrimmed):
+			ls.Log.Warn("a fill must start again, since records that it needs are gone", "to", c.Remote.Name, "partition", q.Partition)
+			return
+		case err != nil:
+			ls.Log.Debug("fill ended", "to", c.Remote.Name, "partition", q.Partition, "error", err)
+			return
+		}
+	}
+}
+
+func (u *supplier) serve(q *bulkRequest) error {
+	source := u.Copies.Peek(q.Partition)
+	if q.Want != wantRecords || u.pin != nil && u.pin.Partition() != q.Partition {
+		u.unpin()
+	}
+	if q.Want == wantOlder {
+		return u.sendOlder(source, q)
+	}
+	if u.pin == nil {
+		u.pin = source.Pin()
+	}
+	if q.Want == wantSnapshot {
+		return u.sendSnapshot(source, q)
+	}
+	return u.sendRecords(source, q)
+}
+
+func (u *supplier) unpin() {
+	if u.pin != nil {
+		u.pin.Release()
+		u.pin = nil
+	}
+}
+
+// class is that of a fill's next step. It hurries while history is kept beyond its budget for a fill's sake.
+func (u *supplier) class(q *bulkRequest) scheduler.Class {
+	if u.Keeper.KeepsForFill() {
+		return scheduler.Urgent
+	}
+	return classOf(u.Map(), q.Partition, u.conn.Remote.Member)
+}
+
+func (u *supplier) sendSnapshot(source *partition.Copy, q *bulkRequest) error {
+	s, err := source.OpenSnapshot(u.host.Disk(), q.Epoch)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	for block := range s.Blocks() {
+		if err := u.conn.Send(block); err != nil {
+			return err
+		}
+	}
+	for err == nil {
+		var block []byte
+		class := u.class(q)
+		u.scheduler.Run(class, func(j *scheduler.Job) {
+			block, err = s.Next()
+			j.Step(len(block))
+		})
+		switch {
+		case errors.Is(err, io.EOF):
+			return u.conn.Send()
+		case err != nil:
+			source.ReadFailed(nil, err)
+		case !source.Leads(q.Epoch):
+			return partition.ErrEpochChanged
+		default:
+			a := advise(u.scheduler, class)
+			err = u.conn.Send(a[:], block)
+		}
+	}
+	return err
+}
+
+func (u *supplier) sendRecords(source *partition.Copy, q *bulkRequest) error {
+	u.pin.MoveTo(q.Index)
+	for next := q.Index; ; {
+		s, err := source.ReadLog(q.Epoch, next)
+		if err != nil {
+			return err
+		}
+		if s.Empty() {
+			if next == q.Index {
+				u.unpin()
+			}
+			return u.conn.SendValue(stretch{})
+		}
+		class := u.class(q)
+		if q.Until = cmp.Or(q.Until, s.Saved); s.First > q.Until {
+			class = scheduler.Urgent
+		}
+		if err := u.send(source, &s, class); err != nil {
+			return err
+		}
+		next = s.Last + 1
+		u.pin.MoveTo(next)
+	}
+}
+
+func (u *supplier) sendOlder(source *partition.Copy, q *bulkRequest) error {
+	class := scheduler.Move
+	if q.Awaited {
+		class = scheduler.Heal
+	}
+	for size, last, branch := 0, q.Index, q.Branch; size < olderBytes && last > q.Until; {
+		s, supply := source.ReadOlder(last, branch)
+		if s.Empty() {
+			return u.conn.SendValue(stretch{Supply: supply})
+		}
+		if err := u.send(source, &s, class); err != nil {
+			return err
+		}
+		size, last, branch = size+len(s.Run), s.First-1, s.Previous
+	}
+	return u.conn.SendValue(stretch{Supply: partition.Supplied})
+}
+
+func (u *supplier) send(source *partition.Copy, s *partition.Stretch, class scheduler.Class) (err error) {
+	u.scheduler.Run(class, func(j *scheduler.Job) {
+		err = s.Load(u.host.Disk(), u.buf)
+		j.Step(len(s.Run))
+	})
+	if err != nil {
+		source.ReadFailed(&s.Extent, err)
+		return err
+	}
+	h := stretch{First: s.First, Last: s.Last, Saved: s.Saved, Branch: s.Branch, Previous: s.Previous, Seq: s.Seq, Advice: advise(u.scheduler, class)}
+	if err := u.conn.SendValue(h); err != nil {
+		return err
+	}
+	return u.conn.Send(s.Run)
+}
