@@ -34,9 +34,10 @@ func (v Verb) HeaderArgs() int { return 1 + verbs[v].numbers }
 const (
 	// Window is how far a write's number may be ahead of its floor: number < floor + Window.
 	Window = 4096
-	// MaxArgs and MaxBytes bound what follows a request's header, counts included. A request
-	// past the protocol's own limits would close the link, so the sender must refuse it first.
-	MaxArgs  = 1<<20 - 8
+	// MaxArgs bounds what follows a request's header, counts included. A request past
+	// the protocol's own limits would close the link, so the sender must refuse it first.
+	MaxArgs = 1<<20 - 8
+	// MaxBytes does the same for their size.
 	MaxBytes = 32<<20 - 256
 	// MaxWatches is how many keys one link may watch.
 	MaxWatches = 1 << 17
