@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/testing/testcluster/wire"
@@ -75,4 +77,26 @@ func TestAWriteThatALimitRefusedIsRefusedAgainOnceThereIsRoom(t *testing.T) {
 	link.Want(`*[:1 +done $"-ERR…`, tooLarge...)
 	link.Want(`*[:2 +done $"-OOM…`, w.request(2, 2, "SET", "k", "small")...)
 	link.Want(":0", "EXISTS", "k")
+}
+
+func TestAnIDAndItsRightsAreOneUsers(t *testing.T) {
+	c := newSecuredCluster(t)
+	as := func(user string) *redis.Client {
+		addr := succeeds(c.as(t, "data", "hush-data").MasterForKey(t.Context(), "k"))(t).Options().Addr
+		link := redis.NewClient(&redis.Options{Addr: addr, Username: user, Password: "hush-" + user, TLSConfig: c.tls})
+		t.Cleanup(func() { _ = link.Close() })
+		return link
+	}
+	p, owner, other := resp.Slot([]byte("k"))*4/partmap.Slots, as("data"), as("streams")
+	open := func(link *redis.Client) any { return succeeds(link.Do(t.Context(), "ONCE.OPEN", 0, p).Slice())(t)[2] }
+	incr := func(link *redis.Client, id any, want string) {
+		if got := fmt.Sprint(succeeds(link.Do(t.Context(), "ONCE.WRITE", 1, p, 2, id, 1, 1, 2, "INCR", "k").Slice())(t)); !strings.HasPrefix(got, want) {
+			t.Errorf("%s got %q, want %q", link.Options().Username, got, want)
+		}
+	}
+	id := open(owner)
+	incr(other, id, "[1 gone ]")
+	incr(other, open(other), "[1 done -NOPERM")
+	incr(owner, id, "[1 done :1")
+	incr(other, id, "[1 gone ]")
 }

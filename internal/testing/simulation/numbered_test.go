@@ -87,9 +87,6 @@ func TestANumberedWriteRunsOnlyInItsTurn(t *testing.T) {
 		w.write(5, 5, incr).expect(answer(5, "gone", ""))
 		(&writer{w.caller, 0, "12345"}).write(1, 1, incr).expect(answer(1, "gone", ""))
 		(&writer{w.caller, 1, w.id}).write(1, 1, "INCR "+c.keyIn(1)).expect(answer(1, "gone", ""))
-		w.send("AUTH another password").expect("+OK")
-		w.write(1, 1, incr).expect(answer(1, "gone", ""))
-		w.send("RESET").expect("+RESET")
 
 		// A missing script uses no number, and a write that ran needs none.
 		const script, sha = "'return~1'", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db"
