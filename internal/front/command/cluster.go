@@ -19,8 +19,18 @@ import (
 // Topology keeps the replies that describe the latest map, because after a role
 // change every client asks at once.
 type Topology struct {
-	TLS    bool // the client ports need it. Set this before any command runs.
-	latest atomic.Pointer[layout]
+	// TLS says that the client ports need it, and Standalone that clients are to see one server and no cluster.
+	// Set them before any command runs.
+	TLS, Standalone bool
+	latest          atomic.Pointer[layout]
+}
+
+// ifCluster chooses between what a cluster says of itself and what a single server does.
+func (c *Call) ifCluster(cluster, standalone string) string {
+	if c.Server.Topology().Standalone {
+		return standalone
+	}
+	return cluster
 }
 
 // layout is one map as Redis clients see it.

@@ -117,7 +117,7 @@ func hello(c *Call) {
 	textField(w, "version", resp.RedisVersion)
 	intField(w, "proto", int(proto))
 	intField(w, "id", int(c.Client.ID))
-	textField(w, "mode", "cluster")
+	textField(w, "mode", c.ifCluster("cluster", "standalone"))
 	textField(w, "role", "master")
 	w.BulkString("modules")
 	w.Array(0)

@@ -31,7 +31,7 @@ func info(c *Call) {
 		figures []figure
 	}{
 		{"Server", []figure{
-			{"redis_version", resp.RedisVersion}, {"server_name", "baton"}, {"baton_version", in.Version}, {"redis_mode", "cluster"},
+			{"redis_version", resp.RedisVersion}, {"server_name", "baton"}, {"baton_version", in.Version}, {"redis_mode", c.ifCluster("cluster", "standalone")},
 			{"process_id", in.ProcessID}, {"tcp_port", c.port()}, {"server_time_usec", c.Server.NowUs() - c.skewMs()*1000},
 			{"uptime_in_seconds", in.UptimeMs / 1000}, {"uptime_in_days", in.UptimeMs / 86_400_000},
 		}},
@@ -43,7 +43,7 @@ func info(c *Call) {
 		{"Persistence", []figure{{"loading", 0}, {"aof_enabled", 1}}},
 		{"Stats", []figure{{"total_connections_received", in.Connections}, {"total_commands_processed", in.Commands}, {"evicted_keys", 0}}},
 		{"Replication", []figure{{"role", "master"}}},
-		{"Cluster", []figure{{"cluster_enabled", 1}}},
+		{"Cluster", []figure{{"cluster_enabled", c.ifCluster("1", "0")}}},
 		{"Keyspace", keyspace},
 	}
 	var parts []string
@@ -69,7 +69,7 @@ func configGet(c *Call) {
 	settings := slices.DeleteFunc([]figure{
 		{"appendfsync", "always"},
 		{"appendonly", "yes"},
-		{"cluster-enabled", "yes"},
+		{"cluster-enabled", c.ifCluster("yes", "no")},
 		{"cluster-require-full-coverage", "no"},
 		{"databases", 1},
 		{"maxclients", in.MaxClients},

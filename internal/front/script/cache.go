@@ -95,14 +95,14 @@ func (old *contents) with(d digest, s *Script) *contents {
 	} else if old.scripts[d] != nil {
 		return old
 	}
-	c := &contents{maps.Clone(old.scripts), slices.Clone(old.order), old.sourceBytes + s.sourceBytes}
+	c := &contents{maps.Clone(old.scripts), slices.Clone(old.order), old.sourceBytes + len(s.Source)}
 	for chances := len(c.order); len(c.order) >= maxCachedScripts || c.sourceBytes > maxCachedSourceBytes; chances-- {
 		oldest := c.order[0]
 		if c.order = c.order[1:]; chances > 0 && c.scripts[oldest].used.Swap(false) {
 			c.order = append(c.order, oldest)
 			continue
 		}
-		c.sourceBytes -= c.scripts[oldest].sourceBytes
+		c.sourceBytes -= len(c.scripts[oldest].Source)
 		delete(c.scripts, oldest)
 	}
 	c.scripts[d], c.order = s, append(c.order, d)

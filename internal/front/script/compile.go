@@ -21,7 +21,7 @@ func compile(source []byte) (*Script, error) {
 	if len(source) > MaxSourceBytes {
 		return nil, errors.New("script is longer than 256 KiB")
 	}
-	s := &Script{sourceBytes: len(source)}
+	s := &Script{Source: bytes.Clone(source)}
 	body, err := s.cutShebang(source)
 	if err != nil {
 		return nil, err

@@ -22,13 +22,13 @@ var (
 
 // Script is compiled, never changes, and may run on many threads at once.
 type Script struct {
-	SHA1 string
+	SHA1   string
+	Source []byte
 	// What a first line such as "#!lua flags=no-writes" says. Without one, none is set.
 	NoWrites, DeclaresWrites, AllowOOM bool
 
-	proto       *codegen.Proto
-	sourceBytes int
-	used        atomic.Bool // since the cache last looked for a script to drop
+	proto *codegen.Proto
+	used  atomic.Bool // since the cache last looked for a script to drop
 }
 
 // Host is all that a script can reach.
