@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -65,9 +66,14 @@ func (s *Settings) tuneRuntime(config *node.Config, m machine) {
 // fitDescriptors keeps connections from using up the descriptors that the node's files need.
 func fitDescriptors(config *node.Config) {
 	config.MaxHandshakes = system.MaxStrangers()
-	if most := system.MaxClients(config.Workers); most < config.MaxConnections {
-		config.Log.Warn("the limit on open files allows fewer clients than max-connections; raise it with ulimit -n or LimitNOFILE",
-			"open_files", system.DescriptorLimit(), "clients", most, "max_connections", config.MaxConnections)
-		config.MaxConnections = most
+	config.MaxConnections = fitClients(config.MaxConnections, config.Workers, config.Log)
+}
+
+func fitClients(wanted, workers int, log *slog.Logger) int {
+	most := system.MaxClients(workers)
+	if most < wanted {
+		log.Warn("the limit on open files allows fewer clients than max-connections; raise it with ulimit -n or LimitNOFILE",
+			"open_files", system.DescriptorLimit(), "clients", most, "max_connections", wanted)
 	}
+	return min(most, wanted)
 }

@@ -62,7 +62,7 @@ func set(flag *pflag.Flag, text string) error {
 	return nil
 }
 
-// Load fills flags from every source. The flags must include "dir" and "config".
+// Load fills flags from every source. The flags must include "config", and "dir" if the command has a folder.
 func Load(flags *pflag.FlagSet) (*Memory, error) {
 	m := &Memory{arguments: map[string]string{}}
 	flags.Visit(func(f *pflag.Flag) { m.arguments[f.Name] = f.Value.String() })
@@ -102,7 +102,7 @@ func (m *Memory) load(flags *pflag.FlagSet, recall func(dir string) (map[string]
 	if err == nil {
 		_, err = apply(flags, configPath, config)
 	}
-	if err != nil {
+	if err != nil || flags.Lookup("dir") == nil {
 		return err
 	}
 

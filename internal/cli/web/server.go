@@ -39,12 +39,17 @@ const (
 
 var errLoading = errors.New("the node is loading its folder")
 
-// Node is what the HTTP port shows.
-type Node interface {
-	Admin(req admin.Request) (any, error)
+// Process is what the HTTP port shows: a node or a gateway.
+type Process interface {
 	Healthy() error
 	Ready() error
 	Collector() prometheus.Collector
+}
+
+// Node is a Process that also has a status page.
+type Node interface {
+	Process
+	Admin(req admin.Request) (any, error)
 }
 
 // Config is the HTTP port's settings.
@@ -52,9 +57,11 @@ type Config struct {
 	// Users returns who may log in now.
 	Users func() auth.Users
 	// Hosts are the names by which a node without passwords may be asked for, besides localhost.
-	Hosts   []string
-	Version string
-	Log     *slog.Logger
+	Hosts []string
+	// NoStatusPage is for a Process that is no Node.
+	NoStatusPage bool
+	Version      string
+	Log          *slog.Logger
 }
 
 // Server serves the HTTP port. It starts before its node, so that a long load
@@ -63,7 +70,7 @@ type Server struct {
 	config   Config
 	http     *http.Server
 	metrics  *prometheus.Registry
-	node     atomic.Pointer[Node]
+	node     atomic.Pointer[Process]
 	overview overviewCache
 	guard    auth.Guard
 	began    time.Time
@@ -90,7 +97,7 @@ func New(config Config) *Server {
 }
 
 // Attach gives the server its node.
-func (s *Server) Attach(node Node) error {
+func (s *Server) Attach(node Process) error {
 	s.node.Store(&node)
 	return s.metrics.Register(node.Collector())
 }
@@ -115,8 +122,8 @@ func (s *Server) Close() error { return s.http.Close() }
 
 func (s *Server) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, r *http.Request) { s.check(w, r, Node.Healthy, nil) })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) { s.check(w, r, Node.Ready, errLoading) })
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, r *http.Request) { s.check(w, r, Process.Healthy, nil) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) { s.check(w, r, Process.Ready, errLoading) })
 
 	files, _ := fs.Sub(page, "page") // fails only for a malformed name
 	for pattern, handler := range map[string]http.Handler{
@@ -125,7 +132,9 @@ func (s *Server) routes() http.Handler {
 		"GET /api/overview": http.HandlerFunc(s.serveOverview),
 		"GET /api/log/{id}": http.HandlerFunc(s.serveLog),
 	} {
-		mux.Handle(pattern, s.require(auth.All, handler))
+		if !s.config.NoStatusPage || pattern == "GET /metrics" {
+			mux.Handle(pattern, s.require(auth.All, handler))
+		}
 	}
 	for pattern, handler := range map[string]http.HandlerFunc{
 		"GET /debug/pprof/": pprof.Index, "GET /debug/pprof/profile": pprof.Profile, "GET /debug/pprof/trace": pprof.Trace,
@@ -141,7 +150,7 @@ func (s *Server) routes() http.Handler {
 }
 
 // check answers anyone, but gives its reason only to a user.
-func (s *Server) check(w http.ResponseWriter, r *http.Request, probe func(Node) error, whileLoading error) {
+func (s *Server) check(w http.ResponseWriter, r *http.Request, probe func(Process) error, whileLoading error) {
 	err := whileLoading
 	if node := s.node.Load(); node != nil {
 		err = probe(*node)
@@ -196,7 +205,7 @@ func ask[T any](s *Server, req admin.Request) (result T, err error) {
 	if node == nil {
 		return result, errLoading
 	}
-	answer, err := (*node).Admin(req)
+	answer, err := (*node).(Node).Admin(req)
 	if err != nil {
 		return result, err
 	}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"example.com/baton/internal/cli/serve"
+	"example.com/baton/internal/cli/settings"
+)
+
+func newGatewayCommand() *cobra.Command {
+	var s serve.GatewaySettings
+	cmd := &cobra.Command{
+		Use:   "gateway --addr NODES",
+		Short: "Show a cluster as one Redis server, and hide its failovers",
+		Long: `Show a cluster as one Redis server, and hide its failovers.
+
+Any Redis client can connect, on its default options. When a node fails, the gateway
+sends the unanswered commands to the new active, and no write takes effect twice.
+It keeps no files. Run one beside each application, or a few in front of many.
+
+Each setting comes from a flag, a variable such as BATON_ADDR, or the --config file.
+If the nodes have passwords, give the gateway the same ones (BATON_PASSWORD,
+--password-file or --users-file). It needs them to listen on anything but loopback.
+On SIGINT or SIGTERM it answers the commands that have begun before it exits.`,
+		Example: `  baton gateway --addr 127.0.0.1:7000-7003
+  baton gateway --addr 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 \
+      --listen 10.0.1.5:6379 --users-file /etc/baton/users`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			memory, err := settings.Load(cmd.Flags())
+			if err != nil {
+				return err
+			}
+			return serve.RunGateway(cmd.Context(), &s, memory, version(), cmd.ErrOrStderr())
+		},
+	}
+	s.Declare(cmd.Flags())
+	return cmd
+}

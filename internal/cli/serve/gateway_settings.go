@@ -1,0 +1,131 @@
+package serve
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"example.com/baton/internal/cli/settings"
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/gateway"
+)
+
+const (
+	// maxGatewayTimeout is well under the time after which a partition drops an idle id.
+	minGatewayTimeout, maxGatewayTimeout = 50 * time.Millisecond, time.Minute
+	minGatewayBuffers                    = 64 << 20
+)
+
+// GatewaySettings is everything that an operator can say to `baton gateway`.
+type GatewaySettings struct {
+	common                            Common // of which it has the logins, the log and the limits on clients
+	Config                            settings.Path
+	Nodes                             settings.Addrs
+	Listen, ClusterListen, HTTPListen settings.Addr
+	ClusterAdvertise                  settings.Addr
+	TLSCert, TLSKey, TLSCA            settings.Path
+	TLS                               bool
+	Timeout                           time.Duration
+	BufferLimit                       settings.Size
+}
+
+// Declare adds the settings to flags, with their defaults.
+func (s *GatewaySettings) Declare(flags *pflag.FlagSet) {
+	common := pflag.NewFlagSet("", pflag.ContinueOnError)
+	s.common.Declare(common)
+	s.Listen, s.BufferLimit = "127.0.0.1:6379", gateway.DefaultBufferBytes
+	flags.Var(&s.Nodes, "addr", "client addresses of some nodes (required)")
+	flags.Var(&s.Listen, "listen", "address for clients of a single server")
+	flags.Var(&s.ClusterListen, "cluster-listen", "address for cluster clients (default: none)")
+	flags.Var(&s.ClusterAdvertise, "cluster-advertise", "where cluster clients reach the gateway (default: --cluster-listen)")
+	flags.Var(&s.HTTPListen, "http-listen", "address for metrics and health checks (default: 2000 above --listen)")
+	flags.Var(&s.Config, "config", "YAML, TOML or JSON file of settings")
+	flags.DurationVar(&s.Timeout, "timeout", gateway.DefaultTimeout, "how long a command waits for its partition; keep it under the clients' own")
+	flags.Var(&s.TLSCert, "tls-cert", "PEM certificate for the gateway's ports; reloaded when it changes")
+	flags.Var(&s.TLSKey, "tls-key", "PEM key of that certificate")
+	flags.BoolVar(&s.TLS, "tls", false, "connect to the nodes with TLS")
+	flags.Var(&s.TLSCA, "tls-ca", "connect to the nodes with TLS, trusting the authorities in this PEM file")
+	flags.IntVar(&s.common.Workers, "workers", 0, "threads that serve clients (default: one for every four cores, up to 8)")
+	flags.Var(&s.BufferLimit, "buffer-limit", "most memory for the requests and replies of all clients")
+	for _, name := range []string{"password-file", "users-file", "max-connections", "idle-timeout", "log-format", "log-level"} {
+		flags.AddFlag(common.Lookup(name))
+	}
+}
+
+func (s *GatewaySettings) check() error {
+	switch {
+	case len(s.Nodes) == 0:
+		return errors.New("--addr is required")
+	case s.Timeout < minGatewayTimeout || s.Timeout > maxGatewayTimeout:
+		return fmt.Errorf("--timeout must be from %s to %s, not %s", minGatewayTimeout, maxGatewayTimeout, s.Timeout)
+	case s.BufferLimit < minGatewayBuffers:
+		return fmt.Errorf("--buffer-limit must be at least %s, not %s", settings.Size(minGatewayBuffers), s.BufferLimit)
+	case (s.TLSCert == "") != (s.TLSKey == ""):
+		return errors.New("TLS for clients needs both --tls-cert and --tls-key")
+	case s.ClusterListen == "" && s.ClusterAdvertise != "":
+		return errors.New("--cluster-advertise needs --cluster-listen")
+	case s.ClusterListen != "" && isWildcard(s.clusterAddr()):
+		return fmt.Errorf("clients cannot connect to %s: set --cluster-advertise to an address at which they reach this gateway", s.clusterAddr())
+	}
+	return s.common.Check()
+}
+
+func (s *GatewaySettings) clusterAddr() settings.Addr {
+	return cmp.Or(s.ClusterAdvertise, s.ClusterListen)
+}
+
+// gatewayPorts is where a gateway listens. Each is resolved once, so that the address checked is the address bound.
+type gatewayPorts struct{ plain, cluster, http *net.TCPAddr }
+
+func (s *GatewaySettings) ports() (p gatewayPorts, err error) {
+	resolve := func(flag string, addr settings.Addr) (resolved *net.TCPAddr) {
+		if addr != "" && err == nil {
+			if resolved, err = net.ResolveTCPAddr("tcp", addr.String()); err != nil {
+				err = fmt.Errorf("--%s: %w", flag, err)
+			}
+		}
+		return resolved
+	}
+	if s.Listen == "" {
+		return p, errors.New("--listen is required")
+	}
+	http := s.HTTPListen
+	if http == "" {
+		http, err = above(s.Listen, HTTPOffset, "http-listen")
+	}
+	p = gatewayPorts{resolve("listen", s.Listen), resolve("cluster-listen", s.ClusterListen), resolve("http-listen", http)}
+	return p, err
+}
+
+// users refuses to let anyone in through a port that other machines can reach.
+func (s *GatewaySettings) users(p gatewayPorts) (auth.Users, error) {
+	users, err := s.common.users()
+	for _, addr := range []*net.TCPAddr{p.plain, p.cluster, p.http} {
+		if err == nil && users.Open() && addr != nil && !addr.IP.IsLoopback() {
+			err = fmt.Errorf("other machines can reach %s, so the gateway needs %s", addr, aPassword)
+		}
+	}
+	return users, err
+}
+
+// clientTLS is nil if the gateway's ports need none.
+func (s *GatewaySettings) clientTLS(log *slog.Logger) (config *tls.Config, err error) {
+	if s.TLSCert != "" {
+		config, _, err = auth.NodeTLS(s.TLSCert.String(), s.TLSKey.String(), "", log)
+	}
+	return config, err
+}
+
+// nodeTLS is nil if the nodes' ports need none.
+func (s *GatewaySettings) nodeTLS() (*tls.Config, error) {
+	if !s.TLS && s.TLSCA == "" {
+		return nil, nil
+	}
+	return auth.ClientTLS(s.TLSCA.String())
+}

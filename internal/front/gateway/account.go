@@ -1,0 +1,205 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+)
+
+// login is who a client is to the nodes.
+type login struct{ user, password string }
+
+// account is one login's view of the cluster, on one worker. Its links are logged in as
+// that user, so the nodes check each command's rights, and no login ever changes on a link.
+//
+// Every link follows the map, so the first node to hear of a failover is the one that tells
+// it. A link's push lists what has changed since the link's last version, and the account has
+// taken that version or a later one. So a push that is news brings the whole map up to date.
+type account struct {
+	*worker
+	login
+	clients int
+	links   []*link
+	trouble error // what last went wrong with one of them
+
+	version uint64
+	queues  []queue // by partition; nil until a node has given the map
+}
+
+func newAccount(w *worker, who login) *account {
+	a := &account{worker: w, login: who}
+	for _, addr := range w.cfg.Nodes {
+		a.linkTo(addr).seed = true
+	}
+	return a
+}
+
+func (a *account) join() {
+	if a.clients++; a.clients == 1 {
+		for _, l := range a.links {
+			if l.socket == nil {
+				l.task.Post()
+			}
+		}
+	}
+}
+
+func (a *account) leave() { a.clients-- }
+
+// idle reports that no link is worth dialling. Writes that were given up on can wait for the next client, which will queue behind them.
+func (a *account) idle() bool { return a.clients == 0 }
+
+func (a *account) linkTo(addr string) *link {
+	if i := slices.IndexFunc(a.links, func(l *link) bool { return l.addr == addr }); i >= 0 {
+		return a.links[i]
+	}
+	l := newLink(a, addr)
+	a.links = append(a.links, l)
+	return l
+}
+
+func (a *account) forget(l *link) {
+	a.links = slices.DeleteFunc(a.links, func(other *link) bool { return other == l })
+}
+
+func (a *account) queueFor(slot int) *queue { return &a.queues[slot*len(a.queues)/partmap.Slots] }
+
+func (a *account) queueOf(tag uint64) *queue {
+	if p := int(tag % (1 << partitionBits)); p < len(a.queues) {
+		return &a.queues[p]
+	}
+	return nil
+}
+
+// waitingFor returns the queues that have requests for a link.
+func (a *account) waitingFor(l *link) (queues []*queue) {
+	for i := range a.queues {
+		if q := &a.queues[i]; q.link == l && q.head != nil {
+			queues = append(queues, q)
+		}
+	}
+	return queues
+}
+
+// lostFollower lets the version go back if no node that is left has reached it. Otherwise a
+// cluster that has been restored or made anew, and so counts from 1 again, would never be believed.
+func (a *account) lostFollower() {
+	if slices.ContainsFunc(a.links, func(l *link) bool { return l.version >= a.version }) {
+		return
+	}
+	a.version = 0
+	for _, l := range a.links {
+		if l.version != 0 {
+			l.follow()
+		}
+	}
+}
+
+// learn takes what a node has said of the map, and sends again what was on its way to a former active.
+func (a *account) learn(from *link, reply []byte) error {
+	news, ok := parseActives(reply)
+	if !ok {
+		return errors.New("the node's map makes no sense")
+	}
+	from.version = news.version
+	fresh := news.version > a.version
+	if fresh && news.partitions != len(a.queues) {
+		if news.listed != news.partitions {
+			return errors.New("the node is of another cluster")
+		}
+		a.repartition(news.partitions)
+	}
+	if news.partitions != len(a.queues) {
+		return nil
+	}
+	a.version = max(a.version, news.version)
+	var ready []*queue
+	for _, node := range news.nodes {
+		for _, p := range node.partitions {
+			q := &a.queues[p]
+			if fresh && q.link.addr != node.addr {
+				q.move(a.linkTo(node.addr))
+				q.link.hurry()
+			} else if q.link != from || node.addr != from.addr {
+				continue
+			}
+			// It has moved, or its active now knows what it is, which is the likeliest end of a refusal.
+			if q.resumeAt, q.pause = 0, 0; q.unsent != nil {
+				ready = append(ready, q)
+			}
+		}
+	}
+	sendOldestFirst(ready)
+	return nil
+}
+
+func (q *queue) move(to *link) {
+	q.rewind()
+	q.link.partitions--
+	q.link = to
+	to.partitions++
+}
+
+// repartition starts on a cluster with so many partitions. Requests to an earlier one are left to time out.
+func (a *account) repartition(partitions int) {
+	nowhere := new(link)
+	for i := range a.queues {
+		a.queues[i].move(nowhere)
+	}
+	a.queues = make([]queue, partitions)
+	for p := range a.queues {
+		a.queues[p] = queue{account: a, partition: p, link: nowhere}
+	}
+}
+
+// actives is a reply of CLUSTER FOLLOW, or one of its pushes.
+type actives struct {
+	version            uint64
+	partitions, listed int
+	nodes              []activeNode
+}
+
+type activeNode struct {
+	addr       string
+	partitions []int
+}
+
+// parseActives reads a whole reply.
+func parseActives(b []byte) (news actives, ok bool) {
+	ok = true
+	next := func() (e resp.Element) {
+		var whole bool
+		e, b, whole = resp.CutElement(b)
+		ok = ok && whole
+		return e
+	}
+	number := func() uint64 {
+		n, valid := once.Number(next().Text)
+		ok = ok && valid
+		return n
+	}
+	for range next().Len / 2 {
+		switch string(next().Text) {
+		case "version":
+			news.version = number()
+		case "partitions":
+			news.partitions = int(min(number(), partmap.Slots))
+		case "actives":
+			for range next().Len {
+				count, node := next().Len-1, activeNode{addr: string(next().Text)}
+				for range count {
+					p := number()
+					ok = ok && p < uint64(news.partitions)
+					node.partitions = append(node.partitions, int(p))
+				}
+				news.nodes, news.listed = append(news.nodes, node), news.listed+count
+			}
+		default:
+			_, b, _ = cutReply(b)
+		}
+	}
+	return news, ok && news.partitions > 0
+}

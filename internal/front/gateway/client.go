@@ -1,0 +1,324 @@
+package gateway
+
+import (
+	"container/list"
+	"time"
+
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+)
+
+const (
+	// turnCommands is how many commands a client starts before the others get a turn.
+	turnCommands = 512
+	// Input is read ahead of its turn up to readAheadBytes, which shows in time that a client has gone.
+	// Many clients send a whole pipeline before they read a reply, so from those up to maxAheadBytes are taken.
+	readAheadBytes, maxAheadBytes = 16 << 10, 128 << 20
+	// corkTime is the longest that a reply waits for those of the commands that came with it, so that they share a write.
+	corkTime = 10 * time.Millisecond
+	// stallTime is how long a client may leave a reply unread, or a large request unfinished.
+	stallTime = time.Minute
+	// Closing on unread input resets the connection, which may destroy the last replies. So a client that
+	// is still sending is closed once it has paused for quietTime, or after lingerTime.
+	quietTime, lingerTime = 250 * time.Millisecond, 5 * time.Second
+	// authTime and authBytes are all that a connection gets until it has logged in.
+	authTime, authBytes = 10 * time.Second, 32 << 10
+)
+
+// client is one connection. It reads commands, starts them, and writes their replies.
+type client struct {
+	worker *worker
+	task   *loop.Task
+	socket *loop.Socket
+	out    outbox
+	parser resp.Parser
+	state  *command.Client
+	replies
+
+	account *account // nil until it has logged in
+	multi   transaction
+	desk    desk
+	call    command.Call
+
+	touched bool
+	// stalled says that a whole command may be left in the input, and backlogSince since when that has been so.
+	stalled      bool
+	backlogSince host.Instant
+	// busy says that another thread is working for the next command, and compiled that it has.
+	busy, compiled bool
+	compileErr     error
+
+	heardAt, wroteAt, corkedAt host.Instant
+	charged                    int64
+	stranger                   *list.Element
+	strangeBytes               int
+
+	// closingSince is when it was last allowed to start a command, or 0. It lingers if it has sent more since.
+	closingSince host.Instant
+	lingers      bool
+	gone, closed bool
+}
+
+func newClient(w *worker, p *port, id uint64, addr string) *client {
+	c := &client{worker: w, desk: desk{port: p}, replies: replies{replyBytes: firstReplyBytes}}
+	c.state = command.NewClient(id, addr, p.addr, p.NowMs(), w.cfg.Users().Authenticate(auth.DefaultUser, ""))
+	c.call = command.Call{Out: &c.out.Writer, Client: c.state, Server: &c.desk}
+	c.task = w.NewTask(c.run)
+	return c
+}
+
+func (c *client) attach(conn host.Conn) {
+	if c.closed {
+		_ = conn.Close()
+		return
+	}
+	var err error
+	if c.socket, err = c.task.Attach(conn); err != nil {
+		c.close()
+		return
+	}
+	c.heardAt = c.worker.now
+	c.noteLogin()
+}
+
+// noteLogin moves the client to the account of its user.
+func (c *client) noteLogin() {
+	var now *account
+	if c.state.Rights != 0 {
+		now = c.worker.account(login{c.state.Labels().User, c.desk.password})
+		c.worker.roster.recognize(c)
+		now.join()
+	}
+	if c.account != nil {
+		c.account.leave()
+	}
+	if c.account != now {
+		c.multi.breakWatches() // they are on the other account's links
+	}
+	c.account = now
+}
+
+func (c *client) run() {
+	if c.closed || c.socket == nil {
+		return
+	}
+	if c.listen(); c.gone {
+		c.abandon(host.Never)
+	} else {
+		c.abandon(c.worker.now)
+	}
+	c.process()
+	c.touch()
+}
+
+// listen reads what has come, as far as it is wanted. It reads on to the end
+// of a short input, so that nothing is started for a client that has already gone.
+func (c *client) listen() {
+	if c.closingSince != 0 {
+		c.socket.Take(len(c.socket.Input()))
+	}
+	for wanted := !c.stalled; !c.gone && (wanted || c.socket.Unread() && len(c.socket.Input()) < readAheadBytes); wanted = false {
+		heard, err := c.socket.Fill()
+		if c.gone = err != nil; heard && c.state.Rights != 0 {
+			c.heardAt, c.lingers = c.worker.now, c.closingSince != 0
+		}
+	}
+	if c.stalled && c.out.blocked && c.state.Rights != 0 && c.socket.InputBytes() < maxAheadBytes {
+		c.socket.ReadAhead()
+	}
+}
+
+// process starts commands until one has to wait.
+func (c *client) process() {
+	wasStalled := c.stalled
+	if c.stalled = c.closingSince == 0 && !c.startCommands(); c.stalled {
+		return
+	}
+	if c.tail != nil {
+		c.tail.endsBatch = true
+	}
+	if !c.socket.Unread() {
+		c.backlogSince = 0
+	} else if wasStalled {
+		c.task.Post() // the socket does not tell again of input that came meanwhile
+	}
+}
+
+// startCommands reports whether it got to the end of the input.
+func (c *client) startCommands() (drained bool) {
+	if c.backlogSince == 0 {
+		c.backlogSince = c.worker.now
+	}
+	for n := 0; c.closingSince == 0; n++ {
+		if c.worker.draining.Load() && !c.multi.begun() {
+			c.stopReading()
+			break
+		}
+		if len(c.socket.Input()) == 0 {
+			break
+		}
+		if !c.hasRoom() {
+			return false
+		}
+		if n == turnCommands {
+			c.task.Post()
+			return false
+		}
+		if c.parser.Limits = resp.Default; c.state.Rights == 0 {
+			c.parser.Limits = resp.Unauthenticated
+		}
+		args, size, err := c.parser.Parse(c.socket.Input())
+		switch {
+		case err != nil:
+			c.hangUp(err.Error())
+		case size == 0:
+			return true
+		case c.state.Rights == 0 && c.strangeBytes+size > authBytes:
+			c.hangUp(command.ErrTextNoAuth)
+		case len(args) > 0 && !c.dispatch(args):
+			return false
+		default:
+			c.socket.Take(size)
+			if c.strangeBytes += size; c.state.Rights != 0 {
+				c.strangeBytes = 0
+			}
+		}
+	}
+	return true
+}
+
+func (c *client) hangUp(why string) {
+	start := len(c.out.Buf)
+	c.out.Error(why)
+	c.keepInOrder(start)
+	c.stopReading()
+	c.lingers = c.state.Rights != 0
+}
+
+// stopReading closes the connection once the commands that have begun are answered.
+func (c *client) stopReading() {
+	if c.closingSince == 0 && !c.closed {
+		c.closingSince = c.worker.now
+		c.task.Post()
+	}
+}
+
+func (c *client) touch() {
+	if !c.touched {
+		c.touched, c.worker.touchedClients = true, append(c.worker.touchedClients, c)
+	}
+}
+
+// finish writes what the round has gathered, and enforces the limits.
+func (c *client) finish() {
+	if c.touched = false; c.closed {
+		return
+	}
+	now, hadRoom := c.worker.now, c.hasRoom()
+	if c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {
+		c.close()
+		return
+	}
+	if c.stalled && !hadRoom && c.hasRoom() {
+		c.task.Post()
+	}
+	deadline := c.deadline()
+	if now >= deadline {
+		c.close()
+		return
+	}
+	if c.head != nil {
+		deadline = min(deadline, c.head.due)
+	}
+	c.task.RunBy(min(deadline, c.out.shrink(now)))
+	c.charge(c.heldBytes + c.multi.bytes() + cap(c.out.Buf) + c.socket.InputBytes())
+}
+
+func (c *client) flush(now host.Instant) error {
+	if c.out.unsent() == 0 {
+		return nil
+	}
+	if !c.out.blocked {
+		c.wroteAt = now
+	}
+	if more := c.head != nil || c.stalled; more && !c.batchEnded && !c.out.blocked && c.out.unsent() < keptOutBytes/2 {
+		if c.corkedAt == 0 {
+			c.corkedAt = now
+		}
+		if until := c.corkedAt.Add(corkTime); now < until && !c.gone {
+			c.task.RunBy(until)
+			return nil
+		}
+	}
+	n, err := c.out.flush(c.socket, now)
+	if c.corkedAt, c.batchEnded = 0, false; n > 0 {
+		c.wroteAt = now
+	}
+	return err
+}
+
+// deadline is when to close the connection, if nothing happens first.
+func (c *client) deadline() host.Instant {
+	switch idle := c.worker.cfg.IdleTimeout; {
+	case c.closingSince != 0 && c.head == nil && c.out.unsent() == 0:
+		if !c.lingers && len(c.socket.Input()) == 0 {
+			return 0
+		}
+		c.lingers = true
+		return min(max(c.heardAt, c.wroteAt).Add(quietTime), max(c.closingSince, c.wroteAt).Add(lingerTime))
+	case c.state.Rights == 0:
+		return c.heardAt.Add(authTime)
+	case c.out.blocked:
+		return c.wroteAt.Add(stallTime)
+	case c.head != nil || c.stalled:
+	case len(c.socket.Input()) > smallBytes:
+		return max(c.heardAt, c.wroteAt).Add(stallTime)
+	case idle > 0:
+		return max(c.heardAt, c.wroteAt).Add(idle)
+	}
+	return host.Never
+}
+
+// charge tells the budget what the client holds, in steps of smallBytes.
+func (c *client) charge(bytes int) {
+	if charged := int64(bytes &^ (smallBytes - 1)); charged != c.charged {
+		c.charged = charged
+		switch greediest := c.worker.budget.charge(c, charged); greediest {
+		case nil:
+		case c:
+			c.shed()
+		default:
+			greediest.worker.Do(greediest.shed)
+		}
+	}
+}
+
+func (c *client) shed() {
+	if !c.closed {
+		c.worker.counts.shed.Add(1)
+		c.worker.cfg.Log.Warn("closing the client that holds the most, since clients hold too much memory", "client", c.state.Addr, "bytes", c.charged)
+		c.close()
+	}
+}
+
+func (c *client) close() {
+	if c.closed {
+		return
+	}
+	c.closed, c.gone = true, true
+	c.abandon(host.Never)
+	c.multi.reset(c.worker)
+	if c.account != nil {
+		c.account.leave()
+	}
+	if c.socket != nil {
+		c.socket.Close()
+	}
+	c.socket, c.out = nil, outbox{}
+	c.task.StopTimer()
+	c.charge(0)
+	c.worker.roster.remove(c)
+}

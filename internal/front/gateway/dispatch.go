@@ -1,0 +1,205 @@
+package gateway
+
+import (
+	"strings"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
+)
+
+const (
+	errTooLarge   = "ERR the request is too large: through a gateway it holds less than 32 MiB and 1,048,568 arguments, its scripts included"
+	errNodesOnly  = "ERR a gateway does not serve this command: send it to a node"
+	errStandalone = "ERR This instance has cluster support disabled"
+)
+
+// step is a command that has been looked up.
+type step struct {
+	spec *command.Spec
+	args [][]byte
+	// slot is that of its keys, or -1 if it has none, or badKeys says why they have no one slot.
+	slot    int
+	badKeys string
+}
+
+// handlers run the table's Session commands that a gateway serves. Each writes a reply or starts a request.
+var handlers = map[string]func(*client, *step){
+	"multi": (*client).startMulti, "exec": (*client).exec, "discard": (*client).discard,
+	"watch": (*client).watch, "unwatch": (*client).unwatch, "quit": (*client).quit, "reset": (*client).reset,
+	"cluster|follow": func(c *client, _ *step) { command.Actives(&c.call) }, // the map that it shows never changes
+}
+
+// dispatch starts a command, or reports false if it has to wait. It is then parsed and offered again, so waiting keeps no state.
+func (c *client) dispatch(args [][]byte) (started bool) {
+	spec, why := command.Lookup(args)
+	st := step{spec: spec, args: args, slot: -1}
+	if spec != nil {
+		if spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "watch" {
+			st.slot, st.badKeys = spec.Slot(args)
+		}
+		if c.account != nil && !c.gone && c.mustWait(&st) {
+			return false
+		}
+		why = c.state.Admit(spec)
+	}
+	start := len(c.out.Buf)
+	if why == "" {
+		c.perform(&st)
+	} else {
+		c.multi.spoil()
+		c.state.Refused(args)
+		c.out.Error(why)
+	}
+	if c.compiled = false; len(c.out.Buf) > start {
+		c.keepInOrder(start)
+	}
+	return true
+}
+
+// mustWait reports whether a command cannot start yet, and if so arranges for it to be offered again.
+func (c *client) mustWait(st *step) bool {
+	spec := st.spec
+	switch {
+	case spec.Scope != command.Keyed && c.compiles(st):
+		return true
+	case c.multi.open && spec.Scope != command.Session:
+		return false
+	case spec.Scope == command.Local && spec.Name != "time" || spec.Name == "reset":
+		// These may change the account, whose queues keep the order.
+		return spec.NoAuth && c.waitFor(c.unanswered())
+	case c.account.queues == nil:
+		return spec.Name != "quit" && c.awaitsMap()
+	case spec.Name == "exec":
+		return c.multi.open && c.multi.request.verb == once.Write && c.waitFor(c.readsAhead(c.account.queueFor(c.anySlot(c.multi.slot()))))
+	case !spec.Write:
+		return false
+	case st.badKeys != "" || spec.Scope == command.Sweep:
+		return c.waitFor(c.readsAhead(nil))
+	}
+	q := c.account.queueFor(c.anySlot(st.slot))
+	return (q.reads > 0 || c.gathers > 0) && c.waitFor(c.readsAhead(q))
+}
+
+// awaitsMap looks again soon, unless the client has waited long enough.
+func (c *client) awaitsMap() bool {
+	now := c.worker.now
+	waited := now.Sub(c.backlogSince)
+	if waited >= c.worker.cfg.Timeout {
+		return false
+	}
+	c.task.RunBy(now.Add(min(time.Millisecond+waited/8, c.worker.cfg.Timeout-waited)))
+	return true
+}
+
+// anySlot gives the commands that have no keys a slot, so that different clients' go to different nodes.
+func (c *client) anySlot(slot int) int {
+	if slot < 0 {
+		const oddStride = 6151
+		return int(c.state.ID * oddStride % partmap.Slots)
+	}
+	return slot
+}
+
+// perform is given a command that the client may run.
+func (c *client) perform(st *step) {
+	spec := st.spec
+	switch c.call.Args = st.args; {
+	case c.multi.open && !endsTransaction(spec):
+		c.enqueue(st)
+	case spec.Scope == command.Keyed && st.badKeys == "":
+		c.forward(st)
+	case c.desk.topology.Standalone && spec.Group() == "cluster":
+		c.out.Error(errStandalone)
+	case c.compiled && c.compileErr != nil:
+		c.out.Error("ERR " + c.compileErr.Error())
+	case spec.Scope == command.Local && spec.Name != "time": // which is the cluster's, so that all clients share a clock
+		if spec.Run(&c.call); spec.NoAuth {
+			c.noteLogin()
+		}
+	case spec.Scope == command.Sweep:
+		c.sweep(st)
+	case spec.Scope == command.Session && handlers[spec.Name] != nil:
+		handlers[spec.Name](c, st)
+	case spec.Scope == command.Session:
+		c.out.Error(errNodesOnly)
+	case st.badKeys == command.ErrTextCrossSlot && spreads[spec.Name] != nil:
+		c.spread(st)
+	case st.badKeys != "":
+		c.out.Error(st.badKeys)
+	default:
+		c.forward(st)
+	}
+}
+
+func verbOf(writes bool) once.Verb {
+	if writes {
+		return once.Write
+	}
+	return once.Read
+}
+
+// forward sends one command to its partition.
+func (c *client) forward(st *step) {
+	r := c.worker.newRequest(verbOf(st.spec.Write))
+	if st.spec.Scope == command.Script && !c.noteScript(r, st) {
+		c.worker.recycle(r)
+		c.out.Error(errNoScript)
+		return
+	}
+	r.addCommand(st.args)
+	c.start(r, st.slot)
+}
+
+// start queues a request, or else drops it and writes an error.
+func (c *client) start(r *request, slot int) {
+	why := c.unreachable()
+	if why == "" {
+		q := c.account.queueFor(c.anySlot(slot))
+		switch {
+		case r.args > once.MaxArgs || len(r.buf)+r.sourceBytes() > once.MaxBytes:
+			why = errTooLarge
+		case q.late && c.worker.now.Sub(c.backlogSince) >= c.worker.cfg.Timeout:
+			why = errUnavailable // it has waited its time in a long pipeline, which would otherwise take one timeout after another
+		default:
+			c.await(r)
+			q.add(r)
+			return
+		}
+	}
+	r.settleWatches()
+	c.worker.recycle(r)
+	c.refuse(why)
+}
+
+// unreachable returns the error for a command that needs the cluster, if none can start.
+func (c *client) unreachable() string {
+	switch a := c.account; {
+	case c.gone:
+		return errGone
+	case a.queues != nil:
+		return ""
+	case a.trouble != nil:
+		return "UNAVAILABLE The gateway has no map of the cluster: " + strings.TrimPrefix(a.trouble.Error(), "CLUSTERDOWN ")
+	}
+	return "UNAVAILABLE The gateway has no map of the cluster: no node has answered"
+}
+
+func (c *client) refuse(text string) {
+	c.count(text)
+	c.out.Error(text)
+}
+
+func (c *client) quit(*step) {
+	c.out.OK()
+	c.stopReading()
+}
+
+func (c *client) reset(*step) {
+	c.multi.reset(c.worker)
+	c.state.Reset()
+	c.noteLogin()
+	c.out.Proto = 2
+	c.out.Simple("RESET")
+}

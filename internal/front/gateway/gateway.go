@@ -1,0 +1,219 @@
+// Package gateway shows a cluster as one Redis server, and hides its failovers.
+//
+// A gateway keeps nothing that must survive it. Each of its workers is an event loop that shares
+// no request with another, and has these parts:
+//
+//	client ─┐            ┌─ queue (partition 0) ─┬─ link ── node
+//	client ─┼─ account ──┼─ queue (partition 1) ─┘
+//	client ─┘  (a user)  └─ queue (partition 2) ─── link ── node
+//
+// A client turns each command into a request, and gives the replies in the order of the commands.
+// An account holds one user's links, and the map that they push. A queue holds one partition's requests
+// until they are answered, and sends them again wherever the partition goes; queue.go says why that is safe.
+// Nothing is written to a socket until the end of the loop's round, so that one write carries all that the round gave it.
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/script"
+	"example.com/baton/internal/platform/host"
+)
+
+// The defaults of a Config.
+const (
+	// DefaultTimeout outlasts a failover under overload, and is under the 2 s that Jedis waits, and go-redis's 3 s.
+	DefaultTimeout        = 1800 * time.Millisecond
+	DefaultMaxConnections = 16000
+	DefaultBufferBytes    = 512 << 20
+)
+
+// stuckTime is how long a worker may take to answer a health check.
+const stuckTime = 5 * time.Second
+
+// Config is a gateway's settings. Only Nodes is required.
+type Config struct {
+	// Nodes are the client addresses of some of the cluster's nodes.
+	Nodes []string
+	// Addr and ClusterAddr are where clients reach the two ports, and TLS says that those need it.
+	Addr, ClusterAddr string
+	TLS               bool
+	// Users returns who may log in now. A client's password is checked here, and then used on its links.
+	Users func() auth.Users
+
+	Workers, MaxConnections int
+	// Timeout is how long a command waits for its partition.
+	Timeout     time.Duration
+	IdleTimeout time.Duration
+	// BufferBytes bounds the memory of all clients together, past the little that each may hold.
+	BufferBytes int64
+
+	Version   string
+	ProcessID int
+	Log       *slog.Logger
+}
+
+func (c *Config) fillDefaults() {
+	if c.Users == nil {
+		c.Users = func() auth.Users { return nil }
+	}
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	c.Workers = max(c.Workers, 1)
+	if c.MaxConnections == 0 {
+		c.MaxConnections = DefaultMaxConnections
+	}
+	if c.Timeout == 0 {
+		c.Timeout = DefaultTimeout
+	}
+	if c.BufferBytes == 0 {
+		c.BufferBytes = DefaultBufferBytes
+	}
+}
+
+// Gateway is a running gateway. It is safe for concurrent use.
+type Gateway struct {
+	cfg       Config
+	host      host.Host
+	began     host.Instant
+	listeners []host.Listener
+	workers   []*worker
+
+	scripts  script.Cache
+	guard    auth.Guard
+	roster   roster
+	budget   budget
+	accepted atomic.Uint64
+	linksUp  atomic.Int64
+	draining atomic.Bool
+}
+
+// Start serves plain as one Redis server, and cluster, unless that is nil, as a cluster of one node.
+// It does not wait for the nodes, and does not use the host's disk.
+func Start(h host.Host, cfg Config, plain, cluster host.Listener) (*Gateway, error) {
+	if len(cfg.Nodes) == 0 {
+		return nil, errors.New("a gateway needs the address of a node")
+	}
+	cfg.fillDefaults()
+	g := &Gateway{cfg: cfg, host: h, began: h.Now()}
+	g.roster.limit, g.budget.limit = cfg.MaxConnections, cfg.BufferBytes
+	for range cfg.Workers {
+		w, err := startWorker(g)
+		if err != nil {
+			g.Stop()
+			return nil, err
+		}
+		g.workers = append(g.workers, w)
+	}
+	g.serve(plain, newPlainPort(g))
+	if cluster != nil {
+		g.serve(cluster, newClusterPort(g))
+	}
+	return g, nil
+}
+
+func (g *Gateway) serve(l host.Listener, p *port) {
+	g.listeners = append(g.listeners, l)
+	g.host.Go(func() {
+		for {
+			conn, err := l.Accept()
+			if err != nil {
+				return
+			}
+			g.welcome(conn, p)
+		}
+	})
+}
+
+func (g *Gateway) welcome(conn host.Conn, p *port) {
+	id := g.accepted.Add(1)
+	c := newClient(g.workers[id%uint64(len(g.workers))], p, id, conn.RemoteAddr().String())
+	room, ousted := g.roster.seat(c)
+	if ousted != nil {
+		ousted.worker.Do(ousted.close)
+	}
+	if room {
+		c.worker.Do(func() { c.attach(conn) })
+		return
+	}
+	conn.SetTimeout(10 * time.Millisecond)
+	_, _ = conn.Write([]byte("-ERR max number of clients reached\r\n"))
+	_ = conn.Close()
+}
+
+// UsersChanged closes the connections whose users have lost a right. Call it when Config.Users has a new answer.
+func (g *Gateway) UsersChanged() {
+	for _, c := range g.roster.all() {
+		c.worker.Do(func() {
+			if c.state.LostRights(g.cfg.Users()) {
+				c.stopReading()
+			}
+		})
+	}
+}
+
+// Drain takes no more connections, closes each one once what it has begun is answered, and stops.
+// It leaves no command in doubt that the timeout would not have.
+func (g *Gateway) Drain() {
+	g.draining.Store(true)
+	g.stopListening()
+	for _, c := range g.roster.all() {
+		c.task.Post()
+	}
+	// One timeout for a client to end its transaction, and one for the answer.
+	for until := g.host.Now().Add(2*g.cfg.Timeout + quietTime); g.roster.count() > 0 && g.host.Now() < until; {
+		g.host.Sleep(5 * time.Millisecond)
+	}
+	g.Stop()
+}
+
+// Stop closes every connection at once.
+func (g *Gateway) Stop() {
+	g.stopListening()
+	for _, w := range g.workers {
+		w.Stop()
+	}
+}
+
+func (g *Gateway) stopListening() {
+	for _, l := range g.listeners {
+		_ = l.Close()
+	}
+}
+
+// Healthy fails if a worker hangs, which only a restart mends. It blocks until each has answered.
+func (g *Gateway) Healthy() error {
+	for i, w := range g.workers {
+		answered := g.host.NewSignal()
+		if w.Do(answered.Notify); !answered.Wait(stuckTime) {
+			return fmt.Errorf("worker %d has not answered for %s", i, stuckTime)
+		}
+	}
+	return nil
+}
+
+// Ready fails if clients should be sent to another gateway. It may block.
+func (g *Gateway) Ready() (err error) {
+	switch {
+	case g.draining.Load():
+		return errors.New("the gateway is draining")
+	case g.linksUp.Load() > 0:
+		return nil
+	case g.cfg.Users().Open():
+		return errors.New("no node has answered")
+	}
+	// Links need a client's password, so there may be none for want of clients.
+	for _, addr := range g.cfg.Nodes {
+		var conn host.Conn
+		if conn, err = g.host.Dial(addr, dialTime); err == nil {
+			return conn.Close()
+		}
+	}
+	return fmt.Errorf("no node can be reached: %w", err)
+}

@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"bytes"
+
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+)
+
+// merger makes one reply of those to a command's parts.
+type merger interface {
+	// add takes a part's reply, which is no error. If it returns false, the parts that have not begun are dropped.
+	add(g *gather, part int, reply []byte) (more bool)
+	finish(w *resp.Writer)
+}
+
+// gather runs a command as several requests, each atomic by itself. The client starts
+// no later command until all have been queued, which keeps its order in each partition.
+type gather struct {
+	merger
+	client *client
+	whole  *request
+
+	parts         []part
+	begun, flying int
+	width         int // how many may be queued at once
+
+	bytes   int    // that the merger holds
+	failure []byte // the first error
+	changed bool   // a part has written, or may have
+}
+
+type part struct {
+	*request // nil once it is done
+	queue    *queue
+}
+
+func (c *client) newGather(writes bool, width int, m merger) *gather {
+	g := &gather{merger: m, client: c, whole: c.worker.newRequest(verbOf(writes)), width: width}
+	g.whole.gather = g
+	return g
+}
+
+func (g *gather) addPart(q *queue, args [][]byte) {
+	c := g.client
+	r := c.worker.newRequest(g.whole.verb)
+	r.client, r.gather, r.index = c, g, len(g.parts)
+	r.addCommand(args)
+	g.parts, c.heldBytes = append(g.parts, part{r, q}), c.heldBytes+requestBytes+len(r.buf)
+}
+
+func (g *gather) start() {
+	c := g.client
+	c.await(g.whole)
+	c.gathers++
+	if g.begin(); g.begun < len(g.parts) {
+		c.waitFor(g.whole)
+	}
+}
+
+// begin queues as many parts as may be. Each one that it queues shows progress, and so renews the time limit.
+func (g *gather) begin() {
+	w := g.client.worker
+	for ; g.begun < len(g.parts) && g.flying < g.width; g.begun, g.flying = g.begun+1, g.flying+1 {
+		p := g.parts[g.begun]
+		g.whole.due = w.now.Add(w.cfg.Timeout)
+		p.proto, p.due = g.whole.proto, g.whole.due
+		p.queue.add(p.request)
+	}
+}
+
+// hold charges the client for what the merger keeps, and reports whether that is still within bounds.
+func (g *gather) hold(bytes int) bool {
+	g.bytes, g.client.heldBytes = g.bytes+bytes, g.client.heldBytes+bytes
+	g.client.touch()
+	return g.bytes <= maxGatheredBytes
+}
+
+// take is given each part that has begun, with its reply.
+func (g *gather) take(r *request, reply []byte) {
+	more, failed := false, reply[0] == '-'
+	if !failed {
+		more = g.add(g, r.index, reply)
+	} else if g.failure == nil {
+		g.failure = bytes.Clone(reply)
+	}
+	g.changed = g.changed || r.verb == once.Write && (!failed || bytes.HasPrefix(reply, []byte("-UNKNOWN")))
+	g.drop(r.index)
+	if g.flying--; more && g.failure == nil {
+		g.begin()
+	} else {
+		for ; g.begun < len(g.parts); g.begun++ {
+			g.drop(g.begun)
+		}
+	}
+	if g.flying == 0 {
+		g.end()
+	}
+}
+
+func (g *gather) drop(i int) {
+	c, r := g.client, g.parts[i].request
+	c.heldBytes -= requestBytes + len(r.buf)
+	c.worker.recycle(r)
+	g.parts[i].request = nil
+}
+
+func (g *gather) end() {
+	c := g.client
+	c.gathers, c.heldBytes = c.gathers-1, c.heldBytes-g.bytes
+	switch {
+	case g.failure != nil && g.changed:
+		c.fail(g.whole, errInPart)
+	case g.failure != nil:
+		c.fail(g.whole, string(g.failure[1:len(g.failure)-2]))
+	default:
+		w := resp.Writer{Proto: int(g.whole.proto)}
+		g.finish(&w)
+		c.answer(g.whole, w.Buf)
+	}
+}
+
+// abandon gives up on the parts that are left, which ends the whole.
+func (g *gather) abandon() {
+	for i := range g.parts {
+		if r := g.parts[i].request; r != nil {
+			g.client.withdraw(r)
+		}
+	}
+}

@@ -1,0 +1,320 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+)
+
+const (
+	dialTime = time.Second
+	// A link that fails is dialled again after a pause, which doubles. A node with no partitions is in less of a hurry.
+	firstRedial, longestRedial, longestIdleRedial = 5 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
+	// A link that owes answers is pinged after pingTime of silence, and closed after silentTime more. That mends
+	// a connection that has died by itself. A node's failure needs no timing here, since the map tells of it.
+	pingTime, silentTime = 250 * time.Millisecond, time.Second
+	// refollowTime is how soon a node that has no map is asked again.
+	refollowTime = 20 * time.Millisecond
+	// maxLinkOutBytes is how far requests are copied ahead of the socket. The rest wait in their queues.
+	maxLinkOutBytes = 1 << 20
+)
+
+var errSilent = errors.New("the node does not answer")
+
+// link is an account's connection to one node, which it dials again for as long as it is wanted.
+type link struct {
+	account    *account
+	addr       string
+	task       *loop.Task
+	seed       bool
+	partitions int // whose active the node is
+
+	dialing  bool
+	redialAt host.Instant
+	redial   time.Duration
+	trouble  error // why it last failed, if it has not been up since
+
+	socket  *loop.Socket // nil while it is down
+	out     outbox
+	touched bool
+	// up says that the node has taken the login, and has answered the request for its map.
+	up, greeted bool
+	congested   bool // a queue has found out full
+	flying      int
+
+	// version is the last of the map that the node has told of, or 0 while it is not being followed.
+	version    uint64
+	refollowAt host.Instant
+
+	quietSince host.Instant // 0 while no answer is owed
+	pinged     bool
+}
+
+func newLink(a *account, addr string) *link {
+	l := &link{account: a, addr: addr}
+	l.task = a.NewTask(l.run)
+	return l
+}
+
+func (l *link) run() {
+	if l.socket == nil {
+		l.dial()
+		return
+	}
+	if err := l.listen(); err != nil {
+		l.fail(err)
+		return
+	}
+	if now := l.account.now; 0 < l.refollowAt && l.refollowAt <= now {
+		l.follow()
+	} else if l.refollowAt != 0 {
+		l.task.RunBy(l.refollowAt)
+	}
+	l.touch()
+}
+
+func (l *link) dial() {
+	a := l.account
+	switch {
+	case l.dialing:
+	case l.partitions == 0 && !l.seed:
+		a.forget(l)
+	case a.idle():
+	case a.now < l.redialAt:
+		l.task.RunBy(l.redialAt)
+	default:
+		l.dialing = true
+		a.host.Go(func() {
+			conn, err := a.host.Dial(l.addr, dialTime)
+			a.Do(func() { l.greet(conn, err) })
+		})
+	}
+}
+
+func (l *link) greet(conn host.Conn, err error) {
+	if l.dialing = false; err == nil {
+		l.socket, err = l.task.Attach(conn)
+	}
+	if err != nil {
+		l.fail(err)
+		return
+	}
+	hello := []string{"HELLO", "3", "SETNAME", "gateway"}
+	if who := l.account.login; who.password != "" {
+		hello = append(hello, "AUTH", who.user, who.password)
+	}
+	l.command(hello...)
+	l.follow()
+}
+
+// hurry dials a link that is down without waiting out its pause.
+func (l *link) hurry() {
+	if l.socket == nil {
+		l.redial, l.redialAt = 0, 0
+		l.task.Post()
+	}
+}
+
+// fail closes the link. Its queues send everything again once it is back, or their partitions have moved.
+func (l *link) fail(why error) {
+	a := l.account
+	if l.socket != nil {
+		l.socket.Close()
+	}
+	if l.up {
+		a.linksUp.Add(-1)
+		a.counts.linksLost.Add(1)
+	}
+	if l.trouble == nil {
+		a.cfg.Log.Warn("no link to a node", "node", l.addr, "user", a.user, "error", why)
+	}
+	longest := longestRedial
+	if l.partitions == 0 {
+		longest = longestIdleRedial
+	}
+	l.trouble, a.trouble, l.redialAt, l.redial = why, why, a.now.Add(l.redial), min(max(2*l.redial, firstRedial), longest)
+	followed := l.version != 0
+	l.socket, l.out, l.up, l.greeted, l.version, l.refollowAt, l.quietSince, l.pinged = nil, outbox{}, false, false, 0, 0, 0, false
+	for _, q := range a.waitingFor(l) {
+		q.rewind()
+	}
+	if followed {
+		a.lostFollower()
+	}
+	l.task.Post()
+}
+
+func (l *link) takesRequests() bool {
+	if l.up && l.out.unsent() >= maxLinkOutBytes {
+		l.congested = true
+		return false
+	}
+	return l.up
+}
+
+// send writes a request under the tag that its queue has just given it.
+func (l *link) send(q *queue, r *request) {
+	h := once.Header{Verb: r.verb, Tag: r.tag, Partition: q.partition, Proto: int(r.proto), ID: q.id, Number: r.number, Floor: q.floor, Name: r.tag}
+	if r.verb == once.Watch {
+		r.watches[0].sent(q, r.tag)
+	}
+	l.out.Buf = host.AppendLong(h.Append(l.out.Buf, r.args), r.buf)
+	l.flying++
+	l.touch()
+}
+
+// unwatch ends a watch. It needs no queue and no answer: it follows the watch on the same link, and watches end with their link.
+func (l *link) unwatch(partition int, name uint64) {
+	if l.up {
+		h := once.Header{Verb: once.Unwatch, Tag: uint64(partition), Partition: partition}
+		l.out.Buf = once.AppendNumber(h.Append(l.out.Buf, 1), name)
+		l.touch()
+	}
+}
+
+func (l *link) command(words ...string) {
+	l.out.Strings(words...)
+	l.touch()
+}
+
+// follow asks for the whole map, and for its changes from then on.
+func (l *link) follow() {
+	l.version, l.refollowAt = 0, 0
+	l.command("CLUSTER", "FOLLOW", "0")
+}
+
+func (l *link) touch() {
+	if !l.touched {
+		l.touched, l.account.touchedLinks = true, append(l.account.touchedLinks, l)
+	}
+}
+
+// finish writes what the round has gathered, and watches for silence.
+func (l *link) finish() {
+	if l.touched = false; l.socket == nil {
+		return
+	}
+	now, wasFull := l.account.now, l.out.blocked
+	n, err := l.out.flush(l.socket, now)
+	if err != nil {
+		l.fail(err)
+		return
+	}
+	if n > 0 && wasFull { // the node is reading, if slowly
+		l.quietSince, l.pinged = 0, false
+	}
+	if l.congested && l.out.unsent() < maxLinkOutBytes/2 {
+		l.congested = false
+		sendOldestFirst(l.account.waitingFor(l))
+	}
+	l.task.RunBy(l.out.shrink(now))
+	l.mindSilence(now)
+}
+
+func (l *link) mindSilence(now host.Instant) {
+	if l.quietSince == 0 && l.up && l.flying == 0 {
+		return
+	}
+	if l.quietSince == 0 {
+		l.quietSince = now
+	}
+	patience := pingTime
+	if l.pinged {
+		patience = silentTime
+	}
+	switch due := l.quietSince.Add(patience); {
+	case now < due:
+		l.task.RunBy(due)
+	case l.pinged:
+		l.fail(errSilent)
+	default:
+		l.quietSince, l.pinged = now, true
+		l.command("PING")
+	}
+}
+
+// listen takes whatever the node has sent. It never waits for a client.
+func (l *link) listen() error {
+	heard, readErr := l.socket.Fill()
+	if heard {
+		l.quietSince, l.pinged = 0, false
+	}
+	var a once.Answer
+	for len(l.socket.Input()) > 0 {
+		input := l.socket.Input()
+		n, err := a.Cut(input)
+		if err != nil {
+			n, err = l.hear(input)
+		} else if q := l.account.queueOf(a.Tag); n > 0 && q != nil && q.link == l {
+			q.take(&a)
+		}
+		if err != nil {
+			return err
+		}
+		if n == 0 {
+			break
+		}
+		l.socket.Take(n)
+	}
+	return readErr
+}
+
+// hear takes a push, or the reply to a command that has no tag. It returns its length, or 0 if it is incomplete.
+func (l *link) hear(input []byte) (n int, err error) {
+	if bytes.IndexByte([]byte("%>+-"), input[0]) < 0 {
+		return 0, fmt.Errorf("the node's reply makes no sense: %q", input[:min(len(input), 32)])
+	}
+	reply, _, whole := cutReply(input)
+	if !whole {
+		return 0, nil
+	}
+	switch first, rest, _ := resp.CutElement(reply); {
+	case first.Kind == '-' && l.greeted && bytes.HasPrefix(first.Text, []byte("CLUSTERDOWN")):
+		l.refollowAt, l.account.trouble = l.account.now.Add(refollowTime), errors.New(string(first.Text))
+		l.comeUp()
+	case first.Kind == '-':
+		return 0, fmt.Errorf("the node answers %.200q", first.Text)
+	case !l.greeted:
+		l.greeted = true
+	case first.Kind == '%':
+		if err = l.account.learn(l, reply); err == nil {
+			l.comeUp()
+		}
+	case first.Kind == '>' && l.version != 0:
+		_, actives, _ := cutReply(rest)
+		err = l.account.learn(l, actives)
+	}
+	return len(reply), err
+}
+
+func (l *link) comeUp() {
+	if l.up {
+		return
+	}
+	a := l.account
+	if l.trouble != nil {
+		a.cfg.Log.Info("linked to a node", "node", l.addr, "user", a.user)
+	}
+	l.up, l.trouble, l.redial = true, nil, 0
+	a.linksUp.Add(1)
+	sendOldestFirst(a.waitingFor(l))
+}
+
+// cutReply splits the first reply from what follows it.
+func cutReply(b []byte) (reply, rest []byte, whole bool) {
+	rest = b
+	for missing := 1; missing > 0; missing-- {
+		var e resp.Element
+		if e, rest, whole = resp.CutElement(rest); !whole {
+			return nil, nil, false
+		}
+		missing += e.Len
+	}
+	return b[:len(b)-len(rest)], rest, true
+}

@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/script"
+)
+
+// port is the gateway as the clients of one listener see it, and so as the table's local commands do.
+type port struct {
+	*Gateway
+	addr     string
+	shown    *partmap.Map // nil on the plain port
+	topology command.Topology
+}
+
+// onlyNode is the gateway's id in the cluster that it shows.
+const onlyNode partmap.NodeID = 1
+
+func newPlainPort(g *Gateway) *port {
+	return &port{Gateway: g, addr: g.cfg.Addr, topology: command.Topology{Standalone: true}}
+}
+
+func newClusterPort(g *Gateway) *port {
+	addr := g.cfg.ClusterAddr
+	return &port{Gateway: g, addr: addr, topology: command.Topology{TLS: g.cfg.TLS}, shown: &partmap.Map{
+		Settings: partmap.Settings{Partitions: 1},
+		Nodes:    []*partmap.Node{{ID: onlyNode, Profile: partmap.Profile{Addr: addr, PeerAddr: addr}}},
+		Entries:  []*partmap.Entry{{Epoch: 1, Index: 1, Active: partmap.Member{Node: onlyNode}}},
+	}}
+}
+
+func (p *port) Map() *partmap.Map           { return p.shown }
+func (p *port) Self() partmap.NodeID        { return onlyNode }
+func (p *port) Guide() *partmap.Node        { return nil }
+func (p *port) NowMs() int64                { return p.host.Wall().UnixMilli() }
+func (p *port) NowUs() int64                { return p.host.Wall().UnixMicro() }
+func (p *port) Random() uint64              { return p.host.Random() }
+func (p *port) Scripts() *script.Cache      { return &p.scripts }
+func (p *port) Topology() *command.Topology { return &p.topology }
+
+func (p *port) Clients() (clients []*command.Client) {
+	for _, c := range p.roster.all() {
+		clients = append(clients, c.state)
+	}
+	return clients
+}
+
+func (p *port) Kill(victim *command.Client) {
+	if c := p.roster.find(victim.ID); c != nil {
+		c.worker.Do(c.stopReading)
+	}
+}
+
+func (p *port) Info() command.Info {
+	s := p.Stats()
+	return command.Info{
+		Version: p.cfg.Version, ProcessID: p.cfg.ProcessID, UptimeMs: p.host.Now().Sub(p.began).Milliseconds(),
+		Clients: s.Connections, MaxClients: p.cfg.MaxConnections, Connections: s.Accepted, Commands: s.Reads.Total + s.Writes.Total,
+	}
+}
+
+// desk is a port as one client sees it. It keeps the password that the client last logged in with.
+type desk struct {
+	*port
+	password string
+}
+
+// Authenticate asks no node. Nodes see all of a gateway's clients at one address,
+// so one client's wrong guesses there would slow everybody's links.
+func (d *desk) Authenticate(from, user, password string) (rights auth.Rights, slowed bool) {
+	users := d.cfg.Users()
+	if rights, slowed = d.guard.Check(users, from, user, password, d.host.Now().Sub(0)); rights != 0 && !users.Open() {
+		d.password = password
+	}
+	return rights, slowed
+}

@@ -1,0 +1,302 @@
+package gateway
+
+import (
+	"bytes"
+	"time"
+
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+)
+
+// When a node fails, nobody can tell which of the requests sent to it have run. A queue sends them
+// all again, and these rules make that safe. docs/once.md has the node's side.
+//
+// A write gets a number when it is first sent, under an id that the partition gave out. The partition
+// runs each number once and in order, and keeps the reply. So a write is never renumbered, not even when
+// its id is gone, and no refusal is passed on to its client: an earlier sending may have run. A write that
+// nobody waits for any more stays in the queue with no commands. That uses its number up, so the
+// original cannot land after later commands.
+//
+// Reads have no numbers, and owe their order to the queue. It holds reads and writes together, and takes
+// only the answer to its head. If that is a refusal, or will not come, everything is sent again under
+// new tags, and answers to the old ones are ignored. So no read passes a write before it. Nor does one see a
+// write that came after it, since a client starts no write while it has a read in the queue (see client.readsAhead).
+
+const (
+	// maxFlyingBytes, with once.Window, bounds what is sent and unanswered. So a busy partition cannot fill
+	// the room that its node has for the link.
+	maxFlyingBytes = 4 << 20
+	// After a refusal the queue pauses, for twice as long each time. News of the partition ends the pause.
+	firstPause, longestPause = time.Millisecond, 64 * time.Millisecond
+	// idleIDTime is half the time after which a partition drops an idle id.
+	idleIDTime = 5 * time.Minute
+	// The partition keeps a reply until the floor passes it. One over keptReplyBytes is left there for floorTime at most.
+	keptReplyBytes, floorTime = 1 << 10, 100 * time.Millisecond
+	// A tag is a serial number above the partition's.
+	partitionBits = 14
+)
+
+// queue is one account's unanswered requests to one partition, oldest first.
+type queue struct {
+	account   *account
+	partition int
+	link      *link // to its active
+
+	head, tail  *request
+	unsent      *request // the first that has not been sent since the last rewind
+	reads       int      // the requests that are not writes
+	flying      int
+	flyingBytes int
+	serial      uint64
+
+	id, floor, nextNumber uint64 // the id is 0 until one is open
+	opening               bool
+	numberedAt            host.Instant
+
+	// late says that a request has timed out since the last answer.
+	late  bool
+	pause time.Duration // the last, or 0 if there has been an answer since
+
+	task              *loop.Task
+	resumeAt, floorAt host.Instant // or 0
+}
+
+func (q *queue) add(r *request) {
+	q.insert(r, nil)
+	q.send(host.Never)
+}
+
+// insert puts a request before another that is unsent, or at the end.
+func (q *queue) insert(r, after *request) {
+	r.queue, r.before, r.after = q, q.tail, after
+	if after != nil {
+		r.before = after.before
+	}
+	if q.stitch(r); q.unsent == after {
+		q.unsent = r
+	}
+	if r.verb != once.Write {
+		q.reads++
+	}
+}
+
+// stitch points a request's neighbours at it.
+func (q *queue) stitch(r *request) {
+	*q.pointerAfter(r.before), *q.pointerBefore(r.after) = r, r
+}
+
+func (q *queue) pointerAfter(r *request) **request {
+	if r == nil {
+		return &q.head
+	}
+	return &r.after
+}
+
+func (q *queue) pointerBefore(r *request) **request {
+	if r == nil {
+		return &q.tail
+	}
+	return &r.before
+}
+
+func (q *queue) remove(r *request) {
+	*q.pointerAfter(r.before), *q.pointerBefore(r.after) = r.after, r.before
+	if q.unsent == r {
+		q.unsent = r.after
+	}
+	if r.verb != once.Write {
+		q.reads--
+	}
+	q.land(r)
+	r.queue, r.before, r.after = nil, nil, nil
+}
+
+// land stops waiting for the answer to a request's sending, if there is one.
+func (q *queue) land(r *request) {
+	if r.tag != 0 {
+		q.flying, q.flyingBytes, r.tag = q.flying-1, q.flyingBytes-len(r.buf), 0
+		q.link.flying--
+	}
+}
+
+// send sends the unsent requests that are due by a time. It returns when the next is due, or Never if that has to wait.
+func (q *queue) send(dueBy host.Instant) (next host.Instant) {
+	for q.unsent != nil && q.resumeAt == 0 && q.flying < once.Window && q.flyingBytes < maxFlyingBytes && q.link.takesRequests() {
+		r := q.unsent
+		if r.due > dueBy {
+			return r.due
+		}
+		if r.verb == once.Write && r.number == 0 && !q.number(r) {
+			if q.unsent == r {
+				break
+			}
+			continue // with the request for an id
+		}
+		q.serial++
+		r.tag, q.unsent = q.serial<<partitionBits|uint64(q.partition), r.after
+		q.flying, q.flyingBytes = q.flying+1, q.flyingBytes+len(r.buf)
+		q.link.send(q, r)
+	}
+	return host.Never
+}
+
+// number gives a write the next number, if it may have one. Without an id, it queues a request for one.
+func (q *queue) number(r *request) bool {
+	now, unanswered := q.account.now, q.nextNumber-q.floor
+	if unanswered == 0 && now.Sub(q.numberedAt) > idleIDTime {
+		q.id = 0
+	}
+	switch {
+	case q.id == 0 && !q.opening:
+		q.opening = true
+		q.insert(q.account.newRequest(once.Open), r)
+		return false
+	case q.id == 0 || unanswered == once.Window:
+		return false
+	case q.late && unanswered > 0: // in an outage, each further number would only be one more write in doubt
+		return false
+	}
+	r.number, q.nextNumber, q.numberedAt, q.floorAt = q.nextNumber, q.nextNumber+1, now, 0
+	return true
+}
+
+// rewind makes every request unsent, so that answers to the sendings so far are ignored.
+func (q *queue) rewind() {
+	q.account.counts.resent.Add(uint64(q.flying))
+	for r := q.head; r != q.unsent; r = r.after {
+		q.land(r)
+	}
+	q.unsent = q.head
+}
+
+// take acts on a node's answer.
+func (q *queue) take(a *once.Answer) {
+	r := q.head
+	switch {
+	case r == nil || r.tag == 0 || a.Tag < r.tag:
+		return
+	case a.Tag > r.tag: // the head has been passed over
+		q.refused()
+		return
+	case a.Status == once.Retry && bytes.HasPrefix(a.Bytes, []byte("NOSCRIPT")) && r.scripts != nil:
+		q.rewind()
+		r.spellScriptsOut()
+	case a.Status == once.Retry:
+		q.refused()
+		return
+	case a.Status == once.Gone:
+		q.loseID()
+	default:
+		q.finish(r, a.Bytes)
+	}
+	q.send(host.Never)
+}
+
+func (q *queue) refused() {
+	q.rewind()
+	q.pause = min(max(2*q.pause, firstPause), longestPause)
+	q.resumeAt = q.account.now.Add(q.pause)
+	q.wakeBy(q.resumeAt)
+}
+
+// finish ends the head, which has been answered.
+func (q *queue) finish(r *request, reply []byte) {
+	q.remove(r)
+	q.late, q.pause = false, 0
+	switch r.verb {
+	case once.Open:
+		q.id, _ = once.Number(reply)
+		q.floor, q.nextNumber, q.opening, q.numberedAt = 1, 1, false, q.account.now
+	case once.Write:
+		if q.floor = r.number + 1; len(reply) > keptReplyBytes {
+			q.floorAt = q.account.now.Add(floorTime)
+			q.wakeBy(q.floorAt)
+		}
+	case once.Watch:
+		reply = r.watches[0].confirm(reply)
+	}
+	if r.client == nil {
+		q.account.recycle(r)
+	} else {
+		r.client.answer(r, reply)
+	}
+}
+
+// loseID gives up on the writes of an id that the partition does not know.
+func (q *queue) loseID() {
+	q.rewind()
+	var lost []*request
+	for r := q.head; r != nil; r = r.after {
+		if r.number != 0 {
+			lost = append(lost, r)
+		}
+	}
+	q.id, q.floor, q.floorAt = 0, q.nextNumber, 0
+	for _, r := range lost {
+		if q.remove(r); r.client == nil {
+			q.account.recycle(r)
+		} else {
+			r.client.fail(r, errIDLost)
+		}
+	}
+}
+
+// withdraw takes a request out, and reports whether it is a write that may have run or may yet.
+// What was behind it goes on once the caller has withdrawn all that it means to.
+func (q *queue) withdraw(r *request) (inDoubt bool) {
+	if r.number == 0 {
+		q.remove(r)
+		q.wakeBy(q.account.now)
+		return false
+	}
+	empty := q.account.newRequest(once.Write)
+	empty.queue, empty.before, empty.after, empty.tag, empty.number = q, r.before, r.after, r.tag, r.number
+	if q.stitch(empty); q.unsent == r {
+		q.unsent = empty
+	}
+	if r.tag != 0 {
+		q.flyingBytes -= len(r.buf)
+	}
+	r.queue, r.before, r.after, r.tag = nil, nil, nil, 0
+	return true
+}
+
+func (q *queue) wakeBy(due host.Instant) {
+	if q.task == nil {
+		q.task = q.account.NewTask(q.run)
+	}
+	q.task.RunBy(due)
+}
+
+func (q *queue) run() {
+	now := q.account.now
+	if q.resumeAt <= now {
+		q.resumeAt = 0
+	}
+	if 0 < q.floorAt && q.floorAt <= now {
+		q.floorAt = 0
+		q.insert(q.account.newRequest(once.Write), nil) // which carries the floor
+	}
+	for _, due := range [...]host.Instant{q.resumeAt, q.floorAt} {
+		if due != 0 {
+			q.wakeBy(due)
+		}
+	}
+	q.send(host.Never)
+}
+
+// sendOldestFirst sends what has gathered in some queues. One queue after another would
+// put the requests that have waited longest behind the whole backlog of the others.
+func sendOldestFirst(queues []*queue) {
+	const step = time.Millisecond
+	for dueBy := host.Instant(0); len(queues) > 0; {
+		oldest, left := host.Never, queues[:0]
+		for _, q := range queues {
+			if next := q.send(dueBy); next != host.Never {
+				oldest, left = min(oldest, next), append(left, q)
+			}
+		}
+		queues, dueBy = left, oldest.Add(step)
+	}
+}

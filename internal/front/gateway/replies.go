@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"strings"
+
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/host"
+)
+
+// No stock client sends a command again for one of these errors, as some do for TRYAGAIN and CLUSTERDOWN.
+const (
+	errUnknown     = "UNKNOWN The write was sent, and may or may not have been saved"
+	errIDLost      = "UNKNOWN The cluster has been restored or recovered, so the write may or may not have been saved"
+	errInPart      = "UNKNOWN The write may have been saved in only some of its slots"
+	errUnavailable = "UNAVAILABLE The partition did not answer in time, and the command changed nothing"
+	errGone        = "UNAVAILABLE The connection is closing, and the command changed nothing"
+)
+
+const (
+	// A client starts no command while it has maxPending unanswered, or holds maxHeldBytes, counting the replies that it can expect.
+	maxPending, maxHeldBytes = 1024, 8 << 20
+	// firstReplyBytes is the size that a new client's replies are expected to have, which lets it start 32 commands.
+	firstReplyBytes = maxHeldBytes / 32
+)
+
+// replies is a client's requests in the order of their commands, from the first that is unanswered.
+type replies struct {
+	head, tail     *request
+	pending, reads int // the requests that are not done, and the reads among them
+	gathers        int // and the commands among them that have parts
+	heldBytes      int
+	replyBytes     int // about the largest of the last few
+	// blocker is a request that must be done before the next command starts.
+	blocker *request
+	// batchEnded says that the output has the last reply to some commands that came together.
+	batchEnded bool
+}
+
+func (c *client) hasRoom() bool {
+	held := c.heldBytes + c.out.unsent()
+	if c.state.Rights == 0 {
+		return held < smallBytes/4
+	}
+	return c.blocker == nil && !c.busy && c.pending < maxPending && held+c.pending*c.replyBytes < maxHeldBytes
+}
+
+// await lists a request whose reply the client is to get.
+func (c *client) await(r *request) {
+	r.client, r.proto, r.due = c, uint8(max(c.out.Proto, 2)), c.worker.now.Add(c.worker.cfg.Timeout)
+	if c.pending++; r.verb != once.Write {
+		c.reads++
+	}
+	c.list(r)
+}
+
+func (c *client) list(r *request) {
+	if c.tail == nil {
+		c.head = r
+	} else {
+		c.tail.next = r
+	}
+	c.tail, c.heldBytes = r, c.heldBytes+requestBytes+len(r.buf)
+}
+
+// keepInOrder takes back what has been written to the output since start, if earlier replies are still to come.
+func (c *client) keepInOrder(start int) {
+	reply := c.out.Buf[start:]
+	if c.head == nil || len(reply) == 0 {
+		return
+	}
+	if !c.tail.done {
+		r := c.worker.newRequest(once.Read)
+		r.done = true
+		c.list(r)
+	}
+	c.tail.buf, c.heldBytes, c.out.Buf = host.AppendLong(c.tail.buf, reply), c.heldBytes+len(reply), c.out.Buf[:start]
+}
+
+// answer ends a request that has left its queue. The reply is copied straight to the output if its turn has come.
+func (c *client) answer(r *request, reply []byte) {
+	if r.isPart() {
+		r.gather.take(r, reply)
+		return
+	}
+	w := c.worker
+	took := w.now.Sub(r.due) + w.cfg.Timeout
+	if c.pending--; r.verb == once.Write {
+		w.counts.writes.Observe(took)
+	} else {
+		w.counts.reads.Observe(took)
+		c.reads--
+	}
+	if r.watches != nil {
+		r.settleWatches()
+	}
+	if c.blocker == r {
+		c.blocker = nil
+	}
+	c.heldBytes, c.replyBytes, r.done = c.heldBytes-len(r.buf), max(len(reply), c.replyBytes-c.replyBytes/8), true
+	if r.buf = r.buf[:0]; r != c.head {
+		r.buf, c.heldBytes = host.AppendLong(r.buf, reply), c.heldBytes+len(reply)
+	} else {
+		c.out.Buf = host.AppendLong(c.out.Buf, reply)
+		c.release()
+	}
+	if c.stalled && c.hasRoom() {
+		c.task.Post()
+	}
+	c.touch()
+}
+
+// release moves the replies whose turn has come to the output.
+func (c *client) release() {
+	for r := c.head; r != nil && r.done; r = c.head {
+		c.out.Buf, c.heldBytes = host.AppendLong(c.out.Buf, r.buf), c.heldBytes-requestBytes-len(r.buf)
+		c.head, c.batchEnded = r.next, c.batchEnded || r.endsBatch
+		c.worker.recycle(r)
+	}
+	if c.head == nil {
+		c.tail = nil
+	}
+}
+
+// fail answers a request with one of the gateway's own errors.
+func (c *client) fail(r *request, text string) {
+	if !r.isPart() {
+		c.count(text)
+	}
+	c.answer(r, []byte("-"+text+"\r\n"))
+}
+
+func (c *client) count(text string) {
+	switch {
+	case c.gone:
+	case strings.HasPrefix(text, "UNKNOWN"):
+		c.worker.counts.unknown.Add(1)
+	case strings.HasPrefix(text, "UNAVAILABLE"):
+		c.worker.counts.unavailable.Add(1)
+	}
+}
+
+// abandon gives up on the oldest requests, for as long as they are due by a time.
+func (c *client) abandon(dueBy host.Instant) {
+	for c.head != nil && c.head.due <= dueBy {
+		if r := c.head; r.gather != nil {
+			r.gather.abandon()
+		} else {
+			c.withdraw(r)
+		}
+	}
+}
+
+func (c *client) withdraw(r *request) {
+	q, text := r.queue, errGone
+	if !c.gone {
+		q.late, text = true, errUnavailable
+	}
+	if q.withdraw(r) {
+		text = errUnknown
+	}
+	c.fail(r, text)
+}
+
+// readsAhead returns an unanswered read that a write to a queue must wait for, or nil. If the write went
+// ahead and the read had to be sent again, the read would see it. A nil queue stands for all of them.
+func (c *client) readsAhead(q *queue) (last *request) {
+	if c.reads == 0 {
+		return nil
+	}
+	for r := c.head; r != nil; r = r.next {
+		if !r.done && r.verb != once.Write && (q == nil || r.queue == q || r.gather != nil) {
+			last = r
+		}
+	}
+	return last
+}
+
+// unanswered returns the last request that is not done, or nil.
+func (c *client) unanswered() (last *request) {
+	for r := c.head; r != nil; r = r.next {
+		if !r.done {
+			last = r
+		}
+	}
+	return last
+}
+
+// waitFor holds the next command until a request is done, and reports whether there is one to wait for.
+func (c *client) waitFor(r *request) bool {
+	c.blocker = r
+	return r != nil
+}

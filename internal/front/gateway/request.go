@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/script"
+	"example.com/baton/internal/platform/host"
+)
+
+const (
+	// A worker keeps so many requests for reuse, each with a buffer of up to keptRequestBytes.
+	maxSpareRequests, keptRequestBytes = 1 << 14, 2 << 10
+	// requestBytes is about what a request takes besides its buffer.
+	requestBytes = 192
+)
+
+// request is one command or transaction on its way. It stands in two lists: its partition's queue,
+// until a node has answered it, and its client's replies, until those before it have been given.
+type request struct {
+	// buf holds the commands as once.AppendCommand writes them, which makes so many arguments.
+	// Once the request is done, it holds the reply instead.
+	buf   []byte
+	args  int
+	verb  once.Verb
+	proto uint8
+	done  bool
+	// endsBatch says that its client had sent nothing more when it was read.
+	endsBatch bool
+	due       host.Instant
+
+	client *client  // nil if no one waits for it
+	next   *request // among the client's replies
+
+	queue         *queue
+	before, after *request
+	tag           uint64 // of the sending whose answer is awaited, or 0
+	number        uint64 // of a write that has been sent
+
+	scripts []*script.Script // that its commands name by their hash
+	watches []*watch         // a WATCH's own, or those that an EXEC ends
+	// A command over several slots has a gather and no queue. Each of its parts has the same gather, and an index.
+	gather *gather
+	index  int
+}
+
+func (w *worker) newRequest(verb once.Verb) (r *request) {
+	if n := len(w.spare); n > 0 {
+		r, w.spare = w.spare[n-1], w.spare[:n-1]
+	} else {
+		r = new(request)
+	}
+	r.verb, r.proto = verb, 2
+	return r
+}
+
+func (w *worker) recycle(r *request) {
+	buf := r.buf[:0]
+	if cap(buf) > keptRequestBytes {
+		buf = nil
+	}
+	if *r = (request{buf: buf}); len(w.spare) < maxSpareRequests {
+		w.spare = append(w.spare, r)
+	}
+}
+
+func (r *request) addCommand(args [][]byte) {
+	r.buf, r.args = once.AppendCommand(r.buf, args), r.args+1+len(args)
+}
+
+func (r *request) isPart() bool { return r.gather != nil && r.gather.whole != r }
+
+// sourceBytes is the most by which sending the request's scripts themselves would lengthen it.
+func (r *request) sourceBytes() (n int) {
+	for _, s := range r.scripts {
+		n += len(s.Source)
+	}
+	return n
+}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+)
+
+// A gateway keeps the scripts that its clients load or run, in the same kind of cache as a node's.
+// It sends only a script's hash, and the source if the node turns out not to have it.
+
+const (
+	errNoScript = "NOSCRIPT No matching script. Please use EVAL."
+	// quickSourceBytes is the longest script that a worker compiles itself.
+	quickSourceBytes = 2 << 10
+)
+
+// noScript takes the place of an unknown script in a transaction, whose other commands still run.
+var noScript = [][]byte{[]byte("EVAL_RO"), []byte("return {err='" + errNoScript + "'}"), []byte("0")}
+
+func byHash(name []byte) bool { return command.Is(name, "evalsha") || command.Is(name, "evalsha_ro") }
+
+// compiles sees that the source in a command, if it has one, gets into the cache. It reports whether the command must wait for that.
+func (c *client) compiles(st *step) (waits bool) {
+	var source []byte
+	switch st.spec.Name {
+	case "eval", "eval_ro":
+		source = st.args[1]
+	case "script|load":
+		source = st.args[2]
+	default:
+		return false
+	}
+	w := c.worker
+	if c.compiled || c.state.Rights&st.spec.Rights == 0 || w.scripts.FindSource(source) != nil {
+		return false
+	}
+	if len(source) <= quickSourceBytes {
+		_, _ = w.scripts.Load(source) // the command itself gives the error
+		return false
+	}
+	c.busy, source = true, append([]byte(nil), source...)
+	w.host.Go(func() {
+		_, err := w.scripts.Load(source)
+		w.Do(func() {
+			c.busy, c.compiled, c.compileErr = false, true, err
+			c.run()
+		})
+	})
+	return true
+}
+
+// noteScript keeps the source that a command names by its hash with the request, and reports false if it is unknown.
+func (c *client) noteScript(r *request, st *step) (known bool) {
+	if !byHash(st.args[0]) {
+		return true
+	}
+	s := c.worker.scripts.Find(st.args[1])
+	if s != nil {
+		r.scripts = append(r.scripts, s)
+	}
+	return s != nil
+}
+
+// spellScriptsOut turns each EVALSHA of a request into an EVAL.
+func (r *request) spellScriptsOut() {
+	args := make([][]byte, r.args)
+	for i, rest := 0, r.buf; i < len(args); i++ {
+		var e resp.Element
+		e, rest, _ = resp.CutElement(rest)
+		args[i] = e.Text
+	}
+	var buf []byte
+	for len(args) > 0 {
+		var words [][]byte
+		if words, args, _ = once.CutCommand(args); byHash(words[0]) {
+			name := "EVAL" + string(words[0][len("EVALSHA"):])
+			words[0], words[1], r.scripts = []byte(name), r.scripts[0].Source, r.scripts[1:]
+		}
+		buf = once.AppendCommand(buf, words)
+	}
+	r.client.heldBytes += len(buf) - len(r.buf)
+	r.buf, r.scripts = buf, nil
+}

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"sync/atomic"
+
+	"example.com/baton/internal/platform/stats"
+)
+
+// counts is one worker's share of the Stats.
+type counts struct {
+	reads, writes                                 stats.Histogram
+	resent, unknown, unavailable, linksLost, shed atomic.Uint64
+}
+
+// Stats is what a gateway has counted.
+type Stats struct {
+	Connections, Links int
+	Accepted           uint64
+	// Reads and Writes are the times from a command's start to its reply.
+	Reads, Writes stats.Counts
+	// Resent counts the requests that had to be sent again.
+	Resent uint64
+	// Unknown and Unavailable count those errors.
+	Unknown, Unavailable uint64
+	LinksLost            uint64
+	// Shed counts the clients that were closed for holding too much memory.
+	Shed        uint64
+	BufferBytes int64
+}
+
+// Stats returns the current counts.
+func (g *Gateway) Stats() Stats {
+	s := Stats{Connections: g.roster.count(), Links: int(g.linksUp.Load()), Accepted: g.accepted.Load(), BufferBytes: g.budget.used()}
+	for _, w := range g.workers {
+		c := &w.counts
+		s.Reads, s.Writes = s.Reads.Add(&c.reads), s.Writes.Add(&c.writes)
+		s.Resent, s.LinksLost, s.Shed = s.Resent+c.resent.Load(), s.LinksLost+c.linksLost.Load(), s.Shed+c.shed.Load()
+		s.Unknown, s.Unavailable = s.Unknown+c.unknown.Load(), s.Unavailable+c.unavailable.Load()
+	}
+	return s
+}

@@ -1,0 +1,225 @@
+package gateway
+
+import (
+	"slices"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+)
+
+// A transaction is kept here until its EXEC, and then sent as one request. So no link is ever
+// in a MULTI that another client's command could enter.
+
+const (
+	maxQueuedCommands = 100_000
+	// One client's watches take only a small part of the room that a link has.
+	maxWatchedKeys, maxWatchBytes = 1024, 256 << 10
+)
+
+// transaction is a client's MULTI and WATCH state.
+type transaction struct {
+	open, spoiled bool
+	request       *request // MULTI and the commands so far
+	commands      int
+	slots         []int // the first two that it names: one is right, and two an error
+
+	watches                 []*watch
+	watchedKeys, watchBytes int
+}
+
+func (t *transaction) begun() bool { return t.open || t.watches != nil }
+func (t *transaction) spoil()      { t.spoiled = t.open }
+
+func (t *transaction) bytes() int {
+	if t.request == nil {
+		return 0
+	}
+	return cap(t.request.buf)
+}
+
+func (t *transaction) slot() int {
+	if len(t.slots) == 0 {
+		return -1
+	}
+	return t.slots[0]
+}
+
+func (t *transaction) touch(slot int) {
+	if slot >= 0 && len(t.slots) < 2 && !slices.Contains(t.slots, slot) {
+		t.slots = append(t.slots, slot)
+	}
+}
+
+// breakWatches makes EXEC find that a watched key has changed.
+func (t *transaction) breakWatches() {
+	for _, w := range t.watches {
+		w.end()
+	}
+}
+
+func (t *transaction) reset(w *worker) {
+	if t.breakWatches(); t.request != nil {
+		w.recycle(t.request)
+	}
+	*t = transaction{slots: t.slots[:0]}
+}
+
+func endsTransaction(spec *command.Spec) bool {
+	return spec.Scope == command.Session && slices.Contains([]string{"exec", "discard", "multi", "watch", "quit", "reset"}, spec.Name)
+}
+
+var multiCommand = [][]byte{[]byte("MULTI")}
+
+func (c *client) startMulti(*step) {
+	t := &c.multi
+	if t.open {
+		c.out.Error("ERR MULTI calls can not be nested")
+		return
+	}
+	t.open, t.request = true, c.worker.newRequest(verbOf(t.watches != nil))
+	t.request.addCommand(multiCommand)
+	c.out.OK()
+}
+
+// enqueue refuses a command of another slot at once. phpredis waits a minute for the replies of a refused EXEC.
+func (c *client) enqueue(st *step) {
+	t, r, spec := &c.multi, c.multi.request, st.spec
+	runsOnNode := spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "unwatch" ||
+		spec.Scope == command.Local && !spec.NoScript && spec.Name != "select"
+	why := ""
+	switch t.touch(st.slot); {
+	case !runsOnNode:
+		why = command.ErrTextNoMulti
+	case st.badKeys == command.ErrTextCrossSlot || st.slot >= 0 && len(t.slots) > 1:
+		why = command.ErrTextCrossSlot
+	case t.spoiled:
+	case t.commands == maxQueuedCommands:
+		why = "ERR a transaction holds at most 100,000 commands"
+	case spec.Scope == command.Script && !c.noteScript(r, st):
+		r.addCommand(noScript)
+	default:
+		if r.addCommand(st.args); spec.Write {
+			r.verb = once.Write
+		}
+		if len(r.buf) > once.MaxBytes || r.args > once.MaxArgs {
+			why, r.buf = errTooLarge, nil
+		}
+	}
+	if t.commands++; why == "" {
+		c.out.Simple("QUEUED")
+		return
+	}
+	t.spoil()
+	c.state.Refused(st.args)
+	c.out.Error(why)
+}
+
+func (c *client) exec(*step) {
+	t := &c.multi
+	switch {
+	case !t.open:
+		c.out.Error("ERR EXEC without MULTI")
+		return
+	case t.spoiled:
+		c.out.Error(command.ErrTextExecAbort)
+	case len(t.slots) > 1: // only its watches are of two slots, since no command was refused
+		c.out.Error(command.ErrTextCrossSlot)
+	default:
+		r := t.request
+		w := resp.Writer{Buf: once.AppendNumber(r.buf, uint64(1+len(t.watches)))}
+		w.BulkString("EXEC")
+		for _, watch := range t.watches {
+			w.Buf = once.AppendNumber(w.Buf, watch.name)
+		}
+		r.buf, r.args, r.watches = w.Buf, r.args+2+len(t.watches), t.watches
+		t.request, t.watches = nil, nil
+		c.start(r, t.slot())
+	}
+	t.reset(c.worker)
+}
+
+func (c *client) discard(*step) {
+	if !c.multi.open {
+		c.out.Error("ERR DISCARD without MULTI")
+		return
+	}
+	c.unwatch(nil)
+}
+
+func (c *client) unwatch(*step) {
+	c.multi.reset(c.worker)
+	c.out.OK()
+}
+
+func (c *client) watch(st *step) {
+	t, keys := &c.multi, st.args[1:]
+	switch {
+	case t.open:
+		c.out.Error("ERR WATCH inside MULTI is not allowed")
+		return
+	case st.badKeys != "":
+		c.out.Error(st.badKeys)
+		return
+	}
+	r := c.worker.newRequest(once.Watch)
+	w := resp.Writer{Buf: r.buf}
+	for _, key := range keys {
+		w.Bulk(key)
+	}
+	r.buf, r.args, r.watches = w.Buf, len(keys), []*watch{{}}
+	if t.watchedKeys+r.args > maxWatchedKeys || t.watchBytes+len(r.buf) > maxWatchBytes {
+		c.worker.recycle(r)
+		c.out.Error("ERR through a gateway, a connection watches at most 1,024 keys and 256 KiB")
+		return
+	}
+	t.watches, t.watchedKeys, t.watchBytes = append(t.watches, r.watches[0]), t.watchedKeys+r.args, t.watchBytes+len(r.buf)
+	t.touch(st.slot)
+	c.start(r, st.slot)
+}
+
+// watch is one WATCH command, as a node keeps it on a link.
+//
+// Its name is the tag of its last sending. An earlier sending may yet reach its node, after the keys have been
+// read and changed, and under the same name it would vouch for them. EXEC waits for the WATCH as for any read, so it knows the name.
+type watch struct {
+	link      *link
+	partition int
+	// name is 0, which no node knows, while there is no sending or if the watch has failed or ended.
+	name             uint64
+	confirmed, ended bool
+}
+
+func (w *watch) sent(q *queue, tag uint64) {
+	w.release()
+	w.link, w.partition, w.name = q.link, q.partition, tag
+}
+
+// confirm turns the node's answer into the client's reply.
+func (w *watch) confirm(answer []byte) (reply []byte) {
+	if w.confirmed = len(answer) == 0; w.confirmed {
+		return []byte("+OK\r\n")
+	}
+	return answer
+}
+
+func (w *watch) end() {
+	w.ended = true
+	w.release()
+}
+
+func (w *watch) release() {
+	if w.name != 0 {
+		w.link.unwatch(w.partition, w.name)
+		w.name = 0
+	}
+}
+
+// settleWatches ends those that a finished request leaves no use for.
+func (r *request) settleWatches() {
+	for _, w := range r.watches {
+		if r.verb != once.Watch || !w.confirmed || w.ended {
+			w.end()
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+)
+
+// worker is one event loop, with its clients and their accounts.
+type worker struct {
+	*loop.Loop
+	*Gateway
+	now      host.Instant // when the round began
+	accounts map[login]*account
+
+	// What has something to write, or to see to, at the end of the round.
+	touchedLinks   []*link
+	touchedClients []*client
+
+	spare  []*request
+	counts counts
+}
+
+func startWorker(g *Gateway) (*worker, error) {
+	l, err := loop.New(g.host)
+	if err != nil {
+		return nil, err
+	}
+	w := &worker{Loop: l, Gateway: g, now: g.host.Now(), accounts: map[login]*account{}}
+	l.SetBatcher(w)
+	if g.cfg.Users().Open() {
+		l.Do(func() { w.account(login{user: auth.DefaultUser}).join() }) // for good, so that the first client finds links
+	}
+	g.host.Go(l.Run)
+	return w, nil
+}
+
+// Stop ends the loop.
+func (w *worker) Stop() { w.Loop.Stop() }
+
+func (w *worker) account(who login) *account {
+	a := w.accounts[who]
+	if a == nil {
+		a = newAccount(w, who)
+		w.accounts[who] = a
+	}
+	return a
+}
+
+// StartRound implements loop.Batcher.
+func (w *worker) StartRound() { w.now = w.host.Now() }
+
+// EndRound implements loop.Batcher. Links go first, so that the nodes work while clients are answered.
+// Closing a client may give a link more to write.
+func (w *worker) EndRound() {
+	for len(w.touchedLinks)+len(w.touchedClients) > 0 {
+		finishAll(&w.touchedLinks)
+		finishAll(&w.touchedClients)
+	}
+}
+
+// finishAll empties a list, which may grow meanwhile.
+func finishAll[T interface{ finish() }](touched *[]T) {
+	for i := 0; i < len(*touched); i++ {
+		(*touched)[i].finish()
+	}
+	clear(*touched)
+	*touched = (*touched)[:0]
+}
