@@ -30,4 +30,9 @@ the last change of skew. And if the logs are ahead of that time, it waits until 
 - Clocks that are set forward while all nodes are stopped look just like a long stop, and keys expire accordingly.
 - If they are set back while all are stopped, the length of the stop is lost. Lifetimes resume from the newest record, so keys live longer and never shorter.
 - A deadline does not remember whether it was given as a date. One that was set before the correction keeps the life that it had left. Following the date instead would need a flag on every key and a second queue of deadlines.
-- Streams convert by today's skew. That makes the times of changes right from the moment that the clocks went wrong, and those of older ones wrong by the skew.
+- A change that was made while the clocks were wrong keeps its wrong time and deadline in streams. A later snapshot gives the same deadline by the corrected time.
+
+## Streams must not change their minds
+
+At first streams converted by the map's present skew, which even put right the times of changes from the wrong period. The simulator objected as soon as seeds made the skew change: two consumers had been told different times for one change.
+So a change of skew now starts a new epoch everywhere, the branch record keeps the skew, and streams convert by the branch that they are reading.

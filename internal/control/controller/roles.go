@@ -14,6 +14,11 @@ import (
 // reconcile gives a new epoch to each partition whose roles should change.
 func (d *draft) reconcile() {
 	all := d.gatherNews()
+	if d.SkewByMs != 0 { // a branch has one skew, so that every consumer is told the same times
+		for p := range record.PartitionID(d.m.Partitions) {
+			all[p] = cmp.Or(all[p], &noNews)
+		}
+	}
 	for _, p := range union(d.findUnsettled(), slices.Collect(maps.Keys(all))) {
 		if d.forced[p] {
 			continue
@@ -55,7 +60,7 @@ func (d *draft) nextEntry(p record.PartitionID, e *partmap.Entry, n *news) (next
 	if next.Cause == partmap.Settle && !slices.Equal(next.Pending, e.Pending) {
 		next.Cause = partmap.Fill
 	}
-	return next, next.Cause != partmap.Settle || n.proposal != nil
+	return next, next.Cause != partmap.Settle || n.proposal != nil || d.SkewByMs != 0
 }
 
 // hasty reports whether a set would drop a restarted node in favour of one that has not reported yet. After

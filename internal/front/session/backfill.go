@@ -20,7 +20,7 @@ var scratches = sync.Pool{New: func() any { return new([history.PieceBytes]byte)
 
 // backfill has another thread finish a batch that the worker has begun.
 func (s *session) backfill(begun *batch, limit int) {
-	r, rest, room := s.reader, batch{limit: limit, events: begun.events, skewMs: begun.skewMs}, limit+limit/8
+	r, rest, room := s.reader, batch{limit: limit, events: begun.events}, limit+limit/8
 	buf := s.out.Buf // the last batch's buffer serves again, unless replies wait in it
 	if s.out.Buf = nil; begun.start > 0 {
 		s.out.Buf, buf = buf[:begun.start], slices.Clone(buf[begun.start:])

@@ -20,7 +20,7 @@ type batch struct {
 	start, limit        int
 	events              int
 	read                int   // bytes of records, whether or not a filter let them through
-	skewMs              int64 // from the steady clock of records to the time of day
+	skewMs              int64 // of the branch being read
 	scratch             []byte
 	disk                history.Visit
 	seq, deadline, time counter
@@ -115,6 +115,7 @@ func (b *batch) record(f *feed, r record.Record, whole bool) {
 func (b *batch) snapshot(f *feed, branch record.BranchID, base *history.Base, block []byte) {
 	_, wanted := f.count(block, 0)
 	b.read += len(block)
+	b.skewMs = base.Branches.SkewAt(base.Index)
 	b.event(f, "snapshot", branch, base.Seq)
 	b.out.Array(wanted)
 	var c record.Change

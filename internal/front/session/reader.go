@@ -171,9 +171,6 @@ func (s *session) poll() (done bool) {
 	}
 	limit := min(r.limit, max(int(streamBudgetBytes-s.streamed.Load())/8, smallBytes/2))
 	b := batch{out: &s.out, start: len(s.out.Buf), limit: min(limit, inlineBytes)}
-	if m := s.Map(); m != nil {
-		b.skewMs = m.SkewMs
-	}
 	r.gather(&b, false)
 	switch {
 	case len(r.queue) > 0 && b.size() < limit:
@@ -255,6 +252,7 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 			return false, false
 		}
 	}
+	b.skewMs = f.SkewMs()
 	b.changes(f, &e)
 	return more || f.next <= e.Last, false
 }

@@ -118,7 +118,7 @@ func (c *Copy) openEpoch(t *Tick, d *Duties) {
 	}
 	branch := record.Branch{
 		ID: record.NewBranchID(c.seal, uint32(t.Random)), Index: c.log.last.Index + 1, Seq: c.log.last.Seq,
-		Lossy: c.log.branchAt(c.log.last.Index).Epoch() < t.Map.LossEpoch(c.id),
+		Lossy: c.log.branchAt(c.log.last.Index).Epoch() < t.Map.LossEpoch(c.id), SkewMs: t.Map.SkewMs,
 	}
 	c.takeOver(t.NowMs, t.Now)
 	c.becomeOpening(branch, c.timeMs(t.NowMs, t.Now))

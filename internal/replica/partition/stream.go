@@ -68,6 +68,7 @@ type Opened struct {
 // Stream is a consumer's claim on the log of one epoch. Its reader keeps the position, and it
 // holds no changes.
 type Stream struct {
+	skewMs int64 // its reader's
 	copy   *Copy
 	epoch  record.Epoch
 	ready  *Ready[*Stream]
@@ -164,9 +165,12 @@ func (s *Stream) Read(next record.Index, maxBytes int) (e Extent, more bool, end
 	if ended != "" || next == 0 {
 		return e, false, ended
 	}
-	e = c.log.read(next, c.log.saved, maxBytes)
+	e, s.skewMs = c.log.read(next, c.log.saved, maxBytes), c.log.branches.SkewAt(next)
 	return e, !e.Empty() && e.Last < c.log.saved, ""
 }
+
+// SkewMs is how far the times in what Read last returned are ahead of the time of day.
+func (s *Stream) SkewMs() int64 { return s.skewMs }
 
 // Upcoming appends the pieces that reading about so many bytes from index next on will need from disk.
 func (s *Stream) Upcoming(pieces []history.Piece, next record.Index, bytes int) []history.Piece {

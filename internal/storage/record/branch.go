@@ -34,22 +34,31 @@ type Branch struct {
 	Seq   Seq   // of the last change before it
 	// Lossy marks a restore or a forced recovery: saved changes may have left history here.
 	Lossy bool
+	// SkewMs is how far the times in the branch's records are ahead of the time of day.
+	SkewMs int64 `cbor:",omitempty"`
 }
 
-const branchBodyBytes = 9
+const branchBodyBytes, skewBytes = 9, 8
 
-// Record encodes b as | id: 8 | lossy: 1 |.
+// Record encodes b as | id: 8 | lossy: 1 | skew: 8, unless it is zero |.
 func (b Branch) Record(timeMs int64) Record {
 	body := append(binary.LittleEndian.AppendUint64(Start(nil), uint64(b.ID)), 0)
 	if b.Lossy {
 		body[len(body)-1] = 1
+	}
+	if b.SkewMs != 0 {
+		body = binary.LittleEndian.AppendUint64(body, uint64(b.SkewMs))
 	}
 	return Finish(body, KindBranch, b.Seq, timeMs)
 }
 
 // Branch decodes a record of KindBranch that stands at index i.
 func (r Record) Branch(i Index) Branch {
-	return Branch{ID: BranchID(binary.LittleEndian.Uint64(r.Body())), Index: i, Seq: r.Seq(), Lossy: r.Body()[8] != 0}
+	b := Branch{ID: BranchID(binary.LittleEndian.Uint64(r.Body())), Index: i, Seq: r.Seq(), Lossy: r.Body()[8] != 0}
+	if skew := r.Body()[branchBodyBytes:]; len(skew) > 0 {
+		b.SkewMs = int64(binary.LittleEndian.Uint64(skew))
+	}
+	return b
 }
 
 // FailoverLog lists a log's branches, oldest first. The oldest may have been pruned.
@@ -69,6 +78,14 @@ func (f FailoverLog) At(i Index) BranchID {
 		return f[k].ID
 	}
 	return 0
+}
+
+// SkewAt returns the skew of the branch that holds record i, or of the oldest if that is not listed.
+func (f FailoverLog) SkewAt(i Index) int64 {
+	if len(f) == 0 {
+		return 0
+	}
+	return f[max(f.Find(i), 0)].SkewMs
 }
 
 // Point is a place in a log: the state after a record.

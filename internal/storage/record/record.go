@@ -86,7 +86,7 @@ func (run Run) Check() (count int, err error) {
 			return 0, ErrMalformed
 		}
 		ok := r.Kind() == KindChanges ||
-			r.Kind() == KindBranch && len(r.Body()) == branchBodyBytes ||
+			r.Kind() == KindBranch && (len(r.Body()) == branchBodyBytes || len(r.Body()) == branchBodyBytes+skewBytes) ||
 			r.Kind() == KindConsumer && isConsumer(r.Body())
 		if !ok {
 			return 0, ErrMalformed

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -104,6 +106,48 @@ func TestDeadlinesHoldWhenTheClocksAreCorrected(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// streamedTimes returns the times and deadlines in partition 0's stream.
+func (c *cluster) streamedTimes() (times []string) {
+	c.clients.Go(func() {
+		conn, err := c.clients.Dial(c.serverOf(c.latest.Entries[0].Active.Node).profile.Addr, time.Second)
+		if c.expect(err); err != nil {
+			return
+		}
+		defer conn.Close()
+		conn.SetTimeout(200 * ms)
+		_, _ = conn.Write([]byte("CHANGES.OPEN 0 START\r\nCHANGES.READ\r\nCHANGES.READ\r\n"))
+		replies, _ := io.ReadAll(conn) // which ends by the timeout
+		times = regexp.MustCompile(`:\d{13}\b`).FindAllString(string(replies), -1)
+	})
+	c.expect(c.pass(time.Second))
+	return times
+}
+
+func TestACorrectionOfTheClocksChangesNoEarlierChange(t *testing.T) {
+	r := newRun(1, nil)
+	shape := shape{Init: admin.Init{Nodes: 3, Partitions: 1, Copies: 3, MinCopies: 2}, node: newShape(r).node, zones: 1}
+	err := runCluster(r, shape, func(c *cluster) error {
+		c.held = true
+		c.restartWithClocks(time.Hour)
+		c.askActive("+OK", "SET early v EX 600")
+		before := c.streamedTimes()
+		c.setClocks(-time.Hour)
+		c.expect(c.pass(time.Second))
+		now := c.clients.Wall().UnixMilli()
+		c.askActive("+OK", "SET late v")
+		if after := c.streamedTimes(); len(before) != 2 || len(after) != 3 || !slices.Equal(after[:2], before) {
+			c.violate("the stream had %v, and then %v", before, after)
+		} else {
+			c.expectNear("the time of a later change", after[2], now)
+		}
+		c.askActive(":1", "DEL early")
+		return c.settle()
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
 

@@ -52,7 +52,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	var err error
 	switch family {
 	case Cluster:
-		err = runCluster(r, newShape(r), (*cluster).weatherStorm)
+		err = runCluster(r, newShape(r).withOtherTiming(r), (*cluster).weatherStorm)
 	case Votes:
 		err = runVotes(r)
 	case Membership:

@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/control/timing"
+)
+
+// withOtherTiming gives half of the seeds durations other than those that ship, since no promise may rest on them.
+// It runs the whole control plane up to eight times as fast, and then moves single durations as far as Check allows.
+func (s shape) withOtherTiming(r *run) shape {
+	chosen := timing.New(s.node.FailureTimeout, s.node.RebuildAfter)
+	if s.node.Timing = chosen; s.drifts {
+		// Clocks that drift by seconds would count as corrected, which rightly changes the dates of the
+		// deadlines in a later snapshot. The checker expects each to keep the date that its change gave.
+		chosen.ClockStep = time.Minute
+	}
+	if r.oneIn(2) {
+		return s
+	}
+	speed := pick[time.Duration](r, 1, 2, 4, 8)
+	for _, d := range durations(chosen) {
+		*d /= speed
+	}
+	for _, d := range durations(chosen) {
+		was := *d
+		if *d = was * pick[time.Duration](r, 1, 2, 4, 4, 4, 5) / 4; chosen.Check() != nil {
+			*d = was
+		}
+	}
+	r.tracef("%+v", *chosen)
+	return s
+}
+
+// durations lists those that a seed may change. The others must outlast the simulated disks and drift, or are a setting already.
+func durations(c *timing.Config) (all []*time.Duration) {
+	kept := []*time.Duration{&c.SlowDelay, &c.ClockStep, &c.Candidacy, &c.ElectionStall, &c.Call, &c.Look, &c.Stuck, &c.RebuildAfter}
+	for _, field := range reflect.ValueOf(c).Elem().Fields() {
+		if d, ok := field.Addr().Interface().(*time.Duration); ok && !slices.Contains(kept, d) {
+			all = append(all, d)
+		}
+	}
+	return all
+}
