@@ -1,6 +1,9 @@
 package partition
 
 import (
+	"fmt"
+	"strings"
+
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
@@ -42,4 +45,55 @@ func (c *Copy) Seal() record.Epoch {
 	c.lock()
 	defer c.unlock()
 	return c.seal
+}
+
+// State describes the copy's role, its phase if it is active, and its log.
+func (c *Copy) State() string {
+	c.lock()
+	defer c.unlock()
+	role := c.role.String()
+	if c.lead != nil {
+		role += ", " + c.lead.phase.String()
+	}
+	return fmt.Sprintf("epoch %d, %s; log to %d, saved to %d", c.seal, role, c.log.last.Index, c.log.saved)
+}
+
+// DescribePacket returns a packet in words.
+func DescribePacket(packet []byte) string {
+	flags, _, body, _ := cutPacketHeader(packet)
+	words := describeMessages(body, (*Message).Cut)
+	if flags&hasEntries != 0 {
+		words = append([]string{"frames"}, describeMessages(body, (*Message).cutEntry)...)
+	}
+	if flags&answerAtOnce != 0 {
+		words = append(words, "a lease, at once")
+	}
+	return strings.Join(words, "; ")
+}
+
+// DescribeAnswer returns an answer in words.
+func DescribeAnswer(answer []byte) string {
+	received, synced, body, _ := cutAnswerHeader(answer)
+	words := append(describeMessages(body, (*Message).Cut), fmt.Sprintf("%d packets not yet synced", received-synced))
+	if received == synced {
+		words[len(words)-1] = "all synced"
+	}
+	return strings.Join(words, "; ")
+}
+
+func describeMessages(b []byte, cut func(*Message, []byte) ([]byte, error)) (words []string) {
+	names := [...]string{Open: "Open", Position: "Position", Start: "Start", Fill: "Fill", Refill: "Refill", Append: "Append", Saved: "Saved", History: "History", Leave: "Leave"}
+	for len(b) > 0 {
+		var m Message
+		b, _ = cut(&m, b)
+		word := fmt.Sprintf("%s in epoch %d", names[m.Kind], m.Epoch)
+		switch m.Kind {
+		case Position, Start, Fill, Append:
+			word += fmt.Sprintf(" at %d", m.Index)
+		case Saved:
+			word += fmt.Sprintf(" to %d", m.Saved)
+		}
+		words = append(words, word)
+	}
+	return words
 }

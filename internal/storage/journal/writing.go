@@ -83,11 +83,11 @@ func (j *threadWaker) Post() {
 // be known about the file, so the node must stop. Each batch is reported to observe, on any thread.
 func (j *Journal) Run(observe func(took time.Duration)) error {
 	j.withTurn(func() { j.observe = observe; j.useFile(*j.file.Load()) })
-	defer j.withTurn(j.closeFile)
-	for ; !j.closed.Load(); j.wake.Wait(host.Forever) {
-		if j.takeTurns(nil); j.failure.Load() != nil {
-			return fmt.Errorf("write %s: %w", FileName, *j.failure.Load())
-		}
+	for j.takeTurns(nil); !j.closed.Load() && j.failure.Load() == nil; j.takeTurns(nil) {
+		j.wake.Wait(host.Forever)
+	}
+	if j.withTurn(j.closeFile); j.failure.Load() != nil {
+		return fmt.Errorf("write %s: %w", FileName, *j.failure.Load())
 	}
 	return nil
 }
