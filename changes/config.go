@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 )
 
 // Limits that the server sets.
@@ -12,6 +13,9 @@ const (
 	maxPrefixes  = 64
 	maxNameBytes = 128
 )
+
+// DefaultStallLimit is the default of Config.StallLimit.
+const DefaultStallLimit = time.Minute
 
 // Config says what to follow, and from where. Only Addrs is required.
 type Config struct {
@@ -40,6 +44,12 @@ type Config struct {
 	// Commit stores their positions in the cluster. It excludes Partitions and Positions. A name
 	// keeps the Prefixes and Resync that it was first used with, and refuses others.
 	Name string
+	// InMemory is for a named consumer whose state lives and dies with each process. Every partition that a process
+	// gains begins with a snapshot, whatever From and the committed position say. Commits then only show the lag.
+	InMemory bool
+	// StallLimit is how long a process may neither poll nor commit anything before it loses its partitions to the
+	// name's other processes. It gets a share again once it does. Zero means DefaultStallLimit.
+	StallLimit time.Duration
 
 	// Logger, if set, is told when a node is lost and while partitions stay out of reach.
 	Logger *slog.Logger
@@ -55,6 +65,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("%d prefixes given, and the limit is %d", len(c.Prefixes), maxPrefixes)
 	case len(c.Name) > maxNameBytes:
 		return fmt.Errorf("the consumer's name has %d bytes, and the limit is %d", len(c.Name), maxNameBytes)
+	case c.StallLimit < 0:
+		return fmt.Errorf("the stall limit is negative: %v", c.StallLimit)
+	case c.InMemory && c.Name == "":
+		return errors.New("InMemory is for a named consumer; without a name, set From to Snapshot")
 	case c.Name != "" && len(c.Partitions) > 0:
 		return errors.New("a named consumer shares all the partitions, so it cannot choose some")
 	case c.Name != "" && len(c.Positions) > 0:

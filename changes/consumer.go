@@ -5,7 +5,7 @@
 // [Consumer.Poll]. Each partition's events come in order; partitions are interleaved.
 //
 // To resume later, store [Event.Resume] or [Consumer.Positions] and pass it back in
-// [Config.Positions], or set [Config.Name] and call [Consumer.Commit].
+// [Config.Positions], or set [Config.Name] and call [Consumer.Acknowledge] or [Consumer.Commit].
 package changes
 
 import (
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 )
 
 // A Consumer follows partitions. Its methods may be called from any goroutine.
@@ -90,6 +91,10 @@ func (c *Consumer) start(ctx context.Context) error {
 func (c *Consumer) Poll(ctx context.Context) ([]Event, error) {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()
+	if g := c.group; g != nil {
+		g.polling++
+		defer func() { g.polling, g.activeAt = g.polling-1, time.Now() }()
+	}
 	if err := c.r.await(ctx, func() bool { return len(c.queue) > 0 || c.caughtUp() }); err != nil {
 		return nil, err
 	}
@@ -179,8 +184,8 @@ func (c *Consumer) History() ID { return c.r.history }
 // PartitionCount returns how many partitions the cluster has.
 func (c *Consumer) PartitionCount() int { return len(c.streams) }
 
-// Close stops following, and hands a named consumer's partitions to its other processes. It does
-// not commit.
+// Close stops following, and hands a named consumer's partitions to its other processes. It commits
+// only what has been acknowledged.
 func (c *Consumer) Close() {
 	c.r.locked(func() {
 		if c.group != nil {

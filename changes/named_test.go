@@ -195,3 +195,79 @@ func TestCommitEventsLeavesLaterOnesForTheNextOwner(t *testing.T) {
 	cfg.UntilNow = true
 	follow(t, cluster, cfg).drain().expect(0, "b")
 }
+
+func TestWhatIsAcknowledgedIsCommittedSoonAndByClose(t *testing.T) {
+	cluster := newCluster(t, 1, 1)
+	cfg := changes.Config{Name: "n"}
+	s := follow(t, cluster, cfg)
+	take := func(key string) []changes.Event {
+		write(cluster, 0, key)
+		events, err := s.Poll(patient(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return events
+	}
+	events := take("a")
+	before := cluster.Calls("CHANGES.COMMIT")
+	s.Acknowledge(events...)
+	for ctx := patient(t); cluster.Calls("CHANGES.COMMIT") == before; time.Sleep(time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatal("nothing was committed")
+		}
+	}
+	s.Acknowledge(take("b")...)
+	take("c")
+	s.Close()
+	cfg.UntilNow = true
+	follow(t, cluster, cfg).drain().expect(0, "c")
+}
+
+func TestAProcessThatStallsLosesItsPartitionsUntilItPollsAgain(t *testing.T) {
+	const partitions = 64
+	cluster := newCluster(t, 2, partitions)
+	for p := range partitions {
+		write(cluster, p, "a")
+	}
+	stuck := follow(t, cluster, changes.Config{Name: "n", StallLimit: 200 * time.Millisecond})
+	events, err := stuck.Poll(patient(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	other := follow(t, cluster, changes.Config{Name: "n"})
+	other.until(func() bool { return len(other.keys) == partitions })
+	for ctx := patient(t); len(stuck.Positions()) > 0 || stuck.Owns(&events[0]); time.Sleep(time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatal("the stalled process has not let go")
+		}
+	}
+	stuck.until(func() bool { return len(stuck.keys) > 0 })
+}
+
+func TestAProcessThatStallsAloneRepeatsNothing(t *testing.T) {
+	cluster := newCluster(t, 1, 1)
+	write(cluster, 0, "a")
+	s := follow(t, cluster, changes.Config{Name: "n", StallLimit: time.Millisecond})
+	s.expect(0, "a")
+	for ctx, beats := patient(t), cluster.Calls("CHANGES.MEMBERS"); cluster.Calls("CHANGES.MEMBERS") < beats+3 && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	write(cluster, 0, "b")
+	s.expect(0, "a", "b")
+	if claims := cluster.Calls("CHANGES.CLAIM"); claims != 1 {
+		t.Errorf("%d claims", claims)
+	}
+}
+
+func TestAProcessWithItsStateInMemoryStartsFromASnapshot(t *testing.T) {
+	cluster := newCluster(t, 1, 1)
+	write(cluster, 0, "a")
+	for range 2 {
+		s := follow(t, cluster, changes.Config{Name: "n", InMemory: true, UntilNow: true}).drain()
+		if s.commit(); s.count(changes.KindSnapshotEnd, "") != 1 {
+			t.Errorf("got %+v", s.others)
+		}
+		s.expect(0, "a")
+		s.Close()
+	}
+}

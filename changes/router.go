@@ -164,7 +164,7 @@ func (r *router) callAll(ctx context.Context, requests ...*request) error {
 	}
 	err := r.await(ctx, func() bool {
 		for ; len(requests) > 0; requests = requests[1:] {
-			if _, waiting := r.requests[requests[0]]; waiting {
+			if r.pending(requests[0]) {
 				return false
 			}
 		}
@@ -177,6 +177,11 @@ func (r *router) callAll(ctx context.Context, requests ...*request) error {
 		err = r.err
 	}
 	return err
+}
+
+func (r *router) pending(q *request) bool {
+	_, pending := r.requests[q]
+	return pending
 }
 
 func (r *router) submit(q *request) {

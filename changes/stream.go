@@ -31,10 +31,12 @@ type stream struct {
 	target   uint64 // for Config.UntilNow: the lowest saved sequence that an OPEN has reported
 	finished bool
 
-	claimed     bool // by a named consumer
-	token       uint64
-	uncommitted bool
-	rewound     bool // a rollback is owed once "now" is known
+	claimed      bool // by a named consumer
+	token        uint64
+	uncommitted  bool
+	acknowledged *Position // and not yet sent
+	committing   *request  // the last commit that Acknowledge caused
+	rewound      bool      // a rollback is owed once "now" is known
 }
 
 // start opens the stream at a saved position, or else at Config.From.

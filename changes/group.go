@@ -1,0 +1,172 @@
+package changes
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	slowestHeartbeat = 250 * time.Millisecond
+	memberLife       = 3 * time.Second // outlasts a heartbeat stuck behind parked commands
+	leaveTimeout     = 500 * time.Millisecond
+)
+
+// heartbeatEvery is how soon one of so many processes hears that another has gone. A few ask at every tick.
+func heartbeatEvery(members int) time.Duration {
+	if members < 2 {
+		return slowestHeartbeat
+	}
+	return min(time.Duration(members)*5*time.Millisecond, slowestHeartbeat)
+}
+
+// A group is this process's membership of a named consumer.
+//
+// The member list only advises. Safety comes from the claim: each gives a new token, and the
+// partition refuses commits and ends streams under older ones. So a process claims its share and
+// never lets go; it is deposed when the rightful owner claims. It claims only on hearing a fresh
+// list, so two that disagree trade a partition at worst once a heartbeat, and one that is cut off
+// from the list takes nothing back.
+//
+// Heartbeats show only that the process runs. So once its caller has stalled, it takes itself off the list
+// until the next Poll or commit. That is the one time that it lets go, as it may be too far behind on its
+// links to hear that it is deposed. If no other process is there to take over, it keeps what it has.
+type group struct {
+	c         *Consumer
+	self      string
+	heartbeat *request // nil when none is in flight
+	beatAt    time.Time
+	left      bool
+
+	polling    int       // calls of Poll
+	activeAt   time.Time // when one last ended, or the caller last had something to commit
+	wasStalled bool
+	ackedAt    time.Time // when acknowledgements were last committed
+
+	members  []string
+	share    []bool // by partition; follows from members
+	joinedAt time.Time
+}
+
+// join first checks the name's options in partition 0, which all its processes ask. Checks in their
+// own shares alone would pass two that began together with different options.
+func (c *Consumer) join(ctx context.Context) error {
+	cfg := &c.r.cfg
+	bind := call(0, func(_ any, refused error) error { return cfg.mismatch(refused) },
+		cfg.appendFilter([]string{"CHANGES.BIND", "0", cfg.Name})...)
+	if err := c.r.callAll(ctx, bind); err != nil {
+		return err
+	}
+	c.group = &group{c: c, self: rand.Text(), activeAt: time.Now()}
+	c.group.tend()
+	c.r.every(tick, c.group.tend)
+	return nil
+}
+
+func (g *group) joined() bool { return g.members != nil }
+
+// settled reports whether the share is this process's for good. At first the list may hold a dead
+// predecessor, whose partitions are still to come.
+func (g *group) settled() bool {
+	return g.joined() && (len(g.members) == 1 || time.Since(g.joinedAt) > memberLife+2*slowestHeartbeat)
+}
+
+func (g *group) announce(life time.Duration, answered func(any, error) error) *request {
+	return call(0, answered, "CHANGES.MEMBERS", g.c.r.cfg.Name, g.self, milliseconds(life), "CONNECTED")
+}
+
+func (g *group) stalled() bool {
+	return g.polling == 0 && time.Since(g.activeAt) > cmp.Or(g.c.r.cfg.StallLimit, DefaultStallLimit)
+}
+
+// tend runs every tick.
+func (g *group) tend() {
+	if g.left {
+		return
+	}
+	now := time.Now()
+	due := func(last time.Time, every time.Duration) bool { return now.Sub(last) > every-tick/2 }
+	if due(g.ackedAt, commitEvery) {
+		g.ackedAt = now
+		g.c.commitAcknowledged()
+	}
+	if g.heartbeat != nil || !due(g.beatAt, heartbeatEvery(len(g.members))) {
+		return
+	}
+	life, stalled := memberLife, g.stalled()
+	if stalled {
+		if life = 0; !g.wasStalled {
+			g.c.r.cfg.Logger.Warn("making no progress, so any other process of this name will take its partitions", "for", now.Sub(g.activeAt).Round(time.Second))
+		}
+	}
+	g.heartbeat, g.beatAt, g.wasStalled = g.announce(life, g.listed), now, stalled
+	g.c.r.submit(g.heartbeat)
+}
+
+// leave commits what has been acknowledged, and spares the others the wait for this process's life to run out.
+func (g *group) leave() {
+	if g.left {
+		return
+	}
+	g.left = true
+	if g.heartbeat != nil {
+		g.c.r.cancel(g.heartbeat)
+	}
+	// If either fails, the next owners wait a little longer or repeat a little more.
+	within := func(requests ...*request) {
+		ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+		defer cancel()
+		_ = g.c.r.callAll(ctx, requests...)
+	}
+	within(g.c.lastCommits()...)
+	within(g.announce(0, func(any, error) error { return nil }))
+}
+
+func (g *group) listed(reply any, refused error) error {
+	g.heartbeat = nil
+	items, _ := reply.([]any)
+	if len(items) == 0 {
+		return refused // or the active is new, and has not heard from everyone yet
+	}
+	members := make([]string, len(items))
+	for i, item := range items {
+		members[i], _ = item.(string)
+	}
+	if !g.joined() {
+		g.joinedAt = time.Now()
+	}
+	if !slices.Equal(members, g.members) {
+		g.members, g.share = members, make([]bool, len(g.c.streams))
+		for p := range g.share {
+			g.share[p] = owner(members, p) == g.self
+		}
+	}
+	for p, s := range g.c.streams {
+		switch {
+		case s == nil && g.share[p]:
+			s = &stream{c: g.c, partition: p}
+			g.c.streams[p] = s
+			s.submit(call(p, s.claimAnswered, "CHANGES.CLAIM", strconv.Itoa(p), g.c.r.cfg.Name))
+		case s != nil && !g.share[p] && (!s.claimed || g.wasStalled):
+			s.depose()
+		}
+	}
+	return nil
+}
+
+// owner is rendezvous hashing: a member that joins or leaves moves only its own share.
+func owner(members []string, partition int) (winner string) {
+	var best [sha256.Size]byte
+	for _, member := range members {
+		score := sha256.Sum256([]byte(member + ":" + strconv.Itoa(partition)))
+		if bytes.Compare(score[:], best[:]) > 0 {
+			best, winner = score, member
+		}
+	}
+	return winner
+}
