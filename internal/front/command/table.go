@@ -260,7 +260,7 @@ func table() []group {
 			streams("CHANGES.FORGET partition name", 3, "Removes a named consumer."),
 			streams("CHANGES.INFO", 1, "Returns the history id and the number of partitions."),
 			streams("CHANGES.LOG partition", 2, "Returns a partition's failover log."),
-			streams("CHANGES.MEMBERS name member milliseconds", 4, "Returns a named consumer's live processes."),
+			streams("CHANGES.MEMBERS name member milliseconds [CONNECTED]", -4, "Returns a named consumer's live processes."),
 			streams("CHANGES.OPEN partition START | NOW | SNAPSHOT | FROM history branch seq [option ...]", -3, "Opens a stream."),
 			streams("CHANGES.READ [BLOCK milliseconds] [BYTES size] [LINGER milliseconds]", -1, "Returns the next events of this connection's streams."),
 		}},

@@ -82,12 +82,18 @@ func (s *session) changesForget(args [][]byte) bool {
 func (s *session) changesMembers(args [][]byte) bool {
 	w := &words{rest: args[1:]}
 	m, ms := member{w.name(), w.name()}, w.number()
+	var connection uint64
+	if w.more() {
+		if connection, s.isMember = s.client.ID, true; !command.Is(w.next(), "connected") {
+			w.fail(command.ErrTextSyntax)
+		}
+	}
 	if ms > uint64(maxBlock.Milliseconds()) {
 		w.fail("ERR a member is counted for at most 60000 ms")
 	}
 	var d partition.Description
 	return s.gated(0, w, s.describing(&d), func() {
-		switch live, ok := s.members.beat(m, d.Tenure, time.Duration(ms)*time.Millisecond, s.request.Now); {
+		switch live, ok := s.members.beat(m, connection, d.Tenure, time.Duration(ms)*time.Millisecond, s.request.Now); {
 		case !ok:
 			s.out.Error("ERR the cluster has too many processes of named consumers")
 		case live == nil:
@@ -111,25 +117,38 @@ type members struct {
 	mu     rank.Mutex[rank.Leaf]
 	tenure uint32
 	since  host.Instant
-	until  map[member]host.Instant
+	lives  map[member]life
+}
+
+// life is how long a member counts: until a time, or until a connection closes if that is sooner.
+type life struct {
+	until      host.Instant
+	connection uint64 // the client's id, or 0 for none
+}
+
+// hungUp ends the lives that were tied to a connection, so that nobody waits for a process that has died.
+func (ms *members) hungUp(connection uint64) {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	maps.DeleteFunc(ms.lives, func(_ member, l life) bool { return l.connection == connection })
 }
 
 // beat returns the name's live processes, or nil while some may not have been heard from yet.
-func (ms *members) beat(m member, tenure uint32, alive time.Duration, now host.Instant) (live []string, ok bool) {
+func (ms *members) beat(m member, connection uint64, tenure uint32, alive time.Duration, now host.Instant) (live []string, ok bool) {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
-	if ms.until == nil || ms.tenure != tenure {
-		ms.tenure, ms.since, ms.until = tenure, now, map[member]host.Instant{}
+	if ms.lives == nil || ms.tenure != tenure {
+		ms.tenure, ms.since, ms.lives = tenure, now, map[member]life{}
 	}
-	if _, known := ms.until[m]; known || len(ms.until) < maxMembers {
-		ms.until[m], ok = now.Add(alive), true
+	if _, known := ms.lives[m]; known || len(ms.lives) < maxMembers {
+		ms.lives[m], ok = life{now.Add(alive), connection}, true
 	}
-	maps.DeleteFunc(ms.until, func(_ member, until host.Instant) bool { return until <= now })
+	maps.DeleteFunc(ms.lives, func(_ member, l life) bool { return l.until <= now })
 	if now.Sub(ms.since) < time.Second {
 		return nil, ok
 	}
 	live = []string{}
-	for other := range ms.until {
+	for other := range ms.lives {
 		if other.name == m.name {
 			live = append(live, other.id)
 		}

@@ -56,6 +56,7 @@ type session struct {
 
 	refusals
 	following following
+	isMember  bool // of a named consumer, for as long as the connection lasts
 	link      *link
 	multi     transaction
 	reader    *reader
@@ -282,6 +283,9 @@ func (s *session) cleanUp() {
 	}
 	s.follow(following{})
 	s.multi.reset()
+	if s.isMember {
+		s.members.hungUp(s.client.ID)
+	}
 	s.reader.closeAll()
 	s.transfer.close(s)
 }
