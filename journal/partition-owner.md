@@ -30,3 +30,21 @@ seldom asleep, and a round's commands share the crossing. The opposite hope fail
 
 **What this does not show.** Each node had two workers, so only half of the commands crossed; with 32, nearly all would, in smaller parcels. And the owner still took the
 partition's lock, since the journal's and replication's threads use it too. A design with no lock would save that, but make every acknowledgement a message.
+
+## Owners with their own journals and links
+
+A minimal store in which one thread owns everything was 13 times as quick as Baton, so we tried the whole design. It needed no new code: a worker that owns its partitions, journal and links, and
+gets each request directly, is a node with one worker. `experiments/owners.sh`, in 6fdf3ee, runs three machines of K cores as one node each, or as K nodes each, on the code of 679f921.
+The machine was busy with other work. Thousands of operations a second, as the median and range of three alternating runs of 2 s:
+
+| | Two cores: shared | Owners | Four cores: shared | Owners |
+|---|--:|--:|--:|--:|
+| All writes, pipelined | 228 (207–278) | 253 (208–268) | 517 (450–751) | 498 (464–573) |
+| 30% writes, pipelined | 536 (514–667) | 491 (394–562) | 1,052 (631–1,212) | 750 (609–862) |
+| 30% writes | 141 (123–152) | 193 (185–214) | 258 (255–287) | 270 (208–314) |
+| One hot tag | 39 (37–41) | 27 (22–34) | 71 (71–88) | 25 (25–27) |
+
+Owners had to gain a fifth, and lose nothing on a hot tag. They gained in one cell of six, and **lost 30% and 65% on the hot tag**, since one core then does all of a partition's socket work too. Shared partitions stay.
+
+The trial is unkind to owners in two ways: each pays for a node's heartbeats, and the load spreads its connections evenly, so the hot owner had fewer. We did not go on to 8 and 16 cores.
+The cell that they won is the one that [workers starting their own syncs](frames.md) later won for shared partitions.
