@@ -112,6 +112,10 @@ func (a *Agent) publish(now host.Instant) {
 		if m.LaidOut() || m.Index > p.sent+keptDeltas/4 {
 			a.feed(p, now)
 		}
+		// Telling the copies may take milliseconds, and p should be telling its own meanwhile.
+		if p.out.Queued() > 0 && p.out.Flush() != nil {
+			p.out.Task.Post() // which finds the error again
+		}
 	}
 	a.Map.Store(m)
 	epochs, plans := m.Diff(old)
