@@ -24,7 +24,10 @@ It prints a line that starts with "ready" once the cluster is healthy, and stops
 its nodes on SIGINT or SIGTERM. A node that is killed stays dead. Node i is named
 n<i>, lives in DIR/n<i>, logs to DIR/n<i>/log, and listens on PORT+i for clients,
 1000 above for peers and 2000 above for HTTP. The nodes share the machine's cores,
-memory and disk evenly; a limit that you set applies to each node.`,
+memory and disk evenly; a limit that you set applies to each node.
+
+A gateway listens on PORT-1, for clients of a single Redis server. It logs to
+DIR/gateway/log. If that port is taken, the cluster runs without one.`,
 		Example: `  baton up
   baton up --nodes 6 --zones 3 --dir /tmp/six --port 7100`,
 		Args: cobra.NoArgs,

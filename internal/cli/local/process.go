@@ -21,11 +21,12 @@ import (
 // stopGrace is well above the time that a node takes to hand over its roles.
 const stopGrace = 15 * time.Second
 
-// Process is one run of `baton serve`.
+// Process is one run of `baton serve` or `baton gateway`.
 type Process struct {
-	cmd    *exec.Cmd
-	dir    string
-	exited chan struct{}
+	cmd      *exec.Cmd
+	dir      string
+	logStart int64 // where its part of the log begins
+	exited   chan struct{}
 }
 
 // LogPath returns the file that holds the output of the node in dir.
@@ -43,6 +44,9 @@ func Start(cmd *exec.Cmd, dir string) (*Process, error) {
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
 	p := &Process{cmd: cmd, dir: dir, exited: make(chan struct{})}
+	if p.logStart, err = log.Seek(0, io.SeekEnd); err != nil {
+		return nil, err
+	}
 	started := make(chan error)
 	go func() {
 		// A parent-death signal, if cmd asks for one, comes when the starting thread ends.
@@ -104,6 +108,19 @@ func (p *Process) Terminate() error {
 // then, whatever answers at its address is somebody else's node.
 func (p *Process) WaitListening(ctx context.Context) error {
 	return p.until(ctx, func() (bool, error) { return serve.ReadPid(p.dir) == p.Pid(), nil })
+}
+
+// WaitLogged returns once the process has printed some text.
+func (p *Process) WaitLogged(ctx context.Context, text string) error {
+	log, err := os.Open(LogPath(p.dir))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	return p.until(ctx, func() (bool, error) {
+		printed, err := io.ReadAll(io.NewSectionReader(log, p.logStart, 1<<20))
+		return bytes.Contains(printed, []byte(text)), err
+	})
 }
 
 // WaitAnswering returns once the process has loaded its folder and answers through node.

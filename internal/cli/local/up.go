@@ -27,6 +27,7 @@ type supervisor struct {
 	client    *client.Client
 	progress  func(line string)
 	processes []*Process // by node; nil for one that somebody else started
+	gateway   *Process   // nil until it is started
 	reloads   <-chan struct{}
 }
 
@@ -67,21 +68,33 @@ func (u *supervisor) run(ctx context.Context, memory *settings.Memory, out io.Wr
 	if u.node.TLSCert != "" {
 		scheme = "https"
 	}
-	fmt.Fprintf(out, "ready: clients at %s, status page at %s://%s, data in %s\n",
-		u.addrRange(), scheme, settings.JoinAddr(loopback, u.Port+serve.HTTPOffset), u.Dir)
+	noGateway, gateway := u.startGateway(ctx), ""
+	if noGateway == nil {
+		gateway = ", gateway at " + u.gatewayAddr()
+	}
+	fmt.Fprintf(out, "ready: clients at %s%s, status page at %s://%s, data in %s\n",
+		u.addrRange(), gateway, scheme, settings.JoinAddr(loopback, u.Port+serve.HTTPOffset), u.Dir)
 	var watchers sync.WaitGroup
-	for i, p := range u.started {
+	defer watchers.Wait()
+	watch := func(name string, p *Process, restart string) {
 		watchers.Go(func() {
 			select {
 			case <-p.Exited():
 				if ctx.Err() == nil {
-					fmt.Fprintf(out, "%s; restart it with: baton serve --dir %s\n", ended(i, p), u.nodeDir(i))
+					fmt.Fprintf(out, "%s; restart it with: baton %s\n", ended(name, p), restart)
 				}
 			case <-ctx.Done():
 			}
 		})
 	}
-	defer watchers.Wait()
+	for i, p := range u.started {
+		watch(name(i), p, "serve --dir "+u.nodeDir(i))
+	}
+	if noGateway == nil {
+		watch("the gateway", u.gateway, strings.Join(u.gatewayArgs(), " "))
+	} else {
+		fmt.Fprintf(out, "there is no gateway at %s: %v\n", u.gatewayAddr(), noGateway)
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -89,6 +102,9 @@ func (u *supervisor) run(ctx context.Context, memory *settings.Memory, out io.Wr
 		case <-u.reloads:
 			for _, p := range u.started {
 				p.Signal(syscall.SIGHUP)
+			}
+			if u.gateway != nil {
+				u.gateway.Signal(syscall.SIGHUP)
 			}
 		}
 	}
@@ -103,11 +119,11 @@ func (u *supervisor) started(yield func(int, *Process) bool) {
 	}
 }
 
-func ended(i int, p *Process) string {
+func ended(name string, p *Process) string {
 	if err := p.Wait(); err != nil {
-		return fmt.Sprintf("%s has ended (%v)", name(i), err)
+		return fmt.Sprintf("%s has ended (%v)", name, err)
 	}
-	return name(i) + " has stopped"
+	return name + " has stopped"
 }
 
 func (u *supervisor) startNodes(ctx context.Context) error {
@@ -178,7 +194,7 @@ func (u *supervisor) waitHealthy(ctx context.Context) error {
 			if p.Running() {
 				running = append(running, name(i))
 			} else {
-				gone = append(gone, ended(i, p))
+				gone = append(gone, ended(name(i), p))
 			}
 		}
 		awaited := func(n admin.Node) bool { return !n.Up && slices.Contains(running, n.Name) }
@@ -195,6 +211,9 @@ func (u *supervisor) waitHealthy(ctx context.Context) error {
 }
 
 func (u *supervisor) stop() {
+	if u.gateway != nil {
+		_ = u.gateway.Terminate() // first, while the nodes can still answer what it has begun
+	}
 	var stopping sync.WaitGroup
 	for _, p := range u.started {
 		stopping.Go(func() { _ = p.Terminate() }) // a node's log says how it ended

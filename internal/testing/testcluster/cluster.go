@@ -57,8 +57,8 @@ type Cluster struct {
 	tempDir string
 	network *network
 
-	mu    sync.Mutex
-	nodes []*Node
+	mu              sync.Mutex
+	nodes, gateways []*Node
 }
 
 // New starts a cluster that lasts as long as the test. The test fails if a node
@@ -248,14 +248,14 @@ func (c *Cluster) env() []string {
 // Logs returns the last lines of each node's log.
 func (c *Cluster) Logs(lines int) string {
 	var all strings.Builder
-	for _, n := range c.Nodes() {
+	for _, n := range c.processes() {
 		fmt.Fprintf(&all, "--- %s\n%s\n", n.Name, local.LogTail(n.Dir, lines))
 	}
 	return all.String()
 }
 
 func (c *Cluster) crashes() (err error) {
-	for _, n := range c.Nodes() {
+	for _, n := range c.processes() {
 		err = errors.Join(err, n.crashes())
 	}
 	return err
@@ -263,7 +263,7 @@ func (c *Cluster) crashes() (err error) {
 
 // Close kills the nodes and cleans up. It reports any node that exited unasked.
 func (c *Cluster) Close() error {
-	for _, n := range c.Nodes() {
+	for _, n := range c.processes() {
 		n.Kill()
 		if n.releasePorts(); n.proxy != nil {
 			n.proxy.releaseBack()

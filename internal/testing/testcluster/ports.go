@@ -63,7 +63,7 @@ func bindable(addr string) error {
 // FreePort returns a --port for `baton up` with this many nodes, kept free for the test.
 func FreePort(t testing.TB, nodes int) int {
 	t.Helper()
-	var offsets []int
+	offsets := []int{-1, serve.HTTPOffset - 1} // the gateway's
 	for i := range nodes {
 		offsets = append(offsets, i, i+serve.PeerOffset, i+serve.HTTPOffset)
 	}
