@@ -35,6 +35,7 @@ type member struct {
 
 	saved       addresses
 	warming     atomic.Bool
+	compacting  atomic.Bool
 	reclaiming  atomic.Bool
 	roleChanges []admin.RoleChange // the control loop's, newest last
 	openings    [partmap.Settle + 1]stats.Histogram
@@ -149,6 +150,7 @@ func (m *member) Do(d *partition.Duties) {
 	if (m.env.Arena.Reclaim() || d.Reclaim) && !m.reclaiming.Swap(true) {
 		m.host.Go(m.reclaim)
 	}
+	m.compactIfSparse()
 	if m.env.Arena.Cold() && !m.warming.Swap(true) {
 		m.host.Go(func() {
 			m.env.Arena.Warm()

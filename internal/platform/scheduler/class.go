@@ -19,6 +19,7 @@ const (
 	Expiry                  // removing keys that are due, and freeing large values
 	Checkpoint              // emptying the journal
 	Snapshot                // for trims, quick restarts and backups
+	Compaction              // moving keys out of sparse slabs
 	Classes                 // how many there are
 )
 
@@ -56,6 +57,8 @@ var policies = [Classes]policy{
 	Checkpoint: {name: "checkpoint", floorRate: 128 * mib, floorWrites: 1.5, routine: true},
 	// History grows past its budget while a trim waits for snapshots: at this floor, by an eighth of the data.
 	Snapshot: {name: "snapshot", floor: 0.05, cap: uncapped, floorRate: 128 * mib, floorWrites: 8},
+	// Memory passes its bound if a refill outruns this. Moving a key costs a twentieth of writing one.
+	Compaction: {name: "compaction", floor: 0.15, cap: 0.5},
 }
 
 // cost is how long the class must take over a step: with the room that there is, and with none.

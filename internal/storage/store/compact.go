@@ -17,9 +17,12 @@ const (
 	leastSlackBytes = 8 << 20
 )
 
+// Slack is about how much a pass of compaction would free.
+func (a *Arena) Slack() int64 { return a.blocks.Slack() }
+
 // Sparse reports whether a pass of compaction would free an eighth of Used. A pass is
 // BeginCompaction, then Store.Compact on every store until it is done, then EndCompaction.
-func (a *Arena) Sparse() bool { return a.blocks.Slack() > max(a.Used()/8, leastSlackBytes) }
+func (a *Arena) Sparse() bool { return a.Slack() > max(a.Used()/8, leastSlackBytes) }
 
 // BeginCompaction starts a pass. One runs at a time.
 func (a *Arena) BeginCompaction() { a.blocks.BeginPass() }

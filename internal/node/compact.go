@@ -1,0 +1,50 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"example.com/baton/internal/platform/scheduler"
+	"example.com/baton/internal/replica/partition"
+)
+
+const (
+	// compactPatience is how many rounds a pass waits for copies whose keys are lent, once only they are left.
+	compactPatience = 1000
+	// futileRest follows a pass that freed little, since the blocks that it could not move are in use.
+	futileRest = time.Second
+)
+
+// compactIfSparse starts a pass over the copies if it would free enough.
+func (m *member) compactIfSparse() {
+	if m.env.Arena.Sparse() && !m.compacting.Swap(true) {
+		m.host.Go(func() {
+			arena := m.env.Arena
+			before := arena.Slack()
+			arena.BeginCompaction()
+			m.server.Scheduler.Run(scheduler.Compaction, m.compact)
+			if arena.EndCompaction(); arena.Slack() > before/8*7 {
+				m.host.Sleep(futileRest)
+			}
+			m.compacting.Store(false)
+		})
+	}
+}
+
+// compact gives the copies a step each in turn, so that none is held for long.
+func (m *member) compact(job *scheduler.Job) {
+	left := slices.Clone(m.keeper.Copies.All())
+	for waited := 0; len(left) > 0 && waited < compactPatience && !m.stopped.Load(); {
+		idle := true
+		left = slices.DeleteFunc(left, func(c *partition.Copy) bool {
+			more, stepped := c.Compact()
+			idle = idle && !stepped
+			job.Step(0)
+			return !more
+		})
+		if idle {
+			waited++
+			m.host.Sleep(time.Millisecond)
+		}
+	}
+}
