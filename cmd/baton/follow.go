@@ -84,7 +84,7 @@ Stop its processes first, or they will start it afresh.`,
 		}
 		cfg := changes.Config{Name: args[0]}
 		// A partition that is down may hold a name that the status lacks.
-		if status.Healthy && !slices.ContainsFunc(status.Consumers, func(c admin.Consumer) bool { return c.Name == cfg.Name }) {
+		if status.Complete && !slices.ContainsFunc(status.Consumers, func(c admin.Consumer) bool { return c.Name == cfg.Name }) {
 			return fmt.Errorf("there is no consumer %q: baton status lists them", cfg.Name)
 		}
 		reach(&cfg, login, cmd)

@@ -60,7 +60,7 @@ func converse(ctx context.Context, t *testing.T, args, stdin string, script ...s
 func cluster(held, plan string) admin.Status {
 	holders, planned := strings.Split(held, ""), strings.Split(plan, "")
 	return admin.Status{
-		Healthy: true, Settled: held == plan, Cluster: "c1", Controller: "a", Copies: 2, MinCopies: 2,
+		Healthy: true, Complete: true, Settled: held == plan, Cluster: "c1", Controller: "a", Copies: 2, MinCopies: 2,
 		Nodes:      []admin.Node{{Name: "a", Up: true}, {Name: "b", Up: true}, {Name: "c", Up: true}},
 		Partitions: []admin.Partition{{Active: holders[0], Replicas: holders[1:], Plan: planned, Serving: true, Settled: held == plan}},
 	}

@@ -3,6 +3,7 @@
 package node_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -29,15 +30,17 @@ type fleetNode struct {
 	machine *simhost.Machine
 	process *simhost.Process
 	meter   meter
+	arena   *store.Arena
 	partmap.Profile
 }
 
 type fleet struct {
 	*testing.T
-	world  *simhost.World
-	nodes  []*fleetNode
-	init   admin.Init
-	adjust []func(i int, cfg *node.Config)
+	world       *simhost.World
+	nodes       []*fleetNode
+	init        admin.Init
+	memoryLimit int64 // of the nodes that are added next, if not the usual
+	adjust      []func(i int, cfg *node.Config)
 }
 
 func newFleet(t *testing.T, nodes, partitions int, adjust ...func(i int, cfg *node.Config)) *fleet {
@@ -57,11 +60,12 @@ func (f *fleet) add(i int) {
 	cfg := node.Config{
 		Profile: n.Profile, Join: []string{"n0:8000"}, Log: slog.New(slog.DiscardHandler), Arena: store.NewArena(),
 		Workers: 1, MaxConnections: node.DefaultMaxConnections,
-		MemoryLimit: 1 << 30, JournalBytes: 1 << 20, HistoryBudget: 1 << 30, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: 10 * time.Second,
+		MemoryLimit: cmp.Or(f.memoryLimit, 1<<30), JournalBytes: 1 << 20, HistoryBudget: 1 << 30, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: 10 * time.Second,
 	}
 	for _, adjust := range f.adjust {
 		adjust(i, &cfg)
 	}
+	n.arena = cfg.Arena
 	f.Cleanup(cfg.Arena.Close)
 	n.process = n.machine.Boot()
 	n.meter.Host = n.process

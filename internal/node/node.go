@@ -239,7 +239,7 @@ func (n *Node) Info() command.Info {
 		MaxMemoryBytes: n.limits().MemoryLimit,
 	}
 	if m := n.member.Load(); m != nil {
-		info.MemoryBytes = m.env.Arena.Used()
+		info.MemoryBytes = m.env.DataBytes()
 		for _, a := range m.actives() {
 			info.Keys, info.KeysWithDeadline = info.Keys+int64(a.Keys), info.KeysWithDeadline+int64(a.Expiring)
 		}

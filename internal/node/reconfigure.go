@@ -24,3 +24,6 @@ func (n *Node) Reconfigure(l Limits) {
 	n.reloaded.Store(&l)
 	n.server.Reconfigure(l.MaxConnections, l.IdleTimeout)
 }
+
+// MemoryLimit is the limit as it stands.
+func (n *Node) MemoryLimit() int64 { return n.limits().MemoryLimit }

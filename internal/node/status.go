@@ -55,12 +55,16 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 	}
 	infos, consumers := make([]*partition.Info, m.Partitions), map[string]admin.Consumer{}
 	recovering := false
+	var refusals []string
 	for _, c := range censuses {
 		if node := nodes[c.Node]; node != nil {
 			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblems[c.Full], standing(m.Node(c.Node)), historyProblem(&c.Usage))
 			if recovering = recovering || c.Problem != ""; node.Problem == "" {
 				node.Problem = clockProblem(c.Usage.ClockOffset)
 			}
+		}
+		if c.Full != partition.NoLimit && slices.ContainsFunc(m.Entries, func(e *partmap.Entry) bool { return e.Names(c.Node) }) {
+			refusals = append(refusals, fmt.Sprintf("writes that add data are refused where %s has a copy: %s", m.Name(c.Node), limitProblems[c.Full]))
 		}
 		s.RoleChanges = append(s.RoleChanges, c.RoleChanges...)
 		for i, info := range c.Actives {
@@ -76,16 +80,18 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 			}
 		}
 	}
-	s.Healthy = len(s.Problems) == 0 && !recovering
-	s.Settled = s.Healthy && !m.Growing() && !slices.ContainsFunc(m.Nodes, func(n *partmap.Node) bool { return n.Joining })
+	s.Complete = len(s.Problems) == 0 && !recovering
+	s.Settled = s.Complete && !m.Growing() && !slices.ContainsFunc(m.Nodes, func(n *partmap.Node) bool { return n.Joining })
 	s.Settled = s.Settled && !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.LackingHistory > 0 })
 	for p, e := range m.Entries {
 		if e.Epoch != 0 {
 			row := describePartition(m, p, infos[p], nodes)
-			s.Healthy = s.Healthy && row.Serving && len(row.Replicas)+1 >= m.Copies
-			s.Settled, s.Partitions = s.Settled && s.Healthy && row.Settled, append(s.Partitions, row)
+			s.Complete = s.Complete && row.Serving && len(row.Replicas)+1 >= m.Copies
+			s.Settled, s.Partitions = s.Settled && s.Complete && row.Settled, append(s.Partitions, row)
 		}
 	}
+	slices.Sort(refusals)
+	s.Healthy, s.Problems = s.Complete && len(refusals) == 0, append(s.Problems, refusals...)
 	for _, name := range slices.Sorted(maps.Keys(consumers)) {
 		s.Consumers = append(s.Consumers, consumers[name])
 	}
@@ -109,6 +115,9 @@ func clusterProblems(m *partmap.Map, leader partmap.NodeID) []string {
 		problems = append(problems, "waiting for every partition to serve for the first time")
 	case len(m.Voters()) < controller.MaxVoters && slices.ContainsFunc(m.Nodes, func(n *partmap.Node) bool { return !n.Voter && !n.Down }):
 		problems = append(problems, "new nodes are being made voters")
+	}
+	if short := m.Unplaced(); short > 0 {
+		problems = append(problems, fmt.Sprintf("no node has the memory for a copy of %d partitions, so it is not rebuilt: add a node, raise memory-limit or delete keys", short))
 	}
 	return problems
 }

@@ -151,9 +151,9 @@ func Pause(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// Whole reports whether a cluster is healthy and has at least this many nodes up.
+// Whole reports whether a cluster is complete and has at least this many nodes up.
 func Whole(status *admin.Status, nodes int) bool {
-	return status != nil && status.Healthy && Count(status).Up >= nodes
+	return status != nil && status.Complete && Count(status).Up >= nodes
 }
 
 // Tally sums up a status.

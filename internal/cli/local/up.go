@@ -198,7 +198,7 @@ func (u *supervisor) waitHealthy(ctx context.Context) error {
 			}
 		}
 		awaited := func(n admin.Node) bool { return !n.Up && slices.Contains(running, n.Name) }
-		if len(running) == 0 || status != nil && status.Healthy && !slices.ContainsFunc(status.Nodes, awaited) {
+		if len(running) == 0 || status != nil && status.Complete && !slices.ContainsFunc(status.Nodes, awaited) {
 			return true
 		}
 		u.progress(strings.Join(append([]string{"waiting: " + client.Describe(status, err)}, gone...), "; "))

@@ -4,9 +4,11 @@ import "time"
 
 // Status is the state of a cluster, as `baton status --json` prints it.
 type Status struct {
-	// Healthy says that every partition is serving, with all its copies.
+	// Healthy says that the cluster is complete, and that no node is at a limit which refuses writes.
 	Healthy bool `json:"healthy"`
-	// Settled says that it is healthy, every role is where the plan wants it, every copy has its history, and no new node is about to get some.
+	// Complete says that every partition is serving, with all its copies.
+	Complete bool `json:"complete"`
+	// Settled says that it is complete, every role is where the plan wants it, every copy has its history, and no new node is about to get some.
 	Settled    bool     `json:"settled"`
 	Cluster    string   `json:"cluster"`
 	History    string   `json:"history"`

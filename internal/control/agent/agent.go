@@ -37,6 +37,7 @@ type Node interface {
 	MapChanged(*partmap.Map)
 	// Full says which limit the node is at.
 	Full() partition.Limit
+	MemoryLimit() int64
 	// Work returns a number that changes whenever a worker does anything.
 	Work() uint64
 	// Commands counts those that the node has answered.

@@ -22,6 +22,7 @@ type holdings struct {
 	ticked   *partmap.Map     // the map at the last round
 	tickedAt host.Instant
 	round    handOverRound
+	sizes    sizes
 	stopping bool // the node is about to exit
 }
 

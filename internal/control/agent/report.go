@@ -22,6 +22,7 @@ func (a *Agent) report(now host.Instant) {
 		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.holdings.stopping, Probed: a.probed,
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking,
+		Memory: a.holdings.memory(a.Node.MemoryLimit(), now),
 	}
 	r.Unreachable, r.Slow = a.suspects(now)
 	interval := a.Timing.Report

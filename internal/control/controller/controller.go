@@ -30,6 +30,7 @@ type Report struct {
 	Answers     []partition.Answer   `cbor:",omitempty"`
 	Stalls      []partition.Stall    `cbor:",omitempty"`
 	Lacking     []record.PartitionID `cbor:",omitempty"`
+	Memory      Memory
 }
 
 // Equal reports whether two reports say the same.
@@ -66,6 +67,7 @@ type Controller struct {
 	decideAt  host.Instant
 	skew      struct{ fromMs, toMs int64 } // the last correction asked for
 	waveAt    host.Instant                 // when moves last started fills
+	refitAt   host.Instant                 // when the plan is next checked against the nodes' memory
 }
 
 // New returns the controller of a term that has just begun.
@@ -126,6 +128,7 @@ type draft struct {
 	forced  map[record.PartitionID]bool // recovered by an operator in this command
 	filling map[partmap.NodeID]int      // copies that each node is sending or taking; nil between waves
 	peers   map[[2]partmap.NodeID]bool  // pairs that share a partition in the plan; nil until needed
+	ledger  ledger
 }
 
 func (d *draft) setNode(n *partmap.Node) {

@@ -45,7 +45,10 @@ func (d *draft) setCopies(q *admin.Request, result *Result) error {
 		return fmt.Errorf("the cluster is still forming: %w", admin.ErrRetry)
 	}
 	next := &partmap.Counts{Copies: goal.Copies, MinCopies: min(d.m.MinCopies, goal.MinCopies), Goal: goal}
-	rows := replan(d.m.Apply(&partmap.Command{Base: d.m.Index, Counts: next}, d.m.Index))
+	rows, err := d.replanAfter(&partmap.Command{Counts: next})
+	if err != nil {
+		return err
+	}
 	if !q.DryRun {
 		d.Log.Info("an operator has set the number of copies", "copies", goal.Copies, "min_copies", goal.MinCopies)
 		d.Counts = next

@@ -23,15 +23,30 @@ func eligibleNodes(m *partmap.Map) (nodes []placement.Node) {
 }
 
 // replanIfNeeded places the copies afresh if the command changes which nodes may hold them, or how many there are.
+// Otherwise it looks now and then whether the plan still fits the nodes' memory, and whether more would.
 func (d *draft) replanIfNeeded() {
-	if d.growCopies() || (len(d.Nodes) > 0 || d.Remove != 0) && !slices.Equal(eligibleNodes(d.planned), eligibleNodes(d.m)) {
-		d.setPlan(replan(d.m))
+	switch {
+	case d.growCopies() || (len(d.Nodes) > 0 || d.Remove != 0) && !slices.Equal(eligibleNodes(d.planned), eligibleNodes(d.m)):
+		d.setPlan(d.replan(d.m))
+	case d.now >= d.refitAt && d.Empty(): // so never in the way of a failover
+		d.refitAt = d.now.Add(d.Timing.Report)
+		if rows := d.fit(d.m, d.m.Plan); len(rows) > 0 {
+			d.setPlan(rows)
+		}
+	}
+	if len(d.Plan) > 0 && d.m.Unplaced() > d.before.Unplaced() {
+		d.Log.Warn("no node has the memory for some copies, so their partitions stay short", "partitions", d.m.Unplaced())
 	}
 }
 
-func replan(m *partmap.Map) (rows []partmap.PlanRow) {
-	for p, row := range placement.Plan(eligibleNodes(m), m.Partitions, m.Copies, m.Plan) {
-		if !slices.Equal(row, m.Plan[p]) {
+func (d *draft) replan(m *partmap.Map) []partmap.PlanRow {
+	return d.fit(m, placement.Plan(d.withLimits(eligibleNodes(m)), m.Partitions, m.Copies, m.Plan))
+}
+
+// fit returns the changes to m's plan that come as near to wanted as memory allows.
+func (d *draft) fit(m *partmap.Map, wanted [][]partmap.NodeID) (rows []partmap.PlanRow) {
+	for p, row := range placement.Fit(d.withLimits(eligibleNodes(m)), d.memory(), m.Copies, wanted, m.Plan) {
+		if len(row) > 0 && !slices.Equal(row, m.Plan[p]) {
 			rows = append(rows, partmap.PlanRow{Partition: record.PartitionID(p), Nodes: row})
 		}
 	}
@@ -56,7 +71,7 @@ func (d *draft) layOut() {
 	nodes := eligibleNodes(d.m)
 	present := !slices.ContainsFunc(d.m.Nodes, func(n *partmap.Node) bool { return d.reportOf(n.ID) == nil && !n.Down })
 	if len(nodes) >= d.m.Founders && present {
-		d.LayOut = placement.Plan(nodes, d.m.Partitions, d.m.Copies, nil)
+		d.LayOut = placement.Plan(d.withLimits(nodes), d.m.Partitions, d.m.Copies, nil)
 		// With each active's partitions side by side, clients get a range of slots for each node, not for each partition.
 		slices.SortFunc(d.LayOut, slices.Compare)
 	}

@@ -111,7 +111,7 @@ func (d *draft) operate(q *admin.Request, result *Result) error {
 	case admin.OpCopies:
 		return d.setCopies(q, result)
 	case admin.OpRebalance:
-		d.adopt(q, result, nil, replan(d.m))
+		d.adopt(q, result, nil, d.replan(d.m))
 		return nil
 	}
 	n := d.m.NodeNamed(q.Node)
@@ -159,7 +159,11 @@ func (d *draft) drain(q *admin.Request, result *Result, n partmap.Node) error {
 		}
 	}
 	n.Drained = q.Op == admin.OpDrain
-	d.adopt(q, result, &n, replan(d.m.Apply(&partmap.Command{Base: d.m.Index, Nodes: []*partmap.Node{&n}}, d.m.Index)))
+	rows, err := d.replanAfter(&partmap.Command{Nodes: []*partmap.Node{&n}})
+	if err != nil && n.Drained {
+		return fmt.Errorf("without %s, %w", n.Name, err)
+	}
+	d.adopt(q, result, &n, rows)
 	return nil
 }
 
@@ -172,6 +176,9 @@ func (d *draft) move(q *admin.Request, result *Result, to *partmap.Node) error {
 	}
 	row := slices.Clone(d.m.Plan[q.Partition])
 	at := slices.Index(row, to.ID)
+	if err := d.checkMemory(to, q.Partition); err != nil {
+		return err
+	}
 	if at < 0 && q.From != "" {
 		if at = slices.Index(d.m.Names(row), q.From); at < 0 {
 			return fmt.Errorf("%q holds no copy of partition %d", q.From, q.Partition)

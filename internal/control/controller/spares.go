@@ -7,7 +7,7 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// spares lists the nodes that could stand in for a partition's absent members, best first.
+// spares lists the nodes that could stand in for a partition's absent members, and have the memory, best first.
 //
 // Other zones come first, and then nodes that the active has links to already. When half a cluster is
 // gone, spares from anywhere would make every node a peer of every other, just when time is short.
@@ -23,6 +23,7 @@ func (d *draft) spares(p record.PartitionID, active *partmap.Node) []partmap.Nod
 		}
 	}
 	var ranks [4][]partmap.NodeID
+	room := d.room()
 	for _, n := range d.m.Nodes {
 		rank := 0
 		if n.Zone == active.Zone {
@@ -31,7 +32,7 @@ func (d *draft) spares(p record.PartitionID, active *partmap.Node) []partmap.Nod
 		if !d.peers[[2]partmap.NodeID{active.ID, n.ID}] {
 			rank++
 		}
-		if !n.Drained && n != active && d.reportOf(n.ID) != nil {
+		if !n.Drained && n != active && d.reportOf(n.ID) != nil && room.Fits(n.ID, int(p)) {
 			ranks[rank] = append(ranks[rank], n.ID)
 		}
 	}

@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"example.com/baton/internal/control/controller"
+	"example.com/baton/internal/platform/host"
+)
+
+// sizes is what the controller is told of the node's memory. Each change to a report makes
+// the controller think, so they follow the truth only once it has moved by a part of the limit that matters.
+type sizes struct {
+	controller.Memory
+	measuredAt host.Instant // 0 before the first time
+}
+
+// memory returns the sizes of the copies. It measures them at first, and then now and again just after a round of ticks, when none is pinned.
+func (h *holdings) memory(limit int64, now host.Instant) controller.Memory {
+	s := &h.sizes
+	if s.Limit = limit; s.measuredAt != 0 && h.tickedAt.Sub(s.measuredAt) < h.timing.Report {
+		return s.Memory
+	}
+	s.measuredAt = now
+	told := make(map[int]int64, len(s.Copies))
+	for _, c := range s.Copies {
+		told[int(c.Partition)] = c.Bytes
+	}
+	var copies []controller.CopySize
+	var drift int64
+	for _, c := range h.held {
+		if bytes := c.SnapshotNeed().DataBytes; bytes > 0 {
+			was := told[int(c.ID())]
+			delete(told, int(c.ID()))
+			copies, drift = append(copies, controller.CopySize{Partition: c.ID(), Bytes: bytes}), drift+max(bytes-was, was-bytes)
+		}
+	}
+	for _, gone := range told {
+		drift += gone
+	}
+	if drift > limit/200 {
+		s.Copies = copies
+	}
+	return s.Memory
+}

@@ -1,0 +1,120 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/placement"
+	"example.com/baton/internal/storage/record"
+)
+
+// Memory is what a node reports about its memory.
+type Memory struct {
+	Limit int64 `cbor:",omitempty"`
+	// Copies is empty while they are too small to matter.
+	Copies []CopySize `cbor:",omitempty"`
+}
+
+// CopySize is the memory that one copy takes.
+type CopySize struct {
+	_         struct{} `cbor:",toarray"`
+	Partition record.PartitionID
+	Bytes     int64
+}
+
+// withLimits gives the nodes that are up the limits that they report.
+func (d *draft) withLimits(nodes []placement.Node) []placement.Node {
+	for i, n := range nodes {
+		if r := d.reportOf(n.ID); r != nil {
+			nodes[i].Limit = r.Memory.Limit
+		}
+	}
+	return nodes
+}
+
+// memory takes each partition to be as large as its largest copy. A node has it if it is a member,
+// or has most of it anyway, as one does after a restart or near the end of a fill.
+func (d *draft) memory() placement.Memory {
+	m := placement.Memory{Bytes: make([]int64, d.m.Partitions), Has: make([][]partmap.NodeID, d.m.Partitions), Serving: make([][]partmap.NodeID, d.m.Partitions)}
+	for p, e := range d.m.Entries {
+		ids := make([]partmap.NodeID, 0, len(e.Set))
+		for _, member := range e.Set {
+			if d.m.Live(member) {
+				ids = append(ids, member.Node)
+			}
+		}
+		m.Has[p], m.Serving[p] = ids, ids
+	}
+	d.eachCopy(func(_ partmap.NodeID, c CopySize) { m.Bytes[c.Partition] = max(m.Bytes[c.Partition], c.Bytes) })
+	d.eachCopy(func(id partmap.NodeID, c CopySize) {
+		if p := c.Partition; c.Bytes >= m.Bytes[p]/8*7 && !slices.Contains(m.Has[p], id) {
+			m.Has[p] = append(m.Has[p], id)
+		}
+	})
+	return m
+}
+
+func (d *draft) eachCopy(visit func(partmap.NodeID, CopySize)) {
+	for _, n := range d.m.Nodes {
+		if r := d.reportOf(n.ID); r != nil {
+			for _, c := range r.Memory.Copies {
+				if int(c.Partition) < d.m.Partitions {
+					visit(n.ID, c)
+				}
+			}
+		}
+	}
+}
+
+// ledger is the nodes' room, kept up with a command as it grows.
+type ledger struct {
+	*placement.Room
+	rows, changes int // how many of the command's have been counted
+}
+
+// room counts every copy that a node has, is being sent or is planned to get, this command's included.
+func (d *draft) room() *placement.Room {
+	l := &d.ledger
+	count := func(p int, ids []partmap.NodeID) {
+		for _, id := range ids {
+			l.Count(id, p)
+		}
+	}
+	if l.Room == nil {
+		l.Room = placement.NewRoom(d.withLimits(eligibleNodes(d.m)), d.memory())
+		for p, e := range d.m.Entries {
+			count(p, d.m.Plan[p])
+			count(p, e.Pending)
+		}
+	}
+	for ; l.rows < len(d.Plan); l.rows++ {
+		count(int(d.Plan[l.rows].Partition), d.Plan[l.rows].Nodes)
+	}
+	for ; l.changes < len(d.Changes); l.changes++ {
+		count(int(d.Changes[l.changes].Partition), d.Changes[l.changes].Entry.Pending)
+	}
+	return l.Room
+}
+
+// checkMemory returns an error if a node has no room for a copy of partition p.
+func (d *draft) checkMemory(n *partmap.Node, p int) error {
+	room := d.room()
+	if room.Fits(n.ID, p) {
+		return nil
+	}
+	return fmt.Errorf("partition %d would bring %s to %s, too near its memory-limit of %s", p, n.Name,
+		humanize.IBytes(uint64(room.With(n.ID, p))), humanize.IBytes(uint64(d.reportOf(n.ID).Memory.Limit)))
+}
+
+// replanAfter returns the changes to the plan that a command calls for, and an error if they leave more partitions short.
+func (d *draft) replanAfter(c *partmap.Command) ([]partmap.PlanRow, error) {
+	c.Base = d.m.Index
+	c.Plan = d.replan(d.m.Apply(c, d.m.Index))
+	if short := d.m.Apply(c, d.m.Index).Unplaced(); short > d.m.Unplaced() {
+		return c.Plan, fmt.Errorf("no node would have the memory for a copy of %d partitions: add a node first, raise memory-limit or delete keys", short)
+	}
+	return c.Plan, nil
+}
