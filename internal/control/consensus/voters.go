@@ -59,8 +59,9 @@ func changesVoters(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange 
 
 // asksLeaver reports whether a message asks a vote or an acknowledgement of one of an odd number of
 // voters, whose removal is logged but not applied. So it never logs that entry, and cannot count itself either.
+// It gets no heartbeats, or its answers could keep in office a leader that can commit nothing.
 func (g *Group) asksLeaver(m *pb.Message) bool {
-	if kind := m.GetType(); kind != pb.MsgApp && kind != pb.MsgPreVote && kind != pb.MsgVote {
+	if kind := m.GetType(); kind != pb.MsgApp && kind != pb.MsgHeartbeat && kind != pb.MsgPreVote && kind != pb.MsgVote {
 		return false
 	}
 	return slices.ContainsFunc(g.entriesAfter(g.applied.Index), func(e *pb.Entry) bool {

@@ -85,3 +85,14 @@ func TestVoterThatIsGoneIsRemovedAndNotAskedAgain(t *testing.T) {
 		a.commit(a.leader(), "kept", everything)
 	}
 }
+
+// A leader that stayed could change nothing, and would keep 2 and 3 from coming back at new addresses.
+func TestALeaderStepsDownIfOnlyTheLeavingVoterCompletesItsMajority(t *testing.T) {
+	a, n := convene(t, 5)
+	n[1].proposeVoter(5, false)
+	a.run(among(1, 4, 5), 3*time.Second)
+	if _, leads := n[1].Leading(); leads {
+		t.Error("it leads, though it can commit nothing")
+	}
+	a.agree()
+}
