@@ -50,8 +50,9 @@ func (c *Copy) readGate(index record.Index) Gate {
 	return g
 }
 
+// await lets the gate wait on a frame, with no deadline. Once the lease is lost, nothing would end that wait.
 func (g *Gate) await(m mark) {
-	if m.calm != 0 {
+	if m.calm != 0 && g.lead.phase == serving {
 		g.frame, g.calm = m.frame, m.calm
 	}
 }

@@ -70,9 +70,15 @@ func (in *Inlet) awaitFrame(f *frame.Frame) {
 	u := unsynced{in.received, f}
 	if n := len(in.unsynced); f != nil && (n == 0 || in.unsynced[n-1] != u) {
 		in.unsynced = append(in.unsynced, u)
-		f.Await(in.waker)
+		f.Remind((*syncNotice)(in))
 	}
 }
+
+// syncNotice is an inlet, as frames see it. A mere waiter may be woken before the frame is settled, and not again.
+type syncNotice Inlet
+
+func (n *syncNotice) Post()     { n.waker.Post() }
+func (n *syncNotice) Prefetch() {}
 
 // Answer appends an answer, if one is due.
 func (in *Inlet) Answer(out []byte) []byte {
