@@ -19,6 +19,9 @@ type Command struct {
 	Counts   *Counts    `cbor:",omitempty"`
 	Formed   bool       `cbor:",omitempty"`
 	SkewByMs int64      `cbor:",omitempty"` // added to the map's SkewMs
+
+	Donors  []Donor              `cbor:",omitempty"` // added
+	Release []record.PartitionID `cbor:",omitempty"` // in order; their donors are let go
 }
 
 // PlanRow replaces one partition's plan.
@@ -37,7 +40,7 @@ type Change struct {
 
 // Empty reports whether the command changes nothing.
 func (c *Command) Empty() bool {
-	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut) == 0 && c.Remove == 0 && !c.Formed && c.Counts == nil && c.SkewByMs == 0
+	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut)+len(c.Release) == 0 && c.Remove == 0 && !c.Formed && c.Counts == nil && c.SkewByMs == 0
 }
 
 // New returns the map of a cluster that its first node has just created.
@@ -88,6 +91,7 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 		next.Forced = m.forcedEpochs()
 	}
 	next.noteFormerActives(m, c)
+	next.applyDonors(c)
 	if len(c.LayOut) > 0 {
 		next.layOut(c.LayOut)
 	}

@@ -118,6 +118,8 @@ type Map struct {
 	Former [][]NodeID `cbor:",omitempty"`
 	// Forced holds each partition's last past epoch that began with a forced recovery. It is nil until one has.
 	Forced []record.Epoch `cbor:",omitempty"`
+	// Donors is in order of partition and node. Like the plan, it changes without an epoch.
+	Donors []Donor `cbor:",omitempty"`
 }
 
 // LossEpoch returns a partition's last epoch that began with a restore or a forced recovery, or 0.

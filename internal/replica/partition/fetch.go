@@ -55,6 +55,9 @@ func (c *Copy) tickHistory(t *Tick, d *Duties) {
 	if c.lacksHistory() {
 		d.Lacking = append(d.Lacking, c.id)
 	}
+	if c.mayStillAsk(t.Map) {
+		d.Asking = append(d.Asking, c.id)
+	}
 }
 
 // Absence says that a copy has found no other with the history up to some point.
@@ -120,21 +123,27 @@ func (c *Copy) askNext(m *partmap.Map) *Fetch {
 	return o.fetching
 }
 
-// unrefused lists the other nodes that may hold a copy, and have not refused in this round.
+// sources lists the nodes that may hold the partition's history. A node removes its copy only once it is none of them.
+func (c *Copy) sources(m *partmap.Map) (nodes []partmap.NodeID) {
+	for _, member := range m.Entries[c.id].Set {
+		nodes = append(nodes, member.Node)
+	}
+	return slices.Concat(nodes, m.Entries[c.id].Pending, m.Plan[c.id], m.DonorsOf(c.id))
+}
+
+// unrefused lists the other sources that have not refused in this round.
 func (c *Copy) unrefused(m *partmap.Map) (nodes []partmap.NodeID) {
-	add := func(ids ...partmap.NodeID) {
-		for _, id := range ids {
-			if id != c.env.Self.Node && !slices.Contains(c.files.older.refused, id) && !slices.Contains(nodes, id) && m.Node(id) != nil {
-				nodes = append(nodes, id)
-			}
+	for _, id := range c.sources(m) {
+		if id != c.env.Self.Node && !slices.Contains(c.files.older.refused, id) && !slices.Contains(nodes, id) && m.Node(id) != nil {
+			nodes = append(nodes, id)
 		}
 	}
-	for _, member := range m.Entries[c.id].Set {
-		add(member.Node)
-	}
-	add(m.Entries[c.id].Pending...)
-	add(m.Plan[c.id]...)
 	return nodes
+}
+
+// mayStillAsk reports whether some source may yet supply history that the copy wants, even if that is no longer awaited.
+func (c *Copy) mayStillAsk(m *partmap.Map) bool {
+	return c.lacksHistory() || c.unwanted().Index < c.log.piecesStart().Index && !c.files.older.excused && len(c.unrefused(m)) > 0
 }
 
 // Draft returns a draft of fetched records, which keeps their memory.

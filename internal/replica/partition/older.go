@@ -13,6 +13,7 @@ package partition
 //	                              <- fetched
 //
 // It asks each node that the map gives a part in the partition, whatever that node's role and its own.
+// That includes the donors: former members, which keep their copies for as long as a member may ask.
 // A request names a record by index and branch. Only one active ever wrote that branch, so any copy that
 // has such a record has the right one and all before it, and no epoch needs to be checked.
 //

@@ -45,6 +45,7 @@ type Duties struct {
 	Answers   []Answer
 	Stalls    []Stall
 	Lacking   []record.PartitionID // copies that are still after older history
+	Asking    []record.PartitionID // those, and the ones that would still ask a silent node for it
 	Opening   int                  // actives that are not serving yet
 	Changing  int                  // those of them that have only just begun
 	Reclaim   bool
@@ -108,7 +109,7 @@ func (c *Copy) Tick(t *Tick, d *Duties) (held bool) {
 		c.tickHistory(t, d)
 	case c.log.last.Index == 0 && !c.files.damaged:
 		return c.follow != nil
-	case c.joined < e.Epoch && len(e.Set) >= len(t.Map.Plan[c.id]) && !slices.Contains(t.Map.Plan[c.id], c.env.Self.Node):
+	case c.joined < e.Epoch && len(e.Set) >= len(t.Map.Plan[c.id]) && !slices.Contains(c.sources(t.Map), c.env.Self.Node):
 		d.Remove = append(d.Remove, c)
 	}
 	return true

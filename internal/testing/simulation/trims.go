@@ -27,8 +27,9 @@ func (c *cluster) noteTrim(s *server, l logLine) {
 		}
 	} else {
 		branch, _ := record.ParseBranchID(l.value("branch").String())
+		donors := c.latest.DonorsOf(record.PartitionID(t.Partition))
 		t.HeldElsewhere = slices.ContainsFunc(c.others(s), func(other *server) bool {
-			if other.view() == nil || !other.wellFor(roleLimit) || !c.latest.Entries[t.Partition].Holds(other.id) {
+			if other.view() == nil || !other.wellFor(roleLimit) || !c.latest.Entries[t.Partition].Holds(other.id) && !slices.Contains(donors, other.id) {
 				return false
 			}
 			_, supply := other.node.Keeper().Copies.Peek(record.PartitionID(t.Partition)).ReadOlder(record.Index(l.number("record")), branch)
