@@ -12,6 +12,7 @@ import (
 // in a MULTI that another client's command could enter.
 
 const (
+	errNoMulti        = "NOMULTI Command not allowed inside a transaction"
 	maxQueuedCommands = 100_000
 	// One client's watches take only a small part of the room that a link has.
 	maxWatchedKeys, maxWatchBytes = 1024, 256 << 10
@@ -82,7 +83,8 @@ func (c *client) startMulti(*step) {
 	c.out.OK()
 }
 
-// enqueue refuses a command of another slot at once. phpredis waits a minute for the replies of a refused EXEC.
+// enqueue refuses at once what EXEC would, and not with the code ERR. phpredis goes on after that code,
+// and then waits a minute for the replies of the refused EXEC.
 func (c *client) enqueue(st *step) {
 	t, r, spec := &c.multi, c.multi.request, st.spec
 	runsOnNode := spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "unwatch" ||
@@ -90,8 +92,8 @@ func (c *client) enqueue(st *step) {
 	why := ""
 	switch t.touch(st.slot); {
 	case !runsOnNode:
-		why = command.ErrTextNoMulti
-	case st.badKeys == command.ErrTextCrossSlot || st.slot >= 0 && len(t.slots) > 1:
+		why = errNoMulti
+	case st.badKeys == command.ErrTextCrossSlot || len(t.slots) > 1:
 		why = command.ErrTextCrossSlot
 	case t.spoiled:
 	case t.commands == maxQueuedCommands:
@@ -123,7 +125,7 @@ func (c *client) exec(*step) {
 		return
 	case t.spoiled:
 		c.out.Error(command.ErrTextExecAbort)
-	case len(t.slots) > 1: // only its watches are of two slots, since no command was refused
+	case len(t.slots) > 1: // it has no commands, and watches in two slots
 		c.out.Error(command.ErrTextCrossSlot)
 	default:
 		r := t.request
