@@ -23,6 +23,9 @@ type limits struct{ request, stream time.Duration }
 // usual holds for any event with no stricter limits, and for all healing.
 var usual = limits{100 * ms, 125 * ms}
 
+// gatewayAllowance is how much longer a request may wait if it goes through a gateway.
+const gatewayAllowance = 20 * ms
+
 // setup is the cluster that an event needs.
 type setup struct {
 	nodes     int
@@ -87,13 +90,17 @@ func allEvents() []event {
 			events = append(events, e)
 		}
 	}
-	return append(events,
+	events = append(events,
 		event{name: "limp", setup: setup{nodes: 9}, fault: limp, target: usual, lasts: 5 * time.Second, grace: time.Second},
 		event{name: "two", setup: setup{nodes: 9, rebuilds: true}, fault: lose, target: limits{3 * time.Second, 3 * time.Second}, several: 2, failsOver: true},
 		event{name: "return", setup: setup{nodes: 9, gigabytes: 1}, fault: kill, target: usual, lasts: 5 * time.Second, failsOver: true},
 		event{name: "rebuild", setup: setup{nodes: 9, gigabytes: 1, rebuilds: true}, fault: lose, target: usual, failsOver: true},
 		event{name: "large", setup: setup{nodes: 3, gigabytes: 20}, fault: kill, target: usual, failsOver: true},
 	)
+	for i := 0; i < len(events) && *gateways > 0; i++ {
+		events[i].target.request += gatewayAllowance
+	}
+	return events
 }
 
 func (e *event) trials() int {

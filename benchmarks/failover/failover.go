@@ -39,6 +39,8 @@ var (
 	outage      = flags.Duration("outage", 1500*time.Millisecond, "how long a fault lasts")
 	nodeData    = flags.Float64("node-gb", 0, "data on each node, for events that call for much (default: the event's)")
 	timelines   = flags.String("timelines", "misses", "the trials whose timeline is printed: all, misses or none")
+	gateways    = flags.Int("gateway", 0, "send the load through a gateway with so many workers, and allow requests 20 ms more")
+	gatewayCore = flags.Int("gateway-core", 20, "the first of the gateway's cores, of which it has one for each worker")
 	jsonPath    = flags.String("json", "", "a file for each trial's figures and timeline, one a line")
 )
 
@@ -71,6 +73,9 @@ func run(ctx context.Context, r *rig.Rig) (err error) {
 	defer func() { printSummary(r, all) }()
 	for _, group := range rig.Runs(events, func(e event) setup { return e.setup }) {
 		systems := r.BatonsWith(group[0].options())
+		for i := 0; i < len(systems) && *gateways > 0; i++ {
+			systems[i] = systems[i].ThroughGateway(rig.Cores{First: *gatewayCore, Count: *gateways})
+		}
 		if slices.ContainsFunc(group, func(e event) bool { return e.anySystem }) {
 			systems = append(systems, r.Valkeys(rig.Impatient, 3)...)
 		}

@@ -39,14 +39,17 @@ func (r *Rig) versions(suffix, cpus string, options testcluster.Options) (system
 			options := options
 			options.Binary, options.Dir = program, dir
 			c, err := testcluster.Start(ctx, options)
-			return Baton{c}, err
+			return Baton{Cluster: c}, err
 		}})
 	}
 	return systems
 }
 
 // Baton is the Cluster of a System that IsBaton.
-type Baton struct{ *testcluster.Cluster }
+type Baton struct {
+	*testcluster.Cluster
+	gateway *testcluster.Gateway // that gets the load, or nil
+}
 
 // Processes implements Cluster.
 func (b Baton) Processes() []Node { return asNodes(b.Nodes()) }

@@ -117,8 +117,11 @@ func (r *Rig) String() string {
 	return fmt.Sprintf("Servers on cores %s, load on cores %s;%s %d keys.", r.serverCPUs, r.loadCPUs, nodes, r.Keys)
 }
 
-// With starts a fresh cluster of s, preloads it, calls use and removes the cluster.
-func (r *Rig) With(ctx context.Context, s System, cfg bench.Config, use func(Cluster, *bench.Bench) error) (err error) {
+// ServerCPUs is the cores for a system's nodes, as for taskset.
+func (r *Rig) ServerCPUs() string { return r.serverCPUs }
+
+// Run starts a fresh cluster of s, calls use and removes the cluster.
+func (r *Rig) Run(ctx context.Context, s System, use func(Cluster) error) (err error) {
 	dir, err := os.MkdirTemp(r.Dir, "baton-benchmark-")
 	if err != nil {
 		return err
@@ -133,34 +136,53 @@ func (r *Rig) With(ctx context.Context, s System, cfg bench.Config, use func(Clu
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
-	cfg.Target.Addrs = cluster.Addrs()
-	b, err := bench.Open(cfg)
-	if err != nil {
-		return err
-	}
-	defer b.Close()
-	if err := b.Preload(ctx); err != nil {
-		return err
-	}
-	return use(cluster, b)
+	return use(cluster)
+}
+
+// With is Run on a cluster that has been preloaded.
+func (r *Rig) With(ctx context.Context, s System, cfg bench.Config, use func(Cluster, *bench.Bench) error) error {
+	return r.Run(ctx, s, func(cluster Cluster) error {
+		if b, ok := cluster.(Baton); ok && b.gateway != nil {
+			cfg.Target.Through = b.gateway.Addr
+		}
+		cfg.Target.Addrs = cluster.Addrs()
+		b, err := bench.Open(cfg)
+		if err != nil {
+			return err
+		}
+		defer b.Close()
+		if err := b.Preload(ctx); err != nil {
+			return err
+		}
+		return use(cluster, b)
+	})
 }
 
 // BusyCores watches a cluster for a time, and returns how many cores its nodes kept busy.
 func BusyCores(ctx context.Context, c Cluster, d time.Duration) (float64, error) {
-	before, err := processorTime(c)
+	var pids []int
+	for _, n := range c.Processes() {
+		pids = append(pids, n.Pid())
+	}
+	return CoresOf(ctx, pids, d)
+}
+
+// CoresOf is BusyCores for any processes.
+func CoresOf(ctx context.Context, pids []int, d time.Duration) (float64, error) {
+	before, err := processorTime(pids)
 	began := time.Now()
 	paused := client.Pause(ctx, d)
-	after, errAfter := processorTime(c)
+	after, errAfter := processorTime(pids)
 	return float64(after-before) / float64(time.Since(began)), errors.Join(err, errAfter, paused)
 }
 
 // processorTime reads each process's own clock, since /proc counts in ticks that are too coarse for an idle node.
-func processorTime(c Cluster) (sum time.Duration, _ error) {
+func processorTime(pids []int) (sum time.Duration, _ error) {
 	const scheduled = 2 // Linux's CPUCLOCK_SCHED, as clock_getcpuclockid(3) uses it
-	for _, n := range c.Processes() {
+	for _, pid := range pids {
 		var t unix.Timespec
-		if err := unix.ClockGettime(int32(^n.Pid()<<3|scheduled), &t); err != nil {
-			return 0, fmt.Errorf("read the processor time of process %d: %w", n.Pid(), err)
+		if err := unix.ClockGettime(int32(^pid<<3|scheduled), &t); err != nil {
+			return 0, fmt.Errorf("read the processor time of process %d: %w", pid, err)
 		}
 		sum += time.Duration(t.Nano())
 	}

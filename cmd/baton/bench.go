@@ -93,7 +93,7 @@ func benchCommand(cmd *cobra.Command, cfg bench.Config, workload bench.Workload)
 		if flags.Changed("seed") {
 			cfg.Seed = *seed
 		}
-		cfg.Target, cfg.Workload = load.Target(options), workload
+		cfg.Target, cfg.Workload = load.Target{Addrs: options.Addrs, User: options.User, Password: options.Password, TLS: options.TLS}, workload
 		var shapes []load.Shape
 		for _, shape.Rate = range *rates {
 			if err := bench.Validate(shape); err != nil {

@@ -76,6 +76,9 @@ func Connect(target Target) (*Cluster, error) {
 		target: target, host: h, byAddr: map[string]*node{}, redirected: map[int]int64{},
 		alarm: make(chan struct{}, 1), stop: make(chan struct{}),
 	}
+	if target.Through != "" {
+		return c, c.assignAll(target.Through)
+	}
 	errs := []error{errors.New("no node gave a whole map")}
 	for _, addr := range target.Addrs {
 		if err = c.fetch(addr); err == nil {
@@ -88,6 +91,17 @@ func Connect(target Target) (*Cluster, error) {
 		errs = append(errs, fmt.Errorf("%s: %w", addr, err))
 	}
 	return nil, errors.Join(errs...)
+}
+
+func (c *Cluster) assignAll(addr string) error {
+	n := c.nodeAt(addr, addr)
+	if n == nil {
+		return fmt.Errorf("the address %q has no port", addr)
+	}
+	for slot := range Slots {
+		c.owners[slot].Store(n)
+	}
+	return nil
 }
 
 func (c *Cluster) fetch(addr string) error {

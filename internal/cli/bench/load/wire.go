@@ -128,6 +128,8 @@ type Target struct {
 	Addrs          []string
 	User, Password string
 	TLS            *tls.Config
+	// Through, if set, is a gateway or other proxy that gets all the load. No map is then followed.
+	Through string
 }
 
 // callTimeout bounds each blocking step. None of them holds up a loop.
