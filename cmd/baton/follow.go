@@ -18,16 +18,28 @@ var origins = map[string]changes.Origin{"start": changes.Start, "now": changes.N
 func newFollowCommand() *cobra.Command {
 	var opts follow.Options
 	cmd := &cobra.Command{
-		Use:   "follow",
-		Short: "Print changes as they are saved",
+		Use:   "follow [-- PROGRAM [ARGUMENT...]]",
+		Short: "Print changes as they are saved, or send them to a sink",
 		Long: `Print every partition's changes in order, across role changes, one to a line.
 
 With --position-file or --name it resumes where it stopped, and --from applies
-only to partitions that have no position yet.`,
+only to partitions that have no position yet.
+
+It can send JSON lines to Kafka, an HTTP endpoint or a program instead, and then
+saves only the positions of what that has accepted. A program reads each batch,
+which ends with {"type":"batch","number":N}, and prints "ack N".`,
 		Example: `  baton follow --from now
   baton follow --until now --json | jq -r 'select(.type == "change") | .key'
-  baton follow --prefix seat: --name audit`,
-		Args: cobra.NoArgs,
+  baton follow --prefix seat: --name audit
+  baton follow --name export --kafka 127.0.0.1:9092 --kafka-topic changes
+  baton follow --name hook --http http://127.0.0.1:8080/changes
+  baton follow --name store -- python3 store.py`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.ArgsLenAtDash() == 0 {
+				return nil
+			}
+			return cobra.NoArgs(cmd, args)
+		},
 	}
 	flags := cmd.Flags()
 	from := flags.String("from", "start", "where to begin: start, now or snapshot")
@@ -38,8 +50,10 @@ only to partitions that have no position yet.`,
 	flags.StringVar(&opts.PositionFile, "position-file", "", "resume from this file, and keep it up to date")
 	flags.StringVar(&opts.Name, "name", "", "join this named consumer, whose positions the cluster keeps")
 	flags.BoolVar(&opts.Resync, "resync", false, "follow every rollback with a snapshot, for a sink that cannot undo")
+	flags.DurationVar(&opts.StallLimit, "stall-limit", changes.DefaultStallLimit, "with --name, give up the partitions after this long without progress")
+	sink := addSinkFlags(flags)
 	conn := addConnectionFlags(flags)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, program []string) error {
 		var known bool
 		if opts.From, known = origins[*from]; !known {
 			return fmt.Errorf("--from must be start, now or snapshot, not %q", *from)
@@ -52,6 +66,9 @@ only to partitions that have no position yet.`,
 			return err
 		}
 		reach(&opts.Config, login, cmd)
+		if err := sink.open(&opts, program, cmd); err != nil {
+			return err
+		}
 		return client.Advise(follow.Run(cmd.Context(), opts, cmd.OutOrStdout()))
 	}
 	return cmd

@@ -1,10 +1,10 @@
-// Package follow is the body of `baton follow`: it prints a cluster's changes.
+// Package follow is the body of `baton follow`: it prints a cluster's changes, or sends them to a Sink.
 //
 // Its one rule is that a saved position never skips a line. Three things uphold that.
 //
 //   - A position is saved only once the reader has taken the output before it. Writing is not
 //     enough: what sits in a pipe dies with its reader. So the printer notes where in the output
-//     each event ends, and the saver asks the output how far the reader has come.
+//     each event ends, and the saver asks the outlet how far the reader has come. A Sink says so itself.
 //   - A line that tells the sink to drop a partition makes the old position wrong, so that fact is
 //     saved before the line is printed. For a name, the cluster does this.
 //   - A run that is killed leaves no part of a line for the next run's first line to join.
@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"sync"
 	"time"
 
@@ -36,15 +37,18 @@ type Options struct {
 	JSON bool
 	// PositionFile, if set, is resumed from if it exists, and kept up with the output.
 	PositionFile string
+	// Sink, if set, gets the lines in place of stdout, in batches of at most BatchBytes. Run closes it.
+	Sink       Sink
+	BatchBytes int
 }
 
 // Run prints changes until ctx ends or, with UntilNow, until it has caught up. Both return nil.
 // If ctx ends while stdout is blocked, Run returns and leaves that one write behind.
 func Run(ctx context.Context, opts Options, stdout io.Writer) error {
-	f := &follower{format: appendText, named: opts.Name != ""}
-	if opts.JSON {
-		f.format = appendJSON
+	if opts.Sink != nil {
+		defer opts.Sink.Close()
 	}
+	f := &follower{named: opts.Name != ""}
 	var err error
 	if opts.PositionFile != "" {
 		if f.named {
@@ -69,7 +73,14 @@ func Run(ctx context.Context, opts Options, stdout io.Writer) error {
 			return err
 		}
 	}
-	f.out = newOutput(stdout)
+	switch {
+	case opts.Sink != nil:
+		f.out = newSender(opts, f.consumer.Owns)
+	case opts.JSON:
+		f.out = printer{newOutput(stdout), AppendJSON}
+	default:
+		f.out = printer{newOutput(stdout), appendText}
+	}
 	return f.run(ctx)
 }
 
@@ -80,14 +91,47 @@ func unlessStopped(ctx context.Context, err error) error {
 	return err
 }
 
+// An outlet is where events go. It gives each an offset, and knows up to which offset they have been taken.
+// Only taken may be called from a second goroutine.
+type outlet interface {
+	// put returns the offset at which the event ends. It leaves errors to flush.
+	put(context.Context, *changes.Event) int64
+	flush(context.Context) error
+	taken() (int64, error)
+	close()
+}
+
+// Lines yields what each of an event's lines is about: a change, or nil for the event itself.
+func Lines(e *changes.Event) iter.Seq[*changes.Change] {
+	return func(yield func(*changes.Change) bool) {
+		if e.Kind != changes.KindChanges && e.Kind != changes.KindSnapshot {
+			yield(nil)
+			return
+		}
+		for i := 0; i < len(e.Changes) && yield(&e.Changes[i]); i++ {
+		}
+	}
+}
+
+// A printer is the outlet to standard output. It counts in bytes.
+type printer struct {
+	*output
+	format func([]byte, *changes.Event, *changes.Change) []byte // appends one line
+}
+
+func (p printer) put(ctx context.Context, e *changes.Event) int64 {
+	for c := range Lines(e) {
+		p.add(ctx, p.format(p.buf, e, c))
+	}
+	return p.added
+}
+
 // A follower prints on one goroutine and saves on another, so a blocked output holds up neither
 // the saving of what was taken nor a signal.
 type follower struct {
 	consumer *changes.Consumer
-	out      *output
-	// format appends one line: that of a change, or of the event itself if the change is nil.
-	format func([]byte, *changes.Event, *changes.Change) []byte
-	named  bool
+	out      outlet
+	named    bool
 
 	mu       sync.Mutex
 	file     *positionFile // nil if there is none
@@ -102,8 +146,9 @@ func (f *follower) run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopGrace, abandon) })()
 	printed := make(chan error, 1)
 	go func() {
-		defer f.out.close()
-		printed <- f.print(ctx, writing)
+		err := f.print(ctx, writing)
+		f.out.close()
+		printed <- err
 	}()
 
 	ticker := time.NewTicker(saveEvery)
@@ -150,20 +195,15 @@ func (f *follower) print(ctx, writing context.Context) error {
 		}
 		for i := range events {
 			e := &events[i]
-			if e.Kind != changes.KindChanges && e.Kind != changes.KindSnapshot {
-				f.out.add(writing, f.format(f.out.buf, e, nil))
-			}
-			for k := range e.Changes {
-				f.out.add(writing, f.format(f.out.buf, e, &e.Changes[k]))
-			}
+			offset := f.out.put(writing, e)
 			if last, reset := resets[e.Partition]; f.keepsPositions() && e.Kind != changes.KindEnd && (!reset || i > last) {
 				f.mu.Lock()
-				f.progress.printed(e, f.out.added)
+				f.progress.printed(e, offset)
 				f.mu.Unlock()
 			}
 		}
 		if err := f.out.flush(writing); err != nil {
-			return unlessStopped(writing, fmt.Errorf("write the output: %w", err))
+			return unlessStopped(writing, fmt.Errorf("deliver the changes: %w", err))
 		}
 	}
 }

@@ -139,7 +139,7 @@ func FuzzLines(f *testing.F) {
 	f.Add("k", "\xff")
 	f.Fuzz(func(t *testing.T, key, value string) {
 		change := changestest.Put(key, value)
-		line := appendJSON(nil, &changes.Event{}, &change)
+		line := AppendJSON(nil, &changes.Event{}, &change)
 		var got struct{ Encoding, Key, Value string }
 		if err := json.Unmarshal(line, &got); err != nil {
 			t.Fatal(err)
@@ -161,7 +161,7 @@ func FuzzLines(f *testing.F) {
 func BenchmarkLine(b *testing.B) {
 	change := changestest.Put(strings.Repeat("k", 24), strings.Repeat(strconv.Itoa(1234), 64))
 	change.Seq, change.DeadlineMs, change.TimeMs = 1e6, 17e11, 17e11
-	for name, format := range map[string]func([]byte, *changes.Event, *changes.Change) []byte{"json": appendJSON, "text": appendText} {
+	for name, format := range map[string]func([]byte, *changes.Event, *changes.Change) []byte{"json": AppendJSON, "text": appendText} {
 		b.Run(name, func(b *testing.B) {
 			event := &changes.Event{Partition: 512}
 			line := format(nil, event, &change)

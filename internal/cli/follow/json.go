@@ -8,18 +8,21 @@ import (
 	"example.com/baton/changes"
 )
 
-// appendJSON appends one object and a newline. It is written by hand because encoding/json is
+// AppendJSON appends one object and a newline. It is written by hand because encoding/json is
 // several times slower than the stream.
 //
 // JSON strings hold only Unicode. If any string of a change is not UTF-8, all of its strings (key,
 // members and values) are base64 and the object has "encoding":"base64", so a field's type never
 // depends on the data.
-func appendJSON(b []byte, e *changes.Event, c *changes.Change) []byte {
+func AppendJSON(b []byte, e *changes.Event, c *changes.Change) []byte {
 	b = append(append(b, `{"type":"`...), lineType(e)...)
 	b = strconv.AppendInt(append(b, `","partition":`...), int64(e.Partition), 10)
 	b, _ = e.History.AppendText(append(b, `,"history":"`...))
 	b, _ = e.Branch.AppendText(append(b, `","branch":"`...))
 	b = strconv.AppendUint(append(b, `","seq":`...), lineSeq(e, c), 10)
+	if e.Token != 0 {
+		b = strconv.AppendUint(append(b, `,"token":`...), e.Token, 10)
+	}
 	if e.Reason != "" {
 		b = appendString(append(b, `,"reason":`...), []byte(e.Reason))
 	}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"example.com/baton/internal/cli/follow"
+)
+
+// maxBatchBytes keeps a batch within what one request to Kafka can carry.
+const maxBatchBytes = 100_000_000
+
+// sinkSecrets come only from variables, since other users can read a command line.
+var sinkSecrets = []string{"http-authorization", "kafka-user", "kafka-password"}
+
+// sinkFlags say where `baton follow` sends changes, if not to its output.
+type sinkFlags struct {
+	url        string
+	kafka      follow.Kafka
+	batchBytes int
+}
+
+func addSinkFlags(flags *pflag.FlagSet) *sinkFlags {
+	s := new(sinkFlags)
+	flags.StringVar(&s.url, "http", "", "post batches to this URL, with $BATON_HTTP_AUTHORIZATION as the Authorization header")
+	flags.StringSliceVar(&s.kafka.Brokers, "kafka", nil, "send to Kafka, through these brokers")
+	flags.StringVar(&s.kafka.Topic, "kafka-topic", "", "the topic, which must exist")
+	flags.BoolVar(&s.kafka.TLS, "kafka-tls", false, "use TLS to the brokers")
+	flags.StringVar(&s.kafka.SASL, "kafka-sasl", "", "log in as $BATON_KAFKA_USER with $BATON_KAFKA_PASSWORD: plain, scram-sha-256 or scram-sha-512")
+	flags.IntVar(&s.batchBytes, "batch-bytes", follow.DefaultBatchBytes, "the most that a sink is sent at once, unless one transaction is larger")
+	return s
+}
+
+func (s *sinkFlags) open(opts *follow.Options, program []string, cmd *cobra.Command) (err error) {
+	toHTTP, toKafka, toProgram := cmd.Flags().Changed("http"), cmd.Flags().Changed("kafka"), cmd.ArgsLenAtDash() == 0
+	switch opts.BatchBytes = s.batchBytes; {
+	case s.batchBytes < 1 || s.batchBytes > maxBatchBytes:
+		err = errors.New("--batch-bytes must be from 1 to 100000000")
+	case toHTTP && toKafka || toProgram && (toHTTP || toKafka):
+		err = errors.New("give only one of --http, --kafka and a program")
+	case !toKafka && (s.kafka.Topic != "" || s.kafka.TLS || s.kafka.SASL != ""), toKafka && len(s.kafka.Brokers) == 0:
+		err = errors.New("give the brokers with --kafka")
+	case toProgram && len(program) == 0:
+		err = errors.New("give a program after --")
+	case toHTTP:
+		opts.Sink, err = follow.NewHTTP(s.url, os.Getenv("BATON_HTTP_AUTHORIZATION"))
+	case toKafka:
+		s.kafka.User, s.kafka.Password = os.Getenv("BATON_KAFKA_USER"), os.Getenv("BATON_KAFKA_PASSWORD")
+		opts.Sink, err = follow.NewKafka(s.kafka, s.batchBytes, opts.Logger)
+	case toProgram:
+		opts.Sink, err = follow.NewProgram(program, cmd.OutOrStdout(), cmd.ErrOrStderr())
+	}
+	return err
+}
