@@ -83,7 +83,7 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 // not errors, because container platforms set some of their own.
 func unknownVariables(root *cobra.Command, environ []string) (unknown []string) {
 	known := map[string]bool{}
-	for _, name := range slices.Concat(settings.Secrets, connectionSettings) {
+	for _, name := range slices.Concat(settings.Secrets, connectionSettings, sinkSecrets) {
 		known[settings.EnvName(name)] = true
 	}
 	for _, cmd := range root.Commands() {
