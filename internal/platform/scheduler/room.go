@@ -25,6 +25,8 @@ const (
 	toleratedExtra = 150 * time.Microsecond
 	// gain is how far the level rises in a period without clients. It falls by up to four times that.
 	gain = 0.1
+	// nearFloor is the level up to which work is too slight to be blamed for slow writes.
+	nearFloor = 0.25
 	// The usual time follows the real one within about these times: when nothing wants room, and when there is none.
 	learnTime, resignTime = 2 * time.Second, 20 * time.Second
 )
@@ -116,7 +118,7 @@ func (r *room) learn(mean, elapsed time.Duration) {
 	case r.usual == 0:
 		r.usual = mean
 		return
-	case r.wanted && r.level > 0 && mean > r.usual:
+	case r.wanted && r.level > nearFloor && mean > r.usual:
 		return
 	case r.wanted:
 		within = resignTime
