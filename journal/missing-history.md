@@ -57,7 +57,18 @@ The 10 s are the price of fetching backwards. A recovery could prefer a copy tha
 - We meant to wait for a silent node until it is `Away`. With three nodes and three copies it never is, so the wait has its own limit of a minute. It is skipped if a peer says that it trimmed the record, for otherwise every restart with a node down would hold up the consumers that really are too late.
 - A mended piece leaves the damaged one in its file. Loading chose the first piece that covered a record, and would have chosen the damaged one again. It now takes the later.
 
-## What is left
+## Donors
 
-A node that is neither in a partition's entry nor in its plan is not asked. To lose history that way, a partition must be healed from one copy, and that copy be drained and stop before
-the new ones have fetched it. Closing the gap would need the map to remember former members.
+At first a copy asked only the nodes in the partition's entry and plan, and any other node removed its copy. We knew of one way to lose history so: a partition heals from one copy, which is drained and stops.
+The simulator found a second, in seed 2174 at 0f65e4d. A moved copy won a recovery, and the old one was dropped a millisecond later for having restarted. The new copy then had nobody to ask, and
+told its consumers `trimmed`. The rule that a move waits for history guarded only one of the ways out of a set.
+
+| Option | Verdict |
+|---|---|
+| Keep the old member in the set until the history has come | A dead or slow member stops the writes, which is why it was dropped. |
+| List it as pending | It would be filled, and a refill discards the very history. Letting it go would cost an epoch, which ends every stream. |
+| Ask every node | A thousand questions for each copy after each restart, and the holder has removed its copy by then. |
+| **The map remembers it beside the entry, as a donor** | Built. The others were only reasoned through. |
+
+Whatever the reason for dropping a member, it becomes a donor unless all who stay have said in that epoch that they have nobody left to ask. So an ordinary failover names none, and costs no further map.
+The same test releases donors. It could not be "no member lacks history": a copy stops waiting for a silent node after a minute, and the donor would then remove its copy on coming back, before it was asked.

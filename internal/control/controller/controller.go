@@ -29,6 +29,7 @@ type Report struct {
 	Proposals   []partition.Proposal `cbor:",omitempty"`
 	Answers     []partition.Answer   `cbor:",omitempty"`
 	Stalls      []partition.Stall    `cbor:",omitempty"`
+	Asking      []record.PartitionID `cbor:",omitempty"`
 	Lacking     []record.PartitionID `cbor:",omitempty"`
 	Memory      Memory
 }

@@ -12,6 +12,7 @@ type news struct {
 	stalled  partmap.NodeID
 	answers  []answer
 	lacking  []partmap.NodeID // those whose copies are still after older history
+	asking   []partmap.NodeID // those, and the ones that have given up waiting for a silent node
 }
 
 var noNews news
@@ -46,6 +47,10 @@ func (d *draft) gatherNews() map[record.PartitionID]*news {
 		for _, p := range r.Lacking {
 			to := about(p, 0)
 			to.lacking = append(to.lacking, n.ID)
+		}
+		for _, p := range r.Asking {
+			to := about(p, 0)
+			to.asking = append(to.asking, n.ID)
 		}
 	}
 	return all

@@ -203,6 +203,8 @@ func (d *draft) remove(q *admin.Request, n *partmap.Node) error {
 	}
 	for p, e := range d.m.Entries {
 		switch {
+		case !n.Down && slices.Contains(d.m.DonorsOf(record.PartitionID(p)), n.ID):
+			return fmt.Errorf("the older history of partition %d is still being fetched from %s: try again once the cluster is settled", p, n.Name)
 		case !e.Names(n.ID):
 		case !n.Down:
 			return fmt.Errorf("%s still holds a copy of partition %d: drain it first", n.Name, p)

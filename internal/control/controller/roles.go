@@ -27,6 +27,7 @@ func (d *draft) reconcile() {
 			d.Changes = append(d.Changes, partmap.Change{Partition: p, Entry: next})
 		}
 	}
+	d.keepDonors(all)
 	d.Formed = !d.m.Formed && !slices.ContainsFunc(d.m.Entries, func(e *partmap.Entry) bool {
 		r := d.reportOf(e.Active.Node)
 		return !d.m.Live(e.Active) || r == nil || r.MapIndex < e.Index || r.Opening > 0

@@ -117,3 +117,20 @@ func TestANodeThatRefusedIsAskedAgainBeforeHistoryIsGivenUp(t *testing.T) {
 		t.Errorf("it gives up %+v, and fetches %+v", d.Absences, d.FetchOld)
 	}
 }
+
+// Were the donor released when the wait ends, it would remove its copy as soon as it came back.
+func TestADonorThatIsDownIsStillWantedAfterItHasBeenWaitedFor(t *testing.T) {
+	c, m := seeker(piece(1, 14, 15))
+	m.Plan[0], m.Donors, m.Node(3).Down = m.Plan[0][:2], []partmap.Donor{{Node: 3}}, true
+	refuse := func(partmap.NodeID) Supply { return NeverHad }
+	for _, now := range []host.Instant{1, 1, 1 + host.Instant(SourcePatience), 1 + host.Instant(SourcePatience)} {
+		c.search(m, now, refuse)
+	}
+	if c.lacksHistory() || !c.mayStillAsk(m) {
+		t.Errorf("it waits: %t; it would still ask: %t", c.lacksHistory(), c.mayStillAsk(m))
+	}
+	m.Node(3).Down = false
+	if c.search(m, 2+host.Instant(SourcePatience), refuse); c.mayStillAsk(m) {
+		t.Error("it would still ask, though the donor has refused")
+	}
+}

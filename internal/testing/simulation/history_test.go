@@ -19,6 +19,8 @@ import (
 var historyScenarios = []scenario{
 	{"the only copy is moved, and its node stops", admin.Init{Nodes: 2, Copies: 1, MinCopies: 1}, moveAndStop},
 	{"one of three copies is moved, and its node stops", admin.Init{Nodes: 4, Copies: 3, MinCopies: 2}, moveAndStop},
+	{"a healed partition's only whole copy is drained, and its node stops", admin.Init{Nodes: 5, Copies: 2, MinCopies: 2}, healAndDrain},
+	{"a moved copy wins a recovery without its history", admin.Init{Nodes: 2, Copies: 1, MinCopies: 1}, moveAndLoseHistory},
 	{"a disk is replaced, and the active stops", admin.Init{Nodes: 2, Copies: 2, MinCopies: 2}, func(c *cluster, _ func(time.Duration)) {
 		active := c.active()
 		c.replaceDisk(c.others(active)[0])

@@ -1,0 +1,41 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/storage/record"
+)
+
+// keepDonors makes a donor of each node that the command drops from a set, unless those that stay are
+// known to want none of its history. It releases a partition's donors once that is known.
+//
+// A set cannot simply keep such a node, since it may be dead, or holding up the writes.
+func (d *draft) keepDonors(all map[record.PartitionID]*news) {
+	changed := map[record.PartitionID]bool{}
+	for _, change := range d.Changes {
+		p, e := change.Partition, d.m.Entries[change.Partition]
+		changed[p] = true
+		for _, m := range e.Set {
+			if !change.Entry.Names(m.Node) && !d.wantNoHistory(change.Entry.Set, e, cmp.Or(all[p], &noNews)) {
+				d.Donors = append(d.Donors, partmap.Donor{Partition: p, Node: m.Node})
+			}
+		}
+	}
+	for _, donor := range d.m.Donors {
+		p, e := donor.Partition, d.m.Entries[donor.Partition]
+		if !changed[p] && d.wantNoHistory(e.Set, e, cmp.Or(all[p], &noNews)) {
+			d.Release = append(d.Release, p)
+		}
+	}
+	d.Release = slices.Compact(d.Release)
+}
+
+// wantNoHistory reports whether each of the members has said, in e's epoch, that it has nobody left to ask for older history.
+func (d *draft) wantNoHistory(members []partmap.Member, e *partmap.Entry, n *news) bool {
+	return !slices.ContainsFunc(members, func(m partmap.Member) bool {
+		r := d.reportOf(m.Node)
+		return !d.m.Live(m) || r == nil || r.MapIndex < e.Index || slices.Contains(n.asking, m.Node)
+	})
+}
