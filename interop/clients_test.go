@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -17,11 +16,6 @@ import (
 	"example.com/baton/internal/testing/testcluster/wire"
 	"example.com/baton/interop/drivers"
 )
-
-// patience is how long a client with default options may take to find a new active.
-const patience = 30 * time.Second
-
-var installJS = sync.OnceValue(func() error { return drivers.Npm("ci") })
 
 func TestJavaScriptTypes(t *testing.T) {
 	if err := installJS(); err != nil {
@@ -33,11 +27,11 @@ func TestJavaScriptTypes(t *testing.T) {
 }
 
 func TestClientsWorkThroughFailover(t *testing.T) {
-	for _, name := range drivers.Names {
+	for _, name := range drivers.Tuned {
 		// redis-py 4.3.4 cannot refresh its map once the first node in it has failed, since it tries to
 		// copy a lock. So its default options meet the last node's failure, and the remedy the first's.
 		victim := firstSlotKey
-		if name == "redis-py" {
+		if name == "redis-py-4" {
 			t.Run(name+" as recommended", func(t *testing.T) { failOver(t, name, true, firstSlotKey) })
 			victim = lastSlotKey
 		}
@@ -50,10 +44,7 @@ const firstSlotKey, lastSlotKey = "06S", "6ZJ" // slots 0 and 16383
 // failOver moves a partition under a client, and then kills the active of a key.
 func failOver(t *testing.T, name string, recommended bool, victimKey string) {
 	c := wire.New(t)
-	c.Must(installJS())
-	client, err := drivers.Connect(name, c.Addrs(), recommended)
-	c.Must(err)
-	defer client.Close()
+	client := connect(t, name, drivers.Options{Addrs: c.Addrs(), Cluster: true, Recommended: recommended})
 	load := drivers.Start(client, name)
 	defer load.Stop()
 	writing := func(when string) {
@@ -98,31 +89,36 @@ func TestRueidisCannotCacheWhatWillNotBeInvalidated(t *testing.T) {
 	}
 }
 
-func TestCommandLineTools(t *testing.T) {
-	c := testcluster.New(t, testcluster.Options{})
-	run := func(addr, program string, args ...string) string {
-		host, port, _ := net.SplitHostPort(addr)
-		out, err := exec.CommandContext(t.Context(), program, append([]string{"-h", host, "-p", port}, args...)...).CombinedOutput()
-		if err != nil {
-			t.Fatalf("%s %q: %v: %s", program, args, err, out)
-		}
-		return strings.TrimSpace(string(out))
+func runTool(t *testing.T, addr, program string, args ...string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	out, err := exec.CommandContext(t.Context(), program, append([]string{"-h", host, "-p", port}, args...)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %q: %v: %s", program, args, err, out)
 	}
-	for i, addr := range c.Addrs() {
-		if got := run(addr, "valkey-cli", "-c", "INCR", "visits"); got != strconv.Itoa(i+1) {
-			t.Errorf("valkey-cli -c, started at node %d, printed %q", i, got)
-		}
-	}
+	return strings.TrimSpace(string(out))
+}
+
+func runBenchmark(t *testing.T, addr string, flags ...string) {
 	// Valkey's default list goes on to XADD and functions, which Baton lacks.
 	const tests = "PING_INLINE,PING_MBULK,SET,GET,INCR,LPUSH,RPUSH,LPOP,RPOP,SADD,HSET,SPOP,ZADD,ZPOPMIN,LRANGE_600,MSET,MGET"
-	out := run(c.Node(0).Addr, "redis-benchmark", "--cluster", "-n", "2000", "-r", "1000", "--csv", "-t", tests)
+	out := runTool(t, addr, "redis-benchmark", append(flags, "-n", "2000", "-r", "1000", "--csv", "-t", tests)...)
 	for test := range strings.SplitSeq(tests, ",") {
 		if !strings.Contains(out, "\n\""+test) {
 			t.Fatalf("redis-benchmark did not finish %s:\n%s", test, out)
 		}
 	}
+}
+
+func TestCommandLineTools(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{})
+	for i, addr := range c.Addrs() {
+		if got := runTool(t, addr, "valkey-cli", "-c", "INCR", "visits"); got != strconv.Itoa(i+1) {
+			t.Errorf("valkey-cli -c, started at node %d, printed %q", i, got)
+		}
+	}
+	runBenchmark(t, c.Node(0).Addr, "--cluster")
 	for _, addr := range c.Addrs() {
-		if keys, _ := strconv.Atoi(run(addr, "valkey-cli", "DBSIZE")); keys < 100 {
+		if keys, _ := strconv.Atoi(runTool(t, addr, "valkey-cli", "DBSIZE")); keys < 100 {
 			t.Errorf("redis-benchmark left %d keys on %s", keys, addr)
 		}
 	}

@@ -23,8 +23,8 @@ func TestRecommendedSettingsAreTheMeasuredOnes(t *testing.T) {
 		sources += words(read(path))
 	}
 	blocks := regexp.MustCompile("(?s)```(?:go|js|python)\n(.*?)```").FindAllStringSubmatch(read("../docs/clients.md"), -1)
-	if len(blocks) != len(drivers.Names) {
-		t.Errorf("the page has settings for %d clients, want %d", len(blocks), len(drivers.Names))
+	if len(blocks) != len(drivers.Tuned) {
+		t.Errorf("the page has settings for %d clients, want %d", len(blocks), len(drivers.Tuned))
 	}
 	for _, block := range blocks {
 		if !strings.Contains(sources, words(block[1])) {

@@ -5,11 +5,8 @@ package interop
 import (
 	"context"
 	"fmt"
-	"io"
 	"net/http"
-	"net/http/cookiejar"
-	"os"
-	"os/exec"
+	"net/url"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -43,39 +40,9 @@ func newGoRedis(t *testing.T, c *wire.Cluster, reload time.Duration) *redis.Clus
 	return client
 }
 
-// startShop runs js/shop.js, and returns one browser's way to get its pages.
-func startShop(t *testing.T, c *wire.Cluster) (get func(path string) (status int, body string)) {
-	c.Must(installJS())
-	cmd := exec.CommandContext(t.Context(), "node", append([]string{drivers.Path("js", "shop.js")}, c.Addrs()...)...)
-	cmd.Stderr = os.Stderr
-	_, err := cmd.StdinPipe()
-	c.Must(err)
-	output, err := cmd.StdoutPipe()
-	c.Must(err)
-	c.Must(cmd.Start())
-	t.Cleanup(func() { _ = cmd.Wait() })
-	var port int
-	_, err = fmt.Fscan(output, &port)
-	c.Must(err)
-	cookies, _ := cookiejar.New(nil)
-	browser := http.Client{Jar: cookies, Timeout: patience}
-	return func(path string) (int, string) {
-		response, err := browser.Get(fmt.Sprintf("http://127.0.0.1:%d%s", port, path))
-		if err != nil {
-			return 0, err.Error()
-		}
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		if err != nil {
-			return 0, err.Error()
-		}
-		return response.StatusCode, string(body)
-	}
-}
-
 func TestExpressKeepsALoginAcrossFailover(t *testing.T) {
 	c := wire.New(t)
-	get := startShop(t, c)
+	get := startExpress(t, c.Addrs()...).newBrowser()
 	// A page may fail during the failover, but never show the wrong user.
 	expect := func(want string) {
 		t.Helper()
@@ -200,7 +167,7 @@ func checkLimiter(t *testing.T, c *wire.Cluster, take func(user string) (allowed
 
 func TestRateLimiterFlexibleCountsCorrectly(t *testing.T) {
 	c := wire.New(t)
-	get := startShop(t, c)
+	get := startExpress(t, c.Addrs()...).newBrowser()
 	checkLimiter(t, c, func(user string) (bool, error) {
 		status, body := get("/quota/" + user)
 		if _, err := strconv.Atoi(body); err != nil {
@@ -216,5 +183,50 @@ func TestRedisRateCountsCorrectly(t *testing.T) {
 	checkLimiter(t, c, func(user string) (bool, error) {
 		result, err := limiter.Allow(t.Context(), user, redis_rate.Limit{Rate: 1, Period: time.Hour, Burst: quota})
 		return err == nil && result.Allowed == 1, err
+	})
+}
+
+// The rest is work for TestNoApplicationNoticesAFault, in which every request must succeed and count once.
+
+// ownKey gives a caller its keys in turn, and says how often it has had this one, this time included.
+func ownKey(prefix string, caller, number int) (key string, uses int) {
+	return fmt.Sprint(prefix, drivers.Tag(number%drivers.Lanes), caller), number/drivers.Lanes + 1
+}
+
+func (s shop) spendQuotas(prefix string) work {
+	get := s.newBrowser()
+	return drivers.Gather(func(caller, number int) error {
+		user, uses := ownKey(prefix, caller, number)
+		if status, body := get("/quota/" + url.PathEscape(user)); body != strconv.Itoa(uses) {
+			return fmt.Errorf("request %d of %s gave %d %.200q", uses, user, status, body)
+		}
+		return nil
+	})
+}
+
+func spendRates(client *redis.Client, prefix string) work {
+	const burst = 100_000
+	limiter := redis_rate.NewLimiter(client)
+	return drivers.Gather(func(caller, number int) error {
+		user, uses := ownKey(prefix, caller, number)
+		result, err := limiter.Allow(context.Background(), user, redis_rate.Limit{Rate: 1, Period: time.Hour, Burst: burst})
+		// The first request leaves a whole number, which rounding may take just under.
+		if err == nil && uses > 1 && result.Remaining != burst-uses {
+			return fmt.Errorf("request %d of %s left %d of %d", uses, user, result.Remaining, burst)
+		}
+		return err
+	})
+}
+
+func takeLocks(client *redis.Client, prefix string) work {
+	locks := redsync.New(goredis.NewPool(client))
+	return drivers.Gather(func(caller, number int) error {
+		name, _ := ownKey(prefix, caller, number)
+		lock := locks.NewMutex(name)
+		if err := lock.Lock(); err != nil {
+			return err
+		}
+		_, err := lock.Unlock() // which fails if it runs twice
+		return err
 	})
 }

@@ -13,10 +13,7 @@ import (
 // On default options it has no timeout and never refreshes its map, so only SMIGRATED can free it.
 func TestNodeRedisLeavesAFrozenNode(t *testing.T) {
 	c := wire.New(t)
-	c.Must(installJS())
-	client, err := drivers.Connect("node-redis", c.Addrs(), false)
-	c.Must(err)
-	defer client.Close()
+	client := connect(t, "node-redis", drivers.Options{Addrs: c.Addrs(), Cluster: true})
 	load := drivers.Start(client, "node-redis")
 	defer load.Stop()
 	writing := func(when string) {

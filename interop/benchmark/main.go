@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	clients    = pflag.StringSlice("clients", drivers.Names, "the clients to run, side by side")
+	clients    = pflag.StringSlice("clients", drivers.Tuned, "the clients to run, side by side")
 	trials     = pflag.Int("trials", 8, "trials of each fault; they take the four nodes in turn")
 	defaults   = pflag.Bool("defaults", false, "use default options instead of the recommended settings")
 	patience   = pflag.Duration("patience", 20*time.Second, "when to give a client up")
@@ -72,7 +72,7 @@ func trial(ctx context.Context, victim int, strike func(*testcluster.Node), wait
 	defer func() { err = errors.Join(err, c.Close()) }()
 	var loads []*drivers.Load
 	for _, name := range *clients {
-		client, err := drivers.Connect(name, c.Addrs(), !*defaults)
+		client, err := drivers.Connect(name, drivers.Options{Addrs: c.Addrs(), Cluster: true, Recommended: !*defaults})
 		if err != nil {
 			return err
 		}

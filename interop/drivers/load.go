@@ -13,21 +13,21 @@ import (
 )
 
 const (
-	// lanes is how many slots are written: enough for some to be on each of four nodes.
-	lanes = 16
+	// Lanes is how many slots are written: enough for some to be on each of four nodes.
+	Lanes = 16
 	// Each lane starts a write this often, answered or not, as an application's requests would.
 	period = 50 * time.Millisecond
 )
 
-var kinds = []string{"command", "transaction", "script"}
+var kinds = []Kind{Command, Transaction, Script}
 
-// Load is a steady flow of writes through one client.
+// Load is a steady flow of writes through one client. They are harmless to resend, since some clients do.
 type Load struct {
 	prefix string
 	stop   func()
 
 	mu     sync.Mutex
-	saved  [lanes][]ack
+	saved  [Lanes][]ack
 	errors map[string]int
 }
 
@@ -36,9 +36,18 @@ type ack struct {
 	begun, ended time.Time
 }
 
-func (l *Load) write(lane, n int) Write {
+// keys returns a lane's set, and the twin that only transactions and scripts add to.
+func (l *Load) keys(lane int) []string {
 	key := fmt.Sprintf("%s{%d}", l.prefix, lane)
-	return Write{Kind: kinds[n%len(kinds)], Keys: [2]string{key, key + "twin"}, Member: strconv.Itoa(n)}
+	return []string{key, key + "twin"}
+}
+
+func (l *Load) write(lane, n int) Request {
+	r := Request{Kind: kinds[n%len(kinds)], Name: "SADD", Keys: l.keys(lane), Args: []string{strconv.Itoa(n)}}
+	if r.Kind == Command {
+		r.Keys = r.Keys[:1]
+	}
+	return r
 }
 
 // Start writes to keys with a prefix until Stop.
@@ -48,7 +57,7 @@ func Start(client Client, prefix string) *Load {
 	l := &Load{prefix: prefix, errors: map[string]int{}, stop: func() { cancel(); ticker.Wait() }}
 	ticker.Go(func() {
 		for n, tick := 0, time.Tick(period); ctx.Err() == nil; n++ {
-			for lane := range lanes {
+			for lane := range Lanes {
 				go l.try(client, lane, n)
 			}
 			<-tick
@@ -60,7 +69,7 @@ func Start(client Client, prefix string) *Load {
 // try sets no deadline, so that the client's own settings are all that end a wait.
 func (l *Load) try(client Client, lane, n int) {
 	begun := time.Now()
-	err := client.Write(context.Background(), l.write(lane, n))
+	_, err := client.Do(context.Background(), l.write(lane, n))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {
@@ -118,7 +127,7 @@ func (l *Load) Verify(ctx context.Context, addrs []string) error {
 	reader := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs})
 	defer reader.Close()
 	for lane, acks := range saved {
-		keys := l.write(lane, 0).Keys
+		keys := l.keys(lane)
 		tx := reader.TxPipeline()
 		first, twin := tx.SMembersMap(ctx, keys[0]), tx.SMembersMap(ctx, keys[1])
 		if _, err := tx.Exec(ctx); err != nil {
@@ -132,7 +141,7 @@ func (l *Load) Verify(ctx context.Context, addrs []string) error {
 		both := maps.Clone(first.Val())
 		maps.DeleteFunc(both, func(member string, _ struct{}) bool {
 			n, _ := strconv.Atoi(member)
-			return l.write(lane, n).Kind == "command"
+			return l.write(lane, n).Kind == Command
 		})
 		if !maps.Equal(both, twin.Val()) {
 			return errors.New("half of a transaction or script was applied to " + keys[0])

@@ -7,29 +7,33 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"strconv"
 	"sync"
 )
 
-// process is a client in another language. Its arguments are the script, whether to use the
-// recommended settings, and the nodes. It reads a request and writes an answer a line, in JSON
-// and in any order, and exits when its input ends.
+// process is a client in another language. Its arguments are the Options in JSON, and the script. It reads
+// a request and writes an answer a line, in JSON and in any order, and exits when its input ends.
 type process struct {
 	cmd   *exec.Cmd
 	ended chan struct{}
 
 	mu      sync.Mutex
 	input   *json.Encoder
-	answers []chan string // by request id
+	lastID  int
+	waiting sync.Map // of chan answer, by request id
 }
 
-type request struct {
-	ID int `json:"id"`
-	Write
+type answer struct {
+	ID    int
+	Reply any
+	Error string
 }
 
-func newProcess(addrs []string, recommended bool, program, path string) (Client, error) {
-	cmd := exec.Command(program, append([]string{path, script, strconv.FormatBool(recommended)}, addrs...)...)
+func newProcess(o Options, program, path string) (Client, error) {
+	options, err := json.Marshal(o)
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(program, path, string(options), script)
 	cmd.Stderr = os.Stderr
 	input, inErr := cmd.StdinPipe()
 	output, outErr := cmd.StdoutPipe()
@@ -44,38 +48,40 @@ func newProcess(addrs []string, recommended bool, program, path string) (Client,
 func (p *process) read(output io.Reader) {
 	defer close(p.ended)
 	for lines := json.NewDecoder(output); ; {
-		var answer struct {
-			ID    int
-			Error string
-		}
-		if lines.Decode(&answer) != nil {
+		var a answer
+		if lines.Decode(&a) != nil {
 			return
 		}
-		p.mu.Lock()
-		p.answers[answer.ID] <- answer.Error
-		p.mu.Unlock()
+		if caller, ok := p.waiting.LoadAndDelete(a.ID); ok {
+			caller.(chan answer) <- a
+		}
 	}
 }
 
-func (p *process) Write(ctx context.Context, w Write) error {
-	answer := make(chan string, 1)
+func (p *process) Do(ctx context.Context, r Request) ([]string, error) {
+	r.Keys, r.Args = append([]string{}, r.Keys...), append([]string{}, r.Args...) // not null
+	answered := make(chan answer, 1)
 	p.mu.Lock()
-	p.answers = append(p.answers, answer)
-	err := p.input.Encode(request{len(p.answers) - 1, w})
+	p.lastID++
+	p.waiting.Store(p.lastID, answered)
+	err := p.input.Encode(struct {
+		ID int `json:"id"`
+		Request
+	}{p.lastID, r})
 	p.mu.Unlock()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	select {
-	case problem := <-answer:
-		if problem != "" {
-			return errors.New(problem)
+	case a := <-answered:
+		if a.Error != "" {
+			return nil, errors.New(a.Error)
 		}
-		return nil
+		return flatten(a.Reply), nil
 	case <-p.ended:
-		return errors.New("the client's process has exited")
+		return nil, errors.New("the client's process has exited")
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 }
 
@@ -83,4 +89,36 @@ func (p *process) Close() {
 	_ = p.cmd.Process.Kill()
 	<-p.ended
 	_ = p.cmd.Wait()
+}
+
+// workers are processes that each make one request at a time, as PHP's and Ruby's do behind a web server.
+type workers struct {
+	all  []Client
+	idle chan Client
+}
+
+func newWorkers(o Options, program, path string) (Client, error) {
+	w := &workers{idle: make(chan Client, callers)}
+	for range callers {
+		worker, err := newProcess(o, program, path)
+		if err != nil {
+			w.Close()
+			return nil, err
+		}
+		w.all = append(w.all, worker)
+		w.idle <- worker
+	}
+	return w, nil
+}
+
+func (w *workers) Do(ctx context.Context, r Request) ([]string, error) {
+	worker := <-w.idle
+	defer func() { w.idle <- worker }()
+	return worker.Do(ctx, r)
+}
+
+func (w *workers) Close() {
+	for _, worker := range w.all {
+		worker.Close()
+	}
 }

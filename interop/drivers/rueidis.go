@@ -2,17 +2,22 @@ package drivers
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"strconv"
 	"time"
 
 	"github.com/redis/rueidis"
 )
 
-type rueidisClient struct{ rueidis.Client }
+type rueidisClient struct{ client rueidis.Client }
 
-func newRueidis(addrs []string, recommended bool) (Client, error) {
-	if !recommended {
-		client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: addrs})
+// newRueidis ignores o.Cluster, since rueidis asks the server which it is.
+func newRueidis(o Options) (Client, error) {
+	addrs := o.Addrs
+	if !o.Recommended {
+		resp2 := o.Protocol == 2 // which it refuses to speak with its cache on
+		client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: addrs, AlwaysRESP2: resp2, DisableCache: resp2, Username: o.User, Password: o.Password})
 		return rueidisClient{client}, err
 	}
 	client, err := rueidis.NewClient(rueidis.ClientOption{
@@ -27,13 +32,71 @@ func newRueidis(addrs []string, recommended bool) (Client, error) {
 
 var rueidisScript = rueidis.NewLuaScript(script)
 
-func (c rueidisClient) Write(ctx context.Context, w Write) error {
-	add := func(key string) rueidis.Completed { return c.B().Sadd().Key(key).Member(w.Member).Build() }
-	switch w.Kind {
-	case "transaction":
-		return c.DoMulti(ctx, c.B().Multi().Build(), add(w.Keys[0]), add(w.Keys[1]), c.B().Exec().Build())[3].Error()
-	case "script":
-		return rueidisScript.Exec(ctx, c.Client, w.Keys[:], []string{w.Member}).Error()
+func (c rueidisClient) Do(ctx context.Context, r Request) (values []string, err error) {
+	defer func() { // It panics on keys in different slots, if it takes the server for a cluster.
+		if problem := recover(); problem != nil {
+			err = fmt.Errorf("rueidis panicked: %v", problem)
+		}
+	}()
+	if r.Kind == Watch {
+		return c.watch(ctx, r, r.Keys[0])
 	}
-	return c.Do(ctx, add(w.Keys[0])).Error()
+	for _, result := range c.send(ctx, r) {
+		reply, err := result.ToAny()
+		if err != nil && !rueidis.IsRedisNil(err) {
+			return nil, err
+		}
+		values = append(values, flatten(reply)...)
+	}
+	return values, nil
 }
+
+func (c rueidisClient) command(r Request, keys ...string) rueidis.Completed {
+	return c.client.B().Arbitrary(r.Name).Keys(keys...).Args(r.Args...).Build()
+}
+
+func (c rueidisClient) send(ctx context.Context, r Request) []rueidis.RedisResult {
+	switch r.Kind {
+	case Command:
+		return []rueidis.RedisResult{c.client.Do(ctx, c.command(r, r.Keys...))}
+	case Script:
+		return []rueidis.RedisResult{rueidisScript.Exec(ctx, c.client, r.Keys, append([]string{r.Name}, r.Args...))}
+	}
+	var commands rueidis.Commands
+	for _, key := range r.Keys {
+		commands = append(commands, c.command(r, key))
+	}
+	if r.Kind == Transaction {
+		return []rueidis.RedisResult{transact(ctx, c.client, commands...)}
+	}
+	return c.client.DoMulti(ctx, commands...)
+}
+
+// transact returns the result of EXEC.
+func transact(ctx context.Context, c rueidis.CommandClient, commands ...rueidis.Completed) rueidis.RedisResult {
+	all := append(append(rueidis.Commands{c.B().Multi().Build()}, commands...), c.B().Exec().Build())
+	return c.DoMulti(ctx, all...)[len(all)-1]
+}
+
+func (c rueidisClient) watch(ctx context.Context, r Request, key string) ([]string, error) {
+	conn, release := c.client.Dedicate()
+	defer release()
+	if err := conn.Do(ctx, conn.B().Watch().Key(key).Build()).Error(); err != nil {
+		return nil, err
+	}
+	count, err := conn.Do(ctx, conn.B().Get().Key(key).Build()).AsInt64()
+	if err == nil && r.Name != "" {
+		err = conn.Do(ctx, c.command(r, key)).Error()
+	}
+	if err != nil {
+		return nil, err
+	}
+	next := strconv.FormatInt(count+1, 10)
+	err = transact(ctx, conn, conn.B().Set().Key(key).Value(next).Build()).Error()
+	if rueidis.IsRedisNil(err) {
+		return nil, nil
+	}
+	return []string{next}, err
+}
+
+func (c rueidisClient) Close() { c.client.Close() }

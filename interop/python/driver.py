@@ -1,4 +1,4 @@
-"""Drives redis-py for drivers/process.go, with a thread for each write."""
+"""Drives redis-py for drivers/process.go, with a thread for each request."""
 
 import contextlib
 import json
@@ -6,9 +6,11 @@ import logging
 import sys
 import threading
 import time
+from typing import Any
 
+import redis
 from redis.cluster import ClusterNode, RedisCluster
-from redis.exceptions import RedisClusterException
+from redis.exceptions import RedisClusterException, WatchError
 
 
 class Cluster(RedisCluster):
@@ -29,28 +31,64 @@ def connect(nodes: list[ClusterNode]) -> Cluster:
     return cluster
 
 
-def write(cluster: RedisCluster, script: str, kind: str, keys: list[str], member: str) -> None:
+def connect_with(options: dict[str, Any]) -> Any:
+    nodes = [ClusterNode(host, int(port)) for host, port in (addr.split(":") for addr in options["addrs"])]
+    if options["recommended"]:
+        return connect(nodes)
+    names = {"protocol": "protocol", "user": "username", "password": "password"}
+    given = {theirs: options[ours] for ours, theirs in names.items() if ours in options}
+    if options["cluster"]:
+        return RedisCluster(startup_nodes=nodes, **given)
+    return redis.Redis(nodes[0].host, nodes[0].port, **given)
+
+
+def watch(client: Any, key: str, name: str) -> list[int]:
+    with client.pipeline(transaction=True) as pipe:
+        pipe.watch(key)
+        count = int(pipe.get(key)) + 1
+        if name:
+            pipe.execute_command(name, key)
+        pipe.multi()
+        try:
+            pipe.set(key, count).execute()
+        except WatchError as error:
+            if "Watched variable changed" not in str(error):
+                raise  # it reports a lost connection as a WatchError too
+            return []
+    return [count]
+
+
+def send(client: Any, script: str, kind: str, name: str, keys: list[str], args: list[str]) -> Any:
     if kind == "command":
-        cluster.sadd(keys[0], member)
-    else:  # this version has no transactions on a cluster
-        cluster.eval(script, 2, *keys, member)  # type: ignore[attr-defined]  # the stubs lack it
+        return client.execute_command(name, *keys, *args)
+    # Version 4's cluster client has neither transactions nor register_script.
+    old_cluster = isinstance(client, RedisCluster) and redis.__version__.startswith("4.")
+    if kind == "watch":
+        return watch(client.get_node_from_key(keys[0]).redis_connection if old_cluster else client, keys[0], name)
+    if old_cluster and kind != "pipeline":
+        return client.eval(script, len(keys), *keys, name, *args)
+    if kind == "script":
+        return client.register_script(script)(keys, [name, *args])
+    with client.pipeline(transaction=kind == "transaction") as batch:
+        for key in keys:
+            batch.execute_command(name, key, *args)
+        return batch.execute()
 
 
-def main(script: str, recommended: str, *addrs: str) -> None:
+def main(options: str, script: str) -> None:
     logging.disable()
-    nodes = [ClusterNode(host, int(port)) for host, port in (addr.split(":") for addr in addrs)]
-    cluster = connect(nodes) if recommended == "true" else RedisCluster(startup_nodes=nodes)
+    client = connect_with(json.loads(options))
     output = threading.Lock()
 
     def serve(line: str) -> None:
         request = json.loads(line)
         answer = {"id": request.pop("id")}
         try:
-            write(cluster, script, **request)
+            answer["reply"] = send(client, script, **request)
         except Exception as error:
-            answer["error"] = repr(error)
+            answer["error"] = f"{type(error).__name__}: {error}"
         with output:
-            print(json.dumps(answer), flush=True)
+            print(json.dumps(answer, default=bytes.decode), flush=True)
 
     for line in sys.stdin:
         threading.Thread(target=serve, args=(line,), daemon=True).start()
