@@ -76,10 +76,20 @@ func (c *Copy) followerAt(node partmap.NodeID, epoch record.Epoch) *Follower {
 func (f *Follower) pull(out []byte) []byte {
 	c := f.copy
 	c.lock()
+	o, catchesUp := f.outlet, c.lead == f.lead && f.state == live && !f.required
+	if catchesUp && o.catchingUp >= catchUpBytes {
+		c.unlock()
+		o.held = append(o.held, f) // it stays listed
+		return out
+	}
 	m := f.nextMessage()
 	c.unlock()
 	if m.Kind == Start || m.Kind == Append {
-		f.outlet.pulls = append(f.outlet.pulls, pull{f, m.last})
+		p := pull{follower: f, index: m.last}
+		if catchesUp {
+			p.bytes = len(m.Body)
+		}
+		o.pulls, o.catchingUp = append(o.pulls, p), o.catchingUp+p.bytes
 	}
 	if m.Kind == 0 {
 		return out

@@ -16,6 +16,10 @@ import (
 // PacketBytes is about the most that a packet holds, unless it has a larger record.
 const PacketBytes = 512 << 10
 
+// catchUpBytes is how much a link sends ahead of its answers to copies that no write waits for.
+// Each write on the link queues behind that much, in the network and in the other node's journal.
+const catchUpBytes = 512 << 10
+
 // Outlet is the actives' end of a link to one other node. It does no I/O: the link's thread
 // calls its exported methods, and carries the bytes. Copies reach it from any thread.
 type Outlet struct {
@@ -33,11 +37,13 @@ type Outlet struct {
 	waitingAt  atomic.Int64 // when the oldest packet was sent whose answer is owed
 
 	// The rest belongs to the link's thread.
-	queue   *frame.Queue // of this connection
-	pulling []*Follower
-	unsent  []frame.Delivery
-	trips   roundTrips
-	spare   []*Follower
+	queue      *frame.Queue // of this connection
+	pulling    []*Follower
+	held       []*Follower // catching up, and kept from pulling until an answer makes room
+	catchingUp int         // bytes sent to such copies, and not yet synced
+	unsent     []frame.Delivery
+	trips      roundTrips
+	spare      []*Follower
 
 	// flights are the packets that are not known to be synced, of which the first received are known to have come.
 	flights  []flight
@@ -59,6 +65,7 @@ type flight struct {
 type pull struct {
 	follower *Follower
 	index    record.Index
+	bytes    int // that count as catching up
 }
 
 // NewOutlet returns an outlet that posts w when it has something to send.
@@ -185,12 +192,22 @@ func (o *Outlet) countSyncs(packets int) {
 	}
 	for _, p := range o.pulls[:pulls] {
 		p.follower.synced(p.index)
+		o.catchingUp -= p.bytes
+	}
+	if pulls > 0 {
+		o.release()
 	}
 	for _, d := range o.frames[:frames] {
 		d.Synced()
 	}
 	o.flights, o.frames, o.pulls = slices.Delete(o.flights, 0, packets), slices.Delete(o.frames, 0, frames), slices.Delete(o.pulls, 0, pulls)
 	o.received, o.synced = o.received-packets, o.synced+uint64(packets)
+}
+
+func (o *Outlet) release() {
+	o.pulling = append(o.pulling, o.held...)
+	clear(o.held)
+	o.held = o.held[:0]
 }
 
 func (o *Outlet) noteWaits() {
@@ -217,6 +234,8 @@ func (o *Outlet) Reset(to partmap.NodeID, copies *Table, now host.Instant) {
 	for _, at := range []*atomic.Int64{&o.leaseUntil, &o.renewAt, &o.askedAt, &o.waitingAt} {
 		at.Store(0)
 	}
+	o.catchingUp = 0
+	o.release()
 	o.queue.Close()
 	for _, d := range append(o.frames, o.unsent...) {
 		d.Drop()
