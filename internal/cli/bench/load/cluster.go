@@ -101,6 +101,7 @@ func (c *Cluster) assignAll(addr string) error {
 	for slot := range Slots {
 		c.owners[slot].Store(n)
 	}
+	c.changes.Add(1)
 	return nil
 }
 
