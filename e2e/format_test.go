@@ -204,7 +204,7 @@ func TestAPeerOfAnUnknownVersionIsRefused(t *testing.T) {
 	hello := peer.Encode(map[string]any{"Version": peer.Version + 1, "NewField": true})
 	le := binary.LittleEndian
 	hello = append(le.AppendUint32(le.AppendUint32(nil, uint32(len(hello))), blockfile.Checksum(0, hello)), hello...)
-	want := fmt.Sprintf("the peer speaks version %d, and this node %d", peer.Version+1, peer.Version)
+	want := fmt.Sprintf("the peer speaks version %d of the peer protocol, and this node %d", peer.Version+1, peer.Version)
 
 	later := succeeds(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer later.Close()
