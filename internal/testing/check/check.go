@@ -1,5 +1,5 @@
 // Package check judges a record of what clients and consumers sent and got
-// against Baton's promises, P1 to P7. It shares no code with the server.
+// against Baton's promises, P1 to P8. It shares no code with the server.
 //
 // It works in three passes. The first follows each stream alone (stream.go).
 // The second merges all streams into one history for each partition, and
@@ -44,6 +44,7 @@ type call struct {
 	sent, got int64
 	conn      connID
 	outcome   outcome
+	relayed   bool // by a gateway
 }
 
 type connID struct {
@@ -72,6 +73,7 @@ type checker struct {
 	report     Report
 	calls      []*call
 	faults     faults
+	gateways   gateways
 	lossEnded  int64 // when the last restore or forced recovery was over, or zero
 	history    string
 	count      int
@@ -82,8 +84,8 @@ type checker struct {
 // partition gathers what the record says of one partition.
 type partition struct {
 	id         int
+	calls      []*call
 	groups     map[string][]*call
-	marked     []*call
 	views      []view
 	streams    []*stream
 	deliveries []delivery
@@ -106,17 +108,26 @@ func Check(events []Event, options Options) Report {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.ExpirySlack = cmp.Or(options.ExpirySlack, DefaultExpirySlack)
 	k := &checker{Options: options, partitions: map[int]*partition{}, marked: map[string]*call{}}
+	k.gateways.timeouts = map[string]int64{}
 	k.load(events)
 	if !k.learnLayout() {
 		return k.report
 	}
 	k.checkTrims()
+	k.checkGateways()
+	k.checkSweeps()
 	streams := connections{}
 	for _, c := range k.calls {
-		if strings.HasPrefix(c.args()[0], "CHANGES.") {
+		switch {
+		case strings.HasPrefix(c.args()[0], "CHANGES."):
 			k.checkTimely(c)
 			k.followCall(streams, c)
-		} else {
+		case sweeps(c):
+		case spansSlots(c):
+			for _, part := range k.takeApart(c) {
+				k.fileCommand(part)
+			}
+		default:
 			k.fileCommand(c)
 		}
 	}
@@ -124,6 +135,7 @@ func Check(events []Event, options Options) Report {
 		p := k.partitions[id]
 		k.mergeHistory(p)
 		k.checkWrites(p)
+		k.checkOrder(p)
 		k.checkLingering(p)
 		for _, tag := range slices.Sorted(maps.Keys(p.groups)) {
 			k.checkGroup(p, tag)
@@ -145,6 +157,9 @@ func (k *checker) load(events []Event) {
 				k.violate(RuleRecord, "two sources are named %q", e.Source)
 			}
 			uncertainty[e.Source] = int64(e.Uncertainty)
+		}
+		if e.Kind == KindGateway {
+			k.gateways.timeouts[e.Node] = int64(e.Timeout)
 		}
 	}
 	for i := range events {
@@ -170,7 +185,9 @@ func (k *checker) load(events []Event) {
 			k.violate(RuleProgress, "%s", e.Note)
 		case KindFinished:
 			finished[e.Source] = true
-		case KindClock:
+		case KindCalm:
+			k.gateways.calms = append(k.gateways.calms, c)
+		case KindClock, KindGateway:
 		default:
 			k.violate(RuleRecord, "event %d is of unknown kind %q", i+1, e.Kind)
 		}
@@ -188,7 +205,10 @@ func (k *checker) loadCall(c *call) {
 		k.violate(RuleRecord, "a call is empty, or its times are impossible").by(c)
 		return
 	}
-	code := Code(c.Reply)
+	code, refusals := Code(c.Reply), refusals
+	if _, c.relayed = k.gateways.timeouts[c.Node]; c.relayed {
+		refusals = gatewayRefusals
+	}
 	switch {
 	case c.Answered() && (c.Reply != nil || len(c.Commands) == 1):
 		k.report.Answered++
@@ -202,12 +222,16 @@ func (k *checker) loadCall(c *call) {
 		c.outcome = doubtful
 		k.report.Doubtful++
 	}
+	k.noteMark(c)
+	k.calls = append(k.calls, c)
+}
+
+func (k *checker) noteMark(c *call) {
 	if other := k.marked[c.Mark]; other != nil {
 		k.violate(RuleRecord, "two calls have one mark").by(other, c)
 	} else if c.Mark != "" {
 		k.marked[c.Mark] = c
 	}
-	k.calls = append(k.calls, c)
 }
 
 func (k *checker) learnLayout() bool {
@@ -262,10 +286,7 @@ func (k *checker) fileCommand(c *call) {
 		return
 	}
 	p := k.partition(PartitionOf(tag, k.count))
-	p.groups[tag] = append(p.groups[tag], c)
-	if c.Mark != "" {
-		p.marked = append(p.marked, c)
-	}
+	p.calls, p.groups[tag] = append(p.calls, c), append(p.groups[tag], c)
 	if writes && !c.Idle {
 		p.writeWaits.began(c.Sent)
 		if c.outcome == answered {

@@ -110,8 +110,8 @@ var commands = map[string]command{
 
 // describe returns a command's first key and whether it may write, if the model knows it.
 func describe(args []string) (key string, writes, known bool) {
-	if len(args) == 6 && args[0] == "EVAL" {
-		return args[3], true, args[1] == ScriptRelease || args[1] == ScriptArchive || args[1] == ScriptTicket
+	if len(args) == 6 && scriptOf(args) != "" {
+		return args[3], true, slices.Contains(Scripts(), scriptOf(args))
 	}
 	c, known := commands[args[0]]
 	if !known || len(args) < c.args {
@@ -133,8 +133,8 @@ func (m *machine) call(commands [][]string) any {
 }
 
 func (m *machine) run(args ...string) any {
-	if args[0] == "EVAL" {
-		return m.script(args[1], args[3], args[4], args[5])
+	if source := scriptOf(args); source != "" {
+		return m.script(source, args[3], args[4], args[5])
 	}
 	c, e := commands[args[0]], m.keys.get(args[1])
 	if c.kind != "" {

@@ -23,7 +23,7 @@ type groupModel struct {
 	guide []step
 	slack int64
 	// These excuse one kind of fault each, to tell which of them broke a history.
-	refusalsInDoubt, anyOrder bool
+	refusalsInDoubt, anyOrder, lateDoubts, repeats bool
 	// If rationed, only so many calls in doubt may take effect in gaps, where no stream says which did.
 	// Such a search is stricter and much smaller, so it is tried first.
 	rationed bool
@@ -55,6 +55,7 @@ type operation struct {
 	number  int  // in the group, from 1
 	follows int  // the number of its connection's previous answered operation
 	guarded bool // it is an EXEC that needs its WATCH to hold
+	loose   bool // it is excused from its connection's order
 }
 
 // latest is when the operation had surely taken effect, if it did.
@@ -107,8 +108,12 @@ func (k *checker) diagnose(m groupModel, calls []*call) (Rule, string) {
 		return RuleExpiry, "a key expired before its deadline"
 	case passes(groupModel{guide: m.guide, slack: m.slack, refusalsInDoubt: true}):
 		return RuleRefused, "a refused call took effect"
+	case passes(groupModel{guide: m.guide, slack: m.slack, lateDoubts: true}):
+		return RuleDoubt, "a write in doubt took effect after a later call of its connection"
 	case passes(groupModel{guide: m.guide, slack: m.slack, anyOrder: true}):
 		return RulePipeline, "one connection's calls took effect out of order"
+	case passes(groupModel{guide: m.guide, slack: m.slack, repeats: true}):
+		return RuleOnce, "a write through a gateway took effect twice"
 	case passes(groupModel{guide: []step{{gap: true}}, slack: m.slack}):
 		return RuleStreamed, "the replies fit each other, but not the stream"
 	}
@@ -129,10 +134,14 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 			call: c, reply: inModelOrder(c.Commands, c.Reply), inDoubt: c.outcome != answered,
 			lane: conn.lane, number: len(s.operations) + 1, follows: conn.answered, guarded: guarded,
 		}
+		op.loose = m.anyOrder || m.lateDoubts && c.relayed && op.inDoubt
 		if !op.inDoubt {
 			conn.answered = op.number
 		}
 		s.add(op, c, op.inDoubt)
+		if _, writes, _ := shape(c); m.repeats && c.relayed && writes {
+			s.add(&operation{call: c, inDoubt: true, lane: conn.lane, loose: true}, c, true)
+		}
 	}
 	counts := func(c *call) bool {
 		_, writes, _ := shape(c)
@@ -229,7 +238,7 @@ func (m groupModel) done(s groupState) bool {
 }
 
 func (m groupModel) step(s groupState, op *operation) (states []groupState) {
-	if last := s.lanes[op.lane].last; !m.anyOrder && (last < op.follows || last > op.number) {
+	if last := s.lanes[op.lane].last; !op.loose && (last < op.follows || last > op.number) {
 		return nil
 	}
 	for ok := true; ok; s, ok = m.drift(s, op.latest()) {

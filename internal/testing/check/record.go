@@ -26,6 +26,11 @@ const (
 	// KindFault says that Nodes were not running, or not connected, from Sent
 	// to Got. A Got of zero means that the fault never ended.
 	KindFault Kind = "fault"
+	// KindGateway says that Node is a gateway, which holds a command for Timeout at most.
+	KindGateway Kind = "gateway"
+	// KindCalm says that from Sent to Got, faults came one at a time to a healthy cluster. Each was
+	// either much shorter than the gateways' timeout, or the failure of one node that the cluster could spare.
+	KindCalm Kind = "calm"
 	// KindLoss is a restore or a forced recovery, over by Got.
 	KindLoss Kind = "loss"
 	// KindStuck says that a healed cluster did not do what Note says.
@@ -58,6 +63,7 @@ type Event struct {
 
 	// Uncertainty bounds the distance between the source's clock and true time.
 	Uncertainty time.Duration `json:"uncertainty,omitempty"`
+	Timeout     time.Duration `json:"timeout,omitempty"`
 	Nodes       []string      `json:"nodes,omitempty"`
 	Note        string        `json:"note,omitempty"`
 }
@@ -112,10 +118,17 @@ func (r *Recorder) Watch(nodes ...string) {
 	r.Add(Event{Kind: KindWatch, Sent: r.now(), Nodes: nodes})
 }
 
-// Fault records that nodes are about to stop, pause or lose a link, and returns
+// Fault records that nodes or gateways are about to stop, pause or lose a link, and returns
 // the function to call once they run and are connected again.
 func (r *Recorder) Fault(what string, nodes ...string) (end func()) {
-	i := r.Add(Event{Kind: KindFault, Sent: r.now(), Nodes: nodes, Note: what})
+	return r.begin(Event{Kind: KindFault, Sent: r.now(), Nodes: nodes, Note: what})
+}
+
+// Calm records that the faults are such as a gateway must hide, until end is called.
+func (r *Recorder) Calm() (end func()) { return r.begin(Event{Kind: KindCalm, Sent: r.now()}) }
+
+func (r *Recorder) begin(e Event) (end func()) {
+	i := r.Add(e)
 	return func() {
 		now := r.now()
 		r.mu.Lock()

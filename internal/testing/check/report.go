@@ -31,6 +31,11 @@ const (
 	RuleExpiry       Rule = "P6 expiry"        // no key expires early
 	RuleFencing      Rule = "P6 fencing"       // only a named consumer's owner moves its position
 	RuleRefused      Rule = "P7 refused"       // a refused call has no effect
+	RuleOnce Rule = "P8 once" // a write through a gateway takes effect at most once
+	RuleDoubt Rule = "P8 doubt" // one that is answered UNKNOWN does so before its connection's later calls, or never
+	RuleAnswered Rule = "P8 answered" // a gateway hides a short fault, and never gives up before its timeout
+	RulePrompt Rule = "P8 prompt" // a gateway answers by its timeout
+	RuleScan Rule = "P8 scan" // a sweep of the cluster misses no key, and invents none
 	RuleReply        Rule = "malformed reply"  // replies have their documented form
 	RuleRecord       Rule = "malformed record" // the record can be judged
 	RuleTimeout      Rule = "checker timeout"  // a search that does not end proves nothing
@@ -92,6 +97,7 @@ type Report struct {
 
 	// What was checked.
 	Answered, Refused, Doubtful                int // calls
+	Relayed, Calm, Sweeps int // calls through a gateway, those of them that had to succeed, and whole sweeps
 	Groups, Streams, Ends, Rollbacks, Branches int
 	Changes, Expiries, Snapshots               int
 
@@ -114,6 +120,9 @@ func (r Report) String() string {
 		total += n
 	}
 	fmt.Fprintf(&b, "calls: %d answered, %d refused, %d in doubt, on %d groups\n", r.Answered, r.Refused, r.Doubtful, r.Groups)
+	if r.Relayed > 0 {
+		fmt.Fprintf(&b, "gateways: %d calls, %d of them while faults had to be hidden, and %d whole sweeps\n", r.Relayed, r.Calm, r.Sweeps)
+	}
 	fmt.Fprintf(&b, "streams: %d opened, %d ended, %d rolled back, %d snapshots compared\n", r.Streams, r.Ends, r.Rollbacks, r.Snapshots)
 	fmt.Fprintf(&b, "history: %d changes, %d of them expiries, in %d branches, with %d trimmed gaps\n", r.Changes, r.Expiries, r.Branches, r.Gaps)
 	var write, stream Wait

@@ -42,7 +42,9 @@ func (f *faults) well(node string, from, to int64) bool {
 		for _, span := range overlapping {
 			if span.sent <= start.sent && max(from, start.sent) <= span.got {
 				for _, n := range span.Nodes {
-					ill[n] = true
+					if slices.Contains(f.nodes, n) { // and not a gateway
+						ill[n] = true
+					}
 				}
 			}
 		}
@@ -51,6 +53,13 @@ func (f *faults) well(node string, from, to int64) bool {
 		}
 	}
 	return true
+}
+
+// touched reports whether a node or a gateway had a fault at some time in a span.
+func (f *faults) touched(addr string, from, to int64) bool {
+	return slices.ContainsFunc(f.spans, func(span *call) bool {
+		return span.sent <= to && from <= span.got && slices.Contains(span.Nodes, addr)
+	})
 }
 
 // checkTimely requires an answer, or a failure, from a node that was well for as long as it had.

@@ -195,7 +195,7 @@ func equalReplies(a, b any) bool {
 	if aIsList || bIsList {
 		return aIsList && bIsList && slices.EqualFunc(x, y, equalReplies)
 	}
-	return a == b
+	return a == b || b == anyReply{}
 }
 
 // show renders a reply on one short line.

@@ -17,17 +17,17 @@ func (k *checker) checkWrites(p *partition) {
 			actives[branch] = other
 		}
 	}
-	for _, c := range p.marked {
+	for _, c := range p.calls {
 		switch change := p.marks[c.Mark]; {
 		case change == nil:
 		case c.outcome == refused:
 			k.violate(RuleRefused, "partition %d: a refused write is in the stream", p.id).by(c, change.first)
 		case c.outcome == answered && change.Seq > 0:
-			served(change.branch, c)
-			saved.add(k, c, change.Seq)
+			if saved.add(k, c, change.Seq); !c.relayed {
+				served(change.branch, c)
+			}
 		}
 	}
-	k.checkPipelines(p)
 	for _, d := range p.deliveries {
 		saved.add(k, d.call, d.Seq)
 	}
@@ -49,20 +49,6 @@ func (k *checker) checkWrites(p *partition) {
 		}
 		if f := epochs.at(v.sent); f.value > v.Epoch {
 			k.violate(RuleOneActive, "partition %d: epoch %d served after epoch %d", p.id, v.Epoch, f.value).by(f.call, v.call)
-		}
-	}
-}
-
-// checkPipelines checks a connection's order across groups. The search does so within each.
-func (k *checker) checkPipelines(p *partition) {
-	previous := map[connID]*call{}
-	for _, c := range p.marked {
-		if change := p.marks[c.Mark]; change != nil && change.Seq > 0 {
-			if before := previous[c.conn]; before != nil && p.marks[before.Mark].Seq > change.Seq {
-				k.violate(RulePipeline, "partition %d: one connection's writes became changes %d, then %d",
-					p.id, p.marks[before.Mark].Seq, change.Seq).by(before, c)
-			}
-			previous[c.conn] = c
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ type client struct {
 	routes  routes
 	conns   []*conn
 	marks   int
+	gateway string // that it sends everything to, if any
 }
 
 func (w *Workload) newClient(name string, timeout time.Duration) *client {
@@ -138,7 +140,7 @@ func (c *client) runStale() {
 func (c *client) insist(partition int, batch func() []request) []check.Event {
 	w := c.w
 	for deadline := w.host.Now().Add(w.config.Drain); ; {
-		calls := c.exchange(c.routes.of(partition), batch()...)
+		calls := c.exchange(cmp.Or(c.gateway, c.routes.of(partition)), batch()...)
 		if c.learn(partition, calls) {
 			c.routes.actives[partition] = calls[0].Node
 			return calls

@@ -50,6 +50,11 @@ type Config struct {
 	Pipeline     int           // the most calls in a batch
 	Families     []Family
 
+	// Gateways each get GatewayClients more clients, which know nothing of the cluster.
+	Gateways       []string
+	GatewayClients int
+	GatewayTimeout time.Duration // as they were started with
+
 	// Groups is how many hash tags are in use at once. Each keeps to one
 	// partition, and only those partitions are followed.
 	Groups int
@@ -72,6 +77,7 @@ func Default(addrs []string) Config {
 	return Config{
 		Addrs: addrs, Run: "run",
 		Clients: 12, StaleClients: 4, Pause: 10 * time.Millisecond, Pipeline: 6, Families: Families(),
+		GatewayClients: 6,
 		Groups: 16, GroupLife: 2 * time.Second, TTL: 800 * time.Millisecond,
 		Consumers: []Style{Steady, Hasty, Slow, Restless, Filtered, Named, Named},
 		Block:     100 * time.Millisecond, Whim: 2 * time.Second,
@@ -83,7 +89,7 @@ func Default(addrs []string) Config {
 func Small(addrs []string) Config {
 	c := Default(addrs)
 	c.Clients, c.StaleClients, c.Pause, c.Pipeline = 4, 1, 150*time.Millisecond, 4
-	c.Groups, c.GroupLife = 4, 5*time.Second
+	c.GatewayClients, c.Groups, c.GroupLife = 3, 4, 5*time.Second
 	c.Block, c.Backoff = 500*time.Millisecond, 150*time.Millisecond
 	return c
 }
@@ -133,6 +139,9 @@ type Workload struct {
 // Start starts the clients and consumers, and returns at once. The cluster need not be up yet.
 func Start(h Host, record *check.Recorder, config Config) *Workload {
 	w := &Workload{host: h, record: record, config: config, clients: newThreads(h), consumers: newThreads(h)}
+	for _, addr := range config.Gateways {
+		record.Add(check.Event{Kind: check.KindGateway, Sent: record.Now(), Node: addr, Timeout: config.GatewayTimeout})
+	}
 	w.clients.start(func() {
 		if !w.learnLayout() {
 			return
@@ -144,6 +153,7 @@ func Start(h Host, record *check.Recorder, config Config) *Workload {
 		for i := range config.StaleClients {
 			w.clients.start(w.newClient(fmt.Sprint("stale", i), patience).runStale)
 		}
+		w.startGatewayClients()
 		for i, style := range config.Consumers {
 			w.startConsumer(fmt.Sprint(style, i), style)
 		}
@@ -188,10 +198,12 @@ func (w *Workload) readBack() bool {
 	c := w.newClient("final", patience)
 	defer c.hangUp()
 	for lane := range w.config.Groups {
-		g := w.group(lane)
-		if c.insist(g.partition, func() []request { return []request{c.marked("APPEND", g.key(text), theMark)} }) == nil {
+		if !c.writeLast(lane) {
 			return false
 		}
+	}
+	if !w.tryGateways() {
+		return false
 	}
 	for _, g := range w.groups { // the clients have stopped, so nothing adds to it
 		if c.insist(g.partition, func() []request { return w.readAll(g) }) == nil {
@@ -211,6 +223,11 @@ func (w *Workload) readBack() bool {
 	defer w.mu.Unlock()
 	w.targets = targets
 	return true
+}
+
+func (c *client) writeLast(lane int) bool {
+	g := c.w.group(lane)
+	return c.insist(g.partition, func() []request { return []request{c.marked("APPEND", g.key(text), theMark)} }) != nil
 }
 
 // drained reports whether a consumer at seq has all of a partition that it needs.

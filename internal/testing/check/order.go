@@ -1,0 +1,66 @@
+package check
+
+import "slices"
+
+// checkOrder checks each connection's order across the groups of a partition. The search does so within each.
+//
+// The stream gives the order of a partition's changes. A mark places a write in it, and a read fits
+// wherever its group's keys give its reply. Each call must have a place at or after that of the call before.
+func (k *checker) checkOrder(p *partition) {
+	type place struct {
+		seq  int64 // the last change that has happened
+		call *call // that could be no earlier
+	}
+	places, guides := map[connID]place{}, map[string][]step{}
+	drained := p.drained()
+	for _, c := range p.calls {
+		tag, writes, _ := shape(c)
+		at, ok := places[c.conn], true
+		next := at.seq
+		switch change := p.marks[c.Mark]; {
+		case change != nil && change.Seq > 0:
+			ok, next = change.Seq > at.seq, change.Seq+int64(max(len(p.transaction(change.Seq))-1, 0))
+		case !writes && c.outcome == answered && k.afterLoss(c) && (at.call == nil || k.afterLoss(at.call)):
+			if guides[tag] == nil {
+				guides[tag] = p.guide(tag)
+			}
+			next, ok = firstFit(c, guides[tag], at.seq, drained)
+			if _, anywhere := firstFit(c, guides[tag], 0, drained); !ok && !anywhere {
+				continue // the search says what is wrong with it
+			}
+		}
+		switch {
+		case !ok && c.relayed && at.call.outcome == doubtful && at.call.Broken == "":
+			k.violate(RuleDoubt, "partition %d: a write that was answered UNKNOWN became change %d, after a later call of its connection", p.id, at.seq).by(at.call, c)
+		case !ok:
+			k.violate(RulePipeline, "partition %d: a call took effect before change %d, and its connection's earlier call did not", p.id, at.seq).by(at.call, c)
+		case next > at.seq:
+			places[c.conn] = place{next, c}
+		}
+	}
+}
+
+// drained reports whether consumers saw every change: some reply after the last call showed no more to be saved.
+func (p *partition) drained() bool {
+	end := p.gaps[len(p.gaps)-1]
+	return !slices.ContainsFunc(p.calls, func(c *call) bool { return c.outcome == answered && c.got > end.notBefore })
+}
+
+// firstFit returns the first sequence, from this one on, after which a group's keys may give a read's reply.
+// Drained says that consumers saw the last change, so that nothing happened in the endless gap.
+func firstFit(read *call, guide []step, from int64, drained bool) (seq int64, ok bool) {
+	reply := inModelOrder(read.Commands, read.Reply)
+	var keys keyspace
+	unseen := false
+	for _, next := range guide {
+		if m := (machine{keys: keys}); from < next.seq && (unseen || equalReplies(m.call(read.Commands), reply)) {
+			return max(seq, from), true
+		}
+		if seq, unseen = next.seq, next.gap; next.expired != "" {
+			keys = keys.with(entry{key: next.expired})
+		} else {
+			keys = next.after
+		}
+	}
+	return max(seq, from), !drained // in the endless gap
+}

@@ -1,0 +1,86 @@
+package check
+
+import (
+	"maps"
+	"path"
+	"slices"
+)
+
+func sweeps(c *call) bool { return c.relayed && (c.args()[0] == "SCAN" || c.args()[0] == "KEYS") }
+
+// checkSweeps requires each finished SCAN or KEYS to give every counter that existed when it began, and no key
+// that nobody had written. A workload never deletes a counter. One caller's SCAN may go on through any gateway.
+func (k *checker) checkSweeps() {
+	named, counted := map[string]int64{}, map[string]*call{} // the first write that was sent, and the first INCR that was answered
+	for _, c := range k.calls {
+		for _, args := range c.Commands {
+			for _, arg := range args[1:] {
+				if sent, ok := named[arg]; !ok || c.sent < sent {
+					named[arg] = c.sent
+				}
+			}
+			if args[0] == "INCR" && len(args) == 2 && c.outcome == answered && k.afterLoss(c) && (counted[args[1]] == nil || c.got < counted[args[1]].got) {
+				counted[args[1]] = c
+			}
+		}
+	}
+	type sweep struct {
+		first *call
+		keys  map[string]bool
+	}
+	open := map[[2]string]*sweep{}
+	for _, c := range k.calls {
+		if !sweeps(c) || c.outcome != answered {
+			continue
+		}
+		who := [2]string{c.Source, c.Who}
+		pattern, keys, last, ok := parseSweep(c)
+		if c.args()[0] == "KEYS" || c.args()[1] == "0" {
+			open[who] = &sweep{c, map[string]bool{}}
+		}
+		s := open[who]
+		if !ok || s == nil {
+			k.violate(RuleReply, "this is no step of a sweep").by(c)
+			continue
+		}
+		for _, key := range keys {
+			if sent, ok := named[key]; !ok || sent > c.got || !matches(pattern, key) {
+				k.violate(RuleScan, "nobody had written %q, or it does not match", key).by(c)
+			}
+			s.keys[key] = true
+		}
+		if !last {
+			continue
+		}
+		k.report.Sweeps++
+		for _, key := range slices.Sorted(maps.Keys(counted)) {
+			if counted[key].got < s.first.sent && matches(pattern, key) && !s.keys[key] {
+				k.violate(RuleScan, "a sweep missed %q, which existed all the time", key).by(counted[key], s.first, c)
+			}
+		}
+	}
+}
+
+// parseSweep reads KEYS pattern, or SCAN cursor MATCH pattern with any further options.
+func parseSweep(c *call) (pattern string, keys []string, last, ok bool) {
+	var p parser
+	args, found := c.args(), c.Reply
+	switch {
+	case args[0] == "KEYS" && len(args) == 2:
+		pattern, last = args[1], true
+	case len(args) >= 4 && args[2] == "MATCH":
+		step := p.tuple(found, 2)
+		pattern, last, found = args[3], as[string](&p, step[0]) == "0", step[1]
+	default:
+		return "", nil, false, false
+	}
+	for _, key := range as[[]any](&p, found) {
+		keys = append(keys, as[string](&p, key))
+	}
+	return pattern, keys, last, p.err == nil
+}
+
+func matches(pattern, key string) bool {
+	matched, _ := path.Match(pattern, key)
+	return matched
+}

@@ -1,0 +1,184 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/simhost"
+)
+
+// withGateways puts gateways before a cluster. A short timeout leaves many more writes in doubt.
+func (s shape) withGateways(r *run) shape {
+	s.gateways = pick(r, 1, 2, 2)
+	s.gateway = gateway.Config{
+		Workers: pick(r, 1, 2),
+		Timeout: pick(r, 200*time.Millisecond, 700*time.Millisecond, gateway.DefaultTimeout, gateway.DefaultTimeout),
+	}
+	s.siege = false // the calm takes its place
+	return s
+}
+
+// relay is a machine, and the gateway that its service manager keeps running.
+type relay struct {
+	*simhost.Machine
+	cluster   *cluster
+	addr      string
+	gateway   *gateway.Gateway // nil unless it serves
+	endOutage func()           // nil while it does
+}
+
+func (g *relay) String() string { return g.Name() }
+
+func (g *relay) ail(what string) (end func()) { return g.cluster.record.Fault(what, g.addr) }
+
+func (c *cluster) addGateway(name string) *relay {
+	g := &relay{Machine: c.world.NewMachine(name), cluster: c, addr: name + ":6379"}
+	if c.shape.drifts {
+		g.SetClockRate(pick(c.run, 0.976, 1, 1.024))
+	}
+	g.endOutage = g.ail("not started")
+	c.relays = append(c.relays, g)
+	g.start()
+	return g
+}
+
+func (g *relay) start() {
+	if g.Process() != nil {
+		return
+	}
+	c, p := g.cluster, g.Boot()
+	c.tracef("*** start %s", g)
+	cfg := c.shape.gateway
+	cfg.Nodes, cfg.Addr = c.addrs[:c.shape.Nodes], g.addr
+	cfg.Log = c.logger(g.String(), func(logLine) {})
+	p.Go(func() {
+		listener, err := p.Listen(g.addr)
+		if err == nil {
+			g.gateway, err = gateway.Start(p, cfg, listener, nil)
+		}
+		if err != nil {
+			c.violate("gateway: %s cannot start: %v", g, err)
+		}
+		g.endOutage()
+		g.endOutage = nil
+	})
+}
+
+// end kills the process, or cuts the power. The gateway starts again later.
+func (g *relay) end(powerCut bool) {
+	if g.endOutage == nil {
+		g.endOutage = g.ail("down")
+	}
+	if p := g.Process(); powerCut {
+		g.PowerCut()
+	} else if p != nil {
+		p.Kill()
+	}
+	g.gateway = nil
+	g.cluster.world.After(g.cluster.outage(), g.start)
+}
+
+// gatewayFaults strike a gateway, or its way to a server.
+var gatewayFaults = []fault{killGateway, drainGateway, pauseGateway, cutGateway, cutGateway, delayGateway, resetGateway}
+
+func killGateway(c *cluster, _ *server) {
+	g := pick(c.run, c.relays...)
+	c.did("fault: gateway killed", g)
+	g.end(c.oneIn(3))
+}
+
+func drainGateway(c *cluster, _ *server) {
+	g := pick(c.run, c.relays...)
+	if running, p := g.gateway, g.Process(); running != nil {
+		c.did("operation: gateway drained", g)
+		g.gateway, g.endOutage = nil, g.ail("draining")
+		p.Go(func() {
+			running.Drain()
+			c.world.After(0, func() {
+				if p.Alive() {
+					g.end(false)
+				}
+			})
+		})
+	}
+}
+
+func pauseGateway(c *cluster, _ *server) {
+	g := pick(c.run, c.relays...)
+	if p := g.Process(); p != nil {
+		p.Pause()
+		end := g.ail("paused")
+		c.forAWhile("fault: gateway paused", func() { p.Resume(); end() })
+	}
+}
+
+// cutGateway parts a gateway from a node that the others still reach, so no failover comes to its help.
+// What the cut holds up arrives when it heals, perhaps long after the gateway has sent it again.
+func cutGateway(c *cluster, s *server) {
+	a, b := pick(c.run, c.relays...).Machine, s.Machine
+	cut := pick(c.run, c.world.Cut, c.world.CutOneWay, c.world.CutOneWay)
+	if c.oneIn(2) {
+		a, b = b, a
+	}
+	c.tracef("*** cutting %s from %s", a.Name(), b.Name())
+	cut(a, b)
+	c.forAWhile("fault: gateway cut off", func() { c.world.Heal(a, b) })
+}
+
+func delayGateway(c *cluster, s *server) {
+	a, b := pick(c.run, c.relays...).Machine, s.Machine
+	if c.oneIn(2) {
+		a, b = b, a
+	}
+	c.tracef("*** slowing %s to %s", a.Name(), b.Name())
+	c.world.Slow(a, b, c.anyUpTo(2*time.Second, 4), c.anyUpTo(200*time.Millisecond, 6))
+	c.forAWhile("fault: gateway delayed", func() { c.world.Slow(a, b, 0, 0) })
+}
+
+func resetGateway(c *cluster, _ *server) {
+	g := pick(c.run, c.relays...)
+	if p := g.Process(); p != nil {
+		c.did("fault: gateway's connections reset", g)
+		g.ail("reset")()
+		p.ResetConnections(0.5)
+	}
+}
+
+// A gateway must hide these faults if they are short, and those of one node for any time if the cluster can spare it.
+var (
+	shortFaults   = []fault{kill, cutPower, cutAllPower, killSeveral, stop, pause, isolate, split, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}
+	lastingFaults = []fault{kill, cutPower, stop, pause, isolate, stallDisk, wipe, move}
+)
+
+// shortFault leaves the rest of a gateway's timeout for the nodes to start and elect a controller.
+const shortFault = gateway.DefaultTimeout / 3
+
+// keepCalm strikes a healthy cluster with one fault at a time, and tells the checker that no client of a gateway may notice.
+func (c *cluster) keepCalm() error {
+	if c.shape.gateway.Timeout < gateway.DefaultTimeout || c.dataLost {
+		return nil
+	}
+	if err := c.pass(3 * time.Second); err != nil { // for a dial that the storm has held up
+		return err
+	}
+	defer c.record.Calm()()
+	for range 3 {
+		spare := slices.DeleteFunc(c.inService(), func(s *server) bool { return c.latest.NodeNamed(s.Name()).Drained })
+		choice, lasts := shortFaults, c.upTo(shortFault)
+		if c.shape.Copies > c.shape.MinCopies && len(spare) >= 3 && c.oneIn(2) {
+			choice, lasts = lastingFaults, 2*gateway.DefaultTimeout
+		}
+		c.counts["faults in a calm"]++
+		c.held = true
+		pick(c.run, choice...)(c, pick(c.run, c.inService()...))
+		if err := c.pass(lasts); err != nil {
+			return err
+		}
+		c.heal()
+		if err := inTurn(c.settle, func() error { return c.pass(time.Second) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package workload
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"example.com/baton/internal/testing/check"
+)
+
+func (w *Workload) startGatewayClients() {
+	for i := range w.config.GatewayClients * len(w.config.Gateways) {
+		c := w.newClient(fmt.Sprint("app", i), patience)
+		c.gateway = w.config.Gateways[i%len(w.config.Gateways)]
+		w.clients.start(c.runThroughGateway)
+	}
+	if len(w.config.Gateways) > 0 {
+		w.clients.start(w.newClient("scanner", patience).runScans)
+	}
+}
+
+// runThroughGateway is an application. It keeps its connection through errors, so that later calls follow a write in doubt.
+func (c *client) runThroughGateway() {
+	defer c.hangUp()
+	w := c.w
+	for ; !w.stopping.Load(); w.sleep(w.config.Pause) {
+		conn, g := c.gatewayConn(), w.group(w.random(w.config.Groups))
+		switch luck := w.random(32); {
+		case conn.err != nil:
+			w.sleep(w.config.Backoff)
+		case luck < 3 && slices.Contains(w.config.Families, Transactions):
+			c.watched(conn, g)
+		case luck == 3: // it hangs up with its calls on their way
+			conn.send(c.mixedBatch(g)...)
+			w.sleep(w.config.Haste >> w.random(12))
+			conn.close()
+			conn.receive(true)
+		case luck < 8: // it sends more without waiting
+			for range 1 + w.random(w.config.Pipeline) {
+				conn.send(c.mixedRequest(g))
+				w.sleep(w.config.Pause / 2)
+			}
+			conn.receive(true)
+		default:
+			conn.send(c.mixedBatch(g)...)
+			conn.receive(false)
+		}
+	}
+}
+
+// gatewayConn returns a connection that has loaded the scripts, unless it is broken.
+func (c *client) gatewayConn() *conn {
+	conn := c.conn(c.gateway)
+	if !conn.loaded {
+		for _, source := range check.Scripts() {
+			if conn.unrecorded("SCRIPT", "LOAD", source) != check.ScriptHash(source) {
+				conn.close()
+			}
+		}
+		conn.loaded = true
+	}
+	return conn
+}
+
+// mixedBatch keeps mostly to one group, so that its reads and writes meet.
+func (c *client) mixedBatch(g *group) []request {
+	w := c.w
+	batch := []request{c.mixedRequest(g)}
+	for range w.random(2) * w.random(2*w.config.Pipeline) {
+		batch = append(batch, c.mixedRequest(pick(w, []*group{g, g, w.group(w.random(w.config.Groups))})))
+	}
+	return batch
+}
+
+// mixedRequest adds what only a gateway allows: keys of many slots, and a script's hash with no fear of NOSCRIPT.
+func (c *client) mixedRequest(g *group) request {
+	w := c.w
+	switch w.random(8) {
+	case 0:
+		return c.acrossSlots()
+	case 1, 2:
+		return pick(w, w.readAll(g))
+	}
+	r := c.request(g)
+	if args := r.commands[0]; args[0] == "EVAL" && w.random(4) > 0 {
+		args[0], args[1] = "EVALSHA", check.ScriptHash(args[1])
+	}
+	return r
+}
+
+// acrossSlots names a key or two in each of a few groups. An MSET has one mark for each group.
+func (c *client) acrossSlots() request {
+	w := c.w
+	args := []string{pick(w, []string{"MGET", "MGET", "MSET", "MSET", "DEL", "EXISTS"})}
+	first := w.random(w.config.Groups)
+	for lane := range min(2+w.random(2), w.config.Groups) {
+		g := w.group((first + lane) % w.config.Groups)
+		mark := c.marked(theMark).mark
+		for _, prefix := range []string{register, text}[w.random(2):] {
+			if args = append(args, g.key(prefix)); args[0] == "MSET" {
+				args = append(args, mark)
+			}
+		}
+	}
+	return plain(args...)
+}
+
+// runScans lists the counters again and again, in small steps, each through any gateway.
+func (c *client) runScans() {
+	defer c.hangUp()
+	w := c.w
+	pattern := counter + "{" + w.config.Run + ".*"
+	for cursor := "0"; !w.stopping.Load(); w.sleep(w.config.Pause / 2) {
+		conn := c.conn(pick(w, w.config.Gateways))
+		if cursor == "0" && w.random(4) == 0 {
+			conn.call("KEYS", pattern)
+			continue
+		}
+		// The keys grow in number as the run goes on, and so must the steps.
+		step := 1 + w.random(4*w.groupsSoFar()+1)
+		if reply, _ := conn.call("SCAN", cursor, "MATCH", pattern, "COUNT", strconv.Itoa(step)).Reply.([]any); len(reply) == 2 {
+			cursor, _ = reply[0].(string)
+		}
+	}
+}
+
+func (w *Workload) groupsSoFar() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.groups)
+}
+
+// tryGateways reports whether each gateway writes to each partition of the healed cluster.
+func (w *Workload) tryGateways() bool {
+	for i, addr := range w.config.Gateways {
+		c := w.newClient(fmt.Sprint("final", i), patience)
+		defer c.hangUp()
+		c.gateway = addr
+		for lane := range w.config.Groups {
+			if !c.writeLast(lane) {
+				return false
+			}
+		}
+	}
+	return true
+}
