@@ -1,7 +1,5 @@
 package check
 
-import "slices"
-
 // checkOrder checks each connection's order across the groups of a partition. The search does so within each.
 //
 // The stream gives the order of a partition's changes. A mark places a write in it, and a read fits
@@ -12,7 +10,6 @@ func (k *checker) checkOrder(p *partition) {
 		call *call // that could be no earlier
 	}
 	places, guides := map[connID]place{}, map[string][]step{}
-	drained := p.drained()
 	for _, c := range p.calls {
 		tag, writes, _ := shape(c)
 		at, ok := places[c.conn], true
@@ -24,8 +21,8 @@ func (k *checker) checkOrder(p *partition) {
 			if guides[tag] == nil {
 				guides[tag] = p.guide(tag)
 			}
-			next, ok = firstFit(c, guides[tag], at.seq, drained)
-			if _, anywhere := firstFit(c, guides[tag], 0, drained); !ok && !anywhere {
+			next, ok = firstFit(c, guides[tag], at.seq)
+			if _, anywhere := firstFit(c, guides[tag], 0); !ok && !anywhere {
 				continue // the search says what is wrong with it
 			}
 		}
@@ -40,27 +37,20 @@ func (k *checker) checkOrder(p *partition) {
 	}
 }
 
-// drained reports whether consumers saw every change: some reply after the last call showed no more to be saved.
-func (p *partition) drained() bool {
-	end := p.gaps[len(p.gaps)-1]
-	return !slices.ContainsFunc(p.calls, func(c *call) bool { return c.outcome == answered && c.got > end.notBefore })
-}
-
 // firstFit returns the first sequence, from this one on, after which a group's keys may give a read's reply.
-// Drained says that consumers saw the last change, so that nothing happened in the endless gap.
-func firstFit(read *call, guide []step, from int64, drained bool) (seq int64, ok bool) {
+func firstFit(read *call, guide []step, from int64) (seq int64, ok bool) {
 	reply := inModelOrder(read.Commands, read.Reply)
 	var keys keyspace
-	unseen := false
 	for _, next := range guide {
-		if m := (machine{keys: keys}); from < next.seq && (unseen || equalReplies(m.call(read.Commands), reply)) {
+		if m := (machine{keys: keys}); from < next.seq && (ok || equalReplies(m.call(read.Commands), reply)) {
 			return max(seq, from), true
 		}
-		if seq, unseen = next.seq, next.gap; next.expired != "" {
+		if next.expired != "" {
 			keys = keys.with(entry{key: next.expired})
 		} else {
 			keys = next.after
 		}
+		seq, ok = next.seq, next.gap && next.notBefore <= read.got // in a gap, any reply fits
 	}
-	return max(seq, from), !drained // in the endless gap
+	return max(seq, from), ok
 }

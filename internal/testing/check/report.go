@@ -31,11 +31,11 @@ const (
 	RuleExpiry       Rule = "P6 expiry"        // no key expires early
 	RuleFencing      Rule = "P6 fencing"       // only a named consumer's owner moves its position
 	RuleRefused      Rule = "P7 refused"       // a refused call has no effect
-	RuleOnce Rule = "P8 once" // a write through a gateway takes effect at most once
-	RuleDoubt Rule = "P8 doubt" // one that is answered UNKNOWN does so before its connection's later calls, or never
-	RuleAnswered Rule = "P8 answered" // a gateway hides a short fault, and never gives up before its timeout
-	RulePrompt Rule = "P8 prompt" // a gateway answers by its timeout
-	RuleScan Rule = "P8 scan" // a sweep of the cluster misses no key, and invents none
+	RuleOnce         Rule = "P8 once"          // a write through a gateway takes effect at most once
+	RuleDoubt        Rule = "P8 doubt"         // one that is answered UNKNOWN does so before its connection's later calls, or never
+	RuleAnswered     Rule = "P8 answered"      // a gateway hides a short fault, and never gives up before its timeout
+	RulePrompt       Rule = "P8 prompt"        // a gateway answers by its timeout
+	RuleScan         Rule = "P8 scan"          // a sweep of the cluster misses no key, and invents none
 	RuleReply        Rule = "malformed reply"  // replies have their documented form
 	RuleRecord       Rule = "malformed record" // the record can be judged
 	RuleTimeout      Rule = "checker timeout"  // a search that does not end proves nothing
@@ -97,7 +97,7 @@ type Report struct {
 
 	// What was checked.
 	Answered, Refused, Doubtful                int // calls
-	Relayed, Calm, Sweeps int // calls through a gateway, those of them that had to succeed, and whole sweeps
+	Relayed, Calm, Sweeps                      int // calls through a gateway, those of them that had to succeed, and whole sweeps
 	Groups, Streams, Ends, Rollbacks, Branches int
 	Changes, Expiries, Snapshots               int
 

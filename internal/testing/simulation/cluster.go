@@ -8,6 +8,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/testing/check"
 	"example.com/baton/internal/testing/simhost"
@@ -25,6 +26,8 @@ type shape struct {
 	admin.Init
 	node             node.Config
 	zones            int
+	gateways         int
+	gateway          gateway.Config
 	storm            time.Duration // how long faults go on
 	gap, longest     time.Duration // the mean time between faults, and the most that one lasts
 	ambushOdds       int           // one in this many turning points is met by a fault; 0 for none
@@ -65,6 +68,7 @@ type cluster struct {
 	shape   shape
 	servers []*server
 	addrs   []string // for clients
+	relays  []*relay
 	clients *simhost.Process
 	load    *workload.Workload
 	record  *check.Recorder
@@ -103,6 +107,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 		"calls answered": report.Answered, "calls refused": report.Refused, "calls in doubt": report.Doubtful,
 		"streams opened": report.Streams, "streams ended": report.Ends, "streams rolled back": report.Rollbacks,
 		"streams from a snapshot": report.Snapshots, "changes": report.Changes,
+		"calls through a gateway": report.Relayed, "calls through a gateway in a calm": report.Calm, "sweeps through a gateway": report.Sweeps,
 	} {
 		r.counts[what] += n
 	}
@@ -117,6 +122,9 @@ func (c *cluster) startLoad() {
 	if c.load == nil {
 		config := workload.Small(c.addrs[:c.shape.Nodes])
 		config.Pause = pick(c.run, config.Pause, config.Pause, config.Pause/3)
+		for _, g := range c.relays {
+			config.Gateways, config.GatewayTimeout = append(config.Gateways, g.addr), c.shape.gateway.Timeout
+		}
 		c.load = workload.Start(c.clients, c.record, config)
 	}
 }
@@ -148,6 +156,9 @@ func (c *cluster) build() {
 		}
 		s.endOutage = s.ail("not started")
 		c.servers, c.addrs = append(c.servers, s), append(c.addrs, s.profile.Addr)
+	}
+	for i := range c.shape.gateways {
+		c.addGateway(fmt.Sprint("g", i+1))
 	}
 	c.clients = w.NewMachine("clients").Boot()
 	c.record.Watch(c.addrs...)

@@ -32,7 +32,7 @@ func (g *relay) String() string { return g.Name() }
 
 func (g *relay) ail(what string) (end func()) { return g.cluster.record.Fault(what, g.addr) }
 
-func (c *cluster) addGateway(name string) *relay {
+func (c *cluster) addGateway(name string) {
 	g := &relay{Machine: c.world.NewMachine(name), cluster: c, addr: name + ":6379"}
 	if c.shape.drifts {
 		g.SetClockRate(pick(c.run, 0.976, 1, 1.024))
@@ -40,7 +40,6 @@ func (c *cluster) addGateway(name string) *relay {
 	g.endOutage = g.ail("not started")
 	c.relays = append(c.relays, g)
 	g.start()
-	return g
 }
 
 func (g *relay) start() {
@@ -148,8 +147,13 @@ func resetGateway(c *cluster, _ *server) {
 // A gateway must hide these faults if they are short, and those of one node for any time if the cluster can spare it.
 var (
 	shortFaults   = []fault{kill, cutPower, cutAllPower, killSeveral, stop, pause, isolate, split, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}
-	lastingFaults = []fault{kill, cutPower, stop, pause, isolate, stallDisk, wipe, move}
+	lastingFaults = []fault{kill, cutPower, stop, pause, isolate, stallDisk, refill, move}
 )
+
+func refill(c *cluster, s *server) {
+	wipe(c, s)
+	c.followBadDisk()
+}
 
 // shortFault leaves the rest of a gateway's timeout for the nodes to start and elect a controller.
 const shortFault = gateway.DefaultTimeout / 3

@@ -1,8 +1,8 @@
 // Package simulation runs the code that ships on package sim's machines, and breaks them as a
 // seed dictates. It checks safety throughout, then heals every fault and demands progress.
 //
-// There are three families of runs. Cluster runs whole nodes under clients and consumers. Votes runs
-// only the Raft group, which makes it cheap enough to search restarts during elections densely.
+// There are four families of runs. Cluster runs whole nodes under clients and consumers, and Gateway adds gateways
+// and their clients. Votes runs only the Raft group, which makes it cheap enough to search restarts during elections densely.
 // Membership does the same for bad disks during changes of voters.
 //
 // A seed replays exactly in the same kind of build. Only builds that check locks preempt
@@ -30,6 +30,7 @@ type Family string
 // The families.
 const (
 	Cluster    Family = "cluster"
+	Gateway    Family = "gateway"
 	Votes      Family = "votes"
 	Membership Family = "membership"
 )
@@ -53,12 +54,14 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	switch family {
 	case Cluster:
 		err = runCluster(r, newShape(r).withOtherTiming(r), (*cluster).weatherStorm)
+	case Gateway:
+		err = runCluster(r, newShape(r).withOtherTiming(r).withGateways(r), (*cluster).weatherStorm)
 	case Votes:
 		err = runVotes(r)
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s or %s", family, Cluster, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s or %s", family, Cluster, Gateway, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

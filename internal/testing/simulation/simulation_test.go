@@ -41,6 +41,10 @@ func TestSample(t *testing.T) {
 			"epochs: failover", "epochs: recovery", "epochs: handover", "epochs: grow", "epochs: shrink", "checkpoints", "snapshots", "trims", "refills",
 			"streams ended", "streams rolled back", "streams from a snapshot", "calls in doubt", "bad disks made good", "damage found", "copies compared", "sieges",
 		}},
+		{Gateway, 24, []string{
+			"fault: gateway killed", "fault: gateway paused", "fault: gateway cut off", "refills", "epochs: handover", "epochs: recovery",
+			"calls through a gateway in a calm", "sweeps through a gateway",
+		}},
 		{Votes, 100, []string{"elections", "votes regained", "changes of voters", "bad disks made good"}},
 		{Membership, 200, []string{"changes of voters", "fault: cut off at a change of voters", "bad disks made good"}},
 	} {
@@ -59,7 +63,7 @@ func TestSample(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for _, family := range []Family{Cluster, Votes, Membership} {
+	for _, family := range []Family{Cluster, Gateway, Votes, Membership} {
 		hashes := map[uint64]bool{}
 		for seed := range uint64(5) {
 			var trace bytes.Buffer

@@ -37,11 +37,14 @@ func (c *cluster) weatherStorm() error {
 		return err
 	}
 	c.heal()
-	return inTurn(c.recoverByForce, c.settle, c.besiege)
+	return inTurn(c.recoverByForce, c.settle, c.besiege, c.keepCalm)
 }
 
 func (c *cluster) startStorm() {
 	c.mix = swarm(c.run, faults)
+	if c.relays != nil {
+		c.mix = append(c.mix, swarm(c.run, gatewayFaults)...)
+	}
 	c.every(c.shape.gap, func() bool {
 		c.strikeMidWrite(pick(c.run, c.inService()...), pick(c.run, 0, 500))
 		return c.mix != nil
@@ -54,6 +57,10 @@ func (c *cluster) startStorm() {
 		}
 		return c.mix != nil
 	})
+	c.followBadDisk()
+}
+
+func (c *cluster) followBadDisk() {
 	c.every(100*time.Millisecond, func() bool {
 		c.checkBadDisk()
 		return c.mix != nil || c.badDisk != nil
@@ -131,6 +138,9 @@ func (c *cluster) heal() {
 	}
 	for _, s := range c.servers {
 		s.start()
+	}
+	for _, g := range c.relays {
+		g.start()
 	}
 }
 

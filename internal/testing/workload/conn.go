@@ -26,7 +26,7 @@ type conn struct {
 	socket    host.Conn
 	reader    *bufio.Reader
 	err       error
-	loaded    bool // its scripts
+	loaded    bool          // its scripts
 	pending   []check.Event // sent and not yet answered
 }
 

@@ -78,7 +78,7 @@ func Default(addrs []string) Config {
 		Addrs: addrs, Run: "run",
 		Clients: 12, StaleClients: 4, Pause: 10 * time.Millisecond, Pipeline: 6, Families: Families(),
 		GatewayClients: 6,
-		Groups: 16, GroupLife: 2 * time.Second, TTL: 800 * time.Millisecond,
+		Groups:         16, GroupLife: 2 * time.Second, TTL: 800 * time.Millisecond,
 		Consumers: []Style{Steady, Hasty, Slow, Restless, Filtered, Named, Named},
 		Block:     100 * time.Millisecond, Whim: 2 * time.Second,
 		Haste: 400 * time.Millisecond, Backoff: 25 * time.Millisecond, Drain: 30 * time.Second,
