@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"crypto/sha1" //nolint:gosec // Redis names scripts by it
 	"encoding/hex"
 	"slices"
@@ -22,45 +23,51 @@ type gateways struct {
 	calms    []*call
 }
 
+// backlog is a connection's calls that have been waiting for each other.
+type backlog struct {
+	opened       int64 // when the connection's first call was sent
+	began, ended int64 // when the first of these was sent, and the last answered
+}
+
 // checkGateways judges when each call through a gateway was answered, and with what error.
 func (k *checker) checkGateways() {
-	// A connection's calls wait for each other, so each is timed with those that were still unanswered when it was sent.
-	type backlog struct{ began, ended int64 }
 	backlogs := map[connID]backlog{}
 	for _, c := range k.calls {
 		if !c.relayed {
 			continue
 		}
-		before := backlogs[c.conn]
-		if before.ended < c.Sent {
-			before.began = c.Sent
+		b := backlogs[c.conn]
+		if b.ended < c.Sent {
+			b.opened, b.began = cmp.Or(b.opened, c.Sent), c.Sent
 		}
-		backlogs[c.conn] = backlog{before.began, c.Got}
 		k.report.Relayed++
-		k.checkRelayed(c, before.began, max(before.ended, c.Sent))
+		k.checkRelayed(c, b)
+		b.ended = c.Got
+		backlogs[c.conn] = b
 	}
 }
 
-// checkRelayed is told when the call's backlog began, and when its own turn came.
-func (k *checker) checkRelayed(c *call, began, turn int64) {
+func (k *checker) checkRelayed(c *call, before backlog) {
 	timeout, code := k.gateways.timeouts[c.Node], Code(c.Reply)
-	timedOut := c.Broken == "" && (code == "UNKNOWN" || code == "UNAVAILABLE")
-	calm := slices.ContainsFunc(k.gateways.calms, func(calm *call) bool { return calm.sent <= began && c.Sent+timeout <= calm.got })
+	calm := slices.ContainsFunc(k.gateways.calms, func(calm *call) bool { return calm.sent <= before.began && c.Sent+timeout <= calm.got })
 	if calm {
 		k.report.Calm++
 	}
-	// This also holds of a record that does not list the faults.
-	ailed := !k.report.Timed || k.faults.touched(c.Node, began, c.got)
-	switch {
-	case calm && code != "" && c.Broken == "", calm && c.Broken != "" && !c.Idle && !ailed:
+	wellSince := func(t int64) bool { return k.report.Timed && !k.faults.touched(c.Node, t, c.got) }
+	// Neither a lost id nor a write that fails in one of its slots has to wait.
+	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c)
+	switch took := c.Got - max(before.ended, c.Sent); {
+	case c.Broken != "":
+		if !c.Idle && wellSince(before.opened-lateness) {
+			k.violate(RuleAnswered, "a gateway that had no fault dropped a connection, or left it unanswered").by(c)
+		}
+	case calm && code != "":
 		k.violate(RuleAnswered, "a call failed, though every fault was one that a gateway must hide").by(c)
-	case ailed:
-	case c.Broken != "" && !c.Idle && !k.faults.touched(c.Node, 0, c.got):
-		k.violate(RuleAnswered, "a gateway that had no fault dropped a connection").by(c)
-	case timedOut && c.Got-began < timeout*9/10 && k.lossEnded == 0 && !(code == "UNKNOWN" && spansSlots(c)):
+	case !wellSince(before.began):
+	case timedOut && c.Got-before.began < timeout*9/10:
 		k.violate(RuleAnswered, "a gateway gave up before its timeout of %v", time.Duration(timeout)).by(c)
-	case !c.Idle && c.Broken == "" && c.Got-turn > timeout+lateness && !sweeps(c):
-		k.violate(RulePrompt, "a gateway with a timeout of %v took %v", time.Duration(timeout), time.Duration(c.Got-turn)).by(c)
+	case took > timeout+lateness && !c.Idle && !sweeps(c):
+		k.violate(RulePrompt, "a gateway with a timeout of %v took %v", time.Duration(timeout), time.Duration(took)).by(c)
 	}
 }
 
