@@ -55,7 +55,7 @@ func scenes() []scene {
 	kv := func(writes float64) bench.Workload { return bench.KV{Family: "string", Writes: writes} }
 	return []scene{
 		{name: "clients", workload: kv(30), Shape: load.Shape{Connections: 1000, Pipeline: 1}, workers: 1, peer: "nutcracker"},
-		{name: "pipelines", workload: kv(30), Shape: load.Shape{Connections: 1000, Pipeline: 16}, workers: 1, peer: "nutcracker"},
+		{name: "pipelines", workload: kv(30), Shape: load.Shape{Connections: 256, Pipeline: 16}, workers: 1, peer: "nutcracker"},
 		{name: "mixed", workload: kv(30), Shape: load.Shape{Rate: 20_000, Connections: 256, Pipeline: 1}, workers: 1, direct: true},
 		{name: "nodes", workload: kv(30), Shape: load.Shape{Connections: 1000, Pipeline: 1}, workers: 4, direct: true},
 		{name: "writes", workload: kv(100), Shape: load.Shape{Rate: 200_000, Connections: 64, Pipeline: 256}, workers: 1, direct: true},

@@ -152,7 +152,7 @@ func (p *gatewayProcess) start(version string) (*gateway.Gateway, *web.Server, e
 		return nil, nil, err
 	}
 	go site.Serve(http, clientTLS) //nolint:errcheck // it retries failed accepts, and ends when closed
-	p.log.Info(GatewayListening, "version", version, "pid", config.ProcessID, "clients", p.Listen, "cluster_clients", p.ClusterListen, "http", p.ports.http,
+	p.log.Info(GatewayListening, "version", version, "pid", config.ProcessID, "clients", p.Listen, "cluster_clients", p.ClusterListen, "http", p.ports.http.String(),
 		"nodes", p.Nodes, "tls", config.TLS, "workers", config.Workers, "timeout", config.Timeout)
 	return g, site, nil
 }
