@@ -178,7 +178,7 @@ func (c *client) startCommands() (drained bool) {
 			return true
 		case c.state.Rights == 0 && c.strangeBytes+size > authBytes:
 			c.hangUp(command.ErrTextNoAuth)
-		case len(args) > 0 && !c.dispatch(args):
+		case len(args) > 0 && !c.dispatch(args, c.socket.Input()[:size]):
 			return false
 		default:
 			c.socket.Take(size)

@@ -19,6 +19,7 @@ const (
 type step struct {
 	spec *command.Spec
 	args [][]byte
+	text []byte // as it came
 	// slot is that of its keys, or -1 if it has none, or badKeys says why they have no one slot.
 	slot    int
 	badKeys string
@@ -32,9 +33,9 @@ var handlers = map[string]func(*client, *step){
 }
 
 // dispatch starts a command, or reports false if it has to wait. It is then parsed and offered again, so waiting keeps no state.
-func (c *client) dispatch(args [][]byte) (started bool) {
+func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 	spec, why := command.Lookup(args)
-	st := step{spec: spec, args: args, slot: -1}
+	st := step{spec: spec, args: args, text: text, slot: -1}
 	if spec != nil {
 		if spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "watch" {
 			st.slot, st.badKeys = spec.Slot(args)
@@ -148,7 +149,7 @@ func (c *client) forward(st *step) {
 		c.out.Error(errNoScript)
 		return
 	}
-	r.addCommand(st.args)
+	r.addStep(st)
 	c.start(r, st.slot)
 }
 

@@ -85,9 +85,9 @@ func (c *client) answer(r *request, reply []byte) {
 	w := c.worker
 	took := w.now.Sub(r.due) + w.cfg.Timeout
 	if c.pending--; r.verb == once.Write {
-		w.counts.writes.Observe(took)
+		w.counts.writes.add(took)
 	} else {
-		w.counts.reads.Observe(took)
+		w.counts.reads.add(took)
 		c.reads--
 	}
 	if r.watches != nil {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/host"
@@ -64,6 +66,16 @@ func (w *worker) recycle(r *request) {
 
 func (r *request) addCommand(args [][]byte) {
 	r.buf, r.args = once.AppendCommand(r.buf, args), r.args+1+len(args)
+}
+
+// addStep is addCommand, in one copy if the client wrote the arguments as a link does.
+func (r *request) addStep(st *step) {
+	if st.text[0] != '*' {
+		r.addCommand(st.args)
+		return
+	}
+	bulks := st.text[bytes.IndexByte(st.text, '\n')+1:]
+	r.buf, r.args = host.AppendLong(once.AppendNumber(r.buf, uint64(len(st.args))), bulks), r.args+1+len(st.args)
 }
 
 func (r *request) isPart() bool { return r.gather != nil && r.gather.whole != r }

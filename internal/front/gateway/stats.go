@@ -2,14 +2,37 @@ package gateway
 
 import (
 	"sync/atomic"
+	"time"
 
 	"example.com/baton/internal/platform/stats"
 )
 
 // counts is one worker's share of the Stats.
 type counts struct {
-	reads, writes                                 stats.Histogram
+	reads, writes                                 latencies
 	resent, unknown, unavailable, linksLost, shed atomic.Uint64
+}
+
+// latencies spares a histogram's atomic additions. Commands that share their first round and their last take the same time.
+type latencies struct {
+	stats.Histogram
+	last    time.Duration
+	repeats int
+}
+
+func (l *latencies) add(d time.Duration) {
+	if d != l.last {
+		l.publish()
+	}
+	l.last = d
+	l.repeats++
+}
+
+func (l *latencies) publish() {
+	if l.repeats > 0 {
+		l.ObserveMany(l.last, l.repeats)
+		l.repeats = 0
+	}
 }
 
 // Stats is what a gateway has counted.
@@ -33,7 +56,7 @@ func (g *Gateway) Stats() Stats {
 	s := Stats{Connections: g.roster.count(), Links: int(g.linksUp.Load()), Accepted: g.accepted.Load(), BufferBytes: g.budget.used()}
 	for _, w := range g.workers {
 		c := &w.counts
-		s.Reads, s.Writes = s.Reads.Add(&c.reads), s.Writes.Add(&c.writes)
+		s.Reads, s.Writes = s.Reads.Add(&c.reads.Histogram), s.Writes.Add(&c.writes.Histogram)
 		s.Resent, s.LinksLost, s.Shed = s.Resent+c.resent.Load(), s.LinksLost+c.linksLost.Load(), s.Shed+c.shed.Load()
 		s.Unknown, s.Unavailable = s.Unknown+c.unknown.Load(), s.Unavailable+c.unavailable.Load()
 	}

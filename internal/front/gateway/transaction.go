@@ -101,7 +101,7 @@ func (c *client) enqueue(st *step) {
 	case spec.Scope == command.Script && !c.noteScript(r, st):
 		r.addCommand(noScript)
 	default:
-		if r.addCommand(st.args); spec.Write {
+		if r.addStep(st); spec.Write {
 			r.verb = once.Write
 		}
 		if len(r.buf) > once.MaxBytes || r.args > once.MaxArgs {

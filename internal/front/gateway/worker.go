@@ -57,6 +57,8 @@ func (w *worker) EndRound() {
 		finishAll(&w.touchedLinks)
 		finishAll(&w.touchedClients)
 	}
+	w.counts.reads.publish()
+	w.counts.writes.publish()
 }
 
 // finishAll empties a list, which may grow meanwhile.

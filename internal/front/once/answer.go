@@ -46,6 +46,9 @@ var ErrNotAnswer = errors.New("the reply is not a tagged answer")
 // Cut reads the answer at the start of b, and returns its length, or 0 if it is incomplete. Bytes points into b.
 func (a *Answer) Cut(b []byte) (n int, err error) {
 	const start = answerStart + ":"
+	if n := a.cutDone(b); n > 0 {
+		return n, nil
+	}
 	if begun := min(len(b), len(start)); string(b[:begun]) != start[:begun] {
 		return 0, ErrNotAnswer
 	} else if begun < len(start) {
@@ -66,4 +69,34 @@ func (a *Answer) Cut(b []byte) (n int, err error) {
 	}
 	*a = Answer{tag, Status(status), parts[2].Text}
 	return len(b) - len(rest), nil
+}
+
+// cutDone is Cut for a whole answer that is Done, as nearly all are. It returns 0 for anything else.
+func (a *Answer) cutDone(b []byte) (n int) {
+	const start, middle = answerStart + ":", "\r\n+done\r\n$"
+	if len(b) < len(start) || string(b[:len(start)]) != start {
+		return 0
+	}
+	tag, rest := cutDigits(b[len(start):])
+	if len(rest) < len(middle) || string(rest[:len(middle)]) != middle {
+		return 0
+	}
+	size, rest := cutDigits(rest[len(middle):])
+	if uint64(len(rest)) < size+4 || rest[0] != '\r' {
+		return 0
+	}
+	*a = Answer{tag, Done, rest[2 : 2+size]}
+	return len(b) - len(rest) + int(size) + 4
+}
+
+// cutDigits reads a number of up to 18 digits. Without one, nothing is left.
+func cutDigits(b []byte) (n uint64, rest []byte) {
+	i := 0
+	for ; i < min(len(b), 18) && b[i]-'0' <= 9; i++ {
+		n = n*10 + uint64(b[i]-'0')
+	}
+	if i == 0 {
+		return 0, nil
+	}
+	return n, b[i:]
 }

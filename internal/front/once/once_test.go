@@ -45,20 +45,37 @@ func TestMalformedRequestsAreNoticed(t *testing.T) {
 }
 
 func TestAnAnswerIsReadOnlyOnceItIsWhole(t *testing.T) {
-	want := once.Answer{Tag: 1 << 62, Status: once.Retry, Bytes: []byte("MOVED 1 a:1\r\n")}
-	b := want.Append(nil)
 	var got once.Answer
-	for i := range b {
-		if n, err := got.Cut(b[:i]); n != 0 || err != nil {
-			t.Errorf("%q gave %d, %v", b[:i], n, err)
+	for _, want := range []once.Answer{
+		{Tag: 1 << 62, Status: once.Retry, Bytes: []byte("MOVED 1 a:1\r\n")},
+		{Tag: 1 << 62, Status: once.Done, Bytes: []byte(":1\r\n")},
+		{Tag: 70, Status: once.Done, Bytes: []byte("$5\r\nhello\r\n")},
+		{Status: once.Done, Bytes: []byte{}},
+	} {
+		b := want.Append(nil)
+		for i := range b {
+			if n, err := got.Cut(b[:i]); n != 0 || err != nil {
+				t.Errorf("%q gave %d, %v", b[:i], n, err)
+			}
 		}
-	}
-	if n, err := got.Cut(want.Append(b)); n != len(b) || err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v in %d bytes: %v", got, n, err)
+		if n, err := got.Cut(want.Append(b)); n != len(b) || err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v in %d bytes: %v", got, n, err)
+		}
 	}
 	for _, other := range []string{"+", ">2\r\n", "*2\r\n", "*3\r\n$", "*3\r\n:1\r\n:2\r\n:3\r\n"} {
 		if _, err := got.Cut([]byte(other)); !errors.Is(err, once.ErrNotAnswer) {
 			t.Errorf("%q gave %v", other, err)
+		}
+	}
+}
+
+func TestNumbersOfEveryLengthAreArguments(t *testing.T) {
+	for n := uint64(1); n < 1<<63; n *= 10 {
+		for _, n := range []uint64{n - 1, n} {
+			digits := fmt.Sprint(n)
+			if got, want := string(once.AppendNumber([]byte("x"), n)), fmt.Sprintf("x$%d\r\n%s\r\n", len(digits), digits); got != want {
+				t.Errorf("got %q, want %q", got, want)
+			}
 		}
 	}
 }

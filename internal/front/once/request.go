@@ -73,10 +73,21 @@ func (h *Header) Append(b []byte, more int) []byte {
 
 // AppendNumber writes one argument: a command's count, or a watch's name.
 func AppendNumber(b []byte, n uint64) []byte {
-	var digits [20]byte
-	w := resp.Writer{Buf: b}
-	w.Bulk(strconv.AppendUint(digits[:0], n, 10))
-	return w.Buf
+	if n < 10 {
+		return append(b, '$', '1', '\r', '\n', byte('0'+n), '\r', '\n')
+	}
+	// A request has up to seven numbers, so each is written in place, and its length filled in afterwards.
+	if n < 1e9 {
+		start := len(b) + len("$9\r\n")
+		b = strconv.AppendUint(append(b, "$9\r\n"...), n, 10)
+		b[start-3] = byte('0' + len(b) - start)
+	} else {
+		start := len(b) + len("$10\r\n")
+		b = strconv.AppendUint(append(b, "$10\r\n"...), n, 10)
+		digits := len(b) - start
+		b[start-4], b[start-3] = byte('0'+digits/10), byte('0'+digits%10)
+	}
+	return append(b, '\r', '\n')
 }
 
 // AppendCommand writes a command after its count, which makes 1+len(args) arguments.
