@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// compactPatience is how many rounds a pass waits for copies whose keys are lent, once only they are left.
-	compactPatience = 1000
 	// futileRest follows a pass that freed little, since the blocks that it could not move are in use.
 	futileRest = time.Second
 )
@@ -33,18 +31,10 @@ func (m *member) compactIfSparse() {
 
 // compact gives the copies a step each in turn, so that none is held for long.
 func (m *member) compact(job *scheduler.Job) {
-	left := slices.Clone(m.keeper.Copies.All())
-	for waited := 0; len(left) > 0 && waited < compactPatience && !m.stopped.Load(); {
-		idle := true
+	for left := slices.Clone(m.keeper.Copies.All()); len(left) > 0 && !m.stopped.Load(); {
 		left = slices.DeleteFunc(left, func(c *partition.Copy) bool {
-			more, stepped := c.Compact()
-			idle = idle && !stepped
-			job.Step(0)
-			return !more
+			defer job.Step(0)
+			return !c.Compact()
 		})
-		if idle {
-			waited++
-			m.host.Sleep(time.Millisecond)
-		}
 	}
 }

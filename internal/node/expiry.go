@@ -24,11 +24,12 @@ const (
 
 // expirer logs the expiry of due keys, on one worker.
 type expirer struct {
-	node   *Node
-	worker *loop.Loop
-	task   *loop.Task
-	due    []*partition.Copy
-	txn    partition.Txn
+	node    *Node
+	worker  *loop.Loop
+	task    *loop.Task
+	due     []*partition.Copy
+	waiting []*partition.Copy // for their keys, and tried again whenever the task runs
+	txn     partition.Txn
 
 	unsaved      []unsavedExpiry // oldest first
 	unsavedBytes int
@@ -50,10 +51,10 @@ func newExpirer(n *Node, worker *loop.Loop) *expirer {
 // add may be called by any thread.
 func (e *expirer) add(c *partition.Copy) {
 	e.worker.Do(func() {
-		if len(e.due) == 0 {
+		if len(e.due)+len(e.waiting) == 0 {
 			e.behindSince = e.node.host.Now()
 		}
-		if !slices.Contains(e.due, c) {
+		if !slices.Contains(e.due, c) && !slices.Contains(e.waiting, c) {
 			e.due = append(e.due, c)
 			e.task.Post()
 		}
@@ -62,6 +63,7 @@ func (e *expirer) add(c *partition.Copy) {
 
 func (e *expirer) run() {
 	now := e.node.host.Now()
+	e.due, e.waiting = slices.Insert(e.due, 0, e.waiting...), e.waiting[:0]
 	if share := e.node.server.Scheduler; len(e.due) > 0 && now.Sub(e.behindSince) < catchUpTime {
 		if due := share.Due(scheduler.Expiry); now < due {
 			e.task.RunBy(due)
@@ -69,15 +71,20 @@ func (e *expirer) run() {
 		}
 		defer share.Book(scheduler.Expiry, now, 0)
 	}
-	r := partition.Request{Now: now, NowMs: e.node.ClockMs(now), Waker: e.task}
+	r := partition.Request{Now: now, NowMs: e.node.ClockMs(now), Waker: e.task, Overdue: true}
 	for n := 0; n < recordsPerTurn && len(e.due) > 0; n++ {
 		if !e.hasRoom(now) {
 			return
 		}
 		c, u := e.due[0], unsavedExpiry{until: now.Add(windowTime)}
 		var more bool
-		u.bytes, more = c.Expire(&e.txn, &r, &u.Gate)
-		if e.due = e.due[1:]; more {
+		var v partition.Verdict
+		u.bytes, more, v = c.Expire(&e.txn, &r, &u.Gate)
+		switch e.due = e.due[1:]; {
+		case v.Outcome == partition.Wait:
+			e.waiting, n = append(e.waiting, c), n-1
+			e.task.RunBy(v.Until)
+		case more:
 			e.due = append(e.due, c)
 		}
 		if u.bytes > 0 {

@@ -197,6 +197,14 @@ func (j *Job) Step(bytes int) {
 	j.restUntil(due, now)
 }
 
+// Wait leaves the time that f takes out of the job's account.
+func (j *Job) Wait(f func()) {
+	began := j.scheduler.host.Now()
+	f()
+	waited := j.scheduler.host.Now().Sub(began)
+	j.began, j.since = j.began.Add(waited), j.since.Add(waited)
+}
+
 // Old reports whether the job has run for so long that it must take steps, even if others are waiting for it to end.
 func (j *Job) Old() bool { return j.scheduler.host.Now().Sub(j.began) > tenure }
 

@@ -1,14 +1,9 @@
 package partition
 
-// Compact takes one step of the arena's pass of compaction. It takes none while the keys are lent.
-func (c *Copy) Compact() (more, stepped bool) {
-	c.lock()
-	defer c.unlock()
-	switch {
-	case c.data == nil:
-		return false, false
-	case c.keysLent():
-		return true, false
-	}
-	return c.data.Compact(), true
+// Compact takes one step of the arena's pass of compaction, in its turn.
+func (c *Copy) Compact() (more bool) {
+	ticket := &Ticket{copy: c}
+	ticket.lock()
+	defer ticket.unlock(false)
+	return c.data != nil && c.data.Compact()
 }

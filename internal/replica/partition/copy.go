@@ -2,7 +2,7 @@
 //
 // Everything about a copy stands behind its one lock: role, epoch, log, keys and
 // streams. Its methods are short steps. They start no thread, do no I/O, and take
-// the time as an argument. A step that gives somebody work notes a Waker, and
+// the time as an argument; only upkeep blocks, for its turn (turns.go). A step that gives somebody work notes a Waker, and
 // unlock posts those once the lock is free.
 //
 // Roles and their changes are in roles.go. The active is in lead.go and follower.go, the copies that
@@ -44,6 +44,8 @@ type Env struct {
 	Scrubber       *scrub.Scrubber // is told of damaged files; may be nil
 	// Attention is posted when a copy wants Tick before its time.
 	Attention loop.Waker
+	// Host is for the threads that wait for their turns.
+	Host host.Host
 	// Go runs long work on another thread.
 	Go func(func())
 	// LongBytes is the size of records above which applying them is long work. Zero means the default.
@@ -95,7 +97,8 @@ type Copy struct {
 	unapplied  int // bytes logged since apply last ran
 	// keysOwner may use data. Any owner but the copy does so outside the lock.
 	keysOwner   keysOwner
-	longCommand *Txn // set while that is the owner
+	longCommand *Txn  // set while that is the owner
+	line        *line // set while some wait their turn for the keys
 
 	waiters []waiter  // replies that await the saved point or a lease
 	streams []*Stream // those of epoch seal
@@ -106,6 +109,7 @@ type Copy struct {
 	log log
 
 	files  files
+	sizes  sizes
 	parked []loop.Waker // commands that await any change
 	// joined is the highest epoch in which the copy led or followed.
 	joined    record.Epoch
@@ -208,6 +212,23 @@ func (c *Copy) keys() *store.Store {
 		c.data = c.newStore()
 	}
 	return c.data
+}
+
+// sizes is what the keys said of themselves when they were last looked at. It stands in while they are lent.
+type sizes struct {
+	keys, expiring      int
+	bytes, nextDeadline int64
+	stale               bool // look again as soon as they are back
+}
+
+func (c *Copy) lookAtKeys() *sizes {
+	switch d := c.data; {
+	case c.keysLent():
+		c.sizes.stale = true
+	case d != nil:
+		c.sizes = sizes{keys: d.Len(), expiring: d.Expiring(), bytes: d.Bytes(), nextDeadline: d.NextDeadline()}
+	}
+	return &c.sizes
 }
 
 // remember adds records to the log in memory.

@@ -16,8 +16,6 @@ type files struct {
 	base        history.Base // of the snapshot on disk
 	// snapshotBytes is the size that the snapshot's keys had in memory, which is about the file's.
 	snapshotBytes int64
-	// dataBytes is the size of the keys when it was last asked for. It stands in while they are lent.
-	dataBytes int64
 	// damaged is base.Damaged, until the copy is a member again.
 	damaged bool
 	// rewrite asks for a new snapshot. It must reach unreadable, so that a restart replays no damaged piece.

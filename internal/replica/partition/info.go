@@ -88,10 +88,8 @@ func (c *Copy) Info(m *partmap.Map) (info Info, leads bool) {
 		return info, false
 	}
 	info = Info{Partition: c.id, Epoch: c.seal, Seq: c.log.savedPoint().Seq, Problem: c.problem(m), Streams: len(c.streams)}
-	if c.data != nil && !c.keysLent() {
-		c.lead.keys, c.lead.expiring = c.data.Len(), c.data.Expiring()
-	}
-	info.Keys, info.Expiring = c.lead.keys, c.lead.expiring
+	sizes := c.lookAtKeys()
+	info.Keys, info.Expiring = sizes.keys, sizes.expiring
 	for _, f := range c.lead.required {
 		info.ReplicaLag = max(info.ReplicaLag, c.log.last.Index-max(f.acked, c.log.saved))
 	}

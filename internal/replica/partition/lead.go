@@ -50,8 +50,6 @@ type lead struct {
 	announced bool // the epoch's opening, or its failure to open, has been reported
 	proposal  *Proposal
 
-	keys, expiring int // as last counted; they cannot be while data is out on loan
-
 	slack time.Duration // as of the last Tick
 
 	stalledAt    record.Index // the saved point at the last Tick

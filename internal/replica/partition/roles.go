@@ -32,7 +32,7 @@ import (
 //	                          lease lost ◄──────┘
 //
 // The owner of the keys is the copy itself, except while work that is too long for the lock has
-// borrowed them. Role changes and replication go on meanwhile, and commands wait.
+// borrowed them. Role changes and replication go on meanwhile, and commands wait their turn (turns.go).
 
 type role uint8
 
@@ -67,12 +67,13 @@ type keysOwner uint8
 const (
 	theCopy     keysOwner = iota
 	longCommand           // a command or script on another thread
+	reserved              // for the thread whose turn it is
 	background            // applying or undoing a large record
 	swap                  // the whole copy is being replaced, and takes no part in anything
 )
 
 func (o keysOwner) String() string {
-	return [...]string{"the copy", "a long command", "the background", "a swap"}[o]
+	return [...]string{"the copy", "a long command", "a reservation", "the background", "a swap"}[o]
 }
 
 // require panics unless a state is one of those that a transition may start from.
@@ -223,12 +224,19 @@ func (c *Copy) lendKeys(to keysOwner) {
 	c.keysOwner = to
 }
 
-// takeKeysBack applies what was logged meanwhile, and wakes the commands that waited.
-func (c *Copy) takeKeysBack(from keysOwner) {
-	require(c, "takeKeysBack", c.keysOwner, from)
-	c.keysOwner, c.longCommand = theCopy, nil
+// regainKeys applies what was logged meanwhile.
+func (c *Copy) regainKeys(from keysOwner) {
+	require(c, "regainKeys", c.keysOwner, from)
+	if c.keysOwner, c.longCommand = theCopy, nil; c.sizes.stale {
+		c.lookAtKeys()
+	}
 	c.apply()
-	c.wakes, c.parked = append(c.wakes, c.parked...), nil
+}
+
+// takeKeysBack lets those who waited have them.
+func (c *Copy) takeKeysBack(from keysOwner) {
+	c.regainKeys(from)
+	c.nextTurn()
 }
 
 func (c *Copy) cancelLongCommand() {

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -13,7 +12,7 @@ import (
 
 // Why a step of a snapshot or a swap is refused.
 var (
-	ErrBusy    = errors.New("the copy is busy") // try again shortly
+	ErrBusy    = errors.New("the copy is busy") // with another snapshot, or with records that do not get saved
 	ErrSpoiled = errors.New("the copy has been rolled back or replaced")
 )
 
@@ -28,15 +27,10 @@ func (c *Copy) SnapshotNeed() Need {
 	c.lock()
 	defer c.unlock()
 	f := &c.files
-	switch {
-	case c.data == nil:
+	if c.data == nil {
 		return Need{Urgent: f.rewrite}
-	case c.keysLent(): // it can take no snapshot now, but its size still counts towards the history's budget
-		size := cmp.Or(f.dataBytes, f.snapshotBytes)
-		return Need{DataBytes: size, SnapshotBytes: min(size, f.snapshotBytes)}
 	}
-	f.dataBytes = c.data.Bytes()
-	return Need{ReplayBytes: f.replayBytes, DataBytes: f.dataBytes, SnapshotBytes: f.snapshotBytes, Urgent: f.rewrite}
+	return Need{ReplayBytes: f.replayBytes, DataBytes: c.lookAtKeys().bytes, SnapshotBytes: f.snapshotBytes, Urgent: f.rewrite}
 }
 
 // Distrusted reports whether the copy's files say that it is damaged, so that a recovery would not trust it.
@@ -49,25 +43,35 @@ func (c *Copy) Distrusted() bool {
 // Snapshotting is a snapshot being taken, a little at a time, while the copy works.
 type Snapshotting struct {
 	copy        *Copy
+	ticket      *Ticket
 	base        history.Base
 	keys        *store.Snapshot
 	replayBytes int64
 	dataBytes   int64
+	holding     bool
 	spoiled     bool
 	renaming    bool
 }
 
-// StartSnapshot fixes the state that a snapshot will hold. End it with Close.
-func (c *Copy) StartSnapshot() (*Snapshotting, error) {
+// ReadyForSnapshot reports whether StartSnapshot would not have to wait.
+func (c *Copy) ReadyForSnapshot() bool {
 	c.lock()
 	defer c.unlock()
-	if c.apply(); c.keysLent() || c.files.snapshotting != nil {
+	c.apply()
+	return !c.keysLent() && c.files.snapshotting == nil
+}
+
+// StartSnapshot fixes, in its turn, the state that a snapshot will hold. End it with Close.
+func (c *Copy) StartSnapshot() (*Snapshotting, error) {
+	ticket := &Ticket{copy: c}
+	if !ticket.lockWhen(func() bool { c.apply(); return c.files.snapshotting == nil }) {
 		return nil, ErrBusy
 	}
+	defer ticket.unlock(false)
 	if c.applied > c.log.saved && !c.serving() {
 		return nil, ErrSpoiled // its tail may never be saved
 	}
-	s := &Snapshotting{copy: c, base: c.currentBase(), keys: c.keys().Snapshot(), replayBytes: c.files.replayBytes}
+	s := &Snapshotting{copy: c, ticket: ticket, base: c.currentBase(), keys: c.keys().Snapshot(), replayBytes: c.files.replayBytes}
 	s.dataBytes = c.data.Bytes()
 	c.files.snapshotting = s
 	return s, nil
@@ -84,44 +88,45 @@ func (c *Copy) currentBase() history.Base {
 // Base is what the snapshot says besides the keys.
 func (s *Snapshotting) Base() *history.Base { return &s.base }
 
-// Next appends the next block of keys.
+// Next appends the next block of keys. If it had to wait for them, it keeps them for about as long
+// again, or a snapshot would get one block for each long command. Call it again at once while Holding.
 func (s *Snapshotting) Next(buf []byte) (out []byte, done bool, err error) {
-	c := s.copy
-	c.lock()
-	defer c.unlock()
-	switch {
-	case s.spoiled:
+	s.ticket.lock()
+	if s.spoiled {
+		s.ticket.unlock(false)
 		return buf, false, ErrSpoiled
-	case c.keysLent():
-		return buf, false, ErrBusy
 	}
 	out, done = s.keys.Next(buf, history.SnapshotBlockBytes)
+	s.holding = !done && s.ticket.mayKeep()
+	s.ticket.unlock(s.holding)
 	return out, done, nil
 }
+
+// Holding reports whether commands are waiting for the snapshot's next step.
+func (s *Snapshotting) Holding() bool { return s.holding }
 
 // StartRename takes the right to install the snapshot, once all that it holds is saved.
 func (s *Snapshotting) StartRename() error {
 	c := s.copy
 	c.lock()
+	ready := c.await(ParkTime, func() bool { return s.spoiled || c.log.saved >= s.base.Index && !c.files.renaming })
 	defer c.unlock()
 	switch {
 	case s.spoiled:
 		return ErrSpoiled
-	case c.log.saved < s.base.Index || c.files.renaming:
+	case !ready:
 		return ErrBusy
 	}
 	c.files.renaming, s.renaming = true, true
 	return nil
 }
 
-// Close ends the snapshot. After ErrBusy, call it again.
-func (s *Snapshotting) Close(installed bool) error {
+// Close ends the snapshot.
+func (s *Snapshotting) Close(installed bool) {
 	c := s.copy
-	c.lock()
-	defer c.unlock()
-	if c.keysLent() {
-		return ErrBusy
-	}
+	s.ticket.lock()
+	defer s.ticket.unlock(false)
+	c.wakeWaiters()
 	f := &c.files
 	if s.renaming {
 		f.renaming = false
@@ -135,7 +140,6 @@ func (s *Snapshotting) Close(installed bool) error {
 		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.dataBytes
 		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
 	}
-	return nil
 }
 
 // Swap replaces a whole copy by one that was built aside: a refill, a restore, or nothing.
@@ -191,19 +195,18 @@ func (s *Swap) Partition() record.PartitionID { return s.copy.id }
 
 // Start stops the copy, so that its snapshot file can be replaced.
 func (s *Swap) Start() error {
-	c := s.copy
-	c.lock()
-	defer c.unlock()
-	switch f := &c.files; {
-	case !s.allowed() || f.base.Generation+1 != s.Base.Generation:
-		return ErrEpochChanged
-	case f.renaming || c.keysLent():
+	c, f := s.copy, &s.copy.files
+	ticket := &Ticket{copy: c}
+	if !ticket.lockWhen(func() bool { return !f.renaming }) {
 		return ErrBusy
-	default:
-		f.renaming = true
-		c.lendKeys(swap)
-		return nil
 	}
+	defer ticket.unlock(false)
+	if !s.allowed() || f.base.Generation+1 != s.Base.Generation {
+		return ErrEpochChanged
+	}
+	f.renaming = true
+	c.lendKeys(swap)
+	return nil
 }
 
 // Finish puts the new copy in place, once its snapshot is durable.
@@ -243,5 +246,6 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	c.data, c.applied, c.undo, c.undoBytes, c.largeWrite = keys, base.Index, false, 0, 0
 	c.loadFrom(base)
 	base.Requesters, base.Branches = nil, nil // or they would stay in memory until the next snapshot
+	c.sizes = sizes{bytes: keys.Bytes(), stale: true}
 	c.files = files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged}
 }

@@ -168,8 +168,8 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 		}
 	}
 	c.findStall(t, d)
-	if c.serving() && !c.keysLent() {
-		if due := c.data.NextDeadline(); due != 0 && due <= c.timeMs(t.NowMs, t.Now) {
+	if c.serving() {
+		if due := c.lookAtKeys().nextDeadline; due != 0 && due <= c.timeMs(t.NowMs, t.Now) {
 			d.Expire = append(d.Expire, c)
 		}
 	}

@@ -49,6 +49,10 @@ type Request struct {
 	Now   host.Instant // read after the command arrived
 	NowMs int64
 	Waker loop.Waker
+	// These say how it stands in line for the keys (turns.go).
+	Borrows bool    // it will call Detach
+	Overdue bool    // it has waited for long enough to be owed a turn
+	Ticket  *Ticket // that has been taken for it, if any
 }
 
 // ErrTooLarge refuses a command whose changes exceed record.MaxBytes.
@@ -115,11 +119,12 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 	v := c.admission(r)
 	switch {
 	case v.Outcome != Go:
-	case c.keysLent():
-		c.parked, v = append(c.parked, r.Waker), Verdict{Outcome: Wait, Until: host.Never}
 	case writes && (c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved):
 		v = Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
-	default:
+	case c.keysLent() || c.line != nil:
+		v = c.keysFor(r)
+	}
+	if v.Outcome == Go {
 		if writes && c.unreleased {
 			c.unreleased = false
 			c.data.Release(c.log.saved)
@@ -158,6 +163,8 @@ func (t *Txn) end() {
 	}
 	if c.longCommand == t {
 		c.takeKeysBack(longCommand)
+	} else if c.line != nil {
+		c.nextTurn()
 	}
 	c.unlock()
 }
@@ -243,21 +250,24 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 }
 
 // Expire logs the expiry of some keys that are due, and reports whether more are. If it logs
-// any bytes, g opens when they are saved.
-func (c *Copy) Expire(t *Txn, r *Request, g *Gate) (bytes int, more bool) {
-	const keysPerRecord = 128
-	if c.Begin(t, AnySlot, true, r).Outcome != Go {
-		return 0, false
+// any bytes, g opens when they are saved. With a verdict of Wait it has done nothing.
+func (c *Copy) Expire(t *Txn, r *Request, g *Gate) (bytes int, more bool, v Verdict) {
+	if v = c.Begin(t, AnySlot, true, r); v.Outcome != Go {
+		return 0, false, v
 	}
-	more = t.Tx.ExpireDue(keysPerRecord)
+	keys := 128
+	if c.line != nil { // its next turn may be far off
+		keys *= 8
+	}
+	more = t.Tx.ExpireDue(keys)
 	changes, _ := t.Tx.Changes()
 	if t.Commit(false, g) != nil {
-		return 0, false
+		return 0, false, v
 	}
 	if g.Wrote() {
 		bytes = len(changes)
 	}
-	return bytes, more
+	return bytes, more, v
 }
 
 // Parking reports whether commands may be waiting here to be told of a new active.

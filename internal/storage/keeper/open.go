@@ -21,6 +21,7 @@ import (
 // before it, is marked so that no recovery trusts it, and is refilled from its peers.
 func Open(cfg Config) (*Keeper, error) {
 	h := cfg.Host
+	cfg.Env.Host = h
 	k := &Keeper{Config: cfg, disk: h.Disk(), checkpointer: h.NewSignal(), upkeep: h.NewSignal()}
 	k.Copies = partition.NewTable(cfg.Env, h.Now())
 	shelf, inventory, err := history.OpenShelf(k.disk, cfg.Env.Owner())

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
@@ -15,19 +14,6 @@ import (
 // that may have as much log as data, which makes snapshots cost about half a write for each write.
 const replayBytes = 1 << 30
 
-// retry repeats a step while the copy is busy.
-func (k *Keeper) retry(patience time.Duration, step func() error) error {
-	for until, pause := k.Host.Now().Add(patience), 100*time.Microsecond; ; pause = min(2*pause, 20*time.Millisecond) {
-		err := step()
-		if !errors.Is(err, partition.ErrBusy) || k.Host.Now() > until || k.stopped.Load() {
-			return err
-		}
-		k.Host.Sleep(pause)
-	}
-}
-
-const forever = 100 * 365 * 24 * time.Hour
-
 // Snapshot writes a copy's snapshot while it goes on working.
 func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
 	k.Scheduler.Run(scheduler.Snapshot, func(j *scheduler.Job) { err = k.snapshot(c, j) })
@@ -35,27 +21,33 @@ func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
 }
 
 func (k *Keeper) snapshot(c *partition.Copy, j *scheduler.Job) (err error) {
-	var s *partition.Snapshotting
-	if err := k.retry(partition.Deadline, func() (err error) { s, err = c.StartSnapshot(); return err }); err != nil {
+	s, err := c.StartSnapshot()
+	if err != nil {
 		return err
 	}
-	defer func() { _ = k.retry(forever, func() error { return s.Close(err == nil) }) }()
+	defer func() { s.Close(err == nil) }()
 	w := history.CreateSnapshot(k.Host, k.Env.Owner(), c.ID(), s.Base())
 	defer w.Discard()
 	block := make([]byte, 0, history.SnapshotBlockBytes+history.SnapshotBlockBytes/8)
-	for done := false; !done && w.Err() == nil; {
-		if err := k.retry(partition.Deadline, func() (err error) { block, done, err = s.Next(block[:0]); return err }); err != nil {
+	for done, unbooked := false, 0; !done; {
+		if block, done, err = s.Next(block[:0]); err != nil {
 			return err
 		}
 		if len(block) > 0 {
 			w.Block(block)
 		}
-		j.Step(len(block))
+		if w.Err() != nil {
+			return w.Err()
+		}
+		if unbooked += len(block); !s.Holding() {
+			j.Step(unbooked)
+			unbooked = 0
+		}
 	}
 	if err := w.Finish(); err != nil {
 		return err
 	}
-	if err := k.retry(partition.ParkTime, s.StartRename); err != nil {
+	if err := s.StartRename(); err != nil {
 		return err
 	}
 	k.Log.Debug("took a snapshot", "partition", c.ID(), "seq", s.Base().Seq)
@@ -133,7 +125,7 @@ func (in *Installer) Commit() error {
 	if err := in.writer.Finish(); k.failed(err) {
 		return err
 	}
-	if err := k.retry(partition.Deadline, in.swap.Start); err != nil {
+	if err := in.swap.Start(); err != nil {
 		return err
 	}
 	if err := errors.Join(in.writer.Install(), k.disk.Sync()); err != nil {

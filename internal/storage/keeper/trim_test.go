@@ -46,10 +46,10 @@ func TestABusyCopyCostsTheOthersNoHistory(t *testing.T) {
 
 			busy := must(k.Copies.Get(0).StartSnapshot())
 			if test.pinned == 0 {
-				check(busy.Close(false))
+				busy.Close(false)
 			}
 			k.trim(0)
-			check(busy.Close(false))
+			busy.Close(false)
 
 			if left := len(k.Shelf.Segments()); left != test.left {
 				t.Errorf("%d segments are left, want %d", left, test.left)

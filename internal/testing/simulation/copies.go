@@ -66,12 +66,15 @@ type contents struct {
 	facts []string
 }
 
-func read(c *partition.Copy) (_ *contents, err error) {
+func read(c *partition.Copy) (*contents, error) {
+	if !c.ReadyForSnapshot() {
+		return nil, partition.ErrBusy
+	}
 	s, err := c.StartSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, s.Close(false)) }()
+	defer s.Close(false)
 	var changes []byte
 	for done := false; !done; {
 		if changes, done, err = s.Next(changes); err != nil {
