@@ -36,6 +36,7 @@ type Config struct {
 	TLS            bool          // the client port has it
 	IdleTimeout    time.Duration // closes a client connection that sends nothing; zero never does
 	MemoryLimit    int64         // for keys and values
+	AllowanceBytes int64         // for requests, replies, scripts and stream batches; zero means the most
 	JournalBytes   int64         // fixed when the folder is first used
 	HistoryBudget  int64
 	// BudgetIsDefault says that the operator set none, so history is kept past it for named consumers.

@@ -58,6 +58,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	e.histogram("command_seconds", latency, s.Reads, "kind", "read")
 	e.histogram("command_seconds", latency, s.Writes, "kind", "write")
 	counter(e, "refusals_total", "Commands answered MOVED, TRYAGAIN or CLUSTERDOWN.", s.Refusals)
+	counter(e, "memory_waits_total", "Times that a request, a command or a batch waited for the memory allowance.", s.MemoryWaits)
 	counter(e, "unknown_outcomes_total", "Writes answered UNKNOWN.", s.Unknowns)
 	gauge(e, "connections", "Client connections.", s.Connections)
 	gauge(e, "connections_limit", "Most client connections.", c.limits().MaxConnections)

@@ -6,20 +6,30 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
+// heapTarget is the memory within which the collector tries to keep the runtime. Keys and values lie outside that.
+var heapTarget atomic.Int64
+
+// heapLimit gives way to what is live, such as the buffers of ten thousand connections: a limit below that would have the collector run without end.
+func heapLimit(live uint64) int64 {
+	const runtimeBytes, step = 32 << 20, 8 << 20 // in steps, since a change stops the world
+	return max(heapTarget.Load(), int64(live+live/4+runtimeBytes)/step*step)
+}
+
 // heap is the runtime's account of it, in bytes but for percent.
-type heap struct{ allocated, objects, free, goal, live, percent uint64 }
+type heap struct{ allocated, objects, free, goal, live, limit, percent uint64 }
 
 func readHeap() heap {
 	s := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"},
+		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/gogc:percent"},
 	}
 	metrics.Read(s)
 	at := func(i int) uint64 { return s[i].Value.Uint64() }
-	return heap{at(0), at(1), at(2), at(3), at(4), at(5)}
+	return heap{at(0), at(1), at(2), at(3), at(4), at(5), at(6)}
 }
 
 // tendHeap keeps the heap's pages resident ahead of a busy node's need, and gives them back to
@@ -49,6 +59,10 @@ func tendHeap(ctx context.Context, pages *hugePages) {
 		h := readHeap()
 		if percent := garbagePercent(h.live); percent != h.percent && os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(int(percent))
+			h = readHeap()
+		}
+		if limit := heapLimit(h.live); limit != int64(h.limit) && os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(limit)
 			h = readHeap()
 		}
 		growing := h.allocated - allocated

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"example.com/baton/internal/node"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/system"
 )
@@ -20,6 +19,10 @@ const (
 	mostDefaultHistory = 8 << 30
 	// spareThreads lets the journal, peers and HTTP run while every worker blocks in its poller.
 	spareThreads = 4
+
+	leastWorkingBytes, mostWorkingBytes = 192 << 20, 2 * allowance.MaxBytes
+	// outsideHeapBytes of the working memory are the program, and the free pages that the arena keeps.
+	outsideHeapBytes = 64 << 20
 )
 
 // machine is what a process may use.
@@ -42,11 +45,12 @@ func measure(disk host.Disk) (m machine, err error) {
 }
 
 // size fills in the settings whose defaults depend on this node's share of the machine.
-// Keys and values get half of the memory: the rest is for buffers, fills and garbage.
+// Keys and values get half of the memory, and the room in their slabs an eighth. The rest is for work.
 func (s *Settings) size(config *node.Config, m machine) {
 	nodes := int64(s.NodesPerMachine)
 	config.Workers = cmp.Or(s.Workers, max(1, min(m.cores/s.NodesPerMachine, mostDefaultWorkers)))
 	config.MemoryLimit = cmp.Or(int64(s.MemoryLimit), max(minBudget, m.memory/2/nodes))
+	config.AllowanceBytes = min(workingBytes(config, m.memory/nodes)/4, allowance.MaxBytes)
 	config.HistoryBudget = cmp.Or(int64(s.HistoryBudget), max(minBudget, min(m.disk/10/nodes, mostDefaultHistory)))
 }
 
@@ -56,11 +60,12 @@ func (s *Settings) tuneRuntime(config *node.Config, m machine) {
 	}
 	go system.ReserveDescriptors(config.MaxConnections)
 	runtime.GOMAXPROCS(config.Workers + spareThreads)
-	if os.Getenv("GOMEMLIMIT") == "" {
-		// The heap is never squeezed close to the live data.
-		share := m.memory / int64(s.NodesPerMachine)
-		debug.SetMemoryLimit(max(share/10*9, config.MemoryLimit+config.MemoryLimit/4+256<<20))
-	}
+	heapTarget.Store(workingBytes(config, m.memory/int64(s.NodesPerMachine)) - outsideHeapBytes)
+}
+
+// workingBytes is the memory that a node has beside its keys and values: for buffers, logs, garbage and the program.
+func workingBytes(config *node.Config, share int64) int64 {
+	return min(max(share-config.MemoryLimit-config.MemoryLimit/4, leastWorkingBytes), mostWorkingBytes)
 }
 
 // fitDescriptors keeps connections from using up the descriptors that the node's files need.

@@ -72,7 +72,7 @@ func RunScript(c *Call, b Budget) error {
 	}
 	keys, args := c.counted(2)
 	host := hosts.Get().(*scriptHost)
-	*host = scriptHost{call: *c, slot: -1, readOnly: !spec.Write || s.NoWrites, outOfMemory: outOfMemory, outOfDisk: b.OutOfDisk}
+	*host = scriptHost{call: *c, room: c.Out.Room, slot: -1, readOnly: !spec.Write || s.NoWrites, outOfMemory: outOfMemory, outOfDisk: b.OutOfDisk}
 	if len(keys) > 0 {
 		host.slot = resp.Slot(keys[0])
 	}
@@ -87,6 +87,7 @@ var hosts = sync.Pool{New: func() any { return new(scriptHost) }}
 // scriptHost runs a script's commands.
 type scriptHost struct {
 	call     Call
+	room     resp.Room
 	slot     int
 	readOnly bool
 	// outOfMemory ends at the first write. As in Redis, a script that has begun to write may finish,
@@ -110,6 +111,9 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 	}
 	if steps = stepsPerCommand + s.sizeOf(c)*stepsPerMember; steps > stepsLeft {
 		return 0, ErrOverBudget
+	}
+	if steps > heavySize*stepsPerMember && !s.Reserve(c, h.room) {
+		return 0, ErrTooMuchMemory
 	}
 	if s.Run(c); s.Write {
 		h.outOfMemory = false

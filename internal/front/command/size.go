@@ -23,6 +23,15 @@ func (s *Spec) sizeOf(c *Call) int {
 	return len(c.Args) + s.size(c)
 }
 
+// Reserve asks the Room of a writer for about the memory that the command will need while it runs.
+func (s *Spec) Reserve(c *Call, room resp.Room) bool {
+	if room == nil || s.size == nil {
+		return true
+	}
+	size := s.sizeOf(c)
+	return size <= heavySize || room.Reserve(len(c.Out.Buf)+size*bytesPerMember)
+}
+
 // partSize is the size of n of v's items.
 func partSize(v store.Value, n int) int {
 	if v.Len() == 0 {

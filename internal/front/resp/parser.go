@@ -45,6 +45,7 @@ type Parser struct {
 	// How far an incomplete request has been checked, and how many arguments it lacks.
 	// They are offsets, because the caller may move the bytes.
 	checked, missing int
+	needs            int
 }
 
 // Parse returns the first request in buf and its length. The arguments are valid until
@@ -86,11 +87,20 @@ func (p *Parser) Parse(buf []byte) (args [][]byte, n int, err error) {
 	return p.args, n, nil
 }
 
+// Needs is the least length that an incomplete request will have, by what it has declared so far.
+func (p *Parser) Needs() int {
+	if p.checked == 0 {
+		return 0
+	}
+	return p.needs
+}
+
 // Reset forgets an incomplete request.
 func (p *Parser) Reset() { p.checked = 0 }
 
 // scan passes over count arguments from pos and returns their end, or 0.
 func (p *Parser) scan(buf []byte, pos, count int, collect bool) (int, error) {
+	needs := len(buf) + 1
 	for ; count > 0 && pos < len(buf); count-- {
 		if buf[pos] != '$' {
 			return 0, ProtocolError("expected '$', got '" + string(buf[pos:pos+1]) + "'")
@@ -107,6 +117,7 @@ func (p *Parser) scan(buf []byte, pos, count int, collect bool) (int, error) {
 			return 0, ProtocolError(p.Limits.refusal + " bulk length")
 		}
 		if end+2 > len(buf) {
+			needs = end + 2
 			break
 		}
 		if buf[end] != '\r' || buf[end+1] != '\n' {
@@ -118,7 +129,7 @@ func (p *Parser) scan(buf []byte, pos, count int, collect bool) (int, error) {
 		pos = end + 2
 	}
 	if count > 0 {
-		p.checked, p.missing = pos, count
+		p.checked, p.missing, p.needs = pos, count, needs
 		return 0, nil
 	}
 	p.checked = 0
@@ -159,7 +170,7 @@ func (p *Parser) parseInline(buf []byte) ([][]byte, int, error) {
 	buf = buf[:min(len(buf), p.Limits.InlineBytes)]
 	i := bytes.IndexByte(buf[p.checked:], '\n')
 	if i < 0 {
-		if p.checked = len(buf); len(buf) == p.Limits.InlineBytes {
+		if p.checked, p.needs = len(buf), len(buf)+1; len(buf) == p.Limits.InlineBytes {
 			return nil, 0, ProtocolError("too big inline request")
 		}
 		return nil, 0, nil

@@ -1,6 +1,9 @@
 package resp
 
-import "strconv"
+import (
+	"slices"
+	"strconv"
+)
 
 // The version of Redis whose replies Baton gives. Clients choose features by it.
 const (
@@ -12,6 +15,32 @@ const (
 type Writer struct {
 	Buf   []byte
 	Proto int
+	// Room, if set, is asked before Buf grows for a long string. If it refuses, the string
+	// is left out, so what has been written must be dropped.
+	Room Room
+}
+
+// Room is a limit on memory.
+type Room interface {
+	// Reserve reports whether so many bytes may be used, in all.
+	Reserve(bytes int) bool
+}
+
+// longBytes is the length of a string that Room is asked about.
+const longBytes = 16 << 10
+
+// makeRoom reports whether a long string may be written.
+func (w *Writer) makeRoom(n int) bool {
+	const framingBytes = 32
+	size := len(w.Buf) + n + framingBytes
+	if w.Room == nil || size <= cap(w.Buf) {
+		return true
+	}
+	if !w.Room.Reserve(max(size, cap(w.Buf)+cap(w.Buf)/4)) {
+		return false
+	}
+	w.Buf = slices.Grow(w.Buf, n+framingBytes)
+	return true
 }
 
 // Resp3 reports whether the client speaks RESP3.
@@ -88,12 +117,16 @@ func (w *Writer) Bool(yes bool) {
 
 // Bulk writes a string.
 func (w *Writer) Bulk(b []byte) {
-	w.Buf = append(append(appendHeader(w.Buf, '$', int64(len(b))), b...), '\r', '\n')
+	if len(b) < longBytes || w.makeRoom(len(b)) {
+		w.Buf = append(append(appendHeader(w.Buf, '$', int64(len(b))), b...), '\r', '\n')
+	}
 }
 
 // BulkString writes a string.
 func (w *Writer) BulkString(s string) {
-	w.Buf = append(append(appendHeader(w.Buf, '$', int64(len(s))), s...), '\r', '\n')
+	if len(s) < longBytes || w.makeRoom(len(s)) {
+		w.Buf = append(append(appendHeader(w.Buf, '$', int64(len(s))), s...), '\r', '\n')
+	}
 }
 
 // Strings writes an array of strings.

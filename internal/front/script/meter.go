@@ -14,9 +14,13 @@ import (
 // allocates is soon garbage. So each allocation adds to an estimate that only rises.
 // When that passes the limit, a census walks all that the script can still reach.
 // The script is stopped only if that too is over the limit.
+//
+// The estimate is also reserved, in a few large steps, from the Room of the writer that takes the script's reply.
 
 const (
 	maxMemoryBytes = 64 << 20
+	// freeBytes is what a script may use without asking, and more than one can in the time that a worker gives it.
+	freeBytes = 1 << 20
 
 	stepsPerPoll    = 5000
 	stepsPerBuiltin = 3
@@ -34,10 +38,11 @@ const (
 )
 
 type meter struct {
-	steps int // left until the next poll
-	later int // left after that
-	used  int // bytes: at least what is live
-	held  int // bytes allocated by running builtins, which a census may not find
+	steps    int // left until the next poll
+	later    int // left after that
+	used     int // bytes: at least what is live
+	held     int // bytes allocated by running builtins, which a census may not find
+	reserved int // bytes, beyond freeBytes
 }
 
 func (v *vm) spend(steps int) {
@@ -74,7 +79,16 @@ func (v *vm) grow(bytes int) {
 			v.stop(ErrTooMuchMemory)
 		}
 	}
+	if v.used > freeBytes+v.reserved {
+		v.askForRoom()
+	}
 	v.spend(bytes / bytesPerStep)
+}
+
+func (v *vm) askForRoom() {
+	if v.reserved = min(3*v.used, maxMemoryBytes); v.Out != nil && v.Out.Room != nil && !v.Out.Room.Reserve(v.reserved) {
+		v.stop(ErrTooMuchMemory)
+	}
 }
 
 // census returns the bytes that the script can reach.

@@ -20,7 +20,7 @@ var scratches = sync.Pool{New: func() any { return new([history.PieceBytes]byte)
 
 // backfill has another thread finish a batch that the worker has begun.
 func (s *session) backfill(begun *batch, limit int) {
-	r, rest, room := s.reader, batch{limit: limit, events: begun.events}, limit+limit/8
+	r, rest, room := s.reader, batch{claim: begun.claim, limit: limit, events: begun.events}, limit+limit/8
 	buf := s.out.Buf // the last batch's buffer serves again, unless replies wait in it
 	if s.out.Buf = nil; begun.start > 0 {
 		s.out.Buf, buf = buf[:begun.start], slices.Clone(buf[begun.start:])
@@ -57,6 +57,7 @@ func (s *session) lend(bytes int, fill func(*resp.Writer)) {
 	r := s.reader
 	var socket io.Writer
 	var from int
+	r.claim.Settle(max(r.claim.Bytes(), bytes))
 	if r.lentBytes = bytes; len(s.out.Buf) == 0 {
 		socket, from, s.sent = s.socket.Lend(), s.sent, 0
 	}

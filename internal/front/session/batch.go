@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -17,6 +18,7 @@ import (
 // batch is the reply to one READ, being written. The records that it reads have passed their checksums.
 type batch struct {
 	out                 *resp.Writer
+	claim               *allowance.Claim
 	start, limit        int
 	events              int
 	read                int   // bytes of records, whether or not a filter let them through
@@ -67,22 +69,30 @@ func (f *feed) count(body []byte, skip int) (all, wanted int) {
 func (b *batch) changes(f *feed, e *partition.Extent) {
 	// A stream may start in the middle of a piece or of a record, so each record is measured first.
 	const encodedBytes = 80 // that a change gains as a reply
-	rest, seq, total := e.Run, f.seq, 0
+	rest, seq, total, wantedBytes := e.Run, f.seq, 0, 0
 	f.next = e.First // a stream that waited for older history learns its place only now
 	for room := b.limit - b.size(); len(rest) > 0 && (room > 0 || seq == f.seq); f.next++ {
-		var r record.Record
-		if r, rest = rest.Cut(); r.Seq() > seq {
+		r, after := rest.Cut()
+		if r.Seq() > seq {
 			n := int(r.Seq() - seq)
 			if len(f.prefixes) > 0 {
 				all, _ := f.count(r.Body(), 0)
 				_, n = f.count(r.Body(), all-n)
 			}
-			room, seq, total = room-len(r)-n*encodedBytes, r.Seq(), total+n
+			size := len(r) + n*encodedBytes
+			if n > 0 && size > room && !b.admit(wantedBytes, size) {
+				f.needs = size
+				break
+			}
+			wantedBytes += min(n, 1) * size
+			room, seq, total = room-size, r.Seq(), total+n
 		}
+		rest = after
 	}
 	if b.read += len(e.Run) - len(rest); seq == f.seq {
 		return
 	}
+	b.makeRoom(wantedBytes)
 	b.event(f, "changes", e.Branch, seq)
 	b.out.Array(total)
 	whole := false // the feed wants all of the next record, so its changes need no counting
@@ -115,6 +125,7 @@ func (b *batch) record(f *feed, r record.Record, whole bool) {
 func (b *batch) snapshot(f *feed, branch record.BranchID, base *history.Base, block []byte) {
 	_, wanted := f.count(block, 0)
 	b.read += len(block)
+	b.makeRoom(min(wanted, 1) * len(block))
 	b.skewMs = base.Branches.SkewAt(base.Index)
 	b.event(f, "snapshot", branch, base.Seq)
 	b.out.Array(wanted)

@@ -48,7 +48,7 @@ func (s *session) perform(st step, slot int) (done bool) {
 		s.refusesWrites = true // the reply is CLUSTERDOWN
 		spec.Run(&s.call)
 	case spec.Scope == command.Local && spec.Heavy != nil:
-		s.runKeyless(&job{steps: []step{st}, slot: -1})
+		return s.runKeyless(&job{steps: []step{st}, slot: -1})
 	case spec.Scope == command.Local:
 		spec.Run(&s.call)
 	case spec.Scope == command.Sweep:

@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
@@ -32,6 +33,9 @@ type executor struct {
 	busy bool
 	// busyOn is the copy that the work is running on, if it is a job with keys.
 	busyOn *partition.Copy
+	// working is the memory of the job that is running, and lacks what it has been refused.
+	working allowance.Claim
+	lacks   int
 }
 
 // owner feeds an executor, and takes its replies.
@@ -47,6 +51,7 @@ type owner interface {
 func (x *executor) init(srv *Server, w *worker, o owner, client *command.Client) {
 	x.Server, x.worker, x.host, x.owner, x.client = srv, w, srv.cfg.Host, o, client
 	x.task = w.NewTask(o.run)
+	x.working = srv.allowance.Claim(allowance.Replies, x.task)
 	x.call, x.request.Waker = command.Call{Out: &x.out, Client: client, Server: srv}, x.task
 }
 
@@ -66,6 +71,9 @@ func (x *executor) locate(k *keeper.Keeper, p record.PartitionID) (*partition.Co
 // Short jobs run here, under the partition's lock if they are plain commands. One that turns
 // out long is undone, and run again on another thread with the partition marked busy.
 func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
+	if v, waits := x.awaitRoom(); waits {
+		return v
+	}
 	start := len(x.out.Buf)
 	writes, grows, plain := j.traits()
 	missesScript := j.tagged && !plain && j.missesScript(x.Server)
@@ -105,14 +113,16 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 		if !plain {
 			t.Detach()
 		}
-		err = j.run(&x.call, t, command.QuickSteps)
+		err = x.runMetered(j, &x.call, t, command.QuickSteps)
 		err = j.finish(t, !plain, err, x.out.Buf[start:], &g)
 	}
 	if err == nil {
 		x.hold(&g, start, writes).watched = j.watched
 		return partition.Verdict{}
 	}
-	x.out.Buf = x.out.Buf[:start]
+	if x.out.Buf = x.out.Buf[:start]; errors.Is(err, errNoRoom) {
+		return x.attempt(j, c)
+	}
 	switch x.op.slow = errors.Is(err, command.ErrOverBudget) || errors.Is(err, errOnlyExpired); {
 	case x.op.slow, errors.Is(err, partition.ErrEpochChanged):
 	case j.numbered != nil:
@@ -124,10 +134,15 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 	return x.attempt(j, c)
 }
 
-// runKeyless runs a job that needs no copy.
-func (x *executor) runKeyless(j *job) {
+// runKeyless runs a job that needs no copy, unless it has to wait for memory.
+func (x *executor) runKeyless(j *job) (done bool) {
+	if _, waits := x.awaitRoom(); waits {
+		return false
+	}
 	start := len(x.out.Buf)
-	switch err := j.run(&x.call, nil, command.QuickSteps); {
+	switch err := x.runMetered(j, &x.call, nil, command.QuickSteps); {
+	case errors.Is(err, errNoRoom):
+		return x.runKeyless(j)
 	case errors.Is(err, command.ErrOverBudget):
 		x.out.Buf = x.out.Buf[:start]
 		x.runElsewhere(j.clone(), nil, false)
@@ -135,6 +150,7 @@ func (x *executor) runKeyless(j *job) {
 		x.out.Buf = x.out.Buf[:start]
 		x.out.Error(jobError(err))
 	}
+	return true
 }
 
 func (x *executor) runElsewhere(j *job, t *partition.Txn, writes bool) {
@@ -144,7 +160,7 @@ func (x *executor) runElsewhere(j *job, t *partition.Txn, writes bool) {
 	}
 	x.offload(x.host.Go, func(out *resp.Writer) func() {
 		var g partition.Gate
-		err := j.run(&command.Call{Out: out, Client: client, Server: x.Server}, t, command.FullSteps)
+		err := x.runMetered(j, &command.Call{Out: out, Client: client, Server: x.Server}, t, command.FullSteps)
 		if t != nil {
 			err = j.finish(t, true, err, out.Buf, &g)
 		}
@@ -153,7 +169,7 @@ func (x *executor) runElsewhere(j *job, t *partition.Txn, writes bool) {
 		}
 		retry := func() { x.continueWith(func() bool { return x.owner.retry(j) }) }
 		switch {
-		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errOnlyExpired):
+		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errOnlyExpired), errors.Is(err, errNoRoom):
 			return retry
 		case err != nil && j.numbered != nil:
 			j.fail(jobError(err))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -154,13 +155,15 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 			call.Out.OK() // UNWATCH, which EXEC implies
 		case quick && st.spec.Heavy != nil && st.spec.Heavy(call):
 			return command.ErrOverBudget
+		case !quick && !st.spec.Reserve(call, call.Out.Room):
+			return errNoRoom
 		default:
 			st.spec.Run(call)
 		}
 		if !j.exec {
 			continue
 		}
-		if len(call.Out.Buf)-start > bufferBudgetBytes {
+		if len(call.Out.Buf)-start > allowance.MaxBytes {
 			return errReplyTooLarge
 		}
 		if t != nil {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -113,8 +114,11 @@ func (s *session) refuseTagged(tag uint64, why string) {
 // give queues an answer for the socket.
 func (s *session) give(a once.Answer) { s.unasked = a.Append(s.unasked) }
 
-// takesAnswers reports whether tracks may run more requests, as far as the socket goes.
-func (s *session) takesAnswers() bool { return s.unsent()+len(s.unasked) < maxUnsentBytes }
+// takesAnswers reports whether more requests may run, as far as the socket goes.
+func (s *session) takesAnswers() bool {
+	unsent := s.unsent() + len(s.unasked)
+	return unsent < smallBytes/2 || s.client.Rights != 0 && unsent < maxUnsentBytes && s.allowance.Plenty(allowance.Replies)
+}
 
 func (ln *link) hasRoom() bool {
 	return ln == nil || ln.requests < maxLinkRequests && ln.bytes < maxLinkBytes
@@ -159,6 +163,7 @@ func (ln *link) close() {
 		tr := ln.tracks[p]
 		tr.task.StopTimer()
 		tr.queue, tr.closed = nil, true
+		tr.dropWork()
 		for name := range tr.watches {
 			tr.unwatch(name)
 		}

@@ -23,6 +23,8 @@ type operation struct {
 	listens bool
 	// slow says that its job is too long for the worker.
 	slow bool
+	// needs is the memory that an attempt at its job has lacked.
+	needs int
 }
 
 // resume takes the operation's steps, and reports whether it has ended.

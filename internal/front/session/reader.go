@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
@@ -16,9 +17,11 @@ import (
 const (
 	defaultBatchBytes = 1 << 20
 	maxBatchBytes     = 4 << 20
-	// streamBudgetBytes is shared by all batches in flight. As it fills, batches shrink to
-	// what any connection may hold, so stalled consumers slow the others but never stop them.
-	streamBudgetBytes = 16 << 20
+	// batchesShare is the part of the allowance that ordinary batches in flight share. As it fills, batches
+	// shrink to what any connection may hold, so stalled consumers slow the others but never stop them.
+	batchesShare = 32
+	// starvedTime is how long past its time a READ waits for memory, if it has nothing else to say.
+	starvedTime = time.Second
 	// inlineBytes is how much a worker encodes itself. A consumer that is further behind is served by another thread.
 	inlineBytes = 128 << 10
 	// sliceBytes is how much of a batch a worker sends in one round.
@@ -30,18 +33,20 @@ const (
 
 // reader is a connection's streams. It holds their positions, and no changes.
 type reader struct {
-	disk  host.Disk
-	ready *partition.Ready[*partition.Stream]
-	woken []*partition.Stream
-	feeds map[record.PartitionID]*feed
-	queue []*feed // those that may have something, in turn
+	disk    host.Disk
+	ready   *partition.Ready[*partition.Stream]
+	woken   []*partition.Stream
+	feeds   map[record.PartitionID]*feed
+	queue   []*feed // those that may have something, in turn
+	starved []*feed // those that have left it for want of memory
+	claim   allowance.Claim
 
 	until     host.Instant // when the waiting READ is due
 	limit     int
 	linger    time.Duration
 	repliedAt host.Instant
 	snapshots int // open files
-	lentBytes int // of the buffer that another thread is filling, which counts against the budget already
+	lentBytes int // of the buffer that another thread is filling, which counts against the allowance already
 	yielder   yielder
 	throttle  throttle
 }
@@ -54,6 +59,7 @@ type feed struct {
 	epoch     record.Epoch
 	prefixes  [][]byte
 	queued    bool
+	needs     int // the size of its next record or block, if that has not fitted into a batch
 
 	branch record.BranchID
 	seq    record.Seq
@@ -66,12 +72,14 @@ type feed struct {
 	rollback     partition.Reason // still to be told
 	wantSnapshot bool
 	snapshot     *history.Snapshot
+	blockBytes   int // of its next block
 	ended        partition.Reason
 }
 
 func (s *session) streams() *reader {
 	if s.reader == nil {
 		s.reader = &reader{disk: s.host.Disk(), ready: partition.NewReady[*partition.Stream](s.task), feeds: map[record.PartitionID]*feed{}}
+		s.reader.claim = s.allowance.Claim(allowance.Batches, s.task)
 	}
 	return s.reader
 }
@@ -139,7 +147,7 @@ func (r *reader) dropStalled(now host.Instant) host.Instant {
 	if due := r.repliedAt.Add(stallTime); now < due {
 		return due
 	}
-	for _, f := range r.queue {
+	for _, f := range slices.Concat(r.queue, r.starved) {
 		if f.snapshot != nil {
 			r.closeSnapshot(f)
 			f.ended = partition.Stalled
@@ -169,12 +177,16 @@ func (s *session) poll() (done bool) {
 			r.enqueue(f)
 		}
 	}
-	limit := min(r.limit, max(int(streamBudgetBytes-s.streamed.Load())/8, smallBytes/2))
-	b := batch{out: &s.out, start: len(s.out.Buf), limit: min(limit, inlineBytes)}
+	limit := min(r.limit, max(int(s.allowance.Bytes()/batchesShare-s.allowance.Used(allowance.Batches))/8, smallBytes/2))
+	r.feedStarved(limit)
+	b := batch{out: &s.out, claim: &r.claim, start: len(s.out.Buf), limit: min(limit, inlineBytes)}
 	r.gather(&b, false)
 	switch {
 	case len(r.queue) > 0 && b.size() < limit:
 		s.backfill(&b, limit)
+	case b.events == 0 && len(r.starved) > 0 && now < r.until.Add(starvedTime) && len(s.socket.Input()) == 0:
+		s.task.RunBy(now.Add(recheckTime))
+		return r.askForStarved(limit) && s.poll()
 	case b.events == 0 && !hurry:
 		s.task.RunBy(r.until)
 		return false
@@ -197,6 +209,8 @@ func (r *reader) gather(b *batch, mayBlock bool) {
 			b.event(f, "end", f.branch, f.seq)
 			b.out.BulkString(string(f.ended))
 			r.close(f.Partition())
+		case f.needs > 0:
+			r.starved = append(r.starved, f)
 		case blocked:
 			later = append(later, f)
 		case more && f.snapshot != nil: // finish one snapshot before opening another
@@ -216,7 +230,11 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 	if f.ended != "" {
 		return false, false
 	}
-	if f.rollback != "" {
+	if f.needs > 0 && !b.admit(0, f.needs) {
+		f.ended = f.Check()
+		return false, false
+	}
+	if f.needs = 0; f.rollback != "" {
 		b.event(f, "rollback", f.branch, f.seq)
 		b.out.BulkString(string(f.rollback))
 		f.rollback = ""
@@ -237,7 +255,7 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		return false, false
 	}
 	if f.inMemory = !e.OnDisk(); !f.inMemory {
-		if !mayBlock {
+		if b.starves(f, e.LoadBytes()) || !mayBlock {
 			return true, true
 		}
 		r.yielder.giveWay()
@@ -265,6 +283,8 @@ func (r *reader) continueSnapshot(f *feed, b *batch) {
 		if f.snapshot, err = f.copy.OpenSnapshot(r.disk, f.epoch); err == nil {
 			r.snapshots++
 		}
+	} else if b.starves(f, f.blockBytes) {
+		return
 	} else if block, err = f.snapshot.Next(); err != nil && !errors.Is(err, io.EOF) {
 		f.copy.ReadFailed(nil, err)
 	}
@@ -286,5 +306,7 @@ func (r *reader) continueSnapshot(f *feed, b *batch) {
 		b.out.Null()
 		f.branch, f.seq, f.next, f.wantSnapshot = branch, base.Seq, base.Index+1, false
 		r.closeSnapshot(f)
+		return
 	}
+	f.blockBytes = f.snapshot.NextBytes()
 }

@@ -68,7 +68,7 @@ func (s *session) shrink(now host.Instant) host.Instant {
 	if max(cap(s.out.Buf), cap(s.unasked)) <= smallBytes || len(s.out.Buf)+len(s.unasked) > 0 {
 		return host.Never
 	}
-	if due := s.largeAt.Add(time.Second); now < due {
+	if due := s.largeAt.Add(time.Second); now < due && !s.outputInTheWay() {
 		return due
 	}
 	s.out.Buf, s.unasked, s.held = nil, nil, nil

@@ -4,6 +4,7 @@
 package session
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/rank"
@@ -50,6 +52,7 @@ type Config struct {
 	Users          func() auth.Users // nil means none
 	MaxConnections int
 	IdleTimeout    time.Duration
+	AllowanceBytes int64 // for requests, replies, scripts and batches; 0 means the most
 }
 
 // Server is a node's client port. It is safe for concurrent use.
@@ -57,19 +60,18 @@ type Server struct {
 	Node
 	command.Caches
 	// Scheduler is the whole node's. It is steered by how long this server's writes take.
-	Scheduler *scheduler.Scheduler
-	cfg       Config
-	workers   []*worker
-	// buffered and streamed are the memory in large buffers, of ordinary and of streaming connections.
-	buffered, streamed atomic.Int64
-	backfills          pool
-	members            members
-	guard              auth.Guard
-	idleTimeout        atomic.Int64 // a Duration
-	accepted           atomic.Uint64
-	ousting            atomic.Int32 // strangers that have lost their seats, and still hold descriptors
-	shut               atomic.Bool
-	tenures            atomic.Pointer[tenures]
+	Scheduler   *scheduler.Scheduler
+	cfg         Config
+	workers     []*worker
+	allowance   *allowance.Allowance
+	backfills   pool
+	members     members
+	guard       auth.Guard
+	idleTimeout atomic.Int64 // a Duration
+	accepted    atomic.Uint64
+	ousting     atomic.Int32 // strangers that have lost their seats, and still hold descriptors
+	shut        atomic.Bool
+	tenures     atomic.Pointer[tenures]
 
 	mu             rank.Mutex[rank.Connections]
 	sessions       map[uint64]*session
@@ -94,6 +96,7 @@ type worker struct {
 // NewServer returns a server with no connections.
 func NewServer(n Node, cfg Config) *Server {
 	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, backfills: pool{host: cfg.Host, limit: backfillThreads}}
+	s.allowance = allowance.New(cmp.Or(cfg.AllowanceBytes, allowance.MaxBytes))
 	s.Reconfigure(cfg.MaxConnections, cfg.IdleTimeout)
 	s.Topology().TLS = cfg.TLS
 	for _, l := range cfg.Workers {
@@ -222,11 +225,13 @@ type Stats struct {
 	Refusals, Unknowns uint64
 	BufferBytes        int64
 	StreamBytes        int64
+	MemoryWaits        uint64
 }
 
 // Stats returns the current counts.
 func (srv *Server) Stats() Stats {
-	s := Stats{Accepted: srv.accepted.Load(), BufferBytes: srv.buffered.Load(), StreamBytes: srv.streamed.Load()}
+	s := Stats{Accepted: srv.accepted.Load(), MemoryWaits: srv.allowance.Waits()}
+	s.BufferBytes, s.StreamBytes = srv.allowance.Used(allowance.Requests)+srv.allowance.Used(allowance.Replies), srv.allowance.Used(allowance.Batches)
 	for _, w := range srv.workers {
 		s.Reads, s.Writes = s.Reads.Add(&w.reads), s.Writes.Add(&w.writes)
 		s.Refusals, s.Unknowns = s.Refusals+w.refusals.Load(), s.Unknowns+w.unknowns.Load()

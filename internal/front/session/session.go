@@ -9,15 +9,15 @@ import (
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 )
 
 const (
-	// smallBytes is the buffer memory that any connection may hold. More is charged to a budget.
-	smallBytes        = 32 << 10
-	bufferBudgetBytes = 512 << 20
+	// smallBytes is the buffer memory that any connection may hold. More comes from the allowance (memory.go).
+	smallBytes = 32 << 10
 	// maxUnsentBytes is how far commands run ahead of a client that is not reading its replies.
 	// Many read only after sending a whole pipeline, so maxAheadBytes more are taken and kept.
 	maxUnsentBytes, maxAheadBytes = 8 << 20, 128 << 20
@@ -42,13 +42,16 @@ type session struct {
 	heardAt      host.Instant
 	stranger     bool         // it has never had rights
 	strangeBytes int          // of requests since it last had rights
-	charged      [2]int64     // to Server.buffered and Server.streamed
 	backlogSince host.Instant // since when there has always been input waiting, or 0
 	inLine       bool         // for its worker's turn
 	// What listen and work last found: it tried to read, something came, and no whole request is left.
 	listened, heard, drained bool
 	eof, closing, closed     bool
 	lingerUntil              host.Instant
+
+	requests, replyClaim allowance.Claim
+	expected             int  // the size of input buffer that the request now arriving has been granted
+	starved              bool // it has not been granted one
 
 	// unasked is pushes and tagged answers on their way into the output. They pass the held replies.
 	unasked []byte
@@ -67,6 +70,7 @@ func newSession(srv *Server, w *worker, id uint64, c host.Conn, rights auth.Righ
 	s := &session{}
 	s.init(srv, w, s, command.NewClient(id, c.RemoteAddr().String(), srv.cfg.Addr, srv.NowMs(), rights))
 	s.fewestCopies = anyCopies
+	s.requests, s.replyClaim = srv.allowance.Claim(allowance.Requests, s.task), srv.allowance.Claim(allowance.Replies, s.task)
 	return s
 }
 
@@ -149,7 +153,7 @@ func (s *session) answer(now host.Instant) {
 	if s.drained && s.noInput() {
 		s.endBurst(now)
 	}
-	if s.unwritten() && !s.hasRoom() && s.client.Rights != 0 && s.socket.InputBytes() < maxAheadBytes && s.buffered.Load() < bufferBudgetBytes/2 {
+	if s.unwritten() && !s.hasRoom() && s.client.Rights != 0 && s.socket.InputBytes() < maxAheadBytes && s.mayHoldInput(2*smallBytes, (*allowance.Claim).Try) {
 		s.socket.ReadAhead()
 	}
 	// The socket does not tell again of input that came while the session was not listening.
@@ -160,13 +164,11 @@ func (s *session) answer(now host.Instant) {
 }
 
 func (s *session) listening() bool {
-	return !s.eof && (s.lingerUntil != 0 || !s.busy && !s.closing && !s.parked() && s.hasRoom())
+	return !s.eof && (s.lingerUntil != 0 || !s.busy && !s.closing && !s.parked() && !s.starved && s.hasRoom())
 }
 
 func (s *session) hasRoom() bool {
-	unsent := s.unsent() + len(s.unasked)
-	return len(s.held)-s.head < maxHeldReplies && s.link.hasRoom() &&
-		(unsent < smallBytes/2 || s.client.Rights != 0 && unsent < maxUnsentBytes && s.buffered.Load() < bufferBudgetBytes/2)
+	return len(s.held)-s.head < maxHeldReplies && s.link.hasRoom() && s.takesAnswers()
 }
 
 // process runs requests until one has to wait. It reports whether no whole request is left.
@@ -189,14 +191,13 @@ func (s *session) process(now host.Instant) (drained bool) {
 		case err != nil:
 			s.hangUp(err.Error())
 		case size == 0:
-			if len(s.socket.Input()) > smallBytes && s.buffered.Load() > bufferBudgetBytes {
-				s.hangUp("ERR too many large requests at once")
-			}
+			s.expectInput()
 			return true
 		case s.outstays(size):
 			s.hangUp(command.ErrTextNoAuth)
 		default:
 			s.socket.Take(size)
+			s.expected, s.starved = 0, false
 			if s.burstBytes += size; len(args) > 0 && !s.dispatch(args) {
 				return false
 			}
@@ -227,11 +228,16 @@ func (s *session) tidy(now host.Instant) {
 	case s.client.Rights == 0:
 		deadline = s.heardAt.Add(authTime)
 	case s.unwritten():
-		deadline = s.wroteAt.Add(stallTime)
-	case s.socket.InputBytes() > 16*smallBytes:
+		deadline = min(s.wroteAt.Add(stallTime), s.stallDeadline(max(s.wroteAt, s.heardAt), now, s.output(), &s.requests))
+	case s.working.Waiting() || s.requests.Waiting():
+		s.heardAt = now
+	case s.socket.InputBytes() > 16*smallBytes || s.expected > 0:
 		deadline = s.heardAt.Add(stallTime)
 	case s.idleTimeout.Load() > 0 && s.op.step == nil && s.link.idle() && !s.following.actives:
 		deadline = max(s.heardAt, s.wroteAt).Add(time.Duration(s.idleTimeout.Load()))
+	}
+	if s.requests.Bytes() > 0 && s.listening() && s.op.step == nil && s.link.idle() {
+		deadline = min(deadline, s.stallDeadline(s.heardAt, now, &s.requests))
 	}
 	if now >= deadline {
 		s.close()
@@ -241,24 +247,7 @@ func (s *session) tidy(now host.Instant) {
 	if !s.busy {
 		s.task.RunBy(min(s.reader.dropStalled(now), s.transfer.dropStalled(s, now)))
 	}
-	charge := [2]int64{int64(max(0, s.socket.InputBytes()-8*smallBytes) + s.multi.bytes + s.link.heldBytes() + max(0, cap(s.unasked)-smallBytes)), 0}
-	if large := int64(max(0, cap(s.out.Buf)-smallBytes)); s.reader != nil {
-		charge[1] = large + int64(s.reader.lentBytes)
-	} else {
-		charge[0] += large
-	}
-	grew := charge[0] > s.charged[0]
-	if s.charge(charge); grew && s.unsent() > 8*smallBytes && s.buffered.Load() > bufferBudgetBytes {
-		s.close() // a reply's size is known only once it is built, so there is no refusing it
-	}
-}
-
-func (s *session) charge(to [2]int64) {
-	if to != s.charged {
-		s.buffered.Add(to[0] - s.charged[0])
-		s.streamed.Add(to[1] - s.charged[1])
-		s.charged = to
-	}
+	s.account()
 }
 
 func (s *session) close() {
@@ -271,7 +260,6 @@ func (s *session) close() {
 	})
 	s.task.StopTimer()
 	s.link.close()
-	s.charge([2]int64{})
 	if !s.busy {
 		s.cleanUp()
 	}
@@ -288,4 +276,5 @@ func (s *session) cleanUp() {
 	}
 	s.reader.closeAll()
 	s.transfer.close(s)
+	s.releaseMemory()
 }

@@ -113,6 +113,7 @@ func (tr *track) proceed() (ended bool) {
 
 func (tr *track) run() {
 	if tr.closed {
+		tr.dropWork()
 		return
 	}
 	tr.setTime(tr.host.Now())
@@ -144,6 +145,7 @@ func (tr *track) answer(now host.Instant, woken bool) {
 	if len(tr.held) == 0 && cap(tr.out.Buf) > keptTrackBytes {
 		tr.out.Buf, tr.held = nil, nil
 	}
+	tr.endWork()
 	switch tr.charge(); {
 	case tr.running || len(tr.queue) == 0 || tr.stalled:
 	case tr.hasRoom():

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -48,10 +49,12 @@ func (s *session) enqueue(st step, slot int) (done bool) {
 		t.spoil()
 		s.out.Error(command.ErrTextNoMulti)
 		return true
-	case len(t.steps) == maxQueuedCommands || t.bytes+size > record.MaxBytes || t.bytes > smallBytes && s.buffered.Load() > bufferBudgetBytes:
+	case len(t.steps) == maxQueuedCommands || t.bytes+size > record.MaxBytes:
 		t.spoil()
 		s.out.Error("ERR a transaction holds at most 100,000 commands and 32 MiB")
 		return true
+	case t.bytes+size > smallBytes && !s.mayHoldInput(size, (*allowance.Claim).Ask):
+		return false
 	case slot >= 0 && len(t.slots) == 0:
 		// Refuse now what EXEC would, as Redis does: rueidis answers a redirected EXEC by resending
 		// it alone. A watch names a slot first, so a watched transaction is left to abortWatch.

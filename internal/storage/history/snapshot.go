@@ -160,6 +160,14 @@ func (s *Snapshot) Next() ([]byte, error) {
 	return b, err
 }
 
+// NextBytes is how much Next will return, or 0 if that cannot be told.
+func (s *Snapshot) NextBytes() int {
+	if s.file == nil {
+		return 0
+	}
+	return s.file.NextBytes()
+}
+
 // Close closes the file.
 func (s *Snapshot) Close() {
 	if s.file != nil {

@@ -1,0 +1,186 @@
+package session
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/platform/allowance"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/history"
+)
+
+// Beyond a little that every connection may hold, memory is asked of the node's allowance before it is taken.
+//
+// A request asks when it declares a length, and its socket is not read until the answer is yes. A job cannot
+// wait, since it has the partition to itself. So it only tries, as it goes. If that fails it is undone like any
+// job that turns out long, and waits in line for what it lacked before it runs again. A stream does the same for a large record.
+//
+// Whoever has memory needs only its client in order to give it back. So a client that reads is at worst slowed,
+// and one that has stopped is closed early, but only if it keeps another waiting.
+
+const (
+	// freeInputBytes is the memory for requests that any connection may hold.
+	freeInputBytes = 8 * smallBytes
+	// inTheWayTime is how long a client may stall while another waits for the memory that it holds.
+	inTheWayTime = 5 * time.Second
+	// recheckTime is how often work that waits for memory looks for a change of roles, and a stalled client for waiters.
+	recheckTime = 250 * time.Millisecond
+)
+
+// errNoRoom undoes a job that the allowance has no room for. No client sees it.
+var errNoRoom = errors.New("the job has to wait for memory")
+
+// awaitRoom reports whether the operation must wait for what its last attempt lacked. That wait uses up none of its patience.
+func (x *executor) awaitRoom() (v partition.Verdict, waits bool) {
+	if x.working.Ask(x.op.needs) {
+		return v, false
+	}
+	x.op.since = 0
+	return partition.Verdict{Outcome: partition.Wait, Until: x.request.Now.Add(recheckTime)}, true
+}
+
+// Reserve tries for so much memory for the running job, in all. It may be called on the job's thread.
+func (x *executor) Reserve(bytes int) bool {
+	if x.lacks == 0 && bytes > smallBytes && !x.working.Try(bytes) {
+		x.lacks = bytes
+	}
+	return x.lacks == 0
+}
+
+// runMetered runs a job within the allowance.
+func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, steps int) error {
+	out := call.Out
+	before := out.Buf
+	out.Room = x
+	err := j.run(call, t, steps)
+	if out.Room = nil; err == nil && cap(out.Buf) > cap(before) {
+		x.Reserve(cap(out.Buf)) // it may have grown by many small parts
+	}
+	if x.lacks == 0 {
+		return err
+	}
+	out.Buf, x.op.needs, x.lacks = before, max(x.op.needs, x.lacks), 0
+	return errNoRoom
+}
+
+// requestBytes is the memory that the session's input, transaction and link hold beyond what is free.
+func (s *session) requestBytes(inputBytes int) int {
+	return max(0, inputBytes-freeInputBytes) + max(0, s.multi.bytes+s.link.heldBytes()-smallBytes)
+}
+
+// expectInput asks for the buffer that an incomplete request is known to need.
+func (s *session) expectInput() {
+	if s.expected, s.starved = 0, false; s.parser.Needs() > freeInputBytes && len(s.socket.Input()) > 0 {
+		buffer := 1 << bits.Len(uint(s.parser.Needs()-1))
+		if s.starved = !s.requests.Ask(s.requestBytes(buffer)); !s.starved {
+			s.expected = buffer
+		}
+	}
+}
+
+// mayHoldInput asks, or only tries, for more memory for requests.
+func (s *session) mayHoldInput(more int, ask func(*allowance.Claim, int) bool) bool {
+	total := s.requestBytes(s.socket.InputBytes()) + more
+	return total <= smallBytes || ask(&s.requests, total)
+}
+
+// output is the claim that the session's replies count against.
+func (s *session) output() *allowance.Claim {
+	if s.reader != nil {
+		return &s.reader.claim
+	}
+	return &s.replyClaim
+}
+
+// outputInTheWay reports whether others wait for the memory of the session's replies.
+func (s *session) outputInTheWay() bool { return !s.lent() && s.output().InTheWay() }
+
+// stallDeadline is when to give up on a client that has done nothing since then, while it holds those claims.
+func (s *session) stallDeadline(since, now host.Instant, claims ...*allowance.Claim) host.Instant {
+	for _, c := range claims {
+		if c.InTheWay() {
+			return since.Add(inTheWayTime)
+		}
+		if c.Bytes() > 0 {
+			s.task.RunBy(max(since.Add(inTheWayTime), now.Add(recheckTime)))
+		}
+	}
+	return host.Never
+}
+
+// account brings the session's claims in line with what it holds.
+func (s *session) account() {
+	s.requests.Settle(s.requestBytes(max(s.socket.InputBytes(), s.expected)))
+	if !s.lent() {
+		s.output().Settle(max(0, cap(s.out.Buf)-smallBytes) + max(0, cap(s.unasked)-smallBytes))
+	}
+	if s.reader != nil {
+		s.replyClaim.Settle(0)
+	}
+	s.endWork()
+}
+
+// endWork gives back the memory of a job that is not running. Its reply has been counted elsewhere by now.
+func (x *executor) endWork() {
+	if !x.busy {
+		x.working.Settle(0)
+	}
+}
+
+// dropWork is endWork for an executor that will run no more.
+func (x *executor) dropWork() {
+	if !x.busy {
+		x.working.Release()
+	}
+}
+
+func (s *session) releaseMemory() {
+	s.requests.Release()
+	s.replyClaim.Release()
+	s.output().Release()
+	s.dropWork()
+}
+
+// admit reports whether a batch may grow by so many bytes, once those that are planned have been written.
+func (b *batch) admit(planned, bytes int) bool {
+	size := b.size() + planned + bytes
+	return size <= b.limit+smallBytes || size <= b.claim.Bytes() || !b.claim.Waiting() && b.claim.Try(size)
+}
+
+// starves reports whether a feed has to wait for the memory to read so much from disk, and to encode it.
+func (b *batch) starves(f *feed, readBytes int) bool {
+	if readBytes > 2*history.PieceBytes && !b.admit(0, 2*readBytes) {
+		f.needs = 2 * readBytes
+	}
+	return f.needs > 0
+}
+
+// makeRoom spares a large record's encoding from being copied as it grows.
+func (b *batch) makeRoom(bytes int) {
+	if bytes > inlineBytes {
+		b.out.Buf = host.GrowLong(b.out.Buf, bytes+smallBytes/2)
+	}
+}
+
+// askForStarved asks for a batch that has room for whatever a feed has stopped at.
+func (r *reader) askForStarved(limit int) bool {
+	needs := 0
+	for _, f := range r.starved {
+		needs = max(needs, f.needs+limit)
+	}
+	return r.claim.Ask(needs)
+}
+
+// feedStarved gives those feeds another turn. Even without the memory, it shows whether their streams have ended.
+func (r *reader) feedStarved(limit int) {
+	r.starved = slices.DeleteFunc(r.starved, func(f *feed) bool { return r.feeds[f.partition] != f || f.needs == 0 })
+	r.askForStarved(limit)
+	for _, f := range r.starved {
+		r.enqueue(f)
+	}
+	r.starved = nil
+}
