@@ -60,9 +60,21 @@ func (c *Consumer) Owns(e *Event) bool {
 	return c.owns(e)
 }
 
+// OwnsPartition reports whether this process follows a partition, and not just as its standby.
+func (c *Consumer) OwnsPartition(partition int) bool {
+	c.r.mu.Lock()
+	defer c.r.mu.Unlock()
+	return c.ownsPartition(partition)
+}
+
+func (c *Consumer) ownsPartition(partition int) bool {
+	s := c.streams[partition]
+	return s != nil && (s.claimed || c.group == nil)
+}
+
 func (c *Consumer) owns(e *Event) bool {
 	s := c.streams[e.Partition]
-	return s != nil && s.token == e.Token
+	return c.ownsPartition(e.Partition) && s.token == e.Token
 }
 
 func (c *Consumer) positionsAfter(events []Event) Positions {
@@ -132,7 +144,7 @@ func (s *stream) cancelCommit() {
 
 // commitIfNew returns nil if there is nothing to store.
 func (s *stream) commitIfNew(pos Position) *request {
-	if !s.uncommitted || pos.NeedsSnapshot {
+	if !s.claimed || !s.uncommitted || pos.NeedsSnapshot {
 		return nil
 	}
 	return s.commit(pos, func(err error) error {

@@ -45,7 +45,8 @@ type Config struct {
 	// keeps the Prefixes and Resync that it was first used with, and refuses others.
 	Name string
 	// InMemory is for a named consumer whose state lives and dies with each process. Every partition that a process
-	// gains begins with a snapshot, whatever From and the committed position say. Commits then only show the lag.
+	// gains begins with a snapshot, whatever From and the committed position say, so commits only show the lag.
+	// Each partition goes to two processes: its owner, and a standby that can take over with no snapshot.
 	InMemory bool
 	// StallLimit is how long a process may neither poll nor commit anything before it loses its partitions to the
 	// name's other processes. It gets a share again once it does. Zero means DefaultStallLimit.

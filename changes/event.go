@@ -21,7 +21,7 @@ type Event struct {
 	// Resume is the position to store along with the event's effects.
 	Resume Position
 	// Token is a named consumer's claim on the partition. Later claims have higher ones, so a
-	// sink that processes share can refuse the late writes of one that was deposed.
+	// sink that processes share can refuse the late writes of one that was deposed. A standby's is 0.
 	Token uint64
 }
 

@@ -98,7 +98,7 @@ func (r *router) nextFeed(now time.Time, again bool) (addr string, ok bool) {
 	for i := range fs.addrs {
 		at := (fs.turn + 1 + i) % len(fs.addrs)
 		worth := 4
-		if l := r.links[fs.addrs[at]]; l != nil && l.overdue(now) {
+		if l := r.links[linkKey{addr: fs.addrs[at]}]; l != nil && l.overdue(now) {
 			worth = 2
 		}
 		for _, f := range fs.open {

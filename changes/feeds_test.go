@@ -8,13 +8,13 @@ import (
 
 // fleet returns a router whose nodes each owe a READ. The first so many have been silent for a minute.
 func fleet(nodes, dead int, now time.Time) *router {
-	r := &router{links: map[string]*link{}, feeds: feeds{known: map[string]bool{}}}
+	r := &router{links: map[linkKey]*link{}, feeds: feeds{known: map[string]bool{}}}
 	for n := range nodes {
 		l := &link{due: []dueReply{{block: readBlock(nodes)}}}
 		if l.heard.Store(int64(now.Sub(started))); n < dead {
 			l.heard.Add(-int64(time.Minute))
 		}
-		r.links[strconv.Itoa(n)] = l
+		r.links[linkKey{addr: strconv.Itoa(n)}] = l
 		r.feeds.add(strconv.Itoa(n))
 	}
 	return r

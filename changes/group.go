@@ -36,6 +36,10 @@ func heartbeatEvery(members int) time.Duration {
 // Heartbeats show only that the process runs. So once its caller has stalled, it takes itself off the list
 // until the next Poll or commit. That is the one time that it lets go, as it may be too far behind on its
 // links to hear that it is deposed. If no other process is there to take over, it keeps what it has.
+//
+// State that is only in memory dies with its owner, and a busy cluster takes seconds to send it again. So with
+// Config.InMemory the next in line follows the partition too, as its standby. It has no claim and commits nothing.
+// A standby that becomes the owner goes on from where it is, and so does an owner that becomes the standby.
 type group struct {
 	c         *Consumer
 	self      string
@@ -49,7 +53,7 @@ type group struct {
 	ackedAt    time.Time // when acknowledgements were last committed
 
 	members  []string
-	share    []bool // by partition; follows from members
+	roles    []role // by partition; follows from members
 	joinedAt time.Time
 }
 
@@ -141,32 +145,62 @@ func (g *group) listed(reply any, refused error) error {
 		g.joinedAt = time.Now()
 	}
 	if !slices.Equal(members, g.members) {
-		g.members, g.share = members, make([]bool, len(g.c.streams))
-		for p := range g.share {
-			g.share[p] = owner(members, p) == g.self
+		g.members, g.roles = members, make([]role, len(g.c.streams))
+		for p := range g.roles {
+			switch first, second := candidates(members, p); {
+			case first == g.self:
+				g.roles[p] = owner
+			case second == g.self && g.c.r.cfg.InMemory:
+				g.roles[p] = standby
+			}
 		}
 	}
-	for p, s := range g.c.streams {
-		switch {
-		case s == nil && g.share[p]:
-			s = &stream{c: g.c, partition: p}
-			g.c.streams[p] = s
-			s.submit(call(p, s.claimAnswered, "CHANGES.CLAIM", strconv.Itoa(p), g.c.r.cfg.Name))
-		case s != nil && !g.share[p] && (!s.claimed || g.wasStalled):
-			s.depose()
-		}
+	for p, role := range g.roles {
+		g.assign(p, role)
 	}
 	return nil
 }
 
-// owner is rendezvous hashing: a member that joins or leaves moves only its own share.
-func owner(members []string, partition int) (winner string) {
-	var best [sha256.Size]byte
+// A role is what the member list makes of this process for one partition.
+type role uint8
+
+const (
+	outsider role = iota
+	standby
+	owner
+)
+
+func (g *group) assign(partition int, role role) {
+	s := g.c.streams[partition]
+	switch {
+	case s == nil && role != outsider:
+		s = &stream{c: g.c, partition: partition}
+		if g.c.streams[partition] = s; role == owner {
+			s.claim()
+		} else {
+			s.standBy()
+		}
+	case s == nil:
+	case role == owner && s.standby:
+		s.claim()
+	case role == standby && !s.claimed && !s.standby:
+		s.standBy()
+	case role == outsider && (!s.claimed || g.wasStalled):
+		s.drop()
+	}
+}
+
+// candidates is rendezvous hashing: a member that joins or leaves moves only its own share,
+// and the partitions of one that leaves go to those that came second.
+func candidates(members []string, partition int) (first, second string) {
+	var best, next [sha256.Size]byte
 	for _, member := range members {
-		score := sha256.Sum256([]byte(member + ":" + strconv.Itoa(partition)))
-		if bytes.Compare(score[:], best[:]) > 0 {
-			best, winner = score, member
+		switch score := sha256.Sum256([]byte(member + ":" + strconv.Itoa(partition))); {
+		case bytes.Compare(score[:], best[:]) > 0:
+			best, first, next, second = score, member, best, first
+		case bytes.Compare(score[:], next[:]) > 0:
+			next, second = score, member
 		}
 	}
-	return winner
+	return first, second
 }

@@ -17,6 +17,9 @@ func readBytes(nodes int) int {
 	return min(max(budget/max(nodes, 1), least), most)
 }
 
+// asideBytes keeps the batches of standbys small, since the owned partitions' events wait while the caller works through them.
+const asideBytes = 256 << 10
+
 // readBlock is how long each of so many nodes may hold an empty READ, and so how often a healthy one
 // speaks. At rest they send 2,000 replies a second between them at most.
 func readBlock(nodes int) time.Duration {
@@ -31,8 +34,8 @@ func linger(nodes int) time.Duration { return time.Duration(nodes) * time.Second
 // writes and another reads, so nobody else ever waits for the node. It is not redialled: the router
 // makes a new one. The router's mutex guards it.
 type link struct {
+	linkKey
 	router *router
-	addr   string
 	hangUp context.CancelFunc
 	wake   chan struct{} // tells the writer that out has grown
 
@@ -47,6 +50,11 @@ type link struct {
 	roundTrip time.Duration
 	// heard is when the node last sent a byte or began to owe a reply, as time since started.
 	heard atomic.Int64
+}
+
+type linkKey struct {
+	addr  string
+	aside bool // see request
 }
 
 // A dueReply says what to do with a reply. The zero value discards it.
@@ -92,8 +100,12 @@ func (l *link) readMore() {
 	if !l.asking && l.held < 2 && len(l.streams) > 0 {
 		l.asking = true
 		nodes := l.router.width
+		size := readBytes(nodes)
+		if l.aside {
+			size = min(size, asideBytes)
+		}
 		l.send(dueReply{block: readBlock(nodes)}, "CHANGES.READ",
-			"BLOCK", milliseconds(readBlock(nodes)), "BYTES", strconv.Itoa(readBytes(nodes)), "LINGER", milliseconds(linger(nodes)))
+			"BLOCK", milliseconds(readBlock(nodes)), "BYTES", strconv.Itoa(size), "LINGER", milliseconds(linger(nodes)))
 	}
 }
 
@@ -107,19 +119,19 @@ func (l *link) release() {
 	l.readMore()
 }
 
-// linkTo returns the link to a node, and starts one if there is none.
-func (r *router) linkTo(addr string) *link {
-	if r.links[addr] == nil {
-		r.links[addr] = r.newLink(addr)
+// linkTo returns a link to a node, and starts one if there is none.
+func (r *router) linkTo(key linkKey) *link {
+	if r.links[key] == nil {
+		r.links[key] = r.newLink(key)
 		r.width = max(r.width, len(r.links))
 	}
-	return r.links[addr]
+	return r.links[key]
 }
 
-func (r *router) newLink(addr string) *link {
+func (r *router) newLink(key linkKey) *link {
 	ctx, hangUp := context.WithCancel(r.ctx)
 	l := &link{
-		router: r, addr: addr, hangUp: hangUp,
+		linkKey: key, router: r, hangUp: hangUp,
 		wake: make(chan struct{}, 1), requests: requests{}, streams: map[int]*request{},
 	}
 	r.workers.Go(func() {

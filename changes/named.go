@@ -14,6 +14,29 @@ func call(partition int, answered func(any, error) error, args ...string) *reque
 	return &request{partition: partition, command: func() []string { return args }, answered: answered}
 }
 
+func (s *stream) claim() {
+	s.standby = false
+	s.submit(call(s.partition, s.claimAnswered, "CHANGES.CLAIM", strconv.Itoa(s.partition), s.c.r.cfg.Name))
+}
+
+// standBy follows the partition without a claim.
+func (s *stream) standBy() {
+	s.cancelCommit()
+	s.standby, s.claimed, s.token = true, false, 0
+	s.resumeInMemory()
+}
+
+// resumeInMemory goes on from what this process holds, whatever the name has committed.
+func (s *stream) resumeInMemory() {
+	if !s.placed {
+		s.start(Position{History: s.c.r.history, NeedsSnapshot: true}, true)
+		return
+	}
+	if s.open(); s.claimed { // or a quiet partition would seem to lag for good
+		s.acknowledged, s.uncommitted = new(s.delivered), true
+	}
+}
+
 func (s *stream) claimAnswered(reply any, refused error) error {
 	if refused != nil {
 		return fmt.Errorf("claim partition %d: %w", s.partition, refused)
@@ -30,7 +53,8 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 	}
 	switch cfg := &s.c.r.cfg; {
 	case cfg.InMemory:
-		pos, stored = Position{History: pos.History, NeedsSnapshot: true}, true
+		s.resumeInMemory()
+		return nil
 	case !rewound:
 	case cfg.Resync || cfg.From == Snapshot && pos.Seq == 0:
 		pos, stored = Position{History: pos.History, NeedsSnapshot: true}, true
@@ -74,16 +98,24 @@ func (s *stream) commitStart() {
 	}, "INITIAL"))
 }
 
-// depose stops following the partition, and withdraws its events that Poll has not returned.
+// depose is called once another process has claimed the partition.
 func (s *stream) depose() {
-	c := s.c
-	if c.streams[s.partition] != s {
-		return
+	switch {
+	case s.c.streams[s.partition] != s || s.standby:
+	case s.c.r.cfg.InMemory:
+		s.standBy() // until the next member list says more
+	default:
+		s.drop()
 	}
+}
+
+// drop stops following the partition, and withdraws its events that Poll has not returned.
+func (s *stream) drop() {
+	c := s.c
 	c.streams[s.partition] = nil
 	c.r.cancel(s.request)
 	s.cancelCommit()
-	if !s.claimed {
+	if !s.claimed && !s.placed {
 		return
 	}
 	c.queue = slices.DeleteFunc(c.queue, func(e Event) bool { return e.Partition == s.partition })

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -269,5 +271,53 @@ func TestAProcessWithItsStateInMemoryStartsFromASnapshot(t *testing.T) {
 		}
 		s.expect(0, "a")
 		s.Close()
+	}
+}
+
+func TestAStandbyTakesOverFromWhereItIs(t *testing.T) {
+	const partitions = 32
+	cluster := newCluster(t, 2, partitions)
+	cfg := changes.Config{Name: "n", InMemory: true}
+	owned := func(s *sink) (count int) {
+		for p := range partitions {
+			if s.OwnsPartition(p) {
+				count++
+			}
+		}
+		return count
+	}
+	var keys []string
+	writeAll := func(sinks ...*sink) {
+		key := strconv.Itoa(len(keys))
+		keys = append(keys, key)
+		for p := range partitions {
+			write(cluster, p, key)
+		}
+		for _, s := range sinks {
+			for p := range partitions {
+				s.until(func() bool { return slices.Contains(s.keys[p], key) })
+			}
+			s.commit()
+		}
+	}
+	first := follow(t, cluster, cfg)
+	writeAll(first)
+	second := follow(t, cluster, cfg)
+	for ctx := patient(t); owned(second) == 0 || owned(first)+owned(second) != partitions; writeAll(first) {
+		if ctx.Err() != nil {
+			t.Fatalf("they own %d and %d partitions", owned(first), owned(second))
+		}
+	}
+	writeAll(first, second)
+	second.Close()
+	for ctx := patient(t); owned(first) < partitions && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	writeAll(first)
+	for p := range partitions {
+		first.expect(p, keys...)
+	}
+	if snapshots := first.count(changes.KindSnapshotBegin, ""); snapshots != partitions || owned(first) != partitions {
+		t.Errorf("the process that stayed had %d snapshots, and owns %d partitions", snapshots, owned(first))
 	}
 }

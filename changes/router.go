@@ -42,7 +42,7 @@ type router struct {
 	changed  sync.Cond
 	err      error // why the router stopped
 	routes   *client.Map
-	links    map[string]*link
+	links    map[linkKey]*link
 	width    int      // the most links that it has had
 	requests requests // all that are unanswered or standing
 	troubled requests // those whose attempts have begun to fail, which includes all that have no link
@@ -62,6 +62,8 @@ type request struct {
 	answered func(reply any, refused error) error
 	// standing marks an OPEN. It outlives its answer, and is sent again if its link is lost.
 	standing bool
+	// aside puts it on a second link to its node. A node slows a whole connection while any of its streams is far behind.
+	aside bool
 	// ended is told when the map takes a standing request away from a node that has answered it.
 	ended func()
 
@@ -91,7 +93,7 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 		return nil, err
 	}
 	r := &router{
-		cfg: cfg, history: found.history, links: map[string]*link{}, requests: requests{}, troubled: requests{},
+		cfg: cfg, history: found.history, links: map[linkKey]*link{}, requests: requests{}, troubled: requests{},
 		routes: client.NewMap(len(found.whole.Actives)),
 		feeds:  feeds{known: map[string]bool{}},
 	}
@@ -202,7 +204,7 @@ func (r *router) send(q *request) {
 	r.withdraw(q)
 	q.attempt++
 	q.addr = r.routes.Active(q.partition)
-	q.link = r.linkTo(q.addr)
+	q.link = r.linkTo(linkKey{q.addr, q.aside})
 	q.link.requests[q] = struct{}{}
 	q.link.send(dueReply{request: q, attempt: q.attempt}, q.command()...)
 }
@@ -318,10 +320,10 @@ func (r *router) answer(q *request, reply any, refused error) {
 // lose closes a link, and sends its requests again.
 func (r *router) lose(l *link, cause error) {
 	l.hangUp()
-	if r.links[l.addr] != l || r.err != nil {
+	if r.links[l.linkKey] != l || r.err != nil {
 		return
 	}
-	delete(r.links, l.addr)
+	delete(r.links, l.linkKey)
 	if hopeless(cause) {
 		r.fail(cause)
 		return

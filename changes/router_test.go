@@ -10,10 +10,10 @@ import (
 
 func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 	const nodes, each = 100, 16
-	r := &router{links: map[string]*link{}, requests: requests{}, troubled: requests{}, routes: client.NewMap(nodes * each)}
+	r := &router{links: map[linkKey]*link{}, requests: requests{}, troubled: requests{}, routes: client.NewMap(nodes * each)}
 	for n := range nodes {
 		addr := string(rune('A' + n))
-		r.links[addr] = &link{addr: addr, hangUp: func() {}, requests: requests{}}
+		r.links[linkKey{addr: addr}] = &link{linkKey: linkKey{addr: addr}, hangUp: func() {}, requests: requests{}}
 		for i := range each {
 			r.routes.Learn(client.News{Actives: map[int]string{n*each + i: addr}})
 			q := &request{partition: n*each + i, command: func() []string { return []string{"PING"} }}
@@ -28,13 +28,13 @@ func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 			t.Errorf("%s, there are %d troubles, want %d", when, got, want)
 		}
 	}
-	for addr, l := range r.links {
-		if addr != "A" {
+	for _, l := range r.links {
+		if l.addr != "A" {
 			l.due = nil
 		}
 	}
 	expect("with one node overdue", 1)
-	r.lose(r.links["B"], errSilent)
+	r.lose(r.links[linkKey{addr: "B"}], errSilent)
 	expect("with another lost", 1+each)
 	for q := range r.requests {
 		r.cancel(q)

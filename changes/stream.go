@@ -32,6 +32,7 @@ type stream struct {
 	finished bool
 
 	claimed      bool // by a named consumer
+	standby      bool // it has no claim, and follows only to be ready for one
 	token        uint64
 	uncommitted  bool
 	acknowledged *Position // and not yet sent
@@ -51,7 +52,7 @@ func (s *stream) start(pos Position, saved bool) {
 }
 
 func (s *stream) open() {
-	s.submit(&request{command: s.openCommand, answered: s.opened, ended: s.moved, standing: true})
+	s.submit(&request{command: s.openCommand, answered: s.opened, ended: s.moved, standing: true, aside: s.standby})
 }
 
 // moved queues the end that the old active would send, if it is alive, once the stream has left it.
@@ -85,7 +86,7 @@ func (s *stream) openCommand() []string {
 		}
 	}
 	args = cfg.appendFilter(args)
-	if cfg.Name != "" {
+	if s.claimed {
 		args = append(args, "OWNER", cfg.Name, decimal(s.token))
 	}
 	return args
