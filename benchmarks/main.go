@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/baton/benchmarks/drills"
+	"example.com/baton/benchmarks/examples"
 	"example.com/baton/benchmarks/failover"
 	"example.com/baton/benchmarks/follow"
 	"example.com/baton/benchmarks/longlived"
@@ -22,7 +23,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "benchmarks", Short: "Measure Baton on clusters of real processes", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), soak.Command(), follow.Command(), drills.Operations(), drills.Storms(), longlived.Command())
+	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), soak.Command(), follow.Command(), examples.Command(), drills.Operations(), drills.Storms(), longlived.Command())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

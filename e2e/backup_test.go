@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -45,12 +44,24 @@ func churnSeats(t *testing.T, app *redis.ClusterClient) (stop func()) {
 
 func TestBackupUnderLoadRestoresAndRollsConsumersBack(t *testing.T) {
 	ctx, work := t.Context(), t.TempDir()
-	dir, positions, indexer := filepath.Join(work, "backup"), filepath.Join(work, "positions"), buildExample(t, "indexer")
+	dir, positions := filepath.Join(work, "backup"), filepath.Join(work, "positions")
+	// The index is a sink that cannot undo, and that keeps its state from one cluster to the next.
+	indexed := map[string]printedLine{}
 	index := func(c *testcluster.Cluster) map[string]any {
-		cmd := exec.CommandContext(ctx, indexer, "--dump", "--dir", filepath.Join(work, "index"), "--addr", strings.Join(c.Addrs(), ","))
+		out := succeeds(c.RunCLI(ctx, "follow", "--until", "now", "--json", "--from", "snapshot", "--resync", "--position-file", positions+".index"))(t)
+		for _, line := range printedLines(t, out) {
+			switch {
+			case line.Type == "snapshot-begin":
+				maps.DeleteFunc(indexed, func(_ string, held printedLine) bool { return held.Partition == line.Partition })
+			case line.Op == "delete":
+				delete(indexed, line.Key)
+			case line.Op != "":
+				indexed[line.Key] = line
+			}
+		}
 		keys := map[string]any{}
-		for _, line := range printedLines(t, string(succeeds(cmd.Output())(t))) {
-			keys[line.Key] = line.Value
+		for key, line := range indexed {
+			keys[key] = line.Value
 		}
 		return keys
 	}

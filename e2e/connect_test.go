@@ -1,9 +1,7 @@
 package e2e_test
 
 import (
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"example.com/baton/internal/cli/client"
@@ -23,14 +21,15 @@ func TestCommandWithoutTLSIsToldToUseIt(t *testing.T) {
 }
 
 func TestRecreatedClusterIsToldApart(t *testing.T) {
-	fraud := []string{buildExample(t, "fraud"), "--dump", "--db", filepath.Join(t.TempDir(), "fraud.db")}
+	positions := filepath.Join(t.TempDir(), "positions")
 	for run := range 2 {
 		d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
 		d.set("seat:", 1, 1, 16)
 		d.says(`"history":"`+d.status().History+`"`, "follow", "--json", "--name", "n", "--until", "now")
-		out, err := exec.CommandContext(d.ctx, fraud[0], append(fraud[1:], "--addr", d.Addrs()[0])...).CombinedOutput()
-		if want := []string{`"key":"seat:`, "it is from history"}[run]; (err != nil) != (run == 1) || !strings.Contains(string(out), want) {
-			t.Errorf("run %d of the scorer: %v: %s", run, err, out)
+		if resume := []string{"follow", "--json", "--until", "now", "--position-file", positions}; run == 0 {
+			d.says(`"key":"seat:`, resume...)
+		} else {
+			d.refuses("is from history", resume...)
 		}
 	}
 }

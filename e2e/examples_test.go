@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -30,6 +30,7 @@ type exampleRun struct {
 	*depot
 	argv    []string
 	running []*exec.Cmd
+	urls    []string // of those
 }
 
 func newExampleRun(t *testing.T, argv ...string) *exampleRun {
@@ -39,29 +40,35 @@ func newExampleRun(t *testing.T, argv ...string) *exampleRun {
 	})}
 }
 
-func (r *exampleRun) command(more ...string) *exec.Cmd {
-	cmd := exec.CommandContext(r.ctx, r.argv[0], slices.Concat(r.argv[1:], more, []string{"--addr", strings.Join(r.Addrs(), ",")})...)
-	cmd.Env = append(cmd.Environ(), "BATON_PASSWORD="+examplePassword)
-	cmd.Stdout, cmd.Stderr = &bytes.Buffer{}, &bytes.Buffer{}
-	return cmd
-}
-
 func (r *exampleRun) start(processes int) {
 	for range processes {
-		cmd := r.command()
+		cmd := exec.CommandContext(r.ctx, r.argv[0], slices.Concat(r.argv[1:], []string{"--addr", strings.Join(r.Addrs(), ",")})...)
+		cmd.Env, cmd.Stderr = append(cmd.Environ(), "BATON_PASSWORD="+examplePassword), &bytes.Buffer{}
+		out, err := cmd.StdoutPipe()
+		r.must(err)
 		r.must(cmd.Start())
-		r.running = append(r.running, cmd)
+		var url string
+		_, err = fmt.Fscanln(out, &url)
+		r.must(err)
+		r.running, r.urls = append(r.running, cmd), append(r.urls, url)
 	}
 }
 
 func (r *exampleRun) kill() {
-	for _, cmd := range r.running {
-		_ = cmd.Process.Kill()
-		if _ = cmd.Wait(); cmd.ProcessState.Exited() {
-			r.t.Fatalf("it stopped by itself: %s", cmd.Stderr)
-		}
+	for len(r.running) > 0 {
+		r.killOne()
 	}
-	r.running = nil
+}
+
+// killOne returns what the process has logged.
+func (r *exampleRun) killOne() string {
+	cmd := r.running[0]
+	r.running, r.urls = r.running[1:], r.urls[1:]
+	_ = cmd.Process.Kill()
+	if _ = cmd.Wait(); cmd.ProcessState.Exited() {
+		r.t.Fatalf("it stopped by itself: %s", cmd.Stderr)
+	}
+	return fmt.Sprint(cmd.Stderr)
 }
 
 // shop writes keys of every type for a second before and after a fault. Errors change nothing that is compared.
@@ -73,7 +80,7 @@ func (r *exampleRun) shop(fault func()) {
 	shoppers.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			n, item, text := rand.IntN(500), fmt.Sprint("item", rand.IntN(4)), fmt.Sprintf("s%d:%d", rand.IntN(5), rand.Int())
-			seat, cart, queue, tags, rank := fmt.Sprint("seat:", n), fmt.Sprint("cart:", n%50), fmt.Sprint("queue:", n%20), fmt.Sprint("tags:", n%20), fmt.Sprint("rank:", n%20)
+			seat, cart, queue, tags, rank := fmt.Sprintf("seat:{%d}:%d", n%20, n), fmt.Sprint("cart:", n%50), fmt.Sprint("queue:", n%20), fmt.Sprint("tags:", n%20), fmt.Sprint("rank:", n%20)
 			commands := [][]any{
 				{"SET", seat, text}, {"SET", seat, text, "EX", 3600}, {"SET", seat, text, "PX", 50}, {"DEL", seat}, {"EXPIRE", seat, 7200},
 				{"HSET", cart, item, text}, {"HDEL", cart, item}, {"EXPIRE", cart, 7200}, {"RPUSH", queue, text, item}, {"LPOP", queue},
@@ -89,7 +96,7 @@ func (r *exampleRun) shop(fault func()) {
 }
 
 // weather takes the example through kills, failovers, a trim of its positions, a restore and a flush, and leaves it running.
-func (r *exampleRun) weather(processes int) {
+func (r *exampleRun) weather(processes int, check func()) {
 	for node := range 2 {
 		r.start(processes)
 		r.shop(func() { r.bounce(node) })
@@ -111,22 +118,25 @@ func (r *exampleRun) weather(processes int) {
 	r.shop(func() { r.bounce(2) })
 	r.restoreInPlace(backup)
 	r.shop(func() {})
-	// No snapshot follows from here on, so none can mend a change that was skipped or misapplied.
+	time.Sleep(time.Second)
+	check()
+	// No snapshot follows the flush, so none can mend a change that was skipped or misapplied.
 	node := redis.NewClient(&redis.Options{Addr: r.Addrs()[0], Password: examplePassword})
 	defer node.Close()
 	r.shop(func() {
 		for range 3 {
-			r.kill()
-			r.start(processes)
+			r.killOne()
+			r.start(1)
 			time.Sleep(500 * time.Millisecond)
 		}
 		time.Sleep(time.Second) // until it is following again
 		r.must(node.FlushAll(r.ctx).Err())
 	})
 	time.Sleep(time.Second) // the last short holds expire
+	check()
 }
 
-// A dumpedKey is a line of --dump.
+// A dumpedKey is a line of an example's answer.
 type dumpedKey struct {
 	Key, Type string
 	Value     any
@@ -157,33 +167,44 @@ func (r *exampleRun) read(key string) dumpedKey {
 	return k
 }
 
-// compare waits for a process, and checks that it has dumped the cluster's keys with a prefix.
-func (r *exampleRun) compare(cmd *exec.Cmd, prefix string) {
+// listed returns the keys that the processes list at these paths, and whether any came twice.
+func (r *exampleRun) listed(paths []string) (keys map[string]string, twice bool) {
+	keys = map[string]string{}
+	for _, url := range r.urls {
+		for _, path := range paths {
+			response, err := http.Get(url + path)
+			r.must(err)
+			for lines := json.NewDecoder(response.Body); lines.More(); {
+				var k dumpedKey
+				r.must(lines.Decode(&k))
+				twice = twice || keys[k.Key] != ""
+				keys[k.Key] = fmt.Sprint(k)
+			}
+			response.Body.Close()
+		}
+	}
+	return keys, twice
+}
+
+// compare waits until the processes between them list each of the cluster's keys that match a pattern, once.
+func (r *exampleRun) compare(pattern string, paths ...string) {
 	r.t.Helper()
-	if cmd.Process == nil {
-		r.must(cmd.Start())
-	}
-	if cmd.ProcessState == nil {
-		if err := cmd.Wait(); err != nil {
-			r.t.Fatalf("%v: %s", err, cmd.Stderr)
-		}
-	}
-	got, want := map[string]string{}, map[string]string{}
-	for line := range bytes.Lines(cmd.Stdout.(*bytes.Buffer).Bytes()) {
-		if line[0] == '{' {
-			var k dumpedKey
-			r.must(json.Unmarshal(line, &k))
-			got[k.Key] = fmt.Sprint(k)
-		}
-	}
+	want := map[string]string{}
 	for _, addr := range r.Addrs() {
 		node := redis.NewClient(&redis.Options{Addr: addr, Password: examplePassword})
 		defer node.Close()
-		keys, err := node.Keys(r.ctx, prefix+"*").Result()
+		keys, err := node.Keys(r.ctx, pattern).Result()
 		r.must(err)
 		for _, key := range keys {
 			want[key] = fmt.Sprint(r.read(key))
 		}
+	}
+	got, twice := r.listed(paths)
+	for began := time.Now(); (twice || !maps.Equal(got, want)) && time.Since(began) < 20*time.Second; got, twice = r.listed(paths) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if twice {
+		r.t.Error("two processes hold the same key")
 	}
 	if len(want) == 0 || !maps.Equal(got, want) {
 		maps.DeleteFunc(got, func(key, value string) bool {
@@ -198,31 +219,38 @@ func (r *exampleRun) compare(cmd *exec.Cmd, prefix string) {
 }
 
 func TestIndexerEqualsTheCluster(t *testing.T) {
-	r := newExampleRun(t, buildExample(t, "indexer"), "--dir", filepath.Join(t.TempDir(), "index"))
-	r.weather(1)
-	r.kill()
-	r.compare(r.command("--dump"), "")
-	r.compare(r.command("--search", "cart"), "cart:")
+	r := newExampleRun(t, buildExample(t, "indexer"), "--prefix", "seat:,cart:,queue:,tags:,rank:")
+	r.weather(2, func() {
+		r.compare("*", "/search?q=seat", "/search?q=cart", "/search?q=queue", "/search?q=tags", "/search?q=rank")
+		r.compare("cart:*", "/search?q=Cart")
+	})
+	if found, _ := r.listed([]string{"/search?q=nothing", "/search?q=cart+queue"}); len(found) > 0 {
+		t.Errorf("it found %v", found)
+	}
+	// A search finds a key by its present words only.
+	r.must(r.client.Set(r.ctx, "cart:x", "red hat", 0).Err())
+	r.must(r.client.Set(r.ctx, "cart:y", "red shoe", 0).Err())
+	r.must(r.client.Set(r.ctx, "other:y", "red shoe", 0).Err())
+	r.compare("cart:[xy]", "/search?q=red")
+	r.must(r.client.Set(r.ctx, "cart:x", "blue shoe", 0).Err())
+	r.compare("cart:y", "/search?q=red")
+	r.compare("cart:x", "/search?q=shoe+blue")
 }
 
 func TestFraudScorerEqualsTheCluster(t *testing.T) {
-	r := newExampleRun(t, buildExample(t, "fraud"), "--db", filepath.Join(t.TempDir(), "fraud?.db"))
-	r.weather(2)
-	r.kill()
-	r.compare(r.command("--dump"), "seat:")
+	r := newExampleRun(t, buildExample(t, "fraud"), "--limit", "1")
+	r.weather(2, func() { r.compare("seat:*", "/holds") })
+	r.killOne()
+	r.compare("seat:*", "/holds")
 
-	// A restore that it sleeps through loses the commits that would have shown it to be ahead.
-	backup := r.backUp()
-	r.shop(func() {})
-	time.Sleep(time.Second)
-	r.compare(r.command("--dump"), "seat:")
-	r.restoreInPlace(backup)
-	r.compare(r.command("--dump"), "seat:")
-
-	// A new database starts over, though the name has positions.
-	fresh := r.command("--db", filepath.Join(t.TempDir(), "new.db"), "--dump", "--limit", "1")
-	r.compare(fresh, "seat:")
-	if flagged := fmt.Sprint(fresh.Stderr); !strings.Contains(flagged, "seats=2") || strings.Contains(flagged, "seats=1\n") {
+	for _, command := range [][]any{
+		{"SET", "seat:{a}:1", "ann:1"}, {"SET", "seat:{a}:2", "ann:2"},
+		{"SET", "seat:{a}:3", "bo:1"}, {"SET", "seat:{b}:3", "bo:2"}, {"DEL", "seat:{a}:3"}, {"SET", "seat:{a}:4", "bo:3"}, {"SET", "seat:{a}:4", "bo:4"},
+	} {
+		r.must(r.client.Do(r.ctx, command...).Err())
+	}
+	r.compare("seat:*", "/holds")
+	if flagged := r.killOne(); !strings.Contains(flagged, "shopper=ann section=a seats=2") || strings.Contains(flagged, "shopper=bo") {
 		t.Errorf("with a limit of 1, it flagged:\n%s", flagged)
 	}
 }

@@ -41,7 +41,7 @@ func (s *series) run(ctx context.Context, events []event) (err error) {
 		return err
 	}
 	if s.rate = *rate; s.rate == 0 {
-		if s.peak, err = s.findPeak(ctx); err != nil {
+		if s.peak, err = rig.Peak(ctx, s.system.Name, s.bench, s.shape); err != nil {
 			return err
 		}
 		s.rate = *share * s.peak
@@ -124,27 +124,4 @@ func (s *series) idle(ctx context.Context) (float64, error) {
 		}
 	}
 	return least, nil
-}
-
-// findPeak returns the highest rate that the cluster keeps up with. A closed loop overstates it, since it
-// sends a slow node less than its share, so its figure is only where the search in an open loop starts.
-func (s *series) findPeak(ctx context.Context) (float64, error) {
-	const glance, step, keptUp = 2 * time.Second, 0.9, 0.99
-	r, err := s.bench.Run(ctx, s.shape(0, glance))
-	if err != nil {
-		return 0, err
-	}
-	for offered, misses := r.OpsPerSecond, 0; ctx.Err() == nil && offered > 1000; misses++ {
-		if r, err = s.bench.Run(ctx, s.shape(offered, glance)); err != nil {
-			return 0, err
-		}
-		rig.Logf("%s: offered %.0f operations a second and served %.0f, with write p99 at %.1f ms", s.system.Name, offered, r.OpsPerSecond, r.Write.P99)
-		if r.OpsPerSecond >= keptUp*offered && r.GivenUp == 0 {
-			return offered, nil
-		}
-		if misses%2 == 1 || r.OpsPerSecond < step*offered { // one near miss may be the disk's
-			offered *= step
-		}
-	}
-	return 0, errors.Join(errors.New("the cluster keeps up with no load"), ctx.Err())
 }

@@ -1,180 +1,118 @@
-// Fraud flags shoppers who hold too many seats at once.
+// Fraud flags shoppers who hold too many seats of one section, and lists all holds at GET /holds.
 //
-// It is a named consumer: start several on one database and they share the partitions. It commits
-// after the database does, so a crash repeats some changes, and a repeated hold or release leads
-// to the same rows.
+// A hold is a key "seat:{section}:n" whose value starts with "shopper:". The braces keep a section in
+// one partition, so each process can count by itself. Start any number under one name, and they share the
+// partitions. Each counts in memory those that it owns or stands by for. Both flag a shopper, so no death loses a flag.
 package main
 
 import (
 	"bytes"
 	"context"
-	"database/sql"
-	"errors"
 	"flag"
-	"fmt"
-	"io"
 	"log/slog"
-	"net/url"
-	"os"
+	"strings"
+	"sync"
 
 	"example.com/baton/changes"
 	"example.com/baton/examples/internal/example"
-	_ "modernc.org/sqlite"
 )
 
 var (
-	path  = flag.String("db", "fraud.db", "the SQLite file that the processes share")
-	name  = flag.String("name", "fraud", "the consumer's name; one for each database")
-	limit = flag.Int("limit", 8, "flag a shopper who holds more seats than this")
+	limit = flag.Int("limit", 8, "flag a shopper who holds more seats of a section than this")
+
+	mu      sync.RWMutex
+	ledgers = map[int]*ledger{} // by partition
 )
 
-const schema = `
-	CREATE TABLE holds (seat BLOB PRIMARY KEY, part INTEGER, shopper BLOB, value BLOB, deadline INTEGER);
-	CREATE INDEX holds_by_shopper ON holds (shopper);
-	CREATE INDEX holds_by_part ON holds (part);
-	CREATE TABLE owners (part INTEGER PRIMARY KEY, token INTEGER);`
-
-func main() { example.Main(run) }
+func main() { example.Main("fraud", "seat:", run) }
 
 func run(ctx context.Context, cfg changes.Config) error {
-	cfg.Name, cfg.Prefixes = *name, []string{"seat:"}
-	cfg.From, cfg.Resync = changes.Snapshot, true // a rollback brings a new snapshot
-
-	db, err := sql.Open("sqlite", "file:"+url.PathEscape(*path)+"?_txlock=immediate&_pragma=busy_timeout(60000)")
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	if err := transact(db, func(tx *sql.Tx) error { return setUp(ctx, tx, cfg) }); err != nil {
-		return fmt.Errorf("set up %s: %w", *path, err)
-	}
+	cfg.InMemory = true
+	cfg.Resync = true // a rollback brings a new snapshot
 	consumer, err := changes.Follow(ctx, cfg)
 	if err != nil {
 		return err
 	}
 	defer consumer.Close()
-	if err := transact(db, func(tx *sql.Tx) error { return checkHistory(tx, consumer.History()) }); err != nil {
-		return fmt.Errorf("%s: %w", *path, err)
-	}
-
+	example.Serve(consumer, "/holds", list)
 	for {
 		events, err := consumer.Poll(ctx)
-		if errors.Is(err, io.EOF) {
-			return dump(db)
-		}
 		if err != nil {
 			return err
 		}
-		if err := transact(db, func(tx *sql.Tx) error { return score(tx, events) }); err != nil {
-			return err
+		for i := range events {
+			score(&events[i])
 		}
-		if err := consumer.Commit(ctx); err != nil {
-			return err
-		}
+		consumer.Acknowledge(events...)
+		example.NoteLag(events)
 	}
 }
 
-// setUp prepares a new database. Positions committed for an earlier one would skip seats.
-func setUp(ctx context.Context, tx *sql.Tx, cfg changes.Config) error {
-	var tables int
-	if err := tx.QueryRow(`SELECT count(*) FROM sqlite_schema`).Scan(&tables); err != nil || tables > 0 {
-		return err
-	}
-	if _, err := tx.Exec(schema); err != nil {
-		return err
-	}
-	return changes.Forget(ctx, cfg)
-}
-
-// checkHistory ties the database to one cluster's data. A cluster that was created anew, even at
-// the same addresses, knows nothing of the holds and tokens in it.
-func checkHistory(tx *sql.Tx, history changes.ID) error {
-	if _, err := tx.Exec(`CREATE TABLE IF NOT EXISTS source AS SELECT ? AS history`, history.String()); err != nil {
-		return err
-	}
-	var stored string
-	if err := tx.QueryRow(`SELECT history FROM source`).Scan(&stored); err != nil || stored == history.String() {
-		return err
-	}
-	return fmt.Errorf("it is from history %s, and this cluster's is %v; remove it to start afresh", stored, history)
-}
-
-func score(tx *sql.Tx, events []changes.Event) error {
-	for _, e := range events {
-		// A deposed process may still hold a batch, which must not undo its successor's work.
-		var newest uint64
-		err := tx.QueryRow(`INSERT INTO owners VALUES (?, ?) ON CONFLICT DO UPDATE SET token = max(token, excluded.token)
-			RETURNING token`, e.Partition, e.Token).Scan(&newest)
-		if err != nil {
-			return err
-		}
-		if e.Token < newest {
-			continue
-		}
-		if e.Kind == changes.KindRollback || e.Kind == changes.KindSnapshotBegin {
-			e.Changes = []changes.Change{{Op: changes.OpClear}}
-		}
-		for _, c := range e.Changes {
-			if err := apply(tx, e.Partition, c); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func apply(tx *sql.Tx, partition int, c changes.Change) (err error) {
+func score(e *changes.Event) {
+	mu.Lock()
+	defer mu.Unlock()
 	switch {
-	case c.Op == changes.OpPut && c.Type == changes.TypeString:
-		err = hold(tx, partition, c)
+	case e.Kind == changes.KindSnapshotBegin:
+		ledgers[e.Partition] = newLedger()
+	case e.Kind == changes.KindRollback || e.Reason == changes.Deposed:
+		delete(ledgers, e.Partition)
+	}
+	for i := range e.Changes {
+		if c := &e.Changes[i]; c.Op == changes.OpClear {
+			ledgers[e.Partition] = newLedger()
+		} else if bytes.HasPrefix(c.Key, []byte("seat:")) {
+			ledgers[e.Partition].apply(c)
+		}
+	}
+}
+
+// A ledger is the holds of one partition.
+type ledger struct {
+	holds map[string]*hold // by key
+	seats map[holder]int
+}
+
+type holder struct{ section, shopper string }
+
+type hold struct {
+	holder
+	value      string
+	deadlineMs int64
+}
+
+func newLedger() *ledger { return &ledger{map[string]*hold{}, map[holder]int{}} }
+
+func (l *ledger) apply(c *changes.Change) {
+	seat := string(c.Key)
+	switch old := l.holds[seat]; {
+	case old == nil:
 	case c.Op == changes.OpTouch:
-		_, err = tx.Exec(`UPDATE holds SET deadline = ? WHERE seat = ?`, c.DeadlineMs, c.Key)
-	case c.Op == changes.OpClear:
-		_, err = tx.Exec(`DELETE FROM holds WHERE part = ?`, partition)
-	default: // released, expired, or no longer a hold
-		_, err = tx.Exec(`DELETE FROM holds WHERE seat = ?`, c.Key)
-	}
-	return err
-}
-
-func hold(tx *sql.Tx, partition int, c changes.Change) error {
-	shopper, _, _ := bytes.Cut(c.Value, []byte(":"))
-	if _, err := tx.Exec(`REPLACE INTO holds VALUES (?, ?, ?, ?, ?)`, c.Key, partition, shopper, c.Value, c.DeadlineMs); err != nil {
-		return err
-	}
-	var seats int
-	err := tx.QueryRow(`SELECT count(*) FROM holds WHERE shopper = ?`, shopper).Scan(&seats)
-	if seats > *limit {
-		slog.Warn("too many seats", "shopper", string(shopper), "seats", seats)
-	}
-	return err
-}
-
-func dump(db *sql.DB) error {
-	rows, err := db.Query(`SELECT seat, value, deadline FROM holds`)
-	if err != nil {
-		return err
-	}
-	defer rows.Close()
-	for rows.Next() {
-		put := changes.Change{Type: changes.TypeString}
-		if err := rows.Scan(&put.Key, &put.Value, &put.DeadlineMs); err != nil {
-			return err
-		}
-		if err := example.Dump(os.Stdout, put); err != nil {
-			return err
+		old.deadlineMs = c.DeadlineMs
+	default: // released, expired or replaced
+		delete(l.holds, seat)
+		if l.seats[old.holder]--; l.seats[old.holder] == 0 {
+			delete(l.seats, old.holder)
 		}
 	}
-	return rows.Err()
+	if c.Op != changes.OpPut || c.Type != changes.TypeString {
+		return
+	}
+	h := &hold{value: string(c.Value), deadlineMs: c.DeadlineMs}
+	h.section, _, _ = strings.Cut(strings.TrimPrefix(seat, "seat:{"), "}")
+	h.shopper, _, _ = strings.Cut(h.value, ":")
+	l.holds[seat] = h
+	if l.seats[h.holder]++; l.seats[h.holder] > *limit {
+		slog.Warn("too many seats", "shopper", h.shopper, "section", h.section, "seats", l.seats[h.holder])
+	}
 }
 
-func transact(db *sql.DB, f func(*sql.Tx) error) error {
-	tx, err := db.Begin()
-	if err != nil {
-		return err
+func list(partition int, _ string) (puts []changes.Change) {
+	mu.RLock()
+	defer mu.RUnlock()
+	if l := ledgers[partition]; l != nil {
+		for seat, h := range l.holds {
+			puts = append(puts, changes.Change{Key: []byte(seat), Type: changes.TypeString, Value: []byte(h.value), DeadlineMs: h.deadlineMs})
+		}
 	}
-	if err := f(tx); err != nil {
-		return errors.Join(err, tx.Rollback())
-	}
-	return tx.Commit()
+	return puts
 }

@@ -1,60 +1,65 @@
-// Indexer keeps a Bleve search index of every key in a Baton cluster.
+// Indexer keeps a search index of the keys with some prefixes, and answers GET /search?q=WORDS.
 //
-// Each batch of the index holds both changes and the positions after them. The two are saved
-// together or not at all, so every change takes effect exactly once, however the process dies.
-// A position names its history, so an index of another cluster's data is refused.
+// Start any number under one name, and they share the partitions. Each indexes in memory those that it
+// owns or stands by for. It answers for those that it owns, so a search asks every process.
 package main
 
 import (
 	"context"
-	"errors"
-	"flag"
-	"fmt"
-	"io"
-	"os"
+	"sync"
 
 	"example.com/baton/changes"
 	"example.com/baton/examples/internal/example"
-	"github.com/blevesearch/bleve/v2"
 )
 
 var (
-	dir    = flag.String("dir", "index.bleve", "the index's folder")
-	search = flag.String("search", "", "catch up, print the keys that match this query, and exit")
+	mu     sync.RWMutex
+	shards = map[int]*shard{} // by partition
 )
 
-func main() { example.Main(run) }
+func main() { example.Main("indexer", "cart:,order:", run) }
 
 func run(ctx context.Context, cfg changes.Config) error {
-	ix, err := openIndex(*dir)
-	if err != nil {
-		return fmt.Errorf("open %s: %w", *dir, err)
-	}
-	defer ix.Close()
-
-	cfg.From = changes.Snapshot // an index needs the present keys, not their past
-	cfg.Resync = true           // and cannot undo, so a rollback brings a new snapshot
-	cfg.UntilNow = cfg.UntilNow || *search != ""
-	if cfg.Positions, err = ix.positions(); err != nil {
-		return err
-	}
+	cfg.InMemory = true
+	cfg.Resync = true // an index cannot undo, so a rollback brings a new snapshot
 	consumer, err := changes.Follow(ctx, cfg)
 	if err != nil {
 		return err
 	}
 	defer consumer.Close()
-
-	for err == nil {
-		var events []changes.Event
-		if events, err = consumer.Poll(ctx); err == nil {
-			err = ix.apply(events)
+	example.Serve(consumer, "/search", search)
+	for {
+		events, err := consumer.Poll(ctx)
+		if err != nil {
+			return err
 		}
+		for i := range events {
+			apply(&events[i])
+		}
+		consumer.Acknowledge(events...)
+		example.NoteLag(events)
 	}
-	if !errors.Is(err, io.EOF) {
-		return err
+}
+
+func apply(e *changes.Event) {
+	mu.Lock()
+	defer mu.Unlock()
+	switch {
+	case e.Kind == changes.KindSnapshotBegin:
+		shards[e.Partition] = newShard()
+	case e.Kind == changes.KindRollback || e.Reason == changes.Deposed:
+		delete(shards, e.Partition)
 	}
-	if *search == "" {
-		return ix.print(os.Stdout, bleve.NewMatchAllQuery())
+	for i := range e.Changes {
+		shards[e.Partition].apply(&e.Changes[i])
 	}
-	return ix.print(os.Stdout, bleve.NewQueryStringQuery(*search))
+}
+
+func search(partition int, query string) []changes.Change {
+	mu.RLock()
+	defer mu.RUnlock()
+	if s := shards[partition]; s != nil {
+		return s.search(words([]byte(query)))
+	}
+	return nil
 }
