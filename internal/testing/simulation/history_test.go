@@ -225,7 +225,7 @@ func moveUnderWrites(r *run) error {
 	shape.node.JournalBytes, shape.node.HistoryBudget, shape.node.BudgetIsDefault = 1<<20, 1<<20, false
 	return runCluster(r, shape, func(c *cluster) error {
 		const keys = 1000
-		c.world.SocketBytes = 256 << 10 // with the delay below, the snapshot then takes about a second
+		c.world.SocketBytes = min(c.world.SocketBytes, 8<<10) // with the delay below, the snapshot then takes 20 s or more
 		active, written, moved := c.active(), 0, false
 		target := c.others(active)[0]
 		c.clients.Go(func() {
@@ -238,8 +238,15 @@ func moveUnderWrites(r *run) error {
 		c.expect(c.await("the keys", time.Minute, func() bool { return written > 2*keys }))
 		c.world.Slow(active.Machine, target.Machine, 20*ms, 0)
 		target.ask(admin.Request{Op: admin.OpMove, Node: target.Name()}, func(_ any, err error) { c.expect(err) })
-		c.expect(c.await("the snapshot", 10*time.Second, func() bool { return c.counts["refills"] > 0 }))
+		c.expect(c.await("the fill", time.Second, func() bool { return c.latest.Entries[0].Holds(target.id) }))
+		c.expect(c.pass(200 * ms))
+		from := written
+		c.expect(c.await("twice the budget", time.Minute, func() bool { return written > from+keys }))
+		if c.counts["refills"] > 0 {
+			c.violate("the snapshot came before the budget was passed")
+		}
 		c.world.Slow(active.Machine, target.Machine, 0, 0)
+		c.expect(c.await("the snapshot", 10*time.Second, func() bool { return c.counts["refills"] > 0 }))
 		c.awaitMember(target)
 		if moved = true; c.counts["refills"] != 1 {
 			c.violate("the copy was refilled %d times", c.counts["refills"])
