@@ -167,7 +167,7 @@ func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partitio
 	if k.failed(k.disk.Sync()) {
 		return partition.NeedSnapshot
 	}
-	k.Log.Debug("trimming history", "segment", segment.Number, "cause", cause.String())
+	k.Log.Debug("trimming history", "segment", segment.Number, "bytes", segment.Bytes, "cause", cause.String())
 	// Freeing a segment's blocks can hold the disk for 10 ms. Rest as long, so that no write waits for two.
 	began := k.Host.Now()
 	k.failed(k.Shelf.Remove(segment))

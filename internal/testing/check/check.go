@@ -24,9 +24,6 @@ type Options struct {
 	// ExpirySlack is how much sooner than its deadline a key may expire, since the
 	// nodes' clocks differ from each other and from the record's.
 	ExpirySlack time.Duration
-	// Trims lists, in order, every time that a copy gave up history. Unless TrimsKnown, any stream may be told "trimmed".
-	Trims      []Trim
-	TrimsKnown bool
 }
 
 // Defaults for Options.
@@ -79,6 +76,8 @@ type checker struct {
 	count      int
 	partitions map[int]*partition
 	marked     map[string]*call
+	trims      []*call
+	trimsKnown bool
 }
 
 // partition gathers what the record says of one partition.
@@ -179,6 +178,10 @@ func (k *checker) load(events []Event) {
 			k.loadCall(c)
 		case KindWatch, KindFault:
 			k.faults.add(c)
+		case KindWatchTrims:
+			k.trimsKnown = true
+		case KindTrim:
+			k.loadTrim(c)
 		case KindLoss:
 			k.lossEnded = max(k.lossEnded, c.got)
 		case KindStuck:

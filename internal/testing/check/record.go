@@ -31,6 +31,10 @@ const (
 	// KindCalm says that from Sent to Got, faults came one at a time to a healthy cluster. Each was
 	// either much shorter than the gateways' timeout, or the failure of one node that the cluster could spare.
 	KindCalm Kind = "calm"
+	// KindWatchTrims states that the record holds every Trim. Without it any stream may be told "trimmed".
+	KindWatchTrims Kind = "watch-trims"
+	// KindTrim is a Trim that took effect between Sent and Got.
+	KindTrim Kind = "trim"
 	// KindLoss is a restore or a forced recovery, over by Got.
 	KindLoss Kind = "loss"
 	// KindStuck says that a healed cluster did not do what Note says.
@@ -66,6 +70,7 @@ type Event struct {
 	Timeout     time.Duration `json:"timeout,omitempty"`
 	Nodes       []string      `json:"nodes,omitempty"`
 	Note        string        `json:"note,omitempty"`
+	Trim        *Trim         `json:"trim,omitempty"`
 }
 
 // Error is an error reply.
@@ -117,6 +122,9 @@ func (r *Recorder) Add(e Event) int {
 func (r *Recorder) Watch(nodes ...string) {
 	r.Add(Event{Kind: KindWatch, Sent: r.now(), Nodes: nodes})
 }
+
+// WatchTrims promises that the record will hold every time that a copy has given up history.
+func (r *Recorder) WatchTrims() { r.Add(Event{Kind: KindWatchTrims, Sent: r.now()}) }
 
 // Fault records that nodes or gateways are about to stop, pause or lose a link, and returns
 // the function to call once they run and are connected again.

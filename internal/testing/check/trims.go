@@ -5,7 +5,6 @@ import "slices"
 // Trim is one copy giving up a partition's history. Clients cannot see that, so whoever runs the nodes notes
 // the cause that the node stated, and what was measured outside the node at that moment.
 type Trim struct {
-	At        int64 // by the record's clock
 	Node      string
 	Partition int
 	Through   int64 // the last change given up
@@ -34,25 +33,37 @@ func (t *Trim) justified() bool {
 	return false
 }
 
+func (k *checker) loadTrim(c *call) {
+	if c.Trim == nil {
+		k.violate(RuleRecord, "a trim at %d says nothing of itself", c.Sent)
+		return
+	}
+	k.trims = append(k.trims, c)
+}
+
 // checkTrims verifies each trim's cause. A copy may also fail to find what another has trimmed.
 func (k *checker) checkTrims() {
-	through := map[int]int64{}
-	for _, t := range k.Trims {
-		if t.justified() {
-			through[t.Partition] = max(through[t.Partition], t.Through)
-		} else if t.Cause != CauseLost || t.Through > through[t.Partition] {
-			k.violate(RuleTrim, "history was given up for a cause that did not hold: %+v", t)
+	for _, c := range k.trims {
+		t := c.Trim
+		explains := func(other *call) bool { return other.gaveUp(t.Partition, t.Through, c.got) && other.Trim.justified() }
+		if !t.justified() && (t.Cause != CauseLost || t.Through > 0 && !slices.ContainsFunc(k.trims, explains)) {
+			k.violate(RuleTrim, "at %d history was given up for a cause that did not hold: %+v", c.Got, *t)
 		}
 	}
+}
+
+// gaveUp reports whether a trim may have taken a partition's change by some time.
+func (c *call) gaveUp(partition int, seq, by int64) bool {
+	return c.Trim.Partition == partition && c.Trim.Through >= seq && c.sent <= by
 }
 
 // checkTrimmed requires that a stream which is told "trimmed" at a position wanted a change that had been.
 func (k *checker) checkTrimmed(s *stream, c *call, seq int64) {
 	// After a restore or a forced recovery, one sequence can stand for two changes.
-	if !k.TrimsKnown || k.lossEnded != 0 {
+	if !k.trimsKnown || k.lossEnded != 0 {
 		return
 	}
-	if !slices.ContainsFunc(k.Trims, func(t Trim) bool { return t.Partition == s.partition.id && t.Through > seq && t.At <= c.got }) {
+	if !slices.ContainsFunc(k.trims, func(t *call) bool { return t.gaveUp(s.partition.id, seq+1, c.got) }) {
 		k.violate(RuleTrim, "partition %d: a stream at %d was told \"trimmed\", but no copy had given up the next change", s.partition.id, seq).by(s.call, c)
 	}
 }

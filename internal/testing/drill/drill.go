@@ -63,10 +63,8 @@ func Run(ctx context.Context, o Options, script Script) (err error) {
 			return fmt.Errorf("build with planted faults: %w\n%s", err, out)
 		}
 	}
-	o.Flags = slices.Concat([]string{
-		"--log-format", "json", "--log-level", "debug",
-		"--journal-size", "128MiB", "--workers", strconv.Itoa(max(o.Workers, 1)),
-	}, o.Flags)
+	o.WatchTrims = true
+	o.Flags = slices.Concat([]string{"--journal-size", "128MiB", "--workers", strconv.Itoa(max(o.Workers, 1))}, o.Flags)
 	o.Prepare = func(n *testcluster.Node) {
 		if o.Zones > 0 {
 			n.Flags = append(n.Flags, "--zone", "z"+strconv.Itoa(n.Index%o.Zones))

@@ -72,6 +72,7 @@ func (d *Drill) UnderLoad(ctx context.Context, act func() error) (*Outcome, erro
 	for _, v := range b.Violations() {
 		err = errors.Join(err, fmt.Errorf("the on-sale found %s %d times: %s", v.Kind, v.Count, strings.Join(v.Examples, "; ")))
 	}
+	faults.RecordTrims(d.record, d.Cluster)
 	verdict := check.Check(d.record.Events(), check.Options{})
 	if !verdict.OK() {
 		err = errors.Join(err, errors.New(verdict.String()))

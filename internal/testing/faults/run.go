@@ -2,6 +2,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 
 // Options describe a run.
 type Options struct {
-	// Cluster needs Nodes, Partitions and Dir. The run sets Wired.
+	// Cluster needs Nodes, Partitions and Dir. The run sets Wired and WatchTrims.
 	Cluster  testcluster.Options
 	Workload workload.Config // the run sets Addrs
 	Seed     uint64
@@ -42,6 +43,18 @@ func NewRecorder(source string, uncertainty time.Duration) *check.Recorder {
 	return check.NewRecorder(source, uncertainty, func() int64 { return start.UnixNano() + int64(time.Since(start)) })
 }
 
+// RecordTrims adds every trim of a cluster that watches them to a record, so that the checker verifies their causes.
+func RecordTrims(record *check.Recorder, cluster *testcluster.Cluster) {
+	const logDelay = 2 * time.Second // the most by which a trim may come before its line in the log
+	record.WatchTrims()
+	for _, t := range cluster.Trims() {
+		record.Add(check.Event{Kind: check.KindTrim, Sent: t.Logged.Add(-logDelay).UnixNano(), Got: t.Logged.UnixNano(), Trim: &check.Trim{
+			Node: t.Node, Partition: t.Partition, Through: t.Through, Cause: cmp.Or(t.Cause, check.CauseLost),
+			HistoryBytes: t.HistoryBytes, Budget: t.Budget, BudgetIsDefault: t.BudgetIsDefault, DiskShort: t.DiskShort, DiskLost: t.DiskLost,
+		}})
+	}
+}
+
 // Run starts a cluster, applies faults under load, heals them and returns the record.
 // The error says what the run itself saw go wrong, such as a node that crashed
 // or a cluster that stayed unhealthy. There may be a record to check all the same.
@@ -54,7 +67,7 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 		return nil, errors.New("a run needs a folder and a number of partitions")
 	}
 	r := &run{Options: options, record: NewRecorder("run", 0)}
-	r.Cluster.Wired = true
+	r.Cluster.Wired, r.Cluster.WatchTrims = true, true
 	if r.cluster, err = testcluster.Start(ctx, r.Cluster); err != nil {
 		return nil, err
 	}
@@ -74,6 +87,7 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 		r.Logf("reading back and draining")
 		err = errors.Join(err, load.Finish())
 	}
+	RecordTrims(r.record, r.cluster)
 	return r.record.Events(), err
 }
 

@@ -99,6 +99,7 @@ func (r *run) spoil(kind Kind, n *testcluster.Node, random *rand.Rand) error {
 	case OldDisk:
 		return testcluster.RestoreImage(n, r.image(n))
 	case Corrupt:
+		r.cluster.NoteDamage()
 		where, err := testcluster.FlipBit(n.Dir, random)
 		if err == nil {
 			r.Logf("  flipped a bit in %s", where)

@@ -73,7 +73,6 @@ type cluster struct {
 	load    *workload.Workload
 	record  *check.Recorder
 	epochs  map[epochID]*epoch
-	trims   []check.Trim
 	storm
 }
 
@@ -98,7 +97,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	if err != nil {
 		return err
 	}
-	options := check.Options{Trims: c.trims, TrimsKnown: true}
+	var options check.Options
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ExpirySlack = check.DefaultExpirySlack + r.world.Now()/20
 	}
@@ -162,6 +161,7 @@ func (c *cluster) build() {
 	}
 	c.clients = w.NewMachine("clients").Boot()
 	c.record.Watch(c.addrs...)
+	c.record.WatchTrims()
 	c.every(20*time.Millisecond, func() bool {
 		for _, s := range c.servers {
 			s.supervise()

@@ -197,6 +197,7 @@ func corrupt(c *cluster, s *server) {
 	if c.latent || len(d.Files()) == 0 || !c.mayDamage(s) {
 		return
 	}
+	defer s.noteShrinking(s.historySizes())
 	for range 1 + c.rand.IntN(3) {
 		name := pick(c.run, d.Files()...)
 		if c.oneIn(6) && !strings.HasSuffix(name, ".tmp") {

@@ -46,6 +46,8 @@ type server struct {
 	everDamaged bool
 	// diskShortUntil is when its disk last got its room back, or far ahead while it has none.
 	diskShortUntil time.Duration
+	// wholeSizes has the history files that damage has shortened, and their former sizes.
+	wholeSizes map[string]int64
 }
 
 func (s *server) String() string { return s.Machine.Name() }

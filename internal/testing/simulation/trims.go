@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/baton/internal/replica/partition"
@@ -16,15 +18,13 @@ const trimTime = 10 * time.Second
 // noteTrim gives the checker what it needs to verify a node's statement that a copy has given up history.
 func (c *cluster) noteTrim(s *server, l logLine) {
 	t := check.Trim{
-		At: c.record.Now(), Node: s.Name(), Partition: int(l.number("partition")), Through: int64(l.number("seq")), Cause: check.CauseLost,
-		HistoryBytes: s.Disk().UsedBy("history-"), Budget: c.shape.node.HistoryBudget, BudgetIsDefault: c.shape.node.BudgetIsDefault,
+		Node: s.Name(), Partition: int(l.number("partition")), Through: int64(l.number("seq")), Cause: check.CauseLost,
+		HistoryBytes: s.historyBytes(), Budget: c.shape.node.HistoryBudget, BudgetIsDefault: c.shape.node.BudgetIsDefault,
 		DiskShort: s.diskShortUntil > 0 && c.world.Now() < s.diskShortUntil+trimTime,
 		DiskLost:  c.dataLost || c.badDisk != nil || c.counts["bad disks made good"] > 0,
 	}
 	if l.message == "trimmed a copy" {
-		if t.Cause = l.value("cause").String(); c.badDisk == s && s.node != nil && s.node.Keeper() != nil {
-			t.HistoryBytes = max(t.HistoryBytes, s.node.Keeper().Shelf.Bytes()) // it counts files that have been lost
-		}
+		t.Cause = l.value("cause").String()
 	} else {
 		branch, _ := record.ParseBranchID(l.value("branch").String())
 		donors := c.latest.DonorsOf(record.PartitionID(t.Partition))
@@ -36,5 +36,38 @@ func (c *cluster) noteTrim(s *server, l logLine) {
 			return supply == partition.Supplied
 		})
 	}
-	c.trims = append(c.trims, t)
+	c.record.Add(check.Event{Kind: check.KindTrim, Sent: c.record.Now(), Got: c.record.Now(), Trim: &t})
+}
+
+func (s *server) historySizes() map[string]int64 {
+	sizes := map[string]int64{}
+	for _, name := range s.Disk().Files() {
+		if strings.HasPrefix(name, "history-") {
+			sizes[name] = s.Disk().UsedBy(name)
+		}
+	}
+	return sizes
+}
+
+// noteShrinking remembers the sizes that history files had before some damage made them shorter, or lost them.
+func (s *server) noteShrinking(before map[string]int64) {
+	after := s.historySizes()
+	maps.DeleteFunc(before, func(name string, size int64) bool { return after[name] >= size })
+	maps.Copy(before, s.wholeSizes)
+	s.wholeSizes = before
+}
+
+// historyBytes is the size of the history files as they were written, which is what the node goes by.
+// It knows of a lost file until it restarts, and so at most for as long as its disk counts as bad.
+func (s *server) historyBytes() (bytes int64) {
+	sizes := s.historySizes()
+	for name, whole := range s.wholeSizes {
+		if size, exists := sizes[name]; exists || s.cluster.badDisk == s {
+			sizes[name] = max(size, whole)
+		}
+	}
+	for _, size := range sizes {
+		bytes += size
+	}
+	return bytes
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +35,8 @@ type Options struct {
 	NoInit bool
 	// Wired puts a proxy in every link between nodes, so that links can be cut. Node i is then named node-00<i>.
 	Wired bool
+	// WatchTrims measures each node whenever it gives up history, for Trims. The nodes then log all, as JSON.
+	WatchTrims bool
 
 	// Binary is the program to run. Without it ./cmd/baton is built, with Race and Tags.
 	Binary string
@@ -53,9 +56,11 @@ type Options struct {
 
 // Cluster is a set of nodes. It is safe for concurrent use.
 type Cluster struct {
-	options Options
-	tempDir string
-	network *network
+	options      Options
+	tempDir      string
+	network      *network
+	damaged      atomic.Bool
+	stopWatching func()
 
 	mu              sync.Mutex
 	nodes, gateways []*Node
@@ -101,6 +106,10 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 			return nil, err
 		}
 		c.options.Dir = c.tempDir
+	}
+	if options.WatchTrims {
+		c.options.Flags = slices.Concat(options.Flags, []string{"--log-format", "json", "--log-level", "debug"})
+		c.stopWatching = c.watchTrims()
 	}
 	if err := c.start(ctx, init); err != nil {
 		return nil, errors.Join(fmt.Errorf("start a cluster: %w\n%s", err, c.Logs(20)), c.Close())
@@ -263,6 +272,9 @@ func (c *Cluster) crashes() (err error) {
 
 // Close kills the nodes and cleans up. It reports any node that exited unasked.
 func (c *Cluster) Close() error {
+	if c.stopWatching != nil {
+		c.stopWatching()
+	}
 	for _, n := range c.processes() {
 		n.Kill()
 		if n.releasePorts(); n.proxy != nil {

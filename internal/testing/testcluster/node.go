@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"example.com/baton/internal/cli/local"
@@ -28,7 +29,9 @@ type Node struct {
 
 	cluster      *Cluster
 	releasePorts func()
-	proxy        *proxy // at its peer address, if the cluster is wired
+	proxy        *proxy                   // at its peer address, if the cluster is wired
+	args         atomic.Pointer[[]string] // of its last start
+	trims        trimWatch
 
 	mu      sync.Mutex
 	process *local.Process // nil once its end has been accounted for
@@ -79,6 +82,7 @@ func (n *Node) Restart(ctx context.Context) error {
 	} else {
 		args = slices.Insert(args, 2, "--nodes-per-machine", strconv.Itoa(c.options.Nodes))
 	}
+	n.args.Store(&args)
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Env, cmd.SysProcAttr = c.env(), EndWithParent()
 	process, err := local.Start(cmd, n.Dir)
@@ -105,6 +109,7 @@ func (n *Node) Kill() {
 		<-process.Exited()
 	}
 	n.proxy.shut()
+	n.noteTrims() // before anything is done to its folder
 }
 
 // KillAtOnce kills nodes so that none lives to see another go.
@@ -144,6 +149,7 @@ func (n *Node) pause(frozen bool, sig syscall.Signal) {
 // Wipe kills the node and removes everything in its folder but the log.
 func (n *Node) Wipe() error {
 	n.Kill()
+	n.cluster.NoteDamage()
 	entries, err := os.ReadDir(n.Dir)
 	for _, entry := range entries {
 		if path := filepath.Join(n.Dir, entry.Name()); path != local.LogPath(n.Dir) {
