@@ -116,13 +116,14 @@ func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
 	if g.readBy != 0 && g.tenure == c.tenure && c.lead != nil && c.lead.opened() && g.readBy < c.lead.leaseUntil() {
 		g.readBy = 0
 	}
-	lost := false
+	lost, forgotten := false, false
 	if !g.saved {
 		// The branch is 0 if it has been pruned, or if the copy has been removed.
 		branch := c.log.branchAt(min(g.index, c.log.saved))
 		g.saved = c.log.saved >= g.index && branch == g.branch || c.former.saved >= g.index && c.former.branches.At(g.index) == g.branch
 		g.copies = min(g.copies, uint8(len(c.entry.Set)))
 		lost = branch > g.branch || c.log.saved >= g.index && branch != 0 && branch < g.branch
+		forgotten = !g.saved && c.log.saved >= g.index && branch == 0 // so no wait would tell
 	}
 	until := c.patienceEnds()
 	if c.lead == nil {
@@ -135,7 +136,7 @@ func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
 		return c.refusal()
 	case lost:
 		return Verdict{Outcome: Lost, Active: c.refusal().Active}
-	case now >= until:
+	case now >= until || forgotten && g.wrote:
 		return Verdict{Outcome: Unknown}
 	default:
 		c.waiters = append(c.waiters, waiter{g.index, w})

@@ -122,6 +122,28 @@ func TestDeposedActiveNeverCallsADoubtfulWriteRefused(t *testing.T) {
 	want(t, "the write", w.outcome(), partition.Unknown)
 }
 
+// The reply holds up its connection's later ones, so it must not share the patience of an active that serves.
+func TestAWriteWhoseBranchIsForgottenIsInDoubtAtOnce(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	w := a.write()
+	k.epoch(partmap.Failover, set(b, c))
+	for range 2 {
+		k.settle(b, c)
+		b.write()
+	}
+	k.settle(b, c)
+	b.trim()
+	c.trim()
+	k.epoch(partmap.Fill, set(b, c), a)
+	k.settle(a, b, c)
+	k.epoch(partmap.Grow, set(b, c, a))
+	k.settle(a, b, c)
+	k.epoch(partmap.Failover, set(a, b, c))
+	k.settle(a, b, c)
+	a.wantServing()
+	want(t, "the write", w.outcome(), partition.Unknown)
+}
+
 func TestSavedWriteIsReportedAfterItsCopyIsRemoved(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	w := a.write()
