@@ -144,19 +144,24 @@ func resetGateway(c *cluster, _ *server) {
 	}
 }
 
-// A gateway must hide these faults if they are short, and those of one node for any time if the cluster can spare it.
+// hidden is some faults that a gateway must hide, if they last no longer than this.
+type hidden struct {
+	faults []fault
+	lasts  time.Duration
+}
+
 var (
-	shortFaults   = []fault{kill, cutPower, cutAllPower, killSeveral, stop, pause, isolate, split, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}
-	lastingFaults = []fault{kill, cutPower, stop, pause, isolate, stallDisk, refill, move}
+	interruptions = hidden{[]fault{pause, isolate, split, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}, time.Second}
+	// Restarted nodes outwait any election for a second before they vote, and that is part of the outage.
+	restarts = hidden{[]fault{kill, cutPower, cutAllPower, killSeveral, stop}, 300 * time.Millisecond}
+	// These need a cluster that can spare a node.
+	losses = hidden{[]fault{kill, cutPower, stop, pause, isolate, stallDisk, refill}, 4 * gateway.DefaultTimeout}
 )
 
 func refill(c *cluster, s *server) {
 	wipe(c, s)
 	c.followBadDisk()
 }
-
-// shortFault leaves the rest of a gateway's timeout for the nodes to start and elect a controller.
-const shortFault = gateway.DefaultTimeout / 3
 
 // keepCalm strikes a healthy cluster with one fault at a time, and tells the checker that no client of a gateway may notice.
 func (c *cluster) keepCalm() error {
@@ -169,14 +174,14 @@ func (c *cluster) keepCalm() error {
 	defer c.record.Calm()()
 	for range 3 {
 		spare := slices.DeleteFunc(c.inService(), func(s *server) bool { return c.latest.NodeNamed(s.Name()).Drained })
-		choice, lasts := shortFaults, c.upTo(shortFault)
+		choice := pick(c.run, interruptions, interruptions, restarts)
 		if c.shape.Copies > c.shape.MinCopies && len(spare) >= 3 && c.oneIn(2) {
-			choice, lasts = lastingFaults, 2*gateway.DefaultTimeout
+			choice = losses
 		}
 		c.counts["faults in a calm"]++
 		c.held = true
-		pick(c.run, choice...)(c, pick(c.run, c.inService()...))
-		if err := c.pass(lasts); err != nil {
+		pick(c.run, choice.faults...)(c, pick(c.run, c.inService()...))
+		if err := c.pass(c.upTo(choice.lasts)); err != nil {
 			return err
 		}
 		c.heal()
