@@ -49,33 +49,17 @@ func (s *session) reset([][]byte) bool {
 
 // wait answers WAIT and WAITAOF. A write's own reply already says that it is synced on every
 // member, so they never block: they give the fewest replicas that this connection's writes have had.
-func (s *session) wait(args [][]byte) bool {
-	for _, arg := range args[1 : len(args)-1] {
-		if _, ok := resp.ParseInt(arg); !ok {
-			s.out.Error(command.ErrTextNotInteger)
-			return true
-		}
-	}
-	if _, why := command.ParseTimeout(args[len(args)-1]); why != "" {
-		s.out.Error(why)
-		return true
-	}
+func (s *session) wait([][]byte) bool {
 	if !s.settled() {
 		return false
 	}
-	replicas, local := 0, int64(1)
+	copies := 1
 	if m := s.Map(); m != nil {
-		replicas = m.Copies - 1
+		copies = m.Copies
 	}
-	if replicas = min(replicas, s.fewestCopies-1); s.fewestCopies == 0 {
-		replicas, local = 0, 0 // a write's outcome is unknown
+	if command.AnswerWait(&s.call, min(copies, s.fewestCopies)) {
+		s.waited = true
 	}
-	if len(args) == 4 {
-		s.out.Array(2)
-		s.out.Int(local)
-	}
-	s.out.Int(int64(replicas))
-	s.waited = true
 	return true
 }
 

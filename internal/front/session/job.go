@@ -151,6 +151,8 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 				sweeper.Step(t.Tx)
 				sweeper.Finish(call.Out)
 			}
+		case st.spec.Waits(): // on a link, whose writes are many callers', and may have gone to other nodes
+			command.AnswerWait(call, call.Server.Map().MinCopies)
 		case st.spec.Scope == command.Session:
 			call.Out.OK() // UNWATCH, which EXEC implies
 		case quick && st.spec.Heavy != nil && st.spec.Heavy(call):

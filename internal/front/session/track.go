@@ -273,7 +273,7 @@ func (tr *track) addStep(j *job, args [][]byte) (why string) {
 		}
 	case spec.Scope == command.Sweep && !j.exec && spec.Write == (tr.header.Verb == once.Write):
 	case spec.Scope == command.Local && !spec.NoScript && spec.Name != "select":
-	case spec.Name == "unwatch" && j.exec:
+	case spec.Name == "unwatch" && j.exec, spec.Waits() && !j.exec:
 	default:
 		why = errNotTagged
 	}
