@@ -17,6 +17,8 @@ const (
 	// Input is read ahead of its turn up to readAheadBytes, which shows in time that a client has gone.
 	// Many clients send a whole pipeline before they read a reply, so from those up to maxAheadBytes are taken.
 	readAheadBytes, maxAheadBytes = 16 << 10, 128 << 20
+	// keptInputBytes is the buffer that a busy socket keeps for good, and is not charged for.
+	keptInputBytes = 256 << 10
 	// corkTime is the longest that a reply waits for those of the commands that came with it, so that they share a write.
 	corkTime = 10 * time.Millisecond
 	// stallTime is how long a client may leave a reply unread, or a large request unfinished.
@@ -234,7 +236,7 @@ func (c *client) finish() {
 		deadline = min(deadline, c.head.due)
 	}
 	c.task.RunBy(min(deadline, c.out.shrink(now)))
-	c.charge(c.heldBytes + c.multi.bytes() + cap(c.out.Buf) + c.socket.InputBytes())
+	c.charge(c.heldBytes + c.multi.bytes() + cap(c.out.Buf) + max(0, c.socket.InputBytes()-keptInputBytes))
 }
 
 func (c *client) flush(now host.Instant) error {

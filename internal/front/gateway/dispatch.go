@@ -29,6 +29,7 @@ type step struct {
 var handlers = map[string]func(*client, *step){
 	"multi": (*client).startMulti, "exec": (*client).exec, "discard": (*client).discard,
 	"watch": (*client).watch, "unwatch": (*client).unwatch, "quit": (*client).quit, "reset": (*client).reset,
+	"wait": (*client).wait, "waitaof": (*client).wait,
 	"cluster|follow": func(c *client, _ *step) { command.Actives(&c.call) }, // the map that it shows never changes
 }
 
@@ -75,7 +76,7 @@ func (c *client) mustWait(st *step) bool {
 	case spec.Name == "exec":
 		return c.multi.open && c.multi.request.verb == once.Write && c.waitFor(c.readsAhead(c.account.queueFor(c.anySlot(c.multi.slot()))))
 	case !spec.Write:
-		return false
+		return spec.Scope == command.Session && spec.Waits() && c.waitFor(c.unanswered())
 	case st.badKeys != "" || spec.Scope == command.Sweep:
 		return c.waitFor(c.readsAhead(nil))
 	}
@@ -190,6 +191,15 @@ func (c *client) unreachable() string {
 func (c *client) refuse(text string) {
 	c.count(text)
 	c.out.Error(text)
+}
+
+// wait answers WAIT and WAITAOF. The writes before it have been answered, so they are on as many copies as any node will say.
+func (c *client) wait(st *step) {
+	if c.waited = true; c.doubts {
+		command.AnswerWait(&c.call, 0)
+	} else {
+		c.forward(st)
+	}
 }
 
 func (c *client) quit(*step) {

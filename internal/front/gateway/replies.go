@@ -34,6 +34,8 @@ type replies struct {
 	blocker *request
 	// batchEnded says that the output has the last reply to some commands that came together.
 	batchEnded bool
+	// doubts says that a write has been answered UNKNOWN. It lasts until the first write after a WAIT.
+	doubts, waited bool
 }
 
 func (c *client) hasRoom() bool {
@@ -49,6 +51,8 @@ func (c *client) await(r *request) {
 	r.client, r.proto, r.due = c, uint8(max(c.out.Proto, 2)), c.worker.now.Add(c.worker.cfg.Timeout)
 	if c.pending++; r.verb != once.Write {
 		c.reads++
+	} else if c.waited {
+		c.doubts, c.waited = false, false
 	}
 	c.list(r)
 }
@@ -134,6 +138,7 @@ func (c *client) count(text string) {
 	case c.gone:
 	case strings.HasPrefix(text, "UNKNOWN"):
 		c.worker.counts.unknown.Add(1)
+		c.doubts = true
 	case strings.HasPrefix(text, "UNAVAILABLE"):
 		c.worker.counts.unavailable.Add(1)
 	}

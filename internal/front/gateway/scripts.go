@@ -16,7 +16,7 @@ const (
 )
 
 // noScript takes the place of an unknown script in a transaction, whose other commands still run.
-var noScript = [][]byte{[]byte("EVAL_RO"), []byte("return {err='" + errNoScript + "'}"), []byte("0")}
+var noScript = [][]byte{[]byte("EVAL_RO"), []byte("return {err='ERR No matching script. Please use EVAL.'}"), []byte("0")}
 
 func byHash(name []byte) bool { return command.Is(name, "evalsha") || command.Is(name, "evalsha_ro") }
 
