@@ -186,6 +186,20 @@ func TestALimpingNodeLosesItsRolesUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestSparesStandInForANodeThatStaysSlow(t *testing.T) {
+	f := newFleet(t, 5, 16)
+	f.await("formed", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled })
+	victim := f.nodes[1]
+	victim.machine.Disk().SyncLatency += 120 * ms
+	victim.Keeper().Journal.Probe()
+	if f.run(5 * time.Second); !f.dropped(victim) {
+		t.Fatal("it kept its roles")
+	}
+	f.await("whole without it", 7*time.Second, 100*ms, func(s *admin.Status) bool { return s.Healthy && f.dropped(victim) })
+	victim.machine.Disk().SyncLatency -= 120 * ms
+	f.await("as planned again", 5*time.Second, 100*ms, func(s *admin.Status) bool { return s.Settled })
+}
+
 func TestASuddenQueueUnderLoadChangesNoRoles(t *testing.T) {
 	for _, nodes := range []int{4, 16} {
 		f, controller, _ := busy(t, nodes)
@@ -233,16 +247,19 @@ func TestANodeWhoseSyncsHangSendsClientsOnAndIsNotReady(t *testing.T) {
 
 func TestANodeThatIsSuspectedAgainComesBackAtOnceButLeadsNothing(t *testing.T) {
 	f, controller, victim := busy(t, 4)
-	for range 3 {
+	for _, wait := range []time.Duration{0, 0, 2 * time.Second, 2 * time.Second} { // from the third time it must first stay up
 		f.pause(victim, 400*ms)
 		if !f.dropped(victim) {
 			t.Fatal("it kept its roles")
 		}
-		took := f.timeUntil("it is a replica again", func() bool {
-			return !slices.ContainsFunc(controller.Map().Entries, func(e *partmap.Entry) bool { return len(e.Set) < 3 })
+		took := f.timeUntil("it is being filled", func() bool {
+			return !slices.ContainsFunc(controller.Map().Entries, func(e *partmap.Entry) bool { return len(e.Set)+len(e.Pending) < 3 })
 		})
-		if f.run(time.Second); took > 500*ms {
-			t.Errorf("its partitions had two copies for %v after it was back", took)
+		if took < wait || took > wait+50*ms {
+			t.Errorf("it was taken back after %v, want %v", took, wait)
+		}
+		if f.run(time.Second); slices.ContainsFunc(controller.Map().Entries, func(e *partmap.Entry) bool { return len(e.Set) < 3 }) {
+			t.Error("a second later it is not a replica yet")
 		}
 	}
 	if slices.ContainsFunc(controller.Map().Entries, func(e *partmap.Entry) bool { return e.Active.Node == victim.Self() }) {

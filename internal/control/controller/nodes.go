@@ -107,9 +107,7 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 		name := n.Name
 		n.Profile, n.Boot, n.Down, n.Away, n.Stopping = s.report.Profile, s.boot, false, false, false
 		n.Name, s.downAt, s.accused, s.trial = name, 0, 0, trial{}
-		if s.shunned.until = d.now.Add(d.Timing.Shun[s.shunned.strikes]); !restarted {
-			s.shunned.until = max(s.shunned.until, d.now.Add(d.Timing.StrikeMemory)) // in which it would show if it limps
-		}
+		d.takeBack(s, restarted)
 	case !n.Down && n.ID != d.Self:
 		if why := d.failed(n.ID, s); why != "" {
 			d.Log.Warn("node is down", "peer", n.Name, "cause", why)

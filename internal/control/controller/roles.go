@@ -169,7 +169,7 @@ func (d *draft) planIsMet(p record.PartitionID, e *partmap.Entry, fit []partmap.
 }
 
 // pending lists the planned copies that are not members, and if those cannot bring the
-// partition back to its least number of copies, others that can.
+// partition back to its least number of copies, or one has long been slow, others that can.
 func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (pending []partmap.NodeID) {
 	short := d.m.MinCopies - fit
 	available := func(id partmap.NodeID) bool {
@@ -189,11 +189,12 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (
 			coming++
 		}
 	}
-	if coming >= short {
+	wanted := max(short, min(coming+d.standIns(p, next), d.m.Copies-fit))
+	if coming >= wanted {
 		return pending
 	}
 	for _, id := range slices.Concat(e.Pending, d.spares(p, d.m.Node(next.Active.Node))) {
-		if coming < short && available(id) && !next.Names(id) {
+		if coming < wanted && available(id) && !next.Names(id) {
 			pending, coming = append(pending, id), coming+1
 		}
 	}

@@ -2,10 +2,12 @@ package controller
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
 )
 
 // Laggard is a peer that the reporter finds much slower than its others.
@@ -19,10 +21,12 @@ type Laggard struct {
 //
 // One that was taken for failed may have had only a hiccup, and its partitions are a copy short without it.
 // So it is taken back as a replica at once, and is only shunned: made no active, for longer each time.
-// One that did not keep up, by being slow or by holding a partition up, is kept out of the sets too.
+// One that did not keep up, by being slow, holding a partition up or failing again and again, is kept out of the sets too.
+// If it stays slow for Timing.RebuildAfter, spares stand in for it.
 type standing struct {
 	shunned, keptOut penalty
 	slow             admin.Slowness // as the reports have it now
+	slowSince        host.Instant   // 0 unless the map says that it is slow
 	resignedAt       host.Instant   // when the controller last tried to resign for being slow
 }
 
@@ -40,6 +44,18 @@ func (d *draft) strike(p *penalty) {
 	}
 }
 
+// takeBack sets the penalties of a node that is up again.
+func (d *draft) takeBack(s *nodeState, restarted bool) {
+	const flapping = 2 // strikes, so this was its third failure in a row
+	if s.shunned.until = d.now.Add(d.Timing.Shun[s.shunned.strikes]); restarted {
+		return
+	}
+	s.shunned.until = max(s.shunned.until, d.now.Add(d.Timing.StrikeMemory)) // in which it would show if it limps
+	if s.shunned.strikes >= flapping {
+		s.keptOut.until = max(s.keptOut.until, d.now.Add(d.Timing.Shun[1]))
+	}
+}
+
 // findSlow decides which nodes are slow. A node's own measurements are the second witness against its disk or
 // processor, but a slow link has two ends. If many nodes seem slow they are all overloaded, and moving roles would add to that.
 func (d *draft) findSlow() {
@@ -50,7 +66,7 @@ func (d *draft) findSlow() {
 	slow := 0
 	for _, n := range d.m.Nodes {
 		for _, l := range cmp.Or(d.reportOf(n.ID), &Report{}).Slow {
-			if accused := d.m.Node(l.Node); accused == nil || accused.Boot != l.Boot {
+			if accused := d.m.Node(l.Node); accused == nil || accused.Boot != l.Boot || d.excuses(accused, l.Cause) {
 				continue
 			}
 			witnesses[l.Node]++
@@ -65,6 +81,14 @@ func (d *draft) findSlow() {
 		}
 	}
 	d.resignIfSlow()
+}
+
+// excuses reports whether the controller's own traffic may be what makes a node slow. In a large cluster it
+// can fill a machine's network, and a new controller would only take that to the next machine.
+func (d *draft) excuses(n *partmap.Node, cause admin.Slowness) bool {
+	const large = 16
+	self := d.m.Node(d.Self)
+	return cause == admin.SlowNetwork && len(d.m.Nodes) > large && self != nil && n.Machine == self.Machine
 }
 
 // resignIfSlow leaves the verdict on a slow controller to the next, if one takes over in time. This one might never get it onto its disk.
@@ -96,7 +120,29 @@ func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
 		n.Slow = s.slow
 		d.Log.Warn("node is much slower than its peers", "peer", n.Name, "cause", n.Slow.String())
 	}
+	if d.now < s.keptOut.until {
+		d.again = min(d.again, s.keptOut.until)
+	}
+	if s.slowSince = cmp.Or(s.slowSince, d.now); n.Slow == admin.KeepsUp {
+		s.slowSince = 0
+	}
 	n.Shunned = !n.Down && d.now < max(s.shunned.until, s.keptOut.until)
+}
+
+// standIns counts the spares that a partition lacks for planned nodes that have long been slow. The plan
+// keeps such a node, so that its peers go on watching it, and it gets its copies back when it recovers.
+func (d *draft) standIns(p record.PartitionID, e *partmap.Entry) (lacking int) {
+	for _, id := range d.m.Plan[p] {
+		if since := d.state(id).slowSince; since != 0 && d.now.Sub(since) >= d.Timing.RebuildAfter {
+			lacking++
+		}
+	}
+	for _, m := range e.Set {
+		if !slices.Contains(d.m.Plan[p], m.Node) {
+			lacking--
+		}
+	}
+	return max(lacking, 0)
 }
 
 func (d *draft) keepOut(s *nodeState) {
