@@ -126,21 +126,20 @@ func TestDeposedActiveNeverCallsADoubtfulWriteRefused(t *testing.T) {
 func TestAWriteWhoseBranchIsForgottenIsInDoubtAtOnce(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	w := a.write()
-	k.epoch(partmap.Failover, set(b, c))
-	for range 2 {
+	for range 3 {
+		k.epoch(partmap.Failover, set(b, c))
 		k.settle(b, c)
 		b.write()
+		k.settle(b, c)
 	}
-	k.settle(b, c)
-	b.trim()
-	c.trim()
 	k.epoch(partmap.Fill, set(b, c), a)
 	k.settle(a, b, c)
 	k.epoch(partmap.Grow, set(b, c, a))
 	k.settle(a, b, c)
 	k.epoch(partmap.Failover, set(a, b, c))
 	k.settle(a, b, c)
-	a.wantServing()
+	k.save(a, b, c)
+	a.trim()
 	want(t, "the write", w.outcome(), partition.Unknown)
 }
 
