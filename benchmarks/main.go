@@ -14,6 +14,7 @@ import (
 	"example.com/baton/benchmarks/examples"
 	"example.com/baton/benchmarks/failover"
 	"example.com/baton/benchmarks/follow"
+	"example.com/baton/benchmarks/heavy"
 	"example.com/baton/benchmarks/longlived"
 	"example.com/baton/benchmarks/proxies"
 	"example.com/baton/benchmarks/soak"
@@ -23,7 +24,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "benchmarks", Short: "Measure Baton on clusters of real processes", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), soak.Command(), follow.Command(), examples.Command(), drills.Operations(), drills.Storms(), longlived.Command())
+	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), soak.Command(), heavy.Command(), follow.Command(), examples.Command(), drills.Operations(), drills.Storms(), longlived.Command())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
