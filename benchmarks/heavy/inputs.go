@@ -32,7 +32,9 @@ const (
 var inputs = []input{
 	{
 		name: "seat map script in 100 MB", partitions: 1, connections: 20, history: true,
-		prepare: all(seats, fill(1000, func(tag string, i int) []any { return []any{"SET", tag + strconv.Itoa(i), strings.Repeat("x", 100_000)} })),
+		prepare: all(seats, fill(1000, func(tag string, i int) []any {
+			return []any{"SET", tag + strconv.Itoa(i), strings.Repeat("x", 100_000)}
+		})),
 		request: func(tag string, _ int) []any { return []any{"EVAL_RO", countFreeSeats, 1, tag + "seats"} },
 	},
 	{

@@ -3,7 +3,6 @@ package command
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"iter"
 	"math"
 	"slices"
@@ -17,11 +16,6 @@ import (
 // maxOperandMembers bounds the work of one of them, since a request can name a large set many times.
 const maxOperandMembers = 1 << 26
 
-type member struct {
-	name  []byte
-	score float64
-}
-
 type operand struct {
 	store.Value
 	weight float64
@@ -32,7 +26,7 @@ type operands struct {
 	aggregate func(total, score float64) float64
 }
 
-type setOp func(operands) []member
+type setOp func(operands, *result)
 
 // operands looks up keys that must hold sets or the type t.
 func (c *Call) operands(keys [][]byte, t record.Type) (operands, bool) {
@@ -78,21 +72,26 @@ func (in operands) smallestFirst() {
 	slices.SortStableFunc(in.sets, func(a, b operand) int { return a.Len() - b.Len() })
 }
 
-func union(in operands) (out []member) {
+func union(in operands, out *result) {
 	in.smallestFirst()
-	place := make(map[string]int, in.sets[len(in.sets)-1].Len())
+	largest, total := in.sets[len(in.sets)-1], 0
+	for _, o := range in.sets {
+		total += o.Len()
+	}
+	if !out.expect(largest.Len(), total, nameBytes(largest.Value)) {
+		return
+	}
+	place := make(map[string]int, largest.Len())
 	for _, o := range in.sets {
 		for it := range o.All() {
 			score := zeroIfNaN(o.weigh(it))
 			if i, seen := place[view(it.Name)]; seen {
-				out[i].score = in.aggregate(out[i].score, score)
-			} else {
-				place[view(it.Name)] = len(out)
-				out = append(out, member{it.Name, score})
+				out.members[i].score = in.aggregate(out.members[i].score, score)
+			} else if place[view(it.Name)] = len(out.members); !out.add(member{it.Name, score}) {
+				return
 			}
 		}
 	}
-	return out
 }
 
 func (in operands) common() iter.Seq[member] {
@@ -115,7 +114,11 @@ func (in operands) common() iter.Seq[member] {
 	}
 }
 
-func intersection(in operands) []member { return slices.Collect(in.common()) }
+func intersection(in operands, out *result) {
+	in.smallestFirst()
+	out.expect(0, in.sets[0].Len(), 0)
+	in.common()(out.add)
+}
 
 // countCommon stops at limit, unless that is 0.
 func (in operands) countCommon(limit int64) (n int) {
@@ -127,8 +130,9 @@ func (in operands) countCommon(limit int64) (n int) {
 	return n
 }
 
-func difference(in operands) (out []member) {
+func difference(in operands, out *result) {
 	first := in.sets[0]
+	out.expect(0, first.Len(), 0)
 	// Each other set costs the smaller of its size and the first's: it is either listed or probed.
 	listed, probed := map[string]bool{}, []operand(nil)
 	for _, o := range in.sets[1:] {
@@ -144,32 +148,16 @@ func difference(in operands) (out []member) {
 		if !listed[view(it.Name)] && !slices.ContainsFunc(probed, func(o operand) bool {
 			_, found := o.Get(it.Name)
 			return found
-		}) {
-			out = append(out, member{it.Name, first.weigh(it)})
-		}
-	}
-	return out
-}
-
-// storeMembers replaces key with a set or sorted set, as one change, and answers with its size.
-func (c *Call) storeMembers(key []byte, t record.Type, members []member) {
-	var value []byte
-	for _, m := range members {
-		var score []byte
-		if t == record.SortedSet {
-			score = binary.LittleEndian.AppendUint64(make([]byte, 0, 8), math.Float64bits(plainZero(m.score)))
-		}
-		if value = record.AppendMember(value, record.Member{Name: m.name, Value: score}); len(value) >= record.MaxBytes {
-			c.fail(ErrTextTooLarge)
+		}) && !out.add(member{it.Name, first.weigh(it)}) {
 			return
 		}
 	}
-	if len(members) == 0 {
-		c.Tx.Delete(key)
-	} else {
-		must(c.Tx.Put(key, t, value, 0))
-	}
-	c.count(len(members))
+}
+
+func (c *Call) storeResult(t record.Type, op setOp, in operands) {
+	out := result{storedAs: t}
+	op(in, &out)
+	c.storeMembers(c.Args[1], &out)
 }
 
 // must is for errors that the command has already ruled out.
@@ -222,7 +210,9 @@ func combineSorted(op setOp, weighted bool) func(*Call) {
 		if !ok {
 			return
 		}
-		members := op(in)
+		var out result
+		op(in, &out)
+		members := out.members
 		slices.SortFunc(members, func(a, b member) int {
 			if order := cmp.Compare(a.score, b.score); order != 0 {
 				return order
@@ -244,7 +234,7 @@ func combineSorted(op setOp, weighted bool) func(*Call) {
 func storeSorted(op setOp, weighted bool) func(*Call) {
 	return func(c *Call) {
 		if in, _, ok := c.sortedOperands(2, weighted); ok {
-			c.storeMembers(c.Args[1], record.SortedSet, op(in))
+			c.storeResult(record.SortedSet, op, in)
 		}
 	}
 }

@@ -174,10 +174,46 @@ func (c *Call) writeRandom(v store.Value, n int, withValues bool) {
 type scanOptions struct {
 	count    int
 	pattern  []byte // nil for all
+	glob     *glob  // of the pattern, once it is needed
 	typeName []byte // nil for all
 }
 
-func (o *scanOptions) wants(name []byte) bool { return o.pattern == nil || matches(o.pattern, name) }
+func (o *scanOptions) wants(name []byte) bool {
+	if o.pattern != nil && o.glob == nil {
+		o.glob = compileGlob(o.pattern)
+	}
+	return o.glob == nil || o.glob.matches(name)
+}
+
+// size is that of looking at so many members, of so many bytes in all.
+func (o *scanOptions) size(members, bytes int) int {
+	const globStepsPerMember = 64
+	if o.pattern == nil {
+		return members + bytes/bytesPerMember
+	}
+	return members + bytes*globWords(o.pattern)/globStepsPerMember
+}
+
+// scanSize is for HSCAN, SSCAN and ZSCAN.
+func scanSize(c *Call) int {
+	o, v := scanOptions{count: defaultScanCount}, c.Tx.Get(c.Args[1])
+	for i := 3; i+1 < len(c.Args); i += 2 {
+		if Is(c.Args[i], "match") {
+			o.pattern = c.Args[i+1]
+		} else if n, ok := resp.ParseInt(c.Args[i+1]); ok {
+			o.count = int(n)
+		}
+	}
+	if o.count = max(0, min(o.count, v.Len())); v.Len() <= wholeScanMembers {
+		o.count = v.Len()
+	}
+	if o.count == 0 || v.Type() == record.String || v.Type() == record.List {
+		return 0
+	}
+	return o.size(o.count, o.count*(v.EncodedBytes()/v.Len()))
+}
+
+const defaultScanCount = 10
 
 func (c *Call) cursor(arg []byte) (uint64, bool) {
 	n, err := strconv.ParseUint(view(arg[:min(len(arg), 32)]), 10, 64)
@@ -185,7 +221,7 @@ func (c *Call) cursor(arg []byte) (uint64, bool) {
 }
 
 func (c *Call) scanOptions(args [][]byte, takesType bool) (o scanOptions, ok bool) {
-	for o.count = 10; len(args) > 0; args = args[2:] {
+	for o.count = defaultScanCount; len(args) > 0; args = args[2:] {
 		switch {
 		case len(args) < 2:
 			return o, c.fail(ErrTextSyntax)

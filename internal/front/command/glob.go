@@ -1,8 +1,11 @@
 package command
 
-import "bytes"
+import (
+	"bytes"
+	"strings"
+)
 
-// maxPatternBytes bounds a pattern, since matching a name can cost the product of their lengths.
+// maxPatternBytes bounds a pattern, since matching a name costs more the longer the pattern is.
 const maxPatternBytes = 1024
 
 func (c *Call) checkPattern(pattern []byte) bool {
@@ -11,32 +14,69 @@ func (c *Call) checkPattern(pattern []byte) bool {
 
 // matchesFolded matches a lower-case name in any case.
 func matchesFolded(pattern []byte, name string) bool {
-	return len(pattern) <= maxPatternBytes && matches(bytes.ToLower(pattern), []byte(name))
+	return len(pattern) <= maxPatternBytes && compileGlob(bytes.ToLower(pattern)).matches([]byte(name))
 }
 
-// matches reports whether name fits a Redis pattern of *, ?, [sets] and \escapes.
-// Only the latest star is ever retried, so no pattern takes exponential time.
-func matches(pattern, name []byte) bool {
-	if len(name) == 0 {
-		return len(pattern) == 0 || string(pattern) == "*"
-	}
-	var afterStar, retry []byte
-	for len(name) > 0 {
-		if len(pattern) > 0 && pattern[0] == '*' {
-			if pattern = pattern[1:]; len(pattern) == 0 {
-				return true
+// glob is a Redis pattern of *, ?, [sets] and \escapes.
+//
+// It follows all ways of matching at once: bit i of its state says that the first i items other than stars have
+// matched. So a byte of a name costs one step for each 64 items. Retrying from the latest star would cost one for each item.
+type glob struct {
+	items, words int
+	accepts      []uint64 // for each byte, the states that it moves on by one
+	stars        []uint64 // the states that any byte keeps
+	matchesEmpty bool
+}
+
+const maxGlobWords = maxPatternBytes/64 + 1
+
+func globWords(pattern []byte) int { return len(pattern)/64 + 1 }
+
+func compileGlob(pattern []byte) *glob {
+	words := globWords(pattern)
+	g := &glob{words: words, accepts: make([]uint64, 256*words), stars: make([]uint64, words), matchesEmpty: len(pattern) == 0 || string(pattern) == "*"}
+	for len(pattern) > 0 {
+		word, bit := g.items/64, uint64(1)<<(g.items%64)
+		if pattern[0] == '*' {
+			g.stars[word], pattern = g.stars[word]|bit, pattern[1:]
+			continue
+		}
+		from, to := int(pattern[0]), int(pattern[0])
+		if strings.IndexByte(`?[\`, pattern[0]) >= 0 {
+			from, to = 0, 255
+		}
+		var rest []byte
+		for c, ok := from, false; c <= to; c++ {
+			if rest, ok = matchByte(pattern, byte(c)); ok {
+				g.accepts[c*words+word] |= bit
 			}
-			afterStar, retry = pattern, name
-		} else if rest, ok := matchByte(pattern, name[0]); ok {
-			pattern, name = rest, name[1:]
-		} else if afterStar != nil {
-			retry = retry[1:]
-			pattern, name = afterStar, retry
-		} else {
+		}
+		pattern, g.items = rest, g.items+1
+	}
+	return g
+}
+
+func (g *glob) matches(name []byte) bool {
+	if len(name) == 0 {
+		return g.matchesEmpty
+	}
+	room := [maxGlobWords]uint64{1}
+	state, lastWord, last := room[:g.words], g.items/64, uint64(1)<<(g.items%64)
+	for _, c := range name {
+		if state[lastWord]&g.stars[lastWord]&last != 0 {
+			return true
+		}
+		var carry, alive uint64
+		for i, accepted := range g.accepts[int(c)*g.words:][:g.words] {
+			moved := state[i] & accepted
+			state[i], carry = moved<<1|carry|state[i]&g.stars[i], moved>>63
+			alive |= state[i]
+		}
+		if alive == 0 {
 			return false
 		}
 	}
-	return len(bytes.TrimLeft(pattern, "*")) == 0
+	return state[lastWord]&last != 0
 }
 
 // matchByte matches c against the pattern's first item, and returns what follows that.

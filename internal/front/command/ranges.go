@@ -187,10 +187,14 @@ func (f rangeForm) remove(c *Call) {
 
 func (f rangeForm) store(c *Call) {
 	if s, ok := f.selected(c); ok {
-		members := make([]member, 0, s.to-s.from)
-		for it := range s.Range(s.from, s.to) {
-			members = append(members, member{it.Name, it.Score()})
+		out := result{storedAs: record.SortedSet}
+		if out.expect(s.to-s.from, s.to-s.from, 0) {
+			for it := range s.Range(s.from, s.to) {
+				if !out.add(member{it.Name, it.Score()}) {
+					break
+				}
+			}
 		}
-		c.storeMembers(c.Args[1], record.SortedSet, members)
+		c.storeMembers(c.Args[1], &out)
 	}
 }

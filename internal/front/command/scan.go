@@ -22,6 +22,12 @@ type scanner struct {
 	began       uint64
 	found       resp.Writer
 	foundCount  int
+	seen        []seenKey // in the step at hand
+}
+
+type seenKey struct {
+	name []byte
+	typ  record.Type
 }
 
 const (
@@ -59,13 +65,26 @@ func scan(c *Call) Sweeper {
 	return s
 }
 
+// Step looks at fewer keys if they are long, since it holds the partition's lock.
 func (s *scanner) Step(tx *store.Tx) {
-	s.stepped(tx.Scan(s.cursor, min(s.count, keysPerStep), func(key []byte, t record.Type) {
-		if s.count--; (s.typeName == nil || Is(s.typeName, t.String())) && s.wants(key) {
-			s.found.Bulk(key)
+	var next uint32
+	for count := min(s.count, keysPerStep); ; {
+		bytes := 0
+		s.seen = s.seen[:0]
+		next = tx.Scan(s.cursor, count, func(key []byte, t record.Type) { s.seen, bytes = append(s.seen, seenKey{key, t}), bytes+len(key) })
+		size := s.size(len(s.seen), bytes)
+		if size <= heavySize || count == 1 {
+			break
+		}
+		count = max(1, min(count/2, len(s.seen)*heavySize/size))
+	}
+	for _, k := range s.seen {
+		if s.count--; (s.typeName == nil || Is(s.typeName, k.typ.String())) && s.wants(k.name) {
+			s.found.Bulk(k.name)
 			s.foundCount++
 		}
-	}))
+	}
+	s.stepped(next)
 }
 
 func (s *scanner) stepped(cursor uint32) {

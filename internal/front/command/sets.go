@@ -80,6 +80,7 @@ func spop(c *Call) {
 	if !ok {
 		return
 	}
+	start := len(c.Out.Buf)
 	if n = min(n, v.Len()); given {
 		c.Out.Set(n)
 	} else if n == 0 {
@@ -88,6 +89,11 @@ func spop(c *Call) {
 	if n == v.Len() {
 		c.names(v.All())
 		c.Tx.Delete(c.Args[1])
+		return
+	}
+	if n*(v.EncodedBytes()/v.Len()) >= record.MaxBytes {
+		c.Out.Buf = c.Out.Buf[:start]
+		c.fail(ErrTextTooLarge)
 		return
 	}
 	names := make([][]byte, n)
@@ -102,7 +108,9 @@ func spop(c *Call) {
 func combineSets(op setOp) func(*Call) {
 	return func(c *Call) {
 		if in, ok := c.operands(c.Args[1:], record.Set); ok {
-			members := op(in)
+			var out result
+			op(in, &out)
+			members := out.members
 			c.Out.Set(len(members))
 			for _, m := range members {
 				c.Out.Bulk(m.name)
@@ -115,7 +123,7 @@ func combineSets(op setOp) func(*Call) {
 func storeSets(op setOp) func(*Call) {
 	return func(c *Call) {
 		if in, ok := c.operands(c.Args[2:], record.Set); ok {
-			c.storeMembers(c.Args[1], record.Set, op(in))
+			c.storeResult(record.Set, op, in)
 		}
 	}
 }

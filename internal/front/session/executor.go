@@ -5,10 +5,10 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
-	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/keeper"
 	"example.com/baton/internal/storage/record"
@@ -33,6 +33,9 @@ type executor struct {
 	busy bool
 	// busyOn is the copy that the work is running on, if it is a job with keys.
 	busyOn *partition.Copy
+	// awaitsThread says that it is in line for an offer, which is set only while it is being made.
+	awaitsThread bool
+	offer        *offer
 	// working is the memory of the job that is running, and lacks what it has been refused.
 	working allowance.Claim
 	lacks   int
@@ -69,7 +72,7 @@ func (x *executor) locate(k *keeper.Keeper, p record.PartitionID) (*partition.Co
 // attempt runs a job on a copy and queues its reply, unless the verdict says otherwise.
 //
 // Short jobs run here, under the partition's lock if they are plain commands. One that turns
-// out long is undone, and run again on another thread with the partition marked busy.
+// out long is undone, and run again on another thread with the keys lent to it (long.go).
 func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 	if v, waits := x.awaitRoom(); waits {
 		return v
@@ -81,7 +84,7 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 	if x.op.slow {
 		t = &partition.Txn{}
 	}
-	if v := c.Begin(t, j.slot, writes, &x.request); v.Outcome != partition.Go || j.numbered != nil && !x.takeTurn(j, t) {
+	if v := x.begin(t, c, j, writes, plain); v.Outcome != partition.Go || j.numbered != nil && !x.takeTurn(j, t) {
 		return v
 	}
 	if grows && t.Full != partition.NoLimit {
@@ -107,7 +110,7 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 	case x.op.slow:
 		t.Detach()
 		x.busyOn = c
-		x.runElsewhere(j.clone(), t, writes)
+		x.runElsewhere(x.offer.accept, j.clone(), t, writes)
 		return partition.Verdict{}
 	default:
 		if !plain {
@@ -145,45 +148,12 @@ func (x *executor) runKeyless(j *job) (done bool) {
 		return x.runKeyless(j)
 	case errors.Is(err, command.ErrOverBudget):
 		x.out.Buf = x.out.Buf[:start]
-		x.runElsewhere(j.clone(), nil, false)
+		x.runElsewhere(x.in(scheduler.Command), j.clone(), nil, false)
 	case err != nil:
 		x.out.Buf = x.out.Buf[:start]
 		x.out.Error(jobError(err))
 	}
 	return true
-}
-
-func (x *executor) runElsewhere(j *job, t *partition.Txn, writes bool) {
-	client := x.client
-	if j.tagged {
-		client = client.Fork() // other tracks go on using it
-	}
-	x.offload(x.host.Go, func(out *resp.Writer) func() {
-		var g partition.Gate
-		err := x.runMetered(j, &command.Call{Out: out, Client: client, Server: x.Server}, t, command.FullSteps)
-		if t != nil {
-			err = j.finish(t, true, err, out.Buf, &g)
-		}
-		if err != nil {
-			out.Buf = out.Buf[:0]
-		}
-		retry := func() { x.continueWith(func() bool { return x.owner.retry(j) }) }
-		switch {
-		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errOnlyExpired), errors.Is(err, errNoRoom):
-			return retry
-		case err != nil && j.numbered != nil:
-			j.fail(jobError(err))
-			return retry
-		case err != nil:
-			out.Error(jobError(err))
-		case t != nil:
-			return func() {
-				x.request.Now = x.host.Now()
-				x.hold(&g, x.replyStart, writes).watched = j.watched
-			}
-		}
-		return nil
-	})
 }
 
 // watchKeys starts to watch keys of one slot, if the verdict is Go. What it tells needs no gate: if the commit fails, so will the watches.

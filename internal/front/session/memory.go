@@ -126,7 +126,7 @@ func (s *session) account() {
 
 // endWork gives back the memory of a job that is not running. Its reply has been counted elsewhere by now.
 func (x *executor) endWork() {
-	if !x.busy {
+	if !x.busy && !x.awaitsThread {
 		x.working.Settle(0)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/scheduler"
 )
 
 // operation is the request that an executor is working on.
@@ -61,10 +62,15 @@ func (x *executor) parked() bool { return x.op.step != nil && !x.op.listens }
 // offload has another thread do some work, which writes its reply to out and returns what
 // is then to be done on the worker, if anything.
 func (x *executor) offload(start func(func()), work func(out *resp.Writer) (then func())) {
+	x.schedule(func(f func(*scheduler.Job)) { start(func() { f(nil) }) }, func(_ *scheduler.Job, out *resp.Writer) func() { return work(out) })
+}
+
+// schedule is offload to one of the scheduler's threads.
+func (x *executor) schedule(start func(func(*scheduler.Job)), work func(*scheduler.Job, *resp.Writer) (then func())) {
 	x.busy = true
 	out := &resp.Writer{Proto: x.out.Proto}
-	start(func() {
-		then := work(out)
+	start(func(thread *scheduler.Job) {
+		then := work(thread, out)
 		x.worker.Do(func() {
 			x.busy, x.busyOn, x.replyStart, x.out.Proto = false, nil, len(x.out.Buf), out.Proto
 			if x.adopt(out.Buf); then != nil {

@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -151,9 +152,9 @@ func (w *sweep) offload() (done bool) {
 	x := w.x
 	x.offload(x.host.Go, func(*resp.Writer) func() {
 		defer w.forwarder.close()
-		for t := new(partition.Txn); w.more && w.failure.Outcome == partition.Go; {
-			now := x.host.Now()
-			v := w.step(t, &partition.Request{Now: now, NowMs: x.ClockMs(now), Waker: x.task})
+		for w.more && w.failure.Outcome == partition.Go {
+			var v partition.Verdict
+			x.Scheduler.Run(scheduler.Command, func(thread *scheduler.Job) { v = w.stepOn(thread) })
 			if w.forwards(v) {
 				v = w.forward(v.Active)
 			}
@@ -168,6 +169,15 @@ func (w *sweep) offload() (done bool) {
 		return func() { x.op.since = 0 }
 	})
 	return false
+}
+
+// stepOn takes steps here for as long as their verdict is Go.
+func (w *sweep) stepOn(thread *scheduler.Job) (v partition.Verdict) {
+	for t := new(partition.Txn); w.more && v.Outcome == partition.Go; thread.Step(0) {
+		now := w.x.host.Now()
+		v = w.step(t, &partition.Request{Now: now, NowMs: w.x.ClockMs(now), Waker: w.x.task, Overdue: true})
+	}
+	return v
 }
 
 // sweep runs a command over the node's partitions, or only one.

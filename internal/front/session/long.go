@@ -1,0 +1,123 @@
+package session
+
+// A job that is too long for its worker runs on one of the scheduler's threads.
+//
+// It needs both a thread and its partition's keys, and must not hold the keys while it waits for a
+// thread: with hundreds of long jobs in line, that would stop short commands for seconds. So it waits as a parked
+// operation that has begun nothing. When the thread has come and has reserved the keys, it offers both to the
+// worker. The operation then begins as any other does, and hands the running of the job back to the thread.
+// If the operation has ended meanwhile, the offer simply lapses.
+
+import (
+	"errors"
+	"time"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/scheduler"
+	"example.com/baton/internal/replica/partition"
+)
+
+// overdueTime is how long a command competes for a partition's keys before it is owed a turn.
+const overdueTime = time.Millisecond
+
+// offer is a thread, and the keys of a copy.
+type offer struct {
+	copy   *partition.Copy
+	ticket *partition.Ticket
+	work   func(*scheduler.Job) // set if it is accepted
+}
+
+func (o *offer) accept(work func(*scheduler.Job)) { o.work = work }
+
+// begin starts a job's Txn, if the verdict is Go. Waiting for a thread uses up none of the operation's patience.
+func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, plain bool) partition.Verdict {
+	r := x.request
+	r.Borrows, r.Overdue = !plain, x.op.since != 0 && r.Now.Sub(x.op.since) >= overdueTime
+	switch o := x.offer; {
+	case !x.op.slow:
+	case o != nil && o.copy == c:
+		r.Ticket = o.ticket
+	default:
+		if v := c.Admission(&r); v.Outcome != partition.Go {
+			return v
+		}
+		x.askForThread(c)
+		x.op.since = 0
+		return partition.Verdict{Outcome: partition.Wait, Until: host.Never}
+	}
+	return c.Begin(t, j.slot, writes, &r)
+}
+
+func (x *executor) askForThread(c *partition.Copy) {
+	if x.awaitsThread {
+		return
+	}
+	x.awaitsThread = true
+	x.Scheduler.GoInLane(scheduler.Command, c, func(thread *scheduler.Job) {
+		o, answered := &offer{copy: c}, x.host.NewSignal()
+		thread.Wait(func() {
+			o.ticket = c.Reserve()
+			x.worker.Do(func() {
+				x.awaitsThread, x.offer = false, o
+				x.owner.run()
+				x.offer = nil
+				o.ticket.End()
+				answered.Notify()
+			})
+			answered.Wait(host.Forever)
+		})
+		if o.work != nil {
+			o.work(thread)
+		}
+	})
+}
+
+// in returns a way to start work in a class of the scheduler's.
+func (x *executor) in(class scheduler.Class) func(func(*scheduler.Job)) {
+	return func(work func(*scheduler.Job)) { x.Scheduler.Go(class, work) }
+}
+
+func (x *executor) runElsewhere(start func(func(*scheduler.Job)), j *job, t *partition.Txn, writes bool) {
+	client := x.client
+	if j.tagged {
+		client = client.Fork() // other tracks go on using it
+	}
+	x.schedule(start, func(thread *scheduler.Job, out *resp.Writer) func() {
+		j.thread = thread
+		var g partition.Gate
+		err := x.runMetered(j, &command.Call{Out: out, Client: client, Server: x.Server}, t, command.FullSteps)
+		if t != nil {
+			err = j.finish(t, true, err, out.Buf, &g)
+		}
+		if err != nil {
+			out.Buf = out.Buf[:0]
+		}
+		retry := func() { x.continueWith(func() bool { return x.owner.retry(j) }) }
+		switch {
+		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errOnlyExpired), errors.Is(err, errNoRoom):
+			return retry
+		case err != nil && j.numbered != nil:
+			j.fail(jobError(err))
+			return retry
+		case err != nil:
+			out.Error(jobError(err))
+		case t != nil:
+			return func() {
+				x.request.Now = x.host.Now()
+				x.hold(&g, x.replyStart, writes).watched = j.watched
+			}
+		}
+		return nil
+	})
+}
+
+// pause comes between a script's steps, and reports whether it is cancelled. A script rests only once it has
+// proved very long, since its partition waits meanwhile. The next job pays for a shorter one.
+func pause(thread *scheduler.Job, t *partition.Txn) (cancelled bool) {
+	if thread.Old() {
+		thread.Step(0)
+	}
+	return t != nil && t.Cancelled()
+}
