@@ -116,7 +116,20 @@ func outsideSpan(c *Call) int {
 // byOffset is for SETRANGE, which can make a long string from a short request.
 func byOffset(c *Call) int {
 	offset, _ := resp.ParseInt(c.Args[2])
-	return wholeKey(c) + int(max(0, min(offset, store.MaxValueBytes)))/bytesPerMember
+	return overwriteSize(c.Tx.Get(c.Args[1]), int(max(0, min(offset, store.MaxValueBytes))), c.Args[3])
+}
+
+// byEnd is for APPEND.
+func byEnd(c *Call) int {
+	v := c.Tx.Get(c.Args[1])
+	return overwriteSize(v, len(v.Bytes()), c.Args[2])
+}
+
+func overwriteSize(v store.Value, offset int, part []byte) int {
+	if v.OverwritesInPlace(offset, len(part)) {
+		return len(part) / bytesPerMember
+	}
+	return max(len(v.Bytes()), offset+len(part)) / bytesPerMember
 }
 
 // byPayload is for RESTORE, whose members may be as short as two bytes.

@@ -289,7 +289,7 @@ func incrByFloat(c *Call) {
 
 func appendString(c *Call) {
 	if v, ok := c.str(); ok {
-		c.overwrite(v, int64(v.Len()), c.Args[2])
+		c.overwrite(int64(v.Len()), c.Args[2])
 	}
 }
 
@@ -301,20 +301,17 @@ func setRange(c *Call) {
 	if v, ok := c.str(); ok && len(c.Args[3]) == 0 {
 		c.count(v.Len())
 	} else if ok {
-		c.overwrite(v, offset, c.Args[3])
+		c.overwrite(offset, c.Args[3])
 	}
 }
 
-func (c *Call) overwrite(v store.Value, offset int64, part []byte) {
+func (c *Call) overwrite(offset int64, part []byte) {
 	if offset > int64(store.MaxValueBytes-len(part)) {
 		c.fail(errValueTooLong)
 		return
 	}
-	value := make([]byte, max(v.Len(), int(offset)+len(part)))
-	copy(value, v.Bytes())
-	copy(value[offset:], part)
-	c.Tx.SetString(c.Args[1], value, v.Deadline())
-	c.count(len(value))
+	length, _ := c.Tx.Overwrite(c.Args[1], int(offset), part) // str has checked the type
+	c.count(length)
 }
 
 func getRange(c *Call) {

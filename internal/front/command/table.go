@@ -23,7 +23,7 @@ func table() []group {
 	)
 	return []group{
 		{"string", "Strings", []*Spec{
-			grows("APPEND key value", 3, appendString, "Adds to the end of a string.").sized(wholeKey),
+			grows("APPEND key value", 3, appendString, "Adds to the end of a string.").sized(byEnd),
 			grows("DECR key", 2, decr, "Subtracts one from an integer."),
 			grows("DECRBY key decrement", 3, decrBy, "Subtracts from an integer."),
 			trims("DELIFEQ key value", 3, delIfEq, "Deletes a string if it has this value."),

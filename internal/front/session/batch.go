@@ -65,8 +65,9 @@ func (f *feed) count(body []byte, skip int) (all, wanted int) {
 	return all, wanted
 }
 
-// changes writes an event for the whole records of e that fit, and moves the feed past them.
-func (b *batch) changes(f *feed, e *partition.Extent) {
+// changes writes an event for the whole records of e that fit, and moves the feed past them. It stops before one with
+// an op that the feed does not accept. If it reports false, e now starts with that record and nothing was written.
+func (b *batch) changes(f *feed, e *partition.Extent) (accepted bool) {
 	// A stream may start in the middle of a piece or of a record, so each record is measured first.
 	const encodedBytes = 80 // that a change gains as a reply
 	rest, seq, total, wantedBytes := e.Run, f.seq, 0, 0
@@ -90,22 +91,34 @@ func (b *batch) changes(f *feed, e *partition.Extent) {
 		rest = after
 	}
 	if b.read += len(e.Run) - len(rest); seq == f.seq {
-		return
+		return true
 	}
+	start, from := len(b.out.Buf), f.seq
 	b.makeRoom(wantedBytes)
 	b.event(f, "changes", e.Branch, seq)
 	b.out.Array(total)
 	whole := false // the feed wants all of the next record, so its changes need no counting
+	index, offset := e.First, 0
 	for r := range e.Run[:len(e.Run)-len(rest)].All() {
 		if r.Seq() > f.seq {
-			b.record(f, r, whole)
+			if !b.record(f, r, whole) { // so seldom that it is cheaper to start again than to look first
+				b.out.Buf, b.events = b.out.Buf[:start], b.events-1
+				if f.seq == from {
+					f.next, e.First, e.Run = index, index, e.Run[offset:]
+					return false
+				}
+				f.seq = from
+				return b.changes(f, &partition.Extent{First: e.First, Last: index - 1, Branch: e.Branch, Run: e.Run[:offset]})
+			}
 			whole = len(f.prefixes) == 0
 		}
+		index, offset = index+1, offset+len(r)
 	}
 	f.branch = e.Branch
+	return true
 }
 
-func (b *batch) record(f *feed, r record.Record, whole bool) {
+func (b *batch) record(f *feed, r record.Record, whole bool) (accepted bool) {
 	first, wanted := f.seq+1, int(r.Seq()-f.seq)
 	if !whole {
 		all, _ := f.count(r.Body(), 0)
@@ -115,11 +128,14 @@ func (b *batch) record(f *feed, r record.Record, whole bool) {
 	var c record.Change
 	for body, seq := r.Body(), first; wanted > 0; seq++ {
 		if body, _ = c.Cut(body); seq > f.seq && f.wants(&c) {
-			wanted--
+			if wanted--; !f.accepts.Has(c.Op) {
+				return false
+			}
 			b.change(&c, seq, r.TimeMs(), wanted == 0)
 		}
 	}
 	f.seq = r.Seq()
+	return true
 }
 
 func (b *batch) snapshot(f *feed, branch record.BranchID, base *history.Base, block []byte) {
@@ -146,7 +162,11 @@ func (b *batch) change(c *record.Change, seq record.Seq, timeMs int64, last bool
 	case record.None:
 		out.Null()
 	case record.String:
-		out.Bulk(c.Value)
+		if c.Op == record.Overwrite {
+			b.overwriting(c)
+		} else {
+			out.Bulk(c.Value)
+		}
 	case record.List:
 		b.elements(c)
 	default:
@@ -165,6 +185,13 @@ func (b *batch) timeOfDay(ms int64) int64 {
 		return ms
 	}
 	return max(1, min(ms, math.MaxInt64+min(b.skewMs, 0))-b.skewMs)
+}
+
+func (b *batch) overwriting(c *record.Change) {
+	o, _ := record.ParseOverwriting(c.Value)
+	b.out.Array(2)
+	b.out.Int(int64(o.Offset))
+	b.out.Bulk(o.Part)
 }
 
 func (b *batch) elements(c *record.Change) {

@@ -144,7 +144,7 @@ func (s *session) describe(d *partition.Description) {
 	}
 }
 
-func (s *session) parseOpen(w *words) (q partition.StreamRequest, prefixes [][]byte) {
+func (s *session) parseOpen(w *words) (q partition.StreamRequest, prefixes [][]byte, accepts record.Ops) {
 	switch word := w.next(); {
 	case command.Is(word, "start"):
 	case command.Is(word, "now"):
@@ -172,6 +172,8 @@ func (s *session) parseOpen(w *words) (q partition.StreamRequest, prefixes [][]b
 			q.Resync = true
 		case command.Is(word, "prefix"):
 			prefixes = w.prefix(prefixes)
+		case command.Is(word, "accept"):
+			accepts = accepts.With(w.next()) // an op of a later release is never sent, so naming one is harmless
 		case command.Is(word, "owner"):
 			q.Name, q.Owner = w.name(), w.number()
 		default:
@@ -181,18 +183,22 @@ func (s *session) parseOpen(w *words) (q partition.StreamRequest, prefixes [][]b
 	if q.Name != "" {
 		q.Filter = record.NewFilter(prefixes, q.Resync)
 	}
-	return q, prefixes
+	return q, prefixes, accepts
 }
 
 func (s *session) changesOpen(args [][]byte) bool {
 	w := &words{rest: args[1:]}
 	p := w.number()
-	q, prefixes := s.parseOpen(w)
+	q, prefixes, accepts := s.parseOpen(w)
 	c, slot, done := s.target(p, w)
 	if c == nil {
 		return done
 	}
 	r := s.streams()
+	if why := r.refusal(c.ID(), &q, accepts); why != "" {
+		s.out.Error(why)
+		return true
+	}
 	stream, o, v, err := c.OpenStream(&q, r.ready, &s.request)
 	if v.Outcome != partition.Go {
 		return s.turnAway(v, c.ID(), slot)
@@ -214,7 +220,7 @@ func (s *session) changesOpen(args [][]byte) bool {
 	}
 	h.then = func(given bool) {
 		if given {
-			r.open(c, stream, o, prefixes)
+			r.open(c, stream, o, prefixes, accepts)
 		} else {
 			stream.Close()
 		}

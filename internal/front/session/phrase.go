@@ -18,7 +18,7 @@ type phrase struct {
 
 func (p *phrase) append(b []byte) []byte { return append(b, p.text[:]...)[:len(b)+p.size] }
 
-var opWords, typeWords = phrases(record.Clear), phrases(record.List)
+var opWords, typeWords = phrases(record.LastOp), phrases(record.List)
 
 func phrases[T interface {
 	~uint8

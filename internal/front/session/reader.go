@@ -33,13 +33,14 @@ const (
 
 // reader is a connection's streams. It holds their positions, and no changes.
 type reader struct {
-	disk    host.Disk
-	ready   *partition.Ready[*partition.Stream]
-	woken   []*partition.Stream
-	feeds   map[record.PartitionID]*feed
-	queue   []*feed // those that may have something, in turn
-	starved []*feed // those that have left it for want of memory
-	claim   allowance.Claim
+	disk     host.Disk
+	ready    *partition.Ready[*partition.Stream]
+	woken    []*partition.Stream
+	feeds    map[record.PartitionID]*feed
+	queue    []*feed // those that may have something, in turn
+	starved  []*feed // those that have left it for want of memory
+	claim    allowance.Claim
+	impasses map[record.PartitionID]impasse
 
 	until     host.Instant // when the waiting READ is due
 	limit     int
@@ -58,6 +59,7 @@ type feed struct {
 	copy      *partition.Copy
 	epoch     record.Epoch
 	prefixes  [][]byte
+	accepts   record.Ops
 	queued    bool
 	needs     int // the size of its next record or block, if that has not fitted into a batch
 
@@ -79,15 +81,16 @@ type feed struct {
 func (s *session) streams() *reader {
 	if s.reader == nil {
 		s.reader = &reader{disk: s.host.Disk(), ready: partition.NewReady[*partition.Stream](s.task), feeds: map[record.PartitionID]*feed{}}
+		s.reader.impasses = map[record.PartitionID]impasse{}
 		s.reader.claim = s.allowance.Claim(allowance.Batches, s.task)
 	}
 	return s.reader
 }
 
-func (r *reader) open(c *partition.Copy, stream *partition.Stream, o *partition.Opened, prefixes [][]byte) {
+func (r *reader) open(c *partition.Copy, stream *partition.Stream, o *partition.Opened, prefixes [][]byte, accepts record.Ops) {
 	r.close(c.ID())
 	f := &feed{
-		Stream: stream, partition: c.ID(), copy: c, epoch: o.Epoch, prefixes: prefixes,
+		Stream: stream, partition: c.ID(), copy: c, epoch: o.Epoch, prefixes: prefixes, accepts: accepts,
 		branch: o.Branch, seq: o.Seq, next: o.Next, rollback: o.Rollback, wantSnapshot: o.Snapshot,
 	}
 	r.feeds[c.ID()] = f
@@ -271,7 +274,12 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		}
 	}
 	b.skewMs = f.SkewMs()
-	b.changes(f, &e)
+	if !b.changes(f, &e) {
+		if !mayBlock {
+			return true, true
+		}
+		r.substitute(f, b, &e, func(int) { r.yielder.giveWay() })
+	}
 	return more || f.next <= e.Last, false
 }
 

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 )
@@ -19,9 +20,31 @@ const (
 	Delete               // removes the key
 	Expire               // removes the key at its deadline; carries the last value if that is small
 	Clear                // removes every key of the partition
+
+	// Consumers get the ops below only if they ask for them.
+
+	Overwrite // changes part of an existing string, and keeps its deadline
+
+	LastOp Op = iota
 )
 
-var opNames = [...]string{Put: "put", Patch: "patch", Touch: "touch", Delete: "delete", Expire: "expire", Clear: "clear"}
+// Ops is a set of ops. The zero value has those that every consumer knows.
+type Ops uint16
+
+// Has reports whether the set has an op.
+func (s Ops) Has(o Op) bool { return o <= Clear || s&(1<<o) != 0 }
+
+// With adds the op that has a name, if any has.
+func (s Ops) With(name []byte) Ops {
+	for o := Put; o <= LastOp; o++ {
+		if bytes.EqualFold(name, []byte(o.String())) {
+			s |= 1 << o
+		}
+	}
+	return s
+}
+
+var opNames = [...]string{Put: "put", Patch: "patch", Touch: "touch", Delete: "delete", Expire: "expire", Clear: "clear", Overwrite: "overwrite"}
 
 func (o Op) String() string { return opNames[o] }
 
@@ -53,7 +76,7 @@ const MaxExpireValueBytes = 64 << 10
 // A string's value is its bytes. A hash, set or sorted set is a run of members
 // (see AppendMember), of which a Patch holds only those that changed. A list is
 // a run of elements (see AppendElement), and its Patch is a splice: AppendSplice,
-// then the elements to insert.
+// then the elements to insert. An Overwrite has an Overwriting.
 type Change struct {
 	Op       Op
 	Type     Type
@@ -76,7 +99,7 @@ func (c *Change) Cut(b []byte) (rest []byte, err error) {
 		return nil, ErrMalformed
 	}
 	c.Op, c.Type = Op(b[0]>>4), Type(b[0]&15)
-	if c.Op < Put || c.Op > Clear || c.Type > List {
+	if c.Op < Put || c.Op > LastOp || c.Type > List {
 		return nil, ErrMalformed
 	}
 	if c.Key, b, err = CutElement(b[1:]); err != nil {

@@ -83,6 +83,8 @@ func (tx *Tx) apply(c *record.Change) error {
 		return tx.Put(c.Key, c.Type, c.Value, c.Deadline)
 	case record.Patch:
 		return tx.applyPatch(c)
+	case record.Overwrite:
+		return tx.applyOverwrite(c)
 	case record.Touch:
 		if !tx.SetDeadline(c.Key, c.Deadline) {
 			return errNoSuchKey

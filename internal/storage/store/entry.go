@@ -15,7 +15,8 @@ import (
 //	| refs: 4 | shape: 4 | key length: 4 | value length: 4 | key | value |   if shapeLong
 //
 // The shape holds, from its low end, the type (3 bits), shapeLarge, shapeLong,
-// and the lengths of a short key (10 bits) and value (17 bits).
+// and the lengths of a short key (10 bits) and value (17 bits). In place of those a long
+// entry may have shapeRoomy, which says that its block has room to grow (overwrite.go).
 //
 // A string's value is its bytes. A small collection's is packed (packed.go), and
 // a large one's is the roots of its trees (large.go).
@@ -30,6 +31,7 @@ const (
 	shapeType  = 7
 	shapeLarge = 1 << 3
 	shapeLong  = 1 << 4
+	shapeRoomy = 1 << 5
 
 	keyShift, maxShortKey     = 5, 1<<10 - 1
 	valueShift, maxShortValue = 15, 1<<17 - 1
@@ -57,7 +59,11 @@ func (e entry) item() Item {
 func (e entry) size() int {
 	h := e.header()
 	if h.shape&shapeLong != 0 {
-		return longHeaderBytes + int(h.keyBytes+h.valueBytes)
+		size := longHeaderBytes + int(h.keyBytes+h.valueBytes)
+		if h.shape&shapeRoomy != 0 {
+			return roomyBytes(size)
+		}
+		return size
 	}
 	return shortHeaderBytes + int(h.shape>>keyShift&maxShortKey+h.shape>>valueShift)
 }

@@ -353,10 +353,11 @@ func (w *world) operate(key string) {
 		w.read(w.tx.Get(k), m)
 	default:
 		if !exists {
-			m.typ = record.Hash + record.Type(w.IntN(4))
+			m.typ = record.String + record.Type(w.IntN(5))
 		}
 		switch m.typ {
 		case record.String:
+			w.overwrite(key, m)
 			_, err := w.tx.Edit(k, record.Hash)
 			w.require(err != nil && w.tx.Splice(k, 0, 0, k) != nil, "wrong type")
 		case record.List:
@@ -389,6 +390,17 @@ func (w *world) copy(from, to string) {
 	default:
 		w.require((w.tx.Put([]byte(to), v.Type(), v.AppendTo(nil), v.Deadline()) == nil) == exists, "Put")
 	}
+}
+
+// overwrite writes inside a string, across its end and beyond it. Strings soon grow long enough to be changed in place.
+func (w *world) overwrite(key string, m modelValue) {
+	offset := max(0, []int{len(m.text), w.IntN(len(m.text) + 1), len(m.text) + w.IntN(80) - 10, w.IntN(160_000 / (1 + w.keys/8))}[w.IntN(4)])
+	part := strings.Repeat(w.name(), 1+w.IntN(1+w.IntN(2)*2000/(1+w.keys/8)))
+	padded := m.text + strings.Repeat("\x00", max(0, offset+len(part)-len(m.text)))
+	m.text = padded[:offset] + part + padded[offset+len(part):]
+	length, err := w.tx.Overwrite([]byte(key), offset, []byte(part))
+	w.require(err == nil && length == len(m.text), "Overwrite")
+	w.model[key] = m
 }
 
 // batch draws how many items one write touches.

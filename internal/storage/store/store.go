@@ -10,7 +10,7 @@
 // hold references instead of bytes. Byte slices that a Tx or a Value returns
 // point into those blocks and must not be written to. They stay valid until the
 // Tx ends, even if their key is changed meanwhile, so they may be passed back to
-// any mutator. Arguments are copied.
+// any mutator. Tx.Overwrite is the exception. Arguments are copied.
 package store
 
 import "errors"

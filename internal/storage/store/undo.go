@@ -37,6 +37,7 @@ const (
 	undoAddMember                     // remove the member entry
 	undoRemoveElement                 // insert the element entry at rank n
 	undoInsertElement                 // remove the element at rank n
+	undoOverwrite                     // take back the Overwriting that is entry's value
 )
 
 // maxIdleSteps is the capacity that an empty log may keep.
@@ -104,6 +105,8 @@ func (s *Store) Undo(to record.Index) {
 		case undoEdit:
 			key := st.entry.key()
 			edited = s.own(s.find(key), key, s.replace)
+		case undoOverwrite:
+			s.undoOverwrite(st.entry)
 		case undoSetMember:
 			s.releaseIfAny(s.setMember(edited, st.entry.retain()))
 		case undoAddMember:

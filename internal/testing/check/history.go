@@ -18,7 +18,8 @@ type history struct {
 type logged struct {
 	Change
 	branch string
-	first  *call // the first call to deliver it
+	first  *call   // the first call to deliver it
+	twin   *Change // its other form, if consumers got two
 }
 
 // step is what one transaction or expiry did to a group. Or it is a gap: a
@@ -85,8 +86,8 @@ func (k *checker) mergeDelivery(p *partition, d delivery) {
 	for _, c := range d.Changes {
 		switch known := p.changes[c.Seq]; {
 		case known == nil:
-			p.changes[c.Seq] = &logged{c, d.Branch, d.call}
-		case !sameChange(known.Change, c):
+			p.changes[c.Seq] = &logged{Change: c, branch: d.Branch, first: d.call}
+		case !known.agrees(c):
 			k.violate(RuleAgreement, "partition %d: one consumer got %+v, another %+v", p.id, known.Change, c).by(known.first, d.call)
 			return
 		case d.got < known.first.got:
@@ -103,7 +104,7 @@ func (k *checker) compareFiltered(p *partition, d delivery, seqs []int64) {
 		if seq > d.Seq {
 			break
 		}
-		if c := p.changes[seq].Change; c.Op == "clear" || d.stream.request.wants(c.Key) {
+		if c := p.changes[seq].formFor(d.stream.request); c.Op == "clear" || d.stream.request.wants(c.Key) {
 			want = append(want, c)
 		} else if c.Last && len(want) > 0 {
 			want[len(want)-1].Last = true
@@ -202,6 +203,7 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 		} else if PartitionOf(tag, k.count) != p.id {
 			k.violate(RuleReplay, "partition %d: %+v is another partition's", p.id, c.Change).by(c.first)
 		}
+		k.checkTwin(p, c, groups[tag], after)
 		groups[tag] = after
 		if c.Op == "expire" {
 			// A command may log the expiry of a key that it finds due, among its own

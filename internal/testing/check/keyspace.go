@@ -111,6 +111,8 @@ func (ks keyspace) apply(c Change) (keyspace, error) {
 			return ks, fmt.Errorf("its key holds a %s", e.kind)
 		}
 		e, err = e.filled(c.Value, true)
+	case "overwrite":
+		e, err = e.overwritten(c)
 	case "touch":
 		e.deadline = c.Deadline
 	case "expire":

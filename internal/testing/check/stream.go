@@ -33,6 +33,7 @@ const (
 )
 
 type openRequest struct {
+	accepted     []string // ops
 	from         string
 	at           Position
 	known        []Position
@@ -75,6 +76,8 @@ func parseOpen(args []string) (r openRequest) {
 			r.resync = true
 		case "PREFIX":
 			r.prefixes, i = append(r.prefixes, args[i+1]), i+1
+		case "ACCEPT":
+			r.accepted, i = append(r.accepted, args[i+1]), i+1
 		case "OWNER":
 			r.owner, r.token, i = args[i+1], args[i+2], i+2
 		}
@@ -205,7 +208,7 @@ func (k *checker) checkWhole(s *stream, c *call) {
 	s.split = false
 }
 
-var endReasons = []string{"epoch-changed", "lost-lease", "trimmed", "deposed", "stalled", "read-failed"}
+var endReasons = []string{"epoch-changed", "lost-lease", "trimmed", "deposed", "stalled", "read-failed", "unsupported"}
 
 func (k *checker) followEvent(s *stream, c *call, e StreamEvent) {
 	p := s.partition
@@ -222,7 +225,7 @@ func (k *checker) followEvent(s *stream, c *call, e StreamEvent) {
 	case "end":
 		k.report.Ends++
 		k.checkWhole(s, c)
-		if !slices.Contains(endReasons, e.Reason) || e.Reason == "deposed" && s.request.owner == "" {
+		if !slices.Contains(endReasons, e.Reason) || e.Reason == "deposed" && s.request.owner == "" || e.Reason == "unsupported" && s.request.accepts("overwrite") {
 			fail(RuleEnd, "it gives no valid reason")
 		}
 		if (s.phase == fresh || s.phase == flowing) && e.Seq != s.seq {
@@ -245,6 +248,9 @@ func (k *checker) followEvent(s *stream, c *call, e StreamEvent) {
 		}
 		if !inSequence(s, e) {
 			fail(RuleSequence, "there is a gap, a duplicate or a change out of order")
+		}
+		if slices.ContainsFunc(e.Changes, func(c Change) bool { return !s.request.accepts(c.Op) }) {
+			fail(RuleReply, "it has an op that the consumer did not ask for")
 		}
 		if n := len(e.Changes); n > 0 {
 			s.split = !e.Changes[n-1].Last

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"bytes"
+	"math/bits"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// A small write to a long string is logged as an Overwrite and made in place, so it costs what it changes.
+// Its undo is the logged change played backwards: keeping the old entry would pin the whole
+// string for each unsaved write, and those are limited by the size of their records.
+
+const (
+	// leastOverwrittenBytes is the shortest string that is not logged whole.
+	leastOverwrittenBytes = 16 << 10
+	// maxGapBytes is how far past its end a string may be overwritten. Beyond that it is logged
+	// whole, or a few bytes of records could fill a node.
+	maxGapBytes = 64
+)
+
+// OverwritesInPlace reports whether writing so many bytes into v at an offset takes time only for those bytes, as a rule.
+func (v Value) OverwritesInPlace(offset, bytes int) bool {
+	n := len(v.Bytes())
+	return n >= leastOverwrittenBytes && bytes <= n/4 && offset <= n+maxGapBytes
+}
+
+// Overwrite writes part into a string at an offset, after zeros if it is shorter, and returns its length. It creates a
+// missing key, and keeps the deadline. Unlike other writes it ends the life of the bytes that Get gave for the key.
+func (tx *Tx) Overwrite(key []byte, offset int, part []byte) (length int, err error) {
+	p := tx.find(key)
+	v := p.value()
+	o := record.NewOverwriting(v.Bytes(), offset, part)
+	switch {
+	case !v.canBe(record.String):
+		return 0, ErrWrongType
+	case v.OverwritesInPlace(offset, len(part)):
+		encoded := o.Append(nil)
+		tx.log(record.Change{Op: record.Overwrite, Type: record.String, Key: key, Deadline: v.deadline, Value: encoded})
+		tx.keep(undoOverwrite, tx.store.newEntry(record.None, key, encoded), 0)
+		tx.store.overwrite(p, key, &o)
+	default:
+		e := tx.store.newBlankEntry(record.String, key, o.Length())
+		o.Do(append(e.value()[:0], v.Bytes()...))
+		tx.put(p, key, Value{entry: e, deadline: v.deadline})
+	}
+	return o.Length(), nil
+}
+
+func (tx *Tx) applyOverwrite(c *record.Change) error {
+	p := tx.find(c.Key)
+	o, err := record.ParseOverwriting(c.Value)
+	old := p.value().Bytes()
+	switch {
+	case err != nil || c.Type != record.String || o.Length() > MaxValueBytes:
+		return record.ErrMalformed
+	case !p.value().Exists():
+		return errNoSuchKey
+	case p.value().Type() != record.String:
+		return ErrWrongType
+	case o.OldLength != len(old) || !bytes.Equal(o.Replaced, record.NewOverwriting(old, o.Offset, o.Part).Replaced):
+		return record.ErrMalformed
+	}
+	tx.store.overwrite(p, c.Key, &o)
+	return nil
+}
+
+func (s *Store) overwrite(p position, key []byte, o *record.Overwriting) {
+	o.Do(s.ownString(p, key, o.Length())[:o.OldLength])
+}
+
+// undoOverwrite takes the entry of such a step.
+func (s *Store) undoOverwrite(step entry) {
+	o, _ := record.ParseOverwriting(step.value()) // Overwrite encoded it
+	value := s.ownString(s.find(step.key()), step.key(), o.OldLength)
+	copy(value[min(o.Offset, len(value)):], o.Replaced)
+}
+
+// ownString gives the string at p a new length, in an entry that nothing else shares, and returns it. What it gains is not cleared.
+func (s *Store) ownString(p position, key []byte, length int) []byte {
+	if s.snapshot != nil {
+		s.snapshot.preserve(p, key)
+	}
+	v, size := p.value(), roomyBytes(longHeaderBytes+len(key)+length)
+	if h := v.entry.header(); h.refs == 1 && h.shape&shapeLong != 0 && h.shape&shapeRoomy != 0 && v.entry.size() == size {
+		h.valueBytes = uint32(length)
+		return v.entry.value()
+	}
+	e := entry(s.heap.Alloc(size))
+	*e.header() = entryHeader{1, uint32(record.String) | shapeLong | shapeRoomy, uint32(len(key)), uint32(length)}
+	copy(e.key(), key)
+	copy(e.value(), v.entry.value())
+	s.replace(p, e.key(), Value{entry: e, deadline: v.deadline})
+	return e.value()
+}
+
+// roomyBytes rounds up in eight steps for each doubling, so that a growing string is seldom copied.
+func roomyBytes(n int) int {
+	shift := bits.Len(uint(n-1)) - 4
+	return ((n-1)>>shift + 1) << shift
+}
+
+// PeekString returns the string at key, whatever its deadline, and changes nothing. The bytes are good until the next write.
+func (s *Store) PeekString(key []byte) (value []byte, ok bool) {
+	v := s.find(key).value()
+	return v.Bytes(), v.Type() == record.String
+}
