@@ -18,12 +18,24 @@ import (
 // is its second longest stall. And a peer that alone keeps stalling should lose its roles, not earn patience,
 // so what counts for the node is its second worst peer. If two are bad, the cause is probably here or everywhere.
 // A peer earns for itself only what its distance needs.
+//
+// Short stalls are a busy machine's jitter, and the next will be much like them. Long ones mean queues for
+// cores, and the next may be ten times as long. So what exceeds Timing.Jitter counts for more.
 const (
-	// stallsPerTimeout leaves room for a stall that is much longer than those seen so far.
-	stallsPerTimeout = 6
+	jitterFactor, overloadFactor = 4, 12
 	// tripsPerTimeout lets a distant peer answer a challenge.
 	tripsPerTimeout = 3
 )
+
+// timeoutFor returns the timeout that suits stalls of this length.
+func timeoutFor(stall time.Duration, t *timing.Config) time.Duration {
+	return min(max(t.Timeout, jitterFactor*stall, overloadFactor*(stall-t.Jitter)), t.Timeout+t.MostSlack)
+}
+
+// longestStall earns the longest timeout. A longer one would only be remembered for longer.
+func longestStall(t *timing.Config) time.Duration {
+	return t.Jitter + (t.Timeout+t.MostSlack)/overloadFactor
+}
 
 // stall is a delay, which counts for half after each Timing.StallHalfLife.
 type stall struct {
@@ -39,8 +51,7 @@ func (s stall) weight(now host.Instant, t *timing.Config) time.Duration {
 type stalls struct{ longest, second stall }
 
 func (s *stalls) add(began host.Instant, length time.Duration, now host.Instant, t *timing.Config) {
-	// A longer one would earn no more, and only be remembered for longer.
-	length = min(length, (t.Timeout+t.MostSlack)/stallsPerTimeout)
+	length = min(length, longestStall(t))
 	switch next := (stall{length, now}); {
 	case began <= s.longest.ended: // the same stall, seen again
 		s.longest.length = max(s.longest.length, length)
@@ -93,7 +104,7 @@ func (d *Detector) setTimeout(now host.Instant) {
 	if peers == 1 {
 		second = worst
 	}
-	d.timeout = max(d.timing.Timeout, stallsPerTimeout*second)
+	d.timeout = timeoutFor(second, d.timing)
 }
 
 // Timeout is how long a peer that is not distant may keep something waiting, as of the last Judge.
@@ -104,7 +115,7 @@ func (p *Peer) Timeout() time.Duration {
 	t := p.d.timing
 	own := min(max(tripsPerTimeout*p.distance(), t.Timeout), t.Timeout+t.MostSlack)
 	if !p.Shares { // leaving an upstream fails nobody over, and a node that is slow to find one stops reporting
-		return max(own, stallsPerTimeout*p.recurring)
+		return max(own, timeoutFor(p.recurring, t))
 	}
 	return max(own, p.d.timeout)
 }

@@ -135,7 +135,7 @@ func TestHowSoonAStoppedPeerIsAccused(t *testing.T) {
 		"though it alone keeps stalling": {busy: true, writeWaits: true, least: 50 * ms, most: 52 * ms, before: func(s *stage) {
 			s.stutter(2*time.Second, 45*ms, 100*ms, s.actors[0])
 		}},
-		"when all keep stalling": {busy: true, writeWaits: true, least: 200 * ms, most: 500 * ms, before: func(s *stage) {
+		"when all keep stalling": {busy: true, writeWaits: true, least: 300 * ms, most: 750 * ms, before: func(s *stage) {
 			s.stutter(2*time.Second, 70*ms, 200*ms, s.actors...)
 		}},
 		"once that is over": {busy: true, writeWaits: true, least: 50 * ms, most: 52 * ms, before: func(s *stage) {

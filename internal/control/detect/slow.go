@@ -107,7 +107,7 @@ func (p *Peer) slowness(delay time.Duration) admin.Slowness {
 	} else if len(delays) == 0 || !exceeds(delay, median(delays), p.commands, max(median(commands), own.commands, lightCommands)) {
 		return admin.KeepsUp
 	}
-	if p.vitals.Pause >= delay/2 { // which makes its packets and its syncs seem slow too
+	if p.vitals.Pause >= min(delay/2, longestStall(t)/2) { // which makes its packets and its syncs seem slow too
 		return admin.SlowProcess
 	}
 	return cause

@@ -26,6 +26,7 @@ type Config struct {
 	Timeout       time.Duration // the least that a peer may keep something waiting; measured delays raise it
 	MostSlack     time.Duration // by which they may raise it
 	Silence       time.Duration // the least that a peer may be silent while nothing waits for it
+	Jitter        time.Duration // stalls up to this long are no sign of overload
 	StallHalfLife time.Duration // after which a measured delay counts for half
 	CongestedTrip time.Duration // several round trips in a row that are this slow show a queue
 	FirstContact  time.Duration // extra for a new peer, which has to connect
@@ -74,7 +75,7 @@ func New(failureTimeout, rebuildAfter time.Duration) *Config {
 	silence := failureTimeout + 250*ms
 	return &Config{
 		Beat: 37500 * time.Microsecond, RestBeat: 65625 * time.Microsecond, RestAfter: s, Doze: 4 * ms, Lease: 16 * ms,
-		Timeout: failureTimeout, MostSlack: 900 * ms, Silence: silence, StallHalfLife: 3 * s, CongestedTrip: 30 * ms, FirstContact: s,
+		Timeout: failureTimeout, MostSlack: 900 * ms, Silence: silence, Jitter: 10 * ms, StallHalfLife: 3 * s, CongestedTrip: 30 * ms, FirstContact: s,
 		SlowDelay: max(50*ms, failureTimeout), StrikeGap: 150 * ms, StrikeMemory: 1200 * ms, HungSync: s,
 		Redial: max(1500*ms, silence), IdleConnection: max(5*s, silence), Resend: s, Call: 3 * s,
 		Election: 300 * ms, Stagger: 30 * ms, Candidacy: s, Canvass: 50 * ms, LeaderReport: 200 * ms, ElectionStall: 2 * s,
