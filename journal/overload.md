@@ -27,7 +27,7 @@ So a median of a peer's own last round trips, which we tried first, rose too lat
 | 8 times the worst recent round trip, its own or the second worst peer's, halving in 0.5 s | 2 | 300 ms |
 | The same, halving in 3 s | 0 | 300 ms |
 
-We built the last (`agent/patience.go`), and add at most 0.9 s. An active gives the same slack to its leases, and voters give it to the controller while a queue stands.
+We built the last, which [a later design](failure-detection.md#from-300-ms-to-50) replaced, and add at most 0.9 s. An active gives the same slack to its leases, and voters give it to the controller while a queue stands.
 Whether a read may be answered is decided as before. A lease that ran out on its way still covers what was read before its end, so it now wakes those readers.
 
 The kernel's run-queue delay would tell a starved machine from a frozen one, but would miss the queue in the network. A round trip sees both, needs nothing from the host, and is in the simulator for free.
