@@ -26,7 +26,7 @@ That needs no second queue and no copy, and the replies had to wait anyway. It c
 
 ## A watch is named by its sending
 
-At first each `WATCH` had one name, through all its sendings. But suppose that it goes to A, the partition moves to B, and the watch and a `GET` are answered there. If the partition returns, and A only then runs
+We first meant to give each `WATCH` one name, through all its sendings. But suppose that it goes to A, the partition moves to B, and the watch and a `GET` are answered there. If the partition returns, and A only then runs
 the old sending, `EXEC` finds a valid watch that began after the read. So the name is the tag, which is new for each sending. This was found by reasoning, not by a failure.
 
 ## Following the map

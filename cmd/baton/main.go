@@ -40,7 +40,7 @@ a write is acknowledged once it is on disk on every in-sync copy, and anyone can
 follow each partition's changes in order.`,
 		Example: `  baton up                              # start a local cluster of four nodes
   baton follow --from now               # watch changes arrive
-  redis-cli -c -p 7000 set seat:12A held
+  redis-cli -p 6999 set seat:12A held
   baton status`,
 		SilenceUsage:  true,
 		SilenceErrors: true,
