@@ -52,11 +52,15 @@ type Config struct {
 	// name's other processes. It gets a share again once it does. Zero means DefaultStallLimit.
 	StallLimit time.Duration
 
+	// ReadAheadBytes is about how much is fetched ahead of Poll, from all nodes together. Zero means 32 MiB.
+	ReadAheadBytes int
+
 	// Logger, if set, is told when a node is lost and while partitions stay out of reach.
 	Logger *slog.Logger
 }
 
-func (c *Config) validate() error {
+// Check returns the error that Follow would for options that make no sense.
+func (c *Config) Check() error {
 	switch {
 	case len(c.Addrs) == 0:
 		return errors.New("no node address given")

@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"sync/atomic"
@@ -12,8 +13,9 @@ import (
 // readBytes is the size of the batches to ask each of so many nodes for. They share one budget, so
 // a consumer that is behind holds little more of a large cluster than of a small one. The most is twice
 // the default: on a busy machine a consumer spends less time on bytes than on the wake-ups between them.
-func readBytes(nodes int) int {
-	const budget, least, most = 16 << 20, 32 << 10, 2 << 20
+func readBytes(nodes, readAhead int) int {
+	const least, most = 32 << 10, 2 << 20
+	budget := cmp.Or(readAhead, 32<<20) / 2 // a link holds two batches
 	return min(max(budget/max(nodes, 1), least), most)
 }
 
@@ -100,7 +102,7 @@ func (l *link) readMore() {
 	if !l.asking && l.held < 2 && len(l.streams) > 0 {
 		l.asking = true
 		nodes := l.router.width
-		size := readBytes(nodes)
+		size := readBytes(nodes, l.router.cfg.ReadAheadBytes)
 		if l.aside {
 			size = min(size, asideBytes)
 		}

@@ -82,7 +82,7 @@ func pause(age time.Duration) time.Duration {
 
 // connect learns the cluster from the seeds. The caller sets deliver before it opens a stream.
 func connect(ctx context.Context, cfg Config) (*router, error) {
-	if err := cfg.validate(); err != nil {
+	if err := cfg.Check(); err != nil {
 		return nil, err
 	}
 	if cfg.Logger == nil {

@@ -7,7 +7,22 @@ again. A killed node closes its sockets, so that case is easy. A frozen node say
 A short timeout does not fix this. A healthy node may park an `OPEN` for a second, and does so exactly during a failover. A timeout
 under a second would abandon the node that is about to serve, and a longer one would be the whole wait.
 
-## The choice
+## Today: the pushed map alone
+
+Nodes can now push the map, and the polling below is gone (83c41d8). It cost a stream up to 75 ms to doubt a frozen node, and then a tick of 20 ms.
+Three nodes push, each on a connection that carries nothing else: on a stream's own link, a push would wait behind a batch that the consumer has no room for.
+
+With a map that has versions and arrives at once, `MOVED` does harm. Just after a failover the new active may be a millisecond behind, and name the frozen node. Polling
+used to undo such a redirect within a tick, and pushes never would. So `MOVED` now only means "try again shortly". That also removed the rules against two slow nodes
+passing a stream back and forth. The price is paid after a restore, which lowers the version: a running consumer takes 5 s to believe the older map.
+
+A frozen feed looks like a quiet one, so lasting trouble still makes the consumer dial further nodes, at intervals of a quarter of the trouble's age.
+
+Against the fake cluster, as in the table below, the median from the map's change to delivery is 9 ms for a killed or frozen node, and the worst of ten is 17.
+With `go run ./benchmarks failover` at 20,000 operations a second on a busy machine, the slowest stream was from 6 ms quicker to 8 ms slower than the slowest request,
+in twelve trials of handovers, kills and freezes. While the cluster healed it was once 91 ms slower, and three times more over 20.
+
+## The first choice: polling while in doubt
 
 Silence decides nothing. A `READ` blocks for at most 50 ms (longer above 100 nodes), and a node that is 25 ms later than that (plus two round trips) is
 *overdue*. While anything is overdue, broken or being retried, the consumer asks about the map every 20 ms. A stream moves when

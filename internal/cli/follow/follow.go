@@ -15,11 +15,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"sync"
 	"time"
 
 	"example.com/baton/changes"
+	"example.com/baton/internal/cli/lines"
 )
 
 const (
@@ -77,9 +77,9 @@ func Run(ctx context.Context, opts Options, stdout io.Writer) error {
 	case opts.Sink != nil:
 		f.out = newSender(opts, f.consumer.Owns)
 	case opts.JSON:
-		f.out = printer{newOutput(stdout), AppendJSON}
+		f.out = printer{newOutput(stdout), lines.AppendJSON}
 	default:
-		f.out = printer{newOutput(stdout), appendText}
+		f.out = printer{newOutput(stdout), lines.AppendText}
 	}
 	return f.run(ctx)
 }
@@ -101,18 +101,6 @@ type outlet interface {
 	close()
 }
 
-// Lines yields what each of an event's lines is about: a change, or nil for the event itself.
-func Lines(e *changes.Event) iter.Seq[*changes.Change] {
-	return func(yield func(*changes.Change) bool) {
-		if e.Kind != changes.KindChanges && e.Kind != changes.KindSnapshot {
-			yield(nil)
-			return
-		}
-		for i := 0; i < len(e.Changes) && yield(&e.Changes[i]); i++ {
-		}
-	}
-}
-
 // A printer is the outlet to standard output. It counts in bytes.
 type printer struct {
 	*output
@@ -120,7 +108,7 @@ type printer struct {
 }
 
 func (p printer) put(ctx context.Context, e *changes.Event) int64 {
-	for c := range Lines(e) {
+	for c := range lines.Of(e) {
 		p.add(ctx, p.format(p.buf, e, c))
 	}
 	return p.added

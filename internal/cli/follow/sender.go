@@ -12,6 +12,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"example.com/baton/changes"
+	"example.com/baton/internal/cli/lines"
 )
 
 const (
@@ -100,8 +101,8 @@ func newSender(opts Options, owns func(*changes.Event) bool) *sender {
 }
 
 func (s *sender) put(ctx context.Context, e *changes.Event) int64 {
-	for c := range Lines(e) {
-		s.scratch = AppendJSON(s.scratch[:0], e, c)
+	for c := range lines.Of(e) {
+		s.scratch = lines.AppendJSON(s.scratch[:0], e, c)
 		line := Line{Event: e, Text: bytes.Clone(s.scratch)}
 		if e.Kind == changes.KindChanges {
 			line.timeMs = c.TimeMs

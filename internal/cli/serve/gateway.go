@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"example.com/baton/internal/cli/consume"
 	"example.com/baton/internal/cli/settings"
 	"example.com/baton/internal/cli/web"
 	"example.com/baton/internal/front/auth"
@@ -31,11 +33,13 @@ const coresPerGatewayWorker, mostDefaultGatewayWorkers = 4, 8
 // gatewayProcess is one run of `baton gateway`.
 type gatewayProcess struct {
 	*GatewaySettings
-	ports  gatewayPorts
-	memory *settings.Memory
-	host   system.Host // with no folder
-	log    *slog.Logger
-	users  atomic.Pointer[auth.Users]
+	ports     gatewayPorts
+	memory    *settings.Memory
+	host      system.Host // with no folder
+	log       *slog.Logger
+	users     atomic.Pointer[auth.Users]
+	trusted   atomic.Pointer[tls.Config] // for the nodes
+	consumers *consume.Service
 }
 
 // RunGateway runs a gateway until ctx ends, and then drains it. SIGHUP reloads its users and authorities.
@@ -52,6 +56,8 @@ func RunGateway(ctx context.Context, s *GatewaySettings, memory *settings.Memory
 	if err := p.trust(s); err != nil {
 		return err
 	}
+	p.consumers = consume.New(p.trusted.Load, p.log)
+	defer p.consumers.Close()
 	g, site, err := p.start(version)
 	if err != nil {
 		return err
@@ -86,6 +92,7 @@ func (p *gatewayProcess) trust(s *GatewaySettings) error {
 	if err == nil {
 		p.users.Store(&users)
 		p.host.SetPeerTLS(nodeTLS)
+		p.trusted.Store(nodeTLS)
 	}
 	return err
 }
@@ -114,7 +121,7 @@ func (p *gatewayProcess) config(version string) gateway.Config {
 		Users:   func() auth.Users { return *p.users.Load() },
 		Workers: cmp.Or(p.common.Workers, min(max(runtime.GOMAXPROCS(0)/coresPerGatewayWorker, 1), mostDefaultGatewayWorkers)),
 		Timeout: p.Timeout, IdleTimeout: p.common.IdleTimeout, BufferBytes: int64(p.BufferLimit),
-		Version: version, ProcessID: os.Getpid(), Log: p.log,
+		Version: version, ProcessID: os.Getpid(), Log: p.log, NewConsumer: p.consumers.NewConsumer,
 	}
 	c.MaxConnections = fitClients(p.common.MaxConnections, c.Workers, p.log)
 	return c

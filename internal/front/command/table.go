@@ -257,6 +257,7 @@ func table() []group {
 			streams("CHANGES.CLAIM partition name", 3, "Takes over a named consumer."),
 			streams("CHANGES.CLOSE partition", 2, "Closes a stream."),
 			streams("CHANGES.COMMIT partition name token branch seq [INITIAL]", -6, "Stores a named consumer's position."),
+			streams("CHANGES.CONSUME name cursor [option ...]", -3, "Acknowledges a named consumer's last batch and returns its next. Only a gateway serves it."),
 			streams("CHANGES.FORGET partition name", 3, "Removes a named consumer."),
 			streams("CHANGES.INFO", 1, "Returns the history id and the number of partitions."),
 			streams("CHANGES.LOG partition", 2, "Returns a partition's failover log."),

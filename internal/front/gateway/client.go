@@ -40,10 +40,11 @@ type client struct {
 	state  *command.Client
 	replies
 
-	account *account // nil until it has logged in
-	multi   transaction
-	desk    desk
-	call    command.Call
+	account  *account // nil until it has logged in
+	multi    transaction
+	desk     desk
+	consumer Consumer // nil until it sends CHANGES.CONSUME
+	call     command.Call
 
 	touched bool
 	// stalled says that a whole command may be left in the input, and backlogSince since when that has been so.
@@ -275,7 +276,7 @@ func (c *client) deadline() host.Instant {
 		return c.heardAt.Add(authTime)
 	case c.out.blocked:
 		return c.wroteAt.Add(stallTime)
-	case c.head != nil || c.stalled:
+	case c.head != nil || c.stalled || c.busy:
 	case len(c.socket.Input()) > smallBytes:
 		return max(c.heardAt, c.wroteAt).Add(stallTime)
 	case idle > 0:
@@ -313,6 +314,9 @@ func (c *client) close() {
 	c.closed, c.gone = true, true
 	c.abandon(host.Never)
 	c.multi.reset(c.worker)
+	if c.consumer != nil {
+		c.consumer.HangUp()
+	}
 	if c.account != nil {
 		c.account.leave()
 	}

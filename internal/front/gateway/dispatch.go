@@ -30,7 +30,8 @@ var handlers = map[string]func(*client, *step){
 	"multi": (*client).startMulti, "exec": (*client).exec, "discard": (*client).discard,
 	"watch": (*client).watch, "unwatch": (*client).unwatch, "quit": (*client).quit, "reset": (*client).reset,
 	"wait": (*client).wait, "waitaof": (*client).wait,
-	"cluster|follow": func(c *client, _ *step) { command.Actives(&c.call) }, // the map that it shows never changes
+	"changes.consume": (*client).consume,
+	"cluster|follow":  func(c *client, _ *step) { command.Actives(&c.call) }, // the map that it shows never changes
 }
 
 // dispatch starts a command, or reports false if it has to wait. It is then parsed and offered again, so waiting keeps no state.

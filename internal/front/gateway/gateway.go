@@ -45,6 +45,8 @@ type Config struct {
 	TLS               bool
 	// Users returns who may log in now. A client's password is checked here, and then used on its links.
 	Users func() auth.Users
+	// NewConsumer is called for each client that sends CHANGES.CONSUME. If it is nil, that is refused.
+	NewConsumer func() Consumer
 
 	Workers, MaxConnections int
 	// Timeout is how long a command waits for its partition.

@@ -21,10 +21,15 @@ func init() {
 		"changes.info": (*session).changesInfo, "changes.open": (*session).changesOpen, "changes.read": (*session).changesRead,
 		"changes.close": (*session).changesClose, "changes.log": (*session).changesLog,
 		"changes.bind": (*session).changesBind, "changes.claim": (*session).changesClaim, "changes.commit": (*session).changesCommit,
-		"changes.forget": (*session).changesForget, "changes.members": (*session).changesMembers,
+		"changes.forget": (*session).changesForget, "changes.members": (*session).changesMembers, "changes.consume": (*session).changesConsume,
 		"baton|admin": (*session).batonAdmin, "baton|backup": (*session).batonBackup, "baton|load": (*session).batonLoad,
 		"baton|sweep": (*session).batonSweep, "cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,
 	}
+}
+
+func (s *session) changesConsume([][]byte) bool {
+	s.out.Error("ERR a node does not serve this command: send it to a gateway")
+	return true
 }
 
 func (s *session) quit([][]byte) bool {

@@ -1,4 +1,4 @@
-package follow
+package lines
 
 import (
 	"strconv"
@@ -7,11 +7,11 @@ import (
 	"example.com/baton/changes"
 )
 
-// appendText appends a line for people to read:
+// AppendText appends a line for people to read:
 //
 //	p512 #7 put "seat:{e1-a}:12" "s42:1" expires 2027-01-05T13:00:02.500Z
 //	p512 #7 end epoch-changed
-func appendText(b []byte, e *changes.Event, c *changes.Change) []byte {
+func AppendText(b []byte, e *changes.Event, c *changes.Change) []byte {
 	b = strconv.AppendInt(append(b, 'p'), int64(e.Partition), 10)
 	b = strconv.AppendUint(append(b, " #"...), lineSeq(e, c), 10)
 	if e.Kind != changes.KindChanges {

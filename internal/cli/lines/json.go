@@ -1,4 +1,4 @@
-package follow
+package lines
 
 import (
 	"encoding/base64"

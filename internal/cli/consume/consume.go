@@ -1,0 +1,178 @@
+// Package consume is the gateway's CHANGES.CONSUME: a named consumer for clients that do no routing of their own.
+//
+// Each client is one member of the name, which the gateway runs for it with package changes. The client
+// holds only a cursor, as in SCAN. A cursor names a member and the last batch that it was given:
+//
+//   - Sending it back acknowledges that batch, and asks for the next.
+//   - Sending the one before, as a client does that has lost a reply, gets the same batch again.
+//   - Any other is from a member that has gone, with this gateway's last run or on another gateway. The client joins
+//     afresh, is told so, and gets again what was not committed.
+//
+// So a call is safe to repeat, and stock clients may reconnect and resend as they like. A member belongs
+// to no connection, for the sake of pools. It leaves shortly after the connection that last used it.
+package consume
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/baton/changes"
+	"example.com/baton/client"
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/resp"
+)
+
+const (
+	maxMembers     = 64
+	readAheadBytes = 4 << 20 // for each member
+	joinTimeout    = 4 * time.Second
+	// reconnectTime is how long a member outlives its connection.
+	reconnectTime = time.Second
+)
+
+// A Service holds a gateway's members.
+type Service struct {
+	nodeTLS func() *tls.Config
+	log     *slog.Logger
+
+	mu      sync.Mutex
+	members map[string]*member // by id
+	joining int
+	leaving sync.WaitGroup
+}
+
+// New returns a Service that reaches the nodes with what nodeTLS returns, which may be nil.
+func New(nodeTLS func() *tls.Config, log *slog.Logger) *Service {
+	return &Service{nodeTLS: nodeTLS, log: log, members: map[string]*member{}}
+}
+
+// Close has every member commit what was acknowledged, and leave.
+func (s *Service) Close() {
+	s.dismiss(func(*member) bool { return true })
+	s.leaving.Wait()
+}
+
+// dismiss closes the members that match. The test runs under the mutex.
+func (s *Service) dismiss(match func(*member) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, m := range slices.Collect(maps.Values(s.members)) {
+		if match(m) {
+			delete(s.members, m.id)
+			s.leaving.Go(m.consumer.Close)
+		}
+	}
+}
+
+// A connection is one of the gateway's clients.
+type connection struct {
+	*Service
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// NewConsumer is for gateway.Config.
+func (s *Service) NewConsumer() gateway.Consumer {
+	c := &connection{Service: s}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+func (c *connection) HangUp() {
+	c.cancel()
+	time.AfterFunc(reconnectTime, func() { c.dismiss(func(m *member) bool { return m.usedBy == c }) })
+}
+
+func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
+	r, err := parse(call.Args)
+	if err != nil {
+		out.Error(err.Error())
+		return
+	}
+	m, number := c.find(r, call.User)
+	if m == nil {
+		if m, err = c.join(r, call); err != nil {
+			out.Error(refusal("UNAVAILABLE", err))
+			return
+		}
+	}
+	b, err := m.next(c.ctx, number, r)
+	switch {
+	case errors.Is(err, errOldCursor):
+		out.Error(refusal("ERR", err))
+	case err != nil:
+		c.dismiss(func(other *member) bool { return other == m })
+		out.Error(refusal("ERR", err))
+	default:
+		out.Array(2)
+		out.BulkString(fmt.Sprintf("%s-%d", m.id, b.number))
+		out.Array(len(b.lines))
+		for _, line := range b.lines {
+			out.Bulk(line)
+		}
+	}
+}
+
+// find returns the member that a cursor names and the number of its batch, or nil and 0.
+func (c *connection) find(r *request, user string) (*member, uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m := c.members[r.member]
+	if m == nil || m.user != user || m.name != r.config.Name || c.ctx.Err() != nil {
+		return nil, 0
+	}
+	m.usedBy = c
+	return m, r.number
+}
+
+func (c *connection) join(r *request, call gateway.ConsumeCall) (*member, error) {
+	// A member that its client has abandoned would hold its partitions until it stalled.
+	c.dismiss(func(m *member) bool { return m.usedBy == c && m.name == r.config.Name })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.members)+c.joining >= maxMembers {
+		return nil, fmt.Errorf("a gateway serves at most %d consumers at once", maxMembers)
+	}
+	cfg := r.config
+	cfg.Addrs, cfg.TLS, cfg.Logger, cfg.ReadAheadBytes = call.Nodes, c.nodeTLS(), c.log.With("consumer", cfg.Name), readAheadBytes
+	if call.Password != "" {
+		cfg.User, cfg.Password = call.User, call.Password
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, joinTimeout)
+	defer cancel()
+	c.joining++
+	c.mu.Unlock()
+	consumer, err := changes.Follow(ctx, cfg)
+	c.mu.Lock()
+	if c.joining--; errors.Is(err, context.DeadlineExceeded) {
+		return nil, errors.New("the cluster did not answer in time")
+	} else if err != nil {
+		return nil, err
+	}
+	if c.ctx.Err() != nil { // HangUp may have looked already
+		c.leaving.Go(consumer.Close)
+		return nil, c.ctx.Err()
+	}
+	m := &member{id: rand.Text(), user: call.User, name: cfg.Name, consumer: consumer, usedBy: c, rejoined: r.member != ""}
+	c.members[m.id] = m
+	return m, nil
+}
+
+// refusal passes a node's refusal on, unless the client would take that for a reason to go elsewhere.
+func refusal(code string, err error) string {
+	if _, mismatch := errors.AsType[*changes.MismatchError](err); mismatch {
+		code = "MISMATCH"
+	} else if text := client.Message(err); text != "" && !client.Busy(err) {
+		return text
+	}
+	return code + " " + strings.Join(strings.Fields(err.Error()), " ")
+}

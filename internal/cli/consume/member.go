@@ -1,0 +1,96 @@
+package consume
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"example.com/baton/changes"
+	"example.com/baton/internal/cli/lines"
+)
+
+// batchBytes ends a batch, at the end of the transaction that passes it.
+const batchBytes = 1 << 20
+
+var errOldCursor = errors.New("the cursor has been used already: give each reader a cursor of its own, starting from 0")
+
+// A member is one process of a named consumer, as far as the cluster can tell.
+type member struct {
+	id, user, name string
+	consumer       *changes.Consumer
+	usedBy         *connection // the Service's mutex guards it
+
+	mu       sync.Mutex
+	rejoined bool            // and the client has yet to be told
+	polled   []changes.Event // and in no batch yet
+	last     batch
+	scratch  []byte
+}
+
+type batch struct {
+	number uint64
+	lines  [][]byte
+	bytes  int
+	events []changes.Event // without their changes
+}
+
+// next returns the batch after the one with this number.
+func (m *member) next(ctx context.Context, number uint64, r *request) (batch, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case number+1 == m.last.number:
+		return m.last, nil
+	case number != m.last.number:
+		return batch{}, errOldCursor
+	}
+	m.consumer.Acknowledge(m.last.events...)
+	m.last = batch{number: number + 1}
+	if m.rejoined {
+		m.last.lines, m.rejoined = [][]byte{[]byte(`{"type":"rejoin"}`)}, false
+	}
+	// Poll returns nothing under a context that has ended, so even BLOCK 0 gets a moment.
+	ctx, cancel := context.WithTimeout(ctx, max(r.block, time.Millisecond))
+	defer cancel()
+	for m.fill(r.count); r.count > 0 && len(m.last.lines) == 0; m.fill(r.count) {
+		m.consumer.Acknowledge(m.last.events...) // they only move positions past keys that the prefixes leave out
+		m.last.events = nil
+		var err error
+		if m.polled, err = m.consumer.Poll(ctx); err != nil && !errors.Is(err, ctx.Err()) {
+			return batch{}, err
+		} else if err != nil {
+			break
+		}
+	}
+	return m.last, nil
+}
+
+// fill moves polled events to the batch until it has so many lines.
+func (m *member) fill(count int) {
+	b := &m.last
+	full := func() bool { return len(b.lines) >= count || b.bytes >= batchBytes }
+	for len(m.polled) > 0 && !full() {
+		e := &m.polled[0]
+		if e.Kind != changes.KindEnd && !m.consumer.Owns(e) {
+			m.polled = m.polled[1:]
+			continue
+		}
+		given, taken := *e, 0
+		for c := range lines.Of(e) {
+			m.scratch = lines.AppendJSON(m.scratch[:0], e, c)
+			b.lines, b.bytes = append(b.lines, bytes.Clone(m.scratch[:len(m.scratch)-1])), b.bytes+len(m.scratch)
+			if taken++; c != nil && full() && (c.Last || e.Kind == changes.KindSnapshot) {
+				break
+			}
+		}
+		if taken >= len(e.Changes) {
+			m.polled = m.polled[1:]
+		} else {
+			given.Resume.Seq, e.Changes = e.Changes[taken-1].Seq, e.Changes[taken:]
+		}
+		given.Changes = nil
+		b.events = append(b.events, given)
+	}
+}

@@ -1,0 +1,89 @@
+package consume
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/baton/changes"
+	"example.com/baton/internal/front/command"
+)
+
+const (
+	// defaultBlock is under the time for which stock clients wait for a reply.
+	defaultBlock, maxBlock = time.Second, time.Minute
+	defaultCount, maxCount = 1000, 1_000_000
+	maxStall               = 24 * time.Hour
+)
+
+// A request is a parsed command.
+type request struct {
+	member string // from the cursor; empty for "0"
+	number uint64
+	block  time.Duration
+	count  int
+	config changes.Config // used only to join
+}
+
+var errSyntax = errors.New(command.ErrTextSyntax)
+
+// parse returns errors that are ready to be replies.
+func parse(args [][]byte) (r *request, err error) {
+	r = &request{block: defaultBlock, count: defaultCount, config: changes.Config{Name: string(args[1]), Addrs: []string{""}}}
+	if cursor := string(args[2]); cursor != "0" {
+		var number string
+		r.member, number, _ = strings.Cut(cursor, "-")
+		if r.number, err = strconv.ParseUint(number, 10, 64); err != nil || r.member == "" {
+			return nil, errors.New("ERR invalid cursor")
+		}
+	}
+	for rest := args[3:]; len(rest) > 0 && err == nil; {
+		switch option := strings.ToUpper(string(rest[0])); {
+		case option == "RESYNC":
+			r.config.Resync, rest = true, rest[1:]
+		case len(rest) == 1:
+			err = errSyntax
+		default:
+			err, rest = r.set(option, string(rest[1])), rest[2:]
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.config.Name == "" {
+		return nil, errors.New("ERR the consumer's name is empty")
+	}
+	if err := r.config.Check(); err != nil {
+		return nil, fmt.Errorf("ERR %w", err)
+	}
+	return r, nil
+}
+
+func (r *request) set(option, value string) (err error) {
+	within := func(least, most int64) int64 {
+		n, malformed := strconv.ParseInt(value, 10, 64)
+		if malformed != nil || n < least || n > most {
+			err = fmt.Errorf("ERR %s takes a number from %d to %d", option, least, most)
+		}
+		return n
+	}
+	switch option {
+	case "BLOCK":
+		r.block = time.Duration(within(0, maxBlock.Milliseconds())) * time.Millisecond
+	case "STALL":
+		r.config.StallLimit = time.Duration(within(1, maxStall.Milliseconds())) * time.Millisecond
+	case "COUNT":
+		r.count = int(within(0, maxCount))
+	case "PREFIX":
+		r.config.Prefixes = append(r.config.Prefixes, value)
+	case "FROM":
+		if r.config.From.UnmarshalText([]byte(strings.ToLower(value))) != nil {
+			err = errSyntax
+		}
+	default:
+		err = errSyntax
+	}
+	return err
+}

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"bytes"
+
+	"example.com/baton/internal/front/resp"
+)
+
+// A Consumer serves one client's CHANGES.CONSUME, over connections of its own.
+type Consumer interface {
+	// Consume writes the reply. It may block, and is called from any thread, once at a time.
+	Consume(call ConsumeCall, out *resp.Writer)
+	// HangUp says that the client has gone, perhaps during a call. It must not block.
+	HangUp()
+}
+
+// A ConsumeCall is a command, with who sent it and the nodes that the gateway knows.
+type ConsumeCall struct {
+	Args           [][]byte
+	User, Password string
+	Nodes          []string
+}
+
+// consume starts no later command of the client until this one is answered.
+func (c *client) consume(st *step) {
+	w := c.worker
+	if w.cfg.NewConsumer == nil {
+		c.out.Error(errNodesOnly)
+		return
+	}
+	if c.consumer == nil {
+		c.consumer = w.cfg.NewConsumer()
+	}
+	call := ConsumeCall{User: c.account.user, Password: c.account.password}
+	for _, arg := range st.args {
+		call.Args = append(call.Args, bytes.Clone(arg))
+	}
+	for _, l := range c.account.links {
+		call.Nodes = append(call.Nodes, l.addr)
+	}
+	consumer, reply := c.consumer, &resp.Writer{Proto: c.out.Proto}
+	c.busy = true
+	w.host.Go(func() {
+		consumer.Consume(call, reply)
+		w.Do(func() {
+			if c.busy = false; !c.closed {
+				start := len(c.out.Buf)
+				c.out.Raw(reply.Buf)
+				c.keepInOrder(start)
+				c.task.Post()
+			}
+		})
+	})
+}
