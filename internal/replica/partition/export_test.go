@@ -30,6 +30,21 @@ func (c *Copy) LeaseFrom(node partmap.NodeID) host.Instant {
 // Packet returns a packet with one message.
 func Packet(m Message) []byte { return m.Append(make([]byte, packetHeaderBytes)) }
 
+// HighestEpoch returns the highest that a packet names.
+func HighestEpoch(packet []byte) (highest record.Epoch) {
+	flags, _, b, _ := cutPacketHeader(packet)
+	cut := (*Message).Cut
+	if flags&hasEntries != 0 {
+		cut = (*Message).cutEntry
+	}
+	for len(b) > 0 {
+		var m Message
+		b, _ = cut(&m, b)
+		highest = max(highest, m.Epoch)
+	}
+	return highest
+}
+
 // Messages returns those in an answer.
 func Messages(answer []byte) (messages []Message) {
 	for b := answer[min(len(answer), answerHeaderBytes):]; len(b) > 0; {

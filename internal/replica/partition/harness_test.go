@@ -264,10 +264,10 @@ func (n *node) send(to *node) {
 func (n *node) deliver(to *node) {
 	l := n.link(to)
 	for _, packet := range l.out {
+		to.seen = max(to.seen, partition.HighestEpoch(packet))
 		to.take(l.inlet, packet)
 	}
 	l.out = nil
-	to.seen = max(to.seen, to.Seal())
 }
 
 // take gives n a packet, and returns who is to be filled, if anybody is.

@@ -57,6 +57,33 @@ func TestOlderHistoryIsTakenOnlyIfItMeetsThePieces(t *testing.T) {
 	}
 }
 
+// The same, while 14 to 18 are still in memory: the log then reaches further back than its pieces.
+func TestOlderHistoryDoesNotMeetRecordsThatAreOnlyInMemory(t *testing.T) {
+	for name, test := range map[string]struct {
+		written        []history.Piece
+		trimmed, floor record.Index
+	}{
+		"nothing written":   {nil, 0, 7},
+		"nothing trimmed":   {[]history.Piece{piece(1, 14, 15)}, 0, 7},
+		"all trimmed":       {[]history.Piece{piece(1, 14, 15)}, 1, 13},
+		"the first trimmed": {[]history.Piece{piece(1, 14, 15), piece(2, 16, 18)}, 1, 13},
+	} {
+		c, m := seeker(piece(0, 13, 13))
+		c.log.pieces = nil
+		for seq := record.Seq(14); seq <= 18; seq++ {
+			c.log.append(record.Finish(record.Start(nil), record.KindChanges, seq, 0))
+		}
+		f := c.askNext(m)
+		for _, p := range test.written {
+			c.log.pieces, c.log.flushed = append(c.log.pieces, p), p.Last
+		}
+		c.Trim(uint64(test.trimmed), NeedSnapshot)
+		if f.Finish([]history.Piece{piece(9, 8, 13)}, Supplied, m); c.log.floor().Index != test.floor {
+			t.Errorf("%s: the history starts after record %d, want %d", name, c.log.floor().Index, test.floor)
+		}
+	}
+}
+
 func TestOnlyTheDamagedPieceIsFetchedAndARestartPrefersIt(t *testing.T) {
 	all := []history.Piece{piece(1, 1, 10), piece(2, 11, 20), piece(3, 21, 30)}
 	c, m := seeker(all[0], all[1], all[2])

@@ -81,8 +81,16 @@ func (o ownership) step(op claimOp) []ownership {
 	return nil
 }
 
+// mayReset reports whether an OPEN could have had a reason to start with a snapshot.
+func (k *checker) mayReset(p *partition, c *call) bool {
+	trimmed := func(t *call) bool {
+		return t.gaveUp(p.id, 0, c.got) || c.outcome == doubtful && t.Trim.Partition == p.id
+	}
+	return parseOpen(c.args()).from == "SNAPSHOT" || !k.trimsKnown || k.lossEnded != 0 || slices.ContainsFunc(k.trims, trimmed)
+}
+
 // resetBy tells from an OPEN's reply whether its stream starts with a snapshot.
-func resetBy(c *call) reset {
+func (k *checker) resetBy(p *partition, c *call) reset {
 	r := parseOpen(c.args())
 	opened, err := ParseInfo(c.Reply, OpenFields...)
 	switch {
@@ -90,8 +98,10 @@ func resetBy(c *call) reset {
 		return noReset
 	case r.from == "SNAPSHOT" || r.at.Seq > 0:
 		return surelyReset
+	case k.mayReset(p, c):
+		return maybeReset
 	}
-	return maybeReset
+	return noReset
 }
 
 func (k *checker) checkNamed(p *partition, name string) {
@@ -108,7 +118,9 @@ func (k *checker) checkNamed(p *partition, name string) {
 		args := c.args()
 		op := claimOp{name: args[0], inDoubt: c.outcome == doubtful, deposed: Code(c.Reply) == "DEPOSED", failedOpens: failedOpens}
 		if op.name == "CHANGES.OPEN" && !op.deposed && c.outcome != answered {
-			failedOpens[number(parseOpen(args).token)] = true
+			if k.mayReset(p, c) {
+				failedOpens[number(parseOpen(args).token)] = true
+			}
 			continue
 		}
 		if c.outcome == refused && !op.deposed {
@@ -116,7 +128,7 @@ func (k *checker) checkNamed(p *partition, name string) {
 		}
 		switch {
 		case op.name == "CHANGES.OPEN":
-			op.token, op.reset = number(parseOpen(args).token), resetBy(c)
+			op.token, op.reset = number(parseOpen(args).token), k.resetBy(p, c)
 		case op.name == "CHANGES.COMMIT":
 			op.token, op.at = number(args[3]), Position{args[4], number(args[5])}
 		case !op.inDoubt:

@@ -237,6 +237,7 @@ var scenarios = []scenario{
 		c.expect(c.settle())
 		c.held, c.shape.node.FailureTimeout = true, usual
 		active := c.serverOf(c.latest.Entries[0].Active.Node)
+		c.expect(c.await("a lease", time.Second, func() bool { return active.answersReads(0) })) // at rest it holds none
 		isolate(c, active)
 		for _, s := range c.others(active) {
 			s.end(false)
