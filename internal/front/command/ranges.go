@@ -153,7 +153,7 @@ func (s *selection) narrow(offset, limit int64) {
 
 func (f rangeForm) size(c *Call) int {
 	if s, errText := f.choose(c); errText == "" {
-		return s.to - s.from
+		return partSize(s.Value, s.to-s.from)
 	}
 	return 0
 }
@@ -181,7 +181,7 @@ func (f rangeForm) count(c *Call) {
 func (f rangeForm) remove(c *Call) {
 	if s, ok := f.selected(c); ok {
 		c.count(s.to - s.from)
-		c.removeRanks(c.Args[1], s.Value, s.from, s.to)
+		c.removeRanks(c.Args[1], s.from, s.to)
 	}
 }
 

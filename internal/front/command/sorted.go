@@ -198,17 +198,11 @@ func (c *Call) popScores(key []byte, v store.Value, n int, high, nested bool) {
 	for it := range ranked(v, from, to, high) {
 		c.scorePair(it.Name, it.Score(), nested)
 	}
-	c.removeRanks(key, v, from, to)
+	c.removeRanks(key, from, to)
 }
 
-func (c *Call) removeRanks(key []byte, v store.Value, from, to int) {
-	if to-from == v.Len() {
-		c.Tx.Delete(key)
-		return
+func (c *Call) removeRanks(key []byte, from, to int) {
+	if from < to {
+		c.Tx.RemoveRanks(key, from, to)
 	}
-	names := make([][]byte, 0, to-from)
-	for it := range v.Range(from, to) {
-		names = append(names, it.Name)
-	}
-	c.remove(key, record.SortedSet, names...)
 }

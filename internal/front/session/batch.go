@@ -158,16 +158,16 @@ func (b *batch) change(c *record.Change, seq record.Seq, timeMs int64, last bool
 	out.Buf = opWords[c.Op].append(b.seq.append(append(out.Buf, "*8\r\n"...), int64(seq)))
 	out.Bulk(c.Key)
 	out.Buf = typeWords[c.Type].append(out.Buf)
-	switch c.Type {
-	case record.None:
+	switch {
+	case c.Type == record.None:
 		out.Null()
-	case record.String:
+	case c.Type == record.String:
 		if c.Op == record.Overwrite {
 			b.overwriting(c)
 		} else {
 			out.Bulk(c.Value)
 		}
-	case record.List:
+	case c.Type == record.List, c.Op == record.Cut:
 		b.elements(c)
 	default:
 		b.members(c)
@@ -196,7 +196,7 @@ func (b *batch) overwriting(c *record.Change) {
 
 func (b *batch) elements(c *record.Change) {
 	at, n, rest := b.startArray(), 0, c.Value
-	if c.Op == record.Patch {
+	if c.Op == record.Patch || c.Op == record.Cut {
 		var start, count uint64
 		start, count, rest, _ = record.CutSplice(rest)
 		b.out.Int(int64(start))

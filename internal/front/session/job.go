@@ -8,7 +8,6 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/platform/allowance"
-	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -35,7 +34,6 @@ type job struct {
 	tagged   bool                // it came on a link
 	numbered *partition.Numbered // if it is such a write
 	failure  string              // the error that is its reply, if that is known without running it
-	thread   *scheduler.Job      // that it runs on, if it is long
 	watched  bool
 	watches  []partition.Watch // until they have been checked
 }
@@ -140,8 +138,8 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 			if t != nil && !b.OutOfMemory {
 				b.OutOfDisk = limitErrors[t.Full]
 			}
-			if thread := j.thread; !quick {
-				b.Cancelled = func() bool { return pause(thread, t) }
+			if t != nil && !quick {
+				b.Cancelled = t.Cancelled
 			}
 			access := call.Client.Access // a script's SELECT lasts only as long as the script
 			err := command.RunScript(call, b)

@@ -7,6 +7,8 @@ package session
 // operation that has begun nothing. When the thread has come and has reserved the keys, it offers both to the
 // worker. The operation then begins as any other does, and hands the running of the job back to the thread.
 // If the operation has ended meanwhile, the offer simply lapses.
+//
+// A job never rests once it has begun, since its partition would wait too. The next one rests for it.
 
 import (
 	"errors"
@@ -84,8 +86,7 @@ func (x *executor) runElsewhere(start func(func(*scheduler.Job)), j *job, t *par
 	if j.tagged {
 		client = client.Fork() // other tracks go on using it
 	}
-	x.schedule(start, func(thread *scheduler.Job, out *resp.Writer) func() {
-		j.thread = thread
+	x.schedule(start, func(_ *scheduler.Job, out *resp.Writer) func() {
 		var g partition.Gate
 		err := x.runMetered(j, &command.Call{Out: out, Client: client, Server: x.Server}, t, command.FullSteps)
 		if t != nil {
@@ -111,13 +112,4 @@ func (x *executor) runElsewhere(start func(func(*scheduler.Job)), j *job, t *par
 		}
 		return nil
 	})
-}
-
-// pause comes between a script's steps, and reports whether it is cancelled. A script rests only once it has
-// proved very long, since its partition waits meanwhile. The next job pays for a shorter one.
-func pause(thread *scheduler.Job, t *partition.Txn) (cancelled bool) {
-	if thread.Old() {
-		thread.Step(0)
-	}
-	return t != nil && t.Cancelled()
 }

@@ -46,7 +46,7 @@ const (
 
 var policies = [Classes]policy{
 	Urgent:   {name: "urgent", floor: uncapped, cap: uncapped},
-	Command:  {name: "command", floor: 0.25, cap: uncapped, routine: true},
+	Command:  {name: "command", floor: 0.5, cap: uncapped, routine: true},
 	Stream:   {name: "stream", floor: 0.25, cap: 0.5, routine: true},
 	Backfill: {name: "backfill", floor: 0.05, cap: uncapped, floorRate: 32 * mib},
 	Heal:     {name: "heal", floor: 0.02, cap: uncapped, floorRate: 16 * mib},

@@ -205,9 +205,6 @@ func (j *Job) Wait(f func()) {
 	j.began, j.since = j.began.Add(waited), j.since.Add(waited)
 }
 
-// Old reports whether the job has run for so long that it must take steps, even if others are waiting for it to end.
-func (j *Job) Old() bool { return j.scheduler.host.Now().Sub(j.began) > tenure }
-
 func (j *Job) restUntil(due, now host.Instant) {
 	if j.since = now; due.Sub(now) >= leastRest {
 		j.scheduler.host.Sleep(due.Sub(now))

@@ -118,7 +118,7 @@ func TestEachClassKeepsItsFloorWhenClientsSuffer(t *testing.T) {
 	r.between("healing, in MiB a second", rate, 15, 17)
 	_, rate = r.share(Move, time.Second)
 	r.between("a move, in MiB a second", rate, 7, 9)
-	for class, want := range map[Class]float64{Urgent: 1, Command: 0.25, Stream: 0.25} {
+	for class, want := range map[Class]float64{Urgent: 1, Command: 0.5, Stream: 0.25} {
 		share, _ := r.share(class, time.Second)
 		r.between("the share of "+class.String(), share, want-0.03, want+0.03)
 	}

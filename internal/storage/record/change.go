@@ -24,6 +24,7 @@ const (
 	// Consumers get the ops below only if they ask for them.
 
 	Overwrite // changes part of an existing string, and keeps its deadline
+	Cut       // removes a run of ranks from a sorted set, without naming the members
 
 	LastOp Op = iota
 )
@@ -44,7 +45,7 @@ func (s Ops) With(name []byte) Ops {
 	return s
 }
 
-var opNames = [...]string{Put: "put", Patch: "patch", Touch: "touch", Delete: "delete", Expire: "expire", Clear: "clear", Overwrite: "overwrite"}
+var opNames = [...]string{Put: "put", Patch: "patch", Touch: "touch", Delete: "delete", Expire: "expire", Clear: "clear", Overwrite: "overwrite", Cut: "cut"}
 
 func (o Op) String() string { return opNames[o] }
 
@@ -76,7 +77,7 @@ const MaxExpireValueBytes = 64 << 10
 // A string's value is its bytes. A hash, set or sorted set is a run of members
 // (see AppendMember), of which a Patch holds only those that changed. A list is
 // a run of elements (see AppendElement), and its Patch is a splice: AppendSplice,
-// then the elements to insert. An Overwrite has an Overwriting.
+// then the elements to insert. An Overwrite has an Overwriting, and a Cut a splice that inserts nothing.
 type Change struct {
 	Op       Op
 	Type     Type

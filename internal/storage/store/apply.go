@@ -85,6 +85,8 @@ func (tx *Tx) apply(c *record.Change) error {
 		return tx.applyPatch(c)
 	case record.Overwrite:
 		return tx.applyOverwrite(c)
+	case record.Cut:
+		return tx.applyCut(c)
 	case record.Touch:
 		if !tx.SetDeadline(c.Key, c.Deadline) {
 			return errNoSuchKey
