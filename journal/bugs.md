@@ -117,3 +117,7 @@
 | A deposed controller had the same turn to stand as its successor. Where each needed the other's vote, they split the votes for ever | the simulator, seed 7108999 | `TestVotersThatShareATurnDoNotSplitTheVotesForEver` |
 | A node that was removed while still joining could be given its old id by a node with an old map, and leave its new one in the map | the simulator, seed 7060331 | `TestScenarios` |
 | A copy whose snapshot was newer than its last checkpoint [lost all its history](trimming.md#a-restart-that-forgot-the-history) at a restart | the independent check, on 144 nodes under rapid faults | `TestARestartAfterASnapshotKeepsTheHistory`, `TestRepeatedCrashesCostNoHistory` |
+| A member that was dropped removed its copy, and was never asked for [history that the others still lacked](missing-history.md#donors). Consumers were told `trimmed` | the simulator, seed 2174 at 0f65e4d | the scenarios "a moved copy wins a recovery without its history" and "a healed partition's only whole copy is drained, and its node stops" |
+| A voter was removed just as two others moved. The controller could commit nothing, stayed in office on the leaver's heartbeats, and its old map barred both from their new addresses, for good | the simulator, seed 121160 at 83c41d8 | `TestALeaderStepsDownIfOnlyTheLeavingVoterCompletesItsMajority` |
+| The end of an epoch woke all who awaited its frames, once. A link among them did not report its sync until the next packet came | reading the frames | `TestALinkIsWokenWhenItsFrameIsSyncedThoughAnEpochEndedMeanwhile` |
+| A script that ended after its active had been cut off and lost its lease waited on its frame with no deadline | reading the gate | `TestALongWriteThatEndsAfterTheLeaseIsLostIsAnswered` |

@@ -28,6 +28,7 @@ It takes an odd number of former voters. With an even number, each of their majo
 
 We took the last two, each where it works, and built neither of the others. A removal now needs a majority of the new set from the start, as it would a moment later anyway. The leaving node is
 not sent the entry, so it learns of its removal from another node's map, about a failure timeout later.
+At first it still got heartbeats. Its answers then kept in office a leader that could commit nothing, and nodes that had moved waited for ever for that leader to find them down.
 
 The rule for additions was half there. It lapsed as soon as any report showed a later map in its *log*, though that map might never be committed. It now lapses only once one is applied.
 

@@ -38,7 +38,19 @@ A trim logs its cause. The simulator measures the same moment from outside the n
 holds the record. The checker's rule `P1 trim` fails a cause that did not hold, and a stream that is told `trimmed` with no such trim behind it. Two planted bugs, a trim at half the budget and a search
 that asks nobody, are caught by the third and the first seed.
 
-The rule does not check the order of the claims, since a replica may learn of a commit after it trims. `TestTheStrongestClaimOnHistoryDecides` does. Runs of real processes give the checker no trims, so there it accepts any.
+The rule does not check the order of the claims, since a replica may learn of a commit after it trims. `TestTheStrongestClaimOnHistoryDecides` does.
+
+Real processes cannot be measured at the moment of a trim. The test cluster follows each node's log, measures its folder within 50 ms, and adds back the files that the log says were removed since.
+That can only overstate the history, by what was written meanwhile. In 35 s of faults with a budget of 1 MiB, `baton-faults run` passed with 1,027 trims, and found 1,141 violations with the trim at half the budget planted.
+It cannot see whether a peer held a lost record, so after a wiped or damaged disk it accepts any loss. `baton-faults record` knows no nodes' folders, and still accepts any `trimmed`.
+
+The simulator first asked a node with a damaged disk how large its history was, since the node counts a file that was cut short at its full size. A node at a new address trims before it can be asked, and one seed in 1,500 failed for that.
+The simulator now remembers the sizes itself.
+
+## A test that hardly needed the pin
+
+`TestAFillIsNotTrimmedAway` was thought to fail on other seeds. Of 24, the 7 that did had sockets of 2 KiB, through which the snapshot could not come in the 10 s allowed. Worse was what we found beside that: with the pin taken out, 17 of the 24 still passed,
+because the snapshot came before the budget was used up. The link now stays slow until twice the budget has been written. All 24 pass with the pin, and none without.
 
 ## A budget that flickered
 

@@ -91,7 +91,7 @@ It took four rounds, each by a checker that had not written the code. No run los
 | 93fadfe | Passed | One passed, but for a read-back that was timed into its power cut, and a planted stale read that the second checker missed |
 
 The second bug was there in the round that passed, so one pass of this run proves little. Each repeat was rebuilt from logs, with the same times and seeds but some settings inferred.
-Both bugs hid behind the word `trimmed`, which the record's checker and the simulator accept for any rollback. A rule that a trim must be explained by the budget would have found them, and is still to write.
+Both bugs hid behind the word `trimmed`, which the record's checker and the simulator then accepted for any rollback. They now [verify each trim's cause](claims-on-history.md#checking-a-cause).
 
 The pipeline's waits had added up because each request began its own. One deadline for every command in a backlog would have made a bulk load fail, since it waits often for the journal, so only stream requests share one.
 In the simulator six of them took 6.3 s before, and under 5 s after.

@@ -12,4 +12,12 @@ var _ = area([]bug{
 		symptom: "P1 trim",
 		edits:   []edit{{"replica/partition/fetch.go", "id != c.env.Self.Node &&", "false &&"}},
 	},
+	{
+		name: "names-no-donor", test: "testing/simulation.TestHistoryThatAnyCopyHoldsStaysReadable",
+		edits: []edit{{"control/controller/roles.go", "d.keepDonors(all)", ""}},
+	},
+	{
+		name: "fill-holds-no-history", test: "testing/simulation.TestAFillIsNotTrimmedAway",
+		edits: []edit{{"replica/partition/holds.go", "hold |= Filling", ""}},
+	},
 })
