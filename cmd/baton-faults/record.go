@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/system"
 	"example.com/baton/internal/testing/faults"
 	"example.com/baton/internal/testing/workload"
@@ -26,6 +27,7 @@ type load struct {
 
 func (l *load) declare(flags *pflag.FlagSet) {
 	l.Config = workload.Default(nil)
+	l.GatewayTimeout = gateway.DefaultTimeout
 	flags.DurationVar(&l.duration, "duration", time.Minute, "how long to keep up the load")
 	flags.IntVar(&l.Clients, "clients", l.Clients, "clients, each with one batch in flight")
 	flags.DurationVar(&l.Pause, "pause", l.Pause, "a client's mean wait between batches")
@@ -99,6 +101,7 @@ state how far their clocks may be from true time, and check the files together.`
 	flags := cmd.Flags()
 	l.declare(flags)
 	flags.StringSliceVar(&l.Addrs, "addr", nil, "the nodes' client addresses, as they advertise them")
+	flags.StringSliceVar(&l.Gateways, "gateway", nil, "gateways to send commands through as well")
 	flags.StringVar(&l.Run, "run", "", "a name for the keys that is new to the cluster (default: a random one)")
 	flags.StringVar(&source, "name", "", "this record's name, unique among those checked together (default: a random one)")
 	flags.DurationVar(&uncertainty, "clock-uncertainty", 0, "the most that this machine's clock may be from true time")

@@ -25,7 +25,8 @@ func newRunCommand() *cobra.Command {
 		Use:   "run [-- FLAGS FOR BATON SERVE]",
 		Short: "Start a local cluster, break it under load, heal it and check the record",
 		Long: `Run starts a local cluster in a temporary folder and applies a seeded series of
-faults under load. It then demands a healthy cluster, and checks the record.
+faults under load. It then demands a healthy cluster, strikes it with single faults
+that no client of a gateway may notice, and checks the record.
 A failed run keeps the folder, with the record and the nodes' logs and files.
 The seed repeats the faults, but not the timing of the cluster or the load.`,
 		Example: `  baton-faults run --duration 5m --nodes 5
@@ -73,6 +74,7 @@ The seed repeats the faults, but not the timing of the cluster or the load.`,
 	l.declare(flags)
 	j.declare(flags)
 	flags.IntVar(&options.Cluster.Nodes, "nodes", 5, "nodes in the cluster")
+	flags.IntVar(&options.Gateways, "gateways", 2, "gateways in front of it, which are killed and frozen too")
 	flags.IntVar(&options.Cluster.Partitions, "partitions", l.Groups, "partitions in the cluster")
 	flags.StringVar(&options.Cluster.Binary, "baton", "", "the program to run (default: build ./cmd/baton)")
 	flags.BoolVar(&options.Cluster.Race, "race", false, "build it with the race detector")

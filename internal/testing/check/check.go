@@ -24,11 +24,14 @@ type Options struct {
 	// ExpirySlack is how much sooner than its deadline a key may expire, since the
 	// nodes' clocks differ from each other and from the record's.
 	ExpirySlack time.Duration
+	// Lateness is how long after its timeout a gateway's answer may arrive.
+	Lateness time.Duration
 }
 
 // Defaults for Options.
 const (
 	DefaultTimeout     = 30 * time.Second
+	DefaultLateness    = time.Second // which still comes before go-redis gives up
 	DefaultExpirySlack = 250 * time.Millisecond
 )
 
@@ -106,6 +109,7 @@ func (k *checker) partition(id int) *partition {
 func Check(events []Event, options Options) Report {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.ExpirySlack = cmp.Or(options.ExpirySlack, DefaultExpirySlack)
+	options.Lateness = cmp.Or(options.Lateness, DefaultLateness)
 	k := &checker{Options: options, partitions: map[int]*partition{}, marked: map[string]*call{}}
 	k.gateways.timeouts = map[string]int64{}
 	k.load(events)

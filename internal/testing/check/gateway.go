@@ -14,9 +14,6 @@ import (
 // gatewayRefusals are the errors by which a gateway says "certainly not applied". Stock clients retry none of them.
 var gatewayRefusals = []string{"UNAVAILABLE", "OOM", "EXECABORT"}
 
-// lateness is how long after its timeout a gateway's answer may arrive.
-const lateness = int64(250 * time.Millisecond)
-
 // gateways is what the record says of them.
 type gateways struct {
 	timeouts map[string]int64 // by address
@@ -48,7 +45,7 @@ func (k *checker) checkGateways() {
 }
 
 func (k *checker) checkRelayed(c *call, before backlog) {
-	timeout, code := k.gateways.timeouts[c.Node], Code(c.Reply)
+	timeout, lateness, code := k.gateways.timeouts[c.Node], int64(k.Lateness), Code(c.Reply)
 	calm := slices.ContainsFunc(k.gateways.calms, func(calm *call) bool { return calm.sent <= before.began && c.Sent+timeout <= calm.got })
 	if calm {
 		k.report.Calm++

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/platform/system"
@@ -23,7 +25,8 @@ import (
 type Options struct {
 	// Cluster needs Nodes, Partitions and Dir. The run sets Wired and WatchTrims.
 	Cluster  testcluster.Options
-	Workload workload.Config // the run sets Addrs
+	Workload workload.Config // the run sets Addrs and Gateways
+	Gateways int             // each has clients and faults of its own
 	Seed     uint64
 	Kinds    []Kind
 	Duration time.Duration // no fault starts later
@@ -33,8 +36,9 @@ type Options struct {
 
 type run struct {
 	Options
-	cluster *testcluster.Cluster
-	record  *check.Recorder
+	cluster  *testcluster.Cluster
+	record   *check.Recorder
+	gateways []*testcluster.Gateway
 }
 
 // NewRecorder returns a recorder on the time of day, as it was when it was made.
@@ -74,14 +78,22 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 	defer func() { err = errors.Join(err, r.cluster.Close(), os.RemoveAll(r.images())) }()
 	r.Workload.Addrs = r.cluster.Addrs()
 	r.record.Watch(r.Workload.Addrs...)
+	if err := r.startGateways(ctx); err != nil {
+		return nil, err
+	}
 	load := workload.Start(&system.Host{}, r.record, r.Workload)
+	var beside errgroup.Group
+	beside.Go(func() error { return r.strikeGateways(ctx) })
 	for end := time.Now().Add(r.Duration); err == nil && time.Now().Before(end); {
 		episode := plan.episode()
 		sleep(ctx, episode[0].lasts/2) // some faults strike a cluster that is still healing
 		err = errors.Join(r.play(ctx, episode), ctx.Err())
 	}
-	if err == nil {
+	if err = errors.Join(err, beside.Wait()); err == nil {
 		err = r.awaitHealth(ctx)
+	}
+	if err == nil {
+		err = r.keepCalm(ctx)
 	}
 	if ctx.Err() == nil {
 		r.Logf("reading back and draining")

@@ -97,7 +97,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	if err != nil {
 		return err
 	}
-	var options check.Options
+	options := check.Options{Lateness: 250 * time.Millisecond}
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ExpirySlack = check.DefaultExpirySlack + r.world.Now()/20
 	}

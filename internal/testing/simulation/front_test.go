@@ -38,10 +38,12 @@ type caller struct {
 	deaf    bool                // it reads nothing for now
 }
 
-func (c *cluster) call(s *server) *caller {
+func (c *cluster) call(s *server) *caller { return c.callAddr(s.profile.Addr) }
+
+func (c *cluster) callAddr(addr string) *caller {
 	k := &caller{cluster: c}
 	c.clients.Go(func() {
-		conn, err := c.clients.Dial(s.profile.Addr, time.Second)
+		conn, err := c.clients.Dial(addr, time.Second)
 		c.expect(err)
 		if k.conn = conn; err != nil {
 			return
