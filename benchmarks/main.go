@@ -18,13 +18,14 @@ import (
 	"example.com/baton/benchmarks/longlived"
 	"example.com/baton/benchmarks/proxies"
 	"example.com/baton/benchmarks/soak"
+	"example.com/baton/benchmarks/streams"
 	"example.com/baton/benchmarks/versus"
 )
 
 func main() {
 	root := &cobra.Command{Use: "benchmarks", Short: "Measure Baton on clusters of real processes", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), soak.Command(), heavy.Command(), follow.Command(), examples.Command(), drills.Operations(), drills.Storms(), longlived.Command())
+	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), soak.Command(), streams.Command(), heavy.Command(), follow.Command(), examples.Command(), drills.Operations(), drills.Storms(), longlived.Command())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
