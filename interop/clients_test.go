@@ -75,8 +75,13 @@ func failOver(t *testing.T, name string, recommended bool, victimKey string) {
 func TestRueidisCannotCacheWhatWillNotBeInvalidated(t *testing.T) {
 	c := wire.New(t)
 	c.Dial("price").Want("+OK", "SET", "price", "10")
-	for _, disabled := range []bool{false, true} {
-		client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: c.Addrs(), DisableCache: disabled})
+	gateway, _ := startGateway(t, c.Cluster)
+	for _, options := range []rueidis.ClientOption{
+		{InitAddress: c.Addrs()}, {InitAddress: c.Addrs(), DisableCache: true},
+		{InitAddress: gateway.Addrs}, {InitAddress: gateway.Addrs, DisableCache: true},
+	} {
+		disabled := options.DisableCache
+		client, err := rueidis.NewClient(options)
 		c.Must(err)
 		defer client.Close()
 		for range 2 {

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -150,4 +151,33 @@ func servesALane(ctx context.Context, c *testcluster.Cluster, n *testcluster.Nod
 		}
 	}
 	return fmt.Errorf("%s serves none of the keys", n.Name)
+}
+
+// A client that timed out first, or took the gateway's error for a passing one, would send its write again.
+func TestNoClientResendsInAnOutage(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 4})
+	plain, cluster := startGateway(t, c)
+	var callers []caller
+	for _, o := range []drivers.Options{plain, cluster} {
+		for _, name := range drivers.Names {
+			callers = append(callers, caller{t, connect(t, name, o), fmt.Sprintf("%s,cluster=%t", name, o.Cluster)})
+		}
+	}
+	each := func(do func(caller)) {
+		var group sync.WaitGroup
+		for _, caller := range callers {
+			group.Go(func() { do(caller) })
+		}
+		group.Wait()
+	}
+	each(func(c caller) { c.want(drivers.Command, "INCR @count", "1") })
+	c.Node(0).Freeze()
+	each(func(c caller) { c.refused(drivers.Command, "INCR @count", "UNKNOWN|UNAVAILABLE|returned false") })
+	c.Node(0).Thaw()
+	must(t, c.WaitSettled(t.Context()))
+	each(func(c caller) {
+		if count, err := c.do(drivers.Command, "INCR @count"); count != "2" && count != "3" || err != nil {
+			c.t.Errorf("%s: after one write in doubt, a second that is sure gave %q, %v", c.name, count, err)
+		}
+	})
 }

@@ -3,7 +3,6 @@
 package interop
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/testing/testcluster"
@@ -31,43 +29,43 @@ var speaksRESP3 = []string{"go-redis", "rueidis", "ioredis", "node-redis", "redi
 
 // A caller checks one client's replies, on keys of its own.
 type caller struct {
-	*testing.T
+	t      *testing.T
 	client drivers.Client
+	name   string
 }
 
 // do makes a request that is written as a command, with @ in front of each key. A hang fails the test.
 func (c caller) do(kind drivers.Kind, command string) (string, error) {
-	c.Helper()
+	c.t.Helper()
 	words := strings.Split(command, " ")
 	r := drivers.Request{Kind: kind, Name: words[0]}
 	for _, word := range words[1:] {
-		if key := strings.Replace(word, "@", c.Name()+"/", 1); key != word && len(r.Args) == 0 {
+		if key := strings.Replace(word, "@", c.name+"/", 1); key != word && len(r.Args) == 0 {
 			r.Keys = append(r.Keys, key)
 		} else {
 			r.Args = append(r.Args, key)
 		}
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), 10*time.Second)
-	defer cancel()
+	ctx := patiently(c.t)
 	reply, err := c.client.Do(ctx, r)
 	if ctx.Err() != nil {
-		c.Fatalf("%s %s hung", kind, command)
+		c.t.Errorf("%s: %s %s hung", c.name, kind, command)
 	}
 	return strings.Join(reply, ","), err
 }
 
 func (c caller) want(kind drivers.Kind, command, want string) {
-	c.Helper()
+	c.t.Helper()
 	if got, err := c.do(kind, command); got != want || err != nil {
-		c.Errorf("%s %s gave %q, %v; want %q", kind, command, got, err, want)
+		c.t.Errorf("%s: %s %s gave %q, %v; want %q", c.name, kind, command, got, err, want)
 	}
 }
 
 // refused wants an error that matches a pattern, in any case.
 func (c caller) refused(kind drivers.Kind, command, pattern string) {
-	c.Helper()
+	c.t.Helper()
 	if got, err := c.do(kind, command); err == nil || !regexp.MustCompile("(?i)"+pattern).MatchString(err.Error()) {
-		c.Errorf("%s %s gave %q, %v; want an error like %q", kind, command, got, err, pattern)
+		c.t.Errorf("%s: %s %s gave %q, %v; want an error like %q", c.name, kind, command, got, err, pattern)
 	}
 }
 
@@ -81,7 +79,7 @@ func eachClient(t *testing.T, ports []drivers.Options, test func(caller, drivers
 			}
 			for _, o.Protocol = range protocols {
 				t.Run(fmt.Sprintf("%s,cluster=%t,RESP%d", name, o.Cluster, max(o.Protocol, 2)), func(t *testing.T) {
-					test(caller{t, connect(t, name, o)}, o)
+					test(caller{t, connect(t, name, o), t.Name()}, o)
 				})
 			}
 		}
