@@ -5,7 +5,7 @@ package interop
 import (
 	"context"
 	"errors"
-	"strings"
+	"regexp"
 	"sync/atomic"
 	"testing"
 
@@ -47,7 +47,7 @@ func TestTallyNoticesOneBadRequest(t *testing.T) {
 	}{
 		"a resent INCR":        {&meddler{kind: drivers.Command, name: "INCR", instead: resend}, "counter"},
 		"a resent transaction": {&meddler{kind: drivers.Transaction, name: "INCR", instead: resend}, "counter"},
-		"a resent ZADD":        {&meddler{kind: drivers.Command, name: "ZADD", instead: resend}, "ZADD of a new member"},
+		"a resent ZADD":        {&meddler{kind: drivers.Command, name: "ZADD", instead: resend}, "ZADD of a new member|waiting rooms"}, // if a rival pops in between
 		"a resent ZPOPMIN":     {&meddler{kind: drivers.Command, name: "ZPOPMIN", instead: resend}, "waiting rooms"},
 		"a lost INCR":          {&meddler{kind: drivers.Command, name: "INCR", instead: lose}, "counter"},
 		"an error":             {&meddler{kind: drivers.Script, name: "INCR", instead: fail}, "TRYAGAIN"},
@@ -55,7 +55,7 @@ func TestTallyNoticesOneBadRequest(t *testing.T) {
 		test.meddler.Client = client
 		tally := drivers.Count(test.meddler, name)
 		must(t, tally.Mark(drivers.Lanes)(patiently(t)))
-		if err := tally.Stop(patiently(t)); err == nil || !strings.Contains(err.Error(), test.want) {
+		if err := tally.Stop(patiently(t)); err == nil || !regexp.MustCompile(test.want).MatchString(err.Error()) {
 			t.Errorf("after %s, the tally reports %v, want %q", name, err, test.want)
 		}
 	}
