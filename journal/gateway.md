@@ -24,6 +24,10 @@ So the gateway reads the same users file, and only passwords that it knows to be
 A read that is sent again must not see its connection's later write. The model holds back only that partition's commands. We stall the connection's whole input instead, and parse the command again when it may go.
 That needs no second queue and no copy, and the replies had to wait anyway. It costs a round trip whenever a pipeline writes to a partition that it has just read.
 
+On a hot key that was ruinous. A read waits for the sync of the write before it, and the next write waits for the read, so a client that shares one connection among its callers got one write for each sync.
+Holding back only that partition would not have helped. Now, once a client has been held up on a partition, its reads behind its own writes there are numbered like writes. To the model they are writes that change nothing.
+In the simulator, 500 pairs of `GET` and `INCR` fell from 528 round trips to 18. Only reads of one value qualify, since a logged reply must fit in a record.
+
 ## A watch is named by its sending
 
 We first meant to give each `WATCH` one name, through all its sendings. But suppose that it goes to A, the partition moves to B, and the watch and a `GET` are answered there. If the partition returns, and A only then runs

@@ -75,14 +75,13 @@ func (c *client) mustWait(st *step) bool {
 	case c.account.queues == nil:
 		return spec.Name != "quit" && c.awaitsMap()
 	case spec.Name == "exec":
-		return c.multi.open && c.multi.request.verb == once.Write && c.waitFor(c.readsAhead(c.account.queueFor(c.anySlot(c.multi.slot()))))
+		return c.multi.open && c.multi.request.verb == once.Write && c.awaitsReads(c.account.queueFor(c.anySlot(c.multi.slot())))
 	case !spec.Write:
 		return spec.Scope == command.Session && spec.Waits() && c.waitFor(c.unanswered())
 	case st.badKeys != "" || spec.Scope == command.Sweep:
-		return c.waitFor(c.readsAhead(nil))
+		return c.waitFor(c.lastRead(nil))
 	}
-	q := c.account.queueFor(c.anySlot(st.slot))
-	return (q.reads > 0 || c.gathers > 0) && c.waitFor(c.readsAhead(q))
+	return c.awaitsReads(c.account.queueFor(c.anySlot(st.slot)))
 }
 
 // awaitsMap looks again soon, unless the client has waited long enough.
@@ -152,6 +151,7 @@ func (c *client) forward(st *step) {
 		return
 	}
 	r.addStep(st)
+	r.oneValue = st.spec.GivesOneValue()
 	c.start(r, st.slot)
 }
 
@@ -166,6 +166,7 @@ func (c *client) start(r *request, slot int) {
 		case q.late && c.worker.now.Sub(c.backlogSince) >= c.worker.cfg.Timeout:
 			why = errUnavailable // it has waited its time in a long pipeline, which would otherwise take one timeout after another
 		default:
+			c.mindHotSpot(r, q)
 			c.await(r)
 			q.add(r)
 			return

@@ -147,3 +147,35 @@ func TestDrainingAnswersWhatHasBegun(t *testing.T) {
 	w.await(func() bool { return drained })
 	w.dialFrom(w.clients, w.active("a").Name()+":7000").says("GET a", `$"2"`)
 }
+
+func TestReadsAndWritesOfAHotKeyShareRoundTripsAndKeepTheirOrder(t *testing.T) {
+	const pairs, roundTrip = 500, 20 * ms
+	w := newWorld(t, gateway.Config{})
+	c, active := w.dial().says("SET a 0", "+OK"), w.active("a")
+	w.Slow(active, w.front, roundTrip, 0)
+	alternate := func(from int) (replies []string) {
+		for i := from; i < from+pairs; i++ {
+			c.send("GET a", "INCR a")
+			replies = append(replies, fmt.Sprintf(`$"%d"`, i), fmt.Sprint(":", i+1))
+		}
+		return replies
+	}
+	began := w.Now()
+	c.expect(alternate(0)...)
+	trips := (w.Now() - began) / roundTrip
+	if t.Log(int(trips), "round trips"); trips > pairs/10 {
+		t.Errorf("%d pairs took %d round trips", pairs, trips)
+	}
+
+	replies := alternate(pairs)
+	w.pass(roundTrip * 3 / 2) // so that they are saved, and not yet answered
+	active.Process().Kill()
+	if c.expect(replies...); w.Stats().Resent < pairs {
+		t.Errorf("only %d were sent again", w.Stats().Resent)
+	}
+
+	for _, m := range w.machines {
+		w.Cut(w.front, m)
+	}
+	c.says("INCR a", "-UNKNOWN…", "GET a", "-UNAVAILABLE…")
+}

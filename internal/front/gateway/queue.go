@@ -21,7 +21,7 @@ import (
 // Reads have no numbers, and owe their order to the queue. It holds reads and writes together, and takes
 // only the answer to its head. If that is a refusal, or will not come, everything is sent again under
 // new tags, and answers to the old ones are ignored. So no read passes a write before it. Nor does one see a
-// write that came after it, since a client starts no write while it has a read in the queue (see client.readsAhead).
+// write that came after it, since a client starts no write while it has a read in the queue (see order.go).
 
 const (
 	// maxFlyingBytes, with once.Window, bounds what is sent and unanswered. So a busy partition cannot fill
@@ -236,8 +236,10 @@ func (q *queue) loseID() {
 	for _, r := range lost {
 		if q.remove(r); r.client == nil {
 			q.account.recycle(r)
-		} else {
+		} else if r.writes() {
 			r.client.fail(r, errIDLost)
+		} else {
+			r.client.fail(r, errUnavailable)
 		}
 	}
 }

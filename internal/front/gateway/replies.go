@@ -32,6 +32,7 @@ type replies struct {
 	replyBytes     int // about the largest of the last few
 	// blocker is a request that must be done before the next command starts.
 	blocker *request
+	hot     hotSpot
 	// batchEnded says that the output has the last reply to some commands that came together.
 	batchEnded bool
 	// doubts says that a write has been answered UNKNOWN. It lasts until the first write after a WAIT.
@@ -51,7 +52,7 @@ func (c *client) await(r *request) {
 	r.client, r.proto, r.due = c, uint8(max(c.out.Proto, 2)), c.worker.now.Add(c.worker.cfg.Timeout)
 	if c.pending++; r.verb != once.Write {
 		c.reads++
-	} else if c.waited {
+	} else if c.waited && r.writes() {
 		c.doubts, c.waited = false, false
 	}
 	c.list(r)
@@ -88,11 +89,15 @@ func (c *client) answer(r *request, reply []byte) {
 	}
 	w := c.worker
 	took := w.now.Sub(r.due) + w.cfg.Timeout
-	if c.pending--; r.verb == once.Write {
+	if r.writes() {
 		w.counts.writes.add(took)
 	} else {
 		w.counts.reads.add(took)
+	}
+	if c.pending--; r.verb != once.Write {
 		c.reads--
+	} else if c.hot.write == r {
+		c.hot.write = nil
 	}
 	if r.watches != nil {
 		r.settleWatches()
@@ -160,24 +165,10 @@ func (c *client) withdraw(r *request) {
 	if !c.gone {
 		q.late, text = true, errUnavailable
 	}
-	if q.withdraw(r) {
+	if q.withdraw(r) && r.writes() {
 		text = errUnknown
 	}
 	c.fail(r, text)
-}
-
-// readsAhead returns an unanswered read that a write to a queue must wait for, or nil. If the write went
-// ahead and the read had to be sent again, the read would see it. A nil queue stands for all of them.
-func (c *client) readsAhead(q *queue) (last *request) {
-	if c.reads == 0 {
-		return nil
-	}
-	for r := c.head; r != nil; r = r.next {
-		if !r.done && r.verb != once.Write && (q == nil || r.queue == q || r.gather != nil) {
-			last = r
-		}
-	}
-	return last
 }
 
 // unanswered returns the last request that is not done, or nil.

@@ -25,6 +25,8 @@ type request struct {
 	verb  once.Verb
 	proto uint8
 	done  bool
+	// oneValue says that a read's reply would fit in a record, and onlyReads that it has therefore been made a once.Write.
+	oneValue, onlyReads bool
 	// endsBatch says that its client had sent nothing more when it was read.
 	endsBatch bool
 	due       host.Instant
@@ -78,6 +80,7 @@ func (r *request) addStep(st *step) {
 	r.buf, r.args = host.AppendLong(once.AppendNumber(r.buf, uint64(len(st.args))), bulks), r.args+1+len(st.args)
 }
 
+func (r *request) writes() bool { return r.verb == once.Write && !r.onlyReads }
 func (r *request) isPart() bool { return r.gather != nil && r.gather.whole != r }
 
 // sourceBytes is the most by which sending the request's scripts themselves would lengthen it.

@@ -1,0 +1,72 @@
+package gateway
+
+import "example.com/baton/internal/front/once"
+
+// A read may have to be sent again, and would then see any later write that had gone ahead. So a write
+// waits until its client's reads of that partition are answered, and the client's later commands wait with it.
+//
+// A node answers a partition's requests in order, so a read behind a write waits for that write's sync. A client that
+// mixes reads and writes on a hot key would thus get one write for each sync, whatever else it sent. So once a client has been held up on a
+// partition, its reads behind its own writes there are numbered as writes are. The node logs their replies, a
+// second sending gets the first reply, and nothing need wait for them.
+
+// maxNumberedReplyBytes keeps a client whose replies are large from having them logged.
+const maxNumberedReplyBytes = 4 << 10
+
+// hotSpot is the partition on which a client's write last had to wait.
+type hotSpot struct {
+	queue *queue
+	write *request // the client's last there, until it is answered
+}
+
+// awaitsReads reports whether a write to a queue must wait, and if so holds the client's input.
+func (c *client) awaitsReads(q *queue) bool {
+	if !c.waitFor(c.readAhead(q)) {
+		return false
+	}
+	if c.hot.write == nil {
+		c.hot.queue = q
+	}
+	return true
+}
+
+// readAhead returns one of the client's unanswered reads in a queue, or nil.
+func (c *client) readAhead(q *queue) *request {
+	if c.gathers > 0 {
+		return c.lastRead(q)
+	}
+	if c.reads == 0 || q.reads == 0 {
+		return nil
+	}
+	// Either list would tell, and either may be long, so they are searched side by side.
+	for queued, own := q.tail, c.head; queued != nil && own != nil; queued, own = queued.before, own.next {
+		if queued.client == c && queued.verb != once.Write {
+			return queued
+		}
+		if own.queue == q && own.verb != once.Write {
+			return own
+		}
+	}
+	return nil
+}
+
+// lastRead returns the client's last unanswered read that may be of a queue, or of any if that is nil.
+func (c *client) lastRead(q *queue) (last *request) {
+	for r := c.head; r != nil && c.reads > 0; r = r.next {
+		if !r.done && r.verb != once.Write && (q == nil || r.queue == q || r.gather != nil) {
+			last = r
+		}
+	}
+	return last
+}
+
+// mindHotSpot is shown each request before it is queued, and may number a read.
+func (c *client) mindHotSpot(r *request, q *queue) {
+	switch {
+	case q != c.hot.queue:
+	case r.verb == once.Write:
+		c.hot.write = r
+	case r.oneValue && c.hot.write != nil && c.replyBytes <= maxNumberedReplyBytes:
+		r.verb, r.onlyReads = once.Write, true
+	}
+}
