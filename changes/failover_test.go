@@ -1,6 +1,7 @@
 package changes_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -179,5 +180,33 @@ func TestANewActiveThatIsBehindDoesNotSendAStreamBackToTheFrozenOne(t *testing.T
 	s.expect(1, "later")
 	if opens := cluster.Calls("CHANGES.OPEN"); opens != 2+3+1 {
 		t.Errorf("%d opens", opens)
+	}
+}
+
+func TestAnAddressThatIsNotTheClustersMisleadsNobody(t *testing.T) {
+	cluster, other := newCluster(t, 2, 2), newCluster(t, 1, 2)
+	locked := changestest.New(t, changestest.Options{Nodes: 1, Partitions: 2, Password: "another"})
+	for range 10 {
+		other.Move(0, 0) // so that its map seems the newer
+	}
+	other.Freeze(0, true)
+	s := follow(t, cluster, changes.Config{Addrs: slices.Concat(cluster.Addrs(), other.Addrs(), locked.Addrs())})
+	other.Freeze(0, false)
+	cluster.Freeze(0, true) // trouble, in which every address is tried
+	for ctx := patient(t); (locked.Calls("CHANGES.INFO") < 3 || other.Calls("CHANGES.INFO") < 3) && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	cluster.Freeze(0, false)
+	write(cluster, 0, "a")
+	s.expect(0, "a")
+}
+
+func TestAClusterThatIsCreatedAnewEndsTheConsumerWhereverItsPartitionGoes(t *testing.T) {
+	cluster := newCluster(t, 2, 2)
+	s := follow(t, cluster, changes.Config{From: changes.Now, Partitions: []int{0}})
+	cluster.Misdirect(0, 1, 1<<30)
+	cluster.Replace()
+	if _, err := s.Poll(patient(t)); !errors.As(err, new(*changes.WrongHistoryError)) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package changes
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -120,19 +121,36 @@ func (r *router) dialFeed(addr string, q client.Question) {
 	ctx, hangUp := context.WithCancel(r.ctx)
 	f := &feed{addr: addr, dialledAt: q.At, hangUp: hangUp}
 	r.feeds.open, r.feeds.dialledAt = append(r.feeds.open, f), q.At
-	partitions := r.routes.Partitions()
 	r.workers.Go(func() {
-		conn, err := r.cfg.dial(ctx, addr)
-		if err == nil {
-			defer conn.Close()
-			err = conn.FollowMap(ctx, q, partitions, func(n client.News) { r.locked(func() { r.hear(f, n) }) })
-		}
+		err := r.followMap(ctx, f, q)
 		r.locked(func() {
-			if r.feeds.drop(f); hopeless(err) {
-				r.fail(err)
+			r.feeds.drop(f)
+			// An address may have passed to another cluster. That matters only if a request is waiting for it.
+			if wrong, ok := errors.AsType[*WrongHistoryError](err); ok {
+				for waiting := range r.troubled {
+					if waiting.addr == addr {
+						r.fail(&WrongHistoryError{waiting.partition, wrong.Position, wrong.Cluster})
+					}
+				}
 			}
 		})
 	})
+}
+
+func (r *router) followMap(ctx context.Context, f *feed, q client.Question) error {
+	conn, err := r.cfg.dial(ctx, f.addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	reply, err := conn.Call(ctx, "CHANGES.INFO")
+	if err != nil {
+		return err
+	}
+	if history := fieldsOf(reply).id("history"); history != r.history {
+		return &WrongHistoryError{Position: r.history, Cluster: history}
+	}
+	return conn.FollowMap(ctx, q, r.routes.Partitions(), func(n client.News) { r.locked(func() { r.hear(f, n) }) })
 }
 
 // hear takes a feed's first answer, or a push.

@@ -167,8 +167,8 @@ func (d *depot) keepKilling(command func() *exec.Cmd) (spare func()) {
 				<-d.t.Context().Done()
 			}
 			_ = cmd.Process.Kill()
-			if <-exited; cmd.ProcessState.Exited() {
-				d.t.Errorf("%v stopped by itself: %s", cmd, log)
+			if err := <-exited; cmd.ProcessState.Exited() {
+				d.t.Errorf("%v stopped by itself (%v): %s", cmd, err, log)
 			}
 		}
 	}()

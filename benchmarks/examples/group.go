@@ -231,8 +231,9 @@ func read(ctx context.Context, c rig.Baton, prefixes []string) (keys []key, _ er
 		node := redis.NewClient(&redis.Options{Addr: addr, ReadTimeout: time.Minute})
 		defer node.Close()
 		for _, prefix := range prefixes {
-			for scan := node.Scan(ctx, 0, prefix+"*", 10_000).Iterator(); scan.Next(ctx); {
-				names = append(names, scan.Val())
+			found, err := node.Keys(ctx, prefix+"*").Result()
+			if names = append(names, found...); err != nil {
+				return nil, err
 			}
 		}
 	}

@@ -14,7 +14,10 @@ func Of(e *changes.Event) iter.Seq[*changes.Change] {
 			yield(nil)
 			return
 		}
-		for i := 0; i < len(e.Changes) && yield(&e.Changes[i]); i++ {
+		for i := range e.Changes {
+			if !yield(&e.Changes[i]) {
+				return
+			}
 		}
 	}
 }

@@ -177,6 +177,14 @@ func (c *Cluster) Misdirect(node, to, requests int) {
 	c.update(func() { c.nodes[node].wrongTo, c.nodes[node].wrongs = to, requests })
 }
 
+// Replace gives the cluster another history, as if it had been created anew at the same addresses.
+func (c *Cluster) Replace() {
+	c.update(func() { c.history++ })
+	for node := range c.nodes {
+		c.Disconnect(node)
+	}
+}
+
 // Disconnect closes the node's connections.
 func (c *Cluster) Disconnect(node int) {
 	c.update(func() {
