@@ -13,6 +13,8 @@ import (
 // replies is an executor's output. Replies are written as their commands run, and sent
 // up to the first one whose gate is shut.
 type replies struct {
+	unsentSince host.Instant // when the request of the oldest unsent reply ran, or 0
+
 	out        resp.Writer
 	sent       int
 	replyStart int // of the last offloaded command's reply

@@ -7,8 +7,33 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// corkTime is how long replies wait for the write behind them in the pipeline.
-const corkTime = 10 * time.Millisecond
+const (
+	// corkTime is how long replies wait for a write behind them in the same pipeline.
+	corkTime = 10 * time.Millisecond
+	// pipelineTime is how soon after a request another must run, to count as sent with it.
+	pipelineTime = 250 * time.Microsecond
+)
+
+// corked reports whether the replies that are ready should wait, so that their pipeline's go in one write.
+// They wait for no later request. A client that shares its connection among callers always has one in flight.
+func (s *session) corked(now host.Instant) bool {
+	if !s.holding() || s.urgent || s.sendable()-s.sent >= smallBytes {
+		return false
+	}
+	return s.held[s.head].since.Sub(s.unsentSince) <= pipelineTime && now < s.unsentSince.Add(corkTime)
+}
+
+// noteUnsent keeps unsentSince. The replies that it finds new are those of the requests that last ran.
+func (s *session) noteUnsent() {
+	switch {
+	case s.unsent() == 0:
+		s.unsentSince = 0
+	case s.holding() && s.sendable() == s.sent:
+		s.unsentSince = s.held[s.head].since
+	case s.unsentSince == 0:
+		s.unsentSince = s.request.Now
+	}
+}
 
 // lent reports whether another thread has the output.
 func (s *session) lent() bool { return s.reader != nil && s.reader.lentBytes > 0 }
@@ -31,17 +56,14 @@ func (s *session) flush(now host.Instant) error {
 	if len(s.out.Buf) > smallBytes {
 		s.largeAt = now
 	}
-	if !s.unwritten() {
+	if s.noteUnsent(); !s.unwritten() {
 		s.urgent = false
 		return nil
 	}
-	// A pipeline's replies go in one write, unless that would keep them waiting for long.
-	if s.holding() && !s.urgent && s.sendable()-s.sent < smallBytes {
-		if until := s.held[s.head].since.Add(corkTime); now < until {
-			s.wroteAt = now
-			s.task.RunBy(until)
-			return nil
-		}
+	if s.corked(now) {
+		s.wroteAt = now
+		s.task.RunBy(s.unsentSince.Add(corkTime))
+		return nil
 	}
 	if s.sendElsewhere() {
 		return nil
@@ -54,6 +76,7 @@ func (s *session) flush(now host.Instant) error {
 	n, err := s.socket.Write(s.out.Buf[s.sent:end])
 	if s.sent += n; n > 0 {
 		s.wroteAt = now
+		s.noteUnsent()
 	}
 	if s.sent == end && s.unwritten() {
 		s.task.Post()
