@@ -50,3 +50,16 @@ A node queues nothing for a follower. The session remembers the version that it 
 `SMIGRATED` goes out only for failovers. On receiving it node-redis pauses its connection to the source for up to 5 s, and redis-py reconnects, which is worse than a planned move's one `MOVED`.
 On default options node-redis 6.4 was still stuck 30 s after a freeze without the push, and with it wrote to every key within 0.45 s (one run each). redis-py 7.4 in RESP3 followed it too.
 go-redis 9.24 acts on it only if its options ask for that, and ioredis 6.2 has no code for it.
+
+## The cork
+
+Replies waited up to 10 ms for any write behind them, so that a pipeline's replies would go in one packet. In an open loop a connection nearly always has one, and at 70% of saturation the median *read* took 6 ms.
+They now wait only for requests that came with them. One run each, on a busy machine, with 30% writes:
+
+| Load | Any write: µs an operation | Write p50, p99 in ms | Its own pipeline: µs | p50, p99 |
+|---|--:|--:|--:|--:|
+| 72 connections, pipelines of 64, closed loop | 4.8 | 6.5, 19 | 4.9 | 6.9, 19 |
+| 256 connections, 200,000 a second | 15.0 | 5.0, 21 | 19.1 | 2.9, 12 |
+| 6 connections, 30,000 a second | 58 | 0.65, 6.4 | 63 | 0.49, 5.7 |
+
+So it is a trade: the second load's waits nearly halve, and cost a quarter more processor time. Load is judged at a fixed p99, so we took it.

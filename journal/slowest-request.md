@@ -42,6 +42,8 @@ showed the unrelated file's syncs taking 90 and 100 ms at that moment.
 
 - **A closed loop gives the peak.** It drops what it draws for a node that is behind, so with a hot partition it measures an easier mix. Valkey
   served 663,000 operations a second of the hot mix in a closed loop, and kept up with 392,000 in an open one (one run, on a busy machine). The search now only starts there.
+- **The peak is the most that the cluster keeps up with.** The project defines it as the most at a write p99 of 10 ms, and the first search left that out. At 70% of the higher figure (350,000 to 440,000 a second, at 60b023a)
+  a calm trial's p99 was 13 to 25 ms and its slowest request 24 to 39. Six trials each then gave 30 to 45 ms for a handover, 46 to 70 for a kill, and 110 to 134 for a freeze; healing gave up to 260.
 - **Status says when the third copy is back.** A cluster is also not healthy while any partition is being handed over. In one trial the copies were back after 2.3 s and status
   said healthy after 4.0. The benchmark counts copies.
 - **Print every log line.** One planned stop logged hundreds. A timeline now has only what happened while the slowest request or stream waited.
