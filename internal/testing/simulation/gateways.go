@@ -175,6 +175,8 @@ func (c *cluster) keepCalm() error {
 	for range 3 {
 		spare := slices.DeleteFunc(c.inService(), func(s *server) bool { return c.latest.NodeNamed(s.Name()).Drained })
 		choice := pick(c.run, interruptions, interruptions, restarts)
+		// Peers that are parted for longer dial each other anew, and a lost SYN costs a second. Only a seed's own timing is so hasty.
+		choice.lasts = min(choice.lasts, c.shape.node.Timing.Redial*9/10)
 		if c.shape.Copies > c.shape.MinCopies && len(spare) >= 3 && c.oneIn(2) {
 			choice = losses
 		}

@@ -1,0 +1,70 @@
+package main
+
+// wrongEffect is how the checker may word a write that was lost, repeated or given another's reply.
+const wrongEffect = "P8 once|P6 linearizable|P1 streamed"
+
+// These bugs each break one of the rules by which a gateway sends a write again. The first six are the node's.
+var _ = area([]bug{
+	// 1. The partition gives out ids, each of them once.
+	{
+		name: "one-id-for-all", test: "testing/simulation.TestGatewaysShareNoID",
+		family: "gateway", symptom: wrongEffect,
+		edits: []edit{
+			{"replica/partition/once.go", "record.RequestID(random>>1|1)", "record.RequestID(1)"},
+			{"replica/partition/once.go", "for c.requests.find(id) != nil {", "for false {"},
+		},
+	},
+	// 2. A number that is known gets its first reply.
+	{
+		name: "known-number-runs-again", test: "testing/simulation.TestWritesWhoseAnswersAreLostGetTheirFirstReplies",
+		family: "gateway", symptom: "P8 once",
+		edits: []edit{{"replica/partition/once.go", "stored := q.replies[n.Number-q.first]", "stored := q.replies[n.Number-q.first]\nif stored.text != \"\" { return Runs, \"\" }"}},
+	},
+	// 3. Every outcome is logged.
+	{
+		name: "only-changes-are-logged", test: "replica/partition.TestAWriteThatChangedNothingOrWasSkippedUsesItsNumber",
+		family: "gateway", symptom: "P8 answered",
+		edits: []edit{{"replica/partition/txn.go", "case count == 0 && !numbered:", "case count == 0:"}},
+	},
+	// 4. The table follows the keys.
+	{
+		name: "table-is-not-cut", test: "replica/partition.TestTheTableIsCutWithTheKeys",
+		family: "gateway", symptom: wrongEffect + "|P8 answered|copies:",
+		edits: []edit{{"replica/partition/metadata.go", "m.requests.cut(keep)", ""}},
+	},
+	// 5. Only the floor drops a reply.
+	{
+		name: "replies-dropped-above-the-floor", test: "replica/partition.TestTheTableGoesThroughSnapshotsRefillsAndRestarts",
+		family: "gateway", symptom: "P8 answered|P5 progress",
+		edits: []edit{{"replica/partition/requests.go", "q.first+uint64(n) < o.Floor && ", ""}},
+	},
+	// 6. An id is gone only by a saved log and a lease.
+	{
+		name: "gone-without-a-lease", test: "replica/partition.TestGoneWaitsForALease", odds: unseen,
+		edits: []edit{{"replica/partition/once.go", "Gone, c.readGate(c.log.last.Index)", "Gone, Gate{copy: c, saved: true}"}},
+	},
+	// 7. A queue takes only the answer to its head's last sending.
+	{
+		name: "old-answers-are-taken", test: "testing/simulation.TestAReadBehindARefusedWriteIsSentAgain",
+		family: "gateway", symptom: wrongEffect,
+		edits: []edit{{"front/gateway/queue.go", " || a.Tag < r.tag:", ":"}},
+	},
+	// 8. A write waits for its connection's reads.
+	{
+		name: "write-passes-reads", test: "testing/simulation.TestAReadThatIsSentAgainSeesNoLaterWrite",
+		family: "gateway", symptom: "P6 pipeline",
+		edits: []edit{{"front/gateway/replies.go", "if c.reads == 0 {", "if true {"}},
+	},
+	// 9. A write that times out is in doubt, and uses up its number.
+	{
+		name: "doubt-called-unavailable", test: "testing/simulation.TestAWriteThatRanIsNeverCalledUnavailable",
+		family: "gateway", symptom: "P7 refused",
+		edits: []edit{{"front/gateway/replies.go", "text = errUnknown", "text = errUnavailable"}},
+	},
+	{
+		name: "write-in-doubt-is-dropped", test: "testing/simulation.TestAWriteInDoubtDoesNotLandAfterLaterCommands",
+		family: "gateway", symptom: "P8 doubt",
+		edits: []edit{prepend("front/gateway/queue.go", "func (q *queue) withdraw(r *request) (inDoubt bool) {",
+			"if r.number != 0 && q.floor+1 == q.nextNumber { q.remove(r); q.id, q.floor = 0, q.nextNumber; q.wakeBy(q.account.now); return true }")},
+	},
+})
