@@ -205,7 +205,7 @@ func table() []group {
 			local("SELECT 0", 2, selectDB, "Accepts the only database.").inScripts(),
 		}},
 		{"cluster", "Cluster", []*Spec{
-			local("ASKING", 1, replyOK, "Does nothing, since Baton never answers ASK."),
+			local("ASKING", 1, replyOK, "Does nothing. A client sends it after an ASK."),
 			container("CLUSTER", "Describes the cluster as Redis would.",
 				local("ACTIVES version", 3, clusterActives, "Lists the actives of the partitions that have changed since a version of the map."),
 				session("FOLLOW version", 3, "Is ACTIVES, and then pushes each later change.").outsideMulti(),

@@ -8,8 +8,11 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 	if spec != nil {
 		why = s.client.Admit(spec)
 	}
-	slot := -1
-	if why == "" && (spec.Scope == command.Keyed || spec.Scope == command.Script) {
+	slot, keyed := -1, why == "" && (spec.Scope == command.Keyed || spec.Scope == command.Script)
+	if s.unsent() == 0 {
+		s.keyedFirst = keyed && !s.multi.open
+	}
+	if keyed {
 		slot, why = spec.Slot(args)
 		switch {
 		case why == "" && !s.multi.open: // what perform would do, by the shortest way

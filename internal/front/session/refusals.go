@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
@@ -31,7 +32,10 @@ const (
 // partition that it covers, and its refusal is repeated by all.
 //
 // MOVED is followed command by command, but go-redis answers TRYAGAIN and CLUSTERDOWN by sending a
-// whole pipeline again. So no write on any partition runs behind one of those.
+// whole pipeline again. So no write on any partition runs behind one of those. That is not enough, since
+// the rest of a pipeline may come at any time, and looks like a new one. But go-redis goes only by a pipeline's first
+// reply, and follows ASK command by command. So it gets an ASK that names this node. What it then sends
+// begins with ASKING, which never fails, and can be told the real error.
 //
 // A held reply can fail after later commands have run, so their fate is settled first. If none has
 // an effect they are all refused, even the reads that could be answered. If a later write is saved,
@@ -46,6 +50,8 @@ type refusals struct {
 	refusedAll    string
 	refusesWrites bool
 	burstBytes    int // of the requests since the input last ran dry
+	// keyedFirst says that a command with keys came when no reply was owed, and so may have begun a pipeline.
+	keyedFirst bool
 }
 
 // endBurst forgets the refusals once they have been sent. Call it when no input is left.
@@ -62,7 +68,7 @@ func (s *session) endBurst(now host.Instant) {
 		s.task.RunBy(quiet)
 		return
 	}
-	s.refusals = refusals{}
+	s.refusals = refusals{keyedFirst: s.keyedFirst}
 }
 
 // refusal is the error for a command that was certainly not applied.
@@ -99,6 +105,9 @@ func (r refusal) wording(slot int) string {
 
 func (s *session) refuse(out *resp.Writer, r refusal, slot int) {
 	s.worker.refusals.Add(1)
+	if r.movedTo == "" && s.keyedFirst && strings.HasPrefix(s.client.Labels().LibName, "go-redis") {
+		r.text = fmt.Sprintf("ASK %d %s", slot, command.Endpoint(s.cfg.Addr))
+	}
 	out.Error(r.wording(slot))
 }
 

@@ -53,7 +53,7 @@ var _ = area([]bug{
 	{
 		name: "write-passes-reads", test: "testing/simulation.TestAReadThatIsSentAgainSeesNoLaterWrite",
 		family: "gateway", symptom: "P6 pipeline",
-		edits: []edit{{"front/gateway/replies.go", "if c.reads == 0 {", "if true {"}},
+		edits: []edit{prepend("front/gateway/order.go", "func (c *client) awaitsReads(q *queue) bool {", "if true { return false }")},
 	},
 	// 9. A write that times out is in doubt, and uses up its number.
 	{
@@ -63,7 +63,7 @@ var _ = area([]bug{
 	},
 	{
 		name: "write-in-doubt-is-dropped", test: "testing/simulation.TestAWriteInDoubtDoesNotLandAfterLaterCommands",
-		family: "gateway", symptom: "P8 doubt",
+		family: "gateway", symptom: "P8 doubt", odds: rare,
 		edits: []edit{prepend("front/gateway/queue.go", "func (q *queue) withdraw(r *request) (inDoubt bool) {",
 			"if r.number != 0 && q.floor+1 == q.nextNumber { q.remove(r); q.id, q.floor = 0, q.nextNumber; q.wakeBy(q.account.now); return true }")},
 	},

@@ -62,3 +62,20 @@ func TestNoWriteRunsBehindAReplyThatResendsIt(t *testing.T) {
 		})
 	})
 }
+
+// However late the rest of its pipeline comes, go-redis finds no reason in the first reply to send it again.
+func TestGoRedisIsToldToResendOnlyWhatWasRefused(t *testing.T) {
+	playHalfDown(t, func(c *cluster, k *caller, down, live string, fail func()) {
+		ask := fmt.Sprintf("-ASK %d %s", resp.Slot([]byte(down)), c.servers[0].profile.Addr)
+		k.send("CLIENT SETINFO LIB-NAME go-redis(,go1.27)").expect("+OK")
+		fail()
+		c.expect(c.pass(200 * ms))
+		k.send("GET " + down).expect("-ASK") // which was held before it failed
+		c.expect(c.pass(3 * time.Second))
+		k.send("GET "+down, "INCR "+live).expect(ask, "-ASK")
+		c.expect(c.pass(time.Second))
+		k.send("INCR " + live).expect(":1")
+		k.send("ASKING", "GET "+down, "ASKING", "INCR "+live).expect("+OK", "-CLUSTERDOWN", "+OK", "-TRYAGAIN")
+		k.send("DEL " + live).expect(":1")
+	})
+}
