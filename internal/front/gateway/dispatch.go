@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -43,6 +44,7 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 			st.slot, st.badKeys = spec.Slot(args)
 		}
 		if c.account != nil && !c.gone && c.mustWait(&st) {
+			c.waitingSince = cmp.Or(c.waitingSince, c.worker.now)
 			return false
 		}
 		why = c.state.Admit(spec)
@@ -55,7 +57,7 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 		c.state.Refused(args)
 		c.out.Error(why)
 	}
-	if c.compiled = false; len(c.out.Buf) > start {
+	if c.compiled, c.waitingSince = false, 0; len(c.out.Buf) > start {
 		c.keepInOrder(start)
 	}
 	return true

@@ -58,12 +58,14 @@ func (g *gather) start() {
 	}
 }
 
-// begin queues as many parts as may be. Each one that it queues shows progress, and so renews the time limit.
+// begin queues as many parts as may be. Each one that had to wait for room shows progress, and so renews the time limit.
 func (g *gather) begin() {
 	w := g.client.worker
 	for ; g.begun < len(g.parts) && g.flying < g.width; g.begun, g.flying = g.begun+1, g.flying+1 {
 		p := g.parts[g.begun]
-		g.whole.due = w.now.Add(w.cfg.Timeout)
+		if g.begun >= g.width {
+			g.whole.due = w.now.Add(w.cfg.Timeout)
+		}
 		p.proto, p.due = g.whole.proto, g.whole.due
 		p.queue.add(p.request)
 	}

@@ -86,3 +86,19 @@ func TestGatewaysShareNoID(t *testing.T) {
 		other.send("INCR n").expect(":3")
 	})
 }
+
+// The read is answered just in time. If the write then had a whole timeout of its own, its client would give up first and send it again.
+func TestAWriteThatWaitsForAReadIsStillAnsweredInTime(t *testing.T) {
+	playGateway(t, time.Second, func(c *cluster, s *server, g *relay, k *caller) {
+		for _, write := range []string{"INCR n", "MSET n 1 m 1"} {
+			c.world.Slow(s.Machine, g.Machine, 850*ms, 0)
+			began := c.world.Now()
+			k.send("GET m", write).expect("_", "-UNKNOWN")
+			if took := c.world.Now() - began; took > 1100*ms {
+				c.violate("%s took %v", write, took)
+			}
+			c.world.Slow(s.Machine, g.Machine, 0, 0)
+			c.expect(c.pass(2 * time.Second))
+		}
+	})
+}
