@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/platform/stats"
 )
 
@@ -64,6 +65,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	gauge(e, "connections_limit", "Most client connections.", c.limits().MaxConnections)
 	gauge(e, "buffer_bytes", buffers, s.BufferBytes, "use", "clients")
 	gauge(e, "buffer_bytes", buffers, s.StreamBytes, "use", "streams")
+	c.collectScheduler(e)
 	gauge(e, "stuck", "1 if a worker makes no progress.", oneIf(c.Healthy() != nil))
 	if m := c.member.Load(); m != nil {
 		gauge(e, "buffer_bytes", buffers, m.env.TailBytes(), "use", "log")
@@ -73,6 +75,15 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 		m.collectRoles(e)
 		m.collectActives(e)
 	}
+}
+
+func (c collector) collectScheduler(e emitter) {
+	classes, room := c.server.Scheduler.Usage()
+	for class, used := range classes {
+		e.value(prometheus.CounterValue, "scheduled_seconds_total", "Time spent on work other than short requests.",
+			used.Worked.Seconds(), []string{"class", scheduler.Class(class).String()})
+	}
+	gauge(e, "scheduler_room", "How far that work may go from its floors (0) towards its caps (1).", room)
 }
 
 func (m *member) collectStorage(e emitter) {

@@ -132,7 +132,11 @@ func TestWritesLogOnlyWhatChanged(t *testing.T) {
 
 func TestHeavy(t *testing.T) {
 	n := largeCollections(t)
+	for i := range 10 {
+		n.do("sadd", "{k}long", strings.Repeat("a", 60_000+i))
+	}
 	for request, want := range map[string]bool{
+		"sscan {k}long 0": false, "sscan {k}long 0 match " + strings.Repeat("a", 1000): true, "sscan {k}s 0 match " + strings.Repeat("a", 1000): false,
 		"hgetall {k}h": true, "hgetall {k}none": false, "hscan {k}h 0": false, "hscan {k}h 0 count 9000": true,
 		"srandmember {k}s -9000": true, "spop {k}s 10": false, "sunion {k}none {k}s": true, "rename {k}s {k}t": true, "del {k}s": false,
 		"zrange {k}z 0 -1": true, "zrangebyscore {k}z -inf +inf limit 0 10": false, "zremrangebyscore {k}z 0 9000": true,

@@ -7,37 +7,37 @@ import (
 
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/poison"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/storage/history"
 )
 
-// A consumer that is behind is served by a backfill thread, which builds its batch and also sends it.
+// A consumer that is behind is served by one of the scheduler's threads, which builds its batch and also sends it.
 // Sending costs a quarter as much as building, and a worker at peak has no such time to spare.
 
-// sendBytes is how much a backfill thread sends before it gives way.
+// sendBytes is how much such a thread sends in one step.
 const sendBytes = 256 << 10
 
 var scratches = sync.Pool{New: func() any { return new([history.PieceBytes]byte) }}
 
 // backfill has another thread finish a batch that the worker has begun.
 func (s *session) backfill(begun *batch, limit int) {
-	r, rest, room := s.reader, batch{claim: begun.claim, limit: limit, events: begun.events}, limit+limit/8
+	r, rest, room := s.reader, batch{claim: begun.claim, limit: limit, events: begun.events, recentMs: begun.recentMs}, limit+limit/8
 	buf := s.out.Buf // the last batch's buffer serves again, unless replies wait in it
 	if s.out.Buf = nil; begun.start > 0 {
 		s.out.Buf, buf = buf[:begun.start], slices.Clone(buf[begun.start:])
 	}
-	s.lend(max(cap(buf), room), func(out *resp.Writer) {
+	s.lend(max(cap(buf), room), func(thread *scheduler.Job, out *resp.Writer) {
 		scratch := scratches.Get().(*[history.PieceBytes]byte)
 		defer scratches.Put(scratch)
 		defer poison.Fill(scratch[:])
 		out.Buf, rest.out, rest.scratch = slices.Grow(buf, max(0, room-len(buf))), out, scratch[:]
-		rest.disk.Disk = r.disk
+		rest.disk.Disk, rest.thread = r.disk, thread
 		defer rest.disk.End()
-		r.prefetch(s.host)
+		r.prefetch(s.Scheduler)
 		r.gather(&rest, true)
 		out.InsertArray(0, rest.events)
-		if k := s.Keeper(); k != nil {
-			r.throttle.charge(rest.read, s.host.Now(), k.Journal.Written())
-		}
+		rest.step()
+		r.backfills = rest.old
 	})
 }
 
@@ -48,12 +48,12 @@ func (s *session) sendElsewhere() bool {
 	}
 	buf := s.out.Buf
 	s.out.Buf = nil
-	s.lend(cap(buf), func(out *resp.Writer) { out.Buf = buf })
+	s.lend(cap(buf), func(_ *scheduler.Job, out *resp.Writer) { out.Buf = buf })
 	return true
 }
 
-// lend has a backfill thread fill a buffer of so many bytes, and send what the socket takes unless earlier replies wait.
-func (s *session) lend(bytes int, fill func(*resp.Writer)) {
+// lend has another thread fill a buffer of so many bytes, and send what the socket takes unless earlier replies wait.
+func (s *session) lend(bytes int, fill func(*scheduler.Job, *resp.Writer)) {
 	r := s.reader
 	var socket io.Writer
 	var from int
@@ -61,12 +61,11 @@ func (s *session) lend(bytes int, fill func(*resp.Writer)) {
 	if r.lentBytes = bytes; len(s.out.Buf) == 0 {
 		socket, from, s.sent = s.socket.Lend(), s.sent, 0
 	}
-	s.offload(s.backfills.run, func(out *resp.Writer) func() {
-		r.yielder.start(s.host)
-		if fill(out); socket == nil {
+	s.schedule(s.in(r.class()), func(thread *scheduler.Job, out *resp.Writer) func() {
+		if fill(thread, out); socket == nil {
 			return func() { r.lentBytes = 0 }
 		}
-		n, err := r.send(socket, out.Buf[from:])
+		n, err := send(thread, socket, out.Buf[from:])
 		return func() {
 			r.lentBytes, s.sent, s.largeAt = 0, from+n, s.host.Now()
 			s.socket.Reclaim(s.unsent() > 0)
@@ -83,9 +82,9 @@ func (s *session) lend(bytes int, fill func(*resp.Writer)) {
 }
 
 // send writes until the socket is full.
-func (r *reader) send(socket io.Writer, p []byte) (sent int, err error) {
+func send(thread *scheduler.Job, socket io.Writer, p []byte) (sent int, err error) {
 	for slice := range slices.Chunk(p, sendBytes) {
-		r.yielder.giveWay()
+		thread.Step(0)
 		n, err := socket.Write(slice)
 		if sent += n; n < len(slice) || err != nil {
 			return sent, err

@@ -10,6 +10,7 @@ import (
 
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/allowance"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -21,8 +22,12 @@ type batch struct {
 	claim               *allowance.Claim
 	start, limit        int
 	events              int
-	read                int   // bytes of records, whether or not a filter let them through
-	skewMs              int64 // of the branch being read
+	read                int            // bytes of records, whether or not a filter let them through
+	skewMs              int64          // of the branch being read
+	recentMs            int64          // the time of the oldest record that is not far behind
+	old                 bool           // it has met an older one
+	thread              *scheduler.Job // nil on a worker
+	booked              int            // of read
 	scratch             []byte
 	disk                history.Visit
 	seq, deadline, time counter
@@ -114,7 +119,7 @@ func (b *batch) changes(f *feed, e *partition.Extent) (accepted bool) {
 		}
 		index, offset = index+1, offset+len(r)
 	}
-	f.branch = e.Branch
+	f.branch, f.aligned = e.Branch, true
 	return true
 }
 

@@ -254,7 +254,7 @@ func (s *session) changesRead(args [][]byte) bool {
 		return false // one batch in flight
 	}
 	r := s.streams()
-	r.until, r.limit, r.linger = s.request.Now.Add(block), int(limit), max(linger, minLinger)
+	r.until, r.limit, r.linger = s.request.Now.Add(block), int(limit), linger
 	s.op.listens = true
 	s.continueWith(s.poll)
 	return true

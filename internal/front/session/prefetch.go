@@ -1,7 +1,7 @@
 package session
 
 import (
-	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
@@ -16,7 +16,7 @@ const (
 // prefetch asks the disk for what the next few batches will read. A piece is small, and a
 // partition's pieces lie far apart, so reading one at a time would mostly wait. The bytes go
 // to the page cache, so a consumer that then stalls pins nothing.
-func (r *reader) prefetch(h host.Host) {
+func (r *reader) prefetch(s *scheduler.Scheduler) {
 	var pieces, upcoming []history.Piece
 	var snapshots []record.PartitionID
 	for i, room := 0, prefetchBytes; i < len(r.queue) && room > 0; i++ {
@@ -35,18 +35,16 @@ func (r *reader) prefetch(h host.Host) {
 		}
 	}
 	if len(pieces)+len(snapshots) > 0 {
-		h.Go(func() { // asking takes a third as long as building the batch
-			var c yielder
-			c.start(h)
+		s.Go(r.class(), func(thread *scheduler.Job) { // asking takes a third as long as building the batch
 			disk := history.Visit{Disk: r.disk}
 			defer disk.End()
 			for _, p := range snapshots {
 				history.PrefetchSnapshot(r.disk, p, snapshotStartBytes)
-				c.giveWay()
+				thread.Step(0)
 			}
 			for i := range pieces {
 				pieces[i].Prefetch(&disk)
-				c.giveWay()
+				thread.Step(0)
 			}
 		})
 	}

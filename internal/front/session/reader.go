@@ -26,21 +26,19 @@ const (
 	inlineBytes = 128 << 10
 	// sliceBytes is how much of a batch a worker sends in one round.
 	sliceBytes = 512 << 10
-	// minLinger is the least time between batches for a consumer that is keeping up.
-	minLinger       = 3 * time.Millisecond
-	backfillThreads = 4
 )
 
 // reader is a connection's streams. It holds their positions, and no changes.
 type reader struct {
-	disk     host.Disk
-	ready    *partition.Ready[*partition.Stream]
-	woken    []*partition.Stream
-	feeds    map[record.PartitionID]*feed
-	queue    []*feed // those that may have something, in turn
-	starved  []*feed // those that have left it for want of memory
-	claim    allowance.Claim
-	impasses map[record.PartitionID]impasse
+	disk      host.Disk
+	ready     *partition.Ready[*partition.Stream]
+	woken     []*partition.Stream
+	feeds     map[record.PartitionID]*feed
+	queue     []*feed // those that may have something, in turn
+	starved   []*feed // those that have left it for want of memory
+	claim     allowance.Claim
+	impasses  map[record.PartitionID]impasse
+	encodings *encodings
 
 	until     host.Instant // when the waiting READ is due
 	limit     int
@@ -48,8 +46,7 @@ type reader struct {
 	repliedAt host.Instant
 	snapshots int // open files
 	lentBytes int // of the buffer that another thread is filling, which counts against the allowance already
-	yielder   yielder
-	throttle  throttle
+	share
 }
 
 // feed is one stream and its position.
@@ -60,12 +57,14 @@ type feed struct {
 	epoch     record.Epoch
 	prefixes  [][]byte
 	accepts   record.Ops
+	encoding  *encoding // nil if it has a filter
 	queued    bool
 	needs     int // the size of its next record or block, if that has not fitted into a batch
 
-	branch record.BranchID
-	seq    record.Seq
-	next   record.Index
+	branch  record.BranchID
+	seq     record.Seq
+	next    record.Index
+	aligned bool // seq is known to be the last change before next
 	// prefetched is the last record that the disk has been asked for, or 1 for a snapshot's start.
 	prefetched  record.Index
 	inMemory    bool // its last extent was
@@ -80,7 +79,7 @@ type feed struct {
 
 func (s *session) streams() *reader {
 	if s.reader == nil {
-		s.reader = &reader{disk: s.host.Disk(), ready: partition.NewReady[*partition.Stream](s.task), feeds: map[record.PartitionID]*feed{}}
+		s.reader = &reader{disk: s.host.Disk(), encodings: &s.encodings, ready: partition.NewReady[*partition.Stream](s.task), feeds: map[record.PartitionID]*feed{}}
 		s.reader.impasses = map[record.PartitionID]impasse{}
 		s.reader.claim = s.allowance.Claim(allowance.Batches, s.task)
 	}
@@ -92,6 +91,9 @@ func (r *reader) open(c *partition.Copy, stream *partition.Stream, o *partition.
 	f := &feed{
 		Stream: stream, partition: c.ID(), copy: c, epoch: o.Epoch, prefixes: prefixes, accepts: accepts,
 		branch: o.Branch, seq: o.Seq, next: o.Next, rollback: o.Rollback, wantSnapshot: o.Snapshot,
+	}
+	if len(prefixes) == 0 {
+		f.encoding = r.encodings.use(c.ID())
 	}
 	r.feeds[c.ID()] = f
 	r.enqueue(f)
@@ -108,7 +110,9 @@ func (r *reader) close(p record.PartitionID) bool {
 	if f == nil {
 		return false
 	}
-	f.Close()
+	if f.Close(); f.encoding != nil {
+		r.encodings.release(p)
+	}
 	r.closeSnapshot(f)
 	delete(r.feeds, p)
 	if f.queued {
@@ -165,15 +169,16 @@ func (s *session) poll() (done bool) {
 	if s.shut.Load() {
 		r.endAll(partition.LostLease)
 	}
-	if now < r.throttle.due {
-		s.task.RunBy(r.throttle.due)
+	if now < r.due {
+		s.task.RunBy(r.due)
 		return false
 	}
 	hurry := now >= r.until || len(s.socket.Input()) > 0 || s.eof
-	if due := r.repliedAt.Add(r.linger); !hurry && len(r.queue) == 0 && now < due {
+	if due := r.repliedAt.Add(max(r.linger, r.leastLinger())); !hurry && len(r.queue) == 0 && now < due {
 		s.task.RunBy(min(due, r.until))
 		return false
 	}
+	began := s.host.Now()
 	r.woken = r.ready.Take(r.woken[:0])
 	for _, stream := range r.woken {
 		if f := r.feeds[stream.Partition()]; f != nil && f.Stream == stream {
@@ -182,8 +187,11 @@ func (s *session) poll() (done bool) {
 	}
 	limit := min(r.limit, max(int(s.allowance.Bytes()/batchesShare-s.allowance.Used(allowance.Batches))/8, smallBytes/2))
 	r.feedStarved(limit)
-	b := batch{out: &s.out, claim: &r.claim, start: len(s.out.Buf), limit: min(limit, inlineBytes)}
-	r.gather(&b, false)
+	b := batch{out: &s.out, claim: &r.claim, start: len(s.out.Buf), limit: min(limit, inlineBytes), recentMs: s.request.NowMs - farBehind.Milliseconds()}
+	if r.gather(&b, false); b.read > 0 {
+		r.took = 0
+		s.bookBatch(began)
+	}
 	switch {
 	case len(r.queue) > 0 && b.size() < limit:
 		s.backfill(&b, limit)
@@ -195,6 +203,7 @@ func (s *session) poll() (done bool) {
 		return false
 	default:
 		s.out.InsertArray(b.start, b.events)
+		r.backfills = b.old
 	}
 	r.repliedAt = now
 	return true
@@ -207,6 +216,8 @@ func (r *reader) gather(b *batch, mayBlock bool) {
 	for len(r.queue) > 0 && !b.full() {
 		f := r.queue[0]
 		r.queue, f.queued = r.queue[1:], false
+		r.prefetchCopy()
+		b.step()
 		switch more, blocked := r.turn(f, b, mayBlock); {
 		case f.ended != "":
 			b.event(f, "end", f.branch, f.seq)
@@ -227,6 +238,14 @@ func (r *reader) gather(b *batch, mayBlock bool) {
 	}
 }
 
+// prefetchCopy asks for the memory of a copy whose turn is coming, which is cold on a busy node.
+func (r *reader) prefetchCopy() {
+	const ahead = 4
+	if len(r.queue) > ahead {
+		r.queue[ahead].copy.Prefetch()
+	}
+}
+
 // turn adds a feed's next event to the batch. Whatever comes from disk is checked against
 // the epoch after it has been read.
 func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
@@ -244,7 +263,7 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 	}
 	if f.wantSnapshot {
 		if mayBlock {
-			r.yielder.giveWay()
+			b.old = true
 			r.continueSnapshot(f, b)
 		}
 		return true, !mayBlock
@@ -261,7 +280,6 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		if b.starves(f, e.LoadBytes()) || !mayBlock {
 			return true, true
 		}
-		r.yielder.giveWay()
 		err := e.Load(&b.disk, b.scratch)
 		if f.ended = f.Check(); err != nil {
 			f.copy.ReadFailed(&e, err)
@@ -274,11 +292,12 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		}
 	}
 	b.skewMs = f.SkewMs()
-	if !b.changes(f, &e) {
+	first, _ := e.Run.Cut()
+	if b.old = b.old || first.TimeMs() < b.recentMs; !b.copyChanges(f, &e) && !b.changes(f, &e) {
 		if !mayBlock {
 			return true, true
 		}
-		r.substitute(f, b, &e, func(int) { r.yielder.giveWay() })
+		r.substitute(f, b, &e, b.thread.Step)
 	}
 	return more || f.next <= e.Last, false
 }

@@ -73,6 +73,9 @@ func (s *session) flush(now host.Instant) error {
 	if s.reader != nil && len(s.out.Buf) <= 2*maxBatchBytes {
 		end = min(end, s.sent+sliceBytes)
 	}
+	if s.streaming() {
+		defer s.bookBatch(s.host.Now())
+	}
 	n, err := s.socket.Write(s.out.Buf[s.sent:end])
 	if s.sent += n; n > 0 {
 		s.wroteAt = now

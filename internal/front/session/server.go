@@ -22,6 +22,7 @@ import (
 	"example.com/baton/internal/platform/stats"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/keeper"
+	"example.com/baton/internal/storage/record"
 )
 
 // Node is what sessions need of the rest of their node. Any thread may call it.
@@ -64,7 +65,7 @@ type Server struct {
 	cfg         Config
 	workers     []*worker
 	allowance   *allowance.Allowance
-	backfills   pool
+	encodings   encodings
 	members     members
 	guard       auth.Guard
 	idleTimeout atomic.Int64 // a Duration
@@ -95,7 +96,7 @@ type worker struct {
 
 // NewServer returns a server with no connections.
 func NewServer(n Node, cfg Config) *Server {
-	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, backfills: pool{host: cfg.Host, limit: backfillThreads}}
+	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, encodings: encodings{of: map[record.PartitionID]*encoding{}}}
 	s.allowance = allowance.New(cmp.Or(cfg.AllowanceBytes, allowance.MaxBytes))
 	s.Reconfigure(cfg.MaxConnections, cfg.IdleTimeout)
 	s.Topology().TLS = cfg.TLS
@@ -240,42 +241,4 @@ func (srv *Server) Stats() Stats {
 	defer srv.mu.Unlock()
 	s.Connections = len(srv.sessions)
 	return s
-}
-
-// pool runs jobs in order of arrival, on a bounded number of threads.
-type pool struct {
-	host  host.Host
-	limit int
-
-	mu      rank.Mutex[rank.Leaf]
-	jobs    []func() // at most one for each connection
-	threads int
-}
-
-func (p *pool) run(job func()) {
-	p.mu.Lock()
-	p.jobs = append(p.jobs, job)
-	start := p.threads < p.limit
-	if start {
-		p.threads++
-	}
-	p.mu.Unlock()
-	if start {
-		p.host.Go(func() {
-			for job := p.take(); job != nil; job = p.take() {
-				job()
-			}
-		})
-	}
-}
-
-func (p *pool) take() (job func()) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.jobs) == 0 {
-		p.threads--
-		return nil
-	}
-	job, p.jobs = p.jobs[0], p.jobs[1:]
-	return job
 }

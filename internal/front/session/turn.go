@@ -23,12 +23,17 @@ const (
 // A turn serves its sessions in groups, a phase at a time. A group shares two readings of the clock,
 // its cache misses overlap, and its replies leave together, which wakes a client's thread less often.
 
-// enqueue puts a session in line, unless it is.
+// enqueue puts a session in line, unless it is. A consumer goes to the front (share.go).
 func (w *worker) enqueue(s *session) {
-	if !s.inLine {
-		s.inLine, w.line = true, append(w.line, s)
-		w.turn.Post()
+	if s.inLine {
+		return
 	}
+	place := len(w.line)
+	if s.streaming() {
+		place = 0
+	}
+	s.inLine, w.line = true, slices.Insert(w.line, place, s)
+	w.turn.Post()
 }
 
 func (w *worker) takeTurn() {

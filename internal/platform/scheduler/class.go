@@ -13,7 +13,7 @@ const (
 	Urgent     Class = iota // what a partition waits for before it can serve, and what must outrun its writes
 	Command                 // commands and scripts that are too long for a worker
 	Stream                  // batches of recent changes
-	Backfill                // batches from disk
+	Backfill                // batches for consumers that are far behind
 	Heal                    // sending and taking copies of a partition that is short of one
 	Move                    // the same for a partition that has them all, and older history
 	Expiry                  // removing keys that are due, and freeing large values
@@ -45,10 +45,11 @@ const (
 )
 
 var policies = [Classes]policy{
-	Urgent:   {name: "urgent", floor: uncapped, cap: uncapped},
-	Command:  {name: "command", floor: 0.5, cap: uncapped, routine: true},
-	Stream:   {name: "stream", floor: 0.25, cap: 0.5, routine: true},
-	Backfill: {name: "backfill", floor: 0.05, cap: uncapped, floorRate: 32 * mib},
+	Urgent:  {name: "urgent", floor: uncapped, cap: uncapped, floorRate: math.MaxInt64},
+	Command: {name: "command", floor: 0.5, cap: uncapped, routine: true},
+	Stream:  {name: "stream", floor: 0.25, cap: 0.5, routine: true},
+	// A third of the journal is the node's actives', so a backfill gains on them.
+	Backfill: {name: "backfill", floor: 0.05, cap: uncapped, floorRate: 32 * mib, floorWrites: 0.5},
 	Heal:     {name: "heal", floor: 0.02, cap: uncapped, floorRate: 16 * mib},
 	Move:     {name: "move", floor: 0.01, cap: uncapped, floorRate: 8 * mib},
 	// Saving and applying an expiry costs the cluster nine times as much as logging it.

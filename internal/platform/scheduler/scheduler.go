@@ -233,9 +233,10 @@ func (s *Scheduler) Due(class Class) host.Instant {
 	return s.classes[class].paidAt
 }
 
-// Book counts a step that was taken outside any Job, from began until now.
-func (s *Scheduler) Book(class Class, began host.Instant, bytes int) {
-	s.book(class, began, s.host.Now(), bytes)
+// Book counts a step that was taken outside any Job, from began until now. It returns the new Due.
+func (s *Scheduler) Book(class Class, began host.Instant, bytes int) host.Instant {
+	due, _ := s.book(class, began, s.host.Now(), bytes)
+	return due
 }
 
 func (s *Scheduler) book(class Class, began, now host.Instant, bytes int) (due host.Instant, aboveFloor bool) {

@@ -102,6 +102,8 @@ type Copy struct {
 
 	waiters []waiter  // replies that await the saved point or a lease
 	streams []*Stream // those of epoch seal
+	// streamsWait says that one of them is not listed as ready. The others' readers will come by themselves.
+	streamsWait bool
 
 	lane  *frame.Lane // of the worker that last wrote
 	clock clock

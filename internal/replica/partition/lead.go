@@ -137,7 +137,7 @@ func (c *Copy) write(r record.Record) {
 			}
 		}
 	}
-	if calm == 0 || len(c.streams) > 0 || l.phase != serving {
+	if calm == 0 || c.streamsWait || l.phase != serving {
 		c.awaitFrames()
 	}
 }
@@ -178,6 +178,7 @@ func (c *Copy) commit() {
 	for _, s := range c.streams {
 		s.list()
 	}
+	c.streamsWait = false
 	if l.phase == opening {
 		c.becomeServing()
 		c.wake(c.env.Attention)

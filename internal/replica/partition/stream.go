@@ -115,7 +115,7 @@ func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (
 		}
 	}
 	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name, from: o.Seq}
-	c.streams = append(c.streams, s)
+	c.streams, c.streamsWait = append(c.streams, s), true
 	c.awaitFrames()
 	return s, o, Verdict{}, nil
 }
@@ -157,7 +157,8 @@ func (s *Stream) Read(next record.Index, maxBytes int) (e Extent, more bool, end
 	c := s.copy
 	c.lock()
 	defer c.unlock()
-	s.listed = false
+	s.listed, c.streamsWait = false, true
+	c.awaitFrames()
 	next, gone := s.reach(next)
 	if ended = s.check(); ended == "" && gone {
 		ended = Trimmed

@@ -1,0 +1,60 @@
+package session
+
+// What a node spends on its consumers.
+//
+// Their batches are booked with the scheduler, whether a worker builds them or another thread. Up to the
+// share of streams they go first: a READ goes to the front of its worker's line, so in an overload consumers
+// keep up and writes slow down. Beyond it each consumer waits until the share has paid for its last batch, so they
+// take turns and fall behind together. No write ever waits for a consumer.
+//
+// A consumer that is far behind has a smaller share, which grows while clients do not feel it.
+
+import (
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/scheduler"
+)
+
+const (
+	// A consumer that is keeping up gets a batch at most every minLinger. Most of a small batch's cost is for
+	// visiting each partition, so on a busy node it lingers for lingerRatio times as long as the last one took, up to maxLinger.
+	minLinger, maxLinger = 3 * time.Millisecond, 12 * time.Millisecond
+	lingerRatio          = 100
+	// farBehind is the age of the changes that count as a backfill.
+	farBehind = 5 * time.Second
+)
+
+// share is a reader's standing with the scheduler.
+type share struct {
+	backfills bool          // its last batch was far behind
+	due       host.Instant  // when its last batch will have been paid for
+	took      time.Duration // the worker, for that batch
+}
+
+func (s *share) class() scheduler.Class {
+	if s.backfills {
+		return scheduler.Backfill
+	}
+	return scheduler.Stream
+}
+
+func (s *share) leastLinger() time.Duration {
+	return min(max(lingerRatio*s.took, minLinger), maxLinger)
+}
+
+func (s *session) streaming() bool { return s.reader != nil && !s.busy && len(s.reader.feeds) > 0 }
+
+// bookBatch counts the building or the sending of a batch by the worker.
+func (s *session) bookBatch(began host.Instant) {
+	r := s.reader
+	r.took, r.due = r.took+s.host.Now().Sub(began), s.Scheduler.Book(scheduler.Stream, began, 0)
+}
+
+// step lets a batch's thread rest or give way.
+func (b *batch) step() {
+	if b.thread != nil {
+		b.thread.Step(b.read - b.booked)
+		b.booked = b.read
+	}
+}

@@ -1,0 +1,57 @@
+//go:build !race
+
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+)
+
+// A small copy's refill is mostly two syncs, so one at a time would take their sum.
+func TestPartitionsThatLoseTwoCopiesAreRefilledSideBySide(t *testing.T) {
+	f := newFleet(t, 9, 512)
+	s := f.awaitSettled()
+	f.clients(f.nodes[0], 16, func(i int) {
+		for k := range 200 {
+			f.call(f.nodes[0], "SET", fmt.Sprint(i, ":", k), "value")
+		}
+	})()
+	for _, n := range f.nodes {
+		f.clients(n, 1, func(int) {
+			for _, c := range n.Keeper().Copies.All() {
+				if err := n.Keeper().Snapshot(c); err != nil {
+					t.Error(err)
+				}
+			}
+		})()
+		n.machine.Disk().SyncLatency = 20 * ms
+	}
+	f.run(time.Second)
+
+	f.nodes = slices.DeleteFunc(f.nodes, func(n *fleetNode) bool {
+		lost := slices.Contains(s.Partitions[0].Replicas, n.Name)
+		if lost {
+			n.machine.PowerCut()
+		}
+		return lost
+	})
+	down, began := 0, f.world.Now()
+	for n := 0; (down == 0 || n > 0) && f.world.Now()-began < time.Minute; f.run(20 * ms) {
+		m := f.nodes[0].Map()
+		n = 0
+		for _, e := range m.Entries {
+			if len(slices.DeleteFunc(slices.Clone(e.Set), func(member partmap.Member) bool { return !m.Live(member) })) < m.MinCopies {
+				n++
+			}
+		}
+		down = max(down, n)
+	}
+	if took := f.world.Now() - began; took > 1500*ms || down < 20 {
+		t.Errorf("%d partitions were down, for up to %v", down, took)
+	}
+	t.Logf("%d partitions were down, for up to %v", down, f.world.Now()-began)
+}
