@@ -121,3 +121,4 @@
 | A voter was removed just as two others moved. The controller could commit nothing, stayed in office on the leaver's heartbeats, and its old map barred both from their new addresses, for good | the simulator, seed 121160 at 83c41d8 | `TestALeaderStepsDownIfOnlyTheLeavingVoterCompletesItsMajority` |
 | The end of an epoch woke all who awaited its frames, once. A link among them did not report its sync until the next packet came | reading the frames | `TestALinkIsWokenWhenItsFrameIsSyncedThoughAnEpochEndedMeanwhile` |
 | A script that ended after its active had been cut off and lost its lease waited on its frame with no deadline | reading the gate | `TestALongWriteThatEndsAfterTheLeaseIsLostIsAnswered` |
+| A copy that followed an active before it had that epoch's map asked only the nodes of its old one for history, and gave it up when they refused | the simulator, in a search for a planted bug | `TestHistoryIsNotGivenUpByAMapOlderThanTheCopysEpoch` |

@@ -73,7 +73,8 @@ type Absence struct {
 // searchIsOver reports whether every other node has refused, or has been waited for long enough.
 func (c *Copy) searchIsOver(m *partmap.Map, now host.Instant) bool {
 	o := &c.files.older
-	if !c.lacksHistory() || !c.maySearch() {
+	// A map that is older than the epoch which the copy follows may not name the nodes that have its history.
+	if !c.lacksHistory() || !c.maySearch() || m.Entries[c.id].Epoch < c.seal {
 		return false
 	}
 	left := c.unrefused(m)

@@ -161,3 +161,15 @@ func TestADonorThatIsDownIsStillWantedAfterItHasBeenWaitedFor(t *testing.T) {
 		t.Error("it would still ask, though the donor has refused")
 	}
 }
+
+// A link can outrun the map, whose entry then names only nodes that have long left the partition.
+func TestHistoryIsNotGivenUpByAMapOlderThanTheCopysEpoch(t *testing.T) {
+	c, m := seeker(piece(1, 14, 15))
+	c.seal = 5
+	for _, epoch := range []record.Epoch{4, 4, 4, 5} {
+		m.Entries[0].Epoch = epoch
+		if c.search(m, 1, func(partmap.NodeID) Supply { return NeverHad }); c.lacksHistory() != (epoch < c.seal) {
+			t.Fatalf("with a map of epoch %d, it waits for its history: %t", epoch, c.lacksHistory())
+		}
+	}
+}

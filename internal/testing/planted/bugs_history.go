@@ -13,11 +13,11 @@ var _ = area([]bug{
 		edits:   []edit{{"replica/partition/fetch.go", "id != c.env.Self.Node &&", "false &&"}},
 	},
 	{
-		name: "names-no-donor", test: "testing/simulation.TestHistoryThatAnyCopyHoldsStaysReadable",
+		name: "names-no-donor", test: "testing/simulation.TestHistoryThatAnyCopyHoldsStaysReadable", odds: unseen,
 		edits: []edit{{"control/controller/roles.go", "d.keepDonors(all)", ""}},
 	},
 	{
-		name: "fill-holds-no-history", test: "testing/simulation.TestAFillIsNotTrimmedAway",
+		name: "fill-holds-no-history", test: "testing/simulation.TestAFillIsNotTrimmedAway", odds: unseen,
 		edits: []edit{{"replica/partition/holds.go", "hold |= Filling", ""}},
 	},
 })

@@ -27,7 +27,7 @@ func healAndDrain(c *cluster, wait func(time.Duration)) {
 
 // moveAndLoseHistory has a moved copy lose its oldest history file in a power cut, before the old copy is dropped.
 // The new copy wins the recovery, and the old one is dropped at once because it has restarted.
-func moveAndLoseHistory(c *cluster, wait func(time.Duration)) {
+func moveAndLoseHistory(c *cluster, _ func(time.Duration)) {
 	from := c.active()
 	to := c.others(from)[0]
 	to.ask(admin.Request{Op: admin.OpMove, Node: to.Name()}, func(_ any, err error) { c.expect(err) })

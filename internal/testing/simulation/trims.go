@@ -36,7 +36,9 @@ func (c *cluster) noteTrim(s *server, l logLine) {
 			return supply == partition.Supplied
 		})
 	}
-	c.record.Add(check.Event{Kind: check.KindTrim, Sent: c.record.Now(), Got: c.record.Now(), Trim: &t})
+	// The node logs a trim once it has let go of the copy's lock, and may be preempted in between.
+	now := c.record.Now()
+	c.record.Add(check.Event{Kind: check.KindTrim, Sent: now - int64(c.world.MaxPreempt), Got: now, Trim: &t})
 }
 
 func (s *server) historySizes() map[string]int64 {

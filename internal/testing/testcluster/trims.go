@@ -152,7 +152,7 @@ func (n *Node) measure() Trim {
 	flags.Var(&budget, "history-budget", "")
 	_ = flags.Parse(*n.args.Load())
 	if t.Budget, t.BudgetIsDefault = int64(budget), budget == 0; t.BudgetIsDefault {
-		t.Budget = min(8<<30, int64(disk.Blocks)*int64(disk.Bsize)/10) / int64(n.cluster.options.Nodes)
+		t.Budget = min(8<<30, int64(disk.Blocks*uint64(disk.Bsize))/10) / int64(n.cluster.options.Nodes)
 	}
 	return t
 }
