@@ -4,10 +4,12 @@ package e2e_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -69,14 +71,18 @@ func (c *contained) crowd(clients, wantBytes int, first func(i int) []string, ag
 		done.Go(func() {
 			defer conn.Close()
 			_ = conn.SetDeadline(time.Now().Add(40 * time.Second))
-			in, got := bufio.NewReader(conn), 0
+			in, got := &skipper{Reader: bufio.NewReader(conn)}, 0
 			for request, opening := first(i), true; opening || got < wantBytes && request != nil; request, opening = again, false {
+				if in.trimmed { // while it waited
+					request, in.trimmed = first(i), false
+					c.Logf("client %d opens its stream again", i)
+				}
 				out := net.Buffers{fmt.Appendf(nil, "*%d\r\n", len(request))}
 				for _, arg := range request {
 					out = append(out, fmt.Appendf(nil, "$%d\r\n", len(arg)), sharedBytes(arg), []byte("\r\n"))
 				}
 				_, _ = out.WriteTo(conn) // an error shows in the reply
-				n, err := skipReply(in)
+				n, err := in.skip()
 				if got += n; opening {
 					ready.Done()
 				}
@@ -106,20 +112,28 @@ func sharedBytes(arg string) []byte {
 	return []byte(arg)
 }
 
-// skipReply reads a reply in RESP2 without keeping it, and returns the size of its strings.
-func skipReply(in *bufio.Reader) (bytes int, err error) {
+// skipper reads replies in RESP2 without keeping them.
+type skipper struct {
+	*bufio.Reader
+	trimmed bool // one had that word
+}
+
+// skip returns the size of the next reply's strings.
+func (in *skipper) skip() (bytes int, err error) {
 	line, err := in.ReadString('\n')
 	if err != nil || line[0] == '-' {
 		return 0, fmt.Errorf("reply %q: %w", line, err)
 	}
 	switch n, _ := strconv.Atoi(strings.TrimSpace(line[1:])); {
 	case line[0] == '$' && n >= 0:
+		word, _ := in.Peek(min(n, len("trimmed")))
+		in.trimmed = in.trimmed || string(word) == "trimmed"
 		_, err = io.CopyN(io.Discard, in, int64(n+2))
 		return n, err
 	case line[0] == '*':
 		for ; n > 0 && err == nil; n-- {
 			var part int
-			part, err = skipReply(in)
+			part, err = in.skip()
 			bytes += part
 		}
 	}
@@ -180,22 +194,39 @@ func TestCrowdsOfHeavyClientsAreSlowedWithinASmallContainer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newContained(t, map[bool]string{false: "1GiB", true: "32MiB"}[name == "snapshots"])
-			run(c, wire.Dial(t, c.node.Addr, 3))
+			conn := wire.Dial(t, c.node.Addr, 3)
+			for i := range 1400 { // with two of the largest values, it is nearly full
+				conn.Want("+OK", "SET", "{elsewhere}"+strconv.Itoa(i), largestValue[:100_000])
+			}
+			run(c, conn)
 			c.requireFit()
 		})
 	}
 }
 
-// Clients that never read hold all the memory for large replies. They are closed, and the one that does read is served.
-func TestClientsThatStallGiveWayToOneThatReads(t *testing.T) {
-	c := newContained(t, "1GiB")
-	wire.Dial(t, c.node.Addr, 3).Want("+OK", "SET", "big", largestValue)
-	stalled := succeeds(net.Dial("tcp", c.node.Addr))(t)
-	defer stalled.Close()
-	succeeds(io.WriteString(stalled, "GET big\r\n"))(t)
-	succeeds(stalled.Read(make([]byte, 1)))(t)
-	c.crowd(1, len(largestValue), func(int) []string { return []string{"GET", "big"} }, nil, func() {})
-	if n, _ := io.Copy(io.Discard, stalled); n >= int64(len(largestValue)) {
-		t.Fatal("the stalled client was given its whole reply")
+// One client stalls with all the memory for large replies or requests. It is closed, and those that waited for it are served.
+func TestAClientThatStallsGivesWayToThoseThatDoNot(t *testing.T) {
+	for name, k := range map[string]struct {
+		stalls string
+		others []string
+	}{
+		"reading": {"GET big\r\n", []string{"GET", "big"}},
+		"writing": {"*3\r\n$3\r\nSET\r\n$3\r\nbig\r\n$16777216\r\n" + largestValue[1:], []string{"SET", "big", largestValue}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newContained(t, "1GiB")
+			wire.Dial(t, c.node.Addr, 3).Want("+OK", "SET", "big", largestValue)
+			stalled := succeeds(net.Dial("tcp", c.node.Addr))(t)
+			defer stalled.Close()
+			noError(t, stalled.SetDeadline(time.Now().Add(30*time.Second)))
+			if succeeds(io.WriteString(stalled, k.stalls))(t); name == "reading" {
+				succeeds(stalled.Read(make([]byte, 1)))(t)
+			}
+			c.crowd(4, 0, func(int) []string { return k.others }, nil, func() {})
+			if n, err := io.Copy(io.Discard, stalled); n >= int64(len(largestValue)) || errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Fatalf("the stalled client was not closed: it read %d bytes, and then %v", n, err)
+			}
+		})
 	}
 }

@@ -20,9 +20,9 @@ const (
 	// spareThreads lets the journal, peers and HTTP run while every worker blocks in its poller.
 	spareThreads = 4
 
-	leastWorkingBytes, mostWorkingBytes = 192 << 20, 2 * allowance.MaxBytes
-	// outsideHeapBytes of the working memory are the program, and the free pages that the arena keeps.
-	outsideHeapBytes = 64 << 20
+	leastWorkingBytes, mostWorkingBytes = 256 << 20, 2 * allowance.MaxBytes
+	// outsideHeapBytes of the working memory are the program, and the free pages that the arena and the heap keep ready.
+	outsideHeapBytes = 128 << 20
 )
 
 // machine is what a process may use.
@@ -45,11 +45,11 @@ func measure(disk host.Disk) (m machine, err error) {
 }
 
 // size fills in the settings whose defaults depend on this node's share of the machine.
-// Keys and values get half of the memory, and the room in their slabs an eighth. The rest is for work.
+// Keys and values get half of the memory, and the room in their slabs an eighth, unless that leaves too little for work.
 func (s *Settings) size(config *node.Config, m machine) {
 	nodes := int64(s.NodesPerMachine)
 	config.Workers = cmp.Or(s.Workers, max(1, min(m.cores/s.NodesPerMachine, mostDefaultWorkers)))
-	config.MemoryLimit = cmp.Or(int64(s.MemoryLimit), max(minBudget, m.memory/2/nodes))
+	config.MemoryLimit = cmp.Or(int64(s.MemoryLimit), max(minBudget, min(m.memory/2/nodes, (m.memory/nodes-leastWorkingBytes)/5*4)))
 	config.AllowanceBytes = min(workingBytes(config, m.memory/nodes)/4, allowance.MaxBytes)
 	config.HistoryBudget = cmp.Or(int64(s.HistoryBudget), max(minBudget, min(m.disk/10/nodes, mostDefaultHistory)))
 }

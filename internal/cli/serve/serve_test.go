@@ -98,9 +98,10 @@ func TestRefusals(t *testing.T) {
 func TestDefaultsFitTheMachine(t *testing.T) {
 	big := machine{cores: 64, memory: 64 << 30, disk: 100 << 30}
 	for args, want := range map[string][3]int64{
-		"":                       {32, 32 << 30, 8 << 30},
-		"--nodes-per-machine 4":  {16, 8 << 30, 2560 << 20},
-		"--nodes-per-machine 80": {1, (32 << 30) / 80, 128 << 20},
+		"":                        {32, 32 << 30, 8 << 30},
+		"--nodes-per-machine 4":   {16, 8 << 30, 2560 << 20},
+		"--nodes-per-machine 128": {1, (256 << 20) / 5 * 4, 80 << 20},
+		"--nodes-per-machine 80":  {1, (32 << 30) / 80, 128 << 20},
 		"--nodes-per-machine 4 --workers 3 --memory-limit 1GiB --history-budget 20GiB": {3, 1 << 30, 20 << 30},
 	} {
 		var c node.Config

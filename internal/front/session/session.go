@@ -121,7 +121,7 @@ func (s *session) work(now host.Instant) {
 	if s.closed {
 		return
 	}
-	if s.heard && s.client.Rights != 0 {
+	if s.heard && s.client.Rights != 0 || s.requests.Waiting() {
 		s.heardAt = now
 	}
 	s.drained, s.backlogSince = s.process(now), cmp.Or(s.backlogSince, now)
@@ -236,7 +236,7 @@ func (s *session) tidy(now host.Instant) {
 	case s.idleTimeout.Load() > 0 && s.op.step == nil && s.link.idle() && !s.following.actives:
 		deadline = max(s.heardAt, s.wroteAt).Add(time.Duration(s.idleTimeout.Load()))
 	}
-	if s.requests.Bytes() > 0 && s.listening() && s.op.step == nil && s.link.idle() {
+	if s.requests.Bytes() > 0 && s.listening() && !s.socket.Unread() && s.op.step == nil && s.link.idle() {
 		deadline = min(deadline, s.stallDeadline(s.heardAt, now, &s.requests))
 	}
 	if now >= deadline {
