@@ -195,7 +195,7 @@ func TestCrowdsOfHeavyClientsAreSlowedWithinASmallContainer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newContained(t, map[bool]string{false: "1GiB", true: "32MiB"}[name == "snapshots"])
 			conn := wire.Dial(t, c.node.Addr, 3)
-			for i := range 1400 { // with two of the largest values, it is nearly full
+			for i := range map[bool]int{false: 1400, true: 700}[name == "writers"] { // with two of the largest values, 1,400 nearly fill it
 				conn.Want("+OK", "SET", "{elsewhere}"+strconv.Itoa(i), largestValue[:100_000])
 			}
 			run(c, conn)

@@ -66,7 +66,7 @@ func (n *Node) enter(id *identity) error {
 	var err error
 	m.keeper, err = keeper.Open(keeper.Config{
 		Host: n.host, Env: m.env, Scheduler: n.server.Scheduler, JournalBytes: cfg.JournalBytes, HistoryBudget: cfg.HistoryBudget, BudgetIsDefault: cfg.BudgetIsDefault,
-		Threads: 2 * cfg.Workers, Fail: n.fail, Log: cfg.Log,
+		TailBudget: cfg.AllowanceBytes, Threads: 2 * cfg.Workers, Fail: n.fail, Log: cfg.Log,
 	})
 	if err != nil {
 		return err

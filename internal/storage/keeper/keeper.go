@@ -10,8 +10,10 @@
 package keeper
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -42,7 +44,9 @@ type Config struct {
 	HistoryBudget int64
 	// BudgetIsDefault says that the operator set no budget, so that named consumers outrank it.
 	BudgetIsDefault bool
-	Threads         int // for loading
+	// TailBudget, unless zero, is memory that the logs should stay well within. Checkpoints come sooner and go faster for its sake.
+	TailBudget int64
+	Threads    int // for loading
 	// Fail is told of an error after which the disk cannot be trusted.
 	Fail func(error)
 	Log  *slog.Logger
@@ -133,8 +137,10 @@ func (k *Keeper) failed(err error) bool {
 	return err != nil
 }
 
+func (k *Keeper) tailBudget() int64 { return cmp.Or(k.TailBudget, math.MaxInt64) }
+
 func (k *Keeper) checkpointDue() bool {
-	return k.Journal.Written()-k.checkpointed.Load() >= min(segmentBytes, k.HistoryBudget/4) || k.Journal.Used() >= k.Journal.Size()/3
+	return k.Journal.Written()-k.checkpointed.Load() >= min(segmentBytes, k.HistoryBudget/4, k.tailBudget()/4) || k.Journal.Used() >= k.Journal.Size()/3
 }
 
 func (k *Keeper) runCheckpoints() {
@@ -194,11 +200,11 @@ func (k *Keeper) checkpoint() error {
 	return k.Journal.Release(end)
 }
 
-// writeSegment takes its time, unless the journal is filling up.
+// writeSegment takes its time, unless the journal or the memory is filling up.
 func (k *Keeper) writeSegment(drafts []history.Draft) (segment history.Segment, pieces []history.Piece, err error) {
 	k.Scheduler.Run(scheduler.Checkpoint, func(j *scheduler.Job) {
 		segment, pieces, err = k.Shelf.WritePaced(drafts, func(bytes int) {
-			if !k.stopped.Load() && k.Journal.Used() <= k.Journal.Size()/2 && !k.Journal.Congested() {
+			if !k.stopped.Load() && k.Journal.Used() <= k.Journal.Size()/2 && !k.Journal.Congested() && k.Env.TailBytes() <= k.tailBudget()/2 {
 				j.Step(bytes)
 			}
 		})
