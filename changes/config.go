@@ -29,6 +29,9 @@ type Config struct {
 	Partitions []int
 	// Prefixes, if any, keeps only the keys that start with one of them.
 	Prefixes []string
+	// Accept lists the later ops that the program handles, such as OpOverwrite. In place of any other it gets
+	// a change with the same effect, which costs the node far more, or an error if there is none.
+	Accept []Op
 
 	// Positions resumes where an earlier Consumer stopped.
 	Positions Positions

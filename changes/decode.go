@@ -62,10 +62,16 @@ func (d *decoder) change(c *Change) {
 	c.Op = enum[Op](d.Reader, opNames)
 	c.Key = d.Bytes()
 	c.Type = enum[Type](d.Reader, typeNames)
-	switch c.Type {
-	case TypeNone, TypeString:
+	switch {
+	case c.Op == OpOverwrite:
+		d.Tuple(2)
+		c.Index, c.Value = int(d.Natural()), d.Bytes()
+	case c.Op == OpCut:
+		d.Tuple(2)
+		c.Index, c.Remove = int(d.Natural()), int(d.Natural())
+	case c.Type == TypeNone || c.Type == TypeString:
 		c.Value = d.Bytes()
-	case TypeList:
+	case c.Type == TypeList:
 		d.list(c)
 	default:
 		d.pairs(c)

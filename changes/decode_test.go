@@ -46,6 +46,18 @@ func TestDecodeDocumentedReply(t *testing.T) {
 	}
 }
 
+func TestDecodeLaterOps(t *testing.T) {
+	reply := "*1 *5 :7 $7 changes $16 00000002000000ab :2 *2 " +
+		"*8 :1 $9 overwrite $1 s $6 string *2 :9 $2 xy :0 :5 :0 *8 :2 $3 cut $1 z $4 zset *2 :4 :70 :0 :5 :1 "
+	want := []Change{
+		{Seq: 1, Op: OpOverwrite, Type: TypeString, Key: []byte("s"), Index: 9, Value: []byte("xy"), TimeMs: 5},
+		{Seq: 2, Op: OpCut, Type: TypeZSet, Key: []byte("z"), Index: 4, Remove: 70, TimeMs: 5, Last: true},
+	}
+	if got, err := decode(strings.NewReader(strings.ReplaceAll(reply, " ", "\r\n"))); err != nil || !reflect.DeepEqual(got[0].Changes, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
 func putsReply(events, changes, valueBytes int) []byte {
 	b := fmt.Appendf(nil, "*%d\r\n", events)
 	for p := range events {

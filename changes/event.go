@@ -1,6 +1,9 @@
 package changes
 
-import "strconv"
+import (
+	"fmt"
+	"strconv"
+)
 
 // An Event is one step of one partition's stream.
 type Event struct {
@@ -60,6 +63,8 @@ const (
 	Deposed      Reason = "deposed" // another process of this name owns the partition now
 	Stalled      Reason = "stalled"
 	ReadFailed   Reason = "read-failed"
+	// Unsupported says that the next change has an op that Config.Accept lacks, and cannot be given as another. Poll then fails.
+	Unsupported Reason = "unsupported"
 )
 
 // A Change is the effect of a write on one key.
@@ -77,7 +82,7 @@ type Change struct {
 	Value    []byte   // a string's value; nil if the change carries none
 	Members  []Member // of a hash, set or sorted set
 	Elements [][]byte // of a list
-	// A list's patch removes Remove elements at Index, then inserts Elements there.
+	// A list's patch removes Remove elements at Index, then inserts Elements there. An overwrite and a cut use them too.
 	Index, Remove int
 
 	DeadlineMs int64 // Unix milliseconds; 0 for none
@@ -99,11 +104,25 @@ const (
 	OpDelete           // removes the key
 	OpExpire           // removes the key; carries its last value, up to 64 KiB
 	OpClear            // removes every key of the partition
+
+	// The ops below come only if Config.Accept lists them.
+
+	OpOverwrite // writes Value into a string at Index, after zeros if the string is shorter
+	OpCut       // removes Remove members of a sorted set, from the rank Index on
 )
 
-var opNames = []string{"put", "patch", "touch", "delete", "expire", "clear"}
+var opNames = []string{"put", "patch", "touch", "delete", "expire", "clear", "overwrite", "cut"}
 
 func (o Op) String() string { return nameOf(opNames, o) }
+
+// ParseOp returns the op that has a name.
+func ParseOp(name string) (Op, error) {
+	o, ok := named[Op](opNames, []byte(name))
+	if !ok {
+		return 0, fmt.Errorf("%q is none of the ops %v", name, opNames)
+	}
+	return o, nil
+}
 
 // Type is the type of a change's value.
 type Type uint8

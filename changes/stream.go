@@ -86,6 +86,9 @@ func (s *stream) openCommand() []string {
 		}
 	}
 	args = cfg.appendFilter(args)
+	for _, op := range cfg.Accept {
+		args = append(args, "ACCEPT", op.String())
+	}
 	if s.claimed {
 		args = append(args, "OWNER", cfg.Name, decimal(s.token))
 	}

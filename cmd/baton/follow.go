@@ -47,6 +47,7 @@ which ends with {"type":"batch","number":N}, and prints "ack N".`,
 	flags.BoolVar(&opts.JSON, "json", false, "print one JSON object a line")
 	flags.IntSliceVar(&opts.Partitions, "partition", nil, "only these partitions")
 	flags.StringArrayVar(&opts.Prefixes, "prefix", nil, "only keys that start with this; may be repeated")
+	accept := flags.StringSlice("accept", nil, "later ops that the reader handles: overwrite, cut")
 	flags.StringVar(&opts.PositionFile, "position-file", "", "resume from this file, and keep it up to date")
 	flags.StringVar(&opts.Name, "name", "", "join this named consumer, whose positions the cluster keeps")
 	flags.BoolVar(&opts.Resync, "resync", false, "follow every rollback with a snapshot, for a sink that cannot undo")
@@ -60,6 +61,13 @@ which ends with {"type":"batch","number":N}, and prints "ack N".`,
 		}
 		if opts.UntilNow = *until == "now"; *until != "" && !opts.UntilNow {
 			return fmt.Errorf("--until must be now, not %q", *until)
+		}
+		for _, name := range *accept {
+			op, err := changes.ParseOp(name)
+			if err != nil {
+				return fmt.Errorf("--accept: %w", err)
+			}
+			opts.Accept = append(opts.Accept, op)
 		}
 		login, err := conn.options()
 		if err != nil {

@@ -38,8 +38,10 @@ func AppendJSON(b []byte, e *changes.Event, c *changes.Change) []byte {
 	b = quote(append(b, `","key":`...), c.Key)
 	b = append(append(b, `,"value_type":"`...), c.Type.String()...)
 	b = appendValue(append(b, `","value":`...), c, quote)
-	if isSplice(c) {
+	if isSplice(c) || c.Op == changes.OpOverwrite {
 		b = strconv.AppendInt(append(b, `,"index":`...), int64(c.Index), 10)
+	}
+	if isSplice(c) {
 		b = strconv.AppendInt(append(b, `,"remove":`...), int64(c.Remove), 10)
 	}
 	b = strconv.AppendInt(append(b, `,"deadline":`...), c.DeadlineMs, 10)
@@ -63,7 +65,9 @@ func lineSeq(e *changes.Event, c *changes.Change) uint64 {
 	return e.Seq
 }
 
-func isSplice(c *changes.Change) bool { return c.Op == changes.OpPatch && c.Type == changes.TypeList }
+func isSplice(c *changes.Change) bool {
+	return c.Op == changes.OpPatch && c.Type == changes.TypeList || c.Op == changes.OpCut
+}
 
 func isText(c *changes.Change) bool {
 	text := utf8.Valid(c.Key) && utf8.Valid(c.Value)

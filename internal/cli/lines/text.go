@@ -28,9 +28,13 @@ func AppendText(b []byte, e *changes.Event, c *changes.Change) []byte {
 	if c.Op != changes.OpClear {
 		b = appendQuoted(append(b, ' '), c.Key)
 	}
-	if isSplice(c) {
+	if isSplice(c) || c.Op == changes.OpOverwrite {
 		b = strconv.AppendInt(append(b, " at "...), int64(c.Index), 10)
+	}
+	if isSplice(c) {
 		b = strconv.AppendInt(append(b, " remove "...), int64(c.Remove), 10)
+	}
+	if isSplice(c) && c.Op != changes.OpCut {
 		b = append(b, " insert"...)
 	}
 	if c.Value != nil || c.Members != nil || c.Elements != nil {
