@@ -3,15 +3,91 @@
 A false alarm costs a role change and never a right answer, so detection is policy. It still has to settle:
 a cluster that changes its mind every second serves badly, though it breaks no promise.
 
-## The design
+Nodes watch the peers that they share partitions with. A peer counts as heard only when it echoes a newer heartbeat, which proves both directions,
+so a one-way cut looks the same from both ends. The controller probes an accused node. If it answers, only a link is cut. [The architecture](../docs/architecture.md#noticing-a-failure) has today's rules.
 
-Nodes watch the peers that they share partitions with, and report whom they cannot reach. A peer counts as heard only when it echoes
-a newer heartbeat, which proves both directions, so a one-way cut looks the same from both ends. The controller probes an accused node.
-If it answers, only a link is cut, and of the two ends the one with more cut links loses its roles. If it does not, it is down.
-Under [overload](overload.md), a peer may be silent for longer.
-A node that fails again within 10 s gets no new roles for 2, then 8, then 30 s.
+## From 300 ms to 50
+
+At 679f921 a frozen node was suspected after 291 ms of the 341 that writes waited. A prototype with a fixed 60 ms showed that 85 was possible, and why it could not ship:
+it sent five times the heartbeats, and on sixty two-core machines it failed over five live nodes a minute. There the p99 round trip was 26 ms, and replays needed 125 ms for no false alarm. Three ideas replaced it (da339a3).
+
+**Ask when it matters.** Heartbeats stay as rare as they were. A write that has waited a quarter of the timeout makes its node challenge the peer. The control loop answers, so a slow disk or a busy worker is no silence.
+An idle node sends as many packets as before, 68 a second in a simulated cluster of 144, and wakes as often. Nobody waits for an active that only leads, so a peer that is serving clients is also challenged when its promised heartbeat is late.
+We first counted any work as serving, and a sudden queue just after a cluster formed then failed over five nodes of 24 for nobody's benefit. While a peer's workers acknowledge writes, its late control loop is borne.
+
+**Measure what comes back.** The old slack was eight times the worst round trip, so one 35 ms pause made the next freezes take 268 to 305 ms. Now the second longest separate stall counts, and of the second worst peer.
+A round trip alone misses most of a pause, since a node that thaws echoes the newest heartbeat that it finds. So each heartbeat says when the next is due, and lateness counts too. That also ended the need for nodes to agree on `failure-timeout`.
+We had planned to put shared timing in the map, and found none left to put there.
+
+| The timeout for stalls of s | At 70% of peak, s is up to 15 ms | Sixteen nodes on two cores of a busy host, twice 40 s |
+|---|--:|--:|
+| 6 s (1b2741b) | up to 90 ms | 5 suspicions, 1 failover |
+| 4 s | up to 60 ms | 11 suspicions, 1 failover |
+| 4 s, or 12 (s − 10 ms) if more (44d8f9a) | up to 60 ms | Not run there. On a quiet host, 70 s: 1 suspicion, no failover |
+
+The middle column is worked out from the first row's logs. In the first row's failover, stalls of 20 to 27 ms came before one of 360. No single factor suits both a busy machine and an overloaded one.
+
+**Do not wait twice.** Two accusers have each waited a timeout, so the trial's floor fell from 20 ms to a sixteenth of the timeout. An accuser that is itself accused is no second witness, which keeps a queue that delays everyone from convicting anyone.
+A cut link is believed only once the accusation has outlasted the accused's answer. Without that, a node that woke from a hiccup answered the controller a moment before its accusers, and lost its roles for a cut that never was.
+
+Elections start on suspicion, with turns 5 ms apart and not 30. With nine nodes a frozen controller still took 82 ms, since the first in turn shared no partition with it and had noticed nothing. Its peers now go first: 57 ms.
+The short turns also had a lone voter with a 20 ms disk stand again before its candidacy was saved, 50 times in a row. The simulator found that.
+
+| From the fault to the new map on every survivor; simulated, under load; ms | 4 nodes | 9 nodes |
+|---|--:|--:|
+| Kill | 5 | 5 |
+| Kill of the controller | 9 | 8 |
+| Freeze or cut, also after a 35 ms hiccup | 54 | 54 |
+| The same, of the controller | 58 | 57 |
+
+With real processes the targets for the slowest request are **missed**. These are from `go run ./benchmarks failover`: four nodes on six cores of a quiet machine, at 70% of peak.
+
+| Median / worst, in ms | Before (8465627), one trial | cbecc05, four trials | 44d8f9a, three or four | Target |
+|---|--:|--:|--:|--:|
+| No fault | 30 / 47 | 28 to 40 / 51 | 36 to 46 / 47 | |
+| Kill | 93 | 67 / 75 | 62 / 89 | 50 |
+| Kill of the controller | 104 | 73 / 91 | 65 / 74 | 70 |
+| Freeze | 356 | 108 / 118 | 138 / 1,095 † | 100 |
+| Freeze of the controller, after a hiccup | 562 | 139 / 180 | 151 / 203 † | 100 |
+| A limp, on nine nodes; two trials | | 155 / 205 | | 100 |
+
+† The host took cores from the machine during these, and its peak was a third lower. We have no timeline for the 1,095. No trial had a false failover.
+
+In a typical freeze the peers accused at 50 ms, the verdict came at 53, the controller had the map at 59, and new epochs served from 65. The slowest request took 102.
+At 44d8f9a the controller had the map 9 to 28 ms after a kill, and 56 to 73 ms after a freeze in six of seven traced trials; the seventh took 148. So most of what is left comes after the map:
+three nodes work off the backlog of four, on top of a tail that is 30 to 50 ms with no fault. In the one limp that we traced, the slowest request was still waiting to be sent just after the first second.
+
+
+On nine four-core machines at 150,000 operations a second, with round trips of 3 ms or more, 130 s under load brought three lone suspicions and no failover (5177a50).
+The slowest request took 155 ms with no fault, 154 for a kill, 131 for a limp, which was declared after 0.77 s, and 267 for a freeze, at its thaw.
+
+## A killed node's sockets
+
+Linux frees a dying process's memory before it closes its files. A robust futex tells a watcher of the death in 0.2 ms, but the watcher would need its own way to the peers, and clients would still wait.
+It is simpler to make the death cheap: a second process shares the memory and nothing else, so the dying one only drops a reference. It takes a few lines of assembly, since Go cannot start such a process.
+
+| From the kill to the peer's end of file; medians of three; ms | Alone | With the heir |
+|---|--:|--:|
+| 256 MiB, huge pages | 3 | 0.5 |
+| 2 GiB, huge pages | 17 | 0.5 |
+| 256 MiB, small pages | 64 | 1.2 |
+| 2 GiB, small pages | 460 | 0.5 |
+
+The kernel kills both when it is out of memory, and silence then does the job. The arm64 version has been built, but not run.
+
+## A node that limps
+
+One machine of sixty lost half its processor time to its host. Its slow round trips earned it the full slack, the fleet's p99 went to 5–10 s, and status said healthy. So a peer's own stalls now earn it nothing, and it is compared with the other peers.
+The measure is the control loop's delay and the syncs', and not the clients' latency, which a hot partition raises wherever it goes. A node that does more work than its peers is allowed more in proportion.
+
+- A node that stops for 150 ms in every 200 was first reported for its disk, since a sync that spans a stop looks slow. Its own late wake-ups now name the cause.
+- A controller of 240 nodes fills its machine's network by itself. It was found slow, resigned, and took the trouble to the next machine. Its machine's network is now excused in large clusters.
+- A node whose syncs hung kept its old map, since Raft applies nothing that is not on disk. We thought of shutting it to clients, but when a shared disk stalls that would shut every node. It now takes the map from the controller, as a node without a vote does.
+- Taking a suspected node back at once never let the drill's flapping node settle: 589 role changes in 8 s. From its third failure it must stay up for 2 s first.
 
 ## What the drills showed
+
+These figures are from before the timeout was measured, when it was 300 ms.
 
 `go run ./benchmarks/operations` keeps each fault up for 20 s, on five nodes at 10,000 operations a second.
 
@@ -35,7 +111,7 @@ We considered three answers.
 - Close clients' connections. They would dial again, and ask the same node for its map.
 - Refuse only to describe the map, and turn `CLUSTERDOWN` into a `MOVED` to a peer that has fallen silent. That peer is probably on the other side, and any client reloads its map after a `MOVED`.
 
-We built the third (`agent/adrift.go`). A peer that refuses connections is dead rather than silent, so a cluster that has lost its majority to crashes still says `CLUSTERDOWN`.
+We built the third (`agent/guide.go`). A peer that refuses connections is dead rather than silent, so a cluster that has lost its majority to crashes still says `CLUSTERDOWN`.
 The price is that a new client gets no map from the small side of a split, even for partitions that are whole there.
 
 **Silence is not enough for a stuck node.** The watchdog stopped a hung node's control loop altogether. Its peers failed it over, but its
@@ -65,9 +141,10 @@ proxies, all 922 that it could serve were serving after 1.8 s. We changed both a
 
 ## What is left
 
-A flapping node is shunned for up to 30 s after its last failure, and its partitions have two copies meanwhile.
+A node whose workers get half their time while its control loop is served promptly is not found slow. Nor is one that adds under 50 ms.
+One slow link between two sound nodes is blamed on neither. Below 50 ms the timeout would have to tell a failure from a 35 ms hiccup, which nothing can.
 A cut between two nodes leaves the partitions that one leads on the other with two copies until it heals: nothing moves the third.
-A slow disk is tested only in the simulator.
+A slow disk and a slow network are tested only in the simulator.
 
 ## What the fleet's changes cost a small cluster
 
