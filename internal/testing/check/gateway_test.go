@@ -1,0 +1,86 @@
+package check_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/testing/check"
+)
+
+// relayed is a call through a gateway with a timeout of one second.
+func relayed(source string, ms, took int64, command string, reply any) check.Event {
+	return with(callAt(source, ms, command, reply), func(e *check.Event) { e.Node, e.Got = "g:1", (ms+took)*1e6 })
+}
+
+func TestGatewayRules(t *testing.T) {
+	unknown, unavailable := check.Error{Text: "UNKNOWN outcome"}, check.Error{Text: "UNAVAILABLE for now"}
+	calm := check.Event{Kind: check.KindCalm, Source: "x", Sent: 1, Got: 9e9}
+	killed := check.Event{Kind: check.KindFault, Source: "x", Nodes: []string{"g:1"}, Sent: 101e6, Got: 102e6}
+	incr, doubt := relayed("x", 100, 10, "INCR n", int64(1)), relayed("x", 100, 1000, "INCR n", unknown)
+	dropped := with(incr, func(e *check.Event) { e.Reply, e.Broken = nil, "EOF" })
+	mset := relayed("x", 100, 10, "MSET a <1> {a}b <1> c <2>", "OK")
+	scan := func(ms int64, from, next string, keys ...any) check.Event {
+		return relayed("y", ms, 10, "SCAN "+from+" MATCH *", []any{next, keys})
+	}
+	// Changes 1 and 2 set a and b, and there is no other.
+	streamed := func(events ...check.Event) []check.Event {
+		return append(events,
+			callAt("y", 50, "CHANGES.OPEN 0 START", opened(1, 0, []any{branch1, int64(0)})),
+			callAt("y", 3000, "CHANGES.READ", changes(branch1, 1, "put", "a", "<a>", 0, 5)),
+			callAt("y", 3020, "CHANGES.READ", changes(branch1, 2, "put", "b", "<b>", 0, 5)),
+			callAt("x", 3040, "CHANGES.OPEN 0 START", opened(1, 2, []any{branch1, int64(0)})))
+	}
+	set := func(source, key string, took int64, reply any) check.Event {
+		return with(relayed(source, 100, took, "SET "+key+" <"+key+">", reply), func(e *check.Event) { e.Mark = "<" + key + ">" })
+	}
+	for name, c := range map[string]struct {
+		events []check.Event
+		want   check.Rule
+	}{
+		"a write counts once":  {[]check.Event{incr, relayed("y", 200, 10, "GET n", "1")}, ""},
+		"a write counts twice": {[]check.Event{incr, relayed("y", 200, 10, "GET n", "2")}, check.RuleOnce},
+
+		"a write in doubt lands late": {[]check.Event{doubt, relayed("y", 2000, 10, "GET n", nil), relayed("y", 3000, 10, "GET n", "1")}, ""},
+		"it lands after its connection's read": {
+			[]check.Event{doubt, relayed("x", 2000, 10, "GET n", nil), relayed("y", 3000, 10, "GET n", "1")}, check.RuleDoubt,
+		},
+		"it lands after its write to another slot": {streamed(set("x", "b", 1000, unknown), set("x", "a", 1000, "OK")), check.RuleDoubt},
+		"an unavailable write lands":               {[]check.Event{relayed("x", 100, 1000, "INCR n", unavailable), relayed("y", 2000, 10, "GET n", "1")}, check.RuleRefused},
+
+		"a read sees an earlier write to another slot": {streamed(set("y", "a", 10, "OK"), relayed("x", 100, 10, "GET a", "<a>"), set("x", "b", 10, "OK")), ""},
+		"it sees what followed its connection's next write": {
+			streamed(set("y", "b", 10, "OK"), relayed("x", 100, 10, "GET b", "<b>"), set("x", "a", 10, "OK")), check.RulePipeline,
+		},
+		"it misses what preceded its connection's last write": {
+			streamed(set("y", "a", 10, "OK"), set("x", "b", 10, "OK"), relayed("x", 100, 10, "GET a", nil)), check.RulePipeline,
+		},
+
+		"a timeout in a calm":              {[]check.Event{calm, doubt}, check.RuleAnswered},
+		"an error before the timeout":      {[]check.Event{relayed("x", 100, 500, "GET n", unavailable)}, check.RuleAnswered},
+		"an answer long after it":          {[]check.Event{relayed("x", 100, 2100, "GET n", nil)}, check.RulePrompt},
+		"an error that clients retry":      {[]check.Event{relayed("x", 100, 10, "GET n", check.Error{Text: "TRYAGAIN later"})}, check.RuleReply},
+		"a connection is dropped":          {[]check.Event{dropped}, check.RuleAnswered},
+		"it is dropped by a gateway's end": {[]check.Event{calm, killed, dropped}, ""},
+
+		"keys of several slots":        {[]check.Event{mset, relayed("y", 200, 10, "DEL c d", int64(1)), relayed("y", 300, 10, "MGET c a", []any{nil, "<1>"})}, ""},
+		"values in the wrong order":    {[]check.Event{mset, relayed("y", 200, 10, "MGET c a", []any{"<1>", "<2>"})}, check.RuleLinearizable},
+		"one slot's keys seen in part": {[]check.Event{mset, relayed("y", 100, 10, "MGET a {a}b", []any{"<1>", nil})}, check.RuleLinearizable},
+		"a sum that is too large":      {[]check.Event{mset, relayed("y", 200, 10, "EXISTS a c", int64(3))}, check.RuleReply},
+
+		"a scan finds a counter": {[]check.Event{incr, scan(200, "0", "7", "n"), scan(300, "7", "0")}, ""},
+		"it misses one":          {[]check.Event{incr, scan(200, "0", "7"), scan(300, "7", "0")}, check.RuleScan},
+		"it invents one":         {[]check.Event{scan(200, "0", "0", "n")}, check.RuleScan},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := check.Check(written(0, append(c.events,
+				check.Event{Kind: check.KindGateway, Source: "x", Node: "g:1", Timeout: time.Second},
+				check.Event{Kind: check.KindWatch, Source: "x", Nodes: []string{"a:1"}},
+			)...), check.Options{})
+			if got := slices.Collect(maps.Keys(report.Counts)); c.want == "" && got != nil || c.want != "" && !slices.Equal(got, []check.Rule{c.want}) {
+				t.Errorf("want %q, got:\n%v", c.want, report)
+			}
+		})
+	}
+}

@@ -1,0 +1,40 @@
+# Checking gateways
+
+## The problem
+
+The rules for resending were searched in a model, but the gateway's code had only scripted tests. The checker knew nothing of gateways.
+
+## What was built
+
+A call through a gateway is judged by the search that judges any call. That search already uses each call once, and ties it to the stream, so a
+write that ran twice fails it. Only the diagnosis is new: if the history passes once each such write may have a twin, the rule is `P8 once`.
+
+Three things needed more.
+
+- **Order across a partition's slots.** The search covers one slot. Joining slots would multiply its states, and the stream already gives the order.
+  So a mark places a write in the stream, a read fits wherever its slot's keys give its reply, and each call of a connection must fit at or after the one before.
+  That takes one pass, and replaced a rule that compared only writes. It holds of direct connections too.
+- **Commands across slots** are taken apart into a transaction for each slot. A sum is split only if it is 0 or all, and otherwise only bounded.
+- **"No error through a short fault."** The record cannot say whether a storm left a partition able to serve. So a run ends with a *calm*, in which single faults
+  strike a healthy cluster, and any error fails the check. Outside it, a gateway may give up neither before its timeout nor long after.
+
+## What it found
+
+| Finding | Seeds | Cause |
+|---|---|---|
+| Answers after twice the timeout, which is past go-redis's own | 18 of 2,000 | A command's time began when it started, though it might have waited a whole timeout for the map or for a read. |
+| A healthy partition silent for 3 s on one link | 1 of 1,500 | A deposed active held the reply to a write, was refilled, and became active again. It no longer knew that write's branch, and waited with the patience of an active that serves. A link's later requests stood behind it. |
+
+No seed showed a write applied twice, or calls out of order.
+
+## Wrong guesses
+
+- **That a restart of 600 ms is a short fault.** Restarted voters outwait any election for a second. If a majority needs them, the outage is the restart plus 1.1 s, and
+  the default timeout of 1.8 s hides a restart of about half a second. The calm's restarts last up to 300 ms.
+- **That a cut ends when it heals.** Peers that are parted for 1.5 s dial anew, and a lost SYN costs a second. A cluster that cannot spare the node is then out for 2.5 s.
+  Seeds that shorten that time failed on cuts of under a second, so the calm's cuts stay below it.
+
+## Planted bugs
+
+Each rule has one in `planted/bugs_once.go`. Eight were caught within 80 seeds. A write in doubt that lands late took 835, since its first sending must outlast
+its link, so only a long run searches for it. No seed is expected to catch `gone` without a lease: ids are lost only in a recovery, whose keys the checker skips.
