@@ -50,7 +50,7 @@ slabs for entries 4, so reuse left odd pages. Every slab is now a multiple of 64
 | staggered splits | 331 | 329 | 326 | 325 | 326 |
 | as kept | 335 | 325 | 322 | 330 | 320 |
 
-Blocks never move. Deleting most keys at random leaves sparse slabs, which only blocks of that size can refill. `Used` falls; `Resident` does not.
+Deleting most keys at random leaves sparse slabs, which only blocks of that size can refill. `memory.md` tells how they are compacted.
 
 **A hidden miss.** Slicing a segment as `(*[1024]slot)(p)[:n]` makes Go check for nil by reading the block's first byte, a third cache miss
 in each lookup. With `unsafe.Slice`, and a prefetch of the whole entry, `GET` went from 610 to 490 ns.

@@ -50,7 +50,7 @@ func (s *Settings) size(config *node.Config, m machine) {
 	nodes := int64(s.NodesPerMachine)
 	config.Workers = cmp.Or(s.Workers, max(1, min(m.cores/s.NodesPerMachine, mostDefaultWorkers)))
 	config.MemoryLimit = cmp.Or(int64(s.MemoryLimit), max(minBudget, min(m.memory/2/nodes, (m.memory/nodes-leastWorkingBytes)/5*4)))
-	config.AllowanceBytes = min(workingBytes(config, m.memory/nodes)/4, allowance.MaxBytes)
+	config.AllowanceBytes = min(spareBytes(config, m.memory/nodes)/4, allowance.MaxBytes)
 	config.HistoryBudget = cmp.Or(int64(s.HistoryBudget), max(minBudget, min(m.disk/10/nodes, mostDefaultHistory)))
 }
 
@@ -60,12 +60,12 @@ func (s *Settings) tuneRuntime(config *node.Config, m machine) {
 	}
 	go system.ReserveDescriptors(config.MaxConnections)
 	runtime.GOMAXPROCS(config.Workers + spareThreads)
-	heapTarget.Store(workingBytes(config, m.memory/int64(s.NodesPerMachine)) - outsideHeapBytes)
+	heapTarget.Store(min(spareBytes(config, m.memory/int64(s.NodesPerMachine)), mostWorkingBytes) - outsideHeapBytes)
 }
 
-// workingBytes is the memory that a node has beside its keys and values: for buffers, logs, garbage and the program.
-func workingBytes(config *node.Config, share int64) int64 {
-	return min(max(share-config.MemoryLimit-config.MemoryLimit/4, leastWorkingBytes), mostWorkingBytes)
+// spareBytes is the memory that a node has beside its keys and values. From it comes the working memory: for buffers, logs, garbage and the program.
+func spareBytes(config *node.Config, share int64) int64 {
+	return max(share-config.MemoryLimit-config.MemoryLimit/4, leastWorkingBytes)
 }
 
 // fitDescriptors keeps connections from using up the descriptors that the node's files need.

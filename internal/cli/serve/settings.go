@@ -75,7 +75,7 @@ func (c *Common) Declare(flags *pflag.FlagSet) {
 	flags.Var(&c.TLSCA, "tls-ca", "PEM authorities that sign the nodes' certificates")
 	flags.IntVar(&c.Workers, "workers", 0, "threads that serve clients (default: one for each core, up to 32)")
 	flags.IntVar(&c.MaxConnections, "max-connections", node.DefaultMaxConnections, "most client connections")
-	flags.Var(&c.MemoryLimit, "memory-limit", "most memory for keys and values (default: half of what the process may use)")
+	flags.Var(&c.MemoryLimit, "memory-limit", "most memory for keys and values (default: up to half of what the process may use)")
 	flags.Var(&c.HistoryBudget, "history-budget", "disk for past changes (default: a tenth of the disk, up to 8GiB, and more for named consumers)")
 	flags.Var(&c.JournalSize, "journal-size", "size of the journal, fixed when the folder is first used")
 	flags.BoolVar(&c.HoldHistory, "hold-history", false, "refuse writes rather than trim what a named consumer has not read")
