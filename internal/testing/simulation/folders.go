@@ -95,5 +95,8 @@ func cloneFolder(c *cluster, s *server) {
 		}
 		return twin.Process() != nil
 	})
-	c.damage("fault: clone", s, func() { twin.end(c.oneIn(2)) })
+	c.damage("fault: clone", s, func() {
+		twin.inService = false // or a restart that is due after some other fault would bring it back for good
+		twin.end(c.oneIn(2))
+	})
 }
