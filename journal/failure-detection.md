@@ -41,6 +41,7 @@ The short turns also had a lone voter with a 20 ms disk stand again before its c
 | The same, of the controller | 58 | 57 |
 
 With real processes the targets for the slowest request are **missed**. These are from `go run ./benchmarks failover`: four nodes on six cores of a quiet machine, at 70% of peak.
+Peak here was the rate at saturation, which is more than the cluster holds with a write p99 of 10 ms.
 
 | Median / worst, in ms | Before (8465627), one trial | cbecc05, four trials | 44d8f9a, three or four | Target |
 |---|--:|--:|--:|--:|

@@ -3,8 +3,8 @@
 package node_test
 
 import (
-	"bufio"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -28,10 +28,7 @@ func busy(t *testing.T, nodes int) (f *fleet, controller, other *fleetNode) {
 			if err != nil {
 				return
 			}
-			clients.Go(func() {
-				for replies := bufio.NewScanner(conn); replies.Scan(); {
-				}
-			})
+			clients.Go(func() { _, _ = io.Copy(io.Discard, conn) })
 			for i := 0; err == nil; i++ {
 				key := fmt.Sprint(i % 1000)
 				if m := n.Map(); m.Entries[m.PartitionOf(resp.Slot([]byte(key)))].Active.Node == n.Self() {

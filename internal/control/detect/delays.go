@@ -85,7 +85,7 @@ func (p *Peer) measure(h Heartbeat, now host.Instant) {
 	if delay > 0 {
 		p.stalls.add(began, delay, now, t)
 	}
-	p.condition.update(h.Vitals, now, t)
+	p.update(h.Vitals, now, t)
 	p.compare(delay, now)
 }
 
