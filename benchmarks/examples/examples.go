@@ -25,8 +25,8 @@ import (
 var (
 	flags = pflag.NewFlagSet("examples", pflag.ContinueOnError)
 
-	rate      = flags.Float64("rate", 0, "operations a second (default: the most that the cluster keeps up with)")
-	processes = flags.Int("processes", 3, "processes of each example")
+	rate      = flags.Float64("rate", 0, "operations a second (default: the cluster's peak)")
+	processes = flags.Int("processes", 6, "processes of each example")
 	cpus      = flags.String("example-cpus", "20-31", "cores for the examples")
 	phase     = flags.Duration("phase", 10*time.Second, "how long each lasts: the calm, the time after a node is killed, and the time after a process is")
 )

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"example.com/baton/changes"
 )
@@ -47,10 +48,26 @@ func (r *record) texts() [][]byte {
 	return texts
 }
 
-// words returns the runs of letters and digits, in lower case, sorted and with no repeats.
+// letters holds the lower case of the bytes that words are made of, which include all beyond ASCII, and a space for the rest.
+var letters = func() (letters [256]byte) {
+	for b := range letters {
+		if letters[b] = byte(b); b < utf8.RuneSelf {
+			letters[b] = ' '
+			if r := rune(b); unicode.IsLetter(r) || unicode.IsDigit(r) {
+				letters[b] = byte(unicode.ToLower(r))
+			}
+		}
+	}
+	return letters
+}()
+
+// words returns the texts' words, sorted and with no repeats.
 func words(texts ...[]byte) []string {
-	text := strings.ToLower(string(bytes.Join(texts, []byte(" "))))
-	all := strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	text := bytes.Join(texts, []byte(" "))
+	for i, b := range text {
+		text[i] = letters[b]
+	}
+	all := strings.Split(string(text), " ")
 	slices.Sort(all)
-	return slices.Compact(all)
+	return slices.DeleteFunc(slices.Compact(all), func(word string) bool { return word == "" })
 }

@@ -8,8 +8,8 @@ import (
 
 // A shard is the index of one partition.
 type shard struct {
-	documents map[string]*document          // by key
-	postings  map[string]map[*document]bool // by word
+	documents map[string]*document   // by key
+	postings  map[string][]*document // by word; most words are in one document or a few
 }
 
 type document struct {
@@ -18,7 +18,7 @@ type document struct {
 }
 
 func newShard() *shard {
-	return &shard{map[string]*document{}, map[string]map[*document]bool{}}
+	return &shard{map[string]*document{}, map[string][]*document{}}
 }
 
 func (s *shard) apply(c *changes.Change) {
@@ -45,17 +45,14 @@ func (s *shard) apply(c *changes.Change) {
 func (s *shard) post(d *document, words []string) {
 	for _, word := range d.words {
 		if !has(words, word) {
-			if delete(s.postings[word], d); len(s.postings[word]) == 0 {
+			if s.postings[word] = slices.DeleteFunc(s.postings[word], func(other *document) bool { return other == d }); len(s.postings[word]) == 0 {
 				delete(s.postings, word)
 			}
 		}
 	}
 	for _, word := range words {
 		if !has(d.words, word) {
-			if s.postings[word] == nil {
-				s.postings[word] = map[*document]bool{}
-			}
-			s.postings[word][d] = true
+			s.postings[word] = append(s.postings[word], d)
 		}
 	}
 	d.words = words
@@ -66,7 +63,7 @@ func (s *shard) search(words []string) (found []changes.Change) {
 	if len(words) == 0 {
 		return nil
 	}
-	for d := range s.postings[words[0]] {
+	for _, d := range s.postings[words[0]] {
 		if !slices.ContainsFunc(words, func(word string) bool { return !has(d.words, word) }) {
 			found = append(found, changes.Change(d.record))
 		}
