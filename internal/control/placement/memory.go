@@ -15,7 +15,8 @@ import (
 
 // A node is given copies up to givePercent of its limit, which leaves room for the writes that come meanwhile.
 // If the data grows so that they would take it past keepPercent, it loses those that have not arrived.
-const givePercent, keepPercent = 90, 95
+// A partition that cannot serve without one more copy may have it up to needPercent.
+const givePercent, keepPercent, needPercent = 90, 95, 98
 
 // Memory is what is known of the partitions' sizes and of where they are.
 type Memory struct {
@@ -63,6 +64,9 @@ func (r *Room) holds(id partmap.NodeID, p int) bool {
 
 // Fits reports whether a node may be given a copy of partition p. One whose limit is not known may.
 func (r *Room) Fits(id partmap.NodeID, p int) bool { return r.fits(id, p, givePercent) }
+
+// FitsInNeed is Fits for a partition that cannot serve without the copy.
+func (r *Room) FitsInNeed(id partmap.NodeID, p int) bool { return r.fits(id, p, needPercent) }
 
 func (r *Room) fits(id partmap.NodeID, p int, percent int64) bool {
 	limit := r.nodes[id].Limit

@@ -12,18 +12,24 @@ import (
 // keptFreeBytes is what an arena may keep resident beside its slabs: free pages, and the chunks' headers.
 const keptFreeBytes = 34 << 20
 
+// finish takes steps until there are no more, and counts them.
+func finish(step func() (more bool)) (steps int) {
+	for more := true; more; steps++ {
+		more = step()
+	}
+	return steps
+}
+
 // compactAll does what a node does when its arena is sparse, and returns the number of steps.
 func compactAll(a *Arena, stores ...*Store) (steps int) {
 	for passes := 0; a.Sparse() && passes < 3; passes++ {
 		a.BeginCompaction()
 		for _, s := range stores {
-			for steps++; s.Compact(); steps++ {
-			}
+			steps += finish(s.Compact)
 		}
 		a.EndCompaction()
 	}
-	for a.Reclaim() {
-	}
+	finish(a.Reclaim)
 	return steps
 }
 
@@ -78,8 +84,8 @@ func TestCompactionReachesIntoLargeCollections(t *testing.T) {
 			tx, key := d.begin(1)
 			tx.Delete(key)
 			d.commit(tx)
-			for s.Release(d.index); s.Reclaim(); {
-			}
+			s.Release(d.index)
+			finish(s.Reclaim)
 			want, slack, used := dump(s), a.blocks.Slack(), s.Bytes()
 			sn := s.Snapshot()
 			got, _ := sn.Next(nil, 1) // so that it holds the collection
@@ -87,15 +93,15 @@ func TestCompactionReachesIntoLargeCollections(t *testing.T) {
 			for done := false; !done; {
 				got, done = sn.Next(got, 1<<20)
 			}
-			for sn.Close(); s.Reclaim(); {
-			}
+			sn.Close()
+			finish(s.Reclaim)
 			loaded := newTestStore(t, a, 0)
 			must(t, loaded.Apply(got))
 			if !bytes.Equal(dump(s), want) || !slices.Equal(dump(loaded), want) {
 				t.Fatal("the collection, or a snapshot of it, has changed")
 			}
-			for loaded.Close(); a.Reclaim(); {
-			}
+			loaded.Close()
+			finish(a.Reclaim)
 			compactAll(a, s)
 			if slack < 16<<20 || a.Sparse() || s.Bytes() != used || steps < 20 {
 				t.Fatalf("in %d steps the slack went from %d to %d, and the store from %d to %d", steps, slack, a.blocks.Slack(), used, s.Bytes())
