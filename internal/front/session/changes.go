@@ -10,6 +10,7 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -214,11 +215,7 @@ func (s *session) changesOpen(args [][]byte) bool {
 	s.text("branch", o.Branch.String())
 	s.number("seq", uint64(o.Seq))
 	// A rollback that a deposed active decided must never reach a READ, so the stream is read only once its reply is given.
-	h := s.holdInTime(&o.Gate, start)
-	if !h.Wrote() {
-		h.since = s.op.since // CLOSE may wait for it, so any extra time would add up
-	}
-	h.then = func(given bool) {
+	s.holdInTime(&o.Gate, start).then = func(given bool) {
 		if given {
 			r.open(c, stream, o, prefixes, accepts)
 		} else {
@@ -297,11 +294,19 @@ func (s *session) gated(p uint64, w *words, do func(*partition.Copy) (partition.
 	return true
 }
 
-// holdInTime holds a reply for what is left of the patience that target gave it, but for at least leastHold.
+// holdInTime holds a reply for what is left of the patience that target gave it, or else for a grace of up to leastHold.
 func (s *session) holdInTime(g *partition.Gate, start int) *heldReply {
 	h := s.hold(g, start, g.Wrote())
-	h.since = max(s.op.since, s.request.Now.Add(leastHold-partition.Deadline))
+	h.since = max(s.op.since, min(s.request.Now.Add(leastHold), s.graceEnds).Add(-partition.Deadline))
 	return h
+}
+
+// renewGrace gives the requests that have just been read one grace between them. CLOSE and READ wait for
+// the replies before them, so a grace for each would add up. Once it has run out, the rest of the pipeline gets none.
+func (s *session) renewGrace(now host.Instant) {
+	if s.heard && (s.graceEnds == 0 || now < s.graceEnds) {
+		s.graceEnds = max(cmp.Or(s.backlogSince, now).Add(partition.Deadline), now).Add(leastHold)
+	}
 }
 
 func consumerError(err error) string {

@@ -43,6 +43,7 @@ type session struct {
 	stranger     bool         // it has never had rights
 	strangeBytes int          // of requests since it last had rights
 	backlogSince host.Instant // since when there has always been input waiting, or 0
+	graceEnds    host.Instant // for its stream requests, or 0 while it waits for the client
 	inLine       bool         // for its worker's turn
 	// What listen and work last found: it tried to read, something came, and no whole request is left.
 	listened, heard, drained bool
@@ -124,7 +125,11 @@ func (s *session) work(now host.Instant) {
 	if s.heard && s.client.Rights != 0 || s.requests.Waiting() {
 		s.heardAt = now
 	}
+	s.renewGrace(now)
 	s.drained, s.backlogSince = s.process(now), cmp.Or(s.backlogSince, now)
+	if s.drained && !s.socket.Unread() {
+		s.graceEnds = 0
+	}
 	if s.noInput() && !s.parked() {
 		s.backlogSince = 0
 	}

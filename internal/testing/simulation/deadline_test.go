@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,44 @@ func TestAPipelineOfStreamRequestsSharesOneDeadline(t *testing.T) {
 				c.expect(c.pass(1600 * ms))
 				c.clients.Go(func() { took = c.timePipeline(active, pipeline) })
 				c.expect(c.pass(10 * time.Second))
+				c.heal()
+				return c.settle()
+			})
+			if err != nil || took < 3*time.Second || took > roleLimit {
+				t.Errorf("the pipeline took %v, want it held up but answered within %v: %v", took, roleLimit, err)
+			}
+		})
+	}
+}
+
+// The replica is silent for longer than the pipeline takes. CLOSE and READ each wait for a reply that is held before them.
+func TestTheGracesOfAPipelineDoNotAddUp(t *testing.T) {
+	for name, round := range map[string]string{
+		"OPEN, LOG and CLOSE":   "CHANGES.OPEN %[1]d NOW\r\nCHANGES.LOG %[2]d\r\nCHANGES.CLOSE %[1]d\r\n",
+		"CLAIM and READ":        "CHANGES.CLAIM %[1]d name\r\nCHANGES.READ\r\n",
+		"read a part at a time": "CHANGES.CLAIM %[1]d name\r\nCHANGES.READ\r\n" + strings.Repeat("CHANGES.CLOSE %[1]d\r\n", 2000),
+	} {
+		underSeeds(t, name, 2, func(t *testing.T, r *run) {
+			shape := shape{Init: admin.Init{Nodes: 2, Partitions: 32, Copies: 2, MinCopies: 2}, node: newShape(r).node, zones: 1}
+			shape.node.FailureTimeout, shape.node.JournalBytes = 10*time.Second, 1<<20
+			var took time.Duration
+			err := runCluster(r, shape, func(c *cluster) error {
+				c.expect(c.settle())
+				c.held, c.world.SocketBytes = true, 1<<20 // the client reads nothing until it has sent all
+				active, pipeline := c.servers[0], ""
+				var own []any
+				for p, e := range c.latest.Entries {
+					if c.serverOf(e.Active.Node) == active {
+						own = append(own, p)
+					}
+				}
+				for pair := range slices.Chunk(own[:16], 2) {
+					pipeline += fmt.Sprintf(round, pair...)
+				}
+				pause(c, c.servers[1])
+				c.expect(c.pass(200 * ms))
+				c.clients.Go(func() { took = c.timePipeline(active, pipeline) })
+				c.expect(c.pass(20 * time.Second))
 				c.heal()
 				return c.settle()
 			})
