@@ -13,6 +13,7 @@ import (
 	"example.com/baton/benchmarks/drills"
 	"example.com/baton/benchmarks/examples"
 	"example.com/baton/benchmarks/failover"
+	"example.com/baton/benchmarks/fleet"
 	"example.com/baton/benchmarks/follow"
 	"example.com/baton/benchmarks/heavy"
 	"example.com/baton/benchmarks/longlived"
@@ -26,6 +27,7 @@ func main() {
 	root := &cobra.Command{Use: "benchmarks", Short: "Measure Baton on clusters of real processes", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), soak.Command(), streams.Command(), heavy.Command(), follow.Command(), examples.Command(), drills.Operations(), drills.Storms(), longlived.Command())
+	root.AddCommand(fleet.Relay(), fleet.Lone(), fleet.Shoppers())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

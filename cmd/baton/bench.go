@@ -36,7 +36,7 @@ func newOnsaleCommand() *cobra.Command {
   baton bench onsale --rate 200000 --duration 1m`,
 	}
 	var onsale bench.Onsale
-	cmd.Flags().StringVar(&onsale.Mix, "mix", "full", "basic (strings, hashes and SET NX), full (also scripts and transactions) or hot (a fifth of the load on one event)")
+	cmd.Flags().StringVar(&onsale.Mix, "mix", "full", "basic (strings, hashes and SET NX), full (also scripts and transactions), hot (a fifth of the load on one hash tag) or sections (a fifth on 64)")
 	cfg := bench.Defaults()
 	cfg.Consumers, cfg.Probe = 2, true
 	return benchCommand(cmd, cfg, &onsale)
@@ -81,6 +81,8 @@ func benchCommand(cmd *cobra.Command, cfg bench.Config, workload bench.Workload)
 	flags.DurationVar(&cfg.Hold, "hold", cfg.Hold, "how long a seat is held")
 	flags.DurationVar(&cfg.Timeout, "timeout", cfg.Timeout, "how long to wait for a request, or for a stalled consumer")
 	flags.IntVar(&cfg.Threads, "threads", 0, "threads that send requests (default: by the number of cores)")
+	flags.BoolVar(&shape.Trace, "by-second", false, "add each second's slowest request to the JSON report")
+	gateway := flags.String("gateway", "", "send the load through the gateway at `host:port`; consumers still use --addr")
 	seed := flags.Uint64("seed", 0, "seed for the data and the operations (default: random)")
 	asJSON := flags.Bool("json", false, "print the report as JSON")
 
@@ -93,7 +95,7 @@ func benchCommand(cmd *cobra.Command, cfg bench.Config, workload bench.Workload)
 		if flags.Changed("seed") {
 			cfg.Seed = *seed
 		}
-		cfg.Target, cfg.Workload = load.Target{Addrs: options.Addrs, User: options.User, Password: options.Password, TLS: options.TLS}, workload
+		cfg.Target, cfg.Workload = load.Target{Addrs: options.Addrs, User: options.User, Password: options.Password, TLS: options.TLS, Through: *gateway}, workload
 		var shapes []load.Shape
 		for _, shape.Rate = range *rates {
 			if err := bench.Validate(shape); err != nil {

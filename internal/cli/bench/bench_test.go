@@ -412,7 +412,7 @@ func TestZipfFollowsItsLaw(t *testing.T) {
 
 func FuzzKeysAndValues(f *testing.F) {
 	b := &Bench{Config: Defaults()}
-	spaces := []*space{b.addSessions(1), b.addCarts(1), b.addSeats(1, seatsPerSection)}
+	spaces := []*space{b.addSessions(1), b.addCarts(1), b.addSeats(1, seating(b.tag(), seatsPerSection))}
 	f.Add([]byte("seat:{00000000-1}:2"), uint16(7), uint32(9))
 	f.Fuzz(func(t *testing.T, junk []byte, i uint16, v uint32) {
 		for _, s := range spaces {

@@ -40,7 +40,31 @@ type Report struct {
 	GivenUp    int64            `json:"given_up"` // operations that never succeeded
 
 	Violations []check.Violation `json:"violations"`
-	Timeline   *load.Timeline    `json:"-"` // if the Shape asked for one
+	Timeline   *load.Timeline    `json:"-"`                   // if the Shape asked for one
+	BySecond   []Second          `json:"by_second,omitempty"` // likewise
+}
+
+// Second sums up the requests that were due in one second.
+type Second struct {
+	Began       time.Time    `json:"began"`
+	Requests    int64        `json:"requests"`
+	GivenUp     int64        `json:"given_up"`
+	SlowestMs   float64      `json:"slowest_ms"`
+	SlowestSlot int          `json:"slowest_slot"`
+	LateMs      float64      `json:"late_ms"` // the most that the load itself was late
+	Write       load.Latency `json:"write"`
+}
+
+func bySecond(s *load.Stats) (seconds []Second) {
+	const second, ms = int64(time.Second), float64(time.Millisecond)
+	for from := s.From; s.Timeline != nil && from < s.Until; from += second {
+		sum := s.Timeline.Between(from, from+second)
+		seconds = append(seconds, Second{
+			Began: wallTime(from), Requests: sum.Requests, GivenUp: sum.GivenUp, Write: s.Timeline.Writes(from, from+second),
+			SlowestMs: float64(sum.Request.Length()) / ms, SlowestSlot: sum.Request.Slot, LateMs: float64(sum.Late) / ms,
+		})
+	}
+	return seconds
 }
 
 // Wait is the longest that any partition kept something waiting.
@@ -64,6 +88,7 @@ func (b *Bench) report(shape load.Shape, s *load.Stats, callers []*caller) *Repo
 		Seconds:   time.Duration(max(s.Until-s.From, 0)).Seconds(), Ops: s.Done,
 		Read: s.Reads.Latency(), Write: s.Writes.Latency(), WriteWait: b.wait(s.WriteWait),
 		Probes: s.Probes, Errors: s.Errors, GivenUp: s.GivenUp, Violations: b.Violations(), Timeline: s.Timeline,
+		BySecond: bySecond(s),
 	}
 	if r.Seconds > 0 {
 		r.OpsPerSecond = float64(r.Ops) / r.Seconds

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
-	"strconv"
 
 	"example.com/baton/internal/cli/bench/check"
 	"example.com/baton/internal/cli/bench/load"
@@ -70,26 +69,7 @@ func numbered(prefix, suffix string) naming {
 
 // seating names seats "seat:{event-section}:n".
 func seating(event string, perSection int) naming {
-	prefix := []byte("seat:{" + event + "-")
-	return naming{
-		name: func(b []byte, i int) []byte {
-			b = strconv.AppendInt(append(b, prefix...), int64(i/perSection), 10)
-			return strconv.AppendInt(append(b, "}:"...), int64(i%perSection), 10)
-		},
-		index: func(key []byte) int {
-			rest, ours := bytes.CutPrefix(key, prefix)
-			if !ours {
-				return -1
-			}
-			before, after, _ := bytes.Cut(rest, []byte("}:"))
-			section, err1 := strconv.Atoi(string(before))
-			n, err2 := strconv.Atoi(string(after))
-			if err1 != nil || err2 != nil {
-				return -1
-			}
-			return section*perSection + n
-		},
-	}
+	return seatNames([]byte("seat:{"+event+"-"), []byte("}:"), perSection)
 }
 
 // add completes s as a space of n keys, and makes it part of the run.

@@ -24,7 +24,7 @@ func startValkey(t *testing.T) *redis.Client {
 
 func TestEveryWorkloadPassesOnValkeyUntilItLosesItsData(t *testing.T) {
 	server := startValkey(t)
-	workloads := []Workload{Onsale{Mix: "basic"}, Onsale{Mix: "full"}, Onsale{Mix: "hot"}}
+	workloads := []Workload{Onsale{Mix: "basic"}, Onsale{Mix: "full"}, Onsale{Mix: "hot"}, Onsale{Mix: "sections"}}
 	for _, family := range Families() {
 		workloads = append(workloads, KV{Family: family, Writes: 30, Members: 20})
 	}

@@ -27,8 +27,8 @@ type step struct {
 
 // Onsale is shoppers using their sessions and carts, and competing for seats.
 type Onsale struct {
-	// Mix is "basic" for strings, hashes and SET NX alone, "full", or "hot", which gives
-	// a fifth of the full mix's load to one event.
+	// Mix is "basic" for strings, hashes and SET NX alone, or "full". "hot" gives a fifth of the
+	// full mix's load to one event under one hash tag, and "sections" to one event under 64.
 	Mix string
 }
 
@@ -37,15 +37,15 @@ const seatsPerSection = 100
 func (w Onsale) String() string { return "onsale, " + w.Mix + " mix" }
 
 func (w Onsale) build(b *Bench) ([]step, error) {
-	if w.Mix != "basic" && w.Mix != "full" && w.Mix != "hot" {
-		return nil, fmt.Errorf("the mix is basic, full or hot, not %q", w.Mix)
+	if !slices.Contains([]string{"basic", "full", "hot", "sections"}, w.Mix) {
+		return nil, fmt.Errorf("the mix is basic, full, hot or sections, not %q", w.Mix)
 	}
 	if b.ValueSize < headBytes+stampBytes {
 		return nil, fmt.Errorf("the on-sale needs values of at least %d bytes", headBytes+stampBytes)
 	}
 	b.shoppers = max(1, b.Keys/2)
 	sessions, carts := b.addSessions(b.shoppers), b.addCarts(b.shoppers)
-	seats := b.addSeats((b.Keys/10/seatsPerSection+1)*seatsPerSection, seatsPerSection)
+	seats := b.addSeats((b.Keys/10/seatsPerSection+1)*seatsPerSection, seating(b.tag(), seatsPerSection))
 	shopper, seat := zipf(b.shoppers, b.Skew), zipf(len(seats.slots), b.Skew)
 	steps := []step{{40, get, sessions, shopper}, {25, getCart, carts, shopper}, {5, get, seats, seat}, {12, set, sessions, shopper}}
 	if w.Mix == "basic" {
@@ -54,13 +54,16 @@ func (w Onsale) build(b *Bench) ([]step, error) {
 	steps = append(steps,
 		step{10, putCart, carts, shopper}, step{2, checkout(b.addOrders(b.shoppers)), carts, shopper},
 		step{4, holdSeat, seats, seat}, step{2, b.holdSeats(seatsPerSection), seats, seat})
-	if w.Mix == "hot" {
-		for i := range steps {
-			steps[i].percent *= 1 - hotPercent/100.0
-		}
-		steps = append(steps, b.hotEvent()...)
+	if w.Mix == "full" {
+		return steps, nil
 	}
-	return steps, nil
+	for i := range steps {
+		steps[i].percent *= 1 - hotPercent/100.0
+	}
+	if w.Mix == "hot" {
+		return append(steps, b.hotEvent()...), nil
+	}
+	return append(steps, b.sectionedEvent()...), nil
 }
 
 func (b *Bench) addSessions(n int) *space {
@@ -76,9 +79,9 @@ func (b *Bench) addOrders(n int) *space {
 	return b.add(n, space{naming: numbered("order:{"+b.tag(), "}"), size: b.ValueSize, read: get})
 }
 
-func (b *Bench) addSeats(n, perSection int) *space {
+func (b *Bench) addSeats(n int, names naming) *space {
 	size := max(b.ValueSize, headBytes+stampBytes)
-	return b.add(n, space{naming: seating(b.tag(), perSection), size: size, headed: true, rules: check.Rules{Hold: b.Hold}, read: get})
+	return b.add(n, space{naming: names, size: size, headed: true, rules: check.Rules{Hold: b.Hold}, read: get})
 }
 
 // KV is one kind of read and one kind of write.
@@ -95,7 +98,7 @@ type family func(b *Bench, w KV) (s *space, read, write *command)
 var families = map[string]family{
 	"string": func(b *Bench, _ KV) (*space, *command, *command) { return b.addSessions(b.Keys), get, set },
 	"hold": func(b *Bench, _ KV) (*space, *command, *command) {
-		return b.addSeats(b.Keys, b.Keys), get, b.holdSeats(b.Keys)
+		return b.addSeats(b.Keys, seating(b.tag(), b.Keys)), get, b.holdSeats(b.Keys)
 	},
 	"transaction": func(b *Bench, _ KV) (*space, *command, *command) {
 		return b.addCarts(b.Keys), getCart, checkout(b.addOrders(b.Keys))
