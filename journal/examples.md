@@ -1,0 +1,39 @@
+# Examples that keep their state in memory, with a standby for each partition
+
+At 1.5M operations a second the fraud scorer ended 479 s behind, as all its processes wrote to one SQLite file. The indexer could not be split at all.
+Both were to run as any number of processes with no shared file, and stay under 250 ms of lag through the death of one.
+
+## Where the state lives
+
+| Design | Result |
+|---|---|
+| A shared store | A takeover costs nothing, and it is what a real indexer would do. But the only store at hand is the cluster, which is at its peak, and each change would become several more writes. Not built. |
+| In memory, rebuilt from a snapshot by whoever takes over | Built first. We took a snapshot for the present keys. It is the node's last snapshot *file* and every change since, up to a gigabyte on each node. |
+| **In memory, on the owner and on a standby** | A takeover is one claim and one reopening. It costs twice the cores and memory. |
+
+The second failed its first comparison with the cluster, because the snapshots were empty. After 16 s of load on 20,000 keys, `--from snapshot` gave no key and 131,607 changes.
+A node also slows a whole connection while one of its streams is far behind, so the survivor's own partitions would have waited too. That is why standbys have connections of their own.
+A snapshot sent straight from the node's memory would make joining much cheaper. It remains to be built.
+
+The scorer now counts a shopper's seats within a section, which is one partition. A count over all sections needs a shared store.
+
+## Noticing a death
+
+A killed process stayed on the member list for 3 s, which alone would have put a third of the partitions past the target for a tenth of a 30 s run.
+Its sockets close at once, so a member's life can now be tied to its connection, and a few processes ask for the list every 50 ms. A false alarm costs only a takeover.
+
+## The index
+
+The old indexer used Bleve on disk, and its positions were stored in the index. It took 43 µs of processor time a change to catch up on those 131,607, in batches of 5,000 that
+often touched a key many times. Lag under 250 ms allows no such batches. The new one is a map from words to documents, and is mostly cache misses and collection.
+A table for the letters, and slices in place of a set for each word, took a change of one among 300,000 carts from 13.8 to 10.3 µs (one run each, on a busy machine).
+
+A process applies changes on one core. With three processes, the two that survive a death each follow everything, and the indexer's could not keep up.
+These are three runs at 68151d5, before that saving, with the cluster saturated at 420,000 to 520,000 operations a second:
+
+| Three processes each | Changes a second | Cores for 100,000 | Lag p99, ms | Takeover, ms |
+|---|--:|--:|--:|--:|
+| The scorer, following every key | 122,000–157,000 | 0.9–1.3 | 30–35 | 98–124 |
+| The indexer | 62,000–80,000 | 4.7–6.2 | 525–1,090 | 223–296 |
+
+The figures with six are in [consumers](../docs/consumers.md#examples).
