@@ -22,8 +22,8 @@ that point, as the rollback is on its way, so `Commit` now skips that partition.
 
 A stale token stops a deposed process from moving a position, but not from writing the batch that it already holds. For plain
 changes a sink can compare sequences. That fails for a late `snapshot-begin`, which wipes the partition after the successor has filled
-it, and has no sequence to compare. So events carry the claim's token, which only grows, and the fraud example keeps the highest.
+it, and has no sequence to compare. So events carry the claim's token, which only grows, and a shared sink keeps the highest.
 
 That example first seemed to need only a map in memory. But one shopper's seats lie in many partitions, so in many processes, and a
 process that takes over resumes from the committed position with none of the earlier holds. A named consumer's state has to be shared
-and to outlive its processes, which is why it is in SQLite.
+and to outlive its processes, which is why it was in SQLite. [That did not scale](examples.md), and it now counts within a section.
