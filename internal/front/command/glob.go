@@ -46,7 +46,8 @@ func compileGlob(pattern []byte) *glob {
 			from, to = 0, 255
 		}
 		var rest []byte
-		for c, ok := from, false; c <= to; c++ {
+		for c := from; c <= to; c++ {
+			var ok bool
 			if rest, ok = matchByte(pattern, byte(c)); ok {
 				g.accepts[c*words+word] |= bit
 			}

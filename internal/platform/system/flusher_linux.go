@@ -23,10 +23,10 @@ type flusher struct {
 
 // controlBlock is struct iocb of linux/aio_abi.h, for a little-endian machine.
 type controlBlock struct {
-	data           uint64
-	key, rwFlags   uint32
+	_              uint64 // aio_data
+	_, rwFlags     uint32
 	opcode         uint16
-	priority       int16
+	_              int16 // aio_reqprio
 	fd             uint32
 	buffer, length uint64
 	offset         int64
@@ -75,7 +75,7 @@ func (fl *flusher) Start(p []byte, offset int64, own host.Poller) bool {
 func (fl *flusher) Ended() bool { return fl.ring.head.Load() != fl.ring.tail.Load() }
 
 func (fl *flusher) Result() (durable bool, err error) {
-	var event struct{ data, object, result, _ int64 }
+	var event struct{ _, _, result, _ int64 }
 	var noTime unix.Timespec
 	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, uintptr(unsafe.Pointer(fl.ring)), 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noTime)), 0)
 	size := int64(len(fl.buffer))

@@ -54,7 +54,7 @@ type anchor struct {
 func (a anchor) block() []byte {
 	b := le.AppendUint64(append(host.AlignedBuffer(host.BlockBytes), magic...), uint64(a.stamp))
 	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b, a.salt), uint64(a.ringBytes)), uint64(a.start))
-	b = le.AppendUint64(le.AppendUint64(b, uint64(a.owner.Cluster)), uint64(a.owner.Node))
+	b = le.AppendUint64(le.AppendUint64(b, a.owner.Cluster), uint64(a.owner.Node))
 	le.PutUint32(b[12:], anchorChecksum(b))
 	return b[:host.BlockBytes]
 }
@@ -131,9 +131,9 @@ func (b *batch) start(seed uint32) {
 	}
 	b.bytes = b.bytes[:0]
 	b.grow(batchHeaderBytes + len(b.last.listings))
-	h := le.AppendUint32(le.AppendUint32(b.bytes[:contentsOffset-4], seed), b.last.seed)
-	h = le.AppendUint32(le.AppendUint32(h, uint32(b.last.length)), uint32(b.last.count()))
-	b.bytes = append(h, b.last.listings...)
+	b.bytes = le.AppendUint32(le.AppendUint32(b.bytes[:contentsOffset-4], seed), b.last.seed)
+	b.bytes = le.AppendUint32(le.AppendUint32(b.bytes, uint32(b.last.length)), uint32(b.last.count()))
+	b.bytes = append(b.bytes, b.last.listings...)
 }
 
 func (b *batch) grow(more int) {
