@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"strings"
 	"time"
 
@@ -44,7 +43,7 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 			st.slot, st.badKeys = spec.Slot(args)
 		}
 		if c.account != nil && !c.gone && c.mustWait(&st) {
-			c.waitingSince = cmp.Or(c.waitingSince, c.worker.now)
+			c.holdup.begin(c.worker.now)
 			return false
 		}
 		why = c.state.Admit(spec)
@@ -57,7 +56,8 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 		c.state.Refused(args)
 		c.out.Error(why)
 	}
-	if c.compiled, c.waitingSince = false, 0; len(c.out.Buf) > start {
+	c.holdup.end(c.worker.now)
+	if c.compiled = false; len(c.out.Buf) > start {
 		c.keepInOrder(start)
 	}
 	return true

@@ -32,9 +32,8 @@ type replies struct {
 	replyBytes     int // about the largest of the last few
 	// blocker is a request that must be done before the next command starts.
 	blocker *request
-	// waitingSince is when the next command first had to wait, or 0.
-	waitingSince host.Instant
-	hot          hotSpot
+	holdup  holdup
+	hot     hotSpot
 	// batchEnded says that the output has the last reply to some commands that came together.
 	batchEnded bool
 	// doubts says that a write has been answered UNKNOWN. It lasts until the first write after a WAIT.
@@ -49,19 +48,9 @@ func (c *client) hasRoom() bool {
 	return c.blocker == nil && !c.busy && c.pending < maxPending && held+c.pending*c.replyBytes < maxHeldBytes
 }
 
-// timeLimit is when the next command is due. Its wait to start counts, or its client would give up first and send it again.
-// But it always gets long enough for a healthy partition to answer.
-func (c *client) timeLimit() host.Instant {
-	now, timeout := c.worker.now, c.worker.cfg.Timeout
-	if c.waitingSince == 0 {
-		return now.Add(timeout)
-	}
-	return max(c.waitingSince.Add(timeout), now.Add(timeout/10))
-}
-
 // await lists a request whose reply the client is to get.
 func (c *client) await(r *request) {
-	r.client, r.proto, r.due = c, uint8(max(c.out.Proto, 2)), c.timeLimit()
+	r.client, r.proto, r.due = c, uint8(max(c.out.Proto, 2)), c.holdup.due(c.worker.now, c.worker.cfg.Timeout)
 	if c.pending++; r.verb != once.Write {
 		c.reads++
 	} else if c.waited && r.writes() {

@@ -93,7 +93,7 @@ func TestAWriteThatWaitsForAReadIsStillAnsweredInTime(t *testing.T) {
 		for _, write := range []string{"INCR n", "MSET n 1 m 1"} {
 			c.world.Slow(s.Machine, g.Machine, 850*ms, 0)
 			began := c.world.Now()
-			k.send("GET m", write).expect("_", "-UNKNOWN")
+			k.send("GET m", write, "INCR behind").expect("_", "-UNKNOWN", "-UNKNOWN")
 			if took := c.world.Now() - began; took > 1100*ms {
 				c.violate("%s took %v", write, took)
 			}
