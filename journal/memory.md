@@ -5,11 +5,11 @@ Figures are peaks of resident memory from the tests in `e2e/memory_test.go`, run
 
 | Input | 679f921 | Now |
 |---|---|---|
-| Fill, delete 95% at random and refill, with six sizes of value | 2,064 MiB | 824 MiB |
-| Read one 16 MiB value | 4,920, and 34 clients closed | 356 |
-| Write 16 MiB | 1,190, and 280 clients refused | 542 |
-| Run a script that holds 50 MB, on 64 partitions | 1,759 | 248 |
-| Follow one 16 MiB write: live, from disk, from a snapshot | 5,415; 5,537; 7,995 | 274; 443; 349 |
+| Fill, delete 95% at random and refill, with six sizes of value | 2,064 MiB | 801 MiB |
+| Read one 16 MiB value | 4,920, and 34 clients failed | 403 |
+| Write 16 MiB | 1,190, and 280 clients failed | 908, and all served |
+| Run a script that holds 50 MB, on 64 partitions | 1,759 | 254 |
+| Follow one 16 MiB write: live, from disk, from a snapshot | 5,415; 5,537; 7,995 | 307; 420; 366 |
 
 ## Placement
 
