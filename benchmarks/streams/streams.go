@@ -2,14 +2,14 @@
 package streams
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"net"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/redis/go-redis/v9"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
@@ -18,6 +18,7 @@ import (
 	"example.com/baton/changes"
 	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cli/bench/load"
+	"example.com/baton/internal/front/resp"
 )
 
 var (
@@ -154,24 +155,56 @@ func discardChanges(ctx context.Context, c rig.Baton) error {
 	}
 	var nodes errgroup.Group
 	for _, n := range c.Nodes() {
-		nodes.Go(func() error {
-			conn := redis.NewClient(&redis.Options{Addr: n.Addr, PoolSize: 1, MaxRetries: -1, ReadTimeout: time.Minute})
-			defer conn.Close()
-			_, err := conn.Pipelined(ctx, func(pipe redis.Pipeliner) error {
-				for _, p := range status.Partitions {
-					if p.Active == n.Name {
-						pipe.Do(ctx, "CHANGES.OPEN", p.ID, "NOW")
-					}
-				}
-				return nil
-			})
-			for err == nil && ctx.Err() == nil {
-				err = conn.Process(ctx, redis.NewRawWriteToCmd(ctx, io.Discard, "CHANGES.READ", "BLOCK", 100))
+		var partitions []int
+		for _, p := range status.Partitions {
+			if p.Active == n.Name {
+				partitions = append(partitions, p.ID)
 			}
-			return unlessOver(ctx, err)
-		})
+		}
+		nodes.Go(func() error { return unlessOver(ctx, discardFrom(ctx, n.Addr, partitions)) })
 	}
 	return nodes.Wait()
+}
+
+func discardFrom(ctx context.Context, addr string, partitions []int) error {
+	conn, err := net.Dial("tcp", addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var requests []byte
+	for _, p := range partitions {
+		requests = fmt.Appendf(requests, "CHANGES.OPEN %d NOW\r\n", p)
+	}
+	in := bufio.NewReaderSize(conn, 256<<10)
+	for replies := len(partitions); err == nil && ctx.Err() == nil; requests, replies = []byte("CHANGES.READ BLOCK 100\r\n"), 1 {
+		if _, err = conn.Write(requests); err == nil {
+			err = skip(in, replies)
+		}
+	}
+	return err
+}
+
+// skip passes over replies in RESP2. A client library takes ten times as long, even to copy them unread.
+func skip(in *bufio.Reader, replies int) error {
+	for ; replies > 0; replies-- {
+		line, err := in.ReadSlice('\n')
+		if err != nil {
+			return err
+		}
+		switch line[0] {
+		case '-':
+			return errors.New(string(line))
+		case '*':
+			n, _ := resp.ParseInt(line[1 : len(line)-2])
+			replies += max(0, int(n))
+		case '$':
+			if n, _ := resp.ParseInt(line[1 : len(line)-2]); n >= 0 {
+				_, _ = in.Discard(int(n) + 2) // an error shows at the next line
+			}
+		}
+	}
+	return nil
 }
 
 func unlessOver(ctx context.Context, err error) error {
