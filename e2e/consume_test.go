@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -11,6 +12,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/auth/authtest"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -79,4 +82,22 @@ func TestConsumersThroughGatewaysGetEveryChangeInOrderWhileAllFail(t *testing.T)
 	refuses(gateways[0].Addr, "", "NOAUTH")
 	refuses(gateways[0].Addr, examplePassword, "MISMATCH", "PREFIX", "other")
 	refuses(d.Addrs()[0], examplePassword, "a node does not serve")
+}
+
+func TestAGatewaysConsumerUsesTLSAndAcceptsLaterOps(t *testing.T) {
+	authority := authtest.New(t)
+	login := client.Options{TLS: succeeds(auth.ClientTLS(authority.CAFile))(t)}
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1, Flags: tlsFlagsOf(authority), Login: login})
+	app := redis.NewClient(&redis.Options{Addr: succeeds(c.StartGateway(t.Context(), "--tls-ca", authority.CAFile))(t).Addr})
+	defer app.Close()
+	noError(t, app.Set(t.Context(), "k", strings.Repeat("v", 100_000), 0).Err())
+	noError(t, app.SetRange(t.Context(), "k", 5, "w").Err())
+	reply := succeeds(app.Do(t.Context(), "CHANGES.CONSUME", "n", "0", "ACCEPT", "overwrite", "BLOCK", 2000).Slice())(t)
+	lines := fmt.Sprint(reply[1])
+	for began := time.Now(); !strings.Contains(lines, `"seq":2`) && time.Since(began) < time.Minute; lines += fmt.Sprint(reply[1]) {
+		reply = succeeds(app.Do(t.Context(), "CHANGES.CONSUME", "n", reply[0]).Slice())(t)
+	}
+	if !strings.Contains(lines, `"op":"overwrite"`) {
+		t.Errorf("got %.300s", strings.ReplaceAll(lines, "vvvv", ""))
+	}
 }

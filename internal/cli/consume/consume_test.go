@@ -161,7 +161,7 @@ func TestEndsRollbacksAndSnapshotsReachTheClient(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	r := newReader(t)
 	for words, want := range map[string]string{
-		"n x": "ERR invalid cursor", "n -1": "ERR invalid cursor", "n 0 BLOCK": "ERR syntax", "n 0 FROM then": "ERR syntax", "n 0 WAIT 1": "ERR syntax",
+		"n x": "ERR invalid cursor", "n -1": "ERR invalid cursor", "n 0 BLOCK": "ERR syntax", "n 0 FROM then": "ERR syntax", "n 0 WAIT 1": "ERR syntax", "n 0 ACCEPT all": "ERR syntax",
 		"n 0 BLOCK 60001": "ERR BLOCK takes a number from 0 to 60000", "n 0 COUNT -1": "ERR COUNT takes", "n 0 STALL 0": "ERR STALL takes",
 		strings.Repeat("n", 129) + " 0": "ERR the consumer's name has 129 bytes", "n 0" + strings.Repeat(" PREFIX p", 65): "ERR 65 prefixes",
 	} {

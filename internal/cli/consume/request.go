@@ -3,6 +3,7 @@ package consume
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -78,6 +79,14 @@ func (r *request) set(option, value string) (err error) {
 		r.count = int(within(0, maxCount))
 	case "PREFIX":
 		r.config.Prefixes = append(r.config.Prefixes, value)
+	case "ACCEPT":
+		op, unknown := changes.ParseOp(strings.ToLower(value))
+		if unknown != nil {
+			return errSyntax
+		}
+		if !slices.Contains(r.config.Accept, op) {
+			r.config.Accept = append(r.config.Accept, op)
+		}
 	case "FROM":
 		if r.config.From.UnmarshalText([]byte(strings.ToLower(value))) != nil {
 			err = errSyntax
