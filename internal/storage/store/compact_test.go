@@ -109,12 +109,3 @@ func TestCompactionReachesIntoLargeCollections(t *testing.T) {
 		})
 	}
 }
-
-// drain calls step until it reports no more work, and returns how often.
-func drain(step func() bool) int {
-	calls := 1
-	for step() {
-		calls++
-	}
-	return calls
-}
