@@ -11,6 +11,7 @@ import (
 	"example.com/baton/internal/node"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/platform/system"
 )
 
@@ -59,7 +60,7 @@ func (s *Settings) tuneRuntime(config *node.Config, m machine) {
 		config.Log.Warn("if this node is killed, its peers may notice only its silence", "error", err)
 	}
 	go system.ReserveDescriptors(config.MaxConnections)
-	runtime.GOMAXPROCS(config.Workers + spareThreads)
+	runtime.GOMAXPROCS(config.Workers + max(spareThreads, scheduler.Places(config.Workers)+spareThreads/2))
 	heapTarget.Store(min(spareBytes(config, m.memory/int64(s.NodesPerMachine)), mostWorkingBytes) - outsideHeapBytes)
 }
 
