@@ -208,8 +208,14 @@ func (d *depot) flakyKafka(stored *transcript) string {
 	var running sync.WaitGroup
 	d.t.Cleanup(func() { running.Wait(); reader.Close() })
 	running.Go(func() {
+		next := map[int32]int64{} // when a leader moves, the reader may start again from offset 0
 		for moved := time.Now(); d.t.Context().Err() == nil; {
-			reader.PollFetches(d.t.Context()).EachRecord(func(r *kgo.Record) { stored.add(append(bytes.Clone(r.Value), '\n')) })
+			reader.PollFetches(d.t.Context()).EachRecord(func(r *kgo.Record) {
+				if r.Offset >= next[r.Partition] {
+					next[r.Partition] = r.Offset + 1
+					stored.add(append(bytes.Clone(r.Value), '\n'))
+				}
+			})
 			if time.Since(moved) > 3*time.Second {
 				brokers.ShufflePartitionLeaders()
 				moved = time.Now()
