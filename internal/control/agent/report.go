@@ -26,7 +26,7 @@ func (a *Agent) report(now host.Instant) {
 	}
 	r.Unreachable, r.Slow = a.suspects(now)
 	interval := a.Timing.Report
-	if len(r.Unreachable)+len(r.Proposals)+len(r.Answers) > 0 {
+	if len(r.Unreachable)+len(r.Proposals)+len(r.Answers) > 0 || a.awaitsReturn() {
 		interval = min(interval, 2*a.Timing.Beat<<min(a.repeats, 8)) // it may have been lost, but more likely it is in a queue
 	}
 	changed := a.reported == nil || !r.Equal(a.reported)
@@ -39,6 +39,9 @@ func (a *Agent) report(now host.Instant) {
 	a.send(a.reportTo(), &message{Report: r})
 	a.reported, a.reportedAt, a.prober = r, now, 0
 }
+
+// awaitsReturn reports that the map has yet to take this boot of the node for up, which only a report makes it do.
+func (a *Agent) awaitsReturn() bool { return a.view().LaidOut() && !a.view().Live(a.self) }
 
 // reportTo says where the next report goes. The controller believes that a node is back, or has
 // restarted, only from the node itself: one connection keeps its boots in order, and two relays might not.
