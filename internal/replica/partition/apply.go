@@ -15,8 +15,8 @@ const (
 	applyTime    = time.Second
 )
 
-// applySoon follows a move of the saved point. An active has only undo to release, and leaves that to
-// its next write or tick, which have the keys in their cache anyway.
+// applySoon is called when the saved point has moved. An active has applied its records already, and only has their
+// undo to free. It leaves that to its next write or tick, which have the keys in their cache anyway.
 func (c *Copy) applySoon() {
 	switch behind := c.log.saved - min(c.log.saved, c.applied); {
 	case c.unapplied >= applyBytes:
@@ -28,7 +28,8 @@ func (c *Copy) applySoon() {
 	}
 }
 
-// applyLate keeps a quiet replica's memory true, which matters at once when it is at the limit.
+// applyLate applies a replica's records once they have waited for applyTime, so that its count of memory is right. On a
+// node that is at a limit it does so at once.
 func (c *Copy) applyLate(t *Tick) {
 	if c.unreleased {
 		c.apply()

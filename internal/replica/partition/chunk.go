@@ -14,15 +14,16 @@ const (
 	maxChunkBytes = history.PieceBytes
 )
 
-// chunk holds records of one branch, and then perhaps the branch records that follow. So do pieces and
-// extents, and an epoch without changes costs none of them. Bytes once written never change, so
-// readers keep slices of them after the lock is gone.
+// chunk is some consecutive records in memory. All are of one branch, except that branch records may follow at the end,
+// so that an epoch without changes needs no chunk of its own. The same is true of pieces and extents.
+//
+// Bytes never change once they are written, so a reader may keep slices of them after it has released the lock.
 type chunk struct {
 	first record.Index
 	seq   record.Seq // of the last change before it
 	data  []byte
 	ends  []uint32 // of each record
-	ended bool     // a branch record has followed its own branch
+	ended bool     // it ends with the branch record of a later branch, so it takes no more changes
 	// spare is where the memory goes back to when the chunk is evicted. It is nil once a reader may be holding some.
 	spare *chunk
 }
@@ -36,8 +37,8 @@ func (k *chunk) offset(i record.Index) uint32 {
 	return k.ends[i-k.first-1]
 }
 
-// spareChunks has evicted chunks, by the power of two of their size. Every record passes through a chunk on
-// each copy, so fresh ones would be most of the collector's work, and most of the pages that the kernel clears.
+// spareChunks holds evicted chunks for reuse, by the power of two of their size. Every record passes through a chunk on
+// each copy, so allocating new ones would be most of the garbage collector's work.
 var spareChunks [32]sync.Pool
 
 // newChunk returns an empty chunk with room for at least size bytes, of records about as long as recordBytes.

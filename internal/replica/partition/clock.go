@@ -7,17 +7,18 @@ import (
 )
 
 const (
-	// mostLagMs bounds what a stale record, or a clock that was put right since, can cost in late expiry.
+	// mostLagMs is how far a new active's time may start behind its node's clock. Keys can expire that much late.
 	mostLagMs = 250
-	// lagRatio is how many times slower than time passes a lag is made up.
+	// A lag shrinks by one millisecond in every lagRatio.
 	lagRatio = 200
 )
 
 // clock carries a partition's time over from one active to the next.
 //
-// Nodes' clocks can differ by tens of milliseconds, and a successor that is ahead would end every
-// hold early by that much. But a record cannot arrive before it was stamped. So a copy knows a time
-// that its active has passed, counts on from that when it takes over, and only slews towards its node's.
+// Nodes' clocks can differ by tens of milliseconds, and a new active whose clock is ahead would expire keys early by
+// that much. But a record cannot arrive before it was stamped, so the last record that a copy was sent shows a time
+// that its active had reached. When the copy takes over it counts on from there, and slowly catches up with its own
+// node's clock.
 type clock struct {
 	heardMs int64        // the time of the last record from an active
 	heardAt host.Instant // when it came, or 0 if this copy has led since
@@ -25,8 +26,8 @@ type clock struct {
 	since   host.Instant
 }
 
-// takeOver starts an active's time. A node's clock starts no earlier than the logs that it knows of. If this
-// log is ahead all the same, time counts on from its end, since standing still would keep every key alive.
+// takeOver sets a new active's time. If the log is far ahead of the node's clock, time counts on from the log's end.
+// Standing still until the clock caught up would keep every key from expiring.
 func (c *Copy) takeOver(nodeMs int64, now host.Instant) {
 	if k := &c.clock; k.heardAt != 0 {
 		ahead := nodeMs - k.heardMs - now.Sub(k.heardAt).Milliseconds()

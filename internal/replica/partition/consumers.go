@@ -22,7 +22,8 @@ var (
 type consumers struct {
 	saved   []record.Consumer
 	unsaved []control
-	// lastToken outlasts a Forget, for a claim within the same millisecond.
+	// lastToken is the highest owner token so far. It keeps tokens rising if a name is forgotten and then claimed again
+	// within one millisecond.
 	lastToken uint64
 }
 
@@ -75,19 +76,20 @@ func (cs *consumers) latest(name string) control {
 	return control{Consumer: record.Consumer{Name: name}}
 }
 
-// What a sink is owed
+// What a sink must be told
 //
-// A stored position tells a name's next owner what the sink holds. Two things make that untrue,
-// and both are kept in the log until a commit shows that the sink has dealt with them.
+// A sink is wherever a consumer puts the changes. A name's stored position tells its next owner what the sink holds.
+// Two events make that untrue, and the log remembers each until a commit shows that the sink has dealt with it.
 //
-// A loss: after a restore or a forced recovery the sink may hold changes that are gone. The first
-// branch after one is Lossy, and a claim is Rewound while such a branch is newer than Heeded.
+// A loss. After a restore or a forced recovery, the sink may hold changes that the cluster no longer has. The first
+// branch after such an event is marked Lossy. While one is newer than the name's Heeded branch, a claim of the name is
+// Rewound.
 //
-// A reset: a sink that is sent a snapshot first drops the partition. If it stops there, its old
-// position is wrong, though a copy with more history would resume from it. So a stream that starts
-// with a snapshot is not answered until Reset is saved, and a claim is then Rewound to 0. A commit
-// of the old position may still be on its way, and must not clear that. It lies before the trim
-// point and the snapshot does not, so the trim point tells the two apart.
+// A reset. A sink that is sent a snapshot first drops all that it holds of the partition. If it then crashes, its
+// stored position is wrong, yet a copy with more history would resume from there. So before a stream starts with a
+// snapshot, the name is marked Reset and that is saved. A claim is then Rewound to 0. A commit of the old position may
+// still be on its way, and must not clear the mark. The trim point tells it from the snapshot's commit: the old
+// position lies before that point, and the snapshot does not.
 
 // Claim is a named consumer's state after a change of owner.
 type Claim struct {
@@ -179,7 +181,8 @@ func (c *Copy) ClaimConsumer(name string, r *Request) (claim Claim, g Gate, v Ve
 	return claim, g, v, err
 }
 
-// admitOwner checks the request for a named consumer's stream, and logs what it tells of the sink.
+// admitOwner checks the owner and filter of a named consumer's stream. If the stream starts with a snapshot, it logs
+// the reset.
 func (c *Copy) admitOwner(q *StreamRequest, o *Opened, r *Request) error {
 	was := c.consumers.current(q.Name)
 	consumer := was
@@ -206,8 +209,8 @@ func (c *Copy) admitOwner(q *StreamRequest, o *Opened, r *Request) error {
 	return nil
 }
 
-// CommitConsumer stores a named consumer's position, if to has the current owner. An initial
-// position only says where a name starts, so it replaces none and settles nothing that is owed.
+// CommitConsumer stores a named consumer's position, if to has the current owner's token. An initial position only says
+// where a new name starts, so it replaces no stored position, and clears no loss or reset.
 func (c *Copy) CommitConsumer(to record.Consumer, initial bool, r *Request) (Gate, Verdict, error) {
 	return c.updateConsumer(to.Name, r, func(consumer *record.Consumer) error {
 		if consumer.Owner == 0 || consumer.Owner != to.Owner {
@@ -223,7 +226,7 @@ func (c *Copy) CommitConsumer(to record.Consumer, initial bool, r *Request) (Gat
 			consumer.Branch, consumer.Seq = to.Branch, to.Seq
 		case initial, consumer.Reset && to.Seq < min(consumer.Seq, saved.Seq): // from before the snapshot
 		default:
-			// The claim told the owner of earlier losses, and its stream of those before the position.
+			// The owner knows of every loss so far: its claim told it of the earlier ones, and its stream of the rest.
 			consumer.Branch, consumer.Seq, consumer.Reset = to.Branch, to.Seq, false
 			consumer.Heeded = max(consumer.Heeded, consumer.Claimed, branch)
 		}

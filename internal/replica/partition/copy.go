@@ -1,13 +1,26 @@
 // Package partition is one node's copy of one partition, in any role.
 //
-// Everything about a copy stands behind its one lock: role, epoch, log, keys and
-// streams. Its methods are short steps. They start no thread, do no I/O, and take
-// the time as an argument; only upkeep blocks, for its turn (turns.go). A step that gives somebody work notes a Waker, and
-// unlock posts those once the lock is free.
+// One lock guards everything about a copy: its role, epoch, log, keys and streams. Its methods are short steps, which
+// do no I/O under that lock and are given the time as an argument. A step that has work for another thread notes a
+// Waker, and unlock posts it once the lock is free.
 //
-// Roles and their changes are in roles.go. The active is in lead.go and follower.go, the copies that
-// follow it in intake.go, commands in txn.go and gate.go, and consumers' streams in stream.go.
-// A replication link's two ends are in outlet.go and inlet.go, and its leases in lease.go.
+// Where to read on:
+//
+//	a role changes          roles.go
+//	a command runs          txn.go; turns.go if a long command has the keys
+//	a write is saved        sync.go, which leads to commit in lead.go
+//	its reply is let out    gate.go, and lease.go for reads
+//	a stream opens, ends    stream.go; consumers.go for named consumers
+//	the active              lead.go, with a Follower (follower.go) for each other copy
+//	the other copies        intake.go
+//	what they say           message.go, sent between an Outlet and an Inlet (outlet.go, inlet.go)
+//	the log and its files   log.go, files.go, snapshot.go, load.go, and older.go for missing history
+//	numbered writes         once.go, requests.go
+//	timers                  tick.go
+//
+// Some words are used throughout. The saved point is the last saved record, and the tail is the records after it. A
+// copy is level when it has caught up with the active's log. To list something is to put it on a Ready list, so that
+// its reader comes back for it. docs/architecture.md has the rules, and the other words.
 package partition
 
 import (
@@ -42,9 +55,9 @@ type Env struct {
 	Arena          *store.Arena
 	Log            *slog.Logger
 	Scrubber       *scrub.Scrubber // is told of damaged files; may be nil
-	// Attention is posted when a copy wants Tick before its time.
+	// Attention is posted when a copy needs a Tick sooner than the next regular one.
 	Attention loop.Waker
-	// Host is for the threads that wait for their turns.
+	// Host gives a clock and signals to the threads that block until their turn on the keys.
 	Host host.Host
 	// Go runs long work on another thread.
 	Go func(func())
@@ -68,7 +81,8 @@ func (e *Env) TailBytes() int64 { return e.tailBytes.Load() }
 // DataBytes is the memory that counts towards the limit: keys, values and the stored replies of numbered writes.
 func (e *Env) DataBytes() int64 { return e.Arena.Used() + e.replyBytes.Load() }
 
-// Copy is safe for concurrent use. What every write needs comes first, as far as Prefetch reaches.
+// Copy is one node's data and log for one partition. It is safe for concurrent use. The fields that every write needs
+// come first, so that Prefetch loads them together.
 type Copy struct {
 	mu    rank.Mutex[rank.Partition]
 	wakes []loop.Waker // posted by unlock
@@ -81,16 +95,18 @@ type Copy struct {
 	entry  *partmap.Entry // the latest in this node's map
 	lead   *lead          // set while this is the active of epoch seal
 	follow *Intake        // set while it follows the active of epoch seal
-	// tenure grows whenever the copy stops being active.
+	// tenure counts the times that the copy has stopped being active. A gate compares it to learn whether another node
+	// may have been the active since its read.
 	tenure uint32
-	// unsettled is when the copy last lost sight of a serving active, or 0 while it has one.
+	// unsettled is when the copy stopped serving, or stopped following an active that it can hear, and is 0 otherwise.
+	// Commands are parked for ParkTime from then.
 	unsettled host.Instant
 
 	data *store.Store // nil while the copy is empty
-	// applied is how much of the log data reflects. It passes the saved point only on
-	// an active, or a former one, and data then holds undo for the difference.
+	// applied is the last record whose changes are in data. Only on an active, or a former one, is it beyond the saved
+	// point. data can then undo the changes in between.
 	applied    record.Index
-	undo       bool // the log was cut below what data reflects: undo down to applied
+	undo       bool // the log has been cut, and data has yet to undo its changes after applied
 	unreleased bool // data holds undo for records that are saved
 	// largeWrite is a record whose undo will take long to release, or 0.
 	largeWrite record.Index
@@ -102,7 +118,8 @@ type Copy struct {
 
 	waiters []waiter  // replies that await the saved point or a lease
 	streams []*Stream // those of epoch seal
-	// streamsWait says that one of them is not listed as ready. The others' readers will come by themselves.
+	// streamsWait says that some stream has read all that is saved, and must be woken when more is. Without such a
+	// stream, a write need not ask its frame for a reminder.
 	streamsWait bool
 
 	lane  *frame.Lane // of the worker that last wrote
@@ -116,21 +133,25 @@ type Copy struct {
 	// joined is the highest epoch in which the copy led or followed.
 	joined    record.Epoch
 	deposedAt host.Instant
-	// grantedUntil is when the leases of the copy's earlier intakes will have run out.
+	// grantedUntil is when the leases that this copy granted to earlier actives will have run out. The last of them was
+	// granted in grantedEpoch.
 	grantedUntil host.Instant
 	grantedEpoch record.Epoch
-	// former is what the log had saved when it was last removed or replaced, for the replies still held.
+	// former is what the log had saved when it was last removed or replaced. Gates use it to learn the outcome of
+	// writes whose replies were still held then.
 	former struct {
 		branches record.FailoverLog
 		saved    record.Index
 	}
 	undoBytes int // about how much was cut
-	// tickApplied is applied as Tick last saw it, and tickAppliedAt when that last moved or was level.
+	// tickApplied is applied as Tick last saw it. tickAppliedAt is when Tick last found that it had moved, or had
+	// reached the saved point.
 	tickApplied   record.Index
 	tickAppliedAt host.Instant
 }
 
-// New returns an empty copy. It counts as having granted every lease at boot.
+// New returns an empty copy. It cannot know what its node promised before it restarted, so it behaves as if it had
+// granted the longest lease at boot.
 func New(env *Env, id record.PartitionID, boot host.Instant) *Copy {
 	c := &Copy{env: env, id: id, entry: noEntry, grantedUntil: boot.Add(Outwait(MaxLease))}
 	c.log.memory, c.requests.memory = &env.tailBytes, &env.replyBytes
@@ -197,7 +218,7 @@ func (c *Copy) resettle() {
 	}
 }
 
-// patienceEnds is when those who wait for this copy to settle are given an answer instead.
+// patienceEnds is when parked commands and held replies stop waiting for a role change to end, and are answered.
 func (c *Copy) patienceEnds() host.Instant {
 	if c.unsettled == 0 {
 		return host.Never
@@ -216,7 +237,7 @@ func (c *Copy) keys() *store.Store {
 	return c.data
 }
 
-// sizes is what the keys said of themselves when they were last looked at. It stands in while they are lent.
+// sizes is the store's counts when they were last read. It is used instead of the store while the keys are lent.
 type sizes struct {
 	keys, expiring      int
 	bytes, nextDeadline int64
@@ -259,7 +280,8 @@ func (c *Copy) cut(keep record.Index) {
 	c.apply()
 }
 
-// save moves the saved point.
+// save moves the saved point forwards, and wakes the replies that waited for it. On an active, commit decides how far.
+// The other copies are told by the active.
 func (c *Copy) save(saved record.Index) {
 	if saved <= c.log.saved {
 		return

@@ -15,14 +15,15 @@ import (
 // It asks that node later all the same, but streams are told meanwhile that the history is gone.
 const SourcePatience = time.Minute
 
-// round is what the other nodes have said about the record just before the pieces.
+// round is what the other nodes have answered, when asked for the record just before the copy's pieces.
 type round struct {
 	refused []partmap.NodeID
 	failed  []partmap.NodeID // they did not answer, the latest last
-	// excused says that one of them trimmed it. It was then past some node's claims, so a silent node is not awaited.
+	// excused says that one of them had trimmed the record. So it is old enough to be let go, and the copy does not
+	// wait for nodes that are silent.
 	excused bool
-	// waitingSince is when only silent nodes were left. Those that had refused may get the record from one
-	// of them meanwhile, so they are asked once more, and lastCall is set.
+	// waitingSince is when all had refused but the silent nodes. One that refused may get the record from a silent one
+	// in the meantime, so all are asked once more at the end, and lastCall is then set.
 	waitingSince host.Instant
 	lastCall     bool
 }
@@ -93,15 +94,16 @@ func (c *Copy) searchIsOver(m *partmap.Map, now host.Instant) bool {
 	return true
 }
 
-// maySearch reports whether the copy's log is one that stays, and its pieces start among saved records.
+// maySearch reports whether the copy may look for older history now: it is the active or a live follower, it wants
+// some, and the record that it would ask for is saved.
 func (c *Copy) maySearch() bool {
 	settled := c.lead != nil || c.follow != nil && c.follow.state == live
 	start := c.log.piecesStart().Index
 	return settled && c.unwanted().Index < start && start <= c.log.saved
 }
 
-// askNext returns a fetch from a running node that has not refused, if the copy wants one.
-// Even past the horizon it asks a node that has come since, as that may have been away with the history.
+// askNext returns a fetch from a running node that has not refused, if the copy wants one. Even when the search is
+// over, it asks a node that has come back since, which may have the history.
 func (c *Copy) askNext(m *partmap.Map) *Fetch {
 	l, o := &c.log, &c.files.older
 	if o.fetching != nil || !c.maySearch() {
@@ -152,7 +154,7 @@ func (f *Fetch) Draft(s *Stretch) (d history.Draft) {
 	d.Partition, d.Generation, d.Saved = f.copy.id, f.generation, s.Last
 	d.First, d.Seq, d.Branch, d.Previous = s.First, s.Seq, s.Branch, s.Previous
 	run := s.Run
-	for i, rest := s.First, run; i <= min(f.Until+1, s.Last); i++ { // the log may not list the branches that it does not want
+	for i, rest := s.First, run; i <= min(f.Until+1, s.Last); i++ { // skip unwanted branches, which the log may no longer list
 		r, after := rest.Cut()
 		if i > d.First && r.Kind() == record.KindBranch {
 			d.First, d.Seq, d.Branch, d.Previous, run = i, r.Seq(), r.Branch(i).ID, d.Branch, rest

@@ -16,9 +16,11 @@ type files struct {
 	base        history.Base // of the snapshot on disk
 	// snapshotBytes is the size that the snapshot's keys had in memory, which is about the file's.
 	snapshotBytes int64
-	// damaged is base.Damaged, until the copy is a member again.
+	// damaged says that a recovery must not trust this copy. It starts as base.Damaged, and ends when the copy is a
+	// member again.
 	damaged bool
-	// rewrite asks for a new snapshot. It must reach unreadable, so that a restart replays no damaged piece.
+	// rewrite asks for a new snapshot. That must cover the records up to unreadable, so that a restart has no damaged
+	// piece to replay.
 	rewrite    bool
 	unreadable record.Index
 
@@ -26,7 +28,7 @@ type files struct {
 	pins  []*Pin
 
 	snapshotting *Snapshotting
-	// renaming is the right to replace the snapshot file.
+	// renaming says that some thread is replacing the snapshot file. Only one may.
 	renaming bool
 }
 

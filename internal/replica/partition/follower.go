@@ -23,24 +23,26 @@ const (
 	left                          // it has sealed at a later epoch
 )
 
-// Follower is the active's stream to one other copy: a position in the log, bound to an
-// epoch. Unlike a consumer's stream it reads past the saved point.
+// Follower is what the active knows of one other copy, a replica or a pending one, in one epoch. It is a position in
+// the log, like a consumer's stream, but it is sent unsaved records too.
 //
-// At first its link pulls records from the log. Once a member has been sent them all, it is carried:
-// its link joins the route of the active's frames, and no step is taken for it alone any more.
+// It gets records in one of two ways. At first its link pulls them from the log, as messages for this partition alone.
+// Once a member has been sent them all, it is carried: its link joins the route of the active's frames, and it needs no
+// work of its own any more.
 type Follower struct {
 	// What every command needs comes first.
 	outlet *Outlet
 	queue  *frame.Queue // its link's, while it is carried
 	acked  record.Index
-	// silentSince is 0 while the link's answers speak for the copy: from its Position until it leaves.
+	// silentSince is 0 while the link's answers count as this copy's leases and acknowledgements: from its Position
+	// until it leaves or the link breaks. Otherwise it is when they stopped counting.
 	silentSince host.Instant
 	lastLease   host.Instant // the end of its lease when they stopped
 	level       record.Index // the end of the log when it became required, if it is no member
 	state       followerState
 	start       Kind
 	listed      bool // to be pulled
-	awaitsLease bool // likewise, among the lessees
+	awaitsLease bool // it is on its outlet's list of lessees
 	hasHistory  bool
 	inSet       bool
 	required    bool
@@ -48,8 +50,8 @@ type Follower struct {
 	partmap.Member // a pending copy's boot is zero until it answers
 	copy           *Copy
 	lead           *lead
-	next           record.Index // to be pulled
-	told           record.Index // the saved point that it was last sent, but for frames
+	next           record.Index // the next record to pull
+	told           record.Index // the saved point that it was last sent in a message
 	requiredAt     host.Instant
 }
 
@@ -103,7 +105,7 @@ func (f *Follower) nextMessage() (m Message) {
 		return m
 	}
 	if f.state == live && f.queue == nil && f.next <= c.log.base.Index {
-		f.state, f.start = starting, Fill // it has fallen out of the memory tail
+		f.state, f.start = starting, Fill // the records that it needs are no longer in memory
 	}
 	m.Partition, m.Epoch = c.id, c.seal
 	switch f.state {
@@ -151,7 +153,8 @@ func (f *Follower) synced(index record.Index) {
 	c.commit()
 }
 
-// silence stops counting the link's answers for a follower: its leases, and its frames from now on.
+// silence stops counting the link's answers as this follower's. It keeps the lease that it had, and is no longer
+// carried.
 func (c *Copy) silence(f *Follower, to followerState, now host.Instant) {
 	c.disturb()
 	if f.silentSince == 0 {
@@ -226,7 +229,7 @@ func (c *Copy) Leads(epoch record.Epoch) bool {
 	return c.leads(epoch) != nil
 }
 
-// Stretch is an extent for a copy that fetches records by itself.
+// Stretch is some records for a copy that is fetching them itself, in a fill or for older history.
 type Stretch struct {
 	Extent
 	Saved    record.Index    // set by ReadLog

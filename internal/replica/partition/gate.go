@@ -7,15 +7,17 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// Gate holds a reply back until nothing unsaved or stale can escape through it.
+// Gate holds a reply back until it can show nothing unsaved or stale.
 //
-// A write passes once its record is saved. A read passes once the last write to its slot is
-// saved, and a lease is known to have outlasted the moment at which it was read. A record is
-// named by index and branch, so the failover log settles its fate after any number of role changes.
+// A write's gate opens once its record is saved. A read's opens once the last write to its slot is saved, and a lease
+// is known to have lasted beyond the moment of the read.
+//
+// A gate names its record by index and branch. So after any number of role changes, the failover log still tells
+// whether that record was saved or cut.
 type Gate struct {
 	copy   *Copy
 	lead   *lead        // that the command ran under
-	frame  *frame.Frame // if set, the record is saved once that is complete, unless the active's calm has changed
+	frame  *frame.Frame // if set, the record is saved once this is complete, provided that lead.calm still equals calm
 	index  record.Index
 	branch record.BranchID
 	saved  bool
@@ -26,7 +28,7 @@ type Gate struct {
 	calm       uint32
 	tenure     uint32
 	leaseUntil host.Instant // as it stood at the read
-	readBy     host.Instant // 0 once the lease is known to have held
+	readBy     host.Instant // a time by which the read was over: Never before Stamp, and 0 once a lease is known to cover it
 }
 
 type waiter struct {
@@ -50,15 +52,19 @@ func (c *Copy) readGate(index record.Index) Gate {
 	return g
 }
 
-// await lets the gate wait on a frame, with no deadline. Once the lease is lost, nothing would end that wait.
+// await has the gate wait on a frame, which it does with no deadline. That is allowed only while the active serves,
+// since losing the lease wakes such gates once and never again.
 func (g *Gate) await(m mark) {
 	if m.calm != 0 && g.lead.phase == serving {
 		g.frame, g.calm = m.frame, m.calm
 	}
 }
 
-// pollFrame settles the gate's record without the copy's lock, as is usual, and reports whether w will be posted.
-// Each time the frame is looked at before the calm, since whoever ends the calm then looks at the frames.
+// pollFrame learns from the frame, without the copy's lock, whether the record is saved. This is the usual way. It
+// reports whether the gate is to wait, in which case w will be posted.
+//
+// It reads the frame first and calm second, and disturb does the opposite. So either the gate sees that calm has
+// changed, or disturb sees the frame as the gate saw it.
 func (g *Gate) pollFrame(w loop.Waker) (waits bool) {
 	waits = !g.frame.Progress().Settled() && g.frame.Await(w)
 	complete := g.frame.Progress().Complete()
@@ -94,8 +100,8 @@ func (g *Gate) Stamp(now host.Instant) {
 	}
 }
 
-// VouchFor opens the gate of a command that ran before g's write, which is saved, if both ran in one epoch.
-// It needs no lease: the log that the command saw was not abandoned, and g's write came next on it.
+// VouchFor opens the gate of a command that ran earlier in the same epoch as g's write, which is saved. That command
+// needs no lease: g's write was saved after it on the same log, so no other active had served by then.
 func (g *Gate) VouchFor(earlier *Gate) {
 	if earlier.lead == g.lead {
 		earlier.saved, earlier.readBy = true, 0
@@ -123,7 +129,7 @@ func (g *Gate) Poll(w loop.Waker, now host.Instant) Verdict {
 		g.saved = c.log.saved >= g.index && branch == g.branch || c.former.saved >= g.index && c.former.branches.At(g.index) == g.branch
 		g.copies = min(g.copies, uint8(len(c.entry.Set)))
 		lost = branch > g.branch || c.log.saved >= g.index && branch != 0 && branch < g.branch
-		forgotten = !g.saved && c.log.saved >= g.index && branch == 0 // so no wait would tell
+		forgotten = !g.saved && c.log.saved >= g.index && branch == 0 // the log no longer shows its fate, so waiting is no use
 	}
 	until := c.patienceEnds()
 	if c.lead == nil {

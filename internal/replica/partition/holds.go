@@ -25,7 +25,8 @@ const (
 type prefix struct {
 	detached, attached int // how many pieces of each list
 	last               history.Piece
-	// end is the last change in it. Before a gap that is not known, and it is the last in the gap.
+	// end is the sequence of its last change. If a gap follows, that is unknown, and the last change of the gap is
+	// used.
 	end record.Seq
 }
 
@@ -94,7 +95,7 @@ func (c *Copy) Trim(segment uint64, overruled Hold) (through record.Point, hold 
 	through = record.Point{Index: p.last.Last, Seq: p.end}
 	point := through
 	if p.attached == 0 {
-		point.Seq = p.last.Seq // too early a guess only makes a stream wait before it is told
+		point.Seq = p.last.Seq // the true end is unknown; a guess that is too early only makes a stream wait before it is told
 	}
 	o.trimmed = later(o.trimmed, point)
 	l.branches = l.branches.Prune(min(l.floor().Seq, o.trimmed.Seq))

@@ -11,8 +11,9 @@ import (
 	"example.com/baton/internal/storage/frame"
 )
 
-// Inlet is the followers' end of one connection from another node's actives. Like an Outlet it does no
-// I/O. It acknowledges whole packets, so a copy is visited once for each record, when that comes.
+// Inlet is the receiving end of a replication link: one connection from the actives on another node. Like an Outlet it
+// does no I/O. It acknowledges whole packets, so it locks a copy only when a record comes, and not again when that is
+// synced.
 type Inlet struct {
 	From  partmap.Member
 	lane  *frame.Lane // of the link's worker, if it has one
@@ -25,7 +26,7 @@ type Inlet struct {
 	received uint64
 	unsynced []unsynced
 	owed     []uint64 // the packets that are to be answered once they are synced
-	hurried  bool     // one is to be answered at once
+	hurried  bool     // some packet is to be answered at once
 	pulling  []*Intake
 }
 
@@ -65,7 +66,7 @@ func (in *Inlet) TakePacket(packet []byte, copies *Table, now host.Instant, fill
 	})
 }
 
-// awaitFrame keeps the packet that is being taken from counting as synced before a frame is.
+// awaitFrame notes that the current packet does not count as synced until this frame is.
 func (in *Inlet) awaitFrame(f *frame.Frame) {
 	u := unsynced{in.received, f}
 	if n := len(in.unsynced); f != nil && (n == 0 || in.unsynced[n-1] != u) {
@@ -74,7 +75,8 @@ func (in *Inlet) awaitFrame(f *frame.Frame) {
 	}
 }
 
-// syncNotice is an inlet, as frames see it. A mere waiter may be woken before the frame is settled, and not again.
+// syncNotice is an inlet as a frame.Owner. It cannot use Frame.Await, since a waiter may be woken before the frame is
+// settled, and is then not woken again.
 type syncNotice Inlet
 
 func (n *syncNotice) Post()     { n.waker.Post() }
@@ -92,7 +94,8 @@ func (in *Inlet) Answer(out []byte) []byte {
 	paid, _ := slices.BinarySearch(in.owed, synced+1)
 	start := len(out)
 	out = appendAnswerHeader(out, in.received, synced)
-	// Only now, so that a copy which sealed before this sync or this promise has its Leave in this answer.
+	// Messages are collected only now, after the header. So if a copy sealed before this sync or this lease, its Leave
+	// is in the same answer, and the active counts neither for it.
 	in.pulling = in.ready.Take(in.pulling[:0])
 	for _, f := range in.pulling {
 		out = f.pull(out)

@@ -14,7 +14,8 @@ var (
 	ErrTrimmed      = errors.New("the records have been trimmed")
 )
 
-// Intake is the state of a replica or a pending copy, for one epoch and one link.
+// Intake is the state of a replica or a pending copy while it follows one epoch's active over one link. The active's
+// side of it is a Follower.
 type Intake struct {
 	copy   *Copy
 	epoch  record.Epoch
@@ -93,7 +94,8 @@ func (c *Copy) startIntake(in *Inlet, epoch record.Epoch, now host.Instant) {
 	}
 }
 
-// endIntake takes the copy out of its link's acknowledgements and leases. The order is rule 3 of lease.go.
+// endIntake stops following, so that the link's acknowledgements and leases no longer count for this copy. It queues
+// the Leave before it reads the promise: see rule 3 in lease.go.
 func (c *Copy) endIntake() {
 	f := c.follow
 	if f == nil {
@@ -118,7 +120,7 @@ func (f *Intake) save() { f.copy.save(min(f.told, f.copy.log.synced)) }
 
 func (f *Intake) hasHistory() bool { return f.state == live && !f.copy.lacksHistory() }
 
-// tellHistory has the active told whether the copy has its older history, if that has changed.
+// tellHistory sends the active a History message, if the copy has gained or lost its older history since the last.
 func (f *Intake) tellHistory() {
 	if f.hasHistory() != f.toldHistory {
 		f.list()

@@ -14,19 +14,20 @@ import (
 
 // lead is the state of an active, for one epoch.
 //
-// It opens the epoch by outwaiting the leases that this copy granted and appending a branch
-// record. It serves once that is saved. It may then make one proposal, to admit copies or to hand
-// over, and from then on only a later epoch releases it from what the proposal implies.
+// The active waits until the leases that this copy granted have run out, and appends a branch record. It serves once
+// that is saved. It may make one proposal to the controller: to admit copies, or to hand over. It cannot know when the
+// controller accepts, so it acts as if that may have happened, until a later epoch.
 type lead struct {
 	entry  *partmap.Entry
 	phase  phase
 	branch record.Branch // its Index is 0 until the record is appended
-	// calm changes whenever a complete frame may no longer mean a saved write, or those who
-	// await frames must look at the copy again. Gates read it without the lock. It is never 0.
+	// calm lets a gate trust a frame without taking the copy's lock. It is a counter, never 0, that disturb raises when
+	// a frame on all of its disks may no longer mean a saved write: at a seal, at the loss of the lease, and when a
+	// follower's link breaks or it leaves. A gate that finds it changed asks the copy instead.
 	calm atomic.Uint32
-	// route is the journal, and the links of the followers that are carried.
+	// route is where the active's frames go: to the journal, and to the links of the carried followers (see Follower).
 	route frame.Route
-	told  record.Index // the saved point in the last entry of a frame
+	told  record.Index // the saved point that was last sent in a frame
 
 	followers []*Follower // the other nodes of the set, and the pending ones
 	// required must sync a record before it is saved, and grant the lease: the other
@@ -36,7 +37,7 @@ type lead struct {
 
 	full    Limit
 	writes  []record.Index // the last write to each of the partition's slots
-	swept   record.Index   // the last write to any number of them
+	swept   record.Index   // the last write that may have touched any of them
 	watches map[string]*watch
 
 	// room holds what the slices above point to in a usual cluster, so that one prefetch brings it all.
@@ -61,7 +62,7 @@ type Proposal struct {
 	Partition record.PartitionID
 	Epoch     record.Epoch
 	Admit     []partmap.Member
-	Successor partmap.Member // naming one hands back every lease of this epoch
+	Successor partmap.Member // naming one gives up every lease of this epoch
 }
 
 // Outlets returns this end of the link to a node. It is called with no lock held.
@@ -122,7 +123,7 @@ func (c *Copy) openEpoch(t *Tick, d *Duties) {
 	c.becomeOpening(branch, c.timeMs(t.NowMs, t.Now))
 }
 
-// write appends a record on the active.
+// write appends a record to the active's log, and sends it to the journal and the followers.
 func (c *Copy) write(r record.Record) {
 	l, calm := c.lead, uint32(0)
 	carried := len(l.route) - 1
@@ -142,7 +143,8 @@ func (c *Copy) write(r record.Record) {
 	}
 }
 
-// reroute follows a change in which followers are carried. Partitions with the same ones share frames.
+// reroute rebuilds the route when the carried followers change. It sorts them, so that partitions with the same
+// followers have equal routes, and share frames.
 func (c *Copy) reroute() {
 	l := c.lead
 	l.route = slices.Clip(c.env.Journal.Route())
@@ -153,7 +155,8 @@ func (c *Copy) reroute() {
 	}
 }
 
-// disturb sends the gates that await frames back to the copy. What they have let pass is counted first.
+// disturb stops gates from trusting their frames (see calm), and wakes them to ask the copy instead. It also brings the
+// saved point up to date, so that this covers every write that a gate has already let out.
 func (c *Copy) disturb() {
 	if c.lead == nil {
 		return
@@ -165,11 +168,12 @@ func (c *Copy) disturb() {
 	}
 }
 
-// commit saves what every required copy has synced in this epoch.
+// commit is where records become saved: it moves the saved point to the last record that this copy and every required
+// one have synced in this epoch. sync.go says when it is called.
 func (c *Copy) commit() {
 	l, saved := c.lead, c.log.synced
 	for _, f := range l.required {
-		saved = min(saved, max(f.acked, f.level)) // one that is being admitted is proposed only once it is level
+		saved = min(saved, max(f.acked, f.level)) // a copy that is being admitted is not needed up to f.level: it is proposed only once it has that much
 	}
 	if l.phase == outwaiting || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.minCopies() {
 		return
@@ -188,8 +192,8 @@ func (c *Copy) commit() {
 	}
 }
 
-// admit starts to require a copy that is nearly level, and proposes it once it holds
-// the whole log as of that moment.
+// admit brings pending copies into the set. Once one is nearly level, new records need its acknowledgement too. Once it
+// also has all the records from before that moment, it is proposed.
 func (c *Copy) admit(t *Tick) {
 	const nearlyLevel = 512 // records
 	l := c.lead
@@ -214,7 +218,7 @@ func (c *Copy) admit(t *Tick) {
 	}
 }
 
-// unrequire gives up on a copy that has not been proposed.
+// unrequire stops waiting for a copy that was being admitted, and has not been proposed.
 func (c *Copy) unrequire(f *Follower) {
 	l := c.lead
 	f.required, l.required = false, slices.DeleteFunc(l.required, func(r *Follower) bool { return r == f })

@@ -7,23 +7,23 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// An active answers a read from its own memory, so it must know that no successor has written since.
-// A lease tells it that: each other member promises to open no epoch until a certain time. A failover
-// has to wait for the promise to run out, so leases are short, and are renewed by the replication link:
+// An active answers a read from its own memory, so it must know that no successor has written since. A lease tells it
+// that: each other member promises to open no epoch until a certain time. A failover has to wait for the promise to run
+// out, so leases are short, and are renewed by the replication link:
 //
-//  1. Every packet from an active asks for a lease, and names its length. An answer says how many
-//     packets have come. The active counts a lease from when it sent the packet.
-//  2. The granter promises that length and a margin for drift, from after the packet came.
-//  3. One lease covers all the copies that follow on the link. A copy that seals queues a Leave message
-//     and then notes the link's promise as it stands, which is what it outwaits. Any later promise is
-//     answered behind the Leave, and the link keeps order, so the active never counts it for that copy.
-//  4. An active needs a lease from every required copy.
-//  5. Only time ends the wait, or a handover. A closed connection does not, and a restarted
-//     copy counts as having just promised MaxLease.
+//   1. Every packet from an active asks for a lease, and names its length. An answer says how many
+//      packets have come. The active counts a lease from when it sent the packet.
+//   2. The other node promises that length and a margin for clock drift, counted from after the packet came.
+//   3. One lease covers all the copies that follow on the link. A copy that seals first queues a Leave
+//      message, and then notes when the link's promise ends, which is how long it must wait. A later promise
+//      reaches the active only after the Leave, so the active never counts it for that copy.
+//   4. An active needs a lease from every required copy.
+//   5. Only time ends the wait, or a handover. A closed connection does not, and a restarted
+//      copy counts as having just promised MaxLease.
 //
-// Writes renew leases as they flow. A read asks for a renewal once half of the lease is used, and waits
-// for one if it has lapsed. So a link at rest is silent, and no round trip is too long for a read:
-// a lease that has run out on its way still vouches for what was read before its end.
+// Writes renew leases as they flow. A read asks for a renewal once half of the lease is used, and waits for one if it
+// has lapsed. So a link at rest is silent. Reads work at any round trip, because a lease that arrives after its own end
+// still covers what was read before that end.
 
 // MaxLease is part of the peer protocol, since a restarted node cannot know what it has promised.
 const MaxLease = 150 * time.Millisecond
@@ -62,14 +62,14 @@ func (f *Follower) leaseUntil() host.Instant {
 	return f.lastLease
 }
 
-// keepLease makes sure that leases which outlast now are held, or have been asked for.
+// keepLease asks each required copy's link for a new lease, if the one that it has is half used.
 func (c *Copy) keepLease(now host.Instant) {
 	for _, f := range c.lead.required {
 		c.wake(f.outlet.wantLease(now))
 	}
 }
 
-// awaitLease has the copy's waiters woken when leases that outlast a moment may have come.
+// awaitLease has the copy's waiters woken when leases that last beyond the moment past may have come.
 func (c *Copy) awaitLease(past, now host.Instant) {
 	c.keepLease(now)
 	for _, f := range c.lead.required {
@@ -82,7 +82,7 @@ func (c *Copy) awaitLease(past, now host.Instant) {
 	}
 }
 
-// renewed follows an answer on the link of a follower that was awaited.
+// renewed is called for a follower whose lease was awaited, when its link gets an answer.
 func (f *Follower) renewed(now host.Instant) {
 	c := f.copy
 	c.lock()
@@ -119,8 +119,9 @@ func (f *Follower) answers(t *Tick) bool {
 
 func (c *Copy) leasePatience() time.Duration { return c.env.FailureTimeout + c.lead.slack }
 
-// tickLease finds out whether an active is still heard. Reads ask for leases by themselves. Streams
-// and unsaved writes only wait, and would do so for ever on an active that has been cut off.
+// tickLease finds out whether the required copies still answer the active, and loses or regains the lease. A read asks
+// for a lease by itself. Streams and unsaved writes do not, so without this they would wait for ever on an active that
+// has been cut off.
 func (c *Copy) tickLease(t *Tick) {
 	l := c.lead
 	if l.slack = t.Slack; !l.opened() {

@@ -98,11 +98,12 @@ func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, saved *record.
 	return nil
 }
 
-// replay takes records as a follower once did. A record is known by its index and branch. One
-// that the log holds is skipped, and one that differs replaces the tail.
+// replay adds records from the copy's files to the log. A record is known by its index and branch: one that the log
+// holds is skipped, and one that differs replaces the tail.
 //
-// Records that do not follow from the log prove nothing: they may be the last of a tail that was
-// cut before the crash. Their saved point does, since the copy had synced that far and never cuts below it.
+// Records that do not continue the log are ignored, and are no sign of damage: they may be the end of a tail that was
+// cut before the crash. Their saved point still counts, since the copy had synced that far and never cuts below it.
+// Load reports damage if the log ends before it.
 func (c *Copy) replay(e *frame.Entry, saved *record.Index) {
 	*saved = max(*saved, e.Saved)
 	l, i, branch := &c.log, e.First-1, e.Previous
@@ -126,12 +127,12 @@ func (c *Copy) replay(e *frame.Entry, saved *record.Index) {
 	}
 }
 
-// Distrust prepares a copy that loaded well, but may lack its newest records, for a snapshot that says
-// so. It keeps its history, and counts for little in a recovery until it is a member again.
+// Distrust marks a copy that loaded well, but may lack its newest records. The caller then writes a snapshot, which
+// stores the mark. The copy keeps its history, but until it is a member again a recovery treats it as damaged.
 func (c *Copy) Distrust() { c.files.damaged = true }
 
-// Salvage prepares a damaged copy for a snapshot that disowns its other files.
-// It keeps only what is known to be saved, and counts for little in a recovery until it is a member again.
+// Salvage cuts a damaged copy back to what is known to be saved, and marks it as Distrust does. It starts a new
+// generation, so that once the caller has written a snapshot, the copy's older files are ignored.
 func (c *Copy) Salvage() {
 	c.becomeLoading()
 	defer c.finishLoading()

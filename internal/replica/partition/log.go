@@ -74,11 +74,12 @@ func (l *log) charge(bytes int) {
 	l.memory.Add(int64(bytes))
 }
 
-// large reports whether a record is too long to copy under the lock, which heartbeats need.
-// Filling 20 MB of fresh pages can take half the failure timeout.
+// large reports whether a record is too long to copy under the lock, which heartbeats also need.
+// Copying 20 MB into fresh pages can use up much of the failure timeout.
 func large(r record.Record) bool { return len(r) > maxChunkBytes }
 
-// keepable returns a run that the log may be given: a copy, if the log would keep any of it.
+// keepable returns a run that may be given to the log. The log keeps a large record's own bytes, so a run that has one
+// is copied first, outside the lock.
 func keepable(run record.Run) record.Run {
 	if len(run) > maxChunkBytes {
 		for r := range run.All() {

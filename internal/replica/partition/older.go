@@ -17,9 +17,9 @@ package partition
 // A request names a record by index and branch. Only one active ever wrote that branch, so any copy that
 // has such a record has the right one and all before it, and no epoch needs to be checked.
 //
-// The search ends at the horizon: where the copy trimmed, or where every other copy has said that it
-// has no more. Until then a stream from before the stretch waits, a move does not end, and the active
-// does not hand over to this copy.
+// The search ends at the horizon: the point up to which the copy trimmed, or where every other copy has said that it
+// has no more. While it goes on, a stream from before the stretch waits, a move does not end, and the active does not
+// hand over to this copy.
 //
 // This file keeps track of what is missing, fetch.go asks for it, and supply.go answers.
 //
@@ -145,8 +145,9 @@ func (c *Copy) historyMoved() {
 	}
 }
 
-// awaitsHistoryOf reports whether the active should put off admitting a copy until that has the older history.
-// It does in a move, for the copies that hold the history may leave at any time after. Healing cannot wait.
+// awaitsHistoryOf reports whether the active should put off admitting a copy until that has the older history. It does
+// so in a planned move, since the copies that hold the history may leave at any time after. A partition that is short
+// of copies cannot wait.
 func (c *Copy) awaitsHistoryOf(f *Follower, m *partmap.Map) bool {
 	set := c.lead.entry.Set
 	whole := len(set) >= m.Copies && !slices.ContainsFunc(set, func(member partmap.Member) bool { return !m.Live(member) })
@@ -162,8 +163,8 @@ func (l *log) locate(seq record.Seq) record.Index {
 	return next
 }
 
-// reach says where a stream reads on from. It is 0 while the stream waits for older history, or if that is gone.
-// A stream that has not found its place yet gives 0 as next.
+// reach returns the record that a stream reads next, or 0 if the stream must wait for older history or that is gone.
+// next is 0 for a stream that has not found its first record yet.
 func (s *Stream) reach(next record.Index) (_ record.Index, gone bool) {
 	c := s.copy
 	if next == 0 {

@@ -12,8 +12,9 @@ import (
 // the write's own record. A number that is known gets its first reply, the next one runs, and any
 // other is refused, which keeps the order. docs/once.md has the client's side.
 //
-// A write never creates an id, or one that had been forgotten would look new, and run twice. Every
-// outcome is logged, even an error, or a late original could run after its client was told that it failed.
+// Only OpenID creates an id. If a write could, then a repeat under a forgotten id would look new, and run twice. Every
+// outcome is logged, even an error. Otherwise a delayed first sending could run after the client had been told that the
+// second failed.
 const (
 	// idleIDTime is how long an id lasts unused. Clients give theirs up after half of it.
 	idleIDTime = 10 * time.Minute
@@ -92,7 +93,8 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	c := t.copy
 	switch q := c.requests.find(n.ID); {
 	case q == nil || q.expired != 0 || q.user != n.User || n.Floor > q.next():
-		// Only a whole saved log and a lease show that no earlier sending can still land.
+		// The answer waits until the whole log is saved and the lease is known to hold. Only then is it sure that no
+		// earlier sending of the write can still take effect.
 		turn, *g = Gone, c.readGate(c.log.last.Index)
 	case n.Number < max(q.first, n.Floor) || n.Number > q.next() || n.Number-n.Floor >= record.Window:
 		turn = OutOfTurn

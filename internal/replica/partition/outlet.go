@@ -20,18 +20,18 @@ const PacketBytes = 512 << 10
 // Each write on the link queues behind that much, in the network and in the other node's journal.
 const catchUpBytes = 512 << 10
 
-// Outlet is the actives' end of a link to one other node. It does no I/O: the link's thread
-// calls its exported methods, and carries the bytes. Copies reach it from any thread.
+// Outlet is the sending end of a replication link: from this node's actives to one other node. It does no I/O. The
+// link's thread calls its exported methods and carries the bytes, and copies use it from any thread.
 type Outlet struct {
 	waker   loop.Waker
 	ready   *Ready[*Follower] // have a message to send
-	lessees *Ready[*Follower] // await the next answer
+	lessees *Ready[*Follower] // their actives wait for the lease that the next answer brings
 
 	// These are instants, and 0 if there is none.
 	_          [64]byte
 	leaseUntil atomic.Int64
 	renewAt    atomic.Int64 // from then on a read asks for a new lease
-	wantedAt   atomic.Int64 // when one did, unless the request has been sent
+	wantedAt   atomic.Int64 // when a read asked for one; 0 once that request has been sent
 	_          [64]byte
 	askedAt    atomic.Int64 // when the oldest unanswered request of that kind was sent
 	waitingAt  atomic.Int64 // when the oldest packet was sent whose answer is owed
@@ -45,7 +45,8 @@ type Outlet struct {
 	trips      roundTrips
 	spare      []*Follower
 
-	// flights are the packets that are not known to be synced, of which the first received are known to have come.
+	// flights are the packets that were sent and are not yet known to be synced. The other node has said that it has
+	// the first received of them.
 	flights  []flight
 	received int
 	synced   uint64           // how many came before them
@@ -148,7 +149,8 @@ func (o *Outlet) launch(packet []byte, f flight, now host.Instant) {
 	o.flights = append(o.flights, f)
 }
 
-// TakeAnswer takes what the other node has sent. Its messages come first, since a Leave limits the rest.
+// TakeAnswer handles an answer from the other node. It takes the messages first, since after a Leave the answer's lease
+// and syncs must not count for that copy.
 func (o *Outlet) TakeAnswer(answer []byte, from partmap.Member, copies *Table, now host.Instant) error {
 	received, synced, messages, err := cutAnswerHeader(answer)
 	if err != nil {

@@ -9,9 +9,9 @@ import (
 
 // Visit is something that is about to be done with a copy, as one of many.
 //
-// Most of a command's time is spent waiting for memory: for the copy, then its keys, their table, a
-// slot and an entry, each of which is found through the one before. Prepare takes a group of visits
-// down that chain abreast, so that they wait together. Nothing depends on it but speed.
+// Most of a command's time is spent waiting for memory: for the copy, then its keys, their table, a slot and an entry,
+// each of which is found through the one before. Prepare takes a whole group of visits one step down that chain at a
+// time, so that their cache misses overlap. It affects only speed.
 type Visit struct {
 	Copy *Copy
 	// Key is the key that a command will look up, if any.
@@ -23,7 +23,7 @@ type Visit struct {
 	done   bool
 }
 
-// GroupSize is how many visits to prepare at once. A core cannot wait for many more lines.
+// GroupSize is how many visits to prepare at once. A core cannot have many more cache misses outstanding.
 const GroupSize = 16
 
 // Prepare asks for the memory that the visits will need. Each copy has had its Prefetch.

@@ -5,8 +5,8 @@ import (
 	"example.com/baton/internal/platform/rank"
 )
 
-// Ready lists those of one reader's streams that have something for it. It holds no
-// changes, and each stream at most once: the reader pulls from the log.
+// Ready lists the streams, followers or intakes that have something for one reader. Each is on it at most once, and it
+// holds no changes: the reader pulls those from the log.
 type Ready[T any] struct {
 	waker loop.Waker
 	mu    rank.Mutex[rank.Stream]

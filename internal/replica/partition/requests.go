@@ -11,9 +11,9 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// requests is the table of request ids, as the whole log has it. Each fact carries the index of its
-// record, so the table can be cut with the log, and read as of any record from the saved point on.
-// That keeps it in step with the keys. A newer table would report lost writes, and an older one repeat them.
+// requests is the table of request ids (once.go), as of the end of the log. Each fact in it carries the index of its
+// record. So the table can be cut with the log, and a snapshot can store it as of the same record as the keys. A table
+// newer than the keys would confirm writes that were lost, and an older one would let writes run twice.
 type requests struct {
 	recent  *requester // the last one used, which is seldom out of the cache
 	byID    map[record.RequestID]*requester

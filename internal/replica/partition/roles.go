@@ -19,10 +19,11 @@ import (
 //	replica  It is in the set, and follows the active.
 //	active   It orders the partition's writes.
 //
-// A copy hears of an epoch from the map, or from that epoch's active, whichever is quicker. Either way
-// it seals first. Sealing tells nobody anything: each stream, follower, fill and script remembers the
-// epoch that it began under, and compares that with the seal in its own next step. So nothing can
-// slip in between a role changing and its streams being closed.
+// A copy hears of an epoch from the map (SetEntry), or from that epoch's active (startIntake), whichever is quicker.
+// Either way it first seals: sealAt raises the seal, and that alone ends the work of the old epoch. Each stream,
+// follower, fill and script remembers the epoch that it began under, and compares it with the seal, under the lock, at
+// every step. sealAt also wakes them, but only so that they notice soon. So there is no moment between a role changing
+// and its streams ending.
 //
 // An active goes through phases. Each epoch starts them again, even one that keeps its active:
 //
@@ -31,8 +32,8 @@ import (
 //	                            ▼   │           │
 //	                          lease lost ◄──────┘
 //
-// The owner of the keys is the copy itself, except while work that is too long for the lock has
-// borrowed them. Role changes and replication go on meanwhile, and commands wait their turn (turns.go).
+// The third state is who owns the keys. That is the copy itself, except while they are lent to work that is too long to
+// do under the lock. Role changes and replication go on meanwhile, and commands wait their turn (turns.go).
 
 type role uint8
 
@@ -51,7 +52,7 @@ func (r role) String() string {
 type phase uint8
 
 const (
-	outwaiting  phase = iota // for the leases that this copy granted to run out
+	outwaiting  phase = iota // waiting for the leases that this copy granted to run out
 	opening                  // the branch record is appended, but not saved
 	serving                  // commands run; their replies still need the lease
 	leaseLost                // a required copy has been silent for too long, so commands are refused
@@ -101,7 +102,7 @@ func (c *Copy) finishLoading() {
 	c.joined = c.seal
 }
 
-// SetEntry tells the copy its entry in a newer map.
+// SetEntry gives the copy its partition's entry in a newer map, and changes its role to match.
 func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
 	var l *lead
 	if e.Active == c.env.Self {
@@ -114,7 +115,7 @@ func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
 	}
 	c.entry = e
 	switch {
-	case e.Epoch < c.seal: // an active's link has outrun the map
+	case e.Epoch < c.seal: // the copy has already heard of a later epoch, from that epoch's active
 	case l != nil && e.Epoch > c.seal:
 		c.becomeActive(l, now)
 	case l == nil && slices.Contains(e.Set, c.env.Self):
@@ -136,7 +137,7 @@ func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
 func (c *Copy) becomeActive(l *lead, now host.Instant) {
 	require(c, "becomeActive", c.role, dead, pending, replica, active)
 	if c.role != active {
-		c.unsettled = 0 // however long it was in the dark, it is about to serve
+		c.unsettled = 0 // commands get a whole ParkTime from now, however long the copy was without an active
 	}
 	c.sealAt(l.entry.Epoch, now)
 	c.role, c.lead, c.joined = active, l, c.seal
@@ -155,7 +156,7 @@ func (c *Copy) becomeInactive(to role, epoch record.Epoch, now host.Instant) {
 	c.role = to
 }
 
-// sealAt ends all that the last epoch began.
+// sealAt raises the seal, which ends all that began under the last epoch, and wakes whatever must notice that.
 func (c *Copy) sealAt(epoch record.Epoch, now host.Instant) {
 	if epoch <= c.seal {
 		panic(c.broken("sealed again at epoch %d", epoch))
@@ -190,9 +191,11 @@ func (c *Copy) becomeServing() {
 	c.resettle()
 }
 
-// loseLease ends the streams, and answers those who wait. A handover is given up, since the tail may
-// now have to wait for a new member, whom only this active can admit. One that has been proposed
-// cannot be: the leases have been handed back, and only a later epoch lets the copy serve again.
+// loseLease ends the streams, and wakes the commands and replies that wait.
+//
+// A handover that has not been proposed is given up: its unsaved records may now need a new member, which only this
+// active can admit. One that has been proposed stands, since the proposal gave the leases back. Only a later epoch then
+// lets the copy serve again.
 func (c *Copy) loseLease(since host.Instant) {
 	l := c.lead
 	require(c, "loseLease", l.phase, serving, handingOver)
@@ -224,7 +227,7 @@ func (c *Copy) lendKeys(to keysOwner) {
 	c.keysOwner = to
 }
 
-// regainKeys applies what was logged meanwhile.
+// regainKeys takes the keys back, and applies what was logged while they were lent.
 func (c *Copy) regainKeys(from keysOwner) {
 	require(c, "regainKeys", c.keysOwner, from)
 	if c.keysOwner, c.longCommand = theCopy, nil; c.sizes.stale {
@@ -233,7 +236,7 @@ func (c *Copy) regainKeys(from keysOwner) {
 	c.apply()
 }
 
-// takeKeysBack lets those who waited have them.
+// takeKeysBack is regainKeys, followed by the next turn for those who waited.
 func (c *Copy) takeKeysBack(from keysOwner) {
 	c.regainKeys(from)
 	c.nextTurn()

@@ -65,10 +65,15 @@ type Opened struct {
 	Next     record.Index
 }
 
-// Stream is a consumer's claim on the log of one epoch. Its reader keeps the position, and it
-// holds no changes.
+// Stream is a consumer's position in the log of one epoch. It holds no changes: its reader pulls them with Read.
+//
+// It cannot outlive its epoch. OpenStream checks the role and notes the epoch in one step under the copy's lock, and
+// every Read compares that epoch with the seal under the same lock (check). A role change raises the seal under that
+// lock too. So a stream either opens after the change, on a copy that serves the new epoch, or ends at its next Read.
+//
+// A stream can also end within its epoch: see the callers of endStreams, and Read for trimmed history.
 type Stream struct {
-	skewMs int64 // its reader's
+	skewMs int64 // see SkewMs; only the reader uses it
 	copy   *Copy
 	epoch  record.Epoch
 	ready  *Ready[*Stream]
@@ -207,7 +212,8 @@ func (s *Stream) Close() {
 	c.streams = slices.DeleteFunc(c.streams, func(other *Stream) bool { return other == s })
 }
 
-// endStreams wakes the readers of some streams. A new epoch has ended them already.
+// endStreams ends the streams that match, and wakes their readers. For EpochChanged it only has to wake them, since
+// check finds that reason by itself.
 func (c *Copy) endStreams(why Reason, match func(*Stream) bool) {
 	c.streams = slices.DeleteFunc(c.streams, func(s *Stream) bool {
 		if !match(s) {

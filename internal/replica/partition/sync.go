@@ -9,9 +9,19 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// syncing is how a log learns which disks hold its records. Nobody tells it: it keeps the frames
-// that they went into, and looks at them whenever the copy is next locked. A copy that somebody is
-// waiting on asks the frames for a reminder.
+// syncing is how a log learns which disks hold its records, and so how a write comes to be saved.
+//
+// A write's record goes into a frame, which is delivered to this node's journal and to the replicas (package frame).
+// Telling each copy of each sync would cost a lock and a cache miss for every write. So nobody does, and the news takes
+// two ways:
+//
+//   - The log keeps a mark for each frame that has some of its records. Whenever the copy is locked, catchUp
+//     looks at those frames, and commit moves the saved point. If something is waiting for the saved point,
+//     such as a stream, awaitFrames has the copy locked as soon as each frame is settled.
+//   - The write's reply need not wait for that. If its frame went to every required copy, then the record is
+//     saved once the frame is on all their disks, and the gate sees that without the lock (pollFrame).
+//
+// The second way holds only while the active's situation stays the same, which lead.calm keeps track of.
 type syncing struct {
 	synced record.Index // on this node's disk, as last seen
 	marks  []mark       // oldest first
@@ -23,7 +33,8 @@ type mark struct {
 	frame *frame.Frame
 	last  record.Index
 	epoch record.Epoch
-	// calm is the active's calm at the last of them, if the frame goes to every required copy, and else 0.
+	// calm is lead.calm as it was when the last of them was written. It is 0 unless the frame goes to every required
+	// copy.
 	calm     uint32
 	reminded bool
 }
@@ -79,7 +90,7 @@ func (c *Copy) append(run record.Run, route frame.Route, calm uint32) {
 // useLane sends later entries by a lane, if one is given.
 func (c *Copy) useLane(lane *frame.Lane) { c.lane = cmp.Or(lane, c.lane) }
 
-// catchUp counts the frames that have been settled, and moves the saved point.
+// catchUp notes which disks hold the frames that have been settled, drops their marks, and moves the saved point.
 func (c *Copy) catchUp() {
 	l, n := &c.log, 0
 	for ; n < len(l.marks); n++ {
@@ -125,7 +136,7 @@ func (c *Copy) countUnsettled() {
 	}
 }
 
-// awaitFrames has the copy catch up as soon as each of its frames is settled.
+// awaitFrames has catchUp run as soon as each of the copy's frames is settled, instead of at the next lock.
 func (c *Copy) awaitFrames() {
 	for i := len(c.log.marks) - 1; i >= 0 && !c.log.marks[i].reminded; i-- {
 		m := &c.log.marks[i]

@@ -13,9 +13,9 @@ import (
 
 // Table is a node's copies. It is safe for concurrent use.
 //
-// In a large cluster a node has a part in few of the partitions, so a copy is made only when a file,
-// a peer or an entry that holds the node calls for it. Until then it would have held nothing but its
-// entry, so one made late starts from the latest map, and is as if it had been there since boot.
+// In a large cluster a node has a part in few of the partitions, so a copy is made only when a file, a peer or the map
+// calls for it. Until then it would have known nothing but its entry in the map. So one that is made late starts from
+// the latest entry, and behaves as if it had been there since boot.
 type Table struct {
 	env   *Env
 	boot  host.Instant
@@ -51,7 +51,7 @@ func (t *Table) Get(p record.PartitionID) *Copy {
 	defer t.mu.Unlock()
 	i, found := slices.BinarySearchFunc(t.made, p, func(c *Copy, p record.PartitionID) int { return cmp.Compare(c.id, p) })
 	if !found {
-		if i < len(t.made) { // otherwise it lies beyond the end of every list given out
+		if i < len(t.made) { // copy the list, since callers of All may hold it; appending at the end cannot disturb them
 			t.made = slices.Clip(t.made)
 		}
 		t.made = slices.Insert(t.made, i, t.blank(p, t.entry(p)))

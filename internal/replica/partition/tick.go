@@ -44,8 +44,8 @@ type Duties struct {
 	Proposals []Proposal
 	Answers   []Answer
 	Stalls    []Stall
-	Lacking   []record.PartitionID // copies that are still after older history
-	Asking    []record.PartitionID // those, and the ones that would still ask a silent node for it
+	Lacking   []record.PartitionID // copies that still lack older history, and are searching for it
+	Asking    []record.PartitionID // those, and copies that have stopped waiting but would ask a node that comes back
 	Opening   int                  // actives that are not serving yet
 	Changing  int                  // those of them that have only just begun
 	Reclaim   bool

@@ -2,12 +2,11 @@ package partition
 
 // Turns on the keys.
 //
-// A short command uses the keys under the lock, and takes them whenever they are not lent. But scripts and
-// long commands borrow them, and a few busy connections can leave no gap. So those who wait form a line,
-// which is served in rounds:
+// A short command uses the keys under the lock, whenever they are not lent. But scripts and long commands borrow them,
+// and a few busy connections could keep them lent for ever. So those who wait form a line, which is served in rounds:
 //
-//  1. The commands that have waited are called, in any order. Until each has come, no other may borrow the keys.
-//  2. The keys are reserved for the first thread in line: a long command, a snapshot or other upkeep.
+//   1. The commands that have waited are called: woken, to run in any order. Until all have, nobody may borrow the keys.
+//   2. The keys are reserved for the first thread in line: a long command, a snapshot or other upkeep.
 //
 // So a command or an expiry waits for one long job at most, and a thread for those before it.
 // A command that is called and does not come, perhaps because its client has gone, is passed over.
@@ -35,7 +34,7 @@ type line struct {
 	next        []loop.Waker // to be called in the next round
 	threads     []*Ticket
 	reservedFor *Ticket
-	threadWent  bool // last
+	threadWent  bool // the last turn was a thread's, so the commands are next
 }
 
 func (c *Copy) joinLine() *line {
@@ -130,7 +129,7 @@ func (c *Copy) redeem(t *Ticket) {
 	}
 }
 
-// Ticket is a thread's place in line. A worker must not use one, except to redeem it in a Request or to end it.
+// Ticket is a thread's place in line. Waiting with one blocks, so a worker may only pass it in a Request, or End it.
 type Ticket struct {
 	copy      *Copy
 	granted   loop.Signal

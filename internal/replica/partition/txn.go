@@ -96,7 +96,8 @@ func (c *Copy) Admission(r *Request) Verdict {
 	return c.admission(r)
 }
 
-// refusal names the active that the copy follows, if that one's link has outrun the map.
+// refusal is the verdict for a command that this copy will not run. It names the active that the copy follows, if the
+// copy has heard from that active before its own map has.
 func (c *Copy) refusal() Verdict {
 	if c.follow != nil && c.seal > c.entry.Epoch {
 		return Verdict{Outcome: Moved, Active: c.follow.inlet.From.Node}

@@ -1,8 +1,9 @@
 package replication
 
-// A copy that is far behind is filled over a bulk connection, beside the links. The filler asks, and the supplier
-// answers with as many frames as it takes, so that neither waits for round trips and TCP holds back the quicker.
-// Both ends take their steps through the scheduler, in the class that the supplier advises.
+// A copy that is far behind is filled over a bulk connection, apart from the replication links. The filler, on the
+// copy's node, sends a request. The supplier answers with as many frames as it takes, so that neither waits for round
+// trips, and TCP slows the quicker one down. Both ends run each step through the scheduler, in the class that the
+// supplier advises.
 
 import (
 	"fmt"
@@ -18,7 +19,8 @@ import (
 
 const (
 	fillerTimeout = 5 * time.Second
-	// supplierTimeout is longer, since a filler at its floor takes a while over what its sockets hold.
+	// supplierTimeout is longer, since a filler that the scheduler has slowed right down takes a while to read what its
+	// socket holds.
 	supplierTimeout = time.Minute
 	// olderBytes is how much older history goes into one answer, and so into one segment.
 	olderBytes = 16 << 20
@@ -27,7 +29,7 @@ const (
 type want uint8
 
 const (
-	wantSnapshot want = iota // its Base, each block behind its advice, then an empty frame
+	wantSnapshot want = iota // the snapshot's Base, then each block with an advice in front, then an empty frame
 	wantRecords              // stretches from Index on, until the link can take over
 	wantOlder                // stretches back from record Index of Branch, from a copy in any role
 )
@@ -55,14 +57,15 @@ type stretch struct {
 	Advice             advice
 }
 
-// advice is the class of a step, and the strain on the supplier's clients in 32nds.
+// advice comes with each step of a fill. It holds the step's scheduler class, and the supplier's scheduler.Strain in
+// 32nds.
 type advice [2]byte
 
 func advise(s *scheduler.Scheduler, class scheduler.Class) advice {
 	return advice{byte(class), byte(s.Strain() * 32)}
 }
 
-// heed returns the class.
+// heed passes the supplier's strain to this node's scheduler, and returns the class.
 func (a advice) heed(s *scheduler.Scheduler) scheduler.Class {
 	s.Heed(scheduler.Strain(a[1]) / 32)
 	if class := scheduler.Class(a[0]); class == scheduler.Urgent || class == scheduler.Heal {
@@ -71,7 +74,7 @@ func (a advice) heed(s *scheduler.Scheduler) scheduler.Class {
 	return scheduler.Move
 }
 
-// classOf says how much hurry there is to fill a member's copy of a partition.
+// classOf says how urgent it is to fill a member's copy of a partition.
 func classOf(m *partmap.Map, p record.PartitionID, to partmap.Member) scheduler.Class {
 	set, live := m.Entries[p].Set, 0
 	for _, member := range set {

@@ -73,7 +73,7 @@ func (ls *Links) mayFill(s *source, class scheduler.Class) bool {
 func (ls *Links) classOf(j job) scheduler.Class {
 	m, p := ls.Map(), j.intake.Copy().ID()
 	if m.Entries[p].Epoch < j.intake.Epoch() {
-		return scheduler.Urgent // for all that this node can tell
+		return scheduler.Urgent // this node's map is too old to tell
 	}
 	return classOf(m, p, ls.Endpoint.Member)
 }
@@ -186,7 +186,7 @@ func (f *filler) fetchSnapshot(to *partition.Intake, q bulkRequest) error {
 			return err
 		}
 		if len(frame) < len(advice{}) {
-			defer f.scheduler.Book(class, f.host.Now(), 0) // its syncs need no core, and so no place
+			defer f.scheduler.Book(class, f.host.Now(), 0) // Commit only waits for syncs, so it is charged afterwards and takes no turn
 			return in.Commit()
 		}
 		block := frame[len(advice{}):]

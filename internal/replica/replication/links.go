@@ -1,6 +1,6 @@
-// Package replication carries the conversations between actives and their other copies. All
-// the partitions that one node leads on another share one link, so one write and one
-// acknowledgement serve a whole batch. Copies that are far behind are filled on the side.
+// Package replication does the I/O between actives and their other copies, while package partition decides what is
+// said. All the partitions that one node leads and another follows share one link, so one packet and one
+// acknowledgement serve a whole batch. A copy that is far behind is filled over a connection of its own (bulk.go).
 package replication
 
 import (

@@ -51,7 +51,7 @@ type Frame struct {
 	owners  []Owner
 }
 
-// Owner is something that has asked to be reminded of a frame.
+// Owner is something that is told exactly once, when a frame is settled. See Remind.
 type Owner interface {
 	// Post is called on the lane's thread, with no lock held.
 	Post()
@@ -118,7 +118,8 @@ func (f *Frame) Post() {
 	}
 }
 
-// Delivery is a frame's way to one destination, which must call Synced or Drop once, with no lock held.
+// Delivery is one frame on its way to one destination. That must settle it exactly once, by Synced or Drop, with no
+// lock held.
 type Delivery struct {
 	frame *Frame
 	bit   uint32

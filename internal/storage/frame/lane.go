@@ -18,11 +18,11 @@ func Keeps(run record.Run) bool { return len(run) > fullBytes }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// Lane is one worker's open frames. Any thread may use it, but it is quick because few do.
+// Lane holds one worker's open frames. Any thread may use it, but its lock is seldom contended, since few others do.
 type Lane struct {
 	// worker starts a round of the lane's worker. A lane with none does its work on the caller's thread.
 	worker loop.Waker
-	spare  []*Frame // StartRound's
+	spare  []*Frame // an empty list that StartRound reuses
 
 	mu      rank.Mutex[rank.Journal]
 	inRound bool
@@ -31,7 +31,8 @@ type Lane struct {
 	_       [64]byte // keeps the next lane off this one's cache lines
 }
 
-// NewLane returns a lane for a worker, whose rounds it must be told of, or for nil one that needs no worker.
+// NewLane returns a lane for a worker, which must call StartRound and EndRound in each of its rounds. With nil, it
+// returns a lane that publishes on its caller's thread.
 func NewLane(worker *loop.Loop) *Lane {
 	if worker == nil {
 		return &Lane{}
