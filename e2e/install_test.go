@@ -2,12 +2,16 @@ package e2e_test
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -67,8 +71,29 @@ func TestInstallFromAReleaseArchive(t *testing.T) {
 	if out := shellIn(t, dir, "./baton version; ./baton completion bash | bash -n; test -f LICENSE -a -f docs/install.md"); !strings.HasPrefix(out, "baton v0.0.1 ") {
 		t.Errorf("the version is %q", out)
 	}
+	checkLinks(t, dir)
 	serveUntil(t, `"msg":"starting"`, nil, "--config", filepath.Join(dir, "packaging", "baton.yaml"))
 	runMainJob(t, dir)
+}
+
+// checkLinks requires that each link of the manual in dir leads to a file, and to a heading of it if it names one.
+func checkLinks(t *testing.T, dir string) {
+	link, heading, punctuation := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`), regexp.MustCompile(`(?m)^#+ (.*)`), regexp.MustCompile(`[^\w\- ]`)
+	code := regexp.MustCompile("(?s)```.*?```|`[^`]*`")
+	for _, page := range append(succeeds(filepath.Glob(filepath.Join(dir, "*.md")))(t), succeeds(filepath.Glob(filepath.Join(dir, "*", "*.md")))(t)...) {
+		for _, m := range link.FindAllStringSubmatch(code.ReplaceAllString(string(succeeds(os.ReadFile(page))(t)), ""), -1) {
+			target := filepath.Join(filepath.Dir(page), cmp.Or(m[1], filepath.Base(page)))
+			_, err := os.Stat(target)
+			if err == nil && m[2] != "" && !slices.ContainsFunc(heading.FindAllStringSubmatch(string(succeeds(os.ReadFile(target))(t)), -1), func(h []string) bool {
+				return strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-") == m[2]
+			}) {
+				err = errors.New("there is no such heading")
+			}
+			if err != nil {
+				t.Errorf("%s has the link %s: %v", strings.TrimPrefix(page, dir), m[0], err)
+			}
+		}
+	}
 }
 
 const consumerProgram = `package main
