@@ -22,11 +22,12 @@ Three things needed more.
 
 | Finding | Seeds | Cause |
 |---|---|---|
+| A connection's reads went backwards | 2 of 2,400 | On a hot key the gateway numbers some reads, so that a second sending gets the first reply. One went ahead of a read with no number, which was run again after a failover and saw later writes. The model has no such reads. |
 | Answers after twice the timeout, which is past go-redis's own | 18 of 2,000 | A command's time began when it started, though it might have waited a whole timeout for the map or for a read. |
 | A healthy partition silent for 3 s on one link | 1 of 1,500 | A deposed active held the reply to a write, was refilled, and became active again. It no longer knew that write's branch, and waited with the patience of an active that serves. A link's later requests stood behind it. |
 | A restart of 140 ms that cost 2.3 s | 1 of 2,500 | A restarted node's first report reached the new leader just before it became the controller, and the next came a second later. It now repeats quickly until the map has it. |
 
-No seed showed a write applied twice, or calls out of order.
+No seed showed a write applied twice.
 
 ## Wrong guesses
 

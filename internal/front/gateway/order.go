@@ -8,7 +8,8 @@ import "example.com/baton/internal/front/once"
 // A node answers a partition's requests in order, so a read behind a write waits for that write's sync. A client that
 // mixes reads and writes on a hot key would thus get one write for each sync, whatever else it sent. So once a client has been held up on a
 // partition, its reads behind its own writes there are numbered as writes are. The node logs their replies, a
-// second sending gets the first reply, and nothing need wait for them.
+// second sending gets the first reply, and nothing need wait for them. But like a write, such a read must not go
+// ahead of one that has no number, which could be sent again and see a later state.
 
 // maxNumberedReplyBytes keeps a client whose replies are large from having them logged.
 const maxNumberedReplyBytes = 4 << 10
@@ -66,7 +67,7 @@ func (c *client) mindHotSpot(r *request, q *queue) {
 	case q != c.hot.queue:
 	case r.verb == once.Write:
 		c.hot.write = r
-	case r.oneValue && c.hot.write != nil && c.replyBytes <= maxNumberedReplyBytes:
+	case r.oneValue && c.hot.write != nil && c.replyBytes <= maxNumberedReplyBytes && c.readAhead(q) == nil:
 		r.verb, r.onlyReads = once.Write, true
 	}
 }

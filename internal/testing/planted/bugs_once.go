@@ -55,6 +55,11 @@ var _ = area([]bug{
 		family: "gateway", symptom: "P6 pipeline",
 		edits: []edit{prepend("front/gateway/order.go", "func (c *client) awaitsReads(q *queue) bool {", "if true { return false }")},
 	},
+	{
+		name: "numbered-read-passes-reads", test: "testing/simulation.TestAReadThatIsSentAgainSeesNoMoreThanTheReadBehindIt",
+		family: "gateway", symptom: "P6 pipeline", odds: rare,
+		edits: []edit{{"front/gateway/order.go", " && c.readAhead(q) == nil", ""}},
+	},
 	// 9. A write that times out is in doubt, and uses up its number.
 	{
 		name: "doubt-called-unavailable", test: "testing/simulation.TestAWriteThatRanIsNeverCalledUnavailable",

@@ -102,3 +102,25 @@ func TestAWriteThatWaitsForAReadIsStillAnsweredInTime(t *testing.T) {
 		}
 	})
 }
+
+// Once a client has been held up, the gateway numbers some of its reads. Their replies are as old as their first sending.
+func TestAReadThatIsSentAgainSeesNoMoreThanTheReadBehindIt(t *testing.T) {
+	playGateway(t, 0, func(c *cluster, s *server, g *relay, k *caller) {
+		for range 50 { // which shows that its replies are small
+			k.send("GET n").expect("_")
+		}
+		k.send("GET n", "INCR n").expect("_", ":1")
+		g.loseAnswers(s, func() {
+			k.send("INCR n", "KEYS v", "GET v")
+			c.expect(c.pass(50 * ms))
+			c.call(s).send("SET v 1").expect("+OK")
+		})
+		k.expect(":2", `*[$"v"]`, `$"1"`)
+		g.loseAnswers(s, func() {
+			k.send("INCR n", "LRANGE list 0 -1", "GET w")
+			c.expect(c.pass(50 * ms))
+			c.call(s).send("SET w 1", "RPUSH list x").expect("+OK", ":1")
+		})
+		k.expect(":3", `*[$"x"]`, `$"1"`)
+	})
+}
