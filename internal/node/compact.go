@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// futileRest follows a pass that freed little, since the blocks that it could not move are in use.
+	// futileRest is the pause after a pass that freed little, since the next would do no better.
 	futileRest = time.Second
 )
 

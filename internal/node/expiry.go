@@ -18,7 +18,8 @@ const (
 	windowBytes = 256 << 10
 	// windowTime is how long a record counts for that, so that a stalled partition delays no other's keys for long.
 	windowTime = 25 * time.Millisecond
-	// catchUpTime is how long an expirer stays behind before it ignores its share, lest a flood of short-lived keys outrun it.
+	// catchUpTime is how long an expirer may be behind before it ignores the scheduler's limit, so that a flood of
+	// short-lived keys cannot outrun it.
 	catchUpTime = 10 * time.Second
 )
 

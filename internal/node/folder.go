@@ -111,7 +111,7 @@ func (f *folder) open() (*identity, error) {
 		if file.err == nil && file.id.owner() != chosen.id.owner() {
 			file.err = blockfile.ReadError(identityFiles[i], fmt.Errorf("%w: it is %v", blockfile.ErrCorrupt, file.id.label()))
 		}
-		// Early folders had no twin, and neither has one whose node was killed as it joined.
+		// A missing twin is no damage in a folder of format 1, or if the node was killed as it joined.
 		if file.err != nil && (!errors.Is(file.err, fs.ErrNotExist) || chosen.labelled && hasJournal(disk)) {
 			f.scrubber.Found(file.err)
 		}
@@ -129,8 +129,9 @@ func (f *folder) open() (*identity, error) {
 	return chosen.id, nil
 }
 
-// chooseIdentity returns the file that names the owner of most labelled files, or nil if neither does. A node
-// that believed another's identity would take all its own files for damaged, and discard them.
+// chooseIdentity returns the identity file that agrees with most of the labelled files about their owner, or nil if
+// neither does. A node that believed another node's identity file would take all its own files for damaged, and discard
+// them.
 func chooseIdentity(disk host.Disk, files []identityFile) (chosen *identityFile, err error) {
 	counts, err := countOwners(disk)
 	most := 0

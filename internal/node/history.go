@@ -15,7 +15,8 @@ func (m *member) seekHistory(d *partition.Duties) {
 		m.links.FetchOlder(f)
 	}
 	for _, a := range d.Absences {
-		// A restart ends so for every copy that had trimmed. Only damage or a missing node makes it news.
+		// After a restart, every copy that had trimmed ends its search like this. It is news only with damage or a
+		// silent node.
 		level := slog.LevelDebug
 		if a.Damaged || len(a.Silent) > 0 {
 			level = slog.LevelWarn
@@ -25,7 +26,7 @@ func (m *member) seekHistory(d *partition.Duties) {
 	}
 }
 
-// lackingHistory counts the node's copies that are still after older history.
+// lackingHistory counts the node's copies that are still searching for older history.
 func (m *member) lackingHistory() (copies int) {
 	if m.hung() {
 		return 0

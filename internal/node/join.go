@@ -57,7 +57,7 @@ func (n *Node) create(q *admin.Init) error {
 	return n.settle(&identity{Node: 1, Directory: m.Directory(1)}, m)
 }
 
-// settle records the node's place in a cluster, and takes it. A founder brings the first map.
+// settle saves the node's place in a cluster, and enters it. The node that creates a cluster passes its first map.
 func (n *Node) settle(id *identity, first *partmap.Map) (err error) {
 	if first != nil {
 		err = consensus.Create(n.host, id.Node, first)
@@ -181,8 +181,10 @@ func (m *member) serveJoin(c *peer.Conn) {
 		return
 	}
 	r := m.agent.Call(m.agent.Controller(), agent.Request{Join: &joiner, Removals: m.view.Load().Removals()})
-	// A node that has only lost its disk needs no controller. There may be none until it has reported, or one that can commit nothing until it votes.
-	// If its name is in use elsewhere, its finder stops it. One that never finished joining is awaited by nobody, and may have another id by now.
+	// A known node that has lost its disk is given its id without the controller. There may be no controller until that
+	// node is back, or only one that can commit nothing without its vote. If the name is in use elsewhere, the joiner's
+	// finder will stop it. This does not apply to a node that never finished joining: nobody waits for it, and it may
+	// have another id by now.
 	view := m.view.Load()
 	if known := view.NodeNamed(joiner.Name); known != nil && r.Retry && !known.Joining {
 		r = &agent.Response{}

@@ -193,7 +193,8 @@ func (m *member) opened(o partition.Opening) {
 	m.roleChanges = append(m.roleChanges[max(0, len(m.roleChanges)+1-keptRoleChanges):], change)
 }
 
-// actives describes the copies that the node serves. A hung node has none, and one's lock may be held for good.
+// actives describes the copies that the node serves. A hung node reports none, since a copy's lock may never be
+// released.
 func (m *member) actives() (infos []partition.Info) {
 	if m.watchdog.guide.Load() != nil {
 		return nil

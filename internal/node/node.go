@@ -1,4 +1,9 @@
-// Package node wires one node together, on any host.
+// Package node wires one node together, on any host: the real one, or the simulator's.
+//
+// Start opens the folder and the ports, and starts the workers and the control loop. Once the node has a place in a
+// cluster, from its folder or by joining (join.go), enter (member.go) builds the rest: the copies and their files
+// (keeper), the links to peers (replication) and the control plane (agent). The package also answers operators'
+// requests (admin.go, status.go), and runs the upkeep that belongs to no other part, such as expiry.
 package node
 
 import (
@@ -93,7 +98,7 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 // Failed yields a fault after which the node must not go on, such as a failed sync.
 func (n *Node) Failed() <-chan error { return n.failed }
 
-// fail takes the node out of the cluster at once, by silence, and tells its owner.
+// fail stops the node's heartbeats, so that it is failed over, and reports the error through Failed.
 func (n *Node) fail(err error) {
 	if !n.stopped.Load() && !n.watchdog.broken.Swap(true) {
 		n.failed <- err
@@ -119,7 +124,8 @@ func (n *Node) Stop() {
 			return
 		}
 	}
-	// Clients learn of a move by being refused, and some reload their maps only a few times a second.
+	// Clients learn of a move by being refused, and some reload their maps only a few times a second. So stay until no
+	// more are being refused.
 	for until, refusals := n.host.Now().Add(lingerTime), uint64(0); n.host.Now() < until && n.server.Stats().Connections > 0; n.host.Sleep(quietTime) {
 		now := n.server.Stats().Refusals + 1
 		if now == refusals {

@@ -17,8 +17,8 @@ type watchdog struct {
 	guide atomic.Pointer[partmap.Node]
 }
 
-// watch reports any loop that hangs. The node then stops its heartbeats, and is failed over.
-// The control loop comes first.
+// watch reports any loop that hangs. The node then stops its heartbeats, and is failed over. loops[0] is the control
+// loop.
 func (n *Node) watch(loops []*loop.Loop) {
 	// Counting looks, not time, keeps a frozen process from blaming its workers when it thaws.
 	times := n.cfg.timing()
@@ -43,9 +43,9 @@ func (n *Node) watch(loops []*loop.Loop) {
 	}
 }
 
-// standIn sends clients away once the control loop has hung for so long that the peers have given
-// this node up. That is the loop's own job, and the workers that are left would otherwise go on
-// giving out an old map, and telling consumers that nothing is new.
+// standIn sends clients to another node once the control loop has hung for so long that the peers have failed this one
+// over. The control loop would normally do that itself. Without it, the workers would go on giving out an old map, and
+// telling consumers that nothing is new.
 func (n *Node) standIn(hung bool) {
 	var guide *partmap.Node
 	if m := n.Map(); m != nil && hung {

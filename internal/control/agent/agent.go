@@ -2,9 +2,14 @@
 // with its peers, keeps the map, lets the copies act on it, reports to the controller, and is
 // the controller while it leads the Raft group. No client command comes here.
 //
-// Agent owns the connections and the heartbeats, and joins up four parts that know nothing of each
-// other: holdings (the copies' ticks), a detect.Detector (whom to suspect), a mapFeed
-// (the newest map, and updates for subscribers) and a driver (the controller, while this node leads).
+// Agent owns the connections and the heartbeats, and joins up four parts that know nothing of each other:
+//
+//	holdings         gives this node's copies their ticks
+//	detect.Detector  decides which peers to suspect
+//	mapFeed          holds the newest map, and passes it on to subscribers
+//	driver           runs the controller, while this node leads
+//
+// A subscriber is a node that gets the map from a voter, its upstream, and not from Raft (upstream.go).
 package agent
 
 import (
@@ -85,10 +90,10 @@ type Agent struct {
 	driver   driver
 
 	told         *partmap.Map         // the last map that the copies were given
-	own          []record.PartitionID // those that told gives or plans for this node, in order
+	own          []record.PartitionID // the partitions that told gives this node, or plans for it, in order
 	loggedMs     int64                // the time of the newest record that it loaded
-	lookedAtWork uint64               // the node's, when the detector was last shown the waiting writes
-	inTouchAt    host.Instant         // when this node last had no reason to guide clients away
+	lookedAtWork uint64               // Node.Work, when the detector was last shown the waiting writes
+	inTouchAt    host.Instant         // when this node last seemed not to be cut off; see Guide
 	pace
 	subscriber
 	reporting
@@ -176,7 +181,7 @@ func (a *Agent) run() {
 	if a.Node.Stuck() {
 		a.chooseGuide(now)
 		a.tick(now)                     // so that the streams end once the replicas leave
-		a.runBy(now.Add(a.Timing.Beat)) // silence gets this node failed over
+		a.runBy(now.Add(a.Timing.Beat)) // it sends no heartbeats, so that it is failed over
 		return
 	}
 	next := min(a.look(now), a.group.Run(now))
@@ -184,7 +189,7 @@ func (a *Agent) run() {
 	if a.told != a.view() {
 		a.publish(now)
 		if a.Clock.NowMs(now) == 0 {
-			a.setClock(now) // epochs wait for it
+			a.setClock(now) // no epoch can open until it is set
 		}
 	}
 	due := now >= a.beatAt

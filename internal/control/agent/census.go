@@ -9,8 +9,8 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// censusWidth is how many nodes are asked at once. They may have to be dialled,
-// and a thousand dials at once would nearly all be too late, as if their nodes were down.
+// censusWidth is how many nodes are asked at once. They may have to be dialled, and a thousand dials at once would
+// nearly all time out, as if those nodes were down.
 const censusWidth = 64
 
 // censusTime is how long a node has to answer. In a large cluster its answer waits behind many others.
@@ -24,7 +24,7 @@ type Question struct {
 	Partition record.PartitionID
 }
 
-// Census is what one node knows of itself.
+// Census is what one node says of itself, for baton status and the status page.
 type Census struct {
 	Node        partmap.NodeID
 	Abstains    bool // it is a voter that may not vote yet
@@ -53,7 +53,8 @@ type censusTaker struct {
 	heard map[partmap.NodeID]bool
 }
 
-// takeCensus asks the voters, and each its subscribers, since those connections are open. It dials only whom that missed.
+// takeCensus asks the voters, and each voter asks its own subscribers, since those connections are already open. Only
+// the nodes that this misses are dialled.
 func (a *Agent) takeCensus(scope Scope, respond func(*Response)) {
 	t := &censusTaker{Agent: a, heard: map[partmap.NodeID]bool{}}
 	t.add([]*Census{a.Node.Census(Question{})})

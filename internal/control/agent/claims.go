@@ -8,8 +8,9 @@ import (
 
 var errReplaced = errors.New("another process has claimed this peer's place")
 
-// tellClaims puts what is new in the address book ahead of a message. So a candidate hears that a
-// process has been replaced before it gets the vote of any node that knows so. See package finder.
+// tellClaims sends a peer the claims of new addresses that it has not been told, ahead of any other message. So a
+// candidate hears that a process has been replaced before it gets the vote of any node that knows so. See package
+// finder.
 func (a *Agent) tellClaims(link *peer.Link) {
 	if link.Told == a.Endpoint.Book.Edition() {
 		return

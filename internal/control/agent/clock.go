@@ -8,7 +8,7 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// slewRatio is how many times slower than time passes the clock is corrected.
+// The clock is corrected by at most one part in slewRatio of the time that passes.
 const slewRatio = 100
 
 // Clock is the cluster's steady clock, by which deadlines and records are kept.
@@ -56,7 +56,7 @@ func (a *Agent) readClocks(now host.Instant) readings {
 	loggedMs := max(a.loggedMs, a.view().RestoredMs)
 	for _, p := range a.order {
 		if p.lastAt == 0 || now.Sub(p.lastAt) > a.Timing.Silence || now.Sub(p.last.Echo) > a.Timing.Silence || p.last.EchoBoot != a.self.Boot {
-			continue // only an echo shows that a heartbeat has not been lying in a buffer
+			continue // without a recent echo, the heartbeat may have been lying in a buffer, and its time be old
 		}
 		if r.walls = append(r.walls, offsetOf(p.last.WallMs, p.lastAt)); p.last.ClockMs != 0 {
 			r.clocks = append(r.clocks, offsetOf(p.last.ClockMs, p.lastAt))
@@ -114,7 +114,8 @@ func (a *Agent) correctSkew(skew time.Duration) {
 // mayStartClock reports whether the clock may start from so many wall clocks. If not, it looks for more.
 func (a *Agent) mayStartClock(walls int, enough bool, now host.Instant) bool {
 	c, m := a.Clock, a.view()
-	// Only a map that knows this boot is sure to have the latest skew. Until then the node serves nothing, so waiting is free.
+	// The wait starts only once the map names this run of the node, since only that map is sure to have the latest
+	// skew. Until then the node serves nothing anyway.
 	if c.waited == 0 || !m.Live(a.self) {
 		c.waited = now
 	}

@@ -22,7 +22,8 @@ const (
 	complaintInterval = 10 * time.Second
 )
 
-// contact is another node. Each side sends on the connection that it dialled, but for some heartbeats.
+// contact is this node's dealings with one other. Each side sends on the connection that it dialled, except for some
+// heartbeats: see beatsBack.
 type contact struct {
 	id     partmap.NodeID
 	out    peer.Outbound
@@ -34,10 +35,10 @@ type contact struct {
 
 	garbledAt   host.Instant // when a message of its was last logged as undecodable
 	spokeRaftAt host.Instant
-	report      *controller.Report // its last that this node took to relay, to the present controller
+	report      *controller.Report // its last report that this node relayed to the present controller
 
 	complained string // why it last refused a connection
-	logged     bool   // that it is suspected
+	logged     bool   // the log has been told that it is suspected
 
 	*detect.Peer
 	heartbeats
@@ -73,9 +74,9 @@ func (a *Agent) send(to partmap.NodeID, m *message) {
 	task.Post()
 }
 
-// beatsBack reports whether heartbeats to p go on the connection that brings its own. They then carry
-// TCP's acknowledgements of each other, where a connection for each way would send twice the packets.
-// Of two nodes that watch each other the later goes back, until it has reason to doubt that connection.
+// beatsBack reports whether heartbeats to p go on the connection that p dialled. With both directions on one
+// connection, each heartbeat carries TCP's acknowledgement of the last, which halves the packets. Of two nodes that
+// watch each other, the one with the higher id does this, until it suspects the other.
 func (a *Agent) beatsBack(p *contact) bool {
 	return p.in.Connected() && p.out.Connected() && p.lastBy == p.caller.Member && p.last.Watching &&
 		(!p.Watched() || p.id < a.self.Node && !p.Suspected())
@@ -98,7 +99,7 @@ func (a *Agent) flush(p *contact) {
 	}
 }
 
-// dialFailed spares a killed peer's failover the wait for silence.
+// dialFailed has a peer suspected at once if its address refuses connections, as a killed node's does.
 func (a *Agent) dialFailed(p *contact) {
 	err := p.out.Err
 	if refused := errors.Is(err, peer.ErrRefused); refused && err.Error() != p.complained {
@@ -141,7 +142,7 @@ func (a *Agent) exchange(p *contact, link *peer.Link) {
 			return errReplaced
 		}
 		if link.Remote.Member != p.caller.Member {
-			return nil // only the order of its dials says which boot is the latest
+			return nil // it is from another run of the peer than the one that dialled last, which is the latest
 		}
 		if now == 0 {
 			now = a.host.Now() // after the frame came, as leases and candidacies need
@@ -171,7 +172,8 @@ func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Ins
 	case m.Beat != nil:
 		a.heardBeat(p, m.Beat, now)
 	case m.Consensus != nil && m.Consensus.Canvass != nil && !a.Endpoint.Book.Saved(from.Node):
-		// A report promises to shut the replaced process out for good. The canvass will be repeated.
+		// Answering a canvass promises never to hear the process that the asker replaced, so its claim must be on disk
+		// first. The canvass will be repeated.
 	case m.Consensus != nil:
 		if p != nil {
 			p.spokeRaftAt = now

@@ -133,9 +133,9 @@ func (d *driver) decide(now host.Instant) host.Instant {
 
 // rest returns when the next decision may be made.
 //
-// A command is several packets for each voter, and draws reports. Back to back, commands would fill the controller's
-// network whatever its speed, and the nodes that share it would be taken for failed. So the largest group rests
-// for twice as long as a command took, and a small one hardly at all. More news then goes into each command.
+// A command is several packets for each voter, and brings new reports. Back to back, commands would fill the
+// controller's network whatever its speed, and nodes on the same machine would be taken for failed. So the largest
+// group rests for twice as long as a command took, and a small one hardly at all. Each command then covers more news.
 func (d *driver) rest(now host.Instant) host.Instant {
 	if d.proposedAt != 0 && d.view().Formed {
 		took := now.Sub(d.proposedAt)

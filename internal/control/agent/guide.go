@@ -29,7 +29,7 @@ func (a *Agent) chooseGuide(now host.Instant) {
 		a.inTouchAt = now
 	}
 	var guide partmap.NodeID
-	if now.Sub(a.inTouchAt) > a.Timing.Silence { // which an election does not take
+	if now.Sub(a.inTouchAt) > a.Timing.Silence { // an election alone takes less than that
 		guide = silent[a.host.Random()%uint64(len(silent))]
 	}
 	a.guide.Store(uint32(guide))

@@ -9,8 +9,8 @@ import (
 	"example.com/baton/internal/replica/partition"
 )
 
-// beat is a heartbeat. Each side sends one on its own timer, and each both asks for an echo
-// and answers the other's last request, so a pair of nodes needs only two messages a period.
+// beat is a heartbeat. Each side sends one on its own timer. Each both asks for an echo and echoes the other's last, so
+// a pair of nodes measures round trips with only two messages a period.
 type beat struct {
 	_        struct{} `cbor:",toarray"`
 	Asked    host.Instant
@@ -107,7 +107,7 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 	if b.Busy && p.Shares {
 		a.briskAt = now
 	}
-	a.feed(p, now) // before the answer is queued, since it sends again only when nothing is
+	a.feed(p, now) // first, since feed repeats a lost update only while nothing is queued for p
 	if b.Challenge || b.Subscribed && !p.Watched() {
 		a.beatTo(p, a.newBeat(now), now)
 	}

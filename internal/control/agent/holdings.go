@@ -10,7 +10,7 @@ import (
 	"example.com/baton/internal/replica/partition"
 )
 
-// holdings is the copies that this node holds. It lets them act on time, a round of ticks at once.
+// holdings is the copies that this node holds. In each round it calls Tick on all of them.
 type holdings struct {
 	timing *timing.Config
 	table  *partition.Table
@@ -32,8 +32,9 @@ func (h *holdings) hold(c *partition.Copy) {
 	}
 }
 
-// putOff reports whether a round of ticks should wait, rather than hold up the heartbeats behind a
-// pinned copy. A report must reflect the map that it names, and a lock that is never freed must show.
+// putOff reports whether a round of ticks should wait because some copy's lock is held (see Copy.Pinned), which would
+// hold up the heartbeats. A round is not put off after a new map, since the next report must reflect it. Nor is it put
+// off for long, so that the watchdog notices a lock that is never freed.
 func (h *holdings) putOff(m *partmap.Map, now host.Instant) bool {
 	const retry = 5 * time.Millisecond
 	if h.ticked != m || now.Sub(h.tickedAt) > h.timing.Stuck/2 || !slices.ContainsFunc(h.held, (*partition.Copy).Pinned) {

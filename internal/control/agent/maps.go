@@ -108,11 +108,11 @@ func (a *Agent) publish(now host.Instant) {
 		if was, is := old.Node(p.id), m.Node(p.id); was != nil && is != nil && !is.Down && (was.Down || was.Boot != is.Boot) {
 			a.lookAgain(p, was.Boot != is.Boot, now)
 		}
-		// Every join and new voter is a map. Until the layout, subscribers take them in batches.
+		// While a cluster is being created, each join and each new voter makes a map. Subscribers get those in batches.
 		if m.LaidOut() || m.Index > p.sent+keptDeltas/4 {
 			a.feed(p, now)
 		}
-		// Telling the copies may take milliseconds, and p should be telling its own meanwhile.
+		// Send it now: telling this node's copies may take milliseconds, in which p can tell its own.
 		if p.out.Queued() > 0 && p.out.Flush() != nil {
 			p.out.Task.Post() // which finds the error again
 		}

@@ -11,8 +11,8 @@ import (
 	"example.com/baton/internal/storage/blockfile"
 )
 
-// Larger messages are compressed. One command can name thousands of partitions, with the same few members
-// in each, and a hundred copies of that would hold up all else that the controller sends.
+// Messages of over packBytes are compressed. One command can name thousands of partitions, with the same few members in
+// each, and sending that to a hundred voters would hold up all else that the controller sends.
 const packBytes, maxUnpackedBytes = 4 << 10, 256 << 20
 
 // message is one frame of a control connection, as CBOR. One field is set.

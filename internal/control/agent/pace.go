@@ -6,13 +6,13 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// Nearly all that an idle node spends is on waking for heartbeats, so it sends few.
+// pace decides when heartbeats are sent. They are nearly all that an idle node spends, so it sends few.
 //
-// Nodes at rest also beat at the same times of day, and then doze for a moment, so that each wakes
-// once for all its peers. One whose clock is off only costs them a wake-up of their own.
+// Nodes at rest send theirs at the same times of day, and then doze for a moment, so that each wakes once for all its
+// peers' heartbeats. A node whose clock is off only costs its peers one more wake-up.
 //
-// An upstream that shares no partition with its subscriber has many subscribers.
-// It is asked less often, and speaks only to answer or when the controller changes.
+// An upstream may have many subscribers. One that shares no partition with it asks less often, and is sent a heartbeat
+// only in answer, or when the controller changes.
 type pace struct {
 	beatAt  host.Instant
 	period  time.Duration // from the last heartbeat to the next

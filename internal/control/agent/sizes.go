@@ -5,8 +5,8 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// sizes is what the controller is told of the node's memory. Each change to a report makes
-// the controller think, so they follow the truth only once it has moved by a part of the limit that matters.
+// sizes is what the controller is told of the node's memory. Any change in a report makes the controller decide again,
+// so the sizes are updated only once they are out by a 200th of the limit.
 type sizes struct {
 	controller.Memory
 	measuredAt host.Instant // 0 before the first time

@@ -36,7 +36,8 @@ func (a *Agent) watchPeers(now host.Instant) {
 		if p.Shares = shared[p.id] && known; !p.Shares && (p != a.upstream || !known) {
 			p.Unwatch()
 		}
-		// Before the layout there is nothing to fail over, and the founder is the upstream of every other node.
+		// While a cluster is being created there is nothing to fail over, and its first node is busy as everyone's
+		// upstream.
 		p.Patient = p == a.upstream && a.view().Index != 0 && !a.view().LaidOut()
 	}
 	a.Links.Retain(func(id partmap.NodeID) bool { return shared[id] })
@@ -90,7 +91,7 @@ func (a *Agent) suspects(now host.Instant) (unreachable []partmap.Member, slow [
 		if n == nil {
 			continue
 		}
-		if p.Accused(now) && !n.Down { // one that is down may be back under that boot id before the next report
+		if p.Accused(now) && !n.Down { // a node that is down may return under the same boot id, and must not meet an old accusation
 			unreachable = append(unreachable, partmap.Member{Node: n.ID, Boot: n.Boot})
 		}
 		if cause := p.Slow(now); cause != admin.KeepsUp {

@@ -14,12 +14,13 @@ import (
 // subscriber is how a node that follows no Raft leader, or whose disk is stalled, gets the map: from one voter, its upstream.
 type subscriber struct {
 	upstream   *contact
-	upstreamAt host.Instant // when it last knew of a controller
+	upstreamAt host.Instant // when the upstream last knew of a controller
 	leaderAt   host.Instant // when this node last followed a Raft leader
 	// When the upstream was last compared with the other voters, and in which map.
 	reviewedAt host.Instant
 	reviewed   uint64
-	// trustUntil is how long a healthy upstream's word outlasts it, while the next one connects.
+	// trustUntil is set when a healthy upstream is swapped for another. Until then, while the new one connects, this
+	// node keeps the controller that the old one named.
 	trustUntil host.Instant
 }
 
@@ -29,13 +30,13 @@ func (a *Agent) subscribe(leader partmap.NodeID, now host.Instant) partmap.NodeI
 		a.leaderAt = now
 	}
 	old := a.upstream
-	if leader != 0 && leader != a.self.Node && a.group.Stalled(now) { // Raft gives it no map that is not on its disk
+	if leader != 0 && leader != a.self.Node && a.group.Stalled(now) { // Raft applies no map until it is on this node's disk
 		if old == nil || old.id != leader {
 			a.setUpstream(leader, now)
 		}
 		return leader
 	}
-	if a.leaderAt != 0 && now.Sub(a.leaderAt) < a.Timing.Silence { // an election is quicker
+	if a.leaderAt != 0 && now.Sub(a.leaderAt) < a.Timing.Silence { // the leader was lost only just now, and an election is quicker than finding an upstream
 		if a.upstream = nil; old != nil {
 			a.watchPeers(now)
 		}
@@ -88,8 +89,9 @@ func (a *Agent) chooseUpstream(now host.Instant) {
 	}
 }
 
-// knowsNewerVoters reports whether a caller has a newer map, whose voters may all be new: this
-// node's map does not have the caller yet, or takes one that is busy in Raft for failed or without a vote.
+// knowsNewerVoters reports whether a node that has dialled this one seems to have a newer map, in which the voters may
+// all be different. The signs are that this node's map does not have the caller yet, or says that it is down or has no
+// vote although it sends Raft messages.
 func (a *Agent) knowsNewerVoters(p *contact, now host.Instant) bool {
 	n := a.view().Node(p.id)
 	if n == nil {
@@ -98,9 +100,9 @@ func (a *Agent) knowsNewerVoters(p *contact, now host.Instant) bool {
 	return (!n.Voter || n.Down) && p.spokeRaftAt != 0 && now.Sub(p.spokeRaftAt) < a.Timing.Redial
 }
 
-// reviewUpstream spreads the subscribers evenly over the voters, and spares the controller. All of
-// a new cluster's nodes start with its founder. Each has its own fixed order of preference, so a
-// change of voters moves few of them.
+// reviewUpstream spreads the subscribers evenly over the voters other than the controller. It is needed because all of
+// a new cluster's nodes start with its first node. Each subscriber has its own fixed order of preference, so a change
+// of voters moves few of them.
 func (a *Agent) reviewUpstream(controller partmap.NodeID, now host.Instant) {
 	if a.reviewed == a.view().Index || now.Sub(a.reviewedAt) < a.Timing.Resend {
 		return

@@ -16,9 +16,9 @@ type answer struct {
 
 // repeats reports whether a reply tells the leader only what it was told a moment ago, and so need not be sent.
 //
-// A leader of sixty voters would get 1,200 replies to heartbeats in a second. It meets each one from a voter that
-// seems behind with an append, which is answered in turn. So once its network had a queue, the traffic would double
-// and the queue would never drain. It needs only one reply in two timeouts, to go on leading.
+// A leader of sixty voters would get 1,200 replies to heartbeats in a second. To each one from a voter that seems
+// behind it sends an append, which is answered in turn. So once its network had a queue, the traffic would double and
+// the queue would never drain. To go on leading, it needs only one reply from a voter in two election timeouts.
 func (g *Group) repeats(m *pb.Message, encoded []byte) bool {
 	last := &g.heartbeatAnswer
 	if m.GetType() == pb.MsgAppResp {

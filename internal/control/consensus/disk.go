@@ -18,9 +18,9 @@ import (
 	"example.com/baton/internal/storage/blockfile"
 )
 
-// The Raft file is a block file of updates, as CBOR. The first holds a snapshot, and later
-// ones are appended into space that was reserved, so that a full disk does not stop a vote.
-// It ends at the first bad block: whatever that loses makes an old disk, which any restart allows for.
+// The Raft file is a block file of updates, as CBOR. The first holds a snapshot. Later ones are appended into space
+// that was reserved, so that a full disk does not stop a vote. Reading stops at the first bad block. Losing the rest is
+// like starting on an old disk, which every restart allows for (rejoin.go).
 const (
 	// FileName is the Raft file's name.
 	FileName                      = "raft"

@@ -15,13 +15,16 @@ import (
 
 const (
 	ticksPerTimeout = 6
-	// busiestGroup is how many voters get heartbeats at the full rate. A larger group shares as many, and waits longer.
+	// busiestGroup is the most voters that get heartbeats at the full rate. A larger group gets no more in total, so
+	// each voter waits longer.
 	busiestGroup = 60
 )
 
-// election decides when to campaign, in place of the library's random timer, which would split the votes
-// of 60 nodes. Voters stand in turn. A candidate counts votes only for Timing.Candidacy, and a node waits
-// that out after boot, so a vote that it has forgotten has either elected somebody or never will.
+// election decides when to campaign. The library's random timer would split the votes of 60 nodes, so voters stand in
+// turn instead.
+//
+// A candidate counts votes only for Timing.Candidacy, and a restarted node waits that long before it rejoins. So any
+// vote that it has forgotten has by then either elected somebody, or never will.
 type election struct {
 	leader      partmap.NodeID // the last one known
 	heardAt     host.Instant
@@ -201,9 +204,9 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 	}
 }
 
-// heardCandidate prepares for a pre-vote. The candidate may have had more reason to doubt the leader, such as a
-// write that waits for it. So a voter supports it once a heartbeat is overdue and most of a timeout has passed.
-// It also lets that candidate go first, but only once, since it may be one that cannot win.
+// heardCandidate is called before a pre-vote is judged. The candidate may have noticed the leader's failure sooner, for
+// instance by a write that waits for it. So this voter gives up its leader too, once a heartbeat is overdue and most of
+// a timeout has passed. It also lets the candidate go first, but only once, since it may be one that cannot win.
 func (g *Group) heardCandidate(m *pb.Message, state raft.StateType, now host.Instant) {
 	overdue := max(g.patience()/ticksPerTimeout+g.timeout()/4, g.timeout()*3/4)
 	if state == raft.StateFollower && now.Sub(g.heardAt) > min(bySize(overdue, g.voters), g.allowedSilence()*3/4) {

@@ -237,8 +237,8 @@ func (g *Group) advance(rd raft.Ready) {
 			g.apply(e)
 		}
 	}
-	// A removed voter exits once it hears of that, so the commit must be on disk first: a node
-	// that forgot it would wait for that voter for ever.
+	// A removed voter exits once it hears of its removal, so the commit must be on this disk first. If this node forgot
+	// it, it would wait for that voter for ever.
 	late := slices.ContainsFunc(rd.CommittedEntries, changesVoters)
 	if !late {
 		applyAll()
@@ -258,7 +258,8 @@ func (g *Group) advance(rd raft.Ready) {
 		}
 		g.raft.Advance(rd)
 	}
-	// A lone voter needs no reports, so no damage to the file may take it back to before it had company.
+	// A lone voter that restarts asks nobody. So when a second is added the file is written afresh, and no damage can
+	// take it back to when it was alone.
 	company := slices.ContainsFunc(rd.Entries, changesVoters) && len(g.current.Voters()) == 1
 	if rd.MustSync || restored || late {
 		g.write(rd.Entries, restored || company, finish)

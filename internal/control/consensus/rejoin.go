@@ -12,22 +12,22 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// rejoin lets a restarted node vote, although its disk may have forgotten votes and entries.
+// rejoin lets a restarted node vote again, although its disk may have forgotten votes and entries.
 //
-// It abstains from Raft and canvasses the other voters. Any majority that counted its earlier
-// boot shares another voter with N − majority + 1 of them, so their reports bound what it
-// forgot. It then counts as having voted in their highest term, and supports no log that is behind
-// their best, the floor.
+// The node takes no part in Raft at first. It canvasses the other voters for their term and log, and waits for N −
+// majority + 1 reports. Any majority that it was once part of includes one of those reporters, so the reports cover all
+// that it may have forgotten. It then counts as having voted in their highest term, and votes for no log that is behind
+// their best one, which is called the floor.
 //
-// That term's leader may still hold an acknowledgement from the earlier boot, and count it towards a
-// later commit. So either the leader reports too, and vouches that this node's log is as long as it
-// remembers, or the reporters first move to the next term, which deposes it. A new leader remembers
-// nothing, so a node with an old or empty disk needs no new Raft id.
+// The leader of that term may still hold an acknowledgement from before the restart, and count it towards a commit.
+// There are two ways to rule that out. Either the leader reports too, and vouches that this node's log is as long as it
+// remembers. Or the reporters first move to the next term, which deposes it. A new leader remembers no
+// acknowledgements, so a node with an old or empty disk needs no new Raft id.
 //
-// Who votes may have changed too. A change is committed by the voters before it, so the node needs
-// its reports from the voters of the last map in its own log, and from each later set of voters that
-// a report shows. It may skip to a later set only by putting that map in its log: see adoptView.
-// And the voters before a change may act for a while after it: see voters.go.
+// The voters may have changed too. A change is committed by the voters before it. So the node needs enough reports from
+// the voters of the last map in its own log, and from each later set of voters that a report shows. It may skip to a
+// later set only by putting that map in its log: see adoptView. And the voters from before a change may still act for a
+// while after it: see voters.go.
 type rejoin struct {
 	abstaining bool
 	wanted     bool // a leader takes this node for a voter
@@ -183,7 +183,8 @@ func (g *Group) adoptView() (changed bool) {
 	if view.Index <= g.applied.Index || g.Leader() != 0 || !g.votesIn(view) && !g.votesIn(g.current) {
 		return false
 	}
-	// A lone voter's map may be long out of date, and it would ask nobody.
+	// Never adopt a map in which this node is the only voter: it may be long out of date, and the node would then ask
+	// nobody.
 	if ids := view.Voters(); slices.Equal(ids, []partmap.NodeID{g.Self.Node}) || slices.Equal(ids, votersOf(g.current).IDs) {
 		return false
 	}

@@ -57,9 +57,10 @@ func without(ids []partmap.NodeID, id partmap.NodeID) []partmap.NodeID {
 
 func changesVoters(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }
 
-// asksLeaver reports whether a message asks a vote or an acknowledgement of one of an odd number of
-// voters, whose removal is logged but not applied. So it never logs that entry, and cannot count itself either.
-// It gets no heartbeats, or its answers could keep in office a leader that can commit nothing.
+// asksLeaver reports whether a message must be dropped because it goes to a voter that is leaving: one of an odd
+// number, whose removal is logged but not applied. That voter is asked for no vote or acknowledgement. It therefore
+// never logs its own removal, and cannot count itself either. It gets no heartbeats, or its answers could keep in
+// office a leader that can commit nothing.
 func (g *Group) asksLeaver(m *pb.Message) bool {
 	if kind := m.GetType(); kind != pb.MsgApp && kind != pb.MsgHeartbeat && kind != pb.MsgPreVote && kind != pb.MsgVote {
 		return false

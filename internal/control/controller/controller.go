@@ -1,6 +1,13 @@
-// Package controller is the policy of the Raft group's leader: from the map and the nodes'
-// reports it decides the next command. It does no I/O, and nothing that it decides can break a
-// promise, only cost time: each command keeps to the rules for opening an epoch, whomever it suspects.
+// Package controller is the policy of the Raft group's leader: from the map and the nodes' reports, it decides the next
+// command. It does no I/O. A wrong decision can cost time but never break a promise, because whichever nodes it
+// suspects, its commands keep to the rules for a new epoch (see nextEntry).
+//
+// Decide builds each command as a draft, in these steps:
+//
+//	which nodes are down, cut off or slow   nodes.go, trial.go, standing.go
+//	joins and operators' requests           requests.go
+//	where the copies belong                 plan.go, memory.go, copies.go
+//	each partition's next epoch             roles.go, recovery.go, spares.go, donors.go
 package controller
 
 import (
@@ -55,7 +62,7 @@ type Controller struct {
 	Timeout time.Duration
 
 	since    host.Instant
-	paused   time.Duration // in all
+	paused   time.Duration // the total of its pauses
 	nodes    map[partmap.NodeID]*nodeState
 	requests []*Request
 	inFlight []*Request // in the last command proposed
@@ -103,7 +110,8 @@ func (c *Controller) Relayed(via partmap.NodeID, from partmap.Member, r *Report,
 	return news
 }
 
-// Paused tells the controller that it has not run for a while, so that silence then proves nothing.
+// Paused tells the controller that it has not run for a while, so that it does not hold that silence against other
+// nodes.
 func (c *Controller) Paused(gap time.Duration, now host.Instant) {
 	if c.paused += gap; gap > c.Timing.Silence/4 {
 		c.since = now

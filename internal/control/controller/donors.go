@@ -8,10 +8,10 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// keepDonors makes a donor of each node that the command drops from a set, unless those that stay are
-// known to want none of its history. It releases a partition's donors once that is known.
+// keepDonors makes a donor (see partmap.Donor) of each node that the command drops from a set, unless the members that
+// stay have said that they need no older history. Once they have, it releases the partition's donors.
 //
-// A set cannot simply keep such a node, since it may be dead, or holding up the writes.
+// Such a node cannot simply stay in the set until then, since it may be dead, or holding up the writes.
 func (d *draft) keepDonors(all map[record.PartitionID]*news) {
 	changed := map[record.PartitionID]bool{}
 	for _, change := range d.Changes {

@@ -35,8 +35,9 @@ func (d *draft) withLimits(nodes []placement.Node) []placement.Node {
 	return nodes
 }
 
-// memory takes each partition to be as large as its largest copy. A node has it if it is a member,
-// or has most of it anyway, as one does after a restart or near the end of a fill.
+// memory gathers the partitions' sizes from the reports, taking each to be as large as its largest copy. A node counts
+// as having a copy if it is a member, or if it holds most of one anyway, as it does after a restart or near the end of
+// a fill.
 func (d *draft) memory() placement.Memory {
 	m := placement.Memory{Bytes: make([]int64, d.m.Partitions), Has: make([][]partmap.NodeID, d.m.Partitions), Serving: make([][]partmap.NodeID, d.m.Partitions)}
 	for p, e := range d.m.Entries {

@@ -11,8 +11,8 @@ type news struct {
 	proposal *partition.Proposal
 	stalled  partmap.NodeID
 	answers  []answer
-	lacking  []partmap.NodeID // those whose copies are still after older history
-	asking   []partmap.NodeID // those, and the ones that have given up waiting for a silent node
+	lacking  []partmap.NodeID // nodes whose copies are still searching for older history
+	asking   []partmap.NodeID // those, and the ones that have stopped waiting but would ask a node that comes back
 }
 
 var noNews news

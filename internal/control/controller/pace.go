@@ -4,10 +4,9 @@ import "example.com/baton/internal/control/partmap"
 
 // mayFill says whether a move may start to fill a copy now, and if so counts it.
 //
-// A new plan may move most copies. Starting them all would give every partition a new epoch at
-// one moment, and waste the work if the plan changed again. So each node sends and takes only a
-// few at a time, in waves, since each command costs every voter a sync.
-// A partition that is short of copies does not ask.
+// A new plan may move most copies. Starting them all would give every partition a new epoch at one moment, and waste
+// the work if the plan changed again. So each node sends and takes only a few at a time. They start in waves, since
+// each command costs every voter a sync. A partition that is short of copies is filled without asking here.
 func (d *draft) mayFill(from, to partmap.NodeID) bool {
 	if d.filling == nil {
 		if due := d.waveAt.Add(d.Timing.Wave); d.now < due {

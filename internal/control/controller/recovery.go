@@ -17,9 +17,9 @@ type answer struct {
 
 // recover restarts a partition that has no live member, from the best of its restarted nodes.
 //
-// Every member held every saved write, and at most one disk is bad, so the better of two answers
-// is whole. A copy that is known to be empty or damaged is a bad disk for certain. It counts only
-// when all have answered, and never alone, unless the cluster is so new that nothing can be lost.
+// Every member held every saved write, and at most one disk is bad, so the better of two answers has them all. A copy
+// that is known to be empty or damaged is certainly a bad disk. Its answer counts only once the whole set has answered,
+// and even then some answer must be sound, unless the cluster is so new that it has nothing to lose.
 func (d *draft) recover(p record.PartitionID, e *partmap.Entry, answers []answer) (partmap.Entry, bool) {
 	sound := 0
 	for _, a := range answers {

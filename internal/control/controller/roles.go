@@ -34,8 +34,11 @@ func (d *draft) reconcile() {
 	})
 }
 
-// nextEntry returns the partition's next epoch, if it needs one. Apart from an admission
-// that the active proposed and a recovery, its set is a subset of the last, and its active a member.
+// nextEntry returns the partition's next epoch, if it needs one.
+//
+// This is where the controller keeps saved writes safe: the new active is always a member of the last set, and so has
+// them all, and the set only shrinks. The exceptions are a copy that the active has itself proposed for admission, and
+// a recovery.
 func (d *draft) nextEntry(p record.PartitionID, e *partmap.Entry, n *news) (next partmap.Entry, ok bool) {
 	next = partmap.Entry{Active: e.Active, Set: e.Set, Cause: partmap.Settle}
 	if !slices.ContainsFunc(e.Set, d.m.Live) {
@@ -71,7 +74,8 @@ func (d *draft) hasty(set, keep []partmap.Member) bool {
 		slices.ContainsFunc(set, func(m partmap.Member) bool { return !d.m.Live(m) && d.reportOf(m.Node) != nil })
 }
 
-// grant does what the active proposed, if that is still wise. Either way a new epoch answers it.
+// grant does what the active proposed, for the members that are still live. The active gets a new epoch even if none
+// is, since only that releases it from its proposal.
 func (d *draft) grant(next *partmap.Entry, q *partition.Proposal) {
 	if slices.Contains(next.Set, q.Successor) && d.m.Live(q.Successor) {
 		next.Active, next.Cause = q.Successor, partmap.HandOver
@@ -148,9 +152,9 @@ func (d *draft) withoutSpares(p record.PartitionID, e, next *partmap.Entry, fit 
 	return keep
 }
 
-// handingOver reports whether a successor has been named and does not serve yet. No member is dropped meanwhile.
-// The former active parks commands only while it is a member: without that it would send clients to a node that
-// has no new map yet, and sends them back. And a new epoch would make the successor start opening again.
+// handingOver reports whether a successor has been named and does not serve yet. No member is dropped meanwhile, for
+// two reasons. The former active parks commands only while it is a member; otherwise it would send clients to a node
+// that has no new map yet, and sends them back. And a new epoch would make the successor start opening again.
 func (d *draft) handingOver(e, next *partmap.Entry) bool {
 	r := d.reportOf(next.Active.Node)
 	serves := r != nil && r.MapIndex >= e.Index && !r.Changing
@@ -168,8 +172,8 @@ func (d *draft) planIsMet(p record.PartitionID, e *partmap.Entry, fit []partmap.
 	return true
 }
 
-// pending lists the planned copies that are not members, and if those cannot bring the
-// partition back to its least number of copies, or one has long been slow, others that can.
+// pending returns the copies to fill: the planned ones that are not members. It adds spares if those are too few to
+// bring the partition back to its least number of copies, or if a planned node has long been slow.
 func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (pending []partmap.NodeID) {
 	short := d.m.MinCopies - fit
 	available := func(id partmap.NodeID) bool {

@@ -37,7 +37,7 @@ func (d *draft) spares(p record.PartitionID, active *partmap.Node) []partmap.Nod
 		}
 	}
 	for rank, ids := range ranks {
-		turn := int(p) // peers share the work; strangers are taken two to an active
+		turn := int(p) // spread the work over existing peers, but give each active only two new ones
 		if rank%2 == 1 {
 			turn = int(active.ID)*2 + int(p)%2
 		}

@@ -17,12 +17,13 @@ type Laggard struct {
 	Cause admin.Slowness
 }
 
-// standing is which roles a node that is up may be given.
+// standing says which roles a node that is up may be given. There are two penalties.
 //
-// One that was taken for failed may have had only a hiccup, and its partitions are a copy short without it.
-// So it is taken back as a replica at once, and is only shunned: made no active, for longer each time.
-// One that did not keep up, by being slow, holding a partition up or failing again and again, is kept out of the sets too.
-// If it stays slow for Timing.RebuildAfter, spares stand in for it.
+// A node that was taken for failed may have had only a hiccup, and its partitions are a copy short without it. So it is
+// taken back as a replica at once, and is only shunned: it is made no active, for longer each time.
+//
+// A node that is slow, holds a partition up or fails again and again is also kept out: it is in no set that can do
+// without it. If it stays slow for Timing.RebuildAfter, spares stand in for it.
 type standing struct {
 	shunned, keptOut penalty
 	slow             admin.Slowness // as the reports have it now
@@ -50,14 +51,15 @@ func (d *draft) takeBack(s *nodeState, restarted bool) {
 	if s.shunned.until = d.now.Add(d.Timing.Shun[s.shunned.strikes]); restarted {
 		return
 	}
-	s.shunned.until = max(s.shunned.until, d.now.Add(d.Timing.StrikeMemory)) // in which it would show if it limps
+	s.shunned.until = max(s.shunned.until, d.now.Add(d.Timing.StrikeMemory)) // long enough for its peers to find out if it is slow
 	if s.shunned.strikes >= flapping {
 		s.keptOut.until = max(s.keptOut.until, d.now.Add(d.Timing.Shun[1]))
 	}
 }
 
-// findSlow decides which nodes are slow. A node's own measurements are the second witness against its disk or
-// processor, but a slow link has two ends. If many nodes seem slow they are all overloaded, and moving roles would add to that.
+// findSlow decides which nodes are slow. One peer's report is enough against a node's disk or processor, since it rests
+// on the node's own measurements too. Against its network two are needed, since a slow link has two ends. If many nodes
+// seem slow, the whole cluster is overloaded and moving roles would add to that, so none counts as slow.
 func (d *draft) findSlow() {
 	witnesses := map[partmap.NodeID]int{}
 	for _, n := range d.m.Nodes {
@@ -91,7 +93,8 @@ func (d *draft) excuses(n *partmap.Node, cause admin.Slowness) bool {
 	return cause == admin.SlowNetwork && len(d.m.Nodes) > large && self != nil && n.Machine == self.Machine
 }
 
-// resignIfSlow leaves the verdict on a slow controller to the next, if one takes over in time. This one might never get it onto its disk.
+// resignIfSlow has a slow controller resign, and holds back the verdict on it for one timeout. The next controller can
+// then record that, whereas this one might never get it onto its own disk.
 func (d *draft) resignIfSlow() {
 	s := d.state(d.Self)
 	if s.slow == admin.KeepsUp {

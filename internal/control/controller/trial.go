@@ -7,14 +7,18 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// trial tells a failed node from one whose accusers are cut off or slow, by probing it.
+// trial decides whether an accused node has failed, or its accusers are the ones that are cut off or slow. The
+// controller probes it, and takes it for failed if it does not answer in time.
 //
-// How soon a live node would answer depends on the load, the controller's own above all. So one
-// accuser is probed at the same time, as a witness, and the accused gets twice as long as that took.
+// How soon a live node would answer depends on the load, above all the controller's own. So one accuser is probed at
+// the same moment, as a witness, and the accused gets twice as long as the witness took.
 //
-// Two accusers have waited a timeout each, so the accused has next to no other grace. One may be wrong about
-// which end is at fault, and so may any that is accused itself, so then it has a timeout more. If it answers,
-// and is still accused once its answers to its accusers should have come too, only those links are cut.
+// It also gets a least time. With two accusers that is next to none, since each has waited a timeout already. A single
+// accuser may be wrong about which end is at fault, so then it is a whole timeout. Accusers that are accused themselves
+// do not count towards the two.
+//
+// If the accused answers, its accusers are given time to hear it too. If they still accuse it after that, the links
+// between them count as cut, and the node stays up.
 type trial struct {
 	probedAt   host.Instant // 0 unless a probe is unanswered
 	probeGrace time.Duration
@@ -94,7 +98,8 @@ func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
 	if s.probedAt == 0 {
 		return ""
 	}
-	// Pauses add only so much. A large decision is one, and a busy controller is mostly paused.
+	// The accused also gets the time for which the controller was paused, but only so much: a busy controller is paused
+	// most of the time.
 	if due := s.probedAt.Add(d.grace(s) + min(d.paused-s.paused, d.Timing.Silence)); d.now < due {
 		d.again = min(d.again, due)
 		return ""

@@ -8,9 +8,9 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// unsettled remembers which partitions were not at rest, so that a decision looks only at those
-// and at what has changed since. One at rest stays so while its entry and its plan do,
-// and its members stay sound.
+// unsettled remembers which partitions had work outstanding, so that a decision looks only at those and at the ones
+// that have changed. A partition whose set matches its plan needs nothing until its entry or its plan changes, or one
+// of its members gets into trouble.
 type unsettled struct {
 	m          *partmap.Map // nil before the first look
 	sound      map[partmap.Member]bool

@@ -9,18 +9,20 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// On an overloaded machine threads wait for cores and packets wait in queues, and a live peer can be silent
-// for longer than the least timeout. Failing it over only adds work. Such a silence does not come out of the
-// blue: shorter ones come before it. So each heartbeat is a measurement, of its round trip and of how much later
-// it came than promised, and the timeout is a multiple of the delays that keep coming back.
+// How the timeout is measured.
 //
-// Two things must not raise it. One hiccup says nothing about the next second, so what counts for a peer
-// is its second longest stall. And a peer that alone keeps stalling should lose its roles, not earn patience,
-// so what counts for the node is its second worst peer. If two are bad, the cause is probably here or everywhere.
-// A peer earns for itself only what its distance needs.
+// On an overloaded machine threads wait for cores and packets wait in queues, so a live peer can be silent for longer
+// than the least timeout. Failing it over would only add work. But shorter silences come before such a one. So each
+// heartbeat is a measurement: of its round trip, and of how much later it came than promised. Such a delay is called a
+// stall, and the timeout is a multiple of the stalls that keep coming back.
 //
-// Short stalls are a busy machine's jitter, and the next will be much like them. Long ones mean queues for
-// cores, and the next may be ten times as long. So what exceeds Timing.Jitter counts for more.
+// Two things must not raise it. One hiccup says nothing about the next second, so what counts for a peer is its second
+// longest stall. And one peer that keeps stalling should lose its roles rather than be given longer, so what counts for
+// the node is its second worst peer. If two are bad, the cause is probably on this node, or everywhere. A peer gets a
+// longer timeout of its own only for being far away.
+//
+// Short stalls are a busy machine's jitter, and the next will be much like them. Long ones mean queues for cores, and
+// the next may be ten times as long. So what exceeds Timing.Jitter counts for more.
 const (
 	jitterFactor, overloadFactor = 4, 12
 	// tripsPerTimeout lets a distant peer answer a challenge.
@@ -32,7 +34,8 @@ func timeoutFor(stall time.Duration, t *timing.Config) time.Duration {
 	return min(max(t.Timeout, jitterFactor*stall, overloadFactor*(stall-t.Jitter)), t.Timeout+t.MostSlack)
 }
 
-// longestStall earns the longest timeout. A longer one would only be remembered for longer.
+// longestStall is the stall that gives the longest timeout. Longer ones are cut to it, or they would only take longer
+// to fade.
 func longestStall(t *timing.Config) time.Duration {
 	return t.Jitter + (t.Timeout+t.MostSlack)/overloadFactor
 }
@@ -114,7 +117,7 @@ func (d *Detector) Timeout() time.Duration { return d.timeout }
 func (p *Peer) Timeout() time.Duration {
 	t := p.d.timing
 	own := min(max(tripsPerTimeout*p.distance(), t.Timeout), t.Timeout+t.MostSlack)
-	if !p.Shares { // leaving an upstream fails nobody over, and a node that is slow to find one stops reporting
+	if !p.Shares { // it is only this node's upstream, and giving that up too soon would interrupt this node's reports
 		return max(own, timeoutFor(p.recurring, t))
 	}
 	return max(own, p.d.timeout)

@@ -1,12 +1,13 @@
 // Package detect decides which peers a node suspects. Observations go in, and suspicions come out:
 // it reads no clock and sends nothing. A wrong suspicion costs a role change, and never a right answer.
 //
-// A silent peer matters once something waits for it. That is a write that it has not acknowledged, or,
-// since its own clients are probably waiting, a heartbeat that it promised while serving them and has not sent.
-// After a quarter of the timeout the peer is challenged: it is sent a heartbeat that its control loop answers
-// at once, however slow its disk or busy its workers. If the rest of the timeout passes with no answer, it
-// is suspected. When nothing waits, the same happens only after several heartbeats have been missed. So
-// heartbeats can be rare, and a short timeout costs packets only while something is wrong.
+// A peer's silence matters once something waits for it. That is a write that it has not acknowledged, or a heartbeat
+// that it promised while it was serving clients, who are then probably waiting too.
+//
+// After a quarter of the timeout the peer is challenged: it is sent a heartbeat that its control loop answers at once,
+// however slow its disk or busy its workers. If the rest of the timeout passes with no answer, it is suspected. When
+// nothing waits, the same happens only after several heartbeats have been missed. So heartbeats can be rare, and a
+// short timeout costs packets only while something is wrong.
 //
 // The timeout follows the delays that heartbeats meet (delays.go). A peer that answers, but always much
 // later than the others, is slow and not silent (slow.go).
@@ -36,7 +37,7 @@ type Peer struct {
 	d *Detector
 	// Shares says that it holds a partition with this node. Only then can suspecting it change any role.
 	Shares bool
-	// Patient allows it the silence that ends a connection.
+	// Patient says that it may be silent for as long as Timing.Redial.
 	Patient bool
 
 	watched      bool
@@ -106,8 +107,8 @@ func (p *Peer) Heard(h Heartbeat, now host.Instant) {
 
 // Waiting says since when a write has waited for the peer, or with 0 that none does.
 //
-// If the one before has been acknowledged, the peer is at work. A control loop that is late then holds
-// nobody up, and has as long as at rest.
+// If the write that waited before has been acknowledged, the peer's workers are running. Its late heartbeats then hold
+// nobody up, so they get as long as when nothing waits.
 func (p *Peer) Waiting(since, now host.Instant) {
 	if p.waitingSince != 0 && since != p.waitingSince && p.Silence(now) < p.Patience()-p.Timeout() {
 		p.ackedAt, p.challengedAt = now, 0
@@ -210,8 +211,8 @@ func (p *Peer) Accused(now host.Instant) bool {
 	return p.suspected && (!doubted || p.refused || p.Silence(now) >= t.Silence+t.MostSlack)
 }
 
-// doubtItself finds whether all of this node's peers are silent at once, as when a burst fills
-// its own queue with no warning. It is then slow to accuse them. If it is cut off, they accuse it.
+// doubtItself notes when all of this node's peers are silent at once. The fault is then more likely its own, as when a
+// burst fills its network queue, so it waits longer before it accuses them. If it really is cut off, they accuse it.
 func (d *Detector) doubtItself(now host.Instant) {
 	const several = 3
 	overdue := func(since host.Instant) bool { return since != 0 && now.Sub(since) > d.timeout/4 }

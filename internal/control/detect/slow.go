@@ -9,15 +9,18 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// A node that limps answers in the end, and so is never silent for long, yet every write that it has a copy of
-// waits for it. Each heartbeat is therefore compared with those of the other peers. It earns a strike if it was delayed, or
-// says that a sync was, by more than Timing.SlowDelay and slowFactor times what is usual. When all are
-// overloaded, what is usual rises, and nobody is slow. A node that does more work than the others is
-// allowed as much more delay, since its partitions would make their next node just as slow.
-// Strikes are spaced, so that only trouble that lasts, or keeps coming back, adds up to slowStrikes.
+// How a slow peer is found.
+//
+// A slow node answers in the end, and so is never silent for long, yet every write that it has a copy of waits for it.
+// So each of its heartbeats is compared with those of the other peers. It gets a strike if the heartbeat was delayed,
+// or reports a sync that was, by more than Timing.SlowDelay and by slowFactor times what is usual. Strikes must be some
+// time apart, so only trouble that lasts or keeps coming back adds up to slowStrikes.
+//
+// When all are overloaded, what is usual rises, and nobody is slow. A node that does more work than the others is
+// allowed more delay in proportion, since its partitions would make any other node just as slow.
 const slowFactor, slowStrikes = 8, 4
 
-// Less work than this, in a second, excuses nothing.
+// A node is allowed no more delay for its work unless it does more than this in a second.
 const lightCommands, lightBytes = 5000, 5 << 20
 
 // Vitals is what a node measures of itself, and tells its peers.
@@ -102,7 +105,7 @@ func (p *Peer) slowness(delay time.Duration) admin.Slowness {
 	}
 	cause := admin.SlowNetwork
 	if exceeds(p.vitals.Sync, max(median(syncs), float64(own.vitals.Sync)), p.bytes, max(median(bytes), own.bytes, lightBytes)) &&
-		float64(p.vitals.Sync) >= 2*median(delays) { // where all wait for cores, so do their syncs
+		float64(p.vitals.Sync) >= 2*median(delays) { // a sync that only waits for a core, like everything else, is not the disk's fault
 		cause, delay = admin.SlowDisk, p.vitals.Sync
 	} else if len(delays) == 0 || !exceeds(delay, median(delays), p.commands, max(median(commands), own.commands, lightCommands)) {
 		return admin.KeepsUp

@@ -153,7 +153,8 @@ func (f *Finder) heardVerdict(p *place, checked string, v verdict, err error) {
 	f.task.Post()
 }
 
-// foundTwin stops this process if the other one with its id is the incumbent.
+// foundTwin is told that another process with this node's id runs at addr. If that is the node's last known address,
+// the other process was there first, and this one stops.
 func (f *Finder) foundTwin(addr string) {
 	if addr == f.lastAddr() && !f.stopped {
 		f.stop(fmt.Errorf("%w: this node is already running at %s; to add a node, start it on an empty folder under a new name", ErrDuplicate, addr))

@@ -1,20 +1,23 @@
 // Package finder lets nodes find each other when their addresses change, and keeps two copies of one
 // folder from both running.
 //
-// A node is its folder. A folder that starts at a new address may have been moved, or copied while the
-// original runs on, and nothing in it tells which. So a live incumbent wins. The process asks its old
-// address, and has every node that it can reach ask too. If anything answers there under its id, it
-// stops. Once a majority of the voters, itself included, has found nothing, it makes a peer.Claim.
+// A node's identity is in its folder. A folder that starts at a new address may have been moved, or copied while the
+// original still runs, and nothing in it tells which. So a running original wins. The new process calls its old
+// address, and has every node that it can reach call it too. If anything answers there under its id, it stops. Once a
+// majority of the voters, itself included, has found nothing, it makes a peer.Claim to the new address.
 //
 // None of that needs the map to change, so it works when all nodes have moved at once. Whoever is asked
 // passes on the addresses of the nodes that it has met, so one live address leads to the rest.
 //
-// The incumbent may have been only paused or cut off. Safety therefore rests on the order of claims, not
-// on the asking: a node that knows of a claim takes nothing more from a process at an earlier address,
-// tells the claim before it says anything else to a peer, and saves it before it helps the claimant
-// to vote. Package testing/votemodel shows that each of these is needed. The newcomer is then just a node
-// that has restarted on a disk that may be old, which the rules allow for. The replaced process soon has
-// no controller, asks around like any node without one, learns of the claim and stops.
+// The original may have been only paused or cut off. So safety rests on the order of claims, and not on those calls. A
+// node that knows of a claim does three things, and package testing/votemodel shows that each is needed:
+//
+//   - It takes nothing more from a process at an earlier address.
+//   - It tells a peer of the claim before it says anything else.
+//   - It saves the claim before it helps the new process to vote.
+//
+// The new process is then just a node that has restarted on a disk that may be old, which the rules allow for. The
+// replaced one soon has no controller, asks around as any such node does, learns of the claim, and stops.
 package finder
 
 import (
@@ -32,13 +35,14 @@ import (
 )
 
 const (
-	// lookTime is how long a node that starts at its usual address waits to hear otherwise.
+	// lookTime is how long a node that starts at its usual address waits to hear of a claim against it.
 	lookTime = 100 * time.Millisecond
 	// askInterval is the least time between two questions to one address.
 	askInterval = 250 * time.Millisecond
-	// wordTime is how long a node's word that the old address is vacant counts.
+	// wordTime is how long another node's finding that the old address is vacant stays valid.
 	wordTime = 3 * time.Second
-	// A node without a controller asks around, first after the shorter time and at last once in the longer.
+	// A node without a controller asks around after firstSearch, and then less and less often, down to once in
+	// slowestSearch.
 	firstSearch, slowestSearch = 500 * time.Millisecond, 2 * time.Second
 )
 
@@ -47,7 +51,7 @@ var ErrDuplicate = errors.New("two processes have run from copies of one folder"
 
 // Config is what a finder needs of its node. The functions but Save may be called by any thread.
 type Config struct {
-	Endpoint *peer.Endpoint // held, until the finder releases it
+	Endpoint *peer.Endpoint // it is Held, so that it talks only to finders, until the node is sure of its address
 	Loop     *loop.Loop
 	// Home is the node's address according to its folder, unless the book has a claim.
 	Home  string
@@ -168,7 +172,8 @@ func (f *Finder) becomeSure() {
 	f.task.Post()
 }
 
-// look is the start of a node at its usual address. A copy may have claimed another meanwhile, or may advertise the same one.
+// look is what a node does that starts at its usual address. It asks a few others, since a copy of its folder may have
+// claimed another address meanwhile, or may advertise the same one.
 func (f *Finder) look(now host.Instant) {
 	const few = 3
 	if len(f.places) == 0 {
@@ -210,7 +215,8 @@ func (f *Finder) move(last string, now host.Instant) {
 		f.task.RunBy(now.Add(askInterval))
 		return
 	}
-	// The disk comes first, or the next start could take this process for a rival.
+	// Save the claim before telling anyone. Otherwise, after a crash, the node could take its own claim for another
+	// process's.
 	claim := peer.Claim{Node: f.self, Serial: f.Endpoint.Book.Latest(f.self).Serial + 1, Addr: f.Endpoint.PeerAddr}
 	f.claiming = true
 	f.problem.Store(new("it has a new address, and is saving that"))

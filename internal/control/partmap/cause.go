@@ -13,7 +13,7 @@ const (
 	HandOver                    // the active handed back its leases and named its successor
 	Recovery                    // restarted nodes compared their logs
 	ForcedRecovery              // an operator accepted possible loss
-	Settle                      // nothing changed: a proposal in doubt can no longer land
+	Settle                      // no role changed: the epoch only ends a proposal that was not granted
 )
 
 var causeNames = [...]string{"created", "failover", "shrink", "fill", "grow", "handover", "recovery", "forced-recovery", "settle"}

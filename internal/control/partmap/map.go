@@ -45,15 +45,16 @@ type Node struct {
 	Profile
 	ID   NodeID
 	Boot BootID // the latest that the controller has heard from
-	// FirstBoot joined under this id. That run alone knows that it has never voted.
+	// FirstBoot is the run that joined under this id. Only that run can be sure that it has forgotten no vote.
 	FirstBoot BootID
 	Down      bool // the controller takes it for failed
-	Away      bool // down for longer than the grace period, so its copies are placed elsewhere
+	Away      bool // down for longer than the grace period, rebuild-after, so its copies are placed elsewhere
 	Shunned   bool // it is up, but failed or was slow of late, and is made no active for now
 	Stopping  bool // this boot is handing its roles over before it exits
 	Drained   bool // an operator wants no copies on it
 	Voter     bool
-	// Joining says that it is new, and down only in that it has not reported yet. That lasts at most the grace period.
+	// Joining says that it is new, and counts as Down only because it has not reported yet. That lasts at most the
+	// grace period.
 	Joining bool `cbor:",omitempty"`
 	// Slow says in what it is much slower than its peers. It then keeps only the roles that others cannot take.
 	Slow admin.Slowness `cbor:",omitempty"`

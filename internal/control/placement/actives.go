@@ -27,7 +27,7 @@ type leader struct {
 func (p *planner) rows() [][]partmap.NodeID {
 	leaders := p.seatActives()
 	least, most := len(p.current)/len(leaders), ceilDiv(len(p.current), len(leaders))
-	// First the hand-overs that mend both ends.
+	// First pass actives from nodes with too many straight to nodes with too few.
 	level(leaders, most, least)
 	level(leaders, most, most)
 	level(leaders, least, least)

@@ -20,7 +20,7 @@ type domain struct {
 type zone struct {
 	domain
 	nodes []*node
-	// unoffered are those that the search with this stamp has not yet reached by a leap.
+	// unoffered are the nodes that the search with this stamp has not yet offered a leap: see task in route.go.
 	unoffered []*node
 	stamp     int
 }

@@ -22,7 +22,8 @@ const givePercent, keepPercent, needPercent = 90, 95, 98
 type Memory struct {
 	// Bytes is the size of one copy of each partition.
 	Bytes []int64
-	// Has lists, for each partition, the nodes that a copy costs nothing more.
+	// Has lists, for each partition, the nodes that hold a copy already, so that planning one there takes no more
+	// memory.
 	Has [][]partmap.NodeID
 	// Serving lists, for each partition, those of them that are in its set.
 	Serving [][]partmap.NodeID

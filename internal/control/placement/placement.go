@@ -132,7 +132,7 @@ func (p *planner) setQuotas() {
 		largest := slices.MaxFunc(open, func(a, b claim) int { return cmp.Compare(a.limit, b.limit) }).limit
 		still := open[:0]
 		for _, c := range open {
-			// Rounding to the nearest keeps like machines, whose limits differ by a few pages, in step.
+			// Round to the nearest, so that machines whose limits differ by only a few pages get equal shares.
 			if c.credit += c.limit; 2*c.credit >= largest {
 				if !c.share.take() {
 					continue
@@ -150,14 +150,15 @@ func (p *planner) setQuotas() {
 	}
 }
 
-// prune parts each node that has too many peers from those it shares least with,
-// leaving places to be filled. It reports whether there was such a node.
+// prune separates each node that has too many peers from those that it shares least with, which leaves places to be
+// filled. It reports whether there was such a node.
 func (p *planner) prune(round int) (pruned bool) {
 	for _, n := range p.nodes {
 		for len(n.peers) > n.maxPeers {
 			pruned = true
 			peer := slices.MinFunc(n.peers, func(a, b link) int { return cmp.Compare(a.shared, b.shared) }).peer
-			// Either may leave. Taking turns gets out of a choice that only undoes itself.
+			// Either of the two may leave the group. They take turns by round, in case balancing just undoes one
+			// choice.
 			leaver := [...]*node{n, peer}[round%2]
 			for _, g := range slices.Clone(n.groups) {
 				if slices.Contains(g.holders, peer) {

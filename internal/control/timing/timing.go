@@ -1,7 +1,7 @@
 // Package timing holds every duration of the control plane, and checks how they relate.
 //
-// None of them is needed for a right answer, apart from Candidacy, which is outwaited.
-// The rest decide only how soon a failure is mended, and how often a live node is taken for failed.
+// Only Candidacy is needed for a right answer: a restarted voter waits that long, so that its forgotten votes can no
+// longer count. The rest decide only how soon a failure is mended, and how often a live node is taken for failed.
 package timing
 
 import (
@@ -19,7 +19,8 @@ type Config struct {
 	RestAfter time.Duration // with nothing to do, before a node is at rest
 	Doze      time.Duration // in which a resting node gathers its peers' heartbeats
 
-	// Lease is the shortest that an active asks for. It spares reads the ordinary jitter of a busy machine.
+	// Lease is the shortest lease that an active asks for. It is long enough that a busy machine's ordinary jitter does
+	// not make reads wait.
 	Lease time.Duration
 
 	// Suspicion. See package detect.

@@ -12,7 +12,7 @@ import (
 )
 
 // A consumer that is behind is served by one of the scheduler's threads, which builds its batch and also sends it.
-// Sending costs a quarter as much as building, and a worker at peak has no such time to spare.
+// Sending costs a quarter as much as building, which is more than a worker at peak can spare.
 
 // sendBytes is how much such a thread sends in one step.
 const sendBytes = 256 << 10
@@ -22,7 +22,7 @@ var scratches = sync.Pool{New: func() any { return new([history.PieceBytes]byte)
 // backfill has another thread finish a batch that the worker has begun.
 func (s *session) backfill(begun *batch, limit int) {
 	r, rest, room := s.reader, batch{claim: begun.claim, limit: limit, events: begun.events, recentMs: begun.recentMs}, limit+limit/8
-	buf := s.out.Buf // the last batch's buffer serves again, unless replies wait in it
+	buf := s.out.Buf // reuse the last batch's buffer, unless other replies wait in it
 	if s.out.Buf = nil; begun.start > 0 {
 		s.out.Buf, buf = buf[:begun.start], slices.Clone(buf[begun.start:])
 	}
@@ -52,7 +52,8 @@ func (s *session) sendElsewhere() bool {
 	return true
 }
 
-// lend has another thread fill a buffer of so many bytes, and send what the socket takes unless earlier replies wait.
+// lend has another thread fill a buffer of so many bytes. Unless earlier replies are waiting, that thread also borrows
+// the socket, and sends as much as it takes.
 func (s *session) lend(bytes int, fill func(*scheduler.Job, *resp.Writer)) {
 	r := s.reader
 	var socket io.Writer

@@ -27,7 +27,7 @@ type batch struct {
 	recentMs            int64          // the time of the oldest record that is not far behind
 	old                 bool           // it has met an older one
 	thread              *scheduler.Job // nil on a worker
-	booked              int            // of read
+	booked              int            // how much of read the scheduler has been told of
 	scratch             []byte
 	disk                history.Visit
 	seq, deadline, time counter
@@ -106,7 +106,7 @@ func (b *batch) changes(f *feed, e *partition.Extent) (accepted bool) {
 	index, offset := e.First, 0
 	for r := range e.Run[:len(e.Run)-len(rest)].All() {
 		if r.Seq() > f.seq {
-			if !b.record(f, r, whole) { // so seldom that it is cheaper to start again than to look first
+			if !b.record(f, r, whole) { // an op that the feed does not accept is so rare that starting again is cheaper than looking first
 				b.out.Buf, b.events = b.out.Buf[:start], b.events-1
 				if f.seq == from {
 					f.next, e.First, e.Run = index, index, e.Run[offset:]

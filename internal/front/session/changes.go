@@ -88,9 +88,8 @@ func (w *words) prefix(prefixes [][]byte) [][]byte {
 	return append(prefixes, bytes.Clone(prefix))
 }
 
-// target returns the copy of partition p once w has been read, or else parks or refuses the command.
-//
-// Its patience runs from when its pipeline came. Otherwise the waits for several partitions would add up, past P5's limit.
+// The command's deadline runs from when its pipeline came. Otherwise the waits for several partitions would add up,
+// past the 5 s that promise P5 allows.
 func (s *session) target(p uint64, w *words) (c *partition.Copy, slot int, done bool) {
 	s.op.since = cmp.Or(s.backlogSince, s.request.Now)
 	k := s.Keeper()
@@ -214,7 +213,8 @@ func (s *session) changesOpen(args [][]byte) bool {
 	s.describe(&o.Description)
 	s.text("branch", o.Branch.String())
 	s.number("seq", uint64(o.Seq))
-	// A rollback that a deposed active decided must never reach a READ, so the stream is read only once its reply is given.
+	// The stream is given to the reader only once this reply's gate opens. Otherwise a READ could deliver a rollback
+	// that a deposed active had decided.
 	s.holdInTime(&o.Gate, start).then = func(given bool) {
 		if given {
 			r.open(c, stream, o, prefixes, accepts)
@@ -294,15 +294,17 @@ func (s *session) gated(p uint64, w *words, do func(*partition.Copy) (partition.
 	return true
 }
 
-// holdInTime holds a reply for what is left of the patience that target gave it, or else for a grace of up to leastHold.
+// holdInTime holds a reply until the deadline that target gave its command. If that is near or past, the reply gets a
+// grace of up to leastHold instead, so that a command which ran at the last moment can still be saved.
 func (s *session) holdInTime(g *partition.Gate, start int) *heldReply {
 	h := s.hold(g, start, g.Wrote())
 	h.since = max(s.op.since, min(s.request.Now.Add(leastHold), s.graceEnds).Add(-partition.Deadline))
 	return h
 }
 
-// renewGrace gives the requests that have just been read one grace between them. CLOSE and READ wait for
-// the replies before them, so a grace for each would add up. Once it has run out, the rest of the pipeline gets none.
+// renewGrace sets when that grace ends, for all the requests that have just been read. They share one, since CLOSE and
+// READ wait for the replies before them, and a grace for each would add up. Once it has run out, the rest of the
+// pipeline gets none.
 func (s *session) renewGrace(now host.Instant) {
 	if s.heard && (s.graceEnds == 0 || now < s.graceEnds) {
 		s.graceEnds = max(cmp.Or(s.backlogSince, now).Add(partition.Deadline), now).Add(leastHold)

@@ -126,14 +126,15 @@ type life struct {
 	connection uint64 // the client's id, or 0 for none
 }
 
-// hungUp ends the lives that were tied to a connection, so that nobody waits for a process that has died.
+// hungUp removes the members that were tied to a connection, so that nobody waits for a process that has died.
 func (ms *members) hungUp(connection uint64) {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	maps.DeleteFunc(ms.lives, func(_ member, l life) bool { return l.connection == connection })
 }
 
-// beat returns the name's live processes, or nil while some may not have been heard from yet.
+// beat notes that a member is alive, and returns its name's live processes. It returns nil in this node's first second
+// as the active, when some may not have been heard from yet.
 func (ms *members) beat(m member, connection uint64, tenure uint32, alive time.Duration, now host.Instant) (live []string, ok bool) {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()

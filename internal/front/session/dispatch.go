@@ -15,7 +15,7 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 	if keyed {
 		slot, why = spec.Slot(args)
 		switch {
-		case why == "" && !s.multi.open: // what perform would do, by the shortest way
+		case why == "" && !s.multi.open: // the usual case: what perform would do, without its switch
 			return s.execute(&job{steps: []step{{spec: spec, args: args}}, slot: slot}) || s.postpone(step{spec: spec, args: args}, slot)
 		case why != "" && why != command.ErrTextCrossSlot && s.multi.open:
 			return s.start(step{spec, args, why}, slot)

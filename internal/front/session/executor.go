@@ -33,10 +33,11 @@ type executor struct {
 	busy bool
 	// busyOn is the copy that the work is running on, if it is a job with keys.
 	busyOn *partition.Copy
-	// awaitsThread says that it is in line for an offer, which is set only while it is being made.
+	// awaitsThread says that it is waiting for a thread for a long job. offer is that thread, and is set only while the
+	// thread waits to be accepted (long.go).
 	awaitsThread bool
 	offer        *offer
-	// working is the memory of the job that is running, and lacks what it has been refused.
+	// working is the running job's claim on the allowance. lacks is the size that it was refused, if any.
 	working allowance.Claim
 	lacks   int
 }
@@ -156,7 +157,8 @@ func (x *executor) runKeyless(j *job) (done bool) {
 	return true
 }
 
-// watchKeys starts to watch keys of one slot, if the verdict is Go. What it tells needs no gate: if the commit fails, so will the watches.
+// watchKeys starts to watch keys of one slot, if the verdict is Go. Its reply needs no gate: if the epoch ends, the
+// watches count as changed.
 func (x *executor) watchKeys(c *partition.Copy, slot int, keys [][]byte) (watches []partition.Watch, v partition.Verdict) {
 	t := &x.worker.txn
 	if v = c.Begin(t, slot, false, &x.request); v.Outcome == partition.Go {

@@ -12,10 +12,10 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// A link carries the requests of many callers, so one partition's wait must not be everybody's.
-// Each partition therefore gets a track: an executor of its own, with its own parked operation and queue
-// of replies. The session hands each tagged request to its track and reads on, and a track hands each
-// answer back as soon as its gate opens. docs/once.md has the protocol.
+// A link is a connection that carries tagged requests, such as a gateway's. They come from many callers, so one
+// partition's wait must not hold up the others. Each partition therefore gets a track: an executor of its own, with its
+// own parked operation and queue of replies. The session hands each tagged request to its track and reads on, and a
+// track hands each answer back as soon as its gate opens. docs/once.md has the protocol.
 
 const (
 	// A link is not read while its tracks hold this much.

@@ -2,13 +2,15 @@ package session
 
 // A job that is too long for its worker runs on one of the scheduler's threads.
 //
-// It needs both a thread and its partition's keys, and must not hold the keys while it waits for a
-// thread: with hundreds of long jobs in line, that would stop short commands for seconds. So it waits as a parked
-// operation that has begun nothing. When the thread has come and has reserved the keys, it offers both to the
-// worker. The operation then begins as any other does, and hands the running of the job back to the thread.
-// If the operation has ended meanwhile, the offer simply lapses.
+// It needs both a thread and its partition's keys. It must not hold the keys while it waits for a thread: with hundreds
+// of long jobs in line, that would stop short commands for seconds. So it goes like this:
 //
-// A job never rests once it has begun, since its partition would wait too. The next one rests for it.
+//   1. The operation is parked, having begun nothing, and asks the scheduler for a thread.
+//   2. The thread waits its turn for the keys, and then offers itself and them to the worker.
+//   3. The operation begins as any other does, and hands the job to the thread. If it has ended meanwhile, the
+//      offer lapses.
+//
+// The scheduler never pauses a job that has begun, since its partition would wait too. It delays the next one instead.
 
 import (
 	"errors"
@@ -33,7 +35,8 @@ type offer struct {
 
 func (o *offer) accept(work func(*scheduler.Job)) { o.work = work }
 
-// begin starts a job's Txn, if the verdict is Go. Waiting for a thread uses up none of the operation's patience.
+// begin starts a job's Txn, if the verdict is Go. Time spent waiting for a thread does not count towards the
+// operation's deadline.
 func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, plain bool) partition.Verdict {
 	r := x.request
 	r.Borrows, r.Overdue = !plain, x.op.since != 0 && r.Now.Sub(x.op.since) >= overdueTime

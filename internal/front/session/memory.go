@@ -13,14 +13,14 @@ import (
 	"example.com/baton/internal/storage/history"
 )
 
-// Beyond a little that every connection may hold, memory is asked of the node's allowance before it is taken.
+// Every connection may hold a little memory. For more, it must first ask the node's allowance.
 //
-// A request asks when it declares a length, and its socket is not read until the answer is yes. A job cannot
-// wait, since it has the partition to itself. So it only tries, as it goes. If that fails it is undone like any
-// job that turns out long, and waits in line for what it lacked before it runs again. A stream does the same for a large record.
+// A request asks when it declares its length, and its socket is not read until the answer is yes. A running job cannot
+// wait, since it has the partition to itself. So it only tries for memory as it goes. If that fails, it is undone,
+// waits in line for the amount that it lacked, and runs again. A stream does the same for a large record.
 //
-// Whoever has memory needs only its client in order to give it back. So a client that reads is at worst slowed,
-// and one that has stopped is closed early, but only if it keeps another waiting.
+// Work that has been given memory then waits for nothing but its own client, so this cannot deadlock. A client that
+// reads its replies is at worst slowed. One that has stopped is closed early, but only if it keeps another waiting.
 
 const (
 	// freeInputBytes is the memory for requests that any connection may hold.
@@ -34,7 +34,8 @@ const (
 // errNoRoom undoes a job that the allowance has no room for. No client sees it.
 var errNoRoom = errors.New("the job has to wait for memory")
 
-// awaitRoom reports whether the operation must wait for what its last attempt lacked. That wait uses up none of its patience.
+// awaitRoom reports whether the operation must wait for the memory that its last attempt lacked. That wait does not
+// count towards its deadline.
 func (x *executor) awaitRoom() (v partition.Verdict, waits bool) {
 	if x.working.Ask(x.op.needs) {
 		return v, false
@@ -43,7 +44,7 @@ func (x *executor) awaitRoom() (v partition.Verdict, waits bool) {
 	return partition.Verdict{Outcome: partition.Wait, Until: x.request.Now.Add(recheckTime)}, true
 }
 
-// Reserve tries for so much memory for the running job, in all. It may be called on the job's thread.
+// Reserve tries to raise the running job's memory to so many bytes in all. It may be called on the job's thread.
 func (x *executor) Reserve(bytes int) bool {
 	if x.lacks == 0 && bytes > smallBytes && !x.working.Try(bytes) {
 		x.lacks = bytes
@@ -166,7 +167,7 @@ func (b *batch) makeRoom(bytes int) {
 	}
 }
 
-// askForStarved asks for a batch that has room for whatever a feed has stopped at.
+// askForStarved asks for the memory for a batch that has room for any of the records that feeds have stopped at.
 func (r *reader) askForStarved(limit int) bool {
 	needs := 0
 	for _, f := range r.starved {

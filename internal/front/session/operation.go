@@ -10,11 +10,12 @@ import (
 
 // operation is the request that an executor is working on.
 //
-// All waiting has one form. A step that cannot go on leaves the executor's task as the waker with
-// whatever it waits for, calls park to set a deadline, and returns false. The step is then called
-// again whenever the task runs, until it returns true. It must put up with being called for no reason.
-// A request that has more to do than its first step names the next with continueWith, and one that has
-// long work lends the executor to another thread with offload.
+// All waiting has one form. A step that cannot go on registers the executor's task with whatever it waits for, calls
+// park to set a deadline, and returns false. The step is then called again whenever the task runs, until it returns
+// true. So it must cope with being called when nothing has changed.
+//
+// A request that has more to do than its first step names the next with continueWith. One that has long work lends the
+// executor to another thread with offload.
 //
 // No input is read meanwhile, so the request's arguments stay where they are.
 type operation struct {

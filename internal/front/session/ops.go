@@ -8,9 +8,9 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// Every consumer knows the first six ops. It names the later ones that it knows when it opens a stream, and is never sent another.
-// It gets a change with the same effect in place of each, made by a substitute. If there is none, its stream
-// ends before that transaction, and opening it there again is refused with the reason.
+// Every consumer knows the first six ops. When it opens a stream it names the later ones that it knows, and it is never
+// sent any other. In place of such a change it gets one with the same effect, made by a substitute. If there is no
+// substitute, its stream ends before that transaction, and opening it there again is refused with the reason.
 //
 // To add an op, define it in package record, encode it in batch.change, and give it a substitute here if it can have one.
 
@@ -37,7 +37,7 @@ var substitutes = map[record.Op]substitute{
 // unsupported ends a stream at a change that its consumer does not know, and that has no substitute.
 const unsupported partition.Reason = "unsupported"
 
-// impasse is where a stream ended so.
+// impasse is where a stream ended as unsupported, and the op that ended it.
 type impasse struct {
 	seq record.Seq
 	op  record.Op

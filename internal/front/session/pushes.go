@@ -12,15 +12,15 @@ import (
 	"example.com/baton/internal/platform/loop"
 )
 
-// A request to a frozen node gets no error, so its client has no reason to fetch the map. The other nodes
-// tell it instead. Nothing is queued for a client: it remembers how much it has been told, and is told
-// the rest in one piece once its socket has room.
+// A request to a frozen node gets no error, so its client has no reason to fetch a new map. The other nodes push the
+// news instead. Nothing is queued for a client: its session remembers how much it has been told, and tells it the rest
+// in one piece once its socket has room.
 
 // following is what a session has asked to be told of the map.
 type following struct {
 	actives, failovers bool
-	version            uint64 // of the actives that it knows
-	failover           uint64 // the index of the last that it knows
+	version            uint64 // of the map, as last pushed to it
+	failover           uint64 // the map index of the last failover that it was told of
 	told               uint64 // the index of the map that those were last compared with
 }
 
@@ -28,11 +28,11 @@ type following struct {
 type audience struct {
 	task               *loop.Task
 	actives, failovers map[uint64]*session
-	failover           uint64 // the index of the last that they were woken for
+	failover           uint64 // the map index of the last failover that they were woken for
 }
 
-// announce wakes a worker's followers. Baton's own clients are few, and go first.
-// Stock clients may be thousands, so they take turns with the work of the failover itself.
+// announce wakes the worker's sessions that follow the map. Those that sent CLUSTER FOLLOW are few, and are woken at
+// once. Stock clients may be thousands, so they are woken a few at a time, between the work of the failover itself.
 func (srv *Server) announce(w *worker) {
 	a := &w.audience
 	for _, id := range slices.Sorted(maps.Keys(a.actives)) {
@@ -57,7 +57,8 @@ func (s *session) follow(f following) {
 	enlist(s.worker.audience.failovers, f.failovers)
 }
 
-// clusterFollow waits for the replies before it, since a push would pass them and so its own.
+// clusterFollow first waits for the replies before it. A push passes held replies, so it could otherwise arrive before
+// this command's own.
 func (s *session) clusterFollow([][]byte) bool {
 	if !s.settled() {
 		return false

@@ -64,11 +64,11 @@ type feed struct {
 	branch  record.BranchID
 	seq     record.Seq
 	next    record.Index
-	aligned bool // seq is known to be the last change before next
+	aligned bool // seq is known to be the last change before record next
 	// prefetched is the last record that the disk has been asked for, or 1 for a snapshot's start.
 	prefetched  record.Index
-	inMemory    bool // its last extent was
-	backfilling bool // its last extent was not, and had more after it, so a worker need not look
+	inMemory    bool // its last extent was in memory
+	backfilling bool // its last extent was on disk and more followed, so a worker need not try it
 
 	rollback     partition.Reason // still to be told
 	wantSnapshot bool

@@ -25,23 +25,25 @@ const (
 	errOvertaken = "UNKNOWN The command was not applied, but a later write on this connection may have been"
 )
 
-// A client sends refused commands again by itself, and picks the node and the moment by the error.
-// So a pipeline keeps its order on a partition only if the refused commands are the last of it, and
-// all get the same error. The first refusal is therefore kept and repeated, whatever the map does
-// meanwhile, until it has been sent and no input is left. A sweep is a command on each
-// partition that it covers, and its refusal is repeated by all.
+// How a pipeline keeps its order when commands are refused.
 //
-// MOVED is followed command by command, but go-redis answers TRYAGAIN and CLUSTERDOWN by sending a
-// whole pipeline again. So no write on any partition runs behind one of those. That is not enough, since
-// the rest of a pipeline may come at any time, and looks like a new one. But go-redis goes only by a pipeline's first
-// reply, and follows ASK command by command. So it gets an ASK that names this node. What it then sends
-// begins with ASKING, which never fails, and can be told the real error.
+// A client sends refused commands again by itself, and the error decides to which node and when. So a pipeline keeps
+// its order on a partition only if its refused commands are its last ones there, and all get the same error. The first
+// refusal is therefore kept and repeated, whatever the map does meanwhile, until it has been sent and no input is left.
+// A sweep counts as a command on each partition that it covers, and its refusal is repeated on every partition.
 //
-// A held reply can fail after later commands have run, so their fate is settled first. If none has
-// an effect they are all refused, even the reads that could be answered. If a later write is saved,
-// it proves the reads of its epoch right. Whatever else fails before a write that is or may be saved
-// gets errOvertaken, which no client sends again. So does a reply that would be TRYAGAIN or
-// CLUSTERDOWN, if a write has run behind it on another partition.
+// go-redis needs more. It follows MOVED command by command, but answers TRYAGAIN or CLUSTERDOWN by sending a whole
+// pipeline again, which would repeat any write that had run. So after one of those errors, writes are refused on every
+// partition. Even that leaves a gap: the rest of a pipeline may come much later, and look like a new one. But go-redis
+// decides by a pipeline's first reply alone, and follows ASK command by command. So it is given an ASK that names this
+// node. What it then sends begins with ASKING, which never fails, so the commands behind that can be given the real
+// error.
+//
+// A held reply can fail after later commands have run, so judgeHeld first learns what became of those. If none had an
+// effect, they are all refused, even reads that could be answered. If a later write was saved, that proves the earlier
+// reads of its epoch right. Any other command that fails ahead of a write which is or may be saved gets errOvertaken,
+// which no client sends again. The same goes for one that would get TRYAGAIN or CLUSTERDOWN, if a write has run behind
+// it on another partition.
 
 // refusals is what a session repeats to the commands that were sent before the client could have seen it.
 type refusals struct {
@@ -56,7 +58,8 @@ type refusals struct {
 
 // endBurst forgets the refusals once they have been sent. Call it when no input is left.
 func (s *session) endBurst(now host.Instant) {
-	// A client writes a long pipeline a buffer at a time, so input that ends with a buffer may well go on.
+	// A client writes a long pipeline a buffer at a time, so if the input stops at the end of a buffer, more may
+	// follow.
 	const bufferBytes = 4 << 10
 	if s.burstBytes%bufferBytes != 0 {
 		s.burstBytes = 0

@@ -24,8 +24,8 @@ type replies struct {
 	head, stamped int
 	wroteAt       host.Instant // when the socket last took something, or had nothing waiting
 	largeAt       host.Instant
-	// fewestCopies is the fewest that hold any of the writes that WAIT answers for, or 0 if one's
-	// outcome is unknown. They start afresh with the first write after a WAIT.
+	// fewestCopies is what WAIT answers from: the fewest copies that hold any of the connection's writes, or 0 if the
+	// outcome of one is unknown. The count starts afresh with the first write after a WAIT.
 	fewestCopies int
 	waited       bool
 }
@@ -45,7 +45,8 @@ type heldReply struct {
 	since      host.Instant
 	write      bool // the client meant to write, as opposed to a read that expired a key
 	watched    bool
-	// What judgeHeld found: it is to be refused whatever its gate says, or it must not be.
+	// What judgeHeld found. A refused reply is replaced by a refusal even if its gate opens. An overtaken one has a
+	// later write that may be saved, so it must not get an error that clients retry.
 	refused, overtaken bool
 	// free says that it has no gate. Only a track holds such replies, and gives each a tag and a status.
 	free, tagged bool

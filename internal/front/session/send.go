@@ -14,8 +14,9 @@ const (
 	pipelineTime = 250 * time.Microsecond
 )
 
-// corked reports whether the replies that are ready should wait, so that their pipeline's go in one write.
-// They wait for no later request. A client that shares its connection among callers always has one in flight.
+// corked reports whether the replies that are ready should wait for the held ones of the same pipeline, so that all go
+// in one write. They never wait for a request that came later, since a client that shares its connection among callers
+// always has one in flight.
 func (s *session) corked(now host.Instant) bool {
 	if !s.holding() || s.urgent || s.sendable()-s.sent >= smallBytes {
 		return false

@@ -1,6 +1,17 @@
-// Package session serves client connections. Each belongs to one worker, and has three parts.
-// The session reads requests and sends replies. Its executor runs one operation at a time, under
-// the partition's lock, and parks it if it has to wait. The executor's queue holds each reply until it may be given.
+// Package session serves client connections. Each belongs to one worker, and has three parts. The session reads
+// requests and sends replies. Its executor runs one operation at a time, and parks it if it has to wait. The executor's
+// queue holds each reply until its gate opens.
+//
+// A command passes through these files:
+//
+//	turn.go, session.go     the worker reads it
+//	dispatch.go, route.go   it is checked, and its partition's copy is found
+//	executor.go, job.go     it runs, or waits (operation.go), or moves to another thread (long.go)
+//	replies.go, send.go     its reply is held until it is safe to give, and is then sent
+//	refusals.go             or it is refused, in a way that keeps its pipeline in order
+//
+// A gateway's tagged requests are in link.go and track.go, consumers' streams in changes.go, reader.go and batch.go,
+// and SCAN, KEYS and FLUSHALL in sweep.go.
 package session
 
 import (
@@ -70,7 +81,7 @@ type Server struct {
 	guard       auth.Guard
 	idleTimeout atomic.Int64 // a Duration
 	accepted    atomic.Uint64
-	ousting     atomic.Int32 // strangers that have lost their seats, and still hold descriptors
+	ousting     atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
 	shut        atomic.Bool
 	tenures     atomic.Pointer[tenures]
 
@@ -190,8 +201,8 @@ func (srv *Server) Kill(c *command.Client) {
 	}
 }
 
-// SetShut says whether to end every stream and refuse every partition's commands, whatever the
-// copies say. It is for a node whose copies have stopped hearing of the time and of the map.
+// SetShut says whether to end every stream and refuse every partition's commands, whatever the copies say. It is for a
+// node whose control loop hangs, so that its copies get no ticks and no new maps.
 func (srv *Server) SetShut(shut bool) {
 	if srv.shut.Swap(shut) || !shut {
 		return

@@ -18,8 +18,8 @@ import (
 const (
 	// smallBytes is the buffer memory that any connection may hold. More comes from the allowance (memory.go).
 	smallBytes = 32 << 10
-	// maxUnsentBytes is how far commands run ahead of a client that is not reading its replies.
-	// Many read only after sending a whole pipeline, so maxAheadBytes more are taken and kept.
+	// maxUnsentBytes is how far commands run ahead of a client that is not reading its replies. Many clients read only
+	// after sending a whole pipeline, so up to maxAheadBytes of further input is read and kept.
 	maxUnsentBytes, maxAheadBytes = 8 << 20, 128 << 20
 	maxHeldReplies                = 4096
 	// turnCommands is how many commands a connection runs before the others get a turn.
@@ -43,7 +43,7 @@ type session struct {
 	stranger     bool         // it has never had rights
 	strangeBytes int          // of requests since it last had rights
 	backlogSince host.Instant // since when there has always been input waiting, or 0
-	graceEnds    host.Instant // for its stream requests, or 0 while it waits for the client
+	graceEnds    host.Instant // see renewGrace; 0 while no request is waiting
 	inLine       bool         // for its worker's turn
 	// What listen and work last found: it tried to read, something came, and no whole request is left.
 	listened, heard, drained bool

@@ -1,13 +1,13 @@
 package session
 
-// What a node spends on its consumers.
+// How much of a node's time its consumers get.
 //
-// Their batches are booked with the scheduler, whether a worker builds them or another thread. Up to the
-// share of streams they go first: a READ goes to the front of its worker's line, so in an overload consumers
-// keep up and writes slow down. Beyond it each consumer waits until the share has paid for its last batch, so they
-// take turns and fall behind together. No write ever waits for a consumer.
+// The time that their batches take is booked with the scheduler, whether a worker builds them or another thread. While
+// streams are within their share they go first: a READ goes to the front of its worker's line. So in an overload
+// consumers keep up, and writes slow down. Beyond the share, each consumer must wait after a batch for as long as the
+// scheduler says, so they take turns and fall behind together. No write ever waits for a consumer to read.
 //
-// A consumer that is far behind has a smaller share, which grows while clients do not feel it.
+// A consumer that is far behind is in a class with a smaller share, which grows as long as clients' latency allows.
 
 import (
 	"time"
@@ -25,11 +25,11 @@ const (
 	farBehind = 5 * time.Second
 )
 
-// share is a reader's standing with the scheduler.
+// share is what the scheduler has been told of one reader.
 type share struct {
 	backfills bool          // its last batch was far behind
-	due       host.Instant  // when its last batch will have been paid for
-	took      time.Duration // the worker, for that batch
+	due       host.Instant  // when the scheduler allows its next batch
+	took      time.Duration // the worker's time for its last batch
 }
 
 func (s *share) class() scheduler.Class {
@@ -51,7 +51,7 @@ func (s *session) bookBatch(began host.Instant) {
 	r.took, r.due = r.took+s.host.Now().Sub(began), s.Scheduler.Book(scheduler.Stream, began, 0)
 }
 
-// step lets a batch's thread rest or give way.
+// step tells the scheduler how much the batch's thread has read, and lets it pause the thread.
 func (b *batch) step() {
 	if b.thread != nil {
 		b.thread.Step(b.read - b.booked)

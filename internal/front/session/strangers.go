@@ -28,7 +28,7 @@ func (st *strangers) first() uint64 {
 	return st.oldest
 }
 
-// seat lists a new session, if there is room or a stranger to turn out.
+// seat adds a new session to the server, if there is room or a stranger can be closed to make some.
 func (srv *Server) seat(s *session) (room bool) {
 	var ousted *session
 	srv.mu.Lock()

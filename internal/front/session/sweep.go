@@ -13,14 +13,16 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// A client covers the cluster by sending SCAN, KEYS or FLUSHALL to each node that its map calls an active.
-// That map may be old, and the nodes are asked at different times. If each node covered only its present
-// partitions, one that moved would be missed by both its old active and its new one, with no error.
+// A sweep is a command over all of a node's partitions, such as SCAN, KEYS or FLUSHALL.
 //
-// So those sweeps also cover the partitions that the node has lately given up, by forwarding each step to
-// the present active. Whichever map the client has, the node that it names for a partition then covers it.
-// The client's map may also be newer than the node's. So a sweep waits for a replica that has lost
-// sight of its active, and covers it if it becomes active.
+// A client covers the cluster by sending it to each node that its map calls an active. That map may be old, and the
+// nodes are asked at different times. If each node covered only its present partitions, one that moved could be missed
+// by both its old active and its new one, with no error.
+//
+// So those sweeps also cover the partitions that the node has lately given up, by forwarding each step to the present
+// active. Whichever map the client has, the node that it names for a partition then covers it. The client's map may
+// also be newer than the node's. So where this node has a replica that has lost its active, a sweep waits, and covers
+// the partition if that replica becomes the active.
 
 const (
 	// quickSweepSteps is how many steps the worker takes itself: enough for a usual page of SCAN.
@@ -34,7 +36,7 @@ type sweep struct {
 	x       *executor
 	write   bool
 	tenures *tenures
-	since   host.Instant // it covers the tenures that ended after this
+	since   host.Instant // it also covers the partitions that the node gave up after this
 	only    bool         // it covers one partition, wherever that is
 
 	at        record.PartitionID // of the next step, if there is more

@@ -8,7 +8,7 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// tenures is a map, and when this node last stopped being each partition's active. It never changes.
+// tenures is a map, together with when this node last stopped being each partition's active. It never changes.
 type tenures struct {
 	*partmap.Map
 	self  partmap.NodeID

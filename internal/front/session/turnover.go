@@ -7,9 +7,9 @@ const turnoverGroup = 4
 
 // turnover makes connections come and go a few at a time.
 //
-// Attaching a connection, and above all closing one, costs the kernel as much as a dozen commands.
-// Done as they came, those of a crowd would keep the worker from its other clients and its links for
-// hundreds of milliseconds. An idle worker's rounds are short, so there the crowd loses nothing.
+// Attaching a connection, and above all closing one, costs the kernel as much as a dozen commands. If a crowd's were
+// all done as they came, the worker would neglect its other clients and its links for hundreds of milliseconds. An idle
+// worker's rounds are short, so there the limit costs nothing.
 type turnover struct {
 	task    *loop.Task
 	waiting []func() // at most two for each listed connection
