@@ -8,8 +8,8 @@ import (
 // keptBytes is the largest buffer that NextBytes leaves a file.
 const keptBytes = 1 << 20
 
-// NextBytes returns the size of the next block without reading it, or 0 if Next will fail.
-// It ends the life of the last block, and lets go of a large one.
+// NextBytes returns the size of the next block without reading it, or 0 if Next will fail. The last block that Next
+// returned is not valid afterwards, since a large buffer is freed.
 func (f *File) NextBytes() int {
 	if cap(f.buf) > keptBytes {
 		f.buf = nil

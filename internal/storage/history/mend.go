@@ -43,8 +43,9 @@ func (s *Shelf) CheckIndex(disk host.Disk, segment Segment) error {
 	return blockfile.ReadError(segment.Name(), err)
 }
 
-// RewriteIndex replaces a segment's file by one with the label and list of pieces that it should have. Whatever
-// follows those stays at its offset, so the pieces that are whole can be read throughout. Call it where segments are removed.
+// RewriteIndex replaces a segment's file by one with the label and list of pieces that it should have. Whatever follows
+// those stays at its offset, so the pieces that are whole can be read throughout. Call it on the thread that removes
+// segments.
 func (s *Shelf) RewriteIndex(segment Segment) error {
 	list, shelved := s.index(segment.Number)
 	if !shelved {

@@ -35,7 +35,7 @@ type pieceHeader struct {
 	Checksum   uint32
 }
 
-// Piece locates consecutive records of one branch of one partition.
+// Piece is where one partition's consecutive records lie in a segment. They are of one branch.
 type Piece struct {
 	pieceHeader
 	Segment uint64

@@ -76,8 +76,8 @@ func OpenShelf(disk host.Disk, owner blockfile.Owner) (*Shelf, Inventory, error)
 	return s, inv, nil
 }
 
-// Write makes a durable segment of drafts. Add it once its pieces' copies know them,
-// so that it cannot be trimmed behind their backs.
+// Write makes a durable segment of drafts. Add it only once the copies have been given its pieces, or it could be
+// trimmed without their knowing.
 func (s *Shelf) Write(drafts []Draft) (Segment, []Piece, error) {
 	return s.WritePaced(drafts, func(int) {})
 }

@@ -24,7 +24,7 @@ const SnapshotBlockBytes = 64 << 10
 
 // Base is all that a snapshot says besides the keys. A copy with no snapshot has the zero Base.
 type Base struct {
-	// Generation disowns the pieces and journal entries of whatever copy this one replaced.
+	// Generation rises whenever the copy is replaced. Pieces and journal entries of an earlier generation are ignored.
 	Generation uint32
 	record.Point
 	TimeMs    int64

@@ -10,21 +10,21 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// The journal is one file of fixed size: two anchors, then a ring of batches.
-// Each of these starts on a block. Numbers are little-endian.
+// The journal is one file of fixed size: two anchors, then a ring of batches. An anchor says where the ring's live part
+// starts. Each anchor and batch starts on a block. Numbers are little-endian.
 //
 //	anchor:   | "batonjnl" | version: 4 | checksum: 4 | salt: 8 | ring size: 8 | start: 8 | cluster: 8 | node: 8 |
 //	batch:    | salt: 8 | position: 8 | length: 4 | checksum: 4 | seed: 4 | contents of the last batch | item… | zeros |
 //	contents: | seed: 4 | length: 4 | count: 4 | then for each item | partition: 2 | size: 4 |
 //	item:     | checksum: 4 | frame.Entry |
 //
-// A position counts bytes since the file was made, so a batch from an earlier lap never passes for a
-// new one, and the secret salt keeps users' values from doing so. Anchors are written in turn, and the
+// A position counts bytes since the file was made, so a batch from an earlier lap is never taken for a new one. The
+// salt is secret, so a user's value cannot be made to look like a batch. The two anchors are written in turn, and the
 // one with the later start counts.
 //
-// A batch's checksum covers what comes before its items. Each item has its own, which starts from the
-// batch's seed, so that it is valid in no other batch. The next batch lists the items again. So
-// whatever happens to one batch, the next says which partitions it cost.
+// A batch's checksum covers what comes before its items. Each item has its own, which starts from the batch's seed, so
+// that it is valid in no other batch. The next batch lists the items again. So if one batch is damaged, the next says
+// which partitions have lost records.
 const (
 	magic             = "batonjnl"
 	ringOffset        = 2 * host.BlockBytes

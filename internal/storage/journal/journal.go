@@ -1,9 +1,8 @@
 // Package journal is a node's one write-ahead log, shared by all its partitions.
 //
-// Workers publish frames to its queue. All that are waiting are written and synced as one batch, and
-// whatever arrives meanwhile is the next. The journal touches no partition: it only marks each frame
-// as being on this disk. Nothing is visible to anybody because of that. The partition decides, once
-// every member has synced.
+// Workers publish frames to its queue. All that are waiting are written and synced as one batch, and whatever arrives
+// meanwhile is the next. The journal touches no partition: it only marks each frame as being on this disk. That alone
+// makes nothing visible. The partition decides, once every member has synced.
 //
 // The file is a ring of fixed size, because overwriting costs half as much as
 // growing and cannot fail for lack of space. Checkpoints copy records to the history
@@ -37,7 +36,7 @@ type Journal struct {
 	lanes  map[*loop.Loop]*frame.Lane
 
 	probed, closed atomic.Bool
-	unwitnessed    atomic.Bool // the last batch has entries
+	unwitnessed    atomic.Bool // the last batch has entries, and no later one shows that it was whole; see Witness
 
 	start, end atomic.Int64 // the ring's live part
 	synced     atomic.Int64 // bytes of frames since the process started
@@ -50,7 +49,7 @@ type Journal struct {
 	// These belong to whoever has the turn.
 	waiting  []frame.Delivery
 	gathered bool // the batch has been built, and is not yet synced
-	batched  int  // how many of them the batch holds
+	batched  int  // how many of the waiting frames the batch holds
 	batch    batch
 	seed     uint32
 }
@@ -75,8 +74,8 @@ func (j *Journal) Probe() {
 	j.wake.Notify()
 }
 
-// Witness follows the last entries by an empty batch, so that damage to them cannot pass for a torn write.
-// Call it when the journal has gone quiet.
+// Witness writes an empty batch after the last entries. Without a later batch, damage to them would look like a write
+// that a crash tore. Call it when the journal has gone quiet.
 func (j *Journal) Witness() {
 	if j.unwitnessed.Load() {
 		j.Probe()
@@ -87,7 +86,7 @@ func (j *Journal) Witness() {
 func (j *Journal) gather() bool {
 	if !j.gathered {
 		j.waiting = j.route[0].Take(j.waiting)
-		// An empty batch is not worth waiting for room.
+		// A probe alone gets an empty batch, unless the ring is over half full.
 		if probed := j.probed.Swap(false); len(j.waiting) == 0 && (!probed || j.Used() > j.Size()/2) {
 			return false
 		}

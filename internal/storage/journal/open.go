@@ -100,7 +100,7 @@ func (r *reader) replay(owner blockfile.Owner) (slot int, err error) {
 	if r.anchor, slot, both, err = readAnchors(r.file); err != nil {
 		return 0, err
 	}
-	r.Flawed = !both && r.stamp != blockfile.Format1 // which starts with one
+	r.Flawed = !both && r.stamp != blockfile.Format1 // a journal of format 1 starts with only one anchor
 	if r.stamp != blockfile.Format1 && r.owner != owner {
 		return 0, fmt.Errorf("%w: it belongs to %v, not to %v", blockfile.ErrCorrupt, r.owner, owner)
 	}

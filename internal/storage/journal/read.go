@@ -107,9 +107,9 @@ func (r *reader) claimed(p Position) ([]byte, error) {
 
 // step reads one batch, and reports false at the end of the journal.
 //
-// It has to tell a torn tail from damage. A batch is written only once the one before it is synced,
-// so any later batch proves that a bad one was whole. The very last batch has no such witness,
-// which is why a journal that goes quiet writes an empty one.
+// It has to tell a write that a crash tore from damage. A batch is written only once the one before it is synced, so if
+// a bad batch has any later one, it was once whole. The very last batch has no such proof, which is why a journal that
+// goes quiet writes an empty one.
 func (r *reader) step() (more bool, err error) {
 	b, err := r.claimed(r.next)
 	if err != nil {
@@ -164,7 +164,7 @@ func (r *reader) findLater(length int) (Position, error) {
 		if at == p || r.stamp == blockfile.Format1 {
 			return at, nil
 		}
-		// It is of a later lap, unless a flipped bit says so.
+		// It claims to be of a later lap. Believe that only if its header's checksum holds.
 		b, err := r.read(p, size)
 		if _, _, _, whole := parseHeader(b); whole || err != nil {
 			return at, err
@@ -173,7 +173,7 @@ func (r *reader) findLater(length int) (Position, error) {
 	return 0, nil
 }
 
-// mend keeps what is whole of a damaged batch, by the contents that the later one lists.
+// mend keeps the items of a damaged batch that are still whole, going by the list of them in the next batch.
 func (r *reader) mend(later Position) error {
 	b, err := r.claimed(later)
 	if err != nil {

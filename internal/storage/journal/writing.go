@@ -19,15 +19,18 @@ const (
 
 // writing decides who writes the next batch. One is on its way to the disk at a time.
 //
-// Handing a batch to a thread and back costs two wake-ups, and on a busy node each waits for a core. So
-// a worker that ends a round starts the write itself, without waiting for it, and whichever worker first
-// sees its end settles the frames. The journal's own thread does what they cannot: batches that are
-// large, or pass the ring's end, or come from no worker, and all of them where the kernel has no such writes.
+// Handing a batch to a thread and back costs two wake-ups, and on a busy node each waits for a core. So a worker that
+// ends a round starts the write itself, without waiting for it, and whichever worker first sees it end settles the
+// frames.
+//
+// The journal's own thread writes the batches that workers cannot: those that are large, or pass the ring's end, or
+// come from no worker. Where the kernel has no asynchronous writes, it writes them all.
 type writing struct {
-	// Whoever sets turn may build, start or finish a batch. One who finds it set leaves again, which the holder heeds.
+	// Whoever sets turn may build, start or finish a batch. One who finds it taken sets again and leaves, and the
+	// holder then looks once more.
 	turn, again atomic.Bool
 	flying      atomic.Bool  // a worker's write has begun, and is not finished
-	threadOwes  atomic.Int32 // batches, before workers try again
+	threadOwes  atomic.Int32 // how many batches the thread must write before workers try again
 	inRound     atomic.Int32 // workers that will look for work before they rest
 	failure     atomic.Pointer[error]
 
@@ -143,7 +146,7 @@ func (j *Journal) startNext(own host.Poller) {
 			j.again.Store(true)
 		} else {
 			j.again.Store(false)
-			j.first.Post() // or under load the thread would never give the work back
+			j.first.Post() // wake a worker to write the next, or under load the thread would keep the job for good
 		}
 	}
 }

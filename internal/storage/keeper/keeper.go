@@ -1,5 +1,5 @@
-// Package keeper looks after a node's folder. It loads the copies at boot, and then keeps the
-// journal, the memory tails, the time that a restart takes and the history all bounded:
+// Package keeper looks after a node's folder. It loads the copies at boot. From then on it bounds the journal, the
+// records that logs keep in memory, the time that a restart takes, and the history:
 //
 //   - A checkpoint writes every copy's new records to one segment, and frees their room in the
 //     journal and in memory.
@@ -107,9 +107,8 @@ func (k *Keeper) Stop() {
 	k.upkeep.Notify()
 }
 
-// Full says whether the disk or the history has no room for more data. The disk counts as
-// full while there is still room to empty the journal and for the snapshots that a trim needs,
-// so that deletes can go on.
+// Full says whether the disk or the history has no room for more data. The disk counts as full early, while it still
+// has room for a checkpoint of the whole journal and for the snapshots that a trim needs. So deletes can go on.
 func (k *Keeper) Full() partition.Limit {
 	switch {
 	case k.outOfSpace.Load() || k.free.Load() < k.Journal.Size()+k.unsnapshotted.Load():
@@ -212,7 +211,7 @@ func (k *Keeper) writeSegment(drafts []history.Draft) (segment history.Segment, 
 	return segment, pieces, err
 }
 
-// Remove removes the files of a copy that the entry has no part for, if that still holds when its turn comes.
+// Remove has the upkeep thread remove a copy that entry e gives no part, unless the copy has a newer entry by then.
 func (k *Keeper) Remove(c *partition.Copy, e *partmap.Entry) {
 	k.mu.Lock()
 	listed := false

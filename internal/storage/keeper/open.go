@@ -46,7 +46,7 @@ func Open(cfg Config) (*Keeper, error) {
 	if err := k.load(&inventory, &found, lostJournal); err != nil {
 		return nil, err
 	}
-	// The salvaged snapshots must be durable before the evidence of the damage goes.
+	// The snapshots that mark copies as damaged must be durable before the damaged segments are removed.
 	if err := k.disk.Sync(); err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func Open(cfg Config) (*Keeper, error) {
 			}
 		}
 	}
-	// Evidence that came back after a power cut would condemn the copies again.
+	// The removal must be durable too, or after a power cut the segments would mark the copies as damaged again.
 	if err := k.disk.Sync(); err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func Open(cfg Config) (*Keeper, error) {
 		}
 	}
 	cfg.Env.Journal = k.Journal
-	if len(found.Damaged) > 0 { // likewise
+	if len(found.Damaged) > 0 { // a checkpoint releases the journal's damaged part, for the same reason
 		if err := k.checkpoint(); err != nil && !errors.Is(err, syscall.ENOSPC) {
 			return nil, err
 		}

@@ -10,8 +10,8 @@ import (
 	"example.com/baton/internal/storage/history"
 )
 
-// replayBytes is how much log any node may have to replay at boot. One with more data than
-// that may have as much log as data, which makes snapshots cost about half a write for each write.
+// replayBytes is how much log a node may have to replay at boot. One with more data than that may have as much log as
+// it has data. Snapshots then write about half a byte for each byte logged.
 const replayBytes = 1 << 30
 
 // Snapshot writes a copy's snapshot while it goes on working.

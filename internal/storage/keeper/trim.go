@@ -52,15 +52,15 @@ func (c Cause) String() string { return [...]string{"none", "default-budget", "b
 type trimming struct {
 	fullHistory int64       // the most history while the disk is full, or 0; the upkeep thread's
 	unread      atomic.Bool // hold-history is keeping what would have been trimmed
-	filling     atomic.Bool // a fill is
+	filling     atomic.Bool // a fill is keeping what would have been trimmed
 	backlog     atomic.Pointer[Backlog]
 }
 
 // limits is the size of history at which each cause sets in.
 type limits struct{ budget, disk int64 }
 
-// limits works them out. A node keeps at least half as much history as data, since each turn of the
-// history rewrites every snapshot.
+// limits works them out. The budget is at least half the size of the data, since trimming a whole history's worth
+// rewrites every snapshot, and that must not happen too often.
 func (k *Keeper) limits(dataBytes int64) limits {
 	l := limits{budget: max(k.HistoryBudget, dataBytes/2)}
 	// Trimming starts one journal's size before the disk counts as full, so that it has time to make room.
@@ -105,8 +105,8 @@ func (k *Keeper) overruled(cause Cause, bytes int64, l limits) (holds partition.
 
 // trim removes the oldest segments for as long as there is a cause that outranks the holds on them.
 //
-// A copy that cannot take a snapshot pins its segments, for as long as its partition is down. They are passed
-// over, and count as gone unless the disk is full: otherwise the other copies would pay with their newer history.
+// A copy whose partition is down may be unable to take a snapshot, and so pins its segments. Those are skipped. Unless
+// the disk is full they do not count towards the size, or the other copies would lose newer history in their place.
 func (k *Keeper) trim(dataBytes int64) {
 	full := k.Full() == partition.DiskLimit
 	var pinned int64

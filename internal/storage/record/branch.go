@@ -32,7 +32,7 @@ type Branch struct {
 	ID    BranchID
 	Index Index // of the branch record
 	Seq   Seq   // of the last change before it
-	// Lossy marks a restore or a forced recovery: saved changes may have left history here.
+	// Lossy marks the first branch after a restore or a forced recovery, where saved changes may have been lost.
 	Lossy bool
 	// SkewMs is how far the times in the branch's records are ahead of the time of day.
 	SkewMs int64 `cbor:",omitempty"`

@@ -20,8 +20,8 @@ type Consumer struct {
 	// Branch and Seq are the position. Branch is zero until one is stored.
 	Branch BranchID
 	Seq    Seq
-	// Claimed is the branch in which the owner claimed. The consumer has dealt with any loss of
-	// saved changes up to the start of branch Heeded, which is zero until it commits what was delivered.
+	// Claimed is the branch in which the owner claimed the name. Heeded says that the sink has dealt with any loss of
+	// saved changes up to the start of that branch. It is zero until the first commit of delivered changes.
 	Claimed, Heeded BranchID
 	// Reset says that the sink was told to drop the partition, and has not committed since. It then
 	// has no position, and Seq is the lowest that can follow the snapshot.

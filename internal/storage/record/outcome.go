@@ -19,7 +19,7 @@ const (
 	Expired                 // the id was dropped
 )
 
-// Window is how far a write's number may be above its floor, and no further.
+// Window bounds a write's number, which must be less than its floor plus this.
 const Window = 4096
 
 // Outcome is a change to a partition's table of request ids. It ends the record of the write that it
