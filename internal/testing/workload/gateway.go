@@ -41,6 +41,13 @@ func (c *client) runThroughGateway() {
 				w.sleep(w.config.Pause / 2)
 			}
 			conn.receive(true)
+		case luck < 11: // it mixes reads and writes on a hot tag, which makes the gateway number some reads
+			var batch []request
+			for range w.config.Pipeline {
+				batch = append(batch, c.request(g), pick(w, w.readAll(g)), pick(w, w.readAll(g)))
+			}
+			conn.send(batch...)
+			conn.receive(false)
 		default:
 			conn.send(c.mixedBatch(g)...)
 			conn.receive(false)
