@@ -26,6 +26,7 @@ Three things needed more.
 | Answers after twice the timeout, which is past go-redis's own | 18 of 2,000 | A command's time began when it started, though it might have waited a whole timeout for the map or for a read. |
 | A healthy partition silent for 3 s on one link | 1 of 1,500 | A deposed active held the reply to a write, was refilled, and became active again. It no longer knew that write's branch, and waited with the patience of an active that serves. A link's later requests stood behind it. |
 | A restart of 140 ms that cost 2.3 s | 1 of 2,500 | A restarted node's first report reached the new leader just before it became the controller, and the next came a second later. It now repeats quickly until the map has it. |
+| A controller that could send but not hear took 3 s to fail over | 1 of 2,400 | It took the others for down, and its successor committed that. Nodes that have just returned accuse nobody for 2 s. Now a majority may, and the same seed takes 0.96 s. |
 
 No seed showed a write applied twice.
 

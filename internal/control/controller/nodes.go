@@ -72,8 +72,16 @@ func (d *draft) judgeNodes() {
 }
 
 func (d *draft) eachAccusation(visit func(accuser, accused *nodeState, from, to partmap.NodeID)) {
+	returned := 0
 	for _, n := range d.m.Nodes {
-		if r := d.reportOf(n.ID); r != nil && len(r.Unreachable) > 0 && !d.justReturned(n.ID) {
+		if d.justReturned(n.ID) {
+			returned++
+		}
+	}
+	// Most of the nodes cannot have been cut off. It was the last controller that heard nobody, and took them for down.
+	wronged := 2*returned > len(d.m.Nodes)
+	for _, n := range d.m.Nodes {
+		if r := d.reportOf(n.ID); r != nil && len(r.Unreachable) > 0 && (wronged || !d.justReturned(n.ID)) {
 			for _, m := range r.Unreachable {
 				if d.m.Live(m) {
 					visit(d.state(n.ID), d.state(m.Node), n.ID, m.Node)
