@@ -19,7 +19,7 @@ const (
 	readAheadBytes, maxAheadBytes = 16 << 10, 128 << 20
 	// keptInputBytes is the buffer that a busy socket keeps for good, and is not charged for.
 	keptInputBytes = 256 << 10
-	// corkTime is the longest that a reply waits for those of the commands that came with it, so that they share a write.
+	// A reply waits for those of the commands that came with it, so that they share a write, unless none comes for corkTime.
 	corkTime = 10 * time.Millisecond
 	// stallTime is how long a client may leave a reply unread, or a large request unfinished.
 	stallTime = time.Minute

@@ -113,7 +113,7 @@ func (c *client) answer(r *request, reply []byte) {
 		c.out.Buf = host.AppendLong(c.out.Buf, reply)
 		c.release()
 	}
-	if c.stalled && c.hasRoom() {
+	if c.corkedAt = 0; c.stalled && c.hasRoom() {
 		c.task.Post()
 	}
 	c.touch()
