@@ -15,9 +15,9 @@ type login struct{ user, password string }
 // account is one login's view of the cluster, on one worker. Its links are logged in as
 // that user, so the nodes check each command's rights, and no login ever changes on a link.
 //
-// Every link follows the map, so the first node to hear of a failover is the one that tells
-// it. A link's push lists what has changed since the link's last version, and the account has
-// taken that version or a later one. So a push that is news brings the whole map up to date.
+// Every link follows the map, so the account learns of a failover from whichever node hears first. A link's push lists
+// what has changed since that link's last version, which the account has already applied. So any push with a newer
+// version than the account's brings its whole map up to date.
 type account struct {
 	*worker
 	login
@@ -49,7 +49,8 @@ func (a *account) join() {
 
 func (a *account) leave() { a.clients-- }
 
-// idle reports that no link is worth dialling. Writes that were given up on can wait for the next client, which will queue behind them.
+// idle reports that the account has no clients, so its links need no dialling. Writes that were given up on stay
+// queued, and the next client's requests go behind them.
 func (a *account) idle() bool { return a.clients == 0 }
 
 func (a *account) linkTo(addr string) *link {
@@ -84,8 +85,9 @@ func (a *account) waitingFor(l *link) (queues []*queue) {
 	return queues
 }
 
-// lostFollower lets the version go back if no node that is left has reached it. Otherwise a
-// cluster that has been restored or made anew, and so counts from 1 again, would never be believed.
+// lostFollower is called when a link that followed the map has failed. If no other link has reached the account's
+// version, it starts again from version 0. Otherwise a cluster that has been restored or made anew, and so counts from
+// 1 again, would never be believed.
 func (a *account) lostFollower() {
 	if slices.ContainsFunc(a.links, func(l *link) bool { return l.version >= a.version }) {
 		return
@@ -126,7 +128,8 @@ func (a *account) learn(from *link, reply []byte) error {
 			} else if q.link != from || node.addr != from.addr {
 				continue
 			}
-			// It has moved, or its active now knows what it is, which is the likeliest end of a refusal.
+			// The partition has moved, or its active has just learned of its role. Either may end a refusal, so try
+			// again now.
 			if q.resumeAt, q.pause = 0, 0; q.unsent != nil {
 				ready = append(ready, q)
 			}

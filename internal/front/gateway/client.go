@@ -47,10 +47,11 @@ type client struct {
 	call     command.Call
 
 	touched bool
-	// stalled says that a whole command may be left in the input, and backlogSince since when that has been so.
+	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
 	stalled      bool
 	backlogSince host.Instant
-	// busy says that another thread is working for the next command, and compiled that it has.
+	// busy says that another thread is working for the client. compiled says that it has compiled the next command's
+	// script.
 	busy, compiled bool
 	compileErr     error
 
@@ -59,7 +60,8 @@ type client struct {
 	stranger                   *list.Element
 	strangeBytes               int
 
-	// closingSince is when it was last allowed to start a command, or 0. It lingers if it has sent more since.
+	// closingSince is when the client stopped being allowed to start commands, or 0. lingers says that it has sent more
+	// since.
 	closingSince host.Instant
 	lingers      bool
 	gone, closed bool

@@ -6,8 +6,8 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
-// holdup is the last time that a client's next command could not start. It counts against the timeout of that
-// command, and of those that it held up. Otherwise their client would give up first, and send them again.
+// holdup is the latest period in which a client's next command could not start. That time counts against the timeout of
+// that command, and of those behind it. Otherwise the client would give up before the gateway, and send them again.
 type holdup struct {
 	began, ended host.Instant
 	open         bool

@@ -14,7 +14,7 @@ import (
 
 const (
 	dialTime = time.Second
-	// A link that fails is dialled again after a pause, which doubles. A node with no partitions is in less of a hurry.
+	// A link that fails is dialled again after a pause, which doubles. It grows longer for a node with no partitions.
 	firstRedial, longestRedial, longestIdleRedial = 5 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
 	// A link that owes answers is pinged after pingTime of silence, and closed after silentTime more. That mends
 	// a connection that has died by itself. A node's failure needs no timing here, since the map tells of it.
@@ -45,7 +45,7 @@ type link struct {
 	touched bool
 	// up says that the node has taken the login, and has answered the request for its map.
 	up, greeted bool
-	congested   bool // a queue has found out full
+	congested   bool // a queue had to stop sending, because out was full
 	flying      int
 
 	// version is the last of the map that the node has told of, or 0 while it is not being followed.

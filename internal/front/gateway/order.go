@@ -2,14 +2,16 @@ package gateway
 
 import "example.com/baton/internal/front/once"
 
-// A read may have to be sent again, and would then see any later write that had gone ahead. So a write
-// waits until its client's reads of that partition are answered, and the client's later commands wait with it.
+// How reads and writes of one client stay in order on a partition.
 //
-// A node answers a partition's requests in order, so a read behind a write waits for that write's sync. A client that
-// mixes reads and writes on a hot key would thus get one write for each sync, whatever else it sent. So once a client has been held up on a
-// partition, its reads behind its own writes there are numbered as writes are. The node logs their replies, a
-// second sending gets the first reply, and nothing need wait for them. But like a write, such a read must not go
-// ahead of one that has no number, which could be sent again and see a later state.
+// A read may have to be sent again, and would then see any later write that had gone ahead. So a write waits until its
+// client's reads of that partition are answered, and the client's later commands wait with it.
+//
+// That is slow on a hot key. A node answers a partition's requests in order, so a read behind a write waits for that
+// write's sync, and the next write waits for the read: one write for each sync. So once a client has been held up on a
+// partition, the reads that follow its own writes there are numbered, as writes are. The node logs their replies, so a
+// second sending gets the first reply, and nothing need wait for them. A read is numbered only if none without a number
+// is ahead of it, since that one could be sent again and see a later state.
 
 // maxNumberedReplyBytes keeps a client whose replies are large from having them logged.
 const maxNumberedReplyBytes = 4 << 10
@@ -61,7 +63,7 @@ func (c *client) lastRead(q *queue) (last *request) {
 	return last
 }
 
-// mindHotSpot is shown each request before it is queued, and may number a read.
+// mindHotSpot is called for each request before it is queued, and numbers a read as described above.
 func (c *client) mindHotSpot(r *request, q *queue) {
 	switch {
 	case q != c.hot.queue:

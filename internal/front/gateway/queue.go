@@ -12,16 +12,16 @@ import (
 // When a node fails, nobody can tell which of the requests sent to it have run. A queue sends them
 // all again, and these rules make that safe. docs/once.md has the node's side.
 //
-// A write gets a number when it is first sent, under an id that the partition gave out. The partition
-// runs each number once and in order, and keeps the reply. So a write is never renumbered, not even when
-// its id is gone, and no refusal is passed on to its client: an earlier sending may have run. A write that
-// nobody waits for any more stays in the queue with no commands. That uses its number up, so the
-// original cannot land after later commands.
+// A write gets a number when it is first sent, under an id that the partition gave out. The partition runs each number
+// once and in order, and keeps the reply. An earlier sending may always have run. So a write never gets a second
+// number, not even when its id is gone, and a refusal is never passed on to its client. A write that nobody waits for
+// any more stays in the queue, with its commands removed. That uses its number up, so the original cannot land after
+// later commands.
 //
-// Reads have no numbers, and owe their order to the queue. It holds reads and writes together, and takes
-// only the answer to its head. If that is a refusal, or will not come, everything is sent again under
-// new tags, and answers to the old ones are ignored. So no read passes a write before it. Nor does one see a
-// write that came after it, since a client starts no write while it has a read in the queue (see order.go).
+// Reads have no numbers, so the queue keeps them in order. It holds reads and writes together, and accepts only the
+// answer to its head. If that is a refusal, or will not come, everything is sent again under new tags, and answers to
+// the old ones are ignored. So no read passes an earlier write. Nor does one see a later write, since a client starts
+// no write while it has a read in the queue (see order.go).
 
 const (
 	// maxFlyingBytes, with once.Window, bounds what is sent and unanswered. So a busy partition cannot fill
@@ -31,9 +31,10 @@ const (
 	firstPause, longestPause = time.Millisecond, 64 * time.Millisecond
 	// idleIDTime is half the time after which a partition drops an idle id.
 	idleIDTime = 5 * time.Minute
-	// The partition keeps a reply until the floor passes it. One over keptReplyBytes is left there for floorTime at most.
+	// A partition keeps a reply until a later write raises the floor past it. If the reply is over keptReplyBytes and
+	// no write comes within floorTime, the queue sends an empty one.
 	keptReplyBytes, floorTime = 1 << 10, 100 * time.Millisecond
-	// A tag is a serial number above the partition's.
+	// A tag has the partition's number in its low bits, and a serial number above them.
 	partitionBits = 14
 )
 
@@ -244,8 +245,8 @@ func (q *queue) loseID() {
 	}
 }
 
-// withdraw takes a request out, and reports whether it is a write that may have run or may yet.
-// What was behind it goes on once the caller has withdrawn all that it means to.
+// withdraw takes a request out, and reports whether it is a write that may have run or may yet. The requests behind it
+// are sent only later, by the queue's task, so that the caller can first withdraw more.
 func (q *queue) withdraw(r *request) (inDoubt bool) {
 	if r.number == 0 {
 		q.remove(r)

@@ -25,7 +25,8 @@ type request struct {
 	verb  once.Verb
 	proto uint8
 	done  bool
-	// oneValue says that a read's reply would fit in a record, and onlyReads that it has therefore been made a once.Write.
+	// oneValue says that it is a read whose reply is small enough to log. onlyReads says that it has therefore been
+	// numbered, and is sent as a once.Write (order.go).
 	oneValue, onlyReads bool
 	// endsBatch says that its client had sent nothing more when it was read.
 	endsBatch bool

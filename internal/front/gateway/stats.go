@@ -13,7 +13,8 @@ type counts struct {
 	resent, unknown, unavailable, linksLost, shed atomic.Uint64
 }
 
-// latencies spares a histogram's atomic additions. Commands that share their first round and their last take the same time.
+// latencies counts equal durations in a row before it adds them to the histogram, which saves atomic additions.
+// Commands that start in one round and end in one round have equal durations.
 type latencies struct {
 	stats.Histogram
 	last    time.Duration

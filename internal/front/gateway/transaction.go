@@ -83,8 +83,8 @@ func (c *client) startMulti(*step) {
 	c.out.OK()
 }
 
-// enqueue refuses at once what EXEC would, and not with the code ERR. phpredis goes on after that code,
-// and then waits a minute for the replies of the refused EXEC.
+// enqueue adds a command to the transaction. Whatever EXEC would refuse is refused here, with a code other than ERR:
+// after ERR, phpredis goes on to send EXEC, and then waits a minute for replies that do not come.
 func (c *client) enqueue(st *step) {
 	t, r, spec := &c.multi, c.multi.request, st.spec
 	runsOnNode := spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "unwatch" ||
@@ -182,8 +182,9 @@ func (c *client) watch(st *step) {
 
 // watch is one WATCH command, as a node keeps it on a link.
 //
-// Its name is the tag of its last sending. An earlier sending may yet reach its node, after the keys have been
-// read and changed, and under the same name it would vouch for them. EXEC waits for the WATCH as for any read, so it knows the name.
+// Its name on the node is the tag of its last sending. If all sendings shared a name, an earlier one could reach the
+// node late, after the keys had been read and changed, and make them look unchanged. EXEC waits for the WATCH's answer,
+// as any write waits for reads, so it knows the final name.
 type watch struct {
 	link      *link
 	partition int

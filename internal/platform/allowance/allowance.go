@@ -1,12 +1,13 @@
 // Package allowance bounds the memory that a node uses on its clients' behalf, by having them ask first.
 //
-// The allowance is cut into fixed pools: for each use, one for small claims and one for large. Work that
-// holds one use's memory may wait for a later use's, but never for an earlier one's, so pools cannot
-// deadlock with each other. And a crowd that waits for megabytes keeps nobody waiting for kilobytes.
+// The allowance is cut into fixed pools: for each use, one for small claims and one for large. So a crowd that waits
+// for megabytes holds up nobody who needs kilobytes. Work that holds one use's memory may wait for a later use's, but
+// never for an earlier one's, so pools cannot deadlock with each other.
 //
-// A pool serves claims in order. They grow, as a request does while it arrives, so its holders may all
-// come to be waiting for more. The largest then goes ahead, past the pool's size. It stays the largest
-// until it is done, so a pool is overdrawn by one claim at most. The same rule serves a claim that is larger than its pool.
+// A pool serves claims in order. A claim can grow, as a request does while it arrives, so it can happen that every
+// holder in a pool is waiting for more. The one that holds the most then goes ahead, past the pool's size. It stays the
+// largest until it is done, so at most one claim overdraws a pool. The same rule serves a claim that is larger than its
+// whole pool.
 //
 // Nothing here blocks. A claim that has to wait is woken when it is worth asking again.
 package allowance
@@ -240,7 +241,7 @@ func (p *pool) next() *Claim {
 	switch {
 	case used-first.heldIn(p)+first.wanted <= p.size:
 		return first
-	case used > p.stuck: // somebody is getting on, and will give memory back
+	case used > p.stuck: // some holder is not waiting, and will give memory back
 		return nil
 	}
 	return slices.MaxFunc(p.line, func(a, b *Claim) int { return int(a.heldIn(p) - b.heldIn(p)) })

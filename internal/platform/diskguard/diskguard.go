@@ -111,7 +111,7 @@ func (g *Guard) run(c call, do func() error, cleanUp func()) (ran bool, err erro
 		}
 		done.Notify()
 	})
-	// The second wait is for a process that was paused: its read has had no time yet.
+	// It waits in two parts, so that if the whole process is paused during the first, the read still gets some time.
 	_ = done.Wait(patience-patience/8) || done.Wait(patience/8)
 	if !g.abandon(c, a) {
 		return true, a.err

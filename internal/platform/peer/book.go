@@ -8,7 +8,7 @@ import (
 	"example.com/baton/internal/control/partmap"
 )
 
-// Claim is a node's word that it has left the address at which it joined. Package finder says when a node may make one.
+// Claim is a node's statement that it has a new address. Package finder says when a node may make one.
 type Claim struct {
 	_      struct{} `cbor:",toarray"`
 	Node   partmap.NodeID
@@ -119,7 +119,8 @@ func (b *Book) Learn(claims ...Claim) {
 	})
 }
 
-// Consider is Learn for the claims of a stranger, which may be a copy of a node. It passes over those that are contested.
+// Consider is Learn for claims from a process that has not been admitted, and so may be a copy of a running node. It
+// ignores those that are contested.
 func (b *Book) Consider(claims ...Claim) {
 	b.Learn(slices.DeleteFunc(slices.Clone(claims), b.contested)...)
 }

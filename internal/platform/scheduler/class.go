@@ -48,7 +48,7 @@ var policies = [Classes]policy{
 	Urgent:  {name: "urgent", floor: uncapped, cap: uncapped, floorRate: math.MaxInt64},
 	Command: {name: "command", floor: 0.5, cap: uncapped, routine: true},
 	Stream:  {name: "stream", floor: 0.25, cap: 0.5, routine: true},
-	// A third of the journal is the node's actives', so a backfill gains on them.
+	// A third of what a node journals is for its own actives. So at half the journal's rate, a backfill catches up.
 	Backfill: {name: "backfill", floor: 0.05, cap: uncapped, floorRate: 32 * mib, floorWrites: 0.5},
 	Heal:     {name: "heal", floor: 0.02, cap: uncapped, floorRate: 16 * mib},
 	Move:     {name: "move", floor: 0.01, cap: uncapped, floorRate: 8 * mib},
@@ -58,11 +58,12 @@ var policies = [Classes]policy{
 	Checkpoint: {name: "checkpoint", floorRate: 128 * mib, floorWrites: 1.5, routine: true},
 	// History grows past its budget while a trim waits for snapshots: at this floor, by an eighth of the data.
 	Snapshot: {name: "snapshot", floor: 0.05, cap: uncapped, floorRate: 128 * mib, floorWrites: 8},
-	// Memory passes its bound if a refill outruns this. Moving a key costs a twentieth of writing one.
+	// At this floor compaction keeps up with a refill, which memory's bound depends on. Moving a key costs a twentieth
+	// of writing one.
 	Compaction: {name: "compaction", floor: 0.15, cap: 0.5},
 }
 
-// cost is how long the class must take over a step: with the room that there is, and with none.
+// cost is how long the class must wait from the start of a step until the next: at its present share, and at its floor.
 func (p *policy) cost(took time.Duration, bytes, workers int, r *room) (cost, floorCost time.Duration) {
 	at := func(share float64) time.Duration { return time.Duration(float64(took) / (share * float64(workers))) }
 	floorCost = math.MaxInt64

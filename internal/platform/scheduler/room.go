@@ -1,15 +1,16 @@
 package scheduler
 
-// How much room clients leave.
+// How much room clients leave for other work.
 //
-// Spare cores, disk and network cannot be read off any one counter, and what matters is only whether
-// clients wait. So the scheduler watches the mean time from running a write until it is saved. That covers
-// the workers, the journal, the links and the replicas, and a long tail moves it too.
+// Spare cores, disk and network cannot be read off any one counter, and what matters is only whether clients wait. So
+// the scheduler watches the mean time from running a write until it is saved. That covers the workers, the journal, the
+// links and the replicas, and a long tail moves it too.
 //
-// It learns the usual time while no work wants more than its floor. While some does, it compares each
-// period with what it can tolerate, and moves the level up or down in proportion to the difference.
-// So the mean settles at the tolerated time, unless the work reaches its floor or its cap first.
-// If writes stay slow at the floor, the work is not the cause, and that slowly becomes the usual time.
+// It learns the usual time while no work wants more than its floor, and tolerates a little more than that. It keeps one
+// level for all classes, from 0 for their floors to 1 for their caps. While some work wants more, it compares each
+// period's mean with the tolerated time, and moves the level up or down in proportion to the difference. So the mean
+// settles at the tolerated time, unless the work reaches its floor or its cap first. If writes stay slow even at the
+// floor, the work is not the cause, and their time slowly becomes the usual one.
 
 import (
 	"time"
@@ -27,7 +28,8 @@ const (
 	gain = 0.1
 	// nearFloor is the level up to which work is too slight to be blamed for slow writes.
 	nearFloor = 0.25
-	// The usual time follows the real one within about these times: when nothing wants room, and when there is none.
+	// The usual time follows the real one within about learnTime when no work wants more than its floor, and within
+	// about resignTime when work is held at its floor.
 	learnTime, resignTime = 2 * time.Second, 20 * time.Second
 )
 
@@ -38,7 +40,7 @@ const mostStrain Strain = 5
 
 type room struct {
 	level  float64 // from 0 for the floors to 1 for the caps
-	wanted bool    // in this period
+	wanted bool    // some work wanted more than its floor in this period
 	usual  time.Duration
 	strain Strain // in the last period
 

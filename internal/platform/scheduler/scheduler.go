@@ -3,10 +3,10 @@
 //
 // Work comes in classes (class.go), and is done in steps. Three things hold it back:
 //
-//   - A class has a few places. Work waits in line for one, so a crowd of long jobs is never a crowd of
-//     threads, and heartbeats and workers always find a core.
-//   - A class has a share of the node's time. Each step is booked against it, and the next step waits
-//     until the share has paid for that. Time is what is counted, so a slow core or disk slows the work by itself.
+//   - A class has a few places, and work waits in line for one. So a crowd of long jobs never becomes a crowd
+//     of threads, and heartbeats and workers always find a core.
+//   - A class has a share of the node's time. After a step that took 1 ms, a class with a tenth of one core
+//     waits until 10 ms have passed. Since time is what is counted, a slow core or disk slows the work by itself.
 //   - The share moves between the class's floor and its cap, by how long clients' writes are taking (room.go).
 //
 // No class waits for another, so each gets its floor whatever the others do.
@@ -35,7 +35,8 @@ const (
 	yieldAfter = 50 * time.Microsecond
 	// stepBytes are booked however quickly they went.
 	stepBytes = 256 << 10
-	// A job that has had its place for tenure lets another have it, and goes on. Up to mostOverstaying of a class may.
+	// A job that has had its place for tenure gives it to one that waits, and goes on without. Up to mostOverstaying
+	// jobs of a class may do so at once.
 	tenure          = 50 * time.Millisecond
 	mostOverstaying = 6
 )
@@ -58,8 +59,9 @@ type account struct {
 	placed, overstaying int
 	line                []func() // each takes a place that has come free
 
-	paidAt host.Instant // when its share will have paid for its steps
-	// floorPaidAt is the same for its floor. The class is doing better than that while this lies ahead.
+	paidAt host.Instant // when its share allows its next step
+	// floorPaidAt is when its floor alone would allow that. While this is in the future, the class is using more than
+	// its floor.
 	floorPaidAt host.Instant
 	Usage
 }
@@ -189,7 +191,7 @@ func (j *Job) Step(bytes int) {
 	if j.bytes = 0; !j.overstays && now.Sub(j.began) > tenure {
 		j.overstay()
 	}
-	// The kernel would let this thread finish a slice of milliseconds while a worker waits for its core.
+	// Yield the core. Otherwise the kernel would let this thread run for milliseconds while a worker waits.
 	if due.Sub(now) < leastRest && aboveFloor {
 		s.host.Sleep(0)
 		now = s.host.Now()
