@@ -45,7 +45,11 @@ const (
 func (c *Copy) OpenID(user string, random uint64, r *Request) (record.RequestID, Gate, Verdict) {
 	c.lock()
 	defer c.unlock()
-	if v := c.admission(r); v.Outcome != Go {
+	v := c.admission(r)
+	if v.Outcome == Go {
+		v = c.roomToWrite(r)
+	}
+	if v.Outcome != Go {
 		return 0, Gate{}, v
 	}
 	id, timeMs := record.RequestID(random>>1|1), c.timeMs(r.NowMs, r.Now)

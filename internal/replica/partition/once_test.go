@@ -191,3 +191,28 @@ func TestAUserWithTooManyIDsLosesItsIdlest(t *testing.T) {
 	a.incr(idlest, 1, 1).want(partition.Gone, "")
 	a.incr(second, 1, 1).want(partition.Runs, ":1\r\n")
 }
+
+func TestShortRepliesAndIDsCountAsMemory(t *testing.T) {
+	const count = 2000
+	k, a, b, _, _ := start(t, 2)
+	id, reply := k.openID(a, b), strings.Repeat("x", 100)
+	grown := func(by func(uint64)) int64 {
+		before := a.keeper.Env.DataBytes()
+		for i := range uint64(count) {
+			by(i + 1)
+		}
+		return a.keeper.Env.DataBytes() - before
+	}
+	want(t, "replies count", grown(func(n uint64) {
+		a.numbered(partition.Numbered{User: "shop", ID: id, Number: n, Floor: 1}, func(*partition.Txn) string { return reply })
+	}) > count*100, true)
+	want(t, "ids count", grown(func(n uint64) { a.OpenID("shop", n<<8, a.request(new(bell))) }) > count*50, true)
+}
+
+func TestNoIDIsOpenedWhileWritesAreHeldBack(t *testing.T) {
+	_, a, _, _, _ := start(t, 3)
+	for a.write().verdict.Outcome == partition.Go {
+	}
+	_, _, v := a.OpenID("shop", 1, a.request(new(bell)))
+	want(t, "opening an id", v.Outcome, partition.Wait)
+}

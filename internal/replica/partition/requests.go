@@ -18,7 +18,8 @@ type requests struct {
 	recent  *requester // the last one used, which is seldom out of the cache
 	byID    map[record.RequestID]*requester
 	sweepAt host.Instant
-	bytes   int64         // of the long replies
+	bytes   int64         // what the table takes
+	counted int64         // how much of that the node's total has
 	memory  *atomic.Int64 // the node's total of bytes
 }
 
@@ -63,14 +64,19 @@ func keepText(r record.Record, b []byte) string {
 	return string(b)
 }
 
-// charge counts replies as memory, with a sign of 1 or -1. Short ones are not worth a write to shared memory.
+// charge counts replies as memory, with a sign of 1 or -1.
 func (rs *requests) charge(replies []reply, sign int64) {
-	const shortBytes = 128
 	for _, r := range replies {
-		if n := int64(len(r.text)); n > shortBytes {
-			rs.bytes += sign * n
-			rs.memory.Add(sign * n)
-		}
+		rs.grow(sign * (int64(unsafe.Sizeof(r)) + int64(len(r.text))))
+	}
+}
+
+// grow tells the node's total only of large differences, since all workers share its cache line.
+func (rs *requests) grow(bytes int64) {
+	const slack = 4 << 10
+	if rs.bytes += bytes; max(rs.bytes-rs.counted, rs.counted-rs.bytes) > slack {
+		rs.memory.Add(rs.bytes - rs.counted)
+		rs.counted = rs.bytes
 	}
 }
 
@@ -79,10 +85,12 @@ func (rs *requests) add(q *requester) {
 		rs.byID = map[record.RequestID]*requester{}
 	}
 	rs.byID[q.id], rs.recent = q, q
+	rs.grow(int64(unsafe.Sizeof(*q)))
 	rs.charge(q.replies, 1)
 }
 
 func (rs *requests) remove(q *requester) {
+	rs.grow(-int64(unsafe.Sizeof(*q)))
 	rs.charge(q.replies, -1)
 	delete(rs.byID, q.id)
 	rs.recent = nil
@@ -163,7 +171,7 @@ func (rs *requests) at(i record.Index) (all []record.Requester) {
 
 // reset replaces the table by a snapshot's.
 func (rs *requests) reset(all []record.Requester) {
-	rs.memory.Add(-rs.bytes)
+	rs.memory.Add(-rs.counted)
 	*rs = requests{memory: rs.memory}
 	for _, stored := range all {
 		q := &requester{id: stored.ID, user: stored.User, usedMs: stored.UsedMs, first: stored.First}

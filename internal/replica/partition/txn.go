@@ -89,6 +89,15 @@ func (c *Copy) admission(r *Request) Verdict {
 	return c.refusal()
 }
 
+// roomToWrite holds a write back while the disk or a replica is far behind.
+func (c *Copy) roomToWrite(r *Request) Verdict {
+	const maxUnsaved = 1 << 16 // records
+	if c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved {
+		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
+	}
+	return Verdict{}
+}
+
 // Admission is the verdict that Begin would give for the copy's role alone.
 func (c *Copy) Admission(r *Request) Verdict {
 	c.lock()
@@ -115,14 +124,12 @@ func (e *Env) refusal(entry *partmap.Entry) Verdict {
 // Begin starts t if the verdict is Go. It then returns with the partition locked, so do only
 // short work, and take no other lock, before Commit, Abort or Detach.
 func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
-	const maxUnsaved = 1 << 16 // records
 	c.lock()
 	v := c.admission(r)
-	switch {
-	case v.Outcome != Go:
-	case writes && (c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved):
-		v = Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
-	case c.keysLent() || c.line != nil:
+	if v.Outcome == Go && writes {
+		v = c.roomToWrite(r)
+	}
+	if v.Outcome == Go && (c.keysLent() || c.line != nil) {
 		v = c.keysFor(r)
 	}
 	if v.Outcome == Go {
