@@ -10,7 +10,7 @@ import (
 // A controller that hears nothing takes all the others for down, and its successor may have to commit that.
 func TestAMajorityThatWasTakenForDownMayAccuseAtOnce(t *testing.T) {
 	o := newBoard(a, b, c)
-	verdicts := &partmap.Command{}
+	verdicts := &partmap.Command{Base: o.m.Index}
 	for id := b; id <= e; id++ {
 		n := *o.m.Node(id)
 		n.Down = true
