@@ -24,7 +24,7 @@ type groupModel struct {
 	slack int64
 	// These excuse one kind of fault each, to tell which of them broke a history.
 	refusalsInDoubt, anyOrder, lateDoubts, repeats bool
-	// If rationed, only so many calls in doubt may take effect in gaps, where no stream says which did.
+	// If rationed, only so many pipelines in doubt may take effect in gaps, where no stream says which did.
 	// Such a search is stricter and much smaller, so it is tried first.
 	rationed bool
 	ration   int
@@ -241,14 +241,15 @@ func (m groupModel) step(s groupState, op *operation) (states []groupState) {
 	if last := s.lanes[op.lane].last; !op.loose && (last < op.follows || last > op.number) {
 		return nil
 	}
+	costs := m.rationed && op.inDoubt && s.lanes[op.lane].last <= op.follows // it is the first of its pipeline to take effect
 	for ok := true; ok; s, ok = m.drift(s, op.latest()) {
 		next := m.guide[s.next]
 		switch {
 		case next.first != nil && next.first.got < op.sent:
 			// A consumer had the step before the call was sent, so the call comes after it.
-		case next.gap && m.entered(s) && (!op.inDoubt || !m.rationed || s.spent < m.ration):
+		case next.gap && m.entered(s) && (!costs || s.spent < m.ration):
 			for _, expired := range m.expiries(s, op) {
-				if op.inDoubt && m.rationed {
+				if costs {
 					expired.spent++
 				}
 				states = m.run(states, expired, op, true)
