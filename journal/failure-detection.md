@@ -150,4 +150,4 @@ A slow disk and a slow network are tested only in the simulator.
 ## What the fleet's changes cost a small cluster
 
 Nothing that we could measure. On four nodes, in turn with 5cbc510, the worst of 18 waits for a write went from 0.23 to 0.26 s for a kill, from 0.46 to 0.40 for a freeze, and from 0.53 to 0.43 for a cut (581aef7).
-Those differences are within what one build shows from sitting to sitting: 581aef7 then gave 0.21, 0.41 and 0.48 beside [today's figures](../docs/performance.md#failover).
+Those differences are within what one build shows from sitting to sitting: 581aef7 then gave 0.21, 0.41 and 0.48 beside [the figures at 679f921](figures-at-679f921.md#failover).

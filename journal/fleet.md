@@ -1,6 +1,6 @@
 # On separate machines: 60 nodes, then 1,000
 
-The figures are in [performance](../docs/performance.md#a-fleet-of-60). This is what the runs taught us. The protocol held from the first: power cuts of
+The figures are among [those at 679f921](figures-at-679f921.md#a-fleet-of-60). This is what the runs taught us. The protocol held from the first: power cuts of
 a node, a zone and everything lost no write. What broke was everything that one machine had made free: agreeing clocks, spare cores, and asking all nodes at once.
 
 ## Know the network first

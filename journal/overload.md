@@ -1,7 +1,7 @@
 # Overload should cost time, and no failover
 
 With eight nodes to a two-core machine, flat-out load had live nodes taken for failed, more often the larger the cluster ([fleet.md](fleet.md#eight-nodes-to-a-machine)).
-Each false alarm adds role changes and fills to a machine that is already short. The figures from before and after are in [performance](../docs/performance.md#crowded-machines).
+Each false alarm adds role changes and fills to a machine that is already short. The figures from before and after are among [those at 679f921](figures-at-679f921.md#crowded-machines).
 
 We rebuilt those machines on one host. Each was a network namespace with eight nodes, pinned to one or two cores. Its packets passed through a relay on the same cores, which ran
 at a higher priority and burned a set time on each. Every arrangement but the mildest showed the trouble within seconds.

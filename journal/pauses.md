@@ -55,7 +55,7 @@ The longest write in ms, in three runs on the quiet machine's disk.
 | Checkpoints and trims | 16.3, 18.3, 19.2 | 10.3, 11.9, 12.4 |
 | A new node | 33, 40, 52 | 41, 57, 42 |
 
-One run of 5cbc510 on the busy machine, with a trace being taken, had a write of 24 ms among the snapshots. We did not find out why. The [current figures](../docs/performance.md#long-lived-data) are all under 15 ms.
+One run of 5cbc510 on the busy machine, with a trace being taken, had a write of 24 ms among the snapshots. We did not find out why. The [figures at 679f921](figures-at-679f921.md#long-lived-data) are all under 15 ms.
 
 ## A new node's stall was the load's
 

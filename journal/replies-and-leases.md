@@ -35,4 +35,4 @@ A lease is then up to two periods old before the next comes. With a period of 37
 
 The trap is in the granter. If it counted from when it *sent* each answer, it would go on promising leases to a dead active for as long as it answered the last request,
 and a killed node's failover would wait for the failure timeout as well. It counts from when the request *came*, which is still later than when the holder asked.
-A kill then costs one lease, 160 ms, and [the measured waits](../docs/performance.md) are that plus the client's refresh.
+A kill then costs one lease, 160 ms, and [the measured waits](figures-at-679f921.md#failover) are that plus the client's refresh.

@@ -1,7 +1,7 @@
 # Waiting for memory, and for a core
 
 After [the first round](write-path.md) Baton served 1.5 times durable Valkey's load with 30% writes and 1.7 to 2.0 with all writes; pipelined, 2.2 and 2.8. One node
-served no more pipelined writes on 8 cores than on 2. It now stands at 1.96, 2.75, 2.88 and 3.32. [The manual](../docs/performance.md#throughput-beside-valkey) has those runs.
+served no more pipelined writes on 8 cores than on 2. It now stands at 1.96, 2.75, 2.88 and 3.32. [The figures at 679f921](figures-at-679f921.md#throughput-beside-valkey) has those runs.
 
 A pipelined write cost 16 µs of processor time, and moving the journal to memory did not raise throughput. A small program said why. On this machine a cache line takes
 **280 ns** to pass between cores, and a random load from as little as 8 MB takes **190 ns**. A write locked its three copies 14 times, on five or more threads.
