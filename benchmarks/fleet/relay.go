@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -52,6 +53,10 @@ func serveRelay(ctx context.Context, listener net.Listener, dir string, copies [
 	if err := errors.Join(err, file.Sync(), os.Remove(file.Name())); err != nil {
 		return err
 	}
+	var serving sync.WaitGroup
+	defer serving.Wait() // they use the file
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	for {
 		conn, err := listener.Accept()
 		if ctx.Err() != nil {
@@ -59,13 +64,14 @@ func serveRelay(ctx context.Context, listener net.Listener, dir string, copies [
 		} else if err != nil {
 			return err
 		}
-		go func() {
+		serving.Go(func() {
+			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 			r := &relay{file: file, copies: copies}
 			_ = r.serve(conn) // the client sees its connection close, and counts an error
 			for _, c := range append(r.links, conn) {
 				_ = c.Close()
 			}
-		}()
+		})
 	}
 }
 
