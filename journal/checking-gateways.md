@@ -39,5 +39,5 @@ No seed showed a write applied twice.
 
 ## Planted bugs
 
-Each rule has one in `planted/bugs_once.go`. Eight were caught within 80 seeds. A write in doubt that lands late took 835, since its first sending must outlast
-its link, so only a long run searches for it. No seed is expected to catch `gone` without a lease: ids are lost only in a recovery, whose keys the checker skips.
+Each rule has one in `planted/bugs_once.go`. Seven were caught within 25 seeds. A reply dropped above the floor took 146, and a write in doubt that lands late took 835,
+since its first sending must outlast its link. Only a long run searches for those. No seed is expected to catch `gone` without a lease: ids are lost only in a recovery, whose keys the checker skips.

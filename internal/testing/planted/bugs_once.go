@@ -35,7 +35,7 @@ var _ = area([]bug{
 	// 5. Only the floor drops a reply.
 	{
 		name: "replies-dropped-above-the-floor", test: "replica/partition.TestTheTableGoesThroughSnapshotsRefillsAndRestarts",
-		family: "gateway", symptom: "P8 answered|P5 progress",
+		family: "gateway", symptom: "P8 answered|P5 progress", odds: rare,
 		edits: []edit{{"replica/partition/requests.go", "q.first+uint64(n) < o.Floor && ", ""}},
 	},
 	// 6. An id is gone only by a saved log and a lease.
