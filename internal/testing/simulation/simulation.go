@@ -1,4 +1,4 @@
-// Package simulation runs the code that ships on package sim's machines, and breaks them as a
+// Package simulation runs the code that ships on simhost's machines, and breaks them as a
 // seed dictates. It checks safety throughout, then heals every fault and demands progress.
 //
 // There are four families of runs. Cluster runs whole nodes under clients and consumers, and Gateway adds gateways
