@@ -26,8 +26,8 @@ type feed struct {
 
 // feeds keeps a few nodes pushing the map.
 //
-// A feed that is frozen or cut off looks like one with no news. So while requests are in trouble and
-// no push mends it, feeds are dialled to further nodes, and each that answers replaces the oldest.
+// A feed that is frozen or cut off looks like one with no news. So while requests are late or refused, and no push
+// explains why, feeds are dialled to further nodes. Each that answers replaces the oldest.
 type feeds struct {
 	open      []*feed  // oldest first
 	addrs     []string // of every node ever heard of, shuffled
@@ -54,7 +54,8 @@ func (fs *feeds) answering() []*feed {
 	return slices.DeleteFunc(slices.Clone(fs.open), func(f *feed) bool { return !f.answered })
 }
 
-// wanted returns how many feeds to dial, when the youngest trouble has this age, or 0 for none.
+// wanted returns how many more feeds to dial. trouble is how long the most recently delayed request has been delayed,
+// or 0 if none is.
 func (fs *feeds) wanted(now time.Time, trouble time.Duration) int {
 	missing := min(enoughFeeds, len(fs.addrs)) - len(fs.answering())
 	switch {

@@ -27,19 +27,18 @@ func heartbeatEvery(members int) time.Duration {
 
 // A group is this process's membership of a named consumer.
 //
-// The member list only advises. Safety comes from the claim: each gives a new token, and the
-// partition refuses commits and ends streams under older ones. So a process claims its share and
-// never lets go; it is deposed when the rightful owner claims. It claims only on hearing a fresh
-// list, so two that disagree trade a partition at worst once a heartbeat, and one that is cut off
-// from the list takes nothing back.
+// The member list only says how to share the partitions. Safety comes from claims: each gives a new token, and the
+// partition then refuses commits, and ends streams, that have an older one. So a process claims its share and does not
+// give it up: it is deposed when the rightful owner claims. It claims only on hearing a fresh list. So two processes
+// that disagree trade a partition at most once a heartbeat, and one that is cut off from the list takes nothing back.
 //
-// Heartbeats show only that the process runs. So once its caller has stalled, it takes itself off the list
-// until the next Poll or commit. That is the one time that it lets go, as it may be too far behind on its
-// links to hear that it is deposed. If no other process is there to take over, it keeps what it has.
+// Heartbeats show only that the process runs. So if its caller has stalled, it takes itself off the list until the next
+// Poll or commit. Only then does it give partitions up by itself, since it may be too far behind on its links to hear
+// that it is deposed. If no other process is there to take over, it keeps what it has.
 //
 // State that is only in memory dies with its owner, and a busy cluster takes seconds to send it again. So with
-// Config.InMemory the next in line follows the partition too, as its standby. It has no claim and commits nothing.
-// A standby that becomes the owner goes on from where it is, and so does an owner that becomes the standby.
+// Config.InMemory the next in line follows the partition too, as its standby. It has no claim and commits nothing. A
+// standby that becomes the owner goes on from where it is, and so does an owner that becomes the standby.
 type group struct {
 	c         *Consumer
 	self      string
@@ -57,8 +56,8 @@ type group struct {
 	joinedAt time.Time
 }
 
-// join first checks the name's options in partition 0, which all its processes ask. Checks in their
-// own shares alone would pass two that began together with different options.
+// join first checks the name's options in partition 0, which all its processes ask. If each checked only its own share,
+// two that began together with different options would both pass.
 func (c *Consumer) join(ctx context.Context) error {
 	cfg := &c.r.cfg
 	bind := call(0, func(_ any, refused error) error { return cfg.mismatch(refused) },

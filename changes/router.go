@@ -60,7 +60,7 @@ type request struct {
 	command   func() []string // called for each attempt
 	// answered runs under the mutex. Its error stops the router.
 	answered func(reply any, refused error) error
-	// standing marks an OPEN. It outlives its answer, and is sent again if its link is lost.
+	// standing marks an OPEN. It is kept after its answer, and sent again if its link is lost.
 	standing bool
 	// aside puts it on a second link to its node. A node slows a whole connection while any of its streams is far behind.
 	aside bool

@@ -82,7 +82,8 @@ func (p *hugePages) allocate() (piece []byte, offset int64) {
 	return piece, int64(uintptr(unsafe.Pointer(&piece[0])) - p.start)
 }
 
-// disown lets the runtime return what warm has touched. It returns only pages that it has used, so this uses them all.
+// disown lets the runtime return the pages that warm has touched. The runtime returns only pages that it has itself
+// used, so this allocates them all.
 func (p *hugePages) disown() {
 	var pieces [][]byte
 	for elsewhere := 0; p.warmed > 0 && elsewhere < strayPieces; {

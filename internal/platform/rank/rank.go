@@ -19,9 +19,9 @@ type (
 	Connections struct{}
 	// Partition guards one partition's role, log and data.
 	Partition struct{}
-	// Stream guards a stream's buffer.
+	// Stream guards a list of the streams that have something for one reader.
 	Stream struct{}
-	// Journal guards a lane of the journal.
+	// Journal guards a worker's open frames.
 	Journal struct{}
 	// Leaf guards anything under which no other lock is taken, such as a worker's queue.
 	Leaf struct{}

@@ -9,7 +9,8 @@ import (
 const (
 	// manyMembers is a number that takes about 10 ms to remove one by one.
 	manyMembers = 5000
-	// listedBeforeCut makes a record with a Cut a large one, which is how copies know to apply and undo it aside.
+	// listedBeforeCut is how many bytes of members are named before a Cut. That makes its record a large one, so that
+	// copies apply and undo it on another thread.
 	listedBeforeCut = 512 << 10
 )
 

@@ -3,11 +3,11 @@ package arena
 // Deleting at random leaves slabs that are nearly empty, and that only blocks of their own size can fill.
 // The arena cannot move a block, since only its owner knows what points to it. So the two share the work.
 //
-// In a pass, every owner asks about each of its blocks. The first question about a slab decides its fate:
-// if it is sparse, and the other slabs of its size have room for its blocks, it is condemned. Nothing more is
-// allocated from it, owners move out of it, and it becomes free pages with its last block. A slab is judged once
-// in a pass, since one condemned later would keep the blocks that had already been passed. Any that the pass
-// fails to empty is pardoned at its end.
+// In a pass, every owner asks whether each of its blocks should move. The first question about a slab decides for all
+// its blocks. If it is sparse, and the other slabs of its size have room for its blocks, it is condemned: nothing more
+// is allocated from it, owners move out of it, and it is freed with its last block. A slab is judged only once in a
+// pass, since one that was condemned later would keep the blocks that had already been asked about. Condemned slabs
+// that are not empty at the end of the pass are used again.
 //
 // Nothing is kept for each block, and between passes a write pays only for counting the room.
 
