@@ -1,0 +1,102 @@
+# Journal
+
+One entry for each design decision: the problem, the options that were tried and their numbers, the choice, and the wrong guesses.
+An entry tells of the code as it was then, so some name packages that have since moved. [The manual](../docs/architecture.md) describes Baton as it is now, and has the [glossary](../docs/architecture.md#glossary).
+
+## Writes and replication
+
+- [write-path](write-path.md): Where a write's processor time went, and the first changes that cut it
+- [throughput](throughput.md): The second round: overlapping the waits for memory and for a core
+- [frames](frames.md): The third: journalling and sending many partitions' records as one, against the machine's roofline
+- [wide](wide.md): Commands other than `GET` and `SET`, profiled beside Valkey
+- [partition-owner](partition-owner.md): A lock on each partition, or one worker that owns it
+- [replies-and-leases](replies-and-leases.md): When a reply may be given, and how a write's fate is found after a role change
+- [leases](leases.md): Short leases, renewed on the replication links instead of by heartbeats
+- [clocks](clocks.md): Keeping keys' lifetimes when the clocks are corrected
+
+## Failures and the control plane
+
+- [failure-detection](failure-detection.md): Telling a failed node from a slow or half-connected one, in 50 ms
+- [overload](overload.md): Keeping an overloaded cluster from failing over live nodes
+- [restarted-voters](restarted-voters.md): How a voter with an old or empty disk votes again under its Raft id
+- [changes-of-voters](changes-of-voters.md): A hole in that rule just after a change of voters, and how it was closed
+- [addresses](addresses.md): Nodes that restart at new addresses, and copies of a running node's folder
+- [controller-traffic](controller-traffic.md): Why the controller of 1,000 nodes choked on its own traffic
+- [placement](placement.md): How many peers a node shares partitions with
+- [number-of-copies](number-of-copies.md): Changing the number of copies of a running cluster
+
+## Gateways and clients
+
+- [gateway](gateway.md): What applications need from a gateway, and how it keeps their order through resends
+- [gateway-speed](gateway-speed.md): The gateway's roofline, and what was changed to approach it
+- [request-ids](request-ids.md): Numbered writes, which run once however often they are sent
+- [sessions](sessions.md): One form of waiting in a session, and links on which each partition waits alone
+- [late-pipeline-tails](late-pipeline-tails.md): Keeping go-redis from repeating a write that arrives late in a refused pipeline
+- [sweeps](sweeps.md): Scans that miss no key while partitions move
+- [client-settings](client-settings.md): Getting stock cluster clients off a frozen node
+- [client-caching](client-caching.md): Letting rueidis connect without letting it cache
+- [client-library](client-library.md): One Go client library, in a module with no requirements
+
+## Streams and consumers
+
+- [consumer-positions](consumer-positions.md): What a position must hold so that no change is lost silently
+- [owed-resets](owed-resets.md): Remembering that a sink must be told of a rollback or a snapshot
+- [consumer-failover](consumer-failover.md): How a consumer leaves a dead or frozen node
+- [backfill](backfill.md): Reading old history quickly without slowing writes
+- [later-ops](later-ops.md): Adding a kind of change without breaking existing consumers
+- [follow-output](follow-output.md): When `baton follow` may count a line as delivered
+- [sinks](sinks.md): Sinks that acknowledge batches, and a gateway's `CHANGES.CONSUME`
+- [examples](examples.md): Example consumers that keep their state in memory, with standbys
+
+## Files and history
+
+- [history-layout](history-layout.md): Why history is one segment file for each checkpoint
+- [trimming](trimming.md): Why each copy trims its own history
+- [claims-on-history](claims-on-history.md): The order among budgets, named consumers, fills and a full disk
+- [missing-history](missing-history.md): Fetching the history that a copy lacks from any other
+- [damage](damage.md): Labels that show whose a file is, reads that hang, and the scrub
+- [journal-damage](journal-damage.md): Limiting damage in the journal to the partitions that it hit
+- [backup](backup.md): Why a backup is the actives' own snapshots
+
+## A node's memory and time
+
+- [store-memory](store-memory.md): How keys and values are laid out in memory
+- [memory](memory.md): Bounding a node's memory: placement, compaction and the allowance
+- [healing](healing.md): Pacing moves and rebuilds
+- [long-commands](long-commands.md): Long commands borrow the keys instead of holding the lock
+- [pauses](pauses.md): What held a write for over 20 ms
+- [event-loops](event-loops.md): Event loops, or a goroutine for each connection
+- [poller-sleep](poller-sleep.md): How an event loop sleeps, cheaply and yet wakes quickly
+- [crowds](crowds.md): Ten thousand connections that come and go at once
+- [node-costs](node-costs.md): Keeping a node's cost the same in a cluster of any size
+
+## Lua
+
+- [lua-compiler](lua-compiler.md): Why Baton compiles Lua itself
+- [lua-interpreter](lua-interpreter.md): Why it also runs Lua itself
+- [script-limits](script-limits.md): Stopping a script at the same point on every machine
+
+## Settings and operation
+
+- [remembered-settings](remembered-settings.md): What a node's folder remembers of its settings
+- [credentials](credentials.md): Passwords, secrets and certificates as one set that can be reloaded
+- [status-page](status-page.md): How the status page shows a failover, for 4 nodes or 1,000
+
+## Testing
+
+- [simulator](simulator.md): What the simulator runs, what it checks and what it found
+- [stream-guided-checking](stream-guided-checking.md): Checking commands and streams in one search for a linearizable order
+- [checking-gateways](checking-gateways.md): Extending that check to gateways
+- [online-checking](online-checking.md): Checking every answer at millions of operations a second
+- [stock-clients](stock-clients.md): Checking that no stock client notices a fault
+- [vote-model](vote-model.md): Searching a model of the rule for restarted voters
+- [planted-bugs](planted-bugs.md): Planting bugs, to show that the checks can fail
+- [bugs](bugs.md): A table of real bugs, what found each, and the test that guards it
+
+## Measuring
+
+- [slowest-request](slowest-request.md): Timing the slowest request of a whole load through a failure
+- [timing-outages](timing-outages.md): Timing a partition's outage from outside
+- [fleet](fleet.md): What runs on 60 and 1,000 nodes taught
+- [baseline](baseline.md): The first version that ran, 32ba10a, and its figures
+- [figures-at-679f921](figures-at-679f921.md): All the measured figures of the first release
