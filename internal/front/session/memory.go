@@ -19,8 +19,8 @@ import (
 // wait, since it has the partition to itself. So it only tries for memory as it goes. If that fails, it is undone,
 // waits in line for the amount that it lacked, and runs again. A stream does the same for a large record.
 //
-// Work that has been given memory then waits for nothing but its own client, so this cannot deadlock. A client that
-// reads its replies is at worst slowed. One that has stopped is closed early, but only if it keeps another waiting.
+// Work that has all the memory that it needs depends only on its own client to finish and give it back. So a client
+// that reads its replies is at worst slowed. One that has stopped is closed early, but only if it keeps another waiting.
 
 const (
 	// freeInputBytes is the memory for requests that any connection may hold.
