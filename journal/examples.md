@@ -28,12 +28,5 @@ The old indexer used Bleve on disk, and its positions were stored in the index. 
 often touched a key many times. Lag under 250 ms allows no such batches. The new one is a map from words to documents, and is mostly cache misses and collection.
 A table for the letters, and slices in place of a set for each word, took a change of one among 300,000 carts from 13.8 to 10.3 µs (one run each, on a busy machine).
 
-A process applies changes on one core. With three processes, the two that survive a death each follow everything, and the indexer's could not keep up.
-These are three runs at 68151d5, before that saving, with the cluster saturated at 420,000 to 520,000 operations a second:
-
-| Three processes each | Changes a second | Cores for 100,000 | Lag p99, ms | Takeover, ms |
-|---|--:|--:|--:|--:|
-| The scorer, following every key | 122,000–157,000 | 0.9–1.3 | 30–35 | 98–124 |
-| The indexer | 62,000–80,000 | 4.7–6.2 | 525–1,090 | 223–296 |
-
-The figures with six are in [consumers](../docs/consumers.md#examples).
+A process applies changes on one core. With three processes, the two that survive a death each follow everything, which is probably why the indexer fell behind.
+Its p99 was 525 to 1,090 ms, before that saving. The benchmark now runs six. [Consumers](../docs/consumers.md#examples) has the figures.
