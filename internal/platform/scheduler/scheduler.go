@@ -29,7 +29,8 @@ const (
 	credit = 10 * time.Millisecond
 	// leastRest is the shortest wait that is worth a sleep.
 	leastRest = 500 * time.Microsecond
-	// longestRest is the most that one step can cost. A longer one was probably a pause of the process.
+	// longestRest is the most that one step can add to its class's wait. A longer step was probably a pause of the
+	// process or its disk, which every step that was running then has seen.
 	longestRest = 100 * time.Millisecond
 	// yieldAfter is how long a job works before it offers its core to another thread.
 	yieldAfter = 50 * time.Microsecond
@@ -248,7 +249,7 @@ func (s *Scheduler) book(class Class, began, now host.Instant, bytes int) (due h
 	a, p, took := &s.classes[class], &policies[class], now.Sub(began)
 	a.Worked, a.Bytes = a.Worked+took, a.Bytes+int64(bytes)
 	cost, floorCost := p.cost(took, bytes, s.workers, &s.room)
-	a.paidAt = max(a.paidAt, began.Add(-credit)).Add(min(cost, took+longestRest))
+	a.paidAt = min(max(a.paidAt, began.Add(-credit)).Add(min(cost, took+longestRest)), max(a.paidAt, now).Add(longestRest))
 	a.floorPaidAt = min(max(a.floorPaidAt, began.Add(-credit)).Add(floorCost), now.Add(2*credit))
 	if p.cap > 0 && (!p.routine || a.floorPaidAt > now) {
 		s.room.wanted = true

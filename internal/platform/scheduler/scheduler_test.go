@@ -215,3 +215,16 @@ func TestVeryLongJobsDoNotHoldUpAShortOne(t *testing.T) {
 		t.Error("the short job is still waiting")
 	}
 }
+
+func TestStepsThatSpanAPauseDoNotRestForAsLongAgain(t *testing.T) {
+	r := newRig(t)
+	began := r.host.Now()
+	r.run(6 * time.Second)
+	const steps = 3
+	for range steps {
+		r.Book(Stream, began, 0)
+	}
+	if rest := r.Due(Stream).Sub(r.host.Now()); rest <= 0 || rest > steps*longestRest {
+		t.Errorf("the class must rest for %v", rest)
+	}
+}
