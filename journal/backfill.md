@@ -6,6 +6,8 @@ but write p99 rises by more than the half that is allowed in a quarter to a half
 The first ones are from `benchmarks/longlived`: four nodes and 1,024 partitions on four cores, with the load and the consumer on two more. MB are keys and
 values, without framing. The virtual machine and its disk were shared with other heavy work, so trust only large differences.
 
+The giving way and the throttle that this entry arrives at are now part of [the scheduler](scheduler.md).
+
 ## Where the time went
 
 A segment holds a small piece of every partition, and a stream reads one piece and yields to the next stream. The guest's page cache was dropped before each pass.

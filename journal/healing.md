@@ -21,7 +21,7 @@ active's parking commands until its successor serves.
 
 The controller starts a few fills a node at a time (`controller/pace.go`). A partition that is short of copies does not wait its turn.
 
-The node that takes a fill books the time that each step took, four times over for a planned move, and waits it out (`replication/pace.go`). A fixed byte
+At first the node that took a fill booked the time of each step, four times over for a planned move, and waited it out. [The scheduler](scheduler.md) has since replaced that. A fixed byte
 rate would be too fast for one machine and too slow for another; a share of time slows down exactly when the node is busy. Records written since the fill
 began are not paced, or a busy partition would never be caught up with. A dead node's 2.5 GB were back at three copies in 12.5 s, while writes had a p99 of 34 ms.
 

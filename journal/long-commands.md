@@ -15,6 +15,20 @@ Nobody knows beforehand that a script is long. Sending each to another thread co
 So a script first runs on its worker with a budget of about half a millisecond, counted in steps. If that runs out it is undone and run again from the start on its own thread. It has no effect outside
 the keys, so nobody can tell.
 
+## Turns
+
+Upkeep used to poll for a moment with no loan. Twenty connections with a script over a seat map left none: history grew to 3.6 GiB against a budget of 256 MiB, and backups failed. Short scripts made expiry 5.7 s late.
+
+A strict queue would hand the keys from worker to worker, and leave them idle for a wake-up each time, which is longer than a short script. So they go to whoever comes first until somebody has waited for a millisecond, as in Go's mutex.
+Then they go in rounds: the commands that waited, then one thread (`partition/turns.go`). One block of a snapshot for each 16 ms script would take 25 s for 100 MB, so a snapshot keeps the keys for as long as it waited.
+
+## Commands that were long for no reason
+
+- **A pattern** cost its length times the name's: 60 million steps for one member of 60 KB, on the worker, since only members were counted. Matching all ways at once, 64 to a word, takes a million, and is counted.
+- **A union of 5M members** was built whole and then refused. Its largest operand already shows that it cannot fit, so it is refused in a millisecond.
+- **Removing 2M members** ran for 4 s and then overflowed the record. Splitting it over records would let a crash or a consumer see half of it. It is now logged as whichever fits, the removed members
+  or the rest. Only if neither does is it a `cut` by ranks, since that ends the stream of a consumer that does not know it.
+
 ## What we got wrong
 
 - We let a handover wait for a moment with no loan. A pipeline of runaway scripts held it off for minutes. It now cancels the loan.
