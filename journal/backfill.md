@@ -152,7 +152,7 @@ Three more runs on that busy host gave 30, 40 and 28%, with 23 rounds of 27 with
 
 ## On faster cores it misses
 
-On a quiet machine with newer cores the same code peaked at 1.5M operations a second, and [met both limits in half of the rounds](../docs/performance.md#long-lived-data), and in 5 of 16 at the highest peaks.
+On a quiet machine with newer cores the same code peaked at 1.5M operations a second, and [met both limits in half of the rounds](figures-at-679f921.md#long-lived-data), and in 5 of 16 at the highest peaks.
 Two of those runs have eight rounds: they outgrew the history budget and failed in the ninth, so the benchmark now uses three clusters. One more run, which we cut short, met them in 3 of 6; in it the host's speed fell to a quarter.
 
 The slower machine had flattered us. There p99 crept up to 10 ms well before the workers were saturated, so "peak" left room. Here it stays low until they are, and any loss of capacity starts a queue.
