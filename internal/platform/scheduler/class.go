@@ -73,6 +73,9 @@ func (p *policy) cost(took time.Duration, bytes, workers int, r *room) (cost, fl
 	if p.cap == 0 {
 		return floorCost, floorCost
 	}
-	floorCost = min(floorCost, at(p.floor))
-	return min(floorCost, at(p.floor*math.Pow(p.cap/p.floor, r.level))), floorCost
+	floorCost, most := min(floorCost, at(p.floor)), p.cap
+	if r.strain == 0 { // caps are for the sake of writes
+		most = uncapped
+	}
+	return min(floorCost, at(p.floor*math.Pow(most/p.floor, r.level))), floorCost
 }

@@ -124,12 +124,16 @@ func TestEachClassKeepsItsFloorWhenClientsSuffer(t *testing.T) {
 	}
 }
 
-func TestStreamsAreCappedOnAnIdleNode(t *testing.T) {
+func TestStreamsAreCappedWhileThereAreWrites(t *testing.T) {
 	r := newRig(t)
-	r.endless(Stream, 0)
 	r.endless(Stream, 0)
 	r.run(time.Second)
 	share, _ := r.share(Stream, time.Second)
+	r.between("the share on an idle node", share, 0.95, 1)
+	r.clients(func() time.Duration { return 2 * ms })
+	r.endless(Stream, 0)
+	r.run(2 * time.Second)
+	share, _ = r.share(Stream, time.Second)
 	r.between("the share", share, 0.47, 0.53)
 }
 

@@ -118,9 +118,8 @@ type Copy struct {
 
 	waiters []waiter  // replies that await the saved point or a lease
 	streams []*Stream // those of epoch seal
-	// streamsWait says that some stream has read all that is saved, and must be woken when more is. Without such a
-	// stream, a write need not ask its frame for a reminder.
-	streamsWait bool
+	// unlisted are those of them that a write must list as ready. The others' readers will come by themselves.
+	unlisted []*Stream
 
 	lane  *frame.Lane // of the worker that last wrote
 	clock clock

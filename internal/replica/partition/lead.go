@@ -138,7 +138,7 @@ func (c *Copy) write(r record.Record) {
 			}
 		}
 	}
-	if calm == 0 || c.streamsWait || l.phase != serving {
+	if calm == 0 || len(c.unlisted) > 0 || l.phase != serving {
 		c.awaitFrames()
 	}
 }
@@ -179,10 +179,11 @@ func (c *Copy) commit() {
 		return
 	}
 	c.save(saved)
-	for _, s := range c.streams {
+	for _, s := range c.unlisted {
+		s.unlisted = false
 		s.list()
 	}
-	c.streamsWait = false
+	c.unlisted = slices.Delete(c.unlisted, 0, len(c.unlisted))
 	if l.phase == opening {
 		c.becomeServing()
 		c.wake(c.env.Attention)

@@ -73,17 +73,27 @@ type Opened struct {
 //
 // A stream can also end within its epoch: see the callers of endStreams, and Read for trimmed history.
 type Stream struct {
-	skewMs int64 // see SkewMs; only the reader uses it
-	copy   *Copy
-	epoch  record.Epoch
-	ready  *Ready[*Stream]
-	listed bool
-	name   string
-	ended  Reason
-	from   record.Seq // where it opened
+	skewMs   int64 // see SkewMs; only the reader uses it
+	copy     *Copy
+	epoch    record.Epoch
+	ready    *Ready[*Stream]
+	listed   bool
+	unlisted bool // it is among the copy's
+	name     string
+	ended    Reason
+	from     record.Seq // where it opened
 }
 
 func (s *Stream) list() { s.ready.add(s.copy, s, &s.listed) }
+
+// unlist has the stream listed again once more records are saved.
+func (s *Stream) unlist() {
+	c := s.copy
+	if s.listed = false; !s.unlisted {
+		s.unlisted, c.unlisted = true, append(c.unlisted, s)
+	}
+	c.awaitFrames()
+}
 
 // Partition returns the partition that the stream follows.
 func (s *Stream) Partition() record.PartitionID { return s.copy.id }
@@ -120,8 +130,8 @@ func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (
 		}
 	}
 	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name, from: o.Seq}
-	c.streams, c.streamsWait = append(c.streams, s), true
-	c.awaitFrames()
+	c.streams = append(c.streams, s)
+	s.unlist()
 	return s, o, Verdict{}, nil
 }
 
@@ -162,8 +172,7 @@ func (s *Stream) Read(next record.Index, maxBytes int) (e Extent, more bool, end
 	c := s.copy
 	c.lock()
 	defer c.unlock()
-	s.listed, c.streamsWait = false, true
-	c.awaitFrames()
+	s.unlist()
 	next, gone := s.reach(next)
 	if ended = s.check(); ended == "" && gone {
 		ended = Trimmed
@@ -209,7 +218,8 @@ func (s *Stream) Close() {
 	c := s.copy
 	c.lock()
 	defer c.unlock()
-	c.streams = slices.DeleteFunc(c.streams, func(other *Stream) bool { return other == s })
+	same := func(other *Stream) bool { return other == s }
+	c.streams, c.unlisted = slices.DeleteFunc(c.streams, same), slices.DeleteFunc(c.unlisted, same)
 }
 
 // endStreams ends the streams that match, and wakes their readers. For EpochChanged it only has to wake them, since
