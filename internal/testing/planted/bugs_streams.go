@@ -20,7 +20,7 @@ var _ = area([]bug{
 	{
 		name: "commit-wakes-no-stream", test: "replica/partition.TestWriteAfterAReadersEmptyCheckWakesIt",
 		symptom: "P5 progress",
-		edits:   []edit{{"replica/partition/lead.go", "range c.streams {", "range c.streams[:0] {"}},
+		edits:   []edit{{"replica/partition/lead.go", "range c.unlisted {", "range c.unlisted[:0] {"}},
 	},
 	{
 		name: "watch-outlives-its-epoch", test: "replica/partition.TestWatchMissesNoWriteOnAnotherActive",
