@@ -33,7 +33,7 @@ const connections, pipeline = 96, 32
 // A run is some load and some consumers, each of which follows everything.
 type run struct {
 	name      string
-	share     float64 // of the full load, or 0 for a closed loop
+	share     float64 // of the peak, or 0 for a closed loop
 	consumers int
 	timed     bool // the consumers decode the changes, and time them
 }
@@ -41,9 +41,9 @@ type run struct {
 var runs = []run{
 	{name: "full load"},
 	{name: "full load", consumers: 2},
-	{name: "half", share: 0.5},
-	{name: "half", share: 0.5, consumers: 2, timed: true},
-	{name: "half", share: 0.5, consumers: 100},
+	{name: "half of peak", share: 0.5},
+	{name: "half of peak", share: 0.5, consumers: 2, timed: true},
+	{name: "half of peak", share: 0.5, consumers: 100},
 	{name: "fourfold surge", share: 4, consumers: 1, timed: true},
 }
 
@@ -69,13 +69,15 @@ func measure(ctx context.Context, r *rig.Rig) error {
 	for _, s := range r.Batons() {
 		results := make([][]result, len(runs))
 		err := r.With(ctx, s, cfg, func(c rig.Cluster, b *bench.Bench) error {
+			peak, err := rig.Peak(ctx, s.Name, b, func(rate float64, d time.Duration) load.Shape {
+				return load.Shape{Rate: rate, Connections: connections, Pipeline: pipeline, Duration: d}
+			})
+			if err != nil {
+				return err
+			}
 			for range *repeats {
 				for i, run := range runs {
-					full := 0.0
-					if i > 0 {
-						full = results[0][0].OpsPerSecond
-					}
-					got, err := run.play(ctx, c.(rig.Baton), b, full)
+					got, err := run.play(ctx, c.(rig.Baton), b, peak)
 					if results[i] = append(results[i], got); err != nil {
 						return fmt.Errorf("%s, with %d consumers: %w", run.name, run.consumers, err)
 					}
@@ -100,7 +102,7 @@ func measure(ctx context.Context, r *rig.Rig) error {
 	return nil
 }
 
-func (run run) play(ctx context.Context, c rig.Baton, b *bench.Bench, full float64) (r result, err error) {
+func (run run) play(ctx context.Context, c rig.Baton, b *bench.Bench, peak float64) (r result, err error) {
 	const opening = time.Second
 	following, stop := context.WithCancel(ctx)
 	defer stop()
@@ -116,7 +118,7 @@ func (run run) play(ctx context.Context, c rig.Baton, b *bench.Bench, full float
 	if run.consumers > 0 {
 		time.Sleep(opening)
 	}
-	shape := load.Shape{Rate: run.share * full, Connections: connections * max(1, int(run.share)), Pipeline: pipeline, Duration: *duration}
+	shape := load.Shape{Rate: run.share * peak, Connections: connections * max(1, int(run.share)), Pipeline: pipeline, Duration: *duration}
 	watcher.Go(func() (err error) { r.cores, err = rig.BusyCores(ctx, c, *duration); return err })
 	r.Report, err = b.Run(ctx, shape)
 	stop()
