@@ -64,8 +64,7 @@ func (d *draft) judgeNodes() {
 	}
 	d.refresh()
 	d.eachAccusation(func(accuser, accused *nodeState, from, to partmap.NodeID) {
-		// Until the accused has answered a probe, it may simply be dead.
-		if accused.cutAt != 0 && d.now >= accused.cutAt && !slices.Contains(accuser.cut, to) {
+		if d.meansCut(from, accused) && !slices.Contains(accuser.cut, to) {
 			accuser.cut, accused.cut = append(accuser.cut, to), append(accused.cut, from)
 		}
 	})

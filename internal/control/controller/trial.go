@@ -17,8 +17,9 @@ import (
 // accuser may be wrong about which end is at fault, so then it is a whole timeout. Accusers that are accused themselves
 // do not count towards the two.
 //
-// If the accused answers, its accusers are given time to hear it too. If they still accuse it after that, the links
-// between them count as cut, and the node stays up.
+// If the accused answers, its accusers are given time to hear it too. Then they are probed, since a report that takes
+// the accusation back may be waiting in a queue. If their answers still accuse it, the links between them count as cut,
+// and the node stays up.
 type trial struct {
 	probedAt   host.Instant // 0 unless a probe is unanswered
 	probeGrace time.Duration
@@ -75,6 +76,22 @@ func (d *draft) inquire() {
 			d.again = min(d.again, s.cutAt)
 		}
 	}
+}
+
+// meansCut reports whether an accusation shows a cut link. An accuser that does not answer its probe is believed in the
+// end, since it may be unable to hear.
+func (d *draft) meansCut(from partmap.NodeID, accused *nodeState) bool {
+	if accused.cutAt == 0 || d.now < accused.cutAt { // until it has answered, the accused may simply be dead
+		return false
+	}
+	accuser, due := d.state(from), accused.cutAt.Add(d.Timing.Silence)
+	if accuser.report.Probed >= accused.cutAt || d.now >= due {
+		return true
+	}
+	if d.again = min(d.again, due); accuser.askedAt < accused.cutAt {
+		d.ask(from)
+	}
+	return false
 }
 
 // byAccusers returns a timeout if the node has at most one credible accuser, and otherwise that divided by so much.

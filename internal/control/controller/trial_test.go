@@ -126,3 +126,34 @@ func TestASubscriberThatFallsSilentIsAskedDirectlyFirst(t *testing.T) {
 	}
 	o.wantADown(t, false, "before it could answer")
 }
+
+func TestALinkIsCutOnlyIfItsAccuserStillSaysSoWhenAsked(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		answers, accuses bool
+		wait             time.Duration
+	}{
+		"it takes the accusation back": {true, false, time.Second},
+		"it repeats the accusation":    {true, true, 10 * ms},
+		"it does not answer":           {false, true, 200 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newBoard(a, b, d)
+			before := o.epoch()
+			_, asked := o.probes()
+			o.accuse(a, b)
+			if o.run(200 * ms); o.epoch() != before {
+				t.Fatal("roles changed on a report that may be old")
+			}
+			if c.answers {
+				o.reports[a].Probed = *asked
+			}
+			if !c.accuses {
+				o.reports[a].Unreachable = nil
+			}
+			if o.run(c.wait); (o.epoch() != before) != c.accuses {
+				t.Errorf("the partition is %v", o)
+			}
+		})
+	}
+}
