@@ -29,6 +29,8 @@ The middle column is worked out from the first row's logs. In the first row's fa
 
 **Do not wait twice.** Two accusers have each waited a timeout, so the trial's floor fell from 20 ms to a sixteenth of the timeout. An accuser that is itself accused is no second witness, which keeps a queue that delays everyone from convicting anyone.
 A cut link is believed only once the accusation has outlasted the accused's answer. Without that, a node that woke from a hiccup answered the controller a moment before its accusers, and lost its roles for a cut that never was.
+Time alone was not enough. With a sudden queue of 20 to 80 ms on every link, the report that took an accusation back was still on its way, and 16 nodes changed roles in 3 seeds of 20. The one seed of our test had hidden that.
+Now the accuser is probed, and only its answer counts: no change in 72 seeds, and a real cut is mended after 106 ms, as before.
 
 Elections start on suspicion, with turns 5 ms apart and not 30. With nine nodes a frozen controller still took 82 ms, since the first in turn shared no partition with it and had noticed nothing. Its peers now go first: 57 ms.
 The short turns also had a lone voter with a 20 ms disk stand again before its candidacy was saved, 50 times in a row. The simulator found that.
