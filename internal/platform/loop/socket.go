@@ -137,7 +137,7 @@ func (s *Socket) makeRoom() {
 		s.in = host.AppendLong(newBuffer(grown), rest)
 		recycle(old)
 	case s.taken > 0:
-		s.in = append(s.in[:0], rest...)
+		s.in = host.AppendLong(s.in[:0], rest)
 	}
 	s.taken = 0
 }

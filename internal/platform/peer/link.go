@@ -53,7 +53,7 @@ func (l *Link) Flush() error {
 	case l.Queued() == 0 && cap(l.out) > keptOutputBytes:
 		l.out, l.sent = nil, 0
 	case l.Queued() <= l.sent:
-		l.out, l.sent = append(l.out[:0], l.out[l.sent:]...), 0
+		l.out, l.sent = host.AppendLong(l.out[:0], l.out[l.sent:]), 0
 	}
 	return err
 }

@@ -220,7 +220,9 @@ func (tx *Tx) remove(p position, key []byte) {
 
 func (tx *Tx) log(c record.Change) {
 	if !tx.replaying {
-		tx.buf = c.Append(tx.buf)
+		value := c.Value
+		c.Value = nil
+		tx.buf = host.AppendLong(appendChangeHead(tx.buf, c, len(value)), value)
 		tx.count++
 	}
 }
@@ -240,6 +242,7 @@ func appendWhole(b []byte, op record.Op, key []byte, v Value) []byte {
 
 // appendChangeHead encodes c up to its value, which the caller appends in place.
 func appendChangeHead(b []byte, c record.Change, valueBytes int) []byte {
-	b = c.Append(b) // ends with the length of an empty value
-	return host.GrowLong(binary.AppendUvarint(b[:len(b)-1], uint64(valueBytes)), valueBytes)
+	const headBytes = 1 + 3*binary.MaxVarintLen64
+	b = c.Append(host.GrowLong(b, headBytes+len(c.Key)+valueBytes)) // ends with the length of an empty value
+	return binary.AppendUvarint(b[:len(b)-1], uint64(valueBytes))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -91,7 +92,7 @@ func (v Value) EncodedBytes() int {
 // AppendTo appends the whole value, encoded as in a Put.
 func (v Value) AppendTo(b []byte) []byte {
 	if !v.isLarge() {
-		return append(append(b, v.Bytes()...), v.run()...)
+		return append(host.AppendLong(b, v.Bytes()), v.run()...)
 	}
 	return v.appendRange(slices.Grow(b, v.EncodedBytes()), 0, v.Len())
 }
