@@ -151,12 +151,19 @@ type hidden struct {
 }
 
 var (
-	interruptions = hidden{[]fault{pause, isolate, split, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}, time.Second}
+	interruptions = hidden{[]fault{pause, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}, time.Second}
 	// Restarted nodes outwait any election for a second before they vote, and that is part of the outage.
-	restarts = hidden{[]fault{kill, cutPower, cutAllPower, killSeveral, stop}, 300 * time.Millisecond}
+	restarts = hidden{[]fault{kill, cutPower, cutAllPower, killSeveral, stop}, 400 * time.Millisecond}
 	// These need a cluster that can spare a node.
 	losses = hidden{[]fault{kill, cutPower, stop, pause, isolate, stallDisk, refill}, 4 * gateway.DefaultTimeout}
 )
+
+// cuts last up to a second, unless a seed has shortened Timing.Redial. Peers that are parted for that long dial each
+// other anew, and a dial that the cut has lost costs a second more. Only an early one still fits into the timeout.
+func (c *cluster) cuts() hidden {
+	const early = 500 * time.Millisecond
+	return hidden{[]fault{isolate, split}, min(max(c.shape.node.Timing.Redial*9/10, early), time.Second)}
+}
 
 func refill(c *cluster, s *server) {
 	wipe(c, s)
@@ -174,9 +181,7 @@ func (c *cluster) keepCalm() error {
 	defer c.record.Calm()()
 	for range 3 {
 		spare := slices.DeleteFunc(c.inService(), func(s *server) bool { return c.latest.NodeNamed(s.Name()).Drained })
-		choice := pick(c.run, interruptions, interruptions, restarts)
-		// Peers that are parted for longer dial each other anew, and a lost SYN costs a second. Only a seed's own timing is so hasty.
-		choice.lasts = min(choice.lasts, c.shape.node.Timing.Redial*9/10)
+		choice := pick(c.run, interruptions, interruptions, interruptions, restarts, restarts, c.cuts())
 		if c.shape.Copies > c.shape.MinCopies && len(spare) >= 3 && c.oneIn(2) {
 			choice = losses
 		}
