@@ -29,4 +29,6 @@ often touched a key many times. Lag under 250 ms allows no such batches. The new
 A table for the letters, and slices in place of a set for each word, took a change of one among 300,000 carts from 13.8 to 10.3 µs (one run each, on a busy machine).
 
 A process applies changes on one core. With three processes, the two that survive a death each follow everything, which is probably why the indexer fell behind.
-Its p99 was 525 to 1,090 ms, before that saving. The benchmark now runs six. [Consumers](../docs/consumers.md#examples) has the figures.
+Its p99 was 525 to 1,090 ms, before that saving. With six it met the target, but in one run, and at under a third of the changes; six have not been tried at saturation.
+Two more runs were cut short by our own time limit. One of them had found a peak of only 110,000, so what twelve such processes cost the nodes deserves a look.
+[Consumers](../docs/consumers.md#examples) has the figures.
