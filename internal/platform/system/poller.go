@@ -206,6 +206,8 @@ func (s *socket) Read(p []byte) (int, bool, error) {
 	if len(p) == 0 {
 		return 0, true, nil
 	}
+	// The runtime cannot interrupt this call, and filling fresh pages can take 10 ms a megabyte.
+	p = p[:min(len(p), 512<<10)]
 	switch n, errno := receive(s.fd, p); {
 	case errno == unix.EAGAIN:
 		return 0, false, nil
