@@ -62,6 +62,7 @@ An entry tells of the code as it was then, so some name packages that have since
 
 - [store-memory](store-memory.md): How keys and values are laid out in memory
 - [memory](memory.md): Bounding a node's memory: placement, compaction and the allowance
+- [scheduler](scheduler.md): One scheduler for all the work that is not a short request
 - [healing](healing.md): Pacing moves and rebuilds
 - [long-commands](long-commands.md): Long commands borrow the keys instead of holding the lock
 - [pauses](pauses.md): What held a write for over 20 ms
