@@ -36,3 +36,14 @@ Then they go in rounds: the commands that waited, then one thread (`partition/tu
 - We took copying for free. A replica still copied that record under its lock, into the log and the journal, and on two cores that took up to 186 ms of the 300 after which
   a node is down: the pages are fresh. One collector's pause also lasted 67 ms, and the runtime cannot interrupt a copy to begin one. The journal now copies on its own thread, the log keeps a copy made
   before the lock is taken, and long copies go in steps. In five runs each, holds of over 30 ms fell from 13 to one, of 33 ms.
+
+## Steps that could not be interrupted
+
+With the failure timeout at 50 ms, the test of heavy commands failed over a live node in 2 runs of 5. We first blamed the busy machine, but it did so at a high priority too.
+An execution trace showed the collector waiting 72 to 89 ms for one goroutine, which was copying a large record. It used `host.AppendLong`, whose steps of 256 KiB were meant to prevent just that.
+
+The steps did nothing. The loop was inlined, so it had no call at which to yield. Go also interrupts by signal, but ignores one that lands inside `memmove`, and with fresh pages nearly all do.
+Each step is now a call of its own. Three relatives were mended with it: a short append to a long, full buffer copied all of it; some long values bypassed `AppendLong`; and one raw read of a socket could fill megabytes.
+
+After the first two of those, 1 run in 10 had a failover, and five traced runs showed no stop of the world over 20 ms. The cap on reads could not be judged, because the host then began to take 30 to 40% of the machine's time:
+the test took up to five times as long, and 9 runs of 15 had a failover. So **the default timeout does give false failovers when a host steals that much beside 20 MB writes.**
