@@ -43,6 +43,8 @@ func Relay() *cobra.Command {
 }
 
 func serveRelay(ctx context.Context, listener net.Listener, dir string, copies []string) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	file, err := os.CreateTemp(dir, "relay-")
 	if err != nil {
@@ -54,9 +56,10 @@ func serveRelay(ctx context.Context, listener net.Listener, dir string, copies [
 		return err
 	}
 	var serving sync.WaitGroup
-	defer serving.Wait() // they use the file
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+	defer func() {
+		stop()
+		serving.Wait() // they use the file
+	}()
 	for {
 		conn, err := listener.Accept()
 		if ctx.Err() != nil {
