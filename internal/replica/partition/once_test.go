@@ -211,7 +211,8 @@ func TestShortRepliesAndIDsCountAsMemory(t *testing.T) {
 
 func TestNoIDIsOpenedWhileWritesAreHeldBack(t *testing.T) {
 	_, a, _, _, _ := start(t, 3)
-	for a.write().verdict.Outcome == partition.Go {
+	for taken := true; taken; {
+		taken = a.write().verdict.Outcome == partition.Go
 	}
 	_, _, v := a.OpenID("shop", 1, a.request(new(bell)))
 	want(t, "opening an id", v.Outcome, partition.Wait)
