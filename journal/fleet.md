@@ -1,6 +1,6 @@
 # On separate machines: 60 nodes, then 1,000
 
-The figures are among [those at 679f921](figures-at-679f921.md#a-fleet-of-60). This is what the runs taught us. The protocol held from the first: power cuts of
+The first runs' figures are among [those at 679f921](figures-at-679f921.md#a-fleet-of-60), and [the latest](#sixty-machines-through-gateways) are in the manual. This is what the runs taught us. The protocol held from the first: power cuts of
 a node, a zone and everything lost no write. What broke was everything that one machine had made free: agreeing clocks, spare cores, and asking all nodes at once.
 
 ## Know the network first
@@ -98,3 +98,74 @@ In the simulator six of them took 6.3 s before, and under 5 s after.
 
 **Not explained.** On saturated machines a restarting node's control loop can stand for 2 s, and the watchdog then calls it stuck until it moves again. In the stacks that we read, it was decoding what looked like the map.
 After a power cut of all nodes it can take about a dozen terms before a controller lasts.
+
+## Sixty machines, through gateways
+
+[The figures](../docs/fleet.md) are for the version with gateways, short leases and paced healing. At 679f921 one node's fault cost stock clients 0.4 to 0.85 s, a limp 5 to 10 s and healing 2 to 6 s, on two cores.
+On four, all of those now lie within about 0.3 s of the calm tail. This is what we learned on the way, and what we left open.
+
+### The load machine is part of the measurement
+
+A lone read sent from a saturated load machine had a median of 16 ms, and we suspected leases that are renewed on demand. From a machine of its own it took 2.5 ms, against a bare round trip of 2.2. It was the load machine.
+On sixty nodes it takes 11 against 4.9, and we did not find out how much of that is the lease.
+
+A connection's batch waits for its slowest reply, so few connections with deep pipelines make reads as slow as writes. On nine nodes of two cores, 64 connections to a gateway could not hold 112,500 a second, and 512 could.
+Each gateway worker has a link to every node, and these machines are short of packets, so **more workers were worse**. At 100,000 a second from each of 15 machines, in one run of 12 s:
+
+| Connections | Write p50 with two workers, ms | With four |
+|--:|--:|--:|
+| 1,024 | 58 to 133 | 1,640, or did not keep up |
+| 3,072 | 55 to 75 | 447, or did not keep up |
+| 8,192 | 42 to 171 | 79 to 191 |
+
+Thirty machines with one worker each gave 44. That is still 2.4 times the relay, where a lone write is 1.3, and the load's reads took 41: what remains is waiting for the rest of a batch. One request to a connection is the next thing to measure.
+
+### Two cores
+
+A node's threads ran for 0.5 s a second and waited 1.8 s for a core, as before. We guessed at too many threads, and then at the kernel's choice among them. Each row is about 20 s at 25,000 a second for each node.
+
+| Tried | A lone write, p50 and p99 | The relay's |
+|---|--:|--:|
+| Defaults | 27, 87 | 10.3, 38 |
+| Time slices of 0.1 ms for the node's threads | 25, 93 | 10.3, 38 |
+| The node at nice -10, as the tunnels are | 24, 75 | 15.2, 52 |
+| Defaults again | 26, 70 | 12.8, 43 |
+| `--workers 1`, in another run | 25, 86 | 8.0, 31 |
+
+None helped the write by more than the noise; priority only made the relay worse. The node takes a third of what its machine uses, and the tunnels probably most of the rest. So we changed no default, and the target is missed.
+Sending fewer packets is what is left to try.
+
+### Misses under faults
+
+Each has one trial, and no second design was tried.
+
+- **A silent controller costs two detections.** Frozen, it was replaced after 330 ms and declared down after 440. Timeouts had followed the round trips up to 130 to 150 ms. A killed one took 140 ms in all.
+- **A limping controller** kept its post for 0.94 s.
+- **A limping zone** was failed over again and again, and some of its nodes were called slow only after 6 s. Our guess is that a third of the fleet hardly stands out from its peers. It is the one fault that gave the heavy load errors.
+- **Healing** missed most when twenty nodes came back at once. We did not trace those requests.
+- **False alarms** came with a silence of about 150 ms, seen by four peers at once. They were cheap. Flat-out load makes them common on small machines: 64 nodes on eight machines of two cores, with 60 connections each, got errors in most seconds.
+  679f921 had no failover there with 21 connections each, so this may be a step back.
+
+### After a power cut of everything
+
+The wait is the loading. On nine nodes with 0.6 GB each it took 2 to 3.8 s, one controller was elected, and the slowest request took 5.6 s. On sixty with 1.5 GiB the nodes were loaded after 2.8 to 9.8 s,
+and the first controller came 8.8 s after the first node started, when most had loaded. It was replaced once, 0.2 s later. So there were two controllers, not a dozen.
+A node loads about 250 MB a second, and answers no peer until it has finished. To halve the wait it must load faster, or serve each partition as that is ready.
+
+### A thousand nodes again
+
+- **Forming took 81 s, not 18.** For a minute, joiners timed out on the one seed and tried again, and the founders timed out on peers that had not yet heard that they had joined. We did not find what changed.
+- **Cutting off 13 machines** again unseated a controller that had not been cut off. A third of their nodes were declared down in the first two seconds, and the rest after that.
+- We stopped the 64-node cluster before its run had ended, so there is no figure to compare throughput with.
+
+### The independent check does not fit beside a full load
+
+`baton-faults record` keeps every change that its streams deliver, the load's included, and reads histories again from their start. With four groups, 160 s made 8.6 GB, and `check` was killed at 32 GiB. So was one group's minute.
+It should keep only the sequence numbers of other people's changes. Until then, only the load's own checks and the stock clients' counters vouch for the sixty.
+
+On nine nodes, through a power cut of all, one record passed. The other got no verdict: the search timed out on 14 groups. Its streams had two trimmed gaps, where nothing guides the search, and 534 calls were in doubt.
+That is neither a pass nor a violation, and it is still open.
+
+### One tag
+
+The seat script under one hash tag, from one machine with 4,096 calls in flight, ran 11,800 times a second on the otherwise idle sixty, with the examples following. On one machine we had measured 49,000. We did not find out why.
