@@ -104,15 +104,20 @@ func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 	client := redis.NewClient(&redis.Options{Addr: c.Active("{big}").Addr, ReadTimeout: -1, MaxRetries: -1})
 	defer client.Close()
 	conn.Want(":1", "ZADD", "{big}ranks", "inf", "last")
-	for _, args := range [][]any{
-		{"SUNION", "{big}set", "{big}none"},
-		{"ZINTERCARD", 2, "{big}set", "{big}ranks"},
-		{"ZINTERSTORE", "{big}both", 2, "{big}set", "{big}ranks"},
-		{"ZREMRANGEBYRANK", "{big}ranks", 0, members - 1},
+	for _, heavy := range []struct {
+		covers int
+		args   []any
+	}{
+		{members, []any{"SUNION", "{big}set", "{big}none"}},
+		{members, []any{"ZINTERCARD", 2, "{big}set", "{big}ranks"}},
+		{members, []any{"ZINTERSTORE", "{big}both", 2, "{big}set", "{big}ranks"}},
+		// Half is the slowest range to remove. Nearly all takes only as long as a few of the bystander's writes.
+		{members / 2, []any{"ZREMRANGEBYRANK", "{big}ranks", 0, members/2 - 1}},
 	} {
+		args := heavy.args
 		served := servedDuring(t, c, "{big}", func() {
 			reply, err := client.Do(t.Context(), args...).Result()
-			if list, _ := reply.([]any); err != nil || reply != int64(members) && len(list) != members {
+			if list, _ := reply.([]any); err != nil || reply != int64(heavy.covers) && len(list) != heavy.covers {
 				t.Fatalf("%v did not cover every member: %v", args, err)
 			}
 		})
@@ -121,6 +126,7 @@ func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 		}
 	}
 	servedDuring(t, c, "{big}", func() {
+		conn.Want(":"+strconv.Itoa(members/2), "ZREMRANGEBYRANK", "{big}ranks", "0", "-2")
 		conn.Want("+OK", "RENAME", "{big}both", "{big}kept")
 		conn.Want(":1", "DEL", "{big}set")
 	})

@@ -39,11 +39,17 @@ Then they go in rounds: the commands that waited, then one thread (`partition/tu
 
 ## Steps that could not be interrupted
 
-With the failure timeout at 50 ms, the test of heavy commands failed over a live node in 2 runs of 5. We first blamed the busy machine, but it did so at a high priority too.
-An execution trace showed the collector waiting 72 to 89 ms for one goroutine, which was copying a large record. It used `host.AppendLong`, whose steps of 256 KiB were meant to prevent just that.
+With the failure timeout at 50 ms, the test of heavy commands failed over a live node that had been silent for 89 ms, during a `ZINTERSTORE` of a million members.
+An execution trace of the same commands showed the collector waiting 72 to 89 ms for one goroutine, which was copying a large record. It used `host.AppendLong`, whose steps of 256 KiB were meant to prevent just that.
 
 The steps did nothing. The loop was inlined, so it had no call at which to yield. Go also interrupts by signal, but ignores one that lands inside `memmove`, and with fresh pages nearly all do.
 Each step is now a call of its own. Three relatives were mended with it: a short append to a long, full buffer copied all of it; some long values bypassed `AppendLong`; and one raw read of a socket could fill megabytes.
 
-After the first two of those, 1 run in 10 had a failover, and five traced runs showed no stop of the world over 20 ms. The cap on reads could not be judged, because the host then began to take 30 to 40% of the machine's time:
-the test took up to five times as long, and 9 runs of 15 had a failover. So **the default timeout does give false failovers when a host steals that much beside 20 MB writes.**
+Five traced runs then showed no stop of the world over 20 ms.
+
+The test still failed in 3 or 4 runs of 10, with `node is down` in its log, and we spent some time blaming the host's steal and then fresh huge pages. Both were wrong.
+That line came from the kill with which the test ends. What failed was its count of a bystander's writes during `ZREMRANGEBYRANK`, which had become too quick for ten of them.
+The test now removes half of the set, which is slow, and passed 8 runs of 8 on the default timeout. We had read the logs through `grep`, and never the failed assertion.
+
+Not all is explained. After these fixes the test of huge pipelines had a node taken for down in 2 runs of 11 on a busy machine, once after 100 ms of silence, and we have no trace of that.
+Tests that talk to one node and follow no redirect therefore keep the 300 ms that they were written for.
