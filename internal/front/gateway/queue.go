@@ -237,10 +237,8 @@ func (q *queue) loseID() {
 	for _, r := range lost {
 		if q.remove(r); r.client == nil {
 			q.account.recycle(r)
-		} else if r.writes() {
-			r.client.fail(r, errIDLost)
 		} else {
-			r.client.fail(r, errUnavailable)
+			r.client.fail(r, errIDLost)
 		}
 	}
 }

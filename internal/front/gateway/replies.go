@@ -10,7 +10,7 @@ import (
 // No stock client sends a command again for one of these errors, as some do for TRYAGAIN and CLUSTERDOWN.
 const (
 	errUnknown     = "UNKNOWN The write was sent, and may or may not have been saved"
-	errIDLost      = "UNKNOWN The cluster has been restored or recovered, so the write may or may not have been saved"
+	errIDLost      = "UNKNOWN The cluster has been restored or recovered, so the command may or may not have run"
 	errInPart      = "UNKNOWN The write may have been saved in only some of its slots"
 	errUnavailable = "UNAVAILABLE The partition did not answer in time, and the command changed nothing"
 	errGone        = "UNAVAILABLE The connection is closing, and the command changed nothing"
