@@ -99,3 +99,11 @@ With four nodes on six quiet cores (`go run ./benchmarks streams` and `longlived
 - **Slow writes should become usual only at the floor.** The level then left the floor as soon as they were barely tolerated, learning stopped, and it crept up for minutes.
 - **A step can be charged by itself.** When a process was paused for 6 s, every step in flight was charged for all of it, and streams then rested for 6 s more. The simulator found it in one seed of 2,400.
 - **A client library can play a hundred consumers.** It passed over replies at under 200 MB/s, on the cores of the load that timed the writes.
+
+## A stream that never heard of its end
+
+The fault runner twice found a stream that was still open 6 and 30 s after its epoch had ended. Its consumer was slow and asked for small batches. The worker passes over a feed that needs the disk,
+and leaves it to another thread if the batch has room. But the consumer's other feeds were in memory and filled every batch, so nobody ever looked at this one.
+The worker now checks a feed for its end as it passes over it, and an empty batch checks every feed that is still queued (`TestAStreamThatWaitsForTheDiskIsToldOfItsEnd`).
+
+The unfairness itself remains: such a feed gets no changes until the consumer's other feeds have caught up, or have fallen out of memory too.

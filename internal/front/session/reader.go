@@ -220,9 +220,7 @@ func (r *reader) gather(b *batch, mayBlock bool) {
 		b.step()
 		switch more, blocked := r.turn(f, b, mayBlock); {
 		case f.ended != "":
-			b.event(f, "end", f.branch, f.seq)
-			b.out.BulkString(string(f.ended))
-			r.close(f.Partition())
+			r.end(f, b)
 		case f.needs > 0:
 			r.starved = append(r.starved, f)
 		case blocked:
@@ -236,6 +234,24 @@ func (r *reader) gather(b *batch, mayBlock bool) {
 	for _, f := range later {
 		r.enqueue(f)
 	}
+	if b.events > 0 {
+		return
+	}
+	// An empty batch says that every stream is still open, even if it filled up with records that a consumer never sees.
+	for _, f := range slices.Clone(r.queue) {
+		if f.ended == "" && f.rollback == "" {
+			f.ended = f.Check()
+		}
+		if f.ended != "" {
+			r.end(f, b)
+		}
+	}
+}
+
+func (r *reader) end(f *feed, b *batch) {
+	b.event(f, "end", f.branch, f.seq)
+	b.out.BulkString(string(f.ended))
+	r.close(f.Partition())
 }
 
 // prefetchCopy asks for the memory of a copy whose turn is coming, which is cold on a busy node.
@@ -261,15 +277,14 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		b.out.BulkString(string(f.rollback))
 		f.rollback = ""
 	}
-	if f.wantSnapshot {
-		if mayBlock {
-			b.old = true
-			r.continueSnapshot(f, b)
-		}
-		return true, !mayBlock
-	}
-	if f.backfilling && !mayBlock {
+	if (f.wantSnapshot || f.backfilling) && !mayBlock {
+		f.ended = f.Check() // other feeds may fill every batch before another thread gets to this one
 		return true, true
+	}
+	if f.wantSnapshot {
+		b.old = true
+		r.continueSnapshot(f, b)
+		return true, false
 	}
 	var e partition.Extent
 	e, more, f.ended = f.Read(f.next, b.limit-b.size())
