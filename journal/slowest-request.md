@@ -48,6 +48,26 @@ showed the unrelated file's syncs taking 90 and 100 ms at that moment.
   said healthy after 4.0. The benchmark counts copies.
 - **Print every log line.** One planned stop logged hundreds. A timeline now has only what happened while the slowest request or stream waited.
 
+## The misses at 3a5238b
+
+[Performance](../docs/performance.md#failover) has the trials. These are the worst misses, in ms from the fault.
+
+| Trial | Accused | Declared down | New map | New epochs serve | The slowest request |
+|---|--:|--:|--:|--:|---|
+| Kill | 3 | 6 | 10 | 23 to 35 | 75: sent once, after 9, and answered 66 later |
+| Freeze of the controller, after a hiccup | 60 and 73 | 73 | 77 | 82 to 110 | 138: sent once, after 79, and answered 59 later |
+| Cut of the controller | 50 | 67 | 74 | 82 to 98 | 127: sent once, after 69, and answered 58 later |
+
+In each, the slowest request was answered 30 to 45 ms after the last node began to serve its new epochs. So detection is only part of the miss: three nodes must then work off the backlog of four.
+The worst handover took 42 ms, all of it spent waiting for one answer.
+
+Healing misses are of two kinds. After kills, waits of 166 and 120 ms came with syncs of an unrelated file that took 103 and 64 ms: the disk, which all nodes share, had stalled.
+After freezes, waits of up to 145 ms began 25 to 75 ms after the thaw, as the controller started 768 fills in one map, and the disk showed no stall. We have not tried starting them in steps.
+
+The peak depends much on its definition. An open loop on 256 connections held a write p99 of 10 ms up to 295,000 operations a second, while in another sitting the soak's closed loop on 96 served 673,000 at 9.1 ms.
+The search is noisy too: it gave 84,000 and 138,000 for two clusters of nine nodes, in a run whose cores waited 17 s in all for the host's. In the other runs they waited under 2.3 s.
+A first run of the hot mix's freezes was ended by its time limit during the first trial, and gave no figure.
+
 ## Still open
 
 Cuts need proxies in every link, which share the load's cores and add their own delays. Network namespaces would not, but need root.
