@@ -106,4 +106,4 @@ The fault runner twice found a stream that was still open 6 and 30 s after its e
 and leaves it to another thread if the batch has room. But the consumer's other feeds were in memory and filled every batch, so nobody ever looked at this one.
 The worker now checks a feed for its end as it passes over it, and an empty batch checks every feed that is still queued (`TestAStreamThatWaitsForTheDiskIsToldOfItsEnd`).
 
-The unfairness itself remains: such a feed gets no changes until the consumer's other feeds have caught up, or have fallen out of memory too.
+That mended only the end. The same feed had also got no change for 32 s. So a feed that was passed over now goes first, in a batch that another thread makes whole.

@@ -39,6 +39,9 @@ type reader struct {
 	claim     allowance.Claim
 	impasses  map[record.PartitionID]impasse
 	encodings *encodings
+	// passedOver says that the first feeds need the disk. Another thread then makes the whole
+	// of the next batch, or feeds in memory could fill every one.
+	passedOver bool
 
 	until     host.Instant // when the waiting READ is due
 	limit     int
@@ -188,7 +191,10 @@ func (s *session) poll() (done bool) {
 	limit := min(r.limit, max(int(s.allowance.Bytes()/batchesShare-s.allowance.Used(allowance.Batches))/8, smallBytes/2))
 	r.feedStarved(limit)
 	b := batch{out: &s.out, claim: &r.claim, start: len(s.out.Buf), limit: min(limit, inlineBytes), recentMs: s.request.NowMs - farBehind.Milliseconds()}
-	if r.gather(&b, false); b.read > 0 {
+	if !r.passedOver || len(r.queue) == 0 {
+		r.gather(&b, false)
+	}
+	if b.read > 0 {
 		r.took = 0
 		s.bookBatch(began)
 	}
@@ -232,8 +238,9 @@ func (r *reader) gather(b *batch, mayBlock bool) {
 		}
 	}
 	for _, f := range later {
-		r.enqueue(f)
+		f.queued = true
 	}
+	r.queue, r.passedOver = slices.Insert(r.queue, 0, later...), len(later) > 0
 	if b.events > 0 {
 		return
 	}
@@ -278,7 +285,7 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		f.rollback = ""
 	}
 	if (f.wantSnapshot || f.backfilling) && !mayBlock {
-		f.ended = f.Check() // other feeds may fill every batch before another thread gets to this one
+		f.ended = f.Check() // its end needs no disk
 		return true, true
 	}
 	if f.wantSnapshot {
