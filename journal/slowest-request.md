@@ -58,7 +58,7 @@ showed the unrelated file's syncs taking 90 and 100 ms at that moment.
 | Freeze of the controller, after a hiccup | 60 and 73 | 73 | 77 | 82 to 110 | 138: sent once, after 79, and answered 59 later |
 | Cut of the controller | 50 | 67 | 74 | 82 to 98 | 127: sent once, after 69, and answered 58 later |
 
-In each, the slowest request was answered 30 to 45 ms after the last node began to serve its new epochs. So detection is only part of the miss: three nodes must then work off the backlog of four.
+In each, the slowest request was answered 31 to 46 ms after the last node began to serve its new epochs. So detection is only part of the miss: three nodes must then work off the backlog of four.
 The worst handover took 42 ms, all of it spent waiting for one answer.
 
 Healing misses are of two kinds. After kills, waits of 166 and 120 ms came with syncs of an unrelated file that took 103 and 64 ms: the disk, which all nodes share, had stalled.
