@@ -41,6 +41,9 @@ func servedDuring(t *testing.T, c *wire.Cluster, key string, slow func()) (serve
 
 const fewestServed = 10
 
+// longerPauses is for tests that move so much data that a node of a busy machine may pause for over 50 ms.
+const longerPauses = "--failure-timeout=300ms"
+
 const runawayScript = `redis.call('SET', KEYS[1], 'spoiled') redis.call('SADD', KEYS[2], 'x') while true do pcall(function() while true do end end) end`
 
 func TestRunawayScriptIsStoppedAndUndone(t *testing.T) {
@@ -89,7 +92,7 @@ func TestRunawayScriptsCannotHoldUpARoleChange(t *testing.T) {
 
 func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 	const members, batch = 1_000_000, 10_000
-	c := wire.New(t, "--workers", "1")
+	c := wire.New(t, "--workers", "1", longerPauses)
 	conn := c.Dial("{big}")
 	for from := 0; from < members; from += batch {
 		set, ranks := []string{"SADD", "{big}set"}, []string{"ZADD", "{big}ranks"}

@@ -52,4 +52,4 @@ That line came from the kill with which the test ends. What failed was its count
 The test now removes half of the set, which is slow, and passed 8 runs of 8 on the default timeout. We had read the logs through `grep`, and never the failed assertion.
 
 Not all is explained. After these fixes the test of huge pipelines had a node taken for down in 2 runs of 11 on a busy machine, once after 100 ms of silence, and we have no trace of that.
-Tests that talk to one node and follow no redirect therefore keep the 300 ms that they were written for.
+These two tests therefore keep the 300 ms that they were written for. That is a relaxation, and the cause is still to be found.

@@ -68,11 +68,9 @@ type Cluster struct {
 	t testing.TB
 }
 
-// New starts a cluster of four nodes and 16 partitions. Its tests cannot follow a failover that they did not
-// cause, so a node may pause for 300 ms. The default is shorter than a shared test machine's own pauses.
+// New starts a cluster of four nodes and 16 partitions.
 func New(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	flags = append([]string{"--failure-timeout", "300ms"}, flags...)
 	return &Cluster{testcluster.New(t, testcluster.Options{Partitions: 16, Flags: flags}), t}
 }
 
