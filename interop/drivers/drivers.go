@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strconv"
+	"sync"
 )
 
 // A Kind says how a request is sent.
@@ -108,11 +108,16 @@ func flatten(reply any) (values []string) {
 	return []string{fmt.Sprint(reply)}
 }
 
-// Path returns the path of a file in this module.
-func Path(elements ...string) string {
-	_, here, _, _ := runtime.Caller(0)
-	return filepath.Join(here, "..", "..", filepath.Join(elements...))
-}
+// Path returns the path of a file in this module, inside which the program must run.
+func Path(elements ...string) string { return filepath.Join(moduleDir(), filepath.Join(elements...)) }
+
+var moduleDir = sync.OnceValue(func() string {
+	out, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		panic(fmt.Errorf("finding the module: %w", err))
+	}
+	return filepath.Dir(string(out))
+})
 
 // Npm runs npm in the folder of the JavaScript programs. They need "ci" first.
 func Npm(args ...string) error {
