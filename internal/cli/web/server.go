@@ -185,7 +185,8 @@ func (s *Server) require(anyOf auth.Rights, next http.Handler) http.Handler {
 
 func (s *Server) rights(r *http.Request) (rights auth.Rights, slowed bool) {
 	user, password, _ := r.BasicAuth()
-	return s.guard.Check(s.config.Users(), r.RemoteAddr, cmp.Or(user, auth.DefaultUser), password, time.Since(s.began))
+	grant, slowed := s.guard.Check(s.config.Users(), r.RemoteAddr, cmp.Or(user, auth.DefaultUser), password, time.Since(s.began))
+	return grant.Rights, slowed
 }
 
 // rebound reports a request for an open node under a stranger's name. Any web

@@ -48,7 +48,7 @@ func NewCredentials(users Users, secrets []string) (Credentials, error) {
 func (u Users) standIns(rights Rights) (secrets []string) {
 	for _, name := range slices.Sorted(maps.Keys(u)) {
 		for _, digest := range u[name].digests {
-			if u[name].rights&rights == rights && len(secrets) < maxStandIns {
+			if u[name].Rights&rights == rights && len(secrets) < maxStandIns {
 				secrets = append(secrets, fmt.Sprintf("password\n%x", sha256.Sum256(digest[:])))
 			}
 		}

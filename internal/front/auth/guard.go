@@ -52,9 +52,11 @@ type guesser struct {
 //
 // from is the client's host:port. Whoever passes logins on for others, as a gateway does, must give each client's
 // own address and never its own. Any other text, such as a socket's user id, is a place of its own too.
-func (g *Guard) Check(users Users, from, user, password string, now time.Duration) (rights Rights, slowed bool) {
+func (g *Guard) Check(users Users, from, user, password string, now time.Duration) (grant Grant, slowed bool) {
 	source, guess := digestOf(network(from)+" "+user), digestOf(password)
-	rights = users.Authenticate(user, password)
+	if users.Authenticate(user, password) != 0 {
+		grant = users.GrantOf(user)
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	record := g.recordOf(users, user)
@@ -64,21 +66,21 @@ func (g *Guard) Check(users Users, from, user, password string, now time.Duratio
 	}
 	switch {
 	case guess == s.wrong[0] || guess == s.wrong[1]:
-		return rights, false // it may have become right, for a client that had the new password before this node
+		return grant, false // it may have become right, for a client that had the new password before this node
 	case known && s.paidUntil-now > (FreeGuesses-1)*GuessInterval:
-		return 0, true
-	case rights != 0:
-		return rights, false
+		return Grant{}, true
+	case grant.Rights != 0:
+		return grant, false
 	}
 	if record.newer == nil || len(record.newer) >= guardedSources {
 		record.newer, record.older = map[digest]guesser{}, record.newer
 	}
 	record.newer[source] = guesser{max(s.paidUntil, now) + GuessInterval, [2]digest{guess, s.wrong[0]}}
-	return 0, false
+	return Grant{}, false
 }
 
 func (g *Guard) recordOf(users Users, name string) *guessers {
-	if users.RightsOf(name) == 0 {
+	if users.GrantOf(name).Rights == 0 {
 		return &g.strangers
 	}
 	if g.users == nil {

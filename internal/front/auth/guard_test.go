@@ -33,8 +33,8 @@ func TestGuardSlowsOnlyTheGuesser(t *testing.T) {
 		{"[2001:db8:1::1]:1", "shop", 0, true},
 		{"[2001:db8::1]:1", "shop", GuessInterval, true},
 	} {
-		if rights, slowed := g.Check(onlyRight, c.from, c.user, "right", time.Hour+c.after); slowed == c.admitted || (rights != 0) != c.admitted {
-			t.Errorf("%+v: rights %d, slowed %t", c, rights, slowed)
+		if grant, slowed := g.Check(onlyRight, c.from, c.user, "right", time.Hour+c.after); slowed == c.admitted || (grant.Rights != 0) != c.admitted {
+			t.Errorf("%+v: rights %d, slowed %t", c, grant.Rights, slowed)
 		}
 	}
 }
@@ -44,7 +44,7 @@ func TestAnOutdatedPasswordLocksNobodyOut(t *testing.T) {
 	for range 10 * FreeGuesses {
 		g.Check(onlyRight, "192.0.2.1:1", "shop", "outdated", 0)
 	}
-	if rights, _ := g.Check(onlyRight, "192.0.2.1:2", "shop", "right", 0); rights != Data {
+	if grant, _ := g.Check(onlyRight, "192.0.2.1:2", "shop", "right", 0); grant.Rights != Data {
 		t.Error("the right password was refused")
 	}
 }
@@ -84,8 +84,8 @@ func TestClientsBehindOneGatewayAreSlowedApart(t *testing.T) {
 		g.Check(onlyRight, "uid 1000", "shop", fmt.Sprint(i), 0)
 	}
 	for from, want := range map[string]Rights{"uid 1000": 0, "uid 1001": Data} {
-		if rights, _ := g.Check(onlyRight, from, "shop", "right", 0); rights != want {
-			t.Errorf("%s has rights %b, want %b", from, rights, want)
+		if grant, _ := g.Check(onlyRight, from, "shop", "right", 0); grant.Rights != want {
+			t.Errorf("%s has rights %b, want %b", from, grant.Rights, want)
 		}
 	}
 }
@@ -93,7 +93,7 @@ func TestClientsBehindOneGatewayAreSlowedApart(t *testing.T) {
 func TestAPasswordThatCameTooEarlyWorksOnceItIsListed(t *testing.T) {
 	var g Guard
 	g.Check(onlyRight, "192.0.2.1:1", "shop", "new", 0)
-	if rights, _ := g.Check(usersOf("shop data right\nshop data new"), "192.0.2.1:1", "shop", "new", 0); rights != Data {
+	if grant, _ := g.Check(usersOf("shop data right\nshop data new"), "192.0.2.1:1", "shop", "new", 0); grant.Rights != Data {
 		t.Error("it is still taken for wrong")
 	}
 }

@@ -13,7 +13,7 @@ import (
 // DefaultUser is the user of a client that gives only a password.
 const DefaultUser = "default"
 
-var rightNames = map[string]Rights{"data": Data, "streams": Streams, "admin": Admin, "all": All}
+var rightNames = map[string]Rights{"read": Read, "data": Data, "streams": Streams, "admin": Admin, "all": All}
 
 // Users is who may use a node. With no users the node is open: the default user
 // needs no password and has every right.
@@ -21,7 +21,7 @@ type Users map[string]user
 
 type user struct {
 	digests [][sha256.Size]byte // of its password, or of both during a rotation
-	rights  Rights
+	Grant
 }
 
 // maxPasswords lets clients change to a new password while the old one still works.
@@ -30,19 +30,19 @@ const maxPasswords = 2
 // Open reports whether clients need no password.
 func (u Users) Open() bool { return len(u) == 0 }
 
-// RightsOf returns what a user may do once it has logged in.
-func (u Users) RightsOf(name string) Rights {
+// GrantOf returns what a user may do once it has logged in.
+func (u Users) GrantOf(name string) Grant {
 	if u.Open() && name == DefaultUser {
-		return All
+		return Grant{Rights: All}
 	}
-	return u[name].rights
+	return u[name].Grant
 }
 
 // Authenticate returns a user's rights, or none for a wrong name or password.
 // It compares digests, so its time tells nothing of the password or its length.
 func (u Users) Authenticate(name, password string) Rights {
 	if u.Open() {
-		return u.RightsOf(name)
+		return u.GrantOf(name).Rights
 	}
 	known, digest, matches := u[name], sha256.Sum256([]byte(password)), 0
 	for _, candidate := range known.digests {
@@ -51,7 +51,7 @@ func (u Users) Authenticate(name, password string) Rights {
 	if matches == 0 || password == "" {
 		return 0
 	}
-	return known.rights
+	return known.Rights
 }
 
 // SetPassword gives the default user every right, and a password or two.
@@ -59,7 +59,7 @@ func (u Users) SetPassword(passwords ...string) error {
 	if _, ok := u[DefaultUser]; ok {
 		return errors.New(`the users file has a user "default", so no other password may be set for it`)
 	}
-	added := user{rights: All}
+	added := user{Grant: Grant{Rights: All}}
 	for _, password := range passwords {
 		added.digests = append(added.digests, sha256.Sum256([]byte(password)))
 	}
@@ -70,8 +70,8 @@ func (u Users) SetPassword(passwords ...string) error {
 // ParseUsers reads a users file. Its errors quote nothing, since any word of a
 // mistyped line may be a password. A user's second password has a line of its own.
 //
-//	# name   rights        password, or sha256: and its digest in hexadecimal
-//	shop     data          kJ8mQ2vXw9
+//	# name   rights        password, or sha256: and its digest in hexadecimal; any limits
+//	shop     data          kJ8mQ2vXw9  prefix=cart: prefix=seat: databases=0,2
 //	indexer  data,streams  sha256:9f86d081…
 func ParseUsers(text string) (Users, error) {
 	users, number := Users{}, 0
@@ -92,21 +92,31 @@ func ParseUsers(text string) (Users, error) {
 }
 
 func (u Users) add(fields []string) error {
-	if len(fields) != 3 {
+	if len(fields) < 3 {
 		return fmt.Errorf("want three words (name, rights, password), not %d", len(fields))
 	}
 	if strings.ContainsFunc(fields[0]+fields[2], isInvisible) {
 		return errors.New("the name or the password has an invisible character")
 	}
+	if strings.ContainsFunc(strings.Join(fields[3:], ""), isInvisible) {
+		return errors.New("a limit has an invisible character")
+	}
 	var rights Rights
 	for name := range strings.SplitSeq(fields[1], ",") {
 		right, ok := rightNames[name]
 		if !ok {
-			return errors.New("the rights must be data, streams, admin or all, joined by commas")
+			return errors.New("the rights must be read, data, streams, admin or all, joined by commas")
 		}
 		rights |= right
 	}
-	digest := sha256.Sum256([]byte(fields[2]))
+	limits, err := parseLimits(fields[3:])
+	if err != nil {
+		return err
+	}
+	if limits != nil && rights&Admin != 0 {
+		return errors.New("a user with the admin right can have no limits, since a backup shows every key")
+	}
+	grant, digest := Grant{rights, limits}, sha256.Sum256([]byte(fields[2]))
 	if digits, ok := strings.CutPrefix(fields[2], "sha256:"); ok {
 		decoded, err := hex.DecodeString(digits)
 		if err != nil || len(decoded) != sha256.Size {
@@ -115,12 +125,12 @@ func (u Users) add(fields []string) error {
 		copy(digest[:], decoded)
 	}
 	switch earlier, listed := u[fields[0]]; {
-	case listed && earlier.rights != rights:
-		return errors.New("this user is listed twice, with different rights")
+	case listed && (!earlier.Covers(grant) || !grant.Covers(earlier.Grant)):
+		return errors.New("this user is listed twice, with different rights or limits")
 	case len(earlier.digests) == maxPasswords:
 		return errors.New("this user has two passwords already")
 	default:
-		u[fields[0]] = user{append(earlier.digests, digest), rights}
+		u[fields[0]] = user{append(earlier.digests, digest), grant}
 		return nil
 	}
 }

@@ -47,15 +47,22 @@ func TestAuthenticate(t *testing.T) {
 
 func TestBadUsersFileIsRefusedWithoutQuotingIt(t *testing.T) {
 	for text, want := range map[string]string{
-		"# nobody\n":                       "no user",
-		"shop hunter2":                     "line 1: want three words",
-		"shop data hunter2 more":           "line 1: want three words",
-		"\nshop hunter2 data":              "line 2: the rights",
-		"shop data hunter2\nshop all x":    "line 2: this user is listed twice",
-		"a all 1\na all 2\na all hunter2":  "line 3: this user has two passwords already",
-		"shop data hunter2\u200b":          "line 1: the name or the password has an invisible character",
-		"shop data sha256:hunter2":         "64 hexadecimal",
-		"shop data,,streams hunter2\nmore": "line 1: the rights",
+		"# nobody\n":                        "no user",
+		"shop hunter2":                      "line 1: want three words",
+		"shop data hunter2 more":            "line 1: want three words",
+		"\nshop hunter2 data":               "line 2: the rights",
+		"shop data hunter2\nshop all x":     "line 2: this user is listed twice",
+		"a all 1\na all 2\na all hunter2":   "line 3: this user has two passwords already",
+		"shop data hunter2\u200b":           "line 1: the name or the password has an invisible character",
+		"shop all hunter2 prefix=a":         "admin right can have no limits",
+		"shop data hunter2 prefix=a*":       "no pattern",
+		"shop data hunter2 prefix=":         "1 to 1,024 bytes",
+		"shop data hunter2 prefix=\ufeffa":  "a limit has an invisible character",
+		"shop data hunter2 databases=1,16":  "from 0 to 15",
+		"shop data hunter2 databases=":      "from 0 to 15",
+		"a read 1 prefix=a\na read hunter2": "line 2: this user is listed twice",
+		"shop data sha256:hunter2":          "64 hexadecimal",
+		"shop data,,streams hunter2\nmore":  "line 1: the rights",
 	} {
 		if _, err := ParseUsers(text); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%q: got %v, want %q", text, err, want)

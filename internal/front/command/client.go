@@ -24,7 +24,7 @@ type Client struct {
 
 // Access is what a connection may reach. AUTH and SELECT change it, also inside a transaction.
 type Access struct {
-	Rights auth.Rights // 0 until it authenticates
+	auth.Grant
 	// noDatabase says that the last SELECT failed. Some clients do not tell their caller,
 	// whose commands would then run on another database than it believes.
 	noDatabase bool
@@ -50,7 +50,7 @@ func NewClient(id uint64, addr, localAddr string, nowMs int64, anonymous auth.Ri
 
 // Reset does RESET's part. The caller must also return its Writer to RESP2.
 func (cl *Client) Reset() {
-	cl.Access, cl.tracking, cl.caching = Access{Rights: cl.anonymous}, false, notCaching
+	cl.Access, cl.tracking, cl.caching = Access{Grant: auth.Grant{Rights: cl.anonymous}}, false, notCaching
 	cl.relabel(func(l *Labels) { l.Name, l.User, l.Proto = "", defaultUser, 2 })
 }
 
@@ -66,12 +66,6 @@ func (cl *Client) Matches(fork *Client) bool {
 	return fork != nil && fork.Access == cl.Access && fork.labels.Load() == cl.labels.Load()
 }
 
-// LostRights reports whether the client logged in with a right that its user no longer has.
-// One that needed no login, such as a peer, has none to lose.
-func (cl *Client) LostRights(users auth.Users) bool {
-	return cl.anonymous == 0 && cl.Rights&^users.RightsOf(cl.Labels().User) != 0
-}
-
 // Labels returns the latest labels.
 func (cl *Client) Labels() Labels { return *cl.labels.Load() }
 
@@ -84,11 +78,11 @@ func (cl *Client) relabel(change func(*Labels)) {
 // Admit returns the error that refuses a command, or "". Call it exactly once for
 // each request that passes Lookup, in the order sent, queued ones included. Inside
 // MULTI a refusal must abort the transaction.
-func (cl *Client) Admit(s *Spec) (errText string) {
+func (cl *Client) Admit(s *Spec, args [][]byte) (errText string) {
 	if cl.caching != notCaching && cl.wouldCache(s) {
 		return errNoCaching
 	}
-	return cl.permit(s)
+	return cl.permit(s, args)
 }
 
 // Refused notes a request that was answered with an error before it could run.
@@ -99,16 +93,16 @@ func (cl *Client) Refused(args [][]byte) {
 }
 
 // Readmit is Admit for a queued command, at EXEC: the commands before it may have changed the Access.
-func (cl *Client) Readmit(s *Spec) (errText string) { return cl.permit(s) }
+func (cl *Client) Readmit(s *Spec, args [][]byte) (errText string) { return cl.permit(s, args) }
 
 // Restore takes back what an undone transaction, or a script, did to the Access.
 func (cl *Client) Restore(a Access) {
-	if cl.noDatabase = a.noDatabase; cl.Rights != a.Rights {
-		cl.Rights = a.Rights // only then, since the worker reads it while a script runs elsewhere
+	if cl.noDatabase = a.noDatabase; cl.Grant != a.Grant {
+		cl.Grant = a.Grant // only then, since the worker reads it while a script runs elsewhere
 	}
 }
 
-func (cl *Client) permit(s *Spec) (errText string) {
+func (cl *Client) permit(s *Spec, args [][]byte) (errText string) {
 	switch {
 	case cl.Rights == 0 && !s.NoAuth:
 		return ErrTextNoAuth
@@ -116,6 +110,8 @@ func (cl *Client) permit(s *Spec) (errText string) {
 		return "NOPERM User " + cl.Labels().User + " has no permissions to run the '" + s.Name + "' command"
 	case cl.noDatabase && (s.Scope == Keyed || s.Scope == Sweep || s.Scope == Script || s.Name == "watch"):
 		return errNoDatabase
+	case cl.Limits != nil:
+		return cl.checkLimits(s, args)
 	}
 	return ""
 }

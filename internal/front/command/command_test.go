@@ -278,7 +278,7 @@ func (n *node) runner(words ...string) func() {
 	return func() {
 		n.out.Buf = n.out.Buf[:0]
 		spec, _ := command.Lookup(c.Args)
-		c.Client.Admit(spec)
+		c.Client.Admit(spec, c.Args)
 		slot, _ := spec.Slot(c.Args)
 		s := n.stores[n.m.PartitionOf(slot)]
 		c.Tx = s.Begin(n.nowMs, record.Start(n.changes))

@@ -61,14 +61,14 @@ func authenticate(c *Call) {
 }
 
 func (c *Call) logIn(user, password string) bool {
-	rights, slowed := c.Server.Authenticate(c.Client.Addr, user, password)
+	grant, slowed := c.Server.Authenticate(c.Client.Addr, user, password)
 	if slowed {
 		return c.fail("ERR too many wrong passwords from this address; try again in a second")
 	}
-	if rights == 0 {
+	if grant.Rights == 0 {
 		return c.fail("WRONGPASS invalid username-password pair or user is disabled.")
 	}
-	c.Client.Rights = rights
+	c.Client.Grant = grant
 	c.Client.relabel(func(l *Labels) { l.User = user })
 	return true
 }

@@ -146,7 +146,7 @@ func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 	case slot >= 0 && h.slot < 0:
 		return nil, "ERR Script attempted to access a key but declared none: pass a key of the same slot in KEYS"
 	}
-	return s, h.call.Client.permit(s)
+	return s, h.call.Client.permit(s, args)
 }
 
 // loadScript returns nil after writing an error.

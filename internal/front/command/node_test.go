@@ -78,8 +78,8 @@ func (n *node) NowUs() int64               { return n.nowMs*1000 + n.extraUs }
 func (n *node) Random() uint64             { return n.rand.Uint64() }
 func (n *node) Info() command.Info         { return command.Info{Keys: 3, MaxMemoryBytes: 1000} }
 
-func (n *node) Authenticate(_, user, password string) (auth.Rights, bool) {
-	return n.rights(user, password), false
+func (n *node) Authenticate(_, user, password string) (auth.Grant, bool) {
+	return auth.Grant{Rights: n.rights(user, password)}, false
 }
 
 func (n *node) rights(user, password string) auth.Rights {
@@ -117,7 +117,7 @@ func (n *node) run(args [][]byte) (errText string) {
 	if spec == nil {
 		return errText
 	}
-	if errText := c.Client.Admit(spec); errText != "" {
+	if errText := c.Client.Admit(spec, args); errText != "" {
 		return errText
 	}
 	slot, errText := spec.Slot(args)

@@ -39,7 +39,7 @@ func reference() string {
 				if s.subcommands != nil && s.Run == nil || strings.HasSuffix(s.Name, "|help") {
 					continue
 				}
-				rights := wordsOf(when(s.Rights&auth.Data != 0, "data"), when(s.Rights&auth.Streams != 0, "streams"),
+				rights := wordsOf(when(s.Rights&auth.Data == auth.Read, "read"), when(s.Rights&auth.Data == auth.Data, "data"), when(s.Rights&auth.Streams != 0, "streams"),
 					when(s.Rights&auth.Admin != 0, "admin"), when(s.NoAuth, "before `AUTH`"))
 				notes := wordsOf(when(s.Grows, "grows"), when(s.Write && !s.Grows, "writes"),
 					when(s.Scope == Local && !s.NoScript, "also in scripts"), when(s.NoMulti, "not in `MULTI`"))

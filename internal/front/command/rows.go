@@ -16,16 +16,14 @@ func row(scope Scope, usage string, arity int, summary string) *Spec {
 
 // reads makes a command on the key at Args[1].
 func reads(usage string, arity int, run func(*Call), summary string) *Spec {
-	s := row(Keyed, usage, arity, summary).needs(auth.Data).keysAt(1, 1, 1)
+	s := row(Keyed, usage, arity, summary).needs(auth.Read).keysAt(1, 1, 1)
 	s.Run = run
 	return s
 }
 
 // trims makes a write that adds no data.
 func trims(usage string, arity int, run func(*Call), summary string) *Spec {
-	s := reads(usage, arity, run, summary)
-	s.Write = true
-	return s
+	return reads(usage, arity, run, summary).writes()
 }
 
 // grows makes a write that may add data.
@@ -43,13 +41,14 @@ func local(usage string, arity int, run func(*Call), summary string) *Spec {
 
 // sweeps makes a command over partitions. A script or transaction has only one.
 func sweeps(usage string, arity int, start func(*Call) Sweeper, summary string) *Spec {
-	s := row(Sweep, usage, arity, summary).needs(auth.Data).outsideMulti()
+	s := row(Sweep, usage, arity, summary).needs(auth.Read).outsideMulti()
 	s.Start, s.NoScript = start, true
 	return s
 }
 
+// scripted makes a command that runs a script. Each command in the script needs its own rights.
 func scripted(usage string, write bool, summary string) *Spec {
-	s := row(Script, usage+" numkeys [key ...] [arg ...]", -3, summary).needs(auth.Data).keysCounted(2, countScriptKeys)
+	s := row(Script, usage+" numkeys [key ...] [arg ...]", -3, summary).needs(auth.Read).keysCounted(2, countScriptKeys)
 	s.Write, s.NoScript = write, true
 	return s
 }
@@ -121,7 +120,9 @@ func (s *Spec) outsideMulti() *Spec {
 }
 
 func (s *Spec) writes() *Spec {
-	s.Write = true
+	if s.Write = true; s.Rights == auth.Read {
+		s.Rights = auth.Data
+	}
 	return s
 }
 

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -19,6 +20,7 @@ type scanner struct {
 	walk
 	scanOptions // count falls as keys are visited
 	all         bool
+	limits      *auth.Limits
 	began       uint64
 	found       resp.Writer
 	foundCount  int
@@ -40,7 +42,7 @@ func keys(c *Call) Sweeper {
 	if !c.checkPattern(c.Args[1]) {
 		return nil
 	}
-	return &scanner{walk: c.newWalk(sweepReach), all: true, scanOptions: scanOptions{count: math.MaxInt, pattern: append([]byte{}, c.Args[1]...)}}
+	return &scanner{walk: c.newWalk(sweepReach), all: true, limits: c.Client.Limits, scanOptions: scanOptions{count: math.MaxInt, pattern: append([]byte{}, c.Args[1]...)}}
 }
 
 func scan(c *Call) Sweeper {
@@ -50,7 +52,7 @@ func scan(c *Call) Sweeper {
 	}
 	now := time.Duration(c.Server.NowMs()) * time.Millisecond
 	period := uint64(now / scanPeriod)
-	s := &scanner{walk: c.newWalk(sweepReach), began: period % scanPeriods}
+	s := &scanner{walk: c.newWalk(sweepReach), began: period % scanPeriods, limits: c.Client.Limits}
 	if s.scanOptions, ok = c.scanOptions(c.Args[2:], true); !ok {
 		return nil
 	}
@@ -80,11 +82,17 @@ func (s *scanner) Step(tx *store.Tx) {
 	}
 	for _, k := range s.seen {
 		if s.count--; (s.typeName == nil || Is(s.typeName, k.typ.String())) && s.wants(k.name) {
-			s.found.Bulk(k.name)
-			s.foundCount++
+			s.add(k.name)
 		}
 	}
 	s.stepped(next)
+}
+
+func (s *scanner) add(key []byte) {
+	if s.limits.AllowsKey(key) {
+		s.found.Bulk(key)
+		s.foundCount++
+	}
 }
 
 func (s *scanner) stepped(cursor uint32) {
@@ -112,8 +120,12 @@ func (s *scanner) Merge(reply []byte) bool {
 	if err != nil || parts[2].Kind != '*' {
 		return false
 	}
-	s.found.Raw(reply)
-	if s.foundCount += parts[2].Len; cursor != 0 {
+	for range parts[2].Len { // the other node answered a peer, which sees every key
+		var key resp.Element
+		key, reply, _ = resp.CutElement(reply)
+		s.add(key.Text)
+	}
+	if cursor != 0 {
 		s.count -= keysPerStep
 	} else {
 		s.count -= parts[2].Len

@@ -13,8 +13,8 @@ type Server interface {
 	Self() partmap.NodeID
 	// Guide is nil unless this node is cut off from the others.
 	Guide() *partmap.Node
-	// Authenticate returns 0 for a wrong user or password.
-	Authenticate(from, user, password string) (rights auth.Rights, slowed bool)
+	// Authenticate returns no rights for a wrong user or password.
+	Authenticate(from, user, password string) (grant auth.Grant, slowed bool)
 	// Clients returns the connections in any order, in a slice that the caller may change.
 	Clients() []*Client
 	// Kill closes a connection. One that kills itself should get its reply first.

@@ -46,7 +46,7 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 			c.holdup.begin(c.worker.now)
 			return false
 		}
-		why = c.state.Admit(spec)
+		why = c.state.Admit(spec, args)
 	}
 	start := len(c.out.Buf)
 	if why == "" {

@@ -149,11 +149,12 @@ func (g *Gateway) welcome(conn host.Conn, p *port) {
 	_ = conn.Close()
 }
 
-// UsersChanged closes the connections whose users have lost a right. Call it when Config.Users has a new answer.
+// UsersChanged closes the connections whose users have lost a right, and gives the others any new ones.
+// Call it when Config.Users has a new answer.
 func (g *Gateway) UsersChanged() {
 	for _, c := range g.roster.all() {
 		c.worker.Do(func() {
-			if c.state.LostRights(g.cfg.Users()) {
+			if !c.state.Regrant(g.cfg.Users()) {
 				c.stopReading()
 			}
 		})

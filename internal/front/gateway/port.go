@@ -69,10 +69,10 @@ type desk struct {
 
 // Authenticate asks no node. Nodes see all of a gateway's clients at one address,
 // so one client's wrong guesses there would slow everybody's links.
-func (d *desk) Authenticate(from, user, password string) (rights auth.Rights, slowed bool) {
+func (d *desk) Authenticate(from, user, password string) (grant auth.Grant, slowed bool) {
 	users := d.cfg.Users()
-	if rights, slowed = d.guard.Check(users, from, user, password, d.host.Now().Sub(0)); rights != 0 && !users.Open() {
+	if grant, slowed = d.guard.Check(users, from, user, password, d.host.Now().Sub(0)); grant.Rights != 0 && !users.Open() {
 		d.password = password
 	}
-	return rights, slowed
+	return grant, slowed
 }

@@ -175,12 +175,12 @@ func (s *session) parseOpen(w *words) (q partition.StreamRequest, prefixes [][]b
 		case command.Is(word, "accept"):
 			accepts = accepts.With(w.next()) // an op of a later release is never sent, so naming one is harmless
 		case command.Is(word, "owner"):
-			q.Name, q.Owner = w.name(), w.number()
+			q.Name, q.Owner = s.consumerName(w), w.number()
 		default:
 			w.fail(command.ErrTextSyntax)
 		}
 	}
-	if q.Name != "" {
+	if prefixes = s.confine(w, prefixes); q.Name != "" {
 		q.Filter = record.NewFilter(prefixes, q.Resync)
 	}
 	return q, prefixes, accepts

@@ -14,7 +14,7 @@ import (
 
 func (s *session) changesBind(args [][]byte) bool {
 	w := &words{rest: args[1:]}
-	p, name := w.number(), w.name()
+	p, name := w.number(), s.consumerName(w)
 	var prefixes [][]byte
 	resync := false
 	for w.more() {
@@ -27,7 +27,7 @@ func (s *session) changesBind(args [][]byte) bool {
 			w.fail(command.ErrTextSyntax)
 		}
 	}
-	filter := record.NewFilter(prefixes, resync)
+	filter := record.NewFilter(s.confine(w, prefixes), resync)
 	return s.gated(p, w, func(c *partition.Copy) (partition.Gate, partition.Verdict, error) {
 		return c.BindConsumer(name, filter, &s.request)
 	}, s.out.OK)
@@ -35,7 +35,7 @@ func (s *session) changesBind(args [][]byte) bool {
 
 func (s *session) changesClaim(args [][]byte) bool {
 	w := &words{rest: args[1:]}
-	p, name := w.number(), w.name()
+	p, name := w.number(), s.consumerName(w)
 	var claim partition.Claim
 	return s.gated(p, w, func(c *partition.Copy) (g partition.Gate, v partition.Verdict, err error) {
 		claim, g, v, err = c.ClaimConsumer(name, &s.request)
@@ -61,7 +61,7 @@ func (s *session) changesClaim(args [][]byte) bool {
 func (s *session) changesCommit(args [][]byte) bool {
 	w := &words{rest: args[1:]}
 	p := w.number()
-	to := record.Consumer{Name: w.name(), Owner: w.number(), Branch: w.id(), Seq: record.Seq(w.number())}
+	to := record.Consumer{Name: s.consumerName(w), Owner: w.number(), Branch: w.id(), Seq: record.Seq(w.number())}
 	initial := w.more()
 	if initial && !command.Is(w.next(), "initial") {
 		w.fail(command.ErrTextSyntax)
@@ -73,7 +73,7 @@ func (s *session) changesCommit(args [][]byte) bool {
 
 func (s *session) changesForget(args [][]byte) bool {
 	w := &words{rest: args[1:]}
-	p, name := w.number(), w.name()
+	p, name := w.number(), s.consumerName(w)
 	return s.gated(p, w, func(c *partition.Copy) (partition.Gate, partition.Verdict, error) {
 		return c.ForgetConsumer(name, &s.request)
 	}, s.out.OK)
@@ -81,7 +81,7 @@ func (s *session) changesForget(args [][]byte) bool {
 
 func (s *session) changesMembers(args [][]byte) bool {
 	w := &words{rest: args[1:]}
-	m, ms := member{w.name(), w.name()}, w.number()
+	m, ms := member{s.consumerName(w), w.name()}, w.number()
 	var connection uint64
 	if w.more() {
 		if connection, s.isMember = s.client.ID, true; !command.Is(w.next(), "connected") {

@@ -6,7 +6,7 @@ import "example.com/baton/internal/front/command"
 func (s *session) dispatch(args [][]byte) (done bool) {
 	spec, why := command.Lookup(args)
 	if spec != nil {
-		why = s.client.Admit(spec)
+		why = s.client.Admit(spec, args)
 	}
 	slot, keyed := -1, why == "" && (spec.Scope == command.Keyed || spec.Scope == command.Script)
 	if s.unsent() == 0 {

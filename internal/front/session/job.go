@@ -128,7 +128,7 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 	for _, st := range j.steps {
 		why := st.badKeys
 		if j.exec {
-			why = cmp.Or(call.Client.Readmit(st.spec), why)
+			why = cmp.Or(call.Client.Readmit(st.spec, st.args), why)
 		}
 		switch call.Args = st.args; {
 		case why != "":

@@ -181,7 +181,7 @@ func (tr *track) watch(keys [][]byte) (done bool) {
 	tr.unwatch(name)
 	w, args := namedWatch{bytes: argBytes(keys)}, append([][]byte{[]byte("watch")}, keys...)
 	spec, _ := command.Lookup(args)
-	why := tr.client.Readmit(spec)
+	why := tr.client.Readmit(spec, args)
 	if why == "" {
 		w.slot, why = tr.slotOf(spec, args, -1)
 	}

@@ -18,7 +18,7 @@ func (srv *Server) users() auth.Users {
 // Reconfigure sets new limits. A lower maxConnections closes nobody, and a connection learns of a new idleTimeout when it is next heard.
 //
 // It also closes the connections whose user is gone or has lost a right, and with them their streams and
-// queued transactions. A change of password closes none, so a rotation disturbs nobody.
+// queued transactions. The others gain what their user has gained. A change of password closes none, so a rotation disturbs nobody.
 func (srv *Server) Reconfigure(maxConnections int, idleTimeout time.Duration) {
 	srv.idleTimeout.Store(int64(idleTimeout))
 	srv.mu.Lock()
@@ -26,12 +26,20 @@ func (srv *Server) Reconfigure(maxConnections int, idleTimeout time.Duration) {
 	sessions := maps.Clone(srv.sessions)
 	srv.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(sessions)) {
-		// On its worker, so that a login that read the old users has finished.
-		s := sessions[id]
-		s.worker.Do(func() {
-			if s.client.LostRights(srv.users()) {
-				srv.Kill(s.client)
-			}
-		})
+		sessions[id].regrant()
 	}
+}
+
+// regrant runs on the session's worker, so that a login that read the old users has finished.
+func (s *session) regrant() {
+	s.worker.Do(func() {
+		switch users := s.users(); {
+		case s.client.LostRights(users):
+			s.Kill(s.client)
+		case s.busy: // another thread is using the client
+			s.host.Go(func() { s.host.Sleep(10 * time.Millisecond); s.regrant() })
+		default:
+			s.client.Regrant(users)
+		}
+	})
 }

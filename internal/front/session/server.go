@@ -173,8 +173,8 @@ func (srv *Server) forget(s *session) {
 	srv.unlist(s)
 }
 
-// Authenticate returns a user's rights, unless the client at from has guessed too often.
-func (srv *Server) Authenticate(from, user, password string) (rights auth.Rights, slowed bool) {
+// Authenticate returns what a user may do, unless the client at from has guessed too often.
+func (srv *Server) Authenticate(from, user, password string) (grant auth.Grant, slowed bool) {
 	return srv.guard.Check(srv.users(), from, user, password, srv.cfg.Host.Now().Sub(0))
 }
 

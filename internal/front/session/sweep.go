@@ -248,7 +248,7 @@ func (s *session) batonSweep(args [][]byte) bool {
 	if why == "" && (spec.Scope != command.Sweep || p >= uint64(m.Partitions)) {
 		why = command.ErrTextSyntax
 	} else if why == "" {
-		why = s.client.Readmit(spec)
+		why = s.client.Readmit(spec, w.rest)
 	}
 	if w.fail(why); w.why != "" {
 		s.out.Error(w.why)

@@ -263,7 +263,7 @@ func (tr *track) addStep(j *job, args [][]byte) (why string) {
 		return why
 	}
 	st := step{spec: spec, args: args}
-	switch why = tr.client.Readmit(spec); {
+	switch why = tr.client.Readmit(spec, args); {
 	case why != "":
 	case spec.Write && tr.header.Verb == once.Read:
 		why = errReadOnly

@@ -1,0 +1,44 @@
+package command
+
+import "example.com/baton/internal/front/auth"
+
+// A user's limits are checked where its rights are, in Client.permit, which every command passes: on a connection, in a
+// transaction or script, and on a link. So a command needs no check of its own if its row in the table names its keys.
+// Whatever shows keys that the client did not name must ask MaySee.
+
+// ErrTextNoKey refuses a key that is outside the user's prefixes.
+const ErrTextNoKey = "NOPERM No permissions to access a key"
+
+// MaySee reports whether the client's user may know of a key.
+func (cl *Client) MaySee(key []byte) bool { return cl.Limits.AllowsKey(key) }
+
+// Regrant gives a client what its user has now. It reports false, and changes nothing, if that would take anything
+// away: the connection must then be closed, and with it its streams and queued commands.
+// One that needed no login, such as a peer, has nothing to lose.
+func (cl *Client) Regrant(users auth.Users) (kept bool) {
+	if cl.LostRights(users) {
+		return false
+	}
+	if cl.anonymous == 0 && cl.Rights != 0 {
+		cl.Grant = users.GrantOf(cl.Labels().User)
+	}
+	return true
+}
+
+// LostRights reports whether the client may do anything that its user no longer may.
+func (cl *Client) LostRights(users auth.Users) bool {
+	return cl.anonymous == 0 && cl.Rights != 0 && !users.GrantOf(cl.Labels().User).Covers(cl.Grant)
+}
+
+// checkLimits returns the error for a command that would reach beyond the user's limits, or "".
+func (cl *Client) checkLimits(s *Spec, args [][]byte) (errText string) {
+	if s.Scope == Sweep && len(cl.Limits.Prefixes()) > 0 && s.Name != "scan" && s.Name != "keys" && s.Name != "dbsize" {
+		return "NOPERM User " + cl.Labels().User + " is limited to some keys, and the '" + s.Name + "' command covers all"
+	}
+	for key := range s.Keys(args) {
+		if !cl.MaySee(key) {
+			return ErrTextNoKey
+		}
+	}
+	return ""
+}
