@@ -176,6 +176,7 @@ type scanOptions struct {
 	pattern  []byte // nil for all
 	glob     *glob  // of the pattern, once it is needed
 	typeName []byte // nil for all
+	noValues bool
 }
 
 func (o *scanOptions) wants(name []byte) bool {
@@ -197,10 +198,12 @@ func (o *scanOptions) size(members, bytes int) int {
 // scanSize is for HSCAN, SSCAN and ZSCAN.
 func scanSize(c *Call) int {
 	o, v := scanOptions{count: defaultScanCount}, c.Tx.Get(c.Args[1])
-	for i := 3; i+1 < len(c.Args); i += 2 {
+	for i := 3; i+1 < len(c.Args); i++ {
 		if Is(c.Args[i], "match") {
-			o.pattern = c.Args[i+1]
-		} else if n, ok := resp.ParseInt(c.Args[i+1]); ok {
+			i++
+			o.pattern = c.Args[i]
+		} else if Is(c.Args[i], "count") {
+			n, _ := resp.ParseInt(c.Args[i+1])
 			o.count = int(n)
 		}
 	}
@@ -220,9 +223,17 @@ func (c *Call) cursor(arg []byte) (uint64, bool) {
 	return n, err == nil || c.fail("ERR invalid cursor")
 }
 
-func (c *Call) scanOptions(args [][]byte, takesType bool) (o scanOptions, ok bool) {
-	for o.count = defaultScanCount; len(args) > 0; args = args[2:] {
+// scanOptions reads those of a scan of a collection, or with record.None of the keys.
+func (c *Call) scanOptions(args [][]byte, t record.Type) (o scanOptions, ok bool) {
+	for o.count = defaultScanCount; len(args) > 0; {
 		switch {
+		case Is(args[0], "novalues") && t != record.Hash:
+			return o, c.fail("ERR NOVALUES option can only be used in HSCAN")
+		case Is(args[0], "noscores") && t != record.SortedSet:
+			return o, c.fail("ERR NOSCORES option can only be used in ZSCAN")
+		case Is(args[0], "novalues"), Is(args[0], "noscores"):
+			o.noValues, args = true, args[1:]
+			continue
 		case len(args) < 2:
 			return o, c.fail(ErrTextSyntax)
 		case Is(args[0], "count"):
@@ -235,11 +246,12 @@ func (c *Call) scanOptions(args [][]byte, takesType bool) (o scanOptions, ok boo
 				return o, false
 			}
 			o.pattern = append([]byte{}, args[1]...)
-		case Is(args[0], "type") && takesType:
+		case Is(args[0], "type") && t == record.None:
 			o.typeName = []byte(clip(args[1], 16))
 		default:
 			return o, c.fail(ErrTextSyntax)
 		}
+		args = args[2:]
 	}
 	return o, true
 }
@@ -262,7 +274,7 @@ func scanMembers(t record.Type) func(*Call) {
 			writeScan(c.Out, 0, 0, nil)
 			return
 		}
-		o, ok := c.scanOptions(c.Args[3:], false)
+		o, ok := c.scanOptions(c.Args[3:], t)
 		if !ok {
 			return
 		}
@@ -276,14 +288,15 @@ func scanMembers(t record.Type) func(*Call) {
 				return
 			}
 			found.Bulk(it.Name)
-			switch n++; t {
-			case record.Hash:
+			switch n++; {
+			case o.noValues:
+			case t == record.Hash:
 				found.Bulk(it.Value)
-			case record.SortedSet:
+			case t == record.SortedSet:
 				found.Double(it.Score())
 			}
 		})
-		if t != record.Set {
+		if t != record.Set && !o.noValues {
 			n *= 2
 		}
 		writeScan(c.Out, cursor, n, found.Buf)

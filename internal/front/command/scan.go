@@ -53,7 +53,7 @@ func scan(c *Call) Sweeper {
 	now := time.Duration(c.Server.NowMs()) * time.Millisecond
 	period := uint64(now / scanPeriod)
 	s := &scanner{walk: c.newWalk(sweepReach), began: period % scanPeriods, limits: c.Client.Limits}
-	if s.scanOptions, ok = c.scanOptions(c.Args[2:], true); !ok {
+	if s.scanOptions, ok = c.scanOptions(c.Args[2:], record.None); !ok {
 		return nil
 	}
 	const typicalKeyBytes = 48 // in a reply

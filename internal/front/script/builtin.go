@@ -47,6 +47,7 @@ func (v *vm) openLibraries() {
 	v.define(globals, "math", v.mathLibrary())
 	v.define(globals, "bit", v.newLibrary(bitBuiltins()...))
 	v.define(globals, "cjson", v.jsonLibrary())
+	v.define(globals, "cmsgpack", v.msgpackLibrary())
 	redis := v.redisLibrary()
 	v.define(globals, "redis", redis)
 	v.define(globals, "server", redis) // Valkey's name
@@ -178,6 +179,8 @@ func parseNumber(s string) (float64, bool) {
 	return f, !errors.Is(err, strconv.ErrSyntax) && !strings.Contains(s, "_")
 }
 
+const numberDigits = 14
+
 // formatNumber is C's "%.14g".
 func (v *vm) formatNumber(f float64) string {
 	if f != 0 && math.Abs(f) < 1e14 && f == math.Trunc(f) {
@@ -187,7 +190,7 @@ func (v *vm) formatNumber(f float64) string {
 	if v.spend(12); !isFinite(f) {
 		return formatNotFinite(f)
 	}
-	return strconv.FormatFloat(f, 'g', 14, 64)
+	return strconv.FormatFloat(f, 'g', numberDigits, 64)
 }
 
 func isFinite(f float64) bool { return !math.IsNaN(f) && !math.IsInf(f, 0) }

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"encoding/json"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -33,6 +34,9 @@ func (v *vm) jsonLibrary() *table {
 			return v.push(value)
 		}},
 	)
+	for _, b := range jsonSetters() {
+		v.define(t, b.name, newBuiltin(b))
+	}
 	v.define(t, "null", jsonNull{})
 	return t
 }
@@ -46,14 +50,11 @@ func (v *vm) appendJSON(b []byte, value lua.LValue, depth int) []byte {
 	case lua.LString:
 		return v.appendQuoted(b, string(value))
 	case lua.LNumber:
-		if !isFinite(float64(value)) {
-			v.failf("Cannot serialise number: must not be NaN or Inf")
-		}
-		return v.appendText(b, v.formatNumber(float64(value)))
+		return v.appendText(b, v.jsonNumber(float64(value)))
 	case lua.LBool:
 		return v.appendText(b, value.String())
 	case *table:
-		if depth++; depth > maxNesting {
+		if depth++; depth > min(v.json.encodeDepth, maxNesting) {
 			v.failf("Cannot serialise, excessive nesting (%d)", depth)
 		}
 		if n := v.jsonLength(value); n > 0 {
@@ -70,20 +71,41 @@ func (v *vm) appendJSON(b []byte, value lua.LValue, depth int) []byte {
 	return v.appendText(b, "null")
 }
 
-// jsonLength is the length of a table whose keys are all positive integers, or else 0.
-func (v *vm) jsonLength(t *table) int {
-	highest, items := lua.LNumber(0), 0
+func (v *vm) jsonNumber(f float64) string {
+	switch finite := isFinite(f); {
+	case finite && v.json.precision != numberDigits:
+		v.spend(12)
+		return strconv.FormatFloat(f, 'g', v.json.precision, 64)
+	case finite || v.json.encodeInvalid == lua.LTrue:
+		return v.formatNumber(f)
+	case v.json.encodeInvalid == lua.LFalse:
+		v.failf("Cannot serialise number: must not be NaN or Inf")
+	}
+	return "null"
+}
+
+// ordinals reports whether a table's keys are all positive integers, and if so the highest and their number.
+func (v *vm) ordinals(t *table) (highest float64, count int, ok bool) {
 	for key := range v.pairs(t) {
 		n, ok := key.(lua.LNumber)
 		if !ok || n < 1 || n != lua.LNumber(truncate(float64(n))) {
-			return 0
+			return 0, 0, false
 		}
-		highest, items = max(highest, n), items+1
+		highest, count = max(highest, float64(n)), count+1
 	}
-	if highest > lua.LNumber(max(2*items, 10)) {
+	return highest, count, true
+}
+
+// jsonLength is the length of a table that is written as an array, or else 0.
+func (v *vm) jsonLength(t *table) int {
+	highest, count, _ := v.ordinals(t)
+	if s := v.json; s.sparseRatio == 0 || highest <= float64(max(s.sparseRatio*count, s.sparseSafe)) {
+		return int(highest)
+	}
+	if v.json.sparseToObject == lua.LFalse {
 		v.failf("Cannot serialise table: excessively sparse array")
 	}
-	return int(highest)
+	return 0
 }
 
 func (v *vm) appendObject(b []byte, t *table, depth int) []byte {
@@ -162,7 +184,7 @@ func (d *decoder) value(depth int) lua.LValue {
 	case c == '"':
 		return d.quoted()
 	case c == '[' || c == '{':
-		if d.at++; depth == maxNesting {
+		if d.at++; depth == min(d.vm.json.decodeDepth, maxNesting) {
 			d.vm.failf("Found too many nested data structures (%d) at character %d", depth+1, d.at)
 		}
 		if c == '[' {
@@ -181,7 +203,7 @@ func (d *decoder) value(depth int) lua.LValue {
 		end++
 	}
 	n, ok := d.vm.toNumber(lua.LString(d.text[d.at:end]))
-	if !ok {
+	if !ok || d.vm.json.decodeInvalid == lua.LFalse && !json.Valid(bytesOf(d.text[d.at:end])) {
 		d.expected("value")
 	}
 	d.at = end

@@ -116,6 +116,8 @@ var runaways = map[string]string{
 	"modulo":       `local x = 1e308 while x % 3 do end`,
 	"format":       `while true do local _ = ("%d %s %.2f"):format(1, "a", 1e300) end`,
 	"json":         `local t = {a = {1, 2.5, "x"}, b = "text"} while true do t = cjson.decode(cjson.encode(t)) end`,
+	"msgpack":      `local t = {a = {1, 2.5, "x"}, b = "text"} while true do t = cmsgpack.unpack(cmsgpack.pack(t)) end`,
+	"msgpack loop": `local t = {} for i = 1, 9 do t[i] = t end return cmsgpack.pack(t)`,
 	"varargs":      `local function f(...) return f(...) end f(unpack({}, 1, 5000))`,
 	"inheritance":  `local t = {} for i = 1, 18 do t = setmetatable({}, {__index = t}) end while not t.x do end`,
 	"upvalues":     `local function f(n) local a, b = 1, 2 local function g() return a, b end while n == 0 do g() end f(n - 1) end f(300)`,
@@ -163,6 +165,9 @@ func TestHoardersAreStopped(t *testing.T) {
 		big + `for i = 1, 1000 do t[i] = s end return table.concat(t)`,
 		ballast + big + `for i = 1, 1000 do t[i] = s end return cjson.encode(t)`,
 		big + `for i = 1, 1000 do t[i] = s end return (("%s"):rep(1000)):format(unpack(t))`,
+		ballast + big + `for i = 1, 1000 do t[i] = s end return cmsgpack.pack(t)`,
+		ballast + `return cmsgpack.unpack("\221\255\255\255\255" .. ("\144"):rep(2^17))`,
+		ballast + `cjson.encode_sparse_array(false, 0) return cjson.encode({[2^40] = 1})`,
 		ballast + `return cjson.decode("[" .. ("[],"):rep(2^17) .. "1]")`,
 		big + `local function f() return (("ab"):gsub(".", function(c) return c == "a" and s or f() end)) end f()`,
 	} {
@@ -276,7 +281,7 @@ func FuzzScript(f *testing.F) {
 func FuzzTextBuiltins(f *testing.F) {
 	f.Add(`{"a":[1,"\u00e9"]}`, "^(%a+)[%d-]*%b{}%f[x]()%1$", "%1 %5.2f %q")
 	var scripts []*Script
-	for _, call := range []string{"cjson.encode(cjson.decode(a))", "a:find(b)", "a:gsub(b, c)", "a:gmatch(b)()", "c:format(a, 1.5, b)", "tonumber(a)"} {
+	for _, call := range []string{"cjson.encode(cjson.decode(a))", "cmsgpack.pack(cmsgpack.unpack(a))", "a:find(b)", "a:gsub(b, c)", "a:gmatch(b)()", "c:format(a, 1.5, b)", "tonumber(a)"} {
 		s, err := compile([]byte("local a, b, c = unpack(ARGV) return {" + call + "}"))
 		if err != nil {
 			f.Fatal(err)

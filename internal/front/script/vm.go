@@ -42,6 +42,7 @@ type run struct {
 	stopped error
 	inHost  bool
 	random  *rand.Rand
+	json    *jsonSettings
 	serials map[lua.LValue]int // stand for addresses, which would differ between runs
 }
 
@@ -59,7 +60,7 @@ func newVM() *vm {
 // returns the reason why the script was stopped.
 func (s *Script) Run(r Request) error {
 	v := vms.Get().(*vm)
-	v.run = run{Request: r, meter: meter{later: r.Steps}}
+	v.run = run{Request: r, meter: meter{later: r.Steps}, json: &defaultJSON}
 	v.callReply.Proto = 2
 	start := len(r.Out.Buf)
 	if err := v.execute(s); err != nil {
