@@ -40,7 +40,7 @@ func TestNothingReachesTheKeysAfterAFailedSelect(t *testing.T) {
 	const refused = "-ERR the last SELECT failed…"
 	c := wire.Dial(t, oneNode(t).Addr, 2)
 	c.Want("+OK", "SET", "seat", "sold")
-	for _, failing := range [][]string{{"SELECT", "1"}, {"SELECT", "cache"}, {"SELECT", "1", "2"}} {
+	for _, failing := range [][]string{{"SELECT", "16"}, {"SELECT", "cache"}, {"SELECT", "1", "2"}} {
 		c.Want("-ERR…", failing...)
 		for _, args := range [][]string{{"FLUSHDB"}, {"DEL", "seat"}, {"GET", "seat"}, {"WATCH", "seat"}, {"EVAL", "return 1", "1", "seat"}} {
 			c.Want(refused, args...)
@@ -49,8 +49,11 @@ func TestNothingReachesTheKeysAfterAFailedSelect(t *testing.T) {
 		c.Want("+OK", "SELECT", "0")
 	}
 
-	c.Pipeline([]string{"MULTI"}, []string{"GET", "seat"}, []string{"EVAL", longScript, "0"}, []string{"SELECT", "1"}, []string{"DEL", "seat"})
-	c.Want(`*[$"sold" :1 -ERR SELECT is not allowed in cluster mode `+refused, "EXEC")
+	c.Want("+OK", "MULTI")
+	c.Want("-ERR a transaction or script stays in one database…", "SELECT", "1")
+	c.Want(refused, "DEL", "seat")
+	c.Want("-EXECABORT…", "EXEC")
+	c.Want(refused, "DEL", "seat")
 	c.Want("+RESET", "RESET")
 
 	c.Want(refused, "EVAL", "redis.pcall('SELECT', 1) return redis.call('DEL', KEYS[1])", "1", "seat")

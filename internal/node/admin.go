@@ -72,7 +72,7 @@ func describeNode(p *partmap.Profile) admin.Node {
 
 func (m *member) failoverLog(p int) ([]admin.Branch, error) {
 	view := m.view.Load()
-	if p < 0 || p >= view.Partitions {
+	if p < 0 || p >= len(view.Entries) || p >= view.Partitions && view.Entries[p].Epoch == 0 {
 		return nil, fmt.Errorf("there is no partition %d", p)
 	}
 	r := m.agent.Call(view.Entries[p].Active.Node, agent.Request{Census: &agent.Question{Log: true, Partition: record.PartitionID(p)}})

@@ -63,7 +63,7 @@ func (f *fleet) cutAndHeal(what string, victim func(*fleetNode) bool) uint64 {
 			if i := slices.IndexFunc(m.Nodes, func(n *partmap.Node) bool { return n.Down && !lost[n.ID] }); i >= 0 {
 				f.Fatalf("%s was taken for failed before the fleet had %s", m.Nodes[i].Name, what)
 			}
-			for p, e := range m.Entries {
+			for p, e := range m.Used() {
 				done = done && !wrong(m.Plan[p], e)
 			}
 			if took := f.world.Now() - began; done {

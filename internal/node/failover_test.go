@@ -250,12 +250,12 @@ func TestANodeThatIsSuspectedAgainComesBackAtOnceButLeadsNothing(t *testing.T) {
 			t.Fatal("it kept its roles")
 		}
 		took := f.timeUntil("it is being filled", func() bool {
-			return !slices.ContainsFunc(controller.Map().Entries, func(e *partmap.Entry) bool { return len(e.Set)+len(e.Pending) < 3 })
+			return !slices.ContainsFunc(controller.Map().Entries, func(e *partmap.Entry) bool { return e.Epoch != 0 && len(e.Set)+len(e.Pending) < 3 })
 		})
 		if took < wait || took > wait+50*ms {
 			t.Errorf("it was taken back after %v, want %v", took, wait)
 		}
-		if f.run(time.Second); slices.ContainsFunc(controller.Map().Entries, func(e *partmap.Entry) bool { return len(e.Set) < 3 }) {
+		if f.run(time.Second); slices.ContainsFunc(controller.Map().Entries, func(e *partmap.Entry) bool { return e.Epoch != 0 && len(e.Set) < 3 }) {
 			t.Error("a second later it is not a replica yet")
 		}
 	}

@@ -43,7 +43,7 @@ func TestPartitionsThatLoseTwoCopiesAreRefilledSideBySide(t *testing.T) {
 	for n := 0; (down == 0 || n > 0) && f.world.Now()-began < time.Minute; f.run(20 * ms) {
 		m := f.nodes[0].Map()
 		n = 0
-		for _, e := range m.Entries {
+		for _, e := range m.Used() {
 			if len(slices.DeleteFunc(slices.Clone(e.Set), func(member partmap.Member) bool { return !m.Live(member) })) < m.MinCopies {
 				n++
 			}

@@ -109,7 +109,7 @@ func (m *member) collectRoles(e emitter) {
 	}
 	counter(e, "role_changes_late_total", "Role changes that missed their deadline.", m.lateOpens.Load())
 	var active, replica, pending, short, down, nodesDown int
-	for _, entry := range view.Entries {
+	for _, entry := range view.Used() {
 		live, member := 0, false
 		for _, other := range entry.Set {
 			live, member = live+oneIf(view.Live(other)), member || other == self

@@ -12,6 +12,7 @@ import (
 	"example.com/baton/internal/control/controller"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
 )
 
 var limitProblems = [...]string{
@@ -33,7 +34,8 @@ func (m *member) status() *admin.Status {
 func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Census) *admin.Status {
 	s := &admin.Status{
 		Cluster: m.Cluster.String(), History: m.History.String(), Copies: m.Copies, MinCopies: m.MinCopies,
-		Problems: clusterProblems(m, leader), Partitions: []admin.Partition{}, Consumers: []admin.Consumer{}, RoleChanges: []admin.RoleChange{},
+		Problems: clusterProblems(m, leader), Partitions: []admin.Partition{}, Databases: []admin.Database{},
+		Consumers: []admin.Consumer{}, RoleChanges: []admin.RoleChange{},
 	}
 	s.ClockSkew = float64(m.SkewMs) / 1000
 	s.Problems, s.Warnings = append(s.Problems, blockedElection(m, leader, censuses)...), warnings(m)
@@ -53,7 +55,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 			node.Problem = "it has just joined, and is making its files"
 		}
 	}
-	infos, consumers := make([]*partition.Info, m.Partitions), map[string]admin.Consumer{}
+	infos, consumers := make([]*partition.Info, len(m.Entries)), map[string]admin.Consumer{}
 	recovering := false
 	var refusals []string
 	for _, c := range censuses {
@@ -83,11 +85,15 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 	s.Complete = len(s.Problems) == 0 && !recovering
 	s.Settled = s.Complete && !m.Growing() && !slices.ContainsFunc(m.Nodes, func(n *partmap.Node) bool { return n.Joining })
 	s.Settled = s.Settled && !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.LackingHistory > 0 })
-	for p, e := range m.Entries {
-		if e.Epoch != 0 {
-			row := describePartition(m, p, infos[p], nodes)
-			s.Complete = s.Complete && row.Serving && len(row.Replicas)+1 >= m.Copies
-			s.Settled, s.Partitions = s.Settled && s.Complete && row.Settled, append(s.Partitions, row)
+	for p := range m.Used() {
+		row := describePartition(m, p, infos[p], nodes)
+		s.Complete = s.Complete && row.Serving && len(row.Replicas)+1 >= m.Copies
+		s.Settled = s.Settled && s.Complete && row.Settled
+		if n := m.DatabaseOf(record.PartitionID(p)); n == 0 {
+			s.Partitions = append(s.Partitions, row)
+		} else {
+			info := cmp.Or(infos[p], &partition.Info{})
+			s.Databases = append(s.Databases, admin.Database{Number: n, Keys: int64(info.Keys), MemoryBytes: info.Bytes, MemoryLimit: m.Database(n).MemoryLimit, Partition: row})
 		}
 	}
 	slices.Sort(refusals)

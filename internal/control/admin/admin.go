@@ -29,6 +29,7 @@ const (
 	OpMove      Op = "move"      // []Move: makes Node the active of Partition, in place of From's copy if need be
 	OpRebalance Op = "rebalance" // []Move
 	OpCopies    Op = "copies"    // []Move: sets Copies and, unless it is zero, MinCopies
+	OpDatabase  Op = "database"  // gives Database its copies if it is unused, and sets its MemoryLimit if there is one
 	OpRecover   Op = "recover"   // []Loss: restarts waiting partitions from the best copy that answers
 	// OpVote tells the node that was asked to vote without the reports that a restart needs.
 	OpVote Op = "vote"
@@ -46,6 +47,9 @@ type Request struct {
 	Seeds     []string `json:"seeds,omitempty"`   // peer addresses
 	Init      *Init    `json:"init,omitempty"`
 	Pass      uint64   `json:"pass,omitempty"` // of a scrub
+
+	Database    int    `json:"database,omitempty"`
+	MemoryLimit *int64 `json:"memory_limit,omitempty"` // 0 removes it
 }
 
 // Init describes a new cluster. It is laid out once Nodes nodes have joined.

@@ -1,6 +1,9 @@
 package admin
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Status is the state of a cluster, as `baton status --json` prints it.
 type Status struct {
@@ -23,7 +26,8 @@ type Status struct {
 	ClockSkew float64 `json:"clock_skew"`
 
 	Nodes       []Node       `json:"nodes"`
-	Partitions  []Partition  `json:"partitions"`
+	Partitions  []Partition  `json:"partitions"` // of database 0
+	Databases   []Database   `json:"databases"`  // those above 0 that are in use
 	Consumers   []Consumer   `json:"consumers"`
 	RoleChanges []RoleChange `json:"role_changes"` // the most recent, newest first
 }
@@ -82,6 +86,24 @@ type Partition struct {
 	Problem  string   `json:"problem,omitempty"` // why it is not serving
 	Plan     []string `json:"plan"`              // where its copies belong, active first
 	Settled  bool     `json:"settled"`           // its roles match the plan
+}
+
+// Database is the state of a database above 0.
+type Database struct {
+	Number      int       `json:"database"`
+	Keys        int64     `json:"keys"`
+	MemoryBytes int64     `json:"memory_bytes"` // of one copy
+	MemoryLimit int64     `json:"memory_limit"` // or 0
+	Partition   Partition `json:"partition"`
+}
+
+// AllPartitions lists those of database 0, and then those of the other databases in use.
+func (s *Status) AllPartitions() []Partition {
+	all := slices.Clone(s.Partitions)
+	for _, d := range s.Databases {
+		all = append(all, d.Partition)
+	}
+	return all
 }
 
 // Consumer is a named consumer's progress, over all partitions.

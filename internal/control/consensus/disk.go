@@ -163,7 +163,9 @@ func (f *file) read(storage *raft.MemoryStorage, found func(error)) (m *partmap.
 			break
 		}
 		if f.advance(r.Encoder, r.Offset); u.Snapshot != nil {
-			m = u.Snapshot.Map
+			if m = u.Snapshot.Map; m != nil {
+				m.AddDatabases()
+			}
 		}
 		if err := u.replay(storage); err != nil {
 			return nil, blockfile.ReadError(FileName, err)

@@ -22,7 +22,9 @@ func (d *draft) growCopies() bool {
 	case m.Copies < m.Goal.Copies && len(eligibleNodes(m)) > m.Copies:
 		next.Copies = min(m.Goal.Copies, len(eligibleNodes(m)))
 		d.Log.Info("there are nodes for more copies", "copies", next.Copies)
-	case m.MinCopies < least && !slices.ContainsFunc(m.Entries, func(e *partmap.Entry) bool { return len(e.Set) < least }):
+	case len(d.Changes) > 0: // such as a new database's first set, which m does not show yet
+		return false
+	case m.MinCopies < least && !slices.ContainsFunc(m.Entries, func(e *partmap.Entry) bool { return e.Epoch != 0 && len(e.Set) < least }):
 		next.MinCopies = least
 	default:
 		return false

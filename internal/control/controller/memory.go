@@ -39,7 +39,8 @@ func (d *draft) withLimits(nodes []placement.Node) []placement.Node {
 // as having a copy if it is a member, or if it holds most of one anyway, as it does after a restart or near the end of
 // a fill.
 func (d *draft) memory() placement.Memory {
-	m := placement.Memory{Bytes: make([]int64, d.m.Partitions), Has: make([][]partmap.NodeID, d.m.Partitions), Serving: make([][]partmap.NodeID, d.m.Partitions)}
+	n := len(d.m.Entries)
+	m := placement.Memory{Bytes: make([]int64, n), Has: make([][]partmap.NodeID, n), Serving: make([][]partmap.NodeID, n)}
 	for p, e := range d.m.Entries {
 		ids := make([]partmap.NodeID, 0, len(e.Set))
 		for _, member := range e.Set {
@@ -62,7 +63,7 @@ func (d *draft) eachCopy(visit func(partmap.NodeID, CopySize)) {
 	for _, n := range d.m.Nodes {
 		if r := d.reportOf(n.ID); r != nil {
 			for _, c := range r.Memory.Copies {
-				if int(c.Partition) < d.m.Partitions {
+				if int(c.Partition) < len(d.m.Entries) {
 					visit(n.ID, c)
 				}
 			}

@@ -21,7 +21,7 @@ var noNews news
 func (d *draft) gatherNews() map[record.PartitionID]*news {
 	all := map[record.PartitionID]*news{}
 	about := func(p record.PartitionID, epoch record.Epoch) *news {
-		if int(p) >= d.m.Partitions || epoch != 0 && epoch != d.m.Entries[p].Epoch {
+		if int(p) >= len(d.m.Entries) || epoch != 0 && epoch != d.m.Entries[p].Epoch {
 			return &news{}
 		}
 		if all[p] == nil {

@@ -88,7 +88,7 @@ func TestANodeGoesAwayDuringAMove(t *testing.T) {
 	if !b.m.Node(5).Away || slices.ContainsFunc(b.m.Plan, func(row []partmap.NodeID) bool { return slices.Contains(row, 5) }) {
 		t.Fatal("the plan still counts on a node that is away")
 	}
-	if short := slices.IndexFunc(b.m.Entries, func(e *partmap.Entry) bool { return len(e.Set)+len(e.Pending) < 3 }); short >= 0 {
+	if short := slices.IndexFunc(b.m.Entries[:b.m.Partitions], func(e *partmap.Entry) bool { return len(e.Set)+len(e.Pending) < 3 }); short >= 0 {
 		t.Fatalf("the rebuild of partition %d waits its turn", short)
 	}
 }

@@ -40,13 +40,16 @@ func (d *draft) replanIfNeeded() {
 }
 
 func (d *draft) replan(m *partmap.Map) []partmap.PlanRow {
-	return d.fit(m, placement.Plan(d.withLimits(eligibleNodes(m)), m.Partitions, m.Copies, m.Plan))
+	nodes := d.withLimits(eligibleNodes(m))
+	wanted := append(placement.Plan(nodes, m.Partitions, m.Copies, m.Plan), m.Plan[m.Partitions:]...)
+	planDatabases(m, nodes, m.UsedDatabases(), wanted)
+	return d.fit(m, wanted)
 }
 
 // fit returns the changes to m's plan that come as near to wanted as memory allows.
 func (d *draft) fit(m *partmap.Map, wanted [][]partmap.NodeID) (rows []partmap.PlanRow) {
 	for p, row := range placement.Fit(d.withLimits(eligibleNodes(m)), d.memory(), m.Copies, wanted, m.Plan) {
-		if len(row) > 0 && !slices.Equal(row, m.Plan[p]) {
+		if m.Entries[p].Epoch != 0 && len(row) > 0 && !slices.Equal(row, m.Plan[p]) {
 			rows = append(rows, partmap.PlanRow{Partition: record.PartitionID(p), Nodes: row})
 		}
 	}

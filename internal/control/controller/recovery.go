@@ -19,7 +19,7 @@ type answer struct {
 //
 // Every member held every saved write, and at most one disk is bad, so the better of two answers has them all. A copy
 // that is known to be empty or damaged is certainly a bad disk. Its answer counts only once the whole set has answered,
-// and even then some answer must be sound, unless the cluster is so new that it has nothing to lose.
+// and even then some answer must be sound, unless the partition is so new that it has nothing to lose.
 func (d *draft) recover(p record.PartitionID, e *partmap.Entry, answers []answer) (partmap.Entry, bool) {
 	sound := 0
 	for _, a := range answers {
@@ -27,7 +27,7 @@ func (d *draft) recover(p record.PartitionID, e *partmap.Entry, answers []answer
 			sound++
 		}
 	}
-	if sound < 2 && (len(answers) < len(e.Set) || sound == 0 && d.m.Formed) {
+	if sound < 2 && (len(answers) < len(e.Set) || sound == 0 && d.m.HasServed(p)) {
 		return partmap.Entry{}, false
 	}
 	return d.recovered(p, e, d.highest(p, answers).from, partmap.Recovery), true
@@ -54,7 +54,7 @@ func (d *draft) recovered(p record.PartitionID, e *partmap.Entry, winner partmap
 func (d *draft) forceRecovery(dryRun bool) []admin.Loss {
 	losses, all := []admin.Loss{}, d.gatherNews()
 	up := slices.DeleteFunc(slices.Clone(d.m.Nodes), func(n *partmap.Node) bool { return n.Down })
-	for i, e := range d.m.Entries {
+	for i, e := range d.m.Used() {
 		p := record.PartitionID(i)
 		answers := cmp.Or(all[p], &noNews).answers
 		if slices.ContainsFunc(e.Set, d.m.Live) {

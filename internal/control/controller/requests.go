@@ -110,6 +110,8 @@ func (d *draft) operate(q *admin.Request, result *Result) error {
 		return nil
 	case admin.OpCopies:
 		return d.setCopies(q, result)
+	case admin.OpDatabase:
+		return d.useDatabase(q)
 	case admin.OpRebalance:
 		d.adopt(q, result, nil, d.replan(d.m))
 		return nil
@@ -168,8 +170,8 @@ func (d *draft) drain(q *admin.Request, result *Result, n partmap.Node) error {
 }
 
 func (d *draft) move(q *admin.Request, result *Result, to *partmap.Node) error {
-	if q.Partition < 0 || q.Partition >= d.m.Partitions {
-		return fmt.Errorf("there is no partition %d: they run from 0 to %d", q.Partition, d.m.Partitions-1)
+	if q.Partition < 0 || q.Partition >= len(d.m.Entries) || d.m.Entries[q.Partition].Epoch == 0 {
+		return fmt.Errorf("there is no partition %d: they run from 0 to %d, and each database in use has one more", q.Partition, d.m.Partitions-1)
 	}
 	if to.Down || to.Drained {
 		return fmt.Errorf("%s is down or drained, and cannot take a copy", to.Name)

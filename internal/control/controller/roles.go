@@ -15,12 +15,12 @@ import (
 func (d *draft) reconcile() {
 	all := d.gatherNews()
 	if d.SkewByMs != 0 { // a branch has one skew, so that every consumer is told the same times
-		for p := range record.PartitionID(d.m.Partitions) {
+		for p := range record.PartitionID(len(d.m.Entries)) {
 			all[p] = cmp.Or(all[p], &noNews)
 		}
 	}
 	for _, p := range union(d.findUnsettled(), slices.Collect(maps.Keys(all))) {
-		if d.forced[p] {
+		if d.forced[p] || d.m.Entries[p].Epoch == 0 {
 			continue
 		}
 		if next, ok := d.nextEntry(p, d.m.Entries[p], cmp.Or(all[p], &noNews)); ok {
@@ -28,10 +28,7 @@ func (d *draft) reconcile() {
 		}
 	}
 	d.keepDonors(all)
-	d.Formed = !d.m.Formed && !slices.ContainsFunc(d.m.Entries, func(e *partmap.Entry) bool {
-		r := d.reportOf(e.Active.Node)
-		return !d.m.Live(e.Active) || r == nil || r.MapIndex < e.Index || r.Opening > 0
-	})
+	d.noteServed()
 }
 
 // nextEntry returns the partition's next epoch, if it needs one.

@@ -30,7 +30,7 @@ func (d *draft) findUnsettled() []record.PartitionID {
 	}
 	var suspects []record.PartitionID
 	if u.m == nil || kept < len(u.sound) {
-		suspects = make([]record.PartitionID, d.m.Partitions)
+		suspects = make([]record.PartitionID, len(d.m.Entries))
 		for p := range suspects {
 			suspects[p] = record.PartitionID(p)
 		}

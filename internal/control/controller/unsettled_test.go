@@ -33,7 +33,7 @@ func TestADecisionLooksOnlyAtPartitionsThatAreNotAtRest(t *testing.T) {
 
 func TestEachActiveStartsWithOneRangeOfSlots(t *testing.T) {
 	b, ranges := newBench(6), 1
-	for p, e := range b.m.Entries[1:] {
+	for p, e := range b.m.Entries[1:b.m.Partitions] {
 		if e.Active != b.m.Entries[p].Active {
 			ranges++
 		}

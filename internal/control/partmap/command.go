@@ -22,6 +22,8 @@ type Command struct {
 
 	Donors  []Donor              `cbor:",omitempty"` // added
 	Release []record.PartitionID `cbor:",omitempty"` // in order; their donors are let go
+
+	Databases []DatabaseRow `cbor:",omitempty"`
 }
 
 // PlanRow replaces one partition's plan.
@@ -40,7 +42,8 @@ type Change struct {
 
 // Empty reports whether the command changes nothing.
 func (c *Command) Empty() bool {
-	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut)+len(c.Release) == 0 && c.Remove == 0 && !c.Formed && c.Counts == nil && c.SkewByMs == 0
+	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut)+len(c.Release)+len(c.Databases) == 0 &&
+		c.Remove == 0 && !c.Formed && c.Counts == nil && c.SkewByMs == 0
 }
 
 // New returns the map of a cluster that its first node has just created.
@@ -84,7 +87,7 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 	}
 	for _, change := range c.Changes {
 		e := change.Entry
-		e.Epoch, e.Index = m.Entries[change.Partition].Epoch+1, index
+		e.Epoch, e.Index = max(m.Entries[change.Partition].Epoch, m.RestoredEpoch)+1, index
 		next.Entries[change.Partition] = &e
 	}
 	if slices.ContainsFunc(c.Changes, func(change Change) bool { return m.Entries[change.Partition].Cause == ForcedRecovery }) {
@@ -92,6 +95,7 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 	}
 	next.noteFormerActives(m, c)
 	next.applyDonors(c)
+	next.applyDatabases(c.Databases)
 	if len(c.LayOut) > 0 {
 		next.layOut(c.LayOut)
 	}
@@ -134,8 +138,11 @@ func (m *Map) noteFormerActives(old *Map, c *Command) {
 }
 
 func (m *Map) layOut(plan [][]NodeID) {
-	m.Plan, m.Entries = plan, make([]*Entry, len(plan))
+	m.Plan, m.Entries = extend(plan, m.AllPartitions(), nil), extend(nil, m.AllPartitions(), &Entry{})
 	for p, row := range plan {
+		if len(row) == 0 {
+			continue // an unused database
+		}
 		e := &Entry{Epoch: m.RestoredEpoch + 1, Cause: Created, Index: m.Index}
 		for _, id := range row {
 			e.Set = append(e.Set, Member{Node: id, Boot: m.Node(id).Boot})
@@ -188,7 +195,7 @@ func (m *Map) Directory(self NodeID) *Map {
 // Blank gives a Directory an empty entry for each partition, so that it can stand in for a map.
 func (m *Map) Blank() *Map {
 	blank := *m
-	blank.Entries, blank.Plan = slices.Repeat([]*Entry{{}}, m.Partitions), make([][]NodeID, m.Partitions)
+	blank.Entries, blank.Plan = extend(nil, m.AllPartitions(), &Entry{}), make([][]NodeID, m.AllPartitions())
 	return &blank
 }
 

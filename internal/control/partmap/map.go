@@ -63,7 +63,7 @@ type Node struct {
 // Entry says who holds a partition in one epoch.
 type Entry struct {
 	_       struct{}     `cbor:",toarray"`
-	Epoch   record.Epoch // zero until the cluster is laid out
+	Epoch   record.Epoch // zero until the cluster is laid out, and while its database is unused
 	Active  Member
 	Set     []Member // the active and the in-sync replicas
 	Pending []NodeID // being filled to join the set
@@ -84,7 +84,7 @@ type Settings struct {
 	Cluster    ID
 	History    ID     // survives a restore
 	Seed       uint64 // keys the stores' hash, so that scan cursors survive a failover
-	Partitions int
+	Partitions int    // of database 0
 	Copies     int
 	MinCopies  int
 	Goal       Goal
@@ -110,7 +110,7 @@ type Map struct {
 	// NewVoter is the node that the last command made a voter, if any.
 	NewVoter NodeID   `cbor:",omitempty"`
 	Nodes    []*Node  // in order of id
-	Entries  []*Entry // by partition
+	Entries  []*Entry // by partition, those of unused databases included
 	// Plan says where each partition's copies belong, the preferred active first.
 	// It gives no role, so changing it starts no epoch.
 	Plan [][]NodeID
@@ -121,6 +121,8 @@ type Map struct {
 	Forced []record.Epoch `cbor:",omitempty"`
 	// Donors is in order of partition and node. Like the plan, it changes without an epoch.
 	Donors []Donor `cbor:",omitempty"`
+	// Databases is by number. It is nil until one above 0 has been used.
+	Databases []Database `cbor:",omitempty"`
 }
 
 // LossEpoch returns a partition's last epoch that began with a restore or a forced recovery, or 0.
@@ -189,13 +191,19 @@ func (m *Map) Live(member Member) bool {
 	return n != nil && n.Boot == member.Boot && !n.Down
 }
 
-// PartitionOf returns the partition that holds a hash slot.
+// PartitionOf returns the partition that holds a slot.
 func (s *Settings) PartitionOf(slot int) record.PartitionID {
+	if slot >= Slots {
+		return s.PartitionOfDatabase(DatabaseOfSlot(slot))
+	}
 	return record.PartitionID(slot * s.Partitions / Slots)
 }
 
-// SlotsOf returns a partition's first and last hash slot.
+// SlotsOf returns a partition's first and last slot.
 func (s *Settings) SlotsOf(p record.PartitionID) (first, last int) {
+	if database := s.DatabaseOf(p); database != 0 {
+		return FirstSlot(database), FirstSlot(database+1) - 1
+	}
 	width := Slots / s.Partitions
 	return int(p) * width, (int(p)+1)*width - 1
 }

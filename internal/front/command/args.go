@@ -13,8 +13,9 @@ const (
 	ErrTextSyntax      = "ERR syntax error"
 	ErrTextNotInteger  = "ERR value is not an integer or out of range"
 	ErrTextNotPositive = "ERR value is out of range, must be positive"
-	ErrTextCrossSlot   = "CROSSSLOT Keys in request don't hash to the same slot"
+	ErrTextCrossSlot   = "CROSSSLOT Keys in request don't hash to the same slot" + inOtherDatabases
 	ErrTextNoAuth      = "NOAUTH Authentication required."
+	inOtherDatabases   = ". A numbered database allows this: SELECT one from 1 to 15"
 	ErrTextNoMulti     = "ERR Command not allowed inside a transaction"
 	ErrTextExecAbort   = "EXECABORT Transaction discarded because of previous errors."
 	ErrTextOutOfMemory = "OOM command not allowed when used memory > 'maxmemory'."

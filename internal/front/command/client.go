@@ -17,6 +17,7 @@ type Client struct {
 	Access
 
 	labels    atomic.Pointer[Labels]
+	database  int
 	anonymous auth.Rights
 	tracking  bool
 	caching   cachingState
@@ -37,6 +38,7 @@ type Labels struct {
 	Name, LibName, LibVersion string
 	User                      string
 	Proto                     int // HELLO sets this and the Proto of its Call's Out
+	Database                  int
 }
 
 // NewClient returns a new connection's state. anonymous is what it may do without
@@ -51,12 +53,13 @@ func NewClient(id uint64, addr, localAddr string, nowMs int64, anonymous auth.Ri
 // Reset does RESET's part. The caller must also return its Writer to RESP2.
 func (cl *Client) Reset() {
 	cl.Access, cl.tracking, cl.caching = Access{Grant: auth.Grant{Rights: cl.anonymous}}, false, notCaching
+	cl.SetDatabase(0)
 	cl.relabel(func(l *Labels) { l.Name, l.User, l.Proto = "", defaultUser, 2 })
 }
 
 // Fork returns a client of the same user and access, on which commands with keys may run apart from this one's.
 func (cl *Client) Fork() *Client {
-	fork := &Client{ID: cl.ID, Addr: cl.Addr, LocalAddr: cl.LocalAddr, CreatedMs: cl.CreatedMs, Access: cl.Access}
+	fork := &Client{ID: cl.ID, Addr: cl.Addr, LocalAddr: cl.LocalAddr, CreatedMs: cl.CreatedMs, Access: cl.Access, database: cl.database}
 	fork.labels.Store(cl.labels.Load())
 	return fork
 }
@@ -87,7 +90,7 @@ func (cl *Client) Admit(s *Spec, args [][]byte) (errText string) {
 
 // Refused notes a request that was answered with an error before it could run.
 func (cl *Client) Refused(args [][]byte) {
-	if Is(args[0], "select") && (len(args) != 2 || string(args[1]) != "0") {
+	if cl.Leaves(args) {
 		cl.noDatabase = true
 	}
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"strconv"
@@ -22,7 +23,7 @@ type Topology struct {
 	// TLS says that the client ports need it, and Standalone that clients are to see one server and no cluster.
 	// Set them before any command runs.
 	TLS, Standalone bool
-	latest          atomic.Pointer[layout]
+	latest          [partmap.Databases]atomic.Pointer[layout]
 }
 
 // ifCluster chooses between what a cluster says of itself and what a single server does.
@@ -33,7 +34,7 @@ func (c *Call) ifCluster(cluster, standalone string) string {
 	return cluster
 }
 
-// layout is one map as Redis clients see it.
+// layout is one map as Redis clients of one database see it. To those of a database above 0, its active has every slot.
 type layout struct {
 	m             *partmap.Map
 	tls           bool
@@ -49,14 +50,16 @@ type slotRange struct {
 	node        *partmap.Node
 }
 
-func (c *Call) layout() *layout {
-	m, cache := c.Server.Map(), &c.Server.Topology().latest
+func (c *Call) layout() *layout { return c.layoutOf(c.Client.database) }
+
+func (c *Call) layoutOf(database int) *layout {
+	m, cache := c.Server.Map(), &c.Server.Topology().latest[database]
 	if m == nil {
 		m = noCluster
 	}
 	l := cache.Load()
 	if l == nil || l.m != m {
-		l = newLayout(m, c.Server.Self(), c.Server.Topology().TLS)
+		l = newLayout(m, database, c.Server.Self(), c.Server.Topology().TLS)
 		cache.Store(l)
 	}
 	return l
@@ -64,18 +67,22 @@ func (c *Call) layout() *layout {
 
 var noCluster = &partmap.Map{}
 
-func newLayout(m *partmap.Map, self partmap.NodeID, tls bool) *layout {
+func newLayout(m *partmap.Map, database int, self partmap.NodeID, tls bool) *layout {
 	l := &layout{m: m, tls: tls, byNode: map[partmap.NodeID][]slotRange{}}
 	for p, e := range m.Entries {
-		if e.Epoch == 0 || len(m.Nodes) == 0 {
+		l.epoch = max(l.epoch, e.Index)
+		if !m.LaidOut() || len(m.Nodes) == 0 || m.DatabaseOf(record.PartitionID(p)) != database {
 			continue
 		}
 		node := m.Node(e.Active.Node)
+		if e.Epoch == 0 {
+			node = m.Node(self) // which will ask for the unused database, and then redirect
+		}
 		if node == nil {
 			node = m.Nodes[0] // some clients reject a gap, and any node can say that the partition is down
 		}
-		l.epoch = max(l.epoch, e.Index)
 		first, last := m.SlotsOf(record.PartitionID(p))
+		first, last = partmap.HashSlot(first), partmap.HashSlot(last)
 		if n := len(l.ranges); n > 0 && l.ranges[n-1].node == node && l.ranges[n-1].last == first-1 {
 			l.ranges[n-1].last = last
 		} else {
@@ -233,7 +240,8 @@ func clusterActives(c *Call) { Actives(c) }
 
 // Actives answers CLUSTER ACTIVES or FOLLOW, and returns the version that the client then knows.
 func Actives(c *Call) (version uint64, ok bool) {
-	describing(func(c *Call, l *layout) {
+	describing(func(c *Call, _ *layout) {
+		l := c.layoutOf(0)
 		since, valid := resp.ParseInt(c.Args[2])
 		if ok = valid && since >= 0 || c.fail(ErrTextNotInteger); ok {
 			l.writeActives(c.Out, uint64(since))
@@ -245,7 +253,7 @@ func Actives(c *Call) (version uint64, ok bool) {
 
 // PushActives writes a push of what has changed since a version, if anything has, and returns the later version.
 func PushActives(c *Call, since uint64) (version uint64) {
-	l := c.layout()
+	l := c.layoutOf(0)
 	if l.epoch > since {
 		c.Out.Push(2)
 		c.Out.BulkString("actives")
@@ -255,7 +263,13 @@ func PushActives(c *Call, since uint64) (version uint64) {
 }
 
 func (l *layout) writeActives(w *resp.Writer, since uint64) {
-	w.Map(3)
+	var databases []record.PartitionID
+	for _, database := range l.m.UsedDatabases() {
+		if p := l.m.PartitionOfDatabase(database); l.m.Entries[p].Index > since {
+			databases = append(databases, p)
+		}
+	}
+	w.Map(3 + min(1, len(databases)))
 	intField(w, "version", int(l.epoch))
 	intField(w, "partitions", l.m.Partitions)
 	w.BulkString("actives")
@@ -264,6 +278,16 @@ func (l *layout) writeActives(w *resp.Writer, since uint64) {
 		nodes = l.encodeActives(w, since)
 	}
 	w.InsertArray(start, nodes)
+	if len(databases) == 0 {
+		return
+	}
+	w.BulkString("databases") // apart from the others, for the clients that know only database 0
+	w.Array(len(databases))
+	for _, p := range databases {
+		w.Array(2)
+		w.BulkString(cmp.Or(l.m.Node(l.m.Entries[p].Active.Node), l.m.Nodes[0]).Addr)
+		w.Int(int64(p))
+	}
 }
 
 func (l *layout) encodeActives(w *resp.Writer, since uint64) (nodes int) {

@@ -21,7 +21,7 @@ func TestLookupAndSlot(t *testing.T) {
 		client => -ERR wrong number of arguments for 'client' command
 		client nosuch => -ERR unknown subcommand 'nosuch'. Try CLIENT HELP.
 		client ID 1 => -ERR wrong number of arguments for 'client|id' command
-		mget a b => -CROSSSLOT Keys in request don't hash to the same slot
+		mget a b => -CROSSSLOT Keys in request don't hash to the same slot. A numbered database allows this…
 		zunionstore a 1 b => -CROSSSLOT…
 		mset {a}1 b {a}2 c => +OK
 		eval x 2 a => -ERR Number of keys can't be greater than number of args
@@ -145,7 +145,7 @@ func TestHeavy(t *testing.T) {
 	} {
 		c := n.newCall(toArgs(split(t, request)))
 		spec, _ := command.Lookup(c.Args)
-		slot, _ := spec.Slot(c.Args)
+		slot, _ := spec.Slot(0, c.Args)
 		c.Tx = n.stores[n.m.PartitionOf(slot)].Begin(n.nowMs, nil)
 		if got := spec.Heavy(c); got != want {
 			t.Errorf("%.40s: got %t", request, got)
@@ -279,7 +279,7 @@ func (n *node) runner(words ...string) func() {
 		n.out.Buf = n.out.Buf[:0]
 		spec, _ := command.Lookup(c.Args)
 		c.Client.Admit(spec, c.Args)
-		slot, _ := spec.Slot(c.Args)
+		slot, _ := spec.Slot(0, c.Args)
 		s := n.stores[n.m.PartitionOf(slot)]
 		c.Tx = s.Begin(n.nowMs, record.Start(n.changes))
 		if spec.Scope == command.Script {

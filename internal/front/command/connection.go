@@ -28,14 +28,6 @@ func ping(c *Call) {
 
 func echo(c *Call) { c.Out.Bulk(c.Args[1]) }
 
-func selectDB(c *Call) {
-	db, ok := c.integer(c.Args[1])
-	ok = ok && (db == 0 || c.fail("ERR SELECT is not allowed in cluster mode"))
-	if c.Client.noDatabase = !ok; ok {
-		c.Out.OK()
-	}
-}
-
 func timeNow(c *Call) {
 	us := c.Server.NowUs()
 	if c.Tx != nil {
@@ -187,8 +179,8 @@ func (c *Call) describeClients(clients []*Client) {
 	now := c.Server.NowMs()
 	for _, cl := range clients {
 		l := cl.Labels()
-		fmt.Fprintf(&text, "id=%d addr=%s laddr=%s name=%s age=%d db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
-			cl.ID, cl.Addr, cl.LocalAddr, l.Name, (now-cl.CreatedMs)/1000, l.User, l.Proto, l.LibName, l.LibVersion)
+		fmt.Fprintf(&text, "id=%d addr=%s laddr=%s name=%s age=%d db=%d user=%s resp=%d lib-name=%s lib-ver=%s\n",
+			cl.ID, cl.Addr, cl.LocalAddr, l.Name, (now-cl.CreatedMs)/1000, l.Database, l.User, l.Proto, l.LibName, l.LibVersion)
 	}
 	c.Out.Verbatim(text.String())
 }

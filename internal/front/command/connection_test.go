@@ -50,7 +50,7 @@ func TestClients(t *testing.T) {
 		client kill id 2 => :0
 		client kill type normal => :1
 		hello 4 => -NOPROTO unsupported protocol version
-		select 1 => -ERR SELECT is not allowed in cluster mode`)
+		select 16 => -ERR DB index is out of range`)
 	if len(n.killed) != 1 || n.killed[0].ID != 1 {
 		t.Errorf("killed %v", n.killed)
 	}

@@ -125,7 +125,8 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 }
 
 func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
-	s, errText := Lookup(args)
+	cl := h.call.Client
+	s, errText := cl.Lookup(args)
 	switch {
 	case strings.HasPrefix(errText, "ERR unknown"):
 		return nil, "ERR Unknown Redis command called from script"
@@ -133,14 +134,18 @@ func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 		return nil, "ERR Wrong number of args calling Redis command from script"
 	case s.NoScript:
 		return nil, "ERR This Redis command is not allowed from script"
+	case cl.Leaves(args):
+		cl.Refused(args)
+		return nil, "ERR " + ErrTextOtherDatabase
 	case s.Write && h.readOnly:
 		return nil, "ERR Write commands are not allowed from read-only scripts."
 	case s.Grows && h.outOfMemory:
 		return nil, ErrTextOutOfMemory
 	}
-	switch slot, errText := s.Slot(args); {
+	switch slot, errText := s.Slot(cl.database, args); {
+	case cl.database != 0 && errText == "": // which has no slot rule
 	case errText == ErrTextCrossSlot || slot >= 0 && h.slot >= 0 && slot != h.slot:
-		return nil, "ERR Script attempted to access keys that do not hash to the same slot"
+		return nil, "ERR Script attempted to access keys that do not hash to the same slot" + inOtherDatabases
 	case errText != "":
 		return nil, errText
 	case slot >= 0 && h.slot < 0:

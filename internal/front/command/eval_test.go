@@ -26,7 +26,7 @@ func TestWhatScriptsMayCall(t *testing.T) {
 	const call = `"return redis.pcall(unpack(ARGV))"`
 	n.expect(`
 		eval ` + call + ` 1 {a}1 set {a}2 v => +OK
-		eval ` + call + ` 1 {a}1 get b => -ERR Script attempted to access keys that do not hash to the same slot
+		eval ` + call + ` 1 {a}1 get b => -ERR Script attempted to access keys that do not hash to the same slot…
 		eval ` + call + ` 0 get a => -ERR Script attempted to access a key but declared none…
 		eval ` + call + ` 0 time => *[$"1700000000" $"0"]
 		eval ` + call + ` 1 a flushall => -ERR This Redis command is not allowed from script

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/resp"
 )
 
@@ -71,7 +72,7 @@ func configGet(c *Call) {
 		{"appendonly", "yes"},
 		{"cluster-enabled", c.ifCluster("yes", "no")},
 		{"cluster-require-full-coverage", "no"},
-		{"databases", 1},
+		{"databases", partmap.Databases},
 		{"maxclients", in.MaxClients},
 		{"maxmemory", in.MaxMemoryBytes},
 		{"maxmemory-policy", "noeviction"},

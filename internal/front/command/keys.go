@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -70,7 +71,8 @@ func copyKey(c *Call) {
 			var db int64
 			db, ok = c.integer(args[0])
 			ok = ok && (db == int64(int32(db)) || c.fail("ERR value is out of range, value must between -2147483648 and 2147483647"))
-			ok = ok && (db == 0 || c.fail("ERR DB index is out of range"))
+			ok = ok && (0 <= db && db < partmap.Databases || c.fail(errNoSuchDatabase))
+			ok = ok && (int(db) == c.Client.database || c.fail("ERR a key cannot be copied to another database"))
 		default:
 			ok = c.fail(ErrTextSyntax)
 		}

@@ -3,6 +3,7 @@ package command
 import (
 	"iter"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/store"
 )
@@ -15,12 +16,18 @@ type keySpec struct {
 	count func(args [][]byte, at int) (n int, errText string)
 }
 
-// Slot returns the hash slot of the keys in args, which have passed Lookup, or -1 if
-// there are none. A Keyed command always has keys. If errText is set, answer that.
-func (s *Spec) Slot(args [][]byte) (slot int, errText string) {
-	k := &s.keys
-	if k.last == 1 && k.countAt == 0 && len(args[1]) <= store.MaxKeyBytes {
-		return resp.Slot(args[1]), ""
+// OneKey reports whether the command touches its first argument's key and no other.
+func (s *Spec) OneKey() bool { return s.keys.last == 1 && s.keys.countAt == 0 }
+
+// Slot says where a command belongs, given its database and arguments that have passed Lookup. If errText is set,
+// answer that.
+//
+// In database 0, that is the one slot of all its keys, or -1 if it has none. A Keyed command always has some there.
+// In another, it is the slot of its first key, or else the database's first. Package partmap says how those are numbered.
+func (s *Spec) Slot(database int, args [][]byte) (slot int, errText string) {
+	k, first := &s.keys, partmap.FirstSlot(database)
+	if s.OneKey() && len(args[1]) <= store.MaxKeyBytes {
+		return first + resp.Slot(args[1]), ""
 	}
 	if k.countAt > 0 {
 		if _, errText := k.count(args, k.countAt); errText != "" {
@@ -32,11 +39,14 @@ func (s *Spec) Slot(args [][]byte) (slot int, errText string) {
 		if len(key) > store.MaxKeyBytes {
 			return -1, errKeyTooLong
 		}
-		next := resp.Slot(key)
-		if slot >= 0 && next != slot {
+		if slot < 0 {
+			slot = first + resp.Slot(key)
+		} else if database == 0 && resp.Slot(key) != slot {
 			return -1, ErrTextCrossSlot
 		}
-		slot = next
+	}
+	if slot < 0 && database != 0 && (s.Scope == Keyed || s.Scope == Script) {
+		return first, ""
 	}
 	return slot, ""
 }

@@ -32,7 +32,7 @@ func (cl *Client) LostRights(users auth.Users) bool {
 
 // checkLimits returns the error for a command that would reach beyond the user's limits, or "".
 func (cl *Client) checkLimits(s *Spec, args [][]byte) (errText string) {
-	if s.Scope == Sweep && len(cl.Limits.Prefixes()) > 0 && s.Name != "scan" && s.Name != "keys" && s.Name != "dbsize" {
+	if s.Sweeps() && len(cl.Limits.Prefixes()) > 0 && s.Name != "scan" && s.Name != "keys" && s.Name != "dbsize" {
 		return "NOPERM User " + cl.Labels().User + " is limited to some keys, and the '" + s.Name + "' command covers all"
 	}
 	for key := range s.Keys(args) {

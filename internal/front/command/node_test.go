@@ -120,7 +120,7 @@ func (n *node) run(args [][]byte) (errText string) {
 	if errText := c.Client.Admit(spec, args); errText != "" {
 		return errText
 	}
-	slot, errText := spec.Slot(args)
+	slot, errText := spec.Slot(0, args)
 	if errText != "" {
 		return errText
 	}
@@ -156,7 +156,7 @@ func (n *node) sweep(s command.Sweeper) {
 		return
 	}
 	for p, ok := s.Next(); ok; p, ok = s.Next() {
-		if n.m.Entries[p].Active.Node != n.Self() {
+		if int(p) >= n.m.Partitions || n.m.Entries[p].Active.Node != n.Self() {
 			continue
 		}
 		_ = n.inTx(p, func(tx *store.Tx) error {

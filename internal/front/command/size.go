@@ -82,17 +82,21 @@ func byRandomCount(c *Call) int {
 }
 
 // byCountOption is for a COUNT among the options.
-func byCountOption(c *Call) (n int) {
+func byCountOption(c *Call) int {
+	if n := countOption(c); n > 0 {
+		return min(n, wholeKeys(c))
+	}
+	return 0
+}
+
+func countOption(c *Call) (n int) {
 	for i := 2; i+1 < len(c.Args); i++ {
 		if Is(c.Args[i], "count") {
 			count, _ := resp.ParseInt(c.Args[i+1])
 			n = max(n, int(count))
 		}
 	}
-	if n == 0 {
-		return 0
-	}
-	return min(n, wholeKeys(c))
+	return n
 }
 
 func (c *Call) spanSizes() (inside, outside int) {

@@ -1,7 +1,7 @@
 // Package command holds the table of commands and runs them. Replies and errors
 // are those of Redis 7.2.
 //
-// A caller finds a request's Spec with Lookup, asks Client.Admit whether it may
+// A caller finds a request's Spec with Client.Lookup, asks Client.Admit whether it may
 // run, finds its partition with Spec.Slot, and then acts on its Scope.
 package command
 
@@ -48,6 +48,7 @@ type Spec struct {
 	arity           int // arguments, the name included; -n means at least n
 	keys            keySpec
 	size            func(*Call) int // about how many members Run would touch; nil for a few
+	inDatabase      *Spec           // what stands in for it in a database above 0, if anything
 	subcommands     []*Spec
 	tips            []string // how a cluster client should route it
 	group           string

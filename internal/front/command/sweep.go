@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -85,6 +86,16 @@ func flush(c *Call) Sweeper {
 		return nil
 	}
 	return &flusher{c.newWalk(sweepReach)}
+}
+
+// flushAll goes on through the databases above 0.
+func flushAll(c *Call) Sweeper {
+	s := flush(c)
+	if f, ok := s.(*flusher); ok && f.partitions > 0 {
+		f.partitions += partmap.Databases - 1
+		f.left = f.partitions
+	}
+	return s
 }
 
 func isFlushMode(arg []byte) bool { return Is(arg, "sync") || Is(arg, "async") }

@@ -25,8 +25,9 @@ type account struct {
 	links   []*link
 	trouble error // what last went wrong with one of them
 
-	version uint64
-	queues  []queue // by partition; nil until a node has given the map
+	version  uint64
+	settings partmap.Settings // only its Partitions
+	queues   []queue          // by partition; nil until a node has given the map
 }
 
 func newAccount(w *worker, who login) *account {
@@ -66,8 +67,6 @@ func (a *account) forget(l *link) {
 	a.links = slices.DeleteFunc(a.links, func(other *link) bool { return other == l })
 }
 
-func (a *account) queueFor(slot int) *queue { return &a.queues[slot*len(a.queues)/partmap.Slots] }
-
 func (a *account) queueOf(tag uint64) *queue {
 	if p := int(tag % (1 << partitionBits)); p < len(a.queues) {
 		return &a.queues[p]
@@ -106,18 +105,21 @@ func (a *account) learn(from *link, reply []byte) error {
 	if !ok {
 		return errors.New("the node's map makes no sense")
 	}
+	whole := from.version == 0
 	from.version = news.version
 	fresh := news.version > a.version
-	if fresh && news.partitions != len(a.queues) {
+	if fresh && news.partitions != a.settings.Partitions {
 		if news.listed != news.partitions {
 			return errors.New("the node is of another cluster")
 		}
 		a.repartition(news.partitions)
 	}
-	if news.partitions != len(a.queues) {
+	if news.partitions != a.settings.Partitions {
 		return nil
 	}
-	a.version = max(a.version, news.version)
+	if a.version = max(a.version, news.version); fresh && whole {
+		a.forgetUnused(news)
+	}
 	var ready []*queue
 	for _, node := range news.nodes {
 		for _, p := range node.partitions {
@@ -152,7 +154,8 @@ func (a *account) repartition(partitions int) {
 	for i := range a.queues {
 		a.queues[i].move(nowhere)
 	}
-	a.queues = make([]queue, partitions)
+	a.settings.Partitions = partitions
+	a.queues = make([]queue, a.settings.AllPartitions())
 	for p := range a.queues {
 		a.queues[p] = queue{account: a, partition: p, link: nowhere}
 	}
@@ -185,20 +188,26 @@ func parseActives(b []byte) (news actives, ok bool) {
 		return n
 	}
 	for range next().Len / 2 {
-		switch string(next().Text) {
+		switch field := string(next().Text); field {
 		case "version":
 			news.version = number()
 		case "partitions":
 			news.partitions = int(min(number(), partmap.Slots))
-		case "actives":
+		case "actives", "databases":
+			first, end := 0, news.partitions
+			if field == "databases" {
+				first, end = end, end+partmap.Databases-1
+			}
 			for range next().Len {
 				count, node := next().Len-1, activeNode{addr: string(next().Text)}
 				for range count {
 					p := number()
-					ok = ok && p < uint64(news.partitions)
+					ok = ok && uint64(first) <= p && p < uint64(end)
 					node.partitions = append(node.partitions, int(p))
 				}
-				news.nodes, news.listed = append(news.nodes, node), news.listed+count
+				if news.nodes = append(news.nodes, node); first == 0 {
+					news.listed += count
+				}
 			}
 		default:
 			_, b, _ = cutReply(b)

@@ -72,7 +72,7 @@ func TestRepliesKeepTheirOrderAndTheirProtocol(t *testing.T) {
 func TestNothingFollowsARefusedSelect(t *testing.T) {
 	const noDatabase = "-ERR the last SELECT failed…"
 	newWorld(t, gateway.Config{}).dial().says(
-		"SELECT 1", "-ERR…", "SET a 1", noDatabase, "MGET a b", noDatabase, "FLUSHDB", noDatabase, "SELECT 0", "+OK", "GET a", "_",
+		"SELECT 16", "-ERR…", "SET a 1", noDatabase, "MGET a b", noDatabase, "FLUSHDB", noDatabase, "SELECT 0", "+OK", "GET a", "_",
 		"MULTI", "+OK", "SELECT 1", "-NOMULTI…", "EXEC", "-EXECABORT…", "GET a", noDatabase)
 }
 

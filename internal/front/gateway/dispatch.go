@@ -36,11 +36,11 @@ var handlers = map[string]func(*client, *step){
 
 // dispatch starts a command, or reports false if it has to wait. It is then parsed and offered again, so waiting keeps no state.
 func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
-	spec, why := command.Lookup(args)
+	spec, why := c.state.Lookup(args)
 	st := step{spec: spec, args: args, text: text, slot: -1}
 	if spec != nil {
 		if spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "watch" {
-			st.slot, st.badKeys = spec.Slot(args)
+			st.slot, st.badKeys = spec.Slot(c.state.Database(), args)
 		}
 		if c.account != nil && !c.gone && c.mustWait(&st) {
 			c.holdup.begin(c.worker.now)
@@ -101,7 +101,7 @@ func (c *client) awaitsMap() bool {
 func (c *client) anySlot(slot int) int {
 	if slot < 0 {
 		const oddStride = 6151
-		return int(c.state.ID * oddStride % partmap.Slots)
+		return partmap.FirstSlot(c.state.Database()) + int(c.state.ID*oddStride%partmap.Slots)
 	}
 	return slot
 }

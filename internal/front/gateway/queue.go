@@ -35,7 +35,7 @@ const (
 	// no write comes within floorTime, the queue sends an empty one.
 	keptReplyBytes, floorTime = 1 << 10, 100 * time.Millisecond
 	// A tag has the partition's number in its low bits, and a serial number above them.
-	partitionBits = 14
+	partitionBits = 15
 )
 
 // queue is one account's unanswered requests to one partition, oldest first.
@@ -272,6 +272,9 @@ func (q *queue) wakeBy(due host.Instant) {
 
 func (q *queue) run() {
 	now := q.account.now
+	if q.unused() && q.head != nil {
+		q.nudge()
+	}
 	if q.resumeAt <= now {
 		q.resumeAt = 0
 	}

@@ -52,7 +52,7 @@ func (c *client) spread(st *step) {
 	}
 	why := c.unreachable()
 	for _, args := range commands {
-		if _, badKeys := st.spec.Slot(args); badKeys != "" {
+		if _, badKeys := st.spec.Slot(0, args); badKeys != "" {
 			why = badKeys
 		} else if !fits(args) {
 			why = errTooLarge

@@ -23,7 +23,7 @@ func (c *client) sweep(st *step) {
 		return
 	}
 	var g *gather
-	first, queues := 0, c.account.queues
+	first, queues := 0, c.account.spreadQueues()
 	switch st.spec.Name {
 	case "scan":
 		c.scan(st.args)
@@ -34,13 +34,17 @@ func (c *client) sweep(st *step) {
 		g = c.newGather(false, sweepWidth, new(keyList))
 	case "randomkey":
 		g, first = c.newGather(false, sweepWidth, new(anyKey)), int(c.worker.host.Random()%uint64(len(queues)))
+	case "flushall":
+		g = c.newGather(true, maxPending, &flushAll{account: c.account, left: len(queues)})
 	default:
 		g = c.newGather(true, maxPending, allOK{})
 	}
 	for i := range queues {
 		g.addPart(&queues[(first+i)%len(queues)], st.args)
 	}
-	g.start()
+	if g.start(); st.spec.Name == "flushall" {
+		c.waitFor(g.whole) // since more parts may follow
+	}
 }
 
 // keyList joins lists of keys.
@@ -108,7 +112,7 @@ func (c *client) scan(args [][]byte) {
 		c.out.Error(errTooLarge)
 		return
 	}
-	s := &scanner{queues: c.account.queues, wanted: 10, until: c.worker.now.Add(c.worker.cfg.Timeout / 8)}
+	s := &scanner{queues: c.account.spreadQueues(), wanted: 10, until: c.worker.now.Add(c.worker.cfg.Timeout / 8)}
 	s.cursor, _ = strconv.ParseUint(string(args[1]), 10, 64)
 	for i, arg := range args {
 		if s.args = append(s.args, bytes.Clone(arg)); i > 2 && i%2 == 1 && command.Is(args[i-1], "count") {

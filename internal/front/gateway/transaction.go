@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
@@ -47,7 +48,7 @@ func (t *transaction) slot() int {
 }
 
 func (t *transaction) touch(slot int) {
-	if slot >= 0 && len(t.slots) < 2 && !slices.Contains(t.slots, slot) {
+	if slot >= 0 && len(t.slots) < 2 && (len(t.slots) == 0 || !partmap.Together(t.slots[0], slot)) {
 		t.slots = append(t.slots, slot)
 	}
 }
@@ -88,9 +89,11 @@ func (c *client) startMulti(*step) {
 func (c *client) enqueue(st *step) {
 	t, r, spec := &c.multi, c.multi.request, st.spec
 	runsOnNode := spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "unwatch" ||
-		spec.Scope == command.Local && !spec.NoScript && spec.Name != "select"
+		spec.Scope == command.Local && !spec.NoScript
 	why := ""
 	switch t.touch(st.slot); {
+	case c.state.Leaves(st.args):
+		why = "NOMULTI " + command.ErrTextOtherDatabase
 	case !runsOnNode:
 		why = errNoMulti
 	case st.badKeys == command.ErrTextCrossSlot || len(t.slots) > 1:

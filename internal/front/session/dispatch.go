@@ -4,7 +4,7 @@ import "example.com/baton/internal/front/command"
 
 // dispatch starts one request, and reports false if it has to wait.
 func (s *session) dispatch(args [][]byte) (done bool) {
-	spec, why := command.Lookup(args)
+	spec, why := s.client.Lookup(args)
 	if spec != nil {
 		why = s.client.Admit(spec, args)
 	}
@@ -13,7 +13,7 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		s.keyedFirst = keyed && !s.multi.open
 	}
 	if keyed {
-		slot, why = spec.Slot(args)
+		slot, why = spec.Slot(s.client.Database(), args)
 		switch {
 		case why == "" && !s.multi.open: // the usual case: what perform would do, without its switch
 			return s.execute(&job{steps: []step{{spec: spec, args: args}}, slot: slot}) || s.postpone(step{spec: spec, args: args}, slot)

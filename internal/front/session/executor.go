@@ -67,7 +67,11 @@ func (x *executor) locate(k *keeper.Keeper, p record.PartitionID) (*partition.Co
 	if t := &x.worker.txn; t.Lane == nil {
 		t.Lane = k.Journal.Lane(x.worker.Loop)
 	}
-	return k.Copies.Find(p)
+	c, v := k.Copies.Find(p)
+	if c == nil {
+		v = x.awaitDatabase(p, v)
+	}
+	return c, v
 }
 
 // attempt runs a job on a copy and queues its reply, unless the verdict says otherwise.

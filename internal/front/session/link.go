@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/allowance"
@@ -26,9 +27,11 @@ const (
 // link is the part of a session that serves tagged requests. Its methods accept nil.
 type link struct {
 	tracks map[uint32]*track
-	// client is a copy of the session's, which may be in use on another thread.
-	client *command.Client
-	user   string
+	// client is a copy of the session's, which may be in use on another thread. inDatabase has one for each
+	// database that requests have named.
+	client     *command.Client
+	inDatabase [partmap.Databases]*command.Client
+	user       string
 	// touched lists the tracks that have run requests since the session last answered,
 	// and stalled those that wait for the socket to take earlier answers.
 	touched, stalled []*track
@@ -73,6 +76,7 @@ func (s *session) tagged(verb once.Verb, args [][]byte) {
 	ln, p := s.link, record.PartitionID(h.Partition)
 	if !s.client.Matches(ln.client) {
 		ln.client, ln.user = s.client.Fork(), s.client.Labels().User
+		clear(ln.inDatabase[:])
 	}
 	tr := ln.tracks[uint32(p)]
 	if tr == nil {
@@ -88,6 +92,15 @@ func (s *session) tagged(verb once.Verb, args [][]byte) {
 	if tr.submit(&h, args); !tr.touched {
 		tr.touched, ln.touched = true, append(ln.touched, tr)
 	}
+}
+
+// clientIn returns the client as which requests run in a database.
+func (ln *link) clientIn(database int) *command.Client {
+	if ln.inDatabase[database] == nil {
+		ln.inDatabase[database] = ln.client.Fork()
+		ln.inDatabase[database].SetDatabase(database)
+	}
+	return ln.inDatabase[database]
 }
 
 func wellFormed(verb once.Verb, args [][]byte) (ok bool) {

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
@@ -40,6 +41,7 @@ func (o *offer) accept(work func(*scheduler.Job)) { o.work = work }
 func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, plain bool) partition.Verdict {
 	r := x.request
 	r.Borrows, r.Overdue = !plain, x.op.since != 0 && r.Now.Sub(x.op.since) >= overdueTime
+	r.Wide = j.slot >= partmap.Slots && (len(j.steps) != 1 || j.exec || !j.steps[0].spec.OneKey())
 	switch o := x.offer; {
 	case !x.op.slow:
 	case o != nil && o.copy == c:

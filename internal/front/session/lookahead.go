@@ -3,11 +3,13 @@ package session
 import (
 	"unsafe"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
 )
 
 // These are guesses: at what a command's record holds beyond its request, and at the size of its reply.
@@ -40,15 +42,16 @@ func (la *lookahead) add(s *session, requests int) {
 			continue
 		}
 		spec, _ := command.Lookup(args)
+		first := partmap.FirstSlot(s.client.Database())
 		if spec != nil && spec.Scope == command.Session {
-			spec, args = firstCommand(spec, args)
+			spec, args, first = firstCommand(&k.Env.Settings, spec, args)
 		}
 		key := spec.FirstKey(args)
 		if key == nil {
 			continue
 		}
 		v := partition.Visit{Key: key}
-		p := k.Env.Settings.PartitionOf(resp.Slot(key))
+		p := k.Env.Settings.PartitionOf(first + resp.Slot(key))
 		if v.Copy, _ = k.Copies.Find(p); v.Copy == nil {
 			continue
 		}
@@ -79,14 +82,15 @@ func (la *lookahead) prepare() {
 	la.visits, la.tracks = la.visits[:0], la.tracks[:0]
 }
 
-// firstCommand returns the one inside a tagged request, if there is one.
-func firstCommand(spec *command.Spec, args [][]byte) (*command.Spec, [][]byte) {
+// firstCommand returns the one inside a tagged request, if there is one, and the first slot of its database.
+func firstCommand(settings *partmap.Settings, spec *command.Spec, args [][]byte) (_ *command.Spec, _ [][]byte, firstSlot int) {
 	verb, tagged := verbOf(spec)
 	if tagged && (verb == once.Read || verb == once.Write) {
 		if inner, _, ok := once.CutCommand(args[min(len(args), verb.HeaderArgs()):]); ok {
 			spec, _ = command.Lookup(inner)
-			return spec, inner
+			p, _ := once.Number(args[2])
+			return spec, inner, partmap.FirstSlot(min(settings.DatabaseOf(record.PartitionID(p)), partmap.Databases-1))
 		}
 	}
-	return nil, nil
+	return nil, nil, 0
 }

@@ -125,7 +125,7 @@ func smigrated(old, m *partmap.Map) []byte {
 	for _, p := range changed {
 		was := old.Entries[p].Active
 		from, to := old.Node(was.Node), m.Node(m.Entries[p].Active.Node)
-		if from == nil || to == nil || from.ID == to.ID || m.Live(was) || strings.Count(from.Addr+to.Addr, ":") != 2 {
+		if m.DatabaseOf(p) != 0 || from == nil || to == nil || from.ID == to.ID || m.Live(was) || strings.Count(from.Addr+to.Addr, ":") != 2 {
 			continue
 		}
 		move := [2]string{from.Addr, to.Addr}

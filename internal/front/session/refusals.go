@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
@@ -101,7 +102,7 @@ func (srv *Server) refusalFor(v partition.Verdict) refusal {
 // wording is the refusal's text, for a command on a slot.
 func (r refusal) wording(slot int) string {
 	if r.movedTo != "" {
-		return fmt.Sprintf("MOVED %d %s", slot, command.Endpoint(r.movedTo))
+		return fmt.Sprintf("MOVED %d %s", partmap.HashSlot(slot), command.Endpoint(r.movedTo))
 	}
 	return r.text
 }
@@ -109,7 +110,7 @@ func (r refusal) wording(slot int) string {
 func (s *session) refuse(out *resp.Writer, r refusal, slot int) {
 	s.worker.refusals.Add(1)
 	if r.movedTo == "" && s.keyedFirst && strings.HasPrefix(s.client.Labels().LibName, "go-redis") {
-		r.text = fmt.Sprintf("ASK %d %s", slot, command.Endpoint(s.cfg.Addr))
+		r.text = fmt.Sprintf("ASK %d %s", partmap.HashSlot(slot), command.Endpoint(s.cfg.Addr))
 	}
 	out.Error(r.wording(slot))
 }

@@ -84,6 +84,7 @@ type Server struct {
 	ousting     atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
 	shut        atomic.Bool
 	tenures     atomic.Pointer[tenures]
+	firstUses   firstUses
 
 	mu             rank.Mutex[rank.Connections]
 	sessions       map[uint64]*session

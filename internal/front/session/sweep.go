@@ -33,11 +33,12 @@ const (
 // sweep is a command on its way over partitions, and the steps of its operation.
 type sweep struct {
 	command.Sweeper
-	x       *executor
-	write   bool
-	tenures *tenures
-	since   host.Instant // it also covers the partitions that the node gave up after this
-	only    bool         // it covers one partition, wherever that is
+	x             *executor
+	write         bool
+	tenures       *tenures
+	since         host.Instant // it also covers the partitions that the node gave up after this
+	only          bool         // it covers one partition, wherever that is
+	everyDatabase bool
 
 	at        record.PartitionID // of the next step, if there is more
 	more      bool
@@ -56,7 +57,7 @@ func (x *executor) newSweep(spec *command.Spec, only int) *sweep {
 		return nil
 	}
 	w := &sweep{Sweeper: sweeper, x: x, write: spec.Write, tenures: x.tenures.Load(), since: host.Never, only: only != everyPartition}
-	if w.only {
+	if w.everyDatabase = spec.Name == "flushall"; w.only {
 		w.Confine(record.PartitionID(only))
 	} else if reach := w.Reach(); reach > 0 {
 		w.since = x.request.Now.Add(-reach)
@@ -66,7 +67,14 @@ func (x *executor) newSweep(spec *command.Spec, only int) *sweep {
 	return w
 }
 
-func (w *sweep) owes(p record.PartitionID) bool { return w.only || w.tenures.answersFor(p, w.since) }
+// owes reports whether the sweep must cover a partition. Only FLUSHALL comes to those of databases above 0. Every node
+// covers them all, since a client's map does not name their actives.
+func (w *sweep) owes(p record.PartitionID) bool {
+	if !w.only && w.tenures.DatabaseOf(p) != 0 {
+		return w.everyDatabase && w.tenures.Entries[p].Epoch != 0
+	}
+	return w.only || w.tenures.answersFor(p, w.since)
+}
 
 // next moves on to the next partition that the sweep may have to cover.
 func (w *sweep) next() {
@@ -245,7 +253,7 @@ func (s *session) batonSweep(args [][]byte) bool {
 	}
 	p := w.number()
 	spec, why := command.Lookup(w.rest)
-	if why == "" && (spec.Scope != command.Sweep || p >= uint64(m.Partitions)) {
+	if why == "" && (spec.Scope != command.Sweep || p >= uint64(m.AllPartitions())) {
 		why = command.ErrTextSyntax
 	} else if why == "" {
 		why = s.client.Readmit(spec, w.rest)

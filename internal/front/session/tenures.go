@@ -20,7 +20,7 @@ type tenures struct {
 // advance returns the tenures of a later map. The receiver is nil before the first.
 func (t *tenures) advance(m *partmap.Map, self partmap.NodeID, now host.Instant) *tenures {
 	if t == nil {
-		t = &tenures{Map: m.Blank(), ended: make([]host.Instant, m.Partitions)}
+		t = &tenures{Map: m.Blank(), ended: make([]host.Instant, len(m.Entries))}
 	}
 	next, copied := &tenures{m, self, t.ended, t.failovers}, false
 	if push := smigrated(t.Map, m); push != nil {

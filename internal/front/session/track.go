@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
@@ -84,7 +85,8 @@ func (tr *track) hasRoom() bool { return tr.unsent() < maxTrackReplyBytes && tr.
 func (tr *track) begin(h *once.Header, arrived host.Instant) {
 	tr.header, tr.status, tr.running = *h, once.Done, true
 	tr.op.since, tr.out.Proto = arrived, h.Proto // so the waits of a queue do not add up
-	tr.client, tr.call.Client = tr.session.link.client, tr.session.link.client
+	tr.client = tr.session.link.clientIn(partmap.DatabaseOfSlot(tr.firstSlot))
+	tr.call.Client = tr.client
 }
 
 func (tr *track) await(args [][]byte) {
@@ -258,7 +260,7 @@ func (tr *track) assemble(j *job, args [][]byte) (failure string) {
 }
 
 func (tr *track) addStep(j *job, args [][]byte) (why string) {
-	spec, why := command.Lookup(args)
+	spec, why := tr.client.Lookup(args)
 	if spec == nil {
 		return why
 	}
@@ -272,7 +274,7 @@ func (tr *track) addStep(j *job, args [][]byte) (why string) {
 			st.badKeys, why = why, ""
 		}
 	case spec.Scope == command.Sweep && !j.exec && spec.Write == (tr.header.Verb == once.Write):
-	case spec.Scope == command.Local && !spec.NoScript && spec.Name != "select":
+	case spec.Scope == command.Local && !spec.NoScript && !tr.client.Leaves(args):
 	case spec.Name == "unwatch" && j.exec, spec.Waits() && !j.exec:
 	default:
 		why = errNotTagged
@@ -283,10 +285,10 @@ func (tr *track) addStep(j *job, args [][]byte) (why string) {
 
 // slotOf returns the slot of a command's keys, which must be the one so far unless that is -1.
 func (tr *track) slotOf(spec *command.Spec, args [][]byte, soFar int) (slot int, why string) {
-	switch slot, why = spec.Slot(args); {
+	switch slot, why = spec.Slot(tr.client.Database(), args); {
 	case why != "" || slot < 0:
 		return soFar, why
-	case soFar >= 0 && slot != soFar:
+	case soFar >= 0 && !partmap.Together(slot, soFar):
 		return soFar, command.ErrTextCrossSlot
 	case tr.Keeper().Env.Settings.PartitionOf(slot) != tr.copy.ID():
 		return soFar, errElsewhere
@@ -302,7 +304,7 @@ func (tr *track) addWatches(j *job, names [][]byte) (why string) {
 			return command.ErrTextNotInteger
 		case !known:
 			j.watches = append(j.watches, partition.Watch{}) // which counts as changed
-		case j.slot >= 0 && j.slot != w.slot:
+		case j.slot >= 0 && !partmap.Together(j.slot, w.slot):
 			return command.ErrTextCrossSlot
 		case len(j.watches) > once.MaxWatches:
 			return command.ErrTextSyntax // it repeats names

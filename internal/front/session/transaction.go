@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/replica/partition"
@@ -26,7 +27,7 @@ type transaction struct {
 func (t *transaction) spoil() { t.spoiled = t.open }
 
 func (t *transaction) touch(slot int) {
-	if slot >= 0 && len(t.slots) < 2 && !slices.Contains(t.slots, slot) {
+	if slot >= 0 && len(t.slots) < 2 && (len(t.slots) == 0 || !partmap.Together(t.slots[0], slot)) {
 		t.slots = append(t.slots, slot)
 	}
 }
@@ -48,6 +49,11 @@ func (s *session) enqueue(st step, slot int) (done bool) {
 	case spec.NoMulti || spec.Scope == command.Sweep || spec.Scope == command.Session && spec.Name != "unwatch":
 		t.spoil()
 		s.out.Error(command.ErrTextNoMulti)
+		return true
+	case s.client.Leaves(st.args):
+		t.spoil()
+		s.client.Refused(st.args)
+		s.out.Error("ERR " + command.ErrTextOtherDatabase)
 		return true
 	case len(t.steps) == maxQueuedCommands || t.bytes+size > record.MaxBytes:
 		t.spoil()
@@ -126,7 +132,7 @@ func (s *session) exec([][]byte) bool {
 
 func (s *session) watch(args [][]byte) bool {
 	spec, _ := command.Lookup(args)
-	slot, why := spec.Slot(args)
+	slot, why := spec.Slot(s.client.Database(), args)
 	switch {
 	case s.multi.open:
 		why = "ERR WATCH inside MULTI is not allowed"

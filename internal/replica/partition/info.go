@@ -35,6 +35,7 @@ type Info struct {
 	Seq            record.Seq
 	Problem        string
 	Keys, Expiring int
+	Bytes          int64 // that its keys take in memory
 	Streams        int
 	ReplicaLag     record.Index // records
 	Consumers      []Lag
@@ -90,6 +91,7 @@ func (c *Copy) Info(m *partmap.Map) (info Info, leads bool) {
 	info = Info{Partition: c.id, Epoch: c.seal, Seq: c.log.savedPoint().Seq, Problem: c.problem(m), Streams: len(c.streams)}
 	sizes := c.lookAtKeys()
 	info.Keys, info.Expiring = sizes.keys, sizes.expiring
+	info.Bytes = sizes.bytes
 	for _, f := range c.lead.required {
 		info.ReplicaLag = max(info.ReplicaLag, c.log.last.Index-max(f.acked, c.log.saved))
 	}

@@ -71,7 +71,8 @@ type Outlets func(partmap.NodeID) *Outlet
 func (c *Copy) newLead(e *partmap.Entry, outlets Outlets, now host.Instant) *lead {
 	l := &lead{entry: e, began: now, stalledSince: now, route: c.env.Journal.Route()}
 	l.calm.Store(1)
-	l.writes = append(l.room.writes[:0], make([]record.Index, partmap.Slots/c.env.Settings.Partitions)...)
+	first, last := c.env.Settings.SlotsOf(c.id)
+	l.writes = append(l.room.writes[:0], make([]record.Index, last+1-first)...)
 	l.followers, l.required = l.room.followers[:0], l.room.required[:0]
 	members := l.room.members[:0]
 	for _, m := range e.Set {

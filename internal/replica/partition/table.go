@@ -29,10 +29,10 @@ type Table struct {
 
 // NewTable returns the table of a node that has just booted.
 func NewTable(env *Env, boot host.Instant) *Table {
-	return &Table{env: env, boot: boot, slots: make([]atomic.Pointer[Copy], env.Settings.Partitions)}
+	return &Table{env: env, boot: boot, slots: make([]atomic.Pointer[Copy], env.Settings.AllPartitions())}
 }
 
-// Partitions is the number of the cluster's partitions.
+// Partitions is the number of the cluster's partitions, those of all databases included.
 func (t *Table) Partitions() int { return len(t.slots) }
 
 // All returns the copies that have been made, in order. Do not change the list.

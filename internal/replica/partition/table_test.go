@@ -35,7 +35,7 @@ func TestATableKeepsOnlyTheCopiesThatItsNodeHasAPartIn(t *testing.T) {
 	moved := partmap.Entry{Active: partmap.Member{Node: third}, Set: []partmap.Member{{Node: third}}}
 	joined := partmap.Entry{Active: moved.Active, Set: moved.Set, Pending: []partmap.NodeID{self}}
 	apply(partmap.Command{Changes: []partmap.Change{{Partition: 5, Entry: moved}, {Partition: 80, Entry: joined}}})
-	for p, e := range m.Entries {
+	for p, e := range m.Used() {
 		v := table.Peek(record.PartitionID(p)).Admission(&Request{Now: 1 << 40})
 		if v.Outcome != Moved || v.Active != e.Active.Node {
 			t.Fatalf("partition %d is led by %d, but the verdict is %+v", p, e.Active.Node, v)

@@ -49,6 +49,8 @@ type Request struct {
 	Now   host.Instant // read after the command arrived
 	NowMs int64
 	Waker loop.Waker
+	// Wide says that it may also touch other slots than its own, as it may in a database above 0.
+	Wide bool
 	// These say how it stands in line for the keys (turns.go).
 	Borrows bool    // it will call Detach
 	Overdue bool    // it has waited for long enough to be owed a turn
@@ -71,6 +73,7 @@ type Txn struct {
 	copy      *Copy
 	lead      *lead
 	slot      int
+	wide      bool // it may touch any slot
 	began     host.Instant
 	buf       []byte
 	outcome   record.Outcome // its ID is 0 unless the write is numbered
@@ -138,6 +141,7 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 			c.data.Release(c.log.saved)
 		}
 		t.copy, t.lead, t.slot, t.began, t.Full = c, c.lead, slot, r.Now, c.lead.full
+		t.wide = slot == AnySlot || r.Wide
 		t.Tx = c.data.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
 		return v
 	}
@@ -208,6 +212,7 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	t.relock(detached)
 	defer t.end()
 	c, l := t.copy, t.lead
+	slot := uint16(max(t.slot, 0) & (len(l.writes) - 1))
 	switch {
 	case c.lead != l || l.phase == handingOver:
 		t.undo(detached)
@@ -217,13 +222,12 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 		return ErrTooLarge
 	case count == 0 && !numbered:
 		t.Tx.Abort()
-		if c.keepLease(t.began); t.slot == AnySlot {
+		if c.keepLease(t.began); t.wide {
 			*g = c.readGate(c.log.last.Index)
 		} else {
-			slot := t.slot & (len(l.writes) - 1)
 			*g = c.readGate(max(l.swept, l.writes[slot]))
-			g.slot = uint16(slot)
 		}
+		g.slot = slot
 		return nil
 	}
 	r := record.Finish(t.buf, record.KindChanges, c.log.last.Seq+record.Seq(count), max(t.Tx.Now(), c.log.timeMs))
@@ -241,12 +245,10 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	if c.tooLong(len(r)) {
 		c.largeWrite = c.applied
 	}
-	if *g = c.writeGate(); t.slot != AnySlot {
-		g.slot = uint16(t.slot & (len(l.writes) - 1))
-	}
-	switch {
+	*g = c.writeGate()
+	switch g.slot = slot; {
 	case count == 0: // no read need wait for it
-	case t.slot == AnySlot:
+	case t.wide:
 		l.swept = c.applied
 	default:
 		l.writes[g.slot] = c.applied

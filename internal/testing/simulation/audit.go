@@ -15,7 +15,7 @@ func (c *cluster) audit() {
 	if c.latest == nil || c.dataLost {
 		return
 	}
-	for p, e := range c.latest.Entries {
+	for p, e := range c.latest.Used() {
 		var saved record.Index
 		var opened record.Epoch
 		marks := make([]partition.Marks, len(c.servers))

@@ -220,7 +220,7 @@ func (c *cluster) settle() error {
 				problems = append(problems, fmt.Sprintf("%s (up: %t): %s", n.Name, n.Up, n.Problem))
 			}
 		}
-		for _, p := range status.Partitions {
+		for _, p := range status.AllPartitions() {
 			if !p.Settled || !p.Serving {
 				problems = append(problems, fmt.Sprintf("%+v", p))
 			}
@@ -240,6 +240,6 @@ func (c *cluster) whole() bool {
 		}
 	}
 	return m.Formed && len(m.Voters()) == len(m.Nodes) && !slices.ContainsFunc(m.Entries, func(e *partmap.Entry) bool {
-		return len(e.Set) < m.Copies || slices.ContainsFunc(e.Set, func(member partmap.Member) bool { return !m.Live(member) })
+		return e.Epoch != 0 && len(e.Set) < m.Copies || slices.ContainsFunc(e.Set, func(member partmap.Member) bool { return !m.Live(member) })
 	})
 }

@@ -15,7 +15,7 @@ func (c *cluster) expectCopies(copies, least int, warning string) {
 	status := c.status(c.servers[0])
 	if warnings := strings.Join(status.Warnings, ";"); status.Copies != copies || status.MinCopies != least ||
 		!strings.Contains(warnings, warning) || (warnings == "") != (warning == "") ||
-		slices.ContainsFunc(c.latest.Entries, func(e *partmap.Entry) bool { return len(e.Set) != copies }) {
+		slices.ContainsFunc(c.latest.Entries, func(e *partmap.Entry) bool { return e.Epoch != 0 && len(e.Set) != copies }) {
 		c.violate("want %d copies, at least %d, and the warning %q: %+v", copies, least, warning, status)
 	}
 }

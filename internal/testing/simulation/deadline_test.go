@@ -70,7 +70,7 @@ func TestTheGracesOfAPipelineDoNotAddUp(t *testing.T) {
 				c.held, c.world.SocketBytes = true, 1<<20 // the client reads nothing until it has sent all
 				active, pipeline := c.servers[0], ""
 				var own []any
-				for p, e := range c.latest.Entries {
+				for p, e := range c.latest.Used() {
 					if c.serverOf(e.Active.Node) == active {
 						own = append(own, p)
 					}

@@ -48,7 +48,7 @@ func (c *cluster) status(through *server) (status *admin.Status) {
 
 func (c *cluster) expectAllServingWithin(limit time.Duration, twins ...*server) {
 	c.expect(c.await("every partition to serve", limit, func() bool {
-		for p, e := range c.latest.Entries {
+		for p, e := range c.latest.Used() {
 			s := c.serverOf(e.Active.Node)
 			if len(twins) > 0 && twins[0].Name() == s.Name() {
 				s = twins[0]

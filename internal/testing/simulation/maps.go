@@ -96,7 +96,7 @@ func (l *ledger) saw(name string, m *partmap.Map, d *consensus.Delta) (before *p
 
 // checkEntries holds each new epoch to the rules for opening one.
 func (l *ledger) checkEntries(before, m *partmap.Map) {
-	for p, e := range m.Entries {
+	for p, e := range m.Used() {
 		old := before.Entries[p]
 		if m.MinCopies > before.MinCopies && len(e.Set) < m.MinCopies {
 			l.violate("map: the least number of copies rose above those of partition %d in map %d", p, m.Index)

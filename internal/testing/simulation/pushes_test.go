@@ -43,7 +43,7 @@ func (f *follower) expectMapOf(s *server) {
 		}
 		f.learn(push.Parts[1])
 	}
-	for p, e := range m.Entries {
+	for p, e := range m.Used() {
 		if uint64(f.version) < e.Index || s.node.Map() == m && f.actives[p] != m.Node(e.Active.Node).Addr {
 			f.cluster.violate("at version %d the follower has partition %d on %s, but the map %+v", f.version, p, f.actives[p], e)
 		}

@@ -27,7 +27,7 @@ func (c *cluster) besiege() error {
 		return err
 	}
 	var stuck []string
-	for p, e := range c.latest.Entries {
+	for p, e := range c.latest.Used() {
 		if why := c.whyStuck(p, e); why != "" {
 			stuck = append(stuck, fmt.Sprintf("partition %d, %s: %s", p, describeEntry(c.latest, e), why))
 		}

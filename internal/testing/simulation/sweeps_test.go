@@ -23,7 +23,7 @@ func (c *cluster) activeFor(key string) *server {
 // actives returns the servers that a client's map would list now.
 func (c *cluster) actives() []*server {
 	return slices.DeleteFunc(c.inService(), func(s *server) bool {
-		return !slices.ContainsFunc(c.latest.Entries, func(e *partmap.Entry) bool { return c.serverOf(e.Active.Node) == s })
+		return !slices.ContainsFunc(c.latest.Entries, func(e *partmap.Entry) bool { return e.Epoch != 0 && c.serverOf(e.Active.Node) == s })
 	})
 }
 

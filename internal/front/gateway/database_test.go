@@ -1,0 +1,42 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"example.com/baton/internal/front/gateway"
+)
+
+func TestADatabaseHasNoSlotRule(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("SET a zero", "+OK", "SELECT 3", "+OK", "GET a", "_",
+		"MSETNX a 1 b 2", ":1", "RENAME b c", "+OK", "MGET a b c", `*[$"1" _ $"2"]`,
+		"EVAL return~redis.call('INCR','made'..'up')+redis.call('INCR',KEYS[2]) 2 a c", ":4",
+		"EVAL return~redis.call('GET','madeup') 0", `$"1"`,
+		"WATCH a c", "+OK", "MULTI", "+OK", "INCR a", "+QUEUED", "SELECT 3", "+QUEUED", "INCR d", "+QUEUED", "EXEC", "*[:2 +OK :1]",
+		"WATCH a", "+OK", "WATCH d", "+OK")
+	w.dial().says("SELECT 3", "+OK", "INCR d", ":2")
+	c.says("MULTI", "+OK", "INCR c", "+QUEUED", "EXEC", "N",
+		"COPY a e DB 3", ":1", "COPY a e DB 0", "-ERR a key cannot be copied to another database",
+		"EVAL return~redis.call('SELECT',0) 0", "-ERR a transaction or script stays in one database…", "GET a", `$"2"`,
+		"RESET", "+RESET", "GET a", `$"zero"`, "MSETNX x 1 y 2", "-CROSSSLOT Keys in request don't hash to the same slot. A numbered database allows this…",
+		"WATCH a", "+OK", "SELECT 3", "+OK", "MULTI", "+OK", "INCR a", "-CROSSSLOT…", "EXEC", "-EXECABORT…")
+	if s := w.settle(); len(s.Partitions) != partitions || len(s.Databases) != 1 || s.Databases[0].Keys != 5 || s.Databases[0].Partition.ID != partitions+2 {
+		t.Errorf("the status has %d partitions, and the databases %+v", len(s.Partitions), s.Databases)
+	}
+}
+
+func TestSweepsCoverOneDatabase(t *testing.T) {
+	w := newWorld(t, gateway.Config{Users: shop()})
+	c := w.dial().says("AUTH shop pohs", "+OK", "SET seat sold", "+OK", "SELECT 15", "+OK", "SET job 1", "+OK", "SELECT 1", "+OK",
+		"DBSIZE", ":0", "RANDOMKEY", "_", "SET page html", "+OK",
+		"DBSIZE", ":1", "KEYS *", `*[$"page"]`, "SCAN 0", `*[$"0" *[$"page"]]`, "RANDOMKEY", `$"page"`,
+		"EVAL return~redis.call('KEYS','p*') 0", `*[$"page"]`,
+		"MULTI", "+OK", "FLUSHDB", "+QUEUED", "SET next 1", "+QUEUED", "DBSIZE", "+QUEUED", "EXEC", "*[+OK +OK :1]",
+		"FLUSHDB ASYNC", "+OK", "DBSIZE", ":0", "FLUSHALL", "-NOPERM…",
+		"SELECT 0", "+OK", "FLUSHDB", "-NOPERM…", "DBSIZE", ":1", "KEYS *", `*[$"seat"]`,
+		"AUTH root toor", "+OK", "FLUSHDB", "+OK", "SET seat sold", "+OK", "SELECT 15", "+OK", "DBSIZE", ":1")
+	c.says("SELECT 1", "+OK", "FLUSHALL", "+OK", "SELECT 15", "+OK", "DBSIZE", ":0", "SELECT 0", "+OK", "DBSIZE", ":0")
+	if used := w.settle().Databases; len(used) != 2 {
+		t.Errorf("the databases in use are %+v", used)
+	}
+}
