@@ -72,7 +72,7 @@ func TestTaggedReads(t *testing.T) {
 			k.send(strings.ReplaceAll(onceRead(i, 0, row[2:]...), "/", " ")).expect(answer(i, row[0], row[1]))
 		}
 		k.send("ONCE.READ 1 0 3 2 HGETALL " + a).expect(answer(1, "done", "%1\r\n"))
-		for _, malformed := range []string{"ONCE.READ 1 2 2 1 PING", "ONCE.READ 1 0 4 1 PING", "ONCE.READ 1 0 2 2 PING", "ONCE.UNWATCH 1 0 x"} {
+		for _, malformed := range []string{"ONCE.READ 1 17 2 1 PING", "ONCE.READ 1 0 4 1 PING", "ONCE.READ 1 0 2 2 PING", "ONCE.UNWATCH 1 0 x"} {
 			k.send(malformed).expect("-ERR the tagged request is malformed")
 		}
 		c.flush(c.actives())
