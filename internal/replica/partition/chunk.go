@@ -24,7 +24,8 @@ type chunk struct {
 	data  []byte
 	ends  []uint32 // of each record
 	ended bool     // it ends with the branch record of a later branch, so it takes no more changes
-	// spare is where the memory goes back to when the chunk is evicted. It is nil once a reader may be holding some.
+	loans int32    // to streams that may still be reading it
+	// spare is where the memory goes back to when the chunk is evicted. It is nil once a reader may keep some for good.
 	spare *chunk
 }
 
@@ -56,9 +57,34 @@ func newChunk(size, recordBytes int) chunk {
 
 // free lets the chunk's memory be used again, unless a reader may still have some.
 func (k *chunk) free() {
-	if k.spare != nil {
+	if k.spare != nil && k.loans == 0 {
 		poison.Fill(k.data)
 		k.spare.ends = k.ends[:0]
 		spareChunks[bits.Len(uint(cap(k.spare.data)-1))].Put(k.spare)
 	}
+}
+
+// loan keeps the chunk with some record from being reused. It holds no pointer, so a reader that stalls pins no memory:
+// the chunk is then left to the collector.
+type loan struct {
+	index record.Index // 0 if nothing is lent
+	cuts  uint32
+}
+
+// lend is read for a caller that says when it is done with the records, by takeBack.
+func (l *log) lend(from, through record.Index, maxBytes int) (Extent, loan) {
+	e := l.peek(from, through, maxBytes)
+	if e.Run == nil {
+		return e, loan{}
+	}
+	l.chunkOf(from).loans++
+	return e, loan{from, l.cuts}
+}
+
+// takeBack ends a loan. After a cut the record may be in another chunk, so the loan is never repaid.
+func (l *log) takeBack(lent *loan) {
+	if lent.index > l.base.Index && lent.cuts == l.cuts {
+		l.chunkOf(lent.index).loans--
+	}
+	*lent = loan{}
 }

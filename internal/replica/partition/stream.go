@@ -82,6 +82,7 @@ type Stream struct {
 	name     string
 	ended    Reason
 	from     record.Seq // where it opened
+	lent     loan       // what Read last returned
 }
 
 func (s *Stream) list() { s.ready.add(s.copy, s, &s.listed) }
@@ -167,12 +168,13 @@ func (c *Copy) decideRollback(q *StreamRequest, o *Opened) {
 
 // Read returns saved records from index next on, or why the stream has ended. If it
 // returns neither, the stream is listed as ready when that changes. The reader must not
-// deliver what it loads from disk before it has called Check.
+// deliver what it loads from disk before it has called Check. The records are good until the next Read.
 func (s *Stream) Read(next record.Index, maxBytes int) (e Extent, more bool, ended Reason) {
 	c := s.copy
 	c.lock()
 	defer c.unlock()
 	s.unlist()
+	c.log.takeBack(&s.lent)
 	next, gone := s.reach(next)
 	if ended = s.check(); ended == "" && gone {
 		ended = Trimmed
@@ -180,7 +182,8 @@ func (s *Stream) Read(next record.Index, maxBytes int) (e Extent, more bool, end
 	if ended != "" || next == 0 {
 		return e, false, ended
 	}
-	e, s.skewMs = c.log.read(next, c.log.saved, maxBytes), c.log.branches.SkewAt(next)
+	e, s.lent = c.log.lend(next, c.log.saved, maxBytes)
+	s.skewMs = c.log.branches.SkewAt(next)
 	return e, !e.Empty() && e.Last < c.log.saved, ""
 }
 
@@ -213,7 +216,7 @@ func (s *Stream) Check() Reason {
 	return s.check()
 }
 
-// Close forgets the stream.
+// Close forgets the stream. Its last loan stays unpaid, since the reader may be using those records.
 func (s *Stream) Close() {
 	c := s.copy
 	c.lock()

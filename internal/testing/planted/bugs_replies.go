@@ -5,7 +5,7 @@ var _ = area([]bug{
 	{
 		name: "streams-unsaved-changes", test: "replica/partition.TestUnsavedWriteEscapesNeitherByReadNorByStream",
 		symptom: "P1 saved|P3 branch",
-		edits:   []edit{{"replica/partition/stream.go", "c.log.read(next, c.log.saved,", "c.log.read(next, c.log.last.Index,"}},
+		edits:   []edit{{"replica/partition/stream.go", "c.log.lend(next, c.log.saved,", "c.log.lend(next, c.log.last.Index,"}},
 	},
 	{
 		name: "dirty-reads", test: "replica/partition.TestUnsavedWriteEscapesNeitherByReadNorByStream",
