@@ -60,6 +60,7 @@ type printedLine struct {
 	Type, Op, Key, Reason string
 	Partition             int
 	Seq                   uint64
+	Time                  int64
 	Value                 any
 }
 

@@ -68,16 +68,22 @@ func newRestoreCommand() *cobra.Command {
 
 Run it in place of baton init, on any number of new nodes. Consumers keep their
 positions: one that is ahead of the backup is told how far to roll back. If it is
-interrupted, run it again.`,
-		Example: "  baton restore /backups/monday --addr 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000",
+interrupted, run it again.
+
+With --at it goes to any moment since the backup, by adding the history that the
+old cluster still has. That undoes a stray FLUSHALL or a bad deploy.`,
+		Example: `  baton restore /backups/monday --addr 10.0.1.1:7000,10.0.1.2:7000,10.0.1.3:7000
+  baton restore /backups/monday --from 10.0.0.1:7000 --dry-run
+  baton restore /backups/monday --from 10.0.0.1:7000 --at 2027-01-05T13:54:46Z --addr 10.0.1.1:7000 --nodes 3`,
 	}
+	moment := addMomentFlags(cmd.Flags())
 	var init admin.Init
 	cmd.Flags().IntVar(&init.Nodes, "nodes", 0, "number of nodes to wait for (default: those in --addr)")
 	cmd.Flags().IntVar(&init.Copies, "copies", 0, "copies of each partition (default: as before and at least 3, if there are nodes enough)")
 	cmd.Flags().IntVar(&init.MinCopies, "min-copies", 0, "fewest copies on which a write is saved (default: as before and at least 2)")
 	return transferCommand(cmd, func(ctx context.Context, o *operator.Operator, dir string, parallel int) error {
-		m, err := verify(ctx, o, dir, parallel)
-		if err != nil {
+		m, dir, err := moment.prepare(ctx, o, dir, parallel)
+		if err != nil || moment.dryRun {
 			return err
 		}
 		if init, err = completeFor(o, init, m.Init); err != nil {
@@ -120,10 +126,13 @@ func verify(ctx context.Context, o *operator.Operator, dir string, parallel int)
 }
 
 func describeBackup(m *backup.Manifest) string {
-	total := m.Total()
+	total, asOf := m.Total(), m.Began.UTC().Format(time.RFC3339)
+	if m.AtMs != 0 {
+		asOf = backup.FormatTime(m.AtMs)
+	}
 	return fmt.Sprintf("%s %s in %s (%s) of cluster %s, as of %s",
 		humanize.Comma(total.Keys), english.PluralWord(int(total.Keys), "key", ""), english.Plural(len(m.Files), "partition", ""),
-		humanize.IBytes(uint64(total.Bytes)), operator.Printable(m.Cluster), m.Began.UTC().Format(time.RFC3339))
+		humanize.IBytes(uint64(total.Bytes)), operator.Printable(m.Cluster), asOf)
 }
 
 // showing shows work's progress until it returns.

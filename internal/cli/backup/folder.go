@@ -12,6 +12,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -47,6 +48,9 @@ type Manifest struct {
 	Copies, MinCopies int
 	SkewMs            int64  // of the clock by which its deadlines are kept, from the time of day
 	Files             []File // by partition
+	// Source is the backup that this one was brought forward from, if it was, and AtMs the moment that all its partitions are at.
+	Source partmap.ID `cbor:",omitempty"`
+	AtMs   int64      `cbor:",omitempty"`
 }
 
 // File describes one partition's snapshot.
@@ -176,6 +180,15 @@ func (m *Manifest) read(ctx context.Context, dir string, p int, visit func([]byt
 		return fmt.Errorf("%s: %w: it is not the file that the manifest lists", file.Name(), blockfile.ErrCorrupt)
 	}
 	return nil
+}
+
+// base reads only the first block of a partition's snapshot.
+func (m *Manifest) base(ctx context.Context, dir string, p int) (base history.Base, err error) {
+	enough := errors.New("only the first block is wanted")
+	if err = m.read(ctx, dir, p, func(block []byte) error { return cmp.Or(blockfile.Decode(block, &base), enough) }); errors.Is(err, enough) {
+		err = nil
+	}
+	return base, err
 }
 
 // Verify reads all of the backup in dir. Its error names a file that is damaged or missing.

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +9,6 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/resp"
-	"example.com/baton/internal/storage/blockfile"
-	"example.com/baton/internal/storage/history"
 )
 
 // Init describes the cluster that the backup is restored into. Copies that init leaves open
@@ -98,11 +95,10 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 
 // setClock lets the new cluster's steady clock carry on from the backup's, whatever the wall clocks did in between.
 func (m *Manifest) setClock(ctx context.Context, dir string, init *admin.Init) error {
-	enough := errors.New("only the first block is wanted")
 	init.SkewMs = m.SkewMs
 	for p := range m.Files {
-		var base history.Base
-		if err := m.read(ctx, dir, p, func(block []byte) error { return cmp.Or(blockfile.Decode(block, &base), enough) }); !errors.Is(err, enough) {
+		base, err := m.base(ctx, dir, p)
+		if err != nil {
 			return err
 		}
 		init.TimeMs = max(init.TimeMs, base.TimeMs)

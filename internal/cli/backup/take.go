@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
@@ -23,33 +24,51 @@ import (
 // Take backs a running cluster up into dir, which must be new or empty. If it fails it removes its files.
 func Take(ctx context.Context, c *client.Client, dir string, parallel int, progress *Progress) (*Manifest, error) {
 	began := time.Now()
+	c, status, err := findCluster(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	m := newManifest(status, began)
+	return m, m.fill(ctx, c, status, dir, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) error {
+		return m.Files[p].write(filePath(dir, p), m.fileLabel(p), progress, func(verb string) (any, error) { return conn.Call(ctx, "BATON", "BACKUP", p, verb) })
+	})
+}
+
+func findCluster(ctx context.Context, c *client.Client) (*client.Client, *admin.Status, error) {
 	c, err := c.OneCluster(ctx, client.IdentityPatience)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	status, err := c.Status(ctx)
-	if err != nil {
-		return nil, err
+	if err == nil && len(status.Partitions) == 0 {
+		err = fmt.Errorf("the cluster has no partitions yet: %s", client.Describe(status, nil))
 	}
-	if len(status.Partitions) == 0 {
-		return nil, fmt.Errorf("the cluster has no partitions yet: %s", client.Describe(status, nil))
-	}
-	if err := makeEmptyFolder(dir); err != nil {
-		return nil, err
-	}
-	m := &Manifest{
+	return c, status, err
+}
+
+func newManifest(status *admin.Status, began time.Time) *Manifest {
+	return &Manifest{
 		ID: partmap.ID(rand.Uint64() | 1), Cluster: status.Cluster, History: status.History, Began: began,
-		Copies: status.Copies, MinCopies: status.MinCopies, Files: make([]File, len(status.Partitions)),
+		Copies: status.Copies, MinCopies: status.MinCopies, SkewMs: int64(math.Round(status.ClockSkew * 1000)),
+		Files: make([]File, len(status.Partitions)),
 	}
-	m.SkewMs = int64(math.Round(status.ClockSkew * 1000))
-	all := make([]int, len(m.Files))
+}
+
+func everyPartition(ctx context.Context, c *client.Client, status *admin.Status, parallel int, progress *Progress, do job) error {
+	all := make([]int, len(status.Partitions))
 	for p := range all {
 		all[p] = p
 	}
 	progress.Partitions.Store(int64(len(all)))
-	err = (&actives{client: c, parallel: parallel, progress: progress}).each(ctx, status, all, func(ctx context.Context, conn *client.Conn, p int) error {
-		return m.Files[p].write(filePath(dir, p), m.fileLabel(p), progress, func(verb string) (any, error) { return conn.Call(ctx, "BATON", "BACKUP", p, verb) })
-	})
+	return (&actives{client: c, parallel: parallel, progress: progress}).each(ctx, status, all, do)
+}
+
+// fill makes a backup in dir, with a job that writes one partition's file. If it fails it removes the files.
+func (m *Manifest) fill(ctx context.Context, c *client.Client, status *admin.Status, dir string, parallel int, progress *Progress, write job) error {
+	if err := makeEmptyFolder(dir); err != nil {
+		return err
+	}
+	err := everyPartition(ctx, c, status, parallel, progress, write)
 	if err == nil {
 		err = errors.Join(syncFolder(dir), syncFolder(filepath.Join(dir, ".."))) // the names come before the manifest
 	}
@@ -57,12 +76,11 @@ func Take(ctx context.Context, c *client.Client, dir string, parallel int, progr
 		err = m.write(dir)
 	}
 	if err != nil {
-		for p := range all {
+		for p := range m.Files {
 			_ = os.Remove(filePath(dir, p))
 		}
-		return nil, err
 	}
-	return m, nil
+	return err
 }
 
 func makeEmptyFolder(dir string) error {

@@ -59,10 +59,10 @@ func New(options Options) *Client { return &Client{options: options} }
 // Addrs returns the addresses that the client was given.
 func (c *Client) Addrs() []string { return c.options.Addrs }
 
-// At returns a client with the same credentials that talks to one node only.
-func (c *Client) At(addr string) *Client {
+// At returns a client with the same credentials that talks to these nodes only.
+func (c *Client) At(addrs ...string) *Client {
 	options := c.options
-	options.Addrs = []string{addr}
+	options.Addrs = addrs
 	return New(options)
 }
 

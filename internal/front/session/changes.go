@@ -180,7 +180,7 @@ func (s *session) parseOpen(w *words) (q partition.StreamRequest, prefixes [][]b
 			w.fail(command.ErrTextSyntax)
 		}
 	}
-	if prefixes = s.confine(w, prefixes); q.Name != "" {
+	if s.checkFilter(w, prefixes); q.Name != "" {
 		q.Filter = record.NewFilter(prefixes, q.Resync)
 	}
 	return q, prefixes, accepts

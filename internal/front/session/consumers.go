@@ -27,7 +27,8 @@ func (s *session) changesBind(args [][]byte) bool {
 			w.fail(command.ErrTextSyntax)
 		}
 	}
-	filter := record.NewFilter(s.confine(w, prefixes), resync)
+	s.checkFilter(w, prefixes)
+	filter := record.NewFilter(prefixes, resync)
 	return s.gated(p, w, func(c *partition.Copy) (partition.Gate, partition.Verdict, error) {
 		return c.BindConsumer(name, filter, &s.request)
 	}, s.out.OK)

@@ -1,21 +1,18 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"strings"
-
-	"example.com/baton/internal/front/command"
 )
 
-// confine returns the filter for a stream whose consumer asked for these prefixes. With none it gets all that its user may see.
-func (s *session) confine(w *words, prefixes [][]byte) [][]byte {
-	if len(prefixes) == 0 {
-		return s.client.Limits.Prefixes()
+// checkFilter refuses a stream that could show keys outside its user's prefixes. Narrowing it
+// instead would let the consumer believe that it has every change.
+func (s *session) checkFilter(w *words, prefixes [][]byte) {
+	hidden := func(prefix []byte) bool { return !s.client.MaySee(prefix) }
+	if len(prefixes) == 0 && hidden(nil) || slices.ContainsFunc(prefixes, hidden) {
+		w.fail(fmt.Sprintf("NOPERM User %s must ask for prefixes that start with one of %q", s.client.Labels().User, s.client.Limits.Prefixes()))
 	}
-	if slices.ContainsFunc(prefixes, func(prefix []byte) bool { return !s.client.MaySee(prefix) }) {
-		w.fail(command.ErrTextNoKey + " with such a prefix")
-	}
-	return prefixes
 }
 
 // consumerName reads the name of a consumer. A limited user has names of its own, since

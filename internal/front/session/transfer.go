@@ -108,6 +108,9 @@ func (s *session) transferStep(args [][]byte, do func(c *partition.Copy, verb []
 var errNoTransfer = errors.New("no such transfer has been started")
 
 func (s *session) batonBackup(args [][]byte) bool {
+	if len(args) > 3 && command.Is(args[3], "since") {
+		return s.backupSince(args)
+	}
 	return s.transferStep(args, func(c *partition.Copy, verb, _ []byte, out *resp.Writer) (v partition.Verdict, err error) {
 		t := &s.transfer
 		if command.Is(verb, "next") && t.out != nil {

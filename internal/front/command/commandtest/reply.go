@@ -54,14 +54,14 @@ type Conn struct {
 
 const timeout = 30 * time.Second
 
-// Dial connects in RESP2 or RESP3.
-func Dial(addr string, proto int) (*Conn, error) {
+// Dial connects in RESP2 or RESP3, with any further options of HELLO.
+func Dial(addr string, proto int, options ...string) (*Conn, error) {
 	socket, err := net.DialTimeout("tcp", addr, timeout)
 	if err != nil {
 		return nil, err
 	}
 	c := &Conn{Conn: socket}
-	r, err := c.Do("HELLO", fmt.Sprint(proto))
+	r, err := c.Do(append([]string{"HELLO", fmt.Sprint(proto)}, options...)...)
 	if err == nil && r.Kind == '-' {
 		err = fmt.Errorf("HELLO: %s", r.Text)
 	}

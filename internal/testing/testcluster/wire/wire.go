@@ -20,10 +20,10 @@ type Conn struct {
 	t testing.TB
 }
 
-// Dial connects in RESP2 or RESP3.
-func Dial(t testing.TB, addr string, proto int) *Conn {
+// Dial connects in RESP2 or RESP3, with any further options of HELLO.
+func Dial(t testing.TB, addr string, proto int, options ...string) *Conn {
 	t.Helper()
-	c, err := commandtest.Dial(addr, proto)
+	c, err := commandtest.Dial(addr, proto, options...)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"example.com/baton/internal/cli/backup"
+	"example.com/baton/internal/cli/operator"
+	"example.com/baton/internal/cli/settings"
+)
+
+// moment is the flags with which restore goes to a time after its backup.
+type moment struct {
+	at, into string
+	from     settings.Addrs
+	dryRun   bool
+}
+
+func addMomentFlags(flags *pflag.FlagSet) *moment {
+	w := new(moment)
+	flags.StringVar(&w.at, "at", "", "restore the data as of this time, such as 2027-01-05T13:54:46.250Z, or Unix milliseconds")
+	flags.Var(&w.from, "from", "client addresses of some nodes of the cluster that has the history since the backup")
+	flags.StringVar(&w.into, "into", "", "new folder for the backup as of --at (default: beside DIR)")
+	flags.BoolVar(&w.dryRun, "dry-run", false, "create no cluster: say how far back --from can go and, with --at, only write that folder")
+	return w
+}
+
+// prepare returns the verified backup that is to be restored, and its folder.
+func (w *moment) prepare(ctx context.Context, o *operator.Operator, dir string, parallel int) (*backup.Manifest, string, error) {
+	atMs, err := backup.ParseTime(w.at)
+	switch {
+	case w.at != "" && err != nil:
+		return nil, "", fmt.Errorf("--at: %w", err)
+	case w.at != "" && len(w.from) == 0:
+		return nil, "", errors.New("--at needs --from, the addresses of the cluster that has the history since the backup")
+	case w.at == "" && (w.into != "" || len(w.from) > 0 && !w.dryRun):
+		return nil, "", errors.New("give the time to restore to with --at, or ask how far back it can be with --from and --dry-run")
+	}
+	m, err := verify(ctx, o, dir, parallel)
+	if err != nil || len(w.from) == 0 {
+		return m, dir, err
+	}
+	whole, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, "", err
+	}
+	into := cmp.Or(w.into, whole+"-at-"+strings.NewReplacer("-", "", ":", "").Replace(backup.FormatTime(atMs)))
+	if earlier, err := backup.ReadManifest(into); err == nil && earlier.Source == m.ID && earlier.AtMs == atMs {
+		m, err = verify(ctx, o, into, parallel)
+		return m, into, err
+	}
+	reach, err := showing(o, "checked", func(p *backup.Progress) (*backup.Reach, error) {
+		return m.Reach(ctx, dir, o.Client.At(w.from...), parallel, p)
+	})
+	if err != nil {
+		return nil, "", fmt.Errorf("the history at --from cannot bring this backup forward: %w", err)
+	}
+	fmt.Fprintf(o.Out, "it can be restored as of any moment from %s to %s\n", backup.FormatTime(reach.EarliestMs), backup.FormatTime(reach.LatestMs))
+	if w.at == "" {
+		return m, dir, nil
+	}
+	m, err = showing(o, "replayed", func(p *backup.Progress) (*backup.Manifest, error) { return reach.Forward(ctx, atMs, into, parallel, p) })
+	if err == nil {
+		fmt.Fprintf(o.Out, "wrote %s, to %s\n", describeBackup(m), into)
+	}
+	return m, into, err
+}

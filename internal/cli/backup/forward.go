@@ -1,0 +1,145 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// A restore to a moment has two steps. The backup is first brought forward with the old cluster's history, into a new
+// folder that is a backup like any other, and that is then restored. So whatever stands in the way is found before
+// a node is touched, the old cluster is needed for the first step only, and either step can be run again.
+
+// sequelBytes is how much history is asked for at once.
+const sequelBytes = 1 << 20
+
+// ParseTime reads a time with its zone, or Unix milliseconds as streams give them.
+func ParseTime(text string) (ms int64, err error) {
+	if ms, err := strconv.ParseInt(text, 10, 64); err == nil && len(text) == 13 {
+		return ms, nil
+	}
+	t, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return 0, errors.New("want a time with its zone, as in 2027-01-05T13:54:46.250Z or 2027-01-05T14:54:46+01:00, or Unix milliseconds")
+	}
+	return t.UnixMilli(), nil
+}
+
+// FormatTime writes what ParseTime reads.
+func FormatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
+
+// Reach is a backup, and a running cluster that has all the history since.
+type Reach struct {
+	// The moments that they cover, both included, as Unix milliseconds.
+	EarliestMs, LatestMs int64
+
+	backup *Manifest
+	dir    string
+	source *client.Client
+	status *admin.Status
+}
+
+// Reach finds how far back a cluster's history and the backup in dir can go. It fails if they do not meet.
+func (m *Manifest) Reach(ctx context.Context, dir string, source *client.Client, parallel int, progress *Progress) (*Reach, error) {
+	source, status, err := findCluster(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	if status.History != m.History {
+		return nil, fmt.Errorf("cluster %s has history %s, and the backup is of history %s", status.Cluster, status.History, m.History)
+	}
+	r := &Reach{LatestMs: math.MaxInt64, backup: m, dir: dir, source: source, status: status}
+	var mu sync.Mutex
+	return r, everyPartition(ctx, source, status, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) error {
+		base, err := m.base(ctx, dir, p)
+		if err != nil {
+			return err
+		}
+		s, err := askSequel(ctx, conn, p, base.Branches.At(base.Index), base.Point, 0)
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		r.EarliestMs, r.LatestMs = max(r.EarliestMs, timeOfDay(&base)), min(r.LatestMs, s.NowMs)
+		return nil
+	})
+}
+
+func askSequel(ctx context.Context, conn *client.Conn, p int, branch record.BranchID, after record.Point, bytes int) (s history.Sequel, err error) {
+	reply, err := conn.Call(ctx, "BATON", "BACKUP", p, "SINCE", branch, after.Index, after.Seq, bytes)
+	if err != nil {
+		return s, err
+	}
+	text, _ := reply.(string)
+	return s, blockfile.Decode([]byte(text), &s)
+}
+
+// Forward writes the backup as of a moment into a folder, which must be new or empty. If it fails it removes its files.
+func (r *Reach) Forward(ctx context.Context, atMs int64, into string, parallel int, progress *Progress) (*Manifest, error) {
+	switch {
+	case atMs < r.EarliestMs:
+		return nil, fmt.Errorf("the backup has changes from after %s: use an older one", FormatTime(atMs))
+	case atMs > r.LatestMs:
+		return nil, fmt.Errorf("%s has yet to come, by the cluster's clock", FormatTime(atMs))
+	}
+	m := newManifest(r.status, time.UnixMilli(atMs))
+	m.Source, m.AtMs = r.backup.ID, atMs
+	arena := store.NewArena()
+	defer arena.Close()
+	return m, m.fill(ctx, r.source, r.status, into, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) error {
+		keys := store.New(arena, uint64(m.ID))
+		defer keys.Close()
+		base, err := r.replay(ctx, conn, p, keys, atMs)
+		if err != nil {
+			return err
+		}
+		snapshot, done := keys.Snapshot(), false
+		defer snapshot.Close()
+		var block []byte
+		return m.Files[p].write(filePath(into, p), m.fileLabel(p), progress, func(verb string) (any, error) {
+			if verb == "START" {
+				return string(slices.Collect(base.Blocks())[0]), nil
+			}
+			for block = block[:0]; len(block) == 0 && !done; {
+				block, done = snapshot.Next(block, history.SnapshotBlockBytes)
+			}
+			return string(block), context.Cause(ctx)
+		})
+	})
+}
+
+// replay fills keys with a partition as of a moment, and returns the rest of its state.
+func (r *Reach) replay(ctx context.Context, conn *client.Conn, p int, keys *store.Store, atMs int64) (*history.Base, error) {
+	var base history.Base
+	visit := func(block []byte) error { return blockfile.Decode(block, &base) }
+	if err := r.backup.read(ctx, r.dir, p, func(block []byte) (err error) {
+		err, visit = visit(block), keys.Apply
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	state := newReplay(base, keys, atMs)
+	for done := false; !done; {
+		s, err := askSequel(ctx, conn, p, state.branch, state.read, sequelBytes)
+		if err == nil {
+			done, err = state.add(&s)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &state.base, nil
+}

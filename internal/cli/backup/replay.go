@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// replay brings one partition from its snapshot up to a moment: it applies the records whose time of day is no later.
+//
+// A transaction is one record, so it is wholly in or out. Times never fall along a log, so those records are a prefix
+// of it, which is a state that the partition really had. Two things can leave a moment without such a state:
+//
+//   - The wall clocks were set back over it, so that it came twice. That starts a branch with a larger skew.
+//   - A forced recovery or a restore lost changes, which may have been made before it. That starts a lossy branch.
+type replay struct {
+	base history.Base // as of the last record applied
+	keys *store.Store
+	atMs int64
+
+	read   record.Point
+	branch record.BranchID // of the last record read
+	passed bool            // some record was after the moment
+}
+
+func newReplay(base history.Base, keys *store.Store, atMs int64) *replay {
+	return &replay{base: base, keys: keys, atMs: atMs, read: base.Point, branch: base.Branches.At(base.Index)}
+}
+
+// add takes the records after those read so far, and reports whether the later ones cannot matter.
+func (r *replay) add(s *history.Sequel) (done bool, err error) {
+	if _, err := s.Run.Check(); err != nil {
+		return false, err
+	}
+	if slices.ContainsFunc(s.Branches, func(b record.Branch) bool { return b.Lossy && r.read.Index < b.Index && b.Index < s.First }) {
+		return false, errors.New("a recovery or a restore may have lost changes, and the history no longer says when")
+	}
+	r.read.Index = s.First - 1
+	for rec := range s.Run.All() {
+		r.read = record.Point{Index: r.read.Index + 1, Seq: rec.Seq()}
+		if err := r.step(rec, s.Branches); err != nil {
+			return false, err
+		}
+	}
+	r.branch = s.Branches.At(r.read.Index)
+	skewMs := s.Branches.SkewAt(r.read.Index)
+	mayRecur := slices.ContainsFunc(s.Branches, func(b record.Branch) bool { return b.Index > r.read.Index && b.SkewMs > skewMs })
+	return r.read.Index >= s.Saved || r.passed && !mayRecur, nil
+}
+
+func (r *replay) step(rec record.Record, branches record.FailoverLog) error {
+	i := r.read.Index
+	after := rec.TimeMs()-branches.SkewAt(i) > r.atMs
+	switch passed := r.passed || rec.TimeMs()-branches.SkewAt(i-1) > r.atMs; {
+	case passed && !after:
+		return errors.New("the clocks were set back over that moment, so it came twice: choose one that came once")
+	case after && !r.passed && rec.Kind() == record.KindBranch && rec.Branch(i).Lossy:
+		return fmt.Errorf("a recovery or a restore may have lost changes that were made between %s and %s: choose a moment outside that",
+			FormatTime(timeOfDay(&r.base)), FormatTime(rec.TimeMs()-branches.SkewAt(i)))
+	case after:
+		r.passed = true
+		return nil
+	}
+	r.base.Point, r.base.TimeMs, r.base.Branches = r.read, rec.TimeMs(), branches[:branches.Find(i)+1]
+	switch rec.Kind() {
+	case record.KindChanges:
+		return r.keys.Apply(rec.Body())
+	case record.KindConsumer:
+		c := rec.Consumer()
+		if r.base.Consumers = slices.DeleteFunc(r.base.Consumers, func(old record.Consumer) bool { return old.Name == c.Name }); c.Owner != 0 {
+			r.base.Consumers = append(r.base.Consumers, c)
+		}
+	}
+	return nil
+}
+
+func timeOfDay(b *history.Base) int64 { return b.TimeMs - b.Branches.SkewAt(b.Index) }

@@ -1,0 +1,54 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// Why a log cannot be read on from a point.
+var (
+	errSequelTrimmed  = errors.New("the changes after the backup have been trimmed from the history")
+	errSequelDiverged = errors.New("its history does not pass through the backup: it was restored or recovered from an earlier state")
+)
+
+// ReadSequel returns about so many bytes of the saved records after a point of a branch. It blocks.
+func (c *Copy) ReadSequel(disk host.Disk, epoch record.Epoch, branch record.BranchID, after record.Point, bytes int) (history.Sequel, error) {
+	s, extents, err := c.findSequel(epoch, branch, after, bytes)
+	for _, e := range extents {
+		if err := e.Load(disk, nil); err != nil { // trimmed or damaged just now, and another try will say which
+			c.ReadFailed(&e, err)
+			return s, fmt.Errorf("%w: %w", ErrBusy, err)
+		}
+		s.Run = host.AppendLong(s.Run, e.Run)
+	}
+	return s, err
+}
+
+func (c *Copy) findSequel(epoch record.Epoch, branch record.BranchID, after record.Point, bytes int) (s history.Sequel, extents []Extent, err error) {
+	c.lock()
+	defer c.unlock()
+	if c.leads(epoch) == nil {
+		return s, nil, ErrEpochChanged
+	}
+	l := &c.log
+	_, agreed := record.Agree(l.branches, l.savedPoint(), record.FailoverLog{{ID: branch}}, after)
+	switch floor := l.floor(); {
+	case after.Seq < c.trimPoint().Seq:
+		return s, nil, errSequelTrimmed
+	case agreed != after:
+		return s, nil, errSequelDiverged
+	case after.Seq < floor.Seq:
+		return s, nil, fmt.Errorf("%w fetching older history", ErrBusy)
+	default:
+		s = history.Sequel{Branches: append(record.FailoverLog(nil), l.branches...), Saved: l.saved, First: max(after.Index, floor.Index) + 1}
+	}
+	for next := s.First; bytes > 0 && next <= l.saved; {
+		e := l.read(next, l.saved, bytes)
+		extents, next, bytes = append(extents, e), e.Last+1, bytes-max(len(e.Run), e.LoadBytes())
+	}
+	return s, extents, nil
+}

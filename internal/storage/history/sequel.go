@@ -1,0 +1,14 @@
+package history
+
+import "example.com/baton/internal/storage/record"
+
+// Sequel is what an active tells of its log after some point, so that a backup can be brought forward.
+type Sequel struct {
+	Branches record.FailoverLog
+	// Saved covers every write that was acknowledged before NowMs, a time of day.
+	Saved record.Index
+	NowMs int64
+	// Run holds the records from First on. Any between the point and First have been trimmed, and changed no key.
+	First record.Index
+	Run   record.Run
+}
