@@ -38,12 +38,15 @@ func millis(nanoseconds int64) float64 { return float64(nanoseconds/1000) / 1000
 type result struct {
 	event *event
 
-	System  string  `json:"system"`
-	Event   string  `json:"event"`
-	Rate    float64 `json:"rate"`
-	Fault   waits   `json:"fault"`
-	Healing waits   `json:"healing"`
-	GivenUp int64   `json:"given_up"`
+	System string  `json:"system"`
+	Event  string  `json:"event"`
+	Rate   float64 `json:"rate"`
+	// Struck and Undone are for finding the trial in a profile.
+	Struck  time.Time `json:"struck"`
+	Undone  time.Time `json:"undone"`
+	Fault   waits     `json:"fault"`
+	Healing waits     `json:"healing"`
+	GivenUp int64     `json:"given_up"`
 	// P99After is the worst of any second, from one second after the fault.
 	P99Before float64 `json:"write_p99_before_ms"`
 	P99After  float64 `json:"write_p99_after_ms"`
@@ -66,7 +69,7 @@ func (t *trial) judge() (*result, error) {
 	}
 	phases := []load.Span{timeline.Between(from, t.undone-inFlight)}
 	r := &result{
-		event: t.event, System: t.system.Name, Event: t.name, Rate: t.rate,
+		event: t.event, System: t.system.Name, Event: t.name, Rate: t.rate, Struck: wallTime(t.struck), Undone: wallTime(t.undone),
 		Fault:     waitsOf(phases[0]),
 		GivenUp:   timeline.Between(from, t.ended).GivenUp,
 		P99Before: timeline.Writes(0, t.began-inFlight).P99,
