@@ -223,3 +223,20 @@ func TestLargeMessageStaysUntilTheNextFillAndThenGivesItsBufferUp(t *testing.T) 
 		}
 	}
 }
+
+func TestANewSocketTakesAWholePipelineInOneFill(t *testing.T) {
+	w, h, l := simulated(t, 1)
+	port, client := must(h.Listen("m:1")), w.NewMachine("client").Boot()
+	client.Go(func() { must(must(client.Dial("m:1", time.Second)).Write(make([]byte, burstBytes))) })
+	conn := must(port.Accept())
+	must(0, w.Run(time.Second))
+	var got int
+	l.Do(func() {
+		s := must(l.NewTask(func() {}).Attach(conn))
+		must(s.Fill())
+		got = len(s.Input())
+	})
+	if must(0, w.Run(time.Second)); got != burstBytes {
+		t.Errorf("it took %d bytes of %d", got, burstBytes)
+	}
+}

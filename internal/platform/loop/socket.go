@@ -11,6 +11,9 @@ import (
 
 const (
 	firstReadBytes = 1 << 10
+	// burstBytes is how much one Fill takes in, however small the buffer was. A new connection's pipeline would
+	// otherwise wait for a turn of its busy worker at each doubling.
+	burstBytes = 16 << 10
 	// keptReadBytes is as far as the input buffer grows for traffic alone. It
 	// grows further only to hold one large message, and shrinks afterwards.
 	keptReadBytes   = 256 << 10
@@ -74,9 +77,17 @@ func (t *Task) Attach(c host.Conn) (*Socket, error) {
 	return s, nil
 }
 
-// Fill reads once, which may move Input, and reports whether anything came. If
+// Fill reads a buffer's worth, which may move Input, and reports whether anything came. If
 // more is waiting it posts the task, so that one busy socket starves no other.
 func (s *Socket) Fill() (got bool, err error) {
+	got, err = s.fillOnce()
+	for more := got; more && err == nil && s.filled && cap(s.in) < burstBytes; {
+		more, err = s.fillOnce()
+	}
+	return got, err
+}
+
+func (s *Socket) fillOnce() (got bool, err error) {
 	poison.Fill(s.in[:s.taken])
 	if s.spent != nil {
 		recycle(s.spent)
