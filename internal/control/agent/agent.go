@@ -209,10 +209,13 @@ func (a *Agent) runBy(due host.Instant) {
 	a.task.RunBy(due)
 }
 
+func (a *Agent) newTick(now host.Instant) partition.Tick {
+	return partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view(), Random: a.host.Random(), Full: a.full, Doubted: a.doubted, Slack: a.Slack()}
+}
+
 // tick lets each copy that this node holds act on time.
 func (a *Agent) tick(now host.Instant) {
-	t := partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view(), Random: a.host.Random(), Full: a.full, Doubted: a.doubted, Slack: a.Slack()}
-	if a.holdings.tick(t, a.Controller() != 0) {
+	if a.holdings.tick(a.newTick(now), a.Controller() != 0) {
 		a.Node.Do(&a.holdings.duties)
 	}
 }

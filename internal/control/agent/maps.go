@@ -120,9 +120,12 @@ func (a *Agent) publish(now host.Instant) {
 	a.Map.Store(m)
 	epochs, plans := m.Diff(old)
 	a.Copies.SetMap(m, epochs, a.Links.Outlet, now)
+	t := a.newTick(now)
 	for _, p := range epochs {
 		if m.Entries[p].Holds(a.self.Node) {
-			a.holdings.hold(a.Copies.Get(p))
+			c := a.Copies.Get(p)
+			a.holdings.hold(c)
+			c.OpenEpoch(&t)
 			a.relevant = m.Index
 		}
 	}

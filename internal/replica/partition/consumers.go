@@ -104,7 +104,7 @@ type Claim struct {
 func (c *Copy) updateConsumer(name string, r *Request, edit func(*record.Consumer) error) (Gate, Verdict, error) {
 	c.lock()
 	defer c.unlock()
-	if v := c.admission(r); v.Outcome != Go {
+	if v := c.streamAdmission(r); v.Outcome != Go {
 		return Gate{}, v, nil
 	}
 	consumer := c.consumers.current(name)

@@ -45,6 +45,7 @@ func (c *Copy) writeGate() Gate {
 
 func (c *Copy) readGate(index record.Index) Gate {
 	l := c.lead
+	index = max(index, l.branch.Index) // the keys of an active that resumes hold all that the branch record will save
 	g := Gate{copy: c, lead: l, index: index, branch: l.branch.ID, tenure: c.tenure, leaseUntil: l.leaseUntil(), readBy: host.Never}
 	if g.saved = index <= c.log.saved; !g.saved {
 		g.await(c.log.markOf(index))

@@ -220,12 +220,14 @@ func TestNothingIsAnsweredBeforeTheBranchIsOnEveryDisk(t *testing.T) {
 	k.save(a, b, c)
 	k.epoch(partmap.Failover, set(b, c))
 	b.learn()
-	k.exchange(b, c)
 	k.wait(outwait)
-	b.heartbeat(c)
 	b.tick() // the branch record is in memory only
-	b.copyTo(c)
-	c.reply(b)
+	for range 2 {
+		b.copyTo(c)
+		c.reply(b)
+		b.heartbeat(c)
+	}
+	want(t, "c", c.State(), "epoch 2, pending; log to 3, saved to 1")
 	b.wantSilent()
 	k.recoverAll(b, c)
 	b.wantServing()

@@ -15,9 +15,9 @@ func (c *Copy) problem(m *partmap.Map) string {
 		return "the active has lost its lease"
 	case l.phase == handingOver:
 		return "handing over to " + m.Name(l.successor.Node)
-	case l.phase == outwaiting && c.log.last.Index == 0 && m.RestoredEpoch != 0:
+	case l.phase == preparing && c.log.last.Index == 0 && m.RestoredEpoch != 0:
 		return "waiting for its snapshot from the backup"
-	case l.phase == outwaiting:
+	case !l.outwaited:
 		return "waiting for earlier leases to run out"
 	case f != nil && !m.Live(f.Member):
 		return "too few copies: waiting for one to replace that on " + m.Name(f.Node)

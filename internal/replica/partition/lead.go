@@ -14,8 +14,8 @@ import (
 
 // lead is the state of an active, for one epoch.
 //
-// The active waits until the leases that this copy granted have run out, and appends a branch record. It serves once
-// that is saved. It may make one proposal to the controller: to admit copies, or to hand over. It cannot know when the
+// The active appends a branch record, and serves once that is saved. It counts nothing as saved until the leases that
+// this copy granted have run out, so the other copies sync the record during that wait. It may make one proposal to the controller: to admit copies, or to hand over. It cannot know when the
 // controller accepts, so it acts as if that may have happened, until a later epoch.
 type lead struct {
 	entry  *partmap.Entry
@@ -48,6 +48,8 @@ type lead struct {
 	}
 
 	began     host.Instant
+	mayResume bool // the copy took commands until this epoch, so its keys hold its whole log
+	outwaited bool // the branch record is appended, and the leases that the copy granted have run out
 	announced bool // the epoch's opening, or its failure to open, has been reported
 	proposal  *Proposal
 
@@ -96,8 +98,29 @@ func (c *Copy) leads(epoch record.Epoch) *lead {
 	return c.lead
 }
 
-// openEpoch appends the branch record, once the leases that this copy granted have run out.
-func (c *Copy) openEpoch(t *Tick, d *Duties) {
+// OpenEpoch lets a new active start on its epoch, without waiting for its next Tick.
+func (c *Copy) OpenEpoch(t *Tick) {
+	c.lock()
+	defer c.unlock()
+	if c.lead != nil && !c.lead.outwaited {
+		c.openEpoch(t)
+	}
+}
+
+// openEpoch takes whichever steps towards serving are due.
+func (c *Copy) openEpoch(t *Tick) {
+	l := c.lead
+	if l.phase == preparing {
+		c.appendBranch(t)
+	}
+	if l.phase == preparing || t.Now < c.grantedUntil {
+		return
+	}
+	l.outwaited = true
+	c.commit()
+}
+
+func (c *Copy) appendBranch(t *Tick) {
 	l := c.lead
 	restoring := c.env.Settings.RestoredEpoch != 0 && !t.Map.Formed
 	if restoring && c.log.last.Index == 0 {
@@ -112,17 +135,20 @@ func (c *Copy) openEpoch(t *Tick, d *Duties) {
 			f.list()
 		}
 	}
-	if t.Now < c.grantedUntil {
-		d.Again = min(d.Again, c.grantedUntil)
-		return
-	}
 	branch := record.Branch{
 		ID: record.NewBranchID(c.seal, uint32(t.Random)), Index: c.log.last.Index + 1, Seq: c.log.last.Seq,
 		Lossy: c.log.branchAt(c.log.last.Index).Epoch() < t.Map.LossEpoch(c.id), SkewMs: t.Map.SkewMs,
 	}
 	c.takeOver(t.NowMs, t.Now)
 	c.becomeOpening(branch, c.timeMs(t.NowMs, t.Now))
+	down := func(m partmap.Member) bool { return !t.Map.Live(m) }
+	if l.mayResume && len(l.entry.Set) >= c.env.minCopies() && !slices.ContainsFunc(l.entry.Set, down) && !c.opensLate(t) {
+		c.becomeResuming()
+	}
 }
+
+// opensLate reports that the copy has been out of service for as long as a serving active would wait for a replica.
+func (c *Copy) opensLate(t *Tick) bool { return t.Now.Sub(c.unsettled) > c.env.FailureTimeout+t.Slack }
 
 // write appends a record to the active's log, and sends it to the journal and the followers.
 func (c *Copy) write(r record.Record) {
@@ -176,7 +202,7 @@ func (c *Copy) commit() {
 	for _, f := range l.required {
 		saved = min(saved, max(f.acked, f.level)) // a copy that is being admitted is not needed up to f.level: it is proposed only once it has that much
 	}
-	if l.phase == outwaiting || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.minCopies() {
+	if !l.outwaited || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.minCopies() {
 		return
 	}
 	c.save(saved)
@@ -185,7 +211,7 @@ func (c *Copy) commit() {
 		s.list()
 	}
 	c.unlisted = slices.Delete(c.unlisted, 0, len(c.unlisted))
-	if l.phase == opening {
+	if !l.opened() {
 		c.becomeServing()
 		c.wake(c.env.Attention)
 	}

@@ -27,10 +27,14 @@ import (
 //
 // An active goes through phases. Each epoch starts them again, even one that keeps its active:
 //
-//	outwaiting ──► opening ──► serving ──► handing over
-//	                            │   ▲           │ unless the successor has been proposed
-//	                            ▼   │           │
-//	                          lease lost ◄──────┘
+//	preparing ──► opening ──► serving ──► handing over
+//	    │            ▲        ▲ │   ▲          │ unless the successor has been proposed
+//	    ▼            │        │ ▼   │          │
+//	resuming ────────┴────────┘ lease lost ◄───┘
+//
+// Most epochs keep their active, and only add or drop another copy. Such an active resumes: it runs commands while its
+// branch record is being saved, and only their replies wait. Parking them would cost far more than that wait, since a
+// parked command holds up the rest of its connection, which then meets the next partition's new epoch, and the next.
 //
 // The third state is who owns the keys. That is the copy itself, except while they are lent to work that is too long to
 // do under the lock. Role changes and replication go on meanwhile, and commands wait their turn (turns.go).
@@ -52,15 +56,16 @@ func (r role) String() string {
 type phase uint8
 
 const (
-	outwaiting  phase = iota // waiting for the leases that this copy granted to run out
-	opening                  // the branch record is appended, but not saved
+	preparing   phase = iota // the branch record is still to be appended
+	opening                  // it is appended, but not saved
+	resuming                 // likewise, and commands run already
 	serving                  // commands run; their replies still need the lease
 	leaseLost                // a required copy has been silent for too long, so commands are refused
 	handingOver              // commands are parked, for the successor
 )
 
 func (p phase) String() string {
-	return [...]string{"outwaiting", "opening", "serving", "lease lost", "handing over"}[p]
+	return [...]string{"preparing", "opening", "resuming", "serving", "lease lost", "handing over"}[p]
 }
 
 type keysOwner uint8
@@ -139,6 +144,7 @@ func (c *Copy) becomeActive(l *lead, now host.Instant) {
 	if c.role != active {
 		c.unsettled = 0 // commands get a whole ParkTime from now, however long the copy was without an active
 	}
+	l.mayResume = c.takesCommands() || c.lead != nil && c.lead.phase == preparing && c.lead.mayResume
 	c.sealAt(l.entry.Epoch, now)
 	c.role, c.lead, c.joined = active, l, c.seal
 }
@@ -172,21 +178,38 @@ func (c *Copy) sealAt(epoch record.Epoch, now host.Instant) {
 
 // Phases.
 
-// serving reports whether commands may run.
+// takesCommands reports whether commands may run.
+func (c *Copy) takesCommands() bool {
+	return c.lead != nil && (c.lead.phase == serving || c.lead.phase == resuming)
+}
+
+// serving reports whether streams may open too.
 func (c *Copy) serving() bool { return c.lead != nil && c.lead.phase == serving }
 
 // opened reports whether the epoch's branch record is saved.
-func (l *lead) opened() bool { return l.phase > opening }
+func (l *lead) opened() bool { return l.phase > resuming }
 
 func (c *Copy) becomeOpening(branch record.Branch, timeMs int64) {
 	l := c.lead
-	require(c, "becomeOpening", l.phase, outwaiting)
+	require(c, "becomeOpening", l.phase, preparing)
 	l.phase, l.branch = opening, branch
 	c.write(branch.Record(timeMs))
 }
 
+func (c *Copy) becomeResuming() {
+	require(c, "becomeResuming", c.lead.phase, opening)
+	c.lead.phase = resuming
+	c.wakeAll()
+}
+
+// stopResuming parks commands after all, since the epoch may never open, and they would be left in doubt.
+func (c *Copy) stopResuming() {
+	require(c, "stopResuming", c.lead.phase, resuming)
+	c.lead.phase = opening
+}
+
 func (c *Copy) becomeServing() {
-	require(c, "becomeServing", c.lead.phase, opening, leaseLost)
+	require(c, "becomeServing", c.lead.phase, opening, resuming, leaseLost)
 	c.lead.phase = serving
 	c.resettle()
 }

@@ -250,8 +250,9 @@ func TestSuccessorsWhoseClocksAreAheadEndNoHoldEarly(t *testing.T) {
 		return txn.Tx.Now() - a.nowMs()
 	}
 	for _, members := range [][]*node{set(b, c, a), set(c, a, b)} {
+		k.save(members[2], members[0], members[1]) // a branch record is stamped well before it is sent
 		k.epoch(partmap.Failover, members)
-		k.settle(members...)
+		k.run(1, members...)
 		k.wait(outwait)
 		k.settle(members...)
 		if ms := ahead(members[0]); ms < 0 || ms > 5 {

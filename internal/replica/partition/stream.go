@@ -109,7 +109,7 @@ func (c *Copy) describe() Description {
 func (c *Copy) Describe(r *Request) (Description, Gate, Verdict) {
 	c.lock()
 	defer c.unlock()
-	if v := c.admission(r); v.Outcome != Go {
+	if v := c.streamAdmission(r); v.Outcome != Go {
 		return Description{}, Gate{}, v
 	}
 	return c.describe(), c.readGate(c.log.saved), Verdict{}
@@ -120,7 +120,7 @@ func (c *Copy) Describe(r *Request) (Description, Gate, Verdict) {
 func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (*Stream, *Opened, Verdict, error) {
 	c.lock()
 	defer c.unlock()
-	if v := c.admission(r); v.Outcome != Go {
+	if v := c.streamAdmission(r); v.Outcome != Go {
 		return nil, nil, v, nil
 	}
 	o := &Opened{Description: c.describe(), Gate: c.readGate(c.log.saved)}

@@ -142,8 +142,14 @@ func (c *Copy) tickFollower(t *Tick, d *Duties) {
 
 func (c *Copy) tickLead(t *Tick, d *Duties) {
 	l := c.lead
-	if l.phase == outwaiting {
-		c.openEpoch(t, d)
+	if !l.outwaited {
+		c.openEpoch(t)
+	}
+	if !l.outwaited && t.Now < c.grantedUntil {
+		d.Again = min(d.Again, c.grantedUntil)
+	}
+	if l.phase == resuming && c.opensLate(t) {
+		c.stopResuming()
 	}
 	c.announce(t, d)
 	if l.proposal == nil {
@@ -152,7 +158,7 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 	c.tickLease(t)
 	if l.phase == handingOver {
 		d.Parked++
-	} else if l.proposal == nil && l.phase != outwaiting {
+	} else if l.proposal == nil && l.outwaited {
 		c.admit(t)
 	}
 	if l.proposal != nil {

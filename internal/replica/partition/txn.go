@@ -82,6 +82,14 @@ type Txn struct {
 
 // admission says whether the copy takes commands now, and else parks or refuses them.
 func (c *Copy) admission(r *Request) Verdict {
+	if c.takesCommands() {
+		return Verdict{}
+	}
+	return c.streamAdmission(r)
+}
+
+// streamAdmission is admission for consumers' requests, which are told the failover log, and so wait until it is saved.
+func (c *Copy) streamAdmission(r *Request) Verdict {
 	if c.serving() {
 		return Verdict{}
 	}

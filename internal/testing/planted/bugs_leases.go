@@ -10,7 +10,22 @@ var _ = area([]bug{
 	{
 		name: "no-lease-wait", test: "replica/partition.TestNewActiveOutwaitsTheLeaseThatItGranted",
 		symptom: "P6",
-		edits:   []edit{{"replica/partition/lead.go", "t.Now < c.grantedUntil", "false"}},
+		edits:   []edit{{"replica/partition/lead.go", " || t.Now < c.grantedUntil", ""}},
+	},
+	{
+		name: "admits-while-outwaiting", test: "replica/partition.TestNoCopyIsAdmittedWhileLeasesAreOutwaited",
+		odds:  unseen,
+		edits: []edit{{"replica/partition/tick.go", "l.proposal == nil && l.outwaited", "l.proposal == nil && l.phase != preparing"}},
+	},
+	{
+		name: "a-new-active-resumes", test: "replica/partition.TestANewActiveRunsNoCommandBeforeItsEpochOpens",
+		odds:  unseen,
+		edits: []edit{{"replica/partition/lead.go", "l.mayResume && ", ""}},
+	},
+	{
+		name: "reads-pass-the-branch-record", test: "replica/partition.TestWhatAnActiveRanInAnEpochThatNeverOpenedIsNotShown",
+		odds:  unseen,
+		edits: []edit{{"replica/partition/gate.go", "index = max(index, l.branch.Index)", ""}},
 	},
 	{
 		name: "restart-forgets-leases", test: "replica/partition.TestRestartedCopyOutwaitsLeasesOfItsEarlierBoot",

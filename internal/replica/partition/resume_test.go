@@ -1,0 +1,98 @@
+package partition_test
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/replica/partition"
+)
+
+func (n *node) wantParking() {
+	n.cluster.Helper()
+	want(n.cluster, "a write on "+n.name, n.write().verdict.Outcome, partition.Wait)
+}
+
+// The read sees a write that only the dropped copy's silence kept from being saved.
+func TestAnActiveThatStaysRunsCommandsBeforeItsEpochOpens(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.save(a, b, c)
+	stalled := a.write()
+	k.epoch(partmap.Shrink, set(a, b))
+	a.learn()
+	a.tick()
+	read, write := a.read(), a.write()
+	for _, r := range []*reply{read, write} {
+		want(t, "the verdict", r.verdict.Outcome, partition.Go)
+		want(t, "the reply, while the branch record is unsaved", r.outcome(), partition.Wait)
+	}
+	if a.open(partition.StreamRequest{}) != nil {
+		t.Fatal("a stream opened before the branch record was saved")
+	}
+	k.exchange(a, b)
+	for _, r := range []*reply{stalled, read, write} {
+		want(t, "the reply", r.outcome(), partition.Go)
+	}
+	want(t, "what was read", read.value, stalled.value)
+	a.wantServing()
+}
+
+func TestWhatAnActiveRanInAnEpochThatNeverOpenedIsNotShown(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.save(a, b, c)
+	a.write()
+	k.epoch(partmap.Settle, set(a, b, c))
+	a.learn()
+	a.tick()
+	read, write := a.read(), a.write()
+	k.epoch(partmap.Failover, set(b, c, a))
+	k.wait(outwait)
+	k.settle(b, c, a)
+	want(t, "the read", read.outcome(), partition.Moved)
+	want(t, "the write", write.outcome(), partition.Lost)
+	b.wantServing()
+}
+
+// Its keys lack the records that it did not know were saved.
+func TestANewActiveRunsNoCommandBeforeItsEpochOpens(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.save(a, b, c)
+	for range 2 {
+		k.epoch(partmap.Failover, set(b, c))
+		b.learn()
+		b.tick()
+		b.wantParking()
+	}
+}
+
+func TestAnActiveParksCommandsOnceItsEpochIsLate(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.save(a, b, c)
+	for range 2 { // a further epoch gives it no more time
+		k.epoch(partmap.Settle, set(a, b, c))
+		a.learn()
+		a.tick()
+		k.wait(partition.ParkTime / 3)
+		a.tick()
+		a.wantParking()
+	}
+}
+
+// The pending copy granted the old active no lease, so as a member it could take over too soon.
+func TestNoCopyIsAdmittedWhileLeasesAreOutwaited(t *testing.T) {
+	k, a, b, c, d := start(t, 3)
+	k.save(a, b, c)
+	k.epoch(partmap.Failover, set(b, c), d)
+	for _, n := range set(b, c, d) {
+		n.learn()
+	}
+	k.exchange(b, c, d)
+	k.exchange(b, c, d)
+	if state := b.State(); !strings.Contains(state, "opening") {
+		t.Fatalf("b is at %s", state)
+	}
+	b.wantProposal()
+	k.wait(outwait)
+	k.exchange(b, c, d)
+	b.wantProposal(d)
+}
