@@ -42,7 +42,7 @@ func reference() string {
 				rights := wordsOf(when(s.Rights&auth.Data == auth.Read, "read"), when(s.Rights&auth.Data == auth.Data, "data"), when(s.Rights&auth.Streams != 0, "streams"),
 					when(s.Rights&auth.Admin != 0, "admin"), when(s.NoAuth, "before `AUTH`"))
 				notes := wordsOf(when(s.Grows, "grows"), when(s.Write && !s.Grows, "writes"),
-					when(s.Scope == Local && !s.NoScript, "also in scripts"), when(s.NoMulti, "not in `MULTI`"))
+					when(s.Scope != Keyed && !s.NoScript, "also in scripts"), when(s.NoMulti, "not in `MULTI`"))
 				fmt.Fprintf(&text, "| `%s` | %s | %s | %s |\n",
 					strings.ReplaceAll(s.Usage(), "|", `\|`), s.summary, strings.Join(rights, ", "), strings.Join(notes, ", "))
 			}

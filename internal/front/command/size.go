@@ -120,20 +120,20 @@ func outsideSpan(c *Call) int {
 // byOffset is for SETRANGE, which can make a long string from a short request.
 func byOffset(c *Call) int {
 	offset, _ := resp.ParseInt(c.Args[2])
-	return overwriteSize(c.Tx.Get(c.Args[1]), int(max(0, min(offset, store.MaxValueBytes))), c.Args[3])
+	return overwriteSize(c.Tx.Get(c.Args[1]), int(max(0, min(offset, store.MaxValueBytes))), len(c.Args[3]), store.LongTextBytes)
 }
 
 // byEnd is for APPEND.
 func byEnd(c *Call) int {
 	v := c.Tx.Get(c.Args[1])
-	return overwriteSize(v, len(v.Bytes()), c.Args[2])
+	return overwriteSize(v, len(v.Bytes()), len(c.Args[2]), store.LongTextBytes)
 }
 
-func overwriteSize(v store.Value, offset int, part []byte) int {
-	if v.OverwritesInPlace(offset, len(part)) {
-		return len(part) / bytesPerMember
+func overwriteSize(v store.Value, offset, bytes, longBytes int) int {
+	if v.OverwritesInPlace(offset, bytes, longBytes) {
+		return bytes / bytesPerMember
 	}
-	return max(len(v.Bytes()), offset+len(part)) / bytesPerMember
+	return max(len(v.Bytes()), offset+bytes) / bytesPerMember
 }
 
 // byPayload is for RESTORE, whose members may be as short as two bytes.

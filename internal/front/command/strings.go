@@ -310,7 +310,7 @@ func (c *Call) overwrite(offset int64, part []byte) {
 		c.fail(errValueTooLong)
 		return
 	}
-	length, _ := c.Tx.Overwrite(c.Args[1], int(offset), part) // str has checked the type
+	length, _ := c.Tx.Overwrite(c.Args[1], int(offset), part, store.LongTextBytes) // str has checked the type
 	c.count(length)
 }
 

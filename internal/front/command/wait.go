@@ -20,5 +20,20 @@ func AnswerWait(c *Call, copies int) (ok bool) {
 	return true
 }
 
+// waitInScript counts the copies that every saved write is on, as the script's own will be before it is answered.
+func waitInScript(c *Call) {
+	copies := 0
+	if m := c.Server.Map(); m != nil {
+		copies = m.MinCopies
+	}
+	AnswerWait(c, copies)
+}
+
+// inScriptsAs lets scripts call a command that is otherwise the connection's business.
+func (s *Spec) inScriptsAs(run func(*Call)) *Spec {
+	s.Run = run
+	return s.inScripts()
+}
+
 // Waits reports whether s is WAIT or WAITAOF.
 func (s *Spec) Waits() bool { return s.Name == "wait" || s.Name == "waitaof" }

@@ -398,7 +398,7 @@ func (w *world) overwrite(key string, m modelValue) {
 	part := strings.Repeat(w.name(), 1+w.IntN(1+w.IntN(2)*2000/(1+w.keys/8)))
 	padded := m.text + strings.Repeat("\x00", max(0, offset+len(part)-len(m.text)))
 	m.text = padded[:offset] + part + padded[offset+len(part):]
-	length, err := w.tx.Overwrite([]byte(key), offset, []byte(part))
+	length, err := w.tx.Overwrite([]byte(key), offset, []byte(part), LongTextBytes)
 	w.require(err == nil && length == len(m.text), "Overwrite")
 	w.model[key] = m
 }

@@ -12,29 +12,30 @@ import (
 // string for each unsaved write, and those are limited by the size of their records.
 
 const (
-	// leastOverwrittenBytes is the shortest string that is not logged whole.
-	leastOverwrittenBytes = 16 << 10
+	// LongTextBytes and LongBitmapBytes are the shortest strings that are not logged whole. A consumer that does not accept the op
+	// costs more for each, so APPEND and SETRANGE use it sparingly. A bitmap is mostly written a bit at a time.
+	LongTextBytes, LongBitmapBytes = 16 << 10, 512
 	// maxGapBytes is how far past its end a string may be overwritten. Beyond that it is logged
 	// whole, or a few bytes of records could fill a node.
 	maxGapBytes = 64
 )
 
 // OverwritesInPlace reports whether writing so many bytes into v at an offset takes time only for those bytes, as a rule.
-func (v Value) OverwritesInPlace(offset, bytes int) bool {
+func (v Value) OverwritesInPlace(offset, bytes, longBytes int) bool {
 	n := len(v.Bytes())
-	return n >= leastOverwrittenBytes && bytes <= n/4 && offset <= n+maxGapBytes
+	return n >= longBytes && bytes <= n/4 && offset <= n+maxGapBytes
 }
 
 // Overwrite writes part into a string at an offset, after zeros if it is shorter, and returns its length. It creates a
-// missing key, and keeps the deadline. Unlike other writes it ends the life of the bytes that Get gave for the key.
-func (tx *Tx) Overwrite(key []byte, offset int, part []byte) (length int, err error) {
+// missing key, and keeps the deadline. A string shorter than longBytes is logged whole. Unlike other writes it ends the life of the bytes that Get gave for the key.
+func (tx *Tx) Overwrite(key []byte, offset int, part []byte, longBytes int) (length int, err error) {
 	p := tx.find(key)
 	v := p.value()
 	o := record.NewOverwriting(v.Bytes(), offset, part)
 	switch {
 	case !v.canBe(record.String):
 		return 0, ErrWrongType
-	case v.OverwritesInPlace(offset, len(part)):
+	case v.OverwritesInPlace(offset, len(part), longBytes):
 		encoded := o.Append(nil)
 		tx.log(record.Change{Op: record.Overwrite, Type: record.String, Key: key, Deadline: v.deadline, Value: encoded})
 		tx.keep(undoOverwrite, tx.store.newEntry(record.None, key, encoded), 0)

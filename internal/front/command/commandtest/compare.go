@@ -17,6 +17,9 @@ func Compare(args []string, baton, valkey Reply) error {
 		inner = args[4:]
 	}
 	name := strings.ToLower(inner[0])
+	if slices.ContainsFunc(inner, func(arg string) bool { return arg == "NOVALUES" || arg == "NOSCORES" }) {
+		name = "sscan"
+	}
 	if canonical(name, baton).String() == canonical(name, valkey).String() || closeInTime(name, baton, valkey) {
 		return nil
 	}
@@ -64,7 +67,7 @@ func canonical(name string, r Reply) Reply {
 		r.Parts = []Reply{r.Parts[0], sorted(r.Parts[1], 1)}
 	case "hscan", "zscan":
 		r.Parts = []Reply{r.Parts[0], sorted(r.Parts[1], 2)}
-	case "srandmember", "hrandfield", "zrandmember", "dump":
+	case "srandmember", "hrandfield", "zrandmember", "dump", "memory":
 		return shape(r)
 	}
 	return r

@@ -129,7 +129,7 @@ func (g *Generator) tame(spec *command.Spec, args []string) bool {
 		request[i] = []byte(arg)
 	}
 	if s, _ := command.Lookup(request); s == nil {
-		return true
+		return spec.Name != "memory|usage" || args[1] == "USAGE" // in a script, Valkey words an unknown subcommand otherwise
 	}
 	for key := range spec.Keys(request) {
 		if !strings.HasPrefix(string(key), g.tag) {
@@ -162,6 +162,8 @@ func (g *Generator) tame(spec *command.Spec, args []string) bool {
 		return args[2] == "0" || args[2] == "word" // any other cursor means something only to the server that gave it
 	case "lset", "lrem":
 		return n < 1<<31 && n > -1<<31 // Redis wraps a larger index around, and versions differ on such a count
+	case "bitfield":
+		return !slices.Contains(args, "-9223372036854775808") // which overflows in Valkey's own checks for overflow
 	case "setrange":
 		return n < 1000 || n > 1<<30
 	}

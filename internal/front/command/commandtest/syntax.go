@@ -21,6 +21,7 @@ func (g *Generator) fill(spec *command.Spec) []string {
 		"numkeys key [key ...]", "keys", "WEIGHTS weight ...", "WEIGHTS weights",
 		// Alternatives that are single words, outside brackets of their own.
 		"LEFT | RIGHT", "LEFT/RIGHT", "SUM | MIN | MAX", "SUM/MIN/MAX", "MIN | MAX", "MIN/MAX", "BEFORE | AFTER", "BEFORE/AFTER",
+		"0 | 1", "0/1", "AND | OR | XOR | NOT", "AND/OR/XOR/NOT", "WRAP | SAT | FAIL", "WRAP/SAT/FAIL",
 		"[", " [ ", "]", " ] ").Replace(spec.Usage())
 	f := filler{Generator: g, name: spec.Name, group: spec.Group()}
 	f.sequence(strings.Fields(usage))
@@ -48,6 +49,13 @@ func (f *filler) sequence(words []string) {
 					choices, start = append(choices, words[start:i]), i+1
 				}
 			}
+			if i+1 < len(words) && words[i+1] == "..." { // any number of the choices
+				for range f.rand.IntN(6) {
+					f.sequence(choices[f.rand.IntN(len(choices))])
+				}
+				i++
+				continue
+			}
 			f.optional(choices[f.rand.IntN(len(choices))])
 		case "keys":
 			f.numKeys = 1 + f.rand.IntN(3)
@@ -64,7 +72,7 @@ func (f *filler) sequence(words []string) {
 func (f *filler) optional(words []string) {
 	if last := len(words) - 1; words[last] == "..." {
 		f.sequence(slices.Repeat(words[:last], f.rand.IntN(4)))
-	} else if f.rand.IntN(3) == 0 {
+	} else if f.rand.IntN(3) == 0 || f.group == "bitmap" && f.rand.IntN(2) == 0 {
 		f.sequence(words)
 	}
 }
@@ -92,6 +100,14 @@ func (f *filler) word(word string) string {
 		return f.pick([]string{"1", "5000000000", "5000000001", "6000000000"})
 	case "unix-milliseconds":
 		return f.pick([]string{"1", "5000000000000", "5000000000499", "5000000000500"})
+	case "bit": // some make a bitmap that is long enough to be changed in place
+		return f.pick([]string{"0", "1", "7", "13", "64", "#1", "#70", "4099", "5000", "5003", "5100", "5400"})
+	case "first", "last":
+		return f.pick([]string{f.pick(integers), f.pick(integers), "600", "-600", "4099", "5001"})
+	case "encoding":
+		return f.pick([]string{"u1", "i1", "u2", "i5", "u8", "i8", "u13", "u63", "i63", "i64"})
+	case "integer":
+		return f.pick([]string{f.pick(integers), "127", "-128", "255", "4611686018427387904", "9223372036854775807", "-4611686018427387904"})
 	case "cursor":
 		return "0"
 	case "pattern":
@@ -105,8 +121,10 @@ func (f *filler) word(word string) string {
 
 func (f *filler) keyKind() string {
 	switch f.group {
-	case "generic":
+	case "generic", "server":
 		return ""
+	case "bitmap":
+		return "s"
 	case "set":
 		return "t"
 	case "sorted-set":

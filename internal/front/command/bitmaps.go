@@ -1,0 +1,250 @@
+package command
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// A bitmap is a string whose bit 0 is the highest of its first byte. Past its end it reads as zeros.
+
+const (
+	errBitOffset = "ERR bit offset is not an integer or out of range"
+	// Reads reach as far as in Redis, and writes as far as a string can.
+	readableBits, writableBits = 1 << 32, 8 * store.MaxValueBytes
+)
+
+func (c *Call) bitOffset(arg []byte, limit int64) (int, bool) {
+	n, ok := resp.ParseInt(arg)
+	return int(n), ok && 0 <= n && n < limit || c.fail(errBitOffset)
+}
+
+func byteAt(s []byte, i int) byte {
+	if i < len(s) {
+		return s[i]
+	}
+	return 0
+}
+
+func maskOf(bit int) byte { return 0x80 >> (bit % 8) }
+
+func getBit(c *Call) {
+	if bit, ok := c.bitOffset(c.Args[2], readableBits); ok {
+		if v, ok := c.str(); ok {
+			c.Out.Flag(byteAt(v.Bytes(), bit/8)&maskOf(bit) != 0)
+		}
+	}
+}
+
+func setBit(c *Call) {
+	bit, ok := c.bitOffset(c.Args[2], writableBits)
+	on := Is(c.Args[3], "1")
+	if !ok || !on && !Is(c.Args[3], "0") && !c.fail("ERR bit is not an integer or out of range") {
+		return
+	}
+	v, ok := c.str()
+	if !ok {
+		return
+	}
+	b := byteAt(v.Bytes(), bit/8)
+	was := b&maskOf(bit) != 0
+	if c.Out.Flag(was); was != on {
+		b ^= maskOf(bit)
+	} else if bit/8 < v.Len() {
+		return
+	}
+	_, _ = c.Tx.Overwrite(c.Args[1], bit/8, []byte{b}, store.LongBitmapBytes) // str has checked the type
+}
+
+// byBit is for SETBIT.
+func byBit(c *Call) int {
+	bit, _ := resp.ParseInt(c.Args[2])
+	return overwriteSize(c.Tx.Get(c.Args[1]), int(max(0, min(bit, writableBits)))/8, 1, store.LongBitmapBytes)
+}
+
+// bitRange is the [start [end [BYTE | BIT]]] of BITCOUNT and BITPOS.
+type bitRange struct {
+	start, end int64
+	unit       int // in bits
+}
+
+// parseBitRange returns the error to answer, if any.
+func parseBitRange(args [][]byte) (r bitRange, errText string) {
+	r = bitRange{end: -1, unit: 8}
+	goodStart, goodEnd, goodUnit := true, true, true
+	switch len(args) {
+	default:
+		return r, ErrTextSyntax
+	case 3:
+		if goodUnit = Is(args[2], "byte"); Is(args[2], "bit") {
+			r.unit, goodUnit = 1, true
+		}
+		fallthrough
+	case 2:
+		r.end, goodEnd = resp.ParseInt(args[1])
+		fallthrough
+	case 1:
+		r.start, goodStart = resp.ParseInt(args[0])
+	case 0:
+	}
+	switch {
+	case !goodStart, !goodEnd && goodUnit:
+		return r, ErrTextNotInteger
+	case !goodUnit:
+		return r, ErrTextSyntax
+	}
+	return r, ""
+}
+
+// within returns the range's bits in a string.
+func (r bitRange) within(s []byte) (from, to int) {
+	n := len(s) * 8 / r.unit
+	from, to = span(r.start, max(r.end, -int64(n)), n)
+	return from * r.unit, to * r.unit
+}
+
+// byBitRange makes the size of a command whose range starts at Args[at].
+func byBitRange(at int) func(*Call) int {
+	return func(c *Call) int {
+		r, _ := parseBitRange(c.Args[at:])
+		from, to := r.within(c.Tx.Get(c.Args[1]).Bytes())
+		return (to - from) / 8 / bytesPerMember
+	}
+}
+
+func bitCount(c *Call) {
+	r, errText := parseBitRange(c.Args[2:])
+	if errText != "" {
+		c.fail(errText)
+		return
+	}
+	v, ok := c.str()
+	if !ok {
+		return
+	}
+	from, to := r.within(v.Bytes())
+	if from == to || r.start < 0 && r.end < r.start {
+		c.count(0)
+		return
+	}
+	s := v.Bytes()[from/8 : (to+7)/8]
+	c.count(countOnes(s) - bits.OnesCount8(s[0]>>(8-from%8)) - bits.OnesCount8(s[len(s)-1]<<((to-1)%8+1)))
+}
+
+func countOnes(s []byte) (n int) {
+	ones := func(word []byte) int { return bits.OnesCount64(binary.LittleEndian.Uint64(word)) }
+	for ; len(s) >= 32; s = s[32:] {
+		n += ones(s) + ones(s[8:]) + ones(s[16:]) + ones(s[24:])
+	}
+	for _, b := range s {
+		n += bits.OnesCount8(b)
+	}
+	return n
+}
+
+func bitPos(c *Call) {
+	bit, ok := c.integer(c.Args[2])
+	if !ok || bit != 0 && bit != 1 && !c.fail("ERR The bit argument must be 1 or 0.") {
+		return
+	}
+	r, errText := parseBitRange(c.Args[3:])
+	if errText != "" {
+		c.fail(errText)
+		return
+	}
+	v, ok := c.str()
+	if !ok {
+		return
+	}
+	from, to := r.within(v.Bytes())
+	switch at := findBit(v.Bytes(), from, to, bit == 1); {
+	case !v.Exists():
+		c.Out.Int(-bit)
+	case at < to, bit == 0 && from < to && len(c.Args) < 5: // with no end given, the zeros past the string count
+		c.count(at)
+	default:
+		c.Out.Int(-1)
+	}
+}
+
+// findBit returns the first bit in a range that is on, or off, or else the range's end.
+func findBit(s []byte, from, to int, on bool) int {
+	var other uint64
+	if !on {
+		other = ^other
+	}
+	for at := from; at < to; at++ {
+		for ; at%8 == 0 && at+64 < to && binary.LittleEndian.Uint64(s[at/8:]) == other; at += 64 {
+		}
+		if (s[at/8]&maskOf(at) != 0) == on {
+			return at
+		}
+	}
+	return to
+}
+
+// foldWords combines a string into the start of a result.
+func foldWords(result, s []byte, op func(a, b uint64) uint64) {
+	order := binary.LittleEndian
+	for ; len(s) >= 8; result, s = result[8:], s[8:] {
+		order.PutUint64(result, op(order.Uint64(result), order.Uint64(s)))
+	}
+	for i, b := range s {
+		result[i] = byte(op(uint64(result[i]), uint64(b)))
+	}
+}
+
+// combineBits returns the result of a BITOP, which is as long as the longest source.
+func combineBits(op []byte, sources [][]byte) []byte {
+	slices.SortFunc(sources, func(a, b []byte) int { return len(a) - len(b) })
+	first, result := sources[0], make([]byte, len(sources[len(sources)-1]))
+	if Is(op, "not") {
+		foldWords(result, first, func(_, b uint64) uint64 { return ^b })
+		return result
+	}
+	copy(result, first)
+	for _, s := range sources[1:] {
+		switch {
+		case Is(op, "and"):
+			foldWords(result, s[:len(first)], func(a, b uint64) uint64 { return a & b })
+		case Is(op, "or"):
+			foldWords(result, s, func(a, b uint64) uint64 { return a | b })
+		default:
+			subtle.XORBytes(result, result, s)
+		}
+	}
+	return result
+}
+
+func bitOp(c *Call) {
+	switch op := c.Args[1]; {
+	case Is(op, "not") && len(c.Args) > 4:
+		c.fail("ERR BITOP NOT must be called with a single source key.")
+		return
+	case !Is(op, "and") && !Is(op, "or") && !Is(op, "xor") && !Is(op, "not"):
+		c.fail(ErrTextSyntax)
+		return
+	}
+	var sources [][]byte
+	for _, key := range c.Args[3:] {
+		v, ok := c.lookup(key, record.String)
+		if !ok {
+			return
+		}
+		sources = append(sources, v.Bytes())
+	}
+	result := combineBits(c.Args[1], sources)
+	if c.count(len(result)); len(result) == 0 {
+		c.Tx.Delete(c.Args[2])
+	} else {
+		c.Tx.SetString(c.Args[2], result, 0)
+	}
+}
+
+// bySources is for BITOP, which goes over its sources and then logs and stores as much again.
+func bySources(c *Call) int { return 3 * wholeKeys(c) }
