@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"iter"
 )
 
 // ErrMalformed reports bytes that are not a record or a change.
@@ -23,8 +24,10 @@ const (
 
 	// Consumers get the ops below only if they ask for them.
 
-	Overwrite // changes part of an existing string, and keeps its deadline
-	Cut       // removes a run of ranks from a sorted set, without naming the members
+	Overwrite    // changes part of an existing string, and keeps its deadline
+	Cut          // removes a run of ranks from a sorted set, without naming the members
+	TouchFields  // replaces the deadlines of some of a hash's fields, which a Put or Patch of a field takes away
+	ExpireFields // removes some of a hash's fields at their deadlines; a Delete follows if they were the last
 
 	LastOp Op = iota
 )
@@ -45,7 +48,10 @@ func (s Ops) With(name []byte) Ops {
 	return s
 }
 
-var opNames = [...]string{Put: "put", Patch: "patch", Touch: "touch", Delete: "delete", Expire: "expire", Clear: "clear", Overwrite: "overwrite", Cut: "cut"}
+var opNames = [...]string{
+	Put: "put", Patch: "patch", Touch: "touch", Delete: "delete", Expire: "expire", Clear: "clear",
+	Overwrite: "overwrite", Cut: "cut", TouchFields: "touch-fields", ExpireFields: "expire-fields",
+}
 
 func (o Op) String() string { return opNames[o] }
 
@@ -78,6 +84,7 @@ const MaxExpireValueBytes = 64 << 10
 // (see AppendMember), of which a Patch holds only those that changed. A list is
 // a run of elements (see AppendElement), and its Patch is a splice: AppendSplice,
 // then the elements to insert. An Overwrite has an Overwriting, and a Cut a splice that inserts nothing.
+// The ops on fields are in fields.go.
 type Change struct {
 	Op       Op
 	Type     Type
@@ -160,6 +167,18 @@ func CutMember(b []byte) (m Member, rest []byte, err error) {
 	}
 	m.Value = b[: n-1 : n-1]
 	return m, b[n-1:], nil
+}
+
+// Members yields those in a run that is known to be good.
+func Members(run []byte) iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		for len(run) > 0 {
+			var m Member
+			if m, run, _ = CutMember(run); !yield(m) {
+				return
+			}
+		}
+	}
 }
 
 // AppendSplice starts a list's Patch, which removes count elements from index start.

@@ -19,8 +19,8 @@ func (s *Store) Apply(changes []byte) error {
 		panic(fmt.Sprintf("store: Apply while %d undo steps are held", held))
 	}
 	s.Reclaim()
-	s.tx.replaying = true
-	defer func() { s.tx.replaying = false }()
+	s.tx.replaying, s.tx.unlogged = true, true
+	defer func() { s.tx.replaying, s.tx.unlogged = false, false }()
 	for len(changes) > 0 {
 		var c record.Change
 		var err error
@@ -87,6 +87,8 @@ func (tx *Tx) apply(c *record.Change) error {
 		return tx.applyOverwrite(c)
 	case record.Cut:
 		return tx.applyCut(c)
+	case record.TouchFields, record.ExpireFields:
+		return tx.applyToFields(c)
 	case record.Touch:
 		if !tx.SetDeadline(c.Key, c.Deadline) {
 			return errNoSuchKey

@@ -59,7 +59,7 @@ func (s *Store) Compact() (more bool) {
 			s.compactCollection()
 		case c.place == placeCount || s.keys.directory == nil:
 			c.large = nil
-			return false
+			return s.deadlines != nil && s.deadlines.Compact()
 		default:
 			s.compactSegment(s.keys.segmentAt(c.place))
 		}

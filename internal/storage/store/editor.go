@@ -27,6 +27,10 @@ type Editor struct {
 	count   int   // of the members in run
 
 	key, run, patch []byte
+
+	deadlines *Editor // of a hash's fields, if any has one (fields.go)
+	touched   []byte  // the value of a TouchFields
+	logged    bool    // the caller has logged the change, so no Patch is needed
 }
 
 // editors keeps buffers by core rather than by store, so that they stay few and in cache.
@@ -51,6 +55,9 @@ func (tx *Tx) edit(p position, key []byte, t record.Type) *Editor {
 	ed.key, ed.run, ed.patch = append(ed.key[:0], key...), append(ed.run[:0], v.run()...), ed.patch[:0]
 	if ed.inPlace {
 		ed.large = v.entry
+	}
+	if ed.touched, ed.logged = ed.touched[:0], tx.unlogged; t == record.Hash && tx.store.deadlines != nil {
+		ed.openDeadlines()
 	}
 	tx.editor = ed
 	return ed
@@ -90,25 +97,25 @@ func (ed *Editor) SetScore(name []byte, score float64) (added bool) {
 	return ed.Set(name, value[:])
 }
 
-// Set adds or replaces a member of a hash, or with a nil value of a set.
+// Set adds or replaces a member of a hash, which loses any deadline, or with a nil value of a set.
 func (ed *Editor) Set(name, value []byte) (added bool) {
 	if !isValidValue(ed.typ, value) {
 		panic(fmt.Sprintf("store: a %v's member cannot have this value of %d bytes", ed.typ, len(value)))
 	}
-	it := Item{name, value}
+	it, differs := Item{name, value}, ed.dropDeadline(name) || ed.tx.replaying // a logged member is known to differ
 	if ed.large != 0 {
-		return ed.setLarge(it)
+		return ed.setLarge(it, differs)
 	}
 	old, from, to := findPacked(ed.run, name)
 	count := ed.count
 	if added = from == to; added {
 		count++
-	} else if bytes.Equal(old, value) {
+	} else if !differs && bytes.Equal(old, value) {
 		return false
 	}
 	if !fitsPacked(count, len(ed.run)-(to-from)+it.encodedBytes(ed.typ)) {
 		ed.large = ed.tx.store.unpack(ed.typ, ed.key, ed.run)
-		return ed.setLarge(it)
+		return ed.setLarge(it, true)
 	}
 	encoded := ed.log(record.Member{Name: name, Value: value})
 	if ed.typ == record.SortedSet {
@@ -121,9 +128,9 @@ func (ed *Editor) Set(name, value []byte) (added bool) {
 	return added
 }
 
-func (ed *Editor) setLarge(it Item) (added bool) {
+func (ed *Editor) setLarge(it Item, differs bool) (added bool) {
 	s := ed.tx.store
-	if !ed.tx.replaying { // a logged member is known to differ
+	if !differs {
 		if old, ok := s.member(ed.large, it.Name); ok && bytes.Equal(old, it.Value) {
 			return false
 		}
@@ -141,7 +148,7 @@ func (ed *Editor) setLarge(it Item) (added bool) {
 
 // Remove removes a member, and reports whether it existed.
 func (ed *Editor) Remove(name []byte) bool {
-	if ed.large != 0 {
+	if ed.dropDeadline(name); ed.large != 0 {
 		if _, ok := ed.Get(name); !ok {
 			return false
 		}
@@ -163,7 +170,7 @@ func (ed *Editor) log(m record.Member) []byte {
 		ed.large = ed.tx.store.own(ed.at, ed.key, ed.tx.swap)
 	}
 	ed.changed = true
-	if ed.tx.replaying && ed.large != 0 {
+	if ed.logged && ed.large != 0 {
 		return nil
 	}
 	start := len(ed.patch)
@@ -180,14 +187,19 @@ func (ed *Editor) keep(kind stepKind, item entry) {
 }
 
 // Done logs a Put for a new key, a Delete for an emptied one, a Patch for any
-// other, or nothing if nothing changed. Call it once.
+// other, or nothing if nothing changed. A TouchFields follows if deadlines were set. Call it once.
 func (ed *Editor) Done() {
-	ed.tx.editor = nil
+	if ed.tx.editor = nil; ed.deadlines != nil {
+		ed.closeDeadlines()
+	}
 	if ed.changed {
 		ed.save()
 	}
+	if len(ed.touched) > 0 {
+		ed.tx.log(record.Change{Op: record.TouchFields, Type: record.Hash, Key: ed.key, Value: ed.touched})
+	}
 	ed.tx, ed.at = nil, position{}
-	if cap(ed.patch) <= maxPooledPatchBytes {
+	if cap(ed.patch)+cap(ed.touched) <= maxPooledPatchBytes {
 		editors.Put(ed)
 	}
 }
@@ -214,7 +226,9 @@ func (ed *Editor) save() {
 		tx.put(ed.at, ed.key, v)
 		return
 	}
-	tx.log(record.Change{Op: record.Patch, Type: ed.typ, Key: ed.key, Value: ed.patch})
+	if !ed.logged {
+		tx.log(record.Change{Op: record.Patch, Type: ed.typ, Key: ed.key, Value: ed.patch})
+	}
 	if !ed.inPlace {
 		tx.swap(ed.at, ed.key, v)
 	}

@@ -27,21 +27,52 @@ func (w *sweep) note(deadline int64) {
 	w.soonest, w.next = min(w.soonest, deadline), min(w.next, deadline)
 }
 
-// NextDeadline returns a time before which ExpireDue has nothing to do, or 0 if no key has a deadline.
+// NextDeadline returns a time before which ExpireDue has nothing to do, or 0 if no key or field has a deadline.
 func (s *Store) NextDeadline() int64 {
-	if s.keys.expiring == 0 {
-		return 0
+	next := s.keys.nextDeadline()
+	if s.deadlines != nil {
+		if field := s.deadlines.keys.nextDeadline(); next == 0 || isDue(field, next) {
+			return field
+		}
 	}
-	return s.keys.sweep.soonest
+	return next
 }
 
-// ExpireDue expires up to maxKeys keys that are due, and reports whether there may be more.
-// It stops early once it has logged about a megabyte.
+func (t *table) nextDeadline() int64 {
+	if t.expiring == 0 {
+		return 0
+	}
+	return t.sweep.soonest
+}
+
+// ExpireDue expires up to maxKeys keys that are due, and as many fields, and reports whether there may be more.
+// It stops early once it has logged about a megabyte of either.
 func (tx *Tx) ExpireDue(maxKeys int) (more bool) {
+	more = tx.sweep(tx.store.keys, maxKeys, func(key []byte) int {
+		tx.findKey(key)
+		return 1
+	})
+	d := tx.store.deadlines
+	if d == nil {
+		return more
+	}
+	defer func(patience int, leftDue bool) { tx.patience, tx.leftDue = patience, leftDue }(tx.patience, tx.leftDue)
+	tx.patience = maxKeys
+	return tx.sweep(d.keys, maxKeys, func(key []byte) int {
+		before := tx.patience
+		tx.find(key)
+		if p := d.find(key); p.value().Exists() { // the bounds were set as if it would go
+			p.segment.note(p.index, p.value().deadline)
+		}
+		return max(1, before-tx.patience)
+	}) || more
+}
+
+// sweep passes the due keys of a table to expire, which says how many it counts for.
+func (tx *Tx) sweep(t *table, maxKeys int, expire func(key []byte) int) (more bool) {
 	const maxLogBytes = 1 << 20
-	t, w := tx.store.keys, &tx.store.keys.sweep
-	limit := len(tx.buf) + maxLogBytes
-	for budget := sweepBudget; isDue(tx.store.NextDeadline(), tx.now); {
+	w, limit := &t.sweep, len(tx.buf)+maxLogBytes
+	for budget := sweepBudget; isDue(t.nextDeadline(), tx.now); {
 		if maxKeys <= 0 || budget <= 0 || len(tx.buf) >= limit {
 			return true
 		}
@@ -57,8 +88,7 @@ func (tx *Tx) ExpireDue(maxKeys int) (more bool) {
 		budget -= groupSlots
 		var due [groupSlots]entry
 		for _, e := range g.takeDue(due[:0:min(maxKeys, groupSlots)], tx.now) {
-			tx.find(e.key())
-			maxKeys--
+			maxKeys -= expire(e.key())
 		}
 	}
 	return false
@@ -90,38 +120,46 @@ func (tx *Tx) expire(p position, key []byte) {
 	} else {
 		tx.log(record.Change{Op: record.Expire, Key: key, Deadline: v.deadline})
 	}
-	tx.swap(p, key, Value{})
+	tx.replace(p, key, Value{})
 }
 
 // KeepOnlyExpiries rescues a Tx whose changes do not fit in a record because it met many keys that were
 // due: an expiry carries the key's value, so even a read can log too much. It undoes the Tx, expires as many
 // of those keys as surely fit, and returns true. The caller must then commit, and run its command again.
 // A Tx that fits is left alone, and one that is too large by its own writes stays too large.
+// It does the same for a Tx that met more due fields than it had patience for.
 func (tx *Tx) KeepOnlyExpiries() bool {
-	if len(tx.buf) <= record.MaxBytes {
-		return false
-	}
+	return (len(tx.buf) > record.MaxBytes || tx.leftDue) && tx.keepOnlyExpiries()
+}
+
+func (tx *Tx) keepOnlyExpiries() bool {
 	tx.finishEdit()
 	var keys [][]byte
-	changes := tx.buf
+	changes, leftDue, long := tx.buf, tx.leftDue, tx.long
 	for rest := changes[tx.start:]; len(rest) > 0; {
 		var c record.Change
-		if rest, _ = c.Cut(rest); c.Op == record.Expire {
+		if rest, _ = c.Cut(rest); c.Op == record.Expire || c.Op == record.ExpireFields {
 			keys = append(keys, c.Key)
 		}
 	}
-	if keys == nil {
+	if fits := len(changes) <= record.MaxBytes/2; fits && len(keys) == tx.count {
+		return true
+	} else if keys == nil && !leftDue {
 		return false
 	}
 	tx.Abort()
 	tx.store.Begin(tx.now, slices.Clone(changes[:tx.start]))
+	if long {
+		tx.TakeTime()
+	}
 	for _, key := range keys {
 		if tx.find(key); len(tx.buf) > record.MaxBytes/2 {
 			break
 		}
 	}
-	if tx.count == 0 { // the Tx itself had made them due, so it is still too large
+	if tx.count == 0 && !leftDue { // the Tx itself had made them due, so it is still too large
 		tx.buf = changes
+		return false
 	}
-	return tx.count > 0
+	return true
 }

@@ -24,11 +24,47 @@ type modelValue struct {
 	text     string
 	members  map[string]string
 	list     []string
+	expiries map[string]int64 // of a hash's fields
+}
+
+// at returns what is left of m once all that is due has expired.
+func (m modelValue) at(now int64) modelValue {
+	if isDue(m.deadline, now) {
+		return modelValue{}
+	}
+	cloned := false
+	for name, deadline := range m.expiries {
+		if deadline <= now {
+			if !cloned {
+				m.members, m.expiries, cloned = maps.Clone(m.members), maps.Clone(m.expiries), true
+			}
+			delete(m.members, name)
+			delete(m.expiries, name)
+		}
+	}
+	if cloned && len(m.members) == 0 {
+		return modelValue{}
+	}
+	return m
+}
+
+func (m model) expire(key string, now int64) {
+	if m[key] = m[key].at(now); m[key].typ == record.None {
+		delete(m, key)
+	}
+}
+
+func readExpiries(tx *Tx, key string) map[string]int64 {
+	expiries := map[string]int64{}
+	for name, deadline := range tx.FieldDeadlines([]byte(key)).All() {
+		expiries[string(name)] = deadline
+	}
+	return expiries
 }
 
 func (m modelValue) equal(o modelValue) bool {
 	return m.typ == o.typ && m.deadline == o.deadline && m.text == o.text &&
-		maps.Equal(m.members, o.members) && slices.Equal(m.list, o.list)
+		maps.Equal(m.members, o.members) && slices.Equal(m.list, o.list) && maps.Equal(m.expiries, o.expiries)
 }
 
 func score(value string) float64 { return Item{Value: []byte(value)}.Score() }
@@ -63,10 +99,17 @@ func readValue(t testing.TB, v Value) modelValue {
 
 // readStore returns all that s holds, due or not.
 func readStore(t testing.TB, s *Store) model {
-	tx, m, expiring := s.Begin(0, nil), model{}, 0
+	tx, m, expiring, timed := s.Begin(0, nil), model{}, 0, 0
 	for _, key := range scanKeys(tx, 100) {
 		v := tx.Get([]byte(key))
-		m[key] = readValue(t, v)
+		read := readValue(t, v)
+		read.expiries = readExpiries(tx, key)
+		if m[key] = read; len(read.expiries) > 0 {
+			timed++
+			if soonest := slices.Min(slices.Collect(maps.Values(read.expiries))); !isDue(s.NextDeadline(), soonest) {
+				t.Fatalf("NextDeadline is %d, but a field of %q is due at %d", s.NextDeadline(), key, soonest)
+			}
+		}
 		if v.isLarge() {
 			checkTree(t, v.entry.large().names.root)
 			checkTree(t, v.entry.large().ranks.root)
@@ -76,6 +119,9 @@ func readStore(t testing.TB, s *Store) model {
 				t.Fatalf("NextDeadline is %d, but %q is due at %d", s.NextDeadline(), key, d)
 			}
 		}
+	}
+	if s.deadlines != nil && s.deadlines.Len() != timed {
+		t.Fatalf("%d hashes have deadlines, but %d are kept", timed, s.deadlines.Len())
 	}
 	if s.Len() != len(m) || s.Expiring() != expiring {
 		t.Fatalf("Len %d and Expiring %d, but found %d and %d", s.Len(), s.Expiring(), len(m), expiring)
@@ -259,6 +305,7 @@ func (w *world) endSnapshot() {
 func (w *world) transact() {
 	before := maps.Clone(w.model)
 	w.tx = w.active.Begin(w.now, nil)
+	w.tx.TakeTime()
 	for range 1 + w.IntN(3+w.keys/8) {
 		w.operate(w.key())
 	}
@@ -294,9 +341,7 @@ func (w *world) key() string {
 	if n == 1 {
 		key += strings.Repeat("long", 300)
 	}
-	if isDue(w.model[key].deadline, w.now) {
-		delete(w.model, key)
-	}
+	w.model.expire(key, w.now)
 	if got := w.tx.Get([]byte(key)).Type(); got != w.model[key].typ {
 		w.Fatalf("%.40q is a %v, want a %v", key, got, w.model[key].typ)
 	}
@@ -347,9 +392,13 @@ func (w *world) operate(key string) {
 		for more := true; more; {
 			more = w.tx.ExpireDue(1 + w.IntN(100))
 		}
-		maps.DeleteFunc(w.model, func(_ string, m modelValue) bool { return isDue(m.deadline, w.now) })
+		for key := range w.model {
+			w.model.expire(key, w.now)
+		}
 		w.require(w.tx.Len() == len(w.model) && !isDue(w.active.NextDeadline(), w.now), "ExpireDue")
 	case op < 27:
+		w.require(maps.Equal(readExpiries(w.tx, key), m.expiries), "FieldDeadlines")
+		m.expiries = nil
 		w.read(w.tx.Get(k), m)
 	default:
 		if !exists {
@@ -389,6 +438,9 @@ func (w *world) copy(from, to string) {
 		}
 	default:
 		w.require((w.tx.Put([]byte(to), v.Type(), v.AppendTo(nil), v.Deadline()) == nil) == exists, "Put")
+		if m.expiries = nil; exists {
+			w.model[to] = m
+		}
 	}
 }
 
@@ -428,12 +480,15 @@ func (w *world) edit(key string, m modelValue) {
 	old := m.members
 	m.members = map[string]string{}
 	maps.Copy(m.members, old)
+	m.expiries = maps.Collect(maps.All(m.expiries))
 	removals := w.IntN(5)
 	for range 2 * w.batch() {
 		name := w.name()
 		want, exists := m.members[name]
 		got, ok := ed.Get([]byte(name))
 		w.require(ok == exists && string(got) == want, "Editor.Get")
+		w.require(ed.Deadline([]byte(name)) == m.expiries[name], "Editor.Deadline")
+		delete(m.expiries, name)
 		if w.IntN(4) < removals {
 			w.require(ed.Remove([]byte(name)) == exists, "Remove")
 			delete(m.members, name)
@@ -452,11 +507,35 @@ func (w *world) edit(key string, m modelValue) {
 			w.require(ed.Remove([]byte(name)), "Remove")
 		}
 		clear(m.members)
+		clear(m.expiries)
+	}
+	if m.typ == record.Hash && w.IntN(3) > 0 {
+		w.setDeadlines(ed, m)
 	}
 	w.require(ed.Len() == len(m.members), "Editor.Len")
 	ed.Done()
 	if w.model[key] = m; len(m.members) == 0 {
 		delete(w.model, key)
+	}
+}
+
+// setDeadlines changes those of a few fields, or of all.
+func (w *world) setDeadlines(ed *Editor, m modelValue) {
+	oneIn := 1 + w.IntN(4)
+	for _, name := range slices.Sorted(maps.Keys(m.members)) {
+		if w.IntN(oneIn) > 0 {
+			continue
+		}
+		deadline := w.now + w.Int64N(30)
+		if oneIn > 1 && w.IntN(4) == 0 {
+			deadline = 0
+		}
+		ed.SetDeadline([]byte(name), deadline)
+		if delete(m.expiries, name); deadline > w.now {
+			m.expiries[name] = deadline
+		} else if deadline != 0 {
+			delete(m.members, name)
+		}
 	}
 }
 

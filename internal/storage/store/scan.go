@@ -2,6 +2,11 @@ package store
 
 import "example.com/baton/internal/storage/record"
 
+// isGone reports whether looking a key up would remove it.
+func (tx *Tx) isGone(v Value) bool {
+	return isDue(v.deadline, tx.now) || tx.store.deadlines != nil && tx.allFieldsAreDue(v)
+}
+
 // Scan looks at about count keys from cursor, and visits those that are not due.
 // A scan starts and ends at cursor 0, and visits exactly once each key that
 // exists throughout. Visit must not use the Tx.
@@ -10,7 +15,7 @@ func (tx *Tx) Scan(cursor uint32, count int, visit func(key []byte, t record.Typ
 	for left := max(count, 1); left > 0 && from < placeCount; {
 		to := t.rangeEnd(from, left)
 		t.each(from, to, func(_ keyHash, v Value) {
-			if left--; !isDue(v.deadline, tx.now) {
+			if left--; !tx.isGone(v) {
 				visit(v.entry.key(), v.Type())
 			}
 		})
@@ -30,7 +35,7 @@ func (tx *Tx) RandomKey(random uint64) (key []byte, ok bool) {
 		var live [maxSlots]entry
 		n := uint32(0)
 		for _, s := range g.slots() {
-			if s.tagged != 0 && !isDue(s.deadline, tx.now) {
+			if s.tagged != 0 && !tx.isGone(s.value()) {
 				live[n] = s.entry()
 				n++
 			}

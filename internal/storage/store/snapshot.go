@@ -25,6 +25,8 @@ type Snapshot struct {
 
 	queue []Value // counted references, taken from the end
 	rank  int     // how many items of the queue's last value are out
+
+	deadlines *Snapshot // of the store of fields' deadlines, if there was one
 }
 
 // Snapshot starts a snapshot. Call it between Txs, and close one before starting the next.
@@ -34,6 +36,9 @@ func (s *Store) Snapshot() *Snapshot {
 	}
 	s.keys.refs++
 	s.snapshot = &Snapshot{store: s, keys: s.keys, before: newTable(&s.memory)}
+	if s.deadlines != nil {
+		s.snapshot.deadlines = s.deadlines.Snapshot()
+	}
 	return s.snapshot
 }
 
@@ -57,8 +62,12 @@ func (sn *Snapshot) preserve(p position, key []byte) {
 
 // Next appends whole changes to buf until it has added maxBytes, which the last
 // may overshoot, or has done a fraction of a millisecond's work. Each key is a
-// Put, which for a large collection is followed by Patches. Call it between Txs.
+// Put, which for a large collection is followed by Patches. After the last key, TouchFields give the fields' deadlines.
+// Call it between Txs.
 func (sn *Snapshot) Next(buf []byte, maxBytes int) (out []byte, done bool) {
+	if sn.isDone() && sn.deadlines != nil {
+		return sn.nextDeadlines(buf, maxBytes)
+	}
 	start := len(buf)
 	for budget := snapshotBudget; budget > 0 && len(buf)-start < max(maxBytes, 1) && !sn.isDone(); {
 		if len(sn.queue) == 0 {
@@ -79,7 +88,7 @@ func (sn *Snapshot) Next(buf []byte, maxBytes int) (out []byte, done bool) {
 		sn.queue, sn.rank = sn.queue[:last], 0
 		budget--
 	}
-	return buf, sn.isDone()
+	return buf, sn.isDone() && sn.deadlines == nil
 }
 
 func (sn *Snapshot) isDone() bool { return sn.place == placeCount && len(sn.queue) == 0 }
@@ -140,6 +149,9 @@ func (sn *Snapshot) Close() {
 	}
 	for _, v := range sn.queue {
 		s.release(v.entry)
+	}
+	if sn.deadlines != nil {
+		sn.deadlines.Close()
 	}
 	s.releaseTable(sn.keys)
 	s.releaseTable(sn.before)

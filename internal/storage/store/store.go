@@ -1,5 +1,5 @@
 // Package store holds one partition copy's keyspace in memory: strings, hashes,
-// sets, sorted sets, lists and their deadlines.
+// sets, sorted sets, lists, their deadlines and those of hashes' fields.
 //
 // An active copy changes it through a Tx, which takes effect at once, encodes its
 // effects as changes, and can be undone until they are saved. A replica changes
@@ -33,7 +33,9 @@ type Store struct {
 	undo     undoLog
 	tx       Tx
 	arena    *Arena
-	first    table // what keys points to until a Clear, here so that one prefetch brings both
+	// deadlines holds those of hashes' fields (fields.go). It is nil until there is one.
+	deadlines *Store
+	first     table // what keys points to until a Clear, here so that one prefetch brings both
 
 	compaction compaction // last, since no write needs it
 }
@@ -53,6 +55,9 @@ func (s *Store) Close() {
 		return
 	}
 	s.tx.finishEdit()
+	if s.deadlines != nil {
+		s.deadlines.Close()
+	}
 	s.releaseUndo(len(s.undo.steps))
 	s.releaseTable(s.keys)
 	s.keys = nil
@@ -72,7 +77,12 @@ func (s *Store) Len() int { return s.keys.count }
 func (s *Store) Expiring() int { return s.keys.expiring }
 
 // Bytes is the store's share of its arena's Used.
-func (s *Store) Bytes() int64 { return s.heap.Used() }
+func (s *Store) Bytes() int64 {
+	if s.deadlines != nil {
+		return s.heap.Used() + s.deadlines.Bytes()
+	}
+	return s.heap.Used()
+}
 
 // Reclaim frees a little of what was too large to free at once, here or in a
 // closed store. Writes do so too; call it on a timer for the sake of idle stores.
@@ -80,6 +90,9 @@ func (s *Store) Reclaim() (more bool) {
 	if s.keys != nil && s.hasGarbage() {
 		s.reclaim(reclaimBytes)
 		return true
+	}
+	if s.deadlines != nil {
+		return s.deadlines.Reclaim()
 	}
 	return s.arena.Reclaim()
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Tx is one command, transaction or script. Every method that names a key first
-// expires it if it is due. Deadlines are Unix milliseconds, or 0 for none.
+// expires it, or its fields, if due. Deadlines are Unix milliseconds, or 0 for none.
 type Tx struct {
 	store  *Store
 	now    int64
@@ -21,8 +21,12 @@ type Tx struct {
 	steps  int     // the length of the undo log at Begin
 	editor *Editor // the open one, if any
 	ended  bool    // by Commit or Abort
-	// replaying is set while Apply runs. Nothing is then logged, expired or kept for undo.
+	// replaying is set while Apply runs. Nothing is then expired or kept for undo.
 	replaying bool
+	unlogged  bool  // while replaying, and in a store of deadlines
+	long      bool  // TakeTime has been called
+	leftDue   bool  // it has looked up a hash, and had no patience for some due fields
+	patience  int   // for expiring fields (fields.go)
 	latestUs  int64 // that NowUs has returned in any Tx of this store
 }
 
@@ -31,7 +35,7 @@ type Tx struct {
 func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx := &s.tx
 	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
-	tx.nowUs, tx.start = 0, len(buf)
+	tx.nowUs, tx.start, tx.patience, tx.long, tx.leftDue = 0, len(buf), quickPatience, false, false
 	return tx
 }
 
@@ -58,6 +62,9 @@ func (tx *Tx) Commit(i record.Index) {
 	u := &tx.store.undo
 	for k := len(u.steps) - 1; k >= u.first && u.steps[k].index == uncommitted; k-- {
 		u.steps[k].index = i
+	}
+	if d := tx.store.deadlines; d != nil {
+		d.tx.Commit(i)
 	}
 }
 
@@ -93,7 +100,7 @@ func (tx *Tx) SetString(key, value []byte, deadline int64) {
 	p := tx.find(key)
 	v := Value{entry: tx.store.newEntry(record.String, key, value), deadline: validDeadline(deadline)}
 	tx.log(record.Change{Op: record.Put, Type: record.String, Key: key, Deadline: v.deadline, Value: value})
-	tx.swap(p, key, v)
+	tx.replace(p, key, v)
 }
 
 // Put replaces whatever key holds with a value encoded as by Value.AppendTo. It
@@ -129,13 +136,14 @@ func (tx *Tx) Delete(key []byte) bool {
 	return existed
 }
 
-// Copy gives to the value and deadline of from, and reports whether from exists.
+// Copy gives to the value and deadlines of from, and reports whether from exists.
 // It logs the whole value: see Value.EncodedBytes.
 func (tx *Tx) Copy(from, to []byte) bool {
 	v := tx.Get(from)
 	if v.Exists() && !bytes.Equal(from, to) {
 		v.entry = tx.store.clone(v.entry, to)
 		tx.put(tx.find(to), to, v)
+		tx.copyDeadlines(from, to)
 	}
 	return v.Exists()
 }
@@ -158,7 +166,9 @@ func (tx *Tx) Clear() {
 		s.undo.cleared = append(s.undo.cleared, s.keys)
 		s.undo.push(undoClear, 0, 0)
 	}
-	s.keys = newTable(&s.memory)
+	if s.keys = newTable(&s.memory); s.deadlines != nil {
+		tx.deadlinesTx().Clear()
+	}
 }
 
 // validDeadline turns a time before 1970 into one that a change can carry and is as surely past.
@@ -169,8 +179,16 @@ func validDeadline(deadline int64) int64 {
 	return deadline
 }
 
-// find looks key up, after expiring it if it is due.
+// find looks key up, after expiring it or its fields if they are due.
 func (tx *Tx) find(key []byte) position {
+	p := tx.findKey(key)
+	if tx.store.deadlines != nil && tx.fieldsMayBeDue() {
+		return tx.expireDueFields(p, key)
+	}
+	return p
+}
+
+func (tx *Tx) findKey(key []byte) position {
 	if tx.editor != nil {
 		panic(fmt.Sprintf("store: key %q is used while an Editor is open", key))
 	}
@@ -189,6 +207,14 @@ func (tx *Tx) swap(p position, key []byte, v Value) {
 	} else if !tx.replaying {
 		tx.keep(undoCreate, v.entry.retain(), 0)
 	}
+}
+
+// replace is swap for a value that has nothing of the old one.
+func (tx *Tx) replace(p position, key []byte, v Value) {
+	if tx.store.deadlines != nil {
+		tx.dropDeadlines(p, key)
+	}
+	tx.swap(p, key, v)
 }
 
 // keep adds an undo step, which takes over a reference to e.
@@ -210,16 +236,16 @@ func (tx *Tx) keepKey(kind stepKind, key []byte, n int64) {
 
 func (tx *Tx) put(p position, key []byte, v Value) {
 	tx.logValue(record.Put, key, v)
-	tx.swap(p, key, v)
+	tx.replace(p, key, v)
 }
 
 func (tx *Tx) remove(p position, key []byte) {
 	tx.log(record.Change{Op: record.Delete, Key: key})
-	tx.swap(p, key, Value{})
+	tx.replace(p, key, Value{})
 }
 
 func (tx *Tx) log(c record.Change) {
-	if !tx.replaying {
+	if !tx.unlogged {
 		value := c.Value
 		c.Value = nil
 		tx.buf = host.AppendLong(appendChangeHead(tx.buf, c, len(value)), value)
@@ -229,7 +255,7 @@ func (tx *Tx) log(c record.Change) {
 
 // logValue logs a change that carries the whole of v.
 func (tx *Tx) logValue(op record.Op, key []byte, v Value) {
-	if !tx.replaying {
+	if !tx.unlogged {
 		tx.buf = appendWhole(tx.buf, op, key, v)
 		tx.count++
 	}

@@ -55,7 +55,9 @@ func (s *Store) Release(through record.Index) {
 	for through = min(through, uncommitted-1); end < len(u.steps) && u.steps[end].index <= through; {
 		end++
 	}
-	s.releaseUndo(end)
+	if s.releaseUndo(end); s.deadlines != nil {
+		s.deadlines.Release(through)
+	}
 	if s.tx.ended {
 		s.tx.buf = nil // or each idle store would pin a buffer, however large
 	}
@@ -117,6 +119,9 @@ func (s *Store) Undo(to record.Index) {
 			s.release(s.removeElement(edited, int(st.n)))
 		}
 		s.releaseIfAny(st.entry)
+	}
+	if s.deadlines != nil {
+		s.deadlines.Undo(to)
 	}
 	s.Reclaim()
 }

@@ -6,7 +6,9 @@ import (
 )
 
 // MemoryBytes estimates what a key takes, or is 0 if it is missing.
-func (tx *Tx) MemoryBytes(key []byte) int { return tx.Get(key).memoryBytes() }
+func (tx *Tx) MemoryBytes(key []byte) int {
+	return tx.Get(key).memoryBytes() + tx.FieldDeadlines(key).set.memoryBytes()
+}
 
 // memoryBytes takes a large collection's items to be of one size, and its tables and trees to be as full as they usually are.
 func (v Value) memoryBytes() int {
