@@ -21,6 +21,9 @@ func TestAnActiveThatStaysRunsCommandsBeforeItsEpochOpens(t *testing.T) {
 	k.epoch(partmap.Shrink, set(a, b))
 	a.learn()
 	a.tick()
+	a.copyTo(b)
+	b.reply(a)
+	a.heartbeat(b) // so that only the branch record holds the read up
 	read, write := a.read(), a.write()
 	for _, r := range []*reply{read, write} {
 		want(t, "the verdict", r.verdict.Outcome, partition.Go)

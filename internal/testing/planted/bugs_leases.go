@@ -23,7 +23,7 @@ var _ = area([]bug{
 		edits: []edit{{"replica/partition/lead.go", "l.mayResume && ", ""}},
 	},
 	{
-		name: "reads-pass-the-branch-record", test: "replica/partition.TestWhatAnActiveRanInAnEpochThatNeverOpenedIsNotShown",
+		name: "reads-pass-the-branch-record", test: "replica/partition.TestAnActiveThatStaysRunsCommandsBeforeItsEpochOpens",
 		odds:  unseen,
 		edits: []edit{{"replica/partition/gate.go", "index = max(index, l.branch.Index)", ""}},
 	},
