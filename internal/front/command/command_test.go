@@ -28,7 +28,7 @@ func TestLookupAndSlot(t *testing.T) {
 		changes.read => +SESSION
 		baton admin {} => +SESSION`)
 	for _, s := range command.All() {
-		if (s.Run != nil) != (s.Scope == command.Keyed) && s.Scope != command.Local || (s.Start != nil) != (s.Scope == command.Sweep) {
+		if (s.Run != nil) != (s.Scope == command.Keyed || s.Waits()) && s.Scope != command.Local || (s.Start != nil) != (s.Scope == command.Sweep) {
 			t.Errorf("%s cannot run in its scope", s.Name)
 		}
 	}
