@@ -158,10 +158,11 @@ A node loads about 250 MB a second, and answers no peer until it has finished. T
 - **Cutting off 13 machines** again unseated a controller that had not been cut off. A third of their nodes were declared down in the first two seconds, and the rest after that.
 - We stopped the 64-node cluster before its run had ended, so there is no figure to compare throughput with.
 
-### The independent check does not fit beside a full load
+### The independent check did not fit beside a full load
 
-`baton-faults record` keeps every change that its streams deliver, the load's included, and reads histories again from their start. With four groups, 160 s made 8.6 GB, and `check` was killed at 32 GiB. So was one group's minute.
-It should keep only the sequence numbers of other people's changes. Until then, only the load's own checks and the stock clients' counters vouch for the sixty.
+`baton-faults record` kept every change that its streams delivered, the load's included, and reads histories again from their start. With four groups, 160 s made 8.6 GB, and `check` was killed at 32 GiB. So was one group's minute.
+It now keeps only the sequences of other people's changes (`check/others.go`). Beside 100,000 operations a second on 64 partitions, a record of 20 s fell from 278 to 45 MB, which is what its own calls take.
+Our first form reported 210 violations: a node expires many keys in one transaction, so one of ours may share it with keys whose `put` had been left out.
 
 On nine nodes, through a power cut of all, one record passed. The other got no verdict: the search timed out on 14 groups. Its streams had two trimmed gaps, where nothing guides the search, and 534 calls were in doubt.
 That is neither a pass nor a violation, and it is still open.

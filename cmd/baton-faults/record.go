@@ -81,7 +81,7 @@ state how far their clocks may be from true time, and check the files together.`
 			if strings.Contains(source, ">") || uncertainty < 0 {
 				return errors.New("--name cannot contain >, nor --clock-uncertainty be negative")
 			}
-			config.Password = os.Getenv("BATON_PASSWORD")
+			config.Password, config.Shared = os.Getenv("BATON_PASSWORD"), true
 			if err := workload.Probe(&system.Host{}, config); err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"math/rand/v2"
 	"reflect"
@@ -18,6 +19,7 @@ import (
 type scenario struct {
 	bug          string
 	trim         bool
+	crowded      bool // other people write too
 	lose, report bool // a failover loses saved changes; the record says so
 	tune         func(*workload.Config)
 }
@@ -32,7 +34,13 @@ func (sc scenario) record(t *testing.T, seed uint64) (events []check.Event) {
 		if config.Drain = 10 * time.Second; sc.tune != nil {
 			sc.tune(&config)
 		}
+		config.Shared = sc.crowded
 		w := workload.Start(h, record, config)
+		crowd, disperse := context.WithCancel(context.Background())
+		defer disperse()
+		if sc.crowded {
+			go f.crowd(crowd)
+		}
 		random := rand.New(rand.NewPCG(seed, 3))
 		for i := range 8 {
 			time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
@@ -57,6 +65,7 @@ func (sc scenario) record(t *testing.T, seed uint64) (events []check.Event) {
 			}
 		}
 		f.locked(func() { f.rough = false })
+		disperse()
 		_ = w.Finish() // the record shows a failure too
 		events = record.Events()
 		time.Sleep(time.Minute) // for the fake's sessions to end
@@ -78,6 +87,7 @@ func TestCorrectClusterPasses(t *testing.T) {
 		"busy":      {scenario{tune: busy, trim: true}, func(r check.Report) int { return min(r.Snapshots, r.Rollbacks) }},
 		"gaps":      {scenario{tune: slowOnly, trim: true}, func(r check.Report) int { return r.Gaps }},
 		"loss":      {scenario{lose: true, report: true}, func(r check.Report) int { return min(r.Skipped, r.Groups) }},
+		"crowded":   {scenario{crowded: true, trim: true}, func(r check.Report) int { return min(r.Snapshots, r.Changes) }},
 		"no consumers": {
 			scenario{tune: func(c *workload.Config) { c.Consumers = nil }}, func(r check.Report) int { return r.Doubtful },
 		},
@@ -141,6 +151,10 @@ func TestEveryBugIsCaught(t *testing.T) {
 		{scenario{bug: "refused write applied"}, check.RuleRefused},
 		{scenario{bug: "refused increment applied"}, check.RuleRefused},
 		{scenario{bug: "strange error"}, check.RuleReply},
+		{scenario{bug: "write not logged", crowded: true}, check.RuleStreamed},
+		{scenario{bug: "skipped change", crowded: true}, check.RuleSequence},
+		{scenario{bug: "repeated change", crowded: true}, check.RuleSequence},
+		{scenario{bug: "stale snapshot", crowded: true, trim: true}, check.RuleSnapshot},
 	} {
 		t.Run(planted.bug, func(t *testing.T) {
 			t.Parallel()

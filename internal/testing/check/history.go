@@ -10,6 +10,7 @@ import (
 // history is a partition's one true sequence of changes, as far as consumers saw it.
 type history struct {
 	changes map[int64]*logged
+	others  others
 	marks   map[string]*logged // where each mark first appears; at Seq 0 if in a snapshot
 	steps   map[string][]step  // by group
 	gaps    []step             // the last has no end
@@ -59,7 +60,7 @@ func (k *checker) mergeHistory(p *partition) {
 		}
 		if abandoned(d.call, d.stream, d.Position, span) {
 			// A loss may cut a delivery in two. What it left is still history.
-			d.Changes = slices.DeleteFunc(slices.Clone(d.Changes), func(c Change) bool { return !l.holds(Position{d.Branch, c.Seq}, 1) })
+			d.Changes = slices.DeleteFunc(slices.Clone(d.Changes), func(c Change) bool { return !l.holds(Position{d.Branch, c.end()}, c.span()) })
 			if d.stream.request.filtered() {
 				continue
 			}
@@ -71,6 +72,7 @@ func (k *checker) mergeHistory(p *partition) {
 		}
 	}
 	seqs := slices.Sorted(maps.Keys(p.changes))
+	k.compareOthers(p, seqs)
 	for _, d := range filtered {
 		k.compareFiltered(p, d, seqs)
 	}
@@ -85,6 +87,8 @@ func sameChange(a, b Change) bool {
 func (k *checker) mergeDelivery(p *partition, d delivery) {
 	for _, c := range d.Changes {
 		switch known := p.changes[c.Seq]; {
+		case c.Op == opOthers:
+			p.others = append(p.others, &logged{Change: c, first: d.call})
 		case known == nil:
 			p.changes[c.Seq] = &logged{Change: c, branch: d.Branch, first: d.call}
 		case !known.agrees(c):
@@ -146,6 +150,12 @@ func (k *checker) replay(p *partition) {
 			seq += int64(len(changes))
 			continue
 		}
+		if other := p.others.find(seq + 1); other != nil {
+			if seq = other.end(); len(snapshots) > 0 {
+				seq = min(seq, snapshots[0].Seq)
+			}
+			continue
+		}
 		for _, v := range p.views {
 			if v.Saved <= seq && k.afterLoss(v.call) {
 				reached = max(reached, v.sent)
@@ -197,6 +207,9 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 			continue
 		}
 		tag := Tag(c.Key)
+		if len(p.others) > 0 && p.groups[tag] == nil {
+			continue // somebody else's key, which expired in one transaction with one of ours
+		}
 		after, err := groups[tag].apply(c.Change)
 		if err != nil {
 			k.violate(RuleReplay, "partition %d: %+v cannot be replayed: %v", p.id, c.Change, err).by(c.first)

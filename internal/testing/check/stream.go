@@ -249,7 +249,7 @@ func (k *checker) followEvent(s *stream, c *call, e StreamEvent) {
 		if !inSequence(s, e) {
 			fail(RuleSequence, "there is a gap, a duplicate or a change out of order")
 		}
-		if slices.ContainsFunc(e.Changes, func(c Change) bool { return !s.request.accepts(c.Op) }) {
+		if slices.ContainsFunc(e.Changes, func(c Change) bool { return !s.request.accepts(c.Op) && c.Op != opOthers }) {
 			fail(RuleReply, "it has an op that the consumer did not ask for")
 		}
 		if n := len(e.Changes); n > 0 {
@@ -264,12 +264,12 @@ func (k *checker) followEvent(s *stream, c *call, e StreamEvent) {
 }
 
 func inSequence(s *stream, e StreamEvent) bool {
-	seq := s.seq
+	seq, count := s.seq, int64(0)
 	for _, change := range e.Changes {
 		if change.Seq <= seq {
 			return false
 		}
-		seq = change.Seq
+		seq, count = change.end(), count+change.span()
 	}
-	return seq <= e.Seq && (s.request.filtered() || int64(len(e.Changes)) == e.Seq-s.seq)
+	return seq <= e.Seq && (s.request.filtered() || count == e.Seq-s.seq)
 }

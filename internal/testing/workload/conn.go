@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -27,6 +28,7 @@ type conn struct {
 	reader    *bufio.Reader
 	err       error
 	loaded    bool          // its scripts
+	condenses bool          // it leaves other people's keys out of the record
 	pending   []check.Event // sent and not yet answered
 }
 
@@ -118,6 +120,9 @@ func (c *conn) receive(idle bool) []check.Event {
 		}
 		if call.Kind == check.KindCall {
 			call.Got, call.Idle = c.w.record.Now(), idle
+			if c.condenses && call.Commands[0][0] == "CHANGES.READ" {
+				check.Condense(call.Reply, func(key string) bool { return strings.HasPrefix(check.Tag(key), c.w.config.Run+".") })
+			}
 			c.w.record.Add(*call)
 		}
 	}

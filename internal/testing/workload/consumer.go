@@ -108,6 +108,7 @@ func (f *follower) run() {
 				timeout = w.config.Haste
 			}
 			f.conn = w.dial(f.name, f.addr, timeout+w.config.Block)
+			f.conn.condenses = w.config.Shared && f.style != Filtered
 		}
 		f.cursors = slices.DeleteFunc(f.cursors, func(cur *cursor) bool { return !f.tend(cur) })
 		f.read()

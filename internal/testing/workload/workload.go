@@ -43,6 +43,8 @@ type Config struct {
 	// the same Run, Groups and GroupLife contend for the same keys, and their
 	// records must be checked together.
 	Run string
+	// Shared says that others write to the cluster too. Their keys and values are left out of the record.
+	Shared bool
 
 	Clients      int           // every other one is hasty
 	StaleClients int           // stay with a node that has lost its partitions
