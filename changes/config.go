@@ -25,7 +25,9 @@ type Config struct {
 	Password string
 	TLS      *tls.Config // nil for plain TCP
 
-	// Partitions lists the partitions to follow. Empty means all.
+	// Databases lists the databases to follow. Empty means only database 0.
+	Databases []int
+	// Partitions lists the partitions of database 0 to follow. Empty means all.
 	Partitions []int
 	// Prefixes, if any, keeps only the keys that start with one of them.
 	Prefixes []string
@@ -82,7 +84,7 @@ func (c *Config) Check() error {
 	case c.Name != "" && len(c.Positions) > 0:
 		return errors.New("a named consumer keeps its positions in the cluster, so it cannot be given others")
 	}
-	return nil
+	return c.checkDatabases()
 }
 
 // appendFilter adds the options that decide what a stream delivers to a command.

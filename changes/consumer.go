@@ -54,7 +54,7 @@ func Follow(ctx context.Context, cfg Config) (*Consumer, error) {
 
 func (c *Consumer) start(ctx context.Context) error {
 	cfg, count := &c.r.cfg, c.r.routes.Partitions()
-	c.streams = make([]*stream, count)
+	c.streams = make([]*stream, c.r.routes.AllPartitions())
 	if cfg.Name != "" {
 		return c.join(ctx)
 	}
@@ -62,7 +62,7 @@ func (c *Consumer) start(ctx context.Context) error {
 		if pos.History != c.r.history {
 			return &WrongHistoryError{p, pos.History, c.r.history}
 		}
-		if p < 0 || p >= count {
+		if p < 0 || p >= len(c.streams) {
 			return fmt.Errorf("there is a position for partition %d, but the cluster has 0 to %d", p, count-1)
 		}
 	}
@@ -71,14 +71,11 @@ func (c *Consumer) start(ctx context.Context) error {
 			return fmt.Errorf("there is no partition %d: the cluster has 0 to %d", p, count-1)
 		}
 	}
-	chosen := slices.Sorted(slices.Values(cfg.Partitions))
-	for p := range count {
-		if _, ok := slices.BinarySearch(chosen, p); ok || len(chosen) == 0 {
-			s := &stream{c: c, partition: p}
-			c.streams[p] = s
-			pos, saved := cfg.Positions[p]
-			s.start(pos, saved)
-		}
+	for _, p := range c.r.chosen() {
+		s := &stream{c: c, partition: p}
+		c.streams[p] = s
+		pos, saved := cfg.Positions[p]
+		s.start(pos, saved)
 	}
 	return nil
 }
@@ -104,7 +101,7 @@ func (c *Consumer) Poll(ctx context.Context) ([]Event, error) {
 	events := c.queue
 	for i := range events {
 		e := &events[i]
-		e.History = c.r.history
+		e.History, e.Database = c.r.history, c.r.routes.Database(e.Partition)
 		// An end moves nothing, and may be that of a stream since lost to another process.
 		if e.Kind != KindEnd {
 			s := c.streams[e.Partition]
@@ -181,8 +178,8 @@ func (c *Consumer) Positions() Positions {
 // History returns the id of the cluster's data, which every event carries too.
 func (c *Consumer) History() ID { return c.r.history }
 
-// PartitionCount returns how many partitions the cluster has.
-func (c *Consumer) PartitionCount() int { return len(c.streams) }
+// PartitionCount returns how many partitions database 0 has.
+func (c *Consumer) PartitionCount() int { return c.r.routes.Partitions() }
 
 // Close stops following, and hands a named consumer's partitions to its other processes. It commits
 // only what has been acknowledged.

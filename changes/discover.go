@@ -12,8 +12,9 @@ import (
 
 // A cluster is what a seed says of its cluster.
 type cluster struct {
-	history ID
-	whole   client.News
+	history    ID
+	partitions int
+	whole      client.News
 }
 
 // discover asks all the seeds at once and believes the first that answers. Only two at a time send their maps.
@@ -79,7 +80,7 @@ func describe(ctx context.Context, cfg *Config, addr string, fetching chan struc
 		return cluster{}, err
 	}
 	whole, err := client.ParseNews(q, reply, addr, int(partitions))
-	return cluster{history, whole}, err
+	return cluster{history, int(partitions), whole}, err
 }
 
 func (c *Config) dial(ctx context.Context, addr string) (*client.Conn, error) {

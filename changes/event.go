@@ -7,6 +7,8 @@ import (
 
 // An Event is one step of one partition's stream.
 type Event struct {
+	// Database is the partition's. Each one above 0 is a single partition, numbered after those of database 0.
+	Database  int
 	Partition int
 	Kind      Kind
 	// History names the cluster's data. A cluster that is created anew has another, and numbers

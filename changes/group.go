@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"example.com/baton/client"
 )
 
 const (
@@ -56,16 +58,16 @@ type group struct {
 	joinedAt time.Time
 }
 
-// join first checks the name's options in partition 0, which all its processes ask. If each checked only its own share,
-// two that began together with different options would both pass.
+// join first checks the name's options in its first partition, which all its processes ask. If each checked only its own
+// share, two that began together with different options would both pass.
 func (c *Consumer) join(ctx context.Context) error {
-	cfg := &c.r.cfg
-	bind := call(0, func(_ any, refused error) error { return cfg.mismatch(refused) },
-		cfg.appendFilter([]string{"CHANGES.BIND", "0", cfg.Name})...)
+	cfg, first := &c.r.cfg, c.r.chosen()[0]
+	bind := call(first, func(_ any, refused error) error { return cfg.mismatch(refused) },
+		cfg.appendFilter([]string{"CHANGES.BIND", strconv.Itoa(first), cfg.Name})...)
 	if err := c.r.callAll(ctx, bind); err != nil {
 		return err
 	}
-	c.group = &group{c: c, self: rand.Text(), activeAt: time.Now()}
+	c.group = &group{c: c, self: rand.Text() + cfg.databases().suffix(), activeAt: time.Now()}
 	c.group.tend()
 	c.r.every(tick, c.group.tend)
 	return nil
@@ -145,8 +147,12 @@ func (g *group) listed(reply any, refused error) error {
 	}
 	if !slices.Equal(members, g.members) {
 		g.members, g.roles = members, make([]role, len(g.c.streams))
+		var followers [client.Databases][]string
+		for database := range followers {
+			followers[database] = following(members, database)
+		}
 		for p := range g.roles {
-			switch first, second := candidates(members, p); {
+			switch first, second := candidates(followers[g.c.r.routes.Database(p)], p); {
 			case first == g.self:
 				g.roles[p] = owner
 			case second == g.self && g.c.r.cfg.InMemory:

@@ -125,7 +125,7 @@ func (s *stream) drop() {
 	})
 }
 
-// Forget removes the named consumer cfg.Name and its positions from the cluster. Stop its
+// Forget removes the named consumer cfg.Name and its positions from every database. Stop its
 // processes first, or they will claim their partitions again.
 func Forget(ctx context.Context, cfg Config) error {
 	if cfg.Name == "" {
@@ -138,9 +138,11 @@ func Forget(ctx context.Context, cfg Config) error {
 	defer r.close()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	requests := make([]*request, r.routes.Partitions())
-	for p := range requests {
-		requests[p] = call(p, func(_ any, refused error) error { return refused }, "CHANGES.FORGET", strconv.Itoa(p), cfg.Name)
+	var requests []*request
+	for p := range r.routes.AllPartitions() {
+		if r.routes.Active(p) != "" {
+			requests = append(requests, call(p, func(_ any, refused error) error { return refused }, "CHANGES.FORGET", strconv.Itoa(p), cfg.Name))
+		}
 	}
 	return r.callAll(ctx, requests...)
 }

@@ -94,7 +94,7 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 	}
 	r := &router{
 		cfg: cfg, history: found.history, links: map[linkKey]*link{}, requests: requests{}, troubled: requests{},
-		routes: client.NewMap(len(found.whole.Actives)),
+		routes: client.NewMap(found.partitions),
 		feeds:  feeds{known: map[string]bool{}},
 	}
 	r.changed.L = &r.mu
@@ -203,7 +203,9 @@ func (r *router) send(q *request) {
 	}
 	r.withdraw(q)
 	q.attempt++
-	q.addr = r.routes.Active(q.partition)
+	if q.addr = r.routes.Active(q.partition); q.addr == "" { // an unused database, which any node has made
+		q.addr = r.feeds.addrs[q.attempt%len(r.feeds.addrs)]
+	}
 	q.link = r.linkTo(linkKey{q.addr, q.aside})
 	q.link.requests[q] = struct{}{}
 	q.link.send(dueReply{request: q, attempt: q.attempt}, q.command()...)
@@ -285,7 +287,7 @@ func (r *router) learn(n client.News) bool {
 
 func (r *router) reroute() {
 	for q := range r.requests {
-		if q.addr == r.routes.Active(q.partition) {
+		if active := r.routes.Active(q.partition); active == q.addr || active == "" {
 			continue
 		}
 		if q.link != nil && q.link.streams[q.partition] == q {

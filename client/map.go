@@ -9,6 +9,10 @@ import (
 // Slots is the number of hash slots. Partition p of n holds those from p × Slots / n.
 const Slots = 16384
 
+// Databases is how many there are. Database 0 has the partitions that hold the slots.
+// Each of the others is one more partition, numbered after those.
+const Databases = 16
+
 // mapPatience is how long trouble lasts before a Map doubts its own version.
 const mapPatience = 5 * time.Second
 
@@ -31,18 +35,25 @@ type redirect struct {
 	at   time.Time
 }
 
-// NewMap returns a Map of so many partitions, which knows no actives yet.
+// NewMap returns a Map of so many partitions in database 0, which knows no actives yet.
 func NewMap(partitions int) *Map {
-	return &Map{actives: make([]string, partitions), redirects: map[int]redirect{}}
+	return &Map{actives: make([]string, partitions+Databases-1), redirects: map[int]redirect{}}
 }
 
-// Partitions returns how many partitions there are.
-func (m *Map) Partitions() int { return len(m.actives) }
+// Partitions returns how many partitions database 0 has.
+func (m *Map) Partitions() int { return len(m.actives) - (Databases - 1) }
+
+// AllPartitions counts those of the other databases too.
+func (m *Map) AllPartitions() int { return len(m.actives) }
+
+// Database returns the database that a partition belongs to.
+func (m *Map) Database(partition int) int { return max(0, partition-m.Partitions()+1) }
 
 // Version returns the version of the map.
 func (m *Map) Version() uint64 { return m.version }
 
-// Active returns the address to send a partition's commands to.
+// Active returns the address to send a partition's commands to. That is "" for a database that has never been used:
+// send them to any node, which has it made.
 func (m *Map) Active(partition int) string {
 	if to, ok := m.redirects[partition]; ok {
 		return to.addr
@@ -95,6 +106,7 @@ func (m *Map) Learn(n News) bool {
 	}
 	if n.Since == 0 {
 		m.wholeAt = n.At
+		clear(m.actives[m.Partitions():])
 	}
 	for p, addr := range n.Actives {
 		m.actives[p] = addr
@@ -111,17 +123,23 @@ func (m *Map) Learn(n News) bool {
 func ParseNews(q Question, reply any, from string, partitions int) (News, error) {
 	f := FieldsOf(reply)
 	n := News{q, f.Natural("version"), map[int]string{}}
-	for _, row := range f.Rows("actives", 1) {
-		addr, _ := row[0].(string)
-		host, port, err := net.SplitHostPort(addr)
-		f.Check(err == nil, "actives")
-		addr = nodeAddr(host, port, from)
-		for _, item := range row[1:] {
-			p, ok := item.(int64)
-			f.Check(ok && 0 <= p && p < int64(partitions), "actives")
-			n.Actives[int(p)] = addr
+	read := func(field string, first, end int) {
+		for _, row := range f.Rows(field, 1) {
+			addr, _ := row[0].(string)
+			host, port, err := net.SplitHostPort(addr)
+			f.Check(err == nil, field)
+			addr = nodeAddr(host, port, from)
+			for _, item := range row[1:] {
+				p, ok := item.(int64)
+				f.Check(ok && int64(first) <= p && p < int64(end), field)
+				n.Actives[int(p)] = addr
+			}
 		}
 	}
+	read("actives", 0, partitions)
 	f.Check(q.Since > 0 || len(n.Actives) == partitions, "actives")
+	if f.Value("databases") != nil {
+		read("databases", partitions, partitions+Databases-1)
+	}
 	return n, f.Err()
 }

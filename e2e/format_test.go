@@ -22,6 +22,7 @@ import (
 	"example.com/baton/internal/platform/peer"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 var writeFormat = flag.Bool("write-format", false, "add testdata/format-N.zip for the current format version; never replace a released one")
@@ -148,6 +149,10 @@ func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 					t.Errorf("format %d: %s gives %s, want %s", version, command, got, want[i])
 				}
 			}
+			cache := wire.Dial(t, c.Node(0).Addr, 2)
+			cache.Want("+OK", "SELECT", "15")
+			cache.Want(":0", "DBSIZE")
+			cache.Want(":1", "MSETNX", "string", "1", "counter", "2")
 			if log := c.Logs(1000); strings.Contains(log, "level=ERROR") {
 				t.Errorf("format %d was not read cleanly", version)
 			}

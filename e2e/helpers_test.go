@@ -58,7 +58,7 @@ func appOf(t testing.TB, c *testcluster.Cluster) *redis.ClusterClient {
 // printedLine is a line of `baton follow --json`, or of the indexer's dump.
 type printedLine struct {
 	Type, Op, Key, Reason string
-	Partition             int
+	Database, Partition   int
 	Seq                   uint64
 	Time                  int64
 	Value                 any

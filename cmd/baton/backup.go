@@ -99,8 +99,8 @@ old cluster still has. That undoes a stray FLUSHALL or a bad deploy.`,
 		}
 		fmt.Fprintf(o.Out, "restored it as cluster %s on %s, with %s of each partition\n",
 			r.Cluster, english.Plural(len(r.Nodes), "node", ""), english.Plural(r.Copies, "copy", ""))
-		if earlier := len(m.Files) - r.Loaded; earlier > 0 {
-			fmt.Fprintf(o.Out, "an earlier run had loaded %d of the %d partitions, and those are left as they were\n", earlier, len(m.Files))
+		if earlier := m.Partitions() - r.Loaded; earlier > 0 {
+			fmt.Fprintf(o.Out, "an earlier run had loaded %d of the %d partitions, and those are left as they were\n", earlier, m.Partitions())
 		}
 		return nil
 	})
@@ -131,7 +131,7 @@ func describeBackup(m *backup.Manifest) string {
 		asOf = backup.FormatTime(m.AtMs)
 	}
 	return fmt.Sprintf("%s %s in %s (%s) of cluster %s, as of %s",
-		humanize.Comma(total.Keys), english.PluralWord(int(total.Keys), "key", ""), english.Plural(len(m.Files), "partition", ""),
+		humanize.Comma(total.Keys), english.PluralWord(int(total.Keys), "key", ""), english.Plural(m.Partitions(), "partition", ""),
 		humanize.IBytes(uint64(total.Bytes)), operator.Printable(m.Cluster), asOf)
 }
 

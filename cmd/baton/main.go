@@ -54,7 +54,8 @@ follow each partition's changes in order.`,
 	root.SetVersionTemplate(versionLine())
 	addGroup(root, "Running:", newUpCommand(), newServeCommand(), newGatewayCommand(), newInitCommand())
 	addGroup(root, "Watching:", newStatusCommand(), newFollowCommand(), newForgetCommand())
-	addGroup(root, "Operating:", newDrainCommand(), newUndrainCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newCopiesCommand(), newRecoverCommand(), newScrubCommand())
+	addGroup(root, "Operating:", newDrainCommand(), newUndrainCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newCopiesCommand(), newLimitCommand(),
+		newRecoverCommand(), newScrubCommand())
 	addGroup(root, "Backing up:", newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newBenchCommand(), newVersionCommand())
 	useDecimal(root)

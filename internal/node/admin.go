@@ -115,6 +115,7 @@ func (m *member) Census(q agent.Question) *agent.Census {
 	}
 	s, w := m.server.Stats(), &m.latency
 	c.Actives, c.RoleChanges, c.NowMs, c.Full = m.actives(), slices.Clone(m.roleChanges), m.ClockMs(now), m.Full()
+	c.Databases = m.view.Load().UsedDatabases()
 	c.Usage = admin.Usage{
 		MemoryBytes: m.env.DataBytes(), MemoryLimit: m.limits().MemoryLimit, HistoryBytes: m.keeper.Shelf.Bytes(), DiskFree: m.keeper.Free(),
 		Connections: int64(s.Connections), Reads: s.Reads.Total, Writes: s.Writes.Total,

@@ -50,10 +50,16 @@ func (n *Node) create(q *admin.Init) error {
 		s.History, s.Backup = partmap.ID(history), partmap.ID(backup)
 		s.RestoredMs, s.SkewMs = q.TimeMs, q.SkewMs
 	}
+	m := partmap.New(s, n.cfg.Profile, n.boot)
+	for _, d := range q.Databases {
+		if d.Number < 1 || d.Number >= partmap.Databases || q.History == "" {
+			return fmt.Errorf("only a restore brings databases, and they run from 1 to %d", partmap.Databases-1)
+		}
+		m.SetDatabases([]partmap.DatabaseRow{{Number: d.Number, Is: partmap.Database{Restored: true, MemoryLimit: d.MemoryLimit}}})
+	}
 	if n.entering.Swap(true) {
 		return errInCluster
 	}
-	m := partmap.New(s, n.cfg.Profile, n.boot)
 	return n.settle(&identity{Node: 1, Directory: m.Directory(1)}, m)
 }
 

@@ -96,6 +96,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 			s.Databases = append(s.Databases, admin.Database{Number: n, Keys: int64(info.Keys), MemoryBytes: info.Bytes, MemoryLimit: m.Database(n).MemoryLimit, Partition: row})
 		}
 	}
+	addUnknownDatabases(s, m, censuses)
 	slices.Sort(refusals)
 	s.Healthy, s.Problems = s.Complete && len(refusals) == 0, append(s.Problems, refusals...)
 	for _, name := range slices.Sorted(maps.Keys(consumers)) {
@@ -104,6 +105,18 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 	slices.SortStableFunc(s.RoleChanges, func(a, b admin.RoleChange) int { return b.Time.Compare(a.Time) })
 	s.RoleChanges = s.RoleChanges[:min(len(s.RoleChanges), 2*keptRoleChanges)]
 	return s
+}
+
+// addUnknownDatabases lists those that another node knows to be in use, so that an old map cannot make a backup miss one.
+func addUnknownDatabases(s *admin.Status, m *partmap.Map, censuses []*agent.Census) {
+	for _, c := range censuses {
+		for _, n := range c.Databases {
+			if !slices.ContainsFunc(s.Databases, func(d admin.Database) bool { return d.Number == n }) {
+				row := admin.Partition{ID: int(m.PartitionOfDatabase(n)), Replicas: []string{}, Pending: []string{}, Plan: []string{}, Problem: "this node's map does not have it yet"}
+				s.Databases, s.Complete, s.Settled = append(s.Databases, admin.Database{Number: n, Partition: row}), false, false
+			}
+		}
+	}
 }
 
 func clusterProblems(m *partmap.Map, leader partmap.NodeID) []string {

@@ -95,7 +95,7 @@ func (a *actives) persist(ctx context.Context, conns map[string]*client.Conn, p 
 }
 
 func (a *actives) try(ctx context.Context, conns map[string]*client.Conn, p int, do job) (err error) {
-	row := a.status.Load().Partitions[p]
+	row := a.status.Load().Partition(p)
 	addr := a.addrIfUp(row.Active)
 	if addr == "" {
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, row.Problem)

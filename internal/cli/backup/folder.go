@@ -46,8 +46,9 @@ type Manifest struct {
 	Cluster, History  string
 	Began             time.Time // the backup has every write that was acknowledged before then
 	Copies, MinCopies int
-	SkewMs            int64  // of the clock by which its deadlines are kept, from the time of day
-	Files             []File // by partition
+	SkewMs            int64      // of the clock by which its deadlines are kept, from the time of day
+	Files             []File     // by partition, of database 0
+	Databases         []Database `cbor:",omitempty"`
 	// Source is the backup that this one was brought forward from, if it was, and AtMs the moment that all its partitions are at.
 	Source partmap.ID `cbor:",omitempty"`
 	AtMs   int64      `cbor:",omitempty"`
@@ -63,7 +64,8 @@ type File struct {
 
 // Total sums the files' keys and bytes, and has their highest epoch.
 func (m *Manifest) Total() (total File) {
-	for _, f := range m.Files {
+	for _, p := range m.partitions() {
+		f := m.file(p)
 		total.Epoch, total.Keys, total.Bytes = max(total.Epoch, f.Epoch), total.Keys+f.Keys, total.Bytes+f.Bytes
 	}
 	return total
@@ -150,6 +152,9 @@ func eachBlock(blocks *blockfile.Reader, r io.Reader, visit func([]byte) error) 
 // read visits the blocks of a partition's snapshot, its history.Base first. They
 // can be trusted only once it has returned nil.
 func (m *Manifest) read(ctx context.Context, dir string, p int, visit func([]byte) error) error {
+	if m.file(p) == nil {
+		return fmt.Errorf("the backup has no database %d, which was first used after it", p-len(m.Files)+1)
+	}
 	file, err := os.Open(filePath(dir, p))
 	if err != nil {
 		return err
@@ -176,7 +181,7 @@ func (m *Manifest) read(ctx context.Context, dir string, p int, visit func([]byt
 		return refused
 	case err != nil:
 		return fmt.Errorf("%s: %w", file.Name(), err)
-	case !bytes.Equal(digest.Sum(nil), m.Files[p].SHA256[:]):
+	case !bytes.Equal(digest.Sum(nil), m.file(p).SHA256[:]):
 		return fmt.Errorf("%s: %w: it is not the file that the manifest lists", file.Name(), blockfile.ErrCorrupt)
 	}
 	return nil
@@ -197,10 +202,10 @@ func Verify(ctx context.Context, dir string, parallel int, progress *Progress) (
 	if err != nil {
 		return nil, err
 	}
-	progress.Partitions.Store(int64(len(m.Files)))
+	progress.Partitions.Store(int64(m.Partitions()))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallel)
-	for p := range m.Files {
+	for _, p := range m.partitions() {
 		group.Go(func() error {
 			defer progress.Done.Add(1)
 			return m.read(ctx, dir, p, func(block []byte) error {

@@ -109,7 +109,7 @@ func (r *Reach) Forward(ctx context.Context, atMs int64, into string, parallel i
 		snapshot, done := keys.Snapshot(), false
 		defer snapshot.Close()
 		var block []byte
-		return m.Files[p].write(filePath(into, p), m.fileLabel(p), progress, func(verb string) (any, error) {
+		return m.file(p).write(filePath(into, p), m.fileLabel(p), progress, func(verb string) (any, error) {
 			if verb == "START" {
 				return string(slices.Collect(base.Blocks())[0]), nil
 			}

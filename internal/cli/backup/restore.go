@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"example.com/baton/internal/cli/client"
@@ -15,6 +16,9 @@ import (
 // are the backup's or the default, whichever is more, as far as the nodes allow.
 func (m *Manifest) Init(init admin.Init) (admin.Init, error) {
 	init.Partitions, init.History, init.Epoch, init.Backup = len(m.Files), m.History, uint32(m.Total().Epoch), m.ID.String()
+	for _, d := range m.Databases {
+		init.Databases = append(init.Databases, admin.RestoredDatabase{Number: d.Number, MemoryLimit: d.MemoryLimit})
+	}
 	usual, err := client.CompleteInit(init)
 	if init.Copies == 0 {
 		usual.Copies = min(max(usual.Copies, m.Copies), init.Nodes)
@@ -46,9 +50,10 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 	if _, err := c.Create(ctx, init); err != nil {
 		return nil, err
 	}
-	progress.Partitions.Store(int64(len(m.Files)))
+	all := m.partitions()
+	progress.Partitions.Store(int64(len(all)))
 	a := &actives{client: c, parallel: parallel, progress: progress}
-	loaded := make([]atomic.Bool, len(m.Files))
+	loaded := make([]atomic.Bool, slices.Max(all)+1)
 	load := func(ctx context.Context, conn *client.Conn, p int) error {
 		return m.load(ctx, conn, dir, p, progress, &loaded[p])
 	}
@@ -66,12 +71,12 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 			return false
 		}
 		var waiting []int
-		for _, row := range status.Partitions {
-			if !row.Serving {
-				waiting = append(waiting, row.ID)
+		for _, p := range all {
+			if !status.Partition(p).Serving {
+				waiting = append(waiting, p)
 			}
 		}
-		progress.Done.Store(int64(len(m.Files) - len(waiting)))
+		progress.Done.Store(int64(len(all) - len(waiting)))
 		failure = a.each(ctx, status, waiting, load)
 		return failure != nil
 	})
@@ -79,16 +84,16 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 		return nil, err
 	}
 	r, changed := &Restored{Status: final}, 0
-	for _, row := range final.Partitions {
-		if loaded[row.ID].Load() {
+	for _, p := range all {
+		if loaded[p].Load() {
 			r.Loaded++
-		} else if row.Seq != uint64(m.Files[row.ID].Seq) {
+		} else if final.Partition(p).Seq != uint64(m.file(p).Seq) {
 			changed++
 		}
 	}
 	if r.Loaded == 0 && changed > 0 {
 		return nil, fmt.Errorf("nothing was loaded: cluster %s was restored from this backup before, and %d of its %d partitions have changed since; "+
-			"to get the backup's data again, restore onto new nodes", final.Cluster, changed, len(m.Files))
+			"to get the backup's data again, restore onto new nodes", final.Cluster, changed, len(all))
 	}
 	return r, nil
 }
@@ -96,7 +101,7 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 // setClock lets the new cluster's steady clock carry on from the backup's, whatever the wall clocks did in between.
 func (m *Manifest) setClock(ctx context.Context, dir string, init *admin.Init) error {
 	init.SkewMs = m.SkewMs
-	for p := range m.Files {
+	for _, p := range m.partitions() {
 		base, err := m.base(ctx, dir, p)
 		if err != nil {
 			return err

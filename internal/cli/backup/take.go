@@ -30,7 +30,7 @@ func Take(ctx context.Context, c *client.Client, dir string, parallel int, progr
 	}
 	m := newManifest(status, began)
 	return m, m.fill(ctx, c, status, dir, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) error {
-		return m.Files[p].write(filePath(dir, p), m.fileLabel(p), progress, func(verb string) (any, error) { return conn.Call(ctx, "BATON", "BACKUP", p, verb) })
+		return m.file(p).write(filePath(dir, p), m.fileLabel(p), progress, func(verb string) (any, error) { return conn.Call(ctx, "BATON", "BACKUP", p, verb) })
 	})
 }
 
@@ -47,17 +47,21 @@ func findCluster(ctx context.Context, c *client.Client) (*client.Client, *admin.
 }
 
 func newManifest(status *admin.Status, began time.Time) *Manifest {
-	return &Manifest{
+	m := &Manifest{
 		ID: partmap.ID(rand.Uint64() | 1), Cluster: status.Cluster, History: status.History, Began: began,
 		Copies: status.Copies, MinCopies: status.MinCopies, SkewMs: int64(math.Round(status.ClockSkew * 1000)),
 		Files: make([]File, len(status.Partitions)),
 	}
+	for _, d := range status.Databases {
+		m.Databases = append(m.Databases, Database{Number: d.Number, MemoryLimit: d.MemoryLimit})
+	}
+	return m
 }
 
 func everyPartition(ctx context.Context, c *client.Client, status *admin.Status, parallel int, progress *Progress, do job) error {
-	all := make([]int, len(status.Partitions))
-	for p := range all {
-		all[p] = p
+	var all []int
+	for _, row := range status.AllPartitions() {
+		all = append(all, row.ID)
 	}
 	progress.Partitions.Store(int64(len(all)))
 	return (&actives{client: c, parallel: parallel, progress: progress}).each(ctx, status, all, do)
@@ -76,7 +80,7 @@ func (m *Manifest) fill(ctx context.Context, c *client.Client, status *admin.Sta
 		err = m.write(dir)
 	}
 	if err != nil {
-		for p := range m.Files {
+		for _, p := range m.partitions() {
 			_ = os.Remove(filePath(dir, p))
 		}
 	}

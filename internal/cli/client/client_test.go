@@ -164,7 +164,7 @@ func TestCompleteInit(t *testing.T) {
 			t.Errorf("%d nodes: got %+v, %v", nodes, got, err)
 		}
 	}
-	for init, flag := range map[admin.Init]string{
+	for init, flag := range map[*admin.Init]string{
 		{Nodes: 0, Partitions: 8}:               "--nodes",
 		{Nodes: 4, Partitions: 1000}:            "--partitions",
 		{Nodes: 4, Partitions: 32768}:           "--partitions",
@@ -172,7 +172,7 @@ func TestCompleteInit(t *testing.T) {
 		{Nodes: 4, Partitions: 8, MinCopies: 1}: "--min-copies",
 		{Nodes: 4, Partitions: 8, MinCopies: 4}: "--min-copies",
 	} {
-		if _, err := CompleteInit(init); err == nil || !strings.Contains(err.Error(), flag) {
+		if _, err := CompleteInit(*init); err == nil || !strings.Contains(err.Error(), flag) {
 			t.Errorf("%+v: got %v, want a word on %s", init, err, flag)
 		}
 	}

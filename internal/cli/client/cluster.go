@@ -167,7 +167,7 @@ type Tally struct {
 
 // Count sums up a status.
 func Count(status *admin.Status) Tally {
-	t := Tally{Nodes: len(status.Nodes), Partitions: len(status.Partitions)}
+	t := Tally{Nodes: len(status.Nodes), Partitions: len(status.Partitions) + len(status.Databases)}
 	count := func(n *int, holds bool) {
 		if holds {
 			*n++
@@ -176,7 +176,7 @@ func Count(status *admin.Status) Tally {
 	for _, n := range status.Nodes {
 		count(&t.Up, n.Up)
 	}
-	for _, p := range status.Partitions {
+	for _, p := range status.AllPartitions() {
 		count(&t.Serving, p.Serving)
 		count(&t.Complete, p.Serving && 1+len(p.Replicas) >= status.Copies)
 		count(&t.Settled, p.Settled)
@@ -194,7 +194,7 @@ func Describe(status *admin.Status, err error) string {
 	if len(status.Problems) > 0 {
 		return line + "; " + status.Problems[0]
 	}
-	for _, p := range status.Partitions {
+	for _, p := range status.AllPartitions() {
 		if p.Problem != "" {
 			return fmt.Sprintf("%s; partition %d: %s", line, p.ID, p.Problem)
 		}

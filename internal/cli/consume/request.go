@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/baton/changes"
+	"example.com/baton/client"
 	"example.com/baton/internal/front/command"
 )
 
@@ -77,6 +78,10 @@ func (r *request) set(option, value string) (err error) {
 		r.config.StallLimit = time.Duration(within(1, maxStall.Milliseconds())) * time.Millisecond
 	case "COUNT":
 		r.count = int(within(0, maxCount))
+	case "DATABASE":
+		if database := int(within(0, client.Databases-1)); !slices.Contains(r.config.Databases, database) {
+			r.config.Databases = append(r.config.Databases, database)
+		}
 	case "PREFIX":
 		r.config.Prefixes = append(r.config.Prefixes, value)
 	case "ACCEPT":

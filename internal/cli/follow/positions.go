@@ -37,7 +37,7 @@ type positionFile struct {
 }
 
 func openPositionFile(path string, cfg *changes.Config) (*positionFile, error) {
-	f := &positionFile{path: path, partial: len(cfg.Partitions) > 0}
+	f := &positionFile{path: path, partial: len(cfg.Partitions)+len(cfg.Databases) > 0}
 	for _, prefix := range slices.Compact(slices.Sorted(slices.Values(cfg.Prefixes))) {
 		f.prefixes = append(f.prefixes, strconv.Quote(prefix))
 	}

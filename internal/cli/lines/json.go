@@ -17,6 +17,9 @@ import (
 func AppendJSON(b []byte, e *changes.Event, c *changes.Change) []byte {
 	b = append(append(b, `{"type":"`...), lineType(e)...)
 	b = strconv.AppendInt(append(b, `","partition":`...), int64(e.Partition), 10)
+	if e.Database != 0 {
+		b = strconv.AppendInt(append(b, `,"database":`...), int64(e.Database), 10)
+	}
 	b, _ = e.History.AppendText(append(b, `,"history":"`...))
 	b, _ = e.Branch.AppendText(append(b, `","branch":"`...))
 	b = strconv.AppendUint(append(b, `","seq":`...), lineSeq(e, c), 10)

@@ -11,7 +11,11 @@ import (
 //
 //	p512 #7 put "seat:{e1-a}:12" "s42:1" expires 2027-01-05T13:00:02.500Z
 //	p512 #7 end epoch-changed
+//	db2 p1025 #3 delete "page:home"
 func AppendText(b []byte, e *changes.Event, c *changes.Change) []byte {
+	if e.Database != 0 {
+		b = append(strconv.AppendInt(append(b, "db"...), int64(e.Database), 10), ' ')
+	}
 	b = strconv.AppendInt(append(b, 'p'), int64(e.Partition), 10)
 	b = strconv.AppendUint(append(b, " #"...), lineSeq(e, c), 10)
 	if e.Kind != changes.KindChanges {

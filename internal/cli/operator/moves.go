@@ -55,7 +55,8 @@ func (o *Operator) Replan(ctx context.Context, req admin.Request) error {
 }
 
 func shows(status *admin.Status, move admin.Move) bool {
-	return move.Partition < len(status.Partitions) && !slices.Equal(status.Partitions[move.Partition].Plan, move.From)
+	plan := status.Partition(move.Partition).Plan
+	return plan != nil && !slices.Equal(plan, move.From)
 }
 
 func progress(req admin.Request, status *admin.Status) (line string, done bool) {
@@ -66,13 +67,13 @@ func progress(req admin.Request, status *admin.Status) (line string, done bool) 
 		left := copiesOn(status, req.Node)
 		return fmt.Sprintf("%s left on %s", count(left, "copy"), req.Node), left == 0 && (status.Settled || t.Up < t.Nodes)
 	case admin.OpMove:
-		return fmt.Sprintf("moving partition %d", req.Partition), req.Partition < t.Partitions && status.Partitions[req.Partition].Settled
+		return fmt.Sprintf("moving partition %d", req.Partition), status.Partition(req.Partition).Settled
 	}
 	return fmt.Sprintf("%d of %d partitions in place", t.Settled, t.Partitions), status.Settled
 }
 
 func copiesOn(status *admin.Status, node string) (n int) {
-	for _, p := range status.Partitions {
+	for _, p := range status.AllPartitions() {
 		if p.Active == node || slices.Contains(p.Replicas, node) || slices.Contains(p.Pending, node) {
 			n++
 		}

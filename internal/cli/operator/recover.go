@@ -71,7 +71,7 @@ func (o *Operator) Recover(ctx context.Context, dryRun, yes bool) error {
 		return err
 	}
 	if err := o.wait(ctx, func(status *admin.Status) (string, bool) {
-		return "recovering", !slices.ContainsFunc(losses, func(l admin.Loss) bool { return !status.Partitions[l.Partition].Serving })
+		return "recovering", !slices.ContainsFunc(losses, func(l admin.Loss) bool { return !status.Partition(l.Partition).Serving })
 	}); err != nil {
 		return err
 	}

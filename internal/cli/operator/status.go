@@ -35,6 +35,7 @@ func (o *Operator) Status(ctx context.Context, asJSON bool) error {
 	nonNil(&status.Warnings)
 	nonNil(&status.Nodes)
 	nonNil(&status.Partitions)
+	nonNil(&status.Databases)
 	nonNil(&status.Consumers)
 	nonNil(&status.RoleChanges)
 	for i := range status.Partitions {
@@ -72,7 +73,7 @@ func printStatus(w io.Writer, s *admin.Status, now time.Time) {
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "warning: %s\n", Printable(warning))
 	}
-	for _, rows := range [][][]string{nodeRows(s), stalledRows(s), consumerRows(s), roleChangeRows(s, now)} {
+	for _, rows := range [][][]string{nodeRows(s), databaseRows(s), stalledRows(s), consumerRows(s), roleChangeRows(s, now)} {
 		if len(rows) > 1 {
 			fmt.Fprintln(w)
 			table(w, rows)
@@ -106,7 +107,7 @@ func nodeRows(s *admin.Status) [][]string {
 }
 
 func stalledRows(s *admin.Status) [][]string {
-	stalled := slices.DeleteFunc(slices.Clone(s.Partitions), func(p admin.Partition) bool { return p.Serving })
+	stalled := slices.DeleteFunc(s.AllPartitions(), func(p admin.Partition) bool { return p.Serving })
 	byReason := group(stalled, func(p admin.Partition) string { return p.Problem })
 	slices.SortStableFunc(byReason, func(a, b []admin.Partition) int { return len(b) - len(a) })
 	rows := [][]string{{"NOT SERVING", "PARTITIONS", "WHY"}}

@@ -68,6 +68,14 @@ type Init struct {
 	// So are TimeMs and SkewMs: the time of the backup's newest record, and the skew of the clock that gave it.
 	TimeMs int64 `json:"time_ms,omitempty"`
 	SkewMs int64 `json:"skew_ms,omitempty"`
+	// Databases lists the backup's databases above 0.
+	Databases []RestoredDatabase `json:"databases,omitempty"`
+}
+
+// RestoredDatabase is a database that a restore will load.
+type RestoredDatabase struct {
+	Number      int   `json:"database"`
+	MemoryLimit int64 `json:"memory_limit,omitempty"`
 }
 
 // Move is a change to one partition's plan. Nodes are listed active first.

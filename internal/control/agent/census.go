@@ -31,6 +31,7 @@ type Census struct {
 	Problem     string
 	Usage       admin.Usage
 	Actives     []partition.Info
+	Databases   []int // that are in use, by its map
 	RoleChanges []admin.RoleChange
 	NowMs       int64
 	Full        partition.Limit

@@ -57,6 +57,18 @@ func (d *draft) createDatabase(database int, p record.PartitionID) error {
 	return nil
 }
 
+// layOutRestored adds the databases of a backup to the first plan.
+func (d *draft) layOutRestored(nodes []placement.Node) {
+	var restored []int
+	for database, is := range d.m.Databases {
+		if is.Restored {
+			restored = append(restored, database)
+		}
+	}
+	d.LayOut = append(d.LayOut, make([][]partmap.NodeID, partmap.Databases-1)...)
+	planDatabases(d.m, nodes, restored, d.LayOut)
+}
+
 // planDatabases rewrites some databases' rows of a plan. The heavy ones are spread over the nodes by themselves, and so
 // are the others. Neither kind counts towards a node's share of database 0, which thus stays as even as without them.
 func planDatabases(m *partmap.Map, nodes []placement.Node, databases []int, plan [][]partmap.NodeID) {

@@ -77,6 +77,7 @@ func (d *draft) layOut() {
 		d.LayOut = placement.Plan(d.withLimits(nodes), d.m.Partitions, d.m.Copies, nil)
 		// With each active's partitions side by side, clients get a range of slots for each node, not for each partition.
 		slices.SortFunc(d.LayOut, slices.Compare)
+		d.layOutRestored(nodes)
 	}
 }
 

@@ -95,7 +95,7 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 	}
 	next.noteFormerActives(m, c)
 	next.applyDonors(c)
-	next.applyDatabases(c.Databases)
+	next.SetDatabases(c.Databases)
 	if len(c.LayOut) > 0 {
 		next.layOut(c.LayOut)
 	}

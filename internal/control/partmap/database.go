@@ -21,6 +21,8 @@ const Databases = 16
 
 // Database is what the map knows of one above 0, besides its partition's roles.
 type Database struct {
+	// Restored says that the backup which the cluster was made from has it, so it is laid out with database 0.
+	Restored bool `cbor:",omitempty"`
 	// Served is to a database what Formed is to the cluster: an empty copy of it has lost its data.
 	Served bool `cbor:",omitempty"`
 	// Heavy says that it has been busy or large, so the plan keeps it apart from others that have.
@@ -96,7 +98,8 @@ func (m *Map) HasServed(p record.PartitionID) bool {
 	return m.Formed
 }
 
-func (m *Map) applyDatabases(rows []DatabaseRow) {
+// SetDatabases changes a map that has not been published yet.
+func (m *Map) SetDatabases(rows []DatabaseRow) {
 	if len(rows) > 0 {
 		m.Databases = extend(m.Databases, Databases, Database{})
 	}

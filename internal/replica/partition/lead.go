@@ -36,6 +36,7 @@ type lead struct {
 	successor partmap.Member // set while handing over
 
 	full    Limit
+	limit   int64          // on the memory of its database, or 0
 	writes  []record.Index // the last write to each of the partition's slots
 	swept   record.Index   // the last write that may have touched any of them
 	watches map[string]*watch

@@ -164,7 +164,7 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 	if l.proposal != nil {
 		d.Proposals = append(d.Proposals, *l.proposal)
 	}
-	l.full = t.Full(c.env.Self.Node)
+	l.full, l.limit = t.Full(c.env.Self.Node), t.Map.Database(t.Map.DatabaseOf(c.id)).MemoryLimit
 	for _, f := range l.followers {
 		if f.required {
 			l.full = max(l.full, t.Full(f.Node))

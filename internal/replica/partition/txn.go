@@ -149,6 +149,9 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 			c.data.Release(c.log.saved)
 		}
 		t.copy, t.lead, t.slot, t.began, t.Full = c, c.lead, slot, r.Now, c.lead.full
+		if limit := c.lead.limit; limit != 0 && c.data.Exceeds(limit) {
+			t.Full = max(t.Full, MemoryLimit)
+		}
 		t.wide = slot == AnySlot || r.Wide
 		t.Tx = c.data.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
 		return v

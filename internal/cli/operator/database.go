@@ -1,0 +1,35 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/baton/internal/control/admin"
+)
+
+// LimitDatabase sets a database's memory limit, or removes it if that is 0.
+func (o *Operator) LimitDatabase(ctx context.Context, database int, bytes int64) error {
+	if err := o.request(ctx, admin.Request{Op: admin.OpDatabase, Database: database, MemoryLimit: &bytes}, nil); err != nil {
+		return err
+	}
+	if bytes == 0 {
+		o.printf("database %d has no memory limit of its own\n", database)
+	} else {
+		o.printf("database %d refuses writes that add data once it holds %s\n", database, humanize.IBytes(uint64(bytes)))
+	}
+	return nil
+}
+
+func databaseRows(s *admin.Status) [][]string {
+	rows := [][]string{{"DATABASE", "PARTITION", "ACTIVE", "KEYS", "MEMORY", "LIMIT"}}
+	for _, d := range s.Databases {
+		limit := ""
+		if d.MemoryLimit > 0 {
+			limit = fmt.Sprintf("%s (%d%% used)", humanize.IBytes(uint64(d.MemoryLimit)), 100*d.MemoryBytes/d.MemoryLimit)
+		}
+		rows = append(rows, []string{fmt.Sprint(d.Number), fmt.Sprint(d.Partition.ID), d.Partition.Active, humanize.Comma(d.Keys), humanize.IBytes(uint64(d.MemoryBytes)), limit})
+	}
+	return rows
+}
