@@ -55,8 +55,8 @@ func (r *Reader) fill(n int) bool {
 	return r.err == nil
 }
 
-// peek returns the next value's type marker, or 0 after an error.
-func (r *Reader) peek() byte {
+// Peek returns the next value's type marker, such as '*', or 0 after an error.
+func (r *Reader) Peek() byte {
 	if r.err != nil || r.pos == len(r.buf) && !r.fill(1) {
 		return 0
 	}
@@ -83,7 +83,7 @@ func (r *Reader) line() []byte {
 
 // number parses a line that holds the given marker and an integer.
 func (r *Reader) number(marker byte) int64 {
-	if got := r.peek(); got != marker {
+	if got := r.Peek(); got != marker {
 		r.Fail(malformed("got %q where %q was due", got, marker))
 		return 0
 	}
@@ -120,7 +120,7 @@ func (r *Reader) Natural() int64 {
 
 // length parses the header of an array or a bulk string. It returns -1 for a null of either sort.
 func (r *Reader) length(marker byte) int {
-	got := r.peek()
+	got := r.Peek()
 	if got != '$' && got != '*' {
 		got = marker
 	}
@@ -146,7 +146,7 @@ func (r *Reader) Tuple(n int) {
 
 // Bytes parses a string. Only a null gives nil.
 func (r *Reader) Bytes() []byte {
-	if r.peek() == '+' {
+	if r.Peek() == '+' {
 		return r.line()
 	}
 	n := r.length('$')
@@ -163,7 +163,7 @@ func (r *Reader) Bytes() []byte {
 
 // Refusal parses an error reply, if that is what comes next. It waits for the next reply to start.
 func (r *Reader) Refusal() error {
-	if r.peek() != '-' {
+	if r.Peek() != '-' {
 		return nil
 	}
 	return refusal(r.addr, string(r.line()))
@@ -173,7 +173,7 @@ func (r *Reader) Refusal() error {
 func (r *Reader) Value() any { return r.value(0) }
 
 func (r *Reader) value(depth int) any {
-	switch r.peek() {
+	switch r.Peek() {
 	case ':':
 		return r.number(':')
 	case '*':

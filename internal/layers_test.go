@@ -12,7 +12,7 @@ import (
 var layers = []string{
 	"platform/poison",
 	"control/admin control/timing front/resp front/script/codegen platform/host platform/prefetch platform/rank platform/stats storage/record storage/store/arena",
-	"control/detect control/partmap front/auth front/once front/script platform/allowance platform/diskguard platform/loop platform/scheduler storage/blockfile storage/store",
+	"control/detect control/partmap front/auth front/once front/rdb front/script platform/allowance platform/diskguard platform/loop platform/scheduler storage/blockfile storage/store",
 	"storage/frame",
 	"control/placement front/command platform/peer storage/history storage/journal storage/scrub",
 	"control/consensus control/finder replica/partition",

@@ -136,8 +136,5 @@ func overwriteSize(v store.Value, offset, bytes, longBytes int) int {
 	return max(len(v.Bytes()), offset+bytes) / bytesPerMember
 }
 
-// byPayload is for RESTORE, whose members may be as short as two bytes.
-func byPayload(c *Call) int { return len(c.Args[3]) / 8 }
-
 // bySource is for SCRIPT LOAD, which compiles.
 func bySource(c *Call) int { return len(c.Args[2]) * stepsPerSourceByte / stepsPerMember }

@@ -175,7 +175,7 @@ func (in *input) stringUpTo(limit uint64) []byte {
 	}
 	var stored, size uint64
 	if first == stringLZF {
-		if stored, size = in.length(), in.length(); stored >= size || size/maxExpansion > stored {
+		if stored, size = in.length(), in.length(); stored >= size || size/MaxExpansion > stored {
 			in.damaged("%d bytes are no compressed form of %d", stored, size)
 		}
 	} else {
@@ -208,8 +208,8 @@ func (in *input) text(n int64) []byte {
 	return in.digits[start:len(in.digits):len(in.digits)]
 }
 
-// maxExpansion is the most that LZF gains: three bytes can repeat 264.
-const maxExpansion = 88
+// MaxExpansion is the most that LZF gains: three bytes can repeat 264.
+const MaxExpansion = 88
 
 // expand undoes LZF, or returns nil. A byte below 32 is followed by that many literal bytes, plus one.
 // Any other has a length in its top three bits, continued in the next byte if they are all set,

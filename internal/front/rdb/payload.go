@@ -72,10 +72,13 @@ func Build(b []byte, t record.Type, items int, timed bool) Builder {
 	return p
 }
 
-// MostBytes bounds the payload of so many items, whose names, values and scores take so many bytes.
-func MostBytes(items, bytes int) int {
-	const twoLengthsAndADeadline = 5 + 5 + timeBytes
-	return 1 + 5 + bytes + items*twoLengthsAndADeadline + trailerBytes
+// MostBytes bounds the payload of so many items, which take so many bytes in a record.
+func MostBytes(items, bytes int, timed bool) int {
+	if timed {
+		bytes += items * timeBytes
+	}
+	// A length can take a byte more than in a record for every 64 that it counts.
+	return 1 + 5 + bytes + bytes/64 + trailerBytes
 }
 
 // Add appends an item.

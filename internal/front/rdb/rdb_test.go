@@ -281,7 +281,7 @@ func FuzzPayload(f *testing.F) {
 		if err != nil || first.read(v) != nil {
 			return
 		}
-		if expanded > maxExpansion*len(payload) || len(first.items) > expanded+len(payload) {
+		if expanded > MaxExpansion*len(payload) || len(first.items) > expanded+len(payload) {
 			t.Fatalf("%d bytes expand to %d, and hold %d items", len(payload), expanded, len(first.items))
 		}
 		if v, err = Open(first.payload()); err != nil || second.read(v) != nil || first.String() != second.String() {
