@@ -42,8 +42,8 @@ func dump(c *Call) {
 		it := rdb.Item{Name: member.Name, Value: member.Value}
 		if t == record.SortedSet {
 			it.Score = member.Score()
-		} else if timed {
-			it.Deadline = deadlines.Of(it.Name)
+		} else if timed && deadlines.Of(it.Name) != 0 {
+			it.Deadline = shift(deadlines.Of(it.Name), -c.skewMs())
 		}
 		payload.Add(it)
 	}
@@ -59,7 +59,7 @@ type dumped struct {
 }
 
 // readPayload returns the error to answer, if any.
-func readPayload(payload []byte, now int64) (d dumped, errText string) {
+func (c *Call) readPayload(payload []byte) (d dumped, errText string) {
 	if d, ok := readOwnPayload(payload); ok {
 		return d, ""
 	}
@@ -72,8 +72,11 @@ func readPayload(payload []byte, now int64) (d dumped, errText string) {
 		d.value = make([]byte, 0, len(payload))
 	}
 	err = v.Each(func(it rdb.Item) bool {
+		if it.Deadline != 0 {
+			it.Deadline = shift(it.Deadline, c.skewMs())
+		}
 		switch {
-		case it.Deadline != 0 && it.Deadline <= now:
+		case it.Deadline != 0 && it.Deadline <= c.Tx.Now():
 			lapsed = true
 		case d.typ == record.String:
 			d.value = it.Name
@@ -149,7 +152,7 @@ func restore(c *Call) {
 	if !ok || deadline < 0 && !c.fail("ERR Invalid TTL value, must be >= 0") {
 		return
 	}
-	d, errText := readPayload(c.Args[3], c.Tx.Now())
+	d, errText := c.readPayload(c.Args[3])
 	if errText != "" {
 		c.fail(errText)
 		return

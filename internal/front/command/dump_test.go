@@ -61,7 +61,7 @@ func TestRestoreRefusesWhatItCannotHold(t *testing.T) {
 		"member of over 16 MiB":          compressedList(1, 1<<20),
 		"would be larger than 32 MiB":    compressedList(5000, 1000),
 		"ERR Bad data format":            seal([]byte("\x02\x81\xff\xff\xff\xff\xff\xff\xff\xff")),
-		"DUMP payload version or checks": seal([]byte("\x00\x01a"))[1:],
+		"DUMP payload version or checks": "\x01" + seal([]byte("\x00\x01a"))[1:],
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

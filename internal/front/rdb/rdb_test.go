@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -20,7 +21,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/baton/internal/storage/record"
-	"example.com/baton/internal/testing/valkey"
 )
 
 var (
@@ -109,12 +109,11 @@ func (s *sample) read(v Value) error {
 // saveSamples leaves out whatever the server is too old for. The server gets the values as this package's payloads.
 func saveSamples(t *testing.T) {
 	ctx, dir := t.Context(), t.TempDir()
-	s, err := valkey.Start(ctx, valkey.Options{Program: *server, Dir: dir, Flags: []string{"--maxmemory-policy", "allkeys-lfu"}})
-	if err != nil {
+	socket := filepath.Join(dir, "socket")
+	if err := exec.CommandContext(ctx, *server, "--port", "0", "--unixsocket", socket, "--dir", dir, "--maxmemory-policy", "allkeys-lfu").Start(); err != nil {
 		t.Fatal(err)
 	}
-	defer s.Close()
-	c := redis.NewClient(&redis.Options{Addr: s.Addr}).Conn()
+	c := redis.NewClient(&redis.Options{Network: "unix", Addr: socket}).Conn() // which dials again until the server is up
 	for name, s := range samples() {
 		timed := s.items
 		s.items = slices.Clone(timed)
