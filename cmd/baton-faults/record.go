@@ -32,6 +32,7 @@ func (l *load) declare(flags *pflag.FlagSet) {
 	flags.IntVar(&l.Clients, "clients", l.Clients, "clients, each with one batch in flight")
 	flags.DurationVar(&l.Pause, "pause", l.Pause, "a client's mean wait between batches")
 	flags.IntVar(&l.Groups, "groups", l.Groups, "hash tags in use at once, each in its own partition while those last")
+	flags.IntVar(&l.Databases, "databases", 2, "databases above 0 to use too, with transactions and scripts across slots")
 	flags.DurationVar(&l.GroupLife, "group-life", l.GroupLife, "how soon fresh keys replace a group's; shorten it as the load grows")
 	flags.StringSliceVar(&l.families, "commands", convert[string](l.Families), "families of commands to send")
 }

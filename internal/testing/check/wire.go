@@ -3,14 +3,31 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
 // Slots is the number of Redis hash slots.
 const Slots = 16384
 
-// Tag returns the part of a key that is hashed. Keys with one tag form a group.
+// Databases is how many there are.
+const Databases = 16
+
+// DatabaseOf returns a group's database. The tag of one above 0 starts with "@", the number and a dot.
+func DatabaseOf(tag string) int {
+	if !strings.HasPrefix(tag, "@") {
+		return 0
+	}
+	digits, _, _ := strings.Cut(tag[1:], ".")
+	database, _ := strconv.Atoi(digits)
+	return database
+}
+
+// Tag returns the part of a key that names its group. In database 0, that is the part that is hashed.
 func Tag(key string) string {
+	if _, tag, _ := strings.Cut(key, ":"); DatabaseOf(tag) != 0 {
+		return tag
+	}
 	if _, rest, ok := strings.Cut(key, "{"); ok {
 		if tag, _, ok := strings.Cut(rest, "}"); ok && tag != "" {
 			return tag
@@ -19,8 +36,11 @@ func Tag(key string) string {
 	return key
 }
 
-// PartitionOf returns the partition, of n, that holds a group.
+// PartitionOf returns the partition that holds a group, if database 0 has n.
 func PartitionOf(tag string, n int) int {
+	if database := DatabaseOf(tag); database != 0 {
+		return n + database - 1
+	}
 	var crc uint16 // CRC-16/XMODEM, written out so that a slip in the server's is seen
 	for i := range len(tag) {
 		crc ^= uint16(tag[i]) << 8

@@ -29,7 +29,8 @@ func (r *run) strike(ctx context.Context, f fault) error {
 		return r.cut(ctx, f, random)
 	case Move:
 		for range 4 {
-			partition := random.IntN(r.Cluster.Partitions)
+			partitions := r.Workload.Partitions(r.Cluster.Partitions)
+			partition := partitions[random.IntN(len(partitions))]
 			r.operate(ctx, admin.Request{Op: admin.OpMove, Partition: partition, Node: r.cluster.Node(random.IntN(len(f.nodes))).Name})
 			sleep(ctx, f.lasts/4)
 		}

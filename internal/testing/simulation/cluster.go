@@ -27,6 +27,7 @@ type shape struct {
 	node             node.Config
 	zones            int
 	gateways         int
+	databases        int // in use, above 0
 	gateway          gateway.Config
 	storm            time.Duration // how long faults go on
 	gap, longest     time.Duration // the mean time between faults, and the most that one lasts
@@ -120,6 +121,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 func (c *cluster) startLoad() {
 	if c.load == nil {
 		config := workload.Small(c.addrs[:c.shape.Nodes])
+		config.Databases = c.shape.databases
 		config.Pause = pick(c.run, config.Pause, config.Pause, config.Pause/3)
 		for _, g := range c.relays {
 			config.Gateways, config.GatewayTimeout = append(config.Gateways, g.addr), c.shape.gateway.Timeout

@@ -14,7 +14,7 @@ import (
 // compareCopies requires the members of each partition to reach one place in the log, with the same contents there.
 func (c *cluster) compareCopies() error {
 	const patience, step = 5 * time.Second, 50 * time.Millisecond
-	for p := range c.shape.Partitions {
+	for p := range c.latest.Used() {
 		for until := c.world.Now() + patience; ; {
 			level, err := c.compareMembers(p)
 			if level || err != nil {

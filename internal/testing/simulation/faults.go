@@ -7,6 +7,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/testing/simhost"
+	"example.com/baton/internal/testing/workload"
 )
 
 var faults = []fault{
@@ -264,7 +265,8 @@ func (c *cluster) operate(q admin.Request) {
 }
 
 func move(c *cluster, s *server) {
-	c.operate(admin.Request{Op: pick(c.run, admin.OpMove, admin.OpMove, admin.OpMove, admin.OpRebalance), Node: s.Name(), Partition: c.rand.IntN(c.shape.Partitions)})
+	op, partitions := pick(c.run, admin.OpMove, admin.OpMove, admin.OpMove, admin.OpRebalance), workload.Config{Databases: c.shape.databases}.Partitions(c.shape.Partitions)
+	c.operate(admin.Request{Op: op, Node: s.Name(), Partition: pick(c.run, partitions...)})
 }
 
 func join(c *cluster, _ *server) {

@@ -104,6 +104,9 @@ func (l *ledger) checkEntries(before, m *partmap.Map) {
 		if e.Epoch == old.Epoch && bytes.Equal(peer.Encode(e), peer.Encode(old)) {
 			continue
 		}
+		if old.Epoch == 0 && p >= m.Partitions {
+			l.counts["databases used"]++
+		}
 		l.counts["epochs: "+e.Cause.String()]++
 		if why := breach(m.MinCopies, old, e); why != "" {
 			l.violate("map: %s: partition %d went from %s to %s in map %d", why, p, describeEntry(before, old), describeEntry(m, e), m.Index)

@@ -41,6 +41,7 @@ func TestSample(t *testing.T) {
 			"epochs: failover", "epochs: recovery", "epochs: handover", "epochs: grow", "epochs: shrink", "checkpoints", "snapshots", "trims", "refills",
 			"streams ended", "streams rolled back", "streams from a snapshot", "calls in doubt", "bad disks made good", "damage found", "copies compared", "sieges",
 		}},
+		{Databases, 16, []string{"databases used", "epochs: failover", "epochs: handover", "epochs: recovery", "refills", "sweeps through a gateway"}},
 		{Gateway, 24, []string{
 			"fault: gateway killed", "fault: gateway paused", "fault: gateway cut off", "refills", "epochs: handover", "epochs: recovery",
 			"calls through a gateway in a calm", "sweeps through a gateway",

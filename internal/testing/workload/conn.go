@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -30,6 +29,8 @@ type conn struct {
 	loaded    bool          // its scripts
 	condenses bool          // it leaves other people's keys out of the record
 	pending   []check.Event // sent and not yet answered
+	selects   []bool        // for each of those, that a SELECT went ahead of it
+	database  int
 }
 
 func (w *Workload) dial(who, addr string, timeout time.Duration) *conn {
@@ -95,6 +96,10 @@ func (c *conn) send(requests ...request) {
 	var commands [][]string
 	for _, r := range requests {
 		call := check.Event{Who: c.who, Conn: c.id, Node: c.addr, Commands: r.commands, Mark: r.mark}
+		choice := c.choose(r)
+		if c.selects = append(c.selects, choice != nil); choice != nil && c.err == nil {
+			commands = append(commands, choice)
+		}
 		if c.err == nil {
 			call.Kind, call.Sent = check.KindCall, c.w.record.Now()
 			commands = append(commands, r.commands...)
@@ -108,10 +113,13 @@ func (c *conn) send(requests ...request) {
 
 // receive returns a call for each request sent. Idle says that the caller has let the replies wait.
 func (c *conn) receive(idle bool) []check.Event {
-	calls := c.pending
-	c.pending = nil
+	calls, selects := c.pending, c.selects
+	c.pending, c.selects = nil, nil
 	for i := range calls {
 		call := &calls[i]
+		if selects[i] && c.read() != "OK" && c.err == nil {
+			c.w.record.Stuck(c.addr + " refused a SELECT")
+		}
 		for range call.Commands {
 			call.Reply = c.read()
 		}
@@ -121,7 +129,7 @@ func (c *conn) receive(idle bool) []check.Event {
 		if call.Kind == check.KindCall {
 			call.Got, call.Idle = c.w.record.Now(), idle
 			if c.condenses && call.Commands[0][0] == "CHANGES.READ" {
-				check.Condense(call.Reply, func(key string) bool { return strings.HasPrefix(check.Tag(key), c.w.config.Run+".") })
+				check.Condense(call.Reply, c.w.owns)
 			}
 			c.w.record.Add(*call)
 		}

@@ -96,12 +96,16 @@ func (c *client) mixedRequest(g *group) request {
 }
 
 // acrossSlots names a key or two in each of a few groups. An MSET has one mark for each group.
+// Above database 0 it names just one group, whose keys are in different slots, and which the checker judges as a whole.
 func (c *client) acrossSlots() request {
 	w := c.w
 	args := []string{pick(w, []string{"MGET", "MGET", "MSET", "MSET", "DEL", "EXISTS"})}
 	first := w.random(w.config.Groups)
 	for lane := range min(2+w.random(2), w.config.Groups) {
 		g := w.group((first + lane) % w.config.Groups)
+		if lane > 0 && w.databaseOf(g.partition)+w.databaseOf(w.lanes[first]) != 0 {
+			break
+		}
 		mark := c.marked(theMark).mark
 		for _, prefix := range []string{register, text}[w.random(2):] {
 			if args = append(args, g.key(prefix)); args[0] == "MSET" {
@@ -116,9 +120,16 @@ func (c *client) acrossSlots() request {
 func (c *client) runScans() {
 	defer c.hangUp()
 	w := c.w
-	pattern := counter + "{" + w.config.Run + ".*"
+	patterns := []string{counter + "{" + w.tagStem(0) + "*"}
+	for _, database := range w.config.databases() {
+		patterns = append(patterns, counter+w.tagStem(database)+"*")
+	}
+	pattern, sweeps := "", 0
 	for cursor := "0"; !w.stopping.Load(); w.sleep(w.config.Pause / 2) {
 		conn := c.conn(pick(w, w.config.Gateways))
+		if cursor == "0" {
+			pattern, sweeps = patterns[sweeps%len(patterns)], sweeps+1
+		}
 		if cursor == "0" && w.random(4) == 0 {
 			conn.call("KEYS", pattern)
 			continue

@@ -49,7 +49,12 @@ type group struct {
 	recent     []string // the last few marks made for it; guarded by Workload.mu
 }
 
-func (g *group) key(prefix string) string { return prefix + "{" + g.tag + "}" }
+func (g *group) key(prefix string) string {
+	if check.DatabaseOf(g.tag) != 0 {
+		return prefix + g.tag
+	}
+	return prefix + "{" + g.tag + "}"
+}
 
 // group returns a lane's group. It depends only on the record's clock, so
 // processes on different machines meet on the same keys.
@@ -61,7 +66,7 @@ func (w *Workload) group(lane int) *group {
 		return g
 	}
 	g := &group{partition: w.lanes[lane], generation: generation, recent: []string{"none"}}
-	stem := fmt.Sprintf("%s.%d.%d.", w.config.Run, lane, generation)
+	stem := fmt.Sprintf("%s%d.%d.", w.tagStem(w.databaseOf(g.partition)), lane, generation)
 	for salt := 0; g.tag == "" || check.PartitionOf(g.tag, w.partitions) != g.partition; salt++ {
 		g.tag = stem + strconv.Itoa(salt)
 	}

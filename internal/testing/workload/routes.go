@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/baton/internal/testing/check"
@@ -41,8 +42,20 @@ func (r routes) refresh(suspect string) {
 	}
 	c := r.w.dial("routes", pick(r.w, addrs), r.w.config.Haste)
 	defer c.close()
+	r.learn(c, 0)
+	for _, database := range r.w.config.databases() {
+		if c.unrecorded("SELECT", strconv.Itoa(database)) == "OK" {
+			r.learn(c, database)
+		}
+	}
+}
+
+// learn replaces a database's routes by what a connection that has chosen it is told.
+func (r routes) learn(c *conn, database int) {
 	ranges, _ := c.unrecorded("CLUSTER", "SLOTS").([]any)
-	clear(r.actives)
+	if database == 0 {
+		clear(r.actives)
+	}
 	for _, item := range ranges {
 		fields, _ := item.([]any)
 		if len(fields) < 3 {
@@ -52,7 +65,7 @@ func (r routes) refresh(suspect string) {
 		last, _ := fields[1].(int64)
 		node, _ := fields[2].([]any)
 		for _, p := range r.w.followed {
-			if slot := int64(p * check.Slots / r.w.partitions); len(node) >= 2 && first <= slot && slot <= last {
+			if slot := int64(p * check.Slots / r.w.partitions); len(node) >= 2 && r.w.databaseOf(p) == database && (database != 0 || first <= slot && slot <= last) {
 				r.actives[p] = fmt.Sprintf("%v:%v", node[0], node[1])
 			}
 		}

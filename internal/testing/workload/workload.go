@@ -60,6 +60,8 @@ type Config struct {
 	// Groups is how many hash tags are in use at once. Each keeps to one
 	// partition, and only those partitions are followed.
 	Groups int
+	// Databases is how many of those above 0 are used too. Each adds groups, whose keys are in different slots.
+	Databases int
 	// GroupLife is how soon fresh keys replace a group's. It keeps the
 	// checker's histories short: aim for a few hundred calls in each.
 	GroupLife time.Duration
@@ -108,8 +110,10 @@ func (c Config) Validate() error {
 		return errors.New("a workload needs at least one client, group, call in a batch and family of commands")
 	case min(c.Pause, c.GroupLife, c.TTL, c.Block, c.Whim, c.Haste, c.Backoff, c.Drain) <= 0:
 		return errors.New("a workload's pause, group life and other times must be positive")
-	case strings.ContainsAny(c.Run, "{}"):
-		return errors.New("a run's name cannot contain braces")
+	case c.Databases < 0 || c.Databases >= check.Databases:
+		return fmt.Errorf("a workload uses 0 to %d databases above 0", check.Databases-1)
+	case strings.ContainsAny(c.Run, "{}@"):
+		return errors.New("a run's name cannot contain braces or @")
 	}
 	return nil
 }
@@ -140,6 +144,7 @@ type Workload struct {
 
 // Start starts the clients and consumers, and returns at once. The cluster need not be up yet.
 func Start(h Host, record *check.Recorder, config Config) *Workload {
+	config.Groups += config.Databases * lanesPerDatabase
 	w := &Workload{host: h, record: record, config: config, clients: newThreads(h), consumers: newThreads(h)}
 	for _, addr := range config.Gateways {
 		record.Add(check.Event{Kind: check.KindGateway, Sent: record.Now(), Node: addr, Timeout: config.GatewayTimeout})
@@ -212,7 +217,7 @@ func (w *Workload) readBack() bool {
 			return false
 		}
 	}
-	targets := make([]int64, w.partitions)
+	targets := make([]int64, w.partitions+check.Databases)
 	for _, p := range w.followed {
 		calls := c.insist(p, func() []request { return []request{plain("CHANGES.LOG", fmt.Sprint(p))} })
 		if calls == nil {
@@ -263,9 +268,12 @@ func (w *Workload) learnLayout() bool {
 			continue
 		}
 		w.history, w.partitions = info.History, int(info.Partitions)
-		for lane := range w.config.Groups {
+		for lane := range w.config.Groups - w.config.Databases*lanesPerDatabase {
 			// An odd stride reaches every partition, and avoids falling in step with the placement.
 			w.lanes = append(w.lanes, (check.PartitionOf(w.config.Run, w.partitions)+lane*61)%w.partitions)
+		}
+		for _, database := range w.config.databases() {
+			w.lanes = append(w.lanes, slices.Repeat([]int{w.partitions + database - 1}, lanesPerDatabase)...)
 		}
 		w.followed = slices.Compact(slices.Sorted(slices.Values(w.lanes)))
 		w.current = make([]*group, len(w.lanes))

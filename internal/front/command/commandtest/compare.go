@@ -46,6 +46,7 @@ var rewording = strings.NewReplacer(
 	"Command arguments must", "Lua redis lib command arguments must",
 	"This Valkey command", "This Redis command",
 	"Unknown command called", "Unknown Redis command called",
+	"a key cannot be copied to another database", "DB index is out of range", // Valkey is started with only one
 )
 
 // scriptName is what Valkey leaves out of a script's error.
