@@ -15,6 +15,7 @@ package agent
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"example.com/baton/internal/control/consensus"
@@ -160,7 +161,7 @@ func (a *Agent) Problem() string {
 // StartStopping tells the cluster that this node is about to exit.
 func (a *Agent) StartStopping() {
 	a.Loop.Do(func() {
-		a.holdings.stopping = true
+		a.holdings.stopping, a.holdings.allDue = true, true
 		a.Post()
 	})
 }
@@ -180,6 +181,7 @@ func (a *Agent) run() {
 	a.ranAt = now
 	if a.Node.Stuck() {
 		a.chooseGuide(now)
+		a.holdings.allDue = true
 		a.tick(now)                     // so that the streams end once the replicas leave
 		a.runBy(now.Add(a.Timing.Beat)) // it sends no heartbeats, so that it is failed over
 		return
@@ -196,6 +198,7 @@ func (a *Agent) run() {
 	if due {
 		a.beat(now)
 		a.chooseGuide(now)
+		a.holdings.beat(a.undisturbed(), now)
 	}
 	if a.attention.Swap(false) || due || now >= a.holdings.tickAt {
 		a.tick(now)
@@ -210,7 +213,16 @@ func (a *Agent) runBy(due host.Instant) {
 }
 
 func (a *Agent) newTick(now host.Instant) partition.Tick {
-	return partition.Tick{Now: now, NowMs: a.Clock.NowMs(now), Map: a.view(), Random: a.host.Random(), Full: a.full, Doubted: a.doubted, Slack: a.Slack()}
+	return partition.Tick{
+		Now: now, NowMs: a.Clock.NowMs(now), Map: a.view(), Random: a.host.Random(), Full: a.full, Doubted: a.doubted, Slack: a.Slack(),
+		Ahead: a.Timing.RestRound + a.Timing.RestBeat,
+	}
+}
+
+// undisturbed reports that the node is at rest, and that nothing has come up which its copies would act on.
+func (a *Agent) undisturbed() bool {
+	troubled := func(p *contact) bool { return a.doubted(p.id) || p.last.Full != partition.NoLimit }
+	return !a.busy && a.Node.Full() == partition.NoLimit && !slices.ContainsFunc(a.order, troubled)
 }
 
 // tick lets each copy that this node holds act on time.

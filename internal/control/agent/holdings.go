@@ -10,7 +10,10 @@ import (
 	"example.com/baton/internal/replica/partition"
 )
 
-// holdings is the copies that this node holds. In each round it calls Tick on all of them.
+// holdings is the copies that this node holds, which it ticks in rounds.
+//
+// A whole round takes a millisecond or more. So only the regular ones are whole, and those that follow news for all.
+// The others, of which a cluster that heals asks for hundreds a second, take just the copies that are restless.
 type holdings struct {
 	timing *timing.Config
 	table  *partition.Table
@@ -21,9 +24,13 @@ type holdings struct {
 	tickAt   host.Instant     // when the next is due, if no heartbeat comes first
 	ticked   *partmap.Map     // the map at the last round
 	tickedAt host.Instant
+	wholeAt  host.Instant // the last whole round
+	allDue   bool         // the next is to be whole
 	round    handOverRound
 	sizes    sizes
 	stopping bool // the node is about to exit
+
+	undisturbed bool // at the last heartbeat
 }
 
 func (h *holdings) hold(c *partition.Copy) {
@@ -37,15 +44,28 @@ func (h *holdings) hold(c *partition.Copy) {
 // off for long, so that the watchdog notices a lock that is never freed.
 func (h *holdings) putOff(m *partmap.Map, now host.Instant) bool {
 	const retry = 5 * time.Millisecond
-	if h.ticked != m || now.Sub(h.tickedAt) > h.timing.Stuck/2 || !slices.ContainsFunc(h.held, (*partition.Copy).Pinned) {
+	pinned := func(c *partition.Copy) bool { return h.isDue(c) && c.Pinned() }
+	if h.ticked != m || now.Sub(h.tickedAt) > h.timing.Stuck/2 || !slices.ContainsFunc(h.held, pinned) {
 		return false
 	}
 	h.tickAt = now.Add(retry)
 	return true
 }
 
+// beat asks for the regular round. On a node with nothing going on, that is seldom a whole one: reaching into every
+// copy with a cold cache would be most of what an idle node costs.
+func (h *holdings) beat(undisturbed bool, now host.Instant) {
+	h.allDue = h.allDue || !undisturbed || !h.undisturbed || now.Sub(h.wholeAt) >= h.timing.RestRound
+	h.undisturbed = undisturbed
+}
+
+func (h *holdings) isDue(c *partition.Copy) bool { return h.allDue || c.Restless() }
+
 // tick runs a round, and reports whether it did. Without a controller no handover starts, since it could not end.
 func (h *holdings) tick(t partition.Tick, haveController bool) bool {
+	if rested := h.round.restUntil; h.wholeAt < rested && rested <= t.Now { // any copy may be the next to hand over
+		h.allDue = true
+	}
 	if h.putOff(t.Map, t.Now) {
 		return false
 	}
@@ -58,9 +78,15 @@ func (h *holdings) tick(t partition.Tick, haveController bool) bool {
 		return false
 	}
 	h.held = slices.DeleteFunc(h.held, func(c *partition.Copy) bool {
-		h.isHeld[c.ID()] = c.Tick(&t, &h.duties)
-		return !h.isHeld[c.ID()]
+		if !h.isDue(c) || c.Tick(&t, &h.duties) {
+			return false
+		}
+		h.isHeld[c.ID()] = false
+		return true
 	})
+	if h.allDue {
+		h.allDue, h.wholeAt = false, t.Now
+	}
 	h.tickAt = min(h.duties.Again, h.paceHandOvers(t.Now))
 	return true
 }

@@ -17,6 +17,7 @@ type Config struct {
 	Beat      time.Duration // between heartbeats, while a node or one of its peers is busy
 	RestBeat  time.Duration // and at rest
 	RestAfter time.Duration // with nothing to do, before a node is at rest
+	RestRound time.Duration // between whole rounds of ticks at rest
 	Doze      time.Duration // in which a resting node gathers its peers' heartbeats
 
 	// Lease is the shortest lease that an active asks for. It is long enough that a busy machine's ordinary jitter does
@@ -75,7 +76,7 @@ func New(failureTimeout, rebuildAfter time.Duration) *Config {
 	const ms, s = time.Millisecond, time.Second
 	silence := failureTimeout + 250*ms
 	return &Config{
-		Beat: 37500 * time.Microsecond, RestBeat: 65625 * time.Microsecond, RestAfter: s, Doze: 4 * ms, Lease: 16 * ms,
+		Beat: 37500 * time.Microsecond, RestBeat: 65625 * time.Microsecond, RestAfter: s, RestRound: 500 * ms, Doze: 4 * ms, Lease: 16 * ms,
 		Timeout: failureTimeout, MostSlack: 900 * ms, Silence: silence, Jitter: 10 * ms, StallHalfLife: 3 * s, CongestedTrip: 30 * ms, FirstContact: s,
 		SlowDelay: max(50*ms, failureTimeout), StrikeGap: 150 * ms, StrikeMemory: 1200 * ms, HungSync: s,
 		Redial: max(1500*ms, silence), IdleConnection: max(5*s, silence), Resend: s, Call: 3 * s,

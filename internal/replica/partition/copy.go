@@ -147,6 +147,7 @@ type Copy struct {
 	// reached the saved point.
 	tickApplied   record.Index
 	tickAppliedAt host.Instant
+	restless      atomic.Bool // see Restless; set under the lock
 }
 
 // New returns an empty copy. It cannot know what its node promised before it restarted, so it behaves as if it had

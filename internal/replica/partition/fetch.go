@@ -200,7 +200,7 @@ func (f *Fetch) Finish(pieces []history.Piece, answer Supply, m *partmap.Map) (n
 		return nil
 	}
 	if next = c.askNext(m); next == nil {
-		c.wake(c.env.Attention)
+		c.askForTick()
 	}
 	return next
 }

@@ -147,7 +147,7 @@ func (f *Follower) synced(index record.Index) {
 	}
 	goal := max(f.level, f.lead.branch.Index)
 	if !f.inSet && f.lead.proposal == nil && f.acked < goal && index >= goal {
-		c.wake(c.env.Attention)
+		c.askForTick()
 	}
 	f.acked = max(f.acked, index)
 	c.commit()
@@ -184,7 +184,7 @@ func (c *Copy) fromFollower(from partmap.Member, m *Message, now host.Instant) {
 		c.negotiate(c.identify(f, from), m)
 	case m.Kind == History && f.Member == from:
 		if f.hasHistory = m.Index != 0; f.hasHistory {
-			c.wake(c.env.Attention)
+			c.askForTick()
 		}
 	case m.Kind == Leave:
 		c.silence(f, left, now)

@@ -214,10 +214,10 @@ func (c *Copy) commit() {
 	c.unlisted = slices.Delete(c.unlisted, 0, len(c.unlisted))
 	if !l.opened() {
 		c.becomeServing()
-		c.wake(c.env.Attention)
+		c.askForTick()
 	}
 	if l.phase == handingOver && saved == c.log.last.Index {
-		c.wake(c.env.Attention)
+		c.askForTick()
 	}
 }
 

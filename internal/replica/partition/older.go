@@ -109,7 +109,7 @@ func (c *Copy) detach(damaged func(history.Piece) bool) bool {
 		return false
 	}
 	o.mending = true
-	c.wake(c.env.Attention)
+	c.askForTick()
 	return true
 }
 

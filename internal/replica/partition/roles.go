@@ -119,6 +119,7 @@ func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
 		return
 	}
 	c.entry = e
+	c.restless.Store(true)
 	switch {
 	case e.Epoch < c.seal: // the copy has already heard of a later epoch, from that epoch's active
 	case l != nil && e.Epoch > c.seal:

@@ -221,7 +221,7 @@ func (s *Swap) Finish() {
 		c.follow.list()
 	}
 	c.wakeAll()
-	c.wake(c.env.Attention)
+	c.askForTick()
 }
 
 // Discard frees the keys, unless they have been swapped in.

@@ -29,6 +29,8 @@ type Tick struct {
 	Doubted func(partmap.NodeID) bool
 	// HandOvers is how many more may start in this round.
 	HandOvers int
+	// Ahead is how long a copy that is not Restless may be left out of the regular rounds.
+	Ahead time.Duration
 }
 
 // Duties gathers what a round of Tick leaves for the node to do.
@@ -49,6 +51,11 @@ type Duties struct {
 	Opening   int                  // actives that are not serving yet
 	Changing  int                  // those of them that have only just begun
 	Reclaim   bool
+}
+
+// standing counts the duties that last from one round to the next.
+func (d *Duties) standing() int {
+	return d.Parked + d.Opening + len(d.Proposals) + len(d.Answers) + len(d.Stalls) + len(d.Lacking) + len(d.Asking)
 }
 
 // Opening reports that an epoch has opened, or has missed its deadline.
@@ -88,10 +95,32 @@ func (c *Copy) Pinned() bool {
 	return false
 }
 
+// Restless reports that the copy has asked for a Tick, or was in the middle of something at its last. A round that
+// leaves the others out still finds every standing duty.
+func (c *Copy) Restless() bool { return c.restless.Load() }
+
+func (c *Copy) askForTick() {
+	c.restless.Store(true)
+	c.wake(c.env.Attention)
+}
+
 // Tick lets the copy act on time. It reports whether the copy holds or does anything.
 func (c *Copy) Tick(t *Tick, d *Duties) (held bool) {
 	c.lock()
 	defer c.unlock()
+	before := d.standing()
+	held = c.tick(t, d)
+	c.restless.Store(d.standing() > before || c.expiresWithin(t, t.Ahead))
+	return held
+}
+
+// expiresWithin reports whether the copy has keys to expire, or will within some time.
+func (c *Copy) expiresWithin(t *Tick, ahead time.Duration) bool {
+	due := c.sizes.nextDeadline
+	return c.serving() && due != 0 && due <= c.timeMs(t.NowMs, t.Now)+ahead.Milliseconds()
+}
+
+func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	e := t.Map.Entries[c.id]
 	if c.files.damaged && slices.Contains(e.Set, c.env.Self) && c.log.branchAt(c.log.saved).Epoch() == e.Epoch {
 		c.files.damaged, c.files.rewrite = false, true
@@ -174,10 +203,8 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 		}
 	}
 	c.findStall(t, d)
-	if c.serving() {
-		if due := c.lookAtKeys().nextDeadline; due != 0 && due <= c.timeMs(t.NowMs, t.Now) {
-			d.Expire = append(d.Expire, c)
-		}
+	if c.lookAtKeys(); c.expiresWithin(t, 0) {
+		d.Expire = append(d.Expire, c)
 	}
 }
 
