@@ -95,6 +95,12 @@ type Change struct {
 // score. In a patch, a nil Value removes the member.
 type Member struct{ Name, Value []byte }
 
+// DeadlineMs returns what an OpTouchFields gives the field: Unix milliseconds, or 0 for none.
+func (m Member) DeadlineMs() int64 {
+	ms, _ := strconv.ParseInt(string(m.Value), 10, 64)
+	return ms
+}
+
 // Op is what a change does.
 type Op uint8
 
@@ -111,9 +117,14 @@ const (
 
 	OpOverwrite // writes Value into a string at Index, after zeros if the string is shorter
 	OpCut       // removes Remove members of a sorted set, from the rank Index on
+	// OpTouchFields replaces the deadlines of a hash's Members (see Member.DeadlineMs). A put or patch of a field takes its deadline away.
+	OpTouchFields
+	// OpExpireFields removes a hash's Members at their deadlines, of which DeadlineMs is the latest. Each has its last value, or
+	// nil if that is over 64 KiB. If they were the last, an OpDelete follows.
+	OpExpireFields
 )
 
-var opNames = []string{"put", "patch", "touch", "delete", "expire", "clear", "overwrite", "cut"}
+var opNames = []string{"put", "patch", "touch", "delete", "expire", "clear", "overwrite", "cut", "touch-fields", "expire-fields"}
 
 func (o Op) String() string { return nameOf(opNames, o) }
 

@@ -141,7 +141,7 @@ func audit(conn *wire.Conn, g *commandtest.Generator) []commandtest.Reply {
 func sameData(t *testing.T, when string, g *commandtest.Generator, got, want []commandtest.Reply) {
 	t.Helper()
 	for i, args := range g.Audit() {
-		if commandtest.Compare(args, got[i], want[i]) != nil || strings.HasSuffix(args[0], "TIME") && got[i].Text != want[i].Text {
+		if commandtest.Compare(args, got[i], want[i]) != nil || strings.HasSuffix(args[0], "TIME") && got[i].String() != want[i].String() {
 			t.Fatalf("%s, %q gives %s, want %s", when, args, got[i], want[i])
 		}
 	}

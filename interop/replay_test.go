@@ -16,7 +16,7 @@ var origins = []changes.Origin{changes.Start, changes.Snapshot}
 
 // replay empties the sink, and rebuilds the cluster's data there from the change streams.
 func replay(t *testing.T, c *wire.Cluster, from changes.Origin, sink *wire.Conn) {
-	consumer, err := changes.Follow(t.Context(), changes.Config{Addrs: c.Addrs(), From: from, UntilNow: true})
+	consumer, err := changes.Follow(t.Context(), changes.Config{Addrs: c.Addrs(), From: from, UntilNow: true, Accept: []changes.Op{changes.OpOverwrite, changes.OpTouchFields}})
 	c.Must(err)
 	defer consumer.Close()
 	commands := [][]string{{"FLUSHALL"}}
@@ -50,6 +50,20 @@ redis.call('LTRIM', KEYS[1], #old, -1)`
 func commandsOf(c changes.Change) (commands [][]string) {
 	key := string(c.Key)
 	add := func(name string, args ...string) { commands = append(commands, append([]string{name, key}, args...)) }
+	switch c.Op {
+	case changes.OpOverwrite:
+		add("SETRANGE", strconv.Itoa(c.Index), string(c.Value))
+		return commands
+	case changes.OpTouchFields:
+		for _, m := range c.Members {
+			if m.DeadlineMs() == 0 {
+				add("HPERSIST", "FIELDS", "1", string(m.Name))
+			} else {
+				add("HPEXPIREAT", string(m.Value), "FIELDS", "1", string(m.Name))
+			}
+		}
+		return commands
+	}
 	if c.Op != changes.OpPatch && c.Op != changes.OpTouch {
 		add("DEL")
 	}

@@ -48,7 +48,7 @@ which ends with {"type":"batch","number":N}, and prints "ack N".`,
 	flags.IntSliceVar(&opts.Databases, "database", nil, "these databases, and not just database 0")
 	flags.IntSliceVar(&opts.Partitions, "partition", nil, "only these partitions of database 0")
 	flags.StringArrayVar(&opts.Prefixes, "prefix", nil, "only keys that start with this; may be repeated")
-	accept := flags.StringSlice("accept", nil, "later ops that the reader handles: overwrite, cut")
+	accept := flags.StringSlice("accept", nil, "later ops that the reader handles: overwrite, cut, touch-fields, expire-fields")
 	flags.StringVar(&opts.PositionFile, "position-file", "", "resume from this file, and keep it up to date")
 	flags.StringVar(&opts.Name, "name", "", "join this named consumer, whose positions the cluster keeps")
 	flags.BoolVar(&opts.Resync, "resync", false, "follow every rollback with a snapshot, for a sink that cannot undo")

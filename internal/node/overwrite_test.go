@@ -192,13 +192,15 @@ func TestAStreamEndsAtAChangeThatHasNoSubstitute(t *testing.T) {
 	active := f.named(status.Partitions[0].Active)
 	f.clients(active, 1, func(int) {
 		writer := f.dial(active, active)
-		writer.call("SET", "log", strings.Repeat("x", 200<<10))
-		writer.call("EVAL", "for i = 1, 200 do redis.call('APPEND', KEYS[1], 'y') end", "1", "log") // 39 MiB, as puts
+		for i := range 200 {
+			writer.call("SETRANGE", fmt.Sprint("{log}", i+1), strconv.Itoa(170<<10), "x")
+		}
+		writer.call("EVAL", "for i = 1, 200 do redis.call('APPEND', KEYS[1] .. i, 'y') end", "1", "{log}") // 33 MiB, as puts
 		c := f.dial(active, active).follow("START")
-		if c.drain(); c.ended != "unsupported" || c.seq != 1 || len(c.states) != 1 {
+		if c.drain(); c.ended != "unsupported" || c.seq != 200 || len(c.states) != 200 {
 			t.Errorf("it ended as %q at %d, after %v", c.ended, c.seq, c.ops)
 		}
-		again := []string{"FROM", status.History, c.branch, "1"}
+		again := []string{"FROM", status.History, c.branch, "200"}
 		if reply := fmt.Sprint(c.call(append([]string{"CHANGES.OPEN", "0"}, again...)...)); !strings.HasPrefix(reply, "-UNSUPPORTED") || !strings.Contains(reply, "accept overwrite") {
 			t.Errorf("opening it again got %s", reply)
 		}

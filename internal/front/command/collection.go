@@ -44,7 +44,7 @@ func hasMember(t record.Type) func(*Call) {
 	}
 }
 
-// removeMembers makes HDEL, SREM and ZREM.
+// removeMembers makes SREM and ZREM.
 func removeMembers(t record.Type) func(*Call) {
 	return func(c *Call) {
 		if removed, ok := c.remove(c.Args[1], t, c.Args[2:]...); ok {
@@ -58,13 +58,18 @@ func (c *Call) remove(key []byte, t record.Type, names ...[]byte) (removed int, 
 	if !ok {
 		return 0, false
 	}
+	return removeAll(ed, names), true
+}
+
+// removeAll closes the editor.
+func removeAll(ed *store.Editor, names [][]byte) (removed int) {
 	for _, name := range names {
 		if ed.Remove(name) {
 			removed++
 		}
 	}
 	ed.Done()
-	return removed, true
+	return removed
 }
 
 // pairs starts a reply of n members, each with its value if withValues. RESP3 nests the pairs.

@@ -56,31 +56,43 @@ func (c *Call) expireAt(key []byte, deadline int64) {
 	}
 }
 
+// expiryCondition is the options of EXPIRE, HEXPIRE and their kin.
+type expiryCondition struct{ nx, xx, gt, lt bool }
+
+func (e *expiryCondition) parse(c *Call, options [][]byte) bool {
+	for _, option := range options {
+		switch {
+		case Is(option, "nx"):
+			e.nx = true
+		case Is(option, "xx"):
+			e.xx = true
+		case Is(option, "gt"):
+			e.gt = true
+		case Is(option, "lt"):
+			e.lt = true
+		default:
+			return c.fail("ERR Unsupported option " + clip(option, 128))
+		}
+	}
+	if e.nx && (e.xx || e.gt || e.lt) {
+		return c.fail("ERR NX and XX, GT or LT options at the same time are not compatible")
+	}
+	return !e.gt || !e.lt || c.fail("ERR GT and LT options at the same time are not compatible")
+}
+
+// allows reports whether a deadline may replace the old one, which is 0 for none.
+func (e expiryCondition) allows(old, deadline int64) bool {
+	if old == 0 {
+		return !e.xx && !e.gt
+	}
+	return !e.nx && (!e.gt || deadline > old) && (!e.lt || deadline < old)
+}
+
 // expire makes EXPIRE and its kin.
 func expire(unit *timeUnit) func(*Call) {
 	return func(c *Call) {
-		var nx, xx, gt, lt bool
-		for _, option := range c.Args[3:] {
-			switch {
-			case Is(option, "nx"):
-				nx = true
-			case Is(option, "xx"):
-				xx = true
-			case Is(option, "gt"):
-				gt = true
-			case Is(option, "lt"):
-				lt = true
-			default:
-				c.fail("ERR Unsupported option " + clip(option, 128))
-				return
-			}
-		}
-		if nx && (xx || gt || lt) {
-			c.fail("ERR NX and XX, GT or LT options at the same time are not compatible")
-			return
-		}
-		if gt && lt {
-			c.fail("ERR GT and LT options at the same time are not compatible")
+		var only expiryCondition
+		if !only.parse(c, c.Args[3:]) {
 			return
 		}
 		n, ok := c.integer(c.Args[2])
@@ -92,11 +104,8 @@ func expire(unit *timeUnit) func(*Call) {
 			return
 		}
 		v := c.Tx.Get(c.Args[1])
-		refused := !v.Exists() || xx || gt
-		if old := v.Deadline(); old != 0 {
-			refused = nx || gt && deadline <= old || lt && deadline >= old
-		}
-		if c.Out.Flag(!refused); !refused {
+		allowed := v.Exists() && only.allows(v.Deadline(), deadline)
+		if c.Out.Flag(allowed); allowed {
 			c.expireAt(c.Args[1], deadline)
 		}
 	}
@@ -106,19 +115,24 @@ func expire(unit *timeUnit) func(*Call) {
 func timeToLive(unit *timeUnit) func(*Call) {
 	return func(c *Call) {
 		v := c.Tx.Get(c.Args[1])
-		switch ms := v.Deadline(); {
-		case !v.Exists():
-			c.Out.Int(-2)
-		case ms == 0:
-			c.Out.Int(-1)
-		default:
-			if unit.absolute {
-				ms = shift(ms, -c.skewMs())
-			} else {
-				ms -= c.Tx.Now()
-			}
-			c.Out.Int(ms/unit.ms + ms%unit.ms*2/unit.ms)
+		c.writeDeadline(v.Exists(), v.Deadline(), unit)
+	}
+}
+
+// writeDeadline answers with that of a key or field.
+func (c *Call) writeDeadline(exists bool, ms int64, unit *timeUnit) {
+	switch {
+	case !exists:
+		c.Out.Int(-2)
+	case ms == 0:
+		c.Out.Int(-1)
+	default:
+		if unit.absolute {
+			ms = shift(ms, -c.skewMs())
+		} else {
+			ms -= c.Tx.Now()
 		}
+		c.Out.Int(ms/unit.ms + ms%unit.ms*2/unit.ms)
 	}
 }
 

@@ -7,11 +7,23 @@ import (
 
 func (c *Call) hash() (store.Value, bool) { return c.lookup(c.Args[1], record.Hash) }
 
+// hashFields is hash for a command that looks only at these fields, and so need not wait for others to expire.
+func (c *Call) hashFields(fields [][]byte) (store.Value, bool) {
+	v, err := c.Tx.GetFields(c.Args[1], fields, 1)
+	return v, err == nil || c.fail(errWrongType)
+}
+
+// editFields opens the hash at Args[1] for fields[0], fields[step] and so on, or returns false after writing an error.
+func (c *Call) editFields(fields [][]byte, step int) (*store.Editor, bool) {
+	ed, err := c.Tx.EditFields(c.Args[1], fields, step)
+	return ed, err == nil || c.fail(errWrongType)
+}
+
 func (c *Call) setFields() (added int, ok bool) {
 	if !c.inPairs(2) {
 		return 0, false
 	}
-	ed, ok := c.edit(c.Args[1], record.Hash)
+	ed, ok := c.editFields(c.Args[2:], 2)
 	if !ok {
 		return 0, false
 	}
@@ -36,11 +48,13 @@ func hmset(c *Call) {
 	}
 }
 
-// updateField sets the field at Args[2] to what update makes of it, unless that returns false.
+// updateField sets the field at Args[2] to what update makes of it, unless that returns false. It keeps its deadline.
 func (c *Call) updateField(update func(old []byte, exists bool) ([]byte, bool)) {
-	if ed, ok := c.edit(c.Args[1], record.Hash); ok {
+	if ed, ok := c.editFields(c.Args[2:3], 1); ok {
 		if value, ok := update(ed.Get(c.Args[2])); ok {
+			deadline := ed.Deadline(c.Args[2])
 			ed.Set(c.Args[2], value)
+			ed.SetDeadline(c.Args[2], deadline)
 		}
 		ed.Done()
 	}
@@ -74,14 +88,27 @@ func hincrByFloat(c *Call) {
 	}
 }
 
+func hdel(c *Call) {
+	if ed, ok := c.editFields(c.Args[2:], 1); ok {
+		c.count(removeAll(ed, c.Args[2:]))
+	}
+}
+
+func hexists(c *Call) {
+	if v, ok := c.hashFields(c.Args[2:]); ok {
+		_, found := v.Get(c.Args[2])
+		c.Out.Flag(found)
+	}
+}
+
 func hget(c *Call) {
-	if v, ok := c.hash(); ok {
+	if v, ok := c.hashFields(c.Args[2:]); ok {
 		c.bulkOrNull(v.Get(c.Args[2]))
 	}
 }
 
 func hmget(c *Call) {
-	v, ok := c.hash()
+	v, ok := c.hashFields(c.Args[2:])
 	if !ok {
 		return
 	}
@@ -95,7 +122,7 @@ func hmget(c *Call) {
 }
 
 func hstrlen(c *Call) {
-	if v, ok := c.hash(); ok {
+	if v, ok := c.hashFields(c.Args[2:]); ok {
 		value, _ := v.Get(c.Args[2])
 		c.count(len(value))
 	}

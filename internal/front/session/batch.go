@@ -16,6 +16,9 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
+// encodedBytes is what a change gains as a reply.
+const encodedBytes = 80
+
 // batch is the reply to one READ, being written. The records that it reads have passed their checksums.
 type batch struct {
 	out                 *resp.Writer
@@ -28,6 +31,7 @@ type batch struct {
 	old                 bool           // it has met an older one
 	thread              *scheduler.Job // nil on a worker
 	booked              int            // how much of read the scheduler has been told of
+	shared              bool           // its bytes are for any feed, so a later op is in it neither as it is nor by substitute
 	scratch             []byte
 	disk                history.Visit
 	seq, deadline, time counter
@@ -71,10 +75,9 @@ func (f *feed) count(body []byte, skip int) (all, wanted int) {
 }
 
 // changes writes an event for the whole records of e that fit, and moves the feed past them. It stops before one with
-// an op that the feed does not accept. If it reports false, e now starts with that record and nothing was written.
+// an op that the feed does not accept and that has no substitute. If it reports false, e now starts with that record and nothing was written.
 func (b *batch) changes(f *feed, e *partition.Extent) (accepted bool) {
 	// A stream may start in the middle of a piece or of a record, so each record is measured first.
-	const encodedBytes = 80 // that a change gains as a reply
 	rest, seq, total, wantedBytes := e.Run, f.seq, 0, 0
 	f.next = e.First // a stream that waited for older history learns its place only now
 	for room := b.limit - b.size(); len(rest) > 0 && (room > 0 || seq == f.seq); f.next++ {
@@ -106,7 +109,7 @@ func (b *batch) changes(f *feed, e *partition.Extent) (accepted bool) {
 	index, offset := e.First, 0
 	for r := range e.Run[:len(e.Run)-len(rest)].All() {
 		if r.Seq() > f.seq {
-			if !b.record(f, r, whole) { // an op that the feed does not accept is so rare that starting again is cheaper than looking first
+			if !b.record(f, r, whole) { // such an op is so rare that starting again is cheaper than looking first
 				b.out.Buf, b.events = b.out.Buf[:start], b.events-1
 				if f.seq == from {
 					f.next, e.First, e.Run = index, index, e.Run[offset:]
@@ -134,7 +137,10 @@ func (b *batch) record(f *feed, r record.Record, whole bool) (accepted bool) {
 	for body, seq := r.Body(), first; wanted > 0; seq++ {
 		if body, _ = c.Cut(body); seq > f.seq && f.wants(&c) {
 			if wanted--; !f.accepts.Has(c.Op) {
-				return false
+				if b.shared || substitutes[c.Op] == nil {
+					return false
+				}
+				c = substitutes[c.Op](c)
 			}
 			b.change(&c, seq, r.TimeMs(), wanted == 0)
 		}
@@ -144,8 +150,11 @@ func (b *batch) record(f *feed, r record.Record, whole bool) (accepted bool) {
 }
 
 func (b *batch) snapshot(f *feed, branch record.BranchID, base *history.Base, block []byte) {
-	_, wanted := f.count(block, 0)
 	b.read += len(block)
+	if !f.accepts.Has(record.TouchFields) {
+		block = withoutFieldDeadlines(block)
+	}
+	_, wanted := f.count(block, 0)
 	b.makeRoom(min(wanted, 1) * len(block))
 	b.skewMs = base.Branches.SkewAt(base.Index)
 	b.event(f, "snapshot", branch, base.Seq)
@@ -160,7 +169,11 @@ func (b *batch) snapshot(f *feed, branch record.BranchID, base *history.Base, bl
 
 func (b *batch) change(c *record.Change, seq record.Seq, timeMs int64, last bool) {
 	out := b.out
-	out.Buf = opWords[c.Op].append(b.seq.append(append(out.Buf, "*8\r\n"...), int64(seq)))
+	if out.Buf = b.seq.append(append(out.Buf, "*8\r\n"...), int64(seq)); c.Op <= lastShortOp {
+		out.Buf = opWords[c.Op].append(out.Buf)
+	} else {
+		out.BulkString(c.Op.String())
+	}
 	out.Bulk(c.Key)
 	out.Buf = typeWords[c.Type].append(out.Buf)
 	switch {
@@ -224,6 +237,9 @@ func (b *batch) members(c *record.Change) {
 		switch b.out.Bulk(m.Name); {
 		case m.Removed:
 			b.out.Null()
+		case c.Op == record.TouchFields:
+			var digits [20]byte
+			b.out.Bulk(strconv.AppendInt(digits[:0], b.timeOfDay(m.FieldDeadline()), 10))
 		case c.Type == record.SortedSet:
 			var digits [32]byte
 			b.out.Bulk(resp.AppendFloat(digits[:0], math.Float64frombits(binary.LittleEndian.Uint64(m.Value))))

@@ -99,7 +99,7 @@ func (x *encoding) cover(b *batch, seq record.Seq, e *partition.Extent) bool {
 		seq = x.records[len(x.records)-1].seq
 	}
 	x.makeRoom(e.First)
-	encoder, anybody := batch{out: &x.out, skewMs: b.skewMs}, feed{seq: seq}
+	encoder, anybody := batch{out: &x.out, skewMs: b.skewMs, shared: true}, feed{seq: seq}
 	for r := range e.Run.Slice(int(next-e.First), int(e.Last+1-e.First)).All() {
 		if start := len(x.out.Buf); r.Seq() > anybody.seq && !encoder.record(&anybody, r, true) {
 			x.out.Buf = x.out.Buf[:start]

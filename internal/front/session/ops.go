@@ -1,7 +1,6 @@
 package session
 
 import (
-	"errors"
 	"fmt"
 
 	"example.com/baton/internal/replica/partition"
@@ -9,29 +8,36 @@ import (
 )
 
 // Every consumer knows the first six ops. When it opens a stream it names the later ones that it knows, and it is never
-// sent any other. In place of such a change it gets one with the same effect, made by a substitute. If there is no
-// substitute, its stream ends before that transaction, and opening it there again is refused with the reason.
+// sent any other. In place of such a change it gets one with the same effect, made by a substitute or, for an Overwrite,
+// in recalled.go. If there is none, its stream ends before that transaction, and opening it there again is refused with the reason.
 //
 // To add an op, define it in package record, encode it in batch.change, and give it a substitute here if it can have one.
 
-// substitute turns a change into one of the first six ops. It runs on a thread that may block.
-type substitute struct {
-	bytes func(*record.Change) int // that its value will have
-	make  func(*feed, *partition.Recall, *record.Change) error
+// substitutes each turn a change into one of the first six ops, from nothing but the change.
+var substitutes = [record.LastOp + 1]func(record.Change) record.Change{
+	record.TouchFields: func(c record.Change) record.Change { // a change of nothing, so that the sequence has no hole
+		return record.Change{Op: record.Patch, Type: record.Hash, Key: c.Key}
+	},
+	record.ExpireFields: func(c record.Change) record.Change {
+		removals := make([]byte, 0, len(c.Value))
+		for m := range record.Members(c.Value) {
+			removals = record.AppendMember(removals, record.Member{Name: m.Name, Removed: true})
+		}
+		return record.Change{Op: record.Patch, Type: record.Hash, Key: c.Key, Value: removals}
+	},
 }
 
-var substitutes = map[record.Op]substitute{
-	record.Overwrite: {
-		bytes: func(c *record.Change) int {
-			o, _ := record.ParseOverwriting(c.Value)
-			return o.Length()
-		},
-		make: func(f *feed, q *partition.Recall, c *record.Change) (err error) {
-			c.Op = record.Put
-			c.Value, err = f.Recall(q)
-			return err
-		},
-	},
+// withoutFieldDeadlines returns the start of a snapshot's block, up to the TouchFields that follow the last key.
+func withoutFieldDeadlines(block []byte) []byte {
+	var c record.Change
+	for rest := block; len(rest) > 0; {
+		after, _ := c.Cut(rest)
+		if c.Op == record.TouchFields {
+			return block[:len(block)-len(rest)]
+		}
+		rest = after
+	}
+	return block
 }
 
 // unsupported ends a stream at a change that its consumer does not know, and that has no substitute.
@@ -51,49 +57,4 @@ func (r *reader) refusal(p record.PartitionID, q *partition.StreamRequest, accep
 	}
 	return fmt.Sprintf("UNSUPPORTED the transaction after change %d has the op %[2]v, which this consumer does not accept, and which cannot be "+
 		"given as another: accept %[2]v, or start again from a snapshot", at.seq, at.op)
-}
-
-// substitute adds the first record of an extent to the batch, in the ops that the feed accepts.
-func (r *reader) substitute(f *feed, b *batch, e *partition.Extent, step func(bytes int)) {
-	old, _ := e.Run.Cut()
-	count, _ := f.count(old.Body(), 0)
-	var changes []record.Change
-	var first record.Op
-	size := len(old)
-	for body := old.Body(); len(body) > 0; {
-		var c record.Change
-		if body, _ = c.Cut(body); !f.accepts.Has(c.Op) && f.wants(&c) {
-			if first = c.Op; substitutes[c.Op].make == nil {
-				size = record.MaxBytes + 1
-				break
-			}
-			size += substitutes[c.Op].bytes(&c)
-		}
-		changes = append(changes, c)
-	}
-	err := partition.ErrForgotten
-	if size <= record.MaxBytes {
-		if err = nil; b.starves(f, 2*size) {
-			return
-		}
-	}
-	buf := record.Start(nil)
-	for i := 0; i < len(changes) && err == nil; i++ {
-		c := &changes[i]
-		if !f.accepts.Has(c.Op) && f.wants(c) {
-			q := partition.Recall{Key: c.Key, Index: e.First, Seq: old.Seq() - record.Seq(count-1-i), Disk: r.disk, Step: step}
-			err = substitutes[c.Op].make(f, &q, c)
-		}
-		buf = c.Append(buf)
-	}
-	switch f.ended = f.Check(); {
-	case f.ended != "":
-	case errors.Is(err, partition.ErrForgotten):
-		f.ended, r.impasses[f.partition] = unsupported, impasse{f.seq, first}
-	case err != nil:
-		f.ended = partition.ReadFailed
-	default:
-		run := record.Run(record.Finish(buf, record.KindChanges, old.Seq(), old.TimeMs()))
-		b.changes(f, &partition.Extent{First: e.First, Last: e.First, Branch: e.Branch, Run: run})
-	}
 }

@@ -18,7 +18,10 @@ type phrase struct {
 
 func (p *phrase) append(b []byte) []byte { return append(b, p.text[:]...)[:len(b)+p.size] }
 
-var opWords, typeWords = phrases(record.LastOp), phrases(record.List)
+// lastShortOp is the last whose name fits in a phrase.
+const lastShortOp = record.Cut
+
+var opWords, typeWords = phrases(lastShortOp), phrases(record.List)
 
 func phrases[T interface {
 	~uint8

@@ -39,6 +39,9 @@ type reader struct {
 	claim     allowance.Claim
 	impasses  map[record.PartitionID]impasse
 	encodings *encodings
+	// recalledBytes is the size of the feeds' strings, for which recalled claims memory (recalled.go).
+	recalledBytes int
+	recalled      allowance.Claim
 	// passedOver says that the first feeds need the disk. Another thread then makes the whole
 	// of the next batch, or feeds in memory could fill every one.
 	passedOver bool
@@ -60,7 +63,8 @@ type feed struct {
 	epoch     record.Epoch
 	prefixes  [][]byte
 	accepts   record.Ops
-	encoding  *encoding // nil if it has a filter
+	encoding  *encoding         // nil if it has a filter
+	strings   map[string][]byte // some that it has recalled, as they are at seq
 	queued    bool
 	needs     int // the size of its next record or block, if that has not fitted into a batch
 
@@ -84,7 +88,7 @@ func (s *session) streams() *reader {
 	if s.reader == nil {
 		s.reader = &reader{disk: s.host.Disk(), encodings: &s.encodings, ready: partition.NewReady[*partition.Stream](s.task), feeds: map[record.PartitionID]*feed{}}
 		s.reader.impasses = map[record.PartitionID]impasse{}
-		s.reader.claim = s.allowance.Claim(allowance.Batches, s.task)
+		s.reader.claim, s.reader.recalled = s.allowance.Claim(allowance.Batches, s.task), s.allowance.Claim(allowance.Batches, s.task)
 	}
 	return s.reader
 }
@@ -117,6 +121,7 @@ func (r *reader) close(p record.PartitionID) bool {
 		r.encodings.release(p)
 	}
 	r.closeSnapshot(f)
+	r.forget(f)
 	delete(r.feeds, p)
 	if f.queued {
 		r.queue = slices.DeleteFunc(r.queue, func(other *feed) bool { return other == f })
@@ -315,13 +320,16 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 	}
 	b.skewMs = f.SkewMs()
 	first, _ := e.Run.Cut()
-	if b.old = b.old || first.TimeMs() < b.recentMs; !b.copyChanges(f, &e) && !b.changes(f, &e) {
+	if b.old = b.old || first.TimeMs() < b.recentMs; len(f.strings) > 0 || !b.copyChanges(f, &e) && !b.changes(f, &e) {
 		if !mayBlock {
 			return true, true
 		}
-		r.substitute(f, b, &e, b.thread.Step)
+		r.recall(f, b, &e)
 	}
-	return more || f.next <= e.Last, false
+	if more = more || f.next <= e.Last; !more {
+		r.forget(f)
+	}
+	return more, false
 }
 
 func (r *reader) continueSnapshot(f *feed, b *batch) {

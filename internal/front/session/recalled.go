@@ -1,0 +1,175 @@
+package session
+
+import (
+	"errors"
+
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// A consumer that does not accept Overwrite gets a Put of the whole string, which has to be recalled from the log. That reads
+// every record between the consumer and the present. If it were done for each change of a hot bitmap, a consumer that once fell
+// behind would fall further for ever. So a feed keeps the strings that it has recalled, and plays its changes on them, until it has caught up.
+
+const (
+	// recalledBytes bounds the strings that one connection keeps. They count against the allowance too.
+	recalledBytes = 2 << 20
+	// wholePutsBytes is the most for which each Overwrite of a transaction becomes a Put. Beyond it, only a string's last does.
+	wholePutsBytes = 4 << 20
+)
+
+// rewrite is a plan to give one record in the ops that a feed accepts.
+type rewrite struct {
+	changes    []record.Change
+	superseded map[int]bool // the Overwrites that are given as a Touch, which changes nothing
+	bytes      int          // of the result, or more than a record can have
+	op         record.Op    // that makes it necessary, or 0
+}
+
+// needsRecall reports whether a feed can be given a change neither as it is nor by substitute.
+func (f *feed) needsRecall(c *record.Change) bool {
+	return !f.accepts.Has(c.Op) && substitutes[c.Op] == nil && f.wants(c)
+}
+
+func (w *rewrite) plan(f *feed, r record.Record) {
+	*w = rewrite{changes: w.changes[:0], bytes: len(r)}
+	if r.Kind() != record.KindChanges || r.Seq() <= f.seq {
+		return
+	}
+	for body := r.Body(); len(body) > 0; {
+		var c record.Change
+		body, _ = c.Cut(body)
+		if w.changes = append(w.changes, c); !f.needsRecall(&c) {
+			continue
+		}
+		if w.op = c.Op; c.Op != record.Overwrite {
+			w.bytes = record.MaxBytes + 1
+			return
+		}
+		w.bytes += lengthAfter(&c)
+	}
+	if w.op == 0 || w.bytes <= wholePutsBytes {
+		return
+	}
+	w.superseded = map[int]bool{}
+	latest := map[string]int{}
+	for i := range w.changes {
+		if c := &w.changes[i]; f.needsRecall(c) {
+			if earlier, ok := latest[string(c.Key)]; ok {
+				w.superseded[earlier], w.bytes = true, w.bytes-lengthAfter(&w.changes[earlier])
+			}
+			latest[string(c.Key)] = i
+		}
+	}
+}
+
+func lengthAfter(overwrite *record.Change) int {
+	o, _ := record.ParseOverwriting(overwrite.Value)
+	return o.Length()
+}
+
+// recall adds records from the start of an extent to the batch, in the ops that the feed accepts. It may block.
+func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
+	var w rewrite
+	var err error
+	made := partition.Extent{First: e.First, Last: e.First - 1, Branch: e.Branch}
+	room := b.limit - b.size()
+	for old := range e.Run.All() {
+		w.plan(f, old)
+		if room -= w.bytes + len(w.changes)*encodedBytes; room < 0 && len(made.Run) > 0 {
+			break
+		}
+		if w.bytes > record.MaxBytes {
+			err = partition.ErrForgotten
+		} else if room < 0 && b.starves(f, 2*w.bytes) {
+			return
+		} else {
+			made.Run, err = r.appendRewritten(made.Run, f, old, &w, partition.Recall{Index: made.Last + 1, Disk: r.disk, Step: b.thread.Step})
+		}
+		if err != nil {
+			break
+		}
+		if made.Last++; r.recalledBytes > recalledBytes || r.recalledBytes > r.recalled.Bytes() && !r.recalled.Try(recalledBytes) {
+			r.forget(f)
+		}
+	}
+	switch f.ended = f.Check(); {
+	case f.ended != "":
+	case len(made.Run) > 0: // an error comes again, with the record that has it first
+		b.changes(f, &made)
+	case errors.Is(err, partition.ErrForgotten):
+		f.ended, r.impasses[f.partition] = unsupported, impasse{f.seq, w.op}
+	default:
+		f.ended = partition.ReadFailed
+	}
+	if err != nil || f.next != made.Last+1 {
+		r.forget(f)
+	}
+}
+
+// appendRewritten carries out a plan, and brings the feed's strings up to date with the record.
+func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, w *rewrite, q partition.Recall) (_ record.Run, err error) {
+	start := len(run)
+	if w.op != 0 {
+		run = append(run, make([]byte, record.HeaderBytes)...)
+	}
+	for i, c := range w.changes {
+		value, known := f.strings[string(c.Key)]
+		switch recalls := f.needsRecall(&c); {
+		case recalls && known:
+			o, _ := record.ParseOverwriting(c.Value)
+			value = r.keep(f, c.Key, o.Do(value))
+		case recalls && !w.superseded[i]:
+			q.Key, q.Seq = c.Key, old.Seq()-record.Seq(len(w.changes)-1-i)
+			if value, err = f.Recall(&q); err != nil {
+				return run[:start], err
+			}
+			r.keep(f, c.Key, value)
+		case c.Op == record.Clear:
+			r.forget(f)
+		case known && c.Op != record.Touch:
+			r.keep(f, c.Key, nil)
+		}
+		if w.superseded[i] {
+			c.Op, c.Type, c.Value = record.Touch, record.None, nil
+		} else if f.needsRecall(&c) {
+			c.Op, c.Value = record.Put, value
+		}
+		if w.op != 0 {
+			run = c.Append(run)
+		}
+	}
+	if w.op == 0 {
+		return append(run, old...), nil
+	}
+	record.Finish(run[start:], record.KindChanges, old.Seq(), old.TimeMs())
+	return run, nil
+}
+
+// keep notes what a string is now, or with nil that it is not known.
+func (r *reader) keep(f *feed, key, value []byte) []byte {
+	if old, ok := f.strings[string(key)]; ok {
+		r.recalledBytes -= len(key) + len(old)
+	} else if f.strings == nil {
+		f.strings = map[string][]byte{}
+	}
+	if value == nil {
+		delete(f.strings, string(key))
+	} else {
+		f.strings[string(key)], r.recalledBytes = value, r.recalledBytes+len(key)+len(value)
+	}
+	return value
+}
+
+// forget drops a feed's strings.
+func (r *reader) forget(f *feed) {
+	if f.strings == nil {
+		return
+	}
+	for key, value := range f.strings {
+		r.recalledBytes -= len(key) + len(value)
+	}
+	if f.strings = nil; r.recalledBytes == 0 {
+		r.recalled.Settle(0)
+	}
+}
