@@ -16,9 +16,17 @@ const (
 	Skipped               // nothing: an empty write has used the number, so the commands never run
 	Gone                  // nothing: the id is lost, so the write may or may not have run
 	Retry                 // the text of the refusal. An earlier sending of a write may have run.
+
+	// These two are not a request's answer, but further news under the tag of a Wait.
+
+	Called    // nothing: a key may have an element, so pop it now
+	Dismissed // nothing: the wait has ended, and must be sent again
 )
 
-var statuses = [...]string{Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry"}
+// Empty is the answer to a Wait if none of its keys exists.
+const Empty = "empty"
+
+var statuses = [...]string{Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry", Called: "called", Dismissed: "dismissed"}
 
 func (s Status) String() string { return statuses[s] }
 

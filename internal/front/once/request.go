@@ -5,6 +5,7 @@ package once
 import (
 	"math"
 	"strconv"
+	"time"
 
 	"example.com/baton/internal/front/resp"
 )
@@ -19,12 +20,13 @@ const (
 	Read                // ONCE.READ tag partition protocol count argument ... [count argument ...] ...
 	Watch               // ONCE.WATCH tag partition name key ...
 	Unwatch             // ONCE.UNWATCH tag partition name ...
+	Wait                // ONCE.WAIT tag partition waited type key ...
 )
 
 var verbs = [...]struct {
 	name    string
 	numbers int // that follow the name
-}{Open: {"ONCE.OPEN", 2}, Write: {"ONCE.WRITE", 6}, Read: {"ONCE.READ", 3}, Watch: {"ONCE.WATCH", 3}, Unwatch: {"ONCE.UNWATCH", 2}}
+}{Open: {"ONCE.OPEN", 2}, Write: {"ONCE.WRITE", 6}, Read: {"ONCE.READ", 3}, Watch: {"ONCE.WATCH", 3}, Unwatch: {"ONCE.UNWATCH", 2}, Wait: {"ONCE.WAIT", 3}}
 
 func (v Verb) String() string { return verbs[v].name }
 
@@ -54,6 +56,8 @@ type Header struct {
 	ID, Number, Floor uint64
 	// Name is a Watch's.
 	Name uint64
+	// Waited is how long ago the command of a Wait arrived. It is sent in microseconds.
+	Waited time.Duration
 }
 
 // Append writes the start of a request, which so many more arguments must follow.
@@ -62,8 +66,11 @@ func (h *Header) Append(b []byte, more int) []byte {
 	w.Array(1 + v.numbers + more)
 	w.BulkString(v.name)
 	numbers := [...]uint64{h.Tag, uint64(h.Partition), uint64(h.Proto), h.ID, h.Number, h.Floor}
-	if h.Verb == Watch {
+	switch h.Verb {
+	case Watch:
 		numbers[2] = h.Name
+	case Wait:
+		numbers[2] = uint64(h.Waited.Microseconds())
 	}
 	for _, n := range numbers[:v.numbers] {
 		w.Buf = AppendNumber(w.Buf, n)
@@ -118,6 +125,8 @@ func (h *Header) Cut(args [][]byte) (rest [][]byte, ok bool) {
 		ok = h.Proto == 2 || h.Proto == 3
 	case Watch:
 		h.Name = numbers[2]
+	case Wait:
+		h.Waited = time.Duration(min(numbers[2], math.MaxInt64/2000)) * time.Microsecond
 	}
 	return args[1+count:], ok
 }
