@@ -179,3 +179,15 @@ func TestReadsAndWritesOfAHotKeyShareRoundTripsAndKeepTheirOrder(t *testing.T) {
 	}
 	c.says("INCR a", "-UNKNOWN…", "GET a", "-UNAVAILABLE…")
 }
+
+func TestANumberedReadIsToldThatItsIDWasLost(t *testing.T) {
+	const lost = "-UNKNOWN The cluster has been restored…"
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().send("GET a", "INCR a").expect("_", ":1") // the write waits, so later reads behind a write are numbered
+	for _, m := range w.machines {
+		m.Process().Kill()
+		m.Disk().Wipe()
+	}
+	w.found(partitions)
+	c.send("INCR a", "GET a").expect(lost, lost).says("GET a", "_", "INCR a", ":1")
+}
