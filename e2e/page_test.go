@@ -9,16 +9,20 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/testing/testcluster"
 )
 
-var pagePicture = flag.String("picture", "", "run a longer load, and save a PNG of the status page just after the failover")
+var pagePicture = flag.String("picture", "", "run a longer load, and save PNGs of the status page just after the failover")
 
 // browser drives one tab of Chromium, by the DevTools protocol over a pipe.
 type browser struct {
@@ -48,8 +52,18 @@ func openBrowser(t *testing.T) *browser {
 	b.call("Target.attachToTarget", map[string]any{"targetId": tab.TargetID, "flatten": true}, &tab)
 	b.session = tab.SessionID
 	b.call("Runtime.enable", nil, nil)
-	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": 1280, "height": 960, "deviceScaleFactor": 1, "mobile": false}, nil)
+	b.resize(1280)
 	return b
+}
+
+func (b *browser) resize(width int) {
+	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": width, "height": 960, "deviceScaleFactor": 1, "mobile": false}, nil)
+}
+
+func (b *browser) savePicture(path string) {
+	var picture struct{ Data []byte }
+	b.call("Page.captureScreenshot", map[string]any{"captureBeyondViewport": true}, &picture)
+	noError(b.t, os.WriteFile(path, picture.Data, 0o644))
 }
 
 func (b *browser) call(method string, params map[string]any, result any) {
@@ -108,23 +122,49 @@ func TestPageFollowsARealFailover(t *testing.T) {
 		noError(t, cmd.Start())
 		t.Cleanup(func() { _ = cmd.Wait() })
 	}
+	gateway := succeeds(c.StartGateway(ctx))(t)
+	app := redis.NewClient(&redis.Options{Addr: gateway.Addr, Password: "pw"})
+	defer app.Close()
+	key := "<img/src=x/onerror=alert(2)>"
+	if *pagePicture != "" {
+		key = "seatmap:{gala}"
+	}
+	noError(t, app.Set(ctx, key, strings.Repeat("v", 300<<10), 0).Err())
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			app.StrLen(ctx, key)
+		}
+	}()
+	direct := redis.NewClient(&redis.Options{Addr: c.Addrs()[0], Password: "pw"})
+	defer direct.Close()
+	soon(t, "the nodes to remember some load", func() bool {
+		var past []admin.Moment
+		text := succeeds(direct.Do(ctx, "BATON", "ADMIN", `{"op":"past"}`).Text())(t)
+		time.Sleep(100 * time.Millisecond)
+		return json.Unmarshal([]byte(text), &past) == nil && len(past) > 3
+	})
 	status := succeeds(c.Status(ctx))(t)
 	victim, b := c.Named(status.Partitions[0].Active), openBrowser(t)
 	if *pagePicture != "" {
-		time.Sleep(10 * time.Second) // until the keys are loaded and the browser has started
+		time.Sleep(50 * time.Second) // to fill the plots
 	}
+	opened := time.Now()
 	b.call("Page.navigate", map[string]any{"url": "http://default:pw@" + c.Node((victim.Index+1)%4).HTTPAddr}, nil)
 	b.shows("#health", "^healthy$")
 	b.shows("#detail", `Active\s+`+victim.Name)
 	b.shows("#write-rate", "[1-9]")
 	b.shows("#write-p99", "[1-9]")
 	b.shows("#consumers", strings.NewReplacer("(", `\(`, ")", `\)`).Replace(names[0]))
-	if b.evaluate(`document.querySelectorAll("main img").length`) != "0" {
-		t.Error("a consumer's name became an element")
+	b.shows("#hot", regexp.QuoteMeta(key))
+	b.shows("#large", regexp.QuoteMeta(key)+`\s+string\s+\d+\s+300 KiB`)
+	b.shows("#busiest", `^\d+\s+n\d`)
+	b.shows("#gateways", regexp.QuoteMeta(gateway.Addr)+`\s+[1-9]`)
+	if b.evaluate(`document.querySelectorAll("section img").length`) != "0" {
+		t.Error("the name of a consumer or a key became an element")
 	}
-	if *pagePicture != "" {
-		time.Sleep(24 * time.Second) // to fill the plots
-	}
+	soon(t, "the plots to begin before the page was opened", func() bool {
+		return b.evaluate(fmt.Sprintf(`document.querySelector("#throughput").dataset.since < %d`, opened.Add(-2*time.Second).UnixMilli())) == "true"
+	})
 	const grid = `[...document.querySelectorAll("#nodes canvas")].map((canvas) => canvas.toDataURL()).join()`
 	drawn := b.evaluate(grid)
 
@@ -157,9 +197,15 @@ func TestPageFollowsARealFailover(t *testing.T) {
 	}
 	if *pagePicture != "" {
 		time.Sleep(1500 * time.Millisecond)
-		var picture struct{ Data []byte }
-		b.call("Page.captureScreenshot", nil, &picture)
-		noError(t, os.WriteFile(*pagePicture, picture.Data, 0o644))
+		b.savePicture(*pagePicture)
+	}
+	b.resize(360)
+	soon(t, "the page to fit a phone", func() bool {
+		return b.evaluate(`document.documentElement.scrollWidth <= 360 &&
+			[...document.querySelectorAll(".card, .scroll, td:not(.id), .title > *")].every((e) => e.scrollWidth <= e.clientWidth + 1 || e.closest("#consumers"))`) == "true"
+	})
+	if *pagePicture != "" {
+		b.savePicture(strings.TrimSuffix(*pagePicture, ".png") + "-phone.png")
 	}
 
 	noError(t, victim.Restart(ctx))

@@ -9,8 +9,6 @@ import (
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/agent"
 	"example.com/baton/internal/control/partmap"
-	"example.com/baton/internal/front/session"
-	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -45,7 +43,9 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	case admin.OpScrub:
 		return m.scrub(q.Pass), nil
 	case admin.OpStatus:
-		return m.status(), nil
+		return m.status(q.KeyNames), nil
+	case admin.OpPast:
+		return m.past(), nil
 	case admin.OpLog:
 		return m.failoverLog(q.Partition)
 	}
@@ -86,21 +86,16 @@ func (m *member) failoverLog(p int) ([]admin.Branch, error) {
 	return branches, nil
 }
 
-// latencyWindow holds two earlier readings, so that quantiles cover the last second or two.
-type latencyWindow struct {
-	older, newer session.Stats
-	newerAt      host.Instant
-}
-
-func (w *latencyWindow) slide(server *session.Server, now host.Instant) {
-	if now.Sub(w.newerAt) >= time.Second {
-		w.older, w.newer, w.newerAt = w.newer, server.Stats(), now
-	}
-}
-
 // Census describes this node. It runs on the control loop.
 func (m *member) Census(q agent.Question) *agent.Census {
+	if q.Totals != nil {
+		return &agent.Census{Totals: m.exchangeTotals(q.Totals)}
+	}
 	c, now := &agent.Census{Node: m.Self(), Problem: m.problem(), Abstains: m.agent.Problem() != ""}, m.host.Now()
+	if q.Past {
+		c.Past = slices.Clone(m.observer.moments)
+		return c
+	}
 	if q.Log {
 		c.Log = m.keeper.Copies.Peek(q.Partition).FailoverLog()
 		return c
@@ -113,18 +108,20 @@ func (m *member) Census(q agent.Question) *agent.Census {
 	if c.Problem == "" && m.folder.scrubber.Mending() {
 		c.Problem = "it is mending damaged files"
 	}
-	s, w := m.server.Stats(), &m.latency
+	s, seen := m.server.Stats(), m.observer.latest.Load()
+	c.Keys, c.Gateways = new(seen.keys), m.server.Gateways()
 	c.Actives, c.RoleChanges, c.NowMs, c.Full = m.actives(), slices.Clone(m.roleChanges), m.ClockMs(now), m.Full()
 	c.Databases = m.view.Load().UsedDatabases()
 	c.Usage = admin.Usage{
 		MemoryBytes: m.env.DataBytes(), MemoryLimit: m.limits().MemoryLimit, HistoryBytes: m.keeper.Shelf.Bytes(), DiskFree: m.keeper.Free(),
 		Connections: int64(s.Connections), Reads: s.Reads.Total, Writes: s.Writes.Total,
-		ReadP99: s.Reads.Quantile(0.99, w.older.Reads).Seconds(), WriteP99: s.Writes.Quantile(0.99, w.older.Writes).Seconds(),
+		ReadP99: float64(seen.totals.ReadP99), WriteP99: float64(seen.totals.WriteP99),
 	}
 	c.Usage.DamagedFiles, _, _ = m.folder.scrubber.Counts()
 	c.Usage.LackingHistory, c.Usage.HistoryWarning = m.lackingHistory(), m.keeper.Backlog().Warning()
 	c.Usage.ClockOffset = m.clockOffset().Seconds()
-	for _, a := range c.Actives {
+	for i, a := range c.Actives {
+		c.Actives[i].Rate = seen.paces[a.Partition].rate
 		c.Usage.Keys, c.Usage.Streams = c.Usage.Keys+int64(a.Keys), c.Usage.Streams+int64(a.Streams)
 	}
 	return c

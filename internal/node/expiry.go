@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -34,7 +35,7 @@ type expirer struct {
 
 	unsaved      []unsavedExpiry // oldest first
 	unsavedBytes int
-	behindSince  host.Instant // when due was last empty
+	behindSince  atomic.Int64 // the host.Instant at which it last had no work, or 0 while it has none
 }
 
 type unsavedExpiry struct {
@@ -53,7 +54,7 @@ func newExpirer(n *Node, worker *loop.Loop) *expirer {
 func (e *expirer) add(c *partition.Copy) {
 	e.worker.Do(func() {
 		if len(e.due)+len(e.waiting) == 0 {
-			e.behindSince = e.node.host.Now()
+			e.behindSince.Store(int64(e.node.host.Now()))
 		}
 		if !slices.Contains(e.due, c) && !slices.Contains(e.waiting, c) {
 			e.due = append(e.due, c)
@@ -65,7 +66,7 @@ func (e *expirer) add(c *partition.Copy) {
 func (e *expirer) run() {
 	now := e.node.host.Now()
 	e.due, e.waiting = slices.Insert(e.due, 0, e.waiting...), e.waiting[:0]
-	if share := e.node.server.Scheduler; len(e.due) > 0 && now.Sub(e.behindSince) < catchUpTime {
+	if share := e.node.server.Scheduler; len(e.due) > 0 && now.Sub(host.Instant(e.behindSince.Load())) < catchUpTime {
 		if due := share.Due(scheduler.Expiry); now < due {
 			e.task.RunBy(due)
 			return
@@ -94,6 +95,8 @@ func (e *expirer) run() {
 	}
 	if len(e.due) > 0 {
 		e.task.Post()
+	} else if len(e.waiting) == 0 {
+		e.behindSince.Store(0)
 	}
 }
 

@@ -41,7 +41,7 @@ type member struct {
 	openings    [partmap.Settle + 1]stats.Histogram
 	roleLog     roleLog
 	lateOpens   atomic.Uint64
-	latency     latencyWindow
+	observer    observer
 }
 
 // enter loads the folder and starts to take part in the cluster.
@@ -90,6 +90,7 @@ func (n *Node) enter(id *identity) error {
 	n.guard.Arm()
 	n.host.Go(func() { n.folder.scrubber.Run(scrub.DefaultRest) })
 	m.keeper.Start()
+	m.startObserving()
 	n.member.Store(m)
 	m.finder.Release()
 	m.agent.Start()
@@ -145,7 +146,7 @@ func (m *member) Do(d *partition.Duties) {
 	for _, o := range d.Openings {
 		m.opened(o)
 	}
-	m.latency.slide(m.server, m.host.Now())
+	m.agent.GatherTotals(m.observer.cluster.Load())
 	m.roleLog.opened(m.cfg.Log, d, m.host.Now())
 	if (m.env.Arena.Reclaim() || d.Reclaim) && !m.reclaiming.Swap(true) {
 		m.host.Go(m.reclaim)

@@ -66,6 +66,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	gauge(e, "buffer_bytes", buffers, s.BufferBytes, "use", "clients")
 	gauge(e, "buffer_bytes", buffers, s.StreamBytes, "use", "streams")
 	c.collectScheduler(e)
+	c.collectTraffic(e)
 	gauge(e, "stuck", "1 if a worker makes no progress.", oneIf(c.Healthy() != nil))
 	if m := c.member.Load(); m != nil {
 		gauge(e, "buffer_bytes", buffers, m.env.TailBytes(), "use", "log")
@@ -74,7 +75,24 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 		m.collectScrub(e)
 		m.collectRoles(e)
 		m.collectActives(e)
+		counter(e, "expired_keys_total", "Keys that expired in this node's actives.", m.env.Arena.Expired())
+		gauge(e, "expiry_lag_seconds", "The longest that a key which is due may have waited for its expiry.", m.expiryLag().Seconds())
 	}
+}
+
+func (c collector) collectTraffic(e emitter) {
+	const lookups, network = "Keys that reads looked up.", "Bytes from and to clients."
+	t := c.server.Traffic()
+	for _, calls := range t.Commands {
+		counter(e, "calls_total", "Calls of each command.", calls.Count, "command", calls.Name)
+		e.value(prometheus.CounterValue, "call_seconds_total", "Time spent running each command, estimated from samples.", calls.Time.Seconds(), []string{"command", calls.Name})
+	}
+	counter(e, "lookups_total", lookups, t.Hits, "result", "hit")
+	counter(e, "lookups_total", lookups, t.Misses, "result", "miss")
+	counter(e, "client_bytes_total", network, t.BytesIn, "direction", "in")
+	counter(e, "client_bytes_total", network, t.BytesOut, "direction", "out")
+	counter(e, "slow_commands_total", "Commands that entered the slow log.", c.server.SlowLog().Added())
+	counter(e, "stopped_scripts_total", "Scripts that were stopped at a limit.", c.server.StoppedScripts())
 }
 
 func (c collector) collectScheduler(e emitter) {

@@ -9,14 +9,12 @@ package node
 import (
 	"cmp"
 	"errors"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/control/agent"
 	"example.com/baton/internal/control/partmap"
-	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/session"
 	"example.com/baton/internal/platform/diskguard"
 	"example.com/baton/internal/platform/host"
@@ -77,7 +75,7 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 	}
 	n.control, n.workers = loops[0], loops[1:]
 	n.server = session.NewServer(n, session.Config{
-		Host: h, Addr: cfg.Addr, TLS: cfg.TLS, Workers: n.workers, Users: cfg.Users, MaxConnections: cfg.MaxConnections, IdleTimeout: cfg.IdleTimeout,
+		Host: h, Log: cfg.Log, Addr: cfg.Addr, TLS: cfg.TLS, Workers: n.workers, Users: cfg.Users, MaxConnections: cfg.MaxConnections, IdleTimeout: cfg.IdleTimeout,
 		AllowanceBytes: cfg.AllowanceBytes,
 	})
 	n.outsider = n.endpoint(0, 0)
@@ -236,23 +234,6 @@ func (n *Node) ClockMs(now host.Instant) int64 { return n.clock.NowMs(now) }
 
 // ClockUs is ClockMs in microseconds.
 func (n *Node) ClockUs(now host.Instant) int64 { return n.clock.NowUs(now) }
-
-// Info returns the figures for INFO.
-func (n *Node) Info() command.Info {
-	s := n.server.Stats()
-	info := command.Info{
-		Version: n.cfg.Version, ProcessID: os.Getpid(), UptimeMs: n.host.Now().Sub(n.startedAt).Milliseconds(),
-		Clients: s.Connections, MaxClients: n.limits().MaxConnections, Connections: s.Accepted, Commands: s.Reads.Total + s.Writes.Total,
-		MaxMemoryBytes: n.limits().MemoryLimit,
-	}
-	if m := n.member.Load(); m != nil {
-		info.MemoryBytes = m.env.DataBytes()
-		for _, a := range m.actives() {
-			info.Keys, info.KeysWithDeadline = info.Keys+int64(a.Keys), info.KeysWithDeadline+int64(a.Expiring)
-		}
-	}
-	return info
-}
 
 func (n *Node) servePeers(l host.Listener) {
 	var serial atomic.Uint64

@@ -22,13 +22,38 @@ var limitProblems = [...]string{
 }
 
 // status asks every node for its census, through the controller.
-func (m *member) status() *admin.Status {
+func (m *member) status(keyNames bool) *admin.Status {
 	leader := m.agent.Controller()
 	r := m.agent.Call(leader, agent.Request{Scope: agent.Everyone})
 	if r.Err() != nil {
 		leader, r = 0, m.agent.Call(m.Self(), agent.Request{Scope: agent.Everyone})
 	}
-	return composeStatus(m.view.Load(), leader, r.Censuses)
+	s := composeStatus(m.view.Load(), leader, r.Censuses)
+	s.Gateways, s.Keys = gateways(r.Censuses), standingOut(r.Censuses, keyNames)
+	return s
+}
+
+// gateways lists each by its latest report. One that has changed nodes is known to both for a while.
+func gateways(censuses []*agent.Census) (all []admin.Gateway) {
+	for _, c := range censuses {
+		all = append(all, c.Gateways...)
+	}
+	slices.SortStableFunc(all, func(a, b admin.Gateway) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID), cmp.Compare(b.Uptime, a.Uptime))
+	})
+	return slices.CompactFunc(all, func(a, b admin.Gateway) bool { return a.ID == b.ID })
+}
+
+func standingOut(censuses []*agent.Census, names bool) (keys admin.Keys) {
+	if len(censuses) > 0 && censuses[0].Keys != nil {
+		keys.Add(*censuses[0].Keys)
+	}
+	for _, list := range [][]admin.Key{keys.Hot, keys.Large} {
+		for i := 0; i < len(list) && !names; i++ {
+			list[i].Name = ""
+		}
+	}
+	return keys
 }
 
 func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Census) *admin.Status {
@@ -168,6 +193,7 @@ func describePartition(m *partmap.Map, p int, info *partition.Info, nodes map[pa
 	switch {
 	case info != nil:
 		row.Seq, row.Problem, row.Serving = uint64(info.Seq), info.Problem, info.Problem == ""
+		row.Rate, row.Keys, row.MemoryBytes = info.Rate, int64(info.Keys), info.Bytes
 	case slices.ContainsFunc(e.Set, m.Live):
 		row.Problem = "its active does not answer, or is about to change"
 	case len(absent) > 0:

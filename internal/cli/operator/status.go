@@ -38,6 +38,9 @@ func (o *Operator) Status(ctx context.Context, asJSON bool) error {
 	nonNil(&status.Databases)
 	nonNil(&status.Consumers)
 	nonNil(&status.RoleChanges)
+	nonNil(&status.Gateways)
+	nonNil(&status.Hot)
+	nonNil(&status.Large)
 	for i := range status.Partitions {
 		p := &status.Partitions[i]
 		nonNil(&p.Replicas)
@@ -73,7 +76,7 @@ func printStatus(w io.Writer, s *admin.Status, now time.Time) {
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "warning: %s\n", Printable(warning))
 	}
-	for _, rows := range [][][]string{nodeRows(s), databaseRows(s), stalledRows(s), consumerRows(s), roleChangeRows(s, now)} {
+	for _, rows := range append([][][]string{nodeRows(s), databaseRows(s), stalledRows(s), consumerRows(s), roleChangeRows(s, now)}, usageTables(s)...) {
 		if len(rows) > 1 {
 			fmt.Fprintln(w)
 			table(w, rows)

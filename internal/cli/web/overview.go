@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/front/auth"
 )
 
 // overview is a status as the page wants it. Partitions name nodes by their
@@ -26,12 +27,16 @@ type overview struct {
 }
 
 type partitionRow struct {
+	ID       int    `json:"i,omitempty"` // only if that is not its place
 	Epoch    uint32 `json:"e"`
 	Seq      uint64 `json:"s"`
 	Active   int    `json:"a"` // -1 for none
 	Replicas []int  `json:"r,omitempty"`
 	Pending  []int  `json:"p,omitempty"`
 	Problem  string `json:"x,omitempty"` // set if it is not serving
+	Rate     int64  `json:"o,omitempty"`
+	Keys     int64  `json:"k,omitempty"`
+	Bytes    int64  `json:"b,omitempty"`
 }
 
 func newOverview(status *admin.Status, version string, now time.Time) *overview {
@@ -48,9 +53,16 @@ func newOverview(status *admin.Status, version string, now time.Time) *overview 
 		}
 		return places
 	}
-	o := &overview{Status: status, Partitions: make([]partitionRow, len(status.Partitions)), Time: now.UnixMilli(), Version: version}
-	for i, p := range status.Partitions {
-		o.Partitions[i] = partitionRow{Epoch: p.Epoch, Seq: p.Seq, Active: numbers[p.Active] - 1, Replicas: places(p.Replicas), Pending: places(p.Pending)}
+	all := status.AllPartitions()
+	o := &overview{Status: status, Partitions: make([]partitionRow, len(all)), Time: now.UnixMilli(), Version: version}
+	for i, p := range all {
+		o.Partitions[i] = partitionRow{
+			Epoch: p.Epoch, Seq: p.Seq, Active: numbers[p.Active] - 1, Replicas: places(p.Replicas), Pending: places(p.Pending),
+			Rate: p.Rate, Keys: p.Keys, Bytes: p.MemoryBytes,
+		}
+		if p.ID != i {
+			o.Partitions[i].ID = p.ID
+		}
 		if !p.Serving {
 			o.Partitions[i].Problem = cmp.Or(p.Problem, "not serving")
 		}
@@ -66,19 +78,22 @@ type overviewCache struct {
 	err            error
 }
 
-func (s *Server) currentOverview() (plain, gzipped []byte, err error) {
+func (s *Server) currentOverview(names bool) (plain, gzipped []byte, err error) {
 	c := &s.overview
+	if names {
+		c = &s.namedOverview
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if began := time.Now(); began.After(c.until) {
-		c.plain, c.gzipped, c.err = s.encodeOverview(began)
+		c.plain, c.gzipped, c.err = s.encodeOverview(began, names)
 		c.until = time.Now().Add(200 * time.Millisecond)
 	}
 	return c.plain, c.gzipped, c.err
 }
 
-func (s *Server) encodeOverview(now time.Time) (plain, gzipped []byte, err error) {
-	status, err := ask[*admin.Status](s, admin.Request{Op: admin.OpStatus})
+func (s *Server) encodeOverview(now time.Time, names bool) (plain, gzipped []byte, err error) {
+	status, err := ask[*admin.Status](s, admin.Request{Op: admin.OpStatus, KeyNames: names})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -92,8 +107,10 @@ func (s *Server) encodeOverview(now time.Time) (plain, gzipped []byte, err error
 	return plain, packed.Bytes(), err
 }
 
+// serveOverview names keys only to an administrator who has given a password.
 func (s *Server) serveOverview(w http.ResponseWriter, r *http.Request) {
-	body, gzipped, err := s.currentOverview()
+	grant, _ := s.grant(r)
+	body, gzipped, err := s.currentOverview(grant.Rights&auth.Admin != 0 && !s.config.Users().Open())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -107,16 +124,25 @@ func (s *Server) serveOverview(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) serveLog(w http.ResponseWriter, r *http.Request) {
-	id, err := strconv.ParseUint(r.PathValue("id"), 10, 14)
+	id, err := strconv.ParseUint(r.PathValue("id"), 10, 15)
 	if err != nil {
-		http.Error(w, "a partition is a number below 16384", http.StatusBadRequest)
+		http.Error(w, "that is no partition's number", http.StatusBadRequest)
 		return
 	}
-	log, err := ask[[]admin.Branch](s, admin.Request{Op: admin.OpLog, Partition: int(id)})
+	relay[[]admin.Branch](s, w, admin.Request{Op: admin.OpLog, Partition: int(id)})
+}
+
+func (s *Server) servePast(w http.ResponseWriter, _ *http.Request) {
+	relay[[]admin.Moment](s, w, admin.Request{Op: admin.OpPast})
+}
+
+// relay gives the node's answer to a request as JSON.
+func relay[T any](s *Server, w http.ResponseWriter, req admin.Request) {
+	answer, err := ask[T](s, req)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(log)
+	_ = json.NewEncoder(w).Encode(answer)
 }

@@ -67,13 +67,14 @@ type Config struct {
 // Server serves the HTTP port. It starts before its node, so that a long load
 // does not fail the health check.
 type Server struct {
-	config   Config
-	http     *http.Server
-	metrics  *prometheus.Registry
-	node     atomic.Pointer[Process]
-	overview overviewCache
-	guard    auth.Guard
-	began    time.Time
+	config  Config
+	http    *http.Server
+	metrics *prometheus.Registry
+	node    atomic.Pointer[Process]
+	guard   auth.Guard
+	began   time.Time
+
+	overview, namedOverview overviewCache // without the names of keys, and with them
 }
 
 // New returns a server that has no node yet.
@@ -130,6 +131,7 @@ func (s *Server) routes() http.Handler {
 		"GET /":             http.FileServerFS(files),
 		"GET /metrics":      promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}),
 		"GET /api/overview": http.HandlerFunc(s.serveOverview),
+		"GET /api/past":     http.HandlerFunc(s.servePast),
 		"GET /api/log/{id}": http.HandlerFunc(s.serveLog),
 	} {
 		if !s.config.NoStatusPage || pattern == "GET /metrics" {
@@ -157,7 +159,7 @@ func (s *Server) check(w http.ResponseWriter, r *http.Request, probe func(Proces
 	}
 	if err == nil {
 		_, _ = io.WriteString(w, "ok\n")
-	} else if rights, _ := s.rights(r); rights != 0 && !s.rebound(r) {
+	} else if grant, _ := s.grant(r); grant.Rights != 0 && !s.rebound(r) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	} else {
 		http.Error(w, "unavailable", http.StatusServiceUnavailable)
@@ -167,15 +169,15 @@ func (s *Server) check(w http.ResponseWriter, r *http.Request, probe func(Proces
 // require passes on the requests of users who have any of these rights.
 func (s *Server) require(anyOf auth.Rights, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch rights, slowed := s.rights(r); {
+		switch grant, slowed := s.grant(r); {
 		case s.rebound(r):
 			http.Error(w, "a node without a password answers only to localhost and its own address", http.StatusMisdirectedRequest)
 		case slowed:
 			http.Error(w, "too many wrong passwords from this address; try again in a second", http.StatusTooManyRequests)
-		case rights == 0:
+		case grant.Rights == 0:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Baton", charset="UTF-8"`)
 			http.Error(w, "a user and password are needed", http.StatusUnauthorized)
-		case rights&anyOf == 0:
+		case grant.Rights&anyOf == 0:
 			http.Error(w, "this needs the admin right", http.StatusForbidden)
 		default:
 			next.ServeHTTP(w, r)
@@ -183,10 +185,9 @@ func (s *Server) require(anyOf auth.Rights, next http.Handler) http.Handler {
 	})
 }
 
-func (s *Server) rights(r *http.Request) (rights auth.Rights, slowed bool) {
+func (s *Server) grant(r *http.Request) (grant auth.Grant, slowed bool) {
 	user, password, _ := r.BasicAuth()
-	grant, slowed := s.guard.Check(s.config.Users(), r.RemoteAddr, cmp.Or(user, auth.DefaultUser), password, time.Since(s.began))
-	return grant.Rights, slowed
+	return s.guard.Check(s.config.Users(), r.RemoteAddr, cmp.Or(user, auth.DefaultUser), password, time.Since(s.began))
 }
 
 // rebound reports a request for an open node under a stranger's name. Any web

@@ -32,10 +32,16 @@ func (f *failingOver) Admin(req admin.Request) (any, error) {
 	if req.Op == admin.OpLog {
 		return []admin.Branch{{ID: "00000001aaaaaaaa", Epoch: 1, Seq: uint64(req.Partition)}}, nil
 	}
+	if req.Op == admin.OpPast {
+		return []admin.Moment{{Time: 1, ReadRate: 7}}, nil
+	}
 	status := &admin.Status{
 		Healthy: true, Copies: 2, Controller: "n1", Consumers: []admin.Consumer{{Name: markup}},
 		Nodes:      []admin.Node{{Name: "n0", Up: true}, {Name: "n1", Up: true, Zone: markup}},
 		Partitions: []admin.Partition{{Epoch: 1, Active: "n0", Replicas: []string{"n1"}, Serving: true}, {ID: 1, Problem: markup}},
+	}
+	if req.KeyNames {
+		status.Hot = []admin.Key{{Name: "hot-key"}}
 	}
 	if f.looks.Add(1) > 1 {
 		status.Healthy, status.Nodes[0].Up = false, false
@@ -86,6 +92,11 @@ func TestWhoSeesWhat(t *testing.T) {
 		{secured, "http://any/metrics", 401, "password"},
 		{secured, "http://any/api/overview", 401, "password"},
 		{secured, "http://shop:o@any/api/log/1", 401, "password"},
+		{secured, "http://ops:o@any/api/overview", 200, `"hot_keys":[{"name":"hot-key"`},
+		{secured, "http://shop:s@any/api/overview", 200, `"hot_keys":null`},
+		{open, "http://localhost/api/overview", 200, `"hot_keys":null`},
+		{secured, "http://any/api/past", 401, "password"},
+		{secured, "http://shop:s@any/api/past", 200, `"read_rate":7`},
 		{secured, "http://shop:s@any/api/log/7", 200, `"seq":7`},
 		{secured, "http://shop:s@any/api/log/-1", 400, "number"},
 		{secured, "http://shop:s@any/metrics", 200, "baton_scripted 0"},

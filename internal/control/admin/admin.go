@@ -23,6 +23,7 @@ const (
 	OpJoin      Op = "join"      // tells the node that was asked to join through Seeds
 	OpStatus    Op = "status"    // Status
 	OpLog       Op = "log"       // []Branch: Partition's failover log
+	OpPast      Op = "past"      // []Moment: the cluster's load in the last 15 minutes
 	OpDrain     Op = "drain"     // []Move: takes all copies off Node
 	OpUndrain   Op = "undrain"   // []Move: lets a drained Node hold copies again
 	OpRemove    Op = "remove"    // forgets Node, which must hold no live copy: drain it first
@@ -47,6 +48,8 @@ type Request struct {
 	Seeds     []string `json:"seeds,omitempty"`   // peer addresses
 	Init      *Init    `json:"init,omitempty"`
 	Pass      uint64   `json:"pass,omitempty"` // of a scrub
+	// KeyNames lets a status name keys. It is set from the rights of who asks, and never by the request.
+	KeyNames bool `json:"-"`
 
 	Database    int    `json:"database,omitempty"`
 	MemoryLimit *int64 `json:"memory_limit,omitempty"` // 0 removes it

@@ -30,6 +30,8 @@ type Status struct {
 	Databases   []Database   `json:"databases"`  // those above 0 that are in use
 	Consumers   []Consumer   `json:"consumers"`
 	RoleChanges []RoleChange `json:"role_changes"` // the most recent, newest first
+	Gateways    []Gateway    `json:"gateways"`     // those that have a link
+	Keys
 }
 
 // Node is the state of one node.
@@ -63,7 +65,7 @@ type Usage struct {
 	Streams      int64  `json:"streams"`
 	Reads        uint64 `json:"reads"`  // since it started
 	Writes       uint64 `json:"writes"` // since it started
-	// ReadP99 and WriteP99 cover the last second or two, in seconds.
+	// ReadP99 and WriteP99 cover a second that ended within the last one, in seconds.
 	ReadP99  float64 `json:"read_p99"`
 	WriteP99 float64 `json:"write_p99"`
 	// ClockOffset is how far its wall clock is ahead of the cluster's time of day, in seconds.
@@ -86,6 +88,10 @@ type Partition struct {
 	Problem  string   `json:"problem,omitempty"` // why it is not serving
 	Plan     []string `json:"plan"`              // where its copies belong, active first
 	Settled  bool     `json:"settled"`           // its roles match the plan
+
+	Rate        int64 `json:"rate"` // commands a second
+	Keys        int64 `json:"keys"`
+	MemoryBytes int64 `json:"memory_bytes"` // of one copy
 }
 
 // Database is the state of a database above 0.

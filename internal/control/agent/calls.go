@@ -9,13 +9,14 @@ import (
 	"example.com/baton/internal/control/partmap"
 )
 
-// Request is a call from one node to another. One of its last four fields is set.
+// Request is a call from one node to another. One of Join, Admin, Census and Totals is set, or else only Scope.
 type Request struct {
 	ID       uint64
 	Removals int            `cbor:",omitempty"` // with a Join
 	Join     *partmap.Node  `cbor:",omitempty"`
 	Admin    *admin.Request `cbor:",omitempty"`
 	Census   *Question      `cbor:",omitempty"`
+	Totals   *admin.Totals  `cbor:",omitempty"`
 	Scope    Scope          `cbor:",omitempty"`
 }
 
@@ -24,7 +25,8 @@ type Response struct {
 	ID uint64
 	controller.Result
 	Censuses []*Census
-	MapIndex uint64 // of a map in which the request has taken effect
+	Totals   *admin.Totals `cbor:",omitempty"`
+	MapIndex uint64        // of a map in which the request has taken effect
 	Refusal  string
 	Retry    bool
 }
@@ -41,6 +43,7 @@ func (r *Response) Err() error {
 }
 
 type calls struct {
+	round    round
 	lastCall uint64
 	pending  map[uint64]func(*Response)
 }
@@ -95,6 +98,8 @@ func (a *Agent) serve(from partmap.NodeID, q *Request) {
 		a.send(from, &message{Response: r})
 	}
 	switch {
+	case q.Totals != nil:
+		a.serveTotals(q, respond)
 	case q.Census != nil:
 		respond(&Response{Censuses: []*Census{a.Node.Census(*q.Census)}})
 	case q.Scope != 0:

@@ -22,6 +22,9 @@ func censusTime(m *partmap.Map) time.Duration {
 type Question struct {
 	Log       bool // only Partition's failover log
 	Partition record.PartitionID
+	Past      bool `cbor:",omitempty"` // only the cluster's past load
+	// Totals are the cluster's, and ask only for the node's part of the next (totals.go).
+	Totals *admin.Totals `cbor:",omitempty"`
 }
 
 // Census is what one node says of itself, for baton status and the status page.
@@ -36,6 +39,11 @@ type Census struct {
 	NowMs       int64
 	Full        partition.Limit
 	Log         record.FailoverLog
+	Totals      *admin.Totals   `cbor:",omitempty"`
+	Past        []admin.Moment  `cbor:",omitempty"`
+	Gateways    []admin.Gateway `cbor:",omitempty"`
+	// Keys is set only in the first census of a Response, and covers them all. So each voter passes on just the highest.
+	Keys *admin.Keys `cbor:",omitempty"`
 }
 
 // Scope says whose census a request wants, besides that of the node asked.
@@ -61,11 +69,7 @@ func (a *Agent) takeCensus(scope Scope, respond func(*Response)) {
 	t.add([]*Census{a.Node.Census(Question{})})
 	finish, alone, timeout := func() { respond(&t.all) }, Request{Census: &Question{}}, censusTime(a.view())
 	if scope == Subscribers {
-		now := a.host.Now()
-		t.ask(alone, timeout/2, finish, func(n *partmap.Node) bool {
-			p := a.peers[n.ID]
-			return !n.Voter && p != nil && p.last.Subscribed && now.Sub(p.lastAt) < a.Timing.Silence
-		})
+		t.ask(alone, timeout/2, finish, a.subscribes)
 		return
 	}
 	t.ask(Request{Scope: Subscribers}, timeout, func() {
@@ -73,8 +77,18 @@ func (a *Agent) takeCensus(scope Scope, respond func(*Response)) {
 	}, func(n *partmap.Node) bool { return n.Voter })
 }
 
+// subscribes reports whether a node gets the map from this one.
+func (a *Agent) subscribes(n *partmap.Node) bool {
+	p := a.peers[n.ID]
+	return !n.Voter && p != nil && p.last.Subscribed && a.host.Now().Sub(p.lastAt) < a.Timing.Silence
+}
+
 func (t *censusTaker) add(censuses []*Census) {
 	for _, c := range censuses {
+		if c != nil && c.Keys != nil && len(t.all.Censuses) > 0 {
+			t.all.Censuses[0].Keys.Add(*c.Keys)
+			c.Keys = nil
+		}
 		if c != nil && !t.heard[c.Node] {
 			t.heard[c.Node], t.all.Censuses = true, append(t.all.Censuses, c)
 		}

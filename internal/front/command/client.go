@@ -37,7 +37,8 @@ const errNoDatabase = "ERR the last SELECT failed, so this connection has no dat
 type Labels struct {
 	Name, LibName, LibVersion string
 	User                      string
-	Proto                     int // HELLO sets this and the Proto of its Call's Out
+	LoggedIn                  bool // as User, which is otherwise only the default
+	Proto                     int  // HELLO sets this and the Proto of its Call's Out
 	Database                  int
 }
 
@@ -54,7 +55,7 @@ func NewClient(id uint64, addr, localAddr string, nowMs int64, anonymous auth.Ri
 func (cl *Client) Reset() {
 	cl.Access, cl.tracking, cl.caching = Access{Grant: auth.Grant{Rights: cl.anonymous}}, false, notCaching
 	cl.SetDatabase(0)
-	cl.relabel(func(l *Labels) { l.Name, l.User, l.Proto = "", defaultUser, 2 })
+	cl.relabel(func(l *Labels) { l.LoggedIn, l.Name, l.User, l.Proto = false, "", defaultUser, 2 })
 }
 
 // Fork returns a client of the same user and access, on which commands with keys may run apart from this one's.

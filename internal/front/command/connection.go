@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/resp"
 )
 
@@ -61,7 +62,7 @@ func (c *Call) logIn(user, password string) bool {
 		return c.fail("WRONGPASS invalid username-password pair or user is disabled.")
 	}
 	c.Client.Grant = grant
-	c.Client.relabel(func(l *Labels) { l.User = user })
+	c.Client.relabel(func(l *Labels) { l.User, l.LoggedIn = user, true })
 	return true
 }
 
@@ -187,6 +188,9 @@ func (c *Call) describeClients(clients []*Client) {
 
 func clientList(c *Call) {
 	clients := c.Server.Clients()
+	if user := c.Client.Labels().User; c.Client.Rights&auth.Admin == 0 {
+		clients = slices.DeleteFunc(clients, func(cl *Client) bool { l := cl.Labels(); return !l.LoggedIn || l.User != user })
+	}
 	switch args := c.Args[2:]; {
 	case len(args) == 0:
 	case len(args) == 2 && Is(args[0], "type"):

@@ -1,10 +1,13 @@
 package command
 
 import (
+	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/resp"
 )
@@ -23,10 +26,7 @@ func (c *Call) port() int {
 // info leaves out each of Redis's figures that has no true counterpart here.
 func info(c *Call) {
 	in := c.Server.Info()
-	var keyspace []figure
-	if in.Keys > 0 {
-		keyspace = []figure{{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", in.Keys, in.KeysWithDeadline)}}
-	}
+	memory, counts, keyspace := dataFigures(in.Data)
 	sections := []struct {
 		title   string
 		figures []figure
@@ -36,23 +36,25 @@ func info(c *Call) {
 			{"process_id", in.ProcessID}, {"tcp_port", c.port()}, {"server_time_usec", c.Server.NowUs() - c.skewMs()*1000},
 			{"uptime_in_seconds", in.UptimeMs / 1000}, {"uptime_in_days", in.UptimeMs / 86_400_000},
 		}},
-		{"Clients", []figure{{"connected_clients", in.Clients}, {"maxclients", in.MaxClients}}},
-		{"Memory", []figure{
-			{"used_memory", in.MemoryBytes}, {"maxmemory", in.MaxMemoryBytes}, {"maxmemory_policy", "noeviction"},
-			{"number_of_cached_scripts", c.Server.Scripts().Len()},
-		}},
+		{"Clients", []figure{{"connected_clients", in.Clients}, {"maxclients", in.MaxClients}, {"blocked_clients", in.Blocked}}},
+		{"Memory", append(memory, figure{"maxmemory_policy", "noeviction"}, figure{"number_of_cached_scripts", c.Server.Scripts().Len()})},
 		{"Persistence", []figure{{"loading", 0}, {"aof_enabled", 1}}},
-		{"Stats", []figure{{"total_connections_received", in.Connections}, {"total_commands_processed", in.Commands}, {"evicted_keys", 0}}},
+		{"Stats", append([]figure{
+			{"total_connections_received", in.Connections}, {"total_commands_processed", in.Traffic.Total()},
+			{"total_net_input_bytes", in.Traffic.BytesIn}, {"total_net_output_bytes", in.Traffic.BytesOut}, {"evicted_keys", 0},
+		}, counts...)},
 		{"Replication", []figure{{"role", "master"}}},
+		{"Commandstats", commandFigures(in.Traffic.Commands)},
 		{"Cluster", []figure{{"cluster_enabled", c.ifCluster("1", "0")}}},
 		{"Keyspace", keyspace},
 	}
 	var parts []string
 	for _, section := range sections {
 		title := strings.ToLower(section.title)
-		if len(c.Args) > 1 && !slices.ContainsFunc(c.Args[1:], func(arg []byte) bool {
-			return Is(arg, title) || Is(arg, "default") || Is(arg, "all") || Is(arg, "everything")
-		}) {
+		usual := title != "commandstats"
+		if !(usual && len(c.Args) == 1 || slices.ContainsFunc(c.Args[1:], func(arg []byte) bool {
+			return Is(arg, title) || usual && Is(arg, "default") || Is(arg, "all") || Is(arg, "everything")
+		})) {
 			continue
 		}
 		text := "# " + section.title + "\r\n"
@@ -62,6 +64,39 @@ func info(c *Call) {
 		parts = append(parts, text)
 	}
 	c.Out.Verbatim(strings.Join(parts, "\r\n"))
+}
+
+func dataFigures(data *admin.Totals) (memory, counts, keyspace []figure) {
+	if data == nil {
+		return nil, nil, nil
+	}
+	for number, d := range data.Databases {
+		if d.Keys > 0 {
+			keyspace = append(keyspace, figure{fmt.Sprint("db", number), fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", d.Keys, d.Expiring)})
+		}
+	}
+	memory = []figure{
+		{"used_memory", data.MemoryBytes}, {"used_memory_human", humanBytes(data.MemoryBytes)},
+		{"maxmemory", data.MemoryLimit}, {"maxmemory_human", humanBytes(data.MemoryLimit)},
+	}
+	return memory, []figure{{"expired_keys", data.Expired}, {"keyspace_hits", data.Hits}, {"keyspace_misses", data.Misses}}, keyspace
+}
+
+// humanBytes writes a size as Redis does: 1.50M.
+func humanBytes(bytes int64) string {
+	if bytes < 1<<10 {
+		return fmt.Sprint(bytes, "B")
+	}
+	power := (bits.Len64(uint64(bytes)) - 1) / 10
+	return fmt.Sprintf("%.2f%c", float64(bytes)/float64(int64(1)<<(10*power)), "BKMGTPE"[power])
+}
+
+func commandFigures(commands []Calls) (figures []figure) {
+	for _, c := range commands {
+		us := c.Time.Microseconds()
+		figures = append(figures, figure{"cmdstat_" + c.Name, fmt.Sprintf("calls=%d,usec=%d,usec_per_call=%.2f", c.Count, us, float64(us)/float64(c.Count))})
+	}
+	return figures
 }
 
 // configGet gives the Redis settings that describe what Baton does.
@@ -74,12 +109,14 @@ func configGet(c *Call) {
 		{"cluster-require-full-coverage", "no"},
 		{"databases", partmap.Databases},
 		{"maxclients", in.MaxClients},
-		{"maxmemory", in.MaxMemoryBytes},
+		{"maxmemory", cmp.Or(in.Data, new(admin.Totals)).MemoryLimit},
 		{"maxmemory-policy", "noeviction"},
 		{"notify-keyspace-events", ""},
 		{"port", c.port()},
 		{"proto-max-bulk-len", resp.MaxValueBytes},
 		{"save", ""},
+		{"slowlog-log-slower-than", in.SlowTime.Microseconds()},
+		{"slowlog-max-len", SlowLogEntries},
 	}, func(f figure) bool {
 		return !slices.ContainsFunc(c.Args[2:], func(pattern []byte) bool { return matchesFolded(pattern, f.name) })
 	})

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
@@ -76,7 +77,9 @@ func (n *node) Kill(c *command.Client)     { n.killed = append(n.killed, c) }
 func (n *node) NowMs() int64               { return n.nowMs }
 func (n *node) NowUs() int64               { return n.nowMs*1000 + n.extraUs }
 func (n *node) Random() uint64             { return n.rand.Uint64() }
-func (n *node) Info() command.Info         { return command.Info{Keys: 3, MaxMemoryBytes: 1000} }
+func (n *node) Info() command.Info {
+	return command.Info{Data: &admin.Totals{MemoryLimit: 1000, Databases: []admin.KeyCount{{Keys: 3}}}}
+}
 
 func (n *node) Authenticate(_, user, password string) (auth.Grant, bool) {
 	return auth.Grant{Rights: n.rights(user, password)}, false

@@ -154,6 +154,9 @@ func init() {
 			}
 		}
 	}
+	for i, s := range All() {
+		s.number = i
+	}
 }
 
 // family is s and its subcommands.

@@ -1,6 +1,9 @@
 package command
 
 import (
+	"time"
+
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/script"
@@ -26,7 +29,8 @@ type Server interface {
 	Random() uint64
 	Info() Info
 
-	// Embedding Caches supplies these two.
+	// Embedding Caches supplies these three.
+	SlowLog() *SlowLog
 	Scripts() *script.Cache
 	Topology() *Topology
 }
@@ -35,10 +39,14 @@ type Server interface {
 type Caches struct {
 	scripts  script.Cache
 	topology Topology
+	slowLog  SlowLog
 }
 
 // Scripts returns the compiled scripts.
 func (c *Caches) Scripts() *script.Cache { return &c.scripts }
+
+// SlowLog returns the slow commands.
+func (c *Caches) SlowLog() *SlowLog { return &c.slowLog }
 
 // Topology returns the replies that describe the map.
 func (c *Caches) Topology() *Topology { return &c.topology }
@@ -51,8 +59,10 @@ type Info struct {
 
 	Clients, MaxClients int
 	Connections         uint64 // accepted since the start
-	Commands            uint64 // run since the start
+	Blocked             int    // clients that wait in a blocking command
+	Traffic             Traffic
+	SlowTime            time.Duration // from which a command enters the slow log
 
-	MemoryBytes, MaxMemoryBytes int64 // of data; a limit of 0 is none
-	Keys, KeysWithDeadline      int64 // in the partitions that are active here
+	// Data is a node's own, and a gateway's cluster's. It is nil while a gateway has not heard of that.
+	Data *admin.Totals
 }

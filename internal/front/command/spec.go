@@ -45,6 +45,7 @@ type Spec struct {
 	// Start returns nil after writing an error.
 	Start func(*Call) Sweeper
 
+	number          int // its place in All
 	arity           int // arguments, the name included; -n means at least n
 	keys            keySpec
 	size            func(*Call) int // about how many members Run would touch; nil for a few

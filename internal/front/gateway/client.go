@@ -45,6 +45,7 @@ type client struct {
 	desk     desk
 	consumer Consumer // nil until it sends CHANGES.CONSUME
 	call     command.Call
+	starting *command.Spec // the command in call
 
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
@@ -126,7 +127,9 @@ func (c *client) listen() {
 		c.socket.Take(len(c.socket.Input()))
 	}
 	for wanted := !c.stalled; !c.gone && (wanted || c.socket.Unread() && len(c.socket.Input()) < readAheadBytes); wanted = false {
+		had := len(c.socket.Input())
 		heard, err := c.socket.Fill()
+		c.worker.tally.Received(len(c.socket.Input()) - had)
 		if c.gone = err != nil; heard && c.state.Rights != 0 {
 			c.heardAt, c.lingers = c.worker.now, c.closingSince != 0
 		}
@@ -260,6 +263,7 @@ func (c *client) flush(now host.Instant) error {
 	}
 	n, err := c.out.flush(c.socket, now)
 	if c.corkedAt, c.batchEnded = 0, false; n > 0 {
+		c.worker.tally.Sent(n)
 		c.wroteAt = now
 	}
 	return err

@@ -50,6 +50,7 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 	}
 	start := len(c.out.Buf)
 	if why == "" {
+		c.countCall(spec)
 		c.perform(&st)
 	} else {
 		c.multi.spoil()

@@ -94,6 +94,7 @@ type Gateway struct {
 	accepted atomic.Uint64
 	linksUp  atomic.Int64
 	draining atomic.Bool
+	observations
 }
 
 // Start serves plain as one Redis server, and cluster, unless that is nil, as a cluster of one node.
@@ -104,7 +105,7 @@ func Start(h host.Host, cfg Config, plain, cluster host.Listener) (*Gateway, err
 	}
 	cfg.fillDefaults()
 	g := &Gateway{cfg: cfg, host: h, began: h.Now()}
-	g.roster.limit, g.budget.limit = cfg.MaxConnections, cfg.BufferBytes
+	g.roster.limit, g.budget.limit, g.id = cfg.MaxConnections, cfg.BufferBytes, h.Random()
 	for range cfg.Workers {
 		w, err := startWorker(g)
 		if err != nil {
@@ -112,6 +113,9 @@ func Start(h host.Host, cfg Config, plain, cluster host.Listener) (*Gateway, err
 			return nil, err
 		}
 		g.workers = append(g.workers, w)
+	}
+	for _, w := range g.workers {
+		w.reporter.task.Post()
 	}
 	g.serve(plain, newPlainPort(g))
 	if cluster != nil {

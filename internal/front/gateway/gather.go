@@ -20,6 +20,9 @@ type gather struct {
 	merger
 	client *client
 	whole  *request
+	// The start of the command, and how many arguments it has, are for the slow log.
+	opening   [][]byte
+	arguments int
 
 	parts         []part
 	begun, flying int
@@ -38,6 +41,7 @@ type part struct {
 func (c *client) newGather(writes bool, width int, m merger) *gather {
 	g := &gather{merger: m, client: c, whole: c.worker.newRequest(verbOf(writes)), width: width}
 	g.whole.gather = g
+	g.noteCommand(c.call.Args)
 	return g
 }
 

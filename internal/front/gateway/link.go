@@ -280,6 +280,8 @@ func (l *link) hear(input []byte) (n int, err error) {
 		l.comeUp()
 	case first.Kind == '-':
 		return 0, fmt.Errorf("the node answers %.200q", first.Text)
+	case isTotals(first):
+		err = l.account.hearTotals(first.Text)
 	case !l.greeted:
 		l.greeted = true
 	case first.Kind == '%':
@@ -302,7 +304,9 @@ func (l *link) comeUp() {
 		a.cfg.Log.Info("linked to a node", "node", l.addr, "user", a.user)
 	}
 	l.up, l.trouble, l.redial = true, nil, 0
-	a.linksUp.Add(1)
+	if a.linksUp.Add(1); a.totals.Load() == nil {
+		a.reporter.task.Post()
+	}
 	sendOldestFirst(a.waitingFor(l))
 }
 

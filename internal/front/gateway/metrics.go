@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/platform/stats"
 )
 
@@ -16,6 +17,10 @@ func (g *Gateway) Collector() prometheus.Collector {
 			metrics <- prometheus.MustNewConstHistogram(latency, c.Total, c.Sum.Seconds(), c.Cumulative(), kind)
 		}
 		const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
+		calls := prometheus.NewDesc(prefix+"calls_total", "Calls of each command.", []string{"command"}, nil)
+		for _, c := range command.AddUp(g.workers).Commands {
+			metrics <- prometheus.MustNewConstMetric(calls, counter, float64(c.Count), c.Name)
+		}
 		for _, m := range []struct {
 			kind       prometheus.ValueType
 			name, help string

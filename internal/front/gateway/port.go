@@ -53,14 +53,6 @@ func (p *port) Kill(victim *command.Client) {
 	}
 }
 
-func (p *port) Info() command.Info {
-	s := p.Stats()
-	return command.Info{
-		Version: p.cfg.Version, ProcessID: p.cfg.ProcessID, UptimeMs: p.host.Now().Sub(p.began).Milliseconds(),
-		Clients: s.Connections, MaxClients: p.cfg.MaxConnections, Connections: s.Accepted, Commands: s.Reads.Total + s.Writes.Total,
-	}
-}
-
 // desk is a port as one client sees it. It keeps the password that the client last logged in with.
 type desk struct {
 	*port

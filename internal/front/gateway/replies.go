@@ -51,6 +51,7 @@ func (c *client) hasRoom() bool {
 // await lists a request whose reply the client is to get.
 func (c *client) await(r *request) {
 	r.client, r.proto, r.due = c, uint8(max(c.out.Proto, 2)), c.holdup.due(c.worker.now, c.worker.cfg.Timeout)
+	r.spec = c.starting
 	if c.pending++; r.verb != once.Write {
 		c.reads++
 	} else if c.waited && r.writes() {
@@ -90,7 +91,7 @@ func (c *client) answer(r *request, reply []byte) {
 	}
 	w := c.worker
 	took := w.now.Sub(r.due) + w.cfg.Timeout
-	if r.writes() {
+	if c.book(r, took); r.writes() {
 		w.counts.writes.add(took)
 	} else {
 		w.counts.reads.add(took)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/host"
@@ -32,8 +33,9 @@ type request struct {
 	endsBatch bool
 	due       host.Instant
 
-	client *client  // nil if no one waits for it
-	next   *request // among the client's replies
+	spec   *command.Spec // of the command that it answers
+	client *client       // nil if no one waits for it
+	next   *request      // among the client's replies
 
 	queue         *queue
 	before, after *request

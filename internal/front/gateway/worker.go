@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 )
@@ -17,8 +18,10 @@ type worker struct {
 	touchedLinks   []*link
 	touchedClients []*client
 
-	spare  []*request
-	counts counts
+	spare    []*request
+	counts   counts
+	tally    command.Tally
+	reporter reporter
 }
 
 func startWorker(g *Gateway) (*worker, error) {
@@ -27,6 +30,7 @@ func startWorker(g *Gateway) (*worker, error) {
 		return nil, err
 	}
 	w := &worker{Loop: l, Gateway: g, now: g.host.Now(), accounts: map[login]*account{}}
+	w.tally, w.reporter.task = command.NewTally(), l.NewTask(w.report)
 	l.SetBatcher(w)
 	if g.cfg.Users().Open() {
 		l.Do(func() { w.account(login{user: auth.DefaultUser}).join() }) // for good, so that the first client finds links
@@ -59,6 +63,7 @@ func (w *worker) EndRound() {
 	}
 	w.counts.reads.publish()
 	w.counts.writes.publish()
+	w.tally.Publish()
 }
 
 // finishAll empties a list, which may grow meanwhile.

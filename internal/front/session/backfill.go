@@ -72,6 +72,7 @@ func (s *session) lend(bytes int, fill func(*scheduler.Job, *resp.Writer)) {
 			s.socket.Reclaim(s.unsent() > 0)
 			if n > 0 {
 				s.wroteAt = s.largeAt
+				s.worker.tally.Sent(n)
 			}
 			if s.unsent() == 0 {
 				s.dropSent()

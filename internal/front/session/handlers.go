@@ -23,7 +23,8 @@ func init() {
 		"changes.bind": (*session).changesBind, "changes.claim": (*session).changesClaim, "changes.commit": (*session).changesCommit,
 		"changes.forget": (*session).changesForget, "changes.members": (*session).changesMembers, "changes.consume": (*session).changesConsume,
 		"baton|admin": (*session).batonAdmin, "baton|backup": (*session).batonBackup, "baton|load": (*session).batonLoad,
-		"baton|sweep": (*session).batonSweep, "cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,
+		"baton|gateway": (*session).batonGateway,
+		"baton|sweep":   (*session).batonSweep, "cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,
 	}
 }
 
@@ -74,10 +75,11 @@ func (s *session) batonAdmin(args [][]byte) bool {
 		s.out.Error("ERR " + err.Error())
 		return true
 	}
-	if looks := q.Op == admin.OpNode || q.Op == admin.OpStatus || q.Op == admin.OpLog; !looks && s.client.Rights&auth.Admin == 0 {
+	if looks := q.Op == admin.OpNode || q.Op == admin.OpStatus || q.Op == admin.OpLog || q.Op == admin.OpPast; !looks && s.client.Rights&auth.Admin == 0 {
 		s.out.Error("NOPERM this operation needs the admin right")
 		return true
 	}
+	q.KeyNames = s.client.Rights&auth.Admin != 0
 	s.offload(s.host.Go, func(out *resp.Writer) func() {
 		result, err := s.Admin(q)
 		var b []byte

@@ -160,7 +160,7 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 		case !quick && !st.spec.Reserve(call, call.Out.Room):
 			return errNoRoom
 		default:
-			st.spec.Run(call)
+			st.spec.Perform(call)
 		}
 		if !j.exec {
 			continue

@@ -57,7 +57,7 @@ func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, step
 	out := call.Out
 	before := out.Buf
 	out.Room = x
-	err := j.run(call, t, steps)
+	err := x.runObserved(j, call, t, steps)
 	if out.Room = nil; err == nil && cap(out.Buf) > cap(before) {
 		x.Reserve(cap(out.Buf)) // it may have grown by many small parts
 	}

@@ -80,6 +80,7 @@ func (s *session) flush(now host.Instant) error {
 	n, err := s.socket.Write(s.out.Buf[s.sent:end])
 	if s.sent += n; n > 0 {
 		s.wroteAt = now
+		s.worker.tally.Sent(n)
 		s.noteUnsent()
 	}
 	if s.sent == end && s.unwritten() {

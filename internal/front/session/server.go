@@ -16,6 +16,7 @@ package session
 
 import (
 	"cmp"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -49,6 +50,8 @@ type Node interface {
 	// ClockUs is ClockMs in microseconds.
 	ClockUs(host.Instant) int64
 	Info() command.Info
+	// Totals are the cluster's.
+	Totals() *admin.Totals
 	// DialPeer blocks until it has a connection that the other node has given to Server.Adopt.
 	DialPeer(*partmap.Node) (host.Conn, error)
 	// Admin may block.
@@ -58,6 +61,7 @@ type Node interface {
 // Config is a server's settings.
 type Config struct {
 	Host           host.Host
+	Log            *slog.Logger
 	Addr           string
 	TLS            bool
 	Workers        []*loop.Loop
@@ -84,7 +88,8 @@ type Server struct {
 	ousting     atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
 	shut        atomic.Bool
 	tenures     atomic.Pointer[tenures]
-	firstUses   firstUses
+	observations
+	firstUses firstUses
 
 	mu             rank.Mutex[rank.Connections]
 	sessions       map[uint64]*session
@@ -101,6 +106,8 @@ type worker struct {
 	audience      audience
 	txn           partition.Txn
 	lookahead     lookahead
+	tally         command.Tally
+	sampler       sampler
 	reads, writes stats.Histogram
 	refusals      atomic.Uint64
 	unknowns      atomic.Uint64
@@ -111,9 +118,9 @@ func NewServer(n Node, cfg Config) *Server {
 	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, encodings: encodings{of: map[record.PartitionID]*encoding{}}}
 	s.allowance = allowance.New(cmp.Or(cfg.AllowanceBytes, allowance.MaxBytes))
 	s.Reconfigure(cfg.MaxConnections, cfg.IdleTimeout)
-	s.Topology().TLS = cfg.TLS
+	s.Topology().TLS, s.gateways = cfg.TLS, map[uint64]gatewayReport{}
 	for _, l := range cfg.Workers {
-		w := &worker{Loop: l, host: cfg.Host}
+		w := &worker{Loop: l, host: cfg.Host, tally: command.NewTally()}
 		w.turn, w.turnover.task = l.NewTask(w.takeTurn), l.NewTask(w.turnover.run)
 		w.audience = audience{task: l.NewTask(func() { s.announce(w) }), actives: map[uint64]*session{}, failovers: map[uint64]*session{}}
 		s.workers = append(s.workers, w)

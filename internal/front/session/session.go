@@ -61,6 +61,7 @@ type session struct {
 	refusals
 	following following
 	isMember  bool // of a named consumer, for as long as the connection lasts
+	isGateway bool // it has brought a gateway's report
 	link      *link
 	multi     transaction
 	reader    *reader
@@ -111,7 +112,9 @@ func (s *session) listen() {
 		s.socket.Take(len(s.socket.Input()))
 	}
 	var err error
-	if s.heard, err = s.socket.Fill(); err != nil && !errors.Is(err, io.EOF) {
+	had := len(s.socket.Input())
+	s.heard, err = s.socket.Fill()
+	if s.worker.tally.Received(len(s.socket.Input()) - had); err != nil && !errors.Is(err, io.EOF) {
 		s.close()
 	}
 	s.eof = err != nil
@@ -127,6 +130,7 @@ func (s *session) work(now host.Instant) {
 	}
 	s.renewGrace(now)
 	s.drained, s.backlogSince = s.process(now), cmp.Or(s.backlogSince, now)
+	s.worker.tally.Publish()
 	if s.drained && !s.socket.Unread() {
 		s.graceEnds = 0
 	}
@@ -279,6 +283,7 @@ func (s *session) cleanUp() {
 	if s.isMember {
 		s.members.hungUp(s.client.ID)
 	}
+	s.forgetGateway()
 	s.reader.closeAll()
 	s.transfer.close(s)
 	s.releaseMemory()

@@ -48,6 +48,11 @@ type sweep struct {
 	forwarder forwarder
 	touched   bool        // a write of it may take effect
 	reply     resp.Writer // if another thread has written it, since it may be large
+
+	// For the slow log.
+	spec  *command.Spec
+	words []string
+	began host.Instant
 }
 
 // newSweep returns nil after writing an error.
@@ -62,7 +67,7 @@ func (x *executor) newSweep(spec *command.Spec, only int) *sweep {
 	} else if reach := w.Reach(); reach > 0 {
 		w.since = x.request.Now.Add(-reach)
 	}
-	w.reply.Proto = x.out.Proto
+	w.reply.Proto, w.spec, w.words, w.began = x.out.Proto, spec, command.Abridge(x.call.Args), x.request.Now
 	w.next()
 	return w
 }
@@ -92,6 +97,7 @@ func (w *sweep) answer() {
 	} else {
 		w.Finish(&w.x.out)
 	}
+	w.timeSweep()
 }
 
 // step takes the next step here, if the verdict is Go.

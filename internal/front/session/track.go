@@ -109,6 +109,7 @@ func (tr *track) proceed() (ended bool) {
 	h := &tr.held[len(tr.held)-1]
 	h.tagged, h.tag, h.status = true, tr.header.Tag, tr.status
 	tr.running, tr.opBytes = false, 0
+	tr.countCalls()
 	clear(tr.steps)
 	return true
 }
@@ -125,6 +126,7 @@ func (tr *track) run() {
 		tr.begin(&next.Header, next.arrived)
 		tr.await(next.args)
 	}
+	tr.worker.tally.Publish()
 	now, requests := tr.request.Now, tr.session.link.requests
 	if tr.stamped < len(tr.held) {
 		now = tr.host.Now()

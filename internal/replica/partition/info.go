@@ -30,12 +30,14 @@ func (c *Copy) problem(m *partmap.Map) string {
 
 // Info is an active's state, for status and metrics.
 type Info struct {
+	_              struct{} `cbor:",toarray"` // a status carries one for each partition
 	Partition      record.PartitionID
 	Epoch          record.Epoch
 	Seq            record.Seq
 	Problem        string
 	Keys, Expiring int
 	Bytes          int64 // that its keys take in memory
+	Rate           int64 // commands a second, which the node fills in
 	Streams        int
 	ReplicaLag     record.Index // records
 	Consumers      []Lag

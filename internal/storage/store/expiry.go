@@ -114,6 +114,7 @@ func (g *segment) takeDue(due []entry, now int64) []entry {
 // expire removes the due key at p.
 func (tx *Tx) expire(p position, key []byte) {
 	v := p.value()
+	tx.Expired++
 	doomed := len(tx.buf) > record.MaxBytes // it cannot commit, so spare the copying
 	if !doomed && v.Len() <= record.MaxExpireValueBytes && v.EncodedBytes() <= record.MaxExpireValueBytes {
 		tx.logValue(record.Expire, key, v)

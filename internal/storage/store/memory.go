@@ -23,6 +23,8 @@ type Arena struct {
 	mu         sync.Mutex // a leaf, like the locks in blocks
 	orphans    []*memory  // what closed stores had not yet freed
 	hasOrphans atomic.Bool
+
+	expired atomic.Uint64 // keys
 }
 
 // NewArena returns an arena that has mapped nothing yet.

@@ -20,7 +20,9 @@ type Tx struct {
 	count  int
 	steps  int     // the length of the undo log at Begin
 	editor *Editor // the open one, if any
-	ended  bool    // by Commit or Abort
+	Usage
+	commands uint32 // in all Txs of this store
+	ended    bool   // by Commit or Abort
 	// replaying is set while Apply runs. Nothing is then expired or kept for undo.
 	replaying bool
 	unlogged  bool  // while replaying, and in a store of deadlines
@@ -36,6 +38,7 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx := &s.tx
 	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
 	tx.nowUs, tx.start, tx.patience, tx.long, tx.leftDue = 0, len(buf), quickPatience, false, false
+	tx.Usage = Usage{}
 	return tx
 }
 
@@ -58,7 +61,9 @@ func (tx *Tx) Changes() (buf []byte, count int) { return tx.buf, tx.count }
 
 // Commit keeps the undo under i, which must not be below any earlier commit's that is still held.
 func (tx *Tx) Commit(i record.Index) {
-	tx.ended = true
+	if tx.ended = true; tx.Expired > 0 {
+		tx.store.arena.expired.Add(uint64(tx.Expired))
+	}
 	u := &tx.store.undo
 	for k := len(u.steps) - 1; k >= u.first && u.steps[k].index == uncommitted; k-- {
 		u.steps[k].index = i
@@ -83,6 +88,7 @@ func (tx *Tx) Len() int { return tx.store.Len() }
 func (tx *Tx) Get(key []byte) Value {
 	v := tx.find(key).value()
 	v.mem = &tx.store.memory
+	tx.noteGet(v.Exists())
 	return v
 }
 

@@ -124,7 +124,7 @@ func TestALinkRunsOnlyAsFarAheadAsItsAnswersAreRead(t *testing.T) {
 		k.deaf = true
 		k.send(slices.Repeat([]string{onceRead(1, 0, "GET "+key)}, requests)...)
 		c.expect(c.pass(time.Second))
-		if ran := s.node.Info().Commands; ran < 100 || ran > requests/2 {
+		if ran := s.node.Info().Traffic.Total(); ran < 100 || ran > requests/2 {
 			c.violate("%d commands ran", ran)
 		}
 		k.deaf = false

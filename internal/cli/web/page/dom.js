@@ -25,10 +25,10 @@ export function fill(parent, ...children) {
   if (!same) parent.replaceChildren(...next.childNodes);
 }
 
-/** @param {string} id @param {[text: string, className?: string][][]} rows @param {string} ifEmpty */
+/** @param {string} id @param {Cell[][]} rows @param {string} ifEmpty */
 export function fillTable(id, rows, ifEmpty) {
   const made = rows.map((cells) => element("tr", "", ...cells.map(([text, className]) => element("td", className ?? "", text))));
-  if (made.length === 0) made.push(element("tr", "", Object.assign(element("td", "muted", ifEmpty), { colSpan: 5 })));
+  if (made.length === 0) made.push(element("tr", "", Object.assign(element("td", "muted", ifEmpty), { colSpan: 7 })));
   fill(byId(id), ...made);
 }
 
@@ -60,4 +60,9 @@ export function duration(seconds) {
 }
 
 /** @param {number} n @returns {string} */
-export const bytes = (n) => (n < 2 ** 30 ? `${whole(n / 2 ** 20)} MiB` : `${short(n / 2 ** 30)} GiB`);
+export function bytes(n) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
+  let unit = 0;
+  for (; n >= 999.5 && unit < units.length - 1; unit++) n /= 1024;
+  return `${short(n)} ${units[unit]}`;
+}

@@ -47,9 +47,9 @@ function tilesByNode(nodes, partitions) {
   /** @param {number} place @param {number} id @param {Role} role @param {boolean} stalled */
   const add = (place, id, role, stalled) =>
     tiles[place]?.push({ id, role, shade: stalled ? "stalled" : nodes[place].up ? role : "absent" });
-  partitions.forEach((p, id) => add(p.a, id, "active", p.x !== undefined));
-  partitions.forEach((p, id) => p.r?.forEach((place) => add(place, id, "replica", false)));
-  partitions.forEach((p, id) => p.p?.forEach((place) => add(place, id, "pending", false)));
+  partitions.forEach((p) => add(p.a, p.i, "active", p.x !== undefined));
+  partitions.forEach((p) => p.r?.forEach((place) => add(place, p.i, "replica", false)));
+  partitions.forEach((p) => p.p?.forEach((place) => add(place, p.i, "pending", false)));
   return tiles;
 }
 

@@ -1,8 +1,9 @@
 // Polls the node and shows what it says.
 
-import { byId, duration, element, fill, fillTable, short, whole } from "./dom.js";
+import { byId, bytes, duration, element, fill, fillTable, short, whole } from "./dom.js";
 import { Grid } from "./grid.js";
-import { showPlots } from "./plots.js";
+import { addPast, showPlots } from "./plots.js";
+import { showUsage } from "./usage.js";
 
 const pollMs = 500;
 const timeoutMs = 6_000;
@@ -14,6 +15,7 @@ const grid = new Grid((id) => {
   show();
 });
 /** @type {Overview | undefined} */ let overview;
+let pastAsked = false;
 let logShown = ""; // the partition and state that the failover log was fetched for
 
 /** @template T @param {string} path @returns {Promise<T>} */
@@ -30,7 +32,10 @@ const reason = (error) => (error instanceof Error && error.name === "Error" ? er
 async function poll() {
   const began = performance.now();
   try {
-    overview = await get("api/overview");
+    /** @type {Overview} */ const next = await get("api/overview");
+    next.partitions.forEach((p, place) => (p.i ??= place));
+    overview = next;
+    if (!pastAsked) showPast();
     document.body.classList.remove("stale");
     show();
   } catch (error) {
@@ -40,14 +45,25 @@ async function poll() {
   setTimeout(poll, document.hidden ? 4 * pollMs : Math.max(pollMs, performance.now() - began));
 }
 
+async function showPast() {
+  pastAsked = true;
+  try {
+    addPast((await get("api/past")) ?? []);
+    show();
+  } catch {
+    pastAsked = false;
+  }
+}
+
 function show() {
   if (!overview) return;
   const nodes = overview.nodes ?? [];
-  const selected = Math.max(0, Math.min(overview.partitions.length - 1, Math.trunc(Number(chooser.value))));
+  const selected = Math.max(0, Math.min(overview.partitions.at(-1)?.i ?? 0, Math.trunc(Number(chooser.value))));
   if (!document.body.classList.contains("stale")) showSummary(nodes, overview);
   showPlots(nodes, overview.time);
   grid.show(nodes, overview, selected);
   showPartition(nodes, overview.partitions, selected);
+  showUsage(overview);
   showConsumers(overview.consumers ?? []);
   showRoleChanges(overview.role_changes ?? []);
 }
@@ -92,14 +108,15 @@ function groups(items, key) {
 
 /** @param {ClusterNode[]} nodes @param {Partition[]} partitions @param {number} id */
 function showPartition(nodes, partitions, id) {
-  const p = partitions[id];
+  const p = partitions.find((p) => p.i === id);
   if (!p) return;
-  chooser.max = String(partitions.length - 1);
+  chooser.max = String(partitions.at(-1)?.i);
   /** @param {number[] | undefined} places */
   const names = (places) => places?.map((place) => nodes[place]?.name ?? "none").join(", ") ?? "none";
   const rows = [
     ["State", p.x ?? `serving in epoch ${p.e}`, p.x ? "bad" : "good"], ["Active", names([p.a])], ["Replicas", names(p.r)],
     ...(p.p ? [["Pending", names(p.p)]] : []), ["Last saved change", whole(p.s)],
+    ["Commands a second", whole(p.o ?? 0)], ["Keys", `${whole(p.k ?? 0)} in ${bytes(p.b ?? 0)}`],
   ];
   fill(byId("detail"), ...rows.flatMap(([name, value, tone]) => [element("dt", "", name), element("dd", tone ?? "", value)]));
   showLog(id, [id, p.e, p.x].join());

@@ -1,9 +1,9 @@
-// Throughput and latency, from the nodes' counters since the page was opened.
+// Throughput and latency, from the nodes' counters since the page was opened, and from their memory before that.
 
 import { byId, colour, duration, fill, pen, short } from "./dom.js";
 
-const spanMs = 120_000;
-const gapMs = 5_000; // no line joins samples that are further apart
+const spanMs = 15 * 60_000;
+const gapMs = 12_000; // no line joins samples that are further apart
 
 /** @typedef {{time: number, reads: number, writes: number}} Sample */
 /** @type {Sample[]} */ const rates = [];
@@ -17,6 +17,15 @@ export function showPlots(nodes, time) {
   if (time - lastTime >= 900) sample(nodes, time);
   draw("throughput", rates, short, "read-rate", "write-rate");
   draw("latency", latencies, duration, "read-p99", "write-p99");
+}
+
+/** @param {Moment[]} past oldest first */
+export function addPast(past) {
+  /** @param {Sample[]} samples @param {"rate" | "p99"} figure */
+  const prepend = (samples, figure) => samples.unshift(...past.filter((m) => m.time < (samples[0]?.time ?? lastTime))
+    .map((m) => ({ time: m.time, reads: m[`read_${figure}`], writes: m[`write_${figure}`] })));
+  prepend(rates, "rate");
+  prepend(latencies, "p99");
 }
 
 /** @param {ClusterNode[]} nodes @param {number} time */
@@ -56,10 +65,11 @@ function draw(id, samples, format, readsId, writesId) {
   const canvas = /** @type {HTMLCanvasElement} */ (byId(id));
   const { clientWidth: width, clientHeight: height } = canvas;
   const c = pen(canvas, width, height);
+  canvas.dataset.since = String(samples[0]?.time ?? lastTime);
   const left = 50, top = 7, bottom = height - 18;
   const peak = Math.max(0, ...samples.flatMap((s) => [s.reads, s.writes]));
   const most = ceiling(peak || 1);
-  const shownMs = Math.min(spanMs, Math.max(1, Math.ceil((lastTime - (samples[0]?.time ?? lastTime)) / 30_000)) * 30_000);
+  const shownMs = Math.min(spanMs, Math.max(1, Math.ceil((lastTime - (samples[0]?.time ?? lastTime)) / 60_000)) * 60_000);
   /** @param {number} time */ const x = (time) => width - (lastTime - time) / shownMs * (width - left);
   /** @param {number} value */ const y = (value) => bottom - value / most * (bottom - top);
 
@@ -73,7 +83,7 @@ function draw(id, samples, format, readsId, writesId) {
   }
   c.fillText("now", width, height - 2);
   c.textAlign = "left";
-  c.fillText(`${shownMs / 1000} s ago`, left, height - 2);
+  c.fillText(`${shownMs / 60_000} min ago`, left, height - 2);
 
   for (const series of /** @type {const} */ (["reads", "writes"])) {
     const line = new Path2D(), area = new Path2D();

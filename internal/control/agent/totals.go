@@ -1,0 +1,77 @@
+package agent
+
+import (
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+)
+
+// Every node keeps the cluster's totals, for gateways' INFO and for the status page's past. The controller gathers them
+// in rounds. It asks each voter, which adds up its subscribers, and each question carries the result of the round before.
+// So a round is one small message each way on connections that are open already, and nothing is lost with the controller.
+
+const (
+	// Rounds are a second apart, or as far apart as lets the controller ask 20 voters a second.
+	leastRoundTime, roundTimePerVoter = time.Second, 50 * time.Millisecond
+	// roundWidth is how many nodes are asked at once.
+	roundWidth = 8
+)
+
+// round is the controller's state of these rounds.
+type round struct {
+	running bool
+	endedAt time.Duration
+	result  *admin.Totals // of the last one, until the next one tells the nodes
+}
+
+// GatherTotals starts a round if one is due. Call it on the control loop, with the totals that this node last heard.
+func (a *Agent) GatherTotals(heard *admin.Totals) {
+	r, now := &a.round, a.host.Now().Sub(0)
+	if !a.driver.leads() {
+		r.result = nil
+		return
+	}
+	if r.running || now-r.endedAt < leastRoundTime || now-r.endedAt < time.Duration(len(a.view().Voters()))*roundTimePerVoter {
+		return
+	}
+	if r.running = true; r.result != nil {
+		heard = r.result
+	}
+	a.addTotals(heard, Subscribers, func(sum *admin.Totals) {
+		sum.Time, sum.Counts = max(a.host.Wall().UnixMilli(), 1), sum.Plus(heard.Counts)
+		*r = round{endedAt: a.host.Now().Sub(0), result: sum}
+	}, func(n *partmap.Node) bool { return n.Voter })
+}
+
+// serveTotals answers a question of a round. A voter also answers for its subscribers.
+func (a *Agent) serveTotals(q *Request, respond func(*Response)) {
+	if q.Scope != Subscribers {
+		respond(&Response{Totals: a.Node.Census(Question{Totals: q.Totals}).Totals})
+		return
+	}
+	a.addTotals(q.Totals, 0, func(sum *admin.Totals) { respond(&Response{Totals: sum}) }, a.subscribes)
+}
+
+// addTotals tells the chosen nodes the cluster's totals, and adds up their answers. The controller, which asks with
+// the scope Subscribers, asks itself as one of the voters. Any other node adds its own part here.
+func (a *Agent) addTotals(cluster *admin.Totals, scope Scope, finish func(*admin.Totals), chosen func(*partmap.Node) bool) {
+	sum, timeout := new(admin.Totals), censusTime(a.view())
+	if scope != Subscribers {
+		sum, timeout = a.Node.Census(Question{Totals: cluster}).Totals, timeout/2
+	}
+	var ids []partmap.NodeID
+	for _, n := range a.view().Nodes {
+		if p := a.peers[n.ID]; chosen(n) && !n.Down && (p == nil || !p.Suspected()) {
+			ids = append(ids, n.ID)
+		}
+	}
+	inTurns(ids, roundWidth, func() { finish(sum) }, func(id partmap.NodeID, done func()) {
+		a.call(id, Request{Totals: cluster, Scope: scope}, timeout, func(r *Response) {
+			if r.Totals != nil {
+				sum.Add(r.Totals)
+			}
+			done()
+		})
+	})
+}

@@ -1,0 +1,184 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/rank"
+)
+
+// A gateway answers INFO and SLOWLOG itself, at once, even while the cluster is down: libraries send INFO on each new
+// connection. What it says of the data comes from the cluster's totals. Once a second it reports to one node, on a link
+// that is up anyway, and gets those totals in return. That report is how status knows of it.
+
+const (
+	// slowTime is how long a command must take, from its start to its reply, to enter the slow log.
+	slowTime   = 50 * time.Millisecond
+	reportTime = time.Second
+)
+
+// observations is what a gateway keeps for operators, besides its workers' counts.
+type observations struct {
+	id      uint64
+	slowLog command.SlowLog
+	totals  atomic.Pointer[admin.Totals] // the cluster's; nil until a node has given some
+
+	reportMu   rank.Mutex[rank.Leaf]
+	reportedAt host.Instant
+	reported   Stats
+}
+
+// reporter is a worker's part in reporting. Whichever worker has a link when a report is due sends it.
+type reporter struct {
+	task *loop.Task
+	link *link // that took its last report
+	// unanswered says that the node has not answered that, so the next goes to another.
+	unanswered bool
+	// slowLeft is how many more slow commands the worker may log in this second. In an overload they all are slow.
+	slowLeft int
+}
+
+func (w *worker) report() {
+	r := &w.reporter
+	r.task.RunBy(w.now.Add(reportTime))
+	if r.slowLeft = command.SlowLogEntries; r.link == nil || !r.link.up || r.unanswered {
+		r.link = w.anyLink()
+	}
+	if r.link == nil {
+		return
+	}
+	if self, due := w.describe(); due {
+		text, _ := json.Marshal(self) // which fails only for a number that is not finite
+		r.link.command("BATON", "GATEWAY", string(text))
+		r.unanswered = true
+	}
+}
+
+// anyLink picks at random among the links that are up, so that many gateways spread over the nodes.
+func (w *worker) anyLink() *link {
+	var up []*link
+	for _, a := range w.accounts {
+		up = append(up, slices.DeleteFunc(slices.Clone(a.links), func(l *link) bool { return !l.up })...)
+	}
+	if len(up) == 0 {
+		return nil
+	}
+	slices.SortFunc(up, func(a, b *link) int {
+		return slices.Compare([]string{a.addr, a.account.user, a.account.password}, []string{b.addr, b.account.user, b.account.password})
+	})
+	return up[w.host.Random()%uint64(len(up))]
+}
+
+// describe returns the gateway's report, unless another worker has just made one.
+func (w *worker) describe() (self admin.Gateway, due bool) {
+	s := w.Stats()
+	w.reportMu.Lock()
+	defer w.reportMu.Unlock()
+	was, span := w.reported, w.now.Sub(max(w.reportedAt, w.began))
+	if w.reportedAt != 0 && span < reportTime*9/10 {
+		return self, false
+	}
+	w.reported, w.reportedAt = s, w.now
+	return admin.Gateway{
+		ID: fmt.Sprintf("%016x", w.id), Name: w.cfg.Addr, Version: w.cfg.Version, Uptime: int64(w.now.Sub(w.began).Seconds()),
+		Connections: s.Connections, Unknown: s.Unknown, Unavailable: s.Unavailable,
+		Rate: int64(s.Reads.Total+s.Writes.Total-was.Reads.Total-was.Writes.Total) * 1000 / max(span.Milliseconds(), 1),
+		P99:  max(s.Reads.Quantile(0.99, was.Reads), s.Writes.Quantile(0.99, was.Writes)).Seconds(),
+	}, true
+}
+
+// hearTotals takes a node's answer to a report.
+func (w *worker) hearTotals(text []byte) error {
+	t := new(admin.Totals)
+	err := json.Unmarshal(text, t)
+	if w.reporter.unanswered = false; err == nil && t.Time != 0 {
+		w.totals.Store(t)
+	}
+	return err
+}
+
+func isTotals(e resp.Element) bool { return e.Kind == '+' && bytes.HasPrefix(e.Text, []byte("{")) }
+
+// Tally is for command.AddUp.
+func (w *worker) Tally() *command.Tally { return &w.tally }
+
+func (p *port) SlowLog() *command.SlowLog { return &p.slowLog }
+
+func (p *port) Info() command.Info {
+	s := p.Stats()
+	info := command.Info{
+		Version: p.cfg.Version, ProcessID: p.cfg.ProcessID, UptimeMs: p.host.Now().Sub(p.began).Milliseconds(), SlowTime: slowTime,
+		Clients: s.Connections, MaxClients: p.cfg.MaxConnections, Connections: s.Accepted, Traffic: command.AddUp(p.workers),
+	}
+	info.Data = p.totals.Load()
+	return info
+}
+
+// book counts the time of a request that has been answered.
+func (c *client) book(r *request, took time.Duration) {
+	w := c.worker
+	if w.tally.Took(r.spec, took); took >= slowTime && w.reporter.slowLeft > 0 {
+		w.reporter.slowLeft--
+		w.slowLog.Add(w.host.Wall(), took, c.state, r.abridged())
+	}
+}
+
+// abridged returns the request as the slow log shows it.
+func (r *request) abridged() []string {
+	if r.gather != nil {
+		return command.AbridgeStart(r.gather.opening, r.gather.arguments)
+	}
+	if r.verb == once.Watch {
+		return command.Abridge(append([][]byte{[]byte("WATCH")}, r.arguments()...))
+	}
+	var commands [][][]byte
+	for args, ok := r.arguments(), true; ok && len(args) > 0; {
+		var words [][]byte
+		if words, args, ok = once.CutCommand(args); ok {
+			commands = append(commands, words)
+		}
+	}
+	switch len(commands) {
+	case 0:
+		return []string{r.spec.Name}
+	case 1:
+		return command.Abridge(commands[0])
+	}
+	return command.AbridgeTransaction(commands[1 : len(commands)-1]) // without its MULTI and EXEC
+}
+
+// arguments parses the buffer of a request that is not done.
+func (r *request) arguments() (args [][]byte) {
+	for rest, whole := r.buf, true; whole && len(rest) > 0; {
+		var e resp.Element
+		e, rest, whole = resp.CutElement(rest)
+		args = append(args, e.Text)
+	}
+	return args
+}
+
+func (c *client) countCall(spec *command.Spec) {
+	c.starting = spec
+	if c.worker.tally.Called(spec); spec.Scope == command.Local {
+		c.worker.tally.Publish() // so that INFO counts the commands before it in a pipeline
+	}
+}
+
+// noteCommand keeps a command's name and the start of its first argument. To keep all would slow each MGET.
+func (g *gather) noteCommand(args [][]byte) {
+	const keptBytes = 1 << 10
+	for _, arg := range args[:min(len(args), 2)] {
+		g.opening = append(g.opening, bytes.Clone(arg[:min(len(arg), keptBytes)]))
+	}
+	g.arguments = len(args)
+}

@@ -1,0 +1,179 @@
+package session
+
+import (
+	"hash/crc32"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// Which keys are hot, and which commands take the time, is learnt from samples. A worker picks about one job in every
+// stride, times it and notes its keys, and lets it stand for that many. The other jobs cost one subtraction.
+//
+// The stride follows the load, so that a worker takes a few hundred samples a second however busy it is. So few can
+// simply be kept and counted, which needs no sketch (journal/hot-keys.md). The gaps are random, or a pipeline that
+// repeats itself would always show the same command. Long jobs are rare, and all of them are timed.
+
+const (
+	// wantedSamples is how many a worker should take between two calls of TakeSamples.
+	// At twice that it doubles its stride, and past mostSamples it keeps no more.
+	wantedSamples, mostSamples = 512, 16 * 512
+	leastStride                = 8
+	// sampledArgs bounds the keys that one job adds. A job with more arguments has its keys sampled too.
+	sampledArgs = 32
+	// SlowTime is how long a command must run to enter the slow log.
+	SlowTime = 10 * time.Millisecond
+)
+
+// SampledKey tells keys apart without keeping the whole of a long name.
+type SampledKey struct {
+	Partition record.PartitionID
+	Start     string // of its name
+	Checksum  uint32 // of the rest
+}
+
+// Sample stands for Weight uses of a key.
+type Sample struct {
+	SampledKey
+	Weight int
+}
+
+type sampler struct {
+	skip, weight int // the jobs until the next sample, and how many that stands for; the worker's own
+
+	mu      rank.Mutex[rank.Leaf]
+	stride  int
+	jobs    int // that the samples stand for
+	taken   int // at this stride
+	samples []Sample
+}
+
+// runObserved runs a job, and counts what it did if it succeeds. It is on the worker only if the job has QuickSteps.
+func (x *executor) runObserved(j *job, call *command.Call, t *partition.Txn, steps int) error {
+	w, quick := x.worker, steps == command.QuickSteps
+	if quick {
+		w.sampler.skip--
+	}
+	var began host.Instant
+	timed := !quick || w.sampler.skip <= 0
+	if timed {
+		began = x.host.Now()
+	}
+	err := j.run(call, t, steps)
+	if err != nil {
+		x.logStopped(j, call.Client, t, err, quick)
+	}
+	var hits, misses int
+	ran := err == nil && x.lacks == 0
+	if ran && t != nil {
+		t.Tx.CountCommands(len(j.steps))
+		hits, misses = int(t.Tx.Hits), int(t.Tx.Misses)
+	}
+	if quick {
+		w.tally.Looked(hits, misses)
+	}
+	if !timed || len(j.steps) == 0 || quick && !ran {
+		return err
+	}
+	took, spec, weight := x.host.Now().Sub(began), j.spec(), 1
+	if took >= SlowTime {
+		x.SlowLog().Add(x.host.Wall(), took, call.Client, j.abridged())
+	}
+	if quick {
+		weight = w.sampler.advance(x.host)
+		w.tally.Took(spec, took*time.Duration(weight))
+	} else {
+		w.tallyLater(spec, took, hits, misses)
+	}
+	if t != nil {
+		w.sampler.noteKeys(j, t.Partition(), weight, x.host)
+	}
+	return err
+}
+
+// tallyLater is for other threads. The session publishes it when it takes the job's reply.
+func (w *worker) tallyLater(spec *command.Spec, took time.Duration, hits, misses int) {
+	w.Do(func() {
+		w.tally.Took(spec, took)
+		w.tally.Looked(hits, misses)
+	})
+}
+
+// spec is the command that the job's time is booked to.
+func (j *job) spec() *command.Spec {
+	if j.exec {
+		spec, _ := command.Lookup([][]byte{[]byte("exec")})
+		return spec
+	}
+	return j.steps[0].spec
+}
+
+func (j *job) abridged() []string {
+	if !j.exec {
+		return command.Abridge(j.steps[0].args)
+	}
+	var commands [][][]byte
+	for _, st := range j.steps {
+		commands = append(commands, st.args)
+	}
+	return command.AbridgeTransaction(commands)
+}
+
+// advance picks the next sample, and returns the weight of this one.
+func (s *sampler) advance(h host.Host) (weight int) {
+	random := h.Random()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	weight, s.stride = max(s.weight, 1), max(s.stride, leastStride)
+	if s.jobs, s.taken = s.jobs+weight, s.taken+1; s.taken == 2*wantedSamples {
+		s.stride, s.taken = 2*s.stride, 0
+	}
+	s.weight, s.skip = s.stride, 1+int(random%uint64(2*s.stride-1))
+	return weight
+}
+
+func (s *sampler) noteKeys(j *job, p record.PartitionID, weight int, h host.Host) {
+	args := 0
+	for _, st := range j.steps {
+		args += len(st.args)
+	}
+	every, skip := 1+args/sampledArgs, 0
+	if every > 1 {
+		skip = int(h.Random() % uint64(every))
+	}
+	samples := make([]Sample, 0, sampledArgs)
+	for _, st := range j.steps {
+		if st.badKeys != "" {
+			continue
+		}
+		for key := range st.spec.Keys(st.args) {
+			if skip--; skip < 0 {
+				start := key[:min(len(key), admin.KeyNameBytes+1)]
+				samples, skip = append(samples, Sample{SampledKey{p, string(start), crc32.ChecksumIEEE(key[len(start):])}, weight * every}), every-1
+			}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.samples) < mostSamples {
+		s.samples = append(s.samples, samples...)
+	}
+}
+
+// TakeSamples returns the samples since it was last called, which should be about a second ago.
+func (srv *Server) TakeSamples() (samples []Sample) {
+	for _, w := range srv.workers {
+		s := &w.sampler
+		s.mu.Lock()
+		taken := s.samples
+		s.samples, s.stride, s.jobs, s.taken = nil, s.jobs/wantedSamples, 0, 0
+		s.mu.Unlock()
+		samples = append(samples, taken...)
+	}
+	return samples
+}

@@ -1,0 +1,44 @@
+package partition
+
+import (
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// Usage is what an active holds and has done.
+type Usage struct {
+	Keys, Expiring int
+	Bytes          int64
+	NextDeadline   int64  // no key is due before it; 0 if none has a deadline
+	Commands       uint32 // a count that wraps around, and starts again if the keys are replaced
+	Lent           bool   // a script or a long command has the keys, so Commands is not known
+	Seq            record.Seq
+}
+
+// Usage describes the copy, if it is active.
+func (c *Copy) Usage() (u Usage, leads bool) {
+	c.lock()
+	defer c.unlock()
+	if c.lead == nil {
+		return u, false
+	}
+	s := c.lookAtKeys()
+	u = Usage{Keys: s.keys, Expiring: s.expiring, Bytes: s.bytes, NextDeadline: s.nextDeadline, Seq: c.log.last.Seq, Lent: c.keysLent()}
+	if c.data != nil && !u.Lent {
+		u.Commands = c.data.Commands()
+	}
+	return u, true
+}
+
+// Inspect lets look read the keys, unless a long command has them. It holds the lock meanwhile, so look must be short.
+func (c *Copy) Inspect(look func(*store.Store)) (looked bool) {
+	c.lock()
+	defer c.unlock()
+	if looked = c.lead != nil && c.data != nil && !c.keysLent(); looked {
+		look(c.data)
+	}
+	return looked
+}
+
+// Partition is the one that t has begun on.
+func (t *Txn) Partition() record.PartitionID { return t.copy.id }

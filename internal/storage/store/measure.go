@@ -1,0 +1,64 @@
+package store
+
+import "example.com/baton/internal/storage/record"
+
+// Usage is what one Tx has done, for the node's figures.
+type Usage struct {
+	Hits, Misses uint32 // calls of Get while Reading is set
+	Expired      uint32
+	Reading      bool
+}
+
+func (u *Usage) noteGet(found bool) {
+	switch {
+	case !u.Reading:
+	case found:
+		u.Hits++
+	default:
+		u.Misses++
+	}
+}
+
+// CountCommands adds to the store's Commands. The count is kept here because a command already has this memory to itself.
+func (tx *Tx) CountCommands(n int) { tx.commands += uint32(n) }
+
+// Commands is the count so far. It wraps around.
+func (s *Store) Commands() uint32 { return s.tx.commands }
+
+// KeySize describes a key. Its Name is valid until the store next changes.
+type KeySize struct {
+	Name  []byte
+	Type  record.Type
+	Bytes int // of its name and its encoded value
+}
+
+// Measure visits about count keys from cursor, as Tx.Scan does.
+func (s *Store) Measure(cursor uint32, count int, visit func(KeySize)) (next uint32) {
+	to := s.keys.rangeEnd(uint64(cursor), count)
+	s.keys.each(uint64(cursor), to, func(_ keyHash, v Value) { visit(v.keySize()) })
+	return uint32(to)
+}
+
+// MeasureKey describes one key, if it exists.
+func (s *Store) MeasureKey(key []byte) (size KeySize, exists bool) {
+	v := s.find(key).value()
+	if v.Exists() {
+		size = v.keySize()
+	}
+	return size, v.Exists()
+}
+
+// keySize takes constant time. So it estimates a list whose size would have to be counted again.
+func (v Value) keySize() KeySize {
+	k := KeySize{Name: v.entry.key(), Type: v.Type()}
+	if v.isLarge() && v.entry.large().encodedBytes == unknownBytes {
+		k.Bytes = v.Len() * v.At(v.Len()/2).encodedBytes(k.Type)
+	} else {
+		k.Bytes = v.EncodedBytes()
+	}
+	k.Bytes += len(k.Name)
+	return k
+}
+
+// Expired counts the keys whose expiry the stores of this arena have committed.
+func (a *Arena) Expired() uint64 { return a.expired.Load() }
