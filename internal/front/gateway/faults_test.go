@@ -183,7 +183,10 @@ func TestReadsAndWritesOfAHotKeyShareRoundTripsAndKeepTheirOrder(t *testing.T) {
 func TestANumberedReadIsToldThatItsIDWasLost(t *testing.T) {
 	const lost = "-UNKNOWN The cluster has been restored…"
 	w := newWorld(t, gateway.Config{})
-	c := w.dial().send("GET a", "INCR a").expect("_", ":1") // the write waits, so later reads behind a write are numbered
+	c := w.dial()
+	for range 50 { // a client that is held up, and whose replies are small, gets its reads numbered
+		c.send("GET a", "DEL a").expect("_", ":0")
+	}
 	for _, m := range w.machines {
 		m.Process().Kill()
 		m.Disk().Wipe()
