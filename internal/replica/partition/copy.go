@@ -16,6 +16,7 @@
 //	what they say           message.go, sent between an Outlet and an Inlet (outlet.go, inlet.go)
 //	the log and its files   log.go, files.go, snapshot.go, load.go, and older.go for missing history
 //	numbered writes         once.go, requests.go
+//	blocking pops           waiters.go
 //	timers                  tick.go
 //
 // Some words are used throughout. The saved point is the last saved record, and the tail is the records after it. A

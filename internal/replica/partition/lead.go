@@ -41,6 +41,8 @@ type lead struct {
 	swept   record.Index   // the last write that may have touched any of them
 	watches map[string]*watch
 
+	waitQueues map[awaited]*waitQueue
+
 	// room holds what the slices above point to in a usual cluster, so that one prefetch brings it all.
 	room struct {
 		writes              [16]record.Index

@@ -170,6 +170,7 @@ func (c *Copy) sealAt(epoch record.Epoch, now host.Instant) {
 	}
 	c.disturb()
 	c.endIntake()
+	c.dismissWaiters()
 	c.seal, c.lead = epoch, nil
 	c.cancelLongCommand()
 	c.endStreams(EpochChanged, func(*Stream) bool { return true })
@@ -227,6 +228,7 @@ func (c *Copy) loseLease(since host.Instant) {
 		l.phase, l.successor = leaseLost, partmap.Member{}
 	}
 	c.disturb()
+	c.dismissWaiters()
 	c.unsettle(since)
 	c.endStreams(LostLease, func(*Stream) bool { return true })
 	c.wakeAll()

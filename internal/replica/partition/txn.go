@@ -267,6 +267,9 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	if len(l.watches) > 0 {
 		l.touchWatches(r, c.applied)
 	}
+	if len(l.waitQueues) > 0 {
+		c.callWaiters(r)
+	}
 	return nil
 }
 

@@ -1,0 +1,195 @@
+package partition
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/record"
+)
+
+// A blocking pop is a wait followed by an ordinary pop. This file keeps the waits, which are never logged.
+//
+// Each awaited key has a queue of waiters, in the order in which their commands arrived. A write that leaves elements
+// in the key calls the first waiter. That one pops and leaves, which calls the next if elements remain. So a push wakes
+// one waiter, however many there are, and the elements are dealt out in order.
+//
+// A call reserves nothing, and another command may take the element first. That is what makes a waiter safe to lose:
+// when the active stops serving, it dismisses them all, and they queue again wherever the partition has gone. Each
+// brings its time of arrival, and so gets its old place.
+
+// elementsPerCall is how many elements a key must hold for each further waiter that is called at once. Calls made strictly
+// one at a time would limit a key to one pop for each round trip to a gateway, however long its backlog.
+const elementsPerCall = 16
+
+// Waiter is one blocked command's place in the queues of its keys.
+type Waiter struct {
+	Keys    [][]byte
+	Type    record.Type
+	Arrived host.Instant
+	// Waker is posted when the waiter is called or dismissed.
+	Waker loop.Waker
+
+	copy  *Copy // nil while it is in no queue
+	lead  *lead
+	state atomic.Uint32
+}
+
+// WaiterState says whether a waiter has been woken, and why.
+type WaiterState uint32
+
+// The states.
+const (
+	Waiting   WaiterState = iota
+	Called                // one of its keys may have an element for it
+	Dismissed             // it has lost its place, and must queue again
+)
+
+// State may be read by any thread.
+func (w *Waiter) State() WaiterState { return WaiterState(w.state.Load()) }
+
+// Prospect is what a waiter's keys have for it.
+type Prospect uint8
+
+// The prospects.
+const (
+	Nothing Prospect = iota // none of the keys exists
+	Behind                  // earlier waiters come first
+	ItsTurn                 // its command would pop an element, or fail
+)
+
+// awaited is a key as one type's commands see it.
+type awaited struct {
+	key string
+	record.Type
+}
+
+type waitQueue struct {
+	waiters  []*Waiter // earliest first
+	elements int       // in the key, as of its last write
+}
+
+// front is the waiters whose turn it is.
+func (q *waitQueue) front() []*Waiter {
+	return q.waiters[:min(len(q.waiters), (q.elements+elementsPerCall-1)/elementsPerCall)]
+}
+
+// after is the place behind all the waiters that had arrived by a time.
+func (q *waitQueue) after(arrived host.Instant) int {
+	return sort.Search(len(q.waiters), func(i int) bool { return q.waiters[i].Arrived > arrived })
+}
+
+// find returns a waiter's place, or -1.
+func (q *waitQueue) find(w *Waiter) int {
+	first := q.after(w.Arrived - 1)
+	if i := slices.Index(q.waiters[first:q.after(w.Arrived)], w); i >= 0 {
+		return first + i
+	}
+	return -1
+}
+
+// Await queues a waiter unless it is queued, and looks at its keys. If it is ItsTurn, it is Called without being woken.
+// The partition must be locked by t.
+func (t *Txn) Await(w *Waiter) (p Prospect) {
+	l := t.lead
+	if l.waitQueues == nil {
+		l.waitQueues = map[awaited]*waitQueue{}
+	}
+	isNew := w.lead != l || w.State() == Dismissed
+	w.copy, w.lead = t.copy, l
+	for _, key := range w.Keys {
+		q := l.waitQueues[awaited{string(key), w.Type}]
+		if q == nil {
+			q = new(waitQueue)
+			l.waitQueues[awaited{string(key), w.Type}] = q
+		}
+		if q.find(w) < 0 {
+			q.waiters = slices.Insert(q.waiters, q.after(w.Arrived), w)
+		}
+		v, err := t.Tx.GetAs(key, w.Type)
+		switch q.elements = v.Len(); {
+		case err != nil && isNew, slices.Contains(q.front(), w):
+			p = ItsTurn
+		case v.Exists():
+			p = max(p, Behind)
+		}
+	}
+	if w.state.Store(uint32(Waiting)); p == ItsTurn {
+		w.state.Store(uint32(Called))
+	}
+	return p
+}
+
+// Leave gives up the waiter's places, if it has any, and calls those who are next.
+func (w *Waiter) Leave() {
+	c := w.copy
+	if c == nil {
+		return
+	}
+	c.lock()
+	defer c.unlock()
+	for _, key := range w.Keys {
+		name := awaited{string(key), w.Type}
+		q := w.lead.waitQueues[name]
+		if q == nil {
+			continue
+		}
+		if i := q.find(w); i == 0 {
+			q.waiters[0], q.waiters = nil, q.waiters[1:]
+		} else if i > 0 {
+			q.waiters = slices.Delete(q.waiters, i, i+1)
+		}
+		if c.callFront(q); len(q.waiters) == 0 {
+			delete(w.lead.waitQueues, name)
+		}
+	}
+	w.copy, w.lead = nil, nil
+}
+
+func (c *Copy) callFront(q *waitQueue) {
+	for _, w := range q.front() {
+		if w.state.CompareAndSwap(uint32(Waiting), uint32(Called)) {
+			c.wake(w.Waker)
+		}
+	}
+}
+
+// callWaiters acts on a record that has just been applied.
+func (c *Copy) callWaiters(r record.Record) {
+	var change record.Change
+	for body := r.Body(); len(body) > 0; {
+		if body, _ = change.Cut(body); change.Op == record.Clear {
+			for _, q := range c.lead.waitQueues {
+				q.elements = 0
+			}
+		}
+		for _, t := range [...]record.Type{record.List, record.SortedSet} {
+			if q := c.lead.waitQueues[awaited{string(change.Key), t}]; q != nil {
+				q.elements = c.data.Members(change.Key, t)
+				c.callFront(q)
+			}
+		}
+	}
+}
+
+// dismissWaiters empties the queues, since no write will come that could call anyone.
+func (c *Copy) dismissWaiters() {
+	if c.lead == nil || len(c.lead.waitQueues) == 0 {
+		return
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(c.lead.waitQueues), awaited.compare) {
+		for _, w := range c.lead.waitQueues[name].waiters {
+			w.state.Store(uint32(Dismissed))
+			c.wake(w.Waker)
+		}
+	}
+	c.lead.waitQueues = nil
+}
+
+func (a awaited) compare(b awaited) int {
+	return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.Type, b.Type))
+}
