@@ -34,13 +34,10 @@ func length(t record.Type) func(*Call) {
 	}
 }
 
-// hasMember makes HEXISTS and SISMEMBER.
-func hasMember(t record.Type) func(*Call) {
-	return func(c *Call) {
-		if v, ok := c.lookup(c.Args[1], t); ok {
-			_, found := v.Get(c.Args[2])
-			c.Out.Flag(found)
-		}
+func sisMember(c *Call) {
+	if v, ok := c.lookup(c.Args[1], record.Set); ok {
+		_, found := v.Get(c.Args[2])
+		c.Out.Flag(found)
 	}
 }
 

@@ -10,6 +10,7 @@ func table() []group {
 	const (
 		lifetimes = "EX seconds | PX milliseconds | EXAT unix-seconds | PXAT unix-milliseconds"
 		ifExpiry  = " [NX | XX | GT | LT]"
+		fields    = " FIELDS numfields field [field ...]"
 		scanning  = " cursor [MATCH pattern] [COUNT count]"
 		limit     = " [LIMIT offset count]"
 		numKeys   = " numkeys key [key ...]"
@@ -57,21 +58,33 @@ func table() []group {
 			grows("SETBIT key bit 0 | 1", 4, setBit, "Sets a bit, and returns what it was.").sized(byBit),
 		}},
 		{"hash", "Hashes", []*Spec{
-			trims("HDEL key field [field ...]", -3, removeMembers(record.Hash), "Removes fields."),
-			reads("HEXISTS key field", 3, hasMember(record.Hash), "Says whether a field exists."),
+			trims("HDEL key field [field ...]", -3, hdel, "Removes fields."),
+			reads("HEXISTS key field", 3, hexists, "Says whether a field exists."),
+			trims("HEXPIRE key seconds"+ifExpiry+fields, -6, hexpire(seconds), "Sets fields' time to live."),
+			trims("HEXPIREAT key unix-seconds"+ifExpiry+fields, -6, hexpire(unixSeconds), "Sets fields' deadline."),
+			reads("HEXPIRETIME key"+fields, -5, fieldsToLive(unixSeconds), "Returns fields' deadlines in seconds."),
 			reads("HGET key field", 3, hget, "Returns a field's value."),
 			reads("HGETALL key", 2, hgetAll, "Returns every field and value.").sized(wholeKey),
+			trims("HGETDEL key"+fields, -5, hgetDel, "Returns fields' values and removes them."),
+			trims("HGETEX key ["+lifetimes+" | PERSIST]"+fields, -5, hgetEx, "Returns fields' values and changes their deadline."),
 			grows("HINCRBY key field increment", 4, hincrBy, "Adds to a field's integer."),
 			grows("HINCRBYFLOAT key field increment", 4, hincrByFloat, "Adds to a field's number."),
 			reads("HKEYS key", 2, hkeys, "Returns every field.").sized(wholeKey),
 			reads("HLEN key", 2, length(record.Hash), "Counts the fields."),
 			reads("HMGET key field [field ...]", -3, hmget, "Returns several fields' values."),
 			grows("HMSET key field value [field value ...]", -4, hmset, "Sets fields."),
+			trims("HPERSIST key"+fields, -5, hpersist, "Removes fields' deadlines."),
+			trims("HPEXPIRE key milliseconds"+ifExpiry+fields, -6, hexpire(milliseconds), "Sets fields' time to live."),
+			trims("HPEXPIREAT key unix-milliseconds"+ifExpiry+fields, -6, hexpire(unixMilliseconds), "Sets fields' deadline."),
+			reads("HPEXPIRETIME key"+fields, -5, fieldsToLive(unixMilliseconds), "Returns fields' deadlines in milliseconds."),
+			reads("HPTTL key"+fields, -5, fieldsToLive(milliseconds), "Returns fields' times to live in milliseconds."),
 			reads("HRANDFIELD key [count [WITHVALUES]]", -2, randomMembers(record.Hash, "withvalues"), "Returns random fields.").sized(byRandomCount),
 			reads("HSCAN key"+scanning+" [NOVALUES]", -3, scanMembers(record.Hash), "Returns the next few fields and values.").sized(scanSize),
 			grows("HSET key field value [field value ...]", -4, hset, "Sets fields, and counts the new ones."),
+			grows("HSETEX key [NX | XX] [FNX | FXX] ["+lifetimes+" | KEEPTTL] FIELDS numfields field value [field value ...]", -6, hsetEx, "Sets fields and their deadline."),
 			grows("HSETNX key field value", 4, hsetNX, "Sets a field if it is missing."),
 			reads("HSTRLEN key field", 3, hstrlen, "Returns the length of a field's value."),
+			reads("HTTL key"+fields, -5, fieldsToLive(seconds), "Returns fields' times to live in seconds."),
 			reads("HVALS key", 2, hvals, "Returns every value.").sized(wholeKey),
 		}},
 		{"set", "Sets", []*Spec{
@@ -82,7 +95,7 @@ func table() []group {
 			reads("SINTER key [key ...]", -2, combineSets(intersection), "Returns an intersection.").keysAt(1, -1, 1).sized(wholeKeys),
 			reads("SINTERCARD"+numKeys+" [LIMIT limit]", -3, sinterCard, "Counts an intersection.").keysCounted(1, countSets).sized(wholeKeys),
 			grows("SINTERSTORE destination key [key ...]", -3, storeSets(intersection), "Stores an intersection.").keysAt(1, -1, 1).sized(wholeKeys),
-			reads("SISMEMBER key member", 3, hasMember(record.Set), "Says whether a member exists."),
+			reads("SISMEMBER key member", 3, sisMember, "Says whether a member exists."),
 			reads("SMEMBERS key", 2, smembers, "Returns every member.").sized(wholeKey),
 			reads("SMISMEMBER key member [member ...]", -3, smisMember, "Says which members exist."),
 			trims("SMOVE source destination member", 4, smove, "Moves a member to another set.").keysAt(1, 2, 1),

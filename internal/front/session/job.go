@@ -119,7 +119,9 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 		return command.ErrOverBudget
 	}
 	if call.Tx = nil; t != nil {
-		call.Tx = t.Tx
+		if call.Tx = t.Tx; !quick {
+			t.Tx.TakeTime()
+		}
 	}
 	if j.exec {
 		call.Client.Restore(j.access)

@@ -2,6 +2,7 @@ package commandtest
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -17,7 +18,13 @@ func Compare(args []string, baton, valkey Reply) error {
 		inner = args[4:]
 	}
 	name := strings.ToLower(inner[0])
-	if slices.ContainsFunc(inner, func(arg string) bool { return arg == "NOVALUES" || arg == "NOSCORES" }) {
+	if name == "hscan" && len(baton.Parts) == 2 && len(valkey.Parts) == 2 && valkey.Parts[0].Text != "0" {
+		// Once a field has had a deadline, Valkey scans even a small hash in pieces.
+		if !slices.ContainsFunc(valkey.Parts[1].Parts, func(r Reply) bool { return !strings.Contains(baton.Parts[1].String(), r.String()) }) {
+			return nil
+		}
+	}
+	if (name == "hscan" || name == "zscan") && slices.ContainsFunc(inner, func(arg string) bool { return arg == "NOVALUES" || arg == "NOSCORES" }) {
 		name = "sscan"
 	}
 	if canonical(name, baton).String() == canonical(name, valkey).String() || closeInTime(name, baton, valkey) {
@@ -33,6 +40,9 @@ func Compare(args []string, baton, valkey Reply) error {
 const clockSlackMs = 60_000
 
 func closeInTime(name string, a, b Reply) bool {
+	if ofKey, ofFields := strings.CutPrefix(name, "h"); ofFields && a.Kind == '*' && b.Kind == '*' {
+		return slices.EqualFunc(a.Parts, b.Parts, func(a, b Reply) bool { return a.String() == b.String() || closeInTime(ofKey, a, b) })
+	}
 	slack := map[string]int64{"ttl": clockSlackMs / 1000, "expiretime": clockSlackMs / 1000, "pttl": clockSlackMs, "pexpiretime": clockSlackMs}[name]
 	x, _ := strconv.ParseInt(a.Text, 10, 64)
 	y, _ := strconv.ParseInt(b.Text, 10, 64)
@@ -57,6 +67,9 @@ func canonical(name string, r Reply) Reply {
 		r.Text = scriptName.ReplaceAllString(rewording.Replace(r.Text), "script:")
 		return r
 	}
+	if strings.HasPrefix(name, "z") {
+		r = shortestScores(r)
+	}
 	switch name {
 	case "smembers", "sinter", "sunion", "sdiff", "spop", "hkeys", "hvals", "keys":
 		return sorted(r, 1)
@@ -70,6 +83,18 @@ func canonical(name string, r Reply) Reply {
 		r.Parts = []Reply{r.Parts[0], sorted(r.Parts[1], 2)}
 	case "srandmember", "hrandfield", "zrandmember", "dump", "memory":
 		return shape(r)
+	}
+	return r
+}
+
+// shortestScores rewrites the few scores that Valkey gives in more digits than tell them apart, such as 2e+23.
+func shortestScores(r Reply) Reply {
+	if f, err := strconv.ParseFloat(r.Text, 64); err == nil && math.Abs(f) > 1e21 && !math.IsInf(f, 0) {
+		r.Text = strconv.FormatFloat(f, 'g', -1, 64)
+	}
+	r.Parts = slices.Clone(r.Parts)
+	for i, part := range r.Parts {
+		r.Parts[i] = shortestScores(part)
 	}
 	return r
 }

@@ -50,9 +50,15 @@ func (g *Generator) Keys() (keys []string) {
 func (g *Generator) Audit() (commands [][]string) {
 	for _, key := range g.Keys() {
 		commands = append(commands, []string{"GET", key}, []string{"HGETALL", key}, []string{"SMEMBERS", key},
-			[]string{"ZRANGE", key, "0", "-1", "WITHSCORES"}, []string{"LRANGE", key, "0", "-1"}, []string{"PEXPIRETIME", key})
+			[]string{"ZRANGE", key, "0", "-1", "WITHSCORES"}, []string{"LRANGE", key, "0", "-1"}, []string{"PEXPIRETIME", key}, FieldDeadlines(key))
 	}
 	return commands
+}
+
+// FieldDeadlines returns a command that reads the deadline of every field that a generator may give one.
+func FieldDeadlines(key string) []string {
+	fields := slices.Concat(members, oddities)
+	return append([]string{"HPEXPIRETIME", key, "FIELDS", strconv.Itoa(len(fields))}, fields...)
 }
 
 // Scripts that run the command in ARGV.
@@ -144,7 +150,7 @@ func (g *Generator) tame(spec *command.Spec, args []string) bool {
 		return n
 	}
 	for i := 2; i < len(args); i++ {
-		relative := i == 2 && slices.Contains([]string{"setex", "psetex", "expire", "pexpire"}, spec.Name) ||
+		relative := i == 2 && slices.Contains([]string{"setex", "psetex", "expire", "pexpire", "hexpire", "hpexpire"}, spec.Name) ||
 			command.Is(request[i-1], "ex") || command.Is(request[i-1], "px")
 		if n := number(i); relative && 0 < n && n < 1<<40 {
 			args[i] = strconv.FormatInt(1e8+g.rand.Int64N(1e6)*1e6, 10) // far off, and far from any other
@@ -164,6 +170,10 @@ func (g *Generator) tame(spec *command.Spec, args []string) bool {
 		return n < 1<<31 && n > -1<<31 // Redis wraps a larger index around, and versions differ on such a count
 	case "bitfield":
 		return !slices.Contains(args, "-9223372036854775808") // which overflows in Valkey's own checks for overflow
+	case "hpexpireat", "hsetex", "hgetex":
+		return !slices.Contains(args, "9223372036854775807") // a field's deadline is at most 2^53
+	case "hgetdel", "hpersist", "httl", "hpttl", "hexpiretime", "hpexpiretime":
+		return args[2] == "FIELDS" // Valkey takes any word there
 	case "setrange":
 		return n < 1000 || n > 1<<30
 	}

@@ -19,6 +19,7 @@ type filler struct {
 func (g *Generator) fill(spec *command.Spec) []string {
 	usage := strings.NewReplacer(
 		"numkeys key [key ...]", "keys", "WEIGHTS weight ...", "WEIGHTS weights",
+		"numfields field [field ...]", "fields", "numfields field value [field value ...]", "pairs",
 		// Alternatives that are single words, outside brackets of their own.
 		"LEFT | RIGHT", "LEFT/RIGHT", "SUM | MIN | MAX", "SUM/MIN/MAX", "MIN | MAX", "MIN/MAX", "BEFORE | AFTER", "BEFORE/AFTER",
 		"0 | 1", "0/1", "AND | OR | XOR | NOT", "AND/OR/XOR/NOT", "WRAP | SAT | FAIL", "WRAP/SAT/FAIL",
@@ -61,6 +62,10 @@ func (f *filler) sequence(words []string) {
 			f.numKeys = 1 + f.rand.IntN(3)
 			f.args = append(f.args, strconv.Itoa(f.numKeys))
 			f.sequence(slices.Repeat([]string{"key"}, f.numKeys))
+		case "fields", "pairs":
+			n, each := 1+f.rand.IntN(4), map[string][]string{"fields": {"field"}, "pairs": {"field", "value"}}[words[i]]
+			f.args = append(f.args, strconv.Itoa(n))
+			f.sequence(slices.Repeat(each, n))
 		case "weights":
 			f.sequence(slices.Repeat([]string{"score"}, f.numKeys))
 		default:
