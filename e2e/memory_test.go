@@ -181,6 +181,13 @@ func TestCrowdsOfHeavyClientsAreSlowedWithinASmallContainer(t *testing.T) {
 		"writers": func(c *contained, _ *wire.Conn) {
 			c.crowd(clients, 0, same("SET", "big", largestValue), nil, func() {})
 		},
+		"listers": func(c *contained, conn *wire.Conn) {
+			const keys, keyBytes = 300, 50_000
+			for i := range keys {
+				conn.Want("+OK", "SET", "long"+strconv.Itoa(i)+largestValue[:keyBytes], "")
+			}
+			c.crowd(clients, keys*keyBytes, same("KEYS", "long*"), nil, func() {})
+		},
 		"scripts": func(c *contained, _ *wire.Conn) {
 			const script = "local t = {} for i = 1, 50 do t[i] = string.rep('x', 1000000 + i) end return 'done'"
 			c.crowd(clients, len("done"), func(i int) []string { return []string{"EVAL", script, "1", strconv.Itoa(i)} }, nil, func() {})

@@ -134,6 +134,8 @@ func (s *scanner) Merge(reply []byte) bool {
 	return true
 }
 
+func (s *scanner) Bytes() int { return cap(s.found.Buf) + len(s.found.Buf) }
+
 func (s *scanner) Finish(w *resp.Writer) {
 	switch {
 	case s.all && s.enough:

@@ -25,6 +25,8 @@ type Sweeper interface {
 	// partition. Merge takes its reply, and reports whether that is a success. They are for a Sweeper with a Reach.
 	Request() []string
 	Merge(reply []byte) bool
+	// Bytes is the memory that it has gathered, and that its reply will take. It is 0 if Steps change data.
+	Bytes() int
 	// Finish writes the reply.
 	Finish(*resp.Writer)
 }
@@ -54,6 +56,7 @@ func (c *Call) newWalk(reach time.Duration) walk {
 }
 
 func (w *walk) Reach() time.Duration { return w.reach }
+func (w *walk) Bytes() int           { return 0 }
 func (w *walk) Request() []string    { return nil }
 func (w *walk) Merge([]byte) bool    { return false }
 

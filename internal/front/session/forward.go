@@ -29,13 +29,13 @@ func (w *sweep) forward(to partmap.NodeID) partition.Verdict {
 		request.Strings(slices.Concat([]string{"BATON", "SWEEP", strconv.Itoa(int(w.at))}, w.Request())...)
 		reply, err := exchange(conn, request.Buf)
 		refused := err == nil && reply[0] == '-' && !bytes.HasPrefix(reply, []byte("-UNKNOWN"))
-		w.touched = w.touched || w.write && !refused
+		w.touched = w.touched || w.spec.Write && !refused
 		if err == nil && w.Merge(reply) {
 			f.failingSince = 0
 			w.next()
 			return partition.Verdict{}
 		}
-		if f.close(); w.write && !refused {
+		if f.close(); w.spec.Write && !refused {
 			return partition.Verdict{Outcome: partition.Unknown}
 		}
 	}

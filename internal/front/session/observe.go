@@ -70,7 +70,7 @@ func (w *sweep) timeSweep() {
 	x := w.x
 	took := x.host.Now().Sub(w.began)
 	if x.worker.tally.Took(w.spec, took); took >= SlowTime {
-		x.SlowLog().Add(x.host.Wall(), took, x.client, w.words)
+		x.SlowLog().Add(x.host.Wall(), took, x.client, command.Abridge(w.args))
 	}
 }
 

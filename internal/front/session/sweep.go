@@ -33,12 +33,13 @@ const (
 // sweep is a command on its way over partitions, and the steps of its operation.
 type sweep struct {
 	command.Sweeper
-	x             *executor
-	write         bool
-	tenures       *tenures
-	since         host.Instant // it also covers the partitions that the node gave up after this
-	only          bool         // it covers one partition, wherever that is
-	everyDatabase bool
+	x          *executor
+	spec       *command.Spec
+	args       [][]byte // its own copy, since a link reads on meanwhile
+	confinedTo int      // a partition, or everyPartition
+	tenures    *tenures
+	began      host.Instant
+	since      host.Instant // it also covers the partitions that the node gave up after this
 
 	at        record.PartitionID // of the next step, if there is more
 	more      bool
@@ -48,37 +49,48 @@ type sweep struct {
 	forwarder forwarder
 	touched   bool        // a write of it may take effect
 	reply     resp.Writer // if another thread has written it, since it may be large
-
-	// For the slow log.
-	spec  *command.Spec
-	words []string
-	began host.Instant
 }
 
 // newSweep returns nil after writing an error.
 func (x *executor) newSweep(spec *command.Spec, only int) *sweep {
-	sweeper := spec.Start(&x.call)
-	if sweeper == nil {
+	w := &sweep{x: x, spec: spec, args: ownArgs(x.call.Args), confinedTo: only, tenures: x.tenures.Load(), since: host.Never}
+	w.reply.Proto, w.began = x.out.Proto, x.request.Now
+	if !w.begin() {
 		return nil
 	}
-	w := &sweep{Sweeper: sweeper, x: x, write: spec.Write, tenures: x.tenures.Load(), since: host.Never, only: only != everyPartition}
-	if w.everyDatabase = spec.Name == "flushall"; w.only {
-		w.Confine(record.PartitionID(only))
-	} else if reach := w.Reach(); reach > 0 {
-		w.since = x.request.Now.Add(-reach)
-	}
-	w.reply.Proto, w.spec, w.words, w.began = x.out.Proto, spec, command.Abridge(x.call.Args), x.request.Now
-	w.next()
 	return w
+}
+
+// begin starts the sweep, or starts it afresh.
+func (w *sweep) begin() (ok bool) {
+	w.x.call.Args = w.args
+	if w.Sweeper = w.spec.Start(&w.x.call); w.Sweeper == nil {
+		return false
+	}
+	if w.only() {
+		w.Confine(record.PartitionID(w.confinedTo))
+	} else if reach := w.Reach(); reach > 0 {
+		w.since = w.began.Add(-reach)
+	}
+	w.next()
+	return true
+}
+
+// only reports whether the sweep covers one partition, wherever that is.
+func (w *sweep) only() bool { return w.confinedTo != everyPartition }
+
+// goesOn reports whether there is a next step, and memory for what the steps have gathered.
+func (w *sweep) goesOn() bool {
+	return w.x.Reserve(w.Bytes()) && w.more && w.failure.Outcome == partition.Go
 }
 
 // owes reports whether the sweep must cover a partition. Only FLUSHALL comes to those of databases above 0. Every node
 // covers them all, since a client's map does not name their actives.
 func (w *sweep) owes(p record.PartitionID) bool {
-	if !w.only && w.tenures.DatabaseOf(p) != 0 {
-		return w.everyDatabase && w.tenures.Entries[p].Epoch != 0
+	if !w.only() && w.tenures.DatabaseOf(p) != 0 {
+		return w.spec.Name == "flushall" && w.tenures.Entries[p].Epoch != 0
 	}
-	return w.only || w.tenures.answersFor(p, w.since)
+	return w.only() || w.tenures.answersFor(p, w.since)
 }
 
 // next moves on to the next partition that the sweep may have to cover.
@@ -104,7 +116,7 @@ func (w *sweep) answer() {
 func (w *sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
 	c, v := w.x.Keeper().Copies.Find(w.at)
 	if c != nil {
-		v = c.Begin(t, partition.AnySlot, w.write, r)
+		v = c.Begin(t, partition.AnySlot, w.spec.Write, r)
 	}
 	switch {
 	case v.Outcome == partition.Go:
@@ -120,7 +132,7 @@ func (w *sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
 		return partition.Verdict{Outcome: partition.Down}
 	}
 	g.Stamp(w.x.host.Now())
-	w.gates, w.touched = append(w.gates, g), w.touched || w.write
+	w.gates, w.touched = append(w.gates, g), w.touched || w.spec.Write
 	w.next()
 	return v
 }
@@ -132,7 +144,11 @@ func (w *sweep) forwards(v partition.Verdict) bool {
 // resume goes as far as it can. When it reports true, the sweep has ended unless the executor is busy.
 func (w *sweep) resume() (done bool) {
 	x := w.x
-	for n := 0; w.more && w.failure.Outcome == partition.Go; n++ {
+	if v, waits := x.awaitRoom(); waits {
+		x.task.RunBy(v.Until)
+		return false
+	}
+	for n := 0; w.reply.Buf == nil && x.lacks == 0 && w.goesOn(); n++ {
 		if n == quickSweepSteps {
 			return w.offload()
 		}
@@ -149,6 +165,12 @@ func (w *sweep) resume() (done bool) {
 		default:
 			w.failure = v
 		}
+	}
+	if x.lacks > 0 { // like a job, it lets go of its memory before it waits for more
+		x.op.needs, x.lacks = 2*x.lacks, 0
+		x.working.Settle(0)
+		w.begin()
+		return w.resume()
 	}
 	for ; len(w.gates) > 0 && w.failure.Outcome == partition.Go; w.gates = w.gates[1:] {
 		g := &w.gates[0]
@@ -168,7 +190,7 @@ func (w *sweep) offload() (done bool) {
 	x := w.x
 	x.offload(x.host.Go, func(*resp.Writer) func() {
 		defer w.forwarder.close()
-		for w.more && w.failure.Outcome == partition.Go {
+		for w.goesOn() {
 			var v partition.Verdict
 			x.Scheduler.Run(scheduler.Command, func(thread *scheduler.Job) { v = w.stepOn(thread) })
 			if w.forwards(v) {
@@ -179,7 +201,7 @@ func (w *sweep) offload() (done bool) {
 			}
 			w.failure = v
 		}
-		if !w.more {
+		if !w.more && x.lacks == 0 {
 			w.Finish(&w.reply)
 		}
 		return func() { x.op.since = 0 }
@@ -189,7 +211,7 @@ func (w *sweep) offload() (done bool) {
 
 // stepOn takes steps here for as long as their verdict is Go.
 func (w *sweep) stepOn(thread *scheduler.Job) (v partition.Verdict) {
-	for t := new(partition.Txn); w.more && v.Outcome == partition.Go; thread.Step(0) {
+	for t := new(partition.Txn); v.Outcome == partition.Go && w.goesOn(); thread.Step(0) {
 		now := w.x.host.Now()
 		v = w.step(t, &partition.Request{Now: now, NowMs: w.x.ClockMs(now), Waker: w.x.task, Overdue: true})
 	}
@@ -245,7 +267,7 @@ func (s *session) barSweep(w *sweep) string {
 	if r, barred := s.bar(noPartition); barred {
 		return r.text
 	}
-	if w.write && s.refusesWrites {
+	if w.spec.Write && s.refusesWrites {
 		return errBehind
 	}
 	return ""
