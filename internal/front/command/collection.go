@@ -312,39 +312,6 @@ func writeScan(w *resp.Writer, cursor uint64, n int, found []byte) {
 	w.Raw(found)
 }
 
-// multiPop makes LMPOP and ZMPOP, which pop from the low or the high end of the first key that exists.
-func multiPop(t record.Type, low, high string, pop func(c *Call, key []byte, v store.Value, n int, high bool)) func(*Call) {
-	return func(c *Call) {
-		keys, rest := c.counted(1)
-		fromHigh := Is(rest[0], high)
-		if !fromHigh && !Is(rest[0], low) {
-			c.fail(ErrTextSyntax)
-			return
-		}
-		n, ok := int64(1), true
-		if rest = rest[1:]; len(rest) > 1 && Is(rest[0], "count") {
-			n, ok = c.atLeast(rest[1], 1, "ERR count should be greater than 0")
-			rest = rest[2:]
-		}
-		if !ok || len(rest) > 0 && !c.fail(ErrTextSyntax) {
-			return
-		}
-		for _, key := range keys {
-			v, ok := c.lookup(key, t)
-			if !ok {
-				return
-			}
-			if v.Exists() {
-				c.Out.Array(2)
-				c.Out.Bulk(key)
-				pop(c, key, v, min(int(n), v.Len()), fromHigh)
-				return
-			}
-		}
-		c.Out.NullArray()
-	}
-}
-
 func (c *Call) names(items iter.Seq[store.Item]) {
 	for it := range items {
 		c.Out.Bulk(it.Name)

@@ -94,7 +94,7 @@ func wordsOf(words ...string) []string {
 func (s *Spec) readsOnly() bool { return !s.Write && s.Scope != Local && s.Scope != Session }
 
 func (s *Spec) flags() []string {
-	return wordsOf(when(s.Write, "write"), when(s.readsOnly(), "readonly"), when(s.Grows, "denyoom"),
+	return wordsOf(when(s.Write, "write"), when(s.readsOnly(), "readonly"), when(s.Grows, "denyoom"), when(s.Blocks(), "blocking"),
 		when(s.Rights&auth.Admin != 0, "admin"), when(s.NoScript, "noscript"), when(s.NoAuth, "no_auth"),
 		when(s.NoMulti, "no_multi"), when(s.keys.countAt > 0, "movablekeys"))
 }

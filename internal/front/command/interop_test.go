@@ -60,6 +60,7 @@ func TestRandomCommandsAgreeWithValkey(t *testing.T) {
 		proto := 2 + int(seed%2)
 		t.Run(fmt.Sprintf("seed %d in RESP%d", seed, proto), func(t *testing.T) {
 			p, g := newPair(t, addr, proto), commandtest.NewGenerator(seed, "t")
+			g.NeverBlock = true // there is no session to wait in
 			for range 100 {
 				for range 300 {
 					if args := g.Next(); *withIfEq || !strings.Contains(fmt.Sprint(args), "IFEQ") {

@@ -72,13 +72,19 @@ func popElements(c *Call, key []byte, v store.Value, n int, right bool) {
 }
 
 func lmove(c *Call) {
-	for _, end := range c.Args[3:] {
+	if fromRight, toRight, ok := c.moveEnds(); ok {
+		c.moveElement(fromRight, toRight)
+	}
+}
+
+// moveEnds reads the two ends that LMOVE and BLMOVE name.
+func (c *Call) moveEnds() (fromRight, toRight, ok bool) {
+	for _, end := range c.Args[3:5] {
 		if !Is(end, "left") && !Is(end, "right") {
-			c.fail(ErrTextSyntax)
-			return
+			return false, false, c.fail(ErrTextSyntax)
 		}
 	}
-	c.moveElement(Is(c.Args[3], "right"), Is(c.Args[4], "right"))
+	return Is(c.Args[3], "right"), Is(c.Args[4], "right"), true
 }
 
 func rpopLpush(c *Call) { c.moveElement(true, false) }

@@ -50,6 +50,7 @@ type Spec struct {
 	keys            keySpec
 	size            func(*Call) int // about how many members Run would touch; nil for a few
 	inDatabase      *Spec           // what stands in for it in a database above 0, if anything
+	parsePop        func(*Call) (Pop, bool)
 	subcommands     []*Spec
 	tips            []string // how a cluster client should route it
 	group           string

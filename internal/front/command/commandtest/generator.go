@@ -15,6 +15,9 @@ import (
 // keys share one slot. Two correct servers that run them in order end up with the same data:
 // no deadline passes within a day, and nothing is removed at random.
 type Generator struct {
+	// NeverBlock puts every blocking pop in a script. Otherwise a few go bare, and may wait for a tick of Valkey's timer.
+	NeverBlock bool
+
 	rand  *rand.Rand
 	tag   string
 	specs []*command.Spec
@@ -85,7 +88,7 @@ func (g *Generator) Next() []string {
 		if !g.tame(spec, args) {
 			continue
 		}
-		if g.rand.IntN(10) == 0 {
+		if g.rand.IntN(10) == 0 || spec.Blocks() && (g.NeverBlock || g.rand.IntN(4) > 0) {
 			return append([]string{"EVAL", g.pick([]string{callScript, pcallScript}), "1", g.key("")}, args...)
 		}
 		return args
@@ -128,6 +131,18 @@ func (g *Generator) spoil(args []string) []string {
 	return args
 }
 
+const shortTimeout = "0.001"
+
+// waitsLong reports whether a blocking pop has been spoiled into waiting for more than shortTimeout.
+func waitsLong(spec *command.Spec, args []string) bool {
+	timeout := args[len(args)-1]
+	if strings.HasSuffix(spec.Name, "mpop") {
+		timeout = args[1]
+	}
+	seconds, err := strconv.ParseFloat(timeout, 64)
+	return timeout != shortTimeout && err == nil && 0 <= seconds && seconds < 1e18
+}
+
 // tame makes a command's effect the same on any server, or reports that it cannot.
 func (g *Generator) tame(spec *command.Spec, args []string) bool {
 	request := make([][]byte, len(args))
@@ -141,6 +156,9 @@ func (g *Generator) tame(spec *command.Spec, args []string) bool {
 		if !strings.HasPrefix(string(key), g.tag) {
 			return false
 		}
+	}
+	if spec.Blocks() && waitsLong(spec, args) {
+		return false
 	}
 	number := func(i int) int64 {
 		if i >= len(args) {

@@ -113,6 +113,8 @@ func (f *filler) word(word string) string {
 		return f.pick([]string{"u1", "i1", "u2", "i5", "u8", "i8", "u13", "u63", "i63", "i64"})
 	case "integer":
 		return f.pick([]string{f.pick(integers), "127", "-128", "255", "4611686018427387904", "9223372036854775807", "-4611686018427387904"})
+	case "timeout":
+		return shortTimeout
 	case "cursor":
 		return "0"
 	case "pattern":
