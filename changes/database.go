@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -30,7 +31,7 @@ func (c *Config) checkDatabases() error {
 		}
 	}
 	if len(c.Partitions) > 0 && !c.databases().has(0) {
-		return fmt.Errorf("partitions can be chosen only in database 0, which is not followed")
+		return errors.New("partitions can be chosen only in database 0, which is not followed")
 	}
 	return nil
 }

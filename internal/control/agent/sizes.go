@@ -2,6 +2,7 @@ package agent
 
 import (
 	"example.com/baton/internal/control/controller"
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -10,6 +11,7 @@ import (
 type sizes struct {
 	controller.Memory
 	measuredAt host.Instant // 0 before the first time
+	scales     [partmap.Databases]scale
 }
 
 // memory returns the sizes of the copies. It measures them at first, and then now and again just after a round of ticks, when none is pinned.
@@ -18,7 +20,7 @@ func (h *holdings) memory(limit int64, now host.Instant) controller.Memory {
 	if s.Limit = limit; s.measuredAt != 0 && h.tickedAt.Sub(s.measuredAt) < h.timing.Report {
 		return s.Memory
 	}
-	s.measuredAt = now
+	s.measuredAt, s.Weights = now, h.weigh(limit, now)
 	told := make(map[int]int64, len(s.Copies))
 	for _, c := range s.Copies {
 		told[int(c.Partition)] = c.Bytes

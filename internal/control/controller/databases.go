@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,7 +18,7 @@ func (d *draft) useDatabase(q *admin.Request) error {
 	case q.Database < 1 || q.Database >= partmap.Databases:
 		return fmt.Errorf("the database must be from 1 to %d", partmap.Databases-1)
 	case q.MemoryLimit != nil && *q.MemoryLimit < 0:
-		return fmt.Errorf("a memory limit cannot be negative")
+		return errors.New("a memory limit cannot be negative")
 	case !d.m.Formed: // until then, a restored cluster would wait for the new partition's snapshot
 		return admin.ErrRetry
 	case q.DryRun:
@@ -83,6 +84,39 @@ func planDatabases(m *partmap.Map, nodes []placement.Node, databases []int, plan
 		for i, row := range placement.Plan(nodes, len(rows), m.Copies, rows) {
 			plan[partitions[i]] = row
 		}
+	}
+}
+
+// Weight is what a database's active says of its size and load.
+type Weight uint8
+
+// The weights.
+const (
+	Unweighed Weight = iota
+	Light
+	Heavy
+)
+
+// keepHeavyApart notes the databases' weights, and spreads the heavy ones afresh when there is one more.
+func (d *draft) keepHeavyApart() {
+	var heavy []int
+	more := false
+	for _, database := range d.m.UsedDatabases() {
+		r := d.reportOf(d.m.Entries[d.m.PartitionOfDatabase(database)].Active.Node)
+		if r != nil && database < len(r.Memory.Weights) && r.Memory.Weights[database] != Unweighed {
+			is := r.Memory.Weights[database] == Heavy
+			more = more || is && !d.m.Database(database).Heavy
+			d.changeDatabase(database, func(was *partmap.Database) { was.Heavy = is })
+		}
+		if d.m.Database(database).Heavy {
+			heavy = append(heavy, database)
+		}
+	}
+	if more {
+		wanted := slices.Clone(d.m.Plan)
+		planDatabases(d.m, d.withLimits(eligibleNodes(d.m)), heavy, wanted)
+		d.setPlan(d.fit(d.m, wanted))
+		d.Log.Info("keeping busy or large databases apart", "databases", heavy)
 	}
 }
 

@@ -16,6 +16,8 @@ type Memory struct {
 	Limit int64 `cbor:",omitempty"`
 	// Copies is empty while they are too small to matter.
 	Copies []CopySize `cbor:",omitempty"`
+	// Weights is by database, for those that the node is the active of.
+	Weights []Weight `cbor:",omitempty"`
 }
 
 // CopySize is the memory that one copy takes.

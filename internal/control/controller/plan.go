@@ -33,6 +33,7 @@ func (d *draft) replanIfNeeded() {
 		if rows := d.fit(d.m, d.m.Plan); len(rows) > 0 {
 			d.setPlan(rows)
 		}
+		d.keepHeavyApart()
 	}
 	if len(d.Plan) > 0 && d.m.Unplaced() > d.before.Unplaced() {
 		d.Log.Warn("no node has the memory for some copies, so their partitions stay short", "partitions", d.m.Unplaced())

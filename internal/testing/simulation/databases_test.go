@@ -1,0 +1,40 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+)
+
+// In a database above 0, a command may write keys of other slots than its first. A read of those must wait for it too.
+func TestAReadWaitsForAWriteThatBeganInAnotherSlot(t *testing.T) {
+	play(t, admin.Init{Nodes: 3, Partitions: 2, Copies: 3, MinCopies: 2}, func(c *cluster) {
+		c.operate(admin.Request{Op: admin.OpDatabase, Database: 1})
+		c.expect(c.pass(time.Second))
+		active := c.serverOf(c.latest.Entries[c.latest.PartitionOfDatabase(1)].Active.Node)
+		writer, reader, bystander := c.call(active), c.call(active), c.call(active)
+		for _, k := range []*caller{writer, reader, bystander} {
+			k.send("SELECT 1", "DEL a b").expect("+OK", ":0")
+		}
+		c.others(active)[0].Disk().SyncLatency = 20 * ms
+		defer func() { c.others(active)[0].Disk().SyncLatency = 500 * time.Microsecond }()
+		for _, write := range [][]string{{"MSET a 1 b 1"}, {"MULTI", "SET a 1", "SET b 1", "EXEC"}, {`EVAL "return redis.call('SET', 'b', 1)" 1 a`}} {
+			writer.send(write...)
+			c.expect(c.pass(3 * ms))
+			began := c.world.Now()
+			if reader.send("GET b").expect(`$"1"`); c.world.Now()-began < 5*ms {
+				c.violate("a read did not wait for %q", write)
+			}
+			for range write {
+				writer.next()
+			}
+		}
+		writer.send("SET a 2")
+		c.expect(c.pass(3 * ms))
+		if bystander.send("GET b").expect(`$"1"`); len(writer.replies) > 0 {
+			c.violate("a read waited for a write of one other key")
+		}
+		writer.send("FLUSHDB").expect("+OK", "+OK")
+	})
+}
