@@ -58,6 +58,17 @@ func (c *limitedCluster) says(conn *wire.Conn, want string, requests ...string) 
 	}
 }
 
+func (c *limitedCluster) follow(user string, flags ...string) string {
+	login := []string{"follow", "--until", "now", "--json", "--user", user, "--password-file", c.files.write("password", user)}
+	cmd := c.Command(c.t.Context(), append(login, flags...)...)
+	cmd.Env = slices.DeleteFunc(cmd.Env, func(v string) bool { return strings.HasPrefix(v, "BATON_PASSWORD=") })
+	out, err := cmd.CombinedOutput()
+	if err != nil || strings.Contains(string(out), "other") {
+		c.t.Errorf("follow %s gave %v: %s", flags, err, out)
+	}
+	return string(out)
+}
+
 func TestAUserReachesOnlyItsOwnKeys(t *testing.T) {
 	c := newLimitedCluster(t, "shop data shop prefix={t}mine: prefix=cart:", "viewer read viewer")
 	for _, addr := range []string{c.Node(0).Addr, c.gateway.Addr, c.gateway.ClusterAddr} {
@@ -97,8 +108,7 @@ func TestAUserReachesOnlyItsOwnKeys(t *testing.T) {
 	// What only a node serves: steps that it forwards as a peer, a login in a transaction, and a gateway's requests.
 	c.says(c.as("shop", c.Node(1).Addr), "", "KEYS|*", "SCAN|0|COUNT|1000")
 	shop := c.as("shop", c.Node(0).Addr)
-	c.says(shop, "NOPERM", "BATON|SWEEP|0|RANDOMKEY")
-	c.says(shop, "", "BATON|SWEEP|0|KEYS|*")
+	c.says(shop, "NOPERM", "BATON|SWEEP|0|KEYS|*")
 	c.says(c.as("default", c.Node(0).Addr), "NOPERM", "MULTI", "AUTH|shop|shop", "GET|{t}other:1", "EXEC")
 	p := fmt.Sprint(wire.PartitionOf(operate(t, c.Cluster).status(), "{t}").ID)
 	c.says(shop, "NOPERM", "ONCE.READ|1|"+p+"|2|2|GET|{t}other:1")
@@ -109,12 +119,9 @@ func TestAUserReachesOnlyItsOwnKeys(t *testing.T) {
 func TestAUserFollowsOnlyItsOwnKeys(t *testing.T) {
 	c := newLimitedCluster(t, "feed streams feed prefix={t}mine:")
 	succeeds(c.RunCLI(t.Context(), "backup", t.TempDir()))(t) // so that the snapshots hold keys
-	login := []string{"--user", "feed", "--password-file", c.files.write("password", "feed")}
 	for _, how := range [][]string{{"--from", "start"}, {"--from", "snapshot"}, {"--name", "feed:index"}} {
-		command := c.Command(t.Context(), slices.Concat([]string{"follow", "--until", "now", "--json", "--prefix", "{t}mine:1"}, login, how)...)
-		command.Env = slices.DeleteFunc(command.Env, func(v string) bool { return strings.HasPrefix(v, "BATON_PASSWORD=") })
-		if out, err := command.CombinedOutput(); err != nil || !strings.Contains(string(out), "{t}mine:1") || strings.Contains(string(out), "other") {
-			t.Errorf("follow %s gave %v: %s", how, err, out)
+		if out := c.follow("feed", append(how, "--prefix", "{t}mine:1")...); !strings.Contains(out, "{t}mine:1") {
+			t.Errorf("follow %s gave %s", how, out)
 		}
 	}
 	feed := c.as("feed", c.Node(0).Addr)
@@ -138,6 +145,39 @@ func TestAUserFollowsOnlyItsOwnKeys(t *testing.T) {
 	if strings.Contains(lines, "other") {
 		t.Errorf("the gateway delivered another's keys: %s", lines)
 	}
+}
+
+func TestAUserReachesOnlyItsOwnDatabases(t *testing.T) {
+	c := newLimitedCluster(t, "cache data,streams cache databases=2,3", "shop data shop prefix=cart: databases=1")
+	c.says(c.as("default", c.gateway.Addr), "OK", "SELECT|1", "SET|other|other", "SELECT|2", "SET|mine|a")
+	status := operate(t, c.Cluster).status()
+	partitionOf := func(database int) admin.Partition { return status.Databases[database-1].Partition }
+	for i, addr := range []string{c.Named(partitionOf(2).Active).Addr, c.gateway.Addr} {
+		cache := c.as("cache", addr)
+		for _, request := range []string{"GET|{t}other:1", "KEYS|*", "DBSIZE", "WATCH|k", "EVAL|return 1|1|k", "SELECT|1"} {
+			c.says(cache, "NOPERM", request)
+		}
+		c.says(cache, `"a"`, "SELECT|2", "GET|mine")
+		c.says(cache, "-ERR", "EVAL|redis.pcall('select', 1) return redis.call('get', 'oth'..'er')|0")
+		cache.Want("-ERR a key cannot be copied…", "COPY", "mine", "mine", "DB", "1")
+		c.says(cache, "NOPERM", "FLUSHALL")
+		c.says(cache, "the last SELECT failed", "SELECT|1", "GET|mine")
+		c.says(c.as("shop", []string{c.Named(partitionOf(1).Active).Addr, addr}[i]), "*[]", "SELECT|1", "KEYS|*")
+		c.says(c.as("shop", addr), "NOPERM", "SELECT|1", "FLUSHDB")
+	}
+	p, cache := fmt.Sprint(partitionOf(1).ID), c.as("cache", c.Named(partitionOf(1).Active).Addr)
+	for _, request := range []string{
+		"ONCE.READ|1|" + p + "|2|2|GET|other", "ONCE.READ|1|" + p + "|2|2|KEYS|*", "ONCE.WATCH|2|" + p + "|7|other", "BATON|SWEEP|" + p + "|KEYS|*",
+		"CHANGES.OPEN|" + p + "|START", "CHANGES.OPEN|0|START", "CHANGES.CLAIM|" + p + "|cache",
+	} {
+		c.says(cache, "NOPERM", request)
+		c.says(cache, "", "SELECT|2", request) // which must not open a way either
+		cache = c.as("cache", c.Named(partitionOf(1).Active).Addr)
+	}
+	if out := c.follow("cache", "--name", "cache", "--database", "2"); !strings.Contains(out, "mine") {
+		t.Errorf("following its own database gave %s", out)
+	}
+	c.says(c.as("cache", c.gateway.Addr), "OK", "SELECT|2", "FLUSHDB")
 }
 
 func TestAReloadChangesRightsAndLimits(t *testing.T) {

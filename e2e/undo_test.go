@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -48,6 +49,12 @@ func TestAFlushAllUnderLoadIsUndone(t *testing.T) {
 	o, app, from := operate(t, old), gatewayApp(t, old, 0), strings.Join(old.Addrs(), ",")
 	noError(t, app.RPush(ctx, "queue", "ann", "bo").Err())
 	noError(t, app.Set(ctx, "long", strings.Repeat("x", 3<<20), 0).Err())
+	inDatabase := func(app *redis.Client, database int) *redis.Client {
+		other := redis.NewClient(&redis.Options{Addr: app.Options().Addr, DB: database, ReadTimeout: time.Minute})
+		t.Cleanup(func() { _ = other.Close() })
+		return other
+	}
+	noError(t, inDatabase(app, 1).Set(ctx, "a", "before the backup", 0).Err())
 	stop := churnSeats(t, appOf(t, old))
 	began := time.Now()
 	o.cli("backup", dir)
@@ -61,6 +68,8 @@ func TestAFlushAllUnderLoadIsUndone(t *testing.T) {
 	} {
 		noError(t, app.Do(ctx, command...).Err())
 	}
+	noError(t, inDatabase(app, 1).Append(ctx, "a", ", and after").Err())
+	noError(t, inDatabase(app, 2).Set(ctx, "a", "after the backup", 0).Err())
 	o.cli("follow", "--until", "now", "--name", "audit")
 	firstPartition := func(c *testcluster.Cluster) *wire.Conn {
 		return wire.Dial(t, c.Named(operate(t, c).status().Partitions[0].Active).Addr, 2)
@@ -73,6 +82,7 @@ func TestAFlushAllUnderLoadIsUndone(t *testing.T) {
 	time.Sleep(quietAround)
 	stop = churnSeats(t, appOf(t, old))
 	o.bounce(2)
+	noError(t, inDatabase(app, 3).Set(ctx, "a", "after the quiet moment", 0).Err())
 	noError(t, app.Set(ctx, "last", "good", 0).Err())
 	time.Sleep(quietAround)
 	noError(t, app.FlushAll(ctx).Err())
@@ -113,8 +123,14 @@ func TestAFlushAllUnderLoadIsUndone(t *testing.T) {
 	old.Node(0).Kill()
 	first := testcluster.New(t, testcluster.Options{Nodes: 1, NoInit: true})
 	t.Log(operate(t, first).cli("restore", dir, "--from", from, "--at", quiet.Format(time.RFC3339Nano), "--into", dir+"-quiet"))
-	if got := contents(t, gatewayApp(t, first, 0)); !maps.Equal(got, want) || len(want) < 100 {
+	app = gatewayApp(t, first, 0)
+	if got := contents(t, app); !maps.Equal(got, want) || len(want) < 100 {
 		t.Errorf("the %d keys that were restored differ from the %d that were there", len(got), len(want))
+	}
+	for database, want := range map[int]string{1: "before the backup, and after", 2: "after the backup", 3: ""} {
+		if got, err := inDatabase(app, database).Get(ctx, "a").Result(); got != want || err != nil && !errors.Is(err, redis.Nil) {
+			t.Errorf("database %d has %q, want %q: %v", database, got, want, err)
+		}
 	}
 	o = operate(t, first)
 	o.refuses("may have lost changes", "restore", dir+"-quiet", "--from", first.Node(0).Addr, "--dry-run", "--at", backup.FormatTime(lastGood))

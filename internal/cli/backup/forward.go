@@ -60,12 +60,19 @@ func (m *Manifest) Reach(ctx context.Context, dir string, source *client.Client,
 	if status.History != m.History {
 		return nil, fmt.Errorf("cluster %s has history %s, and the backup is of history %s", status.Cluster, status.History, m.History)
 	}
+	for _, d := range m.Databases {
+		if !slices.ContainsFunc(status.Databases, func(used admin.Database) bool { return used.Number == d.Number }) {
+			return nil, fmt.Errorf("cluster %s has no history of database %d", status.Cluster, d.Number)
+		}
+	}
 	r := &Reach{LatestMs: math.MaxInt64, backup: m, dir: dir, source: source, status: status}
 	var mu sync.Mutex
-	return r, everyPartition(ctx, source, status, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) error {
-		base, err := m.base(ctx, dir, p)
-		if err != nil {
-			return err
+	return r, everyPartition(ctx, source, status, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) (err error) {
+		var base history.Base // a database that was first used after the backup starts empty
+		if m.file(p) != nil {
+			if base, err = m.base(ctx, dir, p); err != nil {
+				return err
+			}
 		}
 		s, err := askSequel(ctx, conn, p, base.Branches.At(base.Index), base.Point, 0)
 		if err != nil {
@@ -103,7 +110,7 @@ func (r *Reach) Forward(ctx context.Context, atMs int64, into string, parallel i
 		keys := store.New(arena, uint64(m.ID))
 		defer keys.Close()
 		base, err := r.replay(ctx, conn, p, keys, atMs)
-		if err != nil {
+		if err != nil || base.Index == 0 {
 			return err
 		}
 		snapshot, done := keys.Snapshot(), false
@@ -125,11 +132,13 @@ func (r *Reach) Forward(ctx context.Context, atMs int64, into string, parallel i
 func (r *Reach) replay(ctx context.Context, conn *client.Conn, p int, keys *store.Store, atMs int64) (*history.Base, error) {
 	var base history.Base
 	visit := func(block []byte) error { return blockfile.Decode(block, &base) }
-	if err := r.backup.read(ctx, r.dir, p, func(block []byte) (err error) {
-		err, visit = visit(block), keys.Apply
-		return err
-	}); err != nil {
-		return nil, err
+	if r.backup.file(p) != nil {
+		if err := r.backup.read(ctx, r.dir, p, func(block []byte) (err error) {
+			err, visit = visit(block), keys.Apply
+			return err
+		}); err != nil {
+			return nil, err
+		}
 	}
 	state := newReplay(base, keys, atMs)
 	for done := false; !done; {

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/cli/client"
@@ -74,7 +75,8 @@ func (m *Manifest) fill(ctx context.Context, c *client.Client, status *admin.Sta
 	}
 	err := everyPartition(ctx, c, status, parallel, progress, write)
 	if err == nil {
-		err = errors.Join(syncFolder(dir), syncFolder(filepath.Join(dir, ".."))) // the names come before the manifest
+		m.Databases = slices.DeleteFunc(m.Databases, func(d Database) bool { return d.File.Bytes == 0 }) // unused at the moment of Forward
+		err = errors.Join(syncFolder(dir), syncFolder(filepath.Join(dir, "..")))                         // the names come before the manifest
 	}
 	if err == nil {
 		err = m.write(dir)

@@ -1,6 +1,12 @@
 package command
 
-import "example.com/baton/internal/front/auth"
+import (
+	"fmt"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/resp"
+)
 
 // A user's limits are checked where its rights are, in Client.permit, which every command passes: on a connection, in a
 // transaction or script, and on a link. So a command needs no check of its own if its row in the table names its keys.
@@ -11,6 +17,11 @@ const ErrTextNoKey = "NOPERM No permissions to access a key"
 
 // MaySee reports whether the client's user may know of a key.
 func (cl *Client) MaySee(key []byte) bool { return cl.Limits.AllowsKey(key) }
+
+// NoDatabase is the error for a database that the client's user may not use.
+func (cl *Client) NoDatabase(database int) string {
+	return fmt.Sprintf("NOPERM User %s has no permissions to use database %d", cl.Labels().User, database)
+}
 
 // Regrant gives a client what its user has now. It reports false, and changes nothing, if that would take anything
 // away: the connection must then be closed, and with it its streams and queued commands.
@@ -32,6 +43,17 @@ func (cl *Client) LostRights(users auth.Users) bool {
 
 // checkLimits returns the error for a command that would reach beyond the user's limits, or "".
 func (cl *Client) checkLimits(s *Spec, args [][]byte) (errText string) {
+	database, reaches := cl.database, s.Scope == Keyed || s.Scope == Sweep || s.Scope == Script || s.Name == "watch"
+	if s.Name == "select" {
+		number, ok := resp.ParseInt(args[1])
+		database, reaches = int(number), ok && 0 <= number && number < partmap.Databases
+	}
+	if reaches && !cl.Limits.AllowsDatabase(database) {
+		return cl.NoDatabase(database)
+	}
+	if s.Name == "baton|sweep" { // which names a partition of any database
+		return "NOPERM User " + cl.Labels().User + " is limited, and this command is for nodes"
+	}
 	if s.Sweeps() && len(cl.Limits.Prefixes()) > 0 && s.Name != "scan" && s.Name != "keys" && s.Name != "dbsize" {
 		return "NOPERM User " + cl.Labels().User + " is limited to some keys, and the '" + s.Name + "' command covers all"
 	}

@@ -100,6 +100,8 @@ func (s *session) target(p uint64, w *words) (c *partition.Copy, slot int, done 
 		return nil, 0, s.awaitMap()
 	case k != nil && p >= uint64(k.Copies.Partitions()):
 		w.fail(fmt.Sprintf("ERR there is no partition %d: they run from 0 to %d", p, k.Copies.Partitions()-1))
+	case k != nil:
+		s.checkDatabase(w, k.Env.Settings.DatabaseOf(record.PartitionID(p)))
 	}
 	if w.why != "" {
 		s.out.Error(w.why)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"example.com/baton/internal/front/command"
 )
 
 // checkFilter refuses a stream that could show keys outside its user's prefixes. Narrowing it
@@ -23,4 +25,12 @@ func (s *session) consumerName(w *words) string {
 		w.fail("NOPERM User " + user + " is limited, so its consumers must be named " + user + " or start with " + user + ":")
 	}
 	return name
+}
+
+// checkDatabase refuses a stream command on a partition whose database the user may not use.
+// CHANGES.MEMBERS only borrows partition 0, whichever databases its consumer follows.
+func (s *session) checkDatabase(w *words, database int) {
+	if !s.client.Limits.AllowsDatabase(database) && !command.Is(s.call.Args[0], "changes.members") {
+		w.fail(s.client.NoDatabase(database))
+	}
 }
