@@ -178,7 +178,7 @@ func (n *Node) Healthy() error {
 }
 
 // Ready returns an error if clients should be sent elsewhere, or if a rolling restart
-// should not go on to the next node: a voter that abstains is no part of a majority.
+// should not go on to the next node: a voter that abstains is no part of a majority, and a copy that is behind no part of a set.
 func (n *Node) Ready() error {
 	switch m := n.member.Load(); {
 	case n.Healthy() != nil:
@@ -195,6 +195,8 @@ func (n *Node) Ready() error {
 		return errors.New("the node's disk does not answer")
 	case m.agent.Problem() != "":
 		return errors.New("the node is a voter, but " + m.agent.Problem())
+	case m.behind():
+		return errors.New("the node's copies have yet to catch up")
 	}
 	return nil
 }

@@ -1,0 +1,111 @@
+//go:build interop
+
+package e2e_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/baton/internal/control/admin"
+)
+
+func (k *kubernetes) readyNodes() (n int) {
+	for name, p := range k.pods {
+		if strings.HasPrefix(name, "baton-") && p.isReady() {
+			n++
+		}
+	}
+	return n
+}
+
+// application connects as the shop's pod would, once that runs.
+func (k *kubernetes) application() *redis.Client {
+	var addr string
+	k.runUntil("the application", func() bool {
+		for name, p := range k.pods {
+			if strings.HasPrefix(name, "shop-") && p.isReady() {
+				addr = p.ip + ":6379"
+			}
+		}
+		return addr != ""
+	})
+	app := redis.NewClient(&redis.Options{Addr: addr, Username: "shop", Password: string(k.secret("shop")["password"]), MaxRetries: -1, ReadTimeout: time.Minute})
+	k.t.Cleanup(func() { _ = app.Close() })
+	return app
+}
+
+func (k *kubernetes) evict(name string) error {
+	_, err := k.try(fmt.Sprintf(`{"apiVersion":"policy/v1","kind":"Eviction","metadata":{"name":%q}}`, name),
+		"create", "--raw", "/api/v1/namespaces/shop/pods/"+name+"/eviction", "-f", "-")
+	return err
+}
+
+func TestTheKubernetesManifests(t *testing.T) {
+	k, ctx := startKubernetes(t), t.Context()
+	allReady := func() bool { return k.readyNodes() == 4 }
+	steps := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(textOf(t, "../docs/kubernetes.md"), -1)
+	shellIn(t, "..", strings.Replace(steps[0][1], "kubectl apply", "kubectl apply --warnings-as-errors", 1), k.env...)
+	k.runUntil("the pods", func() bool { return len(k.pods) == 5 })
+	words := strings.Fields(steps[1][1]) // kubectl exec POD -- /baton ARGUMENTS
+	if out, err := k.exec(words[2], words[5:]...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	k.runUntil("the new cluster to be ready", allReady)
+	k.kubectl("rollout", "restart", "deployment", "shop") // the first may have been given no node's address
+	k.runUntil("the application's restart", func() bool {
+		return strings.Contains(k.kubectl("rollout", "status", "--watch=false", "deployment", "shop"), "successfully") && len(k.pods) == 5
+	})
+
+	app := k.application()
+	var counts [16]int64
+	var stop atomic.Bool
+	var writers sync.WaitGroup
+	for i := range counts {
+		writers.Go(func() {
+			for ; !stop.Load(); time.Sleep(10 * time.Millisecond) {
+				if n, err := app.Incr(ctx, fmt.Sprint("n", i)).Result(); err != nil || n != counts[i]+1 {
+					t.Errorf("counter %d went from %d to %d: %v", i, counts[i], n, err)
+					return
+				}
+				counts[i]++
+			}
+		})
+	}
+	endWrites := func() { stop.Store(true); writers.Wait() }
+	defer endWrites()
+
+	k.runUntil("the budget to allow an eviction", func() bool { return k.evict("baton-1") == nil })
+	saying(t, k.evict("baton-2"), "disruption budget")
+	k.runUntil("the evicted node to be back", allReady)
+
+	k.kubectl("rollout", "restart", "statefulset", "baton")
+	k.runUntil("the rolling restart", func() bool {
+		return strings.Contains(k.kubectl("rollout", "status", "--watch=false", "statefulset", "baton"), "complete") && allReady()
+	})
+	endWrites()
+
+	k.kubectl("scale", "--replicas=0", "statefulset/baton", "deployment/shop")
+	k.runUntil("the stop", func() bool { return len(k.pods) == 0 })
+	k.kubectl("scale", "--replicas=4", "statefulset/baton")
+	k.runUntil("the stopped cluster to be ready again", allReady)
+	var status admin.Status
+	noError(t, json.Unmarshal(succeeds(k.exec("baton-3", "status --json --addr 127.0.0.1:7000").Output())(t), &status))
+	if !status.Complete || len(status.Nodes) != 4 {
+		t.Errorf("all pods are ready, but the cluster is not whole: %q", status.Problems)
+	}
+	k.kubectl("scale", "--replicas=1", "deployment/shop")
+	app = k.application()
+	for i, want := range counts {
+		if got := succeeds(app.Get(ctx, fmt.Sprint("n", i)).Int64())(t); got != want || want == 0 {
+			t.Errorf("counter %d is %d, want %d", i, got, want)
+		}
+	}
+}
