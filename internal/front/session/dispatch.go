@@ -18,6 +18,8 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 	if keyed {
 		slot, why = spec.Slot(s.client.Database(), args)
 		switch {
+		case why == "" && spec.Blocks() && !s.multi.open:
+			return s.block(step{spec: spec, args: args}, slot)
 		case why == "" && !s.multi.open: // the usual case: what perform would do, without its switch
 			return s.execute(&job{steps: []step{{spec: spec, args: args}}, slot: slot}) || s.postpone(step{spec: spec, args: args}, slot)
 		case why != "" && why != command.ErrTextCrossSlot && s.multi.open:

@@ -92,6 +92,11 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 	if v := x.begin(t, c, j, writes, plain); v.Outcome != partition.Go || j.numbered != nil && !x.takeTurn(j, t) {
 		return v
 	}
+	if x.op.pop != nil {
+		if v, runs := x.awaitElement(t); !runs {
+			return v
+		}
+	}
 	if grows && t.Full != partition.NoLimit {
 		j.fail(limitErrors[t.Full])
 	}

@@ -53,6 +53,8 @@ func verbOf(spec *command.Spec) (v once.Verb, tagged bool) {
 		return once.Watch, true
 	case "once.unwatch":
 		return once.Unwatch, true
+	case "once.wait":
+		return once.Wait, true
 	}
 	return 0, false
 }
@@ -109,6 +111,8 @@ func wellFormed(verb once.Verb, args [][]byte) (ok bool) {
 		return len(args) == 0
 	case once.Watch:
 		return len(args) > 0
+	case once.Wait:
+		return len(args) > 1 && awaitedType(args[0]) != record.None
 	case once.Unwatch:
 		return !slices.ContainsFunc(args, func(name []byte) bool { _, ok := once.Number(name); return !ok })
 	}
@@ -177,22 +181,24 @@ func (ln *link) close() {
 		tr.task.StopTimer()
 		tr.queue, tr.closed = nil, true
 		tr.dropWork()
-		for name := range tr.watches {
+		for _, name := range tr.watchNames() {
 			tr.unwatch(name)
 		}
 	}
 }
 
-// namedWatch is one ONCE.WATCH.
+// namedWatch is one ONCE.WATCH, or one ONCE.WAIT, whose name is its tag.
 type namedWatch struct {
-	keys        []partition.Watch
-	slot, bytes int
+	keys               []partition.Watch
+	waiter             *linkWaiter
+	slot, count, bytes int
 }
 
-func (tr *track) watch(keys [][]byte) (done bool) {
-	ln, name := tr.session.link, tr.header.Name
+// admitWatch frees a name, and checks that the link may watch some keys under it. If not, it writes an error.
+func (tr *track) admitWatch(name uint64, keys [][]byte) (w namedWatch, ok bool) {
+	ln := tr.session.link
 	tr.unwatch(name)
-	w, args := namedWatch{bytes: argBytes(keys)}, append([][]byte{[]byte("watch")}, keys...)
+	w, args := namedWatch{count: len(keys), bytes: argBytes(keys)}, append([][]byte{[]byte("watch")}, keys...)
 	spec, _ := command.Lookup(args)
 	why := tr.client.Readmit(spec, args)
 	if why == "" {
@@ -203,17 +209,29 @@ func (tr *track) watch(keys [][]byte) (done bool) {
 	}
 	if why != "" {
 		tr.out.Error(why)
+	}
+	return w, why == ""
+}
+
+func (tr *track) watch(keys [][]byte) (done bool) {
+	w, ok := tr.admitWatch(tr.header.Name, keys)
+	if !ok {
 		return true
 	}
 	var v partition.Verdict
 	if w.keys, v = tr.watchKeys(tr.copy, w.slot, keys); v.Outcome != partition.Go {
 		return tr.turnAway(v)
 	}
+	tr.keepWatch(tr.header.Name, w)
+	return true
+}
+
+func (tr *track) keepWatch(name uint64, w namedWatch) {
+	ln := tr.session.link
 	if tr.watches == nil {
 		tr.watches = map[uint64]namedWatch{}
 	}
-	tr.watches[name], ln.watchedKeys, ln.watchBytes = w, ln.watchedKeys+len(keys), ln.watchBytes+w.bytes
-	return true
+	tr.watches[name], ln.watchedKeys, ln.watchBytes = w, ln.watchedKeys+w.count, ln.watchBytes+w.bytes
 }
 
 func (tr *track) unwatch(name uint64) {
@@ -221,6 +239,7 @@ func (tr *track) unwatch(name uint64) {
 	for _, key := range w.keys {
 		key.Close()
 	}
-	ln.watchedKeys, ln.watchBytes = ln.watchedKeys-len(w.keys), ln.watchBytes-w.bytes
+	w.waiter.end()
+	ln.watchedKeys, ln.watchBytes = ln.watchedKeys-w.count, ln.watchBytes-w.bytes
 	delete(tr.watches, name)
 }

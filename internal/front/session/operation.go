@@ -27,6 +27,7 @@ type operation struct {
 	slow bool
 	// needs is the memory that an attempt at its job has lacked.
 	needs int
+	pop   *blockedPop // if it is one
 }
 
 // resume takes the operation's steps, and reports whether it has ended.

@@ -57,6 +57,9 @@ func (s *session) retry(j *job) (done bool) {
 		s.out.NullArray()
 		return true
 	}
+	if s.op.pop != nil {
+		return s.popOrWait(j)
+	}
 	return s.execute(j)
 }
 

@@ -86,6 +86,7 @@ type Server struct {
 	idleTimeout atomic.Int64 // a Duration
 	accepted    atomic.Uint64
 	ousting     atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
+	blocked     atomic.Int64 // pops that are waiting, those of links included
 	shut        atomic.Bool
 	tenures     atomic.Pointer[tenures]
 	observations
@@ -204,6 +205,7 @@ func (srv *Server) Kill(c *command.Client) {
 	if s != nil {
 		s.worker.Do(func() {
 			s.closing = true
+			s.unblock()
 			s.run()
 		})
 	}
@@ -240,6 +242,7 @@ func (srv *Server) Random() uint64 { return srv.cfg.Host.Random() }
 // Stats is what a server has counted.
 type Stats struct {
 	Connections        int
+	Blocked            int
 	Accepted           uint64
 	Reads, Writes      stats.Counts
 	Refusals, Unknowns uint64
@@ -258,6 +261,6 @@ func (srv *Server) Stats() Stats {
 	}
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
-	s.Connections = len(srv.sessions)
+	s.Connections, s.Blocked = len(srv.sessions), int(srv.blocked.Load())
 	return s
 }

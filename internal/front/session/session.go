@@ -280,6 +280,7 @@ func (s *session) cleanUp() {
 	}
 	s.follow(following{})
 	s.multi.reset()
+	s.unblock()
 	if s.isMember {
 		s.members.hungUp(s.client.ID)
 	}

@@ -208,6 +208,8 @@ func (tr *track) perform(args [][]byte) (done bool) {
 		return tr.open()
 	case verb == once.Watch:
 		return tr.watch(args)
+	case verb == once.Wait:
+		return tr.wait(args)
 	}
 	j := job{slot: -1, access: tr.client.Access, tagged: true}
 	switch j.failure = tr.assemble(&j, args); {
@@ -304,7 +306,7 @@ func (tr *track) addWatches(j *job, names [][]byte) (why string) {
 		switch w, known := tr.watches[name]; {
 		case !ok:
 			return command.ErrTextNotInteger
-		case !known:
+		case !known || w.waiter != nil:
 			j.watches = append(j.watches, partition.Watch{}) // which counts as changed
 		case j.slot >= 0 && !partmap.Together(j.slot, w.slot):
 			return command.ErrTextCrossSlot
