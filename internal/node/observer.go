@@ -160,7 +160,7 @@ func (n *Node) Info() command.Info {
 	s, data := n.server.Stats(), &admin.Totals{MemoryLimit: n.limits().MemoryLimit}
 	info := command.Info{
 		Version: n.cfg.Version, ProcessID: os.Getpid(), UptimeMs: n.host.Now().Sub(n.startedAt).Milliseconds(), SlowTime: session.SlowTime,
-		Clients: s.Connections, MaxClients: n.limits().MaxConnections, Connections: s.Accepted, Traffic: n.server.Traffic(), Data: data,
+		Clients: s.Connections, Blocked: s.Blocked, MaxClients: n.limits().MaxConnections, Connections: s.Accepted, Traffic: n.server.Traffic(), Data: data,
 	}
 	if m := n.member.Load(); m != nil {
 		data.MemoryBytes, data.Databases, data.Counts = m.env.DataBytes(), m.databases(m.usage()), m.counts(&info.Traffic)

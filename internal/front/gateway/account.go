@@ -143,6 +143,7 @@ func (a *account) learn(from *link, reply []byte) error {
 
 func (q *queue) move(to *link) {
 	q.rewind()
+	q.dismissWaiters()
 	q.link.partitions--
 	q.link = to
 	to.partitions++

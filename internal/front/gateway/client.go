@@ -44,6 +44,7 @@ type client struct {
 	multi    transaction
 	desk     desk
 	consumer Consumer // nil until it sends CHANGES.CONSUME
+	pop      *blockedPop
 	call     command.Call
 	starting *command.Spec // the command in call
 
@@ -51,8 +52,8 @@ type client struct {
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
 	stalled      bool
 	backlogSince host.Instant
-	// busy says that another thread is working for the client. compiled says that it has compiled the next command's
-	// script.
+	// busy says that the client is blocked in a pop, or another thread is working for it. compiled says that a thread has
+	// compiled the next command's script.
 	busy, compiled bool
 	compileErr     error
 
@@ -114,6 +115,9 @@ func (c *client) run() {
 	if c.listen(); c.gone {
 		c.abandon(host.Never)
 	} else {
+		if c.pop != nil {
+			c.pop.proceed()
+		}
 		c.abandon(c.worker.now)
 	}
 	c.process()
@@ -242,7 +246,7 @@ func (c *client) finish() {
 		deadline = min(deadline, c.head.due)
 	}
 	c.task.RunBy(min(deadline, c.out.shrink(now)))
-	c.charge(c.heldBytes + c.multi.bytes() + cap(c.out.Buf) + max(0, c.socket.InputBytes()-keptInputBytes))
+	c.charge(c.heldBytes + c.multi.bytes() + c.pop.bytes() + cap(c.out.Buf) + max(0, c.socket.InputBytes()-keptInputBytes))
 }
 
 func (c *client) flush(now host.Instant) error {
@@ -272,7 +276,7 @@ func (c *client) flush(now host.Instant) error {
 // deadline is when to close the connection, if nothing happens first.
 func (c *client) deadline() host.Instant {
 	switch idle := c.worker.cfg.IdleTimeout; {
-	case c.closingSince != 0 && c.head == nil && c.out.unsent() == 0:
+	case c.closingSince != 0 && c.head == nil && c.pop == nil && c.out.unsent() == 0:
 		if !c.lingers && len(c.socket.Input()) == 0 {
 			return 0
 		}
@@ -319,6 +323,7 @@ func (c *client) close() {
 	}
 	c.closed, c.gone = true, true
 	c.abandon(host.Never)
+	c.pop.end()
 	c.multi.reset(c.worker)
 	if c.consumer != nil {
 		c.consumer.HangUp()

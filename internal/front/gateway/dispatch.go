@@ -113,6 +113,8 @@ func (c *client) perform(st *step) {
 	switch c.call.Args = st.args; {
 	case c.multi.open && !endsTransaction(spec):
 		c.enqueue(st)
+	case spec.Blocks() && st.badKeys == "":
+		c.block(st)
 	case spec.Scope == command.Keyed && st.badKeys == "":
 		c.forward(st)
 	case c.desk.topology.Standalone && spec.Group() == "cluster":

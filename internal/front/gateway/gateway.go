@@ -93,6 +93,7 @@ type Gateway struct {
 	budget   budget
 	accepted atomic.Uint64
 	linksUp  atomic.Int64
+	blocked  atomic.Int64 // clients in a blocking pop
 	draining atomic.Bool
 	observations
 }

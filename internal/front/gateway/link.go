@@ -47,6 +47,7 @@ type link struct {
 	up, greeted bool
 	congested   bool // a queue had to stop sending, because out was full
 	flying      int
+	waiters     int // blocked pops that rely on it to call them
 
 	// version is the last of the map that the node has told of, or 0 while it is not being followed.
 	version    uint64
@@ -141,8 +142,11 @@ func (l *link) fail(why error) {
 	l.trouble, a.trouble, l.redialAt, l.redial = why, why, a.now.Add(l.redial), min(max(2*l.redial, firstRedial), longest)
 	followed := l.version != 0
 	l.socket, l.out, l.up, l.greeted, l.version, l.refollowAt, l.quietSince, l.pinged = nil, outbox{}, false, false, 0, 0, 0, false
-	for _, q := range a.waitingFor(l) {
-		q.rewind()
+	for i := range a.queues {
+		if q := &a.queues[i]; q.link == l {
+			q.rewind()
+			q.dismissWaiters()
+		}
 	}
 	if followed {
 		a.lostFollower()
@@ -161,15 +165,20 @@ func (l *link) takesRequests() bool {
 // send writes a request under the tag that its queue has just given it.
 func (l *link) send(q *queue, r *request) {
 	h := once.Header{Verb: r.verb, Tag: r.tag, Partition: q.partition, Proto: int(r.proto), ID: q.id, Number: r.number, Floor: q.floor, Name: r.tag}
-	if r.verb == once.Watch {
+	switch r.verb {
+	case once.Watch:
 		r.watches[0].sent(q, r.tag)
+	case once.Wait:
+		h.Waited = l.account.now.Sub(r.pop.arrived)
 	}
 	l.out.Buf = host.AppendLong(h.Append(l.out.Buf, r.args), r.buf)
-	l.flying++
+	if l.flying++; r.pop != nil {
+		r.pop.sent(q, r)
+	}
 	l.touch()
 }
 
-// unwatch ends a watch. It needs no queue and no answer: it follows the watch on the same link, and watches end with their link.
+// unwatch ends a watch or a wait. It needs no queue and no answer: it follows the watch on the same link, and watches end with their link.
 func (l *link) unwatch(partition int, name uint64) {
 	if l.up {
 		h := once.Header{Verb: once.Unwatch, Tag: uint64(partition), Partition: partition}
@@ -218,7 +227,7 @@ func (l *link) finish() {
 }
 
 func (l *link) mindSilence(now host.Instant) {
-	if l.quietSince == 0 && l.up && l.flying == 0 {
+	if l.quietSince == 0 && l.up && l.flying+l.waiters == 0 {
 		return
 	}
 	if l.quietSince == 0 {

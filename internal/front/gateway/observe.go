@@ -118,7 +118,7 @@ func (p *port) Info() command.Info {
 	s := p.Stats()
 	info := command.Info{
 		Version: p.cfg.Version, ProcessID: p.cfg.ProcessID, UptimeMs: p.host.Now().Sub(p.began).Milliseconds(), SlowTime: slowTime,
-		Clients: s.Connections, MaxClients: p.cfg.MaxConnections, Connections: s.Accepted, Traffic: command.AddUp(p.workers),
+		Clients: s.Connections, Blocked: s.Blocked, MaxClients: p.cfg.MaxConnections, Connections: s.Accepted, Traffic: command.AddUp(p.workers),
 	}
 	info.Data = p.totals.Load()
 	return info

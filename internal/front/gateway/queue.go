@@ -50,6 +50,7 @@ type queue struct {
 	flying      int
 	flyingBytes int
 	serial      uint64
+	waiters     map[uint64]*blockedPop // that have a place on the node, by tag
 
 	id, floor, nextNumber uint64 // the id is 0 until one is open
 	opening               bool
@@ -175,6 +176,9 @@ func (q *queue) rewind() {
 func (q *queue) take(a *once.Answer) {
 	r := q.head
 	switch {
+	case a.Status >= once.Called:
+		q.tell(a)
+		return
 	case r == nil || r.tag == 0 || a.Tag < r.tag:
 		return
 	case a.Tag > r.tag: // the head has been passed over
@@ -216,6 +220,8 @@ func (q *queue) finish(r *request, reply []byte) {
 		}
 	case once.Watch:
 		reply = r.watches[0].confirm(reply)
+	case once.Wait:
+		r.pop.waitAnswered(reply)
 	}
 	if r.client == nil {
 		q.account.recycle(r)

@@ -89,6 +89,9 @@ func (c *client) answer(r *request, reply []byte) {
 		r.gather.take(r, reply)
 		return
 	}
+	if r.pop != nil {
+		reply = r.pop.writeAnswered(reply)
+	}
 	w := c.worker
 	took := w.now.Sub(r.due) + w.cfg.Timeout
 	if c.book(r, took); r.writes() {

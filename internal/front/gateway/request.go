@@ -44,6 +44,7 @@ type request struct {
 
 	scripts []*script.Script // that its commands name by their hash
 	watches []*watch         // a WATCH's own, or those that an EXEC ends
+	pop     *blockedPop      // that it is the wait or the write of
 	// A command over several slots has a gather and no queue. Each of its parts has the same gather, and an index.
 	gather *gather
 	index  int

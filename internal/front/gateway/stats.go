@@ -39,6 +39,7 @@ func (l *latencies) publish() {
 // Stats is what a gateway has counted.
 type Stats struct {
 	Connections, Links int
+	Blocked            int // clients in a blocking pop
 	Accepted           uint64
 	// Reads and Writes are the times from a command's start to its reply.
 	Reads, Writes stats.Counts
@@ -54,7 +55,7 @@ type Stats struct {
 
 // Stats returns the current counts.
 func (g *Gateway) Stats() Stats {
-	s := Stats{Connections: g.roster.count(), Links: int(g.linksUp.Load()), Accepted: g.accepted.Load(), BufferBytes: g.budget.used()}
+	s := Stats{Blocked: int(g.blocked.Load()), Connections: g.roster.count(), Links: int(g.linksUp.Load()), Accepted: g.accepted.Load(), BufferBytes: g.budget.used()}
 	for _, w := range g.workers {
 		c := &w.counts
 		s.Reads, s.Writes = s.Reads.Add(&c.reads.Histogram), s.Writes.Add(&c.writes.Histogram)

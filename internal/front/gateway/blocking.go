@@ -1,0 +1,207 @@
+package gateway
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+)
+
+// A blocking pop cannot wait in its partition's queue, which other clients share. So it is sent in two parts.
+//
+// The wait is a read. The node answers it at once, and keeps a place for it among the key's waiters. Later the node
+// calls it, and the gateway sends the client's command as an ordinary numbered write, which does not block. If another
+// command has taken the element by then, the reply is null and the wait begins again.
+//
+// Only the write changes anything, so the queue's rules make it take effect once. A wait can be lost or repeated at no
+// cost, and is simply sent again whenever its partition moves, its link breaks or the node dismisses it.
+
+// blockedPop is a client's blocking command. The client starts no other until it ends.
+type blockedPop struct {
+	client         *client
+	slot           int
+	command, keys  []byte // the arguments of the write, and of the wait
+	args, keyArgs  int    // how many those are
+	arrived, until host.Instant
+
+	wait, write *request // while they are unanswered
+	// tag is that of the wait's last sending, or 0 if the node keeps no place for it. queue and link are those that it went by.
+	tag   uint64
+	queue *queue
+	link  *link
+
+	called bool
+	// sawEmpty says that the keys have been empty since the command arrived, so null is a right answer.
+	sawEmpty bool
+}
+
+func (c *client) block(st *step) {
+	pop, ok := st.spec.ParsePop(&c.call)
+	if !ok {
+		return
+	}
+	if why := c.unreachable(); why != "" {
+		c.refuse(why)
+		return
+	}
+	var keys resp.Writer
+	keys.BulkString(pop.Type.String())
+	for _, key := range pop.Keys {
+		keys.Bulk(key)
+	}
+	p := &blockedPop{client: c, slot: st.slot, arrived: c.worker.now, until: host.Never}
+	p.command, p.args, p.keys, p.keyArgs = once.AppendCommand(nil, st.args), 1+len(st.args), keys.Buf, 1+len(pop.Keys)
+	if pop.Timeout > 0 {
+		p.until = p.arrived.Add(pop.Timeout)
+	}
+	c.pop, c.busy = p, true
+	c.worker.blocked.Add(1)
+	p.proceed()
+}
+
+// proceed takes whatever step is due. The client's task calls it, having seen that the client is still there.
+func (p *blockedPop) proceed() {
+	c, w := p.client, p.client.worker
+	if c.closingSince != 0 || w.draining.Load() {
+		p.until = min(p.until, w.now)
+	}
+	switch late := w.now >= p.until; {
+	case p.write != nil:
+		// To give up on the write could lose an element, so it goes on for as long as the client has agreed to wait.
+		if p.write.due <= w.now && !late {
+			p.write.due = w.now.Add(w.cfg.Timeout)
+		}
+	case late && p.sawEmpty && !p.called:
+		start := len(c.out.Buf)
+		c.out.NullArray()
+		c.keepInOrder(start)
+		p.end()
+	case late || p.called:
+		p.withdrawWait()
+		p.write, p.called = p.request(once.Write, p.command, p.args), false
+		p.write.endsBatch = true
+		c.await(p.write)
+		c.account.queueFor(p.slot).add(p.write)
+	case p.wait == nil && p.tag == 0:
+		p.wait = p.request(once.Wait, p.keys, p.keyArgs)
+		p.wait.due = w.now
+		c.account.queueFor(p.slot).add(p.wait)
+		fallthrough
+	default:
+		c.task.RunBy(p.until)
+	}
+}
+
+func (p *blockedPop) request(verb once.Verb, buf []byte, args int) *request {
+	r := p.client.worker.newRequest(verb)
+	r.buf, r.args, r.pop = append(r.buf, buf...), args, p
+	return r
+}
+
+// sent is called once either request has been written to a link. The place is given up right behind the
+// write, so the node calls the next waiter as soon as that has run, without waiting for it to be saved.
+func (p *blockedPop) sent(q *queue, r *request) {
+	if p.leave(); r.verb != once.Wait {
+		return
+	}
+	if q.waiters == nil {
+		q.waiters = map[uint64]*blockedPop{}
+	}
+	p.tag, p.queue, p.link, q.waiters[r.tag] = r.tag, q, q.link, p
+	p.link.waiters++
+}
+
+// leave gives up the place that the node keeps, if any.
+func (p *blockedPop) leave() {
+	if p.tag != 0 {
+		p.link.unwatch(p.queue.partition, p.tag)
+		p.link.waiters--
+		delete(p.queue.waiters, p.tag)
+		p.tag = 0
+	}
+}
+
+func (p *blockedPop) withdrawWait() {
+	if r := p.wait; r != nil {
+		r.queue.withdraw(r)
+		p.client.worker.recycle(r)
+		p.wait = nil
+	}
+}
+
+// waitAnswered takes the node's answer to the wait.
+func (p *blockedPop) waitAnswered(answer []byte) {
+	p.wait, p.sawEmpty = nil, p.sawEmpty || string(answer) == once.Empty
+	if c := p.client; bytes.HasPrefix(answer, []byte("-")) {
+		start := len(c.out.Buf)
+		c.out.Raw(answer)
+		c.keepInOrder(start)
+		p.end()
+	}
+}
+
+// writeAnswered returns the client's reply, which is nothing if the pop is to wait again.
+func (p *blockedPop) writeAnswered(reply []byte) []byte {
+	p.write = nil
+	if null := string(reply) == "*-1\r\n" || string(reply) == "$-1\r\n" || string(reply) == "_\r\n"; !null {
+		p.end()
+		return reply
+	}
+	p.sawEmpty = true
+	p.client.task.Post()
+	return nil
+}
+
+// tell passes on a node's call or dismissal.
+func (q *queue) tell(a *once.Answer) {
+	switch p := q.waiters[a.Tag]; {
+	case p == nil:
+	case a.Status == once.Called:
+		p.called = true
+		p.client.task.Post()
+	default:
+		p.waitAgain()
+	}
+}
+
+func (p *blockedPop) waitAgain() {
+	p.withdrawWait()
+	p.leave()
+	p.client.task.Post()
+}
+
+// dismissWaiters is for when their places on the node are lost.
+func (q *queue) dismissWaiters() {
+	for _, tag := range slices.Sorted(maps.Keys(q.waiters)) {
+		q.waiters[tag].waitAgain()
+	}
+	for r := q.head; r != nil; { // a wait that is still unsent may have to go to another queue
+		next := r.after
+		if r.verb == once.Wait {
+			r.pop.waitAgain()
+		}
+		r = next
+	}
+}
+
+// end lets the client go on. It accepts nil.
+func (p *blockedPop) end() {
+	if p == nil {
+		return
+	}
+	c := p.client
+	p.waitAgain()
+	c.pop, c.busy, c.backlogSince = nil, false, 0
+	c.worker.blocked.Add(-1)
+}
+
+// bytes is the memory that it holds. It accepts nil.
+func (p *blockedPop) bytes() int {
+	if p == nil {
+		return 0
+	}
+	return len(p.command) + len(p.keys)
+}
