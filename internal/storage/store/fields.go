@@ -96,7 +96,8 @@ func (d FieldDeadlines) All() iter.Seq2[[]byte, int64] {
 // GetFields is GetAs for a command that looks at a hash only for names[0], names[step] and so on. Other fields may be due.
 func (tx *Tx) GetFields(key []byte, names [][]byte, step int) (Value, error) {
 	v := tx.findFields(key, names, step).value()
-	if v.mem = &tx.store.memory; !v.canBe(record.Hash) {
+	v.mem = &tx.store.memory
+	if tx.noteGet(v.Exists()); !v.canBe(record.Hash) {
 		return Value{}, ErrWrongType
 	}
 	return v, nil

@@ -70,6 +70,7 @@ func (c *call) args() []string { return c.Commands[0] }
 
 type checker struct {
 	Options
+	timedKeys  map[string]bool // the hashes whose fields may have deadlines; nil if none
 	report     Report
 	calls      []*call
 	faults     faults
@@ -117,6 +118,7 @@ func Check(events []Event, options Options) Report {
 		return k.report
 	}
 	k.checkTrims()
+	k.noteTimedKeys()
 	k.checkGateways()
 	k.checkSweeps()
 	streams := connections{}

@@ -31,6 +31,7 @@ func (sc scenario) record(t *testing.T, seed uint64) (events []check.Event) {
 		record := check.NewRecorder("test", 0, func() int64 { return time.Now().UnixNano() })
 		record.Watch(fakeNodes...)
 		config := workload.Small(fakeNodes)
+		config.Families = slices.DeleteFunc(config.Families, func(f workload.Family) bool { return f == workload.Seats }) // see fields_test.go
 		if config.Drain = 10 * time.Second; sc.tune != nil {
 			sc.tune(&config)
 		}

@@ -55,7 +55,7 @@ var commands = map[string]command{
 		return m.storeIf(e.exists(), e)
 	}},
 	"PERSIST": {2, true, "", func(m *machine, e entry, _ []string) any {
-		return m.storeIf(e.deadline != 0, entry{key: e.key, kind: e.kind, items: e.items})
+		return m.storeIf(e.deadline != 0, entry{key: e.key, kind: e.kind, items: e.items, fields: e.fields})
 	}},
 
 	"HSET": {4, true, "hash", func(m *machine, e entry, args []string) any { return m.add(e, args[0], args[1]) }},
@@ -67,6 +67,16 @@ var commands = map[string]command{
 		return nil
 	}},
 	"HGETALL": {2, false, "hash", func(_ *machine, e entry, _ []string) any { return replyOf(e.items) }},
+
+	"HSETEX":   {7, true, "hash", (*machine).hsetEx},
+	"HPEXPIRE": {6, true, "hash", (*machine).hpexpire},
+	"HPERSIST": {5, true, "hash", (*machine).hpersist},
+	"HGETDEL":  {5, true, "hash", (*machine).hgetDel},
+
+	"SETBIT":   {4, true, "string", (*machine).setBit},
+	"GETBIT":   {3, false, "string", (*machine).getBit},
+	"BITCOUNT": {2, false, "string", (*machine).bitCount},
+	"BITFIELD": {6, true, "string", (*machine).flipBit},
 
 	"SADD": {3, true, "set", func(m *machine, e entry, args []string) any {
 		e, existed := e.withMember(args[0], "")

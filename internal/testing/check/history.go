@@ -30,7 +30,8 @@ type step struct {
 	after keyspace
 	first *call // the first call to show it; nil in the endless gap
 
-	expired string // the key, if this is an expiry
+	expired string   // the key, if this is an expiry
+	fields  []string // of that key, if only they expire
 
 	gap    bool
 	groups map[string]keyspace // every group's keys after the gap
@@ -52,7 +53,7 @@ func (k *checker) mergeHistory(p *partition) {
 		return true
 	}
 	p.snapshots = slices.DeleteFunc(p.snapshots, func(s *snapshot) bool { return abandoned(s.call, s.stream, s.Position, 0) })
-	var filtered []delivery
+	var filtered, blind []delivery
 	for _, d := range p.deliveries {
 		var span int64
 		if len(d.Changes) > 0 {
@@ -67,9 +68,14 @@ func (k *checker) mergeHistory(p *partition) {
 		}
 		if d.stream.request.filtered() {
 			filtered = append(filtered, d)
+		} else if k.blind(d.stream) {
+			blind = append(blind, d)
 		} else {
 			k.mergeDelivery(p, d)
 		}
+	}
+	for _, d := range blind {
+		k.mergeDelivery(p, d)
 	}
 	seqs := slices.Sorted(maps.Keys(p.changes))
 	k.compareOthers(p, seqs)
@@ -89,6 +95,7 @@ func (k *checker) mergeDelivery(p *partition, d delivery) {
 		switch known := p.changes[c.Seq]; {
 		case c.Op == opOthers:
 			p.others = append(p.others, &logged{Change: c, first: d.call})
+		case known == nil && k.mayStandIn(d.stream, c):
 		case known == nil:
 			p.changes[c.Seq] = &logged{Change: c, branch: d.Branch, first: d.call}
 		case !known.agrees(c):
@@ -162,7 +169,7 @@ func (k *checker) replay(p *partition) {
 			}
 		}
 		gap := step{seq: seq + 1, gap: true, notBefore: reached}
-		next := slices.IndexFunc(snapshots, func(s *snapshot) bool { return !s.stream.request.filtered() })
+		next := slices.IndexFunc(snapshots, func(s *snapshot) bool { return !s.stream.request.filtered() && !k.blind(s.stream) })
 		if next < 0 {
 			p.gaps = append(p.gaps, gap)
 			return
@@ -200,7 +207,14 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 	first := changes[0].first
 	k.report.Changes += len(changes)
 	var touched []string
+	emptied := false // by the last change, which expired fields
 	for _, c := range changes {
+		if emptied {
+			if emptied = false; c.Op != "delete" || c.Key != p.changes[c.Seq-1].Key {
+				k.violate(RuleReplay, "partition %d: %+v is not the delete of the hash whose last fields expired", p.id, c.Change).by(c.first)
+			}
+			continue
+		}
 		if c.Op == "clear" {
 			touched = slices.Collect(maps.Keys(groups))
 			clear(groups)
@@ -223,6 +237,12 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 			// changes. That is as if the key had expired just before the command.
 			k.report.Expiries++
 			p.steps[tag] = append(p.steps[tag], step{seq: c.Seq, first: first, expired: c.Key})
+		} else if c.Op == "expire-fields" {
+			k.report.Expiries++
+			p.steps[tag] = append(p.steps[tag], step{seq: c.Seq, first: first, expired: c.Key, fields: fieldsOf(c.Change)})
+			if emptied = !after.get(c.Key).exists(); emptied && c.Last {
+				k.violate(RuleReplay, "partition %d: no delete follows %+v", p.id, c.Change).by(c.first)
+			}
 		} else if !slices.Contains(touched, tag) {
 			touched = append(touched, tag)
 		}
@@ -240,7 +260,11 @@ func (k *checker) compareSnapshot(p *partition, s *snapshot, groups map[string]k
 	}
 	var differ []string
 	wanted := func(tag string) keyspace {
-		return slices.DeleteFunc(slices.Clone(groups[tag]), func(e entry) bool { return !s.stream.request.wants(e.key) })
+		keys := slices.DeleteFunc(slices.Clone(groups[tag]), func(e entry) bool { return !s.stream.request.wants(e.key) })
+		if !s.stream.request.accepts("touch-fields") {
+			return keys.untimed()
+		}
+		return keys
 	}
 	for _, side := range []map[string]keyspace{groups, s.groups} {
 		for tag := range side {

@@ -3,6 +3,7 @@ package check
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -17,6 +18,8 @@ type entry struct {
 	// deadline is zero for none. Replayed from a stream it is the server's. In
 	// the model it is the earliest time of the record at which the key is due.
 	deadline int64
+	// fields holds the deadlines of a hash's fields, in the same way.
+	fields map[string]int64
 }
 
 // keyspace is one group's keys, in order.
@@ -56,10 +59,13 @@ func (ks keyspace) resembles(other keyspace) bool {
 
 func (e entry) exists() bool { return len(e.items) > 0 }
 
-func (e entry) equal(o entry) bool { return e.deadline == o.deadline && e.resembles(o) }
+func (e entry) equal(o entry) bool {
+	return e.deadline == o.deadline && maps.Equal(e.fields, o.fields) && e.resembles(o)
+}
 
 func (e entry) resembles(o entry) bool {
-	return e.key == o.key && e.kind == o.kind && (e.deadline == 0) == (o.deadline == 0) && slices.Equal(e.items, o.items)
+	return e.key == o.key && e.kind == o.kind && (e.deadline == 0) == (o.deadline == 0) && slices.Equal(e.items, o.items) &&
+		maps.EqualFunc(e.fields, o.fields, func(int64, int64) bool { return true })
 }
 
 func (e entry) String() string {
@@ -69,6 +75,9 @@ func (e entry) String() string {
 	s := fmt.Sprintf("%q=%s", e.key, show(replyOf(e.items)))
 	if e.deadline != 0 {
 		s += fmt.Sprintf(" until %d", e.deadline)
+	}
+	if len(e.fields) > 0 {
+		s += fmt.Sprintf(" with fields until %v", e.fields)
 	}
 	return s
 }
@@ -82,7 +91,7 @@ func (e entry) member(name string) (int, bool) {
 	return i, i < len(e.items) && e.items[i] == name
 }
 
-// withMember sets a member to value, or removes it if there is none.
+// withMember sets a member to value, or removes it if there is none. Either way it loses its deadline.
 func (e entry) withMember(name string, value ...string) (_ entry, existed bool) {
 	i, existed := e.member(name)
 	rest := e.items[i:]
@@ -93,7 +102,7 @@ func (e entry) withMember(name string, value ...string) (_ entry, existed bool) 
 		value = []string{name, value[0]}
 	}
 	e.items = slices.Concat(e.items[:i], value, rest)
-	return e, existed
+	return e.withDeadline(name, 0), existed
 }
 
 // apply replays one change, other than a clear, as a consumer would.
@@ -113,6 +122,8 @@ func (ks keyspace) apply(c Change) (keyspace, error) {
 		e, err = e.filled(c.Value, true)
 	case "overwrite":
 		e, err = e.overwritten(c)
+	case "touch-fields", "expire-fields":
+		e, err = e.applyToFields(c)
 	case "touch":
 		e.deadline = c.Deadline
 	case "expire":
@@ -136,7 +147,7 @@ func (e entry) checkExpiry(c Change) error {
 	if c.Type == "none" && len(strings.Join(e.items, " ")) > surelyCarried {
 		return nil
 	}
-	if last, err := (entry{key: e.key, kind: c.Type, deadline: e.deadline}).filled(c.Value, false); err != nil || !last.equal(e) {
+	if last, err := (entry{key: e.key, kind: c.Type, deadline: e.deadline}).filled(c.Value, false); err != nil || !last.equal(e.untimed()) {
 		return fmt.Errorf("it does not carry the last value, %v", e)
 	}
 	return nil

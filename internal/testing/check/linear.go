@@ -205,6 +205,10 @@ func (m groupModel) drift(s groupState, by int64) (groupState, bool) {
 	if next.first == nil || !next.gap && next.expired == "" {
 		return s, false
 	}
+	s, due := m.expireFields(s, next, min(by, next.first.got))
+	if next.fields != nil {
+		return s.advanced(), due
+	}
 	for _, e := range s.keys {
 		if e.key == next.expired || next.gap && !next.after.get(e.key).exists() {
 			if !m.due(e, min(by, next.first.got)) {
@@ -261,11 +265,19 @@ func (m groupModel) step(s groupState, op *operation) (states []groupState) {
 	return states
 }
 
-// expiries returns the states in which any of the due keys that op names have expired.
+// expiries returns the states in which any of the due keys that op names, or their due fields, have expired.
 func (m groupModel) expiries(s groupState, op *operation) []groupState {
 	states := []groupState{s}
 	for _, e := range s.keys {
-		if m.due(e, op.latest()) && slices.ContainsFunc(op.Commands, func(args []string) bool { return slices.Contains(args, e.key) }) {
+		if e.deadline == 0 && len(e.fields) == 0 || !slices.ContainsFunc(op.Commands, func(args []string) bool { return slices.Contains(args, e.key) }) {
+			continue
+		}
+		for _, field := range m.dueFields(e, op.latest()) {
+			for _, before := range states {
+				states = append(states, before.withoutField(e.key, field))
+			}
+		}
+		if m.due(e, op.latest()) {
 			for _, before := range states {
 				states = append(states, before.changed(before.keys.with(entry{key: e.key}), e.key))
 			}

@@ -38,7 +38,7 @@ func (k *checker) checkTwin(p *partition, c *logged, before, after keyspace) {
 	if c.twin == nil {
 		return
 	}
-	if other, err := before.apply(*c.twin); err != nil || !other.get(c.Key).equal(after.get(c.Key)) {
+	if other, err := before.apply(*c.twin); err != nil || !other.get(c.Key).untimed().equal(after.get(c.Key).untimed()) {
 		k.violate(RuleAgreement, "partition %d: one consumer got %+v, and another %+v, which has another effect", p.id, c.Change, *c.twin).by(c.first)
 	}
 }

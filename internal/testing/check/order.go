@@ -45,10 +45,14 @@ func firstFit(read *call, guide []step, from int64) (seq int64, ok bool) {
 		if m := (machine{keys: keys}); from < next.seq && (ok || equalReplies(m.call(read.Commands), reply)) {
 			return max(seq, from), true
 		}
-		if next.expired != "" {
-			keys = keys.with(entry{key: next.expired})
-		} else {
+		for _, field := range next.fields {
+			e, _ := keys.get(next.expired).withMember(field)
+			keys = keys.with(e)
+		}
+		if next.expired == "" {
 			keys = next.after
+		} else if next.fields == nil {
+			keys = keys.with(entry{key: next.expired})
 		}
 		seq, ok = next.seq, next.gap && next.notBefore <= read.got // in a gap, any reply fits
 	}

@@ -50,7 +50,8 @@ func (k *checker) followSnapshot(s *stream, c *call, e StreamEvent, fail func(Ru
 		tag := Tag(change.Key)
 		before := s.snapshot.groups[tag]
 		after, err := before.apply(change)
-		if err != nil || change.Seq != 0 || change.Op != "patch" && (change.Op != "put" || before.get(change.Key).exists()) {
+		more := change.Op == "patch" || change.Op == "touch-fields" && s.request.accepts(change.Op)
+		if err != nil || change.Seq != 0 || !more && (change.Op != "put" || before.get(change.Key).exists()) {
 			fail(RuleSnapshot, "it is not one put for each key, and patches: see "+show(change.Key))
 		}
 		s.snapshot.groups[tag] = after

@@ -193,7 +193,12 @@ func (f *follower) open(cur *cursor) check.Event {
 			}
 		}
 	}
+	if f.style != Hasty && f.style != Filtered {
+		args = append(args, "ACCEPT", "touch-fields", "ACCEPT", "expire-fields")
+	}
 	switch f.style {
+	case Steady:
+		args = append(args, "ACCEPT", "overwrite")
 	case Filtered:
 		args = append(args, "PREFIX", register, "PREFIX", list)
 	case Named:

@@ -20,13 +20,14 @@ const (
 	Sets         Family = "sets"
 	SortedSets   Family = "zsets"
 	Lists        Family = "lists"
+	Seats        Family = "seats" // a bitmap, and a hash whose fields have deadlines
 	Transactions Family = "transactions"
 	Scripts      Family = "scripts"
 )
 
 // Families lists them all.
 func Families() []Family {
-	return []Family{Strings, Deadlines, Hashes, Sets, SortedSets, Lists, Transactions, Scripts}
+	return []Family{Strings, Deadlines, Hashes, Sets, SortedSets, Lists, Seats, Transactions, Scripts}
 }
 
 // A group's keys are these prefixes followed by its tag.
@@ -39,6 +40,8 @@ const (
 	set      = "s:"
 	zset     = "z:"
 	list     = "l:"
+	bitmap   = "b:"
+	holds    = "f:"
 )
 
 // group is a hash tag. A lane is a succession of groups in one partition.
@@ -87,6 +90,8 @@ func (w *Workload) readAll(g *group) []request {
 	add(Sets, "SMEMBERS", g.key(set))
 	add(SortedSets, "ZRANGE", g.key(zset), "0", "-1", "WITHSCORES")
 	add(Lists, "LRANGE", g.key(list), "0", "-1")
+	add(Seats, "GET", g.key(bitmap))
+	add(Seats, "HGETALL", g.key(holds))
 	return reads
 }
 
@@ -95,6 +100,7 @@ const (
 	theMark = "$mark" // a value that no other call writes
 	oldMark = "$old"  // a mark lately sent to the same group
 	aField  = "$field"
+	aBit    = "$bit"
 	aScore  = "$score"
 	aTTL    = "$ttl"
 )
@@ -121,6 +127,13 @@ var templates = map[Family][][]string{
 		{"ZREM", zset, oldMark}, {"ZPOPMIN", zset},
 	},
 	Lists: {{"LRANGE", list, "0", "-1"}, {"LPUSH", list, theMark}, {"RPUSH", list, theMark}, {"LPOP", list}, {"RPOP", list}},
+	Seats: {
+		{"SETBIT", bitmap, aBit, "1"}, {"SETBIT", bitmap, aBit, "0"}, {"BITFIELD", bitmap, "INCRBY", "u1", aBit, "1"},
+		{"GETBIT", bitmap, aBit}, {"BITCOUNT", bitmap}, {"HGETALL", holds}, {"HGET", holds, aField}, {"HSET", holds, aField, theMark},
+		{"HSETEX", holds, "FNX", "PX", aTTL, "FIELDS", "1", aField, theMark}, {"HSETEX", holds, "FNX", "PX", aTTL, "FIELDS", "1", aField, theMark},
+		{"HSETEX", holds, "PX", aTTL, "FIELDS", "1", aField, theMark}, {"HSETEX", holds, "KEEPTTL", "FIELDS", "1", aField, theMark},
+		{"HPEXPIRE", holds, aTTL, "FIELDS", "1", aField}, {"HPERSIST", holds, "FIELDS", "1", aField}, {"HGETDEL", holds, "FIELDS", "1", aField},
+	},
 	Scripts: {
 		{"EVAL", check.ScriptRelease, "2", register, counter, oldMark},
 		{"EVAL", check.ScriptArchive, "2", register, list, theMark},
@@ -150,12 +163,14 @@ func (c *client) command(g *group, family Family) []string {
 	args := slices.Clone(pick(w, templates[family]))
 	for i, arg := range args {
 		switch arg {
-		case register, text, counter, hold, hash, set, zset, list:
+		case register, text, counter, hold, hash, set, zset, list, bitmap, holds:
 			args[i] = g.key(arg)
 		case oldMark:
 			args[i] = g.recall(w, w.random(recentMarks))
 		case aField:
 			args[i] = pick(w, []string{"a", "b", "c"})
+		case aBit: // far enough for writes to be logged as overwrites, and never a byte's highest, so that a record stays text
+			args[i] = pick(w, []string{"3", "4201", "4207", "4301"})
 		case aScore:
 			args[i] = strconv.Itoa(w.random(10))
 		case aTTL:
