@@ -13,7 +13,7 @@ import (
 	"example.com/baton/internal/testing/testcluster"
 )
 
-func TestARestartedVoterIsReadyOnlyOnceItVotesAndHasCaughtUp(t *testing.T) {
+func TestARestartedVoterIsReadyOnlyOnceItVotes(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4})
 	for _, n := range c.Nodes() {
 		noError(t, n.Terminate())
