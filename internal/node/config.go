@@ -43,6 +43,8 @@ type Config struct {
 	BudgetIsDefault bool
 	// HoldHistory refuses writes rather than trim what a named consumer has not read.
 	HoldHistory bool
+	// HistoryAge is how soon a deleted value must have left the disk. Zero is no limit.
+	HistoryAge time.Duration
 	// FailureTimeout is the least that a peer may keep a write waiting. Measured delays raise it.
 	FailureTimeout time.Duration
 	// RebuildAfter is how long a node may stay down before its copies are rebuilt elsewhere.

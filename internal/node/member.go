@@ -59,6 +59,7 @@ func (n *Node) enter(id *identity) error {
 	m.env = &partition.Env{
 		Self: m.endpoint.Member, Settings: id.Directory.Settings, Arena: cfg.Arena, Log: cfg.Log, Scrubber: n.folder.scrubber,
 		Lease: times.Lease, FailureTimeout: times.Silence, HoldHistory: cfg.HoldHistory, Go: n.host.Go, LongBytes: cfg.LongBytes,
+		HistoryAge: partition.Age(cfg.HistoryAge),
 	}
 	if cfg.Arena == nil {
 		m.env.Arena = store.NewArena()
@@ -67,6 +68,7 @@ func (n *Node) enter(id *identity) error {
 	m.keeper, err = keeper.Open(keeper.Config{
 		Host: n.host, Env: m.env, Scheduler: n.server.Scheduler, JournalBytes: cfg.JournalBytes, HistoryBudget: cfg.HistoryBudget, BudgetIsDefault: cfg.BudgetIsDefault,
 		TailBudget: cfg.AllowanceBytes, Threads: 2 * cfg.Workers, Fail: n.fail, Log: cfg.Log,
+		NowMs: func() int64 { return n.ClockMs(n.host.Now()) },
 	})
 	if err != nil {
 		return err

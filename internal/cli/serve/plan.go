@@ -46,7 +46,8 @@ func (s *Settings) plan(version string, logTo io.Writer) (p *plan, err error) {
 	p.config = node.Config{
 		Profile: profile, Join: p.seeds, Version: version, Log: log,
 		MaxConnections: s.MaxConnections, IdleTimeout: s.IdleTimeout, JournalBytes: int64(s.JournalSize),
-		BudgetIsDefault: s.HistoryBudget == 0, HoldHistory: s.HoldHistory, FailureTimeout: s.FailureTimeout, RebuildAfter: s.RebuildAfter,
+		BudgetIsDefault: s.HistoryBudget == 0, HoldHistory: s.HoldHistory, HistoryAge: s.HistoryAge,
+		FailureTimeout: s.FailureTimeout, RebuildAfter: s.RebuildAfter,
 	}
 	return p, nil
 }

@@ -18,6 +18,7 @@ const (
 	maxWorkers        = 256
 	minFailureTimeout = 50 * time.Millisecond
 	maxFailureTimeout = time.Minute
+	minHistoryAge     = 10 * time.Second
 	minBudget         = 1 << 20
 )
 
@@ -39,6 +40,7 @@ type Common struct {
 
 	Workers, MaxConnections                   int
 	MemoryLimit, HistoryBudget, JournalSize   settings.Size
+	HistoryAge                                time.Duration
 	HoldHistory                               bool
 	IdleTimeout, FailureTimeout, RebuildAfter time.Duration
 	LogFormat, LogLevel                       string
@@ -78,6 +80,7 @@ func (c *Common) Declare(flags *pflag.FlagSet) {
 	flags.Var(&c.MemoryLimit, "memory-limit", "most memory for keys and values (default: up to half of what the process may use)")
 	flags.Var(&c.HistoryBudget, "history-budget", "disk for past changes (default: a tenth of the disk, up to 8GiB, and more for named consumers)")
 	flags.Var(&c.JournalSize, "journal-size", "size of the journal, fixed when the folder is first used")
+	flags.DurationVar(&c.HistoryAge, "history-age", 0, "how soon a deleted value must be off the disk, such as 720h (default: no limit)")
 	flags.BoolVar(&c.HoldHistory, "hold-history", false, "refuse writes rather than trim what a named consumer has not read")
 	flags.DurationVar(&c.IdleTimeout, "idle-timeout", 0, "close client connections that are silent for this long (default: never)")
 	flags.DurationVar(&c.FailureTimeout, "failure-timeout", node.DefaultFailureTimeout, "the least that a peer may keep a write waiting; measured delays raise it")
@@ -100,6 +103,8 @@ func (c *Common) Check() error {
 		return fmt.Errorf("--history-budget must be at least %s, not %d bytes", settings.Size(minBudget), c.HistoryBudget)
 	case c.JournalSize < node.MinJournalBytes:
 		return fmt.Errorf("--journal-size must be at least %s, not %s", settings.Size(node.MinJournalBytes), c.JournalSize)
+	case c.HistoryAge != 0 && c.HistoryAge < minHistoryAge:
+		return fmt.Errorf("--history-age must be at least %s, not %s", minHistoryAge, c.HistoryAge)
 	case c.IdleTimeout < 0:
 		return errors.New("--idle-timeout cannot be negative")
 	case c.FailureTimeout < minFailureTimeout || c.FailureTimeout > maxFailureTimeout:

@@ -127,6 +127,8 @@ func (a *Agent) publish(now host.Instant) {
 			a.holdings.hold(c)
 			c.OpenEpoch(&t)
 			a.relevant = m.Index
+		} else if c, _ := a.Copies.Find(p); c != nil {
+			a.holdings.hold(c) // an active may have filled it in an epoch whose map this node never saw, and it must be removed
 		}
 	}
 	a.own = slices.DeleteFunc(slices.Concat(a.own, epochs, plans), func(p record.PartitionID) bool {

@@ -52,6 +52,7 @@ type Env struct {
 	// FailureTimeout is how long an active keeps its streams while a required copy does not answer.
 	FailureTimeout time.Duration
 	HoldHistory    bool
+	HistoryAge     Age
 	Journal        *journal.Journal
 	Arena          *store.Arena
 	Log            *slog.Logger

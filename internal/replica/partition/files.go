@@ -3,6 +3,7 @@ package partition
 import (
 	"fmt"
 
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -24,6 +25,11 @@ type files struct {
 	rewrite    bool
 	unreadable record.Index
 
+	// For the limit on age: the time of the snapshot's oldest stored reply, if any, and the state of outdated.
+	replyMs      int64
+	leftBehindAt host.Instant
+	outdated     bool
+
 	older older
 	pins  []*Pin
 
@@ -34,18 +40,20 @@ type files struct {
 
 // Flush is one copy's part in a checkpoint.
 type Flush struct {
-	copy   *Copy
-	cuts   uint32
-	Drafts int
+	copy    *Copy
+	cuts    uint32
+	Drafts  int
+	Partial bool // some records lay outside the span
 }
 
-// StartFlush appends the records that are in no segment yet.
-func (c *Copy) StartFlush(drafts []history.Draft) ([]history.Draft, Flush) {
+// StartFlush appends the records that are in no segment yet, as far as they lie in a span.
+func (c *Copy) StartFlush(drafts []history.Draft, span Span) ([]history.Draft, Flush) {
 	c.lock()
 	defer c.unlock()
 	l, start := &c.log, len(drafts)
-	for next := l.flushed + 1; next <= l.last.Index; {
-		e := l.peek(next, max(l.branchEnd(next), l.saved), record.MaxBytes) // see agreeing
+	through := l.flushableThrough(span)
+	for next := l.flushed + 1; next <= through; {
+		e := l.peek(next, min(max(l.branchEnd(next), l.saved), through), record.MaxBytes) // see agreeing
 		if n := len(drafts) - 1; n < start || drafts[n].Branch != e.Branch || int(drafts[n].Bytes)+len(e.Run) > history.PieceBytes {
 			before, _ := l.at(next - 1)
 			var d history.Draft
@@ -56,7 +64,7 @@ func (c *Copy) StartFlush(drafts []history.Draft) ([]history.Draft, Flush) {
 		drafts[len(drafts)-1].Add(e.Run, e.Last)
 		next = e.Last + 1
 	}
-	return drafts, Flush{copy: c, cuts: l.cuts, Drafts: len(drafts) - start}
+	return drafts, Flush{copy: c, cuts: l.cuts, Drafts: len(drafts) - start, Partial: through < l.last.Index}
 }
 
 // Finish takes the copy's pieces of a durable segment, and frees the memory that held them.

@@ -16,7 +16,7 @@ import (
 
 // checkpoint moves n's records from memory to a segment.
 func (n *node) checkpoint() history.Segment {
-	drafts, flush := n.StartFlush(nil)
+	drafts, flush := n.StartFlush(nil, partition.Always)
 	segment, pieces, err := n.keeper.Shelf.Write(drafts)
 	want(n.cluster, "writing a segment", err, nil)
 	flush.Finish(pieces)

@@ -44,7 +44,7 @@ func TestLogAgreesWithASlice(t *testing.T) {
 				if finish != nil {
 					finish()
 					finish = nil
-				} else if drafts, flush := c.StartFlush(nil); len(drafts) > 0 {
+				} else if drafts, flush := c.StartFlush(nil, Always); len(drafts) > 0 {
 					_, pieces, _ := shelf.Write(drafts)
 					finish = func() { flush.Finish(pieces) }
 				}

@@ -35,8 +35,9 @@ type requester struct {
 
 // reply is empty if its write was skipped.
 type reply struct {
-	index record.Index
-	text  string
+	index  record.Index
+	timeMs int64
+	text   string
 }
 
 func (q *requester) next() uint64 { return q.first + uint64(len(q.replies)) }
@@ -111,7 +112,7 @@ func (rs *requests) note(i record.Index, r record.Record, saved record.Index) {
 			n++
 		}
 		rs.charge(q.replies[:n], -1)
-		q.replies = append(dropFirst(q.replies, n), reply{i, keepText(r, o.Text)})
+		q.replies = append(dropFirst(q.replies, n), reply{i, r.TimeMs(), keepText(r, o.Text)})
 		q.first, q.usedMs = q.first+uint64(n), r.TimeMs()
 		rs.charge(q.replies[len(q.replies)-1:], 1)
 	}
@@ -162,7 +163,7 @@ func (rs *requests) at(i record.Index) (all []record.Requester) {
 		}
 		stored := record.Requester{ID: q.id, User: q.user, UsedMs: q.usedMs, First: q.first}
 		for _, r := range q.replies[:q.through(i)] {
-			stored.Replies = append(stored.Replies, r.text)
+			stored.Replies, stored.TimesMs = append(stored.Replies, r.text), append(stored.TimesMs, r.timeMs)
 		}
 		all = append(all, stored)
 	}
@@ -175,8 +176,8 @@ func (rs *requests) reset(all []record.Requester) {
 	*rs = requests{memory: rs.memory}
 	for _, stored := range all {
 		q := &requester{id: stored.ID, user: stored.User, usedMs: stored.UsedMs, first: stored.First}
-		for _, text := range stored.Replies {
-			q.replies = append(q.replies, reply{text: text})
+		for i, text := range stored.Replies {
+			q.replies = append(q.replies, reply{timeMs: stored.TimesMs[i], text: text})
 		}
 		rs.add(q)
 	}

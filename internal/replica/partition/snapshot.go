@@ -20,6 +20,7 @@ var (
 type Need struct {
 	ReplayBytes, DataBytes, SnapshotBytes int64
 	Urgent                                bool
+	ReplyMs                               int64 // the time of the oldest reply in the present snapshot that may show a value, or 0
 }
 
 // SnapshotNeed returns the copy's Need.
@@ -30,7 +31,7 @@ func (c *Copy) SnapshotNeed() Need {
 	if c.data == nil {
 		return Need{Urgent: f.rewrite}
 	}
-	return Need{ReplayBytes: f.replayBytes, DataBytes: c.lookAtKeys().bytes, SnapshotBytes: f.snapshotBytes, Urgent: f.rewrite}
+	return Need{ReplayBytes: f.replayBytes, DataBytes: c.lookAtKeys().bytes, SnapshotBytes: f.snapshotBytes, Urgent: f.rewrite, ReplyMs: f.replyMs}
 }
 
 // Distrusted reports whether the copy's files say that it is damaged, so that a recovery would not trust it.
@@ -136,6 +137,7 @@ func (s *Snapshotting) Close(installed bool) {
 		f.snapshotting = nil
 	}
 	if installed {
+		f.replyMs = oldestReplyMs(s.base.Requesters)
 		s.base.Requesters, s.base.Branches = nil, nil
 		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.dataBytes
 		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
@@ -187,7 +189,7 @@ func (c *Copy) NewRemoval(e *partmap.Entry) *Swap {
 	if empty {
 		return nil
 	}
-	return c.newSwap(history.Base{}, func() bool { return c.entry == e && c.joined < e.Epoch })
+	return c.newSwap(history.Base{}, func() bool { return c.entry.Epoch == e.Epoch && c.joined < e.Epoch })
 }
 
 // Partition returns the partition whose copy is replaced.
@@ -245,7 +247,8 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	c.log.reset(base)
 	c.data, c.applied, c.undo, c.undoBytes, c.largeWrite = keys, base.Index, false, 0, 0
 	c.loadFrom(base)
+	replyMs := oldestReplyMs(base.Requesters)
 	base.Requesters, base.Branches = nil, nil // or they would stay in memory until the next snapshot
 	c.sizes = sizes{bytes: keys.Bytes(), stale: true}
-	c.files = files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged}
+	c.files = files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged, replyMs: replyMs}
 }

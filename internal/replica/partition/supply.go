@@ -27,7 +27,7 @@ func (c *Copy) ReadOlder(last record.Index, branch record.BranchID) (s Stretch, 
 	})
 	switch held := l.floor().Index < last && last <= l.last.Index && l.branchAt(last) == branch; {
 	case held && last > l.base.Index:
-		first, s.Seq = l.chunkOf(last).first, l.chunkOf(last).seq
+		first, s.Seq = l.stretchStart(last, c.env.HistoryAge)
 	case held:
 		first, s.Seq = l.pieceOf(last).First, l.pieceOf(last).Seq
 	case detached > 0:

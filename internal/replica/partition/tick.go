@@ -128,11 +128,13 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	c.applyLate(t)
 	c.sweepIDs(t)
 	d.Reclaim = c.reclaim() || d.Reclaim
-	switch {
+	switch outdated := c.outdated(t); {
 	case c.lead != nil:
 		c.tickLead(t, d)
 		c.tickHistory(t, d)
 	case c.keysOwner == swap:
+	case outdated:
+		d.Remove = append(d.Remove, c)
 	case e.Holds(c.env.Self.Node):
 		c.tickFollower(t, d)
 		c.tickHistory(t, d)

@@ -26,6 +26,9 @@ type older struct {
 func (f *filler) fetchOlder(o *partition.Fetch) error {
 	var got older
 	err := f.draftOlder(o, &got)
+	if n := f.Keeper.OneSegment(got.drafts); n < len(got.drafts) {
+		got.drafts, got.answer = got.drafts[:n], partition.Supplied // the next fetch asks for the rest again
+	}
 	var segment history.Segment
 	var pieces []history.Piece
 	if len(got.drafts) > 0 {

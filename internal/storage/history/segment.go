@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
@@ -59,9 +60,10 @@ func (d *Draft) Add(run record.Run, last record.Index) {
 
 // Segment describes one segment file.
 type Segment struct {
-	Number uint64
-	Bytes  int64
-	TimeMs int64 // of its newest piece
+	Number   uint64
+	Bytes    int64
+	TimeMs   int64 // of its newest piece
+	OldestMs int64 // of its oldest record
 }
 
 func segmentName(number uint64) string { return fmt.Sprintf("history-%012d", number) }
@@ -85,11 +87,12 @@ func (s *Shelf) create(number uint64, list index) *blockfile.Writer {
 }
 
 func describe(number uint64, pieces []Piece, offset int64) Segment {
-	s := Segment{Number: number}
+	s := Segment{Number: number, OldestMs: math.MaxInt64}
 	for i := range pieces {
 		p := &pieces[i]
 		p.Segment, p.offset = number, offset
 		offset, s.TimeMs = offset+int64(p.Bytes), max(s.TimeMs, p.TimeMs)
+		s.OldestMs = min(s.OldestMs, p.TimeMs)
 	}
 	s.Bytes = int64(host.RoundUp(int(offset)))
 	return s

@@ -43,6 +43,7 @@ type Journal struct {
 	syncSince  atomic.Int64 // when the running sync began, or 0
 	syncTook   atomic.Int64 // a moving average
 	nextSlot   int          // the anchor that Release writes
+	erased     Position     // the free room before this is zeros
 
 	writing
 

@@ -11,10 +11,17 @@ type Backlog struct {
 	Limit int64
 	// Alarming says that it is over the budget or past half of the limit.
 	Alarming bool
+	// Overdue says that some history is past the limit on age.
+	Overdue bool
 }
 
-// Warning describes an alarming backlog, and is empty for any other.
+const overdueText = "it has history that is older than history-age, since a copy cannot take the snapshot that a trim needs"
+
+// Warning describes an alarming or overdue backlog, and is empty for any other.
 func (b Backlog) Warning() string {
+	if b.Overdue {
+		return overdueText
+	}
 	if !b.Alarming {
 		return ""
 	}
@@ -29,8 +36,11 @@ func (k *Keeper) Backlog() Backlog {
 	return Backlog{}
 }
 
-func (k *Keeper) watchBacklog(l limits) {
-	b := Backlog{Limit: l.disk}
+func (k *Keeper) watchBacklog(l limits, overdue bool) {
+	b := Backlog{Limit: l.disk, Overdue: overdue}
+	if overdue && !k.Backlog().Overdue {
+		k.Log.Warn(overdueText)
+	}
 	if !k.BudgetIsDefault {
 		b.Limit = min(l.disk, l.budget)
 	}

@@ -4,7 +4,7 @@
 //   - A checkpoint writes every copy's new records to one segment, and frees their room in the
 //     journal and in memory.
 //   - A snapshot replaces the records that a restart would replay for one copy.
-//   - A trim removes the oldest segment once the history is over its budget.
+//   - A trim removes the oldest segment once the history is over its budget, or too old.
 //
 // All of it is done by two background threads, which hold a partition's lock only for moments.
 package keeper
@@ -47,6 +47,8 @@ type Config struct {
 	// TailBudget, unless zero, is memory that the logs should stay well within. Checkpoints come sooner and go faster for its sake.
 	TailBudget int64
 	Threads    int // for loading
+	// NowMs is the steady clock, or 0 while that is not set. Only a limit on age needs it.
+	NowMs func() int64
 	// Fail is told of an error after which the disk cannot be trusted.
 	Fail func(error)
 	Log  *slog.Logger
@@ -70,6 +72,7 @@ type Keeper struct {
 	unsnapshotted        atomic.Int64 // the room that it would take to snapshot every copy
 	outOfSpace           atomic.Bool
 	trimming
+	aging
 
 	mu         rank.Mutex[rank.Leaf]
 	removals   []removal
@@ -144,7 +147,7 @@ func (k *Keeper) checkpointDue() bool {
 
 func (k *Keeper) runCheckpoints() {
 	for written := int64(0); !k.stopped.Load(); {
-		timedOut := !k.checkpointer.Wait(idleInterval)
+		timedOut := !k.checkpointer.Wait(k.interval())
 		quiet := timedOut && k.Journal.Written()-written < idleTailBytes/64
 		if timedOut {
 			written = k.Journal.Written()
@@ -155,7 +158,7 @@ func (k *Keeper) runCheckpoints() {
 		if k.badJournal.Load() && !k.failed(k.Journal.Mend(k.checkpoint)) {
 			k.badJournal.Store(false)
 		}
-		if k.checkpointDue() || k.outOfSpace.Load() || quiet && k.Env.TailBytes() > idleTailBytes || k.Journal.Congested() && k.Journal.Used() > 0 {
+		if k.checkpointForAge() || k.checkpointDue() || k.outOfSpace.Load() || quiet && k.Env.TailBytes() > idleTailBytes || k.Journal.Congested() && k.Journal.Used() > 0 {
 			err := k.checkpoint()
 			if known := k.outOfSpace.Swap(k.failed(err)); err != nil {
 				if !known {
@@ -165,6 +168,7 @@ func (k *Keeper) runCheckpoints() {
 			}
 			k.upkeep.Notify()
 		}
+		k.eraseJournal()
 		k.measure()
 	}
 }
@@ -172,18 +176,33 @@ func (k *Keeper) runCheckpoints() {
 func (k *Keeper) checkpoint() error {
 	// Every entry before this position was in its copy's log before the flushes start.
 	end, written := k.Journal.End(), k.Journal.Written()
+	for copies := k.Copies.All(); len(copies) > 0; {
+		var err error
+		if copies, err = k.flush(copies); err != nil {
+			return err
+		}
+	}
+	k.checkpointed.Store(written)
+	if end == k.Journal.Start() {
+		return nil
+	}
+	return k.Journal.Release(end)
+}
+
+// flush writes one segment, and returns the copies that have records left for another.
+func (k *Keeper) flush(copies []*partition.Copy) (left []*partition.Copy, err error) {
 	var drafts []history.Draft
-	copies := k.Copies.All()
-	flushes := make([]partition.Flush, len(copies))
+	flushes, span := make([]partition.Flush, len(copies)), k.nextSpan(copies)
 	for i, c := range copies {
-		drafts, flushes[i] = c.StartFlush(drafts)
+		if drafts, flushes[i] = c.StartFlush(drafts, span); flushes[i].Partial {
+			left = append(left, c)
+		}
 	}
 	var segment history.Segment
 	var pieces []history.Piece
-	var err error
 	if len(drafts) > 0 {
 		if segment, pieces, err = k.writeSegment(drafts); err != nil {
-			return err
+			return nil, err
 		}
 		defer k.Shelf.Add(segment)
 		k.Log.Debug("wrote a checkpoint", "segment", segment.Number, "bytes", segment.Bytes)
@@ -192,11 +211,7 @@ func (k *Keeper) checkpoint() error {
 		f.Finish(pieces[:f.Drafts])
 		pieces = pieces[f.Drafts:]
 	}
-	k.checkpointed.Store(written)
-	if end == k.Journal.Start() {
-		return nil
-	}
-	return k.Journal.Release(end)
+	return left, nil
 }
 
 // writeSegment takes its time, unless the journal or the memory is filling up.
@@ -229,13 +244,16 @@ func (k *Keeper) Remove(c *partition.Copy, e *partmap.Entry) {
 
 func (k *Keeper) runUpkeep() {
 	for !k.stopped.Load() {
-		k.upkeep.Wait(idleInterval)
+		k.upkeep.Wait(k.interval())
 		k.mu.Lock()
 		removals := k.removals
 		k.removals = nil
 		k.mu.Unlock()
 		for _, r := range removals {
 			if s := r.copy.NewRemoval(r.entry); s != nil {
+				if seq, outdated := r.copy.Outdated(); outdated {
+					k.noteTrim(r.copy, seq, Age)
+				}
 				in := k.Install(s)
 				if in.Commit() == nil {
 					k.Log.Debug("removed a copy", "partition", r.copy.ID())

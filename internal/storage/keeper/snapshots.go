@@ -26,6 +26,7 @@ func (k *Keeper) snapshot(c *partition.Copy, j *scheduler.Job) (err error) {
 		return err
 	}
 	defer func() { s.Close(err == nil) }()
+	k.forgetOldReplies(s.Base())
 	w := history.CreateSnapshot(k.Host, k.Env.Owner(), c.ID(), s.Base())
 	defer w.Discard()
 	block := make([]byte, 0, history.SnapshotBlockBytes+history.SnapshotBlockBytes/8)
@@ -75,7 +76,7 @@ func (k *Keeper) takeSnapshots() (dataBytes int64) {
 		n := c.SnapshotNeed()
 		growth, largest = growth+max(0, n.DataBytes-n.SnapshotBytes), max(largest, n.DataBytes)
 		shrunk := n.SnapshotBytes > 2*n.DataBytes+history.SnapshotBlockBytes // so that deletes free the disk too
-		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk {
+		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk || n.ReplyMs != 0 && k.due(n.ReplyMs) {
 			k.trySnapshot(c)
 		} else if n.ReplayBytes > 0 {
 			candidates = append(candidates, candidate{c, n})

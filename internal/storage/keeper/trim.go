@@ -11,11 +11,9 @@ package keeper
 //	fills            keep    what a new copy has yet to fetch, up to fillMargin budgets
 //	disk reserve     trims   so that writes go on
 //	hold-history     keeps   what named consumers have not committed, and refuses writes instead
+//	age              trims   what is older than the operator allows (age.go)
 //
 // The order is argued in journal/claims-on-history.md.
-//
-// A limit on the age of history would be one more Cause, the strongest: pressure would return it for a segment
-// that is too old, and overruled would return every hold but NeedSnapshot.
 
 import (
 	"cmp"
@@ -25,6 +23,7 @@ import (
 
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
 )
 
 const (
@@ -44,9 +43,12 @@ const (
 	DefaultBudget
 	SetBudget
 	DiskReserve
+	Age
 )
 
-func (c Cause) String() string { return [...]string{"none", "default-budget", "budget", "disk"}[c] }
+func (c Cause) String() string {
+	return [...]string{"none", "default-budget", "budget", "disk", "age"}[c]
+}
 
 // trimming is the keeper's state between trims.
 type trimming struct {
@@ -108,7 +110,7 @@ func (k *Keeper) overruled(cause Cause, bytes int64, l limits) (holds partition.
 // A copy whose partition is down may be unable to take a snapshot, and so pins its segments. Those are skipped. Unless
 // the disk is full they do not count towards the size, or the other copies would lose newer history in their place.
 func (k *Keeper) trim(dataBytes int64) {
-	full := k.Full() == partition.DiskLimit
+	overdue, full := k.trimOld(), k.Full() == partition.DiskLimit
 	var pinned int64
 	var cause Cause
 	var kept partition.Hold
@@ -129,7 +131,7 @@ func (k *Keeper) trim(dataBytes int64) {
 	}
 	k.unread.Store(kept&partition.Unread != 0 && cause >= SetBudget)
 	k.filling.Store(kept&partition.Filling != 0)
-	k.watchBacklog(k.limits(dataBytes))
+	k.watchBacklog(k.limits(dataBytes), overdue)
 }
 
 // KeepsForFill reports whether history is over its budget for the sake of a fill, which should then hurry.
@@ -157,7 +159,7 @@ func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partitio
 	for _, c := range k.Copies.All() {
 		through, h := c.Trim(segment.Number, overruled)
 		if hold |= h; through.Index != 0 {
-			k.Log.Debug("trimmed a copy", "partition", c.ID(), "seq", through.Seq, "cause", cause.String())
+			k.noteTrim(c, through.Seq, cause)
 		}
 	}
 	if hold != partition.Free {
@@ -173,4 +175,8 @@ func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partitio
 	k.failed(k.Shelf.Remove(segment))
 	k.Host.Sleep(min(k.Host.Now().Sub(began), longestRest))
 	return partition.Free
+}
+
+func (k *Keeper) noteTrim(c *partition.Copy, through record.Seq, cause Cause) {
+	k.Log.Debug("trimmed a copy", "partition", c.ID(), "seq", through, "cause", cause.String())
 }

@@ -87,4 +87,27 @@ type Requester struct {
 	UsedMs  int64    // the time of its last record
 	First   uint64   // the number of the first reply
 	Replies []string // up to its last number; that of a skipped write is empty
+	TimesMs []int64  // of each reply's record
+}
+
+// forgotten takes the place of a reply that may no longer be kept.
+const forgotten = "-UNKNOWN The write ran, but its reply is older than history-age allows\r\n"
+
+func showsData(reply string) bool { return reply != "" && reply != "+OK\r\n" && reply != forgotten }
+
+// Forget replaces the replies from before a time that may show a value. Their numbers stay used.
+func (q *Requester) Forget(beforeMs int64) {
+	for i, reply := range q.Replies {
+		if q.TimesMs[i] < beforeMs && showsData(reply) {
+			q.Replies[i] = forgotten
+		}
+	}
+}
+
+// OldestMs is the time of the oldest reply that may show a value, or 0.
+func (q *Requester) OldestMs() int64 {
+	if i := slices.IndexFunc(q.Replies, showsData); i >= 0 {
+		return q.TimesMs[i]
+	}
+	return 0
 }

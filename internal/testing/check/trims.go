@@ -1,6 +1,9 @@
 package check
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Trim is one copy giving up a partition's history. Clients cannot see that, so whoever runs the nodes notes
 // the cause that the node stated, and what was measured outside the node at that moment.
@@ -15,6 +18,8 @@ type Trim struct {
 	DiskShort            bool // its disk has been nearly full of late
 	DiskLost             bool // some disk has lost what it had synced
 	HeldElsewhere        bool // a node that is well has the last change
+
+	AgeLimit, ChangeAge time.Duration // the node's limit or 0, and the most that the last change can be old
 }
 
 // CauseLost is the cause of a Trim by which a copy found no other to fetch from. The rest are the keeper's.
@@ -27,6 +32,8 @@ func (t *Trim) justified() bool {
 		return t.HistoryBytes > t.Budget && t.BudgetIsDefault == (t.Cause == "default-budget")
 	case "disk":
 		return t.DiskShort
+	case "age":
+		return t.AgeLimit > 0 && t.ChangeAge >= t.AgeLimit/2
 	case CauseLost:
 		return t.DiskLost && !t.HeldElsewhere
 	}

@@ -8,6 +8,24 @@ var _ = area([]bug{
 		edits:   []edit{{"storage/keeper/trim.go", "case bytes <= l.budget:", "case bytes <= l.budget/2:"}},
 	},
 	{
+		name: "trims-young-history", test: "testing/simulation.TestADeletedValueLeavesEveryDisk",
+		symptom: "P1 trim",
+		edits:   []edit{{"replica/partition/age.go", "nowMs - 6*a.Step()", "nowMs - 2*a.Step()"}},
+	},
+	{
+		name: "journal-keeps-freed-room", test: "testing/simulation.TestADeletedValueLeavesEveryDisk",
+		symptom: "history-age",
+		edits:   []edit{{"storage/keeper/keeper.go", "k.eraseJournal()", ""}},
+	},
+	{
+		name: "snapshot-keeps-old-replies", test: "testing/simulation.TestADeletedValueLeavesEveryDisk", odds: unseen,
+		edits: []edit{{"storage/keeper/snapshots.go", "n.ReplyMs != 0 && k.due(n.ReplyMs)", "false"}},
+	},
+	{
+		name: "dead-copy-keeps-deleted-values", test: "testing/simulation.TestADeletedValueLeavesEveryDisk", odds: unseen,
+		edits: []edit{{"replica/partition/tick.go", "case outdated:", "case outdated && false:"}},
+	},
+	{
 		name: "asks-no-copy-for-history", test: "replica/partition.TestHistoryIsGivenUpOnlyWhenNoCopyCanHaveIt",
 		symptom: "P1 trim",
 		edits:   []edit{{"replica/partition/fetch.go", "id != c.env.Self.Node &&", "false &&"}},

@@ -66,14 +66,15 @@ func newShape(r *run) shape {
 // cluster is one run of the family Cluster.
 type cluster struct {
 	*ledger
-	shape   shape
-	servers []*server
-	addrs   []string // for clients
-	relays  []*relay
-	clients *simhost.Process
-	load    *workload.Workload
-	record  *check.Recorder
-	epochs  map[epochID]*epoch
+	shape     shape
+	servers   []*server
+	addrs     []string // for clients
+	relays    []*relay
+	clients   *simhost.Process
+	load      *workload.Workload
+	record    *check.Recorder
+	epochs    map[epochID]*epoch
+	timelines map[int][]moment // by partition, if there is a limit on age
 	storm
 }
 
@@ -83,7 +84,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	c.record = check.NewRecorder("sim", 0, func() int64 { return 1 + int64(r.world.Now()) })
 	r.tracef("%+v", c.shape)
 	c.build()
-	err := inTurn(c.found, func() error { return plot(c) }, c.finishLoad, c.compareCopies)
+	err := inTurn(c.found, func() error { return plot(c) }, c.finishLoad, c.compareCopies, c.forgetAll)
 	r.world.Close()
 	for _, s := range c.servers {
 		if s.arena != nil {
@@ -169,6 +170,7 @@ func (c *cluster) build() {
 			s.supervise()
 		}
 		c.audit()
+		c.noteMoments()
 		return true
 	})
 }

@@ -23,8 +23,10 @@ func (c *cluster) noteTrim(s *server, l logLine) {
 		DiskShort: s.diskShortUntil > 0 && c.world.Now() < s.diskShortUntil+trimTime,
 		DiskLost:  c.dataLost || c.badDisk != nil || c.counts["bad disks made good"] > 0,
 	}
+	t.AgeLimit, t.ChangeAge = c.shape.node.HistoryAge, c.ageOf(t.Partition, record.Seq(t.Through))
 	if l.message == "trimmed a copy" {
 		t.Cause = l.value("cause").String()
+		c.counts["trims for "+t.Cause]++
 	} else {
 		branch, _ := record.ParseBranchID(l.value("branch").String())
 		donors := c.latest.DonorsOf(record.PartitionID(t.Partition))

@@ -1,0 +1,110 @@
+package partition
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/storage/record"
+)
+
+// Age is how soon a deleted value must have left the node's disk, or 0 for no limit. keeper/age.go says how it is kept.
+type Age time.Duration
+
+// Step is the unit in which the work is timed.
+func (a Age) Step() time.Duration { return time.Duration(a) / 8 }
+
+// DueMs is the time of the newest records that should be removed now.
+func (a Age) DueMs(nowMs int64) int64 { return nowMs - 6*a.Step().Milliseconds() }
+
+// Due reports whether what was logged at a time should be removed. Nothing is while the clock is not set.
+func (a Age) Due(timeMs, nowMs int64) bool { return nowMs != 0 && timeMs <= a.DueMs(nowMs) }
+
+// Span is the times from one to another, both included.
+type Span struct{ FromMs, ToMs int64 }
+
+// Always has every time.
+var Always = Span{math.MinInt64, math.MaxInt64}
+
+// Unflushed returns the times of the records that are in no segment yet, if there are any.
+func (c *Copy) Unflushed() (s Span, any bool) {
+	c.lock()
+	defer c.unlock()
+	l := &c.log
+	if l.flushed == l.last.Index {
+		return s, false
+	}
+	_, s.FromMs = l.at(l.flushed + 1)
+	_, s.ToMs = l.at(l.last.Index)
+	return s, true
+}
+
+// flushableThrough returns the last of the unflushed records that lie in a span, with all before them.
+func (l *log) flushableThrough(s Span) record.Index {
+	timeOf := func(n int) int64 {
+		_, timeMs := l.at(l.flushed + 1 + record.Index(n))
+		return timeMs
+	}
+	count := int(l.last.Index - l.flushed)
+	if count > 0 && timeOf(0) < s.FromMs {
+		return l.flushed
+	}
+	return l.flushed + record.Index(sort.Search(count, func(n int) bool { return timeOf(n) > s.ToMs }))
+}
+
+// stretchStart returns where a stretch that ends at a record in memory begins, and the sequence before that.
+// The chunk of a quiet partition can span more time than one segment may.
+func (l *log) stretchStart(last record.Index, age Age) (record.Index, record.Seq) {
+	first := l.chunkOf(last).first
+	if _, lastMs := l.at(last); age != 0 {
+		first += record.Index(sort.Search(int(last-first), func(n int) bool {
+			_, timeMs := l.at(first + record.Index(n))
+			return lastMs-timeMs <= age.Step().Milliseconds()
+		}))
+	}
+	before, _ := l.at(first - 1)
+	return first, before.Seq
+}
+
+// outdated reports whether the copy should be removed for the limit on age: it is no member and is not being filled, so
+// it hears of no deletes, and the first that it can have missed is due. That holds for a donor too.
+//
+// It must never be the last copy of anything. So the map must be from after this boot, or it might not show that the
+// copy had become a member. And every member must be running, and one be heard from, since a forced recovery
+// might otherwise need it.
+func (c *Copy) outdated(t *Tick) bool {
+	age, e, f := c.env.HistoryAge, t.Map.Entries[c.id], &c.files
+	if age == 0 {
+		return false
+	}
+	if c.log.last.Index == 0 || e.Names(c.env.Self.Node) || c.joined >= e.Epoch || !t.Map.Live(c.env.Self) {
+		f.leftBehindAt, f.outdated = 0, false
+		return false
+	}
+	f.leftBehindAt = cmp.Or(f.leftBehindAt, t.Now) // so that a copy of an idle partition has time to be asked back
+	_, savedMs := c.log.at(c.log.saved)
+	f.outdated = t.Now.Sub(f.leftBehindAt) >= age.Step() && age.Due(savedMs, t.NowMs) &&
+		!slices.ContainsFunc(e.Set, func(m partmap.Member) bool { return !t.Map.Live(m) }) &&
+		slices.ContainsFunc(e.Set, func(m partmap.Member) bool { return !t.Doubted(m.Node) })
+	return f.outdated
+}
+
+// Outdated reports whether Tick has asked for the copy's removal because of its age, and the last change that it holds.
+func (c *Copy) Outdated() (record.Seq, bool) {
+	c.lock()
+	defer c.unlock()
+	return c.log.savedPoint().Seq, c.files.outdated
+}
+
+// oldestReplyMs is the time of the oldest stored reply that may show a value.
+func oldestReplyMs(requesters []record.Requester) (oldest int64) {
+	for i := range requesters {
+		if ms := requesters[i].OldestMs(); oldest == 0 || ms != 0 && ms < oldest {
+			oldest = ms
+		}
+	}
+	return oldest
+}

@@ -1,0 +1,118 @@
+package keeper
+
+// How a deleted value leaves the disk.
+//
+// With Env.HistoryAge set, a value that was deleted, overwritten or expired that long ago is in none of the node's
+// files. It can be in four places, and each is dealt with once three quarters of the age have passed. The last quarter
+// is for the work to be done in.
+//
+//   - The journal, whose freed room keeps its bytes until the ring comes round. So checkpoints are taken by the clock
+//     too, and the room that they free is zeroed.
+//   - A segment, in the record that wrote, expired or returned it. A segment is trimmed when its oldest record is due,
+//     whoever has yet to read it. So that this takes no young history along, a segment spans only a short time.
+//   - A snapshot from before the delete. No trim may leave a copy without the records after its snapshot, so trimming
+//     the delete's own record replaces that snapshot.
+//   - A stored reply in a snapshot, which no later record need follow. Old replies are left out of snapshots, and a
+//     snapshot is replaced when one in it is due.
+//
+// A copy that its partition has left behind never hears of the delete, and removes itself: see partition/age.go.
+//
+// The limit is off by default, since it costs consumers and restores their history, and rewrites all the data that
+// changes more than once in each age. Turn it on where deleted data must really go. See journal/history-age.md.
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/scheduler"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/history"
+)
+
+// aging is the checkpoint thread's state.
+type aging struct {
+	checkpointAt host.Instant
+	erasing      bool // the journal has freed room that is yet to be zeroed
+}
+
+// interval is how often the threads look for work.
+func (k *Keeper) interval() time.Duration {
+	return min(cmp.Or(k.Env.HistoryAge.Step()/2, idleInterval), idleInterval)
+}
+
+// due reports whether the limit calls for the removal of what was logged at a time.
+func (k *Keeper) due(timeMs int64) bool {
+	return k.Env.HistoryAge != 0 && k.Env.HistoryAge.Due(timeMs, k.NowMs())
+}
+
+// checkpointForAge reports whether the clock calls for a checkpoint.
+func (k *Keeper) checkpointForAge() bool {
+	now := k.Host.Now()
+	if k.Env.HistoryAge == 0 || now < k.checkpointAt {
+		return false
+	}
+	k.checkpointAt, k.erasing = now.Add(k.Env.HistoryAge.Step()/2), true
+	return true
+}
+
+// eraseJournal zeroes the journal's freed room, but gives way to a checkpoint.
+func (k *Keeper) eraseJournal() {
+	if !k.erasing {
+		return
+	}
+	k.Scheduler.Run(scheduler.Checkpoint, func(j *scheduler.Job) {
+		done, err := k.Journal.Erase(func(bytes int) bool {
+			j.Step(bytes)
+			return !k.stopped.Load() && !k.checkpointDue()
+		})
+		k.erasing = k.failed(err) || !done
+	})
+}
+
+// nextSpan returns the times of the records that the next segment may hold. Those that are due already can all share one.
+func (k *Keeper) nextSpan(copies []*partition.Copy) partition.Span {
+	age := k.Env.HistoryAge
+	if age == 0 {
+		return partition.Always
+	}
+	oldest, newest := int64(math.MaxInt64), int64(0)
+	for _, c := range copies {
+		if s, any := c.Unflushed(); any {
+			oldest, newest = min(oldest, s.FromMs), max(newest, s.ToMs)
+		}
+	}
+	if newest == 0 {
+		oldest = k.NowMs()
+	}
+	return partition.Span{FromMs: oldest, ToMs: max(oldest+age.Step().Milliseconds(), age.DueMs(newest))}
+}
+
+// OneSegment returns how many of some drafts, which are newest first, may share a segment.
+func (k *Keeper) OneSegment(drafts []history.Draft) (n int) {
+	span := k.Env.HistoryAge.Step().Milliseconds()
+	for n < len(drafts) && (span == 0 || drafts[0].TimeMs-drafts[n].TimeMs <= span) {
+		n++
+	}
+	return n
+}
+
+// forgetOldReplies leaves out of a snapshot the replies that nobody can still be waiting for.
+func (k *Keeper) forgetOldReplies(base *history.Base) {
+	if age := k.Env.HistoryAge; age != 0 {
+		for i := range base.Requesters {
+			base.Requesters[i].Forget(k.NowMs() - time.Duration(age/2).Milliseconds())
+		}
+	}
+}
+
+// trimOld removes the segments that are due. It reports whether one is past the limit, and could not be removed.
+func (k *Keeper) trimOld() (overdue bool) {
+	for _, segment := range k.Shelf.Segments() {
+		if k.due(segment.OldestMs) && !k.stopped.Load() && k.remove(segment, Age, partition.Unread|partition.Filling) != partition.Free {
+			overdue = overdue || k.NowMs()-segment.OldestMs > time.Duration(k.Env.HistoryAge).Milliseconds()
+		}
+	}
+	return overdue
+}

@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// withAge gives one seed in five a limit on the age of history.
+func (s shape) withAge(seed uint64) shape {
+	s.node.HistoryAge = map[uint64]time.Duration{3: 3 * time.Second, 8: 6 * time.Second}[seed%10]
+	return s
+}
+
+// moment is a time at which a partition's active had made no change after seq.
+type moment struct {
+	at  time.Duration
+	seq record.Seq
+}
+
+func (c *cluster) noteMoments() {
+	if c.shape.node.HistoryAge == 0 || c.latest == nil {
+		return
+	}
+	if c.timelines == nil {
+		c.timelines = map[int][]moment{}
+	}
+	for p, e := range c.latest.Used() {
+		for _, s := range c.servers {
+			if s.view() == nil {
+				continue
+			}
+			if m := s.node.Keeper().Copies.Peek(record.PartitionID(p)).Marks(); m.Opened == e.Epoch {
+				c.timelines[int(p)] = append(c.timelines[int(p)], moment{c.world.Now(), m.Seq})
+			}
+		}
+	}
+}
+
+// ageOf returns the most that a change can be old, by the simulator's own clock.
+func (c *cluster) ageOf(p int, seq record.Seq) time.Duration {
+	for _, m := range slices.Backward(c.timelines[p]) {
+		if m.seq < seq && !c.dataLost { // after a loss, one sequence can stand for two changes
+			return c.world.Now() - m.at + c.clocksApart()
+		}
+	}
+	return c.world.Now()
+}
+
+// clocksApart is how far the nodes' clocks, by which the limit is kept, may have drifted from each other.
+func (c *cluster) clocksApart() time.Duration {
+	if !c.shape.drifts {
+		return 0
+	}
+	return c.world.Now() / 20
+}
+
+// forgetAll deletes every key, if there is a limit on age, and requires the values to leave the disks in time.
+func (c *cluster) forgetAll() error {
+	if c.shape.node.HistoryAge == 0 {
+		return nil
+	}
+	const inValues = "<sim." // starts the workload's marks
+	c.counts["files with values to forget"] += len(c.filesWith(inValues))
+	for _, s := range c.inService() {
+		if reply, err := c.say(s.profile.Addr, "FLUSHALL"); err != nil || reply != "+OK\r\n" {
+			return fmt.Errorf("FLUSHALL on %s gave %q: %w", s, reply, err)
+		}
+	}
+	return c.awaitForgotten(inValues)
+}
+
+// say sends an inline command, and returns the first line of its reply.
+func (c *cluster) say(addr, command string) (reply string, err error) {
+	done := false
+	c.clients.Go(func() {
+		defer func() { done = true }()
+		conn, dialErr := c.clients.Dial(addr, time.Second)
+		if err = dialErr; err == nil {
+			defer conn.Close()
+			_, _ = conn.Write([]byte(command + "\r\n")) // the read fails too
+			reply, err = bufio.NewReader(conn).ReadString('\n')
+		}
+	})
+	if waitErr := c.await("a reply to "+command, time.Minute, func() bool { return done }); waitErr != nil {
+		return "", waitErr
+	}
+	return reply, err
+}
+
+// awaitForgotten lets the limit on age pass, and fails if a text that was deleted just now is then on any disk.
+func (c *cluster) awaitForgotten(text string) error {
+	if err := c.pass(c.shape.node.HistoryAge + c.clocksApart()); err != nil {
+		return err
+	}
+	if files := c.filesWith(text); len(files) > 0 {
+		return fmt.Errorf("history-age: %v after its deletion, %q is still in %s", c.shape.node.HistoryAge, text, files)
+	}
+	return nil
+}
+
+// filesWith searches every byte of every file of the servers in service.
+func (c *cluster) filesWith(text string) (files []string) {
+	for _, s := range c.inService() {
+		image := s.Disk().Clone()
+		for _, name := range image.Files() {
+			if bytes.Contains(image.Read(name), []byte(text)) {
+				files = append(files, s.Name()+"/"+name)
+			}
+		}
+	}
+	return files
+}
