@@ -153,6 +153,7 @@ func (m *member) canShed() bool {
 
 func (n *Node) halt() {
 	n.stopped.Store(true)
+	n.server.Stop()
 	for _, l := range n.listeners {
 		_ = l.Close()
 	}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"example.com/baton/internal/front/auth"
@@ -14,6 +15,7 @@ type Client struct {
 	ID              uint64
 	Addr, LocalAddr string // host:port
 	CreatedMs       int64
+	Subscribed      bool // to any channel or pattern
 	Access
 
 	labels    atomic.Pointer[Labels]
@@ -53,6 +55,7 @@ func NewClient(id uint64, addr, localAddr string, nowMs int64, anonymous auth.Ri
 
 // Reset does RESET's part. The caller must also return its Writer to RESP2.
 func (cl *Client) Reset() {
+	cl.Subscribed = false
 	cl.Access, cl.tracking, cl.caching = Access{Grant: auth.Grant{Rights: cl.anonymous}}, false, notCaching
 	cl.SetDatabase(0)
 	cl.relabel(func(l *Labels) { l.LoggedIn, l.Name, l.User, l.Proto = false, "", defaultUser, 2 })
@@ -85,6 +88,9 @@ func (cl *Client) relabel(change func(*Labels)) {
 func (cl *Client) Admit(s *Spec, args [][]byte) (errText string) {
 	if cl.caching != notCaching && cl.wouldCache(s) {
 		return errNoCaching
+	}
+	if cl.Subscribed {
+		return cmp.Or(cl.refuseSubscriber(s), cl.permit(s, args))
 	}
 	return cl.permit(s, args)
 }

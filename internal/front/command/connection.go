@@ -17,13 +17,15 @@ const maxLabelBytes = 1024
 func replyOK(c *Call) { c.Out.OK() }
 
 func ping(c *Call) {
-	switch len(c.Args) {
-	case 1:
-		c.Out.Simple("PONG")
-	case 2:
+	switch {
+	case len(c.Args) > 2:
+		c.fail(WrongArity("ping"))
+	case c.Client.Subscribed && !c.Out.Resp3():
+		c.Out.Strings("pong", string(slices.Concat(c.Args[1:]...)))
+	case len(c.Args) == 2:
 		echo(c)
 	default:
-		c.fail(WrongArity("ping"))
+		c.Out.Simple("PONG")
 	}
 }
 

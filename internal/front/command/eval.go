@@ -115,7 +115,7 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 	if steps > heavySize*stepsPerMember && !s.Reserve(c, h.room) {
 		return 0, ErrTooMuchMemory
 	}
-	if s.Perform(c); s.Write {
+	if s.Perform(c); s.Write && !s.Publishes() {
 		h.outOfMemory = false
 		if changes, _ := c.Tx.Changes(); len(changes) > record.MaxBytes {
 			return 0, ErrTooMuchMemory

@@ -111,7 +111,7 @@ func configGet(c *Call) {
 		{"maxclients", in.MaxClients},
 		{"maxmemory", cmp.Or(in.Data, new(admin.Totals)).MemoryLimit},
 		{"maxmemory-policy", "noeviction"},
-		{"notify-keyspace-events", ""},
+		{"notify-keyspace-events", "AKE"},
 		{"port", c.port()},
 		{"proto-max-bulk-len", resp.MaxValueBytes},
 		{"save", ""},

@@ -111,7 +111,7 @@ func (n *node) do(words ...string) commandtest.Reply {
 }
 
 func (n *node) newCall(args [][]byte) *command.Call {
-	return &command.Call{Args: args, Out: &n.out, Client: n.clients[len(n.clients)-1], Server: n}
+	return &command.Call{Args: args, Out: &n.out, Client: n.clients[len(n.clients)-1], Server: n, Channels: noSubscribers{}}
 }
 
 func (n *node) run(args [][]byte) (errText string) {

@@ -64,6 +64,8 @@ type Call struct {
 	Tx     *store.Tx
 	Client *Client
 	Server Server
+	// Channels is nil on a gateway, which runs none of the commands that need it.
+	Channels Channels
 }
 
 // Lookup finds the command that args name and checks their number. If it

@@ -211,6 +211,7 @@ func table() []group {
 				local("LOAD script", 3, scriptLoad, "Caches a script and returns its SHA-1.").sized(bySource).needs(auth.Read).toAllNodes("all_succeeded"),
 			),
 		}},
+		channelCommands(),
 		{"connection", "Connections", []*Spec{
 			local("AUTH [user] password", -2, authenticate, "Authenticates.").beforeAuth(),
 			container("CLIENT", "Describes and manages connections.",
@@ -269,6 +270,7 @@ func table() []group {
 			).alone(commandInfo),
 			container("CONFIG", "Describes the node in Redis's terms.",
 				local("GET pattern [pattern ...]", -3, configGet, "Returns the Redis settings that say what Baton does."),
+				local("SET notify-keyspace-events classes", -4, configSet, "Does nothing: key events are always on."),
 			),
 			sweeps("DBSIZE", 1, dbSize, "Counts this node's keys.").toAllNodes("agg_sum").perDatabase(nil),
 			sweeps("FLUSHALL [ASYNC | SYNC]", -1, flushAll, "Deletes this node's keys of database 0, and all of the other databases, a partition at a time.").needs(auth.Admin).writes().toAllNodes("all_succeeded"),

@@ -21,9 +21,10 @@ type login struct{ user, password string }
 type account struct {
 	*worker
 	login
-	clients int
-	links   []*link
-	trouble error // what last went wrong with one of them
+	clients  int
+	links    []*link
+	listener *listener // nil until a client subscribes
+	trouble  error     // what last went wrong with one of them
 
 	version  uint64
 	settings partmap.Settings // only its Partitions
@@ -138,6 +139,7 @@ func (a *account) learn(from *link, reply []byte) error {
 		}
 	}
 	sendOldestFirst(ready)
+	a.listener.review()
 	return nil
 }
 

@@ -40,13 +40,14 @@ type client struct {
 	state  *command.Client
 	replies
 
-	account  *account // nil until it has logged in
-	multi    transaction
-	desk     desk
-	consumer Consumer // nil until it sends CHANGES.CONSUME
-	pop      *blockedPop
-	call     command.Call
-	starting *command.Spec // the command in call
+	account    *account // nil until it has logged in
+	multi      transaction
+	desk       desk
+	consumer   Consumer // nil until it sends CHANGES.CONSUME
+	subscriber *Subscriber
+	pop        *blockedPop
+	call       command.Call
+	starting   *command.Spec // the command in call
 
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
@@ -230,7 +231,7 @@ func (c *client) finish() {
 		return
 	}
 	now, hadRoom := c.worker.now, c.hasRoom()
-	if c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {
+	if c.subscriber != nil && c.takePushes(now) || c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {
 		c.close()
 		return
 	}
@@ -289,7 +290,7 @@ func (c *client) deadline() host.Instant {
 	case c.head != nil || c.stalled || c.busy:
 	case len(c.socket.Input()) > smallBytes:
 		return max(c.heardAt, c.wroteAt).Add(stallTime)
-	case idle > 0:
+	case idle > 0 && !c.state.Subscribed:
 		return max(c.heardAt, c.wroteAt).Add(idle)
 	}
 	return host.Never
@@ -325,6 +326,7 @@ func (c *client) close() {
 	c.abandon(host.Never)
 	c.pop.end()
 	c.multi.reset(c.worker)
+	c.endSubscriptions()
 	if c.consumer != nil {
 		c.consumer.HangUp()
 	}

@@ -72,6 +72,8 @@ func (c *client) mustWait(st *step) bool {
 		return true
 	case c.multi.open && spec.Scope != command.Session:
 		return false
+	case ofChannels(spec):
+		return c.awaitsChannels(spec)
 	case spec.Scope == command.Local && spec.Name != "time" || spec.Name == "reset":
 		// These may change the account, whose queues keep the order.
 		return spec.NoAuth && c.waitFor(c.unanswered())
@@ -117,6 +119,8 @@ func (c *client) perform(st *step) {
 		c.block(st)
 	case spec.Scope == command.Keyed && st.badKeys == "":
 		c.forward(st)
+	case ofChannels(spec):
+		c.performOnChannels(st)
 	case c.desk.topology.Standalone && spec.Group() == "cluster":
 		c.out.Error(errStandalone)
 	case c.compiled && c.compileErr != nil:
@@ -215,6 +219,7 @@ func (c *client) quit(*step) {
 }
 
 func (c *client) reset(*step) {
+	c.endSubscriptions()
 	c.multi.reset(c.worker)
 	c.state.Reset()
 	c.noteLogin()

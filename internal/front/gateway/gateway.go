@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/host"
 )
@@ -86,11 +87,13 @@ type Gateway struct {
 	began     host.Instant
 	listeners []host.Listener
 	workers   []*worker
+	isCourier bool
 
 	scripts  script.Cache
 	guard    auth.Guard
 	roster   roster
 	budget   budget
+	office   pubsub.Office
 	accepted atomic.Uint64
 	linksUp  atomic.Int64
 	blocked  atomic.Int64 // clients in a blocking pop

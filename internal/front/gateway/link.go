@@ -47,7 +47,8 @@ type link struct {
 	up, greeted bool
 	congested   bool // a queue had to stop sending, because out was full
 	flying      int
-	waiters     int // blocked pops that rely on it to call them
+	toldWide    bool // the node knows the listener's topics that any partition may have
+	waiters     int  // blocked pops that rely on it to call them
 
 	// version is the last of the map that the node has told of, or 0 while it is not being followed.
 	version    uint64
@@ -148,6 +149,7 @@ func (l *link) fail(why error) {
 			q.dismissWaiters()
 		}
 	}
+	a.listener.lostLink(l)
 	if followed {
 		a.lostFollower()
 	}
@@ -297,6 +299,7 @@ func (l *link) hear(input []byte) (n int, err error) {
 		if err = l.account.learn(l, reply); err == nil {
 			l.comeUp()
 		}
+	case first.Kind == '>' && l.account.listener.take(l, reply):
 	case first.Kind == '>' && l.version != 0:
 		_, actives, _ := cutReply(rest)
 		err = l.account.learn(l, actives)
@@ -313,6 +316,7 @@ func (l *link) comeUp() {
 		a.cfg.Log.Info("linked to a node", "node", l.addr, "user", a.user)
 	}
 	l.up, l.trouble, l.redial = true, nil, 0
+	a.listener.review()
 	if a.linksUp.Add(1); a.totals.Load() == nil {
 		a.reporter.task.Post()
 	}

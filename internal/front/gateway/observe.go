@@ -49,6 +49,9 @@ type reporter struct {
 }
 
 func (w *worker) report() {
+	if w.isCourier {
+		return
+	}
 	r := &w.reporter
 	r.task.RunBy(w.now.Add(reportTime))
 	if r.slowLeft = command.SlowLogEntries; r.link == nil || !r.link.up || r.unanswered {

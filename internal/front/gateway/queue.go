@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 )
@@ -50,6 +51,7 @@ type queue struct {
 	flying      int
 	flyingBytes int
 	serial      uint64
+	letters     letters
 	waiters     map[uint64]*blockedPop // that have a place on the node, by tag
 
 	id, floor, nextNumber uint64 // the id is 0 until one is open
@@ -223,9 +225,14 @@ func (q *queue) finish(r *request, reply []byte) {
 	case once.Wait:
 		r.pop.waitAnswered(reply)
 	}
-	if r.client == nil {
+	switch {
+	case r.post != nil:
+		q.answerLetter(r, reply)
+	case pubsub.HasMail(reply):
+		q.account.takeMail(r, reply)
+	case r.client == nil:
 		q.account.recycle(r)
-	} else {
+	default:
 		r.client.answer(r, reply)
 	}
 }
@@ -241,7 +248,9 @@ func (q *queue) loseID() {
 	}
 	q.id, q.floor, q.floorAt = 0, q.nextNumber, 0
 	for _, r := range lost {
-		if q.remove(r); r.client == nil {
+		if q.remove(r); r.post != nil {
+			q.answerLetter(r, []byte("-"+errIDLost+"\r\n"))
+		} else if r.client == nil {
 			q.account.recycle(r)
 		} else {
 			r.client.fail(r, errIDLost)

@@ -34,6 +34,9 @@ type replies struct {
 	blocker *request
 	holdup  holdup
 	hot     hotSpot
+	// unposted counts the requests whose mail is waiting. They all follow lastPosted, unless that is nil.
+	unposted   int
+	lastPosted *request
 	// batchEnded says that the output has the last reply to some commands that came together.
 	batchEnded bool
 	// doubts says that a write has been answered UNKNOWN. It lasts until the first write after a WAIT.
@@ -117,6 +120,9 @@ func (c *client) answer(r *request, reply []byte) {
 		c.out.Buf = host.AppendLong(c.out.Buf, reply)
 		c.release()
 	}
+	if c.unposted > 0 {
+		c.postMail()
+	}
 	if c.corkedAt = 0; c.stalled && c.hasRoom() {
 		c.task.Post()
 	}
@@ -159,6 +165,8 @@ func (c *client) abandon(dueBy host.Instant) {
 	for c.head != nil && c.head.due <= dueBy {
 		if r := c.head; r.gather != nil {
 			r.gather.abandon()
+		} else if r.sending != nil {
+			c.endSending(r, nil)
 		} else {
 			c.withdraw(r)
 		}

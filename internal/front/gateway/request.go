@@ -48,6 +48,9 @@ type request struct {
 	// A command over several slots has a gather and no queue. Each of its parts has the same gather, and an index.
 	gather *gather
 	index  int
+	// A client's request that has mail has sending, and no queue. A letter has a post, and no client (post.go).
+	sending *sending
+	post    *post
 }
 
 func (w *worker) newRequest(verb once.Verb) (r *request) {

@@ -52,6 +52,8 @@ func (s *session) perform(st step, slot int) (done bool) {
 		return s.enqueue(st, slot)
 	case spec.Scope == command.Keyed || spec.Scope == command.Script:
 		return s.execute(&job{steps: []step{st}, slot: slot})
+	case spec.Publishes():
+		return s.publish(st.args)
 	case spec.Scope == command.Local && givesMap(spec) && (s.Guide() != nil || s.Map() == nil):
 		s.refusesWrites = true // the reply is CLUSTERDOWN
 		spec.Run(&s.call)

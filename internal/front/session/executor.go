@@ -5,6 +5,7 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -40,6 +41,9 @@ type executor struct {
 	// working is the running job's claim on the allowance. lacks is the size that it was refused, if any.
 	working allowance.Claim
 	lacks   int
+	// mail is what the running job has published, and message the one that it is to log (publish.go).
+	mail    pubsub.Mail
+	message record.Message
 }
 
 // owner feeds an executor, and takes its replies.
@@ -56,7 +60,7 @@ func (x *executor) init(srv *Server, w *worker, o owner, client *command.Client)
 	x.Server, x.worker, x.host, x.owner, x.client = srv, w, srv.cfg.Host, o, client
 	x.task = w.NewTask(o.run)
 	x.working = srv.allowance.Claim(allowance.Replies, x.task)
-	x.call, x.request.Waker = command.Call{Out: &x.out, Client: client, Server: srv}, x.task
+	x.call, x.request.Waker = command.Call{Out: &x.out, Client: client, Server: srv, Channels: x}, x.task
 }
 
 // setTime gives the requests that run next a reading of the clock, which was taken after they arrived.
@@ -162,6 +166,8 @@ func (x *executor) runKeyless(j *job) (done bool) {
 	case err != nil:
 		x.out.Buf = x.out.Buf[:start]
 		x.out.Error(jobError(err))
+	default:
+		x.holdMail(start)
 	}
 	return true
 }

@@ -48,7 +48,7 @@ func (j *job) writes() bool {
 func (j *job) traits() (writes, grows, plain bool) {
 	writes, plain = j.numbered != nil, true
 	for _, st := range j.steps {
-		writes, grows, plain = writes || st.spec.Write, grows || st.spec.Grows && st.spec.Scope == command.Keyed, plain && st.spec.Scope == command.Keyed
+		writes, grows, plain = writes || st.spec.Write, grows || st.spec.Grows && st.spec.Scope == command.Keyed, plain && (st.spec.Scope == command.Keyed || st.spec.Publishes())
 	}
 	return writes, grows, plain
 }

@@ -93,7 +93,7 @@ func (x *executor) runElsewhere(start func(func(*scheduler.Job)), j *job, t *par
 	}
 	x.schedule(start, func(_ *scheduler.Job, out *resp.Writer) func() {
 		var g partition.Gate
-		err := x.runMetered(j, &command.Call{Out: out, Client: client, Server: x.Server}, t, command.FullSteps)
+		err := x.runMetered(j, &command.Call{Out: out, Client: client, Server: x.Server, Channels: x}, t, command.FullSteps)
 		if t != nil {
 			err = j.finish(t, true, err, out.Buf, &g)
 		}
@@ -114,6 +114,8 @@ func (x *executor) runElsewhere(start func(func(*scheduler.Job)), j *job, t *par
 				x.request.Now = x.host.Now()
 				x.hold(&g, x.replyStart, writes).watched = j.watched
 			}
+		default:
+			return func() { x.holdMail(x.replyStart) }
 		}
 		return nil
 	})

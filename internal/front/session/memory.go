@@ -58,6 +58,9 @@ func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, step
 	before := out.Buf
 	out.Room = x
 	err := x.runObserved(j, call, t, steps)
+	if len(x.mail) > 0 {
+		err = x.takeMail(j, t, &out.Buf, len(before), err)
+	}
 	if out.Room = nil; err == nil && cap(out.Buf) > cap(before) {
 		x.Reserve(cap(out.Buf)) // it may have grown by many small parts
 	}

@@ -177,8 +177,8 @@ func (s *session) judgeHeld(p record.PartitionID, now host.Instant) (done bool) 
 	overtaken := false
 	for i := len(s.held) - 1; i >= s.head; i-- {
 		h := &s.held[i]
-		if h.Partition() != p {
-			overtaken = overtaken || resendsAll && h.changed()
+		if h.free || h.Partition() != p {
+			overtaken = overtaken || resendsAll && (h.changed() || s.hasMail(h))
 			continue
 		}
 		if h.overtaken = overtaken; saved != nil {
@@ -197,7 +197,7 @@ func (s *session) judgeHeld(p record.PartitionID, now host.Instant) (done bool) 
 		overtaken = overtaken || v.Outcome != partition.Lost
 	}
 	for i := s.head; i < len(s.held) && !overtaken; i++ {
-		if h := &s.held[i]; h.Partition() == p {
+		if h := &s.held[i]; !h.free && h.Partition() == p {
 			h.refused = true
 		}
 	}

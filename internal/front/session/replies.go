@@ -48,10 +48,11 @@ type heldReply struct {
 	// What judgeHeld found. A refused reply is replaced by a refusal even if its gate opens. An overtaken one has a
 	// later write that may be saved, so it must not get an error that clients retry.
 	refused, overtaken bool
-	// free says that it has no gate. Only a track holds such replies, and gives each a tag and a status.
+	// free says that it has no gate. A track gives each reply a tag and a status, and a session holds such a reply only for its mail.
 	free, tagged bool
 	status       once.Status
 	tag          uint64
+	posting      *posting
 	// then, if set, is told whether the reply is given as it was written.
 	then func(given bool)
 }
@@ -146,8 +147,14 @@ func (w *worker) observe(took time.Duration, reads, writes *int) {
 
 // settle reports whether a reply may be sent, having replaced it by an error if need be.
 func (s *session) settle(h *heldReply, now host.Instant) bool {
-	v := h.Poll(s.task, now)
+	var v partition.Verdict
+	if !h.free {
+		v = h.Poll(s.task, now)
+	}
 	if v.Outcome == partition.Go && !h.refused {
+		if s.hasMail(h) && !s.settleMail(h, now) {
+			return false
+		}
 		if h.Wrote() {
 			s.wroteTo(h.Copies())
 		}

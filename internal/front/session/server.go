@@ -82,6 +82,8 @@ type Server struct {
 	allowance   *allowance.Allowance
 	encodings   encodings
 	members     members
+	hub         hub
+	courierSeat courierSeat
 	guard       auth.Guard
 	idleTimeout atomic.Int64 // a Duration
 	accepted    atomic.Uint64
@@ -118,6 +120,7 @@ type worker struct {
 func NewServer(n Node, cfg Config) *Server {
 	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, encodings: encodings{of: map[record.PartitionID]*encoding{}}}
 	s.allowance = allowance.New(cmp.Or(cfg.AllowanceBytes, allowance.MaxBytes))
+	s.hub.srv = s
 	s.Reconfigure(cfg.MaxConnections, cfg.IdleTimeout)
 	s.Topology().TLS, s.gateways = cfg.TLS, map[uint64]gatewayReport{}
 	for _, l := range cfg.Workers {

@@ -60,6 +60,8 @@ type session struct {
 
 	refusals
 	following following
+	pushes    *pushes
+	outgoing
 	isMember  bool // of a named consumer, for as long as the connection lasts
 	isGateway bool // it has brought a gateway's report
 	link      *link
@@ -149,6 +151,13 @@ func (s *session) answer(now host.Instant) {
 	}
 	blocked := !s.hasRoom() || s.parked() && s.unsent() > 0
 	s.link.release(now)
+	if s.mailed {
+		s.postMail(now)
+	}
+	if s.pushes != nil && !s.takePushes(now) {
+		s.close()
+		return
+	}
 	if s.release(now); s.following.actives || s.following.failovers {
 		s.tell()
 	}
@@ -242,7 +251,7 @@ func (s *session) tidy(now host.Instant) {
 		s.heardAt = now
 	case s.socket.InputBytes() > 16*smallBytes || s.expected > 0:
 		deadline = s.heardAt.Add(stallTime)
-	case s.idleTimeout.Load() > 0 && s.op.step == nil && s.link.idle() && !s.following.actives:
+	case s.idleTimeout.Load() > 0 && s.op.step == nil && s.link.idle() && !s.following.actives && s.pushes == nil:
 		deadline = max(s.heardAt, s.wroteAt).Add(time.Duration(s.idleTimeout.Load()))
 	}
 	if s.requests.Bytes() > 0 && s.listening() && !s.socket.Unread() && s.op.step == nil && s.link.idle() {
@@ -279,6 +288,7 @@ func (s *session) cleanUp() {
 		s.held[i].conclude(false)
 	}
 	s.follow(following{})
+	s.endPushes()
 	s.multi.reset()
 	s.unblock()
 	if s.isMember {

@@ -216,7 +216,7 @@ func (e *Endpoint) refusal(h *hello, proved bool) string {
 		return "this node is in another cluster"
 	case h.Purpose == Find:
 		return ""
-	case h.To != e.Member.Node || h.From.Member.Node == e.Member.Node:
+	case h.To != e.Member.Node || h.From.Member.Node == e.Member.Node && (h.Purpose != Client || h.From.Member != e.Member): // a node may be its own client
 		return "another node has this address now"
 	case e.Held.Load():
 		return "this node is still starting"

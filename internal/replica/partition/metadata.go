@@ -10,10 +10,15 @@ import (
 type metadata struct {
 	requests  requests
 	consumers consumers
+	// lastMessage is a record after which the log has no message.
+	lastMessage record.Index
 }
 
 // note takes record i, which has just been appended.
 func (m *metadata) note(i record.Index, r record.Record, saved record.Index) {
+	if r.Kind() == record.KindMessage {
+		m.lastMessage = i
+	}
 	if r.HasOutcome() {
 		m.requests.note(i, r, saved)
 	} else if r.Kind() == record.KindConsumer {
@@ -37,4 +42,5 @@ func (m *metadata) storeIn(b *history.Base) {
 func (m *metadata) loadFrom(b *history.Base) {
 	m.requests.reset(b.Requesters)
 	m.consumers = consumers{saved: b.Consumers}
+	m.lastMessage = b.Index
 }

@@ -83,6 +83,7 @@ type Stream struct {
 	ended    Reason
 	from     record.Seq // where it opened
 	lent     loan       // what Read last returned
+	quiet    quiet
 }
 
 func (s *Stream) list() { s.ready.add(s.copy, s, &s.listed) }

@@ -76,7 +76,8 @@ type Txn struct {
 	wide      bool // it may touch any slot
 	began     host.Instant
 	buf       []byte
-	outcome   record.Outcome // its ID is 0 unless the write is numbered
+	outcome   record.Outcome  // its ID is 0 unless the write is numbered
+	message   *record.Message // that it publishes, if any
 	cancelled atomic.Bool
 }
 
@@ -181,7 +182,7 @@ func (t *Txn) relock(detached bool) {
 func (t *Txn) end() {
 	const keptBytes = 64 << 10
 	c := t.copy
-	if t.outcome = (record.Outcome{}); cap(t.buf) > keptBytes {
+	if t.outcome, t.message = (record.Outcome{}), nil; cap(t.buf) > keptBytes {
 		t.buf = nil
 	}
 	if c.longCommand == t {
@@ -214,6 +215,10 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	var count int
 	numbered := t.outcome.ID != 0
 	t.buf, count = t.Tx.Changes()
+	kind := record.KindChanges
+	if m := t.message; m != nil {
+		kind, t.buf = record.KindMessage, host.AppendLong(m.AppendHead(t.buf), m.Payload)
+	}
 	size := len(t.buf)
 	if numbered {
 		if size += len(t.outcome.Text) + record.OutcomeBytes; size <= record.MaxBytes {
@@ -241,7 +246,10 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 		g.slot = slot
 		return nil
 	}
-	r := record.Finish(t.buf, record.KindChanges, c.log.last.Seq+record.Seq(count), max(t.Tx.Now(), c.log.timeMs))
+	if t.message != nil {
+		c.rouse()
+	}
+	r := record.Finish(t.buf, kind, c.log.last.Seq+record.Seq(count), max(t.Tx.Now(), c.log.timeMs))
 	if numbered {
 		r.MarkOutcome()
 	}
@@ -264,7 +272,7 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	default:
 		l.writes[g.slot] = c.applied
 	}
-	if len(l.watches) > 0 {
+	if len(l.watches) > 0 && count > 0 {
 		l.touchWatches(r, c.applied)
 	}
 	if len(l.waitQueues) > 0 {

@@ -7,7 +7,7 @@ const (
 	Version = 2
 	// Draft numbers the changes to a version that is not released yet. Raise it with each change
 	// to any file's bytes, and set it to 0 for the release. No draft reads another's files.
-	Draft = 8
+	Draft = 9
 )
 
 // Stamp is how a file states its format: the version in the low 16 bits, and the draft in the high.

@@ -27,7 +27,7 @@ const Window = 4096
 //
 //	| header | changes | text | id: 8 | number: 8 | number less floor: 2 | step: 1 | length of the text: 4 |
 //
-// The record is of KindChanges, with hasOutcome set in its kind. It may have no changes.
+// The record is of KindChanges or KindMessage, with hasOutcome set in its kind. It may have no changes.
 type Outcome struct {
 	Step
 	ID     RequestID
@@ -77,7 +77,7 @@ func (r Record) Outcome() Outcome {
 }
 
 func (r Record) outcomeIsWhole() bool {
-	return !r.HasOutcome() || r.Kind() == KindChanges && r.outcomeStart() >= HeaderBytes
+	return !r.HasOutcome() || (r.Kind() == KindChanges || r.Kind() == KindMessage) && r.outcomeStart() >= HeaderBytes
 }
 
 // Requester is an id's entry in the table, as a snapshot holds it.

@@ -31,6 +31,7 @@ const (
 	KindChanges  Kind = iota + 1 // the changes of one command, transaction or script
 	KindBranch                   // the start of an epoch
 	KindConsumer                 // a named consumer's owner and position
+	KindMessage                  // a published message
 )
 
 // HeaderBytes is the size of a record without its body.
@@ -87,7 +88,8 @@ func (run Run) Check() (count int, err error) {
 		}
 		ok := r.Kind() == KindChanges ||
 			r.Kind() == KindBranch && (len(r.Body()) == branchBodyBytes || len(r.Body()) == branchBodyBytes+skewBytes) ||
-			r.Kind() == KindConsumer && isConsumer(r.Body())
+			r.Kind() == KindConsumer && isConsumer(r.Body()) ||
+			r.Kind() == KindMessage && isMessage(r.Body())
 		if !ok {
 			return 0, ErrMalformed
 		}

@@ -1,0 +1,305 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/record"
+)
+
+// refreshTime is how often a listener asks each feed for its place. That bounds what a new active has to read
+// again, and shows when a link has died.
+const refreshTime = 2 * time.Second
+
+// listener hears the topics of one account's subscribers.
+//
+// It has a feed for each partition that any of them may have messages in. A feed tells the partition's active its topics,
+// and keeps its place in the log. When the partition moves or the link breaks, it asks again from that place. Only saved
+// records are pushed, and every later active has those, so nothing is missed or heard twice.
+type listener struct {
+	account *account
+	task    *loop.Task
+	index   pubsub.Index[*Subscriber]
+	quota   pubsub.Quota
+	feeds   []feed // by partition
+	// wide has the topics that may have messages in any partition, and wideKeys counts those of key events.
+	wide     map[pubsub.Topic]bool
+	wideKeys int
+
+	serial    uint64 // the last tag or ask
+	refreshAt host.Instant
+	changes   []*change // in the order of their deadlines
+	entries   []*pubsub.Entry[*Subscriber]
+}
+
+// feed is a listener's reading of one partition.
+type feed struct {
+	topics map[pubsub.Topic]bool // whose only source it is
+	keys   int                   // of them, those of key events
+
+	link *link  // that has been told them, or nil
+	tag  uint64 // of its LISTEN.FROM there, or 0
+	open bool   // the node has answered under that tag
+
+	branch uint64
+	place  pubsub.Place // zero until it is first answered
+
+	owed    bool // an ask has yet to be sent
+	waiting []*change
+	pause   time.Duration
+	retryAt host.Instant
+}
+
+func (a *account) listening() *listener {
+	if a.listener == nil {
+		a.listener = &listener{account: a, wide: map[pubsub.Topic]bool{}}
+		a.listener.task = a.NewTask(a.listener.run)
+		a.listener.fitMap()
+	}
+	return a.listener
+}
+
+// fitMap starts afresh if the cluster has been made anew, with another number of partitions.
+func (l *listener) fitMap() {
+	if len(l.feeds) == len(l.account.queues) {
+		return
+	}
+	for p := range l.feeds {
+		l.lose(&l.feeds[p])
+		l.leave(p)
+	}
+	l.feeds = make([]feed, len(l.account.queues))
+}
+
+// review is called when the map or a link has changed. It accepts nil.
+func (l *listener) review() {
+	if l != nil {
+		l.fitMap()
+		for p := range l.feeds {
+			l.feeds[p].retryAt = 0
+		}
+		l.task.Post()
+	}
+}
+
+// lostLink accepts nil.
+func (l *listener) lostLink(lost *link) {
+	if lost.toldWide = false; l == nil {
+		return
+	}
+	for p := range l.feeds {
+		if f := &l.feeds[p]; f.link == lost {
+			f.link, f.tag, f.open = nil, 0, false
+		}
+	}
+}
+
+// sources returns the feeds that a topic's messages come from.
+func (l *listener) sources(t pubsub.Topic) []feed {
+	switch slot, keys := t.Source(); {
+	case slot != pubsub.Everywhere:
+		return l.feeds[l.account.settings.PartitionOf(slot):][:1]
+	case keys:
+		return l.feeds
+	}
+	return l.feeds[:l.account.settings.Partitions]
+}
+
+// recount tells the nodes how many subscribers a topic has now.
+func (l *listener) recount(t pubsub.Topic) {
+	e := l.index.Find(t)
+	slot, keys := t.Source()
+	topics, keyTopics := l.wide, &l.wideKeys
+	if slot == pubsub.Everywhere {
+		for _, to := range l.account.links {
+			if to.toldWide {
+				l.tell(to, t, e)
+			}
+		}
+	} else {
+		f := &l.sources(t)[0]
+		if f.topics == nil {
+			f.topics = map[pubsub.Topic]bool{}
+		}
+		if topics, keyTopics = f.topics, &f.keys; f.link != nil {
+			l.tell(f.link, t, e)
+		}
+	}
+	before := len(topics)
+	if topics[t] = true; e == nil {
+		delete(topics, t)
+	}
+	if keys {
+		*keyTopics += len(topics) - before
+	}
+	l.task.Post()
+}
+
+// tell gives a node a topic's count, which is 0 for a nil entry.
+func (l *listener) tell(to *link, t pubsub.Topic, e *pubsub.Entry[*Subscriber]) {
+	count := 0
+	if e != nil {
+		count = len(e.Members)
+	}
+	to.command("LISTEN.TO", pubsub.Kinds[t.Kind], t.Name, strconv.Itoa(count))
+}
+
+func inOrder[T any](topics map[pubsub.Topic]T) []pubsub.Topic {
+	return slices.SortedFunc(maps.Keys(topics), pubsub.Topic.Compare)
+}
+
+// run brings every feed in line with the topics and the map.
+func (l *listener) run() {
+	a := l.account
+	for len(l.changes) > 0 && (l.changes[0].ended || l.changes[0].due <= a.now) {
+		c := l.changes[0]
+		l.changes[0], l.changes = nil, l.changes[1:]
+		c.end(errUnavailable)
+	}
+	if len(l.changes) > 0 {
+		l.task.RunBy(l.changes[0].due)
+	}
+	refresh := l.refreshAt <= a.now
+	if refresh {
+		l.refreshAt = a.now.Add(refreshTime)
+	}
+	for p := range l.feeds {
+		f, q := &l.feeds[p], &a.queues[p]
+		if len(f.topics) == 0 && l.wideKeys == 0 && (len(l.wide) == 0 || p >= a.settings.Partitions) {
+			if f.link != nil || f.place.Record != 0 || f.waiting != nil {
+				l.leave(p)
+				*f = feed{}
+			}
+			continue
+		}
+		if f.owed = f.owed || refresh; f.link != q.link {
+			l.leave(p)
+		}
+		switch l.task.RunBy(l.refreshAt); {
+		case q.unused(): // whatever it comes to hold is new
+			f.place.Record = max(f.place.Record, 1)
+			f.answer(l.serial)
+		case !q.link.up:
+		case a.now < f.retryAt:
+			l.task.RunBy(f.retryAt)
+		case f.tag == 0 || f.owed:
+			l.ask(p, q.link)
+		}
+	}
+}
+
+// leave takes a feed off its link, if it has one.
+func (l *listener) leave(p int) {
+	f := &l.feeds[p]
+	if f.link == nil {
+		return
+	}
+	f.link.command("LISTEN.OFF", strconv.Itoa(p))
+	for _, t := range inOrder(f.topics) {
+		l.tell(f.link, t, nil)
+	}
+	f.link, f.tag, f.open, f.retryAt = nil, 0, false, 0
+}
+
+// ask sends a feed's LISTEN.FROM, after the topics that the node has not been told.
+func (l *listener) ask(p int, to *link) {
+	f := &l.feeds[p]
+	var untold []pubsub.Topic
+	if !to.toldWide {
+		untold = inOrder(l.wide)
+	}
+	if f.link == nil {
+		untold = append(untold, inOrder(f.topics)...)
+	}
+	for _, t := range untold {
+		l.tell(to, t, l.index.Find(t))
+	}
+	if l.serial++; f.tag == 0 {
+		f.tag = l.serial
+	}
+	to.toldWide, f.link, f.owed = true, to, false
+	words := []string{"LISTEN.FROM"}
+	for _, n := range [...]uint64{uint64(p), f.tag, l.serial, uint64(f.keys + l.wideKeys), f.branch, uint64(f.place.Record), f.place.Event} {
+		words = append(words, strconv.FormatUint(n, 10))
+	}
+	if to.command(words...); to.quietSince == 0 {
+		to.quietSince = l.account.now
+	}
+}
+
+// take acts on a push, and reports whether it was a notice. It accepts nil.
+func (l *listener) take(from *link, push []byte) bool {
+	var n pubsub.Notice
+	if l == nil || !n.Parse(push) {
+		return false
+	}
+	if n.Partition >= len(l.feeds) || l.feeds[n.Partition].link != from {
+		return true
+	}
+	switch f := &l.feeds[n.Partition]; {
+	case n.Word == pubsub.Heard:
+		if f.open && !n.Before(f.place) {
+			f.place = n.After()
+			l.deliver(&n.Message)
+		}
+	case n.Tag != f.tag:
+	case n.Word == pubsub.At:
+		if f.open, f.branch, f.pause = true, n.Branch, 0; f.place.Before(n.Place) {
+			f.place = n.Place
+		}
+		f.answer(n.Ask)
+	default:
+		if n.Word == pubsub.Lost {
+			l.lose(f)
+		}
+		f.tag, f.open, f.retryAt, f.pause = 0, false, l.account.now.Add(f.pause), min(max(2*f.pause, firstPause), longestPause/4)
+		l.task.Post()
+	}
+	return true
+}
+
+// answer counts the feed as up to date for the changes that began before an ask.
+func (f *feed) answer(ask uint64) {
+	for len(f.waiting) > 0 && (f.waiting[0].serial <= ask || f.waiting[0].ended) {
+		c := f.waiting[0]
+		f.waiting[0], f.waiting = nil, f.waiting[1:]
+		if c.left--; c.left == 0 {
+			c.end("")
+		}
+	}
+}
+
+// lose disconnects the subscribers that may have missed a message of a feed, since Redis's protocol has no other way to say so.
+func (l *listener) lose(f *feed) {
+	f.branch, f.place = 0, pubsub.Place{}
+	for _, t := range append(inOrder(f.topics), inOrder(l.wide)...) {
+		for _, m := range l.index.Find(t).Members {
+			m.Holder.Mailbox.Break()
+		}
+	}
+}
+
+func (l *listener) deliver(m *record.Message) {
+	l.entries = l.index.Match(l.entries[:0], m)
+	for _, e := range l.entries {
+		var pushes [2]*pubsub.Push // in each protocol
+		for _, member := range e.Members {
+			switch s := member.Holder; {
+			case member.Count() == 0 || !pubsub.Allows(s.limits, m):
+			case s.Mailbox.Full():
+				s.Mailbox.Break()
+			default:
+				push := &pushes[s.proto-2]
+				if *push == nil {
+					*push = messagePush(e.Topic, m, s.proto)
+				}
+				s.Mailbox.Put(*push)
+			}
+		}
+	}
+}

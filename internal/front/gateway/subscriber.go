@@ -1,0 +1,197 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
+)
+
+// Subscriber is one connection's subscriptions. The connection takes from the Mailbox, and the rest is the account's thread's.
+type Subscriber struct {
+	Mailbox *pubsub.Mailbox
+	courier *Courier // nil for a gateway's own client
+
+	account *account
+	// topics has a member for each. Its count is 0 until the subscription is confirmed.
+	topics map[pubsub.Topic]*pubsub.Member[*Subscriber]
+	counts [len(pubsub.Kinds)]int // of the confirmed
+	limits *auth.Limits
+	proto  int
+	closed bool
+}
+
+// Change is a SUBSCRIBE, an UNSUBSCRIBE or one of their kin.
+type Change struct {
+	name   string
+	kind   pubsub.Kind
+	ends   bool
+	topics []pubsub.Topic
+	limits *auth.Limits
+	proto  int
+}
+
+// ChangeOf reads such a command.
+func ChangeOf(spec *command.Spec, args [][]byte, cl *command.Client) Change {
+	c := Change{name: spec.Name, ends: strings.HasSuffix(spec.Name, "unsubscribe"), limits: cl.Limits, proto: cl.Labels().Proto}
+	switch spec.Name {
+	case "psubscribe", "punsubscribe":
+		c.kind = pubsub.Pattern
+	case "ssubscribe", "sunsubscribe":
+		c.kind = pubsub.Shard
+	}
+	for _, name := range args[1:] {
+		c.topics = append(c.topics, pubsub.Topic{Kind: c.kind, Name: string(name)})
+	}
+	return c
+}
+
+// change is one that is waiting for feeds. It takes effect, and is answered, once each of its topics' sources has pushed
+// all that was saved before it began. So a subscriber hears all that is published between the answer to its SUBSCRIBE
+// and the start of its UNSUBSCRIBE, and normally nothing from before.
+type change struct {
+	Change
+	subscriber *Subscriber
+	serial     uint64
+	left       int // feeds
+	due        host.Instant
+	ended      bool
+}
+
+// start begins a change. There must be a map, and no other change of this subscriber's.
+func (s *Subscriber) start(what Change) {
+	l := s.account.listening()
+	l.serial++
+	c := &change{Change: what, subscriber: s, serial: l.serial, due: s.account.now.Add(s.account.cfg.Timeout)}
+	if s.limits, s.proto = c.limits, c.proto; len(c.topics) == 0 {
+		c.topics = slices.DeleteFunc(inOrder(s.topics), func(t pubsub.Topic) bool { return t.Kind != c.kind })
+	}
+	for _, t := range c.topics {
+		if why := t.Refusal(c.limits); why != "" && !c.ends {
+			c.end(why)
+			return
+		}
+	}
+	for _, t := range c.topics {
+		if !c.ends && !s.add(t) {
+			c.end(pubsub.ErrTextQuota)
+			return
+		}
+		if m := s.topics[t]; m != nil && (c.ends || m.Count() == 0) {
+			c.await(l.sources(t))
+		}
+	}
+	if c.left == 0 {
+		c.end("")
+		return
+	}
+	l.changes = append(l.changes, c)
+	l.task.Post()
+}
+
+func (c *change) await(feeds []feed) {
+	for i := range feeds {
+		f := &feeds[i]
+		if f.answer(0); len(f.waiting) == 0 || f.waiting[len(f.waiting)-1] != c {
+			f.waiting, f.owed, c.left = append(f.waiting, c), true, c.left+1
+		}
+	}
+}
+
+func (s *Subscriber) add(t pubsub.Topic) (fits bool) {
+	l := s.account.listener
+	if s.topics[t] != nil {
+		return true
+	}
+	if l.index.Find(t) == nil && !l.quota.Charge(t, 1) {
+		return false
+	}
+	if s.topics == nil {
+		s.topics = map[pubsub.Topic]*pubsub.Member[*Subscriber]{}
+	}
+	s.topics[t] = l.index.Add(t, s)
+	l.recount(t)
+	return true
+}
+
+func (s *Subscriber) drop(t pubsub.Topic) {
+	l, m := s.account.listener, s.topics[t]
+	if m == nil {
+		return
+	}
+	s.counts[t.Kind] -= m.Count()
+	delete(s.topics, t)
+	if l.index.Remove(m); len(m.Members) == 0 {
+		l.quota.Charge(t, -1)
+	}
+	l.recount(t)
+}
+
+// end answers a change, unless it has been. If it is a subscription and has failed, it is taken back.
+func (c *change) end(failure string) {
+	s := c.subscriber
+	if c.ended = c.ended || s.closed; c.ended {
+		return
+	}
+	c.ended = true
+	w := resp.Writer{Proto: c.proto}
+	for _, t := range c.topics {
+		switch m := s.topics[t]; {
+		case c.ends, failure != "" && m != nil && m.Count() == 0:
+			s.drop(t)
+		case failure == "" && m.Count() == 0:
+			m.SetCount(1)
+			s.counts[t.Kind]++
+		}
+		c.confirm(&w, &t.Name)
+	}
+	if len(c.topics) == 0 {
+		c.confirm(&w, nil)
+	}
+	if failure != "" && !c.ends {
+		w.Buf = nil
+		w.Error(failure)
+	}
+	s.Mailbox.Put(&pubsub.Push{Bytes: w.Buf, Answers: true, Subscribed: len(s.topics) > 0})
+}
+
+func (c *change) confirm(w *resp.Writer, name *string) {
+	w.Push(3)
+	if w.BulkString(c.name); name != nil {
+		w.BulkString(*name)
+	} else {
+		w.Null()
+	}
+	if counts := &c.subscriber.counts; c.kind == pubsub.Shard {
+		w.Int(int64(counts[pubsub.Shard]))
+	} else {
+		w.Int(int64(counts[pubsub.Channel] + counts[pubsub.Pattern]))
+	}
+}
+
+func (s *Subscriber) close() {
+	s.closed = true
+	for _, t := range inOrder(s.topics) {
+		s.drop(t)
+	}
+}
+
+func messagePush(t pubsub.Topic, m *record.Message, proto int) *pubsub.Push {
+	w := resp.Writer{Buf: make([]byte, 0, 64+len(t.Name)+len(m.Channel)+len(m.Payload)), Proto: proto}
+	if t.Kind == pubsub.Pattern {
+		w.Push(4)
+		w.BulkString("pmessage")
+		w.BulkString(t.Name)
+	} else {
+		w.Push(3)
+		w.BulkString(t.Kind.Prefix() + "message")
+	}
+	w.Bulk(m.Channel)
+	w.Bulk(m.Payload)
+	return &pubsub.Push{Bytes: w.Buf}
+}

@@ -1,0 +1,96 @@
+package pubsub
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/storage/record"
+)
+
+// Index finds who is subscribed to a message. The zero value is empty.
+type Index[T any] struct {
+	entries  [len(Kinds)]map[string]*Entry[T]
+	patterns []*Entry[T]
+}
+
+// Entry is a topic that has members.
+type Entry[T any] struct {
+	Topic
+	Members []*Member[T]
+	// Subscribers is the sum of theirs.
+	Subscribers int
+
+	matches func(channel []byte) bool
+	keys    bool
+}
+
+// Member is one holder's part in a topic.
+type Member[T any] struct {
+	*Entry[T]
+	Holder T
+	count  int
+	place  int // among the entry's
+}
+
+// Count is how many subscribers the member stands for.
+func (m *Member[T]) Count() int { return m.count }
+
+// SetCount changes that.
+func (m *Member[T]) SetCount(n int) { m.Subscribers, m.count = m.Subscribers+n-m.count, n }
+
+// Find returns a topic's entry, or nil.
+func (x *Index[T]) Find(t Topic) *Entry[T] { return x.entries[t.Kind][t.Name] }
+
+// Len counts the topics of a kind.
+func (x *Index[T]) Len(k Kind) int { return len(x.entries[k]) }
+
+// Names lists the topics of a kind, in any order.
+func (x *Index[T]) Names(k Kind) []string { return slices.Collect(maps.Keys(x.entries[k])) }
+
+// Add gives a topic a member, whose count is 0.
+func (x *Index[T]) Add(t Topic, holder T) *Member[T] {
+	e := x.Find(t)
+	if e == nil {
+		if e = (&Entry[T]{Topic: t}); x.entries[t.Kind] == nil {
+			x.entries[t.Kind] = map[string]*Entry[T]{}
+		}
+		if x.entries[t.Kind][t.Name] = e; t.Kind == Pattern {
+			_, e.keys = t.Source()
+			e.matches, x.patterns = command.Matcher([]byte(t.Name)), append(x.patterns, e)
+		}
+	}
+	m := &Member[T]{Entry: e, Holder: holder, place: len(e.Members)}
+	e.Members = append(e.Members, m)
+	return m
+}
+
+// Remove undoes Add.
+func (x *Index[T]) Remove(m *Member[T]) {
+	e, last := m.Entry, len(m.Members)-1
+	m.SetCount(0)
+	e.Members[m.place], e.Members[last].place = e.Members[last], m.place
+	if e.Members = slices.Delete(e.Members, last, last+1); last > 0 {
+		return
+	}
+	if delete(x.entries[e.Kind], e.Name); e.Kind == Pattern {
+		x.patterns = slices.DeleteFunc(x.patterns, func(other *Entry[T]) bool { return other == e })
+	}
+}
+
+// Match appends the entries that a message is for: its channel's, and then the patterns'.
+func (x *Index[T]) Match(found []*Entry[T], m *record.Message) []*Entry[T] {
+	if e := x.entries[KindOf(m.Sharded)][string(m.Channel)]; e != nil {
+		found = append(found, e)
+	}
+	if m.Sharded || len(x.patterns) == 0 {
+		return found
+	}
+	_, isKeyEvent := parseKeyChannel(m.Channel)
+	for _, e := range x.patterns {
+		if (e.keys || !isKeyEvent) && e.matches(m.Channel) {
+			found = append(found, e)
+		}
+	}
+	return found
+}

@@ -1,0 +1,174 @@
+// Package pubsub holds what nodes and gateways share of publish and subscribe.
+//
+// Each channel has a home: the partition of its name's slot. A message is a record in that partition's log, which gives
+// a channel's messages one order, and makes them as safe as any write. Key events are not logged at all, but read off
+// the records of the changes. So to subscribe is to read logs from a place, and a failover is crossed by reading on
+// from the same place at the new active.
+//
+//	publisher ─► post ─► home's log ─► hub ─► listener ─► mailbox ─► subscriber
+//	          (gateway)           (node)     (gateway)
+//
+// A post (gateway/post.go) sends messages home as numbered writes, so each is logged once. Those of a transaction or
+// script come back with its reply, once it is saved, and are then posted too. A node's hub (session/hub.go) reads each
+// log once for all who listen. A listener (gateway/listener.go) asks the hubs for its subscribers' topics, and keeps its
+// place in each log. A node serves its own clients with a gateway inside it that has no port (gateway/courier.go).
+package pubsub
+
+import (
+	"bytes"
+	"cmp"
+	"strconv"
+	"strings"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// Kind says how a topic's name is read.
+type Kind uint8
+
+// The kinds. Shard channels are a set of names apart, which no pattern matches.
+const (
+	Channel Kind = iota
+	Pattern
+	Shard
+)
+
+// Kinds names them, as LISTEN.TO does.
+var Kinds = [...]string{Channel: "channel", Pattern: "pattern", Shard: "shard"}
+
+// Prefix is the letter that starts the names of the kind's commands and pushes.
+func (k Kind) Prefix() string { return [...]string{Pattern: "p", Shard: "s"}[k] }
+
+// KindOf returns the kind of a channel.
+func KindOf(sharded bool) Kind {
+	if sharded {
+		return Shard
+	}
+	return Channel
+}
+
+// Topic is what can be subscribed to.
+type Topic struct {
+	Kind Kind
+	Name string
+}
+
+// Compare orders topics.
+func (t Topic) Compare(u Topic) int {
+	return cmp.Or(cmp.Compare(t.Kind, u.Kind), cmp.Compare(t.Name, u.Name))
+}
+
+// The channels of key events start with one of these, a database's number and "__:".
+const keyPrefix, keyspace, keyevent = "__key", "__keyspace@", "__keyevent@"
+
+// keyChannel is the name of such a channel, taken apart.
+type keyChannel struct {
+	ofKey    bool // rest is a key, and not an event's name
+	database int
+	rest     []byte
+}
+
+func parseKeyChannel(name []byte) (k keyChannel, ok bool) {
+	if k.ofKey = bytes.HasPrefix(name, []byte(keyspace)); !k.ofKey && !bytes.HasPrefix(name, []byte(keyevent)) {
+		return k, false
+	}
+	digits, rest, found := bytes.Cut(name[len(keyspace):], []byte("__:"))
+	database, valid := resp.ParseInt(digits)
+	k.database, k.rest = int(database), rest
+	return k, found && valid && 0 <= database && database < partmap.Databases
+}
+
+// Home returns the slot whose partition logs a channel's messages. That of a key's channel is the key's own.
+func Home(sharded bool, channel []byte) (slot int) {
+	if k, ok := parseKeyChannel(channel); ok && k.ofKey && !sharded {
+		return partmap.FirstSlot(k.database) + resp.Slot(k.rest)
+	}
+	return resp.Slot(channel)
+}
+
+// Everywhere is the source of a topic whose messages may come from any partition.
+const Everywhere = -1
+
+// Source returns the slot that a topic's messages come from, and whether they include key events.
+//
+// A pattern hears those only if it starts as their channels do. Otherwise PSUBSCRIBE * would be sent every write.
+func (t Topic) Source() (slot int, keys bool) {
+	if t.Kind == Pattern {
+		return Everywhere, strings.HasPrefix(t.Name, keyPrefix)
+	}
+	k, keys := parseKeyChannel([]byte(t.Name))
+	if keys = keys && t.Kind == Channel; keys && !k.ofKey {
+		return Everywhere, true
+	}
+	return Home(t.Kind == Shard, []byte(t.Name)), keys
+}
+
+// Allows reports whether a user with some limits may hear or publish a message. A key event goes by its key and
+// database, and any other message as if its channel were a key.
+func Allows(l *auth.Limits, m *record.Message) bool {
+	if l == nil {
+		return true
+	}
+	k, ok := parseKeyChannel(m.Channel)
+	switch {
+	case !ok:
+		return l.AllowsKey(m.Channel)
+	case k.ofKey:
+		return l.AllowsDatabase(k.database) && l.AllowsKey(k.rest)
+	}
+	return l.AllowsDatabase(k.database) && l.AllowsKey(m.Payload)
+}
+
+const (
+	maxChannelBytes = store.MaxKeyBytes + len(keyspace+"15__:")
+	errLongChannel  = "ERR a channel's name is at most 64 KiB"
+	errNoChannel    = "NOPERM No permissions to access a channel"
+)
+
+// Refusal returns the error for a message that a user may not publish, or "".
+func Refusal(l *auth.Limits, m *record.Message) string {
+	switch {
+	case len(m.Channel) > maxChannelBytes:
+		return errLongChannel
+	case !Allows(l, m):
+		return errNoChannel
+	}
+	return ""
+}
+
+// Refusal returns the error for a topic that a user may not subscribe to, or "". One that may have messages of many
+// channels or keys is never refused for the user's limits, since each message is checked.
+func (t Topic) Refusal(l *auth.Limits) string {
+	switch slot, _ := t.Source(); {
+	case t.Kind == Pattern && len(t.Name) > command.MaxPatternBytes:
+		return "ERR pattern is longer than " + strconv.Itoa(command.MaxPatternBytes) + " bytes"
+	case slot == Everywhere:
+		l = nil
+	}
+	return Refusal(l, &record.Message{Channel: []byte(t.Name)})
+}
+
+// Quota counts the topics of one listener.
+type Quota struct{ patterns, bytes int }
+
+// ErrTextQuota is the error for topics that do not fit.
+const ErrTextQuota = "ERR too many topics: a user's subscriptions on one worker have at most 4,096 patterns and 256 MiB"
+
+// Charge counts a topic in or out, by 1 or -1. It reports false, and counts nothing, if that does not fit.
+func (q *Quota) Charge(t Topic, by int) bool {
+	const maxPatterns, maxBytes, entryBytes = 4096, 256 << 20, 256
+	next := Quota{q.patterns, q.bytes + by*(entryBytes+len(t.Name))}
+	if t.Kind == Pattern {
+		next.patterns += by
+	}
+	if next.patterns > maxPatterns || next.bytes > maxBytes {
+		return false
+	}
+	*q = next
+	return true
+}

@@ -1,0 +1,122 @@
+package pubsub
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
+)
+
+// Mail is messages on their way home. Each is three strings in RESP: its command, channel and payload.
+type Mail []byte
+
+var commands = [...]string{Channel: "publish", Shard: "spublish"}
+
+// With returns the mail with one more message.
+func (mail Mail) With(m *record.Message) Mail {
+	w := resp.Writer{Buf: mail}
+	w.BulkString(commands[KindOf(m.Sharded)])
+	w.Bulk(m.Channel)
+	w.Bulk(m.Payload)
+	return w.Buf
+}
+
+// All yields the messages, each with its own part of the mail.
+func (mail Mail) All() iter.Seq2[record.Message, Mail] {
+	return func(yield func(record.Message, Mail) bool) {
+		for len(mail) > 0 {
+			name, rest, _ := resp.CutElement(mail)
+			channel, rest, _ := resp.CutElement(rest)
+			payload, rest, whole := resp.CutElement(rest)
+			m := record.Message{Sharded: string(name.Text) == commands[Shard], Channel: channel.Text, Payload: payload.Text}
+			if !whole || !yield(m, mail[:len(mail)-len(rest)]) {
+				return
+			}
+			mail = rest
+		}
+	}
+}
+
+// The reply of a transaction or script that has published starts with its mail, as an attribute in RESP3.
+// So the mail is saved, repeated and undone together with the reply.
+const mailStart = "|1\r\n+mail\r\n"
+
+// Attach puts the mail before the reply that starts at a place in b.
+func (mail Mail) Attach(b []byte, at int) []byte {
+	w := resp.Writer{Buf: []byte(mailStart)}
+	w.Bulk(mail)
+	return slices.Insert(b, at, w.Buf...)
+}
+
+// HasMail reports whether a reply starts with some.
+func HasMail(reply []byte) bool { return len(reply) > 0 && reply[0] == mailStart[0] }
+
+// Detach undoes Attach.
+func Detach(b []byte) (_ Mail, reply []byte) {
+	mail, reply, _ := resp.CutElement(bytes.TrimPrefix(b, []byte(mailStart)))
+	return mail.Text, reply
+}
+
+// Word says what a Notice is.
+type Word string
+
+// The words.
+const (
+	Heard Word = "heard" // the event at the Place is the Message
+	At    Word = "at"    // all before the Place has been pushed, which covers all that was saved when the Ask came
+	Retry Word = "retry" // nothing follows under this Tag: ask again from the last place
+	Lost  Word = "lost"  // nothing follows, and what came after the last place cannot be had
+)
+
+// Notice is a hub's push to a listener. Those that are Heard have no Tag, Ask or Branch, so that all listeners can share
+// their bytes. They belong to the tag of the last notice that was At.
+type Notice struct {
+	Word
+	Partition        int
+	Tag, Ask, Branch uint64
+	Place
+	record.Message
+}
+
+// Push encodes the notice.
+func (n *Notice) Push() *Push {
+	w := resp.Writer{Buf: make([]byte, 0, 128+len(n.Channel)+len(n.Payload)), Proto: 3}
+	w.Push(7)
+	w.Simple(string(n.Word))
+	for _, number := range [...]uint64{uint64(n.Partition), uint64(n.Record), n.Event} {
+		w.Int(int64(number))
+	}
+	if n.Word == Heard {
+		return &Push{Bytes: Mail(w.Buf).With(&n.Message)}
+	}
+	for _, number := range [...]uint64{n.Tag, n.Ask, n.Branch} {
+		w.Int(int64(number))
+	}
+	return &Push{Bytes: w.Buf}
+}
+
+// Parse reads a whole push, whose memory the message shares. It reports false if that is no notice.
+func (n *Notice) Parse(push []byte) bool {
+	head, rest, _ := resp.CutElement(push)
+	word, rest, _ := resp.CutElement(rest)
+	words := [...]Word{Heard, At, Retry, Lost}
+	i := slices.IndexFunc(words[:], func(w Word) bool { return string(w) == string(word.Text) })
+	if head.Len != 7 || i < 0 {
+		return false
+	}
+	number := func() uint64 {
+		var e resp.Element
+		e, rest, _ = resp.CutElement(rest)
+		value, _ := resp.ParseInt(e.Text)
+		return uint64(value)
+	}
+	if *n = (Notice{Word: words[i], Partition: int(number()), Place: Place{record.Index(number()), number()}}); n.Word != Heard {
+		n.Tag, n.Ask, n.Branch = number(), number(), number()
+	}
+	for m := range Mail(rest).All() {
+		n.Message = m
+	}
+	return n.Partition >= 0
+}

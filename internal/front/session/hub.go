@@ -1,0 +1,328 @@
+package session
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// hub pushes messages and key events to the node's listeners, which are gateways and the couriers of nodes.
+//
+// It has one tap on each log that anybody listens to, so a record is read once however many do. Each listener has an
+// ear at the tap, with its own place. One that comes back after a failover winds the tap back to its place, and the
+// other ears pass over what they have had. A listener whose mailbox is full loses its ear, and comes back in the same way.
+//
+// The hub has a thread of its own, which starts with the first listener and may wait for the disk.
+type hub struct {
+	srv     *Server
+	office  pubsub.Office
+	stopped atomic.Bool
+
+	mu      rank.Mutex[rank.Leaf]
+	index   pubsub.Index[*listener]
+	errands []func()
+	signal  host.Signal // nil until the thread has started
+
+	// The rest is the thread's.
+	ready   *partition.Ready[*partition.Stream]
+	taps    map[record.PartitionID]*tap
+	due     []*tap
+	events  pubsub.Events
+	entries []*pubsub.Entry[*listener]
+	hearers []*listener
+}
+
+// listener is a connection that has sent LISTEN commands.
+type listener struct {
+	box *pubsub.Mailbox
+	// These are the session's,
+	topics map[pubsub.Topic]*pubsub.Member[*listener]
+	quota  pubsub.Quota
+	// and these the hub's.
+	ears   map[record.PartitionID]*ear
+	limits *auth.Limits
+}
+
+// tap is a stream of one partition, and those who listen to it.
+type tap struct {
+	*partition.Stream
+	copy     *partition.Copy
+	database int
+	next     record.Index
+	ears     []*ear
+	asking   []*ear // those that are owed an answer
+	keyEars  int
+	due      bool
+}
+
+// ear is one LISTEN.FROM.
+type ear struct {
+	listener *listener
+	tap      *tap
+	tag      uint64
+	branch   record.BranchID
+	// place is that of its next event, unless the tap is further on.
+	place pubsub.Place
+	keys  bool
+	// ask is answered once the tap is past the record until. It is 0 if none is owed.
+	ask   uint64
+	until record.Index
+}
+
+// hearing is the arguments of LISTEN.FROM.
+type hearing struct {
+	partition record.PartitionID
+	tag, ask  uint64
+	keys      bool
+	branch    record.BranchID
+	place     pubsub.Place // zero for the end of the log
+}
+
+// do runs an errand on the hub's thread.
+func (h *hub) do(errand func()) {
+	h.mu.Lock()
+	starts := h.signal == nil
+	if h.errands = append(h.errands, errand); starts {
+		h.signal = h.srv.cfg.Host.NewSignal()
+	}
+	h.mu.Unlock()
+	if h.signal.Notify(); starts {
+		h.srv.cfg.Host.Go(h.run)
+	}
+}
+
+func (h *hub) stop() {
+	h.stopped.Store(true)
+	h.mu.Lock()
+	signal := h.signal
+	h.mu.Unlock()
+	if signal != nil {
+		signal.Notify()
+	}
+}
+
+func (h *hub) run() {
+	h.ready, h.taps = partition.NewReady[*partition.Stream](loop.Signal{Signal: h.signal}), map[record.PartitionID]*tap{}
+	var woken []*partition.Stream
+	var turn []*tap
+	for !h.stopped.Load() {
+		h.mu.Lock()
+		errands := h.errands
+		h.errands = nil
+		h.mu.Unlock()
+		for _, errand := range errands {
+			errand()
+		}
+		woken = h.ready.Take(woken[:0])
+		for _, s := range woken {
+			if t := h.taps[s.Partition()]; t != nil {
+				h.visit(t)
+			}
+		}
+		turn, h.due = h.due, turn[:0]
+		for _, t := range turn {
+			if t.due = false; len(t.ears) > 0 {
+				h.read(t)
+			}
+		}
+		if len(h.due) == 0 {
+			h.signal.Wait(host.Forever)
+		}
+	}
+}
+
+func (h *hub) visit(t *tap) {
+	if !t.due {
+		t.due, h.due = true, append(h.due, t)
+	}
+}
+
+// tapOf returns a partition's tap, or nil if the node is not serving the partition.
+func (h *hub) tapOf(p record.PartitionID) *tap {
+	if t := h.taps[p]; t != nil {
+		return t
+	}
+	k := h.srv.Keeper()
+	if k == nil || int(p) >= k.Copies.Partitions() {
+		return nil
+	}
+	c, _ := k.Copies.Find(p)
+	if c == nil {
+		return nil
+	}
+	s, o, _, _ := c.OpenStream(&partition.StreamRequest{Origin: partition.FromNow}, h.ready, &partition.Request{Now: host.Never}) // which never parks
+	if s == nil {
+		return nil
+	}
+	h.taps[p] = &tap{Stream: s, copy: c, database: k.Env.Settings.DatabaseOf(p), next: o.Next}
+	return h.taps[p]
+}
+
+// hear takes a LISTEN.FROM. Under a tag that the listener has there already, it only asks again.
+func (h *hub) hear(l *listener, q hearing) {
+	e := l.ears[q.partition]
+	if e != nil && e.tag != q.tag {
+		h.remove(e)
+		e = nil
+	}
+	t, begins := h.tapOf(q.partition), e == nil
+	if t == nil {
+		l.box.Put((&pubsub.Notice{Word: pubsub.Retry, Partition: int(q.partition), Tag: q.tag}).Push())
+		return
+	}
+	if begins {
+		e = &ear{listener: l, tap: t, tag: q.tag}
+		l.ears[q.partition], t.ears = e, append(t.ears, e)
+	} else {
+		q.place = pubsub.Place{}
+	}
+	o := t.Resume(q.branch, q.place.Record, !q.keys)
+	switch {
+	case o.Lost:
+		h.end(e, pubsub.Lost)
+		return
+	case o.Later:
+		h.end(e, pubsub.Retry)
+		return
+	case begins:
+		if e.branch, e.place = o.Branch, q.place; q.place.Record == 0 {
+			e.place.Record = o.Saved + 1
+		}
+		t.windBack(e)
+		e.tell(pubsub.At, 0)
+	}
+	if e.ask == 0 {
+		t.asking = append(t.asking, e)
+	}
+	e.ask, e.until = max(q.ask, 1), o.Saved
+	e.setKeys(q.keys)
+	h.visit(t)
+}
+
+func (e *ear) setKeys(keys bool) {
+	if keys && !e.keys {
+		e.tap.keyEars++
+	} else if e.keys && !keys {
+		e.tap.keyEars--
+	}
+	e.keys = keys
+}
+
+// windBack makes the tap go on from a new ear's place, if that is earlier.
+func (t *tap) windBack(to *ear) {
+	if to.place.Record >= t.next {
+		return
+	}
+	for _, e := range t.ears {
+		if e != to {
+			e.catchUp()
+		}
+	}
+	t.next = to.place.Record
+}
+
+func (e *ear) catchUp() {
+	if e.place.Record < e.tap.next {
+		e.place = pubsub.Place{Record: e.tap.next}
+	}
+}
+
+func (e *ear) tell(word pubsub.Word, ask uint64) {
+	n := pubsub.Notice{Word: word, Partition: int(e.tap.Partition()), Tag: e.tag, Ask: ask, Branch: uint64(e.branch), Place: e.place}
+	e.listener.box.Put(n.Push())
+}
+
+func (h *hub) end(e *ear, why pubsub.Word) {
+	e.tell(why, 0)
+	h.remove(e)
+}
+
+func (h *hub) remove(e *ear) {
+	t, same := e.tap, func(other *ear) bool { return other == e }
+	e.setKeys(false)
+	delete(e.listener.ears, t.Partition())
+	if t.ears, t.asking = slices.DeleteFunc(t.ears, same), slices.DeleteFunc(t.asking, same); len(t.ears) == 0 {
+		t.Close()
+		delete(h.taps, t.Partition())
+		return
+	}
+	first := slices.MinFunc(t.ears, func(a, b *ear) int { return int(a.place.Record) - int(b.place.Record) })
+	t.next = max(t.next, first.place.Record) // it may have been wound back for this ear alone
+}
+
+// read takes a tap one step on.
+func (h *hub) read(t *tap) {
+	const stepBytes = 256 << 10
+	asleep := false
+	if t.keyEars == 0 {
+		t.next, asleep = t.SkipToMessage(t.next)
+	}
+	if !asleep {
+		x, more, ended := t.Read(t.next, stepBytes)
+		err := x.Load(h.srv.cfg.Host.Disk(), nil)
+		if err != nil {
+			t.copy.ReadFailed(&x, err)
+		}
+		if ended != "" || err != nil {
+			for len(t.ears) > 0 {
+				h.end(t.ears[len(t.ears)-1], pubsub.Retry)
+			}
+			return
+		}
+		if h.spread(t, &x); more || !x.Empty() && t.keyEars == 0 {
+			h.visit(t)
+		}
+	}
+	t.asking = slices.DeleteFunc(t.asking, func(e *ear) bool {
+		if e.until >= t.next {
+			return false
+		}
+		e.catchUp()
+		e.tell(pubsub.At, e.ask)
+		e.ask = 0
+		return true
+	})
+}
+
+// spread pushes the events of some records to the ears that want them.
+func (h *hub) spread(t *tap, x *partition.Extent) {
+	index := x.First
+	hear := func(event uint64, m *record.Message) { h.push(t, pubsub.Place{Record: index, Event: event}, m) }
+	for r := range x.Run.All() {
+		h.events.Each(r, t.database, t.keyEars > 0, hear)
+		index++
+	}
+	t.next = max(t.next, index)
+}
+
+func (h *hub) push(t *tap, place pubsub.Place, m *record.Message) {
+	h.mu.Lock()
+	h.entries, h.hearers = h.index.Match(h.entries[:0], m), h.hearers[:0]
+	for _, entry := range h.entries {
+		for _, member := range entry.Members {
+			h.hearers = append(h.hearers, member.Holder)
+		}
+	}
+	h.mu.Unlock()
+	var push *pubsub.Push
+	for _, l := range h.hearers {
+		switch e := l.ears[t.Partition()]; {
+		case e == nil || place.Before(e.place) || !pubsub.Allows(l.limits, m):
+		case l.box.Full():
+			h.end(e, pubsub.Retry)
+		default:
+			if push == nil {
+				push = (&pubsub.Notice{Word: pubsub.Heard, Partition: int(t.Partition()), Place: place, Message: *m}).Push()
+			}
+			e.place = place.After()
+			l.box.Put(push)
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package session
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/storage/record"
+)
+
+// The LISTEN commands are how a listener talks to the hub. docs/pubsub.md has the protocol.
+
+// listener returns the session's, or nil after writing an error.
+func (s *session) listener(w *words) *listener {
+	switch {
+	case w.more():
+		w.fail(command.ErrTextSyntax)
+	case !s.out.Resp3():
+		w.fail("ERR listening needs RESP3")
+	case s.pushes != nil && s.pushes.listener == nil:
+		w.fail("ERR a connection that has subscribed cannot listen")
+	}
+	if w.why != "" {
+		s.out.Error(w.why)
+		return nil
+	}
+	if s.pushes == nil {
+		box := s.hub.office.NewMailbox(s.task)
+		s.pushes = &pushes{box: box, listener: &listener{box: box, topics: map[pubsub.Topic]*pubsub.Member[*listener]{}, ears: map[record.PartitionID]*ear{}}}
+	}
+	return s.pushes.listener
+}
+
+func (w *words) partition() record.PartitionID {
+	p := w.number()
+	if p >= partmap.Slots+partmap.Databases {
+		w.fail("ERR there is no such partition")
+	}
+	return record.PartitionID(p)
+}
+
+func (s *session) listenTo(args [][]byte) bool {
+	w := &words{rest: args[3:]}
+	kind := slices.IndexFunc(pubsub.Kinds[:], func(name string) bool { return command.Is(args[1], name) })
+	t, count := pubsub.Topic{Kind: pubsub.Kind(max(kind, 0)), Name: string(args[2])}, w.number()
+	if kind < 0 || count > 1<<31 {
+		w.fail(command.ErrTextSyntax)
+	}
+	w.fail(t.Refusal(nil))
+	switch l := s.listener(w); {
+	case l == nil:
+	case s.hub.setTopic(l, t, int(count)):
+		s.out.OK()
+	default:
+		s.out.Error(pubsub.ErrTextQuota)
+	}
+	return true
+}
+
+// setTopic is for the listener's session. It reports false if the listener has too many.
+func (h *hub) setTopic(l *listener, t pubsub.Topic, subscribers int) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch m := l.topics[t]; {
+	case m != nil && subscribers > 0:
+		m.SetCount(subscribers)
+	case m != nil:
+		h.index.Remove(m)
+		delete(l.topics, t)
+		l.quota.Charge(t, -1)
+	case subscribers == 0:
+	case !l.quota.Charge(t, 1):
+		return false
+	default:
+		l.topics[t] = h.index.Add(t, l)
+		l.topics[t].SetCount(subscribers)
+	}
+	return true
+}
+
+func (s *session) listenFrom(args [][]byte) bool {
+	w := &words{rest: args[1:]}
+	q := hearing{partition: w.partition(), tag: w.number(), ask: w.number(), keys: w.number() != 0}
+	if w.more() {
+		q.branch, q.place = record.BranchID(w.number()), pubsub.Place{Record: record.Index(w.number()), Event: w.number()}
+	}
+	l, limits := s.listener(w), s.client.Limits
+	if l == nil {
+		return true
+	}
+	if l.box.Full() { // its pushes are unread, so it must not ask for more
+		s.task.RunBy(s.request.Now.Add(time.Millisecond))
+		return false
+	}
+	s.hub.do(func() {
+		l.limits = limits
+		s.hub.hear(l, q)
+	})
+	s.out.OK()
+	return true
+}
+
+func (s *session) listenOff(args [][]byte) bool {
+	w := &words{rest: args[1:]}
+	p := w.partition()
+	if l := s.listener(w); l != nil {
+		s.hub.do(func() {
+			if e := l.ears[p]; e != nil {
+				s.hub.remove(e)
+			}
+		})
+		s.out.OK()
+	}
+	return true
+}
+
+// forget is for the session of a listener that has gone.
+func (h *hub) forget(l *listener) {
+	for _, t := range slices.SortedFunc(maps.Keys(l.topics), pubsub.Topic.Compare) {
+		h.setTopic(l, t, 0)
+	}
+	h.do(func() {
+		for _, p := range slices.Sorted(maps.Keys(l.ears)) {
+			h.remove(l.ears[p])
+		}
+	})
+}
+
+// audienceOf counts the subscribers of a message's channel and of the patterns that match it.
+func (h *hub) audienceOf(m *record.Message) (subscribers int) {
+	var room [4]*pubsub.Entry[*listener]
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, e := range h.index.Match(room[:0], m) {
+		subscribers += e.Subscribers
+	}
+	return subscribers
+}
+
+// Subscribers implements command.Channels.
+func (x *executor) Subscribers(cl *command.Client, sharded bool, channel []byte) int {
+	t := pubsub.Topic{Kind: pubsub.KindOf(sharded), Name: string(channel)}
+	x.hub.mu.Lock()
+	defer x.hub.mu.Unlock()
+	if e := x.hub.index.Find(t); e != nil && t.Refusal(cl.Limits) == "" {
+		return e.Subscribers
+	}
+	return 0
+}
+
+// Subscribed implements command.Channels.
+func (x *executor) Subscribed(cl *command.Client, sharded bool) []string {
+	kind := pubsub.KindOf(sharded)
+	x.hub.mu.Lock()
+	names := x.hub.index.Names(kind)
+	x.hub.mu.Unlock()
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return pubsub.Topic{Kind: kind, Name: name}.Refusal(cl.Limits) != "" })
+}
+
+// Patterns implements command.Channels.
+func (x *executor) Patterns() int {
+	x.hub.mu.Lock()
+	defer x.hub.mu.Unlock()
+	return x.hub.index.Len(pubsub.Pattern)
+}

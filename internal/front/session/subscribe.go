@@ -1,0 +1,142 @@
+package session
+
+import (
+	"errors"
+	"time"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/replica/partition"
+)
+
+// pushes is the part of a session that has subscribed, or that listens.
+type pushes struct {
+	box        *pubsub.Mailbox
+	subscriber *gateway.Subscriber
+	listener   *listener
+	awaited    bool // the answer to a command
+}
+
+// courierSeat holds the node's courier, which starts when a client first publishes or subscribes.
+type courierSeat struct {
+	mu      rank.Mutex[rank.Connections]
+	courier *gateway.Courier
+	stopped bool
+}
+
+// courier returns the node's, or else parks or refuses the command.
+func (s *session) courier() (c *gateway.Courier, done bool) {
+	if s.Keeper() == nil {
+		return nil, s.awaitMap()
+	}
+	c, err := s.startCourier()
+	if err != nil {
+		s.out.Error("ERR " + err.Error())
+	}
+	return c, true
+}
+
+func (srv *Server) startCourier() (_ *gateway.Courier, err error) {
+	seat := &srv.courierSeat
+	seat.mu.Lock()
+	defer seat.mu.Unlock()
+	if seat.courier == nil && seat.stopped {
+		return nil, errors.New("the node is stopping")
+	}
+	if seat.courier == nil {
+		seat.courier, err = gateway.StartCourier(peerDialler{srv.cfg.Host, srv}, srv.cfg.Addr, partition.Deadline)
+	}
+	return seat.courier, err
+}
+
+// Stop ends the server's own threads.
+func (srv *Server) Stop() {
+	srv.hub.stop()
+	seat := &srv.courierSeat
+	seat.mu.Lock()
+	c := seat.courier
+	seat.stopped = true
+	seat.mu.Unlock()
+	if c != nil {
+		c.Stop()
+	}
+}
+
+// peerDialler is a host that reaches a node's client address through its peer port, where no password is needed.
+type peerDialler struct {
+	host.Host
+	srv *Server
+}
+
+func (d peerDialler) Dial(addr string, _ time.Duration) (host.Conn, error) {
+	if m := d.srv.Map(); m != nil {
+		for _, n := range m.Nodes {
+			if n.Addr == addr && !n.Down {
+				return d.srv.DialPeer(n)
+			}
+		}
+	}
+	return nil, errors.New("no live node has this address")
+}
+
+// subscribe serves SUBSCRIBE, UNSUBSCRIBE and their kin. The answer comes through the mailbox, in its place among the messages.
+func (s *session) subscribe(args [][]byte) bool {
+	if !s.settled() {
+		return false
+	}
+	if s.pushes == nil {
+		c, done := s.courier()
+		if c == nil {
+			return done
+		}
+		s.pushes = &pushes{subscriber: c.NewSubscriber(s.task)}
+		s.pushes.box = s.pushes.subscriber.Mailbox
+	}
+	p := s.pushes
+	if p.subscriber == nil {
+		s.out.Error("ERR a connection that listens cannot subscribe")
+		return true
+	}
+	spec, _ := command.Lookup(args)
+	p.subscriber.Ask(gateway.ChangeOf(spec, args, s.client))
+	p.awaited = true
+	s.continueWith(func() bool { return !p.awaited })
+	return true
+}
+
+// takePushes moves some of the mailbox to the output. It reports false if a message has been missed.
+func (s *session) takePushes(now host.Instant) (intact bool) {
+	if s.busy {
+		return true
+	}
+	p, unsent := s.pushes, s.sendable()-s.sent
+	if p.listener != nil && s.takesAnswers() {
+		unsent = 0 // or a busy link's answers could keep its pushes waiting
+	}
+	t := p.box.Take(&s.unasked, unsent, func(bytes int) bool { return s.output().Try(cap(s.out.Buf) + 2*bytes) })
+	if t.Answer != nil {
+		p.awaited, s.client.Subscribed = false, t.Answer.Subscribed
+		s.task.Post()
+	}
+	if t.Starved {
+		s.task.RunBy(now.Add(5 * time.Millisecond))
+	} else if t.More && !s.socket.Full() {
+		s.task.Post()
+	}
+	return !t.Broken
+}
+
+func (s *session) endPushes() {
+	p := s.pushes
+	if s.pushes = nil; p == nil {
+		return
+	}
+	if p.box.Close(); p.listener != nil {
+		s.hub.forget(p.listener)
+	} else {
+		p.subscriber.Close()
+	}
+}
