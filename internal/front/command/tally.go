@@ -6,8 +6,11 @@ import (
 	"example.com/baton/internal/platform/stats"
 )
 
-// Tally counts one worker's traffic. Only that worker may call Called, Looked and Publish.
-type Tally struct{ counts stats.Counters }
+// Tally counts one worker's traffic. Only that worker may call Called, Looked, Took and Publish.
+type Tally struct {
+	hits, misses uint64 // since Publish
+	counts       stats.Counters
+}
 
 // The places of a Tally's counts. Each command's calls and nanoseconds follow them.
 const (
@@ -19,7 +22,7 @@ const (
 )
 
 // NewTally returns a Tally of nothing.
-func NewTally() Tally { return Tally{stats.NewCounters(commandsAt + 2*len(All()))} }
+func NewTally() Tally { return Tally{counts: stats.NewCounters(commandsAt + 2*len(All()))} }
 
 func (s *Spec) callsAt() int { return commandsAt + 2*s.number }
 func (s *Spec) timeAt() int  { return s.callsAt() + 1 }
@@ -28,16 +31,21 @@ func (s *Spec) timeAt() int  { return s.callsAt() + 1 }
 func (t *Tally) Called(s *Spec) { t.counts.Add(s.callsAt(), 1) }
 
 // Looked counts the keys that reads found, and those that they did not.
-func (t *Tally) Looked(hits, misses int) {
-	t.counts.Add(hitsAt, uint64(hits))
-	t.counts.Add(missesAt, uint64(misses))
+func (t *Tally) Looked(hits, misses uint32) {
+	t.hits += uint64(hits)
+	t.misses += uint64(misses)
 }
 
 // Took adds to a command's time.
 func (t *Tally) Took(s *Spec, d time.Duration) { t.counts.Add(s.timeAt(), uint64(max(d, 0))) }
 
 // Publish lets other threads see what has been counted.
-func (t *Tally) Publish() { t.counts.Publish() }
+func (t *Tally) Publish() {
+	t.counts.AddNow(hitsAt, t.hits)
+	t.counts.AddNow(missesAt, t.misses)
+	t.hits, t.misses = 0, 0
+	t.counts.Publish()
+}
 
 // Received counts bytes from a client. It goes with a system call, so it needs no Publish.
 func (t *Tally) Received(bytes int) { t.counts.AddNow(bytesInAt, uint64(bytes)) }

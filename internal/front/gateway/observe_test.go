@@ -118,12 +118,13 @@ func TestInfoThroughAGatewayHasItsTrafficAndTheClustersData(t *testing.T) {
 	other, direct := w.keyApartFrom("a"), w.dialFrom(w.clients, w.active("a").Name()+":7000")
 	c := w.dial().says("SET a 1", "+OK", "SET "+other+" 1 EX 100", "+OK", "SET {a}brief 1 PX 1", "+OK")
 	c.says("MGET a {a}none", "…", "GET "+other, `$"1"`, "EVAL_RO return~redis.call('GET',KEYS[1]) 1 a", `$"1"`, "INCR a", ":2")
+	c.says("MULTI", "+OK", "INCR a", "+QUEUED", "EXEC", "…")
 	c.says("SELECT 3", "+OK", "SET a 1", "+OK")
-	c.shows("INFO all", `cmdstat_set:calls=4,usec=[1-9]`, `cmdstat_mget:calls=1,`, `total_commands_processed:10\D`, `total_net_input_bytes:[1-9]\d\d\D`, `blocked_clients:0`)
+	c.shows("INFO all", `cmdstat_set:calls=4,usec=[1-9]`, `cmdstat_mget:calls=1,`, `total_commands_processed:13\D`, `total_net_input_bytes:[1-9]\d\d\D`, `blocked_clients:0`)
 	w.pass(5 * time.Second)
 	data := []string{`keyspace_hits:3\D`, `keyspace_misses:1\D`, `expired_keys:1\D`, `db0:keys=2,expires=1,`, `db3:keys=1,expires=0,`, `used_memory:[1-9]`}
 	c.shows("INFO", append(data, "!cmdstat")...)
-	direct.shows("INFO everything", `keyspace_hits:2\D`, `keyspace_misses:1\D`, `db0:keys=1,`, `cmdstat_incr:calls=1,`, `!cmdstat_once`, `total_net_output_bytes:[1-9]`)
+	direct.shows("INFO everything", `keyspace_hits:2\D`, `keyspace_misses:1\D`, `db0:keys=1,`, `cmdstat_incr:calls=2,`, `cmdstat_exec:calls=1,`, `!cmdstat_once`, `total_net_output_bytes:[1-9]`)
 
 	// The counts do not fall with a node's, and INFO does not need the cluster.
 	victim := w.active("a")

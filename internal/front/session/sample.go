@@ -53,55 +53,69 @@ type sampler struct {
 	samples []Sample
 }
 
-// runObserved runs a job, and counts what it did if it succeeds. It is on the worker only if the job has QuickSteps.
+// runObserved runs a job, and counts what it did. It is on the worker only if the job has QuickSteps.
 func (x *executor) runObserved(j *job, call *command.Call, t *partition.Txn, steps int) error {
-	w, quick := x.worker, steps == command.QuickSteps
-	if quick {
-		w.sampler.skip--
+	if steps != command.QuickSteps {
+		return x.runLong(j, call, t)
 	}
+	w := x.worker
 	var began host.Instant
-	timed := !quick || w.sampler.skip <= 0
-	if timed {
+	if w.sampler.skip--; w.sampler.skip <= 0 {
 		began = x.host.Now()
 	}
-	err := j.run(call, t, steps)
-	if err != nil {
-		x.logStopped(j, call.Client, t, err, quick)
-	}
-	var hits, misses int
-	ran := err == nil && x.lacks == 0
-	if ran && t != nil {
-		t.Tx.CountCommands(len(j.steps))
-		hits, misses = int(t.Tx.Hits), int(t.Tx.Misses)
-	}
-	if quick {
-		w.tally.Looked(hits, misses)
-	}
-	if !timed || len(j.steps) == 0 || quick && !ran {
+	if err := j.run(call, t, steps); err != nil || x.lacks > 0 {
+		x.logStopped(j, call.Client, t, err, true)
 		return err
 	}
-	took, spec, weight := x.host.Now().Sub(began), j.spec(), 1
-	if took >= SlowTime {
-		x.SlowLog().Add(x.host.Wall(), took, call.Client, j.abridged())
-	}
-	if quick {
-		weight = w.sampler.advance(x.host)
-		w.tally.Took(spec, took*time.Duration(weight))
-	} else {
-		w.tallyLater(spec, took, hits, misses)
-	}
 	if t != nil {
-		w.sampler.noteKeys(j, t.Partition(), weight, x.host)
+		t.Tx.CountCommands(len(j.steps))
+		w.tally.Looked(t.Tx.Hits, t.Tx.Misses)
 	}
+	if j.exec && j.tagged {
+		w.tally.Called(j.spec()) // since a track counts only the commands inside
+	}
+	if w.sampler.skip <= 0 && (j.exec || len(j.steps) > 0) {
+		took := x.host.Now().Sub(began)
+		weight := w.sampler.advance(x.host)
+		w.tally.Took(j.spec(), took*time.Duration(weight))
+		x.noteTimed(j, call.Client, t, took, weight)
+	}
+	return nil
+}
+
+// runLong is runObserved on another thread. A job that fails has taken its time too.
+func (x *executor) runLong(j *job, call *command.Call, t *partition.Txn) error {
+	began := x.host.Now()
+	err := j.run(call, t, command.FullSteps)
+	if !j.exec && len(j.steps) == 0 {
+		return err
+	}
+	took, spec, w, tagged := x.host.Now().Sub(began), j.spec(), x.worker, j.exec && j.tagged && err == nil
+	var hits, misses uint32
+	if err != nil {
+		x.logStopped(j, call.Client, t, err, false)
+	} else if t != nil && x.lacks == 0 {
+		t.Tx.CountCommands(len(j.steps))
+		hits, misses = t.Tx.Hits, t.Tx.Misses
+	}
+	x.noteTimed(j, call.Client, t, took, 1)
+	w.Do(func() { // and is published with the job's reply
+		w.tally.Took(spec, took)
+		if w.tally.Looked(hits, misses); tagged {
+			w.tally.Called(spec)
+		}
+	})
 	return err
 }
 
-// tallyLater is for other threads. The session publishes it when it takes the job's reply.
-func (w *worker) tallyLater(spec *command.Spec, took time.Duration, hits, misses int) {
-	w.Do(func() {
-		w.tally.Took(spec, took)
-		w.tally.Looked(hits, misses)
-	})
+// noteTimed takes a job that stands for so many.
+func (x *executor) noteTimed(j *job, by *command.Client, t *partition.Txn, took time.Duration, weight int) {
+	if took >= SlowTime {
+		x.SlowLog().Add(x.host.Wall(), took, by, j.abridged())
+	}
+	if t != nil {
+		x.worker.sampler.noteKeys(j, t.Partition(), weight, x.host)
+	}
 }
 
 // spec is the command that the job's time is booked to.
