@@ -73,6 +73,16 @@ func TestSlowCommandsStoppedScriptsAndExpiriesAreShown(t *testing.T) {
 			t.Errorf("%s is %v, want %v", series, got, want)
 		}
 	}
+	soon(t, "expiry to lag while a script has the keys", func() bool {
+		noError(t, app.Set(ctx, "{brief}", 1, 200*time.Millisecond).Err())
+		time.Sleep(150 * time.Millisecond)
+		ended, lag := make(chan error, 1), 0.0
+		go func() { ended <- app.Eval(ctx, endless, []string{"{brief}"}).Err() }()
+		for ; len(ended) == 0; time.Sleep(20 * time.Millisecond) {
+			lag = max(lag, metricSum(t, c, "baton_expiry_lag_seconds"))
+		}
+		return lag > 0.05
+	})
 	if spent := metricSum(t, c, `baton_call_seconds_total{command="eval"}`); spent < entry.Duration.Seconds() {
 		t.Errorf("EVAL is said to have taken %v s, and one call took %v", spent, entry.Duration)
 	}

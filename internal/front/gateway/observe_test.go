@@ -181,7 +181,10 @@ func TestAGatewaysSlowLogHasTheCommandsThatItsClientsWaitedFor(t *testing.T) {
 		w.active("k").Disk().Stall(60 * ms)
 		app.send(commands...).expect(slices.Repeat([]string{"…"}, len(commands))...)
 	}
-	app.says("GET k", `$"quick"`, "SLOWLOG LEN", ":0")
+	app.send("BLPOP jobs 0.3")
+	w.pass(200 * ms)
+	root.shows("INFO clients", `blocked_clients:1\D`)
+	app.expect("…").says("GET k", `$"quick"`, "SLOWLOG LEN", ":0")
 	slowly("SET k " + strings.Repeat("v", 200))
 	root.shows("SLOWLOG GET", `"SET".*"k".*"v{128}\.\.\. \(72 more bytes\)".*"till"`)
 	slowly("MULTI", "SET k secret", "INCR {k}n", "EXEC")
