@@ -36,7 +36,10 @@ func TestStatusNamesAHotKeyWithinFiveSeconds(t *testing.T) {
 	if took := time.Since(began); took > 5*time.Second {
 		t.Errorf("naming it took %v", took)
 	}
-	soon(t, "a large key", func() bool { return len(succeeds(c.Status(ctx))(t).Large) > 0 })
+	soon(t, "a large key, and its partition's rate", func() bool {
+		s := succeeds(c.Status(ctx))(t)
+		return len(s.Large) > 0 && s.Partitions[s.Large[0].Partition].Rate > 0
+	})
 	if text := succeeds(c.RunCLI(ctx, "status"))(t); strings.Count(text, shown) != 2 || strings.Contains(text, "\x1b") || !strings.Contains(text, "BUSIEST PARTITION") {
 		t.Errorf("status should name the key as hot and as large, in quotes:\n%s", text)
 	}

@@ -88,12 +88,13 @@ func (l *SlowLog) latest() []slowEntry {
 }
 
 func slowLogGet(c *Call) {
-	count, ok := int64(10), true
+	count := int64(10)
 	if len(c.Args) > 3 {
 		c.fail("ERR unknown subcommand or wrong number of arguments for '" + clip(c.Args[1], 128) + "'. Try SLOWLOG HELP.")
 		return
 	}
 	if len(c.Args) == 3 {
+		var ok bool
 		if count, ok = c.atLeast(c.Args[2], -1, "ERR count should be greater than or equal to -1"); !ok {
 			return
 		}
