@@ -296,7 +296,7 @@ func (k *checker) fileCommand(c *call) {
 	}
 	p := k.partition(PartitionOf(tag, k.count))
 	p.calls, p.groups[tag] = append(p.calls, c), append(p.groups[tag], c)
-	if writes && !c.Idle {
+	if writes && !c.Idle && blocksFor(c) == 0 {
 		p.writeWaits.began(c.Sent)
 		if c.outcome == answered {
 			p.writeWaits.served(c.Got)

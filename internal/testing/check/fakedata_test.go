@@ -221,6 +221,20 @@ func (f *fake) run(p *fakePartition, args ...string) any {
 	case "LPUSH", "RPUSH":
 		splice(oneIf(args[0] == "RPUSH")*len(v.list), 0, args[2])
 		return len(v.list)
+	case "BLPOP", "BRPOP", "BZPOPMIN", "BRPOPLPUSH": // which never wait here
+		if !v.exists() {
+			return nil
+		}
+		if args[0] == "BRPOPLPUSH" {
+			last := v.list[len(v.list)-1]
+			f.run(p, "LPUSH", key, last)
+			return f.run(p, "RPOP", key)
+		}
+		popped := f.run(p, args[0][1:], key)
+		if pair, ok := popped.([]any); ok {
+			return append([]any{key}, pair...)
+		}
+		return []any{key, popped}
 	default: // LPOP, RPOP
 		if !v.exists() {
 			return nil

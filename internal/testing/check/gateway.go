@@ -24,6 +24,7 @@ type gateways struct {
 type backlog struct {
 	opened       int64 // when the connection's first call was sent
 	began, ended int64 // when the first of these was sent, and the last answered
+	blocked      int64 // for how long they have asked to wait, in all
 }
 
 // checkGateways judges when each call through a gateway was answered, and with what error.
@@ -35,8 +36,9 @@ func (k *checker) checkGateways() {
 		}
 		b := backlogs[c.conn]
 		if b.ended < c.Sent {
-			b.opened, b.began = cmp.Or(b.opened, c.Sent), c.Sent
+			b.opened, b.began, b.blocked = cmp.Or(b.opened, c.Sent), c.Sent, 0
 		}
+		b.blocked += blocksFor(c)
 		k.report.Relayed++
 		k.checkRelayed(c, b)
 		b.ended = c.Got
@@ -46,14 +48,14 @@ func (k *checker) checkGateways() {
 
 func (k *checker) checkRelayed(c *call, before backlog) {
 	timeout, lateness, code := k.gateways.timeouts[c.Node], int64(k.Lateness), Code(c.Reply)
-	calm := slices.ContainsFunc(k.gateways.calms, func(calm *call) bool { return calm.sent <= before.began && c.Sent+timeout <= calm.got })
+	calm := slices.ContainsFunc(k.gateways.calms, func(calm *call) bool { return calm.sent <= before.began && c.Sent+before.blocked+timeout <= calm.got })
 	if calm {
 		k.report.Calm++
 	}
 	wellSince := func(t int64) bool { return k.report.Timed && !k.faults.touched(c.Node, t, c.got) }
 	// Neither a lost id nor a write that fails in one of its slots has to wait.
 	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c)
-	switch took := c.Got - max(before.ended, c.Sent); {
+	switch took := c.Got - max(before.ended, c.Sent) - blocksFor(c); {
 	case c.Broken != "":
 		if !c.Idle && wellSince(before.opened-lateness) {
 			k.violate(RuleAnswered, "a gateway that had no fault dropped a connection, or left it unanswered").by(c)
@@ -65,6 +67,8 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 		k.violate(RuleAnswered, "a gateway gave up before its timeout of %v", time.Duration(timeout)).by(c)
 	case took > timeout+lateness && !c.Idle && !sweeps(c):
 		k.violate(RulePrompt, "a gateway with a timeout of %v took %v", time.Duration(timeout), time.Duration(took)).by(c)
+	case calm && c.Reply == nil && blocksFor(c) > timeout+lateness:
+		k.checkWoken(c, timeout+lateness)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"example.com/baton/internal/testing/check"
 )
@@ -13,6 +14,13 @@ func (w *Workload) startGatewayClients() {
 		c := w.newClient(fmt.Sprint("app", i), patience)
 		c.gateway = w.config.Gateways[i%len(w.config.Gateways)]
 		w.clients.start(c.runThroughGateway)
+	}
+	for i, addr := range w.config.Gateways {
+		if slices.Contains(w.config.Families, Blocking) {
+			c := w.newClient(fmt.Sprint("worker", i), workerBlock+patience)
+			c.gateway = addr
+			w.clients.start(c.runWorker)
+		}
 	}
 	if len(w.config.Gateways) > 0 {
 		w.clients.start(w.newClient("scanner", patience).runScans)
@@ -52,6 +60,17 @@ func (c *client) runThroughGateway() {
 			conn.send(c.mixedBatch(g)...)
 			conn.receive(false)
 		}
+	}
+}
+
+// workerBlock is long enough to show a waiter that has been forgotten.
+const workerBlock = 5 * time.Second
+
+// runWorker takes jobs from a list, as a job queue's worker does.
+func (c *client) runWorker() {
+	defer c.hangUp()
+	for w := c.w; !w.stopping.Load(); w.sleep(w.config.Pause) {
+		c.conn(c.gateway).call("BLPOP", w.group(0).key(list), fmt.Sprint(workerBlock.Seconds()))
 	}
 }
 

@@ -21,13 +21,14 @@ const (
 	SortedSets   Family = "zsets"
 	Lists        Family = "lists"
 	Seats        Family = "seats" // a bitmap, and a hash whose fields have deadlines
+	Blocking     Family = "blocking"
 	Transactions Family = "transactions"
 	Scripts      Family = "scripts"
 )
 
 // Families lists them all.
 func Families() []Family {
-	return []Family{Strings, Deadlines, Hashes, Sets, SortedSets, Lists, Seats, Transactions, Scripts}
+	return []Family{Strings, Deadlines, Hashes, Sets, SortedSets, Lists, Blocking, Seats, Transactions, Scripts}
 }
 
 // A group's keys are these prefixes followed by its tag.
@@ -133,6 +134,10 @@ var templates = map[Family][][]string{
 		{"HSETEX", holds, "FNX", "PX", aTTL, "FIELDS", "1", aField, theMark}, {"HSETEX", holds, "FNX", "PX", aTTL, "FIELDS", "1", aField, theMark},
 		{"HSETEX", holds, "PX", aTTL, "FIELDS", "1", aField, theMark}, {"HSETEX", holds, "KEEPTTL", "FIELDS", "1", aField, theMark},
 		{"HPEXPIRE", holds, aTTL, "FIELDS", "1", aField}, {"HPERSIST", holds, "FIELDS", "1", aField}, {"HGETDEL", holds, "FIELDS", "1", aField},
+	},
+	Blocking: {
+		{"RPUSH", list, theMark}, {"ZADD", zset, aScore, theMark},
+		{"BLPOP", list, "0.05"}, {"BRPOP", list, "0.001"}, {"BRPOPLPUSH", list, list, "0.02"}, {"BZPOPMIN", zset, "0.02"},
 	},
 	Scripts: {
 		{"EVAL", check.ScriptRelease, "2", register, counter, oldMark},
