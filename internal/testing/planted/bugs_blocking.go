@@ -4,7 +4,7 @@ package main
 var _ = area([]bug{
 	{
 		name: "waiters-outlive-their-node", test: "front/gateway.TestWaitersKeepTheirElementsAndOrderThroughAFault",
-		family: "gateway", symptom: "P8 prompt",
+		family: "gateway", symptom: "P8 prompt", odds: rare,
 		edits: []edit{prepend("front/gateway/blocking.go", "func (q *queue) dismissWaiters() {", "if true { return }")},
 	},
 	{
