@@ -34,6 +34,13 @@ func (c *Copy) SnapshotNeed() Need {
 	return Need{ReplayBytes: f.replayBytes, DataBytes: c.lookAtKeys().bytes, SnapshotBytes: f.snapshotBytes, Urgent: f.rewrite, ReplyMs: f.replyMs}
 }
 
+// SnapshotIsCurrent reports whether a new snapshot would hold no later record than the present one.
+func (c *Copy) SnapshotIsCurrent() bool {
+	c.lock()
+	defer c.unlock()
+	return c.files.base.Index >= max(c.applied, c.log.saved)
+}
+
 // Distrusted reports whether the copy's files say that it is damaged, so that a recovery would not trust it.
 func (c *Copy) Distrusted() bool {
 	c.lock()

@@ -28,6 +28,9 @@ func (j *Journal) Erase(proceed func(bytes int) bool) (done bool, err error) {
 				j.erased = limit
 				return
 			}
+			// Batches wait for this write, so a disk that hangs in it must show as a hung sync.
+			j.syncSince.Store(int64(j.host.Now()))
+			defer j.syncSince.Store(0)
 			file, from := *j.file.Load(), max(j.erased, j.End())
 			to := min(from+eraseBytes, limit)
 			if err = j.anchor.transfer(file.WriteAt, zeros[:to-from], from); err == nil && to == limit {

@@ -150,7 +150,9 @@ func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partitio
 		}
 	}
 	for _, c := range needy {
-		k.trySnapshot(c)
+		if !c.SnapshotIsCurrent() { // else the segment has records that it does not know to be saved
+			k.trySnapshot(c)
+		}
 	}
 	// No copy gives up history for a segment that stays.
 	if slices.ContainsFunc(needy, func(c *partition.Copy) bool { return c.Holds(segment.Number)&partition.NeedSnapshot != 0 }) {
