@@ -76,6 +76,7 @@ type overviewCache struct {
 	until          time.Time
 	plain, gzipped []byte
 	err            error
+	packer         *gzip.Writer // kept, since a new one takes a megabyte
 }
 
 func (s *Server) currentOverview(names bool) (plain, gzipped []byte, err error) {
@@ -86,13 +87,13 @@ func (s *Server) currentOverview(names bool) (plain, gzipped []byte, err error) 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if began := time.Now(); began.After(c.until) {
-		c.plain, c.gzipped, c.err = s.encodeOverview(began, names)
+		c.plain, c.gzipped, c.err = s.encodeOverview(c, began, names)
 		c.until = time.Now().Add(200 * time.Millisecond)
 	}
 	return c.plain, c.gzipped, c.err
 }
 
-func (s *Server) encodeOverview(now time.Time, names bool) (plain, gzipped []byte, err error) {
+func (s *Server) encodeOverview(c *overviewCache, now time.Time, names bool) (plain, gzipped []byte, err error) {
 	status, err := ask[*admin.Status](s, admin.Request{Op: admin.OpStatus, KeyNames: names})
 	if err != nil {
 		return nil, nil, err
@@ -101,9 +102,12 @@ func (s *Server) encodeOverview(now time.Time, names bool) (plain, gzipped []byt
 		return nil, nil, err
 	}
 	var packed bytes.Buffer
-	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // fails only for a bad level
-	_, err = packer.Write(plain)
-	err = errors.Join(err, packer.Close())
+	if c.packer == nil {
+		c.packer, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed) // fails only for a bad level
+	}
+	c.packer.Reset(&packed)
+	_, err = c.packer.Write(plain)
+	err = errors.Join(err, c.packer.Close())
 	return plain, packed.Bytes(), err
 }
 

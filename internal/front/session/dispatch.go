@@ -8,10 +8,12 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 	if spec != nil {
 		why = s.client.Admit(spec, args)
 	}
-	if why == "" {
-		s.countCall(spec)
-	}
 	slot, keyed := -1, why == "" && (spec.Scope == command.Keyed || spec.Scope == command.Script)
+	if keyed {
+		s.worker.tally.Called(spec)
+	} else if why == "" {
+		s.countKeyless(spec)
+	}
 	if s.unsent() == 0 {
 		s.keyedFirst = keyed && !s.multi.open
 	}

@@ -44,8 +44,8 @@ func (srv *Server) Traffic() command.Traffic { return command.AddUp(srv.workers)
 // StoppedScripts counts the scripts that ran into a limit.
 func (srv *Server) StoppedScripts() uint64 { return srv.stoppedScripts.Load() }
 
-// countCall counts a request that has been admitted. A tagged one is counted by its commands instead.
-func (s *session) countCall(spec *command.Spec) {
+// countKeyless counts an admitted request that is no job on keys. A tagged one is counted by its commands instead.
+func (s *session) countKeyless(spec *command.Spec) {
 	if spec.Scope == command.Session {
 		if _, tagged := verbOf(spec); tagged {
 			return

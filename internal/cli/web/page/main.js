@@ -5,7 +5,7 @@ import { Grid } from "./grid.js";
 import { addPast, showPlots } from "./plots.js";
 import { showUsage } from "./usage.js";
 
-const pollMs = 500;
+const pollMs = 1_000; // as often as the nodes' rates change
 const timeoutMs = 6_000;
 const mostRows = 200;
 
@@ -42,7 +42,7 @@ async function poll() {
     document.body.classList.add("stale");
     showHealth("no status", "bad", [reason(error)]);
   }
-  setTimeout(poll, document.hidden ? 4 * pollMs : Math.max(pollMs, performance.now() - began));
+  setTimeout(poll, document.hidden ? 5 * pollMs : Math.max(pollMs, performance.now() - began));
 }
 
 async function showPast() {
