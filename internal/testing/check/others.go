@@ -22,8 +22,8 @@ func (c Change) span() int64 {
 
 func (c Change) end() int64 { return c.Seq + c.span() - 1 }
 
-// Condense drops from a reply to CHANGES.READ, of streams with no filter, what it says of keys that are not the caller's
-// own. It leaves whatever is malformed or out of sequence as it is, for the checker to find.
+// Condense drops from a reply to CHANGES.READ what it says of keys that are not the caller's own. It leaves whatever is
+// malformed or out of sequence as it is, for the checker to find.
 func Condense(reply any, own func(key string) bool) {
 	events, err := ParseRead(reply)
 	if err != nil {

@@ -27,7 +27,6 @@ type conn struct {
 	reader    *bufio.Reader
 	err       error
 	loaded    bool          // its scripts
-	condenses bool          // it leaves other people's keys out of the record
 	pending   []check.Event // sent and not yet answered
 	selects   []bool        // for each of those, that a SELECT went ahead of it
 	database  int
@@ -128,7 +127,7 @@ func (c *conn) receive(idle bool) []check.Event {
 		}
 		if call.Kind == check.KindCall {
 			call.Got, call.Idle = c.w.record.Now(), idle
-			if c.condenses && call.Commands[0][0] == "CHANGES.READ" {
+			if c.w.config.Shared && call.Commands[0][0] == "CHANGES.READ" {
 				check.Condense(call.Reply, c.w.owns)
 			}
 			c.w.record.Add(*call)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"example.com/baton/internal/platform/host"
@@ -108,7 +109,6 @@ func (f *follower) run() {
 				timeout = w.config.Haste
 			}
 			f.conn = w.dial(f.name, f.addr, timeout+w.config.Block)
-			f.conn.condenses = w.config.Shared && f.style != Filtered
 		}
 		f.cursors = slices.DeleteFunc(f.cursors, func(cur *cursor) bool { return !f.tend(cur) })
 		f.read()
@@ -200,7 +200,8 @@ func (f *follower) open(cur *cursor) check.Event {
 	case Steady:
 		args = append(args, "ACCEPT", "overwrite")
 	case Filtered:
-		args = append(args, "PREFIX", register, "PREFIX", list)
+		own := group{tag: w.tagStem(w.databaseOf(cur.partition))}
+		args = append(args, "PREFIX", strings.TrimSuffix(own.key(register), "}"), "PREFIX", strings.TrimSuffix(own.key(list), "}"))
 	case Named:
 		args = append(args, "OWNER", w.config.Run, cur.token)
 	case Slow:
