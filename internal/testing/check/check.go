@@ -1,5 +1,5 @@
 // Package check judges a record of what clients and consumers sent and got
-// against Baton's promises, P1 to P8. It shares no code with the server.
+// against Baton's promises, P1 to P9. It shares no code with the server.
 //
 // It works in three passes. The first follows each stream alone (stream.go).
 // The second merges all streams into one history for each partition, and
@@ -75,6 +75,7 @@ type checker struct {
 	calls      []*call
 	faults     faults
 	gateways   gateways
+	messages   messages
 	lossEnded  int64 // when the last restore or forced recovery was over, or zero
 	history    string
 	count      int
@@ -121,6 +122,7 @@ func Check(events []Event, options Options) Report {
 	k.noteTimedKeys()
 	k.checkGateways()
 	k.checkSweeps()
+	k.checkMessages()
 	streams := connections{}
 	for _, c := range k.calls {
 		switch {
@@ -182,6 +184,8 @@ func (k *checker) load(events []Event) {
 		case KindCall:
 			called[e.Source] = true
 			k.loadCall(c)
+		case KindPublish, KindSubscription, KindReceipts:
+			k.loadMessages(c)
 		case KindWatch, KindFault:
 			k.faults.add(c)
 		case KindWatchTrims:

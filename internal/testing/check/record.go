@@ -37,6 +37,13 @@ const (
 	KindTrim Kind = "trim"
 	// KindLoss is a restore or a forced recovery, over by Got.
 	KindLoss Kind = "loss"
+	// KindPublish is a call that publishes its Mark on the channel in Note.
+	KindPublish Kind = "publish"
+	// KindSubscription is one that was asked for at Sent, and confirmed at Got. Its Reply lists the channel and payload of
+	// each message. Its end was asked for at Left, if at all, and came at Ended.
+	KindSubscription Kind = "subscription"
+	// KindReceipts has a Reply that lists the marks of the publishing transactions that were saved. Their keys had expired by Got.
+	KindReceipts Kind = "receipts"
 	// KindStuck says that a healed cluster did not do what Note says.
 	KindStuck Kind = "stuck"
 	// KindFinished says that a workload read back its keys and drained its streams.
@@ -51,6 +58,8 @@ type Event struct {
 	Source string `json:"source"` // the recording process
 	Sent   int64  `json:"sent"`
 	Got    int64  `json:"got,omitempty"`
+	Left   int64  `json:"left,omitempty"`
+	Ended  int64  `json:"ended,omitempty"`
 
 	Who      string     `json:"who,omitempty"`
 	Conn     int        `json:"conn,omitempty"` // unique within the source

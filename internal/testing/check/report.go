@@ -36,6 +36,10 @@ const (
 	RuleAnswered     Rule = "P8 answered"      // a gateway hides a short fault, and never gives up before its timeout
 	RulePrompt       Rule = "P8 prompt"        // a gateway answers by its timeout
 	RuleScan         Rule = "P8 scan"          // a sweep of the cluster misses no key, and invents none
+	RuleMessageHeard Rule = "P9 heard"         // a subscriber misses no message or expiry, and a gateway keeps it through a failover
+	RuleMessageOnce  Rule = "P9 once"          // it hears none twice
+	RuleMessageOrder Rule = "P9 order"         // a channel's messages come in one order, which is that of their publishing
+	RuleMessageSaved Rule = "P9 saved"         // no message of a refused or undone command is heard
 	RuleReply        Rule = "malformed reply"  // replies have their documented form
 	RuleRecord       Rule = "malformed record" // the record can be judged
 	RuleTimeout      Rule = "checker timeout"  // a search that does not end proves nothing
@@ -100,6 +104,7 @@ type Report struct {
 	Relayed, Calm, Sweeps                      int // calls through a gateway, those of them that had to succeed, and whole sweeps
 	Groups, Streams, Ends, Rollbacks, Branches int
 	Changes, Expiries, Snapshots               int
+	Subscriptions, Dropped, Heard              int
 
 	// What could not be.
 	Timed   bool // false if the record does not list the faults, which the 5 s limits need
@@ -122,6 +127,9 @@ func (r Report) String() string {
 	fmt.Fprintf(&b, "calls: %d answered, %d refused, %d in doubt, on %d groups\n", r.Answered, r.Refused, r.Doubtful, r.Groups)
 	if r.Relayed > 0 {
 		fmt.Fprintf(&b, "gateways: %d calls, %d of them while faults had to be hidden, and %d whole sweeps\n", r.Relayed, r.Calm, r.Sweeps)
+	}
+	if r.Subscriptions > 0 {
+		fmt.Fprintf(&b, "messages: %d heard by %d subscriptions, of which %d were cut short\n", r.Heard, r.Subscriptions, r.Dropped)
 	}
 	fmt.Fprintf(&b, "streams: %d opened, %d ended, %d rolled back, %d snapshots compared\n", r.Streams, r.Ends, r.Rollbacks, r.Snapshots)
 	fmt.Fprintf(&b, "history: %d changes, %d of them expiries, in %d branches, with %d trimmed gaps\n", r.Changes, r.Expiries, r.Branches, r.Gaps)

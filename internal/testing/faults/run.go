@@ -25,7 +25,7 @@ import (
 type Options struct {
 	// Cluster needs Nodes, Partitions and Dir. The run sets Wired and WatchTrims.
 	Cluster  testcluster.Options
-	Workload workload.Config // the run sets Addrs and Gateways
+	Workload workload.Config // the run sets Addrs, Gateways and Messages
 	Gateways int             // each has clients and faults of its own
 	Seed     uint64
 	Kinds    []Kind
@@ -76,7 +76,7 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close(), os.RemoveAll(r.images())) }()
-	r.Workload.Addrs = r.cluster.Addrs()
+	r.Workload.Addrs, r.Workload.Messages = r.cluster.Addrs(), true
 	r.record.Watch(r.Workload.Addrs...)
 	if err := r.startGateways(ctx); err != nil {
 		return nil, err

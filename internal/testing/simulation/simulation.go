@@ -31,6 +31,7 @@ type Family string
 const (
 	Cluster    Family = "cluster"
 	Gateway    Family = "gateway"
+	Messages   Family = "messages"
 	Databases  Family = "databases"
 	Votes      Family = "votes"
 	Membership Family = "membership"
@@ -61,12 +62,16 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		shape := newShape(r).withOtherTiming(r).withAge(seed).withGateways(r)
 		shape.databases = pick(r, 1, 2, 3)
 		err = runCluster(r, shape, (*cluster).weatherStorm)
+	case Messages:
+		s := newShape(r).withOtherTiming(r).withGateways(r)
+		s.messages = true
+		err = runCluster(r, s, (*cluster).weatherStorm)
 	case Votes:
 		err = runVotes(r)
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s or %s", family, Cluster, Gateway, Databases, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Messages, Databases, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

@@ -46,6 +46,7 @@ func TestSample(t *testing.T) {
 			"fault: gateway killed", "fault: gateway paused", "fault: gateway cut off", "refills", "epochs: handover", "epochs: recovery",
 			"calls through a gateway in a calm", "sweeps through a gateway",
 		}},
+		{Messages, 12, []string{"messages heard", "fault: gateway cut off", "epochs: handover", "epochs: recovery"}},
 		{Votes, 100, []string{"elections", "votes regained", "changes of voters", "bad disks made good"}},
 		{Membership, 200, []string{"changes of voters", "fault: cut off at a change of voters", "bad disks made good"}},
 	} {
@@ -64,7 +65,7 @@ func TestSample(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for _, family := range []Family{Cluster, Gateway, Votes, Membership} {
+	for _, family := range []Family{Cluster, Gateway, Messages, Votes, Membership} {
 		hashes := map[uint64]bool{}
 		for seed := range uint64(5) {
 			var trace bytes.Buffer

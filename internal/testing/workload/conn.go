@@ -14,6 +14,7 @@ import (
 type request struct {
 	commands [][]string
 	mark     string
+	channel  string // on which it publishes the mark, if any
 }
 
 func plain(args ...string) request { return request{commands: [][]string{args}} }
@@ -94,7 +95,7 @@ func (c *conn) unrecorded(args ...string) any {
 func (c *conn) send(requests ...request) {
 	var commands [][]string
 	for _, r := range requests {
-		call := check.Event{Who: c.who, Conn: c.id, Node: c.addr, Commands: r.commands, Mark: r.mark}
+		call := check.Event{Who: c.who, Conn: c.id, Node: c.addr, Commands: r.commands, Mark: r.mark, Note: r.channel}
 		choice := c.choose(r)
 		if c.selects = append(c.selects, choice != nil); choice != nil && c.err == nil {
 			commands = append(commands, choice)
@@ -129,6 +130,9 @@ func (c *conn) receive(idle bool) []check.Event {
 			call.Got, call.Idle = c.w.record.Now(), idle
 			if c.w.config.Shared && call.Commands[0][0] == "CHANGES.READ" {
 				check.Condense(call.Reply, c.w.owns)
+			}
+			if call.Note != "" {
+				call.Kind = check.KindPublish
 			}
 			c.w.record.Add(*call)
 		}

@@ -56,6 +56,8 @@ type Config struct {
 	Gateways       []string
 	GatewayClients int
 	GatewayTimeout time.Duration // as they were started with
+	// Messages adds publishers and subscribers, on the nodes and at each gateway.
+	Messages bool
 
 	// Groups is how many hash tags are in use at once. Each keeps to one
 	// partition, and only those partitions are followed.
@@ -131,6 +133,7 @@ type Workload struct {
 	clients, consumers *threads
 	stopping           atomic.Bool // clients stop, and consumers give up their whims
 	abandoned          atomic.Bool // consumers stop, drained or not
+	messaging
 
 	// layout is set once, by the first of the clients' threads.
 	layout
@@ -161,6 +164,7 @@ func Start(h Host, record *check.Recorder, config Config) *Workload {
 			w.clients.start(w.newClient(fmt.Sprint("stale", i), patience).runStale)
 		}
 		w.startGatewayClients()
+		w.startMessaging()
 		for i, style := range config.Consumers {
 			w.startConsumer(fmt.Sprint(style, i), style)
 		}
@@ -191,7 +195,7 @@ func (w *Workload) Finish() error {
 	if w.partitions == 0 {
 		return fmt.Errorf("no node answered CHANGES.INFO: %s", w.refusal)
 	}
-	if !w.readBack() || !w.consumers.wait(w.config.Drain) {
+	if !w.finishMessaging() || !w.readBack() || !w.consumers.wait(w.config.Drain) {
 		w.abandoned.Store(true)
 		w.consumers.wait(host.Forever)
 		return errors.New("the cluster did not serve the final read-back and drain")
