@@ -97,6 +97,9 @@ func startApplications(t *testing.T, c *testcluster.Cluster) map[string]applicat
 	express := startExpress(t, plain.Addrs[0])
 	addShop("Express", express)
 	addShop("Django", startDjango(t, plain.Addrs[0]))
+	for _, adapter := range adapters {
+		all["socket.io "+adapter] = startChat(t, adapter, plain.Addrs[0]).chat
+	}
 	all["rate-limiter-flexible"] = express.spendQuotas
 	goRedis := redis.NewClient(&redis.Options{Addr: plain.Addrs[0]})
 	t.Cleanup(func() { goRedis.Close() })
