@@ -27,12 +27,15 @@ only to partitions that have no position yet.
 
 It can send JSON lines to Kafka, an HTTP endpoint or a program instead, and then
 saves only the positions of what that has accepted. A program reads each batch,
-which ends with {"type":"batch","number":N}, and prints "ack N".`,
+which ends with {"type":"batch","number":N}, and prints "ack N".
+
+With --redis it keeps a Redis or Valkey equal to the cluster, as a way back.`,
 		Example: `  baton follow --from now
   baton follow --until now --json | jq -r 'select(.type == "change") | .key'
   baton follow --prefix seat: --name audit
   baton follow --name export --kafka 127.0.0.1:9092 --kafka-topic changes
   baton follow --name hook --http http://127.0.0.1:8080/changes
+  baton follow --name back --from now --redis redis://10.0.0.9:6379
   baton follow --name store -- python3 store.py`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if cmd.ArgsLenAtDash() == 0 {
@@ -55,13 +58,13 @@ which ends with {"type":"batch","number":N}, and prints "ack N".`,
 	flags.DurationVar(&opts.StallLimit, "stall-limit", changes.DefaultStallLimit, "with --name, give up the partitions after this long without progress")
 	sink := addSinkFlags(flags)
 	conn := addConnectionFlags(flags)
-	cmd.RunE = func(cmd *cobra.Command, program []string) error {
+	cmd.RunE = func(cmd *cobra.Command, program []string) (err error) {
 		var known bool
 		if opts.From, known = origins[*from]; !known {
 			return fmt.Errorf("--from must be start, now or snapshot, not %q", *from)
 		}
-		if opts.UntilNow = *until == "now"; *until != "" && !opts.UntilNow {
-			return fmt.Errorf("--until must be now, not %q", *until)
+		if opts.UntilNow, err = untilNow(*until); err != nil {
+			return err
 		}
 		for _, name := range *accept {
 			op, err := changes.ParseOp(name)

@@ -57,6 +57,7 @@ follow each partition's changes in order.`,
 	addGroup(root, "Operating:", newDrainCommand(), newUndrainCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newCopiesCommand(), newLimitCommand(),
 		newRecoverCommand(), newScrubCommand())
 	addGroup(root, "Backing up:", newBackupCommand(), newRestoreCommand())
+	addGroup(root, "Moving in:", newImportCommand())
 	root.AddCommand(newBenchCommand(), newVersionCommand())
 	useDecimal(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {

@@ -75,7 +75,9 @@ func Run(ctx context.Context, opts Options, stdout io.Writer) error {
 	}
 	switch {
 	case opts.Sink != nil:
-		f.out = newSender(opts, f.consumer.Owns)
+		s := newSender(opts, f.consumer.Owns)
+		s.log.Info("following") // from here on, --from now misses nothing
+		f.out = s
 	case opts.JSON:
 		f.out = printer{newOutput(stdout), lines.AppendJSON}
 	default:

@@ -42,6 +42,7 @@ type Batch struct {
 // A Line is one JSON object and a newline.
 type Line struct {
 	Event  *changes.Event
+	Change *changes.Change // nil if the line is about the whole partition
 	Text   []byte
 	timeMs int64 // of its change, or 0 if it is not one
 }
@@ -103,7 +104,7 @@ func newSender(opts Options, owns func(*changes.Event) bool) *sender {
 func (s *sender) put(ctx context.Context, e *changes.Event) int64 {
 	for c := range lines.Of(e) {
 		s.scratch = lines.AppendJSON(s.scratch[:0], e, c)
-		line := Line{Event: e, Text: bytes.Clone(s.scratch)}
+		line := Line{Event: e, Change: c, Text: bytes.Clone(s.scratch)}
 		if e.Kind == changes.KindChanges {
 			line.timeMs = c.TimeMs
 		}

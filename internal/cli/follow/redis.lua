@@ -1,0 +1,59 @@
+-- Applies some changes to the keys of one group, once. See redis.go.
+-- KEYS[1] is the group's marker. ARGV has what that must hold, what it is to hold, and then steps, each behind
+-- its count of words. The reply is 1, or 0 for another marker, or the keys that are not as the changes need them.
+if (redis.call('GET', KEYS[1]) or '') ~= ARGV[1] then return 0 end
+
+local function push(command, key, list, first, last)
+  local step, part = command == 'LPUSH' and -1 or 1, {}
+  if step < 0 then first, last = last, first end
+  for i = first, last, step do
+    part[#part + 1] = list[i]
+    if #part == 1000 or i == last then
+      redis.call(command, key, unpack(part))
+      part = {}
+    end
+  end
+end
+
+-- Removes some elements at an index, and inserts ARGV[first..last]. It moves the shorter end of the
+-- list out of the way, and never leaves the list empty meanwhile, which would lose its deadline.
+local function splice(key, index, remove, first, last)
+  local after = redis.call('LLEN', key) - index - remove
+  if remove == 1 and first == last then
+    redis.call('LSET', key, index, ARGV[first])
+  elseif index < after then
+    local head = index > 0 and redis.call('LRANGE', key, 0, index - 1) or {}
+    redis.call('LTRIM', key, index + remove, -1)
+    push('LPUSH', key, ARGV, first, last)
+    push('LPUSH', key, head, 1, #head)
+  elseif index > 0 then
+    local tail = redis.call('LRANGE', key, index + remove, -1)
+    redis.call('LTRIM', key, 0, index - 1)
+    push('RPUSH', key, ARGV, first, last)
+    push('RPUSH', key, tail, 1, #tail)
+  else
+    push('RPUSH', key, ARGV, first, last)
+    redis.call('LTRIM', key, remove, -1)
+  end
+end
+
+local missing, at = {}, 3
+while at <= #ARGV do
+  local last, step, key = at + ARGV[at], ARGV[at + 1], ARGV[at + 2]
+  if step == 'need-key' then
+    local found, wanted = redis.call('TYPE', key).ok, ARGV[last]
+    if found == 'none' or wanted ~= 'none' and found ~= wanted then missing[#missing + 1] = key end
+  elseif step == 'need-field' then
+    if redis.pcall('HEXISTS', key, ARGV[last]) ~= 1 then missing[#missing + 1] = key end
+  elseif step == 'begin' then
+    if #missing > 0 then return missing end
+    redis.call('SET', KEYS[1], 'torn') -- Redis undoes nothing if a later step fails
+  elseif step == 'splice' then
+    splice(key, tonumber(ARGV[at + 3]), tonumber(ARGV[at + 4]), at + 5, last)
+  else
+    redis.call(unpack(ARGV, at + 1, last))
+  end
+  at = last + 1
+end
+redis.call('SET', KEYS[1], ARGV[2])
+return 1

@@ -1,0 +1,113 @@
+package follow
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+
+	"example.com/baton/client"
+	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/front/resp"
+)
+
+//go:embed redis.lua
+var applyScript string
+
+// redisLinks are the connections to the primaries of a Redis. After any error they are all made anew.
+type redisLinks struct {
+	redis     *redisio.Redis
+	sharded   bool
+	primaries redisio.Primaries
+	conns     map[string]*redisio.Conn // nil while there are none
+	sha       []byte                   // of applyScript
+}
+
+func (l *redisLinks) connect(ctx context.Context) (err error) {
+	if l.primaries, err = l.redis.Survey(ctx); err != nil {
+		return err
+	}
+	l.sharded, l.conns = l.primaries[0].Cluster, map[string]*redisio.Conn{}
+	for _, p := range l.primaries {
+		if l.conns[p.Addr], err = redisio.Dial(ctx, p.Addr, l.redis.Login, sendTimeout); err != nil {
+			return err
+		}
+		sha, err := l.conns[p.Addr].Call("SCRIPT", "LOAD", applyScript)
+		if l.sha = redisio.Bytes(sha); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *redisLinks) hangUp() {
+	for _, c := range l.conns {
+		c.Close()
+	}
+	l.conns = nil
+}
+
+// serving takes a group's number too, since a single server has every slot.
+func (l *redisLinks) serving(slot int) *redisio.Conn { return l.conns[l.primaries.Serving(slot).Addr] }
+
+// connOf is for adding a command about a group.
+func (l *redisLinks) connOf(g group) *redisio.Conn {
+	c := l.serving(g.number)
+	c.Select(g.database)
+	return c
+}
+
+func (l *redisLinks) sendAll() {
+	for _, c := range l.conns {
+		c.Send()
+	}
+}
+
+func (l *redisLinks) finishAll() error {
+	for _, c := range l.conns {
+		if _, err := c.Finish(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// slotTags has for each slot the least number that hashes to it.
+var slotTags = sync.OnceValue(func() (tags []int) {
+	tags = make([]int, client.Slots)
+	for n, left := 1, len(tags); left > 0; n++ {
+		if slot := resp.Slot(strconv.AppendInt(nil, int64(n), 10)); tags[slot] == 0 {
+			tags[slot], left = n, left-1
+		}
+	}
+	return tags
+})
+
+func (l *redisLinks) markerKey(g group) []byte {
+	if l.sharded {
+		return fmt.Appendf(nil, "%s{%d}", redisio.OwnPrefix, slotTags()[g.number])
+	}
+	return fmt.Appendf(nil, "%s%d", redisio.OwnPrefix, g.number)
+}
+
+// call queues a group's script.
+func (l *redisLinks) call(g group, s *script, expected, next string) {
+	args := make([][]byte, 0, 7+len(s.keys)+len(s.needs)+len(s.steps))
+	args = append(append(args, l.sha, redisio.Number(int64(1+len(s.keys))), l.markerKey(g)), s.keys...)
+	args = appendStep(append(append(args, []byte(expected), []byte(next)), s.needs...), "begin")
+	l.connOf(g).Add("EVALSHA", append(args, s.steps...)...)
+}
+
+// outcome takes the reply to a call.
+func outcome(c *redisio.Conn) (missing [][]byte, _ error) {
+	reply, err := c.Replies(1)
+	if reply == int64(0) {
+		return nil, errors.New("a marker in Redis has been changed from elsewhere")
+	}
+	for _, key := range redisio.Items(reply) {
+		missing = append(missing, redisio.Bytes(key))
+	}
+	return missing, err
+}

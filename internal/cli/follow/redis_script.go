@@ -1,0 +1,246 @@
+package follow
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"example.com/baton/changes"
+	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/front/rdb"
+	"example.com/baton/internal/storage/record"
+)
+
+// A script is the arguments of one run of redis.lua.
+type script struct {
+	keys, needs, steps [][]byte
+	edits              map[string]*edit
+	err                error
+}
+
+// An edit is what is left to do to a key at the end of a script. Redis deletes at once whatever is given a deadline that has
+// passed, and a later change may take that deadline back. So deadlines are set last, and a hash's fields with them.
+type edit struct {
+	replaced bool // so it does not matter what Redis had
+	needed   bool // the script checks that Redis has it
+	touched  bool
+	deadline int64
+	fields   map[string]*fieldEdit
+}
+
+type fieldEdit struct {
+	patched  bool
+	value    []byte // nil removes it
+	deadline int64
+}
+
+func appendStep(b [][]byte, name string, args ...[]byte) [][]byte {
+	return append(append(b, redisio.Number(int64(1+len(args))), []byte(name)), args...)
+}
+
+// Add adds a command. A redisio.Writer uses its payload's bytes again, so those are copied.
+func (s *script) Add(name string, args ...[]byte) {
+	if s.steps = appendStep(s.steps, name, args...); name == "RESTORE" {
+		payload := &s.steps[len(s.steps)-len(args)+2]
+		*payload = bytes.Clone(*payload)
+	}
+}
+
+// about declares a key.
+func (s *script) about(key []byte) *edit {
+	if s.edits[string(key)] == nil {
+		if s.edits == nil {
+			s.edits = map[string]*edit{}
+		}
+		s.edits[string(key)], s.keys = new(edit), append(s.keys, key)
+	}
+	return s.edits[string(key)]
+}
+
+// plan returns the script that takes a group from a marker to the next, or else keys that must be copied first.
+func (t *task) plan(m *marker, batch string) (s *script, next *marker, stale [][]byte, err error) {
+	e := t.event
+	next = &marker{History: e.History, Branch: e.Branch, Seq: t.dropSeq, Token: e.Token, Batch: batch, Version: m.Version + 1}
+	marks := map[string]copyMark{}
+	if !t.drop && m.History == e.History {
+		next.Branch, next.Seq = m.Branch, m.Seq
+		for _, mark := range m.Copies {
+			marks[string(mark.Key)] = mark
+		}
+	}
+	s = new(script)
+	w := &redisio.Writer{To: s}
+	for _, l := range t.lines {
+		c := l.Change
+		switch {
+		case c.Seq > next.Seq:
+			next.Branch, next.Seq = l.Event.Branch, c.Seq
+		case c.Seq == 0: // of a snapshot
+		case l.Event.Branch != m.Branch && slices.ContainsFunc(l.Event.Resume.Known, func(f changes.Fork) bool { return f.Branch == m.Branch }):
+			return nil, nil, nil, errors.New("Redis has changes that the cluster has since given up: " + startAgain) //nolint:staticcheck // a name
+		default:
+			continue
+		}
+		_, copied := t.copies[string(c.Key)]
+		switch mark, marked := marks[string(c.Key)]; {
+		case copied, marked && c.Seq <= mark.From:
+		case marked && c.Seq <= mark.To:
+			stale = append(stale, c.Key)
+		default:
+			s.change(w, c)
+		}
+	}
+	s.finish(w)
+	for key, c := range t.copies {
+		if err := s.replace(w, []byte(key), c.Held); err != nil {
+			return nil, nil, nil, fmt.Errorf("copy %.200q: %w", key, err)
+		}
+		// A key that is missing needs no mark: a later put is right, and any other change has it copied again.
+		if delete(marks, key); c.Payload != nil {
+			marks[key] = copyMark{[]byte(key), c.from, c.to}
+		}
+	}
+	next.Copies = slices.DeleteFunc(slices.Collect(maps.Values(marks)), func(mark copyMark) bool { return mark.To <= next.Seq })
+	text, err := json.Marshal(next)
+	next.text, next.empty = string(text), t.drop && len(t.lines) == 0
+	return s, next, stale, cmp.Or(s.err, err)
+}
+
+func (s *script) replace(w *redisio.Writer, key []byte, held redisio.Held) error {
+	if s.about(key); held.Payload == nil {
+		s.Add("DEL", key)
+		return nil
+	}
+	value, err := rdb.Open(held.Payload)
+	if err != nil {
+		return err
+	}
+	return w.Put(key, value, held.Deadline)
+}
+
+func (s *script) change(w *redisio.Writer, c *changes.Change) {
+	e := s.about(c.Key)
+	switch c.Op {
+	case changes.OpPut:
+		*e = edit{replaced: true, touched: c.DeadlineMs != 0, deadline: c.DeadlineMs}
+		s.err = cmp.Or(s.err, w.Put(c.Key, changeValue{c}, 0))
+		return
+	case changes.OpDelete, changes.OpExpire:
+		*e = edit{replaced: true}
+		s.Add("DEL", c.Key)
+		return
+	}
+	if !e.replaced && !e.needed {
+		e.needed, s.needs = true, appendStep(s.needs, "need-key", c.Key, []byte(c.Type.String()))
+	}
+	index, remove := redisio.Number(int64(c.Index)), redisio.Number(int64(c.Remove))
+	switch {
+	case c.Op == changes.OpTouch:
+		e.touched, e.deadline = true, c.DeadlineMs
+	case c.Op == changes.OpOverwrite:
+		s.Add("SETRANGE", c.Key, index, c.Value)
+	case c.Op == changes.OpCut:
+		s.Add("ZREMRANGEBYRANK", c.Key, index, redisio.Number(int64(c.Index+c.Remove-1)))
+	case c.Type == changes.TypeList:
+		s.Add("splice", append([][]byte{c.Key, index, remove}, c.Elements...)...)
+	case c.Type == changes.TypeHash:
+		s.editFields(e, c)
+	default:
+		s.patch(w, c.Key, c.Type, c.Members)
+	}
+}
+
+func (s *script) editFields(e *edit, c *changes.Change) {
+	if e.fields == nil {
+		e.fields = map[string]*fieldEdit{}
+	}
+	for _, m := range c.Members {
+		f := e.fields[string(m.Name)]
+		switch {
+		case c.Op == changes.OpPatch:
+			e.fields[string(m.Name)] = &fieldEdit{patched: true, value: m.Value}
+		case f != nil:
+			f.deadline = m.DeadlineMs()
+		default:
+			if e.fields[string(m.Name)] = (&fieldEdit{deadline: m.DeadlineMs()}); !e.replaced {
+				s.needs = appendStep(s.needs, "need-field", c.Key, m.Name)
+			}
+		}
+	}
+}
+
+var removers = map[changes.Type]string{changes.TypeHash: "HDEL", changes.TypeSet: "SREM", changes.TypeZSet: "ZREM"}
+
+// patch adds before it removes, since a collection that is empty for a moment loses its deadline.
+func (s *script) patch(w *redisio.Writer, key []byte, t changes.Type, members []changes.Member) {
+	var added []rdb.Item
+	var removed [][]byte
+	for _, m := range members {
+		if m.Value == nil {
+			removed = append(removed, m.Name)
+		} else {
+			added = append(added, itemOf(t, m))
+		}
+	}
+	w.Grow(key, record.Type(t), added)
+	for names := range slices.Chunk(removed, redisio.PartItems) {
+		s.Add(removers[t], append([][]byte{key}, names...)...)
+	}
+}
+
+func (s *script) finish(w *redisio.Writer) {
+	fields, one := []byte("FIELDS"), []byte("1")
+	for _, key := range s.keys {
+		e := s.edits[string(key)]
+		var members []changes.Member
+		for name, f := range e.fields {
+			if f.patched {
+				members = append(members, changes.Member{Name: []byte(name), Value: f.value})
+			}
+		}
+		s.patch(w, key, changes.TypeHash, members)
+		for name, f := range e.fields {
+			if f.deadline != 0 {
+				s.Add("HPEXPIREAT", key, redisio.Number(f.deadline), fields, one, []byte(name))
+			} else if !f.patched {
+				s.Add("HPERSIST", key, fields, one, []byte(name))
+			}
+		}
+		if e.deadline != 0 {
+			s.Add("PEXPIREAT", key, redisio.Number(e.deadline))
+		} else if e.touched {
+			s.Add("PERSIST", key)
+		}
+	}
+}
+
+// changeValue is the value of a put.
+type changeValue struct{ *changes.Change }
+
+func (v changeValue) Type() record.Type { return record.Type(v.Change.Type) }
+
+func (v changeValue) Each(yield func(rdb.Item) bool) error {
+	if v.Change.Type == changes.TypeString {
+		yield(rdb.Item{Name: v.Value})
+	}
+	for _, element := range v.Elements {
+		yield(rdb.Item{Name: element})
+	}
+	for _, m := range v.Members {
+		yield(itemOf(v.Change.Type, m))
+	}
+	return nil
+}
+
+func itemOf(t changes.Type, m changes.Member) rdb.Item {
+	if t != changes.TypeZSet {
+		return rdb.Item{Name: m.Name, Value: m.Value}
+	}
+	score, _ := strconv.ParseFloat(string(m.Value), 64)
+	return rdb.Item{Name: m.Name, Score: score}
+}

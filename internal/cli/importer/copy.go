@@ -1,0 +1,132 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/front/rdb"
+)
+
+// keysAtOnce bounds the payloads that a server is asked to hold for us.
+const keysAtOnce = 256
+
+// copyStale copies every stale key from the source. Those that it fails to copy stay stale.
+func (s *shard) copyStale() error {
+	for keys := range slices.Chunk(slices.Collect(maps.Keys(s.stale)), keysAtOnce) {
+		if err := s.copyKeys(keys); err != nil {
+			return err
+		}
+		for _, key := range keys {
+			delete(s.stale, key)
+		}
+	}
+	if len(s.copiedAt) > s.sweepAt {
+		maps.DeleteFunc(s.copiedAt, func(_ keyID, at int64) bool { return at <= s.offset })
+		s.sweepAt = 2*len(s.copiedAt) + keysAtOnce
+	}
+	return nil
+}
+
+// typeNames are those that Baton has, as TYPE gives them.
+var typeNames = []string{"none", "string", "hash", "set", "zset", "list"}
+
+func (s *shard) copyKeys(keys []keyID) (err error) {
+	// A stream may be large and busy, so a key that was left out is not dumped only to be left out again.
+	var wanted []keyID
+	for _, key := range keys {
+		if s.lacking[key] {
+			s.from.Select(key.database)
+			s.from.Add("TYPE", []byte(key.name))
+		}
+	}
+	for _, key := range keys {
+		if s.lacking[key] {
+			typ, err := s.from.Replies(1)
+			if err != nil {
+				return sourceError{err}
+			}
+			if !slices.Contains(typeNames, string(redisio.Bytes(typ))) {
+				continue
+			}
+		}
+		if !strings.HasPrefix(key.name, redisio.OwnPrefix) {
+			wanted = append(wanted, key)
+		}
+	}
+	fetch := redisio.Fetch{Rough: s.rough, Offset: true}
+	for _, key := range wanted {
+		s.from.Select(key.database)
+		fetch.Ask(s.from, []byte(key.name))
+	}
+	s.from.Add("INFO", []byte("replication"))
+	l := &lane{Conn: s.to}
+	defer func() {
+		if l.finish(); l.err != nil {
+			err = l.err
+		}
+	}()
+	w := redisio.Writer{To: l}
+	for _, key := range wanted {
+		held, err := fetch.Take(s.from)
+		if err != nil {
+			return sourceError{err}
+		}
+		s.copiedAt[key] = held.Offset
+		switch err := s.put(&w, key, held); {
+		case isUnsupported(err):
+			s.lack(key, err)
+		case err != nil:
+			return fmt.Errorf("copy %q: %w", clip(key.name), err)
+		default:
+			s.copied.Add(1)
+			s.unlack(key)
+		}
+	}
+	// The offsets mean something only if they are from the stream that is being followed.
+	reply, err := s.from.Replies(1)
+	if info := redisio.ParseInfo(reply); err == nil && (info["master_replid"] != s.history || info["role"] != "master") {
+		err = errors.New("it is no longer the primary whose stream this is")
+	}
+	if err != nil {
+		return sourceError{err}
+	}
+	return nil
+}
+
+func (s *shard) put(w *redisio.Writer, key keyID, held redisio.Held) error {
+	name := []byte(key.name)
+	if err := misfit(key.database, name); err != nil {
+		if held.Payload == nil {
+			return nil
+		}
+		return err
+	}
+	if s.to.Select(key.database); held.Payload == nil {
+		w.To.Add("DEL", name)
+		return nil
+	}
+	value, err := rdb.Open(held.Payload)
+	if err != nil {
+		return err
+	}
+	return w.Put(name, s.note(key.database, name, value, held.Deadline), held.Deadline)
+}
+
+func (s *shard) lack(key keyID, why error) {
+	if !s.lacking[key] {
+		s.lacking[key] = true
+		s.leaveOut(key, why)
+	}
+}
+
+// unlack is for a key that has been deleted, or replaced by one that fits.
+func (s *shard) unlack(key keyID) {
+	if s.lacking[key] {
+		delete(s.lacking, key)
+		s.leftOut.Add(-1)
+	}
+}

@@ -1,0 +1,104 @@
+// Package importer is the body of `baton import`: it copies a Redis or Valkey into a cluster, from its files or as a
+// replica of each of its primaries, and compares the two.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cli/redisio"
+)
+
+const reportEvery = 2 * time.Second
+
+// Options hold the command's flags. The source is either Files or Redis.
+type Options struct {
+	Files   []string
+	Redis   *redisio.Redis
+	Cluster client.Options
+	// Replace deletes the cluster's keys first. Without it, a cluster that has any is refused.
+	Replace bool
+	// UntilNow stops once the import has caught up with Redis, as the end of Run's context does.
+	UntilNow bool
+	Log      *slog.Logger
+}
+
+// job is one run of the command.
+type job struct {
+	Options
+	target *target
+
+	loaded, expired, leftOut atomic.Int64 // keys
+	followed, copied         atomic.Int64 // writes, and the keys that were copied in their place
+}
+
+// Run returns a summary, or an error unless the cluster holds all of the source.
+func Run(ctx context.Context, opts Options) (summary string, err error) {
+	j := &job{Options: opts}
+	if j.target, err = openTarget(ctx, opts.Cluster); err != nil {
+		return "", err
+	}
+	defer j.target.close()
+	if opts.Redis == nil {
+		err = j.loadFiles(ctx)
+	} else {
+		err = j.replicate(ctx)
+	}
+	if err != nil {
+		return "", err
+	}
+	summary = "loaded " + count(j.loaded.Load(), "key")
+	if n := j.expired.Load(); n > 0 {
+		summary += ", besides " + humanize.Comma(n) + " that had expired"
+	}
+	if opts.Redis != nil {
+		summary += ", and followed " + count(j.followed.Load(), "write")
+	}
+	if n := j.leftOut.Load(); n > 0 {
+		return "", fmt.Errorf("%s, but left out %s that Baton cannot hold, as listed above", summary, count(n, "key"))
+	}
+	return summary, nil
+}
+
+func count(n int64, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return humanize.Comma(n) + " " + noun
+}
+
+// prepare makes sure that the cluster is empty.
+func (j *job) prepare(ctx context.Context) error {
+	c, err := j.target.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	databases, err := j.target.databases(ctx)
+	if err != nil {
+		return err
+	}
+	if j.Replace {
+		return erase(c, databases, nil)
+	}
+	for _, database := range databases {
+		c.Select(database)
+		size, err := c.Call("DBSIZE")
+		if err != nil {
+			return err
+		}
+		if n := redisio.Int(size); n > 0 {
+			return fmt.Errorf("the cluster has %s in database %d: pass --replace to delete all its keys first", count(n, "key"), database)
+		}
+	}
+	return nil
+}
+
+var errStopped = errors.New("stopped with only part of the data loaded: run it again with --replace")

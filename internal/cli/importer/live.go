@@ -1,0 +1,185 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/client"
+	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/front/resp"
+)
+
+const (
+	surveyEvery = 200 * time.Millisecond
+	// stopPatience is how long a stopping import goes on without coming any nearer to the end.
+	stopPatience = 30 * time.Second
+)
+
+var errResharding = errors.New("the source is moving slots between its shards, whose streams have no common order: " +
+	"import it with --replace once that is over")
+
+// replicate follows every primary of the source. When stop ends, it catches up with what they have by then.
+func (j *job) replicate(stop context.Context) error {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	defer cancel()
+	starting := context.AfterFunc(stop, cancel)
+	primaries, err := j.Redis.Survey(ctx)
+	if err == nil {
+		err = j.checkSource(ctx, primaries)
+	}
+	if err != nil {
+		return fmt.Errorf("the source: %w", err)
+	}
+	if err := j.prepare(ctx); err != nil {
+		return err
+	}
+	if !starting() {
+		return errStopped
+	}
+	w := &watcher{job: j, keys: primaries.Keys()}
+	marks, refusals := new(marks), new(sync.Map)
+	for _, p := range primaries {
+		w.shards = append(w.shards, &shard{job: j, slots: p.Slots, marks: marks, refusals: refusals, primary: p})
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, s := range w.shards {
+		group.Go(func() error { return s.run(ctx) })
+	}
+	group.Go(func() error {
+		defer cancel()
+		return w.run(ctx, stop)
+	})
+	return group.Wait()
+}
+
+// checkSource refuses before anything is deleted.
+func (j *job) checkSource(ctx context.Context, primaries redisio.Primaries) error {
+	if slices.ContainsFunc(primaries, func(p redisio.Primary) bool { return p.Moving }) {
+		return errResharding
+	}
+	c, err := redisio.Dial(ctx, primaries.Serving(resp.Slot([]byte(redisio.HistoryKey))).Addr, j.Redis.Login, redisio.DefaultPatience)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	// Were the way back still running, it would repeat there all that --replace deletes here.
+	found, err := c.Call("EXISTS", redisio.HistoryKey)
+	if err == nil && redisio.Int(found) > 0 {
+		return fmt.Errorf("`baton follow --redis` has written to it: stop that for good, and then delete the key %s there", redisio.HistoryKey)
+	}
+	return err
+}
+
+// watcher surveys the source. That tells it of failovers, how far behind the import is, and when it has caught up.
+type watcher struct {
+	*job
+	shards []*shard
+	keys   int64 // that the source had at the start
+}
+
+// standing is how far the import is from the source, as of some survey.
+type standing struct {
+	loading bool
+	behind  int64     // bytes of the replication streams
+	upTo    time.Time // the cluster has every write from before this
+}
+
+func (w *watcher) run(ctx, stop context.Context) error {
+	var stopAt, nearerAt time.Time
+	var done int64
+	for reportAt := time.Now().Add(reportEvery); ; {
+		began := time.Now()
+		if stopAt.IsZero() && (w.UntilNow || stop.Err() != nil) {
+			stopAt = began
+		}
+		primaries, trouble := w.Redis.Survey(ctx)
+		now := standing{upTo: began}
+		for _, s := range w.shards {
+			if err := s.surveyed(primaries.Serving(s.slots.First()), began, &now); err != nil {
+				return err
+			}
+		}
+		if work := w.loaded.Load() + w.followed.Load(); work != done || stop.Err() == nil {
+			done, nearerAt = work, began
+		}
+		switch {
+		case ctx.Err() != nil:
+			return nil // a shard has the error
+		case !stopAt.IsZero() && !now.loading && !now.upTo.Before(stopAt):
+			return nil
+		case stop.Err() != nil && now.loading:
+			return errStopped
+		case stop.Err() != nil && began.Sub(nearerAt) > stopPatience:
+			return errors.Join(fmt.Errorf("stopped without the source's writes since %s", now.upTo.Format(time.TimeOnly)), trouble)
+		case began.After(reportAt):
+			reportAt = began.Add(reportEvery)
+			w.report(now, began, trouble)
+		}
+		time.Sleep(surveyEvery)
+	}
+}
+
+func (w *watcher) report(now standing, at time.Time, trouble error) {
+	if trouble != nil {
+		w.Log.Warn("part of the source does not answer", "cause", trouble)
+	}
+	if now.loading {
+		w.Log.Info("loading", "keys", w.loaded.Load(), "of", w.keys)
+	} else {
+		w.Log.Info("following", "lag", at.Sub(now.upTo).Round(surveyEvery), "behind_bytes", now.behind, "writes", w.followed.Load(), "copied_keys", w.copied.Load())
+	}
+}
+
+// A sighting is where a primary's stream ended, at or after some time.
+type sighting struct {
+	offset int64
+	at     time.Time
+}
+
+// surveyed takes in what a survey found of a shard, which is nil if it has no primary, and adds the shard's standing to now.
+func (s *shard) surveyed(p *redisio.Primary, began time.Time, now *standing) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p != nil {
+		if p.Moving || *p.Slots != *s.slots {
+			return errResharding
+		}
+		if p.Addr != s.primary.Addr {
+			s.Log.Warn("the source has failed over", "from", s.primary.Addr, "to", p.Addr)
+			s.following = false
+			if s.hangUp != nil {
+				s.hangUp()
+			}
+		}
+		s.primary = *p
+	}
+	// Offsets can be compared only within one link, since a failover or a restart may have used them again.
+	if !s.following || began.Before(s.linkedAt) {
+		s.ahead = nil
+	} else if p != nil {
+		s.ahead = append(s.ahead, sighting{p.Offset, began})
+		now.behind += max(p.Offset-s.applied, 0)
+	}
+	for ; len(s.ahead) > 0 && s.ahead[0].offset <= s.applied; s.ahead = s.ahead[1:] {
+		s.upTo = s.ahead[0].at
+	}
+	if now.loading = now.loading || !s.whole; s.upTo.Before(now.upTo) {
+		now.upTo = s.upTo
+	}
+	return nil
+}
+
+// lasting reports whether an error from the source would come again on a new link.
+func lasting(err error) bool {
+	switch client.Code(err) {
+	case "", "LOADING", "NOMASTERLINK", "MASTERDOWN", "BUSY", "MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "EXECABORT":
+		return false
+	}
+	return !client.Busy(err)
+}

@@ -1,0 +1,362 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/baton/client"
+	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+)
+
+// A primary's stream holds commands, and the import sends them on to the cluster. Wherever that might not have the effect
+// that it had on the source, the command's keys are stale, and are copied whole from the source. That one remedy covers:
+//
+//   - A command that Baton lacks or refuses, as when its keys span slots.
+//   - One that counts a deadline from "now", as Redis 6 sends them.
+//   - One that arrives after its key has expired here. A Redis replica leaves expiry to its primary, but Baton does not. So an
+//     INCR just before the deadline would start again from 0, and a PERSIST would find nothing. Such a command is sent
+//     in a transaction behind a probe, which says whether the key was there. See marks for how most are spared that.
+//   - One that reads a stale key and writes another.
+//
+// A copy is newer than the stream. So it is read together with the source's offset, and the key's commands up to that
+// offset are passed over. Copying on every write would be simpler, but the source stops for as long as it dumps a key,
+// and a large sorted set that is written all the time would be dumped all the time.
+
+// A batch is the commands that have been queued for the cluster, and whose outcome is not known yet.
+type batch struct {
+	*shard
+	steps []step
+}
+
+type step struct {
+	name     string
+	database int
+	keys     [][]byte
+	replies  int // that it is owed; 0 if it was not sent
+	probes   int // how many of its transaction's replies come before its own
+}
+
+func (b *batch) add(args [][]byte) error {
+	name := strings.ToLower(string(args[0]))
+	switch name {
+	case "ping", "replconf", "multi", "exec", "publish", "spublish", "script":
+		return nil // nobody reads the cluster yet, so a transaction may arrive in parts
+	case "select":
+		b.database = int(redisio.Int(args[len(args)-1]))
+		return nil
+	case "restore-asking":
+		return errResharding
+	}
+	b.followed.Add(1)
+	switch name {
+	case "flushall", "flushdb":
+		if err := b.collect(); err != nil {
+			return err
+		}
+		return b.flush(func(database int) bool { return name == "flushall" || database == b.database })
+	case "swapdb":
+		b.history = ""
+		return sourceError{errors.New("it has swapped two databases")}
+	case "del", "unlink":
+		for _, key := range args[1:] {
+			if b.slots[resp.Slot(key)] { // else it is a stray, and its namesake is another shard's
+				b.write("del", [][]byte{args[0], key}, [][]byte{key}, true)
+			}
+		}
+		return nil
+	case "mset", "msetnx":
+		for pair := range slices.Chunk(args[1:], 2) {
+			b.write("set", append([][]byte{args[0]}, pair...), [][]byte{pair[0]}, true)
+		}
+		return nil
+	}
+	if b.carry(name, args) {
+		return nil
+	}
+	if spec, _ := command.Lookup(args); spec != nil && spec.Scope == command.Keyed {
+		b.write(name, args, slices.Collect(spec.Keys(args)), true)
+		return nil
+	}
+	keys, err := b.askKeys(name, args)
+	switch {
+	case err != nil:
+		return sourceError{fmt.Errorf("ask for the keys of %.40q: %w", name, err)}
+	case len(keys) == 0:
+		b.report(name, "Baton lacks it, and it names no key, so it is passed over")
+	default:
+		b.report(name, "Baton lacks it, so its keys are copied")
+		b.write(name, args, keys, false)
+	}
+	return nil
+}
+
+// carry copies both ends of a command that crosses databases, and reports whether this is one.
+func (b *batch) carry(name string, args [][]byte) bool {
+	var key, database []byte
+	if name == "move" && len(args) > 2 {
+		key, database = args[1], args[2]
+	}
+	for i := 3; name == "copy" && i+1 < len(args); i++ {
+		if command.Is(args[i], "db") {
+			key, database = args[2], args[i+1]
+		}
+	}
+	if database == nil {
+		return false
+	}
+	b.report(name, "Baton moves no key between databases, so both are copied")
+	b.steps = append(b.steps, step{database: b.database, keys: [][]byte{args[1]}}, step{database: int(redisio.Int(database)), keys: [][]byte{key}})
+	return true
+}
+
+// write adds a step, unless copies of all its keys have its effect already.
+func (b *batch) write(name string, args, keys [][]byte, sendable bool) {
+	covered := 0
+	for _, key := range keys {
+		id := keyID{b.database, string(key)}
+		if b.copiedAt[id] >= b.offset {
+			covered++
+		}
+		sendable = sendable && !b.lacking[id] && misfit(b.database, key) == nil
+	}
+	if covered == len(keys) {
+		return
+	}
+	st := step{name: name, database: b.database, keys: keys}
+	if sendable && covered == 0 && fits(args) && !countsFromNow(name, args) {
+		b.send(&st, args)
+	}
+	b.steps = append(b.steps, st)
+}
+
+// fits reports whether a command is within the limits past which the connection would be closed.
+func fits(args [][]byte) bool {
+	const framingBytes = 16
+	size := 0
+	for _, arg := range args {
+		if size += len(arg) + framingBytes; len(arg) > resp.MaxValueBytes {
+			return false
+		}
+	}
+	return size < redisio.MaxCommandBytes && len(args) < once.MaxArgs
+}
+
+func hasOption(options [][]byte, names ...string) bool {
+	return slices.ContainsFunc(options, func(option []byte) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return command.Is(option, name) })
+	})
+}
+
+func countsFromNow(name string, args [][]byte) bool {
+	switch name {
+	case "expire", "pexpire", "setex", "psetex", "getex", "hexpire", "hpexpire", "hgetex":
+		return true
+	case "set":
+		return hasOption(args[3:], "ex", "px")
+	case "hsetex":
+		return hasOption(args[2:fieldsAt(args)], "ex", "px")
+	case "restore":
+		return string(args[2]) != "0" && !hasOption(args[4:], "absttl")
+	}
+	return false
+}
+
+// fieldsAt returns the place of the word FIELDS in a command on a hash, or else the command's end.
+func fieldsAt(args [][]byte) int {
+	at := 2
+	for at < len(args) && !command.Is(args[at], "fields") {
+		at++
+	}
+	return at
+}
+
+// send queues a command, with probes for whatever it needs that may have expired here.
+func (b *batch) send(st *step, args [][]byte) {
+	var keys, fields [][]byte
+	var had mark
+	for _, key := range st.keys {
+		m := b.marks.get(b.database, key)
+		if had |= m; m&mortal != 0 && needsKey(st.name, args) {
+			keys = append(keys, key)
+		}
+	}
+	if had&mortalFields != 0 {
+		fields = neededFields(st.name, args)
+	}
+	for _, key := range st.keys { // RENAME and COPY pass deadlines on
+		b.marks.add(b.database, key, had|deadlinesGiven(st.name, args))
+	}
+	b.written[b.database] = true
+	b.to.Select(b.database)
+	if st.replies, st.probes = 1, len(keys)+min(len(fields), 1); st.probes > 0 {
+		st.replies += st.probes + 2
+		b.to.Add("MULTI")
+		defer b.to.Add("EXEC")
+	}
+	for _, key := range keys {
+		b.to.Add("PEXPIRETIME", key)
+	}
+	if len(fields) > 0 {
+		b.to.Add("HPEXPIRETIME", append([][]byte{args[1], []byte("FIELDS"), redisio.Number(int64(len(fields)))}, fields...)...)
+	}
+	b.to.Add(st.name, args[1:]...)
+}
+
+// needsKey reports whether a command's effect depends on what its key held. A stream has a condition such as NX only if it was met.
+func needsKey(name string, args [][]byte) bool {
+	switch name {
+	case "del", "setnx", "restore":
+		return false
+	case "set":
+		return hasOption(args[3:], "keepttl", "xx", "ifeq")
+	}
+	return true
+}
+
+// neededFields is needsKey for the fields of a hash.
+func neededFields(name string, args [][]byte) (fields [][]byte) {
+	at, stride := fieldsAt(args), 1
+	switch name {
+	case "hincrby", "hincrbyfloat":
+		return args[2:3]
+	case "hsetex":
+		if stride = 2; !hasOption(args[2:at], "keepttl", "fxx") {
+			return nil
+		}
+	case "hpersist", "hexpireat", "hpexpireat":
+	default:
+		return nil
+	}
+	for at += 2; at < len(args); at += stride {
+		fields = append(fields, args[at])
+	}
+	return fields
+}
+
+func deadlinesGiven(name string, args [][]byte) mark {
+	switch {
+	case name == "expireat" || name == "pexpireat" || name == "set" && hasOption(args[3:], "exat", "pxat"):
+		return mortal
+	case name == "hexpireat" || name == "hpexpireat" || name == "hsetex" || name == "restore":
+		return mortal | mortalFields
+	}
+	return 0
+}
+
+// settle returns once the cluster has the effect of every command of the batch.
+func (b *batch) settle() error {
+	if err := b.collect(); err != nil {
+		return err
+	}
+	return b.copyStale()
+}
+
+// collect takes the cluster's replies, and notes which keys are stale.
+func (b *batch) collect() error {
+	steps := b.steps
+	b.steps = nil
+	b.to.Send()
+	for i := range steps {
+		st := &steps[i]
+		reply, err := b.to.Replies(st.replies)
+		if b.to.Err() != nil {
+			return fmt.Errorf("write to the cluster: %w", b.to.Err())
+		}
+		stale := st.replies == 0 || err != nil || slices.ContainsFunc(redisio.Items(reply)[:min(st.probes, len(redisio.Items(reply)))], isMissing)
+		for _, key := range st.keys {
+			stale = stale || len(st.keys) > 1 && b.stale[keyID{st.database, string(key)}]
+		}
+		if client.Code(err) == "CROSSSLOT" {
+			b.report(st.name, "its keys span slots, so they are copied")
+		}
+		for _, key := range st.keys {
+			if stale {
+				b.stale[keyID{st.database, string(key)}] = true
+			}
+		}
+	}
+	return b.checkSlots(steps)
+}
+
+func isMissing(probe any) bool {
+	return probe == int64(-2) || slices.ContainsFunc(redisio.Items(probe), isMissing)
+}
+
+// keyRange says which of a command's arguments are keys. The zero value leaves that to the source each time.
+type keyRange struct{ first, last, step int }
+
+// askKeys has the source say which keys are named by a command that Baton does not know.
+func (s *shard) askKeys(name string, args [][]byte) (keys [][]byte, _ error) {
+	r, known := s.keyRanges[name]
+	if !known {
+		reply, err := s.from.Call("COMMAND", "INFO", name)
+		if err != nil {
+			return nil, err
+		}
+		info := redisio.Item(reply, 0)
+		if !slices.ContainsFunc(redisio.Items(redisio.Item(info, 2)), func(flag any) bool { return string(redisio.Bytes(flag)) == "movablekeys" }) {
+			r = keyRange{int(redisio.Int(redisio.Item(info, 3))), int(redisio.Int(redisio.Item(info, 4))), int(redisio.Int(redisio.Item(info, 5)))}
+		}
+		s.keyRanges[name] = r
+	}
+	if r.first > 0 && r.step > 0 {
+		for i := r.first; i < len(args) && (i <= r.last || r.last < 0 && i <= len(args)+r.last); i += r.step {
+			keys = append(keys, args[i])
+		}
+		return keys, nil
+	}
+	s.from.Add("COMMAND", append([][]byte{[]byte("GETKEYS")}, args...)...)
+	reply, err := s.from.Finish()
+	if strings.Contains(client.Message(err), "no key") {
+		return nil, nil
+	}
+	for _, key := range redisio.Items(reply) {
+		keys = append(keys, redisio.Bytes(key))
+	}
+	return keys, err
+}
+
+// report names a command once. The application would be refused it after the cutover.
+func (s *shard) report(name, why string) {
+	if _, said := s.refusals.LoadOrStore(name, true); !said {
+		s.Log.Warn("the source ran a command that would fail after the cutover", "command", clip(name), "why", why)
+	}
+}
+
+func (b *batch) checkSlots(steps []step) error {
+	for _, st := range steps {
+		for _, key := range st.keys {
+			switch {
+			case !b.slots[resp.Slot(key)]:
+				return errResharding
+			case string(key) == redisio.HistoryKey && st.name != "del":
+				return errors.New("`baton follow --redis` has begun to write to it")
+			}
+		}
+	}
+	return nil
+}
+
+// flush deletes the shard's keys in some databases.
+func (s *shard) flush(covers func(database int) bool) error {
+	flushed := func(key keyID) bool { return covers(key.database) }
+	maps.DeleteFunc(s.stale, func(key keyID, _ bool) bool { return flushed(key) })
+	maps.DeleteFunc(s.copiedAt, func(key keyID, _ int64) bool { return flushed(key) })
+	for key := range s.lacking {
+		if flushed(key) {
+			s.unlack(key)
+		}
+	}
+	databases := slices.DeleteFunc(slices.Collect(maps.Keys(s.written)), func(n int) bool { return !covers(n) || n >= partmap.Databases })
+	if err := erase(s.to, databases, s.slots); err != nil {
+		return fmt.Errorf("delete from the cluster: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,270 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/baton/client"
+	cli "example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/front/rdb"
+	"example.com/baton/internal/front/resp"
+)
+
+const (
+	relinkPause = 200 * time.Millisecond
+	ackEvery    = 500 * time.Millisecond
+	// knownValkey is the newest version whose snapshots package rdb reads. Unless Valkey is told, it sends no field's deadline.
+	knownValkey = "9.1.0"
+)
+
+// A shard is the replica of one primary of the source, and of those that succeed it.
+type shard struct {
+	*job
+	slots    *redisio.SlotSet
+	marks    *marks
+	refusals *sync.Map // the commands that have been reported
+
+	// These belong to run.
+	history   string // the stream's replication id, or "" if a snapshot is needed
+	offset    int64  // the end of the last command that was sent or copied
+	database  int    // that the stream has selected
+	written   map[int]bool
+	stale     map[keyID]bool      // keys that must be copied
+	copiedAt  map[keyID]int64     // keys whose copy is ahead of offset, and where it stands
+	sweepAt   int                 // the size of copiedAt at which to drop what offset has passed
+	lacking   map[keyID]bool      // keys that have been left out
+	keyRanges map[string]keyRange // of the commands that Baton lacks
+	to, from  *redisio.Conn
+	rough     bool
+
+	mu        sync.Mutex
+	primary   redisio.Primary
+	hangUp    func()
+	whole     bool // a snapshot has been loaded
+	following bool // applied is in the stream of a link that is up
+	linkedAt  time.Time
+	applied   int64
+	ahead     []sighting // those after applied
+	upTo      time.Time
+}
+
+// sourceError is a failure on the source's side, which a new link may mend. Any other ends the import.
+type sourceError struct{ error }
+
+func (e sourceError) Unwrap() error { return e.error }
+
+func (s *shard) run(ctx context.Context) (err error) {
+	if s.to, err = s.target.dial(ctx); err != nil {
+		return err
+	}
+	defer s.to.Close()
+	s.written, s.stale, s.copiedAt, s.lacking = map[int]bool{}, map[keyID]bool{}, map[keyID]int64{}, map[keyID]bool{}
+	s.keyRanges = map[string]keyRange{}
+	for said := ""; ; {
+		linking, hangUp := context.WithCancel(ctx)
+		s.mu.Lock()
+		p := s.primary
+		s.hangUp = hangUp
+		s.mu.Unlock()
+		before := s.offset
+		err := s.follow(ctx, linking, p)
+		hangUp()
+		s.mu.Lock()
+		s.following = false
+		s.mu.Unlock()
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case !errors.As(err, new(sourceError)) || lasting(err) || errors.Is(err, errSpool):
+			return fmt.Errorf("follow %s: %w", p.Addr, err)
+		case err.Error() != said || s.offset != before:
+			said = err.Error()
+			s.Log.Warn("the link to the source is down", "source", p.Addr, "cause", err)
+		}
+		_ = cli.Pause(ctx, relinkPause)
+	}
+}
+
+// follow keeps one link to a primary for as long as linking lasts.
+func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err error) {
+	link, err := redisio.Dial(linking, p.Addr, s.Redis.Login, redisio.DefaultPatience)
+	if err == nil {
+		s.from, err = redisio.Dial(linking, p.Addr, s.Redis.Login, redisio.DefaultPatience)
+	}
+	if err == nil {
+		err = s.greet(link)
+	}
+	if err != nil {
+		return sourceError{err}
+	}
+	s.rough = p.Rough
+	spool := newSpool(link)
+	defer spool.close()
+	in := bufio.NewReader(spool)
+	answer, err := readLine(in, p.Addr)
+	if err != nil {
+		return sourceError{err}
+	}
+	// The primary drops a replica that does not acknowledge, and after a snapshot it waits for that before it goes on.
+	acknowledge := func() {
+		s.mu.Lock()
+		applied := s.applied
+		s.mu.Unlock()
+		_ = link.Post("REPLCONF", "ACK", strconv.FormatInt(applied, 10))
+	}
+	defer every(ackEvery, acknowledge)()
+	defer link.Close() // first, in case an acknowledgement is stuck
+
+	var stream io.Reader = in
+	switch words := strings.Fields(answer); {
+	case len(words) == 3 && words[0] == "+FULLRESYNC":
+		if stream, err = s.loadSnapshot(ctx, in, p.Addr); err != nil {
+			return err
+		}
+		s.history, s.offset = words[1], redisio.Int([]byte(words[2]))
+	case len(words) == 2 && words[0] == "+CONTINUE" && s.history != "":
+		// A copy that is ahead of the stream may hold writes that a failover has lost.
+		for key, at := range s.copiedAt {
+			if at > s.offset {
+				s.stale[key] = true
+			}
+		}
+		clear(s.copiedAt)
+		s.history = words[1]
+	default:
+		return fmt.Errorf("it answered PSYNC with %.100q", answer)
+	}
+	if err := s.copyStale(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.whole, s.following, s.linkedAt, s.applied = true, linking.Err() == nil, time.Now(), s.offset
+	s.mu.Unlock()
+	acknowledge()
+	return s.replayAll(stream)
+}
+
+// greet asks for the stream from where it was left.
+func (s *shard) greet(link *redisio.Conn) error {
+	// Not every server or user has these.
+	_, _ = link.Call("CLIENT", "SETNAME", redisio.ImportName)
+	_, _ = link.Call("REPLCONF", "version", knownValkey)
+	if _, err := link.Call("REPLCONF", "capa", "eof", "capa", "psync2"); err != nil {
+		return fmt.Errorf("it takes no replica: %w", err)
+	}
+	if s.history == "" {
+		return link.Post("PSYNC", "?", "-1")
+	}
+	return link.Post("PSYNC", s.history, strconv.FormatInt(s.offset+1, 10))
+}
+
+// readLine passes over the empty lines that a primary sends while it makes a snapshot.
+func readLine(in *bufio.Reader, addr string) (string, error) {
+	for {
+		raw, err := in.ReadSlice('\n')
+		switch line := strings.TrimSpace(string(raw)); {
+		case err != nil:
+			return "", err
+		case strings.HasPrefix(line, "-"):
+			return "", &client.ServerError{Addr: addr, Message: line[1:]}
+		case line != "":
+			return line, nil
+		}
+	}
+}
+
+// loadSnapshot replaces the shard's keys, and returns the stream that follows them. A snapshot comes behind "$" and its
+// length, or between "$EOF:" and a mark, and that mark again.
+func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string) (io.Reader, error) {
+	s.mu.Lock()
+	if s.whole {
+		s.Log.Warn("the source cannot resume its stream, so its keys are loaded anew", "source", addr)
+	}
+	s.history, s.whole, s.upTo = "", false, time.Now()
+	s.mu.Unlock()
+	head, err := readLine(in, addr)
+	if err != nil {
+		return nil, sourceError{err}
+	}
+	if err := s.flush(func(int) bool { return true }); err != nil {
+		return nil, err
+	}
+	f := rdb.NewFile(cutOff{in})
+	if err := s.load(ctx, f, func(k *rdb.Key) (redisio.Value, error) {
+		if k.Name != nil && !s.slots[resp.Slot(k.Name)] {
+			return nil, errResharding
+		}
+		return s.note(k.Database, k.Name, k.Value, k.Deadline), nil
+	}, s.lack); err != nil {
+		return nil, err
+	}
+	s.database = f.StreamDatabase
+	stream := io.MultiReader(bytes.NewReader(f.Rest()), in)
+	if mark, marked := strings.CutPrefix(head, "$EOF:"); marked {
+		if _, err := io.CopyN(io.Discard, stream, int64(len(mark))); err != nil {
+			return nil, sourceError{err}
+		}
+	}
+	return stream, nil
+}
+
+// cutOff blames the link, and not the snapshot, if that ends early.
+type cutOff struct{ io.Reader }
+
+func (c cutOff) Read(b []byte) (n int, err error) {
+	if n, err = c.Reader.Read(b); err != nil {
+		err = sourceError{err}
+	}
+	return n, err
+}
+
+// replayAll applies whatever has arrived as one batch, again and again.
+func (s *shard) replayAll(stream io.Reader) error {
+	const readBytes = 512 << 10
+	parser := resp.Parser{Limits: resp.Limits{Args: math.MaxInt32, ArgBytes: math.MaxInt32, RequestBytes: math.MaxInt, InlineBytes: 1}}
+	for buf := make([]byte, 0, readBytes); ; {
+		n, err := io.ReadAtLeast(stream, buf[len(buf):cap(buf)], 1)
+		if err != nil {
+			return sourceError{err}
+		}
+		rest, b := buf[:len(buf)+n], batch{shard: s}
+		for {
+			args, n, err := parser.Parse(rest)
+			if err != nil {
+				return err
+			}
+			if n == 0 {
+				break
+			}
+			if rest, s.offset = rest[n:], s.offset+int64(n); len(args) > 0 {
+				if err := b.add(args); err != nil {
+					s.offset -= int64(n)
+					return cmp.Or(b.collect(), err)
+				}
+			}
+		}
+		if err := b.settle(); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		s.applied = s.offset
+		s.mu.Unlock()
+		if size := readBytes + len(rest)*3/2; len(rest) == cap(buf) || size < cap(buf)/4 {
+			buf = make([]byte, 0, size)
+		}
+		if buf = buf[:len(rest)]; len(rest) > 0 && &buf[0] != &rest[0] {
+			copy(buf, rest)
+		}
+	}
+}

@@ -1,0 +1,263 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/front/rdb"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
+)
+
+const (
+	// A key that differs on a live source is looked at again, since a write may have been on its way.
+	secondLooks, lookPause = 3, 300 * time.Millisecond
+	// roughness is how far a deadline that was worked out from the time left may be off.
+	roughness = 5 * time.Millisecond
+)
+
+type verifier struct {
+	*job
+	databases []int // those of the cluster that are in use
+	compared  atomic.Int64
+
+	mu      sync.Mutex
+	seen    map[uint64]struct{} // the source's keys, by hash
+	differs map[keyID]string
+}
+
+// Verify compares every key of the source and of the cluster, and changes neither. It lists those that differ in out.
+func Verify(ctx context.Context, opts Options, out io.Writer) (summary string, err error) {
+	v := &verifier{job: &job{Options: opts}, seen: map[uint64]struct{}{}, differs: map[keyID]string{}}
+	if v.target, err = openTarget(ctx, opts.Cluster); err != nil {
+		return "", err
+	}
+	defer v.target.close()
+	if v.databases, err = v.target.databases(ctx); err != nil {
+		return "", err
+	}
+	defer every(reportEvery, func() { v.Log.Info("comparing", "keys", v.compared.Load()) })()
+	if opts.Redis == nil {
+		err = v.eachFile(ctx, lanes, v.compareFile)
+		if err == nil {
+			err = v.findExtras(ctx)
+		}
+	} else {
+		err = v.compareLive(ctx)
+	}
+	if err != nil {
+		return "", err
+	}
+	var lines []string
+	for key, why := range v.differs {
+		lines = append(lines, fmt.Sprintf("database %d, key %q: %s\n", key.database, clip(key.name), why))
+	}
+	slices.Sort(lines)
+	for _, line := range lines {
+		if _, err := io.WriteString(out, line); err != nil {
+			return "", err
+		}
+	}
+	if len(lines) > 0 {
+		return "", fmt.Errorf("the two differ in %s", count(int64(len(lines)), "key"))
+	}
+	return fmt.Sprintf("the two agree: %s, with their deadlines", count(int64(len(v.seen)), "key")), nil
+}
+
+func (k keyID) hash() uint64 { return xxhash.Sum64String(k.name) + uint64(k.database) }
+
+func (v *verifier) judge(key keyID, why string) {
+	v.compared.Add(1)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.seen[key.hash()] = struct{}{}; why == "" {
+		delete(v.differs, key)
+	} else {
+		v.differs[key] = why
+	}
+}
+
+// fetch reads keys from a server. It asks for none that has is false of.
+func fetch(c *redisio.Conn, how redisio.Fetch, keys []keyID, has func(keyID) bool) (take func(keyID) (redisio.Held, error)) {
+	for _, key := range keys {
+		if has(key) {
+			c.Select(key.database)
+			how.Ask(c, []byte(key.name))
+		}
+	}
+	c.Send()
+	return func(key keyID) (redisio.Held, error) {
+		if !has(key) {
+			return redisio.Held{}, nil
+		}
+		return how.Take(c)
+	}
+}
+
+func (v *verifier) mayHave(key keyID) bool {
+	return slices.Contains(v.databases, key.database) && misfit(key.database, []byte(key.name)) == nil
+}
+
+// grace is how near a deadline must be for a key to be passed over, since it may expire between the readings of the two sides.
+const grace = time.Second
+
+func (v *verifier) compareFile(ctx context.Context, f *rdb.File) error {
+	c, err := v.target.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for more := true; more; {
+		// What is due soon is left out on both sides alike.
+		horizon := time.Now().Add(grace).UnixMilli()
+		var keys []keyID
+		var digests []digest
+		for len(keys) < keysAtOnce {
+			if more = nextKey(f); !more {
+				break
+			}
+			d, err := digestOf(f.Key.Value, f.Key.Deadline, horizon)
+			if err != nil {
+				return err
+			}
+			keys, digests = append(keys, keyID{f.Key.Database, string(f.Key.Name)}), append(digests, d)
+		}
+		take := fetch(c, redisio.Fetch{}, keys, v.mayHave)
+		for i, key := range keys {
+			held, err := take(key)
+			if err != nil {
+				return err
+			}
+			here, err := digestOfHeld(held, horizon)
+			if err != nil {
+				return err
+			}
+			v.judge(key, difference(digests[i], here, 0))
+		}
+	}
+	return f.Err()
+}
+
+// findExtras finds the cluster's keys that the source did not list.
+func (v *verifier) findExtras(ctx context.Context) error {
+	c, err := v.target.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for _, database := range v.databases {
+		if err := c.Scan(database, func(keys [][]byte) error {
+			for _, name := range keys {
+				key := keyID{database, string(name)}
+				if _, seen := v.seen[key.hash()]; !seen {
+					v.differs[key] = difference(digest{}, digest{typ: record.String}, 0)
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *verifier) compareLive(ctx context.Context) error {
+	primaries, err := v.Redis.Survey(ctx)
+	if err != nil {
+		return fmt.Errorf("the source: %w", err)
+	}
+	err = v.withEach(ctx, primaries, func(p *redisio.Primary, source *redisio.Conn, compare func([]keyID) error) error {
+		for _, database := range slices.Sorted(maps.Keys(p.Keys)) {
+			if err := source.Scan(database, func(names [][]byte) error {
+				keys := make([]keyID, len(names))
+				for i, name := range names {
+					keys[i] = keyID{database, string(name)}
+				}
+				return compare(keys)
+			}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = v.findExtras(ctx)
+	}
+	for range secondLooks {
+		if err != nil || len(v.differs) == 0 {
+			break
+		}
+		_ = client.Pause(ctx, lookPause)
+		keys := slices.Collect(maps.Keys(v.differs))
+		err = v.withEach(ctx, primaries, func(p *redisio.Primary, _ *redisio.Conn, compare func([]keyID) error) error {
+			return compare(slices.DeleteFunc(slices.Clone(keys), func(key keyID) bool { return !p.Slots[resp.Slot([]byte(key.name))] }))
+		})
+	}
+	return err
+}
+
+// withEach gives work each primary at once, and a function that compares some of its keys with the cluster's.
+func (v *verifier) withEach(ctx context.Context, primaries redisio.Primaries, work func(*redisio.Primary, *redisio.Conn, func([]keyID) error) error) error {
+	group, ctx := errgroup.WithContext(ctx) // whose end closes the connections
+	for _, p := range primaries {
+		group.Go(func() error {
+			source, err := redisio.Dial(ctx, p.Addr, v.Redis.Login, redisio.DefaultPatience)
+			if err != nil {
+				return err
+			}
+			here, err := v.target.dial(ctx)
+			if err != nil {
+				return err
+			}
+			return work(&p, source, func(keys []keyID) error {
+				for some := range slices.Chunk(keys, keysAtOnce) {
+					if err := v.compareKeys(&p, source, here, some); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (v *verifier) compareKeys(p *redisio.Primary, source, here *redisio.Conn, keys []keyID) error {
+	how, slack := redisio.Fetch{Rough: p.Rough}, time.Duration(0)
+	if p.Rough {
+		slack = roughness
+	}
+	takes := [...]func(keyID) (redisio.Held, error){
+		fetch(source, how, keys, func(key keyID) bool { return key.database == 0 || p.Keys[key.database] > 0 || !p.Cluster }),
+		fetch(here, redisio.Fetch{}, keys, v.mayHave),
+	}
+	for _, key := range keys {
+		var held [2]redisio.Held
+		var digests [2]digest
+		var errs [4]error
+		for side, take := range takes {
+			held[side], errs[side] = take(key)
+		}
+		now := time.Now().UnixMilli() // after both readings
+		for side := range held {
+			digests[side], errs[2+side] = digestOfHeld(held[side], now)
+		}
+		if err := errors.Join(errs[:]...); err != nil {
+			return fmt.Errorf("compare %q: %w", clip(key.name), err)
+		}
+		v.judge(key, difference(digests[0], digests[1], slack))
+	}
+	return nil
+}
