@@ -9,6 +9,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/session"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -48,11 +49,16 @@ const (
 	leastLargeBytes = 1 << 10
 	// A node measures so many keys a second, and so many for each time that it takes a partition's lock.
 	surveyedKeys, surveyStep = 16 << 10, 128
+	// surveyPause lets commands have a partition between two steps, and a script end.
+	surveyPause = time.Millisecond
+	// keptNameBytes bounds a name that a survey keeps. A key whose name is cut cannot be measured again until the next survey.
+	keptNameBytes = 512
 )
 
 // largeKeys finds the largest keys by surveying one partition after another, which costs writes nothing. It takes
 // next the one that has changed most since its last survey, so it finds a new large key soon, and rests when nothing changes.
 type largeKeys struct {
+	host    host.Host
 	copies  *partition.Table
 	surveys map[record.PartitionID]*survey // the last of each active
 	running *survey
@@ -87,13 +93,13 @@ func (l *largeKeys) update(usage map[record.PartitionID]partition.Usage) (keys [
 		if s == nil {
 			break
 		}
-		if !l.copies.Get(s.partition).Inspect(s.step) {
-			if _, active := usage[s.partition]; active {
-				break // a long command has the keys
-			}
+		switch _, active := usage[s.partition]; {
+		case !active:
 			l.running = nil
-		} else if s.cursor == 0 {
+		case l.copies.Get(s.partition).Inspect(s.step) && s.cursor == 0:
 			l.surveys[s.partition], l.running = s, nil
+		default:
+			l.host.Sleep(surveyPause)
 		}
 	}
 	for _, k := range l.remeasure() {
@@ -111,7 +117,7 @@ func (l *largeKeys) mostChanged(usage map[record.PartitionID]partition.Usage) []
 		if s := l.surveys[p]; s != nil {
 			was = s.began
 		}
-		if now.Seq != was.Seq && now.Keys > 0 && (l.running == nil || l.running.partition != p) {
+		if now.Seq != was.Seq && (l.running == nil || l.running.partition != p) {
 			changes[p] = max(now.Bytes-was.Bytes, was.Bytes-now.Bytes) + int64(now.Seq-was.Seq)
 		}
 	}
@@ -123,7 +129,7 @@ func (l *largeKeys) mostChanged(usage map[record.PartitionID]partition.Usage) []
 func (s *survey) step(keys *store.Store) {
 	s.cursor = keys.Measure(s.cursor, surveyStep, func(k store.KeySize) {
 		if n := len(s.largest); k.Bytes >= leastLargeBytes && (n < admin.ListedKeys || k.Bytes > s.largest[n-1].bytes) {
-			s.largest = append(s.largest[:min(n, admin.ListedKeys-1)], largeKey{s.partition, string(k.Name), k.Type, k.Bytes})
+			s.largest = append(s.largest[:min(n, admin.ListedKeys-1)], largeKey{s.partition, string(k.Name[:min(len(k.Name), keptNameBytes)]), k.Type, k.Bytes})
 			slices.SortFunc(s.largest, bySize)
 		}
 	})
@@ -140,10 +146,12 @@ func (l *largeKeys) remeasure() (keys []largeKey) {
 	}
 	slices.SortFunc(found, func(a, b *largeKey) int { return bySize(*a, *b) })
 	for _, k := range found[:min(len(found), 2*admin.ListedKeys)] {
-		l.copies.Get(k.partition).Inspect(func(keys *store.Store) {
-			now, _ := keys.MeasureKey([]byte(k.name))
-			k.kind, k.bytes = now.Type, now.Bytes
-		})
+		if len(k.name) < keptNameBytes {
+			l.copies.Get(k.partition).Inspect(func(keys *store.Store) {
+				now := keys.MeasureKey([]byte(k.name))
+				k.kind, k.bytes = now.Type, now.Bytes
+			})
+		}
 		if k.bytes >= leastLargeBytes {
 			keys = append(keys, *k)
 		}

@@ -62,7 +62,7 @@ func (m *member) startObserving() {
 	m.observer.cluster.Store(new(admin.Totals))
 	m.host.Go(func() {
 		var hot hotKeys
-		large := largeKeys{copies: m.keeper.Copies, surveys: map[record.PartitionID]*survey{}}
+		large := largeKeys{host: m.host, copies: m.keeper.Copies, surveys: map[record.PartitionID]*survey{}}
 		for m.host.Sleep(time.Second); !m.stopped.Load(); m.host.Sleep(time.Second) {
 			last := m.observer.latest.Load()
 			o := m.observe(last)

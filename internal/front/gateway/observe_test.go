@@ -110,6 +110,10 @@ func TestTheLargestKeysAreFoundAndFollowed(t *testing.T) {
 	w.active("{s}big").Process().Kill()
 	want("{s}big string 50, list list 40")
 	app.says("DEL {s}big", ":1")
+	long := strings.Repeat("n", 3000)
+	app.says("SET "+long+" v", "+OK")
+	want(`list list 40, "` + long[:128] + `"… string 3`)
+	app.says("DEL "+long, ":1")
 	want("list list 40")
 }
 

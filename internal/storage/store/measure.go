@@ -39,13 +39,12 @@ func (s *Store) Measure(cursor uint32, count int, visit func(KeySize)) (next uin
 	return uint32(to)
 }
 
-// MeasureKey describes one key, if it exists.
-func (s *Store) MeasureKey(key []byte) (size KeySize, exists bool) {
-	v := s.find(key).value()
-	if v.Exists() {
-		size = v.keySize()
+// MeasureKey describes one key. A missing one has no bytes.
+func (s *Store) MeasureKey(key []byte) KeySize {
+	if v := s.find(key).value(); v.Exists() {
+		return v.keySize()
 	}
-	return size, v.Exists()
+	return KeySize{}
 }
 
 // keySize takes constant time. So it estimates a list whose size would have to be counted again.
