@@ -39,6 +39,7 @@ const errNoDatabase = "ERR the last SELECT failed, so this connection has no dat
 type Labels struct {
 	Name, LibName, LibVersion string
 	User                      string
+	Subscribed                bool
 	LoggedIn                  bool // as User, which is otherwise only the default
 	Proto                     int  // HELLO sets this and the Proto of its Call's Out
 	Database                  int
@@ -55,10 +56,18 @@ func NewClient(id uint64, addr, localAddr string, nowMs int64, anonymous auth.Ri
 
 // Reset does RESET's part. The caller must also return its Writer to RESP2.
 func (cl *Client) Reset() {
-	cl.Subscribed = false
+	cl.SetSubscribed(false)
 	cl.Access, cl.tracking, cl.caching = Access{Grant: auth.Grant{Rights: cl.anonymous}}, false, notCaching
 	cl.SetDatabase(0)
 	cl.relabel(func(l *Labels) { l.LoggedIn, l.Name, l.User, l.Proto = false, "", defaultUser, 2 })
+}
+
+// SetSubscribed sets Subscribed, and its label.
+func (cl *Client) SetSubscribed(is bool) {
+	if cl.Subscribed != is {
+		cl.Subscribed = is
+		cl.relabel(func(l *Labels) { l.Subscribed = is })
+	}
 }
 
 // Fork returns a client of the same user and access, on which commands with keys may run apart from this one's.

@@ -196,13 +196,11 @@ func clientList(c *Call) {
 	switch args := c.Args[2:]; {
 	case len(args) == 0:
 	case len(args) == 2 && Is(args[0], "type"):
-		normal, ok := c.clientType(args[1])
+		matches, ok := c.clientType(args[1])
 		if !ok {
 			return
 		}
-		if !normal {
-			clients = nil
-		}
+		clients = slices.DeleteFunc(clients, func(cl *Client) bool { return !matches(cl) })
 	case len(args) > 1 && Is(args[0], "id"):
 		wanted := map[uint64]bool{}
 		for _, arg := range args[1:] {
@@ -221,11 +219,14 @@ func clientList(c *Call) {
 	c.describeClients(clients)
 }
 
-// clientType reports whether arg names the one type that Baton's clients have.
-func (c *Call) clientType(arg []byte) (normal, ok bool) {
-	normal = Is(arg, "normal")
-	return normal, normal || Is(arg, "master") || Is(arg, "replica") || Is(arg, "slave") || Is(arg, "pubsub") ||
-		c.fail("ERR Unknown client type '"+clip(arg, 128)+"'")
+// clientType returns a test for the type that arg names. No client is a master or a replica.
+func (c *Call) clientType(arg []byte) (matches func(*Client) bool, ok bool) {
+	normal, pubsub := Is(arg, "normal"), Is(arg, "pubsub")
+	ok = normal || pubsub || Is(arg, "master") || Is(arg, "replica") || Is(arg, "slave") || c.fail("ERR Unknown client type '"+clip(arg, 128)+"'")
+	return func(cl *Client) bool {
+		subscribed := cl.Labels().Subscribed
+		return normal && !subscribed || pubsub && subscribed
+	}, ok
 }
 
 func clientKill(c *Call) {
@@ -250,11 +251,11 @@ func clientKill(c *Call) {
 			}
 			keep(func(cl *Client) bool { return cl.ID == uint64(id) })
 		case Is(filter, "type"):
-			normal, ok := c.clientType(value)
+			matches, ok := c.clientType(value)
 			if !ok {
 				return
 			}
-			keep(func(*Client) bool { return normal })
+			keep(matches)
 		case Is(filter, "addr"):
 			keep(func(cl *Client) bool { return cl.Addr == string(value) })
 		case Is(filter, "laddr"):

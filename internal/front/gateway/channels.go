@@ -53,7 +53,8 @@ func (c *client) takePushes(now host.Instant) (broken bool) {
 	before := len(c.out.Buf)
 	t := c.subscriber.Mailbox.Take(&c.out.Buf, c.out.unsent(), func(bytes int) bool { return !scarce(bytes) })
 	if c.batchEnded = c.batchEnded || len(c.out.Buf) > before; t.Answer != nil {
-		c.busy, c.state.Subscribed = false, t.Answer.Subscribed
+		c.busy = false
+		c.state.SetSubscribed(t.Answer.Subscribed)
 	}
 	if t.Starved {
 		c.task.RunBy(now.Add(5 * time.Millisecond))

@@ -206,5 +206,7 @@ func TestClientListShowsAUserItsOwnConnections(t *testing.T) {
 		w.logInAt(addr, "shop pohs").says("CLIENT SETNAME other", "+OK")
 		w.logInAt(addr, "root toor").shows("CLIENT LIST", "name=other", "user=root", "user=default")
 		w.logInAt(addr, "shop pohs").shows("CLIENT LIST", "name=other", "!user=root", "!user=default").shows("CLIENT LIST ID 1 2 3 4 5 6", "!user=root")
+		w.logInAt(addr, "shop pohs").says("CLIENT SETNAME listener", "+OK", "SUBSCRIBE news", "…")
+		w.logInAt(addr, "shop pohs").shows("CLIENT LIST TYPE pubsub", "name=listener", "!name=other").shows("CLIENT LIST TYPE normal", "!name=listener", "name=other")
 	}
 }

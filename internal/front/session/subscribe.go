@@ -118,7 +118,8 @@ func (s *session) takePushes(now host.Instant) (intact bool) {
 	}
 	t := p.box.Take(&s.unasked, unsent, func(bytes int) bool { return s.output().Try(cap(s.out.Buf) + 2*bytes) })
 	if t.Answer != nil {
-		p.awaited, s.client.Subscribed = false, t.Answer.Subscribed
+		p.awaited = false
+		s.client.SetSubscribed(t.Answer.Subscribed)
 		s.task.Post()
 	}
 	if t.Starved {
