@@ -2,12 +2,16 @@ package controller
 
 import "example.com/baton/internal/control/partmap"
 
-// mayFill says whether a move may start to fill a copy now, and if so counts it.
+// A node sends and takes at most one in so many of the partitions at a time, for a move and for healing.
+const moveShare, healShare = 128, 16
+
+// mayFill says whether a copy may start to be filled now, and if so counts it.
 //
-// A new plan may move most copies. Starting them all would give every partition a new epoch at one moment, and waste
-// the work if the plan changed again. So each node sends and takes only a few at a time. They start in waves, since
-// each command costs every voter a sync. A partition that is short of copies is filled without asking here.
-func (d *draft) mayFill(from, to partmap.NodeID) bool {
+// A new plan may move most copies, and a node that comes back lacks all of its own. Starting them all would give most
+// partitions a new epoch at one moment, and a second soon after, which clients feel. So each node sends and takes only
+// some at a time. They start in waves, since each command costs every voter a sync. A partition that has too few copies
+// to serve is filled without asking here.
+func (d *draft) mayFill(from, to partmap.NodeID, heals bool) bool {
 	if d.filling == nil {
 		if due := d.waveAt.Add(d.Timing.Wave); d.now < due {
 			d.again = min(d.again, due)
@@ -22,7 +26,11 @@ func (d *draft) mayFill(from, to partmap.NodeID) bool {
 			}
 		}
 	}
-	if most := max(8, d.m.Partitions/128); d.filling[from] >= most || d.filling[to] >= most {
+	most := max(8, d.m.Partitions/moveShare)
+	if heals {
+		most = max(64, d.m.Partitions/healShare)
+	}
+	if d.filling[from] >= most || d.filling[to] >= most {
 		return false
 	}
 	d.filling[from]++

@@ -88,8 +88,50 @@ func TestANodeGoesAwayDuringAMove(t *testing.T) {
 	if !b.m.Node(5).Away || slices.ContainsFunc(b.m.Plan, func(row []partmap.NodeID) bool { return slices.Contains(row, 5) }) {
 		t.Fatal("the plan still counts on a node that is away")
 	}
-	if short := slices.IndexFunc(b.m.Entries[:b.m.Partitions], func(e *partmap.Entry) bool { return len(e.Set)+len(e.Pending) < 3 }); short >= 0 {
-		t.Fatalf("the rebuild of partition %d waits its turn", short)
+	for p, e := range b.m.Entries[:b.m.Partitions] {
+		full := func(id partmap.NodeID) bool {
+			return (id == e.Active.Node || !e.Names(id)) && b.fillsOf(id) >= 64
+		}
+		if len(e.Set)+len(e.Pending) < 3 && !slices.ContainsFunc(b.m.Plan[p], full) {
+			t.Fatalf("the rebuild of partition %d waits, though its nodes have room", p)
+		}
+	}
+}
+
+// fillsOf counts the copies that a node is sending or taking.
+func (b *bench) fillsOf(id partmap.NodeID) int {
+	count := b.pendingOn(id)
+	for _, e := range b.m.Entries {
+		if e.Active.Node == id {
+			count += len(e.Pending)
+		}
+	}
+	return count
+}
+
+func TestANodeThatComesBackIsRefilledInWaves(t *testing.T) {
+	b := newBench(4)
+	b.step(2*b.Timing.Unreported, 3)
+	for wave := range 3 { // of 64, since it has 192 copies
+		if b.step(b.Timing.Wave, 4); b.pendingOn(4) != 64 {
+			t.Fatalf("wave %d fills %d copies", wave, b.pendingOn(4))
+		}
+		c := &partmap.Command{Base: b.m.Index}
+		for p, e := range b.m.Used() {
+			if len(e.Pending) > 0 {
+				grown := partmap.Entry{Active: e.Active, Set: append(slices.Clone(e.Set), partmap.Member{Node: 4, Boot: 1}), Cause: partmap.Grow}
+				c.Changes = append(c.Changes, partmap.Change{Partition: p, Entry: grown})
+			}
+		}
+		b.m = b.m.Apply(c, b.m.Index+1)
+		if b.step(b.Timing.Wave/2, 4); b.pendingOn(4) != 0 {
+			t.Fatalf("wave %d is followed at once", wave)
+		}
+	}
+	for p, e := range b.m.Used() {
+		if len(e.Set) != 3 {
+			t.Fatalf("partition %d is left with %d copies", p, len(e.Set))
+		}
 	}
 }
 

@@ -180,7 +180,7 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (
 			(short > 0 || d.now >= d.state(id).keptOut.until)
 	}
 	for _, id := range d.m.Plan[p] {
-		if available(id) && !next.Names(id) && (fit < d.m.Copies || slices.Contains(e.Pending, id) || d.mayFill(next.Active.Node, id)) {
+		if available(id) && !next.Names(id) && (short > 0 || slices.Contains(e.Pending, id) || d.mayFill(next.Active.Node, id, fit < d.m.Copies)) {
 			pending = append(pending, id)
 		}
 	}

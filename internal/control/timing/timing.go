@@ -57,7 +57,7 @@ type Config struct {
 	Return       time.Duration    // that a node which was cut off may take to reach its peers again
 	Probation    time.Duration    // within which a second failure is a strike
 	Shun         [4]time.Duration // that a node which has failed or been slow is held back, by its strikes
-	Wave         time.Duration    // between commands that start fills for moves
+	Wave         time.Duration    // between commands that start fills
 	Review       time.Duration    // between decisions, when there is no news
 	RebuildAfter time.Duration    // that a node may be down before its copies are placed elsewhere
 
