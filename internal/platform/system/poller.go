@@ -40,6 +40,7 @@ type poller struct {
 	sockets   []*socket // by descriptor
 	state     atomic.Int32
 	quiet     bool // it parks at once
+	brief     bool // see SetBrief
 	brisk     int  // parks in a row that were short
 	yieldedAt time.Time
 
@@ -142,12 +143,17 @@ func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.
 	}
 	if p.quiet = p.brisk < briskWaits; !p.quiet && err == 0 {
 		err = p.queue.unpark()
-		// This thread was the one watching Go's poller, and will not go back to it. A new goroutine makes the
-		// runtime send another, or loops that are still parked would wait up to 10 ms for its monitor to look.
+	}
+	// This thread was the one watching Go's poller, and the runtime's monitor is asleep. So until it comes back, nothing
+	// would wake the loops that are still parked, such as the one that sends heartbeats. A new goroutine makes the
+	// runtime send another thread.
+	if !p.quiet || !p.brief {
 		go func() {}()
 	}
 	return n, err
 }
+
+func (p *poller) SetBrief() { p.brief = true }
 
 func (p *poller) Doze(d time.Duration) {
 	rank.AssertNoneHeld()
