@@ -12,6 +12,7 @@ import (
 	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
 )
 
 // bench is a controller whose nodes report that all is well, and do nothing.
@@ -120,7 +121,7 @@ func TestANodeThatComesBackIsRefilledInWaves(t *testing.T) {
 		for p, e := range b.m.Used() {
 			if len(e.Pending) > 0 {
 				grown := partmap.Entry{Active: e.Active, Set: append(slices.Clone(e.Set), partmap.Member{Node: 4, Boot: 1}), Cause: partmap.Grow}
-				c.Changes = append(c.Changes, partmap.Change{Partition: p, Entry: grown})
+				c.Changes = append(c.Changes, partmap.Change{Partition: record.PartitionID(p), Entry: grown})
 			}
 		}
 		b.m = b.m.Apply(c, b.m.Index+1)
