@@ -44,7 +44,7 @@ func newNode(t testing.TB) *node {
 	n.place(1, 1, 1, 1)
 	arena := store.NewArena()
 	t.Cleanup(arena.Close)
-	for range partitions {
+	for range n.m.AllPartitions() {
 		n.stores, n.mirrors = append(n.stores, store.New(arena, 1)), append(n.mirrors, store.New(arena, 2))
 	}
 	n.connect(auth.All)
@@ -116,14 +116,14 @@ func (n *node) newCall(args [][]byte) *command.Call {
 
 func (n *node) run(args [][]byte) (errText string) {
 	c := n.newCall(args)
-	spec, errText := command.Lookup(args)
+	spec, errText := c.Client.Lookup(args)
 	if spec == nil {
 		return errText
 	}
 	if errText := c.Client.Admit(spec, args); errText != "" {
 		return errText
 	}
-	slot, errText := spec.Slot(0, args)
+	slot, errText := spec.Slot(c.Client.Database(), args)
 	if errText != "" {
 		return errText
 	}

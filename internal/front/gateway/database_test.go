@@ -40,3 +40,21 @@ func TestSweepsCoverOneDatabase(t *testing.T) {
 		t.Errorf("the databases in use are %+v", used)
 	}
 }
+
+func TestTheClusterPortHasEverySlotOfEachDatabase(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.dialFrom(w.clients, clusterAddr).says("SELECT 2", "+OK", "CLUSTER SLOTS", `*[*[:0 :16383 *[$"gateway" :6380 …`, "MSETNX a 1 b 2", ":1")
+}
+
+func TestADatabaseIsFirstUsedWhileANodeIsDown(t *testing.T) {
+	for victim := range 3 {
+		w := newSerialWorld(t, gateway.Config{})
+		c := w.dial().says("PING", "+PONG")
+		w.machines[victim].Process().Kill()
+		c.says("SELECT 1", "+OK", "INCR a", ":1")
+		w.start(victim)
+		if s := w.settle(); len(s.Databases[0].Partition.Replicas) != 2 {
+			t.Errorf("once node %d is back, the database is %+v", victim, s.Databases[0])
+		}
+	}
+}

@@ -24,11 +24,13 @@ func newPlainPort(g *Gateway) *port {
 
 func newClusterPort(g *Gateway) *port {
 	addr := g.cfg.ClusterAddr
-	return &port{Gateway: g, addr: addr, topology: command.Topology{TLS: g.cfg.TLS}, shown: &partmap.Map{
+	p := &port{Gateway: g, addr: addr, topology: command.Topology{TLS: g.cfg.TLS}, shown: &partmap.Map{
 		Settings: partmap.Settings{Partitions: 1},
 		Nodes:    []*partmap.Node{{ID: onlyNode, Profile: partmap.Profile{Addr: addr, PeerAddr: addr}}},
 		Entries:  []*partmap.Entry{{Epoch: 1, Index: 1, Active: partmap.Member{Node: onlyNode}}},
 	}}
+	p.shown.AddDatabases()
+	return p
 }
 
 func (p *port) Map() *partmap.Map           { return p.shown }
