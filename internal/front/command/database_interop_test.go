@@ -12,6 +12,7 @@ import (
 // The generator's keys have an empty hash tag here, so they are in different slots, which a single Valkey allows too.
 func TestADatabaseAgreesWithValkeyAcrossSlots(t *testing.T) {
 	p, g := newPair(t, commandtest.StartValkey(t), 2), commandtest.NewGenerator(*firstSeed, "")
+	g.NeverBlock = true
 	p.expect("select 5 => +OK")
 	for round := range 50 {
 		for range 300 {

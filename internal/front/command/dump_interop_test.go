@@ -11,6 +11,7 @@ import (
 // Each side in turn has its keys replaced by the other's payloads, and must still agree with it.
 func TestPayloadsAreExchangedWithValkey(t *testing.T) {
 	p, g := newPair(t, commandtest.StartValkey(t), 2), commandtest.NewGenerator(1, "t")
+	g.NeverBlock = true
 	valkey := func(args ...string) commandtest.Reply {
 		reply, err := p.valkey.Do(args...)
 		if err != nil {
