@@ -93,7 +93,10 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 			r.forget(f)
 		}
 	}
-	switch f.ended = f.Check(); {
+	if f.ended = f.Check(); err != nil && f.ended == "" {
+		_, _, f.ended = f.Read(f.next, 0) // the record itself may have been trimmed meanwhile
+	}
+	switch {
 	case f.ended != "":
 	case len(made.Run) > 0: // an error comes again, with the record that has it first
 		b.changes(f, &made)

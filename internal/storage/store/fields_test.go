@@ -1,0 +1,152 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/storage/record"
+)
+
+var seatMap = []byte("seats")
+
+// holdSeats gives the fields 0, 1… of a hash one deadline, and mirrors that in a replica.
+func holdSeats(t *testing.T, seats int, deadline int64, value string) (active, replica *Store) {
+	a := newTestArena(t)
+	active, replica = newTestStore(t, a, 1), newTestStore(t, a, 2)
+	tx := active.Begin(1, nil)
+	ed, err := tx.Edit(seatMap, record.Hash)
+	must(t, err)
+	for i := range seats {
+		ed.Set(fmt.Append(nil, i), []byte(value))
+		ed.SetDeadline(fmt.Append(nil, i), deadline)
+	}
+	ed.Done()
+	mirror(t, tx, replica)
+	return active, replica
+}
+
+// mirror commits a Tx, applies its changes to a replica, and returns them.
+func mirror(t *testing.T, tx *Tx, replica *Store) []record.Change {
+	changes, _ := tx.Changes()
+	tx.Commit(1)
+	tx.store.Release(1)
+	must(t, replica.Apply(changes))
+	return cutChanges(t, changes)
+}
+
+func expiredFields(changes []record.Change) (fields []string) {
+	for _, c := range changes {
+		if c.Op != record.ExpireFields {
+			continue
+		}
+		for m := range record.Members(c.Value) {
+			fields = append(fields, string(m.Name))
+		}
+	}
+	return fields
+}
+
+func TestACommandOnNamedFieldsExpiresOnlyThose(t *testing.T) {
+	active, replica := holdSeats(t, 20_000, 100, "ada")
+	tx := active.Begin(100, nil)
+	v, err := tx.GetFields(seatMap, [][]byte{[]byte("7"), []byte("8"), []byte("7")}, 2)
+	must(t, err)
+	if _, shown := v.Get([]byte("7")); shown || tx.KeepOnlyExpiries() {
+		t.Fatal("the field was shown, or the command has to run again")
+	}
+	ed, err := tx.EditFields(seatMap, [][]byte{[]byte("9")}, 1)
+	must(t, err)
+	if !ed.Set([]byte("9"), []byte("ada")) {
+		t.Error("a field that was due counted as there")
+	}
+	ed.Done()
+	if got := expiredFields(mirror(t, tx, replica)); !slices.Equal(got, []string{"7", "9"}) {
+		t.Errorf("%.20v expired", got)
+	}
+	requireHolds(t, "replica", replica, readStore(t, active))
+}
+
+func TestACommandRunsAgainUntilItHasSeenNoDueField(t *testing.T) {
+	const seats = 50_000
+	for _, long := range []bool{false, true} {
+		active, replica := holdSeats(t, seats, 100, "ada")
+		var expired []string
+		var last []record.Change
+		for again := true; again; {
+			tx := active.Begin(100, nil)
+			patience := quickPatience
+			if long {
+				tx.TakeTime()
+				patience = longPatience
+			}
+			tx.SetString([]byte("count"), fmt.Append(nil, tx.Get(seatMap).Len()), 0)
+			again = tx.KeepOnlyExpiries()
+			last = mirror(t, tx, replica)
+			fields := expiredFields(last)
+			if expired = append(expired, fields...); len(fields) > patience || len(fields) == 0 || again && len(last) > 1 {
+				t.Fatalf("one run expired %d fields, in %d changes", len(fields), len(last))
+			}
+		}
+		if slices.Sort(expired); len(expired) != seats || len(slices.Compact(expired)) != seats || last[1].Op != record.Delete {
+			t.Errorf("%d fields expired, and then came a %v", len(expired), last[1].Op)
+		}
+		for _, s := range []*Store{active, replica} {
+			requireHolds(t, "afterwards", s, model{"count": {typ: record.String, text: "0"}})
+		}
+	}
+}
+
+func TestLongValuesExpireInBoundedRecords(t *testing.T) {
+	for _, bytes := range []int{record.MaxExpireValueBytes, record.MaxExpireValueBytes + 1} {
+		active, replica := holdSeats(t, 40, 100, strings.Repeat("x", bytes))
+		for more := true; more; {
+			tx := active.Begin(100, nil)
+			more = tx.ExpireDue(1024)
+			for _, c := range mirror(t, tx, replica) {
+				for m := range record.Members(c.Value) {
+					if m.Removed != (bytes > record.MaxExpireValueBytes) || len(c.Value) > 1<<20 {
+						t.Fatalf("a value of %d bytes expired with %d, among %d", bytes, len(m.Value), len(c.Value))
+					}
+				}
+			}
+		}
+		requireHolds(t, "replica", replica, model{})
+	}
+}
+
+func TestAHashWhoseFieldsAreAllDueHasGone(t *testing.T) {
+	active, _ := holdSeats(t, 3, 100, "ada")
+	tx := active.Begin(99, nil)
+	if tx.SetDeadline(seatMap, 500); len(scanKeys(tx, 10)) != 1 {
+		t.Fatal("it went early")
+	}
+	tx.Commit(2)
+	tx = active.Begin(100, nil)
+	if _, found := tx.RandomKey(0); found || len(scanKeys(tx, 10)) > 0 {
+		t.Error("a scan shows it")
+	}
+	ed, err := tx.EditFields(seatMap, [][]byte{[]byte("new")}, 1)
+	must(t, err)
+	ed.Set([]byte("new"), nil)
+	if ed.Done(); tx.Get(seatMap).Deadline() != 0 {
+		t.Error("a new hash has the old one's deadline")
+	}
+}
+
+func TestDeadlinesThatDoNotFitTheirHashAreRefused(t *testing.T) {
+	_, replica := holdSeats(t, 2, 100, "ada")
+	before, good := readStore(t, replica), record.AppendFieldDeadline(nil, []byte("0"), 200)
+	for name, c := range map[string]record.Change{
+		"no key":    {Key: []byte("other"), Value: good},
+		"no field":  {Key: seatMap, Value: record.AppendFieldDeadline(slices.Clip(good), []byte("2"), 200)},
+		"negative":  {Key: seatMap, Value: record.AppendFieldDeadline(slices.Clip(good), []byte("1"), -1)},
+		"cut short": {Key: seatMap, Value: good[:len(good)-1]},
+	} {
+		if c.Op, c.Type = record.TouchFields, record.Hash; replica.Apply(c.Append(nil)) == nil {
+			t.Errorf("%s: it was applied", name)
+		}
+		requireHolds(t, name, replica, before)
+	}
+}
