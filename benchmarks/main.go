@@ -20,6 +20,7 @@ import (
 	"example.com/baton/benchmarks/messages"
 	"example.com/baton/benchmarks/moving"
 	"example.com/baton/benchmarks/proxies"
+	"example.com/baton/benchmarks/seats"
 	"example.com/baton/benchmarks/soak"
 	"example.com/baton/benchmarks/streams"
 	"example.com/baton/benchmarks/versus"
@@ -28,7 +29,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "benchmarks", Short: "Measure Baton on clusters of real processes", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), soak.Command(), streams.Command(), heavy.Command(), follow.Command(), examples.Command(), drills.Operations(), drills.Storms(), longlived.Command(), moving.Command())
+	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), seats.Command(), soak.Command(), streams.Command(), heavy.Command(), follow.Command(), examples.Command(), drills.Operations(), drills.Storms(), longlived.Command(), moving.Command())
 	root.AddCommand(messages.Command())
 	root.AddCommand(fleet.Relay(), fleet.Lone(), fleet.Shoppers())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
