@@ -113,33 +113,39 @@ func workThrough(t *testing.T, c *testcluster.Cluster, f fault, victim *testclus
 	for name, start := range applications {
 		running[name] = start(f.name + "/" + name)
 	}
-	defer func() {
-		ctx := patiently(t)
-		for name, w := range running {
-			if err := w.Stop(ctx); err != nil {
-				t.Errorf("%s: %v", name, err)
-			}
-			if tally, ok := w.(*drivers.Tally); ok {
-				t.Logf("%s took %d tickets", name, tally.Tickets())
-			}
-		}
-	}()
-	carryOn := func(when string) {
-		ctx, waits := patiently(t), map[string]func(context.Context) error{}
-		for name, w := range running {
-			waits[name] = w.Mark(drivers.Lanes)
-		}
-		for name, wait := range waits {
-			if err := wait(ctx); err != nil {
-				t.Errorf("%s, %s: %v", name, when, err)
-			}
-		}
-	}
+	defer stopAll(t, running)
+	carryOn := func(when string) { awaitRounds(t, running, drivers.Lanes, when) }
 	carryOn("at first")
 	must(t, servesALane(t.Context(), c, victim))
 	f.strike(t, c, victim, func() { carryOn("while " + victim.Name + " was out") })
 	must(t, c.WaitSettled(t.Context()))
 	carryOn("once the cluster had settled")
+}
+
+// awaitRounds waits until every caller has done some more rounds.
+func awaitRounds(t *testing.T, running map[string]work, rounds int, when string) {
+	ctx, waits := patiently(t), map[string]func(context.Context) error{}
+	for name, w := range running {
+		waits[name] = w.Mark(rounds)
+	}
+	for name, wait := range waits {
+		if err := wait(ctx); err != nil {
+			t.Errorf("%s, %s: %v", name, when, err)
+		}
+	}
+}
+
+// stopAll ends the work, and reports whatever went wrong in it.
+func stopAll(t *testing.T, running map[string]work) {
+	ctx := patiently(t)
+	for name, w := range running {
+		if err := w.Stop(ctx); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		if tally, ok := w.(*drivers.Tally); ok {
+			t.Logf("%s took %d tickets", name, tally.Tickets())
+		}
+	}
 }
 
 // servesALane makes sure that a fault of the node will be in the callers' way.

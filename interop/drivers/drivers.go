@@ -74,11 +74,11 @@ func Connect(name string, o Options) (Client, error) {
 	case "rueidis":
 		return newRueidis(o)
 	case "ioredis", "node-redis":
-		return newProcess(o, "node", Path("js", name+".js"))
+		return Launch(o, "node", Path("js", name+".js"))
 	case "redis-py":
-		return newProcess(o, "python3", Path("python", "driver.py"))
+		return Launch(o, "python3", Path("python", "driver.py"))
 	case "redis-py-4":
-		return newProcess(o, "/usr/bin/python3", Path("python", "driver.py")) // Debian's own, which has its packages
+		return Launch(o, "/usr/bin/python3", Path("python", "driver.py")) // Debian's own, which has its packages
 	case "phpredis":
 		return newWorkers(o, "php", Path("php", "driver.php"))
 	case "redis-rb":

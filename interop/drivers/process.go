@@ -28,7 +28,8 @@ type answer struct {
 	Error string
 }
 
-func newProcess(o Options, program, path string) (Client, error) {
+// Launch runs such a program.
+func Launch(o Options, program, path string) (Client, error) {
 	options, err := json.Marshal(o)
 	if err != nil {
 		return nil, err
@@ -100,7 +101,7 @@ type workers struct {
 func newWorkers(o Options, program, path string) (Client, error) {
 	w := &workers{idle: make(chan Client, callers)}
 	for range callers {
-		worker, err := newProcess(o, program, path)
+		worker, err := Launch(o, program, path)
 		if err != nil {
 			w.Close()
 			return nil, err

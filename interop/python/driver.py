@@ -1,12 +1,13 @@
 """Drives redis-py for drivers/process.go, with a thread for each request."""
 
 import contextlib
+import functools
 import json
 import logging
 import sys
 import threading
 import time
-from typing import Any
+from typing import Any, Callable
 
 import redis
 from redis.cluster import ClusterNode, RedisCluster
@@ -75,23 +76,27 @@ def send(client: Any, script: str, kind: str, name: str, keys: list[str], args: 
         return batch.execute()
 
 
-def main(options: str, script: str) -> None:
-    logging.disable()
-    client = connect_with(json.loads(options))
+def serve(handle: Callable[..., Any]) -> None:
+    """Answers requests until the input ends."""
     output = threading.Lock()
 
-    def serve(line: str) -> None:
+    def answer_one(line: str) -> None:
         request = json.loads(line)
         answer = {"id": request.pop("id")}
         try:
-            answer["reply"] = send(client, script, **request)
+            answer["reply"] = handle(**request)
         except Exception as error:
             answer["error"] = f"{type(error).__name__}: {error}"
         with output:
             print(json.dumps(answer, default=bytes.decode), flush=True)
 
     for line in sys.stdin:
-        threading.Thread(target=serve, args=(line,), daemon=True).start()
+        threading.Thread(target=answer_one, args=(line,), daemon=True).start()
+
+
+def main(options: str, script: str) -> None:
+    logging.disable()
+    serve(functools.partial(send, connect_with(json.loads(options)), script))
 
 
 if __name__ == "__main__":
