@@ -31,6 +31,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [gateway-speed](gateway-speed.md): The gateway's roofline, and what was changed to approach it
 - [request-ids](request-ids.md): Numbered writes, which run once however often they are sent
 - [blocking-pops](blocking-pops.md): Waiting for an element outside the queue of numbered writes, and waking one waiter at a time
+- [databases](databases.md): Numbered databases as extra partitions, laid out when first used
 - [sessions](sessions.md): One form of waiting in a session, and links on which each partition waits alone
 - [late-pipeline-tails](late-pipeline-tails.md): Keeping go-redis from repeating a write that arrives late in a refused pipeline
 - [sweeps](sweeps.md): Scans that miss no key while partitions move
