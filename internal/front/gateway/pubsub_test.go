@@ -12,15 +12,15 @@ import (
 )
 
 // atEachDoor runs a test through the gateway, and on a node. Keys must have the tag {a}, which that node serves.
-func atEachDoor(t *testing.T, config gateway.Config, test func(t *testing.T, w *world, dial func() *conn)) {
+func atEachDoor(t *testing.T, config gateway.Config, test func(w *world, dial func() *conn)) {
 	t.Parallel()
 	t.Run("gateway", func(t *testing.T) {
 		w := newWorld(t, config)
-		test(t, w, w.dial)
+		test(w, w.dial)
 	})
 	t.Run("node", func(t *testing.T) {
 		w := newWorld(t, config)
-		test(t, w, w.dialer("a"))
+		test(w, w.dialer("a"))
 	})
 }
 
@@ -35,7 +35,7 @@ func message(channel string, payload any) string {
 }
 
 func TestChannelsPatternsAndShards(t *testing.T) {
-	atEachDoor(t, gateway.Config{}, func(t *testing.T, w *world, dial func() *conn) {
+	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
 		sub, pub := dial(), dial()
 		pub.says("PUBLISH news early", ":0")
 		sub.send("SUBSCRIBE news sport news", "PSUBSCRIBE n*", "SSUBSCRIBE news").
@@ -62,7 +62,7 @@ func TestPubsubCountsTheWholeCluster(t *testing.T) {
 
 // The transactions run in other partitions and databases than the channel's home, and all are sent at once.
 func TestOnePublishersMessagesKeepTheirOrder(t *testing.T) {
-	atEachDoor(t, gateway.Config{}, func(t *testing.T, w *world, dial func() *conn) {
+	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
 		sub, pub, channel := dial(), dial(), w.keyApartFrom("a")
 		sub.says("SUBSCRIBE "+channel, `*[…`)
 		for i := 0; i < 40; i += 4 {
@@ -87,7 +87,7 @@ func TestChannelsAreSharedByAllDatabases(t *testing.T) {
 }
 
 func TestAnUndoneTransactionPublishesNothing(t *testing.T) {
-	atEachDoor(t, gateway.Config{}, func(t *testing.T, w *world, dial func() *conn) {
+	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
 		sub, pub := dial().says("SUBSCRIBE c", `*[…`), dial()
 		pub.says("WATCH {a}", "+OK", "SET {a} 1", "+OK", "MULTI", "+OK", "PUBLISH c watched", "+QUEUED", "EXEC", "N")
 		pub.says("EVAL redis.call('publish','c','endless')~while~true~do~end 1 {a}", "-…")
@@ -158,7 +158,7 @@ func TestASubscriptionMissesNothingThroughAFault(t *testing.T) {
 }
 
 func TestKeyEvents(t *testing.T) {
-	atEachDoor(t, gateway.Config{}, func(t *testing.T, w *world, dial func() *conn) {
+	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
 		one, all, star, c := dial(), dial(), dial(), w.dial()
 		c.says("CONFIG SET notify-keyspace-events Egx", "+OK", "CONFIG GET notify-*", `*[$"notify-keyspace-events" $"AKE"]`)
 		one.says("SUBSCRIBE __keyspace@0__:k", `*[…`)
@@ -184,7 +184,7 @@ func TestKeyEvents(t *testing.T) {
 
 func TestALimitedUserHearsOnlyOfItsOwnKeys(t *testing.T) {
 	users := must(auth.ParseUsers("shop data pohs prefix=cart: databases=0\nreader read redaer\nroot all toor"))
-	atEachDoor(t, gateway.Config{Users: func() auth.Users { return users }}, func(t *testing.T, w *world, dial func() *conn) {
+	atEachDoor(t, gateway.Config{Users: func() auth.Users { return users }}, func(w *world, dial func() *conn) {
 		shop, root := dial().says("AUTH shop pohs", "+OK"), w.dial().says("AUTH root toor", "+OK")
 		dial().says("AUTH reader redaer", "+OK", "PUBLISH c x", "-NOPERM…", "SUBSCRIBE __keyspace@0__:secret", `*[…`)
 		shop.says("SUBSCRIBE cart:1 __keyspace@0__:secret", "-NOPERM…", "PUBLISH secret x", "-NOPERM…", "PUBLISH __keyevent@0__:del secret", "-NOPERM…",
@@ -197,7 +197,7 @@ func TestALimitedUserHearsOnlyOfItsOwnKeys(t *testing.T) {
 }
 
 func TestASlowSubscriberIsClosedAndHoldsUpNobody(t *testing.T) {
-	atEachDoor(t, gateway.Config{}, func(t *testing.T, w *world, dial func() *conn) {
+	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
 		slow, quick, pub := dial().says("SUBSCRIBE c", `*[…`), dial().says("SUBSCRIBE c", `*[…`), dial()
 		large := strings.Repeat("x", 1<<20)
 		for range 40 {
@@ -210,7 +210,7 @@ func TestASlowSubscriberIsClosedAndHoldsUpNobody(t *testing.T) {
 			if _, err := slow.receive(); err != nil {
 				break
 			} else if n > 8 {
-				t.Fatal("the slow subscriber's messages were all kept")
+				w.t.Fatal("the slow subscriber's messages were all kept")
 			}
 		}
 	})

@@ -60,7 +60,7 @@ func (s *session) listenTo(args [][]byte) bool {
 	return true
 }
 
-// setTopic is for the listener's session. It reports false if the listener has too many.
+// setTopic is for the listener's session, or for the hub once that has gone. It reports false if the listener has too many.
 func (h *hub) setTopic(l *listener, t pubsub.Topic, subscribers int) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -119,10 +119,10 @@ func (s *session) listenOff(args [][]byte) bool {
 
 // forget is for the session of a listener that has gone.
 func (h *hub) forget(l *listener) {
-	for _, t := range slices.SortedFunc(maps.Keys(l.topics), pubsub.Topic.Compare) {
-		h.setTopic(l, t, 0)
-	}
 	h.do(func() {
+		for _, t := range slices.SortedFunc(maps.Keys(l.topics), pubsub.Topic.Compare) {
+			h.setTopic(l, t, 0)
+		}
 		for _, p := range slices.Sorted(maps.Keys(l.ears)) {
 			h.remove(l.ears[p])
 		}

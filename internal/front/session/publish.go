@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -104,16 +105,17 @@ func (s *session) publish(args [][]byte) (done bool) {
 		s.refuse(&s.out, refusal{text: errBehind}, 0)
 		return true
 	}
-	if s.postingBytes > maxPostingBytes && !s.settled() {
+	size := argBytes(args)
+	if s.postingBytes > maxPostingBytes && !s.settled() || s.postingBytes+size > smallBytes && !s.mayHoldInput(size, (*allowance.Claim).Ask) {
 		return false
 	}
 	if c, done := s.courier(); c == nil {
 		return done
 	}
-	start, mail := len(s.out.Buf), pubsub.Mail(nil).With(&m)
+	start := len(s.out.Buf)
 	s.out.Int(0) // most counts take as many bytes
-	s.holdFree(start).posting = &posting{mail: mail, bytes: len(mail)}
-	s.mailed, s.postingBytes = true, s.postingBytes+len(mail)
+	s.holdFree(start).posting = &posting{mail: make(pubsub.Mail, 0, size).With(&m), bytes: size}
+	s.mailed, s.postingBytes = true, s.postingBytes+size
 	return true
 }
 

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -162,21 +163,24 @@ func (w *Workload) finishMessaging() (served bool) {
 	deadline := w.host.Now().Add(w.config.Drain)
 	// persist repeats a command until its reply is good.
 	persist := func(partition int, good func(reply any) bool, command ...string) bool {
-		for ; w.host.Now() < deadline; w.sleep(w.config.Backoff) {
-			reply := c.conn(c.routes.of(partition)).unrecorded(command...)
-			if good(reply) {
+		var reply any
+		for addr := c.liveNode(); w.host.Now() < deadline; w.sleep(w.config.Backoff) {
+			if reply = c.conn(addr).unrecorded(command...); good(reply) {
 				return true
 			} else if check.Code(reply) != "" || reply == nil {
-				c.routes.actives[partition] = movedTo(reply)
+				addr = cmp.Or(movedTo(reply), c.liveNode())
 			}
 		}
+		w.record.Stuck(fmt.Sprintf("%s on partition %d still gave %.200v", command[0], partition, reply))
 		return false
 	}
 	served = true
 	for _, door := range slices.Concat(w.config.Gateways, []string{""}) {
 		for served && !c.getsThrough(door) {
 			w.sleep(w.config.Backoff)
-			served = w.host.Now() < deadline
+			if served = w.host.Now() < deadline; !served {
+				w.record.Stuck("no message got through " + cmp.Or(door, "a node"))
+			}
 		}
 	}
 	all := []any{}
@@ -200,11 +204,20 @@ func (w *Workload) finishMessaging() (served bool) {
 	return served
 }
 
+// liveNode returns one that a map names as an active. Some of the configured nodes may have gone for good.
+func (c *client) liveNode() string {
+	c.routes.refresh("")
+	for tries := 0; len(c.routes.actives) == 0 && tries < 4*len(c.w.config.Addrs); tries++ {
+		c.routes.refresh("")
+	}
+	return c.routes.of(pick(c.w, c.w.followed))
+}
+
 // getsThrough reports whether a new subscriber hears a message, at a gateway or else at any node.
 func (c *client) getsThrough(addr string) bool {
 	w := c.w
 	if addr == "" {
-		addr = pick(w, w.config.Addrs)
+		addr = c.liveNode()
 	}
 	name, _ := w.channel(0)
 	return w.subscribe(w.dial(c.name, addr, patience), []string{"SUBSCRIBE", name}, func() bool {
