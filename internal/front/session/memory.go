@@ -71,9 +71,9 @@ func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, step
 	return errNoRoom
 }
 
-// requestBytes is the memory that the session's input, transaction and link hold beyond what is free.
+// requestBytes is the memory that the session's input, transaction, link and messages hold beyond what is free.
 func (s *session) requestBytes(inputBytes int) int {
-	return max(0, inputBytes-freeInputBytes) + max(0, s.multi.bytes+s.link.heldBytes()-smallBytes)
+	return max(0, inputBytes-freeInputBytes) + max(0, s.multi.bytes+s.link.heldBytes()+s.postingBytes-smallBytes)
 }
 
 // expectInput asks for the buffer that an incomplete request is known to need.
