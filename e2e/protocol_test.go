@@ -73,7 +73,7 @@ func TestPipelineKeepsItsOrderThroughAMove(t *testing.T) {
 
 // Many clients send all of a pipeline before they read, so the server must go on reading.
 func TestHugePipelinesComplete(t *testing.T) {
-	c := wire.New(t, longerPauses)
+	c := wire.New(t)
 	conn, key, value := c.Dial("{a}"), "{a}"+strings.Repeat("k", 100), strings.Repeat("v", 1000)
 	conn.Want("+OK", "SET", key, value)
 	for _, test := range []struct {

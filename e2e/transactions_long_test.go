@@ -41,7 +41,8 @@ func servedDuring(t *testing.T, c *wire.Cluster, key string, slow func()) (serve
 
 const fewestServed = 10
 
-// longerPauses is for tests that move so much data that a node of a busy machine may pause for over 50 ms.
+// longerPauses is for a test that takes much fresh memory at once. On a crowded virtual machine the first touch of one
+// huge page can stop a whole node for over 50 ms (journal/failure-detection.md).
 const longerPauses = "--failure-timeout=300ms"
 
 const runawayScript = `redis.call('SET', KEYS[1], 'spoiled') redis.call('SADD', KEYS[2], 'x') while true do pcall(function() while true do end end) end`
