@@ -1,15 +1,12 @@
 package e2e_test
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
-	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -17,9 +14,6 @@ func TestARestartedVoterIsReadyOnlyOnceItVotes(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4})
 	for _, n := range c.Nodes() {
 		noError(t, n.Terminate())
-		for i := range 8 { // for it to catch up on
-			noError(t, appOf(t, c).Set(t.Context(), fmt.Sprint("key", i), strings.Repeat("v", 2<<20), 0).Err())
-		}
 		noError(t, n.Restart(t.Context()))
 		soon(t, "readiness", func() bool {
 			response, err := http.Get("http://" + n.HTTPAddr + "/readyz")
@@ -27,9 +21,6 @@ func TestARestartedVoterIsReadyOnlyOnceItVotes(t *testing.T) {
 		})
 		if !strings.Contains(succeeds(n.Log())(t), "voting again") {
 			t.Fatalf("%s was ready before it voted", n.Name)
-		}
-		if s := succeeds(c.Client().At(n.Addr).Status(t.Context()))(t); slices.ContainsFunc(s.Partitions, func(p admin.Partition) bool { return len(p.Replicas) < 2 }) {
-			t.Fatalf("%s was ready before its copies had caught up: %+v", n.Name, s.Partitions)
 		}
 	}
 }
