@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func Verify(ctx context.Context, opts Options, out io.Writer) (summary string, e
 	} else {
 		err = v.compareLive(ctx)
 	}
-	if err != nil {
+	if err := cmp.Or(ctx.Err(), err); err != nil { // a comparison that was stopped proves nothing
 		return "", err
 	}
 	var lines []string
@@ -178,14 +179,15 @@ func (v *verifier) compareLive(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the source: %w", err)
 	}
-	err = v.withEach(ctx, primaries, func(p *redisio.Primary, source *redisio.Conn, compare func([]keyID) error) error {
+	err = v.compareListed(ctx, primaries, func(p *redisio.Primary, source *redisio.Conn, compare func([]keyID)) error {
 		for _, database := range slices.Sorted(maps.Keys(p.Keys)) {
 			if err := source.Scan(database, func(names [][]byte) error {
 				keys := make([]keyID, len(names))
 				for i, name := range names {
 					keys[i] = keyID{database, string(name)}
 				}
-				return compare(keys)
+				compare(keys)
+				return nil
 			}); err != nil {
 				return err
 			}
@@ -201,35 +203,50 @@ func (v *verifier) compareLive(ctx context.Context) error {
 		}
 		_ = client.Pause(ctx, lookPause)
 		keys := slices.Collect(maps.Keys(v.differs))
-		err = v.withEach(ctx, primaries, func(p *redisio.Primary, _ *redisio.Conn, compare func([]keyID) error) error {
-			return compare(slices.DeleteFunc(slices.Clone(keys), func(key keyID) bool { return !p.Slots[resp.Slot([]byte(key.name))] }))
+		err = v.compareListed(ctx, primaries, func(p *redisio.Primary, _ *redisio.Conn, compare func([]keyID)) error {
+			compare(slices.DeleteFunc(slices.Clone(keys), func(key keyID) bool { return !p.Slots[resp.Slot([]byte(key.name))] }))
+			return nil
 		})
 	}
 	return err
 }
 
-// withEach gives work each primary at once, and a function that compares some of its keys with the cluster's.
-func (v *verifier) withEach(ctx context.Context, primaries redisio.Primaries, work func(*redisio.Primary, *redisio.Conn, func([]keyID) error) error) error {
+// compareListed has list name some keys of each primary, all at once, and compares those with the cluster's.
+func (v *verifier) compareListed(ctx context.Context, primaries redisio.Primaries, list func(*redisio.Primary, *redisio.Conn, func([]keyID)) error) error {
 	group, ctx := errgroup.WithContext(ctx) // whose end closes the connections
 	for _, p := range primaries {
+		dial := func() (*redisio.Conn, error) { return redisio.Dial(ctx, p.Addr, v.Redis.Login, redisio.DefaultPatience) }
+		listed := make(chan []keyID)
 		group.Go(func() error {
-			source, err := redisio.Dial(ctx, p.Addr, v.Redis.Login, redisio.DefaultPatience)
+			defer close(listed)
+			source, err := dial()
 			if err != nil {
 				return err
 			}
-			here, err := v.target.dial(ctx)
-			if err != nil {
-				return err
-			}
-			return work(&p, source, func(keys []keyID) error {
+			return list(&p, source, func(keys []keyID) {
 				for some := range slices.Chunk(keys, keysAtOnce) {
-					if err := v.compareKeys(&p, source, here, some); err != nil {
+					select {
+					case listed <- some:
+					case <-ctx.Done():
+					}
+				}
+			})
+		})
+		for range max(lanes/len(primaries), 1) {
+			group.Go(func() error {
+				source, err := dial()
+				here, errHere := v.target.dial(ctx)
+				if err := cmp.Or(err, errHere); err != nil {
+					return err
+				}
+				for keys := range listed {
+					if err := v.compareKeys(&p, source, here, keys); err != nil {
 						return err
 					}
 				}
 				return nil
 			})
-		})
+		}
 	}
 	return group.Wait()
 }
