@@ -31,6 +31,27 @@ func (s *shard) copyStale() error {
 	return nil
 }
 
+// lane is a connection whose queue stays short, even within one large key.
+type lane struct {
+	*redisio.Conn
+	err error
+}
+
+func (l *lane) Add(name string, args ...[]byte) {
+	if l.Unsent() > 8*laneBytes {
+		l.finish()
+	}
+	if l.err == nil {
+		l.Conn.Add(name, args...)
+	}
+}
+
+func (l *lane) finish() {
+	if _, err := l.Finish(); err != nil && l.err == nil {
+		l.err = fmt.Errorf("write to the cluster: %w", err)
+	}
+}
+
 // typeNames are those that Baton has, as TYPE gives them.
 var typeNames = []string{"none", "string", "hash", "set", "zset", "list"}
 

@@ -215,7 +215,9 @@ func (v *verifier) compareLive(ctx context.Context) error {
 func (v *verifier) compareListed(ctx context.Context, primaries redisio.Primaries, list func(*redisio.Primary, *redisio.Conn, func([]keyID)) error) error {
 	group, ctx := errgroup.WithContext(ctx) // whose end closes the connections
 	for _, p := range primaries {
-		dial := func() (*redisio.Conn, error) { return redisio.Dial(ctx, p.Addr, v.Redis.Login, redisio.DefaultPatience) }
+		dial := func() (*redisio.Conn, error) {
+			return redisio.Dial(ctx, p.Addr, v.Redis.Login, redisio.DefaultPatience)
+		}
 		listed := make(chan []keyID)
 		group.Go(func() error {
 			defer close(listed)

@@ -24,7 +24,7 @@ type Conn struct {
 	conn     *client.Conn
 	release  func() bool
 	in       *client.Reader
-	out      resp.Writer
+	queue    Queue
 	database int
 	owed     []bool // for each command that was added, whether it is one of our own SELECTs
 	writing  chan struct{}
@@ -38,7 +38,7 @@ func Dial(ctx context.Context, addr string, login client.Login, patience time.Du
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Addr: addr, Patience: patience, conn: conn, out: resp.Writer{Proto: 2}}
+	c := &Conn{Addr: addr, Patience: patience, conn: conn}
 	c.in, c.release = client.NewReader(c, addr), context.AfterFunc(ctx, func() { conn.Close() })
 	return c, nil
 }
@@ -74,26 +74,49 @@ func (c *Conn) Select(database int) {
 	}
 }
 
+// Queue is commands that have not been sent.
+type Queue struct {
+	out      resp.Writer
+	commands int
+}
+
+// Add appends a command.
+func (q *Queue) Add(name string, args ...[]byte) {
+	q.out.Array(1 + len(args))
+	q.out.BulkString(name)
+	for _, arg := range args {
+		q.out.Bulk(arg)
+	}
+	q.commands++
+}
+
+// Bytes returns the size of the commands.
+func (q *Queue) Bytes() int { return len(q.out.Buf) }
+
 // Add queues a command.
 func (c *Conn) Add(name string, args ...[]byte) {
-	c.out.Array(1 + len(args))
-	c.out.BulkString(name)
-	for _, arg := range args {
-		c.out.Bulk(arg)
-	}
+	c.queue.Add(name, args...)
 	c.owed = append(c.owed, false)
 }
 
+// AddTransaction queues some commands between MULTI and EXEC.
+func (c *Conn) AddTransaction(q *Queue) {
+	c.Add("MULTI")
+	c.queue.out.Raw(q.out.Buf)
+	c.owed = append(c.owed, make([]bool, q.commands)...)
+	c.Add("EXEC")
+}
+
 // Unsent returns the size of the queue.
-func (c *Conn) Unsent() (bytes int) { return len(c.out.Buf) }
+func (c *Conn) Unsent() (bytes int) { return c.queue.Bytes() }
 
 // Send starts to send the queue. It does not wait, since a server may take no more until its replies are read.
 func (c *Conn) Send() {
-	if len(c.out.Buf) == 0 {
+	if len(c.queue.out.Buf) == 0 {
 		return
 	}
-	queue, earlier, done := c.out.Buf, c.writing, make(chan struct{})
-	c.out.Buf, c.writing = make([]byte, 0, min(len(queue), 1<<20)), done
+	queue, earlier, done := c.queue.out.Buf, c.writing, make(chan struct{})
+	c.queue.out.Buf, c.writing = make([]byte, 0, min(len(queue), 1<<20)), done
 	go func() {
 		defer close(done)
 		if earlier != nil {
@@ -141,7 +164,7 @@ func (c *Conn) value(depth int) any {
 	return nil
 }
 
-// Replies takes the next n replies. It returns the last, and the first error among them or in the last one's items.
+// Replies takes the next n replies. It returns the last, and the first error among them or their items.
 func (c *Conn) Replies(n int) (last any, err error) {
 	note := func(reply any) {
 		if err == nil {
@@ -151,9 +174,9 @@ func (c *Conn) Replies(n int) (last any, err error) {
 	for range n {
 		last = c.Reply()
 		note(last)
-	}
-	for _, item := range Items(last) {
-		note(item)
+		for _, item := range Items(last) {
+			note(item)
+		}
 	}
 	return last, err
 }
