@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
 	"math/bits"
@@ -172,14 +173,19 @@ func bitPos(c *Call) {
 	}
 }
 
+var noBits, allBits = make([]byte, 512), bytes.Repeat([]byte{0xff}, 512)
+
 // findBit returns the first bit in a range that is on, or off, or else the range's end.
 func findBit(s []byte, from, to int, on bool) int {
-	var other uint64
+	others := noBits
 	if !on {
-		other = ^other
+		others = allBits
 	}
 	for at := from; at < to; at++ {
-		for ; at%8 == 0 && at+64 < to && binary.LittleEndian.Uint64(s[at/8:]) == other; at += 64 {
+		for n := len(others); n > 0 && at%8 == 0; n /= 8 { // pass over long runs, then short ones
+			for at+8*n < to && bytes.HasPrefix(s[at/8:], others[:n]) {
+				at += 8 * n
+			}
 		}
 		if (s[at/8]&maskOf(at) != 0) == on {
 			return at
