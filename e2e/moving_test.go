@@ -3,8 +3,11 @@
 package e2e_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -150,24 +153,97 @@ func TestImportFollowsWhatBatonCannotRun(t *testing.T) {
 	}
 }
 
-// A copy is ahead of the stream, so it can hold writes that the source's failover loses.
+// slowLink relays connections to a server. Once a replication stream holds the word "hold", it passes
+// that much on when it is released, and nothing after it.
+func slowLink(t *testing.T, server string, release <-chan struct{}) string {
+	port := succeeds(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { port.Close() })
+	relay := func(near, far net.Conn) {
+		defer near.Close()
+		go func() { _, _ = io.Copy(far, near); far.Close() }()
+		for buf := make([]byte, 64<<10); ; {
+			n, err := far.Read(buf)
+			if err != nil {
+				return
+			}
+			if before, _, holds := bytes.Cut(buf[:n], []byte("$4\r\nhold\r\n")); holds {
+				held := string(before) + "$4\r\nhold\r\n"
+				<-release
+				_, _ = io.WriteString(near, held)
+				_, _ = io.Copy(io.Discard, far)
+				return
+			}
+			_, _ = near.Write(buf[:n])
+		}
+	}
+	go func() {
+		for near, err := port.Accept(); err == nil; near, err = port.Accept() {
+			if far, err := net.Dial("tcp", server); err == nil {
+				go relay(near, far)
+			} else {
+				near.Close()
+			}
+		}
+	}()
+	return port.Addr().String()
+}
+
 func TestImportFollowsAFailoverThatLosesWrites(t *testing.T) {
 	m := newMove(t)
-	old := m.startRedis()
-	next := m.startRedis("--replicaof", "127.0.0.1", old.Addr[strings.LastIndex(old.Addr, ":")+1:])
-	source, successor := m.dial(old.Addr, redisPassword, 0), m.dial(next.Addr, redisPassword, 0)
-	m.do(source, "SET kept 1")
-	soon(t, "the replica", func() bool { return successor.Exists(m.ctx, "kept").Val() == 1 })
-	importing := m.start("import", "redis://"+next.Addr)
+	for _, lost := range []string{"in the stream", "only in a copy"} {
+		old := m.startRedis()
+		next := m.startRedis("--replicaof", "127.0.0.1", old.Addr[strings.LastIndex(old.Addr, ":")+1:])
+		source, successor := m.dial(old.Addr, redisPassword, 0), m.dial(next.Addr, redisPassword, 0)
+		release := make(chan struct{})
+		m.do(source, "ZADD hold 1 a", "SET kept 1")
+		soon(t, "the replica", func() bool { return successor.Exists(m.ctx, "kept").Val() == 1 })
+		importing := m.start("import", "--replace", "redis://"+slowLink(t, old.Addr, release))
+		importing.await("msg=following")
+		if lost == "only in a copy" {
+			m.do(source, "ZUNIONSTORE places 1 hold") // which spans slots
+			soon(t, "the replica", func() bool { return successor.Exists(m.ctx, "places").Val() == 1 })
+		}
+		m.do(successor, "CONFIG SET masterauth wrong", "CLIENT KILL TYPE master")
+		m.do(source, "ZADD places 1 lost")
+		close(release)
+		soon(t, "the write", func() bool { return m.baton(0).ZScore(m.ctx, "places", "lost").Val() == 1 })
+		old.Kill()
+		m.do(successor, "REPLICAOF NO ONE", "SET later 1")
+		soon(t, "the failover", func() bool { return m.baton(0).Exists(m.ctx, "later").Val() == 1 })
+		m.must(importing.stop())
+		m.wantSame("with a write lost "+lost, m.contents(successor), m.contents(m.baton(0)))
+		if reloaded := importing.said("loaded anew"); reloaded != (lost == "in the stream") {
+			t.Errorf("with a write lost %s, loading anew was %v", lost, reloaded)
+		}
+	}
+}
+
+func TestOneServerMovesIntoADatabaseAndBack(t *testing.T) {
+	m := newMove(t)
+	server := m.startRedis()
+	source, url := m.dial(server.Addr, redisPassword, 0), "redis://"+server.Addr
+	m.do(m.baton(0), "SET bystander 1")
+	m.do(source, "RPUSH jobs a b c")
+	m.do(m.dial(server.Addr, redisPassword, 2), "SET elsewhere 1")
+	importing := m.start("import", "--as-database", "2", "--replace", url)
+	importing.await("key=elsewhere database=2")
 	importing.await("msg=following")
-	m.do(successor, "CONFIG SET masterauth wrong", "CLIENT KILL TYPE master")
-	m.do(source, "SET lost 1", "INCR kept")
-	soon(t, "the write", func() bool { return m.baton(0).Get(m.ctx, "kept").Val() == "2" })
-	old.Kill()
-	m.do(successor, "REPLICAOF NO ONE", "SET later 1")
-	soon(t, "the failover", func() bool { return m.baton(0).Exists(m.ctx, "later").Val() == 1 })
-	m.must(importing.stop())
-	m.wantSame("after the failover", m.contents(successor), m.contents(m.baton(0)))
+	m.do(source, "RPOPLPUSH jobs taken", "PFADD visitors a")
+	m.do(m.dial(server.Addr, redisPassword, 2), "SET more 1", "FLUSHDB")
+	if m.must(importing.stop()); importing.said("rpoplpush") {
+		t.Error("a numbered database has no slot rule")
+	}
+	m.wantSame("at the cutover", m.contents(source), m.contents(m.baton(2)))
+
+	wayBack := []string{"follow", "--name", "back", "--from", "now", "--until", "now", "--as-database", "2", "--redis", url}
+	m.cli(wayBack...)
+	m.do(m.baton(2), "RPOPLPUSH jobs taken")
+	m.do(m.baton(0), "INCR bystander")
+	m.cli(wayBack...)
+	m.wantSame("back", m.contents(source), m.contents(m.baton(2)))
+	if m.says("agree: 3 keys", "import", "--verify", "--as-database", "2", url); m.baton(0).Get(m.ctx, "bystander").Val() != "2" {
+		t.Error("database 0 was touched")
+	}
 }
 
 func TestImportStopsWhenTheSourceMovesSlots(t *testing.T) {

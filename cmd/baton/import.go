@@ -48,6 +48,9 @@ Keys that Baton cannot hold are listed, and make it exit with 1.`,
 		if opts.UntilNow, err = untilNow(*until); err != nil {
 			return err
 		}
+		if opts.AsDatabase, err = redis.swap(); err != nil {
+			return err
+		}
 		if *verify && opts.Replace {
 			return errors.New("--verify changes nothing, so it takes no --replace")
 		}
@@ -81,11 +84,15 @@ func untilNow(until string) (bool, error) {
 	return until == "now", nil
 }
 
-// redisFlags say how to log in to a Redis or Valkey.
-type redisFlags struct{ passwordFile, ca, cert, key settings.Path }
+// redisFlags say how to log in to a Redis or Valkey, and which database it stands for.
+type redisFlags struct {
+	passwordFile, ca, cert, key settings.Path
+	asDatabase                  int
+}
 
 func addRedisFlags(flags *pflag.FlagSet) *redisFlags {
 	f := new(redisFlags)
+	flags.IntVar(&f.asDatabase, "as-database", 0, "the cluster's database that stands for Redis's database 0; no other is then touched")
 	flags.Var(&f.passwordFile, "redis-password-file", "file that holds Redis's password, in place of BATON_REDIS_PASSWORD")
 	flags.Var(&f.ca, "redis-tls-ca", "with rediss://, trust the authorities in this PEM file")
 	flags.Var(&f.cert, "redis-tls-cert", "with rediss://, show this PEM certificate")
@@ -93,8 +100,19 @@ func addRedisFlags(flags *pflag.FlagSet) *redisFlags {
 	return f
 }
 
+func (f *redisFlags) swap() (redisio.Swap, error) {
+	if f.asDatabase < 0 || f.asDatabase >= client.Databases {
+		return 0, fmt.Errorf("--as-database must be from 0 to %d", client.Databases-1)
+	}
+	return redisio.Swap(f.asDatabase), nil
+}
+
 // open takes the URLs of some servers of one Redis. No error repeats one, since it may hold a password.
-func (f *redisFlags) open(urls []string) (_ *redisio.Redis, err error) {
+func (f *redisFlags) open(urls []string) (*redisio.Redis, error) {
+	swap, err := f.swap()
+	if err != nil {
+		return nil, err
+	}
 	var addrs []string
 	var first *url.URL
 	for _, text := range urls {
@@ -121,5 +139,5 @@ func (f *redisFlags) open(urls []string) (_ *redisio.Redis, err error) {
 	case f.ca != "" || f.cert != "" || f.key != "":
 		err = errors.New("for TLS, the URL must start with rediss://")
 	}
-	return redisio.New(addrs, login), err
+	return redisio.New(addrs, login, swap), err
 }

@@ -49,6 +49,8 @@ func (s *sinkFlags) open(opts *follow.Options, program []string, cmd *cobra.Comm
 		err = errors.New("give only one of --http, --kafka, --redis and a program")
 	case !toKafka && (s.kafka.Topic != "" || s.kafka.TLS || s.kafka.SASL != ""), toKafka && len(s.kafka.Brokers) == 0:
 		err = errors.New("give the brokers with --kafka")
+	case !toRedis && *s.redisLogin != (redisFlags{}):
+		err = errors.New("give Redis's URL with --redis")
 	case toProgram && len(program) == 0:
 		err = errors.New("give a program after --")
 	case toHTTP:

@@ -70,7 +70,10 @@ type redisSink struct {
 // NewRedis returns a Sink that applies the changes to a Redis or Valkey. It sets in opts what it needs of the streams.
 func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink, err error) {
 	r := &redisSink{redisLinks: &redisLinks{redis: redis}, prefixes: opts.Prefixes, run: rand.Text()[:8], markers: map[group]*marker{}}
-	if r.cluster, err = newClusterReader(ctx, &opts.Config); err != nil {
+	if redis.Swap() != 0 && len(opts.Databases) > 0 {
+		return nil, errors.New("--as-database chooses the database, so it takes no --database")
+	}
+	if r.cluster, err = newClusterReader(ctx, &opts.Config, int(redis.Swap())); err != nil {
 		return nil, err
 	}
 	if err = r.connect(ctx); err == nil {
@@ -81,7 +84,9 @@ func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink,
 		return nil, fmt.Errorf("Redis: %w", err) //nolint:staticcheck // a name
 	}
 	opts.Resync, opts.Accept = true, []changes.Op{changes.OpOverwrite, changes.OpCut, changes.OpTouchFields}
-	if len(opts.Databases) == 0 {
+	if only := int(redis.Swap()); only != 0 {
+		opts.Databases = []int{only}
+	} else if len(opts.Databases) == 0 {
 		opts.Databases = r.cluster.databases(!r.sharded)
 	}
 	return r, nil

@@ -120,7 +120,7 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 
 func (s *shard) put(w *redisio.Writer, key keyID, held redisio.Held) error {
 	name := []byte(key.name)
-	if err := misfit(key.database, name); err != nil {
+	if err := s.misfit(key.database, name); err != nil {
 		if held.Payload == nil {
 			return nil
 		}

@@ -22,7 +22,7 @@ func (j *job) loadFiles(ctx context.Context) error {
 	var keys atomic.Int64
 	if err := j.eachFile(ctx, runtime.GOMAXPROCS(0), func(_ context.Context, f *rdb.File) error {
 		n := int64(0)
-		for ; nextKey(f); n++ {
+		for ; j.nextKey(f); n++ {
 			_ = f.Key.Each(func(rdb.Item) bool { return true }) // damage sticks
 		}
 		keys.Add(n)

@@ -23,6 +23,8 @@ type Options struct {
 	Files   []string
 	Redis   *redisio.Redis
 	Cluster client.Options
+	// AsDatabase, if it is not 0, gets the source's database 0. No other database of the cluster is then looked at.
+	AsDatabase redisio.Swap
 	// Replace deletes the cluster's keys first. Without it, a cluster that has any is refused.
 	Replace bool
 	// UntilNow stops once the import has caught up with Redis, as the end of Run's context does.
@@ -42,7 +44,7 @@ type job struct {
 // Run returns a summary, or an error unless the cluster holds all of the source.
 func Run(ctx context.Context, opts Options) (summary string, err error) {
 	j := &job{Options: opts}
-	if j.target, err = openTarget(ctx, opts.Cluster); err != nil {
+	if j.target, err = openTarget(ctx, opts); err != nil {
 		return "", err
 	}
 	defer j.target.close()
@@ -95,7 +97,7 @@ func (j *job) prepare(ctx context.Context) error {
 			return err
 		}
 		if n := redisio.Int(size); n > 0 {
-			return fmt.Errorf("the cluster has %s in database %d: pass --replace to delete all its keys first", count(n, "key"), database)
+			return fmt.Errorf("the cluster has %s in database %d: pass --replace to delete them first", count(n, "key"), database)
 		}
 	}
 	return nil

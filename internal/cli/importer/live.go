@@ -63,7 +63,7 @@ func (j *job) checkSource(ctx context.Context, primaries redisio.Primaries) erro
 	if slices.ContainsFunc(primaries, func(p redisio.Primary) bool { return p.Moving }) {
 		return errResharding
 	}
-	c, err := redisio.Dial(ctx, primaries.Serving(resp.Slot([]byte(redisio.HistoryKey))).Addr, j.Redis.Login, redisio.DefaultPatience)
+	c, err := j.Redis.Dial(ctx, primaries.Serving(resp.Slot([]byte(redisio.HistoryKey))).Addr, redisio.DefaultPatience)
 	if err != nil {
 		return err
 	}

@@ -24,8 +24,10 @@ type keyID struct {
 }
 
 // misfit says why Baton cannot hold a key, whatever its value.
-func misfit(database int, name []byte) error {
+func (j *job) misfit(database int, name []byte) error {
 	switch {
+	case j.AsDatabase != 0 && database != int(j.AsDatabase):
+		return rdb.Unsupported("in another database than 0, with --as-database")
 	case database >= partmap.Databases:
 		return rdb.Unsupported(fmt.Sprintf("in a database above %d", partmap.Databases-1))
 	case name == nil || len(name) > store.MaxKeyBytes:
@@ -36,10 +38,11 @@ func misfit(database int, name []byte) error {
 
 func isUnsupported(err error) bool { return errors.As(err, new(rdb.Unsupported)) }
 
-// nextKey passes over the keys that an earlier way back left in the source.
-func nextKey(f *rdb.File) bool {
+// nextKey passes over the keys that an earlier way back left in the source, and numbers the database as Baton does.
+func (j *job) nextKey(f *rdb.File) bool {
 	for f.Next() {
 		if !bytes.HasPrefix(f.Key.Name, []byte(redisio.OwnPrefix)) {
+			f.Key.Database = j.AsDatabase.Of(f.Key.Database)
 			return true
 		}
 	}
@@ -48,7 +51,7 @@ func nextKey(f *rdb.File) bool {
 
 func (j *job) leaveOut(key keyID, why error) {
 	j.leftOut.Add(1)
-	j.Log.Warn("left out", "key", clip(key.name), "database", key.database, "is", why.Error())
+	j.Log.Warn("left out", "key", clip(key.name), "database", j.AsDatabase.Of(key.database), "is", why.Error())
 }
 
 func clip(key string) string { return key[:min(len(key), 200)] }
@@ -60,7 +63,7 @@ func (j *job) load(stop context.Context, f *rdb.File, before func(*rdb.Key) (red
 	group.Go(func() error {
 		defer b.close()
 		w := redisio.Writer{To: b}
-		for ctx.Err() == nil && nextKey(f) {
+		for ctx.Err() == nil && j.nextKey(f) {
 			k := &f.Key
 			value, err := before(k)
 			switch {
@@ -70,7 +73,7 @@ func (j *job) load(stop context.Context, f *rdb.File, before func(*rdb.Key) (red
 				j.expired.Add(1)
 				continue
 			}
-			if err = misfit(k.Database, k.Name); err == nil {
+			if err = j.misfit(k.Database, k.Name); err == nil {
 				b.at = place{k.Database, resp.Slot(k.Name)}
 				err = w.Put(k.Name, value, k.Deadline)
 			}

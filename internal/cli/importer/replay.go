@@ -9,7 +9,6 @@ import (
 
 	"example.com/baton/client"
 	"example.com/baton/internal/cli/redisio"
-	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
@@ -49,7 +48,7 @@ func (b *batch) add(args [][]byte) error {
 	case "ping", "replconf", "multi", "exec", "publish", "spublish", "script":
 		return nil // nobody reads the cluster yet, so a transaction may arrive in parts
 	case "select":
-		b.database = int(redisio.Int(args[len(args)-1]))
+		b.database = b.databaseOf(args[len(args)-1])
 		return nil
 	case "restore-asking":
 		return errResharding
@@ -61,9 +60,9 @@ func (b *batch) add(args [][]byte) error {
 			return err
 		}
 		return b.flush(func(database int) bool { return name == "flushall" || database == b.database })
-	case "swapdb":
+	case "swapdb", "sflush", "trimslots", "cluster": // these change keys that they do not name
 		b.history = ""
-		return sourceError{errors.New("it has swapped two databases")}
+		return sourceError{fmt.Errorf("it ran %s, which only a new snapshot can repeat", strings.ToUpper(name))}
 	case "del", "unlink":
 		for _, key := range args[1:] {
 			if b.slots[resp.Slot(key)] { // else it is a stray, and its namesake is another shard's
@@ -97,6 +96,8 @@ func (b *batch) add(args [][]byte) error {
 	return nil
 }
 
+func (b *batch) databaseOf(arg []byte) int { return b.AsDatabase.Of(int(redisio.Int(arg))) }
+
 // carry copies both ends of a command that crosses databases, and reports whether this is one.
 func (b *batch) carry(name string, args [][]byte) bool {
 	var key, database []byte
@@ -112,7 +113,7 @@ func (b *batch) carry(name string, args [][]byte) bool {
 		return false
 	}
 	b.report(name, "Baton moves no key between databases, so both are copied")
-	b.steps = append(b.steps, step{database: b.database, keys: [][]byte{args[1]}}, step{database: int(redisio.Int(database)), keys: [][]byte{key}})
+	b.steps = append(b.steps, step{database: b.database, keys: [][]byte{args[1]}}, step{database: b.databaseOf(database), keys: [][]byte{key}})
 	return true
 }
 
@@ -124,7 +125,7 @@ func (b *batch) write(name string, args, keys [][]byte, sendable bool) {
 		if b.copiedAt[id] >= b.offset {
 			covered++
 		}
-		sendable = sendable && !b.lacking[id] && misfit(b.database, key) == nil
+		sendable = sendable && !b.lacking[id] && b.misfit(b.database, key) == nil
 	}
 	if covered == len(keys) {
 		return
@@ -354,7 +355,7 @@ func (s *shard) flush(covers func(database int) bool) error {
 			s.unlack(key)
 		}
 	}
-	databases := slices.DeleteFunc(slices.Collect(maps.Keys(s.written)), func(n int) bool { return !covers(n) || n >= partmap.Databases })
+	databases := slices.DeleteFunc(slices.Collect(maps.Keys(s.written)), func(n int) bool { return !covers(n) || s.misfit(n, []byte{}) != nil })
 	if err := erase(s.to, databases, s.slots); err != nil {
 		return fmt.Errorf("delete from the cluster: %w", err)
 	}

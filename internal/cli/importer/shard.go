@@ -98,9 +98,9 @@ func (s *shard) run(ctx context.Context) (err error) {
 
 // follow keeps one link to a primary for as long as linking lasts.
 func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err error) {
-	link, err := redisio.Dial(linking, p.Addr, s.Redis.Login, redisio.DefaultPatience)
+	link, err := s.Redis.Dial(linking, p.Addr, redisio.DefaultPatience)
 	if err == nil {
-		s.from, err = redisio.Dial(linking, p.Addr, s.Redis.Login, redisio.DefaultPatience)
+		s.from, err = s.Redis.Dial(linking, p.Addr, redisio.DefaultPatience)
 	}
 	if err == nil {
 		err = s.greet(link)
@@ -209,7 +209,7 @@ func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string)
 	}, s.lack); err != nil {
 		return nil, err
 	}
-	s.database = f.StreamDatabase
+	s.database = s.AsDatabase.Of(max(f.StreamDatabase, 0))
 	stream := io.MultiReader(bytes.NewReader(f.Rest()), in)
 	if mark, marked := strings.CutPrefix(head, "$EOF:"); marked {
 		if _, err := io.CopyN(io.Discard, stream, int64(len(mark))); err != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	public "example.com/baton/client"
@@ -24,12 +25,14 @@ const outage = 5 * time.Minute
 // target is the cluster, behind a gateway in this process. That routes each command, and runs it once through any failover.
 type target struct {
 	cluster client.Options
+	only    int // the one database to touch, unless it is 0
 	gateway *gateway.Gateway
 	addr    string
 }
 
-func openTarget(ctx context.Context, cluster client.Options) (*target, error) {
-	t := &target{cluster: cluster}
+func openTarget(ctx context.Context, opts Options) (*target, error) {
+	cluster := opts.Cluster
+	t := &target{cluster: cluster, only: int(opts.AsDatabase)}
 	if _, err := t.databases(ctx); err != nil { // a gateway would wait for a wrong address or password to come right
 		return nil, err
 	}
@@ -75,7 +78,7 @@ func (t *target) databases(ctx context.Context) ([]int, error) {
 	for _, d := range status.Databases {
 		databases = append(databases, d.Number)
 	}
-	return databases, nil
+	return slices.DeleteFunc(databases, func(n int) bool { return t.only != 0 && n != t.only }), nil
 }
 
 // erase deletes the keys of some slots, or with nil of all. Unlike FLUSHALL, it needs no admin right.

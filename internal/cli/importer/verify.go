@@ -42,7 +42,7 @@ type verifier struct {
 // Verify compares every key of the source and of the cluster, and changes neither. It lists those that differ in out.
 func Verify(ctx context.Context, opts Options, out io.Writer) (summary string, err error) {
 	v := &verifier{job: &job{Options: opts}, seen: map[uint64]struct{}{}, differs: map[keyID]string{}}
-	if v.target, err = openTarget(ctx, opts.Cluster); err != nil {
+	if v.target, err = openTarget(ctx, opts); err != nil {
 		return "", err
 	}
 	defer v.target.close()
@@ -63,7 +63,7 @@ func Verify(ctx context.Context, opts Options, out io.Writer) (summary string, e
 	}
 	var lines []string
 	for key, why := range v.differs {
-		lines = append(lines, fmt.Sprintf("database %d, key %q: %s\n", key.database, clip(key.name), why))
+		lines = append(lines, fmt.Sprintf("database %d, key %q: %s\n", v.AsDatabase.Of(key.database), clip(key.name), why))
 	}
 	slices.Sort(lines)
 	for _, line := range lines {
@@ -108,11 +108,11 @@ func fetch(c *redisio.Conn, how redisio.Fetch, keys []keyID, has func(keyID) boo
 }
 
 func (v *verifier) mayHave(key keyID) bool {
-	return slices.Contains(v.databases, key.database) && misfit(key.database, []byte(key.name)) == nil
+	return slices.Contains(v.databases, key.database) && v.misfit(key.database, []byte(key.name)) == nil
 }
 
 // grace is how near a deadline must be for a key to be passed over, since it may expire between the readings of the two sides.
-const grace = time.Second
+const grace = 10 * time.Second
 
 func (v *verifier) compareFile(ctx context.Context, f *rdb.File) error {
 	c, err := v.target.dial(ctx)
@@ -126,7 +126,7 @@ func (v *verifier) compareFile(ctx context.Context, f *rdb.File) error {
 		var keys []keyID
 		var digests []digest
 		for len(keys) < keysAtOnce {
-			if more = nextKey(f); !more {
+			if more = v.nextKey(f); !more {
 				break
 			}
 			d, err := digestOf(f.Key.Value, f.Key.Deadline, horizon)
@@ -216,7 +216,7 @@ func (v *verifier) compareListed(ctx context.Context, primaries redisio.Primarie
 	group, ctx := errgroup.WithContext(ctx) // whose end closes the connections
 	for _, p := range primaries {
 		dial := func() (*redisio.Conn, error) {
-			return redisio.Dial(ctx, p.Addr, v.Redis.Login, redisio.DefaultPatience)
+			return v.Redis.Dial(ctx, p.Addr, redisio.DefaultPatience)
 		}
 		listed := make(chan []keyID)
 		group.Go(func() error {
@@ -259,7 +259,9 @@ func (v *verifier) compareKeys(p *redisio.Primary, source, here *redisio.Conn, k
 		slack = roughness
 	}
 	takes := [...]func(keyID) (redisio.Held, error){
-		fetch(source, how, keys, func(key keyID) bool { return key.database == 0 || p.Keys[key.database] > 0 || !p.Cluster }),
+		fetch(source, how, keys, func(key keyID) bool {
+			return key.database == int(v.AsDatabase) || p.Keys[key.database] > 0 || !p.Cluster
+		}),
 		fetch(here, redisio.Fetch{}, keys, v.mayHave),
 	}
 	for _, key := range keys {

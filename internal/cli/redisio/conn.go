@@ -25,7 +25,8 @@ type Conn struct {
 	release  func() bool
 	in       *client.Reader
 	queue    Queue
-	database int
+	database int // as the server numbers it
+	swap     Swap
 	owed     []bool // for each command that was added, whether it is one of our own SELECTs
 	writing  chan struct{}
 }
@@ -68,7 +69,7 @@ func (c *Conn) Err() error { return c.in.Err() }
 
 // Select makes the commands that follow use a database. If that is refused, the connection fails.
 func (c *Conn) Select(database int) {
-	if database != c.database {
+	if database = c.swap.Of(database); database != c.database {
 		c.Add("SELECT", Number(int64(database)))
 		c.database, c.owed[len(c.owed)-1] = database, true
 	}

@@ -21,16 +21,43 @@ const surveyPatience = 2 * time.Second
 
 // Redis is one Redis or Valkey: a server with its replicas, or a cluster. It is safe for concurrent use.
 type Redis struct {
-	Login client.Login
+	login client.Login
+	swap  Swap
 
 	mu    sync.Mutex
 	addrs []string // those that were given, and then those that they named
 	conns map[string]*Conn
 }
 
-// New takes the addresses of some of the servers.
-func New(addrs []string, login client.Login) *Redis {
-	return &Redis{Login: login, addrs: slices.Clone(addrs), conns: map[string]*Conn{}}
+// Swap is the database of Baton's that stands for Redis's database 0.
+type Swap int
+
+// Of turns either side's number for a database into the other's.
+func (s Swap) Of(database int) int {
+	switch database {
+	case 0:
+		return int(s)
+	case int(s):
+		return 0
+	}
+	return database
+}
+
+// New takes the addresses of some of the servers. Its connections and surveys number the databases as Baton does.
+func New(addrs []string, login client.Login, swap Swap) *Redis {
+	return &Redis{login: login, swap: swap, addrs: slices.Clone(addrs), conns: map[string]*Conn{}}
+}
+
+// Swap returns what New was given.
+func (r *Redis) Swap() Swap { return r.swap }
+
+// Dial connects to one of the servers, for as long as ctx lasts.
+func (r *Redis) Dial(ctx context.Context, addr string, patience time.Duration) (*Conn, error) {
+	c, err := Dial(ctx, addr, r.login, patience)
+	if err == nil {
+		c.swap = r.swap
+	}
+	return c, err
 }
 
 // Primary is what a server that takes writes says of itself.
@@ -107,7 +134,7 @@ func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 					}
 					a.conn.Close()
 				}
-				if a.conn, a.err = Dial(ctx, addr, r.Login, surveyPatience); a.err == nil {
+				if a.conn, a.err = r.Dial(ctx, addr, surveyPatience); a.err == nil {
 					a.primary, a.named, a.err = describe(a.conn)
 				}
 			})
@@ -195,7 +222,7 @@ func describe(c *Conn) (p *Primary, named []string, err error) {
 	for _, name := range slices.Sorted(maps.Keys(info)) {
 		details := pairs(strings.Split(info[name], ","), "=")
 		if database, err := strconv.Atoi(strings.TrimPrefix(name, "db")); err == nil {
-			p.Keys[database] = number(details["keys"])
+			p.Keys[c.swap.Of(database)] = number(details["keys"])
 		} else if strings.HasPrefix(name, "slave") && number(details["port"]) > 0 {
 			named = append(named, net.JoinHostPort(details["ip"], details["port"]))
 		}

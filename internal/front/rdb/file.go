@@ -48,8 +48,9 @@ type File struct {
 	// StreamDatabase is the one that is selected in the replication stream that follows the file.
 	StreamDatabase int
 
-	d     decoder
-	ended bool
+	d        decoder
+	database int
+	ended    bool
 }
 
 // NewFile reads the start of a file. Any error comes from Err.
@@ -80,7 +81,7 @@ func (f *File) Next() bool {
 			continue
 		}
 		d.choose(op)
-		f.Key.Name = d.string()
+		f.Key.Database, f.Key.Name = f.database, d.string()
 		d.skipping, d.oversize = false, false
 		return d.err == nil
 	}
@@ -115,7 +116,7 @@ func (f *File) readFact(op byte) bool {
 	case opDeadlineSeconds:
 		f.Key.Deadline = max(d.signed(4)*1000, 1)
 	case opSelect:
-		f.Key.Database = int(min(d.length(), 1<<31))
+		f.database = int(min(d.length(), 1<<31))
 	case opEnd:
 		f.end()
 	default:
