@@ -79,6 +79,7 @@ func TestAUserReachesOnlyItsOwnKeys(t *testing.T) {
 			"GET|{t}other:1", "GET|cart", "MGET|{t}mine:1|{t}other:1", "MSET|{t}mine:2|x|{t}other:1|x", "DEL|cart:1|other:1", "COPY|{t}other:1|{t}mine:2",
 			"RENAME|{t}mine:1|{t}other:1", "ZUNIONSTORE|{t}mine:2|1|{t}other:z", "WATCH|{t}other:1", "RANDOMKEY", "FLUSHALL", "FLUSHDB",
 			"EVAL|return 1|1|{t}other:1", "BATON|BACKUP|0|START", "CLIENT|KILL|USER|viewer",
+			"BLPOP|{t}mine:l|{t}other:l|1", "DUMP|{t}other:1", "MEMORY|USAGE|{t}other:1", "BITOP|OR|{t}mine:2|{t}other:1", "PUBLISH|news|x", "SLOWLOG|GET",
 		} {
 			c.says(shop, "NOPERM", request)
 		}
@@ -113,6 +114,7 @@ func TestAUserReachesOnlyItsOwnKeys(t *testing.T) {
 	p := fmt.Sprint(wire.PartitionOf(operate(t, c.Cluster).status(), "{t}").ID)
 	c.says(shop, "NOPERM", "ONCE.READ|1|"+p+"|2|2|GET|{t}other:1")
 	c.says(shop, "NOPERM", "ONCE.WATCH|2|"+p+"|7|{t}other:1")
+	c.says(shop, "NOPERM", "ONCE.WAIT|3|"+p+"|0|list|{t}other:l")
 	c.as("default", c.gateway.Addr).Want(`$"other"`, "GET", "{t}other:1")
 }
 
@@ -168,6 +170,7 @@ func TestAUserReachesOnlyItsOwnDatabases(t *testing.T) {
 	p, cache := fmt.Sprint(partitionOf(1).ID), c.as("cache", c.Named(partitionOf(1).Active).Addr)
 	for _, request := range []string{
 		"ONCE.READ|1|" + p + "|2|2|GET|other", "ONCE.READ|1|" + p + "|2|2|KEYS|*", "ONCE.WATCH|2|" + p + "|7|other", "BATON|SWEEP|" + p + "|KEYS|*",
+		"ONCE.WAIT|3|" + p + "|0|list|other",
 		"CHANGES.OPEN|" + p + "|START", "CHANGES.OPEN|0|START", "CHANGES.CLAIM|" + p + "|cache",
 	} {
 		c.says(cache, "NOPERM", request)

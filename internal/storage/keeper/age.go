@@ -23,6 +23,7 @@ package keeper
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -107,12 +108,17 @@ func (k *Keeper) forgetOldReplies(base *history.Base) {
 	}
 }
 
-// trimOld removes the segments that are due. It reports whether one is past the limit, and could not be removed.
-func (k *Keeper) trimOld() (overdue bool) {
+// trimOld removes the segments that are due.
+func (k *Keeper) trimOld() {
 	for _, segment := range k.Shelf.Segments() {
-		if k.due(segment.OldestMs) && !k.stopped.Load() && k.remove(segment, Age, partition.Unread|partition.Filling) != partition.Free {
-			overdue = overdue || k.NowMs()-segment.OldestMs > time.Duration(k.Env.HistoryAge).Milliseconds()
+		if k.due(segment.OldestMs) && !k.stopped.Load() {
+			k.remove(segment, Age, partition.Unread|partition.Filling)
 		}
 	}
-	return overdue
+}
+
+// overdue reports whether some history is past the limit, since its trim is slow or cannot be made.
+func (k *Keeper) overdue() bool {
+	limitMs := time.Duration(k.Env.HistoryAge).Milliseconds()
+	return limitMs != 0 && slices.ContainsFunc(k.Shelf.Segments(), func(s history.Segment) bool { return s.OldestMs < k.NowMs()-limitMs })
 }

@@ -15,12 +15,10 @@ type Backlog struct {
 	Overdue bool
 }
 
-const overdueText = "it has history that is older than history-age, since a copy cannot take the snapshot that a trim needs"
-
 // Warning describes an alarming or overdue backlog, and is empty for any other.
 func (b Backlog) Warning() string {
 	if b.Overdue {
-		return overdueText
+		return "it has history that is older than history-age allows"
 	}
 	if !b.Alarming {
 		return ""
@@ -28,19 +26,17 @@ func (b Backlog) Warning() string {
 	return fmt.Sprintf("the named consumer %q has not read %d MiB of its history, and there is room for %d MiB", b.Consumer, b.Bytes>>20, b.Limit>>20)
 }
 
-// Backlog returns the backlog as of the last trim.
-func (k *Keeper) Backlog() Backlog {
-	if b := k.backlog.Load(); b != nil {
-		return *b
+// Backlog returns the backlog as of the last trim, and whether history is overdue now.
+func (k *Keeper) Backlog() (b Backlog) {
+	if last := k.backlog.Load(); last != nil {
+		b = *last
 	}
-	return Backlog{}
+	b.Overdue = k.overdue()
+	return b
 }
 
-func (k *Keeper) watchBacklog(l limits, overdue bool) {
-	b := Backlog{Limit: l.disk, Overdue: overdue}
-	if overdue && !k.Backlog().Overdue {
-		k.Log.Warn(overdueText)
-	}
+func (k *Keeper) watchBacklog(l limits) {
+	b := Backlog{Limit: l.disk}
 	if !k.BudgetIsDefault {
 		b.Limit = min(l.disk, l.budget)
 	}

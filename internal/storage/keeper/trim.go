@@ -110,7 +110,8 @@ func (k *Keeper) overruled(cause Cause, bytes int64, l limits) (holds partition.
 // A copy whose partition is down may be unable to take a snapshot, and so pins its segments. Those are skipped. Unless
 // the disk is full they do not count towards the size, or the other copies would lose newer history in their place.
 func (k *Keeper) trim(dataBytes int64) {
-	overdue, full := k.trimOld(), k.Full() == partition.DiskLimit
+	k.trimOld()
+	full := k.Full() == partition.DiskLimit
 	var pinned int64
 	var cause Cause
 	var kept partition.Hold
@@ -131,7 +132,7 @@ func (k *Keeper) trim(dataBytes int64) {
 	}
 	k.unread.Store(kept&partition.Unread != 0 && cause >= SetBudget)
 	k.filling.Store(kept&partition.Filling != 0)
-	k.watchBacklog(k.limits(dataBytes), overdue)
+	k.watchBacklog(k.limits(dataBytes))
 }
 
 // KeepsForFill reports whether history is over its budget for the sake of a fill, which should then hurry.

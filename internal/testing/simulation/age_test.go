@@ -118,6 +118,21 @@ func TestACopyThatMayBeTheLastOutlivesTheLimit(t *testing.T) {
 	})
 }
 
+func TestStatusWarnsOfHistoryThatIsOverdue(t *testing.T) {
+	playWithAge(t, threeCopies, func(c *cluster) {
+		s, _ := c.replicas()
+		c.call(c.active()).send("SET k " + secret).expect("+OK")
+		c.expect(c.pass(testAge / 2))
+		warns := func() bool { return strings.Contains(s.node.Keeper().Backlog().Warning(), "history-age") }
+		if warns() {
+			c.violate("it warns of history that is within the limit")
+		}
+		s.Disk().Stall(testAge)
+		c.expect(c.await("the warning", testAge*3/4, warns))
+		c.expect(c.await("the warning's end", 2*testAge, func() bool { return !warns() }))
+	})
+}
+
 func playWithAge(t *testing.T, layout admin.Init, plot func(*cluster)) {
 	r := newRun(1, nil)
 	shape := shape{Init: layout, node: newShape(r).node, zones: 1}
