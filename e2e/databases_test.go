@@ -60,7 +60,8 @@ func TestDatabasesAreFollowedLimitedAndRestored(t *testing.T) {
 	o.refuses("from 1 to 15", "limit", "0", "1MiB")
 	gateway.Want("+OK", "SELECT", "1")
 	pages := 0
-	for ; pages < 1000 && gateway.Call("SET", fmt.Sprint("page", pages), strings.Repeat("x", 10<<10)).Text == "OK"; pages++ {
+	for pages < 1000 && gateway.Call("SET", fmt.Sprint("page", pages), strings.Repeat("x", 10<<10)).Text == "OK" {
+		pages++
 	}
 	if gateway.Want("-OOM…", "SET", "page", "x"); pages < 50 || pages > 110 {
 		t.Errorf("%d pages of 10 KiB fit in 1 MiB", pages)

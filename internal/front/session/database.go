@@ -13,13 +13,16 @@ import (
 // firstUses says, for each database, that this node is asking the controller to give it copies.
 type firstUses [partmap.Databases]atomic.Bool
 
-// awaitDatabase is for a partition of which the node has no copy. If that is because its database is unused, it asks for
-// copies, and returns a verdict that has the command wait for them.
+// awaitDatabase is given a verdict that turns a command away. If that is only because its database has never served, it
+// returns one that has the command wait, and asks for the database's copies if need be.
 func (x *executor) awaitDatabase(p record.PartitionID, v partition.Verdict) partition.Verdict {
 	const lookAgain, askAgain = 2 * time.Millisecond, 20 * time.Millisecond
 	m := x.Map()
+	if v.Outcome != partition.Down || m == nil {
+		return v
+	}
 	database := m.DatabaseOf(p)
-	if database == 0 || v.Outcome != partition.Down || x.Guide() != nil {
+	if database == 0 || m.HasServed(p) || x.Guide() != nil || x.shut.Load() {
 		return v
 	}
 	if srv := x.Server; m.Entries[p].Epoch == 0 && !srv.firstUses[database].Swap(true) {

@@ -159,7 +159,7 @@ func (s *session) refuseAll(text string) {
 
 // turnAway parks or refuses a command that the verdict does not let run, and reports whether it is done with.
 func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) (done bool) {
-	if v.Outcome == partition.Wait && s.park(v.Until, partition.Deadline) {
+	if v = s.awaitDatabase(p, v); v.Outcome == partition.Wait && s.park(v.Until, partition.Deadline) {
 		return false
 	}
 	s.refuseFrom(p, s.refusalFor(v), slot)

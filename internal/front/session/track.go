@@ -186,7 +186,7 @@ func (tr *track) settle(h *heldReply, now host.Instant) bool {
 
 // turnAway parks or refuses the request, and reports whether it is done with.
 func (tr *track) turnAway(v partition.Verdict) (done bool) {
-	if v.Outcome == partition.Wait && tr.park(v.Until, partition.Deadline) {
+	if v = tr.awaitDatabase(tr.copy.ID(), v); v.Outcome == partition.Wait && tr.park(v.Until, partition.Deadline) {
 		return false
 	}
 	tr.refuseTag(tr.refusalFor(v).wording(tr.firstSlot))

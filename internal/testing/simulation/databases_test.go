@@ -38,3 +38,12 @@ func TestAReadWaitsForAWriteThatBeganInAnotherSlot(t *testing.T) {
 		writer.send("FLUSHDB").expect("+OK", "+OK")
 	})
 }
+
+// A node makes its copy of a new database a moment before it gives that copy its role. A command must wait then too.
+func TestACommandWaitsWhileItsDatabaseIsLaidOut(t *testing.T) {
+	play(t, admin.Init{Nodes: 1, Partitions: 1, Copies: 1, MinCopies: 1}, func(c *cluster) {
+		only := c.servers[0]
+		only.node.Keeper().Copies.Get(c.latest.PartitionOfDatabase(3))
+		c.call(only).send("SELECT 3", "DBSIZE", "SELECT 4", "DBSIZE").expect("+OK", ":0", "+OK", ":0")
+	})
+}
