@@ -238,3 +238,22 @@ func TestAPopThatOutlastsItsTimeoutStillGivesItsElement(t *testing.T) {
 	w.Slow(w.active("q"), w.front, 60*ms, 0)
 	c.says("BLPOP q 0.1", pair("q", "1"))
 }
+
+func TestAWaitCanBeTheFirstUseOfADatabase(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("SELECT 3", "+OK").blocks("BRPOP urgent default 0")
+	w.dial().says("RPUSH default 0", ":1", "SELECT 3", "+OK", "RPUSH default 3", ":1")
+	c.expect(pair("default", "3"))
+}
+
+func TestANodeThatIsCutOffSendsItsWaitersAway(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	active, c := w.active("q"), w.dialer("q")().blocks("BLPOP q 0")
+	for _, m := range w.machines {
+		if m != active {
+			w.Cut(active, m)
+			w.Cut(m, active)
+		}
+	}
+	c.expect("-MOVED…")
+}
