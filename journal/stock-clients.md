@@ -28,6 +28,20 @@ The last three rows leave out node-redis, whose watch is tied to one node's conn
 as it is queued, and with a code other than `ERR`. So the gateway refuses a key of another slot at that point, and says `NOMULTI` where a node says `ERR`.
 An `EXEC` that fails in an outage still hangs it. Closing the connection would free it, but would leave other clients' pipelined writes in doubt, and this version does not say who it is.
 
+We then tried other forms of that reply, from a mock server. Each one that frees phpredis misleads some client about a transaction in doubt, so the plain error stays.
+Later source of phpredis checks the reply's type, and fails at once.
+
+| Reply to `EXEC` | phpredis 5.3 | ioredis | redis-py |
+|---|---|---|---|
+| An error | Waits out its read timeout | Throws | Throws |
+| An array with an error for each command | Throws at once | **Resolves,** with the errors in its result | Throws |
+| Null | **`false`,** as after a changed watch | **Null,** likewise | **`WatchError`,** which callers retry |
+| An error whose text begins with `-1` | **`false`,** as after a changed watch | Throws, with the code hidden | Throws |
+
+**Software for one server.** Once databases, blocking pops, publish and subscribe and `cmsgpack` were in, Django's cache, Celery, Keyv, redlock, Bull and Sidekiq needed nothing more.
+Nor did five other packages of their kinds. Each driver also runs against Valkey, so that a mistake of its own is not taken for one of Baton's. The queues' drivers
+fail on whatever the library logs, since Celery, Sidekiq and Bull all report a lost connection and carry on. The first run through kills said that jobs had run twice. The test had used the same job names again for each kill.
+
 **Wrong guesses.**
 
 - That refusing at once was enough for phpredis. After the exception it stays in `MULTI`, and queues all that follows until `discard()`.
