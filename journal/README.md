@@ -55,10 +55,12 @@ An entry tells of the code as it was then, so some name packages that have since
 - [history-layout](history-layout.md): Why history is one segment file for each checkpoint
 - [trimming](trimming.md): Why each copy trims its own history
 - [claims-on-history](claims-on-history.md): The order among budgets, named consumers, fills and a full disk
+- [history-age](history-age.md): Getting a deleted value off every disk in a set time
 - [missing-history](missing-history.md): Fetching the history that a copy lacks from any other
 - [damage](damage.md): Labels that show whose a file is, reads that hang, and the scrub
 - [journal-damage](journal-damage.md): Limiting damage in the journal to the partitions that it hit
 - [backup](backup.md): Why a backup is the actives' own snapshots
+- [restoring-to-a-moment](restoring-to-a-moment.md): Bringing a backup forward with the history since
 
 ## A node's memory and time
 
@@ -83,6 +85,8 @@ An entry tells of the code as it was then, so some name packages that have since
 
 - [remembered-settings](remembered-settings.md): What a node's folder remembers of its settings
 - [credentials](credentials.md): Passwords, secrets and certificates as one set that can be reloaded
+- [limited-users](limited-users.md): Users who may only read, or reach only some keys
+- [kubernetes](kubernetes.md): Manifests that let a stopped cluster start, and how they are tested
 - [status-page](status-page.md): How the status page shows a failover, for 4 nodes or 1,000
 
 ## Testing

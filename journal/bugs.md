@@ -122,3 +122,5 @@
 | The end of an epoch woke all who awaited its frames, once. A link among them did not report its sync until the next packet came | reading the frames | `TestALinkIsWokenWhenItsFrameIsSyncedThoughAnEpochEndedMeanwhile` |
 | A script that ended after its active had been cut off and lost its lease waited on its frame with no deadline | reading the gate | `TestALongWriteThatEndsAfterTheLeaseIsLostIsAnswered` |
 | A copy that followed an active before it had that epoch's map asked only the nodes of its old one for history, and gave it up when they refused | the simulator, in a search for a planted bug | `TestHistoryIsNotGivenUpByAMapOlderThanTheCopysEpoch` |
+| A dead copy was never removed once its node's map had come whole, or if it was filled in an epoch whose map the node skipped | the simulator's [search of the disks](history-age.md) | `TestADeadCopyIsRemovedUnderAMapThatCameWhole`; the second only by seeds with a limit on age |
+| A right that a user gained at a reload never reached a gateway's open links | reading the reload | `TestAReloadChangesRightsAndLimits` |

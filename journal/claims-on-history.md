@@ -8,7 +8,7 @@ A trim had one rule, the budget, and two exceptions that were written into it: `
 - A full disk refused writes while gigabytes of history sat inside their budget.
 - A move of a large, busy partition started again and again, because the records after its snapshot were trimmed while the snapshot was on its way.
 
-Each wanted one more exception, and an age limit will want another.
+Each wanted one more exception, and so did the [limit on age](history-age.md), which came later.
 
 ## The choice
 
