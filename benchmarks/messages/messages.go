@@ -1,8 +1,9 @@
-// Package messages times publishing and delivery. It prints a Markdown table.
+// Package messages times publishing and delivery, and what subscribers cost writes. It prints Markdown tables.
 package messages
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -45,6 +46,21 @@ func Command() *cobra.Command {
 }
 
 func run(ctx context.Context, r *rig.Rig) error {
+	err := timeDelivery(ctx, r)
+	if err != nil || *rate == 0 {
+		return err
+	}
+	fmt.Printf("\nThe nodes' processor time for each of %.0f SETs a second, in µs, while %d gateway workers have a subscriber.\n\n", *rate, *listeners)
+	rig.Header("System", "Subscription", "Median", "Rounds")
+	for _, s := range r.Batons() {
+		if err := costToWrites(ctx, r, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func timeDelivery(ctx context.Context, r *rig.Rig) error {
 	wanted, err := regexp.Compile(*chosen)
 	if err != nil {
 		return err
@@ -100,6 +116,20 @@ func dial(addr string) (net.Conn, error) {
 	return c, err
 }
 
+func subscribe(addr string, command ...string) (net.Conn, error) {
+	c, err := dial(addr)
+	if err != nil {
+		return nil, err
+	}
+	r := client.NewReader(c, addr)
+	if _, err = c.Write(client.AppendCommand(nil, command...)); err == nil {
+		if _, confirmed := r.Value().([]any); confirmed {
+			return c, nil
+		}
+	}
+	return nil, errors.Join(fmt.Errorf("%s failed", command[0]), err, r.Err(), c.Close())
+}
+
 // measure publishes in batches of a quarter of the window, and returns how long one takes to reach everybody.
 func (in input) measure(addr string, window int) (_ load.Latency, perSecond float64, err error) {
 	const channel = "news"
@@ -109,25 +139,18 @@ func (in input) measure(addr string, window int) (_ load.Latency, perSecond floa
 	for range batch {
 		requests = client.AppendCommand(requests, "PUBLISH", channel, payload)
 	}
-	var publisher net.Conn
+	publisher, err := dial(addr)
+	if err != nil {
+		return load.Latency{}, 0, err
+	}
+	defer publisher.Close()
 	var subscribers []net.Conn
-	for i := range 1 + in.subscribers {
-		c, err := dial(addr)
+	for range in.subscribers {
+		c, err := subscribe(addr, "SUBSCRIBE", channel)
 		if err != nil {
 			return load.Latency{}, 0, err
 		}
 		defer c.Close()
-		if i == 0 {
-			publisher = c
-			continue
-		}
-		r := client.NewReader(c, addr)
-		if _, err := c.Write(client.AppendCommand(nil, "SUBSCRIBE", channel)); err != nil {
-			return load.Latency{}, 0, err
-		}
-		if _, confirmed := r.Value().([]any); !confirmed {
-			return load.Latency{}, 0, fmt.Errorf("SUBSCRIBE failed: %w", r.Err())
-		}
 		subscribers = append(subscribers, c)
 	}
 

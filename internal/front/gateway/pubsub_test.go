@@ -87,7 +87,7 @@ func TestChannelsAreSharedByAllDatabases(t *testing.T) {
 }
 
 func TestAnUndoneTransactionPublishesNothing(t *testing.T) {
-	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
+	atEachDoor(t, gateway.Config{}, func(_ *world, dial func() *conn) {
 		sub, pub := dial().says("SUBSCRIBE c", `*[…`), dial()
 		pub.says("WATCH {a}", "+OK", "SET {a} 1", "+OK", "MULTI", "+OK", "PUBLISH c watched", "+QUEUED", "EXEC", "N")
 		pub.says("EVAL redis.call('publish','c','endless')~while~true~do~end 1 {a}", "-…")
@@ -228,4 +228,36 @@ func TestSubscribersAreClosedIfTheClusterLosesTheirPlace(t *testing.T) {
 	sub = w.dial().says("SUBSCRIBE a", `*[…`)
 	w.dial().says("PUBLISH a again", ":1")
 	sub.expect(message("a", "again"))
+}
+
+// The world counts each time that a thread runs or a packet arrives.
+func TestOnlyKeyEventsMakeWritesCostMore(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	writer := w.dial().says("SET a 0", "+OK")
+	cost := func() float64 {
+		before := w.Events()
+		for range 500 {
+			writer.says("SET a 0", "+OK")
+		}
+		return float64(w.Events() - before)
+	}
+	alone := cost()
+	w.dial().says("SUBSCRIBE a", "*[…", "PSUBSCRIBE *", "*[…")
+	channels := cost() / alone
+	w.dial().says("SUBSCRIBE __keyevent@0__:expired", "*[…")
+	keys := cost() / alone
+	if t.Logf("writes cost %.3f times as much beside channels, and %.3f beside key events", channels, keys); channels > 1.02 || keys < 1.02 {
+		t.Fail()
+	}
+}
+
+func TestALargeMessageGetsThrough(t *testing.T) {
+	atEachDoor(t, gateway.Config{Timeout: 10 * time.Second}, func(_ *world, dial func() *conn) {
+		channel, payload := strings.Repeat("c", 64<<10), strings.Repeat("x", 4<<20)
+		sub := dial().says("SUBSCRIBE "+channel+channel, "-ERR a channel's name…", "SUBSCRIBE "+channel, "*[…")
+		dial().says("PUBLISH "+channel+" "+payload, ":1")
+		if got := sub.next(); got.Parts[2].Text != payload {
+			t.Errorf("the message has %d bytes", len(got.Parts[2].Text))
+		}
+	})
 }
