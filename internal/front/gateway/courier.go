@@ -32,12 +32,11 @@ type errand struct {
 func StartCourier(h host.Host, addr string, timeout time.Duration) (*Courier, error) {
 	g := &Gateway{cfg: Config{Nodes: []string{addr}, Timeout: timeout}, host: h, isCourier: true}
 	g.cfg.fillDefaults()
-	w, err := startWorker(g)
-	if err != nil {
+	if err := g.startWorkers(); err != nil {
 		return nil, err
 	}
-	c := &Courier{worker: w}
-	c.task = w.NewTask(c.run)
+	c := &Courier{worker: g.workers[0]}
+	c.task = c.worker.NewTask(c.run)
 	return c, nil
 }
 

@@ -110,16 +110,8 @@ func Start(h host.Host, cfg Config, plain, cluster host.Listener) (*Gateway, err
 	cfg.fillDefaults()
 	g := &Gateway{cfg: cfg, host: h, began: h.Now()}
 	g.roster.limit, g.budget.limit, g.id = cfg.MaxConnections, cfg.BufferBytes, h.Random()
-	for range cfg.Workers {
-		w, err := startWorker(g)
-		if err != nil {
-			g.Stop()
-			return nil, err
-		}
-		g.workers = append(g.workers, w)
-	}
-	for _, w := range g.workers {
-		w.reporter.task.Post()
+	if err := g.startWorkers(); err != nil {
+		return nil, err
 	}
 	g.serve(plain, newPlainPort(g))
 	if cluster != nil {

@@ -24,7 +24,25 @@ type worker struct {
 	reporter reporter
 }
 
-func startWorker(g *Gateway) (*worker, error) {
+// startWorkers runs none until all are listed, since each reads the others' counts for its reports.
+func (g *Gateway) startWorkers() (err error) {
+	for len(g.workers) < g.cfg.Workers && err == nil {
+		var w *worker
+		if w, err = newWorker(g); err == nil {
+			g.workers = append(g.workers, w)
+		}
+	}
+	for _, w := range g.workers {
+		w.reporter.task.Post()
+		g.host.Go(w.Run)
+	}
+	if err != nil {
+		g.Stop()
+	}
+	return err
+}
+
+func newWorker(g *Gateway) (*worker, error) {
 	l, err := loop.New(g.host)
 	if err != nil {
 		return nil, err
@@ -35,7 +53,6 @@ func startWorker(g *Gateway) (*worker, error) {
 	if g.cfg.Users().Open() {
 		l.Do(func() { w.account(login{user: auth.DefaultUser}).join() }) // for good, so that the first client finds links
 	}
-	g.host.Go(l.Run)
 	return w, nil
 }
 
