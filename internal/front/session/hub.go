@@ -192,8 +192,8 @@ func (h *hub) hear(l *listener, q hearing) {
 		h.end(e, pubsub.Retry)
 		return
 	case begins:
-		if e.branch, e.place = o.Branch, q.place; q.place.Record == 0 {
-			e.place.Record = o.Saved + 1
+		if e.branch, e.place = o.Branch, q.place; q.place.Record != o.Next {
+			e.place = pubsub.Place{Record: o.Next}
 		}
 		t.windBack(e)
 		e.tell(pubsub.At, 0)
@@ -266,9 +266,12 @@ func (h *hub) read(t *tap) {
 	}
 	if !asleep {
 		x, more, ended := t.Read(t.next, stepBytes)
+		fromDisk := x.OnDisk()
 		err := x.Load(h.srv.cfg.Host.Disk(), nil)
 		if err != nil {
 			t.copy.ReadFailed(&x, err)
+		} else if fromDisk {
+			ended = t.Check()
 		}
 		if ended != "" || err != nil {
 			for len(t.ears) > 0 {

@@ -54,6 +54,8 @@ func (s *Stream) SkipToMessage(next record.Index) (_ record.Index, asleep bool) 
 type Outlook struct {
 	Branch record.BranchID
 	Saved  record.Index
+	// Next is the first record that may have anything for the reader.
+	Next record.Index
 	// Later says that the stream has ended, or that the records are still being fetched.
 	// Lost says that they are trimmed or too far back, or that saved records have been given up since.
 	Later, Lost bool
@@ -69,7 +71,7 @@ func (s *Stream) Resume(branch record.BranchID, next record.Index, onlyMessages 
 	if s.check() != "" {
 		return Outlook{Later: true}
 	}
-	o := Outlook{Branch: c.lead.branch.ID, Saved: c.log.saved}
+	o := Outlook{Branch: c.lead.branch.ID, Saved: c.log.saved, Next: c.log.saved + 1}
 	known := slices.IndexFunc(c.log.branches, func(b record.Branch) bool { return b.ID == branch })
 	switch {
 	case next == 0:
@@ -77,6 +79,7 @@ func (s *Stream) Resume(branch record.BranchID, next record.Index, onlyMessages 
 		o.Lost = true
 	case onlyMessages && next > c.lastMessage:
 	default:
+		o.Next = next
 		o.Lost, o.Later = next <= c.trimPoint().Index || o.Saved+1-next > maxBehind, next <= c.log.floor().Index
 	}
 	return o
