@@ -20,8 +20,8 @@ var measurements = []struct {
 }{
 	{"expiry", expiry(20_000, 1, 2*time.Second, 5*time.Second)},
 	{"expiry", expiry(20_000, 1000, 2*time.Second, 0)},
-	{"expiry", expiry(2_000_000, 100, 25*time.Second, 20*time.Second)},
-	{"expiry", expiry(2_000_000, 1000, 25*time.Second, 0)},
+	{"expiry", expiry(2_000_000, 100, 40*time.Second, 20*time.Second)},
+	{"expiry", expiry(2_000_000, 1000, 40*time.Second, 0)},
 	{"stream", hotBitmap},
 }
 
