@@ -118,13 +118,18 @@ func byBitRange(at int) func(*Call) int {
 	}
 }
 
-func bitCount(c *Call) {
-	r, errText := parseBitRange(c.Args[2:])
+// rangeOfBits returns the string, and the range that starts at Args[at].
+func (c *Call) rangeOfBits(at int) (v store.Value, r bitRange, ok bool) {
+	r, errText := parseBitRange(c.Args[at:])
 	if errText != "" {
-		c.fail(errText)
-		return
+		return v, r, c.fail(errText)
 	}
-	v, ok := c.str()
+	v, ok = c.str()
+	return v, r, ok
+}
+
+func bitCount(c *Call) {
+	v, r, ok := c.rangeOfBits(2)
 	if !ok {
 		return
 	}
@@ -153,12 +158,7 @@ func bitPos(c *Call) {
 	if !ok || bit != 0 && bit != 1 && !c.fail("ERR The bit argument must be 1 or 0.") {
 		return
 	}
-	r, errText := parseBitRange(c.Args[3:])
-	if errText != "" {
-		c.fail(errText)
-		return
-	}
-	v, ok := c.str()
+	v, r, ok := c.rangeOfBits(3)
 	if !ok {
 		return
 	}

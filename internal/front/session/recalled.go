@@ -79,11 +79,12 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 		if room -= w.bytes + len(w.changes)*encodedBytes; room < 0 && len(made.Run) > 0 {
 			break
 		}
-		if w.bytes > record.MaxBytes {
+		switch {
+		case w.bytes > record.MaxBytes:
 			err = partition.ErrForgotten
-		} else if room < 0 && b.starves(f, 2*w.bytes) {
+		case room < 0 && b.starves(f, 2*w.bytes):
 			return
-		} else {
+		default:
 			made.Run, err = r.appendRewritten(made.Run, f, old, &w, partition.Recall{Index: made.Last + 1, Disk: r.disk, Step: b.thread.Step})
 		}
 		if err != nil {

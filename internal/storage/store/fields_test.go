@@ -11,8 +11,8 @@ import (
 
 var seatMap = []byte("seats")
 
-// holdSeats gives the fields 0, 1… of a hash one deadline, and mirrors that in a replica.
-func holdSeats(t *testing.T, seats int, deadline int64, value string) (active, replica *Store) {
+// holdSeats gives the fields 0, 1… of a hash the deadline 100, and mirrors that in a replica.
+func holdSeats(t *testing.T, seats int, value string) (active, replica *Store) {
 	a := newTestArena(t)
 	active, replica = newTestStore(t, a, 1), newTestStore(t, a, 2)
 	tx := active.Begin(1, nil)
@@ -20,7 +20,7 @@ func holdSeats(t *testing.T, seats int, deadline int64, value string) (active, r
 	must(t, err)
 	for i := range seats {
 		ed.Set(fmt.Append(nil, i), []byte(value))
-		ed.SetDeadline(fmt.Append(nil, i), deadline)
+		ed.SetDeadline(fmt.Append(nil, i), 100)
 	}
 	ed.Done()
 	mirror(t, tx, replica)
@@ -49,7 +49,7 @@ func expiredFields(changes []record.Change) (fields []string) {
 }
 
 func TestACommandOnNamedFieldsExpiresOnlyThose(t *testing.T) {
-	active, replica := holdSeats(t, 20_000, 100, "ada")
+	active, replica := holdSeats(t, 20_000, "ada")
 	tx := active.Begin(100, nil)
 	v, err := tx.GetFields(seatMap, [][]byte{[]byte("7"), []byte("8"), []byte("7")}, 2)
 	must(t, err)
@@ -71,7 +71,7 @@ func TestACommandOnNamedFieldsExpiresOnlyThose(t *testing.T) {
 func TestACommandRunsAgainUntilItHasSeenNoDueField(t *testing.T) {
 	const seats = 50_000
 	for _, long := range []bool{false, true} {
-		active, replica := holdSeats(t, seats, 100, "ada")
+		active, replica := holdSeats(t, seats, "ada")
 		var expired []string
 		var last []record.Change
 		for again := true; again; {
@@ -100,7 +100,7 @@ func TestACommandRunsAgainUntilItHasSeenNoDueField(t *testing.T) {
 
 func TestLongValuesExpireInBoundedRecords(t *testing.T) {
 	for _, bytes := range []int{record.MaxExpireValueBytes, record.MaxExpireValueBytes + 1} {
-		active, replica := holdSeats(t, 40, 100, strings.Repeat("x", bytes))
+		active, replica := holdSeats(t, 40, strings.Repeat("x", bytes))
 		for more := true; more; {
 			tx := active.Begin(100, nil)
 			more = tx.ExpireDue(1024)
@@ -117,7 +117,7 @@ func TestLongValuesExpireInBoundedRecords(t *testing.T) {
 }
 
 func TestAHashWhoseFieldsAreAllDueHasGone(t *testing.T) {
-	active, _ := holdSeats(t, 3, 100, "ada")
+	active, _ := holdSeats(t, 3, "ada")
 	tx := active.Begin(99, nil)
 	if tx.SetDeadline(seatMap, 500); len(scanKeys(tx, 10)) != 1 {
 		t.Fatal("it went early")
@@ -136,7 +136,7 @@ func TestAHashWhoseFieldsAreAllDueHasGone(t *testing.T) {
 }
 
 func TestDeadlinesThatDoNotFitTheirHashAreRefused(t *testing.T) {
-	_, replica := holdSeats(t, 2, 100, "ada")
+	_, replica := holdSeats(t, 2, "ada")
 	before, good := readStore(t, replica), record.AppendFieldDeadline(nil, []byte("0"), 200)
 	for name, c := range map[string]record.Change{
 		"no key":    {Key: []byte("other"), Value: good},

@@ -12,9 +12,11 @@ import (
 // string for each unsaved write, and those are limited by the size of their records.
 
 const (
-	// LongTextBytes and LongBitmapBytes are the shortest strings that are not logged whole. A consumer that does not accept the op
-	// costs more for each, so APPEND and SETRANGE use it sparingly. A bitmap is mostly written a bit at a time.
-	LongTextBytes, LongBitmapBytes = 16 << 10, 512
+	// LongTextBytes is the shortest string that APPEND and SETRANGE do not log whole. It is high because
+	// the op is costly to give to a consumer that does not accept it.
+	LongTextBytes = 16 << 10
+	// LongBitmapBytes is the same for a bitmap, which is mostly written a bit at a time (journal/seat-maps.md).
+	LongBitmapBytes = 512
 	// maxGapBytes is how far past its end a string may be overwritten. Beyond that it is logged
 	// whole, or a few bytes of records could fill a node.
 	maxGapBytes = 64
