@@ -21,6 +21,7 @@ type logged struct {
 	branch string
 	first  *call   // the first call to deliver it
 	twin   *Change // its other form, if consumers got two
+	unsure bool    // only a blind stream gave it (fields.go), so it cannot be replayed
 }
 
 // step is what one transaction or expiry did to a group. Or it is a gap: a
@@ -66,11 +67,12 @@ func (k *checker) mergeHistory(p *partition) {
 				continue
 			}
 		}
-		if d.stream.request.filtered() {
+		switch {
+		case d.stream.request.filtered():
 			filtered = append(filtered, d)
-		} else if k.blind(d.stream) {
+		case k.blind(d.stream):
 			blind = append(blind, d)
-		} else {
+		default:
 			k.mergeDelivery(p, d)
 		}
 	}
@@ -95,9 +97,8 @@ func (k *checker) mergeDelivery(p *partition, d delivery) {
 		switch known := p.changes[c.Seq]; {
 		case c.Op == opOthers:
 			p.others = append(p.others, &logged{Change: c, first: d.call})
-		case known == nil && k.mayStandIn(d.stream, c):
 		case known == nil:
-			p.changes[c.Seq] = &logged{Change: c, branch: d.Branch, first: d.call}
+			p.changes[c.Seq] = &logged{Change: c, branch: d.Branch, first: d.call, unsure: k.mayStandIn(d.stream, c)}
 		case !known.agrees(c):
 			k.violate(RuleAgreement, "partition %d: one consumer got %+v, another %+v", p.id, known.Change, c).by(known.first, d.call)
 			return
@@ -136,7 +137,7 @@ func (k *checker) compareFiltered(p *partition, d delivery, seqs []int64) {
 
 // transaction returns the changes from seq to the end of their transaction, if all were seen.
 func (h *history) transaction(seq int64) (changes []*logged) {
-	for c := h.changes[seq]; c != nil; c = h.changes[c.Seq+1] {
+	for c := h.changes[seq]; c != nil && !c.unsure; c = h.changes[c.Seq+1] {
 		if changes = append(changes, c); c.Last {
 			return changes
 		}
@@ -238,18 +239,19 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 		}
 		k.checkTwin(p, c, groups[tag], after)
 		groups[tag] = after
-		if c.Op == "expire" {
+		switch {
+		case c.Op == "expire":
 			// A command may log the expiry of a key that it finds due, among its own
 			// changes. That is as if the key had expired just before the command.
 			k.report.Expiries++
 			p.steps[tag] = append(p.steps[tag], step{seq: c.Seq, first: first, expired: c.Key})
-		} else if c.Op == "expire-fields" {
+		case c.Op == "expire-fields":
 			k.report.Expiries++
 			p.steps[tag] = append(p.steps[tag], step{seq: c.Seq, first: first, expired: c.Key, fields: fieldsOf(c.Change)})
 			if emptied = !after.get(c.Key).exists(); emptied && c.Last {
 				k.violate(RuleReplay, "partition %d: no delete follows %+v", p.id, c.Change).by(c.first)
 			}
-		} else if !slices.Contains(touched, tag) {
+		case !slices.Contains(touched, tag):
 			touched = append(touched, tag)
 		}
 	}
