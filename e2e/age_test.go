@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -54,7 +56,7 @@ func TestADeletedSecretLeavesEveryFolder(t *testing.T) {
 		case 0:
 			noError(t, app.GetDel(ctx, key).Err())
 		case 1:
-			noError(t, app.GetSet(ctx, key, "new").Err())
+			noError(t, app.SetArgs(ctx, key, "new", redis.SetArgs{Get: true}).Err())
 		default:
 			noError(t, app.PExpire(ctx, key, time.Millisecond).Err())
 		}

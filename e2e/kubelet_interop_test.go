@@ -187,7 +187,7 @@ func (k *kubernetes) run(p *pod) {
 	for _, arg := range c.Args {
 		cmd.Args = append(cmd.Args, strings.NewReplacer(translations...).Replace(arg))
 	}
-	cmd.Env, p.logDir = append(p.env, "GOMAXPROCS=2"), filepath.Join(k.dir, p.Metadata.Name+"-"+p.ip)
+	cmd.Env, p.logDir = slices.Concat(p.env, []string{"GOMAXPROCS=2"}), filepath.Join(k.dir, p.Metadata.Name+"-"+p.ip)
 	p.process = k.start(cmd, p.logDir)
 	k.await(p.Metadata.Name+" to listen", func() bool { return k.passes(p, cmp.Or(c.StartupProbe, c.LivenessProbe)) || !p.process.Running() })
 }

@@ -65,6 +65,7 @@ func TestAFlushAllUnderLoadIsUndone(t *testing.T) {
 	}
 	for _, command := range [][]any{
 		{"LPOP", "queue"}, {"SETRANGE", "long", 9, "y"}, {"HSET", "cart", "seat", "12A"}, {"EXPIRE", "cart", 3600}, {"ZADD", "rank", 1, "a", 2, "b"}, {"ZPOPMIN", "rank"},
+		{"HEXPIRE", "cart", 1800, "FIELDS", 1, "seat"}, {"PUBLISH", "news", "sold out"},
 	} {
 		noError(t, app.Do(ctx, command...).Err())
 	}
@@ -131,6 +132,9 @@ func TestAFlushAllUnderLoadIsUndone(t *testing.T) {
 		if got, err := inDatabase(app, database).Get(ctx, "a").Result(); got != want || err != nil && !errors.Is(err, redis.Nil) {
 			t.Errorf("database %d has %q, want %q: %v", database, got, want, err)
 		}
+	}
+	if ttl := succeeds(app.HTTL(ctx, "cart", "seat").Result())(t); ttl[0] <= 0 || ttl[0] > 1800 {
+		t.Errorf("a field has %d s to live, of the 1800 that it had a while ago", ttl[0])
 	}
 	o = operate(t, first)
 	o.refuses("may have lost changes", "restore", dir+"-quiet", "--from", first.Node(0).Addr, "--dry-run", "--at", backup.FormatTime(lastGood))

@@ -30,7 +30,7 @@ type Span struct{ FromMs, ToMs int64 }
 var Always = Span{math.MinInt64, math.MaxInt64}
 
 // Unflushed returns the times of the records that are in no segment yet, if there are any.
-func (c *Copy) Unflushed() (s Span, any bool) {
+func (c *Copy) Unflushed() (s Span, some bool) {
 	c.lock()
 	defer c.unlock()
 	l := &c.log

@@ -80,7 +80,7 @@ func (k *Keeper) nextSpan(copies []*partition.Copy) partition.Span {
 	}
 	oldest, newest := int64(math.MaxInt64), int64(0)
 	for _, c := range copies {
-		if s, any := c.Unflushed(); any {
+		if s, some := c.Unflushed(); some {
 			oldest, newest = min(oldest, s.FromMs), max(newest, s.ToMs)
 		}
 	}

@@ -35,7 +35,7 @@ func (c *cluster) noteMoments() {
 				continue
 			}
 			if m := s.node.Keeper().Copies.Peek(record.PartitionID(p)).Marks(); m.Opened == e.Epoch {
-				c.timelines[int(p)] = append(c.timelines[int(p)], moment{c.world.Now(), m.Seq})
+				c.timelines[p] = append(c.timelines[p], moment{c.world.Now(), m.Seq})
 			}
 		}
 	}
