@@ -94,6 +94,8 @@ type Agent struct {
 	own          []record.PartitionID // the partitions that told gives this node, or plans for it, in order
 	loggedMs     int64                // the time of the newest record that it loaded
 	lookedAtWork uint64               // Node.Work, when the detector was last shown the waiting writes
+	written      int64                // the journal's total at the last heartbeat
+	writtenAt    host.Instant         // when that last changed
 	inTouchAt    host.Instant         // when this node last seemed not to be cut off; see Guide
 	pace
 	subscriber
@@ -198,7 +200,7 @@ func (a *Agent) run() {
 	if due {
 		a.beat(now)
 		a.chooseGuide(now)
-		a.holdings.beat(a.undisturbed(), now)
+		a.holdings.beat(a.undisturbed(now), now)
 	}
 	if a.attention.Swap(false) || due || now >= a.holdings.tickAt {
 		a.tick(now)
@@ -219,10 +221,13 @@ func (a *Agent) newTick(now host.Instant) partition.Tick {
 	}
 }
 
-// undisturbed reports that the node is at rest, and that nothing has come up which its copies would act on.
-func (a *Agent) undisturbed() bool {
+// undisturbed reports that nothing has come up of late which the copies would act on. Reads and idle streams need no ticks.
+func (a *Agent) undisturbed(now host.Instant) bool {
+	if written := a.Journal.Written(); written != a.written || a.Journal.Backlog() > 0 {
+		a.written, a.writtenAt = written, now
+	}
 	troubled := func(p *contact) bool { return a.doubted(p.id) || p.last.Full != partition.NoLimit }
-	return !a.busy && a.Node.Full() == partition.NoLimit && !slices.ContainsFunc(a.order, troubled)
+	return now.Sub(a.writtenAt) >= a.Timing.RestAfter && a.Node.Full() == partition.NoLimit && !slices.ContainsFunc(a.order, troubled)
 }
 
 // tick lets each copy that this node holds act on time.
