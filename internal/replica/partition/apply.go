@@ -82,6 +82,26 @@ func (c *Copy) apply() {
 	}
 }
 
+// applyTail brings a new active's keys up to the end of its log, with undo, as if it had run those commands itself.
+// It reports whether it could, which it cannot if that would be long work.
+func (c *Copy) applyTail() bool {
+	bytes := 0
+	for c.apply(); !c.keysLent() && c.applied < c.log.last.Index; {
+		e := c.log.peek(c.applied+1, c.log.last.Index, maxChunkBytes)
+		if bytes += len(e.Run); c.tooLong(bytes) {
+			return false
+		}
+		for r := range e.Run.All() {
+			var err error
+			if r.Kind() == record.KindChanges {
+				err = c.data.Redo(r.Body(), c.applied+1)
+			}
+			c.finishApplying(c.applied+1, err)
+		}
+	}
+	return !c.keysLent()
+}
+
 func (c *Copy) finishApplying(last record.Index, err error) {
 	if err != nil {
 		panic(c.broken("records %d to %d passed their checksums but cannot be applied: %v", c.applied+1, last, err))

@@ -51,7 +51,7 @@ type lead struct {
 	}
 
 	began     host.Instant
-	mayResume bool // the copy took commands until this epoch, so its keys hold its whole log
+	wasMember bool // in the last epoch, so the other members are about level with it
 	outwaited bool // the branch record is appended, and the leases that the copy granted have run out
 	announced bool // the epoch's opening, or its failure to open, has been reported
 	proposal  *Proposal
@@ -144,10 +144,15 @@ func (c *Copy) appendBranch(t *Tick) {
 	}
 	c.takeOver(t.NowMs, t.Now)
 	c.becomeOpening(branch, c.timeMs(t.NowMs, t.Now))
-	down := func(m partmap.Member) bool { return !t.Map.Live(m) }
-	if l.mayResume && len(l.entry.Set) >= c.env.minCopies() && !slices.ContainsFunc(l.entry.Set, down) && !c.opensLate(t) {
+	if c.opensSoon(t) && c.applyTail() {
 		c.becomeResuming()
 	}
+}
+
+// opensSoon reports that the epoch is likely to need just two round trips and a sync, and the end of a lease.
+func (c *Copy) opensSoon(t *Tick) bool {
+	l, down := c.lead, func(m partmap.Member) bool { return !t.Map.Live(m) }
+	return l.wasMember && len(l.entry.Set) >= c.env.minCopies() && !slices.ContainsFunc(l.entry.Set, down) && !c.opensLate(t)
 }
 
 // opensLate reports that the copy has been out of service for as long as a serving active would wait for a replica.

@@ -56,16 +56,52 @@ func TestWhatAnActiveRanInAnEpochThatNeverOpenedIsNotShown(t *testing.T) {
 	b.wantServing()
 }
 
-// Its keys lack the records that it did not know were saved.
-func TestANewActiveRunsNoCommandBeforeItsEpochOpens(t *testing.T) {
+// The write was acknowledged, but b does not know that it is saved.
+func TestANewActiveRunsCommandsOnItsWholeLog(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	k.save(a, b, c)
-	for range 2 {
-		k.epoch(partmap.Failover, set(b, c))
-		b.learn()
-		b.tick()
-		b.wantParking()
+	k.settle(a, b, c)
+	saved := a.write()
+	a.sync()
+	a.copyTo(b, c)
+	b.reply(a)
+	c.reply(a)
+	want(t, "the write", saved.outcome(), partition.Go)
+	k.epoch(partmap.Failover, set(b, c))
+	b.learn()
+	b.tick()
+	read, write := b.read(), b.write()
+	want(t, "what was read", read.value, saved.value)
+	k.exchange(b, c)
+	for _, r := range []*reply{read, write} {
+		want(t, "the reply, while a may hold a lease", r.outcome(), partition.Wait)
 	}
+	k.wait(outwait)
+	k.exchange(b, c)
+	for _, r := range []*reply{read, write} {
+		want(t, "the reply", r.outcome(), partition.Go)
+	}
+}
+
+func TestANewActiveUndoesTheTailThatItTookOver(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.save(a, b, c)
+	saved := a.read().value
+	a.write()
+	a.copyTo(b)
+	for _, members := range [][]*node{set(b, c), set(c, b)} {
+		k.epoch(partmap.Failover, members)
+		members[0].learn()
+		members[0].tick()
+	}
+	k.wait(outwait)
+	k.settle(c, b)
+	k.epoch(partmap.Failover, set(b, c))
+	k.settle(b, c)
+	k.wait(outwait)
+	k.settle(b, c)
+	want(t, "the value", b.read().value, saved)
+	b.wantServing()
 }
 
 func TestAnActiveParksCommandsOnceItsEpochIsLate(t *testing.T) {
@@ -91,7 +127,7 @@ func TestNoCopyIsAdmittedWhileLeasesAreOutwaited(t *testing.T) {
 	}
 	k.exchange(b, c, d)
 	k.exchange(b, c, d)
-	if state := b.State(); !strings.Contains(state, "opening") {
+	if state := b.State(); !strings.Contains(state, "resuming") {
 		t.Fatalf("b is at %s", state)
 	}
 	b.wantProposal()

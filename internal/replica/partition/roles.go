@@ -32,9 +32,9 @@ import (
 //	    ▼            │        │ ▼   │          │
 //	resuming ────────┴────────┘ lease lost ◄───┘
 //
-// Most epochs keep their active, and only add or drop another copy. Such an active resumes: it runs commands while its
-// branch record is being saved, and only their replies wait. Parking them would cost far more than that wait, since a
-// parked command holds up the rest of its connection, which then meets the next partition's new epoch, and the next.
+// An active whose epoch should open soon resumes: it runs commands while its branch record is being saved, and only their
+// replies wait. Parking them would cost far more than that wait, since a parked command holds up the rest of its
+// connection, which then meets the next partition's new epoch, and the next.
 //
 // The third state is who owns the keys. That is the copy itself, except while they are lent to work that is too long to
 // do under the lock. Role changes and replication go on meanwhile, and commands wait their turn (turns.go).
@@ -145,7 +145,7 @@ func (c *Copy) becomeActive(l *lead, now host.Instant) {
 	if c.role != active {
 		c.unsettled = 0 // commands get a whole ParkTime from now, however long the copy was without an active
 	}
-	l.mayResume = c.takesCommands() || c.lead != nil && c.lead.phase == preparing && c.lead.mayResume
+	l.wasMember = c.role == active || c.role == replica
 	c.sealAt(l.entry.Epoch, now)
 	c.role, c.lead, c.joined = active, l, c.seal
 }

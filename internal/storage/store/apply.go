@@ -19,8 +19,18 @@ func (s *Store) Apply(changes []byte) error {
 		panic(fmt.Sprintf("store: Apply while %d undo steps are held", held))
 	}
 	s.Reclaim()
-	s.tx.replaying, s.tx.unlogged = true, true
-	defer func() { s.tx.replaying, s.tx.unlogged = false, false }()
+	return s.replay(changes, true)
+}
+
+// Redo is Apply for the changes of record i, which is not saved yet. It keeps their undo, as if a Tx had made them.
+func (s *Store) Redo(changes []byte, i record.Index) error {
+	defer s.Begin(0, nil).Commit(i)
+	return s.replay(changes, false)
+}
+
+func (s *Store) replay(changes []byte, final bool) error {
+	s.tx.replaying, s.tx.unlogged, s.tx.final = true, true, final
+	defer func() { s.tx.replaying, s.tx.unlogged, s.tx.final = false, false, false }()
 	for len(changes) > 0 {
 		var c record.Change
 		var err error

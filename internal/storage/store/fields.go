@@ -45,7 +45,7 @@ func (tx *Tx) deadlinesTx() *Tx {
 	if s.deadlines == nil {
 		s.deadlines = New(s.arena, s.seed)
 	}
-	s.deadlines.tx.unlogged, s.deadlines.tx.replaying = true, tx.replaying
+	s.deadlines.tx.unlogged, s.deadlines.tx.replaying, s.deadlines.tx.final = true, tx.replaying, tx.final
 	return &s.deadlines.tx
 }
 

@@ -254,6 +254,8 @@ func (w *world) step() {
 		w.release(n)
 	case 4:
 		requireHolds(w, "replica", w.replica, w.saved)
+	case 5:
+		w.promoteBriefly()
 	}
 	w.stepSnapshot()
 	if w.IntN(4) == 0 {
@@ -262,6 +264,16 @@ func (w *world) step() {
 	}
 	w.active.Compact()
 	w.replica.Compact()
+}
+
+// promoteBriefly has the replica take the unsaved changes over, and then lose them.
+func (w *world) promoteBriefly() {
+	for i, c := range w.tail {
+		must(w, w.replica.Redo(c.changes, w.released+record.Index(i+1)))
+	}
+	requireHolds(w, "promoted replica", w.replica, w.model)
+	w.replica.Undo(w.released)
+	requireHolds(w, "deposed replica", w.replica, w.saved)
 }
 
 func (w *world) release(n int) {

@@ -64,6 +64,9 @@ func (tx *Tx) applyOverwrite(c *record.Change) error {
 	case o.OldLength != len(old) || !bytes.Equal(o.Replaced, record.NewOverwriting(old, o.Offset, o.Part).Replaced):
 		return record.ErrMalformed
 	}
+	if !tx.final {
+		tx.keep(undoOverwrite, tx.store.newEntry(record.None, c.Key, c.Value), 0)
+	}
 	tx.store.overwrite(p, c.Key, &o)
 	return nil
 }

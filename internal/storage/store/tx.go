@@ -23,8 +23,9 @@ type Tx struct {
 	Usage
 	commands uint32 // in all Txs of this store
 	ended    bool   // by Commit or Abort
-	// replaying is set while Apply runs. Nothing is then expired or kept for undo.
+	// replaying is set while Apply or Redo runs. Nothing is then expired.
 	replaying bool
+	final     bool  // while Apply runs: nothing is kept for undo
 	unlogged  bool  // while replaying, and in a store of deadlines
 	long      bool  // TakeTime has been called
 	leftDue   bool  // it has looked up a hash, and had no patience for some due fields
@@ -166,7 +167,7 @@ func (tx *Tx) Clear() {
 		return
 	}
 	tx.log(record.Change{Op: record.Clear})
-	if tx.replaying {
+	if tx.final {
 		s.releaseTable(s.keys)
 	} else {
 		s.undo.cleared = append(s.undo.cleared, s.keys)
@@ -210,7 +211,7 @@ func (tx *Tx) findKey(key []byte) position {
 func (tx *Tx) swap(p position, key []byte, v Value) {
 	if old := tx.store.swap(p, key, v); old.Exists() {
 		tx.keep(undoReplace, old.entry, old.deadline)
-	} else if !tx.replaying {
+	} else if !tx.final {
 		tx.keep(undoCreate, v.entry.retain(), 0)
 	}
 }
@@ -225,7 +226,7 @@ func (tx *Tx) replace(p position, key []byte, v Value) {
 
 // keep adds an undo step, which takes over a reference to e.
 func (tx *Tx) keep(kind stepKind, e entry, n int64) {
-	if tx.replaying {
+	if tx.final {
 		tx.store.releaseIfAny(e)
 	} else {
 		tx.store.undo.push(kind, e, n)
@@ -235,7 +236,7 @@ func (tx *Tx) keep(kind stepKind, e entry, n int64) {
 // keepKey adds an undo step that needs only a key. Holding the key's own entry
 // would make it shared, and so make the next write to a large collection copy nodes.
 func (tx *Tx) keepKey(kind stepKind, key []byte, n int64) {
-	if !tx.replaying {
+	if !tx.final {
 		tx.keep(kind, tx.store.newEntry(record.None, key, nil), n)
 	}
 }

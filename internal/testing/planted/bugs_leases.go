@@ -18,9 +18,9 @@ var _ = area([]bug{
 		edits: []edit{{"replica/partition/tick.go", "l.proposal == nil && l.outwaited", "l.proposal == nil && l.phase != preparing"}},
 	},
 	{
-		name: "a-new-active-resumes", test: "replica/partition.TestANewActiveRunsNoCommandBeforeItsEpochOpens",
+		name: "resumes-without-its-tail", test: "replica/partition.TestANewActiveRunsCommandsOnItsWholeLog",
 		odds:  unseen,
-		edits: []edit{{"replica/partition/lead.go", "l.mayResume && ", ""}},
+		edits: []edit{{"replica/partition/lead.go", " && c.applyTail()", " && c.data != nil"}},
 	},
 	{
 		name: "reads-pass-the-branch-record", test: "replica/partition.TestAnActiveThatStaysRunsCommandsBeforeItsEpochOpens",
