@@ -31,11 +31,12 @@ const redisPassword = "open sesame"
 type move struct {
 	*depot
 	gateway string
+	clients [16]*redis.Client // through it, by database
 }
 
 func newMove(t *testing.T) *move {
 	d := newDepot(t, testcluster.Options{Partitions: 64, Env: []string{"BATON_REDIS_PASSWORD=" + redisPassword}})
-	return &move{d, succeeds(d.StartGateway(d.ctx, "--timeout", "1m"))(t).Addr}
+	return &move{depot: d, gateway: succeeds(d.StartGateway(d.ctx, "--timeout", "1m"))(t).Addr}
 }
 
 func (m *move) startRedis(flags ...string) *valkey.Server {
@@ -51,7 +52,12 @@ func (m *move) dial(addr, password string, database int) *redis.Client {
 	return c
 }
 
-func (m *move) baton(database int) *redis.Client { return m.dial(m.gateway, "", database) }
+func (m *move) baton(database int) *redis.Client {
+	if m.clients[database] == nil {
+		m.clients[database] = m.dial(m.gateway, "", database)
+	}
+	return m.clients[database]
+}
 
 // do runs commands whose words are parted by spaces.
 func (m *move) do(c redis.UniversalClient, commands ...string) {
@@ -215,8 +221,8 @@ func (m *move) shop(c redis.UniversalClient, seed uint64) (stop func()) {
 					c.RPush(m.ctx, hold, "made")
 					c.PExpire(m.ctx, hold, short)
 					if timed {
-						c.HSet(m.ctx, hold+":fields", "seats", 1, "kept", i%20)
-						c.HPExpire(m.ctx, hold+":fields", short, "seats", "kept")
+						c.HSet(m.ctx, hold+":fields", "seats", 1, "brief", 1, []string{"brief", "lasting"}[i/10%2], 1)
+						c.HPExpire(m.ctx, hold+":fields", short, "seats", "brief")
 						c.HIncrBy(m.ctx, hold+":fields", "seats", 1)
 						c.HPExpire(m.ctx, hold+":fields", time.Hour, "seats")
 					}

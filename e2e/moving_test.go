@@ -81,9 +81,9 @@ func TestAValkeyClusterMovesInAndBack(t *testing.T) {
 		following.signal(syscall.SIGKILL)
 		_ = following.wait()
 		following = m.start(wayBack...)
+		following.await("msg=following")
 	}
 	stopShop()
-	following.await("msg=following")
 	m.must(following.stop())
 	m.must(m.start(append(wayBack, "--until", "now")...).wait())
 	back := inValkey()
@@ -128,6 +128,16 @@ func TestImportFollowsWhatBatonCannotRun(t *testing.T) {
 			m.do(source, "CLIENT KILL TYPE replica")
 		}
 	}
+
+	// A backlog of several batches. The copies that the first calls for have the writes of the last already.
+	app := m.baton(0)
+	m.do(source, "SET before 1")
+	soon(t, "the import", func() bool { return app.Exists(m.ctx, "before").Val() == 1 })
+	m.do(source, "INCR before") // once this is in, so are the copies of the batch before it
+	soon(t, "the import", func() bool { return app.Get(m.ctx, "before").Val() == "2" })
+	importing.signal(syscall.SIGSTOP)
+	m.do(source, "RPOPLPUSH jobs taken", "PFADD visitors more", "RENAME visitors {visitors}old", "SET filler "+strings.Repeat("x", 2<<20), "RPUSH jobs last")
+	importing.signal(syscall.SIGCONT)
 	m.do(source, "MOVE mover 4", "RENAME huge moved", "LPOP moved", "XADD brief * a 1", "SETRANGE long 17000000 x", "APPEND long y")
 	m.do(in(5), "FLUSHDB", "SET after 1")
 	importing.await("key=brief")
@@ -319,7 +329,14 @@ func TestTheWayBackFromASnapshot(t *testing.T) {
 		following.lag()
 	}
 	stopShop()
+
+	// A key expires in Redis while its renewal waits. Its copy has a push that is still a batch away.
+	m.do(app, "RPUSH {hold} a", "PEXPIRE {hold} 3000")
+	soon(t, "the hold", func() bool { return target.PTTL(m.ctx, "{hold}").Val() > 0 })
 	m.must(following.stop())
+	m.do(app, "PEXPIRE {hold} 5000000")
+	soon(t, "its expiry", func() bool { return target.Exists(m.ctx, "{hold}").Val() == 0 })
+	m.do(app, "SET {hold}filler "+strings.Repeat("x", 2<<20), "RPUSH {hold} b")
 	catchUp("after a snapshot")
 
 	m.do(app, "DEL huge")

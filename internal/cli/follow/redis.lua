@@ -48,6 +48,10 @@ while at <= #ARGV do
   elseif step == 'begin' then
     if #missing > 0 then return missing end
     redis.call('SET', KEYS[1], 'torn') -- Redis undoes nothing if a later step fails
+  elseif step == 'HPEXPIREAT' then
+    if redis.pcall(unpack(ARGV, at + 1, last)).err then -- Redis, unlike Valkey, takes none after the year 4199
+      redis.call(step, key, math.min(tonumber(ARGV[at + 3]), 2 ^ 46 - 1), unpack(ARGV, at + 4, last))
+    end
   elseif step == 'splice' then
     splice(key, tonumber(ARGV[at + 3]), tonumber(ARGV[at + 4]), at + 5, last)
   else
