@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -270,7 +271,10 @@ func TestImportStopsWhenTheSourceMovesSlots(t *testing.T) {
 func TestMovingWithUsersAndTLS(t *testing.T) {
 	ca := authtest.New(t)
 	port := fmt.Sprint(testcluster.FreePort(t, 1))
-	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4, Env: []string{"BATON_REDIS_PASSWORD=sesame", "BATON_PASSWORD=other"}, Login: client.Options{Password: "other"}})
+	users := filepath.Join(t.TempDir(), "users")
+	noError(t, os.WriteFile(users, []byte("importer data other\nback read,streams other\nblind streams other\n"), 0o600))
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4, Flags: []string{"--users-file", users},
+		Env: []string{"BATON_REDIS_PASSWORD=sesame", "BATON_PASSWORD=other"}, Login: client.Options{Password: "other"}})
 	m := &move{depot: d}
 	// These are the rights that the manual names.
 	server := m.startRedis("--tls-port", port, "--tls-cert-file", ca.CertFile, "--tls-key-file", ca.KeyFile, "--tls-ca-cert-file", ca.CAFile, "--repl-diskless-sync", "no")
@@ -280,16 +284,17 @@ func TestMovingWithUsersAndTLS(t *testing.T) {
 	m.refuses("certificate", "import", flags[0])
 	m.refuses("WRONGPASS", "import", "redis://"+server.Addr)
 	m.refuses("BATON_REDIS_PASSWORD", "import", "redis://mover:sesame@"+server.Addr)
-	importing := m.start(append([]string{"import"}, flags...)...)
+	importing := m.start(append([]string{"import", "--user", "importer", "--replace"}, flags...)...)
 	importing.await("msg=following")
 	m.do(source, "PFADD visitors a")
 	m.must(importing.stop())
 	m.says("agree: 2 keys", append([]string{"import", "--verify"}, flags...)...)
 
-	back := append([]string{"follow", "--until", "now", "--from", "snapshot", "--redis"}, flags...)
+	back := append([]string{"follow", "--user", "back", "--until", "now", "--from", "snapshot", "--redis"}, flags...)
 	m.do(source, "FLUSHALL")
 	m.refuses("NOPERM", back...)
 	m.do(source, "ACL SETUSER mover +@write +@scripting")
+	m.refuses("must also read keys", append(back, "--user", "blind")...)
 	m.cli(back...)
 	m.says("agree: 2 keys", append([]string{"import", "--verify"}, flags...)...)
 }

@@ -280,7 +280,7 @@ func (r *redisSink) erase(tasks map[group]*task) error {
 		if err := at.conn.Scan(at.database, func(keys [][]byte) error {
 			calls := map[group]*script{}
 			for _, key := range keys {
-				if g := r.groupOf(at.database, resp.Slot(key)); needs(g) && r.follows(key) {
+				if g := r.groupOf(at.database, resp.Slot(key)); needs(g) && r.follows(key) && r.serving(g.number) == at.conn {
 					if calls[g] == nil {
 						calls[g] = new(script)
 					}

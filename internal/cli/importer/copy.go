@@ -109,7 +109,7 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 	}
 	// The offsets mean something only if they are from the stream that is being followed.
 	reply, err := s.from.Replies(1)
-	if info := redisio.ParseInfo(reply); err == nil && (info["master_replid"] != s.history || info["role"] != "master") {
+	if info := redisio.ParseInfo(reply); err == nil && (info["master_replid"] != s.streamID || info["role"] != "master") {
 		err = errors.New("it is no longer the primary whose stream this is")
 	}
 	if err != nil {

@@ -17,7 +17,6 @@ import (
 )
 
 // loadFiles reads every file twice, so that a damaged one is refused before the cluster is changed.
-// The first reading is some twenty times as quick as the load.
 func (j *job) loadFiles(ctx context.Context) error {
 	var keys atomic.Int64
 	if err := j.eachFile(ctx, runtime.GOMAXPROCS(0), func(_ context.Context, f *rdb.File) error {

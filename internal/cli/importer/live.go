@@ -152,17 +152,14 @@ func (s *shard) surveyed(p *redisio.Primary, began time.Time, now *standing) err
 		}
 		if p.Addr != s.primary.Addr {
 			s.Log.Warn("the source has failed over", "from", s.primary.Addr, "to", p.Addr)
-			s.following = false
 			if s.hangUp != nil {
 				s.hangUp()
 			}
 		}
 		s.primary = *p
 	}
-	// Offsets can be compared only within one link, since a failover or a restart may have used them again.
-	if !s.following || began.Before(s.linkedAt) {
-		s.ahead = nil
-	} else if p != nil {
+	// A failover or a restart starts another stream, which may use the same offsets again.
+	if p != nil && p.Stream == s.appliedIn {
 		s.ahead = append(s.ahead, sighting{p.Offset, began})
 		now.behind += max(p.Offset-s.applied, 0)
 	}

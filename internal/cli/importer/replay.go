@@ -61,7 +61,7 @@ func (b *batch) add(args [][]byte) error {
 		}
 		return b.flush(func(database int) bool { return name == "flushall" || database == b.database })
 	case "swapdb", "sflush", "trimslots", "cluster": // these change keys that they do not name
-		b.history = ""
+		b.streamID = ""
 		return sourceError{fmt.Errorf("it ran %s, which only a new snapshot can repeat", strings.ToUpper(name))}
 	case "del", "unlink":
 		for _, key := range args[1:] {

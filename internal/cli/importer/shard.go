@@ -36,7 +36,7 @@ type shard struct {
 	refusals *sync.Map // the commands that have been reported
 
 	// These belong to run.
-	history   string // the stream's replication id, or "" if a snapshot is needed
+	streamID  string // the stream's replication id, or "" if a snapshot is needed
 	offset    int64  // the end of the last command that was sent or copied
 	database  int    // that the stream has selected
 	written   map[int]bool
@@ -51,10 +51,9 @@ type shard struct {
 	mu        sync.Mutex
 	primary   redisio.Primary
 	hangUp    func()
-	whole     bool // a snapshot has been loaded
-	following bool // applied is in the stream of a link that is up
-	linkedAt  time.Time
-	applied   int64
+	whole     bool       // a snapshot has been loaded
+	appliedIn string     // the id of the stream
+	applied   int64      // the offset up to which the cluster has all of it
 	ahead     []sighting // those after applied
 	upTo      time.Time
 }
@@ -80,9 +79,6 @@ func (s *shard) run(ctx context.Context) (err error) {
 		before := s.offset
 		err := s.follow(ctx, linking, p)
 		hangUp()
-		s.mu.Lock()
-		s.following = false
-		s.mu.Unlock()
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -132,8 +128,8 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 		if stream, err = s.loadSnapshot(ctx, in, p.Addr); err != nil {
 			return err
 		}
-		s.history, s.offset = words[1], redisio.Int([]byte(words[2]))
-	case len(words) == 2 && words[0] == "+CONTINUE" && s.history != "":
+		s.streamID, s.offset = words[1], redisio.Int([]byte(words[2]))
+	case len(words) == 2 && words[0] == "+CONTINUE" && s.streamID != "":
 		// A copy that is ahead of the stream may hold writes that a failover has lost.
 		for key, at := range s.copiedAt {
 			if at > s.offset {
@@ -141,7 +137,7 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 			}
 		}
 		clear(s.copiedAt)
-		s.history = words[1]
+		s.streamID = words[1]
 	default:
 		return fmt.Errorf("it answered PSYNC with %.100q", answer)
 	}
@@ -149,7 +145,7 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 		return err
 	}
 	s.mu.Lock()
-	s.whole, s.following, s.linkedAt, s.applied = true, linking.Err() == nil, time.Now(), s.offset
+	s.whole, s.appliedIn, s.applied, s.ahead = true, s.streamID, s.offset, nil
 	s.mu.Unlock()
 	acknowledge()
 	return s.replayAll(stream)
@@ -163,10 +159,10 @@ func (s *shard) greet(link *redisio.Conn) error {
 	if _, err := link.Call("REPLCONF", "capa", "eof", "capa", "psync2"); err != nil {
 		return fmt.Errorf("it takes no replica: %w", err)
 	}
-	if s.history == "" {
+	if s.streamID == "" {
 		return link.Post("PSYNC", "?", "-1")
 	}
-	return link.Post("PSYNC", s.history, strconv.FormatInt(s.offset+1, 10))
+	return link.Post("PSYNC", s.streamID, strconv.FormatInt(s.offset+1, 10))
 }
 
 // readLine passes over the empty lines that a primary sends while it makes a snapshot.
@@ -191,7 +187,7 @@ func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string)
 	if s.whole {
 		s.Log.Warn("the source cannot resume its stream, so its keys are loaded anew", "source", addr)
 	}
-	s.history, s.whole, s.upTo = "", false, time.Now()
+	s.streamID, s.whole, s.appliedIn, s.ahead, s.upTo = "", false, "", nil, time.Now()
 	s.mu.Unlock()
 	head, err := readLine(in, addr)
 	if err != nil {

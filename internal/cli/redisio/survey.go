@@ -68,7 +68,8 @@ type Primary struct {
 	Slots *SlotSet
 	// Moving says that a slot is on its way in or out.
 	Moving bool
-	// Offset is the end of its replication stream.
+	// Stream is the id of its replication stream, and Offset the end of that.
+	Stream string
 	Offset int64
 	// Keys counts those of each database that has any.
 	Keys map[int]int64
@@ -214,9 +215,9 @@ func describe(c *Conn) (p *Primary, named []string, err error) {
 	}
 	info := ParseInfo(reply)
 	major, _, _ := strings.Cut(info["redis_version"], ".")
-	p = &Primary{Addr: c.Addr, Cluster: info["cluster_enabled"] == "1", Slots: new(SlotSet), Offset: number(info["master_repl_offset"]),
+	p = &Primary{Addr: c.Addr, Cluster: info["cluster_enabled"] == "1", Slots: new(SlotSet), Stream: info["master_replid"], Offset: number(info["master_repl_offset"]),
 		Keys: map[int]int64{}, Rough: number(major) < 7, runID: info["run_id"]}
-	if info["master_replid"] == "" {
+	if p.Stream == "" {
 		return nil, nil, errors.New("this is no server of Redis 4 or later, or of Valkey")
 	}
 	for _, name := range slices.Sorted(maps.Keys(info)) {

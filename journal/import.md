@@ -1,0 +1,67 @@
+# An import replays commands, and copies a key wherever that might go wrong
+
+A team on Redis could get no data in: `RESTORE` took only our own payloads. It could not undo a cutover either.
+
+## The format
+
+We wanted a library. `hdt3213/rdb` and `upstash/rdb` were not available to us, so we never tried them. `cupcake/rdb` was, but its last change is from 2016, before
+listpacks. So `front/rdb` is ours, in about 950 lines. That also let `RESTORE` have what a client's input needs: no length is believed before its bytes have come.
+It is tested on files that Redis 6.2, 7.0 and 8.8 and Valkey 9.1 saved. Three things were not obvious:
+
+- Redis and Valkey gave the numbers from 22 up different meanings, and a payload has no name in it. Only its version tells them apart, since Valkey jumped to 80.
+- A value has no length. To report a stream and go on, one must walk all five of its layouts.
+- LZF expands 88 times. `RESTORE` had judged by a payload's length whether it was too long for an event loop, so 40 KB could have held one for millions of members. It now adds up the lengths inside.
+
+A file is read twice, so that a damaged one loads nothing.
+
+## Following a source
+
+The hard part is expiry. A Redis replica expires nothing until its primary says so. Baton goes by its own clock, so a renewal that is made just before a deadline, and arrives just after it, finds no key.
+During a long load every session with a sliding deadline is in that position. We thought four designs through, and built only the last.
+
+| Design | Why not |
+|---|---|
+| Replay every command | It loses those keys. With the probe below taken out, the cluster test ended with 110 wrong keys of 26,413. It also has no answer to a command that we lack, or one across slots. |
+| Push every deadline centuries out, and bring them back at the end | The pass over all keys falls inside the cutover, and a killed import leaves keys that never expire. |
+| Treat the stream only as a list of changed keys, and copy those | It is the simplest, and is safe to repeat. But the source stops while it dumps a key, so one busy leaderboard would stop it all the time. |
+| **Replay, and copy when in doubt** | It stands. |
+
+A command on a key that may have had a deadline goes behind a probe, in one transaction. If the key was missing, or Baton refuses the command, the key is copied from the source together with the source's offset,
+and its commands up to that offset are passed over. One remedy thus covers late arrivals, missing commands, slots, oversize requests and Redis 6's relative deadlines.
+
+A probe cannot tell a key that has expired from one that is new, so at first every new key would have cost the source a `DUMP`. Exact deadlines in the importer would need memory for each key, and a parser for each command.
+A fixed table of two bits a key, which only ever errs towards a copy, does enough.
+
+Exactly-once through Baton's failovers is the gateway's, run inside the process. Even its `UNKNOWN` needs no code, since that is one more reason to copy.
+
+Shards' streams have no common order, so a key that migrates could be restored by one and then deleted by the other. We stop with an error rather than order them.
+
+The link is drained to disk at once. Otherwise the source would buffer its writes for the whole load, and drop us at 256 MB, again and again.
+
+### Speed
+
+At first each key was a request. Gathering keys by slot into transactions took the nodes' processor time for a million strings from 19–21 s to 14 s, and raised the importer's from about 5.4 s to 7 s.
+The machine was too busy for the wall times to differ reliably: 4.1 s twice before, and 3.2 and 4.7 s after.
+
+## The way back
+
+Puts, and patches of hashes and sets, may be repeated in order. A list's splice may not, and it cannot be skipped alone either, since a repeated put before it takes the list back.
+So all changes go by a position that Redis stores with them, in one script. A cluster's script reaches one slot, so there is a marker for each.
+
+Expiry is the same trouble from the other side, and has the same remedy. Our reads give no sequence, so a copy is bracketed by two `CHANGES.LOG`s, and a change between the two has the key copied again.
+Sending the whole partition again would have needed no new code. But a node's snapshot may be old, so it is followed by renewals of keys that have long expired, and the repair would call for itself.
+
+What the tests found:
+
+- A rollback and a later `FLUSHALL` in one batch were merged into the `FLUSHALL`, which trusts the marker. A restart from a snapshot then refused to run.
+- After one script has crossed slots, Valkey 9.1.0 in a cluster fails every later script with "non local key". Our random commands did that to the source, and the way back could then not write to it.
+- Redis refuses a field's deadline after the year 4199, which Valkey and Baton take.
+
+## Can the tests fail?
+
+We took out nine mechanisms, one at a time. The random writes caught the key's probe, the markers, the script's check for missing keys, and the dropping of a partition. They missed the probe of fields, and on both sides
+the passing over of changes that a copy has already, because those need a backlog of several batches. Each now has a scripted case, as do a copy that holds writes which the source's failover then loses, and a stale key that is renamed.
+
+## Not done
+
+An import keeps no position, so a killed one starts again. The way back notices Redis's loss of writes only by the markers that the running process has seen.
