@@ -51,7 +51,7 @@ It has three costs, each of which needed a rule.
 - **An empty copy is ambiguous.** If all its nodes restart with nothing, a database that had served has lost its data, and must wait for an operator. One that never served should just start. The map had one flag for this, `Formed`. Each database now has its own.
 - **A node's map may not show a new database.** A backup through that node would silently leave it out. So each node's census names the databases that it knows, and status lists them all.
 - **`FLUSHALL` must find them.** Asking for all fifteen would lay them all out. So a gateway empties database 0 first, and then the databases that the answering nodes have told it of. A node empties those in its own map, wherever they are, since a cluster client's map does not name their actives.
-  This could miss a database only while no node that is active for part of database 0 has heard of it. That needs fewer partitions than nodes, and lasts as long as a map takes to spread.
+  With fewer partitions than nodes, that could miss a database of which no active of database 0 had heard yet. So a database's first set always includes such an active, which must know of it before it can serve.
 
 ## One number for a place
 

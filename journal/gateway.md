@@ -25,8 +25,20 @@ A read that is sent again must not see its connection's later write. The model h
 That needs no second queue and no copy, and the replies had to wait anyway. It costs a round trip whenever a pipeline writes to a partition that it has just read.
 
 On a hot key that was ruinous. A read waits for the sync of the write before it, and the next write waits for the read, so a client that shares one connection among its callers got one write for each sync.
-Holding back only that partition would not have helped. Now, once a client has been held up on a partition, its reads behind its own writes there are numbered like writes. To the model they are writes that change nothing.
+Holding back only that partition would not have helped. Now, once a client has been held up on a partition, its reads behind its own writes there are numbered like writes.
 In the simulator, 500 pairs of `GET` and `INCR` fell from 528 round trips to 18. Only reads of one value qualify, since a logged reply must fit in a record.
+
+We took such reads for writes that change nothing, and so for covered by the model. They were not: [the simulator found](checking-gateways.md) a numbered read that passed an unnumbered one. So the model was then given them.
+There, any read may be numbered unless an unnumbered one of its connection is ahead. Without that condition the search finds the simulator's bug in 13 steps. With it, it finds nothing:
+
+| Programs | States |
+|---|--:|
+| All 168 of three commands; the queues must also drain | 309M |
+| The same with one id, and a crash of the gateway; with two partitions | 101M; 98M |
+| All of two commands, with a crash and a restore | 19M |
+| Four chosen ones of four or five commands, in which reads follow writes | 3 to 22M each |
+
+A write, a read, a write, a read and a write on one connection did not finish in 25 minutes, and not all programs of four commands were searched.
 
 ## A watch is named by its sending
 

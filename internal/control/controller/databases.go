@@ -45,6 +45,17 @@ func (d *draft) createDatabase(database int, p record.PartitionID) error {
 	}
 	plan := slices.Clone(d.m.Plan)
 	planDatabases(d.m, nodes, append(d.m.UsedDatabases(), database), plan)
+	// FLUSHALL learns of a new database from the actives of database 0, so one of them must know before it can serve.
+	leads := func(id partmap.NodeID) bool {
+		return slices.ContainsFunc(d.m.Entries[:d.m.Partitions], func(e *partmap.Entry) bool { return e.Active.Node == id })
+	}
+	if !slices.ContainsFunc(plan[p], leads) {
+		i := slices.IndexFunc(nodes, func(n placement.Node) bool { return leads(n.ID) })
+		if i < 0 {
+			return admin.ErrRetry
+		}
+		plan[p][len(plan[p])-1] = nodes[i].ID
+	}
 	e := partmap.Entry{Cause: partmap.Created}
 	for _, id := range plan[p] {
 		e.Set = append(e.Set, partmap.Member{Node: id, Boot: d.m.Node(id).Boot})

@@ -96,3 +96,13 @@ func TestEmptyCopiesRestartOnlyADatabaseThatHasNeverServed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnActiveOfDatabase0KnowsOfEachDatabaseBeforeItServes(t *testing.T) {
+	b := newBenchOf(12, 1)
+	for database := 1; database < partmap.Databases; database++ {
+		b.use(t, database)
+		if e := b.m.Entries[b.m.PartitionOfDatabase(database)]; !e.Names(b.m.Entries[0].Active.Node) {
+			t.Errorf("database %d began on %v, and the one active of database 0 is %v", database, e.Set, b.m.Entries[0].Active)
+		}
+	}
+}

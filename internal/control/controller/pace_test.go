@@ -22,10 +22,12 @@ type bench struct {
 	now host.Instant
 }
 
-func newBench(nodes int) *bench {
+func newBench(nodes int) *bench { return newBenchOf(nodes, 256) }
+
+func newBenchOf(nodes, partitions int) *bench {
 	b := &bench{now: host.Instant(time.Hour)}
 	b.Controller = New(Config{Self: 1, Timing: timing.New(time.Second, time.Minute), Log: slog.New(slog.DiscardHandler)}, b.now)
-	b.m = partmap.New(partmap.Settings{Partitions: 256, Copies: 3, MinCopies: 2, Founders: nodes}, profileOf(1), 1)
+	b.m = partmap.New(partmap.Settings{Partitions: partitions, Copies: 3, MinCopies: 2, Founders: nodes}, profileOf(1), 1)
 	for id := 2; id <= nodes; id++ {
 		b.join(id)
 	}
