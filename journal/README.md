@@ -49,6 +49,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [later-ops](later-ops.md): Adding a kind of change without breaking existing consumers
 - [follow-output](follow-output.md): When `baton follow` may count a line as delivered
 - [sinks](sinks.md): Sinks that acknowledge batches, and a gateway's `CHANGES.CONSUME`
+- [import](import.md): Following a Redis whose keys expire on both sides, and the way back
 - [examples](examples.md): Example consumers that keep their state in memory, with standbys
 
 ## Files and history

@@ -170,7 +170,7 @@ func table() []group {
 		{"generic", "Keys", []*Spec{
 			grows("COPY source destination [DB database] [REPLACE]", -3, copyKey, "Copies a key.").keysAt(1, 2, 1).sized(wholeKey),
 			trims("DEL key [key ...]", -2, del, "Deletes keys.").keysAt(1, -1, 1),
-			reads("DUMP key", 2, dump, "Returns a value in a form that only Baton's RESTORE reads.").sized(wholeKey),
+			reads("DUMP key", 2, dump, "Returns a value in the form that RESTORE takes, here or in Redis.").sized(wholeKey),
 			reads("EXISTS key [key ...]", -2, exists, "Counts the keys that exist.").keysAt(1, -1, 1),
 			trims("EXPIRE key seconds"+ifExpiry, -3, expire(seconds), "Sets a time to live."),
 			trims("EXPIREAT key unix-seconds"+ifExpiry, -3, expire(unixSeconds), "Sets a deadline."),
