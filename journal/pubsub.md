@@ -73,7 +73,10 @@ In Redis, `PSUBSCRIBE *` is harmless while key events are off. Here it would hav
 
 ## What the tests found
 
-- The simulator's first 600 seeds found no fault in the design. One failure was the workload's, which kept dialling a removed node. The four planted bugs were each caught within seven seeds.
+- **A deposed active said that a listener had had everything.** Its answers had no lease check, on the reasoning that a listener can always read on at the next active. That holds for `SUBSCRIBE`.
+  But `UNSUBSCRIBE` was then answered without the messages that the successor had acknowledged. The simulator met this once in 1,200 seeds, on a node that was cut off one way. Such an answer now has a gate, as a read does.
+- A listener that had missed no message still wound the shared stream back. With key events on that stream, it could have gone into trimmed history and ended everybody's reading. That was found by reading the code.
+- Four planted bugs, in the place, its advance, the order of posting and the wait for the transaction, were each caught within seven seeds.
 - socket.io's plain adapter gets lines out of order when it is given a cluster client, since ioredis and node-redis send each `PUBLISH` to any node. Through a gateway there is one connection, and the order holds.
 
 ## Left open

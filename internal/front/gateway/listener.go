@@ -223,8 +223,11 @@ func (l *listener) ask(p int, to *link) {
 		f.tag = l.serial
 	}
 	to.toldWide, f.link, f.owed = true, to, false
-	words := []string{"LISTEN.FROM"}
-	for _, n := range [...]uint64{uint64(p), f.tag, l.serial, uint64(f.keys + l.wideKeys), f.branch, uint64(f.place.Record), f.place.Event} {
+	words, ask := []string{"LISTEN.FROM"}, l.serial
+	if len(f.waiting) == 0 {
+		ask = 0 // which spares an idle node the renewal of its leases
+	}
+	for _, n := range [...]uint64{uint64(p), f.tag, ask, uint64(f.keys + l.wideKeys), f.branch, uint64(f.place.Record), f.place.Event} {
 		words = append(words, strconv.FormatUint(n, 10))
 	}
 	if to.command(words...); to.quietSince == 0 {

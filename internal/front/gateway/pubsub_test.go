@@ -261,3 +261,22 @@ func TestALargeMessageGetsThrough(t *testing.T) {
 		}
 	})
 }
+
+// A node that does not know that it has been replaced must not say that the subscriber has had everything.
+func TestUnsubscribeIsNotAnsweredByADeposedActive(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	active, sub := w.active("a"), w.dialer("a")().says("SUBSCRIBE a", `*[…`)
+	active.Process().Pause()
+	for _, m := range w.machines {
+		if m != active {
+			w.Cut(active, m)
+		}
+	}
+	w.dial().says("PUBLISH a last", ":…")
+	sub.send("UNSUBSCRIBE")
+	w.pass(ms)
+	active.Process().Resume()
+	w.pass(100 * ms)
+	w.HealAll()
+	sub.expect(message("a", "last"), `*[$"unsubscribe"…`)
+}

@@ -53,7 +53,7 @@ func ChangeOf(spec *command.Spec, args [][]byte, cl *command.Client) Change {
 
 // change is one that is waiting for feeds. It takes effect, and is answered, once each of its topics' sources has pushed
 // all that was saved before it began. So a subscriber hears all that is published between the answer to its SUBSCRIBE
-// and the start of its UNSUBSCRIBE, and normally nothing from before.
+// and the start of its UNSUBSCRIBE, and nothing that was acknowledged before.
 type change struct {
 	Change
 	subscriber *Subscriber

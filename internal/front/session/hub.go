@@ -53,6 +53,7 @@ type listener struct {
 // tap is a stream of one partition, and those who listen to it.
 type tap struct {
 	*partition.Stream
+	hub      *hub
 	copy     *partition.Copy
 	database int
 	next     record.Index
@@ -71,9 +72,12 @@ type ear struct {
 	// place is that of its next event, unless the tap is further on.
 	place pubsub.Place
 	keys  bool
-	// ask is answered once the tap is past the record until. It is 0 if none is owed.
-	ask   uint64
+	// owed says that it is to be told its place, once the tap is past the record until. If that answers an ask, the gate
+	// must open first: a deposed active does not know of its successor's messages.
+	owed  bool
 	until record.Index
+	ask   uint64
+	gate  *partition.Gate
 }
 
 // hearing is the arguments of LISTEN.FROM.
@@ -161,7 +165,7 @@ func (h *hub) tapOf(p record.PartitionID) *tap {
 	if s == nil {
 		return nil
 	}
-	h.taps[p] = &tap{Stream: s, copy: c, database: k.Env.Settings.DatabaseOf(p), next: o.Next}
+	h.taps[p] = &tap{Stream: s, hub: h, copy: c, database: k.Env.Settings.DatabaseOf(p), next: o.Next}
 	return h.taps[p]
 }
 
@@ -198,10 +202,17 @@ func (h *hub) hear(l *listener, q hearing) {
 		t.windBack(e)
 		e.tell(pubsub.At, 0)
 	}
-	if e.ask == 0 {
-		t.asking = append(t.asking, e)
+	if !e.owed {
+		e.owed, e.until, t.asking = true, o.Saved, append(t.asking, e)
 	}
-	e.ask, e.until = max(q.ask, 1), o.Saved
+	if q.ask != 0 {
+		if e.until, e.gate = t.Latest(); e.gate == nil {
+			h.end(e, pubsub.Retry)
+			return
+		}
+		e.ask = q.ask
+		e.gate.Stamp(h.srv.cfg.Host.Now())
+	}
 	e.setKeys(q.keys)
 	h.visit(t)
 }
@@ -283,16 +294,35 @@ func (h *hub) read(t *tap) {
 			h.visit(t)
 		}
 	}
+	h.answer(t)
+}
+
+// answer tells their places to the ears that are owed one, and need wait no longer.
+func (h *hub) answer(t *tap) {
+	var refused []*ear
 	t.asking = slices.DeleteFunc(t.asking, func(e *ear) bool {
+		var v partition.Verdict
 		if e.until >= t.next {
 			return false
+		} else if e.gate != nil {
+			v = e.gate.Poll(t, h.srv.cfg.Host.Now()) // if no lease comes, the stream ends
 		}
-		e.catchUp()
-		e.tell(pubsub.At, e.ask)
-		e.ask = 0
-		return true
+		if v.Outcome == partition.Go {
+			e.catchUp()
+			e.tell(pubsub.At, e.ask)
+			e.owed, e.ask, e.gate = false, 0, nil
+		} else if v.Outcome != partition.Wait {
+			refused = append(refused, e)
+		}
+		return !e.owed
 	})
+	for _, e := range refused {
+		h.end(e, pubsub.Retry)
+	}
 }
+
+// Post has the hub look at the tap again.
+func (t *tap) Post() { t.hub.do(func() { t.hub.visit(t) }) }
 
 // spread pushes the events of some records to the ears that want them.
 func (h *hub) spread(t *tap, x *partition.Extent) {

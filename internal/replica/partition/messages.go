@@ -84,3 +84,15 @@ func (s *Stream) Resume(branch record.BranchID, next record.Index, onlyMessages 
 	}
 	return o
 }
+
+// Latest returns the last saved record. Once the gate opens, it is sure that no later active had saved more by now.
+// If the stream has ended there is no gate.
+func (s *Stream) Latest() (saved record.Index, g *Gate) {
+	c := s.copy
+	c.lock()
+	defer c.unlock()
+	if s.check() != "" {
+		return 0, nil
+	}
+	return c.log.saved, new(c.readGate(c.log.saved))
+}

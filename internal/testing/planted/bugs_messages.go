@@ -14,6 +14,12 @@ var _ = area([]bug{
 		family: "messages", symptom: "P9 once",
 		edits: []edit{{"front/gateway/listener.go", "f.place = n.After()", ""}},
 	},
+	// A node says that a listener has had everything only while it holds its leases.
+	{
+		name: "ask-answered-without-a-lease", test: "front/gateway.TestUnsubscribeIsNotAnsweredByADeposedActive",
+		family: "messages", symptom: "P9 heard", odds: unseen,
+		edits: []edit{{"front/session/hub.go", "} else if e.gate != nil {", "} else if false {"}},
+	},
 	// A message is posted only when the commands before it have been answered.
 	{
 		name: "publish-passes-a-transaction", test: "front/gateway.TestOnePublishersMessagesKeepTheirOrder",
