@@ -187,15 +187,12 @@ func validDeadline(deadline int64) int64 {
 }
 
 // find looks key up, after expiring it or its fields if they are due.
-func (tx *Tx) find(key []byte) position {
-	p := tx.findKey(key)
-	if tx.store.deadlines != nil && tx.fieldsMayBeDue() {
-		return tx.expireDueFields(p, key)
-	}
-	return p
-}
+func (tx *Tx) find(key []byte) position { return tx.lookUp(key, true) }
 
-func (tx *Tx) findKey(key []byte) position {
+// findKey leaves the fields alone.
+func (tx *Tx) findKey(key []byte) position { return tx.lookUp(key, false) }
+
+func (tx *Tx) lookUp(key []byte, withFields bool) position {
 	if tx.editor != nil {
 		panic(fmt.Sprintf("store: key %q is used while an Editor is open", key))
 	}
@@ -203,6 +200,8 @@ func (tx *Tx) findKey(key []byte) position {
 	if isDue(p.value().deadline, tx.now) && !tx.replaying {
 		tx.expire(p, key)
 		p = tx.store.keys.find(p.hash, key)
+	} else if tx.store.deadlines != nil && withFields && tx.fieldsMayBeDue() {
+		p = tx.expireDueFields(p, key)
 	}
 	return p
 }
