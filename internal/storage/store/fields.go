@@ -21,11 +21,11 @@ import (
 
 const (
 	// Patience counts fields, and one more for each patienceBytes that they log.
-	quickPatience, longPatience = 512, 32 << 10
+	quickPatience, longPatience = 512, 8 << 10
 	patienceBytes               = 256
 )
 
-// TakeTime lets a Tx that is not on an event loop expire more fields: about 20 ms of them.
+// TakeTime lets a Tx that is not on an event loop expire more fields: about 25 ms of them, in a hash of millions.
 func (tx *Tx) TakeTime() { tx.patience, tx.long = longPatience, true }
 
 // deadlinesOf returns the sorted set of the deadlines of the hash at p.

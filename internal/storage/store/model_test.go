@@ -317,7 +317,7 @@ func (w *world) endSnapshot() {
 func (w *world) transact() {
 	before := maps.Clone(w.model)
 	w.tx = w.active.Begin(w.now, nil)
-	w.tx.TakeTime()
+	w.tx.patience = math.MaxInt // the model leaves no field due
 	for range 1 + w.IntN(3+w.keys/8) {
 		w.operate(w.key())
 	}
