@@ -39,7 +39,7 @@ A read must not merely hide a due field. After a failover to a node whose clock 
 | Expire all that are due at each lookup | An `HGET` would take seconds on an event loop, and its record would not fit. |
 | Expire the fields that a command names; for any other, a bounded number, and run it again | Chosen. Running again already existed, for a command that meets too many due keys. |
 
-So `HLEN` is exact, though in Valkey it counts fields that have not been collected yet. It waits for that, in turns of 32,768 fields.
+So `HLEN` is exact, though in Valkey it counts fields that have not been collected yet. It waits for that, in turns of 8,192 fields: with 1.5 million due, for 6.4 s, while writes to the partition's other keys took up to 180 ms.
 
 | One hash | Late at a consumer: median, most | Slowest write to that hash |
 |---|--:|--:|
@@ -49,6 +49,9 @@ So `HLEN` is exact, though in Valkey it counts fields that have not been collect
 | 2,000,000 due at once | 5.5 s, 11 s | 122 ms |
 
 The last row is not on time for a consumer, though no command shows such a field meanwhile.
+
+The expirer's window counts bytes, and a field is a tenth of a typical key, so it lets more work through at once. Counting each field as 200 bytes more was tried, with a million fields.
+When all were due at once, it halved the writes' p99, from 44 to 22 ms, and doubled the time to 10 s. At 100,000 a second it left the p99 alone, and the median hold came 495 ms late, not 31. It was dropped.
 
 ## The ops
 
