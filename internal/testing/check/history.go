@@ -123,12 +123,6 @@ func (k *checker) compareFiltered(p *partition, d delivery, seqs []int64) {
 		}
 	}
 	got := slices.DeleteFunc(slices.Clone(d.Changes), func(c Change) bool { return p.changes[c.Seq] == nil })
-	for i := range min(len(want), len(got)) {
-		// Only blind streams may have shown a transaction's end, which then is not among the changes. But a delivery ends one.
-		if p.transaction(want[i].Seq) == nil && !want[i].Last {
-			want[i].Last = got[i].Last || i == len(want)-1 && got[i].Seq == d.Changes[len(d.Changes)-1].Seq
-		}
-	}
 	if !slices.EqualFunc(got, want, sameChange) {
 		k.violate(RuleAgreement, "partition %d: from %d to %d the filter should pass %+v", p.id, d.after, d.Seq, want[:min(len(want), 4)]).
 			by(d.stream.call, d.call)
