@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -26,12 +27,21 @@ func TestARestoreKeepsLifetimesWhateverTheClocksDid(t *testing.T) {
 	}
 	ahead := restore(testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 2}), yearMs)
 	noError(t, appOf(t, ahead).Set(ctx, "hold", "ann", time.Hour).Err())
+	noError(t, appOf(t, ahead).Do(ctx, "HSETEX", "seats", "EX", 3600, "FIELDS", 1, "A1", "ann").Err())
 
 	for name, addedSkewMs := range map[string]int64{"after the clocks were corrected": 0, "while they were a year ahead": -yearMs} {
 		c := restore(ahead, addedSkewMs)
 		app, deadline := appOf(t, c), time.Now().Add(time.Hour).Truncate(time.Millisecond)
 		if left := succeeds(app.PTTL(ctx, "hold").Result())(t); left > time.Hour+time.Second || left < 55*time.Minute {
 			t.Errorf("from a backup taken %s, a key of an hour has %v left", name, left)
+		}
+		if left := succeeds(app.HTTL(ctx, "seats", "A1").Result())(t)[0]; left > 3601 || left < 3300 {
+			t.Errorf("from a backup taken %s, a field of an hour has %d s left", name, left)
+		}
+		noError(t, app.HPExpireAt(ctx, "seats", deadline, "A1").Err())
+		fields := succeeds(c.RunCLI(ctx, "follow", "--until", "now", "--json", "--prefix", "seats", "--accept", "touch-fields"))(t)
+		if want := fmt.Sprintf(`"op":"touch-fields","key":"seats","value_type":"hash","value":{"A1":"%d"}`, deadline.UnixMilli()); !strings.Contains(fields, want) {
+			t.Errorf("from a backup taken %s, the stream lacks %s:\n%s", name, want, fields)
 		}
 		noError(t, app.Set(ctx, "brief", "bo", 100*time.Millisecond).Err())
 		soon(t, "a key to expire", func() bool { return succeeds(app.Exists(ctx, "brief").Result())(t) == 0 })

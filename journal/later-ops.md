@@ -8,7 +8,7 @@ of the whole string as it was at that sequence, and nothing keeps that. These op
 | End the stream | Every consumer of an application that appends would stop at the upgrade. |
 | Send the present value, or skip changes that later ones supersede | The stream would show a state that never was, or lack a saved write. |
 | Log whole strings while such a consumer is connected | One old consumer brings the cost back, and after a failover the new active writes before it reconnects. |
-| Keep each string in the stream | Memory for every long key and every consumer. |
+| Keep each string in the stream | Memory for every long key and every consumer. Bitmaps later needed [a bounded form of it](seat-maps.md#bitmaps). |
 | Work the string out from the log | Chosen. Only the consumer that needs it pays. |
 
 An overwrite also holds the bytes that it replaced, which is nothing for an `APPEND`. So it can be played backwards from the string in memory, which is quick for a consumer that keeps up.
