@@ -35,7 +35,7 @@ func (r *Rig) versions(suffix, cpus string, options testcluster.Options) (system
 		if len(r.batons) > 1 && program != "" {
 			name += " `" + program + "`"
 		}
-		systems = append(systems, System{Name: name + suffix, IsBaton: true, start: func(ctx context.Context, dir string) (Cluster, error) {
+		systems = append(systems, System{Name: name + suffix, IsBaton: true, tls: options.Login.TLS, start: func(ctx context.Context, dir string) (Cluster, error) {
 			options := options
 			options.Binary, options.Dir = program, dir
 			c, err := testcluster.Start(ctx, options)

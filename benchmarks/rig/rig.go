@@ -3,6 +3,7 @@ package rig
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -50,6 +51,7 @@ type System struct {
 	Variant string
 	IsBaton bool
 	WaitAOF bool
+	tls     *tls.Config // for its clients, or nil
 	start   func(ctx context.Context, dir string) (Cluster, error)
 }
 
@@ -145,7 +147,7 @@ func (r *Rig) With(ctx context.Context, s System, cfg bench.Config, use func(Clu
 		if b, ok := cluster.(Baton); ok && b.gateway != nil {
 			cfg.Target.Through = b.gateway.Addr
 		}
-		cfg.Target.Addrs = cluster.Addrs()
+		cfg.Target.Addrs, cfg.Target.TLS = cluster.Addrs(), s.tls
 		b, err := bench.Open(cfg)
 		if err != nil {
 			return err

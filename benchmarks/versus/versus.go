@@ -20,18 +20,22 @@ import (
 var (
 	flags = pflag.NewFlagSet("versus", pflag.ContinueOnError)
 
-	pattern  = flags.String("cases", "", "regular expression for whole names of cases (default: all but the wide-.* ones)")
-	list     = flags.Bool("list", false, "list the cases")
-	repeats  = flags.Int("repeats", 5, "measured runs of each system, each on a fresh cluster")
-	duration = flags.Duration("duration", 10*time.Second, "length of a measured run")
-	glance   = flags.Duration("search-duration", 2*time.Second, "length of a run while searching")
-	steps    = flags.Int("search-steps", 6, "runs at each depth of pipeline while searching")
-	depths   = flags.IntSlice("pipelines", []int{16, 32, 64}, "depths to try in the pipelined cases")
-	shards   = flags.IntSlice("shards", []int{2, 3, 6}, "numbers of Valkey shards to try")
-	volatile = flags.Bool("volatile", false, "also measure Valkey with no durability")
-	given    = flags.StringToInt("connections", nil, "connections for cases, as mixed=512,writes=256, in place of a search; all=N is for the rest")
-	alone    = flags.StringArray("alone", nil, "cores for one Baton node, to measure in place of the clusters; repeat it to compare")
-	quick    = flags.Bool("quick", false, "default to a short search, 3 shards and one run of 3 s")
+	pattern     = flags.String("cases", "", "regular expression for whole names of cases (default: all but the wide-.* ones)")
+	list        = flags.Bool("list", false, "list the cases")
+	repeats     = flags.Int("repeats", 5, "measured runs of each system, each on a fresh cluster")
+	duration    = flags.Duration("duration", 10*time.Second, "length of a measured run")
+	glance      = flags.Duration("search-duration", 2*time.Second, "length of a run while searching")
+	steps       = flags.Int("search-steps", 6, "runs at each depth of pipeline while searching")
+	depths      = flags.IntSlice("pipelines", []int{16, 32, 64}, "depths to try in the pipelined cases")
+	shards      = flags.IntSlice("shards", []int{2, 3, 6}, "numbers of Valkey shards to try")
+	durable     = flags.Bool("durable", true, "measure Valkey that syncs each write on three copies")
+	volatile    = flags.Bool("volatile", false, "also measure Valkey with no durability")
+	given       = flags.StringToInt("connections", nil, "connections for cases, as mixed=512,writes=256, in place of a search; all=N is for the rest")
+	alone       = flags.StringArray("alone", nil, "cores for one Baton node, to measure in place of the clusters; repeat it to compare")
+	gateway     = flags.Int("gateway", 0, "also measure Baton through a gateway of so many workers, on cores of its own")
+	gatewayCore = flags.Int("gateway-core", 20, "the first of the gateway's cores")
+	pem         = flags.String("tls", "", "also measure Baton over TLS, with the key and self-signed certificate for 127.0.0.1 in this PEM file")
+	quick       = flags.Bool("quick", false, "default to a short search, 3 shards and one run of 3 s")
 )
 
 var quickDefaults = map[string]string{
@@ -73,15 +77,9 @@ func run(ctx context.Context, r *rig.Rig) error {
 		}
 		return nil
 	}
-	systems := r.Valkeys(rig.Durable, *shards...)
-	if *volatile {
-		systems = append(systems, r.Valkeys(rig.Volatile, *shards...)...)
-	}
-	if systems = append(systems, r.Batons()...); len(*alone) > 0 {
-		systems = nil
-		for _, cpus := range *alone {
-			systems = append(systems, r.LoneBatons(cpus)...)
-		}
+	systems, err := chooseSystems(r)
+	if err != nil {
+		return err
 	}
 	if err := giveConnections(cases, *given); err != nil {
 		return err
@@ -100,4 +98,29 @@ func run(ctx context.Context, r *rig.Rig) error {
 		}
 	}
 	return nil
+}
+
+func chooseSystems(r *rig.Rig) (systems []rig.System, _ error) {
+	for _, cpus := range *alone {
+		systems = append(systems, r.LoneBatons(cpus)...)
+	}
+	if len(*alone) > 0 {
+		return systems, nil
+	}
+	if *durable {
+		systems = r.Valkeys(rig.Durable, *shards...)
+	}
+	if *volatile {
+		systems = append(systems, r.Valkeys(rig.Volatile, *shards...)...)
+	}
+	if systems = append(systems, r.Batons()...); *gateway > 0 {
+		for _, s := range r.Batons() {
+			systems = append(systems, s.ThroughGateway(rig.Cores{First: *gatewayCore, Count: *gateway}))
+		}
+	}
+	if *pem == "" {
+		return systems, nil
+	}
+	secured, err := r.BatonsOverTLS(*pem)
+	return append(systems, secured...), err
 }
