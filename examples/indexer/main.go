@@ -6,6 +6,7 @@ package main
 
 import (
 	"context"
+	"runtime"
 	"sync"
 
 	"example.com/baton/changes"
@@ -14,7 +15,7 @@ import (
 
 var (
 	mu     sync.RWMutex
-	shards = map[int]*shard{} // by partition
+	shards []*shard // by partition
 )
 
 func main() { example.Main("indexer", "cart:,order:", run) }
@@ -27,28 +28,44 @@ func run(ctx context.Context, cfg changes.Config) error {
 		return err
 	}
 	defer consumer.Close()
+	shards = make([]*shard, consumer.PartitionCount())
 	example.Serve(consumer, "/search", search)
 	for {
 		events, err := consumer.Poll(ctx)
 		if err != nil {
 			return err
 		}
-		for i := range events {
-			apply(&events[i])
-		}
+		applyAll(events)
 		consumer.Acknowledge(events...)
 		example.NoteLag(events)
 	}
 }
 
-func apply(e *changes.Event) {
+// applyAll shares a large batch among the cores. Each partition goes to one, so its events stay in order.
+func applyAll(events []changes.Event) {
+	const eventsEach = 256
 	mu.Lock()
 	defer mu.Unlock()
+	var all sync.WaitGroup
+	threads := min(runtime.GOMAXPROCS(0), 1+len(events)/eventsEach)
+	for thread := range threads {
+		all.Go(func() {
+			for i := range events {
+				if events[i].Partition%threads == thread {
+					apply(&events[i])
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
+func apply(e *changes.Event) {
 	switch {
 	case e.Kind == changes.KindSnapshotBegin:
 		shards[e.Partition] = newShard()
 	case e.Kind == changes.KindRollback || e.Reason == changes.Deposed:
-		delete(shards, e.Partition)
+		shards[e.Partition] = nil
 	}
 	for i := range e.Changes {
 		shards[e.Partition].apply(&e.Changes[i])
@@ -59,7 +76,7 @@ func search(partition int, query string) []changes.Change {
 	mu.RLock()
 	defer mu.RUnlock()
 	if s := shards[partition]; s != nil {
-		return s.search(words([]byte(query)))
+		return s.search(appendWords(nil, []byte(query)))
 	}
 	return nil
 }

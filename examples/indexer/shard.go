@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"slices"
 
 	"example.com/baton/changes"
@@ -8,17 +9,24 @@ import (
 
 // A shard is the index of one partition.
 type shard struct {
-	documents map[string]*document   // by key
-	postings  map[string][]*document // by word; most words are in one document or a few
+	documents map[string]*document // by key
+	postings  map[word]posting
+	spare     []word
 }
 
 type document struct {
 	record
-	words []string // sorted
+	words []word // sorted
+}
+
+// A posting is the documents that have a word. Most words are in only one, which then needs no list.
+type posting struct {
+	first  *document
+	others []*document
 }
 
 func newShard() *shard {
-	return &shard{map[string]*document{}, map[string][]*document{}}
+	return &shard{documents: map[string]*document{}, postings: map[word]posting{}}
 }
 
 func (s *shard) apply(c *changes.Change) {
@@ -33,45 +41,65 @@ func (s *shard) apply(c *changes.Change) {
 		}
 	default:
 		if d == nil {
-			d = new(document)
+			d = &document{record: record{Key: bytes.Clone(c.Key)}}
 			s.documents[string(c.Key)] = d
 		}
 		d.update(c)
-		s.post(d, words(d.texts()...))
+		s.spare = d.record.words(s.spare[:0])
+		s.post(d, s.spare)
 	}
 }
 
 // post gives a document new words, and touches only the postings that differ.
-func (s *shard) post(d *document, words []string) {
-	for _, word := range d.words {
-		if !has(words, word) {
-			if s.postings[word] = slices.DeleteFunc(s.postings[word], func(other *document) bool { return other == d }); len(s.postings[word]) == 0 {
-				delete(s.postings, word)
-			}
+func (s *shard) post(d *document, words []word) {
+	for _, w := range d.words {
+		if !has(words, w) {
+			s.unpost(d, w)
 		}
 	}
-	for _, word := range words {
-		if !has(d.words, word) {
-			s.postings[word] = append(s.postings[word], d)
+	for _, w := range words {
+		if has(d.words, w) {
+			continue
+		}
+		if p, found := s.postings[w]; found {
+			s.postings[w] = posting{d, append(p.others, p.first)}
+		} else {
+			s.postings[w] = posting{first: d}
 		}
 	}
-	d.words = words
+	d.words = append(d.words[:0], words...)
+}
+
+func (s *shard) unpost(d *document, w word) {
+	p := s.postings[w]
+	last := len(p.others) - 1
+	if last < 0 {
+		delete(s.postings, w)
+		return
+	}
+	if p.first != d {
+		p.others[slices.Index(p.others, d)] = p.first
+	}
+	p.first = p.others[last]
+	p.others = slices.Delete(p.others, last, last+1)
+	s.postings[w] = p
 }
 
 // search returns the keys that have all the words.
-func (s *shard) search(words []string) (found []changes.Change) {
+func (s *shard) search(words []word) (found []changes.Change) {
 	if len(words) == 0 {
 		return nil
 	}
-	for _, d := range s.postings[words[0]] {
-		if !slices.ContainsFunc(words, func(word string) bool { return !has(d.words, word) }) {
-			found = append(found, changes.Change(d.record))
+	p := s.postings[words[0]]
+	for _, d := range append([]*document{p.first}, p.others...) {
+		if d != nil && !slices.ContainsFunc(words, func(w word) bool { return !has(d.words, w) }) {
+			found = append(found, d.asPut())
 		}
 	}
 	return found
 }
 
-func has(sorted []string, word string) bool {
-	_, found := slices.BinarySearch(sorted, word)
+func has(sorted []word, w word) bool {
+	_, found := slices.BinarySearch(sorted, w)
 	return found
 }
