@@ -42,8 +42,12 @@ func (b *batch) size() int { return len(b.out.Buf) - b.start }
 // full also ends a batch whose filters drop nearly everything, which could otherwise read the whole history.
 func (b *batch) full() bool {
 	const readPerSent = 8
-	return b.size() >= b.limit || b.read >= readPerSent*b.limit
+	return b.size() >= b.limit || b.read >= readPerSent*b.limit || b.read > 0 && b.overdue()
 }
+
+// overdue reports whether a batch should leave with what it has. Its size alone does not bound its time,
+// since a disk may be slow, and one recalled string may take many reads.
+func (b *batch) overdue() bool { return b.thread != nil && b.thread.Age() >= batchTime }
 
 // event writes all of an event but its detail.
 func (b *batch) event(f *feed, kind string, branch record.BranchID, seq record.Seq) {

@@ -22,6 +22,8 @@ const (
 	batchesShare = 32
 	// starvedTime is how long past its time a READ waits for memory, if it has nothing else to say.
 	starvedTime = time.Second
+	// batchTime is how long another thread goes on adding to a batch.
+	batchTime = 100 * time.Millisecond
 	// inlineBytes is how much a worker encodes itself. A consumer that is further behind is served by another thread.
 	inlineBytes = 128 << 10
 	// sliceBytes is how much of a batch a worker sends in one round.

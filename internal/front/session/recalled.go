@@ -76,7 +76,7 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 	room := b.limit - b.size()
 	for old := range e.Run.All() {
 		w.plan(f, old)
-		if room -= w.bytes + len(w.changes)*encodedBytes; room < 0 && len(made.Run) > 0 {
+		if room -= w.bytes + len(w.changes)*encodedBytes; len(made.Run) > 0 && (room < 0 || b.overdue()) {
 			break
 		}
 		switch {

@@ -200,6 +200,9 @@ func (j *Job) Step(bytes int) {
 	j.restUntil(due, now)
 }
 
+// Age is how long the job had been running at its last step, rests included.
+func (j *Job) Age() time.Duration { return j.since.Sub(j.began) }
+
 // Wait leaves the time that f takes out of the job's account.
 func (j *Job) Wait(f func()) {
 	began := j.scheduler.host.Now()
