@@ -21,11 +21,13 @@ import (
 
 // blockedPop is a client's blocking command. The client starts no other until it ends.
 type blockedPop struct {
-	client         *client
-	slot           int
-	command, keys  []byte // the arguments of the write, and of the wait
-	args, keyArgs  int    // how many those are
-	arrived, until host.Instant
+	client        *client
+	slot          int
+	command, keys []byte // the arguments of the write, and of the wait
+	args, keyArgs int    // how many those are
+	arrived       host.Instant
+	until         host.Instant // the end of its own timeout
+	due           host.Instant // and of the gateway's after that, however many writes it takes
 
 	wait, write *request // while they are unanswered
 	// tag is that of the wait's last sending, or 0 if the node keeps no place for it. queue and link are those that it went by.
@@ -52,10 +54,10 @@ func (c *client) block(st *step) {
 	for _, key := range pop.Keys {
 		keys.Bulk(key)
 	}
-	p := &blockedPop{client: c, slot: st.slot, arrived: c.worker.now, until: host.Never}
+	p := &blockedPop{client: c, slot: st.slot, arrived: c.worker.now, until: host.Never, due: host.Never}
 	p.command, p.args, p.keys, p.keyArgs = once.AppendCommand(nil, st.args), 1+len(st.args), keys.Buf, 1+len(pop.Keys)
 	if pop.Timeout > 0 {
-		p.until = p.arrived.Add(pop.Timeout)
+		p.until, p.due = c.worker.now.Add(pop.Timeout), c.holdup.due(c.worker.now, c.worker.cfg.Timeout).Add(pop.Timeout)
 	}
 	c.pop, c.busy = p, true
 	c.worker.blocked.Add(1)
@@ -72,9 +74,9 @@ func (p *blockedPop) proceed() {
 	case p.write != nil:
 		// To give up on the write could lose an element, so it goes on for as long as the client has agreed to wait.
 		if p.write.due <= w.now && !late {
-			p.write.due = w.now.Add(w.cfg.Timeout)
+			p.write.due = min(w.now.Add(w.cfg.Timeout), p.due)
 		}
-	case late && p.sawEmpty && !p.called:
+	case late && p.sawEmpty:
 		start := len(c.out.Buf)
 		c.out.NullArray()
 		c.keepInOrder(start)
@@ -84,6 +86,7 @@ func (p *blockedPop) proceed() {
 		p.write, p.called = p.request(once.Write, p.command, p.args), false
 		p.write.endsBatch = true
 		c.await(p.write)
+		p.write.due = min(p.write.due, max(p.due, w.now.Add(w.cfg.Timeout/10)))
 		c.account.queueFor(p.slot).add(p.write)
 	case p.wait == nil && p.tag == 0:
 		p.wait = p.request(once.Wait, p.keys, p.keyArgs)

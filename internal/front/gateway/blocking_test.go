@@ -257,3 +257,16 @@ func TestANodeThatIsCutOffSendsItsWaitersAway(t *testing.T) {
 	}
 	c.expect("-MOVED…")
 }
+
+func TestTheTimeThatAPopIsHeldUpCountsAgainstTheGatewaysTimeout(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("RPUSH q 1", ":1")
+	for _, m := range w.machines {
+		w.Cut(w.front, m)
+	}
+	began := w.Now()
+	c.send("LLEN q", "BLPOP q 0.1").expect("-UNAVAILABLE…", "-UN…") // the pop waits for the read
+	if took := w.Now() - began; took > gateway.DefaultTimeout*5/4 {
+		t.Errorf("it took %v", took)
+	}
+}
