@@ -30,3 +30,9 @@ We thought that these two were all. The simulator's family of schedules for this
 
 The library draws its election timeout from `crypto/rand`, which a simulator cannot replay and which splits votes among 60 nodes. We tick only the leader. A follower forgets a leader that is silent for the failure
 timeout, or whose connection closes, and voters then campaign 30 ms apart in the order of their ids. A killed controller is thus replaced while the leases that it held are still running out, and costs nothing extra.
+
+## How long to wait before voting
+
+A candidate counts votes for a fixed time, and a restarted voter outwaits that. It was a second. After a power cut of all nodes that wait is most of the outage, and in one seed of some 10,000 a cut of 375 ms
+outlasted a gateway's timeout of 1.8 s: 1,060 ms of waiting, 165 for reports and the election, and 200 for recovery and refills on slow disks. It is now 750 ms. The price is that no controller can be elected
+while a majority's syncs take longer than that, which is near the second after which a disk counts as hung anyway.

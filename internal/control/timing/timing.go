@@ -80,7 +80,7 @@ func New(failureTimeout, rebuildAfter time.Duration) *Config {
 		Timeout: failureTimeout, MostSlack: 900 * ms, Silence: silence, Jitter: 10 * ms, StallHalfLife: 3 * s, CongestedTrip: 30 * ms, FirstContact: s,
 		SlowDelay: max(50*ms, failureTimeout), StrikeGap: 150 * ms, StrikeMemory: 1200 * ms, HungSync: s,
 		Redial: max(1500*ms, silence), IdleConnection: max(5*s, silence), Resend: s, Call: 3 * s,
-		Election: 300 * ms, Stagger: 30 * ms, Candidacy: s, Canvass: 50 * ms, LeaderReport: 200 * ms, ElectionStall: 2 * s,
+		Election: 300 * ms, Stagger: 30 * ms, Candidacy: 750 * ms, Canvass: 50 * ms, LeaderReport: 200 * ms, ElectionStall: 2 * s,
 		Report: s, Unreported: max(3*s, silence), Return: 2 * s, Probation: 10 * s, Shun: [...]time.Duration{0, 2 * s, 8 * s, 30 * s},
 		Wave: 100 * ms, Review: 250 * ms, RebuildAfter: rebuildAfter,
 		ClockStep: s, ClockWait: s, Look: 250 * ms, Stuck: 2 * s,
