@@ -35,6 +35,7 @@ Nine of the first 280 or so such seeds failed. We traced these causes:
 - **Clocks that drift apart by 5%** are a second apart after a while, which is much of a limit of 3 s. The check allows for that on those seeds, as the check of expiry does.
 
 A later seed showed that zeroing hid a hung disk: batches waited behind its write, but no sync was running, so the node never said that it was stuck.
+In about one seed of 2,000, a copy that was left behind before it had heard of any save took its saved point for infinitely old, and removed itself early. It now goes by its first record.
 
 ## Cost
 

@@ -85,7 +85,7 @@ func (c *Copy) outdated(t *Tick) bool {
 		return false
 	}
 	f.leftBehindAt = cmp.Or(f.leftBehindAt, t.Now) // so that a copy of an idle partition has time to be asked back
-	_, savedMs := c.log.at(c.log.saved)
+	_, savedMs := c.log.at(max(c.log.saved, 1))    // nothing that it holds was deleted before its first record
 	f.outdated = t.Now.Sub(f.leftBehindAt) >= age.Step() && age.Due(savedMs, t.NowMs) &&
 		!slices.ContainsFunc(e.Set, func(m partmap.Member) bool { return !t.Map.Live(m) }) &&
 		slices.ContainsFunc(e.Set, func(m partmap.Member) bool { return !t.Doubted(m.Node) })
