@@ -123,6 +123,9 @@ func (f *folder) open() (*identity, error) {
 		}
 		return chosen.id, f.write()
 	}
+	if !whole && !hasJournal(disk) { // once there is a journal, a missing twin counts as damage
+		return chosen.id, f.write()
+	}
 	if !whole {
 		f.mend()
 	}
