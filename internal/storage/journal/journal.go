@@ -11,6 +11,7 @@
 package journal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -149,10 +150,10 @@ func (j *Journal) Release(p Position) error {
 	a, file := j.anchor, *j.file.Load()
 	a.start = p
 	if _, err := file.WriteAt(a.block(), int64(j.nextSlot)*host.BlockBytes); err != nil {
-		return fmt.Errorf("write %s: %w", FileName, err)
+		return fmt.Errorf("write %s: %w", FileName, j.causeOf(err))
 	}
 	if err := file.Sync(); err != nil {
-		return fmt.Errorf("sync %s: %w", FileName, err)
+		return fmt.Errorf("sync %s: %w", FileName, j.causeOf(err))
 	}
 	j.nextSlot = 1 - j.nextSlot
 	j.start.Store(int64(p))
@@ -186,3 +187,6 @@ func (j *Journal) SyncDelay(now host.Instant) time.Duration {
 	}
 	return delay
 }
+
+// causeOf returns the failure that has closed the file, if one has, and else err.
+func (j *Journal) causeOf(err error) error { return *cmp.Or(j.failure.Load(), &err) }
