@@ -152,7 +152,7 @@ type hidden struct {
 
 var (
 	interruptions = hidden{[]fault{pause, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}, time.Second}
-	// Restarted nodes outwait any election for a second before they vote, and that is part of the outage.
+	// Restarted nodes outwait any election before they vote, and that is part of the outage.
 	restarts = hidden{[]fault{kill, cutPower, cutAllPower, killSeveral, stop}, 400 * time.Millisecond}
 	// These need a cluster that can spare a node.
 	losses = hidden{[]fault{kill, cutPower, stop, pause, isolate, stallDisk, refill}, 4 * gateway.DefaultTimeout}
@@ -182,7 +182,7 @@ func (c *cluster) keepCalm() error {
 	for range 3 {
 		spare := slices.DeleteFunc(c.inService(), func(s *server) bool { return c.latest.NodeNamed(s.Name()).Drained })
 		choice := pick(c.run, interruptions, interruptions, interruptions, restarts, restarts, c.cuts())
-		if c.shape.Copies > c.shape.MinCopies && len(spare) >= 3 && c.oneIn(2) {
+		if c.shape.Copies > c.shape.MinCopies && len(spare) > max(2, c.shape.MinCopies) && c.oneIn(2) {
 			choice = losses
 		}
 		c.counts["faults in a calm"]++
