@@ -47,8 +47,10 @@ func (h *hotKeys) update(samples []session.Sample, span time.Duration) (keys []a
 const (
 	// leastLargeBytes is the size below which no key is called large.
 	leastLargeBytes = 1 << 10
-	// A node measures so many keys a second, and so many for each time that it takes a partition's lock.
-	surveyedKeys, surveyStep = 16 << 10, 128
+	// A node measures its keys about once a minute, but at least and at most so many a second.
+	leastSurveyed, mostSurveyed = 2 << 10, 16 << 10
+	// surveyStep is how many it measures for each time that it takes a partition's lock.
+	surveyStep = 128
 	// surveyPause lets commands have a partition between two steps, and a script end.
 	surveyPause = time.Millisecond
 	// keptNameBytes bounds a name that a survey keeps. A key whose name is cut cannot be measured again until the next survey.
@@ -84,8 +86,11 @@ func bySize(a, b largeKey) int {
 
 func (l *largeKeys) update(usage map[record.PartitionID]partition.Usage) (keys []admin.Key) {
 	maps.DeleteFunc(l.surveys, func(p record.PartitionID, _ *survey) bool { _, active := usage[p]; return !active })
-	next := l.mostChanged(usage)
-	for range surveyedKeys / surveyStep {
+	next, held := l.mostChanged(usage), 0
+	for _, u := range usage {
+		held += u.Keys
+	}
+	for range min(max(held/60, leastSurveyed), mostSurveyed) / surveyStep {
 		if l.running == nil && len(next) > 0 {
 			l.running, next = &survey{partition: next[0], began: usage[next[0]]}, next[1:]
 		}

@@ -96,10 +96,10 @@ func TestTheLargestKeysAreFoundAndFollowed(t *testing.T) {
 			t.Errorf("the largest keys are %q, want %s", got, keys)
 		}
 	}
-	app.says("EVAL for~i=1,5000~do~redis.call('SET',KEYS[1]..i,i)~end~return~1 1 {s}", ":1")
+	app.says("EVAL for~i=1,2000~do~redis.call('SET',KEYS[1]..i,i)~end~return~1 1 {s}", ":1")
 	app.says("SETRANGE {s}big 50000 x", ":50001", "RPUSH list"+strings.Repeat(" "+strings.Repeat("v", 99), 900), ":900")
 	want("list list 90, {s}big string 50")
-	if p := root.status().Partitions[root.status().Large[1].Partition]; p.Keys < 5001 || p.MemoryBytes < 100_000 {
+	if p := root.status().Partitions[root.status().Large[1].Partition]; p.Keys < 2001 || p.MemoryBytes < 100_000 {
 		t.Errorf("the partition is said to have %d keys in %d bytes", p.Keys, p.MemoryBytes)
 	}
 	app.says("LTRIM list 0 399", "+OK")

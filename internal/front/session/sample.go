@@ -2,6 +2,7 @@ package session
 
 import (
 	"hash/crc32"
+	"math/rand/v2"
 	"time"
 
 	"example.com/baton/internal/control/admin"
@@ -45,6 +46,7 @@ type Sample struct {
 
 type sampler struct {
 	skip, weight int // the jobs until the next sample, and how many that stands for; the worker's own
+	random       *rand.Rand
 
 	mu      rank.Mutex[rank.Leaf]
 	stride  int
@@ -140,14 +142,16 @@ func (j *job) abridged() []string {
 
 // advance picks the next sample, and returns the weight of this one.
 func (s *sampler) advance(h host.Host) (weight int) {
-	random := h.Random()
+	if s.random == nil { // the host's own numbers are too dear
+		s.random = rand.New(rand.NewPCG(h.Random(), 0))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	weight, s.stride = max(s.weight, 1), max(s.stride, leastStride)
 	if s.jobs, s.taken = s.jobs+weight, s.taken+1; s.taken == 2*wantedSamples {
 		s.stride, s.taken = 2*s.stride, 0
 	}
-	s.weight, s.skip = s.stride, 1+int(random%uint64(2*s.stride-1))
+	s.weight, s.skip = s.stride, 1+s.random.IntN(2*s.stride-1)
 	return weight
 }
 
