@@ -9,7 +9,7 @@ the block also reads as a bar. There are three tiles a partition whatever the nu
 node at both 60 by 1,024 and 1,000 by 16,384. A block is a canvas that is drawn only when its tiles change. A
 dead node's block empties, and the roles that its peers take over are green for three seconds.
 
-The page polls twice a second. A node caches the answer for 200 ms, so more viewers cost the cluster little more.
+The page polls once a second ([it was twice](hot-keys.md#what-it-costs), when these figures were taken). A node caches the answer for 200 ms, so more viewers cost the cluster little more.
 Partitions name nodes by their place in a list, under one-letter keys.
 
 Measured with headless Chromium on a shared 32-core machine, against a made-up status, over 13.5 s with one
