@@ -43,6 +43,9 @@ The link is drained to disk at once. Otherwise the source would buffer its write
 At first each key was a request. Gathering keys by slot into transactions took the nodes' processor time for a million strings from 19–21 s to 14 s, and raised the importer's from about 5.4 s to 7 s.
 The machine was too busy for the wall times to differ reliably: 4.1 s twice before, and 3.2 and 4.7 s after.
 
+One goroutine reads a snapshot, and for a million small hashes it took 4.5 s of processor time. A seventh of that was the library's CRC, which is slow for short inputs. Our own tables, and using
+the bundles' memory again, together brought it to 3.3 s. Decoding on several goroutines is the next step, should the nodes ever outrun it.
+
 ## The way back
 
 Puts, and patches of hashes and sets, may be repeated in order. A list's splice may not, and it cannot be skipped alone either, since a repeated put before it takes the list back.

@@ -29,6 +29,7 @@ var (
 	flags = pflag.NewFlagSet("moving", pflag.ContinueOnError)
 
 	repeats = flags.Int("repeats", 3, "runs of each step, each on a new cluster")
+	brief   = flags.Bool("brief", false, "time only the two kinds of import, and do not verify them")
 )
 
 // Command returns the benchmark.
@@ -74,9 +75,14 @@ func run(ctx context.Context, r *rig.Rig) error {
 				}
 			}
 			for _, step := range steps {
-				rig.Row(s.Name, data.name, step, humanize.Comma(int64(rig.Median(speeds[step]))), humanize.Comma(int64(slices.Min(speeds[step]))))
+				if runs := speeds[step]; runs != nil {
+					rig.Row(s.Name, data.name, step, humanize.Comma(int64(rig.Median(runs))), humanize.Comma(int64(slices.Min(runs))))
+				}
 			}
 		}
+	}
+	if *brief {
+		return nil
 	}
 	return timePayloads(ctx, r)
 }
@@ -142,7 +148,10 @@ func (s *source) measure(ctx context.Context, r *rig.Rig, system rig.System, dat
 		return err
 	}
 	if err := r.Run(ctx, system, func(c rig.Cluster) error {
-		if err := errors.Join(timed(c, fromFile, "import", filepath.Join(s.dir, "dump.rdb")), timed(c, verified, "import", "--verify", url)); err != nil {
+		if err := timed(c, fromFile, "import", filepath.Join(s.dir, "dump.rdb")); err != nil || *brief {
+			return err
+		}
+		if err := timed(c, verified, "import", "--verify", url); err != nil {
 			return err
 		}
 		return withValkey(ctx, r, "", func(empty *source) error {
@@ -154,7 +163,7 @@ func (s *source) measure(ctx context.Context, r *rig.Rig, system rig.System, dat
 	}
 	if err := r.Run(ctx, system, func(c rig.Cluster) error {
 		return errors.Join(timed(c, fromLive, "import", "--until", "now", url), agree(ctx, c, url))
-	}); err != nil {
+	}); err != nil || *brief {
 		return err
 	}
 	return r.Run(ctx, system, func(c rig.Cluster) error {
@@ -165,6 +174,9 @@ func (s *source) measure(ctx context.Context, r *rig.Rig, system rig.System, dat
 }
 
 func agree(ctx context.Context, c rig.Cluster, url string) error {
+	if *brief {
+		return nil
+	}
 	_, err := c.(rig.Baton).RunCLI(ctx, "import", "--verify", url)
 	return err
 }

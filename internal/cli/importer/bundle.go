@@ -1,8 +1,10 @@
 package importer
 
 import (
+	"container/list"
 	"context"
 	"fmt"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +16,8 @@ const (
 	lanes = 6
 	// A bundle is sent once it has bundleBytes, or if it is the oldest when all have heldBytes.
 	bundleBytes, heldBytes = 32 << 10, 32 << 20
+	// One that held less than spareBytes is used again.
+	spareBytes = 8 << 10
 	// A lane sends bundles when it has this many bytes of them.
 	laneBytes = 512 << 10
 )
@@ -25,7 +29,11 @@ type bundle struct {
 	place
 	redisio.Queue
 	keys int64 // that it completes
+	age  *list.Element
 }
+
+// spareBundles saves growing each bundle from nothing, on the one goroutine that reads the snapshot.
+var spareBundles = sync.Pool{New: func() any { return new(bundle) }}
 
 // A bundler gathers a load's commands by slot, and sends each bundle as a transaction. That is one request and one record,
 // whose cost to the nodes is most of what a small key's would be. A slot keeps to one lane, so a key's parts stay in order.
@@ -35,7 +43,7 @@ type bundler struct {
 	last *bundle // that one was added to
 
 	open  map[place]*bundle
-	order []*bundle // by age, among them some that have been sent
+	order list.List // the same, oldest first
 	held  int       // bytes, in those
 	lanes [lanes]struct {
 		batch []*bundle
@@ -65,7 +73,9 @@ func (j *job) carry(ctx context.Context, queue <-chan []*bundle) error {
 		for _, b := range batch {
 			c.Select(b.database)
 			c.AddTransaction(&b.Queue)
-			keys += b.keys
+			if keys += b.keys; b.Bytes() < spareBytes {
+				spareBundles.Put(b)
+			}
 		}
 		if _, err := c.Finish(); err != nil {
 			return fmt.Errorf("write to the cluster: %w", err)
@@ -84,23 +94,23 @@ func (b *bundler) Add(name string, args ...[]byte) {
 		b.sendOldest()
 	}
 	if b.last = b.open[b.at]; b.last == nil {
-		b.last = &bundle{place: b.at}
-		b.open[b.at], b.order = b.last, append(b.order, b.last)
+		b.last = spareBundles.Get().(*bundle)
+		b.last.place, b.last.keys = b.at, 0
+		b.last.Reset()
+		b.open[b.at] = b.last
+		b.last.age = b.order.PushBack(b.last)
 	}
 	b.held -= b.last.Bytes()
 	b.last.Add(name, args...)
 	b.held += b.last.Bytes()
 }
 
-func (b *bundler) sendOldest() {
-	oldest := b.order[0]
-	if b.order[0], b.order, b.held = nil, b.order[1:], b.held-oldest.Bytes(); b.open[oldest.place] == oldest {
-		b.send(oldest)
-	}
-}
+func (b *bundler) sendOldest() { b.send(b.order.Front().Value.(*bundle)) }
 
 func (b *bundler) send(full *bundle) {
 	delete(b.open, full.place)
+	b.order.Remove(full.age)
+	b.held -= full.Bytes()
 	i := full.slot % lanes
 	l := &b.lanes[i]
 	if l.batch, l.bytes = append(l.batch, full), l.bytes+full.Bytes(); l.bytes >= laneBytes {
@@ -119,7 +129,7 @@ func (b *bundler) pass(lane int) {
 
 // close sends all that is left.
 func (b *bundler) close() {
-	for len(b.order) > 0 {
+	for b.order.Len() > 0 {
 		b.sendOldest()
 	}
 	for i := range b.lanes {

@@ -91,6 +91,9 @@ func (q *Queue) Add(name string, args ...[]byte) {
 	q.commands++
 }
 
+// Reset empties the queue, and keeps its memory.
+func (q *Queue) Reset() { q.out.Buf, q.commands = q.out.Buf[:0], 0 }
+
 // Bytes returns the size of the commands.
 func (q *Queue) Bytes() int { return len(q.out.Buf) }
 

@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc64"
 	"io"
 	"strconv"
 )
@@ -29,11 +28,6 @@ const (
 	maxPackedBytes = 32 << 20
 	chunkBytes     = 256 << 10
 )
-
-// The checksum is CRC-64/Jones. Unlike the library's, it is not inverted at either end.
-var jones = crc64.MakeTable(0x95ac9329ac4bc9b5)
-
-func checksum(sum uint64, b []byte) uint64 { return ^crc64.Update(^sum, jones, b) }
 
 // input cuts bytes into lengths and strings. Its first error sticks, and later calls return zeros.
 type input struct {
