@@ -2,20 +2,31 @@ package changes
 
 import "example.com/baton/client"
 
-// A slab cuts many short slices from few allocations.
-type slab[T any] struct{ free []T }
+// A slab builds many short slices in few allocations.
+type slab[T any] struct{ open []T }
 
-// take returns an empty slice with room for n values, or for a slab's worth if n, which came off
-// the network, is larger.
-func (s *slab[T]) take(n int) []T {
-	const size = 1024
-	n = min(n, size)
-	if s.free == nil || n > len(s.free) {
-		s.free = make([]T, max(n, size/8))
+// reserve makes room for n more values.
+func (s *slab[T]) reserve(n int) {
+	const least = 128
+	if len(s.open)+n > cap(s.open) {
+		s.open = append(make([]T, 0, max(least, 2*len(s.open)+n)), s.open...)
 	}
-	taken := s.free[:0:n]
-	s.free = s.free[n:]
-	return taken
+}
+
+// add extends the slice that is being built by a zero value, and returns that.
+func (s *slab[T]) add() *T {
+	n := len(s.open)
+	s.reserve(1)
+	s.open = s.open[:n+1]
+	return &s.open[n]
+}
+
+// cut returns what has been added since the last cut, or nil.
+func (s *slab[T]) cut() (done []T) {
+	if n := len(s.open); n > 0 {
+		done, s.open = s.open[:n:n], s.open[n:]
+	}
+	return done
 }
 
 // A decoder parses the replies of CHANGES.READ.
@@ -47,67 +58,12 @@ func (d *decoder) event() (e Event) {
 		e.Reason = Reason(d.Bytes())
 		return e
 	}
-	n := max(0, d.Array())
-	e.Changes = d.changes.take(n)
-	for i := 0; i < n && d.Err() == nil; i++ {
-		e.Changes = append(e.Changes, Change{})
-		d.change(&e.Changes[i])
+	n := d.Array()
+	for d.changes.reserve(min(n, 1024)); n > 0 && d.Err() == nil; n-- {
+		d.unpack(d.changes.add(), d.Bytes())
 	}
+	e.Changes = d.changes.cut()
 	return e
-}
-
-func (d *decoder) change(c *Change) {
-	d.Tuple(8)
-	c.Seq = uint64(d.Natural())
-	c.Op = enum[Op](d.Reader, opNames)
-	c.Key = d.Bytes()
-	c.Type = enum[Type](d.Reader, typeNames)
-	switch {
-	case c.Op == OpOverwrite:
-		d.Tuple(2)
-		c.Index, c.Value = int(d.Natural()), d.Bytes()
-	case c.Op == OpCut:
-		d.Tuple(2)
-		c.Index, c.Remove = int(d.Natural()), int(d.Natural())
-	case c.Type == TypeNone || c.Type == TypeString:
-		c.Value = d.Bytes()
-	case c.Type == TypeList:
-		d.list(c)
-	default:
-		d.pairs(c)
-	}
-	c.DeadlineMs = d.Int()
-	c.TimeMs = d.Int()
-	c.Last = d.Int() != 0
-}
-
-func (d *decoder) list(c *Change) {
-	n := d.Array()
-	if c.Op == OpPatch {
-		if n -= 2; n < 0 {
-			d.Fail(malformed("a list's patch has no splice"))
-		}
-		c.Index, c.Remove = int(d.Natural()), int(d.Natural())
-	}
-	if n < 0 {
-		return
-	}
-	for c.Elements = d.elements.take(n); n > 0 && d.Err() == nil; n-- {
-		c.Elements = append(c.Elements, d.Bytes())
-	}
-}
-
-func (d *decoder) pairs(c *Change) {
-	n := d.Array()
-	if n < 0 {
-		return
-	}
-	if n%2 != 0 {
-		d.Fail(malformed("a member has no value"))
-	}
-	for c.Members = d.members.take(n / 2); n > 0 && d.Err() == nil; n -= 2 {
-		c.Members = append(c.Members, Member{d.Bytes(), d.Bytes()})
-	}
 }
 
 func enum[T ~uint8](r *client.Reader, names []string) T {

@@ -2,6 +2,7 @@ package changes
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -13,12 +14,23 @@ import (
 	"example.com/baton/client"
 )
 
-// sampleRead is written out from docs/streams.md, independently of the fake cluster.
-var sampleRead = strings.ReplaceAll("*2 *5 :7 $7 changes $16 00000002000000ab :12 *3 "+
-	"*8 :10 $3 put $1 k $6 string $0  :1700000000999 :1700000000000 :0 "+
-	"*8 :11 +patch $1 h $4 hash *4 $1 a $1 1 $1 b $-1 :0 :5 :0 "+
-	"*8 :12 $5 patch $1 l $4 list *3 :4 :2 $1 x :0 :5 :1 "+
-	"*5 :7 $3 end $16 00000002000000ab :12 $10 lost-lease ", " ", "\r\n")
+// packedChange is written out from docs/streams.md, independently of the fake cluster. Kinds is the op, the type and last.
+func packedChange(seq, deadline, time uint64, kinds, key, value string) string {
+	header, _ := binary.Append(nil, binary.LittleEndian, struct {
+		Seq, Deadline, Time uint64
+		KeyBytes            uint32
+	}{seq, deadline, time, uint32(len(key))})
+	text := string(header) + kinds + key + value
+	return fmt.Sprintf("$%d\r\n%s\r\n", len(text), text)
+}
+
+func lines(words string) string { return strings.ReplaceAll(words, " ", "\r\n") }
+
+var sampleRead = lines("*2 *5 :7 $7 changes $16 00000002000000ab :12 *3 ") +
+	packedChange(10, 1700000000999, 1700000000000, "\x00\x01\x00", "k", "") +
+	packedChange(11, 0, 5, "\x01\x02\x00", "h", "\x01a\x021\x01b\x00") +
+	packedChange(12, 0, 5, "\x01\x05\x01", "l", "\x04\x02\x01x") +
+	lines("*5 :7 $3 end $16 00000002000000ab :12 $10 lost-lease ")
 
 func decode(src io.Reader) ([]Event, error) {
 	d := decoder{Reader: client.NewReader(src, "a:1")}
@@ -47,14 +59,31 @@ func TestDecodeDocumentedReply(t *testing.T) {
 }
 
 func TestDecodeLaterOps(t *testing.T) {
-	reply := "*1 *5 :7 $7 changes $16 00000002000000ab :2 *2 " +
-		"*8 :1 $9 overwrite $1 s $6 string *2 :9 $2 xy :0 :5 :0 *8 :2 $3 cut $1 z $4 zset *2 :4 :70 :0 :5 :1 "
+	reply := lines("*1 *5 :7 $7 changes $16 00000002000000ab :2 *2 ") +
+		packedChange(1, 0, 5, "\x06\x01\x00", "s", "\x09xy") + packedChange(2, 0, 5, "\x07\x04\x01", "z", "\x04\x46")
 	want := []Change{
 		{Seq: 1, Op: OpOverwrite, Type: TypeString, Key: []byte("s"), Index: 9, Value: []byte("xy"), TimeMs: 5},
 		{Seq: 2, Op: OpCut, Type: TypeZSet, Key: []byte("z"), Index: 4, Remove: 70, TimeMs: 5, Last: true},
 	}
-	if got, err := decode(strings.NewReader(strings.ReplaceAll(reply, " ", "\r\n"))); err != nil || !reflect.DeepEqual(got[0].Changes, want) {
+	if got, err := decode(strings.NewReader(reply)); err != nil || !reflect.DeepEqual(got[0].Changes, want) {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAMalformedChangeIsRefused(t *testing.T) {
+	for name, change := range map[string]string{
+		"no header":        lines("$2 ab "),
+		"an unknown op":    packedChange(1, 0, 0, "\x20\x01\x01", "k", ""),
+		"an unknown type":  packedChange(1, 0, 0, "\x00\x20\x01", "k", ""),
+		"a short key":      strings.Replace(packedChange(1, 0, 0, "\x00\x01\x02", "kk", ""), "\x02", "\x03", 1),
+		"a short member":   packedChange(1, 0, 0, "\x00\x02\x01", "k", "\x01a\x05xy"),
+		"a lone name":      packedChange(1, 0, 0, "\x00\x02\x01", "k", "\x01a"),
+		"a patch's splice": packedChange(1, 0, 0, "\x01\x05\x01", "k", "\x01"),
+	} {
+		_, err := decode(strings.NewReader(lines("*1 *5 :7 $7 changes $16 00000002000000ab :1 *1 ") + change))
+		if _, ok := errors.AsType[*ProtocolError](err); !ok {
+			t.Errorf("%s: got %v", name, err)
+		}
 	}
 }
 
@@ -63,8 +92,8 @@ func putsReply(events, changes, valueBytes int) []byte {
 	for p := range events {
 		b = fmt.Appendf(b, "*5\r\n:%d\r\n$7\r\nchanges\r\n$16\r\n00000002000000ab\r\n:1000000\r\n*%d\r\n", p, changes)
 		for i := range changes {
-			b = fmt.Appendf(b, "*8\r\n:%d\r\n$3\r\nput\r\n$24\r\n%024d\r\n$6\r\nstring\r\n$%d\r\n%s\r\n:1700000000999\r\n:1700000000000\r\n:1\r\n",
-				1000000+i, i, valueBytes, bytes.Repeat([]byte{byte(i)}, valueBytes))
+			value := bytes.Repeat([]byte{byte(i)}, valueBytes)
+			b = append(b, packedChange(uint64(1000000+i), 1700000000999, 1700000000000, "\x00\x01\x01", fmt.Sprintf("%024d", i), string(value))...)
 		}
 	}
 	return b

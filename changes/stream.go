@@ -85,7 +85,7 @@ func (s *stream) openCommand() []string {
 			args = append(args, "KNOWN", f.Branch.String(), decimal(f.Seq))
 		}
 	}
-	args = cfg.appendFilter(args)
+	args = append(cfg.appendFilter(args), "PACKED")
 	for _, op := range cfg.Accept {
 		args = append(args, "ACCEPT", op.String())
 	}

@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/changes"
 	"example.com/baton/internal/cli/bench/load"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/testing/changestest"
 )
 
 const (
@@ -380,20 +382,14 @@ func (f *fake) read(s *fakeSession, w *resp.Writer) {
 		w.Array(len(f.logs[p]) - *from)
 		for _, c := range f.logs[p][*from:] {
 			*from++
-			w.Array(8)
-			w.Int(int64(*from))
-			w.BulkString(c.op)
-			w.BulkString(c.key)
-			if len(c.values) == 1 {
-				w.BulkString("string")
-				w.BulkString(c.values[0])
-			} else {
-				w.BulkString("hash")
-				w.Strings(c.values...)
+			change := changes.Change{Seq: uint64(*from), Key: []byte(c.key), Type: changes.TypeHash, DeadlineMs: 1, TimeMs: 1, Last: c.last}
+			if change.Op, _ = changes.ParseOp(c.op); len(c.values) == 1 {
+				change.Type, change.Value = changes.TypeString, []byte(c.values[0])
 			}
-			w.Int(1)
-			w.Int(1)
-			w.Flag(c.last)
+			for i := 1; i < len(c.values); i += 2 {
+				change.Members = append(change.Members, changes.Member{Name: []byte(c.values[i-1]), Value: []byte(c.values[i])})
+			}
+			w.Bulk(changestest.Pack(change))
 		}
 	}
 	w.InsertArray(0, events)

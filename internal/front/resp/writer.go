@@ -122,6 +122,9 @@ func (w *Writer) Bulk(b []byte) {
 	}
 }
 
+// BeginBulk starts a string of n bytes. The caller appends those, and CRLF.
+func (w *Writer) BeginBulk(n int) { w.Buf = appendHeader(w.Buf, '$', int64(n)) }
+
 // BulkString writes a string.
 func (w *Writer) BulkString(s string) {
 	if len(s) < longBytes || w.makeRoom(len(s)) {

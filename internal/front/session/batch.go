@@ -32,7 +32,7 @@ type batch struct {
 	thread              *scheduler.Job // nil on a worker
 	booked              int            // how much of read the scheduler has been told of
 	shared              bool           // its bytes are for any feed, so a later op is in it neither as it is nor by substitute
-	scratch             []byte
+	scratch, value      []byte         // for a piece, and for a packed value
 	disk                history.Visit
 	seq, deadline, time counter
 }
@@ -146,7 +146,7 @@ func (b *batch) record(f *feed, r record.Record, whole bool) (accepted bool) {
 				}
 				c = substitutes[c.Op](c)
 			}
-			b.change(&c, seq, r.TimeMs(), wanted == 0)
+			b.change(f, &c, seq, r.TimeMs(), wanted == 0)
 		}
 	}
 	f.seq = r.Seq()
@@ -166,12 +166,16 @@ func (b *batch) snapshot(f *feed, branch record.BranchID, base *history.Base, bl
 	var c record.Change
 	for len(block) > 0 {
 		if block, _ = c.Cut(block); f.wants(&c) {
-			b.change(&c, 0, base.TimeMs, true)
+			b.change(f, &c, 0, base.TimeMs, true)
 		}
 	}
 }
 
-func (b *batch) change(c *record.Change, seq record.Seq, timeMs int64, last bool) {
+func (b *batch) change(f *feed, c *record.Change, seq record.Seq, timeMs int64, last bool) {
+	if f.packed {
+		b.pack(c, seq, timeMs, last)
+		return
+	}
 	out := b.out
 	if out.Buf = b.seq.append(append(out.Buf, "*8\r\n"...), int64(seq)); c.Op <= lastShortOp {
 		out.Buf = opWords[c.Op].append(out.Buf)
@@ -241,17 +245,22 @@ func (b *batch) members(c *record.Change) {
 		switch b.out.Bulk(m.Name); {
 		case m.Removed:
 			b.out.Null()
-		case c.Op == record.TouchFields:
-			var digits [20]byte
-			b.out.Bulk(strconv.AppendInt(digits[:0], b.timeOfDay(m.FieldDeadline()), 10))
-		case c.Type == record.SortedSet:
+		case c.Op == record.TouchFields, c.Type == record.SortedSet:
 			var digits [32]byte
-			b.out.Bulk(resp.AppendFloat(digits[:0], math.Float64frombits(binary.LittleEndian.Uint64(m.Value))))
+			b.out.Bulk(b.appendNumber(digits[:0], c, m))
 		default:
 			b.out.Bulk(m.Value)
 		}
 	}
 	b.endArray(at, n)
+}
+
+// appendNumber appends a field's deadline or a member's score, as text.
+func (b *batch) appendNumber(text []byte, c *record.Change, m record.Member) []byte {
+	if c.Op == record.TouchFields {
+		return strconv.AppendInt(text, b.timeOfDay(m.FieldDeadline()), 10)
+	}
+	return resp.AppendFloat(text, math.Float64frombits(binary.LittleEndian.Uint64(m.Value)))
 }
 
 // startArray leaves room for the header of a short array, which most are, and returns its place.

@@ -146,7 +146,8 @@ func (s *session) describe(d *partition.Description) {
 	}
 }
 
-func (s *session) parseOpen(w *words) (q partition.StreamRequest, prefixes [][]byte, accepts record.Ops) {
+func (s *session) parseOpen(w *words) (q partition.StreamRequest, f *feed) {
+	f = new(feed)
 	switch word := w.next(); {
 	case command.Is(word, "start"):
 	case command.Is(word, "now"):
@@ -173,31 +174,33 @@ func (s *session) parseOpen(w *words) (q partition.StreamRequest, prefixes [][]b
 		case command.Is(word, "resync"):
 			q.Resync = true
 		case command.Is(word, "prefix"):
-			prefixes = w.prefix(prefixes)
+			f.prefixes = w.prefix(f.prefixes)
+		case command.Is(word, "packed"):
+			f.packed = true
 		case command.Is(word, "accept"):
-			accepts = accepts.With(w.next()) // an op of a later release is never sent, so naming one is harmless
+			f.accepts = f.accepts.With(w.next()) // an op of a later release is never sent, so naming one is harmless
 		case command.Is(word, "owner"):
 			q.Name, q.Owner = s.consumerName(w), w.number()
 		default:
 			w.fail(command.ErrTextSyntax)
 		}
 	}
-	if s.checkFilter(w, prefixes); q.Name != "" {
-		q.Filter = record.NewFilter(prefixes, q.Resync)
+	if s.checkFilter(w, f.prefixes); q.Name != "" {
+		q.Filter = record.NewFilter(f.prefixes, q.Resync)
 	}
-	return q, prefixes, accepts
+	return q, f
 }
 
 func (s *session) changesOpen(args [][]byte) bool {
 	w := &words{rest: args[1:]}
 	p := w.number()
-	q, prefixes, accepts := s.parseOpen(w)
+	q, f := s.parseOpen(w)
 	c, slot, done := s.target(p, w)
 	if c == nil {
 		return done
 	}
 	r := s.streams()
-	if why := r.refusal(c.ID(), &q, accepts); why != "" {
+	if why := r.refusal(c.ID(), &q, f.accepts); why != "" {
 		s.out.Error(why)
 		return true
 	}
@@ -219,7 +222,7 @@ func (s *session) changesOpen(args [][]byte) bool {
 	// that a deposed active had decided.
 	s.holdInTime(&o.Gate, start).then = func(given bool) {
 		if given {
-			r.open(c, stream, o, prefixes, accepts)
+			r.open(f, c, stream, o)
 		} else {
 			stream.Close()
 		}

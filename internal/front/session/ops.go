@@ -11,7 +11,7 @@ import (
 // sent any other. In place of such a change it gets one with the same effect, made by a substitute or, for an Overwrite,
 // in recalled.go. If there is none, its stream ends before that transaction, and opening it there again is refused with the reason.
 //
-// To add an op, define it in package record, encode it in batch.change, and give it a substitute here if it can have one.
+// To add an op, define it in package record, encode it in batch.change and batch.packedValue, and give it a substitute here if it can have one.
 
 // substitutes each turn a change into one of the first six ops, from nothing but the change.
 var substitutes = [record.LastOp + 1]func(record.Change) record.Change{

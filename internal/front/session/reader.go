@@ -65,7 +65,8 @@ type feed struct {
 	epoch     record.Epoch
 	prefixes  [][]byte
 	accepts   record.Ops
-	encoding  *encoding         // nil if it has a filter
+	packed    bool
+	encoding  *encoding         // nil if it has a filter, or is packed, which is as quick as copying
 	strings   map[string][]byte // some that it has recalled, as they are at seq
 	queued    bool
 	needs     int // the size of its next record or block, if that has not fitted into a batch
@@ -95,13 +96,12 @@ func (s *session) streams() *reader {
 	return s.reader
 }
 
-func (r *reader) open(c *partition.Copy, stream *partition.Stream, o *partition.Opened, prefixes [][]byte, accepts record.Ops) {
+// open starts a feed that has only its options so far.
+func (r *reader) open(f *feed, c *partition.Copy, stream *partition.Stream, o *partition.Opened) {
 	r.close(c.ID())
-	f := &feed{
-		Stream: stream, partition: c.ID(), copy: c, epoch: o.Epoch, prefixes: prefixes, accepts: accepts,
-		branch: o.Branch, seq: o.Seq, next: o.Next, rollback: o.Rollback, wantSnapshot: o.Snapshot,
-	}
-	if len(prefixes) == 0 {
+	f.Stream, f.partition, f.copy, f.epoch = stream, c.ID(), c, o.Epoch
+	f.branch, f.seq, f.next, f.rollback, f.wantSnapshot = o.Branch, o.Seq, o.Next, o.Rollback, o.Snapshot
+	if len(f.prefixes) == 0 && !f.packed {
 		f.encoding = r.encodings.use(c.ID())
 	}
 	r.feeds[c.ID()] = f

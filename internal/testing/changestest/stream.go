@@ -145,7 +145,7 @@ func (st *stream) filter(all []changes.Change) (passed []any) {
 	for _, c := range all {
 		matches := func(prefix string) bool { return strings.HasPrefix(string(c.Key), prefix) }
 		if st.prefixes == nil || c.Op == changes.OpClear || slices.ContainsFunc(st.prefixes, matches) {
-			passed = append(passed, encodeChange(c))
+			passed = append(passed, Pack(c))
 		}
 	}
 	return passed

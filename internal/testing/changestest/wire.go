@@ -2,6 +2,7 @@ package changestest
 
 import (
 	"bufio"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"strconv"
@@ -62,22 +63,31 @@ func appendReply(b []byte, reply any) []byte {
 	return appendReply(b, fmt.Append([]byte{}, reply))
 }
 
-func encodeChange(c changes.Change) []any {
-	var value any = c.Value
-	var items []any
+// Pack gives a change the packed form of docs/streams.md. It knows the first six ops.
+func Pack(c changes.Change) (b []byte) {
+	for _, n := range []uint64{c.Seq, uint64(c.DeadlineMs), uint64(c.TimeMs)} {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	if b = append(binary.LittleEndian.AppendUint32(b, uint32(len(c.Key))), byte(c.Op), byte(c.Type), 0); c.Last {
+		b[len(b)-1] = 1
+	}
+	b = append(append(b, c.Key...), c.Value...)
+	sized := func(size int, text []byte) { b = append(binary.AppendUvarint(b, uint64(size)), text...) }
 	if c.Op == changes.OpPatch && c.Type == changes.TypeList {
-		items = append(items, c.Index, c.Remove)
+		sized(c.Index, nil)
+		sized(c.Remove, nil)
 	}
 	for _, element := range c.Elements {
-		items = append(items, element)
+		sized(len(element), element)
 	}
 	for _, m := range c.Members {
-		items = append(items, m.Name, m.Value)
+		if sized(len(m.Name), m.Name); m.Value == nil {
+			sized(0, nil)
+		} else {
+			sized(len(m.Value)+1, m.Value)
+		}
 	}
-	if items != nil {
-		value = items
-	}
-	return []any{c.Seq, c.Op, string(c.Key), c.Type, value, c.DeadlineMs, c.TimeMs, c.Last}
+	return b
 }
 
 func number(arg string) uint64 {
