@@ -292,6 +292,7 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		f.rollback = ""
 	}
 	if (f.wantSnapshot || f.backfilling) && !mayBlock {
+		f.ended = f.Check() // its end needs no disk
 		return true, true
 	}
 	if f.wantSnapshot {
