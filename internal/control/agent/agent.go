@@ -120,7 +120,7 @@ func New(cfg Config) (*Agent, error) {
 	a.maps = mapFeed{newest: a.told, observe: cfg.Observe, wake: a.task}
 	group, m, err := consensus.Open(consensus.Config{
 		Host: a.host, Loop: cfg.Loop, Self: a.self, Timing: cfg.Timing, Wake: a.task, Fail: cfg.Node.Fail, Log: cfg.Log,
-		View: a.view, Applied: a.maps.set, Scrubber: cfg.Scrubber,
+		View: a.view, Applied: a.maps.set, Flush: a.flushAll, Scrubber: cfg.Scrubber,
 		Send: func(to partmap.NodeID, m *consensus.Message) { a.send(to, &message{Consensus: m}) },
 	})
 	if m != nil {

@@ -82,6 +82,15 @@ func (a *Agent) beatsBack(p *contact) bool {
 		(!p.Watched() || p.id < a.self.Node && !p.Suspected())
 }
 
+// flushAll sends what is queued, without waiting for the end of the loop's round.
+func (a *Agent) flushAll() {
+	for _, p := range a.order {
+		if p.out.Queued() > 0 && p.out.Flush() != nil {
+			p.out.Task.Post() // which finds the error again
+		}
+	}
+}
+
 func (a *Agent) flush(p *contact) {
 	if a.exchange(p, &p.out.Link); p.out.Connected() && a.Endpoint.Book.Replaced(&p.out.Remote) {
 		p.out.Close()

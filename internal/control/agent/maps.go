@@ -112,11 +112,8 @@ func (a *Agent) publish(now host.Instant) {
 		if m.LaidOut() || m.Index > p.sent+keptDeltas/4 {
 			a.feed(p, now)
 		}
-		// Send it now: telling this node's copies may take milliseconds, in which p can tell its own.
-		if p.out.Queued() > 0 && p.out.Flush() != nil {
-			p.out.Task.Post() // which finds the error again
-		}
 	}
+	a.flushAll() // telling this node's copies may take milliseconds, in which the others can tell their own
 	a.Map.Store(m)
 	epochs, plans := m.Diff(old)
 	a.Copies.SetMap(m, epochs, a.Links.Outlet, now)

@@ -50,6 +50,8 @@ type Config struct {
 	// View is the newest map that the node has from any source.
 	View func() *partmap.Map
 	Send func(partmap.NodeID, *Message)
+	// Flush, unless it is nil, sends at once what Send has queued.
+	Flush func()
 	// Applied is told each new map, and how it follows from the last, unless it came whole.
 	Applied func(*partmap.Map, *Delta)
 	// Wake is posted when the group needs Run.
@@ -169,7 +171,9 @@ func (g *Group) Idle() bool { return !g.proposed && !g.writing && g.applied == g
 func (g *Group) Propose(c *partmap.Command) error {
 	data := peer.Encode(c)
 	g.Wake.Post()
-	before, after := g.current.Voters(), g.current.Apply(c, g.applied.Index+1).Voters()
+	nodesOnly := *c
+	nodesOnly.Changes = nil
+	before, after := g.current.Voters(), g.current.Apply(&nodesOnly, g.applied.Index+1).Voters()
 	kind := pb.ConfChangeAddNode
 	if len(after) < len(before) {
 		kind, before, after = pb.ConfChangeRemoveNode, after, before
@@ -239,7 +243,13 @@ func (g *Group) advance(rd raft.Ready) {
 	}
 	// A removed voter exits once it hears of its removal, so the commit must be on this disk first. If this node forgot
 	// it, it would wait for that voter for ever.
-	late := slices.ContainsFunc(rd.CommittedEntries, changesVoters)
+	late, messages := slices.ContainsFunc(rd.CommittedEntries, changesVoters), rd.Messages
+	// A failover's command takes milliseconds to apply, so a leader first tells the others that it is committed.
+	if _, leading := g.Leading(); leading && !late && len(rd.CommittedEntries) > 0 && g.Flush != nil {
+		g.send(rd.Messages)
+		g.Flush()
+		messages = nil
+	}
 	if !late {
 		applyAll()
 	}
@@ -247,14 +257,14 @@ func (g *Group) advance(rd raft.Ready) {
 	_, leading := g.Leading()
 	early := leading && !late
 	if early {
-		g.send(rd.Messages)
+		g.send(messages)
 	}
 	finish := func() {
 		if late {
 			applyAll()
 		}
 		if !early {
-			g.send(rd.Messages)
+			g.send(messages)
 		}
 		g.raft.Advance(rd)
 	}
