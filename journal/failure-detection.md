@@ -88,6 +88,18 @@ The measure is the control loop's delay and the syncs', and not the clients' lat
 - A node whose syncs hung kept its old map, since Raft applies nothing that is not on disk. We thought of shutting it to clients, but when a shared disk stalls that would shut every node. It now takes the map from the controller, as a node without a vote does.
 - Taking a suspected node back at once never let the drill's flapping node settle: 589 role changes in 8 s. From its third failure it must stay up for 2 s first.
 
+## A node that slept through its heartbeats
+
+With the timeout at 50 ms, a test that floods a quiet node with 100 MB of requests had a live node failed over in 2 runs of 11. We suspected the collector. To find out, we had each node dump the runtime's flight recorder whenever its control loop woke 35 ms late.
+
+In three dumps of four the control loop was parked in Go's poller, its alarm had rung, and no thread was looking. On a quiet node every loop [parks there](node-costs.md#waking), and one thread watches for them all. When the worker woke, that thread ran it.
+The runtime's monitor would have stood in, but it sleeps until someone makes an ordinary system call, and our sockets use raw ones. Each gap ended exactly when the worker began a write to the journal.
+A worker that wakes now has the runtime send another thread (40bdf41). In a test of that alone, the other loop had slept for the whole five seconds that we let it. The flood then passed 21 runs of 21, on a machine with twice as many runnable threads as cores.
+
+The other cause is not mended. On that machine, the first touch of one huge page took 45 to 75 ms. If the control loop touches it, the node is silent for that long. If a worker does, it cannot be preempted, and a collection that must stop all threads stops the control loop meanwhile.
+A test that builds sets of a million members failed 4 runs of 21 there at 50 ms, so it keeps a timeout of 300. We see two ways on, and built neither. Huge pages could be asked for only where they are already warm, at some cost in throughput.
+Or challenges could be answered by a thread outside the runtime, as the heir is.
+
 ## What the drills showed
 
 These figures are from before the timeout was measured, when it was 300 ms.

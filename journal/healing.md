@@ -19,13 +19,29 @@ active's parking commands until its successor serves.
 
 ## The choice
 
-The controller starts a few fills a node at a time (`controller/pace.go`). A partition that is short of copies does not wait its turn.
+The controller starts a few fills a node at a time (`controller/pace.go`). At first a partition that was short of copies did not wait its turn; it now goes [in larger waves](#healing-in-waves).
 
 At first the node that took a fill booked the time of each step, four times over for a planned move, and waited it out. [The scheduler](scheduler.md) has since replaced that. A fixed byte
 rate would be too fast for one machine and too slow for another; a share of time slows down exactly when the node is busy. Records written since the fill
 began are not paced, or a busy partition would never be caught up with. A dead node's 2.5 GB were back at three copies in 12.5 s, while writes had a p99 of 34 ms.
 
 Slower waves made growth slower and the pauses no shorter, so we kept the faster ones.
+
+## Healing in waves
+
+A node that thawed was given its 768 copies in one map. Each was only about 90 records behind, so they caught up on the links, which the scheduler does not pace, and were admitted within 0.4 s.
+We tried pacing the bytes and pacing the epochs. These are three or four freezes each, of four nodes at 206,000 operations a second, in ms. Write p99 was 7 to 14 ms before the fault.
+
+| Design | Slowest request while healing | Write p99 in the worst second | Seconds on two copies, with 1.5 frozen |
+|---|--:|--:|--:|
+| All at once | 52, 108, 76 | 34, 89, 52 | 2.0 |
+| The same, with a link's catching up held to 64 KiB in flight, not 512 (not committed) | 58, 55, 40 | 35, 40, 23 | 1.9 to 2.4 |
+| **64 copies a node, every 100 ms** (0b70ac8) | 30, 33, 31 | 22, 20, 17 | 2.8 |
+| The same, in another sitting | 31, 44, 55 | 19, 28, 40 | 2.8 |
+| 32 copies a node, in that sitting (not committed) | 57, 42, 51, 45 | 35, 24, 36, 26 | 4.2 |
+
+Waves cost 0.8 s more on two copies. Smaller ones only cost more time, since the handovers that follow are then what clients feel. Large copies lose nothing, as a node fills at most eight at once anyway.
+A partition that has too few copies to serve still does not wait.
 
 ## Where a pause goes
 

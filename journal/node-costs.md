@@ -54,6 +54,11 @@ Failover is no slower. At rest it is quicker, since the last lease granted is ol
 
 The price is that a node at rest is suspected after a pause of 235 ms at worst, where it took 260, and that a message which comes during a doze waits up to 4 ms.
 
+## Ticks at rest
+
+Each heartbeat ticked all of a node's copies, which takes 1 to 2 ms for 768 with a cold cache. That was 0.9 of the 3.0% of a core that an idle node took with two consumers connected, whose polls kept it from resting.
+A node whose journal has been still for a second now ticks only its restless copies, such as those with a key about to expire, and all of them twice a second (b56c140, 961a53d). IDLE
+
 ## Copies and maps
 
 A copy is made when the node first has a part in its partition (`partition.Table`), and everything that walked all partitions walks those. A node with no copies in a cluster of 16,384 partitions
