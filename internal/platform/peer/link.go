@@ -131,8 +131,10 @@ func (o *Outbound) Connect(addr string, now host.Instant) {
 				o.backoff = 0
 			} else {
 				o.Close()
-				o.backoff = min(max(2*o.backoff, minBackoff), maxBackoff)
+				// The first retry is at once. A killed node's sockets close one by one, so its port may have taken this
+				// dial just before it closed, and only the next is refused.
 				o.retryAt = o.Endpoint.Host.Now().Add(o.backoff)
+				o.backoff = min(max(2*o.backoff, minBackoff), maxBackoff)
 			}
 			o.Task.Post()
 		})

@@ -2,7 +2,7 @@ package record
 
 import (
 	"encoding/binary"
-	"fmt"
+	"encoding/hex"
 	"slices"
 	"sort"
 	"strconv"
@@ -19,7 +19,11 @@ func NewBranchID(e Epoch, random uint32) BranchID { return BranchID(e)<<32 | Bra
 // Epoch is the epoch that opened the branch.
 func (id BranchID) Epoch() Epoch { return Epoch(id >> 32) }
 
-func (id BranchID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+func (id BranchID) String() string {
+	var raw [8]byte // not Sprintf, since each stream that opens is told up to 256 of these
+	binary.BigEndian.PutUint64(raw[:], uint64(id))
+	return hex.EncodeToString(raw[:])
+}
 
 // ParseBranchID undoes String.
 func ParseBranchID(s string) (BranchID, error) {
