@@ -74,7 +74,6 @@ func Start(h host.Host, cfg Config, clients, peers host.Listener) (*Node, error)
 		h.Go(l.Run)
 	}
 	n.control, n.workers = loops[0], loops[1:]
-	n.control.Do(n.control.Poller().SetBrief)
 	n.server = session.NewServer(n, session.Config{
 		Host: h, Log: cfg.Log, Addr: cfg.Addr, TLS: cfg.TLS, Workers: n.workers, Users: cfg.Users, MaxConnections: cfg.MaxConnections, IdleTimeout: cfg.IdleTimeout,
 		AllowanceBytes: cfg.AllowanceBytes,

@@ -84,8 +84,6 @@ type Poller interface {
 	Wait(timeout time.Duration, tokens []uint32) []uint32
 	// Doze sleeps, and leaves whatever happens meanwhile to the next Wait.
 	Doze(d time.Duration)
-	// SetBrief says that the thread never works for long between two waits, which lets it wake more cheaply.
-	SetBrief()
 	// Wake ends the current or the next Wait.
 	Wake()
 	Close() error

@@ -27,6 +27,9 @@ const yieldInterval = 4 * time.Millisecond
 // A loop is quiet once it has waited for quietTime, and until briskWaits waits in a row are under briskTime.
 const quietTime, briskTime, briskWaits = 8 * time.Millisecond, 2 * time.Millisecond, 32
 
+// A loop that has woken has long work once it has run for longTime, or read longBytes.
+const longTime, longBytes = time.Millisecond, 1 << 10
+
 // The states of a poller. Wake makes a system call only to leave asleep, so
 // posting to a busy thread costs one atomic operation.
 const (
@@ -40,9 +43,11 @@ type poller struct {
 	sockets   []*socket // by descriptor
 	state     atomic.Int32
 	quiet     bool // it parks at once
-	brief     bool // see SetBrief
 	brisk     int  // parks in a row that were short
 	yieldedAt time.Time
+	// These count from its last park: see callRelief.
+	unrelieved bool
+	readBytes  int
 
 	closing sync.RWMutex // keeps Wake off a descriptor that has been closed, and perhaps reused
 	closed  bool
@@ -118,6 +123,9 @@ func (p *poller) Wait(timeout time.Duration, tokens []uint32) []uint32 {
 // monitor answers a thread that stays blocked with a burst of polling, which on a quiet node costs
 // more than all else. So once a wait has run long, the loop parks in Go's own poller instead.
 func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.Errno) {
+	if timeout == 0 && p.unrelieved && start.Sub(p.yieldedAt) > longTime {
+		p.callRelief()
+	}
 	if start.Sub(p.yieldedAt) > yieldInterval && timeout == 0 && !p.quiet {
 		p.yieldedAt = start
 		runtime.Gosched()
@@ -144,16 +152,22 @@ func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.
 	if p.quiet = p.brisk < briskWaits; !p.quiet && err == 0 {
 		err = p.queue.unpark()
 	}
-	// This thread was the one watching Go's poller, and the runtime's monitor is asleep. So until it comes back, nothing
-	// would wake the loops that are still parked, such as the one that sends heartbeats. A new goroutine makes the
-	// runtime send another thread.
-	if !p.quiet || !p.brief {
-		go func() {}()
+	p.unrelieved, p.readBytes = true, 0
+	if !p.quiet {
+		p.callRelief()
 	}
 	return n, err
 }
 
-func (p *poller) SetBrief() { p.brief = true }
+// callRelief has the runtime send another thread to watch Go's poller. This one was watching it until it woke, and the
+// runtime's monitor may be asleep. So until it parks again, nothing else would wake the other parked loops, such as the
+// one that sends heartbeats. Relief costs more than most wake-ups do, so it is called only once the work looks long.
+func (p *poller) callRelief() {
+	if p.unrelieved {
+		p.unrelieved = false
+		go func() {}()
+	}
+}
 
 func (p *poller) Doze(d time.Duration) {
 	rank.AssertNoneHeld()
@@ -222,6 +236,9 @@ func (s *socket) Read(p []byte) (int, bool, error) {
 	case n == 0:
 		return 0, false, io.EOF
 	default:
+		if s.poller.readBytes += n; s.poller.readBytes >= longBytes {
+			s.poller.callRelief()
+		}
 		return n, n == len(p) || s.drain, nil
 	}
 }
