@@ -30,7 +30,11 @@ Four nodes on six quiet cores, at 206,000 operations a second. Each row adds to 
 So the buffer was the failover's miss, and parking and the burst of fills were the healing's. The overlap with the lease and the shorter rounds of ticks gain nothing that three trials can show.
 The first shortens a kill's chain by a round trip and a sync. The second we kept for [an idle node](node-costs.md#ticks-at-rest).
 
-PROMOTED
+Three more changes came later, when the code around them had moved on, so each has its own comparison.
+
+- **A replica that takes over runs commands too** (b97681d). Five freezes took 87 to 94 ms with it, and 93 to 102 without. Its parked connections had all run in one round of 8 ms, in which no frame left the node.
+- **A failed dial is tried again at once.** A killed node's port can take a dial just before it closes. In two kills of four, the second witness came 10 ms after the first, which was the backoff. Since then it has come within 2 ms, in eight of eight.
+- **The leader tells the voters of a commit before it applies it.** Decoding and applying 768 entries takes 2 ms. We did not time this by itself.
 
 ## Running commands before the epoch is open
 
@@ -51,4 +55,12 @@ We considered keeping the epoch when only a replica changes. That would spare tw
 - **The collector.** With four times the garbage allowed, freezes took 91, 92, 108 and 105 ms, which is no change. One traced trial of 125 ms did have a collection on one node just after the map.
 - **The runtime gives pages back that we then warm again.** The warming thread took a third of a core during healing. But the heap really grows then, from 130 to 250 MB live, and it grew in only one trial of three.
 
-LEFT
+## What is left
+
+A typical freeze now goes like this, in ms: accused at 50, declared down at 53, the map at 60, the client has it at 62, epochs open from 68 to 75, and the slowest request is sent again at 71 and answered at 89.
+It was due 3 ms before the fault. So 53 ms are the timeout, which must outlast a hiccup of 35, and 38 are ours. Of those, 17 to 23 are one pipeline on a worker that is also reopening 512 streams, releasing the stalled replies and taking the backlog.
+
+That last part grows quickly once a worker has no time to spare. In a slower sitting, where the same rate gave a calm write p99 of 17 ms and so was past the peak, twenty freezes took 95 to 117 ms.
+The aim of 25 ms for a kill would need the map in under 5 ms, where it takes 10 to 13, and clients that need not wait for a connection to come free.
+
+Each stream that opens is told up to 256 branches, so its cost still grows with past epochs. Those twenty trials added 60 branches to most partitions, and showed no clear trend.

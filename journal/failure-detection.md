@@ -94,7 +94,10 @@ With the timeout at 50 ms, a test that floods a quiet node with 100 MB of reques
 
 In three dumps of four the control loop was parked in Go's poller, its alarm had rung, and no thread was looking. On a quiet node every loop [parks there](node-costs.md#waking), and one thread watches for them all. When the worker woke, that thread ran it.
 The runtime's monitor would have stood in, but it sleeps until someone makes an ordinary system call, and our sockets use raw ones. Each gap ended exactly when the worker began a write to the journal.
-A worker that wakes now has the runtime send another thread (40bdf41). In a test of that alone, the other loop had slept for the whole five seconds that we let it. The flood then passed 21 runs of 21, on a machine with twice as many runnable threads as cores.
+In a test of that alone, the other loop slept for the whole five seconds that we let it.
+
+We first had a worker call for another thread whenever it woke (40bdf41). The flood then passed 21 runs of 21, on a machine with twice as many runnable threads as cores. But that cost an idle node with two consumers about 1% of a core.
+Now a loop calls only once it has read 1 KiB or run for 1 ms.
 
 The other cause is not mended. On that machine, the first touch of one huge page took 45 to 75 ms. If the control loop touches it, the node is silent for that long. If a worker does, it cannot be preempted, and a collection that must stop all threads stops the control loop meanwhile.
 A test that builds sets of a million members failed 4 runs of 21 there at 50 ms, so it keeps a timeout of 300. We see two ways on, and built neither. Huge pages could be asked for only where they are already warm, at some cost in throughput.
