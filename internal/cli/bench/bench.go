@@ -243,22 +243,12 @@ func (b *Bench) each(ctx context.Context, s *space, n int, cmd *command) error {
 		return nil
 	}
 	const batchBytes = 32 << 10
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	var answeredAt time.Duration
 	stats, err := b.cluster.Run(ctx, load.Plan{
 		Shape: load.Shape{
 			Connections: max(32, 4*b.cluster.Nodes(nil)), Pipeline: min(max(batchBytes/(s.size+1), 1), 128),
 			Threads: b.Threads, Timeout: b.Timeout,
 		},
 		Checker: b.checker,
-		Progress: func(elapsed time.Duration, done, _ int64) { // or each batch would wait out a timeout of its own
-			if done > 0 {
-				answeredAt = elapsed
-			} else if elapsed-answeredAt > b.Timeout {
-				stop(errors.New("the cluster has stopped answering"))
-			}
-		},
 		NewSource: func(loop, loops int) load.Source {
 			c, i := b.newCaller(), loop*n/loops
 			return func() load.Request {
@@ -273,7 +263,7 @@ func (b *Bench) each(ctx context.Context, s *space, n int, cmd *command) error {
 	if err == nil && stats.GivenUp > 0 {
 		err = fmt.Errorf("%s kept failing: %s", cmd.name, describeErrors(stats.Errors))
 	}
-	return errors.Join(err, context.Cause(ctx))
+	return errors.Join(err, ctx.Err())
 }
 
 // Run puts the cluster under load, and waits for the consumers to catch up. If ctx

@@ -259,16 +259,6 @@ func TestReadBackFindsALossThatNothingElseSaw(t *testing.T) {
 	}
 }
 
-func TestReadBackGivesUpOnAClusterThatHasStopped(t *testing.T) {
-	f := newFake(t, 1)
-	b := open(t, f, func(cfg *Config) { cfg.Keys, cfg.ValueSize, cfg.Consumers = 2000, 32<<10, 0 })
-	b.Timeout = 200 * time.Millisecond
-	f.change(func() { f.frozen[0] = true })
-	if err := b.ReadBack(t.Context()); err == nil || !strings.Contains(err.Error(), "stopped answering") {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestDoubtAndRefusalsAreNoViolation(t *testing.T) {
 	f := newFake(t, 3)
 	b := open(t, f, nil)
