@@ -103,6 +103,9 @@ The other cause is not mended. On that machine, the first touch of one huge page
 A test that builds sets of a million members failed 4 runs of 21 there at 50 ms, so it keeps a timeout of 300. We see two ways on, and built neither. Huge pages could be asked for only where they are already warm, at some cost in throughput.
 Or challenges could be answered by a thread outside the runtime, as the heir is.
 
+A controller that pauses has the opposite trouble. Each pause of 75 ms began its count of a node's silence again, so one that kept pausing never missed the reports of a node that nobody else watched.
+In one simulated run such a node had moved, and waited for ever to be taken for down at its old address. The times between pauses now add up too, to a limit three times as long.
+
 ## What the drills showed
 
 These figures are from before the timeout was measured, when it was 300 ms.

@@ -61,7 +61,8 @@ type Controller struct {
 	// Timeout is how long a node may keep something waiting, as measured. It may be zero.
 	Timeout time.Duration
 
-	since    host.Instant
+	began    host.Instant
+	since    host.Instant  // the end of its last long pause, or else began
 	paused   time.Duration // the total of its pauses
 	nodes    map[partmap.NodeID]*nodeState
 	requests []*Request
@@ -80,7 +81,7 @@ type Controller struct {
 
 // New returns the controller of a term that has just begun.
 func New(cfg Config, now host.Instant) *Controller {
-	return &Controller{Config: cfg, since: now, nodes: map[partmap.NodeID]*nodeState{}}
+	return &Controller{Config: cfg, began: now, since: now, nodes: map[partmap.NodeID]*nodeState{}}
 }
 
 // Report takes a node's report, and says whether Decide has news.
@@ -94,6 +95,7 @@ func (c *Controller) Report(from partmap.Member, r *Report, now host.Instant) bo
 		s.answerTook = now.Sub(s.probedAt)
 	}
 	c.accusing = c.accusing || len(r.Unreachable) > 0
+	s.pausedByThen = c.paused
 	s.report, s.boot, s.heardAt, s.probedAt, s.via = r, from.Boot, now, 0, 0
 	return c.dirty
 }

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
@@ -13,6 +14,8 @@ type nodeState struct {
 	boot    partmap.BootID
 	heardAt host.Instant
 	via     partmap.NodeID // the upstream that relayed the report, if one did
+
+	pausedByThen time.Duration // the controller's total at heardAt
 
 	trial
 	downAt     host.Instant

@@ -106,7 +106,10 @@ func (d *draft) byAccusers(s *nodeState, divisor time.Duration) time.Duration {
 // failed says why a node is taken for failed, if it is. An accused node that still reaches the
 // controller is not: only its links are cut.
 func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
-	if silence := d.now.Sub(max(s.heardAt, d.since)); silence > d.Timing.Unreported {
+	// Each long pause starts the count of silence again. A controller that keeps pausing also adds up the times between.
+	const patienceOfPausers = 3
+	between := d.now.Sub(max(s.heardAt, d.began)) - (d.paused - s.pausedByThen)
+	if silence := d.now.Sub(max(s.heardAt, d.since)); silence > d.Timing.Unreported || between > patienceOfPausers*d.Timing.Unreported {
 		return "it has stopped reporting"
 	} else if silence > 2*d.Timing.Report && s.via != 0 {
 		s.via = 0 // it may only be looking for a new upstream

@@ -116,6 +116,23 @@ func TestNodesAccusedDuringACommandAreJudgedInTheNext(t *testing.T) {
 	o.wantADown(t, true, "at the first decision after its grace")
 }
 
+// A node that holds no copies is watched by nobody, and cannot move to a new address until it is taken for down.
+func TestAControllerThatKeepsPausingStillMissesReports(t *testing.T) {
+	o := newBoard(a, b, c)
+	delete(o.reports, a)
+	pauseEachSecond := func(seconds int) {
+		for range seconds {
+			o.now = o.now.Add(o.Timing.Silence)
+			o.Paused(o.Timing.Silence, o.now)
+			o.run(time.Second)
+		}
+	}
+	pauseEachSecond(8)
+	o.wantADown(t, false, "while the pauses might explain its silence")
+	pauseEachSecond(3)
+	o.wantADown(t, true, "after three times the usual silence, pauses apart")
+}
+
 func TestASubscriberThatFallsSilentIsAskedDirectlyFirst(t *testing.T) {
 	o := newBoard(a, b, c)
 	o.Relayed(d, o.member(a), o.reports[a], o.now)
