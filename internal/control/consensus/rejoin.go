@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,6 +39,7 @@ type rejoin struct {
 	reports  map[partmap.NodeID]*Standing
 	askAt    host.Instant
 	enoughAt host.Instant
+	yieldAt  host.Instant // when it first left an election to the others
 	floorAt  host.Instant
 	problem  string
 
@@ -61,6 +63,8 @@ type Standing struct {
 	Term    uint64
 	Last    position
 	Vouches bool
+	// Electing says that it votes, and has no leader.
+	Electing bool `cbor:",omitempty"`
 	// Applied and Logged are the voters in its map, and after the rest of its log.
 	Applied, Logged voters
 }
@@ -164,6 +168,11 @@ func (g *Group) collect(now host.Instant) host.Instant {
 	case g.enoughAt == 0 && len(silent) > 0:
 		g.enoughAt = now
 	case len(silent) == 0 || now.Sub(g.enoughAt) >= g.Timing.LeaderReport:
+		if g.yields(now) {
+			g.startRound(0)
+			g.askAt = now.Add(g.Timing.Canvass)
+			return g.askAt
+		}
 		g.startRound(term + 1)
 		return now
 	}
@@ -174,6 +183,22 @@ func (g *Group) collect(now host.Instant) host.Instant {
 		}
 	}
 	return g.askAt
+}
+
+// yields reports whether the others can elect a leader without this node, which would then vouch for it. Moving them to
+// the next term would end that election, and after a power cut each voter that came back would do so in turn.
+func (g *Group) yields(now host.Instant) bool {
+	electing := 0
+	for _, s := range g.reports {
+		if s.Electing {
+			electing++
+		}
+	}
+	if electing <= len(g.current.Voters())/2 {
+		return false
+	}
+	g.yieldAt = cmp.Or(g.yieldAt, now)
+	return now.Sub(g.yieldAt) < g.Timing.Candidacy
 }
 
 // adoptView makes the node's newest map part of its log, if that has other voters and there is no
@@ -282,7 +307,7 @@ func (g *Group) answerCanvasses(now host.Instant) (changed bool) {
 
 func (g *Group) standing(c *Canvass, from partmap.NodeID) *Standing {
 	s := &Standing{Nonce: c.Nonce, Term: g.hard.Term, Last: g.last(), Applied: votersOf(g.current)}
-	if g.current != nil {
+	if s.Electing = !g.abstaining && g.Leader() == 0; g.current != nil {
 		logged := g.current
 		for _, e := range g.entriesAfter(g.applied.Index) {
 			data, _ := decode(e)
