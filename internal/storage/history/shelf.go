@@ -64,7 +64,7 @@ func OpenShelf(disk host.Disk, owner blockfile.Owner) (*Shelf, Inventory, error)
 		}
 		n := label.Place
 		segment, pieces, err := s.readSegment(n)
-		if err = blockfile.ReadError(name, err); errors.Is(err, blockfile.ErrCorrupt) {
+		if err = blockfile.ReadError(name, err); blockfile.Damaged(err) { // it may have gone since it was listed
 			segment, inv.Corrupt = Segment{Number: n}, append(inv.Corrupt, err)
 		} else if err != nil {
 			return nil, inv, err

@@ -51,6 +51,7 @@ type rig struct {
 	busy    int // threads
 	// keepsAll leaves out trims and refills, the two things that may cost a copy history.
 	keepsAll bool
+	wrap     func(host.Host) host.Host // may be nil
 }
 
 func newRig(t *testing.T, seed uint64) *rig {
@@ -69,7 +70,10 @@ func (r *rig) close() {
 }
 
 func (r *rig) open() (err error) {
-	h, log := r.machine.Boot(), slog.New(slog.NewTextHandler(&r.logged, nil))
+	h, log := host.Host(r.machine.Boot()), slog.New(slog.NewTextHandler(&r.logged, nil))
+	if r.wrap != nil {
+		h = r.wrap(h)
+	}
 	env := &partition.Env{
 		Self: partmap.Member{Node: 1, Boot: 1}, Settings: partmap.Settings{Partitions: len(r.actives), MinCopies: 1},
 		FailureTimeout: time.Hour, Arena: r.arena, Log: log, Attention: nobody{},
