@@ -23,10 +23,13 @@ const (
 	// Uncached is ReadOnly for a reader that checks the disk: it reads what
 	// the disk holds, and leaves nothing in the page cache.
 	Uncached
+	// Once is ReadOnly for one thread that will not come back to what it has read, as when a node loads.
+	// It reads past the page cache, whose memory costs more to fill than the keys do to load.
+	Once
 )
 
 // Reading reports whether the mode only reads a file that exists.
-func (m Mode) Reading() bool { return m == ReadOnly || m == Uncached }
+func (m Mode) Reading() bool { return m == ReadOnly || m == Uncached || m == Once }
 
 // Disk is one flat folder. A full disk or a spent quota fails calls with syscall.ENOSPC,
 // and a read of bytes that the disk has lost fails with syscall.EIO.

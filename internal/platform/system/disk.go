@@ -78,11 +78,14 @@ func (d *disk) Open(name string, mode host.Mode) (host.File, error) {
 	}
 	opened := &file{File: f, direct: mode == host.Direct, uncached: mode == host.Uncached}
 	opened.evict()
-	if opened.direct {
+	if opened.direct || mode == host.Once {
 		if err := opened.call("bypass cache", bypassCache); err != nil {
 			f.Close()
 			return nil, err
 		}
+	}
+	if mode == host.Once {
+		return &onceFile{file: opened, buf: windows.Get().(*[windowBytes]byte)}, nil
 	}
 	return opened, nil
 }

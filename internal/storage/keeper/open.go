@@ -114,7 +114,7 @@ func (k *Keeper) load(inventory *history.Inventory, found *journal.Found, lostJo
 			return
 		}
 		c := k.Copies.Get(record.PartitionID(p))
-		err := c.Load(k.disk, s.pieces, s.entries)
+		err := c.Load(readOnce{k.disk}, s.pieces, s.entries)
 		if s.damaged && (err == nil || errors.Is(err, blockfile.ErrCorrupt)) {
 			err = blockfile.ReadError(journal.FileName, fmt.Errorf("%w: some of this partition's entries", blockfile.ErrCorrupt))
 		}
@@ -137,6 +137,13 @@ func (k *Keeper) load(inventory *history.Inventory, found *journal.Found, lostJo
 		return errs[i]
 	}
 	return nil
+}
+
+// readOnce is a disk whose files are opened as host.Once.
+type readOnce struct{ host.Disk }
+
+func (d readOnce) Open(name string, _ host.Mode) (host.File, error) {
+	return d.Disk.Open(name, host.Once)
 }
 
 func inParallel(h host.Host, threads, jobs int, do func(job int)) {
