@@ -147,7 +147,7 @@ func BenchmarkSnapshot(b *testing.B) {
 // BenchmarkLoad applies snapshots of a million keys in all. Only a store with the
 // writer's seed gets them in the order of its own table.
 func BenchmarkLoad(b *testing.B) {
-	for _, c := range []struct{ stores, otherSeed int }{{1024, 1}, {64, 1}, {1, 1}, {1, 0}} {
+	for _, c := range []struct{ stores, otherSeed int }{{1024, 1}, {64, 1}, {64, 0}, {1, 1}, {1, 0}} {
 		b.Run(fmt.Sprintf("%+v", c), func(b *testing.B) {
 			var snapshots [][]byte
 			for _, s := range newDriver(b, newTestArena(b), c.stores).fill(million).stores {

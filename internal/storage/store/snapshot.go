@@ -104,6 +104,7 @@ func (sn *Snapshot) advance() (cost int) {
 			sn.queue = append(sn.queue, v)
 		}
 	})
+	scatter(sn.queue)
 	type hashed struct {
 		hash keyHash
 		key  []byte
@@ -118,6 +119,15 @@ func (sn *Snapshot) advance() (cost int) {
 		}
 	}
 	return segmentCost + len(changed)
+}
+
+// scatter shuffles a segment's keys, always in the same way. In the order of their slots they would
+// all crowd one end of the segment that loads them, and each would probe past hundreds of the others.
+func scatter(keys []Value) {
+	for i := range keys {
+		j := uint64(uint32(i)*0x9e3779b9) * uint64(i+1) >> 32
+		keys[i], keys[j] = keys[j], keys[i]
+	}
 }
 
 // appendPiece appends one change with a large collection's items from a rank on,
