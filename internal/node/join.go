@@ -84,6 +84,7 @@ func (n *Node) settle(id *identity, first *partmap.Map) (err error) {
 
 // seek asks the seeds to let this node join, until one does or it founds a cluster.
 func (n *Node) seek() {
+	const longestPause = 4 * time.Second
 	complained := map[string]bool{}
 	complain := func(through string, err error) {
 		if !complained[through+err.Error()] && len(complained) < 64 {
@@ -92,6 +93,7 @@ func (n *Node) seek() {
 		}
 	}
 	for pause := 10 * time.Millisecond; !n.entering.Load() && !n.stopped.Load(); pause = min(pause+pause/2, 250*time.Millisecond) {
+		began := n.host.Now()
 		seeds, err := n.survey(*n.seeds.Load(), complain)
 		if err != nil {
 			complain("", err)
@@ -106,7 +108,9 @@ func (n *Node) seek() {
 			}
 			complain(seed.addr, err)
 		}
-		n.host.Sleep(pause)
+		// A seed that is slow to answer may have a thousand others asking, and each attempt adds to its queue.
+		wait := max(pause, min(4*n.host.Now().Sub(began), longestPause))
+		n.host.Sleep(wait/2 + time.Duration(n.host.Random()%uint64(wait/2)))
 	}
 }
 
@@ -120,6 +124,9 @@ type seed struct {
 // survey returns the seeds at which a cluster answers, or an error if they are not all of one.
 func (n *Node) survey(addrs []string, complain func(addr string, err error)) ([]seed, error) {
 	const most = 16
+	if len(addrs) == 1 {
+		return []seed{{addr: addrs[0]}}, nil // there is nothing to compare it with
+	}
 	seeds := make([]seed, min(len(addrs), most))
 	var left atomic.Int32
 	left.Store(int32(len(seeds)))
@@ -162,18 +169,22 @@ func (n *Node) ask(s seed) (*agent.Response, error) {
 		return nil, err
 	}
 	defer c.Close()
-	if c.Remote.Cluster != s.cluster {
+	if s.cluster != 0 && c.Remote.Cluster != s.cluster {
 		return nil, errors.New("the address leads to more than one cluster")
 	}
 	c.SetTimeout(5 * time.Second)
-	var r agent.Response
 	if err := c.SendValue(&partmap.Node{Profile: n.cfg.Profile, Boot: n.boot}); err != nil {
 		return nil, err
 	}
-	if err := c.ReceiveValue(&r); err != nil {
-		return nil, err
+	for {
+		var r agent.Response
+		if err := c.ReceiveValue(&r); err != nil {
+			return nil, err
+		}
+		if !r.Queued || n.stopped.Load() {
+			return &r, r.Err()
+		}
 	}
-	return &r, r.Err()
 }
 
 func (m *member) serveJoin(c *peer.Conn) {
@@ -186,7 +197,13 @@ func (m *member) serveJoin(c *peer.Conn) {
 		_ = c.SendValue(&agent.Response{Refusal: "this node is loading its data"})
 		return
 	}
-	r := m.agent.Call(m.agent.Controller(), agent.Request{Join: &joiner, Removals: m.view.Load().Removals()})
+	request := agent.Request{Join: &joiner, Removals: m.view.Load().Removals()}
+	r := m.agent.Call(m.agent.Controller(), request)
+	for ; r.Queued; r = m.agent.Call(m.agent.Controller(), request) {
+		if c.SendValue(r) != nil { // so that the joiner goes on waiting, which costs less than a new connection
+			return
+		}
+	}
 	// A known node that has lost its disk is given its id without the controller. There may be no controller until that
 	// node is back, or only one that can commit nothing without its vote. If the name is in use elsewhere, the joiner's
 	// finder will stop it. This does not apply to a node that never finished joining: nobody waits for it, and it may

@@ -73,7 +73,7 @@ func (a *Agent) beat(now host.Instant) {
 }
 
 func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
-	if p.Watched() && min(p.Silence(now), now.Sub(p.redialAt)) > a.Timing.Redial {
+	if p.Watched() && min(p.Silence(now), now.Sub(p.redialAt)) > max(a.Timing.Redial, p.Leeway) {
 		p.redialAt = now
 		p.out.Close()
 		a.Links.Reset(p.id)

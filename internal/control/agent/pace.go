@@ -48,6 +48,8 @@ func (a *Agent) beatDue(p *contact, now host.Instant) bool {
 	switch {
 	case !p.Watched():
 		return asking && (!p.last.Subscribed || a.announce)
+	case p.Leeway != 0 && p.lastAt == 0: // it has yet to name the controller
+		return now.Sub(p.askedAt) >= a.Timing.Silence/4
 	case p == a.upstream && !p.Shares && !asking:
 		return now.Sub(p.askedAt) >= p.Patience()/4
 	}

@@ -36,9 +36,11 @@ func (a *Agent) watchPeers(now host.Instant) {
 		if p.Shares = shared[p.id] && known; !p.Shares && (p != a.upstream || !known) {
 			p.Unwatch()
 		}
-		// While a cluster is being created there is nothing to fail over, and its first node is busy as everyone's
-		// upstream.
-		p.Patient = p == a.upstream && a.view().Index != 0 && !a.view().LaidOut()
+		// While a cluster is being created there is nothing to fail over, and its first node is everyone's upstream.
+		// Heartbeats come four times in the leeway, so that node gets at most 800 a second.
+		if p.Leeway = 0; p == a.upstream && !a.view().LaidOut() {
+			p.Leeway = max(a.Timing.Redial, min(time.Duration(a.view().Founders)*5*time.Millisecond, a.Timing.IdleConnection))
+		}
 	}
 	a.Links.Retain(func(id partmap.NodeID) bool { return shared[id] })
 }

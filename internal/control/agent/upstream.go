@@ -84,8 +84,12 @@ func (a *Agent) chooseUpstream(now host.Instant) {
 	if len(up) == 0 {
 		up = voters
 	}
-	if a.upstreamAt, a.trustUntil = now, 0; len(up) > 0 {
-		a.setUpstream(up[a.host.Random()%uint64(len(up))], now)
+	if a.upstreamAt, a.trustUntil = now, 0; len(up) == 0 {
+		return
+	}
+	// Choosing the same one again would send it a heartbeat each time, and it may be silent only because it gets too many.
+	if id := up[a.host.Random()%uint64(len(up))]; a.upstream == nil || a.upstream.id != id {
+		a.setUpstream(id, now)
 	}
 }
 

@@ -1,17 +1,24 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
 
-// MaxNodes bounds a cluster.
-const MaxNodes = 4096
+const (
+	// MaxNodes bounds a cluster.
+	MaxNodes = 4096
+	// mostStarting is how many new nodes may be starting at once. Each makes several connections to a voter and needs
+	// the whole map, and a new cluster has only one voter. A thousand at once would all time out, and all try again.
+	mostStarting = 32
+)
 
 // Request is a node's wish to join, or an operator's.
 type Request struct {
@@ -23,6 +30,7 @@ type Request struct {
 	Done func(Result, error)
 
 	result Result
+	heldAt host.Instant // when it first had to wait for others to start
 }
 
 // Result is what an operation did, or would do.
@@ -31,6 +39,7 @@ type Result struct {
 	Losses    []admin.Loss
 	Directory *partmap.Map // for a node that has joined
 	Node      partmap.NodeID
+	Queued    bool `cbor:",omitempty"` // a join has not had its turn yet
 }
 
 // Submit queues a request for the next decision.
@@ -47,16 +56,26 @@ func (c *Controller) answer(applied bool) {
 	c.inFlight = nil
 }
 
-// serveRequests takes every join and move, and one other operation.
+// serveRequests takes every move, every join that there is room for, and one other operation.
 func (d *draft) serveRequests() {
+	var held []*Request
+	defer func() { d.requests = append(held, d.requests...) }()
+	room := mostStarting - d.countStarting()
 	for len(d.requests) > 0 {
 		r := d.requests[0]
 		d.requests = d.requests[1:]
 		var err error
-		if r.Join != nil {
-			err = d.join(r.Join, r.Removals, &r.result)
-		} else {
+		switch {
+		case r.Join == nil:
 			err = d.operate(r.Admin, &r.result)
+		case room > 0 || d.m.NodeNamed(r.Join.Name) != nil:
+			err, room = d.join(r.Join, r.Removals, &r.result), room-1
+		case r.heldAt == 0 || d.now.Sub(r.heldAt) < d.Timing.Call*2/3: // its caller still waits
+			r.heldAt, held = cmp.Or(r.heldAt, d.now), append(held, r)
+			continue
+		default:
+			r.Done(Result{Queued: true}, admin.ErrRetry)
+			continue
 		}
 		if err != nil {
 			r.Done(Result{}, err)
@@ -98,6 +117,15 @@ func (d *draft) join(n *partmap.Node, removals int, result *Result) error {
 func (d *draft) starting(n *partmap.Node) bool {
 	s := d.state(n.ID)
 	return s.report == nil && s.heardAt != 0 && d.now.Sub(s.heardAt) < d.Timing.Unreported
+}
+
+func (d *draft) countStarting() (count int) {
+	for _, n := range d.m.Nodes {
+		if d.starting(n) {
+			count++
+		}
+	}
+	return count
 }
 
 func (d *draft) operate(q *admin.Request, result *Result) error {

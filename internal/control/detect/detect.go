@@ -37,8 +37,8 @@ type Peer struct {
 	d *Detector
 	// Shares says that it holds a partition with this node. Only then can suspecting it change any role.
 	Shares bool
-	// Patient says that it may be silent for as long as Timing.Redial.
-	Patient bool
+	// Leeway, unless it is zero, is how long it may be silent in place of the usual.
+	Leeway time.Duration
 
 	watched      bool
 	heardAt      host.Instant // when it last echoed a newer heartbeat, which proves both directions
@@ -186,8 +186,8 @@ func (p *Peer) TakeChallenge(now host.Instant) bool {
 // Patience is how long the peer may be silent while nothing waits for it.
 func (p *Peer) Patience() time.Duration {
 	t := p.d.timing
-	if p.Patient {
-		return max(t.Redial, p.Timeout())
+	if p.Leeway != 0 {
+		return max(p.Leeway, p.Timeout())
 	}
 	return max(t.Silence, p.Timeout()+2*t.RestBeat)
 }
