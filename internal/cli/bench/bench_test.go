@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -256,6 +257,18 @@ func TestReadBackFindsALossThatNothingElseSaw(t *testing.T) {
 	}
 	if found := b.Violations(); len(found) != 1 || found[0].Kind != check.LostWrite || found[0].Count != 1 {
 		t.Errorf("violations: %v", found)
+	}
+}
+
+func TestReadBackGivesUpWhenNoNodeIsLeft(t *testing.T) {
+	f := newFake(t, 1)
+	b := open(t, f, func(cfg *Config) { cfg.Consumers = 0 })
+	b.Timeout = 200 * time.Millisecond
+	f.listeners[0].Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := b.ReadBack(ctx); err == nil || ctx.Err() != nil {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -22,7 +22,8 @@ const (
 
 // fake is a cluster whose nodes share one store. It is right until a test gives it a fault.
 type fake struct {
-	addrs []string
+	listeners []net.Listener
+	addrs     []string
 
 	mu        sync.Mutex
 	owners    [fakePartitions]int
@@ -71,7 +72,7 @@ func newFake(t *testing.T, nodes int) *fake {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { listener.Close() })
-		f.addrs = append(f.addrs, listener.Addr().String())
+		f.addrs, f.listeners = append(f.addrs, listener.Addr().String()), append(f.listeners, listener)
 		running.Go(func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				running.Go(func() { f.serve(node, conn) })

@@ -92,6 +92,9 @@ func (l *loop) tend(ln *lane, now int64) {
 		ln.dialAt = now
 		go l.dial(ln)
 	}
+	if l.isJob() && ln.refused && ln.conns == ln.dialing {
+		l.fill(ln) // so that there is something to time out, if no node is left
+	}
 	if waiting := ln.queue.inOrder.all(); ln.conns == ln.dialing {
 		// A closed loop's calls are due when they are sent, or would have been.
 		for i := len(waiting) - 1; i >= 0; i-- {
