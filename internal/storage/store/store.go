@@ -37,7 +37,8 @@ type Store struct {
 	deadlines *Store
 	first     table // what keys points to until a Clear, here so that one prefetch brings both
 
-	compaction compaction // last, since no write needs it
+	overLimitAt int64      // its Bytes when it last went over its limit, or 0 while it is under
+	compaction  compaction // last, since no write needs it
 }
 
 // New returns an empty store. The seed keys its hash, so clients must not know it.
