@@ -33,11 +33,10 @@ type positionFile struct {
 	path      string
 	prefixes  []string
 	positions changes.Positions
-	partial   bool // the file may hold other partitions too
 }
 
 func openPositionFile(path string, cfg *changes.Config) (*positionFile, error) {
-	f := &positionFile{path: path, partial: len(cfg.Partitions)+len(cfg.Databases) > 0}
+	f := &positionFile{path: path}
 	for _, prefix := range slices.Compact(slices.Sorted(slices.Values(cfg.Prefixes))) {
 		f.prefixes = append(f.prefixes, strconv.Quote(prefix))
 	}
@@ -102,16 +101,15 @@ func (f *positionFile) replace() error {
 		return err
 	}
 	defer folder.Close()
-	stored := storedPositions{positionsFormat, f.prefixes, f.positions}
-	if f.partial { // other processes may be keeping the other partitions up to date
-		if _, err := lock(folder); err != nil {
-			return err
-		}
-		if stored.Positions, err = f.read(); err != nil {
-			return err
-		}
-		maps.Copy(stored.Positions, f.positions)
+	stored := storedPositions{Format: positionsFormat, Prefixes: f.prefixes}
+	// The file may hold other partitions and databases too, which other processes keep up to date.
+	if _, err := lock(folder); err != nil {
+		return err
 	}
+	if stored.Positions, err = f.read(); err != nil {
+		return err
+	}
+	maps.Copy(stored.Positions, f.positions)
 	text, err := json.MarshalIndent(stored, "", "")
 	if err != nil {
 		return err

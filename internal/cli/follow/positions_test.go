@@ -78,3 +78,19 @@ func TestFileOfFormat1OpensAndThenKeepsItsPrefixes(t *testing.T) {
 	opts.Prefixes = []string{"\xff", "a"}
 	expect(t, opts)
 }
+
+func TestRunForDatabase0KeepsTheOtherDatabasesPositions(t *testing.T) {
+	_, opts := setUp(t)
+	opts.PositionFile = filepath.Join(t.TempDir(), "at")
+	expect(t, opts)
+	const database1 = 2 // its partition
+	file := must(openPositionFile(opts.PositionFile, &changes.Config{Databases: []int{0, 1}}))
+	file.positions[database1] = file.positions[0]
+	if err := file.write(); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, opts)
+	if _, kept := must(file.read())[database1]; !kept {
+		t.Error("the position is gone, so a later run with --from now would skip changes")
+	}
+}
