@@ -125,8 +125,8 @@ func (s *stream) drop() {
 	})
 }
 
-// Forget removes the named consumer cfg.Name and its positions from every database. Stop its
-// processes first, or they will claim their partitions again.
+// Forget removes the named consumer cfg.Name and its positions from cfg.Databases, or if that is empty from every
+// database. Stop its processes first, or they will claim their partitions again.
 func Forget(ctx context.Context, cfg Config) error {
 	if cfg.Name == "" {
 		return errUnnamed
@@ -140,7 +140,7 @@ func Forget(ctx context.Context, cfg Config) error {
 	defer r.mu.Unlock()
 	var requests []*request
 	for p := range r.routes.AllPartitions() {
-		if r.routes.Active(p) != "" {
+		if r.routes.Active(p) != "" && (len(cfg.Databases) == 0 || cfg.databases().has(r.routes.Database(p))) {
 			requests = append(requests, call(p, func(_ any, refused error) error { return refused }, "CHANGES.FORGET", strconv.Itoa(p), cfg.Name))
 		}
 	}

@@ -272,7 +272,7 @@ func TestMovingWithUsersAndTLS(t *testing.T) {
 	ca := authtest.New(t)
 	port := fmt.Sprint(testcluster.FreePort(t, 1))
 	users := filepath.Join(t.TempDir(), "users")
-	noError(t, os.WriteFile(users, []byte("importer data other\nback read,streams other\nblind streams other\n"), 0o600))
+	noError(t, os.WriteFile(users, []byte("importer data other\nback read,streams other\nblind streams other\ncache read,streams other databases=2\n"), 0o600))
 	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4, Flags: []string{"--users-file", users},
 		Env: []string{"BATON_REDIS_PASSWORD=sesame", "BATON_PASSWORD=other"}, Login: client.Options{Password: "other"}})
 	m := &move{depot: d}
@@ -297,6 +297,7 @@ func TestMovingWithUsersAndTLS(t *testing.T) {
 	m.refuses("must also read keys", append(back, "--user", "blind")...)
 	m.cli(back...)
 	m.says("agree: 2 keys", append([]string{"import", "--verify"}, flags...)...)
+	m.cli(append(back, "--user", "cache", "--database", "2")...)
 }
 
 func TestTheWayBackFromASnapshot(t *testing.T) {

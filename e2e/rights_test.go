@@ -59,12 +59,15 @@ func (c *limitedCluster) says(conn *wire.Conn, want string, requests ...string) 
 }
 
 func (c *limitedCluster) follow(user string, flags ...string) string {
-	login := []string{"follow", "--until", "now", "--json", "--user", user, "--password-file", c.files.write("password", user)}
-	cmd := c.Command(c.t.Context(), append(login, flags...)...)
+	return c.run(user, append([]string{"follow", "--until", "now", "--json"}, flags...)...)
+}
+
+func (c *limitedCluster) run(user string, args ...string) string {
+	cmd := c.Command(c.t.Context(), append(args, "--user", user, "--password-file", c.files.write("password", user))...)
 	cmd.Env = slices.DeleteFunc(cmd.Env, func(v string) bool { return strings.HasPrefix(v, "BATON_PASSWORD=") })
 	out, err := cmd.CombinedOutput()
 	if err != nil || strings.Contains(string(out), "other") {
-		c.t.Errorf("follow %s gave %v: %s", flags, err, out)
+		c.t.Errorf("%s gave %v: %s", args, err, out)
 	}
 	return string(out)
 }
@@ -179,6 +182,10 @@ func TestAUserReachesOnlyItsOwnDatabases(t *testing.T) {
 	}
 	if out := c.follow("cache", "--name", "cache", "--database", "2"); !strings.Contains(out, "mine") {
 		t.Errorf("following its own database gave %s", out)
+	}
+	c.run("cache", "forget", "cache", "--database", "2")
+	if left := operate(t, c.Cluster).status().Consumers; len(left) > 0 {
+		t.Errorf("forgetting its own consumer left %v", left)
 	}
 	c.says(c.as("cache", c.gateway.Addr), "OK", "SELECT|2", "FLUSHDB")
 }

@@ -101,6 +101,7 @@ Stop its processes first, or they will start it afresh.`,
 		Example: "  baton forget audit",
 		Args:    namedArgs,
 	}
+	databases := cmd.Flags().IntSlice("database", nil, "only from these databases, as a user that is limited to some must say")
 	conn := addConnectionFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		login, err := conn.options()
@@ -111,7 +112,7 @@ Stop its processes first, or they will start it afresh.`,
 		if err != nil {
 			return err
 		}
-		cfg := changes.Config{Name: args[0]}
+		cfg := changes.Config{Name: args[0], Databases: *databases}
 		// A partition that is down may hold a name that the status lacks.
 		if status.Complete && !slices.ContainsFunc(status.Consumers, func(c admin.Consumer) bool { return c.Name == cfg.Name }) {
 			return fmt.Errorf("there is no consumer %q: baton status lists them", cfg.Name)

@@ -73,7 +73,10 @@ func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink,
 	if redis.Swap() != 0 && len(opts.Databases) > 0 {
 		return nil, errors.New("--as-database chooses the database, so it takes no --database")
 	}
-	if r.cluster, err = newClusterReader(ctx, &opts.Config, int(redis.Swap())); err != nil {
+	if only := int(redis.Swap()); only != 0 {
+		opts.Databases = []int{only}
+	}
+	if r.cluster, err = newClusterReader(ctx, &opts.Config); err != nil {
 		return nil, err
 	}
 	if err = r.connect(ctx); err == nil {
@@ -84,9 +87,7 @@ func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink,
 		return nil, fmt.Errorf("Redis: %w", err) //nolint:staticcheck // a name
 	}
 	opts.Resync, opts.Accept = true, []changes.Op{changes.OpOverwrite, changes.OpCut, changes.OpTouchFields}
-	if only := int(redis.Swap()); only != 0 {
-		opts.Databases = []int{only}
-	} else if len(opts.Databases) == 0 {
+	if len(opts.Databases) == 0 {
 		opts.Databases = r.cluster.databases(!r.sharded)
 	}
 	return r, nil

@@ -31,7 +31,7 @@ type clusterReader struct {
 	conns  map[string]*redisio.Conn // nil if the status may be out of date
 }
 
-func newClusterReader(ctx context.Context, cfg *changes.Config, database int) (*clusterReader, error) {
+func newClusterReader(ctx context.Context, cfg *changes.Config) (*clusterReader, error) {
 	r := &clusterReader{
 		login: public.Login{User: cfg.User, Password: cfg.Password, TLS: cfg.TLS},
 		nodes: client.New(client.Options{Addrs: cfg.Addrs, User: cfg.User, Password: cfg.Password, TLS: cfg.TLS}),
@@ -43,7 +43,7 @@ func newClusterReader(ctx context.Context, cfg *changes.Config, database int) (*
 	// A copy is rare, so find out now whether it would be allowed.
 	c, err := r.active(ctx, 0)
 	if err == nil {
-		c.Select(database)
+		c.Select(append(slices.Clone(cfg.Databases), 0)[0])
 		_, err = c.Call("DUMP", append(slices.Clone(cfg.Prefixes), redisio.HistoryKey)[0])
 	}
 	if r.hangUp(); public.Code(err) == "NOPERM" {
