@@ -157,14 +157,14 @@ func (t Topic) Refusal(l *auth.Limits) string {
 type Quota struct{ patterns, bytes int }
 
 // ErrTextQuota is the error for topics that do not fit.
-const ErrTextQuota = "ERR too many topics: a user's subscriptions on one worker have at most 4,096 patterns and 256 MiB"
+const ErrTextQuota = "ERR too many topics: a user's subscriptions on one worker have at most 256 MiB and 4,096 patterns, counting one more for each 64 bytes of a pattern"
 
 // Charge counts a topic in or out, by 1 or -1. It reports false, and counts nothing, if that does not fit.
 func (q *Quota) Charge(t Topic, by int) bool {
 	const maxPatterns, maxBytes, entryBytes = 4096, 256 << 20, 256
 	next := Quota{q.patterns, q.bytes + by*(entryBytes+len(t.Name))}
 	if t.Kind == Pattern {
-		next.patterns += by
+		next.patterns += by * (1 + len(t.Name)/64) // its matcher takes that much more memory and time
 	}
 	if next.patterns > maxPatterns || next.bytes > maxBytes {
 		return false
