@@ -16,8 +16,8 @@ type Channels interface {
 	Subscribers(cl *Client, sharded bool, channel []byte) int
 	// Subscribed lists the channels that have any, in order.
 	Subscribed(cl *Client, sharded bool) []string
-	// Patterns counts those that have subscribers.
-	Patterns() int
+	// Topics counts the channels of both kinds that have any, and the patterns.
+	Topics() (channels, patterns int)
 }
 
 func channelCommands() group {
@@ -37,10 +37,10 @@ func channelCommands() group {
 		listens("PSUBSCRIBE pattern [pattern ...]", -2, "Subscribes to the channels that match."),
 		publishes("PUBLISH", "Saves a message, and sends it to the channel's subscribers."),
 		container("PUBSUB", "Describes the subscriptions.",
-			describes("CHANNELS [pattern]", -2, listChannels(false), "Lists the channels that have subscribers."),
-			describes("NUMPAT", 2, func(c *Call) { c.count(c.Channels.Patterns()) }, "Counts the patterns that have subscribers."),
+			describes("CHANNELS [pattern]", -2, listChannels(false), "Lists the channels that have subscribers.").sized(allChannels),
+			describes("NUMPAT", 2, countPatterns, "Counts the patterns that have subscribers."),
 			describes("NUMSUB [channel ...]", -2, countSubscribers(false), "Counts channels' subscribers."),
-			describes("SHARDCHANNELS [pattern]", -2, listChannels(true), "Lists the shard channels that have subscribers."),
+			describes("SHARDCHANNELS [pattern]", -2, listChannels(true), "Lists the shard channels that have subscribers.").sized(allChannels),
 			describes("SHARDNUMSUB [channel ...]", -2, countSubscribers(true), "Counts shard channels' subscribers."),
 		),
 		listens("PUNSUBSCRIBE [pattern ...]", -1, "Ends subscriptions to patterns."),
@@ -87,6 +87,17 @@ func listChannels(sharded bool) func(*Call) {
 		}
 		c.Out.InsertArray(start, n)
 	}
+}
+
+// allChannels is the size of a command that lists them.
+func allChannels(c *Call) int {
+	channels, _ := c.Channels.Topics()
+	return channels
+}
+
+func countPatterns(c *Call) {
+	_, patterns := c.Channels.Topics()
+	c.count(patterns)
 }
 
 func countSubscribers(sharded bool) func(*Call) {

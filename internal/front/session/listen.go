@@ -161,9 +161,9 @@ func (x *executor) Subscribed(cl *command.Client, sharded bool) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return pubsub.Topic{Kind: kind, Name: name}.Refusal(cl.Limits) != "" })
 }
 
-// Patterns implements command.Channels.
-func (x *executor) Patterns() int {
+// Topics implements command.Channels.
+func (x *executor) Topics() (channels, patterns int) {
 	x.hub.mu.Lock()
 	defer x.hub.mu.Unlock()
-	return x.hub.index.Len(pubsub.Pattern)
+	return x.hub.index.Len(pubsub.Channel) + x.hub.index.Len(pubsub.Shard), x.hub.index.Len(pubsub.Pattern)
 }
