@@ -94,6 +94,12 @@ func hdel(c *Call) {
 	}
 }
 
+func hlen(c *Call) {
+	if v, fields := c.Tx.Peek(c.Args[1]); !v.Exists() || v.Type() == record.Hash || c.fail(errWrongType) {
+		c.count(fields)
+	}
+}
+
 func hexists(c *Call) {
 	if v, ok := c.hashFields(c.Args[2:]); ok {
 		_, found := v.Get(c.Args[2])

@@ -24,14 +24,17 @@ func del(c *Call) {
 func exists(c *Call) {
 	n := 0
 	for _, key := range c.Args[1:] {
-		if c.Tx.Get(key).Exists() {
+		if v, _ := c.Tx.Peek(key); v.Exists() {
 			n++
 		}
 	}
 	c.count(n)
 }
 
-func typeOf(c *Call) { c.Out.Simple(c.Tx.Get(c.Args[1]).Type().String()) }
+func typeOf(c *Call) {
+	v, _ := c.Tx.Peek(c.Args[1])
+	c.Out.Simple(v.Type().String())
+}
 
 // copyable checks a value that must be logged whole.
 func (c *Call) copyable(v store.Value) bool {

@@ -70,7 +70,7 @@ func table() []group {
 			grows("HINCRBY key field increment", 4, hincrBy, "Adds to a field's integer."),
 			grows("HINCRBYFLOAT key field increment", 4, hincrByFloat, "Adds to a field's number."),
 			reads("HKEYS key", 2, hkeys, "Returns every field.").sized(wholeKey),
-			reads("HLEN key", 2, length(record.Hash), "Counts the fields."),
+			reads("HLEN key", 2, hlen, "Counts the fields."),
 			reads("HMGET key field [field ...]", -3, hmget, "Returns several fields' values."),
 			grows("HMSET key field value [field value ...]", -4, hmset, "Sets fields."),
 			trims("HPERSIST key"+fields, -5, hpersist, "Removes fields' deadlines."),

@@ -13,9 +13,10 @@ import (
 // expiry.go finds the hashes that have something due. Its clock stays at 0, so it expires nothing by itself.
 //
 // Looking a hash up expires its due fields first, as it would the key, so no command has to pass over them. But a
-// million may be due, and two things keep that from holding up a worker:
+// million may be due, and three things keep that from holding up a worker:
 //
 //   - A command that names its fields expires only those, through GetFields or EditFields.
+//   - One that needs only their number counts the due ones by their ranks, through Peek.
 //   - A Tx has patience for only so many others. If it leaves any, it has seen what it must not show. KeepOnlyExpiries
 //     then keeps the progress that it made, and its command runs again.
 
@@ -91,6 +92,22 @@ func (d FieldDeadlines) All() iter.Seq2[[]byte, int64] {
 			}
 		}
 	}
+}
+
+// Peek is Get for a command that looks at none of a value's members, but only at its type, deadline or length.
+//
+// It may leave fields due, since the Tx has then logged others. No later active's clock is behind that record's time, so
+// a field that it did not count cannot come back.
+func (tx *Tx) Peek(key []byte) (v Value, length int) {
+	leftDue := tx.leftDue
+	v = tx.Get(key)
+	if length = v.Len(); tx.leftDue && !leftDue {
+		tx.leftDue = false
+		if length -= tx.FieldDeadlines(key).set.CountBelowScore(float64(tx.now), true); length == 0 {
+			return Value{}, 0
+		}
+	}
+	return v, length
 }
 
 // GetFields is GetAs for a command that looks at a hash only for names[0], names[step] and so on. Other fields may be due.

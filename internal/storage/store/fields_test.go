@@ -150,3 +150,32 @@ func TestDeadlinesThatDoNotFitTheirHashAreRefused(t *testing.T) {
 		requireHolds(t, name, replica, before)
 	}
 }
+
+func TestPeekCountsNoDueFieldAndWaitsForNone(t *testing.T) {
+	for _, kept := range []int{0, 3} {
+		active, replica := holdSeats(t, 20_000, "ada")
+		tx := active.Begin(1, nil)
+		ed, err := tx.Edit(seatMap, record.Hash)
+		must(t, err)
+		for i := range kept {
+			ed.SetDeadline(fmt.Append(nil, i), int64(i*101)) // 0 is none
+		}
+		ed.Done()
+		mirror(t, tx, replica)
+
+		tx = active.Begin(100, nil)
+		if v, length := tx.Peek(seatMap); length != kept || v.Exists() != (kept > 0) || tx.KeepOnlyExpiries() {
+			t.Errorf("it counts %d of %d fields, or has to run again", length, kept)
+		}
+		if len(expiredFields(mirror(t, tx, replica))) == 0 {
+			t.Error("nothing was logged, so a new active with an earlier clock could show the fields again")
+		}
+
+		tx = active.Begin(100, nil)
+		tx.Get(seatMap)
+		if tx.Peek(seatMap); !tx.KeepOnlyExpiries() {
+			t.Error("a Peek let an earlier Get show due fields")
+		}
+		mirror(t, tx, replica)
+	}
+}
