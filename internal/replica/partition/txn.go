@@ -275,7 +275,7 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	if len(l.watches) > 0 && count > 0 {
 		l.touchWatches(r, c.applied)
 	}
-	if len(l.waitQueues) > 0 {
+	if len(l.waitQueues) > 0 && count > 0 {
 		c.callWaiters(r)
 	}
 	return nil
