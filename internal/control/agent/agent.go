@@ -226,7 +226,7 @@ func (a *Agent) undisturbed(now host.Instant) bool {
 	if written := a.Journal.Written(); written != a.written || a.Journal.Backlog() > 0 {
 		a.written, a.writtenAt = written, now
 	}
-	troubled := func(p *contact) bool { return a.doubted(p.id) || p.last.Full != partition.NoLimit }
+	troubled := func(p *contact) bool { return a.doubted(p.id) || a.full(p.id) != partition.NoLimit }
 	return now.Sub(a.writtenAt) >= a.Timing.RestAfter && a.Node.Full() == partition.NoLimit && !slices.ContainsFunc(a.order, troubled)
 }
 
@@ -247,7 +247,8 @@ func (a *Agent) full(id partmap.NodeID) partition.Limit {
 	if id == a.self.Node {
 		return a.Node.Full()
 	}
-	if p := a.peers[id]; p != nil {
+	// A peer that shares no partition sends no heartbeats, and may long since have made room.
+	if p := a.peers[id]; p != nil && a.ranAt.Sub(p.lastAt) < a.Timing.Redial {
 		return p.last.Full
 	}
 	return partition.NoLimit

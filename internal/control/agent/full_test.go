@@ -1,0 +1,22 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/timing"
+	"example.com/baton/internal/replica/partition"
+)
+
+func TestOldNewsOfAFullDiskRefusesNoWrite(t *testing.T) {
+	var a Agent
+	var p contact
+	a.Timing, a.peers = timing.New(50*time.Millisecond, time.Minute), map[partmap.NodeID]*contact{2: &p}
+	p.last.Full = partition.DiskLimit
+	for age, want := range map[time.Duration]partition.Limit{a.Timing.RestBeat: partition.DiskLimit, 5 * time.Second: partition.NoLimit} {
+		if a.ranAt = p.lastAt.Add(age); a.full(2) != want {
+			t.Errorf("%v after the heartbeat, the limit is %v", age, a.full(2))
+		}
+	}
+}
