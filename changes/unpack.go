@@ -26,7 +26,9 @@ func (d *decoder) unpack(c *Change, b []byte) {
 		for len(p.rest) > 0 {
 			*d.elements.add() = p.bytes(p.number())
 		}
-		c.Elements = d.elements.cut()
+		if c.Elements = d.elements.cut(); c.Elements == nil && c.Op == OpPatch {
+			c.Elements = [][]byte{} // it inserts none, which JSON gives as an empty array and not as null
+		}
 	default:
 		for len(p.rest) > 0 {
 			m := d.members.add()
