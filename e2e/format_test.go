@@ -1,19 +1,16 @@
 package e2e_test
 
 import (
-	"archive/zip"
 	"bytes"
 	"encoding/binary"
 	"flag"
 	"fmt"
 	"io"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -23,13 +20,13 @@ import (
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
+	"example.com/baton/internal/testing/upgrade"
 )
 
 var writeFormat = flag.Bool("write-format", false, "add testdata/format-N.zip for the current format version; never replace a released one")
 
 // A format's archive holds a killed node's folder (n0/), a backup of it (backup/), and what its
-// streams had delivered (changes). Files are stored without their trailing zeros, and the
-// comment of each is its true size.
+// streams had delivered (changes).
 func formatArchive(version int) string { return fmt.Sprintf("testdata/format-%d.zip", version) }
 
 // The archives' data is written in three rounds, which end up in snapshots, segments and the journal.
@@ -85,20 +82,7 @@ func makeFormatArchive(t *testing.T) []byte {
 	}
 	noError(t, os.WriteFile(filepath.Join(dir, "changes"), []byte(succeeds(c.RunCLI(ctx, "follow", "--until", "now", "--json"))(t)), 0o600))
 	c.Node(0).Kill()
-
-	var packed bytes.Buffer
-	archive := zip.NewWriter(&packed)
-	noError(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || name == "n0/log" || name == "n0/pid" {
-			return err
-		}
-		content := succeeds(os.ReadFile(filepath.Join(dir, name)))(t)
-		w := succeeds(archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Comment: strconv.Itoa(len(content))}))(t)
-		_, err = w.Write(bytes.TrimRight(content, "\x00"))
-		return err
-	}))
-	noError(t, archive.Close())
-	return packed.Bytes()
+	return succeeds(upgrade.Pack(dir))(t)
 }
 
 // draftArchive stands in for the archive of a version that is still a draft, and so has none in testdata.
@@ -120,14 +104,16 @@ func readFormatArchive(t *testing.T, version int) []byte {
 }
 
 func unpackFormat(t *testing.T, version int) (dir string) {
-	packed := readFormatArchive(t, version)
-	archive := succeeds(zip.NewReader(bytes.NewReader(packed), int64(len(packed))))(t)
+	return unpack(t, readFormatArchive(t, version))
+}
+
+func unpack(t *testing.T, packed []byte) (dir string) {
 	dir = t.TempDir()
-	for _, file := range archive.File {
+	for _, file := range succeeds(upgrade.Files(packed))(t) {
 		path := filepath.Join(dir, file.Name)
 		noError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-		noError(t, os.WriteFile(path, succeeds(fs.ReadFile(archive, file.Name))(t), 0o600))
-		noError(t, os.Truncate(path, int64(succeeds(strconv.Atoi(file.Comment))(t))))
+		noError(t, os.WriteFile(path, file.Content, 0o600))
+		noError(t, os.Truncate(path, file.Size))
 	}
 	return dir
 }

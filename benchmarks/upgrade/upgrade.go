@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -86,14 +85,6 @@ func (o options) run(ctx context.Context, play func(*trial, context.Context) err
 func (t *trial) check(ctx context.Context) error {
 	if err := errors.Join(t.WaitHealthy(ctx), upgrade.Check(ctx, t.Cluster, t.notes)); err != nil {
 		return err
-	}
-	if _, err := t.RunCLI(ctx, "scrub"); err != nil {
-		return err
-	}
-	for _, n := range t.Nodes() {
-		if log, _ := n.Log(); strings.Contains(log, "a file is damaged") {
-			return fmt.Errorf("%s found a damaged file", n.Name)
-		}
 	}
 	empty, err := testcluster.Start(ctx, testcluster.Options{Nodes: 1, NoInit: true, Binary: t.to, Dir: filepath.Join(t.dir, "restored")})
 	if err != nil {

@@ -33,6 +33,8 @@ type Options struct {
 	Nodes, Partitions, Copies, MinCopies int
 	// NoInit starts the nodes and creates no cluster.
 	NoInit bool
+	// NoStart does not even start them.
+	NoStart bool
 	// Wired puts a proxy in every link between nodes, so that links can be cut. Node i is then named node-00<i>.
 	Wired bool
 	// WatchTrims measures each node whenever it gives up history, for Trims. The nodes then log all, as JSON.
@@ -123,6 +125,9 @@ func (c *Cluster) start(ctx context.Context, init admin.Init) error {
 			return err
 		}
 	}
+	if c.options.NoStart {
+		return nil
+	}
 	var group errgroup.Group
 	for _, n := range c.Nodes() {
 		group.Go(func() error { return n.Restart(ctx) })
@@ -145,6 +150,9 @@ func (c *Cluster) AddNode(ctx context.Context, flags ...string) (*Node, error) {
 	n.Flags = append(n.Flags, flags...)
 	return n, n.Restart(ctx)
 }
+
+// UseBinary changes the program that nodes and commands run from their next start. Nothing else may use the cluster meanwhile.
+func (c *Cluster) UseBinary(path string) { c.options.Binary = path }
 
 // Nodes returns every node that was ever started. Node i is named n<i>.
 func (c *Cluster) Nodes() []*Node {

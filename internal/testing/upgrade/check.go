@@ -18,7 +18,7 @@ import (
 	"example.com/baton/internal/testing/testcluster"
 )
 
-// Check fails unless the cluster has the keys of the notes, and gives both consumers just what they had not read.
+// Check fails unless the cluster has the keys of the notes and no damaged file, and gives both consumers just what they had not read.
 // It moves the named consumer on, so it can be called only once.
 func Check(ctx context.Context, c *testcluster.Cluster, notes string) error {
 	unread, err := os.ReadFile(filepath.Join(notes, unreadChanges))
@@ -32,7 +32,7 @@ func Check(ctx context.Context, c *testcluster.Cluster, notes string) error {
 	byFile, fileErr := changesIn(followFromFile(ctx, c, notes))
 	byName, nameErr := changesIn(c.RunCLI(ctx, following("--name", consumer)...))
 	return errors.Join(
-		checkKeys(ctx, c, filepath.Join(notes, finalKeys)), checkTail(ctx, c),
+		checkKeys(ctx, c, filepath.Join(notes, finalKeys)), checkTail(ctx, c), checkFiles(ctx, c),
 		cmp.Or(fileErr, same("changes after the position file", byFile, want)),
 		cmp.Or(nameErr, same("changes of the named consumer", byName, want)),
 	)
@@ -64,6 +64,18 @@ func checkTail(ctx context.Context, c *testcluster.Cluster) error {
 		var exists int64
 		if exists, err = app.Exists(ctx, key).Result(); err == nil && int(exists) != strings.Count(stream, strconv.Quote(key)) {
 			err = fmt.Errorf("EXISTS %s gives %d, and the stream is:\n%s", key, exists, stream)
+		}
+	}
+	return err
+}
+
+// checkFiles fails if a node has taken a file for damaged. The other copies would hide that from the other checks.
+func checkFiles(ctx context.Context, c *testcluster.Cluster) error {
+	_, err := c.RunCLI(ctx, "scrub")
+	for _, n := range c.Nodes() {
+		log, logErr := n.Log()
+		if err = errors.Join(err, logErr); strings.Contains(log, "a file is damaged") {
+			err = errors.Join(err, fmt.Errorf("%s found a damaged file", n.Name))
 		}
 	}
 	return err

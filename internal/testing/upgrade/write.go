@@ -87,7 +87,7 @@ func writeRound(ctx context.Context, app *redis.ClusterClient, commands string) 
 		for command := range strings.FieldsFuncSeq(commands, func(r rune) bool { return r == '|' || r == '\n' }) {
 			var args []any
 			for word := range strings.FieldsSeq(command) {
-				args = append(args, strings.Replace(word, "@", fmt.Sprintf("%s{%d}", prefix, group), 1))
+				args = append(args, strings.Replace(word, "@", fmt.Sprintf("%s{%d}", prefix, group*group*37), 1))
 			}
 			if err := app.Do(ctx, args...).Err(); err != nil {
 				return fmt.Errorf("%q: %w", args, err)

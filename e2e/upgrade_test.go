@@ -1,0 +1,48 @@
+package e2e_test
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/upgrade"
+)
+
+var writeCluster = flag.String("write-cluster", "", "the program of 679f921, with which to make "+clusterArchive)
+
+// clusterArchive holds the folders of three nodes of 679f921 that crashed together, and the notes of package upgrade.
+const clusterArchive = "testdata/cluster-679f921.zip"
+
+func makeClusterArchive(t *testing.T, program string) []byte {
+	ctx, dir := t.Context(), t.TempDir()
+	c := testcluster.New(t, testcluster.Options{
+		Nodes: 3, Partitions: 8, Binary: program, Dir: dir, Flags: []string{"--machine", "m", "--history-budget", "2MiB", "--journal-size", "128MiB"},
+	})
+	noError(t, upgrade.Write(ctx, c, filepath.Join(dir, "notes"), func() error {
+		soon(t, "history to be trimmed", func() bool {
+			noError(t, upgrade.Pad(ctx, c, 256<<10))
+			return strings.Contains(succeeds(c.RunCLI(ctx, "follow", "--until", "now", "--prefix", "none"))(t), "trimmed")
+		})
+		return nil
+	}))
+	noError(t, upgrade.Crash(ctx, c))
+	return succeeds(upgrade.Pack(dir))(t)
+}
+
+func TestACrashedClusterOfTheFirstReleaseIsUpgradedThroughKills(t *testing.T) {
+	if *writeCluster != "" {
+		noError(t, os.WriteFile(clusterArchive, makeClusterArchive(t, *writeCluster), 0o644))
+	}
+	ctx, dir := t.Context(), unpack(t, succeeds(os.ReadFile(clusterArchive))(t))
+	notes := filepath.Join(dir, "notes")
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Dir: dir, NoStart: true})
+	kills, resumed, err := upgrade.StartWithKills(ctx, c)
+	noError(t, err)
+	t.Logf("%d kills, of which %d came while a node copied its block files", kills, resumed)
+	noError(t, c.WaitSettled(ctx))
+	noError(t, upgrade.Check(ctx, c, notes))
+	noError(t, upgrade.CheckBackup(ctx, testcluster.New(t, testcluster.Options{Nodes: 1, NoInit: true}), notes))
+}
