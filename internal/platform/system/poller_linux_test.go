@@ -18,7 +18,8 @@ func TestAThreadThatWakesToLongWorkHoldsUpNoOtherPoller(t *testing.T) {
 			client, server := r.connect()
 			socket, request := must(worker.Attach(server, 1)), make([]byte, longBytes)
 			must(client.Write(request))
-			for len(worker.Wait(10*time.Millisecond, nil)) > 0 { // so that only its alarm wakes it
+			for events := 1; events > 0; { // so that only its alarm wakes it
+				events = len(worker.Wait(10*time.Millisecond, nil))
 			}
 			var woke atomic.Bool
 			go func() {
