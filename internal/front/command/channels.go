@@ -35,7 +35,7 @@ func channelCommands() group {
 		listens("LISTEN.OFF partition", 2, "Ends a LISTEN.FROM."),
 		listens("LISTEN.TO CHANNEL | PATTERN | SHARD name subscribers", 4, "Says how many subscribers this connection has for a topic."),
 		listens("PSUBSCRIBE pattern [pattern ...]", -2, "Subscribes to the channels that match."),
-		publishes("PUBLISH", "Saves a message, and sends it to the channel's subscribers."),
+		publishes("PUBLISH", "Saves a message, and sends it to the channel's subscribers.").sized(byPatterns),
 		container("PUBSUB", "Describes the subscriptions.",
 			describes("CHANNELS [pattern]", -2, listChannels(false), "Lists the channels that have subscribers.").sized(allChannels),
 			describes("NUMPAT", 2, countPatterns, "Counts the patterns that have subscribers."),
@@ -87,6 +87,13 @@ func listChannels(sharded bool) func(*Call) {
 		}
 		c.Out.InsertArray(start, n)
 	}
+}
+
+// byPatterns is the size of PUBLISH, which matches its channel against each. It is capped, since a size also asks for memory.
+func byPatterns(c *Call) int {
+	const matchedBytesPerMember, most = 64, 16 * heavySize
+	_, patterns := c.Channels.Topics()
+	return min(patterns*len(c.Args[1])/matchedBytesPerMember, most)
 }
 
 // allChannels is the size of a command that lists them.

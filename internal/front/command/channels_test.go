@@ -1,6 +1,8 @@
 package command_test
 
 import (
+	"bytes"
+	"strings"
 	"testing"
 
 	"example.com/baton/internal/front/command"
@@ -15,16 +17,16 @@ func (noSubscribers) Subscribers(*command.Client, bool, []byte) int         { re
 func (noSubscribers) Subscribed(*command.Client, bool) []string             { return nil }
 func (noSubscribers) Topics() (channels, patterns int)                      { return 0, 0 }
 
-type manyChannels struct{ noSubscribers }
+type manyTopics struct{ noSubscribers }
 
-func (manyChannels) Topics() (channels, patterns int) { return 1_000_000, 0 }
+func (manyTopics) Topics() (channels, patterns int) { return 1_000_000, 4096 }
 
-func TestListingManyChannelsLeavesTheWorker(t *testing.T) {
-	for _, name := range []string{"channels", "shardchannels"} {
-		args := [][]byte{[]byte("pubsub"), []byte(name)}
+func TestWorkOnManyTopicsLeavesTheWorker(t *testing.T) {
+	for _, request := range []string{"pubsub channels", "pubsub shardchannels", "publish " + strings.Repeat("c", 1000) + " message"} {
+		args := bytes.Fields([]byte(request))
 		spec, _ := command.Lookup(args)
-		if spec.Heavy == nil || !spec.Heavy(&command.Call{Args: args, Channels: manyChannels{}}) || spec.Heavy(&command.Call{Args: args, Channels: noSubscribers{}}) {
-			t.Errorf("%s is not sized by the number of channels", spec.Name)
+		if spec.Heavy == nil || !spec.Heavy(&command.Call{Args: args, Channels: manyTopics{}}) || spec.Heavy(&command.Call{Args: args, Channels: noSubscribers{}}) {
+			t.Errorf("%s is not sized by the number of topics", spec.Name)
 		}
 	}
 }

@@ -288,7 +288,7 @@ func (l *listener) lose(f *feed) {
 }
 
 func (l *listener) deliver(m *record.Message) {
-	l.entries = l.index.Match(l.entries[:0], m)
+	l.entries = l.index.Candidates(m).Match(l.entries[:0], m)
 	for _, e := range l.entries {
 		var pushes [2]*pubsub.Push // in each protocol
 		for _, member := range e.Members {

@@ -280,3 +280,29 @@ func TestUnsubscribeIsNotAnsweredByADeposedActive(t *testing.T) {
 	w.HealAll()
 	sub.expect(message("a", "last"), `*[$"unsubscribe"…`)
 }
+
+func TestManyChannelsAreListed(t *testing.T) {
+	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
+		const channels = 6000 // enough to make it a long command
+		var names, confirmations []string
+		for i := range channels {
+			names, confirmations = append(names, fmt.Sprint("{a}", i)), append(confirmations, `*[$"subscribe"…`)
+		}
+		dial().send("SUBSCRIBE " + strings.Join(names, " ")).expect(confirmations...)
+		dial().says("PUBSUB CHANNELS *5999", `*[$"{a}5999"]`, "PUBSUB SHARDCHANNELS", "*[]", "PING", "+PONG")
+	})
+}
+
+func TestAMessageThatIsLongToMatchIsHeardOnce(t *testing.T) {
+	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
+		sub, pub, channel := dial(), dial(), strings.Repeat("x", 10_000)+"7"
+		for i := range 100 {
+			sub.says(fmt.Sprint("PSUBSCRIBE *x", i), `*[$"psubscribe"…`)
+		}
+		pub.says("PUBLISH "+channel+" a", ":1", "MULTI", "+OK", "INCR {a}", "+QUEUED", "PUBLISH "+channel+" b", "+QUEUED", "EXEC", "*[:1 :1]")
+		for _, payload := range []string{"a", "b"} {
+			sub.expect(fmt.Sprintf(`*[$"pmessage" $"*x7" $%q $%q]`, channel, payload))
+		}
+		sub.says("PING", `*[$"pong" $""]`)
+	})
+}

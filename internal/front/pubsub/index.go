@@ -11,7 +11,7 @@ import (
 // Index finds who is subscribed to a message. The zero value is empty.
 type Index[T any] struct {
 	entries  [len(Kinds)]map[string]*Entry[T]
-	patterns []*Entry[T]
+	patterns []*Entry[T] // only ever appended to or replaced, so that Candidates can share it
 }
 
 // Entry is a topic that has members.
@@ -74,20 +74,31 @@ func (x *Index[T]) Remove(m *Member[T]) {
 		return
 	}
 	if delete(x.entries[e.Kind], e.Name); e.Kind == Pattern {
-		x.patterns = slices.DeleteFunc(x.patterns, func(other *Entry[T]) bool { return other == e })
+		x.patterns = slices.DeleteFunc(slices.Clone(x.patterns), func(other *Entry[T]) bool { return other == e })
 	}
 }
 
-// Match appends the entries that a message is for: its channel's, and then the patterns'.
-func (x *Index[T]) Match(found []*Entry[T], m *record.Message) []*Entry[T] {
-	if e := x.entries[KindOf(m.Sharded)][string(m.Channel)]; e != nil {
-		found = append(found, e)
+// Candidates are the entries that a message may be for. The Index may change while they are matched, which can take long.
+type Candidates[T any] struct {
+	channel  *Entry[T]
+	patterns []*Entry[T]
+}
+
+// Candidates returns those of a message.
+func (x *Index[T]) Candidates(m *record.Message) Candidates[T] {
+	return Candidates[T]{x.entries[KindOf(m.Sharded)][string(m.Channel)], x.patterns}
+}
+
+// Match appends the entries that the message is for: its channel's, and then the patterns'.
+func (c Candidates[T]) Match(found []*Entry[T], m *record.Message) []*Entry[T] {
+	if c.channel != nil {
+		found = append(found, c.channel)
 	}
-	if m.Sharded || len(x.patterns) == 0 {
+	if m.Sharded || len(c.patterns) == 0 {
 		return found
 	}
 	_, isKeyEvent := parseKeyChannel(m.Channel)
-	for _, e := range x.patterns {
+	for _, e := range c.patterns {
 		if (e.keys || !isKeyEvent) && e.matches(m.Channel) {
 			found = append(found, e)
 		}

@@ -336,8 +336,10 @@ func (h *hub) spread(t *tap, x *partition.Extent) {
 }
 
 func (h *hub) push(t *tap, place pubsub.Place, m *record.Message) {
+	if h.entries, h.hearers = h.match(h.entries[:0], m), h.hearers[:0]; len(h.entries) == 0 {
+		return
+	}
 	h.mu.Lock()
-	h.entries, h.hearers = h.index.Match(h.entries[:0], m), h.hearers[:0]
 	for _, entry := range h.entries {
 		for _, member := range entry.Members {
 			h.hearers = append(h.hearers, member.Holder)

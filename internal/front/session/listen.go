@@ -129,12 +129,21 @@ func (h *hub) forget(l *listener) {
 	})
 }
 
+// match appends the topics of a message. It tries the patterns without the lock, which the workers need.
+func (h *hub) match(found []*pubsub.Entry[*listener], m *record.Message) []*pubsub.Entry[*listener] {
+	h.mu.Lock()
+	candidates := h.index.Candidates(m)
+	h.mu.Unlock()
+	return candidates.Match(found, m)
+}
+
 // audienceOf counts the subscribers of a message's channel and of the patterns that match it.
 func (h *hub) audienceOf(m *record.Message) (subscribers int) {
 	var room [4]*pubsub.Entry[*listener]
+	entries := h.match(room[:0], m)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, e := range h.index.Match(room[:0], m) {
+	for _, e := range entries {
 		subscribers += e.Subscribers
 	}
 	return subscribers
