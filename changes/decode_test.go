@@ -70,6 +70,19 @@ func TestDecodeLaterOps(t *testing.T) {
 	}
 }
 
+func TestAPatchThatAddsNothingHasAnEmptyValueAndNotNone(t *testing.T) {
+	reply := lines("*1 *5 :7 $7 changes $16 00000002000000ab :3 *3 ") + packedChange(1, 0, 5, "\x01\x05\x00", "l", "\x00\x01") +
+		packedChange(2, 0, 5, "\x01\x02\x00", "h", "") + packedChange(3, 0, 5, "\x03\x00\x00", "h", "")
+	want := []Change{
+		{Seq: 1, Op: OpPatch, Type: TypeList, Key: []byte("l"), Remove: 1, Elements: [][]byte{}, TimeMs: 5},
+		{Seq: 2, Op: OpPatch, Type: TypeHash, Key: []byte("h"), Members: []Member{}, TimeMs: 5},
+		{Seq: 3, Op: OpDelete, Key: []byte("h"), TimeMs: 5},
+	}
+	if got, err := decode(strings.NewReader(reply)); err != nil || !reflect.DeepEqual(got[0].Changes, want) {
+		t.Errorf("got %#v, %v", got, err)
+	}
+}
+
 func TestAMalformedChangeIsRefused(t *testing.T) {
 	for name, change := range map[string]string{
 		"no header":        lines("$2 ab "),

@@ -26,9 +26,7 @@ func (d *decoder) unpack(c *Change, b []byte) {
 		for len(p.rest) > 0 {
 			*d.elements.add() = p.bytes(p.number())
 		}
-		if c.Elements = d.elements.cut(); c.Elements == nil && c.Op == OpPatch {
-			c.Elements = [][]byte{} // it inserts none, which JSON gives as an empty array and not as null
-		}
+		c.Elements = d.elements.cut()
 	default:
 		for len(p.rest) > 0 {
 			m := d.members.add()
@@ -38,6 +36,13 @@ func (d *decoder) unpack(c *Change, b []byte) {
 			}
 		}
 		c.Members = d.members.cut()
+	}
+	if c.Op == OpPatch && c.Elements == nil && c.Members == nil { // nil is for a change that carries no value, and is null in JSON
+		if c.Type == TypeList {
+			c.Elements = [][]byte{}
+		} else {
+			c.Members = []Member{}
+		}
 	}
 	if p.short {
 		d.Fail(malformed("the change %.40q is cut short", b))

@@ -14,7 +14,6 @@ import (
 
 	"example.com/baton/benchmarks/rig"
 	"example.com/baton/internal/cli/bench"
-	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/upgrade"
@@ -100,7 +99,7 @@ func (t *trial) check(ctx context.Context) error {
 func (t *trial) stop(ctx context.Context) error {
 	cfg := bench.Defaults()
 	cfg.Target.Addrs, cfg.Keys, cfg.ValueSize = t.Addrs(), t.megabytes*1e6/valueBytes, valueBytes
-	cfg.Timeout, cfg.Lifetime = time.Minute, 24*time.Hour
+	cfg.Workload, cfg.Timeout, cfg.Lifetime = bench.KV{Family: "string"}, time.Minute, 24*time.Hour
 	bulk, err := bench.Open(cfg)
 	if err != nil {
 		return err
@@ -109,17 +108,13 @@ func (t *trial) stop(ctx context.Context) error {
 	if err := upgrade.Write(ctx, t.Cluster, t.notes, func() error { return bulk.Preload(ctx) }); err != nil {
 		return err
 	}
-	before := folderBytes(t.Node(0).Dir)
-	watching, endWatch := context.WithCancel(ctx)
-	peak := make(chan int64, 1)
-	go func() { peak <- peakBytes(watching, t.Node(0).Dir) }()
+	before, largest := sizes(t.Node(0).Dir)
 	t.UseBinary(t.to)
-	err = t.timeRestart(ctx, "the upgrade")
-	endWatch()
-	fmt.Printf("  a folder had %d MB before, %d MB at most, and %d MB after\n", before/1e6, <-peak/1e6, folderBytes(t.Node(0).Dir)/1e6)
-	if err != nil {
+	if err := t.timeRestart(ctx, "the upgrade"); err != nil {
 		return err
 	}
+	after, _ := sizes(t.Node(0).Dir)
+	fmt.Printf("  a folder had %d MB before and %d MB after, and needed room for a copy of its largest file, of %d MB\n", before/1e6, after/1e6, largest/1e6)
 	if err := t.timeRestart(ctx, "a plain restart"); err != nil {
 		return err
 	}
@@ -152,20 +147,13 @@ func (t *trial) timeRestart(ctx context.Context, what string) error {
 	return nil
 }
 
-// folderBytes is the size of a folder's files. Those that vanish meanwhile count for nothing.
-func folderBytes(dir string) (bytes int64) {
+// sizes returns the bytes of a folder's files. Those that vanish meanwhile count for nothing.
+func sizes(dir string) (sum, largest int64) {
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
-			bytes += info.Size()
+			sum, largest = sum+info.Size(), max(largest, info.Size())
 		}
 	}
-	return bytes
-}
-
-func peakBytes(ctx context.Context, dir string) (peak int64) {
-	for client.Pause(ctx, 20*time.Millisecond) == nil {
-		peak = max(peak, folderBytes(dir))
-	}
-	return peak
+	return sum, largest
 }

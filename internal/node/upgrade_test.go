@@ -137,6 +137,7 @@ func upgradeCluster(t *testing.T, seed uint64, images [3]simhost.Image, interrup
 	for i, image := range images {
 		u := &upgrading{Machine: w.NewMachine(fmt.Sprint("n", i))}
 		u.Disk().Restore(image)
+		enough := u.Disk().Used() + node.MinJournalBytes + 1<<20 // docs/formats.md asks for room for the largest file
 		for range interruptions {
 			if err := u.interrupt(w, r, 10<<r.IntN(8)); errors.Is(err, syscall.ENOSPC) {
 				diskFull++
@@ -144,6 +145,7 @@ func upgradeCluster(t *testing.T, seed uint64, images [3]simhost.Image, interrup
 				t.Errorf("seed %d: %s did not start: %v", seed, u.Name(), err)
 			}
 		}
+		u.Disk().Capacity = enough
 		nodes = append(nodes, u)
 	}
 	for _, u := range nodes {
