@@ -68,12 +68,12 @@ func (c *client) block(st *step) {
 func (p *blockedPop) proceed() {
 	c, w := p.client, p.client.worker
 	if c.closingSince != 0 || w.draining.Load() {
-		p.until = min(p.until, w.now)
+		p.until, p.due = min(p.until, w.now), min(p.due, w.now.Add(w.cfg.Timeout))
 	}
 	switch late := w.now >= p.until; {
 	case p.write != nil:
-		// To give up on the write could lose an element, so it goes on for as long as the client has agreed to wait.
-		if p.write.due <= w.now && !late {
+		// To give up on the write could lose an element, so it goes on until both timeouts are over.
+		if p.write.due <= w.now {
 			p.write.due = min(w.now.Add(w.cfg.Timeout), p.due)
 		}
 	case late && p.sawEmpty:

@@ -270,3 +270,18 @@ func TestTheTimeThatAPopIsHeldUpCountsAgainstTheGatewaysTimeout(t *testing.T) {
 		t.Errorf("it took %v", took)
 	}
 }
+
+func TestAPopInFlightGetsTheGatewaysTimeoutAfterItsOwn(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	active, pusher := w.active("q"), w.dialer("q")()
+	w.dial().says("DEL q", ":0") // which opens the gateway's id
+	c := w.dial().blocks("BLPOP q 1.5")
+	w.Slow(active, w.front, 50*ms, 0)
+	pusher.says("RPUSH q 0", ":1")
+	w.pass(70 * ms)
+	pusher.says("LLEN q", ":0") // the pop is saved, and not yet answered
+	w.Cut(w.front, active)
+	w.pass(gateway.DefaultTimeout + 100*ms)
+	w.Heal(w.front, active)
+	c.expect(pair("q", "0"))
+}

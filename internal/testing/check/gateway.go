@@ -5,6 +5,7 @@ import (
 	"crypto/sha1" //nolint:gosec // Redis names scripts by it
 	"encoding/hex"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -55,6 +56,10 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 	wellSince := func(t int64) bool { return k.report.Timed && !k.faults.touched(c.Node, t, c.got) }
 	// Neither a lost id nor a write that fails in one of its slots has to wait.
 	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c)
+	patience := timeout
+	if !strings.Contains(show(c.Reply), "has no map") { // without one, a blocking pop cannot begin to wait
+		patience += blocksFor(c)
+	}
 	switch took := c.Got - max(before.ended, c.Sent) - blocksFor(c); {
 	case c.Broken != "":
 		if !c.Idle && wellSince(before.opened-lateness) {
@@ -63,7 +68,7 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 	case calm && code != "":
 		k.violate(RuleAnswered, "a call failed, though every fault was one that a gateway must hide").by(c)
 	case !wellSince(before.began):
-	case timedOut && c.Got-before.began < timeout*9/10:
+	case timedOut && c.Got-before.began < patience*9/10:
 		k.violate(RuleAnswered, "a gateway gave up before its timeout of %v", time.Duration(timeout)).by(c)
 	case took > timeout+lateness && !c.Idle && !sweeps(c):
 		k.violate(RulePrompt, "a gateway with a timeout of %v took %v", time.Duration(timeout), time.Duration(took)).by(c)
