@@ -124,3 +124,7 @@
 | A copy that followed an active before it had that epoch's map asked only the nodes of its old one for history, and gave it up when they refused | the simulator, in a search for a planted bug | `TestHistoryIsNotGivenUpByAMapOlderThanTheCopysEpoch` |
 | A dead copy was never removed once its node's map had come whole, or if it was filled in an epoch whose map the node skipped | the simulator's [search of the disks](history-age.md) | `TestADeadCopyIsRemovedUnderAMapThatCameWhole`; the second only by seeds with a limit on age |
 | A right that a user gained at a reload never reached a gateway's open links | reading the reload | `TestAReloadChangesRightsAndLimits` |
+| A run of `baton follow` for database 0 dropped the other databases' positions from its file | reading the position file | `TestRunForDatabase0KeepsTheOtherDatabasesPositions` |
+| A database whose writes each deleted a large collection was never held to its memory limit | reading the store | `TestALimitHoldsThoughEveryWriteLeavesSomethingToFree` |
+| A user that was limited to some databases could neither forget its consumer nor use the way back | reading the two features together | `TestAUserReachesOnlyItsOwnDatabases`, `TestMovingWithUsersAndTLS` |
+| `PUBSUB CHANNELS` and `PUBLISH` did work on an event loop that grew with the number of topics, and long patterns took 27 times the memory that was counted | reading the hub | `TestWorkOnManyTopicsLeavesTheWorker`, `TestTheQuotaBoundsWhatLongPatternsTake` |

@@ -69,7 +69,8 @@ That made them atomic, usable in scripts and transactions, and exactly-once, wit
 
 Planning the databases together with database 0 would let fifteen empty ones crowd a node out of its few real partitions. So the same planner runs three times: for database 0, for the heavy databases, and for the rest.
 
-A limit on the store's bytes alone would refuse the writes just after a `FLUSHDB`, since a cleared table is freed gradually. So it is not enforced while a store has much to free.
+A limit on the store's bytes alone would refuse the writes just after a `FLUSHDB`, since a cleared table is freed gradually. So at first it was not enforced while a store had much to free.
+But writes that each deleted a large collection then passed for ever. Counting the garbage exactly would mean walking it, so the store may now grow by its limit once more while it frees, and no further.
 
 ## What it costs database 0
 

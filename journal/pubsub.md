@@ -83,3 +83,5 @@ In Redis, `PSUBSCRIBE *` is harmless while key events are off. Here it would hav
 
 - Counts are too low for the few milliseconds in which listeners come back after a failover. socket.io's `fetchSockets` goes by a count, and may then answer without every server.
 - The hub's thread is not under the scheduler. Key events can take that one core, and no more.
+- The quota on topics is for each connection. A node has no bound on their sum, since a refusal there would fail other users' subscriptions.
+- Patterns are tried one by one. 4,096 that start with `*`, against a channel of 64 KiB, take 750 ms. That now happens off the workers and outside the hub's lock, but it delays the node's other messages, and the worker of a gateway that is sent the message.

@@ -41,6 +41,9 @@ A read must not merely hide a due field. After a failover to a node whose clock 
 
 So `HLEN` is exact, though in Valkey it counts fields that have not been collected yet. It waits for that, in turns of 8,192 fields: with 1.5 million due, for 6.4 s, while writes to the partition's other keys took up to 180 ms.
 
+That wait was later taken from `HLEN`, `EXISTS`, `TYPE` and `TTL`, since through a gateway it outlasted the timeout, and held up the link's other requests to that partition. For these four the first option has neither drawback:
+they show no field, and the number that are due is one rank in the sorted set of deadlines. With 1.5 million due they took 9 to 27 ms on a busy machine. Commands that show or replace the fields still wait.
+
 | One hash | Late at a consumer: median, most | Slowest write to that hash |
 |---|--:|--:|
 | 20,000 due over 5 s | 15 ms, 72 ms | 65 ms |

@@ -21,6 +21,7 @@ func newFollowCommand() *cobra.Command {
 		Use:   "follow [-- PROGRAM [ARGUMENT...]]",
 		Short: "Print changes as they are saved, or send them to a sink",
 		Long: `Print every partition's changes in order, across role changes, one to a line.
+It follows database 0, unless --database names others.
 
 With --position-file or --name it resumes where it stopped, and --from applies
 only to partitions that have no position yet.

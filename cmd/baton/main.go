@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "baton",
 		Short: "A partitioned key-value server with ordered change streams",
-		Long: `Baton is a partitioned key-value server. Redis Cluster clients read and write it,
+		Long: `Baton is a partitioned key-value server. Redis clients read and write it,
 a write is acknowledged once it is on disk on every in-sync copy, and anyone can
 follow each partition's changes in order.`,
 		Example: `  baton up                              # start a local cluster of four nodes
