@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/testcluster/wire"
 	"example.com/baton/internal/testing/upgrade"
 )
 
@@ -45,4 +46,22 @@ func TestACrashedClusterOfTheFirstReleaseIsUpgradedThroughKills(t *testing.T) {
 	noError(t, c.WaitSettled(ctx))
 	noError(t, upgrade.Check(ctx, c, notes))
 	noError(t, upgrade.CheckBackup(ctx, testcluster.New(t, testcluster.Options{Nodes: 1, NoInit: true}), notes))
+}
+
+// The first release's baton backup knows only database 0, and would report success without the others.
+func TestTheFirstReleasesBackupIsRefusedOnceItWouldLackSomething(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	start := func() error {
+		return appOf(t, c).Do(t.Context(), "BATON", "BACKUP", 0, "START").Err()
+	}
+	noError(t, start())
+	cache := wire.Dial(t, c.Node(0).Addr, 2)
+	cache.Want("+OK", "SELECT", "1")
+	cache.Want("+OK", "SET", "key", "value")
+	if err := start(); err == nil || !strings.Contains(err.Error(), "too old") {
+		t.Errorf("with database 1 in use, it gave %v", err)
+	}
+	if out := succeeds(c.RunCLI(t.Context(), "backup", filepath.Join(t.TempDir(), "backup")))(t); !strings.Contains(out, "1 key") {
+		t.Errorf("this release's backup says: %s", out)
+	}
 }

@@ -31,7 +31,9 @@ func Take(ctx context.Context, c *client.Client, dir string, parallel int, progr
 	}
 	m := newManifest(status, began)
 	return m, m.fill(ctx, c, status, dir, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) error {
-		return m.file(p).write(filePath(dir, p), m.fileLabel(p), progress, func(verb string) (any, error) { return conn.Call(ctx, "BATON", "BACKUP", p, verb) })
+		return m.file(p).write(filePath(dir, p), m.fileLabel(p), progress, func(verb string) (any, error) {
+			return conn.Call(ctx, "BATON", "BACKUP", p, verb, blockfile.Version)
+		})
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 
 // transfer is a snapshot on its way to a backup or from one. A connection has one at a time:
 //
-//	BATON BACKUP p START      takes a snapshot, and returns its history.Base as CBOR
+//	BATON BACKUP p START v    takes a snapshot for a backup of format v, and returns its history.Base as CBOR
 //	BATON BACKUP p NEXT       returns its next block, or null
 //	BATON LOAD p START base   returns 1, or 0 if the partition has its snapshot already
 //	BATON LOAD p PART bytes   takes the start of a block that is too large for one request
@@ -105,13 +105,17 @@ func (s *session) transferStep(args [][]byte, do func(c *partition.Copy, verb []
 	return true
 }
 
-var errNoTransfer = errors.New("no such transfer has been started")
+var (
+	errNoTransfer = errors.New("no such transfer has been started")
+	errOldBackup  = errors.New("this baton program is too old, and its backup would lack the databases above 0 or the clock's correction: use the nodes' release")
+)
 
 func (s *session) batonBackup(args [][]byte) bool {
 	if len(args) > 3 && command.Is(args[3], "since") {
 		return s.backupSince(args)
 	}
-	return s.transferStep(args, func(c *partition.Copy, verb, _ []byte, out *resp.Writer) (v partition.Verdict, err error) {
+	m := s.Map()
+	return s.transferStep(args, func(c *partition.Copy, verb, version []byte, out *resp.Writer) (v partition.Verdict, err error) {
 		t := &s.transfer
 		if command.Is(verb, "next") && t.out != nil {
 			block, err := t.out.Next()
@@ -125,6 +129,9 @@ func (s *session) batonBackup(args [][]byte) bool {
 		}
 		if !command.Is(verb, "start") {
 			return v, errNoTransfer
+		}
+		if len(version) == 0 && m != nil && (len(m.Databases) > 0 || m.SkewMs != 0) { // the first release names no format
+			return v, errOldBackup
 		}
 		if err = s.Keeper().Snapshot(c); err == nil {
 			t.out, err = c.OpenSnapshot(s.host.Disk(), t.epoch)
