@@ -46,6 +46,8 @@ The machine was too busy for the wall times to differ reliably: 4.1 s twice befo
 One goroutine reads a snapshot, and for a million small hashes it took 4.5 s of processor time. A seventh of that was the library's CRC, which is slow for short inputs. Our own tables, and using
 the bundles' memory again, together brought it to 3.3 s. Decoding on several goroutines is the next step, should the nodes ever outrun it.
 
+No run had a quiet machine. Besides the [published medians](../docs/moving-in.md#versions-and-speed), the same code gave 184,000 strings and about 130,000 hashes a second while three times as many threads wanted to run as there were cores.
+
 ## The way back
 
 Puts, and patches of hashes and sets, may be repeated in order. A list's splice may not, and it cannot be skipped alone either, since a repeated put before it takes the list back.
