@@ -24,6 +24,7 @@ func Laggards(behind int64, pairs, handOvers int, share float64) Script {
 		}
 		began := time.Now()
 		var last *laggards
+		var slowed error // which must not keep the consumers from being checked
 		err := d.Timely(ctx, func() (err error) {
 			var shares []float64
 			for left := pairs - 1; left >= 0; left-- {
@@ -47,7 +48,7 @@ func Laggards(behind int64, pairs, handOvers int, share float64) Script {
 			}
 			mean, doubt := meanAndError(shares)
 			if d.Logf("beside them, handovers go at %.1f%% of their speed, with a standard error of %.1f%%", 100*mean, 100*doubt); mean < share {
-				return fmt.Errorf("slow consumers cut the speed of role changes to %.0f%%", 100*mean)
+				slowed = fmt.Errorf("slow consumers cut the speed of role changes to %.0f%%", 100*mean)
 			}
 			return nil
 		})
@@ -58,7 +59,7 @@ func Laggards(behind int64, pairs, handOvers int, share float64) Script {
 			d.Logf("the consumers caught up in %v", time.Since(from).Round(time.Millisecond))
 		}
 		_, late := d.logRoleChanges(began)
-		return errors.Join(err, last.leave(), late)
+		return errors.Join(err, last.leave(), late, slowed)
 	}
 }
 
