@@ -105,6 +105,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [vote-model](vote-model.md): Searching a model of the rule for restarted voters
 - [planted-bugs](planted-bugs.md): Planting bugs, to show that the checks can fail
 - [promises-check](promises-check.md): Checking the promises with a recorder that shares no code with Baton
+- [upgrade](upgrade.md): Checking the move from the first release against that release's own answers
 - [bugs](bugs.md): A table of real bugs, what found each, and the test that guards it
 
 ## Measuring
