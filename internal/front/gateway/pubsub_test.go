@@ -282,7 +282,7 @@ func TestUnsubscribeIsNotAnsweredByADeposedActive(t *testing.T) {
 }
 
 func TestManyChannelsAreListed(t *testing.T) {
-	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
+	atEachDoor(t, gateway.Config{}, func(_ *world, dial func() *conn) {
 		const channels = 6000 // enough to make it a long command
 		var names, confirmations []string
 		for i := range channels {
@@ -294,7 +294,7 @@ func TestManyChannelsAreListed(t *testing.T) {
 }
 
 func TestAMessageThatIsLongToMatchIsHeardOnce(t *testing.T) {
-	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
+	atEachDoor(t, gateway.Config{}, func(_ *world, dial func() *conn) {
 		sub, pub, channel := dial(), dial(), strings.Repeat("x", 10_000)+"7"
 		for i := range 100 {
 			sub.says(fmt.Sprint("PSUBSCRIBE *x", i), `*[$"psubscribe"…`)
