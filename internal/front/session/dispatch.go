@@ -1,9 +1,6 @@
 package session
 
-import (
-	"example.com/baton/internal/front/command"
-	"example.com/baton/internal/platform/knob"
-)
+import "example.com/baton/internal/front/command"
 
 // dispatch starts one request, and reports false if it has to wait.
 func (s *session) dispatch(args [][]byte) (done bool) {
@@ -26,10 +23,6 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		case why == "" && spec.Blocks() && !s.multi.open:
 			return s.block(step{spec: spec, args: args}, slot)
 		case why == "" && !s.multi.open: // the usual case: what perform would do, without its switch
-			if knob.Get(knob.C) == 1 {
-				s.only[0] = step{spec: spec, args: args}
-				return s.execute(&job{steps: s.only[:], slot: slot}) || s.postpone(step{spec: spec, args: args}, slot)
-			}
 			return s.execute(&job{steps: []step{{spec: spec, args: args}}, slot: slot}) || s.postpone(step{spec: spec, args: args}, slot)
 		case why != "" && why != command.ErrTextCrossSlot && s.multi.open:
 			return s.start(step{spec, args, why}, slot)

@@ -11,7 +11,6 @@ import (
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 )
@@ -39,7 +38,6 @@ type session struct {
 	executor
 	socket *loop.Socket
 	parser resp.Parser
-	only   [1]step
 
 	heardAt      host.Instant
 	stranger     bool         // it has never had rights
@@ -194,13 +192,7 @@ func (s *session) hasRoom() bool {
 // process runs requests until one has to wait. It reports whether no whole request is left.
 func (s *session) process(now host.Instant) (drained bool) {
 	s.setTime(now)
-	n := 0
-	defer func() {
-		if n > 0 {
-			knob.Count.Add(int64(n))
-		}
-	}()
-	for ; !s.closing && s.resume() && s.hasRoom(); n++ {
+	for n := 0; !s.closing && s.resume() && s.hasRoom(); n++ {
 		if n == turnCommands {
 			s.task.Post()
 			return false

@@ -1,11 +1,9 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -35,13 +33,12 @@ func (w *worker) enqueue(s *session) {
 		place = 0
 	}
 	s.inLine, w.line = true, slices.Insert(w.line, place, s)
-	w.turn.Late = true
 	w.turn.Post()
 }
 
 func (w *worker) takeTurn() {
 	served := 0
-	for until := w.host.Now().Add(cmp.Or(time.Duration(knob.Get(knob.Turn))*time.Microsecond, turnTime)); served < len(w.line); {
+	for until := w.host.Now().Add(turnTime); served < len(w.line); {
 		group := w.line[served:]
 		group = group[:w.listen(group)]
 		served += len(group)

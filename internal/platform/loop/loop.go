@@ -4,12 +4,10 @@ package loop
 
 import (
 	"container/heap"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/rank"
 )
 
@@ -26,7 +24,6 @@ type Loop struct {
 	sockets []*Socket // by token
 	free    []uint32
 	stopped bool
-	passed  int
 	doze    time.Duration
 	batcher Batcher
 	// progress is odd while tasks run, and grows with each of them.
@@ -78,18 +75,6 @@ func (l *Loop) Run() {
 		if len(l.timers) > 0 {
 			for now := l.host.Now(); len(l.timers) > 0 && l.timers[0].due <= now; {
 				round = heap.Pop(&l.timers).(*Task).claim(round)
-			}
-		}
-		if mode := knob.Get(knob.Late); mode > 0 {
-			if i := slices.IndexFunc(round, func(t *Task) bool { return t.Late }); i >= 0 {
-				t := round[i]
-				if round = slices.Delete(round, i, i+1); len(round) > 0 && l.passed < mode-1 {
-					l.passed++
-					t.queued.Store(false)
-					t.Post()
-				} else {
-					l.passed, round = 0, append(round, t)
-				}
 			}
 		}
 		for _, t := range round {

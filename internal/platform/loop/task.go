@@ -20,7 +20,6 @@ func (s Signal) Post() { s.Notify() }
 // Task is a function that its loop runs when it is posted, when its timer is due
 // or when its socket changes. It must put up with running for no reason.
 type Task struct {
-	Late   bool
 	loop   *Loop
 	run    func()
 	queued atomic.Bool

@@ -115,12 +115,6 @@ func (q *eventQueue) wait(timeout time.Duration) (int, unix.Errno) {
 	return int(n), errno
 }
 
-func (q *eventQueue) hold(timeout time.Duration) (int, unix.Errno) {
-	span := unix.NsecToTimespec(int64(timeout))
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(q.epoll), uintptr(unsafe.Pointer(&q.events)), maxEvents, uintptr(unsafe.Pointer(&span)), 0, 0)
-	return int(n), errno
-}
-
 // event describes the last wait's i-th event. The descriptor is negative for a wake-up.
 func (q *eventQueue) event(i int) (fd int, unusual bool) {
 	return int(q.events[i].Fd), q.events[i].Events&unusualEvents != 0

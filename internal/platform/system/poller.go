@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/rank"
 )
 
@@ -127,28 +126,9 @@ func (p *poller) sleep(timeout time.Duration, start time.Time) (n int, err unix.
 	if timeout == 0 && p.unrelieved && start.Sub(p.yieldedAt) > longTime {
 		p.callRelief()
 	}
-	raw, spin := time.Duration(knob.Get(knob.Raw))*time.Microsecond, time.Duration(knob.Get(knob.Spin))*time.Microsecond
-	if start.Sub(p.yieldedAt) > yieldInterval+time.Duration(knob.Get(knob.Yield))*time.Millisecond && (timeout == 0 || raw+spin > 0) && !p.quiet {
+	if start.Sub(p.yieldedAt) > yieldInterval && timeout == 0 && !p.quiet {
 		p.yieldedAt = start
 		runtime.Gosched()
-	}
-	if knob.Get(knob.D) == 2 && !p.quiet {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-	}
-	if timeout != 0 && !p.quiet && (timeout < 0 || timeout > raw+spin) {
-		for spin > 0 && time.Since(start) < spin {
-			if n, err = p.queue.wait(0); n != 0 || err != 0 {
-				return n, err
-			}
-			if knob.Get(knob.D) != 1 {
-				_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-			}
-		}
-		if raw > 0 {
-			if n, err = p.queue.hold(raw); n != 0 || err != 0 {
-				return n, err
-			}
-		}
 	}
 	if timeout == 0 || timeout > 0 && timeout <= quietTime && !p.quiet {
 		return p.queue.wait(timeout)

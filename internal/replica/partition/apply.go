@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -24,7 +23,7 @@ func (c *Copy) applySoon() {
 		c.apply()
 	case c.lead != nil && behind == 0 && !c.undo && c.largeWrite == 0:
 		c.unreleased = true
-	case c.follow == nil || behind >= cmp.Or(record.Index(knob.Get(knob.Apply)), applyRecords):
+	case c.follow == nil || behind >= applyRecords:
 		c.apply()
 	}
 }
@@ -70,9 +69,6 @@ func (c *Copy) apply() {
 		return
 	}
 	data.Release(c.log.saved)
-	if c.follow != nil && knob.Get(knob.Noapply) == 1 {
-		c.applied = max(c.applied, c.log.saved)
-	}
 	for c.applied < c.log.saved {
 		e := c.log.peek(c.applied+1, c.log.saved, maxChunkBytes)
 		if run, last := e.Run, e.Last; c.tooLong(len(run)) {

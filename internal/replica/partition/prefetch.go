@@ -3,7 +3,6 @@ package partition
 import (
 	"unsafe"
 
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/storage/store"
 )
@@ -51,9 +50,6 @@ func (v *Visit) prepare(step int) (more bool) {
 	switch {
 	case step == 0:
 		c.prefetchRole(v.Key == nil || v.Bytes > 0)
-		if knob.Get(knob.A)&8 != 0 && len(c.log.marks) > 0 {
-			prefetch.Write(&c.log.marks[0], 96)
-		}
 		if more = v.Bytes > 0; more {
 			c.log.prefetchChunk()
 			c.requests.prefetchRecent()
@@ -61,14 +57,6 @@ func (v *Visit) prepare(step int) (more bool) {
 		}
 	case step == 1 && v.Bytes > 0:
 		c.log.prefetchRoom(v.Bytes)
-		if knob.Get(knob.A)&8 != 0 {
-			for _, m := range c.log.marks[:min(len(c.log.marks), 3)] {
-				prefetch.Read(m.frame, 1)
-			}
-		}
-		if knob.Get(knob.A)&8 != 0 && c.lead != nil {
-			prefetch.Read(&c.lead.route[0], 24)
-		}
 		c.requests.prefetchReplies()
 	}
 	if v.Key != nil && c.data != nil && !c.keysLent() {

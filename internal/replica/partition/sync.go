@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 )
@@ -26,7 +25,7 @@ import (
 type syncing struct {
 	synced record.Index // on this node's disk, as last seen
 	marks  []mark       // oldest first
-	room   [6]mark      // for the marks, so that they come into the cache with the copy
+	room   [2]mark      // for the marks, so that they come into the cache with the copy
 }
 
 // mark is a frame that has some of the log's records.
@@ -76,7 +75,7 @@ func (c *Copy) append(run record.Run, route frame.Route, calm uint32) {
 		e := frame.Entry{Partition: c.id, Epoch: c.seal, Generation: c.files.base.Generation, First: x.First, Previous: previous, Saved: l.saved, Run: x.Run}
 		f, wake := cmp.Or(c.lane, c.env.Journal.Lane(nil)).Append(&e, route, l.lastFrame())
 		if l.marks == nil {
-			l.marks = l.room[: 0 : 2+4*(knob.Get(knob.A)>>5&1)]
+			l.marks = l.room[:0]
 		}
 		if f != l.lastFrame() {
 			l.marks = append(l.marks, mark{frame: f})

@@ -13,7 +13,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/poison"
 )
 
@@ -105,7 +104,7 @@ func (w *Writer) makeRoom() {
 func (w *Writer) flush() {
 	padded := w.buf[:host.RoundUp(len(w.buf))]
 	clear(padded[len(w.buf):])
-	if w.err == nil && (knob.Get(knob.Noseg) != 2 || w.written == 0) {
+	if w.err == nil {
 		_, w.err = w.file.WriteAt(padded, w.written)
 	}
 	w.written, w.buf = w.written+int64(len(padded)), w.buf[:0]

@@ -4,10 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/poison"
-	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/storage/record"
 )
@@ -66,11 +64,7 @@ func (l *Lane) Append(e *Entry, route Route, last *Frame) (f *Frame, wake loop.W
 	} else {
 		*f.entries = append(*f.entries, e.Run...)
 	}
-	end := prefetch.End(*f.entries)
 	l.mu.Unlock()
-	if knob.Get(knob.A)&1 != 0 {
-		prefetch.WriteAt(end, 768)
-	}
 	return f, wake
 }
 

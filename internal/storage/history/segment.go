@@ -11,7 +11,6 @@ import (
 	"math"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/record"
 )
@@ -104,9 +103,6 @@ func (s *Shelf) writeSegment(number uint64, drafts []Draft, pace func(bytes int)
 	pieces, headers := make([]Piece, len(drafts)), make([]pieceHeader, len(drafts))
 	for i, d := range drafts {
 		for _, run := range d.Runs {
-			if knob.Get(knob.B) == 1 {
-				break
-			}
 			d.Checksum = blockfile.Checksum(d.Checksum, run)
 			pace(len(run) / summedPerWritten)
 		}
@@ -121,9 +117,6 @@ func (s *Shelf) writeSegment(number uint64, drafts []Draft, pace func(bytes int)
 	segment := describe(number, pieces, w.Size())
 	for _, d := range drafts {
 		for _, run := range d.Runs {
-			if knob.Get(knob.B) == 1 {
-				d.Checksum = blockfile.Checksum(d.Checksum, run)
-			}
 			w.Raw(run)
 			pace(len(run))
 		}

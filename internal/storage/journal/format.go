@@ -5,8 +5,6 @@ import (
 	"fmt"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/knob"
-	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
@@ -150,16 +148,6 @@ func (b *batch) add(head, tail []byte) {
 		partition, size := frame.Measure(head)
 		b.grow(itemChecksumBytes + size)
 		start := len(b.bytes) + itemChecksumBytes
-		if knob.Get(knob.A)&2 != 0 {
-			prefetch.WriteAt(prefetch.End(b.bytes)+1024, min(size, 1024))
-			prefetch.ReadAt(prefetch.End(head[:0])+1024, min(size, 1024))
-		}
-		if knob.Get(knob.A)&4 != 0 && size <= len(head) {
-			b.bytes = append(le.AppendUint32(b.bytes, blockfile.Checksum(b.contents.seed, head[:size])), head[:size]...)
-			b.contents.list(partition, itemChecksumBytes+size)
-			head = head[size:]
-			continue
-		}
 		if b.bytes = append(b.bytes[:start], head[:min(size, len(head))]...); size > len(head) {
 			b.bytes = host.AppendLong(b.bytes, tail)
 		}

@@ -20,7 +20,6 @@ import (
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/platform/stats"
@@ -143,7 +142,7 @@ func (k *Keeper) failed(err error) bool {
 func (k *Keeper) tailBudget() int64 { return cmp.Or(k.TailBudget, math.MaxInt64) }
 
 func (k *Keeper) checkpointDue() bool {
-	return k.Journal.Written()-k.checkpointed.Load() >= min(cmp.Or(int64(knob.Get(knob.Seg))<<20, segmentBytes), k.HistoryBudget/4, k.tailBudget()/4) || k.Journal.Used() >= k.Journal.Size()/3
+	return k.Journal.Written()-k.checkpointed.Load() >= min(segmentBytes, k.HistoryBudget/4, k.tailBudget()/4) || k.Journal.Used() >= k.Journal.Size()/3
 }
 
 func (k *Keeper) runCheckpoints() {
@@ -217,11 +216,6 @@ func (k *Keeper) flush(copies []*partition.Copy) (left []*partition.Copy, err er
 
 // writeSegment takes its time, unless the journal or the memory is filling up.
 func (k *Keeper) writeSegment(drafts []history.Draft) (segment history.Segment, pieces []history.Piece, err error) {
-	if knob.Get(knob.Noseg) == 1 {
-		for i := range drafts {
-			drafts[i].Runs, drafts[i].Bytes = nil, 0
-		}
-	}
 	k.Scheduler.Run(scheduler.Checkpoint, func(j *scheduler.Job) {
 		segment, pieces, err = k.Shelf.WritePaced(drafts, func(bytes int) {
 			if !k.stopped.Load() && k.Journal.Used() <= k.Journal.Size()/2 && !k.Journal.Congested() && k.Env.TailBytes() <= k.tailBudget()/2 {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/storage/record"
 )
@@ -91,14 +90,6 @@ func (tx *Tx) apply(c *record.Change) error {
 	}
 	switch c.Op {
 	case record.Put:
-		if c.Type == record.String && tx.final && knob.Get(knob.Place) == 1 && tx.store.snapshot == nil && len(c.Key) <= MaxKeyBytes {
-			p := tx.find(c.Key)
-			if v := p.value(); v.Exists() && v.entry.header().refs == 1 && v.Type() == record.String && len(v.entry.value()) == len(c.Value) {
-				copy(v.entry.value(), c.Value)
-				tx.store.touch(p, c.Key, c.Deadline)
-				return nil
-			}
-		}
 		return tx.Put(c.Key, c.Type, c.Value, c.Deadline)
 	case record.Patch:
 		return tx.applyPatch(c)

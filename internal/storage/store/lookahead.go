@@ -4,7 +4,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/prefetch"
 )
 
@@ -31,11 +30,7 @@ func (s *Store) Prefetch(l *Lookahead, step int, key []byte, write bool) (more b
 	case 1:
 		l.hash = keyHash(s.hash(key))
 		prefetch.Read(&t.directory[uint64(l.hash.place())>>(32-t.depth)], 1)
-		if write && knob.Get(knob.A)&16 != 0 {
-			held := s.undo.steps[s.undo.first:]
-			prefetch.Write(unsafe.SliceData(held), min(len(held), 3)*stepBytes)
-			prefetch.WriteAt(prefetch.End(held), stepBytes)
-		} else if write {
+		if write {
 			prefetch.Write(unsafe.SliceData(s.undo.steps), 2*stepBytes)
 		}
 	case 2:
@@ -54,18 +49,6 @@ func (s *Store) Prefetch(l *Lookahead, step int, key []byte, write bool) (more b
 
 // prefetchNextBlock asks for the block that a write will most likely fill: the one that the last displaced.
 func (s *Store) prefetchNextBlock() {
-	if knob.Get(knob.A)&16 != 0 {
-		held := s.undo.steps[s.undo.first:]
-		for i, st := range held[:min(len(held), 3)] {
-			if st.entry != 0 {
-				prefetch.WriteAt(uintptr(st.entry), []int{typicalEntryBytes, 1, 1}[i])
-			}
-		}
-		if spare := s.heap.Spare(); spare != 0 {
-			prefetch.WriteAt(uintptr(spare), typicalEntryBytes)
-		}
-		return
-	}
 	if steps := s.undo.steps[s.undo.first:]; len(steps) > 0 && steps[0].entry != 0 {
 		prefetch.WriteAt(uintptr(steps[0].entry), typicalEntryBytes)
 	} else if spare := s.heap.Spare(); spare != 0 {

@@ -3,8 +3,6 @@ package store
 import (
 	"math"
 
-	"example.com/baton/internal/platform/knob"
-	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -68,11 +66,6 @@ func (s *Store) Release(through record.Index) {
 
 func (s *Store) releaseUndo(end int) {
 	u := &s.undo
-	if end-u.first > 1 && knob.Get(knob.A)&16 != 0 {
-		for _, st := range u.steps[u.first:min(end, u.first+32)] {
-			prefetch.WriteAt(uintptr(st.entry), 1)
-		}
-	}
 	for _, st := range u.steps[u.first:end] {
 		if st.entry != 0 {
 			s.release(st.entry)
