@@ -25,7 +25,7 @@ import (
 type syncing struct {
 	synced record.Index // on this node's disk, as last seen
 	marks  []mark       // oldest first
-	room   [2]mark      // for the marks, so that they come into the cache with the copy
+	room   [6]mark      // for the marks of a loaded node, so that they come into the cache with the copy
 }
 
 // mark is a frame that has some of the log's records.

@@ -6,12 +6,17 @@ import (
 
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/poison"
+	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/storage/record"
 )
 
 // fullBytes is the size at which a frame takes no more entries. Longer records get a frame of their own.
 const fullBytes = 32 << 10
+
+// aheadBytes of a frame's buffer are asked for after each entry, for the next ones. Other cores read that memory last,
+// and unlocking the lane would wait until they had given it up.
+const aheadBytes = 768
 
 // Keeps reports whether a frame would refer to the records, rather than copy them.
 func Keeps(run record.Run) bool { return len(run) > fullBytes }
@@ -64,7 +69,9 @@ func (l *Lane) Append(e *Entry, route Route, last *Frame) (f *Frame, wake loop.W
 	} else {
 		*f.entries = append(*f.entries, e.Run...)
 	}
+	end := prefetch.End(*f.entries)
 	l.mu.Unlock()
+	prefetch.WriteAt(end, aheadBytes)
 	return f, wake
 }
 

@@ -12,6 +12,9 @@ const nearSlots = 8
 
 const stepBytes = int(unsafe.Sizeof(step{}))
 
+// releasedSteps is how many steps of undo a write may expect to release. Under load, a partition has several writes unsaved.
+const releasedSteps = 3
+
 // Lookahead is what Prefetch keeps between its steps.
 type Lookahead struct{ hash keyHash }
 
@@ -31,12 +34,14 @@ func (s *Store) Prefetch(l *Lookahead, step int, key []byte, write bool) (more b
 		l.hash = keyHash(s.hash(key))
 		prefetch.Read(&t.directory[uint64(l.hash.place())>>(32-t.depth)], 1)
 		if write {
-			prefetch.Write(unsafe.SliceData(s.undo.steps), 2*stepBytes)
+			oldest := s.undo.oldest(releasedSteps)
+			prefetch.Write(unsafe.SliceData(oldest), len(oldest)*stepBytes)
+			prefetch.WriteAt(prefetch.End(s.undo.steps), stepBytes)
 		}
 	case 2:
 		prefetch.Read(t.segmentAt(place), int(unsafe.Offsetof(segment{}.soonest)))
 		if write {
-			s.prefetchNextBlock()
+			s.prefetchBlocks()
 		}
 	case 3:
 		t.prefetchSlots(l.hash)
@@ -47,11 +52,17 @@ func (s *Store) Prefetch(l *Lookahead, step int, key []byte, write bool) (more b
 	return true
 }
 
-// prefetchNextBlock asks for the block that a write will most likely fill: the one that the last displaced.
-func (s *Store) prefetchNextBlock() {
-	if steps := s.undo.steps[s.undo.first:]; len(steps) > 0 && steps[0].entry != 0 {
-		prefetch.WriteAt(uintptr(steps[0].entry), typicalEntryBytes)
-	} else if spare := s.heap.Spare(); spare != 0 {
+// prefetchBlocks asks for the blocks that a write will most likely free, and for the one that it will fill: the first
+// of those, or else a spare.
+func (s *Store) prefetchBlocks() {
+	bytes := typicalEntryBytes
+	for _, st := range s.undo.oldest(releasedSteps) {
+		if st.entry != 0 {
+			prefetch.WriteAt(uintptr(st.entry), bytes)
+			bytes = shortHeaderBytes
+		}
+	}
+	if spare := s.heap.Spare(); spare != 0 {
 		prefetch.WriteAt(uintptr(spare), typicalEntryBytes)
 	}
 }

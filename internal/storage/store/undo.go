@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 
+	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -48,6 +49,9 @@ func (u *undoLog) push(kind stepKind, e entry, n int64) {
 	u.steps = append(u.steps, step{uncommitted, e, n, kind})
 }
 
+// oldest returns up to n of the steps that are held.
+func (u *undoLog) oldest(n int) []step { return u.steps[u.first:min(u.first+n, len(u.steps))] }
+
 // Release frees the undo of the commits up to and including through.
 func (s *Store) Release(through record.Index) {
 	u := &s.undo
@@ -66,6 +70,12 @@ func (s *Store) Release(through record.Index) {
 
 func (s *Store) releaseUndo(end int) {
 	u := &s.undo
+	if steps := end - u.first; steps > 1 {
+		const mostPrefetched = 32
+		for _, st := range u.oldest(min(steps, mostPrefetched)) {
+			prefetch.WriteAt(uintptr(st.entry), shortHeaderBytes)
+		}
+	}
 	for _, st := range u.steps[u.first:end] {
 		if st.entry != 0 {
 			s.release(st.entry)
