@@ -90,6 +90,10 @@ func (tx *Tx) apply(c *record.Change) error {
 	}
 	switch c.Op {
 	case record.Put:
+		if tx.final && c.Type == record.String && len(c.Key) <= MaxKeyBytes && len(c.Value) <= MaxValueBytes {
+			tx.applyString(c)
+			return nil
+		}
 		return tx.Put(c.Key, c.Type, c.Value, c.Deadline)
 	case record.Patch:
 		return tx.applyPatch(c)
@@ -109,6 +113,21 @@ func (tx *Tx) apply(c *record.Change) error {
 		tx.Clear()
 	}
 	return nil
+}
+
+// applyString writes over a string of the same length, since nothing will be undone. That block is in the cache
+// already, for its key was compared.
+func (tx *Tx) applyString(c *record.Change) {
+	s, p := tx.store, tx.find(c.Key)
+	if s.snapshot != nil {
+		s.snapshot.preserve(p, c.Key)
+	}
+	if old := p.value(); old.Type() == record.String && old.entry.header().refs == 1 && len(old.Bytes()) == len(c.Value) {
+		copy(old.entry.value(), c.Value)
+		s.touch(p, c.Key, c.Deadline)
+		return
+	}
+	tx.replace(p, c.Key, Value{entry: s.newEntry(record.String, c.Key, c.Value), deadline: c.Deadline})
 }
 
 // decode returns a new entry for the value of a Put.
