@@ -23,7 +23,7 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		case why == "" && spec.Blocks() && !s.multi.open:
 			return s.block(step{spec: spec, args: args}, slot)
 		case why == "" && !s.multi.open: // the usual case: what perform would do, without its switch
-			return s.execute(&job{steps: []step{{spec: spec, args: args}}, slot: slot}) || s.postpone(step{spec: spec, args: args}, slot)
+			return s.executeOne(step{spec: spec, args: args}, slot) || s.postpone(step{spec: spec, args: args}, slot)
 		case why != "" && why != command.ErrTextCrossSlot && s.multi.open:
 			return s.start(step{spec, args, why}, slot)
 		}
@@ -35,6 +35,16 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		return true
 	}
 	return s.start(step{spec: spec, args: args}, slot)
+}
+
+// executeOne runs a job of one step. A list of its own would cost each request an allocation, and a job that goes on
+// elsewhere is cloned.
+func (s *session) executeOne(st step, slot int) (done bool) {
+	steps := &s.worker.steps
+	steps[0] = st
+	done = s.execute(&job{steps: steps[:], slot: slot})
+	steps[0] = step{} // or it would pin the input
+	return done
 }
 
 func (s *session) start(st step, slot int) (done bool) {
@@ -53,7 +63,7 @@ func (s *session) perform(st step, slot int) (done bool) {
 	case s.multi.open && !endsTransaction(spec):
 		return s.enqueue(st, slot)
 	case spec.Scope == command.Keyed || spec.Scope == command.Script:
-		return s.execute(&job{steps: []step{st}, slot: slot})
+		return s.executeOne(st, slot)
 	case spec.Publishes():
 		return s.publish(st.args)
 	case spec.Scope == command.Local && givesMap(spec) && (s.Guide() != nil || s.Map() == nil):

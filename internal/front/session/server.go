@@ -108,6 +108,7 @@ type worker struct {
 	turnover      turnover
 	audience      audience
 	txn           partition.Txn
+	steps         [1]step // of the job in txn; see executeOne
 	lookahead     lookahead
 	tally         command.Tally
 	sampler       sampler
