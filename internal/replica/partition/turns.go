@@ -9,6 +9,8 @@ package partition
 //   2. The keys are reserved for the first thread in line: a long command, a snapshot or other upkeep.
 //
 // So a command or an expiry waits for one long job at most, and a thread for those before it.
+// A connection that is called may go on to a few more of its scripts, if it does so at once. With one each, a crowd of
+// pipelines would pay a wake-up and a packet for every script, and their waits would never get short again.
 // A command that is called and does not come, perhaps because its client has gone, is passed over.
 //
 // While waits are short there is no line, and the keys go to whoever comes first. Handing them from
@@ -35,6 +37,11 @@ type line struct {
 	threads     []*Ticket
 	reservedFor *Ticket
 	threadWent  bool // the last turn was a thread's, so the commands are next
+
+	// The last to answer its call, the time that its request gave, and how many more scripts it may run at that time.
+	serving    loop.Waker
+	servedAt   host.Instant
+	servedLeft int
 }
 
 func (c *Copy) joinLine() *line {
@@ -60,7 +67,9 @@ func (c *Copy) keysFor(r *Request) Verdict {
 	case l == nil || len(l.called) == 0:
 	case l.called[r.Waker]:
 		delete(l.called, r.Waker)
-		l.calledUntil = 0
+		l.calledUntil, l.serving, l.servedAt, l.servedLeft = 0, r.Waker, r.Now, GroupSize-1
+	case l.serving == r.Waker && l.servedAt == r.Now && l.servedLeft > 0 && r.Ticket == nil:
+		l.servedLeft--
 	case r.Borrows:
 		l.next = append(l.next, r.Waker)
 		return Verdict{Outcome: Wait, Until: l.calledUntil}

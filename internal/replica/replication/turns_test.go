@@ -131,3 +131,29 @@ func TestACommandThatNeverComesBackHoldsNobodyUp(t *testing.T) {
 		t.Errorf("%d of a script and a thread had their turns", done)
 	}
 }
+
+// Each turn costs a connection a wake-up and a packet, so a crowd of pipelines must get more than one script for it.
+func TestAPipelineThatIsCalledRunsSeveralScriptsButNotAll(t *testing.T) {
+	p := newPair(t, 1, 1<<30)
+	p.write(p.a, 1)
+	p.client(func(c *client) { c.script(scriptTime) })
+	must(0, p.world.Run(time.Millisecond))
+	keys := p.a.Copies.Get(0)
+	pipeline := &partition.Request{Waker: loop.Signal{Signal: p.a.Process().NewSignal()}, Borrows: true, Overdue: true}
+	for _, r := range []*partition.Request{pipeline, {Waker: nobody{}, Overdue: true}} {
+		if v := keys.Begin(new(partition.Txn), 0, true, r); v.Outcome != partition.Wait {
+			t.Fatalf("the keys are lent, and a command was told %v", v)
+		}
+	}
+	must(0, p.world.Run(scriptTime))
+	ran := 0
+	p.client(func(c *client) {
+		for pipeline.Now = c.host.Now(); ran < 1000 && c.Begin(&c.txn, 0, true, pipeline).Outcome == partition.Go; ran++ {
+			c.txn.Detach()
+			must(0, c.txn.Commit(true, new(partition.Gate)))
+		}
+	})
+	if must(0, p.world.Run(time.Millisecond)); ran != partition.GroupSize {
+		t.Errorf("it ran %d scripts while another command waited for its turn, want %d", ran, partition.GroupSize)
+	}
+}
