@@ -42,7 +42,11 @@ func NewLane(worker *loop.Loop) *Lane {
 	if worker == nil {
 		return &Lane{}
 	}
-	return &Lane{worker: worker.NewTask(func() {})}
+	// A post does nothing to a task that is already in this round, so the task must itself see to what has settled since
+	// the round began. There may be no other round for seconds.
+	l := &Lane{}
+	l.worker = worker.NewTask(func() { l.finishSettled(false) })
+	return l
 }
 
 // Append adds an entry to a frame, and returns it. The caller holds the partition's lock, gives the
@@ -101,10 +105,12 @@ func (l *Lane) Post() {
 }
 
 // StartRound wakes those who await frames that have been settled since the last round.
-func (l *Lane) StartRound() {
+func (l *Lane) StartRound() { l.finishSettled(true) }
+
+func (l *Lane) finishSettled(startsRound bool) {
 	l.mu.Lock()
 	settled := l.settled
-	l.inRound, l.settled = true, l.spare
+	l.inRound, l.settled = l.inRound || startsRound, l.spare
 	l.mu.Unlock()
 	for _, f := range settled {
 		f.finish()
