@@ -59,6 +59,10 @@ type Config struct {
 
 	// ReadAheadBytes is about how much is fetched ahead of Poll, from all nodes together. Zero means 32 MiB.
 	ReadAheadBytes int
+	// Connections is how many to make to each node. A node builds one batch at a time for each, and the Consumer decodes it on one
+	// core, so four make a backfill much quicker where cores are spare. Zero means one, since each further connection
+	// costs the node more replies once the consumer has caught up. See journal/packed-changes.md.
+	Connections int
 
 	// Logger, if set, is told when a node is lost and while partitions stay out of reach.
 	Logger *slog.Logger

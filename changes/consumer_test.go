@@ -122,6 +122,29 @@ func TestSlowCallerPushesBack(t *testing.T) {
 	}
 }
 
+func TestSeveralConnectionsToANodeKeepEachPartitionInOrder(t *testing.T) {
+	const partitions, connections = 64, 4
+	cluster := newCluster(t, 2, partitions)
+	for p := range partitions {
+		write(cluster, p, "a")
+	}
+	s := follow(t, cluster, changes.Config{Connections: connections})
+	for p := range partitions {
+		s.expect(p, "a")
+	}
+	if got := cluster.Streaming(); got != 2*connections {
+		t.Errorf("%d connections have streams", got)
+	}
+	for p := range partitions {
+		write(cluster, p, "b")
+		cluster.Move(p, 0)
+		write(cluster, p, "c")
+	}
+	for p := range partitions {
+		s.expect(p, "a", "b", "c")
+	}
+}
+
 func TestPasswordAndTLS(t *testing.T) {
 	certified := httptest.NewTLSServer(nil)
 	defer certified.Close()

@@ -32,7 +32,7 @@ func readBlock(nodes int) time.Duration {
 // They send 5,000 a second between them at most, where a thousand would otherwise send a packet for each change.
 func linger(nodes int) time.Duration { return time.Duration(nodes) * time.Second / 5000 }
 
-// A link is the one pipelined connection that carries a node's requests and streams. One goroutine
+// A link is a pipelined connection that carries a node's requests and streams. One goroutine
 // writes and another reads, so nobody else ever waits for the node. It is not redialled: the router
 // makes a new one. The router's mutex guards it.
 type link struct {
@@ -57,6 +57,7 @@ type link struct {
 type linkKey struct {
 	addr  string
 	aside bool // see request
+	lane  int  // see Config.Connections
 }
 
 // A dueReply says what to do with a reply. The zero value discards it.
@@ -119,6 +120,12 @@ func decimal(n uint64) string { return strconv.FormatUint(n, 10) }
 func (l *link) release() {
 	l.held--
 	l.readMore()
+}
+
+// lane scatters the partitions among a node's links. A remainder alone would not, since they may be dealt to the nodes in turn.
+func (r *router) lane(partition int) int {
+	const golden = 0x9E3779B9
+	return int(uint32(partition)*golden>>16) % max(1, r.cfg.Connections)
 }
 
 // linkTo returns a link to a node, and starts one if there is none.

@@ -206,7 +206,7 @@ func (r *router) send(q *request) {
 	if q.addr = r.routes.Active(q.partition); q.addr == "" { // an unused database, which any node has made
 		q.addr = r.feeds.addrs[q.attempt%len(r.feeds.addrs)]
 	}
-	q.link = r.linkTo(linkKey{q.addr, q.aside})
+	q.link = r.linkTo(linkKey{q.addr, q.aside, r.lane(q.partition)})
 	q.link.requests[q] = struct{}{}
 	q.link.send(dueReply{request: q, attempt: q.attempt}, q.command()...)
 }

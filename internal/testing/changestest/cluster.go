@@ -37,6 +37,7 @@ type Cluster struct {
 	tokens               uint64
 	calls                map[string]int
 	version, activesSent int
+	streaming            int
 }
 
 type node struct {
@@ -208,6 +209,13 @@ func (c *Cluster) Calls(command string) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.calls[command]
+}
+
+// Streaming counts the times that a connection without streams has opened one.
+func (c *Cluster) Streaming() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.streaming
 }
 
 // ActivesSent counts the partitions that the nodes have named in their news of the map.

@@ -59,6 +59,9 @@ func (s *session) open(p *partition, args []string) any {
 		reason = changes.Diverged
 	}
 	start := st.rollBack(reason, resync)
+	if len(s.streams) == 0 {
+		s.streaming++
+	}
 	s.streams[st.index] = st
 
 	var log []any
