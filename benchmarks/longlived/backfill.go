@@ -89,6 +89,8 @@ type rebuilding struct {
 	Dir   string         // of the node that it reads
 	Until map[int]uint64 // each partition's last change
 	For   time.Duration
+
+	Connections int
 }
 
 // rebuild has an indexer read n0's history until d has passed, and returns the MB/s. In this
@@ -98,7 +100,7 @@ func (s subject) rebuild(ctx context.Context, d time.Duration) (speed float64, e
 	if err != nil {
 		return 0, err
 	}
-	task, err := json.Marshal(rebuilding{s.Addrs(), s.Node(0).Dir, sequences(status, "n0"), d})
+	task, err := json.Marshal(rebuilding{s.Addrs(), s.Node(0).Dir, sequences(status, "n0"), d, *connections})
 	self, selfErr := os.Executable()
 	if err := errors.Join(err, selfErr); err != nil {
 		return 0, err
@@ -113,30 +115,31 @@ func (s subject) rebuild(ctx context.Context, d time.Duration) (speed float64, e
 	return speed, err
 }
 
-// indexer starts each pass with a cold page cache, and prints its MB/s.
+// indexer starts each pass with a cold page cache, and prints its MB/s. Emptying the cache is not timed.
 func indexer(ctx context.Context, arg string) error {
 	var task rebuilding
 	if err := json.Unmarshal([]byte(arg), &task); err != nil {
 		return err
 	}
-	cfg := changes.Config{Addrs: task.Addrs, Partitions: slices.Collect(maps.Keys(task.Until))}
-	timed, cancel := context.WithTimeout(ctx, task.For)
-	defer cancel()
-	total, began := 0.0, time.Now()
-	for timed.Err() == nil {
+	cfg := changes.Config{Addrs: task.Addrs, Partitions: slices.Collect(maps.Keys(task.Until)), Connections: task.Connections}
+	total, took := 0.0, time.Duration(0)
+	for took < task.For {
 		if err := dropCache(task.Dir); err != nil {
 			return err
 		}
+		began := time.Now()
 		c, err := changes.Follow(ctx, cfg)
 		if err != nil {
 			return err
 		}
+		timed, cancel := context.WithDeadline(ctx, began.Add(task.For-took))
 		bytes, err := drain(timed, c, maps.Clone(task.Until))
+		cancel()
 		if c.Close(); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
-		total += bytes
+		total, took = total+bytes, took+time.Since(began)
 	}
-	fmt.Println(total / mb / time.Since(began).Seconds())
+	fmt.Println(total / mb / took.Seconds())
 	return nil
 }

@@ -37,6 +37,7 @@ var (
 	program     = flags.String("baton", "", "Baton program (default: build this one)")
 	serverCPUs  = flags.String("server-cpus", "0-3", "cores for all the nodes, as for taskset")
 	indexerCPUs = flags.String("indexer-cpus", "4-5", "backfill: cores for the consumer, which is a process of its own")
+	connections = flags.Int("connections", 1, "backfill: the consumer's connections to the node")
 	share       = flags.Float64("share", 1, "backfill: the part of the peak to offer")
 	traces      = flags.String("traces", "", "backfill and pauses: a folder for n0's execution trace of each timed run")
 	keys        = flags.Int("keys", bench.Defaults().Keys, "keys to preload")

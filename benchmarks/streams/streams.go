@@ -176,7 +176,7 @@ func discardFrom(ctx context.Context, addr string, partitions []int) error {
 	defer conn.Close()
 	var requests []byte
 	for _, p := range partitions {
-		requests = fmt.Appendf(requests, "CHANGES.OPEN %d NOW\r\n", p)
+		requests = fmt.Appendf(requests, "CHANGES.OPEN %d NOW PACKED\r\n", p)
 	}
 	in := bufio.NewReaderSize(conn, 256<<10)
 	for replies := len(partitions); err == nil && ctx.Err() == nil; requests, replies = []byte("CHANGES.READ BLOCK 100\r\n"), 1 {
