@@ -1,6 +1,9 @@
 package session
 
 import (
+	"cmp"
+	"slices"
+
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -42,6 +45,7 @@ func (r *reader) prefetch(s *scheduler.Scheduler) {
 				history.PrefetchSnapshot(r.disk, p, snapshotStartBytes)
 				thread.Step(0)
 			}
+			slices.SortStableFunc(pieces, func(a, b history.Piece) int { return cmp.Compare(a.Segment, b.Segment) }) // to open each once
 			for i := range pieces {
 				pieces[i].Prefetch(&disk)
 				thread.Step(0)

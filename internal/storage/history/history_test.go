@@ -134,12 +134,12 @@ func FuzzSnapshotBase(f *testing.F) {
 	})
 }
 
-func TestVisitKeepsOneSegmentOpenUntilItEnds(t *testing.T) {
+func TestVisitKeepsSegmentsOpenUntilItEnds(t *testing.T) {
 	disk := boot(t).Disk()
 	shelf, segment, pieces := shelve(disk)
 	_, _, later := shelve(disk)
 	visit := &Visit{Disk: disk}
-	for _, p := range []Piece{later[0], pieces[0]} {
+	for _, p := range []Piece{later[0], pieces[0], later[0]} {
 		must(p.Read(visit, 1, nil))
 	}
 	if err := shelf.Remove(segment); err != nil {
