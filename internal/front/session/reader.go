@@ -9,6 +9,7 @@ import (
 
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -26,6 +27,8 @@ const (
 	batchTime = 100 * time.Millisecond
 	// inlineBytes is how much a worker encodes itself. A consumer that is further behind is served by another thread.
 	inlineBytes = 128 << 10
+	// coldBytes is how much of an extent is asked for at once. The processor finds its own way through more.
+	coldBytes = 1 << 10
 	// sliceBytes is how much of a batch a worker sends in one round.
 	sliceBytes = 512 << 10
 )
@@ -319,6 +322,9 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		if f.ended != "" {
 			return false, false
 		}
+	}
+	if f.inMemory { // a few cold records, whose cache misses can overlap
+		prefetch.Read(&e.Run[0], min(len(e.Run), coldBytes))
 	}
 	b.skewMs = f.SkewMs()
 	first, _ := e.Run.Cut()
