@@ -18,8 +18,8 @@ const packedHeaderBytes = 31
 func (b *batch) pack(c *record.Change, seq record.Seq, timeMs int64, last bool) {
 	value := b.packedValue(c)
 	b.out.BeginBulk(packedHeaderBytes + len(c.Key) + len(value))
-	buf := append(b.out.Buf, make([]byte, packedHeaderBytes)...)
-	header := buf[len(b.out.Buf):]
+	b.out.Buf = append(b.out.Buf, make([]byte, packedHeaderBytes)...)
+	header := b.out.Buf[len(b.out.Buf)-packedHeaderBytes:]
 	binary.LittleEndian.PutUint64(header, uint64(seq))
 	binary.LittleEndian.PutUint64(header[8:], uint64(b.timeOfDay(c.Deadline)))
 	binary.LittleEndian.PutUint64(header[16:], uint64(b.timeOfDay(timeMs)))
@@ -27,7 +27,7 @@ func (b *batch) pack(c *record.Change, seq record.Seq, timeMs int64, last bool) 
 	if header[28], header[29] = byte(c.Op-record.Put), byte(c.Type); last {
 		header[30] = 1
 	}
-	b.out.Buf = append(append(append(buf, c.Key...), value...), '\r', '\n')
+	b.out.Buf = append(append(append(b.out.Buf, c.Key...), value...), '\r', '\n')
 }
 
 // packedValue is the stored value, unless that has numbers which consumers get as text, or bytes which they never get.
