@@ -51,6 +51,7 @@ func Start(cmd *exec.Cmd, dir string) (*Process, error) {
 	go func() {
 		// A parent-death signal, if cmd asks for one, comes when the starting thread ends.
 		runtime.LockOSThread()
+		defer runtime.UnlockOSThread() // or the thread would end with this process, and so would others that it started earlier
 		defer close(p.exited)
 		err := cmd.Start()
 		if started <- err; err == nil {
