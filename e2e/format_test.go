@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -46,6 +47,28 @@ var formatReads = map[string][2]string{
 	"LLEN filler": {"600", "300"},
 }
 
+// What format 2 added is written to a database of its own, in each round, so that database 0 is alike in all archives.
+func writeAdditions(t *testing.T, c *testcluster.Cluster, round int) {
+	conn, n := wire.Dial(t, c.Node(0).Addr, 2), strconv.Itoa(round)
+	conn.Want("+OK", "SELECT", "3")
+	conn.Want(":0", "SETBIT", "bitmap", strconv.Itoa(8000-round), "1") // an overwrite, after the first round
+	conn.Want(":1", "HSETEX", "fields", "PXAT", "410244480000"+n, "FIELDS", "1", n, "held")
+	conn.Want(":1", "HSETEX", "fields", "PX", "1", "FIELDS", "1", "brief", "held")
+	conn.Want(":0", "PUBLISH", "channel", n)
+	const partition = "6" // of database 3
+	id := conn.Call("ONCE.OPEN", "1", partition).Parts[2].Text
+	conn.Call("ONCE.WRITE", "2", partition, "2", id, "1", "1", "2", "INCR", "tagged")
+}
+
+func checkAdditions(t *testing.T, c *testcluster.Cluster, rounds int) {
+	conn, last := wire.Dial(t, c.Node(0).Addr, 2), strconv.Itoa(rounds-1)
+	conn.Want("+OK", "SELECT", "3")
+	conn.Want(fmt.Sprint(":", rounds), "BITCOUNT", "bitmap")
+	conn.Want(fmt.Sprint(":", rounds), "INCRBY", "tagged", "0")
+	conn.Want(":0", "HEXISTS", "fields", "brief")
+	conn.Want("*[:410244480000"+last+"]", "HPEXPIRETIME", "fields", "FIELDS", "1", last)
+}
+
 // commandsTo returns a func that runs a command, given as words, and prints its reply.
 func commandsTo(t *testing.T, c *testcluster.Cluster) func(string) string {
 	app := appOf(t, c)
@@ -68,7 +91,7 @@ func makeFormatArchive(t *testing.T) []byte {
 		for _, command := range strings.FieldsFunc(commands, func(r rune) bool { return r == '|' || r == '\n' }) {
 			do(command)
 		}
-		if round == 2 {
+		if writeAdditions(t, c, round); round == 2 {
 			break
 		}
 		do("RPUSH filler " + strings.Repeat(strings.Repeat("x", 900)+" ", 300)) // a quarter of the budget makes a segment
@@ -134,6 +157,9 @@ func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 				if got := do(command); got != want[i] {
 					t.Errorf("format %d: %s gives %s, want %s", version, command, got, want[i])
 				}
+			}
+			if version >= 2 {
+				checkAdditions(t, c, []int{3, 1}[i])
 			}
 			cache := wire.Dial(t, c.Node(0).Addr, 2)
 			cache.Want("+OK", "SELECT", "15")
