@@ -29,13 +29,15 @@ func (t *trial) kills(ctx context.Context) error {
 	if _, err := t.RunCLI(ctx, "backup", filepath.Join(t.dir, "last")); err != nil { // as the changelog says; it leaves snapshots on the nodes
 		return err
 	}
-	if err := upgrade.Crash(ctx, t.Cluster); err != nil {
+	return t.whileFollowed(ctx, func() error {
+		if err := upgrade.Crash(ctx, t.Cluster); err != nil {
+			return err
+		}
+		t.UseBinary(t.to)
+		kills, resumed, err := upgrade.StartWithKills(ctx, t.Cluster)
+		fmt.Printf("  %d kills, of which %d came while a node copied its block files\n", kills, resumed)
 		return err
-	}
-	t.UseBinary(t.to)
-	kills, resumed, err := upgrade.StartWithKills(ctx, t.Cluster)
-	fmt.Printf("  %d kills, of which %d came while a node copied its block files\n", kills, resumed)
-	return err
+	})
 }
 
 // mixed makes an operator's mistakes: it upgrades one node while the others run, and tries to take that back.
