@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -305,4 +306,25 @@ func TestAMessageThatIsLongToMatchIsHeardOnce(t *testing.T) {
 		}
 		sub.says("PING", `*[$"pong" $""]`)
 	})
+}
+
+func TestANodeClosesItsGreediestListenerWhenAllHaveTooManyTopics(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	subscriber := w.dial().says("SUBSCRIBE news", `*[$"subscribe" $"news" :1]`)
+	listen := func(patterns int) *conn {
+		c := w.dialer("news")().says("HELLO 3", "%…")
+		for i := range patterns {
+			c.send(fmt.Sprintf("LISTEN.TO PATTERN p%d* 1", i))
+		}
+		return c.expect(slices.Repeat([]string{"+OK"}, patterns)...)
+	}
+	greediest := listen(4096)
+	var other *conn
+	for range 15 {
+		other = listen(4000)
+	}
+	greediest.expectEnd()
+	other.says("PING", "+PONG")
+	w.dial().says("PUBLISH news still", ":1")
+	subscriber.expect(`*[$"message" $"news" $"still"]`)
 }

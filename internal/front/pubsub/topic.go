@@ -153,6 +153,9 @@ func (t Topic) Refusal(l *auth.Limits) string {
 	return Refusal(l, &record.Message{Channel: []byte(t.Name)})
 }
 
+// MaxTopicBytes is the most memory for the topics of one listener, and for those of all a node's listeners.
+const MaxTopicBytes = 256 << 20
+
 // Quota counts the topics of one listener.
 type Quota struct{ patterns, bytes int }
 
@@ -161,14 +164,20 @@ const ErrTextQuota = "ERR too many topics: a user's subscriptions on one worker 
 
 // Charge counts a topic in or out, by 1 or -1. It reports false, and counts nothing, if that does not fit.
 func (q *Quota) Charge(t Topic, by int) bool {
-	const maxPatterns, maxBytes, entryBytes = 4096, 256 << 20, 256
+	const maxPatterns, entryBytes = 4096, 256
 	next := Quota{q.patterns, q.bytes + by*(entryBytes+len(t.Name))}
 	if t.Kind == Pattern {
 		next.patterns += by * (1 + len(t.Name)/64) // its matcher takes that much more memory and time
 	}
-	if next.patterns > maxPatterns || next.bytes > maxBytes {
+	if next.patterns > maxPatterns || next.bytes > MaxTopicBytes {
 		return false
 	}
 	*q = next
 	return true
+}
+
+// Bytes is about the memory that the topics take.
+func (q *Quota) Bytes() int {
+	const matcherBytes = 4 << 10
+	return q.bytes + q.patterns*matcherBytes
 }

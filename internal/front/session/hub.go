@@ -25,10 +25,12 @@ type hub struct {
 	office  pubsub.Office
 	stopped atomic.Bool
 
-	mu      rank.Mutex[rank.Leaf]
-	index   pubsub.Index[*listener]
-	errands []func()
-	signal  host.Signal // nil until the thread has started
+	mu         rank.Mutex[rank.Leaf]
+	index      pubsub.Index[*listener]
+	holders    []*listener // those that have topics, and have not been closed for that
+	topicBytes int         // theirs
+	errands    []func()
+	signal     host.Signal // nil until the thread has started
 
 	// The rest is the thread's.
 	ready   *partition.Ready[*partition.Stream]
@@ -42,10 +44,11 @@ type hub struct {
 // listener is a connection that has sent LISTEN commands.
 type listener struct {
 	box *pubsub.Mailbox
-	// These are the session's,
-	topics map[pubsub.Topic]*pubsub.Member[*listener]
-	quota  pubsub.Quota
-	// and these the hub's.
+	// The hub's lock guards these,
+	topics  map[pubsub.Topic]*pubsub.Member[*listener]
+	quota   pubsub.Quota
+	evicted bool
+	// and these belong to its thread.
 	ears   map[record.PartitionID]*ear
 	limits *auth.Limits
 }

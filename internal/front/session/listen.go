@@ -63,7 +63,16 @@ func (s *session) listenTo(args [][]byte) bool {
 // setTopic is for the listener's session, or for the hub once that has gone. It reports false if the listener has too many.
 func (h *hub) setTopic(l *listener, t pubsub.Topic, subscribers int) bool {
 	h.mu.Lock()
-	defer h.mu.Unlock()
+	before := l.quota.Bytes()
+	fits := h.changeTopic(l, t, subscribers)
+	evicted := h.recount(l, before)
+	if h.mu.Unlock(); evicted != nil {
+		evicted.box.Break()
+	}
+	return fits
+}
+
+func (h *hub) changeTopic(l *listener, t pubsub.Topic, subscribers int) (fits bool) {
 	switch m := l.topics[t]; {
 	case m != nil && subscribers > 0:
 		m.SetCount(subscribers)
@@ -71,7 +80,7 @@ func (h *hub) setTopic(l *listener, t pubsub.Topic, subscribers int) bool {
 		h.index.Remove(m)
 		delete(l.topics, t)
 		l.quota.Charge(t, -1)
-	case subscribers == 0:
+	case subscribers == 0 || l.evicted:
 	case !l.quota.Charge(t, 1):
 		return false
 	default:
@@ -79,6 +88,29 @@ func (h *hub) setTopic(l *listener, t pubsub.Topic, subscribers int) bool {
 		l.topics[t].SetCount(subscribers)
 	}
 	return true
+}
+
+// recount follows a change of a listener's topics. If all together then take too much, it returns the listener that has
+// the most, to be closed. To refuse the one that asks would cut off a gateway for another's greed.
+func (h *hub) recount(l *listener, before int) (evicted *listener) {
+	switch now := l.quota.Bytes(); {
+	case l.evicted || now == before:
+		return nil
+	case before == 0:
+		h.holders = append(h.holders, l)
+	case now == 0:
+		h.dropHolder(l)
+	}
+	if h.topicBytes += l.quota.Bytes() - before; h.topicBytes > pubsub.MaxTopicBytes && len(h.holders) > 1 {
+		evicted = slices.MaxFunc(h.holders, func(a, b *listener) int { return a.quota.Bytes() - b.quota.Bytes() })
+		evicted.evicted, h.topicBytes = true, h.topicBytes-evicted.quota.Bytes()
+		h.dropHolder(evicted)
+	}
+	return evicted
+}
+
+func (h *hub) dropHolder(l *listener) {
+	h.holders = slices.DeleteFunc(h.holders, func(other *listener) bool { return other == l })
 }
 
 func (s *session) listenFrom(args [][]byte) bool {
