@@ -58,6 +58,7 @@ func RunGateway(ctx context.Context, s *GatewaySettings, memory *settings.Memory
 	}
 	p.consumers = consume.New(p.trusted.Load, p.log)
 	defer p.consumers.Close()
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	g, site, err := p.start(version)
 	if err != nil {
 		return err

@@ -13,6 +13,10 @@ import (
 // heapTarget is the memory within which the collector tries to keep the runtime. Keys and values lie outside that.
 var heapTarget atomic.Int64
 
+// ballastBytes is the size of a block that a gateway holds and never touches, so that it takes no memory. It lets that
+// much more garbage gather. The heap is so small that it would otherwise be collected after every few hundred long replies.
+const ballastBytes = 24 << 20
+
 // heapLimit gives way to what is live, such as the buffers of ten thousand connections: a limit below that would have the collector run without end.
 func heapLimit(live uint64) int64 {
 	const runtimeBytes, step = 32 << 20, 8 << 20 // in steps, since a change stops the world

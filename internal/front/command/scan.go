@@ -57,7 +57,8 @@ func scan(c *Call) Sweeper {
 		return nil
 	}
 	const typicalKeyBytes = 48 // in a reply
-	s.found.Buf = make([]byte, 0, min(s.count, keysPerStep)*typicalKeyBytes)
+	page := min(s.count, keysPerStep)
+	s.found.Buf, s.seen = make([]byte, 0, page*typicalKeyBytes), make([]seenKey, 0, page+page/4)
 	if cursor != 0 {
 		s.began = cursor >> beganShift % scanPeriods
 		s.reach += time.Duration((period-s.began)%scanPeriods)*scanPeriod + now%scanPeriod
