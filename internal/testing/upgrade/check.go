@@ -99,9 +99,9 @@ func readKeys(ctx context.Context, app *redis.ClusterClient) (string, error) {
 	var keys []string
 	err := app.ForEachMaster(ctx, func(ctx context.Context, node *redis.Client) error {
 		scan := node.Scan(ctx, 0, prefix+"*", 10_000).Iterator()
-		for scan.Next(ctx) {
+		for key := range scan.Vals(ctx) {
 			mu.Lock()
-			keys = append(keys, scan.Val())
+			keys = append(keys, key)
 			mu.Unlock()
 		}
 		return scan.Err()
