@@ -22,7 +22,7 @@ type entry struct {
 	system rig.System
 	best   result
 	runs   []*bench.Report
-	cores  map[*bench.Report]float64 // that the servers kept busy
+	used   map[*bench.Report]usage
 }
 
 // compare searches with each system, and then measures them in turn. It returns entries by case and system.
@@ -36,7 +36,7 @@ func compare(ctx context.Context, r *rig.Rig, cases []benchCase, systems []rig.S
 		var entries []*entry
 		for _, c := range cases {
 			first := load.Shape{Connections: c.connections, Pipeline: c.depths()[0]}
-			entries = append(entries, &entry{benchCase: c, system: s, best: result{asked: first}, cores: map[*bench.Report]float64{}})
+			entries = append(entries, &entry{benchCase: c, system: s, best: result{asked: first}, used: map[*bench.Report]usage{}})
 		}
 		rivals := slices.ContainsFunc(systems, func(other rig.System) bool { return other.Name == s.Name && other.Variant != s.Variant })
 		open := slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return e.connections != 0 && len(e.depths()) == 1 && !rivals })
@@ -87,20 +87,20 @@ func onCluster(ctx context.Context, r *rig.Rig, entries []*entry, length time.Du
 func (e *entry) run(ctx context.Context, c rig.Cluster, b *bench.Bench, shape load.Shape, length time.Duration) (*bench.Report, error) {
 	shape.Duration, shape.WaitAOF = length, e.system.WaitAOF
 	shape.Warmup = max(length/5, time.Duration(shape.Connections)*200*time.Microsecond)
-	var cores float64
+	var used usage
 	var watching errgroup.Group
 	watching.Go(func() (err error) {
 		time.Sleep(shape.Warmup)
-		cores, err = rig.BusyCores(ctx, c, length)
+		used, err = watch(ctx, c, length)
 		return err
 	})
 	report, err := b.Run(ctx, shape)
 	if err = errors.Join(err, watching.Wait()); err != nil {
 		return nil, err
 	}
-	e.cores[report] = cores
+	e.used[report] = used
 	rig.Logf("%s, %s, %d × %d: %.0f ops/s, p99 %.1f ms, %.1f cores, %d given up",
-		e.name, e.title(), shape.Connections, shape.Pipeline, report.OpsPerSecond, p99(report), e.cores[report], report.GivenUp)
+		e.name, e.title(), shape.Connections, shape.Pipeline, report.OpsPerSecond, p99(report), used.cores, report.GivenUp)
 	return report, nil
 }
 
@@ -173,6 +173,7 @@ func (e *entry) print(first *entry) {
 		millis(func(r *bench.Report) float64 { return r.Write.P50 }),
 		millis(func(r *bench.Report) float64 { return r.Write.P99 }),
 		millis(func(r *bench.Report) float64 { return r.StreamLag.P99 }),
-		fmt.Sprintf("%.1f", median(func(r *bench.Report) float64 { return e.cores[r] })),
+		fmt.Sprintf("%.1f", median(func(r *bench.Report) float64 { return e.used[r].cores })),
+		fmt.Sprintf("%.0f", median(func(r *bench.Report) float64 { return e.used[r].diskBytes / float64(r.Ops) })),
 		fmt.Sprintf("%.0f × %d", median(func(r *bench.Report) float64 { return float64(r.Connections) }), e.best.asked.Pipeline))
 }

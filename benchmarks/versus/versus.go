@@ -85,7 +85,7 @@ func run(ctx context.Context, r *rig.Rig) error {
 		return err
 	}
 	fmt.Printf("%s Medians of %d runs of %v; times in ms.\n\n", r, *repeats, *duration)
-	rig.Header("Case", "System", "Ops/s", "Worst run", "Best run", "Ratio", "Read p99", "Write p50", "Write p99", "Lag p99", "Cores busy", "Connections × pipeline")
+	rig.Header("Case", "System", "Ops/s", "Worst run", "Best run", "Ratio", "Read p99", "Write p50", "Write p99", "Lag p99", "Cores busy", "Disk bytes an op", "Connections × pipeline")
 	for _, group := range rig.Runs(cases, benchCase.data) {
 		table, err := compare(ctx, r, group, systems)
 		if err != nil {
