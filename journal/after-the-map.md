@@ -55,6 +55,23 @@ We considered keeping the epoch when only a replica changes. That would spare tw
 - **The collector.** With four times the garbage allowed, freezes took 91, 92, 108 and 105 ms, which is no change. One traced trial of 125 ms did have a collection on one node just after the map.
 - **The runtime gives pages back that we then warm again.** The warming thread took a third of a core during healing. But the heap really grows then, from 130 to 250 MB live, and it grew in only one trial of three.
 
+## Where it stood at 5cb68a4
+
+The rates are those of the run at 3a5238b. Times are in ms, as median / worst. Calm trials took 19 to 30.
+
+| Event | Target | At 3a5238b | Now | While healing, before | Now | Trials that met all |
+|---|--:|--:|--:|--:|--:|---|
+| Handover | 30 | 27 / 42 | 25 / 35 | 32 / 38 | 26 / 37 | 6 of 8: missed |
+| Kill | 50 | 54 / 75 | 42 / 49 | 69 / 166 | 65 / 183 | 7 of 8; the disk stalled for 158 ms in the other |
+| Kill of the controller | 70 | 58 / 67 | 45 / 64 | 65 / 95 | 39 / 66 | 4 of 4 |
+| Freeze | 100 | 109 / 120 | 96 / 104 | 98 / 117 | 37 / 45 | 7 of 8 |
+| Freeze after a hiccup | 100 | 102 / 119 | 99 / 106 | 88 / 104 | 34 / 39 | 2 of 4: missed |
+| Freeze of the controller | 100 | 121 / 127 | 102 / 109 | 106 / 145 | 34 / 39 | 0 of 4: missed |
+| Cut | 100 | 105 / 113 | 88 / 97 | 86 / 97 | 30 / 33 | 4 of 4 |
+
+Write p99 while healing is still about twice its old value after a freeze, and three times after a kill, whose node reloads its data on the same cores and disk. The target is 1.5.
+The controller's freeze adds an election of about 5 ms. A handover's slowest request is parked for three syncs in a row, and is then sent again.
+
 ## What is left
 
 A typical freeze now goes like this, in ms: accused at 50, declared down at 53, the map at 60, the client has it at 62, epochs open from 68 to 75, and the slowest request is sent again at 71 and answered at 89.

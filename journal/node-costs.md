@@ -58,6 +58,7 @@ The price is that a node at rest is suspected after a pause of 235 ms at worst, 
 
 Each heartbeat ticked all of a node's copies, which takes 1 to 2 ms for 768 with a cold cache. That was 0.9 of the 3.0% of a core that an idle node took with two consumers connected, whose polls kept it from resting.
 A node whose journal has been still for a second now ticks only its restless copies, such as those with a key about to expire, and all of them twice a second (b56c140, 961a53d). In a later profile, ticks were 0.4%.
+Just after a preload a node now takes 2.5 to 3.3%, where it took 2.9 to 3.7 before this. 679f921 gave 2.5 in one sitting and 3.5 in another.
 
 ## Copies and maps
 
