@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/baton/internal/testing/testcluster"
 )
@@ -45,8 +46,25 @@ func TestADeletedSecretLeavesEveryFolder(t *testing.T) {
 	noError(t, app.HSet(ctx, "user", "name", "precious", "token", secretMark).Err())
 	noError(t, app.Set(ctx, "large", strings.Repeat(secretMark, 200_000), 0).Err())
 	o.cli("backup", t.TempDir()) // so the actives have snapshots
-	if files := strings.Join(filesWith(t, secretMark, c.Nodes()...), " "); !strings.Contains(files, "snapshot-") || !strings.Contains(files, "journal") {
-		t.Fatalf("the search finds the secret only in %s", files)
+	// The journal is erased twice a second, so it has the secret only while that is being written.
+	searched := make(chan struct{})
+	var writer errgroup.Group
+	writer.Go(func() error {
+		for {
+			select {
+			case <-searched:
+				return nil
+			case <-time.After(10 * time.Millisecond):
+			}
+			if err := app.HSet(ctx, "user", "token", fmt.Sprint(secretMark, time.Now().UnixNano())).Err(); err != nil {
+				return err
+			}
+		}
+	})
+	found := strings.Join(filesWith(t, secretMark, c.Nodes()...), " ")
+	close(searched)
+	if noError(t, writer.Wait()); !strings.Contains(found, "snapshot-") || !strings.Contains(found, "journal") {
+		t.Fatalf("the search finds the secret only in %s", found)
 	}
 
 	// One node is away for the deletes. The replies of some show the secret, and the partitions then store those.
