@@ -82,7 +82,7 @@ func (o options) run(ctx context.Context, play func(*trial, context.Context) err
 }
 
 func (t *trial) check(ctx context.Context) error {
-	if err := errors.Join(t.WaitHealthy(ctx), upgrade.Check(ctx, t.Cluster, t.notes)); err != nil {
+	if err := errors.Join(t.WaitSettled(ctx), upgrade.Check(ctx, t.Cluster, t.notes)); err != nil { // SCAN may say TRYAGAIN while roles move
 		return err
 	}
 	empty, err := testcluster.Start(ctx, testcluster.Options{Nodes: 1, NoInit: true, Binary: t.to, Dir: filepath.Join(t.dir, "restored")})
