@@ -91,9 +91,19 @@ func (k *Keeper) nextSpan(copies []*partition.Copy) partition.Span {
 }
 
 // OneSegment returns how many of some drafts, which are newest first, may share a segment.
-func (k *Keeper) OneSegment(drafts []history.Draft) (n int) {
+func (k *Keeper) OneSegment(drafts []history.Draft) int {
 	span := k.Env.HistoryAge.Step().Milliseconds()
-	for n < len(drafts) && (span == 0 || drafts[0].TimeMs-drafts[n].TimeMs <= span) {
+	if span == 0 || len(drafts) == 0 {
+		return len(drafts)
+	}
+	var newestMs int64 // a draft's own time is that of its first record
+	for _, run := range drafts[0].Runs {
+		for r := range run.All() {
+			newestMs = r.TimeMs()
+		}
+	}
+	n := 1
+	for n < len(drafts) && newestMs-drafts[n].TimeMs <= span {
 		n++
 	}
 	return n
