@@ -29,6 +29,7 @@ func (c *cluster) noteMoments() {
 	if c.timelines == nil {
 		c.timelines = map[int][]moment{}
 	}
+	c.noteClocks()
 	for p, e := range c.latest.Used() {
 		for _, s := range c.servers {
 			if s.view() == nil {
@@ -38,6 +39,20 @@ func (c *cluster) noteMoments() {
 				c.timelines[p] = append(c.timelines[p], moment{c.world.Now(), m.Seq})
 			}
 		}
+	}
+}
+
+func (c *cluster) noteClocks() {
+	var clocks []int64
+	for _, s := range c.servers {
+		if s.view() != nil {
+			if ms := s.node.ClockMs(s.Process().Now()); ms != 0 {
+				clocks = append(clocks, ms)
+			}
+		}
+	}
+	if len(clocks) > 0 {
+		c.clockSpread = max(c.clockSpread, time.Duration(slices.Max(clocks)-slices.Min(clocks))*time.Millisecond)
 	}
 }
 
@@ -51,12 +66,13 @@ func (c *cluster) ageOf(p int, seq record.Seq) time.Duration {
 	return c.world.Now()
 }
 
-// clocksApart is how far the nodes' clocks, by which the limit is kept, may have drifted from each other.
+// clocksApart is how far the limit may be off, since one node's clock stamps a change and another's times it.
+// That is how far they have been seen to differ, and 5% of the limit for their rates.
 func (c *cluster) clocksApart() time.Duration {
 	if !c.shape.drifts {
 		return 0
 	}
-	return c.world.Now() / 20
+	return min(c.clockSpread+c.shape.node.HistoryAge/20, c.world.Now()/20)
 }
 
 // forgetAll deletes every key, if there is a limit on age, and requires the values to leave the disks in time.

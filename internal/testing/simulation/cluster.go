@@ -67,15 +67,16 @@ func newShape(r *run) shape {
 // cluster is one run of the family Cluster.
 type cluster struct {
 	*ledger
-	shape     shape
-	servers   []*server
-	addrs     []string // for clients
-	relays    []*relay
-	clients   *simhost.Process
-	load      *workload.Workload
-	record    *check.Recorder
-	epochs    map[epochID]*epoch
-	timelines map[int][]moment // by partition, if there is a limit on age
+	shape       shape
+	servers     []*server
+	addrs       []string // for clients
+	relays      []*relay
+	clients     *simhost.Process
+	load        *workload.Workload
+	record      *check.Recorder
+	epochs      map[epochID]*epoch
+	timelines   map[int][]moment // by partition, if there is a limit on age
+	clockSpread time.Duration    // the furthest that the nodes' clocks have been apart, if there is one
 	storm
 }
 
