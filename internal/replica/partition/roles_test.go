@@ -241,6 +241,12 @@ func TestNewActiveOutwaitsTheLeaseThatItGranted(t *testing.T) {
 }
 
 func TestSuccessorsWhoseClocksAreAheadEndNoHoldEarly(t *testing.T) {
+	t.Run("after a write", func(t *testing.T) { wantTimeCarriedOver(t, true, 0) })
+	// The last record is then a branch record, which is stamped two round trips before it is sent. Holds end that much later.
+	t.Run("of a quiet partition", func(t *testing.T) { wantTimeCarriedOver(t, false, 50) })
+}
+
+func wantTimeCarriedOver(t *testing.T, written bool, mostBehindMs int64) {
 	k, a, b, c, _ := start(t, 3)
 	b.aheadMs, c.aheadMs = 100, 200
 	ahead := func(n *node) int64 {
@@ -250,12 +256,14 @@ func TestSuccessorsWhoseClocksAreAheadEndNoHoldEarly(t *testing.T) {
 		return txn.Tx.Now() - a.nowMs()
 	}
 	for _, members := range [][]*node{set(b, c, a), set(c, a, b)} {
-		k.save(members[2], members[0], members[1]) // a branch record is stamped well before it is sent
+		if written {
+			k.save(members[2], members[0], members[1])
+		}
 		k.epoch(partmap.Failover, members)
 		k.run(1, members...)
 		k.wait(outwait)
 		k.settle(members...)
-		if ms := ahead(members[0]); ms < 0 || ms > 5 {
+		if ms := ahead(members[0]); ms < -mostBehindMs || ms > 5 {
 			t.Errorf("on %s the partition's time is %d ms ahead of the first active's", members[0].name, ms)
 		}
 	}
