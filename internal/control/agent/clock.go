@@ -89,7 +89,7 @@ func (a *Agent) setClock(now host.Instant) {
 		most := a.period / slewRatio
 		a.Clock.offset.Store(int64(offset + min(max(wall+skew-offset, -most), most)))
 		if found := median(append(r.clocks, offset)) - wall; (found-skew).Abs() > step && r.agreed(step) {
-			if found.Abs() <= step { // the wall clocks are back where they were
+			if found.Abs() <= step/10 { // the wall clocks are back where they were
 				found = 0
 			}
 			a.correctSkew(found)
