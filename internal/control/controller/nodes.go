@@ -20,6 +20,7 @@ type nodeState struct {
 	trial
 	downAt     host.Instant
 	returnedAt host.Instant // from being down, without a restart
+	admittedAt host.Instant // when it last joined a set
 	standing
 
 	// These are worked out afresh for each decision.

@@ -81,6 +81,7 @@ func (d *draft) grant(next *partmap.Entry, q *partition.Proposal) {
 		if d.m.Live(m) {
 			others := slices.DeleteFunc(slices.Clone(next.Set), func(old partmap.Member) bool { return old.Node == m.Node })
 			next.Set, next.Cause = slices.Concat(others, []partmap.Member{m}), partmap.Grow
+			d.state(m.Node).admittedAt = d.now
 		}
 	}
 }

@@ -118,9 +118,15 @@ func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
 	if s.probedAt == 0 {
 		return ""
 	}
+	grace := d.grace(s)
+	// A node that has just come back is busy fetching the map and its copies, as are its neighbours if they were cut off
+	// with it. Until it is in a set again there is little to gain by haste, and each failure lengthens its penalty.
+	if d.justReturned(id) && s.admittedAt < s.returnedAt {
+		grace = max(grace, 2*d.Timing.Silence)
+	}
 	// The accused also gets the time for which the controller was paused, but only so much: a busy controller is paused
 	// most of the time.
-	if due := s.probedAt.Add(d.grace(s) + min(d.paused-s.paused, d.Timing.Silence)); d.now < due {
+	if due := s.probedAt.Add(grace + min(d.paused-s.paused, d.Timing.Silence)); d.now < due {
 		d.again = min(d.again, due)
 		return ""
 	}

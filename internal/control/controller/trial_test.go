@@ -174,3 +174,21 @@ func TestALinkIsCutOnlyIfItsAccuserStillSaysSoWhenAsked(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatHasJustComeBackHasLongerToAnswer(t *testing.T) {
+	o := newBoard(a, b, c)
+	own := o.reports[a]
+	o.kill(a)
+	o.run(time.Second)
+	for _, r := range o.reports {
+		r.Unreachable = nil
+	}
+	o.reports[a] = own
+	o.run(10 * time.Millisecond)
+	o.wantADown(t, false, "after its return")
+	o.kill(a)
+	o.run(2*o.Timing.Silence - 20*time.Millisecond)
+	o.wantADown(t, false, "while it may be catching up")
+	o.run(50 * time.Millisecond)
+	o.wantADown(t, true, "after that")
+}
