@@ -71,7 +71,7 @@ type Controller struct {
 
 	unsettled unsettled
 	dirty     bool
-	accusing  bool   // a report has accused somebody since the last inquiry
+	accusing  bool   // a report has made a new accusation since the last inquiry
 	decided   uint64 // the map's index at the last decision
 	decideAt  host.Instant
 	skew      struct{ fromMs, toMs int64 } // the last correction asked for
@@ -94,7 +94,7 @@ func (c *Controller) Report(from partmap.Member, r *Report, now host.Instant) bo
 	if s.probedAt != 0 {
 		s.answerTook = now.Sub(s.probedAt)
 	}
-	c.accusing = c.accusing || len(r.Unreachable) > 0
+	c.accusing = c.accusing || len(r.Unreachable) > 0 && (s.report == nil || !slices.Equal(r.Unreachable, s.report.Unreachable))
 	s.pausedByThen = c.paused
 	s.report, s.boot, s.heardAt, s.probedAt, s.via = r, from.Boot, now, 0, 0
 	return c.dirty
@@ -138,6 +138,7 @@ type draft struct {
 	again   host.Instant
 	forced  map[record.PartitionID]bool // recovered by an operator in this command
 	filling map[partmap.NodeID]int      // copies that each node is sending or taking; nil between waves
+	started int                         // fills in this wave
 	peers   map[[2]partmap.NodeID]bool  // pairs that share a partition in the plan; nil until needed
 	ledger  ledger
 }

@@ -5,6 +5,10 @@ import "example.com/baton/internal/control/partmap"
 // A node sends and takes at most one in so many of the partitions at a time, for a move and for healing.
 const moveShare, healShare = 128, 16
 
+// waveFills bounds a wave in a large cluster, where no node's share does. Every node must decode each command, and the
+// controller's heartbeats queue behind the hundred copies that it sends.
+const waveFills = 512
+
 // mayFill says whether a copy may start to be filled now, and if so counts it.
 //
 // A new plan may move most copies, and a node that comes back lacks all of its own. Starting them all would give most
@@ -31,6 +35,10 @@ func (d *draft) mayFill(from, to partmap.NodeID, heals bool) bool {
 		most = max(64, d.m.Partitions/healShare)
 	}
 	if d.filling[from] >= most || d.filling[to] >= most {
+		return false
+	}
+	if d.started++; d.started > waveFills {
+		d.again = min(d.again, d.now.Add(d.Timing.Wave))
 		return false
 	}
 	d.filling[from]++

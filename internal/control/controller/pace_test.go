@@ -159,3 +159,23 @@ func TestAStoppingActiveStaysAMemberUntilItsSuccessorKnows(t *testing.T) {
 		t.Fatalf("after it has: %+v", b.m.Entries[0])
 	}
 }
+
+func TestAWaveOfFillsIsBoundedInALargeCluster(t *testing.T) {
+	const nodes, staying = 60, 55
+	b := newBenchOf(nodes, 8192)
+	b.step(2*b.Timing.Unreported, staying)
+	filling := 0
+	for wave := 1; wave <= 2; wave++ {
+		b.step(b.Timing.Wave, nodes)
+		before := filling
+		filling = 0
+		for _, e := range b.m.Entries {
+			if len(e.Set) >= b.m.MinCopies && !slices.ContainsFunc(e.Set, func(m partmap.Member) bool { return m.Node > staying }) {
+				filling += len(e.Pending)
+			}
+		}
+		if filling-before != waveFills {
+			t.Fatalf("wave %d started %d fills", wave, filling-before)
+		}
+	}
+}
