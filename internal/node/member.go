@@ -56,6 +56,7 @@ func (n *Node) enter(id *identity) error {
 	if err := m.startFinder(id); err != nil {
 		return err
 	}
+	loading := n.host.Now() // a restarted voter's wait runs meanwhile
 	m.env = &partition.Env{
 		Self: m.endpoint.Member, Settings: id.Directory.Settings, Arena: cfg.Arena, Log: cfg.Log, Scrubber: n.folder.scrubber,
 		Lease: times.Lease, FailureTimeout: times.Silence, HoldHistory: cfg.HoldHistory, Go: n.host.Go, LongBytes: cfg.LongBytes,
@@ -82,7 +83,7 @@ func (n *Node) enter(id *identity) error {
 	}
 	m.agent, err = agent.New(agent.Config{
 		Endpoint: m.endpoint, Profile: cfg.Profile, Loop: n.control, Node: m, Links: m.links, Copies: m.keeper.Copies, Journal: m.keeper.Journal,
-		Clock: &n.clock, Map: &m.view, Observe: cfg.Observe, Timing: times, Log: cfg.Log, Scrubber: n.folder.scrubber,
+		Clock: &n.clock, Map: &m.view, Observe: cfg.Observe, Timing: times, Since: loading, Log: cfg.Log, Scrubber: n.folder.scrubber,
 	})
 	if err != nil {
 		return err

@@ -67,6 +67,7 @@ type Config struct {
 	Map      *atomic.Pointer[partmap.Map]         // starts as a directory; only the agent stores to it
 	Observe  func(*partmap.Map, *consensus.Delta) // may be nil
 	Timing   *timing.Config
+	Since    host.Instant // when the node began to load
 	Log      *slog.Logger
 	Scrubber *scrub.Scrubber
 }
@@ -85,6 +86,7 @@ type Agent struct {
 	order []*contact // by id
 	group *consensus.Group
 
+	encoder  encoder
 	holdings holdings
 	detector *detect.Detector
 	maps     mapFeed
@@ -119,7 +121,7 @@ func New(cfg Config) (*Agent, error) {
 	a.task, a.pending, a.period = cfg.Loop.NewTask(a.run), map[uint64]func(*Response){}, cfg.Timing.Beat
 	a.maps = mapFeed{newest: a.told, observe: cfg.Observe, wake: a.task}
 	group, m, err := consensus.Open(consensus.Config{
-		Host: a.host, Loop: cfg.Loop, Self: a.self, Timing: cfg.Timing, Wake: a.task, Fail: cfg.Node.Fail, Log: cfg.Log,
+		Host: a.host, Loop: cfg.Loop, Self: a.self, Timing: cfg.Timing, Since: cfg.Since, Wake: a.task, Fail: cfg.Node.Fail, Log: cfg.Log,
 		View: a.view, Applied: a.maps.set, Flush: a.flushAll, Scrubber: cfg.Scrubber,
 		Send: func(to partmap.NodeID, m *consensus.Message) { a.send(to, &message{Consensus: m}) },
 	})

@@ -69,7 +69,7 @@ func (a *Agent) send(to partmap.NodeID, m *message) {
 	}
 	if p.usedAt = a.ranAt; link.Queued() < maxQueuedBytes {
 		a.tellClaims(link)
-		link.Frame(func(b []byte) []byte { return append(b, m.encode()...) })
+		link.Frame(func(b []byte) []byte { return append(b, a.encoder.encode(m)...) })
 	}
 	task.Post()
 }

@@ -31,7 +31,7 @@ type subscription struct {
 type mapFeed struct {
 	newest  *partmap.Map
 	deltas  []*consensus.Delta
-	encoded []byte                               // newest, if a subscriber has needed it whole
+	updates map[int]*update                      // that lead to newest, by their first delta; -1 is the whole map
 	observe func(*partmap.Map, *consensus.Delta) // may be nil
 	wake    loop.Waker                           // posted at each new map
 }
@@ -49,7 +49,7 @@ func (f *mapFeed) set(m *partmap.Map, d *consensus.Delta) {
 	} else {
 		f.deltas = append(f.deltas[max(0, len(f.deltas)+1-keptDeltas):], d)
 	}
-	f.newest, f.encoded = m, nil
+	f.newest, f.updates = m, nil
 	f.wake.Post()
 }
 
@@ -72,13 +72,18 @@ func (f *mapFeed) take(u *update) error {
 
 // since returns the update for a subscriber whose map has this index.
 func (f *mapFeed) since(index uint64) *update {
-	if i := slices.IndexFunc(f.deltas, func(d *consensus.Delta) bool { return d.Base == index }); i >= 0 {
-		return &update{Deltas: f.deltas[i:]}
+	i := slices.IndexFunc(f.deltas, func(d *consensus.Delta) bool { return d.Base == index })
+	if f.updates == nil {
+		f.updates = map[int]*update{}
 	}
-	if f.encoded == nil {
-		f.encoded = peer.Encode(f.newest)
+	switch {
+	case f.updates[i] != nil:
+	case i >= 0:
+		f.updates[i] = &update{Deltas: f.deltas[i:]}
+	default:
+		f.updates[i] = &update{Map: peer.Encode(f.newest)}
 	}
-	return &update{Map: f.encoded}
+	return f.updates[i]
 }
 
 // view is the newest map that this node has.

@@ -37,6 +37,23 @@ func (m *message) encode() []byte {
 	return b
 }
 
+// encoder remembers the last append or update that it has encoded, since those go to many nodes in a row.
+type encoder struct {
+	consensus *consensus.Message
+	update    *update
+	encoded   []byte
+}
+
+func (e *encoder) encode(m *message) []byte {
+	if m.Update == nil && (m.Consensus == nil || len(m.Consensus.Raft) <= packBytes) {
+		return m.encode()
+	}
+	if m.Consensus != e.consensus || m.Update != e.update {
+		*e = encoder{m.Consensus, m.Update, m.encode()}
+	}
+	return e.encoded
+}
+
 func decodeMessage(b []byte) (m message, err error) {
 	if err = blockfile.Decode(b, &m); err != nil || m.Packed == nil {
 		return m, err

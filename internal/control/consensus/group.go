@@ -4,6 +4,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log"
@@ -47,6 +48,8 @@ type Config struct {
 	Loop   *loop.Loop
 	Self   partmap.Member
 	Timing *timing.Config
+	// Since is a time by which the node's earlier run had ended. Zero means now.
+	Since host.Instant
 	// View is the newest map that the node has from any source.
 	View func() *partmap.Map
 	Send func(partmap.NodeID, *Message)
@@ -81,6 +84,7 @@ type Group struct {
 	proposed bool
 
 	heartbeatAnswer, appendAnswer answer
+	shared                        sharedAppend
 
 	election
 	rejoin
@@ -98,7 +102,7 @@ func Open(cfg Config) (*Group, *partmap.Map, error) {
 	hard, _, _ := g.storage.InitialState()
 	g.applied, g.hard = g.positionOf(first-1), update{Term: hard.GetTerm(), Vote: hard.GetVote(), Commit: hard.GetCommit()}
 	g.restartRaft()
-	g.boot(cfg.Host.Now())
+	g.boot(cmp.Or(cfg.Since, cfg.Host.Now()))
 	return g, g.current, nil
 }
 
@@ -201,7 +205,7 @@ func (g *Group) Step(from partmap.NodeID, m *Message, now host.Instant) error {
 		if err := proto.Unmarshal(m.Raft, msg); err != nil {
 			return err
 		}
-		if g.admits(msg, now) {
+		if msg.To = new(uint64(g.Self.Node)); g.admits(msg, now) {
 			g.stepElection(msg, now)
 		}
 	}
@@ -311,8 +315,8 @@ func (g *Group) send(messages []*pb.Message) {
 		if g.asksLeaver(m) {
 			continue
 		}
-		if encoded := marshal(m); !g.repeats(m, encoded) {
-			g.Send(partmap.NodeID(m.GetTo()), &Message{Raft: encoded})
+		if wrapped := g.wrap(m); !g.repeats(m, wrapped.Raft) {
+			g.Send(partmap.NodeID(m.GetTo()), wrapped)
 		}
 		if m.GetType() == pb.MsgSnap {
 			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // if it is lost, the next append is rejected

@@ -29,6 +29,7 @@ type assembly struct {
 	passes  filter
 	first   *partmap.Map
 	latency time.Duration
+	loading time.Duration // between a boot and the opening of its group
 
 	leaders   map[uint64]partmap.NodeID
 	votes     map[[2]uint64]uint64 // by voter and term
@@ -107,6 +108,10 @@ func (a *assembly) restart(v *voter, image ...simhost.Image) {
 	}
 	v.boot++
 	h := v.Boot()
+	booted := h.Now()
+	if a.loading > 0 {
+		a.run(a.passes, a.loading)
+	}
 	l := must(loop.New(h))
 	var task *loop.Task
 	task = l.NewTask(func() {
@@ -119,7 +124,7 @@ func (a *assembly) restart(v *voter, image ...simhost.Image) {
 		}
 	}
 	g, m, err := Open(Config{
-		Host: h, Loop: l, Self: partmap.Member{Node: v.id, Boot: v.boot}, Timing: usual, Wake: task,
+		Host: h, Loop: l, Self: partmap.Member{Node: v.id, Boot: v.boot}, Timing: usual, Since: booted, Wake: task,
 		View: func() *partmap.Map { return v.view }, Applied: applied, Fail: func(err error) { panic(err) }, Log: slog.New(slog.DiscardHandler),
 		Send: func(to partmap.NodeID, m *Message) { a.send(letter{from: v.id, to: to, Message: m}) },
 	})

@@ -38,3 +38,12 @@ func TestVotersThatComeBackLateLetTheOthersElect(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterThatLoadedForLongDoesNotWaitAgain(t *testing.T) {
+	a, n := convene(t, 3)
+	a.loading = usual.Candidacy * 2
+	a.restart(n[3])
+	if a.run(everything, usual.Candidacy/2); !n[3].votes() {
+		t.Errorf("it does not vote: %s", n[3].Abstaining())
+	}
+}
