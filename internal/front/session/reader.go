@@ -201,7 +201,7 @@ func (s *session) poll() (done bool) {
 	limit := min(r.limit, max(int(s.allowance.Bytes()/batchesShare-s.allowance.Used(allowance.Batches))/8, smallBytes/2))
 	r.feedStarved(limit)
 	b := batch{out: &s.out, claim: &r.claim, start: len(s.out.Buf), limit: min(limit, inlineBytes), recentMs: s.request.NowMs - farBehind.Milliseconds()}
-	if !r.passedOver || len(r.queue) == 0 {
+	if len(r.queue) == 0 || !r.passedOver && !s.streamsCrowded(now) {
 		r.gather(&b, false)
 	}
 	if b.read > 0 {

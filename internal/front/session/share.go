@@ -5,7 +5,8 @@ package session
 // The time that their batches take is booked with the scheduler, whether a worker builds them or another thread. While
 // streams are within their share they go first: a READ goes to the front of its worker's line. So in an overload
 // consumers keep up, and writes slow down. Beyond the share, each consumer must wait after a batch for as long as the
-// scheduler says, so they take turns and fall behind together. No write ever waits for a consumer to read.
+// scheduler says, so they take turns and fall behind together. Their batches are then made by other threads, since each
+// write passes through a worker five times, and would meet one of them on most passes. No write ever waits for a consumer to read.
 //
 // A consumer that is far behind is in a class with a smaller share, which grows as long as clients' latency allows.
 
@@ -44,6 +45,11 @@ func (s *share) leastLinger() time.Duration {
 }
 
 func (s *session) streaming() bool { return s.reader != nil && !s.busy && len(s.reader.feeds) > 0 }
+
+// streamsCrowded reports whether consumers have used up their share.
+func (s *session) streamsCrowded(now host.Instant) bool {
+	return s.Scheduler.Due(scheduler.Stream) > now
+}
 
 // bookBatch counts the building or the sending of a batch by the worker.
 func (s *session) bookBatch(began host.Instant) {
