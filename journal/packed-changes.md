@@ -1,7 +1,7 @@
 # A packed form of a change, and what streams still cost
 
 Three targets were missed. An idle node's backfill read 370 MB/s, where we wanted 1 GB/s. Two consumers cost 15% of the throughput, where we wanted 5%. A hundred raised write p99 fourfold, where we wanted less than double.
-Each is now closer, and **none is met**. [Performance](../docs/performance.md#streams) has the figures.
+The first and the last are now closer, and **none is met**. [Performance](../docs/performance.md#streams) has the figures.
 
 ## Where the time went
 
@@ -60,7 +60,7 @@ It would also be a second way to read the log, with its own joins and ends. Ling
 
 ## A hundred consumers
 
-They cannot keep up on one worker, so the question is only what writes feel. Their batches shrink as they fill the allowance, until each is small enough for the worker to build. A write passes through a worker five times, and met a batch on most passes.
+They cannot keep up on one worker, so the question is only what writes feel. A profile showed the worker building nearly all their batches, probably because those shrink as the allowance fills. A write passes through a worker five times, and met a batch on most passes.
 These are medians of three runs of 2 s on a quiet machine, at 300,000 operations a second.
 
 | Design | Write p50, ms | p99 | Processor µs an operation |
