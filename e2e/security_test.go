@@ -91,7 +91,8 @@ func dialRaw(t *testing.T, addr string, config *tls.Config) rawConn {
 
 // ask returns the first line of the reply, or "closed".
 func (w rawConn) ask(request string) string {
-	_, _ = io.WriteString(w, request+"\r\n") // a refusal may come before all is sent
+	_ = w.SetDeadline(time.Now().Add(30 * time.Second)) // if it is closed, the read says so
+	_, _ = io.WriteString(w, request+"\r\n")            // a refusal may come before all is sent
 	line, err := w.replies.ReadString('\n')
 	if os.IsTimeout(err) {
 		return "no answer"
