@@ -92,19 +92,22 @@ func (l *link) dial() {
 		l.task.RunBy(l.redialAt)
 	default:
 		l.dialing = true
+		began := a.now
 		a.host.Go(func() {
 			conn, err := a.host.Dial(l.addr, dialTime)
-			a.Do(func() { l.greet(conn, err) })
+			a.Do(func() { l.greet(conn, err, began) })
 		})
 	}
 }
 
-func (l *link) greet(conn host.Conn, err error) {
+func (l *link) greet(conn host.Conn, err error, began host.Instant) {
 	if l.dialing = false; err == nil {
 		l.socket, err = l.task.Attach(conn)
 	}
 	if err != nil {
 		l.fail(err)
+		// The dial's own time counts towards the pause, so a silent node is reached as soon as a cut heals.
+		l.redialAt = began.Add(l.redialAt.Sub(l.account.now))
 		return
 	}
 	hello := []string{"HELLO", "3", "SETNAME", "gateway"}

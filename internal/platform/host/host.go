@@ -42,7 +42,7 @@ type Host interface {
 	NewSignal() Signal
 	NewPoller() (Poller, error)
 	// Dial connects to a peer port. It fails with syscall.ECONNREFUSED if the
-	// machine answers that nothing listens there.
+	// machine answers that nothing listens there. Until there is an answer, it asks again after each DialGap.
 	Dial(addr string, timeout time.Duration) (Conn, error)
 	// Disk is the node's folder.
 	Disk() Disk

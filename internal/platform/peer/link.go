@@ -132,8 +132,9 @@ func (o *Outbound) Connect(addr string, now host.Instant) {
 			} else {
 				o.Close()
 				// The first retry is at once. A killed node's sockets close one by one, so its port may have taken this
-				// dial just before it closed, and only the next is refused.
-				o.retryAt = o.Endpoint.Host.Now().Add(o.backoff)
+				// dial just before it closed, and only the next is refused. The pause counts from the dial's start,
+				// so a silent peer is always being dialled, and is reached as soon as a cut heals.
+				o.retryAt = now.Add(o.backoff)
 				o.backoff = min(max(2*o.backoff, minBackoff), maxBackoff)
 			}
 			o.Task.Post()

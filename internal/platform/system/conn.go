@@ -60,7 +60,7 @@ func connect(ctx context.Context, ips []netip.Addr, port string, timeout time.Du
 		dialer.Timeout = timeout / 2
 	}
 	for _, ip := range ips {
-		if tcp, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port)); err == nil || ctx.Err() != nil {
+		if tcp, err = insist(ctx, dialer.DialContext, net.JoinHostPort(ip.Unmap().String(), port)); err == nil || ctx.Err() != nil {
 			break
 		}
 	}

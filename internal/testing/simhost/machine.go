@@ -107,6 +107,7 @@ type Process struct {
 	frozen       []*thread // due to run, but paused
 	listeners    []*listener
 	endpoints    []*endpoint // open ones
+	dials        int         // under way
 }
 
 var _ host.Host = (*Process)(nil)

@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	synRetry      = time.Second            // between tries to connect
 	maxRetransmit = 200 * time.Millisecond // from a heal until held data is sent again
 	keepAlive     = time.Minute            // until a connection to a machine that lost power fails
 )
@@ -208,7 +207,9 @@ func (p *Process) connect(addr string, deadline host.Instant) (*endpoint, error)
 		return p.now() < deadline
 	}
 	out, back := w.link(p.machine, target), w.link(target, p.machine)
-	for wait := out.latency(); inTime(wait); wait = synRetry {
+	p.dials++
+	defer func() { p.dials-- }()
+	for wait := out.latency(); inTime(wait); wait = max(host.DialGap(p.dials), out.latency()) {
 		if !out.open() || !back.open() {
 			continue
 		}

@@ -154,16 +154,11 @@ var (
 	interruptions = hidden{[]fault{pause, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}, time.Second}
 	// Restarted nodes outwait any election before they vote, and that is part of the outage.
 	restarts = hidden{[]fault{kill, cutPower, cutAllPower, killSeveral, stop}, 400 * time.Millisecond}
+	// A cut outlasts its end by a dial's gap or a retransmission, and then by any election and role change.
+	cuts = hidden{[]fault{isolate, split}, 1400 * time.Millisecond}
 	// These need a cluster that can spare a node.
 	losses = hidden{[]fault{kill, cutPower, stop, pause, isolate, stallDisk, refill}, 4 * gateway.DefaultTimeout}
 )
-
-// cuts last up to a second, unless a seed has shortened Timing.Redial. Peers that are parted for that long dial each
-// other anew, and a dial that the cut has lost costs a second more. Only an early one still fits into the timeout.
-func (c *cluster) cuts() hidden {
-	const early = 500 * time.Millisecond
-	return hidden{[]fault{isolate, split}, min(max(c.shape.node.Timing.Redial*9/10, early), time.Second)}
-}
 
 func refill(c *cluster, s *server) {
 	wipe(c, s)
@@ -181,7 +176,7 @@ func (c *cluster) keepCalm() error {
 	defer c.record.Calm()()
 	for range 3 {
 		spare := slices.DeleteFunc(c.inService(), func(s *server) bool { return c.latest.NodeNamed(s.Name()).Drained })
-		choice := pick(c.run, interruptions, interruptions, interruptions, restarts, restarts, c.cuts())
+		choice := pick(c.run, interruptions, interruptions, interruptions, restarts, restarts, cuts)
 		if c.shape.Copies > c.shape.MinCopies && len(spare) > max(2, c.shape.MinCopies) && c.oneIn(2) {
 			choice = losses
 		}
