@@ -74,6 +74,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [scheduler](scheduler.md): One scheduler for all the work that is not a short request
 - [healing](healing.md): Pacing moves and rebuilds
 - [long-commands](long-commands.md): Long commands borrow the keys instead of holding the lock
+- [lost-dials](lost-dials.md): Why a network cut cost a second more than it lasted
 - [pauses](pauses.md): What held a write for over 20 ms
 - [event-loops](event-loops.md): Event loops, or a goroutine for each connection
 - [poller-sleep](poller-sleep.md): How an event loop sleeps, cheaply and yet wakes quickly

@@ -36,8 +36,8 @@ No seed showed a write applied twice.
   that wait is needed for a right answer. With every fault of the calm a restart of one length, 600 ms failed 10 seeds of 105, 500 ms failed 4 of 300,
   and 400 ms none of 600. So the calm's restarts last up to 400 ms.
 - **That a cut ends when it heals.** Peers that are parted for 1.5 s dial anew, and a lost SYN costs a second. A cluster that cannot spare the node is then out for 2.5 s.
-  With the shipping durations, cuts of 1 s failed no seed of 300, and cuts of 1.6 s failed 11 of 89. Overlapping dials would hide only the cuts between 1.5 s and the timeout, so we did not build them.
-  Seeds that shorten that time failed on cuts of under a second. We first kept every short fault below it, which left some seeds with faults of under 50 ms. Now only cuts are shortened, and never to under 500 ms.
+  With the shipping durations, cuts of 1 s failed no seed of 300, and cuts of 1.6 s failed 11 of 89. Overlapping dials would hide only the cuts between 1.5 s and the timeout, so we did not build them [until later](lost-dials.md).
+  Seeds that shorten that time failed on cuts of under a second. We first kept every short fault below it, which left some seeds with faults of under 50 ms. Then only cuts were shortened, and now none is.
 
 ## Planted bugs
 
