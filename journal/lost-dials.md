@@ -16,6 +16,14 @@ A silent machine gets ten SYNs a second for each link that wants it, where it go
 
 That was not all. After a dial had timed out, peers paused for up to 250 ms and gateways for 100, with nothing in flight. The pause now counts from the dial's start.
 Over 59 cuts of 10 ms to 10 s, a simulated link is back within 110 ms of each end. The calm's cuts now last up to 1.4 s on every seed.
+We also made every fault of the calm a cut of one length. Of 100 seeds, these had a call fail at a gateway:
+
+| Cut | Before | After |
+|---|--:|--:|
+| 1.4 s | 4 | 0 |
+| 1.55 s | 8 | 1 |
+
+We did not trace the last one. It had 250 ms of the gateway's 1.8 s left for the links, an election and a role change.
 
 ## What is left
 
