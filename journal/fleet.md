@@ -170,3 +170,75 @@ That is neither a pass nor a violation, and it is still open.
 ### One tag
 
 The seat script under one hash tag, from one machine with 4,096 calls in flight, ran 11,800 times a second on the otherwise idle sixty, with the examples following. On one machine we had measured 49,000. We did not find out why.
+
+## What those misses were
+
+We went back to the misses above. Most of our guesses at their causes were wrong.
+
+### Loading
+
+A node's own work was the smaller part. With a cold cache, 1.5 GiB of keys took 2.4 s of user time and 9.6 s of the kernel's, nearly all of it clearing fresh pages, which a virtual machine must first get from its host.
+Two thirds of those pages were for the page cache, and nothing ever read them again. Loading now reads past the cache (`host.Once`).
+
+| Three machines of four cores, three loads each | Seconds: median and range | The kernel's time |
+|---|--:|--:|
+| Through the page cache | 3.4, from 2.8 to 4.0 | 9.6 |
+| Past it | 1.3, from 0.9 to 1.8 | 1.4 |
+
+The keys' own pages are what is left: one later load on each machine, under a profiler, took 1.8 to 3.4 s, half of it in clearing them. We have not tried a disk with a long round trip, where many small pieces of history may miss the kernel's reading ahead.
+
+A snapshot gave each segment's keys in the order of their slots, so they all crowded one end of the segment that loaded them. Shuffling them took `find` from 4,700 samples to 2,500 in `BenchmarkLoad`, which is about an eighth of a load's user time. Both rows above have that.
+
+The logs of the sixty also showed where the "dozen terms" came from. A majority was voting again 7 s after the start, and the first controller came at 9 s, in term 51. **Each voter that finished loading found no leader to vouch for it, and moved all the others to a new term,** which ended their election.
+A voter now leaves a majority that is electing alone, for up to one candidacy. In the test with 31 voters that come back 40 ms apart, the leader comes 86 ms after the majority; before, there was none after 400. The wait that follows a restart also runs during loading now, and not after it.
+
+On nine nodes of four cores with 1.5 GiB each, under the on-sale, a power cut of 6 s now had them loaded in 1.9 to 4.2 s, and one controller recovered every partition 3.3 s after they started. Stock clients were served again about 10 s after the cut.
+The recorder's longest wait was 11.5 s, for a write to a database above 0, and we did not trace it. Its check passed.
+
+We did not build serving each partition as it is loaded. It could now gain a second or so, and a node that reports before it has its copies would be a new state for every rule.
+
+### Forming
+
+We blamed the joiners' two handshakes and their retries. In the simulator, with a slow port on the seed, curing those alone changed nothing: 982 nodes got their ids in 2 s, and **not one control connection was made in 25 s.**
+The flood came after the join. A node with no map yet was as impatient with its upstream as with any peer. Once it suspected the only voter, it chose that one again 27 times a second, each time with a heartbeat, and the handshakes that would have ended this waited in the same queue for longer than their timeout.
+
+| A thousand simulated nodes; 130 µs a packet | Result |
+|---|---|
+| As it was | Laid out after 7 s, when under two hundred connections had been made |
+| The controller admits 32 at a time, and the rest try again later | 25 nodes a second: a new node waited 1.25 s to hear who the controller was, and the queue ran dry |
+| The rest wait on their connections, and a new node asks again soon | Laid out after 13 s, with none down |
+
+On real machines it took 20 and 19 s, from 81. The last part, in which 100 voters are added one by one, takes 5. At 200 µs a packet all still join, in 17 s, but the seed is at its limit and they were not laid out after 25.
+
+### One tag
+
+The round trip had nothing to do with it. Over the same network, one or two connections with deep pipelines ran 48,000 to 51,000 calls a second, and 64 ran 22,000 to 25,000. Their node was sending 20,000 packets a second.
+Once scripts have waited for a millisecond they form a line, and **each connection got one script for each turn**: a wake-up, a parse of 16 requests for prefetching, and a packet. That is slower than the load, so the line never cleared.
+A connection now runs up to 16 in its turn. On one busy machine, 64 connections went from 12,500 to 57,700 in one pair of runs, though the old code did not always fall into the line. On the fleet they now run 30,000 to 36,000.
+Connections on different workers still take the keys from each other, and each script's end wakes all who wait.
+
+With four connections, over half of the runs had a wait of almost exactly 4 s. A frame that settled just after its worker had begun a round posted a task that was already in that round, and did nothing.
+The replies then waited for the worker's next round, and **on a quiet worker that was their own deadline.** Any lone write could meet this. The task now sees to such frames itself.
+
+### A thousand nodes: the controller
+
+The controller was not lost in the cut, but when the cut healed. Its machine had 30 to 50 threads waiting for two cores, and its process got a seventh of one. It spent 140 ms of that on encoding and compressing one command for each of 100 voters, which made two seconds without a heartbeat.
+Each successor then met a larger command: one started 3,746 fills. There were four new controllers in 11 s.
+
+- An append, or an update for subscribers, is now encoded once for all who are owed it.
+- A wave starts at most 512 fills.
+- A node that has just come back gets 600 ms to answer its probe, until it is in a set again. In the simulator one was failed over twice more while it fetched the map, and so shunned for 30 s. Taking back a tenth of the machines fell from 8.7 s to 3.9.
+
+We measured these together, and cannot say what each gains. Times are the slowest request of the light on-sale, in seconds, from one run each.
+
+| | Calm | 13 machines cut off | Their return | New controllers | One machine loses power |
+|---|--:|--:|--:|--:|--:|
+| Before (7147e2e) | 0.4 to 1.2 | 4.1 | 2.7; a probe waited 6.1 | 4 | 1.6 |
+| After | 0.2 to 0.5 | 2.8 | 2.6; a probe waited 4.2 | 0 | 0.65 |
+| After, without the probes | 0.1 to 0.3 | 1.5 | 1.7 | 0 | 3.6 |
+
+**The light on-sale is not light.** While any probe is 25 ms late it probes all 16,384 partitions four times a second, which is 60,000 lone writes a second, and the machines were 98% busy. Timeouts then follow the delays up to 950 ms. The row without probes is a different test, and the manual's figures are the one with them.
+In that last row the controller had stalled for 0.6 s just before the machine lost power. It was found slow and resigned in the middle of the failover.
+
+Still open: on such machines the controller needs a core of its own, or to decide off its Raft loop. Sixty machines that preloaded flat out had 21 live nodes failed over and the controller replaced, and the closed loop after that one more.
+A node served 4,000 operations a second there, and 5,090 in a cluster of 64 with as many connections to each node. We did not profile the difference.
