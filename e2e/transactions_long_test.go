@@ -41,10 +41,6 @@ func servedDuring(t *testing.T, c *wire.Cluster, key string, slow func()) (serve
 
 const fewestServed = 10
 
-// longerPauses is for a test that takes much fresh memory at once. On a crowded virtual machine the first touch of one
-// huge page can stop a whole node for over 50 ms (journal/failure-detection.md).
-const longerPauses = "--failure-timeout=300ms"
-
 const runawayScript = `redis.call('SET', KEYS[1], 'spoiled') redis.call('SADD', KEYS[2], 'x') while true do pcall(function() while true do end end) end`
 
 func TestRunawayScriptIsStoppedAndUndone(t *testing.T) {
@@ -93,7 +89,7 @@ func TestRunawayScriptsCannotHoldUpARoleChange(t *testing.T) {
 
 func TestHeavyCommandsDoNotStallOtherPartitions(t *testing.T) {
 	const members, batch = 1_000_000, 10_000
-	c := wire.New(t, "--workers", "1", longerPauses)
+	c := wire.New(t, "--workers", "1")
 	conn := c.Dial("{big}")
 	for from := 0; from < members; from += batch {
 		set, ranks := []string{"SADD", "{big}set"}, []string{"ZADD", "{big}ranks"}

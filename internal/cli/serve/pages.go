@@ -2,30 +2,29 @@ package serve
 
 import (
 	"runtime"
-	"time"
 	"unsafe"
+
+	"example.com/baton/internal/platform/huge"
 )
 
 const (
 	// hugeHeapBytes covers the heap of a busy node.
 	hugeHeapBytes = 512 << 20
-	hugePageBytes = 2 << 20
 	// warmAheadBytes allows for gaps in the heap, and for its growth while the next pages are touched.
 	warmAheadBytes = 16 << 20
 	// pieceBytes is a span of its own, and small enough for most gaps.
 	pieceBytes = 64 << 10
 	// strayPieces may land elsewhere first: in gaps below, and in the pages that each processor has set aside.
 	strayPieces = 256
-	warmRest    = time.Millisecond
 )
 
 // hugePages is the low end of the Go heap, which has huge pages under it. A write touches the state
 // and the log of one partition in a thousand, so with small pages it misses the TLB at every step. Go
 // offers no setting for this, but it reuses its lowest addresses first, and advice outlives the object.
 //
-// The price is in the first touch. On a virtual machine a fresh huge page can take 8 ms, and the thread
-// that pays is usually a worker that is adding to a log, with the partition's lock held. So another
-// thread touches the pages first. It knows which: the heap does not outgrow its goal until the next collection.
+// The price is in the first touch (see package huge), and any goroutine may be the first, even the control loop. So one
+// thread puts the huge pages in place, and whoever outruns it gets small ones. It knows which will be needed: the heap
+// does not outgrow its goal until the next collection.
 //
 // Go promises none of this, so nothing but speed depends on it. Neither the advice nor the touch changes a byte, and
 // pages are touched only while the runtime is seen to allocate there. A Go that stops doing so fails this package's tests.
@@ -36,9 +35,11 @@ type hugePages struct {
 
 func newHugePages() *hugePages {
 	low := make([]byte, hugeHeapBytes)
-	preferHugePages(low)
-	p := &hugePages{start: uintptr(unsafe.Pointer(&low[0]))}
+	start := uintptr(unsafe.Pointer(&low[0]))
+	huge.Forbid(start, hugeHeapBytes)
+	p := &hugePages{start: start}
 	runtime.GC()
+	p.warm(0) // for what a node allocates as it starts, and keeps
 	return p
 }
 
@@ -47,17 +48,12 @@ func newHugePages() *hugePages {
 func (p *hugePages) warm(goal uint64) {
 	bytes := min(goal+warmAheadBytes, hugeHeapBytes)
 	// One look is enough for as long as the pages stay warm.
-	if !hasHugePages || p.warmed == 0 && !p.inUse() {
+	if !huge.Available || p.warmed == 0 && !p.inUse() {
 		return
 	}
 	p.warmed = max(p.warmed, bytes)
-	for at := uint64(0); at < bytes; at += hugePageBytes {
-		began := time.Now()
-		populate(p.start+uintptr(at), hugePageBytes)
-		// The kernel may hold this core for a whole fresh page. A sync that needs it three times should not wait for three.
-		if time.Since(began) > warmRest {
-			time.Sleep(warmRest)
-		}
+	for at := -p.start % huge.PageBytes; at+huge.PageBytes <= uintptr(bytes); at += huge.PageBytes {
+		huge.Promote(p.start + at)
 	}
 }
 

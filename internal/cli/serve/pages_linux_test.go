@@ -2,6 +2,7 @@ package serve
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"testing"
 	"unsafe"
@@ -52,4 +53,25 @@ func residentBytes(t *testing.T, start uintptr, length int) (bytes int) {
 		bytes += int(page&1) * os.Getpagesize()
 	}
 	return bytes
+}
+
+func TestWhoeverOutrunsTheWarmPagesTakesNoHugeFault(t *testing.T) {
+	const bytes, stride = 32 << 20, 2 << 20
+	debug.FreeOSMemory()
+	b := make([]byte, bytes)
+	start := uintptr(unsafe.Pointer(&b[0]))
+	if offset := int64(start - pagesAtStart.start); offset < -bytes/2 || offset > hugeHeapBytes-bytes {
+		t.Fatalf("the object is %d bytes from the low end of the heap", offset)
+	}
+	// The runtime has cleared it, since these addresses were used before.
+	if err := unix.Madvise(b, unix.MADV_DONTNEED); err != nil {
+		t.Fatal(err)
+	}
+	for at := 0; at < bytes; at += stride {
+		b[at] = 1
+	}
+	if got := residentBytes(t, start, bytes); got > bytes/4 {
+		t.Errorf("%d touches made %d bytes resident", bytes/stride, got)
+	}
+	runtime.KeepAlive(b)
 }

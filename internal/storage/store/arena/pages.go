@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/baton/internal/platform/huge"
 )
 
 const (
@@ -62,20 +64,30 @@ func (f *freeSpans) fit(n int) *span {
 }
 
 func (p *pages) alloc(bytes int) *span {
-	n := pagesFor(bytes)
+	s, fresh := p.take(pagesFor(bytes))
+	if fresh { // its owner may have outrun warm
+		for at, end := s.start(), s.start()+Addr(s.bytes()); at < end; at += huge.PageBytes - at%huge.PageBytes {
+			huge.Touch((*byte)(at.Pointer()))
+		}
+	}
+	return s
+}
+
+// take returns a span of n pages, and whether huge pages that nobody has used may lie under it.
+func (p *pages) take(n int) (s *span, fresh bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.idle[dirty].fit(n)
+	s = p.idle[dirty].fit(n)
 	if s == nil {
 		s = p.idle[clean].fit(n)
 	}
 	if s == nil {
 		s = p.grow()
 	}
-	if s.state == clean && (len(p.chunks) > 1 || (int(s.page)+warmAheadPages/2)*pageBytes > smallArenaBytes) {
+	if fresh = s.state == clean && (len(p.chunks) > 1 || (int(s.page)+n+warmAheadPages/2)*pageBytes > smallArenaBytes); fresh {
 		p.cold.Store(true)
 	}
-	return p.cut(s, n)
+	return p.cut(s, n), fresh
 }
 
 // warm touches the pages that a growing arena will take next.
@@ -101,6 +113,14 @@ func (p *pages) warm() {
 	p.mu.Unlock()
 	populate(last)
 	populate(next)
+}
+
+// populate warms each huge page that begins in b.
+func populate(b []byte) {
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(b)))
+	for at := -start % huge.PageBytes; at < uintptr(len(b)); at += huge.PageBytes {
+		huge.Warm(start + at)
+	}
 }
 
 // cut takes the first n pages of a free span.
@@ -144,7 +164,7 @@ func (p *pages) cutSurplus() *span {
 	s := cmp.Or(idle.fit(returnPages), idle.fit(1))
 	if c := s.chunk(); !c.returned {
 		c.returned = true
-		forbidHugePages(c.addr().bytes(chunkBytes))
+		huge.Forbid(uintptr(c.addr()), chunkBytes)
 	}
 	return p.cut(s, min(returnPages, int(s.pages)))
 }
@@ -174,6 +194,7 @@ func (p *pages) grow() *span {
 	if p.next = nil; c == nil {
 		c = p.mapChunk()
 	}
+	huge.Touch((*byte)(c.addr().Pointer())) // its header is still all zeros
 	p.chunks = append(p.chunks, c)
 	s := c.define(headerPages, chunkPages-headerPages, clean)
 	p.idle[clean].add(s)
@@ -192,12 +213,10 @@ func (p *pages) mapChunk() *chunk {
 	unmap(start, c.addr())
 	unmap(c.addr()+chunkBytes, start+2*chunkBytes)
 
-	huge := c.addr().bytes(chunkBytes)
+	huge.Prefer(uintptr(c.addr()), chunkBytes)
 	if len(p.chunks) == 0 {
-		forbidHugePages(huge[:smallArenaBytes])
-		huge = huge[smallArenaBytes:]
+		huge.Forbid(uintptr(c.addr()), smallArenaBytes)
 	}
-	preferHugePages(huge)
 	return c
 }
 
