@@ -99,9 +99,8 @@ In a test of that alone, the other loop slept for the whole five seconds that we
 We first had a worker call for another thread whenever it woke (40bdf41). The flood then passed 21 runs of 21, on a machine with twice as many runnable threads as cores. But that cost an idle node with two consumers about 1% of a core.
 Now a loop calls only once it has read 1 KiB or run for 1 ms.
 
-The other cause is not mended. On that machine, the first touch of one huge page took 45 to 75 ms. If the control loop touches it, the node is silent for that long. If a worker does, it cannot be preempted, and a collection that must stop all threads stops the control loop meanwhile.
-A test that builds sets of a million members failed 4 runs of 21 there at 50 ms, so it keeps a timeout of 300. We see two ways on, and built neither. Huge pages could be asked for only where they are already warm, at some cost in throughput.
-Or challenges could be answered by a thread outside the runtime, as the heir is.
+The other cause was mended [later](pauses.md#nobody-else-waits-for-a-huge-page). On that machine, the first touch of one huge page took 45 to 75 ms. If the control loop touches it, the node is silent for that long. If a worker does, it cannot be preempted, and a collection that must stop all threads stops the control loop meanwhile.
+A test that builds sets of a million members failed 4 runs of 21 there at 50 ms, so for a while it had a timeout of 300. We did not build the other way on, which is to answer challenges from a thread outside the runtime, as the heir is.
 
 A controller that pauses has the opposite trouble. Each pause of 75 ms began its count of a node's silence again, so one that kept pausing never missed the reports of a node that nobody else watched.
 In one simulated run such a node had moved, and waited for ever to be taken for down at its old address. The times between pauses now add up too, to a limit three times as long.

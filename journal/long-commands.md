@@ -52,4 +52,4 @@ That line came from the kill with which the test ends. What failed was its count
 The test now removes half of the set, which is slow, and passed 8 runs of 8 on the default timeout. We had read the logs through `grep`, and never the failed assertion.
 
 Not all is explained. After these fixes the test of huge pipelines had a node taken for down in 2 runs of 11 on a busy machine, once after 100 ms of silence, and we have no trace of that.
-These two tests therefore keep the 300 ms that they were written for. That is a relaxation, and the cause is still to be found.
+These two tests therefore kept the 300 ms that they were written for, until we had mended [a loop that slept](failure-detection.md#a-node-that-slept-through-its-heartbeats) and [the huge pages](pauses.md#nobody-else-waits-for-a-huge-page).

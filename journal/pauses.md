@@ -19,6 +19,28 @@ The runtime reuses its lowest addresses, and the heap stays under its goal until
 The catch is that the runtime returns only pages that it has used. A quiet node therefore allocates them all once before it gives them back. At rest a key costs about the same,
 but while loading it went from 500–530 bytes to 490–640. The thread rests after each cold page: in the traces a sync ended just as a page did, so it seems to have been waiting for that core.
 
+## Nobody else waits for a huge page
+
+Warming ahead was not enough for a failure timeout of 50 ms: [a heavy command outruns it](failure-detection.md#a-node-that-slept-through-its-heartbeats). And the warming did harm of its own.
+One goroutine took 300 fresh huge pages, while another stopped the world and called `mmap`, as the runtime does when it grows. Each cell is the other's median and 99th percentile in ms, in one run with two runnable threads to a core.
+
+| The page is taken | Stopping the world | `mmap` |
+|---|--:|--:|
+| By a plain write, as a worker did | **12, 55** | 0.04, 1.3 |
+| By `MADV_POPULATE_WRITE`, as the warming did | 0.2, 5.8 | **7, 27** |
+| By a write that the runtime takes for a system call (`huge.Touch`) | 0.2, 11 | 0.03, 0.5 |
+| By touching and freeing a scratch page first (`huge.Promote`) | 0.1, 11 | 0.03, 4.5 |
+
+The arena now touches each fresh page that it hands out. The heap has no such hook, so it has small pages except where the warming has put a huge one. The scratch page works because the kernel hands it out again:
+of 400 pages, it took 9 ms at the median, and the real one 0.14, with a 99th percentile of 2.3. We also tried `MADV_COLLAPSE`, for pages that were already small. It took 15 ms at the median and up to 79, so we left those small.
+
+Old and new ran side by side, as lone nodes on tmpfs under all-write pipelines. In four pairs they took 9.33 and 9.34 µs of processor time a write, and did 141,000 and 137,000 a second. The arena had 95% huge pages in both.
+**Both lose most of the heap's huge pages in a quiet spell** of 8 s. The kernel used to mend that, at up to 16 MiB in 10 s and with the memory map held, and now does not. We did not time a long run.
+A heap with no huge pages at all bounds the loss: in five pairs it cost 7.56 µs a write against 7.11.
+
+The test of heavy commands is back on the default timeout, but it proves little. That day the old code passed it 21 times of 21. The new had no failover in 20 runs, but in one the first `SUNION` was refused, for a reason that we did not find.
+A sleeping goroutine still woke over 50 ms late about twice a run, before, after, and with huge pages turned off altogether. So on so crowded a machine most of what is left is not theirs.
+
 ## The disk
 
 A bare loop of writes and syncs, beside one other thing. Each figure is the median over nine tries of the longest sync.
