@@ -84,6 +84,7 @@
 | A node that had just restarted gave an empty `CLUSTER SLOTS`, and go-redis then failed every command until its next refresh | `benchmarks/storms churn-race`, once it killed nodes | `TestCluster` |
 | A map that was lost on its way to a node which shares no partition with its sender was not sent again until the map next changed | the simulator, `cluster` seed 601170 | the scenario "the map is lost on its way to a node that holds no copy" |
 | A restarted node could refuse a write for want of a map and then redirect the read behind it, so go-redis sent them again out of order | `benchmarks/storms churn`, once it killed nodes | the scenario "a restarted node gets its map in the middle of a pipeline" |
+| A long read dated its request for a lease from its own start, so the active could lose its lease and refuse the read | the test of heavy commands, once in 20 runs | `TestALongReadDoesNotLoseTheLease` |
 | Workers paid 8 ms for each fresh huge page of the Go heap, and of a new chunk of keys, under a partition's lock | `benchmarks/longlived pauses`, with a trace and a kernel profile | `TestWarmPagesAreResidentUntilTheyAreGivenBack`, `TestWarmMapsTheNextChunkBeforeItIsNeeded` |
 | Trims in a row held the journal's write and then its sync, for up to 9 ms each | a trace of `benchmarks/longlived pauses` | its `trims` case |
 | On a crowded machine, heartbeats waited for locks whose holders had lost their core, so live nodes were failed over | eight nodes to a two-core machine, and a runtime trace | `TestHeartbeatsDoNotWaitForAWorkerThatHasLostItsCore` |

@@ -38,8 +38,11 @@ Old and new ran side by side, as lone nodes on tmpfs under all-write pipelines. 
 **Both lose most of the heap's huge pages in a quiet spell** of 8 s. The kernel used to mend that, at up to 16 MiB in 10 s and with the memory map held, and now does not. We did not time a long run.
 A heap with no huge pages at all bounds the loss: in five pairs it cost 7.56 µs a write against 7.11.
 
-The test of heavy commands is back on the default timeout, but it proves little. That day the old code passed it 21 times of 21. The new had no failover in 20 runs, but in one the first `SUNION` was refused, for a reason that we did not find.
+The test of heavy commands is back on the default timeout, but it proves little. That day the old code passed it 21 times of 21. The new had no failover in 20 runs, but in one the first `SUNION` was refused.
 A sleeping goroutine still woke over 50 ms late about twice a run, before, after, and with huge pages turned off altogether. So on so crowded a machine most of what is left is not theirs.
+
+That refusal led us to an older bug, which the longer timeout had helped to hide. A long read asked for a lease when it ended, but dated the request from its start. A tick that came before the answer took the link for silent all that time,
+and gave up the lease. After a read of over a second it also refused the read. A scripted test shows just that, though we have no trace of the run. Such a read now leaves the asking to its gate.
 
 ## The disk
 

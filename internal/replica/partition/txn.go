@@ -238,7 +238,11 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 		return ErrTooLarge
 	case count == 0 && !numbered:
 		t.Tx.Abort()
-		if c.keepLease(t.began); t.wide {
+		// A long read leaves the asking to its gate. A request dated from its start would look unanswered since then.
+		if !detached {
+			c.keepLease(t.began)
+		}
+		if t.wide {
 			*g = c.readGate(c.log.last.Index)
 		} else {
 			*g = c.readGate(max(l.swept, l.writes[slot]))
