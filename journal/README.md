@@ -53,6 +53,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [follow-output](follow-output.md): When `baton follow` may count a line as delivered
 - [sinks](sinks.md): Sinks that acknowledge batches, and a gateway's `CHANGES.CONSUME`
 - [import](import.md): Following a Redis whose keys expire on both sides, and the way back
+- [packed-changes](packed-changes.md): A cheaper form of a change, and what streams still cost a node
 - [examples](examples.md): Example consumers that keep their state in memory, with standbys
 
 ## Files and history

@@ -31,4 +31,9 @@ A table for the letters, and slices in place of a set for each word, took a chan
 A process applies changes on one core. With three processes, the two that survive a death each follow everything, which is probably why the indexer fell behind.
 Its p99 was 525 to 1,090 ms, before that saving. With six it met the target, but in one run, and at under a third of the changes; six have not been tried at saturation.
 Two more runs were cut short by our own time limit. One of them had found a peak of only 110,000, so what twelve such processes cost the nodes deserves a look.
+
+We then went after the garbage. A change made 20 allocations, and the collector had to follow every word of every document. Words are now kept as hashes, a word that is in one document
+has no list, and a record is changed in place. Run side by side on a busy machine, a change of one among 500,000 carts went from 22.5 to 7.6 µs of processor time, the collector's included, and to 4 allocations.
+What is left is mostly cache misses in the maps. A large batch is also shared among threads by partition. We did not measure that step by itself.
+
 [Consumers](../docs/consumers.md#examples) has the figures.

@@ -93,6 +93,8 @@ With four nodes on six quiet cores (`go run ./benchmarks streams` and `longlived
 - **An idle backfill read 236 MB/s,** which is less than before. Its history was seconds old, so we believe that it was held to the streams' cap, and caps no longer apply on an idle node.
   It will not reach 1 GB/s, since one thread reads (30%), encodes (25%) and sends (33%) a connection's batch in turn. Two connections to a node would be the cheap way on.
 
+[The packed form](packed-changes.md) takes these three misses further.
+
 ## Wrong guesses
 
 - **Urgent work needs only a large share.** Eight fills that wait for syncs side by side book eight seconds a second, so a share of two let two run. The first figure in the table above was then 1.7 s.
