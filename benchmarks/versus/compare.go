@@ -138,7 +138,7 @@ func (e *entry) search(try trial) (err error) {
 
 func (e *entry) measure(try trial) (err error) {
 	var report *bench.Report
-	if e.connections == 0 {
+	if e.connections == 0 || *backOff {
 		report, err = confirm(try, e.best.asked)
 	} else {
 		report, err = try(e.best.asked)

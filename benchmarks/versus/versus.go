@@ -31,6 +31,7 @@ var (
 	durable     = flags.Bool("durable", true, "measure Valkey that syncs each write on three copies")
 	volatile    = flags.Bool("volatile", false, "also measure Valkey with no durability")
 	given       = flags.StringToInt("connections", nil, "connections for cases, as mixed=512,writes=256, in place of a search; all=N is for the rest")
+	backOff     = flags.Bool("back-off", false, "lower the given connections too, until a run is within the limit")
 	alone       = flags.StringArray("alone", nil, "cores for one Baton node, to measure in place of the clusters; repeat it to compare")
 	gateway     = flags.Int("gateway", 0, "also measure Baton through a gateway of so many workers, on cores of its own")
 	gatewayCore = flags.Int("gateway-core", 20, "the first of the gateway's cores")
