@@ -63,6 +63,7 @@ func (s *server) clone() *server {
 	name := fmt.Sprint("clone", c.counts["clones"])
 	twin := &server{Machine: c.world.NewMachine(name), cluster: c, profile: s.profile, inService: true, id: s.id}
 	twin.starts = 1000 * c.counts["clones"] // which stands for its boot id
+	twin.moves = twin.starts                // so that it never moves to an address of the original
 	twin.profile.Addr, twin.profile.PeerAddr = name+":7000", name+":8000"
 	twin.Disk().Restore(s.Disk().Clone())
 	twin.ail("a clone") // for good, since nothing is promised to its clients but right answers
