@@ -134,6 +134,27 @@ For the tie we did not make a deposed controller stand last, which would cost 3 
 
 The first two cost all progress. Each needed a coincidence within milliseconds, and has a scripted test. After the fixes, 80,000 seeds of `cluster` and 30,000 each of `votes` and `membership` passed at f6543b1, and 46,000 more of `cluster` at 93fadfe.
 
+## After databases, messages and blocking pops
+
+Each of those features passed a few hundred seeds as it was written. About 25,000 seeds on all of them together then failed some 40 times, for these causes:
+
+| Cause | Whose |
+|---|---|
+| A blocking pop could take two of a gateway's timeouts | The gateway's |
+| A deposed active answered `UNSUBSCRIBE` early | The node's |
+| One batch of a stream had no bound on its time, so a hasty consumer never advanced | The node's |
+| A copy that knew of no save took itself for outdated | The node's |
+| A failed sync was reported as a closed file; a twin that was never written, as damage | The node's |
+| A calm lost a node that the cluster could not spare | The simulator's |
+
+A smaller run found that a peer's full disk was remembered after its heartbeats had ended, and refused writes seconds later.
+
+At 7726728, 50,400 seeds of `cluster` and about 16,000 of the three families with gateways ran. One failure was the simulator's: a clone that moved took the original's address. Five concerned [clocks](clocks.md) and [the limit on age](history-age.md). These are still open:
+
+- **Two never settled** (`cluster` 3002036, `databases` 3170004). Their seeds had shrunk the timeout to 1.6 and 3.1 ms and the memory of stalls to 94 ms, so a stall of 7 ms a few times a second was always a surprise.
+- **One cut of 1.35 s** in one direction outlasted a gateway's timeout (`databases` 3230037). We did not trace it past the new map.
+- **Ten got no verdict** within the checker's 30 s, all with gateways. An earlier one of that kind had trimmed gaps and 247 calls in doubt, and passed when it was replayed alone, in 26 s.
+
 ## What is still outside
 
 - A whole disk from when its node was the only voter cannot be told from a current one, unless another node calls it in its first second.
