@@ -35,5 +35,6 @@ Two more runs were cut short by our own time limit. One of them had found a peak
 We then went after the garbage. A change made 20 allocations, and the collector had to follow every word of every document. Words are now kept as hashes, a word that is in one document
 has no list, and a record is changed in place. Run side by side on a busy machine, a change of one among 500,000 carts went from 22.5 to 7.6 µs of processor time, the collector's included, and to 4 allocations.
 What is left is mostly cache misses in the maps. A large batch is also shared among threads by partition. We did not measure that step by itself.
+With three processes at saturation, its p99 was then 47 ms in one run, at 63,000 changes a second.
 
 [Consumers](../docs/consumers.md#examples) has the figures.

@@ -46,6 +46,10 @@ We switched designs at run time within one cluster: four nodes of one worker on 
 Several connections overlap reading, encoding, sending and decoding with no new code in the node, and a stalled one pins no more than before. They are not the default, since each costs the node its own replies once the consumer has caught up.
 We did not build reads of neighbouring pieces together. A node's actives are only a third of a segment's pieces, and prefetching's cost is mostly for the pages.
 
+**What holds it now is the class's two places,** which prefetching shares. On a quiet machine, a node with four workers stopped at two cores and 688 MB/s on four connections.
+With five places it read 1,179 MB/s on 3.1 cores, and with seven places and six connections 1,247 (medians of three runs of 2 s). That was a switch for the trial, and is not in the product.
+The way on is to give backfills more places while a node has no writes.
+
 **The benchmark was wrong.** It counted the emptying of the page cache as part of the backfill, and that took a sixth of the time. So about a fifth of the gain over earlier entries' figures is not the server's.
 
 ## Two consumers
