@@ -25,6 +25,10 @@ agree and are over a second off. Commands and streams convert on the way in and 
 After a stop of all nodes, the clock starts from the wall clocks plus the skew. Two things make that safe. A node waits for a map that knows its present boot, since its own Raft file may lack
 the last change of skew. And if the logs are ahead of that time, it waits until the controller has raised the skew, so that no command is converted by the old one. A restore gives the new cluster the backup's skew and newest time, and so takes the same path.
 
+One simulated restart showed that two wall clocks cannot settle a dispute. The controller heard only one peer, and its own clock was an hour behind. It took the earlier of the two, found the logs ahead of that,
+and raised the skew by an hour, although other nodes had started from three clocks and were right. Lifetimes held, but times of day were an hour off until it was put back, 1.7 s later.
+So two clocks that differ now start nothing while the map shows a third node up. With no third, the earlier still wins, since waiting would stop the cluster and the later might free every seat.
+
 ## What cannot be known
 
 - Clocks that are set forward while all nodes are stopped look just like a long stop, and keys expire accordingly.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -97,7 +98,7 @@ func (a *Agent) setClock(now host.Instant) {
 	case offset != 0 || !m.LaidOut():
 	case len(r.clocks) > 0:
 		a.Clock.offset.Store(int64(median(r.clocks)))
-	case !a.mayStartClock(len(r.walls), enough, now):
+	case !a.mayStartClock(&r, enough, now):
 	case r.logged-(wall+skew) > step:
 		a.correctSkew(r.logged - wall)
 	default:
@@ -111,8 +112,8 @@ func (a *Agent) correctSkew(skew time.Duration) {
 	}
 }
 
-// mayStartClock reports whether the clock may start from so many wall clocks. If not, it looks for more.
-func (a *Agent) mayStartClock(walls int, enough bool, now host.Instant) bool {
+// mayStartClock reports whether the clock may start from these wall clocks. If not, it looks for more.
+func (a *Agent) mayStartClock(r *readings, enough bool, now host.Instant) bool {
 	c, m := a.Clock, a.view()
 	// The wait starts only once the map names this run of the node, since only that map is sure to have the latest
 	// skew. Until then the node serves nothing anyway.
@@ -120,7 +121,9 @@ func (a *Agent) mayStartClock(walls int, enough bool, now host.Instant) bool {
 		c.waited = now
 	}
 	waited := now.Sub(c.waited)
-	if enough || (m.Copies == 1 || walls > 1) && waited > a.Timing.ClockWait {
+	// Of two that differ, either may be the wrong one. While a third node is up, it may have started by a better median.
+	tied := !r.agreed(a.Timing.ClockStep) && nodesUp(m) > len(r.walls)
+	if enough || !tied && (m.Copies == 1 || len(r.walls) > 1) && waited > a.Timing.ClockWait {
 		return m.Live(a.self)
 	}
 	if waited > a.Timing.Silence/2 { // this node shares partitions with too few, so it asks others until the next map
@@ -129,6 +132,15 @@ func (a *Agent) mayStartClock(walls int, enough bool, now host.Instant) bool {
 		}
 	}
 	return false
+}
+
+func nodesUp(m *partmap.Map) (up int) {
+	for _, n := range m.Nodes {
+		if !n.Down {
+			up++
+		}
+	}
+	return up
 }
 
 // median takes the earlier of two, since a late deadline does less harm than an early one.
