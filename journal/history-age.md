@@ -37,6 +37,9 @@ Nine of the first 280 or so such seeds failed. We traced these causes:
 A later seed showed that zeroing hid a hung disk: batches waited behind its write, but no sync was running, so the node never said that it was stuck.
 In about one seed of 2,000, a copy that was left behind before it had heard of any save took its saved point for infinitely old, and removed itself early. It now goes by its first record.
 
+Four later seeds reported young changes as trimmed, and in none had any gone. In one, a copy was asked back while its removal was queued: the removal was refused, but had been logged as a trim, with the changes that had come since.
+In three, an old piece had a gap after it. Its last sequence is then unknown, and the trim names the gap's. Trims now also name their last record, which is exact, and the simulator dates them by both.
+
 ## Cost
 
 Three nodes, 200,000 keys, 20,000 operations a second with 30% writes, on a machine with a load average of 45 from other work. Processor time for each operation, over all nodes, in two runs:

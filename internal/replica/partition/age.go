@@ -92,11 +92,13 @@ func (c *Copy) outdated(t *Tick) bool {
 	return f.outdated
 }
 
-// Outdated reports whether Tick has asked for the copy's removal because of its age, and the last change that it holds.
-func (c *Copy) Outdated() (record.Seq, bool) {
+// Outdated reports whether a removal is for the copy's age, and how far the copy reaches. It is not if the copy has been
+// asked back since Tick called for it: the removal will be refused, and the copy may hold new changes already.
+func (s *Swap) Outdated() (record.Point, bool) {
+	c := s.copy
 	c.lock()
 	defer c.unlock()
-	return c.log.savedPoint().Seq, c.files.outdated
+	return c.log.savedPoint(), c.files.outdated && s.allowed()
 }
 
 // oldestReplyMs is the time of the oldest stored reply that may show a value.

@@ -60,9 +60,9 @@ func (l Lag) Seconds(nowMs int64) float64 {
 
 // Marks is how far a copy has come, for checks that compare copies.
 type Marks struct {
-	Synced, Saved record.Index
-	Seq           record.Seq   // of the last change, saved or not
-	Opened        record.Epoch // that the copy has opened and still leads, or 0
+	Last, Synced, Saved record.Index
+	Seq                 record.Seq   // of the last change, saved or not
+	Opened              record.Epoch // that the copy has opened and still leads, or 0
 }
 
 // Marks returns them, in any role.
@@ -70,7 +70,7 @@ func (c *Copy) Marks() Marks {
 	c.lock()
 	defer c.unlock()
 	c.countUnsettled()
-	m := Marks{Synced: c.log.synced, Saved: c.log.saved, Seq: c.log.last.Seq}
+	m := Marks{Last: c.log.last.Index, Synced: c.log.synced, Saved: c.log.saved, Seq: c.log.last.Seq}
 	if c.lead != nil && c.lead.opened() {
 		m.Opened = c.seal
 	}

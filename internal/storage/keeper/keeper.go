@@ -251,8 +251,8 @@ func (k *Keeper) runUpkeep() {
 		k.mu.Unlock()
 		for _, r := range removals {
 			if s := r.copy.NewRemoval(r.entry); s != nil {
-				if seq, outdated := r.copy.Outdated(); outdated {
-					k.noteTrim(r.copy, seq, Age)
+				if through, outdated := s.Outdated(); outdated {
+					k.noteTrim(r.copy, through, Age)
 				}
 				in := k.Install(s)
 				if in.Commit() == nil {

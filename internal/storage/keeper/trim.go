@@ -162,7 +162,7 @@ func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partitio
 	for _, c := range k.Copies.All() {
 		through, h := c.Trim(segment.Number, overruled)
 		if hold |= h; through.Index != 0 {
-			k.noteTrim(c, through.Seq, cause)
+			k.noteTrim(c, through, cause)
 		}
 	}
 	if hold != partition.Free {
@@ -180,6 +180,6 @@ func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partitio
 	return partition.Free
 }
 
-func (k *Keeper) noteTrim(c *partition.Copy, through record.Seq, cause Cause) {
-	k.Log.Debug("trimmed a copy", "partition", c.ID(), "seq", through, "cause", cause.String())
+func (k *Keeper) noteTrim(c *partition.Copy, through record.Point, cause Cause) {
+	k.Log.Debug("trimmed a copy", "partition", c.ID(), "seq", through.Seq, "record", through.Index, "cause", cause.String())
 }

@@ -16,10 +16,10 @@ func (s shape) withAge(seed uint64) shape {
 	return s
 }
 
-// moment is a time at which a partition's active had made no change after seq.
+// moment is a time at which a partition's active had logged nothing after a point.
 type moment struct {
-	at  time.Duration
-	seq record.Seq
+	at   time.Duration
+	last record.Point
 }
 
 func (c *cluster) noteMoments() {
@@ -36,7 +36,7 @@ func (c *cluster) noteMoments() {
 				continue
 			}
 			if m := s.node.Keeper().Copies.Peek(record.PartitionID(p)).Marks(); m.Opened == e.Epoch {
-				c.timelines[p] = append(c.timelines[p], moment{c.world.Now(), m.Seq})
+				c.timelines[p] = append(c.timelines[p], moment{c.world.Now(), record.Point{Index: m.Last, Seq: m.Seq}})
 			}
 		}
 	}
@@ -56,10 +56,11 @@ func (c *cluster) noteClocks() {
 	}
 }
 
-// ageOf returns the most that a change can be old, by the simulator's own clock.
-func (c *cluster) ageOf(p int, seq record.Seq) time.Duration {
+// ageOf returns the most that the last change of a trim can be old, by the simulator's own clock. If a gap follows what
+// was trimmed, the sequence is that of the gap's end, which the copy did not hold. The change is no younger than the last record.
+func (c *cluster) ageOf(p int, through record.Point) time.Duration {
 	for _, m := range slices.Backward(c.timelines[p]) {
-		if m.seq < seq && !c.dataLost { // after a loss, one sequence can stand for two changes
+		if m.last.Seq < through.Seq && m.last.Index < through.Index && !c.dataLost { // after a loss, one sequence can stand for two changes
 			return c.world.Now() - m.at + c.clocksApart()
 		}
 	}

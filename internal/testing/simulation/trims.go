@@ -23,7 +23,7 @@ func (c *cluster) noteTrim(s *server, l logLine) {
 		DiskShort: s.diskShortUntil > 0 && c.world.Now() < s.diskShortUntil+trimTime,
 		DiskLost:  c.dataLost || c.badDisk != nil || c.counts["bad disks made good"] > 0,
 	}
-	t.AgeLimit, t.ChangeAge = c.shape.node.HistoryAge, c.ageOf(t.Partition, record.Seq(t.Through))
+	t.AgeLimit, t.ChangeAge = c.shape.node.HistoryAge, c.ageOf(t.Partition, record.Point{Index: record.Index(l.number("record")), Seq: record.Seq(t.Through)})
 	if l.message == "trimmed a copy" {
 		t.Cause = l.value("cause").String()
 		c.counts["trims for "+t.Cause]++
