@@ -32,7 +32,7 @@ Nine of the first 280 or so such seeds failed. We traced these causes:
 - **Two ways in which a dead copy was never removed,** with or without a limit. Removal compared the map's entries by address, which fails once a map has come whole. And a copy that was filled in an epoch whose map its node skipped was never ticked.
   Both had only wasted disk and memory, so no check had noticed.
 - **A fetched stretch could span minutes,** if it came from the chunk of a quiet partition that was still in memory.
-- **Clocks that drift apart by 5%** are a second apart after a while, which is much of a limit of 3 s. The check allows for that on those seeds, as the check of expiry does.
+- **Clocks that drift apart by 5%** are a second apart after a while, which is much of a limit of 3 s. On those seeds the check allows for the difference that it measures between them.
 
 A later seed showed that zeroing hid a hung disk: batches waited behind its write, but no sync was running, so the node never said that it was stuck.
 In about one seed of 2,000, a copy that was left behind before it had heard of any save took its saved point for infinitely old, and removed itself early. It now goes by its first record.

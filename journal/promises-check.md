@@ -54,6 +54,59 @@ We corrupted a record in 27 ways, at least one for each rule, and each was caugh
 `no-lease-check-on-reads` **passed at first**, through freezes of every length. Our guess is that reads of busy keys waited behind writes that the frozen node could not save.
 So we added a fault: freeze a node, overwrite quiet keys of its through a gateway, queue reads of them at the frozen node, and thaw it at once. That showed 9 stale reads in 10 tries with the bug, and none without.
 
+## The second check: databases, pops, messages and the rest
+
+We repeated all that after adding databases, blocking pops, messages, bitmaps, fields' deadlines, import, limited users and restoring to a moment.
+
+The recorder gained a second workload, which uses the same key names in databases 0, 1 and 2. Half of the final runs had TLS and users, and gave each server a network stack of its own, so that it could be cut off, both ways or one.
+Two new faults were aimed at [commands that run while an epoch opens](after-the-map.md) and at a restarted voter's shorter wait: striking a second node 5 to 125 ms after the first, and staggered restarts with one empty disk.
+
+The pass on 1cd51a1 had 817,000 operations and 90 faults, on three cores. Passes on five earlier commits had 5.1M and 361. The first table's promises held again, in database 0 and above it.
+
+| Promise | How it was checked | Result |
+|---|---|---|
+| A pop takes effect once, and gives its element | Each acknowledged push is popped once, in order and in its own database, or is still there, or is covered by a pop in doubt. | Held |
+| A waiter sleeps beside no element, and keeps its place | No null while an element was there. Five waiters line up on two gateways before each fault, and are served after it. | Held |
+| A pop gets the gateway's timeout after its own | The time of each error. | **Broken, and fixed** |
+| P9: every message and key event is heard once, in one order, and only if saved | Long and short subscriptions, on gateways and nodes. Some subscribers read what the message's transaction wrote. | Held |
+| A field's deadline is never early, and a bit is won once | Holds by `HSETEX FNX`, and claims by `SETBIT`. | Held |
+| A database answers as one Valkey does | Random pipelines of 42 commands, with transactions and `FLUSHDB`, sent to both through the faults. | Held |
+| An import and the way back lose and repeat nothing | Both ran through all faults, and their links were broken. The way back was killed. We compared every key at the end. | Held |
+| Limited users see and change only their own | 4,455 tries: alone, in transactions, scripts and tagged requests. Also streams, key events, the status and a reload. | Held |
+| `restore --at` is exact | Five moments around failovers, each restored after a `FLUSHALL`, and compared with the writers' own times. | Held, within the stated 250 ms |
+| `--history-age` | Values deleted in seven ways during a failover were in no file 12 s later. | Held. **The simulator showed trims that came too soon; fixed.** |
+| `FLUSHALL` through a gateway keeps its place in a pipeline | 14 flushes, each as a database's active failed, beside a waiter. | Held |
+
+redis-py on its default options ran a job queue with messages through eight faults, with no error. Of 41,000 odd commands to a database, those that Valkey answered differently were of three harmless kinds:
+Valkey takes any word for `FIELDS` in some commands, it accepts a `RESTORE` whose lifetime overflows, and we had set it to refuse reads of bits beyond 16 MiB. 50,000 commands with random arguments crashed nothing.
+
+### What it found
+
+**A pop in flight was given up too soon.** While a gateway was cut off, `BLPOP q 1.5` got `UNKNOWN` after 1.85 s, where the manual promises 3.3 s. Its write was given more time only while the command's own timeout ran.
+The element may be lost then. Baton's checker had allowed for a pop's own timeout only when judging lateness. It now does so for earliness too, and fails 2 seeds of 200 on the old code.
+See `TestAPopInFlightGetsTheGatewaysTimeoutAfterItsOwn`.
+
+**A refilled node trimmed history that was younger than half of `--history-age`.** One of about 800 seeds with a limit showed it. A fetched segment could span two steps, which left no slack for a partition whose time lags its node's.
+See `TestAFetchedSegmentSpansOneStepFromItsNewestRecord`.
+
+The checker's author wrote both fixes, so this check is not independent of them.
+
+### Changed tests
+
+We also read every test that had been changed after it failed. Most had been wrong, and their replacements are as strict. Besides the pop's timeout above, three were not as strict:
+
+- **The check of history's age** allowed for drifting clocks a twentieth of the whole run, which after 30 s left nothing of a limit of 3 s to check. It now allows the difference that it has measured between the clocks, and 5% of the limit.
+- **`TestSuccessorsWhoseClocksAreAheadEndNoHoldEarly`** had gained a write before each failover. The old test was right: since the branch record is stamped before it is sent, each failover of a quiet partition sets its time back by two round trips.
+  That only makes holds end later, within the stated 250 ms. The quiet case is tested again, with a bound of 50 ms on that side.
+- **`TestANodeGoesAwayDuringAMove`** no longer demands that all rebuilds start at once, since [healing is now in waves](healing.md#healing-in-waves). It demands that none waits while its nodes have room.
+
+### That the second checker can fail
+
+We corrupted a record in 27 ways, and each was caught by its rule. Four planted bugs ran as real processes, and each was caught within 25 s:
+`feed-resumes-from-now`, `mail-escapes-unsaved`, `late-pop-is-called-a-timeout`, and `fields-expire-early` cut down to 100 ms.
+
+Our one false alarm was a miss before an `UNSUBSCRIBE` that had waited for the timeout, which P9 allows.
+
 ## Not covered
 
-The recorder cut no network and no power, set no clock, and trimmed no history. A killed process keeps its page cache, so this says nothing of syncs.
+The recorder cut no power, delayed no packet, set no clock, and trimmed history only for its age. A killed process keeps its page cache, so this says nothing of syncs. Imports came from one server, and not from a cluster.
