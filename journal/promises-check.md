@@ -61,7 +61,7 @@ We repeated all that after adding databases, blocking pops, messages, bitmaps, f
 The recorder gained a second workload, which uses the same key names in databases 0, 1 and 2. Half of the final runs had TLS and users, and gave each server a network stack of its own, so that it could be cut off, both ways or one.
 Two new faults were aimed at [commands that run while an epoch opens](after-the-map.md) and at a restarted voter's shorter wait: striking a second node 5 to 125 ms after the first, and staggered restarts with one empty disk.
 
-The last pass, on 129b4a0, had 253,000 operations and 41 faults, on three cores. A full one on 1cd51a1 had 817,000 and 90, and also repeated the checks of users, restores, age and flushes. Passes on five earlier commits had 5.1M and 361. The first table's promises held again, in database 0 and above it.
+The last pass, on 129b4a0, had 253,000 operations and 41 faults, on three cores. A full one on 1cd51a1 had 817,000 and 90, and also repeated the checks of users, restores, age and flushes. Passes on four earlier commits had 5.1M and 361. The first table's promises held again, in database 0 and above it.
 
 | Promise | How it was checked | Result |
 |---|---|---|
