@@ -68,7 +68,7 @@ Throughput, as a ratio to the code without the design, on the quiet machine. The
 | `spin=200`: poll for 200 µs before sleeping | 1.01 | 0.98 | 0.99 | 0.96 |
 
 We had expected most from the first three, against convoys of rounds. But 128 connections keep 5.8 cores busy and serve only 12% more than 48 do, so no order of work can gain more than that.
-`late=1` may be worth its 4% in a case that already meets its target.
+`late=1` gained 3 to 4% with 30% writes in three sittings, and nothing elsewhere. It is the first thing to take up again.
 
 Spinning does shorten a lone write by a fifth, from 0.62 to 0.50 ms, and 48 writers get 23% more. It takes the lone writer's nodes from 1.0 core to 2.6, which we would not spend by default.
 
@@ -98,10 +98,37 @@ Doing a checkpoint's work and leaving out only its writes (`noseg=2`) gained not
 **It is not kept.** The real thing must keep an index and a growing journal, so it would gain less, and even the bound only touches the target of 4 bytes. And reading one partition from a journal
 [reads 23 to 53 times too much](history-layout.md#why-segments), which is what every refill and backfill does. Leaving segments to the active alone would cost the same after a failover, just when a refill is due.
 
-Replicas that apply nothing at all (`noapply=1`) gained a further 10%. **Both bounds together only draw level with Valkey:** 790,000 writes a second at a p99 of 7.6 ms, and 894,000 at 19 ms, against its 846,000 at 12 ms in that sitting.
+Replicas that apply nothing at all (`noapply=1`) gained a further 10%. **Both bounds together only draw level with Valkey:** 790,000 writes a second at a p99 of 7.6 ms, and 894,000 at 19 ms, against its 846,000 at 12 ms on three shards in that sitting.
 So the target also needs a cheaper active, or replicas that do nothing for each record until later. We built neither.
 
 ## Did the new features slow plain requests?
 
 Databases, rights, counters, messages, blocking pops and fields' expiry each added a few checks to every request. We ran b207177 and the new code at the same moment on the same cores of the busy machine, at 300,000 pipelined reads a second.
 A read had become 7 to 9% dearer in three runs, and no one function showed it. But the profile showed an allocation in every request of both versions. Without that, a read is 2 to 3% cheaper than at b207177, and `TestAPlainRequestAllocatesNothing` keeps it away.
+
+## The figures and the misses
+
+**Valkey's best is six shards.** The targets were set against three, which leave half the cores to replicas that have little to do. Six serve 300,000 to 350,000 requests a second with 30% writes, where three had served about 190,000.
+So we had thought the first target met, and it is not.
+
+One full search was lost to a time limit. Then, in the first of three rounds, the virtual machine's cores waited 512 s for the host's, against 1,151 s of work. The others waited under 2 s. That round's figures, in thousands a second, with * over the limit on p99:
+
+| | Valkey, durable | Valkey, no durability | 32ba10a | 679f921 | 1cd51a1 |
+|---|--:|--:|--:|--:|--:|
+| 30% writes | 62 | 57* | 92 | 119 | 24* |
+| All writes | 53 | 87* | 59 | 54 | 110 |
+| 30% writes, pipelined | 370 | 547* | 459 | 218* | 632 |
+| All writes, pipelined | 89 | 313 | 182 | 339 | 405 |
+| The on-sale with two consumers | | | | 476 | 249 |
+
+| Miss | Profile | Designs tried |
+|---|---|---|
+| Both pipelined cases, and the disk's bytes | Above | Above |
+| Both cases without pipelines | [The last one](throughput.md#what-still-stands-in-the-way). With all writes, 1.7 cores are idle at the limit, and we do not know why. | `late`, `raw` and `spin` |
+| A lone write | None new | `spin` and `raw` |
+| One node on 8 and 16 cores | [The last one](throughput.md#what-still-stands-in-the-way) | None new |
+| The on-sale, memory on four nodes, and a restart | None | None |
+
+**`SCAN` through a gateway** was the worst row of the wide table. The gateway's heap is so small that it was collected after every few hundred pages, which took a fifth of its time, and a node grew each page's list of keys by doubling.
+With 24 MiB of untouched ballast in the gateway and that list sized once (5889a8f), four pairs of runs at the same moment on a busy machine served 18 to 32% more. Pooling the gateway's reply buffers, in place of the ballast, saved it 0 to 5%.
+It is still the worst row. A page crosses two more sockets, and one that reaches the end of a partition takes a second trip.
