@@ -4,10 +4,12 @@ package e2e_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/testing/testcluster"
 )
@@ -22,7 +24,16 @@ func TestFullDisk(t *testing.T) {
 	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 16, Dir: dir, Flags: []string{"--journal-size", "128MiB"}})
 
 	// The node fills the disk itself, and deletes make room.
-	d.wantRefusal(d.trySet("k", 20_000, 20_000, 20_000), "disk")
+	// A trim that has fallen behind can still make room after a refusal, so the writes go on until one holds.
+	var refusal error
+	for refusals := 0; refusals < 10; time.Sleep(200 * time.Millisecond) {
+		if refusal = d.trySet(fmt.Sprint("k", d.writes, "-"), 20_000, 20_000, 20_000); d.trySet("k", 1, 1, 16) == nil {
+			refusals = 0
+		} else {
+			refusals++
+		}
+	}
+	d.wantRefusal(refusal, "disk")
 	d.wantTheRestToWork()
 	d.delete(len(d.saved))
 	d.awaitRoom()

@@ -204,7 +204,10 @@ func (m *move) shop(c redis.UniversalClient, seed uint64) (stop func()) {
 				_, _ = c.Pipelined(m.ctx, func(p redis.Pipeliner) error { // many are meant to fail
 					for range 5 {
 						// After one script has crossed slots, as a random one may, a Valkey 9.1.0 in a cluster fails every later script.
-						if args := g.Next(); !sharded || args[0] != "EVAL" {
+						// And a BITFIELD whose writes all FAIL lengthens its string, but Valkey tells no replica.
+						args := g.Next()
+						unreplicated := args[0] == "BITFIELD" && slices.ContainsFunc(args, func(arg string) bool { return strings.EqualFold(arg, "fail") })
+						if !unreplicated && (!sharded || args[0] != "EVAL") {
 							p.Do(m.ctx, anys(args)...)
 						}
 					}
