@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -25,13 +26,17 @@ func TestFullDisk(t *testing.T) {
 
 	// The node fills the disk itself, and deletes make room.
 	// A trim that has fallen behind can still make room after a refusal, so the writes go on until one holds.
+	const batch = (1 << 20) / 20_000 // writes that trySet sends before it sees a refusal
 	var refusal error
-	for refusals := 0; refusals < 10; time.Sleep(200 * time.Millisecond) {
-		if refusal = d.trySet(fmt.Sprint("k", d.writes, "-"), 20_000, 20_000, 20_000); d.trySet("k", 1, 1, 16) == nil {
-			refusals = 0
-		} else {
-			refusals++
+	for refusals, taken := 0, 0; refusals < 10; time.Sleep(200 * time.Millisecond) {
+		refusal = d.trySet(fmt.Sprint("k", d.writes, "-"), 20_000, 20_000, 20_000)
+		if refusal == nil || !strings.HasPrefix(refusal.Error(), "OOM ") || !strings.Contains(refusal.Error(), "disk") {
+			break // which wantRefusal reports
 		}
+		if refusals++; d.writes > taken+batch {
+			refusals = 0
+		}
+		taken = d.writes
 	}
 	d.wantRefusal(refusal, "disk")
 	d.wantTheRestToWork()

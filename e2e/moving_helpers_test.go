@@ -206,7 +206,7 @@ func (m *move) shop(c redis.UniversalClient, seed uint64) (stop func()) {
 						// After one script has crossed slots, as a random one may, a Valkey 9.1.0 in a cluster fails every later script.
 						// And a BITFIELD whose writes all FAIL lengthens its string, but Valkey tells no replica.
 						args := g.Next()
-						unreplicated := args[0] == "BITFIELD" && slices.ContainsFunc(args, func(arg string) bool { return strings.EqualFold(arg, "fail") })
+						unreplicated := slices.Contains(args, "BITFIELD") && slices.ContainsFunc(args, func(arg string) bool { return strings.EqualFold(arg, "fail") })
 						if !unreplicated && (!sharded || args[0] != "EVAL") {
 							p.Do(m.ctx, anys(args)...)
 						}
