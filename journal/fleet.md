@@ -228,6 +228,7 @@ Each successor then met a larger command: one started 3,746 fills. There were fo
 - An append, or an update for subscribers, is now encoded once for all who are owed it.
 - A wave starts at most 512 fills.
 - A node that has just come back gets 600 ms to answer its probe, until it is in a set again. In the simulator one was failed over twice more while it fetched the map, and so shunned for 30 s. Taking back a tenth of the machines fell from 8.7 s to 3.9.
+  At first every returning node got that. A lone one that kept freezing for 600 ms was then not counted as failing, so its penalty ran out, and roles changed for 6.1 s where the drill allows 5. So it is now only for nodes that return together.
 
 We measured these together, and cannot say what each gains. Times are the slowest request of the light on-sale, in seconds, from one run each.
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"example.com/baton/internal/control/partmap"
@@ -119,9 +120,10 @@ func (d *draft) failed(id partmap.NodeID, s *nodeState) string {
 		return ""
 	}
 	grace := d.grace(s)
-	// A node that has just come back is busy fetching the map and its copies, as are its neighbours if they were cut off
-	// with it. Until it is in a set again there is little to gain by haste, and each failure lengthens its penalty.
-	if d.justReturned(id) && s.admittedAt < s.returnedAt {
+	// Nodes that have come back together are all busy fetching the map and their copies. Until one is in a set again there
+	// is little to gain by haste, and each failure lengthens its penalty. One that returns alone may be flapping.
+	alongside := func(n *partmap.Node) bool { return n.ID != id && d.justReturned(n.ID) }
+	if d.justReturned(id) && s.admittedAt < s.returnedAt && slices.ContainsFunc(d.m.Nodes, alongside) {
 		grace = max(grace, 2*d.Timing.Silence)
 	}
 	// The accused also gets the time for which the controller was paused, but only so much: a busy controller is paused

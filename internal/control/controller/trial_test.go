@@ -175,20 +175,24 @@ func TestALinkIsCutOnlyIfItsAccuserStillSaysSoWhenAsked(t *testing.T) {
 	}
 }
 
-func TestANodeThatHasJustComeBackHasLongerToAnswer(t *testing.T) {
-	o := newBoard(a, b, c)
-	own := o.reports[a]
-	o.kill(a)
-	o.run(time.Second)
-	for _, r := range o.reports {
-		r.Unreachable = nil
+func TestNodesThatHaveComeBackTogetherHaveLongerToAnswer(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		o := newBoard(a, b, c)
+		own := o.reports[a]
+		o.kill(a)
+		o.run(time.Second)
+		for _, r := range o.reports {
+			r.Unreachable = nil
+		}
+		o.reports[a] = own
+		o.run(10 * time.Millisecond)
+		if o.wantADown(t, false, "after its return"); !alone {
+			o.state(c).returnedAt = o.state(a).returnedAt
+		}
+		o.kill(a)
+		o.run(2*o.Timing.Silence - 20*time.Millisecond)
+		o.wantADown(t, alone, "while it may be catching up")
+		o.run(50 * time.Millisecond)
+		o.wantADown(t, true, "after that")
 	}
-	o.reports[a] = own
-	o.run(10 * time.Millisecond)
-	o.wantADown(t, false, "after its return")
-	o.kill(a)
-	o.run(2*o.Timing.Silence - 20*time.Millisecond)
-	o.wantADown(t, false, "while it may be catching up")
-	o.run(50 * time.Millisecond)
-	o.wantADown(t, true, "after that")
 }

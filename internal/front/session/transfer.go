@@ -130,7 +130,7 @@ func (s *session) batonBackup(args [][]byte) bool {
 		if !command.Is(verb, "start") {
 			return v, errNoTransfer
 		}
-		if len(version) == 0 && m != nil && (len(m.Databases) > 0 || m.SkewMs != 0) { // the first release names no format
+		if len(version) == 0 && m != nil && (len(m.UsedDatabases()) > 0 || m.SkewMs != 0) { // the first release names no format
 			return v, errOldBackup
 		}
 		if err = s.Keeper().Snapshot(c); err == nil {
