@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 
 	"example.com/baton/internal/platform/host"
@@ -108,26 +107,8 @@ func makeFormatArchive(t *testing.T) []byte {
 	return succeeds(upgrade.Pack(dir))(t)
 }
 
-// draftArchive stands in for the archive of a version that is still a draft, and so has none in testdata.
-var draftArchive struct {
-	sync.Mutex
-	packed []byte
-}
-
-func readFormatArchive(t *testing.T, version int) []byte {
-	if version < blockfile.Version || blockfile.Draft == 0 {
-		return succeeds(os.ReadFile(formatArchive(version)))(t)
-	}
-	draftArchive.Lock()
-	defer draftArchive.Unlock()
-	if draftArchive.packed == nil {
-		draftArchive.packed = makeFormatArchive(t)
-	}
-	return draftArchive.packed
-}
-
 func unpackFormat(t *testing.T, version int) (dir string) {
-	return unpack(t, readFormatArchive(t, version))
+	return unpack(t, succeeds(os.ReadFile(formatArchive(version)))(t))
 }
 
 func unpack(t *testing.T, packed []byte) (dir string) {

@@ -12,10 +12,10 @@ import (
 	"example.com/baton/internal/testing/upgrade"
 )
 
-var writeCluster = flag.String("write-cluster", "", "the program of 679f921, with which to make "+clusterArchive)
+var writeCluster = flag.String("write-cluster", "", "a release's program, in a file named after the release, with which to make its cluster archive")
 
-// clusterArchive holds the folders of three nodes of 679f921 that crashed together, and the notes of package upgrade.
-const clusterArchive = "testdata/cluster-679f921.zip"
+// clusterArchive holds the folders of three nodes of a release that crashed together, and the notes of package upgrade.
+func clusterArchive(release string) string { return "testdata/cluster-" + release + ".zip" }
 
 func makeClusterArchive(t *testing.T, program string) []byte {
 	ctx, dir := t.Context(), t.TempDir()
@@ -33,11 +33,17 @@ func makeClusterArchive(t *testing.T, program string) []byte {
 	return succeeds(upgrade.Pack(dir))(t)
 }
 
-func TestACrashedClusterOfTheFirstReleaseIsUpgradedThroughKills(t *testing.T) {
+func TestACrashedClusterOfEachReleaseIsUpgradedThroughKills(t *testing.T) {
 	if *writeCluster != "" {
-		noError(t, os.WriteFile(clusterArchive, makeClusterArchive(t, *writeCluster), 0o644))
+		noError(t, os.WriteFile(clusterArchive(filepath.Base(*writeCluster)), makeClusterArchive(t, *writeCluster), 0o644))
 	}
-	ctx, dir := t.Context(), unpack(t, succeeds(os.ReadFile(clusterArchive))(t))
+	for _, release := range []string{"679f921", "70cda98"} {
+		t.Run(release, func(t *testing.T) { upgradeThroughKills(t, clusterArchive(release)) })
+	}
+}
+
+func upgradeThroughKills(t *testing.T, archive string) {
+	ctx, dir := t.Context(), unpack(t, succeeds(os.ReadFile(archive))(t))
 	notes := filepath.Join(dir, "notes")
 	c := testcluster.New(t, testcluster.Options{Nodes: 3, Dir: dir, NoStart: true})
 	kills, resumed, err := upgrade.StartWithKills(ctx, c)

@@ -2,21 +2,17 @@ package blockfile
 
 import "fmt"
 
-const (
-	// Version is the format version of every file, the journal included.
-	Version = 2
-	// Draft numbers the changes to a version that is not released yet. Raise it with each change
-	// to any file's bytes, and set it to 0 for the release. No draft reads another's files.
-	Draft = 9
-)
+// Version is the format version of every file, the journal included.
+const Version = 2
 
-// Stamp is how a file states its format: the version in the low 16 bits, and the draft in the high.
+// Stamp is how a file states its format. The version is its low 16 bits.
 type Stamp uint32
 
 // The stamps that this release reads.
 const (
 	Format1 Stamp = 1
-	Current Stamp = Draft<<16 | Version
+	Format2 Stamp = 9<<16 | 2 // it was released with the number of its last draft in the high bits
+	Current       = Format2
 )
 
 // Check returns a VersionError unless this release reads files with that stamp.
@@ -28,19 +24,15 @@ func (s Stamp) Check() error {
 }
 
 func (s Stamp) String() string {
-	if version, draft := uint16(s), uint16(s>>16); draft != 0 {
+	if version, draft := uint16(s), uint16(s>>16); draft != 0 && s != Format2 {
 		return fmt.Sprintf("%d (draft %d)", version, draft)
 	}
-	return fmt.Sprint(uint32(s))
+	return fmt.Sprint(uint16(s))
 }
 
 // VersionError reports a file from a release that this one does not know.
 type VersionError struct{ Found Stamp }
 
 func (e VersionError) Error() string {
-	text := fmt.Sprintf("format version %v is unknown to this release, which reads versions %v and %v", e.Found, Format1, Current)
-	if e.Found>>16 != 0 {
-		text += "; only the build that wrote a draft can read it"
-	}
-	return text
+	return fmt.Sprintf("format version %v is unknown to this release, which reads versions %v and %v", e.Found, Format1, Current)
 }
