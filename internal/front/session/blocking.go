@@ -47,12 +47,12 @@ func (s *session) block(st step, slot int) (done bool) {
 
 func (s *session) popOrWait(j *job) (done bool) {
 	p := s.op.pop
-	// Reading on is the only way to learn that the client has gone.
 	s.op.listens = len(s.socket.Input()) < smallBytes
+	unread := p.blocked && s.readOn()
 	switch {
-	case p.blocked && s.eof:
+	case p.blocked && (s.eof || s.socket.Ended()):
 		s.closing = true
-	case p.blocked && s.listening() && s.socket.Unread():
+	case unread:
 		return false
 	case s.execute(j):
 	default:
@@ -63,6 +63,15 @@ func (s *session) popOrWait(j *job) (done bool) {
 	}
 	s.unblock()
 	return true
+}
+
+// readOn reads what has come behind a waiting pop, which is the only way to learn that its client has gone. It reports
+// whether there may be more to read, in which case the task will run again.
+func (s *session) readOn() (more bool) {
+	if s.op.listens && s.listening() {
+		return s.socket.Unread()
+	}
+	return s.readAhead() && s.socket.Arriving()
 }
 
 // unblock takes the session's blocking pop, if it has one, out of the queues.
@@ -122,7 +131,7 @@ func (tr *track) wait(args [][]byte) (done bool) {
 	w := &linkWaiter{track: tr, tag: tag}
 	w.task = tr.worker.NewTask(w.run)
 	w.Keys, w.Type, w.Arrived, w.Waker = ownArgs(args[1:]), awaitedType(args[0]), tr.op.since.Add(-tr.header.Waited), w.task
-	if v := tr.copy.Begin(t, named.slot, false, &tr.request); v.Outcome != partition.Go {
+	if v := tr.lookAtKeys(t, tr.copy, named.slot, len(w.Keys)); v.Outcome != partition.Go {
 		return tr.turnAway(v)
 	}
 	var g partition.Gate

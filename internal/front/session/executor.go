@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/pubsub"
@@ -172,11 +173,18 @@ func (x *executor) runKeyless(j *job) (done bool) {
 	return true
 }
 
-// watchKeys starts to watch keys of one slot, if the verdict is Go. Its reply needs no gate: if the epoch ends, the
+// lookAtKeys begins a Txn that reads so many keys, if the verdict is Go. Above database 0 only the first need be in slot.
+func (x *executor) lookAtKeys(t *partition.Txn, c *partition.Copy, slot, keys int) partition.Verdict {
+	r := x.request
+	r.Wide = slot >= partmap.Slots && keys > 1
+	return c.Begin(t, slot, false, &r)
+}
+
+// watchKeys starts to watch keys that belong together, if the verdict is Go. Its reply needs no gate: if the epoch ends, the
 // watches count as changed.
 func (x *executor) watchKeys(c *partition.Copy, slot int, keys [][]byte) (watches []partition.Watch, v partition.Verdict) {
 	t := &x.worker.txn
-	if v = c.Begin(t, slot, false, &x.request); v.Outcome == partition.Go {
+	if v = x.lookAtKeys(t, c, slot, len(keys)); v.Outcome == partition.Go {
 		for _, key := range keys {
 			watches = append(watches, t.Watch(key))
 		}

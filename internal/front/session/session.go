@@ -171,14 +171,23 @@ func (s *session) answer(now host.Instant) {
 	if s.drained && s.noInput() {
 		s.endBurst(now)
 	}
-	if s.unwritten() && !s.hasRoom() && s.client.Rights != 0 && s.socket.InputBytes() < maxAheadBytes && s.mayHoldInput(2*smallBytes, (*allowance.Claim).Try) {
-		s.socket.ReadAhead()
+	if s.unwritten() && !s.hasRoom() {
+		s.readAhead()
 	}
 	// The socket does not tell again of input that came while the session was not listening.
 	if blocked && s.hasRoom() && (!s.parked() || s.unsent() == 0) || !s.listened && s.listening() && s.socket.Unread() {
 		s.task.Post()
 	}
 	s.tidy(now)
+}
+
+// readAhead reads input that cannot be run yet, and reports whether there was the memory to try.
+func (s *session) readAhead() (tried bool) {
+	if !s.socket.Arriving() || s.client.Rights == 0 || s.socket.InputBytes() >= maxAheadBytes || !s.mayHoldInput(2*smallBytes, (*allowance.Claim).Try) {
+		return false
+	}
+	s.socket.ReadAhead()
+	return true
 }
 
 func (s *session) listening() bool {
@@ -247,11 +256,11 @@ func (s *session) tidy(now host.Instant) {
 		deadline = s.heardAt.Add(authTime)
 	case s.unwritten():
 		deadline = min(s.wroteAt.Add(stallTime), s.stallDeadline(max(s.wroteAt, s.heardAt), now, s.output(), &s.requests))
-	case s.working.Waiting() || s.requests.Waiting():
+	case s.working.Waiting() || s.requests.Waiting() || s.op.step != nil || s.holding(): // the client waits for the node
 		s.heardAt = now
 	case s.socket.InputBytes() > 16*smallBytes || s.expected > 0:
 		deadline = s.heardAt.Add(stallTime)
-	case s.idleTimeout.Load() > 0 && s.op.step == nil && s.link.idle() && !s.following.actives && s.pushes == nil:
+	case s.idleTimeout.Load() > 0 && s.link.idle() && !s.following.actives && s.pushes == nil:
 		deadline = max(s.heardAt, s.wroteAt).Add(time.Duration(s.idleTimeout.Load()))
 	}
 	if s.requests.Bytes() > 0 && s.listening() && !s.socket.Unread() && s.op.step == nil && s.link.idle() {

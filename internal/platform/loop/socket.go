@@ -120,12 +120,18 @@ func (s *Socket) read(p []byte) (n int, err error) {
 }
 
 // Unread reports whether Fill may have more to add to Input.
-func (s *Socket) Unread() bool { return len(s.ahead) > 0 || s.readable && s.aheadErr == nil }
+func (s *Socket) Unread() bool { return len(s.ahead) > 0 || s.Arriving() }
+
+// Arriving reports whether ReadAhead may find more.
+func (s *Socket) Arriving() bool { return s.readable && s.aheadErr == nil }
+
+// Ended reports whether ReadAhead has come to the end of the input, or to an error.
+func (s *Socket) Ended() bool { return s.aheadErr != nil }
 
 // ReadAhead reads once, for a later Fill, and leaves Input alone. It keeps what it reads in
 // blocks, since growing one large buffer would stop the thread for long.
 func (s *Socket) ReadAhead() {
-	if !s.readable || s.aheadErr != nil {
+	if !s.Arriving() {
 		return
 	}
 	if n := len(s.ahead); n == 0 || len(s.ahead[n-1]) == cap(s.ahead[n-1]) {

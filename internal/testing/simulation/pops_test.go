@@ -1,0 +1,68 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/node"
+)
+
+var onePartition = admin.Init{Nodes: 3, Partitions: 1, Copies: 3, MinCopies: 2}
+
+// reconfigure changes a running node's limits.
+func (s *server) reconfigure(change func(*node.Limits)) {
+	c, limits, done := s.cluster, s.cluster.shape.node.Limits(), false
+	change(&limits)
+	s.Process().Go(func() {
+		s.node.Reconfigure(limits)
+		done = true
+	})
+	c.expect(c.await("the new limits", time.Second, func() bool { return done }))
+}
+
+func (k *caller) hangUp() { k.cluster.clients.Go(func() { _ = k.conn.Close() }) }
+
+// echoes is a pipeline of about so many KiB, with short replies.
+func echoes(kib int) []string {
+	return slices.Repeat([]string{"EXISTS " + strings.Repeat("x", 1<<10)}, kib)
+}
+
+func TestAPopThatOutlastsTheIdleTimeoutGetsItsReply(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		active := c.activeFor("jobs")
+		active.reconfigure(func(l *node.Limits) { l.IdleTimeout = time.Second })
+		worker, impatient := c.call(active).send("BLPOP jobs 0"), c.call(active).send("BLPOP none 2")
+		c.expect(c.pass(3 * time.Second))
+		c.call(active).send("RPUSH jobs one").expect(":1")
+		worker.expect(`*[$"jobs" $"one"]`)
+		impatient.expect("N")
+	})
+}
+
+func TestAPopEndsWhateverIsPipelinedBehindIt(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		active := c.activeFor("jobs")
+		served := c.call(active).send(append([]string{"BLPOP jobs 0"}, echoes(100)...)...)
+		c.call(active).send(append([]string{"BLPOP none 1"}, echoes(100)...)...).expect("N", ":0")
+		large := c.call(active).send(append([]string{"BLPOP jobs 0"}, echoes(700)...)...)
+		c.expect(c.pass(70 * time.Second)) // longer than a client may leave a large request unfinished
+		c.call(active).send("RPUSH jobs one two").expect(":2")
+		served.expect(`*[$"jobs" $"one"]`).expect(slices.Repeat([]string{":0"}, 100)...)
+		large.expect(`*[$"jobs" $"two"]`).expect(slices.Repeat([]string{":0"}, 700)...)
+	})
+}
+
+func TestAClientThatHangsUpBehindAPipelineTakesNoElement(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		active := c.activeFor("jobs")
+		for _, kib := range []int{1, 40, 400} {
+			c.call(active).send(append([]string{"BLPOP jobs 0"}, echoes(kib)...)...).hangUp()
+		}
+		c.expect(c.pass(2 * time.Second))
+		c.call(active).send("RPUSH jobs one").expect(":1")
+		c.call(active).send("BLPOP jobs 1").expect(`*[$"jobs" $"one"]`)
+	})
+}
