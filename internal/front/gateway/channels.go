@@ -78,6 +78,10 @@ func (c *client) endSubscriptions() {
 
 // survey serves PUBSUB. A channel's subscribers are known at its home, and a pattern's on every node.
 func (c *client) survey(st *step) {
+	if !fits(st.args) {
+		c.out.Error(errTooLarge)
+		return
+	}
 	a, m := c.account, &survey{name: st.spec.Name, counts: map[string]int64{}}
 	var queues []*queue
 	askedOf := map[*link]bool{}

@@ -211,10 +211,12 @@ func (c *client) hangUp(why string) {
 	c.lingers = c.state.Rights != 0
 }
 
-// stopReading closes the connection once the commands that have begun are answered.
+// stopReading closes the connection once the commands that have begun are answered. It hears no more messages, which
+// would otherwise keep it open.
 func (c *client) stopReading() {
 	if c.closingSince == 0 && !c.closed {
 		c.closingSince = c.worker.now
+		c.endSubscriptions()
 		c.task.Post()
 	}
 }
@@ -238,6 +240,9 @@ func (c *client) finish() {
 	if c.stalled && !hadRoom && c.hasRoom() {
 		c.task.Post()
 	}
+	if c.multi.watches != nil && c.caughtUp() {
+		c.multi.forgetFailedWatches()
+	}
 	deadline := c.deadline()
 	if now >= deadline {
 		c.close()
@@ -248,6 +253,11 @@ func (c *client) finish() {
 	}
 	c.task.RunBy(min(deadline, c.out.shrink(now)))
 	c.charge(c.heldBytes + c.multi.bytes() + c.pop.bytes() + cap(c.out.Buf) + max(0, c.socket.InputBytes()-keptInputBytes))
+}
+
+// caughtUp reports that every command which the client has sent has its reply.
+func (c *client) caughtUp() bool {
+	return c.head == nil && !c.busy && len(c.socket.Input()) == 0 && !c.socket.Unread()
 }
 
 func (c *client) flush(now host.Instant) error {

@@ -168,7 +168,7 @@ func TestALoadedScriptOutlivesEveryNode(t *testing.T) {
 	w.settle()
 	c.says("EVALSHA "+hash(short)+" 1 a", ":2", "GET a", `$"2"`,
 		"MULTI", "+OK", "EVALSHA "+hash(long)+" 1 a", "+QUEUED", "EVALSHA "+hash("x")+" 1 a", "+QUEUED", "EVALSHA "+hash(short)+" 1 a", "+QUEUED",
-		"EXEC", "*[:3 -ERR No matching script. Please use EVAL. :4]",
+		"EXEC", "*[:3 -NOSCRIPT No matching script. Please use EVAL. :4]",
 		"SCRIPT FLUSH", "+OK", "EVALSHA "+hash(short)+" 1 a", "-NOSCRIPT…")
 }
 

@@ -95,7 +95,12 @@ type sending struct {
 
 // publish serves PUBLISH and SPUBLISH.
 func (c *client) publish(st *step) {
-	m, r := command.MessageOf(st.args), c.worker.newRequest(once.Write)
+	m := command.MessageOf(st.args)
+	if why := pubsub.Refusal(c.state.Limits, &m); why != "" { // which also keeps the letter within a link's limits
+		c.out.Error(why)
+		return
+	}
+	r := c.worker.newRequest(once.Write)
 	count := once.AppendNumber(r.buf, 3)
 	r.buf, r.args = pubsub.Mail(count).With(&m), 4
 	r.sending = &sending{mail: r.buf[len(count):]}
@@ -109,6 +114,7 @@ func (a *account) takeMail(r *request, reply []byte) {
 	mail, reply := pubsub.Detach(bytes.Clone(reply))
 	c := r.client
 	if c == nil {
+		mail = r.order.admitLate(mail, r.place)
 		a.recycle(r)
 		a.post(mail, func([]byte) {})
 		return
@@ -135,6 +141,7 @@ func (c *client) postMail() {
 		if s.mail, c.lastPosted, c.unposted = nil, r, c.unposted-1; c.gone && s.reply == nil {
 			continue // nothing starts for a client that has gone
 		}
+		c.mailOrder.note(mail)
 		c.account.post(mail, func(outcome []byte) {
 			if r.sending == s {
 				c.endSending(r, &outcome)

@@ -137,7 +137,9 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 			}
 			continue // with the request for an id
 		}
-		q.serial++
+		if q.serial++; r.verb == once.Open {
+			q.numberedAt = q.account.now // the id is no older, however late its answer is read
+		}
 		r.tag, q.unsent = q.serial<<partitionBits|uint64(q.partition), r.after
 		q.flying, q.flyingBytes = q.flying+1, q.flyingBytes+len(r.buf)
 		q.link.send(q, r)
@@ -148,7 +150,10 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 // number gives a write the next number, if it may have one. Without an id, it queues a request for one.
 func (q *queue) number(r *request) bool {
 	now, unanswered := q.account.now, q.nextNumber-q.floor
-	if unanswered == 0 && now.Sub(q.numberedAt) > idleIDTime {
+	if now.Sub(q.numberedAt) > idleIDTime { // the partition may have dropped the id
+		if unanswered > 0 {
+			return false
+		}
 		q.id = 0
 	}
 	switch {
@@ -214,7 +219,7 @@ func (q *queue) finish(r *request, reply []byte) {
 	switch r.verb {
 	case once.Open:
 		q.id, _ = once.Number(reply)
-		q.floor, q.nextNumber, q.opening, q.numberedAt = 1, 1, false, q.account.now
+		q.floor, q.nextNumber, q.opening = 1, 1, false
 	case once.Write:
 		if q.floor = r.number + 1; len(reply) > keptReplyBytes {
 			q.floorAt = q.account.now.Add(floorTime)
@@ -268,6 +273,7 @@ func (q *queue) withdraw(r *request) (inDoubt bool) {
 	}
 	empty := q.account.newRequest(once.Write)
 	empty.queue, empty.before, empty.after, empty.tag, empty.number = q, r.before, r.after, r.tag, r.number
+	r.client.giveUp(empty)
 	if q.stitch(empty); q.unsent == r {
 		q.unsent = empty
 	}
@@ -287,6 +293,11 @@ func (q *queue) wakeBy(due host.Instant) {
 
 func (q *queue) run() {
 	now := q.account.now
+	if q.late && q.head == nil { // only an answer shows that the outage is over
+		probe := q.account.newRequest(once.Read)
+		probe.addCommand([][]byte{[]byte("PING")})
+		q.insert(probe, nil)
+	}
 	if q.unused() && q.head != nil {
 		q.nudge()
 	}

@@ -37,6 +37,7 @@ type replies struct {
 	// unposted counts the requests whose mail is waiting. They all follow lastPosted, unless that is nil.
 	unposted   int
 	lastPosted *request
+	mailOrder  *mailOrder // nil until a write is given up on
 	// batchEnded says that the output has the last reply to some commands that came together.
 	batchEnded bool
 	// doubts says that a write has been answered UNKNOWN. It lasts until the first write after a WAIT.
@@ -94,6 +95,8 @@ func (c *client) answer(r *request, reply []byte) {
 	}
 	if r.pop != nil {
 		reply = r.pop.writeAnswered(reply)
+	} else if r.unknownScripts != nil {
+		reply = withNoScripts(reply, r.unknownScripts)
 	}
 	w := c.worker
 	took := w.now.Sub(r.due) + w.cfg.Timeout

@@ -42,6 +42,8 @@ type request struct {
 	tag           uint64 // of the sending whose answer is awaited, or 0
 	number        uint64 // of a write that has been sent
 
+	unknownScripts []int // the places of a transaction's commands that get NOSCRIPT
+
 	scripts []*script.Script // that its commands name by their hash
 	watches []*watch         // a WATCH's own, or those that an EXEC ends
 	pop     *blockedPop      // that it is the wait or the write of
@@ -51,6 +53,9 @@ type request struct {
 	// A client's request that has mail has sending, and no queue. A letter has a post, and no client (post.go).
 	sending *sending
 	post    *post
+	// A write that was given up on has its client's order, and its place in that, in case its reply has mail.
+	order *mailOrder
+	place uint64
 }
 
 func (w *worker) newRequest(verb once.Verb) (r *request) {
@@ -64,6 +69,7 @@ func (w *worker) newRequest(verb once.Verb) (r *request) {
 }
 
 func (w *worker) recycle(r *request) {
+	r.order.settle()
 	buf := r.buf[:0]
 	if cap(buf) > keptRequestBytes {
 		buf = nil

@@ -15,8 +15,31 @@ const (
 	quickSourceBytes = 2 << 10
 )
 
-// noScript takes the place of an unknown script in a transaction, whose other commands still run.
-var noScript = [][]byte{[]byte("EVAL_RO"), []byte("return {err='ERR No matching script. Please use EVAL.'}"), []byte("0")}
+// addUnknownScript holds the place of a transaction's command whose script is unknown, since its other commands still run.
+func (r *request) addUnknownScript(place int) {
+	r.addCommand([][]byte{[]byte("PING")})
+	r.unknownScripts = append(r.unknownScripts, place)
+}
+
+// withNoScripts returns EXEC's reply with the error for each such command.
+func withNoScripts(reply []byte, places []int) []byte {
+	list, rest, _ := resp.CutElement(reply)
+	if list.Kind != '*' || list.Len <= 0 {
+		return reply
+	}
+	var w resp.Writer
+	w.Array(list.Len)
+	for i := range list.Len {
+		var element []byte
+		if element, rest, _ = cutReply(rest); len(places) > 0 && places[0] == i {
+			w.Error(errNoScript)
+			places = places[1:]
+		} else {
+			w.Raw(element)
+		}
+	}
+	return w.Buf
+}
 
 func byHash(name []byte) bool { return command.Is(name, "evalsha") || command.Is(name, "evalsha_ro") }
 

@@ -60,6 +60,26 @@ func (t *transaction) breakWatches() {
 	}
 }
 
+func (t *transaction) addWatch(w *watch) {
+	t.watches, t.watchedKeys, t.watchBytes = append(t.watches, w), t.watchedKeys+w.keys, t.watchBytes+w.bytes
+	t.touch(w.slot)
+}
+
+// forgetFailedWatches is called when the client has been given every reply, and has sent nothing more. So what it sends
+// next was sent knowing which WATCH failed. A transaction that was sent before that still counts on the watch, and gets null.
+func (t *transaction) forgetFailedWatches() {
+	if t.open || !slices.ContainsFunc(t.watches, func(w *watch) bool { return !w.confirmed }) {
+		return
+	}
+	watches := t.watches
+	*t = transaction{}
+	for _, w := range watches {
+		if w.confirmed {
+			t.addWatch(w)
+		}
+	}
+}
+
 func (t *transaction) reset(w *worker) {
 	if t.breakWatches(); t.request != nil {
 		w.recycle(t.request)
@@ -102,7 +122,7 @@ func (c *client) enqueue(st *step) {
 	case t.commands == maxQueuedCommands:
 		why = "ERR a transaction holds at most 100,000 commands"
 	case spec.Scope == command.Script && !c.noteScript(r, st):
-		r.addCommand(noScript)
+		r.addUnknownScript(t.commands)
 	default:
 		if r.addStep(st); spec.Write {
 			r.verb = once.Write
@@ -128,7 +148,8 @@ func (c *client) exec(*step) {
 		return
 	case t.spoiled:
 		c.out.Error(command.ErrTextExecAbort)
-	case len(t.slots) > 1: // it has no commands, and watches in two slots
+	case len(t.slots) > 1, // it has no commands, and watches in two slots
+		t.slot() >= 0 && partmap.DatabaseOfSlot(t.slot()) != c.state.Database(): // it would run in the watch's database
 		c.out.Error(command.ErrTextCrossSlot)
 	default:
 		r := t.request
@@ -172,14 +193,13 @@ func (c *client) watch(st *step) {
 	for _, key := range keys {
 		w.Bulk(key)
 	}
-	r.buf, r.args, r.watches = w.Buf, len(keys), []*watch{{}}
+	r.buf, r.args, r.watches = w.Buf, len(keys), []*watch{{slot: st.slot, keys: len(keys), bytes: len(w.Buf)}}
 	if t.watchedKeys+r.args > maxWatchedKeys || t.watchBytes+len(r.buf) > maxWatchBytes {
 		c.worker.recycle(r)
 		c.out.Error("ERR through a gateway, a connection watches at most 1,024 keys and 256 KiB")
 		return
 	}
-	t.watches, t.watchedKeys, t.watchBytes = append(t.watches, r.watches[0]), t.watchedKeys+r.args, t.watchBytes+len(r.buf)
-	t.touch(st.slot)
+	t.addWatch(r.watches[0])
 	c.start(r, st.slot)
 }
 
@@ -189,6 +209,8 @@ func (c *client) watch(st *step) {
 // node late, after the keys had been read and changed, and make them look unchanged. EXEC waits for the WATCH's answer,
 // as any write waits for reads, so it knows the final name.
 type watch struct {
+	slot, keys, bytes int
+
 	link      *link
 	partition int
 	// name is 0, which no node knows, while there is no sending or if the watch has failed or ended.

@@ -1,0 +1,75 @@
+package gateway_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/front/gateway"
+)
+
+func TestAnOutageThatHasEndedRefusesNoLongPipeline(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c, other := w.dial(), w.keyApartFrom("a")
+	w.outage(func() { c.says("GET a", "-UNAVAILABLE…") })
+	w.Slow(w.active(other), w.front, 100*ms, 0)
+	const rounds = 30 // of 100 ms each, since a write waits for the read before it
+	c.send(append(slices.Repeat([]string{"MGET " + other + " b", "DEL " + other}, rounds), "INCR a")...)
+	c.expect(slices.Repeat([]string{"*[_ _]", ":0"}, rounds)...).expect(":1")
+}
+
+// stopNodes kills them all, and starts them again after a time.
+func (w *world) stopNodes(d time.Duration) {
+	for _, m := range w.machines {
+		m.Process().Kill()
+	}
+	w.pass(d)
+	for i := range w.machines {
+		w.start(i)
+	}
+	w.settle()
+	w.pass(65 * time.Second) // in which each partition drops its idle ids
+}
+
+func TestAnAbandonedWriteKeepsNoExpiredIDInUse(t *testing.T) {
+	w := newWorld(t, gateway.Config{Users: shop()})
+	c := w.dial().says("AUTH shop pohs", "+OK", "SET a 0", "+OK")
+	w.outage(func() {
+		c.blocks("SET a 0").Close()
+		w.stopNodes(11 * time.Minute)
+	})
+	w.dial().says("AUTH shop pohs", "+OK", "INCR a", ":1", "INCR a", ":2")
+}
+
+func TestAnIDAgesFromWhenItWasAskedFor(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	active := w.active("a")
+	w.Slow(active, w.front, 100*ms, 0)
+	w.dial().blocks("SET a 0").Close()
+	w.pass(20 * ms)
+	w.front.Process().Pause()
+	w.pass(200 * ms) // the id has arrived, and is unread
+	w.stopNodes(11 * time.Minute)
+	w.front.Process().Resume()
+	w.pass(5 * time.Second)
+	w.dial().says("INCR a", ":1", "INCR a", ":2")
+}
+
+func TestALateMessageNeverFollowsALaterOne(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	news := w.keyApartFrom("a")
+	sport := news
+	for i := 0; sport == news || w.active(sport) != w.active(news); i++ {
+		sport = fmt.Sprint("sport", i)
+	}
+	subscriber := w.dial().send("SUBSCRIBE "+news+" "+sport).expect("*[…", "*[…")
+	c, active := w.dial().says("SET a 0", "+OK"), w.active("a")
+	w.CutOneWay(active, w.front)
+	c.says("MULTI", "+OK", "INCR a", "+QUEUED", "PUBLISH "+news+" held", "+QUEUED", "PUBLISH "+sport+" won", "+QUEUED", "EXEC", "-UNKNOWN…")
+	c.says("PUBLISH "+news+" free", ":1")
+	w.HealAll()
+	subscriber.expect(message(news, "free"), message(sport, "won"))
+	c.says("GET a", `$"1"`, "PUBLISH "+news+" end", ":1")
+	subscriber.expect(message(news, "end"))
+}

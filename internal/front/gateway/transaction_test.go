@@ -1,0 +1,56 @@
+package gateway_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/front/gateway"
+)
+
+// outage runs f while the gateway is cut off from every node, and lets its links come back.
+func (w *world) outage(f func()) {
+	for _, m := range w.machines {
+		w.Cut(w.front, m)
+	}
+	f()
+	w.HealAll()
+	w.pass(time.Second)
+}
+
+func TestAWatchDrawsNoTransactionIntoItsDatabase(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.dial().says("SELECT 1", "+OK", "SET job 1", "+OK", "WATCH job", "+OK", "SELECT 0", "+OK",
+		"MULTI", "+OK", "EVAL return~redis.call('getdel',ARGV[1]) 0 job", "+QUEUED", "EXEC", "-CROSSSLOT…",
+		"SELECT 1", "+OK", "GET job", `$"1"`)
+}
+
+func TestAFailedWatchIsForgottenOnceItsClientKnows(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	same, other, kept := w.dial(), w.dial(), w.dial().says("WATCH a", "+OK")
+	w.outage(func() {
+		same.says("WATCH a", "-UNAVAILABLE…")
+		other.says("WATCH b", "-UNAVAILABLE…", "GET b", "-UNAVAILABLE…")
+		kept.says("WATCH b", "-UNAVAILABLE…")
+	})
+	same.says("MULTI", "+OK", "INCR a", "+QUEUED", "EXEC", "*[:1]")
+	other.says("MULTI", "+OK", "INCR a", "+QUEUED", "EXEC", "*[:2]")
+	kept.says("MULTI", "+OK", "INCR a", "+QUEUED", "EXEC", "N")
+}
+
+func TestATransactionSentBehindAFailedWatchDoesNotRun(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial()
+	w.outage(func() { // the DEL keeps the MULTI unread until the WATCH has failed
+		c.says("WATCH a", "-UNAVAILABLE…", "DEL a", "-UNAVAILABLE…", "MULTI", "+OK", "INCR a", "+QUEUED")
+	})
+	c.says("EXEC", "N")
+}
+
+func TestAnUnknownScriptInATransactionGetsNoScript(t *testing.T) {
+	atEachDoor(t, gateway.Config{}, func(_ *world, dial func() *conn) {
+		unknown := "EVALSHA " + strings.Repeat("0", 40) + " 1 a"
+		dial().says("MULTI", "+OK", "HSET a f 1", "+QUEUED", "HGETALL a", "+QUEUED", unknown, "+QUEUED", "PUBLISH news x", "+QUEUED",
+			"EXEC", `*[:1 *[$"f" $"1"] -NOSCRIPT No matching script. Please use EVAL. :0]`)
+	})
+}
