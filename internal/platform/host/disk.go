@@ -61,6 +61,7 @@ type File interface {
 	// Sync makes earlier writes, and the size, survive a power cut.
 	Sync() error
 	// NewFlusher returns a Flusher for a Direct file, or nil if the system has none or forbids it.
+	// From then on, a Direct Open of the file waits until this one is closed and its last write has ended.
 	NewFlusher() Flusher
 	Close() error
 }

@@ -49,6 +49,10 @@ func (f *file) NewFlusher() host.Flusher {
 	if f.call("read flags", func(fd int) (err error) { flags, err = unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0); return err }) != nil || flags&unix.O_DIRECT == 0 {
 		return nil
 	}
+	// A write in flight holds the open file, and so this lock, even after the process and the folder's lock are gone.
+	if f.lock(unix.LOCK_EX|unix.LOCK_NB) != nil {
+		return nil
+	}
 	fl := &flusher{file: f}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&fl.ring)), 0); errno != 0 {
 		return nil
