@@ -31,7 +31,7 @@ On SIGINT or SIGTERM it answers the commands that have begun before it exits.`,
 			if err != nil {
 				return err
 			}
-			return serve.RunGateway(cmd.Context(), &s, memory, version(), cmd.ErrOrStderr())
+			return exitSoon(serve.RunGateway(cmd.Context(), &s, memory, version(), cmd.ErrOrStderr()))
 		},
 	}
 	s.Declare(cmd.Flags())

@@ -2,6 +2,8 @@ package main
 
 import (
 	"io"
+	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -80,7 +82,7 @@ To listen on anything but loopback, a node needs a client password (BATON_PASSWO
 			if err != nil {
 				return err
 			}
-			return serve.Run(cmd.Context(), &s, memory, version(), cmd.ErrOrStderr())
+			return exitSoon(serve.Run(cmd.Context(), &s, memory, version(), cmd.ErrOrStderr()))
 		},
 	}
 	s.Declare(cmd.Flags())
@@ -108,4 +110,12 @@ through in --addr, and say with --nodes how many to wait for.`,
 		}
 		return o.Init(cmd.Context(), init)
 	})
+}
+
+// exitSoon makes sure that a server which has failed exits, and so can be restarted, even if printing its error blocks.
+func exitSoon(err error) error {
+	if err != nil {
+		time.AfterFunc(2*time.Second, func() { os.Exit(1) })
+	}
+	return err
 }

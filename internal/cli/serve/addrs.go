@@ -101,3 +101,10 @@ func (p *ports) exposed() *net.TCPAddr {
 	}
 	return nil
 }
+
+// hosts are the names by which clients and peers know the node.
+func (p *ports) hosts() []string {
+	clients, _ := p.clients.advertise.Split()
+	peers, _ := p.peers.advertise.Split()
+	return []string{clients, peers}
+}

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,8 +19,8 @@ type credentials struct {
 	clientTLS, peerTLS *tls.Config // nil without TLS
 }
 
-// credentials reads them. exposed, unless it is nil, is an address of the node that other machines can reach.
-func (c *Common) credentials(exposed *net.TCPAddr, log *slog.Logger) (*credentials, error) {
+// credentials reads those of a node with these ports.
+func (c *Common) credentials(p *ports, log *slog.Logger) (*credentials, error) {
 	users, err := c.users()
 	if err != nil {
 		return nil, err
@@ -34,11 +33,11 @@ func (c *Common) credentials(exposed *net.TCPAddr, log *slog.Logger) (*credentia
 	if set.Credentials, err = auth.NewCredentials(users, secrets); err != nil {
 		return nil, err
 	}
-	if lacks := missing(users, secrets); exposed != nil && lacks != "" {
+	if exposed, lacks := p.exposed(), missing(users, secrets); exposed != nil && lacks != "" {
 		return nil, fmt.Errorf("other machines can reach %s, so the node needs %s", exposed, lacks)
 	}
 	if c.TLSCert != "" {
-		set.clientTLS, set.peerTLS, err = auth.NodeTLS(c.TLSCert.String(), c.TLSKey.String(), c.TLSCA.String(), log)
+		set.clientTLS, set.peerTLS, err = auth.NodeTLS(c.TLSCert.String(), c.TLSKey.String(), c.TLSCA.String(), log, p.hosts()...)
 	}
 	return set, err
 }

@@ -49,7 +49,9 @@ func RunGateway(ctx context.Context, s *GatewaySettings, memory *settings.Memory
 	if err := s.check(); err != nil {
 		return err
 	}
-	p := &gatewayProcess{GatewaySettings: s, memory: memory, log: s.common.logger(logTo, new(slog.LevelVar))}
+	log := s.common.queueLog(logTo)
+	defer log.Flush()
+	p := &gatewayProcess{GatewaySettings: s, memory: memory, log: s.common.logger(log, new(slog.LevelVar))}
 	if p.ports, err = s.ports(); err != nil {
 		return err
 	}

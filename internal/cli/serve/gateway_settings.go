@@ -117,7 +117,7 @@ func (s *GatewaySettings) users(p gatewayPorts) (auth.Users, error) {
 // clientTLS is nil if the gateway's ports need none.
 func (s *GatewaySettings) clientTLS(log *slog.Logger) (config *tls.Config, err error) {
 	if s.TLSCert != "" {
-		config, _, err = auth.NodeTLS(s.TLSCert.String(), s.TLSKey.String(), "", log)
+		config, err = auth.GatewayTLS(s.TLSCert.String(), s.TLSKey.String(), log)
 	}
 	return config, err
 }

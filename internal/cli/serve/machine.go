@@ -56,9 +56,6 @@ func (s *Settings) size(config *node.Config, m machine) {
 }
 
 func (s *Settings) tuneRuntime(config *node.Config, m machine) {
-	if err := system.LeaveMemoryToHeir(); err != nil {
-		config.Log.Warn("if this node is killed, its peers may notice only its silence", "error", err)
-	}
 	go system.ReserveDescriptors(config.MaxConnections)
 	runtime.GOMAXPROCS(config.Workers + max(spareThreads, scheduler.Places(config.Workers)+spareThreads/2))
 	heapTarget.Store(min(spareBytes(config, m.memory/int64(s.NodesPerMachine)), mostWorkingBytes) - outsideHeapBytes)

@@ -40,7 +40,7 @@ func (s *Settings) plan(version string, logTo io.Writer) (p *plan, err error) {
 	}
 	p.logLevel = new(slog.LevelVar)
 	log := s.logger(logTo, p.logLevel).With("node", profile.Name)
-	if p.credentials, err = s.credentials(p.exposed(), log); err != nil {
+	if p.credentials, err = s.credentials(&p.ports, log); err != nil {
 		return nil, err
 	}
 	p.config = node.Config{

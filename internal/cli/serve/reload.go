@@ -81,9 +81,9 @@ func (r *reloader) reload(n runningNode) error {
 	if err != nil {
 		return err
 	}
-	next, err := s.credentials(r.started.exposed(), r.log)
+	next, err := s.credentials(&r.started.ports, r.log)
 	if err == nil {
-		err = r.current.Load().mayBecome(next)
+		err = r.current.Load().mayBecome(next, r.started.hosts())
 	}
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (r *reloader) limits(next *Settings) node.Limits {
 }
 
 // mayBecome refuses a change that would cut the node off from peers that have not made it yet.
-func (c *credentials) mayBecome(next *credentials) error {
+func (c *credentials) mayBecome(next *credentials, hosts []string) error {
 	switch {
 	case c.Users.Open() != next.Users.Open():
 		return errors.New("turning passwords on or off takes a restart of every node")
@@ -123,7 +123,7 @@ func (c *credentials) mayBecome(next *credentials) error {
 	case c.hasSecret && !c.Admits(next.Credentials):
 		return errors.New("the node would share no secret with its peers: keep the old cluster secret on a second line until every node has both")
 	case next.peerTLS != nil:
-		return auth.CheckOwnCertificate(next.peerTLS)
+		return auth.CheckRenewal(c.peerTLS, next.peerTLS, hosts...)
 	}
 	return nil
 }

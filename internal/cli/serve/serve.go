@@ -25,7 +25,9 @@ const stopTimeout = 15 * time.Second
 func Run(ctx context.Context, s *Settings, memory *settings.Memory, version string, logTo io.Writer) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP) // for good, or one could kill a node that is stopping
-	return run(ctx, s, memory, version, logTo, startNode, hangups)
+	log := s.queueLog(logTo)
+	defer log.Flush()
+	return run(ctx, s, memory, version, log, startNode, hangups)
 }
 
 func run(ctx context.Context, s *Settings, memory *settings.Memory, version string, logTo io.Writer, start startFunc, hangups <-chan os.Signal) error {
@@ -57,6 +59,9 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	s.size(&p.config, m)
 	fitDescriptors(&p.config)
 	p.config.TLS = p.clientTLS != nil
+	if err := system.LeaveMemoryToHeir(); err != nil {
+		p.config.Log.Warn("if this node is killed, its peers may notice only its silence", "error", err)
+	}
 	s.tuneRuntime(&p.config, m)
 	go tendHeap(ctx, newHugePages())
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,35 +58,17 @@ func readPEM(path string) ([]byte, error) {
 	return text, nil
 }
 
-// CheckOwnCertificate fails if peers with this same configuration, from NodeTLS, would refuse the node.
-func CheckOwnCertificate(peers *tls.Config) error {
-	cert, _ := peers.GetCertificate(nil) // NodeTLS's always has one
-	options := x509.VerifyOptions{Roots: peers.RootCAs, Intermediates: x509.NewCertPool()}
-	for _, der := range cert.Certificate[1:] {
-		if intermediate, err := x509.ParseCertificate(der); err == nil {
-			options.Intermediates.AddCert(intermediate)
-		}
-	}
-	if _, err := cert.Leaf.Verify(options); err != nil {
-		return fmt.Errorf("tls-ca does not accept tls-cert: %w", err)
-	}
-	return nil
-}
-
-// NodeTLS returns a node's configuration for its client and HTTP ports, and the
-// one for both ends of its peer connections. New connections get the certificate
-// that is in the files at the time.
-func NodeTLS(certFile, keyFile, caFile string, log *slog.Logger) (clients, peers *tls.Config, err error) {
+// NodeTLS returns a node's configuration for its client and HTTP ports, and the one for both ends of its peer connections.
+// New connections get the certificate that is in the files at the time, unless peers or clients that reach the node at hosts would refuse it.
+func NodeTLS(certFile, keyFile, caFile string, log *slog.Logger, hosts ...string) (clients, peers *tls.Config, err error) {
 	if peers, err = ClientTLS(caFile); err != nil {
 		return nil, nil, err
 	}
-	pair := &keyPair{certFile: certFile, keyFile: keyFile, log: log}
-	if err := pair.load(); err != nil {
+	pair := &keyPair{certFile: certFile, keyFile: keyFile, log: log, check: func(old, next *tls.Certificate) error {
+		return newRefusal(refusals(old, peers.RootCAs, hosts), refusals(next, peers.RootCAs, hosts))
+	}}
+	if clients, err = pair.serve(); err != nil {
 		return nil, nil, err
-	}
-	clients = &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.current(), nil },
 	}
 	peers.MinVersion = tls.VersionTLS13
 	peers.GetCertificate = clients.GetCertificate
@@ -94,14 +77,30 @@ func NodeTLS(certFile, keyFile, caFile string, log *slog.Logger) (clients, peers
 	return clients, peers, nil
 }
 
+// GatewayTLS returns the configuration for a gateway's ports. It cannot know whom its clients trust, so it takes any renewal.
+func GatewayTLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
+	return (&keyPair{certFile: certFile, keyFile: keyFile, log: log, check: func(_, _ *tls.Certificate) error { return nil }}).serve()
+}
+
 type keyPair struct {
 	certFile, keyFile string
 	log               *slog.Logger
+	check             func(old, next *tls.Certificate) error // of a renewal
 
 	mu     sync.Mutex
 	cert   *tls.Certificate
 	read   time.Time
 	broken bool // the last reload failed, and that has been logged
+}
+
+func (p *keyPair) serve() (*tls.Config, error) {
+	if err := p.load(); err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return p.current(), nil },
+	}, nil
 }
 
 func (p *keyPair) load() error {
@@ -113,14 +112,17 @@ func (p *keyPair) load() error {
 	if err != nil {
 		return fmt.Errorf("tls-cert and tls-key: %w", err)
 	}
-	if p.cert != nil && !p.cert.Leaf.Equal(cert.Leaf) {
+	if p.cert != nil && !slices.EqualFunc(p.cert.Certificate, cert.Certificate, bytes.Equal) {
+		if err := p.check(p.cert, &cert); err != nil {
+			return err
+		}
 		p.log.Info("certificate reloaded", "expires", cert.Leaf.NotAfter)
 	}
 	p.cert = &cert
 	return nil
 }
 
-// current keeps the last good pair while the files are missing or half replaced.
+// current keeps the last good pair while the files are missing, half replaced or refused.
 func (p *keyPair) current() *tls.Certificate {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -40,15 +40,19 @@ func New(t testing.TB) *Authority {
 	return a
 }
 
-// Issue replaces CertFile and KeyFile with a new pair, good for both ends of a connection to 127.0.0.1.
-func (a *Authority) Issue(name string) {
+// Issue replaces CertFile and KeyFile with a new pair, good for both ends of a connection to 127.0.0.1 unless edits change that.
+func (a *Authority) Issue(name string, edits ...func(*x509.Certificate)) {
 	key := a.newKey()
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	a.write(a.KeyFile, "PRIVATE KEY", der, err)
-	a.sign(&x509.Certificate{
+	cert := &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, NotAfter: a.cert.NotAfter, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}, key, a.CertFile)
+	}
+	for _, edit := range edits {
+		edit(cert)
+	}
+	a.sign(cert, key, a.CertFile)
 }
 
 func (a *Authority) newKey() *ecdsa.PrivateKey {
