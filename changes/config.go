@@ -24,6 +24,9 @@ type Config struct {
 	User     string // empty for the default user
 	Password string
 	TLS      *tls.Config // nil for plain TCP
+	// Cluster, if set, is the id of the only cluster to follow. Otherwise that is the one that Addrs
+	// agree on, and later a restore that replaces it.
+	Cluster string
 
 	// Databases lists the databases to follow. Empty means only database 0.
 	Databases []int

@@ -3,6 +3,7 @@ package changes
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -30,10 +31,11 @@ type feed struct {
 // explains why, feeds are dialled to further nodes. Each that answers replaces the oldest.
 type feeds struct {
 	open      []*feed  // oldest first
-	addrs     []string // of every node ever heard of, shuffled
+	addrs     []string // the seeds and the map's, shuffled
 	known     map[string]bool
 	turn      int
 	dialledAt time.Time
+	probedAt  time.Time // when the open ones were last dialled again, as a sign of life
 	shortAt   time.Time // since when too few have answered, or zero
 }
 
@@ -43,6 +45,16 @@ func (fs *feeds) add(addr string) {
 		last, other := len(fs.addrs)-1, rand.IntN(len(fs.addrs))
 		fs.addrs[last], fs.addrs[other] = fs.addrs[other], addr
 	}
+}
+
+// keep replaces the addresses.
+func (fs *feeds) keep(pin *client.Pin) {
+	fs.addrs = slices.DeleteFunc(fs.addrs, func(addr string) bool { return !pin.Knows(addr) })
+	maps.DeleteFunc(fs.known, func(addr string, _ bool) bool { return !pin.Knows(addr) })
+	for _, addr := range pin.Addrs() {
+		fs.add(addr)
+	}
+	fs.turn %= max(1, len(fs.addrs))
 }
 
 func (fs *feeds) drop(f *feed) {
@@ -126,16 +138,16 @@ func (r *router) dialFeed(addr string, q client.Question) {
 		err := r.followMap(ctx, f, q)
 		r.locked(func() {
 			r.feeds.drop(f)
-			// An address may have passed to another cluster. That matters only if a request is waiting for it.
-			if wrong, ok := errors.AsType[*WrongHistoryError](err); ok {
-				for waiting := range r.troubled {
-					if waiting.addr == addr {
-						r.fail(&WrongHistoryError{waiting.partition, wrong.Position, wrong.Cluster})
-					}
-				}
-			}
+			r.miss(addr, err)
 		})
 	})
+}
+
+// miss tells the pin that a connection has ended, unless the pin is what refused it.
+func (r *router) miss(addr string, cause error) {
+	if !errors.As(cause, new(*client.WrongClusterError)) && !errors.Is(cause, client.ErrUndecided) {
+		r.pin.Missed(addr)
+	}
 }
 
 func (r *router) followMap(ctx context.Context, f *feed, q client.Question) error {
@@ -144,12 +156,8 @@ func (r *router) followMap(ctx context.Context, f *feed, q client.Question) erro
 		return err
 	}
 	defer conn.Close()
-	reply, err := conn.Call(ctx, "CHANGES.INFO")
-	if err != nil {
+	if err := r.identify(ctx, conn, f.addr); err != nil {
 		return err
-	}
-	if history := fieldsOf(reply).id("history"); history != r.history {
-		return &WrongHistoryError{Position: r.history, Cluster: history}
 	}
 	return conn.FollowMap(ctx, q, r.routes.Partitions(), func(n client.News) { r.locked(func() { r.hear(f, n) }) })
 }

@@ -157,6 +157,10 @@ func (r *router) serve(ctx context.Context, l *link) error {
 	}
 	defer c.Close()
 	context.AfterFunc(ctx, func() { c.Close() })
+	if err := r.identify(ctx, c, l.addr); err != nil {
+		return err
+	}
+	l.hear()
 	r.locked(func() { l.roundTrip = c.RoundTrip })
 	r.workers.Go(func() { r.write(ctx, l, c) })
 	for d := (&decoder{Reader: client.NewReader(heardReader{c, l}, l.addr)}); ; {
@@ -220,6 +224,7 @@ func (r *router) receive(l *link, d *decoder) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l.due = l.due[1:]
+	r.pin.Heard()
 	switch q := due[0].request; {
 	case r.err != nil:
 	case due[0].read():

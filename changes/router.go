@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"strconv"
 	"sync"
 	"time"
@@ -41,6 +42,7 @@ type router struct {
 	mu       sync.Mutex // guards what follows, the links, the requests and the Consumer
 	changed  sync.Cond
 	err      error // why the router stopped
+	pin      *client.Pin
 	routes   *client.Map
 	links    map[linkKey]*link
 	width    int      // the most links that it has had
@@ -49,7 +51,8 @@ type router struct {
 	feeds    feeds
 	retries  *time.Timer
 	retryAt  time.Time // when that fires, or zero
-	warned   time.Time
+
+	warned, refusedAt time.Time // when it last logged that partitions are out of reach, and another cluster
 }
 
 type requests map[*request]struct{}
@@ -88,20 +91,19 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	found, err := discover(ctx, &cfg)
+	pin := client.NewPin(cfg.Addrs...)
+	pin.Choose(client.Identity{Cluster: cfg.Cluster})
+	found, err := discover(ctx, &cfg, pin)
 	if err != nil {
 		return nil, err
 	}
 	r := &router{
 		cfg: cfg, history: found.history, links: map[linkKey]*link{}, requests: requests{}, troubled: requests{},
-		routes: client.NewMap(found.partitions),
-		feeds:  feeds{known: map[string]bool{}},
+		pin: pin, routes: client.NewPinnedMap(found.partitions, pin),
+		feeds: feeds{known: map[string]bool{}},
 	}
 	r.changed.L = &r.mu
 	r.ctx, r.stop = context.WithCancel(context.Background())
-	for _, addr := range cfg.Addrs {
-		r.feeds.add(addr)
-	}
 	r.learn(found.whole)
 	r.locked(r.sweep)
 	r.every(tick, r.sweep)
@@ -204,7 +206,7 @@ func (r *router) send(q *request) {
 	r.withdraw(q)
 	q.attempt++
 	if q.addr = r.routes.Active(q.partition); q.addr == "" { // an unused database, which any node has made
-		q.addr = r.feeds.addrs[q.attempt%len(r.feeds.addrs)]
+		q.addr = r.routes.Active(rand.IntN(r.routes.Partitions()))
 	}
 	q.link = r.linkTo(linkKey{q.addr, q.aside, r.lane(q.partition)})
 	q.link.requests[q] = struct{}{}
@@ -273,13 +275,13 @@ func (r *router) calm(q *request) {
 func (r *router) learn(n client.News) bool {
 	moves := false
 	for p, addr := range n.Actives {
-		r.feeds.add(addr)
 		moves = moves || addr != r.routes.Active(p)
 	}
 	if !r.routes.Learn(n) {
 		return false
 	}
 	if moves {
+		r.feeds.keep(r.pin)
 		r.reroute()
 	}
 	return true
@@ -326,6 +328,7 @@ func (r *router) lose(l *link, cause error) {
 		return
 	}
 	delete(r.links, l.linkKey)
+	r.miss(l.addr, cause)
 	if hopeless(cause) {
 		r.fail(cause)
 		return

@@ -10,7 +10,7 @@ import (
 
 func TestASweepLooksOnlyAtRequestsInDoubt(t *testing.T) {
 	const nodes, each = 100, 16
-	r := &router{links: map[linkKey]*link{}, requests: requests{}, troubled: requests{}, routes: client.NewMap(nodes * each)}
+	r := &router{links: map[linkKey]*link{}, requests: requests{}, troubled: requests{}, routes: client.NewMap(nodes * each), pin: client.NewPin()}
 	for n := range nodes {
 		addr := string(rune('A' + n))
 		r.links[linkKey{addr: addr}] = &link{linkKey: linkKey{addr: addr}, hangUp: func() {}, requests: requests{}}

@@ -1,6 +1,7 @@
 // Package client holds what every Go client of a Baton cluster needs: a connection to a node
 // ([Dial]), a parser of its replies ([Reader]), the meaning of its refusals ([Code], [Busy],
-// [MovedTo]) and a copy of the map that says which node serves each partition ([Map]).
+// [MovedTo]), a copy of the map that says which node serves each partition ([Map]), and a guard
+// against addresses that pass to another cluster ([Pin]).
 //
 // It retries nothing, since only the caller knows which commands are safe to repeat. Package
 // changes and the baton command are built on it. It needs only the standard library.

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"maps"
 	"net"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -20,6 +22,8 @@ const mapPatience = 5 * time.Second
 // the command of a Question, and give the News in its reply to Learn, or use [Conn.FollowMap].
 // It is not safe for concurrent use.
 type Map struct {
+	pin     *Pin
+	cluster string // whose version this is
 	version uint64
 	actives []string // by partition, exactly as in that version, since news holds only what has changed
 	// redirects overrule the map until it has been checked again. They cannot be written into it: one
@@ -36,8 +40,12 @@ type redirect struct {
 }
 
 // NewMap returns a Map of so many partitions in database 0, which knows no actives yet.
-func NewMap(partitions int) *Map {
-	return &Map{actives: make([]string, partitions+Databases-1), redirects: map[int]redirect{}}
+// It keeps to the cluster of the first news that it is given.
+func NewMap(partitions int) *Map { return NewPinnedMap(partitions, NewPin()) }
+
+// NewPinnedMap is NewMap for a client that has a Pin. The Map keeps that told of the nodes.
+func NewPinnedMap(partitions int, pin *Pin) *Map {
+	return &Map{pin: pin, actives: make([]string, partitions+Databases-1), redirects: map[int]redirect{}}
 }
 
 // Partitions returns how many partitions database 0 has.
@@ -81,7 +89,7 @@ func (q Question) Command() []string {
 // forced recovery can use version numbers again, so lasting trouble is a reason to read the whole
 // map now and then.
 func (m *Map) Question(now time.Time, trouble time.Duration) Question {
-	if trouble > mapPatience && now.Sub(m.wholeAt) > mapPatience {
+	if m.cluster != m.pin.Identity().Cluster || trouble > mapPatience && now.Sub(m.wholeAt) > mapPatience {
 		return Question{0, now}
 	}
 	return Question{m.version, now}
@@ -92,11 +100,20 @@ type News struct {
 	Question
 	Version uint64
 	Actives map[int]string // of the partitions that have changed
+
+	From     string // the node's address
+	Identity Identity
 }
 
 // Learn reports whether it believed the news. An older map is believed only once no node that
-// knows the present one can be found.
+// knows the present one can be found, and another cluster's only as a [Pin] allows.
 func (m *Map) Learn(n News) bool {
+	if m.pin.Admit(n.From, n.Identity, n.At) != nil {
+		return false
+	}
+	if m.cluster != n.Identity.Cluster {
+		m.cluster, m.version = n.Identity.Cluster, 0
+	}
 	forsaken := n.Since == 0 && n.At.Sub(m.confirmedAt) > mapPatience
 	if n.Since > m.version || n.Version < m.version && !forsaken {
 		return false
@@ -108,8 +125,13 @@ func (m *Map) Learn(n News) bool {
 		m.wholeAt = n.At
 		clear(m.actives[m.Partitions():])
 	}
+	moved := n.Since == 0
 	for p, addr := range n.Actives {
+		moved = moved || m.actives[p] != addr
 		m.actives[p] = addr
+	}
+	if moved {
+		m.pin.SetNodes(m.addrs())
 	}
 	for p, to := range m.redirects {
 		if to.at.Before(n.At) {
@@ -119,10 +141,19 @@ func (m *Map) Learn(n News) bool {
 	return true
 }
 
+func (m *Map) addrs() []string {
+	set := map[string]bool{}
+	for _, addr := range m.actives {
+		set[addr] = true
+	}
+	delete(set, "")
+	return slices.Collect(maps.Keys(set))
+}
+
 // ParseNews reads the answer that the node at from gave to q, in a cluster of so many partitions.
 func ParseNews(q Question, reply any, from string, partitions int) (News, error) {
 	f := FieldsOf(reply)
-	n := News{q, f.Natural("version"), map[int]string{}}
+	n := News{q, f.Natural("version"), map[int]string{}, from, IdentityOf(reply)}
 	read := func(field string, first, end int) {
 		for _, row := range f.Rows(field, 1) {
 			addr, _ := row[0].(string)

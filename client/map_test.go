@@ -12,7 +12,7 @@ func TestWhichNewsIsBelieved(t *testing.T) {
 	hear := func(why string, since, version uint64, actives map[int]string, want ...string) {
 		t.Helper()
 		now = now.Add(time.Millisecond)
-		m.Learn(News{Question{since, now}, version, actives})
+		m.Learn(News{Question: Question{since, now}, Version: version, Actives: actives})
 		if got := []string{m.Active(0), m.Active(1)}; !slices.Equal(got, want) {
 			t.Errorf("after %s, the actives are %v, want %v", why, got, want)
 		}

@@ -43,7 +43,7 @@ func imports(t *testing.T, dir string) []string {
 }
 
 func TestImportsPointDownwards(t *testing.T) {
-	var lower []string
+	lower := []string{prefix + "client"} // which imports nothing of the server
 	for _, layer := range layers {
 		for name := range strings.FieldsSeq(layer) {
 			for _, path := range imports(t, name) {

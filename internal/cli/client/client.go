@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	public "example.com/baton/client"
 	"example.com/baton/internal/control/admin"
 )
 
@@ -50,6 +51,7 @@ type Options struct {
 // Client holds no connection between requests. It is safe for concurrent use.
 type Client struct {
 	options  Options
+	own      *ownCluster  // nil if any cluster will do
 	answered atomic.Value // the address that last answered, which is tried first
 }
 
@@ -59,14 +61,15 @@ func New(options Options) *Client { return &Client{options: options} }
 // Addrs returns the addresses that the client was given.
 func (c *Client) Addrs() []string { return c.options.Addrs }
 
-// At returns a client with the same credentials that talks to these nodes only.
+// At returns a client with the same credentials that talks to these nodes only. They must be of c's cluster, if it has one.
 func (c *Client) At(addrs ...string) *Client {
 	options := c.options
 	options.Addrs = addrs
-	return New(options)
+	return &Client{options: options, own: c.own}
 }
 
 // Widened returns a client that also knows a few of the status's nodes, and so outlasts those that c was given.
+// It keeps to the status's cluster.
 func (c *Client) Widened(status *admin.Status) *Client {
 	const few = 16
 	options := c.options
@@ -76,7 +79,9 @@ func (c *Client) Widened(status *admin.Status) *Client {
 			options.Addrs = append(options.Addrs, n.Addr)
 		}
 	}
-	return New(options)
+	own := newOwnCluster(c.options.Addrs, public.Identity{Cluster: status.Cluster, History: status.History})
+	own.pin.SetNodes(options.Addrs[len(c.options.Addrs):])
+	return &Client{options: options, own: own}
 }
 
 // Do sends a request and decodes its result into result, which may be nil.

@@ -29,7 +29,7 @@ func (c *Client) Dial(ctx context.Context, addr string) (*Conn, error) {
 	return conn, nil
 }
 
-// connect returns a connection to a node that has answered PING.
+// connect returns a connection to a node that has answered PING, and is in no other cluster than the client's.
 func (c *Client) connect(ctx context.Context, addr string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -38,6 +38,10 @@ func (c *Client) connect(ctx context.Context, addr string) (*Conn, error) {
 		return nil, explain(err)
 	}
 	if _, err := conn.Call(ctx, "PING"); err != nil {
+		conn.Close()
+		return nil, explain(err)
+	}
+	if err := c.own.admit(ctx, conn, addr); err != nil {
 		conn.Close()
 		return nil, explain(err)
 	}

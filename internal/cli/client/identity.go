@@ -3,12 +3,10 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
+	public "example.com/baton/client"
 	"example.com/baton/internal/control/admin"
 )
 
@@ -16,11 +14,12 @@ import (
 const IdentityPatience = 2 * time.Second
 
 // OneCluster asks every address which cluster it is in, and fails if they differ. The client that it returns leaves
-// out those that did not say, since they could be anyone's. After the first answer it waits for the rest at most for patience.
+// out those that did not say, since they could be anyone's, and talks to no other cluster later.
+// After the first answer it waits for the rest at most for patience.
 func (c *Client) OneCluster(ctx context.Context, patience time.Duration) (*Client, error) {
 	addrs := c.options.Addrs
 	if len(addrs) < 2 {
-		return c, nil
+		return &Client{options: c.options, own: newOwnCluster(nil, public.Identity{})}, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -36,22 +35,45 @@ func (c *Client) OneCluster(ctx context.Context, patience time.Duration) (*Clien
 		})
 	}
 	asking.Wait()
-	members, known := map[string][]string{}, c.options
+	members, known, id := public.MixedSeedsError{}, c.options, public.Identity{}
 	for i, cluster := range clusters {
 		if cluster != "" {
 			members[cluster] = append(members[cluster], addrs[i])
-			known.Addrs = members[cluster]
+			known.Addrs, id.Cluster = members[cluster], cluster
 		}
 	}
-	if len(members) <= 1 {
-		return New(known), nil // with no answer at all, the request itself will say why
+	if len(members) > 1 {
+		return nil, members
 	}
-	var groups []string
-	for cluster, addrs := range members {
-		groups = append(groups, fmt.Sprintf("cluster %s is at %s", cluster, strings.Join(addrs, ", ")))
+	return &Client{options: known, own: newOwnCluster(nil, id)}, nil // with no answer at all, the request itself will say why
+}
+
+// ownCluster is the cluster that a client keeps to. If it has no identity at first, it takes the first that it meets.
+type ownCluster struct {
+	mu  sync.Mutex
+	pin *public.Pin
+}
+
+func newOwnCluster(seeds []string, id public.Identity) *ownCluster {
+	own := &ownCluster{pin: public.NewPin(seeds...)}
+	own.pin.Choose(id)
+	return own
+}
+
+// admit accepts nil. It lets a node pass that is in no cluster, or does not say, since that can tell why it is of no use.
+func (o *ownCluster) admit(ctx context.Context, conn *public.Conn, addr string) error {
+	if o == nil {
+		return nil
 	}
-	slices.Sort(groups)
-	return nil, fmt.Errorf("the addresses are of different clusters, so give only those of one: %s", strings.Join(groups, "; "))
+	id, err := conn.Identify(ctx)
+	if public.Code(err) != "" {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.pin.Admit(addr, id, time.Now())
 }
 
 // Confirm fails unless the connection is to a node of the cluster.

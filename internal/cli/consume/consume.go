@@ -98,7 +98,8 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 		out.Error(err.Error())
 		return
 	}
-	m, number := c.find(r, call.User)
+	c.dismiss(func(m *member) bool { return m.id == r.member && m.cluster != call.Cluster }) // a restore has replaced it
+	m, number := c.find(r, call)
 	if m == nil {
 		if m, err = c.join(r, call); err != nil {
 			out.Error(refusal("UNAVAILABLE", err))
@@ -123,11 +124,11 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 }
 
 // find returns the member that a cursor names and the number of its batch, or nil and 0.
-func (c *connection) find(r *request, user string) (*member, uint64) {
+func (c *connection) find(r *request, call gateway.ConsumeCall) (*member, uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := c.members[r.member]
-	if m == nil || m.user != user || m.name != r.config.Name || c.ctx.Err() != nil {
+	if m == nil || m.user != call.User || m.cluster != call.Cluster || m.name != r.config.Name || c.ctx.Err() != nil {
 		return nil, 0
 	}
 	m.usedBy = c
@@ -144,6 +145,7 @@ func (c *connection) join(r *request, call gateway.ConsumeCall) (*member, error)
 	}
 	cfg := r.config
 	cfg.Addrs, cfg.TLS, cfg.Logger, cfg.ReadAheadBytes = call.Nodes, c.nodeTLS(), c.log.With("consumer", cfg.Name), readAheadBytes
+	cfg.Cluster = call.Cluster
 	if call.Password != "" {
 		cfg.User, cfg.Password = call.User, call.Password
 	}
@@ -162,7 +164,7 @@ func (c *connection) join(r *request, call gateway.ConsumeCall) (*member, error)
 		c.leaving.Go(consumer.Close)
 		return nil, c.ctx.Err()
 	}
-	m := &member{id: rand.Text(), user: call.User, name: cfg.Name, consumer: consumer, usedBy: c, rejoined: r.member != ""}
+	m := &member{id: rand.Text(), user: call.User, name: cfg.Name, cluster: call.Cluster, consumer: consumer, usedBy: c, rejoined: r.member != ""}
 	c.members[m.id] = m
 	return m, nil
 }

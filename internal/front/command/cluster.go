@@ -269,7 +269,7 @@ func (l *layout) writeActives(w *resp.Writer, since uint64) {
 			databases = append(databases, p)
 		}
 	}
-	w.Map(3 + min(1, len(databases)))
+	w.Map(5 + min(1, len(databases)))
 	intField(w, "version", int(l.epoch))
 	intField(w, "partitions", l.m.Partitions)
 	w.BulkString("actives")
@@ -278,6 +278,7 @@ func (l *layout) writeActives(w *resp.Writer, since uint64) {
 		nodes = l.encodeActives(w, since)
 	}
 	w.InsertArray(start, nodes)
+	defer WriteIdentity(w, l.m) // last, for clients that read the fields by their places
 	if len(databases) == 0 {
 		return
 	}
@@ -288,6 +289,25 @@ func (l *layout) writeActives(w *resp.Writer, since uint64) {
 		w.BulkString(cmp.Or(l.m.Node(l.m.Entries[p].Active.Node), l.m.Nodes[0]).Addr)
 		w.Int(int64(p))
 	}
+}
+
+// WriteIdentity writes the two fields that tell clusters apart.
+func WriteIdentity(w *resp.Writer, m *partmap.Map) {
+	w.BulkString("cluster")
+	w.BulkString(m.Cluster.String())
+	w.BulkString("history")
+	w.BulkString(m.History.String())
+}
+
+// clusterIdentity answers on a node that is cut off too, since that may still serve its partitions.
+func clusterIdentity(c *Call) {
+	m := c.Server.Map()
+	if m == nil {
+		c.Out.Error("CLUSTERDOWN This node has no map yet")
+		return
+	}
+	c.Out.Map(2)
+	WriteIdentity(c.Out, m)
 }
 
 func (l *layout) encodeActives(w *resp.Writer, since uint64) (nodes int) {

@@ -91,10 +91,10 @@ func TestCluster(t *testing.T) {
 	n.place(1, 2, 2, 1)
 	n.m.Entries[2].Index = 7
 	n.expect(`
-		cluster actives 0 => *[$"version" :7 $"partitions" :4 $"actives" *[*[$"127.0.0.1:7001" :0 :3] *[$"127.0.0.1:7002" :1 :2]]]
-		cluster actives 5 => *[$"version" :7 $"partitions" :4 $"actives" *[*[$"127.0.0.1:7002" :2]]]
-		cluster actives 7 => *[$"version" :7 $"partitions" :4 $"actives" *[]]
-		cluster actives 9 => *[$"version" :7 $"partitions" :4 $"actives" *[]]
+		cluster actives 0 => *[$"version" :7 $"partitions" :4 $"actives" *[*[$"127.0.0.1:7001" :0 :3] *[$"127.0.0.1:7002" :1 :2]] $"cluster" $"000000000000000c" $"history" $"0000000000000000"]
+		cluster actives 5 => *[$"version" :7 $"partitions" :4 $"actives" *[*[$"127.0.0.1:7002" :2]] $"cluster" $"000000000000000c" $"history" $"0000000000000000"]
+		cluster actives 7 => *[$"version" :7 $"partitions" :4 $"actives" *[] $"cluster" $"000000000000000c" $"history" $"0000000000000000"]
+		cluster actives 9 => *[$"version" :7 $"partitions" :4 $"actives" *[] $"cluster" $"000000000000000c" $"history" $"0000000000000000"]
 		cluster actives -1 => -ERR value is not an integer…`)
 	n.m = nil
 	n.expect(`

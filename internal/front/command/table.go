@@ -242,6 +242,7 @@ func table() []group {
 				session("FOLLOW version", 3, "Is ACTIVES, and then pushes each later change.").outsideMulti(),
 				local("INFO", 2, clusterInfo, "Returns the cluster's state."),
 				local("KEYSLOT key", 3, clusterKeySlot, "Returns a key's slot.").inScripts(),
+				local("IDENTITY", 2, clusterIdentity, "Returns the ids of the cluster and of its history."),
 				local("MYID", 2, clusterMyID, "Returns this node's id."),
 				local("NODES", 2, clusterNodes, "Lists the nodes, each with the slots that it is active for."),
 				local("SHARDS", 2, clusterShards, "Lists the nodes that are active for any slot."),

@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
 )
 
 // login is who a client is to the nodes.
@@ -26,9 +27,12 @@ type account struct {
 	listener *listener // nil until a client subscribes
 	trouble  error     // what last went wrong with one of them
 
-	version  uint64
-	settings partmap.Settings // only its Partitions
-	queues   []queue          // by partition; nil until a node has given the map
+	clusterID string // whose map it has
+	version   uint64
+	settings  partmap.Settings // only its Partitions
+	queues    []queue          // by partition; nil until a node has given the map
+
+	probedAt, doubtedAt, doubtsSince host.Instant
 }
 
 func newAccount(w *worker, who login) *account {
@@ -41,6 +45,7 @@ func newAccount(w *worker, who login) *account {
 
 func (a *account) join() {
 	if a.clients++; a.clients == 1 {
+		a.seek()
 		for _, l := range a.links {
 			if l.socket == nil {
 				l.task.Post()
@@ -86,9 +91,10 @@ func (a *account) waitingFor(l *link) (queues []*queue) {
 }
 
 // lostFollower is called when a link that followed the map has failed. If no other link has reached the account's
-// version, it starts again from version 0. Otherwise a cluster that has been restored or made anew, and so counts from
-// 1 again, would never be believed.
+// version, it starts again from version 0. Otherwise a cluster that has been recovered, and so uses versions again,
+// would never be believed.
 func (a *account) lostFollower() {
+	a.seek()
 	if slices.ContainsFunc(a.links, func(l *link) bool { return l.version >= a.version }) {
 		return
 	}
@@ -108,15 +114,12 @@ func (a *account) learn(from *link, reply []byte) error {
 	}
 	whole := from.version == 0
 	from.version = news.version
-	fresh := news.version > a.version
-	if fresh && news.partitions != a.settings.Partitions {
-		if news.listed != news.partitions {
-			return errors.New("the node is of another cluster")
-		}
-		a.repartition(news.partitions)
+	fresh := news.version > a.version || whole && news.version == a.version
+	if a.queues == nil {
+		a.makeQueues(news.partitions)
 	}
-	if news.partitions != a.settings.Partitions {
-		return nil
+	if news.partitions != a.settings.Partitions || whole && news.listed != news.partitions {
+		return errors.New("the node's map does not have the cluster's partitions")
 	}
 	if a.version = max(a.version, news.version); fresh && whole {
 		a.forgetUnused(news)
@@ -138,6 +141,9 @@ func (a *account) learn(from *link, reply []byte) error {
 			}
 		}
 	}
+	if fresh {
+		a.shareNodes()
+	}
 	sendOldestFirst(ready)
 	a.listener.review()
 	return nil
@@ -151,12 +157,9 @@ func (q *queue) move(to *link) {
 	to.partitions++
 }
 
-// repartition starts on a cluster with so many partitions. Requests to an earlier one are left to time out.
-func (a *account) repartition(partitions int) {
+// makeQueues is called for the first map. A restore has as many partitions.
+func (a *account) makeQueues(partitions int) {
 	nowhere := new(link)
-	for i := range a.queues {
-		a.queues[i].move(nowhere)
-	}
 	a.settings.Partitions = partitions
 	a.queues = make([]queue, a.settings.AllPartitions())
 	for p := range a.queues {

@@ -14,10 +14,11 @@ type Consumer interface {
 	HangUp()
 }
 
-// A ConsumeCall is a command, with who sent it and the nodes that the gateway knows.
+// A ConsumeCall is a command, with who sent it and the gateway's cluster.
 type ConsumeCall struct {
 	Args           [][]byte
 	User, Password string
+	Cluster        string // its id
 	Nodes          []string
 }
 
@@ -28,15 +29,16 @@ func (c *client) consume(st *step) {
 		c.out.Error(errNodesOnly)
 		return
 	}
+	if why := c.unreachable(); why != "" {
+		c.refuse(why)
+		return
+	}
 	if c.consumer == nil {
 		c.consumer = w.cfg.NewConsumer()
 	}
-	call := ConsumeCall{User: c.account.user, Password: c.account.password}
+	call := ConsumeCall{User: c.account.user, Password: c.account.password, Cluster: w.cluster.id(), Nodes: w.cluster.addrs()}
 	for _, arg := range st.args {
 		call.Args = append(call.Args, bytes.Clone(arg))
-	}
-	for _, l := range c.account.links {
-		call.Nodes = append(call.Nodes, l.addr)
 	}
 	consumer, reply := c.consumer, &resp.Writer{Proto: c.out.Proto}
 	c.busy = true

@@ -32,6 +32,7 @@ type errand struct {
 func StartCourier(h host.Host, addr string, timeout time.Duration) (*Courier, error) {
 	g := &Gateway{cfg: Config{Nodes: []string{addr}, Timeout: timeout}, host: h, isCourier: true}
 	g.cfg.fillDefaults()
+	g.cluster.start(g.cfg.Nodes)
 	if err := g.startWorkers(); err != nil {
 		return nil, err
 	}

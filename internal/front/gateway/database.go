@@ -25,7 +25,7 @@ func (a *account) queueFor(slot int) *queue {
 // unused reports that the map names no active, since the queue's database has never been asked for.
 func (q *queue) unused() bool { return q.link.addr == "" }
 
-// forgetUnused is given a whole map. That lacks a database which an earlier one had if the cluster has been made anew.
+// forgetUnused is given a whole map. That lacks a database which an earlier one had if the cluster has been restored.
 func (a *account) forgetUnused(news actives) {
 	for p := a.settings.Partitions; p < len(a.queues); p++ {
 		listed := slices.ContainsFunc(news.nodes, func(n activeNode) bool { return slices.Contains(n.partitions, p) })

@@ -93,26 +93,6 @@ func TestAnIdleIDIsReplacedBeforeItExpires(t *testing.T) {
 	c.says("INCR a", ":2")
 }
 
-func TestANewClusterAtTheSameAddressesIsFollowed(t *testing.T) {
-	for _, count := range []int{partitions, partitions / 2} {
-		t.Run(fmt.Sprint(count), func(t *testing.T) {
-			w := newWorld(t, gateway.Config{})
-			c := w.dial().says("INCR a", ":1")
-			w.restartAll() // which raises the map's version
-			w.settle()
-			for _, m := range w.machines {
-				m.Process().Kill()
-				m.Disk().Wipe()
-			}
-			w.found(count)
-			if count == partitions {
-				c.says("INCR a", "-UNKNOWN The cluster has been restored…")
-			}
-			c.says("INCR a", ":1", "MSET b 1 c 1 d 1 e 1", "+OK", "DBSIZE", ":5")
-		})
-	}
-}
-
 func TestWithoutAMapItSaysWhyAndIsNotReady(t *testing.T) {
 	w := newWorld(t, gateway.Config{Users: shop()})
 	ready := func() (err error) {
@@ -183,14 +163,10 @@ func TestReadsAndWritesOfAHotKeyShareRoundTripsAndKeepTheirOrder(t *testing.T) {
 func TestANumberedReadIsToldThatItsIDWasLost(t *testing.T) {
 	const lost = "-UNKNOWN The cluster has been restored…"
 	w := newWorld(t, gateway.Config{})
-	c := w.dial()
+	b, c := w.backUp(), w.dial()
 	for range 50 { // a client that is held up, and whose replies are small, gets its reads numbered
 		c.send("GET a", "DEL a").expect("_", ":0")
 	}
-	for _, m := range w.machines {
-		m.Process().Kill()
-		m.Disk().Wipe()
-	}
-	w.found(partitions)
+	w.restore(b)
 	c.send("INCR a", "GET a").expect(lost, lost).says("GET a", "_", "INCR a", ":1")
 }

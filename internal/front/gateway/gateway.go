@@ -89,6 +89,7 @@ type Gateway struct {
 	workers   []*worker
 	isCourier bool
 
+	cluster  ownCluster
 	scripts  script.Cache
 	guard    auth.Guard
 	roster   roster
@@ -110,6 +111,7 @@ func Start(h host.Host, cfg Config, plain, cluster host.Listener) (*Gateway, err
 	cfg.fillDefaults()
 	g := &Gateway{cfg: cfg, host: h, began: h.Now()}
 	g.roster.limit, g.budget.limit, g.id = cfg.MaxConnections, cfg.BufferBytes, h.Random()
+	g.cluster.start(cfg.Nodes)
 	if err := g.startWorkers(); err != nil {
 		return nil, err
 	}
@@ -208,11 +210,18 @@ func (g *Gateway) Ready() (err error) {
 		return errors.New("the gateway is draining")
 	case g.linksUp.Load() > 0:
 		return nil
-	case g.cfg.Users().Open():
+	}
+	addrs := g.cluster.addrs()
+	for _, addr := range addrs {
+		if why := g.cluster.refusalOf(addr, g.host.Now()); why != nil {
+			return why
+		}
+	}
+	if g.cfg.Users().Open() {
 		return errors.New("no node has answered")
 	}
 	// Links need a client's password, so there may be none for want of clients.
-	for _, addr := range g.cfg.Nodes {
+	for _, addr := range addrs {
 		var conn host.Conn
 		if conn, err = g.host.Dial(addr, dialTime); err == nil {
 			return conn.Close()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	public "example.com/baton/client"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
@@ -21,6 +22,10 @@ const (
 	pingTime, silentTime = 250 * time.Millisecond, time.Second
 	// refollowTime is how soon a node that has no map is asked again.
 	refollowTime = 20 * time.Millisecond
+	// undecidedTime is how soon a seed is asked again while others have yet to say which cluster they are in.
+	undecidedTime = 5 * time.Millisecond
+	// doubtTime is how long trouble lasts before the whole map is read again.
+	doubtTime = 1500 * time.Millisecond
 	// maxLinkOutBytes is how far requests are copied ahead of the socket. The rest wait in their queues.
 	maxLinkOutBytes = 1 << 20
 )
@@ -43,12 +48,14 @@ type link struct {
 	socket  *loop.Socket // nil while it is down
 	out     outbox
 	touched bool
-	// up says that the node has taken the login, and has answered the request for its map.
-	up, greeted bool
-	congested   bool // a queue had to stop sending, because out was full
-	flying      int
-	toldWide    bool // the node knows the listener's topics that any partition may have
-	waiters     int  // blocked pops that rely on it to call them
+	// greeted says that the node has taken the login, identified that it is of the gateway's cluster,
+	// and up that it has also answered the request for its map.
+	up, greeted, identified bool
+
+	congested bool // a queue had to stop sending, because out was full
+	flying    int
+	toldWide  bool // the node knows the listener's topics that any partition may have
+	waiters   int  // blocked pops that rely on it to call them
 
 	// version is the last of the map that the node has told of, or 0 while it is not being followed.
 	version    uint64
@@ -85,7 +92,7 @@ func (l *link) dial() {
 	a := l.account
 	switch {
 	case l.dialing:
-	case l.partitions == 0 && !l.seed:
+	case l.partitions == 0 && !l.seed && (a.followsMap() || !a.cluster.knows(l.addr)):
 		a.forget(l)
 	case a.idle():
 	case a.now < l.redialAt:
@@ -136,7 +143,10 @@ func (l *link) fail(why error) {
 		a.linksUp.Add(-1)
 		a.counts.linksLost.Add(1)
 	}
-	if l.trouble == nil {
+	if !otherCluster(why) {
+		a.cluster.with(func(p *public.Pin) { p.Missed(l.addr) })
+	}
+	if l.trouble == nil || otherCluster(why) && !otherCluster(l.trouble) {
 		a.cfg.Log.Warn("no link to a node", "node", l.addr, "user", a.user, "error", why)
 	}
 	longest := longestRedial
@@ -144,7 +154,8 @@ func (l *link) fail(why error) {
 		longest = longestIdleRedial
 	}
 	l.trouble, a.trouble, l.redialAt, l.redial = why, why, a.now.Add(l.redial), min(max(2*l.redial, firstRedial), longest)
-	followed := l.version != 0
+	followed := l.identified
+	l.identified = false
 	l.socket, l.out, l.up, l.greeted, l.version, l.refollowAt, l.quietSince, l.pinged = nil, outbox{}, false, false, 0, 0, 0, false
 	for i := range a.queues {
 		if q := &a.queues[i]; q.link == l {
@@ -155,6 +166,9 @@ func (l *link) fail(why error) {
 	a.listener.lostLink(l)
 	if followed {
 		a.lostFollower()
+	}
+	if l.partitions > 0 {
+		a.doubtMap()
 	}
 	l.task.Post()
 }
@@ -197,10 +211,13 @@ func (l *link) command(words ...string) {
 	l.touch()
 }
 
-// follow asks for the whole map, and for its changes from then on.
+// follow asks for the whole map, and for its changes from then on. First it asks whose map that would be.
 func (l *link) follow() {
-	l.version, l.refollowAt = 0, 0
-	l.command("CLUSTER", "FOLLOW", "0")
+	if l.version, l.refollowAt = 0, 0; l.identified {
+		l.command("CLUSTER", "FOLLOW", "0")
+	} else {
+		l.command("CLUSTER", "IDENTITY")
+	}
 }
 
 func (l *link) touch() {
@@ -266,7 +283,9 @@ func (l *link) listen() error {
 		if err != nil {
 			n, err = l.hear(input)
 		} else if q := l.account.queueOf(a.Tag); n > 0 && q != nil && q.link == l {
-			q.take(&a)
+			if q.take(&a); a.Status == once.Retry {
+				l.account.doubtMap()
+			}
 		}
 		if err != nil {
 			return err
@@ -291,6 +310,13 @@ func (l *link) hear(input []byte) (n int, err error) {
 	switch first, rest, _ := resp.CutElement(reply); {
 	case first.Kind == '-' && l.greeted && bytes.HasPrefix(first.Text, []byte("CLUSTERDOWN")):
 		l.refollowAt, l.account.trouble = l.account.now.Add(refollowTime), errors.New(string(first.Text))
+		if !l.identified {
+			l.account.cluster.with(func(p *public.Pin) { p.Missed(l.addr) })
+			break
+		}
+		if l.up {
+			l.account.lostFollower()
+		}
 		l.comeUp()
 	case first.Kind == '-':
 		return 0, fmt.Errorf("the node answers %.200q", first.Text)
@@ -298,6 +324,10 @@ func (l *link) hear(input []byte) (n int, err error) {
 		err = l.account.hearTotals(first.Text)
 	case !l.greeted:
 		l.greeted = true
+	case first.Kind == '+' && l.identified:
+		l.account.cluster.with((*public.Pin).Heard)
+	case first.Kind == '%' && !l.identified:
+		err = l.identify(reply)
 	case first.Kind == '%':
 		if err = l.account.learn(l, reply); err == nil {
 			l.comeUp()

@@ -219,12 +219,9 @@ func TestASlowSubscriberIsClosedAndHoldsUpNobody(t *testing.T) {
 
 func TestSubscribersAreClosedIfTheClusterLosesTheirPlace(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
+	b := w.backUp()
 	sub := w.dial().says("SUBSCRIBE a", `*[…`)
-	for _, m := range w.machines {
-		m.Process().Kill()
-		m.Disk().Wipe()
-	}
-	w.found(partitions)
+	w.restore(b)
 	sub.expectEnd()
 	sub = w.dial().says("SUBSCRIBE a", `*[…`)
 	w.dial().says("PUBLISH a again", ":1")

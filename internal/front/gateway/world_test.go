@@ -35,6 +35,7 @@ type world struct {
 	nodes    []*node.Node
 	front    *simhost.Machine
 	clients  *simhost.Process
+	alone    bool // its nodes join nobody
 }
 
 func newWorld(t *testing.T, config gateway.Config) *world {
@@ -83,7 +84,9 @@ func (w *world) start(i int) {
 		Users:   w.config.Users, Log: slog.New(slog.DiscardHandler), Arena: arena, Workers: 1, MaxConnections: 100,
 		MemoryLimit: 1 << 30, JournalBytes: 16 << 20, HistoryBudget: 1 << 30, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: time.Hour,
 	}
-	w.nodes[i] = nil
+	if w.nodes[i] = nil; w.alone {
+		config.Join = nil
+	}
 	p.Go(func() {
 		w.nodes[i] = must(node.Start(p, config, must(p.Listen(config.Addr)), must(p.Listen(config.PeerAddr))))
 	})

@@ -117,9 +117,10 @@ func (s *session) changesInfo([][]byte) bool {
 	if m == nil {
 		return s.awaitMap()
 	}
-	s.out.Map(2)
+	s.out.Map(3)
 	s.text("history", m.History.String())
 	s.number("partitions", uint64(m.Partitions))
+	s.text("cluster", m.Cluster.String())
 	return true
 }
 

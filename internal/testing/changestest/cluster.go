@@ -24,10 +24,10 @@ type Options struct {
 
 // A Cluster is a set of fake nodes. Partition p starts on node p mod Nodes.
 type Cluster struct {
-	opts    Options
-	history changes.ID
-	addrs   []string
-	workers sync.WaitGroup
+	opts        Options
+	id, history changes.ID
+	addrs       []string
+	workers     sync.WaitGroup
 
 	mu                   sync.Mutex
 	changed              sync.Cond
@@ -72,7 +72,7 @@ type named struct {
 
 // New starts a cluster that stops with the test.
 func New(t testing.TB, opts Options) *Cluster {
-	c := &Cluster{opts: opts, history: changes.ID(rand.Uint64()), members: map[string]map[string]time.Time{}, calls: map[string]int{}, version: 1}
+	c := &Cluster{opts: opts, id: changes.ID(rand.Uint64()), history: changes.ID(rand.Uint64()), members: map[string]map[string]time.Time{}, calls: map[string]int{}, version: 1}
 	c.changed.L = &c.mu
 	for p := range opts.Partitions {
 		c.partitions = append(c.partitions, &partition{entry: entry{p % opts.Nodes, 1}, named: map[string]*named{}})
@@ -180,10 +180,24 @@ func (c *Cluster) Misdirect(node, to, requests int) {
 
 // Replace gives the cluster another history, as if it had been created anew at the same addresses.
 func (c *Cluster) Replace() {
-	c.update(func() { c.history++ })
+	c.update(func() { c.id, c.history = c.id+1, c.history+1 })
 	for node := range c.nodes {
 		c.Disconnect(node)
 	}
+}
+
+// Restore gives the cluster another id and the history of the original, as if it had been restored from that.
+func (c *Cluster) Restore(original *Cluster) {
+	c.update(func() { c.id, c.history = c.id+1, original.history })
+	for node := range c.nodes {
+		c.Disconnect(node)
+	}
+}
+
+// ID returns the cluster's id.
+func (c *Cluster) ID() (id string) {
+	c.update(func() { id = c.id.String() })
+	return id
 }
 
 // Disconnect closes the node's connections.

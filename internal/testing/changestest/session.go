@@ -114,10 +114,13 @@ func (s *session) run(command string, args []string) any {
 	case "PING":
 		return "PONG"
 	case "CLUSTER":
+		if args[0] == "IDENTITY" {
+			return []any{"cluster", s.id, "history", s.history}
+		}
 		s.follows = args[0] == "FOLLOW"
 		return s.activesSince(int(number(args[1])))
 	case "CHANGES.INFO":
-		return []any{"history", s.history, "partitions", len(s.partitions)}
+		return []any{"history", s.history, "partitions", len(s.partitions), "cluster", s.id}
 	case "CHANGES.READ":
 		return s.read(args)
 	case "CHANGES.CLOSE":
@@ -165,7 +168,7 @@ func (s *session) activesSince(since int) any {
 		}
 	}
 	s.activesSent, s.told = s.activesSent+len(actives), max(since, version)
-	return []any{"version", version, "partitions", len(entries), "actives", actives}
+	return []any{"version", version, "partitions", len(entries), "actives", actives, "cluster", s.id, "history", s.history}
 }
 
 func (s *session) announce(name, member string, lifeMs uint64) (live []any) {
