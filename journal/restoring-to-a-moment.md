@@ -19,7 +19,7 @@ Times never fall along a log, so "no later than the moment" is a prefix of it, w
 
 Two kinds of moment have no such prefix. We first saw only the clocks' being set back, which makes an hour come twice. An idle partition has no record in that hour, so the test is on the branch record, read by the old skew and by the new.
 The other is the time before a forced recovery: the log is whole, but changes that had been acknowledged are missing from it. A cluster that was itself restored has the same gap. Its databases that were first used later are
-marked as if they had one too, so a moment before such a first use is refused until there is a newer backup. That refusal is needless, but safe.
+marked as if they had one too, which the tool [passes over](bugs/restore-refuses-good-moments.md).
 
 Trimmed history does not always stand in the way. If the records that are gone changed no key, as on an idle partition, the tool steps over them.
 

@@ -18,7 +18,7 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	switch {
 	case q.Op == admin.OpNode:
 		self := describeNode(&n.cfg.Profile)
-		if self.Up = true; m != nil {
+		if self.Up, self.MemoryLimit = true, n.MemoryLimit(); m != nil {
 			self.Cluster, self.Problem = m.endpoint.Cluster.String(), m.problem()
 		} else if n.entering.Load() {
 			return nil, fmt.Errorf("the node is loading its data: %w", admin.ErrRetry)

@@ -24,11 +24,13 @@ const (
 // actives runs jobs against partitions' actives, wherever those move.
 //
 // A step may rightly take minutes, as when a node snapshots a large partition, so there is
-// no timeout. A step is given up when the cluster says that its node is down.
+// no timeout. A step is given up when the cluster says that its node is down, and all
+// of them when no node says anything.
 type actives struct {
 	client   *client.Client
 	parallel int
 	progress *Progress
+	patience time.Duration
 	status   atomic.Pointer[admin.Status]
 }
 
@@ -38,8 +40,10 @@ type job func(ctx context.Context, conn *client.Conn, p int) error
 // each runs a job for each of the partitions, and stops at the first that fails for good.
 func (a *actives) each(ctx context.Context, status *admin.Status, partitions []int, do job) error {
 	a.status.Store(status)
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
 	group, ctx := errgroup.WithContext(ctx) // which also ends when Wait returns
-	go a.watch(ctx, status)
+	go func() { giveUp(a.watch(ctx, status)) }()
 	var next atomic.Int64
 	for range min(a.parallel, len(partitions)) {
 		group.Go(func() error {
@@ -60,13 +64,23 @@ func (a *actives) each(ctx context.Context, status *admin.Status, partitions []i
 	return group.Wait()
 }
 
-func (a *actives) watch(ctx context.Context, first *admin.Status) {
+// watch keeps the status fresh. It returns once ctx ends, or the cluster has sent nothing for too long.
+func (a *actives) watch(ctx context.Context, first *admin.Status) error {
 	nodes := a.client.Widened(first)
-	for client.Pause(ctx, lookEvery) == nil {
+	heardAt, bytes := time.Now(), a.progress.Bytes.Load()
+	for time.Since(heardAt) < a.patience {
+		if err := client.Pause(ctx, lookEvery); err != nil {
+			return err
+		}
 		if s, err := nodes.Status(ctx); err == nil && s.Cluster == first.Cluster && len(s.Partitions) > 0 {
 			a.status.Store(s)
+			heardAt = time.Now()
+		}
+		if now := a.progress.Bytes.Load(); now != bytes {
+			heardAt, bytes = time.Now(), now
 		}
 	}
+	return fmt.Errorf("%w, and none has for %s", client.ErrUnreachable, a.patience)
 }
 
 func (a *actives) persist(ctx context.Context, conns map[string]*client.Conn, p int, do job) error {
@@ -74,7 +88,7 @@ func (a *actives) persist(ctx context.Context, conns map[string]*client.Conn, p 
 	for {
 		err := a.try(ctx, conns, p, do)
 		if giveUpAt.IsZero() {
-			giveUpAt = time.Now().Add(patience)
+			giveUpAt = time.Now().Add(a.patience)
 		}
 		if err == nil {
 			a.progress.Done.Add(1)

@@ -36,6 +36,7 @@ import (
 
 const (
 	manifestName                    = "manifest"
+	filePrefix                      = "partition-"
 	manifestFormat blockfile.Format = "batonbak"
 	bufferBytes                     = 1 << 20
 )
@@ -60,6 +61,7 @@ type File struct {
 	Seq         record.Seq
 	Keys, Bytes int64
 	SHA256      [sha256.Size]byte
+	Memory      int64 `cbor:",omitempty"` // about what a copy of it takes, or 0 if that is not known
 }
 
 // Total sums the files' keys and bytes, and has their highest epoch.
@@ -78,7 +80,9 @@ type Progress struct {
 	Obstacle atomic.Pointer[error]
 }
 
-func filePath(dir string, p int) string { return filepath.Join(dir, fmt.Sprintf("partition-%05d", p)) }
+func filePath(dir string, p int) string {
+	return filepath.Join(dir, fmt.Sprintf("%s%05d", filePrefix, p))
+}
 
 // A backup's files are labelled with its id.
 func (m *Manifest) owner() blockfile.Owner { return blockfile.Owner{Cluster: uint64(m.ID)} }

@@ -67,7 +67,7 @@ func (m *Manifest) Reach(ctx context.Context, dir string, source *client.Client,
 	}
 	r := &Reach{LatestMs: math.MaxInt64, backup: m, dir: dir, source: source, status: status}
 	var mu sync.Mutex
-	return r, everyPartition(ctx, source, status, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) (err error) {
+	err = everyPartition(ctx, source, status, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) (err error) {
 		var base history.Base // a database that was first used after the backup starts empty
 		if m.file(p) != nil {
 			if base, err = m.base(ctx, dir, p); err != nil {
@@ -83,6 +83,13 @@ func (m *Manifest) Reach(ctx context.Context, dir string, source *client.Client,
 		r.EarliestMs, r.LatestMs = max(r.EarliestMs, timeOfDay(&base)), min(r.LatestMs, s.NowMs)
 		return nil
 	})
+	if err == nil { // a database may have come into use since the first status, and yet before the latest moment
+		r.status, err = source.Widened(status).StatusOfAllDatabases(ctx)
+	}
+	if err == nil && r.status.Cluster != status.Cluster {
+		err = fmt.Errorf("cluster %s has taken the place of %s", r.status.Cluster, status.Cluster)
+	}
+	return r, err
 }
 
 func askSequel(ctx context.Context, conn *client.Conn, p int, branch record.BranchID, after record.Point, bytes int) (s history.Sequel, err error) {
@@ -116,7 +123,7 @@ func (r *Reach) Forward(ctx context.Context, atMs int64, into string, parallel i
 		snapshot, done := keys.Snapshot(), false
 		defer snapshot.Close()
 		var block []byte
-		return m.file(p).write(filePath(into, p), m.fileLabel(p), progress, func(verb string) (any, error) {
+		err = m.file(p).write(filePath(into, p), m.fileLabel(p), progress, func(verb string) (any, error) {
 			if verb == "START" {
 				return string(slices.Collect(base.Blocks())[0]), nil
 			}
@@ -125,6 +132,8 @@ func (r *Reach) Forward(ctx context.Context, atMs int64, into string, parallel i
 			}
 			return string(block), context.Cause(ctx)
 		})
+		m.file(p).Memory = keys.Bytes()
+		return err
 	})
 }
 

@@ -36,13 +36,13 @@ func (r *replay) add(s *history.Sequel) (done bool, err error) {
 	if _, err := s.Run.Check(); err != nil {
 		return false, err
 	}
-	if slices.ContainsFunc(s.Branches, func(b record.Branch) bool { return b.Lossy && r.read.Index < b.Index && b.Index < s.First }) {
+	if !s.NothingLost && slices.ContainsFunc(s.Branches, func(b record.Branch) bool { return b.Lossy && r.read.Index < b.Index && b.Index < s.First }) {
 		return false, errors.New("a recovery or a restore may have lost changes, and the history no longer says when")
 	}
 	r.read.Index = s.First - 1
 	for rec := range s.Run.All() {
 		r.read = record.Point{Index: r.read.Index + 1, Seq: rec.Seq()}
-		if err := r.step(rec, s.Branches); err != nil {
+		if err := r.step(rec, s); err != nil {
 			return false, err
 		}
 	}
@@ -52,13 +52,13 @@ func (r *replay) add(s *history.Sequel) (done bool, err error) {
 	return r.read.Index >= s.Saved || r.passed && !mayRecur, nil
 }
 
-func (r *replay) step(rec record.Record, branches record.FailoverLog) error {
-	i := r.read.Index
+func (r *replay) step(rec record.Record, s *history.Sequel) error {
+	i, branches := r.read.Index, s.Branches
 	after := rec.TimeMs()-branches.SkewAt(i) > r.atMs
 	switch passed := r.passed || rec.TimeMs()-branches.SkewAt(i-1) > r.atMs; {
 	case passed && !after:
 		return errors.New("the clocks were set back over that moment, so it came twice: choose one that came once")
-	case after && !r.passed && rec.Kind() == record.KindBranch && rec.Branch(i).Lossy:
+	case after && !r.passed && rec.Kind() == record.KindBranch && rec.Branch(i).Lossy && !s.NothingLost:
 		return fmt.Errorf("a recovery or a restore may have lost changes that were made between %s and %s: choose a moment outside that",
 			FormatTime(timeOfDay(&r.base)), FormatTime(rec.TimeMs()-branches.SkewAt(i)))
 	case after:

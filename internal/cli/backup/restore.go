@@ -7,6 +7,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/resp"
@@ -44,6 +47,9 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 	if err := m.checkTarget(ctx, c.At(c.Addrs()[0])); err != nil {
 		return nil, err
 	}
+	if err := m.checkMemory(ctx, c, init); err != nil {
+		return nil, err
+	}
 	if err := m.setClock(ctx, dir, &init); err != nil {
 		return nil, err
 	}
@@ -52,7 +58,7 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 	}
 	all := m.partitions()
 	progress.Partitions.Store(int64(len(all)))
-	a := &actives{client: c, parallel: parallel, progress: progress}
+	a := &actives{client: c, parallel: parallel, progress: progress, patience: patience}
 	loaded := make([]atomic.Bool, slices.Max(all)+1)
 	load := func(ctx context.Context, conn *client.Conn, p int) error {
 		return m.load(ctx, conn, dir, p, progress, &loaded[p])
@@ -122,6 +128,30 @@ func (m *Manifest) checkTarget(ctx context.Context, first *client.Client) error 
 		err = fmt.Errorf("%s belongs to cluster %s, which was not made from this backup: a restore needs new nodes, and no baton init", node.Addr, node.Cluster)
 	}
 	return err
+}
+
+// checkMemory refuses new nodes that have no room for their share of the copies. Nothing would stop the load short of their being killed.
+func (m *Manifest) checkMemory(ctx context.Context, c *client.Client, init admin.Init) error {
+	var total, largest int64
+	for _, p := range m.partitions() {
+		size := max(m.file(p).Bytes, m.file(p).Memory)
+		total, largest = total+size, max(largest, size)
+	}
+	share := max(total*int64(init.Copies)/int64(init.Nodes), largest)
+	var group errgroup.Group
+	group.SetLimit(64)
+	for _, addr := range c.Addrs() {
+		group.Go(func() error {
+			node, err := c.At(addr).AwaitNode(ctx)
+			// The slack lets the backup of a full cluster go back onto its own machines.
+			if limit := node.MemoryLimit; err == nil && node.Cluster == "" && limit > 0 && share > limit+limit/8 {
+				err = fmt.Errorf("%s would hold about %s, and its memory-limit is %s: raise that, or restore onto more nodes",
+					addr, humanize.IBytes(uint64(share)), humanize.IBytes(uint64(limit)))
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 var errLoaded = errors.New("the partition has its snapshot already")

@@ -31,9 +31,14 @@ func Take(ctx context.Context, c *client.Client, dir string, parallel int, progr
 	}
 	m := newManifest(status, began)
 	return m, m.fill(ctx, c, status, dir, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) error {
-		return m.file(p).write(filePath(dir, p), m.fileLabel(p), progress, func(verb string) (any, error) {
+		f, row := m.file(p), status.Partition(p)
+		err := f.write(filePath(dir, p), m.fileLabel(p), progress, func(verb string) (any, error) {
 			return conn.Call(ctx, "BATON", "BACKUP", p, verb, blockfile.Version)
 		})
+		if row.Keys > 0 { // keys may have gone since the status
+			f.Memory = row.MemoryBytes / row.Keys * min(f.Keys, row.Keys)
+		}
+		return err
 	})
 }
 
@@ -42,7 +47,7 @@ func findCluster(ctx context.Context, c *client.Client) (*client.Client, *admin.
 	if err != nil {
 		return nil, nil, err
 	}
-	status, err := c.Status(ctx)
+	status, err := c.StatusOfAllDatabases(ctx)
 	if err == nil && len(status.Partitions) == 0 {
 		err = fmt.Errorf("the cluster has no partitions yet: %s", client.Describe(status, nil))
 	}
@@ -67,15 +72,17 @@ func everyPartition(ctx context.Context, c *client.Client, status *admin.Status,
 		all = append(all, row.ID)
 	}
 	progress.Partitions.Store(int64(len(all)))
-	return (&actives{client: c, parallel: parallel, progress: progress}).each(ctx, status, all, do)
+	return (&actives{client: c, parallel: parallel, progress: progress, patience: patience}).each(ctx, status, all, do)
 }
 
 // fill makes a backup in dir, with a job that writes one partition's file. If it fails it removes the files.
 func (m *Manifest) fill(ctx context.Context, c *client.Client, status *admin.Status, dir string, parallel int, progress *Progress, write job) error {
-	if err := makeEmptyFolder(dir); err != nil {
+	release, err := claimFolder(dir, m.Source != 0) // what Forward left can be made again
+	if err != nil {
 		return err
 	}
-	err := everyPartition(ctx, c, status, parallel, progress, write)
+	defer release()
+	err = everyPartition(ctx, c, status, parallel, progress, write)
 	if err == nil {
 		m.Databases = slices.DeleteFunc(m.Databases, func(d Database) bool { return d.File.Bytes == 0 }) // unused at the moment of Forward
 		err = errors.Join(syncFolder(dir), syncFolder(filepath.Join(dir, "..")))                         // the names come before the manifest
@@ -87,17 +94,6 @@ func (m *Manifest) fill(ctx context.Context, c *client.Client, status *admin.Sta
 		for _, p := range m.partitions() {
 			_ = os.Remove(filePath(dir, p))
 		}
-	}
-	return err
-}
-
-func makeEmptyFolder(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(dir)
-	if len(entries) > 0 {
-		return fmt.Errorf("%s is not empty: a backup needs a folder of its own", dir)
 	}
 	return err
 }

@@ -21,7 +21,9 @@ func (s *session) backupSince(args [][]byte) bool {
 		return done
 	}
 	// The gate shows that this copy holds every write that was acknowledged before now.
-	nowMs := s.request.NowMs - s.Map().SkewMs
+	m := s.Map()
+	nowMs, database := s.request.NowMs-m.SkewMs, m.DatabaseOf(c.ID())
+	nothingLost := database != 0 && !m.Database(database).Restored && m.RestoredEpoch != 0 && m.LossEpoch(c.ID()) == m.RestoredEpoch+1
 	d, g, v := c.Describe(&s.request)
 	if v.Outcome != partition.Go {
 		return s.turnAway(v, c.ID(), slot)
@@ -34,7 +36,7 @@ func (s *session) backupSince(args [][]byte) bool {
 		case err != nil:
 			out.Error("ERR " + err.Error())
 		default:
-			sequel.NowMs = nowMs
+			sequel.NowMs, sequel.NothingLost = nowMs, nothingLost
 			out.Bulk(peer.Encode(&sequel))
 			thread.Step(len(sequel.Run))
 		}

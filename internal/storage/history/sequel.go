@@ -11,4 +11,7 @@ type Sequel struct {
 	// Run holds the records from First on. Any between the point and First have been trimmed, and changed no key.
 	First record.Index
 	Run   record.Run
+	// NothingLost says that the partition is a database that was first used after its cluster was restored, and has had no
+	// forced recovery. Its first branch is Lossy all the same, for the sake of the old cluster's consumers.
+	NothingLost bool `cbor:",omitempty"`
 }
