@@ -93,7 +93,7 @@ func (a *Agent) suspects(now host.Instant) (unreachable []partmap.Member, slow [
 		if n == nil {
 			continue
 		}
-		if p.Accused(now) && !n.Down { // a node that is down may return under the same boot id, and must not meet an old accusation
+		if (p.Accused(now) || a.Links.Jammed(p.id)) && !n.Down { // a node that is down may return under the same boot id, and must not meet an old accusation
 			unreachable = append(unreachable, partmap.Member{Node: n.ID, Boot: n.Boot})
 		}
 		if cause := p.Slow(now); cause != admin.KeepsUp {

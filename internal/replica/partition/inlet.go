@@ -82,6 +82,9 @@ type syncNotice Inlet
 func (n *syncNotice) Post()     { n.waker.Post() }
 func (n *syncNotice) Prefetch() {}
 
+// Hurry makes an answer due.
+func (in *Inlet) Hurry() { in.hurried = true }
+
 // Answer appends an answer, if one is due.
 func (in *Inlet) Answer(out []byte) []byte {
 	n, synced := 0, in.received

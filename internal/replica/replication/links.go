@@ -4,6 +4,7 @@
 package replication
 
 import (
+	"bytes"
 	"log/slog"
 	"maps"
 	"slices"
@@ -71,6 +72,7 @@ type sender struct {
 	outlet *partition.Outlet
 	wanted bool
 	gathering
+	watch
 }
 
 // Outlet returns the actives' end of the link to a node.
@@ -110,6 +112,7 @@ func (ls *Links) Reset(id partmap.NodeID) {
 	if s := ls.sender(id); s != nil {
 		s.link.Loop.Do(func() {
 			s.disconnect()
+			s.jammed.Store(false)
 			s.link.Hurry()
 			s.run()
 		})
@@ -120,11 +123,13 @@ func (s *sender) run() {
 	now, node := s.host.Now(), s.Map().Node(s.link.To)
 	if !s.wanted || node == nil {
 		s.disconnect()
+		s.jammed.Store(false)
 		s.outlet.Forget()
 		return
 	}
 	err := s.link.Receive(func(answer []byte) error {
 		s.unanswered = false
+		s.heard()
 		return s.outlet.TakeAnswer(answer, s.link.Remote.Member, s.Copies, now)
 	})
 	if err == nil && s.link.Connected() {
@@ -139,7 +144,11 @@ func (s *sender) run() {
 
 func (s *sender) send() error {
 	var moreMessages, moreFrames bool
-	if now := s.host.Now(); s.link.Queued() < partition.PacketBytes {
+	now, queued := s.host.Now(), s.link.Queued()
+	if err := s.listen(now); err != nil {
+		return err
+	}
+	if s.link.Queued() < partition.PacketBytes {
 		if !s.gathers(now) {
 			s.link.Frame(func(out []byte) []byte {
 				start := len(out)
@@ -156,6 +165,7 @@ func (s *sender) send() error {
 	} else {
 		moreFrames = true
 	}
+	s.await(s.link.Queued() > queued, now)
 	err := s.link.Flush()
 	if (moreMessages || moreFrames) && s.link.Queued() < partition.PacketBytes {
 		s.link.Task.Post()
@@ -176,7 +186,7 @@ func (s *sender) disconnect() {
 		return
 	}
 	s.link.Close()
-	s.unanswered = false
+	s.unanswered, s.listening = false, listening{}
 	s.outlet.Reset(s.link.To, s.Copies, s.host.Now())
 }
 
@@ -188,6 +198,8 @@ type receiver struct {
 	task   *loop.Task
 	inlet  *partition.Inlet
 	serial uint64
+
+	muteSince host.Instant // when it first ran after its last answer, or 0
 }
 
 // Accept takes a link that an active has dialled, in place of any that it dialled before.
@@ -234,13 +246,17 @@ func (r *receiver) run() {
 	} else {
 		err = r.link.Receive(r.receive)
 	}
-	r.link.Frame(r.inlet.Answer)
+	r.answer(r.host.Now())
 	if err != nil || r.link.Flush() != nil {
 		r.close()
 	}
 }
 
 func (r *receiver) receive(packet []byte) error {
+	if bytes.Equal(packet, padding[:]) {
+		r.inlet.Hurry()
+		return nil
+	}
 	now := r.host.Now() // after the packet came, since it asks for a lease
 	return r.inlet.TakePacket(packet, r.Copies, now, func(f *partition.Intake, kind partition.Kind) { r.fill(job{intake: f, kind: kind}) })
 }

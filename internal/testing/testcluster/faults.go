@@ -40,6 +40,14 @@ func (c *Cluster) cut(from, to []*Node, both, reset bool) (heal func(), err erro
 	return c.network.cut(links, reset)
 }
 
+// Silence stops, for good, each connection of a Wired cluster on which a node sends another some data that dooms picks.
+// Other connections go on. It calls dooms for one piece of data at a time, until heal is called.
+func (c *Cluster) Silence(dooms func(from, to int, data []byte) bool) (heal func()) {
+	n := c.network
+	n.quietly(func() { n.dooms = func(way link, data []byte) bool { return dooms(way.from, way.to, data) } })
+	return func() { n.quietly(func() { n.dooms = nil }) }
+}
+
 // Except returns the nodes other than these.
 func (c *Cluster) Except(some ...*Node) []*Node {
 	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return slices.Contains(some, n) })

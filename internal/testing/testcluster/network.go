@@ -19,6 +19,8 @@ type network struct {
 	cuts    map[link]int // how many faults hold each link down
 	relays  map[*relay]bool
 	named   int // connections whose caller was told
+	// dooms picks the data at which a connection goes silent for good.
+	dooms func(way link, data []byte) bool
 }
 
 // link is one direction between two nodes.
@@ -35,6 +37,7 @@ type relay struct {
 	link         // from the caller, which starts as unknown
 	near, far    net.Conn
 	closed       bool
+	silent       bool
 	callersBytes []byte
 }
 
@@ -147,7 +150,8 @@ func (n *network) admit(r *relay, fromCaller bool, data []byte) {
 	if !fromCaller {
 		way = link{r.to, r.from}
 	}
-	for n.cuts[way] > 0 && !r.closed {
+	r.silent = r.silent || n.dooms != nil && n.dooms(way, data)
+	for (n.cuts[way] > 0 || r.silent) && !r.closed {
 		n.changed.Wait()
 	}
 }
