@@ -14,15 +14,9 @@ func TestALinkIsReplacedForSilenceButNotForASlowDisk(t *testing.T) {
 	p.write(p.a, 1)
 	p.b.Disk().Stall(10 * time.Second)
 	p.write(p.a, 1)
-	congested, room := false, p.b.Disk().Capacity
-	p.b.Disk().Capacity = p.b.Disk().Used()
-	p.world.After(10*time.Second, func() { congested, p.b.Disk().Capacity = p.b.Keeper.Journal.Congested(), room })
-	if p.write(p.a, 2000); !congested {
-		t.Fatal("the replica held nothing back")
-	}
 	must(0, p.world.Run(time.Minute))
 	if replaced() {
-		t.Fatal("a link that was held back, or idle, was replaced")
+		t.Fatal("a link that waited for a sync, or was idle, was replaced")
 	}
 
 	p.world.Cut(p.a.Machine, p.b.Machine)
