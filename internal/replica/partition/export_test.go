@@ -97,7 +97,7 @@ func DescribeAnswer(answer []byte) string {
 }
 
 func describeMessages(b []byte, cut func(*Message, []byte) ([]byte, error)) (words []string) {
-	names := [...]string{Open: "Open", Position: "Position", Start: "Start", Fill: "Fill", Refill: "Refill", Append: "Append", Saved: "Saved", History: "History", Leave: "Leave"}
+	names := [...]string{Open: "Open", Position: "Position", Start: "Start", Fill: "Fill", Refill: "Refill", Append: "Append", Saved: "Saved", History: "History", Leave: "Leave", Backlog: "Backlog"}
 	for len(b) > 0 {
 		var m Message
 		b, _ = cut(&m, b)
@@ -112,3 +112,5 @@ func describeMessages(b []byte, cut func(*Message, []byte) ([]byte, error)) (wor
 	}
 	return words
 }
+
+func (c *Copy) SetLongBytes(n int) { c.env.LongBytes = n }

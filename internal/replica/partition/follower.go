@@ -44,6 +44,7 @@ type Follower struct {
 	listed      bool // to be pulled
 	awaitsLease bool // it is on its outlet's list of lessees
 	hasHistory  bool
+	hasBacklog  bool
 	inSet       bool
 	required    bool
 
@@ -186,6 +187,8 @@ func (c *Copy) fromFollower(from partmap.Member, m *Message, now host.Instant) {
 		if f.hasHistory = m.Index != 0; f.hasHistory {
 			c.askForTick()
 		}
+	case m.Kind == Backlog && f.Member == from:
+		f.hasBacklog = m.Index != 0
 	case m.Kind == Leave:
 		c.silence(f, left, now)
 	}
@@ -210,6 +213,7 @@ func (c *Copy) identify(f *Follower, from partmap.Member) *Follower {
 func (c *Copy) negotiate(f *Follower, m *Message) {
 	_, keep := record.Agree(c.log.branches, c.log.last, decodeBranches(m.Body), record.Point{Index: m.Index})
 	f.state, f.start, f.next, f.told, f.silentSince, f.hasHistory = starting, Start, keep.Index+1, 0, 0, false
+	f.hasBacklog = false
 	switch {
 	case keep.Index < m.Saved, keep.Index < c.log.floor().Index, keep.Index == 0 && c.files.base.Index > 0:
 		f.start = Refill

@@ -27,6 +27,7 @@ type Intake struct {
 	// no snapshot gets ahead of the journal.
 	told        record.Index
 	toldHistory bool // what its last History message said
+	toldBacklog bool // and its last Backlog message
 }
 
 // Copy returns the copy that follows.
@@ -60,6 +61,7 @@ func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 		c.cut(m.Index)
 		f.state = live
 		f.tellHistory()
+		f.tellBacklog()
 		in.awaitFrame(c.log.lastFrame())
 	case Fill:
 		c.cut(m.Index)
@@ -114,9 +116,13 @@ func (f *Intake) take(first record.Index, run record.Run, saved record.Index) {
 	f.told = max(f.told, saved)
 	f.save()
 	c.append(run, c.env.Journal.Route(), 0)
+	f.tellBacklog()
 }
 
-func (f *Intake) save() { f.copy.save(min(f.told, f.copy.log.synced)) }
+func (f *Intake) save() {
+	f.copy.save(min(f.told, f.copy.log.synced))
+	f.tellBacklog()
+}
 
 func (f *Intake) hasHistory() bool { return f.state == live && !f.copy.lacksHistory() }
 
@@ -134,6 +140,9 @@ func (f *Intake) pull(out []byte) []byte {
 	defer c.unlock()
 	f.listed = false
 	m := Message{Partition: c.id, Epoch: f.epoch}
+	if c.follow == f {
+		out = f.pullBacklog(out)
+	}
 	switch l := &c.log; {
 	case c.follow != f:
 		m.Kind = Leave

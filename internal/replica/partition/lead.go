@@ -240,7 +240,7 @@ func (c *Copy) admit(t *Tick) {
 		case f.inSet:
 		case f.required && (!present || t.Now.Sub(f.requiredAt) > c.env.FailureTimeout+t.Slack && f.acked < f.level):
 			c.unrequire(f)
-		case !f.required && present && f.acked >= l.branch.Index && f.acked+nearlyLevel >= c.log.saved && !c.awaitsHistoryOf(f, t.Map):
+		case !f.required && present && !f.hasBacklog && f.acked >= l.branch.Index && f.acked+nearlyLevel >= c.log.saved && !c.awaitsHistoryOf(f, t.Map):
 			f.required, f.requiredAt, f.level, l.required = true, t.Now, c.log.last.Index, append(l.required, f)
 			fallthrough
 		case f.required:

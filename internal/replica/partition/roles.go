@@ -259,7 +259,9 @@ func (c *Copy) regainKeys(from keysOwner) {
 	if c.keysOwner, c.longCommand = theCopy, nil; c.sizes.stale {
 		c.lookAtKeys()
 	}
-	c.apply()
+	if c.apply(); c.follow != nil {
+		c.follow.tellBacklog()
+	}
 }
 
 // takeKeysBack is regainKeys, followed by the next turn for those who waited.

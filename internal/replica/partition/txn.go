@@ -104,7 +104,7 @@ func (c *Copy) streamAdmission(r *Request) Verdict {
 // roomToWrite holds a write back while the disk or a replica is far behind.
 func (c *Copy) roomToWrite(r *Request) Verdict {
 	const maxUnsaved = 1 << 16 // records
-	if c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved {
+	if c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved || c.lead.outruns() {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
 	return Verdict{}

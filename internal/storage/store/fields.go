@@ -199,10 +199,10 @@ func (tx *Tx) dropDeadlines(p position, key []byte) {
 }
 
 // copyDeadlines comes after a key has been copied.
-func (tx *Tx) copyDeadlines(from, to []byte) {
+func (tx *Tx) copyDeadlines(from, to []byte, share bool) {
 	if deadlines := tx.FieldDeadlines(from).set; deadlines.Exists() {
 		tx.log(record.Change{Op: record.TouchFields, Type: record.Hash, Key: to, Value: deadlines.AppendTo(nil)})
-		tx.deadlinesTx().Copy(from, to)
+		tx.deadlinesTx().copy(from, to, share)
 	}
 }
 

@@ -49,14 +49,27 @@ func (m *memory) unpack(t record.Type, key []byte, runs ...[]byte) entry {
 		for len(run) > 0 {
 			var it Item
 			it, run = cutItem(run, t)
-			if item := m.newItem(it); t == record.List {
-				m.insertElement(e, e.large().count, item)
-			} else {
-				m.releaseIfAny(m.setMember(e, item))
-			}
+			m.addItem(e, it)
 		}
 	}
 	return e
+}
+
+// rebuild returns a large collection's items under a key, in blocks of their own.
+func (m *memory) rebuild(v Value, key []byte) entry {
+	e := m.newLarge(v.Type(), key)
+	for it := range v.All() {
+		m.addItem(e, it)
+	}
+	return e
+}
+
+func (m *memory) addItem(e entry, it Item) {
+	if item := m.newItem(it); e.typ() == record.List {
+		m.insertElement(e, e.large().count, item)
+	} else {
+		m.releaseIfAny(m.setMember(e, item))
+	}
 }
 
 func (m *memory) newItem(it Item) entry { return m.newEntry(record.None, it.Name, it.Value) }

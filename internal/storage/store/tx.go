@@ -144,20 +144,28 @@ func (tx *Tx) Delete(key []byte) bool {
 }
 
 // Copy gives to the value and deadlines of from, and reports whether from exists.
-// It logs the whole value: see Value.EncodedBytes.
-func (tx *Tx) Copy(from, to []byte) bool {
+// It logs the whole value: see Value.EncodedBytes. The two share no memory, since they would
+// not on a replica or after a restart, and limits must see what the copy takes there.
+func (tx *Tx) Copy(from, to []byte) bool { return tx.copy(from, to, false) }
+
+func (tx *Tx) copy(from, to []byte, share bool) bool {
 	v := tx.Get(from)
-	if v.Exists() && !bytes.Equal(from, to) {
-		v.entry = tx.store.clone(v.entry, to)
-		tx.put(tx.find(to), to, v)
-		tx.copyDeadlines(from, to)
+	if !v.Exists() || bytes.Equal(from, to) {
+		return v.Exists()
 	}
-	return v.Exists()
+	if share || !v.isLarge() {
+		v.entry = tx.store.clone(v.entry, to)
+	} else {
+		v.entry = tx.store.rebuild(v, to)
+	}
+	tx.put(tx.find(to), to, v)
+	tx.copyDeadlines(from, to, share)
+	return true
 }
 
 // Rename is Copy, then Delete of from unless the two are the same.
 func (tx *Tx) Rename(from, to []byte) bool {
-	return tx.Copy(from, to) && (bytes.Equal(from, to) || tx.Delete(from))
+	return tx.copy(from, to, true) && (bytes.Equal(from, to) || tx.Delete(from))
 }
 
 // Clear removes every key.

@@ -1,0 +1,85 @@
+package partition_test
+
+import (
+	"testing"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/replica/partition"
+)
+
+// startWithLongRecords has a and b serve. Each record of writeLong is applied aside.
+func startWithLongRecords(t *testing.T) (k *cluster, a, b, c *node) {
+	k, a, b, c, _ = start(t, 2)
+	for _, n := range k.nodes {
+		n.SetLongBytes(1000)
+	}
+	return k, a, b, c
+}
+
+func (n *node) writeLong() {
+	var txn partition.Txn
+	want(n.cluster, "a long write", n.Begin(&txn, 0, true, n.request(new(bell))).Outcome, partition.Go)
+	txn.Tx.SetString([]byte("long"), make([]byte, 1000), 0)
+	want(n.cluster, "its commit", txn.Commit(false, new(partition.Gate)), nil)
+}
+
+// admits says what would become of a command now.
+func (n *node) admits(writes bool) partition.Outcome {
+	var txn partition.Txn
+	v := n.Begin(&txn, 0, writes, n.request(new(bell)))
+	if v.Outcome == partition.Go {
+		txn.Abort(false)
+	}
+	return v.Outcome
+}
+
+// outrun has the active n write until it is held back, while a replica saves all and applies nothing.
+func (n *node) outrun(replica *node) {
+	for writes := 0; n.admits(true) == partition.Go; writes++ {
+		if writes > 32 {
+			n.cluster.Fatal("nothing holds the active back")
+		}
+		n.writeLong()
+		n.cluster.exchange(n, replica)
+		n.work()
+	}
+}
+
+func TestWritesWaitForAReplicaThatIsFarBehindInApplying(t *testing.T) {
+	k, a, b, _ := startWithLongRecords(t)
+	a.outrun(b)
+	want(t, "a write", a.admits(true), partition.Wait)
+	want(t, "a read", a.admits(false), partition.Go)
+
+	a.hangUp(b)
+	for range 3 {
+		k.exchange(a, b)
+	}
+	want(t, "a write, on a new link", a.admits(true), partition.Wait)
+
+	b.work()
+	b.reply(a)
+	want(t, "a write, once the replica has caught up", a.admits(true), partition.Go)
+}
+
+func TestACopyIsNotAdmittedWhileItIsFarBehindInApplying(t *testing.T) {
+	k, a, b, c := startWithLongRecords(t)
+	for range 40 {
+		a.writeLong()
+		k.settle(a, b)
+	}
+	k.epoch(partmap.Created, set(a, b), c)
+	for range 12 {
+		for _, step := range k.round(a, b, c) {
+			held := c.longWork
+			c.longWork = nil
+			step()
+			c.tick() // so that it starts to apply what it has synced
+			c.longWork = append(held, c.longWork...)
+		}
+	}
+	want(t, "proposals", len(a.duties.Proposals), 0)
+	want(t, "a write", a.admits(true), partition.Go)
+	k.settle(a, b, c)
+	want(t, "proposals, once it has caught up", len(a.duties.Proposals), 1)
+}
