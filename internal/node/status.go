@@ -196,6 +196,8 @@ func describePartition(m *partmap.Map, p int, info *partition.Info, nodes map[pa
 		row.Rate, row.Keys, row.MemoryBytes = info.Rate, int64(info.Keys), info.Bytes
 	case slices.ContainsFunc(e.Set, m.Live):
 		row.Problem = "its active does not answer, or is about to change"
+	case e.Active.IsPlaceholder():
+		row.Problem = "the voters may have lost part of the map, so it does not say who has the saved writes: waiting for baton recover"
 	case len(absent) > 0:
 		row.Problem = "no member is left: waiting for " + strings.Join(absent, ", ") + " to come back, or for baton recover"
 	default:

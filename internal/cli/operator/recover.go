@@ -30,7 +30,8 @@ func (o *Operator) Recover(ctx context.Context, dryRun, yes bool) error {
 			o.printf("  %s\n", Printable(problem))
 		}
 		o.printf("Restarted nodes wait to hear from enough others before they vote, in case their own disks are old.\n" +
-			"They can be told to vote now. If a disk is old, the cluster may forget role changes and lose saved writes.\n" +
+			"They can be told to vote now. The cluster may then have forgotten role changes, so every partition stops until\n" +
+			"you accept the copy that it restarts from, and named consumers start again.\n" +
 			"Starting the missing nodes is safe, and better if it can be done.\n")
 		if dryRun {
 			return nil

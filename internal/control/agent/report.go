@@ -12,14 +12,18 @@ type reporting struct {
 	repeats    int            // of that report
 	probed     host.Instant   // what the last probe asked to have echoed
 	prober     partmap.NodeID // who passed it on, until it is answered
+	surveyed   uint64         // the map of the last round of ticks before that answer
 	relevant   uint64         // the last map that changed one of this node's entries
 }
 
 // report tells the controller of any change at once, and of none now and then.
 func (a *Agent) report(now host.Instant) {
 	d := &a.holdings.duties
+	if a.prober != 0 && a.holdings.ticked != nil {
+		a.surveyed = a.holdings.ticked.Index
+	}
 	r := &controller.Report{
-		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.holdings.stopping, Probed: a.probed,
+		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.holdings.stopping, Probed: a.probed, Surveyed: a.surveyed,
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking, Asking: d.Asking,
 		Memory: a.holdings.memory(a.Node.MemoryLimit(), now),

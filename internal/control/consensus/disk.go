@@ -32,6 +32,7 @@ type update struct {
 	Term, Vote, Commit uint64
 	Snapshot           *snapshot `cbor:",omitempty"`
 	Entries            [][]byte  `cbor:",omitempty"`
+	Emptied            bool      `cbor:",omitempty"` // see rejoin
 }
 
 type snapshot struct {
@@ -75,6 +76,7 @@ type file struct {
 	owner   blockfile.Owner
 	encoder blockfile.Encoder
 	offset  int64 // 0 until the file exists
+	emptied bool  // as it was read
 
 	rewrites int
 	synced   atomic.Pointer[extent] // nil while the file is being replaced
@@ -88,6 +90,11 @@ func newFile(h host.Host, m *partmap.Map, self partmap.NodeID) *file {
 // Create writes the Raft file of a new cluster's first node.
 func Create(h host.Host, self partmap.NodeID, m *partmap.Map) error {
 	return newFile(h, m, self).replace(peer.Encode(&update{Term: 1, Commit: 1, Snapshot: &snapshot{position{1, 1}, m}}))
+}
+
+// CreateEmptied writes the Raft file of a voter that has lost its disk.
+func CreateEmptied(h host.Host, self partmap.NodeID, directory *partmap.Map) error {
+	return newFile(h, directory, self).replace(peer.Encode(&update{Snapshot: &snapshot{}, Emptied: true}))
 }
 
 // Forget removes the Raft file, if there is one.
@@ -162,6 +169,7 @@ func (f *file) read(storage *raft.MemoryStorage, found func(error)) (m *partmap.
 		if err = r.Value(&u); err != nil {
 			break
 		}
+		f.emptied = u.Emptied
 		if f.advance(r.Encoder, r.Offset); u.Snapshot != nil {
 			if m = u.Snapshot.Map; m != nil {
 				m.AddDatabases()

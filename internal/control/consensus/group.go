@@ -29,11 +29,14 @@ import (
 // keptEntries is how many entries a voter may be behind before it needs the whole map.
 const keptEntries = 256
 
-// Message is what voters send each other. One field is set.
+// Message is what voters send each other. At most one of its first four fields is set.
 type Message struct {
 	Raft     []byte    `cbor:"1,keyasint,omitempty"`
 	Canvass  *Canvass  `cbor:"2,keyasint,omitempty"`
 	Standing *Standing `cbor:"3,keyasint,omitempty"`
+	Map      []byte    `cbor:"4,keyasint,omitempty"` // for a node in an earlier line
+	Line     uint64    `cbor:"5,keyasint,omitempty"`
+	Doubted  bool      `cbor:"6,keyasint,omitempty"`
 }
 
 // Delta is a command that changed the map.
@@ -88,11 +91,13 @@ type Group struct {
 
 	election
 	rejoin
+	lines
 }
 
 // Open reads the node's Raft file, and returns the group and the map that the file starts from, if any.
 func Open(cfg Config) (*Group, *partmap.Map, error) {
 	g := &Group{Config: cfg, storage: raft.NewMemoryStorage(), file: newFile(cfg.Host, cfg.View(), cfg.Self.Node)}
+	g.toldAt = map[partmap.NodeID]host.Instant{}
 	cfg.Scrubber.Add(g)
 	var err error
 	if g.current, err = g.file.read(g.storage, cfg.Scrubber.Found); err != nil {
@@ -101,6 +106,7 @@ func Open(cfg Config) (*Group, *partmap.Map, error) {
 	first, _ := g.storage.FirstIndex()
 	hard, _, _ := g.storage.InitialState()
 	g.applied, g.hard = g.positionOf(first-1), update{Term: hard.GetTerm(), Vote: hard.GetVote(), Commit: hard.GetCommit()}
+	g.emptied, g.emptiedOnDisk = g.file.emptied, g.file.emptied
 	g.restartRaft()
 	g.boot(cmp.Or(cfg.Since, cfg.Host.Now()))
 	return g, g.current, nil
@@ -159,6 +165,16 @@ func (g *Group) entriesAfter(index uint64) []*pb.Entry {
 	return entries
 }
 
+// logged returns the map after the whole log, committed or not.
+func (g *Group) logged() *partmap.Map {
+	m := g.current
+	for _, e := range g.entriesAfter(g.applied.Index) {
+		data, _ := decode(e)
+		m = (&Delta{Index: e.GetIndex(), Command: data}).Apply(m)
+	}
+	return m
+}
+
 // Leader returns the leader that this node follows or is, or 0.
 func (g *Group) Leader() partmap.NodeID { return partmap.NodeID(g.raft.BasicStatus().Lead) }
 
@@ -195,12 +211,14 @@ func (g *Group) Propose(c *partmap.Command) error {
 // Step takes a message from another node. Pass a time read after it came.
 func (g *Group) Step(from partmap.NodeID, m *Message, now host.Instant) error {
 	g.Wake.Post()
-	switch {
+	switch same, err := g.sameLine(from, m, now); {
+	case !same:
+		return err
 	case m.Canvass != nil:
 		g.canvassed(from, m.Canvass)
 	case m.Standing != nil:
 		g.heardStanding(from, m.Standing)
-	default:
+	case m.Raft != nil:
 		msg := &pb.Message{}
 		if err := proto.Unmarshal(m.Raft, msg); err != nil {
 			return err
@@ -219,6 +237,9 @@ func (g *Group) Run(now host.Instant) host.Instant {
 		next = min(next, g.runElection(now))
 	}
 	for !g.writing {
+		if g.renewIfDoubted(); g.adoptLine() {
+			break
+		}
 		if g.raft.HasReady() {
 			g.advance(g.raft.Ready())
 		} else if !g.adoptView() && !g.answerCanvasses(now) && !g.mend() {
@@ -285,6 +306,7 @@ func (g *Group) advance(rd raft.Ready) {
 // write saves the hard state and new entries, or everything if the file is to start afresh.
 func (g *Group) write(entries []*pb.Entry, afresh bool, then func()) {
 	u := g.hard
+	u.Emptied, g.emptiedOnDisk = g.emptied, g.emptied
 	for _, e := range entries {
 		g.written += len(e.GetData()) + 64
 	}
@@ -316,7 +338,7 @@ func (g *Group) send(messages []*pb.Message) {
 			continue
 		}
 		if wrapped := g.wrap(m); !g.repeats(m, wrapped.Raft) {
-			g.Send(partmap.NodeID(m.GetTo()), wrapped)
+			g.Send(partmap.NodeID(m.GetTo()), g.stamped(wrapped))
 		}
 		if m.GetType() == pb.MsgSnap {
 			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // if it is lost, the next append is rejected

@@ -29,11 +29,16 @@ import (
 // the voters of the last map in its own log, and from each later set of voters that a report shows. It may skip to a
 // later set only by putting that map in its log: see adoptView. And the voters from before a change may still act for a
 // while after it: see voters.go.
+//
+// A voter that is known to have lost its disk covers nothing, so its report counts only once it has had its own. If
+// there are so many of those that all the voters together are too few, they vote anyway, in a new line: see lines.go.
 type rejoin struct {
 	abstaining bool
 	wanted     bool // a leader takes this node for a voter
 	bootAt     host.Instant
 	floor      position
+
+	emptied, emptiedOnDisk bool // it has lost its disk, and has not had its reports since
 
 	canvass  *Canvass // nil unless reports are being collected
 	reports  map[partmap.NodeID]*Standing
@@ -65,6 +70,8 @@ type Standing struct {
 	Vouches bool
 	// Electing says that it votes, and has no leader.
 	Electing bool `cbor:",omitempty"`
+	// Emptied says that it has lost its disk, and does not vote yet.
+	Emptied bool `cbor:",omitempty"`
 	// Applied and Logged are the voters in its map, and after the rest of its log.
 	Applied, Logged voters
 }
@@ -79,9 +86,10 @@ func (g *Group) boot(now host.Instant) { g.abstaining, g.bootAt = true, now }
 // Abstaining says why the node does not vote yet, if it is a voter that does not.
 func (g *Group) Abstaining() string { return g.problem }
 
-// Vote ends the wait for reports, on an operator's word that the disk is current.
+// Vote ends the wait for reports, at an operator's command. The next leader then starts a new line.
 func (g *Group) Vote() {
 	if g.abstaining {
+		g.doubted = true
 		g.conclude(g.Host.Now())
 	}
 }
@@ -157,6 +165,9 @@ func (g *Group) collect(now host.Instant) host.Instant {
 	silent, lacking := g.tally()
 	term, vouched := g.highestTerm()
 	switch {
+	case lacking > 0 && g.abstaining && g.emptied && !slices.ContainsFunc(silent, g.unheard):
+		g.Vote()
+		return now
 	case lacking > 0:
 		g.enoughAt = 0
 		if g.abstaining {
@@ -179,11 +190,13 @@ func (g *Group) collect(now host.Instant) host.Instant {
 	if now >= g.askAt {
 		g.askAt = now.Add(g.Timing.Canvass)
 		for _, id := range silent {
-			g.Send(id, &Message{Canvass: g.canvass})
+			g.Send(id, g.stamped(&Message{Canvass: g.canvass}))
 		}
 	}
 	return g.askAt
 }
+
+func (g *Group) unheard(id partmap.NodeID) bool { return g.reports[id] == nil }
 
 // yields reports whether the others can elect a leader without this node, which would then vouch for it. Moving them to
 // the next term would end that election, and after a power cut each voter that came back would do so in turn.
@@ -226,7 +239,7 @@ func (g *Group) adoptView() (changed bool) {
 	return true
 }
 
-// tally returns the voters that have not reported, and how many more reports are needed.
+// tally returns the voters that have given no report that counts, and how many more reports are needed.
 func (g *Group) tally() (silent []partmap.NodeID, lacking int) {
 	own := g.standing(&Canvass{}, 0)
 	newest, later := own.Applied, []voters{own.Logged}
@@ -241,7 +254,7 @@ func (g *Group) tally() (silent []partmap.NodeID, lacking int) {
 		others := without(v.IDs, g.Self.Node)
 		needed := min(len(v.IDs)-len(v.IDs)/2, len(others))
 		for _, id := range others {
-			if g.reports[id] != nil {
+			if s := g.reports[id]; s != nil && !s.Emptied {
 				needed--
 			} else if !slices.Contains(silent, id) {
 				silent = append(silent, id)
@@ -274,6 +287,7 @@ func (g *Group) conclude(now host.Instant) {
 	if g.abstaining {
 		g.Log.Info("voting again", "term", term, "reports", len(g.reports))
 		g.moveTo, g.spent = max(g.moveTo, term), term
+		g.emptied = g.emptied && g.doubted // or a restart before the new line would forget the doubt
 	}
 	g.abstaining, g.canvass, g.reports, g.problem, g.vacantAt = false, nil, nil, "", 0
 	g.Wake.Post()
@@ -298,22 +312,21 @@ func (g *Group) answerCanvasses(now host.Instant) (changed bool) {
 		g.vacantAt, g.campaignAt = now, now.Add(wait+g.Timing.Stagger)
 		return true
 	}
+	if g.emptied != g.emptiedOnDisk {
+		g.write(nil, false, func() {})
+		return true
+	}
 	for _, a := range g.asks {
-		g.Send(a.from, &Message{Standing: g.standing(a.Canvass, a.from)})
+		g.Send(a.from, g.stamped(&Message{Standing: g.standing(a.Canvass, a.from)}))
 	}
 	g.asks = nil
 	return false
 }
 
 func (g *Group) standing(c *Canvass, from partmap.NodeID) *Standing {
-	s := &Standing{Nonce: c.Nonce, Term: g.hard.Term, Last: g.last(), Applied: votersOf(g.current)}
+	s := &Standing{Nonce: c.Nonce, Term: g.hard.Term, Last: g.last(), Applied: votersOf(g.current), Emptied: g.emptied && g.abstaining}
 	if s.Electing = !g.abstaining && g.Leader() == 0; g.current != nil {
-		logged := g.current
-		for _, e := range g.entriesAfter(g.applied.Index) {
-			data, _ := decode(e)
-			logged = (&Delta{Index: e.GetIndex(), Command: data}).Apply(logged)
-		}
-		s.Logged = votersOf(logged)
+		s.Logged = votersOf(g.logged())
 	}
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		match := g.raft.Status().Progress[uint64(from)].Match

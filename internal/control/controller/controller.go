@@ -7,10 +7,11 @@
 //	which nodes are down, cut off or slow   nodes.go, trial.go, standing.go
 //	joins and operators' requests           requests.go
 //	where the copies belong                 plan.go, memory.go, copies.go
-//	each partition's next epoch             roles.go, recovery.go, spares.go, donors.go
+//	each partition's next epoch             roles.go, recovery.go, force.go, spares.go, donors.go
 package controller
 
 import (
+	"cmp"
 	"log/slog"
 	"reflect"
 	"slices"
@@ -28,6 +29,7 @@ type Report struct {
 	Profile     partmap.Profile
 	MapIndex    uint64
 	Probed      host.Instant         `cbor:",omitempty"` // when this controller sent the last probe that the node got
+	Surveyed    uint64               `cbor:",omitempty"` // the map that its Answers had taken account of by then
 	Stopping    bool                 `cbor:",omitempty"`
 	Unreachable []partmap.Member     `cbor:",omitempty"`
 	Slow        []Laggard            `cbor:",omitempty"`
@@ -73,6 +75,7 @@ type Controller struct {
 	dirty     bool
 	accusing  bool   // a report has made a new accusation since the last inquiry
 	decided   uint64 // the map's index at the last decision
+	judged    uint64 // a map with this index or more shows which nodes are live, as of the last decision
 	decideAt  host.Instant
 	skew      struct{ fromMs, toMs int64 } // the last correction asked for
 	waveAt    host.Instant                 // when moves last started fills
@@ -163,6 +166,7 @@ func (c *Controller) Decide(m *partmap.Map, now host.Instant) (*partmap.Command,
 	d := &draft{Controller: c, Command: &partmap.Command{Base: m.Index}, before: m, planned: m, m: m, now: now, again: now.Add(c.Timing.Review)}
 	d.forced = map[record.PartitionID]bool{}
 	c.dirty, c.decided, c.base = false, m.Index, m.Index
+	c.judged = cmp.Or(c.judged, m.Index)
 	d.judgeNodes()
 	d.correctSkew()
 	d.serveRequests()

@@ -62,6 +62,9 @@ func (d *draft) judgeNodes() {
 			next.Away, eligible = true, eligible-1
 			d.Log.Warn("node is away, so its copies will be rebuilt elsewhere", "peer", n.Name)
 		}
+		if next.Down != n.Down || next.Boot != n.Boot {
+			d.judged = d.m.Index + 1
+		}
 		if next != *n {
 			d.setNode(new(next))
 		}

@@ -19,12 +19,14 @@ import (
 
 // board is a controller, on node e, with one partition and five nodes that report as a test says.
 // An entry is written as "ab'c +d": the set, active first, with a prime for each restart, then the pending.
+// A question mark is for a placeholder.
 type board struct {
 	*Controller
 	m       *partmap.Map
 	now     host.Instant
 	boots   map[partmap.NodeID]partmap.BootID
 	reports map[partmap.NodeID]*Report // a node with none is silent
+	behind  partmap.NodeID             // its copies have not acted on any map
 	onEpoch func(old, next *partmap.Entry)
 }
 
@@ -94,7 +96,10 @@ func (o *board) report() {
 	for id := a; id <= e; id++ {
 		if r := o.reports[id]; r != nil {
 			sent := *r
-			sent.MapIndex = o.m.Index
+			sent.MapIndex, sent.Surveyed = o.m.Index, o.m.Index
+			if id == o.behind {
+				sent.Surveyed = 0
+			}
 			o.Report(o.member(id), &sent, o.now)
 		}
 	}
@@ -120,7 +125,12 @@ func (o *board) operate(q admin.Request) (err error) {
 
 func (o *board) String() string {
 	entry := o.m.Entries[0]
-	show := func(m partmap.Member) string { return nameOf(m.Node) + strings.Repeat("'", int(m.Boot-1)) }
+	show := func(m partmap.Member) string {
+		if m.IsPlaceholder() {
+			return nameOf(m.Node) + "?"
+		}
+		return nameOf(m.Node) + strings.Repeat("'", int(m.Boot-1))
+	}
 	var replicas []string
 	for _, m := range entry.Set {
 		if m != entry.Active {
@@ -281,7 +291,7 @@ func TestRecoveryPolicy(t *testing.T) {
 			o.answer(a, 1, 5)
 			o.answer(b, 0, 0)
 			_ = o.operate(admin.Request{Op: admin.OpRecover})
-		}), "a'bc: forced-recovery"},
+		}), "a'b?c?: forced-recovery"},
 		{"a dry run changes nothing", oneAway(func(o *board) {
 			o.answer(a, 1, 5)
 			o.answer(b, 0, 0)

@@ -30,7 +30,7 @@ type Request struct {
 	Done func(Result, error)
 
 	result Result
-	heldAt host.Instant // when it first had to wait for others to start
+	heldAt host.Instant // when it first had to wait for other nodes
 }
 
 // Result is what an operation did, or would do.
@@ -66,9 +66,9 @@ func (d *draft) serveRequests() {
 		d.requests = d.requests[1:]
 		var err error
 		switch {
-		case r.Join == nil:
+		case r.Join == nil && (r.Admin.Op != admin.OpRecover || d.surveyed()):
 			err = d.operate(r.Admin, &r.result)
-		case room > 0 || d.m.NodeNamed(r.Join.Name) != nil:
+		case r.Join != nil && (room > 0 || d.m.NodeNamed(r.Join.Name) != nil):
 			err, room = d.join(r.Join, r.Removals, &r.result), room-1
 		case r.heldAt == 0 || d.now.Sub(r.heldAt) < d.Timing.Call*2/3: // its caller still waits
 			r.heldAt, held = cmp.Or(r.heldAt, d.now), append(held, r)
@@ -128,14 +128,14 @@ func (d *draft) countStarting() (count int) {
 	return count
 }
 
-func (d *draft) operate(q *admin.Request, result *Result) error {
+func (d *draft) operate(q *admin.Request, result *Result) (err error) {
 	if !d.m.LaidOut() && q.Op != admin.OpRemove {
 		return errors.New("the cluster is still waiting for its first nodes")
 	}
 	switch q.Op {
 	case admin.OpRecover:
-		result.Losses = d.forceRecovery(q.DryRun)
-		return nil
+		result.Losses, err = d.forceRecovery(q.DryRun)
+		return err
 	case admin.OpCopies:
 		return d.setCopies(q, result)
 	case admin.OpDatabase:

@@ -87,7 +87,7 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 	}
 	for _, change := range c.Changes {
 		e := change.Entry
-		e.Epoch, e.Index = max(m.Entries[change.Partition].Epoch, m.RestoredEpoch)+1, index
+		e.Epoch, e.Index = max(m.Entries[change.Partition].Epoch, m.RestoredEpoch, m.LineEpoch)+1, index
 		next.Entries[change.Partition] = &e
 	}
 	if slices.ContainsFunc(c.Changes, func(change Change) bool { return m.Entries[change.Partition].Cause == ForcedRecovery }) {

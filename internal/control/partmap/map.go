@@ -104,6 +104,9 @@ type Map struct {
 	Settings
 	Index uint64 // of the last Raft entry that changed it
 	Term  uint64 // of that entry
+	// Line is the index of the last map that was Renewed, or 0. No later epoch is below LineEpoch.
+	Line      uint64       `cbor:",omitempty"`
+	LineEpoch record.Epoch `cbor:",omitempty"`
 	// Formed says that every partition has served, so that an empty one has lost its data.
 	Formed   bool
 	LastNode NodeID

@@ -66,7 +66,8 @@ type Opening struct {
 	Failed    string
 }
 
-// Answer is a restarted node's part in a recovery. Its copy is sealed at Epoch and synced.
+// Answer is a copy's part in the recovery of a partition that has no live member. The copy is sealed at Epoch and, if
+// the set names its node, synced. The answers of other nodes are for a forced recovery.
 type Answer struct {
 	Partition record.PartitionID
 	Epoch     record.Epoch
@@ -128,6 +129,7 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	c.applyLate(t)
 	c.sweepIDs(t)
 	d.Reclaim = c.reclaim() || d.Reclaim
+	c.answerRecovery(t, d)
 	switch outdated := c.outdated(t); {
 	case c.lead != nil:
 		c.tickLead(t, d)
@@ -136,14 +138,32 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	case outdated:
 		d.Remove = append(d.Remove, c)
 	case e.Holds(c.env.Self.Node):
-		c.tickFollower(t, d)
+		c.tickFollower(t)
 		c.tickHistory(t, d)
 	case c.log.last.Index == 0 && !c.files.damaged:
 		return c.follow != nil
-	case c.joined < e.Epoch && len(e.Set) >= len(t.Map.Plan[c.id]) && !slices.Contains(c.sources(t.Map), c.env.Self.Node):
+	case c.joined < e.Epoch && c.replaced(t.Map):
 		d.Remove = append(d.Remove, c)
 	}
 	return true
+}
+
+// replaced reports whether the partition has all its copies on other nodes. They must be running, by a map from after
+// this boot, or this one might be the last.
+func (c *Copy) replaced(m *partmap.Map) bool {
+	set := m.Entries[c.id].Set
+	return len(set) >= len(m.Plan[c.id]) && !slices.Contains(c.sources(m), c.env.Self.Node) &&
+		m.Live(c.env.Self) && !slices.ContainsFunc(set, func(member partmap.Member) bool { return !m.Live(member) })
+}
+
+func (c *Copy) answerRecovery(t *Tick, d *Duties) {
+	e := c.entry
+	if c.lead != nil || c.keysOwner == swap || e.Epoch != c.seal || slices.Contains(e.Set, c.env.Self) || slices.ContainsFunc(e.Set, t.Map.Live) {
+		return
+	}
+	if named := e.Names(c.env.Self.Node); named && c.log.synced == c.log.last.Index || !named && c.log.last.Index > 0 {
+		d.Answers = append(d.Answers, Answer{c.id, e.Epoch, c.log.branch.ID, c.log.last, c.files.damaged})
+	}
 }
 
 // Reclaim frees a little of any large value that was deleted, and reports whether there is more.
@@ -155,7 +175,7 @@ func (c *Copy) Reclaim() (more bool) {
 
 func (c *Copy) reclaim() bool { return c.data != nil && !c.keysLent() && c.data.Reclaim() }
 
-func (c *Copy) tickFollower(t *Tick, d *Duties) {
+func (c *Copy) tickFollower(t *Tick) {
 	e, f := c.entry, c.follow
 	if f == nil || t.Doubted(f.inlet.From.Node) {
 		c.unsettle(t.Now)
@@ -164,10 +184,6 @@ func (c *Copy) tickFollower(t *Tick, d *Duties) {
 	}
 	if f != nil {
 		f.tellHistory()
-	}
-	member := slices.Contains(e.Set, c.env.Self)
-	if !member && e.Epoch == c.seal && e.Names(c.env.Self.Node) && !slices.ContainsFunc(e.Set, t.Map.Live) && c.log.synced == c.log.last.Index {
-		d.Answers = append(d.Answers, Answer{c.id, e.Epoch, c.log.branch.ID, c.log.last, c.files.damaged})
 	}
 }
 

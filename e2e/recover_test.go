@@ -1,0 +1,78 @@
+package e2e_test
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/testing/testcluster"
+)
+
+const recoveredKeys = 200
+
+func (o operator) setAll(value string) {
+	o.t.Helper()
+	app := appOf(o.t, o.cluster)
+	for i := range recoveredKeys {
+		soon(o.t, "a write", func() bool { return app.Set(o.ctx, strconv.Itoa(i), value, 0).Err() == nil })
+	}
+}
+
+func (o operator) wantAll(value string) {
+	o.t.Helper()
+	o.must(o.cluster.WaitSettled(o.ctx))
+	app := appOf(o.t, o.cluster)
+	for i := range recoveredKeys {
+		if got, err := app.Get(o.ctx, strconv.Itoa(i)).Result(); got != value {
+			o.t.Fatalf("key %d reads %q, %v", i, got, err)
+		}
+	}
+}
+
+func TestTwoEmptyDisksWaitForRecoverWhichKeepsTheThirdCopy(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4})
+	o, survivor, lost := operate(t, c), c.Node(2), c.Nodes()[:2]
+	o.setAll("kept")
+	o.must(survivor.Terminate())
+	testcluster.KillAtOnce(lost...)
+	o.must(survivor.Restart(o.ctx))
+	for _, n := range lost {
+		o.must(n.Wipe())
+		o.must(n.Restart(o.ctx))
+	}
+	o.await("every partition waits for an operator", func(s *admin.Status) bool {
+		return s.Controller != "" && !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return !n.Up }) &&
+			!slices.ContainsFunc(s.Partitions, func(p admin.Partition) bool { return !strings.Contains(p.Problem, "part of the map") })
+	})
+	o.says("recovered 4 partitions", "recover", "--yes")
+	o.wantAll("kept")
+}
+
+func TestANodeThatReturnsAfterRecoverFollowsTheOthers(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4})
+	o, old, emptied, missing := operate(t, c), c.Node(0), c.Node(1), c.Node(2)
+	o.setAll("first")
+	old.Kill()
+	for _, to := range []string{emptied.Name, missing.Name, emptied.Name, missing.Name} { // so that the epochs get ahead
+		for p := range 4 {
+			o.must(c.Client().Persist(o.ctx, admin.Request{Op: admin.OpMove, Partition: p, Node: to}, nil, func() {}))
+		}
+		o.await("the moves are done", func(s *admin.Status) bool {
+			return !slices.ContainsFunc(s.Partitions, func(p admin.Partition) bool { return p.Active != to })
+		})
+	}
+	o.setAll("given up")
+	testcluster.KillAtOnce(emptied, missing)
+	o.must(emptied.Wipe())
+	o.must(old.Restart(o.ctx))
+	o.must(emptied.Restart(o.ctx))
+	o.says("recovered 4 partitions", "recover", "--yes")
+	o.setAll("kept")
+	o.must(missing.Restart(o.ctx))
+	o.must(c.WaitSettled(o.ctx))
+	o.moveAll(missing.Name)
+	o.bounceAll()
+	o.wantAll("kept")
+}

@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/peer"
+	"example.com/baton/internal/storage/blockfile"
+)
+
+// lines keeps a history of the map that may have been lost apart from the one that goes on without it.
+//
+// Voters that vote without the reports that they need may elect a leader whose log lacks committed entries. If it
+// appended others, Raft would never reconcile them with those of a voter that returns. So the doubt is passed on with
+// every message, and a leader that hears of it appends nothing. It starts a new line instead (partmap.Map.Renewed),
+// whose first map replaces the whole log. Nodes of different lines exchange no Raft messages: the one in the later line
+// sends its map, and the other adopts that.
+type lines struct {
+	doubted bool // some voter of this line has voted without its reports
+	toldAt  map[partmap.NodeID]host.Instant
+}
+
+// line is that of the node's log. Its view may be in a later one already.
+func (g *Group) line() uint64 {
+	if g.current == nil {
+		return 0
+	}
+	return g.current.Line
+}
+
+func (g *Group) inEarlierLine() bool { return g.line() < g.View().Line }
+
+// stamped says in which line a message is sent.
+func (g *Group) stamped(m *Message) *Message {
+	m.Line, m.Doubted = g.line(), g.doubted
+	return m
+}
+
+// sameLine reports whether a message is for this node's log. If not, it helps the node that is behind to catch up.
+func (g *Group) sameLine(from partmap.NodeID, m *Message, now host.Instant) (bool, error) {
+	switch {
+	case m.Map != nil:
+		first := &partmap.Map{}
+		if err := blockfile.Decode(m.Map, first); err != nil {
+			return false, err
+		}
+		g.Applied(first, nil)
+	case g.inEarlierLine(): // until adoptLine has had its turn
+	case m.Line > g.line():
+		g.Send(from, g.stamped(&Message{})) // which the map will answer
+	case m.Line < g.line():
+		if at := g.toldAt[from]; at == 0 || now.Sub(at) >= g.Timing.Election {
+			g.toldAt[from] = now
+			g.Send(from, g.stamped(&Message{Map: peer.Encode(g.current)}))
+		}
+	default:
+		g.doubted = g.doubted || m.Doubted
+		return true, nil
+	}
+	return false, nil
+}
+
+// renewIfDoubted has a leader start a new line, if there is doubt of this one.
+func (g *Group) renewIfDoubted() {
+	if !g.doubted || g.inEarlierLine() || g.raft.BasicStatus().RaftState != raft.StateLeader {
+		return
+	}
+	last := g.logged()
+	if view := g.View(); view.Index > last.Index {
+		last = view
+	}
+	first := last.Renewed(max(g.raft.BasicStatus().GetTerm(), last.Term), g.Host.Wall())
+	g.Log.Warn("the map may be out of date, so every partition waits for baton recover", "last_map", last.Index, "map", first.Index)
+	g.Applied(first, nil)
+}
+
+// adoptLine replaces the log by the node's newest map, if that is of a later line. It reports whether it has.
+func (g *Group) adoptLine() bool {
+	if !g.inEarlierLine() {
+		return false
+	}
+	view := g.View()
+	g.replaceLog(position{view.Term, view.Index}, view)
+	g.hard = update{Term: max(g.hard.Term, view.Term), Vote: uint64(g.Self.Node), Commit: view.Index}
+	g.doubted, g.emptied, g.proposed = false, g.emptied && g.abstaining, false
+	g.canvass, g.asks, g.floor, g.vacantAt, g.attempts = nil, nil, position{}, 0, 0
+	g.restartRaft()
+	g.write(nil, true, func() {})
+	return true
+}

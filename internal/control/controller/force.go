@@ -1,0 +1,88 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/storage/record"
+)
+
+// surveyed reports whether every node that is up has said which copies it holds of the partitions that have no live
+// member. It asks those that have not. Until then the best copy may be unknown, or a lost node still count as live.
+func (d *draft) surveyed() bool {
+	since, all := d.judged, true
+	for _, e := range d.m.Used() {
+		if !slices.ContainsFunc(e.Set, d.m.Live) {
+			since = max(since, e.Index)
+		}
+	}
+	for _, n := range d.m.Nodes {
+		if r := d.reportOf(n.ID); n.Down || r != nil && r.Surveyed >= since {
+			continue
+		}
+		if all, d.again = false, min(d.again, d.now.Add(d.Timing.Wave)); d.now.Sub(d.state(n.ID).askedAt) >= d.Timing.Wave {
+			d.ask(n.ID)
+		}
+	}
+	return all
+}
+
+// forceRecovery restarts every waiting partition from the best copy there is, on any node, or from nothing.
+func (d *draft) forceRecovery(dryRun bool) ([]admin.Loss, error) {
+	losses, all, awaited := []admin.Loss{}, d.gatherNews(), false
+	up := slices.DeleteFunc(slices.Clone(d.m.Nodes), func(n *partmap.Node) bool { return n.Down })
+	for i, e := range d.m.Used() {
+		p := record.PartitionID(i)
+		answers := cmp.Or(all[p], &noNews).answers
+		if slices.ContainsFunc(e.Set, d.m.Live) {
+			continue
+		}
+		if _, waitless := d.recover(p, e, answers); waitless {
+			continue
+		}
+		if slices.ContainsFunc(up, func(n *partmap.Node) bool { return e.Names(n.ID) && !answered(answers, n.ID) }) {
+			awaited = true // its copy is being synced
+			continue
+		}
+		best := answer{from: partmap.Member{Node: up[i%len(up)].ID, Boot: up[i%len(up)].Boot}}
+		if len(answers) > 0 {
+			best = d.highest(p, answers)
+		}
+		losses = append(losses, admin.Loss{Partition: i, Source: d.m.Name(best.from.Node), Seq: uint64(best.Seq), Missing: d.missing(e, answers)})
+		if !dryRun {
+			// The others may be ahead of the winner, and would then be refilled from nothing. So they are members no more.
+			fenced := &partmap.Entry{Set: partmap.Placeholders(e.Set), Pending: e.Pending}
+			d.forced[p] = true
+			d.Changes = append(d.Changes, partmap.Change{Partition: p, Entry: d.recovered(p, fenced, best.from, partmap.ForcedRecovery)})
+		}
+	}
+	if awaited && len(losses) == 0 {
+		return nil, admin.ErrRetry
+	}
+	return losses, nil
+}
+
+func answered(answers []answer, id partmap.NodeID) bool {
+	return slices.ContainsFunc(answers, func(a answer) bool { return a.from.Node == id })
+}
+
+// missing names the nodes that may hold a better copy than any that has answered: the rest of the set and, unless a
+// member has a sound copy, every node that is down, since the map does not say who once held one.
+func (d *draft) missing(e *partmap.Entry, answers []answer) []string {
+	var ids []partmap.NodeID
+	for _, m := range e.Set {
+		if !answered(answers, m.Node) {
+			ids = append(ids, m.Node)
+		}
+	}
+	if !slices.ContainsFunc(ofMembers(e, answers), answer.sound) {
+		for _, n := range d.m.Nodes {
+			if n.Down && !n.Joining && !e.Names(n.ID) {
+				ids = append(ids, n.ID)
+			}
+		}
+	}
+	return d.m.Names(ids)
+}

@@ -1,0 +1,128 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+)
+
+// losses runs baton recover, and returns what it reports.
+func (o *board) losses(t *testing.T, dryRun bool) (losses []admin.Loss) {
+	t.Helper()
+	err, done := admin.ErrRetry, false
+	for tries := 0; err != nil && tries < 5; tries++ {
+		done = false
+		o.Submit(&Request{Admin: &admin.Request{Op: admin.OpRecover, DryRun: dryRun}, Done: func(r Result, e error) { losses, err, done = r.Losses, e, true }})
+		for !done {
+			o.run(10 * time.Millisecond)
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return losses
+}
+
+// emptied is a board whose set, a and b, has lost both disks since c was dropped.
+func emptied() *board {
+	o := newBoard(a, b, c)
+	o.kill(c)
+	o.run(time.Second)
+	o.restart(a, b)
+	o.run(time.Second)
+	o.answer(a, 0, 0)
+	o.answer(b, 0, 0)
+	return o
+}
+
+func TestForcedRecoveryKeepsTheCopyOfAFormerMember(t *testing.T) {
+	o := emptied()
+	if l := o.losses(t, true); len(l) != 1 || !slices.Equal(l[0].Missing, []string{"c"}) {
+		t.Errorf("while the former member is down: %+v", l)
+	}
+	o.restart(c)
+	o.answer(c, 1, 5)
+	if o.run(time.Second); o.String() != "ab" {
+		t.Fatalf("without an operator: %s", o)
+	}
+	if l := o.losses(t, false); len(l) != 1 || l[0].Source != "c" || o.m.Entries[0].Active != o.member(c) {
+		t.Errorf("got %s, and reported %+v", o, l)
+	}
+}
+
+func TestForcedRecoveryWaitsUntilEveryNodeHasLookedAtItsCopies(t *testing.T) {
+	o := emptied()
+	o.restart(c)
+	o.behind = c
+	o.Submit(&Request{Admin: &admin.Request{Op: admin.OpRecover}, Done: func(Result, error) {}})
+	o.run(time.Second)
+	o.behind = 0
+	o.answer(c, 1, 5)
+	if o.run(time.Second); o.m.Entries[0].Active != o.member(c) {
+		t.Errorf("got %s", o)
+	}
+}
+
+func TestNewControllerJudgesTheLostNodesBeforeItRecovers(t *testing.T) {
+	o := newBoard(a, b, c)
+	delete(o.reports, a)
+	delete(o.reports, b)
+	delete(o.reports, c)
+	o.Controller = New(o.Config, o.now)
+	if l := o.losses(t, true); len(l) != 1 {
+		t.Errorf("got %+v", l)
+	}
+}
+
+func TestMembersFromBeforeAForcedRecoveryCountForNothing(t *testing.T) {
+	forced := func(then func(*board)) func(*board) {
+		return func(o *board) {
+			o.restart(a, b, c)
+			o.run(10 * time.Millisecond)
+			o.restart(a)
+			o.kill(b, c)
+			o.run(time.Second)
+			o.answer(a, 1, 5)
+			o.losses(t, false)
+			then(o)
+		}
+	}
+	checkRows(t, []row{
+		{"a paused one wins no failover", func(o *board) {
+			paused := o.reports[b]
+			delete(o.reports, b)
+			delete(o.reports, c)
+			delete(o.reports, a)
+			o.run(2 * o.Timing.Unreported)
+			o.restart(a)
+			o.answer(a, 1, 5)
+			o.losses(t, false)
+			o.reports[b] = paused
+			o.restart(a)
+		}, "a'b?c? +d: forced-recovery"},
+		{"two that are half refilled make no recovery", forced(func(o *board) {
+			o.kill(a)
+			o.restart(b, c)
+			o.run(time.Second)
+			o.answer(b, 1, 2)
+			o.answer(c, 1, 2)
+		}), "a''b?c?: fill"},
+	})
+}
+
+func TestAfterARenewalOnlyAnOperatorRecovers(t *testing.T) {
+	o := newBoard(a, b, c)
+	o.m = o.m.Renewed(2, time.Time{})
+	o.answer(a, 1, 5)
+	o.answer(b, 1, 5)
+	o.answer(c, 1, 5)
+	o.answer(d, 2, 9)
+	if o.run(time.Second); o.String() != "a?b?c?" {
+		t.Fatalf("without an operator: %s", o)
+	}
+	if o.losses(t, false); o.m.Entries[0].Active != o.member(d) {
+		t.Errorf("got %s", o)
+	}
+}

@@ -1,0 +1,55 @@
+package partmap
+
+import (
+	"slices"
+	"time"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// The least steps by which a new line leaves the last known indexes, epochs and node ids behind.
+const indexStep, epochStep, nodeStep = 1 << 24, 1 << 16, 4096
+
+// Renewed returns the first map of a new line, for voters that cannot know whether m is the latest.
+//
+// A node that is away may hold later maps, and copies with later epochs. All of that must lose when it returns, so the
+// numbers leap past any that it can have. They go by the time of day too, since an earlier renewal may be among the
+// things that m does not know. A node that joined after m counts as removed.
+//
+// Nor can m say who has the saved writes. So no member keeps its boot id, and every partition waits for a forced
+// recovery, which compares all the copies that there are.
+func (m *Map) Renewed(term uint64, wall time.Time) *Map {
+	next := *m
+	next.Index = max(m.Index+indexStep, uint64(max(wall.UnixMicro(), 0)))
+	next.Line, next.Term, next.NewVoter, next.LastNode = next.Index, term, 0, m.LastNode+nodeStep
+
+	highest := max(m.RestoredEpoch, m.LineEpoch)
+	for _, e := range m.Entries {
+		highest = max(highest, e.Epoch)
+	}
+	const mostSeconds = 1 << 30 // so that a wrong clock cannot use the epochs up
+	seconds := wall.Unix() - time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
+	next.LineEpoch = max(highest+epochStep, record.Epoch(min(max(seconds, 0), mostSeconds)))
+
+	next.Entries = slices.Clone(m.Entries)
+	for p, e := range m.Used() {
+		next.Entries[p] = &Entry{
+			Epoch: next.LineEpoch, Active: Member{Node: e.Active.Node}, Set: Placeholders(e.Set), Cause: ForcedRecovery, Index: next.Index,
+		}
+	}
+	next.Forced = slices.Repeat([]record.Epoch{next.LineEpoch}, len(m.Entries))
+	return &next
+}
+
+// IsPlaceholder reports that a member only keeps a place in its set. Its node is not known to hold the saved writes, so
+// it is never live, and its answer does not count towards a recovery. It is replaced when its node is admitted.
+func (m Member) IsPlaceholder() bool { return m.Boot == 0 }
+
+// Placeholders returns one for each member.
+func Placeholders(set []Member) []Member {
+	places := make([]Member, len(set))
+	for i, m := range set {
+		places[i].Node = m.Node
+	}
+	return places
+}
