@@ -47,7 +47,7 @@ func TestAValkeyClusterMovesInAndBack(t *testing.T) {
 	}))(t)
 
 	stopShop := m.shop(app, 1)
-	importing := m.start("import", url)
+	importing := m.start("import", "--mirror", url) // the failover may lose writes
 	m.failNode(0)
 	importing.await("msg=following")
 	importing.lag()
@@ -109,7 +109,7 @@ func TestImportFollowsWhatBatonCannotRun(t *testing.T) {
 	}
 	m.do(source, "EXPIRE huge 5000")
 	stopShop := m.shop(source, 3)
-	importing := m.start("import", url)
+	importing := m.start("import", "--mirror", url)
 	importing.await("msg=following")
 	m.refuses("is following it", "follow", "--from", "now", "--redis", url)
 
@@ -208,7 +208,7 @@ func TestImportFollowsAFailoverThatLosesWrites(t *testing.T) {
 		release := make(chan struct{})
 		m.do(source, "ZADD hold 1 a", "SET kept 1")
 		soon(t, "the replica", func() bool { return successor.Exists(m.ctx, "kept").Val() == 1 })
-		importing := m.start("import", "--replace", "redis://"+slowLink(t, old.Addr, release))
+		importing := m.start("import", "--replace", fmt.Sprint("--mirror=", lost == "in the stream"), "redis://"+slowLink(t, old.Addr, release))
 		importing.await("msg=following")
 		if lost == "only in a copy" {
 			m.do(source, "ZUNIONSTORE places 1 hold") // which spans slots

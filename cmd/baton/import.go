@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -41,6 +42,7 @@ Keys that Baton cannot hold are listed, and make it exit with 1.`,
 	flags := cmd.Flags()
 	verify := flags.Bool("verify", false, "import nothing, but compare every key and deadline of the two")
 	flags.BoolVar(&opts.Replace, "replace", false, "delete all the cluster's keys first")
+	flags.BoolVar(&opts.Mirror, "mirror", false, "if the source is flushed or loses data, delete it here too rather than stop")
 	until := flags.String("until", "", `"now" stops once it has caught up`)
 	redis := addRedisFlags(flags)
 	conn := addConnectionFlags(flags)
@@ -87,12 +89,27 @@ func untilNow(until string) (bool, error) {
 // redisFlags say how to log in to a Redis or Valkey, and which database it stands for.
 type redisFlags struct {
 	passwordFile, ca, cert, key settings.Path
-	asDatabase                  int
+	asDatabase                  givenInt
 }
+
+// givenInt tells 0 from no flag at all.
+type givenInt struct {
+	n     int
+	given bool
+}
+
+func (g *givenInt) Set(text string) (err error) {
+	g.n, err = strconv.Atoi(text)
+	g.given = true
+	return err
+}
+
+func (g *givenInt) String() string { return strconv.Itoa(g.n) }
+func (g *givenInt) Type() string   { return "int" }
 
 func addRedisFlags(flags *pflag.FlagSet) *redisFlags {
 	f := new(redisFlags)
-	flags.IntVar(&f.asDatabase, "as-database", 0, "the cluster's database that stands for Redis's database 0; no other is then touched")
+	flags.Var(&f.asDatabase, "as-database", "the cluster's database that stands for Redis's database 0; no other is then touched")
 	flags.Var(&f.passwordFile, "redis-password-file", "file that holds Redis's password, in place of BATON_REDIS_PASSWORD")
 	flags.Var(&f.ca, "redis-tls-ca", "with rediss://, trust the authorities in this PEM file")
 	flags.Var(&f.cert, "redis-tls-cert", "with rediss://, show this PEM certificate")
@@ -101,10 +118,10 @@ func addRedisFlags(flags *pflag.FlagSet) *redisFlags {
 }
 
 func (f *redisFlags) swap() (redisio.Swap, error) {
-	if f.asDatabase < 0 || f.asDatabase >= client.Databases {
-		return 0, fmt.Errorf("--as-database must be from 0 to %d", client.Databases-1)
+	if f.asDatabase.n < 0 || f.asDatabase.n >= client.Databases {
+		return redisio.Swap{}, fmt.Errorf("--as-database must be from 0 to %d", client.Databases-1)
 	}
-	return redisio.Swap(f.asDatabase), nil
+	return redisio.Swap{Database: f.asDatabase.n, Only: f.asDatabase.given}, nil
 }
 
 // open takes the URLs of some servers of one Redis. No error repeats one, since it may hold a password.

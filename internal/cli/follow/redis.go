@@ -70,11 +70,11 @@ type redisSink struct {
 // NewRedis returns a Sink that applies the changes to a Redis or Valkey. It sets in opts what it needs of the streams.
 func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink, err error) {
 	r := &redisSink{redisLinks: &redisLinks{redis: redis}, prefixes: opts.Prefixes, run: rand.Text()[:8], markers: map[group]*marker{}}
-	if redis.Swap() != 0 && len(opts.Databases) > 0 {
-		return nil, errors.New("--as-database chooses the database, so it takes no --database")
-	}
-	if only := int(redis.Swap()); only != 0 {
-		opts.Databases = []int{only}
+	if swap := redis.Swap(); swap.Only {
+		if slices.ContainsFunc(opts.Databases, func(n int) bool { return n != swap.Database }) {
+			return nil, errors.New("--as-database chooses the database, so it takes no --database")
+		}
+		opts.Databases = []int{swap.Database}
 	}
 	if r.cluster, err = newClusterReader(ctx, &opts.Config); err != nil {
 		return nil, err

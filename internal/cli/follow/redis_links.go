@@ -31,7 +31,7 @@ func (l *redisLinks) connect(ctx context.Context) (err error) {
 	}
 	l.sharded, l.conns = l.primaries[0].Cluster, map[string]*redisio.Conn{}
 	for _, p := range l.primaries {
-		if l.conns[p.Addr], err = l.redis.Dial(ctx, p.Addr, sendTimeout); err != nil {
+		if l.conns[p.Addr], err = l.redis.DialPrimary(ctx, &p, sendTimeout); err != nil {
 			return err
 		}
 		sha, err := l.conns[p.Addr].Call("SCRIPT", "LOAD", applyScript)

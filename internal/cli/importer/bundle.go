@@ -127,13 +127,15 @@ func (b *bundler) pass(lane int) {
 	l.batch, l.bytes = nil, 0
 }
 
-// close sends all that is left.
-func (b *bundler) close() {
-	for b.order.Len() > 0 {
+// close sends all that is left, or else drops it.
+func (b *bundler) close(send bool) {
+	for send && b.order.Len() > 0 {
 		b.sendOldest()
 	}
 	for i := range b.lanes {
-		b.pass(i)
+		if send {
+			b.pass(i)
+		}
 		close(b.lanes[i].queue)
 	}
 }

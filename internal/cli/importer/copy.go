@@ -17,7 +17,7 @@ const keysAtOnce = 256
 // copyStale copies every stale key from the source. Those that it fails to copy stay stale.
 func (s *shard) copyStale() error {
 	for keys := range slices.Chunk(slices.Collect(maps.Keys(s.stale)), keysAtOnce) {
-		if err := s.copyKeys(keys); err != nil {
+		if err := s.ask(func() error { return s.copyKeys(keys) }); err != nil {
 			return err
 		}
 		for _, key := range keys {

@@ -19,7 +19,7 @@ import (
 // loadFiles reads every file twice, so that a damaged one is refused before the cluster is changed.
 func (j *job) loadFiles(ctx context.Context) error {
 	var keys atomic.Int64
-	if err := j.eachFile(ctx, runtime.GOMAXPROCS(0), func(_ context.Context, f *rdb.File) error {
+	if err := j.eachFile(ctx, runtime.GOMAXPROCS(0), func(_ context.Context, _ int, f *rdb.File) error {
 		n := int64(0)
 		for ; j.nextKey(f); n++ {
 			_ = f.Key.Each(func(rdb.Item) bool { return true }) // damage sticks
@@ -34,8 +34,8 @@ func (j *job) loadFiles(ctx context.Context) error {
 	}
 	defer every(reportEvery, func() { j.Log.Info("loading", "keys", j.loaded.Load(), "of", keys.Load()) })()
 	// One at a time, since a key that is in two files must come whole from one of them.
-	err := j.eachFile(ctx, 1, func(ctx context.Context, f *rdb.File) error {
-		return j.load(ctx, f, func(k *rdb.Key) (redisio.Value, error) { return k.Value, nil }, j.leaveOut)
+	err := j.eachFile(ctx, 1, func(ctx context.Context, place int, f *rdb.File) error {
+		return j.load(ctx, f, place > 0, func(k *rdb.Key) (redisio.Value, error) { return k.Value, nil }, j.leaveOut)
 	})
 	if err != nil && ctx.Err() != nil {
 		return errStopped
@@ -59,12 +59,12 @@ func every(d time.Duration, f func()) (stop func()) {
 	return func() { done <- struct{}{} }
 }
 
-func (j *job) eachFile(ctx context.Context, atOnce int, read func(context.Context, *rdb.File) error) error {
+func (j *job) eachFile(ctx context.Context, atOnce int, read func(ctx context.Context, place int, f *rdb.File) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	for _, path := range j.Files {
+	for place, path := range j.Files {
 		group.Go(func() error {
-			if err := readFile(ctx, path, read); err != nil {
+			if err := readFile(ctx, path, func(f *rdb.File) error { return read(ctx, place, f) }); err != nil {
 				return fmt.Errorf("%s: %w", path, err)
 			}
 			return nil
@@ -73,7 +73,7 @@ func (j *job) eachFile(ctx context.Context, atOnce int, read func(context.Contex
 	return group.Wait()
 }
 
-func readFile(ctx context.Context, path string, read func(context.Context, *rdb.File) error) error {
+func readFile(ctx context.Context, path string, read func(*rdb.File) error) error {
 	switch info, err := os.Stat(path); {
 	case err != nil:
 		return errors.Unwrap(err) // without the path
@@ -87,7 +87,7 @@ func readFile(ctx context.Context, path string, read func(context.Context, *rdb.
 	defer file.Close()
 	defer context.AfterFunc(ctx, func() { file.Close() })()
 	f := rdb.NewFile(file)
-	switch err := read(ctx, f); {
+	switch err := read(f); {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case errors.Is(err, rdb.ErrNotRDB):

@@ -23,10 +23,12 @@ type Options struct {
 	Files   []string
 	Redis   *redisio.Redis
 	Cluster client.Options
-	// AsDatabase, if it is not 0, gets the source's database 0. No other database of the cluster is then looked at.
+	// AsDatabase gets the source's database 0.
 	AsDatabase redisio.Swap
 	// Replace deletes the cluster's keys first. Without it, a cluster that has any is refused.
 	Replace bool
+	// Mirror deletes what a live source flushes or loses. Without it, the import stops then.
+	Mirror bool
 	// UntilNow stops once the import has caught up with Redis, as the end of Run's context does.
 	UntilNow bool
 	Log      *slog.Logger
@@ -52,6 +54,9 @@ func Run(ctx context.Context, opts Options) (summary string, err error) {
 		err = j.loadFiles(ctx)
 	} else {
 		err = j.replicate(ctx)
+	}
+	if err == nil {
+		err = j.target.checkSame(context.WithoutCancel(ctx))
 	}
 	if err != nil {
 		return "", err
@@ -88,7 +93,7 @@ func (j *job) prepare(ctx context.Context) error {
 		return err
 	}
 	if j.Replace {
-		return erase(c, databases, nil)
+		return erase(c, databases, func(keyID) (bool, error) { return true, nil })
 	}
 	for _, database := range databases {
 		c.Select(database)

@@ -68,6 +68,9 @@ func (j *job) checkSource(ctx context.Context, primaries redisio.Primaries) erro
 		return err
 	}
 	defer c.Close()
+	if lead, err := c.ClockLead(); err == nil && j.target.lead-lead > redisio.MaxClockLead {
+		return fmt.Errorf("its clock is %s behind the cluster's, where keys would expire that much early: set the clocks right", (j.target.lead - lead).Round(time.Second))
+	}
 	// Were the way back still running, it would repeat there all that --replace deletes here.
 	found, err := c.Call("EXISTS", redisio.HistoryKey)
 	if err == nil && redisio.Int(found) > 0 {
@@ -87,7 +90,7 @@ type watcher struct {
 type standing struct {
 	loading bool
 	behind  int64     // bytes of the replication streams
-	upTo    time.Time // the cluster has every write from before this
+	upTo    time.Time // the cluster has every write from before this, if it is not zero
 }
 
 func (w *watcher) run(ctx, stop context.Context) error {
@@ -116,7 +119,11 @@ func (w *watcher) run(ctx, stop context.Context) error {
 		case stop.Err() != nil && now.loading:
 			return errStopped
 		case stop.Err() != nil && began.Sub(nearerAt) > stopPatience:
-			return errors.Join(fmt.Errorf("stopped without the source's writes since %s", now.upTo.Format(time.TimeOnly)), trouble)
+			since := "its snapshot"
+			if !now.upTo.IsZero() {
+				since = now.upTo.Format(time.TimeOnly)
+			}
+			return errors.Join(fmt.Errorf("stopped without the source's writes since %s", since), trouble)
 		case began.After(reportAt):
 			reportAt = began.Add(reportEvery)
 			w.report(now, began, trouble)
@@ -129,9 +136,12 @@ func (w *watcher) report(now standing, at time.Time, trouble error) {
 	if trouble != nil {
 		w.Log.Warn("part of the source does not answer", "cause", trouble)
 	}
-	if now.loading {
+	switch {
+	case now.loading:
 		w.Log.Info("loading", "keys", w.loaded.Load(), "of", w.keys)
-	} else {
+	case now.upTo.IsZero():
+		w.Log.Info("catching up", "behind_bytes", now.behind, "writes", w.followed.Load())
+	default:
 		w.Log.Info("following", "lag", at.Sub(now.upTo).Round(surveyEvery), "behind_bytes", now.behind, "writes", w.followed.Load(), "copied_keys", w.copied.Load())
 	}
 }

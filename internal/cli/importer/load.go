@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,7 +25,7 @@ type keyID struct {
 // misfit says why Baton cannot hold a key, whatever its value.
 func (j *job) misfit(database int, name []byte) error {
 	switch {
-	case j.AsDatabase != 0 && database != int(j.AsDatabase):
+	case j.AsDatabase.Only && database != j.AsDatabase.Database:
 		return rdb.Unsupported("in another database than 0, with --as-database")
 	case database >= partmap.Databases:
 		return rdb.Unsupported(fmt.Sprintf("in a database above %d", partmap.Databases-1))
@@ -57,36 +56,41 @@ func (j *job) leaveOut(key keyID, why error) {
 func clip(key string) string { return key[:min(len(key), 200)] }
 
 // load writes a snapshot's keys to the cluster. It calls before with each key, which may wrap the key's value, and leave with those that do not fit.
-func (j *job) load(stop context.Context, f *rdb.File, before func(*rdb.Key) (redisio.Value, error), leave func(keyID, error)) error {
+// With over, the cluster may have older keys of the same names. Unless stop ends, none of its writes is still on its way when it returns.
+func (j *job) load(stop context.Context, f *rdb.File, over bool, before func(*rdb.Key) (redisio.Value, error), leave func(keyID, error)) error {
 	group, ctx := errgroup.WithContext(stop)
 	b := newBundler(ctx, group, j)
-	group.Go(func() error {
-		defer b.close()
-		w := redisio.Writer{To: b}
-		for ctx.Err() == nil && j.nextKey(f) {
-			k := &f.Key
-			value, err := before(k)
-			switch {
-			case err != nil:
-				return err
-			case k.Deadline != 0 && k.Deadline <= time.Now().UnixMilli():
-				j.expired.Add(1)
-				continue
-			}
-			if err = j.misfit(k.Database, k.Name); err == nil {
-				b.at = place{k.Database, resp.Slot(k.Name)}
-				err = w.Put(k.Name, value, k.Deadline)
-			}
-			if isUnsupported(err) {
-				leave(keyID{k.Database, string(k.Name)}, err)
-			} else if err == nil {
-				b.last.keys++
-			}
+	err := j.bundleKeys(b, f, over, before, leave)
+	b.close(err == nil)
+	return cmp.Or(group.Wait(), err, stop.Err()) // a load that was stopped has dropped bundles
+}
+
+func (j *job) bundleKeys(b *bundler, f *rdb.File, over bool, before func(*rdb.Key) (redisio.Value, error), leave func(keyID, error)) error {
+	w := redisio.Writer{To: b}
+	for b.ctx.Err() == nil && j.nextKey(f) {
+		k := &f.Key
+		value, err := before(k)
+		if err != nil {
+			return err
 		}
-		if f.Functions > 0 {
-			j.Log.Warn("left out libraries of functions, which Baton lacks", "libraries", f.Functions)
+		b.at, err = place{k.Database, resp.Slot(k.Name)}, j.misfit(k.Database, k.Name)
+		if k.Deadline != 0 && k.Deadline <= j.target.now().UnixMilli() {
+			if j.expired.Add(1); over && err == nil {
+				b.Add("DEL", k.Name)
+			}
+			continue
 		}
-		return f.Err()
-	})
-	return cmp.Or(group.Wait(), stop.Err()) // a load that was stopped has dropped bundles
+		if err == nil {
+			err = w.Put(k.Name, value, k.Deadline)
+		}
+		if isUnsupported(err) {
+			leave(keyID{k.Database, string(k.Name)}, err)
+		} else if err == nil {
+			b.last.keys++
+		}
+	}
+	if f.Functions > 0 {
+		j.Log.Warn("left out libraries of functions, which Baton lacks", "libraries", f.Functions)
+	}
+	return f.Err()
 }

@@ -9,40 +9,41 @@ import (
 	"example.com/baton/internal/front/rdb"
 )
 
-// A mark says what of a key may ever have had a deadline.
+// A mark says what of a key may ever have had a deadline, and whether the import may have written it.
 type mark uint32
 
 const (
 	mortal       mark = 1 << iota // the key, or all of its fields
 	mortalFields                  // any of its fields
+	imported
 )
 
-// marks holds two bits for each key, in 64 MiB. A key without a mark cannot have expired, so it needs no probe, and if a
+// marks holds four bits for each key, in 128 MiB. A key that is not mortal cannot have expired, so it needs no probe, and if a
 // command finds it missing then it is simply new. Keys share bits, and a false mark costs at worst a needless copy.
-type marks [1 << 24]atomic.Uint32
+type marks [1 << 25]atomic.Uint32
 
 func (m *marks) place(database int, key []byte) (word *atomic.Uint32, shift uint64) {
 	h := xxhash.Sum64(key) + uint64(database)
-	return &m[h/16%uint64(len(m))], h % 16 * 2
+	return &m[h/8%uint64(len(m))], h % 8 * 4
 }
 
 func (m *marks) get(database int, key []byte) mark {
 	word, shift := m.place(database, key)
-	return mark(word.Load()>>shift) & (mortal | mortalFields)
+	return mark(word.Load()>>shift) & (mortal | mortalFields | imported)
 }
 
 func (m *marks) add(database int, key []byte, more mark) {
-	if more != 0 {
-		word, shift := m.place(database, key)
-		word.Or(uint32(more) << shift)
-	}
+	word, shift := m.place(database, key)
+	word.Or(uint32(more|imported) << shift)
 }
 
 // note is told of each value that is written whole. It returns the same value, which marks the key if its fields call for that.
 func (s *shard) note(database int, key []byte, v rdb.Value, deadline int64) redisio.Value {
+	var more mark
 	if s.written[database] = true; deadline != 0 {
-		s.marks.add(database, key, mortal)
+		more = mortal
 	}
+	s.marks.add(database, key, more)
 	return marking{v, s.marks, database, key}
 }
 

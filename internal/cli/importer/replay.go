@@ -1,9 +1,9 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -42,27 +42,38 @@ type step struct {
 	probes   int // how many of its transaction's replies come before its own
 }
 
-func (b *batch) add(args [][]byte) error {
-	name := strings.ToLower(string(args[0]))
+// addKeyless reports whether a command is one of those that are known to name no key.
+func (b *batch) addKeyless(name string, args [][]byte) (known bool, err error) {
 	switch name {
 	case "ping", "replconf", "multi", "exec", "publish", "spublish", "script":
-		return nil // nobody reads the cluster yet, so a transaction may arrive in parts
+		// Nobody reads the cluster yet, so a transaction may arrive in parts.
 	case "select":
 		b.database = b.databaseOf(args[len(args)-1])
-		return nil
-	case "restore-asking":
-		return errResharding
+	case "flushall", "flushdb":
+		b.followed.Add(1)
+		if err = b.collect(); err == nil {
+			err = b.flush(func(database int) bool { return name == "flushall" || database == b.database })
+		}
+	case "swapdb":
+		err = b.resnapshot(name)
+	case "sflush", "trimslots", "cluster":
+		err = cmp.Or(b.keep("some of its slots have been flushed"), b.resnapshot(name))
+	default:
+		return false, nil
+	}
+	return true, err
+}
+
+func (b *batch) add(args [][]byte) error {
+	name := strings.ToLower(string(args[0]))
+	if known, err := b.addKeyless(name, args); known {
+		return err
 	}
 	b.followed.Add(1)
+	b.origin.offset = max(b.origin.offset, b.offset)
 	switch name {
-	case "flushall", "flushdb":
-		if err := b.collect(); err != nil {
-			return err
-		}
-		return b.flush(func(database int) bool { return name == "flushall" || database == b.database })
-	case "swapdb", "sflush", "trimslots", "cluster": // these change keys that they do not name
-		b.streamID = ""
-		return sourceError{fmt.Errorf("it ran %s, which only a new snapshot can repeat", strings.ToUpper(name))}
+	case "restore-asking":
+		return errResharding
 	case "del", "unlink":
 		for _, key := range args[1:] {
 			if b.slots[resp.Slot(key)] { // else it is a stray, and its namesake is another shard's
@@ -80,20 +91,35 @@ func (b *batch) add(args [][]byte) error {
 		return nil
 	}
 	if spec, _ := command.Lookup(args); spec != nil && spec.Scope == command.Keyed {
-		b.write(name, args, slices.Collect(spec.Keys(args)), true)
-		return nil
+		if keys := slices.Collect(spec.Keys(args)); len(keys) > 0 {
+			b.write(name, args, keys, true)
+			return nil
+		}
 	}
 	keys, err := b.askKeys(name, args)
-	switch {
-	case err != nil:
+	if err != nil {
 		return sourceError{fmt.Errorf("ask for the keys of %.40q: %w", name, err)}
-	case len(keys) == 0:
-		b.report(name, "Baton lacks it, and it names no key, so it is passed over")
-	default:
+	}
+	if len(keys) > 0 {
 		b.report(name, "Baton lacks it, so its keys are copied")
 		b.write(name, args, keys, false)
+		return nil
 	}
+	own := b.keyRanges[name].name
+	if known, err := b.addKeyless(own, args); known {
+		b.report(name, "the source has renamed it")
+		return err
+	}
+	if !changesNoKey(own) {
+		return b.resnapshot(name)
+	}
+	b.report(name, "Baton lacks it, and it names no key, so it is passed over")
 	return nil
+}
+
+// changesNoKey knows the commands on functions and search indexes. Any other that names no key may have changed them all.
+func changesNoKey(name string) bool {
+	return slices.ContainsFunc([]string{"function", "tfunction", "ft.", "_ft.", "search.", "rg.", "_rg_"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 func (b *batch) databaseOf(arg []byte) int { return b.AsDatabase.Of(int(redisio.Int(arg))) }
@@ -291,20 +317,24 @@ func isMissing(probe any) bool {
 }
 
 // keyRange says which of a command's arguments are keys. The zero value leaves that to the source each time.
-type keyRange struct{ first, last, step int }
+type keyRange struct {
+	first, last, step int
+	name              string // its own, whatever the source calls it
+}
 
 // askKeys has the source say which keys are named by a command that Baton does not know.
 func (s *shard) askKeys(name string, args [][]byte) (keys [][]byte, _ error) {
 	r, known := s.keyRanges[name]
 	if !known {
-		reply, err := s.from.Call("COMMAND", "INFO", name)
+		reply, err := s.callSource("COMMAND", []byte("INFO"), []byte(name))
 		if err != nil {
 			return nil, err
 		}
 		info := redisio.Item(reply, 0)
 		if !slices.ContainsFunc(redisio.Items(redisio.Item(info, 2)), func(flag any) bool { return string(redisio.Bytes(flag)) == "movablekeys" }) {
-			r = keyRange{int(redisio.Int(redisio.Item(info, 3))), int(redisio.Int(redisio.Item(info, 4))), int(redisio.Int(redisio.Item(info, 5)))}
+			r.first, r.last, r.step = int(redisio.Int(redisio.Item(info, 3))), int(redisio.Int(redisio.Item(info, 4))), int(redisio.Int(redisio.Item(info, 5)))
 		}
+		r.name = strings.ToLower(string(redisio.Bytes(redisio.Item(info, 0))))
 		s.keyRanges[name] = r
 	}
 	if r.first > 0 && r.step > 0 {
@@ -313,8 +343,7 @@ func (s *shard) askKeys(name string, args [][]byte) (keys [][]byte, _ error) {
 		}
 		return keys, nil
 	}
-	s.from.Add("COMMAND", append([][]byte{[]byte("GETKEYS")}, args...)...)
-	reply, err := s.from.Finish()
+	reply, err := s.callSource("COMMAND", append([][]byte{[]byte("GETKEYS")}, args...)...)
 	if strings.Contains(client.Message(err), "no key") {
 		return nil, nil
 	}
@@ -322,6 +351,15 @@ func (s *shard) askKeys(name string, args [][]byte) (keys [][]byte, _ error) {
 		keys = append(keys, redisio.Bytes(key))
 	}
 	return keys, err
+}
+
+func (s *shard) callSource(name string, args ...[]byte) (reply any, err error) {
+	err = s.ask(func() (err error) {
+		s.from.Add(name, args...)
+		reply, err = s.from.Finish()
+		return err
+	})
+	return reply, err
 }
 
 // report names a command once. The application would be refused it after the cutover.
@@ -341,23 +379,6 @@ func (b *batch) checkSlots(steps []step) error {
 				return errors.New("`baton follow --redis` has begun to write to it")
 			}
 		}
-	}
-	return nil
-}
-
-// flush deletes the shard's keys in some databases.
-func (s *shard) flush(covers func(database int) bool) error {
-	flushed := func(key keyID) bool { return covers(key.database) }
-	maps.DeleteFunc(s.stale, func(key keyID, _ bool) bool { return flushed(key) })
-	maps.DeleteFunc(s.copiedAt, func(key keyID, _ int64) bool { return flushed(key) })
-	for key := range s.lacking {
-		if flushed(key) {
-			s.unlack(key)
-		}
-	}
-	databases := slices.DeleteFunc(slices.Collect(maps.Keys(s.written)), func(n int) bool { return !covers(n) || s.misfit(n, []byte{}) != nil })
-	if err := erase(s.to, databases, s.slots); err != nil {
-		return fmt.Errorf("delete from the cluster: %w", err)
 	}
 	return nil
 }

@@ -36,17 +36,19 @@ type shard struct {
 	refusals *sync.Map // the commands that have been reported
 
 	// These belong to run.
-	streamID  string // the stream's replication id, or "" if a snapshot is needed
-	offset    int64  // the end of the last command that was sent or copied
-	database  int    // that the stream has selected
-	written   map[int]bool
-	stale     map[keyID]bool      // keys that must be copied
-	copiedAt  map[keyID]int64     // keys whose copy is ahead of offset, and where it stands
-	sweepAt   int                 // the size of copiedAt at which to drop what offset has passed
-	lacking   map[keyID]bool      // keys that have been left out
-	keyRanges map[string]keyRange // of the commands that Baton lacks
-	to, from  *redisio.Conn
-	rough     bool
+	streamID   string // the stream's replication id, or "" if a snapshot is needed
+	offset     int64  // the end of the last command that was sent or copied
+	database   int    // that the stream has selected
+	written    map[int]bool
+	stale      map[keyID]bool      // keys that must be copied
+	copiedAt   map[keyID]int64     // keys whose copy is ahead of offset, and where it stands
+	sweepAt    int                 // the size of copiedAt at which to drop what offset has passed
+	lacking    map[keyID]bool      // keys that have been left out
+	keyRanges  map[string]keyRange // of the commands that Baton lacks
+	origin     origin
+	to, from   *redisio.Conn // see ask for from
+	dialSource func() (*redisio.Conn, error)
+	rough      bool
 
 	mu        sync.Mutex
 	primary   redisio.Primary
@@ -55,7 +57,7 @@ type shard struct {
 	appliedIn string     // the id of the stream
 	applied   int64      // the offset up to which the cluster has all of it
 	ahead     []sighting // those after applied
-	upTo      time.Time
+	upTo      time.Time  // or zero until the end of the stream has been reached, since a snapshot may be older than its link
 }
 
 // sourceError is a failure on the source's side, which a new link may mend. Any other ends the import.
@@ -94,10 +96,8 @@ func (s *shard) run(ctx context.Context) (err error) {
 
 // follow keeps one link to a primary for as long as linking lasts.
 func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err error) {
-	link, err := s.Redis.Dial(linking, p.Addr, redisio.DefaultPatience)
-	if err == nil {
-		s.from, err = s.Redis.Dial(linking, p.Addr, redisio.DefaultPatience)
-	}
+	s.from, s.dialSource = nil, func() (*redisio.Conn, error) { return s.Redis.DialPrimary(linking, &p, redisio.DefaultPatience) }
+	link, err := s.dialSource()
 	if err == nil {
 		err = s.greet(link)
 	}
@@ -125,10 +125,11 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 	var stream io.Reader = in
 	switch words := strings.Fields(answer); {
 	case len(words) == 3 && words[0] == "+FULLRESYNC":
-		if stream, err = s.loadSnapshot(ctx, in, p.Addr); err != nil {
+		offset := redisio.Int([]byte(words[2]))
+		if stream, err = s.loadSnapshot(ctx, in, p.Addr, words[1], offset); err != nil {
 			return err
 		}
-		s.streamID, s.offset = words[1], redisio.Int([]byte(words[2]))
+		s.streamID, s.offset = words[1], offset
 	case len(words) == 2 && words[0] == "+CONTINUE" && s.streamID != "":
 		// A copy that is ahead of the stream may hold writes that a failover has lost.
 		for key, at := range s.copiedAt {
@@ -137,7 +138,7 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 			}
 		}
 		clear(s.copiedAt)
-		s.streamID = words[1]
+		s.streamID, s.origin.stream = words[1], words[1]
 	default:
 		return fmt.Errorf("it answered PSYNC with %.100q", answer)
 	}
@@ -149,6 +150,21 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 	s.mu.Unlock()
 	acknowledge()
 	return s.replayAll(stream)
+}
+
+// ask runs do, which uses s.from. If that has broken since its last use, as by the source's idle timeout, it runs it
+// again on a new connection. Giving up the link instead would lose all that has been spooled.
+func (s *shard) ask(do func() error) (err error) {
+	if s.from != nil {
+		if err = do(); s.from.Err() == nil {
+			return err
+		}
+		s.from.Close()
+	}
+	if s.from, err = s.dialSource(); err != nil {
+		return sourceError{err}
+	}
+	return do()
 }
 
 // greet asks for the stream from where it was left.
@@ -182,27 +198,37 @@ func readLine(in *bufio.Reader, addr string) (string, error) {
 
 // loadSnapshot replaces the shard's keys, and returns the stream that follows them. A snapshot comes behind "$" and its
 // length, or between "$EOF:" and a mark, and that mark again.
-func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr string) (io.Reader, error) {
+func (s *shard) loadSnapshot(ctx context.Context, in *bufio.Reader, addr, id string, offset int64) (io.Reader, error) {
 	s.mu.Lock()
-	if s.whole {
+	again := s.whole
+	s.streamID, s.whole, s.appliedIn, s.applied, s.ahead, s.upTo = "", false, "", 0, nil, time.Time{}
+	s.mu.Unlock()
+	if err := s.admitSnapshot(id, offset); err != nil {
+		return nil, err
+	}
+	if again {
 		s.Log.Warn("the source cannot resume its stream, so its keys are loaded anew", "source", addr)
 	}
-	s.streamID, s.whole, s.appliedIn, s.ahead, s.upTo = "", false, "", nil, time.Now()
-	s.mu.Unlock()
 	head, err := readLine(in, addr)
 	if err != nil {
 		return nil, sourceError{err}
 	}
-	if err := s.flush(func(int) bool { return true }); err != nil {
-		return nil, err
-	}
-	f := rdb.NewFile(cutOff{in})
-	if err := s.load(ctx, f, func(k *rdb.Key) (redisio.Value, error) {
+	// Older keys stay until the whole snapshot has come, in case the source is lost meanwhile.
+	s.forget(everyDatabase)
+	f, over, loaded := rdb.NewFile(cutOff{in}), len(s.written) > 0, map[uint64]struct{}{}
+	err = s.load(ctx, f, over, func(k *rdb.Key) (redisio.Value, error) {
 		if k.Name != nil && !s.slots[resp.Slot(k.Name)] {
 			return nil, errResharding
 		}
+		if over {
+			loaded[keyID{k.Database, string(k.Name)}.hash()] = struct{}{}
+		}
 		return s.note(k.Database, k.Name, k.Value, k.Deadline), nil
-	}, s.lack); err != nil {
+	}, s.lack)
+	if err == nil && over {
+		err = s.sweep(loaded)
+	}
+	if err != nil {
 		return nil, err
 	}
 	s.database = s.AsDatabase.Of(max(f.StreamDatabase, 0))

@@ -15,7 +15,6 @@ import (
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
-	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/system"
 )
 
@@ -25,20 +24,27 @@ const outage = 5 * time.Minute
 // target is the cluster, behind a gateway in this process. That routes each command, and runs it once through any failover.
 type target struct {
 	cluster client.Options
-	only    int // the one database to touch, unless it is 0
+	swap    redisio.Swap
+	nodes   *client.Client
+	id      string // of the cluster
 	gateway *gateway.Gateway
 	addr    string
+	lead    time.Duration // of the cluster's clock over this machine's
 }
 
 func openTarget(ctx context.Context, opts Options) (*target, error) {
 	cluster := opts.Cluster
-	t := &target{cluster: cluster, only: int(opts.AsDatabase)}
-	if _, err := t.databases(ctx); err != nil { // a gateway would wait for a wrong address or password to come right
+	seeds, err := client.New(cluster).OneCluster(ctx, client.IdentityPatience)
+	if err != nil {
 		return nil, err
 	}
+	status, err := seeds.Status(ctx) // a gateway would wait for a wrong address or password to come right
+	if err != nil {
+		return nil, err
+	}
+	t := &target{cluster: cluster, swap: opts.AsDatabase, nodes: seeds.Widened(status), id: status.Cluster}
 	// The port is open to every process of the machine, so it takes only the login that the nodes do.
 	var users auth.Users
-	var err error
 	if cluster.Password != "" {
 		users, err = auth.ParseUsers(fmt.Sprintf("%s all sha256:%x", cmp.Or(cluster.User, auth.DefaultUser), sha256.Sum256([]byte(cluster.Password))))
 	}
@@ -53,14 +59,26 @@ func openTarget(ctx context.Context, opts Options) (*target, error) {
 	host.SetPeerTLS(cluster.TLS)
 	t.addr = port.Addr().String()
 	t.gateway, err = gateway.Start(host, gateway.Config{
-		Nodes: cluster.Addrs, Users: func() auth.Users { return users }, Timeout: outage,
+		Nodes: seeds.Addrs(), Users: func() auth.Users { return users }, Timeout: outage,
 		Workers: min(runtime.GOMAXPROCS(0)/3, lanes), BufferBytes: 1 << 40,
 	}, port, nil)
 	if err != nil {
 		return nil, errors.Join(err, port.Close())
 	}
+	c, err := t.dial(ctx)
+	if err == nil {
+		defer c.Close()
+		t.lead, err = c.ClockLead()
+	}
+	if err != nil {
+		t.close()
+		return nil, err
+	}
 	return t, nil
 }
+
+// now is the time by which the cluster expires keys.
+func (t *target) now() time.Time { return time.Now().Add(t.lead) }
 
 func (t *target) close() { t.gateway.Stop() }
 
@@ -70,7 +88,7 @@ func (t *target) dial(ctx context.Context) (*redisio.Conn, error) {
 
 // databases lists those that have been used. Asking any other for its keys would create it.
 func (t *target) databases(ctx context.Context) ([]int, error) {
-	status, err := client.New(t.cluster).Status(ctx)
+	status, err := t.nodes.StatusOfAllDatabases(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -78,15 +96,26 @@ func (t *target) databases(ctx context.Context) ([]int, error) {
 	for _, d := range status.Databases {
 		databases = append(databases, d.Number)
 	}
-	return slices.DeleteFunc(databases, func(n int) bool { return t.only != 0 && n != t.only }), nil
+	return slices.DeleteFunc(databases, func(n int) bool { return t.swap.Only && n != t.swap.Database }), nil
 }
 
-// erase deletes the keys of some slots, or with nil of all. Unlike FLUSHALL, it needs no admin right.
-func erase(c *redisio.Conn, databases []int, slots *redisio.SlotSet) error {
+// checkSame fails if the gateway may have gone over to a restore, which would lack what was written before.
+func (t *target) checkSame(ctx context.Context) error {
+	status, err := t.nodes.Status(ctx)
+	if err == nil && status.Cluster != t.id {
+		err = fmt.Errorf("cluster %s has been replaced meanwhile: run the import again with --replace", t.id)
+	}
+	return err
+}
+
+// erase deletes the keys that doomed names, until that fails. Unlike FLUSHALL, it needs no admin right.
+func erase(c *redisio.Conn, databases []int, doomed func(keyID) (bool, error)) error {
 	for _, database := range databases {
 		if err := c.Scan(database, func(keys [][]byte) error {
 			for _, key := range keys {
-				if slots == nil || slots[resp.Slot(key)] {
+				if goes, err := doomed(keyID{database, string(key)}); err != nil {
+					return err
+				} else if goes {
 					c.Add("DEL", key)
 				}
 			}

@@ -35,13 +35,13 @@ type verifier struct {
 	compared  atomic.Int64
 
 	mu      sync.Mutex
-	seen    map[uint64]struct{} // the source's keys, by hash
+	seen    map[uint64]int32 // the source's keys, by hash, with the place of the last file that has each
 	differs map[keyID]string
 }
 
 // Verify compares every key of the source and of the cluster, and changes neither. It lists those that differ in out.
 func Verify(ctx context.Context, opts Options, out io.Writer) (summary string, err error) {
-	v := &verifier{job: &job{Options: opts}, seen: map[uint64]struct{}{}, differs: map[keyID]string{}}
+	v := &verifier{job: &job{Options: opts}, seen: map[uint64]int32{}, differs: map[keyID]string{}}
 	if v.target, err = openTarget(ctx, opts); err != nil {
 		return "", err
 	}
@@ -79,11 +79,15 @@ func Verify(ctx context.Context, opts Options, out io.Writer) (summary string, e
 
 func (k keyID) hash() uint64 { return xxhash.Sum64String(k.name) + uint64(k.database) }
 
-func (v *verifier) judge(key keyID, why string) {
+// judge lets a later file's verdict stand, as its key does.
+func (v *verifier) judge(key keyID, place int32, why string) {
 	v.compared.Add(1)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.seen[key.hash()] = struct{}{}; why == "" {
+	if v.seen[key.hash()] > place {
+		return
+	}
+	if v.seen[key.hash()] = place; why == "" {
 		delete(v.differs, key)
 	} else {
 		v.differs[key] = why
@@ -114,7 +118,7 @@ func (v *verifier) mayHave(key keyID) bool {
 // grace is how near a deadline must be for a key to be passed over, since it may expire between the readings of the two sides.
 const grace = 10 * time.Second
 
-func (v *verifier) compareFile(ctx context.Context, f *rdb.File) error {
+func (v *verifier) compareFile(ctx context.Context, place int, f *rdb.File) error {
 	c, err := v.target.dial(ctx)
 	if err != nil {
 		return err
@@ -122,7 +126,7 @@ func (v *verifier) compareFile(ctx context.Context, f *rdb.File) error {
 	defer c.Close()
 	for more := true; more; {
 		// What is due soon is left out on both sides alike.
-		horizon := time.Now().Add(grace).UnixMilli()
+		horizon := v.target.now().Add(grace).UnixMilli()
 		var keys []keyID
 		var digests []digest
 		for len(keys) < keysAtOnce {
@@ -145,7 +149,7 @@ func (v *verifier) compareFile(ctx context.Context, f *rdb.File) error {
 			if err != nil {
 				return err
 			}
-			v.judge(key, difference(digests[i], here, 0))
+			v.judge(key, int32(place), difference(digests[i], here, 0))
 		}
 	}
 	return f.Err()
@@ -216,7 +220,7 @@ func (v *verifier) compareListed(ctx context.Context, primaries redisio.Primarie
 	group, ctx := errgroup.WithContext(ctx) // whose end closes the connections
 	for _, p := range primaries {
 		dial := func() (*redisio.Conn, error) {
-			return v.Redis.Dial(ctx, p.Addr, redisio.DefaultPatience)
+			return v.Redis.DialPrimary(ctx, &p, redisio.DefaultPatience)
 		}
 		listed := make(chan []keyID)
 		group.Go(func() error {
@@ -260,7 +264,7 @@ func (v *verifier) compareKeys(p *redisio.Primary, source, here *redisio.Conn, k
 	}
 	takes := [...]func(keyID) (redisio.Held, error){
 		fetch(source, how, keys, func(key keyID) bool {
-			return key.database == int(v.AsDatabase) || p.Keys[key.database] > 0 || !p.Cluster
+			return key.database == v.AsDatabase.Database || p.Keys[key.database] > 0 || !p.Cluster
 		}),
 		fetch(here, redisio.Fetch{}, keys, v.mayHave),
 	}
@@ -271,14 +275,14 @@ func (v *verifier) compareKeys(p *redisio.Primary, source, here *redisio.Conn, k
 		for side, take := range takes {
 			held[side], errs[side] = take(key)
 		}
-		now := time.Now().UnixMilli() // after both readings
+		now := v.target.now().UnixMilli() // after both readings
 		for side := range held {
 			digests[side], errs[2+side] = digestOfHeld(held[side], now)
 		}
 		if err := errors.Join(errs[:]...); err != nil {
 			return fmt.Errorf("compare %q: %w", clip(key.name), err)
 		}
-		v.judge(key, difference(digests[0], digests[1], slack))
+		v.judge(key, 0, difference(digests[0], digests[1], slack))
 	}
 	return nil
 }

@@ -24,20 +24,25 @@ type Redis struct {
 	login client.Login
 	swap  Swap
 
-	mu    sync.Mutex
-	addrs []string // those that were given, and then those that they named
-	conns map[string]*Conn
+	mu      sync.Mutex
+	addrs   []string // those that were given, and then those that they named
+	given   int
+	conns   map[string]*Conn
+	members members
 }
 
-// Swap is the database of Baton's that stands for Redis's database 0.
-type Swap int
+// Swap says which database of Baton's stands for Redis's database 0.
+type Swap struct {
+	Database int
+	Only     bool // no other is to be touched
+}
 
 // Of turns either side's number for a database into the other's.
 func (s Swap) Of(database int) int {
 	switch database {
 	case 0:
-		return int(s)
-	case int(s):
+		return s.Database
+	case s.Database:
 		return 0
 	}
 	return database
@@ -45,7 +50,7 @@ func (s Swap) Of(database int) int {
 
 // New takes the addresses of some of the servers. Its connections and surveys number the databases as Baton does.
 func New(addrs []string, login client.Login, swap Swap) *Redis {
-	return &Redis{login: login, swap: swap, addrs: slices.Clone(addrs), conns: map[string]*Conn{}}
+	return &Redis{login: login, swap: swap, addrs: slices.Clone(addrs), given: len(addrs), conns: map[string]*Conn{}}
 }
 
 // Swap returns what New was given.
@@ -58,6 +63,23 @@ func (r *Redis) Dial(ctx context.Context, addr string, patience time.Duration) (
 		c.swap = r.swap
 	}
 	return c, err
+}
+
+// DialPrimary is Dial, but fails if another process has taken the primary's address since the survey.
+func (r *Redis) DialPrimary(ctx context.Context, p *Primary, patience time.Duration) (*Conn, error) {
+	c, err := r.Dial(ctx, p.Addr, patience)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.Call("INFO", "server")
+	if err == nil && ParseInfo(reply)["run_id"] != p.RunID {
+		err = fmt.Errorf("another process has the address %s now", p.Addr)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
 }
 
 // Primary is what a server that takes writes says of itself.
@@ -75,9 +97,13 @@ type Primary struct {
 	Keys map[int]int64
 	// Rough says that it is older than Redis 7. See Fetch.
 	Rough bool
+	// RunID names its process, and Evicted counts the keys that this has evicted.
+	RunID   string
+	Evicted int64
 
-	runID string
-	epoch int64 // of its claim to its slots
+	epoch      int64  // of its claim to its slots
+	forkedFrom string // the stream that it had before its own
+	forkedAt   int64  // the first offset that is not of that stream
 }
 
 // SlotSet says which hash slots are in it.
@@ -109,55 +135,91 @@ func (ps Primaries) Keys() (n int64) {
 	return n
 }
 
-// Survey asks every server what it is, and believes each only about itself. It returns the primaries that it
-// found, and an error if they do not serve every slot. Its connections are kept until ctx ends.
+// Survey asks every server what it is, and believes each only about itself. It returns the primaries that it found, and an
+// error if they do not serve every slot. It keeps to the Redis that it first found. Its connections are kept until ctx ends.
 func (r *Redis) Survey(ctx context.Context) (Primaries, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	type answer struct {
-		conn    *Conn
-		primary *Primary
-		named   []string
-		err     error
+	if !r.members.settled {
+		r.members = members{}
 	}
 	var found Primaries
 	var failures []error
+	var strangers []*server
 	for asked := 0; asked < len(r.addrs); {
-		addrs := r.addrs[asked:]
-		answers := make([]answer, len(addrs))
-		var group sync.WaitGroup
-		for i, addr := range addrs {
-			group.Go(func() {
-				a := &answers[i]
-				if a.conn = r.conns[addr]; a.conn != nil {
-					if a.primary, a.named, a.err = describe(a.conn); a.conn.Err() == nil || isTimeout(a.err) {
-						return
+		servers, errs := r.ask(ctx, r.addrs[asked:])
+		asked, failures, strangers = len(r.addrs), append(failures, errs...), append(strangers, servers...)
+		for before := 0; before != len(strangers); { // one that is admitted may vouch for another
+			before = len(strangers)
+			strangers = slices.DeleteFunc(strangers, func(s *server) bool {
+				if !r.members.admit(s) {
+					return false
+				}
+				if s.isPrimary && s.Slots.First() >= 0 && !slices.ContainsFunc(found, func(p Primary) bool { return p.RunID == s.RunID }) {
+					found = append(found, s.Primary)
+				}
+				for _, addr := range s.named {
+					if !slices.Contains(r.addrs, addr) {
+						r.addrs = append(r.addrs, addr)
 					}
-					a.conn.Close()
 				}
-				if a.conn, a.err = r.Dial(ctx, addr, surveyPatience); a.err == nil {
-					a.primary, a.named, a.err = describe(a.conn)
-				}
+				return true
 			})
 		}
-		group.Wait()
-		asked = len(r.addrs)
-		for i, a := range answers {
-			if r.conns[addrs[i]] = a.conn; a.err != nil {
-				a.conn.Close()
-				delete(r.conns, addrs[i])
-				failures = append(failures, fmt.Errorf("%s: %w", addrs[i], a.err))
-			} else if p := a.primary; p != nil && p.Slots.First() >= 0 && !slices.ContainsFunc(found, func(q Primary) bool { return q.runID == p.runID }) {
-				found = append(found, *p)
-			}
-			for _, addr := range a.named {
-				if !slices.Contains(r.addrs, addr) {
-					r.addrs = append(r.addrs, addr)
-				}
-			}
-		}
 	}
-	return settleClaims(found, failures)
+	for _, s := range strangers {
+		err := fmt.Errorf("%s is a server of another Redis", s.Addr)
+		if at := slices.Index(r.addrs, s.Addr); at >= r.given {
+			r.conns[s.Addr].Close()
+			delete(r.conns, s.Addr)
+			r.addrs = slices.Delete(r.addrs, at, at+1)
+		} else if !r.members.settled {
+			return nil, err
+		}
+		failures = slices.Insert(failures, 0, err)
+	}
+	found, refusals := r.members.withoutRivals(found)
+	found, err := settleClaims(found, append(refusals, failures...))
+	if err == nil {
+		r.members.settled, r.members.primary = true, found[0]
+	}
+	return found, err
+}
+
+// ask returns what the servers at some addresses say, in order, and why the others did not.
+func (r *Redis) ask(ctx context.Context, addrs []string) (servers []*server, failures []error) {
+	type answer struct {
+		conn   *Conn
+		server *server
+		err    error
+	}
+	answers := make([]answer, len(addrs))
+	var group sync.WaitGroup
+	for i, addr := range addrs {
+		group.Go(func() {
+			a := &answers[i]
+			if a.conn = r.conns[addr]; a.conn != nil {
+				if a.server, a.err = describe(a.conn); a.conn.Err() == nil || isTimeout(a.err) {
+					return
+				}
+				a.conn.Close()
+			}
+			if a.conn, a.err = r.Dial(ctx, addr, surveyPatience); a.err == nil {
+				a.server, a.err = describe(a.conn)
+			}
+		})
+	}
+	group.Wait()
+	for i, a := range answers {
+		if a.err == nil {
+			r.conns[addrs[i]], servers = a.conn, append(servers, a.server)
+			continue
+		}
+		a.conn.Close()
+		delete(r.conns, addrs[i])
+		failures = append(failures, fmt.Errorf("%s: %w", addrs[i], a.err))
+	}
+	return servers, failures
 }
 
 func isTimeout(err error) bool {
@@ -196,6 +258,14 @@ func ParseInfo(reply any) Info {
 	return pairs(strings.Split(string(Bytes(reply)), "\r\n"), ":")
 }
 
+// Int returns a field that is a number, or else 0.
+func (i Info) Int(field string) int64 { return number(i[field]) }
+
+// Calls counts the runs of a command, under whatever name.
+func (i Info) Calls(command string) int64 {
+	return pairs(strings.Split(i["cmdstat_"+command], ","), "=").Int("calls")
+}
+
 func pairs(list []string, separator string) Info {
 	info := Info{}
 	for _, pair := range list {
@@ -207,72 +277,70 @@ func pairs(list []string, separator string) Info {
 
 func number(text string) int64 { return Int([]byte(text)) }
 
-// describe returns nil for a replica, and the other servers that the server knows.
-func describe(c *Conn) (p *Primary, named []string, err error) {
+func describe(c *Conn) (*server, error) {
 	reply, err := c.Call("INFO")
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	info := ParseInfo(reply)
 	major, _, _ := strings.Cut(info["redis_version"], ".")
-	p = &Primary{Addr: c.Addr, Cluster: info["cluster_enabled"] == "1", Slots: new(SlotSet), Stream: info["master_replid"], Offset: number(info["master_repl_offset"]),
-		Keys: map[int]int64{}, Rough: number(major) < 7, runID: info["run_id"]}
-	if p.Stream == "" {
-		return nil, nil, errors.New("this is no server of Redis 4 or later, or of Valkey")
+	s := &server{isPrimary: info["role"] == "master", Primary: Primary{
+		Addr: c.Addr, Cluster: info["cluster_enabled"] == "1", Slots: new(SlotSet), Stream: info["master_replid"], Offset: info.Int("master_repl_offset"),
+		Keys: map[int]int64{}, Rough: number(major) < 7, RunID: info["run_id"], Evicted: info.Int("evicted_keys"),
+		forkedFrom: info["master_replid2"], forkedAt: info.Int("second_repl_offset"),
+	}}
+	if s.Stream == "" {
+		return nil, errors.New("this is no server of Redis 4 or later, or of Valkey")
 	}
 	for _, name := range slices.Sorted(maps.Keys(info)) {
 		details := pairs(strings.Split(info[name], ","), "=")
 		if database, err := strconv.Atoi(strings.TrimPrefix(name, "db")); err == nil {
-			p.Keys[c.swap.Of(database)] = number(details["keys"])
-		} else if strings.HasPrefix(name, "slave") && number(details["port"]) > 0 {
-			named = append(named, net.JoinHostPort(details["ip"], details["port"]))
+			s.Keys[c.swap.Of(database)] = details.Int("keys")
+		} else if strings.HasPrefix(name, "slave") && details.Int("port") > 0 && !s.Cluster {
+			s.named = append(s.named, net.JoinHostPort(details["ip"], details["port"]))
 		}
 	}
-	if p.Cluster {
+	if s.Cluster {
 		reply, err = c.Call("CLUSTER", "NODES")
-		named = p.readNodes(string(Bytes(reply)))
-	} else {
-		for slot := range p.Slots {
-			p.Slots[slot] = true
-		}
-		if info["master_host"] != "" {
-			named = append(named, net.JoinHostPort(info["master_host"], info["master_port"]))
-		}
+		s.readNodes(string(Bytes(reply)))
+		return s, err
 	}
-	if info["role"] != "master" {
-		p = nil
+	for slot := range s.Slots {
+		s.Slots[slot] = true
 	}
-	return p, named, err
+	if info["master_host"] != "" {
+		s.named = append(s.named, net.JoinHostPort(info["master_host"], info["master_port"]))
+	}
+	return s, nil
 }
 
-// readNodes takes the server's own line into p, and returns the addresses in the others. A line is:
+// readNodes takes in the server's own line, and the ids and addresses in the others. A line is:
 //
 //	id ip:port@bus[,hostname] flags primary ping pong epoch link slots...
-func (p *Primary) readNodes(text string) (named []string) {
+func (s *server) readNodes(text string) {
 	for line := range strings.Lines(text) {
 		words := strings.Fields(line)
 		if len(words) < 8 {
 			continue
 		}
-		if !strings.Contains(words[2], "myself") {
+		if s.nodeIDs = append(s.nodeIDs, words[0]); !strings.Contains(words[2], "myself") {
 			addr, more, _ := strings.Cut(words[1], "@")
 			if colon := strings.LastIndexByte(addr, ':'); colon > 0 {
 				hostname := append(strings.Split(more, ","), "")[1]
-				named = append(named, net.JoinHostPort(cmp.Or(hostname, addr[:colon]), addr[colon+1:]))
+				s.named = append(s.named, net.JoinHostPort(cmp.Or(hostname, addr[:colon]), addr[colon+1:]))
 			}
 			continue
 		}
-		p.epoch = number(words[6])
+		s.nodeID, s.epoch = words[0], number(words[6])
 		for _, run := range words[8:] {
 			if strings.HasPrefix(run, "[") {
-				p.Moving = true
+				s.Moving = true
 				continue
 			}
 			first, last, _ := strings.Cut(run, "-")
 			for slot := max(number(first), 0); slot <= min(number(cmp.Or(last, first)), client.Slots-1); slot++ {
-				p.Slots[slot] = true
+				s.Slots[slot] = true
 			}
 		}
 	}
-	return named
 }

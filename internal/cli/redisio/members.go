@@ -1,0 +1,76 @@
+package redisio
+
+import (
+	"fmt"
+	"slices"
+)
+
+// members tells the servers of one Redis from others that come to have their addresses.
+//
+// A cluster's nodes know each other by id. Elsewhere a server belongs if it has a replication stream that the primary had, or
+// one that forked from such a stream, or if it has the primary's own address. But a replica that has been detached has forked
+// just as a successor has. So one that was seen beside the primary is a rival, and succeeds it only by becoming its primary.
+type members struct {
+	settled bool            // a survey has found all the primaries; until then the addresses are taken on trust
+	nodes   map[string]bool // of a cluster, by id
+	rivals  map[string]bool // says of every known stream whether it is a rival's
+	primary Primary         // of a Redis that is no cluster
+}
+
+// A server is what one says of itself, whatever its role.
+type server struct {
+	Primary
+	isPrimary bool
+	named     []string // the addresses of the others that it knows
+	nodeID    string
+	nodeIDs   []string // all that it knows
+}
+
+// admit reports whether a server belongs, and if so learns from it.
+func (m *members) admit(s *server) bool {
+	if m.nodes == nil {
+		m.nodes, m.rivals = map[string]bool{}, map[string]bool{}
+	}
+	if len(m.nodes) > 0 && !m.nodes[s.nodeID] || m.settled && s.Cluster != m.primary.Cluster {
+		return false
+	}
+	if s.Cluster {
+		for _, id := range s.nodeIDs {
+			m.nodes[id] = true
+		}
+		return true
+	}
+	_, known := m.rivals[s.Stream]
+	rival, forked := m.rivals[s.forkedFrom]
+	switch {
+	case !m.settled, s.RunID == m.primary.RunID, s.Addr == m.primary.Addr:
+		m.rivals[s.Stream] = false
+	case known:
+	case forked:
+		m.rivals[s.Stream] = rival
+	default:
+		return false
+	}
+	return true
+}
+
+// withoutRivals returns the claimants that may be the primary, and why the others cannot. A rival that has taken writes
+// stays beside a primary that answers, since nobody can say which of the two the applications use.
+func (m *members) withoutRivals(claimants Primaries) (_ Primaries, failures []error) {
+	if !m.settled || m.primary.Cluster {
+		return claimants, nil
+	}
+	answers := slices.ContainsFunc(claimants, func(p Primary) bool { return p.RunID == m.primary.RunID })
+	return slices.DeleteFunc(claimants, func(p Primary) bool {
+		switch {
+		case p.RunID == m.primary.RunID:
+			return false
+		case answers:
+			m.rivals[p.Stream] = true
+			return p.Offset < p.forkedAt
+		case m.rivals[p.Stream]:
+			failures = append(failures, fmt.Errorf("%s was a primary beside %s, so it is not its successor", p.Addr, m.primary.Addr))
+		}
+		return m.rivals[p.Stream]
+	}), failures
+}
