@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
@@ -19,6 +21,9 @@ import (
 // Only the write changes anything, so the queue's rules make it take effect once. A wait can be lost or repeated at no
 // cost, and is simply sent again whenever its partition moves, its link breaks or the node dismisses it.
 
+// mapPollTime is the longest that a pop goes without looking for the gateway's first map.
+const mapPollTime = 100 * time.Millisecond
+
 // blockedPop is a client's blocking command. The client starts no other until it ends.
 type blockedPop struct {
 	client        *client
@@ -27,7 +32,7 @@ type blockedPop struct {
 	args, keyArgs int    // how many those are
 	arrived       host.Instant
 	until         host.Instant // the end of its own timeout
-	due           host.Instant // and of the gateway's after that, however many writes it takes
+	due           host.Instant // and of the gateway's after that, unless a write has been sent
 
 	wait, write *request // while they are unanswered
 	// tag is that of the wait's last sending, or 0 if the node keeps no place for it. queue and link are those that it went by.
@@ -35,7 +40,8 @@ type blockedPop struct {
 	queue *queue
 	link  *link
 
-	called bool
+	// answered says that a wait has been, so the partition was serving.
+	called, answered bool
 	// sawEmpty says that the keys have been empty since the command arrived, so null is a right answer.
 	sawEmpty bool
 }
@@ -45,8 +51,8 @@ func (c *client) block(st *step) {
 	if !ok {
 		return
 	}
-	if why := c.unreachable(); why != "" {
-		c.refuse(why)
+	if c.gone {
+		c.refuse(errGone)
 		return
 	}
 	var keys resp.Writer
@@ -61,27 +67,45 @@ func (c *client) block(st *step) {
 	}
 	c.pop, c.busy = p, true
 	c.worker.blocked.Add(1)
-	p.proceed()
+	p.proceed(false)
 }
 
-// proceed takes whatever step is due. The client's task calls it, having seen that the client is still there.
-func (p *blockedPop) proceed() {
+// proceed takes whatever step is due. The client's task calls it, and says whether it has yet to see that the client is
+// still there.
+func (p *blockedPop) proceed(unsure bool) {
 	c, w := p.client, p.client.worker
 	if c.closingSince != 0 || w.draining.Load() {
 		p.until, p.due = min(p.until, w.now), min(p.due, w.now.Add(w.cfg.Timeout))
 	}
-	switch late := w.now >= p.until; {
+	start := len(c.out.Buf)
+	switch late, left := w.now >= p.until, c.ended || c.socket.Ended(); {
+	case left && p.write == nil:
+		p.end()
+		c.stopReading()
+	case left:
+		c.gone = true
+		c.task.Post()
 	case p.write != nil:
-		// To give up on the write could lose an element, so it goes on until both timeouts are over.
+		// Once the write has been sent it may have taken an element, which its client is owed for as long as it stays.
 		if p.write.due <= w.now {
-			p.write.due = min(w.now.Add(w.cfg.Timeout), p.due)
+			if p.write.due = w.now.Add(w.cfg.Timeout); p.write.number == 0 {
+				p.write.due = min(p.write.due, p.due)
+			}
 		}
 	case late && p.sawEmpty:
-		start := len(c.out.Buf)
 		c.out.NullArray()
 		c.keepInOrder(start)
 		p.end()
-	case late || p.called:
+	case w.now >= p.due && !p.called && !p.answered:
+		c.refuse(cmp.Or(c.unreachable(), errUnavailable))
+		c.keepInOrder(start)
+		p.end()
+	case c.account.queues == nil:
+		c.task.RunBy(min(p.due, w.now.Add(min(time.Millisecond+w.now.Sub(p.arrived)/8, mapPollTime))))
+	case p.called || late && p.answered:
+		if unsure {
+			break
+		}
 		p.withdrawWait()
 		p.write, p.called = p.request(once.Write, p.command, p.args), false
 		p.write.endsBatch = true
@@ -94,7 +118,9 @@ func (p *blockedPop) proceed() {
 		c.account.queueFor(p.slot).add(p.wait)
 		fallthrough
 	default:
-		c.task.RunBy(p.until)
+		if c.task.RunBy(p.due); !late {
+			c.task.RunBy(p.until)
+		}
 	}
 }
 
@@ -137,12 +163,14 @@ func (p *blockedPop) withdrawWait() {
 
 // waitAnswered takes the node's answer to the wait.
 func (p *blockedPop) waitAnswered(answer []byte) {
-	p.wait, p.sawEmpty = nil, p.sawEmpty || string(answer) == once.Empty
+	p.wait, p.answered, p.sawEmpty = nil, true, p.sawEmpty || string(answer) == once.Empty
 	if c := p.client; bytes.HasPrefix(answer, []byte("-")) {
 		start := len(c.out.Buf)
 		c.out.Raw(answer)
 		c.keepInOrder(start)
 		p.end()
+	} else if c.worker.now >= p.until {
+		c.task.Post()
 	}
 }
 

@@ -23,9 +23,6 @@ const (
 	corkTime = 10 * time.Millisecond
 	// stallTime is how long a client may leave a reply unread, or a large request unfinished.
 	stallTime = time.Minute
-	// Closing on unread input resets the connection, which may destroy the last replies. So a client that
-	// is still sending is closed once it has paused for quietTime, or after lingerTime.
-	quietTime, lingerTime = 250 * time.Millisecond, 5 * time.Second
 	// authTime and authBytes are all that a connection gets until it has logged in.
 	authTime, authBytes = 10 * time.Second, 32 << 10
 )
@@ -63,11 +60,7 @@ type client struct {
 	stranger                   *list.Element
 	strangeBytes               int
 
-	// closingSince is when the client stopped being allowed to start commands, or 0. lingers says that it has sent more
-	// since.
-	closingSince host.Instant
-	lingers      bool
-	gone, closed bool
+	ending
 }
 
 func newClient(w *worker, p *port, id uint64, addr string) *client {
@@ -113,11 +106,11 @@ func (c *client) run() {
 	if c.closed || c.socket == nil {
 		return
 	}
-	if c.listen(); c.gone {
+	if unread := c.listen(); c.gone {
 		c.abandon(host.Never)
 	} else {
 		if c.pop != nil {
-			c.pop.proceed()
+			c.pop.proceed(unread)
 		}
 		c.abandon(c.worker.now)
 	}
@@ -126,8 +119,9 @@ func (c *client) run() {
 }
 
 // listen reads what has come, as far as it is wanted. It reads on to the end
-// of a short input, so that nothing is started for a client that has already gone.
-func (c *client) listen() {
+// of a short input, so that nothing is started for a client that has already gone. Behind a blocking pop it reads
+// on to the end of a long one too. It reports whether it has more of that to read, in which case the task will run again.
+func (c *client) listen() (unread bool) {
 	if c.closingSince != 0 {
 		c.socket.Take(len(c.socket.Input()))
 	}
@@ -135,13 +129,18 @@ func (c *client) listen() {
 		had := len(c.socket.Input())
 		heard, err := c.socket.Fill()
 		c.worker.tally.Received(len(c.socket.Input()) - had)
-		if c.gone = err != nil; heard && c.state.Rights != 0 {
+		if heard && c.state.Rights != 0 {
 			c.heardAt, c.lingers = c.worker.now, c.closingSince != 0
 		}
+		if err != nil {
+			c.endInput(err)
+		}
 	}
-	if c.stalled && c.out.blocked && c.state.Rights != 0 && c.socket.InputBytes() < maxAheadBytes {
+	if c.stalled && (c.out.blocked || c.pop != nil) && c.state.Rights != 0 && c.socket.InputBytes() < maxAheadBytes {
 		c.socket.ReadAhead()
+		return c.socket.Arriving()
 	}
+	return false
 }
 
 // process starts commands until one has to wait.
@@ -166,10 +165,6 @@ func (c *client) startCommands() (drained bool) {
 		c.backlogSince = c.worker.now
 	}
 	for n := 0; c.closingSince == 0; n++ {
-		if c.worker.draining.Load() && !c.multi.begun() {
-			c.stopReading()
-			break
-		}
 		if len(c.socket.Input()) == 0 {
 			break
 		}
@@ -203,24 +198,6 @@ func (c *client) startCommands() (drained bool) {
 	return true
 }
 
-func (c *client) hangUp(why string) {
-	start := len(c.out.Buf)
-	c.out.Error(why)
-	c.keepInOrder(start)
-	c.stopReading()
-	c.lingers = c.state.Rights != 0
-}
-
-// stopReading closes the connection once the commands that have begun are answered. It hears no more messages, which
-// would otherwise keep it open.
-func (c *client) stopReading() {
-	if c.closingSince == 0 && !c.closed {
-		c.closingSince = c.worker.now
-		c.endSubscriptions()
-		c.task.Post()
-	}
-}
-
 func (c *client) touch() {
 	if !c.touched {
 		c.touched, c.worker.touchedClients = true, append(c.worker.touchedClients, c)
@@ -233,9 +210,12 @@ func (c *client) finish() {
 		return
 	}
 	now, hadRoom := c.worker.now, c.hasRoom()
-	if c.subscriber != nil && c.takePushes(now) || c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {
+	if c.subscriber != nil && c.takePushes(now) || !c.drain(now) && c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {
 		c.close()
 		return
+	}
+	if c.ended && !c.stalled && !c.busy {
+		c.stopReading()
 	}
 	if c.stalled && !hadRoom && c.hasRoom() {
 		c.task.Post()
@@ -288,11 +268,7 @@ func (c *client) flush(now host.Instant) error {
 func (c *client) deadline() host.Instant {
 	switch idle := c.worker.cfg.IdleTimeout; {
 	case c.closingSince != 0 && c.head == nil && c.pop == nil && c.out.unsent() == 0:
-		if !c.lingers && len(c.socket.Input()) == 0 {
-			return 0
-		}
-		c.lingers = true
-		return min(max(c.heardAt, c.wroteAt).Add(quietTime), max(c.closingSince, c.wroteAt).Add(lingerTime))
+		return c.lingerUntil()
 	case c.state.Rights == 0:
 		return c.heardAt.Add(authTime)
 	case c.out.blocked:

@@ -78,7 +78,7 @@ func (c *client) mustWait(st *step) bool {
 		// These may change the account, whose queues keep the order.
 		return spec.NoAuth && c.waitFor(c.unanswered())
 	case c.account.queues == nil:
-		return spec.Name != "quit" && c.awaitsMap()
+		return spec.Name != "quit" && !spec.Blocks() && c.awaitsMap()
 	case spec.Name == "exec":
 		return c.multi.open && c.multi.request.verb == once.Write && c.awaitsReads(c.account.queueFor(c.anySlot(c.multi.slot())))
 	case !spec.Write:

@@ -29,7 +29,8 @@ type replies struct {
 	pending, reads int // the requests that are not done, and the reads among them
 	gathers        int // and the commands among them that have parts
 	heldBytes      int
-	replyBytes     int // about the largest of the last few
+	replyBytes     int          // about the largest of the last few
+	answeredAt     host.Instant // when one was last done
 	// blocker is a request that must be done before the next command starts.
 	blocker *request
 	holdup  holdup
@@ -126,7 +127,7 @@ func (c *client) answer(r *request, reply []byte) {
 	if c.unposted > 0 {
 		c.postMail()
 	}
-	if c.corkedAt = 0; c.stalled && c.hasRoom() {
+	if c.corkedAt, c.answeredAt = 0, w.now; c.stalled && c.hasRoom() {
 		c.task.Post()
 	}
 	c.touch()

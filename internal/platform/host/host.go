@@ -98,5 +98,9 @@ type Socket interface {
 	// Write takes as much as fits. If it takes less than all of p, an event
 	// follows when there is room, and the caller must then offer the rest again.
 	Write(p []byte) (int, error)
+	// Delivered reports whether the peer's machine has acknowledged all that Write took. No event tells of that.
+	Delivered() bool
+	// Silence is how long ago the last data arrived, whether or not it has been read. It is 0 if that is not known.
+	Silence() time.Duration
 	Close() error
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"math/bits"
 	"sync"
+	"time"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/poison"
@@ -189,6 +190,12 @@ func (s *Socket) Write(p []byte) (int, error) {
 
 // Full reports whether Write would take nothing.
 func (s *Socket) Full() bool { return s.full }
+
+// Delivered reports whether the peer's machine has all that Write took. The task does not run when that changes.
+func (s *Socket) Delivered() bool { return s.socket.Delivered() }
+
+// Silence is how long ago the last data arrived, or 0 if that is not known.
+func (s *Socket) Silence() time.Duration { return s.socket.Silence() }
 
 // Lend lets another thread write. Until Reclaim, the loop may close the socket but not read or write it.
 func (s *Socket) Lend() io.Writer {

@@ -26,6 +26,13 @@ func receive(fd int, p []byte) (int, unix.Errno) { return withErrno(unix.Read(fd
 
 func send(fd int, p []byte) (int, unix.Errno) { return withErrno(unix.Write(fd, p)) }
 
+func unacknowledged(fd int) (bytes int, err error) {
+	return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE)
+}
+
+// silence is not known on macOS.
+func silence(int) time.Duration { return 0 }
+
 // yield does nothing: Go has no way to make this call on macOS.
 func yield() {}
 

@@ -30,6 +30,16 @@ func send(fd int, p []byte) (int, unix.Errno) {
 	return int(n), errno
 }
 
+func unacknowledged(fd int) (bytes int, err error) { return unix.IoctlGetInt(fd, unix.SIOCOUTQ) }
+
+func silence(fd int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
 // yield is not raw, so that the runtime does not wait for a thread that has given up its core.
 func yield() { _, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 

@@ -262,6 +262,13 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 }
 
+func (s *socket) Delivered() bool {
+	bytes, err := unacknowledged(s.fd)
+	return err != nil || bytes == 0
+}
+
+func (s *socket) Silence() time.Duration { return silence(s.fd) }
+
 func (s *socket) Close() error {
 	s.closing.Lock()
 	defer s.closing.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"time"
 	"syscall"
 
 	"example.com/baton/internal/platform/poison"
@@ -98,6 +99,10 @@ func (s *tlsSocket) seal(p []byte) error {
 	poison.Fill(*scratch)
 	return err
 }
+
+func (s *tlsSocket) Delivered() bool { return s.transport.socket.Delivered() }
+
+func (s *tlsSocket) Silence() time.Duration { return s.transport.socket.Silence() }
 
 func (s *tlsSocket) Close() error {
 	s.closing.Lock()

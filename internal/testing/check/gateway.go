@@ -5,7 +5,6 @@ import (
 	"crypto/sha1" //nolint:gosec // Redis names scripts by it
 	"encoding/hex"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -56,21 +55,22 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 	wellSince := func(t int64) bool { return k.report.Timed && !k.faults.touched(c.Node, t, c.got) }
 	// Neither a lost id nor a write that fails in one of its slots has to wait.
 	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c)
-	patience := timeout
-	if !strings.Contains(show(c.Reply), "has no map") { // without one, a blocking pop cannot begin to wait
-		patience += blocksFor(c)
-	}
+	patience := timeout + blocksFor(c)
+	// A blocking pop that has been sent is never given up, so its reply may take as long as an outage does.
+	owed := blocksFor(c) > 0 && !calm && code != "UNAVAILABLE"
 	switch took := c.Got - max(before.ended, c.Sent) - blocksFor(c); {
 	case c.Broken != "":
-		if !c.Idle && wellSince(before.opened-lateness) {
+		if !c.Idle && !owed && wellSince(before.opened-lateness) {
 			k.violate(RuleAnswered, "a gateway that had no fault dropped a connection, or left it unanswered").by(c)
 		}
 	case calm && code != "":
 		k.violate(RuleAnswered, "a call failed, though every fault was one that a gateway must hide").by(c)
+	case blocksFor(c) > 0 && code == "UNKNOWN" && k.lossEnded == 0:
+		k.violate(RuleAnswered, "a gateway gave up on a blocking pop that may have taken an element").by(c)
 	case !wellSince(before.began):
 	case timedOut && c.Got-before.began < patience*9/10:
 		k.violate(RuleAnswered, "a gateway gave up before its timeout of %v", time.Duration(timeout)).by(c)
-	case took > timeout+lateness && !c.Idle && !sweeps(c):
+	case took > timeout+lateness && !c.Idle && !sweeps(c) && !owed:
 		k.violate(RulePrompt, "a gateway with a timeout of %v took %v", time.Duration(timeout), time.Duration(took)).by(c)
 	case calm && c.Reply == nil && blocksFor(c) > timeout+lateness:
 		k.checkWoken(c, timeout+lateness)

@@ -64,6 +64,11 @@ func TestGatewayRules(t *testing.T) {
 		"a connection is dropped":          {[]check.Event{dropped}, check.RuleAnswered},
 		"it is dropped by a gateway's end": {[]check.Event{calm, killed, dropped}, ""},
 
+		"a pop outlasts an outage": {[]check.Event{relayed("x", 100, 5000, "BLPOP q 1", nil)}, ""},
+		"it is late in a calm":     {[]check.Event{calm, relayed("x", 100, 5000, "BLPOP q 1", nil)}, check.RulePrompt},
+		"it is refused late":       {[]check.Event{relayed("x", 100, 5000, "BLPOP q 1", unavailable)}, check.RulePrompt},
+		"it is given up":           {[]check.Event{relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
+
 		"keys of several slots":        {[]check.Event{mset, relayed("y", 200, 10, "DEL c d", int64(1)), relayed("y", 300, 10, "MGET c a", []any{nil, "<1>"})}, ""},
 		"values in the wrong order":    {[]check.Event{mset, relayed("y", 200, 10, "MGET c a", []any{"<1>", "<2>"})}, check.RuleLinearizable},
 		"one slot's keys seen in part": {[]check.Event{mset, relayed("y", 100, 10, "MGET a {a}b", []any{"<1>", nil})}, check.RuleLinearizable},

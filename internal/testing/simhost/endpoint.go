@@ -19,8 +19,9 @@ type endpoint struct {
 	inbox    []byte
 	arrived  int
 	segments []segment
-	arrival  event // of the first segment
-	held     bool  // the first segment met a cut
+	arrival  event         // of the first segment
+	held     bool          // the first segment met a cut
+	heardAt  time.Duration // when bytes last arrived
 
 	end       error // what Read returns after the last byte
 	broken    bool  // Write fails
@@ -85,7 +86,9 @@ func (e *endpoint) receive(s segment) {
 		e.broken = true
 		e.peer.expect(0, syscall.ECONNRESET)
 	default:
-		e.arrived, e.end = e.arrived+s.bytes, s.end
+		if e.arrived, e.end = e.arrived+s.bytes, s.end; s.bytes > 0 {
+			e.heardAt = e.process.world.now
+		}
 	}
 }
 

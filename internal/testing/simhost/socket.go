@@ -167,4 +167,8 @@ func (s *socket) Write(p []byte) (int, error) {
 	return s.endpoint.write(p)
 }
 
+func (s *socket) Delivered() bool { return len(s.endpoint.peer.segments) == 0 }
+
+func (s *socket) Silence() time.Duration { return s.endpoint.process.world.now - s.endpoint.heardAt }
+
 func (s *socket) Close() error { return s.endpoint.closeOnce() }

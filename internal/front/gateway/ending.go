@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+)
+
+// How a connection ends, so that its client is left in no doubt about any command.
+
+const (
+	// Input that comes to a closed socket resets the connection, which may destroy the last replies. So it is closed once
+	// they are delivered and the client has paused for quietTime, if it is still sending, or else after lingerTime.
+	quietTime, lingerTime, deliveryPoll = 250 * time.Millisecond, 5 * time.Second, 5 * time.Millisecond
+	// pauseTime is longer than the gaps within a pipeline, and shorter than any client's timeout.
+	pauseTime = 50 * time.Millisecond
+	// pipelineTime is how long a drain lets a connection work through its input, after the time for transactions.
+	pipelineTime = 5 * time.Second
+)
+
+// ending is how far a client is on its way out.
+type ending struct {
+	drainingSince host.Instant // or 0
+	// closingSince is when the client stopped being allowed to start commands, or 0. lingers says that it has sent more
+	// since.
+	closingSince host.Instant
+	lingers      bool
+	// ended says that it has sent all that it will, and gone that it wants none of that started.
+	ended, gone, closed bool
+}
+
+// endInput tells two kinds of client apart. One that shuts its socket straight after its commands, as `nc -N` does, wants
+// them run. One that first waited in vain has given up, and may have sent them again elsewhere.
+func (c *client) endInput(err error) {
+	if !errors.Is(err, io.EOF) || c.consumer != nil {
+		c.gone = true
+	} else if !c.ended {
+		now := c.worker.now
+		sentAt := min(c.heardAt, now.Add(-c.socket.Silence())) // the gateway may have been frozen since
+		c.ended, c.gone = true, now.Sub(max(sentAt, c.answeredAt)) >= pauseTime
+	}
+}
+
+func (c *client) hangUp(why string) {
+	start := len(c.out.Buf)
+	c.out.Error(why)
+	c.keepInOrder(start)
+	c.stopReading()
+	c.lingers = c.state.Rights != 0
+}
+
+// stopReading closes the connection once the commands that have begun are answered. It hears no more messages, which
+// would otherwise keep it open.
+func (c *client) stopReading() {
+	if c.closingSince == 0 && !c.closed {
+		c.closingSince = c.worker.now
+		c.endSubscriptions()
+		c.task.Post()
+	}
+}
+
+// drain stops reading, if the gateway is draining, between two of the client's pipelines. Stock clients send all of
+// a pipeline again if they miss any of its replies, so it must run whole or not at all.
+//
+// Only a pause shows where one ends, and a busy client pauses only while it waits. So drain reports whether the last
+// replies are to be held back. A transaction gets one timeout to end.
+func (c *client) drain(now host.Instant) (holds bool) {
+	if !c.worker.draining.Load() || c.closingSince != 0 {
+		return false
+	}
+	if c.drainingSince == 0 {
+		c.drainingSince = now
+	}
+	stopAt := c.drainingSince.Add(c.worker.cfg.Timeout)
+	switch {
+	case len(c.socket.Input()) > 0 || c.socket.Unread():
+		stopAt = stopAt.Add(pipelineTime)
+	case !c.multi.begun() || now >= stopAt:
+		stopAt, holds = min(c.heardAt.Add(pauseTime), stopAt.Add(quietTime)), c.head == nil
+	}
+	if now >= stopAt {
+		c.stopReading()
+		return false
+	}
+	c.task.RunBy(stopAt)
+	return holds
+}
+
+// drainTime bounds a drain: the time to start commands, a timeout for their answers, and the time to deliver those.
+func drainTime(timeout time.Duration) time.Duration { return 2*timeout + pipelineTime + lingerTime }
+
+// lingerUntil is when to close a connection whose last reply has been written.
+func (c *client) lingerUntil() host.Instant {
+	latest := max(c.closingSince, c.wroteAt).Add(lingerTime)
+	switch c.lingers = c.lingers || len(c.socket.Input()) > 0; {
+	case c.ended:
+	case c.state.Rights != 0 && !c.socket.Delivered():
+		c.task.RunBy(c.worker.now.Add(deliveryPoll))
+		return latest
+	case c.lingers:
+		return min(max(c.heardAt, c.wroteAt).Add(quietTime), latest)
+	}
+	return 0
+}
