@@ -22,10 +22,11 @@ type login struct{ user, password string }
 type account struct {
 	*worker
 	login
-	clients  int
-	links    []*link
-	listener *listener // nil until a client subscribes
-	trouble  error     // what last went wrong with one of them
+	clients   int
+	dismissed bool // they have been, and none has come since
+	links     []*link
+	listener  *listener // nil until a client subscribes
+	trouble   error     // what last went wrong with one of them
 
 	clusterID string // whose map it has
 	version   uint64
@@ -44,7 +45,7 @@ func newAccount(w *worker, who login) *account {
 }
 
 func (a *account) join() {
-	if a.clients++; a.clients == 1 {
+	if a.clients, a.dismissed = a.clients+1, false; a.clients == 1 {
 		a.seek()
 		for _, l := range a.links {
 			if l.socket == nil {

@@ -74,7 +74,7 @@ func (c *client) block(st *step) {
 // still there.
 func (p *blockedPop) proceed(unsure bool) {
 	c, w := p.client, p.client.worker
-	if c.closingSince != 0 || w.draining.Load() {
+	if c.closingSince != 0 || c.leaving() {
 		p.until, p.due = min(p.until, w.now), min(p.due, w.now.Add(w.cfg.Timeout))
 	}
 	start := len(c.out.Buf)

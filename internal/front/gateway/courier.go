@@ -100,5 +100,10 @@ func (s *Subscriber) Ask(what Change) {
 	})
 }
 
+// SetLimits gives a courier's subscriber its user's new limits.
+func (s *Subscriber) SetLimits(limits *auth.Limits) {
+	s.courier.do(func(*account) { s.limits = limits })
+}
+
 // Close ends the subscriptions of a courier's subscriber.
 func (s *Subscriber) Close() { s.courier.do(func(*account) { s.close() }) }

@@ -84,7 +84,7 @@ func (c *client) mustWait(st *step) bool {
 	case !spec.Write:
 		return spec.Scope == command.Session && spec.Waits() && c.waitFor(c.unanswered())
 	case st.badKeys != "" || spec.Scope == command.Sweep:
-		return c.waitFor(c.lastRead(nil))
+		return c.holdFor(c.lastRead(nil))
 	}
 	return c.awaitsReads(c.account.queueFor(c.anySlot(st.slot)))
 }

@@ -22,6 +22,8 @@ const (
 
 // ending is how far a client is on its way out.
 type ending struct {
+	// dismissed says that it is to be drained although the gateway stays.
+	dismissed     bool
 	drainingSince host.Instant // or 0
 	// closingSince is when the client stopped being allowed to start commands, or 0. lingers says that it has sent more
 	// since.
@@ -61,13 +63,31 @@ func (c *client) stopReading() {
 	}
 }
 
-// drain stops reading, if the gateway is draining, between two of the client's pipelines. Stock clients send all of
+func (c *client) leaving() bool { return c.dismissed || c.worker.draining.Load() }
+
+// dismissIfOutdated drains the clients of a login whose password has been removed, once it needs a new link. No node
+// would give it one, and only a closed connection makes a pool log in again.
+func (a *account) dismissIfOutdated() {
+	if a.dismissed || a.cfg.Users().Authenticate(a.user, a.password) != 0 {
+		return
+	}
+	a.dismissed = true
+	a.cfg.Log.Warn("closing the connections that logged in with a password that has been removed", "user", a.user)
+	for _, c := range a.roster.all() {
+		if c.worker == a.worker && c.account == a {
+			c.dismissed = true
+			c.task.Post()
+		}
+	}
+}
+
+// drain stops reading from a client that is leaving, between two of its pipelines. Stock clients send all of
 // a pipeline again if they miss any of its replies, so it must run whole or not at all.
 //
 // Only a pause shows where one ends, and a busy client pauses only while it waits. So drain reports whether the last
 // replies are to be held back. A transaction gets one timeout to end.
 func (c *client) drain(now host.Instant) (holds bool) {
-	if !c.worker.draining.Load() || c.closingSince != 0 {
+	if !c.leaving() || c.closingSince != 0 {
 		return false
 	}
 	if c.drainingSince == 0 {

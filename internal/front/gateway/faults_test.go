@@ -118,7 +118,7 @@ func TestDrainingAnswersWhatHasBegun(t *testing.T) {
 	idle, writing, queuing := w.dial().says("SET a 0", "+OK"), w.dial(), w.dial().says("MULTI", "+OK", "INCR a", "+QUEUED")
 	w.Slow(w.active("a"), w.front, 100*ms, 0)
 	writing.send("INCR a")
-	w.pass(10 * ms)
+	w.pass(60 * ms) // a pause, so that the next is no part of its pipeline
 	drained := false
 	w.front.Process().Go(func() { w.Drain(); drained = true })
 	idle.expectEnd()

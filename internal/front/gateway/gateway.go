@@ -158,6 +158,8 @@ func (g *Gateway) UsersChanged() {
 		c.worker.Do(func() {
 			if !c.state.Regrant(g.cfg.Users()) {
 				c.stopReading()
+			} else if c.subscriber != nil {
+				c.subscriber.limits = c.state.Limits
 			}
 		})
 	}
@@ -171,8 +173,7 @@ func (g *Gateway) Drain() {
 	for _, c := range g.roster.all() {
 		c.task.Post()
 	}
-	// One timeout for a client to end its transaction, and one for the answer.
-	for until := g.host.Now().Add(2*g.cfg.Timeout + quietTime); g.roster.count() > 0 && g.host.Now() < until; {
+	for until := g.host.Now().Add(drainTime(g.cfg.Timeout)); g.roster.count() > 0 && g.host.Now() < until; {
 		g.host.Sleep(5 * time.Millisecond)
 	}
 	g.Stop()

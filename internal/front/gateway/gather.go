@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 
-	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 )
 
@@ -48,7 +47,7 @@ func (c *client) newGather(writes bool, width int, m merger) *gather {
 func (g *gather) addPart(q *queue, args [][]byte) {
 	c := g.client
 	r := c.worker.newRequest(g.whole.verb)
-	r.client, r.gather, r.index = c, g, len(g.parts)
+	r.client, r.gather, r.index, r.onlyReads = c, g, len(g.parts), g.whole.onlyReads
 	r.addCommand(args)
 	g.parts, c.heldBytes = append(g.parts, part{r, q}), c.heldBytes+requestBytes+len(r.buf)
 }
@@ -90,7 +89,7 @@ func (g *gather) take(r *request, reply []byte) {
 	} else if g.failure == nil {
 		g.failure = bytes.Clone(reply)
 	}
-	g.changed = g.changed || r.verb == once.Write && (!failed || bytes.HasPrefix(reply, []byte("-UNKNOWN")))
+	g.changed = g.changed || r.writes() && (!failed || bytes.HasPrefix(reply, []byte("-UNKNOWN")))
 	g.drop(r.index)
 	if g.flying--; more && g.failure == nil {
 		g.begin()

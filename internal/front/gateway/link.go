@@ -30,7 +30,10 @@ const (
 	maxLinkOutBytes = 1 << 20
 )
 
-var errSilent = errors.New("the node does not answer")
+var (
+	errSilent  = errors.New("the node does not answer")
+	errNoLogin = errors.New("the node refuses the login")
+)
 
 // link is an account's connection to one node, which it dials again for as long as it is wanted.
 type link struct {
@@ -146,8 +149,12 @@ func (l *link) fail(why error) {
 	if !otherCluster(why) {
 		a.cluster.with(func(p *public.Pin) { p.Missed(l.addr) })
 	}
-	if l.trouble == nil || otherCluster(why) && !otherCluster(l.trouble) {
+	refused := errors.Is(why, errNoLogin)
+	if l.trouble == nil || otherCluster(why) && !otherCluster(l.trouble) || refused && !errors.Is(l.trouble, errNoLogin) {
 		a.cfg.Log.Warn("no link to a node", "node", l.addr, "user", a.user, "error", why)
+	}
+	if l.up || refused {
+		a.dismissIfOutdated()
 	}
 	longest := longestRedial
 	if l.partitions == 0 {
@@ -184,6 +191,9 @@ func (l *link) takesRequests() bool {
 // send writes a request under the tag that its queue has just given it.
 func (l *link) send(q *queue, r *request) {
 	h := once.Header{Verb: r.verb, Tag: r.tag, Partition: q.partition, Proto: int(r.proto), ID: q.id, Number: r.number, Floor: q.floor, Name: r.tag}
+	if r.onlyReads {
+		h.Verb = once.Peek
+	}
 	switch r.verb {
 	case once.Watch:
 		r.watches[0].sent(q, r.tag)
@@ -318,6 +328,8 @@ func (l *link) hear(input []byte) (n int, err error) {
 			l.account.lostFollower()
 		}
 		l.comeUp()
+	case first.Kind == '-' && !l.greeted:
+		return 0, fmt.Errorf("%w: %.200q", errNoLogin, first.Text)
 	case first.Kind == '-':
 		return 0, fmt.Errorf("the node answers %.200q", first.Text)
 	case isTotals(first):

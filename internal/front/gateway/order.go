@@ -1,6 +1,11 @@
 package gateway
 
-import "example.com/baton/internal/front/once"
+import (
+	"time"
+
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/host"
+)
 
 // How reads and writes of one client stay in order on a partition.
 //
@@ -12,25 +17,48 @@ import "example.com/baton/internal/front/once"
 // partition, the reads that follow its own writes there are numbered, as writes are. The node logs their replies, so a
 // second sending gets the first reply, and nothing need wait for them. A read is numbered only if none without a number
 // is ahead of it, since that one could be sent again and see a later state.
+//
+// A long pipeline must not wait like that at all, whatever its reads and partitions: some clients give the whole of it
+// one timeout, and then send it again. So once one has been held up for long, all its reads are numbered. A reply that
+// turns out too long is not logged, and the node runs none of the writes behind it until the gateway has that reply.
 
-// maxNumberedReplyBytes keeps a client whose replies are large from having them logged.
-const maxNumberedReplyBytes = 4 << 10
+const (
+	// A client whose replies are larger than these does not have them logged: on a hot key, and in a long pipeline.
+	maxHotReplyBytes, maxLongReplyBytes = 4 << 10, once.MaxPeekBytes / 2
+	// longPipelineTime is how long a client's input must have been waiting for its pipeline to count as long.
+	longPipelineTime = 50 * time.Millisecond
+)
 
 // hotSpot is the partition on which a client's write last had to wait.
 type hotSpot struct {
 	queue *queue
 	write *request // the client's last there, until it is answered
+	// long is the backlogSince of the last long pipeline in which one had to.
+	long host.Instant
 }
 
 // awaitsReads reports whether a write to a queue must wait, and if so holds the client's input.
 func (c *client) awaitsReads(q *queue) bool {
-	if !c.waitFor(c.readAhead(q)) {
+	if !c.holdFor(c.readAhead(q)) {
 		return false
 	}
 	if c.hot.write == nil {
 		c.hot.queue = q
 	}
 	return true
+}
+
+// holdFor is waitFor, for a write and a read before it.
+func (c *client) holdFor(read *request) bool {
+	if read != nil && c.worker.now.Sub(c.backlogSince) >= longPipelineTime {
+		c.hot.long = c.backlogSince
+	}
+	return c.waitFor(read)
+}
+
+// numbersAllReads reports whether the client is in a long pipeline that has been held up.
+func (c *client) numbersAllReads() bool {
+	return c.hot.long != 0 && c.hot.long == c.backlogSince && c.replyBytes <= maxLongReplyBytes
 }
 
 // readAhead returns one of the client's unanswered reads in a queue, or nil.
@@ -65,11 +93,11 @@ func (c *client) lastRead(q *queue) (last *request) {
 
 // mindHotSpot is called for each request before it is queued, and numbers a read as described above.
 func (c *client) mindHotSpot(r *request, q *queue) {
+	hot := q == c.hot.queue && r.oneValue && c.hot.write != nil && c.replyBytes <= maxHotReplyBytes
 	switch {
-	case q != c.hot.queue:
-	case r.verb == once.Write:
+	case r.verb == once.Write && q == c.hot.queue:
 		c.hot.write = r
-	case r.oneValue && c.hot.write != nil && c.replyBytes <= maxNumberedReplyBytes && c.readAhead(q) == nil:
+	case r.verb == once.Read && (hot || c.numbersAllReads()) && c.readAhead(q) == nil:
 		r.verb, r.onlyReads = once.Write, true
 	}
 }

@@ -197,6 +197,11 @@ func (q *queue) take(a *once.Answer) {
 	case a.Status == once.Retry:
 		q.refused()
 		return
+	case a.Status == once.Unlogged: // so the writes behind it have not run, and an empty one must take its number
+		if q.rewind(); r.client != nil {
+			q.withdraw(r)
+			r.client.answer(r, a.Bytes)
+		}
 	case a.Status == once.Gone:
 		q.loseID()
 	default:

@@ -26,8 +26,8 @@ type request struct {
 	verb  once.Verb
 	proto uint8
 	done  bool
-	// oneValue says that it is a read whose reply is small enough to log. onlyReads says that it has therefore been
-	// numbered, and is sent as a once.Write (order.go).
+	// oneValue says that it is a read whose reply is likely to be small. onlyReads says that it is a read that has been
+	// numbered, and so is queued as a once.Write (order.go).
 	oneValue, onlyReads bool
 	// endsBatch says that its client had sent nothing more when it was read.
 	endsBatch bool

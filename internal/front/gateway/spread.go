@@ -63,6 +63,9 @@ func (c *client) spread(st *step) {
 		return
 	}
 	g := c.newGather(st.spec.Write, maxPending, spreads[st.spec.Name](places, keys))
+	if !st.spec.Write && c.numbersAllReads() && c.reads == 0 {
+		g.whole.verb, g.whole.onlyReads = once.Write, true
+	}
 	for _, args := range commands {
 		g.addPart(c.account.queueFor(resp.Slot(args[1])), args)
 	}

@@ -12,10 +12,11 @@ type Status uint8
 
 // The statuses, and what an answer's Bytes then are.
 const (
-	Done    Status = iota // the reply to the commands in RESP, an Open's id in digits, or nothing
-	Skipped               // nothing: an empty write has used the number, so the commands never run
-	Gone                  // nothing: the id is lost, so the write may or may not have run
-	Retry                 // the text of the refusal. An earlier sending of a write may have run.
+	Done     Status = iota // the reply to the commands in RESP, an Open's id in digits, or nothing
+	Skipped                // nothing: an empty write has used the number, so the commands never run
+	Gone                   // nothing: the id is lost, so the write may or may not have run
+	Retry                  // the text of the refusal. An earlier sending of a write may have run.
+	Unlogged               // the reply to a Peek, which has left its number unused
 
 	// These two are not a request's answer, but further news under the tag of a Wait.
 
@@ -26,7 +27,7 @@ const (
 // Empty is the answer to a Wait if none of its keys exists.
 const Empty = "empty"
 
-var statuses = [...]string{Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry", Called: "called", Dismissed: "dismissed"}
+var statuses = [...]string{Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry", Unlogged: "unlogged", Called: "called", Dismissed: "dismissed"}
 
 func (s Status) String() string { return statuses[s] }
 

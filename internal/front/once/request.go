@@ -21,12 +21,13 @@ const (
 	Watch               // ONCE.WATCH tag partition name key ...
 	Unwatch             // ONCE.UNWATCH tag partition name ...
 	Wait                // ONCE.WAIT tag partition waited type key ...
+	Peek                // ONCE.PEEK, with a Write's arguments: a read that has a number
 )
 
 var verbs = [...]struct {
 	name    string
 	numbers int // that follow the name
-}{Open: {"ONCE.OPEN", 2}, Write: {"ONCE.WRITE", 6}, Read: {"ONCE.READ", 3}, Watch: {"ONCE.WATCH", 3}, Unwatch: {"ONCE.UNWATCH", 2}, Wait: {"ONCE.WAIT", 3}}
+}{Open: {"ONCE.OPEN", 2}, Write: {"ONCE.WRITE", 6}, Read: {"ONCE.READ", 3}, Watch: {"ONCE.WATCH", 3}, Unwatch: {"ONCE.UNWATCH", 2}, Wait: {"ONCE.WAIT", 3}, Peek: {"ONCE.PEEK", 6}}
 
 func (v Verb) String() string { return verbs[v].name }
 
@@ -41,6 +42,8 @@ const (
 	MaxArgs = 1<<20 - 8
 	// MaxBytes does the same for their size.
 	MaxBytes = 32<<20 - 256
+	// MaxPeekBytes is the longest reply of a Peek that is logged.
+	MaxPeekBytes = 128 << 10
 	// MaxWatches is how many keys one link may watch.
 	MaxWatches = 1 << 17
 )
@@ -120,7 +123,7 @@ func (h *Header) Cut(args [][]byte) (rest [][]byte, ok bool) {
 	}
 	h.Tag, h.Partition = numbers[0], int(min(numbers[1], math.MaxInt32))
 	switch h.Verb {
-	case Read, Write:
+	case Read, Write, Peek:
 		h.Proto, h.ID, h.Number, h.Floor = int(numbers[2]), numbers[3], numbers[4], numbers[5]
 		ok = h.Proto == 2 || h.Proto == 3
 	case Watch:

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -33,6 +34,7 @@ type job struct {
 	access   command.Access      // at EXEC, for each attempt to start from
 	tagged   bool                // it came on a link
 	numbered *partition.Numbered // if it is such a write
+	unlogged *bool               // of a numbered read: whether its reply turned out too long to log
 	failure  string              // the error that is its reply, if that is known without running it
 	watched  bool
 	watches  []partition.Watch // until they have been checked
@@ -61,7 +63,7 @@ func (j *job) missesScript(srv *Server) bool {
 
 // clone lets a job outlive its caller's stack. A session's arguments stay put until its operation ends, but a link reads on.
 func (j *job) clone() *job {
-	clone := &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, tagged: j.tagged, numbered: j.numbered, watched: j.watched}
+	clone := &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, tagged: j.tagged, numbered: j.numbered, unlogged: j.unlogged, watched: j.watched}
 	if j.tagged {
 		clone.watches = slices.Clone(j.watches)
 		for i := range clone.steps {
@@ -98,6 +100,11 @@ func (j *job) finish(t *partition.Txn, detached bool, err error, reply []byte, g
 func (j *job) commit(t *partition.Txn, detached bool, reply []byte, g *partition.Gate) error {
 	if j.numbered != nil {
 		t.Reply(reply)
+	}
+	if j.unlogged != nil {
+		if *j.unlogged = len(reply) > once.MaxPeekBytes; *j.unlogged {
+			t.KeepTurn()
+		}
 	}
 	return t.Commit(detached, g)
 }

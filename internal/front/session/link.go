@@ -47,6 +47,8 @@ func verbOf(spec *command.Spec) (v once.Verb, tagged bool) {
 		return once.Write, true
 	case "once.read":
 		return once.Read, true
+	case "once.peek":
+		return once.Peek, true
 	case "once.open":
 		return once.Open, true
 	case "once.watch":

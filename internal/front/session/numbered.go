@@ -32,6 +32,9 @@ func (tr *track) open() (done bool) {
 func (tr *track) number(j *job) {
 	h := &tr.header
 	tr.numbered = partition.Numbered{User: tr.session.link.user, ID: record.RequestID(h.ID), Number: h.Number, Floor: h.Floor}
+	if h.Verb == once.Peek {
+		j.unlogged = &tr.unlogged
+	}
 	if j.numbered = &tr.numbered; j.failure != "" {
 		j.fail(j.failure)
 		j.slot = tr.firstSlot

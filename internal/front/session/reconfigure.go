@@ -39,7 +39,9 @@ func (s *session) regrant() {
 		case s.busy: // another thread is using the client
 			s.host.Go(func() { s.host.Sleep(10 * time.Millisecond); s.regrant() })
 		default:
-			s.client.Regrant(users)
+			if s.client.Regrant(users); s.pushes != nil && s.pushes.subscriber != nil {
+				s.pushes.subscriber.SetLimits(s.client.Limits)
+			}
 		}
 	})
 }

@@ -34,6 +34,7 @@ type track struct {
 	// header is that of the operation, if one is running.
 	header   once.Header
 	numbered partition.Numbered
+	unlogged bool // it is a Peek that has left its number unused
 	running  bool
 	steps    []step // room for its job's
 	queue    []taggedRequest
@@ -83,7 +84,7 @@ func (tr *track) submit(h *once.Header, args [][]byte) {
 func (tr *track) hasRoom() bool { return tr.unsent() < maxTrackReplyBytes && tr.session.takesAnswers() }
 
 func (tr *track) begin(h *once.Header, arrived host.Instant) {
-	tr.header, tr.status, tr.running = *h, once.Done, true
+	tr.header, tr.status, tr.running, tr.unlogged = *h, once.Done, true, false
 	tr.op.since, tr.out.Proto = arrived, h.Proto // so the waits of a queue do not add up
 	tr.client = tr.session.link.clientIn(partmap.DatabaseOfSlot(tr.firstSlot))
 	tr.call.Client = tr.client
@@ -105,6 +106,9 @@ func (tr *track) proceed() (ended bool) {
 	}
 	if n := len(tr.held); n == tr.head || tr.held[n-1].tagged {
 		tr.hold(&partition.Gate{}, start, false).free = true
+	}
+	if tr.unlogged && tr.status == once.Done {
+		tr.status = once.Unlogged
 	}
 	h := &tr.held[len(tr.held)-1]
 	h.tagged, h.tag, h.status = true, tr.header.Tag, tr.status
@@ -195,7 +199,8 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 
 // perform is the first step of a request.
 func (tr *track) perform(args [][]byte) (done bool) {
-	switch verb := tr.header.Verb; {
+	verb := tr.header.Verb
+	switch {
 	case verb == once.Unwatch:
 		for _, arg := range args {
 			name, _ := once.Number(arg)
@@ -213,7 +218,7 @@ func (tr *track) perform(args [][]byte) (done bool) {
 	}
 	j := job{slot: -1, access: tr.client.Access, tagged: true}
 	switch j.failure = tr.assemble(&j, args); {
-	case tr.header.Verb == once.Write:
+	case verb == once.Write || verb == once.Peek:
 		tr.number(&j)
 	case j.failure != "":
 		tr.out.Error(j.failure)
@@ -271,13 +276,13 @@ func (tr *track) addStep(j *job, args [][]byte) (why string) {
 	st := step{spec: spec, args: args}
 	switch why = tr.client.Readmit(spec, args); {
 	case why != "":
-	case spec.Write && tr.header.Verb == once.Read:
+	case spec.Write && tr.header.Verb != once.Write:
 		why = errReadOnly
 	case spec.Scope == command.Keyed || spec.Scope == command.Script:
 		if j.slot, why = tr.slotOf(spec, args, j.slot); j.exec && why != command.ErrTextCrossSlot && why != errElsewhere {
 			st.badKeys, why = why, ""
 		}
-	case spec.Scope == command.Sweep && !j.exec && spec.Write == (tr.header.Verb == once.Write):
+	case spec.Scope == command.Sweep && !j.exec && tr.header.Verb != once.Peek && spec.Write == (tr.header.Verb == once.Write):
 	case spec.Scope == command.Local && !spec.NoScript && !tr.client.Leaves(args):
 	case spec.Name == "unwatch" && j.exec, spec.Waits() && !j.exec:
 	default:

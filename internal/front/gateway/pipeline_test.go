@@ -1,0 +1,65 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/front/gateway"
+)
+
+// sendAll writes a pipeline that is too long for the socket, while the caller reads the replies.
+func (c *conn) sendAll(commands []string) *conn {
+	c.w.clients.Go(func() { c.send(commands...) })
+	return c
+}
+
+func TestALongPipelineDoesNotWaitForEachOfItsReads(t *testing.T) {
+	const carts, roundTrip = 4000, 10 * ms
+	for name, form := range map[string][4]string{
+		"one partition":   {"HINCRBY {a}%d n 1", ":1", "HGETALL {a}%d", `*[$"n" $"1"]`},
+		"many partitions": {"HGETALL c%d", "*[]", "HINCRBY c%d n 1", ":1"},
+		"across slots":    {"INCR c%d", ":1", "MGET c%d none", `*[$"1" _]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			for _, m := range w.machines {
+				w.Slow(m, w.front, roundTrip, 0)
+			}
+			var commands, replies []string
+			for i := range carts {
+				commands, replies = append(commands, fmt.Sprintf(form[0], i), fmt.Sprintf(form[2], i)), append(replies, form[1], form[3])
+			}
+			began := w.Now()
+			w.dial().sendAll(commands).expect(replies...)
+			if trips := (w.Now() - began) / roundTrip; trips > carts/20 {
+				t.Errorf("%d pairs took %d round trips", carts, trips)
+			}
+		})
+	}
+}
+
+func TestAReplyThatIsTooLongToLogSeesNoLaterWrite(t *testing.T) {
+	for _, fault := range []bool{false, true} {
+		t.Run(fmt.Sprint("fault ", fault), func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			long := strings.Repeat("v", 200<<10)
+			c, active := w.dial().says("SET {a}long "+long, "+OK"), w.active("a")
+			w.Slow(active, w.front, 10*ms, 0)
+			var commands, replies []string
+			for i := 1; i <= 600; i++ {
+				commands, replies = append(commands, "INCR a", "MGET a"), append(replies, fmt.Sprint(":", i), fmt.Sprintf(`*[$"%d"]`, i))
+				if i%150 == 0 {
+					commands, replies = append(commands, "MGET a {a}long"), append(replies, fmt.Sprintf(`*[$"%d" $"vvv…`, i))
+				}
+			}
+			c.sendAll(commands).expect(replies[:400]...)
+			if fault {
+				active.Process().Kill()
+			}
+			if c.expect(replies[400:]...); w.Stats().Resent == 0 {
+				t.Error("no read was numbered, or a long reply was logged")
+			}
+		})
+	}
+}
