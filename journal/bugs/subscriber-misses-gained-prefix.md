@@ -4,9 +4,9 @@
 
 **How it showed.** After a reload gave its user another prefix, a pattern's subscriber silently missed that prefix's messages and key events, on a node and on a gateway.
 
-**Cause.** A subscriber copied its user's limits only when it subscribed.
+**Cause.** A subscriber copied its user's limits only when it subscribed, and a gateway's link on a node only every 2 s.
 
-**Fix.** A reload hands it the new ones.
+**Fix.** A reload hands both the new ones.
 
 **Test.** `TestASubscriberHearsWhatItsUserGains`.
 

@@ -51,6 +51,7 @@ func TestADrainDeliversRepliesThatAreOnTheirWay(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	apps := w.NewMachine("apps")
 	c := w.dialFrom(apps.Boot(), plainAddr).says("SET a 0", "+OK")
+	w.ResetOnHeal = 0
 	w.CutOneWay(w.front, apps)
 	c.send(slices.Repeat([]string{"INCR a"}, 50)...)
 	w.pass(100 * ms)

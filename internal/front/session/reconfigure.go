@@ -39,9 +39,8 @@ func (s *session) regrant() {
 		case s.busy: // another thread is using the client
 			s.host.Go(func() { s.host.Sleep(10 * time.Millisecond); s.regrant() })
 		default:
-			if s.client.Regrant(users); s.pushes != nil && s.pushes.subscriber != nil {
-				s.pushes.subscriber.SetLimits(s.client.Limits)
-			}
+			s.client.Regrant(users)
+			s.relimitPushes()
 		}
 	})
 }

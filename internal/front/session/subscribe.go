@@ -130,6 +130,17 @@ func (s *session) takePushes(now host.Instant) (intact bool) {
 	return !t.Broken
 }
 
+// relimitPushes lets the session hear all that its user now may.
+func (s *session) relimitPushes() {
+	switch p, limits := s.pushes, s.client.Limits; {
+	case p == nil:
+	case p.listener != nil:
+		s.hub.do(func() { p.listener.limits = limits })
+	default:
+		p.subscriber.SetLimits(limits)
+	}
+}
+
 func (s *session) endPushes() {
 	p := s.pushes
 	if s.pushes = nil; p == nil {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"time"
 	"syscall"
+	"time"
 
 	"example.com/baton/internal/platform/poison"
 )
