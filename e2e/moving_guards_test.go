@@ -252,11 +252,13 @@ func TestAnAbandonedLoadLeavesNothingBehind(t *testing.T) {
 	}
 	importing := m.start("import", "--mirror", s.url)
 	soon(t, "the first keys", func() bool { return m.baton(0).DBSize(m.ctx).Val() > 0 })
+	before := sent()
+	soon(t, "a pause between batches", func() bool { return sent() > before+200_000 })
 	for _, n := range m.Nodes() {
 		n.Freeze()
 	}
-	before := sent()
-	soon(t, "another batch", func() bool { return sent() > before+700_000 })
+	before = sent()
+	soon(t, "another batch", func() bool { return sent() > before+650_000 })
 	m.do(s.client, "CONFIG SET rdb-key-save-delay 0", "CLIENT KILL TYPE replica", "FLUSHALL", "SET kept 1")
 	time.Sleep(time.Second)
 	if strings.Contains(s.client.Info(m.ctx).Val(), "sync_full:2") {
