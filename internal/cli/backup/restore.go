@@ -67,8 +67,13 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 	// An active may fail before it has passed its snapshot on, so keep loading whatever is not serving.
 	var final *admin.Status
 	var failure error
+	rejoin := c.Rejoiner(ctx)
 	err := c.Watch(ctx, func(status *admin.Status, err error) bool {
-		if client.Whole(status, init.Nodes) {
+		if status != nil && len(status.Partitions) > 0 && status.Backup != m.ID.String() { // another command was quicker
+			failure = errOtherCluster(c.Addrs()[0], status.Cluster)
+			return true
+		}
+		if rejoin(status); client.Whole(status, init.Nodes) {
 			final = status
 			return true
 		}
@@ -125,9 +130,13 @@ func (m *Manifest) checkTarget(ctx context.Context, first *client.Client) error 
 	}
 	status, err := first.Status(ctx)
 	if err == nil && status.Backup != m.ID.String() {
-		err = fmt.Errorf("%s belongs to cluster %s, which was not made from this backup: a restore needs new nodes, and no baton init", node.Addr, node.Cluster)
+		err = errOtherCluster(node.Addr, node.Cluster)
 	}
 	return err
+}
+
+func errOtherCluster(addr, cluster string) error {
+	return fmt.Errorf("%s belongs to cluster %s, which was not made from this backup: a restore needs new nodes, and no baton init", addr, cluster)
 }
 
 // checkMemory refuses new nodes that have no room for their share of the copies. Nothing would stop the load short of their being killed.

@@ -23,6 +23,7 @@ const (
 const (
 	pollEvery     = 100 * time.Millisecond
 	startPatience = 5 * time.Second
+	rejoinEvery   = 2 * time.Second
 )
 
 // CompleteInit checks a new cluster's description, and chooses its copies if they are zero.
@@ -46,11 +47,11 @@ func CompleteInit(init admin.Init) (admin.Init, error) {
 	return init, nil
 }
 
-// AwaitNode is Node, for a node that may have been started a moment ago and not be listening yet.
+// AwaitNode is Node, for a node that may have been started a moment ago and not be listening yet, or still be loading.
 func (c *Client) AwaitNode(ctx context.Context) (admin.Node, error) {
 	for until := time.Now().Add(startPatience); ; {
 		node, err := c.Node(ctx)
-		if !errors.Is(err, ErrUnreachable) || time.Now().After(until) {
+		if !errors.Is(err, ErrTryAgain) && (!errors.Is(err, ErrUnreachable) || time.Now().After(until)) {
 			return node, err
 		}
 		if err := Pause(ctx, pollEvery); err != nil {
@@ -100,6 +101,24 @@ func (c *Client) Create(ctx context.Context, init admin.Init) (created bool, err
 		}
 		return fmt.Errorf("%s: %w", addrs[i], err)
 	})
+}
+
+// Rejoiner returns a function to call with each status while waiting after Create. A node that restarts
+// before it has joined forgets that it was told to, so this tells it again.
+func (c *Client) Rejoiner(ctx context.Context) func(*admin.Status) {
+	toldAt := time.Now()
+	return func(status *admin.Status) {
+		if status == nil || len(status.Nodes) == 0 || len(status.Nodes) >= len(c.options.Addrs) || time.Since(toldAt) < rejoinEvery {
+			return
+		}
+		_ = c.each(func(_ int, node *Client) error { // the wait says what is still missing
+			if now, err := node.Node(ctx); err != nil || now.Cluster != "" {
+				return err
+			}
+			return node.Do(ctx, admin.Request{Op: admin.OpJoin, Seeds: []string{status.Nodes[0].PeerAddr}}, nil)
+		})
+		toldAt = time.Now()
+	}
 }
 
 // each calls f with a client for each address, several at a time.

@@ -73,8 +73,10 @@ func (o *Operator) Init(ctx context.Context, init admin.Init) error {
 		return err
 	}
 	var final *admin.Status
+	rejoin := o.Client.Rejoiner(ctx)
 	if err := o.wait(ctx, func(status *admin.Status) (string, bool) {
 		final = status
+		rejoin(status)
 		return "", client.Whole(status, init.Nodes)
 	}); err != nil {
 		return err

@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cli/client/clienttest"
+	"example.com/baton/internal/control/admin"
+)
+
+func restoreOnto(t *testing.T, dir string, m *Manifest, addrs ...string) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, err := Restore(ctx, client.New(client.Options{Addrs: addrs}), dir, m, admin.Init{Nodes: len(addrs), Copies: 1}, 1, new(Progress))
+	return err
+}
+
+// restoredStatus is that of a cluster which has all of smallBackup.
+func restoredStatus(backup string, nodes int) admin.Status {
+	s := admin.Status{Cluster: "c", Controller: "n", Backup: backup, Complete: true, Partitions: []admin.Partition{{Seq: 1}, {ID: 1, Seq: 1}}}
+	for range nodes {
+		s.Nodes = append(s.Nodes, admin.Node{Up: true})
+	}
+	return s
+}
+
+func TestARestoreLoadsNothingIntoAClusterThatAnotherMade(t *testing.T) {
+	dir := smallBackup(t)
+	m, _ := ReadManifest(dir)
+	var asked atomic.Bool
+	addr := clienttest.Listen(t, "", func(q admin.Request) (any, error) {
+		switch {
+		case q.Op == admin.OpStatus:
+			return restoredStatus("another", 1), nil
+		case asked.Swap(true):
+			return admin.Node{Cluster: "c"}, nil
+		}
+		return admin.Node{}, nil
+	})
+	if err := restoreOnto(t, dir, m, addr); err == nil || !strings.Contains(err.Error(), "not made from this backup") {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestARestoreWaitsForNodesThatRestart(t *testing.T) {
+	dir := smallBackup(t)
+	m, _ := ReadManifest(dir)
+	var asked, told atomic.Int64
+	first := clienttest.Listen(t, "", func(q admin.Request) (any, error) {
+		switch {
+		case asked.Add(1) < 3:
+			return nil, errors.New("TRYAGAIN the node is loading its data")
+		case q.Op == admin.OpStatus && told.Load() < 2: // the other has forgotten the first time
+			s := restoredStatus(m.ID.String(), 1)
+			s.Partitions = nil
+			return s, nil
+		case q.Op == admin.OpStatus:
+			return restoredStatus(m.ID.String(), 2), nil
+		}
+		return admin.Node{Name: "first", Cluster: "c"}, nil
+	})
+	second := clienttest.Listen(t, "", func(q admin.Request) (any, error) {
+		if q.Op == admin.OpJoin {
+			told.Add(1)
+		}
+		return admin.Node{Name: "second"}, nil
+	})
+	if err := restoreOnto(t, dir, m, first, second); err != nil {
+		t.Error(err)
+	}
+}
