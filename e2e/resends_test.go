@@ -39,7 +39,7 @@ func TestGoRedisRepeatsNoWriteThatArrivesAfterARefusal(t *testing.T) {
 		switch key := fmt.Sprint("k", i); {
 		case conn.Call("GET", key).Kind != '-':
 			live = key
-		case strings.HasPrefix(conn.Call("GET", key).Text, "CLUSTERDOWN"):
+		case strings.HasSuffix(conn.Call("GET", key).Text, "The partition has no active at the moment"):
 			down = key
 		}
 	}

@@ -107,11 +107,13 @@ func (n *Node) fail(err error) {
 func (n *Node) Stop() {
 	const handOverTime, lingerTime, quietTime, step = 10 * time.Second, 3 * time.Second, 500 * time.Millisecond, 10 * time.Millisecond
 	defer n.halt()
+	defer n.server.Dismiss(time.Second)
 	m := n.member.Load()
 	if n.stopping.Store(true); m == nil || !n.current.Load() {
 		return
 	}
 	m.agent.StartStopping()
+	n.server.StartLeaving()
 	began := n.host.Now()
 	for ledAt := began; m.canShed(); n.host.Sleep(step) {
 		now := n.host.Now()
@@ -268,7 +270,7 @@ func (n *Node) servePeers(l host.Listener) {
 			case peer.Replication:
 				m.links.Accept(c, order)
 			case peer.Client:
-				n.server.Adopt(c.Conn)
+				n.server.Adopt(c.Conn, c.Check)
 			case peer.Bulk:
 				m.links.ServeBulk(c)
 			case peer.Find:

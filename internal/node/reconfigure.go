@@ -23,6 +23,7 @@ func (n *Node) limits() Limits {
 func (n *Node) Reconfigure(l Limits) {
 	n.reloaded.Store(&l)
 	n.server.Reconfigure(l.MaxConnections, l.IdleTimeout)
+	n.server.CheckPeers()
 }
 
 // MemoryLimit is the limit as it stands.

@@ -56,6 +56,9 @@ func authenticate(c *Call) {
 }
 
 func (c *Call) logIn(user, password string) bool {
+	if c.Client.Bound && user != c.Client.Labels().User {
+		return c.fail("ERR a connection with streams, a listener or tagged requests cannot change its user; send RESET first")
+	}
 	grant, slowed := c.Server.Authenticate(c.Client.Addr, user, password)
 	if slowed {
 		return c.fail("ERR too many wrong passwords from this address; try again in a second")

@@ -59,9 +59,10 @@ func describeAll(w *resp.Writer, specs []*Spec) {
 		w.BulkString(s.Name)
 		w.Int(int64(s.arity))
 		statusSet(w, s.flags())
-		w.Int(int64(s.keys.first))
-		w.Int(int64(s.keys.last))
-		w.Int(int64(s.keys.step))
+		k := s.routedBy()
+		w.Int(int64(k.first))
+		w.Int(int64(k.last))
+		w.Int(int64(k.step))
 		statusSet(w, s.categories())
 		w.Set(len(s.tips))
 		for _, tip := range s.tips {
@@ -70,6 +71,17 @@ func describeAll(w *resp.Writer, specs []*Spec) {
 		s.describeKeys(w)
 		describeAll(w, s.subcommands)
 	}
+}
+
+// routedBy returns the arguments that a cluster client takes a command's slot from: its keys, or its shard channels.
+func (s *Spec) routedBy() keySpec {
+	switch s.Name {
+	case "spublish":
+		return keySpec{first: 1, last: 1, step: 1}
+	case "ssubscribe", "sunsubscribe":
+		return keySpec{first: 1, last: -1, step: 1}
+	}
+	return s.keys
 }
 
 func statusSet(w *resp.Writer, words []string) {
@@ -96,7 +108,7 @@ func (s *Spec) readsOnly() bool { return !s.Write && s.Scope != Local && s.Scope
 func (s *Spec) flags() []string {
 	return wordsOf(when(s.Write, "write"), when(s.readsOnly(), "readonly"), when(s.Grows, "denyoom"), when(s.Blocks(), "blocking"),
 		when(s.Rights&auth.Admin != 0, "admin"), when(s.NoScript, "noscript"), when(s.NoAuth, "no_auth"),
-		when(s.NoMulti, "no_multi"), when(s.keys.countAt > 0, "movablekeys"))
+		when(s.NoMulti, "no_multi"), when(s.keys.countAt > 0, "movablekeys"), when(s.group == "pubsub" && s.subcommands == nil, "pubsub"))
 }
 
 func (s *Spec) categories() []string {
@@ -105,8 +117,10 @@ func (s *Spec) categories() []string {
 }
 
 func (s *Spec) describeKeys(w *resp.Writer) {
-	k, access := s.keys, "RO"
-	if s.Write {
+	k, access := s.routedBy(), "RO"
+	if s.group == "pubsub" {
+		access = "not_key"
+	} else if s.Write {
 		access = "RW"
 	}
 	describe := func(index int, kind string, names [3]string, values [3]int) {
@@ -170,7 +184,8 @@ func commandList(c *Call) {
 				return slices.ContainsFunc(s.categories(), func(category string) bool { return Is(args[2], category[1:]) })
 			}
 		case Is(args[1], "pattern"):
-			wanted = func(s *Spec) bool { return matchesFolded(args[2], s.Name) }
+			matches, _ := c.anyFolded(args[2:]) // one pattern always fits
+			wanted = func(s *Spec) bool { return matches(s.Name) }
 		default:
 			wanted = nil
 		}

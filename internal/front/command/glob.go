@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 )
 
@@ -12,9 +13,23 @@ func (c *Call) checkPattern(pattern []byte) bool {
 	return len(pattern) <= maxPatternBytes || c.fail("ERR pattern is longer than 1024 bytes")
 }
 
-// matchesFolded matches a lower-case name in any case.
-func matchesFolded(pattern []byte, name string) bool {
-	return len(pattern) <= maxPatternBytes && compileGlob(bytes.ToLower(pattern)).matches([]byte(name))
+// anyFolded returns a test of whether any of the patterns matches a lower-case name, in any case. Compiling is slow, so it
+// fails the command if they are long. One that is too long by itself matches nothing.
+func (c *Call) anyFolded(patterns [][]byte) (matches func(name string) bool, ok bool) {
+	var globs []*glob
+	room := 2 * maxPatternBytes
+	for _, pattern := range patterns {
+		if len(pattern) > maxPatternBytes {
+			continue
+		}
+		if room -= max(len(pattern), 1); room < 0 {
+			return nil, c.fail("ERR the patterns are longer than 2048 bytes in all")
+		}
+		globs = append(globs, compileGlob(bytes.ToLower(pattern)))
+	}
+	return func(name string) bool {
+		return slices.ContainsFunc(globs, func(g *glob) bool { return g.matches([]byte(name)) })
+	}, true
 }
 
 // glob is a Redis pattern of *, ?, [sets] and \escapes.

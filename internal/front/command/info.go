@@ -101,6 +101,10 @@ func commandFigures(commands []Calls) (figures []figure) {
 
 // configGet gives the Redis settings that describe what Baton does.
 func configGet(c *Call) {
+	wanted, ok := c.anyFolded(c.Args[2:])
+	if !ok {
+		return
+	}
 	in := c.Server.Info()
 	settings := slices.DeleteFunc([]figure{
 		{"appendfsync", "always"},
@@ -117,9 +121,7 @@ func configGet(c *Call) {
 		{"save", ""},
 		{"slowlog-log-slower-than", in.SlowTime.Microseconds()},
 		{"slowlog-max-len", SlowLogEntries},
-	}, func(f figure) bool {
-		return !slices.ContainsFunc(c.Args[2:], func(pattern []byte) bool { return matchesFolded(pattern, f.name) })
-	})
+	}, func(f figure) bool { return !wanted(f.name) })
 	c.Out.Map(len(settings))
 	for _, f := range settings {
 		textField(c.Out, f.name, fmt.Sprint(f.value))

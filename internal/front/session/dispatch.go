@@ -1,6 +1,10 @@
 package session
 
-import "example.com/baton/internal/front/command"
+import (
+	"time"
+
+	"example.com/baton/internal/front/command"
+)
 
 // dispatch starts one request, and reports false if it has to wait.
 func (s *session) dispatch(args [][]byte) (done bool) {
@@ -15,7 +19,9 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		s.countKeyless(spec)
 	}
 	if s.unsent() == 0 {
-		s.keyedFirst = keyed && !s.multi.open
+		if s.keyedFirst, s.wrote = keyed && !s.multi.open, false; s.guessed == unheard {
+			s.guessed = guessDialect(args[0], s.parser.Inline())
+		}
 	}
 	if keyed {
 		slot, why = spec.Slot(s.client.Database(), args)
@@ -47,8 +53,25 @@ func (s *session) executeOne(st step, slot int) (done bool) {
 	return done
 }
 
+// start runs any request but a plain command on keys. Some of those take milliseconds, so the session's turn may end after one.
 func (s *session) start(st step, slot int) (done bool) {
-	return s.perform(st, slot) || s.postpone(st, slot)
+	s.client.Bound = s.bound()
+	if !s.perform(st, slot) {
+		return s.postpone(st, slot)
+	}
+	if (st.spec.Scope == command.Local || st.spec.Name == "exec") && s.host.Now().Sub(s.request.Now) > longestTurn {
+		s.task.Post()
+		return false
+	}
+	return true
+}
+
+const longestTurn = 2 * time.Millisecond
+
+// bound reports whether anything goes on that was allowed to the present user.
+func (s *session) bound() bool {
+	return s.reader != nil && len(s.reader.feeds) > 0 || s.pushes != nil && s.pushes.listener != nil || s.transfer.copy != nil ||
+		!s.link.idle() || s.link != nil && s.link.watchedKeys > 0
 }
 
 func (s *session) postpone(st step, slot int) (done bool) {

@@ -35,6 +35,8 @@ type executor struct {
 	busy bool
 	// busyOn is the copy that the work is running on, if it is a job with keys.
 	busyOn *partition.Copy
+	// busyKeyless says that the work is a job without keys.
+	busyKeyless bool
 	// awaitsThread says that it is waiting for a thread for a long job. offer is that thread, and is set only while the
 	// thread waits to be accepted (long.go).
 	awaitsThread bool
@@ -162,7 +164,7 @@ func (x *executor) runKeyless(j *job) (done bool) {
 	case errors.Is(err, errNoRoom):
 		return x.runKeyless(j)
 	case errors.Is(err, command.ErrOverBudget):
-		x.out.Buf = x.out.Buf[:start]
+		x.out.Buf, x.busyKeyless = x.out.Buf[:start], true
 		x.runElsewhere(x.in(scheduler.Command), j.clone(), nil, false)
 	case err != nil:
 		x.out.Buf = x.out.Buf[:start]

@@ -43,9 +43,11 @@ func (s *session) quit([][]byte) bool {
 }
 
 func (s *session) reset([][]byte) bool {
-	if !s.settled() {
+	if !s.settled() || !s.link.idle() {
 		return false // an OPEN may be held
 	}
+	s.link.close()
+	s.link = nil
 	s.cleanUp()
 	if s.client.Rights != 0 {
 		s.heardAt = s.request.Now // only then, or RESET would put off logging in for ever
@@ -73,6 +75,11 @@ func (s *session) wait([][]byte) bool {
 }
 
 func (s *session) batonAdmin(args [][]byte) bool {
+	const maxLookBytes = 4 << 10
+	if len(args[2]) > maxLookBytes && s.client.Rights&auth.Admin == 0 {
+		s.out.Error("NOPERM a request this long needs the admin right")
+		return true
+	}
 	var q admin.Request
 	if err := json.Unmarshal(args[2], &q); err != nil {
 		s.out.Error("ERR " + err.Error())

@@ -40,7 +40,7 @@ func (x *executor) resume() (ended bool) {
 		}
 	}
 	if !x.busy {
-		x.op = operation{}
+		x.op, x.call.Args = operation{}, nil // the arguments would pin their buffer
 	}
 	return !x.busy
 }
@@ -74,7 +74,7 @@ func (x *executor) schedule(start func(func(*scheduler.Job)), work func(*schedul
 	start(func(thread *scheduler.Job) {
 		then := work(thread, out)
 		x.worker.Do(func() {
-			x.busy, x.busyOn, x.replyStart, x.out.Proto = false, nil, len(x.out.Buf), out.Proto
+			x.busy, x.busyOn, x.busyKeyless, x.replyStart, x.out.Proto = false, nil, false, len(x.out.Buf), out.Proto
 			if x.adopt(out.Buf); then != nil {
 				then()
 			}

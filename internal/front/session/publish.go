@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
@@ -75,6 +76,7 @@ type outgoing struct {
 type posting struct {
 	mail  pubsub.Mail // until it is posted
 	bytes int
+	home  int    // of a PUBLISH
 	reply []byte // to give if all goes well; nil for a PUBLISH, whose reply comes from its home
 	// outcome is set by the courier's thread.
 	outcome atomic.Pointer[[]byte]
@@ -101,8 +103,8 @@ func (s *session) publish(args [][]byte) (done bool) {
 		s.out.Error(why)
 		return true
 	}
-	if s.refusesWrites {
-		s.refuse(&s.out, refusal{text: errBehind}, 0)
+	home := pubsub.Home(m.Sharded, m.Channel)
+	if s.refuseMessages(&s.out, home) || s.sendOn(home) {
 		return true
 	}
 	size := argBytes(args)
@@ -114,9 +116,36 @@ func (s *session) publish(args [][]byte) (done bool) {
 	}
 	start := len(s.out.Buf)
 	s.out.Int(0) // most counts take as many bytes
-	s.holdFree(start).posting = &posting{mail: make(pubsub.Mail, 0, size).With(&m), bytes: size}
+	s.holdFree(start).posting = &posting{mail: make(pubsub.Mail, 0, size).With(&m), bytes: size, home: home}
 	s.mailed, s.postingBytes = true, s.postingBytes+size
 	return true
+}
+
+// sendOn redirects a message to its home's active if this node is leaving, and reports whether it has.
+// Otherwise its client would stay until the connection is cut, with a message in doubt.
+func (s *session) sendOn(home int) bool {
+	m := s.Map()
+	if !s.leaving.Load() || m == nil {
+		return false
+	}
+	p := m.PartitionOf(home)
+	to := m.Entries[p].Active
+	if to.Node == s.Self() || !m.Live(to) || m.Node(to.Node).Stopping {
+		return false
+	}
+	s.refuseFrom(p, s.refusalFor(partition.Verdict{Outcome: partition.Moved, Active: to.Node}), home)
+	return true
+}
+
+// refuseMail gives up the mail of a held reply without keys, which has not been posted. Only a PUBLISH has a posting yet.
+func (s *session) refuseMail(out *resp.Writer, p *posting) {
+	home := noHome
+	if p != nil {
+		home, s.postingBytes = p.home, s.postingBytes-p.bytes
+	}
+	if !s.refuseMessages(out, home) {
+		s.refuse(out, refusal{text: errBehind}, 0)
+	}
 }
 
 // postMail posts the mail of the held replies, as far as their gates are open.

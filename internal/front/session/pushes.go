@@ -125,10 +125,13 @@ func smigrated(old, m *partmap.Map) []byte {
 	for _, p := range changed {
 		was := old.Entries[p].Active
 		from, to := old.Node(was.Node), m.Node(m.Entries[p].Active.Node)
-		if m.DatabaseOf(p) != 0 || from == nil || to == nil || from.ID == to.ID || m.Live(was) || strings.Count(from.Addr+to.Addr, ":") != 2 {
+		if m.DatabaseOf(p) != 0 || from == nil || to == nil || from.ID == to.ID || m.Live(was) {
 			continue
 		}
-		move := [2]string{from.Addr, to.Addr}
+		move := [2]string{command.Endpoint(from.Addr), command.Endpoint(to.Addr)}
+		if strings.Count(move[0]+move[1], ":") != 2 {
+			continue
+		}
 		if slots[move] == nil {
 			moves = append(moves, move)
 		}

@@ -3,7 +3,7 @@ package session
 import (
 	"cmp"
 	"fmt"
-	"strings"
+	"slices"
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
@@ -15,15 +15,16 @@ import (
 
 // Errors that clients retry mean "certainly not applied". Any doubt is errUnknown.
 const (
-	errDown      = "CLUSTERDOWN The partition has no active at the moment"
-	errNoMap     = "CLUSTERDOWN This node is not serving yet"
-	errAdrift    = "CLUSTERDOWN This node is cut off from the others, so its map may be old"
-	errChanging  = "TRYAGAIN One of this node's partitions is changing roles"
-	errBusy      = "TRYAGAIN The partition is too busy; nothing was applied"
-	errBehind    = "TRYAGAIN An earlier command on this connection was refused, so this one was not applied"
-	errLost      = "TRYAGAIN The active failed before the write was saved; nothing was applied"
-	errUnknown   = "UNKNOWN The write may or may not have been saved"
-	errOvertaken = "UNKNOWN The command was not applied, but a later write on this connection may have been"
+	errDown        = "CLUSTERDOWN The partition has no active at the moment"
+	errNoMap       = "CLUSTERDOWN This node is not serving yet"
+	errAdrift      = "CLUSTERDOWN This node is cut off from the others, so its map may be old"
+	errChanging    = "TRYAGAIN One of this node's partitions is changing roles"
+	errBusy        = "TRYAGAIN The partition is too busy; nothing was applied"
+	errBehind      = "TRYAGAIN An earlier command on this connection was refused, so this one was not applied"
+	errLost        = "TRYAGAIN The active failed before the write was saved; nothing was applied"
+	errMovedMidway = "TRYAGAIN The partition has moved; this command was not applied, but earlier ones in its pipeline were"
+	errUnknown     = "UNKNOWN The write may or may not have been saved"
+	errOvertaken   = "UNKNOWN The command was not applied, but a later write on this connection may have been"
 )
 
 // How a pipeline keeps its order when commands are refused.
@@ -39,6 +40,10 @@ const (
 // decides by a pipeline's first reply alone, and follows ASK command by command. So it is given an ASK that names this
 // node. What it then sends begins with ASKING, which never fails, so the commands behind that can be given the real
 // error.
+// Other libraries need other words: see dialect.go.
+//
+// A message must not overtake a write that was sent before it, on any partition. So behind a refusal, a command without
+// keys that may publish is refused too. Any node can publish, so it gets the same MOVED, and is sent on with the write.
 //
 // A held reply can fail after later commands have run, so judgeHeld first learns what became of those. If none had an
 // effect, they are all refused, even reads that could be answered. If a later write was saved, that proves the earlier
@@ -52,9 +57,17 @@ type refusals struct {
 	// refusedAll is for the other partitions, after a sweep was refused or the node had no map.
 	refusedAll    string
 	refusesWrites bool
-	burstBytes    int // of the requests since the input last ran dry
-	// keyedFirst says that a command with keys came when no reply was owed, and so may have begun a pipeline.
-	keyedFirst bool
+	firstSlot     int          // of the first command in refused
+	burstBytes    int          // of the requests since the input last ran dry
+	pausedAt      host.Instant // when the input first ran dry at the end of a buffer, with the refusals sent
+	pipeline
+}
+
+// pipeline is what a session knows of the requests since it last owed no reply.
+type pipeline struct {
+	guessed    dialect // for the connection's life
+	keyedFirst bool    // the first had keys
+	wrote      bool    // one was a write that is saved
 }
 
 // endBurst forgets the refusals once they have been sent. Call it when no input is left.
@@ -68,11 +81,12 @@ func (s *session) endBurst(now host.Instant) {
 	if s.refused == nil && !s.refusesWrites || s.sent < s.refusedEnd {
 		return
 	}
-	if quiet := s.heardAt.Add(quietTime); s.burstBytes != 0 && now < quiet {
-		s.task.RunBy(quiet)
+	// Later input does not prolong the wait, since it may be the refused commands again.
+	if s.pausedAt = cmp.Or(s.pausedAt, now); s.burstBytes != 0 && now < s.pausedAt.Add(quietTime) {
+		s.task.RunBy(s.pausedAt.Add(quietTime))
 		return
 	}
-	s.refusals = refusals{keyedFirst: s.keyedFirst}
+	s.refusals = refusals{pipeline: s.pipeline}
 }
 
 // refusal is the error for a command that was certainly not applied.
@@ -109,8 +123,8 @@ func (r refusal) wording(slot int) string {
 
 func (s *session) refuse(out *resp.Writer, r refusal, slot int) {
 	s.worker.refusals.Add(1)
-	if r.movedTo == "" && s.keyedFirst && strings.HasPrefix(s.client.Labels().LibName, "go-redis") {
-		r.text = fmt.Sprintf("ASK %d %s", partmap.HashSlot(slot), command.Endpoint(s.cfg.Addr))
+	if r.movedTo == "" {
+		r.text = s.reword(r.text, slot)
 	}
 	out.Error(r.wording(slot))
 }
@@ -131,13 +145,46 @@ func (s *session) bar(p record.PartitionID) (r refusal, barred bool) {
 	return r, false
 }
 
+// noHome stands for the home of a script's or transaction's messages, which is not known.
+const noHome = -1
+
+// barMessages returns the refusal of a command that has no keys and may publish, and the slot that it names.
+func (s *session) barMessages(home int) (r refusal, slot int, barred bool) {
+	behind := refusal{text: errBehind}
+	if len(s.refused) == 0 {
+		return behind, 0, s.refusesWrites
+	}
+	partitionOf := s.Keeper().Env.Settings.PartitionOf
+	if home != noHome {
+		if r, barred = s.refused[partitionOf(home)]; barred {
+			return r, home, true
+		}
+	}
+	r = s.refused[partitionOf(s.firstSlot)]
+	for _, other := range s.refused {
+		if s.refusesWrites || other.movedTo != r.movedTo { // no one node gets all the writes
+			return behind, 0, true
+		}
+	}
+	return r, s.firstSlot, true
+}
+
+// refuseMessages refuses such a command if it is barred, and reports whether it was.
+func (s *session) refuseMessages(out *resp.Writer, home int) bool {
+	r, slot, barred := s.barMessages(home)
+	if barred {
+		s.refuse(out, r, slot)
+	}
+	return barred
+}
+
 // startRefusing lets no more commands run on a partition. A refusal that it already has stands.
-func (s *session) startRefusing(p record.PartitionID, r refusal) (started bool) {
+func (s *session) startRefusing(p record.PartitionID, r refusal, slot int) (started bool) {
 	if _, stands := s.refused[p]; stands {
 		return false
 	}
 	if s.refused == nil {
-		s.refused = map[record.PartitionID]refusal{}
+		s.refused, s.firstSlot = map[record.PartitionID]refusal{}, slot
 	}
 	s.refused[p], s.refusesWrites = r, s.refusesWrites || r.movedTo == ""
 	return true
@@ -145,7 +192,10 @@ func (s *session) startRefusing(p record.PartitionID, r refusal) (started bool) 
 
 // refuseFrom refuses a command, and those behind it on its partition.
 func (s *session) refuseFrom(p record.PartitionID, r refusal, slot int) {
-	started := s.startRefusing(p, r)
+	if _, stands := s.refused[p]; !stands {
+		r = s.withhold(r, s.wrote || slices.ContainsFunc(s.held[s.head:], func(h heldReply) bool { return h.changed() && !h.refused }))
+	}
+	started := s.startRefusing(p, r, slot)
 	if s.refuse(&s.out, s.refused[p], slot); started {
 		s.refusedEnd = len(s.out.Buf)
 	}
@@ -170,14 +220,17 @@ func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) 
 // false if it has to wait for the outcome of a later command.
 func (s *session) judgeHeld(p record.PartitionID, now host.Instant) (done bool) {
 	resendsAll := s.refused[p].movedTo == ""
-	if s.busyOn != nil && (s.busyOn.ID() == p || resendsAll) {
+	if s.busyKeyless || s.busyOn != nil && (s.busyOn.ID() == p || resendsAll) {
 		return false
 	}
 	var saved *partition.Gate
 	overtaken := false
 	for i := len(s.held) - 1; i >= s.head; i-- {
 		h := &s.held[i]
-		if h.free || h.Partition() != p {
+		if h.free { // its messages have waited, and are refused
+			continue
+		}
+		if h.Partition() != p {
 			overtaken = overtaken || resendsAll && (h.changed() || s.hasMail(h))
 			continue
 		}
@@ -196,8 +249,8 @@ func (s *session) judgeHeld(p record.PartitionID, now host.Instant) (done bool) 
 		}
 		overtaken = overtaken || v.Outcome != partition.Lost
 	}
-	for i := s.head; i < len(s.held) && !overtaken; i++ {
-		if h := &s.held[i]; !h.free && h.Partition() == p {
+	for i := s.head; i < len(s.held); i++ {
+		if h := &s.held[i]; h.free || !overtaken && h.Partition() == p {
 			h.refused = true
 		}
 	}

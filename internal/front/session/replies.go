@@ -157,6 +157,7 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 		}
 		if h.Wrote() {
 			s.wroteTo(h.Copies())
+			s.wrote = s.wrote || h.write
 		}
 		h.conclude(true)
 		return true
@@ -165,6 +166,8 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 	switch {
 	case h.refused && h.watched:
 		w.NullArray()
+	case h.refused && h.free:
+		s.refuseMail(&w, h.posting)
 	case h.refused:
 		s.refuse(&w, s.refused[h.Partition()], h.Slot())
 	case s.waits(h, v, now):
@@ -180,7 +183,7 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 		s.worker.unknowns.Add(1)
 		w.Error(errOvertaken)
 	default:
-		s.startRefusing(h.Partition(), s.refusalFor(v))
+		s.startRefusing(h.Partition(), s.withhold(s.refusalFor(v), s.wrote), h.Slot())
 		s.refusedEnd = len(s.out.Buf)
 		return s.judgeHeld(h.Partition(), now) && s.settle(h, now)
 	}

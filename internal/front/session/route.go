@@ -33,7 +33,7 @@ func (s *session) route(slot int) (c *partition.Copy, done bool) {
 // execute runs a job where it belongs, or else parks or refuses it.
 func (s *session) execute(j *job) (done bool) {
 	if j.slot < 0 {
-		return s.runKeyless(j)
+		return j.writes() && s.refuseMessages(&s.out, noHome) || s.runKeyless(j)
 	}
 	start := len(s.out.Buf)
 	c, done := s.route(j.slot)

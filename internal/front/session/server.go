@@ -90,12 +90,15 @@ type Server struct {
 	ousting     atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
 	blocked     atomic.Int64 // pops that are waiting, those of links included
 	shut        atomic.Bool
+	leaving     atomic.Bool
 	tenures     atomic.Pointer[tenures]
 	observations
 	firstUses firstUses
 
 	mu             rank.Mutex[rank.Connections]
 	sessions       map[uint64]*session
+	peers          map[uint64]func() error // the sessions of other nodes and of the courier, which do not count as clients
+	dismissed      bool
 	strangers      strangers
 	maxConnections int
 }
@@ -119,7 +122,7 @@ type worker struct {
 
 // NewServer returns a server with no connections.
 func NewServer(n Node, cfg Config) *Server {
-	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, encodings: encodings{of: map[record.PartitionID]*encoding{}}}
+	s := &Server{Node: n, cfg: cfg, sessions: map[uint64]*session{}, peers: map[uint64]func() error{}, encodings: encodings{of: map[record.PartitionID]*encoding{}}}
 	s.allowance = allowance.New(cmp.Or(cfg.AllowanceBytes, allowance.MaxBytes))
 	s.hub.srv = s
 	s.Reconfigure(cfg.MaxConnections, cfg.IdleTimeout)
@@ -151,22 +154,26 @@ func (srv *Server) Serve(l host.Listener) {
 		if err != nil {
 			return
 		}
-		srv.welcome(c, srv.users().Authenticate("default", ""))
+		srv.welcome(c, srv.users().Authenticate("default", ""), nil)
 	}
 }
 
-// Adopt serves a connection from another node of the cluster, which has every right.
-func (srv *Server) Adopt(c host.Conn) { srv.welcome(c, auth.All) }
+// Adopt serves a connection from another node of the cluster, which has every right for as long as
+// check gives no error.
+func (srv *Server) Adopt(c host.Conn, check func() error) { srv.welcome(c, auth.All, check) }
 
-func (srv *Server) welcome(c host.Conn, rights auth.Rights) {
+func (srv *Server) welcome(c host.Conn, rights auth.Rights, peerCheck func() error) {
 	id := srv.accepted.Add(1)
 	s := newSession(srv, srv.workers[id%uint64(len(srv.workers))], id, c, rights)
-	if srv.seat(s) {
+	room, dismissed := srv.seat(s, peerCheck)
+	if room {
 		s.worker.Do(func() { s.worker.turnover.add(func() { s.attach(c) }) })
 		return
 	}
-	c.SetTimeout(10 * time.Millisecond)
-	_, _ = c.Write([]byte("-ERR max number of clients reached\r\n"))
+	if !dismissed {
+		c.SetTimeout(10 * time.Millisecond)
+		_, _ = c.Write([]byte("-ERR max number of clients reached\r\n"))
+	}
 	_ = c.Close()
 }
 
@@ -199,20 +206,6 @@ func (srv *Server) Clients() (clients []*command.Client) {
 		clients = append(clients, srv.sessions[id].client)
 	}
 	return clients
-}
-
-// Kill closes a connection once it has been given the replies that it is owed.
-func (srv *Server) Kill(c *command.Client) {
-	srv.mu.Lock()
-	s := srv.sessions[c.ID]
-	srv.mu.Unlock()
-	if s != nil {
-		s.worker.Do(func() {
-			s.closing = true
-			s.unblock()
-			s.run()
-		})
-	}
 }
 
 // SetShut says whether to end every stream and refuse every partition's commands, whatever the copies say. It is for a

@@ -28,15 +28,20 @@ func (st *strangers) first() uint64 {
 	return st.oldest
 }
 
-// seat adds a new session to the server, if there is room or a stranger can be closed to make some.
-func (srv *Server) seat(s *session) (room bool) {
+func (srv *Server) clientCount() int { return len(srv.sessions) - len(srv.peers) }
+
+// seat adds a new session to the server, if there is room or a stranger can be closed to make some. A peer always has room.
+func (srv *Server) seat(s *session, peerCheck func() error) (room, dismissed bool) {
+	isPeer := peerCheck != nil
 	var ousted *session
 	srv.mu.Lock()
-	if len(srv.sessions) >= srv.maxConnections && len(srv.strangers.ids) > 0 {
+	if dismissed = srv.dismissed; isPeer {
+		srv.peers[s.client.ID] = peerCheck
+	} else if srv.clientCount() >= srv.maxConnections && len(srv.strangers.ids) > 0 {
 		ousted = srv.sessions[srv.strangers.first()]
 		srv.unlist(ousted)
 	}
-	if room = len(srv.sessions) < srv.maxConnections; room {
+	if room = isPeer || !dismissed && srv.clientCount() < srv.maxConnections; room {
 		if srv.sessions[s.client.ID], s.stranger = s, s.client.Rights == 0; s.stranger {
 			srv.strangers.add(s.client.ID)
 		}
@@ -51,11 +56,12 @@ func (srv *Server) seat(s *session) (room bool) {
 			ousted.worker.turnover.add(func() { srv.ousting.Add(-1) })
 		})
 	}
-	return room
+	return room, dismissed
 }
 
 func (srv *Server) unlist(s *session) {
 	delete(srv.sessions, s.client.ID)
+	delete(srv.peers, s.client.ID)
 	delete(srv.strangers.ids, s.client.ID)
 }
 

@@ -61,6 +61,9 @@ func (s *session) enqueue(st step, slot int) (done bool) {
 		return true
 	case t.bytes+size > smallBytes && !s.mayHoldInput(size, (*allowance.Claim).Ask):
 		return false
+	case slot < 0 && len(t.slots) == 0 && spec.Write && s.refuseMessages(&s.out, noHome):
+		t.spoil()
+		return true
 	case slot >= 0 && len(t.slots) == 0:
 		// Refuse now what EXEC would, as Redis does: rueidis answers a redirected EXEC by resending
 		// it alone. A watch names a slot first, so a watched transaction is left to abortWatch.

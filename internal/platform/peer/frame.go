@@ -2,6 +2,7 @@
 package peer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -64,6 +65,7 @@ type Conn struct {
 	host.Conn
 	// Remote is who is at the other end.
 	Remote Identity
+	trust
 
 	limit   int
 	in, out []byte
@@ -71,6 +73,9 @@ type Conn struct {
 
 // Send writes one frame, made of the parts.
 func (c *Conn) Send(parts ...[]byte) error {
+	if err := c.Check(); err != nil {
+		return err
+	}
 	c.out = startFrame(c.out[:0])
 	for _, part := range parts {
 		c.out = append(c.out, part...)
@@ -95,7 +100,7 @@ func (c *Conn) Receive() ([]byte, error) {
 	if _, err := io.ReadFull(c, c.in); err != nil {
 		return nil, err
 	}
-	return c.in, checkFrame(header[:], c.in)
+	return c.in, cmp.Or(c.Check(), checkFrame(header[:], c.in))
 }
 
 // SendValue sends v as CBOR.

@@ -92,7 +92,30 @@ func (e *Endpoint) secrets() []string {
 			return secrets
 		}
 	}
-	return []string{""}
+	return noSecret
+}
+
+var noSecret = []string{""}
+
+// trust is the secrets that a peer proved. Its connection lasts only while this node still has one of them.
+type trust struct {
+	endpoint *Endpoint // nil until the handshake has ended
+	secrets  []string
+}
+
+var errSecretRemoved = errors.New("the secret that the peer proved has been removed")
+
+// Check returns an error once the peer is no longer trusted.
+func (t trust) Check() error {
+	if t.endpoint == nil {
+		return nil
+	}
+	for _, secret := range t.endpoint.secrets() {
+		if slices.Contains(t.secrets, secret) {
+			return nil
+		}
+	}
+	return errSecretRemoved
 }
 
 func sign(secrets []string, transcript ...any) (macs [][]byte) {
@@ -167,10 +190,12 @@ func (e *Endpoint) introduce(c *Conn, mine hello) error {
 		return err
 	case answer.Refusal != "":
 		return fmt.Errorf("%w: %q", ErrRefused, answer.Refusal)
-	case len(answer.proven(secrets, "listener", mine, theirs, answer.From)) == 0:
+	}
+	shared := answer.proven(secrets, "listener", mine, theirs, answer.From)
+	if len(shared) == 0 {
 		return fmt.Errorf("%w: the peer does not know the cluster secret", ErrRefused)
 	}
-	c.Remote = answer.From
+	c.Remote, c.trust = answer.From, trust{e, shared}
 	return nil
 }
 
@@ -198,7 +223,7 @@ func (e *Endpoint) Accept(raw host.Conn, admitted func()) (c *Conn, purpose Purp
 			return fmt.Errorf("%w: %s", ErrRefused, why)
 		}
 		admitted()
-		c.Remote, purpose = theirs.From, theirs.Purpose
+		c.Remote, c.trust, purpose = theirs.From, trust{e, shared}, theirs.Purpose
 		return c.SendValue(proof{MACs: sign(shared, "listener", theirs, mine, e.Identity), From: e.Identity})
 	})
 	return c, purpose, err

@@ -16,13 +16,14 @@ type Link struct {
 	// Told is the edition of the address book that the link has carried.
 	Told   uint64
 	socket *loop.Socket
+	trust  trust
 	out    []byte
 	sent   int
 }
 
 // Attach hands c to the task's loop.
 func (l *Link) Attach(t *loop.Task, c *Conn) (err error) {
-	l.Remote = c.Remote
+	l.Remote, l.trust = c.Remote, c.trust
 	l.socket, err = t.Attach(c.Conn)
 	return err
 }
@@ -48,6 +49,9 @@ func (l *Link) Flush() error {
 	if l.socket == nil {
 		return nil
 	}
+	if err := l.trust.Check(); err != nil {
+		return err
+	}
 	n, err := l.socket.Write(l.out[l.sent:])
 	switch l.sent += n; {
 	case l.Queued() == 0 && cap(l.out) > keptOutputBytes:
@@ -63,6 +67,9 @@ func (l *Link) Receive(handle func(payload []byte) error) error {
 	s := l.socket
 	if s == nil {
 		return nil
+	}
+	if err := l.trust.Check(); err != nil {
+		return err
 	}
 	_, readErr := s.Fill()
 	for l.socket == s && len(s.Input()) >= frameHeaderBytes {

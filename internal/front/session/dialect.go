@@ -1,0 +1,76 @@
+package session
+
+import (
+	"fmt"
+	"strings"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/front/command"
+)
+
+// dialect is a client library that answers some refusal by sending a whole pipeline again, which repeats the writes that
+// have run. So it is told the same thing in other words. Any cluster client understands them, so a wrong guess is harmless.
+type dialect uint8
+
+const (
+	unheard dialect = iota
+	plain
+	// goRedis resends a node's share if the first reply is TRYAGAIN or CLUSTERDOWN (refusals.go).
+	goRedis
+	// redisPy resends every node's share if any reply is CLUSTERDOWN, which in Redis means that no node has run its own.
+	redisPy
+	// redisRb resends the pipeline if any reply is MOVED or ASK.
+	redisRb
+)
+
+// guessDialect goes by a connection's first command, for libraries that do not name themselves: go-redis with
+// DisableIdentity, redis-py before version 5, and redis-rb 4. None of them sends inline requests.
+func guessDialect(name []byte, inline bool) dialect {
+	switch {
+	case inline || len(name) == 0:
+		return plain
+	case string(name) == "hello":
+		return goRedis
+	case name[0] >= 'a':
+		return redisRb
+	}
+	return redisPy
+}
+
+func (s *session) dialect() dialect {
+	switch name := s.client.Labels().LibName; {
+	case name == "":
+		return s.guessed
+	case strings.HasPrefix(name, "go-redis"):
+		return goRedis
+	case strings.HasPrefix(name, "redis-py"):
+		return redisPy
+	}
+	return plain
+}
+
+// reword returns the text of a refusal that names no other node.
+func (s *session) reword(text string, slot int) string {
+	here := func(code string) string {
+		return fmt.Sprintf("%s %d %s", code, partmap.HashSlot(slot), command.Endpoint(s.cfg.Addr))
+	}
+	why, down := strings.CutPrefix(text, "CLUSTERDOWN ")
+	switch d := s.dialect(); {
+	case d == goRedis && s.keyedFirst:
+		return here("ASK")
+	case d != redisPy || !down:
+		return text
+	case text == errNoMap && s.client.Labels().LibName != "": // it looks for a new map after MOVED, and not after TRYAGAIN
+		return here("MOVED")
+	}
+	return "TRYAGAIN " + why
+}
+
+// withhold replaces a redirect that would make the client repeat a write. It knows only of writes that were still owed
+// their replies when the refused command came, since nothing else shows that the two were sent together.
+func (s *session) withhold(r refusal, writeRan bool) refusal {
+	if r.movedTo != "" && writeRan && s.dialect() == redisRb {
+		return refusal{text: errMovedMidway}
+	}
+	return r
+}

@@ -1,0 +1,75 @@
+package session
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/front/command"
+)
+
+// Kill closes a connection once it has been given the replies that it is owed. Its requests that have not begun are dropped.
+func (srv *Server) Kill(c *command.Client) {
+	srv.mu.Lock()
+	s := srv.sessions[c.ID]
+	srv.mu.Unlock()
+	if s != nil {
+		s.worker.Do(func() {
+			s.closing = true
+			s.unblock()
+			s.link.dropWaiting()
+			s.run()
+		})
+	}
+}
+
+// dropWaiting forgets the tagged requests that are queued or parked.
+func (ln *link) dropWaiting() {
+	if ln == nil {
+		return
+	}
+	for _, tr := range ln.tracks {
+		ln.requests -= len(tr.queue)
+		if tr.queue, tr.requestBytes = nil, 0; tr.running && !tr.busy {
+			ln.requests--
+			tr.op, tr.running, tr.opBytes = operation{}, false, 0
+		}
+		tr.charge()
+	}
+}
+
+// CheckPeers kills the connections of peers that are no longer trusted.
+func (srv *Server) CheckPeers() {
+	srv.mu.Lock()
+	checks := maps.Clone(srv.peers)
+	srv.mu.Unlock()
+	for _, c := range srv.Clients() {
+		if check := checks[c.ID]; check != nil && check() != nil {
+			srv.Kill(c)
+		}
+	}
+}
+
+// StartLeaving has publishers sent to other nodes, as those who write keys are once the partitions have moved.
+func (srv *Server) StartLeaving() { srv.leaving.Store(true) }
+
+// Dismiss kills the clients' connections, takes no new ones, and waits for the replies that are owed.
+// Peers' stay, since the node's own messages pass through one.
+func (srv *Server) Dismiss(patience time.Duration) {
+	srv.mu.Lock()
+	srv.dismissed = true
+	clients := maps.Clone(srv.sessions)
+	maps.DeleteFunc(clients, func(id uint64, _ *session) bool { return srv.peers[id] != nil })
+	srv.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(clients)) {
+		srv.Kill(clients[id].client)
+	}
+	left := func() int {
+		srv.mu.Lock()
+		defer srv.mu.Unlock()
+		return srv.clientCount()
+	}
+	for h, began := srv.cfg.Host, srv.cfg.Host.Now(); left() > 0 && h.Now().Sub(began) < patience; {
+		h.Sleep(time.Millisecond)
+	}
+}

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/front/resp"
+)
+
+// asArrays makes one write of requests, as a library would send them. It is for send, which ends the last line.
+func asArrays(requests ...string) string {
+	var w resp.Writer
+	for _, request := range requests {
+		w.Strings(strings.Fields(request)...)
+	}
+	return strings.TrimSuffix(string(w.Buf), "\r\n")
+}
+
+// redis-py sends a whole pipeline again, to all nodes, if any command of it gets CLUSTERDOWN.
+func TestRedisPyIsNeverToldThatTheClusterIsDown(t *testing.T) {
+	playHalfDown(t, func(c *cluster, unnamed *caller, down, _ string, fail func()) {
+		named := c.call(c.servers[0]).send(asArrays("CLIENT SETINFO LIB-NAME redis-py")).expect("+OK")
+		other := c.call(c.servers[0]).send(asArrays("CLIENT SETINFO LIB-NAME node-redis")).expect("+OK")
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		unnamed.send(asArrays("GET " + down)).expect("-TRYAGAIN The partition has no active")
+		named.send(asArrays("GET " + down)).expect("-TRYAGAIN The partition has no active")
+		other.send(asArrays("GET " + down)).expect("-CLUSTERDOWN")
+	})
+}
+
+func TestGoRedisIsKnownWithoutItsName(t *testing.T) {
+	playHalfDown(t, func(c *cluster, k *caller, down, _ string, fail func()) {
+		k.send(asArrays("hello 3")).next()
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		k.send(asArrays("get " + down)).expect("-ASK")
+	})
+}
+
+// redis-rb sends a whole pipeline again if any command of it gets MOVED.
+func TestRedisRbIsNotRedirectedBehindAWriteThatRan(t *testing.T) {
+	play(t, fourNodes, func(c *cluster) {
+		here, elsewhere := c.keyIn(0), ""
+		for p := range c.latest.Partitions {
+			if c.activeFor(c.keyIn(p)) != c.activeFor(here) {
+				elsewhere = c.keyIn(p)
+			}
+		}
+		c.world.ShortIO = 0
+		k := c.call(c.activeFor(here))
+		k.send(asArrays("incr "+here, "incr "+elsewhere)).expect(":1", "-TRYAGAIN")
+		k.send(asArrays("get "+here, "incr "+elsewhere)).expect(`$"1"`, "-MOVED")
+		k.send(asArrays("del " + here)).expect(":1")
+	})
+}
