@@ -78,6 +78,8 @@ type file struct {
 	offset  int64 // 0 until the file exists
 	emptied bool  // as it was read
 
+	snapshotEnd int64
+
 	rewrites int
 	synced   atomic.Pointer[extent] // nil while the file is being replaced
 	damaged  atomic.Bool            // the next write must be afresh
@@ -105,15 +107,22 @@ func Forget(disk host.Disk) error {
 	return nil
 }
 
-// write waits for room if the disk is full. Until then the node takes no part in the group.
-func (f *file) write(u *update) error {
+// isLong reports that the file should start afresh, while most of its reserve is left.
+func (f *file) isLong() bool { return f.offset-f.snapshotEnd > reserveBytes/4 }
+
+// save replaces the file with whole, or appends change if whole is nil or does not fit. Either may be nil.
+// If there is room for neither it waits, and until then the node takes no part in the group.
+func (f *file) save(whole, change *update) error {
 	const fullPause = 100 * time.Millisecond
-	block, write := peer.Encode(u), f.append
-	if u.Snapshot != nil {
-		write = f.replace
-	}
 	for {
-		if err := write(block); !errors.Is(err, syscall.ENOSPC) {
+		err := error(syscall.ENOSPC)
+		if whole != nil {
+			err = f.replace(peer.Encode(whole))
+		}
+		if errors.Is(err, syscall.ENOSPC) && change != nil && f.offset != 0 {
+			err = f.append(peer.Encode(change))
+		}
+		if !errors.Is(err, syscall.ENOSPC) {
 			return err
 		}
 		f.host.Sleep(fullPause)
@@ -121,13 +130,22 @@ func (f *file) write(u *update) error {
 }
 
 func (f *file) replace(block []byte) error {
-	f.synced.Store(nil)
 	w := blockfile.Create(f.host.Disk(), FileName, label(f.owner))
+	defer w.Discard()
 	w.Block(block)
 	encoder, offset := w.Encoder(), w.Size()
-	if err := w.Commit(FileName, offset+reserveBytes); err != nil {
+	if err := w.Finish(offset + reserveBytes); err != nil {
 		return err
 	}
+	f.synced.Store(nil)
+	f.offset = 0 // if the rest fails, it is unknown which file has the name
+	if err := w.Rename(FileName); err != nil {
+		return err
+	}
+	if err := f.host.Disk().Sync(); err != nil {
+		return err
+	}
+	f.snapshotEnd = offset
 	f.rewrites++
 	f.damaged.Store(false)
 	f.advance(encoder, offset)
@@ -171,6 +189,7 @@ func (f *file) read(storage *raft.MemoryStorage, found func(error)) (m *partmap.
 		}
 		f.emptied = u.Emptied
 		if f.advance(r.Encoder, r.Offset); u.Snapshot != nil {
+			f.snapshotEnd = f.offset
 			if m = u.Snapshot.Map; m != nil {
 				m.AddDatabases()
 			}

@@ -32,11 +32,11 @@ func TestKillAtEveryPointOfAWriteThenAPowerCut(t *testing.T) {
 		h.Go(func() {
 			f := newFile(h, founded(), 1)
 			for term := uint64(1); ; term++ {
-				u := &update{Term: term}
+				var whole *update
 				if term%2 == 1 {
-					u.Snapshot = &snapshot{position{1, 1}, founded()}
+					whole = &update{Term: term, Snapshot: &snapshot{position{1, 1}, founded()}}
 				}
-				synced = must(term, f.write(u))
+				synced = must(term, f.save(whole, &update{Term: term}))
 			}
 		})
 		must(0, w.RunUntil(func() bool { return w.Events() >= run%40 }, time.Second))

@@ -79,7 +79,6 @@ type Group struct {
 	file    *file
 	hard    update // only its term, vote and commit: as last given to the disk
 	writing bool
-	written int // bytes of entries since the file's snapshot
 
 	current  *partmap.Map // as of applied; nil until the node has been sent one
 	applied  position
@@ -307,19 +306,22 @@ func (g *Group) advance(rd raft.Ready) {
 func (g *Group) write(entries []*pb.Entry, afresh bool, then func()) {
 	u := g.hard
 	u.Emptied, g.emptiedOnDisk = g.emptied, g.emptied
-	for _, e := range entries {
-		g.written += len(e.GetData()) + 64
+	var whole, change *update
+	if !afresh && g.file.offset != 0 {
+		change = new(u)
+		change.add(entries)
 	}
-	if afresh || g.file.offset == 0 || g.written > reserveBytes/4 {
-		u.Snapshot, entries, g.written = &snapshot{g.applied, g.current}, g.entriesAfter(g.applied.Index), 0
+	if change == nil || g.file.isLong() {
+		whole = &u
+		whole.Snapshot = &snapshot{g.applied, g.current}
+		whole.add(g.entriesAfter(g.applied.Index))
 		if g.applied.Index > keptEntries {
 			_ = g.storage.Compact(g.applied.Index - keptEntries) // fails only if that is compacted already
 		}
 	}
-	u.add(entries)
 	g.writing = true
 	g.Host.Go(func() {
-		err := g.file.write(&u)
+		err := g.file.save(whole, change)
 		g.Loop.Do(func() {
 			if err != nil {
 				g.Fail(err)
