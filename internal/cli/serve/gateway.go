@@ -105,6 +105,12 @@ func (p *gatewayProcess) reload() error {
 	next.Declare(flags)
 	changed, err := p.memory.Reload(flags)
 	if err == nil {
+		err = next.check()
+	}
+	if err == nil {
+		_, err = next.ports()
+	}
+	if err == nil {
 		err = p.trust(next)
 	}
 	if err != nil {

@@ -23,21 +23,26 @@ type plan struct {
 	logLevel *slog.LevelVar
 }
 
-func (s *Settings) plan(version string, logTo io.Writer) (p *plan, err error) {
+// checked returns what the settings make of the node, or why it cannot run with them.
+func (s *Settings) checked() (p ports, profile partmap.Profile, err error) {
 	if err := s.Check(); err != nil {
-		return nil, err
+		return p, profile, err
 	}
 	if s.NodesPerMachine < 1 {
-		return nil, fmt.Errorf("--nodes-per-machine must be at least 1, not %d", s.NodesPerMachine)
+		return p, profile, fmt.Errorf("--nodes-per-machine must be at least 1, not %d", s.NodesPerMachine)
 	}
-	p = new(plan)
-	if p.ports, err = s.ports(); err != nil {
-		return nil, err
+	if p, err = s.ports(); err == nil {
+		profile, err = s.profile(&p)
 	}
-	profile, err := s.profile(&p.ports)
+	return p, profile, err
+}
+
+func (s *Settings) plan(version string, logTo io.Writer) (*plan, error) {
+	ports, profile, err := s.checked()
 	if err != nil {
 		return nil, err
 	}
+	p := &plan{ports: ports}
 	p.logLevel = new(slog.LevelVar)
 	log := s.logger(logTo, p.logLevel).With("node", profile.Name)
 	if p.credentials, err = s.credentials(&p.ports, log); err != nil {

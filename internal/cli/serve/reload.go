@@ -76,7 +76,7 @@ func (r *reloader) reload(n runningNode) error {
 	s.Declare(flags)
 	changed, err := r.memory.Reload(flags)
 	if err == nil {
-		err = s.Check()
+		_, _, err = s.checked()
 	}
 	if err != nil {
 		return err
