@@ -36,6 +36,7 @@ type rig struct {
 	syncedEnd   Position // after the last batch whose receipts have all come
 	syncedAtEnd record.Index
 	damaged     []record.PartitionID // as of the last reopening
+	torn        bool                 // likewise
 	failure     error
 }
 
@@ -110,7 +111,7 @@ func (r *rig) reopen() (first, last record.Index, err error) {
 	r.t.Helper()
 	r.machine.PowerCut()
 	j, found, err := Open(r.machine.Boot(), owner)
-	r.damaged = found.Damaged
+	r.damaged, r.torn = found.Damaged, found.Torn
 	for _, e := range found.Entries {
 		for first = found.Entries[0].First; last != 0 && slices.Contains(r.damaged, record.PartitionID(last+2)); {
 			last++
@@ -190,6 +191,9 @@ func TestTornTailIsToldFromDamage(t *testing.T) {
 			r.overwrite(r.batches(twoBlocks, twoBlocks, twoBlocks, twoBlocks)[c.batch]+c.at, []byte("junk"))
 			if _, last, err := r.reopen(); err != nil || last != wantLast || !slices.Equal(r.damaged, wantDamaged) {
 				t.Errorf("damage to %s: found entries up to %d, not %d, and damage to %v: %v", name, last, wantLast, r.damaged, err)
+			}
+			if r.torn != (c.torn && c.at > 0) {
+				t.Errorf("damage to %s: a dropped batch is reported: %t", name, r.torn)
 			}
 		}
 	}

@@ -25,6 +25,8 @@ type Found struct {
 	Damaged []record.PartitionID
 	// Flawed says that something in the file is damaged, whether or not that cost any entries.
 	Flawed bool
+	// Torn says that the last batch had a whole header, and was dropped. A crash can do that, but so can damage.
+	Torn bool
 }
 
 // reader reads the ring, one batch at a time.
@@ -128,6 +130,7 @@ func (r *reader) step() (more bool, err error) {
 	case slices.ContainsFunc(r.unreadable, func(p Position) bool { return r.next <= p && p < end }):
 		return false, fmt.Errorf("%w: the disk cannot read position %d", blockfile.ErrCorrupt, r.next)
 	}
+	r.Torn = b != nil
 	return false, nil
 }
 

@@ -43,6 +43,9 @@ func Open(cfg Config) (*Keeper, error) {
 		k.Env.Scrubber.Found(err)
 		k.Log.Error("a file is damaged, so every copy here will be checked against its peers", "error", err)
 	}
+	if found.Torn {
+		k.Log.Warn("the journal's last batch is incomplete, and was dropped: a crash tore its write, or the disk has changed it")
+	}
 	if err := k.load(&inventory, &found, lostJournal); err != nil {
 		return nil, err
 	}
