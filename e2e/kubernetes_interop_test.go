@@ -48,6 +48,24 @@ func (k *kubernetes) evict(name string) error {
 	return err
 }
 
+// wantAllCopies requires what readiness promises: every node votes, and every copy is a member. An epoch may still be opening.
+func wantAllCopies(t *testing.T, s admin.Status) {
+	if len(s.Problems) > 0 || len(s.Nodes) != 4 || len(s.Partitions) == 0 {
+		t.Errorf("all pods are ready, but there are %d nodes and %d partitions: %q", len(s.Nodes), len(s.Partitions), s.Problems)
+	}
+	actives := 0
+	for _, n := range s.Nodes {
+		if actives += n.Actives; !n.Up || !n.Voter || n.Problem != "" && !strings.Contains(n.Problem, "made no active for now") {
+			t.Errorf("all pods are ready, but a node is %+v", n)
+		}
+	}
+	for _, p := range s.Partitions {
+		if len(p.Replicas) < s.Copies-1 || actives != len(s.Partitions) {
+			t.Fatalf("all pods are ready, but there are %d actives, and a partition is %+v", actives, p)
+		}
+	}
+}
+
 func TestTheKubernetesManifests(t *testing.T) {
 	k, ctx := startKubernetes(t), t.Context()
 	allReady := func() bool { return k.readyNodes() == 4 }
@@ -96,11 +114,12 @@ func TestTheKubernetesManifests(t *testing.T) {
 	k.runUntil("the stop", func() bool { return len(k.pods) == 0 })
 	k.kubectl("scale", "--replicas=4", "statefulset/baton")
 	k.runUntil("the stopped cluster to be ready again", allReady)
-	var status admin.Status
-	noError(t, json.Unmarshal(succeeds(k.exec("baton-3", "status --json --addr 127.0.0.1:7000").Output())(t), &status))
-	if !status.Complete || len(status.Nodes) != 4 {
-		t.Errorf("all pods are ready, but the cluster is not whole: %q", status.Problems)
+	status := func() (s admin.Status) {
+		noError(t, json.Unmarshal(succeeds(k.exec("baton-3", "status --json --addr 127.0.0.1:7000").Output())(t), &s))
+		return s
 	}
+	wantAllCopies(t, status())
+	k.runUntil("the last epochs to open", func() bool { return status().Complete })
 	k.kubectl("scale", "--replicas=1", "deployment/shop")
 	app = k.application()
 	for i, want := range counts {
