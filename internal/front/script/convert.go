@@ -1,6 +1,7 @@
 package script
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -153,15 +154,16 @@ func (v *vm) count(t *table) (n int) {
 }
 
 // retried is the codes on which clients send a command again, taking it as not applied.
-var retried = []string{"MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS", "NOSCRIPT"}
+var retried = []string{"MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS", "NOSCRIPT", "UNAVAILABLE"}
 
 // writeError keeps a script, which may have written, from passing for a command that never ran.
 func (v *vm) writeError(text string) {
 	text = strings.Trim(text, "\r\n")
-	for _, code := range retried {
-		if rest, ok := strings.CutPrefix(text, code); ok && (rest == "" || rest[0] == ' ') {
+	for code := range strings.FieldsSeq(text) {
+		if slices.Contains(retried, code) {
 			text = "ERR " + text
 		}
+		break
 	}
 	v.Out.Error(text)
 }

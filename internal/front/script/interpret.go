@@ -136,6 +136,11 @@ func (v *vm) interpret(f *frame, at int) (first, count int) {
 			if v.moveValues(a, f.base-varargs, varargs, int(in.B)); in.B != codegen.All {
 				v.top = f.base + p.Registers
 			}
+		case codegen.PackVararg:
+			t := v.newTable(varargs)
+			copy(t.items, v.stack[f.base-varargs:])
+			v.set(t, lua.LString("n"), lua.LNumber(varargs))
+			result = t
 		case codegen.Closure:
 			result = v.newClosure(f, p.Functions[in.B])
 		case codegen.Close:

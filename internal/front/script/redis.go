@@ -87,7 +87,9 @@ func (v *vm) collectArgs() (errText string) {
 		case lua.LString:
 			text = bytesOf(string(arg))
 		case lua.LNumber:
-			v.spend(8)
+			if v.spend(8); arg == 0 {
+				arg = 0 // not -0, which is no integer to a command
+			}
 			text = resp.AppendFloat(nil, float64(arg))
 		default:
 			return "ERR Lua redis lib command arguments must be strings or integers"

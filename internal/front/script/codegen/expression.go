@@ -100,7 +100,7 @@ func (f *function) evaluate(e ast.Expr, dest int) int {
 	case *ast.UnaryNotOpExpr:
 		finish(Not, f.register(e.Expr), 0)
 	case *ast.StringConcatOpExpr:
-		finish(Concat, f.operand(e.Lhs), f.operand(e.Rhs))
+		finish(Concat, f.leftOfConcat(e), f.operand(e.Rhs))
 	case *ast.RelationalOpExpr:
 		holds := f.jumpIf(e, true)
 		finish(LoadFalse, 0, 0)
@@ -123,6 +123,14 @@ func (f *function) evaluate(e ast.Expr, dest int) int {
 		finish(Move, f.constant(literal(e)), 0)
 	}
 	return dest
+}
+
+// leftOfConcat copies a local that the right side might change. Lua does so here, though not for arithmetic.
+func (f *function) leftOfConcat(e *ast.StringConcatOpExpr) int {
+	if f.source(e.Lhs) != nil && f.source(e.Rhs) == nil && literal(e.Rhs) == nil {
+		return f.push(e.Lhs)
+	}
+	return f.operand(e.Lhs)
 }
 
 func flag(set bool) int {
@@ -191,6 +199,7 @@ func (f *function) pushMany(e ast.Expr, count int) {
 	if !f.proto.Variadic {
 		panic(refusal("cannot use '...' outside a vararg function"))
 	}
+	f.usesDots = true
 	f.emit(Vararg, f.reserve(max(count, 1)), count, 0)
 }
 

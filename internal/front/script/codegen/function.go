@@ -126,6 +126,7 @@ type function struct {
 	constants map[any]int
 	free      int // the first register not in use
 	loop      *loop
+	usesDots  bool
 }
 
 type loop struct {
@@ -141,7 +142,15 @@ func (c *compiler) function(parameters []string, variadic bool, body []ast.Stmt)
 	for _, l := range f.locals {
 		l.fixed = c.depth == 0
 	}
-	f.statements(body)
+	// As in Lua 5.1, "..." also declares arg, which has the values only if the body does not take them from "...".
+	hasArg := variadic && c.depth > 0
+	if hasArg {
+		f.emit(LoadNil, f.reserve(1), len(parameters), 0)
+		f.declare("arg")
+	}
+	if f.statements(body); hasArg && !f.usesDots {
+		f.proto.Code[0].Op = PackVararg
+	}
 	f.emit(Return, 0, 0, 0)
 	f.forget(0)
 	return f

@@ -67,12 +67,13 @@ const (
 	ForNumber  // step R[A]; within the limit, copy it to R[A+3] and jump to B
 	ForEach    // C registers from R[A+3] = R[A](R[A+1], R[A+2]); unless R[A+3] is nil, copy it to R[A+2] and jump to B
 
-	Call     // C registers from R[A] = R[A](the B registers after it)
-	TailCall // return R[A](the B registers after it); a Return follows, for a builtin's results
-	Return   // the B registers from R[A]
-	Vararg   // B registers from R[A] = ...
-	Closure  // R[A] = a closure of Functions[B]
-	Close    // closures get their own copies of the registers from R[A] on
+	Call       // C registers from R[A] = R[A](the B registers after it)
+	TailCall   // return R[A](the B registers after it); a Return follows, for a builtin's results
+	Return     // the B registers from R[A]
+	Vararg     // B registers from R[A] = ...
+	PackVararg // R[A] = a table of ..., with their number as n
+	Closure    // R[A] = a closure of Functions[B]
+	Close      // closures get their own copies of the registers from R[A] on
 )
 
 // All is a count of registers that means as many as there are: a call or "..." leaves
