@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -79,12 +80,22 @@ func (r *readings) agreed(step time.Duration) bool {
 	return 2*near > len(r.walls)
 }
 
+// wall returns the median of the wall clocks. If they are split in half, and the earlier half shows a time that is known
+// to have passed, that half has been set back, and it returns the other.
+func (r *readings) wall(passed, step time.Duration) time.Duration {
+	earlier := median(r.walls)
+	if later := r.walls[len(r.walls)/2]; passed-earlier > step && passed-later <= step {
+		return later
+	}
+	return earlier
+}
+
 // setClock sets or slews the clock. As the controller, it also keeps the map's skew right.
 func (a *Agent) setClock(now host.Instant) {
 	r, m, step := a.readClocks(now), a.view(), a.Timing.ClockStep
 	offset, skew := time.Duration(a.Clock.offset.Load()), time.Duration(m.SkewMs)*time.Millisecond
 	enough := len(r.walls) >= min(3, len(m.Nodes)) // for a median to outvote one wrong clock
-	wall := median(r.walls)
+	wall := r.wall(cmp.Or(offset, r.logged)-skew, step)
 	switch {
 	case offset != 0 && enough:
 		most := a.period / slewRatio

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/frame"
+	"example.com/baton/internal/storage/record"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 // Nodes' clocks can differ by tens of milliseconds, and a new active whose clock is ahead would expire keys early by
 // that much. But a record cannot arrive before it was stamped, so the last record that a copy was sent shows a time
 // that its active had reached. When the copy takes over it counts on from there, and slowly catches up with its own
-// node's clock.
+// node's clock. A copy that has restarted cannot know how much of such a lag was left, so it takes the most.
 type clock struct {
 	heardMs int64        // the time of the last record from an active
 	heardAt host.Instant // when it came, or 0 if this copy has led since
@@ -32,6 +34,11 @@ func (c *Copy) takeOver(nodeMs int64, now host.Instant) {
 	if k := &c.clock; k.heardAt != 0 {
 		ahead := nodeMs - k.heardMs - now.Sub(k.heardAt).Milliseconds()
 		*k = clock{lagMs: min(max(ahead, 0), mostLagMs), since: now}
+	} else if k.since == 0 && c.log.last.Index > 0 {
+		madeUp := max(nodeMs-c.log.timeMs, 0) / lagRatio
+		*k = clock{lagMs: max(mostLagMs-madeUp, 0), since: now}
+	} else if k.since == 0 {
+		k.since = now
 	}
 	if c.log.timeMs > nodeMs-min(c.clock.lag(now), 0)+mostLagMs {
 		c.clock = clock{lagMs: nodeMs - c.log.timeMs, since: now}
@@ -47,6 +54,16 @@ func (k *clock) lag(now host.Instant) int64 {
 // timeMs is the time of an active's deadlines and records. It never runs behind the log.
 func (c *Copy) timeMs(nodeMs int64, now host.Instant) int64 {
 	return max(nodeMs-c.clock.lag(now), c.log.timeMs)
+}
+
+// logTime makes the log reach a time that a read has been told, with an empty record if need be. The read must wait
+// until that is saved. Each epoch starts a millisecond after the log's end, so no later active tells an earlier time.
+func (c *Copy) logTime(toldMs int64, lane *frame.Lane) {
+	if toldMs > c.log.timeMs {
+		c.useLane(lane)
+		c.write(record.Finish(record.Start(nil), record.KindChanges, c.log.last.Seq, toldMs))
+		c.applied = c.log.last.Index
+	}
 }
 
 // LoggedMs is the time of the copy's newest record.

@@ -237,12 +237,14 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 		t.undo(detached)
 		return ErrTooLarge
 	case count == 0 && !numbered:
+		toldMs := t.Tx.ToldMs()
 		t.Tx.Abort()
+		c.logTime(toldMs, t.Lane)
 		// A long read leaves the asking to its gate. A request dated from its start would look unanswered since then.
 		if !detached {
 			c.keepLease(t.began)
 		}
-		if t.wide {
+		if t.wide || toldMs != 0 {
 			*g = c.readGate(c.log.last.Index)
 		} else {
 			*g = c.readGate(max(l.swept, l.writes[slot]))
@@ -253,7 +255,7 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	if t.message != nil {
 		c.rouse()
 	}
-	r := record.Finish(t.buf, kind, c.log.last.Seq+record.Seq(count), max(t.Tx.Now(), c.log.timeMs))
+	r := record.Finish(t.buf, kind, c.log.last.Seq+record.Seq(count), max(t.Tx.Now(), t.Tx.ToldMs(), c.log.timeMs))
 	if numbered {
 		r.MarkOutcome()
 	}

@@ -1,0 +1,74 @@
+package partition_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/replica/partition"
+)
+
+// tell answers a script that only reads the time, and returns that in microseconds.
+func (k *cluster) tell(nodes ...*node) int64 {
+	k.Helper()
+	var txn partition.Txn
+	var gate partition.Gate
+	want(k, "verdict", nodes[0].Begin(&txn, 0, false, nodes[0].request(new(bell))).Outcome, partition.Go)
+	us := txn.Tx.NowUs(999)
+	want(k, "commit", txn.Commit(false, &gate), nil)
+	gate.Stamp(k.now)
+	for range 3 {
+		k.runInNoTime(nodes...)
+	}
+	want(k, "the reply", gate.Poll(new(bell), k.now).Outcome, partition.Go)
+	return us
+}
+
+func (k *cluster) runInNoTime(nodes ...*node) {
+	steps := k.round(nodes...)
+	for _, step := range steps[:len(steps)-1] {
+		step()
+	}
+}
+
+// writeLate has a write reach the replicas late, so that a successor takes its own clock to be that far ahead.
+func (k *cluster) writeLate(by time.Duration, nodes ...*node) {
+	nodes[0].write()
+	k.wait(by)
+	k.run(3, nodes...)
+}
+
+func TestTimeThatAReadWasToldNeverGoesBack(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.writeLate(200*time.Millisecond, a, b, c)
+	before := k.tell(a, b, c)
+	k.epoch(partmap.HandOver, set(b, a, c))
+	for range 6 {
+		k.runInNoTime(a, b, c)
+	}
+	if after := k.tell(b, a, c); after <= before {
+		t.Errorf("it went from %d to %d", before, after)
+	}
+}
+
+func TestARestartOfAllMembersEndsNoHoldEarly(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	behind := func(n *node) int64 {
+		var txn partition.Txn
+		want(k, "verdict", n.Begin(&txn, 0, false, n.request(new(bell))).Outcome, partition.Go)
+		defer txn.Abort(false)
+		return n.nowMs() - txn.Tx.Now()
+	}
+	k.writeLate(200*time.Millisecond, a, b, c)
+	k.epoch(partmap.Failover, set(b, c))
+	k.settle(b, c)
+	before := behind(b)
+	want(t, "the partition lags", before > 150, true)
+	b.restart()
+	c.restart()
+	k.epoch(partmap.Recovery, set(b, c))
+	k.settle(b, c)
+	if after := behind(b); after < before-5 || after > 250 {
+		t.Errorf("the partition was %d ms behind its node, and then %d", before, after)
+	}
+}
