@@ -90,6 +90,9 @@ func TestConversations(t *testing.T) {
 		{name: "move", args: "move 0 b", want: "partition 0 is active on b", script: []step{
 			{"move b", offA}, {"status", cluster("ab", "bc")}, {"status", cluster("bc", "bc")},
 		}},
+		{name: "a move that is called off", args: "move 0 b", want: "no longer to move to b", fails: true, script: []step{
+			{"move b", offA}, {"status", cluster("ab", "bc")}, {"status", cluster("ab", "ab")}, {"status", cluster("ac", "ac")},
+		}},
 		{name: "dry run", args: "undrain c --dry-run", want: "0          a,b   b,c\nwould move", script: []step{{"undrain c?", offA}}},
 		{name: "refusal", args: "drain a", want: "too few copies", fails: true, script: []step{{"drain a", errors.New("ERR too few copies")}}},
 		{name: "remove drains first", args: "remove a", want: "a is removed", script: []step{

@@ -43,9 +43,9 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	case admin.OpScrub:
 		return m.scrub(q.Pass), nil
 	case admin.OpStatus:
-		return m.status(q.KeyNames), nil
+		return m.sharedStatus(q.KeyNames), nil
 	case admin.OpPast:
-		return m.past(), nil
+		return m.observer.pasts.get(m.host, m.past), nil
 	case admin.OpLog:
 		return m.failoverLog(q.Partition)
 	}
@@ -64,6 +64,15 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 		m.host.Sleep(5 * time.Millisecond)
 	}
 	return r.Moves, nil
+}
+
+// sharedStatus returns a status whose lists may be other callers' too.
+func (m *member) sharedStatus(keyNames bool) *admin.Status {
+	statuses := &m.observer.statuses
+	if keyNames {
+		statuses = &m.observer.namedStatuses
+	}
+	return new(*statuses.get(m.host, func() *admin.Status { return m.status(keyNames) }))
 }
 
 func describeNode(p *partmap.Profile) admin.Node {

@@ -52,6 +52,9 @@ type observer struct {
 	latest  atomic.Pointer[observation]
 	cluster atomic.Pointer[admin.Totals] // as last heard
 
+	statuses, namedStatuses shared[*admin.Status]
+	pasts                   shared[[]admin.Moment]
+
 	// The control loop's.
 	reported admin.Counts
 	moments  []admin.Moment // oldest first

@@ -33,13 +33,22 @@ func (o *Operator) Replan(ctx context.Context, req admin.Request) error {
 		o.printf("moving %s\n", summarize(moves))
 	}
 	began, planSeen := time.Now(), len(moves) == 0
+	targetSeen, calledOff := false, false
 	err := o.wait(ctx, func(status *admin.Status) (string, bool) {
-		planSeen = planSeen || shows(status, moves[0]) || time.Since(began) > mapLag
+		late := time.Since(began) > mapLag
+		planSeen = planSeen || shows(status, moves[0]) || late
+		if plan := status.Partition(req.Partition).Plan; req.Op == admin.OpMove && len(plan) > 0 {
+			targetSeen = targetSeen || plan[0] == req.Node
+			calledOff = plan[0] != req.Node && (late || targetSeen && !showsOldPlan(plan, moves))
+		}
 		line, done := progress(req, status)
-		return line, done && planSeen
+		return line, done && planSeen || calledOff
 	})
 	if err != nil {
 		return err
+	}
+	if calledOff {
+		return fmt.Errorf("partition %d is no longer to move to %s, which has failed or been passed over by a later plan", req.Partition, Printable(req.Node))
 	}
 	switch took := time.Since(began).Round(100 * time.Millisecond); req.Op {
 	case admin.OpDrain:
@@ -59,6 +68,11 @@ func shows(status *admin.Status, move admin.Move) bool {
 	return plan != nil && !slices.Equal(plan, move.From)
 }
 
+// showsOldPlan reports whether a plan may come from a node whose map is behind.
+func showsOldPlan(plan []string, moves []admin.Move) bool {
+	return len(moves) == 0 || slices.Equal(plan, moves[0].From)
+}
+
 func progress(req admin.Request, status *admin.Status) (line string, done bool) {
 	t := client.Count(status)
 	switch req.Op {
@@ -67,7 +81,8 @@ func progress(req admin.Request, status *admin.Status) (line string, done bool) 
 		left := copiesOn(status, req.Node)
 		return fmt.Sprintf("%s left on %s", count(left, "copy"), req.Node), left == 0 && (status.Settled || t.Up < t.Nodes)
 	case admin.OpMove:
-		return fmt.Sprintf("moving partition %d", req.Partition), status.Partition(req.Partition).Settled
+		p := status.Partition(req.Partition)
+		return fmt.Sprintf("moving partition %d", req.Partition), p.Settled && p.Active == req.Node
 	}
 	return fmt.Sprintf("%d of %d partitions in place", t.Settled, t.Partitions), status.Settled
 }

@@ -77,10 +77,11 @@ func (a *Agent) takeCensus(scope Scope, respond func(*Response)) {
 	}, func(n *partmap.Node) bool { return n.Voter })
 }
 
-// subscribes reports whether a node gets the map from this one.
+// subscribes reports whether a node gets the map from this one. A voter does if it is cut off from the controller.
+// With no controller they all do, and are asked directly.
 func (a *Agent) subscribes(n *partmap.Node) bool {
 	p := a.peers[n.ID]
-	return !n.Voter && p != nil && p.last.Subscribed && a.host.Now().Sub(p.lastAt) < a.Timing.Silence
+	return (!n.Voter || a.Controller() != 0) && p != nil && p.last.Subscribed && a.host.Now().Sub(p.lastAt) < a.Timing.Silence
 }
 
 func (t *censusTaker) add(censuses []*Census) {

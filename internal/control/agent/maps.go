@@ -139,7 +139,7 @@ func (a *Agent) publish(now host.Instant) {
 	slices.Sort(a.own)
 	a.own = slices.Clone(slices.Compact(a.own))
 	a.holdings.allDue = a.holdings.allDue || len(plans) > 0 || !slices.Equal(m.Nodes, old.Nodes)
-	a.told = m
+	a.told, a.troubles = m, a.troubles.in(m, now)
 	a.watchPeers(now)
 	a.Node.MapChanged(m)
 	a.attention.Store(true)

@@ -13,7 +13,8 @@ type reporting struct {
 	probed     host.Instant   // what the last probe asked to have echoed
 	prober     partmap.NodeID // who passed it on, until it is answered
 	surveyed   uint64         // the map of the last round of ticks before that answer
-	relevant   uint64         // the last map that changed one of this node's entries
+	troubles   troubles
+	relevant   uint64 // the last map that changed one of this node's entries
 }
 
 // report tells the controller of any change at once, and of none now and then.
@@ -29,6 +30,9 @@ func (a *Agent) report(now host.Instant) {
 		Memory: a.holdings.memory(a.Node.MemoryLimit(), now),
 	}
 	r.Unreachable, r.Slow = a.suspects(now)
+	if self := a.view().Node(a.self.Node); self != nil && self.Voter {
+		r.Overdue = a.troubles.overdue(a.Timing.RebuildAfter, now)
+	}
 	interval := a.Timing.Report
 	if len(r.Unreachable)+len(r.Proposals)+len(r.Answers) > 0 || a.awaitsReturn() {
 		interval = min(interval, 2*a.Timing.Beat<<min(a.repeats, 8)) // it may have been lost, but more likely it is in a queue

@@ -33,6 +33,7 @@ type Report struct {
 	Stopping    bool                 `cbor:",omitempty"`
 	Unreachable []partmap.Member     `cbor:",omitempty"`
 	Slow        []Laggard            `cbor:",omitempty"`
+	Overdue     []partmap.NodeID     `cbor:",omitempty"` // its map has shown them down or slow for the whole grace period
 	Opening     int                  `cbor:",omitempty"`
 	Changing    bool                 `cbor:",omitempty"` // an epoch that it has only just learned of is not open yet
 	Proposals   []partition.Proposal `cbor:",omitempty"`

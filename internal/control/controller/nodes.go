@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,10 +22,12 @@ type nodeState struct {
 	downAt     host.Instant
 	returnedAt host.Instant // from being down, without a restart
 	admittedAt host.Instant // when it last joined a set
+	cutSince   host.Instant // 0 unless it has a cut link
 	standing
 
 	// These are worked out afresh for each decision.
 	cut      []partmap.NodeID // up, but one of the two cannot reach the other
+	overdue  bool             // some voter has seen it down or slow for the whole grace period
 	accused  int
 	credible int            // accusers that are not accused themselves
 	accuser  partmap.NodeID // one of them, and the controller only if there is no other
@@ -52,13 +55,18 @@ func (d *draft) judgeNodes() {
 	d.inquire()
 	for _, n := range d.m.Nodes {
 		s := d.state(n.ID)
-		s.cut = s.cut[:0]
+		s.cut, s.overdue = s.cut[:0], false
+	}
+	for _, n := range d.m.Nodes {
+		for _, id := range cmp.Or(d.reportOf(n.ID), &Report{}).Overdue {
+			d.state(id).overdue = true
+		}
 	}
 	d.findSlow()
 	eligible := len(eligibleNodes(d.m))
 	for _, n := range d.m.Nodes {
 		next := d.judge(*n)
-		if next.Down && !next.Away && !next.Drained && eligible > d.m.Copies && d.now.Sub(d.state(n.ID).downAt) >= d.Timing.RebuildAfter {
+		if next.Down && !next.Away && !next.Drained && eligible > d.m.Copies && d.longDown(d.state(n.ID)) {
 			next.Away, eligible = true, eligible-1
 			d.Log.Warn("node is away, so its copies will be rebuilt elsewhere", "peer", n.Name)
 		}
@@ -75,6 +83,19 @@ func (d *draft) judgeNodes() {
 			accuser.cut, accused.cut = append(accuser.cut, to), append(accused.cut, from)
 		}
 	})
+	for _, n := range d.m.Nodes {
+		if s := d.state(n.ID); len(s.cut) == 0 {
+			s.cutSince = 0
+		} else {
+			s.cutSince = cmp.Or(s.cutSince, d.now)
+		}
+	}
+}
+
+// longDown reports whether a node's grace period is over. For one that failed before its time, the controller goes by
+// the voters.
+func (d *draft) longDown(s *nodeState) bool {
+	return d.now.Sub(s.downAt) >= d.Timing.RebuildAfter || s.overdue && s.downAt < d.since
 }
 
 func (d *draft) eachAccusation(visit func(accuser, accused *nodeState, from, to partmap.NodeID)) {

@@ -24,6 +24,9 @@ func (d *draft) mayFill(from, to partmap.NodeID, heals bool) bool {
 		d.waveAt, d.filling = d.now, map[partmap.NodeID]int{}
 		for _, p := range d.unsettled.partitions {
 			e := d.m.Entries[p]
+			if !d.m.Live(e.Active) {
+				continue // nothing is being sent, and its entry stays as it is until it is recovered
+			}
 			for _, id := range e.Pending {
 				d.filling[e.Active.Node]++
 				d.filling[id]++

@@ -52,7 +52,8 @@ func (d *draft) nextEntry(p record.PartitionID, e *partmap.Entry, n *news) (next
 		}
 		next.Active, next.Cause = d.best(p, candidates, n), partmap.Failover
 	}
-	if keep := d.withoutSpares(p, e, &next, fit, n); len(keep) >= d.m.MinCopies && len(keep) < len(next.Set) && !d.hasty(next.Set, keep) {
+	keep := d.withSlow(&next, d.withoutSpares(p, e, &next, fit, n), n)
+	if len(keep) >= d.m.MinCopies && slices.Contains(keep, next.Active) && len(keep) < len(next.Set) && !d.hasty(next.Set, keep) {
 		if next.Set = keep; next.Cause == partmap.Settle {
 			next.Cause = partmap.Shrink
 		}
@@ -62,6 +63,19 @@ func (d *draft) nextEntry(p record.PartitionID, e *partmap.Entry, n *news) (next
 		next.Cause = partmap.Fill
 	}
 	return next, next.Cause != partmap.Settle || n.proposal != nil || d.SkewByMs != 0
+}
+
+// withSlow makes up the least number of copies with members that are only slow. Otherwise the set could not shrink, and
+// would go on waiting for one that is dead.
+func (d *draft) withSlow(e *partmap.Entry, keep []partmap.Member, n *news) []partmap.Member {
+	for _, m := range slices.Concat([]partmap.Member{e.Active}, e.Set) {
+		s := d.state(m.Node)
+		works := d.m.Live(m) && m.Node != n.stalled && !slices.Contains(s.cut, e.Active.Node)
+		if len(keep) < d.m.MinCopies && works && s.slow != admin.KeepsUp && !slices.Contains(keep, m) {
+			keep = append(slices.Clip(keep), m)
+		}
+	}
+	return keep
 }
 
 // hasty reports whether a set would drop a restarted node in favour of one that has not reported yet. After
@@ -171,23 +185,30 @@ func (d *draft) planIsMet(p record.PartitionID, e *partmap.Entry, fit []partmap.
 }
 
 // pending returns the copies to fill: the planned ones that are not members. It adds spares if those are too few to
-// bring the partition back to its least number of copies, or if a planned node has long been slow.
+// bring the partition back to its least number of copies, or if a planned node has long been slow or cut off. A node that
+// is kept out is filled if the partition is short, but is not counted on, since its disk may hang.
 func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (pending []partmap.NodeID) {
 	short := d.m.MinCopies - fit
+	reliable := func(id partmap.NodeID) bool { return d.now >= d.state(id).keptOut.until }
 	available := func(id partmap.NodeID) bool {
 		n := d.m.Node(id)
 		return n != nil && !n.Down && !n.Stopping && !slices.Contains(next.Set, partmap.Member{Node: id, Boot: n.Boot}) &&
 			!slices.Contains(d.state(id).cut, next.Active.Node) && !slices.Contains(pending, id) &&
-			(short > 0 || d.now >= d.state(id).keptOut.until)
+			(short > 0 || reliable(id))
+	}
+	coming := 0
+	fill := func(id partmap.NodeID) {
+		if pending = append(pending, id); reliable(id) {
+			coming++
+		}
 	}
 	for _, id := range d.m.Plan[p] {
 		if available(id) && !next.Names(id) && (short > 0 || slices.Contains(e.Pending, id) || d.mayFill(next.Active.Node, id, fit < d.m.Copies)) {
-			pending = append(pending, id)
+			fill(id)
 		}
 	}
-	coming := len(pending)
 	for _, m := range next.Set { // a restarted node that the set still names is filled without being listed
-		if n := d.m.Node(m.Node); n != nil && n.Boot != m.Boot && available(m.Node) {
+		if n := d.m.Node(m.Node); n != nil && n.Boot != m.Boot && available(m.Node) && reliable(m.Node) {
 			coming++
 		}
 	}
@@ -197,7 +218,7 @@ func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (
 	}
 	for _, id := range slices.Concat(e.Pending, d.spares(p, d.m.Node(next.Active.Node))) {
 		if coming < wanted && available(id) && !next.Names(id) {
-			pending, coming = append(pending, id), coming+1
+			fill(id)
 		}
 	}
 	return pending

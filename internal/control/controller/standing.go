@@ -132,11 +132,12 @@ func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
 	n.Shunned = !n.Down && d.now < max(s.shunned.until, s.keptOut.until)
 }
 
-// standIns counts the spares that a partition lacks for planned nodes that have long been slow. The plan
-// keeps such a node, so that its peers go on watching it, and it gets its copies back when it recovers.
+// standIns counts the spares that a partition lacks for planned nodes that have long been slow, or cut off from its
+// active. The plan keeps such a node, so that its peers go on watching it, and it gets its copies back when it recovers.
 func (d *draft) standIns(p record.PartitionID, e *partmap.Entry) (lacking int) {
+	long := func(since host.Instant) bool { return since != 0 && d.now.Sub(since) >= d.Timing.RebuildAfter }
 	for _, id := range d.m.Plan[p] {
-		if since := d.state(id).slowSince; since != 0 && d.now.Sub(since) >= d.Timing.RebuildAfter {
+		if s := d.state(id); long(s.slowSince) || s.slowSince != 0 && s.overdue || long(s.cutSince) && slices.Contains(s.cut, e.Active.Node) {
 			lacking++
 		}
 	}

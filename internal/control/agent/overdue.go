@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+)
+
+// troubles lists the nodes that this node's map shows as down or slow, and since when it has. A new controller cannot
+// know that, and would otherwise start their grace period again.
+type troubles []trouble
+
+type trouble struct {
+	node  partmap.NodeID
+	down  bool
+	since host.Instant
+}
+
+// in returns the troubles in a newer map.
+func (all troubles) in(m *partmap.Map, now host.Instant) (next troubles) {
+	for _, n := range m.Nodes {
+		for len(all) > 0 && all[0].node < n.ID {
+			all = all[1:]
+		}
+		switch {
+		case n.Away || !n.Down && n.Slow == admin.KeepsUp:
+		case len(all) > 0 && all[0].node == n.ID && all[0].down == n.Down:
+			next = append(next, all[0])
+		default:
+			next = append(next, trouble{n.ID, n.Down, now})
+		}
+	}
+	return next
+}
+
+// overdue lists the nodes whose trouble has outlasted the grace period.
+func (all troubles) overdue(grace time.Duration, now host.Instant) (ids []partmap.NodeID) {
+	for _, t := range all {
+		if now.Sub(t.since) >= grace {
+			ids = append(ids, t.node)
+		}
+	}
+	return ids
+}
