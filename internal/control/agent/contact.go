@@ -49,7 +49,7 @@ func (a *Agent) contact(id partmap.NodeID) *contact {
 	p := a.peers[id]
 	if p == nil {
 		p = &contact{id: id, Peer: a.detector.Add()}
-		p.out = peer.Outbound{Endpoint: a.Endpoint, Loop: a.Loop, Task: a.Loop.NewTask(func() { a.flush(p) }), To: id, Purpose: peer.Control}
+		p.out = peer.Outbound{Endpoint: a.Endpoint, Loop: a.Loop, Task: a.Loop.NewTask(func() { a.flush(p) }), To: id, Purpose: peer.Control, Silence: a.Timing.Redial}
 		p.inTask = a.Loop.NewTask(func() { a.exchange(p, &p.in) })
 		i, _ := slices.BinarySearchFunc(a.order, id, func(p *contact, id partmap.NodeID) int { return cmp.Compare(p.id, id) })
 		a.peers[id], a.order = p, slices.Insert(slices.Clone(a.order), i, p)
@@ -126,6 +126,7 @@ func (a *Agent) dialFailed(p *contact) {
 // Accept takes a control connection, in place of any that its node dialled before, so that
 // nothing is heard from an earlier boot after a later one. A later connection has a higher serial.
 func (a *Agent) Accept(c *peer.Conn, serial uint64) {
+	c.LimitSilence(a.Timing.Redial)
 	a.Loop.Do(func() {
 		p := a.contact(c.Remote.Member.Node)
 		if serial < p.serial {

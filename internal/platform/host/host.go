@@ -69,6 +69,9 @@ type Conn interface {
 	Write(p []byte) (int, error)
 	// SetTimeout bounds each later Read and Write. They then fail with os.ErrDeadlineExceeded.
 	SetTimeout(d time.Duration)
+	// LimitSilence breaks the connection once data that was sent has not been taken for d. After a cut, TCP may wait
+	// minutes before it tries again. A peer that does not read counts as silent.
+	LimitSilence(d time.Duration)
 	RemoteAddr() net.Addr
 	Close() error
 }

@@ -109,6 +109,8 @@ type Outbound struct {
 	Task     *loop.Task // runs when a dial ends, and when the socket changes
 	To       partmap.NodeID
 	Purpose  Purpose
+	// Silence, unless it is zero, is given to each connection's LimitSilence.
+	Silence time.Duration
 	// Err is why the last dial failed, or nil if it did not.
 	Err error
 
@@ -130,6 +132,9 @@ func (o *Outbound) Connect(addr string, now host.Instant) {
 	o.dialling, o.retryAt = true, now.Add(minBackoff)
 	o.Endpoint.Host.Go(func() {
 		c, err := o.Endpoint.Dial(addr, o.To, o.Purpose)
+		if err == nil && o.Silence > 0 {
+			c.LimitSilence(o.Silence)
+		}
 		o.Loop.Do(func() {
 			if o.dialling = false; err == nil {
 				err = o.Attach(o.Task, c)

@@ -163,3 +163,8 @@ func withDescriptor(c syscall.Conn, do func(fd int) error) error {
 	}
 	return err
 }
+
+// LimitSilence implements host.Conn. It can fail only on a connection that is closed already.
+func (c *conn) LimitSilence(d time.Duration) {
+	_ = withDescriptor(c.tcp, func(fd int) error { return limitSilence(fd, d) })
+}

@@ -43,6 +43,10 @@ func silence(fd int) time.Duration {
 // yield is not raw, so that the runtime does not wait for a thread that has given up its core.
 func yield() { _, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 
+func limitSilence(fd int, d time.Duration) error {
+	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
+}
+
 func bypassCache(fd int) error {
 	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT)
 	if errors.Is(err, unix.EINVAL) {

@@ -44,6 +44,7 @@ type pipe struct {
 }
 
 func (p *pipe) SetTimeout(d time.Duration) { p.timeout = d }
+func (*pipe) LimitSilence(time.Duration)   {}
 
 func (p *pipe) Read(b []byte) (int, error) {
 	_ = p.SetReadDeadline(time.Now().Add(p.timeout))

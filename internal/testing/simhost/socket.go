@@ -172,3 +172,6 @@ func (s *socket) Delivered() bool { return len(s.endpoint.peer.segments) == 0 }
 func (s *socket) Silence() time.Duration { return s.endpoint.process.world.now - s.endpoint.heardAt }
 
 func (s *socket) Close() error { return s.endpoint.closeOnce() }
+
+// LimitSilence does nothing, since here TCP does not back off: held data is sent as soon as a cut heals.
+func (*conn) LimitSilence(time.Duration) {}
