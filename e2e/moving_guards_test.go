@@ -14,6 +14,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/valkey"
 )
 
@@ -270,4 +273,24 @@ func TestAnAbandonedLoadLeavesNothingBehind(t *testing.T) {
 	importing.await("msg=following")
 	m.must(importing.stop())
 	m.wantSame("after the second load", m.contents(s.client), m.contents(m.baton(0)))
+}
+
+func TestImportFailsIfARecoveryGaveUpKeys(t *testing.T) {
+	m := &move{depot: newDepot(t, testcluster.Options{Nodes: 3, Copies: 1, MinCopies: 1, Partitions: 8, Env: []string{"BATON_REDIS_PASSWORD=" + redisPassword}})}
+	m.gateway = succeeds(m.StartGateway(m.ctx))(t).Addr
+	s := m.source()
+	m.fill(s.client, "cart:", 100, 1)
+	importing := m.importing(s)
+	lost := m.Named(m.status().Partitions[0].Active)
+	lost.Kill()
+	m.await("the node is down", func(s *admin.Status) bool { return s.Controller != "" && client.Count(s).Up == 2 })
+	m.cli("recover", "--yes")
+	importing.signal(syscall.SIGINT)
+	importing.fails("restored or recovered")
+}
+
+func TestImportRefusesAddressesOfTwoClusters(t *testing.T) {
+	m := newMove(t)
+	other := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 2})
+	m.refuses("different clusters", "import", "--replace", "--until", "now", m.source().url, "--addr", m.Addrs()[0]+","+other.Addrs()[0])
 }

@@ -170,6 +170,9 @@ func describePartition(m *partmap.Map, p int, info *partition.Info, nodes map[pa
 	e, plan := m.Entries[p], m.Plan[p]
 	row := admin.Partition{ID: p, Epoch: uint32(e.Epoch), Active: m.Name(e.Active.Node), Replicas: []string{}, Pending: []string{}, Plan: m.Names(plan)}
 	row.Settled = len(e.Pending) == 0 && len(e.Set) == len(plan) && e.Active.Node == plan[0]
+	if lost := m.LossEpoch(record.PartitionID(p)); m.RestoredEpoch == 0 || lost != m.RestoredEpoch+1 {
+		row.Recovered = uint32(lost)
+	}
 	var absent []string
 	pending := slices.Clone(e.Pending)
 	for _, member := range e.Set {

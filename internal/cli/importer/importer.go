@@ -56,7 +56,7 @@ func Run(ctx context.Context, opts Options) (summary string, err error) {
 		err = j.replicate(ctx)
 	}
 	if err == nil {
-		err = j.target.checkSame(context.WithoutCancel(ctx))
+		err = j.target.checkWhole(context.WithoutCancel(ctx))
 	}
 	if err != nil {
 		return "", err

@@ -13,6 +13,7 @@ import (
 	public "example.com/baton/client"
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/system"
@@ -26,7 +27,7 @@ type target struct {
 	cluster client.Options
 	swap    redisio.Swap
 	nodes   *client.Client
-	id      string // of the cluster
+	first   *admin.Status
 	gateway *gateway.Gateway
 	addr    string
 	lead    time.Duration // of the cluster's clock over this machine's
@@ -38,11 +39,11 @@ func openTarget(ctx context.Context, opts Options) (*target, error) {
 	if err != nil {
 		return nil, err
 	}
-	status, err := seeds.Status(ctx) // a gateway would wait for a wrong address or password to come right
+	status, err := seeds.StatusOfAllDatabases(ctx) // a gateway would wait for a wrong address or password to come right
 	if err != nil {
 		return nil, err
 	}
-	t := &target{cluster: cluster, swap: opts.AsDatabase, nodes: seeds.Widened(status), id: status.Cluster}
+	t := &target{cluster: cluster, swap: opts.AsDatabase, nodes: seeds.Widened(status), first: status}
 	// The port is open to every process of the machine, so it takes only the login that the nodes do.
 	var users auth.Users
 	if cluster.Password != "" {
@@ -99,13 +100,23 @@ func (t *target) databases(ctx context.Context) ([]int, error) {
 	return slices.DeleteFunc(databases, func(n int) bool { return t.swap.Only && n != t.swap.Database }), nil
 }
 
-// checkSame fails if the gateway may have gone over to a restore, which would lack what was written before.
-func (t *target) checkSame(ctx context.Context) error {
-	status, err := t.nodes.Status(ctx)
-	if err == nil && status.Cluster != t.id {
-		err = fmt.Errorf("cluster %s has been replaced meanwhile: run the import again with --replace", t.id)
+// checkWhole fails if a restore or a forced recovery may have given up some of what was written.
+func (t *target) checkWhole(ctx context.Context) error {
+	status, err := t.nodes.StatusOfAllDatabases(ctx)
+	if err != nil {
+		return fmt.Errorf("check that the cluster has lost nothing: %w", err)
 	}
-	return err
+	recovered := map[int]uint32{}
+	for _, p := range t.first.AllPartitions() {
+		recovered[p.ID] = p.Recovered
+	}
+	if status.Cluster != t.first.Cluster || slices.ContainsFunc(status.AllPartitions(), func(p admin.Partition) bool {
+		database := max(0, p.ID-len(status.Partitions)+1)
+		return p.Recovered != recovered[p.ID] && (!t.swap.Only || database == t.swap.Database)
+	}) {
+		return errors.New("the cluster has been restored or recovered meanwhile, and may lack some keys: run the import again with --replace")
+	}
+	return nil
 }
 
 // erase deletes the keys that doomed names, until that fails. Unlike FLUSHALL, it needs no admin right.

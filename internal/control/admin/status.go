@@ -88,6 +88,8 @@ type Partition struct {
 	Problem  string   `json:"problem,omitempty"` // why it is not serving
 	Plan     []string `json:"plan"`              // where its copies belong, active first
 	Settled  bool     `json:"settled"`           // its roles match the plan
+	// Recovered is its epoch after the last `baton recover`, which may have given up saved writes, or 0.
+	Recovered uint32 `json:"recovered,omitempty"`
 
 	Rate        int64 `json:"rate"` // commands a second
 	Keys        int64 `json:"keys"`
