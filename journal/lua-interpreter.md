@@ -41,5 +41,5 @@ for, so the limit on such a chain rose from 20 to Lua's 100. Against Valkey 9.1,
 
 ## What still differs
 
-Go's `math.Pow` can differ from C's in the last bit: `27^(1/3)` is just under 3, and is 3 in Valkey. No manual fixes that bit.
+A power can differ from C's [in the last bit](bugs/powers-differ-from-valkey.md). No manual fixes that bit.
 `math.log10` was mended, since scripts count digits with it and it was wrong at an exact power of ten.

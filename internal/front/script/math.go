@@ -77,8 +77,6 @@ func fmod(v *vm, x, y float64) float64 {
 	return math.Mod(x, y)
 }
 
-func power(_ *vm, x, y float64) float64 { return math.Pow(x, y) }
-
 func (v *vm) seed(seed uint64) { v.random = rand.New(rand.NewPCG(seed, 0)) }
 
 func mathRandom(v *vm) int {

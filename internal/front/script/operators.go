@@ -134,7 +134,7 @@ func (v *vm) compute(op codegen.Op, x, y float64) float64 {
 		return x - float64(math.Floor(x/y)*y) // the conversion rounds, where some processors would fuse the two
 	case codegen.Power:
 		v.spend(4)
-		return math.Pow(x, y)
+		return power(v, x, y)
 	}
 	return -x
 }
