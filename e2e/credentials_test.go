@@ -120,7 +120,7 @@ func TestPasswordSecretAndAuthorityRotateUnderLoad(t *testing.T) {
 	succeeds(c.AddNode(ctx))(t)
 	noError(t, c.WaitSettled(ctx))
 	carryOn()
-	early.expect(t, "PING", "+PONG")
+	soon(t, "the old password's connection to close", func() bool { return early.ask("PING") == "closed" })
 	stop()
 
 	for _, n := range c.Nodes() {
@@ -173,10 +173,9 @@ func TestAReloadAppliesAllOrNothing(t *testing.T) {
 	reload(t, `only at the next start" node=n0 settings=[workers]`, n)
 	dialRaw(t, n.Addr, nil).expect(t, "AUTH shop hush-new", "+OK")
 	dialRaw(t, n.Addr, nil).expect(t, "AUTH shop hush-old", "-WRONGPASS")
-	for _, login := range []string{"indexer hush-i", "intern hush-i"} {
+	for _, login := range []string{"shop hush-old", "indexer hush-i", "intern hush-i"} {
 		soon(t, "the connection of "+login+" to close", func() bool { return open[login].ask("PING") == "closed" })
 	}
-	open["shop hush-old"].expect(t, "PING", "+PONG")
 }
 
 func TestNoNodeWithoutThePasswordGetsTheData(t *testing.T) {

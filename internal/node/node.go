@@ -231,6 +231,14 @@ func (n *Node) Guide() *partmap.Node {
 	return nil
 }
 
+// Controller returns the controller, or 0 if the node knows of none.
+func (n *Node) Controller() partmap.NodeID {
+	if m := n.member.Load(); m != nil {
+		return m.agent.Controller()
+	}
+	return 0
+}
+
 // Self returns the node's id, or 0 if it is in no cluster.
 func (n *Node) Self() partmap.NodeID { return partmap.NodeID(n.id.Load()) }
 

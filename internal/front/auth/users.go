@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -52,6 +53,17 @@ func (u Users) Authenticate(name, password string) Rights {
 		return 0
 	}
 	return known.Rights
+}
+
+// Proof stands for a password that a client has given.
+type Proof [sha256.Size]byte
+
+// ProofOf returns a password's.
+func ProofOf(password string) Proof { return sha256.Sum256([]byte(password)) }
+
+// Accepts reports whether a user still has a password.
+func (u Users) Accepts(name string, p Proof) bool {
+	return u.Open() || slices.Contains(u[name].digests, [sha256.Size]byte(p))
 }
 
 // SetPassword gives the default user every right, and a password or two.

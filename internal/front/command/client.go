@@ -21,6 +21,7 @@ type Client struct {
 	Access
 
 	labels    atomic.Pointer[Labels]
+	proof     atomic.Pointer[auth.Proof] // of its last login; nil before the first
 	database  int
 	anonymous auth.Rights
 	tracking  bool

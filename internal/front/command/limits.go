@@ -41,6 +41,12 @@ func (cl *Client) LostRights(users auth.Users) bool {
 	return cl.anonymous == 0 && cl.Rights != 0 && !users.GrantOf(cl.Labels().User).Covers(cl.Grant)
 }
 
+// LostPassword reports whether the password that the client logged in with has been removed.
+func (cl *Client) LostPassword(users auth.Users) bool {
+	l := cl.Labels()
+	return l.LoggedIn && !users.Accepts(l.User, *cl.proof.Load())
+}
+
 // checkLimits returns the error for a command that would reach beyond the user's limits, or "".
 func (cl *Client) checkLimits(s *Spec, args [][]byte) (errText string) {
 	database, reaches := cl.database, s.Scope == Keyed || s.Scope == Sweep || s.Scope == Script || s.Name == "watch"

@@ -151,7 +151,7 @@ func (g *Gateway) welcome(conn host.Conn, p *port) {
 	_ = conn.Close()
 }
 
-// UsersChanged closes the connections whose users have lost a right, and gives the others any new ones.
+// UsersChanged closes the connections whose users have lost a right or their password, and gives the others any new ones.
 // Call it when Config.Users has a new answer.
 func (g *Gateway) UsersChanged() {
 	for _, c := range g.roster.all() {
@@ -160,6 +160,9 @@ func (g *Gateway) UsersChanged() {
 				c.stopReading()
 			} else if c.subscriber != nil {
 				c.subscriber.limits = c.state.Limits
+			}
+			if c.account != nil {
+				c.account.dismissIfOutdated()
 			}
 		})
 	}

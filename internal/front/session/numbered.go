@@ -1,8 +1,10 @@
 package session
 
 import (
+	"errors"
 	"strconv"
 
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -16,9 +18,15 @@ const (
 	errOutOfTurn = "TRYAGAIN The write is out of turn: an earlier number has yet to run, or it is outside the window"
 )
 
+var errNoRoomForReply = errors.New("OOM command not allowed when the stored replies of numbered writes have filled the node's memory")
+
 // open gives the link's user a new id.
 func (tr *track) open() (done bool) {
-	id, g, v := tr.copy.OpenID(tr.session.link.user, tr.host.Random(), &tr.request)
+	open := tr.copy.OpenID
+	if tr.harmless() {
+		open = tr.copy.OpenHarmlessID
+	}
+	id, g, v := open(tr.session.link.user, tr.host.Random(), &tr.request)
 	if v.Outcome != partition.Go {
 		return tr.turnAway(v)
 	}
@@ -28,10 +36,14 @@ func (tr *track) open() (done bool) {
 	return true
 }
 
+// harmless reports whether the link's user can change nothing. An administrator can flush.
+func (tr *track) harmless() bool { return tr.client.Rights&^(auth.Read|auth.Streams) == 0 }
+
 // number makes a job the write that the track's header names.
 func (tr *track) number(j *job) {
 	h := &tr.header
 	tr.numbered = partition.Numbered{User: tr.session.link.user, ID: record.RequestID(h.ID), Number: h.Number, Floor: h.Floor}
+	tr.numbered.Harmless, tr.numbered.Empty = tr.harmless(), len(j.steps) == 0 && !j.exec && j.failure == ""
 	if h.Verb == once.Peek {
 		j.unlogged = &tr.unlogged
 	}
@@ -48,8 +60,11 @@ func (x *executor) takeTurn(j *job, t *partition.Txn) (runs bool) {
 	x.status = once.Done
 	switch turn, reply := t.TakeTurn(j.numbered, &g); turn {
 	case partition.Runs:
-		if len(j.steps) == 0 && !j.exec && j.failure == "" {
+		if j.numbered.Empty {
 			x.status = once.Skipped
+		} else if j.unlogged != nil && !j.numbered.Harmless && t.Crowded() { // a read must not fail for want of room
+			t.KeepTurn()
+			x.status = once.Unlogged
 		}
 		return true
 	case partition.OutOfTurn:

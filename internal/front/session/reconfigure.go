@@ -17,8 +17,8 @@ func (srv *Server) users() auth.Users {
 
 // Reconfigure sets new limits. A lower maxConnections closes nobody, and a connection learns of a new idleTimeout when it is next heard.
 //
-// It also closes the connections whose user is gone or has lost a right, and with them their streams and
-// queued transactions. The others gain what their user has gained. A change of password closes none, so a rotation disturbs nobody.
+// It also closes the connections whose user is gone or has lost a right, or whose password has been removed, and with them
+// their streams and queued transactions. The others gain what their user has gained.
 func (srv *Server) Reconfigure(maxConnections int, idleTimeout time.Duration) {
 	srv.idleTimeout.Store(int64(idleTimeout))
 	srv.mu.Lock()
@@ -34,7 +34,7 @@ func (srv *Server) Reconfigure(maxConnections int, idleTimeout time.Duration) {
 func (s *session) regrant() {
 	s.worker.Do(func() {
 		switch users := s.users(); {
-		case s.client.LostRights(users):
+		case s.client.LostRights(users), s.client.LostPassword(users):
 			s.Kill(s.client)
 		case s.busy: // another thread is using the client
 			s.host.Go(func() { s.host.Sleep(10 * time.Millisecond); s.regrant() })

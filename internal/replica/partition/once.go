@@ -18,8 +18,10 @@ import (
 const (
 	// idleIDTime is how long an id lasts unused. Clients give theirs up after half of it.
 	idleIDTime = 10 * time.Minute
-	// maxIDsPerUser bounds a partition's table.
-	maxIDsPerUser = 16384
+	// maxIDsPerUser bounds a partition's table. A user who cannot write loses nothing with an id, and so has fewer.
+	maxIDsPerUser, maxIDsPerReader = 16384, 256
+	// shortReplyBytes is what a write may store even on a node that is crowded with replies.
+	shortReplyBytes = 1 << 10
 )
 
 // Numbered names one write.
@@ -28,6 +30,9 @@ type Numbered struct {
 	ID     record.RequestID
 	Number uint64
 	Floor  uint64 // the id's lowest number that the client has no answer for
+	// Harmless says that its user cannot write. Running it twice then does no harm, so no reply is stored.
+	Harmless bool
+	Empty    bool // it has no commands
 }
 
 // Turn says what becomes of a numbered write.
@@ -41,13 +46,40 @@ const (
 	OutOfTurn             // an earlier number has yet to run, or it is below a floor
 )
 
+// crowded reports that a member is at a limit, and that stored replies are much of the node's memory. Writes that add no
+// keys still run at a limit, so their replies could otherwise grow without bound.
+func (c *Copy) crowded(full Limit) bool {
+	const leastBytes, share = 32 << 20, 8
+	return full != NoLimit && c.env.replyBytes.Load() > max(leastBytes, c.env.DataBytes()/share)
+}
+
+// Crowded reports whether long replies cannot be stored.
+func (t *Txn) Crowded() bool { return t.copy.crowded(t.Full) }
+
+// MayStore reports whether there is room for a numbered write's reply.
+func (t *Txn) MayStore(reply []byte) bool {
+	return len(reply) <= shortReplyBytes || t.outcome.Step != record.Ran || !t.Crowded()
+}
+
 // OpenID gives a user a new id, which may be told once the gate opens.
 func (c *Copy) OpenID(user string, random uint64, r *Request) (record.RequestID, Gate, Verdict) {
+	return c.openID(user, maxIDsPerUser, random, r)
+}
+
+// OpenHarmlessID is OpenID for a user who cannot write.
+func (c *Copy) OpenHarmlessID(user string, random uint64, r *Request) (record.RequestID, Gate, Verdict) {
+	return c.openID(user, maxIDsPerReader, random, r)
+}
+
+func (c *Copy) openID(user string, most int, random uint64, r *Request) (record.RequestID, Gate, Verdict) {
 	c.lock()
 	defer c.unlock()
 	v := c.admission(r)
 	if v.Outcome == Go {
 		v = c.roomToWrite(r)
+	}
+	if v.Outcome == Go && c.crowded(c.lead.full) {
+		v = Verdict{Outcome: Wait, Until: r.Now.Add(ParkTime)}
 	}
 	if v.Outcome != Go {
 		return 0, Gate{}, v
@@ -56,7 +88,7 @@ func (c *Copy) OpenID(user string, random uint64, r *Request) (record.RequestID,
 	for c.requests.find(id) != nil {
 		id = (id + 2) % (1 << 63)
 	}
-	if idlest := c.requests.surplus(user); idlest != nil {
+	if idlest := c.requests.surplus(user, most); idlest != nil {
 		c.writeOutcome(record.Outcome{Step: record.Expired, ID: idlest.id}, timeMs)
 	}
 	c.writeOutcome(record.Outcome{Step: record.Opened, ID: id, Text: []byte(user)}, timeMs)
@@ -70,8 +102,8 @@ func (c *Copy) writeOutcome(o record.Outcome, timeMs int64) {
 }
 
 // surplus returns the user's idlest id, if the user has as many as are allowed.
-func (rs *requests) surplus(user string) (idlest *requester) {
-	if len(rs.byID) < maxIDsPerUser {
+func (rs *requests) surplus(user string, most int) (idlest *requester) {
+	if len(rs.byID) < most {
 		return nil
 	}
 	count := 0
@@ -82,7 +114,7 @@ func (rs *requests) surplus(user string) (idlest *requester) {
 			}
 		}
 	}
-	if count < maxIDsPerUser {
+	if count < most {
 		return nil
 	}
 	return idlest
@@ -95,8 +127,13 @@ func (rs *requests) surplus(user string) (idlest *requester) {
 // is Repeated, or the news that the id is Gone, may then be given once g opens.
 func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	c := t.copy
-	switch q := c.requests.find(n.ID); {
-	case q == nil || q.expired != 0 || q.user != n.User || n.Floor > q.next():
+	q := c.requests.find(n.ID)
+	gone := q == nil || q.expired != 0 || q.user != n.User || n.Floor > q.next()
+	switch {
+	case n.Harmless && (gone && !n.Empty || !gone && n.Number < q.next() && (n.Number < q.first || q.replies[n.Number-q.first].text == "")):
+		return Runs, "" // again, and with no outcome
+	case gone, n.Floor <= n.Number && n.Number < q.first && len(q.replies) > 0 && q.replies[0].text == "":
+		// The second is a request from while its user could not write. It was forgotten before its client had the answer.
 		// The answer waits until the whole log is saved and the lease is known to hold. Only then is it sure that no
 		// earlier sending of the write can still take effect.
 		turn, *g = Gone, c.readGate(c.log.last.Index)
@@ -105,6 +142,11 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	case n.Number < q.next():
 		stored := q.replies[n.Number-q.first]
 		turn, reply, *g = Repeated, stored.text, c.readGate(stored.index)
+	case n.Harmless:
+		t.outcome = record.Outcome{Step: record.Skipped, ID: n.ID, Number: n.Number, Floor: n.Number}
+		return Runs, ""
+	case n.Number > n.Floor && t.Crowded(): // one reply for each id, then
+		turn = OutOfTurn
 	default:
 		t.outcome = record.Outcome{Step: record.Ran, ID: n.ID, Number: n.Number, Floor: n.Floor}
 		return Runs, ""
@@ -116,8 +158,10 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 // Reply gives a numbered write the reply that Commit will log, and must stay unchanged until then.
 // With none, the write is logged as skipped.
 func (t *Txn) Reply(b []byte) {
-	if t.outcome.Text = b; len(b) == 0 {
+	if len(b) == 0 {
 		t.outcome.Step = record.Skipped
+	} else if t.outcome.Step == record.Ran {
+		t.outcome.Text = b
 	}
 }
 
