@@ -118,7 +118,7 @@ func (m *member) Work() (steps uint64) {
 // Full says which limit the node is at.
 func (m *member) Full() partition.Limit {
 	if m.env.DataBytes() >= m.limits().MemoryLimit {
-		return partition.MemoryLimit
+		return max(partition.MemoryLimit, m.keeper.Full())
 	}
 	return m.keeper.Full()
 }

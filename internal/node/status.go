@@ -19,6 +19,16 @@ var limitProblems = [...]string{
 	partition.MemoryLimit:  "it is at its memory limit",
 	partition.DiskLimit:    "its disk is full",
 	partition.HistoryLimit: "its history is full of changes that a named consumer has not read",
+	partition.DeletesOnly:  "its disk is full, and its journal has room only for deletes and commits",
+	partition.CommitsOnly:  "its disk is full, and its journal has room only for commits",
+}
+
+// limitProblem includes any warning about history, whose cause is often the same.
+func limitProblem(c *agent.Census) string {
+	if c.Full == partition.NoLimit || c.Usage.HistoryWarning == "" {
+		return limitProblems[c.Full]
+	}
+	return limitProblems[c.Full] + ", and " + c.Usage.HistoryWarning
 }
 
 // status asks every node for its census, through the controller.
@@ -85,7 +95,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 	var refusals []string
 	for _, c := range censuses {
 		if node := nodes[c.Node]; node != nil {
-			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblems[c.Full], standing(m.Node(c.Node)), historyProblem(&c.Usage))
+			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblem(c), standing(m.Node(c.Node)), historyProblem(&c.Usage))
 			if recovering = recovering || c.Problem != ""; node.Problem == "" {
 				node.Problem = clockProblem(c.Usage.ClockOffset)
 			}

@@ -14,6 +14,7 @@ package session
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/control/partmap"
@@ -42,6 +43,7 @@ func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, pl
 	r := x.request
 	r.Borrows, r.Overdue = !plain, x.op.since != 0 && r.Now.Sub(x.op.since) >= overdueTime
 	r.Wide = j.slot >= partmap.Slots && (len(j.steps) != 1 || j.exec || !j.steps[0].spec.OneKey())
+	r.Frugal = writes && j.frugal()
 	switch o := x.offer; {
 	case !x.op.slow:
 	case o != nil && o.copy == c:
@@ -55,6 +57,12 @@ func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, pl
 		return partition.Verdict{Outcome: partition.Wait, Until: host.Never}
 	}
 	return c.Begin(t, j.slot, writes, &r)
+}
+
+// frugal reports that at the disk's limit a job would log next to nothing: it is refused there, or it only deletes keys.
+func (j *job) frugal() bool {
+	_, grows, _ := j.traits()
+	return grows || !slices.ContainsFunc(j.steps, func(st step) bool { return st.spec.Write && st.spec.Name != "del" && st.spec.Name != "unlink" })
 }
 
 func (x *executor) askForThread(c *partition.Copy) {

@@ -116,7 +116,9 @@ func (w *sweep) answer() {
 func (w *sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
 	c, v := w.x.Keeper().Copies.Find(w.at)
 	if c != nil {
-		v = c.Begin(t, partition.AnySlot, w.spec.Write, r)
+		frugal := *r
+		frugal.Frugal = true // the only sweep that writes is a flush
+		v = c.Begin(t, partition.AnySlot, w.spec.Write, &frugal)
 	}
 	switch {
 	case v.Outcome == partition.Go:

@@ -76,7 +76,7 @@ func (c *Copy) openID(user string, most int, random uint64, r *Request) (record.
 	defer c.unlock()
 	v := c.admission(r)
 	if v.Outcome == Go {
-		v = c.roomToWrite(r)
+		v = c.roomToWrite(&Request{Now: r.Now, Frugal: true}) // a gateway needs an id to delete
 	}
 	if v.Outcome == Go && c.crowded(c.lead.full) {
 		v = Verdict{Outcome: Wait, Until: r.Now.Add(ParkTime)}

@@ -76,7 +76,7 @@ type Answer struct {
 	Damaged bool
 }
 
-// Stall says that an active cannot save, for want of one member's acknowledgement.
+// Stall says that an active cannot save or has lost its lease, for want of one member's answer.
 type Stall struct {
 	Partition record.PartitionID
 	Epoch     record.Epoch
@@ -257,13 +257,19 @@ func (c *Copy) awaited() (slowest *Follower) {
 
 func (c *Copy) findStall(t *Tick, d *Duties) {
 	l := c.lead
-	if c.log.saved != l.stalledAt || c.log.saved == c.log.last.Index {
+	// Without its lease an active takes no write, so none waits. Members whose heartbeats are silent too are accused instead.
+	leaseless := l.phase == leaseLost && !slices.ContainsFunc(l.required, func(f *Follower) bool { return t.Doubted(f.Node) })
+	if c.log.saved != l.stalledAt || c.log.saved == c.log.last.Index && !leaseless {
 		l.stalledAt, l.stalledSince = c.log.saved, t.Now
 	}
 	if t.Now.Sub(l.stalledSince) < stallTime+t.Slack {
 		return
 	}
-	if f := c.awaited(); f != nil && f.acked < c.log.saved+1 || f != nil && !l.opened() {
+	if c.log.saved == c.log.last.Index {
+		if i := slices.IndexFunc(l.required, func(f *Follower) bool { return !f.answers(t) }); i >= 0 {
+			d.Stalls = append(d.Stalls, Stall{c.id, c.seal, l.required[i].Node})
+		}
+	} else if f := c.awaited(); f != nil && f.acked < c.log.saved+1 || f != nil && !l.opened() {
 		if f.state != filling {
 			d.Stalls = append(d.Stalls, Stall{c.id, c.seal, f.Node})
 		}

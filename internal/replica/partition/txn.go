@@ -22,6 +22,8 @@ const (
 	MemoryLimit
 	DiskLimit
 	HistoryLimit // the history budget is full of changes that a named consumer has not read
+	DeletesOnly  // the disk is full and the journal is filling, so other writes wait
+	CommitsOnly  // deletes wait too, and the rest of the journal is for consumers' commits and role changes
 )
 
 // Outcome says what becomes of a command or a reply.
@@ -51,6 +53,8 @@ type Request struct {
 	Waker loop.Waker
 	// Wide says that it may also touch other slots than its own, as it may in a database above 0.
 	Wide bool
+	// Frugal says that it only deletes, or will be refused at any limit.
+	Frugal bool
 	// These say how it stands in line for the keys (turns.go).
 	Borrows bool    // it will call Detach
 	Overdue bool    // it has waited for long enough to be owed a turn
@@ -101,13 +105,22 @@ func (c *Copy) streamAdmission(r *Request) Verdict {
 	return c.refusal()
 }
 
-// roomToWrite holds a write back while the disk or a replica is far behind.
+// roomToWrite holds a write back while the disk or a replica is far behind, or a journal is running out.
 func (c *Copy) roomToWrite(r *Request) Verdict {
 	const maxUnsaved = 1 << 16 // records
 	if c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved || c.lead.outruns() {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
+	if c.lead.full == CommitsOnly || c.lead.full == DeletesOnly && !r.Frugal {
+		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond)}
+	}
 	return Verdict{}
+}
+
+// mayLogExpiry reports that a read could spend the last of a journal, by meeting a key that is due.
+func (c *Copy) mayLogExpiry(r *Request) bool {
+	due := c.sizes.nextDeadline
+	return c.lead.full == CommitsOnly && due != 0 && due <= c.timeMs(r.NowMs, r.Now)
 }
 
 // Admission is the verdict that Begin would give for the copy's role alone.
@@ -138,7 +151,7 @@ func (e *Env) refusal(entry *partmap.Entry) Verdict {
 func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 	c.lock()
 	v := c.admission(r)
-	if v.Outcome == Go && writes {
+	if v.Outcome == Go && (writes || c.mayLogExpiry(r)) {
 		v = c.roomToWrite(r)
 	}
 	if v.Outcome == Go && (c.keysLent() || c.line != nil) {
@@ -150,6 +163,9 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 			c.data.Release(c.log.saved)
 		}
 		t.copy, t.lead, t.slot, t.began, t.Full = c, c.lead, slot, r.Now, c.lead.full
+		if t.Full == DeletesOnly || t.Full == CommitsOnly {
+			t.Full = DiskLimit
+		}
 		if limit := c.lead.limit; limit != 0 && c.data.Exceeds(limit) {
 			t.Full = max(t.Full, MemoryLimit)
 		}

@@ -24,6 +24,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -35,7 +36,8 @@ import (
 // aging is the checkpoint thread's state.
 type aging struct {
 	checkpointAt host.Instant
-	erasing      bool // the journal has freed room that is yet to be zeroed
+	erasing      bool         // the journal has freed room that is yet to be zeroed
+	unflushedMs  atomic.Int64 // the time of the oldest record that a checkpoint could not write, or 0; any thread reads it
 }
 
 // interval is how often the threads look for work.
@@ -130,5 +132,22 @@ func (k *Keeper) trimOld() {
 // overdue reports whether some history is past the limit, since its trim is slow or cannot be made.
 func (k *Keeper) overdue() bool {
 	limitMs := time.Duration(k.Env.HistoryAge).Milliseconds()
-	return limitMs != 0 && slices.ContainsFunc(k.Shelf.Segments(), func(s history.Segment) bool { return s.OldestMs < k.NowMs()-limitMs })
+	if limitMs == 0 {
+		return false
+	}
+	before, unflushed := k.NowMs()-limitMs, k.unflushedMs.Load()
+	return unflushed != 0 && unflushed < before || slices.ContainsFunc(k.Shelf.Segments(), func(s history.Segment) bool { return s.OldestMs < before })
+}
+
+// watchUnflushed follows each try at a checkpoint. On a full disk a delete may never reach a segment.
+func (k *Keeper) watchUnflushed() {
+	var oldest int64
+	if k.Env.HistoryAge != 0 && k.outOfSpace.Load() {
+		for _, c := range k.Copies.All() {
+			if s, some := c.Unflushed(); some {
+				oldest = min(cmp.Or(oldest, s.FromMs), s.FromMs)
+			}
+		}
+	}
+	k.unflushedMs.Store(oldest)
 }

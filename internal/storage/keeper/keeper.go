@@ -67,10 +67,8 @@ type Keeper struct {
 	checkpointer, upkeep host.Signal
 	stopped              atomic.Bool
 	checkpointed         atomic.Int64 // Journal.Written at the last checkpoint
-	free                 atomic.Int64
 	badJournal           atomic.Bool  // a scrub has found it damaged
-	unsnapshotted        atomic.Int64 // the room that it would take to snapshot every copy
-	outOfSpace           atomic.Bool
+	room
 	trimming
 	aging
 
@@ -110,27 +108,6 @@ func (k *Keeper) Stop() {
 	k.upkeep.Notify()
 }
 
-// Full says whether the disk or the history has no room for more data. The disk counts as full early, while it still
-// has room for a checkpoint of the whole journal and for the snapshots that a trim needs. So deletes can go on.
-func (k *Keeper) Full() partition.Limit {
-	switch {
-	case k.outOfSpace.Load() || k.free.Load() < k.Journal.Size()+k.unsnapshotted.Load():
-		return partition.DiskLimit
-	case k.unread.Load():
-		return partition.HistoryLimit
-	}
-	return partition.NoLimit
-}
-
-// Free is the file system's free space.
-func (k *Keeper) Free() int64 { return k.free.Load() }
-
-func (k *Keeper) measure() {
-	if free, _, err := k.disk.Space(); err == nil {
-		k.free.Store(free)
-	}
-}
-
 // failed stops the node for any error but a full disk, and reports whether there was one.
 func (k *Keeper) failed(err error) bool {
 	if err != nil && !errors.Is(err, syscall.ENOSPC) {
@@ -159,16 +136,20 @@ func (k *Keeper) runCheckpoints() {
 			k.badJournal.Store(false)
 		}
 		if k.checkpointForAge() || k.checkpointDue() || k.outOfSpace.Load() || quiet && k.Env.TailBytes() > idleTailBytes || k.Journal.Congested() && k.Journal.Used() > 0 {
-			err := k.checkpoint()
-			if known := k.outOfSpace.Swap(k.failed(err)); err != nil {
+			err := k.checkpointIfRoom()
+			if known := k.outOfSpace.Swap(err != nil); err != nil {
 				if !known {
 					k.Log.Error("cannot write history", "error", err)
 				}
+				k.upkeep.Notify()
 				k.Host.Sleep(idleInterval / 4)
+				k.checkpointer.Notify()
 			}
+			k.watchUnflushed()
 			k.upkeep.Notify()
 		}
 		k.eraseJournal()
+		k.probeQuota()
 		k.measure()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"syscall"
 
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/replica/partition"
@@ -60,6 +61,9 @@ func (k *Keeper) snapshot(c *partition.Copy, j *scheduler.Job) (err error) {
 
 func (k *Keeper) trySnapshot(c *partition.Copy) bool {
 	err := k.Snapshot(c)
+	if err == nil || errors.Is(err, syscall.ENOSPC) {
+		k.noSnapshots.Store(err != nil)
+	}
 	return !errors.Is(err, partition.ErrBusy) && !errors.Is(err, partition.ErrSpoiled) && !k.failed(err)
 }
 
@@ -71,18 +75,21 @@ func (k *Keeper) takeSnapshots() (dataBytes int64) {
 		partition.Need
 	}
 	var candidates []candidate
-	var replay, growth, largest int64
+	var replay int64
 	for _, c := range k.Copies.All() {
 		n := c.SnapshotNeed()
-		growth, largest = growth+max(0, n.DataBytes-n.SnapshotBytes), max(largest, n.DataBytes)
-		shrunk := n.SnapshotBytes > 2*n.DataBytes+history.SnapshotBlockBytes // so that deletes free the disk too
+		spare := n.DataBytes
+		if k.outOfSpace.Load() {
+			spare /= 16
+		}
+		shrunk := n.SnapshotBytes > n.DataBytes+spare+history.SnapshotBlockBytes // so that deletes free the disk too
 		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk || n.ReplyMs != 0 && k.due(n.ReplyMs) {
 			k.trySnapshot(c)
 		} else if n.ReplayBytes > 0 {
 			candidates = append(candidates, candidate{c, n})
 		}
 	}
-	k.unsnapshotted.Store(growth + largest) // a snapshot is written beside the one that it replaces
+	k.measureSnapshots()
 	limit := max(dataBytes, min(replayBytes, k.HistoryBudget))
 	if replay <= limit {
 		return dataBytes

@@ -71,7 +71,7 @@ func (k *Keeper) limits(dataBytes int64) limits {
 	least := min(l.budget, max(dataBytes, k.Journal.Size())/2)
 	l.disk = max(least, min(fits, l.budget), fits-diskBytes/sparedShare)
 	// Deletes and expiry add history too. On a full disk they may use half of the room that is left.
-	if k.Full() == partition.DiskLimit {
+	if k.diskIsFull() {
 		k.fullHistory = cmp.Or(k.fullHistory, k.Shelf.Bytes()+k.Journal.Size()/2)
 		l.disk = min(l.disk, k.fullHistory)
 	} else {
@@ -82,9 +82,8 @@ func (k *Keeper) limits(dataBytes int64) limits {
 
 // pressure returns the strongest claim against a history of this size.
 func (k *Keeper) pressure(bytes int64, l limits) Cause {
-	choked := k.outOfSpace.Load() && k.Journal.Used() > k.Journal.Size()*3/4 && k.free.Load() < k.Journal.Used()
 	switch {
-	case bytes > l.disk || choked:
+	case bytes > l.disk || k.choked():
 		return DiskReserve
 	case bytes <= l.budget:
 		return noCause
@@ -111,7 +110,7 @@ func (k *Keeper) overruled(cause Cause, bytes int64, l limits) (holds partition.
 // the disk is full they do not count towards the size, or the other copies would lose newer history in their place.
 func (k *Keeper) trim(dataBytes int64) {
 	k.trimOld()
-	full := k.Full() == partition.DiskLimit
+	full := k.diskIsFull()
 	var pinned int64
 	var cause Cause
 	var kept partition.Hold

@@ -1,0 +1,133 @@
+package keeper
+
+// How a node shares out the last of its disk.
+//
+// Only a trim frees history, and a trim may first need snapshots, or a consumer's commit. So each step on the way to a
+// full disk leaves room for the next:
+//
+//  1. Writes that add data are refused while there is still room for the snapshots and for a whole journal.
+//  2. A checkpoint does not take the snapshots' room. It waits for a trim, and the journal fills instead.
+//  3. Once half of the journal is used, only deletes go on.
+//  4. Its last quarter is for commits and role changes.
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/blockfile"
+)
+
+const probeInterval = 5 * time.Second
+
+var errReserved = errors.New("the rest of the disk is kept for the snapshots that a trim needs")
+
+// room is what the keeper knows of the disk's space.
+type room struct {
+	free          atomic.Int64
+	unsnapshotted atomic.Int64 // the room that it would take to snapshot every copy
+	snapshotBytes atomic.Int64 // about what the snapshots take
+	outOfSpace    atomic.Bool  // the last checkpoint was not written
+	noSnapshots   atomic.Bool  // one did not fit, so their room is gone already
+	// quota is about the most that the snapshots and the history can take, or 0 if no such limit has shown itself.
+	// A file system does not count a quota, or a lack of inodes, in its free space.
+	quota   atomic.Int64
+	probeAt host.Instant // the checkpoint thread's
+}
+
+// Full says whether the disk or the history has no room for more data.
+func (k *Keeper) Full() partition.Limit {
+	switch full, size := k.diskIsFull(), k.Journal.Size(); {
+	case full && k.Journal.Used() > size*3/4:
+		return partition.CommitsOnly
+	case full && k.Journal.Used() > size/2:
+		return partition.DeletesOnly
+	case full:
+		return partition.DiskLimit
+	case k.unread.Load():
+		return partition.HistoryLimit
+	}
+	return partition.NoLimit
+}
+
+func (k *Keeper) diskIsFull() bool {
+	return k.outOfSpace.Load() || k.free.Load() < k.Journal.Size()+k.unsnapshotted.Load()
+}
+
+// choked reports that writes wait for a checkpoint, and the checkpoint for a trim.
+func (k *Keeper) choked() bool {
+	return k.outOfSpace.Load() && k.Full() >= partition.DeletesOnly && k.free.Load() < k.Journal.Used()+k.unsnapshotted.Load()
+}
+
+// Free is the room that the node has left on its disk.
+func (k *Keeper) Free() int64 { return k.free.Load() }
+
+func (k *Keeper) measure() {
+	free, _, err := k.disk.Space()
+	if err != nil {
+		return
+	}
+	if quota := k.quota.Load(); quota != 0 {
+		free = min(free, max(0, quota-k.Shelf.Bytes()-k.snapshotBytes.Load()))
+	}
+	if k.free.Store(free); free >= k.Journal.Size()+k.unsnapshotted.Load() {
+		k.noSnapshots.Store(false)
+	}
+}
+
+// measureSnapshots notes what the snapshots take, and what new ones would.
+func (k *Keeper) measureSnapshots() {
+	var taken, growth, largest int64
+	for _, c := range k.Copies.All() {
+		n := c.SnapshotNeed()
+		taken, growth, largest = taken+n.SnapshotBytes, growth+max(0, n.DataBytes-n.SnapshotBytes), max(largest, n.DataBytes)
+	}
+	k.snapshotBytes.Store(taken)
+	k.unsnapshotted.Store(growth + largest) // a snapshot is written beside the one that it replaces
+}
+
+// checkpointIfRoom writes a checkpoint, unless that would leave a trim no room. It notes and returns why there was none.
+func (k *Keeper) checkpointIfRoom() error {
+	k.measureSnapshots()
+	k.measure()
+	if k.free.Load()-k.Env.TailBytes() < k.unsnapshotted.Load() && k.Shelf.Bytes() > 0 && !k.noSnapshots.Load() {
+		return errReserved
+	}
+	err := k.checkpoint()
+	if k.failed(err) && errors.Is(err, syscall.ENOSPC) {
+		k.noteQuota()
+	}
+	return err
+}
+
+// noteQuota follows a write that found no room. The probe tells a quota from a disk that was only full for a moment.
+func (k *Keeper) noteQuota() {
+	if k.measure(); k.free.Load() >= k.Journal.Size() && !k.fits(k.Journal.Size()) {
+		k.quota.Store(max(1, k.Shelf.Bytes()+k.snapshotBytes.Load()))
+		k.measure()
+		k.Log.Warn("the disk shows free space but takes no more, so the folder's present size counts as its quota")
+	}
+}
+
+// probeQuota finds out whether a quota that is in the way has been raised.
+func (k *Keeper) probeQuota() {
+	free, step, now := k.free.Load(), k.Journal.Size(), k.Host.Now()
+	if k.quota.Load() == 0 || free > 3*step+k.unsnapshotted.Load() || now < k.probeAt {
+		return
+	}
+	if shown, _, err := k.disk.Space(); err == nil && shown > free+2*step && k.fits(free+step) {
+		k.quota.Add(step)
+	} else {
+		k.probeAt = now.Add(probeInterval)
+	}
+}
+
+// fits reports whether the disk takes a file of some size.
+func (k *Keeper) fits(bytes int64) bool {
+	w := blockfile.Create(k.disk, "probe", blockfile.Label{Format: "batonprb"})
+	defer w.Discard()
+	return !k.failed(w.Finish(bytes))
+}

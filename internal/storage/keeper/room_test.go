@@ -1,0 +1,72 @@
+package keeper
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+)
+
+func TestACheckpointLeavesTheRoomThatATrimNeeds(t *testing.T) {
+	r := newRig(t, 1)
+	defer r.close()
+	r.boot(false)
+	k, a, disk := r.keeper, r.actives[0], r.machine.Disk()
+	a.writeSaved(k, 100)
+	check(k.checkpointIfRoom())
+	a.writeSaved(k, 100)
+	disk.Capacity = disk.Used() + k.Env.TailBytes() + k.unsnapshotted.Load()/2
+	if err := k.checkpointIfRoom(); !errors.Is(err, errReserved) {
+		t.Errorf("a checkpoint that fits only in the snapshots' room gave %v", err)
+	}
+	check(k.Snapshot(k.Copies.Get(0)))
+}
+
+// underQuota shows much more room than the disk gives.
+type underQuota struct{ host.Host }
+
+type roomyDisk struct{ host.Disk }
+
+func (h underQuota) Disk() host.Disk                    { return roomyDisk{h.Host.Disk()} }
+func (roomyDisk) Space() (free, total int64, err error) { return 1 << 40, 1 << 40, nil }
+
+func TestHistoryIsTrimmedForAQuotaAndGrowsOnceThatIsRaised(t *testing.T) {
+	r := newRig(t, 1)
+	defer r.close()
+	r.wrap = func(h host.Host) host.Host { return underQuota{h} }
+	r.boot(false)
+	k, a, disk := r.keeper, r.actives[0], r.machine.Disk()
+	k.HistoryBudget, disk.Capacity = 1<<30, disk.Used()+6*k.Journal.Size()
+	k.Host.Go(k.runCheckpoints)
+	k.Host.Go(k.runUpkeep)
+	write := func(journals int64) {
+		for goal := k.Journal.Written() + journals*k.Journal.Size(); k.Journal.Written() < goal; {
+			if err := r.world.RunUntil(func() bool { return k.Full() == partition.NoLimit }, time.Minute); err != nil {
+				t.Fatalf("the node stays at limit %d, with %d bytes of history", k.Full(), k.Shelf.Bytes())
+			}
+			a.writeSaved(k, 50)
+			check(r.world.Run(500 * time.Millisecond))
+		}
+	}
+	write(12)
+	disk.Capacity *= 10
+	if write(20); k.Shelf.Bytes() < 12*k.Journal.Size() {
+		t.Errorf("under the higher quota there are only %d bytes of history", k.Shelf.Bytes())
+	}
+}
+
+func TestADeleteThatAFullDiskKeepsInTheJournalBecomesOverdue(t *testing.T) {
+	r := newRig(t, 1)
+	defer r.close()
+	r.boot(false)
+	k, disk := r.keeper, r.machine.Disk()
+	k.Env.HistoryAge, disk.Capacity = partition.Age(10*time.Second), disk.Used()
+	k.NowMs = func() int64 { return 1 + r.world.Now().Milliseconds() }
+	r.actives[0].writeSaved(k, 1)
+	k.Host.Go(k.runCheckpoints)
+	if err := r.world.RunUntil(k.overdue, time.Minute); err != nil || r.world.Now() < 10*time.Second {
+		t.Errorf("it is overdue after %v: %v", r.world.Now(), err)
+	}
+}
