@@ -16,7 +16,7 @@ type Kind string
 
 // The kinds of request.
 const (
-	// Command sends one command: the name, all the keys, and the arguments.
+	// Command sends one command: the name, all the keys, and the arguments. A BLPOP must have the timeout 0.
 	Command Kind = "command"
 	// Pipeline, Transaction and Script run the command once for each key.
 	Pipeline    Kind = "pipeline"

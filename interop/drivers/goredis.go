@@ -55,6 +55,13 @@ func (c goRedis) Do(ctx context.Context, r Request) ([]string, error) {
 func (c goRedis) send(ctx context.Context, r Request) (any, error) {
 	switch r.Kind {
 	case Command:
+		if r.Name == "BLPOP" { // only its own method lifts the read timeout
+			popped, err := c.client.BLPop(ctx, 0, r.Keys...).Result()
+			if err != nil {
+				return nil, err
+			}
+			return []any{popped[0], popped[1]}, nil
+		}
 		return c.client.Do(ctx, words(r, r.Keys...)...).Result()
 	case Script:
 		return goRedisScript.Run(ctx, c.client, r.Keys, words(r)...).Result()

@@ -52,7 +52,11 @@ func (c rueidisClient) Do(ctx context.Context, r Request) (values []string, err 
 }
 
 func (c rueidisClient) command(r Request, keys ...string) rueidis.Completed {
-	return c.client.B().Arbitrary(r.Name).Keys(keys...).Args(r.Args...).Build()
+	command := c.client.B().Arbitrary(r.Name).Keys(keys...).Args(r.Args...)
+	if r.Name == "BLPOP" {
+		return command.Blocking()
+	}
+	return command.Build()
 }
 
 func (c rueidisClient) send(ctx context.Context, r Request) []rueidis.RedisResult {

@@ -5,7 +5,7 @@ function connectAsRecommended() {
   const cluster = new Cluster(nodes, {
     slotsRefreshInterval: 500,
     slotsRefreshTimeout: 500,
-    redisOptions: { connectTimeout: 1000, socketTimeout: 2000 },
+    redisOptions: { connectTimeout: 1000 },
   });
   return cluster;
 }

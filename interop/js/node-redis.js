@@ -10,7 +10,10 @@ async function connectAsRecommended() {
     },
   });
   await cluster.on('error', console.error).connect();
-  setInterval(() => cluster._slots.rediscover().catch(console.error), 500).unref();
+  setInterval(() => {
+    cluster._slots.rediscover().catch(console.error);
+    for (const node of cluster.masters) node.client?.ping().catch(console.error);
+  }, 500).unref();
   return cluster;
 }
 

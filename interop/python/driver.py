@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import logging
+import re
 import sys
 import threading
 import time
@@ -14,7 +15,19 @@ from redis.cluster import ClusterNode, RedisCluster
 from redis.exceptions import RedisClusterException, WatchError
 
 
+BLOCKING = re.compile(rb"\r\nB(LPOP|RPOP|RPOPLPUSH|LMOVE|LMPOP|ZPOPMIN|ZPOPMAX|ZMPOP)\r\n", re.I)
+
+
+def send_request(connection: Any, parts: list[bytes], *args: Any, **kwargs: Any) -> None:
+    type(connection).send_packed_command(connection, parts, *args, **kwargs)
+    connection._sock.settimeout(None if any(map(BLOCKING.search, parts)) else connection.socket_timeout)
+
+
 class Cluster(RedisCluster):
+    def on_connect(self, connection: Any) -> None:
+        super().on_connect(connection)
+        connection.send_packed_command = functools.partial(send_request, connection)
+
     def __deepcopy__(self, memo: dict) -> "Cluster":
         return self  # or a refresh can fail for ever with "cannot pickle '_thread.lock'"
 

@@ -1,0 +1,43 @@
+//go:build interop
+
+package interop
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/testing/testcluster/wire"
+	"example.com/baton/interop/drivers"
+)
+
+// A client that gives up on a waiting pop may do so just as it is served, and so lose the element.
+func TestRecommendedSettingsLetAPopWait(t *testing.T) {
+	const pastEveryTimeout = 4 * time.Second
+	c, names := wire.New(t), append([]string{"redis-py"}, drivers.Tuned...)
+	node := c.Dial("jobs")
+	var workers sync.WaitGroup
+	for _, name := range names {
+		client, key := connect(t, name, drivers.Options{Addrs: c.Addrs(), Cluster: true, Recommended: true}), "{jobs}"+name
+		workers.Go(func() {
+			got, err := client.Do(t.Context(), drivers.Request{Kind: drivers.Command, Name: "BLPOP", Keys: []string{key}, Args: []string{"0"}})
+			if err != nil || !slices.Contains(got, "job") && !strings.Contains(fmt.Sprint(got), "element:job") {
+				t.Errorf("%s got %q, %v", name, got, err)
+			}
+		})
+	}
+	says := func(text string) bool { return strings.Contains(node.Call("INFO", "everything").Text, text) }
+	for began := time.Now(); !says(fmt.Sprintf("blocked_clients:%d\r", len(names))) && time.Since(began) < patience; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if time.Sleep(pastEveryTimeout); !says(fmt.Sprintf("cmdstat_blpop:calls=%d,", len(names))) {
+		t.Error("a client has sent its pop again")
+	}
+	for _, name := range names {
+		node.Want(":1", "RPUSH", "{jobs}"+name, "job")
+	}
+	workers.Wait()
+}
