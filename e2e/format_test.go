@@ -130,6 +130,11 @@ func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 		ctx, dir := t.Context(), unpackFormat(t, version)
 		opened := testcluster.New(t, testcluster.Options{Nodes: 1, Dir: dir, NoInit: true})
 		noError(t, opened.WaitSettled(ctx))
+		for _, name := range []string{"identity", "identity-twin"} {
+			if stamp := binary.LittleEndian.Uint32(succeeds(os.ReadFile(filepath.Join(dir, "n0", name)))(t)[8:]); stamp != blockfile.Version {
+				t.Errorf("format %d: %s has version %#x, so an earlier release would still start on the folder", version, name, stamp)
+			}
+		}
 		restored := testcluster.New(t, testcluster.Options{Nodes: 1, NoInit: true})
 		succeeds(restored.RunCLI(ctx, "restore", filepath.Join(dir, "backup")))(t)
 		for i, c := range []*testcluster.Cluster{opened, restored} {

@@ -57,6 +57,7 @@ type identityFile struct {
 	id       *identity
 	block    []byte
 	labelled bool
+	stamp    blockfile.Stamp
 	err      error
 }
 
@@ -72,7 +73,7 @@ func readIdentityFile(disk host.Disk, name string) (found identityFile) {
 	if err != nil {
 		return identityFile{err: blockfile.ReadError(name, err)}
 	}
-	found.labelled = f.Labelled
+	found.labelled, found.stamp = f.Labelled, f.Stamp
 	return found
 }
 
@@ -123,7 +124,9 @@ func (f *folder) open() (*identity, error) {
 		}
 		return chosen.id, f.write()
 	}
-	if !whole && !hasJournal(disk) { // once there is a journal, a missing twin counts as damage
+	// An earlier release would pass over what this one adds to the other files, so it must find an identity that it refuses.
+	earlier := slices.ContainsFunc(files, func(file identityFile) bool { return file.err == nil && file.stamp != blockfile.Current })
+	if earlier || !whole && !hasJournal(disk) { // once there is a journal, a missing twin counts as damage
 		return chosen.id, f.write()
 	}
 	if !whole {

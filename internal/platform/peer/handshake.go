@@ -15,7 +15,7 @@ import (
 )
 
 // Version is the version of everything that peers send each other.
-const Version = 2
+const Version = 3
 
 const (
 	handshakeTimeout = time.Second

@@ -3,7 +3,7 @@ package blockfile
 import "fmt"
 
 // Version is the format version of every file, the journal included.
-const Version = 2
+const Version = 3
 
 // Stamp is how a file states its format. The version is its low 16 bits.
 type Stamp uint32
@@ -12,12 +12,12 @@ type Stamp uint32
 const (
 	Format1 Stamp = 1
 	Format2 Stamp = 9<<16 | 2 // it was released with the number of its last draft in the high bits
-	Current       = Format2
+	Current Stamp = Version
 )
 
 // Check returns a VersionError unless this release reads files with that stamp.
 func (s Stamp) Check() error {
-	if s != Format1 && s != Current {
+	if s != Format1 && s != Format2 && s != Current {
 		return VersionError{s}
 	}
 	return nil
@@ -34,5 +34,5 @@ func (s Stamp) String() string {
 type VersionError struct{ Found Stamp }
 
 func (e VersionError) Error() string {
-	return fmt.Sprintf("format version %v is unknown to this release, which reads versions %v and %v", e.Found, Format1, Current)
+	return fmt.Sprintf("format version %v is unknown to this release, which reads versions %v to %v", e.Found, Format1, Current)
 }

@@ -269,7 +269,7 @@ func TestFileOfAnUnknownVersionStopsTheNodeAndIsLeftAlone(t *testing.T) {
 	r := newRig(t, 1)
 	defer r.close()
 	r.boot(false)
-	preamble, header := []byte(history.SnapshotFormat+"\x03\x00\x00\x00"), []byte{1, 0, 0, 0}
+	preamble, header := append([]byte(history.SnapshotFormat), blockfile.Version+1, 0, 0, 0), []byte{1, 0, 0, 0}
 	crc := blockfile.Checksum(0, bytes.Join([][]byte{preamble, header, {0}}, nil))
 	content := append(append(preamble, header...), byte(crc), byte(crc>>8), byte(crc>>16), byte(crc>>24), 0)
 	must(must(r.keeper.disk.Open("snapshot-00000", host.Buffered)).WriteAt(content, 0))
