@@ -40,15 +40,18 @@ func (c *Consumer) CommitEvents(ctx context.Context, events ...Event) error {
 
 // Acknowledge is CommitEvents without the wait. The positions are committed within a quarter of a second,
 // and by Close, so it costs little to call it after every Poll. A commit that is refused fails Poll.
-// Without Config.Name it does nothing.
+// Without Config.Name it commits nothing.
 func (c *Consumer) Acknowledge(events ...Event) {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()
+	if len(events) > 0 {
+		c.activeAt = time.Now()
+	}
 	if c.group == nil {
 		return
 	}
 	for p, pos := range c.positionsAfter(events) {
-		c.streams[p].acknowledged, c.group.activeAt = &pos, time.Now()
+		c.streams[p].acknowledged = &pos
 	}
 }
 
@@ -60,11 +63,12 @@ func (c *Consumer) Owns(e *Event) bool {
 	return c.owns(e)
 }
 
-// OwnsPartition reports whether this process follows a partition, and not just as its standby.
+// OwnsPartition reports whether this process follows a partition, and not just as its standby. With Config.InMemory
+// it must also have built it: the caller has come back to Poll after the snapshot, and the changes that were saved by then.
 func (c *Consumer) OwnsPartition(partition int) bool {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()
-	return c.ownsPartition(partition)
+	return c.ownsPartition(partition) && (c.streams[partition].built || !c.r.cfg.InMemory)
 }
 
 func (c *Consumer) ownsPartition(partition int) bool {
@@ -97,7 +101,7 @@ func (c *Consumer) commit(ctx context.Context, positions Positions) error {
 		s := c.streams[p]
 		s.cancelCommit() // of an earlier position
 		if q := s.commitIfNew(pos); q != nil {
-			commits, c.group.activeAt = append(commits, q), time.Now()
+			commits, c.activeAt = append(commits, q), time.Now()
 		}
 	}
 	return c.r.callAll(ctx, commits...)

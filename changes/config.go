@@ -35,7 +35,7 @@ type Config struct {
 	// Prefixes, if any, keeps only the keys that start with one of them.
 	Prefixes []string
 	// Accept lists the later ops that the program handles, such as OpOverwrite. In place of any other it gets
-	// a change with the same effect, which costs the node far more, or an error if there is none.
+	// a change with the same effect, which costs the node far more, or a rollback and a snapshot if there is none.
 	Accept []Op
 
 	// Positions resumes where an earlier Consumer stopped.
@@ -56,7 +56,7 @@ type Config struct {
 	// gains begins with a snapshot, whatever From and the committed position say, so commits only show the lag.
 	// Each partition goes to two processes: its owner, and a standby that can take over with no snapshot.
 	InMemory bool
-	// StallLimit is how long a process may neither poll nor commit anything before it loses its partitions to the
+	// StallLimit is how long a process may neither poll, commit anything nor call NoteProgress before it loses its partitions to the
 	// name's other processes. It gets a share again once it does. Zero means DefaultStallLimit.
 	StallLimit time.Duration
 

@@ -16,6 +16,8 @@ import (
 	"time"
 )
 
+const keepAliveEvery = time.Second
+
 // A Consumer follows partitions. Its methods may be called from any goroutine.
 type Consumer struct {
 	r       *router   // its mutex guards the fields below
@@ -27,6 +29,10 @@ type Consumer struct {
 	// one, a partition's events stay in order when it moves between nodes.
 	queue   []Event
 	waiting []*link // whose events are in the queue
+
+	polling  int       // calls of Poll
+	activeAt time.Time // when one last ended, or the caller last showed progress
+	unbuilt  []*stream // that the events of the last Poll complete
 }
 
 // Follow connects to a cluster and starts following it. With From set to Now, it returns once
@@ -36,20 +42,39 @@ func Follow(ctx context.Context, cfg Config) (*Consumer, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Consumer{r: r}
+	c := &Consumer{r: r, activeAt: time.Now()}
 	r.locked(func() {
 		r.deliver = c.receive
 		if err = c.start(ctx); err == nil && cfg.From == Now {
 			err = r.await(ctx, func() bool {
 				return (c.group == nil || c.group.joined()) && c.all(func(s *stream) bool { return s.placed })
 			})
+			c.tellStarts()
 		}
 	})
 	if err != nil {
 		c.Close()
 		return nil, err
 	}
+	r.every(keepAliveEvery, c.keepSnapshots)
 	return c, nil
+}
+
+// tellStarts puts each partition's "now" before all other events. A sink that stores only Event.Resume would otherwise
+// have no position for a quiet partition, and skip to another "now" when it restarts.
+func (c *Consumer) tellStarts() {
+	var starts []Event
+	for _, s := range c.streams {
+		if s != nil && c.group == nil && !s.resumed {
+			starts = append(starts, s.bare(s.delivered))
+		}
+	}
+	c.queue = append(starts, c.queue...)
+}
+
+// bare returns an event that changes nothing, and only brings a position to store.
+func (s *stream) bare(resume Position) Event {
+	return Event{Partition: s.partition, Kind: KindChanges, Branch: s.delivered.Branch, Seq: s.delivered.Seq, Resume: resume}
 }
 
 func (c *Consumer) start(ctx context.Context) error {
@@ -75,6 +100,7 @@ func (c *Consumer) start(ctx context.Context) error {
 		s := &stream{c: c, partition: p}
 		c.streams[p] = s
 		pos, saved := cfg.Positions[p]
+		s.resumed = saved
 		s.start(pos, saved)
 	}
 	return nil
@@ -88,30 +114,85 @@ func (c *Consumer) start(ctx context.Context) error {
 func (c *Consumer) Poll(ctx context.Context) ([]Event, error) {
 	c.r.mu.Lock()
 	defer c.r.mu.Unlock()
-	if g := c.group; g != nil {
-		g.polling++
-		defer func() { g.polling, g.activeAt = g.polling-1, time.Now() }()
-	}
+	c.polling++
+	defer func() { c.polling, c.activeAt = c.polling-1, time.Now() }()
+	c.noteBuilt()
 	if err := c.r.await(ctx, func() bool { return len(c.queue) > 0 || c.caughtUp() }); err != nil {
 		return nil, err
 	}
 	if len(c.queue) == 0 {
 		return nil, io.EOF
 	}
-	events := c.queue
-	for i := range events {
-		e := &events[i]
-		e.History, e.Database = c.r.history, c.r.routes.Database(e.Partition)
-		// An end moves nothing, and may be that of a stream since lost to another process.
-		if e.Kind != KindEnd {
-			s := c.streams[e.Partition]
-			s.uncommitted = s.uncommitted || e.Kind != KindChanges || !s.delivered.same(e.Resume)
-			s.delivered = e.Resume
+	events, later := c.queue[:0], []Event(nil)
+	held := map[int]bool{}
+	for _, e := range c.queue {
+		// A sink that drops a partition and dies before it has stored that would resume from a position that is no longer
+		// true. So the position is voided one Poll earlier. For a name, the cluster does that.
+		switch s := c.streams[e.Partition]; {
+		case held[e.Partition]:
+			later = append(later, e)
+			continue
+		case c.group == nil && e.Kind != KindEnd && e.Resume.NeedsSnapshot && !s.delivered.NeedsSnapshot:
+			held[e.Partition], later = true, append(later, e)
+			e = s.bare(e.Resume)
+		}
+		events = append(events, e)
+		c.noteDelivered(&events[len(events)-1])
+	}
+	if c.queue = later; later == nil {
+		c.release()
+	}
+	return events, nil
+}
+
+func (c *Consumer) noteDelivered(e *Event) {
+	e.History, e.Database = c.r.history, c.r.routes.Database(e.Partition)
+	// An end moves nothing, and may be that of a stream since lost to another process.
+	if e.After = e.Seq; e.Kind == KindEnd {
+		return
+	}
+	s := c.streams[e.Partition]
+	s.uncommitted = s.uncommitted || e.Kind != KindChanges || !s.delivered.same(e.Resume)
+	e.After, s.delivered = s.delivered.Seq, e.Resume
+	if s.built = s.built && e.Kind == KindChanges; !s.built && c.r.cfg.InMemory {
+		c.unbuilt = append(c.unbuilt, s)
+	}
+}
+
+// noteBuilt is called when the caller has dealt with all that Poll has returned.
+func (c *Consumer) noteBuilt() {
+	for _, s := range c.unbuilt {
+		s.built = !s.delivered.NeedsSnapshot && s.delivered.Seq >= s.target
+	}
+	c.unbuilt = nil
+}
+
+// NoteProgress says that the caller is getting on with the events that it has, although it has none to commit yet.
+// That keeps a slow caller from counting as stalled; see Config.StallLimit.
+func (c *Consumer) NoteProgress() {
+	c.r.locked(func() { c.activeAt = time.Now() })
+}
+
+// idleFor returns how long the caller has shown no progress.
+func (c *Consumer) idleFor() time.Duration {
+	if c.polling > 0 {
+		return 0
+	}
+	return time.Since(c.activeAt)
+}
+
+// keepSnapshots shows the nodes that a caller with no room for more is still there. They end a snapshot that is left for a
+// minute, and it cannot be resumed. A caller that seems stuck lets that happen, but is given twice as long the next time.
+func (c *Consumer) keepSnapshots() {
+	const mostDoublings = 10
+	patience := max(c.r.cfg.StallLimit, DefaultStallLimit)
+	for _, l := range c.r.links {
+		for p := range l.streams {
+			if s := c.streams[p]; len(l.due) == 0 && s != nil && s.fetched.NeedsSnapshot && c.idleFor() < patience<<min(s.stalls, mostDoublings) {
+				l.send(dueReply{}, "PING")
+			}
 		}
 	}
-	c.queue = nil
-	c.release()
-	return events, nil
 }
 
 // release lets the links whose events have left the queue read on.

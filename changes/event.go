@@ -18,8 +18,10 @@ type Event struct {
 	// change's Seq) names that change for good.
 	Branch ID
 	Seq    uint64
+	// After is the sequence at which the stream stood before the event.
+	After uint64
 	// Changes is filled for KindChanges and KindSnapshot. It never splits a transaction, and is
-	// empty if Config.Prefixes matched nothing.
+	// empty if Config.Prefixes matched nothing, or if the event only brings a Resume to store.
 	Changes []Change
 	// Reason is filled for KindRollback and KindEnd.
 	Reason Reason
@@ -55,7 +57,7 @@ const (
 	Diverged  Reason = "diverged"  // the position's changes have left history
 	Trimmed   Reason = "trimmed"   // the changes after the position are gone; also ends a stream
 	Requested Reason = "requested" // the consumer asked for a snapshot
-	Rewound   Reason = "rewound"   // a restore, a forced recovery or an unfinished snapshot followed the last Commit
+	Rewound   Reason = "rewound"   // a restore, a forced recovery or an unfinished snapshot followed the stored position
 )
 
 // The reasons for an end.
@@ -65,7 +67,8 @@ const (
 	Deposed      Reason = "deposed" // another process of this name owns the partition now
 	Stalled      Reason = "stalled"
 	ReadFailed   Reason = "read-failed"
-	// Unsupported says that the next change has an op that Config.Accept lacks, and cannot be given as another. Poll then fails.
+	// Unsupported says that the next change has an op that Config.Accept lacks, and cannot be given as another.
+	// It is also the reason for the rollback and snapshot that follow.
 	Unsupported Reason = "unsupported"
 )
 

@@ -204,6 +204,9 @@ func TestAnAddressThatIsNotTheClustersMisleadsNobody(t *testing.T) {
 func TestAClusterThatIsCreatedAnewEndsTheConsumerWhereverItsPartitionGoes(t *testing.T) {
 	cluster := newCluster(t, 2, 2)
 	s := follow(t, cluster, changes.Config{From: changes.Now, Partitions: []int{0}})
+	if err := s.poll(patient(t)); err != nil { // its start
+		t.Fatal(err)
+	}
 	cluster.Misdirect(0, 1, 1<<30)
 	cluster.Replace()
 	if _, err := s.Poll(patient(t)); !errors.As(err, new(*changes.WrongHistoryError)) {

@@ -40,7 +40,8 @@ func heartbeatEvery(members int) time.Duration {
 //
 // State that is only in memory dies with its owner, and a busy cluster takes seconds to send it again. So with
 // Config.InMemory the next in line follows the partition too, as its standby. It has no claim and commits nothing. A
-// standby that becomes the owner goes on from where it is, and so does an owner that becomes the standby.
+// standby that becomes the owner goes on from where it is, and so does an owner that becomes the standby. A process claims
+// a partition only once it has built it, so that the old owner answers for it until then.
 type group struct {
 	c         *Consumer
 	self      string
@@ -48,26 +49,38 @@ type group struct {
 	beatAt    time.Time
 	left      bool
 
-	polling    int       // calls of Poll
-	activeAt   time.Time // when one last ended, or the caller last had something to commit
 	wasStalled bool
 	ackedAt    time.Time // when acknowledgements were last committed
 
 	members  []string
 	roles    []role // by partition; follows from members
 	joinedAt time.Time
+	listedAt time.Time // when the last list was asked for
 }
 
 // join first checks the name's options in its first partition, which all its processes ask. If each checked only its own
 // share, two that began together with different options would both pass.
+//
+// With Now it then fixes the start of every partition, since the others' shares may be claimed much later.
 func (c *Consumer) join(ctx context.Context) error {
-	cfg, first := &c.r.cfg, c.r.chosen()[0]
-	bind := call(first, func(_ any, refused error) error { return cfg.mismatch(refused) },
-		cfg.appendFilter([]string{"CHANGES.BIND", strconv.Itoa(first), cfg.Name})...)
-	if err := c.r.callAll(ctx, bind); err != nil {
+	cfg, chosen := &c.r.cfg, c.r.chosen()
+	bind := func(p int, options ...string) *request {
+		return call(p, func(_ any, refused error) error { return cfg.mismatch(refused) },
+			cfg.appendFilter(append([]string{"CHANGES.BIND", strconv.Itoa(p), cfg.Name}, options...))...)
+	}
+	if err := c.r.callAll(ctx, bind(chosen[0])); err != nil {
 		return err
 	}
-	c.group = &group{c: c, self: rand.Text() + cfg.databases().suffix(), activeAt: time.Now()}
+	if cfg.From == Now && !cfg.InMemory {
+		var starts []*request
+		for _, p := range chosen {
+			starts = append(starts, bind(p, "NOW"))
+		}
+		if err := c.r.callAll(ctx, starts...); err != nil {
+			return err
+		}
+	}
+	c.group = &group{c: c, self: rand.Text() + cfg.databases().suffix()}
 	c.group.tend()
 	c.r.every(tick, c.group.tend)
 	return nil
@@ -78,7 +91,7 @@ func (g *group) joined() bool { return g.members != nil }
 // settled reports whether the share is this process's for good. At first the list may hold a dead
 // predecessor, whose partitions are still to come.
 func (g *group) settled() bool {
-	return g.joined() && (len(g.members) == 1 || time.Since(g.joinedAt) > memberLife+2*slowestHeartbeat)
+	return g.joined() && (len(g.members) == 1 || g.listedAt.Sub(g.joinedAt) > memberLife+2*slowestHeartbeat)
 }
 
 func (g *group) announce(life time.Duration, answered func(any, error) error) *request {
@@ -86,7 +99,7 @@ func (g *group) announce(life time.Duration, answered func(any, error) error) *r
 }
 
 func (g *group) stalled() bool {
-	return g.polling == 0 && time.Since(g.activeAt) > cmp.Or(g.c.r.cfg.StallLimit, DefaultStallLimit)
+	return g.c.idleFor() > cmp.Or(g.c.r.cfg.StallLimit, DefaultStallLimit)
 }
 
 // tend runs every tick.
@@ -106,7 +119,7 @@ func (g *group) tend() {
 	life, stalled := memberLife, g.stalled()
 	if stalled {
 		if life = 0; !g.wasStalled {
-			g.c.r.cfg.Logger.Warn("making no progress, so any other process of this name will take its partitions", "for", now.Sub(g.activeAt).Round(time.Second))
+			g.c.r.cfg.Logger.Warn("making no progress, so any other process of this name will take its partitions", "for", g.c.idleFor().Round(time.Second))
 		}
 	}
 	g.heartbeat, g.beatAt, g.wasStalled = g.announce(life, g.listed), now, stalled
@@ -142,7 +155,7 @@ func (g *group) listed(reply any, refused error) error {
 	for i, item := range items {
 		members[i], _ = item.(string)
 	}
-	if !g.joined() {
+	if g.listedAt = g.beatAt; !g.joined() {
 		g.joinedAt = time.Now()
 	}
 	if !slices.Equal(members, g.members) {
@@ -180,19 +193,23 @@ func (g *group) assign(partition int, role role) {
 	switch {
 	case s == nil && role != outsider:
 		s = &stream{c: g.c, partition: partition}
-		if g.c.streams[partition] = s; role == owner {
+		if g.c.streams[partition] = s; role == owner && g.mayClaim(s) {
 			s.claim()
 		} else {
 			s.standBy()
 		}
 	case s == nil:
-	case role == owner && s.standby:
+	case role == owner && s.standby && g.mayClaim(s):
 		s.claim()
 	case role == standby && !s.claimed && !s.standby:
 		s.standBy()
 	case role == outsider && (!s.claimed || g.wasStalled):
 		s.drop()
 	}
+}
+
+func (g *group) mayClaim(s *stream) bool {
+	return !g.c.r.cfg.InMemory || s.built || len(g.members) == 1
 }
 
 // candidates is rendezvous hashing: a member that joins or leaves moves only its own share,

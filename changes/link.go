@@ -228,6 +228,9 @@ func (r *router) receive(l *link, d *decoder) error {
 	switch q := due[0].request; {
 	case r.err != nil:
 	case due[0].read():
+		if len(events) > 0 {
+			delete(r.silences, l.addr)
+		}
 		r.deliver(l, events)
 	case q != nil && q.link == l && q.attempt == due[0].attempt:
 		r.answer(q, reply, refused)

@@ -50,7 +50,7 @@ func TestCommitOfALostPositionLeadsToTheRollback(t *testing.T) {
 	s.expect(0, "a", "lost")
 	cluster.Rewind(0, 1)
 	s.commit()
-	s.until(func() bool { return s.count(changes.KindRollback, changes.Diverged) == 1 })
+	s.until(func() bool { return s.count(changes.KindRollback, changes.Rewound) == 1 })
 	s.commit()
 }
 
@@ -133,7 +133,7 @@ func TestUntilNowOutwaitsADeadPredecessor(t *testing.T) {
 }
 
 func TestRewoundIsARollback(t *testing.T) {
-	for resync, wantSeq := range map[bool]uint64{false: 1, true: 0} {
+	for _, resync := range []bool{false, true} {
 		cluster := newCluster(t, 1, 1)
 		write(cluster, 0, "a", "lost")
 		cfg := changes.Config{Name: "n", UntilNow: true, Resync: resync}
@@ -143,7 +143,7 @@ func TestRewoundIsARollback(t *testing.T) {
 		cluster.Rewind(0, 1)
 
 		s = follow(t, cluster, cfg).drain()
-		if e := s.others[0]; e.Reason != changes.Rewound || e.Seq != wantSeq || len(s.keys[0]) != int(1-wantSeq) {
+		if e := s.others[0]; e.Reason != changes.Rewound || e.Seq != 0 || len(s.keys[0]) != 1 {
 			t.Errorf("resync %v: got %+v and %v", resync, e, s.keys)
 		}
 		s.commit()
@@ -303,7 +303,7 @@ func TestAStandbyTakesOverFromWhereItIs(t *testing.T) {
 	first := follow(t, cluster, cfg)
 	writeAll(first)
 	second := follow(t, cluster, cfg)
-	for ctx := patient(t); owned(second) == 0 || owned(first)+owned(second) != partitions; writeAll(first) {
+	for ctx := patient(t); owned(second) == 0 || owned(first)+owned(second) != partitions; writeAll(first, second) {
 		if ctx.Err() != nil {
 			t.Fatalf("they own %d and %d partitions", owned(first), owned(second))
 		}

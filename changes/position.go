@@ -45,7 +45,7 @@ type Positions map[int]Position
 
 // A Position is a place to resume one partition from. Its text is one of
 //
-//	history/branch:seq[/known-branch:seq]...
+//	history/branch:seq[/known-branch:seq]...[/base:seq][/loss:branch]
 //	history/snapshot
 type Position struct {
 	History ID
@@ -56,6 +56,10 @@ type Position struct {
 	// Known is the end of the failover log, up to Branch. If Branch leaves history, it lets the
 	// rollback stop short of 0. Positions share it, so do not modify it.
 	Known []Fork
+	// Base is the sequence of the snapshot that the sink began with, or 0. It cannot undo further than that.
+	Base uint64
+	// Loss names the last restore or forced recovery that the sink has been told of, if Branch is from before that.
+	Loss ID
 }
 
 // A Fork is an entry of a failover log: a branch, and the last change before it.
@@ -79,6 +83,12 @@ func (p Position) MarshalText() ([]byte, error) {
 		b = append(f.Branch.appendTo(append(b, '/')), ':')
 		b = strconv.AppendUint(b, f.Seq, 10)
 	}
+	if p.Base != 0 {
+		b = strconv.AppendUint(append(b, "/base:"...), p.Base, 10)
+	}
+	if p.Loss != 0 {
+		b = p.Loss.appendTo(append(b, "/loss:"...))
+	}
 	return b, nil
 }
 
@@ -100,6 +110,18 @@ func parsePosition(text string) (p Position, err error) {
 	if rest == "snapshot" {
 		p.NeedsSnapshot = true
 		return p, nil
+	}
+	rest, loss, ok := strings.Cut(rest, "/loss:")
+	if ok {
+		if err := p.Loss.UnmarshalText([]byte(loss)); err != nil {
+			return p, fmt.Errorf("loss %w", err)
+		}
+	}
+	rest, base, ok := strings.Cut(rest, "/base:")
+	if ok {
+		if p.Base, err = strconv.ParseUint(base, 10, 63); err != nil {
+			return p, fmt.Errorf("%.40q is not a sequence number", base)
+		}
 	}
 	var forks []Fork
 	for part := range strings.SplitSeq(rest, "/") {

@@ -17,6 +17,7 @@ const (
 	maxPause     = 500 * time.Millisecond
 	lateAfter    = 25 * time.Millisecond
 	silenceLimit = 5 * time.Second // then a connection is replaced, in case only it is dead
+	mostSilences = 6               // that each double silenceLimit, until a batch has come
 	warnEvery    = 10 * time.Second
 )
 
@@ -45,9 +46,10 @@ type router struct {
 	pin      *client.Pin
 	routes   *client.Map
 	links    map[linkKey]*link
-	width    int      // the most links that it has had
-	requests requests // all that are unanswered or standing
-	troubled requests // those whose attempts have begun to fail, which includes all that have no link
+	silences map[string]int // by address: the READs in a row that were given up
+	width    int            // the most links that it has had
+	requests requests       // all that are unanswered or standing
+	troubled requests       // those whose attempts have begun to fail, which includes all that have no link
 	feeds    feeds
 	retries  *time.Timer
 	retryAt  time.Time // when that fires, or zero
@@ -98,7 +100,7 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 		return nil, err
 	}
 	r := &router{
-		cfg: cfg, history: found.history, links: map[linkKey]*link{}, requests: requests{}, troubled: requests{},
+		cfg: cfg, history: found.history, links: map[linkKey]*link{}, requests: requests{}, troubled: requests{}, silences: map[string]int{},
 		pin: pin, routes: client.NewPinnedMap(found.partitions, pin),
 		feeds: feeds{known: map[string]bool{}},
 	}
@@ -342,13 +344,16 @@ func (r *router) lose(l *link, cause error) {
 	}
 }
 
-var errSilent = errors.New("no reply for " + silenceLimit.String())
+var errSilent = errors.New("no reply for at least " + silenceLimit.String())
 
 // sweep runs every tick. It replaces connections that seem dead, and has the feeds tended.
 func (r *router) sweep() {
 	now := time.Now()
 	for _, l := range r.links {
-		if l.silence(now) > silenceLimit {
+		if l.silence(now) > silenceLimit<<r.silences[l.addr] {
+			if l.due[0].read() { // perhaps one transaction takes that long to make, and would on the next connection too
+				r.silences[l.addr] = min(r.silences[l.addr]+1, mostSilences)
+			}
 			r.lose(l, errSilent)
 		}
 	}

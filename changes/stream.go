@@ -27,11 +27,16 @@ type stream struct {
 	log        []Fork
 	openedAt   time.Time
 	inSnapshot bool
+	loss       ID     // the newest branch in log that followed a restore or a forced recovery, or 0
+	resumed    bool   // from Config.Positions, of which the sink may be ahead
+	resyncFor  Reason // why the Consumer itself has asked for a snapshot
+	stalls     int    // how often a snapshot has ended as Stalled
 
-	target   uint64 // for Config.UntilNow: the lowest saved sequence that an OPEN has reported
+	target   uint64 // for Config.UntilNow and InMemory: the lowest saved sequence that an OPEN has reported
 	finished bool
 
 	claimed      bool // by a named consumer
+	built        bool // the caller has dealt with all that was saved when the stream opened, and has dropped nothing since
 	standby      bool // it has no claim, and follows only to be ready for one
 	token        uint64
 	uncommitted  bool
@@ -107,11 +112,17 @@ func (s *stream) opened(reply any, refused error) error {
 	}
 	f := fieldsOf(reply)
 	history, branch, seq, saved := f.id("history"), f.id("branch"), f.Natural("seq"), f.Natural("saved")
+	if f.Value("loss") != nil {
+		s.loss = f.id("loss")
+	}
 	if s.log = f.log(); f.Err() != nil {
 		return f.Err()
 	}
 	if history != s.fetched.History {
 		return &WrongHistoryError{s.partition, s.fetched.History, history}
+	}
+	if cfg := &s.c.r.cfg; cfg.InMemory && !cfg.UntilNow && seq == 0 { // it is built anew
+		s.target = saved
 	}
 	s.openedAt, s.inSnapshot, s.target = time.Now(), false, min(s.target, saved)
 
@@ -127,17 +138,43 @@ func (s *stream) opened(reply any, refused error) error {
 		}
 		s.placed = true
 	}
-	if seq == s.fetched.Seq { // else a rollback is on its way
+	switch {
+	case 0 < seq && seq < s.fetched.Base:
+		s.resync(Diverged)
+	case seq != s.fetched.Seq: // a rollback is on its way
+	case !s.missedLoss():
+		s.finishIfDue()
+	case s.c.r.cfg.Resync:
+		s.resync(Rewound)
+	default:
+		s.enqueue(&Event{Partition: s.partition, Kind: KindRollback, Reason: Rewound, Branch: branch, Seq: seq})
 		s.finishIfDue()
 	}
 	return nil
+}
+
+// missedLoss reports whether changes were lost since the position was stored, unknown to the sink. The node sees nothing
+// wrong with a position that survived. But positions are often stored after the sink has acted, so it may hold more.
+func (s *stream) missedLoss() bool {
+	pos := s.fetched
+	return s.resumed && !pos.NeedsSnapshot && s.loss != 0 && s.loss != pos.Loss && (pos.Branch < s.loss || knownAt(s.log, pos.Branch) == nil)
+}
+
+// resync opens the stream again with a snapshot.
+func (s *stream) resync(why Reason) {
+	s.fetched, s.resyncFor = Position{History: s.fetched.History, NeedsSnapshot: true}, why
+	s.open()
 }
 
 func (s *stream) at(branch ID, seq uint64) Position {
 	if branch == 0 && len(s.log) > 0 {
 		branch = s.log[0].Branch // sequence 0 needs no branch, but a commit without one stores nothing
 	}
-	return Position{History: s.fetched.History, Branch: branch, Seq: seq, Known: knownAt(s.log, branch)}
+	pos := Position{History: s.fetched.History, Branch: branch, Seq: seq, Known: knownAt(s.log, branch), Base: min(s.fetched.Base, seq)}
+	if branch < s.loss {
+		pos.Loss = s.loss
+	}
+	return pos
 }
 
 func (s *stream) finishIfDue() {
@@ -157,7 +194,13 @@ func (s *stream) receive(e *Event) error {
 		s.depose()
 		return nil
 	}
+	if e.Reason == Requested && s.resyncFor != "" {
+		e.Reason, s.resyncFor = s.resyncFor, ""
+	}
 	s.enqueue(e)
+	if e.Reason == Stalled {
+		s.stalls++
+	}
 	if e.Kind == KindEnd {
 		s.reopen(e.Reason)
 	} else {
@@ -168,12 +211,15 @@ func (s *stream) receive(e *Event) error {
 
 func (s *stream) enqueue(e *Event) {
 	promised := e.Kind == KindRollback && e.Seq == 0 &&
-		(e.Reason == Trimmed || s.c.r.cfg.Resync || s.fetched.NeedsSnapshot)
+		(e.Reason == Trimmed || e.Reason == Unsupported || s.c.r.cfg.Resync || s.fetched.NeedsSnapshot)
 	switch {
 	case promised || e.Kind == KindSnapshotBegin:
 		s.fetched = Position{History: s.fetched.History, NeedsSnapshot: true}
 	case e.Kind != KindSnapshot && e.Kind != KindEnd:
 		s.fetched = s.at(e.Branch, e.Seq)
+	}
+	if e.Kind == KindSnapshotEnd {
+		s.fetched.Base = e.Seq
 	}
 	s.inSnapshot = e.Kind == KindSnapshotBegin || e.Kind == KindSnapshot
 	e.Resume, e.Token = s.fetched, s.token

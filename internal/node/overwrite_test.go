@@ -70,7 +70,8 @@ type follower struct {
 	ops    map[string]int
 	seq    int
 	branch string
-	ended  string
+
+	ended, rolledBack string // the reasons
 }
 
 func (l *line) follow(options ...string) *follower {
@@ -85,6 +86,8 @@ func (c *follower) drain() {
 			e := event.([]any)
 			if c.branch, c.seq = e[2].(string), e[3].(int); e[1] == "end" {
 				c.ended = e[4].(string)
+			} else if e[1] == "rollback" {
+				c.rolledBack = e[4].(string)
 			}
 			changes, _ := e[4].([]any)
 			for _, change := range changes {
@@ -185,7 +188,7 @@ func TestConsumersThatDoNotAcceptOverwritesGetTheSameEffect(t *testing.T) {
 	})()
 }
 
-func TestAStreamEndsAtAChangeThatHasNoSubstitute(t *testing.T) {
+func TestASnapshotPassesOverAChangeThatHasNoSubstitute(t *testing.T) {
 	f := newFleet(t, 3, 1)
 	f.world.ShortIO = 0
 	status := f.awaitSettled()
@@ -201,8 +204,12 @@ func TestAStreamEndsAtAChangeThatHasNoSubstitute(t *testing.T) {
 			t.Errorf("it ended as %q at %d, after %v", c.ended, c.seq, c.ops)
 		}
 		again := []string{"FROM", status.History, c.branch, "200"}
-		if reply := fmt.Sprint(c.call(append([]string{"CHANGES.OPEN", "0"}, again...)...)); !strings.HasPrefix(reply, "-UNSUPPORTED") || !strings.Contains(reply, "accept overwrite") {
-			t.Errorf("opening it again got %s", reply)
+		c = c.follow(again...)
+		for try := 0; c.seq != 400 && try < 100; try++ { // it is silent while the node takes the snapshot
+			c.drain()
+		}
+		if c.rolledBack != "unsupported" || c.ended != "" || c.seq != 400 || len(c.keys) != 200 || !strings.HasSuffix(c.keys["{log}1"], "xy") {
+			t.Errorf("opening it again gave the rollback %q, and %d keys as of %d, and ended as %q", c.rolledBack, len(c.keys), c.seq, c.ended)
 		}
 		c = c.follow(append(again, "ACCEPT", "overwrite")...)
 		if c.drain(); c.ops["overwrite"] != 200 {

@@ -136,8 +136,9 @@ func (c *connection) find(r *request, call gateway.ConsumeCall) (*member, uint64
 }
 
 func (c *connection) join(r *request, call gateway.ConsumeCall) (*member, error) {
-	// A member that its client has abandoned would hold its partitions until it stalled.
-	c.dismiss(func(m *member) bool { return m.usedBy == c && m.name == r.config.Name })
+	// A member that its client has abandoned would hold its partitions until it stalled. But readers may
+	// share a connection, so one that only comes back dismisses nobody, or they would do that to each other for ever.
+	c.dismiss(func(m *member) bool { return m.usedBy == c && m.name == r.config.Name && r.member == "" })
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.members)+c.joining >= maxMembers {

@@ -155,7 +155,7 @@ func TestEndsRollbacksAndSnapshotsReachTheClient(t *testing.T) {
 	r.write("k3")
 	r.expect(options, "end:epoch-changed k3")
 	r.cluster.Rewind(0, 1)
-	r.expect(options, "end:epoch-changed rollback:diverged snapshot-begin k1 snapshot-end")
+	r.expect(options, "end:epoch-changed end:deposed rollback:rewound rollback:requested snapshot-begin k1 snapshot-end")
 }
 
 func TestRefusals(t *testing.T) {

@@ -11,8 +11,9 @@ import (
 	"example.com/baton/internal/cli/lines"
 )
 
-// batchBytes ends a batch, at the end of the transaction that passes it.
-const batchBytes = 1 << 20
+// batchBytes ends a batch, at the end of the transaction that passes it. mostBatchBytes ends one inside a
+// transaction, whose lines could otherwise be more than a gateway may hold for a client.
+const batchBytes, mostBatchBytes = 1 << 20, 8 << 20
 
 var errOldCursor = errors.New("the cursor has been used already: give each reader a cursor of its own, starting from 0")
 
@@ -47,7 +48,9 @@ func (m *member) next(ctx context.Context, number uint64, r *request) (batch, er
 	case number != m.last.number:
 		return batch{}, errOldCursor
 	}
-	m.consumer.Acknowledge(m.last.events...)
+	if m.consumer.Acknowledge(m.last.events...); len(m.last.lines) > 0 {
+		m.consumer.NoteProgress()
+	}
 	m.last = batch{number: number + 1}
 	if m.rejoined {
 		m.last.lines, m.rejoined = [][]byte{[]byte(`{"type":"rejoin"}`)}, false
@@ -78,18 +81,23 @@ func (m *member) fill(count int) {
 			m.polled = m.polled[1:]
 			continue
 		}
-		given, taken := *e, 0
+		given, taken, whole := *e, 0, 0
 		for c := range lines.Of(e) {
 			m.scratch = lines.AppendJSON(m.scratch[:0], e, c)
 			b.lines, b.bytes = append(b.lines, bytes.Clone(m.scratch[:len(m.scratch)-1])), b.bytes+len(m.scratch)
-			if taken++; c != nil && full() && (c.Last || e.Kind == changes.KindSnapshot) {
+			if taken++; c == nil || c.Last || e.Kind == changes.KindSnapshot {
+				whole = taken
+			}
+			if whole == taken && full() || b.bytes >= mostBatchBytes {
 				break
 			}
 		}
 		if taken >= len(e.Changes) {
 			m.polled = m.polled[1:]
+		} else if e.Changes = e.Changes[taken:]; whole > 0 {
+			given.Resume.Seq = given.Changes[whole-1].Seq
 		} else {
-			given.Resume.Seq, e.Changes = e.Changes[taken-1].Seq, e.Changes[taken:]
+			continue // no position lies inside a transaction
 		}
 		given.Changes = nil
 		b.events = append(b.events, given)

@@ -126,6 +126,9 @@ type follower struct {
 	mu       sync.Mutex
 	file     *positionFile // nil if there is none
 	progress progress
+	printing bool // it has polled events that it has not flushed
+
+	taken int64 // the outlet's offset, when the saver last asked
 }
 
 func (f *follower) keepsPositions() bool { return f.named || f.file != nil }
@@ -179,6 +182,7 @@ func (f *follower) print(ctx, writing context.Context) error {
 		if err != nil {
 			return unlessStopped(ctx, err)
 		}
+		f.setPrinting(true)
 		resets, err := f.saveResets(events)
 		if err != nil {
 			return err
@@ -186,7 +190,7 @@ func (f *follower) print(ctx, writing context.Context) error {
 		for i := range events {
 			e := &events[i]
 			offset := f.out.put(writing, e)
-			if last, reset := resets[e.Partition]; f.keepsPositions() && e.Kind != changes.KindEnd && (!reset || i > last) {
+			if f.keepsPositions() && e.Kind != changes.KindEnd && i >= resets[e.Partition] {
 				f.mu.Lock()
 				f.progress.printed(e, offset)
 				f.mu.Unlock()
@@ -195,25 +199,36 @@ func (f *follower) print(ctx, writing context.Context) error {
 		if err := f.out.flush(writing); err != nil {
 			return unlessStopped(writing, fmt.Errorf("deliver the changes: %w", err))
 		}
+		f.setPrinting(false)
 	}
 }
 
-// saveResets voids the positions of the partitions that a batch tells the sink to drop. It returns
-// the place in the batch of each one's last event that leaves it with no position.
+func (f *follower) setPrinting(printing bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.printing = printing
+}
+
+// saveResets takes back the positions that a batch makes untrue, before it is printed. It returns the place
+// in the batch of each such partition's first event whose position may be saved again.
 func (f *follower) saveResets(events []changes.Event) (resets map[int]int, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	resets, changed := map[int]int{}, false
 	for i := range events {
-		if e := &events[i]; e.Resume.NeedsSnapshot {
+		e := &events[i]
+		switch {
+		case e.Resume.NeedsSnapshot:
+			resets[e.Partition] = i + 1
+		case e.Kind == changes.KindRollback:
 			resets[e.Partition] = i
+		default:
+			continue
 		}
+		changed = f.file != nil && f.file.takeBack(e) || changed
 	}
-	for partition, i := range resets {
+	for partition := range resets {
 		f.progress.forget(partition)
-		if f.file != nil && !f.file.positions[partition].NeedsSnapshot {
-			f.file.positions[partition], changed = events[i].Resume, true
-		}
 	}
 	if changed {
 		err = f.file.write()
@@ -224,7 +239,7 @@ func (f *follower) saveResets(events []changes.Event) (resets map[int]int, err e
 // noteTaken finds out how far the reader has come, and reports whether it has events still to take.
 func (f *follower) noteTaken() (waiting bool, err error) {
 	f.mu.Lock()
-	waiting = f.progress.waiting()
+	waiting = f.progress.waiting() || f.printing
 	f.mu.Unlock()
 	if !waiting {
 		return false, nil
@@ -232,6 +247,10 @@ func (f *follower) noteTaken() (waiting bool, err error) {
 	taken, err := f.out.taken()
 	if err != nil {
 		return true, err
+	}
+	if taken > f.taken { // a snapshot has nothing to commit, and an event may take long
+		f.taken = taken
+		f.consumer.NoteProgress()
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -34,10 +34,17 @@ func NewHTTP(address, authorization string) (Sink, error) {
 		return nil, errors.New("the endpoint's authorization has a control character")
 	}
 	return &httpSink{address, authorization, rand.Text(), &http.Client{
-		Timeout: sendTimeout,
+		Transport: newTransport(), Timeout: sendTimeout,
 		// A redirect may turn the POST into a GET, whose 200 would pass for acceptance.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
+}
+
+// newTransport returns one with no connections. It pings, so that a dead one is closed even once it has been left behind.
+func newTransport() *http.Transport {
+	t := http.DefaultTransport.(*http.Transport).Clone()
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: sendTimeout}
+	return t
 }
 
 func (h *httpSink) Send(ctx context.Context, b Batch) error {
@@ -52,6 +59,9 @@ func (h *httpSink) Send(ctx context.Context, b Batch) error {
 	}
 	response, err := h.client.Do(request)
 	if err != nil {
+		// HTTP/2 gives up only the request, and would send every later one down a connection that is dead.
+		h.client.CloseIdleConnections()
+		h.client.Transport = newTransport()
 		return errors.Unwrap(err) // without the URL
 	}
 	defer response.Body.Close()

@@ -30,15 +30,15 @@ type Kafka struct {
 // kafkaSink makes a record of each line, in the topic's partition whose number is Baton's modulo the topic's count.
 //
 // A record that fails must take its partition's later ones with it, or a reader would see a gap.
-// The client does that for those that it holds, so a batch is handed to it whole before any is sent.
+// The client does that for those that it holds, so records are handed to it only while it has none in flight.
 // The exception is a record that the client itself finds too large, so that is checked first.
 //
 // Records have no key. A patch means nothing without the changes before it, and a compacted
 // topic, which would drop those, refuses records that have no key.
 type kafkaSink struct {
-	client    *kgo.Client
-	topic     string
-	lineBytes int
+	client                *kgo.Client
+	topic                 string
+	lineBytes, batchBytes int
 }
 
 // NewKafka returns a Sink whose batches are accepted once every in-sync replica of the topic has them.
@@ -73,7 +73,7 @@ func NewKafka(k Kafka, batchBytes int, log *slog.Logger) (Sink, error) {
 	if err != nil {
 		return nil, fmt.Errorf("set up the Kafka client: %w", err)
 	}
-	return &kafkaSink{client, k.Topic, lineBytes}, nil
+	return &kafkaSink{client, k.Topic, lineBytes, batchBytes}, nil
 }
 
 func (k *kafkaSink) Send(ctx context.Context, b Batch) error {
@@ -86,8 +86,20 @@ func (k *kafkaSink) Send(ctx context.Context, b Batch) error {
 				line.Event.Partition, len(line.Text)))
 		}
 	}
+	// A topic's limit is on a batch of records, so a transaction that is larger than our batches goes in parts.
+	for lines := b.Lines; len(lines) > 0; {
+		n := linesWithin(lines, k.batchBytes)
+		if err := k.produce(ctx, lines[:n]); err != nil {
+			return err
+		}
+		lines = lines[n:]
+	}
+	return nil
+}
+
+func (k *kafkaSink) produce(ctx context.Context, lines []Line) error {
 	first := kgo.AbortingFirstErrPromise(k.client)
-	for _, line := range b.Lines {
+	for _, line := range lines {
 		k.client.Produce(ctx, &kgo.Record{Partition: int32(line.Event.Partition), Value: line.Text[:len(line.Text)-1]}, first.Promise())
 	}
 	if err := k.client.Flush(ctx); err != nil {

@@ -45,7 +45,7 @@ func newOutput(w io.Writer) *output {
 	case info.Mode().IsRegular():
 		o.to = openRegularFile(file)
 	case info.Mode()&fs.ModeNamedPipe != 0:
-		o.to = pipe{file}
+		o.to = &pipe{file: file}
 	case info.Mode()&fs.ModeSocket != 0:
 		o.to = socket{plainWriter{file}, file}
 	}

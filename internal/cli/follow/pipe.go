@@ -3,39 +3,113 @@ package follow
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
+	"os/exec"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A pipe may outlive this process, as in `while :; do baton follow; done | sink`. A write that has
 // to wait for room can be cut anywhere by the end of the process, and nothing can take it back. So
 // each write is either so short that the kernel makes it atomic, or begins only once it fits.
-type pipe struct{ file *os.File }
+//
+// A line that never fits is written by a process of its own, which outlives this one. That holds a lock
+// on the pipe, for which the next run waits.
+type pipe struct {
+	file  *os.File
+	begun bool
+}
 
-func (p pipe) untaken() (int, error) { return unread(p.file, pipeUnread) }
+func (p *pipe) untaken() (int, error) { return unread(p.file, pipeUnread) }
 
-func (p pipe) writeSome(ctx context.Context, lines []byte) (int, error) {
+func (p *pipe) writeSome(ctx context.Context, lines []byte) (int, error) {
+	if !p.begun {
+		if twin, err := p.lockedTwin(); err == nil {
+			twin.Close()
+		}
+		p.begun = true
+	}
 	n := bytes.LastIndexByte(lines[:min(len(lines), atomicPipeBytes)], '\n') + 1
 	if n == 0 {
 		n = bytes.IndexByte(lines, '\n') + 1
-		if err := p.awaitRoom(ctx, n); err != nil {
+		fits, err := p.awaitRoom(ctx, n)
+		if err != nil {
 			return 0, err
+		}
+		if !fits {
+			return p.writeAside(lines[:n])
 		}
 	}
 	return p.file.Write(lines[:n])
 }
 
 // awaitRoom waits until n bytes fit or, if they never will, until the pipe is empty.
-func (p pipe) awaitRoom(ctx context.Context, n int) error {
+func (p *pipe) awaitRoom(ctx context.Context, n int) (fits bool, _ error) {
 	var capacity int
 	if err := control(p.file, func(fd int) (err error) { capacity, err = growPipe(fd); return err }); err != nil {
-		return err
+		return false, err
 	}
 	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		// A pipe is a ring of pages, which may be only half full, and the first of which is partly read.
 		if waiting, err := p.untaken(); err != nil || waiting == 0 || 2*(waiting+n+2*os.Getpagesize()) <= capacity {
-			return err
+			return n <= capacity, err
 		}
 	}
-	return ctx.Err()
+	return false, ctx.Err()
+}
+
+// lockedTwin opens the pipe again, since the runs share a lock on the file that they inherit, and waits for the lock.
+func (p *pipe) lockedTwin() (twin *os.File, err error) {
+	err = control(p.file, func(fd int) error {
+		fd, err := unix.Open(fmt.Sprint("/proc/self/fd/", fd), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		err = unix.SetNonblock(fd, false)
+		if twin = os.NewFile(uintptr(fd), p.file.Name()); err == nil {
+			_, err = lock(twin)
+		}
+		if err != nil {
+			twin.Close()
+		}
+		return err
+	})
+	return twin, err
+}
+
+// writeAside writes the line itself only if no process can be started for it.
+func (p *pipe) writeAside(line []byte) (int, error) {
+	writer, err := p.startWriter(line)
+	if err != nil {
+		return p.file.Write(line)
+	}
+	if err := writer.Wait(); err != nil {
+		return 0, fmt.Errorf("write a line of %d bytes: %w", len(line), err)
+	}
+	return len(line), nil
+}
+
+func (p *pipe) startWriter(line []byte) (*exec.Cmd, error) {
+	spool, err := os.CreateTemp("", "baton-line-")
+	if err != nil {
+		return nil, err
+	}
+	defer spool.Close()
+	if err := os.Remove(spool.Name()); err != nil {
+		return nil, err
+	}
+	if _, err := spool.WriteAt(line, 0); err != nil {
+		return nil, err
+	}
+	twin, err := p.lockedTwin()
+	if err != nil {
+		return nil, err
+	}
+	defer twin.Close()
+	writer := exec.Command("cat")
+	writer.Stdin, writer.Stdout, writer.SysProcAttr = spool, twin, &syscall.SysProcAttr{Setpgid: true}
+	return writer, writer.Start()
 }

@@ -87,6 +87,18 @@ func parsePositions(raw []byte) (stored storedPositions, err error) {
 	return stored, err
 }
 
+// takeBack lowers a position that an event is about to make untrue, and reports whether it did.
+// After a rollback the old one would mostly be rolled back again, but a later restore can make it good.
+func (f *positionFile) takeBack(e *changes.Event) bool {
+	old, pos := f.positions[e.Partition], e.Resume
+	if old.NeedsSnapshot || !pos.NeedsSnapshot && old.Seq <= pos.Seq {
+		return false
+	}
+	pos.Loss = 0 // the sink has yet to be told
+	f.positions[e.Partition] = pos
+	return true
+}
+
 // write replaces the file in one step, so a crash leaves the old one or the new.
 func (f *positionFile) write() error {
 	if err := f.replace(); err != nil {

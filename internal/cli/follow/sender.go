@@ -63,6 +63,7 @@ type sender struct {
 	log   *slog.Logger
 	stop  chan struct{}
 
+	lists          openLists // nil for a sink that knows what it has applied
 	scratch        []byte
 	lines          []Line // not yet sent
 	bytes          int    // in those
@@ -85,6 +86,9 @@ type tally struct {
 
 func newSender(opts Options, owns func(*changes.Event) bool) *sender {
 	s := &sender{sink: opts.Sink, limit: opts.BatchBytes, owns: owns, log: opts.Logger, stop: make(chan struct{})}
+	if _, exact := opts.Sink.(*redisSink); !exact {
+		s.lists = openLists{}
+	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}
@@ -132,18 +136,23 @@ func (s *sender) sendFirst(ctx context.Context, n int) {
 	for _, line := range lines {
 		s.bytes -= len(line.Text)
 	}
-	if s.lines, s.whole = s.lines[n:], 0; s.err == nil {
-		s.err = s.send(ctx, lines)
+	for s.lines, s.whole = s.lines[n:], 0; len(lines) > 0 && s.err == nil; lines = lines[n:] {
+		n = repeatable(lines)
+		if s.err = s.deliver(ctx, lines[:n]); s.err == nil {
+			s.mu.Lock()
+			s.accepted += int64(n)
+			s.mu.Unlock()
+		}
 	}
 }
 
-// send tries until the sink accepts the lines.
+// send tries until the sink accepts the lines, and reports whether that took more than one try.
 //
 // Each try leaves out those of partitions that another process has taken meanwhile, since they would
 // arrive behind what that one has sent. It goes on even when none are left: polling again would win this
 // process a share back while its sink is still broken.
-func (s *sender) send(ctx context.Context, lines []Line) error {
-	count := int64(len(lines))
+func (s *sender) send(ctx context.Context, lines []Line) (repeated bool, _ error) {
+	lines = slices.Clone(lines)
 	s.batches++
 	pauses := backoff.NewExponentialBackOff()
 	pauses.InitialInterval, pauses.MaxInterval, pauses.Multiplier = firstRetry, slowestRetry, 2
@@ -151,20 +160,21 @@ func (s *sender) send(ctx context.Context, lines []Line) error {
 		lines = s.owned(lines)
 		return s.begin(lines), s.sink.Send(ctx, Batch{s.batches, lines})
 	}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(0), backoff.WithNotify(func(err error, pause time.Duration) {
+		repeated = true
 		s.log.Warn("the sink did not accept a batch", "cause", err, "retry_in", pause.Round(time.Millisecond))
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.tally.failures++
 	}))
 	if err != nil {
-		return errors.Join(ctx.Err(), err)
+		return repeated, errors.Join(ctx.Err(), err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := &s.tally
-	s.accepted, t.changes, t.lag = s.accepted+count, t.changes+sent, t.worstLag(time.Now())
+	t.changes, t.lag = t.changes+sent, t.worstLag(time.Now())
 	t.sending, t.oldestMs = false, 0
-	return nil
+	return repeated, nil
 }
 
 func (s *sender) owned(lines []Line) []Line {

@@ -201,10 +201,7 @@ func (s *session) changesOpen(args [][]byte) bool {
 		return done
 	}
 	r := s.streams()
-	if why := r.refusal(c.ID(), &q, f.accepts); why != "" {
-		s.out.Error(why)
-		return true
-	}
+	r.passImpasse(c.ID(), &q, f.accepts)
 	stream, o, v, err := c.OpenStream(&q, r.ready, &s.request)
 	if v.Outcome != partition.Go {
 		return s.turnAway(v, c.ID(), slot)
@@ -215,10 +212,11 @@ func (s *session) changesOpen(args [][]byte) bool {
 		s.holdInTime(&o.Gate, start)
 		return true
 	}
-	s.out.Map(6)
+	s.out.Map(7)
 	s.describe(&o.Description)
 	s.text("branch", o.Branch.String())
 	s.number("seq", uint64(o.Seq))
+	s.text("loss", o.Loss.String())
 	// The stream is given to the reader only once this reply's gate opens. Otherwise a READ could deliver a rollback
 	// that a deposed active had decided.
 	s.holdInTime(&o.Gate, start).then = func(given bool) {

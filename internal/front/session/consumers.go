@@ -16,11 +16,13 @@ func (s *session) changesBind(args [][]byte) bool {
 	w := &words{rest: args[1:]}
 	p, name := w.number(), s.consumerName(w)
 	var prefixes [][]byte
-	resync := false
+	var resync, now bool
 	for w.more() {
 		switch word := w.next(); {
 		case command.Is(word, "resync"):
 			resync = true
+		case command.Is(word, "now"):
+			now = true
 		case command.Is(word, "prefix"):
 			prefixes = w.prefix(prefixes)
 		default:
@@ -30,7 +32,7 @@ func (s *session) changesBind(args [][]byte) bool {
 	s.checkFilter(w, prefixes)
 	filter := record.NewFilter(prefixes, resync)
 	return s.gated(p, w, func(c *partition.Copy) (partition.Gate, partition.Verdict, error) {
-		return c.BindConsumer(name, filter, &s.request)
+		return c.BindConsumer(name, filter, now, &s.request)
 	}, s.out.OK)
 }
 
@@ -55,7 +57,7 @@ func (s *session) changesClaim(args [][]byte) bool {
 		}
 		s.out.BulkString("rewound")
 		s.out.Flag(claim.Rewound)
-		s.number("keep", uint64(claim.Keep))
+		s.number("keep", 0)
 	})
 }
 

@@ -20,7 +20,7 @@ const (
 	encodingBytes = 16 << 10
 )
 
-// encoding is a partition's newest records, as changes in a batch.
+// encoding is a partition's newest records, as changes in a batch of RESP2.
 type encoding struct {
 	users atomic.Int32 // feeds without a filter
 
@@ -62,7 +62,7 @@ func (all *encodings) release(p record.PartitionID) {
 // copyChanges is batch.changes for a short extent that others will want too. It reports false if it has done nothing.
 func (b *batch) copyChanges(f *feed, e *partition.Extent) bool {
 	x := f.encoding
-	if x == nil || !f.aligned || x.users.Load() < sharedFrom || len(e.Run) > min(encodingBytes/2, b.limit-b.size()) {
+	if x == nil || b.out.Resp3() || !f.aligned || x.users.Load() < sharedFrom || len(e.Run) > min(encodingBytes/2, b.limit-b.size()) {
 		return false
 	}
 	x.mu.Lock()

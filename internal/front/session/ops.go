@@ -1,15 +1,13 @@
 package session
 
 import (
-	"fmt"
-
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
 // Every consumer knows the first six ops. When it opens a stream it names the later ones that it knows, and it is never
 // sent any other. In place of such a change it gets one with the same effect, made by a substitute or, for an Overwrite,
-// in recalled.go. If there is none, its stream ends before that transaction, and opening it there again is refused with the reason.
+// in recalled.go. If there is none, its stream ends before that transaction, and opening it there again brings a snapshot from after it.
 //
 // To add an op, define it in package record, encode it in batch.change and batch.packedValue, and give it a substitute here if it can have one.
 
@@ -40,21 +38,15 @@ func withoutFieldDeadlines(block []byte) []byte {
 	return block
 }
 
-// unsupported ends a stream at a change that its consumer does not know, and that has no substitute.
-const unsupported partition.Reason = "unsupported"
-
 // impasse is where a stream ended as unsupported, and the op that ended it.
 type impasse struct {
 	seq record.Seq
 	op  record.Op
 }
 
-// refusal is the error for opening a stream that would only end at once in the same way, or "".
-func (r *reader) refusal(p record.PartitionID, q *partition.StreamRequest, accepts record.Ops) string {
-	at, ok := r.impasses[p]
-	if !ok || q.Origin != partition.FromPosition || q.Seq != at.seq || accepts.Has(at.op) {
-		return ""
+// passImpasse has a stream that would only end at once in the same way start with a snapshot from past that point.
+func (r *reader) passImpasse(p record.PartitionID, q *partition.StreamRequest, accepts record.Ops) {
+	if at, ok := r.impasses[p]; ok && q.Origin == partition.FromPosition && q.Seq == at.seq && !accepts.Has(at.op) {
+		q.Past = at.seq + 1
 	}
-	return fmt.Sprintf("UNSUPPORTED the transaction after change %d has the op %[2]v, which this consumer does not accept, and which cannot be "+
-		"given as another: accept %[2]v, or start again from a snapshot", at.seq, at.op)
 }

@@ -83,6 +83,8 @@ type feed struct {
 	inMemory    bool // its last extent was in memory
 	backfilling bool // its last extent was on disk and more followed, so a worker need not try it
 
+	awaitsHistory bool // its next change cannot be given until the copy has fetched what it lacks
+
 	rollback     partition.Reason // still to be told
 	wantSnapshot bool
 	snapshot     *history.Snapshot
@@ -159,12 +161,13 @@ func (r *reader) endAll(why partition.Reason) {
 	}
 }
 
-// dropStalled frees the snapshots of a consumer that has stopped reading, and says when to look again.
-func (r *reader) dropStalled(now host.Instant) host.Instant {
+// dropStalled frees the snapshots of a consumer that has fallen silent, and says when to look again. Any command will do
+// as a sign of life, since one that is slow has no room for another batch.
+func (r *reader) dropStalled(now, heardAt host.Instant) host.Instant {
 	if r == nil || r.snapshots == 0 {
 		return host.Never
 	}
-	if due := r.repliedAt.Add(stallTime); now < due {
+	if due := max(r.repliedAt, heardAt).Add(stallTime); now < due {
 		return due
 	}
 	for _, f := range slices.Concat(r.queue, r.starved) {
@@ -298,6 +301,10 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		f.ended = f.Check() // its end needs no disk
 		return true, true
 	}
+	if f.wantSnapshot && f.snapshot == nil && f.AwaitsSnapshot() {
+		f.ended = f.Check()
+		return false, false
+	}
 	if f.wantSnapshot {
 		b.old = true
 		r.continueSnapshot(f, b)
@@ -305,7 +312,8 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 	}
 	var e partition.Extent
 	e, more, f.ended = f.Read(f.next, b.limit-b.size())
-	if f.backfilling = e.OnDisk() && more; e.Empty() {
+	f.awaitsHistory = f.awaitsHistory && f.copy.LacksHistory()
+	if f.backfilling = e.OnDisk() && more; e.Empty() || f.awaitsHistory {
 		return false, false
 	}
 	if f.inMemory = !e.OnDisk(); !f.inMemory {

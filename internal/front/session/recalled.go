@@ -102,7 +102,9 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 	case len(made.Run) > 0: // an error comes again, with the record that has it first
 		b.changes(f, &made)
 	case errors.Is(err, partition.ErrForgotten):
-		f.ended, r.impasses[f.partition] = unsupported, impasse{f.seq, w.op}
+		f.ended, r.impasses[f.partition] = partition.Unsupported, impasse{f.seq, w.op}
+	case errors.Is(err, partition.ErrFetching):
+		f.awaitsHistory = true
 	default:
 		f.ended = partition.ReadFailed
 	}

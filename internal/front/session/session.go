@@ -272,7 +272,7 @@ func (s *session) tidy(now host.Instant) {
 	}
 	s.task.RunBy(min(deadline, s.shrink(now)))
 	if !s.busy {
-		s.task.RunBy(min(s.reader.dropStalled(now), s.transfer.dropStalled(s, now)))
+		s.task.RunBy(min(s.reader.dropStalled(now, s.heardAt), s.transfer.dropStalled(s, now)))
 	}
 	s.account()
 }

@@ -83,21 +83,21 @@ func (cs *consumers) latest(name string) control {
 //
 // A loss. After a restore or a forced recovery, the sink may hold changes that the cluster no longer has. The first
 // branch after such an event is marked Lossy. While one is newer than the name's Heeded branch, a claim of the name is
-// Rewound.
+// Rewound to 0. The stored position is no guide, since it went back with the data: the sink may since have taken a
+// snapshot, or followed another restore. The owner went back too, so a token from before the loss counts as deposed.
 //
 // A reset. A sink that is sent a snapshot first drops all that it holds of the partition. If it then crashes, its
 // stored position is wrong, yet a copy with more history would resume from there. So before a stream starts with a
 // snapshot, the name is marked Reset and that is saved. A claim is then Rewound to 0. A commit of the old position may
 // still be on its way, and must not clear the mark. The trim point tells it from the snapshot's commit: the old
-// position lies before that point, and the snapshot does not.
+// position lies before that point, and the snapshot does not. For a snapshot that passes over a change, that change does.
 
 // Claim is a named consumer's state after a change of owner.
 type Claim struct {
 	record.Consumer
-	// Rewound says that the sink must forget every change after Keep. That may be so of an unknown
+	// Rewound says that the sink must forget every change. That may be so of an unknown
 	// name too, since its records may have left history along with the changes.
 	Rewound bool
-	Keep    record.Seq
 }
 
 // updateConsumer logs the consumer as edit leaves it. These records are never refused for lack of space.
@@ -152,13 +152,32 @@ func bind(consumer *record.Consumer, filter record.Filter) error {
 }
 
 // BindConsumer checks a name's filter or, if it has none, stores this one. It deposes nobody.
-func (c *Copy) BindConsumer(name string, filter record.Filter, r *Request) (Gate, Verdict, error) {
+// With now, a name that has no position gets the saved point as its initial one.
+func (c *Copy) BindConsumer(name string, filter record.Filter, now bool, r *Request) (Gate, Verdict, error) {
 	return c.updateConsumer(name, r, func(consumer *record.Consumer) error {
+		if now && consumer.Branch == 0 && !consumer.Reset {
+			consumer.Branch, consumer.Seq = c.lead.branch.ID, c.log.savedPoint().Seq
+		}
 		if err := bind(consumer, filter); err != nil || consumer.Owner != 0 {
 			return err
 		}
 		return c.newOwner(consumer, r)
 	})
+}
+
+// lastLoss returns the newest Lossy branch, or 0.
+func (c *Copy) lastLoss() record.BranchID {
+	for _, b := range slices.Backward(c.log.branches) {
+		if b.Lossy {
+			return b.ID
+		}
+	}
+	return 0
+}
+
+// isOwner reports whether a token is the name's, and was given out since the last loss.
+func (c *Copy) isOwner(consumer *record.Consumer, token uint64) bool {
+	return consumer.Owner != 0 && consumer.Owner == token && c.lastLoss() <= max(consumer.Claimed, consumer.Heeded)
 }
 
 // ClaimConsumer gives a named consumer a new owner.
@@ -168,14 +187,12 @@ func (c *Copy) ClaimConsumer(name string, r *Request) (claim Claim, g Gate, v Ve
 			return err
 		}
 		consumer.Claimed = c.lead.branch.ID
-		if consumer.Reset { // the new token shuts out the commits of old positions
+		rewound := consumer.Reset || c.lastLoss() > consumer.Heeded
+		// The new token shuts out the commits of old positions. An initial one stays, as it only says where the name began.
+		if consumer.Reset || rewound && consumer.Heeded != 0 {
 			consumer.Branch, consumer.Seq = c.log.branches[0].ID, 0
 		}
-		lost := slices.ContainsFunc(c.log.branches, func(b record.Branch) bool { return b.Lossy && b.ID > consumer.Heeded })
-		claim = Claim{Consumer: *consumer, Rewound: lost || consumer.Reset, Keep: consumer.Seq}
-		if consumer.Heeded == 0 { // the position only says where the name began
-			claim.Keep = 0
-		}
+		claim = Claim{Consumer: *consumer, Rewound: rewound}
 		return nil
 	})
 	return claim, g, v, err
@@ -187,7 +204,7 @@ func (c *Copy) admitOwner(q *StreamRequest, o *Opened, r *Request) error {
 	was := c.consumers.current(q.Name)
 	consumer := was
 	err := bind(&consumer, q.Filter)
-	if was.Owner == 0 || was.Owner != q.Owner {
+	if !c.isOwner(&was, q.Owner) {
 		err = ErrDeposed
 	}
 	if err != nil {
@@ -198,7 +215,7 @@ func (c *Copy) admitOwner(q *StreamRequest, o *Opened, r *Request) error {
 		if !consumer.Reset {
 			consumer.Reset, consumer.Branch, consumer.Seq = true, 0, 0
 		}
-		consumer.Seq = max(consumer.Seq, c.log.floor().Seq)
+		consumer.Seq = max(consumer.Seq, c.log.floor().Seq, q.Past)
 	}
 	if consumer != was {
 		c.writeConsumer(consumer, r)
@@ -213,7 +230,7 @@ func (c *Copy) admitOwner(q *StreamRequest, o *Opened, r *Request) error {
 // where a new name starts, so it replaces no stored position, and clears no loss or reset.
 func (c *Copy) CommitConsumer(to record.Consumer, initial bool, r *Request) (Gate, Verdict, error) {
 	return c.updateConsumer(to.Name, r, func(consumer *record.Consumer) error {
-		if consumer.Owner == 0 || consumer.Owner != to.Owner {
+		if !c.isOwner(consumer, to.Owner) {
 			return ErrDeposed
 		}
 		saved := c.log.savedPoint()
@@ -224,9 +241,11 @@ func (c *Copy) CommitConsumer(to record.Consumer, initial bool, r *Request) (Gat
 		switch {
 		case initial && consumer.Branch == 0 && !consumer.Reset:
 			consumer.Branch, consumer.Seq = to.Branch, to.Seq
-		case initial, consumer.Reset && to.Seq < min(consumer.Seq, saved.Seq): // from before the snapshot
+		case initial:
+		case consumer.Reset && to.Seq < min(consumer.Seq, saved.Seq):
+			return fmt.Errorf("%w that follows the snapshot which the name is owed", ErrNoSuchPosition)
 		default:
-			// The owner knows of every loss so far: its claim told it of the earlier ones, and its stream of the rest.
+			// The owner knows of every loss so far, since its claim told it.
 			consumer.Branch, consumer.Seq, consumer.Reset = to.Branch, to.Seq, false
 			consumer.Heeded = max(consumer.Heeded, consumer.Claimed, branch)
 		}

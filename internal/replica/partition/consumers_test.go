@@ -47,13 +47,14 @@ func TestResetOutlivesTheOwnerAndTheActive(t *testing.T) {
 	want(t, "the stream opens before the reset is saved", a.open(old) != nil, false)
 	k.settle(a, b, c)
 	want(t, "the rollback", a.open(old).Rollback, partition.Trimmed)
-	a.commit(claim, old, false) // sent before the rollback was delivered
+	_, _, err := a.CommitConsumer(record.Consumer{Name: "n", Owner: claim.Owner, Branch: old.Branch, Seq: old.Seq}, false, a.request(new(bell)))
+	want(t, "a commit from before the rollback is refused", errors.Is(err, partition.ErrNoSuchPosition), true)
 
 	k.epoch(partmap.Settle, set(b, a, c)) // b still has the changes after the old position
 	k.settle(a, b, c)
 	for range 2 {
 		claim = b.claim()
-		want(t, "rewound to 0", claim.Rewound && claim.Keep == 0 && claim.Seq == 0, true)
+		want(t, "rewound to 0", claim.Rewound && claim.Seq == 0, true)
 	}
 	b.commit(claim, b.now(), false)
 	claim = b.claim()
@@ -71,7 +72,7 @@ func TestLossIsToldThoughItsEpochNeverOpened(t *testing.T) {
 	}
 	k.settle(k.nodes...)
 	claim := b.claim()
-	want(t, "rewound to the position", claim.Rewound && claim.Keep == 1, true)
+	want(t, "rewound to 0", claim.Rewound && claim.Seq == 0, true)
 
 	b.commit(claim, b.now(), false)
 	k.epoch(partmap.Settle, set(c, b))
@@ -91,7 +92,7 @@ func TestLossIsToldUntilACommitAfterDelivery(t *testing.T) {
 
 	a.commit(a.claim(), a.now(), true)
 	claim := a.claim()
-	want(t, "rewound to 0", claim.Rewound && claim.Keep == 0, true)
+	want(t, "rewound to 0", claim.Rewound, true)
 	want(t, "the start", claim.Seq, 2)
 	a.commit(claim, a.now(), false)
 	want(t, "rewound after a commit", a.claim().Rewound, false)
@@ -101,7 +102,7 @@ func TestNameKeepsItsFirstFilter(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	seats := record.NewFilter([][]byte{[]byte("seat:")}, false)
 	first := a.open(partition.StreamRequest{Name: "n", Owner: a.claim().Owner, Filter: seats})
-	a.saved(a.BindConsumer("n", seats, a.request(new(bell))))
+	a.saved(a.BindConsumer("n", seats, false, a.request(new(bell))))
 	want(t, "the end of the owner's stream", first.stream.Check(), "")
 
 	a.trim()
@@ -110,9 +111,36 @@ func TestNameKeepsItsFirstFilter(t *testing.T) {
 	for _, q.Filter = range []record.Filter{record.NewFilter(nil, false), {Prefixes: seats.Prefixes, Resync: true}} {
 		_, _, _, err := a.OpenStream(&q, first.ready, a.request(new(bell)))
 		want(t, "a stream is refused", errors.Is(err, partition.ErrMismatch), true)
-		_, _, err = a.BindConsumer("n", q.Filter, a.request(new(bell)))
+		_, _, err = a.BindConsumer("n", q.Filter, false, a.request(new(bell)))
 		want(t, "a binding is refused", errors.Is(err, partition.ErrMismatch), true)
 	}
 	a.saved(a.ForgetConsumer("n", a.request(new(bell))))
-	a.saved(a.BindConsumer("n", q.Filter, a.request(new(bell))))
+	a.saved(a.BindConsumer("n", q.Filter, false, a.request(new(bell))))
+}
+
+func TestALossDeposesTheOwner(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.save(a, b, c)
+	claim, at := a.claim(), a.now()
+	a.commit(claim, at, false)
+	first := a.open(at)
+	k.epoch(partmap.ForcedRecovery, set(a, b, c))
+	k.settle(a, b, c)
+	at.Name, at.Owner = "n", claim.Owner
+	_, _, _, err := a.OpenStream(&at, first.ready, a.request(new(bell)))
+	want(t, "its stream", err, partition.ErrDeposed)
+	_, _, err = a.CommitConsumer(record.Consumer{Name: "n", Owner: claim.Owner, Branch: at.Branch, Seq: at.Seq}, false, a.request(new(bell)))
+	want(t, "its commit", err, partition.ErrDeposed)
+	a.commit(a.claim(), a.now(), false)
+}
+
+func TestBindingWithNowFixesOnlyTheFirstStart(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	for range 2 {
+		k.save(a, b, c)
+		a.saved(a.BindConsumer("n", record.Filter{}, true, a.request(new(bell))))
+	}
+	claim := a.claim()
+	want(t, "the start", claim.Seq, 1)
+	want(t, "rewound", claim.Rewound, false)
 }

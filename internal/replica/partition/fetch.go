@@ -12,7 +12,7 @@ import (
 )
 
 // SourcePatience is how long a copy waits for a node that may hold its older history and does not answer.
-// It asks that node later all the same, but streams are told meanwhile that the history is gone.
+// It asks that node later all the same, but streams are told meanwhile that the history is gone, unless hold-history keeps it.
 const SourcePatience = time.Minute
 
 // round is what the other nodes have answered, when asked for the record just before the copy's pieces.
@@ -44,6 +44,9 @@ type Fetch struct {
 func (f *Fetch) Partition() record.PartitionID { return f.copy.id }
 
 func (c *Copy) tickHistory(t *Tick, d *Duties) {
+	if c.env.HoldHistory {
+		c.holdOlder(t.Map)
+	}
 	if c.searchIsOver(t.Map, t.Now) {
 		o, start := &c.files.older, c.log.piecesStart()
 		d.Absences = append(d.Absences, Absence{c.id, start, c.log.branchAt(start.Index), o.mending, c.unrefused(t.Map)})

@@ -98,7 +98,11 @@ func (c *Copy) Trim(segment uint64, overruled Hold) (through record.Point, hold 
 		point.Seq = p.last.Seq // the true end is unknown; a guess that is too early only makes a stream wait before it is told
 	}
 	o.trimmed = later(o.trimmed, point)
-	l.branches = l.branches.Prune(min(l.floor().Seq, o.trimmed.Seq))
+	unlisted := min(l.floor().Seq, o.trimmed.Seq)
+	if c.env.HoldHistory { // history can be fetched back only in a branch that the log lists; see holdOlder
+		unlisted = min(unlisted, l.branches[max(0, len(l.branches)-toldBranches)].Seq)
+	}
+	l.branches = l.branches.Prune(unlisted)
 	c.historyMoved()
 	return through, Free
 }

@@ -40,6 +40,10 @@ type older struct {
 	trimmed  record.Point    // the copy has given up the records up to here, and does not want them back
 	absent   record.Point    // no other copy had the record here
 	mending  bool            // a gap comes from damage
+	// owed says that a name needs what is absent, and a silent node may have it. Streams then go on waiting.
+	owed bool
+	// wantedFor is the last name for whose sake the copy went after history that it had trimmed.
+	wantedFor record.Consumer
 
 	fetching *Fetch
 	round
@@ -78,10 +82,43 @@ func (c *Copy) lacksHistory() bool { return c.log.piecesStart().Index > c.horizo
 // trimPoint is the earliest position that a stream may have. Between there and the floor, it waits.
 func (c *Copy) trimPoint() record.Point {
 	floor, horizon := c.log.floor(), c.horizon()
+	if c.files.older.owed {
+		horizon = c.unwanted()
+	}
 	if floor.Index <= horizon.Index {
 		return floor
 	}
 	return horizon
+}
+
+// holdOlder has hold-history reach the changes that a name needs, and that this copy does not have.
+//
+// Each copy trims by itself, so a name may start, on the active, before what this one has trimmed. The copy then forgets
+// that it trimmed, as in a restart, and so fetches what the others have. And while a node that may have those changes is
+// silent, they do not count as gone, however long that lasts. The search ends all the same, so that it holds up no move.
+func (c *Copy) holdOlder(m *partmap.Map) {
+	o := &c.files.older
+	var oldest record.Consumer
+	for _, r := range c.consumers.saved {
+		if r.Branch != 0 && !r.Reset && r.Seq >= c.oldestBranchSeq() && (oldest.Branch == 0 || r.Seq < oldest.Seq) {
+			oldest = r
+		}
+	}
+	if oldest.Branch != 0 && oldest.Seq < o.trimmed.Seq && (oldest.Name != o.wantedFor.Name || oldest.Seq != o.wantedFor.Seq) {
+		o.wantedFor, o.trimmed, o.absent, o.round = oldest, record.Point{}, record.Point{}, round{}
+	}
+	owed := oldest.Branch != 0 && oldest.Seq < c.log.piecesStart().Seq && !o.excused && len(c.unrefused(m)) > 0
+	if owed != o.owed {
+		o.owed = owed
+		c.historyMoved()
+	}
+}
+
+func (c *Copy) oldestBranchSeq() record.Seq {
+	if len(c.log.branches) == 0 {
+		return c.log.last.Seq
+	}
+	return c.log.branches[0].Seq
 }
 
 // LacksHistory reports whether the copy is still after older history.

@@ -28,6 +28,9 @@ const (
 // ErrForgotten says that the log no longer shows what a string was.
 var ErrForgotten = errors.New("the string cannot be worked out from the history")
 
+// ErrFetching says that it may yet, once the copy has the older history that it is after.
+var ErrFetching = errors.New("the history is still being fetched")
+
 // Recall is a search for what a string was.
 type Recall struct {
 	Key []byte
@@ -48,12 +51,13 @@ type anchor struct {
 
 // Recall returns the string as a change left it. It blocks, and its answer counts only if the stream has not ended since.
 func (s *Stream) Recall(q *Recall) (value []byte, err error) {
+	fetching := s.copy.LacksHistory()
 	present, floor := s.present(q.Key)
 	anchors := []func() (anchor, error){
 		func() (anchor, error) { return present, nil },
 		func() (anchor, error) { return anchor{index: max(floor+recentRecords, q.Index) - recentRecords}, nil },
 		func() (anchor, error) { return s.snapshotAnchor(q) },
-		func() (anchor, error) { return anchor{index: floor}, nil },
+		func() (anchor, error) { return s.lastPut(q, floor) },
 	}
 	for _, find := range anchors {
 		a, err := find()
@@ -66,7 +70,34 @@ func (s *Stream) Recall(q *Recall) (value []byte, err error) {
 			return a.value, err
 		}
 	}
+	if fetching {
+		return nil, ErrFetching
+	}
 	return nil, ErrForgotten
+}
+
+// lastPut looks ever further back for a put of the string, and returns a place shortly before that.
+func (s *Stream) lastPut(q *Recall, floor record.Index) (anchor, error) {
+	read, counted := 0, *q
+	counted.Step = func(bytes int) { read += bytes; q.Step(bytes) }
+	for through, span := q.Index, record.Index(recentRecords); through > floor && read <= recallBytes; span *= 2 {
+		after := max(floor+span, through) - span
+		var put record.Seq
+		if err := s.eachChange(&counted, after+1, through, func(c *record.Change, seq record.Seq) bool {
+			if c.Op == record.Put && seq < q.Seq {
+				put = seq
+			}
+			return true
+		}); err != nil {
+			return anchor{}, err
+		}
+		if through = after; put != 0 {
+			s.copy.lock()
+			defer s.copy.unlock()
+			return anchor{index: max(s.copy.log.locate(put-1), after+1) - 1}, nil
+		}
+	}
+	return anchor{}, ErrForgotten
 }
 
 // present returns the string after the last record, saved or not, and the record after which the log starts.

@@ -31,7 +31,8 @@ func (c *Copy) SnapshotNeed() Need {
 	if c.data == nil {
 		return Need{Urgent: f.rewrite}
 	}
-	return Need{ReplayBytes: f.replayBytes, DataBytes: c.lookAtKeys().bytes, SnapshotBytes: f.snapshotBytes, Urgent: f.rewrite, ReplyMs: f.replyMs}
+	urgent := f.rewrite || slices.ContainsFunc(c.streams, (*Stream).awaitsSnapshot)
+	return Need{ReplayBytes: f.replayBytes, DataBytes: c.lookAtKeys().bytes, SnapshotBytes: f.snapshotBytes, Urgent: urgent, ReplyMs: f.replyMs}
 }
 
 // SnapshotIsCurrent reports whether a new snapshot would hold no later record than the present one.
@@ -148,6 +149,7 @@ func (s *Snapshotting) Close(installed bool) {
 		s.base.Requesters, s.base.Branches = nil, nil
 		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.dataBytes
 		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
+		c.historyMoved()
 	}
 }
 

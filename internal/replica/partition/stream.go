@@ -22,6 +22,7 @@ const (
 	ReadFailed   Reason = "read-failed"
 	Diverged     Reason = "diverged"
 	Requested    Reason = "requested"
+	Unsupported  Reason = "unsupported"
 )
 
 // Origin says where a stream starts.
@@ -44,6 +45,8 @@ type StreamRequest struct {
 	Name   string // of the named consumer, if any
 	Owner  uint64
 	Filter record.Filter // that the name must be bound to
+	// Past, unless 0, is a change that the consumer cannot be given. It gets a snapshot from after that instead.
+	Past record.Seq
 }
 
 // Description is a partition's log, as consumers see it.
@@ -51,7 +54,8 @@ type Description struct {
 	Epoch          record.Epoch
 	Saved, Trimmed record.Seq
 	Branches       record.FailoverLog
-	Tenure         uint32 // changes if the copy stops being active
+	Loss           record.BranchID // the newest branch that followed a restore or a forced recovery, or 0
+	Tenure         uint32          // changes if the copy stops being active
 }
 
 // Opened is the answer to a StreamRequest. It may be given only if the Gate opens.
@@ -82,6 +86,7 @@ type Stream struct {
 	name     string
 	ended    Reason
 	from     record.Seq // where it opened
+	past     record.Seq // that its snapshot must reach
 	lent     loan       // what Read last returned
 	quiet    quiet
 }
@@ -100,10 +105,12 @@ func (s *Stream) unlist() {
 // Partition returns the partition that the stream follows.
 func (s *Stream) Partition() record.PartitionID { return s.copy.id }
 
+// toldBranches is how much of the failover log consumers see.
+const toldBranches = 256
+
 func (c *Copy) describe() Description {
-	const maxBranches = 256
-	newest := c.log.branches[max(0, len(c.log.branches)-maxBranches):]
-	return Description{Epoch: c.seal, Saved: c.log.savedPoint().Seq, Trimmed: c.trimPoint().Seq, Branches: slices.Clone(newest), Tenure: c.tenure}
+	newest := c.log.branches[max(0, len(c.log.branches)-toldBranches):]
+	return Description{Epoch: c.seal, Saved: c.log.savedPoint().Seq, Trimmed: c.trimPoint().Seq, Branches: slices.Clone(newest), Loss: c.lastLoss(), Tenure: c.tenure}
 }
 
 // Describe describes an active's log.
@@ -131,7 +138,7 @@ func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (
 			return nil, o, Verdict{}, err
 		}
 	}
-	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name, from: o.Seq}
+	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name, from: o.Seq, past: q.Past}
 	c.streams = append(c.streams, s)
 	s.unlist()
 	return s, o, Verdict{}, nil
@@ -139,11 +146,14 @@ func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (
 
 func (c *Copy) decideRollback(q *StreamRequest, o *Opened) {
 	saved, floor := c.log.savedPoint(), c.trimPoint()
-	switch q.Origin {
-	case FromNow:
+	switch {
+	case q.Past != 0:
+		o.Rollback, o.Snapshot = Unsupported, true
+		return
+	case q.Origin == FromNow:
 		o.Branch, o.Seq, o.Next = c.lead.branch.ID, saved.Seq, saved.Index+1
 		return
-	case FromSnapshot:
+	case q.Origin == FromSnapshot:
 		o.Rollback, o.Snapshot = Requested, true
 		return
 	}
@@ -240,6 +250,20 @@ func (c *Copy) endStreams(why Reason, match func(*Stream) bool) {
 		return true
 	})
 }
+
+// AwaitsSnapshot reports whether the copy's snapshot is too old for the stream. The keeper then takes another, and
+// the stream is listed as ready.
+func (s *Stream) AwaitsSnapshot() bool {
+	s.copy.lock()
+	defer s.copy.unlock()
+	if !s.awaitsSnapshot() {
+		return false
+	}
+	s.unlist()
+	return true
+}
+
+func (s *Stream) awaitsSnapshot() bool { return s.copy.files.base.Seq < s.past }
 
 // OpenSnapshot opens the snapshot of the active of an epoch. The log holds every record after
 // it, until that is trimmed in its turn.

@@ -38,6 +38,7 @@ type Cluster struct {
 	calls                map[string]int
 	version, activesSent int
 	streaming            int
+	membersHidden        bool
 }
 
 type node struct {
@@ -47,6 +48,7 @@ type node struct {
 	dead            bool
 	delay           time.Duration // of each answer to an OPEN
 	oldMap          []entry       // what it believes, if it is behind
+	readDelay       time.Duration // of each batch that has events
 	wrongTo, wrongs int           // see Misdirect
 }
 
@@ -60,14 +62,14 @@ type partition struct {
 	changes []changes.Change
 	trimmed uint64
 	named   map[string]*named
-	rewound bool
+	loss    changes.ID // the branch that followed the last Rewind
 }
 
 type named struct {
-	keep     uint64 // the last commit after a delivery
-	token    uint64
-	position *changes.Fork
-	rewound  bool
+	delivered bool // it has committed more than its start
+	token     uint64
+	position  *changes.Fork
+	rewound   bool
 }
 
 // New starts a cluster that stops with the test.
@@ -143,11 +145,10 @@ func (c *Cluster) Rewind(partition int, seq uint64) {
 		p.changes, p.trimmed = p.changes[:seq:seq], min(p.trimmed, seq)
 		p.log = slices.DeleteFunc(p.log, func(f changes.Fork) bool { return f.Seq > seq })
 		p.branch()
-		p.rewound = true
+		p.loss = p.log[len(p.log)-1].Branch
 		for _, n := range p.named {
-			n.rewound = true
-			if n.position != nil && n.position.Seq > seq {
-				n.position = &changes.Fork{Branch: p.branchOf(seq), Seq: seq}
+			if n.rewound, n.token = true, 0; n.delivered || n.position != nil && n.position.Seq > seq {
+				n.position = &changes.Fork{Branch: p.log[0].Branch}
 			}
 		}
 	})
@@ -166,6 +167,16 @@ func (c *Cluster) Freeze(node int, frozen bool) {
 // DelayOpens makes the node take so long over each CHANGES.OPEN, as when it parks them.
 func (c *Cluster) DelayOpens(node int, d time.Duration) {
 	c.update(func() { c.nodes[node].delay = d })
+}
+
+// DelayBatches makes the node take so long over each CHANGES.READ that has events.
+func (c *Cluster) DelayBatches(node int, d time.Duration) {
+	c.update(func() { c.nodes[node].readDelay = d })
+}
+
+// HideMembers makes CHANGES.MEMBERS answer null, as a new active does, or undoes that.
+func (c *Cluster) HideMembers(hidden bool) {
+	c.update(func() { c.membersHidden = hidden })
 }
 
 // KeepOldMap makes the node describe the present map from now on, and push nothing.

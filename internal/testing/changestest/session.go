@@ -122,13 +122,24 @@ func (s *session) run(command string, args []string) any {
 	case "CHANGES.INFO":
 		return []any{"history", s.history, "partitions", len(s.partitions), "cluster", s.id}
 	case "CHANGES.READ":
-		return s.read(args)
+		events := s.read(args)
+		if delay := s.nodes[s.node].readDelay; len(events) > 0 && delay > 0 {
+			s.mu.Unlock()
+			time.Sleep(delay)
+			s.mu.Lock()
+		}
+		return events
 	case "CHANGES.CLOSE":
 		open := s.streams[int(number(args[0]))] != nil
 		delete(s.streams, int(number(args[0])))
 		return open
 	case "CHANGES.BIND":
-		return s.routed(int(number(args[0])), func(*partition) any { return "OK" })
+		return s.routed(int(number(args[0])), func(p *partition) any {
+			if n := p.name(args[1]); n.position == nil && slices.Contains(args[2:], "NOW") {
+				n.position = &changes.Fork{Branch: p.log[len(p.log)-1].Branch, Seq: p.saved()}
+			}
+			return "OK"
+		})
 	case "CHANGES.MEMBERS":
 		return s.routed(0, func(*partition) any { return s.announce(args[0], args[1], number(args[2])) })
 	case "CHANGES.OPEN":
@@ -178,7 +189,7 @@ func (s *session) announce(name, member string, lifeMs uint64) (live []any) {
 	now := time.Now()
 	s.members[name][member] = now.Add(time.Duration(lifeMs) * time.Millisecond)
 	for _, member := range slices.Sorted(maps.Keys(s.members[name])) {
-		if s.members[name][member].After(now) {
+		if s.members[name][member].After(now) && !s.membersHidden {
 			live = append(live, member)
 		}
 	}
@@ -200,20 +211,24 @@ func (s *session) control(p *partition, command, name string, args []string) any
 		n, initial := p.named[name], len(args) > 3
 		n.position = &changes.Fork{Branch: id(args[1]), Seq: number(args[2])}
 		if !initial {
-			n.keep, n.rewound = n.position.Seq, false
+			n.delivered, n.rewound = true, false
 		}
 	default:
-		if p.named[name] == nil {
-			p.named[name] = &named{rewound: p.rewound}
-		}
-		n := p.named[name]
+		n := p.name(name)
 		s.tokens++
 		if n.token = s.tokens; n.position == nil || n.position.Branch == 0 {
 			return []any{"token", n.token, "branch", nil, "seq", nil, "rewound", n.rewound, "keep", 0}
 		}
-		return []any{"token", n.token, "branch", n.position.Branch, "seq", n.position.Seq, "rewound", n.rewound, "keep", min(n.keep, n.position.Seq)}
+		return []any{"token", n.token, "branch", n.position.Branch, "seq", n.position.Seq, "rewound", n.rewound, "keep", 0}
 	}
 	return "OK"
+}
+
+func (p *partition) name(name string) *named {
+	if p.named[name] == nil {
+		p.named[name] = &named{rewound: p.loss != 0}
+	}
+	return p.named[name]
 }
 
 const deposed refusal = "DEPOSED the consumer has another owner"

@@ -68,7 +68,7 @@ func (s *session) open(p *partition, args []string) any {
 	for _, f := range p.log {
 		log = append(log, []any{f.Branch, f.Seq})
 	}
-	return []any{"history", s.history, "epoch", p.epoch, "branch", p.branchOf(start), "seq", start, "saved", p.saved(), "log", log}
+	return []any{"history", s.history, "epoch", p.epoch, "branch", p.branchOf(start), "seq", start, "saved", p.saved(), "log", log, "loss", p.loss}
 }
 
 // rollBack prepares the events that come first, and returns where delivery starts.

@@ -7,13 +7,13 @@ import (
 func (k *checker) followRollback(s *stream, e StreamEvent, fail func(Rule, string)) {
 	k.report.Rollbacks++
 	r := s.request
-	wholesale := e.Reason == "trimmed" || r.resync || r.from == "SNAPSHOT"
+	wholesale := e.Reason == "trimmed" || e.Reason == "unsupported" || r.resync || r.from == "SNAPSHOT"
 	switch {
 	case s.last != s.call:
 		fail(RuleSequence, "it did not come first")
 	case e.Reason == "diverged" && k.lossEnded == 0:
 		fail(RuleRollback, "saved changes left history, with no restore or forced recovery")
-	case e.Reason != "diverged" && e.Reason != "trimmed" && (e.Reason != "requested" || !wholesale):
+	case e.Reason != "diverged" && e.Reason != "trimmed" && (e.Reason != "requested" || !wholesale) && (e.Reason != "unsupported" || r.accepts("overwrite")):
 		fail(RuleRollback, "it gives no valid reason")
 	case wholesale && e.Seq != 0, r.from != "SNAPSHOT" && e.Seq != s.seq:
 		fail(RuleSequence, "it is not where the stream starts")

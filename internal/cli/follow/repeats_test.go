@@ -1,0 +1,220 @@
+package follow
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"example.com/baton/changes"
+	"example.com/baton/internal/testing/changestest"
+)
+
+// listSink keeps lists, and drops repeats by the manual's rules.
+type listSink struct {
+	lists   map[string][][]byte
+	highest uint64
+}
+
+func (s *listSink) apply(line Line) {
+	switch e, c := line.Event, line.Change; {
+	case e.Kind == changes.KindSnapshotBegin:
+		s.lists = map[string][][]byte{}
+	case c == nil:
+		s.highest = e.Seq
+	case e.Kind == changes.KindChanges && c.Seq <= s.highest:
+	case c.Op == changes.OpPut:
+		s.lists[string(c.Key)] = slices.Clone(c.Elements)
+	default:
+		s.lists[string(c.Key)] = slices.Insert(s.lists[string(c.Key)], c.Index, c.Elements...)
+		s.highest = max(s.highest, c.Seq)
+	}
+}
+
+func TestRepeatedBatchesLeaveASnapshotRight(t *testing.T) {
+	const length = 6
+	var events []changes.Event
+	var want [][]byte
+	add := func(kind changes.Kind, c ...changes.Change) {
+		events = append(events, changes.Event{Kind: kind, Seq: 10, Changes: c})
+	}
+	element := func(op changes.Op, seq uint64) changes.Change {
+		want = append(want, []byte(fmt.Sprint(len(want))))
+		return changes.Change{Seq: seq, Op: op, Type: changes.TypeList, Key: []byte("l"), Index: len(want) - 1, Elements: want[len(want)-1:], Last: true}
+	}
+	add(changes.KindSnapshotBegin)
+	add(changes.KindSnapshot, element(changes.OpPut, 0))
+	for range length {
+		add(changes.KindSnapshot, element(changes.OpPatch, 0))
+	}
+	add(changes.KindSnapshotEnd)
+	add(changes.KindChanges, element(changes.OpPatch, 11))
+
+	for _, limit := range []int{1, 500, 700, 900} {
+		for _, failEvery := range []int64{1, 2, 3} {
+			t.Run(fmt.Sprint(limit, "/", failEvery), func(t *testing.T) {
+				t.Parallel()
+				var sink listSink
+				var failed int64
+				s := newSender(Options{BatchBytes: limit, Sink: sinkFunc(func(b Batch) error {
+					for _, line := range b.Lines {
+						sink.apply(line)
+					}
+					if b.Number%failEvery != 0 || failed == b.Number {
+						return nil
+					}
+					failed = b.Number
+					return errors.New("the acknowledgement was lost")
+				})}, func(*changes.Event) bool { return true })
+				defer s.close()
+				for i := range events {
+					s.put(t.Context(), &events[i])
+				}
+				if err := s.flush(t.Context()); err != nil || !slices.EqualFunc(sink.lists["l"], want, bytes.Equal) {
+					t.Errorf("got %s and %v", sink.lists["l"], err)
+				}
+			})
+		}
+	}
+}
+
+func TestASinkThatTakesASnapshotSlowlyIsNotStalled(t *testing.T) {
+	t.Parallel()
+	cluster, opts := setUp(t)
+	for i := range 80 { // one event
+		cluster.Write(0, changestest.Put(fmt.Sprint(i), "1"))
+	}
+	var log bytes.Buffer
+	opts.Name, opts.From, opts.StallLimit, opts.BatchBytes = "n", changes.Snapshot, 2*time.Second, 1
+	opts.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	err := runInto(t, opts, sinkFunc(func(Batch) error { time.Sleep(40 * time.Millisecond); return nil }))
+	if err != nil || strings.Contains(log.String(), "no progress") {
+		t.Errorf("got %v, and the log:\n%s", err, &log)
+	}
+}
+
+func TestARollbackIsSavedBeforeItIsPrinted(t *testing.T) {
+	cluster, opts := setUp(t)
+	opts.PositionFile = filepath.Join(t.TempDir(), "at")
+	cluster.Write(0, changestest.Put("a", "1"))
+	cluster.Write(0, changestest.Put("lost", "1"))
+	expect(t, opts, `p0 #1 put "a" "1"`, `p0 #2 put "lost" "1"`)
+	cluster.Rewind(0, 1)
+	_ = Run(t.Context(), opts, writerFunc(func([]byte) (int, error) { return 0, io.ErrShortWrite }))
+	if at := must(openPositionFile(opts.PositionFile, &opts.Config)).positions[0]; at.Seq != 1 {
+		t.Errorf("the position is %v", at)
+	}
+	expect(t, opts, `p0 #1 rollback rewound`)
+	expect(t, opts)
+}
+
+func TestEveryCutOfATextLineIsKnownAsTorn(t *testing.T) {
+	for _, line := range []string{`p512 #7 put "k"`, `db12 p1035 #3 put "k"`} {
+		for n := 1; n <= len(line); n++ {
+			if !ownLine.MatchString(line[:n]) {
+				t.Errorf("%q would be kept", line[:n])
+			}
+		}
+	}
+}
+
+func TestALineLongerThanAPipeOutlivesItsRun(t *testing.T) {
+	const variable = "BATON_TEST_LONG_LINE"
+	line := append(bytes.Repeat([]byte{'x'}, 3<<20), '\n')
+	if os.Getenv(variable) != "" {
+		out := newOutput(os.Stdout)
+		out.add(t.Context(), line)
+		os.Exit(0)
+	}
+	if _, err := os.Stat("/proc/self/fd"); err != nil {
+		t.Skip("needs Linux")
+	}
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	run := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	run.Env, run.Stdout = append(os.Environ(), variable+"=1"), w
+	if err := run.Start(); err != nil {
+		t.Fatal(err)
+	}
+	first := make([]byte, 1)
+	must(r.Read(first))
+	_ = run.Process.Kill()
+	_ = run.Wait()
+	go func() {
+		defer w.Close()
+		next := newOutput(w)
+		next.add(t.Context(), []byte("next\n"))
+		_ = next.flush(t.Context())
+	}()
+	if got := slices.Concat(first, must(io.ReadAll(r))); !bytes.Equal(got, append(line, "next\n"...)) {
+		t.Errorf("the reader got %d bytes in %d lines", len(got), bytes.Count(got, []byte{'\n'}))
+	}
+}
+
+func TestAnEndpointIsDialledAgainAfterATimeout(t *testing.T) {
+	var dead atomic.Value // the first connection, which never answers
+	endpoint := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if dead.CompareAndSwap(nil, r.RemoteAddr); dead.Load() == r.RemoteAddr {
+			<-r.Context().Done()
+		}
+	}))
+	endpoint.EnableHTTP2 = true
+	endpoint.StartTLS()
+	defer endpoint.Close()
+	defer func(usual http.RoundTripper) { http.DefaultTransport = usual }(http.DefaultTransport)
+	trusting := http.DefaultTransport.(*http.Transport).Clone()
+	trusting.TLSClientConfig = endpoint.Client().Transport.(*http.Transport).TLSClientConfig
+	trusting.DialContext, http.DefaultTransport = new(net.Dialer).DialContext, trusting
+
+	sink := must(NewHTTP(endpoint.URL, ""))
+	defer sink.Close()
+	for dead.Load() == nil {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		wantError(t, sink.Send(ctx, Batch{}), "")
+		cancel()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := sink.Send(ctx, Batch{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKafkaGetsALargeTransactionInSmallBatches(t *testing.T) {
+	const batchBytes = 20_000
+	brokers := must(kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, "t")))
+	defer brokers.Close()
+	var most, records atomic.Int32
+	brokers.ControlKey(int16(kmsg.Produce), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		var batch kmsg.RecordBatch
+		_ = batch.ReadFrom(r.(*kmsg.ProduceRequest).Topics[0].Partitions[0].Records)
+		most.Store(max(most.Load(), batch.NumRecords))
+		records.Add(batch.NumRecords)
+		return nil, nil, false
+	})
+	cluster, opts := setUp(t)
+	cluster.Write(0, puts(slices.Repeat([]string{"k"}, 200)...)...)
+	sink := must(NewKafka(Kafka{Brokers: brokers.ListenAddrs(), Topic: "t"}, batchBytes, slog.New(slog.DiscardHandler)))
+	if err := runInto(t, opts, sink); err != nil || records.Load() != 200 || most.Load() > batchBytes/1000 {
+		t.Errorf("got %v, and %d records, up to %d at once", err, records.Load(), most.Load())
+	}
+}

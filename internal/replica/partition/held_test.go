@@ -1,0 +1,47 @@
+package partition
+
+import (
+	"testing"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+func TestHeldHistoryIsAwaitedUntilItsSilentNodeIsRemoved(t *testing.T) {
+	c, m := seeker(piece(1, 14, 15))
+	c.env.HoldHistory, c.consumers.saved = true, []record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}}
+	m.Node(3).Down = true
+	gone := func() bool {
+		for _, now := range []host.Instant{1, 1, 1, host.Instant(10 * SourcePatience), host.Instant(20 * SourcePatience), host.Instant(30 * SourcePatience)} {
+			c.search(m, now, func(partmap.NodeID) Supply { return NeverHad })
+		}
+		_, gone := (&Stream{copy: c, from: 5}).reach(0)
+		return gone
+	}
+	if gone() || c.LacksHistory() {
+		t.Errorf("the history counts as gone, or holds up moves: %t", c.LacksHistory())
+	}
+	if m.Nodes = m.Nodes[:2]; !gone() {
+		t.Error("the history is awaited from a node that has been removed")
+	}
+}
+
+func TestHeldHistoryThatACopyHadTrimmedIsFetchedBack(t *testing.T) {
+	c, m := seeker(piece(1, 1, 10), piece(2, 11, 20))
+	c.env.HoldHistory = true
+	c.log.branches = append(c.log.branches, record.Branch{ID: 2, Index: 9, Seq: 8})
+	c.Trim(1, Free)
+	c.consumers.saved = []record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}}
+	var d Duties
+	if c.tickHistory(&Tick{Map: m}, &d); len(d.FetchOld) != 1 || c.Holds(2) != Unread {
+		t.Fatalf("it makes %d fetches, and has the hold %v on the later changes", len(d.FetchOld), c.Holds(2))
+	}
+	later := piece(3, 9, 10)
+	later.Branch = 2
+	d.FetchOld[0].Finish([]history.Piece{later, piece(3, 1, 8)}, Supplied, m)
+	if next, gone := (&Stream{copy: c, from: 5}).reach(0); next != 1 || gone {
+		t.Errorf("a stream starts at record %d, and the pieces are %s", next, spans(c.log.pieces))
+	}
+}

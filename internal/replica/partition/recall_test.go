@@ -1,0 +1,72 @@
+package partition_test
+
+import (
+	"testing"
+
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/store"
+)
+
+// seatMap logs a string, so many other records, a small change of the string and its deletion. It returns the search for that change.
+func seatMap(k *cluster, between int, nodes ...*node) *partition.Recall {
+	a, key := nodes[0], []byte("seats")
+	write := func(change func(*store.Tx)) {
+		var txn partition.Txn
+		want(k, "a write", a.Begin(&txn, 0, true, a.request(new(bell))).Outcome, partition.Go)
+		change(txn.Tx)
+		want(k, "its commit", txn.Commit(false, new(partition.Gate)), nil)
+	}
+	write(func(tx *store.Tx) { tx.SetString(key, make([]byte, 20<<10), 0) })
+	for i := range between {
+		if write(func(tx *store.Tx) { tx.SetString([]byte("other"), nil, 0) }); i%100 == 0 {
+			k.run(3, nodes...)
+		}
+	}
+	last := a.write()
+	for rounds := 0; last.outcome() == partition.Wait && rounds < 10_000; rounds++ {
+		k.run(1, nodes...)
+	}
+	want(k, "the writes so far", last.outcome(), partition.Go)
+	before := a.open(partition.StreamRequest{Origin: partition.FromNow})
+	write(func(tx *store.Tx) { _, _ = tx.Overwrite(key, 5, []byte("x"), 1) })
+	write(func(tx *store.Tx) { tx.Delete(key) })
+	k.run(3, nodes...)
+	return &partition.Recall{Key: key, Index: before.Next, Seq: before.Seq + 1, Disk: a.disk(), Step: func(int) {}}
+}
+
+func TestAStringIsRecalledFromItsPutWithoutTheHistoryBeforeThat(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	const oldRecords = 2000
+	for i := range oldRecords {
+		var txn partition.Txn
+		a.Begin(&txn, 0, true, a.request(new(bell)))
+		if txn.Tx.SetString([]byte("old"), nil, 0); i < oldRecords/4 {
+			txn.Tx.SetString([]byte("old"), make([]byte, 1<<10), 0)
+		}
+		if want(t, "a commit", txn.Commit(false, new(partition.Gate)), nil); i%50 == 0 {
+			k.run(3, a, b, c)
+		}
+	}
+	q, read := seatMap(k, 2000, a, b, c), 0
+	a.checkpoint()
+	want(t, "taking a snapshot", a.keeper.Snapshot(a.Copy), nil)
+	q.Step = func(bytes int) { read += bytes }
+	value, err := a.open(partition.StreamRequest{Origin: partition.FromNow}).stream.Recall(q)
+	if err != nil || value[5] != 'x' || read > 500<<10 {
+		t.Errorf("got %d bytes and %v, after reading %d", len(value), err, read)
+	}
+}
+
+func TestAStringIsNotForgottenWhileItsHistoryIsFetched(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	q := seatMap(k, 0, a, b, c)
+	segment := a.checkpoint()
+	want(t, "taking a snapshot", a.keeper.Snapshot(a.Copy), nil)
+	s := a.open(partition.StreamRequest{Origin: partition.FromNow})
+	for _, e := range a.ExtentsIn(nil, segment.Number) {
+		a.ReadFailed(&e, blockfile.ErrCorrupt)
+	}
+	_, err := s.stream.Recall(q)
+	want(t, "the answer", err, partition.ErrFetching)
+}

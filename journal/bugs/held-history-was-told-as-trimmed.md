@@ -1,0 +1,15 @@
+# With `hold-history`, a name was told `trimmed` although a copy had the history
+
+**Found by** an independent tester who followed up leads (a model), and a reading of the journal (by a model).
+
+**How it showed.** A name began on the active, before what a replica had trimmed. That replica went on trimming, and a planned move to it cost the name its place. In another case, the nodes with the older history were silent for a minute.
+
+**Cause.** A copy took a name before its own trim point for lost, and never fetched back what it had trimmed. And the search for missing history gave a silent node one minute, whatever the setting.
+
+**Fix.** With `hold-history`, a copy that sees such a name forgets that it trimmed, so it holds the rest, fetches the gap, and is not handed the partition before then. It keeps its newest 256 branches for that. Streams wait for a silent node until it answers or is removed, though the search still ends, so that moves go on.
+
+**What remains.** Without `hold-history` the minute stays. A restarted copy cannot tell history that was trimmed long ago from history that a dead node has, so waiting without limit would stop every consumer that is before the trim point.
+
+**Test.** `TestHeldHistoryThatACopyHadTrimmedIsFetchedBack`, `TestHeldHistoryIsAwaitedUntilItsSilentNodeIsRemoved`.
+
+**Cost.** With that setting, a stream can be silent until an operator removes a dead node, and later history is held meanwhile.

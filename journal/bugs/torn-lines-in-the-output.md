@@ -1,0 +1,15 @@
+# `baton follow` left torn lines in its output
+
+**Found by** an independent tester of streams and sinks (a model), and a reading of the journal (by a model).
+
+**How it showed.** A run that was killed inside a write left a cut `db2 p…` line in a file for good. In a pipe, a line of over 1 MiB could be cut, and the next run's first line joined it.
+
+**Cause.** The pattern for the command's own lines lacked the database. A write that does not fit in a pipe ends with its process, and cannot be taken back.
+
+**Fix.** The pattern has the database. A line that does not fit is put in a temporary file and written by `cat`, in a process group of its own. That holds a lock on the pipe, for which the next run waits.
+
+**What remains.** The line can still be cut if `cat` is killed too, or cannot be started: without Linux's `/proc`, a temporary folder or that program.
+
+**Test.** `TestEveryCutOfATextLineIsKnownAsTorn`, `TestALineLongerThanAPipeOutlivesItsRun`.
+
+**Cost.** A process for each such line. Not measured.
