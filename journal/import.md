@@ -69,4 +69,4 @@ the passing over of changes that a copy has already, because those need a backlo
 
 ## Not done
 
-An import keeps no position, so a killed one starts again. The way back notices Redis's loss of writes only by the markers that the running process has seen.
+An import keeps no position, so a killed one starts again.

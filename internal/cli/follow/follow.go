@@ -76,6 +76,13 @@ func Run(ctx context.Context, opts Options, stdout io.Writer) error {
 	switch {
 	case opts.Sink != nil:
 		s := newSender(opts, f.consumer.Owns)
+		if auditor, ok := opts.Sink.(Auditor); ok {
+			f.audit = &audit{auditor: auditor, consumer: f.consumer, log: s.log}
+			if err := f.audit.run(ctx, false); err != nil {
+				s.close()
+				return unlessStopped(ctx, err)
+			}
+		}
 		s.log.Info("following") // from here on, --from now misses nothing
 		f.out = s
 	case opts.JSON:
@@ -121,6 +128,7 @@ func (p printer) put(ctx context.Context, e *changes.Event) int64 {
 type follower struct {
 	consumer *changes.Consumer
 	out      outlet
+	audit    *audit // nil unless the sink is an Auditor
 	named    bool
 
 	mu       sync.Mutex
@@ -175,7 +183,7 @@ func (f *follower) run(ctx context.Context) error {
 // print polls until ctx ends or the consumer has caught up. It finishes a batch while writing lasts.
 func (f *follower) print(ctx, writing context.Context) error {
 	for {
-		events, err := f.consumer.Poll(ctx)
+		events, err := f.poll(ctx, writing)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}

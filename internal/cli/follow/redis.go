@@ -7,8 +7,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
@@ -59,58 +59,62 @@ const torn = "torn"
 
 const startAgain = "start again with --from snapshot, and a new name or position file"
 
+var errGivenUp = backoff.Permanent(errors.New("Redis has changes that the cluster has since given up: " + startAgain)) //nolint:staticcheck // a name
+
 type redisSink struct {
 	*redisLinks
-	cluster  *clusterReader
-	prefixes []string
-	run      string
-	markers  map[group]*marker // as they were last seen
+	cluster *clusterReader
+	run     string
+	markers map[group]*marker // as they were last seen
+
+	id     string         // of its ways, and of its places in the ledger
+	ways   map[int]*way   // by database
+	adopts bool           // some of them do
+	places map[int]*place // by partition, as they were last verified or recorded
 }
 
 // NewRedis returns a Sink that applies the changes to a Redis or Valkey. It sets in opts what it needs of the streams.
 func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink, err error) {
-	r := &redisSink{redisLinks: &redisLinks{redis: redis}, prefixes: opts.Prefixes, run: rand.Text()[:8], markers: map[group]*marker{}}
+	r := &redisSink{redisLinks: &redisLinks{redis: redis}, run: rand.Text()[:8], markers: map[group]*marker{}, ways: map[int]*way{}, places: map[int]*place{}}
 	if swap := redis.Swap(); swap.Only {
 		if slices.ContainsFunc(opts.Databases, func(n int) bool { return n != swap.Database }) {
 			return nil, errors.New("--as-database chooses the database, so it takes no --database")
 		}
 		opts.Databases = []int{swap.Database}
 	}
+	if len(opts.Databases) == 0 { // even those that are not in use yet, lest their first changes be missed
+		for n := range client.Databases {
+			opts.Databases = append(opts.Databases, n)
+		}
+	}
 	if r.cluster, err = newClusterReader(ctx, &opts.Config); err != nil {
 		return nil, err
 	}
 	if err = r.connect(ctx); err == nil {
-		err = r.claim(opts.From)
+		err = r.countDatabases()
+	}
+	if err == nil {
+		r.nameWays(opts)
+		err = r.checkClock()
+	}
+	if err == nil {
+		err = r.claim(ctx, opts)
 	}
 	if err != nil {
 		r.Close()
 		return nil, fmt.Errorf("Redis: %w", err) //nolint:staticcheck // a name
 	}
 	opts.Resync, opts.Accept = true, []changes.Op{changes.OpOverwrite, changes.OpCut, changes.OpTouchFields}
-	if len(opts.Databases) == 0 {
-		opts.Databases = r.cluster.databases(!r.sharded)
-	}
 	return r, nil
 }
 
-// claim refuses a Redis whose data the sink would destroy, and leaves a sign that stops an import of it.
-func (r *redisSink) claim(from changes.Origin) error {
-	for _, c := range r.conns {
-		// Not every user may list clients. An import also stops when it sees the sign.
-		if list, _ := c.Call("CLIENT", "LIST", "TYPE", "replica"); bytes.Contains(redisio.Bytes(list), []byte(" name="+redisio.ImportName+" ")) {
-			return errors.New("`baton import` is following it, so each change would come round again: stop that first")
-		}
+// checkClock refuses a Redis that would expire keys long before their time. Not every user may ask.
+func (r *redisSink) checkClock() error {
+	lead, err := r.ledger().ClockLead()
+	if ahead := lead - r.cluster.lead; err == nil && ahead > redisio.MaxClockLead {
+		return fmt.Errorf("its clock is %s ahead of the cluster's, so keys would expire that much early there: set the clocks right", ahead.Round(time.Second))
 	}
-	c := r.serving(resp.Slot([]byte(redisio.HistoryKey)))
-	history, err := c.Call("GET", redisio.HistoryKey)
-	if err != nil {
-		return err
-	}
-	if from != changes.Now && r.primaries.Keys() > 0 && string(redisio.Bytes(history)) != r.cluster.status.History {
-		return errors.New("it has keys, which would be replaced: empty it, or pass --from now if they are the same as the cluster's")
-	}
-	_, err = c.Call("SET", redisio.HistoryKey, r.cluster.status.History)
-	return err
+	return nil
 }
 
 func (r *redisSink) Close() {
@@ -118,22 +122,16 @@ func (r *redisSink) Close() {
 	r.cluster.hangUp()
 }
 
-func (r *redisSink) Send(ctx context.Context, b Batch) (err error) {
-	if r.conns == nil {
-		if err = r.connect(ctx); err == nil {
-			err = r.read(slices.Collect(maps.Keys(r.markers)))
+func (r *redisSink) Send(ctx context.Context, b Batch) error {
+	return r.connected(ctx, false, func() error {
+		if err := r.review(ctx, b.Lines); err != nil {
+			return err
 		}
-	}
-	if err == nil {
-		err = r.apply(ctx, b)
-	}
-	if err != nil {
-		r.hangUp()
-	}
-	if errors.As(err, new(*client.AuthError)) {
-		return backoff.Permanent(err)
-	}
-	return err
+		if err := r.apply(ctx, b); err != nil {
+			return err
+		}
+		return r.record(b.Lines)
+	})
 }
 
 // A task is a batch's share for one group.
@@ -142,16 +140,19 @@ type task struct {
 	event   *changes.Event // its last
 	drop    bool           // all the keys go first
 	reset   bool           // that is for a snapshot, so the marker does not matter
+	spared  bool           // but none of those in Redis came from the cluster, so they stay
 	dropSeq uint64         // or it is for a clear, with this sequence
 	lines   []Line
 	copies  map[string]copied // of the keys whose changes cannot be applied
 }
 
+func isReset(l Line) bool {
+	return !l.ends && (l.Event.Kind == changes.KindRollback || l.Event.Kind == changes.KindSnapshotBegin)
+}
+
 // tasks leaves out what a later line of the batch drops anyway.
 func (r *redisSink) tasks(lines []Line) map[group]*task {
-	isDrop := func(l Line) bool {
-		return l.Event.Kind == changes.KindRollback || l.Event.Kind == changes.KindSnapshotBegin || l.Change != nil && l.Change.Op == changes.OpClear
-	}
+	isDrop := func(l Line) bool { return isReset(l) || l.Change != nil && l.Change.Op == changes.OpClear }
 	lastDrop, reset := map[int]int{}, map[int]bool{}
 	for i, l := range lines {
 		if isDrop(l) {
@@ -172,7 +173,7 @@ func (r *redisSink) tasks(lines []Line) map[group]*task {
 		switch e := l.Event; {
 		case i < lastDrop[e.Partition]:
 		case isDrop(l):
-			for slot, end := r.cluster.slotsOf(e); slot < end; slot++ {
+			for _, slot, end := r.cluster.slotsOf(e.Partition); slot < end; slot++ {
 				t := taskOf(e, slot)
 				if t.drop, t.reset = true, reset[e.Partition]; l.Change != nil {
 					t.dropSeq = l.Change.Seq
@@ -200,7 +201,12 @@ func (r *redisSink) apply(ctx context.Context, b Batch) error {
 	tasks, batch := r.tasks(b.Lines), fmt.Sprint(r.run, "-", b.Number)
 	var unknown []group
 	for g, t := range tasks {
-		if m := r.markers[g]; m == nil || m.Token != t.event.Token {
+		switch m := r.markers[g]; {
+		case !r.hasDatabase(g.database) && len(t.lines) > 0:
+			return backoff.Permanent(fmt.Errorf("database %d has changed, and Redis has no such database: choose others with --database", g.database))
+		case !r.hasDatabase(g.database):
+			delete(tasks, g)
+		case m == nil || m.Token != t.event.Token:
 			unknown = append(unknown, g)
 		}
 	}
@@ -219,7 +225,10 @@ func (r *redisSink) apply(ctx context.Context, b Batch) error {
 			t.drop = false
 		}
 	}
-	if err := r.erase(tasks); err != nil {
+	if err := r.spare(tasks); err != nil {
+		return err
+	}
+	if err := r.erase(ctx, tasks); err != nil {
 		return err
 	}
 	for len(tasks) > 0 {
@@ -236,7 +245,7 @@ func (r *redisSink) read(groups []group) error {
 		r.connOf(g).Add("GET", r.markerKey(g))
 	}
 	r.sendAll()
-	var lost []group
+	lost := false
 	for _, g := range groups {
 		reply, err := r.serving(g.number).Replies(1)
 		if err != nil {
@@ -250,63 +259,15 @@ func (r *redisSink) read(groups []group) error {
 			*m = marker{text: m.text} // only a drop gets past torn, and nothing else of ours fails to parse
 		}
 		if known != nil && m.text != torn && m.Version < known.Version {
-			lost = append(lost, g)
+			lost = true
 		} else {
 			r.markers[g] = m
 		}
 	}
-	for _, g := range lost { // so that no later run carries on as if nothing were missing
-		r.connOf(g).Add("SET", r.markerKey(g), []byte(torn))
-	}
-	if err := r.finishAll(); err != nil || len(lost) == 0 {
-		return err
-	}
-	return backoff.Permanent(errors.New("Redis has lost changes that it had accepted, as in a failover, a restart or an eviction: " + startAgain)) //nolint:staticcheck // a name
-}
-
-// erase deletes the keys of the groups that are being dropped. Redis can list them only by going through all its keys.
-func (r *redisSink) erase(tasks map[group]*task) error {
-	type place struct {
-		conn     *redisio.Conn
-		database int
-	}
-	places := map[place]bool{}
-	needs := func(g group) bool { return tasks[g] != nil && tasks[g].drop && !r.markers[g].empty }
-	for g := range tasks {
-		if needs(g) {
-			places[place{r.serving(g.number), g.database}] = true
-		}
-	}
-	for at := range places {
-		if err := at.conn.Scan(at.database, func(keys [][]byte) error {
-			calls := map[group]*script{}
-			for _, key := range keys {
-				if g := r.groupOf(at.database, resp.Slot(key)); needs(g) && r.follows(key) && r.serving(g.number) == at.conn {
-					if calls[g] == nil {
-						calls[g] = new(script)
-					}
-					calls[g].about(key)
-					calls[g].Add("UNLINK", key)
-				}
-			}
-			for g, s := range calls {
-				r.call(g, s, r.markers[g].text, r.markers[g].text)
-			}
-			for range calls {
-				if _, err := outcome(at.conn); err != nil {
-					return err
-				}
-			}
-			return nil
-		}); err != nil {
-			return err
-		}
+	if lost {
+		return errLost(asInAFailure)
 	}
 	return nil
-}
-
-func (r *redisSink) follows(key []byte) bool {
-	return len(r.prefixes) == 0 || slices.ContainsFunc(r.prefixes, func(prefix string) bool { return bytes.HasPrefix(key, []byte(prefix)) })
 }
 
 // attempt runs each task's script. It leaves in tasks those that lacked keys, with copies of the keys.

@@ -12,6 +12,7 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/front/resp"
 )
 
 // nodePatience is above the time in which a node must answer.
@@ -28,21 +29,26 @@ type clusterReader struct {
 	login  public.Login
 	nodes  *client.Client
 	status *admin.Status
+	lead   time.Duration            // of the cluster's clock over this machine's
 	conns  map[string]*redisio.Conn // nil if the status may be out of date
 }
 
 func newClusterReader(ctx context.Context, cfg *changes.Config) (*clusterReader, error) {
-	r := &clusterReader{
-		login: public.Login{User: cfg.User, Password: cfg.Password, TLS: cfg.TLS},
-		nodes: client.New(client.Options{Addrs: cfg.Addrs, User: cfg.User, Password: cfg.Password, TLS: cfg.TLS}),
+	seeds, err := client.New(client.Options{Addrs: cfg.Addrs, User: cfg.User, Password: cfg.Password, TLS: cfg.TLS}).OneCluster(ctx, client.IdentityPatience)
+	if err != nil {
+		return nil, err
 	}
-	if err := r.refresh(ctx); err != nil {
+	r := &clusterReader{login: public.Login{User: cfg.User, Password: cfg.Password, TLS: cfg.TLS}, nodes: seeds}
+	if err := r.refresh(ctx, seeds.StatusOfAllDatabases); err != nil {
 		return nil, err
 	}
 	r.nodes = r.nodes.Widened(r.status)
 	// A copy is rare, so find out now whether it would be allowed.
 	c, err := r.active(ctx, 0)
 	if err == nil {
+		if lead, err := c.ClockLead(); err == nil {
+			r.lead = lead
+		}
 		c.Select(append(slices.Clone(cfg.Databases), 0)[0])
 		_, err = c.Call("DUMP", append(slices.Clone(cfg.Prefixes), redisio.HistoryKey)[0])
 	}
@@ -52,8 +58,8 @@ func newClusterReader(ctx context.Context, cfg *changes.Config) (*clusterReader,
 	return r, nil
 }
 
-func (r *clusterReader) refresh(ctx context.Context) error {
-	status, err := r.nodes.Status(ctx)
+func (r *clusterReader) refresh(ctx context.Context, ask func(context.Context) (*admin.Status, error)) error {
+	status, err := ask(ctx)
 	if err == nil && len(status.Partitions) == 0 {
 		err = fmt.Errorf("the cluster is not ready: %s", client.Describe(status, nil))
 	}
@@ -70,27 +76,29 @@ func (r *clusterReader) hangUp() {
 	r.conns = nil
 }
 
-// databases lists all of them, or those in use.
-func (r *clusterReader) databases(all bool) (numbers []int) {
-	for n := range public.Databases {
-		if all || n == 0 || slices.ContainsFunc(r.status.Databases, func(d admin.Database) bool { return d.Number == n }) {
-			numbers = append(numbers, n)
-		}
+func (r *clusterReader) allPartitions() int { return len(r.status.Partitions) + public.Databases - 1 }
+
+func (r *clusterReader) slotsOf(partition int) (database, first, end int) {
+	count := len(r.status.Partitions)
+	if partition >= count {
+		return partition - count + 1, 0, public.Slots
 	}
-	return numbers
+	return 0, partition * public.Slots / count, (partition + 1) * public.Slots / count
 }
 
-func (r *clusterReader) slotsOf(e *changes.Event) (first, end int) {
-	if e.Database != 0 {
-		return 0, public.Slots
+// keysIn counts a database's keys as of the status.
+func (r *clusterReader) keysIn(database int) (keys int64) {
+	for _, p := range r.status.AllPartitions() {
+		if n, _, _ := r.slotsOf(p.ID); n == database {
+			keys += p.Keys
+		}
 	}
-	each := public.Slots / len(r.status.Partitions)
-	return e.Partition * each, (e.Partition + 1) * each
+	return keys
 }
 
 func (r *clusterReader) active(ctx context.Context, partition int) (_ *redisio.Conn, err error) {
 	if r.conns == nil {
-		if err := r.refresh(ctx); err != nil {
+		if err := r.refresh(ctx, r.nodes.Status); err != nil {
 			return nil, err
 		}
 	}
@@ -102,9 +110,85 @@ func (r *clusterReader) active(ctx context.Context, partition int) (_ *redisio.C
 	}
 	addr := r.status.Nodes[node].Addr
 	if r.conns[addr] == nil {
-		r.conns[addr], err = redisio.Dial(ctx, addr, r.login, nodePatience)
+		r.conns[addr], err = r.dial(ctx, addr)
 	}
 	return r.conns[addr], err
+}
+
+func (r *clusterReader) dial(ctx context.Context, addr string) (*redisio.Conn, error) {
+	c, err := redisio.Dial(ctx, addr, r.login, nodePatience)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.Call("CLUSTER", "IDENTITY")
+	if err == nil && string(redisio.Bytes(field(reply, "cluster"))) != r.status.Cluster {
+		err = fmt.Errorf("%s is no longer a node of the cluster", addr)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// field returns a field of a reply that is a map.
+func field(reply any, name string) any {
+	for pair := range slices.Chunk(redisio.Items(reply), 2) {
+		if string(redisio.Bytes(pair[0])) == name {
+			return pair[len(pair)-1]
+		}
+	}
+	return nil
+}
+
+// has reports whether a partition's history has a change.
+func (r *clusterReader) has(ctx context.Context, partition int, branch changes.ID, seq uint64) (bool, error) {
+	c, err := r.active(ctx, partition)
+	var reply any
+	if err == nil {
+		reply, err = c.Call("CHANGES.LOG", strconv.Itoa(partition))
+	}
+	if err != nil {
+		r.hangUp()
+		return false, fmt.Errorf("read the log of partition %d: %w", partition, err)
+	}
+	end := uint64(redisio.Int(field(reply, "saved")))
+	for i, entry := range slices.Backward(redisio.Items(field(reply, "log"))) {
+		// The ids rise along a log, whose oldest entries may be gone.
+		if id := string(redisio.Bytes(redisio.Item(entry, 0))); id <= branch.String() {
+			return id == branch.String() && seq <= end, nil
+		} else if end = uint64(redisio.Int(redisio.Item(entry, 1))); i == 0 {
+			return seq <= end, nil
+		}
+	}
+	return false, nil
+}
+
+// lacks returns those of some keys that the cluster is found not to have.
+func (r *clusterReader) lacks(ctx context.Context, database int, keys [][]byte) (lacking [][]byte) {
+	if r.keysIn(database) == 0 {
+		return keys
+	}
+	actives, asked := map[int]*redisio.Conn{}, make([]*redisio.Conn, len(keys))
+	for i, key := range keys {
+		p := len(r.status.Partitions) + database - 1
+		if database == 0 {
+			p = resp.Slot(key) * len(r.status.Partitions) / public.Slots
+		}
+		if _, tried := actives[p]; !tried {
+			actives[p], _ = r.active(ctx, p)
+		}
+		if asked[i] = actives[p]; asked[i] != nil {
+			asked[i].Select(database)
+			asked[i].Add("EXISTS", key)
+		}
+	}
+	for i, c := range asked {
+		if c != nil && c.Reply() == int64(0) {
+			lacking = append(lacking, keys[i])
+		}
+	}
+	return lacking
 }
 
 // copyKeys gives tasks copies of some keys.
@@ -126,8 +210,7 @@ func (r *clusterReader) copyFor(ctx context.Context, t *task, keys [][]byte) err
 	}
 	saved := func() (uint64, error) {
 		reply, err := c.Call("CHANGES.LOG", strconv.Itoa(t.event.Partition))
-		at := slices.IndexFunc(redisio.Items(reply), func(name any) bool { return string(redisio.Bytes(name)) == "saved" })
-		return uint64(redisio.Int(redisio.Item(reply, at+1))), err
+		return uint64(redisio.Int(field(reply, "saved"))), err
 	}
 	from, err := saved()
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -19,7 +20,9 @@ var applyScript string
 // redisLinks are the connections to the primaries of a Redis. After any error they are all made anew.
 type redisLinks struct {
 	redis     *redisio.Redis
+	scope     string // keeps the markers of ways back with other prefixes apart
 	sharded   bool
+	databases int // that it has
 	primaries redisio.Primaries
 	conns     map[string]*redisio.Conn // nil while there are none
 	sha       []byte                   // of applyScript
@@ -40,6 +43,35 @@ func (l *redisLinks) connect(ctx context.Context) (err error) {
 		}
 	}
 	return nil
+}
+
+// countDatabases tries them, since not every user may read the settings.
+func (l *redisLinks) countDatabases() error {
+	c := l.serving(0)
+	for l.databases = client.Databases; l.databases > 1; l.databases-- {
+		if _, err := c.Call("SELECT", strconv.Itoa(l.databases-1)); err == nil {
+			_, err = c.Call("SELECT", "0")
+			return err
+		}
+	}
+	return c.Err()
+}
+
+func (l *redisLinks) hasDatabase(database int) bool { return l.redis.Swap().Of(database) < l.databases }
+
+// checkStill fails if a slot is moving, or has moved since the connections were made.
+func (l *redisLinks) checkStill(ctx context.Context) error {
+	if !l.sharded {
+		return nil
+	}
+	now, err := l.redis.Survey(ctx)
+	if err == nil && slices.ContainsFunc(now, func(p redisio.Primary) bool {
+		was := l.primaries.Serving(p.Slots.First())
+		return p.Moving || was.RunID != p.RunID || *was.Slots != *p.Slots
+	}) {
+		err = errors.New("Redis is moving slots") //nolint:staticcheck // a name
+	}
+	return err
 }
 
 func (l *redisLinks) hangUp() {
@@ -87,9 +119,9 @@ var slotTags = sync.OnceValue(func() (tags []int) {
 
 func (l *redisLinks) markerKey(g group) []byte {
 	if l.sharded {
-		return fmt.Appendf(nil, "%s{%d}", redisio.OwnPrefix, slotTags()[g.number])
+		return fmt.Appendf(nil, "%s%s{%d}", redisio.OwnPrefix, l.scope, slotTags()[g.number])
 	}
-	return fmt.Appendf(nil, "%s%d", redisio.OwnPrefix, g.number)
+	return fmt.Appendf(nil, "%s%s%d", redisio.OwnPrefix, l.scope, g.number)
 }
 
 // call queues a group's script.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -82,7 +81,7 @@ func (t *task) plan(m *marker, batch string) (s *script, next *marker, stale [][
 			next.Branch, next.Seq = l.Event.Branch, c.Seq
 		case c.Seq == 0: // of a snapshot
 		case l.Event.Branch != m.Branch && slices.ContainsFunc(l.Event.Resume.Known, func(f changes.Fork) bool { return f.Branch == m.Branch }):
-			return nil, nil, nil, errors.New("Redis has changes that the cluster has since given up: " + startAgain) //nolint:staticcheck // a name
+			return nil, nil, nil, errGivenUp
 		default:
 			continue
 		}

@@ -45,6 +45,7 @@ type Line struct {
 	Change *changes.Change // nil if the line is about the whole partition
 	Text   []byte
 	timeMs int64 // of its change, or 0 if it is not one
+	ends   bool  // it only says that the event is over; see Auditor
 }
 
 func (b Batch) text() []byte {
@@ -120,6 +121,10 @@ func (s *sender) put(ctx context.Context, e *changes.Event) int64 {
 			s.whole = len(s.lines)
 		}
 	}
+	if _, audited := s.sink.(Auditor); audited {
+		s.lines, s.added = append(s.lines, Line{Event: e, ends: true}), s.added+1
+		s.whole = len(s.lines)
+	}
 	return s.added
 }
 
@@ -154,12 +159,10 @@ func (s *sender) sendFirst(ctx context.Context, n int) {
 func (s *sender) send(ctx context.Context, lines []Line) (repeated bool, _ error) {
 	lines = slices.Clone(lines)
 	s.batches++
-	pauses := backoff.NewExponentialBackOff()
-	pauses.InitialInterval, pauses.MaxInterval, pauses.Multiplier = firstRetry, slowestRetry, 2
 	sent, err := backoff.Retry(ctx, func() (int, error) {
 		lines = s.owned(lines)
 		return s.begin(lines), s.sink.Send(ctx, Batch{s.batches, lines})
-	}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(0), backoff.WithNotify(func(err error, pause time.Duration) {
+	}, backoff.WithBackOff(newPauses()), backoff.WithMaxElapsedTime(0), backoff.WithNotify(func(err error, pause time.Duration) {
 		repeated = true
 		s.log.Warn("the sink did not accept a batch", "cause", err, "retry_in", pause.Round(time.Millisecond))
 		s.mu.Lock()
@@ -177,6 +180,12 @@ func (s *sender) send(ctx context.Context, lines []Line) (repeated bool, _ error
 	return repeated, nil
 }
 
+func newPauses() backoff.BackOff {
+	pauses := backoff.NewExponentialBackOff()
+	pauses.InitialInterval, pauses.MaxInterval, pauses.Multiplier = firstRetry, slowestRetry, 2
+	return pauses
+}
+
 func (s *sender) owned(lines []Line) []Line {
 	var last *changes.Event
 	var lost bool
@@ -192,7 +201,7 @@ func (s *sender) owned(lines []Line) []Line {
 func (s *sender) begin(lines []Line) (count int) {
 	var oldest int64
 	for _, line := range lines {
-		if line.Event.Kind == changes.KindChanges {
+		if line.Event.Kind == changes.KindChanges && !line.ends {
 			if count++; oldest == 0 || line.timeMs < oldest {
 				oldest = line.timeMs
 			}

@@ -52,9 +52,6 @@ func (l *lane) finish() {
 	}
 }
 
-// typeNames are those that Baton has, as TYPE gives them.
-var typeNames = []string{"none", "string", "hash", "set", "zset", "list"}
-
 func (s *shard) copyKeys(keys []keyID) (err error) {
 	// A stream may be large and busy, so a key that was left out is not dumped only to be left out again.
 	var wanted []keyID
@@ -70,7 +67,7 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 			if err != nil {
 				return sourceError{err}
 			}
-			if !slices.Contains(typeNames, string(redisio.Bytes(typ))) {
+			if string(redisio.Bytes(typ)) != "none" && !redisio.Holdable(typ) {
 				continue
 			}
 		}

@@ -3,6 +3,7 @@ package redisio
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -53,6 +54,11 @@ func (c *Conn) Scan(database int, visit func(keys [][]byte) error) error {
 func (c *Conn) ClockLead() (time.Duration, error) {
 	reply, err := c.Call("TIME")
 	return time.Until(time.Unix(Int(Item(reply, 0)), Int(Item(reply, 1))*1000)), err
+}
+
+// Holdable reports whether a reply of TYPE names a type that Baton has.
+func Holdable(typ any) bool {
+	return slices.Contains([]string{"string", "hash", "set", "zset", "list"}, string(Bytes(typ)))
 }
 
 // Held is what a key held at one moment.

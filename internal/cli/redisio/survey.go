@@ -135,6 +135,14 @@ func (ps Primaries) Keys() (n int64) {
 	return n
 }
 
+// KeysIn counts those of one database.
+func (ps Primaries) KeysIn(database int) (n int64) {
+	for _, p := range ps {
+		n += p.Keys[database]
+	}
+	return n
+}
+
 // Survey asks every server what it is, and believes each only about itself. It returns the primaries that it found, and an
 // error if they do not serve every slot. It keeps to the Redis that it first found. Its connections are kept until ctx ends.
 func (r *Redis) Survey(ctx context.Context) (Primaries, error) {

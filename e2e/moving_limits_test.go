@@ -1,0 +1,72 @@
+//go:build interop
+
+package e2e_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// wrongClock relays connections to a server, and shifts its answers to TIME.
+func wrongClock(t *testing.T, server string, by time.Duration) (url string) {
+	port, answer := succeeds(net.Listen("tcp", "127.0.0.1:0"))(t), regexp.MustCompile(`^\*2\r\n\$10\r\n\d{10}`)
+	t.Cleanup(func() { port.Close() })
+	relay := func(near, far net.Conn) {
+		defer near.Close()
+		go func() { _, _ = io.Copy(far, near); far.Close() }()
+		buf := make([]byte, 64<<10)
+		for n, err := far.Read(buf); err == nil; n, err = far.Read(buf) {
+			_, _ = near.Write(answer.ReplaceAllLiteral(buf[:n], fmt.Append(nil, "*2\r\n$10\r\n", time.Now().Add(by).Unix())))
+		}
+	}
+	go func() {
+		for near, err := port.Accept(); err == nil; near, err = port.Accept() {
+			if far, err := net.Dial("tcp", server); err == nil {
+				go relay(near, far)
+			} else {
+				near.Close()
+			}
+		}
+	}()
+	return "redis://" + port.Addr().String()
+}
+
+func TestMovingRefusesAClockThatWouldExpireKeysEarly(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	behind, ahead := wrongClock(t, s.Addr, -time.Hour), wrongClock(t, s.Addr, time.Hour)
+	m.refuses("behind the cluster's", "import", "--until", "now", behind)
+	m.cli("import", "--until", "now", ahead)
+	m.refuses("ahead of the cluster's", untilNow(wayBack("back", ahead))...)
+	m.cli(untilNow(wayBack("back", behind))...)
+}
+
+func TestMovingIntoAServerThatIsFull(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	m.do(m.baton(1), "SET first 1")
+	m.cli("limit", "1", "1MiB")
+	importing := m.start("import", "--as-database", "1", "--replace", s.url)
+	importing.await("msg=following")
+	for i := 0; len(importing.exited) == 0 && i < 2000; i++ {
+		m.do(s.client, fmt.Sprint("SET cart:", i, " ", strings.Repeat("x", 100_000)))
+		time.Sleep(5 * time.Millisecond)
+	}
+	importing.fails("OOM")
+
+	s = m.source()
+	following := m.following(wayBack("back", s.url, "--database", "0"))
+	m.do(s.client, "CONFIG SET maxmemory 1")
+	m.do(m.baton(0), "RPUSH jobs a", "RPUSH jobs b")
+	following.await("OOM")
+	m.do(s.client, "CONFIG SET maxmemory 0")
+	m.do(m.baton(0), "RPUSH jobs c")
+	soon(t, "the last job", func() bool { return s.client.LIndex(m.ctx, "jobs", -1).Val() == "c" })
+	m.must(following.stop())
+	m.wantSame("once Redis has room", m.contents(s.client), m.contents(m.baton(0)))
+}

@@ -1,0 +1,23 @@
+-- Writes to the ledger. See redis_ledger.go. KEYS are the history's key, the ways and the places.
+if ARGV[1] == 'places' then -- then, for each: its field, its token and its text
+  for at = 2, #ARGV, 3 do
+    local token, old = tonumber(ARGV[at + 1]), redis.call('HGET', KEYS[3], ARGV[at])
+    if token == 0 or not old or tonumber(string.match(old, '^{"token":(%d+)')) <= token then
+      redis.call('HSET', KEYS[3], ARGV[at], ARGV[at + 2])
+    end
+  end
+  return 0
+end
+
+-- 'ways', the history, and then for each: its field and its text, or '' to remove it. The reply is 1 if the ledger is new.
+local new = redis.call('EXISTS', KEYS[1]) == 0
+if new then redis.call('DEL', KEYS[2], KEYS[3]) end
+redis.call('SET', KEYS[1], ARGV[2])
+for at = 3, #ARGV, 2 do
+  if ARGV[at + 1] == '' then
+    redis.call('HDEL', KEYS[2], ARGV[at])
+  else
+    redis.call('HSET', KEYS[2], ARGV[at], ARGV[at + 1])
+  end
+end
+return new and 1 or 0

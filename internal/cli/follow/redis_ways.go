@@ -1,0 +1,247 @@
+package follow
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"example.com/baton/changes"
+	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/storage/record"
+)
+
+// A way is a way back's claim to the keys with some prefixes in one database of Redis. Two that shared a key
+// would each apply its changes. So a later one is refused, unless it starts from a snapshot: then the earlier stops.
+type way struct {
+	ID       string   `json:"id"`
+	Name     string   `json:"name,omitempty"`
+	History  string   `json:"history"`
+	Database int      `json:"database"` // as Redis numbers it
+	Prefixes [][]byte `json:"prefixes"` // one that is empty stands for all keys
+	// Adopts says that it began from now, so a partition that has no place is as its stream finds it.
+	Adopts bool `json:"adopts,omitempty"`
+	// Foreign is a key that Redis had then, and the cluster did not.
+	Foreign []byte `json:"foreign,omitempty"`
+	// Evicted has each primary's count of evictions at the start, by run id. Broken says that there have been more.
+	Evicted map[string]int64 `json:"evicted,omitempty"`
+	Broken  bool             `json:"broken,omitempty"`
+}
+
+func (w *way) field() string { return fmt.Sprint(w.ID, ":", w.Database) }
+
+func (w *way) overlaps(v *way) bool {
+	return w.Database == v.Database && (slices.ContainsFunc(v.Prefixes, w.follows) || slices.ContainsFunc(w.Prefixes, v.follows))
+}
+
+func (w *way) follows(key []byte) bool {
+	return slices.ContainsFunc(w.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
+}
+
+// covers reports whether all of v's keys in Redis have come from the same history by way of w.
+func (w *way) covers(v *way) bool {
+	return w.Database == v.Database && w.History == v.History && !slices.ContainsFunc(v.Prefixes, func(prefix []byte) bool { return !w.follows(prefix) })
+}
+
+func (w *way) String() string {
+	if w.Name == "" {
+		return "another way back, with no name,"
+	}
+	return fmt.Sprintf("the way back %q", w.Name)
+}
+
+// nameWays works out the sink's id, the names of its markers, and the ways that it wants.
+func (r *redisSink) nameWays(opts *Options) {
+	var prefixes [][]byte
+	for _, prefix := range opts.Prefixes {
+		prefixes = append(prefixes, []byte(prefix))
+	}
+	if scope := record.NewFilter(prefixes, false); scope == record.NewFilter(nil, false) {
+		prefixes = [][]byte{{}}
+	} else {
+		r.scope = strconv.FormatUint(scope.Prefixes, 36) + ":"
+	}
+	history, swap := r.cluster.status.History, r.redis.Swap()
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s %d %s", history, r.scope, swap.Database, opts.Name))
+	r.id = fmt.Sprintf("%x", digest[:8])
+	for _, database := range opts.Databases {
+		r.ways[database] = &way{ID: r.id, Name: opts.Name, History: history, Database: swap.Of(database), Prefixes: prefixes}
+	}
+}
+
+// readWays also returns the history that Redis was last written from, or "" if the ledger is void.
+func (r *redisSink) readWays() (history string, ways map[string]*way, err error) {
+	c := r.ledger()
+	c.Add("GET", []byte(redisio.HistoryKey))
+	c.Add("HVALS", []byte(waysKey))
+	sign, err := c.Replies(1)
+	if err != nil {
+		return "", nil, err
+	}
+	texts, err := c.Replies(1)
+	if err != nil || sign == nil {
+		return "", nil, err
+	}
+	ways = map[string]*way{}
+	for _, text := range redisio.Items(texts) {
+		w := new(way)
+		if err := json.Unmarshal(redisio.Bytes(text), w); err != nil {
+			return "", nil, backoff.Permanent(fmt.Errorf("read %s: %w", waysKey, err))
+		}
+		ways[w.field()] = w
+	}
+	return string(redisio.Bytes(sign)), ways, nil
+}
+
+// writeWays removes those that are nil, and reports whether the ledger was void.
+func (r *redisSink) writeWays(ways map[string]*way) (isNew bool, _ error) {
+	args := [][]byte{[]byte(r.cluster.status.History)}
+	for field, w := range ways {
+		var text []byte
+		if w != nil {
+			text, _ = json.Marshal(w) // nothing in it can fail
+		}
+		args = append(args, []byte(field), text)
+	}
+	reply, err := r.writeLedger("ways", args...)
+	return reply == int64(1), err
+}
+
+// resumes reports whether the name or the position file has been used before.
+func (r *redisSink) resumes(opts *Options) (bool, error) {
+	if opts.PositionFile == "" {
+		return slices.ContainsFunc(r.cluster.status.Consumers, func(c admin.Consumer) bool { return c.Name == opts.Name }), nil
+	}
+	file, err := openPositionFile(opts.PositionFile, &opts.Config)
+	return slices.ContainsFunc(slices.Collect(maps.Keys(file.positions)), func(p int) bool {
+		database, _, _ := r.cluster.slotsOf(p)
+		return r.ways[database] != nil && (database != 0 || len(opts.Partitions) == 0 || slices.Contains(opts.Partitions, p))
+	}), err
+}
+
+// claim refuses a Redis whose data the sink would destroy. It enters the sink's ways in the ledger, which also stops an import.
+func (r *redisSink) claim(ctx context.Context, opts *Options) error {
+	for _, c := range r.conns {
+		// Not every user may list clients. An import also stops when it sees the ledger.
+		if list, _ := c.Call("CLIENT", "LIST", "TYPE", "replica"); bytes.Contains(redisio.Bytes(list), []byte(" name="+redisio.ImportName+" ")) {
+			return errors.New("`baton import` is following it, so each change would come round again: stop that first")
+		}
+	}
+	resumes, err := r.resumes(opts)
+	if err != nil {
+		return err
+	}
+	history, listed, err := r.readWays()
+	if err != nil {
+		return err
+	}
+	others := slices.Collect(maps.Values(listed))
+	unlisted := history == r.cluster.status.History && len(listed) == 0 // as the ways of a release without a ledger are
+	known := unlisted || slices.ContainsFunc(others, func(w *way) bool { return w.ID == r.id })
+	afresh, changed := !resumes && opts.From == changes.Snapshot, map[string]*way{}
+	for database, w := range r.ways {
+		for _, rival := range others {
+			if rival.ID != r.id && rival.overlaps(w) {
+				if changed[rival.field()] = nil; !afresh {
+					return fmt.Errorf("%s writes some of the same keys: to replace it, %s", rival, startAgain)
+				}
+			}
+		}
+		if resumes && !known {
+			return errors.New("it does not know this name or position file, which has been used before. If it has been imported again since, " +
+				"run baton forget or take a new name. Else it has lost changes, or is another server: " + startAgain)
+		}
+		if listed[w.field()] != nil && !afresh {
+			continue
+		}
+		changed[w.field()], w.Adopts, w.Evicted = w, opts.From == changes.Now || unlisted && resumes, map[string]int64{}
+		for _, p := range r.primaries {
+			w.Evicted[p.RunID] = p.Evicted
+		}
+		switch {
+		case unlisted || slices.ContainsFunc(others, func(v *way) bool { return v.covers(w) }):
+		case opts.From == changes.Now:
+			w.Foreign, err = r.findForeign(ctx, database)
+		default:
+			err = r.scan(database, func(_ *redisio.Conn, keys [][]byte) error {
+				if len(keys) > 0 {
+					return errors.New("it has keys, which would be replaced: empty it, or pass --from now if they are the same as the cluster's")
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	isNew, err := r.writeWays(changed)
+	if err == nil && isNew {
+		err = r.dropMarkers()
+	}
+	if err != nil {
+		return err
+	}
+	return r.checkWays()
+}
+
+// dropMarkers deletes those of a way back from before Redis was imported again.
+func (r *redisSink) dropMarkers() error {
+	for p := range r.cluster.allPartitions() {
+		if database, _, _ := r.cluster.slotsOf(p); r.ways[database] != nil && r.primaries.KeysIn(database) > 0 {
+			for _, g := range r.groupsOf(p) {
+				r.connOf(g).Add("DEL", r.markerKey(g))
+			}
+		}
+	}
+	r.sendAll()
+	return r.finishAll()
+}
+
+// checkWays fails if the sink's ways have been lost or taken over, or Redis has evicted keys since they began.
+func (r *redisSink) checkWays() error {
+	_, listed, err := r.readWays()
+	if err != nil {
+		return err
+	}
+	r.adopts = false
+	for database, w := range r.ways {
+		for _, rival := range listed {
+			if rival.ID != r.id && rival.overlaps(w) {
+				return backoff.Permanent(fmt.Errorf("%s has taken over some of the keys in Redis", rival))
+			}
+		}
+		if w = listed[w.field()]; w == nil {
+			return errLost(asInAFailure)
+		}
+		r.ways[database], r.adopts = w, r.adopts || w.Adopts
+	}
+	broken := map[string]*way{}
+	for _, c := range r.conns {
+		reply, err := c.Call("INFO")
+		info := redisio.ParseInfo(reply)
+		if err == nil && info["role"] != "master" {
+			err = fmt.Errorf("%s is no longer a primary", c.Addr)
+		}
+		if err != nil {
+			return err
+		}
+		for _, w := range r.ways { // a restart or CONFIG RESETSTAT counts from 0 again
+			if evicted := info.Int("evicted_keys"); w.Broken || evicted != 0 && evicted != w.Evicted[info["run_id"]] {
+				w.Broken, broken[w.field()] = true, w
+			}
+		}
+	}
+	if len(broken) == 0 {
+		return nil
+	}
+	_, _ = r.writeWays(broken) // else the count will tell the next run
+	return errLost("since it has evicted keys at its maxmemory")
+}

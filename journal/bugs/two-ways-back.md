@@ -1,0 +1,13 @@
+# Two ways back into one Redis dropped each other's changes
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**How it showed.** With their own names and prefixes, one brought 70 of 1,000 keys, and both exited with 0.
+
+**Cause.** They shared markers, so each took the other's token and sequence for those of a later process of its own.
+
+**Fix.** Markers are named by the prefixes. Ways back whose keys overlap are refused, unless the later starts from a snapshot; the earlier then stops.
+
+**Test.** `TestWaysBackShareARedisButNoKey`.
+
+**Cost.** A way back with prefixes has new markers, so it must be stopped cleanly before the upgrade, or it may apply its last changes twice.

@@ -1,0 +1,13 @@
+# The way back did not notice Redis's losses
+
+**Found by** a reading of the journal (by a model), and independent testers of the operator's tools (models).
+
+**How it showed.** It exited with 0 after Redis had evicted 5,682 keys, had restarted from an old file while no change followed, or had done so while the way back was stopped. It also went over to a stranger at a former replica's address, and emptied that.
+
+**Cause.** A loss showed only as a marker that went back, between two batches of one process.
+
+**Fix.** See [the ledger](../way-back-ledger.md). It is checked at the start, on each new connection, every 2 s and at the end. The survey [keeps to one Redis](import-follows-another-server.md).
+
+**Test.** `TestTheWayBackNoticesEveryLoss` and `TestTheWayBackNoticesTheLossOfAShard`.
+
+**Cost.** One more round trip for each batch. The eviction of any key stops it, even of one that it does not follow. An eviction goes unseen if Redis restarts before a way back has looked.

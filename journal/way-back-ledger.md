@@ -1,0 +1,33 @@
+# The way back keeps a ledger in Redis
+
+Its markers say which changes each group of keys has. A running process saw one go back, but a new one had nothing to compare with: the cluster
+stores one position for a partition, a Redis cluster has a marker for each slot, and with prefixes a position moves on with no change at all.
+
+## Places
+
+Before a position is saved, the sink writes a **place** for the partition: that position, and the version of each of its markers. The places are one hash, so on one server.
+
+| Redis has lost | It shows as |
+|---|---|
+| Writes on the ledger's server | A place that is behind the saved position, or no entry for this way back at all |
+| Writes on another shard | A marker that is behind the place. Each partition gets one marker at the start, so a shard that comes back empty shows too. |
+| All since before a restore of Baton | A place that is not in the partition's history |
+| Evicted keys | `evicted_keys` differs from the count that was noted at the start. Markers are the last keys to go, so they could not tell. |
+
+Nothing is written to record a loss, except for evictions, so a stranger at Redis's address is left as it was. The evidence stays until a snapshot replaces it.
+
+We first planned to store the sum of the markers' versions. But a marker that is ahead after a kill would hide one that has gone back.
+Resuming from Redis's place, and not from the saved position, would mend a loss rather than stop. We left that: a lost shard of imported keys has no history to resume from.
+
+## Ways
+
+The ledger also lists who writes which prefixes of which database. Markers are named by their prefixes, so ways back that share no key share no marker.
+Naming them by consumer would have let two names apply one list's patch twice.
+
+## What a snapshot may delete
+
+A partition's keys in Redis are deleted only once Redis has been equal to that partition, and never those that Baton cannot hold. `--from now` says that Redis has the same keys as the cluster.
+Where the counts contradict that, the sink looks for one key that Baton lacks, and later stops rather than delete it.
+A full list of such keys would let it carry on, but needs a pass over all of Redis while the applications wait, and a check of every later write. So the search ends after 3 s.
+
+It costs one more round trip to Redis for each batch, and a read of all markers every 2 s.
