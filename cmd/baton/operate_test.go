@@ -99,6 +99,9 @@ func TestConversations(t *testing.T) {
 			{"status", cluster("ab", "ab")}, {"drain a", offA}, {"status", cluster("bc", "bc")}, {"remove a", nil}, {"status", cluster("bc", "bc")}, {"status", withoutA},
 		}},
 		{name: "remove a dead node", args: "remove a", want: "a is removed", script: []step{{"status", deadA}, {"remove a", nil}, {"status", withoutA}}},
+		{name: "a removal whose answer was lost", args: "remove a", want: "a is removed", script: []step{
+			{"status", deadA}, {"remove a", errTryAgain}, {"remove a", fmt.Errorf("ERR %w", admin.NoSuchNode("a"))}, {"status", withoutA},
+		}},
 		{name: "remove's dry run", args: "remove a --dry-run", want: "would remove a", script: []step{{"status", cluster("ab", "ab")}, {"drain a?", offA}}},
 		{name: "recover takes silence for no", args: "recover", want: "not confirmed", fails: true, script: []step{{"status", waiting}, {"recover?", loss}}},
 		{name: "recover", args: "recover", stdin: "yes\n", want: "recovered 1 partition", script: []step{

@@ -7,7 +7,8 @@
 **Cause.** Each request took a census on every node's control loop, and built its reply outside the allowance.
 
 **Fix.** A node takes a few censuses at a time. Those who come meanwhile share the next, which starts after they came, so nobody gets an older answer than before. The same goes for the cluster's past load.
+A request also claims its reply's memory from the allowance before it starts.
 
-**Test.** `TestABurstOfStatusRequestsSharesAFewAnswers`.
+**Test.** `TestABurstOfStatusRequestsSharesAFewAnswers`, `TestStatusesThatNobodyReadsStayWithinTheAllowance`.
 
-**Cost.** In a burst, a request waits for up to two censuses.
+**Cost.** In a burst, a request waits for up to two censuses, and for memory like any other large reply.

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -122,6 +123,7 @@ func (o *Operator) Remove(ctx context.Context, name string, dryRun bool) error {
 	if i < 0 {
 		return fmt.Errorf("the cluster has no node named %q", name)
 	}
+	o.widen(status)
 	up := status.Nodes[i].Up
 	if up {
 		if err := o.Replan(ctx, admin.Request{Op: admin.OpDrain, Node: name, DryRun: dryRun}); err != nil {
@@ -129,7 +131,9 @@ func (o *Operator) Remove(ctx context.Context, name string, dryRun bool) error {
 		}
 	}
 	if !up || !dryRun { // a dry run has drained nothing, so this would be refused
-		if err := o.request(ctx, admin.Request{Op: admin.OpRemove, Node: name, DryRun: dryRun}, nil); err != nil {
+		// The request is repeated if its answer is lost, as when the node that passed it on is the one that exits.
+		err := o.request(ctx, admin.Request{Op: admin.OpRemove, Node: name, DryRun: dryRun}, nil)
+		if err != nil && !errors.Is(err, client.Refusal(admin.NoSuchNode(name).Error())) {
 			return err
 		}
 	}

@@ -30,6 +30,17 @@ type Operator struct {
 	In       *bufio.Reader // answers to questions
 	Out      io.Writer
 	Progress *Progress
+
+	widened bool
+}
+
+// widen lets the command outlast the nodes whose addresses it was given. It reports whether this call did that.
+func (o *Operator) widen(status *admin.Status) bool {
+	if o.widened || status == nil || status.Controller == "" {
+		return false
+	}
+	o.Client, o.widened = o.Client.Widened(status), true
+	return true
 }
 
 func (o *Operator) printf(format string, args ...any) {
@@ -48,20 +59,24 @@ func (o *Operator) request(ctx context.Context, req admin.Request, result any) e
 // wait shows progress until step, which also describes it, says that it is done.
 func (o *Operator) wait(ctx context.Context, step func(*admin.Status) (line string, done bool)) error {
 	defer o.Progress.Clear()
-	err := o.Client.Watch(ctx, func(status *admin.Status, err error) bool {
+	done := false
+	look := func(status *admin.Status, err error) bool {
 		if status == nil || status.Controller == "" {
 			o.Progress.Show("waiting: " + client.Describe(status, err))
 			return false
 		}
-		line, done := step(status)
+		var line string
+		line, done = step(status)
 		if !status.Healthy {
 			line += "; " + client.Describe(status, nil)
 		}
 		o.Progress.Show(strings.TrimPrefix(line, "; "))
-		return done
-	})
-	if err != nil {
-		return errInterrupted
+		return done || o.widen(status)
+	}
+	for !done {
+		if o.Client.Watch(ctx, look) != nil {
+			return errInterrupted
+		}
 	}
 	return nil
 }

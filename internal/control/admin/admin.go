@@ -8,10 +8,16 @@
 // operation can be interrupted and run again, and outlives the controller.
 package admin
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // ErrRetry says that a request may not have taken effect, and is safe to send again.
 var ErrRetry = errors.New("there is no controller at the moment")
+
+// NoSuchNode refuses a request that names a node which the cluster does not have.
+func NoSuchNode(name string) error { return fmt.Errorf("there is no node named %q", name) }
 
 // Op names a request.
 type Op string

@@ -119,7 +119,7 @@ func New(cfg Config) (*Agent, error) {
 		detector: detect.New(cfg.Timing),
 	}
 	a.task, a.pending, a.period = cfg.Loop.NewTask(a.run), map[uint64]func(*Response){}, cfg.Timing.Beat
-	a.maps = mapFeed{newest: a.told, observe: cfg.Observe, wake: a.task}
+	a.maps = mapFeed{self: a.self.Node, newest: a.told, observe: cfg.Observe, wake: a.task}
 	group, m, err := consensus.Open(consensus.Config{
 		Host: a.host, Loop: cfg.Loop, Self: a.self, Timing: cfg.Timing, Since: cfg.Since, Wake: a.task, Fail: cfg.Node.Fail, Log: cfg.Log,
 		View: a.view, Applied: a.maps.set, Flush: a.flushAll, Scrubber: cfg.Scrubber,

@@ -29,6 +29,7 @@ type subscription struct {
 
 // mapFeed holds the newest map that this node has, and the changes that led to it, for its subscribers.
 type mapFeed struct {
+	self    partmap.NodeID
 	newest  *partmap.Map
 	deltas  []*consensus.Delta
 	updates map[int]*update                      // that lead to newest, by their first delta; -1 is the whole map
@@ -36,12 +37,13 @@ type mapFeed struct {
 	wake    loop.Waker                           // posted at each new map
 }
 
-// set takes a map from Raft or from the upstream. Both give only committed ones.
+// set takes a map from Raft or from the upstream. Both give only committed ones. It passes over the one that removes
+// this voter, which would make the node exit too soon.
 func (f *mapFeed) set(m *partmap.Map, d *consensus.Delta) {
 	if f.observe != nil {
 		f.observe(m, d)
 	}
-	if m.Index <= f.newest.Index {
+	if m.Index <= f.newest.Index || m.Leaver == f.self {
 		return
 	}
 	if d == nil || d.Base != f.newest.Index {
@@ -62,9 +64,11 @@ func (f *mapFeed) take(u *update) error {
 		}
 		f.set(m, nil)
 	}
+	m := f.newest
 	for _, d := range u.Deltas {
-		if d.Base == f.newest.Index {
-			f.set(d.Apply(f.newest), d)
+		if d.Base == m.Index {
+			m = d.Apply(m)
+			f.set(m, d)
 		}
 	}
 	return nil

@@ -22,9 +22,6 @@ const (
 
 // election decides when to campaign. The library's random timer would split the votes of 60 nodes, so voters stand in
 // turn instead.
-//
-// A candidate counts votes only for Timing.Candidacy, and a restarted node waits that long before it rejoins. So any
-// vote that it has forgotten has by then either elected somebody, or never will.
 type election struct {
 	leader      partmap.NodeID // the last one known
 	heardAt     host.Instant
@@ -34,9 +31,6 @@ type election struct {
 	yielded     bool         // it has let another go first since it last stood
 	unhurriedAt host.Instant // when the disk last had nothing to write
 	tickAt      host.Instant
-
-	candidateTerm uint64
-	candidateAt   host.Instant
 
 	counted *partmap.Map
 	voters  int // in that map
@@ -136,16 +130,17 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 	if !g.writing {
 		g.unhurriedAt = now
 	}
+	g.count(now)
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		if now >= g.tickAt {
 			g.raft.Tick()
-			g.tickAt = now.Add(g.patience() / ticksPerTimeout)
+			g.tickAt = now.Add((g.patience() + g.slowness(now)) / ticksPerTimeout)
 		}
 		g.leader, g.vacantAt, g.attempts = g.Self.Node, 0, 0
 		return g.tickAt
 	}
 	if g.Leader() != 0 {
-		if until := g.heardAt.Add(g.allowedSilence()); now < until {
+		if until := g.heardAt.Add(g.allowedSilence() + 2*g.slowness(now)); now < until && g.heardAt != 0 {
 			g.leader, g.vacantAt, g.attempts = g.Leader(), 0, 0
 			return until
 		}
@@ -165,29 +160,26 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 			_ = g.raft.Campaign()
 		}
 	}
-	return g.campaignAt
+	return min(g.campaignAt, g.askAgain(now))
 }
 
-func (g *Group) stepElection(m *pb.Message, now host.Instant) {
+func (g *Group) stepElection(m *pb.Message, asked, now host.Instant) {
 	before := g.raft.BasicStatus()
 	switch m.GetType() {
 	case pb.MsgPreVote:
 		g.heardCandidate(m, before.RaftState, now)
+	case pb.MsgVote:
+		g.ballot.requests[partmap.NodeID(m.GetFrom())] = asked
 	case pb.MsgVoteResp:
-		if now.Sub(g.candidateAt) > g.Timing.Candidacy {
+		if !m.GetReject() {
+			g.heardGrant(m, asked, now)
 			return
 		}
 	}
 	_ = g.raft.Step(m) // it refuses only answers from nodes that are not voters
 	after := g.raft.BasicStatus()
-	if after.RaftState == raft.StateLeader && before.RaftState != raft.StateLeader {
-		g.Log.Debug("won an election", "term", after.GetTerm(), "entries", g.last().Index)
-	}
 	if after.Lead == m.GetFrom() && slices.Contains([]pb.MessageType{pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap}, m.GetType()) {
 		g.heardAt = now
-	}
-	if after.RaftState == raft.StateCandidate && after.GetTerm() != g.candidateTerm {
-		g.candidateTerm, g.candidateAt = after.GetTerm(), now
 	}
 	if after.Lead == raft.None && after.GetVote() != raft.None && (after.GetVote() != before.GetVote() || after.GetTerm() != before.GetTerm()) {
 		// An election is under way. Give it time, and more each time, since disks may be slow.
@@ -199,7 +191,7 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 		if g.attempts > 0 { // voters that count from different leaders can share a turn, and would split the votes for ever
 			wait += time.Duration(g.Host.Random() % uint64(backoff/2))
 		}
-		g.campaignAt = now.Add(backoff + wait)
+		g.campaignAt = now.Add(backoff + wait + 2*g.slowness(now))
 		g.attempts++
 	}
 }
@@ -209,7 +201,7 @@ func (g *Group) stepElection(m *pb.Message, now host.Instant) {
 // a timeout has passed. It also lets the candidate go first, but only once, since it may be one that cannot win.
 func (g *Group) heardCandidate(m *pb.Message, state raft.StateType, now host.Instant) {
 	overdue := max(g.patience()/ticksPerTimeout+g.timeout()/4, g.timeout()*3/4)
-	if state == raft.StateFollower && now.Sub(g.heardAt) > min(bySize(overdue, g.voters), g.allowedSilence()*3/4) {
+	if state == raft.StateFollower && now.Sub(g.heardAt) > min(bySize(overdue, g.voters), g.allowedSilence()*3/4)+2*g.slowness(now) {
 		_ = g.raft.ForgetLeader()
 	}
 	if g.Leader() == 0 && !g.yielded && !(position{m.GetLogTerm(), m.GetIndex()}).behind(g.last()) {

@@ -31,12 +31,14 @@ const keptEntries = 256
 
 // Message is what voters send each other. At most one of its first four fields is set.
 type Message struct {
-	Raft     []byte    `cbor:"1,keyasint,omitempty"`
-	Canvass  *Canvass  `cbor:"2,keyasint,omitempty"`
-	Standing *Standing `cbor:"3,keyasint,omitempty"`
-	Map      []byte    `cbor:"4,keyasint,omitempty"` // for a node in an earlier line
-	Line     uint64    `cbor:"5,keyasint,omitempty"`
-	Doubted  bool      `cbor:"6,keyasint,omitempty"`
+	Raft     []byte        `cbor:"1,keyasint,omitempty"`
+	Canvass  *Canvass      `cbor:"2,keyasint,omitempty"`
+	Standing *Standing     `cbor:"3,keyasint,omitempty"`
+	Map      []byte        `cbor:"4,keyasint,omitempty"` // for a node in an earlier line
+	Line     uint64        `cbor:"5,keyasint,omitempty"`
+	Doubted  bool          `cbor:"6,keyasint,omitempty"`
+	Asked    host.Instant  `cbor:"7,keyasint,omitempty"` // see ballot
+	Sync     time.Duration `cbor:"8,keyasint,omitempty"` // the sender's last, if that was slow
 }
 
 // Delta is a command that changed the map.
@@ -91,12 +93,15 @@ type Group struct {
 	election
 	rejoin
 	lines
+	ballot ballot
+	syncs  syncs
 }
 
 // Open reads the node's Raft file, and returns the group and the map that the file starts from, if any.
 func Open(cfg Config) (*Group, *partmap.Map, error) {
 	g := &Group{Config: cfg, storage: raft.NewMemoryStorage(), file: newFile(cfg.Host, cfg.View(), cfg.Self.Node)}
 	g.toldAt = map[partmap.NodeID]host.Instant{}
+	g.ballot.requests, g.syncs.heard = map[partmap.NodeID]host.Instant{}, map[partmap.NodeID]measured{}
 	cfg.Scrubber.Add(g)
 	var err error
 	if g.current, err = g.file.read(g.storage, cfg.Scrubber.Found); err != nil {
@@ -223,7 +228,8 @@ func (g *Group) Step(from partmap.NodeID, m *Message, now host.Instant) error {
 			return err
 		}
 		if msg.To = new(uint64(g.Self.Node)); g.admits(msg, now) {
-			g.stepElection(msg, now)
+			g.heardSync(from, m.Sync, now)
+			g.stepElection(msg, m.Asked, now)
 		}
 	}
 	return nil
@@ -282,6 +288,8 @@ func (g *Group) advance(rd raft.Ready) {
 	early := leading && !late
 	if early {
 		g.send(messages)
+	} else {
+		messages = g.sendRequests(messages)
 	}
 	finish := func() {
 		if late {
@@ -319,7 +327,7 @@ func (g *Group) write(entries []*pb.Entry, afresh bool, then func()) {
 			_ = g.storage.Compact(g.applied.Index - keptEntries) // fails only if that is compacted already
 		}
 	}
-	g.writing = true
+	g.writing, g.syncs.began = true, g.Host.Now()
 	g.Host.Go(func() {
 		err := g.file.save(whole, change)
 		g.Loop.Do(func() {
@@ -328,6 +336,7 @@ func (g *Group) write(entries []*pb.Entry, afresh bool, then func()) {
 				return
 			}
 			g.writing = false
+			g.wrote(g.Host.Now())
 			then()
 			g.Wake.Post()
 		})
@@ -340,6 +349,8 @@ func (g *Group) send(messages []*pb.Message) {
 			continue
 		}
 		if wrapped := g.wrap(m); !g.repeats(m, wrapped.Raft) {
+			g.date(m, wrapped)
+			wrapped.Sync = g.ownSync(g.Host.Now())
 			g.Send(partmap.NodeID(m.GetTo()), g.stamped(wrapped))
 		}
 		if m.GetType() == pb.MsgSnap {

@@ -94,11 +94,11 @@ func (g *Group) Vote() {
 	}
 }
 
-// HeedClaims ends a candidacy if a process has been replaced since the last call. That process may have
+// HeedClaims makes a candidate ask for its votes again if a process has been replaced since the last call. That process may have
 // voted for this node after its successor collected reports. Call it before Step, with the address book's edition.
 func (g *Group) HeedClaims(edition uint64, now host.Instant) {
 	if edition != g.claims {
-		g.claims, g.candidateAt = edition, now.Add(-2*g.Timing.Candidacy)
+		g.claims, g.ballot.since = edition, now
 	}
 }
 

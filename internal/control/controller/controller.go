@@ -160,7 +160,9 @@ func (d *draft) refresh() {
 // Decide returns the next command, if any, and when to ask again. Call it only when the last
 // command has been applied to m.
 func (c *Controller) Decide(m *partmap.Map, now host.Instant) (*partmap.Command, host.Instant) {
-	c.answer(m.Index != c.base)
+	if applied := m.Index != c.base; !applied || m.Leaver == 0 { // a removal is done only with the next command
+		c.answer(applied)
+	}
 	if !c.dirty && m.Index == c.decided && now < c.decideAt {
 		return nil, c.decideAt
 	}
@@ -181,6 +183,7 @@ func (c *Controller) Decide(m *partmap.Map, now host.Instant) (*partmap.Command,
 	if d.Empty() && !m.LaidOut() {
 		d.layOut()
 	}
+	d.Confirm = m.Leaver != 0
 	if c.decideAt = d.again; d.Empty() {
 		c.answer(true)
 		if c.dirty {

@@ -145,8 +145,10 @@ func (d *draft) operate(q *admin.Request, result *Result) (err error) {
 		return nil
 	}
 	n := d.m.NodeNamed(q.Node)
-	if n == nil {
-		return fmt.Errorf("there is no node named %q", q.Node)
+	if n == nil && d.before.Leaver != 0 {
+		return admin.ErrRetry // it may be the one whose removal is not done yet
+	} else if n == nil {
+		return admin.NoSuchNode(q.Node)
 	}
 	switch q.Op {
 	case admin.OpDrain, admin.OpUndrain:

@@ -18,6 +18,7 @@ type Command struct {
 	LayOut   [][]NodeID `cbor:",omitempty"` // the first plan, which also gives every partition its first epoch
 	Counts   *Counts    `cbor:",omitempty"`
 	Formed   bool       `cbor:",omitempty"`
+	Confirm  bool       `cbor:",omitempty"` // changes nothing, but lets the map's Leaver go
 	SkewByMs int64      `cbor:",omitempty"` // added to the map's SkewMs
 
 	Donors  []Donor              `cbor:",omitempty"` // added
@@ -43,7 +44,7 @@ type Change struct {
 // Empty reports whether the command changes nothing.
 func (c *Command) Empty() bool {
 	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut)+len(c.Release)+len(c.Databases) == 0 &&
-		c.Remove == 0 && !c.Formed && c.Counts == nil && c.SkewByMs == 0
+		c.Remove == 0 && !c.Formed && !c.Confirm && c.Counts == nil && c.SkewByMs == 0
 }
 
 // New returns the map of a cluster that its first node has just created.
@@ -59,6 +60,10 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 	}
 	next := *m
 	next.Index, next.Formed, next.NewVoter = index, m.Formed || c.Formed, 0
+	next.Leaver = 0
+	if n := m.Node(c.Remove); n != nil && n.Voter {
+		next.Leaver = n.ID
+	}
 	next.SkewMs += c.SkewByMs
 	if n := c.Counts; n != nil {
 		next.Copies, next.MinCopies, next.Goal = n.Copies, n.MinCopies, n.Goal

@@ -22,6 +22,7 @@ func (m *Map) Renewed(term uint64, wall time.Time) *Map {
 	next := *m
 	next.Index = max(m.Index+indexStep, uint64(max(wall.UnixMicro(), 0)))
 	next.Line, next.Term, next.NewVoter, next.LastNode = next.Index, term, 0, m.LastNode+nodeStep
+	next.Leaver = 0
 
 	highest := max(m.RestoredEpoch, m.LineEpoch)
 	for _, e := range m.Entries {

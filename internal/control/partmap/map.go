@@ -111,9 +111,12 @@ type Map struct {
 	Formed   bool
 	LastNode NodeID
 	// NewVoter is the node that the last command made a voter, if any.
-	NewVoter NodeID   `cbor:",omitempty"`
-	Nodes    []*Node  // in order of id
-	Entries  []*Entry // by partition, those of unused databases included
+	NewVoter NodeID `cbor:",omitempty"`
+	// Leaver is the voter that the last command removed, if any. It must stay until one more is committed: the others
+	// may not have heard of its removal yet, and would need its report after a restart.
+	Leaver  NodeID   `cbor:",omitempty"`
+	Nodes   []*Node  // in order of id
+	Entries []*Entry // by partition, those of unused databases included
 	// Plan says where each partition's copies belong, the preferred active first.
 	// It gives no role, so changing it starts no epoch.
 	Plan [][]NodeID

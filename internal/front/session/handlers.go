@@ -89,6 +89,10 @@ func (s *session) batonAdmin(args [][]byte) bool {
 		s.out.Error("NOPERM this operation needs the admin right")
 		return true
 	}
+	const statusRowBytes = 512 // as it is encoded, and then copied
+	if m := s.Map(); q.Op == admin.OpStatus && m != nil && !s.working.Ask(statusRowBytes*(len(m.Entries)+4*len(m.Nodes))) {
+		return false
+	}
 	q.KeyNames = s.client.Rights&auth.Admin != 0
 	s.offload(s.host.Go, func(out *resp.Writer) func() {
 		result, err := s.Admin(q)

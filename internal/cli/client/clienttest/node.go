@@ -53,6 +53,8 @@ func Serve(conn io.ReadWriteCloser, password string, handle Handler) {
 			}
 		case !allowed:
 			reply = "-NOAUTH Authentication required."
+		case name == "CLUSTER":
+			reply = "-ERR this node does not say which cluster it is in"
 		case name == "BATON":
 			body, err := answer(last, handle)
 			if errors.Is(err, io.EOF) {
