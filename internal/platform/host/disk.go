@@ -60,22 +60,7 @@ type File interface {
 	Allocate(size int64) error
 	// Sync makes earlier writes, and the size, survive a power cut.
 	Sync() error
-	// NewFlusher returns a Flusher for a Direct file, or nil if the system has none or forbids it.
-	// From then on, a Direct Open of the file waits until this one is closed and its last write has ended.
-	NewFlusher() Flusher
 	Close() error
-}
-
-// Flusher writes and syncs one buffer at a time, for a thread that has other work meanwhile.
-// One thread may use it at a time.
-type Flusher interface {
-	// Start begins a write, and reports whether it could. The caller's own poller is woken when it has ended.
-	Start(p []byte, offset int64, own Poller) bool
-	Ended() bool
-	// Result is called once, after Ended. A write that is not durable, but has not failed, may be made again.
-	Result() (durable bool, err error)
-	// Close waits for a write that has begun.
-	Close()
 }
 
 // AlignedBuffer returns an empty buffer fit for direct writes, with room for at least n bytes.

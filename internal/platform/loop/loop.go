@@ -118,9 +118,6 @@ func (l *Loop) wait(tokens []uint32) []uint32 {
 // What comes meanwhile then costs one wake-up between them.
 func (l *Loop) Doze(d time.Duration) { l.doze = d }
 
-// Poller is for the loop's own thread, to have the kernel wake it.
-func (l *Loop) Poller() host.Poller { return l.poller }
-
 // Do runs f once on the loop.
 func (l *Loop) Do(f func()) { l.NewTask(f).Post() }
 

@@ -84,13 +84,6 @@ func (d *disk) Open(name string, mode host.Mode) (host.File, error) {
 			return nil, err
 		}
 	}
-	// The asynchronous write of a killed process may still be on its way, and would land over ours. See NewFlusher.
-	if opened.direct {
-		if err := opened.lock(unix.LOCK_SH); err != nil {
-			f.Close()
-			return nil, err
-		}
-	}
 	if mode == host.Once {
 		return &onceFile{file: opened, buf: windows.Get().(*[windowBytes]byte)}, nil
 	}
@@ -144,10 +137,6 @@ func (f *file) evict() {
 	if f.uncached {
 		_ = f.call("evict", evict)
 	}
-}
-
-func (f *file) lock(how int) error {
-	return f.call("lock", func(fd int) error { return unix.Flock(fd, how) })
 }
 
 // check enforces alignment itself, so that a mistake fails alike on every file system.

@@ -142,6 +142,3 @@ func (*eventQueue) doze(d time.Duration) unix.Errno {
 func limitSilence(fd int, d time.Duration) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int((d+time.Second-1)/time.Second))
 }
-
-// NewFlusher implements host.File.
-func (*file) NewFlusher() host.Flusher { return nil }
