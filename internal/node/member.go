@@ -65,6 +65,7 @@ func (n *Node) enter(id *identity) error {
 	if cfg.Arena == nil {
 		m.env.Arena = store.NewArena()
 	}
+	m.env.Arena.SetRoom(func() int64 { return n.MemoryLimit() - m.env.DataBytes() })
 	var err error
 	m.keeper, err = keeper.Open(keeper.Config{
 		Host: n.host, Env: m.env, Scheduler: n.server.Scheduler, JournalBytes: cfg.JournalBytes, HistoryBudget: cfg.HistoryBudget, BudgetIsDefault: cfg.BudgetIsDefault,

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"iter"
 	"math"
 	"slices"
@@ -160,9 +161,9 @@ func (c *Call) storeResult(t record.Type, op setOp, in operands) {
 	c.storeMembers(c.Args[1], &out)
 }
 
-// must is for errors that the command has already ruled out.
+// must is for errors that the command has already ruled out, and for store.ErrNoRoom, which Perform reports.
 func must(err error) {
-	if err != nil {
+	if err != nil && !errors.Is(err, store.ErrNoRoom) {
 		panic(err)
 	}
 }

@@ -116,21 +116,19 @@ func (f *bitField) result(old int64) (n int64, ok bool) {
 }
 
 // editsInPlace reports whether so many fields are logged one by one. If not, the string is logged once, whole.
-func editsInPlace(v store.Value, fields, length int) bool {
+func (c *Call) editsInPlace(v store.Value, fields, length int) bool {
 	const loggedBytes = 8 // for each, a quarter of what a change takes beside its key
-	return v.OverwritesInPlace(length, fields*loggedBytes, store.LongBitmapBytes)
+	return c.Tx.OverwritesInPlace(v, length, fields*loggedBytes+(fields-1)*len(c.Args[1])/4, store.LongBitmapBytes)
 }
 
 // byBitFields is for BITFIELD.
 func byBitFields(c *Call) int {
-	if len(c.Args) > heavySize {
-		return 0 // heavy already
-	}
 	fields, length, _ := parseBitFields(c.Args[2:])
-	if v := c.Tx.Get(c.Args[1]); length > 0 && !editsInPlace(v, len(fields), length) {
+	v := c.Tx.Get(c.Args[1])
+	if length > 0 && !c.editsInPlace(v, len(fields), length) {
 		return max(len(v.Bytes()), length) / bytesPerMember
 	}
-	return 0
+	return max(0, length-len(v.Bytes())) / bytesPerMember
 }
 
 // bitFields makes BITFIELD and BITFIELD_RO.
@@ -150,7 +148,7 @@ func bitFields(mayWrite bool) func(*Call) {
 
 func (c *Call) runBitFields(v store.Value, fields []bitField, length int) {
 	key, s := c.Args[1], v.Bytes()
-	copied, changed := length > 0 && !editsInPlace(v, len(fields), length), length > len(s)
+	copied, changed := length > 0 && !c.editsInPlace(v, len(fields), length), length > len(s)
 	if copied {
 		s = make([]byte, max(len(s), length))
 		copy(s, v.Bytes())

@@ -18,6 +18,8 @@ const (
 	errBitOffset = "ERR bit offset is not an integer or out of range"
 	// Reads reach as far as in Redis, and writes as far as a string can.
 	readableBits, writableBits = 1 << 32, 8 * store.MaxValueBytes
+	// maxSourceBytes bounds the work of a BITOP, since a request can name a long string many times.
+	maxSourceBytes = 16 << 30
 )
 
 func (c *Call) bitOffset(arg []byte, limit int64) (int, bool) {
@@ -65,7 +67,7 @@ func setBit(c *Call) {
 // byBit is for SETBIT.
 func byBit(c *Call) int {
 	bit, _ := resp.ParseInt(c.Args[2])
-	return overwriteSize(c.Tx.Get(c.Args[1]), int(max(0, min(bit, writableBits)))/8, 1, store.LongBitmapBytes)
+	return c.overwriteSize(c.Tx.Get(c.Args[1]), int(max(0, min(bit, writableBits)))/8, 1, store.LongBitmapBytes)
 }
 
 // bitRange is the [start [end [BYTE | BIT]]] of BITCOUNT and BITPOS.
@@ -237,12 +239,17 @@ func bitOp(c *Call) {
 		return
 	}
 	var sources [][]byte
+	total := 0
 	for _, key := range c.Args[3:] {
 		v, ok := c.lookup(key, record.String)
 		if !ok {
 			return
 		}
-		sources = append(sources, v.Bytes())
+		sources, total = append(sources, v.Bytes()), total+v.Len()
+	}
+	if total > maxSourceBytes {
+		c.fail("ERR the sources hold more than 16 GiB")
+		return
 	}
 	result := combineBits(c.Args[1], sources)
 	if c.count(len(result)); len(result) == 0 {

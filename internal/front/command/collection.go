@@ -19,6 +19,12 @@ func (c *Call) lookup(key []byte, t record.Type) (store.Value, bool) {
 	return v, err == nil || c.fail(errWrongType)
 }
 
+// peek is lookup of Args[1] for a command that passes over due fields. It also returns the number of the other members.
+func (c *Call) peek(t record.Type) (v store.Value, n int, ok bool) {
+	v, n = c.Tx.Peek(c.Args[1])
+	return v, n, !v.Exists() || v.Type() == t || c.fail(errWrongType)
+}
+
 // edit opens key's collection, or returns false after writing an error.
 func (c *Call) edit(key []byte, t record.Type) (*store.Editor, bool) {
 	ed, err := c.Tx.Edit(key, t)
@@ -199,7 +205,8 @@ func (o *scanOptions) size(members, bytes int) int {
 
 // scanSize is for HSCAN, SSCAN and ZSCAN.
 func scanSize(c *Call) int {
-	o, v := scanOptions{count: defaultScanCount}, c.Tx.Get(c.Args[1])
+	o := scanOptions{count: defaultScanCount}
+	v, _ := c.Tx.Peek(c.Args[1])
 	for i := 3; i+1 < len(c.Args); i++ {
 		if Is(c.Args[i], "match") {
 			i++
@@ -268,7 +275,7 @@ func scanMembers(t record.Type) func(*Call) {
 		if !ok {
 			return
 		}
-		v, ok := c.lookup(c.Args[1], t)
+		v, length, ok := c.peek(t)
 		if !ok {
 			return
 		}
@@ -284,9 +291,9 @@ func scanMembers(t record.Type) func(*Call) {
 			o.count = math.MaxInt32
 		}
 		var found resp.Writer // in RESP2, because a score is a string here in either protocol
-		n := 0
+		n, due := 0, c.Tx.DueFields(v, length)
 		cursor = v.Scan(cursor, o.count, func(it store.Item) {
-			if !o.wants(it.Name) {
+			if !o.wants(it.Name) || due.Has(it.Name) {
 				return
 			}
 			found.Bulk(it.Name)

@@ -44,7 +44,7 @@ const (
 
 // RunScript runs a Script command whose arguments have passed Slot. c.Tx is nil if it has no keys.
 // Either it writes the reply and returns nil, or it writes nothing and returns one of the
-// reasons above, or b.OutOfDisk. A script that fails by its own error keeps its earlier writes.
+// reasons above, one of Perform's, or b.OutOfDisk. A script that fails by its own error keeps its earlier writes.
 func RunScript(c *Call, b Budget) error {
 	spec, cache := byName.find(c.Args[0]), c.Server.Scripts()
 	var s *script.Script
@@ -72,7 +72,7 @@ func RunScript(c *Call, b Budget) error {
 	}
 	keys, args := c.counted(2)
 	host := hosts.Get().(*scriptHost)
-	*host = scriptHost{call: *c, room: c.Out.Room, slot: -1, readOnly: !spec.Write || s.NoWrites, outOfMemory: outOfMemory, outOfDisk: b.OutOfDisk}
+	*host = scriptHost{call: *c, room: c.Out.Room, slot: -1, quick: b.Steps <= QuickSteps, readOnly: !spec.Write || s.NoWrites, outOfMemory: outOfMemory, outOfDisk: b.OutOfDisk}
 	if len(keys) > 0 {
 		host.slot = resp.Slot(keys[0])
 	}
@@ -90,6 +90,7 @@ type scriptHost struct {
 	room     resp.Room
 	slot     int
 	readOnly bool
+	quick    bool
 	// outOfMemory ends at the first write. As in Redis, a script that has begun to write may finish,
 	// so one that deletes a hold can also count the freed seat.
 	outOfMemory bool
@@ -109,19 +110,24 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 	if s.Grows && h.outOfDisk != "" {
 		return 0, errors.New(h.outOfDisk) // which undoes the script, as clients take that reply to mean
 	}
-	if steps = stepsPerCommand + s.sizeOf(c)*stepsPerMember; steps > stepsLeft {
+	// Off an event loop, a search may try a list of any length. It pays afterwards.
+	if steps = stepsPerCommand + s.sizeOf(c)*stepsPerMember; steps > stepsLeft && (!s.searches || h.quick) {
 		return 0, ErrOverBudget
 	}
 	if steps > heavySize*stepsPerMember && !s.Reserve(c, h.room) {
 		return 0, ErrTooMuchMemory
 	}
-	if s.Perform(c); s.Write && !s.Publishes() {
+	c.unvisited = 0
+	if err := s.Perform(c); err != nil {
+		return 0, err
+	}
+	if s.Write && !s.Publishes() {
 		h.outOfMemory = false
 		if changes, _ := c.Tx.Changes(); len(changes) > record.MaxBytes {
 			return 0, ErrTooMuchMemory
 		}
 	}
-	return steps, nil
+	return steps - c.unvisited*stepsPerMember, nil
 }
 
 func (h *scriptHost) admit(args [][]byte) (*Spec, string) {

@@ -5,9 +5,7 @@ import (
 	"example.com/baton/internal/storage/store"
 )
 
-func (c *Call) hash() (store.Value, bool) { return c.lookup(c.Args[1], record.Hash) }
-
-// hashFields is hash for a command that looks only at these fields, and so need not wait for others to expire.
+// hashFields is lookup for a command that looks only at these fields, and so need not wait for others to expire.
 func (c *Call) hashFields(fields [][]byte) (store.Value, bool) {
 	v, err := c.Tx.GetFields(c.Args[1], fields, 1)
 	return v, err == nil || c.fail(errWrongType)
@@ -134,28 +132,36 @@ func hstrlen(c *Call) {
 	}
 }
 
-func hgetAll(c *Call) {
-	if v, ok := c.hash(); ok {
-		c.Out.Map(v.Len())
-		for it := range v.All() {
+func hgetAll(c *Call) { c.listFields(true, true) }
+func hkeys(c *Call)   { c.listFields(true, false) }
+func hvals(c *Call)   { c.listFields(false, true) }
+
+func (c *Call) listFields(names, values bool) {
+	v, n, ok := c.peek(record.Hash)
+	if !ok {
+		return
+	}
+	if names && values {
+		c.Out.Map(n)
+	} else {
+		c.Out.Array(n)
+	}
+	due := c.Tx.DueFields(v, n)
+	for it := range v.All() {
+		if due.Has(it.Name) {
+			continue
+		}
+		if names {
 			c.Out.Bulk(it.Name)
+		}
+		if values {
 			c.Out.Bulk(it.Value)
 		}
 	}
 }
 
-func hkeys(c *Call) {
-	if v, ok := c.hash(); ok {
-		c.Out.Array(v.Len())
-		c.names(v.All())
-	}
-}
-
-func hvals(c *Call) {
-	if v, ok := c.hash(); ok {
-		c.Out.Array(v.Len())
-		for it := range v.All() {
-			c.Out.Bulk(it.Value)
-		}
-	}
+// byFields is wholeKey for those, which need not wait for due fields to expire.
+func byFields(c *Call) int {
+	v, _ := c.Tx.Peek(c.Args[1])
+	return partSize(v, v.Len())
 }

@@ -181,7 +181,7 @@ func ltrim(c *Call) {
 
 // find returns the ranks of up to most copies of element (all, if most is 0), among the
 // first or last within items. It passes over the first skip that it meets.
-func find(v store.Value, element []byte, fromRight bool, within int, skip, most int64) (ranks []int) {
+func (c *Call) find(v store.Value, element []byte, fromRight bool, within int, skip, most int64) (ranks []int) {
 	from, to := atEnd(v, within, fromRight)
 	rank, step := from, 1
 	if fromRight {
@@ -191,12 +191,17 @@ func find(v store.Value, element []byte, fromRight bool, within int, skip, most 
 		if bytes.Equal(it.Name, element) {
 			if skip--; skip < 0 {
 				if ranks = append(ranks, rank); int64(len(ranks)) == most {
+					within = rank - from + 1
+					if fromRight {
+						within = to - rank
+					}
 					break
 				}
 			}
 		}
 		rank += step
 	}
+	c.unvisited = partSize(v, v.Len()-within)
 	return ranks
 }
 
@@ -210,7 +215,7 @@ func linsert(c *Call) {
 	if !ok {
 		return
 	}
-	switch ranks := find(v, c.Args[3], false, v.Len(), 0, 1); {
+	switch ranks := c.find(v, c.Args[3], false, v.Len(), 0, 1); {
 	case !v.Exists():
 		c.Out.Int(0)
 	case len(ranks) == 0:
@@ -232,18 +237,44 @@ func lrem(c *Call) {
 	if !ok {
 		return
 	}
-	ranks := find(v, c.Args[3], n < 0, v.Len(), 0, max(n, -n))
+	ranks := c.find(v, c.Args[3], n < 0, v.Len(), 0, max(n, -n))
 	if c.count(len(ranks)); n >= 0 {
 		slices.Reverse(ranks)
 	}
-	// One splice for each run of neighbours, last first so that the other ranks stay right.
+	c.removeElements(c.Args[1], v, ranks)
+}
+
+// removeElements takes falling ranks, and makes one splice for each run of neighbours. But each splice logs the key.
+// If that might not fit, a splice also spans the gaps that take less to put back. It gives up once the record is too large.
+func (c *Call) removeElements(key []byte, v store.Value, ranks []int) {
+	const headBytes, mostKept = 16, 1 << 16
+	spliceBytes, widestGap := len(key)+headBytes, 0
+	if changes, _ := c.Tx.Changes(); len(changes)+len(ranks)*spliceBytes > record.MaxBytes {
+		widestGap = spliceBytes
+	}
 	for len(ranks) > 0 {
+		var kept [][]byte
 		run := 1
-		for run < len(ranks) && ranks[run] == ranks[0]-run {
-			run++
+		for ; run < len(ranks) && len(kept) < mostKept; run++ {
+			before, bytes := len(kept), 0
+			for it := range v.Backward(ranks[run]+1, ranks[run-1]) {
+				if kept, bytes = append(kept, it.Name), bytes+1+len(it.Name); bytes > widestGap {
+					break
+				}
+			}
+			if bytes > widestGap {
+				kept = kept[:before]
+				break
+			}
 		}
-		c.splice(c.Args[1], ranks[run-1], ranks[0]+1)
-		ranks = ranks[run:]
+		slices.Reverse(kept)
+		c.splice(key, ranks[run-1], ranks[0]+1, kept...)
+		if changes, _ := c.Tx.Changes(); len(changes) > record.MaxBytes {
+			return
+		}
+		if ranks = ranks[run:]; len(ranks) > 0 {
+			v = c.Tx.Get(key)
+		}
 	}
 }
 
@@ -276,7 +307,7 @@ func lpos(c *Call) {
 	if within == 0 {
 		within = math.MaxInt64
 	}
-	ranks := find(v, c.Args[2], rank < 0, min(int(within), v.Len()), max(rank, -rank)-1, most)
+	ranks := c.find(v, c.Args[2], rank < 0, min(int(within), v.Len()), max(rank, -rank)-1, most)
 	if counted {
 		c.Out.Array(len(ranks))
 	} else if len(ranks) == 0 {

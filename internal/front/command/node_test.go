@@ -23,6 +23,7 @@ type node struct {
 	m       *partmap.Map
 	stores  []*store.Store
 	mirrors []*store.Store // are given only the changes
+	arena   *store.Arena
 	index   record.Index
 	nowMs   int64
 	extraUs int64
@@ -43,6 +44,7 @@ func newNode(t testing.TB) *node {
 	n := &node{t: t, nowMs: 1_700_000_000_000, rand: rand.New(rand.NewPCG(1, 2)), budget: command.Budget{Steps: command.FullSteps}}
 	n.place(1, 1, 1, 1)
 	arena := store.NewArena()
+	n.arena = arena
 	t.Cleanup(arena.Close)
 	for range n.m.AllPartitions() {
 		n.stores, n.mirrors = append(n.stores, store.New(arena, 1)), append(n.mirrors, store.New(arena, 2))
@@ -134,8 +136,7 @@ func (n *node) run(args [][]byte) (errText string) {
 		if spec.Heavy != nil {
 			spec.Heavy(c)
 		}
-		spec.Run(c)
-		return nil
+		return spec.Perform(c)
 	}
 	var err error
 	switch {
@@ -149,6 +150,7 @@ func (n *node) run(args [][]byte) (errText string) {
 		err = n.inTx(n.m.PartitionOf(slot), run)
 	}
 	if err != nil {
+		n.out.Buf = n.out.Buf[:0]
 		return err.Error()
 	}
 	return ""

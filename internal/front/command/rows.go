@@ -99,6 +99,12 @@ func (s *Spec) sized(size func(*Call) int) *Spec {
 	return s
 }
 
+// searching is for a command that goes through its key only until it has found enough.
+func (s *Spec) searching() *Spec {
+	s.searches = true
+	return s.sized(wholeKey)
+}
+
 func (s *Spec) needs(rights auth.Rights) *Spec {
 	s.Rights = rights
 	return s
@@ -149,7 +155,7 @@ func init() {
 			byName.add(s)
 			for _, s := range s.family() {
 				if s.group = g.name; s.size != nil || s.Scope == Keyed && s.arity < 0 {
-					s.Heavy = func(c *Call) bool { return s.sizeOf(c) > heavySize }
+					s.Heavy = func(c *Call) bool { return len(c.Args) > heavySize || s.sizeOf(c) > heavySize }
 				}
 			}
 		}

@@ -23,6 +23,21 @@ func (s *Spec) sizeOf(c *Call) int {
 	return len(c.Args) + s.size(c)
 }
 
+// Turn is what a job has used of an event loop's time. Its zero value is ready.
+type Turn struct{ size int }
+
+// Admits reports whether the job can also run a command there, after so many bytes of replies and changes.
+func (t *Turn) Admits(s *Spec, c *Call, bytes int) bool {
+	if s.Scope != Keyed && s.size == nil {
+		return s.Heavy == nil || !s.Heavy(c)
+	}
+	if len(c.Args) > heavySize {
+		return false
+	}
+	t.size += s.sizeOf(c)
+	return t.size+bytes/bytesPerMember <= heavySize
+}
+
 // Reserve asks the Room of a writer for about the memory that the command will need while it runs.
 func (s *Spec) Reserve(c *Call, room resp.Room) bool {
 	if room == nil || s.size == nil {
@@ -40,7 +55,7 @@ func partSize(v store.Value, n int) int {
 	if v.Type() == record.String {
 		return v.Len() / bytesPerMember
 	}
-	return n + n*(v.EncodedBytes()/v.Len())/bytesPerMember
+	return n + n*(v.AboutBytes()/v.Len())/bytesPerMember
 }
 
 func (c *Call) keySize(key []byte) int {
@@ -52,11 +67,45 @@ func wholeKey(c *Call) int { return c.keySize(c.Args[1]) }
 
 // wholeKeys is for commands that read all of every key.
 func wholeKeys(c *Call) (n int) {
-	if len(c.Args) > heavySize {
-		return 0 // heavy already
-	}
 	for key := range byName.find(c.Args[0]).Keys(c.Args) {
 		n += c.keySize(key)
+	}
+	return n
+}
+
+// operandSizes yields the size of each key of an intersection or a difference, but for one that takes the result.
+func (c *Call) operandSizes(yield func(i, size int) bool) {
+	s, i := byName.find(c.Args[0]), 0
+	if s.Write {
+		i--
+	}
+	for key := range s.Keys(c.Args) {
+		if size := c.keySize(key); i >= 0 && !yield(i, size) {
+			return
+		}
+		i++
+	}
+}
+
+// byIntersection looks each member of the smallest key up in the others.
+func byIntersection(c *Call) int {
+	smallest, keys := 0, 0
+	for i, size := range c.operandSizes {
+		if keys++; i == 0 || size < smallest {
+			smallest = size
+		}
+	}
+	return smallest * keys
+}
+
+// byDifference spends on no key more than on the first.
+func byDifference(c *Call) (n int) {
+	first := 0
+	for i, size := range c.operandSizes {
+		if i == 0 {
+			first = size
+		}
+		n += min(first, size)
 	}
 	return n
 }
@@ -120,18 +169,18 @@ func outsideSpan(c *Call) int {
 // byOffset is for SETRANGE, which can make a long string from a short request.
 func byOffset(c *Call) int {
 	offset, _ := resp.ParseInt(c.Args[2])
-	return overwriteSize(c.Tx.Get(c.Args[1]), int(max(0, min(offset, store.MaxValueBytes))), len(c.Args[3]), store.LongTextBytes)
+	return c.overwriteSize(c.Tx.Get(c.Args[1]), int(max(0, min(offset, store.MaxValueBytes))), len(c.Args[3]), store.LongTextBytes)
 }
 
 // byEnd is for APPEND.
 func byEnd(c *Call) int {
 	v := c.Tx.Get(c.Args[1])
-	return overwriteSize(v, len(v.Bytes()), len(c.Args[2]), store.LongTextBytes)
+	return c.overwriteSize(v, len(v.Bytes()), len(c.Args[2]), store.LongTextBytes)
 }
 
-func overwriteSize(v store.Value, offset, bytes, longBytes int) int {
-	if v.OverwritesInPlace(offset, bytes, longBytes) {
-		return bytes / bytesPerMember
+func (c *Call) overwriteSize(v store.Value, offset, bytes, longBytes int) int {
+	if c.Tx.OverwritesInPlace(v, offset, bytes, longBytes) {
+		return (max(0, offset-v.Len()) + bytes) / bytesPerMember
 	}
 	return max(len(v.Bytes()), offset+bytes) / bytesPerMember
 }

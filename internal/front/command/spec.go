@@ -6,6 +6,7 @@
 package command
 
 import (
+	"errors"
 	"strings"
 
 	"example.com/baton/internal/front/auth"
@@ -49,6 +50,7 @@ type Spec struct {
 	arity           int // arguments, the name included; -n means at least n
 	keys            keySpec
 	size            func(*Call) int // about how many members Run would touch; nil for a few
+	searches        bool            // it may stop far short of its size, and then sets Call.unvisited
 	inDatabase      *Spec           // what stands in for it in a database above 0, if anything
 	parsePop        func(*Call) (Pop, bool)
 	subcommands     []*Spec
@@ -66,6 +68,36 @@ type Call struct {
 	Server Server
 	// Channels is nil on a gateway, which runs none of the commands that need it.
 	Channels Channels
+
+	unvisited int // the part of its size that a search did not need
+}
+
+// The reasons for which a Tx cannot go on after a command.
+var (
+	// ErrOutOfMemory means that it must be aborted. Its text is the reply to give.
+	ErrOutOfMemory = errors.New(ErrTextOutOfMemory) //nolint:staticcheck // Redis's wording
+	// ErrLeftDue means that it must keep only its expiries, and run again.
+	ErrLeftDue = errors.New("a hash has more fields to expire")
+)
+
+// Perform is Run, and has the Tx count a read's hits and misses. It returns nil or one of the reasons above.
+func (s *Spec) Perform(c *Call) error {
+	if c.Tx == nil {
+		s.Run(c)
+		return nil
+	}
+	if c.Tx.LeftDue() == nil { // finding the command's size may have set it
+		c.Tx.Reading = !s.Write
+		s.Run(c)
+		c.Tx.Reading = false
+	}
+	switch {
+	case c.Tx.LeftDue() != nil:
+		return ErrLeftDue
+	case s.Write && c.Tx.EndCommand(s.Grows) != nil:
+		return ErrOutOfMemory
+	}
+	return nil
 }
 
 // Lookup finds the command that args name and checks their number. If it

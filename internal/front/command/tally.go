@@ -91,14 +91,3 @@ func (t Traffic) Total() (calls uint64) {
 	}
 	return calls
 }
-
-// Perform is Run, and has the Tx count a read's hits and misses.
-func (s *Spec) Perform(c *Call) {
-	if s.Write || c.Tx == nil {
-		s.Run(c)
-		return
-	}
-	c.Tx.Reading = true
-	s.Run(c)
-	c.Tx.Reading = false
-}

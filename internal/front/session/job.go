@@ -11,6 +11,7 @@ import (
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
 )
 
 var limitErrors = [...]string{
@@ -38,6 +39,7 @@ type job struct {
 	failure  string              // the error that is its reply, if that is known without running it
 	watched  bool
 	watches  []partition.Watch // until they have been checked
+	dueKeys  [][]byte          // of hashes with more due fields than an earlier run had patience for
 }
 
 // fail leaves the job nothing to do but give an error.
@@ -55,6 +57,15 @@ func (j *job) traits() (writes, grows, plain bool) {
 	return writes, grows, plain
 }
 
+func (j *job) scripts() (n int) {
+	for _, st := range j.steps {
+		if st.spec.Scope == command.Script {
+			n++
+		}
+	}
+	return n
+}
+
 func (j *job) missesScript(srv *Server) bool {
 	return slices.ContainsFunc(j.steps, func(st step) bool {
 		return (st.spec.Name == "evalsha" || st.spec.Name == "evalsha_ro") && st.badKeys == "" && srv.Scripts().Find(st.args[1]) == nil
@@ -63,7 +74,7 @@ func (j *job) missesScript(srv *Server) bool {
 
 // clone lets a job outlive its caller's stack. A session's arguments stay put until its operation ends, but a link reads on.
 func (j *job) clone() *job {
-	clone := &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, tagged: j.tagged, numbered: j.numbered, unlogged: j.unlogged, watched: j.watched}
+	clone := &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, tagged: j.tagged, numbered: j.numbered, unlogged: j.unlogged, watched: j.watched, dueKeys: j.dueKeys}
 	if j.tagged {
 		clone.watches = slices.Clone(j.watches)
 		for i := range clone.steps {
@@ -84,9 +95,15 @@ func ownArgs(args [][]byte) [][]byte {
 // errOnlyExpired says that a job met so many due keys that only their expiry was logged. It must run again.
 var errOnlyExpired = errors.New("only expiries were logged")
 
+func (j *job) noteDue(tx *store.Tx) {
+	if key := tx.LeftDue(); key != nil && !slices.ContainsFunc(j.dueKeys, func(k []byte) bool { return bytes.Equal(k, key) }) {
+		j.dueKeys = append(j.dueKeys, key)
+	}
+}
+
 // finish ends the Txn of a job that has run, and given that error and reply.
 func (j *job) finish(t *partition.Txn, detached bool, err error, reply []byte, g *partition.Gate) error {
-	if t.Tx.KeepOnlyExpiries() {
+	if j.noteDue(t.Tx); t.Tx.KeepOnlyExpiries() {
 		t.KeepTurn()
 		return cmp.Or(t.Commit(detached, g), errOnlyExpired)
 	}
@@ -120,7 +137,7 @@ var errReplyTooLarge = errors.New("ERR the transaction's reply would be larger t
 
 // run writes the job's reply. After an error, its changes and what it wrote must be dropped.
 func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
-	const quickCommands = 256
+	const quickCommands, quickScripts = 256, 4
 	quick, start := steps == command.QuickSteps, len(call.Out.Buf)
 	if quick && len(j.steps) > quickCommands {
 		return command.ErrOverBudget
@@ -129,7 +146,17 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 		if call.Tx = t.Tx; !quick {
 			t.Tx.TakeTime()
 		}
+		for _, key := range j.dueKeys { // first, or more would fall due during the work that is thrown away
+			if t.Tx.Get(key); t.Tx.LeftDue() != nil {
+				return command.ErrLeftDue
+			}
+		}
 	}
+	if quick && j.exec {
+		steps = min(steps, quickScripts*steps/max(j.scripts(), 1))
+	}
+	var turn command.Turn
+	made := 0 // bytes of replies and changes so far
 	if j.exec {
 		call.Client.Restore(j.access)
 		call.Out.Array(len(j.steps))
@@ -164,21 +191,24 @@ func (j *job) run(call *command.Call, t *partition.Txn, steps int) error {
 			command.AnswerWait(call, call.Server.Map().MinCopies)
 		case st.spec.Scope == command.Session:
 			call.Out.OK() // UNWATCH, which EXEC implies
-		case quick && st.spec.Heavy != nil && st.spec.Heavy(call):
+		case quick && !turn.Admits(st.spec, call, made):
 			return command.ErrOverBudget
 		case !quick && !st.spec.Reserve(call, call.Out.Room):
 			return errNoRoom
 		default:
-			st.spec.Perform(call)
+			if err := st.spec.Perform(call); err != nil {
+				return err
+			}
 		}
 		if !j.exec {
 			continue
 		}
-		if len(call.Out.Buf)-start > allowance.MaxBytes {
+		if made = len(call.Out.Buf) - start; made > allowance.MaxBytes {
 			return errReplyTooLarge
 		}
 		if t != nil {
-			if changes, _ := t.Tx.Changes(); len(changes) > record.MaxBytes {
+			changes, _ := t.Tx.Changes()
+			if made += len(changes); len(changes) > record.MaxBytes {
 				return partition.ErrTooLarge
 			}
 		}

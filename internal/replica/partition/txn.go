@@ -171,6 +171,7 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 		}
 		t.wide = slot == AnySlot || r.Wide
 		t.Tx = c.data.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
+		t.Tx.Limit = c.lead.limit
 		return v
 	}
 	c.unlock()

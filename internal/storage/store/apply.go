@@ -40,6 +40,9 @@ func (s *Store) replay(changes []byte, final bool) error {
 		if err = s.tx.apply(&c); err != nil {
 			return fmt.Errorf("%v of %v %.64q: %w", c.Op, c.Type, string(c.Key), err)
 		}
+		if !final {
+			s.releaseSuperseded()
+		}
 	}
 	return nil
 }
@@ -131,7 +134,8 @@ func (tx *Tx) applyString(c *record.Change) {
 }
 
 // decode returns a new entry for the value of a Put.
-func (m *memory) decode(key []byte, t record.Type, value []byte) (entry, error) {
+func (tx *Tx) decode(key []byte, t record.Type, value []byte) (entry, error) {
+	m := &tx.store.memory
 	if len(key) > MaxKeyBytes || t == record.None || t > record.List {
 		return 0, record.ErrMalformed
 	}
@@ -147,6 +151,8 @@ func (m *memory) decode(key []byte, t record.Type, value []byte) (entry, error) 
 		return 0, record.ErrMalformed
 	case fitsPacked(count, len(value)) && isCanonical(value, t):
 		return m.newPacked(t, key, count, value), nil
+	case !tx.expect(t, count, len(value)):
+		return 0, ErrNoRoom
 	}
 	return m.unpack(t, key, value), nil
 }

@@ -16,7 +16,7 @@ import (
 // million may be due, and three things keep that from holding up a worker:
 //
 //   - A command that names its fields expires only those, through GetFields or EditFields.
-//   - One that needs only their number counts the due ones by their ranks, through Peek.
+//   - One that lists or counts them passes over the due ones, through Peek.
 //   - A Tx has patience for only so many others. If it leaves any, it has seen what it must not show. KeepOnlyExpiries
 //     then keeps the progress that it made, and its command runs again.
 
@@ -28,6 +28,14 @@ const (
 
 // TakeTime lets a Tx that is not on an event loop expire more fields: about 25 ms of them, in a hash of millions.
 func (tx *Tx) TakeTime() { tx.patience, tx.long = longPatience, true }
+
+// LeftDue returns the key of a hash whose due fields the Tx had no patience for, or nil. There is then no use in going on.
+func (tx *Tx) LeftDue() []byte {
+	if !tx.leftDue {
+		return nil
+	}
+	return tx.leftKey
+}
 
 // deadlinesOf returns the sorted set of the deadlines of the hash at p.
 func (s *Store) deadlinesOf(p position, key []byte) Value {
@@ -94,7 +102,7 @@ func (d FieldDeadlines) All() iter.Seq2[[]byte, int64] {
 	}
 }
 
-// Peek is Get for a command that looks at none of a value's members, but only at its type, deadline or length.
+// Peek is Get for a command that looks only at a value's type, deadline or length, or at the members that DueFields lacks.
 //
 // It may leave fields due, since the Tx has then logged others. No later active's clock is behind that record's time, so
 // a field that it did not count cannot come back.
@@ -109,6 +117,23 @@ func (tx *Tx) Peek(key []byte) (v Value, length int) {
 	}
 	return v, length
 }
+
+// DueFields is those that Peek did not count. Its zero value has none.
+type DueFields struct {
+	deadlines FieldDeadlines
+	now       int64
+}
+
+// DueFields takes Peek's results.
+func (tx *Tx) DueFields(v Value, length int) DueFields {
+	if length == v.Len() {
+		return DueFields{}
+	}
+	return DueFields{tx.FieldDeadlines(v.entry.key()), tx.now}
+}
+
+// Has reports whether a field is due.
+func (d *DueFields) Has(name []byte) bool { return d.now != 0 && isDue(d.deadlines.Of(name), d.now) }
 
 // GetFields is GetAs for a command that looks at a hash only for names[0], names[step] and so on. Other fields may be due.
 func (tx *Tx) GetFields(key []byte, names [][]byte, step int) (Value, error) {
@@ -158,6 +183,9 @@ func (tx *Tx) expireDueFields(p position, key []byte) position {
 			break
 		}
 		if tx.patience <= 0 {
+			if !tx.leftDue {
+				tx.leftKey = append([]byte{}, key...)
+			}
 			tx.leftDue = true
 			break
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -15,6 +16,7 @@ const maxRemovedInPlace = 2 * fanout
 
 // Splice replaces count elements of a list, from index start, with insert. It
 // creates a missing list and deletes an emptied one. The range must lie within the list.
+// For a long insert it may return ErrNoRoom.
 func (tx *Tx) Splice(key []byte, start, count int, insert ...[]byte) error {
 	p := tx.find(key)
 	v := p.value()
@@ -33,7 +35,10 @@ func (tx *Tx) Splice(key []byte, start, count int, insert ...[]byte) error {
 	for _, element := range insert {
 		runBytes += Item{Name: element}.encodedBytes(record.List)
 	}
-	if v.Exists() {
+	if len(insert) > maxPackedItems && !tx.expect(record.List, len(insert), runBytes) {
+		return ErrNoRoom
+	}
+	if tx.buf = host.GrowLong(tx.buf, len(key)+runBytes); v.Exists() {
 		tx.buf = appendSpliceHead(tx.buf, key, start, count, runBytes)
 	} else {
 		tx.buf = appendChangeHead(tx.buf, record.Change{Op: record.Put, Type: record.List, Key: key}, runBytes)

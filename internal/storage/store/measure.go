@@ -47,16 +47,8 @@ func (s *Store) MeasureKey(key []byte) KeySize {
 	return KeySize{}
 }
 
-// keySize takes constant time. So it estimates a list whose size would have to be counted again.
 func (v Value) keySize() KeySize {
-	k := KeySize{Name: v.entry.key(), Type: v.Type()}
-	if v.isLarge() && v.entry.large().encodedBytes == unknownBytes {
-		k.Bytes = v.Len() * v.At(v.Len()/2).encodedBytes(k.Type)
-	} else {
-		k.Bytes = v.EncodedBytes()
-	}
-	k.Bytes += len(k.Name)
-	return k
+	return KeySize{Name: v.entry.key(), Type: v.Type(), Bytes: len(v.entry.key()) + v.AboutBytes()}
 }
 
 // Expired counts the keys whose expiry the stores of this arena have committed.

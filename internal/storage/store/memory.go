@@ -25,6 +25,7 @@ type Arena struct {
 	hasOrphans atomic.Bool
 
 	expired atomic.Uint64 // keys
+	room    func() int64  // nil for no limit
 }
 
 // NewArena returns an arena that has mapped nothing yet.

@@ -20,11 +20,16 @@ const (
 	// maxGapBytes is how far past its end a string may be overwritten. Beyond that it is logged
 	// whole, or a few bytes of records could fill a node.
 	maxGapBytes = 64
+	// thriftyBytes is how much a Tx logs before it sets those three aside, so that a run of small writes fits in its record.
+	thriftyBytes = 1 << 20
 )
 
-// OverwritesInPlace reports whether writing so many bytes into v at an offset takes time only for those bytes, as a rule.
-func (v Value) OverwritesInPlace(offset, bytes, longBytes int) bool {
+// OverwritesInPlace reports whether writing so many bytes into v at an offset takes time only for those bytes and any zeros before them, as a rule.
+func (tx *Tx) OverwritesInPlace(v Value, offset, bytes, longBytes int) bool {
 	n := len(v.Bytes())
+	if len(tx.buf)-tx.start > thriftyBytes && v.Exists() && bytes <= max(n, offset)/4 && tx.gapBytes+offset-n <= record.MaxBytes {
+		return true
+	}
 	return n >= longBytes && bytes <= n/4 && offset <= n+maxGapBytes
 }
 
@@ -37,7 +42,8 @@ func (tx *Tx) Overwrite(key []byte, offset int, part []byte, longBytes int) (len
 	switch {
 	case !v.canBe(record.String):
 		return 0, ErrWrongType
-	case v.OverwritesInPlace(offset, len(part), longBytes):
+	case tx.OverwritesInPlace(v, offset, len(part), longBytes):
+		tx.gapBytes += max(0, offset-o.OldLength)
 		encoded := o.Append(nil)
 		tx.log(record.Change{Op: record.Overwrite, Type: record.String, Key: key, Deadline: v.deadline, Value: encoded})
 		tx.keep(undoOverwrite, tx.store.newEntry(record.None, key, encoded), 0)

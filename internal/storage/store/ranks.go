@@ -28,7 +28,7 @@ func (tx *Tx) RemoveRanks(key []byte, from, to int) {
 	room := record.MaxBytes - len(tx.buf) - len(key) - headBytes
 	listed, left := v.listable(from, to, room), v.Len()-(to-from)
 	if listed < to || to-from > manyMembers && to-from > 2*left {
-		if rest, fits := v.without(from, to, room); fits {
+		if rest, fits := v.without(from, to, room); fits && tx.hasRoom(largeBytes(record.SortedSet, left, len(rest))) {
 			_ = tx.Put(key, record.SortedSet, rest, v.deadline) // it was encoded just now
 			return
 		}

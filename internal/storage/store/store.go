@@ -56,6 +56,7 @@ func (s *Store) Close() {
 		return
 	}
 	s.tx.finishEdit()
+	s.forgetFresh()
 	if s.deadlines != nil {
 		s.deadlines.Close()
 	}

@@ -25,12 +25,19 @@ type Tx struct {
 	ended    bool   // by Commit or Abort
 	// replaying is set while Apply or Redo runs. Nothing is then expired.
 	replaying bool
-	final     bool  // while Apply runs: nothing is kept for undo
-	unlogged  bool  // while replaying, and in a store of deadlines
-	long      bool  // TakeTime has been called
-	leftDue   bool  // it has looked up a hash, and had no patience for some due fields
-	patience  int   // for expiring fields (fields.go)
-	latestUs  int64 // that NowUs has returned in any Tx of this store
+	final     bool   // while Apply runs: nothing is kept for undo
+	unlogged  bool   // while replaying, and in a store of deadlines
+	long      bool   // TakeTime has been called
+	leftDue   bool   // it has looked up a hash, and had no patience for some due fields
+	leftKey   []byte // that hash's
+	patience  int    // for expiring fields (fields.go)
+	latestUs  int64  // that NowUs has returned in any Tx of this store
+
+	// Limit, if it is set after Begin, is the store's own limit on memory (room.go).
+	Limit        int64
+	bytesAtBegin int64
+	refused      bool // a write was left out for lack of memory
+	gapBytes     int  // of the zeros that Overwrite has added without logging them
 }
 
 // Begin starts a Tx that appends its changes to buf. One that changed anything
@@ -39,7 +46,7 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx := &s.tx
 	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
 	tx.nowUs, tx.start, tx.patience, tx.long, tx.leftDue = 0, len(buf), quickPatience, false, false
-	tx.Usage = Usage{}
+	tx.Usage, tx.Limit, tx.bytesAtBegin, tx.refused, tx.gapBytes = Usage{}, 0, s.Bytes(), false, 0
 	return tx
 }
 
@@ -66,6 +73,7 @@ func (tx *Tx) Commit(i record.Index) {
 		tx.store.arena.expired.Add(uint64(tx.Expired))
 	}
 	u := &tx.store.undo
+	tx.store.forgetFresh()
 	for k := len(u.steps) - 1; k >= u.first && u.steps[k].index == uncommitted; k-- {
 		u.steps[k].index = i
 	}
@@ -111,9 +119,9 @@ func (tx *Tx) SetString(key, value []byte, deadline int64) {
 }
 
 // Put replaces whatever key holds with a value encoded as by Value.AppendTo. It
-// returns record.ErrMalformed, and changes nothing, for a bad or empty collection.
+// returns record.ErrMalformed, and changes nothing, for a bad or empty collection. It may return ErrNoRoom.
 func (tx *Tx) Put(key []byte, t record.Type, value []byte, deadline int64) error {
-	e, err := tx.store.decode(key, t, value)
+	e, err := tx.decode(key, t, value)
 	if err == nil {
 		tx.put(tx.find(key), key, Value{entry: e, deadline: validDeadline(deadline)})
 	}
@@ -153,10 +161,13 @@ func (tx *Tx) copy(from, to []byte, share bool) bool {
 	if !v.Exists() || bytes.Equal(from, to) {
 		return v.Exists()
 	}
-	if share || !v.isLarge() {
+	switch {
+	case share || !v.isLarge():
 		v.entry = tx.store.clone(v.entry, to)
-	} else {
+	case tx.expect(v.Type(), v.Len(), v.EncodedBytes()):
 		v.entry = tx.store.rebuild(v, to)
+	default:
+		return true // and EndCommand reports it
 	}
 	tx.put(tx.find(to), to, v)
 	tx.copyDeadlines(from, to, share)
@@ -216,9 +227,13 @@ func (tx *Tx) lookUp(key []byte, withFields bool) position {
 
 // swap stores v at p, taking over its reference, and keeps undo.
 func (tx *Tx) swap(p position, key []byte, v Value) {
-	if old := tx.store.swap(p, key, v); old.Exists() {
+	switch old := tx.store.swap(p, key, v); {
+	case tx.final:
+		tx.store.releaseIfAny(old.entry)
+	case tx.store.undo.supersedes(old, v):
+	case old.Exists():
 		tx.keep(undoReplace, old.entry, old.deadline)
-	} else if !tx.final {
+	default:
 		tx.keep(undoCreate, v.entry.retain(), 0)
 	}
 }

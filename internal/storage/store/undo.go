@@ -15,6 +15,9 @@ type undoLog struct {
 	steps   []step
 	first   int      // steps before this have been released
 	cleared []*table // one for each undoClear
+	// fresh is the packed collections that a long Tx has made, and that their keys still hold.
+	fresh      map[entry]bool
+	superseded []entry // counted references to those that it has replaced since
 }
 
 type step struct {
@@ -47,6 +50,46 @@ const maxIdleSteps = 256
 // push adds a step, which takes over a reference to e.
 func (u *undoLog) push(kind stepKind, e entry, n int64) {
 	u.steps = append(u.steps, step{uncommitted, e, n, kind})
+}
+
+// supersedes reports whether replacing old by v needs no step, because an earlier one of this Tx undoes both. It then takes
+// over old's reference. Each write to a packed collection makes a new one, so a loop would pin 4 KiB for every 20 bytes logged.
+func (u *undoLog) supersedes(old, v Value) bool {
+	const shortSteps = 64 // a Tx of so few is spared the map
+	if n := len(u.steps); n < shortSteps || u.steps[n-shortSteps].index != uncommitted {
+		return false
+	}
+	spare := u.fresh[old.entry] && v.Exists()
+	if delete(u.fresh, old.entry); v.Packed() {
+		if u.fresh == nil {
+			u.fresh = map[entry]bool{}
+		}
+		u.fresh[v.entry] = true
+	}
+	if spare {
+		u.superseded = append(u.superseded, old.entry)
+	}
+	return spare
+}
+
+func (s *Store) releaseSuperseded() {
+	if s.deadlines != nil {
+		s.deadlines.releaseSuperseded()
+	}
+	if u := &s.undo; len(u.superseded) > 0 {
+		for _, e := range u.superseded {
+			s.release(e)
+		}
+		u.superseded = u.superseded[:0]
+	}
+}
+
+// forgetFresh comes at the end of a Tx.
+func (s *Store) forgetFresh() {
+	if s.undo.fresh != nil {
+		s.releaseSuperseded()
+		s.undo.fresh, s.undo.superseded = nil, nil
+	}
 }
 
 // oldest returns up to n of the steps that are held.
@@ -96,6 +139,7 @@ func (s *Store) releaseUndo(end int) {
 // Undo reverts the commits above to, newest first.
 func (s *Store) Undo(to record.Index) {
 	u := &s.undo
+	s.forgetFresh()
 	var edited entry
 	for last := len(u.steps) - 1; last >= u.first && u.steps[last].index > to; last-- {
 		st := u.steps[last]

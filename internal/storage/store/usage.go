@@ -10,9 +10,8 @@ func (tx *Tx) MemoryBytes(key []byte) int {
 	return tx.Get(key).memoryBytes() + tx.FieldDeadlines(key).set.memoryBytes()
 }
 
-// memoryBytes takes a large collection's items to be of one size, and its tables and trees to be as full as they usually are.
 func (v Value) memoryBytes() int {
-	const tableBytes, treeBytes = slotBytes * 4 / 3, leafBytes / fanout * 3 / 2 // for each key, and each item
+	const tableBytes = slotBytes * 4 / 3
 	if !v.Exists() {
 		return 0
 	}
@@ -20,12 +19,17 @@ func (v Value) memoryBytes() int {
 	if !v.isLarge() {
 		return bytes
 	}
-	each, lengths := treeBytes, 2
-	switch v.Type() {
+	return bytes + largeBytes(v.Type(), v.Len(), v.AboutBytes())
+}
+
+// largeBytes estimates the memory of a large collection's items. It takes them to be of one size, and its trees to be as full as they usually are.
+func largeBytes(t record.Type, items, encodedBytes int) int {
+	each, lengths := leafBytes/fanout*3/2, 2
+	switch t {
 	case record.SortedSet:
 		each *= 2
 	case record.List:
 		each, lengths = leafBytes/fanout, 1
 	}
-	return bytes + v.Len()*(each+arena.Round(shortHeaderBytes+v.EncodedBytes()/v.Len()-lengths))
+	return items * (each + arena.Round(shortHeaderBytes+encodedBytes/max(items, 1)-lengths))
 }

@@ -89,6 +89,19 @@ func (v Value) EncodedBytes() int {
 	return c.encodedBytes
 }
 
+// AboutBytes is EncodedBytes in constant time. So it estimates a list whose size would have to be counted again.
+func (v Value) AboutBytes() int {
+	if !v.isLarge() || v.entry.large().encodedBytes != unknownBytes {
+		return v.EncodedBytes()
+	}
+	const samples = 8
+	bytes := 0
+	for i := range samples {
+		bytes += v.At((2*i + 1) * v.Len() / (2 * samples)).encodedBytes(v.Type())
+	}
+	return v.Len() * bytes / samples
+}
+
 // AppendTo appends the whole value, encoded as in a Put.
 func (v Value) AppendTo(b []byte) []byte {
 	if !v.isLarge() {

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"errors"
+	"unsafe"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// The memory limit is checked before a Tx begins, so one Tx may pass it. But a byte of a record can take 26 in memory, and
+// a command's undo more still. So a Tx that has grown by more than a record's worth must also stay within the limit.
+
+// ErrNoRoom says that a Tx would pass a limit on memory. It must be aborted.
+var ErrNoRoom = errors.New("the changes do not fit in memory")
+
+// SetRoom tells the arena how to find the bytes that are left under the node's limit. Call it before making stores.
+func (a *Arena) SetRoom(room func() int64) { a.room = room }
+
+// hasRoom reports whether the Tx may take so many more bytes.
+func (tx *Tx) hasRoom(more int) bool {
+	s := tx.store
+	wanted := int64(more + (len(s.undo.steps)-tx.steps)*int(unsafe.Sizeof(step{})))
+	if tx.replaying || s.Bytes()-tx.bytesAtBegin+wanted <= record.MaxBytes {
+		return true
+	}
+	return (s.arena.room == nil || wanted <= s.arena.room()) && (tx.Limit == 0 || s.Bytes()+wanted <= tx.Limit)
+}
+
+// expect comes before a large collection, or part of one, is built from items of so many encoded bytes.
+func (tx *Tx) expect(t record.Type, items, bytes int) bool {
+	tx.refused = tx.refused || !tx.hasRoom(largeBytes(t, items, bytes))
+	return !tx.refused
+}
+
+// EndCommand ends the life of the bytes that the Tx has returned so far. It returns ErrNoRoom if a write was left
+// out for lack of memory, or if the command is one that adds data and the Tx has taken too much.
+func (tx *Tx) EndCommand(grows bool) error {
+	if tx.store.releaseSuperseded(); tx.refused || grows && !tx.hasRoom(0) {
+		return ErrNoRoom
+	}
+	return nil
+}

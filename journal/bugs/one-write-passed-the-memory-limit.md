@@ -1,0 +1,16 @@
+# One write took every copy to three times its memory limit
+
+**Found by** an independent tester who followed up others' leads (a model).
+
+**How it showed.** A `RESTORE` of 800 KB, holding 30 million empty strings, left 759 MiB of keys on nodes with a limit of 256.
+
+**Cause.** The limit was checked only before a command, on the assumption that a record's 32 MiB bound what it adds. But one byte of a record can take 26 in memory.
+
+**Fix.** A Tx counts what the store has grown by, with its undo. Past 32 MiB it must stay within the node's limit and its database's, or it is undone with `OOM`. That is checked after each command that adds data, and by an estimate before
+a large collection is built, so `RESTORE`, `COPY` and the `…STORE` commands are refused before they take the memory. A removal from a sorted set, which may rebuild what stays, names the members instead if there is no room.
+
+**What remains.** The active knows only its own room. A replica with less, or one that several actives send such writes at once, can pass its limit by those writes.
+
+**Tests.** `TestAWriteThatBuildsMuchStaysWithinTheMemoryLimit`, `TestOneScriptCannotTakeANodeFarPastItsLimit`, `TestOneScriptCannotTakeADatabaseFarPastItsLimit`.
+
+**Cost.** A write of over 32 MiB that would cross a limit is refused, even in a script with `allow-oom`. One that replaces a large key needs room for both.
