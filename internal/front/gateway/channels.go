@@ -42,8 +42,21 @@ func (c *client) performOnChannels(st *step) {
 	}
 }
 
+// givePushes writes the mailbox out, for as long as the socket has room. A round can bring far more than one taking.
+func (c *client) givePushes(now host.Instant) (broken bool) {
+	for {
+		t := c.takePushes(now)
+		if t.Broken || !t.More || t.Starved || c.socket.Full() {
+			return t.Broken
+		}
+		if c.batchEnded = true; c.flush(now) != nil {
+			return true
+		}
+	}
+}
+
 // takePushes moves some of the mailbox to the output.
-func (c *client) takePushes(now host.Instant) (broken bool) {
+func (c *client) takePushes(now host.Instant) pubsub.Taking {
 	scarce := func(bytes int) bool {
 		return c.worker.budget.used()+int64(bytes) > max(c.worker.budget.limit/2, c.charged+int64(bytes))
 	}
@@ -58,14 +71,14 @@ func (c *client) takePushes(now host.Instant) (broken bool) {
 	}
 	if t.Starved {
 		c.task.RunBy(now.Add(5 * time.Millisecond))
-	} else if (t.More || len(c.out.Buf)-before > smallBytes) && !c.socket.Full() {
+	} else if len(c.out.Buf)-before > smallBytes && !c.socket.Full() {
 		c.task.Post()
 	}
 	if t.Broken {
 		c.worker.counts.shed.Add(1)
 		c.worker.cfg.Log.Warn("closing a subscriber that has missed a message: it is too slow, or the cluster no longer has the message", "client", c.state.Addr)
 	}
-	return t.Broken
+	return t
 }
 
 func (c *client) endSubscriptions() {

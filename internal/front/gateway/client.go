@@ -166,6 +166,7 @@ func (c *client) startCommands() (drained bool) {
 	}
 	for n := 0; c.closingSince == 0; n++ {
 		if len(c.socket.Input()) == 0 {
+			c.call.Args, _, _ = c.parser.Parse(nil) // which lets go of the last command's buffer
 			break
 		}
 		if !c.hasRoom() {
@@ -210,7 +211,7 @@ func (c *client) finish() {
 		return
 	}
 	now, hadRoom := c.worker.now, c.hasRoom()
-	if c.subscriber != nil && c.takePushes(now) || !c.drain(now) && c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {
+	if c.subscriber != nil && c.givePushes(now) || !c.drain(now) && c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {
 		c.close()
 		return
 	}
@@ -229,7 +230,7 @@ func (c *client) finish() {
 		return
 	}
 	if c.head != nil {
-		deadline = min(deadline, c.head.due)
+		deadline = min(deadline, c.headDue())
 	}
 	c.task.RunBy(min(deadline, c.out.shrink(now)))
 	c.charge(c.heldBytes + c.multi.bytes() + c.pop.bytes() + cap(c.out.Buf) + max(0, c.socket.InputBytes()-keptInputBytes))

@@ -126,10 +126,8 @@ func parseIdentity(reply []byte) (id public.Identity) {
 
 // leaveFormerCluster closes the links to nodes that only seemed dead, and might yet take writes.
 func (w *worker) leaveFormerCluster() {
-	for _, who := range slices.SortedFunc(maps.Keys(w.accounts), func(a, b login) int {
-		return slices.Compare([]string{a.user, a.password}, []string{b.user, b.password})
-	}) {
-		w.accounts[who].enter(w.cluster.id())
+	for _, a := range w.accountsInOrder() {
+		a.enter(w.cluster.id())
 	}
 }
 

@@ -72,6 +72,8 @@ func (c *client) mustWait(st *step) bool {
 		return true
 	case c.multi.open && spec.Scope != command.Session:
 		return false
+	case c.outruns():
+		return true
 	case ofChannels(spec):
 		return c.awaitsChannels(spec)
 	case spec.Scope == command.Local && spec.Name != "time" || spec.Name == "reset":
@@ -175,6 +177,9 @@ func (c *client) start(r *request, slot int) {
 		case q.late && c.worker.now.Sub(c.backlogSince) >= c.worker.cfg.Timeout:
 			why = errUnavailable // it has waited its time in a long pipeline, which would otherwise take one timeout after another
 		default:
+			if c.starting.Scope == command.Script {
+				c.pace.expectScript(c.worker.cfg.Timeout)
+			}
 			c.mindHotSpot(r, q)
 			c.await(r)
 			q.add(r)

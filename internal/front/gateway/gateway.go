@@ -226,10 +226,23 @@ func (g *Gateway) Ready() (err error) {
 	}
 	// Links need a client's password, so there may be none for want of clients.
 	for _, addr := range addrs {
-		var conn host.Conn
-		if conn, err = g.host.Dial(addr, dialTime); err == nil {
-			return conn.Close()
+		if err = g.ping(addr); err == nil {
+			return nil
 		}
 	}
 	return fmt.Errorf("no node can be reached: %w", err)
+}
+
+// ping takes any reply, even NOAUTH. A connection alone proves nothing, since a frozen node's kernel accepts those.
+func (g *Gateway) ping(addr string) error {
+	conn, err := g.host.Dial(addr, dialTime)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	conn.SetTimeout(dialTime)
+	if _, err = conn.Write([]byte("PING\r\n")); err == nil {
+		_, err = conn.Read(make([]byte, 256))
+	}
+	return err
 }

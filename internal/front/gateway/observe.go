@@ -25,17 +25,27 @@ const (
 	// slowTime is how long a command must take, from its start to its reply, to enter the slow log.
 	slowTime   = 50 * time.Millisecond
 	reportTime = time.Second
+	// staleTime is how long the totals may stand still. They do while the cluster has no controller to add them up.
+	staleTime = 12 * time.Second
 )
 
 // observations is what a gateway keeps for operators, besides its workers' counts.
 type observations struct {
 	id      uint64
 	slowLog command.SlowLog
-	totals  atomic.Pointer[admin.Totals] // the cluster's; nil until a node has given some
+	totals  atomic.Pointer[totals] // nil until a node has given some
+	// answeredAt is when a node last answered a report, as a host.Instant.
+	answeredAt atomic.Int64
 
 	reportMu   rank.Mutex[rank.Leaf]
 	reportedAt host.Instant
 	reported   Stats
+}
+
+// totals are the cluster's, with when they were first heard.
+type totals struct {
+	admin.Totals
+	heardAt host.Instant
 }
 
 // reporter is a worker's part in reporting. Whichever worker has a link when a report is due sends it.
@@ -54,6 +64,11 @@ func (w *worker) report() {
 	}
 	r := &w.reporter
 	r.task.RunBy(w.now.Add(reportTime))
+	if w.now.Sub(max(host.Instant(w.answeredAt.Load()), w.began)) > 2*reportTime { // an idle link would not notice
+		for _, a := range w.accountsInOrder() {
+			a.probe()
+		}
+	}
 	if r.slowLeft = command.SlowLogEntries; r.link == nil || !r.link.up || r.unanswered {
 		r.link = w.anyLink()
 	}
@@ -102,9 +117,10 @@ func (w *worker) describe() (self admin.Gateway, due bool) {
 
 // hearTotals takes a node's answer to a report.
 func (w *worker) hearTotals(text []byte) error {
-	t := new(admin.Totals)
-	err := json.Unmarshal(text, t)
-	if w.reporter.unanswered = false; err == nil && t.Time != 0 {
+	t, last := &totals{heardAt: w.now}, w.totals.Load()
+	err := json.Unmarshal(text, &t.Totals)
+	w.answeredAt.Store(int64(w.now))
+	if w.reporter.unanswered = false; err == nil && t.Time != 0 && (last == nil || t.Time != last.Time) {
 		w.totals.Store(t)
 	}
 	return err
@@ -123,7 +139,9 @@ func (p *port) Info() command.Info {
 		Version: p.cfg.Version, ProcessID: p.cfg.ProcessID, UptimeMs: p.host.Now().Sub(p.began).Milliseconds(), SlowTime: slowTime,
 		Clients: s.Connections, Blocked: s.Blocked, MaxClients: p.cfg.MaxConnections, Connections: s.Accepted, Traffic: command.AddUp(p.workers),
 	}
-	info.Data = p.totals.Load()
+	if t := p.totals.Load(); t != nil && p.host.Now().Sub(t.heardAt) < staleTime {
+		info.Data = &t.Totals
+	}
 	return info
 }
 

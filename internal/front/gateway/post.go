@@ -19,7 +19,7 @@ import (
 // A letter is never withdrawn, since its transaction stands whether or not anybody still waits for the reply.
 
 const (
-	// maxStuckBytes is how many letters a queue keeps while its partition does not answer.
+	// maxStuckBytes is how many letters a queue keeps once the oldest has waited for a timeout. Nobody is charged for those.
 	maxStuckBytes = 8 << 20
 	errUnposted   = "UNKNOWN The command was saved, but its messages may or may not have been"
 )
@@ -34,7 +34,7 @@ type post struct {
 // letters is a queue's count of them.
 type letters struct {
 	bytes int
-	due   host.Instant // when one of them should next be answered
+	due   host.Instant // when the oldest should have been answered, or a little earlier
 }
 
 // post sends mail home, and calls done once all of it is answered.
@@ -50,6 +50,7 @@ func (a *account) post(mail pubsub.Mail, done func(outcome []byte)) {
 		}
 		r := a.newRequest(once.Write)
 		r.buf, r.args, r.post = host.AppendLong(once.AppendNumber(r.buf, 3), args), 4, p
+		r.due = a.now.Add(a.cfg.Timeout)
 		q.letters.bytes += requestBytes + len(r.buf)
 		q.add(r)
 	}
@@ -68,7 +69,7 @@ func (p *post) take(reply []byte) {
 // answerLetter ends one that has left the queue.
 func (q *queue) answerLetter(r *request, reply []byte) {
 	p := r.post
-	q.letters = letters{q.letters.bytes - requestBytes - len(r.buf), q.account.now.Add(q.account.cfg.Timeout)}
+	q.letters = letters{q.letters.bytes - requestBytes - len(r.buf), r.due}
 	q.account.recycle(r)
 	p.take(reply)
 }

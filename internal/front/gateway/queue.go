@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/record"
 )
 
 // When a node fails, nobody can tell which of the requests sent to it have run. A queue sends them
@@ -35,6 +36,8 @@ const (
 	// A partition keeps a reply until a later write raises the floor past it. If the reply is over keptReplyBytes and
 	// no write comes within floorTime, the queue sends an empty one.
 	keptReplyBytes, floorTime = 1 << 10, 100 * time.Millisecond
+	// It keeps an id for long while a reply may be a popped element. So one follows those too, after a longer time.
+	slowFloorTime = time.Minute
 	// A tag has the partition's number in its low bits, and a serial number above them.
 	partitionBits = 15
 )
@@ -59,8 +62,9 @@ type queue struct {
 	numberedAt            host.Instant
 
 	// late says that a request has timed out since the last answer.
-	late  bool
-	pause time.Duration // the last, or 0 if there has been an answer since
+	late       bool
+	answeredAt host.Instant
+	pause      time.Duration // the last, or 0 if there has been an answer since
 
 	task              *loop.Task
 	resumeAt, floorAt host.Instant // or 0
@@ -220,7 +224,7 @@ func (q *queue) refused() {
 // finish ends the head, which has been answered.
 func (q *queue) finish(r *request, reply []byte) {
 	q.remove(r)
-	q.late, q.pause = false, 0
+	q.late, q.pause, q.answeredAt = false, 0, q.account.now
 	switch r.verb {
 	case once.Open:
 		q.id, _ = once.Number(reply)
@@ -228,6 +232,9 @@ func (q *queue) finish(r *request, reply []byte) {
 	case once.Write:
 		if q.floor = r.number + 1; len(reply) > keptReplyBytes {
 			q.floorAt = q.account.now.Add(floorTime)
+			q.wakeBy(q.floorAt)
+		} else if record.MayHoldElement(reply) {
+			q.floorAt = q.account.now.Add(slowFloorTime)
 			q.wakeBy(q.floorAt)
 		}
 	case once.Watch:

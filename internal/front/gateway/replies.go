@@ -31,9 +31,11 @@ type replies struct {
 	heldBytes      int
 	replyBytes     int          // about the largest of the last few
 	answeredAt     host.Instant // when one was last done
+	turnAt         host.Instant // when the head became that
 	// blocker is a request that must be done before the next command starts.
 	blocker *request
 	holdup  holdup
+	pace    pace
 	hot     hotSpot
 	// unposted counts the requests whose mail is waiting. They all follow lastPosted, unless that is nil.
 	unposted   int
@@ -56,7 +58,7 @@ func (c *client) hasRoom() bool {
 // await lists a request whose reply the client is to get.
 func (c *client) await(r *request) {
 	r.client, r.proto, r.due = c, uint8(max(c.out.Proto, 2)), c.holdup.due(c.worker.now, c.worker.cfg.Timeout)
-	r.spec = c.starting
+	r.spec, r.worked = c.starting, c.pace.worked
 	if c.pending++; r.verb != once.Write {
 		c.reads++
 	} else if c.waited && r.writes() {
@@ -101,6 +103,7 @@ func (c *client) answer(r *request, reply []byte) {
 	}
 	w := c.worker
 	took := w.now.Sub(r.due) + w.cfg.Timeout
+	c.pace.note(took, w.now.Sub(c.answeredAt), w.cfg.Timeout)
 	if c.book(r, took); r.writes() {
 		w.counts.writes.add(took)
 	} else {
@@ -122,6 +125,7 @@ func (c *client) answer(r *request, reply []byte) {
 		r.buf, c.heldBytes = host.AppendLong(r.buf, reply), c.heldBytes+len(reply)
 	} else {
 		c.out.Buf = host.AppendLong(c.out.Buf, reply)
+		c.turnAt = w.now
 		c.release()
 	}
 	if c.unposted > 0 {
@@ -166,7 +170,8 @@ func (c *client) count(text string) {
 
 // abandon gives up on the oldest requests, for as long as they are due by a time.
 func (c *client) abandon(dueBy host.Instant) {
-	for c.head != nil && c.head.due <= dueBy {
+	for c.head != nil && c.headDue() <= dueBy {
+		worked := c.pace.worked
 		if r := c.head; r.gather != nil {
 			r.gather.abandon()
 		} else if r.sending != nil {
@@ -174,6 +179,7 @@ func (c *client) abandon(dueBy host.Instant) {
 		} else {
 			c.withdraw(r)
 		}
+		c.pace.each, c.pace.worked = 0, worked // in an outage, the commands behind it must not wait one timeout after another
 	}
 }
 

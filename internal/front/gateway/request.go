@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"time"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
@@ -32,6 +33,7 @@ type request struct {
 	// endsBatch says that its client had sent nothing more when it was read.
 	endsBatch bool
 	due       host.Instant
+	worked    time.Duration // its client's, when it began (pace.go)
 
 	spec   *command.Spec // of the command that it answers
 	client *client       // nil if no one waits for it

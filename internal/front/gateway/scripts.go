@@ -62,15 +62,36 @@ func (c *client) compiles(st *step) (waits bool) {
 		_, _ = w.scripts.Load(source) // the command itself gives the error
 		return false
 	}
-	c.busy, source = true, append([]byte(nil), source...)
+	if c.busy = true; w.compiler.busy {
+		w.compiler.line = append(w.compiler.line, c)
+		return true
+	}
+	w.compiler.busy, source = true, append([]byte(nil), source...)
 	w.host.Go(func() {
 		_, err := w.scripts.Load(source)
 		w.Do(func() {
-			c.busy, c.compiled, c.compileErr = false, true, err
-			c.run()
+			c.compiled, c.compileErr = true, err
+			w.compiler.finish(c)
 		})
 	})
 	return true
+}
+
+// compiler has a worker compile one long script at a time, since each takes a hundred times its size in memory.
+type compiler struct {
+	busy bool
+	line []*client
+}
+
+// finish lets a client go on. If its next script is long too, it joins the end of the line.
+func (k *compiler) finish(done *client) {
+	done.busy = false
+	done.run()
+	for k.busy = false; !k.busy && len(k.line) > 0; {
+		c := k.line[0]
+		k.line[0], k.line, c.busy = nil, k.line[1:], false
+		c.run()
+	}
 }
 
 // noteScript keeps the source that a command names by its hash with the request, and reports false if it is unknown.

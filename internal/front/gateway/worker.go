@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"maps"
+	"slices"
+
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/platform/host"
@@ -22,6 +25,7 @@ type worker struct {
 	counts   counts
 	tally    command.Tally
 	reporter reporter
+	compiler compiler
 }
 
 // startWorkers runs none until all are listed, since each reads the others' counts for its reports.
@@ -66,6 +70,12 @@ func (w *worker) account(who login) *account {
 		w.accounts[who] = a
 	}
 	return a
+}
+
+func (w *worker) accountsInOrder() []*account {
+	return slices.SortedFunc(maps.Values(w.accounts), func(a, b *account) int {
+		return slices.Compare([]string{a.user, a.password}, []string{b.user, b.password})
+	})
 }
 
 // StartRound implements loop.Batcher.

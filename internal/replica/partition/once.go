@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/storage/record"
@@ -18,6 +19,8 @@ import (
 const (
 	// idleIDTime is how long an id lasts unused. Clients give theirs up after half of it.
 	idleIDTime = 10 * time.Minute
+	// owingIDTime is how long it lasts if its client may still be owed a popped element, unless room is short.
+	owingIDTime = 24 * time.Hour
 	// maxIDsPerUser bounds a partition's table. A user who cannot write loses nothing with an id, and so has fewer.
 	maxIDsPerUser, maxIDsPerReader = 16384, 256
 	// shortReplyBytes is what a write may store even on a node that is crowded with replies.
@@ -168,6 +171,13 @@ func (t *Txn) Reply(b []byte) {
 // KeepTurn has Commit log only t's changes, and leave its number unused. It is for a write that must start again.
 func (t *Txn) KeepTurn() { t.outcome = record.Outcome{} }
 
+func (c *Copy) lifetimeOf(q *requester) time.Duration {
+	if c.lead.full == NoLimit && slices.ContainsFunc(q.replies, func(r reply) bool { return record.MayHoldElement(r.text) }) {
+		return owingIDTime
+	}
+	return idleIDTime
+}
+
 // sweepIDs drops the ids that have been idle for too long, and forgets those whose expiry is saved.
 func (c *Copy) sweepIDs(t *Tick) {
 	rs := &c.requests
@@ -180,7 +190,7 @@ func (c *Copy) sweepIDs(t *Tick) {
 		switch {
 		case q.expired != 0 && q.expired <= c.log.saved:
 			rs.remove(q)
-		case q.expired == 0 && c.serving() && timeMs-q.usedMs > idleIDTime.Milliseconds():
+		case q.expired == 0 && c.serving() && timeMs-q.usedMs > c.lifetimeOf(q).Milliseconds():
 			c.writeOutcome(record.Outcome{Step: record.Expired, ID: q.id}, timeMs)
 		}
 	}

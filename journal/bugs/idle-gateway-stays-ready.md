@@ -1,0 +1,13 @@
+# A gateway without traffic stayed ready while no node answered
+
+**Found by** an independent tester of the gateway (a model).
+
+**How it showed.** `/readyz` gave 200 after all nodes had been frozen for 20 s.
+
+**Cause.** Only links with requests were watched for silence. With passwords and no client, a node counted as reachable if its kernel took a connection.
+
+**Fix.** When no report has been answered for 2 s, every link is pinged. With no link, a node must answer a `PING`.
+
+**Test.** `TestAnIdleGatewayIsNotReadyWhileEveryNodeIsFrozen`.
+
+**Cost.** None.
