@@ -241,3 +241,35 @@ func TestTheWayBackOfAReleaseWithoutALedgerCarriesOn(t *testing.T) {
 	m.cli(back...)
 	m.wantSame("after the upgrade", m.contents(s.client), m.contents(m.baton(0)))
 }
+
+// awaitSurveys returns once another client has sent a server INFO twice, so a whole survey has seen it as it is.
+func (m *move) awaitSurveys(s source) {
+	asked := 0
+	m.do(s.client, "CONFIG RESETSTAT")
+	soon(m.t, "two surveys", func() bool {
+		var calls int
+		_, _ = fmt.Sscanf(s.client.InfoMap(m.ctx, "commandstats").Item("Commandstats", "cmdstat_info"), "calls=%d", &calls)
+		asked++
+		return calls > asked
+	})
+}
+
+func TestTheWayBackFollowsAFailoverButNoDetachedReplica(t *testing.T) {
+	m := newMove(t)
+	for i, detached := range []bool{true, false} {
+		s, key := m.source(), fmt.Sprint("cart", i)
+		following := m.following(wayBack(fmt.Sprint("back", i), s.url))
+		replica := m.replicaOf(s)
+		if m.awaitSurveys(replica); detached {
+			m.do(replica.client, "REPLICAOF NO ONE")
+			m.awaitSurveys(replica)
+		}
+		s.Kill()
+		m.do(replica.client, "REPLICAOF NO ONE")
+		if m.do(m.baton(0), "SET "+key+" 1"); !detached {
+			m.awaitKey(replica.client, key)
+		} else if following.await("not its successor"); replica.client.Exists(m.ctx, key).Val() != 0 {
+			t.Error("it wrote to the detached replica")
+		}
+	}
+}

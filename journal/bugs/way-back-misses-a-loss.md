@@ -6,8 +6,8 @@
 
 **Cause.** A loss showed only as a marker that went back, between two batches of one process.
 
-**Fix.** See [the ledger](../way-back-ledger.md). It is checked at the start, on each new connection, every 2 s and at the end. The survey [keeps to one Redis](import-follows-another-server.md).
+**Fix.** See [the ledger](../way-back-ledger.md). It is checked at the start, on each new connection, every 2 s and at the end. The survey [keeps to one Redis](import-follows-another-server.md), and runs every second, so that it sees replicas come and be detached.
 
-**Test.** `TestTheWayBackNoticesEveryLoss` and `TestTheWayBackNoticesTheLossOfAShard`.
+**Test.** `TestTheWayBackNoticesEveryLoss`, `TestTheWayBackFollowsAFailoverButNoDetachedReplica` and `TestTheWayBackNoticesTheLossOfAShard`.
 
 **Cost.** One more round trip for each batch. The eviction of any key stops it, even of one that it does not follow. An eviction goes unseen if Redis restarts before a way back has looked.

@@ -63,9 +63,10 @@ var errGivenUp = backoff.Permanent(errors.New("Redis has changes that the cluste
 
 type redisSink struct {
 	*redisLinks
-	cluster *clusterReader
-	run     string
-	markers map[group]*marker // as they were last seen
+	cluster      *clusterReader
+	run          string
+	stopWatching func()
+	markers      map[group]*marker // as they were last seen
 
 	id     string         // of its ways, and of its places in the ledger
 	ways   map[int]*way   // by database
@@ -101,10 +102,12 @@ func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink,
 		err = r.claim(ctx, opts)
 	}
 	if err != nil {
-		r.Close()
+		r.hangUp()
+		r.cluster.hangUp()
 		return nil, fmt.Errorf("Redis: %w", err) //nolint:staticcheck // a name
 	}
 	opts.Resync, opts.Accept = true, []changes.Op{changes.OpOverwrite, changes.OpCut, changes.OpTouchFields}
+	r.stopWatching = r.watch(ctx)
 	return r, nil
 }
 
@@ -118,6 +121,7 @@ func (r *redisSink) checkClock() error {
 }
 
 func (r *redisSink) Close() {
+	r.stopWatching()
 	r.hangUp()
 	r.cluster.hangUp()
 }

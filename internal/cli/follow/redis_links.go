@@ -8,11 +8,15 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"example.com/baton/client"
+	cli "example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/resp"
 )
+
+const surveyEvery = time.Second
 
 //go:embed redis.lua
 var applyScript string
@@ -43,6 +47,17 @@ func (l *redisLinks) connect(ctx context.Context) (err error) {
 		}
 	}
 	return nil
+}
+
+// watch surveys Redis until stop is called. Only so does a later survey know of a new replica, or that one was detached.
+func (l *redisLinks) watch(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for cli.Pause(ctx, surveyEvery) == nil {
+			_, _ = l.redis.Survey(ctx) // trouble shows on the connections
+		}
+	}()
+	return stop
 }
 
 // countDatabases tries them, since not every user may read the settings.
