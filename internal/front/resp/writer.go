@@ -1,8 +1,9 @@
 package resp
 
 import (
-	"slices"
 	"strconv"
+
+	"example.com/baton/internal/platform/host"
 )
 
 // The version of Redis whose replies Baton gives. Clients choose features by it.
@@ -29,25 +30,29 @@ type Room interface {
 // longBytes is the length of a string that Room is asked about.
 const longBytes = 16 << 10
 
-// makeRoom reports whether a long string may be written.
+// spareBytes follow a string, for its framing and for whatever short items come before the next.
+const spareBytes = 256
+
+// makeRoom reports whether a string may be written. A plain append would copy a huge reply in one step, which stops the node.
 func (w *Writer) makeRoom(n int) bool {
-	const framingBytes = 32
-	size := len(w.Buf) + n + framingBytes
-	if w.Room == nil || size <= cap(w.Buf) {
-		return true
-	}
-	if !w.Room.Reserve(max(size, cap(w.Buf)+cap(w.Buf)/4)) {
+	size := len(w.Buf) + n + spareBytes
+	if n >= longBytes && w.Room != nil && size > cap(w.Buf) && !w.Room.Reserve(max(size, cap(w.Buf)+cap(w.Buf)/4)) {
 		return false
 	}
-	w.Buf = slices.Grow(w.Buf, n+framingBytes)
+	w.Buf = host.GrowLong(w.Buf, n+spareBytes)
 	return true
+}
+
+// isShort reports whether a string can simply be appended.
+func (w *Writer) isShort(n int) bool {
+	return n < longBytes && (len(w.Buf) < longBytes || len(w.Buf)+n+spareBytes <= cap(w.Buf))
 }
 
 // Resp3 reports whether the client speaks RESP3.
 func (w *Writer) Resp3() bool { return w.Proto == 3 }
 
 // Raw appends bytes that are already a reply.
-func (w *Writer) Raw(b []byte) { w.Buf = append(w.Buf, b...) }
+func (w *Writer) Raw(b []byte) { w.Buf = host.AppendLong(w.Buf, b) }
 
 // OK writes +OK.
 func (w *Writer) OK() { w.Buf = append(w.Buf, "+OK\r\n"...) }
@@ -117,8 +122,10 @@ func (w *Writer) Bool(yes bool) {
 
 // Bulk writes a string.
 func (w *Writer) Bulk(b []byte) {
-	if len(b) < longBytes || w.makeRoom(len(b)) {
+	if w.isShort(len(b)) {
 		w.Buf = append(append(appendHeader(w.Buf, '$', int64(len(b))), b...), '\r', '\n')
+	} else if w.makeRoom(len(b)) {
+		w.Buf = append(host.AppendLong(appendHeader(w.Buf, '$', int64(len(b))), b), '\r', '\n')
 	}
 }
 
@@ -127,7 +134,7 @@ func (w *Writer) BeginBulk(n int) { w.Buf = appendHeader(w.Buf, '$', int64(n)) }
 
 // BulkString writes a string.
 func (w *Writer) BulkString(s string) {
-	if len(s) < longBytes || w.makeRoom(len(s)) {
+	if w.isShort(len(s)) || w.makeRoom(len(s)) {
 		w.Buf = append(append(appendHeader(w.Buf, '$', int64(len(s))), s...), '\r', '\n')
 	}
 }

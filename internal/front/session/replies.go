@@ -223,7 +223,10 @@ func (r *replies) adopt(reply []byte) {
 }
 
 func (r *replies) dropSent() {
-	r.out.Buf = append(r.out.Buf[:0], r.out.Buf[r.sent:]...)
+	if r.unsent() > maxUnsentBytes { // too long a copy for a worker, and no command adds to it meanwhile
+		return
+	}
+	r.out.Buf = host.AppendLong(r.out.Buf[:0], r.out.Buf[r.sent:])
 	r.shift(r.head, -r.sent)
 	r.sent = 0
 }
