@@ -10,4 +10,9 @@
 
 **Test.** `TestAFrozenFileSystemHoldsUpNoWorker`.
 
-**Cost.** Two more wake-ups for each batch.
+**Cost.** Two more wake-ups for each batch, and so 8 to 26% of the peak. Three nodes shared six cores of a quiet machine, with 200,000 keys and fixed connections (`benchmarks versus`, three runs of 2 s each, in turn). Thousands of operations a second: the median, and the range.
+
+| | 30% writes, 600 × 1 | All writes, 384 × 1 | 30% writes, 72 × 64 | All writes, 36 × 64 |
+|---|--:|--:|--:|--:|
+| Before, at 50c6927 | 216 (210–217) | 124 (116–133) | 1,246 (1,227–1,346) | 609 (573–612) |
+| After, at 1afa620 | 159 (158–164) | 114 (111–117) | 983 (875–1,064) | 490 (477–569) |
