@@ -139,6 +139,9 @@ func (r *router) identify(ctx context.Context, c *client.Conn, addr string) erro
 	if wrong, ok := errors.AsType[*client.WrongClusterError](err); ok {
 		r.refuse(wrong)
 	}
+	if p, _ := fieldsOf(reply).Value("members").(int64); err == nil && 0 <= p && p < int64(r.routes.Partitions()) {
+		r.membersAt = int(p)
+	}
 	if now := r.pin.Identity(); now != before && before.Cluster != "" {
 		r.cfg.Logger.Warn("going over to a restore, which has replaced the cluster", "cluster", now.Cluster)
 		r.leaveCluster()

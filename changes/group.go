@@ -88,14 +88,23 @@ func (c *Consumer) join(ctx context.Context) error {
 
 func (g *group) joined() bool { return g.members != nil }
 
+// alone is false for a process that has stalled, and so is not on the list.
+func (g *group) alone() bool { return len(g.members) == 1 && g.members[0] == g.self }
+
 // settled reports whether the share is this process's for good. At first the list may hold a dead
 // predecessor, whose partitions are still to come.
 func (g *group) settled() bool {
-	return g.joined() && (len(g.members) == 1 || g.listedAt.Sub(g.joinedAt) > memberLife+2*slowestHeartbeat)
+	return g.joined() && (g.alone() || g.listedAt.Sub(g.joinedAt) > memberLife+2*slowestHeartbeat)
 }
 
 func (g *group) announce(life time.Duration, answered func(any, error) error) *request {
-	return call(0, answered, "CHANGES.MEMBERS", g.c.r.cfg.Name, g.self, milliseconds(life), "CONNECTED")
+	p, args := g.c.r.membersAt, []string{"CHANGES.MEMBERS", g.c.r.cfg.Name, g.self, milliseconds(life), "CONNECTED"}
+	if p != 0 {
+		args = append(args, "PARTITION", strconv.Itoa(p))
+	}
+	q := call(p, answered, args...)
+	q.prompt = true // on a slow network a batch can outlast a member's life
+	return q
 }
 
 func (g *group) stalled() bool {
@@ -112,6 +121,10 @@ func (g *group) tend() {
 	if due(g.ackedAt, commitEvery) {
 		g.ackedAt = now
 		g.c.commitAcknowledged()
+	}
+	if g.heartbeat != nil && g.heartbeat.partition != g.c.r.membersAt {
+		g.c.r.cancel(g.heartbeat)
+		g.heartbeat = nil
 	}
 	if g.heartbeat != nil || !due(g.beatAt, heartbeatEvery(len(g.members))) {
 		return
@@ -155,7 +168,7 @@ func (g *group) listed(reply any, refused error) error {
 	for i, item := range items {
 		members[i], _ = item.(string)
 	}
-	if g.listedAt = g.beatAt; !g.joined() {
+	if g.listedAt = g.beatAt; !g.joined() || !slices.Contains(members, g.self) { // one that has stalled joins anew
 		g.joinedAt = time.Now()
 	}
 	if !slices.Equal(members, g.members) {
@@ -209,7 +222,7 @@ func (g *group) assign(partition int, role role) {
 }
 
 func (g *group) mayClaim(s *stream) bool {
-	return !g.c.r.cfg.InMemory || s.built || len(g.members) == 1
+	return !g.c.r.cfg.InMemory || s.built || g.alone()
 }
 
 // candidates is rendezvous hashing: a member that joins or leaves moves only its own share,

@@ -55,9 +55,9 @@ type link struct {
 }
 
 type linkKey struct {
-	addr  string
-	aside bool // see request
-	lane  int  // see Config.Connections
+	addr          string
+	aside, prompt bool // see request
+	lane          int  // see Config.Connections
 }
 
 // A dueReply says what to do with a reply. The zero value discards it.
@@ -132,7 +132,9 @@ func (r *router) lane(partition int) int {
 func (r *router) linkTo(key linkKey) *link {
 	if r.links[key] == nil {
 		r.links[key] = r.newLink(key)
-		r.width = max(r.width, len(r.links))
+		if !key.prompt {
+			r.width = max(r.width, len(r.links))
+		}
 	}
 	return r.links[key]
 }

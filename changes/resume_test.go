@@ -203,3 +203,34 @@ func TestABatchThatTakesLongerThanASilenceArrivesInTheEnd(t *testing.T) {
 		t.Errorf("got %v and %v", s.keys, err)
 	}
 }
+
+func TestHeartbeatsWaitBehindNoBatch(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, 1, 1)
+	cluster.DelayBatches(0, 4*time.Second)
+	s := follow(t, cluster, changes.Config{Name: "n", From: changes.Now})
+	write(cluster, 0, "a")
+	before := cluster.Calls("CHANGES.MEMBERS")
+	if s.expect(0, "a"); cluster.Calls("CHANGES.MEMBERS") < before+4 {
+		t.Errorf("%d heartbeats came while the batch was on its way", cluster.Calls("CHANGES.MEMBERS")-before)
+	}
+}
+
+func TestUntilNowAfterAStallWaitsForItsShare(t *testing.T) {
+	t.Parallel()
+	const partitions = 16
+	cluster := newCluster(t, 1, partitions)
+	for p := range partitions {
+		write(cluster, p, "a")
+	}
+	addMember(t, cluster, "60000")
+	s := follow(t, cluster, changes.Config{Name: "n", UntilNow: true, StallLimit: 200 * time.Millisecond})
+	s.until(func() bool { return len(s.keys) > 0 })
+	for ctx := patient(t); len(s.Positions()) > 0 && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	addMember(t, cluster, "1000") // the other has died
+	if s.drain(); len(s.keys) != partitions {
+		t.Errorf("it stopped after %d partitions", len(s.keys))
+	}
+}

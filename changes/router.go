@@ -51,9 +51,13 @@ type router struct {
 	requests requests       // all that are unanswered or standing
 	troubled requests       // those whose attempts have begun to fail, which includes all that have no link
 	feeds    feeds
-	retries  *time.Timer
-	retryAt  time.Time // when that fires, or zero
+	// membersAt is the partition whose active lists the processes of names: 0, unless that is down.
+	// Each new connection says which, and trouble makes new feeds.
+	membersAt int
+	retries   *time.Timer
+	retryAt   time.Time // when that fires, or zero
 
+	lastCause         error     // of a lost link
 	warned, refusedAt time.Time // when it last logged that partitions are out of reach, and another cluster
 }
 
@@ -69,6 +73,8 @@ type request struct {
 	standing bool
 	// aside puts it on a second link to its node. A node slows a whole connection while any of its streams is far behind.
 	aside bool
+	// prompt puts it on a link that has no streams, so that its reply waits behind no batch.
+	prompt bool
 	// ended is told when the map takes a standing request away from a node that has answered it.
 	ended func()
 
@@ -210,7 +216,7 @@ func (r *router) send(q *request) {
 	if q.addr = r.routes.Active(q.partition); q.addr == "" { // an unused database, which any node has made
 		q.addr = r.routes.Active(rand.IntN(r.routes.Partitions()))
 	}
-	q.link = r.linkTo(linkKey{q.addr, q.aside, r.lane(q.partition)})
+	q.link = r.linkTo(linkKey{q.addr, q.aside, q.prompt, r.lane(q.partition)})
 	q.link.requests[q] = struct{}{}
 	q.link.send(dueReply{request: q, attempt: q.attempt}, q.command()...)
 }
@@ -335,7 +341,7 @@ func (r *router) lose(l *link, cause error) {
 		r.fail(cause)
 		return
 	}
-	if len(l.streams) > 0 {
+	if r.lastCause = cause; len(l.streams) > 0 {
 		r.cfg.Logger.Warn("lost the connection to a node", "node", l.addr, "cause", cause)
 	}
 	now := time.Now()
@@ -366,7 +372,7 @@ func (r *router) sweep() {
 	r.tendFeeds(now, youngest, oldest)
 	if oldest > warnEvery && now.Sub(r.warned) > warnEvery {
 		r.warned = now
-		r.cfg.Logger.Warn("some partitions are out of reach; still trying", "for", oldest.Round(time.Second))
+		r.cfg.Logger.Warn("some partitions are out of reach; still trying", "for", oldest.Round(time.Second), "last_error", r.lastCause)
 	}
 }
 

@@ -73,7 +73,7 @@ func (c *Conn) secure(ctx context.Context, addr string, cfg *tls.Config) error {
 	return err
 }
 
-// Call sends a command and returns its reply: nil, an int64, a string or a []any. A node's refusal
+// Call sends a command and returns its reply: nil, an int64, a string or a []any (see [Reader.Value]). A node's refusal
 // is a *ServerError or an *AuthError. After any other error the command may or may not have run,
 // and the connection is of no more use. If ctx ends first, that error is ctx's.
 func (c *Conn) Call(ctx context.Context, args ...string) (reply any, err error) {

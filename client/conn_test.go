@@ -56,3 +56,18 @@ func TestDialSaysWhyItFailed(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAReplyMayHoldErrorsAndNestDeeply(t *testing.T) {
+	conn, err := Dial(t.Context(), node(t, "*2\r\n:1\r\n-ERR no number\r\n"+strings.Repeat("*1\r\n", 1000)+":1\r\n"), Login{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	want := []any{int64(1), &ServerError{conn.in.addr, "ERR no number"}}
+	if reply, err := conn.Call(t.Context(), "EXEC"); err != nil || !reflect.DeepEqual(reply, want) {
+		t.Errorf("got %v and %v", reply, err)
+	}
+	if _, err := conn.Call(t.Context(), "EVAL"); err != nil {
+		t.Error(err)
+	}
+}

@@ -10,7 +10,7 @@ import (
 const (
 	chunkBytes   = 128 << 10
 	maxLineBytes = 64 << 10
-	maxDepth     = 8
+	maxDepth     = 2000 // twice what a script may return
 )
 
 // A Reader parses RESP2 without copying. It reads into chunks that it never reuses, so the strings
@@ -169,13 +169,18 @@ func (r *Reader) Refusal() error {
 	return refusal(r.addr, string(r.line()))
 }
 
-// Value parses anything but an error into nil, an int64, a string or a []any.
+// Value parses anything but an error into nil, an int64, a string or a []any. An error inside
+// an array, as for one command of a transaction, is an element: a *ServerError or an *AuthError.
 func (r *Reader) Value() any { return r.value(0) }
 
 func (r *Reader) value(depth int) any {
 	switch r.Peek() {
 	case ':':
 		return r.number(':')
+	case '-':
+		if depth > 0 {
+			return r.Refusal()
+		}
 	case '*':
 		if depth == maxDepth {
 			r.Fail(malformed("arrays nest too deeply"))

@@ -4,11 +4,14 @@ package e2e_test
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"example.com/baton/changes"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -17,6 +20,7 @@ func TestPythonAndJavaScriptConsumersGetEveryChangeInOrder(t *testing.T) {
 	if out, err := npm.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	t.Run("JavaScript with a busy reader", javaScriptAcknowledgesOnlyWhatItHasPrinted)
 	for name, argv := range map[string][]string{
 		"Python":     {"/usr/bin/python3", "../examples/consume.py"},
 		"JavaScript": {"node", "../examples/follow-js/consume.js"},
@@ -40,5 +44,23 @@ func TestPythonAndJavaScriptConsumersGetEveryChangeInOrder(t *testing.T) {
 				return text[:bytes.LastIndexByte(text, '\n')+1]
 			}, want)
 		})
+	}
+}
+
+func javaScriptAcknowledgesOnlyWhatItHasPrinted(t *testing.T) {
+	const writes = 3000
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	d.set("k", writes, writes, 1000)
+	cmd := exec.Command("node", "../examples/follow-js/consume.js", "redis://"+succeeds(d.StartGateway(d.ctx))(t).Addr)
+	cmd.SysProcAttr = testcluster.EndWithParent()
+	out := succeeds(cmd.StdoutPipe())(t)
+	d.must(cmd.Start())
+	succeeds(out.Read(make([]byte, 1)))(t)
+	time.Sleep(time.Second) // in which it could acknowledge everything, though nobody reads
+	d.must(cmd.Process.Kill())
+	printed := bytes.Count(succeeds(io.ReadAll(out))(t), []byte{'\n'})
+	_ = cmd.Wait()
+	if rest := d.follow(changes.Config{Name: "audit", UntilNow: true}).until(nil).changes; printed+rest < writes {
+		t.Errorf("%d changes were printed, and %d were left for the next process", printed, rest)
 	}
 }

@@ -18,6 +18,8 @@ A restore must still be followed, since it is how a cluster comes back. But it l
 last map's addresses, and the original has been silent for 5 s. An idle connection is silent too, so meeting a restore makes a client ping the nodes that it is connected to.
 A gateway's consumers follow only the cluster that the gateway names, and rejoin when that changes.
 
+`baton bench` has a client of its own, which ignores the maps of any cluster but its first (`TestAMapOfAnotherClusterIsIgnored`).
+
 A gateway never follows a cluster with another history, so its number of partitions cannot change, and the code for that is gone.
 
 **What remains.** A client that starts while only another cluster answers at its seeds cannot know better. `changes.Config.Cluster` names one outright.

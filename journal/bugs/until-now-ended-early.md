@@ -6,8 +6,8 @@
 
 **Cause.** A process took its share for final 3.5 s after joining, even if no member list had come since. A new active gives none for a second.
 
-**Fix.** It needs a list that it asked for after that time.
+**Fix.** It needs a list that it asked for after that time. A tester of clients read a second way in the code: a process that had stalled took a list of one other process for a list of itself. It now counts as joining anew.
 
-**Test.** `TestUntilNowWaitsForAListFromAfterItsPredecessorsDeath`.
+**Test.** `TestUntilNowWaitsForAListFromAfterItsPredecessorsDeath`, `TestUntilNowAfterAStallWaitsForItsShare`.
 
 **Cost.** Such a run lasts up to a heartbeat longer.

@@ -1,8 +1,13 @@
 package consume
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/baton/changes"
@@ -35,4 +40,31 @@ func TestAHugeTransactionComesInPartsAndIsCommittedWhole(t *testing.T) {
 	r.service.Close()
 	r.startGateway()
 	r.expect("", "rejoin 0 1 2 3 4 5 6 7 8 9 10 11")
+}
+
+func TestAReaderRejoinsWithTheAuthoritiesOfAReload(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	trust := func() *tls.Config {
+		cfg := &tls.Config{RootCAs: x509.NewCertPool()}
+		cfg.RootCAs.AddCert(certified.Certificate())
+		return cfg
+	}
+	r, trusted := newReader(t), trust()
+	r.cluster = changestest.New(t, changestest.Options{Nodes: 1, Partitions: 1, TLS: &tls.Config{Certificates: certified.TLS.Certificates}})
+	var outdated atomic.Bool
+	trusted.VerifyConnection = func(tls.ConnectionState) error {
+		if outdated.Load() {
+			return errors.New("an unknown authority")
+		}
+		return nil
+	}
+	r.service.nodeTLS = func() *tls.Config { return trusted }
+	r.write("a")
+	r.expect("", "a")
+	trusted = trust()
+	outdated.Store(true)
+	r.cluster.Disconnect(0)
+	r.write("b")
+	r.expect("", "rejoin a b")
 }

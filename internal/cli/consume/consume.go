@@ -98,7 +98,7 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 		out.Error(err.Error())
 		return
 	}
-	c.dismiss(func(m *member) bool { return m.id == r.member && m.cluster != call.Cluster }) // a restore has replaced it
+	c.dismiss(func(m *member) bool { return m.id == r.member && m.user == call.User && m.access != c.accessOf(call) })
 	m, number := c.find(r, call)
 	if m == nil {
 		if m, err = c.join(r, call); err != nil {
@@ -123,12 +123,22 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 	}
 }
 
+// access is how a member reaches the nodes. A restore or a reload may change it, and the client then rejoins.
+type access struct {
+	cluster string
+	tls     *tls.Config
+}
+
+func (s *Service) accessOf(call gateway.ConsumeCall) access {
+	return access{call.Cluster, s.nodeTLS()}
+}
+
 // find returns the member that a cursor names and the number of its batch, or nil and 0.
 func (c *connection) find(r *request, call gateway.ConsumeCall) (*member, uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := c.members[r.member]
-	if m == nil || m.user != call.User || m.cluster != call.Cluster || m.name != r.config.Name || c.ctx.Err() != nil {
+	if m == nil || m.user != call.User || m.access != c.accessOf(call) || m.name != r.config.Name || c.ctx.Err() != nil {
 		return nil, 0
 	}
 	m.usedBy = c
@@ -144,8 +154,8 @@ func (c *connection) join(r *request, call gateway.ConsumeCall) (*member, error)
 	if len(c.members)+c.joining >= maxMembers {
 		return nil, fmt.Errorf("a gateway serves at most %d consumers at once", maxMembers)
 	}
-	cfg := r.config
-	cfg.Addrs, cfg.TLS, cfg.Logger, cfg.ReadAheadBytes = call.Nodes, c.nodeTLS(), c.log.With("consumer", cfg.Name), readAheadBytes
+	cfg, by := r.config, c.accessOf(call)
+	cfg.Addrs, cfg.TLS, cfg.Logger, cfg.ReadAheadBytes = call.Nodes, by.tls, c.log.With("consumer", cfg.Name), readAheadBytes
 	cfg.Cluster = call.Cluster
 	if call.Password != "" {
 		cfg.User, cfg.Password = call.User, call.Password
@@ -165,7 +175,7 @@ func (c *connection) join(r *request, call gateway.ConsumeCall) (*member, error)
 		c.leaving.Go(consumer.Close)
 		return nil, c.ctx.Err()
 	}
-	m := &member{id: rand.Text(), user: call.User, name: cfg.Name, cluster: call.Cluster, consumer: consumer, usedBy: c, rejoined: r.member != ""}
+	m := &member{id: rand.Text(), user: call.User, name: cfg.Name, access: by, consumer: consumer, usedBy: c, rejoined: r.member != ""}
 	c.members[m.id] = m
 	return m, nil
 }

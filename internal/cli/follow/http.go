@@ -53,7 +53,8 @@ func (h *httpSink) Send(ctx context.Context, b Batch) error {
 		return backoff.Permanent(err)
 	}
 	request.Header.Set("Content-Type", "application/x-ndjson")
-	request.Header.Set("Idempotency-Key", fmt.Sprintf(`"%s-%d"`, h.run, b.Number))
+	// A retry leaves out the lines of partitions that have been lost since, and another body needs another key.
+	request.Header.Set("Idempotency-Key", fmt.Sprintf(`"%s-%d-%d"`, h.run, b.Number, len(b.Lines)))
 	if h.authorization != "" {
 		request.Header.Set("Authorization", h.authorization)
 	}

@@ -218,3 +218,19 @@ func TestKafkaGetsALargeTransactionInSmallBatches(t *testing.T) {
 		t.Errorf("got %v, and %d records, up to %d at once", err, records.Load(), most.Load())
 	}
 }
+
+func TestAnEndpointNeverGetsTwoBodiesUnderOneKey(t *testing.T) {
+	keys := make(chan string, 3)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { keys <- r.Header.Get("Idempotency-Key") }))
+	defer endpoint.Close()
+	sink, lines := must(NewHTTP(endpoint.URL, "")), []Line{{Text: []byte("a\n")}, {Text: []byte("b\n")}}
+	defer sink.Close()
+	for _, n := range []int{2, 2, 1} {
+		if err := sink.Send(t.Context(), Batch{Number: 1, Lines: lines[:n]}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if first, same, less := <-keys, <-keys, <-keys; first != same || first == less {
+		t.Errorf("the keys are %s, %s and %s", first, same, less)
+	}
+}

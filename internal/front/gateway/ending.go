@@ -58,7 +58,9 @@ func (c *client) hangUp(why string) {
 func (c *client) stopReading() {
 	if c.closingSince == 0 && !c.closed {
 		c.closingSince = c.worker.now
-		c.endSubscriptions()
+		if c.endSubscriptions(); c.consumer != nil {
+			c.consumer.HangUp() // which ends the wait of a call
+		}
 		c.task.Post()
 	}
 }
@@ -115,6 +117,8 @@ func drainTime(timeout time.Duration) time.Duration { return 2*timeout + pipelin
 func (c *client) lingerUntil() host.Instant {
 	latest := max(c.closingSince, c.wroteAt).Add(lingerTime)
 	switch c.lingers = c.lingers || len(c.socket.Input()) > 0; {
+	case c.consumer != nil && c.busy: // its call is about to be answered
+		return host.Never
 	case c.ended:
 	case c.state.Rights != 0 && !c.socket.Delivered():
 		c.task.RunBy(c.worker.now.Add(deliveryPoll))

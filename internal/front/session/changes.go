@@ -117,10 +117,11 @@ func (s *session) changesInfo([][]byte) bool {
 	if m == nil {
 		return s.awaitMap()
 	}
-	s.out.Map(3)
+	s.out.Map(4)
 	s.text("history", m.History.String())
 	s.number("partitions", uint64(m.Partitions))
 	s.text("cluster", m.Cluster.String())
+	s.number("members", membersPartition(m))
 	return true
 }
 

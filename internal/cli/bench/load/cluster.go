@@ -57,6 +57,7 @@ type Cluster struct {
 	moves  []int64 // when slots last changed owners
 
 	version    int
+	id         string        // of the cluster that gave the first map
 	actives    []*node       // by slot, as in that version; nil without CLUSTER ACTIVES
 	redirected map[int]int64 // the slots whose owner is from a MOVED, and when that came
 	runs       int           // of slots, in the last CLUSTER SLOTS

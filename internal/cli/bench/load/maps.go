@@ -37,12 +37,19 @@ func (c *Cluster) learnActives(from string, reply Reply, asked int64) error {
 	}
 	version, err1 := fields[1].number()
 	partitions, err2 := fields[3].number()
+	id := c.id
+	for i := 6; i+1 < len(fields); i += 2 {
+		if string(fields[i][0].Text) == "cluster" {
+			id = string(fields[i+1][0].Text)
+		}
+	}
 	switch {
 	case err1 != nil || err2 != nil || partitions < 1 || Slots%partitions != 0:
 		return errBadMap
-	case version < c.version:
+	case version < c.version, c.id != "" && id != c.id: // an address may have passed to another cluster
 		return errOldMap
 	}
+	c.id = id
 	width := Slots / partitions
 	for _, active := range fields[5].parts() {
 		if len(active) < 2 {
