@@ -22,6 +22,7 @@ type scanner struct {
 	all         bool
 	limits      *auth.Limits
 	began       uint64
+	given       uint64 // SCAN's cursor
 	found       resp.Writer
 	foundCount  int
 	seen        []seenKey // in the step at hand
@@ -52,7 +53,7 @@ func scan(c *Call) Sweeper {
 	}
 	now := time.Duration(c.Server.NowMs()) * time.Millisecond
 	period := uint64(now / scanPeriod)
-	s := &scanner{walk: c.newWalk(sweepReach), began: period % scanPeriods, limits: c.Client.Limits}
+	s := &scanner{walk: c.newWalk(sweepReach), began: period % scanPeriods, given: cursor, limits: c.Client.Limits}
 	if s.scanOptions, ok = c.scanOptions(c.Args[2:], record.None); !ok {
 		return nil
 	}
@@ -144,11 +145,19 @@ func (s *scanner) Finish(w *resp.Writer) {
 	case s.all:
 		w.Array(s.foundCount)
 		w.Raw(s.found.Buf)
-	case s.left == 0:
-		writeScan(w, 0, s.foundCount, s.found.Buf)
-	case s.confined:
-		writeScan(w, uint64(s.cursor), s.foundCount, s.found.Buf)
 	default:
-		writeScan(w, s.began<<beganShift|uint64(s.at)<<partitionShift|uint64(s.cursor), s.foundCount, s.found.Buf)
+		_, next := s.Cursors()
+		writeScan(w, next, s.foundCount, s.found.Buf)
 	}
+}
+
+// Cursors returns the request's cursor, and the one that Finish would give. KEYS has 0 for both.
+func (s *scanner) Cursors() (given, next uint64) {
+	switch {
+	case s.all || s.left == 0:
+		return s.given, 0
+	case s.confined:
+		return s.given, uint64(s.cursor)
+	}
+	return s.given, s.began<<beganShift | uint64(s.at)<<partitionShift | uint64(s.cursor)
 }

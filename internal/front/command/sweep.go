@@ -12,7 +12,7 @@ import (
 
 // Sweeper runs a command over partitions, a little at a time. It keeps nothing of its Call.
 type Sweeper interface {
-	// Reach is how long ago a partition may have left the node and still be covered. It is 0 for none.
+	// Reach is how long ago a partition may have changed its active and still be covered by every node. It is 0 for none.
 	Reach() time.Duration
 	// Confine makes Next name just one partition.
 	Confine(record.PartitionID)

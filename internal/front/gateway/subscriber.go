@@ -34,6 +34,13 @@ type Change struct {
 	topics []pubsub.Topic
 	limits *auth.Limits
 	proto  int
+	// only, if set, says which slots' topics it ends. Its client has not asked, and so is told of those alone.
+	only func(slot int) bool
+}
+
+// EndOfShards is a SUNSUBSCRIBE from the channels of some slots, which the client has not sent.
+func EndOfShards(cl *command.Client, only func(slot int) bool) Change {
+	return Change{name: "sunsubscribe", kind: pubsub.Shard, ends: true, limits: cl.Limits, proto: cl.Labels().Proto, only: only}
 }
 
 // ChangeOf reads such a command.
@@ -69,7 +76,9 @@ func (s *Subscriber) start(what Change) {
 	l.serial++
 	c := &change{Change: what, subscriber: s, serial: l.serial, due: s.account.now.Add(s.account.cfg.Timeout)}
 	if s.limits, s.proto = c.limits, c.proto; len(c.topics) == 0 {
-		c.topics = slices.DeleteFunc(inOrder(s.topics), func(t pubsub.Topic) bool { return t.Kind != c.kind })
+		c.topics = slices.DeleteFunc(inOrder(s.topics), func(t pubsub.Topic) bool {
+			return t.Kind != c.kind || c.only != nil && !c.only(resp.Slot([]byte(t.Name)))
+		})
 	}
 	for _, t := range c.topics {
 		if why := t.Refusal(c.limits); why != "" && !c.ends {
@@ -108,14 +117,19 @@ func (s *Subscriber) add(t pubsub.Topic) (fits bool) {
 	if s.topics[t] != nil {
 		return true
 	}
+	if !l.quota.ChargeMember(1) {
+		return false
+	}
 	if l.index.Find(t) == nil && !l.quota.Charge(t, 1) {
+		l.quota.ChargeMember(-1)
 		return false
 	}
 	if s.topics == nil {
 		s.topics = map[pubsub.Topic]*pubsub.Member[*Subscriber]{}
 	}
-	s.topics[t] = l.index.Add(t, s)
-	l.recount(t)
+	m := l.index.Add(t, s)
+	s.topics[m.Topic] = m // under the index's copy of the name, so that there is only one
+	l.recount(m.Topic)
 	return true
 }
 
@@ -126,6 +140,7 @@ func (s *Subscriber) drop(t pubsub.Topic) {
 	}
 	s.counts[t.Kind] -= m.Count()
 	delete(s.topics, t)
+	l.quota.ChargeMember(-1)
 	if l.index.Remove(m); len(m.Members) == 0 {
 		l.quota.Charge(t, -1)
 	}
@@ -150,7 +165,7 @@ func (c *change) end(failure string) {
 		}
 		c.confirm(&w, &t.Name)
 	}
-	if len(c.topics) == 0 {
+	if len(c.topics) == 0 && c.only == nil {
 		c.confirm(&w, nil)
 	}
 	if failure != "" && !c.ends {

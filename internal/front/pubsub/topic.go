@@ -176,6 +176,16 @@ func (q *Quota) Charge(t Topic, by int) bool {
 	return true
 }
 
+// ChargeMember is Charge for one subscriber's part in a topic.
+func (q *Quota) ChargeMember(by int) bool {
+	const memberBytes = 128
+	if q.bytes+by*memberBytes > MaxTopicBytes {
+		return false
+	}
+	q.bytes += by * memberBytes
+	return true
+}
+
 // Bytes is about the memory that the topics take.
 func (q *Quota) Bytes() int {
 	const matcherBytes = 4 << 10

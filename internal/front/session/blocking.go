@@ -50,7 +50,7 @@ func (s *session) popOrWait(j *job) (done bool) {
 	s.op.listens = len(s.socket.Input()) < smallBytes
 	unread := p.blocked && s.readOn()
 	switch {
-	case p.blocked && (s.eof || s.socket.Ended()):
+	case p.blocked && (s.eof || s.socket.Ended() || s.holdsOthersUp(p)):
 		s.closing = true
 	case unread:
 		return false
@@ -74,6 +74,13 @@ func (s *session) readOn() (more bool) {
 	return s.readAhead() && s.socket.Arriving()
 }
 
+// holdsOthersUp reports whether the input behind a waiting pop has kept memory from other clients for too long.
+func (s *session) holdsOthersUp(p *blockedPop) bool {
+	deadline := s.stallDeadline(p.Arrived, s.request.Now, &s.requests)
+	s.task.RunBy(deadline)
+	return s.request.Now >= deadline
+}
+
 // unblock takes the session's blocking pop, if it has one, out of the queues.
 func (s *session) unblock() {
 	if p := s.op.pop; p != nil {
@@ -89,6 +96,10 @@ func (s *session) unblock() {
 func (x *executor) awaitElement(t *partition.Txn) (v partition.Verdict, runs bool) {
 	p := x.op.pop
 	prospect, late := t.Await(&p.Waiter), x.request.Now >= p.until
+	until := p.until
+	if prospect == partition.ItsTurn && x.request.Now < p.NotBefore {
+		prospect, until = partition.Behind, min(until, p.NotBefore)
+	}
 	if prospect == partition.ItsTurn || prospect == partition.Behind && late {
 		return v, true
 	}
@@ -104,7 +115,7 @@ func (x *executor) awaitElement(t *partition.Txn) (v partition.Verdict, runs boo
 		p.blocked = true
 		x.blocked.Add(1)
 	}
-	return partition.Verdict{Outcome: partition.Wait, Until: p.until}, false
+	return partition.Verdict{Outcome: partition.Wait, Until: until}, false
 }
 
 // callTime is how long a link may take to act on a call. After that it is taken for frozen, and all its waiters on the
@@ -118,6 +129,7 @@ type linkWaiter struct {
 	tag      uint64
 	task     *loop.Task
 	calledAt host.Instant // or 0
+	early    bool         // it was called before its NotBefore
 	ended    bool
 }
 
@@ -164,6 +176,13 @@ func (w *linkWaiter) run() {
 	case w.ended || w.State() == partition.Waiting:
 	case w.State() == partition.Dismissed:
 		w.dismiss()
+	case w.calledAt == 0 && now < w.NotBefore:
+		w.early = true
+		w.task.RunBy(w.NotBefore)
+	case w.early:
+		if w.early = false; w.StillCalled() || w.State() != partition.Waiting {
+			w.run()
+		}
 	case w.calledAt == 0:
 		w.calledAt = now
 		w.task.RunBy(now.Add(callTime))

@@ -3,13 +3,14 @@ package session
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 )
 
 // dialect is a client library that answers some refusal by sending a whole pipeline again, which repeats the writes that
-// have run. So it is told the same thing in other words. Any cluster client understands them, so a wrong guess is harmless.
+// have run, or by resending out of order. So it is told the same thing in other words. Any cluster client understands them, so a wrong guess is harmless.
 type dialect uint8
 
 const (
@@ -21,7 +22,13 @@ const (
 	redisPy
 	// redisRb resends the pipeline if any reply is MOVED or ASK.
 	redisRb
+	// ioRedis repeats nothing, but after TRYAGAIN or CLUSTERDOWN it sends each command by way of a random node, which
+	// loses their order. It follows ASK in order. It does so without a pause, so the node makes one.
+	ioRedis
 )
+
+// askPause is that pause, and is as long as the one that ioredis makes after TRYAGAIN.
+const askPause = 100 * time.Millisecond
 
 // guessDialect goes by a connection's first command, for libraries that do not name themselves: go-redis with
 // DisableIdentity, redis-py before version 5, and redis-rb 4. None of them sends inline requests.
@@ -45,6 +52,8 @@ func (s *session) dialect() dialect {
 		return goRedis
 	case strings.HasPrefix(name, "redis-py"):
 		return redisPy
+	case strings.HasPrefix(name, "ioredis"):
+		return ioRedis
 	}
 	return plain
 }
@@ -57,6 +66,11 @@ func (s *session) reword(text string, slot int) string {
 	why, down := strings.CutPrefix(text, "CLUSTERDOWN ")
 	switch d := s.dialect(); {
 	case d == goRedis && s.keyedFirst:
+		return here("ASK")
+	case d == ioRedis && text == errNoMap && s.refusedAll == "" && s.noInput():
+		return text // a lone command has no order to keep, and CLUSTERDOWN has the client look for a new map
+	case d == ioRedis && text != errChanging && text != errUnchecked: // which are a sweep's, and not resent
+		slot = s.firstSlot // it resends a pipeline only if all its errors are equal
 		return here("ASK")
 	case d != redisPy || !down:
 		return text

@@ -15,6 +15,9 @@ func (s *session) checkFilter(w *words, prefixes [][]byte) {
 	if len(prefixes) == 0 && hidden(nil) || slices.ContainsFunc(prefixes, hidden) {
 		w.fail(fmt.Sprintf("NOPERM User %s must ask for prefixes that start with one of %q", s.client.Labels().User, s.client.Limits.Prefixes()))
 	}
+	if w.why == "" && !s.keepFilter(prefixes) {
+		w.fail(errNoStandingRoom)
+	}
 }
 
 // consumerName reads the name of a consumer. A limited user has names of its own, since

@@ -149,7 +149,7 @@ func (ln *link) heldBytes() int {
 	if ln == nil {
 		return 0
 	}
-	return ln.bytes + ln.watchBytes
+	return ln.bytes
 }
 
 // release gives the answers that have come of the requests just read. Pass a time read after they ran.
@@ -208,6 +208,9 @@ func (tr *track) admitWatch(name uint64, keys [][]byte) (w namedWatch, ok bool) 
 	}
 	if why == "" && (ln.watchedKeys+len(keys) > once.MaxWatches || ln.watchBytes+w.bytes > record.MaxBytes) {
 		why = "ERR a link watches at most 131,072 keys and 32 MiB"
+	}
+	if why == "" && !tr.session.mayKeep(w.bytes+watchedKeyBytes*w.count) {
+		why = errNoStandingRoom
 	}
 	if why != "" {
 		tr.out.Error(why)

@@ -27,6 +27,8 @@ const (
 	freeInputBytes = 8 * smallBytes
 	// inTheWayTime is how long a client may stall while another waits for the memory that it holds.
 	inTheWayTime = 5 * time.Second
+	// watchedKeyBytes is what a watch or a wait takes for each key, beyond what argBytes counts.
+	watchedKeyBytes = 40
 	// recheckTime is how often work that waits for memory looks for a change of roles, and a stalled client for waiters.
 	recheckTime = 250 * time.Millisecond
 )
@@ -79,6 +81,23 @@ func (s *session) requestBytes(inputBytes int) int {
 	return max(0, inputBytes-freeInputBytes) + max(0, s.multi.bytes+s.link.heldBytes()+s.postingBytes-smallBytes)
 }
 
+const errNoStandingRoom = "OOM this node has no room for more watches, waits or filters"
+
+// standingBytes is the memory that the session holds until its client says otherwise.
+func (s *session) standingBytes() int {
+	bytes := s.multi.watchBytes + s.tidyFilters()
+	if ln := s.link; ln != nil {
+		bytes += ln.watchBytes + watchedKeyBytes*ln.watchedKeys
+	}
+	return bytes
+}
+
+// mayKeep reports whether the session may hold more such memory. It does not wait, since none may ever be given back.
+func (s *session) mayKeep(more int) bool {
+	total := s.standingBytes() + more
+	return total <= smallBytes || s.standing.Try(total-smallBytes)
+}
+
 // expectInput asks for the buffer that an incomplete request is known to need.
 func (s *session) expectInput() {
 	if s.expected, s.starved = 0, false; s.parser.Needs() > freeInputBytes && len(s.socket.Input()) > 0 {
@@ -122,6 +141,9 @@ func (s *session) stallDeadline(since, now host.Instant, claims ...*allowance.Cl
 // account brings the session's claims in line with what it holds.
 func (s *session) account() {
 	s.requests.Settle(s.requestBytes(max(s.socket.InputBytes(), s.expected)))
+	if !s.busy {
+		s.standing.Settle(max(0, s.standingBytes()-smallBytes))
+	}
 	if !s.lent() {
 		s.output().Settle(max(0, cap(s.out.Buf)-smallBytes) + max(0, cap(s.unasked)-smallBytes))
 	}
@@ -147,6 +169,7 @@ func (x *executor) dropWork() {
 
 func (s *session) releaseMemory() {
 	s.requests.Release()
+	s.standing.Release()
 	s.replyClaim.Release()
 	s.output().Release()
 	s.dropWork()

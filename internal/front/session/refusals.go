@@ -186,7 +186,7 @@ func (s *session) startRefusing(p record.PartitionID, r refusal, slot int) (star
 	if s.refused == nil {
 		s.refused, s.firstSlot = map[record.PartitionID]refusal{}, slot
 	}
-	s.refused[p], s.refusesWrites = r, s.refusesWrites || r.movedTo == ""
+	s.refused[p], s.refusesWrites = r, s.refusesWrites || r.movedTo == "" && s.dialect() != ioRedis
 	return true
 }
 
@@ -212,7 +212,11 @@ func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) 
 	if v = s.awaitDatabase(p, v); v.Outcome == partition.Wait && s.park(v.Until, partition.Deadline) {
 		return false
 	}
-	s.refuseFrom(p, s.refusalFor(v), slot)
+	r := s.refusalFor(v)
+	if r.movedTo == "" && s.dialect() == ioRedis && s.park(host.Never, askPause) {
+		return false
+	}
+	s.refuseFrom(p, r, slot)
 	return true
 }
 

@@ -43,6 +43,8 @@ type Node interface {
 	Map() *partmap.Map
 	Keeper() *keeper.Keeper
 	Self() partmap.NodeID
+	// Controller is 0 if the node knows of none.
+	Controller() partmap.NodeID
 	// Guide is nil unless the node is cut off, so that its map may be old. Clients are then sent there.
 	Guide() *partmap.Node
 	// ClockMs is the clock of deadlines at an instant, or 0 if that is not set yet.
@@ -92,6 +94,7 @@ type Server struct {
 	shut        atomic.Bool
 	leaving     atomic.Bool
 	tenures     atomic.Pointer[tenures]
+	currency    currency
 	observations
 	firstUses firstUses
 
@@ -131,6 +134,7 @@ func NewServer(n Node, cfg Config) *Server {
 		w := &worker{Loop: l, host: cfg.Host, tally: command.NewTally()}
 		w.turn, w.turnover.task = l.NewTask(w.takeTurn), l.NewTask(w.turnover.run)
 		w.audience = audience{task: l.NewTask(func() { s.announce(w) }), actives: map[uint64]*session{}, failovers: map[uint64]*session{}}
+		w.audience.sharded = map[uint64]*session{}
 		s.workers = append(s.workers, w)
 	}
 	s.Scheduler = scheduler.New(cfg.Host, len(cfg.Workers), s.writeTimes)

@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
 )
 
 // pushes is the part of a session that has subscribed, or that listens.
@@ -17,7 +18,10 @@ type pushes struct {
 	box        *pubsub.Mailbox
 	subscriber *gateway.Subscriber
 	listener   *listener
-	awaited    bool // the answer to a command
+	awaited    bool // the answer to a change of its subscriptions
+	// homes are the partitions of the shard channels that end if they move, and checked is the last map that was looked at (shards.go).
+	homes   map[record.PartitionID]bool
+	checked *tenures
 }
 
 // courierSeat holds the node's courier, which starts when a client first publishes or subscribes.
@@ -84,7 +88,7 @@ func (d peerDialler) Dial(addr string, _ time.Duration) (host.Conn, error) {
 
 // subscribe serves SUBSCRIBE, UNSUBSCRIBE and their kin. The answer comes through the mailbox, in its place among the messages.
 func (s *session) subscribe(args [][]byte) bool {
-	if !s.settled() {
+	if !s.settled() || s.pushes != nil && s.pushes.awaited {
 		return false
 	}
 	if s.pushes == nil {
@@ -101,6 +105,9 @@ func (s *session) subscribe(args [][]byte) bool {
 		return true
 	}
 	spec, _ := command.Lookup(args)
+	if spec.Name == "ssubscribe" && s.movesItsShards() && !s.admitShards(args[1:]) {
+		return true
+	}
 	p.subscriber.Ask(gateway.ChangeOf(spec, args, s.client))
 	p.awaited = true
 	s.continueWith(func() bool { return !p.awaited })
@@ -122,6 +129,7 @@ func (s *session) takePushes(now host.Instant) (intact bool) {
 		s.client.SetSubscribed(t.Answer.Subscribed)
 		s.task.Post()
 	}
+	s.endMovedShards()
 	if t.Starved {
 		s.task.RunBy(now.Add(5 * time.Millisecond))
 	} else if t.More && !s.socket.Full() {
@@ -146,6 +154,7 @@ func (s *session) endPushes() {
 	if s.pushes = nil; p == nil {
 		return
 	}
+	delete(s.worker.audience.sharded, s.client.ID)
 	if p.box.Close(); p.listener != nil {
 		s.hub.forget(p.listener)
 	} else {

@@ -19,10 +19,10 @@ import (
 // nodes are asked at different times. If each node covered only its present partitions, one that moved could be missed
 // by both its old active and its new one, with no error.
 //
-// So those sweeps also cover the partitions that the node has lately given up, by forwarding each step to the present
-// active. Whichever map the client has, the node that it names for a partition then covers it. The client's map may
-// also be newer than the node's. So where this node has a replica that has lost its active, a sweep waits, and covers
-// the partition if that replica becomes the active.
+// So those sweeps pass over a partition only if the node is sure that the client's map names another node for it, and
+// that one covers it. That is so if the partition has had one other active for as long as the client's map may be old
+// (tenures.go), and the client's map is not newer than the node's (currency.go). They cover every other partition, by
+// forwarding each step to its active. Where this node has a replica that has lost its active, they wait for the outcome.
 
 const (
 	// quickSweepSteps is how many steps the worker takes itself: enough for a usual page of SCAN.
@@ -39,7 +39,8 @@ type sweep struct {
 	confinedTo int      // a partition, or everyPartition
 	tenures    *tenures
 	began      host.Instant
-	since      host.Instant // it also covers the partitions that the node gave up after this
+	since      host.Instant // it also covers the partitions whose active may have changed after this
+	everywhere bool         // or all, since nothing is known of the client's map
 
 	at        record.PartitionID // of the next step, if there is more
 	more      bool
@@ -54,11 +55,24 @@ type sweep struct {
 // newSweep returns nil after writing an error.
 func (x *executor) newSweep(spec *command.Spec, only int) *sweep {
 	w := &sweep{x: x, spec: spec, args: ownArgs(x.call.Args), confinedTo: only, tenures: x.tenures.Load(), since: host.Never}
+	w.everywhere = x.client.Database() != 0 // whose clients' maps name only its own active
 	w.reply.Proto, w.began = x.out.Proto, x.request.Now
 	if !w.begin() {
 		return nil
 	}
 	return w
+}
+
+// needsCurrentMap reports whether the client's map may be newer than any that the node has checked its own against.
+func (s *session) needsCurrentMap(w *sweep) bool {
+	if w.since == host.Never || s.Controller() == s.Self() {
+		return false
+	}
+	if page, isScan := w.Sweeper.(paged); isScan {
+		given, _ := page.Cursors()
+		return given == 0 || s.scansByLatestMap() || s.currency.doubted.Load()
+	}
+	return true
 }
 
 // begin starts the sweep, or starts it afresh.
@@ -90,7 +104,7 @@ func (w *sweep) owes(p record.PartitionID) bool {
 	if !w.only() && w.tenures.DatabaseOf(p) != 0 {
 		return w.spec.Name == "flushall" && w.tenures.Entries[p].Epoch != 0
 	}
-	return w.only() || w.tenures.answersFor(p, w.since)
+	return w.only() || w.everywhere && w.since != host.Never || !w.tenures.leavesToOthers(p, w.since)
 }
 
 // next moves on to the next partition that the sweep may have to cover.
@@ -233,6 +247,26 @@ func (s *session) sweep(spec *command.Spec, only int) (done bool) {
 	if w == nil {
 		return true
 	}
+	if s.needsCurrentMap(w) && s.barSweep(w) == "" {
+		current := false
+		s.offload(s.host.Go, func(*resp.Writer) func() {
+			current = s.catchUpWithMap()
+			return nil
+		})
+		s.continueWith(func() bool {
+			if !current && spec.Name == "flushall" { // there may be a database that the node has not heard of
+				s.refuseAll(errUnchecked)
+				return true
+			}
+			w.tenures, w.everywhere = s.tenures.Load(), w.everywhere || !current
+			return !w.begin() || s.runSweep(w)
+		})
+		return true
+	}
+	return s.runSweep(w)
+}
+
+func (s *session) runSweep(w *sweep) (done bool) {
 	if text := s.barSweep(w); text != "" {
 		s.refuseAll(text)
 		return true
@@ -241,6 +275,8 @@ func (s *session) sweep(spec *command.Spec, only int) (done bool) {
 		switch {
 		case !w.resume():
 			return false
+		case w.failure.Outcome == partition.Go && !s.mayGivePage(w):
+			s.out.Error(errDeparted)
 		case w.failure.Outcome == partition.Go:
 			if w.answer(); w.copies > 0 {
 				s.wroteTo(w.copies)

@@ -8,11 +8,15 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// tenures is a map, together with when this node last stopped being each partition's active. It never changes.
+// tenures is a map, together with how long this node has known each partition to have its present active. It never changes.
 type tenures struct {
 	*partmap.Map
-	self  partmap.NodeID
-	ended []host.Instant // 0 if it never has. What ended before the node started counts as ending then.
+	self partmap.NodeID
+	// began is when the active last changed, or may have: the node knows nothing of the time before its first map, nor
+	// of maps that it missed. It is 0 for a partition that has had no other.
+	began []host.Instant
+	// departedAt is when a node last lost the last of its slots, or 0.
+	departedAt host.Instant
 	// failovers are the last few, oldest first.
 	failovers []failover
 }
@@ -20,35 +24,43 @@ type tenures struct {
 // advance returns the tenures of a later map. The receiver is nil before the first.
 func (t *tenures) advance(m *partmap.Map, self partmap.NodeID, now host.Instant) *tenures {
 	if t == nil {
-		t = &tenures{Map: m.Blank(), ended: make([]host.Instant, len(m.Entries))}
+		t = &tenures{Map: m.Blank(), began: make([]host.Instant, len(m.Entries))}
 	}
-	next, copied := &tenures{m, self, t.ended, t.failovers}, false
+	next := &tenures{m, self, t.began, t.departedAt, t.failovers}
 	if push := smigrated(t.Map, m); push != nil {
 		const kept = 8
 		next.failovers = append(slices.Clip(t.failovers[max(0, len(t.failovers)+1-kept):]), failover{m.Index, push})
 	}
 	changed, _ := m.Diff(t.Map)
+	losers := map[partmap.Member]bool{}
 	for _, p := range changed {
 		was, is := t.Entries[p], m.Entries[p]
-		missedSome := is.Epoch != was.Epoch+1
-		if is.Active.Node != self && (was.Active.Node == self || missedSome && slices.Contains(m.FormerActives(p), self)) {
-			if !copied {
-				next.ended, copied = slices.Clone(t.ended), true
-			}
-			next.ended[p] = now
+		first := was.Epoch == 0 && is.Epoch <= m.RestoredEpoch+1
+		if first || is.Active == was.Active && is.Epoch <= was.Epoch+1 || m.DatabaseOf(p) != 0 {
+			continue
 		}
+		if len(losers) == 0 {
+			next.began = slices.Clone(t.began)
+		}
+		next.began[p], losers[was.Active] = now, true
+	}
+	for p := 0; p < m.Partitions && len(losers) > 0; p++ {
+		delete(losers, m.Entries[p].Active)
+	}
+	if len(losers) > 0 {
+		next.departedAt = now
 	}
 	return next
 }
 
-// answersFor reports whether a map from any time after since may have sent clients here for a partition.
-func (t *tenures) answersFor(p record.PartitionID, since host.Instant) bool {
+// leavesToOthers reports whether every map since that time has named another node, the same one, for a partition.
+// With host.Never only the present map counts.
+func (t *tenures) leavesToOthers(p record.PartitionID, since host.Instant) bool {
 	active := t.Entries[p].Active.Node
 	if active == t.self || since == host.Never {
-		return active == t.self
+		return active != t.self
 	}
-	// CLUSTER SLOTS gives the first node the partitions whose active has been removed.
-	return t.ended[p] != 0 && t.ended[p] >= since || t.Nodes[0].ID == t.self && t.Node(active) == nil
+	return (t.began[p] == 0 || t.began[p] < since) && t.Node(active) != nil
 }
 
 // lastFailover returns the index of the last map that failed a node over, or 0. The receiver may be nil.

@@ -218,6 +218,8 @@ func (tr *track) perform(args [][]byte) (done bool) {
 	}
 	j := job{slot: -1, access: tr.client.Access, tagged: true}
 	switch j.failure = tr.assemble(&j, args); {
+	case verb == once.Write && j.failure == "" && len(j.steps) == 1 && j.steps[0].spec.Name == "flushall" && tr.copy.ID() == 0 && !tr.op.mapChecked:
+		return tr.checkMapFirst(args)
 	case verb == once.Write || verb == once.Peek:
 		tr.number(&j)
 	case j.failure != "":

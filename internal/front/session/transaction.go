@@ -21,7 +21,8 @@ type transaction struct {
 	steps         []step
 	watches       []partition.Watch
 	slots         []int // the first two that it names: one is right, and two an error
-	bytes         int
+	bytes         int   // of the steps
+	watchBytes    int
 }
 
 func (t *transaction) spoil() { t.spoiled = t.open }
@@ -136,11 +137,14 @@ func (s *session) exec([][]byte) bool {
 func (s *session) watch(args [][]byte) bool {
 	spec, _ := command.Lookup(args)
 	slot, why := spec.Slot(s.client.Database(), args)
+	size := argBytes(args[1:]) + watchedKeyBytes*len(args[1:])
 	switch {
 	case s.multi.open:
 		why = "ERR WATCH inside MULTI is not allowed"
-	case len(s.multi.watches)+len(args)-1 > maxWatches || s.multi.bytes > record.MaxBytes:
+	case len(s.multi.watches)+len(args)-1 > maxWatches || s.multi.watchBytes > record.MaxBytes:
 		why = "ERR a connection watches at most 10,000 keys"
+	case why == "" && !s.mayKeep(size):
+		why = errNoStandingRoom
 	}
 	if why != "" {
 		s.out.Error(why)
@@ -154,7 +158,7 @@ func (s *session) watch(args [][]byte) bool {
 	if v.Outcome != partition.Go {
 		return s.turnAway(v, c.ID(), slot)
 	}
-	s.multi.watches, s.multi.bytes = append(s.multi.watches, watches...), s.multi.bytes+argBytes(args[1:])+40*len(watches)
+	s.multi.watches, s.multi.watchBytes = append(s.multi.watches, watches...), s.multi.watchBytes+size
 	s.multi.touch(slot)
 	s.out.OK()
 	return true

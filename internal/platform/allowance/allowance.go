@@ -33,11 +33,13 @@ const (
 	Requests Use = iota // and transactions that are being queued
 	Replies             // and the commands and scripts that make them
 	Batches             // of streams
+	// Standing is for what a connection may keep for ever, such as watches. Nobody can wait for that, so only Try for it.
+	Standing
 	uses
 )
 
-// sixteenths divides the allowance among each use's small and large claims.
-var sixteenths = [uses][2]int64{Requests: {1, 3}, Replies: {2, 6}, Batches: {1, 3}}
+// sixteenths divides the allowance among each use's small and large claims. Standing claims come on top.
+var sixteenths = [uses][2]int64{Requests: {1, 3}, Replies: {2, 6}, Batches: {1, 3}, Standing: {2, 2}}
 
 // Allowance is safe for concurrent use.
 type Allowance struct {

@@ -42,6 +42,7 @@ type lead struct {
 	watches map[string]*watch
 
 	waitQueues map[awaited]*waitQueue
+	gatheredAt host.Instant // when the waiters are taken to be back; 0 until the first comes
 
 	// room holds what the slices above point to in a usual cluster, so that one prefetch brings it all.
 	room struct {

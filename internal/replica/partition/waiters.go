@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+	"time"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -26,6 +27,10 @@ import (
 // one at a time would limit a key to one pop for each round trip to a gateway, however long its backlog.
 const elementsPerCall = 16
 
+// After a role change, the waiters come back one gateway at a time. So nobody's turn comes until gatherTime after the
+// first is back, if that is within returnTime of the change.
+const gatherTime, returnTime = 50 * time.Millisecond, 2 * time.Second
+
 // Waiter is one blocked command's place in the queues of its keys.
 type Waiter struct {
 	Keys    [][]byte
@@ -33,6 +38,8 @@ type Waiter struct {
 	Arrived host.Instant
 	// Waker is posted when the waiter is called or dismissed.
 	Waker loop.Waker
+	// NotBefore is set by Await. A call before then may be for an element that an earlier waiter will come for: see StillCalled.
+	NotBefore host.Instant
 
 	copy  *Copy // nil while it is in no queue
 	lead  *lead
@@ -98,7 +105,12 @@ func (t *Txn) Await(w *Waiter) (p Prospect) {
 	l := t.lead
 	if l.waitQueues == nil {
 		l.waitQueues = map[awaited]*waitQueue{}
+		if l.gatheredAt != 0 || l.entry.Epoch > 1 && t.began < l.began.Add(returnTime) { // the first says that they were dismissed
+			l.gatheredAt = t.began.Add(gatherTime)
+		}
+		l.gatheredAt = max(l.gatheredAt, 1)
 	}
+	w.NotBefore = l.gatheredAt
 	isNew := w.lead != l || w.State() == Dismissed
 	w.copy, w.lead = t.copy, l
 	for _, key := range w.Keys {
@@ -122,6 +134,19 @@ func (t *Txn) Await(w *Waiter) (p Prospect) {
 		w.state.Store(uint32(Called))
 	}
 	return p
+}
+
+// StillCalled reports whether it is still the turn of a waiter that was called. If not, it is waiting again, unless it has been dismissed.
+func (w *Waiter) StillCalled() bool {
+	w.copy.lock()
+	defer w.copy.unlock()
+	for _, key := range w.Keys {
+		if q := w.lead.waitQueues[awaited{string(key), w.Type}]; q != nil && slices.Contains(q.front(), w) {
+			return true
+		}
+	}
+	w.state.CompareAndSwap(uint32(Called), uint32(Waiting))
+	return false
 }
 
 // Leave gives up the waiter's places, if it has any, and calls those who are next.

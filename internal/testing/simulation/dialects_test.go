@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/resp"
 )
 
@@ -54,4 +55,41 @@ func TestRedisRbIsNotRedirectedBehindAWriteThatRan(t *testing.T) {
 		k.send(asArrays("get "+here, "incr "+elsewhere)).expect(`$"1"`, "-MOVED")
 		k.send(asArrays("del " + here)).expect(":1")
 	})
+}
+
+// After TRYAGAIN or CLUSTERDOWN, ioredis sends each command to a random node. It follows ASK in order, but at once.
+func TestIORedisIsToldToResendInOrder(t *testing.T) {
+	playHalfDown(t, func(c *cluster, k *caller, down, live string, fail func()) {
+		k.send("CLIENT SETINFO LIB-NAME ioredis").expect("+OK")
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		c.world.ShortIO = 0
+		began := c.world.Now()
+		k.send("SET "+down+" 1", "SET "+down+" 2", "DEL "+live).expect("-ASK", "-ASK", ":0")
+		k.send("ASKING", "SET "+down+" 1", "ASKING", "SET "+down+" 2").expect("+OK", "-ASK", "+OK", "-ASK")
+		if c.world.Now()-began < 150*ms {
+			c.violate("nothing slows its resends")
+		}
+	})
+}
+
+// ioredis and node-redis subscribe again wherever a shard channel goes, and rely on its old node to end the subscription.
+func TestAShardSubscriptionThatItsClientMovesEndsAtTheOldNode(t *testing.T) {
+	for _, name := range []string{"SETINFO LIB-NAME node-redis", "SETNAME ioredis-cluster(ssubscriber)"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, onePartition, func(c *cluster) {
+				old := c.activeFor("ch")
+				heir, _ := c.replicas()
+				c.call(heir).send("CLIENT "+name, "SSUBSCRIBE ch").expect("+OK", "-MOVED")
+				mover := c.call(old).send("CLIENT "+name, "SSUBSCRIBE ch", "SUBSCRIBE news").expect("+OK", `*[$"ssubscribe"`, `*[$"subscribe"`)
+				stayer := c.call(old).send("SSUBSCRIBE ch").expect(`*[$"ssubscribe"`)
+				c.call(old).send("SPUBLISH ch before").expect(":")
+				heir.ask(admin.Request{Op: admin.OpMove, Node: heir.Name()}, func(any, error) {})
+				mover.expect(`*[$"smessage" $"ch" $"before"]`, `*[$"sunsubscribe" $"ch" :0]`)
+				c.call(heir).send("SPUBLISH ch after", "PUBLISH news after").expect(":", ":")
+				mover.expect(`*[$"message" $"news"`)
+				stayer.expect(`*[$"smessage" $"ch" $"before"]`, `*[$"smessage" $"ch" $"after"]`)
+			})
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -64,5 +65,25 @@ func TestAClientThatHangsUpBehindAPipelineTakesNoElement(t *testing.T) {
 		c.expect(c.pass(2 * time.Second))
 		c.call(active).send("RPUSH jobs one").expect(":1")
 		c.call(active).send("BLPOP jobs 1").expect(`*[$"jobs" $"one"]`)
+	})
+}
+
+func TestAWaiterThatReturnsLateFromAMoveKeepsItsPlace(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		heir, _ := c.replicas()
+		early, late, direct, producer := c.call(heir), c.call(heir), c.call(heir), c.call(heir)
+		heir.ask(admin.Request{Op: admin.OpMove, Node: heir.Name()}, func(any, error) {})
+		c.expect(c.await("the move", 5*time.Second, func() bool { return heir.answersReads(0) }))
+		producer.send("RPUSH jobs one").expect(":1")
+		direct.send("BLPOP jobs 0.2")
+		late.send("ONCE.WAIT 1 0 1000000 list jobs")
+		c.expect(c.pass(10 * ms))
+		early.send("ONCE.WAIT 1 0 2000000 list jobs")
+		c.expect(c.pass(100 * ms))
+		called := func(k *caller) bool { return strings.Contains(fmt.Sprint(k.replies), "called") }
+		if !called(early) || called(late) || len(direct.replies) > 0 {
+			c.violate("the first waiter got %s, the second %s and the third %s", early.replies, late.replies, direct.replies)
+		}
+		producer.send("DEL jobs").next()
 	})
 }

@@ -1,0 +1,13 @@
+# After a move, ioredis heard shard messages twice, and node-redis could not unsubscribe
+
+**Found by** an independent tester of stock clients and applications (a model).
+
+**How it showed.** After three nodes were restarted in turn, ioredis's cluster client heard over half of 32 shard channels twice, for good. After one move, node-redis went on hearing a channel that it had left.
+
+**Cause.** Both subscribe again at a channel's new active, and rely on the old one to end the subscription, as Redis does. A Baton node kept it.
+
+**Fix.** For these two a node does as Redis does (`front/session/shards.go`): it redirects `SSUBSCRIBE`, and when a home leaves it pushes `sunsubscribe`, after the messages saved so far. Other clients keep their subscriptions: the tester saw them hear each message once. A node cannot match a new subscription with one on another node, so it cannot hand one over without either a gap or repeats.
+
+**Test.** `TestAShardSubscriptionThatItsClientMovesEndsAtTheOldNode`.
+
+**Cost.** These clients miss what is published between the `sunsubscribe` and their new subscription, as with Redis. A gateway has no such gap. node-redis for a single server can subscribe to a shard channel only on its home.
