@@ -151,7 +151,7 @@ A smaller run found that a peer's full disk was remembered after its heartbeats 
 
 At 7726728, 50,400 seeds of `cluster` and about 16,000 of the three families with gateways ran. One failure was the simulator's: a clone that moved took the original's address. Five concerned [clocks](clocks.md) and [the limit on age](history-age.md). These are still open:
 
-- **Two never settled** (`cluster` 3002036, `databases` 3170004). Their seeds had shrunk the timeout to 1.6 and 3.1 ms and the memory of stalls to 94 ms, so a stall of 7 ms a few times a second was always a surprise.
+- **Two never settled** (`cluster` 3002036, `databases` 3170004). Their seeds had shrunk the timeout to 1.6 and 3.1 ms and the memory of stalls to 94 ms, so a stall of 7 ms a few times a second was always a surprise. [Since fixed](bugs/hiccups-failed-nodes-over-for-ever.md).
 - **One cut of 1.35 s** in one direction outlasted a gateway's timeout (`databases` 3230037). We did not trace it past the new map.
 - **Eleven got no verdict** within the checker's 30 s, all with gateways. An earlier one of that kind had trimmed gaps and 247 calls in doubt, and passed when it was replayed alone, in 26 s.
 

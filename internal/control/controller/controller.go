@@ -40,6 +40,7 @@ type Report struct {
 	Answers     []partition.Answer   `cbor:",omitempty"`
 	Stalls      []partition.Stall    `cbor:",omitempty"`
 	Asking      []record.PartitionID `cbor:",omitempty"`
+	Awaited     []partmap.Donor      `cbor:",omitempty"`
 	Lacking     []record.PartitionID `cbor:",omitempty"`
 	Memory      Memory
 }

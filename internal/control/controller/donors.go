@@ -9,7 +9,7 @@ import (
 )
 
 // keepDonors makes a donor (see partmap.Donor) of each node that the command drops from a set, unless the members that
-// stay have said that they need no older history. Once they have, it releases the partition's donors.
+// stay have said that they need no older history. It releases each donor once no member would ask it.
 //
 // Such a node cannot simply stay in the set until then, since it may be dead, or holding up the writes.
 func (d *draft) keepDonors(all map[record.PartitionID]*news) {
@@ -18,24 +18,24 @@ func (d *draft) keepDonors(all map[record.PartitionID]*news) {
 		p, e := change.Partition, d.m.Entries[change.Partition]
 		changed[p] = true
 		for _, m := range e.Set {
-			if !change.Entry.Names(m.Node) && !d.wantNoHistory(change.Entry.Set, e, cmp.Or(all[p], &noNews)) {
+			if !change.Entry.Names(m.Node) && !d.wantNoHistory(change.Entry.Set, m.Node, e, cmp.Or(all[p], &noNews)) {
 				d.Donors = append(d.Donors, partmap.Donor{Partition: p, Node: m.Node})
 			}
 		}
 	}
 	for _, donor := range d.m.Donors {
 		p, e := donor.Partition, d.m.Entries[donor.Partition]
-		if !changed[p] && d.wantNoHistory(e.Set, e, cmp.Or(all[p], &noNews)) {
-			d.Release = append(d.Release, p)
+		if !changed[p] && d.wantNoHistory(e.Set, donor.Node, e, cmp.Or(all[p], &noNews)) {
+			d.Dismiss = append(d.Dismiss, donor)
 		}
 	}
-	d.Release = slices.Compact(d.Release)
 }
 
-// wantNoHistory reports whether each of the members has said, in e's epoch, that it has nobody left to ask for older history.
-func (d *draft) wantNoHistory(members []partmap.Member, e *partmap.Entry, n *news) bool {
+// wantNoHistory reports whether each of the members has said, in e's epoch, that it would not ask a node for older history.
+func (d *draft) wantNoHistory(members []partmap.Member, from partmap.NodeID, e *partmap.Entry, n *news) bool {
 	return !slices.ContainsFunc(members, func(m partmap.Member) bool {
 		r := d.reportOf(m.Node)
-		return !d.m.Live(m) || r == nil || r.MapIndex < e.Index || slices.Contains(n.asking, m.Node)
+		asks := slices.Contains(n.asking, m.Node) && (n.awaited[m.Node] == nil || slices.Contains(n.awaited[m.Node], from))
+		return !d.m.Live(m) || r == nil || r.MapIndex < e.Index || asks
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -20,6 +21,14 @@ func TestADroppedMemberIsADonorWhileItsHistoryIsWanted(t *testing.T) {
 		{"one has not", wanted, "[a]"},
 		{"and then has", func(o *board) { wanted(o); o.reports[b].Asking = nil }, "[]"},
 		{"it says so, and restarts", func(o *board) { wanted(o); o.restart(b) }, "[a]"},
+		{"only another is still wanted", func(o *board) {
+			wanted(o)
+			o.reports[b].Awaited = []partmap.Donor{{Node: d}}
+		}, "[]"},
+		{"only it is still wanted", func(o *board) {
+			wanted(o)
+			o.reports[b].Awaited = []partmap.Donor{{Node: a}}
+		}, "[a]"},
 		{"the donor is removed", func(o *board) {
 			wanted(o)
 			if err := o.operate(admin.Request{Op: admin.OpRemove, Node: "a"}); err != nil {

@@ -11,8 +11,9 @@ type news struct {
 	proposal *partition.Proposal
 	stalled  partmap.NodeID
 	answers  []answer
-	lacking  []partmap.NodeID // nodes whose copies are still searching for older history
-	asking   []partmap.NodeID // those, and the ones that have stopped waiting but would ask a node that comes back
+	lacking  []partmap.NodeID                    // nodes whose copies are still searching for older history
+	asking   []partmap.NodeID                    // those, and the ones that have stopped waiting but would ask a node that comes back
+	awaited  map[partmap.NodeID][]partmap.NodeID // for each of the latter, the only nodes that it would ask
 }
 
 var noNews news
@@ -51,6 +52,13 @@ func (d *draft) gatherNews() map[record.PartitionID]*news {
 		for _, p := range r.Asking {
 			to := about(p, 0)
 			to.asking = append(to.asking, n.ID)
+		}
+		for _, source := range r.Awaited {
+			to := about(source.Partition, 0)
+			if to.awaited == nil {
+				to.awaited = map[partmap.NodeID][]partmap.NodeID{}
+			}
+			to.awaited[n.ID] = append(to.awaited[n.ID], source.Node)
 		}
 	}
 	return all

@@ -101,13 +101,14 @@ func (d *Detector) setTimeout(now host.Instant) {
 	for _, p := range d.peers {
 		p.recurring = min(p.stalls.second.weight(now, d.timing), p.stalls.longest.weight(now, d.timing))
 		if p.watched && p.Slow(now) == admin.KeepsUp {
-			worst, second, peers = max(worst, p.recurring), max(second, min(worst, p.recurring)), peers+1
+			suits := max(timeoutFor(p.recurring, d.timing), p.needed(now))
+			worst, second, peers = max(worst, suits), max(second, min(worst, suits)), peers+1
 		}
 	}
 	if peers == 1 {
 		second = worst
 	}
-	d.timeout = timeoutFor(second, d.timing)
+	d.timeout = max(second, d.timing.Timeout)
 }
 
 // Timeout is how long a peer that is not distant may keep something waiting, as of the last Judge.

@@ -54,6 +54,7 @@ type Peer struct {
 	delays
 	condition
 	strikes
+	mistakes mistakes
 }
 
 // Heartbeat is what a peer's heartbeat shows.
@@ -94,6 +95,7 @@ func (p *Peer) Forgive(grace time.Duration, now host.Instant) {
 // Heard takes a heartbeat from the peer.
 func (p *Peer) Heard(h Heartbeat, now host.Instant) {
 	if h.Asked != 0 {
+		p.noteMistake(now)
 		p.heardAt, p.refused, p.challengedAt = now, false, 0
 	}
 	if p.watched {

@@ -22,7 +22,8 @@ type Command struct {
 	SkewByMs int64      `cbor:",omitempty"` // added to the map's SkewMs
 
 	Donors  []Donor              `cbor:",omitempty"` // added
-	Release []record.PartitionID `cbor:",omitempty"` // in order; their donors are let go
+	Release []record.PartitionID `cbor:",omitempty"` // in order; all their donors are let go. Only logs of format 2 have it.
+	Dismiss []Donor              `cbor:",omitempty"` // in order; let go
 
 	Databases []DatabaseRow `cbor:",omitempty"`
 }
@@ -43,7 +44,7 @@ type Change struct {
 
 // Empty reports whether the command changes nothing.
 func (c *Command) Empty() bool {
-	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut)+len(c.Release)+len(c.Databases) == 0 &&
+	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut)+len(c.Dismiss)+len(c.Databases) == 0 &&
 		c.Remove == 0 && !c.Formed && !c.Confirm && c.Counts == nil && c.SkewByMs == 0
 }
 

@@ -32,7 +32,8 @@ func (m *Map) DonorsOf(p record.PartitionID) (nodes []NodeID) {
 func (m *Map) applyDonors(c *Command) {
 	all := slices.DeleteFunc(slices.Concat(m.Donors, c.Donors), func(d Donor) bool {
 		_, released := slices.BinarySearch(c.Release, d.Partition)
-		return released || d.Node == c.Remove || m.Entries[d.Partition].Names(d.Node)
+		_, dismissed := slices.BinarySearchFunc(c.Dismiss, d, compareDonors)
+		return released || dismissed || d.Node == c.Remove || m.Entries[d.Partition].Names(d.Node)
 	})
 	slices.SortFunc(all, compareDonors)
 	if m.Donors = slices.Compact(all); len(all) == 0 {

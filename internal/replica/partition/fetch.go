@@ -26,6 +26,8 @@ type round struct {
 	// in the meantime, so all are asked once more at the end, and lastCall is then set.
 	waitingSince host.Instant
 	lastCall     bool
+	// outwaited says that the silent nodes have had their time, from this copy or from one that it asked.
+	outwaited bool
 }
 
 // Fetch is one request to one node for older history. End it with Finish.
@@ -61,6 +63,11 @@ func (c *Copy) tickHistory(t *Tick, d *Duties) {
 	}
 	if c.mayStillAsk(t.Map) {
 		d.Asking = append(d.Asking, c.id)
+		if !c.lacksHistory() {
+			for _, id := range c.unrefused(t.Map) {
+				d.Awaited = append(d.Awaited, partmap.Donor{Partition: c.id, Node: id})
+			}
+		}
 	}
 }
 
@@ -86,9 +93,10 @@ func (c *Copy) searchIsOver(m *partmap.Map, now host.Instant) bool {
 		return false
 	}
 	if len(left) > 0 && !o.excused {
-		if o.waitingSince = cmp.Or(o.waitingSince, now); now.Sub(o.waitingSince) < SourcePatience {
+		if o.waitingSince = cmp.Or(o.waitingSince, now); !o.outwaited && now.Sub(o.waitingSince) < SourcePatience {
 			return false
 		}
+		o.outwaited = true
 	}
 	if (o.waitingSince != 0 || len(o.failed) > 0) && !o.lastCall {
 		o.refused, o.lastCall = nil, true
@@ -195,6 +203,7 @@ func (f *Fetch) Finish(pieces []history.Piece, answer Supply, m *partmap.Map) (n
 		o.failed = append(slices.DeleteFunc(o.failed, func(id partmap.NodeID) bool { return id == f.Source }), f.Source)
 	case answer != Supplied && asked == l.piecesStart().Index:
 		o.refused, o.excused = append(o.refused, f.Source), o.excused || answer == TrimmedOut
+		o.outwaited = o.outwaited || answer == GivenUp
 	}
 	if len(pieces) > 0 {
 		c.historyMoved()

@@ -14,6 +14,7 @@ const (
 	Supplied
 	NeverHad   // or lost it
 	TrimmedOut // it had the record, and trimmed it
+	GivenUp    // it has waited in vain for silent nodes that may have it
 )
 
 // ReadOlder returns some records that end with the one at an index of a branch. The copy may be in any role.
@@ -36,6 +37,8 @@ func (c *Copy) ReadOlder(last record.Index, branch record.BranchID) (s Stretch, 
 		return Stretch{Extent: Extent{First: p.First, Last: last, Branch: p.Branch, piece: &p}, Seq: p.Seq, Previous: p.Previous}, Supplied
 	case last <= o.trimmed.Index || last <= o.absent.Index && o.excused:
 		return s, TrimmedOut
+	case last <= o.absent.Index && o.outwaited:
+		return s, GivenUp
 	default:
 		return s, NeverHad
 	}

@@ -48,6 +48,7 @@ type Duties struct {
 	Stalls    []Stall
 	Lacking   []record.PartitionID // copies that still lack older history, and are searching for it
 	Asking    []record.PartitionID // those, and copies that have stopped waiting but would ask a node that comes back
+	Awaited   []partmap.Donor      // the nodes that the latter would ask
 	Opening   int                  // actives that are not serving yet
 	Changing  int                  // those of them that have only just begun
 	Reclaim   bool

@@ -1,0 +1,17 @@
+# Hiccups that kept coming failed nodes over for ever
+
+**Found by** the simulator, and picked up in a reading of the journal (by a model).
+
+**How it showed.** Seeds 3002036 of `cluster` and 3170004 of `databases` never settled, at 7726728. Their traces show partitions serving, but a live node taken for failed every second or two, and so always one held back.
+Their timeouts were far below any that can be set. But on the defaults, four nodes that each paused for 130 ms every 16 s had about ten role changes in each round, without end.
+
+**Cause.** The stalls were just over the timeout, and further apart than they are remembered. So each was a surprise.
+
+**Fix.** A node remembers for a minute when it suspected a peer that then answered within 300 ms. Two such mistakes about each of two peers raise the timeout to twice their length.
+At first that lapsed after the minute, and the failovers came back. So a silence that it has excused renews it. One peer that stalls alone still loses its roles.
+
+With the first form of this change, both seeds settle at their own commit. With the final one, five of six seeds of the pauses above had no role change in five rounds after the first four, and one had nine.
+
+**Test.** `TestHiccupsThatKeepComingAreNoLongerSuspected`, and `TestOnePeersHiccupsDoNotRaiseTheTimeout` for its limit.
+
+**Cost.** For a minute after such hiccups, a frozen node is noticed after up to 600 ms in place of 50.
