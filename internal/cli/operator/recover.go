@@ -29,6 +29,9 @@ func (o *Operator) Recover(ctx context.Context, dryRun, yes bool) error {
 		for _, problem := range status.Problems {
 			o.printf("  %s\n", Printable(problem))
 		}
+		if err := checkMajority(status); err != nil {
+			return err
+		}
 		o.printf("Restarted nodes wait to hear from enough others before they vote, in case their own disks are old.\n" +
 			"They can be told to vote now. The cluster may then have forgotten role changes, so every partition stops until\n" +
 			"you accept the copy that it restarts from, and named consumers start again.\n" +
@@ -95,6 +98,23 @@ func (o *Operator) awaitController(ctx context.Context) (status *admin.Status, e
 		return status.Controller != ""
 	})
 	return status, ctx.Err()
+}
+
+// checkMajority refuses a forced vote that could elect nobody. The nodes would remember it, and stop every partition
+// when the others came back.
+func checkMajority(status *admin.Status) error {
+	var voters, silent int
+	for _, n := range status.Nodes {
+		if n.Voter {
+			if voters++; !n.Up {
+				silent++
+			}
+		}
+	}
+	if silent > 0 && 2*silent >= voters {
+		return fmt.Errorf("only %d of the %d voters answer, which is no majority: start the others, or empty nodes under their names", voters-silent, voters)
+	}
+	return nil
 }
 
 func (o *Operator) vote(ctx context.Context, status *admin.Status) error {
