@@ -5,6 +5,7 @@ import (
 
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
 
@@ -69,4 +70,12 @@ func TestAStringIsNotForgottenWhileItsHistoryIsFetched(t *testing.T) {
 	}
 	_, err := s.stream.Recall(q)
 	want(t, "the answer", err, partition.ErrFetching)
+}
+
+func TestAStreamWaitsForNoSnapshotPastAChangeThatWasLost(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.save(a, b, c)
+	for past, waits := range map[record.Seq]bool{1: true, 2: false} {
+		want(t, "it waits", a.open(partition.StreamRequest{Past: past}).stream.AwaitsSnapshot(), waits)
+	}
 }

@@ -132,6 +132,9 @@ func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (
 		return nil, nil, v, nil
 	}
 	o := &Opened{Description: c.describe(), Gate: c.readGate(c.log.saved)}
+	if q.Past > o.Saved { // a forced recovery has lost that change, so no snapshot would ever reach it
+		q.Past = 0
+	}
 	c.decideRollback(q, o)
 	if q.Name != "" {
 		if err := c.admitOwner(q, o, r); err != nil {
