@@ -32,13 +32,15 @@ type Config struct {
 
 	Workers        int
 	MaxConnections int
-	MaxHandshakes  int           // bounds what strangers on the peer port can cost; zero means 1,024
-	TLS            bool          // the client port has it
-	IdleTimeout    time.Duration // closes a client connection that sends nothing; zero never does
-	MemoryLimit    int64         // for keys and values
-	AllowanceBytes int64         // for requests, replies, scripts and stream batches; zero means the most
-	JournalBytes   int64         // fixed when the folder is first used
-	HistoryBudget  int64
+	MaxHandshakes  int // bounds what strangers on the peer port can cost; zero means 1,024
+	// ClientDescriptors is how many files and sockets clients may have open in all. Zero means any number.
+	ClientDescriptors int
+	TLS               bool          // the client port has it
+	IdleTimeout       time.Duration // closes a client connection that sends nothing; zero never does
+	MemoryLimit       int64         // for keys and values
+	AllowanceBytes    int64         // for requests, replies, scripts and stream batches; zero means the most
+	JournalBytes      int64         // fixed when the folder is first used
+	HistoryBudget     int64
 	// BudgetIsDefault says that the operator set none, so history is kept past it for named consumers.
 	BudgetIsDefault bool
 	// HoldHistory refuses writes rather than trim what a named consumer has not read.

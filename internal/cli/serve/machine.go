@@ -68,7 +68,7 @@ func spareBytes(config *node.Config, share int64) int64 {
 
 // fitDescriptors keeps connections from using up the descriptors that the node's files need.
 func fitDescriptors(config *node.Config) {
-	config.MaxHandshakes = system.MaxStrangers()
+	config.MaxHandshakes, config.ClientDescriptors = system.MaxStrangers(), system.ClientDescriptors(config.Workers)
 	config.MaxConnections = fitClients(config.MaxConnections, config.Workers, config.Log)
 }
 

@@ -344,6 +344,8 @@ func (l *link) hear(input []byte) (n int, err error) {
 		if err = l.account.learn(l, reply); err == nil {
 			l.comeUp()
 		}
+	case string(reply) == once.Revoked:
+		l.account.dismiss()
 	case first.Kind == '>' && l.account.listener.take(l, reply):
 	case first.Kind == '>' && l.version != 0:
 		_, actives, _ := cutReply(rest)

@@ -47,10 +47,6 @@ type executor struct {
 	// mail is what the running job has published, and message the one that it is to log (publish.go).
 	mail    pubsub.Mail
 	message record.Message
-	// These are used only by a session's.
-	standing allowance.Claim
-	filters  filters
-	walks    walks
 }
 
 // owner feeds an executor, and takes its replies.
@@ -66,7 +62,6 @@ type owner interface {
 func (x *executor) init(srv *Server, w *worker, o owner, client *command.Client) {
 	x.Server, x.worker, x.host, x.owner, x.client = srv, w, srv.cfg.Host, o, client
 	x.task = w.NewTask(o.run)
-	x.standing = srv.allowance.Claim(allowance.Standing, x.task)
 	x.working = srv.allowance.Claim(allowance.Replies, x.task)
 	x.call, x.request.Waker = command.Call{Out: &x.out, Client: client, Server: srv, Channels: x}, x.task
 }

@@ -51,12 +51,15 @@ type reader struct {
 	// of the next batch, or feeds in memory could fill every one.
 	passedOver bool
 
-	until     host.Instant // when the waiting READ is due
-	limit     int
-	linger    time.Duration
-	repliedAt host.Instant
-	snapshots int // open files
-	lentBytes int // of the buffer that another thread is filling, which counts against the allowance already
+	until        host.Instant // when the waiting READ is due
+	limit        int
+	linger       time.Duration
+	repliedAt    host.Instant
+	snapshots    int // open files
+	files        *snapshotFiles
+	fileless     []*feed // those that have left the queue for want of one
+	retryFilesAt host.Instant
+	lentBytes    int // of the buffer that another thread is filling, which counts against the allowance already
 	share
 }
 
@@ -72,6 +75,7 @@ type feed struct {
 	encoding  *encoding         // nil if it has a filter, or is packed, which is as quick as copying
 	strings   map[string][]byte // some that it has recalled, as they are at seq
 	queued    bool
+	fileless  bool
 	needs     int // the size of its next record or block, if that has not fitted into a batch
 
 	branch  record.BranchID
@@ -94,7 +98,7 @@ type feed struct {
 
 func (s *session) streams() *reader {
 	if s.reader == nil {
-		s.reader = &reader{disk: s.host.Disk(), encodings: &s.encodings, ready: partition.NewReady[*partition.Stream](s.task), feeds: map[record.PartitionID]*feed{}}
+		s.reader = &reader{disk: s.host.Disk(), encodings: &s.encodings, files: &s.snapshotFiles, ready: partition.NewReady[*partition.Stream](s.task), feeds: map[record.PartitionID]*feed{}}
 		s.reader.impasses = map[record.PartitionID]impasse{}
 		s.reader.claim, s.reader.recalled = s.allowance.Claim(allowance.Batches, s.task), s.allowance.Claim(allowance.Batches, s.task)
 	}
@@ -141,6 +145,7 @@ func (r *reader) closeSnapshot(f *feed) {
 		f.snapshot.Close()
 		f.snapshot = nil
 		r.snapshots--
+		r.files.giveBack()
 	}
 }
 
@@ -203,6 +208,7 @@ func (s *session) poll() (done bool) {
 	}
 	limit := min(r.limit, max(int(s.allowance.Bytes()/batchesShare-s.allowance.Used(allowance.Batches))/8, smallBytes/2))
 	r.feedStarved(limit)
+	s.task.RunBy(r.retryFiles(now))
 	b := batch{out: &s.out, claim: &r.claim, start: len(s.out.Buf), limit: min(limit, inlineBytes), recentMs: s.request.NowMs - farBehind.Milliseconds()}
 	if len(r.queue) == 0 || !r.passedOver && !s.streamsCrowded(now) {
 		r.gather(&b, false)
@@ -301,7 +307,7 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		f.ended = f.Check() // its end needs no disk
 		return true, true
 	}
-	if f.wantSnapshot && f.snapshot == nil && f.AwaitsSnapshot() {
+	if f.wantSnapshot && f.snapshot == nil && (f.AwaitsSnapshot() || !r.takeFile(f)) {
 		f.ended = f.Check()
 		return false, false
 	}
@@ -355,6 +361,8 @@ func (r *reader) continueSnapshot(f *feed, b *batch) {
 	if begins {
 		if f.snapshot, err = f.copy.OpenSnapshot(r.disk, f.epoch); err == nil {
 			r.snapshots++
+		} else {
+			r.files.giveBack()
 		}
 	} else if b.starves(f, f.blockBytes) {
 		return

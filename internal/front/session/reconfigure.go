@@ -1,11 +1,14 @@
 package session
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/once"
 )
 
 func (srv *Server) users() auth.Users {
@@ -21,6 +24,7 @@ func (srv *Server) users() auth.Users {
 // their streams and queued transactions. The others gain what their user has gained.
 func (srv *Server) Reconfigure(maxConnections int, idleTimeout time.Duration) {
 	srv.idleTimeout.Store(int64(idleTimeout))
+	srv.snapshotFiles.most.Store(int64(max(cmp.Or(srv.cfg.Descriptors, math.MaxInt32)-maxConnections, 1)))
 	srv.mu.Lock()
 	srv.maxConnections = maxConnections
 	sessions := maps.Clone(srv.sessions)
@@ -34,13 +38,36 @@ func (srv *Server) Reconfigure(maxConnections int, idleTimeout time.Duration) {
 func (s *session) regrant() {
 	s.worker.Do(func() {
 		switch users := s.users(); {
-		case s.client.LostRights(users), s.client.LostPassword(users):
+		case s.client.LostRights(users):
 			s.Kill(s.client)
+		case s.client.LostPassword(users):
+			s.revoke()
 		case s.busy: // another thread is using the client
 			s.host.Go(func() { s.host.Sleep(10 * time.Millisecond); s.regrant() })
 		default:
 			s.client.Regrant(users)
 			s.relimitPushes()
+		}
+	})
+}
+
+// revokeTime is how long a gateway's link lasts once its password has been removed.
+const revokeTime = 5 * time.Second
+
+// revoke closes a connection whose password has been removed. A gateway cannot make a new link with it, and so would be
+// left in doubt of all that it had sent. So it is told first, and has time to end its clients' commands.
+func (s *session) revoke() {
+	if s.client.Labels().Name != "gateway" {
+		s.Kill(s.client)
+		return
+	}
+	if s.client.Labels().Proto == 3 {
+		s.unasked = append(s.unasked, once.Revoked...)
+		s.task.Post()
+	}
+	s.host.Go(func() {
+		if s.host.Sleep(revokeTime); s.client.LostPassword(s.users()) {
+			s.Kill(s.client)
 		}
 	})
 }

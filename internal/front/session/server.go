@@ -69,6 +69,8 @@ type Config struct {
 	Workers        []*loop.Loop
 	Users          func() auth.Users // nil means none
 	MaxConnections int
+	// Descriptors is for connections and the snapshots that they read, together. 0 means any number.
+	Descriptors    int
 	IdleTimeout    time.Duration
 	AllowanceBytes int64 // for requests, replies, scripts and batches; 0 means the most
 }
@@ -78,23 +80,24 @@ type Server struct {
 	Node
 	command.Caches
 	// Scheduler is the whole node's. It is steered by how long this server's writes take.
-	Scheduler   *scheduler.Scheduler
-	cfg         Config
-	workers     []*worker
-	allowance   *allowance.Allowance
-	encodings   encodings
-	members     members
-	hub         hub
-	courierSeat courierSeat
-	guard       auth.Guard
-	idleTimeout atomic.Int64 // a Duration
-	accepted    atomic.Uint64
-	ousting     atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
-	blocked     atomic.Int64 // pops that are waiting, those of links included
-	shut        atomic.Bool
-	leaving     atomic.Bool
-	tenures     atomic.Pointer[tenures]
-	currency    currency
+	Scheduler     *scheduler.Scheduler
+	cfg           Config
+	workers       []*worker
+	allowance     *allowance.Allowance
+	encodings     encodings
+	snapshotFiles snapshotFiles
+	members       members
+	hub           hub
+	courierSeat   courierSeat
+	guard         auth.Guard
+	idleTimeout   atomic.Int64 // a Duration
+	accepted      atomic.Uint64
+	ousting       atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
+	blocked       atomic.Int64 // pops that are waiting, those of links included
+	shut          atomic.Bool
+	leaving       atomic.Bool
+	tenures       atomic.Pointer[tenures]
+	currency      currency
 	observations
 	firstUses firstUses
 

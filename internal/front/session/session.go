@@ -68,12 +68,16 @@ type session struct {
 	multi     transaction
 	reader    *reader
 	transfer  transfer
+	standing  allowance.Claim
+	filters   filters
+	walks     walks
 }
 
 func newSession(srv *Server, w *worker, id uint64, c host.Conn, rights auth.Rights) *session {
 	s := &session{}
 	s.init(srv, w, s, command.NewClient(id, c.RemoteAddr().String(), srv.cfg.Addr, srv.NowMs(), rights))
 	s.fewestCopies = anyCopies
+	s.standing = srv.allowance.Claim(allowance.Standing, s.task)
 	s.requests, s.replyClaim = srv.allowance.Claim(allowance.Requests, s.task), srv.allowance.Claim(allowance.Replies, s.task)
 	return s
 }

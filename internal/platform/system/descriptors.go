@@ -17,10 +17,14 @@ func DescriptorLimit() int {
 // A node that cannot open a file must stop, so a sixth is kept for files, peers and MaxStrangers,
 // and a few more for each worker's poller and links.
 func MaxClients(workers int) int {
-	const leastKept, mostKept, perWorker = 256, 8192, 8
-	limit := DescriptorLimit()
-	return max(1, limit-min(max(limit/6, leastKept), mostKept)-perWorker*workers)
+	const perWorker = 8
+	return max(1, DescriptorLimit()-keptDescriptors()-perWorker*workers)
 }
+
+func keptDescriptors() int { return min(max(DescriptorLimit()/6, 256), 8192) }
+
+// ClientDescriptors is MaxClients, and a quarter of what is kept for the files that clients read.
+func ClientDescriptors(workers int) int { return MaxClients(workers) + keptDescriptors()/4 }
 
 // MaxStrangers is how many connections one port may hold for callers that have not yet shown who they are.
 func MaxStrangers() int { return min(max(DescriptorLimit()/32, 1), 1024) }
