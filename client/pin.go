@@ -74,7 +74,7 @@ func (e MixedSeedsError) Error() string {
 
 // A Pin keeps a client with one cluster, although addresses pass from one cluster to another.
 //
-// The cluster is the one that the seeds agree on at the start. From then on, a cluster with another history is refused.
+// The cluster is the one that the seeds agree on at the start. If they have disagreed, it must have most of them. From then on, a cluster with another history is refused.
 // So is a restore of the same history, which may be a drill, until it has replaced the original: it has most of the seeds
 // or most addresses of the last map, and no node of the original has answered for 5 s.
 //
@@ -87,6 +87,8 @@ type Pin struct {
 	others map[string]Identity
 	// since and latest span the answers, of the seeds or of a restore, that have led to no decision.
 	since, latest time.Time
+	// mixed is the seeds' last disagreement. After one, silence does not show which of them was wrong.
+	mixed MixedSeedsError
 }
 
 // NewPin returns a Pin that has yet to learn its cluster.
@@ -169,7 +171,10 @@ func (p *Pin) decide(id Identity, now time.Time) error {
 	}
 	switch {
 	case len(found) > 1:
+		p.mixed = found
 		return found
+	case p.mixed != nil && !p.mostLeadTo(id, p.seeds):
+		return p.mixed
 	case answered < len(p.seeds) && p.waited(now) < patience:
 		return ErrUndecided
 	}

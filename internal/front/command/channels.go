@@ -121,7 +121,28 @@ func countSubscribers(sharded bool) func(*Call) {
 const MaxPatternBytes = maxPatternBytes
 
 // Matcher compiles a Redis pattern.
-func Matcher(pattern []byte) func(name []byte) bool { return compileGlob(pattern).matches }
+func Matcher(pattern []byte) func(name []byte) bool {
+	const longNameBytes = 256
+	g, literal := compileGlob(pattern), longestLiteral(pattern)
+	return func(name []byte) bool { // searching is many times quicker than matching, and rules most patterns out
+		return (len(name) < longNameBytes || bytes.Contains(name, literal)) && g.matches(name)
+	}
+}
+
+// longestLiteral returns a pattern's longest run of plain bytes, which any name that matches must have.
+func longestLiteral(pattern []byte) (longest []byte) {
+	for len(pattern) > 0 {
+		n := bytes.IndexAny(pattern, `*?[\`)
+		if n < 0 {
+			n = len(pattern)
+		}
+		if n > len(longest) {
+			longest = pattern[:n]
+		}
+		pattern, _ = matchByte(pattern[n:], 0)
+	}
+	return longest
+}
 
 // refuseSubscriber returns the error for a command that a connection with subscriptions may not send, or "".
 // In RESP2 a reply could not be told from a message. And the subscriptions are tied to a user and a protocol.

@@ -59,7 +59,10 @@ func (a *account) leave() { a.clients-- }
 
 // idle reports that the account has no clients, so its links need no dialling. Writes that were given up on stay
 // queued, and the next client's requests go behind them.
-func (a *account) idle() bool { return a.clients == 0 }
+// One that has met a restore goes on dialling, since that is followed only once it has kept answering.
+func (a *account) idle() bool {
+	return a.clients == 0 && !slices.ContainsFunc(a.links, func(l *link) bool { return isRestore(l.trouble) })
+}
 
 func (a *account) linkTo(addr string) *link {
 	if i := slices.IndexFunc(a.links, func(l *link) bool { return l.addr == addr }); i >= 0 {

@@ -82,15 +82,17 @@ func (p *blockedPop) proceed(unsure bool) {
 	case left && p.write == nil:
 		p.end()
 		c.stopReading()
-	case left:
-		c.gone = true
-		c.task.Post()
+	case left && p.write.number == 0:
+		c.stopReading()
+		p.write.queue.withdraw(p.write)
+		c.fail(p.write, errGone)
+	case left: // but it may still be reading
+		c.stopReading()
+		c.heldBytes -= p.write.queue.disarm(p.write)
+		fallthrough
 	case p.write != nil:
-		// Once the write has been sent it may have taken an element, which its client is owed for as long as it stays.
 		if p.write.due <= w.now {
-			if p.write.due = w.now.Add(w.cfg.Timeout); p.write.number == 0 {
-				p.write.due = min(p.write.due, p.due)
-			}
+			p.write.due = min(w.now.Add(w.cfg.Timeout), p.giveUpAt())
 		}
 	case late && p.sawEmpty:
 		c.out.NullArray()
@@ -123,6 +125,21 @@ func (p *blockedPop) proceed(unsure bool) {
 		}
 	}
 }
+
+// giveUpAt is when to give up on the write. Once that has been sent it may have taken an element, which its client is
+// owed for as long as its connection is to stay.
+func (p *blockedPop) giveUpAt() host.Instant {
+	switch c := p.client; {
+	case p.write.number == 0:
+		return p.due
+	case c.closingSince != 0:
+		return c.closingSince.Add(c.worker.cfg.Timeout + pipelineTime)
+	}
+	return host.Never
+}
+
+// inDoubt reports whether the pop may have taken an element. It accepts nil.
+func (p *blockedPop) inDoubt() bool { return p != nil && p.write != nil && p.write.number != 0 }
 
 func (p *blockedPop) request(verb once.Verb, buf []byte, args int) *request {
 	r := p.client.worker.newRequest(verb)
@@ -177,7 +194,7 @@ func (p *blockedPop) waitAnswered(answer []byte) {
 // writeAnswered returns the client's reply, which is nothing if the pop is to wait again.
 func (p *blockedPop) writeAnswered(reply []byte) []byte {
 	p.write = nil
-	if null := string(reply) == "*-1\r\n" || string(reply) == "$-1\r\n" || string(reply) == "_\r\n"; !null {
+	if null := len(reply) == 0 || string(reply) == "*-1\r\n" || string(reply) == "$-1\r\n" || string(reply) == "_\r\n"; !null {
 		p.end()
 		return reply
 	}

@@ -80,6 +80,11 @@ func otherCluster(err error) bool {
 	return errors.As(err, new(*public.WrongClusterError)) || errors.As(err, new(public.MixedSeedsError))
 }
 
+func isRestore(err error) bool {
+	wrong, ok := errors.AsType[*public.WrongClusterError](err)
+	return ok && wrong.Restore()
+}
+
 // identify takes the reply of CLUSTER IDENTITY. A link is used for nothing until that has been admitted.
 func (l *link) identify(reply []byte) error {
 	a := l.account
@@ -88,7 +93,7 @@ func (l *link) identify(reply []byte) error {
 		return errors.New("the node does not say which cluster it is in")
 	}
 	restored, err := a.cluster.admit(l.addr, id, a.now)
-	if wrong, ok := errors.AsType[*public.WrongClusterError](err); ok && wrong.Restore() {
+	if isRestore(err) {
 		a.probe()
 	}
 	switch {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/testing/simhost"
@@ -175,4 +176,33 @@ func TestANewUserFindsTheClusterWithoutTheSeeds(t *testing.T) {
 	w.machines[2].Process().Kill()
 	w.pass(3 * time.Second)
 	w.dial().says("AUTH root toor", "+OK", "GET a", `$"1"`)
+}
+
+func TestSeedsThatHaveDisagreedNeedAMajority(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.dial().says("SET a 1", "+OK")
+	w.stranger(w.NewMachine("retired"))
+	w.restartGateway(append(w.config.Nodes, "retired:7000")...)
+	c := w.dial().says("GET a", "-UNAVAILABLE…")
+	for _, m := range w.machines {
+		m.Process().Kill()
+	}
+	w.pass(10 * time.Second)
+	c.says("GET a", "-UNAVAILABLE…")
+}
+
+func TestARestoreIsFollowedThoughNoClientStays(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	b, users := w.backUp(), must(auth.ParseUsers("default all pw"))
+	w.config.Users = func() auth.Users { return users } // so the gateway has links only for its clients
+	w.restartGateway(w.config.Nodes...)
+	w.config.Users = nil
+	visit := func(reply string) {
+		w.dial().says("AUTH pw", "+OK", "GET a", reply).Close()
+		w.pass(8 * time.Second)
+	}
+	visit("_")
+	w.restore(b)
+	visit("-UNAVAILABLE…")
+	visit("_")
 }

@@ -41,7 +41,9 @@ func (c *client) endInput(err error) {
 	} else if !c.ended {
 		now := c.worker.now
 		sentAt := min(c.heardAt, now.Add(-c.socket.Silence())) // the gateway may have been frozen since
-		c.ended, c.gone = true, now.Sub(max(sentAt, c.answeredAt)) >= pauseTime
+		// While replies are unread, it is the gateway that waits.
+		waited := now.Sub(max(sentAt, c.answeredAt, c.wroteAt)) >= pauseTime && c.out.unsent() == 0
+		c.ended, c.gone = true, waited && !c.pop.inDoubt()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/simhost"
 )
 
 // drain begins one, and returns a function that waits for its end.
@@ -121,4 +122,59 @@ func TestAPopWaitsForTheFirstMap(t *testing.T) {
 	})
 	w.dial().says("AUTH shop pohs", "+OK", "RPUSH q 1", ":1")
 	long.expect(pair("q", "1"))
+}
+
+func TestAPopInFlightIsAnsweredThoughItsClientHasShutItsSocket(t *testing.T) {
+	for _, ran := range []bool{true, false} {
+		t.Run(fmt.Sprint("ran ", ran), func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			active, pusher := w.active("q"), w.dialer("q")()
+			w.dial().says("DEL q", ":0") // which opens the gateway's id
+			c := w.dial().blocks("BLPOP q 0")
+			w.Slow(active, w.front, 50*ms, 0)
+			pusher.says("RPUSH q 0", ":1")
+			if !ran {
+				w.CutOneWay(w.front, active)
+			}
+			w.pass(70 * ms) // the pop has been sent
+			simhost.CloseWrite(c.Conn)
+			if ran {
+				c.expect(pair("q", "0")).expectEnd()
+				return
+			}
+			w.pass(10 * ms)
+			w.front.Process().Pause()
+			active.Process().ResetConnections(1)
+			w.front.Process().Resume()
+			w.pass(2 * time.Second)
+			w.HealAll()
+			c.expectEnd()
+			w.dial().says("LLEN q", ":1")
+		})
+	}
+}
+
+func TestAHalfClosedClientThatPausesInReadingGetsEveryReply(t *testing.T) {
+	const count = 1500
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says("SET a "+strings.Repeat("v", 20<<10), "+OK").send(slices.Repeat([]string{"GET a"}, count)...)
+	simhost.CloseWrite(c.Conn)
+	for range count / 10 {
+		c.expect(slices.Repeat([]string{`$"vvv…`}, 10)...)
+		w.pass(60 * ms)
+	}
+	c.expectEnd()
+}
+
+func TestADrainGivesUpOnAPopThatCannotBeAnswered(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	active, pusher := w.active("q"), w.dialer("q")()
+	w.dial().says("DEL q", ":0")
+	c := w.dial().blocks("BLPOP q 0")
+	w.Slow(active, w.front, 50*ms, 0)
+	pusher.says("RPUSH q 0", ":1")
+	w.pass(70 * ms)
+	w.Cut(w.front, active)
+	w.drain()
+	c.expect("-UNKNOWN…").expectEnd()
 }

@@ -33,6 +33,7 @@ type listener struct {
 
 	serial    uint64 // the last tag or ask
 	refreshAt host.Instant
+	shedAt    host.Instant
 	changes   []*change // in the order of their deadlines
 	entries   []*pubsub.Entry[*Subscriber]
 }
@@ -57,29 +58,15 @@ type feed struct {
 
 func (a *account) listening() *listener {
 	if a.listener == nil {
-		a.listener = &listener{account: a, wide: map[pubsub.Topic]bool{}}
+		a.listener = &listener{account: a, wide: map[pubsub.Topic]bool{}, feeds: make([]feed, len(a.queues))}
 		a.listener.task = a.NewTask(a.listener.run)
-		a.listener.fitMap()
 	}
 	return a.listener
-}
-
-// fitMap starts afresh if the cluster has been made anew, with another number of partitions.
-func (l *listener) fitMap() {
-	if len(l.feeds) == len(l.account.queues) {
-		return
-	}
-	for p := range l.feeds {
-		l.lose(&l.feeds[p])
-		l.leave(p)
-	}
-	l.feeds = make([]feed, len(l.account.queues))
 }
 
 // review is called when the map or a link has changed. It accepts nil.
 func (l *listener) review() {
 	if l != nil {
-		l.fitMap()
 		for p := range l.feeds {
 			l.feeds[p].retryAt = 0
 		}
@@ -240,6 +227,10 @@ func (l *listener) take(from *link, push []byte) bool {
 	var n pubsub.Notice
 	if l == nil || !n.Parse(push) {
 		return false
+	}
+	if n.Word == pubsub.Crowded {
+		l.shed(from, int(n.Tag))
+		return true
 	}
 	if n.Partition >= len(l.feeds) || l.feeds[n.Partition].link != from {
 		return true

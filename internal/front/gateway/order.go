@@ -19,12 +19,15 @@ import (
 // is ahead of it, since that one could be sent again and see a later state.
 //
 // A long pipeline must not wait like that at all, whatever its reads and partitions: some clients give the whole of it
-// one timeout, and then send it again. So once one has been held up for long, all its reads are numbered. A reply that
+// one timeout, and then send it again. So once one has been held up for long, any of its reads may be numbered, as far
+// as to log their replies costs less than the wait: each write pays for so many bytes of them. A reply that
 // turns out too long is not logged, and the node runs none of the writes behind it until the gateway has that reply.
 
 const (
-	// A client whose replies are larger than these does not have them logged: on a hot key, and in a long pipeline.
-	maxHotReplyBytes, maxLongReplyBytes = 4 << 10, once.MaxPeekBytes / 2
+	// maxHotReplyBytes keeps a client whose replies are large from having them logged on a hot key.
+	maxHotReplyBytes = 4 << 10
+	// creditBytes is how much of their replies a write pays for. They count as at least requestBytes each.
+	creditBytes = once.MaxPeekBytes / 2
 	// longPipelineTime is how long a client's input must have been waiting for its pipeline to count as long.
 	longPipelineTime = 50 * time.Millisecond
 )
@@ -34,7 +37,8 @@ type hotSpot struct {
 	queue *queue
 	write *request // the client's last there, until it is answered
 	// long is the backlogSince of the last long pipeline in which one had to.
-	long host.Instant
+	long   host.Instant
+	credit int // what is left of the last write's creditBytes
 }
 
 // awaitsReads reports whether a write to a queue must wait, and if so holds the client's input.
@@ -48,17 +52,22 @@ func (c *client) awaitsReads(q *queue) bool {
 	return true
 }
 
-// holdFor is waitFor, for a write and a read before it.
+// holdFor is called for each write, with a read that it must wait for or nil, and reports whether there is one.
 func (c *client) holdFor(read *request) bool {
-	if read != nil && c.worker.now.Sub(c.backlogSince) >= longPipelineTime {
+	if c.hot.credit = creditBytes; read != nil && c.worker.now.Sub(c.backlogSince) >= longPipelineTime {
 		c.hot.long = c.backlogSince
 	}
 	return c.waitFor(read)
 }
 
-// numbersAllReads reports whether the client is in a long pipeline that has been held up.
-func (c *client) numbersAllReads() bool {
-	return c.hot.long != 0 && c.hot.long == c.backlogSince && c.replyBytes <= maxLongReplyBytes
+// paysForRead reports whether the next read may be numbered, and if so charges for it. hot says that it is one on a hot key.
+func (c *client) paysForRead(hot bool) bool {
+	bytes := max(c.replyBytes, requestBytes)
+	if long := c.hot.long != 0 && c.hot.long == c.backlogSince; !hot && !long || bytes > c.hot.credit {
+		return false
+	}
+	c.hot.credit -= bytes
+	return true
 }
 
 // readAhead returns one of the client's unanswered reads in a queue, or nil.
@@ -97,7 +106,7 @@ func (c *client) mindHotSpot(r *request, q *queue) {
 	switch {
 	case r.verb == once.Write && q == c.hot.queue:
 		c.hot.write = r
-	case r.verb == once.Read && (hot || c.numbersAllReads()) && c.readAhead(q) == nil:
+	case r.verb == once.Read && c.paysForRead(hot) && c.readAhead(q) == nil:
 		r.verb, r.onlyReads = once.Write, true
 	}
 }

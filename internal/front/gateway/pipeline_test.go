@@ -2,8 +2,10 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/front/gateway"
 )
@@ -61,5 +63,21 @@ func TestAReplyThatIsTooLongToLogSeesNoLaterWrite(t *testing.T) {
 				t.Error("no read was numbered, or a long reply was logged")
 			}
 		})
+	}
+}
+
+func TestAPipelineOfMostlyReadsLogsFewOfThem(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c, active := w.dial().says("SET {a}page "+strings.Repeat("v", 16<<10), "+OK"), w.active("a")
+	w.Slow(active, w.front, 10*ms, 0)
+	var commands, replies []string
+	for i := range 10 {
+		commands = append(append(commands, slices.Repeat([]string{"GET {a}page"}, 300)...), "INCR a")
+		replies = append(append(replies, slices.Repeat([]string{`$"vvv…`}, 300)...), fmt.Sprint(":", i+1))
+	}
+	before := active.Disk().Used()
+	c.sendAll(commands).expect(replies...)
+	if w.pass(5 * time.Second); active.Disk().Used()-before > 8<<20 {
+		t.Errorf("reading 47 MiB took %d MiB of the disk", (active.Disk().Used()-before)>>20)
 	}
 }

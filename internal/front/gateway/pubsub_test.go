@@ -320,8 +320,30 @@ func TestANodeClosesItsGreediestListenerWhenAllHaveTooManyTopics(t *testing.T) {
 	for range 15 {
 		other = listen(4000)
 	}
-	greediest.expectEnd()
+	greediest.expect(slices.Repeat([]string{`>[+crowded…`}, 8)...).expectEnd()
 	other.says("PING", "+PONG")
 	w.dial().says("PUBLISH news still", ":1")
 	subscriber.expect(`*[$"message" $"news" $"still"]`)
+}
+
+func TestTooManyTopicsOnANodeCostASubscriberAndNoLink(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	modest, greedy, command := w.dial().says("SUBSCRIBE news", "*[…"), w.dial(), "PSUBSCRIBE"
+	for i := range 4096 {
+		command += fmt.Sprintf(" p%d*", i)
+	}
+	greedy.send(command).expect(slices.Repeat([]string{"*[…"}, 4096)...)
+	dial := w.dialer("news")
+	for range 15 {
+		c := dial().says("HELLO 3", "%…")
+		for i := range 4000 {
+			c.send(fmt.Sprintf("LISTEN.TO PATTERN p%d* 1", i))
+		}
+		c.expect(slices.Repeat([]string{"+OK"}, 4000)...)
+	}
+	greedy.expectEnd()
+	w.dial().says("PUBLISH news still", ":1")
+	if modest.expect(message("news", "still")); w.Stats().LinksLost > 0 {
+		t.Error("a link was lost")
+	}
 }

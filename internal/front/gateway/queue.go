@@ -296,6 +296,16 @@ func (q *queue) withdraw(r *request) (inDoubt bool) {
 	return true
 }
 
+// disarm removes the commands of a write that has been sent, so that no further sending runs them. Its client still gets
+// the reply, which is empty if it never ran. It returns the bytes that are freed.
+func (q *queue) disarm(r *request) (freed int) {
+	if freed = len(r.buf); r.tag != 0 {
+		q.flyingBytes -= freed
+	}
+	r.buf, r.args = r.buf[:0], 0
+	return freed
+}
+
 func (q *queue) wakeBy(due host.Instant) {
 	if q.task == nil {
 		q.task = q.account.NewTask(q.run)

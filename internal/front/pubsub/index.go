@@ -11,7 +11,7 @@ import (
 // Index finds who is subscribed to a message. The zero value is empty.
 type Index[T any] struct {
 	entries  [len(Kinds)]map[string]*Entry[T]
-	patterns []*Entry[T] // only ever appended to or replaced, so that Candidates can share it
+	patterns []*Entry[T] // only ever appended to or replaced, so that Candidates can share it. A few may have no members.
 }
 
 // Entry is a topic that has members.
@@ -73,8 +73,9 @@ func (x *Index[T]) Remove(m *Member[T]) {
 	if e.Members = slices.Delete(e.Members, last, last+1); last > 0 {
 		return
 	}
-	if delete(x.entries[e.Kind], e.Name); e.Kind == Pattern {
-		x.patterns = slices.DeleteFunc(slices.Clone(x.patterns), func(other *Entry[T]) bool { return other == e })
+	// To replace the list each time would make dropping many patterns take seconds.
+	if delete(x.entries[e.Kind], e.Name); len(x.patterns) > x.Len(Pattern)+x.Len(Pattern)/8 {
+		x.patterns = slices.DeleteFunc(slices.Clone(x.patterns), func(other *Entry[T]) bool { return len(other.Members) == 0 })
 	}
 }
 

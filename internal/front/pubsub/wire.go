@@ -68,6 +68,8 @@ const (
 	At    Word = "at"    // all before the Place has been pushed, which covers all that was saved when the Ask came
 	Retry Word = "retry" // nothing follows under this Tag: ask again from the last place
 	Lost  Word = "lost"  // nothing follows, and what came after the last place cannot be had
+	// Crowded is of no partition. The node's listeners have too many topics, so drop as many bytes of them as the Tag says.
+	Crowded Word = "crowded"
 )
 
 // Notice is a hub's push to a listener. Those that are Heard have no Tag, Ask or Branch, so that all listeners can share
@@ -101,7 +103,7 @@ func (n *Notice) Push() *Push {
 func (n *Notice) Parse(push []byte) bool {
 	head, rest, _ := resp.CutElement(push)
 	word, rest, _ := resp.CutElement(rest)
-	words := [...]Word{Heard, At, Retry, Lost}
+	words := [...]Word{Heard, At, Retry, Lost, Crowded}
 	i := slices.IndexFunc(words[:], func(w Word) bool { return string(w) == string(word.Text) })
 	if head.Len != 7 || i < 0 {
 		return false

@@ -29,6 +29,7 @@ type hub struct {
 	index      pubsub.Index[*listener]
 	holders    []*listener // those that have topics, and have not been closed for that
 	topicBytes int         // theirs
+	relieving  bool        // a thread is asking them to drop some
 	errands    []func()
 	signal     host.Signal // nil until the thread has started
 
@@ -45,9 +46,10 @@ type hub struct {
 type listener struct {
 	box *pubsub.Mailbox
 	// The hub's lock guards these,
-	topics  map[pubsub.Topic]*pubsub.Member[*listener]
-	quota   pubsub.Quota
-	evicted bool
+	topics   map[pubsub.Topic]*pubsub.Member[*listener]
+	quota    pubsub.Quota
+	evicted  bool
+	warnings int // since it last dropped a topic
 	// and these belong to its thread.
 	ears   map[record.PartitionID]*ear
 	limits *auth.Limits

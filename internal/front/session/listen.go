@@ -65,9 +65,12 @@ func (h *hub) setTopic(l *listener, t pubsub.Topic, subscribers int) bool {
 	h.mu.Lock()
 	before := l.quota.Bytes()
 	fits := h.changeTopic(l, t, subscribers)
-	evicted := h.recount(l, before)
+	evicted, relieve := h.recount(l, before)
 	if h.mu.Unlock(); evicted != nil {
 		evicted.box.Break()
+	}
+	if relieve {
+		h.srv.cfg.Host.Go(h.relieve)
 	}
 	return fits
 }
@@ -88,29 +91,6 @@ func (h *hub) changeTopic(l *listener, t pubsub.Topic, subscribers int) (fits bo
 		l.topics[t].SetCount(subscribers)
 	}
 	return true
-}
-
-// recount follows a change of a listener's topics. If all together then take too much, it returns the listener that has
-// the most, to be closed. To refuse the one that asks would cut off a gateway for another's greed.
-func (h *hub) recount(l *listener, before int) (evicted *listener) {
-	switch now := l.quota.Bytes(); {
-	case l.evicted || now == before:
-		return nil
-	case before == 0:
-		h.holders = append(h.holders, l)
-	case now == 0:
-		h.dropHolder(l)
-	}
-	if h.topicBytes += l.quota.Bytes() - before; h.topicBytes > pubsub.MaxTopicBytes && len(h.holders) > 1 {
-		evicted = slices.MaxFunc(h.holders, func(a, b *listener) int { return a.quota.Bytes() - b.quota.Bytes() })
-		evicted.evicted, h.topicBytes = true, h.topicBytes-evicted.quota.Bytes()
-		h.dropHolder(evicted)
-	}
-	return evicted
-}
-
-func (h *hub) dropHolder(l *listener) {
-	h.holders = slices.DeleteFunc(h.holders, func(other *listener) bool { return other == l })
 }
 
 func (s *session) listenFrom(args [][]byte) bool {

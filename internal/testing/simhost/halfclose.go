@@ -1,0 +1,10 @@
+package simhost
+
+import (
+	"io"
+
+	"example.com/baton/internal/platform/host"
+)
+
+// CloseWrite shuts the sending side of a simulated connection, which can still be read.
+func CloseWrite(c host.Conn) { c.(*conn).endpoint.peer.expect(0, io.EOF) }
