@@ -9,8 +9,10 @@
 **Fix.** A Tx counts what the store has grown by, with its undo. Past 32 MiB it must stay within the node's limit and its database's, or it is undone with `OOM`. That is checked after each command that adds data, and by an estimate before
 a large collection is built, so `RESTORE`, `COPY` and the `…STORE` commands are refused before they take the memory. A removal from a sorted set, which may rebuild what stays, names the members instead if there is no room.
 
+Undo had a step of 32 bytes for each element pushed onto a list, more than a short element takes. One step now covers a whole push.
+
 **What remains.** The active knows only its own room. A replica with less, or one that several actives send such writes at once, can pass its limit by those writes.
 
-**Tests.** `TestAWriteThatBuildsMuchStaysWithinTheMemoryLimit`, `TestOneScriptCannotTakeANodeFarPastItsLimit`, `TestOneScriptCannotTakeADatabaseFarPastItsLimit`.
+**Tests.** `TestAWriteThatBuildsMuchStaysWithinTheMemoryLimit`, `TestOneScriptCannotTakeANodeFarPastItsLimit`, `TestOneScriptCannotTakeADatabaseFarPastItsLimit`, `TestAPushTakesOneStepOfUndoHoweverLongItIs`.
 
 **Cost.** A write of over 32 MiB that would cross a limit is refused, even in a script with `allow-oom`. One that replaces a large key needs room for both.

@@ -16,7 +16,7 @@ const (
 type Writer struct {
 	Buf   []byte
 	Proto int
-	// Room, if set, is asked before Buf grows for a long string. If it refuses, the string
+	// Room, if set, is asked before each long string, for nothing if Buf need not grow. If it refuses, the string
 	// is left out, so what has been written must be dropped.
 	Room Room
 }
@@ -27,16 +27,19 @@ type Room interface {
 	Reserve(bytes int) bool
 }
 
-// longBytes is the length of a string that Room is asked about.
-const longBytes = 16 << 10
+// LongBytes is the length of a string that Room is asked about.
+const LongBytes = 16 << 10
 
 // spareBytes follow a string, for its framing and for whatever short items come before the next.
 const spareBytes = 256
 
 // makeRoom reports whether a string may be written. A plain append would copy a huge reply in one step, which stops the node.
 func (w *Writer) makeRoom(n int) bool {
-	size := len(w.Buf) + n + spareBytes
-	if n >= longBytes && w.Room != nil && size > cap(w.Buf) && !w.Room.Reserve(max(size, cap(w.Buf)+cap(w.Buf)/4)) {
+	wanted := 0
+	if size := len(w.Buf) + n + spareBytes; size > cap(w.Buf) {
+		wanted = max(size, cap(w.Buf)+cap(w.Buf)/4)
+	}
+	if n >= LongBytes && w.Room != nil && !w.Room.Reserve(wanted) {
 		return false
 	}
 	w.Buf = host.GrowLong(w.Buf, n+spareBytes)
@@ -45,7 +48,7 @@ func (w *Writer) makeRoom(n int) bool {
 
 // isShort reports whether a string can simply be appended.
 func (w *Writer) isShort(n int) bool {
-	return n < longBytes && (len(w.Buf) < longBytes || len(w.Buf)+n+spareBytes <= cap(w.Buf))
+	return n < LongBytes && (len(w.Buf) < LongBytes || len(w.Buf)+n+spareBytes <= cap(w.Buf))
 }
 
 // Resp3 reports whether the client speaks RESP3.

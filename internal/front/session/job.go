@@ -8,6 +8,7 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -115,13 +116,20 @@ func (j *job) finish(t *partition.Txn, detached bool, err error, reply []byte, g
 }
 
 func (j *job) commit(t *partition.Txn, detached bool, reply []byte, g *partition.Gate) error {
-	if j.numbered != nil {
-		t.Reply(reply)
-	}
 	if j.unlogged != nil {
-		if *j.unlogged = len(reply) > once.MaxPeekBytes; *j.unlogged {
-			t.KeepTurn()
-		}
+		*j.unlogged = len(reply) > once.MaxPeekBytes
+	}
+	switch changes, count := t.Tx.Changes(); {
+	case j.numbered == nil:
+	case j.unlogged != nil && *j.unlogged:
+		t.KeepTurn()
+	case len(changes)+len(reply)+record.OutcomeBytes <= record.MaxBytes || len(reply) <= smallBytes:
+		t.Reply(reply)
+	case count == 0 && !pubsub.HasMail(reply):
+		t.Reply([]byte(replyNotKept)) // the number must be used, or a delayed sending could still write
+	default:
+		t.Abort(detached)
+		return errReplyNotLogged
 	}
 	return t.Commit(detached, g)
 }
@@ -132,6 +140,11 @@ func jobError(err error) string {
 	}
 	return err.Error()
 }
+
+// A numbered write's reply is logged with its changes. One that does not fit can still be given once, if nothing has changed.
+const replyNotKept = "-UNAVAILABLE The command changed nothing, and its reply was too large to keep for a second sending\r\n"
+
+var errReplyNotLogged = errors.New("ERR through a gateway, a write's changes and reply together must fit in 32 MiB")
 
 var errReplyTooLarge = errors.New("ERR the transaction's reply would be larger than 512 MiB")
 

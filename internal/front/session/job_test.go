@@ -6,11 +6,13 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/front/script"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/store"
 )
@@ -97,5 +99,34 @@ func TestAJobDoesNoWorkThatDueFieldsWouldUndo(t *testing.T) {
 		}
 		j.noteDue(b.txn.Tx)
 		b.txn.Tx.Abort()
+	}
+}
+
+// slowHost is a machine on which every reading of the clock finds SlowTime gone.
+type slowHost struct {
+	host.Host
+	now host.Instant
+}
+
+func (h *slowHost) Now() host.Instant {
+	h.now = h.now.Add(SlowTime)
+	return h.now
+}
+
+func (h *slowHost) Wall() time.Time { return time.Time{} }
+
+func TestALongStringIsTimedThoughItIsNotSampled(t *testing.T) {
+	x := &executor{Server: &Server{}, worker: &worker{}, host: &slowHost{}}
+	x.worker.sampler.skip = 100
+	call := &command.Call{Out: &x.out, Client: command.NewClient(1, "", "", 0, auth.All), Server: newBench(t)}
+	for logged, j := range []*job{
+		jobOf(1, "ping"),
+		jobOf(1, "cluster", "keyslot", strings.Repeat("x", 20_000)),
+		jobOf(1, "eval", "return ('x'):rep(20000)", "0"),
+	} {
+		x.out.Buf = make([]byte, 0, 1<<20)
+		if err := x.runMetered(j, call, nil, command.QuickSteps); err != nil || x.SlowLog().Added() != uint64(logged) {
+			t.Errorf("after %s the slow log has %d entries; %v", j.spec().Name, x.SlowLog().Added(), err)
+		}
 	}
 }

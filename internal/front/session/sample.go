@@ -7,6 +7,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/replica/partition"
@@ -18,7 +19,8 @@ import (
 //
 // The stride follows the load, so that a worker takes a few hundred samples a second however busy it is. So few can
 // simply be kept and counted, which needs no sketch (journal/hot-keys.md). The gaps are random, or a pipeline that
-// repeats itself would always show the same command. Long jobs are rare, and all of them are timed.
+// repeats itself would always show the same command. Long jobs are rare, and all of them are timed. So is a job that
+// copies a long string, though only for the slow log.
 
 const (
 	// wantedSamples is how many a worker should take between two calls of TakeSamples.
@@ -47,6 +49,7 @@ type Sample struct {
 type sampler struct {
 	skip, weight int // the jobs until the next sample, and how many that stands for; the worker's own
 	random       *rand.Rand
+	watch        stopwatch
 
 	mu      rank.Mutex[rank.Leaf]
 	stride  int
@@ -55,17 +58,44 @@ type sampler struct {
 	samples []Sample
 }
 
+// stopwatch is a Room that notes when it is first asked, which is before a long string is copied into a reply.
+type stopwatch struct {
+	resp.Room
+	host  host.Host
+	began host.Instant // or 0
+}
+
+func (s *stopwatch) Reserve(bytes int) bool {
+	if s.began == 0 {
+		s.began = s.host.Now()
+	}
+	return s.Room.Reserve(bytes)
+}
+
+func (j *job) hasLongArgument() bool {
+	for i := range j.steps {
+		for _, arg := range j.steps[i].args {
+			if len(arg) >= resp.LongBytes {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // runObserved runs a job, and counts what it did. It is on the worker only if the job has QuickSteps.
 func (x *executor) runObserved(j *job, call *command.Call, t *partition.Txn, steps int) error {
 	if steps != command.QuickSteps {
 		return x.runLong(j, call, t)
 	}
 	w := x.worker
-	var began host.Instant
-	if w.sampler.skip--; w.sampler.skip <= 0 {
-		began = x.host.Now()
+	watch := &w.sampler.watch
+	*watch, call.Out.Room = stopwatch{Room: call.Out.Room, host: x.host}, watch
+	if w.sampler.skip--; w.sampler.skip <= 0 || j.hasLongArgument() {
+		watch.began = x.host.Now()
 	}
-	if err := j.run(call, t, steps); err != nil || x.lacks > 0 {
+	err := j.run(call, t, steps)
+	if call.Out.Room, watch.Room = watch.Room, nil; err != nil || x.lacks > 0 {
 		x.logStopped(j, call.Client, t, err, true)
 		return err
 	}
@@ -77,10 +107,12 @@ func (x *executor) runObserved(j *job, call *command.Call, t *partition.Txn, ste
 		w.tally.Called(j.spec()) // since a track counts only the commands inside
 	}
 	if w.sampler.skip <= 0 && (j.exec || len(j.steps) > 0) {
-		took := x.host.Now().Sub(began)
+		took := x.host.Now().Sub(watch.began)
 		weight := w.sampler.advance(x.host)
 		w.tally.Took(j.spec(), took*time.Duration(weight))
 		x.noteTimed(j, call.Client, t, took, weight)
+	} else if watch.began != 0 && len(j.steps) > 0 {
+		x.noteTimed(j, call.Client, nil, x.host.Now().Sub(watch.began), 0)
 	}
 	return nil
 }

@@ -88,9 +88,8 @@ func (tx *Tx) splice(p position, key []byte, start, count int, run []byte, n int
 		for range count {
 			tx.keep(undoRemoveElement, s.removeElement(e, start), int64(start))
 		}
-		s.insertRun(e, start, run)
-		for range n {
-			tx.keep(undoInsertElement, 0, int64(start))
+		if s.insertRun(e, start, run); n > 0 && !tx.final {
+			s.undo.steps = append(s.undo.steps, step{index: uncommitted, kind: undoInsertElements, n: int64(start), count: int32(n)})
 		}
 		tx.keepKey(undoEdit, key, 0)
 	}

@@ -91,3 +91,16 @@ func TestAListsSizeIsEstimatedWithoutCountingIt(t *testing.T) {
 	}
 	tx.Abort()
 }
+
+func TestAPushTakesOneStepOfUndoHoweverLongItIs(t *testing.T) {
+	s := newTestStore(t, newTestArena(t), 1)
+	tx := s.Begin(1, nil)
+	for range 10 {
+		must(t, tx.Splice([]byte("queue"), 0, 0, make([][]byte, 1000)...))
+	}
+	if steps := len(s.undo.steps); steps > 20 {
+		t.Errorf("ten pushes took %d steps", steps)
+	}
+	tx.Abort()
+	requireHolds(t, "after abort", s, model{})
+}

@@ -25,6 +25,7 @@ type step struct {
 	entry entry        // a counted reference, or 0
 	n     int64
 	kind  stepKind
+	count int32 // for undoInsertElements
 }
 
 const uncommitted = record.Index(math.MaxUint64)
@@ -32,16 +33,16 @@ const uncommitted = record.Index(math.MaxUint64)
 type stepKind uint8
 
 const (
-	undoReplace       stepKind = iota // put entry back, with deadline n
-	undoCreate                        // remove entry's key
-	undoTouch                         // give entry's key the deadline n
-	undoClear                         // put the last cleared table back
-	undoEdit                          // the item steps before this are about entry's key
-	undoSetMember                     // put the member entry back
-	undoAddMember                     // remove the member entry
-	undoRemoveElement                 // insert the element entry at rank n
-	undoInsertElement                 // remove the element at rank n
-	undoOverwrite                     // take back the Overwriting that is entry's value
+	undoReplace        stepKind = iota // put entry back, with deadline n
+	undoCreate                         // remove entry's key
+	undoTouch                          // give entry's key the deadline n
+	undoClear                          // put the last cleared table back
+	undoEdit                           // the item steps before this are about entry's key
+	undoSetMember                      // put the member entry back
+	undoAddMember                      // remove the member entry
+	undoRemoveElement                  // insert the element entry at rank n
+	undoInsertElements                 // remove count elements at rank n
+	undoOverwrite                      // take back the Overwriting that is entry's value
 )
 
 // maxIdleSteps is the capacity that an empty log may keep.
@@ -49,7 +50,7 @@ const maxIdleSteps = 256
 
 // push adds a step, which takes over a reference to e.
 func (u *undoLog) push(kind stepKind, e entry, n int64) {
-	u.steps = append(u.steps, step{uncommitted, e, n, kind})
+	u.steps = append(u.steps, step{uncommitted, e, n, kind, 0})
 }
 
 // supersedes reports whether replacing old by v needs no step, because an earlier one of this Tx undoes both. It then takes
@@ -169,8 +170,10 @@ func (s *Store) Undo(to record.Index) {
 			s.release(s.removeMember(edited, st.entry.key()))
 		case undoRemoveElement:
 			s.insertElement(edited, int(st.n), st.entry.retain())
-		case undoInsertElement:
-			s.release(s.removeElement(edited, int(st.n)))
+		case undoInsertElements:
+			for range st.count {
+				s.release(s.removeElement(edited, int(st.n)))
+			}
 		}
 		s.releaseIfAny(st.entry)
 	}
