@@ -21,6 +21,5 @@ Such a leader appends nothing. It makes the first map of a new **line** (`partma
 ## Costs and limits
 
 After a forced vote all partitions stop until the operator's second answer, and all count as having lost writes, also those that lost none.
-The voters remember the doubt until they have a leader, so `recover` forces no vote while too few are up to elect one.
 Epochs grow to the number of seconds since 2026, and node ids by 4,096. If two recoveries start from the same old map, the second outnumbers the first only if the clock is right,
 and the first line had fewer epochs in any one partition than seconds passed between them.

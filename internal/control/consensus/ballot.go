@@ -22,14 +22,16 @@ type ballot struct {
 	since   host.Instant // no vote that was asked for earlier counts
 	againAt host.Instant
 	grants  map[partmap.NodeID]*grant
+	doubted bool // one that was counted is: see lines
 
 	// As a voter: when each candidate last asked, on that one's clock.
 	requests map[partmap.NodeID]host.Instant
 }
 
 type grant struct {
-	asked host.Instant
-	vote  *pb.Message // nil once the library has it
+	asked   host.Instant
+	doubted bool
+	vote    *pb.Message // nil once the library has it
 }
 
 // date stamps a request for a vote, or a vote. The first request of a term opens the ballot.
@@ -38,7 +40,7 @@ func (g *Group) date(m *pb.Message, wrapped *Message) {
 	case pb.MsgVote:
 		b, now := &g.ballot, g.Host.Now()
 		if m.GetTerm() != b.term {
-			b.term, b.since, b.grants = m.GetTerm(), now, map[partmap.NodeID]*grant{}
+			b.term, b.since, b.doubted, b.grants = m.GetTerm(), now, false, map[partmap.NodeID]*grant{}
 		}
 		wrapped.Asked, b.againAt = now, now.Add(g.Timing.Candidacy/4)
 	case pb.MsgVoteResp:
@@ -88,15 +90,15 @@ func (g *Group) fresh(asked, now host.Instant) bool {
 }
 
 // heardGrant takes a vote for this node.
-func (g *Group) heardGrant(vote *pb.Message, asked, now host.Instant) {
+func (g *Group) heardGrant(vote *pb.Message, wrapped *Message, now host.Instant) {
 	b, from := &g.ballot, partmap.NodeID(vote.GetFrom())
-	if !g.standsIn(vote.GetTerm()) || !g.fresh(asked, now) {
+	if !g.standsIn(vote.GetTerm()) || !g.fresh(wrapped.Asked, now) {
 		return
 	}
 	if b.grants[from] == nil {
-		b.grants[from] = &grant{vote: vote}
+		b.grants[from] = &grant{vote: vote, doubted: wrapped.Doubted}
 	}
-	b.grants[from].asked = max(b.grants[from].asked, asked)
+	b.grants[from].asked = max(b.grants[from].asked, wrapped.Asked)
 	g.count(now)
 }
 
@@ -115,7 +117,7 @@ func (g *Group) count(now host.Instant) {
 	for _, id := range slices.Sorted(maps.Keys(b.grants)) {
 		if held := b.grants[id]; held.vote != nil && g.fresh(held.asked, now) {
 			_ = g.raft.Step(held.vote) // it refuses only those of nodes that are not voters
-			held.vote = nil
+			held.vote, b.doubted = nil, b.doubted || held.doubted
 		}
 	}
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {

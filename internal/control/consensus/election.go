@@ -163,22 +163,22 @@ func (g *Group) runElection(now host.Instant) host.Instant {
 	return min(g.campaignAt, g.askAgain(now))
 }
 
-func (g *Group) stepElection(m *pb.Message, asked, now host.Instant) {
+func (g *Group) stepElection(m *pb.Message, wrapped *Message, now host.Instant) {
 	before := g.raft.BasicStatus()
 	switch m.GetType() {
 	case pb.MsgPreVote:
 		g.heardCandidate(m, before.RaftState, now)
 	case pb.MsgVote:
-		g.ballot.requests[partmap.NodeID(m.GetFrom())] = asked
+		g.ballot.requests[partmap.NodeID(m.GetFrom())] = wrapped.Asked
 	case pb.MsgVoteResp:
 		if !m.GetReject() {
-			g.heardGrant(m, asked, now)
+			g.heardGrant(m, wrapped, now)
 			return
 		}
 	}
 	_ = g.raft.Step(m) // it refuses only answers from nodes that are not voters
 	after := g.raft.BasicStatus()
-	if after.Lead == m.GetFrom() && slices.Contains([]pb.MessageType{pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap}, m.GetType()) {
+	if after.Lead == m.GetFrom() && fromLeader(m) {
 		g.heardAt = now
 	}
 	if after.Lead == raft.None && after.GetVote() != raft.None && (after.GetVote() != before.GetVote() || after.GetTerm() != before.GetTerm()) {
@@ -194,6 +194,10 @@ func (g *Group) stepElection(m *pb.Message, asked, now host.Instant) {
 		g.campaignAt = now.Add(backoff + wait + 2*g.slowness(now))
 		g.attempts++
 	}
+}
+
+func fromLeader(m *pb.Message) bool {
+	return slices.Contains([]pb.MessageType{pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap}, m.GetType())
 }
 
 // heardCandidate is called before a pre-vote is judged. The candidate may have noticed the leader's failure sooner, for

@@ -229,7 +229,7 @@ func (g *Group) Step(from partmap.NodeID, m *Message, now host.Instant) error {
 		}
 		if msg.To = new(uint64(g.Self.Node)); g.admits(msg, now) {
 			g.heardSync(from, m.Sync, now)
-			g.stepElection(msg, m.Asked, now)
+			g.stepElection(msg, m, now)
 		}
 	}
 	return nil

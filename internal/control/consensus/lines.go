@@ -12,12 +12,15 @@ import (
 // lines keeps a history of the map that may have been lost apart from the one that goes on without it.
 //
 // Voters that vote without the reports that they need may elect a leader whose log lacks committed entries. If it
-// appended others, Raft would never reconcile them with those of a voter that returns. So the doubt is passed on with
-// every message, and a leader that hears of it appends nothing. It starts a new line instead (partmap.Map.Renewed),
-// whose first map replaces the whole log. Nodes of different lines exchange no Raft messages: the one in the later line
-// sends its map, and the other adopts that.
+// appended others, Raft would never reconcile them with those of a voter that returns. So such votes are marked as
+// doubted, and a leader that counted one appends nothing. It starts a new line instead (partmap.Map.Renewed), whose
+// first map replaces the whole log. Nodes of different lines exchange no Raft messages: the one in the later line sends
+// its map, and the other adopts that.
+//
+// A new line stops every partition, so it is the last resort. A doubted voter goes on asking for its reports. If it gets
+// them, or hears from a leader that was elected without it, it abstains again and rejoins in the ordinary way.
 type lines struct {
-	doubted bool // some voter of this line has voted without its reports
+	doubted bool // this node votes, or has voted, without its reports
 	toldAt  map[partmap.NodeID]host.Instant
 }
 
@@ -55,15 +58,14 @@ func (g *Group) sameLine(from partmap.NodeID, m *Message, now host.Instant) (boo
 			g.Send(from, g.stamped(&Message{Map: peer.Encode(g.current)}))
 		}
 	default:
-		g.doubted = g.doubted || m.Doubted
 		return true, nil
 	}
 	return false, nil
 }
 
-// renewIfDoubted has a leader start a new line, if there is doubt of this one.
+// renewIfDoubted has a leader start a new line, if it was elected with a doubted vote.
 func (g *Group) renewIfDoubted() {
-	if !g.doubted || g.inEarlierLine() || g.raft.BasicStatus().RaftState != raft.StateLeader {
+	if !g.doubted && !g.ballot.doubted || g.inEarlierLine() || g.raft.BasicStatus().RaftState != raft.StateLeader {
 		return
 	}
 	last := g.logged()
@@ -84,6 +86,7 @@ func (g *Group) adoptLine() bool {
 	g.replaceLog(position{view.Term, view.Index}, view)
 	g.hard = update{Term: max(g.hard.Term, view.Term), Vote: uint64(g.Self.Node), Commit: view.Index}
 	g.doubted, g.emptied, g.proposed = false, g.emptied && g.abstaining, false
+	g.ballot.doubted = false
 	g.canvass, g.asks, g.floor, g.vacantAt, g.attempts = nil, nil, position{}, 0, 0
 	g.restartRaft()
 	g.write(nil, true, func() {})

@@ -66,3 +66,28 @@ func TestEmptiedMajorityStartsANewLine(t *testing.T) {
 		t.Error("the map went back, and does not say so")
 	}
 }
+
+func TestForcedVoteThatElectsNobodyLeavesNoDoubt(t *testing.T) {
+	for name, meanwhile := range map[string]func(*assembly, []*voter){
+		"the others have a leader": func(a *assembly, n []*voter) { a.commit(n[1], "kept", among(1, 2)) },
+		"the others come back": func(a *assembly, n []*voter) {
+			a.commit(n[1], "kept", among(1, 2))
+			a.passes = nothing
+			a.restart(n[1])
+			a.restart(n[2])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, n := convene(t, 3)
+			a.passes = among(1, 2)
+			a.restart(n[3])
+			a.run(among(1, 2), 2*time.Second)
+			n[3].Loop.Do(n[3].Vote)
+			a.run(among(1, 2), 2*time.Second)
+			meanwhile(a, n)
+			if a.wantEverywhere("kept"); n[1].view.Line != 0 || n[3].doubted {
+				t.Errorf("the line is %d; the node still doubts it: %t", n[1].view.Line, n[3].doubted)
+			}
+		})
+	}
+}

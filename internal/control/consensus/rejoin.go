@@ -70,8 +70,8 @@ type Standing struct {
 	Vouches bool
 	// Electing says that it votes, and has no leader.
 	Electing bool `cbor:",omitempty"`
-	// Emptied says that it has lost its disk, and does not vote yet.
-	Emptied bool `cbor:",omitempty"`
+	// Emptied says that it has lost its disk, and has not had its reports since. Doubted says that it votes all the same.
+	Emptied, Doubted bool `cbor:",omitempty"`
 	// Applied and Logged are the voters in its map, and after the rest of its log.
 	Applied, Logged voters
 }
@@ -86,9 +86,9 @@ func (g *Group) boot(now host.Instant) { g.abstaining, g.bootAt = true, now }
 // Abstaining says why the node does not vote yet, if it is a voter that does not.
 func (g *Group) Abstaining() string { return g.problem }
 
-// Vote ends the wait for reports, at an operator's command. The next leader then starts a new line.
+// Vote ends the wait for reports, at an operator's command. A leader that this elects starts a new line.
 func (g *Group) Vote() {
-	if g.abstaining {
+	if g.abstaining && (g.wanted || g.votesIn(g.View())) {
 		g.doubted = true
 		g.conclude(g.Host.Now())
 	}
@@ -112,8 +112,11 @@ func (g *Group) admits(m *pb.Message, now host.Instant) bool {
 		return !position{m.GetLogTerm(), m.GetIndex()}.behind(g.floor)
 	case kind == pb.MsgTimeoutNow:
 		return !g.last().behind(g.floor)
+	case g.doubted && fromLeader(m) && m.GetTerm() >= g.hard.Term:
+		g.abstaining, g.canvass = true, nil
+		return false
 	case kind == pb.MsgHeartbeat && m.GetCommit() > g.last().Index && m.GetTerm() >= g.hard.Term:
-		// The leader remembers more than there is, and the library would panic. Only Vote leads here.
+		// The leader remembers more than there is, and the library would panic. That takes too many old disks.
 		g.boot(now.Add(-g.Timing.Candidacy))
 		return false
 	}
@@ -134,6 +137,7 @@ func (g *Group) runRejoin(now host.Instant) host.Instant {
 			g.problem = "it has just restarted, and does not vote yet"
 			return ready
 		}
+	case g.doubted:
 	case g.vacantAt == 0 || !g.last().behind(g.floor) || now.Sub(max(g.vacantAt, g.floorAt)) < g.Timing.ElectionStall:
 		g.canvass = nil
 		return host.Never
@@ -165,7 +169,7 @@ func (g *Group) collect(now host.Instant) host.Instant {
 	silent, lacking := g.tally()
 	term, vouched := g.highestTerm()
 	switch {
-	case lacking > 0 && g.abstaining && g.emptied && !slices.ContainsFunc(silent, g.unheard):
+	case lacking > 0 && g.abstaining && g.waitsInVain(silent):
 		g.Vote()
 		return now
 	case lacking > 0:
@@ -173,7 +177,17 @@ func (g *Group) collect(now host.Instant) host.Instant {
 		if g.abstaining {
 			g.problem = fmt.Sprintf("it has restarted, and votes only once %d more of the voters have reported to it", lacking)
 		}
+	case g.doubted && !g.abstaining:
+		g.abstaining = true
+		g.startRound(0)
+		return now
+	case g.doubted && (g.writing || g.raft.HasReady()): // a vote that it has cast must still go out as doubted
+		return now.Add(g.Timing.Canvass)
 	case !g.abstaining || g.canvass.MoveTo != 0 || vouched || len(g.reports) == 0:
+		if g.doubted {
+			g.doubted = false
+			g.restartRaft() // which ends any candidacy
+		}
 		g.conclude(now)
 		return now
 	case g.enoughAt == 0 && len(silent) > 0:
@@ -196,7 +210,13 @@ func (g *Group) collect(now host.Instant) host.Instant {
 	return g.askAt
 }
 
-func (g *Group) unheard(id partmap.NodeID) bool { return g.reports[id] == nil }
+// waitsInVain reports whether the reports that this node lacks can never come, since they are those of voters that have
+// lost their disks and lack their own. Such a voter finds that out first, and the others hear it from them.
+func (g *Group) waitsInVain(silent []partmap.NodeID) bool {
+	return !slices.ContainsFunc(silent, func(id partmap.NodeID) bool {
+		return g.reports[id] == nil || !g.emptied && !g.reports[id].Doubted
+	})
+}
 
 // yields reports whether the others can elect a leader without this node, which would then vouch for it. Moving them to
 // the next term would end that election, and after a power cut each voter that came back would do so in turn.
@@ -324,7 +344,7 @@ func (g *Group) answerCanvasses(now host.Instant) (changed bool) {
 }
 
 func (g *Group) standing(c *Canvass, from partmap.NodeID) *Standing {
-	s := &Standing{Nonce: c.Nonce, Term: g.hard.Term, Last: g.last(), Applied: votersOf(g.current), Emptied: g.emptied && g.abstaining}
+	s := &Standing{Nonce: c.Nonce, Term: g.hard.Term, Last: g.last(), Applied: votersOf(g.current), Emptied: g.emptied, Doubted: g.doubted}
 	if s.Electing = !g.abstaining && g.Leader() == 0; g.current != nil {
 		s.Logged = votersOf(g.logged())
 	}
