@@ -141,6 +141,7 @@ func (r *router) identify(ctx context.Context, c *client.Conn, addr string) erro
 	}
 	if p, _ := fieldsOf(reply).Value("members").(int64); err == nil && 0 <= p && p < int64(r.routes.Partitions()) {
 		r.membersAt = int(p)
+		r.changed.Broadcast()
 	}
 	if now := r.pin.Identity(); now != before && before.Cluster != "" {
 		r.cfg.Logger.Warn("going over to a restore, which has replaced the cluster", "cluster", now.Cluster)

@@ -68,8 +68,19 @@ func (c *Consumer) join(ctx context.Context) error {
 		return call(p, func(_ any, refused error) error { return cfg.mismatch(refused) },
 			cfg.appendFilter(append([]string{"CHANGES.BIND", strconv.Itoa(p), cfg.Name}, options...))...)
 	}
-	if err := c.r.callAll(ctx, bind(chosen[0])); err != nil {
-		return err
+	first := func() int {
+		if chosen[0] == 0 { // which may be down
+			return c.r.membersAt
+		}
+		return chosen[0]
+	}
+	for bound := false; !bound; {
+		q := bind(first())
+		c.r.submit(q)
+		err := c.r.await(ctx, func() bool { bound = !c.r.pending(q); return bound || q.partition != first() })
+		if c.r.cancel(q); cmp.Or(err, c.r.err) != nil {
+			return cmp.Or(err, c.r.err)
+		}
 	}
 	if cfg.From == Now && !cfg.InMemory {
 		var starts []*request

@@ -50,6 +50,10 @@ func TestAShareIsTakenOverWhilePartition0IsDown(t *testing.T) {
 			!slices.ContainsFunc(status.Partitions, func(p admin.Partition) bool { return p.Serving && !stays.OwnsPartition(p.ID) })
 	})
 
+	meanwhile := join()
+	await("a process that starts meanwhile gets a share", func() bool { return len(meanwhile.Positions()) > 0 })
+	meanwhile.Close()
+
 	for _, n := range gone {
 		d.must(n.Restart(d.ctx))
 	}

@@ -8,7 +8,7 @@
 
 **Fix.** The first partition that has enough live copies does. The map decides which, and `CHANGES.INFO` tells. If each process fell back by what it could reach, two that disagreed would depose each other without end.
 
-**What remains.** A new process checks its options with the first partition that it follows, so it cannot start while that is down. With `From: Now` it needs them all.
+A new process checks its name's options there too, so it can start meanwhile. With `From: Now` it waits for every partition, since it must fix their starts.
 
 **Test.** `TestAShareIsTakenOverWhilePartition0IsDown`.
 

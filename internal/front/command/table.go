@@ -298,7 +298,7 @@ func table() []group {
 			session("ONCE.WRITE tag partition protocol id number floor [count argument ...]", -7, "Runs commands at most once, and answers under a tag.").outsideMulti(),
 		}},
 		{"changes", "Streams", []*Spec{
-			streams("CHANGES.BIND partition name [RESYNC] [PREFIX prefix ...]", -3, "Ties a named consumer to its options, or checks them."),
+			streams("CHANGES.BIND partition name [NOW] [RESYNC] [PREFIX prefix ...]", -3, "Ties a named consumer to its options, or checks them."),
 			streams("CHANGES.CLAIM partition name", 3, "Takes over a named consumer."),
 			streams("CHANGES.CLOSE partition", 2, "Closes a stream."),
 			streams("CHANGES.COMMIT partition name token branch seq [INITIAL]", -6, "Stores a named consumer's position."),
@@ -306,7 +306,7 @@ func table() []group {
 			streams("CHANGES.FORGET partition name", 3, "Removes a named consumer."),
 			streams("CHANGES.INFO", 1, "Returns the history id and the number of partitions."),
 			streams("CHANGES.LOG partition", 2, "Returns a partition's failover log."),
-			streams("CHANGES.MEMBERS name member milliseconds [CONNECTED]", -4, "Returns a named consumer's live processes."),
+			streams("CHANGES.MEMBERS name member milliseconds [CONNECTED] [PARTITION p]", -4, "Returns a named consumer's live processes."),
 			streams("CHANGES.OPEN partition START | NOW | SNAPSHOT | FROM history branch seq [option ...]", -3, "Opens a stream."),
 			streams("CHANGES.READ [BLOCK milliseconds] [BYTES size] [LINGER milliseconds]", -1, "Returns the next events of this connection's streams."),
 		}},
