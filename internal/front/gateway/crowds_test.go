@@ -184,3 +184,16 @@ func TestAnIdleConnectionKeepsNoLargeRequest(t *testing.T) {
 		t.Errorf("they hold %d MiB", (live()-before)>>20)
 	}
 }
+
+func TestALinkDoesNotWaitForOthersUploads(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	dial := w.dialer("a")
+	c := w.dial().says("SET a 0", "+OK")
+	for range 7 { // which is more than the node has room for
+		dial().raw("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$15000000\r\nslowly")
+	}
+	w.pass(100 * ms)
+	for range 3 {
+		c.says("SET a "+strings.Repeat("v", 3<<20), "+OK", "STRLEN a", fmt.Sprint(":", 3<<20))
+	}
+}

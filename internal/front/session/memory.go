@@ -99,10 +99,19 @@ func (s *session) mayKeep(more int) bool {
 }
 
 // expectInput asks for the buffer that an incomplete request is known to need.
+//
+// A link carries many clients' commands, which must not all wait for other connections' slow uploads. So links also
+// take turns in a lane of their own, each until its request has run.
 func (s *session) expectInput() {
+	inLane := s.expected > 0 && s.lane.Bytes() > 0
 	if s.expected, s.starved = 0, false; s.parser.Needs() > freeInputBytes && len(s.socket.Input()) > 0 {
 		buffer := 1 << bits.Len(uint(s.parser.Needs()-1))
-		if s.starved = !s.requests.Ask(s.requestBytes(buffer)); !s.starved {
+		mayEnter := s.link != nil && s.link.bytes < freeInputBytes
+		if mayEnter && !inLane && s.lane.Bytes() > 0 {
+			s.lane.Release() // that turn was the last request's
+		}
+		granted := !inLane && s.requests.Ask(s.requestBytes(buffer)) || (inLane || mayEnter) && s.lane.Ask(buffer)
+		if s.starved = !granted; granted {
 			s.expected = buffer
 		}
 	}
@@ -141,6 +150,11 @@ func (s *session) stallDeadline(since, now host.Instant, claims ...*allowance.Cl
 // account brings the session's claims in line with what it holds.
 func (s *session) account() {
 	s.requests.Settle(s.requestBytes(max(s.socket.InputBytes(), s.expected)))
+	if s.expected == 0 && (s.link == nil || s.link.bytes < freeInputBytes) {
+		s.lane.Settle(0)
+	} else {
+		s.lane.Settle(s.lane.Bytes())
+	}
 	if !s.busy {
 		s.standing.Settle(max(0, s.standingBytes()-smallBytes))
 	}
@@ -169,6 +183,7 @@ func (x *executor) dropWork() {
 
 func (s *session) releaseMemory() {
 	s.requests.Release()
+	s.lane.Release()
 	s.standing.Release()
 	s.replyClaim.Release()
 	s.output().Release()

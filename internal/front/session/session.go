@@ -51,6 +51,7 @@ type session struct {
 	lingerUntil              host.Instant
 
 	requests, replyClaim allowance.Claim
+	lane                 allowance.Claim
 	expected             int  // the size of input buffer that the request now arriving has been granted
 	starved              bool // it has not been granted one
 
@@ -79,6 +80,7 @@ func newSession(srv *Server, w *worker, id uint64, c host.Conn, rights auth.Righ
 	s.fewestCopies = anyCopies
 	s.standing = srv.allowance.Claim(allowance.Standing, s.task)
 	s.requests, s.replyClaim = srv.allowance.Claim(allowance.Requests, s.task), srv.allowance.Claim(allowance.Replies, s.task)
+	s.lane = srv.allowance.Claim(allowance.Lane, s.task)
 	return s
 }
 
@@ -268,7 +270,7 @@ func (s *session) tidy(now host.Instant) {
 		deadline = max(s.heardAt, s.wroteAt).Add(time.Duration(s.idleTimeout.Load()))
 	}
 	if s.requests.Bytes() > 0 && s.listening() && !s.socket.Unread() && s.op.step == nil && s.link.idle() {
-		deadline = min(deadline, s.stallDeadline(s.heardAt, now, &s.requests))
+		deadline = min(deadline, s.stallDeadline(s.heardAt, now, &s.requests, &s.lane))
 	}
 	if now >= deadline {
 		s.close()

@@ -35,6 +35,8 @@ const (
 	Batches             // of streams
 	// Standing is for what a connection may keep for ever, such as watches. Nobody can wait for that, so only Try for it.
 	Standing
+	// Lane is for one large request of a link, when Requests has no room. Its pools have no size, so one claim goes at a time.
+	Lane
 	uses
 )
 

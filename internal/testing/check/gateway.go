@@ -25,6 +25,7 @@ type backlog struct {
 	opened       int64 // when the connection's first call was sent
 	began, ended int64 // when the first of these was sent, and the last answered
 	blocked      int64 // for how long they have asked to wait, in all
+	stuck        bool  // one is a blocking pop that got no reply, behind which nothing starts
 }
 
 // checkGateways judges when each call through a gateway was answered, and with what error.
@@ -36,12 +37,12 @@ func (k *checker) checkGateways() {
 		}
 		b := backlogs[c.conn]
 		if b.ended < c.Sent {
-			b.opened, b.began, b.blocked = cmp.Or(b.opened, c.Sent), c.Sent, 0
+			b.opened, b.began, b.blocked, b.stuck = cmp.Or(b.opened, c.Sent), c.Sent, 0, false
 		}
 		b.blocked += blocksFor(c)
 		k.report.Relayed++
 		k.checkRelayed(c, b)
-		b.ended = c.Got
+		b.ended, b.stuck = c.Got, b.stuck || c.Broken != "" && blocksFor(c) > 0
 		backlogs[c.conn] = b
 	}
 }
@@ -60,7 +61,7 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 	owed := blocksFor(c) > 0 && !calm && code != "UNAVAILABLE"
 	switch took := c.Got - max(before.ended, c.Sent) - blocksFor(c); {
 	case c.Broken != "":
-		if !c.Idle && !owed && wellSince(before.opened-lateness) {
+		if !c.Idle && !owed && !before.stuck && wellSince(before.opened-lateness) {
 			k.violate(RuleAnswered, "a gateway that had no fault dropped a connection, or left it unanswered").by(c)
 		}
 	case calm && code != "":

@@ -20,6 +20,9 @@ func TestGatewayRules(t *testing.T) {
 	killed := check.Event{Kind: check.KindFault, Source: "x", Nodes: []string{"g:1"}, Sent: 101e6, Got: 102e6}
 	incr, doubt := relayed("x", 100, 10, "INCR n", int64(1)), relayed("x", 100, 1000, "INCR n", unknown)
 	dropped := with(incr, func(e *check.Event) { e.Reply, e.Broken = nil, "EOF" })
+	unanswered := func(command string) check.Event {
+		return with(relayed("x", 100, 6000, command, nil), func(e *check.Event) { e.Broken = "i/o timeout" })
+	}
 	mset := relayed("x", 100, 10, "MSET a <1> {a}b <1> c <2>", "OK")
 	scan := func(ms int64, from, next string, keys ...any) check.Event {
 		return relayed("y", ms, 10, "SCAN "+from+" MATCH *", []any{next, keys})
@@ -67,6 +70,8 @@ func TestGatewayRules(t *testing.T) {
 		"a pop outlasts an outage": {[]check.Event{relayed("x", 100, 5000, "BLPOP q 1", nil)}, ""},
 		"it is late in a calm":     {[]check.Event{calm, relayed("x", 100, 5000, "BLPOP q 1", nil)}, check.RulePrompt},
 		"it is refused late":       {[]check.Event{relayed("x", 100, 5000, "BLPOP q 1", unavailable)}, check.RulePrompt},
+		"a call waits behind it":   {[]check.Event{unanswered("BLPOP q 1"), unanswered("INCR n")}, ""},
+		"it waits ahead of it":     {[]check.Event{unanswered("INCR n"), unanswered("BLPOP q 1")}, check.RuleAnswered},
 		"it is given up":           {[]check.Event{relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
 
 		"keys of several slots":        {[]check.Event{mset, relayed("y", 200, 10, "DEL c d", int64(1)), relayed("y", 300, 10, "MGET c a", []any{nil, "<1>"})}, ""},
