@@ -23,11 +23,12 @@ func TestAPasswordThatOnlyTheNodesHaveRemovedLeavesNothingInDoubt(t *testing.T) 
 	link := w.dialFrom(w.clients, "n0:7000").says("AUTH shop old", "+OK", "CLIENT SETNAME gateway", "+OK")
 	waiter.send("BLPOP jobs 0")
 	w.pass(100 * ms)
+	w.Slow(w.active("a"), w.front, 20*ms, 0)
+	writer.blocks("INCR a") // so it is in flight. One that came after the dismissal would rightly never start.
 	users = later
 	for i, m := range w.machines {
 		m.Process().Go(func() { w.nodes[i].Reconfigure(node.Limits{MemoryLimit: 1 << 30, MaxConnections: 100}) })
 	}
-	writer.send("INCR a")
 	w.pass(100 * ms)
 	writer.expect(":2")
 	writer.expectEnd()
