@@ -61,9 +61,7 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 		if cfg.Resync { // else the snapshot's own rollback will do
 			s.tellRewound(0, pos)
 		}
-	case !stored && cfg.From == Now:
-		s.rewound = true
-	default:
+	default: // with Now too, since joining stored a start, and so the name's record has been lost since
 		s.tellRewound(keep, pos)
 		stored = true
 	}
@@ -82,13 +80,8 @@ func (s *stream) tellRewound(keep uint64, resume Position) {
 }
 
 // commitStart stores a new consumer's first position before anything is delivered. Otherwise a
-// successor would start from its own "now", and skip what this process had not finished. A rollback
-// that the sink is owed stays owed.
+// successor would start from its own "now", and skip what this process had not finished.
 func (s *stream) commitStart() {
-	if s.rewound {
-		s.rewound = false
-		s.tellRewound(0, s.fetched)
-	}
 	s.submit(s.commit(s.delivered, func(err error) error {
 		if err == nil {
 			s.placed = true

@@ -42,7 +42,6 @@ type stream struct {
 	uncommitted  bool
 	acknowledged *Position // and not yet sent
 	committing   *request  // the last commit that Acknowledge caused
-	rewound      bool      // a rollback is owed once "now" is known
 }
 
 // start opens the stream at a saved position, or else at Config.From.

@@ -77,3 +77,16 @@ func TestNameFromNowIsRewoundThoughItsFirstRunFailed(t *testing.T) {
 		m.Close()
 	}
 }
+
+func TestNameFromNowMissesNoWriteAfterARestoreThatLostIt(t *testing.T) {
+	const partitions = 4
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: partitions})
+	backup := d.backUp()
+	running := d.follow(changes.Config{Name: "running", From: changes.Now})
+	stopped := changes.Config{Name: "stopped", From: changes.Now, UntilNow: true}
+	d.follow(stopped).Close()
+	d.restoreInPlace(backup)
+	d.set("new", 100, 100, 16)
+	d.follow(stopped).until(nil).wantAllSaved()
+	running.until(func() bool { return running.changes >= 100 }).wantAllSaved()
+}

@@ -152,17 +152,29 @@ func bind(consumer *record.Consumer, filter record.Filter) error {
 }
 
 // BindConsumer checks a name's filter or, if it has none, stores this one. It deposes nobody.
-// With now, a name that has no position gets the saved point as its initial one.
+// With now, a name that has no position gets an initial one.
 func (c *Copy) BindConsumer(name string, filter record.Filter, now bool, r *Request) (Gate, Verdict, error) {
 	return c.updateConsumer(name, r, func(consumer *record.Consumer) error {
 		if now && consumer.Branch == 0 && !consumer.Reset {
-			consumer.Branch, consumer.Seq = c.lead.branch.ID, c.log.savedPoint().Seq
+			consumer.Branch, consumer.Seq = c.now(filter)
 		}
 		if err := bind(consumer, filter); err != nil || consumer.Owner != 0 {
 			return err
 		}
 		return c.newOwner(consumer, r)
 	})
+}
+
+// now returns where a name with no position starts if it wants only what is new. After a loss it may not be a new name,
+// but one whose record was lost, and that is owed every later write. So it starts at the earliest loss that the history still
+// reaches. That is needless with Resync, for which the rollback brings a snapshot.
+func (c *Copy) now(filter record.Filter) (record.BranchID, record.Seq) {
+	for _, b := range c.log.branches {
+		if b.Lossy && !filter.Resync && b.Seq >= c.trimPoint().Seq {
+			return b.ID, b.Seq
+		}
+	}
+	return c.lead.branch.ID, c.log.savedPoint().Seq
 }
 
 // lastLoss returns the newest Lossy branch, or 0.

@@ -144,3 +144,19 @@ func TestBindingWithNowFixesOnlyTheFirstStart(t *testing.T) {
 	want(t, "the start", claim.Seq, 1)
 	want(t, "rewound", claim.Rewound, false)
 }
+
+func TestANameThatALossMayHaveTakenStartsAtThatLoss(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.save(a, b, c)
+	k.epoch(partmap.ForcedRecovery, set(a, b, c))
+	k.settle(a, b, c)
+	k.save(a, b, c)
+	begin := func() record.Seq {
+		a.saved(a.ForgetConsumer("n", a.request(new(bell))))
+		a.saved(a.BindConsumer("n", record.Filter{}, true, a.request(new(bell))))
+		return a.claim().Seq
+	}
+	want(t, "the start", begin(), 1)
+	a.trim()
+	want(t, "the start once that is trimmed", begin(), 2)
+}
