@@ -7,7 +7,7 @@
 **Cause.** A run expires at most 8,192 fields, and is repeated if more are due. But it first did all its work, during which more than that fell due.
 
 **Fix.** A run ends as soon as it has left a field due. The job remembers that hash, and later runs expire its fields before anything else, so a long script that comes to it last converges too.
-`HGETALL`, `HKEYS`, `HVALS` and `HSCAN` pass over due fields and do not wait. That is safe for the reason that it is for `HLEN`: they log some expiries, and no later active's clock is behind that record.
+`HGETALL`, `HKEYS`, `HVALS` and `HSCAN` pass over due fields and do not wait, nor do `EXPIRE` and `PERSIST`. That is safe for the reason that it is for `HLEN`: they log some expiries, and no later active's clock is behind that record.
 
 **What remains.** A command that removes, replaces or copies the hash, and `HRANDFIELD`, still wait for the due fields, whose expiries consumers are owed first.
 

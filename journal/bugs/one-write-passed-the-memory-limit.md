@@ -7,12 +7,15 @@
 **Cause.** The limit was checked only before a command, on the assumption that a record's 32 MiB bound what it adds. But one byte of a record can take 26 in memory.
 
 **Fix.** A Tx counts what the store has grown by, with its undo. Past 32 MiB it must stay within the node's limit and its database's, or it is undone with `OOM`. That is checked after each command that adds data, and by an estimate before
-a large collection is built, so `RESTORE`, `COPY` and the `…STORE` commands are refused before they take the memory. A removal from a sorted set, which may rebuild what stays, names the members instead if there is no room.
+a large collection is built, so `RESTORE`, `COPY` and the `…STORE` commands are refused before they take the memory. That room is set aside meanwhile, so two partitions cannot both count on it. A removal from a sorted set, which may rebuild what stays, names the members instead if there is no room.
 
 Undo had a step of 32 bytes for each element pushed onto a list, more than a short element takes. One step now covers a whole push.
 
+The first version had two faults, found by reading it again. A store that had just refused a write would also refuse to apply a large one after a role change. And near the limit, the store of fields' deadlines could refuse
+its half of a `COPY` unnoticed. Neither is asked about room any more (`TestAStoreThatHasRefusedAWriteStillAppliesChanges`, `TestASmallCopyKeepsItsFieldsDeadlinesAtTheLimit`).
+
 **What remains.** The active knows only its own room. A replica with less, or one that several actives send such writes at once, can pass its limit by those writes.
 
-**Tests.** `TestAWriteThatBuildsMuchStaysWithinTheMemoryLimit`, `TestOneScriptCannotTakeANodeFarPastItsLimit`, `TestOneScriptCannotTakeADatabaseFarPastItsLimit`, `TestAPushTakesOneStepOfUndoHoweverLongItIs`.
+**Tests.** `TestAWriteThatBuildsMuchStaysWithinTheMemoryLimit`, `TestOneScriptCannotTakeANodeFarPastItsLimit`, `TestOneScriptCannotTakeADatabaseFarPastItsLimit`, `TestTwoLargeWritesDoNotCountOnTheSameRoom`, `TestAPushTakesOneStepOfUndoHoweverLongItIs`.
 
 **Cost.** A write of over 32 MiB that would cross a limit is refused, even in a script with `allow-oom`. One that replaces a large key needs room for both.

@@ -120,6 +120,8 @@ func TestListingFieldsDoesNotWaitForTheDueOnesToExpire(t *testing.T) {
 	n.nowMs += 10
 	n.expect(`
 		hgetall k => *[$"9999" $"9999"]
+		expire k 100 => :1
+		persist k => :1
 		hkeys k => *[$"9999"]
 		hvals k => *[$"9999"]
 		hscan k 0 count 100000 => *[$"0" *[$"9999" $"9999"]]`)

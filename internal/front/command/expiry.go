@@ -103,7 +103,7 @@ func expire(unit *timeUnit) func(*Call) {
 		if !ok {
 			return
 		}
-		v := c.Tx.Get(c.Args[1])
+		v, _ := c.Tx.Peek(c.Args[1])
 		allowed := v.Exists() && only.allows(v.Deadline(), deadline)
 		if c.Out.Flag(allowed); allowed {
 			c.expireAt(c.Args[1], deadline)
@@ -137,5 +137,6 @@ func (c *Call) writeDeadline(exists bool, ms int64, unit *timeUnit) {
 }
 
 func persist(c *Call) {
-	c.Out.Flag(c.Tx.Get(c.Args[1]).Deadline() != 0 && c.Tx.SetDeadline(c.Args[1], 0))
+	v, _ := c.Tx.Peek(c.Args[1])
+	c.Out.Flag(v.Deadline() != 0 && c.Tx.SetDeadline(c.Args[1], 0))
 }

@@ -24,8 +24,9 @@ type Arena struct {
 	orphans    []*memory  // what closed stores had not yet freed
 	hasOrphans atomic.Bool
 
-	expired atomic.Uint64 // keys
-	room    func() int64  // nil for no limit
+	expired  atomic.Uint64 // keys
+	room     func() int64  // nil for no limit
+	promised atomic.Int64  // of that, to the collections that are being built
 }
 
 // NewArena returns an arena that has mapped nothing yet.

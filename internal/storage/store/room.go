@@ -20,21 +20,37 @@ func (a *Arena) SetRoom(room func() int64) { a.room = room }
 func (tx *Tx) hasRoom(more int) bool {
 	s := tx.store
 	wanted := int64(more + (len(s.undo.steps)-tx.steps)*int(unsafe.Sizeof(step{})))
-	if tx.replaying || s.Bytes()-tx.bytesAtBegin+wanted <= record.MaxBytes {
+	if s.Bytes()-tx.bytesAtBegin+wanted <= record.MaxBytes {
 		return true
 	}
-	return (s.arena.room == nil || wanted <= s.arena.room()) && (tx.Limit == 0 || s.Bytes()+wanted <= tx.Limit)
+	return (s.arena.room == nil || wanted <= s.arena.room()-s.arena.promised.Load()+tx.promised) && (tx.Limit == 0 || s.Bytes()+wanted <= tx.Limit)
 }
 
 // expect comes before a large collection, or part of one, is built from items of so many encoded bytes.
 func (tx *Tx) expect(t record.Type, items, bytes int) bool {
-	tx.refused = tx.refused || !tx.hasRoom(largeBytes(t, items, bytes))
+	if tx.unlogged { // a replay must be made, and a store of deadlines is counted with its owner
+		return true
+	}
+	wanted := largeBytes(t, items, bytes)
+	if tx.endPromise(); wanted > record.MaxBytes { // first, so that two Txs cannot both take the last room
+		tx.promised = int64(wanted)
+		tx.store.arena.promised.Add(tx.promised)
+	}
+	tx.refused = tx.refused || !tx.hasRoom(wanted)
 	return !tx.refused
+}
+
+func (tx *Tx) endPromise() {
+	if tx.promised != 0 {
+		tx.store.arena.promised.Add(-tx.promised)
+		tx.promised = 0
+	}
 }
 
 // EndCommand ends the life of the bytes that the Tx has returned so far. It returns ErrNoRoom if a write was left
 // out for lack of memory, or if the command is one that adds data and the Tx has taken too much.
 func (tx *Tx) EndCommand(grows bool) error {
+	tx.endPromise()
 	if tx.store.releaseSuperseded(); tx.refused || grows && !tx.hasRoom(0) {
 		return ErrNoRoom
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -103,4 +104,56 @@ func TestAPushTakesOneStepOfUndoHoweverLongItIs(t *testing.T) {
 	}
 	tx.Abort()
 	requireHolds(t, "after abort", s, model{})
+}
+
+func TestTwoLargeWritesDoNotCountOnTheSameRoom(t *testing.T) {
+	const elements = 2_000_000 // which take about 50 MB
+	a := newTestArena(t)
+	a.SetRoom(func() int64 { return 80 << 20 })
+	first, second := newTestStore(t, a, 1).Begin(1, nil), newTestStore(t, a, 2).Begin(1, nil)
+	if !first.expect(record.List, elements, elements) || second.expect(record.List, elements, elements) {
+		t.Error("there is room for just one")
+	}
+	first.Abort()
+	second.Abort()
+	if !second.store.Begin(1, nil).expect(record.List, elements, elements) {
+		t.Error("the room was not given back")
+	}
+}
+
+func TestAStoreThatHasRefusedAWriteStillAppliesChanges(t *testing.T) {
+	a, key := newTestArena(t), []byte("list")
+	a.SetRoom(func() int64 { return 0 })
+	s := newTestStore(t, a, 1)
+	tx := s.Begin(1, nil)
+	if err := tx.Put(key, record.List, make([]byte, 2_000_000), 0); !errors.Is(err, ErrNoRoom) {
+		t.Fatal(err)
+	}
+	tx.Abort()
+	put := record.Change{Op: record.Put, Type: record.List, Key: key, Value: make([]byte, 1000)}
+	must(t, s.Apply(put.Append(nil)))
+}
+
+func TestASmallCopyKeepsItsFieldsDeadlinesAtTheLimit(t *testing.T) {
+	a := newTestArena(t)
+	a.SetRoom(func() int64 { return 0 })
+	s := newTestStore(t, a, 1)
+	for key, nameBytes := range map[string]int{"small": 1, "large": 200_000} {
+		tx := s.Begin(1, nil)
+		ed, err := tx.Edit([]byte(key), record.Hash)
+		must(t, err)
+		for i := range 200 {
+			name := fmt.Append(make([]byte, nameBytes), i)
+			ed.Set(name, nil)
+			ed.SetDeadline(name, 100)
+		}
+		ed.Done()
+		tx.Commit(1)
+	}
+	tx, to := s.Begin(1, nil), []byte("copy")
+	tx.Copy([]byte("small"), to)
+	if err := tx.EndCommand(true); err != nil || tx.FieldDeadlines(to).Len() != 200 {
+		t.Errorf("the copy has %d deadlines; %v", tx.FieldDeadlines(to).Len(), err)
+	}
+	tx.Abort()
 }

@@ -36,8 +36,9 @@ type Tx struct {
 	// Limit, if it is set after Begin, is the store's own limit on memory (room.go).
 	Limit        int64
 	bytesAtBegin int64
-	refused      bool // a write was left out for lack of memory
-	gapBytes     int  // of the zeros that Overwrite has added without logging them
+	promised     int64 // its part of the arena's
+	refused      bool  // a write was left out for lack of memory
+	gapBytes     int   // of the zeros that Overwrite has added without logging them
 }
 
 // Begin starts a Tx that appends its changes to buf. One that changed anything
@@ -74,6 +75,7 @@ func (tx *Tx) Commit(i record.Index) {
 	}
 	u := &tx.store.undo
 	tx.store.forgetFresh()
+	tx.endPromise()
 	for k := len(u.steps) - 1; k >= u.first && u.steps[k].index == uncommitted; k-- {
 		u.steps[k].index = i
 	}
@@ -84,6 +86,7 @@ func (tx *Tx) Commit(i record.Index) {
 
 // Abort undoes everything since Begin. The changes must then be thrown away.
 func (tx *Tx) Abort() {
+	tx.endPromise()
 	tx.finishEdit()
 	if tx.ended = true; tx.count > 0 || len(tx.store.undo.steps) != tx.steps { // a read need not fetch the undo log
 		tx.store.Undo(uncommitted - 1)
@@ -131,8 +134,12 @@ func (tx *Tx) Put(key []byte, t record.Type, value []byte, deadline int64) error
 // SetDeadline replaces key's deadline, and reports whether the key exists. Setting
 // the same one again is a change too, or streams and watches would depend on the millisecond.
 func (tx *Tx) SetDeadline(key []byte, deadline int64) bool {
+	leftDue := tx.leftDue
 	p := tx.find(key)
 	v := p.value()
+	if tx.leftDue && !tx.allFieldsAreDue(v) { // the key stays, however many of its fields have yet to go
+		tx.leftDue = leftDue
+	}
 	if deadline = validDeadline(deadline); v.Exists() && (v.deadline != 0 || deadline != 0) {
 		tx.log(record.Change{Op: record.Touch, Key: key, Deadline: deadline})
 		tx.keepKey(undoTouch, key, v.deadline)
