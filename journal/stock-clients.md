@@ -26,7 +26,7 @@ The last three rows leave out node-redis, whose watch is tied to one node's conn
 
 **phpredis 5.3 and `EXEC`.** It reads any reply to `EXEC` as the start of an array, and then waits 60 s for the elements. It throws at once only if a command is refused
 as it is queued, and with a code other than `ERR`. So the gateway refuses a key of another slot at that point, and says `NOMULTI` where a node says `ERR`.
-An `EXEC` that fails in an outage still hangs it. Closing the connection would free it, but would leave other clients' pipelined writes in doubt, and this version does not say who it is.
+An `EXEC` that fails in an outage hung it, until [the gateway closed such connections](bugs/phpredis-hung-on-a-failed-exec.md).
 
 We then tried other forms of that reply, from a mock server. Each one that frees phpredis misleads some client about a transaction in doubt, so the plain error stays.
 Later source of phpredis checks the reply's type, and fails at once.

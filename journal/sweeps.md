@@ -18,6 +18,8 @@ We know of no way to avoid the repeats: a scan's requests to two nodes share not
 
 ## What the first design missed
 
+It missed more than this, and a node [now covers whatever it is unsure of](bugs/sweeps-passed-over-partitions.md). The map keeps no former actives any more.
+
 - **A restart forgets what the node gave up.** The plan's first choice covers the usual case, but not a stand-in that restarts. So the map keeps each partition's last eight
   actives. It keeps no times, which would need a trusted clock: a node counts everything before its start as having ended at its start.
 - **The client's map can be newer than the node's.** A client refreshes right after a failure, when the new active may not have heard yet. On the old code `KEYS` on both survivors

@@ -99,7 +99,6 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 	if slices.ContainsFunc(c.Changes, func(change Change) bool { return m.Entries[change.Partition].Cause == ForcedRecovery }) {
 		next.Forced = m.forcedEpochs()
 	}
-	next.noteFormerActives(m, c)
 	next.applyDonors(c)
 	next.SetDatabases(c.Databases)
 	if len(c.LayOut) > 0 {
@@ -118,29 +117,6 @@ func (m *Map) forcedEpochs() []record.Epoch {
 		}
 	}
 	return forced
-}
-
-func (m *Map) noteFormerActives(old *Map, c *Command) {
-	const kept = 8
-	copied := false
-	for _, change := range c.Changes {
-		p := change.Partition
-		was, is := old.Entries[p].Active.Node, m.Entries[p].Active.Node
-		if was == is || was == 0 {
-			continue
-		}
-		if !copied {
-			m.Former, copied = make([][]NodeID, len(m.Entries)), true
-			copy(m.Former, old.Former)
-		}
-		row := []NodeID{was}
-		for _, id := range old.FormerActives(p) {
-			if id != was && id != is && len(row) < kept {
-				row = append(row, id)
-			}
-		}
-		m.Former[p] = row
-	}
 }
 
 func (m *Map) layOut(plan [][]NodeID) {

@@ -112,9 +112,6 @@ func (m *Map) SetDatabases(rows []DatabaseRow) {
 func (m *Map) AddDatabases() {
 	n := m.AllPartitions()
 	m.Entries, m.Plan = extend(m.Entries, n, &Entry{}), extend(m.Plan, n, nil)
-	if m.Former != nil {
-		m.Former = extend(m.Former, n, nil)
-	}
 	if m.Forced != nil {
 		m.Forced = extend(m.Forced, n, 0)
 	}

@@ -120,9 +120,6 @@ type Map struct {
 	// Plan says where each partition's copies belong, the preferred active first.
 	// It gives no role, so changing it starts no epoch.
 	Plan [][]NodeID
-	// Former lists the last few nodes that were each partition's active before its present one, latest first.
-	// It is nil until a partition has moved. Clients with old maps still ask those nodes for its keys.
-	Former [][]NodeID `cbor:",omitempty"`
 	// Forced holds each partition's last past epoch that began with a forced recovery. It is nil until one has.
 	Forced []record.Epoch `cbor:",omitempty"`
 	// Donors is in order of partition and node. Like the plan, it changes without an epoch.
@@ -181,14 +178,6 @@ func (m *Map) Names(ids []NodeID) []string {
 		names[i] = m.Name(id)
 	}
 	return names
-}
-
-// FormerActives returns a partition's row of Former.
-func (m *Map) FormerActives(p record.PartitionID) []NodeID {
-	if m.Former == nil {
-		return nil
-	}
-	return m.Former[p]
 }
 
 // Live reports whether the member's process runs, as far as the map knows.

@@ -43,6 +43,7 @@ type Labels struct {
 	Name, LibName, LibVersion string
 	User                      string
 	Subscribed                bool
+	Greeted                   bool // by HELLO
 	LoggedIn                  bool // as User, which is otherwise only the default
 	Proto                     int  // HELLO sets this and the Proto of its Call's Out
 	Database                  int

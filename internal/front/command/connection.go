@@ -108,7 +108,7 @@ func hello(c *Call) {
 			"option can be used to authenticate the client and select the RESP protocol version at the same time")
 		return
 	}
-	c.Client.relabel(func(l *Labels) { l.Name, l.Proto = name, int(proto) })
+	c.Client.relabel(func(l *Labels) { l.Name, l.Proto, l.Greeted = name, int(proto), true })
 	w := c.Out
 	w.Proto = int(proto)
 	w.Map(7)

@@ -45,6 +45,8 @@ type client struct {
 	pop        *blockedPop
 	call       command.Call
 	starting   *command.Spec // the command in call
+	// hangsOnError says that it is to be closed if that is an EXEC, and meets an outage.
+	hangsOnError bool
 
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.

@@ -69,10 +69,17 @@ func (c *client) stopReading() {
 
 func (c *client) leaving() bool { return c.dismissed || c.worker.draining.Load() }
 
-// dismissIfOutdated drains the clients of a login whose password has been removed, once it needs a new link. No node
-// would give it one, and only a closed connection makes a pool log in again.
+// dismissIfOutdated drains the clients of a login whose password has been removed. No node would give it a new link,
+// and only a closed connection makes a pool log in again.
 func (a *account) dismissIfOutdated() {
-	if a.dismissed || a.cfg.Users().Authenticate(a.user, a.password) != 0 {
+	if a.cfg.Users().Authenticate(a.user, a.password) == 0 {
+		a.dismiss()
+	}
+}
+
+// dismiss drains the clients of a login whose password has been removed.
+func (a *account) dismiss() {
+	if a.dismissed {
 		return
 	}
 	a.dismissed = true

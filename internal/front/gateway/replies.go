@@ -158,6 +158,10 @@ func (c *client) fail(r *request, text string) {
 }
 
 func (c *client) count(text string) {
+	if c.hangsOnError && c.starting.Name == "exec" && strings.HasPrefix(text, "UN") { // UNKNOWN or UNAVAILABLE
+		c.dismissed = true
+		c.task.Post()
+	}
 	switch {
 	case c.gone:
 	case strings.HasPrefix(text, "UNKNOWN"):

@@ -160,9 +160,17 @@ func (c *client) exec(*step) {
 		}
 		r.buf, r.args, r.watches = w.Buf, r.args+2+len(t.watches), t.watches
 		t.request, t.watches = nil, nil
+		c.hangsOnError = c.mayBePhpRedis()
 		c.start(r, t.slot())
 	}
 	t.reset(c.worker)
+}
+
+// mayBePhpRedis is asked at EXEC. phpredis 5.3 takes any reply to that for an array, so after an error only a closed
+// connection frees it. It sends no name and no HELLO, and waits for each reply, so closing cuts no pipeline short.
+func (c *client) mayBePhpRedis() bool {
+	l := c.state.Labels()
+	return l.LibName == "" && !l.Greeted && c.head == nil && c.out.unsent() == 0 && string(c.socket.Input()) == "*1\r\n$4\r\nEXEC\r\n"
 }
 
 func (c *client) discard(*step) {

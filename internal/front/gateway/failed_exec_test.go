@@ -1,0 +1,20 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"example.com/baton/internal/front/gateway"
+)
+
+// phpredis 5.3 takes an error from EXEC for the start of an array, and waits for the rest.
+func TestAClientThatMayBePhpRedisIsClosedAfterAFailedExec(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	php, greeted, pipelining := w.dial(), w.dial().says("HELLO 2", "*[…"), w.dial()
+	w.outage(func() {
+		php.says("MULTI", "+OK", "INCR a", "+QUEUED").says("EXEC", "-UN…").expectEnd()
+		greeted.says("MULTI", "+OK", "INCR a", "+QUEUED").says("EXEC", "-UN…")
+		pipelining.send("MULTI", "INCR a", "EXEC").expect("+OK", "+QUEUED", "-UN…")
+	})
+	greeted.says("PING", "+PONG")
+	pipelining.says("PING", "+PONG")
+}

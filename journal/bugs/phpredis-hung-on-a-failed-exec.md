@@ -1,0 +1,13 @@
+# phpredis 5.3 hung for 60 s when `EXEC` met an outage
+
+**Found by** a reading of the journal (by a model).
+
+**How it showed.** Through a gateway, `exec()` waited out its read timeout where other clients got `UNAVAILABLE` or `UNKNOWN`.
+
+**Cause.** It takes any reply to `EXEC` for the start of an array, and waits for the elements. [Other replies](../stock-clients.md) mislead some client about a transaction in doubt, and this version does not say who it is.
+
+**Fix.** After that error the gateway closes the connection, if the client has sent no name and no `HELLO`, and had nothing else in flight. It closes as on SIGTERM, between pipelines, so a wrong guess costs only a new connection. Against a mock server, phpredis then threw within 0.1 s, sent nothing again, and reconnected for its next command. Errors that Redis gives too, such as `EXECABORT`, still hang it: closing for those would surprise anyone who types commands.
+
+**Test.** `TestAClientThatMayBePhpRedisIsClosedAfterAFailedExec`.
+
+**Cost.** Such a client loses its connection, and with it its database and login, when a transaction meets an outage.
