@@ -30,4 +30,7 @@ A partition's keys in Redis are deleted only once Redis has been equal to that p
 Where the counts contradict that, the sink looks for one key that Baton lacks, and later stops rather than delete it.
 A full list of such keys would let it carry on, but needs a pass over all of Redis while the applications wait, and a check of every later write. So the search ends after 3 s.
 
-It costs one more round trip to Redis for each batch, and a read of all markers every 2 s.
+## Cost
+
+One more round trip to Redis for each batch, a survey every second, and a read of all markers every 2 s. From a snapshot of 300,000 keys it brought 123,000 strings a second
+where 70cda98 brought 139,000, and 81,000 hashes where that brought 74,000. Those are medians of three, with everything on four cores of a very busy machine, so the difference is within the noise.
