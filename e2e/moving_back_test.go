@@ -13,7 +13,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/valkey"
 )
 
@@ -53,8 +56,8 @@ func TestTheWayBackDeletesNothingThatBatonNeverHad(t *testing.T) {
 	}
 	back := untilNow(wayBack("back", s.url))
 	m.cli(back...)
-	if wantSpared("after the start"); strings.Contains(s.client.Info(m.ctx, "commandstats").Val(), "unlink") {
-		t.Error("a new way back deleted keys")
+	if wantSpared("after the start"); strings.Contains(s.client.Info(m.ctx, "commandstats").Val(), "evalsha") {
+		t.Error("a new way back wrote to Redis, though nothing had changed")
 	}
 
 	backup := m.backUp()
@@ -72,12 +75,53 @@ func TestTheWayBackDeletesNothingThatBatonNeverHad(t *testing.T) {
 	// This Redis has a key that Baton could have had.
 	s = m.source()
 	m.do(s.client, "SET theirs 1")
-	m.do(m.baton(0), "SET first 1", "DEL first")
+	m.do(m.baton(0), "SET first 1", "DEL first", "SET second 1", "SET third 1")
 	back = untilNow(wayBack("shared", s.url))
 	m.cli(back...)
+	m.do(s.client, "RENAME theirs renamed")
 	m.restore(m.backUp())
-	if m.refuses(`never had, such as "theirs"`, back...); s.client.Exists(m.ctx, "theirs").Val() != 1 {
+	m.refuses(`such as "theirs"`, back...)
+	m.refuses(`such as "theirs"`, "follow", "--name", "anew", "--from", "snapshot", "--until", "now", "--redis", s.url)
+	if s.client.Exists(m.ctx, "renamed").Val() != 1 {
 		t.Error("it is gone")
+	}
+	m.cli(append(back, "--mirror")...)
+	m.wantSame("with --mirror", m.contents(s.client), m.contents(m.baton(0)))
+}
+
+func TestTheWayBackKeepsWhatARecoveryGaveUp(t *testing.T) {
+	m := &move{depot: newDepot(t, testcluster.Options{Nodes: 3, Copies: 1, MinCopies: 1, Partitions: 8, Env: []string{"BATON_REDIS_PASSWORD=" + redisPassword}})}
+	m.gateway = succeeds(m.StartGateway(m.ctx))(t).Addr
+	s, other := m.source(), m.source()
+	ways := map[*redis.Client][]string{
+		s.client:     untilNow(wayBack("back", s.url)),
+		other.client: {"follow", "--position-file", filepath.Join(t.TempDir(), "positions"), "--from", "now", "--until", "now", "--redis", other.url},
+	}
+	for range 2 {
+		for _, back := range ways {
+			m.cli(back...)
+		}
+		m.fill(m.baton(0), "cart:", 100, 1)
+	}
+	m.Named(m.status().Partitions[0].Active).Kill()
+	m.await("the node is down", func(s *admin.Status) bool { return s.Controller != "" && client.Count(s).Up == 2 })
+	m.cli("recover", "--yes")
+	for c, back := range ways {
+		for range 2 {
+			m.refuses("last copy", back...)
+		}
+		if n := len(c.Keys(m.ctx, "cart:*").Val()); n != 100 {
+			t.Errorf("%d keys are left", n)
+		}
+		m.cli(append(back, "--mirror")...)
+		m.wantSame("with --mirror", m.contents(c), m.contents(m.baton(0)))
+	}
+}
+
+func TestOneNameGoesBackFromEachDatabase(t *testing.T) {
+	m := newMove(t)
+	for _, database := range []string{"1", "2"} {
+		m.cli(untilNow(wayBack("back", m.source().url, "--as-database", database))...)
 	}
 }
 
@@ -230,16 +274,30 @@ func TestTheWayBackResendsWhatItDeletedBeforeARestore(t *testing.T) {
 	m.wantSame("after the flush was undone", m.contents(s.client), m.contents(m.baton(0)))
 }
 
-func TestTheWayBackOfAReleaseWithoutALedgerCarriesOn(t *testing.T) {
+func TestWaysBackOfAReleaseWithoutALedgerCarryOn(t *testing.T) {
 	m := newMove(t)
-	s := m.source()
-	back := []string{"follow", "--name", "back", "--from", "snapshot", "--until", "now", "--redis", s.url}
+	s, file := m.source(), filepath.Join(t.TempDir(), "positions")
+	jobs := []string{"follow", "--position-file", file, "--database", "0", "--prefix", "job", "--from", "snapshot", "--until", "now", "--redis", s.url}
+	other := untilNow(wayBack("other", s.url, "--database", "1"))
 	m.do(m.baton(0), "RPUSH jobs a")
-	m.cli(back...)
-	m.do(s.client, "DEL baton:follow:ways{baton:follow:history} baton:follow:places{baton:follow:history}")
+	m.cli(jobs...)
+	m.cli(other...)
+	positions := succeeds(os.ReadFile(file))(t)
 	m.do(m.baton(0), "RPUSH jobs b")
-	m.cli(back...)
-	m.wantSame("after the upgrade", m.contents(s.client), m.contents(m.baton(0)))
+	m.cli(jobs...)
+
+	// Leave Redis as that release would have, had it been killed before it saved its last position.
+	m.must(os.WriteFile(file, positions, 0o600))
+	m.do(s.client, "DEL baton:follow:ways{baton:follow:history} baton:follow:places{baton:follow:history}")
+	for _, marker := range s.client.Keys(m.ctx, "baton:follow:*:*").Val() {
+		m.do(s.client, "RENAME "+marker+" baton:follow"+marker[strings.LastIndex(marker, ":"):])
+	}
+	m.do(m.baton(1), "SET cart 1")
+	m.cli(other...)
+	m.cli(jobs...)
+	for _, database := range []int{0, 1} {
+		m.wantSame("after the upgrade", m.contents(m.dial(s.Addr, redisPassword, database)), m.contents(m.baton(database)))
+	}
 }
 
 // awaitSurveys returns once another client has sent a server INFO twice, so a whole survey has seen it as it is.

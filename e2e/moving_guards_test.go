@@ -99,6 +99,12 @@ func TestImportKeepsWhatItsSourceLoses(t *testing.T) {
 			m.awaitKey(m.baton(0), "unsaved")
 			m.must(s.Restart(m.ctx))
 		}},
+		"a flush and a restart": {"may have been flushed", func(b *background, s source) {
+			b.signal(syscall.SIGSTOP)
+			m.do(s.client, "CLIENT KILL TYPE replica", "FLUSHALL", "SET later 1", "SAVE")
+			m.must(s.Restart(m.ctx))
+			b.signal(syscall.SIGCONT)
+		}},
 		"a cutover": {"something else has written", func(b *background, s source) {
 			m.do(m.baton(0), "SET order 1")
 			m.outrun(b, s)

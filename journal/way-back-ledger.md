@@ -27,8 +27,8 @@ Naming them by consumer would have let two names apply one list's patch twice.
 ## What a snapshot may delete
 
 A partition's keys in Redis are deleted only once Redis has been equal to that partition, and never those that Baton cannot hold. `--from now` says that Redis has the same keys as the cluster.
-Where the counts contradict that, the sink looks for one key that Baton lacks, and later stops rather than delete it.
-A full list of such keys would let it carry on, but needs a pass over all of Redis while the applications wait, and a check of every later write. So the search ends after 3 s.
+The sink looks for one key that contradicts that, and from then on stops rather than delete any, unless it has `--mirror`.
+A full list of such keys would let it carry on, but needs a pass over all of Redis while the applications wait, and a check of every later write. So the search ends after 3 s, or after half a second if Redis has no more keys than Baton.
 
 ## Cost
 

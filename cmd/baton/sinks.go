@@ -22,6 +22,7 @@ type sinkFlags struct {
 	url        string
 	kafka      follow.Kafka
 	redis      []string
+	mirror     bool
 	redisLogin *redisFlags
 	batchBytes int
 }
@@ -34,6 +35,7 @@ func addSinkFlags(flags *pflag.FlagSet) *sinkFlags {
 	flags.BoolVar(&s.kafka.TLS, "kafka-tls", false, "use TLS to the brokers")
 	flags.StringVar(&s.kafka.SASL, "kafka-sasl", "", "log in as $BATON_KAFKA_USER with $BATON_KAFKA_PASSWORD: plain, scram-sha-256 or scram-sha-512")
 	flags.StringSliceVar(&s.redis, "redis", nil, "apply the changes to the Redis or Valkey of which these URLs name some servers")
+	flags.BoolVar(&s.mirror, "mirror", false, "with --redis, delete keys there that the cluster has lost or never had, rather than stop")
 	s.redisLogin = addRedisFlags(flags)
 	flags.IntVar(&s.batchBytes, "batch-bytes", follow.DefaultBatchBytes, "the most that a sink is sent at once, unless one transaction is larger")
 	return s
@@ -42,14 +44,14 @@ func addSinkFlags(flags *pflag.FlagSet) *sinkFlags {
 func (s *sinkFlags) open(opts *follow.Options, program []string, cmd *cobra.Command) (err error) {
 	toHTTP, toKafka, toProgram := cmd.Flags().Changed("http"), cmd.Flags().Changed("kafka"), cmd.ArgsLenAtDash() == 0
 	toRedis := cmd.Flags().Changed("redis")
-	switch opts.BatchBytes = s.batchBytes; {
+	switch opts.BatchBytes, opts.Mirror = s.batchBytes, s.mirror; {
 	case s.batchBytes < 1 || s.batchBytes > maxBatchBytes:
 		err = errors.New("--batch-bytes must be from 1 to 100000000")
 	case toHTTP && toKafka || toProgram && toRedis || (toProgram || toRedis) && (toHTTP || toKafka):
 		err = errors.New("give only one of --http, --kafka, --redis and a program")
 	case !toKafka && (s.kafka.Topic != "" || s.kafka.TLS || s.kafka.SASL != ""), toKafka && len(s.kafka.Brokers) == 0:
 		err = errors.New("give the brokers with --kafka")
-	case !toRedis && *s.redisLogin != (redisFlags{}):
+	case !toRedis && (s.mirror || *s.redisLogin != (redisFlags{})):
 		err = errors.New("give Redis's URL with --redis")
 	case toProgram && len(program) == 0:
 		err = errors.New("give a program after --")

@@ -113,6 +113,9 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 				sum := consumers[lag.Name]
 				sum.Name, sum.Partitions, sum.LagChanges = lag.Name, sum.Partitions+1, sum.LagChanges+uint64(lag.Changes)
 				sum.LagSeconds = max(sum.LagSeconds, lag.Seconds(c.NowMs))
+				if at, found := slices.BinarySearch(sum.Databases, m.DatabaseOf(info.Partition)); !found {
+					sum.Databases = slices.Insert(sum.Databases, at, m.DatabaseOf(info.Partition))
+				}
 				consumers[lag.Name] = sum
 			}
 		}

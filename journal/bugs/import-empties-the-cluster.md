@@ -11,3 +11,5 @@
 **Test.** `TestImportKeepsWhatItsSourceLoses` and `TestImportLoadsAnewOrMirrorsWhenThatIsSafeOrAskedFor`.
 
 **Cost.** The table of marks takes up to 128 MiB in place of 64, and a second load up to 40 bytes for each key. A key from elsewhere is told by a hashed bit, so a lone one is missed once in 268 for each million imported keys. A failover that loses writes stops the import. A live import of 300,000 keys ran at 152,000 strings and 98,000 hashes a second, against 155,000 and 110,000 at 70cda98 (medians of three, on four cores of a very busy machine).
+
+**Later.** A tester of this fix (a model) flushed the source while the link was down, and restarted it, which zeroed its count of flushes. A new snapshot from another process than the last link's now stops the import too. The same test has that case.

@@ -10,4 +10,4 @@
 
 **Test.** `TestWaysBackShareARedisButNoKey`.
 
-**Cost.** A way back with prefixes has new markers, so it must be stopped cleanly before the upgrade, or it may apply its last changes twice.
+**Cost.** A way back with prefixes copies its markers to their new names, [once](way-back-upgrade.md).

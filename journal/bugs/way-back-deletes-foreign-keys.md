@@ -10,4 +10,4 @@
 
 **Test.** `TestTheWayBackDeletesNothingThatBatonNeverHad` and `TestTheWayBackRefusesASecondCutoverUnderItsOldName`.
 
-**Cost.** Up to 3 s at the first start, if Redis has more keys than Baton or there are prefixes. Deleting asks for each key's type and size. Neither was measured.
+**Cost.** Up to 3 s at the first start. Deleting asks for each key's type and size. Neither was measured.

@@ -40,6 +40,8 @@ type Options struct {
 	// Sink, if set, gets the lines in place of stdout, in batches of at most BatchBytes. Run closes it.
 	Sink       Sink
 	BatchBytes int
+	// Mirror lets the way back delete keys of which Redis may have the last copy.
+	Mirror bool
 }
 
 // Run prints changes until ctx ends or, with UntilNow, until it has caught up. Both return nil.

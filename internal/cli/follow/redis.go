@@ -66,6 +66,7 @@ type redisSink struct {
 	cluster      *clusterReader
 	run          string
 	stopWatching func()
+	mirror       bool
 	markers      map[group]*marker // as they were last seen
 
 	id     string         // of its ways, and of its places in the ledger
@@ -76,7 +77,7 @@ type redisSink struct {
 
 // NewRedis returns a Sink that applies the changes to a Redis or Valkey. It sets in opts what it needs of the streams.
 func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink, err error) {
-	r := &redisSink{redisLinks: &redisLinks{redis: redis}, run: rand.Text()[:8], markers: map[group]*marker{}, ways: map[int]*way{}, places: map[int]*place{}}
+	r := &redisSink{redisLinks: &redisLinks{redis: redis}, mirror: opts.Mirror, run: rand.Text()[:8], markers: map[group]*marker{}, ways: map[int]*way{}, places: map[int]*place{}}
 	if swap := redis.Swap(); swap.Only {
 		if slices.ContainsFunc(opts.Databases, func(n int) bool { return n != swap.Database }) {
 			return nil, errors.New("--as-database chooses the database, so it takes no --database")

@@ -102,9 +102,8 @@ func (r *clusterReader) active(ctx context.Context, partition int) (_ *redisio.C
 			return nil, err
 		}
 	}
-	all := r.status.AllPartitions()
-	at := slices.IndexFunc(all, func(p admin.Partition) bool { return p.ID == partition })
-	node := slices.IndexFunc(r.status.Nodes, func(n admin.Node) bool { return at >= 0 && n.Name == all[at].Active })
+	active := r.status.Partition(partition).Active
+	node := slices.IndexFunc(r.status.Nodes, func(n admin.Node) bool { return n.Name == active })
 	if node < 0 {
 		return nil, fmt.Errorf("partition %d has no active", partition)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,11 +12,13 @@ import (
 
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
 
 // A snapshot cannot bring back what the cluster never had, so the way back must not delete that. It leaves alone a key that
 // Baton cannot hold, and a partition that Redis has never been equal to. If Redis had other keys of its own, it stops.
+// It also stops rather than delete what a forced recovery has lost. Options.Mirror lets it go on in both cases.
 
 // foreignSearchTime bounds the search for those, since applications wait for the way back to start.
 const foreignSearchTime = 3 * time.Second
@@ -44,7 +47,7 @@ func (r *redisSink) scanAt(c *redisio.Conn, database int, visit func(*redisio.Co
 func (r *redisSink) findForeign(ctx context.Context, database int) (foreign []byte, err error) {
 	enough, giveUpAt := errors.New("enough"), time.Now().Add(foreignSearchTime)
 	if r.scope == "" && r.primaries.KeysIn(database) <= r.cluster.keysIn(database) {
-		return nil, nil
+		giveUpAt = time.Now().Add(foreignSearchTime / 6) // the counts give no reason to look
 	}
 	defer r.cluster.hangUp()
 	err = r.scan(database, func(c *redisio.Conn, keys [][]byte) error {
@@ -70,9 +73,13 @@ func (r *redisSink) findForeign(ctx context.Context, database int) (foreign []by
 	return foreign, err
 }
 
+func errForeign(key []byte) error {
+	return backoff.Permanent(fmt.Errorf("a snapshot must replace the keys in Redis, but that had some which the cluster did not, such as %.200q: "+
+		"to delete them, pass --mirror", key))
+}
+
 // spare takes the drop out of the resets that must delete nothing, or fails if one would delete foreign keys.
 func (r *redisSink) spare(tasks map[group]*task) error {
-	checked := map[int]bool{}
 	for g, t := range tasks {
 		switch w := r.ways[g.database]; {
 		case !t.reset:
@@ -80,16 +87,34 @@ func (r *redisSink) spare(tasks map[group]*task) error {
 			if t.spared = true; len(t.lines) == 0 {
 				delete(tasks, g)
 			}
-		case w.Foreign != nil && !checked[g.database]:
-			checked[g.database] = true
-			found, err := r.connOf(group{g.database, resp.Slot(w.Foreign)}).Call("EXISTS", string(w.Foreign))
-			if err == nil && redisio.Int(found) > 0 {
-				err = backoff.Permanent(fmt.Errorf("a snapshot must replace the keys in Redis, but that has some which the cluster never had, such as %.200q: "+
-					"to delete them, %s", w.Foreign, startAgain))
-			}
-			if err != nil {
-				return err
-			}
+		case w.Foreign != nil && !r.mirror:
+			return errForeign(w.Foreign)
+		}
+	}
+	return nil
+}
+
+// keepLastCopies fails if a forced recovery has given up changes that Redis has. It is given the places of partitions that are to start anew.
+func (r *redisSink) keepLastCopies(ctx context.Context, places map[int]*place) error {
+	maps.DeleteFunc(places, func(_ int, at *place) bool { return at.Seq == 0 })
+	if r.mirror || len(places) == 0 {
+		return nil
+	}
+	r.cluster.hangUp()
+	if err := r.cluster.refresh(ctx, r.cluster.nodes.StatusOfAllDatabases); err != nil {
+		return err
+	}
+	for p, at := range places {
+		if r.cluster.status.Partition(p).Recovered <= uint32(record.BranchID(at.Branch).Epoch()) {
+			continue
+		}
+		has, err := r.cluster.has(ctx, p, at.Branch, at.Seq)
+		if err == nil && !has {
+			err = backoff.Permanent(fmt.Errorf("`baton recover` has given up changes of partition %d, and Redis may have the last copy of them: "+
+				"to delete them there too, pass --mirror", p))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -219,7 +219,7 @@ func (r *redisSink) review(ctx context.Context, lines []Line) error {
 		switch _, seen := stands[e.Partition]; {
 		case e.Kind == changes.KindEnd:
 		case e.Kind != changes.KindChanges || e.Resume.NeedsSnapshot:
-			anew[e.Partition] = anew[e.Partition] || isReset(l) || r.places[e.Partition] == nil
+			anew[e.Partition] = anew[e.Partition] || isReset(l) || e.Kind == changes.KindChanges || r.places[e.Partition] == nil
 		case !seen:
 			stands[e.Partition] = stand{e.Branch, e.After, e.Token, true}
 		}
@@ -228,6 +228,9 @@ func (r *redisSink) review(ctx context.Context, lines []Line) error {
 	maps.DeleteFunc(anew, func(_ int, lookUp bool) bool { return !lookUp })
 	places, err := r.readPlaces(slices.Collect(maps.Keys(anew)))
 	if err != nil {
+		return err
+	}
+	if err := r.keepLastCopies(ctx, maps.Clone(places)); err != nil {
 		return err
 	}
 	for p := range anew {

@@ -29,7 +29,9 @@ type way struct {
 	Prefixes [][]byte `json:"prefixes"` // one that is empty stands for all keys
 	// Adopts says that it began from now, so a partition that has no place is as its stream finds it.
 	Adopts bool `json:"adopts,omitempty"`
-	// Foreign is a key that Redis had then, and the cluster did not.
+	// Upgraded says that Redis had been written by a release without a ledger, whose ways back may still turn up.
+	Upgraded bool `json:"upgraded,omitempty"`
+	// Foreign is one of the keys that Redis had at the start, and the cluster did not.
 	Foreign []byte `json:"foreign,omitempty"`
 	// Evicted has each primary's count of evictions at the start, by run id. Broken says that there have been more.
 	Evicted map[string]int64 `json:"evicted,omitempty"`
@@ -115,10 +117,12 @@ func (r *redisSink) writeWays(ways map[string]*way) (isNew bool, _ error) {
 	return reply == int64(1), err
 }
 
-// resumes reports whether the name or the position file has been used before.
+// resumes reports whether the name or the position file has been used before, for these databases.
 func (r *redisSink) resumes(opts *Options) (bool, error) {
 	if opts.PositionFile == "" {
-		return slices.ContainsFunc(r.cluster.status.Consumers, func(c admin.Consumer) bool { return c.Name == opts.Name }), nil
+		return slices.ContainsFunc(r.cluster.status.Consumers, func(c admin.Consumer) bool {
+			return c.Name == opts.Name && slices.ContainsFunc(c.Databases, func(n int) bool { return r.ways[n] != nil })
+		}), nil
 	}
 	file, err := openPositionFile(opts.PositionFile, &opts.Config)
 	return slices.ContainsFunc(slices.Collect(maps.Keys(file.positions)), func(p int) bool {
@@ -144,8 +148,9 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 		return err
 	}
 	others := slices.Collect(maps.Values(listed))
-	unlisted := history == r.cluster.status.History && len(listed) == 0 // as the ways of a release without a ledger are
-	known := unlisted || slices.ContainsFunc(others, func(w *way) bool { return w.ID == r.id })
+	upgraded := history == r.cluster.status.History && (len(listed) == 0 || slices.ContainsFunc(others, func(w *way) bool { return w.Upgraded }))
+	known := slices.ContainsFunc(others, func(w *way) bool { return w.ID == r.id })
+	inherits := upgraded && resumes && !known
 	afresh, changed := !resumes && opts.From == changes.Snapshot, map[string]*way{}
 	for database, w := range r.ways {
 		for _, rival := range others {
@@ -155,21 +160,26 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 				}
 			}
 		}
-		if resumes && !known {
+		if resumes && !known && !inherits {
 			return errors.New("it does not know this name or position file, which has been used before. If it has been imported again since, " +
 				"run baton forget or take a new name. Else it has lost changes, or is another server: " + startAgain)
 		}
 		if listed[w.field()] != nil && !afresh {
 			continue
 		}
-		changed[w.field()], w.Adopts, w.Evicted = w, opts.From == changes.Now || unlisted && resumes, map[string]int64{}
+		changed[w.field()], w.Adopts, w.Evicted = w, opts.From == changes.Now || inherits, map[string]int64{}
+		w.Upgraded = upgraded
 		for _, p := range r.primaries {
 			w.Evicted[p.RunID] = p.Evicted
 		}
-		switch {
-		case unlisted || slices.ContainsFunc(others, func(v *way) bool { return v.covers(w) }):
-		case opts.From == changes.Now:
+		switch covering := slices.IndexFunc(others, func(v *way) bool { return v.covers(w) }); {
+		case covering >= 0:
+			if foreign := others[covering].Foreign; foreign != nil && !r.mirror {
+				err = errForeign(foreign)
+			}
+		case opts.From == changes.Now && !inherits:
 			w.Foreign, err = r.findForeign(ctx, database)
+		case upgraded:
 		default:
 			err = r.scan(database, func(_ *redisio.Conn, keys [][]byte) error {
 				if len(keys) > 0 {
@@ -182,27 +192,22 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			return err
 		}
 	}
+	if inherits && r.scope != "" {
+		if err := r.inheritMarkers(); err != nil {
+			return err
+		}
+	}
 	isNew, err := r.writeWays(changed)
 	if err == nil && isNew {
 		err = r.dropMarkers()
+	}
+	if err == nil && opts.Name != "" && opts.From == changes.Now && !inherits {
+		err = r.heedLosses(ctx, opts.Name)
 	}
 	if err != nil {
 		return err
 	}
 	return r.checkWays()
-}
-
-// dropMarkers deletes those of a way back from before Redis was imported again.
-func (r *redisSink) dropMarkers() error {
-	for p := range r.cluster.allPartitions() {
-		if database, _, _ := r.cluster.slotsOf(p); r.ways[database] != nil && r.primaries.KeysIn(database) > 0 {
-			for _, g := range r.groupsOf(p) {
-				r.connOf(g).Add("DEL", r.markerKey(g))
-			}
-		}
-	}
-	r.sendAll()
-	return r.finishAll()
 }
 
 // checkWays fails if the sink's ways have been lost or taken over, or Redis has evicted keys since they began.

@@ -43,9 +43,6 @@ func (s *shard) admitSnapshot(stream string, offset int64) error {
 	}
 	was := s.origin
 	s.origin = origin{stream, max(was.offset, offset), info["run_id"], info.Calls("flushall") + info.Calls("flushdb")}
-	if was.runID != s.origin.runID {
-		was.flushes = 0
-	}
 	switch {
 	case len(s.written) == 0 || s.Mirror:
 		return nil
@@ -53,7 +50,7 @@ func (s *shard) admitSnapshot(stream string, offset int64) error {
 		return s.keep("it has restarted without its history, or is another server")
 	case was.stream != stream && info.Int("second_repl_offset") <= was.offset:
 		return s.keep("it has lost writes that the cluster has")
-	case was.flushes != s.origin.flushes:
+	case was.flushes != s.origin.flushes, was.runID != s.origin.runID: // another process has counted other flushes
 		return s.keep("it may have been flushed")
 	}
 	return s.erase(everyDatabase, func(key keyID) (bool, error) {

@@ -139,6 +139,9 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 		}
 		clear(s.copiedAt)
 		s.streamID, s.origin.stream = words[1], words[1]
+		if p.RunID != s.origin.runID {
+			s.origin.runID, s.origin.flushes = p.RunID, 0
+		}
 	default:
 		return fmt.Errorf("it answered PSYNC with %.100q", answer)
 	}

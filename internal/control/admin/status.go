@@ -118,6 +118,7 @@ func (s *Status) AllPartitions() []Partition {
 type Consumer struct {
 	Name       string  `json:"name"`
 	Partitions int     `json:"partitions"`
+	Databases  []int   `json:"databases"`   // in which it has positions
 	LagChanges uint64  `json:"lag_changes"` // the sum
 	LagSeconds float64 `json:"lag_seconds"` // the age of the oldest unread change
 }

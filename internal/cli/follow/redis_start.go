@@ -1,0 +1,113 @@
+package follow
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"example.com/baton/internal/cli/redisio"
+)
+
+// heedLosses spares a name that starts from now the rollback for a restore or a recovery of long ago. Redis has had nothing
+// from a partition that has no place, so it has nothing to undo, and a snapshot would be of another moment than now.
+func (r *redisSink) heedLosses(ctx context.Context, name string) error {
+	var partitions []int
+	for _, p := range r.cluster.status.AllPartitions() {
+		if database, _, _ := r.cluster.slotsOf(p.ID); r.ways[database] != nil && (r.cluster.status.Backup != "" || p.Recovered != 0) {
+			partitions = append(partitions, p.ID)
+		}
+	}
+	places, err := r.readPlaces(partitions)
+	if partitions = slices.DeleteFunc(partitions, func(p int) bool { return places[p] != nil }); err != nil || len(partitions) == 0 {
+		return err
+	}
+	_, err = backoff.Retry(ctx, func() (any, error) {
+		defer r.cluster.hangUp()
+		return nil, r.cluster.commitStart(ctx, name, partitions)
+	}, backoff.WithBackOff(newPauses()), backoff.WithMaxElapsedTime(sendTimeout))
+	return err
+}
+
+// commitStart commits a name's positions where they are, or else at the last saved change. That tells the cluster that it knows of every loss.
+func (r *clusterReader) commitStart(ctx context.Context, name string, partitions []int) error {
+	logs, err := r.askEach(ctx, partitions, "CHANGES.LOG", func(int) [][]byte { return nil })
+	if err != nil {
+		return err
+	}
+	claims, err := r.askEach(ctx, partitions, "CHANGES.CLAIM", func(int) [][]byte { return [][]byte{[]byte(name)} })
+	if err != nil {
+		return err
+	}
+	_, err = r.askEach(ctx, partitions, "CHANGES.COMMIT", func(p int) [][]byte {
+		branch, seq := field(claims[p], "branch"), field(claims[p], "seq")
+		if log := redisio.Items(field(logs[p], "log")); seq == nil && len(log) > 0 {
+			branch, seq = redisio.Item(log[len(log)-1], 0), field(logs[p], "saved")
+		}
+		return [][]byte{[]byte(name), redisio.Number(redisio.Int(field(claims[p], "token"))), redisio.Bytes(branch), redisio.Number(redisio.Int(seq))}
+	})
+	return err
+}
+
+// askEach sends a command to each of some partitions, and returns their replies.
+func (r *clusterReader) askEach(ctx context.Context, partitions []int, command string, args func(partition int) [][]byte) (map[int]any, error) {
+	asked, replies := make([]*redisio.Conn, len(partitions)), map[int]any{}
+	for i, p := range partitions {
+		c, err := r.active(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		asked[i] = c
+		c.Add(command, append([][]byte{[]byte(strconv.Itoa(p))}, args(p)...)...)
+	}
+	for i, p := range partitions {
+		reply, err := asked[i].Replies(1)
+		if err != nil {
+			return nil, fmt.Errorf("start partition %d: %w", p, err)
+		}
+		replies[p] = reply
+	}
+	return replies, nil
+}
+
+// groupsWithKeys lists the groups of the sink's databases that Redis has keys in.
+func (r *redisSink) groupsWithKeys() (groups []group) {
+	for p := range r.cluster.allPartitions() {
+		if database, _, _ := r.cluster.slotsOf(p); r.ways[database] != nil && r.primaries.KeysIn(database) > 0 {
+			groups = append(groups, r.groupsOf(p)...)
+		}
+	}
+	return groups
+}
+
+// dropMarkers deletes those of a way back from before Redis was imported again.
+func (r *redisSink) dropMarkers() error {
+	for _, g := range r.groupsWithKeys() {
+		r.connOf(g).Add("DEL", r.markerKey(g))
+	}
+	r.sendAll()
+	return r.finishAll()
+}
+
+// inheritMarkers copies those of a release that did not name them by their prefixes. They cover changes after the saved positions.
+func (r *redisSink) inheritMarkers() error {
+	old, groups, texts := redisLinks{sharded: r.sharded}, r.groupsWithKeys(), map[group][]byte{}
+	for _, g := range groups {
+		r.connOf(g).Add("GET", old.markerKey(g))
+	}
+	for _, g := range groups {
+		reply, err := r.serving(g.number).Replies(1)
+		if err != nil {
+			return err
+		}
+		texts[g] = redisio.Bytes(reply)
+	}
+	maps.DeleteFunc(texts, func(_ group, text []byte) bool { return len(text) == 0 })
+	for g, text := range texts {
+		r.connOf(g).Add("SETNX", r.markerKey(g), text)
+	}
+	return r.finishAll()
+}

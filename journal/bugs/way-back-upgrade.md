@@ -1,0 +1,13 @@
+# The ledger broke some ways back that had worked
+
+**Found by** an independent tester of the round's fixes (a model).
+
+**How it showed.** After the upgrade, one with a prefix pushed list elements twice, and the second of two into one Redis was refused. So was a name that another database had used.
+
+**Cause.** Markers got the prefixes in their names, and the old ones were not read. Only an empty list of ways was taken for an older release's. A name was looked for in all databases.
+
+**Fix.** The old markers are copied. The ledger remembers that it began in a Redis of an older release. A status says in which databases a name has positions.
+
+**Test.** `TestWaysBackOfAReleaseWithoutALedgerCarryOn` and `TestOneNameGoesBackFromEachDatabase`.
+
+**Cost.** In such a Redis, a used name that the ledger does not list is taken on trust.
