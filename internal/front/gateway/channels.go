@@ -97,28 +97,33 @@ func (c *client) survey(st *step) {
 	}
 	a, m := c.account, &survey{name: st.spec.Name, counts: map[string]int64{}}
 	var queues []*queue
-	askedOf := map[*link]bool{}
-	ask := func(q *queue) {
-		if !askedOf[q.link] && !q.unused() {
-			askedOf[q.link], queues = true, append(queues, q)
-		}
-	}
+	parts := map[*queue][][]byte{}
 	if strings.HasSuffix(m.name, "channels") {
+		askedOf := map[*link]bool{}
 		for p := range a.queues {
-			ask(&a.queues[p])
+			if q := &a.queues[p]; !askedOf[q.link] && !q.unused() {
+				askedOf[q.link], parts[q], queues = true, st.args, append(queues, q)
+			}
 		}
 	} else {
-		for _, channel := range st.args[2:] {
+		for _, channel := range st.args[2:] { // each goes by its own home's queue, and so follows that when it moves
 			m.channels = append(m.channels, string(channel))
-			ask(&a.queues[a.settings.PartitionOf(pubsub.Home(m.name == "pubsub|shardnumsub", channel))])
+			q := &a.queues[a.settings.PartitionOf(pubsub.Home(m.name == "pubsub|shardnumsub", channel))]
+			if q.unused() {
+				continue
+			}
+			if parts[q] == nil {
+				parts[q], queues = slices.Clone(st.args[:2]), append(queues, q)
+			}
+			parts[q] = append(parts[q], channel)
 		}
 	}
 	if queues == nil {
-		ask(&a.queues[0])
+		parts[&a.queues[0]], queues = st.args, append(queues, &a.queues[0])
 	}
-	g := c.newGather(false, len(queues), m)
+	g := c.newGather(false, maxPending, m)
 	for _, q := range queues {
-		g.addPart(q, st.args)
+		g.addPart(q, parts[q])
 	}
 	g.start()
 }

@@ -347,3 +347,23 @@ func TestTooManyTopicsOnANodeCostASubscriberAndNoLink(t *testing.T) {
 		t.Error("a link was lost")
 	}
 }
+
+func TestSubscribersAreCountedThroughAFailover(t *testing.T) {
+	for command, reply := range map[string]string{"PUBLISH news x": ":1", "PUBSUB NUMSUB news": `*[$"news" :1]`} {
+		t.Run(command, func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			far := w.NewMachine("far")
+			p := far.Boot()
+			must(gateway.Start(p, w.config, must(p.Listen("far:6379")), nil))
+			w.dialFrom(w.clients, "far:6379").says("SUBSCRIBE news", "*[…")
+			for _, m := range w.machines {
+				w.Slow(far, m, 30*ms, 0)
+			}
+			c := w.dial().says(command, reply)
+			w.active("news").Process().Kill()
+			for range 20 {
+				c.says(command, reply)
+			}
+		})
+	}
+}

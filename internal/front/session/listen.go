@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -147,6 +148,25 @@ func (h *hub) match(found []*pubsub.Entry[*listener], m *record.Message) []*pubs
 	candidates := h.index.Candidates(m)
 	h.mu.Unlock()
 	return candidates.Match(found, m)
+}
+
+// returnTime is how long the listeners of a partition are given to come to its new active.
+const returnTime = 50 * time.Millisecond
+
+// awaitsListeners holds a command that counts subscribers while they may still be on their way from the last active.
+// It reports whether it does.
+func (tr *track) awaitsListeners(spec *command.Spec) bool {
+	if !spec.Publishes() && (spec.Scope != command.Local || spec.Group() != "pubsub") {
+		return false
+	}
+	t, p, now := tr.tenures.Load(), tr.copy.ID(), tr.request.Now
+	until := t.began[p].Add(returnTime)
+	if t.Entries[p].Active != tr.Map().Entries[p].Active { // the copy takes its role a moment before the tenures are told
+		until = now.Add(time.Millisecond)
+	} else if t.began[p] == 0 {
+		return false
+	}
+	return now < until && tr.park(until, partition.Deadline)
 }
 
 // audienceOf counts the subscribers of a message's channel and of the patterns that match it.

@@ -220,6 +220,8 @@ func (tr *track) perform(args [][]byte) (done bool) {
 	switch j.failure = tr.assemble(&j, args); {
 	case verb == once.Write && j.failure == "" && len(j.steps) == 1 && j.steps[0].spec.Name == "flushall" && tr.copy.ID() == 0 && !tr.op.mapChecked:
 		return tr.checkMapFirst(args)
+	case len(j.steps) == 1 && tr.awaitsListeners(j.steps[0].spec):
+		return false
 	case verb == once.Write || verb == once.Peek:
 		tr.number(&j)
 	case j.failure != "":
