@@ -10,6 +10,8 @@
 Each epoch starts a millisecond after the log's end. That holds through failovers and restarts too, and needs no bound on the clocks.
 Sending the time with a handover would have covered only moves. Sending it with leases would not have covered restarts. Neither was built.
 
-**Test.** `TestTimeThatAReadWasToldNeverGoesBack`.
+At first that record passed every limit. A tester of the fixes (a model) used it to spend the part of the journal that a full disk keeps for commits. Such a read gets `OOM` once only deletes may go on.
+
+**Tests.** `TestTimeThatAReadWasToldNeverGoesBack`, `TestTimeDoesNotSpendTheJournalsReserve`.
 
 **Cost.** A read-only script or transaction that calls `TIME` takes as long as a write, and a partition logs up to 1,000 empty records a second for them. Not measured.

@@ -23,6 +23,15 @@ func TestHealingPolicy(t *testing.T) {
 			slowThenDead(o)
 			o.propose(a, partition.Proposal{Admit: []partmap.Member{o.member(c)}})
 		}, "ac +d: grow"},
+		{"a spare stands in for a node that keeps failing and returning", func(o *board) {
+			report := *o.reports[c]
+			for until := o.now.Add(o.Timing.RebuildAfter + 20*time.Second); o.now < until; {
+				delete(o.reports, c)
+				o.run(o.Timing.Unreported + time.Second)
+				o.reports[c] = new(report)
+				o.run(time.Second)
+			}
+		}, "ab +d: fill"},
 		{"a spare stands in for a node that stays cut off", func(o *board) {
 			o.accuse(a, b)
 			o.accuse(b, a)

@@ -189,12 +189,13 @@ func (d *draft) planIsMet(p record.PartitionID, e *partmap.Entry, fit []partmap.
 // is kept out is filled if the partition is short, but is not counted on, since its disk may hang.
 func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (pending []partmap.NodeID) {
 	short := d.m.MinCopies - fit
-	reliable := func(id partmap.NodeID) bool { return d.now >= d.state(id).keptOut.until }
+	letIn := func(id partmap.NodeID) bool { return d.now >= d.state(id).keptOut.until }
+	reliable := func(id partmap.NodeID) bool { return letIn(id) && !d.outlastsGrace(d.state(id).flapsSince) }
 	available := func(id partmap.NodeID) bool {
 		n := d.m.Node(id)
 		return n != nil && !n.Down && !n.Stopping && !slices.Contains(next.Set, partmap.Member{Node: id, Boot: n.Boot}) &&
 			!slices.Contains(d.state(id).cut, next.Active.Node) && !slices.Contains(pending, id) &&
-			(short > 0 || reliable(id))
+			(short > 0 || letIn(id))
 	}
 	coming := 0
 	fill := func(id partmap.NodeID) {

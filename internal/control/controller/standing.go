@@ -28,6 +28,8 @@ type standing struct {
 	shunned, keptOut penalty
 	slow             admin.Slowness // as the reports have it now
 	slowSince        host.Instant   // 0 unless the map says that it is slow
+	flapsSince       host.Instant   // when it began to fail again and again; 0 once it has stayed up
+	backAt           host.Instant   // when it was last taken back
 	resignedAt       host.Instant   // when the controller last tried to resign for being slow
 }
 
@@ -48,6 +50,9 @@ func (d *draft) strike(p *penalty) {
 // takeBack sets the penalties of a node that is up again.
 func (d *draft) takeBack(s *nodeState, restarted bool) {
 	const flapping = 2 // strikes, so this was its third failure in a row
+	if s.backAt = d.now; s.shunned.strikes >= flapping {
+		s.flapsSince = cmp.Or(s.flapsSince, d.now)
+	}
 	if s.shunned.until = d.now.Add(d.Timing.Shun[s.shunned.strikes]); restarted {
 		return
 	}
@@ -114,6 +119,9 @@ func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
 	if s.slow != admin.KeepsUp || n.Slow != admin.KeepsUp && s.keptOut.until == 0 { // or an earlier controller found it so
 		d.keepOut(s)
 	}
+	if !n.Down && d.now.Sub(s.backAt) >= d.Timing.Probation {
+		s.flapsSince = 0
+	}
 	if n.Shunned && s.shunned.until == 0 {
 		s.shunned.until = d.now.Add(d.Timing.Shun[1])
 	}
@@ -132,12 +140,13 @@ func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
 	n.Shunned = !n.Down && d.now < max(s.shunned.until, s.keptOut.until)
 }
 
-// standIns counts the spares that a partition lacks for planned nodes that have long been slow, or cut off from its
-// active. The plan keeps such a node, so that its peers go on watching it, and it gets its copies back when it recovers.
+// standIns counts the spares that a partition lacks for planned nodes that have long been slow, failing, or cut off
+// from its active. The plan keeps such a node, so that its peers go on watching it, and it gets its copies back when it recovers.
 func (d *draft) standIns(p record.PartitionID, e *partmap.Entry) (lacking int) {
-	long := func(since host.Instant) bool { return since != 0 && d.now.Sub(since) >= d.Timing.RebuildAfter }
 	for _, id := range d.m.Plan[p] {
-		if s := d.state(id); long(s.slowSince) || s.slowSince != 0 && s.overdue || long(s.cutSince) && slices.Contains(s.cut, e.Active.Node) {
+		s := d.state(id)
+		slow := d.outlastsGrace(s.slowSince) || s.slowSince != 0 && s.overdue
+		if slow || d.outlastsGrace(s.flapsSince) || d.outlastsGrace(s.cutSince) && slices.Contains(s.cut, e.Active.Node) {
 			lacking++
 		}
 	}
@@ -147,6 +156,10 @@ func (d *draft) standIns(p record.PartitionID, e *partmap.Entry) (lacking int) {
 		}
 	}
 	return max(lacking, 0)
+}
+
+func (d *draft) outlastsGrace(since host.Instant) bool {
+	return since != 0 && d.now.Sub(since) >= d.Timing.RebuildAfter
 }
 
 func (d *draft) keepOut(s *nodeState) {

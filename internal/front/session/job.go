@@ -138,6 +138,9 @@ func jobError(err error) string {
 	if errors.Is(err, partition.ErrTooLarge) {
 		return command.ErrTextTooLarge
 	}
+	if errors.Is(err, partition.ErrTimeNotLogged) {
+		return "OOM TIME is not allowed in a script or transaction when a node's disk is full."
+	}
 	return err.Error()
 }
 

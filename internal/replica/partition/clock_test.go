@@ -72,3 +72,18 @@ func TestARestartOfAllMembersEndsNoHoldEarly(t *testing.T) {
 		t.Errorf("the partition was %d ms behind its node, and then %d", before, after)
 	}
 }
+
+func TestTimeDoesNotSpendTheJournalsReserve(t *testing.T) {
+	k, a, b, _, _ := start(t, 2)
+	k.run(1, a, b)
+	a.Tick(&partition.Tick{
+		Now: k.now, NowMs: a.nowMs(), Map: a.view, Doubted: func(partmap.NodeID) bool { return false },
+		Full: func(partmap.NodeID) partition.Limit { return partition.DeletesOnly },
+	}, new(partition.Duties))
+	before := a.Marks().Last
+	var txn partition.Txn
+	want(t, "verdict", a.Begin(&txn, 0, false, a.request(new(bell))).Outcome, partition.Go)
+	txn.Tx.NowUs(0)
+	want(t, "it is refused", txn.Commit(false, new(partition.Gate)) != nil, true)
+	want(t, "the log's end", a.Marks().Last, before)
+}

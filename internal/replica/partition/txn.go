@@ -227,7 +227,7 @@ func (t *Txn) undo(detached bool) {
 }
 
 // Commit logs t's changes, if any, and a numbered write's outcome in any case. It sets g to what its reply must wait for.
-// After ErrEpochChanged or ErrTooLarge it has been undone.
+// After an error it has been undone.
 func (t *Txn) Commit(detached bool, g *Gate) error {
 	var count int
 	numbered := t.outcome.ID != 0
@@ -253,6 +253,9 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	case size > record.MaxBytes:
 		t.undo(detached)
 		return ErrTooLarge
+	case count == 0 && !numbered && t.Tx.ToldMs() > c.log.timeMs && l.full >= DeletesOnly:
+		t.undo(detached)
+		return ErrTimeNotLogged
 	case count == 0 && !numbered:
 		toldMs := t.Tx.ToldMs()
 		t.Tx.Abort()
