@@ -86,9 +86,6 @@ func (o *Outlet) wantLease(now host.Instant) loop.Waker {
 	return nil
 }
 
-// Ask has the next SendMessages ask for an answer at once.
-func (o *Outlet) Ask(now host.Instant) { o.wantedAt.CompareAndSwap(0, int64(now)) }
-
 func (o *Outlet) unansweredSince() host.Instant {
 	for _, at := range []int64{o.askedAt.Load(), o.wantedAt.Load()} {
 		if at != 0 {

@@ -253,7 +253,7 @@ func (r *receiver) run() {
 }
 
 func (r *receiver) receive(packet []byte) error {
-	if bytes.Equal(packet, padding[:]) {
+	if bytes.Equal(packet, padding[:]) || bytes.Equal(packet, probe) {
 		r.inlet.Hurry()
 		return nil
 	}

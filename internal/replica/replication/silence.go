@@ -22,6 +22,9 @@ const pulse, leastPatience = 250 * time.Millisecond, 1250 * time.Millisecond
 // padding is larger than a jumbo frame. No packet is all zeros, since each asks for a lease.
 var padding [10 << 10]byte
 
+// probe asks for an answer. It is no packet, or the failure detector would take it for a client's wait.
+var probe = padding[:1]
+
 var errSilent = errors.New("it does not answer")
 
 // listening is a sender's watch on its connection.
@@ -64,7 +67,7 @@ func (s *sender) listen(now host.Instant) error {
 		s.link.Task.RunBy(s.askedAt.Add(patience))
 	case s.since != 0 && now.Sub(s.since) >= pulse:
 		s.askedAt = now
-		s.outlet.Ask(now)
+		s.link.Frame(func(out []byte) []byte { return append(out, probe...) })
 		s.link.Task.RunBy(now.Add(patience))
 	}
 	return nil
