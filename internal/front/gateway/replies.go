@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"strings"
 
 	"example.com/baton/internal/front/once"
@@ -116,6 +117,8 @@ func (c *client) answer(r *request, reply []byte) {
 	}
 	if r.watches != nil {
 		r.settleWatches()
+	} else if c.multi.watches != nil && !r.writes() && !bytes.HasPrefix(reply, []byte("-")) {
+		c.multi.noteRead()
 	}
 	if c.blocker == r {
 		c.blocker = nil

@@ -68,15 +68,22 @@ func (t *transaction) addWatch(w *watch) {
 // forgetFailedWatches is called when the client has been given every reply, and has sent nothing more. So what it sends
 // next was sent knowing which WATCH failed. A transaction that was sent before that still counts on the watch, and gets null.
 func (t *transaction) forgetFailedWatches() {
-	if t.open || !slices.ContainsFunc(t.watches, func(w *watch) bool { return !w.confirmed }) {
+	if t.open || !slices.ContainsFunc(t.watches, (*watch).forgettable) {
 		return
 	}
 	watches := t.watches
 	*t = transaction{}
 	for _, w := range watches {
-		if w.confirmed {
+		if !w.forgettable() {
 			t.addWatch(w)
 		}
+	}
+}
+
+// noteRead is called for each read that is answered with a value.
+func (t *transaction) noteRead() {
+	for _, w := range t.watches {
+		w.relied = w.relied || w.ended
 	}
 }
 
@@ -224,7 +231,11 @@ type watch struct {
 	// name is 0, which no node knows, while there is no sending or if the watch has failed or ended.
 	name             uint64
 	confirmed, ended bool
+	// relied says that a read has succeeded since it failed. A client that has missed the error may act on that value.
+	relied bool
 }
+
+func (w *watch) forgettable() bool { return !w.confirmed && !w.relied }
 
 func (w *watch) sent(q *queue, tag uint64) {
 	w.release()

@@ -54,3 +54,15 @@ func TestAnUnknownScriptInATransactionGetsNoScript(t *testing.T) {
 			"EXEC", `*[:1 *[$"f" $"1"] -NOSCRIPT No matching script. Please use EVAL. :0]`)
 	})
 }
+
+func TestAReadBehindAFailedWatchGuardsItsTransaction(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial()
+	w.outage(func() {
+		c.send("WATCH a")
+		w.pass(gateway.DefaultTimeout - 100*ms)
+		c.send("GET a")
+		w.pass(200 * ms)
+	})
+	c.expect("-UNAVAILABLE…", "_").says("MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", "N")
+}
