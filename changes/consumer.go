@@ -42,8 +42,9 @@ func Follow(ctx context.Context, cfg Config) (*Consumer, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Consumer{r: r, activeAt: time.Now()}
+	c := &Consumer{r: r, polling: 1} // the caller is not stalled while it waits here
 	r.locked(func() {
+		defer func() { c.polling, c.activeAt = 0, time.Now() }()
 		r.deliver = c.receive
 		if err = c.start(ctx); err == nil && cfg.From == Now {
 			err = r.await(ctx, func() bool {
