@@ -252,8 +252,10 @@ func (s *session) lingers(now host.Instant) bool {
 	return !s.eof && now < until
 }
 
-// tidy enforces the time limits and accounts for the buffers.
+// tidy accounts for the buffers and enforces the time limits.
 func (s *session) tidy(now host.Instant) {
+	s.task.RunBy(s.shrink(now))
+	s.account() // first, since the limits depend on what it holds, and it may not run again
 	deadline := host.Never
 	switch {
 	case s.busy:
@@ -276,11 +278,10 @@ func (s *session) tidy(now host.Instant) {
 		s.close()
 		return
 	}
-	s.task.RunBy(min(deadline, s.shrink(now)))
+	s.task.RunBy(deadline)
 	if !s.busy {
 		s.task.RunBy(min(s.reader.dropStalled(now, s.heardAt), s.transfer.dropStalled(s, now)))
 	}
-	s.account()
 }
 
 func (s *session) close() {

@@ -133,7 +133,7 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	q := c.requests.find(n.ID)
 	gone := q == nil || q.expired != 0 || q.user != n.User || n.Floor > q.next()
 	switch {
-	case n.Harmless && (gone && !n.Empty || !gone && n.Number < q.next() && (n.Number < q.first || q.replies[n.Number-q.first].text == "")):
+	case n.Harmless && ((q == nil || q.expired != 0) && !n.Empty || !gone && n.Number < q.next() && (n.Number < q.first || q.replies[n.Number-q.first].text == "")):
 		return Runs, "" // again, and with no outcome
 	case gone, n.Floor <= n.Number && n.Number < q.first && len(q.replies) > 0 && q.replies[0].text == "":
 		// The second is a request from while its user could not write. It was forgotten before its client had the answer.

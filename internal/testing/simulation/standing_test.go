@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/baton/internal/platform/host"
 )
 
 // playSmall gives a plot one node whose allowance is 16 MiB.
@@ -78,5 +80,25 @@ func TestAPopsPipelineGivesWayToALargeRequest(t *testing.T) {
 		c.call(s).send(slices.Concat([]string{"BLPOP jobs 0"}, echoes(1000))...)
 		c.expect(c.pass(time.Second))
 		c.call(s).send(asArrays("SET k "+strings.Repeat("x", 600_000), "DEL k")).expect("+OK", ":1")
+	})
+}
+
+// Nothing wakes the session of a client that has no room for any of its reply, so it must have set its timer at once.
+func TestAClientThatReadsNothingGivesWay(t *testing.T) {
+	playSmall(t, func(c *cluster, s *server) {
+		other, read := c.call(s), "GET big"
+		for range 70 {
+			other.send(asArrays("APPEND big " + strings.Repeat("x", 100_000))).expect(":")
+		}
+		var stalled host.Conn
+		c.clients.Go(func() {
+			var err error
+			if stalled, err = c.clients.Dial(s.profile.Addr, time.Second); err == nil {
+				_, err = stalled.Write([]byte(read + "\r\n"))
+			}
+			c.expect(err)
+		})
+		c.expect(c.pass(3 * time.Second))
+		other.send(read, "DEL big").expect("$", ":1")
 	})
 }
