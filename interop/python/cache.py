@@ -6,7 +6,6 @@ import threading
 
 from django.conf import settings
 from django.core.cache import cache
-
 from driver import serve
 
 url = "redis://" + json.loads(sys.argv[1])["addrs"][0]

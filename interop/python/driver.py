@@ -8,14 +8,14 @@ import re
 import sys
 import threading
 import time
-from typing import Any, Callable
+from collections.abc import Callable
+from typing import Any
 
 import redis
 from redis.cluster import ClusterNode, RedisCluster
 from redis.exceptions import RedisClusterException, WatchError
 
-
-BLOCKING = re.compile(rb"\r\nB(LPOP|RPOP|RPOPLPUSH|LMOVE|LMPOP|ZPOPMIN|ZPOPMAX|ZMPOP)\r\n", re.I)
+BLOCKING = re.compile(rb"\r\nB(LPOP|RPOP|RPOPLPUSH|LMOVE|LMPOP|ZPOPMIN|ZPOPMAX|ZMPOP)\r\n", re.IGNORECASE)
 
 
 def send_request(connection: Any, parts: list[bytes], *args: Any, **kwargs: Any) -> None:
@@ -98,7 +98,7 @@ def serve(handle: Callable[..., Any]) -> None:
         answer = {"id": request.pop("id")}
         try:
             answer["reply"] = handle(**request)
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001, since the test judges whatever the client raises
             answer["error"] = f"{type(error).__name__}: {error}"
         with output:
             print(json.dumps(answer, default=bytes.decode), flush=True)

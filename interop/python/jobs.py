@@ -8,7 +8,6 @@ import threading
 import warnings
 
 from celery import Celery
-
 from driver import serve
 
 url = "redis://" + json.loads(sys.argv[1])["addrs"][0]
