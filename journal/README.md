@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options that were tried and their numbers, the choice, and the wrong guesses.
 An entry tells of the code as it was then, so some name packages that have since moved. [The manual](../docs/architecture.md) describes Baton as it is now, and has the [glossary](../docs/architecture.md#glossary).
 
+[`bugs/`](bugs) has a file for each bug found since 70cda98: who found it, how it showed, its cause, its fix, its test and its cost. For one that stays open, the file says what was tried.
+
 ## Writes and replication
 
 - [write-path](write-path.md): Where a write's processor time went, and the first changes that cut it
@@ -22,6 +24,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [overload](overload.md): Keeping an overloaded cluster from failing over live nodes
 - [restarted-voters](restarted-voters.md): How a voter with an old or empty disk votes again under its Raft id
 - [changes-of-voters](changes-of-voters.md): A hole in that rule just after a change of voters, and how it was closed
+- [lines-of-maps](lines-of-maps.md): Fencing off the maps from before a forced vote
 - [addresses](addresses.md): Nodes that restart at new addresses, and copies of a running node's folder
 - [controller-traffic](controller-traffic.md): Why the controller of 1,000 nodes choked on its own traffic
 - [placement](placement.md): How many peers a node shares partitions with
@@ -53,6 +56,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [follow-output](follow-output.md): When `baton follow` may count a line as delivered
 - [sinks](sinks.md): Sinks that acknowledge batches, and a gateway's `CHANGES.CONSUME`
 - [import](import.md): Following a Redis whose keys expire on both sides, and the way back
+- [way-back-ledger](way-back-ledger.md): How the way back knows what Redis has lost since it last ran
 - [packed-changes](packed-changes.md): A cheaper form of a change, and what streams still cost a node
 - [examples](examples.md): Example consumers that keep their state in memory, with standbys
 
@@ -109,7 +113,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [planted-bugs](planted-bugs.md): Planting bugs, to show that the checks can fail
 - [promises-check](promises-check.md): Checking the promises with a recorder that shares no code with Baton
 - [upgrade](upgrade.md): Checking the move from the first release against that release's own answers
-- [bugs](bugs.md): A table of real bugs, what found each, and the test that guards it
+- [bugs](bugs.md): A table of the bugs fixed up to 70cda98, what found each, and the test that guards it
 
 ## Measuring
 
