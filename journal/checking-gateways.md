@@ -43,3 +43,8 @@ No seed showed a write applied twice.
 
 Each rule has one in `planted/bugs_once.go`. Seven were caught within 25 seeds. A reply dropped above the floor took 146, and a write in doubt that lands late took 835,
 since its first sending must outlast its link. Only a long run searches for those. No seed is expected to catch `gone` without a lease: ids are lost only in a recovery, whose keys the checker skips.
+
+## How late an answer may be
+
+The checker once allowed a second past the timeout on real processes, which is past the 2 s that some clients wait. It allows P8's tenth, and 50 ms for the trip.
+A busy machine is measured and not guessed at: the fault runner records each time that its own thread is kept waiting, and a call gets just those stalls more.

@@ -40,7 +40,8 @@ type blockedPop struct {
 	queue *queue
 	link  *link
 
-	// answered says that a wait has been, so the partition was serving.
+	// answered says that a wait has been since the pop's own timeout ended. An earlier answer would not do: the partition
+	// may be out by then, and a write that is sent to it is not given up.
 	called, answered bool
 	// sawEmpty says that the keys have been empty since the command arrived, so null is a right answer.
 	sawEmpty bool
@@ -104,7 +105,7 @@ func (p *blockedPop) proceed(unsure bool) {
 		p.end()
 	case c.account.queues == nil:
 		c.task.RunBy(min(p.due, w.now.Add(min(time.Millisecond+w.now.Sub(p.arrived)/8, mapPollTime))))
-	case p.called || late && p.answered:
+	case p.called || p.answered:
 		if unsure {
 			break
 		}
@@ -114,7 +115,7 @@ func (p *blockedPop) proceed(unsure bool) {
 		c.await(p.write)
 		p.write.due = min(p.write.due, max(p.due, w.now.Add(w.cfg.Timeout/10)))
 		c.account.queueFor(p.slot).add(p.write)
-	case p.wait == nil && p.tag == 0:
+	case p.wait == nil && (p.tag == 0 || late):
 		p.wait = p.request(once.Wait, p.keys, p.keyArgs)
 		p.wait.due = w.now
 		c.account.queueFor(p.slot).add(p.wait)
@@ -180,13 +181,13 @@ func (p *blockedPop) withdrawWait() {
 
 // waitAnswered takes the node's answer to the wait.
 func (p *blockedPop) waitAnswered(answer []byte) {
-	p.wait, p.answered, p.sawEmpty = nil, true, p.sawEmpty || string(answer) == once.Empty
+	p.wait, p.answered, p.sawEmpty = nil, p.client.worker.now >= p.until, p.sawEmpty || string(answer) == once.Empty
 	if c := p.client; bytes.HasPrefix(answer, []byte("-")) {
 		start := len(c.out.Buf)
 		c.out.Raw(answer)
 		c.keepInOrder(start)
 		p.end()
-	} else if c.worker.now >= p.until {
+	} else if p.answered {
 		c.task.Post()
 	}
 }

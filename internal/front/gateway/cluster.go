@@ -182,7 +182,8 @@ func (a *account) followsMap() bool {
 	return slices.ContainsFunc(a.links, func(l *link) bool { return l.version != 0 })
 }
 
-// probe has every node that is linked show that it is alive, or lose its link.
+// probe has every node that is linked show that it is alive, or lose its link. An idle link can die unnoticed, and
+// would then bring no news of a failover.
 func (a *account) probe() {
 	if a.now.Sub(a.probedAt) < pingTime {
 		return
@@ -200,14 +201,13 @@ func (a *account) probe() {
 // doubtMap is called when an active refuses a request or cannot be reached. If that lasts, the map may be wrong for good:
 // a forced recovery can use versions again, and pushes list only what has changed. So it is read afresh.
 func (a *account) doubtMap() {
-	if a.now.Sub(a.doubtedAt) > doubtTime {
+	if a.probe(); a.now.Sub(a.doubtedAt) > doubtTime {
 		a.doubtsSince = a.now
 	}
 	if a.doubtedAt = a.now; a.now.Sub(a.doubtsSince) < doubtTime {
 		return
 	}
 	a.doubtsSince = a.now
-	a.probe()
 	current := slices.DeleteFunc(slices.Clone(a.links), func(l *link) bool { return l.version == 0 || l.version < a.version })
 	if len(current) > 0 {
 		current[a.host.Random()%uint64(len(current))].follow()

@@ -10,11 +10,14 @@ import (
 func TestAClientThatMayBePhpRedisIsClosedAfterAFailedExec(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
 	php, greeted, pipelining := w.dial(), w.dial().says("HELLO 2", "*[…"), w.dial()
+	split := w.dial()
 	w.outage(func() {
-		php.says("MULTI", "+OK", "INCR a", "+QUEUED").says("EXEC", "-UN…").expectEnd()
-		greeted.says("MULTI", "+OK", "INCR a", "+QUEUED").says("EXEC", "-UN…")
+		php.says("MULTI", "+OK").says("INCR a", "+QUEUED").says("EXEC", "-UN…").expectEnd()
+		greeted.says("MULTI", "+OK").says("INCR a", "+QUEUED").says("EXEC", "-UN…")
+		split.says("MULTI", "+OK", "INCR a", "+QUEUED").says("EXEC", "-UN…") // as when a packet ends before the EXEC
 		pipelining.send("MULTI", "INCR a", "EXEC").expect("+OK", "+QUEUED", "-UN…")
 	})
 	greeted.says("PING", "+PONG")
 	pipelining.says("PING", "+PONG")
+	split.says("PING", "+PONG")
 }

@@ -276,7 +276,9 @@ func (l *link) mindSilence(now host.Instant) {
 		l.fail(errSilent)
 	default:
 		l.quietSince, l.pinged = now, true
-		l.command("PING")
+		if l.command("PING"); l.flying > 0 {
+			l.account.probe()
+		}
 	}
 }
 

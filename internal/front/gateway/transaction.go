@@ -22,6 +22,7 @@ const (
 // transaction is a client's MULTI and WATCH state.
 type transaction struct {
 	open, spoiled bool
+	pipelined     bool     // one of its commands came with others
 	request       *request // MULTI and the commands so far
 	commands      int
 	slots         []int // the first two that it names: one is right, and two an error
@@ -100,13 +101,13 @@ func endsTransaction(spec *command.Spec) bool {
 
 var multiCommand = [][]byte{[]byte("MULTI")}
 
-func (c *client) startMulti(*step) {
+func (c *client) startMulti(st *step) {
 	t := &c.multi
 	if t.open {
 		c.out.Error("ERR MULTI calls can not be nested")
 		return
 	}
-	t.open, t.request = true, c.worker.newRequest(verbOf(t.watches != nil))
+	t.open, t.pipelined, t.request = true, !c.cameAlone(st), c.worker.newRequest(verbOf(t.watches != nil))
 	t.request.addCommand(multiCommand)
 	c.out.OK()
 }
@@ -118,6 +119,7 @@ func (c *client) enqueue(st *step) {
 	runsOnNode := spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "unwatch" ||
 		spec.Scope == command.Local && !spec.NoScript
 	why := ""
+	t.pipelined = t.pipelined || !c.cameAlone(st)
 	switch t.touch(st.slot); {
 	case c.state.Leaves(st.args):
 		why = "NOMULTI " + command.ErrTextOtherDatabase
@@ -147,7 +149,7 @@ func (c *client) enqueue(st *step) {
 	c.out.Error(why)
 }
 
-func (c *client) exec(*step) {
+func (c *client) exec(st *step) {
 	t := &c.multi
 	switch {
 	case !t.open:
@@ -167,7 +169,7 @@ func (c *client) exec(*step) {
 		}
 		r.buf, r.args, r.watches = w.Buf, r.args+2+len(t.watches), t.watches
 		t.request, t.watches = nil, nil
-		c.hangsOnError = c.mayBePhpRedis()
+		c.hangsOnError = c.mayBePhpRedis(st)
 		c.start(r, t.slot())
 	}
 	t.reset(c.worker)
@@ -175,9 +177,14 @@ func (c *client) exec(*step) {
 
 // mayBePhpRedis is asked at EXEC. phpredis 5.3 takes any reply to that for an array, so after an error only a closed
 // connection frees it. It sends no name and no HELLO, and waits for each reply, so closing cuts no pipeline short.
-func (c *client) mayBePhpRedis() bool {
+func (c *client) mayBePhpRedis(st *step) bool {
 	l := c.state.Labels()
-	return l.LibName == "" && !l.Greeted && c.head == nil && c.out.unsent() == 0 && string(c.socket.Input()) == "*1\r\n$4\r\nEXEC\r\n"
+	return l.LibName == "" && !l.Greeted && !c.multi.pipelined && c.cameAlone(st) && string(st.text) == "*1\r\n$4\r\nEXEC\r\n"
+}
+
+// cameAlone reports that a command is all the input, and that those before it had been answered.
+func (c *client) cameAlone(st *step) bool {
+	return c.head == nil && c.out.unsent() == 0 && len(c.socket.Input()) == len(st.text)
 }
 
 func (c *client) discard(*step) {

@@ -24,14 +24,13 @@ type Options struct {
 	// ExpirySlack is how much sooner than its deadline a key may expire, since the
 	// nodes' clocks differ from each other and from the record's.
 	ExpirySlack time.Duration
-	// Lateness is how long after its timeout a gateway's answer may arrive.
-	Lateness time.Duration
+	// ClockDrift is the fraction by which a gateway's clock may be slow.
+	ClockDrift float64
 }
 
 // Defaults for Options.
 const (
 	DefaultTimeout     = 30 * time.Second
-	DefaultLateness    = time.Second // which still comes before go-redis gives up
 	DefaultExpirySlack = 250 * time.Millisecond
 )
 
@@ -111,7 +110,6 @@ func (k *checker) partition(id int) *partition {
 func Check(events []Event, options Options) Report {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.ExpirySlack = cmp.Or(options.ExpirySlack, DefaultExpirySlack)
-	options.Lateness = cmp.Or(options.Lateness, DefaultLateness)
 	k := &checker{Options: options, partitions: map[int]*partition{}, marked: map[string]*call{}}
 	k.gateways.timeouts = map[string]int64{}
 	k.load(events)
@@ -200,6 +198,8 @@ func (k *checker) load(events []Event) {
 			finished[e.Source] = true
 		case KindCalm:
 			k.gateways.calms = append(k.gateways.calms, c)
+		case KindStall:
+			k.gateways.stalls = append(k.gateways.stalls, c)
 		case KindClock, KindGateway:
 		default:
 			k.violate(RuleRecord, "event %d is of unknown kind %q", i+1, e.Kind)

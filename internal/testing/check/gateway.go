@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/sha1" //nolint:gosec // Redis names scripts by it
 	"encoding/hex"
+	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -18,6 +20,25 @@ var gatewayRefusals = []string{"UNAVAILABLE", "OOM", "EXECABORT"}
 type gateways struct {
 	timeouts map[string]int64 // by address
 	calms    []*call
+	stalls   []*call
+}
+
+const (
+	// tripTime is what a call may spend on its way to a gateway and back.
+	tripTime = int64(50 * time.Millisecond)
+	// noticeTime is how far a client's view of a gateway's fault may be from the record's.
+	noticeTime = int64(250 * time.Millisecond)
+)
+
+// allowedFor is how long a call may take after its turn has come, and any timeout of its own has ended. P8 gives it
+// the gateway's timeout and a tenth.
+func (k *checker) allowedFor(c *call) int64 {
+	timeout := k.gateways.timeouts[c.Node]
+	allowed := timeout + timeout/10 + tripTime + int64(k.ClockDrift*float64(timeout+blocksFor(c)))
+	for _, stall := range k.gateways.stalls {
+		allowed += max(0, min(stall.got, c.got)-max(stall.sent, c.sent))
+	}
+	return allowed
 }
 
 // backlog is a connection's calls that have been waiting for each other.
@@ -48,7 +69,7 @@ func (k *checker) checkGateways() {
 }
 
 func (k *checker) checkRelayed(c *call, before backlog) {
-	timeout, lateness, code := k.gateways.timeouts[c.Node], int64(k.Lateness), Code(c.Reply)
+	timeout, allowed, code := k.gateways.timeouts[c.Node], k.allowedFor(c), Code(c.Reply)
 	calm := slices.ContainsFunc(k.gateways.calms, func(calm *call) bool { return calm.sent <= before.began && c.Sent+before.blocked+timeout <= calm.got })
 	if calm {
 		k.report.Calm++
@@ -57,11 +78,14 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 	// Neither a lost id nor a write that fails in one of its slots has to wait.
 	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c)
 	patience := timeout + blocksFor(c)
-	// A blocking pop that has been sent is never given up, so its reply may take as long as an outage does.
-	owed := blocksFor(c) > 0 && !calm && code != "UNAVAILABLE"
-	switch took := c.Got - max(before.ended, c.Sent) - blocksFor(c); {
+	until := max(before.ended, c.Sent) + blocksFor(c)
+	took := c.Got - until
+	owed := blocksFor(c) > 0 && took > allowed && !calm && code != "UNAVAILABLE" && k.mayBeLate(c, until, allowed)
+	switch {
 	case c.Broken != "":
-		if !c.Idle && !owed && !before.stuck && wellSince(before.opened-lateness) {
+		// Only its client may give up on a pop that is owed, and with it on the calls behind.
+		waited := (owed || before.stuck) && strings.HasSuffix(c.Broken, os.ErrDeadlineExceeded.Error())
+		if !c.Idle && !waited && wellSince(before.opened-noticeTime) {
 			k.violate(RuleAnswered, "a gateway that had no fault dropped a connection, or left it unanswered").by(c)
 		}
 	case calm && code != "":
@@ -71,10 +95,10 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 	case !wellSince(before.began):
 	case timedOut && c.Got-before.began < patience*9/10:
 		k.violate(RuleAnswered, "a gateway gave up before its timeout of %v", time.Duration(timeout)).by(c)
-	case took > timeout+lateness && !c.Idle && !sweeps(c) && !owed:
+	case took > allowed && !c.Idle && !sweeps(c) && !owed:
 		k.violate(RulePrompt, "a gateway with a timeout of %v took %v", time.Duration(timeout), time.Duration(took)).by(c)
-	case calm && c.Reply == nil && blocksFor(c) > timeout+lateness:
-		k.checkWoken(c, timeout+lateness)
+	case calm && c.Reply == nil && blocksFor(c) > allowed:
+		k.checkWoken(c, allowed)
 	}
 }
 

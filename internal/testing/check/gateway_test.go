@@ -17,11 +17,18 @@ func relayed(source string, ms, took int64, command string, reply any) check.Eve
 func TestGatewayRules(t *testing.T) {
 	unknown, unavailable := check.Error{Text: "UNKNOWN outcome"}, check.Error{Text: "UNAVAILABLE for now"}
 	calm := check.Event{Kind: check.KindCalm, Source: "x", Sent: 1, Got: 9e9}
+	stall := check.Event{Kind: check.KindStall, Source: "x", Sent: 1050e6, Got: 1150e6}
 	killed := check.Event{Kind: check.KindFault, Source: "x", Nodes: []string{"g:1"}, Sent: 101e6, Got: 102e6}
 	incr, doubt := relayed("x", 100, 10, "INCR n", int64(1)), relayed("x", 100, 1000, "INCR n", unknown)
 	dropped := with(incr, func(e *check.Event) { e.Reply, e.Broken = nil, "EOF" })
 	unanswered := func(command string) check.Event {
 		return with(relayed("x", 100, 6000, command, nil), func(e *check.Event) { e.Broken = "i/o timeout" })
+	}
+	push := relayed("y", 50, 10, "RPUSH q <1>", int64(1))
+	latePop := relayed("x", 100, 7000, "BLPOP q 1", []any{"q", "<1>"})
+	served, servedDirectly := relayed("y", 2000, 10, "GET {q}n", nil), callAt("y", 2000, "GET {q}n", nil)
+	fault := func(from, to int64) check.Event {
+		return check.Event{Kind: check.KindFault, Source: "x", Sent: from * 1e6, Got: to * 1e6}
 	}
 	mset := relayed("x", 100, 10, "MSET a <1> {a}b <1> c <2>", "OK")
 	scan := func(ms int64, from, next string, keys ...any) check.Event {
@@ -62,17 +69,32 @@ func TestGatewayRules(t *testing.T) {
 
 		"a timeout in a calm":              {[]check.Event{calm, doubt}, check.RuleAnswered},
 		"an error before the timeout":      {[]check.Event{relayed("x", 100, 500, "GET n", unavailable)}, check.RuleAnswered},
-		"an answer long after it":          {[]check.Event{relayed("x", 100, 2100, "GET n", nil)}, check.RulePrompt},
+		"an answer long after it":          {[]check.Event{relayed("x", 100, 1200, "GET n", nil)}, check.RulePrompt},
+		"it is late by a stall":            {[]check.Event{stall, relayed("x", 100, 1200, "GET n", nil)}, ""},
+		"it is later than that":            {[]check.Event{stall, relayed("x", 100, 1300, "GET n", nil)}, check.RulePrompt},
 		"an error that clients retry":      {[]check.Event{relayed("x", 100, 10, "GET n", check.Error{Text: "TRYAGAIN later"})}, check.RuleReply},
 		"a connection is dropped":          {[]check.Event{dropped}, check.RuleAnswered},
 		"it is dropped by a gateway's end": {[]check.Event{calm, killed, dropped}, ""},
 
-		"a pop outlasts an outage": {[]check.Event{relayed("x", 100, 5000, "BLPOP q 1", nil)}, ""},
-		"it is late in a calm":     {[]check.Event{calm, relayed("x", 100, 5000, "BLPOP q 1", nil)}, check.RulePrompt},
-		"it is refused late":       {[]check.Event{relayed("x", 100, 5000, "BLPOP q 1", unavailable)}, check.RulePrompt},
-		"a call waits behind it":   {[]check.Event{unanswered("BLPOP q 1"), unanswered("INCR n")}, ""},
-		"it waits ahead of it":     {[]check.Event{unanswered("INCR n"), unanswered("BLPOP q 1")}, check.RuleAnswered},
-		"it is given up":           {[]check.Event{relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
+		"a pop outlasts an outage": {[]check.Event{push, latePop}, ""},
+		"it is late in a calm":     {[]check.Event{calm, push, latePop}, check.RulePrompt},
+		"it is refused late":       {[]check.Event{push, relayed("x", 100, 5000, "BLPOP q 1", unavailable)}, check.RulePrompt},
+		"it had nothing to take":   {[]check.Event{relayed("x", 100, 5000, "BLPOP q 1", nil)}, check.RulePrompt},
+		"its list had been emptied": {[]check.Event{
+			push, relayed("y", 65, 10, "LPOP q", "<1>"), relayed("y", 80, 10, "LPOP q", nil), relayed("x", 100, 5000, "BLPOP q 1", nil),
+		}, check.RulePrompt},
+		"its partition is back":                 {[]check.Event{push, latePop, servedDirectly}, check.RulePrompt},
+		"it is back for others only":            {[]check.Event{push, latePop, servedDirectly, fault(100, 6000)}, ""},
+		"it is back for its gateway":            {[]check.Event{push, latePop, served, fault(100, 6000)}, check.RulePrompt},
+		"it goes out again":                     {[]check.Event{push, latePop, served, fault(2005, 6000)}, ""},
+		"it is back, and the pop gets no reply": {[]check.Event{push, unanswered("BLPOP q 1"), served}, check.RuleAnswered},
+		"the pop's connection is dropped": {
+			[]check.Event{push, with(unanswered("BLPOP q 1"), func(e *check.Event) { e.Broken = "EOF" })}, check.RuleAnswered,
+		},
+		"a call waits behind it":    {[]check.Event{push, unanswered("BLPOP q 1"), unanswered("INCR n")}, ""},
+		"it is late after its turn": {[]check.Event{push, latePop, relayed("x", 100, 9100, "INCR n", int64(1))}, check.RulePrompt},
+		"it waits ahead of it":      {[]check.Event{push, unanswered("INCR n"), unanswered("BLPOP q 1")}, check.RuleAnswered},
+		"it is given up":            {[]check.Event{relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
 
 		"keys of several slots":        {[]check.Event{mset, relayed("y", 200, 10, "DEL c d", int64(1)), relayed("y", 300, 10, "MGET c a", []any{nil, "<1>"})}, ""},
 		"values in the wrong order":    {[]check.Event{mset, relayed("y", 200, 10, "MGET c a", []any{"<1>", "<2>"})}, check.RuleLinearizable},

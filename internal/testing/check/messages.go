@@ -207,13 +207,12 @@ func (k *checker) checkDropped(s *call) {
 	}
 	k.report.Dropped++
 	_, relayed := k.gateways.timeouts[s.Node]
-	lateness := int64(k.Lateness)
 	topic := s.args()[1]
 	trimmed := !k.trimsKnown || slices.ContainsFunc(k.trims, func(t *call) bool {
 		source := topic == ExpiryChannel || strings.HasSuffix(topic, "*") || t.Trim.Partition == PartitionOf(topic, k.count)
 		return source && s.sent <= t.got && t.sent <= s.Ended
 	})
-	if relayed && k.report.Timed && k.lossEnded == 0 && !trimmed && !k.faults.touched(s.Node, s.sent-lateness, s.Ended+lateness) {
+	if relayed && k.report.Timed && k.lossEnded == 0 && !trimmed && !k.faults.touched(s.Node, s.sent-noticeTime, s.Ended+noticeTime) {
 		k.violate(RuleMessageHeard, "a gateway that had no fault dropped a subscriber").by(s)
 	}
 }

@@ -31,6 +31,8 @@ const (
 	// KindCalm says that from Sent to Got, faults came one at a time to a healthy cluster. Each was
 	// either much shorter than the gateways' timeout, or the failure of one node that the cluster could spare.
 	KindCalm Kind = "calm"
+	// KindStall says that from Sent to Got, the machine that runs the gateways and their clients was too busy to run a thread.
+	KindStall Kind = "stall"
 	// KindWatchTrims states that the record holds every Trim. Without it any stream may be told "trimmed".
 	KindWatchTrims Kind = "watch-trims"
 	// KindTrim is a Trim that took effect between Sent and Got.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/baton/internal/testing/check"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -18,6 +19,18 @@ func (r *run) startGateways(ctx context.Context) error {
 		r.gateways, r.Workload.Gateways = append(r.gateways, g), append(r.Workload.Gateways, g.Addr)
 	}
 	return nil
+}
+
+// recordStalls notes when this process is kept from running. A gateway on the same machine may be as late as that.
+func recordStalls(ctx context.Context, record *check.Recorder) {
+	const nap = 5 * time.Millisecond
+	for last := record.Now(); ctx.Err() == nil; {
+		time.Sleep(nap)
+		due, now := last+int64(nap), record.Now()
+		if last = now; now-due > int64(nap) {
+			record.Add(check.Event{Kind: check.KindStall, Sent: due, Got: now})
+		}
+	}
 }
 
 // strikeGateways follows a plan of its own, so that these faults meet the nodes' at any point.

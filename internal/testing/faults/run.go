@@ -81,6 +81,9 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 	if err := r.startGateways(ctx); err != nil {
 		return nil, err
 	}
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go recordStalls(watching, r.record)
 	load := workload.Start(&system.Host{}, r.record, r.Workload)
 	var beside errgroup.Group
 	beside.Go(func() error { return r.strikeGateways(ctx) })

@@ -101,9 +101,10 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	if err != nil {
 		return err
 	}
-	options := check.Options{Lateness: 250 * time.Millisecond}
+	var options check.Options
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ExpirySlack = check.DefaultExpirySlack + r.world.Now()/20
+		options.ClockDrift = 0.025
 	}
 	report := check.Check(c.record.Events(), options)
 	for what, n := range map[string]int{

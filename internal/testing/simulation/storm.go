@@ -115,6 +115,9 @@ func (c *cluster) forAWhile(what string, undo func(), victims ...*server) {
 	for _, s := range victims {
 		ends = append(ends, s.ail(what))
 	}
+	if victims == nil {
+		ends = append(ends, c.record.Fault(what))
+	}
 	undone := false
 	once := func() {
 		if !undone {

@@ -1,0 +1,63 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// P8 lets a blocking pop be late in one case: it may have taken an element, and its partition is out.
+
+// relinkTime is how long after a fault a gateway's worker may still be on a dead link, though another's is mended.
+const relinkTime = int64(1500 * time.Millisecond)
+
+// mayBeLate is given a blocking pop whose own timeout had ended by a time, and how long a gateway may take after that.
+func (k *checker) mayBeLate(pop *call, until, allowed int64) bool {
+	return !k.surelyEmpty(pop, until+allowed) && !k.cameBack(pop, until, allowed)
+}
+
+// surelyEmpty reports that a pop's key had no element from its sending until a time.
+func (k *checker) surelyEmpty(pop *call, to int64) bool {
+	key, added, seenEmpty := pop.args()[1], int64(0), int64(1)
+	for _, c := range k.calls {
+		if c.outcome == refused || !slices.ContainsFunc(c.Commands, func(args []string) bool { return slices.Contains(args, key) }) {
+			continue
+		}
+		list, isList := c.Reply.([]any)
+		_, blocks := blockingPops[c.args()[0]]
+		_, writes, _ := shape(c)
+		switch {
+		case blocks || slices.Contains([]string{"LPOP", "RPOP", "ZPOPMIN", "LRANGE", "ZRANGE"}, c.args()[0]):
+			if c.outcome == answered && c.got <= pop.sent && (c.Reply == nil || isList && len(list) == 0) {
+				seenEmpty = max(seenEmpty, c.sent)
+			}
+		case !writes || c.sent > to:
+		case c.outcome == doubtful:
+			return false
+		default:
+			added = max(added, c.got)
+		}
+	}
+	return k.lossEnded == 0 && seenEmpty > added
+}
+
+// cameBack reports that a pop's partition served another call after the pop's own timeout, and that the pop was still
+// unanswered when a gateway would have had time for it. No new fault may have begun meanwhile. One that is going on may
+// part the gateway from the partition, so then only a call through that gateway counts.
+func (k *checker) cameBack(pop *call, until, allowed int64) bool {
+	partition := PartitionOf(Tag(pop.args()[1]), k.count)
+	return slices.ContainsFunc(k.calls, func(c *call) bool {
+		if c.outcome != answered || c.sent < until || c.got+allowed >= pop.got || spansSlots(c) {
+			return false
+		}
+		if tag, _, known := shape(c); !known || blocksFor(c) > 0 || PartitionOf(tag, k.count) != partition {
+			return false
+		}
+		due := c.got + allowed
+		if slices.ContainsFunc(k.faults.spans, func(f *call) bool { return f.sent <= due && c.sent-relinkTime <= f.got }) {
+			due += relinkTime
+		}
+		return due < pop.got && !slices.ContainsFunc(k.faults.spans, func(f *call) bool {
+			return f.sent <= due && c.sent <= f.got && (f.sent >= c.sent || c.Node != pop.Node)
+		})
+	})
+}

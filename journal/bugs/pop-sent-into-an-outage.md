@@ -1,0 +1,15 @@
+# A blocking pop that had taken nothing waited out a whole outage
+
+**Found by** a reading of the checker (by a model), which had been made to excuse any late pop outside a calm.
+
+**How it showed.** A pop found an element that was kept for an earlier waiter. Then its partition went out. It got no reply until the partition was back, however short its timeout.
+
+**Cause.** At its timeout the gateway sent the pop itself, on the word of that old answer. A pop that has been sent is never given up.
+
+**Fix.** The gateway asks again with a wait, which it can give up, and pops only on a fresh answer.
+
+**The checker** (`check/latepop.go`) lets a pop be late only if its key may have had an element, and only until another call shows that its partition is back. Only its client may end the wait, and the calls behind it are timed from its reply.
+
+**Test.** `TestAPopThatWasNeverCalledDoesNotWaitOutAnOutage`, and the cases of `TestGatewayRules`.
+
+**Cost.** One more round trip for a pop that times out without having seen its keys empty.
