@@ -33,6 +33,8 @@ type Consumer struct {
 	polling  int       // calls of Poll
 	activeAt time.Time // when one last ended, or the caller last showed progress
 	unbuilt  []*stream // that the events of the last Poll complete
+
+	warnedSkipped bool
 }
 
 // Follow connects to a cluster and starts following it. With From set to Now, it returns once

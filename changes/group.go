@@ -64,10 +64,6 @@ type group struct {
 // With Now it then fixes the start of every partition, since the others' shares may be claimed much later.
 func (c *Consumer) join(ctx context.Context) error {
 	cfg, chosen := &c.r.cfg, c.r.chosen()
-	bind := func(p int, options ...string) *request {
-		return call(p, func(_ any, refused error) error { return cfg.mismatch(refused) },
-			cfg.appendFilter(append([]string{"CHANGES.BIND", strconv.Itoa(p), cfg.Name}, options...))...)
-	}
 	first := func() int {
 		if chosen[0] == 0 { // which may be down
 			return c.r.membersAt
@@ -75,7 +71,7 @@ func (c *Consumer) join(ctx context.Context) error {
 		return chosen[0]
 	}
 	for bound := false; !bound; {
-		q := bind(first())
+		q := c.bind(first(), func(any) {})
 		c.r.submit(q)
 		err := c.r.await(ctx, func() bool { bound = !c.r.pending(q); return bound || q.partition != first() })
 		if c.r.cancel(q); cmp.Or(err, c.r.err) != nil {
@@ -83,11 +79,7 @@ func (c *Consumer) join(ctx context.Context) error {
 		}
 	}
 	if cfg.From == Now && !cfg.InMemory {
-		var starts []*request
-		for _, p := range chosen {
-			starts = append(starts, bind(p, "NOW"))
-		}
-		if err := c.r.callAll(ctx, starts...); err != nil {
+		if err := c.fixStarts(ctx, chosen); err != nil {
 			return err
 		}
 	}
@@ -95,6 +87,41 @@ func (c *Consumer) join(ctx context.Context) error {
 	c.group.tend()
 	c.r.every(tick, c.group.tend)
 	return nil
+}
+
+func (c *Consumer) bind(p int, bound func(reply any), options ...string) *request {
+	cfg := &c.r.cfg
+	return call(p, func(reply any, refused error) error { bound(reply); return cfg.mismatch(refused) },
+		cfg.appendFilter(append([]string{"CHANGES.BIND", strconv.Itoa(p), cfg.Name}, options...))...)
+}
+
+// fixStarts stores the name's "now" in each partition that has no position. One that has been through a restore or a
+// forced recovery cannot tell a new name from one that it has lost, so it is told what the rest of its database knows.
+func (c *Consumer) fixStarts(ctx context.Context, partitions []int) error {
+	var asks, starts []*request
+	var unsure []int
+	var known [client.Databases]string
+	for _, p := range partitions {
+		asks = append(asks, c.bind(p, func(reply any) {
+			switch past, _ := reply.(string); {
+			case past == "UNSURE":
+				unsure = append(unsure, p)
+			case known[c.r.routes.Database(p)] != "USED":
+				known[c.r.routes.Database(p)] = past
+			}
+		}, "NOW", "ASK"))
+	}
+	if err := c.r.callAll(ctx, asks...); err != nil {
+		return err
+	}
+	for _, p := range unsure {
+		options := []string{"NOW"}
+		if past := known[c.r.routes.Database(p)]; past != "" {
+			options = append(options, past)
+		}
+		starts = append(starts, c.bind(p, func(any) {}, options...))
+	}
+	return c.r.callAll(ctx, starts...)
 }
 
 func (g *group) joined() bool { return g.members != nil }

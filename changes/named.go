@@ -48,6 +48,7 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 		pos.Branch, pos.Seq = f.id("branch"), f.Natural("seq")
 	}
 	rewound, keep := f.Natural("rewound") != 0, f.Natural("keep")
+	skipped := f.Value("skipped") != nil
 	if f.Err() != nil {
 		return f.Err()
 	}
@@ -59,10 +60,13 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 	case cfg.Resync || cfg.From == Snapshot && pos.Seq == 0:
 		pos, stored = Position{History: pos.History, NeedsSnapshot: true}, true
 		if cfg.Resync { // else the snapshot's own rollback will do
-			s.tellRewound(0, pos)
+			s.tellRewound(Rewound, 0, pos)
 		}
+	case skipped:
+		s.c.warnSkipped()
+		s.tellRewound(Skipped, keep, pos)
 	default: // with Now too, since joining stored a start, and so the name's record has been lost since
-		s.tellRewound(keep, pos)
+		s.tellRewound(Rewound, keep, pos)
 		stored = true
 	}
 	s.start(pos, stored)
@@ -71,12 +75,20 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 
 // tellRewound queues the rollback that a claim reported. The stream resumes later than keep if the
 // name began there with Now.
-func (s *stream) tellRewound(keep uint64, resume Position) {
-	e := Event{Partition: s.partition, Kind: KindRollback, Reason: Rewound, Seq: keep, Resume: resume, Token: s.token}
+func (s *stream) tellRewound(why Reason, keep uint64, resume Position) {
+	e := Event{Partition: s.partition, Kind: KindRollback, Reason: why, Seq: keep, Resume: resume, Token: s.token}
 	if keep == resume.Seq {
 		e.Branch = resume.Branch
 	}
 	s.c.queue = append(s.c.queue, e)
+}
+
+func (c *Consumer) warnSkipped() {
+	if !c.warnedSkipped {
+		c.warnedSkipped = true
+		c.r.cfg.Logger.Warn("the name starts from now, as a new one; if it ran before the cluster was restored or recovered, "+
+			"it misses the changes since: forget it, and start it from a snapshot", "name", c.r.cfg.Name)
+	}
 }
 
 // commitStart stores a new consumer's first position before anything is delivered. Otherwise a

@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"example.com/baton/changes"
@@ -89,4 +91,55 @@ func TestNameFromNowMissesNoWriteAfterARestoreThatLostIt(t *testing.T) {
 	d.set("new", 100, 100, 16)
 	d.follow(stopped).until(nil).wantAllSaved()
 	running.until(func() bool { return running.changes >= 100 }).wantAllSaved()
+}
+
+// A library that follows the manual rolls its sink back to keep, so that must be 0 whatever the name had committed.
+func TestARewoundClaimKeepsNothing(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	d.set("k", 100, 100, 16)
+	d.cli("follow", "--name", "committed", "--until", "now")
+	d.cli("follow", "--name", "reset", "--until", "now")
+	wantRewound := func(name string) {
+		t.Helper()
+		fields := map[string]string{}
+		for field := range slices.Chunk(wire.Dial(t, d.Node(0).Addr, 2).Call("CHANGES.CLAIM", "0", name).Parts, 2) {
+			fields[field[0].Text] = field[1].Text
+		}
+		if fields["rewound"] != "1" || fields["keep"] != "0" {
+			t.Errorf("the claim of %q is %v", name, fields)
+		}
+	}
+	conn := wire.Dial(t, d.Node(0).Addr, 2)
+	conn.Call("CHANGES.OPEN", "0", "SNAPSHOT", "OWNER", "reset", conn.Call("CHANGES.CLAIM", "0", "reset").Parts[1].Text)
+	wantRewound("reset")
+	d.restoreInPlace(d.backUp())
+	wantRewound("committed")
+	wantRewound("unknown")
+}
+
+// One partition of four loses its data and its names, and is then trimmed. The others know which name is new.
+func TestARecoveryTellsALostNameFromANewOne(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 4, Partitions: 4, Copies: 1, MinCopies: 1, Flags: []string{"--history-budget", "16MiB", "--journal-size", "128MiB"}})
+	fromNow := func(name string) *stringMirror {
+		m := d.follow(changes.Config{Name: name, From: changes.Now, UntilNow: true, Prefixes: []string{"after"}}).until(nil)
+		m.Close()
+		return m
+	}
+	fromNow("lost")
+	d.must(d.Node(2).Wipe())
+	d.must(d.Node(2).Restart(d.ctx))
+	d.cli("recover", "--yes")
+	d.set("after", 100, 100, 16)
+	if m := fromNow("new"); m.changes > 0 || m.rollbacks[changes.Skipped] != 1 {
+		t.Errorf("a new name got %d older changes, and the rollbacks %v", m.changes, m.rollbacks)
+	}
+	want := maps.Clone(d.saved)
+	for trimmed := false; !trimmed; {
+		d.set("filler", 32, 64, 1<<20)
+		m := d.follow(changes.Config{UntilNow: true, Prefixes: []string{"after"}}).until(nil)
+		m.Close()
+		trimmed = m.snapshots == 4
+	}
+	d.saved = want
+	fromNow("lost").wantAllSaved()
 }

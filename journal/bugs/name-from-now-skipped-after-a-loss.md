@@ -6,10 +6,18 @@
 
 **Cause.** The name's record was lost with the data, so it took a new "now".
 
-**Fix.** A running process has stored its start when it joined, so it takes a missing position for a loss and goes from 0. For one that joins, the node cannot tell a lost name from a new one, and starts it at the loss.
+**First fix.** A running process has stored its start when it joined, so it takes a missing position for a loss and goes from 0. Any name that joined with no position started at the loss, while the history reached back to it.
+That had two faults, which its author noted. A lost name that came after the trim skipped writes with no word. And a new name got older changes, for as long as the history lasted: a mailer that was added a week after a restore would have sent a week's mail.
 
-**What remains.** Once the history from the loss is trimmed, a lost name that was stopped until then takes a new "now", and is only told to roll back. A snapshot in that case would go to every new name on a cluster that was ever restored, for good.
+**Fix.** A name stores its start in every partition before it claims any, so after a forced recovery the other partitions know which it is, and the consumer asks them. Neither fault is left there, at any time.
 
-**Test.** `TestANameThatALossMayHaveTakenStartsAtThatLoss`, `TestNameFromNowMissesNoWriteAfterARestoreThatLostIt`.
+After a restore of an older backup, no fix can be exact: the cluster and the joining process are in the same state, byte for byte, whether the name ran before or not. So the loss's age decides.
+For an hour the name starts at the loss, since programs that were running come back soon. After that it starts now, and each partition that passes over changes says so with a rollback whose reason is `skipped`, until a commit.
 
-**Cost.** Until that trim, a name that really is new also gets the changes since the loss. The manual says how to pass over them.
+**Rejected.** Refusing an unknown name is safe both ways, but every new name on a cluster that was ever restored would need an operator, for good. A snapshot would give a new mailer every key.
+
+**What remains.** Where no partition can tell, a new name that starts within the hour gets up to an hour of older changes, and a lost one that comes later misses changes and is told so. A database above 0 has one partition, so none can tell there. If the backup lacked it, its hour runs from its first use.
+
+**Test.** `TestARecoveryTellsALostNameFromANewOne`, `TestNameFromNowMissesNoWriteAfterARestoreThatLostIt`, and those of `partition/first_start_test.go`.
+
+**Cost.** A name's first join with `Now` writes twice to each partition that has had a loss. A failover log in a snapshot has one more optional field, the time of a loss.

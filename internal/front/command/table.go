@@ -298,7 +298,7 @@ func table() []group {
 			session("ONCE.WRITE tag partition protocol id number floor [count argument ...]", -7, "Runs commands at most once, and answers under a tag.").outsideMulti(),
 		}},
 		{"changes", "Streams", []*Spec{
-			streams("CHANGES.BIND partition name [NOW] [RESYNC] [PREFIX prefix ...]", -3, "Ties a named consumer to its options, or checks them."),
+			streams("CHANGES.BIND partition name [NOW [ASK | NEW | USED]] [RESYNC] [PREFIX prefix ...]", -3, "Ties a named consumer to its options, or checks them."),
 			streams("CHANGES.CLAIM partition name", 3, "Takes over a named consumer."),
 			streams("CHANGES.CLOSE partition", 2, "Closes a stream."),
 			streams("CHANGES.COMMIT partition name token branch seq [INITIAL]", -6, "Stores a named consumer's position."),

@@ -17,13 +17,20 @@ func (s *session) changesBind(args [][]byte) bool {
 	w := &words{rest: args[1:]}
 	p, name := w.number(), s.consumerName(w)
 	var prefixes [][]byte
-	var resync, now bool
+	var resync bool
+	var start partition.FirstStart
 	for w.more() {
 		switch word := w.next(); {
 		case command.Is(word, "resync"):
 			resync = true
 		case command.Is(word, "now"):
-			now = true
+			start = partition.StartByGuess
+		case command.Is(word, "ask") && start == partition.StartByGuess:
+			start = partition.StartIfSure
+		case command.Is(word, "new") && start == partition.StartByGuess:
+			start = partition.StartAsNew
+		case command.Is(word, "used") && start == partition.StartByGuess:
+			start = partition.StartAsUsed
 		case command.Is(word, "prefix"):
 			prefixes = w.prefix(prefixes)
 		default:
@@ -32,9 +39,17 @@ func (s *session) changesBind(args [][]byte) bool {
 	}
 	s.checkFilter(w, prefixes)
 	filter := record.NewFilter(prefixes, resync)
-	return s.gated(p, w, func(c *partition.Copy) (partition.Gate, partition.Verdict, error) {
-		return c.BindConsumer(name, filter, now, &s.request)
-	}, s.out.OK)
+	var past partition.Past
+	return s.gated(p, w, func(c *partition.Copy) (g partition.Gate, v partition.Verdict, err error) {
+		past, g, v, err = c.BindConsumer(name, filter, start, &s.request)
+		return g, v, err
+	}, func() {
+		if start == partition.StartIfSure {
+			s.out.BulkString(string(past))
+		} else {
+			s.out.OK()
+		}
+	})
 }
 
 func (s *session) changesClaim(args [][]byte) bool {
@@ -45,7 +60,12 @@ func (s *session) changesClaim(args [][]byte) bool {
 		claim, g, v, err = c.ClaimConsumer(name, &s.request)
 		return g, v, err
 	}, func() {
-		s.out.Map(5)
+		if claim.Skipped {
+			s.out.Map(6)
+			defer s.number("skipped", 1) // last, so that the other fields keep their places
+		} else {
+			s.out.Map(5)
+		}
 		s.number("token", claim.Owner)
 		if claim.Branch != 0 {
 			s.text("branch", claim.Branch.String())

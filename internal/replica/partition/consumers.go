@@ -98,6 +98,8 @@ type Claim struct {
 	// Rewound says that the sink must forget every change. That may be so of an unknown
 	// name too, since its records may have left history along with the changes.
 	Rewound bool
+	// Skipped says that the name began after the loss, so that if it had run before, it misses the changes in between.
+	Skipped bool
 }
 
 // updateConsumer logs the consumer as edit leaves it. These records are never refused for lack of space.
@@ -152,29 +154,17 @@ func bind(consumer *record.Consumer, filter record.Filter) error {
 }
 
 // BindConsumer checks a name's filter or, if it has none, stores this one. It deposes nobody.
-// With now, a name that has no position gets an initial one.
-func (c *Copy) BindConsumer(name string, filter record.Filter, now bool, r *Request) (Gate, Verdict, error) {
-	return c.updateConsumer(name, r, func(consumer *record.Consumer) error {
-		if now && consumer.Branch == 0 && !consumer.Reset {
-			consumer.Branch, consumer.Seq = c.now(filter)
-		}
+// It may also give a name that has no position an initial one.
+func (c *Copy) BindConsumer(name string, filter record.Filter, start FirstStart, r *Request) (past Past, g Gate, v Verdict, err error) {
+	g, v, err = c.updateConsumer(name, r, func(consumer *record.Consumer) error {
+		past = c.past(consumer)
+		c.place(consumer, start, filter, r)
 		if err := bind(consumer, filter); err != nil || consumer.Owner != 0 {
 			return err
 		}
 		return c.newOwner(consumer, r)
 	})
-}
-
-// now returns where a name with no position starts if it wants only what is new. After a loss it may not be a new name,
-// but one whose record was lost, and that is owed every later write. So it starts at the earliest loss that the history still
-// reaches. That is needless with Resync, for which the rollback brings a snapshot.
-func (c *Copy) now(filter record.Filter) (record.BranchID, record.Seq) {
-	for _, b := range c.log.branches {
-		if b.Lossy && !filter.Resync && b.Seq >= c.trimPoint().Seq {
-			return b.ID, b.Seq
-		}
-	}
-	return c.lead.branch.ID, c.log.savedPoint().Seq
+	return past, g, v, err
 }
 
 // lastLoss returns the newest Lossy branch, or 0.
@@ -204,7 +194,7 @@ func (c *Copy) ClaimConsumer(name string, r *Request) (claim Claim, g Gate, v Ve
 		if consumer.Reset || rewound && consumer.Heeded != 0 {
 			consumer.Branch, consumer.Seq = c.log.branches[0].ID, 0
 		}
-		claim = Claim{Consumer: *consumer, Rewound: rewound}
+		claim = Claim{Consumer: *consumer, Rewound: rewound, Skipped: c.skipped(consumer)}
 		return nil
 	})
 	return claim, g, v, err

@@ -26,6 +26,13 @@ func (n *node) claim() partition.Claim {
 	return claim
 }
 
+func (n *node) bind(filter record.Filter, start partition.FirstStart) partition.Past {
+	n.cluster.Helper()
+	past, g, v, err := n.BindConsumer("n", filter, start, n.request(new(bell)))
+	n.saved(g, v, err)
+	return past
+}
+
 func (n *node) commit(claim partition.Claim, at partition.StreamRequest, initial bool) {
 	n.cluster.Helper()
 	n.saved(n.CommitConsumer(record.Consumer{Name: "n", Owner: claim.Owner, Branch: at.Branch, Seq: at.Seq}, initial, n.request(new(bell))))
@@ -102,7 +109,7 @@ func TestNameKeepsItsFirstFilter(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	seats := record.NewFilter([][]byte{[]byte("seat:")}, false)
 	first := a.open(partition.StreamRequest{Name: "n", Owner: a.claim().Owner, Filter: seats})
-	a.saved(a.BindConsumer("n", seats, false, a.request(new(bell))))
+	a.bind(seats, partition.NoStart)
 	want(t, "the end of the owner's stream", first.stream.Check(), "")
 
 	a.trim()
@@ -111,11 +118,11 @@ func TestNameKeepsItsFirstFilter(t *testing.T) {
 	for _, q.Filter = range []record.Filter{record.NewFilter(nil, false), {Prefixes: seats.Prefixes, Resync: true}} {
 		_, _, _, err := a.OpenStream(&q, first.ready, a.request(new(bell)))
 		want(t, "a stream is refused", errors.Is(err, partition.ErrMismatch), true)
-		_, _, err = a.BindConsumer("n", q.Filter, false, a.request(new(bell)))
+		_, _, _, err = a.BindConsumer("n", q.Filter, partition.NoStart, a.request(new(bell)))
 		want(t, "a binding is refused", errors.Is(err, partition.ErrMismatch), true)
 	}
 	a.saved(a.ForgetConsumer("n", a.request(new(bell))))
-	a.saved(a.BindConsumer("n", q.Filter, false, a.request(new(bell))))
+	a.bind(q.Filter, partition.NoStart)
 }
 
 func TestALossDeposesTheOwner(t *testing.T) {
@@ -138,25 +145,9 @@ func TestBindingWithNowFixesOnlyTheFirstStart(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	for range 2 {
 		k.save(a, b, c)
-		a.saved(a.BindConsumer("n", record.Filter{}, true, a.request(new(bell))))
+		a.bind(record.Filter{}, partition.StartByGuess)
 	}
 	claim := a.claim()
 	want(t, "the start", claim.Seq, 1)
 	want(t, "rewound", claim.Rewound, false)
-}
-
-func TestANameThatALossMayHaveTakenStartsAtThatLoss(t *testing.T) {
-	k, a, b, c, _ := start(t, 3)
-	k.save(a, b, c)
-	k.epoch(partmap.ForcedRecovery, set(a, b, c))
-	k.settle(a, b, c)
-	k.save(a, b, c)
-	begin := func() record.Seq {
-		a.saved(a.ForgetConsumer("n", a.request(new(bell))))
-		a.saved(a.BindConsumer("n", record.Filter{}, true, a.request(new(bell))))
-		return a.claim().Seq
-	}
-	want(t, "the start", begin(), 1)
-	a.trim()
-	want(t, "the start once that is trimmed", begin(), 2)
 }

@@ -38,6 +38,8 @@ type Branch struct {
 	Seq   Seq   // of the last change before it
 	// Lossy marks the first branch after a restore or a forced recovery, where saved changes may have been lost.
 	Lossy bool
+	// LossMs is the time of the branch record, if that is Lossy.
+	LossMs int64 `cbor:",omitempty"`
 	// SkewMs is how far the times in the branch's records are ahead of the time of day.
 	SkewMs int64 `cbor:",omitempty"`
 }
@@ -59,6 +61,9 @@ func (b Branch) Record(timeMs int64) Record {
 // Branch decodes a record of KindBranch that stands at index i.
 func (r Record) Branch(i Index) Branch {
 	b := Branch{ID: BranchID(binary.LittleEndian.Uint64(r.Body())), Index: i, Seq: r.Seq(), Lossy: r.Body()[8] != 0}
+	if b.Lossy {
+		b.LossMs = r.TimeMs()
+	}
 	if skew := r.Body()[branchBodyBytes:]; len(skew) > 0 {
 		b.SkewMs = int64(binary.LittleEndian.Uint64(skew))
 	}

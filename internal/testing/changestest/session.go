@@ -138,6 +138,9 @@ func (s *session) run(command string, args []string) any {
 			if n := p.name(args[1]); n.position == nil && slices.Contains(args[2:], "NOW") {
 				n.position = &changes.Fork{Branch: p.log[len(p.log)-1].Branch, Seq: p.saved()}
 			}
+			if slices.Contains(args[2:], "ASK") {
+				return "NEW" // it loses no name
+			}
 			return "OK"
 		})
 	case "CHANGES.MEMBERS":
