@@ -4,10 +4,8 @@ package e2e_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -25,20 +23,15 @@ func TestFullDisk(t *testing.T) {
 	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 16, Dir: dir, Flags: []string{"--journal-size", "128MiB"}})
 
 	// The node fills the disk itself, and deletes make room.
-	// A trim that has fallen behind can still make room after a refusal, so the writes go on until one holds.
-	const batch = (1 << 20) / 20_000 // writes that trySet sends before it sees a refusal
-	var refusal error
-	for refusals, taken := 0, 0; refusals < 10; time.Sleep(200 * time.Millisecond) {
-		refusal = d.trySet(fmt.Sprint("k", d.writes, "-"), 20_000, 20_000, 20_000)
-		if refusal == nil || !strings.HasPrefix(refusal.Error(), "OOM ") || !strings.Contains(refusal.Error(), "disk") {
-			break // which wantRefusal reports
+	d.wantRefusal(d.trySet("k", 20_000, 20_000, 20_000), "disk")
+	// The first refusal comes only when no trim can help, so it holds.
+	for range 10 {
+		if n := d.status().Nodes[0]; n.HistoryBytes > max(n.MemoryBytes, 128<<20)/2 {
+			t.Fatalf("writes are refused with %d bytes of history, for %d of data", n.HistoryBytes, n.MemoryBytes)
 		}
-		if refusals++; d.writes > taken+batch {
-			refusals = 0
-		}
-		taken = d.writes
+		time.Sleep(200 * time.Millisecond)
+		d.wantRefusal(d.trySet("k", 1, 1, 16), "disk")
 	}
-	d.wantRefusal(refusal, "disk")
 	d.wantTheRestToWork()
 	d.delete(len(d.saved))
 	d.awaitRoom()

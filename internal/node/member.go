@@ -124,6 +124,9 @@ func (m *member) Full() partition.Limit {
 	return m.keeper.Full()
 }
 
+// Starved reports that the disk has lost its reserve.
+func (m *member) Starved() bool { return m.keeper.Starved() }
+
 // MapChanged opens the node to clients once its map is current, and remembers where the voters are.
 func (m *member) MapChanged(view *partmap.Map) {
 	m.roleLog.mapChanged(m.cfg.Log, view, m.agent.Controller() == m.Self())

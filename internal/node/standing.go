@@ -11,6 +11,8 @@ import (
 // standing says why a node that is up does not get the roles that the plan gives it, if it does not.
 func standing(n *partmap.Node) string {
 	switch {
+	case n.Slow == admin.FullDisk:
+		return "its disk has been full, so it keeps only the roles that no other can take"
 	case n.Slow != admin.KeepsUp:
 		return fmt.Sprintf("its %v is much slower than its peers', so it keeps only the roles that no other can take", n.Slow)
 	case n.Shunned:

@@ -16,6 +16,7 @@ import (
 )
 
 var limitProblems = [...]string{
+	partition.AwaitsTrim:   "writes wait while it trims history to make room",
 	partition.MemoryLimit:  "it is at its memory limit",
 	partition.DiskLimit:    "its disk is full",
 	partition.HistoryLimit: "its history is full of changes that a named consumer has not read",
@@ -100,7 +101,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 				node.Problem = clockProblem(c.Usage.ClockOffset)
 			}
 		}
-		if c.Full != partition.NoLimit && slices.ContainsFunc(m.Entries, func(e *partmap.Entry) bool { return e.Names(c.Node) }) {
+		if c.Full > partition.AwaitsTrim && slices.ContainsFunc(m.Entries, func(e *partmap.Entry) bool { return e.Names(c.Node) }) {
 			refusals = append(refusals, fmt.Sprintf("writes that add data are refused where %s has a copy: %s", m.Name(c.Node), limitProblems[c.Full]))
 		}
 		s.RoleChanges = append(s.RoleChanges, c.RoleChanges...)

@@ -9,8 +9,9 @@ const (
 	SlowNetwork          // its answers take long on their way
 	SlowDisk             // its syncs take long
 	SlowProcess          // it keeps stopping, or waits long for a core
+	FullDisk             // it has no room for what it is sent
 )
 
-var slownessNames = [...]string{"nothing", "network", "disk", "processor"}
+var slownessNames = [...]string{"nothing", "network", "disk", "processor", "full disk"}
 
-func (s Slowness) String() string { return slownessNames[min(s, SlowProcess)] }
+func (s Slowness) String() string { return slownessNames[min(s, FullDisk)] }

@@ -43,6 +43,8 @@ type Node interface {
 	MapChanged(*partmap.Map)
 	// Full says which limit the node is at.
 	Full() partition.Limit
+	// Starved reports that its disk has lost its reserve.
+	Starved() bool
 	MemoryLimit() int64
 	// Work returns a number that changes whenever a worker does anything.
 	Work() uint64

@@ -27,6 +27,7 @@ func (a *Agent) report(now host.Instant) {
 		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.holdings.stopping, Probed: a.probed, Surveyed: a.surveyed,
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking, Asking: d.Asking, Awaited: d.Awaited,
+		Full: a.Node.Full(), Starved: a.Node.Starved(),
 		Memory: a.holdings.memory(a.Node.MemoryLimit(), now),
 	}
 	r.Unreachable, r.Slow = a.suspects(now)

@@ -42,6 +42,8 @@ type Report struct {
 	Asking      []record.PartitionID `cbor:",omitempty"`
 	Awaited     []partmap.Donor      `cbor:",omitempty"`
 	Lacking     []record.PartitionID `cbor:",omitempty"`
+	Full        partition.Limit      `cbor:",omitempty"`
+	Starved     bool                 `cbor:",omitempty"` // its disk has lost its reserve
 	Memory      Memory
 }
 

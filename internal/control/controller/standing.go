@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -22,7 +23,7 @@ type Laggard struct {
 // A node that was taken for failed may have had only a hiccup, and its partitions are a copy short without it. So it is
 // taken back as a replica at once, and is only shunned: it is made no active, for longer each time.
 //
-// A node that is slow, holds a partition up or fails again and again is also kept out: it is in no set that can do
+// A node that is slow, has a starved disk, holds a partition up or fails again and again is also kept out: it is in no set that can do
 // without it. If it stays slow for Timing.RebuildAfter, spares stand in for it.
 type standing struct {
 	shunned, keptOut penalty
@@ -87,7 +88,31 @@ func (d *draft) findSlow() {
 			d.state(id).slow = admin.KeepsUp
 		}
 	}
+	d.findStarved()
 	d.resignIfSlow()
+}
+
+// findStarved counts a node whose disk has lost its reserve as slow, if most nodes can take writes that it cannot.
+// Otherwise moving its roles would cost copies, and let nothing more through.
+func (d *draft) findStarved() {
+	var reporting, roomy, roomForDeletes int
+	for _, n := range d.m.Nodes {
+		r := d.reportOf(n.ID)
+		if r == nil {
+			continue
+		}
+		if reporting++; !r.Starved && r.Full < partition.DiskLimit {
+			roomy++
+		}
+		if !r.Starved && r.Full < partition.DeletesOnly {
+			roomForDeletes++
+		}
+	}
+	for _, n := range d.m.Nodes {
+		if r := d.reportOf(n.ID); r != nil && r.Starved && (2*roomy > reporting || 2*roomForDeletes > reporting && r.Full >= partition.DeletesOnly) {
+			d.state(n.ID).slow = admin.FullDisk
+		}
+	}
 }
 
 // excuses reports whether the controller's own traffic may be what makes a node slow. In a large cluster it
@@ -125,9 +150,13 @@ func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
 	if n.Shunned && s.shunned.until == 0 {
 		s.shunned.until = d.now.Add(d.Timing.Shun[1])
 	}
-	if d.now >= s.keptOut.until {
+	switch {
+	case d.now >= s.keptOut.until:
 		n.Slow = admin.KeepsUp
-	} else if n.Slow == admin.KeepsUp && s.slow != admin.KeepsUp {
+	case n.Slow != admin.FullDisk && s.slow == admin.FullDisk:
+		n.Slow = s.slow
+		d.Log.Warn("node's disk is full, so its roles go to others", "peer", n.Name)
+	case n.Slow == admin.KeepsUp && s.slow != admin.KeepsUp:
 		n.Slow = s.slow
 		d.Log.Warn("node is much slower than its peers", "peer", n.Name, "cause", n.Slow.String())
 	}

@@ -144,6 +144,8 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 		return x.attempt(j, c)
 	}
 	switch x.op.slow = errors.Is(err, command.ErrOverBudget) || errors.Is(err, errOnlyExpired); {
+	case errors.Is(err, errOnlyExpired), errors.Is(err, partition.ErrMustExpire):
+		x.op.expires = true
 	case x.op.slow, errors.Is(err, partition.ErrEpochChanged):
 	case j.numbered != nil:
 		j.fail(jobError(err))
@@ -178,7 +180,7 @@ func (x *executor) runKeyless(j *job) (done bool) {
 // lookAtKeys begins a Txn that reads so many keys, if the verdict is Go. Above database 0 only the first need be in slot.
 func (x *executor) lookAtKeys(t *partition.Txn, c *partition.Copy, slot, keys int) partition.Verdict {
 	r := x.request
-	r.Wide = slot >= partmap.Slots && keys > 1
+	r.Wide, r.Expires = slot >= partmap.Slots && keys > 1, true
 	return c.Begin(t, slot, false, &r)
 }
 

@@ -43,7 +43,7 @@ func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, pl
 	r := x.request
 	r.Borrows, r.Overdue = !plain, x.op.since != 0 && r.Now.Sub(x.op.since) >= overdueTime
 	r.Wide = j.slot >= partmap.Slots && (len(j.steps) != 1 || j.exec || !j.steps[0].spec.OneKey())
-	r.Frugal = writes && j.frugal()
+	r.Frugal, r.Grows, r.Expires = writes && j.frugal(), writes && j.mayGrow(), x.op.expires
 	switch o := x.offer; {
 	case !x.op.slow:
 	case o != nil && o.copy == c:
@@ -63,6 +63,13 @@ func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, pl
 func (j *job) frugal() bool {
 	_, grows, _ := j.traits()
 	return grows || !slices.ContainsFunc(j.steps, func(st step) bool { return st.spec.Write && st.spec.Name != "del" && st.spec.Name != "unlink" })
+}
+
+// mayGrow reports that a job, or a command in its script, may be refused at the disk's limit.
+func (j *job) mayGrow() bool {
+	return slices.ContainsFunc(j.steps, func(st step) bool {
+		return st.spec.Grows || st.spec.Publishes() || st.spec.Write && st.spec.Scope == command.Script
+	})
 }
 
 func (x *executor) askForThread(c *partition.Copy) {
@@ -110,7 +117,12 @@ func (x *executor) runElsewhere(start func(func(*scheduler.Job)), j *job, t *par
 		}
 		retry := func() { x.continueWith(func() bool { return x.owner.retry(j) }) }
 		switch {
-		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errOnlyExpired), errors.Is(err, errNoRoom):
+		case errors.Is(err, errOnlyExpired), errors.Is(err, partition.ErrMustExpire):
+			return func() {
+				x.op.expires, x.op.slow = true, errors.Is(err, errOnlyExpired) // only a quick job's wait has a deadline
+				retry()
+			}
+		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errNoRoom):
 			return retry
 		case err != nil && j.numbered != nil:
 			j.fail(jobError(err))

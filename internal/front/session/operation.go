@@ -25,6 +25,8 @@ type operation struct {
 	listens bool
 	// slow says that its job is too long for the worker.
 	slow bool
+	// expires says that its job cannot be answered without logging the expiry of what it meets.
+	expires bool
 	// mapChecked says that it has caught up with the controller's map (currency.go).
 	mapChecked bool
 	// needs is the memory that an attempt at its job has lacked.

@@ -172,7 +172,7 @@ func (t *Txn) Reply(b []byte) {
 func (t *Txn) KeepTurn() { t.outcome = record.Outcome{} }
 
 func (c *Copy) lifetimeOf(q *requester) time.Duration {
-	if c.lead.full == NoLimit && slices.ContainsFunc(q.replies, func(r reply) bool { return record.MayHoldElement(r.text) }) {
+	if c.lead.full <= AwaitsTrim && slices.ContainsFunc(q.replies, func(r reply) bool { return record.MayHoldElement(r.text) }) {
 		return owingIDTime
 	}
 	return idleIDTime

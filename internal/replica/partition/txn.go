@@ -16,9 +16,10 @@ import (
 // Limit is a resource that a member has run out of.
 type Limit uint8
 
-// The limits. At any of them, writes that add data are refused.
+// The limits. From MemoryLimit on, writes that add data are refused.
 const (
-	NoLimit Limit = iota
+	NoLimit    Limit = iota
+	AwaitsTrim       // the disk is full of history that can go, so they wait
 	MemoryLimit
 	DiskLimit
 	HistoryLimit // the history budget is full of changes that a named consumer has not read
@@ -55,6 +56,10 @@ type Request struct {
 	Wide bool
 	// Frugal says that it only deletes, or will be refused at any limit.
 	Frugal bool
+	// Grows says that it may be refused at a limit, for adding data.
+	Grows bool
+	// Expires says that it is a read which must log the expiry of the due keys that it meets, even on a full disk.
+	Expires bool
 	// These say how it stands in line for the keys (turns.go).
 	Borrows bool    // it will call Detach
 	Overdue bool    // it has waited for long enough to be owed a turn
@@ -78,6 +83,7 @@ type Txn struct {
 	lead      *lead
 	slot      int
 	wide      bool // it may touch any slot
+	sparing   bool // it is a read, and there is no room to log expiries
 	began     host.Instant
 	buf       []byte
 	outcome   record.Outcome  // its ID is 0 unless the write is numbered
@@ -111,7 +117,7 @@ func (c *Copy) roomToWrite(r *Request) Verdict {
 	if c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved || c.lead.outruns() {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
-	if c.lead.full == CommitsOnly || c.lead.full == DeletesOnly && !r.Frugal {
+	if c.lead.full == CommitsOnly || c.lead.full == DeletesOnly && !r.Frugal || c.lead.full == AwaitsTrim && r.Grows {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond)}
 	}
 	return Verdict{}
@@ -120,7 +126,7 @@ func (c *Copy) roomToWrite(r *Request) Verdict {
 // mayLogExpiry reports that a read could spend the last of a journal, by meeting a key that is due.
 func (c *Copy) mayLogExpiry(r *Request) bool {
 	due := c.sizes.nextDeadline
-	return c.lead.full == CommitsOnly && due != 0 && due <= c.timeMs(r.NowMs, r.Now)
+	return r.Expires && c.lead.full == CommitsOnly && due != 0 && due <= c.timeMs(r.NowMs, r.Now)
 }
 
 // Admission is the verdict that Begin would give for the copy's role alone.
@@ -163,8 +169,10 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 			c.data.Release(c.log.saved)
 		}
 		t.copy, t.lead, t.slot, t.began, t.Full = c, c.lead, slot, r.Now, c.lead.full
-		if t.Full == DeletesOnly || t.Full == CommitsOnly {
+		if t.sparing = t.Full >= DeletesOnly && !writes && !r.Expires; t.Full >= DeletesOnly {
 			t.Full = DiskLimit
+		} else if t.Full == AwaitsTrim {
+			t.Full = NoLimit
 		}
 		if limit := c.lead.limit; limit != 0 && c.data.Exceeds(limit) {
 			t.Full = max(t.Full, MemoryLimit)
@@ -232,6 +240,11 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	var count int
 	numbered := t.outcome.ID != 0
 	t.buf, count = t.Tx.Changes()
+	var dueMs int64 // a time that the log must reach, for the keys that a read found due to stay so
+	if t.sparing && count > 0 {
+		dueMs, count = t.Tx.UndoExpiries(), 0
+		t.buf = t.buf[:0]
+	}
 	kind := record.KindChanges
 	if m := t.message; m != nil {
 		kind, t.buf = record.KindMessage, host.AppendLong(m.AppendHead(t.buf), m.Payload)
@@ -256,15 +269,19 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	case count == 0 && !numbered && t.Tx.ToldMs() > c.log.timeMs && l.full >= DeletesOnly:
 		t.undo(detached)
 		return ErrTimeNotLogged
+	case dueMs > c.log.timeMs && l.full == CommitsOnly:
+		return ErrMustExpire
 	case count == 0 && !numbered:
 		toldMs := t.Tx.ToldMs()
-		t.Tx.Abort()
+		if t.Tx.Abort(); dueMs > c.log.timeMs {
+			toldMs = t.Tx.Now()
+		}
 		c.logTime(toldMs, t.Lane)
 		// A long read leaves the asking to its gate. A request dated from its start would look unanswered since then.
 		if !detached {
 			c.keepLease(t.began)
 		}
-		if t.wide || toldMs != 0 {
+		if t.wide || toldMs != 0 || dueMs != 0 {
 			*g = c.readGate(c.log.last.Index)
 		} else {
 			*g = c.readGate(max(l.swept, l.writes[slot]))

@@ -85,6 +85,7 @@ type removal struct {
 // Start starts the journal and the background threads.
 func (k *Keeper) Start() {
 	k.measure()
+	k.watchReserve()
 	k.Host.Go(func() {
 		err := k.Journal.Run(func(took time.Duration) {
 			k.Scheduler.Journalled(k.Journal.Written())
@@ -119,7 +120,8 @@ func (k *Keeper) failed(err error) bool {
 func (k *Keeper) tailBudget() int64 { return cmp.Or(k.TailBudget, math.MaxInt64) }
 
 func (k *Keeper) checkpointDue() bool {
-	return k.Journal.Written()-k.checkpointed.Load() >= min(segmentBytes, k.HistoryBudget/4, k.tailBudget()/4) || k.Journal.Used() >= k.Journal.Size()/3
+	return k.Journal.Written()-k.checkpointed.Load() >= min(segmentBytes, k.HistoryBudget/4, k.tailBudget()/4) || k.Journal.Used() >= k.Journal.Size()/3 ||
+		k.trimAwaitsCheckpoint()
 }
 
 func (k *Keeper) runCheckpoints() {
@@ -137,7 +139,8 @@ func (k *Keeper) runCheckpoints() {
 		}
 		if k.checkpointForAge() || k.checkpointDue() || k.outOfSpace.Load() || quiet && k.Env.TailBytes() > idleTailBytes || k.Journal.Congested() && k.Journal.Used() > 0 {
 			err := k.checkpointIfRoom()
-			if known := k.outOfSpace.Swap(err != nil); err != nil {
+			noRoom := errors.Is(err, errReserved) || errors.Is(err, syscall.ENOSPC) // after any other error the node is stopping
+			if known := k.outOfSpace.Swap(noRoom); noRoom {
 				if !known {
 					k.Log.Error("cannot write history", "error", err)
 				}
@@ -151,6 +154,7 @@ func (k *Keeper) runCheckpoints() {
 		k.eraseJournal()
 		k.probeQuota()
 		k.measure()
+		k.watchReserve()
 	}
 }
 

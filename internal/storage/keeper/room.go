@@ -5,10 +5,14 @@ package keeper
 // Only a trim frees history, and a trim may first need snapshots, or a consumer's commit. So each step on the way to a
 // full disk leaves room for the next:
 //
-//  1. Writes that add data are refused while there is still room for the snapshots and for a whole journal.
+//  1. Writes that add data stop while there is still room for the snapshots and for a whole journal. They wait if a
+//     trim can make room, and else are refused.
 //  2. A checkpoint does not take the snapshots' room. It waits for a trim, and the journal fills instead.
 //  3. Once half of the journal is used, only deletes go on.
 //  4. Its last quarter is for commits and role changes.
+//
+// A node whose reserve has gone all the same, as to another program, is starved. If the others have room, the
+// controller gives them its roles.
 
 import (
 	"errors"
@@ -21,7 +25,11 @@ import (
 	"example.com/baton/internal/storage/blockfile"
 )
 
-const probeInterval = 5 * time.Second
+const (
+	probeInterval = 5 * time.Second
+	// starveTime is how long the reserve must have been gone. Disks that fill together should not seem to be one alone.
+	starveTime = 2 * time.Second
+)
 
 var errReserved = errors.New("the rest of the disk is kept for the snapshots that a trim needs")
 
@@ -30,12 +38,17 @@ type room struct {
 	free          atomic.Int64
 	unsnapshotted atomic.Int64 // the room that it would take to snapshot every copy
 	snapshotBytes atomic.Int64 // about what the snapshots take
+	writing       atomic.Int64 // of the unsnapshotted room, what unfinished snapshots have taken
 	outOfSpace    atomic.Bool  // the last checkpoint was not written
 	noSnapshots   atomic.Bool  // one did not fit, so their room is gone already
 	// quota is about the most that the snapshots and the history can take, or 0 if no such limit has shown itself.
 	// A file system does not count a quota, or a lack of inodes, in its free space.
 	quota   atomic.Int64
-	probeAt host.Instant // the checkpoint thread's
+	starved atomic.Bool
+
+	// These are the checkpoint thread's.
+	probeAt  host.Instant
+	starveAt host.Instant // unless the reserve is whole again by then
 }
 
 // Full says whether the disk or the history has no room for more data.
@@ -45,16 +58,36 @@ func (k *Keeper) Full() partition.Limit {
 		return partition.CommitsOnly
 	case full && k.Journal.Used() > size/2:
 		return partition.DeletesOnly
-	case full:
+	case full && !k.mayTrim():
 		return partition.DiskLimit
 	case k.unread.Load():
 		return partition.HistoryLimit
+	case full:
+		return partition.AwaitsTrim
 	}
 	return partition.NoLimit
 }
 
 func (k *Keeper) diskIsFull() bool {
 	return k.outOfSpace.Load() || k.free.Load() < k.Journal.Size()+k.unsnapshotted.Load()
+}
+
+// Starved reports that the disk's reserve has gone, and that the disk has not been below its limit since.
+func (k *Keeper) Starved() bool { return k.starved.Load() }
+
+// watchReserve decides whether the node is starved. One that holds history for a consumer is not: it is meant to refuse
+// writes, and outside the sets it would not hear of the commit that frees it.
+func (k *Keeper) watchReserve() {
+	holds := k.Env.HoldHistory && (k.unread.Load() || k.backlog.Load() == nil)
+	gone := k.outOfSpace.Load() || k.free.Load() < k.unsnapshotted.Load()+k.Journal.Size()/4
+	switch now := k.Host.Now(); {
+	case !gone || holds:
+		if k.starveAt = now.Add(starveTime); !k.diskIsFull() {
+			k.starved.Store(false)
+		}
+	case now >= k.starveAt:
+		k.starved.Store(true)
+	}
 }
 
 // choked reports that writes wait for a checkpoint, and the checkpoint for a trim.
@@ -66,16 +99,28 @@ func (k *Keeper) choked() bool {
 func (k *Keeper) Free() int64 { return k.free.Load() }
 
 func (k *Keeper) measure() {
-	free, _, err := k.disk.Space()
+	free, err := k.space()
+	if err == nil && free < k.Journal.Size()+k.unsnapshotted.Load() { // the snapshots may have been written since
+		k.measureSnapshots()
+		free, err = k.space()
+	}
 	if err != nil {
 		return
-	}
-	if quota := k.quota.Load(); quota != 0 {
-		free = min(free, max(0, quota-k.Shelf.Bytes()-k.snapshotBytes.Load()))
 	}
 	if k.free.Store(free); free >= k.Journal.Size()+k.unsnapshotted.Load() {
 		k.noSnapshots.Store(false)
 	}
+}
+
+// space counts what unfinished snapshots have taken as free, since the reserve for snapshots counts it too.
+func (k *Keeper) space() (free int64, err error) {
+	writing := k.writing.Load()
+	free, _, err = k.disk.Space()
+	free += max(writing, k.writing.Load())
+	if quota := k.quota.Load(); quota != 0 {
+		free = min(free, max(0, quota-k.Shelf.Bytes()-k.snapshotBytes.Load()))
+	}
+	return free, err
 }
 
 // measureSnapshots notes what the snapshots take, and what new ones would.

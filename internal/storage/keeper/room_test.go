@@ -70,3 +70,47 @@ func TestADeleteThatAFullDiskKeepsInTheJournalBecomesOverdue(t *testing.T) {
 		t.Errorf("it is overdue after %v: %v", r.world.Now(), err)
 	}
 }
+
+func TestACheckpointThatFailsOtherwiseIsNoFullDisk(t *testing.T) {
+	r := newRig(t, 1)
+	defer r.close()
+	r.boot(false)
+	k, failed := r.keeper, false
+	k.Fail = func(error) { failed = true; k.Stop() }
+	r.actives[0].writeSaved(k, 1)
+	r.machine.Disk().FailWrites = 1
+	k.checkpointer.Notify()
+	k.Host.Go(k.runCheckpoints)
+	check(r.world.RunUntil(func() bool { return failed }, time.Minute))
+	if check(r.world.Run(time.Second)); k.Full() != partition.NoLimit {
+		t.Errorf("the node tells its peers of limit %d", k.Full())
+	}
+}
+
+func TestWritesWaitForATrimThatCanMakeRoom(t *testing.T) {
+	r := newRig(t, 1)
+	defer r.close()
+	r.boot(false)
+	k, a, disk := r.keeper, r.actives[0], r.machine.Disk()
+	for k.HistoryBudget = 1 << 30; k.Shelf.Bytes() < 4*k.Journal.Size(); check(k.checkpoint()) {
+		a.writeSaved(k, 50)
+	}
+	k.trim(k.takeSnapshots())
+	leave := func(bytes int64) {
+		disk.Capacity = disk.Used() + k.unsnapshotted.Load() + bytes
+		k.measure()
+	}
+	if leave(k.Journal.Size() / 2); k.Full() != partition.AwaitsTrim {
+		t.Errorf("before the trim the limit is %d", k.Full())
+	}
+	if k.trim(k.takeSnapshots()); k.Full() != partition.NoLimit {
+		t.Errorf("after it the limit is %d", k.Full())
+	}
+	for range 4 {
+		leave(k.Journal.Size() / 2)
+		k.trim(k.takeSnapshots())
+	}
+	if leave(k.Journal.Size() / 2); k.Full() != partition.DiskLimit {
+		t.Errorf("with nothing left to trim the limit is %d", k.Full())
+	}
+}

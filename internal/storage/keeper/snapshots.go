@@ -26,6 +26,8 @@ func (k *Keeper) snapshot(c *partition.Copy, j *scheduler.Job) (err error) {
 	if err != nil {
 		return err
 	}
+	var taken int64
+	defer func() { k.writing.Add(-taken) }()
 	defer func() { s.Close(err == nil) }()
 	k.forgetOldReplies(s.Base())
 	w := history.CreateSnapshot(k.Host, k.Env.Owner(), c.ID(), s.Base())
@@ -41,6 +43,8 @@ func (k *Keeper) snapshot(c *partition.Copy, j *scheduler.Job) (err error) {
 		if w.Err() != nil {
 			return w.Err()
 		}
+		k.writing.Add(int64(len(block)))
+		taken += int64(len(block))
 		if unbooked += len(block); !s.Holding() {
 			j.Step(unbooked)
 			unbooked = 0

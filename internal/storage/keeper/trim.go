@@ -52,10 +52,26 @@ func (c Cause) String() string {
 
 // trimming is the keeper's state between trims.
 type trimming struct {
-	fullHistory int64       // the most history while the disk is full, or 0; the upkeep thread's
-	unread      atomic.Bool // hold-history is keeping what would have been trimmed
-	filling     atomic.Bool // a fill is keeping what would have been trimmed
+	fullHistory int64        // the most history while the disk is full, or 0; the upkeep thread's
+	unread      atomic.Bool  // hold-history is keeping what would have been trimmed
+	filling     atomic.Bool  // a fill is keeping what would have been trimmed
+	held        atomic.Bool  // the last trim had to leave some of what it had cause to remove
+	least       atomic.Int64 // the history that a full disk leaves
 	backlog     atomic.Pointer[Backlog]
+}
+
+// mayTrim reports whether a full disk has history that can go, or will have after a checkpoint.
+func (k *Keeper) mayTrim() bool {
+	var coming int64
+	if !k.outOfSpace.Load() {
+		coming = k.Journal.Backlog() + k.Journal.Used()
+	}
+	return coming+k.Shelf.Bytes() > k.least.Load() && !k.held.Load()
+}
+
+// trimAwaitsCheckpoint reports that writes wait for a trim which has no cause until the journal's records are history.
+func (k *Keeper) trimAwaitsCheckpoint() bool {
+	return k.diskIsFull() && k.Shelf.Bytes() <= k.least.Load() && k.Journal.Used() > 0 && k.mayTrim()
 }
 
 // limits is the size of history at which each cause sets in.
@@ -77,6 +93,7 @@ func (k *Keeper) limits(dataBytes int64) limits {
 	} else {
 		k.fullHistory = 0
 	}
+	k.least.Store(min(least, l.disk))
 	return l
 }
 
@@ -113,7 +130,7 @@ func (k *Keeper) trim(dataBytes int64) {
 	full := k.diskIsFull()
 	var pinned int64
 	var cause Cause
-	var kept partition.Hold
+	var kept, held partition.Hold
 	for _, segment := range k.Shelf.Segments() {
 		bytes := k.Shelf.Bytes() - pinned
 		l := k.limits(dataBytes)
@@ -121,6 +138,9 @@ func (k *Keeper) trim(dataBytes int64) {
 			break
 		}
 		hold := k.remove(segment, cause, k.overruled(cause, bytes, l))
+		if cause == DiskReserve {
+			held |= hold
+		}
 		if kept = hold &^ partition.NeedSnapshot; kept != partition.Free {
 			break
 		}
@@ -129,6 +149,7 @@ func (k *Keeper) trim(dataBytes int64) {
 		}
 		k.measure()
 	}
+	k.held.Store(held != partition.Free)
 	k.unread.Store(kept&partition.Unread != 0 && cause >= SetBudget)
 	k.filling.Store(kept&partition.Filling != 0)
 	k.watchBacklog(k.limits(dataBytes))

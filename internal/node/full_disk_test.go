@@ -1,0 +1,99 @@
+//go:build !race
+
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+)
+
+// fillDisk leaves no byte free, as another program would.
+func (n *fleetNode) fillDisk() { n.machine.Disk().Capacity = 0 }
+
+func (n *fleetNode) freeDisk() { n.machine.Disk().Capacity = 1 << 40 }
+
+// ask returns the last line of a command's reply.
+func (f *fleet) ask(args ...string) (reply string) {
+	to := f.nodes[len(f.nodes)-1]
+	f.clients(to, 1, func(int) { reply = f.call(to, args...) })()
+	return reply
+}
+
+func (f *fleet) want(reply string, args ...string) {
+	f.Helper()
+	if got := f.ask(args...); !strings.HasPrefix(got, reply) {
+		f.Fatalf("%.80s gives %q, not %q", strings.Join(args, " "), got, reply)
+	}
+}
+
+func TestOneFullDiskCostsWhatADeadNodeDoes(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			f := newFleet(t, nodes, 8)
+			full := f.named(f.awaitSettled().Controller)
+			full.fillDisk()
+			f.run(5 * time.Second)
+			for i := range 32 {
+				f.want("+OK", "SET", fmt.Sprint(i), "v")
+			}
+			f.run(20 * time.Second)
+			before := f.controller().Map()
+			if slices.ContainsFunc(before.Entries[:8], func(e *partmap.Entry) bool { return e.Names(full.Self()) || len(e.Set) != min(3, nodes-1) }) {
+				t.Error("it has a role still, or no spare stands in for it")
+			}
+			if f.run(time.Minute); f.controller().Map().Index != before.Index {
+				t.Error("the map goes on changing")
+			}
+			full.freeDisk()
+			f.await("whole again", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled && s.Healthy })
+		})
+	}
+}
+
+func TestReadsAreAnsweredWhenEveryJournalIsNearlyFull(t *testing.T) {
+	const keys = 200
+	f := newFleet(t, 3, 1)
+	f.awaitSettled()
+	f.want("+OK", "SET", "kept", "v")
+	f.want("+OK", "SET", "late", "v", "EX", "100")
+	f.want(":2", "HSET", "hash", "due", "v", "kept", "v")
+	f.want("*1", "HEXPIRE", "hash", "39", "FIELDS", "1", "due")
+	for i := range keys {
+		f.want("+OK", "SET", fmt.Sprint("spare", i), "v")
+		f.want("+OK", "SET", fmt.Sprint("session", i), strings.Repeat("s", 4000), "PX", fmt.Sprint(15_000+100*i))
+	}
+	f.run(3 * time.Second)
+	for _, n := range f.nodes {
+		n.fillDisk()
+	}
+	f.run(40 * time.Second) // expiry takes half of each journal, and stops
+	sessionsAreGone := func() {
+		for i := range keys {
+			f.want("$-1", "GET", fmt.Sprint("session", i))
+		}
+		f.want(":1", "HLEN", "hash")
+	}
+	sessionsAreGone()
+	f.want(":1", "DEL", "spare0")
+	for i := 1; f.ask("DEL", fmt.Sprint("spare", i)) == ":1"; i++ {
+		f.run(50 * ms)
+	}
+	f.want("-TRYAGAIN", "DEL", "kept")
+	f.want("v", "GET", "kept")
+	f.want(":", "DBSIZE")
+	sessionsAreGone()
+
+	// A later active whose clock is behind could bring this one back, unless the log reaches its deadline.
+	f.run(time.Minute)
+	f.want("-TRYAGAIN", "GET", "late")
+	for _, n := range f.nodes {
+		n.freeDisk()
+	}
+	f.want("$-1", "GET", "late")
+}

@@ -1,0 +1,17 @@
+# Writes were refused for a full disk that a trim was about to free
+
+**Found by** a reading of the tests' history (by a model): `TestFullDisk` had been loosened to retry until refusals held. The simulator showed the third cause.
+
+**How it showed.** Under fast writes a node answered `OOM`, and took writes again a moment later, although nothing had been deleted.
+
+**Causes.**
+
+- Trims start one journal's size before the limit, and fast writes can use that up while the trim is still taking snapshots.
+- A snapshot that was being written counted twice: as space that was used, and as space that was still needed.
+- Any failed checkpoint counted as a full disk, even one whose journal a stopping node had closed. The node's last heartbeat then made its actives refuse writes.
+
+**Fix.** At the limit, a node that has history to trim, or will after a checkpoint, says that it awaits a trim. Writes that may add data wait for that, and the checkpoint is taken at once. They are refused only when the history is down to its least, or something holds it. Unfinished snapshots count once, and only a lack of room counts as one.
+
+**Tests.** `TestWritesWaitForATrimThatCanMakeRoom`, `TestACheckpointThatFailsOtherwiseIsNoFullDisk`. `TestFullDisk` requires that the first refusal holds, and that the history is at its least by then.
+
+**Cost.** Scripts that may write wait too, even if they would only have deleted. A trim that takes over 4 s gives `TRYAGAIN`. Heartbeats carry one more limit.
