@@ -1,13 +1,15 @@
-# On a full disk a deleted value outlived `history-age`, with no warning
+# On a full disk a deleted value outlived `history-age`
 
 **Found by** an independent tester of disks (a model).
 
 **How it showed.** Another program filled the disks, a key was deleted, and after three times the age its value was still in every snapshot. Status said that the disks were full, and nothing of history.
 
-**Cause.** Only segments were checked for their age, and the delete never reached one. Status also showed a node's limit in place of its warning about history.
+**Cause.** A value goes only after a checkpoint and a new snapshot, and the node had only counted on their room, not held it. Only segments were checked for their age, and the delete never reached one. Status also showed a node's limit in place of its warning about history.
 
-**Fix.** A record that a checkpoint could not write counts too, and status shows both.
+**Fix** (`keeper/spare.go`). With a limit on age, the node holds the snapshots' room and a sixteenth of the journal's size in a file. It removes the file for a write that may need that room, and makes it again afterwards. If history is overdue all the same, status says so beside the limit.
 
-**Still open.** The value stays until there is room for a new snapshot. The old one cannot go first, since it is the copy's data.
+**Tests.** `TestADeletedValueLeavesAFullDisk`, `TestADeleteThatAFullDiskKeepsInTheJournalBecomesOverdue`.
 
-**Test.** `TestADeleteThatAFullDiskKeepsInTheJournalBecomesOverdue`.
+**Cost.** With `history-age`, the folder is larger by that file, which is allocated and not written. Without it nothing changes.
+
+**Limit.** A program that takes every byte as soon as it is freed gets the file's room too, and the value then stays, with the warning. The old snapshot cannot go first, since it is the copy's data. Writing into the spare file and recycling the old snapshot would free nothing for others to take, but readers may still have that snapshot open, and a checkpoint needs a file of its own each time. That was not built.

@@ -82,10 +82,12 @@ func run(ctx context.Context, s *Settings, memory *settings.Memory, version stri
 	defer site.Close()
 
 	// Only the folder's owner writes to it, and only settings that got this far.
-	if err := memory.Save(); err != nil {
-		return fmt.Errorf("remember the settings: %w", err)
+	keepTrying, err := remember(memory, p.config.Log)
+	if err != nil {
+		return err
 	}
-	if err := writePid(dir); errors.Is(err, syscall.ENOSPC) {
+	go keepTrying(ctx)
+	if err := writePid(dir); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		p.config.Log.Warn("cannot write the pid file", "error", err)
 	} else if err != nil {
 		return err

@@ -130,7 +130,9 @@ func (m *Memory) Save() error {
 		if err := keepSecret(filepath.Join(m.dir, name), secret); err != nil {
 			return err
 		}
-		m.next[name+"-file"] = name
+		if m.next[name+"-file"] != name { // a later try only reads, since a reload may be running
+			m.next[name+"-file"] = name
+		}
 	}
 	entries := maps.Clone(m.next)
 	entries[checksumEntry] = strings.Join(checksumsOf(m.next), " ")

@@ -71,6 +71,8 @@ type Keeper struct {
 	room
 	trimming
 	aging
+	marking
+	sparing
 
 	mu         rank.Mutex[rank.Leaf]
 	removals   []removal
@@ -159,6 +161,9 @@ func (k *Keeper) runCheckpoints() {
 }
 
 func (k *Keeper) checkpoint() error {
+	if k.marksOwed.Load() {
+		return errUnmarked
+	}
 	// Every entry before this position was in its copy's log before the flushes start.
 	end, written := k.Journal.End(), k.Journal.Written()
 	for copies := k.Copies.All(); len(copies) > 0; {
@@ -201,6 +206,7 @@ func (k *Keeper) flush(copies []*partition.Copy) (left []*partition.Copy, err er
 
 // writeSegment takes its time, unless the journal or the memory is filling up.
 func (k *Keeper) writeSegment(drafts []history.Draft) (segment history.Segment, pieces []history.Piece, err error) {
+	defer k.useSpare(k.Env.TailBytes())()
 	k.Scheduler.Run(scheduler.Checkpoint, func(j *scheduler.Job) {
 		segment, pieces, err = k.Shelf.WritePaced(drafts, func(bytes int) {
 			if !k.stopped.Load() && k.Journal.Used() <= k.Journal.Size()/2 && !k.Journal.Congested() && k.Env.TailBytes() <= k.tailBudget()/2 {
@@ -246,8 +252,12 @@ func (k *Keeper) runUpkeep() {
 				in.Discard()
 			}
 		}
+		if k.marksOwed.Load() {
+			k.tookSnapshot(k.writeMarks())
+		}
 		k.rewriteIndexes()
 		k.trim(k.takeSnapshots())
+		k.tendSpare()
 		k.measure()
 	}
 }

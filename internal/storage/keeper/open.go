@@ -28,6 +28,7 @@ func Open(cfg Config) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
+	k.findSpare()
 	var found journal.Found
 	k.Shelf = shelf
 	k.Journal, found, err = journal.Open(h, cfg.Env.Owner())
@@ -49,25 +50,20 @@ func Open(cfg Config) (*Keeper, error) {
 	if err := k.load(&inventory, &found, lostJournal); err != nil {
 		return nil, err
 	}
-	// The snapshots that mark copies as damaged must be durable before the damaged segments are removed.
-	if err := k.disk.Sync(); err != nil {
-		return nil, err
-	}
-	for _, segment := range shelf.Segments() {
-		if segment.Bytes == 0 {
-			if err := shelf.Remove(segment); err != nil {
-				return nil, err
-			}
-		}
-	}
-	// The removal must be durable too, or after a power cut the segments would mark the copies as damaged again.
-	if err := k.disk.Sync(); err != nil {
-		return nil, err
+	k.marksOwed.Store(true)
+	if len(k.unmarked) == 0 {
+		err = k.writeMarks()
+	} else {
+		err = errUnmarked
 	}
 	if k.Journal == nil {
-		if k.Journal, err = journal.Create(h, cfg.Env.Owner(), cfg.JournalBytes); err != nil {
-			return nil, err
-		}
+		err = k.createJournal(err)
+	} else if errors.Is(err, syscall.ENOSPC) {
+		k.Log.Warn("the disk is full, so damaged copies will be rewritten once it has room", "copies", len(k.unmarked))
+		err = nil
+	}
+	if err != nil {
+		return nil, err
 	}
 	cfg.Env.Journal = k.Journal
 	if len(found.Damaged) > 0 { // a checkpoint releases the journal's damaged part, for the same reason
@@ -81,6 +77,25 @@ func Open(cfg Config) (*Keeper, error) {
 	}
 	cfg.Env.Scrubber.Add(k)
 	return k, nil
+}
+
+// createJournal follows a try at writing the marks, which must come first. On a full disk it takes the room of a damaged
+// journal, whose absence is as good a sign.
+func (k *Keeper) createJournal(marking error) (err error) {
+	if err = marking; err == nil {
+		k.Journal, err = journal.Create(k.Host, k.Env.Owner(), k.JournalBytes)
+	}
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	k.dropSpare()
+	if err := k.disk.Remove(journal.FileName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err = k.writeMarks(); err == nil {
+		k.Journal, err = journal.Create(k.Host, k.Env.Owner(), k.JournalBytes)
+	}
+	return err
 }
 
 func (k *Keeper) load(inventory *history.Inventory, found *journal.Found, lostJournal bool) error {
@@ -136,6 +151,11 @@ func (k *Keeper) load(inventory *history.Inventory, found *journal.Found, lostJo
 			errs[p] = err
 		}
 	})
+	for p, err := range errs {
+		if errors.Is(err, syscall.ENOSPC) {
+			k.unmarked, errs[p] = append(k.unmarked, k.Copies.Get(record.PartitionID(p))), nil
+		}
+	}
 	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
 		return errs[i]
 	}

@@ -41,7 +41,7 @@ type room struct {
 	writing       atomic.Int64 // of the unsnapshotted room, what unfinished snapshots have taken
 	outOfSpace    atomic.Bool  // the last checkpoint was not written
 	noSnapshots   atomic.Bool  // one did not fit, so their room is gone already
-	// quota is about the most that the snapshots and the history can take, or 0 if no such limit has shown itself.
+	// quota is about the most that the snapshots, the history and the spare file can take, or 0 if no such limit has shown itself.
 	// A file system does not count a quota, or a lack of inodes, in its free space.
 	quota   atomic.Int64
 	starved atomic.Bool
@@ -112,11 +112,11 @@ func (k *Keeper) measure() {
 	}
 }
 
-// space counts what unfinished snapshots have taken as free, since the reserve for snapshots counts it too.
+// space counts the spare file as free, and what unfinished snapshots have taken, since the reserve for snapshots counts that too.
 func (k *Keeper) space() (free int64, err error) {
-	writing := k.writing.Load()
+	ours := k.writing.Load() + k.spare.Load()
 	free, _, err = k.disk.Space()
-	free += max(writing, k.writing.Load())
+	free += max(ours, k.writing.Load()+k.spare.Load())
 	if quota := k.quota.Load(); quota != 0 {
 		free = min(free, max(0, quota-k.Shelf.Bytes()-k.snapshotBytes.Load()))
 	}
@@ -150,8 +150,8 @@ func (k *Keeper) checkpointIfRoom() error {
 
 // noteQuota follows a write that found no room. The probe tells a quota from a disk that was only full for a moment.
 func (k *Keeper) noteQuota() {
-	if k.measure(); k.free.Load() >= k.Journal.Size() && !k.fits(k.Journal.Size()) {
-		k.quota.Store(max(1, k.Shelf.Bytes()+k.snapshotBytes.Load()))
+	if k.measure(); k.free.Load()-k.spare.Load() >= k.Journal.Size() && !k.fits(k.Journal.Size()) {
+		k.quota.Store(max(1, k.Shelf.Bytes()+k.snapshotBytes.Load()+k.spare.Load()))
 		k.measure()
 		k.Log.Warn("the disk shows free space but takes no more, so the folder's present size counts as its quota")
 	}
@@ -163,7 +163,7 @@ func (k *Keeper) probeQuota() {
 	if k.quota.Load() == 0 || free > 3*step+k.unsnapshotted.Load() || now < k.probeAt {
 		return
 	}
-	if shown, _, err := k.disk.Space(); err == nil && shown > free+2*step && k.fits(free+step) {
+	if shown, _, err := k.disk.Space(); err == nil && shown > free+2*step && k.fits(free-k.spare.Load()+step) {
 		k.quota.Add(step)
 	} else {
 		k.probeAt = now.Add(probeInterval)

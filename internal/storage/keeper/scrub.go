@@ -97,5 +97,5 @@ func (k *Keeper) Mending() bool {
 	k.mu.Lock()
 	indexes := len(k.badIndexes)
 	k.mu.Unlock()
-	return indexes > 0 || k.badJournal.Load() || slices.ContainsFunc(k.Copies.All(), func(c *partition.Copy) bool { return c.Rewriting() || c.Mending() })
+	return indexes > 0 || k.badJournal.Load() || k.marksOwed.Load() || slices.ContainsFunc(k.Copies.All(), func(c *partition.Copy) bool { return c.Rewriting() || c.Mending() })
 }

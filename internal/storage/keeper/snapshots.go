@@ -17,6 +17,7 @@ const replayBytes = 1 << 30
 
 // Snapshot writes a copy's snapshot while it goes on working.
 func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
+	defer k.useSpare(c.SnapshotNeed().DataBytes)()
 	k.Scheduler.Run(scheduler.Snapshot, func(j *scheduler.Job) { err = k.snapshot(c, j) })
 	return err
 }
@@ -63,8 +64,10 @@ func (k *Keeper) snapshot(c *partition.Copy, j *scheduler.Job) (err error) {
 	return k.disk.Sync() // the copy is about to count as mended
 }
 
-func (k *Keeper) trySnapshot(c *partition.Copy) bool {
-	err := k.Snapshot(c)
+func (k *Keeper) trySnapshot(c *partition.Copy) bool { return k.tookSnapshot(k.Snapshot(c)) }
+
+// tookSnapshot notes how one has ended, and reports whether it was written.
+func (k *Keeper) tookSnapshot(err error) bool {
 	if err == nil || errors.Is(err, syscall.ENOSPC) {
 		k.noSnapshots.Store(err != nil)
 	}
@@ -115,11 +118,13 @@ type Installer struct {
 	keeper *Keeper
 	swap   *partition.Swap
 	writer *history.SnapshotWriter
+	done   func()
 }
 
 // Install starts to build a copy. End with Discard, after Commit or in place of it.
 func (k *Keeper) Install(s *partition.Swap) *Installer {
-	return &Installer{k, s, history.CreateSnapshot(k.Host, k.Env.Owner(), s.Partition(), &s.Base)}
+	done := k.useSpare(k.unsnapshotted.Load())
+	return &Installer{k, s, history.CreateSnapshot(k.Host, k.Env.Owner(), s.Partition(), &s.Base), done}
 }
 
 // Add takes one block of a snapshot.
@@ -155,4 +160,5 @@ func (in *Installer) Commit() error {
 func (in *Installer) Discard() {
 	in.writer.Discard()
 	in.swap.Discard()
+	in.done()
 }

@@ -160,6 +160,9 @@ func (k *Keeper) KeepsForFill() bool { return k.filling.Load() }
 
 // remove takes the snapshots that a segment needs and removes it, or says what still holds it.
 func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partition.Hold) (hold partition.Hold) {
+	if k.marksOwed.Load() {
+		return partition.NeedSnapshot
+	}
 	var needy []*partition.Copy
 	for _, c := range k.Copies.All() {
 		switch h := c.Holds(segment.Number) &^ overruled; h {

@@ -1,0 +1,82 @@
+//go:build linux && interop
+
+package e2e_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/testing/testcluster"
+)
+
+// smallDisk mounts a tmpfs.
+func smallDisk(t *testing.T, options string) (dir string) {
+	dir = t.TempDir()
+	noError(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, options))
+	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
+	return dir
+}
+
+// takeLastByte fills a disk as another program would, and returns the file that does it.
+func takeLastByte(t *testing.T, dir string) (path string) {
+	filler, err := os.OpenFile(filepath.Join(dir, "filler"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	for block := make([]byte, 1<<20); err == nil; {
+		_, err = filler.Write(block)
+	}
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	noError(t, filler.Close())
+	return filler.Name()
+}
+
+func someFileHas(t *testing.T, pattern, text string) bool {
+	for _, path := range succeeds(filepath.Glob(pattern))(t) {
+		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(text)) { // it may have been removed
+			return true
+		}
+	}
+	return false
+}
+
+func TestANodeStartsWithNewSettingsOnAFullDisk(t *testing.T) {
+	dir := smallDisk(t, "size=400m")
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4, Dir: dir, Flags: []string{"--journal-size", "128MiB"}})
+	d.set("k", 10, 10, 100)
+	n := d.Node(0)
+	n.Kill()
+	filler := takeLastByte(t, dir)
+	n.Flags = append(n.Flags, "--history-budget", "17MiB")
+	d.must(n.Restart(d.ctx))
+	d.await("it serves", func(s *admin.Status) bool { return s.Complete })
+	d.delete(3)
+	d.must(os.Remove(filler))
+	d.await("it has remembered", func(*admin.Status) bool {
+		return someFileHas(t, filepath.Join(n.Dir, "settings.json"), "history-budget")
+	})
+}
+
+func TestADeletedValueLeavesAFullDisk(t *testing.T) {
+	dir := smallDisk(t, "size=400m")
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4, Dir: dir, Flags: []string{"--journal-size", "128MiB", "--history-age", "10s"}})
+	d.set("k", 1000, 1000, 10_000)
+	secrets, folder := []string{"first secret", "second secret"}, d.Node(0).Dir
+	for _, secret := range secrets {
+		d.must(d.client.Set(d.ctx, secret, "v", 0).Err())
+		d.await("it is in a snapshot", func(*admin.Status) bool { return someFileHas(t, filepath.Join(folder, "snapshot-*"), secret) })
+	}
+	for _, secret := range secrets {
+		takeLastByte(t, dir)
+		d.must(d.client.Del(d.ctx, secret).Err())
+		d.await("it is in no file", func(*admin.Status) bool { return !someFileHas(t, filepath.Join(folder, "*"), secret) })
+		d.await("the room is held again", func(*admin.Status) bool {
+			spare, err := os.Stat(filepath.Join(folder, "spare"))
+			return err == nil && spare.Size() > 4<<20
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package keeper
+
+// A deleted value leaves the disk only once a checkpoint and new snapshots have been written, and another program may
+// have taken the room for those. So with a limit on age, that room is held in a file of zeros. It counts as free. The
+// file is removed for a write that may need its room, and is made again afterwards.
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+)
+
+const (
+	spareName = "spare"
+	// spareShare is the part of the journal's size, one in so many, that is held for a checkpoint.
+	spareShare = 16
+)
+
+type sparing struct {
+	spare   atomic.Int64 // the file's size
+	writers atomic.Int32 // that may need its room, or -1 while it grows
+}
+
+// findSpare counts the file of an earlier run.
+func (k *Keeper) findSpare() {
+	if f, err := k.disk.Open(spareName, host.ReadOnly); err == nil {
+		size, _ := f.Size() // if that fails, it is counted once it has been grown
+		k.spare.Store(size)
+		_ = f.Close()
+	}
+}
+
+// useSpare comes before a write of about so many bytes. Call done after it.
+func (k *Keeper) useSpare(bytes int64) (done func()) {
+	for n := k.writers.Load(); n < 0 || !k.writers.CompareAndSwap(n, n+1); n = k.writers.Load() {
+		if n < 0 {
+			k.Host.Sleep(time.Millisecond)
+		}
+	}
+	if k.spare.Load() > 0 {
+		if free, err := k.space(); err == nil && free-k.spare.Load()-k.writing.Load() < bytes+k.JournalBytes/2 {
+			k.dropSpare()
+		}
+	}
+	return sync.OnceFunc(func() { k.writers.Add(-1) })
+}
+
+func (k *Keeper) dropSpare() {
+	if k.spare.Swap(0) == 0 {
+		return
+	}
+	if err := k.disk.Remove(spareName); !errors.Is(err, fs.ErrNotExist) {
+		k.failed(err)
+	}
+}
+
+// tendSpare brings the file to the size that is needed, as far as there is room. It is for the upkeep thread.
+func (k *Keeper) tendSpare() {
+	if !k.writers.CompareAndSwap(0, -1) {
+		return
+	}
+	defer k.writers.Store(0)
+	var need int64
+	if k.Env.HistoryAge != 0 {
+		need = k.unsnapshotted.Load() + k.JournalBytes/spareShare
+	}
+	if k.spare.Load() > 2*need {
+		k.dropSpare()
+	}
+	held := k.spare.Load()
+	if held >= need {
+		return
+	}
+	free, err := k.space()
+	size := min(need+need/8, free-free/64) &^ (host.BlockBytes - 1) // the file system needs a little for itself
+	if err != nil || size <= held {
+		return
+	}
+	f, err := k.disk.Open(spareName, host.Buffered)
+	if k.failed(err) {
+		return
+	}
+	k.failed(f.Allocate(size))
+	if size, err = f.Size(); !k.failed(errors.Join(err, f.Close())) {
+		k.spare.Store(size)
+	}
+}
