@@ -40,7 +40,7 @@ func (s *Spec) ParsePop(c *Call) (p Pop, ok bool) {
 
 // blocks makes a blocking pop.
 func blocks(usage string, arity int, parse func(*Call) (Pop, bool), summary string) *Spec {
-	s := trims(usage, arity, func(c *Call) {
+	s := handsOver(usage, arity, func(c *Call) {
 		if p, ok := parse(c); ok {
 			p.take()
 		}

@@ -26,6 +26,13 @@ func trims(usage string, arity int, run func(*Call), summary string) *Spec {
 	return reads(usage, arity, run, summary).writes()
 }
 
+// handsOver makes a write that replies with what it removes.
+func handsOver(usage string, arity int, run func(*Call), summary string) *Spec {
+	s := trims(usage, arity, run, summary)
+	s.HandsOver = true
+	return s
+}
+
 // grows makes a write that may add data.
 func grows(usage string, arity int, run func(*Call), summary string) *Spec {
 	s := trims(usage, arity, run, summary)

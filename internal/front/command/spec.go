@@ -32,11 +32,12 @@ type Spec struct {
 	Scope  Scope
 	Rights auth.Rights // all are needed; 0 admits any authenticated user
 
-	NoAuth   bool // runs before authentication
-	Write    bool // may change data
-	Grows    bool // may add data, and so is refused at the memory limit
-	NoScript bool
-	NoMulti  bool
+	NoAuth    bool // runs before authentication
+	Write     bool // may change data
+	Grows     bool // may add data, and so is refused at the memory limit
+	HandsOver bool // replies with what it removes
+	NoScript  bool
+	NoMulti   bool
 
 	// Run writes exactly one reply. If that is an error, it has changed nothing.
 	Run func(*Call)

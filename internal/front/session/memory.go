@@ -66,7 +66,7 @@ func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, step
 	if out.Room = nil; err == nil && cap(out.Buf) > cap(before) {
 		x.Reserve(cap(out.Buf)) // it may have grown by many small parts
 	}
-	if err == nil && x.lacks == 0 && j.numbered != nil && !t.MayStore(out.Buf[len(before):]) {
+	if err == nil && x.lacks == 0 && j.numbered != nil && !t.MayStore(out.Buf[len(before):]) && !j.onlyHandsOver() {
 		err = errNoRoomForReply
 	}
 	if x.lacks == 0 {

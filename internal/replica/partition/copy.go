@@ -66,8 +66,8 @@ type Env struct {
 	// LongBytes is the size of records above which applying them is long work. Zero means the default.
 	LongBytes int
 
-	tailBytes, replyBytes atomic.Int64
-	laterMinCopies        atomic.Int32 // from the latest map, since Settings are as they were at the start
+	tailBytes, replyBytes, ids atomic.Int64
+	laterMinCopies             atomic.Int32 // from the latest map, since Settings are as they were at the start
 }
 
 func (e *Env) minCopies() int {
@@ -156,7 +156,7 @@ type Copy struct {
 // granted the longest lease at boot.
 func New(env *Env, id record.PartitionID, boot host.Instant) *Copy {
 	c := &Copy{env: env, id: id, entry: noEntry, grantedUntil: boot.Add(Outwait(MaxLease))}
-	c.log.memory, c.requests.memory = &env.tailBytes, &env.replyBytes
+	c.log.memory, c.requests.memory, c.requests.ids = &env.tailBytes, &env.replyBytes, &env.ids
 	return c
 }
 

@@ -51,17 +51,17 @@ const (
 
 // crowded reports that a member is at a limit, and that stored replies are much of the node's memory. Writes that add no
 // keys still run at a limit, so their replies could otherwise grow without bound.
-func (c *Copy) crowded(full Limit) bool {
+func (c *Copy) crowded(full Limit, replyBytes int64) bool {
 	const leastBytes, share = 32 << 20, 8
-	return full != NoLimit && c.env.replyBytes.Load() > max(leastBytes, c.env.DataBytes()/share)
+	return full != NoLimit && replyBytes > max(leastBytes, c.env.DataBytes()/share)
 }
 
 // Crowded reports whether long replies cannot be stored.
-func (t *Txn) Crowded() bool { return t.copy.crowded(t.Full) }
+func (t *Txn) Crowded() bool { return t.copy.crowded(t.Full, t.copy.env.replyBytes.Load()) }
 
-// MayStore reports whether there is room for a numbered write's reply.
+// MayStore reports whether there is room for a numbered write's reply. It may take that of the replies which its floor frees.
 func (t *Txn) MayStore(reply []byte) bool {
-	return len(reply) <= shortReplyBytes || t.outcome.Step != record.Ran || !t.Crowded()
+	return len(reply) <= max(shortReplyBytes, t.freedBytes) || t.outcome.Step != record.Ran || !t.Crowded()
 }
 
 // OpenID gives a user a new id, which may be told once the gate opens.
@@ -81,7 +81,8 @@ func (c *Copy) openID(user string, most int, random uint64, r *Request) (record.
 	if v.Outcome == Go {
 		v = c.roomToWrite(&Request{Now: r.Now, Frugal: true}) // a gateway needs an id to delete
 	}
-	if v.Outcome == Go && c.crowded(c.lead.full) {
+	// On a crowded node a new id holds one short reply, so only the number of ids matters, and not what others hold.
+	if v.Outcome == Go && c.crowded(c.lead.full, min(c.env.replyBytes.Load(), c.env.ids.Load()*shortReplyBytes)) {
 		v = Verdict{Outcome: Wait, Until: r.Now.Add(ParkTime)}
 	}
 	if v.Outcome != Go {
@@ -151,7 +152,12 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	case n.Number > n.Floor && t.Crowded(): // one reply for each id, then
 		turn = OutOfTurn
 	default:
-		t.outcome = record.Outcome{Step: record.Ran, ID: n.ID, Number: n.Number, Floor: n.Floor}
+		t.outcome, t.freedBytes = record.Outcome{Step: record.Ran, ID: n.ID, Number: n.Number, Floor: n.Floor}, 0
+		if t.Full != NoLimit {
+			for _, r := range q.replies[:q.below(n.Floor, c.log.saved)] {
+				t.freedBytes += len(r.text)
+			}
+		}
 		return Runs, ""
 	}
 	t.Abort(false)

@@ -21,6 +21,7 @@ type requests struct {
 	bytes   int64         // what the table takes
 	counted int64         // how much of that the node's total has
 	memory  *atomic.Int64 // the node's total of bytes
+	ids     *atomic.Int64 // the node's total of ids
 }
 
 type requester struct {
@@ -86,6 +87,7 @@ func (rs *requests) add(q *requester) {
 		rs.byID = map[record.RequestID]*requester{}
 	}
 	rs.byID[q.id], rs.recent = q, q
+	rs.ids.Add(1)
 	rs.grow(int64(unsafe.Sizeof(*q)))
 	rs.charge(q.replies, 1)
 }
@@ -94,6 +96,7 @@ func (rs *requests) remove(q *requester) {
 	rs.grow(-int64(unsafe.Sizeof(*q)))
 	rs.charge(q.replies, -1)
 	delete(rs.byID, q.id)
+	rs.ids.Add(-1)
 	rs.recent = nil
 }
 
@@ -107,15 +110,20 @@ func (rs *requests) note(i record.Index, r record.Record, saved record.Index) {
 	case o.Step == record.Expired:
 		q.expired = i
 	default:
-		n := 0 // an unsaved reply stays, whatever the floor, since it may have to be cut
-		for n < len(q.replies) && q.first+uint64(n) < o.Floor && q.replies[n].index <= saved {
-			n++
-		}
+		n := q.below(o.Floor, saved)
 		rs.charge(q.replies[:n], -1)
 		q.replies = append(dropFirst(q.replies, n), reply{i, r.TimeMs(), keepText(r, o.Text)})
 		q.first, q.usedMs = q.first+uint64(n), r.TimeMs()
 		rs.charge(q.replies[len(q.replies)-1:], 1)
 	}
+}
+
+// below returns how many replies a floor frees. An unsaved one stays, since it may have to be cut.
+func (q *requester) below(floor uint64, saved record.Index) (n int) {
+	for n < len(q.replies) && q.first+uint64(n) < floor && q.replies[n].index <= saved {
+		n++
+	}
+	return n
 }
 
 // dropFirst moves a few replies up, which keeps their array in use. A hot partition has thousands, which stay where they are.
@@ -173,7 +181,8 @@ func (rs *requests) at(i record.Index) (all []record.Requester) {
 // reset replaces the table by a snapshot's.
 func (rs *requests) reset(all []record.Requester) {
 	rs.memory.Add(-rs.counted)
-	*rs = requests{memory: rs.memory}
+	rs.ids.Add(-int64(len(rs.byID)))
+	*rs = requests{memory: rs.memory, ids: rs.ids}
 	for _, stored := range all {
 		q := &requester{id: stored.ID, user: stored.User, usedMs: stored.UsedMs, first: stored.First}
 		for i, text := range stored.Replies {

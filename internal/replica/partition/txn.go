@@ -79,16 +79,17 @@ type Txn struct {
 	// Lane is its worker's, if it has one.
 	Lane *frame.Lane
 
-	copy      *Copy
-	lead      *lead
-	slot      int
-	wide      bool // it may touch any slot
-	sparing   bool // it is a read, and there is no room to log expiries
-	began     host.Instant
-	buf       []byte
-	outcome   record.Outcome  // its ID is 0 unless the write is numbered
-	message   *record.Message // that it publishes, if any
-	cancelled atomic.Bool
+	copy       *Copy
+	lead       *lead
+	slot       int
+	wide       bool // it may touch any slot
+	sparing    bool // it is a read, and there is no room to log expiries
+	began      host.Instant
+	buf        []byte
+	outcome    record.Outcome  // its ID is 0 unless the write is numbered
+	freedBytes int             // of stored replies, by the outcome's floor; counted only at a limit
+	message    *record.Message // that it publishes, if any
+	cancelled  atomic.Bool
 }
 
 // admission says whether the copy takes commands now, and else parks or refuses them.

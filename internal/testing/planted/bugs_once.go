@@ -36,7 +36,7 @@ var _ = area([]bug{
 	{
 		name: "replies-dropped-above-the-floor", test: "replica/partition.TestTheTableGoesThroughSnapshotsRefillsAndRestarts",
 		family: "gateway", symptom: "P8 answered|P5 progress", odds: rare,
-		edits: []edit{{"replica/partition/requests.go", "q.first+uint64(n) < o.Floor && ", ""}},
+		edits: []edit{{"replica/partition/requests.go", "q.first+uint64(n) < floor && ", ""}},
 	},
 	// 6. An id is gone only by a saved log and a lease.
 	{

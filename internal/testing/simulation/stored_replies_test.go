@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -23,5 +24,25 @@ func TestStoredRepliesStopGrowingAtTheMemoryLimit(t *testing.T) {
 		w.write(number, number, "DEL "+key).expect(answer(number, "done", ":1"))
 		c.expect(c.pass(time.Second))
 		w.write(number+1, number, "EXISTS "+key).expect(answer(number+1, "done", ":0"))
+	})
+}
+
+func TestADeadClientsRepliesStopNoDeleteOrPop(t *testing.T) {
+	play(t, oneNodeOfTwoPartitions, func(c *cluster) {
+		s, key, element := c.servers[0], c.keyIn(0), strings.Repeat("x", 4000)
+		queue := "{" + key + "}queue"
+		c.call(s).send("SETRANGE "+key+" 20000 x", "RPUSH "+queue+" "+element+" "+element).expect(":", ":2")
+		s.reconfigure(func(l *node.Limits) { l.MemoryLimit = 4 << 20 })
+		defer s.reconfigure(func(*node.Limits) {})
+		dead, number := c.call(s).openID(0), 1
+		for number < 2500 && dead.write(number, 1, "GET "+key).next().Parts[1].Text == "done" {
+			number++
+		}
+
+		w := c.call(s).openID(0)
+		w.write(1, 1, "GET "+key).expect(answer(1, "done", "-OOM"))
+		w.write(2, 2, "LPOP "+queue).expect(answer(2, "done", "$4000"))
+		w.write(3, 3, "GETRANGE "+key+" 0 3999").expect(answer(3, "done", "$4000")) // in the room of the last reply
+		w.write(4, 4, "DEL "+queue).expect(answer(4, "done", ":1"))
 	})
 }

@@ -1,0 +1,14 @@
+# A dead gateway's stored replies stopped deletes and pops on a full node
+
+**Found by** an independent tester of clients (a model). It came from the [bound on stored replies](stored-replies-passed-the-memory-limit.md), and was never released.
+
+**How it showed.** A gateway was killed while three replies of 12 MiB were on their way, and a queue then filled the nodes. For ten minutes, until its ids lapsed, a new gateway got `OOM` for each `LPOP` of 64 KiB and `UNAVAILABLE` for `DEL`. With no fault at all, one of 1,000 pipelined pops got `OOM`.
+
+**Cause.** A node that was crowded with replies refused every long reply and every new id, whether or not those would take more memory.
+
+**Fix.** It refuses only what adds to it. A pop's reply takes the room of what it removed, and any reply may take that of the replies which its floor frees. A new id holds one short reply, so it is refused only if the ids alone would crowd the node.
+`HGETDEL` does not count as a pop, since its reply grows with the missing fields that it names.
+
+**Test.** `TestADeadClientsRepliesStopNoDeleteOrPop`.
+
+**Cost.** Not measured. A write at a limit adds up the replies that it frees.
