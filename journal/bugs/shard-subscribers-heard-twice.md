@@ -6,8 +6,8 @@
 
 **Cause.** Both subscribe again at a channel's new active, and rely on the old one to end the subscription, as Redis does. A Baton node kept it.
 
-**Fix.** For these two a node does as Redis does (`front/session/shards.go`): it redirects `SSUBSCRIBE`, and when a home leaves it pushes `sunsubscribe`, after the messages saved so far. Other clients keep their subscriptions: the tester saw them hear each message once. A node cannot match a new subscription with one on another node, so it cannot hand one over without either a gap or repeats.
+**Fix.** For these two a node does as Redis does (`front/session/shards.go`): it redirects `SSUBSCRIBE`, and when a home leaves it pushes `sunsubscribe`, after the messages saved so far. Other clients keep their subscriptions: the tester saw them hear each message once.
 
 **Test.** `TestAShardSubscriptionThatItsClientMovesEndsAtTheOldNode`.
 
-**Cost.** These clients miss what is published between the `sunsubscribe` and their new subscription, as with Redis. A gateway has no such gap. node-redis for a single server can subscribe to a shard channel only on its home.
+**Cost.** This left a gap until the new subscription, which [a later fix](shard-subscribers-missed-messages.md) closed. node-redis for a single server can subscribe to a shard channel only on its home.

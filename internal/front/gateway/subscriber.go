@@ -24,6 +24,12 @@ type Subscriber struct {
 	limits *auth.Limits
 	proto  int
 	closed bool
+
+	// from has the next place of each subscription that was resumed, and suspended those that it has yet to be told have
+	// ended. keeps is set if it has no connection (kept.go).
+	from      map[pubsub.Topic]pubsub.Place
+	suspended map[pubsub.Topic]bool
+	keeps     *keeping
 }
 
 // Change is a SUBSCRIBE, an UNSUBSCRIBE or one of their kin.
@@ -34,13 +40,25 @@ type Change struct {
 	topics []pubsub.Topic
 	limits *auth.Limits
 	proto  int
-	// only, if set, says which slots' topics it ends. Its client has not asked, and so is told of those alone.
-	only func(slot int) bool
+	// Owner, unless 0, stands for a client that moves its shard subscriptions from node to node.
+	Owner uint64
+	// Prompt has a suspension answered before the new active has the subscriptions.
+	Prompt bool
+	// unasked says that the client has sent no command. suspends, if set, picks the slots of a SuspensionOfShards.
+	unasked  bool
+	suspends func(slot int) bool
 }
 
-// EndOfShards is a SUNSUBSCRIBE from the channels of some slots, which the client has not sent.
-func EndOfShards(cl *command.Client, only func(slot int) bool) Change {
-	return Change{name: "sunsubscribe", kind: pubsub.Shard, ends: true, limits: cl.Limits, proto: cl.Labels().Proto, only: only}
+// SuspensionOfShards passes the subscriptions of some slots to their actives. Its answer is empty.
+func SuspensionOfShards(cl *command.Client, owner uint64, slots func(slot int) bool) Change {
+	c := EndOfShards(cl)
+	c.Owner, c.suspends = owner, slots
+	return c
+}
+
+// EndOfShards is a SUNSUBSCRIBE from the channels that are suspended, which the client has not sent.
+func EndOfShards(cl *command.Client) Change {
+	return Change{name: "sunsubscribe", kind: pubsub.Shard, ends: true, limits: cl.Limits, proto: cl.Labels().Proto, unasked: true}
 }
 
 // ChangeOf reads such a command.
@@ -75,9 +93,14 @@ func (s *Subscriber) start(what Change) {
 	l := s.account.listening()
 	l.serial++
 	c := &change{Change: what, subscriber: s, serial: l.serial, due: s.account.now.Add(s.account.cfg.Timeout)}
-	if s.limits, s.proto = c.limits, c.proto; len(c.topics) == 0 {
+	switch s.limits, s.proto = c.limits, c.proto; {
+	case c.unasked && c.suspends == nil:
+		c.topics = inOrder(s.suspended)
+		c.end("")
+		return
+	case len(c.topics) == 0:
 		c.topics = slices.DeleteFunc(inOrder(s.topics), func(t pubsub.Topic) bool {
-			return t.Kind != c.kind || c.only != nil && !c.only(resp.Slot([]byte(t.Name)))
+			return t.Kind != c.kind || c.suspends != nil && (s.suspended[t] || !c.suspends(resp.Slot([]byte(t.Name))))
 		})
 	}
 	for _, t := range c.topics {
@@ -91,7 +114,10 @@ func (s *Subscriber) start(what Change) {
 			c.end(pubsub.ErrTextQuota)
 			return
 		}
-		if m := s.topics[t]; m != nil && (c.ends || m.Count() == 0) {
+		if c.suspends != nil {
+			s.suspend(t, c.Owner)
+		}
+		if m := s.topics[t]; m != nil && !c.Prompt && (c.ends || m.Count() == 0) {
 			c.await(l.sources(t))
 		}
 	}
@@ -140,6 +166,8 @@ func (s *Subscriber) drop(t pubsub.Topic) {
 	}
 	s.counts[t.Kind] -= m.Count()
 	delete(s.topics, t)
+	delete(s.from, t)
+	delete(s.suspended, t)
 	l.quota.ChargeMember(-1)
 	if l.index.Remove(m); len(m.Members) == 0 {
 		l.quota.Charge(t, -1)
@@ -153,8 +181,13 @@ func (c *change) end(failure string) {
 	if c.ended = c.ended || s.closed; c.ended {
 		return
 	}
-	c.ended = true
+	if c.ended = true; c.suspends != nil {
+		c.topics = nil
+	} else if c.Owner != 0 && !c.ends && failure == "" {
+		failure = c.redirect()
+	}
 	w := resp.Writer{Proto: c.proto}
+	var begun []pubsub.Topic
 	for _, t := range c.topics {
 		switch m := s.topics[t]; {
 		case c.ends, failure != "" && m != nil && m.Count() == 0:
@@ -162,10 +195,13 @@ func (c *change) end(failure string) {
 		case failure == "" && m.Count() == 0:
 			m.SetCount(1)
 			s.counts[t.Kind]++
+			if delete(s.suspended, t); c.Owner != 0 {
+				begun = append(begun, t)
+			}
 		}
 		c.confirm(&w, &t.Name)
 	}
-	if len(c.topics) == 0 && c.only == nil {
+	if len(c.topics) == 0 && !c.unasked {
 		c.confirm(&w, nil)
 	}
 	if failure != "" && !c.ends {
@@ -173,6 +209,9 @@ func (c *change) end(failure string) {
 		w.Error(failure)
 	}
 	s.Mailbox.Put(&pubsub.Push{Bytes: w.Buf, Answers: true, Subscribed: len(s.topics) > 0})
+	for _, t := range begun {
+		s.resume(t, c.Owner)
+	}
 }
 
 func (c *change) confirm(w *resp.Writer, name *string) {
@@ -183,7 +222,7 @@ func (c *change) confirm(w *resp.Writer, name *string) {
 		w.Null()
 	}
 	if counts := &c.subscriber.counts; c.kind == pubsub.Shard {
-		w.Int(int64(counts[pubsub.Shard]))
+		w.Int(int64(counts[pubsub.Shard] + len(c.subscriber.suspended)))
 	} else {
 		w.Int(int64(counts[pubsub.Channel] + counts[pubsub.Pattern]))
 	}

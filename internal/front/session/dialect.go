@@ -58,6 +58,10 @@ func (s *session) dialect() dialect {
 	return plain
 }
 
+func (s *session) isNodeRedis() bool {
+	return strings.HasPrefix(s.client.Labels().LibName, "node-redis")
+}
+
 // reword returns the text of a refusal that names no other node.
 func (s *session) reword(text string, slot int) string {
 	here := func(code string) string {

@@ -1,11 +1,18 @@
 package session
 
 import (
+	"fmt"
+	"hash/fnv"
 	"maps"
+	"net"
 	"strings"
+	"time"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -13,22 +20,38 @@ import (
 // A subscription follows its channel's home from node to node. But two libraries move their shard subscriptions by
 // themselves whenever their map changes, and leave it to the old node to end them. They would hear each message once more
 // after each move. So for them a node does as Redis does: it takes only its own channels, and ends those that leave.
+// Unlike Redis it first passes them to the new active, which keeps their messages for the client (gateway/kept.go).
+
+// handOnTime is how long a new active waits for those. A client may have the new map before it is told by the old node.
+const handOnTime = partition.ParkTime
 
 func (s *session) movesItsShards() bool {
-	l := s.client.Labels()
-	return strings.HasPrefix(l.LibName, "node-redis") || strings.HasPrefix(l.Name, "ioredis-cluster(ssubscriber)")
+	// Above database 0 its map names one node for all channels, and it closes the connection itself if that changes.
+	return s.client.Database() == 0 && (s.isNodeRedis() || strings.HasPrefix(s.client.Labels().Name, "ioredis-cluster(ssubscriber)"))
 }
 
-// admitShards notes the homes of such a client's new channels. If one is elsewhere it redirects the client, and reports false.
-func (s *session) admitShards(channels [][]byte) bool {
+// shardOwner is all that such a client's connections to two nodes have in common.
+func (s *session) shardOwner() uint64 {
+	from, _, _ := net.SplitHostPort(s.client.Addr)
+	l, h := s.client.Labels(), fnv.New64a()
+	_, _ = fmt.Fprintln(h, from, l.User, l.Name, l.LibName)
+	return h.Sum64()>>1 | 1 // a number in a request has 63 bits, and 0 is nobody
+}
+
+// admitShards notes the homes of such a client's new channels, or else parks or redirects the command.
+func (s *session) admitShards(channels [][]byte) (admitted, done bool) {
 	t, p := s.tenures.Load(), s.pushes
 	for _, channel := range channels {
 		slot := resp.Slot(channel)
-		if active := t.Entries[t.PartitionOf(slot)].Active.Node; active != t.self {
+		home := t.PartitionOf(slot)
+		if active := t.Entries[home].Active.Node; active != t.self {
 			if r := s.refusalFor(partition.Verdict{Outcome: partition.Moved, Active: active}); r.movedTo != "" {
 				s.refuse(&s.out, r, slot)
-				return false
+				return false, true
 			}
+		}
+		if until := t.began[home].Add(handOnTime); t.began[home] != 0 && s.request.Now < until && s.park(until, partition.Deadline) {
+			return false, false
 		}
 	}
 	if p.homes == nil {
@@ -38,10 +61,10 @@ func (s *session) admitShards(channels [][]byte) bool {
 		p.homes[t.PartitionOf(resp.Slot(channel))] = true
 	}
 	p.checked = nil
-	return true
+	return true, true
 }
 
-// endMovedShards unsubscribes the client from the channels whose home has another live active.
+// endMovedShards suspends the subscriptions whose home has another live active.
 func (s *session) endMovedShards() {
 	t, p := s.tenures.Load(), s.pushes
 	if len(p.homes) == 0 || p.awaited || p.checked == t {
@@ -54,7 +77,57 @@ func (s *session) endMovedShards() {
 	before := len(p.homes)
 	maps.DeleteFunc(p.homes, moved)
 	if p.checked = t; len(p.homes) < before {
-		p.awaited = true
-		p.subscriber.Ask(gateway.EndOfShards(s.client, func(slot int) bool { return moved(t.PartitionOf(slot), true) }))
+		change := gateway.SuspensionOfShards(s.client, s.shardOwner(), func(slot int) bool { return moved(t.PartitionOf(slot), true) })
+		// ioredis fetches the map only once, from any node, so it is better told late.
+		change.Prompt, p.awaited, p.untold = s.isNodeRedis(), true, true
+		p.subscriber.Ask(change)
 	}
+}
+
+// tellOfShards pushes sunsubscribe for the subscriptions that are suspended. node-redis takes that for a reply if it is
+// waiting for one, and then never subscribes again. So if it pings often, the push goes right behind its next reply.
+// It waits no more than that: until the client is told, it cannot unsubscribe.
+func (s *session) tellOfShards(now host.Instant, replied bool) {
+	const oftenTime = 500 * time.Millisecond
+	p := s.pushes
+	if s.heard && s.op.step == nil {
+		p.pingedAt, replied = now, true
+	}
+	switch due := p.pingedAt.Add(oftenTime); {
+	case !p.untold || p.awaited || s.holding() || !s.noInput():
+	case replied || now >= due || !s.isNodeRedis():
+		p.untold, p.telling, p.awaited = false, true, true
+		p.subscriber.Ask(gateway.EndOfShards(s.client))
+	default:
+		s.task.RunBy(due)
+	}
+}
+
+// listenKeep takes a subscription from the courier of a channel's last home.
+func (s *session) listenKeep(args [][]byte) bool {
+	w := &words{rest: args[2:]}
+	k := gateway.Kept{Channel: string(args[1]), Owner: w.number(), ID: w.number(), Proto: int(w.number())}
+	k.Left, k.Branch = time.Duration(w.number())*time.Millisecond, w.number()
+	k.From = pubsub.Place{Record: record.Index(w.number()), Event: w.number()}
+	if !s.isPeer() {
+		w.fail("NOPERM only a node may pass on a subscription")
+	} else if k.Proto != 2 && k.Proto != 3 || k.From.Record == 0 {
+		w.fail(command.ErrTextSyntax)
+	}
+	if w.why != "" {
+		s.out.Error(w.why)
+		return true
+	}
+	c, done := s.courier()
+	if c != nil {
+		c.Keep(k)
+		s.out.OK()
+	}
+	return done
+}
+
+func (s *session) isPeer() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.peers[s.client.ID] != nil
 }

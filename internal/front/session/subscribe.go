@@ -22,6 +22,9 @@ type pushes struct {
 	// homes are the partitions of the shard channels that end if they move, and checked is the last map that was looked at (shards.go).
 	homes   map[record.PartitionID]bool
 	checked *tenures
+	// untold says that some have been suspended, and telling that the answer which is awaited says so to the client.
+	untold, telling bool
+	pingedAt        host.Instant // when a request that did not wait was last answered
 }
 
 // courierSeat holds the node's courier, which starts when a client first publishes or subscribes.
@@ -105,10 +108,14 @@ func (s *session) subscribe(args [][]byte) bool {
 		return true
 	}
 	spec, _ := command.Lookup(args)
-	if spec.Name == "ssubscribe" && s.movesItsShards() && !s.admitShards(args[1:]) {
-		return true
+	change := gateway.ChangeOf(spec, args, s.client)
+	if spec.Name == "ssubscribe" && s.movesItsShards() {
+		if admitted, done := s.admitShards(args[1:]); !admitted {
+			return done
+		}
+		change.Owner = s.shardOwner()
 	}
-	p.subscriber.Ask(gateway.ChangeOf(spec, args, s.client))
+	p.subscriber.Ask(change)
 	p.awaited = true
 	s.continueWith(func() bool { return !p.awaited })
 	return true
@@ -125,11 +132,12 @@ func (s *session) takePushes(now host.Instant) (intact bool) {
 	}
 	t := p.box.Take(&s.unasked, unsent, func(bytes int) bool { return s.output().Try(cap(s.out.Buf) + 2*bytes) })
 	if t.Answer != nil {
-		p.awaited = false
+		p.awaited, p.telling = false, false
 		s.client.SetSubscribed(t.Answer.Subscribed)
 		s.task.Post()
 	}
 	s.endMovedShards()
+	s.tellOfShards(now, t.Answer != nil && len(t.Answer.Bytes) > 0 && s.op.step != nil)
 	if t.Starved {
 		s.task.RunBy(now.Add(5 * time.Millisecond))
 	} else if t.More && !s.socket.Full() {

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"strings"
-
 	"example.com/baton/internal/platform/host"
 )
 
@@ -21,9 +19,7 @@ type paged interface {
 	Cursors() (given, next uint64)
 }
 
-func (s *session) scansByLatestMap() bool {
-	return strings.HasPrefix(s.client.Labels().LibName, "node-redis")
-}
+func (s *session) scansByLatestMap() bool { return s.isNodeRedis() }
 
 // mayGivePage is for a sweep that has succeeded. It reports false if its client might never cover what it has passed over.
 func (s *session) mayGivePage(w *sweep) bool {

@@ -1,0 +1,20 @@
+# After a move, node-redis and ioredis missed shard messages
+
+**Found by** a reading (by a model) of [the fix that stopped their repeats](shard-subscribers-heard-twice.md).
+
+**How it showed.** Two processes of each client heard eight shard channels on nodes through 60 moves. They missed several messages of most channels, and the applications were told nothing.
+
+**Cause.** The old node ended the subscription, and the new one began it when the client came, as Redis does. The clients leave no other way (their sources were read): ioredis subscribes at each new active whatever the old one says, and node-redis sends `SUNSUBSCRIBE` only there. Closing the connection is worse, since node-redis then subscribes at the old node again, and drops the `MOVED`.
+
+**Fix.** The old node's courier stops the subscription at its place in the log, and passes that to the new active. That one reads again from there, and collects the messages until the client comes (`front/gateway/kept.go`). Runs of the real clients showed four more things that it needs:
+
+- **ioredis may come first,** after a refresh of its own. So a new active holds these clients' `SSUBSCRIBE` for a second. With 250 ms, 2 of 8 runs on an overloaded machine had a gap.
+- **node-redis takes a `sunsubscribe` for a reply** if it is waiting for one, and then never subscribes again. Its recommended `pingInterval` made that happen. So a client that has pinged in the last 500 ms is told right behind its next reply. Others are told at once, since an `sUnsubscribe` between the client's refresh and that push does nothing, as with Redis.
+- **A second move during the `SSUBSCRIBE`** took the kept subscription away before it was confirmed. That command gets `MOVED`.
+- **Two nameless processes at one address** took each other's subscriptions when a partition moved twice within a second: one heard eight messages twice, and the other missed them. Nothing that they send tells them apart, so the manual says to name them.
+
+Holding publishers until the subscribers return was not built: a client that has gone would stall the partition. Nor was replaying to every new subscriber, which repeats messages to one that leaves and joins again.
+
+**Test.** `TestAShardSubscriptionThatItsClientMovesMissesNothing`, `TestAShardSubscriptionThatMeetsASecondMoveMissesNothing` and the others in `simulation/shards_test.go`.
+
+**Cost.** After a move, these clients hear the moved channels about a second late. Counts of subscribers include the kept ones for up to 10 s. Nodes have a new command between them, `LISTEN.KEEP`.
