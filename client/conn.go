@@ -21,6 +21,8 @@ type Login struct {
 	User     string // empty for the default user
 	Password string
 	TLS      *tls.Config // nil for plain TCP
+	// CurrentTLS, if set, gives each new connection its configuration in place of TLS, so that authorities can be rotated.
+	CurrentTLS func() *tls.Config
 }
 
 // A Conn is a connection to a node, logged in. Use Call for one command at a time. To pipeline,
@@ -42,6 +44,9 @@ func Dial(ctx context.Context, addr string, login Login) (*Conn, error) {
 		return nil, err
 	}
 	c := &Conn{Conn: socket, socket: socket, RoundTrip: time.Since(began)}
+	if login.CurrentTLS != nil {
+		login.TLS = login.CurrentTLS()
+	}
 	if login.TLS != nil {
 		err = c.secure(ctx, addr, login.TLS.Clone())
 	}

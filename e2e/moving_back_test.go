@@ -288,7 +288,7 @@ func TestWaysBackOfAReleaseWithoutALedgerCarryOn(t *testing.T) {
 
 	// Leave Redis as that release would have, had it been killed before it saved its last position.
 	m.must(os.WriteFile(file, positions, 0o600))
-	m.do(s.client, "DEL baton:follow:ways{baton:follow:history} baton:follow:places{baton:follow:history}")
+	m.do(s.client, "DEL baton:follow:ways{baton:follow:history} baton:follow:places{baton:follow:history}", "SET baton:follow:history "+m.status().History)
 	for _, marker := range s.client.Keys(m.ctx, "baton:follow:*:*").Val() {
 		m.do(s.client, "RENAME "+marker+" baton:follow"+marker[strings.LastIndex(marker, ":"):])
 	}

@@ -28,7 +28,11 @@ Naming them by consumer would have let two names apply one list's patch twice.
 
 A partition's keys in Redis are deleted only once Redis has been equal to that partition, and never those that Baton cannot hold. `--from now` says that Redis has the same keys as the cluster.
 The sink looks for one key that contradicts that, and from then on stops rather than delete any, unless it has `--mirror`.
-A full list of such keys would let it carry on, but needs a pass over all of Redis while the applications wait, and a check of every later write. So the search ends after 3 s, or after half a second if Redis has no more keys than Baton.
+A full list of such keys would let it carry on, but needs a pass over all of Redis while the applications wait. So the start waits for 2 s at most, and the search goes on in the background.
+The ledger lists the partitions that have not been searched whole, and those count as if they had such a key.
+
+Under load, Redis always has keys that Baton has just deleted. So a key is only a suspect until the stream has passed the moment at which Baton lacked it, and any change to it clears it.
+We also thought of `WATCH`ing each suspect in Redis, but a Redis cluster allows that for one slot at a time, and a foreign key that is being written would never be confirmed.
 
 ## Cost
 

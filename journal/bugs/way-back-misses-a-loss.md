@@ -10,4 +10,4 @@
 
 **Test.** `TestTheWayBackNoticesEveryLoss`, `TestTheWayBackFollowsAFailoverButNoDetachedReplica` and `TestTheWayBackNoticesTheLossOfAShard`.
 
-**Cost.** One more round trip for each batch. The eviction of any key stops it, even of one that it does not follow. An eviction goes unseen if Redis restarts before a way back has looked.
+**Cost.** One more round trip for each batch. The eviction of any key stops it, even of one that it does not follow. See also [forgotten evictions](way-back-misses-a-forgotten-eviction.md).

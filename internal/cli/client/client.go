@@ -45,7 +45,8 @@ func (r Refusal) Error() string { return string(r) }
 type Options struct {
 	Addrs          []string // client addresses of some of its nodes
 	User, Password string
-	TLS            *tls.Config // nil for plain TCP
+	TLS            *tls.Config        // nil for plain TCP
+	CurrentTLS     func() *tls.Config // if set, replaces TLS for each new connection
 }
 
 // Client holds no connection between requests. It is safe for concurrent use.

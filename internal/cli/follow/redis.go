@@ -62,22 +62,25 @@ const startAgain = "start again with --from snapshot, and a new name or position
 var errGivenUp = backoff.Permanent(errors.New("Redis has changes that the cluster has since given up: " + startAgain)) //nolint:staticcheck // a name
 
 type redisSink struct {
-	*redisLinks
-	cluster      *clusterReader
-	run          string
-	stopWatching func()
-	mirror       bool
-	markers      map[group]*marker // as they were last seen
+	sides
+	run     string
+	stop    func() // its goroutines
+	mirror  bool
+	markers map[group]*marker // as they were last seen
 
 	id     string         // of its ways, and of its places in the ledger
-	ways   map[int]*way   // by database
-	adopts bool           // some of them do
+	adopts bool           // some of its ways do
 	places map[int]*place // by partition, as they were last verified or recorded
+
+	restarted        bool // Redis has a primary that its ways do not list
+	foreign, missing suspects
+	listed           chan suspects // of foreign keys, by the search in the background
 }
 
 // NewRedis returns a Sink that applies the changes to a Redis or Valkey. It sets in opts what it needs of the streams.
 func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink, err error) {
-	r := &redisSink{redisLinks: &redisLinks{redis: redis}, mirror: opts.Mirror, run: rand.Text()[:8], markers: map[group]*marker{}, ways: map[int]*way{}, places: map[int]*place{}}
+	r := &redisSink{mirror: opts.Mirror, run: rand.Text()[:8], markers: map[group]*marker{}, places: map[int]*place{}}
+	r.redisLinks, r.ways = &redisLinks{redis: redis}, map[int]*way{}
 	if swap := redis.Swap(); swap.Only {
 		if slices.ContainsFunc(opts.Databases, func(n int) bool { return n != swap.Database }) {
 			return nil, errors.New("--as-database chooses the database, so it takes no --database")
@@ -102,13 +105,16 @@ func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink,
 	if err == nil {
 		err = r.claim(ctx, opts)
 	}
+	ctx, r.stop = context.WithCancel(ctx)
+	if err == nil {
+		err = r.startSearches(ctx)
+	}
 	if err != nil {
-		r.hangUp()
-		r.cluster.hangUp()
+		r.Close()
 		return nil, fmt.Errorf("Redis: %w", err) //nolint:staticcheck // a name
 	}
 	opts.Resync, opts.Accept = true, []changes.Op{changes.OpOverwrite, changes.OpCut, changes.OpTouchFields}
-	r.stopWatching = r.watch(ctx)
+	go r.watch(ctx)
 	return r, nil
 }
 
@@ -122,7 +128,7 @@ func (r *redisSink) checkClock() error {
 }
 
 func (r *redisSink) Close() {
-	r.stopWatching()
+	r.stop()
 	r.hangUp()
 	r.cluster.hangUp()
 }
@@ -132,6 +138,8 @@ func (r *redisSink) Send(ctx context.Context, b Batch) error {
 		if err := r.review(ctx, b.Lines); err != nil {
 			return err
 		}
+		r.foreign.note(foreignKey, b.Lines)
+		r.missing.note(missingKey, b.Lines)
 		if err := r.apply(ctx, b); err != nil {
 			return err
 		}

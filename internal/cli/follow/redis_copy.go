@@ -34,11 +34,11 @@ type clusterReader struct {
 }
 
 func newClusterReader(ctx context.Context, cfg *changes.Config) (*clusterReader, error) {
-	seeds, err := client.New(client.Options{Addrs: cfg.Addrs, User: cfg.User, Password: cfg.Password, TLS: cfg.TLS}).OneCluster(ctx, client.IdentityPatience)
+	seeds, err := client.New(client.Options{Addrs: cfg.Addrs, User: cfg.User, Password: cfg.Password, TLS: cfg.TLS, CurrentTLS: cfg.CurrentTLS}).OneCluster(ctx, client.IdentityPatience)
 	if err != nil {
 		return nil, err
 	}
-	r := &clusterReader{login: public.Login{User: cfg.User, Password: cfg.Password, TLS: cfg.TLS}, nodes: seeds}
+	r := &clusterReader{login: public.Login{User: cfg.User, Password: cfg.Password, TLS: cfg.TLS, CurrentTLS: cfg.CurrentTLS}, nodes: seeds}
 	if err := r.refresh(ctx, seeds.StatusOfAllDatabases); err != nil {
 		return nil, err
 	}
@@ -86,15 +86,25 @@ func (r *clusterReader) slotsOf(partition int) (database, first, end int) {
 	return 0, partition * public.Slots / count, (partition + 1) * public.Slots / count
 }
 
-// keysIn counts a database's keys as of the status.
-func (r *clusterReader) keysIn(database int) (keys int64) {
-	for _, p := range r.status.AllPartitions() {
-		if n, _, _ := r.slotsOf(p.ID); n == database {
-			keys += p.Keys
-		}
+func (r *clusterReader) partitionOf(database int, key []byte) int {
+	if database > 0 {
+		return len(r.status.Partitions) + database - 1
 	}
-	return keys
+	return resp.Slot(key) * len(r.status.Partitions) / public.Slots
 }
+
+func (r *clusterReader) partitionsOf(database int) (partitions []int) {
+	if database > 0 {
+		return []int{r.partitionOf(database, nil)}
+	}
+	for p := range r.status.Partitions {
+		partitions = append(partitions, p)
+	}
+	return partitions
+}
+
+// unused reports that a partition's database had not been laid out as of the status.
+func (r *clusterReader) unused(partition int) bool { return r.status.Partition(partition).Epoch == 0 }
 
 func (r *clusterReader) active(ctx context.Context, partition int) (_ *redisio.Conn, err error) {
 	if r.conns == nil {
@@ -163,31 +173,14 @@ func (r *clusterReader) has(ctx context.Context, partition int, branch changes.I
 	return false, nil
 }
 
-// lacks returns those of some keys that the cluster is found not to have.
-func (r *clusterReader) lacks(ctx context.Context, database int, keys [][]byte) (lacking [][]byte) {
-	if r.keysIn(database) == 0 {
-		return keys
+// saved returns the sequence of a partition's last saved change.
+func (r *clusterReader) saved(ctx context.Context, partition int) (uint64, error) {
+	c, err := r.active(ctx, partition)
+	if err != nil {
+		return 0, err
 	}
-	actives, asked := map[int]*redisio.Conn{}, make([]*redisio.Conn, len(keys))
-	for i, key := range keys {
-		p := len(r.status.Partitions) + database - 1
-		if database == 0 {
-			p = resp.Slot(key) * len(r.status.Partitions) / public.Slots
-		}
-		if _, tried := actives[p]; !tried {
-			actives[p], _ = r.active(ctx, p)
-		}
-		if asked[i] = actives[p]; asked[i] != nil {
-			asked[i].Select(database)
-			asked[i].Add("EXISTS", key)
-		}
-	}
-	for i, c := range asked {
-		if c != nil && c.Reply() == int64(0) {
-			lacking = append(lacking, keys[i])
-		}
-	}
-	return lacking
+	reply, err := c.Call("CHANGES.LOG", strconv.Itoa(partition))
+	return uint64(redisio.Int(field(reply, "saved"))), err
 }
 
 // copyKeys gives tasks copies of some keys.
@@ -207,11 +200,7 @@ func (r *clusterReader) copyFor(ctx context.Context, t *task, keys [][]byte) err
 	if err != nil {
 		return err
 	}
-	saved := func() (uint64, error) {
-		reply, err := c.Call("CHANGES.LOG", strconv.Itoa(t.event.Partition))
-		return uint64(redisio.Int(field(reply, "saved"))), err
-	}
-	from, err := saved()
+	from, err := r.saved(ctx, t.event.Partition)
 	if err != nil {
 		return err
 	}
@@ -229,7 +218,7 @@ func (r *clusterReader) copyFor(ctx context.Context, t *task, keys [][]byte) err
 			return err
 		}
 	}
-	to, err := saved()
+	to, err := r.saved(ctx, t.event.Partition)
 	if t.copies == nil {
 		t.copies = map[string]copied{}
 	}

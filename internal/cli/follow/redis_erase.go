@@ -6,77 +6,25 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
-	"example.com/baton/internal/storage/store"
 )
 
 // A snapshot cannot bring back what the cluster never had, so the way back must not delete that. It leaves alone a key that
-// Baton cannot hold, and a partition that Redis has never been equal to. If Redis had other keys of its own, it stops.
+// Baton cannot hold, and a partition that Redis has never been equal to. If Redis may have other keys of its own, it stops.
 // It also stops rather than delete what a forced recovery has lost. Options.Mirror lets it go on in both cases.
-
-// foreignSearchTime bounds the search for those, since applications wait for the way back to start.
-const foreignSearchTime = 3 * time.Second
-
-// scan calls visit with pages of the keys in a database that the sink follows, and the connection that they came by.
-func (r *redisSink) scan(database int, visit func(*redisio.Conn, [][]byte) error) error {
-	for _, p := range r.primaries {
-		if p.Keys[database] > 0 {
-			if err := r.scanAt(r.conns[p.Addr], database, visit); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (r *redisSink) scanAt(c *redisio.Conn, database int, visit func(*redisio.Conn, [][]byte) error) error {
-	return c.Scan(database, func(keys [][]byte) error {
-		return visit(c, slices.DeleteFunc(keys, func(key []byte) bool {
-			return !r.ways[database].follows(key) || len(key) > store.MaxKeyBytes || r.serving(resp.Slot(key)) != c
-		}))
-	})
-}
-
-// findForeign returns a key that Redis has and the cluster lacks, although it could hold it.
-func (r *redisSink) findForeign(ctx context.Context, database int) (foreign []byte, err error) {
-	enough, giveUpAt := errors.New("enough"), time.Now().Add(foreignSearchTime)
-	if r.scope == "" && r.primaries.KeysIn(database) <= r.cluster.keysIn(database) {
-		giveUpAt = time.Now().Add(foreignSearchTime / 6) // the counts give no reason to look
-	}
-	defer r.cluster.hangUp()
-	err = r.scan(database, func(c *redisio.Conn, keys [][]byte) error {
-		for _, key := range r.cluster.lacks(ctx, database, keys) {
-			typ, err := c.Call("TYPE", string(key))
-			size, _ := c.Call("MEMORY", "USAGE", string(key), "SAMPLES", "0")
-			if err != nil {
-				return err
-			}
-			if redisio.Holdable(typ) && redisio.Int(size) <= resp.MaxValueBytes {
-				foreign = key
-				return enough
-			}
-		}
-		if time.Now().After(giveUpAt) {
-			return enough
-		}
-		return nil
-	})
-	if errors.Is(err, enough) {
-		err = nil
-	}
-	return foreign, err
-}
 
 func errForeign(key []byte) error {
 	return backoff.Permanent(fmt.Errorf("a snapshot must replace the keys in Redis, but that had some which the cluster did not, such as %.200q: "+
 		"to delete them, pass --mirror", key))
 }
+
+var errUnsearched = backoff.Permanent(errors.New("a snapshot must replace the keys in Redis, but no way back has yet made sure that " +
+	"the cluster has had them all: to delete any that it has not, pass --mirror"))
 
 // spare takes the drop out of the resets that must delete nothing, or fails if one would delete foreign keys.
 func (r *redisSink) spare(tasks map[group]*task) error {
@@ -89,6 +37,8 @@ func (r *redisSink) spare(tasks map[group]*task) error {
 			}
 		case w.Foreign != nil && !r.mirror:
 			return errForeign(w.Foreign)
+		case slices.Contains(w.Unsearched, t.event.Partition) && !r.mirror:
+			return errUnsearched
 		}
 	}
 	return nil

@@ -271,7 +271,10 @@ func (r *redisSink) Audit(ctx context.Context, positions changes.Positions, caug
 				stands[p] = stand{branch: pos.Branch, seq: pos.Seq, open: caughtUp}
 			}
 		}
-		return r.verify(ctx, stands)
+		if err := r.verify(ctx, maps.Clone(stands)); err != nil {
+			return err
+		}
+		return r.judgeAll(ctx, stands)
 	})
 }
 

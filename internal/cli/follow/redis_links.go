@@ -49,15 +49,11 @@ func (l *redisLinks) connect(ctx context.Context) (err error) {
 	return nil
 }
 
-// watch surveys Redis until stop is called. Only so does a later survey know of a new replica, or that one was detached.
-func (l *redisLinks) watch(ctx context.Context) (stop func()) {
-	ctx, stop = context.WithCancel(ctx)
-	go func() {
-		for cli.Pause(ctx, surveyEvery) == nil {
-			_, _ = l.redis.Survey(ctx) // trouble shows on the connections
-		}
-	}()
-	return stop
+// watch surveys Redis until ctx ends. Only so does a later survey know of a new replica, or that one was detached.
+func (l *redisLinks) watch(ctx context.Context) {
+	for cli.Pause(ctx, surveyEvery) == nil {
+		_, _ = l.redis.Survey(ctx) // trouble shows on the connections
+	}
 }
 
 // countDatabases tries them, since not every user may read the settings.

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cenkalti/backoff/v5"
 
@@ -31,9 +32,12 @@ type way struct {
 	Adopts bool `json:"adopts,omitempty"`
 	// Upgraded says that Redis had been written by a release without a ledger, whose ways back may still turn up.
 	Upgraded bool `json:"upgraded,omitempty"`
-	// Foreign is one of the keys that Redis had at the start, and the cluster did not.
-	Foreign []byte `json:"foreign,omitempty"`
-	// Evicted has each primary's count of evictions at the start, by run id. Broken says that there have been more.
+	// Foreign is one of the keys that Redis was found to have, and the cluster not. Unsearched are the partitions that may have such keys unnoticed.
+	Foreign    []byte `json:"foreign,omitempty"`
+	Unsearched []int  `json:"unsearched,omitempty"`
+	// Partial says that Redis lacked some of the cluster's keys from the start.
+	Partial bool `json:"partial,omitempty"`
+	// Evicted has each primary's count of evictions when a way back first saw it, by run id. Broken says that there have been more.
 	Evicted map[string]int64 `json:"evicted,omitempty"`
 	Broken  bool             `json:"broken,omitempty"`
 }
@@ -79,7 +83,11 @@ func (r *redisSink) nameWays(opts *Options) {
 	}
 }
 
-// readWays also returns the history that Redis was last written from, or "" if the ledger is void.
+// withLedger follows the history's id in redisio.HistoryKey. A release without a ledger wrote the id alone, so
+// ways that are missing beside this have been lost.
+const withLedger = "+ledger"
+
+// readWays also returns what redisio.HistoryKey holds, or "" if the ledger is void.
 func (r *redisSink) readWays() (history string, ways map[string]*way, err error) {
 	c := r.ledger()
 	c.Add("GET", []byte(redisio.HistoryKey))
@@ -105,7 +113,7 @@ func (r *redisSink) readWays() (history string, ways map[string]*way, err error)
 
 // writeWays removes those that are nil, and reports whether the ledger was void.
 func (r *redisSink) writeWays(ways map[string]*way) (isNew bool, _ error) {
-	args := [][]byte{[]byte(r.cluster.status.History)}
+	args := [][]byte{[]byte(r.cluster.status.History + withLedger)}
 	for field, w := range ways {
 		var text []byte
 		if w != nil {
@@ -148,7 +156,9 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 		return err
 	}
 	others := slices.Collect(maps.Values(listed))
-	upgraded := history == r.cluster.status.History && (len(listed) == 0 || slices.ContainsFunc(others, func(w *way) bool { return w.Upgraded }))
+	ours := strings.TrimSuffix(history, withLedger) == r.cluster.status.History
+	upgraded := history == r.cluster.status.History && len(listed) == 0 || ours && slices.ContainsFunc(others, func(w *way) bool { return w.Upgraded })
+	unlisted := upgraded || ours && len(listed) == 0 // so its keys may be a way back's
 	known := slices.ContainsFunc(others, func(w *way) bool { return w.ID == r.id })
 	inherits := upgraded && resumes && !known
 	afresh, changed := !resumes && opts.From == changes.Snapshot, map[string]*way{}
@@ -173,16 +183,19 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			w.Evicted[p.RunID] = p.Evicted
 		}
 		switch covering := slices.IndexFunc(others, func(v *way) bool { return v.covers(w) }); {
+		case covering >= 0 && !r.mirror && others[covering].Foreign != nil:
+			err = errForeign(others[covering].Foreign)
+		case covering >= 0 && !r.mirror && len(others[covering].Unsearched) > 0:
+			err = errUnsearched
 		case covering >= 0:
-			if foreign := others[covering].Foreign; foreign != nil && !r.mirror {
-				err = errForeign(foreign)
-			}
-		case opts.From == changes.Now && !inherits:
-			w.Foreign, err = r.findForeign(ctx, database)
-		case upgraded:
+		case w.Adopts:
+			w.Unsearched, w.Partial = r.cluster.partitionsOf(database), r.lacksKeys(ctx, database)
+		case unlisted && afresh && r.mirror:
 		default:
 			err = r.scan(database, func(_ *redisio.Conn, keys [][]byte) error {
-				if len(keys) > 0 {
+				if len(keys) > 0 && unlisted && afresh {
+					return errUnsearched
+				} else if len(keys) > 0 {
 					return errors.New("it has keys, which would be replaced: empty it, or pass --from now if they are the same as the cluster's")
 				}
 				return nil
@@ -207,7 +220,13 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 	if err != nil {
 		return err
 	}
-	return r.checkWays()
+	if err := r.checkWays(); err != nil {
+		return err
+	}
+	for _, w := range r.ways {
+		r.restarted = r.restarted || slices.ContainsFunc(r.primaries, func(p redisio.Primary) bool { _, seen := w.Evicted[p.RunID]; return !seen })
+	}
+	return nil
 }
 
 // checkWays fails if the sink's ways have been lost or taken over, or Redis has evicted keys since they began.
@@ -228,7 +247,7 @@ func (r *redisSink) checkWays() error {
 		}
 		r.ways[database], r.adopts = w, r.adopts || w.Adopts
 	}
-	broken := map[string]*way{}
+	broken := false
 	for _, c := range r.conns {
 		reply, err := c.Call("INFO")
 		info := redisio.ParseInfo(reply)
@@ -239,14 +258,23 @@ func (r *redisSink) checkWays() error {
 			return err
 		}
 		for _, w := range r.ways { // a restart or CONFIG RESETSTAT counts from 0 again
-			if evicted := info.Int("evicted_keys"); w.Broken || evicted != 0 && evicted != w.Evicted[info["run_id"]] {
-				w.Broken, broken[w.field()] = true, w
-			}
+			evicted := info.Int("evicted_keys")
+			broken = broken || w.Broken || evicted != 0 && evicted != w.Evicted[info["run_id"]]
 		}
 	}
-	if len(broken) == 0 {
+	if !broken {
 		return nil
 	}
-	_, _ = r.writeWays(broken) // else the count will tell the next run
+	_ = r.breakWays() // else the count will tell the next run
 	return errLost("since it has evicted keys at its maxmemory")
+}
+
+// breakWays notes for later runs that Redis has evicted keys.
+func (r *redisSink) breakWays() error {
+	broken := map[string]*way{}
+	for _, w := range r.ways {
+		w.Broken, broken[w.field()] = true, w
+	}
+	_, err := r.writeWays(broken)
+	return err
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// OwnPrefix starts the names of the keys in which the way back keeps its place. They are no part of the data.
 	OwnPrefix = "baton:follow:"
-	// HistoryKey is in a Redis that the way back writes to, and holds the id of the history that it follows.
+	// HistoryKey is in a Redis that the way back writes to, and starts with the id of the history that it follows.
 	HistoryKey = OwnPrefix + "history"
 	// ImportName is the client name of an import's replication links.
 	ImportName = "baton-import"

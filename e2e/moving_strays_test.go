@@ -1,0 +1,113 @@
+//go:build interop
+
+package e2e_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+const (
+	waysKey   = "baton:follow:ways{baton:follow:history}"
+	placesKey = "baton:follow:places{baton:follow:history}"
+)
+
+func TestTheWayBackFindsForeignKeysAfterItsFirstStart(t *testing.T) {
+	m := newMove(t)
+	cases := []string{"added later", "there before an upgrade", "none, with an upgrade", "never looked for"}
+	sources := make([]source, len(cases))
+	back := func(i int) []string { return untilNow(wayBack(fmt.Sprint("back", i), sources[i].url)) }
+	for i, c := range cases {
+		if sources[i] = m.source(); c == "never looked for" {
+			m.do(sources[i].client, "SET theirs 1", "ACL SETUSER default -scan")
+		}
+		m.cli(back(i)...)
+	}
+	m.fill(m.baton(0), "cart:", 100, 1)
+	for i, c := range cases {
+		s := sources[i]
+		m.cli(back(i)...)
+		if !strings.HasPrefix(c, "none") {
+			m.do(s.client, "SET theirs 1")
+		}
+		if strings.Contains(c, "upgrade") { // leave Redis as a release without a ledger would have
+			m.do(s.client, "DEL "+waysKey+" "+placesKey, "SET baton:follow:history "+m.status().History)
+		}
+	}
+	for _, key := range m.baton(0).Keys(m.ctx, "cart:1*").Val() { // Redis has these only because it lags
+		m.do(m.baton(0), "DEL "+key)
+	}
+	for i := range cases {
+		m.cli(back(i)...)
+	}
+	m.restore(m.backUp())
+	for i, c := range cases {
+		s := sources[i]
+		if m.do(s.client, "ACL SETUSER default +scan"); strings.HasPrefix(c, "none") {
+			m.cli(back(i)...)
+		} else {
+			if m.refuses("pass --mirror", back(i)...); s.client.Exists(m.ctx, "theirs").Val() != 1 {
+				t.Errorf("a key that was %s is gone", c)
+			}
+			m.cli(append(back(i), "--mirror")...)
+		}
+		m.wantSame(c, m.contents(s.client), m.contents(m.baton(0)))
+	}
+}
+
+// The application keeps deleting keys, which Redis has for a moment longer. Only the one that it never wrote is foreign.
+func TestARunningWayBackFindsAForeignKeyAndNoOther(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	following := m.following(wayBack("back", s.url))
+	m.do(s.client, "SET zzz:theirs 1")
+	noted := func() bool { return strings.Contains(fmt.Sprint(s.client.HVals(m.ctx, waysKey).Val()), `"foreign"`) }
+	for !noted() {
+		pipe := m.baton(0).Pipeline()
+		for i := range 200 {
+			pipe.Set(m.ctx, fmt.Sprint("lock", i), 1, 0)
+		}
+		for i := range 200 {
+			pipe.Del(m.ctx, fmt.Sprint("lock", i))
+		}
+		succeeds(pipe.Exec(m.ctx))(t)
+	}
+	m.must(following.stop())
+	m.restore(m.backUp())
+	m.refuses(`such as "zzz:theirs"`, untilNow(wayBack("back", s.url))...)
+}
+
+func TestTheWayBackNoticesAnEvictionThatRedisHasForgotten(t *testing.T) {
+	m := newMove(t)
+	for i, evicted := range []string{"nothing", "a key", "its ways"} {
+		s, prefix := m.source(), fmt.Sprint("cart", i, ":")
+		back := untilNow(wayBack(fmt.Sprint("back", i), s.url, "--prefix", prefix))
+		m.cli(back...)
+		m.fill(m.baton(0), prefix, 100, 1)
+		m.do(m.baton(0), "SET "+prefix+"volatile 1 EX 3600")
+		m.cli(back...)
+		switch evicted {
+		case "a key":
+			m.do(s.client, "CONFIG SET maxmemory-policy volatile-lru maxmemory 1")
+			soon(t, "the eviction", func() bool { return s.client.Exists(m.ctx, prefix+"volatile").Val() == 0 })
+			m.do(s.client, "CONFIG SET maxmemory 0")
+		case "its ways":
+			m.do(s.client, "DEL "+waysKey)
+		}
+		m.do(s.client, "SAVE")
+		m.must(s.Restart(m.ctx))
+		m.fill(m.baton(0), prefix+"later", 100, 1) // Redis lacks these only because it lags
+		for range 2 {
+			if evicted == "nothing" {
+				m.cli(back...)
+			} else {
+				m.refuses("has lost changes", back...)
+			}
+		}
+		m.cli("follow", "--name", fmt.Sprint("anew", i), "--prefix", prefix, "--from", "snapshot", "--until", "now", "--mirror", "--redis", s.url)
+		if n := len(s.client.Keys(m.ctx, prefix+"*").Val()); n != 201 {
+			t.Errorf("with %s evicted, a snapshot left %d keys", evicted, n)
+		}
+	}
+}

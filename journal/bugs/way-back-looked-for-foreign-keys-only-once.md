@@ -1,0 +1,15 @@
+# The way back looked for keys that Baton never had only at its first start
+
+**Found by** the author of that search, as a limit, and an independent tester of the operator's tools (both models).
+
+**How it showed.** A way back was carried over the upgrade from 70cda98. After a restore it deleted all 100 keys of another application, and exited with 0. The same went for keys that 3 s of search had not reached, or that came later.
+
+**Cause.** A search that had been cut short, or never made, counted as one that had found nothing.
+
+**Fix.** See [the ledger](../way-back-ledger.md#what-a-snapshot-may-delete). Every run searches, also in the background, and a partition is not erased until it has been searched whole.
+
+**Test.** `TestTheWayBackFindsForeignKeysAfterItsFirstStart`, `TestARunningWayBackFindsAForeignKeyAndNoOther`.
+
+**What remains.** The manual forbids other writers. A key that one adds just before a restore is still deleted, since it cannot be told from one that the restore took back.
+
+**Cost.** A running way back reads up to 1,000 keys' names a second on both sides, and up to 100,000 during its first search. A snapshot before that has ended needs `--mirror`.

@@ -1,0 +1,17 @@
+# The way back missed an eviction after which Redis had restarted, or that took its ledger
+
+**Found by** the author of the ledger, as a limit, and an independent tester of the operator's tools (both models).
+
+**How it showed.** A run with `--until now` exited with 0, though Redis had 3,539 of 5,000 keys.
+
+**Cause.** Evictions showed only in `evicted_keys`, which a restart resets. And a Redis that had the history's key but no list of ways was taken for one that 70cda98 had written, so the count was noted anew.
+
+**Fix.** The history's key says that there is a ledger. A run that starts with a primary which no run has seen first lists the cluster's keys that Redis lacks, and stops if one has no change on its way.
+
+**Rejected.** Stopping after any restart of a Redis that has an eviction policy would stop sound ones, and miss a policy that the restart had reset. Copying the missing keys would leave a mark for each in the markers.
+
+**Test.** `TestTheWayBackNoticesAnEvictionThatRedisHasForgotten`.
+
+**What remains.** A running way back takes a new primary's count as it is, so it misses an eviction in the last 2 s before a restart. If Redis lacks over a million keys of a database because it lags, only that many are judged.
+
+**Cost.** A scan of the cluster, before the first run after such a restart follows. Not measured.
