@@ -1,6 +1,8 @@
 package main
 
 import (
+	"crypto/tls"
+
 	"github.com/spf13/pflag"
 
 	"example.com/baton/internal/cli/client"
@@ -48,7 +50,9 @@ func (c *connection) options() (client.Options, error) {
 	password, err := settings.Secret("password", c.passwordFile)
 	options := client.Options{Addrs: c.addrs, User: c.user, Password: password}
 	if err == nil && (c.tls || c.tlsCA != "") {
-		options.TLS, err = auth.ClientTLS(c.tlsCA.String())
+		read := func() (*tls.Config, error) { return auth.ClientTLS(c.tlsCA.String()) }
+		options.TLS, err = read()
+		options.CurrentTLS = rereadTLS(c.tlsCA.String(), options.TLS, read)
 	}
 	return options, err
 }

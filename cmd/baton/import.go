@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -152,7 +153,11 @@ func (f *redisFlags) open(urls []string) (*redisio.Redis, error) {
 	switch login.Password, err = settings.Secret("redis-password", f.passwordFile); {
 	case err != nil:
 	case first.Scheme == "rediss":
-		login.TLS, err = auth.CertifiedClientTLS(f.ca.String(), f.cert.String(), f.key.String())
+		read := func() (*tls.Config, error) {
+			return auth.CertifiedClientTLS(f.ca.String(), f.cert.String(), f.key.String())
+		}
+		login.TLS, err = read()
+		login.CurrentTLS = rereadTLS(f.ca.String(), login.TLS, read)
 	case f.ca != "" || f.cert != "" || f.key != "":
 		err = errors.New("for TLS, the URL must start with rediss://")
 	}

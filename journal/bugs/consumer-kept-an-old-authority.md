@@ -8,8 +8,9 @@
 
 **Fix.** A call whose member has other settings than the gateway's rejoins. The warning about partitions out of reach has the last error.
 
-`baton follow` reads its authorities once. Restart it once the new one is in its file.
+`baton follow` and `baton import` had the same mistake. They read `--tls-ca` and `--redis-tls-ca` again for new connections, at most once a second.
+Verifying in a callback of one `tls.Config` would have needed no new field, but Go does not tell the callback the host if that is an IP address.
 
-**Test.** `TestAReaderRejoinsWithTheAuthoritiesOfAReload`.
+**Test.** `TestAReaderRejoinsWithTheAuthoritiesOfAReload`, `TestFollowTrustsAnAuthorityThatIsAddedToItsFile`.
 
 **Cost.** With TLS to the nodes, each reload makes the gateway's consumers rejoin, and repeat what was not committed.

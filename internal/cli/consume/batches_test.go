@@ -68,3 +68,23 @@ func TestAReaderRejoinsWithTheAuthoritiesOfAReload(t *testing.T) {
 	r.write("b")
 	r.expect("", "rejoin a b")
 }
+
+func TestAReaderThatHasChangedItsPasswordOutlastsTheOldOne(t *testing.T) {
+	r := newReader(t)
+	r.cluster = changestest.New(t, changestest.Options{Nodes: 1, Partitions: 1, Password: "old"})
+	r.user, r.password = "reader", "old"
+	r.write("a")
+	r.expect("", "a")
+	r.password = "new"
+	r.write("b")
+	r.expect("", "b")
+	r.cluster.SetPassword("new")
+	r.cluster.Disconnect(0)
+	r.write("c")
+	for got := ""; !strings.HasSuffix(got, " c"); {
+		var err error
+		if r.cursor, got, err = r.call("n " + r.cursor); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -107,7 +107,13 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 		}
 	}
 	b, err := m.next(c.ctx, number, r)
+	_, refused := errors.AsType[*changes.AuthError](err)
 	switch {
+	case refused && m.password != call.Password:
+		// The client has changed its password since it joined, and the old one is gone. Rejoining at the change
+		// itself would make no progress in a pool whose connections have both.
+		c.dismiss(func(other *member) bool { return other == m })
+		c.Consume(call, out)
 	case errors.Is(err, errOldCursor):
 		out.Error(refusal("ERR", err))
 	case err != nil:
@@ -175,7 +181,7 @@ func (c *connection) join(r *request, call gateway.ConsumeCall) (*member, error)
 		c.leaving.Go(consumer.Close)
 		return nil, c.ctx.Err()
 	}
-	m := &member{id: rand.Text(), user: call.User, name: cfg.Name, access: by, consumer: consumer, usedBy: c, rejoined: r.member != ""}
+	m := &member{id: rand.Text(), user: call.User, password: call.Password, name: cfg.Name, access: by, consumer: consumer, usedBy: c, rejoined: r.member != ""}
 	c.members[m.id] = m
 	return m, nil
 }

@@ -17,13 +17,14 @@ import (
 
 // A reader is a client of a Service.
 type reader struct {
-	t       *testing.T
-	cluster *changestest.Cluster
-	service *Service
-	conn    gateway.Consumer
-	user    string
-	cursor  string
-	tokens  map[uint64]bool
+	t        *testing.T
+	cluster  *changestest.Cluster
+	service  *Service
+	conn     gateway.Consumer
+	user     string
+	password string
+	cursor   string
+	tokens   map[uint64]bool
 }
 
 func newReader(t *testing.T) *reader {
@@ -52,7 +53,7 @@ func (r *reader) write(transactions ...string) {
 // call returns the next cursor, and each line's key, or else its type and reason.
 func (r *reader) call(words string) (cursor, lines string, refused error) {
 	var out resp.Writer
-	r.conn.Consume(gateway.ConsumeCall{Args: bytes.Fields([]byte("CHANGES.CONSUME " + words)), User: r.user, Nodes: r.cluster.Addrs()}, &out)
+	r.conn.Consume(gateway.ConsumeCall{Args: bytes.Fields([]byte("CHANGES.CONSUME " + words)), User: r.user, Password: r.password, Nodes: r.cluster.Addrs()}, &out)
 	in := client.NewReader(bytes.NewReader(out.Buf), "gateway")
 	if refused := in.Refusal(); refused != nil {
 		return "", "", refused

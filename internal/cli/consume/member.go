@@ -20,6 +20,7 @@ var errOldCursor = errors.New("the cursor has been used already: give each reade
 // A member is one process of a named consumer, as far as the cluster can tell.
 type member struct {
 	id, user, name string
+	password       string
 	access         access
 	consumer       *changes.Consumer
 	usedBy         *connection // the Service's mutex guards it

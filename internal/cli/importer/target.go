@@ -58,6 +58,11 @@ func openTarget(ctx context.Context, opts Options) (*target, error) {
 	}
 	host := new(system.Host)
 	host.SetPeerTLS(cluster.TLS)
+	go func() {
+		for cluster.CurrentTLS != nil && client.Pause(ctx, time.Second) == nil {
+			host.SetPeerTLS(cluster.CurrentTLS())
+		}
+	}()
 	t.addr = port.Addr().String()
 	t.gateway, err = gateway.Start(host, gateway.Config{
 		Nodes: seeds.Addrs(), Users: func() auth.Users { return users }, Timeout: outage,

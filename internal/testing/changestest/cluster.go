@@ -154,6 +154,11 @@ func (c *Cluster) Rewind(partition int, seq uint64) {
 	})
 }
 
+// SetPassword replaces the password, for connections that have yet to log in.
+func (c *Cluster) SetPassword(password string) {
+	c.update(func() { c.opts.Password = password })
+}
+
 // Trim drops the partition's history so far, and keeps its keys.
 func (c *Cluster) Trim(partition int) {
 	c.update(func() { c.partitions[partition].trimmed = c.partitions[partition].saved() })
