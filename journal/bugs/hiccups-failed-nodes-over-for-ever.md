@@ -12,6 +12,10 @@ At first that lapsed after the minute, and the failovers came back. So a silence
 
 With the first form of this change, both seeds settle at their own commit. With the final one, five of six seeds of the pauses above had no role change in five rounds after the first four, and one had nine.
 
-**Test.** `TestHiccupsThatKeepComingAreNoLongerSuspected`, and `TestOnePeersHiccupsDoNotRaiseTheTimeout` for its limit.
+**It came back** in seed 157 of `databases`, at b602d5a, with 42 live nodes failed over in the minute after the last fault. There were two causes. A renewal replaced a long silence by a shorter one, so the
+timeout wore down until it was met again. And each of eight nodes learned only from its own mistakes, of which it made too few. A renewal now never shortens, and a node that the map takes back within 300 ms counts as a mistake for all its peers.
+With that switched on only after the seed's storm, it settled in 11 s, after ten more such failovers.
+
+**Test.** `TestShortHiccupsDoNotWearDownWhatLongOnesTaught`, `TestOtherNodesMistakesRaiseTheTimeout`, `TestHiccupsThatKeepComingAreNoLongerSuspected`, and `TestOnePeersHiccupsDoNotRaiseTheTimeout` for its limit.
 
 **Cost.** For a minute after such hiccups, a frozen node is noticed after up to 600 ms in place of 50.

@@ -44,3 +44,13 @@ func (all troubles) overdue(grace time.Duration, now host.Instant) (ids []partma
 	}
 	return ids
 }
+
+// downSince says since when a node has been down, or is 0.
+func (all troubles) downSince(id partmap.NodeID) host.Instant {
+	for _, t := range all {
+		if t.node == id && t.down {
+			return t.since
+		}
+	}
+	return 0
+}

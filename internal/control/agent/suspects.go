@@ -105,6 +105,9 @@ func (a *Agent) suspects(now host.Instant) (unreachable []partmap.Member, slow [
 
 // lookAgain gives a peer that the map has taken back a fresh start.
 func (a *Agent) lookAgain(p *contact, restarted bool, now host.Instant) {
+	if since := a.troubles.downSince(p.id); since != 0 && !restarted {
+		p.Acquit(now.Sub(since), now)
+	}
 	if p.Suspected() {
 		p.Forgive(a.Timing.Silence, now)
 		p.out.Hurry()

@@ -13,15 +13,33 @@ import (
 // a node is held back. As with stalls, it takes two from each of two peers to raise the timeout.
 type mistakes [2]stall
 
-// noteMistake is called when a peer answers. While its mistakes count, one that they have prevented renews them.
+// noteMistake is called when a peer answers. While its mistakes count, one that they have prevented renews them. That
+// never shortens them: most stalls are shorter than the worst, and would wear the timeout down until it was met again.
 func (p *Peer) noteMistake(now host.Instant) {
 	if p.challengedAt == 0 || p.refused {
 		return
 	}
 	t, waited := p.d.timing, now.Sub(p.challengedAt)+p.Timeout()/4
 	if waited <= t.Silence && (p.suspected || waited > max(t.Timeout, p.Timeout()/3) && p.needed(now) > 0) {
-		p.mistakes = mistakes{{waited, now}, p.mistakes[0]}
+		p.addMistake(waited, now)
 	}
+}
+
+// Acquit says that the map has taken the peer back, with no restart, after showing it down for so long. The mistake may
+// have been other nodes'. Each of them makes too few to learn from its own alone.
+func (p *Peer) Acquit(down time.Duration, now host.Instant) {
+	t := p.d.timing
+	switch last, length := &p.mistakes[0], min(p.Timeout()+down, t.Silence); {
+	case down > t.Silence:
+	case now.Sub(last.ended) <= down: // it has been noted already
+		last.length = max(last.length, length)
+	default:
+		p.addMistake(length, now)
+	}
+}
+
+func (p *Peer) addMistake(length time.Duration, now host.Instant) {
+	p.mistakes = mistakes{{max(length, p.needed(now)/2), now}, p.mistakes[0]}
 }
 
 // needed is the timeout that the peer's mistakes call for, or 0.

@@ -39,3 +39,42 @@ func TestOnePeersHiccupsDoNotRaiseTheTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestShortHiccupsDoNotWearDownWhatLongOnesTaught(t *testing.T) {
+	s := newStage(3, true)
+	s.hiccup(s.actors)
+	s.hiccup(s.actors)
+	taught := s.Timeout()
+	for range 4 {
+		for _, a := range s.actors {
+			s.stop(taught/3+s.timing.Beat, a)
+			s.run(4 * time.Second)
+		}
+	}
+	if s.run(10 * time.Second); s.Timeout() < taught {
+		t.Errorf("the timeout has fallen from %v to %v", taught, s.Timeout())
+	}
+}
+
+func TestOtherNodesMistakesRaiseTheTimeout(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers, times int
+		down, want   time.Duration
+	}{
+		"two peers, twice": {2, 2, 20 * ms, 140 * ms},
+		"two peers, once":  {2, 1, 20 * ms, 50 * ms},
+		"one peer":         {1, 4, 20 * ms, 50 * ms},
+		"real outages":     {2, 4, time.Second, 50 * ms},
+	} {
+		s := newStage(3, true)
+		for range c.times {
+			for _, a := range s.actors[:c.peers] {
+				a.Acquit(c.down, s.now)
+				s.run(5 * time.Second)
+			}
+		}
+		if s.Timeout() != c.want {
+			t.Errorf("%s: the timeout is %v, want %v", name, s.Timeout(), c.want)
+		}
+	}
+}
