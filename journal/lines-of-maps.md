@@ -18,8 +18,20 @@ Such a leader appends nothing. It makes the first map of a new **line** (`partma
 | Each node that is told to vote starts the line itself | They would start different ones, and not from the best log. |
 | Let partitions with two sound members recover by themselves | By an old map, those may be two former members. They would win over a better copy, and nobody would be asked. |
 
+## In the simulator
+
+The family `recovery` takes a minority of the voters away, and gives others old disks, empty disks or no Raft files. An operator forces votes and partitions amid further faults, and the missing nodes return. It requires that:
+
+- the maps never fork within a line, and every later line outnumbers the earlier ones;
+- a forced partition starts from the best copy on any node that is up;
+- a saved write is given up only if every member that still had it is down at that moment;
+- once all serves again, no new line or forced recovery is needed, whoever returns, and the checker's rules hold for all that follows.
+
+It found [five bugs](bugs/forced-votes-in-the-simulator.md). It also showed a copy from an old disk bringing back a write that had been abandoned, and so refused. Nothing is left to tell that from a saved one, so in this family alone the checker allows it.
+
 ## Costs and limits
 
 After a forced vote all partitions stop until the operator's second answer, and all count as having lost writes, also those that lost none.
 Epochs grow to the number of seconds since 2026, and node ids by 4,096. If two recoveries start from the same old map, the second outnumbers the first only if the clock is right,
 and the first line had fewer epochs in any one partition than seconds passed between them.
+A database that was first used after the recovered map is not asked about, and a node that joined after it counts as removed, whatever copies they have.

@@ -65,13 +65,10 @@ func (n *Node) create(q *admin.Init) error {
 
 // settle saves the node's place in a cluster, and enters it. The node that creates a cluster passes its first map.
 func (n *Node) settle(id *identity, first *partmap.Map) (err error) {
-	switch self := id.Directory.Node(id.Node); {
-	case first != nil:
+	if first != nil {
 		err = consensus.Create(n.host, id.Node, first)
-	case self != nil && self.Voter:
-		err = consensus.CreateEmptied(n.host, id.Node, id.Directory)
-	default:
-		err = consensus.Forget(n.host.Disk()) // a crash may have interrupted the creation of another cluster
+	} else {
+		err = consensus.Join(n.host, id.Node, id.Directory)
 	}
 	if err == nil {
 		err = n.folder.saveIdentity(id)

@@ -9,7 +9,8 @@
 **Fix.** A voter that joins again with an empty folder notes that in its Raft file. Its report counts only once it has had enough reports itself. If all voters have reported and they are still too few,
 waiting gains nothing, so they start a [new line of maps](../lines-of-maps.md), in which every partition waits for `baton recover`.
 
-A missing Raft file is not taken as the sign, since a voter that has just been added has none either. One bad disk beside it would then need an operator.
+Two voters that lost only their Raft files still passed unnoticed, and the simulator's family `recovery` forked the map that way. Taking any missing file as the sign failed: a voter that has just been added had none either,
+and one bad disk beside it then needed an operator. So every node now writes the file when it joins, and a voter that finds none, or cannot read its start, has lost it.
 
 **Tests.** `TestEmptiedVotersDoNotVouchForEachOther`, `TestEmptiedMajorityStartsANewLine`, `TestTwoEmptyDisksWaitForRecoverWhichKeepsTheThirdCopy`.
 

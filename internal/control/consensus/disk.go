@@ -94,17 +94,11 @@ func Create(h host.Host, self partmap.NodeID, m *partmap.Map) error {
 	return newFile(h, m, self).replace(peer.Encode(&update{Term: 1, Commit: 1, Snapshot: &snapshot{position{1, 1}, m}}))
 }
 
-// CreateEmptied writes the Raft file of a voter that has lost its disk.
-func CreateEmptied(h host.Host, self partmap.NodeID, directory *partmap.Map) error {
-	return newFile(h, directory, self).replace(peer.Encode(&update{Snapshot: &snapshot{}, Emptied: true}))
-}
-
-// Forget removes the Raft file, if there is one.
-func Forget(disk host.Disk) error {
-	if err := disk.Remove(FileName); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+// Join writes the Raft file of a node that joins with an empty folder. So a voter that finds none later has lost it. One
+// that is a voter already has lost its disk.
+func Join(h host.Host, self partmap.NodeID, directory *partmap.Map) error {
+	n := directory.Node(self)
+	return newFile(h, directory, self).replace(peer.Encode(&update{Snapshot: &snapshot{}, Emptied: n != nil && n.Voter}))
 }
 
 // isLong reports that the file should start afresh, while most of its reserve is left.
@@ -201,7 +195,7 @@ func (f *file) read(storage *raft.MemoryStorage, found func(error)) (m *partmap.
 	switch {
 	case !blockfile.Damaged(err):
 		return nil, blockfile.ReadError(FileName, err)
-	case errors.Is(err, fs.ErrNotExist): // a node has none until it hears from a leader
+	case errors.Is(err, fs.ErrNotExist): // see Open
 	case f.offset == 0 || !r.EndsInZeros():
 		found(blockfile.ReadError(FileName, fmt.Errorf("%w, or a crash tore its last write", err)))
 		f.damaged.Store(f.offset > 0) // else there is nothing to write yet

@@ -110,7 +110,8 @@ func Open(cfg Config) (*Group, *partmap.Map, error) {
 	first, _ := g.storage.FirstIndex()
 	hard, _, _ := g.storage.InitialState()
 	g.applied, g.hard = g.positionOf(first-1), update{Term: hard.GetTerm(), Vote: hard.GetVote(), Commit: hard.GetCommit()}
-	g.emptied, g.emptiedOnDisk = g.file.emptied, g.file.emptied
+	g.emptied = g.file.emptied || g.file.offset == 0 && g.votesIn(g.View()) // the rest of the folder says that it was a voter
+	g.emptiedOnDisk = g.emptied
 	g.restartRaft()
 	g.boot(cmp.Or(cfg.Since, cfg.Host.Now()))
 	return g, g.current, nil
@@ -242,7 +243,7 @@ func (g *Group) Run(now host.Instant) host.Instant {
 		next = min(next, g.runElection(now))
 	}
 	for !g.writing {
-		if g.renewIfDoubted(); g.adoptLine() {
+		if g.renewIfDoubted() || g.adoptLine() {
 			break
 		}
 		if g.raft.HasReady() {

@@ -49,7 +49,7 @@ func (g *Group) sameLine(from partmap.NodeID, m *Message, now host.Instant) (boo
 			return false, err
 		}
 		g.Applied(first, nil)
-	case g.inEarlierLine(): // until adoptLine has had its turn
+	case g.inEarlierLine() || g.writing && g.line() > g.View().Line: // until adoptLine has had its turn, or a new line is on disk
 	case m.Line > g.line():
 		g.Send(from, g.stamped(&Message{})) // which the map will answer
 	case m.Line < g.line():
@@ -63,10 +63,11 @@ func (g *Group) sameLine(from partmap.NodeID, m *Message, now host.Instant) (boo
 	return false, nil
 }
 
-// renewIfDoubted has a leader start a new line, if it was elected with a doubted vote.
-func (g *Group) renewIfDoubted() {
+// renewIfDoubted has a leader start a new line, if it was elected with a doubted vote. It reports whether it has.
+// Nobody hears of the line before it is on disk, since one who had would ignore all maps of the old line.
+func (g *Group) renewIfDoubted() bool {
 	if !g.doubted && !g.ballot.doubted || g.inEarlierLine() || g.raft.BasicStatus().RaftState != raft.StateLeader {
-		return
+		return false
 	}
 	last := g.logged()
 	if view := g.View(); view.Index > last.Index {
@@ -74,7 +75,8 @@ func (g *Group) renewIfDoubted() {
 	}
 	first := last.Renewed(max(g.raft.BasicStatus().GetTerm(), last.Term), g.Host.Wall())
 	g.Log.Warn("the map may be out of date, so every partition waits for baton recover", "last_map", last.Index, "map", first.Index)
-	g.Applied(first, nil)
+	g.enterLine(first, func() { g.Applied(first, nil) })
+	return true
 }
 
 // adoptLine replaces the log by the node's newest map, if that is of a later line. It reports whether it has.
@@ -82,13 +84,16 @@ func (g *Group) adoptLine() bool {
 	if !g.inEarlierLine() {
 		return false
 	}
-	view := g.View()
-	g.replaceLog(position{view.Term, view.Index}, view)
-	g.hard = update{Term: max(g.hard.Term, view.Term), Vote: uint64(g.Self.Node), Commit: view.Index}
+	g.enterLine(g.View(), func() {})
+	return true
+}
+
+func (g *Group) enterLine(m *partmap.Map, saved func()) {
+	g.replaceLog(position{m.Term, m.Index}, m)
+	g.hard = update{Term: max(g.hard.Term, m.Term), Vote: uint64(g.Self.Node), Commit: m.Index}
 	g.doubted, g.emptied, g.proposed = false, g.emptied && g.abstaining, false
 	g.ballot.doubted = false
 	g.canvass, g.asks, g.floor, g.vacantAt, g.attempts = nil, nil, position{}, 0, 0
 	g.restartRaft()
-	g.write(nil, true, func() {})
-	return true
+	g.write(nil, true, saved)
 }

@@ -4,17 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/testing/simhost"
 )
 
-// emptyDisk restarts a voter that has lost its disk, and has joined again.
-func (a *assembly) emptyDisk(v *voter) {
-	v.PowerCut()
-	v.Disk().Restore(simhost.Image{})
-	must(0, CreateEmptied(v.Boot(), v.id, v.view))
-	v.Process().Kill()
-	a.restart(v)
-}
+// emptyDisk restarts a voter that has lost its Raft file.
+func (a *assembly) emptyDisk(v *voter) { a.restart(v, simhost.Image{}) }
 
 func TestVoterThatReturnsAfterAForcedVoteGivesUpItsLog(t *testing.T) {
 	for _, paused := range []bool{false, true} {
@@ -89,5 +84,56 @@ func TestForcedVoteThatElectsNobodyLeavesNoDoubt(t *testing.T) {
 				t.Errorf("the line is %d; the node still doubts it: %t", n[1].view.Line, n[3].doubted)
 			}
 		})
+	}
+}
+
+// The only log that reached node 2's floor is lost for good, so it supports no candidate until it is told to.
+func TestForcedVoteLowersAFloorThatNobodyReaches(t *testing.T) {
+	a, n := convene(t, 3)
+	n[1].propose("lost")
+	a.run(nothing, 100*time.Millisecond)
+	a.restart(n[2])
+	a.await("its reports", reportsAmong(1, 2, 3), n[2].votes)
+	if a.run(among(2, 3), time.Second); !n[2].last().behind(n[2].floor) {
+		t.Fatal("its log reaches its floor")
+	}
+	a.run(among(2, 3), 5*time.Second)
+	n[2].Loop.Do(n[2].Vote)
+	n[3].Loop.Do(n[3].Vote)
+	a.await("a leader", among(2, 3), func() bool { return a.leader() != nil && a.leader() != n[1] })
+}
+
+func TestAnEmptiedNodeThatVotesNoMoreHoldsUpNobody(t *testing.T) {
+	a, n := convene(t, 3)
+	a.passes = nothing
+	a.emptyDisk(n[3])
+	n[1].edit(3, func(n *partmap.Node) { n.Voter = false })
+	a.await("its removal", among(1, 2), func() bool { return len(n[1].view.Voters()) == 2 })
+	n[3].view = n[1].view
+	n[1].edit(3, func(n *partmap.Node) { n.Voter = true }) // which is logged, and not committed
+	a.run(nothing, 100*time.Millisecond)
+	a.restart(n[1])
+	a.restart(n[2])
+	a.agree()
+}
+
+// A gateway that had been told of a line which then vanished would take every later map for an old one.
+func TestANewLineIsOnDiskBeforeAnybodyHearsOfIt(t *testing.T) {
+	a, n := convene(t, 3)
+	a.passes = nothing
+	a.emptyDisk(n[1])
+	a.emptyDisk(n[2])
+	var first *voter
+	a.await("a new line", everything, func() bool {
+		for _, v := range n[1:] {
+			if v.view.Line != 0 {
+				first = v
+			}
+		}
+		return first != nil
+	})
+	a.passes = nothing
+	if a.restart(first); first.view.Line == 0 {
+		t.Error("a power cut has taken it back")
 	}
 }

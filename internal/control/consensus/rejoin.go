@@ -88,10 +88,16 @@ func (g *Group) Abstaining() string { return g.problem }
 
 // Vote ends the wait for reports, at an operator's command. A leader that this elects starts a new line.
 func (g *Group) Vote() {
-	if g.abstaining && (g.wanted || g.votesIn(g.View())) {
+	if now := g.Host.Now(); g.abstaining && (g.wanted || g.votesIn(g.View())) || g.belowFloor(now) {
 		g.doubted = true
-		g.conclude(g.Host.Now())
+		g.conclude(now)
 	}
+}
+
+// belowFloor reports that the node has long had no leader, and may support no log like its own. Only new reports can
+// lower its floor, so it waits for them as if it had restarted.
+func (g *Group) belowFloor(now host.Instant) bool {
+	return !g.abstaining && g.vacantAt != 0 && g.last().behind(g.floor) && now.Sub(max(g.vacantAt, g.floorAt)) >= g.Timing.ElectionStall
 }
 
 // HeedClaims makes a candidate ask for its votes again if a process has been replaced since the last call. That process may have
@@ -130,7 +136,8 @@ func (g *Group) runRejoin(now host.Instant) host.Instant {
 		g.abstaining, g.problem = false, ""
 		return host.Never
 	case g.abstaining && !g.wanted && (self == nil || !self.Voter):
-		g.canvass, g.problem = nil, ""
+		// A former voter never has its reports, and those that still ask for its own would wait for ever.
+		g.canvass, g.problem, g.emptied = nil, "", false
 		return host.Never
 	case g.abstaining:
 		if ready := g.bootAt.Add(g.Timing.Candidacy + g.Timing.Candidacy/16); now < ready && g.View().Founders+len(g.View().Nodes) > 2 {
@@ -138,12 +145,14 @@ func (g *Group) runRejoin(now host.Instant) host.Instant {
 			return ready
 		}
 	case g.doubted:
-	case g.vacantAt == 0 || !g.last().behind(g.floor) || now.Sub(max(g.vacantAt, g.floorAt)) < g.Timing.ElectionStall:
+	case !g.belowFloor(now):
 		g.canvass = nil
 		return host.Never
 	}
 	if g.current == nil {
-		g.problem = "it has lost its map, and votes only once another node has sent one"
+		if g.abstaining {
+			g.problem = "it has lost its map, and votes only once another node has sent one"
+		}
 		return host.Never
 	}
 	// The floor may rest on entries that were never committed and that no live voter holds,
@@ -169,7 +178,7 @@ func (g *Group) collect(now host.Instant) host.Instant {
 	silent, lacking := g.tally()
 	term, vouched := g.highestTerm()
 	switch {
-	case lacking > 0 && g.abstaining && g.waitsInVain(silent):
+	case lacking > 0 && (g.abstaining && g.waitsInVain(silent) || g.belowFloor(now) && (g.doubted || g.waitsInVain(silent))):
 		g.Vote()
 		return now
 	case lacking > 0:

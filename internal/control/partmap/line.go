@@ -7,20 +7,28 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// The least steps by which a new line leaves the last known indexes, epochs and node ids behind.
-const indexStep, epochStep, nodeStep = 1 << 24, 1 << 16, 4096
+const (
+	// The steps by which a new line leaves the last known indexes, epochs and node ids behind.
+	indexStep, epochStep, nodeStep = 1 << 24, 1 << 16, 4096
+	// A line has far fewer maps than microseconds, so a clock that is this far past its index is past all of them.
+	indexMargin = 1 << 16
+)
 
 // Renewed returns the first map of a new line, for voters that cannot know whether m is the latest.
 //
 // A node that is away may hold later maps, and copies with later epochs. All of that must lose when it returns, so the
 // numbers leap past any that it can have. They go by the time of day too, since an earlier renewal may be among the
-// things that m does not know. A node that joined after m counts as removed.
+// things that m does not know, and must lose too. Without a clock to tell two such apart, their terms do.
+// A node that joined after m counts as removed.
 //
 // Nor can m say who has the saved writes. So no member keeps its boot id, and every partition waits for a forced
 // recovery, which compares all the copies that there are.
 func (m *Map) Renewed(term uint64, wall time.Time) *Map {
 	next := *m
-	next.Index = max(m.Index+indexStep, uint64(max(wall.UnixMicro(), 0)))
+	terms, micros := max(term-min(term, m.Term), 1), uint64(max(wall.UnixMicro(), 0))
+	if next.Index = micros; micros < m.Index+indexMargin { // the clock is behind
+		next.Index = m.Index + terms*indexStep
+	}
 	next.Line, next.Term, next.NewVoter, next.LastNode = next.Index, term, 0, m.LastNode+nodeStep
 	next.Leaver = 0
 
@@ -28,7 +36,10 @@ func (m *Map) Renewed(term uint64, wall time.Time) *Map {
 	for _, e := range m.Entries {
 		highest = max(highest, e.Epoch)
 	}
-	const mostSeconds = 1 << 30 // so that a wrong clock cannot use the epochs up
+	const mostSeconds, longestLine = 1 << 30, 1 << 24 // so that a wrong clock cannot use the epochs up
+	if m.Line != 0 {
+		highest += record.Epoch(min((next.Line-m.Line)/1e6, longestLine))
+	}
 	seconds := wall.Unix() - time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
 	next.LineEpoch = max(highest+epochStep, record.Epoch(min(max(seconds, 0), mostSeconds)))
 

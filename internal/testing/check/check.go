@@ -24,6 +24,9 @@ type Options struct {
 	// ExpirySlack is how much sooner than its deadline a key may expire, since the
 	// nodes' clocks differ from each other and from the record's.
 	ExpirySlack time.Duration
+	// OldCopies says that a forced recovery may have started from a copy that had missed role changes. Such a copy may end
+	// in writes that were abandoned, and nothing is left to tell them from saved ones.
+	OldCopies bool
 	// ClockDrift is the fraction by which a gateway's clock may be slow.
 	ClockDrift float64
 }

@@ -20,6 +20,7 @@ func (k *checker) checkWrites(p *partition) {
 	for _, c := range p.calls {
 		switch change := p.marks[c.Mark]; {
 		case change == nil:
+		case c.outcome == refused && k.OldCopies && !k.afterLoss(c):
 		case c.outcome == refused:
 			k.violate(RuleRefused, "partition %d: a refused write is in the stream", p.id).by(c, change.first)
 		case c.outcome == answered && change.Seq > 0:

@@ -78,6 +78,7 @@ type cluster struct {
 	timelines   map[int][]moment // by partition, if there is a limit on age
 	clockSpread time.Duration    // the furthest that the nodes' clocks have been apart, if there is one
 	storm
+	rescue
 }
 
 // runCluster founds a cluster, lets the plot break it and bring it back, and checks the outcome.
@@ -101,7 +102,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	if err != nil {
 		return err
 	}
-	var options check.Options
+	options := check.Options{OldCopies: c.treasure != nil}
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ExpirySlack = check.DefaultExpirySlack + r.world.Now()/20
 		options.ClockDrift = 0.025

@@ -46,7 +46,9 @@ func (c *cluster) heard(s *server, l logLine) {
 	}
 	switch l.message {
 	case "won an election", "this node is the controller":
-		c.elected(l, partmap.Member{Node: s.id, Boot: partmap.BootID(s.starts)})
+		if !c.inDoubt(l) {
+			c.elected(l, partmap.Member{Node: s.id, Boot: partmap.BootID(s.starts)})
+		}
 	case "trimmed a copy", "no other copy has older history":
 		c.noteTrim(s, l)
 		return
@@ -85,6 +87,11 @@ func (c *cluster) heard(s *server, l logLine) {
 
 // observe checks a node's map.
 func (c *cluster) observe(s *server, m *partmap.Map, d *consensus.Delta) {
+	if c.latest != nil && m.Line != c.latest.Line {
+		c.crossLines(s, m)
+		c.ambush(s)
+		return
+	}
 	before := c.saw(s.Name(), m, d)
 	for _, n := range c.latest.Nodes {
 		c.serverOf(n.ID).id = n.ID
@@ -107,6 +114,9 @@ func (c *cluster) observe(s *server, m *partmap.Map, d *consensus.Delta) {
 	for p, e := range m.Entries {
 		if e.Index == m.Index {
 			c.watchEpoch(p, e)
+			if e.Cause == partmap.ForcedRecovery && c.treasure != nil {
+				c.judgeForced(m, p)
+			}
 		}
 	}
 	c.ambush(s)

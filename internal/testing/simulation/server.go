@@ -39,6 +39,8 @@ type server struct {
 	endOutage func()
 	// endRemoval does the same for a removed server that joins again.
 	endRemoval func()
+	// endAbsence is not nil while a disaster keeps the server away.
+	endAbsence func()
 
 	faults   int           // that touch it now
 	wellFrom time.Duration // when the last one ended
@@ -63,7 +65,7 @@ func (s *server) ail(what string) (end func()) {
 }
 
 func (s *server) start() {
-	if s.Process() != nil || !s.inService {
+	if s.Process() != nil || !s.inService || s.endAbsence != nil {
 		return
 	}
 	c, p := s.cluster, s.Boot()

@@ -1,9 +1,10 @@
 // Package simulation runs the code that ships on simhost's machines, and breaks them as a
 // seed dictates. It checks safety throughout, then heals every fault and demands progress.
 //
-// There are four families of runs. Cluster runs whole nodes under clients and consumers, and Gateway adds gateways
+// There are several families of runs. Cluster runs whole nodes under clients and consumers, and Gateway adds gateways
 // and their clients. Votes runs only the Raft group, which makes it cheap enough to search restarts during elections densely.
-// Membership does the same for bad disks during changes of voters.
+// Membership does the same for bad disks during changes of voters. Recovery takes the maps of too many voters, and
+// has an operator force votes and partitions.
 //
 // A seed replays exactly in the same kind of build. Only builds that check locks preempt
 // threads between blocking calls, so search with -tags invariants.
@@ -33,6 +34,7 @@ const (
 	Gateway    Family = "gateway"
 	Messages   Family = "messages"
 	Databases  Family = "databases"
+	Recovery   Family = "recovery"
 	Votes      Family = "votes"
 	Membership Family = "membership"
 )
@@ -66,12 +68,14 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		s := newShape(r).withOtherTiming(r).withGateways(r)
 		s.messages = true
 		err = runCluster(r, s, (*cluster).weatherStorm)
+	case Recovery:
+		err = runCluster(r, newShape(r).forRecovery(r), (*cluster).surviveDisasters)
 	case Votes:
 		err = runVotes(r)
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Messages, Databases, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Messages, Databases, Recovery, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

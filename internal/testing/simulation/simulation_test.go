@@ -47,6 +47,9 @@ func TestSample(t *testing.T) {
 			"calls through a gateway in a calm", "sweeps through a gateway",
 		}},
 		{Messages, 12, []string{"messages heard", "fault: gateway cut off", "epochs: handover", "epochs: recovery"}},
+		{Recovery, 32, []string{
+			"lines of maps", "operation: forced vote", "epochs: forced-recovery", "fault: old disk", "fault: empty disk", "fault: Raft file lost", "returns of missing nodes",
+		}},
 		{Votes, 100, []string{"elections", "votes regained", "changes of voters", "bad disks made good"}},
 		{Membership, 200, []string{"changes of voters", "fault: cut off at a change of voters", "bad disks made good"}},
 	} {

@@ -77,9 +77,16 @@ func (v *voter) serve(p *simhost.Process) (err error) {
 		return err
 	}
 	if v.id == 1 && v.boot == 1 {
-		if err := consensus.Create(p, v.id, a.founded); err != nil {
-			return err
+		err = consensus.Create(p, v.id, a.founded)
+	} else if len(v.Disk().Files()) == 0 {
+		known := v.directory
+		if !a.aware {
+			known = &partmap.Map{Settings: known.Settings}
 		}
+		err = consensus.Join(p, v.id, known)
+	}
+	if err != nil {
+		return err
 	}
 	if v.loop, err = loop.New(p); err != nil {
 		return err
@@ -94,6 +101,7 @@ func (v *voter) serve(p *simhost.Process) (err error) {
 				a.elected(l, self)
 			} else if what, ok := countedLines[l.message]; ok {
 				a.counts[what]++
+				a.revoted = a.revoted || a.forgetful == v && l.message == "voting again"
 			}
 		}),
 	})

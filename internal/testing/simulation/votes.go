@@ -30,6 +30,10 @@ type assembly struct {
 	relearnedAt uint64 // the event in which it applied a later one, or 0
 	removedAt   uint64 // the last map that removed a voter
 	firstVoters int    // until the group has that many
+
+	// aware says that a voter is told when its disk is empty. No promise may rest on that, so in some seeds it is not.
+	// One that is told has a bad disk until it has revoted, as its status would show.
+	aware, revoted bool
 }
 
 func runVotes(r *run) error {
@@ -74,7 +78,7 @@ func (a *assembly) found(nodes int) error {
 		a.voters = append(a.voters, v)
 		m.Nodes = append(m.Nodes, &partmap.Node{Profile: partmap.Profile{Name: v.Name()}, ID: v.id, FirstBoot: 1, Voter: i == 0})
 	}
-	a.founded = m
+	a.founded, a.aware = m, a.oneIn(2)
 	for _, v := range a.voters {
 		v.directory = m.Directory(v.id)
 		v.start()
@@ -120,7 +124,7 @@ func (a *assembly) learned(v *voter, m *partmap.Map, d *consensus.Delta) {
 		a.pounce(v)
 	}
 	switch {
-	case a.forgetful != v || m.Index <= a.forgottenTo+1:
+	case a.forgetful != v || m.Index <= a.forgottenTo+1 || a.aware && !a.revoted:
 	case a.relearnedAt == 0:
 		a.relearnedAt = a.world.Events()
 	case a.relearnedAt != a.world.Events():
@@ -203,7 +207,7 @@ func (a *assembly) forgetSome(what string, v *voter, most int) {
 func (a *assembly) forget(what string, v *voter, image simhost.Image) {
 	// Only Membership loses a disk just after a voter's removal. Votes spends its faults elsewhere.
 	if (a.forgetful == nil || a.forgetful == v) && (a.removedAt != a.latest.Index || a.pounceOdds != 0) {
-		a.forgetful, a.forgottenTo, a.relearnedAt = v, a.latest.Index, 0
+		a.forgetful, a.forgottenTo, a.relearnedAt, a.revoted = v, a.latest.Index, 0, false
 		a.restart(what, v)
 		v.Disk().Restore(image)
 		v.directory = a.latest.Directory(v.id)
