@@ -94,7 +94,10 @@ func (f *positionFile) takeBack(e *changes.Event) bool {
 	if old.NeedsSnapshot || !pos.NeedsSnapshot && old.Seq <= pos.Seq {
 		return false
 	}
-	pos.Loss = 0 // the sink has yet to be told
+	// The sink has yet to be told of the loss. The branch at 0 may be one that followed it, and so would say otherwise.
+	if pos.Loss = 0; pos.Seq == 0 {
+		pos.Branch, pos.Known = 0, nil
+	}
 	f.positions[e.Partition] = pos
 	return true
 }

@@ -94,3 +94,16 @@ func TestRunForDatabase0KeepsTheOtherDatabasesPositions(t *testing.T) {
 		t.Error("the position is gone, so a later run with --from now would skip changes")
 	}
 }
+
+// The partition's log then begins with the loss, so no branch of it shows that the sink has yet to be told.
+func TestARollbackOfAPartitionThatStartsEmptyOutlivesItsRun(t *testing.T) {
+	cluster, opts := setUp(t)
+	opts.PositionFile = filepath.Join(t.TempDir(), "at")
+	cluster.Write(0, changestest.Put("lost", "1"))
+	expect(t, opts, `p0 #1 put "lost" "1"`)
+	cluster.Lose(0)
+	_ = Run(t.Context(), opts, writerFunc(func([]byte) (int, error) { return 0, io.ErrShortWrite }))
+	cluster.Write(0, changestest.Put("new", "1"))
+	expect(t, opts, `p0 #0 rollback rewound`, `p0 #1 put "new" "1"`)
+	expect(t, opts)
+}

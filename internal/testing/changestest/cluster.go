@@ -154,6 +154,15 @@ func (c *Cluster) Rewind(partition int, seq uint64) {
 	})
 }
 
+// Lose starts a partition empty, with a log that has none of its branches.
+func (c *Cluster) Lose(partition int) {
+	c.Rewind(partition, 0)
+	c.update(func() {
+		p := c.partitions[partition]
+		p.log = p.log[len(p.log)-1:]
+	})
+}
+
 // SetPassword replaces the password, for connections that have yet to log in.
 func (c *Cluster) SetPassword(password string) {
 	c.update(func() { c.opts.Password = password })
