@@ -121,6 +121,31 @@ func TestImportKeepsWhatItsSourceLoses(t *testing.T) {
 	}
 }
 
+// The import lags, and has keys to copy from a source that has since been flushed.
+func TestImportCopiesNothingFromBeyondAFlush(t *testing.T) {
+	m := newMove(t)
+	for _, flushed := range []int{0, 3} {
+		s := m.source()
+		m.do(s.client, "RPUSH gone a b", "RPUSH again a b", "RPUSH emptied a")
+		importing := m.importing(s)
+		importing.signal(syscall.SIGSTOP)
+		m.do(s.client, "RPOPLPUSH gone taken", "RPOPLPUSH again taken", "RPOPLPUSH emptied taken", "SET filler "+strings.Repeat("x", 2<<20))
+		m.do(m.dial(s.Addr, redisPassword, flushed), "FLUSHDB")
+		m.do(s.client, "RPUSH again new")
+		if importing.signal(syscall.SIGCONT); flushed != 0 {
+			m.must(importing.stop())
+			m.wantSame("after a flush of another database", m.contents(s.client), m.contents(m.baton(0)))
+			continue
+		}
+		importing.fails("has been flushed")
+		for _, key := range []string{"gone", "again"} {
+			if first := m.baton(0).LIndex(m.ctx, key, 0).Val(); first != "a" {
+				t.Errorf("the list %s starts with %q", key, first)
+			}
+		}
+	}
+}
+
 func TestImportLoadsAnewOrMirrorsWhenThatIsSafeOrAskedFor(t *testing.T) {
 	m := newMove(t)
 	s := m.source("--repl-backlog-size", "16kb", "--rename-command", "FLUSHDB", "wipe")

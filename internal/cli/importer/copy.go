@@ -14,10 +14,19 @@ import (
 // keysAtOnce bounds the payloads that a server is asked to hold for us.
 const keysAtOnce = 256
 
-// copyStale copies every stale key from the source. Those that it fails to copy stay stale.
+// errFlushAhead puts off copying. A copy from beyond a flush would delete or replace what may be the last copy of a
+// key, before the stream has come to the flush and stopped the import.
+var errFlushAhead = errors.New("the source has been flushed, and the stream has yet to show where")
+
+// copyStale copies every stale key from the source. Those that it fails to copy, or puts off, stay stale.
 func (s *shard) copyStale() error {
+	if s.offset < s.copyFrom {
+		return nil
+	}
 	for keys := range slices.Chunk(slices.Collect(maps.Keys(s.stale)), keysAtOnce) {
-		if err := s.ask(func() error { return s.copyKeys(keys) }); err != nil {
+		if err := s.ask(func() error { return s.copyKeys(keys) }); errors.Is(err, errFlushAhead) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		for _, key := range keys {
@@ -52,7 +61,35 @@ func (l *lane) finish() {
 	}
 }
 
+func (s *shard) askStanding() {
+	s.from.Add("INFO", []byte("commandstats"))
+	s.from.Add("INFO", []byte("replication"))
+}
+
+// takeStanding fails unless the source's keys are what the stream will lead to, with no flush in between.
+func (s *shard) takeStanding() error {
+	stats, _ := s.from.Replies(1) // not every server has these
+	reply, err := s.from.Replies(1)
+	info, flushes := redisio.ParseInfo(reply), countFlushes(redisio.ParseInfo(stats))
+	if err == nil && (info["master_replid"] != s.streamID || info["role"] != "master") {
+		err = errors.New("it is no longer the primary whose stream this is")
+	}
+	if err != nil {
+		return sourceError{err}
+	}
+	if flushes != s.flushesSeen && !s.Mirror {
+		if s.flushesSeen, s.copyFrom = flushes, info.Int("master_repl_offset"); s.offset < s.copyFrom {
+			return errFlushAhead
+		}
+	}
+	return nil
+}
+
 func (s *shard) copyKeys(keys []keyID) (err error) {
+	s.askStanding()
+	if err := s.takeStanding(); err != nil {
+		return err
+	}
 	// A stream may be large and busy, so a key that was left out is not dumped only to be left out again.
 	var wanted []keyID
 	for _, key := range keys {
@@ -80,7 +117,7 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 		s.from.Select(key.database)
 		fetch.Ask(s.from, []byte(key.name))
 	}
-	s.from.Add("INFO", []byte("replication"))
+	s.askStanding()
 	l := &lane{Conn: s.to}
 	defer func() {
 		if l.finish(); l.err != nil {
@@ -88,12 +125,16 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 		}
 	}()
 	w := redisio.Writer{To: l}
+	var gone []keyID
 	for _, key := range wanted {
 		held, err := fetch.Take(s.from)
 		if err != nil {
 			return sourceError{err}
 		}
-		s.copiedAt[key] = held.Offset
+		if s.copiedAt[key] = held.Offset; held.Payload == nil {
+			gone = append(gone, key)
+			continue
+		}
 		switch err := s.put(&w, key, held); {
 		case isUnsupported(err):
 			s.lack(key, err)
@@ -105,12 +146,16 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 		}
 	}
 	// The offsets mean something only if they are from the stream that is being followed.
-	reply, err := s.from.Replies(1)
-	if info := redisio.ParseInfo(reply); err == nil && (info["master_replid"] != s.streamID || info["role"] != "master") {
-		err = errors.New("it is no longer the primary whose stream this is")
+	if err := s.takeStanding(); err != nil {
+		return err
 	}
-	if err != nil {
-		return sourceError{err}
+	for _, key := range gone {
+		if s.misfit(key.database, []byte(key.name)) == nil {
+			s.to.Select(key.database)
+			l.Add("DEL", []byte(key.name))
+		}
+		s.copied.Add(1)
+		s.unlack(key)
 	}
 	return nil
 }
@@ -118,15 +163,9 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 func (s *shard) put(w *redisio.Writer, key keyID, held redisio.Held) error {
 	name := []byte(key.name)
 	if err := s.misfit(key.database, name); err != nil {
-		if held.Payload == nil {
-			return nil
-		}
 		return err
 	}
-	if s.to.Select(key.database); held.Payload == nil {
-		w.To.Add("DEL", name)
-		return nil
-	}
+	s.to.Select(key.database)
 	value, err := rdb.Open(held.Payload)
 	if err != nil {
 		return err

@@ -42,7 +42,8 @@ func (s *shard) admitSnapshot(stream string, offset int64) error {
 		return sourceError{err}
 	}
 	was := s.origin
-	s.origin = origin{stream, max(was.offset, offset), info["run_id"], info.Calls("flushall") + info.Calls("flushdb")}
+	s.origin = origin{stream, max(was.offset, offset), info["run_id"], countFlushes(info)}
+	s.flushesSeen, s.copyFrom = s.origin.flushes, 0
 	switch {
 	case len(s.written) == 0 || s.Mirror:
 		return nil
@@ -60,6 +61,8 @@ func (s *shard) admitSnapshot(stream string, offset int64) error {
 		return false, nil
 	})
 }
+
+func countFlushes(info redisio.Info) int64 { return info.Calls("flushall") + info.Calls("flushdb") }
 
 func everyDatabase(int) bool { return true }
 

@@ -36,19 +36,21 @@ type shard struct {
 	refusals *sync.Map // the commands that have been reported
 
 	// These belong to run.
-	streamID   string // the stream's replication id, or "" if a snapshot is needed
-	offset     int64  // the end of the last command that was sent or copied
-	database   int    // that the stream has selected
-	written    map[int]bool
-	stale      map[keyID]bool      // keys that must be copied
-	copiedAt   map[keyID]int64     // keys whose copy is ahead of offset, and where it stands
-	sweepAt    int                 // the size of copiedAt at which to drop what offset has passed
-	lacking    map[keyID]bool      // keys that have been left out
-	keyRanges  map[string]keyRange // of the commands that Baton lacks
-	origin     origin
-	to, from   *redisio.Conn // see ask for from
-	dialSource func() (*redisio.Conn, error)
-	rough      bool
+	streamID    string // the stream's replication id, or "" if a snapshot is needed
+	offset      int64  // the end of the last command that was sent or copied
+	database    int    // that the stream has selected
+	written     map[int]bool
+	stale       map[keyID]bool      // keys that must be copied
+	copiedAt    map[keyID]int64     // keys whose copy is ahead of offset, and where it stands
+	sweepAt     int                 // the size of copiedAt at which to drop what offset has passed
+	flushesSeen int64               // by the last copy, or -1
+	copyFrom    int64               // the offset that the stream must reach before the next copy
+	lacking     map[keyID]bool      // keys that have been left out
+	keyRanges   map[string]keyRange // of the commands that Baton lacks
+	origin      origin
+	to, from    *redisio.Conn // see ask for from
+	dialSource  func() (*redisio.Conn, error)
+	rough       bool
 
 	mu        sync.Mutex
 	primary   redisio.Primary
@@ -138,6 +140,7 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 			}
 		}
 		clear(s.copiedAt)
+		s.flushesSeen, s.copyFrom = -1, 0
 		s.streamID, s.origin.stream = words[1], words[1]
 		if p.RunID != s.origin.runID {
 			s.origin.runID, s.origin.flushes = p.RunID, 0
@@ -149,10 +152,20 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 		return err
 	}
 	s.mu.Lock()
-	s.whole, s.appliedIn, s.applied, s.ahead = true, s.streamID, s.offset, nil
+	s.whole, s.appliedIn, s.ahead = true, s.streamID, nil
 	s.mu.Unlock()
+	s.noteApplied()
 	acknowledge()
 	return s.replayAll(stream)
+}
+
+// noteApplied moves applied up to the stream, unless copies have been put off.
+func (s *shard) noteApplied() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.stale) == 0 {
+		s.applied = s.offset
+	}
 }
 
 // ask runs do, which uses s.from. If that has broken since its last use, as by the source's idle timeout, it runs it
@@ -282,9 +295,7 @@ func (s *shard) replayAll(stream io.Reader) error {
 		if err := b.settle(); err != nil {
 			return err
 		}
-		s.mu.Lock()
-		s.applied = s.offset
-		s.mu.Unlock()
+		s.noteApplied()
 		if size := readBytes + len(rest)*3/2; len(rest) == cap(buf) || size < cap(buf)/4 {
 			buf = make([]byte, 0, size)
 		}
