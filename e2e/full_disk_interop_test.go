@@ -5,13 +5,17 @@ package e2e_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
+	"example.com/baton/changes"
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/testing/testcluster"
+	"example.com/baton/internal/testing/testcluster/wire"
 )
 
 // smallDisk mounts a tmpfs.
@@ -79,4 +83,38 @@ func TestADeletedValueLeavesAFullDisk(t *testing.T) {
 			return err == nil && spare.Size() > 4<<20
 		})
 	}
+}
+
+func TestSlowReadersOfOldSnapshotsDoNotFillTheDisk(t *testing.T) {
+	dir := smallDisk(t, "size=450m")
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1, Dir: dir, Flags: []string{"--journal-size", "128MiB"}})
+	d.set("k", 2000, 2000, 20_000)
+	backup := wire.Dial(t, d.Node(0).Addr, 2)
+	for range 8 {
+		backup.Call("BATON", "BACKUP", "0", "START", "3") // which replaces the snapshot
+		reader := wire.Dial(t, d.Node(0).Addr, 2)
+		reader.Call("CHANGES.OPEN", "0", "SNAPSHOT")
+		for !strings.Contains(fmt.Sprint(reader.Call("CHANGES.READ", "BYTES", "1", "BLOCK", "500")), "snapshot-begin") {
+			d.must(d.ctx.Err())
+		}
+		d.set("k", 2000, 2000, 20_000)
+	}
+	d.follow(changes.Config{UntilNow: true}).until(nil).wantAllSaved()
+}
+
+func TestANodeWithNoInodesLeftGoesOnOnceThereAreSome(t *testing.T) {
+	dir := smallDisk(t, "size=800m,nr_inodes=100")
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4, Dir: dir, Flags: []string{"--journal-size", "128MiB"}})
+	noError(t, os.Mkdir(filepath.Join(dir, "many"), 0o700))
+	for i := 0; os.WriteFile(filepath.Join(dir, "many", fmt.Sprint(i)), nil, 0o600) == nil; i++ {
+	}
+	for err := error(nil); err == nil; {
+		if err = d.trySet("k", 10, 10, 20_000); err != nil {
+			d.wantRefusal(err, "disk")
+		}
+	}
+	d.delete(3)
+	noError(t, os.RemoveAll(filepath.Join(dir, "many")))
+	d.awaitRoom()
+	d.wantTheRestToWork()
 }

@@ -97,3 +97,23 @@ func TestReadsAreAnsweredWhenEveryJournalIsNearlyFull(t *testing.T) {
 	}
 	f.want("$-1", "GET", "late")
 }
+
+func TestARebuildLeavesADiskItsReserve(t *testing.T) {
+	f := filledFleet(t, 40)
+	disk := f.nodes[2].machine.Disk()
+	for _, free := range []int64{8 << 20, 2 << 20, 2 << 20, 2 << 20} { // in steps, so that it can trim its history
+		disk.Capacity = min(disk.Capacity, disk.Used()+free)
+		f.run(3 * time.Second)
+	}
+	f.requireRoom(time.Second)
+	f.lose("a node", func(n *fleetNode) bool { return n.Name == "n1" })
+	s := f.requireRoom(30 * time.Second)
+	if i := slices.IndexFunc(s.Nodes, func(n admin.Node) bool { return strings.Contains(n.Problem, "full") }); i >= 0 {
+		t.Errorf("%s: %s", s.Nodes[i].Name, s.Nodes[i].Problem)
+	}
+	if !mentions(s.Problems, "memory and disk") {
+		t.Errorf("the problems are %q", s.Problems)
+	}
+	f.named("n2").freeDisk()
+	f.await("healthy", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Healthy })
+}

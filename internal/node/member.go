@@ -127,6 +127,9 @@ func (m *member) Full() partition.Limit {
 // Starved reports that the disk has lost its reserve.
 func (m *member) Starved() bool { return m.keeper.Starved() }
 
+// RoomForCopies is how much of the disk the node's copies could take.
+func (m *member) RoomForCopies() int64 { return m.keeper.RoomForCopies() }
+
 // MapChanged opens the node to clients once its map is current, and remembers where the voters are.
 func (m *member) MapChanged(view *partmap.Map) {
 	m.roleLog.mapChanged(m.cfg.Log, view, m.agent.Controller() == m.Self())

@@ -175,7 +175,7 @@ func clusterProblems(m *partmap.Map, leader partmap.NodeID) []string {
 		problems = append(problems, "new nodes are being made voters")
 	}
 	if short := m.Unplaced(); short > 0 {
-		problems = append(problems, fmt.Sprintf("no node has the memory for a copy of %d partitions, so it is not rebuilt: add a node, raise memory-limit or delete keys", short))
+		problems = append(problems, fmt.Sprintf("no node has the memory and disk for a copy of %d partitions, so it is not rebuilt: add a node, raise memory-limit, free some disk or delete keys", short))
 	}
 	return problems
 }

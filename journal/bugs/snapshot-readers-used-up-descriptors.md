@@ -8,6 +8,8 @@
 
 **Fix.** Open snapshots are counted (`front/session/snapshot_files.go`). They get what `max-connections` leaves, and a quarter of the descriptors that are kept back. Past that a stream waits, and tries again four times a second. Sharing one open file was not tried: it would still leave one for each partition and version.
 
+Descriptors that run out [for other causes](no-descriptor-stopped-the-node.md) do not stop the node either.
+
 **Test.** `TestReadersOfSnapshotsWaitForDescriptors`.
 
 **Cost.** With a limit of 1,024 files, 64 snapshots are read at once, and a consumer that has stopped can keep another waiting for a minute. With the systemd unit's limit, none waits.

@@ -46,6 +46,8 @@ type Node interface {
 	// Starved reports that its disk has lost its reserve.
 	Starved() bool
 	MemoryLimit() int64
+	// RoomForCopies is how much of its disk the node's copies could take, with their history.
+	RoomForCopies() int64
 	// Work returns a number that changes whenever a worker does anything.
 	Work() uint64
 	// Commands counts those that the node has answered.

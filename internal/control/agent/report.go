@@ -28,7 +28,7 @@ func (a *Agent) report(now host.Instant) {
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking, Asking: d.Asking, Awaited: d.Awaited,
 		Full: a.Node.Full(), Starved: a.Node.Starved(),
-		Memory: a.holdings.memory(a.Node.MemoryLimit(), now),
+		Memory: a.holdings.memory(a.Node.MemoryLimit(), a.Node.RoomForCopies(), now),
 	}
 	r.Unreachable, r.Slow = a.suspects(now)
 	if self := a.view().Node(a.self.Node); self != nil && self.Voter {

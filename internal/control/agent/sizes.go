@@ -6,8 +6,11 @@ import (
 	"example.com/baton/internal/platform/host"
 )
 
+// leastDrift keeps a full disk from making every write a change of the report.
+const leastDrift = 1 << 20
+
 // sizes is what the controller is told of the node's memory. Any change in a report makes the controller decide again,
-// so the sizes are updated only once they are out by a 200th of the limit.
+// so the sizes are updated only once they are out by a 200th of the limit, or of the disk.
 type sizes struct {
 	controller.Memory
 	measuredAt host.Instant // 0 before the first time
@@ -15,12 +18,15 @@ type sizes struct {
 }
 
 // memory returns the sizes of the copies. It measures them at first, and then now and again just after a round of ticks, when none is pinned.
-func (h *holdings) memory(limit int64, now host.Instant) controller.Memory {
+func (h *holdings) memory(limit, disk int64, now host.Instant) controller.Memory {
 	s := &h.sizes
 	if s.Limit = limit; s.measuredAt != 0 && h.tickedAt.Sub(s.measuredAt) < h.timing.Report {
 		return s.Memory
 	}
 	s.measuredAt, s.Weights = now, h.weigh(limit, now)
+	if max(disk-s.Disk, s.Disk-disk) > s.Disk/32 {
+		s.Disk = disk
+	}
 	told := make(map[int]int64, len(s.Copies))
 	for _, c := range s.Copies {
 		told[int(c.Partition)] = c.Bytes
@@ -37,7 +43,7 @@ func (h *holdings) memory(limit int64, now host.Instant) controller.Memory {
 	for _, gone := range told {
 		drift += gone
 	}
-	if drift > limit/200 {
+	if drift > limit/200 || drift > disk/200 && drift > leastDrift {
 		s.Copies = copies
 	}
 	return s.Memory

@@ -14,6 +14,7 @@ import (
 // Memory is what a node reports about its memory.
 type Memory struct {
 	Limit int64 `cbor:",omitempty"`
+	Disk  int64 `cbor:",omitempty"` // the room that it has for copies and their history
 	// Copies is empty while they are too small to matter.
 	Copies []CopySize `cbor:",omitempty"`
 	// Weights is by database, for those that the node is the active of.
@@ -31,7 +32,7 @@ type CopySize struct {
 func (d *draft) withLimits(nodes []placement.Node) []placement.Node {
 	for i, n := range nodes {
 		if r := d.reportOf(n.ID); r != nil {
-			nodes[i].Limit = r.Memory.Limit
+			nodes[i].Limit, nodes[i].Disk = r.Memory.Limit, r.Memory.Disk
 		}
 	}
 	return nodes
@@ -108,6 +109,8 @@ func (d *draft) checkMemory(n *partmap.Node, p int) error {
 	room := d.room()
 	if room.Fits(n.ID, p) {
 		return nil
+	} else if !room.FitsDisk(n.ID, p) {
+		return fmt.Errorf("the disk of %s has no room for partition %d", n.Name, p)
 	}
 	return fmt.Errorf("partition %d would bring %s to %s, too near its memory-limit of %s", p, n.Name,
 		humanize.IBytes(uint64(room.With(n.ID, p))), humanize.IBytes(uint64(d.reportOf(n.ID).Memory.Limit)))
@@ -118,7 +121,7 @@ func (d *draft) replanAfter(c *partmap.Command) ([]partmap.PlanRow, error) {
 	c.Base = d.m.Index
 	c.Plan = d.replan(d.m.Apply(c, d.m.Index))
 	if short := d.m.Apply(c, d.m.Index).Unplaced(); short > d.m.Unplaced() {
-		return c.Plan, fmt.Errorf("no node would have the memory for a copy of %d partitions: add a node first, raise memory-limit or delete keys", short)
+		return c.Plan, fmt.Errorf("no node would have the memory and disk for a copy of %d partitions: add a node first, raise memory-limit, free some disk or delete keys", short)
 	}
 	return c.Plan, nil
 }

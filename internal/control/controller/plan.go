@@ -36,7 +36,7 @@ func (d *draft) replanIfNeeded() {
 		d.keepHeavyApart()
 	}
 	if len(d.Plan) > 0 && d.m.Unplaced() > d.before.Unplaced() {
-		d.Log.Warn("no node has the memory for some copies, so their partitions stay short", "partitions", d.m.Unplaced())
+		d.Log.Warn("no node has the memory and disk for some copies, so their partitions stay short", "partitions", d.m.Unplaced())
 	}
 }
 

@@ -15,7 +15,7 @@ type rows = [][]partmap.NodeID
 func fleet(count, zones, perMachine int) []Node {
 	nodes := make([]Node, count)
 	for i := range nodes {
-		nodes[i] = Node{partmap.NodeID(i + 1), fmt.Sprint("z", i%zones), fmt.Sprint("m", i%zones, "-", i/zones/perMachine), 0}
+		nodes[i] = Node{partmap.NodeID(i + 1), fmt.Sprint("z", i%zones), fmt.Sprint("m", i%zones, "-", i/zones/perMachine), 0, 0}
 	}
 	return nodes
 }

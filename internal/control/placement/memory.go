@@ -18,6 +18,10 @@ import (
 // A partition that cannot serve without one more copy may have it up to needPercent.
 const givePercent, keepPercent, needPercent = 90, 95, 98
 
+// A full disk refuses writes too. It must hold the copies' snapshots, half as much history, and a second snapshot of any
+// one. Its room is only an estimate, so a partition that cannot serve without the copy does not ask.
+const giveDiskPercent, keepDiskPercent = 90, 100
+
 // Memory is what is known of the partitions' sizes and of where they are.
 type Memory struct {
 	// Bytes is the size of one copy of each partition.
@@ -64,7 +68,17 @@ func (r *Room) holds(id partmap.NodeID, p int) bool {
 }
 
 // Fits reports whether a node may be given a copy of partition p. One whose limit is not known may.
-func (r *Room) Fits(id partmap.NodeID, p int) bool { return r.fits(id, p, givePercent) }
+func (r *Room) Fits(id partmap.NodeID, p int) bool {
+	return r.fits(id, p, givePercent) && r.FitsDisk(id, p)
+}
+
+// FitsDisk is the part of Fits that concerns the node's disk.
+func (r *Room) FitsDisk(id partmap.NodeID, p int) bool { return r.fitsDisk(id, p, giveDiskPercent) }
+
+func (r *Room) fitsDisk(id partmap.NodeID, p int, percent int64) bool {
+	room := r.nodes[id].Disk
+	return room == 0 || r.Bytes[p] == 0 || r.holds(id, p) || r.With(id, p)*3/2+r.Bytes[p] <= room/100*percent
+}
 
 // FitsInNeed is Fits for a partition that cannot serve without the copy.
 func (r *Room) FitsInNeed(id partmap.NodeID, p int) bool { return r.fits(id, p, needPercent) }
@@ -88,7 +102,7 @@ func Fit(nodes []Node, m Memory, copies int, wanted, current [][]partmap.NodeID)
 	for _, promised := range [...]bool{true, false} {
 		for p, row := range wanted {
 			for _, id := range row {
-				if promised && slices.Contains(current[p], id) && r.fits(id, p, keepPercent) || !promised && r.Fits(id, p) {
+				if promised && slices.Contains(current[p], id) && r.fits(id, p, keepPercent) && r.fitsDisk(id, p, keepDiskPercent) || !promised && r.Fits(id, p) {
 					r.Count(id, p)
 				}
 			}

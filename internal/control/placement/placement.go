@@ -27,6 +27,7 @@ type Node struct {
 	ID            partmap.NodeID
 	Zone, Machine string
 	Limit         int64 // on its memory, in bytes, or 0 if that is not known
+	Disk          int64 // the room that it has for copies and their history, or 0 if that is not known
 }
 
 // Plan returns the holders of each partition, the active first and then the

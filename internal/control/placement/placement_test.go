@@ -178,7 +178,7 @@ func checkRandomCluster(t *testing.T, seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	all, zones, machines := make([]Node, 1+r.IntN(24)), 1+r.IntN(6), 1+r.IntN(6)
 	for i := range all {
-		all[i] = Node{partmap.NodeID(i + 1), fmt.Sprint(r.IntN(1 + r.IntN(zones))), fmt.Sprint(r.IntN(1 + r.IntN(machines))), 0}
+		all[i] = Node{partmap.NodeID(i + 1), fmt.Sprint(r.IntN(1 + r.IntN(zones))), fmt.Sprint(r.IntN(1 + r.IntN(machines))), 0, 0}
 	}
 	partitions, copies := 1<<r.IntN(8), 1+r.IntN(5)
 	var plan rows

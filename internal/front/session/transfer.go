@@ -93,7 +93,7 @@ func (s *session) transferStep(args [][]byte, do func(c *partition.Copy, verb []
 		switch {
 		case v.Outcome != partition.Go:
 			s.refuse(out, s.refusalFor(v), slot)
-		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, partition.ErrBusy), errors.Is(err, partition.ErrSpoiled):
+		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, partition.ErrBusy), errors.Is(err, partition.ErrSpoiled), errors.Is(err, history.ErrClosed):
 			out.Error("TRYAGAIN " + err.Error())
 		case err != nil:
 			out.Error("ERR " + err.Error())

@@ -13,6 +13,7 @@
 //
 // A file system that copies on write, such as btrfs or ZFS, needs free space even to overwrite space
 // that was reserved. The journal and the Raft file count on such writes, so these wait for room.
+// Opening a file to write it waits likewise for a descriptor.
 package diskguard
 
 import (
@@ -237,6 +238,12 @@ type writer struct {
 
 func (d disk) openWriter(name string, mode host.Mode) (host.File, error) {
 	f, err := d.Disk.Open(name, mode)
+	if host.OutOfDescriptors(err) {
+		d.guard.log.Error("too many files are open, so waiting for a descriptor", "file", name, "error", err)
+	}
+	for ; host.OutOfDescriptors(err) && !d.guard.stopped(); f, err = d.Disk.Open(name, mode) {
+		d.guard.Sleep(fullPause)
+	}
 	if err != nil {
 		return nil, err
 	}

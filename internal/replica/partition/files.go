@@ -30,8 +30,9 @@ type files struct {
 	leftBehindAt host.Instant
 	outdated     bool
 
-	older older
-	pins  []*Pin
+	readers readers
+	older   older
+	pins    []*Pin
 
 	snapshotting *Snapshotting
 	// renaming says that some thread is replacing the snapshot file. Only one may.

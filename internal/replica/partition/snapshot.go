@@ -19,6 +19,7 @@ var (
 // Need is how much a copy would gain from a snapshot.
 type Need struct {
 	ReplayBytes, DataBytes, SnapshotBytes int64
+	KeptBytes                             int64 // of replaced snapshots that readers have open
 	Urgent                                bool
 	ReplyMs                               int64 // the time of the oldest reply in the present snapshot that may show a value, or 0
 }
@@ -32,7 +33,7 @@ func (c *Copy) SnapshotNeed() Need {
 		return Need{Urgent: f.rewrite}
 	}
 	urgent := f.rewrite || slices.ContainsFunc(c.streams, (*Stream).awaitsSnapshot)
-	return Need{ReplayBytes: f.replayBytes, DataBytes: c.lookAtKeys().bytes, SnapshotBytes: f.snapshotBytes, Urgent: urgent, ReplyMs: f.replyMs}
+	return Need{ReplayBytes: f.replayBytes, DataBytes: c.lookAtKeys().bytes, SnapshotBytes: f.snapshotBytes, KeptBytes: f.readers.keptBytes(), Urgent: urgent, ReplyMs: f.replyMs}
 }
 
 // SnapshotIsCurrent reports whether a new snapshot would hold no later record than the present one.
@@ -145,6 +146,7 @@ func (s *Snapshotting) Close(installed bool) {
 		f.snapshotting = nil
 	}
 	if installed {
+		f.readers.replace(f.snapshotBytes)
 		f.replyMs = oldestReplyMs(s.base.Requesters)
 		s.base.Requesters, s.base.Branches = nil, nil
 		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.dataBytes
@@ -259,5 +261,6 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	replyMs := oldestReplyMs(base.Requesters)
 	base.Requesters, base.Branches = nil, nil // or they would stay in memory until the next snapshot
 	c.sizes = sizes{bytes: keys.Bytes(), stale: true}
-	c.files = files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged, replyMs: replyMs}
+	c.files.readers.replace(c.files.snapshotBytes)
+	c.files = files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged, replyMs: replyMs, readers: c.files.readers}
 }

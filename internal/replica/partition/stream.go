@@ -278,6 +278,7 @@ func (c *Copy) OpenSnapshot(disk host.Disk, epoch record.Epoch) (*history.Snapsh
 	}
 	c.lock()
 	current := c.leads(epoch) != nil && s.Generation == c.files.base.Generation
+	c.files.readers.add(s)
 	c.unlock()
 	if !current {
 		s.Close()

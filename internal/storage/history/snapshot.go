@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -116,9 +117,13 @@ func (w *SnapshotWriter) Install() error { return w.Rename(SnapshotName(w.partit
 // Snapshot is an open snapshot. It stays readable when a newer one is installed.
 type Snapshot struct {
 	Base
-	name string
-	file *blockfile.File // nil for a copy with no snapshot
+	name   string
+	file   *blockfile.File // nil for a copy with no snapshot
+	closed atomic.Bool
 }
+
+// ErrClosed tells a reader that its snapshot was taken away.
+var ErrClosed = errors.New("the snapshot was an old one, and the disk needed its room")
 
 // PrefetchSnapshot hints that the start of a copy's snapshot will be read soon.
 func PrefetchSnapshot(disk host.Disk, p record.PartitionID, bytes int) {
@@ -154,7 +159,9 @@ func (s *Snapshot) Next() ([]byte, error) {
 		return nil, io.EOF
 	}
 	b, err := s.file.Next()
-	if err != nil && !errors.Is(err, io.EOF) {
+	if s.Closed() {
+		return nil, ErrClosed
+	} else if err != nil && !errors.Is(err, io.EOF) {
 		err = blockfile.ReadError(s.name, err)
 	}
 	return b, err
@@ -168,12 +175,15 @@ func (s *Snapshot) NextBytes() int {
 	return s.file.NextBytes()
 }
 
-// Close closes the file.
+// Close closes the file. Any thread may call it, and more than once.
 func (s *Snapshot) Close() {
-	if s.file != nil {
+	if !s.closed.Swap(true) && s.file != nil {
 		_ = s.file.Close()
 	}
 }
+
+// Closed reports whether Close has been called.
+func (s *Snapshot) Closed() bool { return s.closed.Load() }
 
 func encode(v any) []byte {
 	b, err := cbor.Marshal(v)

@@ -86,6 +86,7 @@ type removal struct {
 
 // Start starts the journal and the background threads.
 func (k *Keeper) Start() {
+	k.measureSnapshots()
 	k.measure()
 	k.watchReserve()
 	k.Host.Go(func() {
@@ -111,9 +112,9 @@ func (k *Keeper) Stop() {
 	k.upkeep.Notify()
 }
 
-// failed stops the node for any error but a full disk, and reports whether there was one.
+// failed stops the node for any error but a lack of room or of descriptors, and reports whether there was one.
 func (k *Keeper) failed(err error) bool {
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err != nil && !errors.Is(err, syscall.ENOSPC) && !host.OutOfDescriptors(err) {
 		k.Fail(err)
 	}
 	return err != nil
@@ -257,6 +258,7 @@ func (k *Keeper) runUpkeep() {
 		}
 		k.rewriteIndexes()
 		k.trim(k.takeSnapshots())
+		k.freeOldSnapshots()
 		k.tendSpare()
 		k.measure()
 	}

@@ -39,6 +39,8 @@ type room struct {
 	unsnapshotted atomic.Int64 // the room that it would take to snapshot every copy
 	snapshotBytes atomic.Int64 // about what the snapshots take
 	writing       atomic.Int64 // of the unsnapshotted room, what unfinished snapshots have taken
+	installing    atomic.Int64 // what the snapshots of unfinished refills have taken
+	kept          atomic.Int64 // about what replaced snapshots take, for their readers' sake
 	outOfSpace    atomic.Bool  // the last checkpoint was not written
 	noSnapshots   atomic.Bool  // one did not fit, so their room is gone already
 	// quota is about the most that the snapshots, the history and the spare file can take, or 0 if no such limit has shown itself.
@@ -58,7 +60,7 @@ func (k *Keeper) Full() partition.Limit {
 		return partition.CommitsOnly
 	case full && k.Journal.Used() > size/2:
 		return partition.DeletesOnly
-	case full && !k.mayTrim():
+	case full && !k.mayTrim() && !k.readersFillDisk():
 		return partition.DiskLimit
 	case k.unread.Load():
 		return partition.HistoryLimit
@@ -98,6 +100,35 @@ func (k *Keeper) choked() bool {
 // Free is the room that the node has left on its disk.
 func (k *Keeper) Free() int64 { return k.free.Load() }
 
+// RoomForCopies is how much of the disk the node's copies could take with their history, short of its limit.
+func (k *Keeper) RoomForCopies() int64 {
+	ours := k.Shelf.Bytes() + k.snapshotBytes.Load() + k.installing.Load() + k.kept.Load()
+	return max(1, k.free.Load()+ours-k.Journal.Size()*3/2)
+}
+
+// readersFillDisk reports that the disk would not be full without the replaced snapshots that are still being read.
+func (k *Keeper) readersFillDisk() bool {
+	kept := k.kept.Load()
+	return kept > 0 && k.diskIsFull() && k.free.Load()+kept >= k.Journal.Size()+k.unsnapshotted.Load()
+}
+
+// freeOldSnapshots is the last resort before writes are refused, since a reader that must start again may never finish.
+func (k *Keeper) freeOldSnapshots() {
+	if k.measure(); !k.readersFillDisk() || k.mayTrim() {
+		return
+	}
+	lacking := k.Journal.Size() + k.unsnapshotted.Load() - k.free.Load()
+	for _, c := range k.Copies.All() {
+		for freed := int64(1); lacking > 0 && freed > 0; lacking -= freed {
+			if freed = c.FreeOldSnapshot(); freed > 0 {
+				k.Log.Warn("the disk needs the room of a replaced snapshot, so its readers must start again", "partition", c.ID())
+			}
+		}
+	}
+	k.Host.Sleep(longestRest) // files are closed on other threads
+	k.failed(k.disk.Sync())   // some file systems count the blocks as free only then
+}
+
 func (k *Keeper) measure() {
 	free, err := k.space()
 	if err == nil && free < k.Journal.Size()+k.unsnapshotted.Load() { // the snapshots may have been written since
@@ -125,11 +156,13 @@ func (k *Keeper) space() (free int64, err error) {
 
 // measureSnapshots notes what the snapshots take, and what new ones would.
 func (k *Keeper) measureSnapshots() {
-	var taken, growth, largest int64
+	var taken, growth, largest, kept int64
 	for _, c := range k.Copies.All() {
 		n := c.SnapshotNeed()
 		taken, growth, largest = taken+n.SnapshotBytes, growth+max(0, n.DataBytes-n.SnapshotBytes), max(largest, n.DataBytes)
+		kept += n.KeptBytes
 	}
+	k.kept.Store(kept)
 	k.snapshotBytes.Store(taken)
 	k.unsnapshotted.Store(growth + largest) // a snapshot is written beside the one that it replaces
 }

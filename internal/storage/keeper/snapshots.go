@@ -119,12 +119,13 @@ type Installer struct {
 	swap   *partition.Swap
 	writer *history.SnapshotWriter
 	done   func()
+	taken  int64
 }
 
 // Install starts to build a copy. End with Discard, after Commit or in place of it.
 func (k *Keeper) Install(s *partition.Swap) *Installer {
 	done := k.useSpare(k.unsnapshotted.Load())
-	return &Installer{k, s, history.CreateSnapshot(k.Host, k.Env.Owner(), s.Partition(), &s.Base), done}
+	return &Installer{k, s, history.CreateSnapshot(k.Host, k.Env.Owner(), s.Partition(), &s.Base), done, 0}
 }
 
 // Add takes one block of a snapshot.
@@ -133,6 +134,8 @@ func (in *Installer) Add(block []byte) error {
 		return err
 	}
 	in.writer.Block(block)
+	in.taken += int64(len(block))
+	in.keeper.installing.Add(int64(len(block)))
 	return in.writer.Err()
 }
 
@@ -160,5 +163,7 @@ func (in *Installer) Commit() error {
 func (in *Installer) Discard() {
 	in.writer.Discard()
 	in.swap.Discard()
+	in.keeper.installing.Add(-in.taken)
+	in.taken = 0
 	in.done()
 }

@@ -1,0 +1,15 @@
+# A rebuild filled a disk, and stopped writes that had been working
+
+**Found by** a fixer (a model), trying a case that no tester had.
+
+**How it showed.** Three nodes held 300 MB. One died, and a node with a 700 MB disk took its place. The rebuild brought that disk to its limit, and from then on every partition answered `OOM`. With a 450 MB disk it used up the reserve too, and the node could write neither a snapshot nor a checkpoint.
+
+**Cause.** The plan knew each node's memory, and nothing of its disk. A copy's limit applies to its whole partition, so a copy too many does more harm than a copy too few.
+
+**Fix.** Each node reports how much of its disk its copies could take: what is free, and what its snapshots and history take now. `placement.Fit` treats that as it does memory. Copies that do not fit go elsewhere, or the partition stays short and status says why. Nothing is taken from a node that has it.
+
+Stopping a fill at the limit was rejected. A node that restarts in a full cluster must be able to catch up, or it never hears of the deletes that would free it.
+
+**Test.** `TestARebuildLeavesADiskItsReserve`.
+
+**Cost and limits.** Reports carry one more field. The estimate goes by the keys' size in memory, which for small keys is more than on disk, so a tight disk may be left out although the copy would have fitted. History that `hold-history` keeps is counted as if it could go. A partition that cannot serve without the copy takes it in any case.
