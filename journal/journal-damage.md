@@ -12,6 +12,6 @@ though each record was whole twice.
 
 A flipped bit now costs at most one partition, and none if it is in a header. A lost block costs those whose entries were in it. Two bad batches in a row still condemn the whole journal.
 
-The last batch has no successor, so damage to it looks like a torn write. A journal that goes quiet therefore writes an empty batch, within about two seconds.
+The last batch has no successor, so damage to it [can look like a torn write](bugs/damaged-last-batch.md). A journal that goes quiet therefore writes an empty batch, within about two seconds.
 
 **A wrong guess:** we took any header that claimed a later lap as proof that the ring had been overwritten. A test that flips a bit in one place after another found the one that makes a batch claim just that. Such a claim now needs its checksum.

@@ -1,4 +1,4 @@
-"""The only copy is killed just after a write, and one bit of that write flips in its journal. The write is dropped as torn."""
+"""The only copy is killed just after a write of 2 KB, and one bit of it flips in the journal. The write is dropped as torn."""
 
 import glob
 import os
@@ -8,7 +8,7 @@ import rig
 addrs = rig.hosts(1)
 nodes = rig.cluster(addrs, partitions=1)
 value = os.urandom(32).hex().encode()
-rig.Conn(addrs[0])("SET", "seat", value)
+rig.Conn(addrs[0])("SET", "seat", b"x" * 1000 + value + b"x" * 1000)
 rig.kill(*nodes)
 (path,) = glob.glob(f"{rig.DIR}/n0/**/journal", recursive=True)
 with open(path, "r+b") as journal:

@@ -111,7 +111,7 @@ func (r *reader) claimed(p Position) ([]byte, error) {
 //
 // It has to tell a write that a crash tore from damage. A batch is written only once the one before it is synced, so if
 // a bad batch has any later one, it was once whole. The very last batch has no such proof, which is why a journal that
-// goes quiet writes an empty one.
+// goes quiet writes an empty one. Before that, only some damage can be told (torn.go).
 func (r *reader) step() (more bool, err error) {
 	b, err := r.claimed(r.next)
 	if err != nil {
@@ -129,6 +129,8 @@ func (r *reader) step() (more bool, err error) {
 		return true, r.mend(later)
 	case slices.ContainsFunc(r.unreadable, func(p Position) bool { return r.next <= p && p < end }):
 		return false, fmt.Errorf("%w: the disk cannot read position %d", blockfile.ErrCorrupt, r.next)
+	case r.stamp != blockfile.Format1 && cannotBeTorn(b):
+		return false, fmt.Errorf("%w: the last batch, at position %d, has changed since it was written", blockfile.ErrCorrupt, r.next)
 	}
 	r.Torn = b != nil
 	return false, nil

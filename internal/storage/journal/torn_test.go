@@ -1,0 +1,53 @@
+package journal
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/record"
+)
+
+func TestDamageToASmallLastBatchIsNoTornWrite(t *testing.T) {
+	r := newRig(t, 1, 16*host.BlockBytes)
+	r.overwrite(r.batches(100, 100)[1]+150, []byte("junk"))
+	if _, last, err := r.reopen(); !errors.Is(err, blockfile.ErrCorrupt) || last != 1 {
+		t.Errorf("found entries up to %d: %v", last, err)
+	}
+}
+
+func TestNoMixOfOldAndNewSectorsPassesForDamage(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 1))
+	flips, told := 0, 0
+	for range 20_000 {
+		var old, fresh batch
+		old.start(dice.Uint32())
+		fresh.start(dice.Uint32())
+		for i := range 1 + dice.IntN(12) { // alike but for their seeds, as the laps of a steady load may be
+			entry := encode(numbered(record.Index(i), dice.IntN(1<<dice.IntN(10))))
+			old.add(entry, nil)
+			fresh.add(entry, nil)
+		}
+		whole := fresh.seal(1, 0)[:len(fresh.bytes)]
+		before := [][]byte{old.seal(1, 0), make([]byte, len(whole)), bytes.Repeat([]byte{byte(dice.Uint32())}, len(whole))}[dice.IntN(3)]
+		torn := bytes.Clone(whole)
+		for at := 0; at < len(torn); at += sectorBytes {
+			if dice.IntN(3) == 0 {
+				copy(torn[at:min(at+sectorBytes, len(torn))], before[at:])
+			}
+		}
+		if cannotBeTorn(torn) {
+			t.Fatalf("a torn batch counts as damaged: %x", torn)
+		}
+		whole[dice.IntN(len(whole))] ^= 1 << dice.IntN(8)
+		if flips++; cannotBeTorn(whole) {
+			told++
+		}
+	}
+	if t.Logf("%d of %d flipped bits were told", told, flips); told < flips/2 {
+		t.Error("that is too few")
+	}
+}
