@@ -106,7 +106,8 @@ func TestANodeWithNoInodesLeftGoesOnOnceThereAreSome(t *testing.T) {
 	dir := smallDisk(t, "size=800m,nr_inodes=100")
 	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4, Dir: dir, Flags: []string{"--journal-size", "128MiB"}})
 	noError(t, os.Mkdir(filepath.Join(dir, "many"), 0o700))
-	for i := 0; os.WriteFile(filepath.Join(dir, "many", fmt.Sprint(i)), nil, 0o600) == nil; i++ {
+	for i := range 100 {
+		_ = os.WriteFile(filepath.Join(dir, "many", fmt.Sprint(i)), nil, 0o600) // the last find no inode
 	}
 	for err := error(nil); err == nil; {
 		if err = d.trySet("k", 10, 10, 20_000); err != nil {

@@ -10,6 +10,6 @@
 
 `TCP_USER_TIMEOUT` was the first idea. It cannot see past a proxy, and it also breaks a connection whose reader only holds back, as a replica with a full journal does. Accusing the peer for a fixed time after each silence would have brought the outage back each time that ran out.
 
-**Tests.** `TestAReplicationLinkThatGoesSilentIsReplaced`, `TestAPathThatLosesLargePacketsCountsAsCut`, `TestALinkIsReplacedForSilenceButNotForASlowDisk`, `TestALeaseThatStaysLostIsReportedThoughNoWriteWaits`. No test yet needs the receiver's own answers. In the tester's case of one connection, all partitions served after 2.1 s.
+**Tests.** `TestAReplicationLinkThatGoesSilentIsReplaced`, `TestAPathThatLosesLargePacketsCountsAsCut`, `TestALinkIsReplacedForSilenceButNotForASlowDisk`, `TestAReceiverThatHoldsALinkBackStillAnswers`, `TestALeaseThatStaysLostIsReportedThoughNoWriteWaits`. In the tester's case of one connection, all partitions served after 2.1 s.
 
 **Cost.** The peer protocol changes. There are 10 KiB more on each new connection, at most one more small exchange as a link falls idle, and one more reading of the clock in each of a receiver's turns. Their effect on speed was not measured.

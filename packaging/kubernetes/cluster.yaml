@@ -106,7 +106,10 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: credentials, mountPath: /etc/baton, readOnly: true}
+            - {name: scratch, mountPath: /tmp} # for an import that is run with kubectl exec
       volumes:
+        - name: scratch
+          emptyDir: {}
         - name: credentials
           secret: {secretName: baton, defaultMode: 0440}
   volumeClaimTemplates:

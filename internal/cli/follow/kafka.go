@@ -39,6 +39,8 @@ type kafkaSink struct {
 	client                *kgo.Client
 	topic                 string
 	lineBytes, batchBytes int
+	// known says that the topic has taken records. A broker that then calls it unknown may only have just started.
+	known bool
 }
 
 // NewKafka returns a Sink whose batches are accepted once every in-sync replica of the topic has them.
@@ -73,7 +75,7 @@ func NewKafka(k Kafka, batchBytes int, log *slog.Logger) (Sink, error) {
 	if err != nil {
 		return nil, fmt.Errorf("set up the Kafka client: %w", err)
 	}
-	return &kafkaSink{client, k.Topic, lineBytes, batchBytes}, nil
+	return &kafkaSink{client, k.Topic, lineBytes, batchBytes, false}, nil
 }
 
 func (k *kafkaSink) Send(ctx context.Context, b Batch) error {
@@ -107,10 +109,11 @@ func (k *kafkaSink) produce(ctx context.Context, lines []Line) error {
 	}
 	err := first.Err()
 	if err == nil {
+		k.known = true
 		return nil
 	}
 	err = fmt.Errorf("topic %q: %w", k.topic, err)
-	if refusal, ok := errors.AsType[*kerr.Error](err); ok && (!refusal.Retriable || refusal == kerr.UnknownTopicOrPartition) {
+	if refusal, ok := errors.AsType[*kerr.Error](err); ok && (!refusal.Retriable || refusal == kerr.UnknownTopicOrPartition && !k.known) {
 		return backoff.Permanent(err)
 	}
 	return err

@@ -26,3 +26,20 @@ func TestALinkIsReplacedForSilenceButNotForASlowDisk(t *testing.T) {
 		t.Error("a link that had been answered counts as jammed")
 	}
 }
+
+func TestAReceiverThatHoldsALinkBackStillAnswers(t *testing.T) {
+	p := newPair(t, 1, 1<<30)
+	p.a.Keeper.Env.FailureTimeout = time.Second
+	p.epoch([]*node{p.a, p.b})
+	p.write(p.a, 1)
+	p.b.Disk().Stall(12 * time.Second)
+	congested := false
+	p.world.After(7*time.Second, func() { congested = p.b.Keeper.Journal.Congested() })
+	p.write(p.a, 10_000)
+	if !congested {
+		t.Fatal("the receiver's journal was not far behind")
+	}
+	if strings.Contains(p.a.logged.String(), errSilent.Error()) {
+		t.Error("the link was replaced")
+	}
+}
