@@ -34,7 +34,7 @@ No seed showed a write applied twice.
 
 - **That a restart of 600 ms is a short fault.** Restarted voters outwait any election for a second. If a majority needs them, the outage is the restart plus 1.1 s, and
   that wait is needed for a right answer. With every fault of the calm a restart of one length, 600 ms failed 10 seeds of 105, 500 ms failed 4 of 300,
-  and 400 ms none of 600. So the calm's restarts last up to 400 ms.
+  and 400 ms none of 600. So the calm's restarts were cut to 400 ms. They are [back at 600](bugs/short-restarts-gave-errors.md).
 - **That a cut ends when it heals.** Peers that are parted for 1.5 s dial anew, and a lost SYN costs a second. A cluster that cannot spare the node is then out for 2.5 s.
   With the shipping durations, cuts of 1 s failed no seed of 300, and cuts of 1.6 s failed 11 of 89. Overlapping dials would hide only the cuts between 1.5 s and the timeout, so we did not build them [until later](lost-dials.md).
   Seeds that shorten that time failed on cuts of under a second. We first kept every short fault below it, which left some seeds with faults of under 50 ms. Then only cuts were shortened, and now none is.

@@ -25,7 +25,6 @@ We also made every fault of the calm a cut of one length. Of 100 seeds, these ha
 
 We did not trace the last one. It had 250 ms of the gateway's 1.8 s left for the links, an election and a role change.
 
-## What is left
+## Shorter cuts
 
-A cut that ends before anyone dials anew leaves the old connections to TCP, which resends after about 0.2, 0.6 and 1.4 s. So on paper a cut of 0.7 s can cost 1.4 s. The new dial at 1.5 s bounds that.
-The simulator is kinder, and resends within 200 ms of a cut's end. We timed no cut on a real network.
+A cut that ended before anyone dialled anew left the old connections to TCP, so one of 0.7 s cost 1.5 s. That was [mended later](bugs/short-cuts-cost-a-second-and-a-half.md).

@@ -110,6 +110,7 @@ func (a *Agent) setClock(now host.Instant) {
 	case len(r.clocks) > 0:
 		a.Clock.offset.Store(int64(median(r.clocks)))
 	case !a.mayStartClock(&r, enough, now):
+		a.askForTime(now)
 	case r.logged-(wall+skew) > step:
 		a.correctSkew(r.logged - wall)
 	default:
@@ -123,7 +124,7 @@ func (a *Agent) correctSkew(skew time.Duration) {
 	}
 }
 
-// mayStartClock reports whether the clock may start from these wall clocks. If not, it looks for more.
+// mayStartClock reports whether the clock may start from these wall clocks.
 func (a *Agent) mayStartClock(r *readings, enough bool, now host.Instant) bool {
 	c, m := a.Clock, a.view()
 	// The wait starts only once the map names this run of the node, since only that map is sure to have the latest
@@ -137,12 +138,21 @@ func (a *Agent) mayStartClock(r *readings, enough bool, now host.Instant) bool {
 	if enough || !tied && (m.Copies == 1 || len(r.walls) > 1) && waited > a.Timing.ClockWait {
 		return m.Live(a.self)
 	}
-	if waited > a.Timing.Silence/2 { // this node shares partitions with too few, so it asks others until the next map
-		if n := m.Nodes[a.host.Random()%uint64(len(m.Nodes))]; n.ID != a.self.Node && !n.Down {
+	return false
+}
+
+// askForTime watches two more nodes until the next map, if this one shares partitions with too few.
+func (a *Agent) askForTime(now host.Instant) {
+	if m := a.view(); !m.Live(a.self) || m.Copies >= 3 && now.Sub(a.Clock.waited) <= a.Timing.Silence/2 {
+		return
+	}
+	nodes, asked := a.view().Nodes, 0
+	for i, first := 0, int(a.host.Random()%uint64(len(nodes))); i < len(nodes) && asked < 2; i++ {
+		if n := nodes[(first+i)%len(nodes)]; n.ID != a.self.Node && !n.Down && !a.contact(n.ID).Watched() {
 			a.contact(n.ID).Watch(a.Timing.FirstContact, now)
+			asked++
 		}
 	}
-	return false
 }
 
 func nodesUp(m *partmap.Map) (up int) {

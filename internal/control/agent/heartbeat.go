@@ -73,7 +73,8 @@ func (a *Agent) beat(now host.Instant) {
 }
 
 func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
-	if p.Watched() && min(p.Silence(now), now.Sub(p.redialAt)) > max(a.Timing.Redial, p.Leeway) {
+	silence := min(p.Silence(now), now.Sub(p.redialAt))
+	if p.Watched() && (silence > max(a.Timing.Redial, p.Leeway) || silence > a.Timing.Silence && (p.out.Stuck() || p.out.Connected() && p.in.Stuck())) {
 		p.redialAt = now
 		p.out.Close()
 		a.Links.Reset(p.id)

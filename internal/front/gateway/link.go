@@ -17,8 +17,8 @@ const (
 	dialTime = time.Second
 	// A link that fails is dialled again after a pause, which doubles. It grows longer for a node with no partitions.
 	firstRedial, longestRedial, longestIdleRedial = 5 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
-	// A link that owes answers is pinged after pingTime of silence, and closed after silentTime more. That mends
-	// a connection that has died by itself. A node's failure needs no timing here, since the map tells of it.
+	// A link that owes answers is pinged after pingTime of silence, and closed after silentTime more, or once TCP is stuck.
+	// That mends a connection that has died by itself. A node's failure needs no timing here, since the map tells of it.
 	pingTime, silentTime = 250 * time.Millisecond, time.Second
 	// refollowTime is how soon a node that has no map is asked again.
 	refollowTime = 20 * time.Millisecond
@@ -270,8 +270,10 @@ func (l *link) mindSilence(now host.Instant) {
 		patience = silentTime
 	}
 	switch due := l.quietSince.Add(patience); {
-	case now < due:
+	case now < due && !l.pinged:
 		l.task.RunBy(due)
+	case now < due && !l.socket.Stuck():
+		l.task.RunBy(min(due, now.Add(loop.StuckPoll)))
 	case l.pinged:
 		l.fail(errSilent)
 	default:

@@ -54,20 +54,35 @@ func (srv *Server) CheckPeers() {
 func (srv *Server) StartLeaving() { srv.leaving.Store(true) }
 
 // Dismiss kills the clients' connections, takes no new ones, and waits for the replies that are owed.
-// Peers' stay, since the node's own messages pass through one.
+// Peers' stay, since the node's own messages pass through one. Gateways' go last, since a partition that no other
+// node could take is out from then on.
 func (srv *Server) Dismiss(patience time.Duration) {
 	srv.mu.Lock()
 	srv.dismissed = true
 	clients := maps.Clone(srv.sessions)
 	maps.DeleteFunc(clients, func(id uint64, _ *session) bool { return srv.peers[id] != nil })
 	srv.mu.Unlock()
+	var gateways, others []*command.Client
 	for _, id := range slices.Sorted(maps.Keys(clients)) {
-		srv.Kill(clients[id].client)
+		if c := clients[id].client; c.Labels().Name == "gateway" {
+			gateways = append(gateways, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	srv.killAndWait(others, patience)
+	srv.killAndWait(gateways, patience/10) // they send again what is left unanswered
+}
+
+func (srv *Server) killAndWait(clients []*command.Client, patience time.Duration) {
+	for _, c := range clients {
+		srv.Kill(c)
 	}
 	left := func() int {
 		srv.mu.Lock()
 		defer srv.mu.Unlock()
-		return srv.clientCount()
+		clients = slices.DeleteFunc(clients, func(c *command.Client) bool { return srv.sessions[c.ID] == nil })
+		return len(clients)
 	}
 	for h, began := srv.cfg.Host, srv.cfg.Host.Now(); left() > 0 && h.Now().Sub(began) < patience; {
 		h.Sleep(time.Millisecond)

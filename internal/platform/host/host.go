@@ -103,6 +103,9 @@ type Socket interface {
 	Write(p []byte) (int, error)
 	// Delivered reports whether the peer's machine has acknowledged all that Write took. No event tells of that.
 	Delivered() bool
+	// Stuck reports that TCP has resent some data twice in vain. It waits twice as long each time, so a new connection
+	// would get through sooner. A peer that is only slow, frozen or not reading never causes that. No event tells of it.
+	Stuck() bool
 	// Silence is how long ago the last data arrived, whether or not it has been read. It is 0 if that is not known.
 	Silence() time.Duration
 	Close() error

@@ -194,6 +194,12 @@ func (s *Socket) Full() bool { return s.full }
 // Delivered reports whether the peer's machine has all that Write took. The task does not run when that changes.
 func (s *Socket) Delivered() bool { return s.socket.Delivered() }
 
+// StuckPoll is how often to ask Stuck while an answer is overdue.
+const StuckPoll = 50 * time.Millisecond
+
+// Stuck reports that the network loses the connection's packets. The task does not run when that changes.
+func (s *Socket) Stuck() bool { return s.socket.Stuck() }
+
 // Silence is how long ago the last data arrived, or 0 if that is not known.
 func (s *Socket) Silence() time.Duration { return s.socket.Silence() }
 

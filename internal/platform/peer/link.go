@@ -31,6 +31,9 @@ func (l *Link) Attach(t *loop.Task, c *Conn) (err error) {
 // Connected reports whether the link has a socket.
 func (l *Link) Connected() bool { return l.socket != nil }
 
+// Stuck reports that it has one, whose packets the network loses.
+func (l *Link) Stuck() bool { return l.socket != nil && l.socket.Stuck() }
+
 // Frame queues a frame whose payload fill appends, unless it appends nothing.
 func (l *Link) Frame(fill func([]byte) []byte) {
 	start := len(l.out)

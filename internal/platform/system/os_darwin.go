@@ -30,6 +30,9 @@ func unacknowledged(fd int) (bytes int, err error) {
 	return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE)
 }
 
+// resends is not known on macOS.
+func resends(int) int { return 0 }
+
 // silence is not known on macOS.
 func silence(int) time.Duration { return 0 }
 

@@ -40,6 +40,15 @@ func silence(fd int) time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
+// resends counts the timeouts since the last acknowledgement of new data. Probes of a closed window are not among them.
+func resends(fd int) int {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Retransmits)
+}
+
 // yield is not raw, so that the runtime does not wait for a thread that has given up its core.
 func yield() { _, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 

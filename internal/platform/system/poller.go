@@ -267,6 +267,8 @@ func (s *socket) Delivered() bool {
 	return err != nil || bytes == 0
 }
 
+func (s *socket) Stuck() bool { return resends(s.fd) >= 2 }
+
 func (s *socket) Silence() time.Duration { return silence(s.fd) }
 
 func (s *socket) Close() error {

@@ -102,6 +102,8 @@ func (s *tlsSocket) seal(p []byte) error {
 
 func (s *tlsSocket) Delivered() bool { return s.transport.socket.Delivered() }
 
+func (s *tlsSocket) Stuck() bool { return s.transport.socket.Stuck() }
+
 func (s *tlsSocket) Silence() time.Duration { return s.transport.socket.Silence() }
 
 func (s *tlsSocket) Close() error {

@@ -3,7 +3,8 @@ package replication
 // Heartbeats have a connection of their own, so they say nothing of a link's: a firewall may forget one flow, and a
 // path may drop only large packets. So a link checks itself.
 //
-//   - A sender that has had no answer for a pulse asks for one. If none comes within its patience, it dials again.
+//   - A sender that has had no answer for a pulse asks for one. If none comes within its patience, or TCP is
+//     stuck, it dials again.
 //   - A receiver that is taking bytes, or holding them back, answers at each pulse. So slowness is not silence.
 //   - Each connection starts with padding that fills a packet on any network. If a connection is never answered at all,
 //     dialling again is no cure: the link is jammed, and the agent reports the peer as out of reach.
@@ -15,6 +16,7 @@ import (
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
 )
 
 const pulse, leastPatience = 250 * time.Millisecond, 1250 * time.Millisecond
@@ -63,12 +65,14 @@ func (s *sender) listen(now host.Instant) error {
 	case s.askedAt != 0 && now.Sub(s.askedAt) >= patience:
 		s.jammed.Store(!s.answered)
 		return errSilent
+	case s.askedAt != 0 && s.answered && s.link.Stuck():
+		return errSilent
 	case s.askedAt != 0:
-		s.link.Task.RunBy(s.askedAt.Add(patience))
+		s.link.Task.RunBy(now.Add(loop.StuckPoll))
 	case s.since != 0 && now.Sub(s.since) >= pulse:
 		s.askedAt = now
 		s.link.Frame(func(out []byte) []byte { return append(out, probe...) })
-		s.link.Task.RunBy(now.Add(patience))
+		s.link.Task.RunBy(now.Add(loop.StuckPoll))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"syscall"
@@ -21,6 +22,7 @@ type endpoint struct {
 	segments []segment
 	arrival  event         // of the first segment
 	held     bool          // the first segment met a cut
+	lostAt   time.Duration // when it first did, or 0
 	heardAt  time.Duration // when bytes last arrived
 
 	end       error // what Read returns after the last byte
@@ -62,9 +64,10 @@ func (e *endpoint) arrive() {
 		return
 	}
 	if !e.inbound.open() {
-		e.held, w.held = true, append(w.held, e)
+		e.held, e.lostAt, w.held = true, cmp.Or(e.lostAt, w.now), append(w.held, e)
 		return
 	}
+	e.lostAt = 0
 	due := 0
 	for ; due < len(e.segments) && e.segments[due].at <= w.now; due++ {
 		e.receive(e.segments[due])
@@ -75,6 +78,24 @@ func (e *endpoint) arrive() {
 	if due > 0 {
 		e.changed()
 	}
+}
+
+// resendAt is when the held data next goes out.
+func (e *endpoint) resendAt() time.Duration {
+	w := e.process.world
+	if !w.BacksOff {
+		return w.now + w.upTo(maxRetransmit)
+	}
+	at := e.lostAt
+	for gap := firstResend; at < w.now; gap *= 2 {
+		at += gap
+	}
+	return at
+}
+
+// stuck reports that the data on its way to e has been resent twice in vain.
+func (e *endpoint) stuck() bool {
+	return e.lostAt != 0 && e.process.world.now-e.lostAt > 3*firstResend
 }
 
 func (e *endpoint) receive(s segment) {

@@ -14,6 +14,7 @@ import (
 
 const (
 	maxRetransmit = 200 * time.Millisecond // from a heal until held data is sent again
+	firstResend   = 208 * time.Millisecond // from its loss, if the world BacksOff
 	keepAlive     = time.Minute            // until a connection to a machine that lost power fails
 )
 
@@ -110,7 +111,7 @@ func (w *World) releaseHeld() {
 		if w.chance(w.ResetOnHeal) {
 			e.reset()
 		}
-		w.schedule(&e.arrival, w.now+w.upTo(maxRetransmit))
+		w.schedule(&e.arrival, e.resendAt())
 		return true
 	})
 }

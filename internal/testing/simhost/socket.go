@@ -169,9 +169,12 @@ func (s *socket) Write(p []byte) (int, error) {
 
 func (s *socket) Delivered() bool { return len(s.endpoint.peer.segments) == 0 }
 
+// Stuck counts a cut of either way, since a real one would hold up the acknowledgements.
+func (s *socket) Stuck() bool { return s.endpoint.stuck() || s.endpoint.peer.stuck() }
+
 func (s *socket) Silence() time.Duration { return s.endpoint.process.world.now - s.endpoint.heardAt }
 
 func (s *socket) Close() error { return s.endpoint.closeOnce() }
 
-// LimitSilence does nothing, since here TCP does not back off: held data is sent as soon as a cut heals.
+// LimitSilence does nothing, since the connections that use it are replaced by then.
 func (*conn) LimitSilence(time.Duration) {}

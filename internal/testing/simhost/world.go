@@ -42,6 +42,8 @@ type World struct {
 	ShortIO float64
 	// ResetOnHeal is the chance that a connection whose data a cut held up is reset when the cut heals.
 	ResetOnHeal float64
+	// BacksOff says that held data is sent again as Linux does it, after 0.2, 0.6, 1.4 s and so on, and not soon after a heal.
+	BacksOff bool
 	// Preempt is the chance that a thread is preempted in a call that does not
 	// block. It is then off the processor for up to MaxPreempt, and mostly far less.
 	Preempt    float64

@@ -153,8 +153,8 @@ type hidden struct {
 var (
 	interruptions = hidden{[]fault{pause, resetConnections, stallDisk, move, pauseGateway, killGateway, cutGateway}, time.Second}
 	// Restarted nodes outwait any election before they vote, and that is part of the outage.
-	restarts = hidden{[]fault{kill, cutPower, cutAllPower, killSeveral, stop}, 400 * time.Millisecond}
-	// A cut outlasts its end by a dial's gap or a retransmission, and then by any election and role change.
+	restarts = hidden{[]fault{kill, cutPower, cutAllPower, killSeveral, stop}, 600 * time.Millisecond}
+	// A cut outlasts its end by a dial's gap, and then by any election and role change.
 	cuts = hidden{[]fault{isolate, split}, 1400 * time.Millisecond}
 	// These need a cluster that can spare a node.
 	losses = hidden{[]fault{kill, cutPower, stop, pause, isolate, stallDisk, refill}, 4 * gateway.DefaultTimeout}
@@ -173,6 +173,7 @@ func (c *cluster) keepCalm() error {
 	if err := c.pass(3 * time.Second); err != nil { // for a dial that the storm has held up
 		return err
 	}
+	c.world.BacksOff = true
 	defer c.record.Calm()()
 	for range 3 {
 		spare := slices.DeleteFunc(c.inService(), func(s *server) bool { return c.latest.NodeNamed(s.Name()).Drained })
