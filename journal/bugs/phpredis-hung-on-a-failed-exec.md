@@ -6,7 +6,7 @@
 
 **Cause.** It takes any reply to `EXEC` for the start of an array, and waits for the elements. [Other replies](../stock-clients.md) mislead some client about a transaction in doubt, and this version does not say who it is.
 
-**Fix.** After that error the gateway closes the connection, if the client has sent no name and no `HELLO`, and sent each command of the transaction by itself. It closes as on SIGTERM, between pipelines, so a wrong guess costs only a new connection. Against a mock server, phpredis then threw within 0.1 s, sent nothing again, and reconnected for its next command. Errors that Redis gives too, such as `EXECABORT`, still hang it: closing for those would surprise anyone who types commands.
+**Fix.** After that error the gateway closes the connection, if the client has sent no name and no `HELLO`, and sent each command of the transaction by itself. A wrong guess costs only a new connection. Closing alone [was not enough](phpredis-fell-into-database-0.md). Errors that Redis gives too, such as `EXECABORT`, still hang it: closing for those would surprise anyone who types commands.
 
 The first version looked only at whether `EXEC` came alone. A pipeline that the network had split just there was closed too, which the simulator found (`gateway` seed 9950017 at 1c20117).
 

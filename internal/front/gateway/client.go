@@ -45,8 +45,7 @@ type client struct {
 	pop        *blockedPop
 	call       command.Call
 	starting   *command.Spec // the command in call
-	// hangsOnError says that it is to be closed if that is an EXEC, and meets an outage.
-	hangsOnError bool
+	phpExec    phpExec
 
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
@@ -211,6 +210,9 @@ func (c *client) touch() {
 func (c *client) finish() {
 	if c.touched = false; c.closed {
 		return
+	}
+	if c.phpExec.failure != "" {
+		c.freePhpRedis()
 	}
 	now, hadRoom := c.worker.now, c.hasRoom()
 	if c.subscriber != nil && c.givePushes(now) || !c.drain(now) && c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {

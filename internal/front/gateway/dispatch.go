@@ -36,6 +36,7 @@ var handlers = map[string]func(*client, *step){
 
 // dispatch starts a command, or reports false if it has to wait. It is then parsed and offered again, so waiting keeps no state.
 func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
+	c.phpExec = phpExec{}
 	spec, why := c.state.Lookup(args)
 	st := step{spec: spec, args: args, text: text, slot: -1}
 	if spec != nil {

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/baton/internal/front/gateway"
@@ -12,7 +13,10 @@ func TestAClientThatMayBePhpRedisIsClosedAfterAFailedExec(t *testing.T) {
 	php, greeted, pipelining := w.dial(), w.dial().says("HELLO 2", "*[…"), w.dial()
 	split := w.dial()
 	w.outage(func() {
-		php.says("MULTI", "+OK").says("INCR a", "+QUEUED").says("EXEC", "-UN…").expectEnd()
+		php.says("MULTI", "+OK").says("INCR a", "+QUEUED").says("GET a", "+QUEUED").says("EXEC", "-UN…").expect("-UN…").expectEnd()
+		if !strings.HasPrefix(string(php.in), "-UN") {
+			t.Errorf("the last command's reply is %q", php.in)
+		}
 		greeted.says("MULTI", "+OK").says("INCR a", "+QUEUED").says("EXEC", "-UN…")
 		split.says("MULTI", "+OK", "INCR a", "+QUEUED").says("EXEC", "-UN…") // as when a packet ends before the EXEC
 		pipelining.send("MULTI", "INCR a", "EXEC").expect("+OK", "+QUEUED", "-UN…")

@@ -161,9 +161,8 @@ func (c *client) fail(r *request, text string) {
 }
 
 func (c *client) count(text string) {
-	if c.hangsOnError && c.starting.Name == "exec" && strings.HasPrefix(text, "UN") { // UNKNOWN or UNAVAILABLE
-		c.dismissed = true
-		c.task.Post()
+	if c.phpExec.commands > 0 && strings.HasPrefix(text, "UN") { // UNKNOWN or UNAVAILABLE
+		c.phpExec.failure = text
 	}
 	switch {
 	case c.gone:

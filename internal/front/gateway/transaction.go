@@ -169,22 +169,12 @@ func (c *client) exec(st *step) {
 		}
 		r.buf, r.args, r.watches = w.Buf, r.args+2+len(t.watches), t.watches
 		t.request, t.watches = nil, nil
-		c.hangsOnError = c.mayBePhpRedis(st)
+		if c.mayBePhpRedis(st) {
+			c.phpExec.commands = t.commands
+		}
 		c.start(r, t.slot())
 	}
 	t.reset(c.worker)
-}
-
-// mayBePhpRedis is asked at EXEC. phpredis 5.3 takes any reply to that for an array, so after an error only a closed
-// connection frees it. It sends no name and no HELLO, and waits for each reply, so closing cuts no pipeline short.
-func (c *client) mayBePhpRedis(st *step) bool {
-	l := c.state.Labels()
-	return l.LibName == "" && !l.Greeted && !c.multi.pipelined && c.cameAlone(st) && string(st.text) == "*1\r\n$4\r\nEXEC\r\n"
-}
-
-// cameAlone reports that a command is all the input, and that those before it had been answered.
-func (c *client) cameAlone(st *step) bool {
-	return c.head == nil && c.out.unsent() == 0 && len(c.socket.Input()) == len(st.text)
 }
 
 func (c *client) discard(*step) {
