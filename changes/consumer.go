@@ -34,6 +34,7 @@ type Consumer struct {
 	activeAt time.Time // when one last ended, or the caller last showed progress
 	unbuilt  []*stream // that the events of the last Poll complete
 
+	incomplete    bool // some partitions did not answer when the name joined, though their starts are stored
 	warnedSkipped bool
 }
 
@@ -50,7 +51,7 @@ func Follow(ctx context.Context, cfg Config) (*Consumer, error) {
 		r.deliver = c.receive
 		if err = c.start(ctx); err == nil && cfg.From == Now {
 			err = r.await(ctx, func() bool {
-				return (c.group == nil || c.group.joined()) && c.all(func(s *stream) bool { return s.placed })
+				return (c.group == nil || c.group.joined()) && (c.incomplete || c.all(func(s *stream) bool { return s.placed }))
 			})
 			c.tellStarts()
 		}

@@ -16,6 +16,7 @@ import (
 const (
 	slowestHeartbeat = 250 * time.Millisecond
 	memberLife       = 3 * time.Second // outlasts a heartbeat stuck behind parked commands
+	downPatience     = 2 * time.Second // for every partition to answer a name that joins
 	leaveTimeout     = 500 * time.Millisecond
 )
 
@@ -97,23 +98,39 @@ func (c *Consumer) bind(p int, bound func(reply any), options ...string) *reques
 
 // fixStarts stores the name's "now" in each partition that has no position. One that has been through a restore or a
 // forced recovery cannot tell a new name from one that it has lost, so it is told what the rest of its database knows.
+//
+// A name that is in use has stored them all before. So it does not wait for a partition that is down, which is asked once it is back.
 func (c *Consumer) fixStarts(ctx context.Context, partitions []int) error {
-	var asks, starts []*request
+	var starts []*request
 	var unsure []int
 	var known [client.Databases]string
+	var unanswered [client.Databases]int
 	for _, p := range partitions {
-		asks = append(asks, c.bind(p, func(reply any) {
+		database := c.r.routes.Database(p)
+		unanswered[database]++
+		c.r.submit(c.bind(p, func(reply any) {
 			switch past, _ := reply.(string); {
 			case past == "UNSURE":
 				unsure = append(unsure, p)
-			case known[c.r.routes.Database(p)] != "USED":
-				known[c.r.routes.Database(p)] = past
+			case known[database] != "USED":
+				known[database] = past
 			}
+			unanswered[database]--
 		}, "NOW", "ASK"))
 	}
-	if err := c.r.callAll(ctx, asks...); err != nil {
-		return err
+	answered := func() bool { return unanswered == [client.Databases]int{} }
+	c.awaitBriefly(ctx, answered)
+	if err := c.r.await(ctx, func() bool {
+		for database, n := range unanswered {
+			if n > 0 && known[database] != "USED" {
+				return false
+			}
+		}
+		return true
+	}); cmp.Or(err, c.r.err) != nil {
+		return cmp.Or(err, c.r.err)
 	}
+	c.incomplete = !answered()
 	for _, p := range unsure {
 		options := []string{"NOW"}
 		if past := known[c.r.routes.Database(p)]; past != "" {
@@ -122,6 +139,13 @@ func (c *Consumer) fixStarts(ctx context.Context, partitions []int) error {
 		starts = append(starts, c.bind(p, func(any) {}, options...))
 	}
 	return c.r.callAll(ctx, starts...)
+}
+
+// awaitBriefly leaves any error to the next wait.
+func (c *Consumer) awaitBriefly(ctx context.Context, done func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, downPatience)
+	defer cancel()
+	_ = c.r.await(ctx, done)
 }
 
 func (g *group) joined() bool { return g.members != nil }

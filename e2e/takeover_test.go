@@ -64,3 +64,16 @@ func TestAShareIsTakenOverWhilePartition0IsDown(t *testing.T) {
 		return 0 < theirs && theirs < partitions && theirs+len(stays.Positions()) == partitions
 	})
 }
+
+func TestANameFromNowRestartsWhileAPartitionIsDown(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 4, Partitions: 4, Copies: 1, MinCopies: 1})
+	cfg := changes.Config{Name: "n", From: changes.Now}
+	d.follow(cfg).Close()
+	d.set("k", 100, 100, 16)
+	down := d.Named(d.status().Partitions[3].Active)
+	down.Kill()
+	m := d.follow(cfg)
+	m.until(func() bool { return len(m.keys) == 3 })
+	d.must(down.Restart(d.ctx))
+	m.until(func() bool { return m.changes >= 100 }).wantAllSaved()
+}
