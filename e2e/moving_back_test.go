@@ -144,6 +144,30 @@ func TestTheWayBackRefusesASecondCutoverUnderItsOldName(t *testing.T) {
 	m.wantSame("after the second cutover", m.contents(s.client), m.contents(m.baton(0)))
 }
 
+// The cluster counts from lower sequences again, which the first cutover's markers would take for repeats.
+func TestNoWayBackOfASecondCutoverTrustsTheFirstsMarkers(t *testing.T) {
+	m := newMove(t)
+	s, empty := m.source(), m.backUp()
+	cutOver := func(number string, writes int) {
+		run := func() {
+			for _, prefix := range []string{"seat", "cart"} {
+				m.cli(untilNow(wayBack(prefix+number, s.url, "--prefix", prefix))...)
+			}
+		}
+		run()
+		for range writes {
+			m.do(m.baton(0), "INCR seat", "INCR cart")
+		}
+		run()
+		m.wantSame("after cutover "+number, m.contents(s.client), m.contents(m.baton(0)))
+	}
+	cutOver("1", 50)
+	m.restore(empty)
+	m.do(s.client, "DEL baton:follow:history")
+	m.cli("import", "--replace", "--until", "now", s.url)
+	cutOver("2", 1)
+}
+
 func TestTheWayBackNoticesEveryLoss(t *testing.T) {
 	m := newMove(t)
 	for i, loss := range []string{"while it is idle", "while it is stopped", "of all", "by eviction", "with a position file and a prefix"} {
@@ -296,6 +320,34 @@ func TestWaysBackOfAReleaseWithoutALedgerCarryOn(t *testing.T) {
 	m.cli(other...)
 	m.cli(jobs...)
 	for _, database := range []int{0, 1} {
+		m.wantSame("after the upgrade", m.contents(m.dial(s.Addr, redisPassword, database)), m.contents(m.baton(database)))
+	}
+}
+
+func TestEachDatabasesWayBackInheritsItsMarkers(t *testing.T) {
+	m := newMove(t)
+	s, dir := m.source(), t.TempDir()
+	file := func(database int) string { return filepath.Join(dir, fmt.Sprint(database)) }
+	run := func(database int) {
+		m.cli("follow", "--position-file", file(database), "--database", fmt.Sprint(database), "--prefix", "job", "--from", "snapshot", "--until", "now", "--redis", s.url)
+	}
+	for database := range 2 {
+		m.do(m.baton(database), "RPUSH jobs a")
+		run(database)
+		positions := succeeds(os.ReadFile(file(database)))(t)
+		m.do(m.baton(database), "RPUSH jobs b")
+		run(database)
+		m.must(os.WriteFile(file(database), positions, 0o600))
+	}
+	m.do(s.client, "DEL "+waysKey+" "+placesKey, "SET baton:follow:history "+m.status().History)
+	for database := range 2 {
+		c := m.dial(s.Addr, redisPassword, database)
+		for _, marker := range c.Keys(m.ctx, "baton:follow:*:*").Val() {
+			m.do(c, "RENAME "+marker+" baton:follow"+marker[strings.LastIndex(marker, ":"):])
+		}
+	}
+	for database := range 2 {
+		run(database)
 		m.wantSame("after the upgrade", m.contents(m.dial(s.Addr, redisPassword, database)), m.contents(m.baton(database)))
 	}
 }

@@ -111,3 +111,17 @@ func TestTheWayBackNoticesAnEvictionThatRedisHasForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlushDeletesNoForeignKeyOnTheWayBack(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	back := untilNow(wayBack("back", s.url))
+	m.do(s.client, "SET {ours}theirs 1")
+	m.cli(back...)
+	m.do(m.baton(0), "SET ours 1", "FLUSHDB", "SET later 1")
+	if m.refuses(`such as "{ours}theirs"`, back...); s.client.Exists(m.ctx, "{ours}theirs").Val() != 1 {
+		t.Error("it is gone")
+	}
+	m.cli(append(back, "--mirror")...)
+	m.wantSame("with --mirror", m.contents(s.client), m.contents(m.baton(0)))
+}

@@ -11,3 +11,5 @@
 **Test.** `TestWaysBackOfAReleaseWithoutALedgerCarryOn` and `TestOneNameGoesBackFromEachDatabase`.
 
 **Cost.** In such a Redis, a used name that the ledger does not list is taken on trust.
+
+A later tester found that of two ways back with position files and different databases, only the first inherited its markers: they share an id. A way counts as known only in its own databases. The test is `TestEachDatabasesWayBackInheritsItsMarkers`.

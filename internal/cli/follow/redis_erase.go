@@ -19,19 +19,19 @@ import (
 // It also stops rather than delete what a forced recovery has lost. Options.Mirror lets it go on in both cases.
 
 func errForeign(key []byte) error {
-	return backoff.Permanent(fmt.Errorf("a snapshot must replace the keys in Redis, but that had some which the cluster did not, such as %.200q: "+
+	return backoff.Permanent(fmt.Errorf("a snapshot or a flush must replace the keys in Redis, but that had some which the cluster did not, such as %.200q: "+
 		"to delete them, pass --mirror", key))
 }
 
-var errUnsearched = backoff.Permanent(errors.New("a snapshot must replace the keys in Redis, but no way back has yet made sure that " +
+var errUnsearched = backoff.Permanent(errors.New("a snapshot or a flush must replace the keys in Redis, but no way back has yet made sure that " +
 	"the cluster has had them all: to delete any that it has not, pass --mirror"))
 
-// spare takes the drop out of the resets that must delete nothing, or fails if one would delete foreign keys.
+// spare takes the drop out of the resets that must delete nothing, or fails if one, or a flush, might delete foreign keys.
 func (r *redisSink) spare(tasks map[group]*task) error {
 	for g, t := range tasks {
 		switch w := r.ways[g.database]; {
-		case !t.reset:
-		case w.Adopts && !r.places[t.event.Partition].Had && r.markers[g].Batch == "":
+		case !t.drop:
+		case t.reset && w.Adopts && !r.places[t.event.Partition].Had && r.markers[g].Batch == "":
 			if t.spared = true; len(t.lines) == 0 {
 				delete(tasks, g)
 			}

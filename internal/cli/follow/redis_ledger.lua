@@ -9,15 +9,20 @@ if ARGV[1] == 'places' then -- then, for each: its field, its token and its text
   return 0
 end
 
--- 'ways', the history, and then for each: its field and its text, or '' to remove it. The reply is 1 if the ledger is new.
-local new = redis.call('EXISTS', KEYS[1]) == 0
-if new then redis.call('DEL', KEYS[2], KEYS[3]) end
-redis.call('SET', KEYS[1], ARGV[2])
-for at = 3, #ARGV, 2 do
+-- 'ways', the history, the id for a new ledger, and then for each: its field and its text, or '' to remove it.
+-- The reply is the ledger's id.
+local id, sign = ARGV[3], redis.call('GET', KEYS[1])
+if sign then
+  id = string.match(sign, '%+ledger(.*)') or ''
+else
+  redis.call('DEL', KEYS[2], KEYS[3])
+end
+redis.call('SET', KEYS[1], ARGV[2] .. '+ledger' .. id)
+for at = 4, #ARGV, 2 do
   if ARGV[at + 1] == '' then
     redis.call('HDEL', KEYS[2], ARGV[at])
   else
     redis.call('HSET', KEYS[2], ARGV[at], ARGV[at + 1])
   end
 end
-return new and 1 or 0
+return id

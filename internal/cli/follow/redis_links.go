@@ -25,6 +25,7 @@ var applyScript string
 type redisLinks struct {
 	redis     *redisio.Redis
 	scope     string // keeps the markers of ways back with other prefixes apart
+	ledgerID  string // and those from before Redis was imported again
 	sharded   bool
 	databases int // that it has
 	primaries redisio.Primaries
@@ -130,9 +131,9 @@ var slotTags = sync.OnceValue(func() (tags []int) {
 
 func (l *redisLinks) markerKey(g group) []byte {
 	if l.sharded {
-		return fmt.Appendf(nil, "%s%s{%d}", redisio.OwnPrefix, l.scope, slotTags()[g.number])
+		return fmt.Appendf(nil, "%s%s%s{%d}", redisio.OwnPrefix, l.ledgerID, l.scope, slotTags()[g.number])
 	}
-	return fmt.Appendf(nil, "%s%s%d", redisio.OwnPrefix, l.scope, g.number)
+	return fmt.Appendf(nil, "%s%s%s%d", redisio.OwnPrefix, l.ledgerID, l.scope, g.number)
 }
 
 // call queues a group's script.

@@ -83,15 +83,6 @@ func (r *redisSink) groupsWithKeys() (groups []group) {
 	return groups
 }
 
-// dropMarkers deletes those of a way back from before Redis was imported again.
-func (r *redisSink) dropMarkers() error {
-	for _, g := range r.groupsWithKeys() {
-		r.connOf(g).Add("DEL", r.markerKey(g))
-	}
-	r.sendAll()
-	return r.finishAll()
-}
-
 // inheritMarkers copies those of a release that did not name them by their prefixes. They cover changes after the saved positions.
 func (r *redisSink) inheritMarkers() error {
 	old, groups, texts := redisLinks{sharded: r.sharded}, r.groupsWithKeys(), map[group][]byte{}

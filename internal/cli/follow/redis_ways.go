@@ -83,8 +83,8 @@ func (r *redisSink) nameWays(opts *Options) {
 	}
 }
 
-// withLedger follows the history's id in redisio.HistoryKey. A release without a ledger wrote the id alone, so
-// ways that are missing beside this have been lost.
+// withLedger stands between the history's id and the ledger's in redisio.HistoryKey. A release without a ledger wrote
+// the history alone, so ways that are missing beside this have been lost.
 const withLedger = "+ledger"
 
 // readWays also returns what redisio.HistoryKey holds, or "" if the ledger is void.
@@ -111,9 +111,9 @@ func (r *redisSink) readWays() (history string, ways map[string]*way, err error)
 	return string(redisio.Bytes(sign)), ways, nil
 }
 
-// writeWays removes those that are nil, and reports whether the ledger was void.
-func (r *redisSink) writeWays(ways map[string]*way) (isNew bool, _ error) {
-	args := [][]byte{[]byte(r.cluster.status.History + withLedger)}
+// writeWays removes those that are nil, and returns the ledger's id. That is empty if it took over from a release without one.
+func (r *redisSink) writeWays(ways map[string]*way) (ledgerID string, _ error) {
+	args := [][]byte{[]byte(r.cluster.status.History), []byte(r.run + ":")}
 	for field, w := range ways {
 		var text []byte
 		if w != nil {
@@ -122,7 +122,7 @@ func (r *redisSink) writeWays(ways map[string]*way) (isNew bool, _ error) {
 		args = append(args, []byte(field), text)
 	}
 	reply, err := r.writeLedger("ways", args...)
-	return reply == int64(1), err
+	return string(redisio.Bytes(reply)), err
 }
 
 // resumes reports whether the name or the position file has been used before, for these databases.
@@ -156,10 +156,10 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 		return err
 	}
 	others := slices.Collect(maps.Values(listed))
-	ours := strings.TrimSuffix(history, withLedger) == r.cluster.status.History
+	ours := history == r.cluster.status.History || strings.HasPrefix(history, r.cluster.status.History+withLedger)
 	upgraded := history == r.cluster.status.History && len(listed) == 0 || ours && slices.ContainsFunc(others, func(w *way) bool { return w.Upgraded })
 	unlisted := upgraded || ours && len(listed) == 0 // so its keys may be a way back's
-	known := slices.ContainsFunc(others, func(w *way) bool { return w.ID == r.id })
+	known := slices.ContainsFunc(others, func(w *way) bool { return w.ID == r.id && r.ways[r.redis.Swap().Of(w.Database)] != nil })
 	inherits := upgraded && resumes && !known
 	afresh, changed := !resumes && opts.From == changes.Snapshot, map[string]*way{}
 	for database, w := range r.ways {
@@ -210,10 +210,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			return err
 		}
 	}
-	isNew, err := r.writeWays(changed)
-	if err == nil && isNew {
-		err = r.dropMarkers()
-	}
+	r.ledgerID, err = r.writeWays(changed)
 	if err == nil && opts.Name != "" && opts.From == changes.Now && !inherits {
 		err = r.heedLosses(ctx, opts.Name)
 	}
