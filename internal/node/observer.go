@@ -91,6 +91,9 @@ func (m *member) observe(last *observation) *observation {
 		MemoryBytes: m.env.DataBytes() / copies, MemoryLimit: m.limits().MemoryLimit / copies, Databases: m.databases(o.usage),
 		Counts: m.counts(&traffic),
 	}
+	for p := range o.usage {
+		o.totals.Covers += admin.Share(int(p))
+	}
 	return o
 }
 

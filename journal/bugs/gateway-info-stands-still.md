@@ -8,6 +8,8 @@
 
 **Fix.** Totals that have stood still for 12 s are left out, as they are before the first come. A sum over the nodes that answer would be no truer, since it would lack the partitions that are down.
 
-**Test.** `TestInfoLeavesOutTotalsThatStandStill`.
+It also gave counts that were never true for about a second after a role change, since the nodes count at different moments. Each now says which partitions it counted, as a sum of hashes. The controller keeps the last counts, for up to 12 s, until a round has every partition once.
 
-**Cost.** None. **What remains:** for about a second after a role change, a partition may be counted twice or not at all, since the nodes report at different moments.
+**Tests.** `TestInfoLeavesOutTotalsThatStandStill`, `TestInfoCountsEachKeyOnceThroughMoves`.
+
+**Cost.** The counts are older while partitions move. If they do so without a pause for over 12 s, or one stays down, the counts are again those that the nodes gave.

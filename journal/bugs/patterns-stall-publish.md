@@ -10,4 +10,4 @@
 
 **Test.** `TestLongestLiteral` and `TestALongNameMatchesAsAShortOneDoes` show that the search is right. Only the timing of real processes shows that it is quicker.
 
-**Cost.** None. **What remains:** patterns that start with a star and have no plain bytes that the name lacks are as slow as before. Only a shorter limit on names would bound that, and key events carry keys of 64 KiB.
+**Cost.** None. **What remains:** patterns that start with a star and have no plain bytes that the name lacks are as slow as before. Only a shorter limit on names would bound that, and key events carry keys of 64 KiB. `e2e/known/patterns_delay_messages.py` shows it.

@@ -10,4 +10,6 @@
 
 **Test.** `TestAPipelineThatIsBeingAnsweredDoesNotTimeOut` and `TestASlowPipelineLeavesRoomForOtherClients`.
 
-**Cost.** One more round trip in a connection's first pipeline of scripts. **What remains:** a connection that has been quick, and then sends many slow commands at once, still holds up the others for that one burst. Nothing shows a command's cost before it has run, and numbers fix the order. Mending that needs a way for a node to hand back requests that it has not begun, which was not built.
+**Cost.** One more round trip in a connection's first pipeline of scripts. **What remains:** a connection that has been quick, and then sends many slow commands at once, still holds up the others for that one burst. Nothing shows a command's cost before it has run, and numbers fix the order. `e2e/known/burst_of_slow_commands.py` shows it.
+
+Two cures were worked out on paper, and neither was built. A second queue for the neighbours comes too late for those that are already behind the burst. A node could hand back the requests that it has not begun, and the gateway number them anew in a fairer order, under a new id. That is safe only for a write that was sent just once, and it would end the rule that a write never gets a second number, on which P8 rests.

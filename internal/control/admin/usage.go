@@ -93,7 +93,17 @@ type Totals struct {
 	MemoryBytes int64      `json:"memory_bytes"`
 	MemoryLimit int64      `json:"memory_limit"`
 	Databases   []KeyCount `json:"databases"` // by number
+	// Covers is the sum of Share over the partitions that were counted.
+	Covers uint64 `json:"-" cbor:",omitempty"`
+	// CoveredAt is the last Time at which that was each of the cluster's partitions, once.
+	CoveredAt int64 `json:"-" cbor:",omitempty"`
 	Counts
+}
+
+// Share scatters partitions' numbers, so that one that is counted twice does not make up for one that is missed.
+func Share(partition int) uint64 {
+	x := uint64(partition+1) * 0x9e3779b97f4a7c15
+	return (x ^ x>>29) * 0xbf58476d1ce4e5b9
 }
 
 // Counts only rise.
@@ -114,7 +124,7 @@ func (t *Totals) Add(o *Totals) {
 	t.ReadRate, t.WriteRate = t.ReadRate+o.ReadRate, t.WriteRate+o.WriteRate
 	t.ReadP99, t.WriteP99 = max(t.ReadP99, o.ReadP99), max(t.WriteP99, o.WriteP99)
 	t.MemoryBytes, t.MemoryLimit = t.MemoryBytes+o.MemoryBytes, t.MemoryLimit+o.MemoryLimit
-	t.Counts = t.Plus(o.Counts)
+	t.Counts, t.Covers = t.Plus(o.Counts), t.Covers+o.Covers
 	for number, d := range o.Databases {
 		t.AddKeys(number, d)
 	}

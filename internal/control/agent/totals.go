@@ -16,6 +16,8 @@ const (
 	leastRoundTime, roundTimePerVoter = time.Second, 50 * time.Millisecond
 	// roundWidth is how many nodes are asked at once.
 	roundWidth = 8
+	// keptCountTime is how long the counts of keys wait for a round that covers every partition once.
+	keptCountTime = 12 * time.Second
 )
 
 // round is the controller's state of these rounds.
@@ -40,8 +42,25 @@ func (a *Agent) GatherTotals(heard *admin.Totals) {
 	}
 	a.addTotals(heard, Subscribers, func(sum *admin.Totals) {
 		sum.Time, sum.Counts = max(a.host.Wall().UnixMilli(), 1), sum.Plus(heard.Counts)
+		a.keepWholeCount(sum, heard)
 		*r = round{endedAt: a.host.Now().Sub(0), result: sum}
 	}, func(n *partmap.Node) bool { return n.Voter })
+}
+
+// keepWholeCount keeps the last counts of keys if the new ones miss a partition or have one twice. They do around
+// a role change, since the nodes count at different moments.
+func (a *Agent) keepWholeCount(sum, last *admin.Totals) {
+	var all uint64
+	for p, e := range a.view().Entries {
+		if e.Epoch != 0 {
+			all += admin.Share(p)
+		}
+	}
+	if age := sum.Time - last.CoveredAt; sum.Covers == all {
+		sum.CoveredAt = sum.Time
+	} else if 0 <= age && age < keptCountTime.Milliseconds() {
+		sum.Databases, sum.CoveredAt = last.Databases, last.CoveredAt
+	}
 }
 
 // serveTotals answers a question of a round. A voter also answers for its subscribers.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
 )
 
 // merger makes one reply of those to a command's parts.
@@ -26,6 +27,7 @@ type gather struct {
 	parts         []part
 	begun, flying int
 	width         int // how many may be queued at once
+	renewedAt     host.Instant
 
 	bytes   int    // that the merger holds
 	failure []byte // the first error
@@ -38,7 +40,7 @@ type part struct {
 }
 
 func (c *client) newGather(writes bool, width int, m merger) *gather {
-	g := &gather{merger: m, client: c, whole: c.worker.newRequest(verbOf(writes)), width: width}
+	g := &gather{merger: m, client: c, whole: c.worker.newRequest(verbOf(writes)), width: width, renewedAt: c.worker.now}
 	g.whole.gather = g
 	g.noteCommand(c.call.Args)
 	return g
@@ -61,13 +63,25 @@ func (g *gather) start() {
 	}
 }
 
-// begin queues as many parts as may be. Each one that had to wait for room shows progress, and so renews the time limit.
+// renew puts off the time limit, when a part that had to wait for room shows progress. A client that gave up would send
+// a write again, so that gets only the time that it has spent running, and not its waits.
+func (g *gather) renew() {
+	w, r := g.client.worker, g.whole
+	switch gap := w.now.Sub(g.renewedAt); {
+	case !r.writes():
+		r.due = w.now.Add(w.cfg.Timeout)
+	case gap < w.cfg.Timeout/4:
+		r.due = r.due.Add(gap)
+	}
+	g.renewedAt = w.now
+}
+
+// begin queues as many parts as may be.
 func (g *gather) begin() {
-	w := g.client.worker
 	for ; g.begun < len(g.parts) && g.flying < g.width; g.begun, g.flying = g.begun+1, g.flying+1 {
 		p := g.parts[g.begun]
 		if g.begun >= g.width {
-			g.whole.due = w.now.Add(w.cfg.Timeout)
+			g.renew()
 		}
 		p.proto, p.due = g.whole.proto, g.whole.due
 		p.queue.add(p.request)

@@ -33,7 +33,8 @@ type listener struct {
 	serial    uint64 // the last tag or ask
 	refreshAt host.Instant
 	shedAt    host.Instant
-	changes   []*change // in the order of their deadlines
+	changes   []*change                     // in the order of their deadlines
+	dropped   []*pubsub.Member[*Subscriber] // that are still in the index
 	entries   []*pubsub.Entry[*Subscriber]
 
 	// kept is in the order of arrival. keptIDs also has those that their clients have taken (kept.go).
@@ -148,6 +149,7 @@ func inOrder[T any](topics map[pubsub.Topic]T) []pubsub.Topic {
 // run brings every feed in line with the topics and the map.
 func (l *listener) run() {
 	a := l.account
+	l.removeDropped()
 	for len(l.changes) > 0 && (l.changes[0].ended || l.changes[0].due <= a.now) {
 		c := l.changes[0]
 		l.changes[0], l.changes = nil, l.changes[1:]

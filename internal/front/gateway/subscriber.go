@@ -12,6 +12,14 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
+const (
+	// maxNames keeps one command from holding up a worker for most of a timeout.
+	maxNames = 200_000
+	errNames = "ERR one command subscribes to at most 200,000 names"
+	// turnTopics is how many topics are dropped in one turn of the loop.
+	turnTopics = 4096
+)
+
 // Subscriber is one connection's subscriptions. The connection takes from the Mailbox, and the rest is the account's thread's.
 type Subscriber struct {
 	Mailbox *pubsub.Mailbox
@@ -98,6 +106,10 @@ func (s *Subscriber) start(what Change) {
 		c.topics = inOrder(s.suspended)
 		c.end("")
 		return
+	case !c.ends && len(c.topics) > maxNames:
+		c.topics = nil
+		c.end(errNames)
+		return
 	case len(c.topics) == 0:
 		c.topics = slices.DeleteFunc(inOrder(s.topics), func(t pubsub.Topic) bool {
 			return t.Kind != c.kind || c.suspends != nil && (s.suspended[t] || !c.suspends(resp.Slot([]byte(t.Name))))
@@ -159,7 +171,8 @@ func (s *Subscriber) add(t pubsub.Topic) (fits bool) {
 	return true
 }
 
-func (s *Subscriber) drop(t pubsub.Topic) {
+// drop ends a subscription. If it is among many, the nodes are told in a later turn.
+func (s *Subscriber) drop(t pubsub.Topic, among int) {
 	l, m := s.account.listener, s.topics[t]
 	if m == nil {
 		return
@@ -168,11 +181,33 @@ func (s *Subscriber) drop(t pubsub.Topic) {
 	delete(s.topics, t)
 	delete(s.from, t)
 	delete(s.suspended, t)
+	if among <= turnTopics {
+		l.remove(m)
+		return
+	}
+	m.SetCount(0)
+	if l.dropped = append(l.dropped, m); len(l.dropped) == 1 {
+		l.task.Post()
+	}
+}
+
+func (l *listener) remove(m *pubsub.Member[*Subscriber]) {
 	l.quota.ChargeMember(-1)
 	if l.index.Remove(m); len(m.Members) == 0 {
-		l.quota.Charge(t, -1)
+		l.quota.Charge(m.Topic, -1)
 	}
-	l.recount(t)
+	l.recount(m.Topic)
+}
+
+// removeDropped does one turn's share. Each removal posts the task for the next.
+func (l *listener) removeDropped() {
+	n := min(len(l.dropped), turnTopics)
+	for _, m := range l.dropped[:n] {
+		l.remove(m)
+	}
+	if l.dropped = l.dropped[n:]; len(l.dropped) == 0 {
+		l.dropped = nil
+	}
 }
 
 // end answers a change, unless it has been. If it is a subscription and has failed, it is taken back.
@@ -191,7 +226,7 @@ func (c *change) end(failure string) {
 	for _, t := range c.topics {
 		switch m := s.topics[t]; {
 		case c.ends, failure != "" && m != nil && m.Count() == 0:
-			s.drop(t)
+			s.drop(t, len(c.topics))
 		case failure == "" && m.Count() == 0:
 			m.SetCount(1)
 			s.counts[t.Kind]++
@@ -230,8 +265,9 @@ func (c *change) confirm(w *resp.Writer, name *string) {
 
 func (s *Subscriber) close() {
 	s.closed = true
-	for _, t := range inOrder(s.topics) {
-		s.drop(t)
+	topics := inOrder(s.topics)
+	for _, t := range topics {
+		s.drop(t, len(topics))
 	}
 }
 
