@@ -42,3 +42,23 @@ func TestARecordOfPutsAndThenOverwritesIsStreamed(t *testing.T) {
 		check("accepting", f.dial(active, active).follow("START", "ACCEPT", "overwrite"), 401, true)
 	})()
 }
+
+// To give an overwrite as a put, a node may have to search its record. Doing so for each of thousands would stop the stream.
+func TestOneWriteToEachOfManyShortStringsIsLoggedAsPuts(t *testing.T) {
+	f := newFleet(t, 3, 1, func(_ int, cfg *node.Config) { cfg.JournalBytes = 16 << 20 })
+	f.world.ShortIO = 0
+	active := f.named(f.awaitSettled().Partitions[0].Active)
+	f.clients(active, 1, func(int) {
+		const keys = 1200
+		writer := f.dial(active, active)
+		writer.call("EVAL", "for i = 1, 1200 do redis.call('set', '{k}' .. i, ('x'):rep(1000)) end", "1", "k")
+		writer.call("EVAL", "for i = 1, 1200 do redis.call('append', '{k}' .. i, 'y') end", "1", "k")
+		c := f.dial(active, active).follow("START", "ACCEPT", "overwrite")
+		for try := 0; c.seq < 2*keys && try < 100; try++ {
+			c.drain()
+		}
+		if c.ops["put"] != 2*keys {
+			t.Errorf("the consumer got %v", c.ops)
+		}
+	})()
+}

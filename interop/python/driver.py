@@ -26,6 +26,8 @@ def send_request(connection: Any, parts: list[bytes], *args: Any, **kwargs: Any)
 class Cluster(RedisCluster):
     def on_connect(self, connection: Any) -> None:
         super().on_connect(connection)
+        connection.send_command("CLIENT", "SETINFO", "LIB-NAME", "redis-py")
+        connection.read_response()
         connection.send_packed_command = functools.partial(send_request, connection)
 
     def __deepcopy__(self, memo: dict) -> "Cluster":

@@ -6,13 +6,12 @@
 
 **Cause.** Each sends a whole pipeline again on some error: redis-py on any `CLUSTERDOWN`, go-redis on a first `TRYAGAIN` or `CLUSTERDOWN`, and redis-rb on any `MOVED` or `ASK` (their sources were read). Only a go-redis that named itself was spared.
 
-**Fix.** A session knows its client's library by name, or else guesses from the first command, and words refusals for it (`front/session/dialect.go`). redis-py gets `TRYAGAIN` for `CLUSTERDOWN`. Version 4.3 cannot be told from any other nameless client that writes in upper case, so they all do. go-redis is known by its `hello`.
+**Fix.** A session knows its client's library by name, and words refusals for it (`front/session/dialect.go`). redis-py gets `TRYAGAIN` for `CLUSTERDOWN`, and the recommended settings make version 4.3 name itself. A nameless go-redis is known by its `hello`.
 
-Two parts have no exact fix, since RESP does not mark where a pipeline begins or ends:
+**What stays.** redis-rb 4, and redis-py 4.3 on its default options, can still repeat a direct pipeline. Neither names itself, and [guessing was tried and undone](guessed-libraries-misled-others.md).
+No reply is safe for redis-rb in any case. It writes each command by itself, so the head of a pipeline may be answered before its tail arrives, and then looks like a finished request. `MOVED`, `ASK` and a closed connection all make it resend, and any other error leaves its map old for good.
+With `TRYAGAIN` for `MOVED` behind a write that was owed its reply, it still repeated one within 50 moves. So the manual says that its pipelines need a gateway.
 
-- **redis-rb.** It gets `TRYAGAIN` for `MOVED` while an earlier write is owed its reply. But it writes each command by itself, so the head of a pipeline may be answered before its tail arrives, and then looks like a finished request. `MOVED`, `ASK` and a closed connection all make it resend. Any other error leaves its map old for good. So the manual says that its pipelines need a gateway.
-- **The order of a late tail.** A part that arrives after a refusal was sent may run before the refused part is sent again. Keeping the refusal for a second would bounce a client that had just been redirected back to this node, until it gave up.
+**Test.** `TestRedisPyIsNeverToldThatTheClusterIsDown` and `TestGoRedisIsKnownWithoutItsName`. `redis_rb_repeats_pipeline.py` and `old_redis_py_repeats_pipeline.py` in `e2e/known` show what stays.
 
-**Test.** `TestRedisPyIsNeverToldThatTheClusterIsDown`, `TestGoRedisIsKnownWithoutItsName` and `TestRedisRbIsNotRedirectedBehindAWriteThatRan`. `TestGoRedisRepeatsNoWriteThatArrivesAfterARefusal` found its key by `CLUSTERDOWN` on a nameless connection, and now looks for the same text under either code.
-
-**Cost.** redis-py raises `ClusterError` after 16 tries, where it raised `ClusterDownError`. A nameless program that writes in upper case sees `TRYAGAIN` where it saw `CLUSTERDOWN`; both mean the same to it.
+**Cost.** redis-py raises `ClusterError` after 16 tries, where it raised `ClusterDownError`.

@@ -10,4 +10,4 @@
 
 **Test.** `TestIORedisIsToldToResendInOrder`.
 
-**Cost.** While a partition is down, each try of it holds up that connection for 100 ms. The final error names `ASK`, and not the cause.
+**Cost.** While a partition is down, a try of it holds up that connection for 100 ms, [once for each burst](ioredis-paused-for-each-partition.md). The final error names `ASK`, and not the cause.

@@ -6,7 +6,7 @@
 
 **Cause.** A write to a short string, or well past a string's end, logs the whole string. That suits one command, and not thousands in one record.
 
-**Fix.** Once a Tx has logged 1 MiB, its small writes to any string are overwrites. The zeros that they add without logging them are bounded by 32 MiB, so a small record still cannot fill a replica.
+**Fix.** Once a Tx has logged 1 MiB, its small writes to a string are overwrites, [after the first](batch-of-appends-stopped-a-consumer.md). The zeros that they add without logging them are bounded by 32 MiB, so a small record still cannot fill a replica.
 Merging a key's puts was rejected, since it would rewrite changes that lie between other keys'.
 
 **Tests.** `TestManySmallWritesToAStringFitInOneRecord`, `TestZerosThatAreNotLoggedAreBounded`.

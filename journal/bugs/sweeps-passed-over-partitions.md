@@ -13,9 +13,9 @@
 
 **Cause.** A node covered the partitions that it knew it had given up, by node id. Each case is a way of not knowing.
 
-**Fix.** The rule is turned round: a node passes over a partition only if it is sure that it may. It must have seen the partition keep one other active for the last 30 minutes, or since the cluster began (`front/session/tenures.go`). And it must first have caught up with the controller's map (`currency.go`). Otherwise it covers the partition, or fails. `FLUSHALL` always fails then, since it cannot cover a database that it does not know of, and a gateway's has partition 0's active make the same check. node-redis's scan fails if a node loses its slots during it, since the walk may be past them (`walks.go`). The cursor had no bits left for that, so the session remembers when each walk began.
+**Fix.** The rule is turned round: a node passes over a partition only if it is sure that it may. It must have seen the partition keep one other active for the last 30 minutes, or since the cluster began (`front/session/tenures.go`). And it must first have caught up with the controller's map (`currency.go`). Otherwise it covers the partition, or fails. `FLUSHALL` always fails then, since it cannot cover a database that it does not know of, and a gateway's has partition 0's active make the same check. node-redis's scan fails if a node loses its slots during it, since the walk may be past them (`walks.go`). Its cursor [bears a mark](two-scans-shared-a-cursor.md) for that.
 
-Two things remain, and the manual states both. A client whose map is over 30 minutes old can miss keys: covering every partition that ever moved would repeat keys for ever. And a sum of `DBSIZE` can be high or low during a move, since each node answers at its own moment and knows nothing of the others' answers.
+[A map over 30 minutes old](sweeps-by-an-old-map.md) and [a sum of `DBSIZE`](limit-dbsize-during-a-move.md) have their own entries.
 
 **Test.** `TestASweepWaitsForAMapThatItsClientMayHave`, `TestANewNodeSweepsWhatItsAddressMayHaveHad`, `TestAScanByTheLatestMapMissesNothingOrFails`, `TestFlushAllEmptiesADatabaseThatItsNodeHasNotHeardOf` and `TestFlushAllFromAnotherDatabaseEmptiesDatabaseZero`.
 

@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/sha256"
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/platform/rank"
@@ -45,7 +46,7 @@ func digestOf(text string) digest {
 
 type guesser struct {
 	paidUntil time.Duration // when it will have all its guesses back
-	wrong     [2]digest     // its last guesses
+	wrong     []digest      // its last FreeGuesses
 }
 
 // Check authenticates a client, unless it has guessed too often. now is the reading of a clock that does not jump.
@@ -65,7 +66,7 @@ func (g *Guard) Check(users Users, from, user, password string, now time.Duratio
 		s, known = record.older[source]
 	}
 	switch {
-	case guess == s.wrong[0] || guess == s.wrong[1]:
+	case slices.Contains(s.wrong, guess):
 		return grant, false // it may have become right, for a client that had the new password before this node
 	case known && s.paidUntil-now > (FreeGuesses-1)*GuessInterval:
 		return Grant{}, true
@@ -75,7 +76,7 @@ func (g *Guard) Check(users Users, from, user, password string, now time.Duratio
 	if record.newer == nil || len(record.newer) >= guardedSources {
 		record.newer, record.older = map[digest]guesser{}, record.newer
 	}
-	record.newer[source] = guesser{max(s.paidUntil, now) + GuessInterval, [2]digest{guess, s.wrong[0]}}
+	record.newer[source] = guesser{max(s.paidUntil, now) + GuessInterval, append([]digest{guess}, s.wrong[:min(len(s.wrong), FreeGuesses-1)]...)}
 	return Grant{}, false
 }
 

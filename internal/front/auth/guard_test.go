@@ -49,6 +49,16 @@ func TestAnOutdatedPasswordLocksNobodyOut(t *testing.T) {
 	}
 }
 
+func TestSeveralOutdatedPasswordsLockNobodyOut(t *testing.T) {
+	var g Guard
+	for i := range 10 * FreeGuesses {
+		g.Check(onlyRight, "192.0.2.1:1", "shop", fmt.Sprint("outdated", i%(FreeGuesses-1)), 0)
+	}
+	if grant, _ := g.Check(onlyRight, "192.0.2.1:2", "shop", "right", 0); grant.Rights != Data {
+		t.Error("the right password was refused")
+	}
+}
+
 func TestGuardForgetsOldSources(t *testing.T) {
 	var g Guard
 	for i := range 5 * guardedSources {

@@ -184,5 +184,6 @@ func (c *Call) runBitFields(v store.Value, fields []bitField, length int) {
 	}
 	if copied && changed {
 		c.Tx.SetString(key, s, v.Deadline())
+		c.Tx.Rewrote(key)
 	}
 }

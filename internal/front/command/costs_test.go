@@ -33,7 +33,7 @@ func TestManySmallWritesToAStringFitInOneRecord(t *testing.T) {
 
 func TestZerosThatAreNotLoggedAreBounded(t *testing.T) {
 	newNode(t).require("-"+command.ErrTooMuchMemory.Error(), "eval",
-		`for i = 1, 10 do redis.call('set', '{k}' .. i, '') redis.call('setbit', '{k}' .. i, 2^27 - 1, 1) end`, "1", "k")
+		`for i = 1, 10 do redis.call('setbit', '{k}' .. i, 0, 1) redis.call('setbit', '{k}' .. i, 2^27 - 1, 1) end`, "1", "k")
 }
 
 func TestAScriptPaysForWhatItsCommandsVisit(t *testing.T) {

@@ -13,9 +13,10 @@ import (
 
 // scanner serves SCAN and KEYS. SCAN's cursor stays exact as a JavaScript number:
 //
-//	| when it began: 7 bits | partition: 14 bits | cursor within the partition: 32 bits |
+//	| when it began: 7 bits | partition: 14 bits | cursor within the partition: 22 bits | mark: 10 bits |
 //
 // The time counts periods of scanPeriod. It lets a scan of up to 31 hours cover every partition that has left since it began.
+// The mark is the session's, and stays the same from page to page.
 type scanner struct {
 	walk
 	scanOptions // count falls as keys are visited
@@ -23,6 +24,8 @@ type scanner struct {
 	limits      *auth.Limits
 	began       uint64
 	given       uint64 // SCAN's cursor
+	mark        uint64
+	marked      bool
 	found       resp.Writer
 	foundCount  int
 	seen        []seenKey // in the step at hand
@@ -65,6 +68,7 @@ func scan(c *Call) Sweeper {
 		s.reach += time.Duration((period-s.began)%scanPeriods)*scanPeriod + now%scanPeriod
 		s.at, s.cursor = int(cursor%(1<<beganShift)>>partitionShift), uint32(cursor)
 		s.left = max(0, s.partitions-s.at)
+		s.cursor, s.mark = s.cursor&^(store.ScanGrain-1), cursor%store.ScanGrain
 	}
 	return s
 }
@@ -159,5 +163,13 @@ func (s *scanner) Cursors() (given, next uint64) {
 	case s.confined:
 		return s.given, uint64(s.cursor)
 	}
-	return s.given, s.began<<beganShift | uint64(s.at)<<partitionShift | uint64(s.cursor)
+	return s.given, s.began<<beganShift | uint64(s.at)<<partitionShift | uint64(s.cursor&^(store.ScanGrain-1)) | s.mark
+}
+
+// Bears reports whether the scan has a mark, of which only the low bits count. One that is just beginning takes it.
+func (s *scanner) Bears(mark uint64) bool {
+	if mark %= store.ScanGrain; s.given == 0 && !s.marked {
+		s.mark, s.marked = mark, true
+	}
+	return s.mark == mark
 }

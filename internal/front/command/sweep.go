@@ -36,6 +36,8 @@ const (
 	keysPerStep = 1000
 	// sweepReach is how old a client's map may be when its sweep comes to a node.
 	sweepReach = 30 * time.Minute
+	// flushReach has no such limit, since it does no harm to flush a partition from several nodes.
+	flushReach = 100 * 365 * 24 * time.Hour
 )
 
 // walk is the part that Sweepers share.
@@ -88,7 +90,7 @@ func flush(c *Call) Sweeper {
 		c.fail(ErrTextSyntax)
 		return nil
 	}
-	return &flusher{c.newWalk(sweepReach)}
+	return &flusher{c.newWalk(flushReach)}
 }
 
 // flushAll goes on through the databases above 0.

@@ -108,7 +108,7 @@ func (s *session) target(p uint64, w *words) (c *partition.Copy, slot int, done 
 		return nil, 0, true
 	}
 	slot, _ = k.Env.Settings.SlotsOf(record.PartitionID(p))
-	c, done = s.route(slot)
+	c, done = s.find(slot, false)
 	return c, slot, done
 }
 

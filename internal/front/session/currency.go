@@ -16,7 +16,10 @@ const errUnchecked = "TRYAGAIN This node cannot check its map with the controlle
 // currency lets a node learn that its map is at least as new as any that a client has, by asking the controller.
 type currency struct {
 	doubted atomic.Bool // the last check failed
-	spare   atomic.Pointer[controllerConn]
+	// One thread checks at a time, for all that came before it began. checks counts those that have begun.
+	checker turnstile
+	checks  atomic.Uint64
+	spare   *controllerConn
 }
 
 type controllerConn struct {
@@ -26,12 +29,21 @@ type controllerConn struct {
 
 // catchUpWithMap blocks until the node has the map that the controller has now, and reports whether it got there.
 func (srv *Server) catchUpWithMap() (current bool) {
-	h := srv.cfg.Host
+	h, c := srv.cfg.Host, &srv.currency
+	before := c.checks.Load()
+	if !c.checker.enter(h, 1, partition.Deadline) {
+		return false
+	}
+	defer c.checker.leave()
+	if c.checks.Load() > before {
+		return !c.doubted.Load()
+	}
+	c.checks.Add(1)
 	version, ok := srv.controllersVersion()
 	for began := h.Now(); ok && srv.tenures.Load().Index < version; h.Sleep(2 * time.Millisecond) {
 		ok = h.Now().Sub(began) < partition.ParkTime
 	}
-	srv.currency.doubted.Store(!ok)
+	c.doubted.Store(!ok)
 	return ok
 }
 
@@ -59,7 +71,8 @@ func (srv *Server) controllersVersion() (version uint64, ok bool) {
 	if controller == nil || controller.ID == t.self {
 		return 0, controller != nil
 	}
-	if c := srv.currency.spare.Swap(nil); c != nil && c.node != controller.ID {
+	c := srv.currency.spare
+	if srv.currency.spare = nil; c != nil && c.node != controller.ID {
 		_ = c.Close()
 	} else if c != nil {
 		if version, ok = srv.askVersion(c, t.Index); ok { // else it may only have been closed as idle
@@ -86,8 +99,10 @@ func (srv *Server) askVersion(c *controllerConn, known uint64) (version uint64, 
 		}
 		version, err = strconv.ParseUint(string(e.Text), 10, 64)
 	}
-	if err != nil || !srv.currency.spare.CompareAndSwap(nil, c) {
+	if err != nil {
 		_ = c.Close()
+	} else {
+		srv.currency.spare = c
 	}
 	return version, err == nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // dialect is a client library that answers some refusal by sending a whole pipeline again, which repeats the writes that
-// have run, or by resending out of order. So it is told the same thing in other words. Any cluster client understands them, so a wrong guess is harmless.
+// have run, or by resending out of order. So it is told the same thing in other words.
 type dialect uint8
 
 const (
@@ -20,8 +20,6 @@ const (
 	goRedis
 	// redisPy resends every node's share if any reply is CLUSTERDOWN, which in Redis means that no node has run its own.
 	redisPy
-	// redisRb resends the pipeline if any reply is MOVED or ASK.
-	redisRb
 	// ioRedis repeats nothing, but after TRYAGAIN or CLUSTERDOWN it sends each command by way of a random node, which
 	// loses their order. It follows ASK in order. It does so without a pause, so the node makes one.
 	ioRedis
@@ -30,18 +28,13 @@ const (
 // askPause is that pause, and is as long as the one that ioredis makes after TRYAGAIN.
 const askPause = 100 * time.Millisecond
 
-// guessDialect goes by a connection's first command, for libraries that do not name themselves: go-redis with
-// DisableIdentity, redis-py before version 5, and redis-rb 4. None of them sends inline requests.
+// guessDialect knows go-redis with DisableIdentity by its first command. Other nameless libraries look like each other, and
+// the words that spare one mislead another (journal/bugs/guessed-libraries-misled-others.md).
 func guessDialect(name []byte, inline bool) dialect {
-	switch {
-	case inline || len(name) == 0:
-		return plain
-	case string(name) == "hello":
+	if string(name) == "hello" && !inline {
 		return goRedis
-	case name[0] >= 'a':
-		return redisRb
 	}
-	return redisPy
+	return plain
 }
 
 func (s *session) dialect() dialect {
@@ -71,6 +64,8 @@ func (s *session) reword(text string, slot int) string {
 	switch d := s.dialect(); {
 	case d == goRedis && s.keyedFirst:
 		return here("ASK")
+	case d == ioRedis && s.multi.open:
+		return text // it resends a transaction whole, but only once after ASK
 	case d == ioRedis && text == errNoMap && s.refusedAll == "" && s.noInput():
 		return text // a lone command has no order to keep, and CLUSTERDOWN has the client look for a new map
 	case d == ioRedis && text != errChanging && text != errUnchecked: // which are a sweep's, and not resent
@@ -78,17 +73,8 @@ func (s *session) reword(text string, slot int) string {
 		return here("ASK")
 	case d != redisPy || !down:
 		return text
-	case text == errNoMap && s.client.Labels().LibName != "": // it looks for a new map after MOVED, and not after TRYAGAIN
+	case text == errNoMap: // it looks for a new map after MOVED, and not after TRYAGAIN
 		return here("MOVED")
 	}
 	return "TRYAGAIN " + why
-}
-
-// withhold replaces a redirect that would make the client repeat a write. It knows only of writes that were still owed
-// their replies when the refused command came, since nothing else shows that the two were sent together.
-func (s *session) withhold(r refusal, writeRan bool) refusal {
-	if r.movedTo != "" && writeRan && s.dialect() == redisRb {
-		return refusal{text: errMovedMidway}
-	}
-	return r
 }

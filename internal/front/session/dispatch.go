@@ -19,11 +19,12 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		s.countKeyless(spec)
 	}
 	if s.unsent() == 0 {
-		if s.keyedFirst, s.wrote = keyed && !s.multi.open, false; s.guessed == unheard {
+		if s.keyedFirst = keyed && !s.multi.open; s.guessed == unheard {
 			s.guessed = guessDialect(args[0], s.parser.Inline())
 		}
 	}
 	if keyed {
+		s.call.Args = args
 		slot, why = spec.Slot(s.client.Database(), args)
 		switch {
 		case why == "" && spec.Blocks() && !s.multi.open:

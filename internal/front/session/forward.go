@@ -12,10 +12,14 @@ import (
 	"example.com/baton/internal/replica/partition"
 )
 
+// A node that runs out of descriptors must stop, so only a few sweeps forward at a time, each with a few connections.
+const maxForwarders, maxForwarderConns = 16, 4
+
 // forwarder holds a sweep's connections to other nodes. Its calls block.
 type forwarder struct {
-	nodes []partmap.NodeID
-	conns []host.Conn
+	entered bool // the server's forwarders
+	nodes   []partmap.NodeID
+	conns   []host.Conn
 	// failingSince is when the present step was first refused, or 0.
 	failingSince host.Instant
 }
@@ -24,6 +28,9 @@ type forwarder struct {
 // taken or should be tried again: the other node may be changing roles, or have a later map.
 func (w *sweep) forward(to partmap.NodeID) partition.Verdict {
 	f, h := &w.forwarder, w.x.host
+	if f.entered = f.entered || w.x.forwarders.enter(h, maxForwarders, partition.Deadline); !f.entered {
+		return partition.Verdict{Outcome: partition.Down}
+	}
 	if conn := f.connect(w.x.Server, to); conn != nil {
 		var request resp.Writer
 		request.Strings(slices.Concat([]string{"BATON", "SWEEP", strconv.Itoa(int(w.at))}, w.Request())...)
@@ -57,6 +64,10 @@ func (f *forwarder) connect(srv *Server, to partmap.NodeID) host.Conn {
 	if node == nil || node.Down {
 		return nil
 	}
+	if len(f.conns) == maxForwarderConns {
+		_ = f.conns[0].Close()
+		f.nodes, f.conns = f.nodes[1:], f.conns[1:]
+	}
 	conn, err := srv.DialPeer(node)
 	if err != nil {
 		return nil
@@ -71,6 +82,14 @@ func (f *forwarder) close() {
 		_ = conn.Close()
 	}
 	f.nodes, f.conns = nil, nil
+}
+
+// end lets another sweep forward.
+func (f *forwarder) end(srv *Server) {
+	if f.close(); f.entered {
+		f.entered = false
+		srv.forwarders.leave()
+	}
 }
 
 // exchange sends a request, and returns its whole reply.

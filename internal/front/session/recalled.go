@@ -21,9 +21,10 @@ const (
 // rewrite is a plan to give one record in the ops that a feed accepts.
 type rewrite struct {
 	changes    []record.Change
-	superseded map[int]bool // the Overwrites that are given as a Touch, which changes nothing
-	bytes      int          // of the result, or more than a record can have
-	op         record.Op    // that makes it necessary, or 0
+	superseded map[int]bool    // the Overwrites that are given as a Touch, which changes nothing
+	strings    map[string]bool // the keys of the Overwrites
+	bytes      int             // of the result, or more than a record can have
+	op         record.Op       // that makes it necessary, or 0
 }
 
 // needsRecall reports whether a feed can be given a change neither as it is nor by substitute.
@@ -46,7 +47,10 @@ func (w *rewrite) plan(f *feed, r record.Record) {
 			w.bytes = record.MaxBytes + 1
 			return
 		}
-		w.bytes += lengthAfter(&c)
+		if w.strings == nil {
+			w.strings = map[string]bool{}
+		}
+		w.strings[string(c.Key)], w.bytes = true, w.bytes+lengthAfter(&c)
 	}
 	if w.op == 0 || w.bytes <= wholePutsBytes {
 		return
@@ -131,6 +135,8 @@ func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, w *
 				return run[:start], err
 			}
 			r.keep(f, c.Key, value)
+		case c.Op == record.Put && c.Type == record.String && w.strings[string(c.Key)]: // which spares a search of the record
+			r.keep(f, c.Key, append([]byte{}, c.Value...))
 		case c.Op == record.Clear:
 			r.forget(f)
 		case known && c.Op != record.Touch:

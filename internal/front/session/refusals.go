@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
@@ -15,16 +14,15 @@ import (
 
 // Errors that clients retry mean "certainly not applied". Any doubt is errUnknown.
 const (
-	errDown        = "CLUSTERDOWN The partition has no active at the moment"
-	errNoMap       = "CLUSTERDOWN This node is not serving yet"
-	errAdrift      = "CLUSTERDOWN This node is cut off from the others, so its map may be old"
-	errChanging    = "TRYAGAIN One of this node's partitions is changing roles"
-	errBusy        = "TRYAGAIN The partition is too busy; nothing was applied"
-	errBehind      = "TRYAGAIN An earlier command on this connection was refused, so this one was not applied"
-	errLost        = "TRYAGAIN The active failed before the write was saved; nothing was applied"
-	errMovedMidway = "TRYAGAIN The partition has moved; this command was not applied, but earlier ones in its pipeline were"
-	errUnknown     = "UNKNOWN The write may or may not have been saved"
-	errOvertaken   = "UNKNOWN The command was not applied, but a later write on this connection may have been"
+	errDown      = "CLUSTERDOWN The partition has no active at the moment"
+	errNoMap     = "CLUSTERDOWN This node is not serving yet"
+	errAdrift    = "CLUSTERDOWN This node is cut off from the others, so its map may be old"
+	errChanging  = "TRYAGAIN One of this node's partitions is changing roles"
+	errBusy      = "TRYAGAIN The partition is too busy; nothing was applied"
+	errBehind    = "TRYAGAIN An earlier command on this connection was refused, so this one was not applied"
+	errLost      = "TRYAGAIN The active failed before the write was saved; nothing was applied"
+	errUnknown   = "UNKNOWN The write may or may not have been saved"
+	errOvertaken = "UNKNOWN The command was not applied, but a later write on this connection may have been"
 )
 
 // How a pipeline keeps its order when commands are refused.
@@ -32,6 +30,7 @@ const (
 // A client sends refused commands again by itself, and the error decides to which node and when. So a pipeline keeps
 // its order on a partition only if its refused commands are its last ones there, and all get the same error. The first
 // refusal is therefore kept and repeated, whatever the map does meanwhile, until it has been sent and no input is left.
+// It then lingers for a while (lingering.go).
 // A sweep counts as a command on each partition that it covers, and its refusal is repeated on every partition.
 //
 // go-redis needs more. It follows MOVED command by command, but answers TRYAGAIN or CLUSTERDOWN by sending a whole
@@ -60,6 +59,8 @@ type refusals struct {
 	firstSlot     int          // of the first command in refused
 	burstBytes    int          // of the requests since the input last ran dry
 	pausedAt      host.Instant // when the input first ran dry at the end of a buffer, with the refusals sent
+	// allLingers says that refusedAll does, and repeated that one of these refusals was lingering.
+	allLingers, repeated bool
 	pipeline
 }
 
@@ -67,7 +68,6 @@ type refusals struct {
 type pipeline struct {
 	guessed    dialect // for the connection's life
 	keyedFirst bool    // the first had keys
-	wrote      bool    // one was a write that is saved
 }
 
 // endBurst forgets the refusals once they have been sent. Call it when no input is left.
@@ -78,6 +78,9 @@ func (s *session) endBurst(now host.Instant) {
 	if s.burstBytes%bufferBytes != 0 {
 		s.burstBytes = 0
 	}
+	if s.lingering != nil {
+		s.lapseLingering(now)
+	}
 	if s.refused == nil && !s.refusesWrites || s.sent < s.refusedEnd {
 		return
 	}
@@ -86,6 +89,8 @@ func (s *session) endBurst(now host.Instant) {
 		s.task.RunBy(s.pausedAt.Add(quietTime))
 		return
 	}
+	s.startLingering(now)
+	s.lapseLingering(now)
 	s.refusals = refusals{pipeline: s.pipeline}
 }
 
@@ -192,18 +197,19 @@ func (s *session) startRefusing(p record.PartitionID, r refusal, slot int) (star
 
 // refuseFrom refuses a command, and those behind it on its partition.
 func (s *session) refuseFrom(p record.PartitionID, r refusal, slot int) {
-	if _, stands := s.refused[p]; !stands {
-		r = s.withhold(r, s.wrote || slices.ContainsFunc(s.held[s.head:], func(h heldReply) bool { return h.changed() && !h.refused }))
-	}
 	started := s.startRefusing(p, r, slot)
 	if s.refuse(&s.out, s.refused[p], slot); started {
 		s.refusedEnd = len(s.out.Buf)
+		s.noteRefusedRequest()
 	}
 }
 
-// refuseAll refuses a command, and those behind it on every partition.
-func (s *session) refuseAll(text string) {
-	s.refuse(&s.out, refusal{text: text}, 0)
+// refuseAll refuses a command, and those behind it on every partition. That lingers if a later command could overtake a write.
+func (s *session) refuseAll(text string, lingers bool) {
+	if s.refuse(&s.out, refusal{text: text}, 0); s.refusedAll == "" {
+		s.noteRefusedRequest()
+	}
+	s.allLingers = s.allLingers || lingers
 	s.refusedAll, s.refusesWrites, s.refusedEnd = cmp.Or(s.refusedAll, text), true, len(s.out.Buf)
 }
 
@@ -213,7 +219,7 @@ func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) 
 		return false
 	}
 	r := s.refusalFor(v)
-	if r.movedTo == "" && s.dialect() == ioRedis && s.park(host.Never, askPause) {
+	if r.movedTo == "" && s.dialect() == ioRedis && s.refused == nil && !s.multi.open && s.park(host.Never, askPause) { // once for each burst
 		return false
 	}
 	s.refuseFrom(p, r, slot)

@@ -157,7 +157,6 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 		}
 		if h.Wrote() {
 			s.wroteTo(h.Copies())
-			s.wrote = s.wrote || h.write
 		}
 		h.conclude(true)
 		return true
@@ -183,7 +182,7 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 		s.worker.unknowns.Add(1)
 		w.Error(errOvertaken)
 	default:
-		s.startRefusing(h.Partition(), s.withhold(s.refusalFor(v), s.wrote), h.Slot())
+		s.startRefusing(h.Partition(), s.refusalFor(v), h.Slot())
 		s.refusedEnd = len(s.out.Buf)
 		return s.judgeHeld(h.Partition(), now) && s.settle(h, now)
 	}

@@ -11,18 +11,27 @@ func (s *session) awaitMap() (done bool) {
 	if s.refusedAll == "" && s.Self() != 0 && s.park(s.request.Now.Add(10*time.Millisecond), partition.ParkTime) {
 		return false
 	}
-	s.refuseAll(errNoMap)
+	s.refuseAll(errNoMap, true)
 	return true
 }
 
 // route returns the copy that holds a slot, or else parks or refuses the command.
 func (s *session) route(slot int) (c *partition.Copy, done bool) {
+	return s.find(slot, s.lingering != nil)
+}
+
+// find is route, which may leave out the refusals that linger. Requests for streams and copies have no order to keep.
+func (s *session) find(slot int, inOrder bool) (c *partition.Copy, done bool) {
 	k := s.Keeper()
 	if k == nil {
 		return nil, s.awaitMap()
 	}
 	p := k.Env.Settings.PartitionOf(slot)
-	if r, barred := s.bar(p); barred {
+	r, barred := s.bar(p)
+	if !barred && inOrder {
+		r, barred = s.lingeringOn(p)
+	}
+	if barred {
 		s.refuseFrom(p, r, slot)
 		return nil, true
 	}

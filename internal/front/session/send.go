@@ -10,6 +10,8 @@ import (
 const (
 	// corkTime is how long replies wait for a write behind them in the same pipeline.
 	corkTime = 10 * time.Millisecond
+	// probeTime is how often a full socket is tried.
+	probeTime = time.Second
 	// pipelineTime is how soon after a request another must run, to count as sent with it.
 	pipelineTime = 250 * time.Microsecond
 )
@@ -53,6 +55,15 @@ func (s *session) insertUnasked() {
 	s.unasked, s.urgent = s.unasked[:0], true
 }
 
+// probe has a full socket tried again now and then. The kernel tells of room only once a third of its buffer is free, so
+// a client that reads slowly would pass for one that has stopped.
+func (s *session) probe(now host.Instant) {
+	if s.socket.Full() && !s.lent() && now >= max(s.wroteAt, s.probedAt).Add(probeTime) {
+		s.probedAt = now
+		s.socket.Reclaim(false) // which forgets that it was full
+	}
+}
+
 func (s *session) flush(now host.Instant) error {
 	if len(s.unasked) > 0 && !s.lent() {
 		s.insertUnasked()
@@ -69,7 +80,7 @@ func (s *session) flush(now host.Instant) error {
 		s.task.RunBy(s.unsentSince.Add(corkTime))
 		return nil
 	}
-	if s.sendElsewhere() {
+	if s.probe(now); s.sendElsewhere() {
 		return nil
 	}
 	// Sending a whole batch of changes would keep the worker from its other connections for a millisecond.

@@ -80,24 +80,26 @@ type Server struct {
 	Node
 	command.Caches
 	// Scheduler is the whole node's. It is steered by how long this server's writes take.
-	Scheduler     *scheduler.Scheduler
-	cfg           Config
-	workers       []*worker
-	allowance     *allowance.Allowance
-	encodings     encodings
-	snapshotFiles snapshotFiles
-	members       members
-	hub           hub
-	courierSeat   courierSeat
-	guard         auth.Guard
-	idleTimeout   atomic.Int64 // a Duration
-	accepted      atomic.Uint64
-	ousting       atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
-	blocked       atomic.Int64 // pops that are waiting, those of links included
-	shut          atomic.Bool
-	leaving       atomic.Bool
-	tenures       atomic.Pointer[tenures]
-	currency      currency
+	Scheduler       *scheduler.Scheduler
+	cfg             Config
+	workers         []*worker
+	allowance       *allowance.Allowance
+	encodings       encodings
+	snapshotFiles   snapshotFiles
+	members         members
+	hub             hub
+	courierSeat     courierSeat
+	guard           auth.Guard
+	idleTimeout     atomic.Int64 // a Duration
+	accepted        atomic.Uint64
+	ousting         atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
+	blocked         atomic.Int64 // pops that are waiting, those of links included
+	shut            atomic.Bool
+	leaving         atomic.Bool
+	tenures         atomic.Pointer[tenures]
+	currency        currency
+	forwarders      turnstile
+	refusedRequests refusedRequests
 	observations
 	firstUses firstUses
 

@@ -13,6 +13,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
 )
 
 const (
@@ -40,6 +41,7 @@ type session struct {
 	parser resp.Parser
 
 	heardAt      host.Instant
+	probedAt     host.Instant
 	stranger     bool         // it has never had rights
 	strangeBytes int          // of requests since it last had rights
 	backlogSince host.Instant // since when there has always been input waiting, or 0
@@ -60,6 +62,8 @@ type session struct {
 	urgent  bool // the output has some of them, so it is not corked
 
 	refusals
+	lingering map[record.PartitionID]lingering
+	lapseAt   host.Instant // of the first of those
 	following following
 	pushes    *pushes
 	outgoing
@@ -71,7 +75,6 @@ type session struct {
 	transfer  transfer
 	standing  allowance.Claim
 	filters   filters
-	walks     walks
 }
 
 func newSession(srv *Server, w *worker, id uint64, c host.Conn, rights auth.Rights) *session {
@@ -263,6 +266,7 @@ func (s *session) tidy(now host.Instant) {
 	case s.client.Rights == 0:
 		deadline = s.heardAt.Add(authTime)
 	case s.unwritten():
+		s.task.RunBy(now.Add(probeTime))
 		deadline = min(s.wroteAt.Add(stallTime), s.stallDeadline(max(s.wroteAt, s.heardAt), now, s.output(), &s.requests))
 	case s.working.Waiting() || s.requests.Waiting() || s.op.step != nil || s.holding(): // the client waits for the node
 		s.heardAt = now

@@ -2,7 +2,6 @@ package session
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"example.com/baton/internal/front/command"
@@ -85,6 +84,9 @@ func (w *sweep) begin() (ok bool) {
 		w.Confine(record.PartitionID(w.confinedTo))
 	} else if reach := w.Reach(); reach > 0 {
 		w.since = w.began.Add(-reach)
+	}
+	if page, isScan := w.Sweeper.(paged); isScan && !w.only() {
+		page.Bears(w.tenures.departures)
 	}
 	w.next()
 	return true
@@ -205,7 +207,7 @@ func (w *sweep) resume() (done bool) {
 func (w *sweep) offload() (done bool) {
 	x := w.x
 	x.offload(x.host.Go, func(*resp.Writer) func() {
-		defer w.forwarder.close()
+		defer w.forwarder.end(x.Server)
 		for w.goesOn() {
 			var v partition.Verdict
 			x.Scheduler.Run(scheduler.Command, func(thread *scheduler.Job) { v = w.stepOn(thread) })
@@ -255,7 +257,7 @@ func (s *session) sweep(spec *command.Spec, only int) (done bool) {
 		})
 		s.continueWith(func() bool {
 			if !current && spec.Name == "flushall" { // there may be a database that the node has not heard of
-				s.refuseAll(errUnchecked)
+				s.refuseAll(errUnchecked, true)
 				return true
 			}
 			w.tenures, w.everywhere = s.tenures.Load(), w.everywhere || !current
@@ -268,7 +270,7 @@ func (s *session) sweep(spec *command.Spec, only int) (done bool) {
 
 func (s *session) runSweep(w *sweep) (done bool) {
 	if text := s.barSweep(w); text != "" {
-		s.refuseAll(text)
+		s.refuseAll(text, w.spec.Write)
 		return true
 	}
 	s.continueWith(func() bool {
@@ -285,7 +287,7 @@ func (s *session) runSweep(w *sweep) (done bool) {
 			s.out.Error(errUnknown)
 			s.wroteTo(0)
 		default:
-			s.refuseAll(errChanging)
+			s.refuseAll(errChanging, w.spec.Write)
 		}
 		return true
 	})
@@ -301,14 +303,16 @@ func (s *session) barSweep(w *sweep) string {
 			}
 		}
 	}
-	const noPartition = math.MaxUint16
-	if r, barred := s.bar(noPartition); barred {
+	if r, barred := s.bar(anyPartition); barred {
 		return r.text
 	}
 	if w.spec.Write && s.refusesWrites {
 		return errBehind
 	}
-	return ""
+	if s.lingering == nil || w.only() {
+		return ""
+	}
+	return s.lingeringOnSweep(w)
 }
 
 // batonSweep serves BATON SWEEP, which is what a node sends to forward a step.

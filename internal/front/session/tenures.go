@@ -15,8 +15,9 @@ type tenures struct {
 	// began is when the active last changed, or may have: the node knows nothing of the time before its first map, nor
 	// of maps that it missed. It is 0 for a partition that has had no other.
 	began []host.Instant
-	// departedAt is when a node last lost the last of its slots, or 0.
-	departedAt host.Instant
+	// departures counts the maps in which a node lost the last of its slots. It starts at the first one's index, so that a
+	// restart changes it too.
+	departures uint64
 	// failovers are the last few, oldest first.
 	failovers []failover
 }
@@ -24,9 +25,9 @@ type tenures struct {
 // advance returns the tenures of a later map. The receiver is nil before the first.
 func (t *tenures) advance(m *partmap.Map, self partmap.NodeID, now host.Instant) *tenures {
 	if t == nil {
-		t = &tenures{Map: m.Blank(), began: make([]host.Instant, len(m.Entries))}
+		t = &tenures{Map: m.Blank(), began: make([]host.Instant, len(m.Entries)), departures: m.Index}
 	}
-	next := &tenures{m, self, t.began, t.departedAt, t.failovers}
+	next := &tenures{m, self, t.began, t.departures, t.failovers}
 	if push := smigrated(t.Map, m); push != nil {
 		const kept = 8
 		next.failovers = append(slices.Clip(t.failovers[max(0, len(t.failovers)+1-kept):]), failover{m.Index, push})
@@ -48,7 +49,7 @@ func (t *tenures) advance(m *partmap.Map, self partmap.NodeID, now host.Instant)
 		delete(losers, m.Entries[p].Active)
 	}
 	if len(losers) > 0 {
-		next.departedAt = now
+		next.departures++
 	}
 	return next
 }

@@ -21,13 +21,14 @@ const (
 	// whole, or a few bytes of records could fill a node.
 	maxGapBytes = 64
 	// thriftyBytes is how much a Tx logs before it sets those three aside, so that a run of small writes fits in its record.
+	// That is only for a string that it has logged whole since, from which a consumer's puts are cheaply worked out.
 	thriftyBytes = 1 << 20
 )
 
 // OverwritesInPlace reports whether writing so many bytes into v at an offset takes time only for those bytes and any zeros before them, as a rule.
 func (tx *Tx) OverwritesInPlace(v Value, offset, bytes, longBytes int) bool {
 	n := len(v.Bytes())
-	if len(tx.buf)-tx.start > thriftyBytes && v.Exists() && bytes <= max(n, offset)/4 && tx.gapBytes+offset-n <= record.MaxBytes {
+	if v.Exists() && tx.loggedWhole[string(v.entry.key())] && bytes <= max(n, offset)/4 && tx.gapBytes+offset-n <= record.MaxBytes {
 		return true
 	}
 	return n >= longBytes && bytes <= n/4 && offset <= n+maxGapBytes
@@ -52,8 +53,20 @@ func (tx *Tx) Overwrite(key []byte, offset int, part []byte, longBytes int) (len
 		e := tx.store.newBlankEntry(record.String, key, o.Length())
 		o.Do(append(e.value()[:0], v.Bytes()...))
 		tx.put(p, key, Value{entry: e, deadline: v.deadline})
+		tx.Rewrote(key)
 	}
 	return o.Length(), nil
+}
+
+// Rewrote notes that a small write has just put the whole of a string, which the next need not do in a large Tx.
+func (tx *Tx) Rewrote(key []byte) {
+	if len(tx.buf)-tx.start <= thriftyBytes {
+		return
+	}
+	if tx.loggedWhole == nil {
+		tx.loggedWhole = map[string]bool{}
+	}
+	tx.loggedWhole[string(key)] = true
 }
 
 func (tx *Tx) applyOverwrite(c *record.Change) error {

@@ -7,13 +7,16 @@ func (tx *Tx) isGone(v Value) bool {
 	return isDue(v.deadline, tx.now) || tx.store.deadlines != nil && tx.allFieldsAreDue(v)
 }
 
+// ScanGrain divides every cursor that Scan returns, which leaves its low bits to the caller.
+const ScanGrain = 1 << 10
+
 // Scan looks at about count keys from cursor, and visits those that are not due.
 // A scan starts and ends at cursor 0, and visits exactly once each key that
 // exists throughout. Visit must not use the Tx.
 func (tx *Tx) Scan(cursor uint32, count int, visit func(key []byte, t record.Type)) (next uint32) {
 	t, from := tx.store.keys, uint64(cursor)
 	for left := max(count, 1); left > 0 && from < placeCount; {
-		to := t.rangeEnd(from, left)
+		to := (t.rangeEnd(from, left) + ScanGrain - 1) &^ (ScanGrain - 1)
 		t.each(from, to, func(_ keyHash, v Value) {
 			if left--; !tx.isGone(v) {
 				visit(v.entry.key(), v.Type())

@@ -36,9 +36,10 @@ type Tx struct {
 	// Limit, if it is set after Begin, is the store's own limit on memory (room.go).
 	Limit        int64
 	bytesAtBegin int64
-	promised     int64 // its part of the arena's
-	refused      bool  // a write was left out for lack of memory
-	gapBytes     int   // of the zeros that Overwrite has added without logging them
+	promised     int64           // its part of the arena's
+	refused      bool            // a write was left out for lack of memory
+	gapBytes     int             // of the zeros that Overwrite has added without logging them
+	loggedWhole  map[string]bool // the strings that it has rewritten since the Tx passed thriftyBytes
 }
 
 // Begin starts a Tx that appends its changes to buf. One that changed anything
@@ -48,6 +49,7 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
 	tx.nowUs, tx.start, tx.patience, tx.long, tx.leftDue = 0, len(buf), quickPatience, false, false
 	tx.Usage, tx.Limit, tx.bytesAtBegin, tx.refused, tx.gapBytes = Usage{}, 0, s.Bytes(), false, 0
+	tx.loggedWhole = nil
 	return tx
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +26,7 @@ func TestRedisPyIsNeverToldThatTheClusterIsDown(t *testing.T) {
 		other := c.call(c.servers[0]).send(asArrays("CLIENT SETINFO LIB-NAME node-redis")).expect("+OK")
 		fail()
 		c.expect(c.pass(3 * time.Second))
-		unnamed.send(asArrays("GET " + down)).expect("-TRYAGAIN The partition has no active")
+		unnamed.send(asArrays("GET " + down)).expect("-CLUSTERDOWN") // phpredis would take TRYAGAIN for a missing key
 		named.send(asArrays("GET " + down)).expect("-TRYAGAIN The partition has no active")
 		other.send(asArrays("GET " + down)).expect("-CLUSTERDOWN")
 	})
@@ -40,8 +41,8 @@ func TestGoRedisIsKnownWithoutItsName(t *testing.T) {
 	})
 }
 
-// redis-rb sends a whole pipeline again if any command of it gets MOVED.
-func TestRedisRbIsNotRedirectedBehindAWriteThatRan(t *testing.T) {
+// An old ioredis writes in lower case, as redis-rb does, and keeps its order only after MOVED.
+func TestANamelessClientIsRedirectedBehindAWriteThatRan(t *testing.T) {
 	play(t, fourNodes, func(c *cluster) {
 		here, elsewhere := c.keyIn(0), ""
 		for p := range c.latest.Partitions {
@@ -49,11 +50,8 @@ func TestRedisRbIsNotRedirectedBehindAWriteThatRan(t *testing.T) {
 				elsewhere = c.keyIn(p)
 			}
 		}
-		c.world.ShortIO = 0
 		k := c.call(c.activeFor(here))
-		k.send(asArrays("incr "+here, "incr "+elsewhere)).expect(":1", "-TRYAGAIN")
-		k.send(asArrays("get "+here, "incr "+elsewhere)).expect(`$"1"`, "-MOVED")
-		k.send(asArrays("del " + here)).expect(":1")
+		k.send(asArrays("incr "+here, "incr "+elsewhere, "del "+here)).expect(":1", "-MOVED", ":1")
 	})
 }
 
@@ -69,6 +67,27 @@ func TestIORedisIsToldToResendInOrder(t *testing.T) {
 		k.send("ASKING", "SET "+down+" 1", "ASKING", "SET "+down+" 2").expect("+OK", "-ASK", "+OK", "-ASK")
 		if c.world.Now()-began < 150*ms {
 			c.violate("nothing slows its resends")
+		}
+		k.send("MULTI", "SET "+down+" 1", "EXEC").expect("+OK", "-CLUSTERDOWN", "-EXECABORT")
+	})
+}
+
+func TestIORedisPausesOnceHoweverManyPartitionsAreDown(t *testing.T) {
+	const down = 8
+	play(t, admin.Init{Nodes: 4, Partitions: down, Copies: 2, MinCopies: 2}, func(c *cluster) {
+		var requests []string
+		for p := range down {
+			c.place(p, c.servers[0], c.servers[1])
+			requests = append(requests, "GET "+c.keyIn(p))
+		}
+		k := c.call(c.servers[0]).send("CLIENT SETINFO LIB-NAME ioredis").expect("+OK")
+		kill(c, c.servers[1])
+		kill(c, c.servers[3])
+		c.expect(c.pass(5 * time.Second))
+		c.world.ShortIO = 0
+		began := c.world.Now()
+		if k.send(requests...).expect(slices.Repeat([]string{"-ASK"}, down)...); c.world.Now()-began > 200*ms {
+			c.violate("the connection was held for %v", c.world.Now()-began)
 		}
 	})
 }

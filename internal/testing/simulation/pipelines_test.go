@@ -101,11 +101,6 @@ type pipeline struct {
 // pipeline sends its parts to s on one connection, a second apart.
 func (c *cluster) pipeline(s *server, parts ...string) *pipeline {
 	p := &pipeline{cluster: c}
-	if shortIO := c.world.ShortIO; len(parts) > 1 && shortIO > 0 {
-		// The first part must arrive whole. Were it cut after a command, the node could not know that more follows.
-		c.world.ShortIO = 0
-		c.world.After(40*ms, func() { c.world.ShortIO = shortIO })
-	}
 	c.clients.Go(func() {
 		conn, err := c.clients.Dial(s.profile.Addr, time.Second)
 		if err != nil {

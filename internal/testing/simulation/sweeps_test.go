@@ -159,6 +159,9 @@ func TestAScanOutlastsTheTimeForWhichOthersRepeatKeys(t *testing.T) {
 		slow.finish()
 		c.expectAllFound("SCAN", found)
 		c.call(giver).send("KEYS *", "SCAN 0").expect("*[]", `*[$"0" *[]]`)
+		k := c.call(taker).send("SET " + c.keyIn(1) + " v").expect("+OK")
+		c.call(giver).send("FLUSHALL").expect("+OK") // by a map of any age
+		k.send("EXISTS " + c.keyIn(1)).expect(":0")
 		c.flush(c.actives())
 		return c.settle()
 	})

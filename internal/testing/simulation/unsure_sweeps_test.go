@@ -90,6 +90,22 @@ func TestAScanByTheLatestMapMissesNothingOrFails(t *testing.T) {
 	})
 }
 
+func TestScansByTheLatestMapMayShareTheirCursors(t *testing.T) {
+	play(t, fourNodes, func(c *cluster) {
+		c.writeSweptKeys()
+		c.operate(admin.Request{Op: admin.OpDrain, Node: c.servers[3].Name()})
+		c.expect(c.pass(3 * time.Second))
+		first, second := c.call(c.servers[0]), c.call(c.servers[0])
+		second.send(nodeRedisName).expect("+OK")
+		cursor := first.send(nodeRedisName).expect("+OK").send("SCAN 0 COUNT 1").next().Parts[0].Text
+		for _, k := range []*caller{first, first, second} {
+			k.send("SCAN " + cursor).expect("*[")
+		}
+		c.expect(c.settle())
+		c.flush(c.inService())
+	})
+}
+
 func TestFlushAllFromAnotherDatabaseEmptiesDatabaseZero(t *testing.T) {
 	play(t, fourNodes, func(c *cluster) {
 		c.writeSweptKeys()
@@ -124,4 +140,37 @@ func TestFlushAllEmptiesADatabaseThatItsNodeHasNotHeardOf(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each connection takes a descriptor, and a node that has none left must stop.
+func TestACrowdOfSweepsSharesAFewConnections(t *testing.T) {
+	play(t, fourNodes, func(c *cluster) {
+		const crowd = 100
+		c.writeSweptKeys()
+		controller := c.serverOf(c.servers[0].node.Controller())
+		s := c.others(controller)[0]
+		s.end(false)
+		s.start()
+		c.expect(c.settle())
+		watcher, callers := c.call(controller), make([]*caller, crowd)
+		connections := func() int { return strings.Count(watcher.send("CLIENT LIST").next().Text, "\n") }
+		before := connections()
+		for i := range callers {
+			callers[i] = c.call(s)
+		}
+		for _, k := range callers {
+			c.clients.Go(func() { _, _ = k.conn.Write([]byte("KEYS swept:*\r\n")) })
+		}
+		most := 0
+		for i := 0; i < 10_000 && slices.ContainsFunc(callers, func(k *caller) bool { return len(k.replies) == 0 }); i++ {
+			most = max(most, connections()-before)
+		}
+		if most == 0 || most > crowd/2 {
+			c.violate("the controller had %d more connections", most)
+		}
+		for _, k := range callers {
+			k.expect("*[$")
+		}
+		c.flush(c.actives())
+	})
 }

@@ -1,0 +1,128 @@
+package session
+
+import (
+	"hash/fnv"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
+)
+
+// The rest of a pipeline may arrive after its first part has been refused and the input has run dry, as when a packet is
+// lost. It then looks like a new request, but must not run before the first part has been sent again. So a refusal lingers
+// on its connection, and is repeated to the commands of its partition.
+//
+// That ends when the client shows that it has seen a refusal, by sending a refused command again. It may do so on another
+// connection, so the whole node remembers those. A request that is really new is thus refused once at most. Some clients
+// send nothing again, so it also ends after a time.
+
+const (
+	// refusalLingers is longer than TCP takes to resend a lost packet.
+	refusalLingers = 500 * time.Millisecond
+	// anyPartition stands for those of a refusal that has no one partition.
+	anyPartition = math.MaxUint16
+)
+
+type lingering struct {
+	refusal
+	until host.Instant
+}
+
+// refusedRequests has digests of the requests that were the first of their pipelines to be refused on a partition. One that
+// is forgotten too early only costs its client another try.
+type refusedRequests [4096]atomic.Uint64
+
+// requestMark returns the present request's place in the node's refusedRequests, and what stands there if it was refused in
+// the second that a time is in.
+func (s *session) requestMark(at host.Instant) (*atomic.Uint64, uint64) {
+	const maxArgs, maxBytes = 16, 1 << 10
+	h, addr := fnv.New64a(), s.client.Addr
+	_, _ = h.Write([]byte(addr[:max(0, strings.LastIndexByte(addr, ':'))]))
+	for _, arg := range s.call.Args[:min(len(s.call.Args), maxArgs)] {
+		_, _ = h.Write([]byte{byte(len(arg)), byte(len(arg) >> 8)})
+		_, _ = h.Write(arg[:min(len(arg), maxBytes)])
+	}
+	digest := h.Sum64()
+	return &s.refusedRequests[digest%uint64(len(s.refusedRequests))], digest + uint64(at.Sub(0)/time.Second)
+}
+
+func (s *session) noteRefusedRequest() {
+	place, mark := s.requestMark(s.request.Now)
+	place.Store(mark)
+}
+
+// isSentAgain reports whether the present request was refused in this second or the last.
+func (s *session) isSentAgain() bool {
+	place, mark := s.requestMark(s.request.Now)
+	return mark-place.Load() <= 1
+}
+
+// startLingering takes over the refusals of a burst that has ended. One that was only a repeat does not begin anew, and
+// a partition that is in order is not held up for another's sake.
+func (s *session) startLingering(now host.Instant) {
+	if s.repeated {
+		return
+	}
+	if s.lingering == nil {
+		s.lingering = map[record.PartitionID]lingering{}
+	}
+	for p, r := range s.refused {
+		if r.text != errBehind && (s.refusedAll == "" || r.text != s.refusedAll) {
+			s.lingering[p] = lingering{r, now.Add(refusalLingers)}
+		}
+	}
+	if s.allLingers {
+		s.lingering[anyPartition] = lingering{refusal{text: s.refusedAll}, now.Add(refusalLingers)}
+	}
+	s.lapseAt = min(s.lapseAt, now)
+}
+
+// lapseLingering forgets the refusals whose time is up. Call it when no input is left.
+func (s *session) lapseLingering(now host.Instant) {
+	if now >= s.lapseAt {
+		s.lapseAt = host.Never
+		for p, l := range s.lingering {
+			if l.until <= now {
+				delete(s.lingering, p)
+			} else {
+				s.lapseAt = min(s.lapseAt, l.until)
+			}
+		}
+	}
+	if s.task.RunBy(s.lapseAt); len(s.lingering) == 0 {
+		s.lingering = nil
+	}
+}
+
+// lingeringOn returns the refusal that the present request gets if it touches a partition.
+func (s *session) lingeringOn(p record.PartitionID) (r refusal, barred bool) {
+	l, barred := s.lingering[p]
+	if !barred {
+		l, barred = s.lingering[anyPartition]
+	}
+	if barred && s.isSentAgain() {
+		delete(s.lingering, p)
+		delete(s.lingering, anyPartition)
+		return r, false
+	}
+	s.repeated = s.repeated || barred
+	return l.refusal, barred
+}
+
+// lingeringOnSweep returns the error of a refusal that a sweep would overtake, if there is one. One that only reads is no
+// single moment, and goes by the partitions that are elsewhere.
+func (s *session) lingeringOnSweep(w *sweep) string {
+	for _, p := range slices.Sorted(maps.Keys(s.lingering)) {
+		if p == anyPartition || w.owes(p) && (w.spec.Write || !w.tenures.leavesToOthers(p, host.Never)) {
+			if r, barred := s.lingeringOn(p); barred {
+				return r.text
+			}
+		}
+	}
+	return ""
+}

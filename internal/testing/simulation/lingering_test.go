@@ -1,0 +1,58 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// refusedByHeir returns connections that a node has refused these requests on, just before it became their active.
+func (c *cluster) refusedByHeir(requests ...string) (callers []*caller) {
+	heir, _ := c.replicas()
+	for _, request := range requests {
+		callers = append(callers, c.call(heir).send(request).expect("-MOVED"))
+	}
+	c.moveChannelTo(heir)
+	c.expect(c.pass(200 * ms))
+	return callers
+}
+
+func TestTheLatePartOfAPipelineDoesNotOvertakeTheRefusedPart(t *testing.T) {
+	for _, tail := range [][]string{{"SET k 2", "-MOVED"}, {"GET k", "-MOVED"}, {"FLUSHALL", "-TRYAGAIN"}, {"DBSIZE", "-TRYAGAIN"}} {
+		t.Run(tail[0], func(t *testing.T) {
+			play(t, onePartition, func(c *cluster) {
+				k := c.refusedByHeir("SET k 1")[0]
+				k.send(tail[0]).expect(tail[1])
+				k.send("SET k 1", "DEL k").expect("+OK", ":1")
+			})
+		})
+	}
+}
+
+func TestALingeringRefusalStarvesNobody(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		pool := c.refusedByHeir("GET a", "GET b", "GET c")
+		pool[0].send("GET new").expect("-MOVED")
+		pool[1].send("GET new", "GET other").expect("_", "_") // sent again on another connection
+		pool[2].send("GET d").expect("-MOVED")
+		c.expect(c.pass(350 * ms))
+		pool[2].send("GET e").expect("_") // nothing is sent again
+	})
+}
+
+func TestARefusalLingersOnlyOnItsPartition(t *testing.T) {
+	playHalfDown(t, func(c *cluster, k *caller, down, live string, fail func()) {
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		k.send("GET "+down, "DEL "+live).expect("-CLUSTERDOWN").next()
+		k.send("GET " + live).expect("_")
+	})
+}
+
+func TestARefusalLingersForARequestThatHasBegunToArrive(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		k := c.refusedByHeir("SET k 1")[0]
+		c.clients.Go(func() { _, _ = k.conn.Write([]byte("SET k")) })
+		c.expect(c.pass(2 * time.Second))
+		k.send(" 2").expect("-MOVED")
+	})
+}

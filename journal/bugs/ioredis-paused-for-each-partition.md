@@ -1,0 +1,13 @@
+# In an outage, ioredis waited seconds for healthy partitions, and gave up transactions
+
+**Found by** an independent tester of clients (a model).
+
+**How it showed.** With 147 of 1,024 partitions down, its reads of the others took 3.3 s. A `multi()` failed with `EXECABORT` after 0.2 s of outage.
+
+**Cause.** [It gets `ASK` after a pause](ioredis-resent-out-of-order.md), and the connection paused once for each refused partition. After `ASK` it adds `ASKING` to a batch, whose success keeps it from trying a third time.
+
+**Fix.** The pause is made once for each burst: those reads then took 57 ms (median) and 112 at most. A transaction gets the real error, after which it is resent whole. Version 5 still gives up a plain `pipeline()` early, with nothing applied. A node cannot tell that from single commands, which need `ASK` for their order.
+
+**Test.** `TestIORedisPausesOnceHoweverManyPartitionsAreDown` and `TestIORedisIsToldToResendInOrder`.
+
+**Cost.** None.
