@@ -114,11 +114,11 @@ func (s *session) lingeringOn(p record.PartitionID) (r refusal, barred bool) {
 	return l.refusal, barred
 }
 
-// lingeringOnSweep returns the error of a refusal that a sweep would overtake, if there is one. One that only reads is no
-// single moment, and goes by the partitions that are elsewhere.
+// lingeringOnSweep returns the error of a refusal that a sweep would overtake, if there is one. It goes by the
+// partitions that are still elsewhere, or sweeps would fail after every redirect.
 func (s *session) lingeringOnSweep(w *sweep) string {
 	for _, p := range slices.Sorted(maps.Keys(s.lingering)) {
-		if p == anyPartition || w.owes(p) && (w.spec.Write || !w.tenures.leavesToOthers(p, host.Never)) {
+		if p == anyPartition || w.owes(p) && !w.tenures.leavesToOthers(p, host.Never) {
 			if r, barred := s.lingeringOn(p); barred {
 				return r.text
 			}

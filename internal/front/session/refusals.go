@@ -84,6 +84,9 @@ func (s *session) endBurst(now host.Instant) {
 	if s.refused == nil && !s.refusesWrites || s.sent < s.refusedEnd {
 		return
 	}
+	if s.multi.open { // its EXEC is on its way
+		return
+	}
 	// Later input does not prolong the wait, since it may be the refused commands again.
 	if s.pausedAt = cmp.Or(s.pausedAt, now); s.burstBytes != 0 && now < s.pausedAt.Add(quietTime) {
 		s.task.RunBy(s.pausedAt.Add(quietTime))

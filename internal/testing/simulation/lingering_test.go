@@ -39,6 +39,17 @@ func TestALingeringRefusalStarvesNobody(t *testing.T) {
 	})
 }
 
+func TestARefusalStandsUntilTheTransactionBehindItEnds(t *testing.T) {
+	playHalfDown(t, func(c *cluster, k *caller, down, live string, fail func()) {
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		c.world.ShortIO = 0
+		k.send("GET "+down, "MULTI", "INCR "+live).expect("-CLUSTERDOWN", "+OK", "+QUEUED")
+		k.send("EXEC").expect("-TRYAGAIN")
+		k.send("DEL " + live).expect(":0")
+	})
+}
+
 func TestARefusalLingersOnlyOnItsPartition(t *testing.T) {
 	playHalfDown(t, func(c *cluster, k *caller, down, live string, fail func()) {
 		fail()
