@@ -66,8 +66,7 @@ type refusals struct {
 
 // pipeline is what a session knows of the requests since it last owed no reply.
 type pipeline struct {
-	guessed    dialect // for the connection's life
-	keyedFirst bool    // the first had keys
+	keyedFirst bool // the first had keys
 }
 
 // endBurst forgets the refusals once they have been sent. Call it when no input is left.
