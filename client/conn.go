@@ -79,8 +79,8 @@ func (c *Conn) secure(ctx context.Context, addr string, cfg *tls.Config) error {
 }
 
 // Call sends a command and returns its reply: nil, an int64, a string or a []any (see [Reader.Value]). A node's refusal
-// is a *ServerError or an *AuthError. After any other error the command may or may not have run,
-// and the connection is of no more use. If ctx ends first, that error is ctx's.
+// or other error reply is a *ServerError or an *AuthError. If its [Code] is UNKNOWN, the command may or may not have run.
+// The same holds after any other kind of error, and the connection is then of no more use. If ctx ends first, that error is ctx's.
 func (c *Conn) Call(ctx context.Context, args ...string) (reply any, err error) {
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	if _, err := c.Write(AppendCommand(nil, args...)); err != nil {

@@ -12,7 +12,7 @@ type AuthError struct{ Addr, Message string }
 
 func (e *AuthError) Error() string { return fmt.Sprintf("%s refused access: %q", e.Addr, e.Message) }
 
-// ServerError is any other refusal by a node.
+// ServerError is any other error reply of a node. Not all mean that nothing ran: see [Conn.Call].
 type ServerError struct{ Addr, Message string }
 
 func (e *ServerError) Error() string { return fmt.Sprintf("%s answered %q", e.Addr, e.Message) }

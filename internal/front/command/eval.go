@@ -1,7 +1,9 @@
 package command
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 
@@ -76,10 +78,20 @@ func RunScript(c *Call, b Budget) error {
 	if len(keys) > 0 {
 		host.slot = resp.Slot(keys[0])
 	}
+	start := len(c.Out.Buf)
 	err := s.Run(script.Request{Keys: keys, Args: args, Host: host, Out: c.Out, Steps: b.Steps, Cancelled: b.Cancelled})
+	if err == nil && host.wrote && saysNotApplied(c.Out.Buf[start:]) {
+		c.Out.Buf = slices.Insert(c.Out.Buf, start+1, []byte("ERR ")...)
+	}
 	*host = scriptHost{}
 	hosts.Put(host)
 	return err
+}
+
+// saysNotApplied reports whether a reply is an error that clients do not retry, but take to mean that nothing has changed.
+func saysNotApplied(reply []byte) bool {
+	end := bytes.IndexAny(reply[:min(len(reply), 16)], " \t\r")
+	return end > 0 && slices.Contains([]string{"-NOPERM", "-NOAUTH", "-WRONGPASS", "-OOM", "-CROSSSLOT", "-NOMULTI", "-EXECABORT"}, string(reply[:end]))
 }
 
 var hosts = sync.Pool{New: func() any { return new(scriptHost) }}
@@ -91,6 +103,7 @@ type scriptHost struct {
 	slot     int
 	readOnly bool
 	quick    bool
+	wrote    bool // it has run a command that writes or publishes
 	// outOfMemory ends at the first write. As in Redis, a script that has begun to write may finish,
 	// so one that deletes a hold can also count the freed seat.
 	outOfMemory bool
@@ -121,7 +134,7 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 	if err := s.Perform(c); err != nil {
 		return 0, err
 	}
-	if s.Write && !s.Publishes() {
+	if h.wrote = h.wrote || s.Write; s.Write && !s.Publishes() {
 		h.outOfMemory = false
 		if changes, _ := c.Tx.Changes(); len(changes) > record.MaxBytes {
 			return 0, ErrTooMuchMemory
