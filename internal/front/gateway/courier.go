@@ -72,13 +72,13 @@ func (c *Courier) run() {
 }
 
 // Post sends mail home, after all that was posted before. done is called on the courier's thread, with the first
-// error or else the last reply. That may take for ever.
-func (c *Courier) Post(mail pubsub.Mail, done func(outcome []byte)) {
+// error or else the last reply. That may take for ever. Mail is owed if it is a saved transaction's.
+func (c *Courier) Post(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
 	c.do(func(a *account) {
 		if a == nil {
 			done([]byte("-" + errUnavailable + "\r\n"))
 		} else {
-			a.post(mail, done)
+			a.post(mail, owed, done)
 		}
 	})
 }

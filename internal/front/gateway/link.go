@@ -193,6 +193,8 @@ func (l *link) send(q *queue, r *request) {
 	h := once.Header{Verb: r.verb, Tag: r.tag, Partition: q.partition, Proto: int(r.proto), ID: q.id, Number: r.number, Floor: q.floor, Name: r.tag}
 	if r.onlyReads {
 		h.Verb = once.Peek
+	} else if r.post != nil && r.post.owed {
+		h.Verb = once.Post
 	}
 	switch r.verb {
 	case once.Watch:

@@ -26,6 +26,7 @@ const (
 
 // post is the mail of one command.
 type post struct {
+	owed    bool   // its transaction is saved, so a home that is at a limit must take it all the same
 	left    int    // letters that are unanswered
 	outcome []byte // the first error, or else the last reply
 	done    func(outcome []byte)
@@ -38,8 +39,8 @@ type letters struct {
 }
 
 // post sends mail home, and calls done once all of it is answered.
-func (a *account) post(mail pubsub.Mail, done func(outcome []byte)) {
-	p := &post{left: 1, done: done}
+func (a *account) post(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
+	p := &post{owed: owed, left: 1, done: done}
 	for m, args := range mail.All() {
 		q := a.queueFor(pubsub.Home(m.Sharded, m.Channel))
 		if p.left++; q.letters.bytes == 0 {
@@ -117,7 +118,7 @@ func (a *account) takeMail(r *request, reply []byte) {
 	if c == nil {
 		mail = r.order.admitLate(mail, r.place)
 		a.recycle(r)
-		a.post(mail, func([]byte) {})
+		a.post(mail, true, func([]byte) {})
 		return
 	}
 	r.sending = &sending{mail, reply}
@@ -143,7 +144,7 @@ func (c *client) postMail() {
 			continue // nothing starts for a client that has gone
 		}
 		c.mailOrder.note(mail)
-		c.account.post(mail, func(outcome []byte) {
+		c.account.post(mail, s.reply != nil, func(outcome []byte) {
 			if r.sending == s {
 				c.endSending(r, &outcome)
 			}

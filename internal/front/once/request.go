@@ -22,12 +22,13 @@ const (
 	Unwatch             // ONCE.UNWATCH tag partition name ...
 	Wait                // ONCE.WAIT tag partition waited type key ...
 	Peek                // ONCE.PEEK, with a Write's arguments: a read that has a number
+	Post                // ONCE.POST, with a Write's arguments: the PUBLISH of a transaction that is saved
 )
 
 var verbs = [...]struct {
 	name    string
 	numbers int // that follow the name
-}{Open: {"ONCE.OPEN", 2}, Write: {"ONCE.WRITE", 6}, Read: {"ONCE.READ", 3}, Watch: {"ONCE.WATCH", 3}, Unwatch: {"ONCE.UNWATCH", 2}, Wait: {"ONCE.WAIT", 3}, Peek: {"ONCE.PEEK", 6}}
+}{Open: {"ONCE.OPEN", 2}, Write: {"ONCE.WRITE", 6}, Read: {"ONCE.READ", 3}, Watch: {"ONCE.WATCH", 3}, Unwatch: {"ONCE.UNWATCH", 2}, Wait: {"ONCE.WAIT", 3}, Peek: {"ONCE.PEEK", 6}, Post: {"ONCE.POST", 6}}
 
 func (v Verb) String() string { return verbs[v].name }
 
@@ -123,7 +124,7 @@ func (h *Header) Cut(args [][]byte) (rest [][]byte, ok bool) {
 	}
 	h.Tag, h.Partition = numbers[0], int(min(numbers[1], math.MaxInt32))
 	switch h.Verb {
-	case Read, Write, Peek:
+	case Read, Write, Peek, Post:
 		h.Proto, h.ID, h.Number, h.Floor = int(numbers[2]), numbers[3], numbers[4], numbers[5]
 		ok = h.Proto == 2 || h.Proto == 3
 	case Watch:

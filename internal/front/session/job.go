@@ -37,6 +37,7 @@ type job struct {
 	tagged   bool                // it came on a link
 	numbered *partition.Numbered // if it is such a write
 	unlogged *bool               // of a numbered read: whether its reply turned out too long to log
+	owed     bool                // it publishes for a transaction that is saved, and so cannot be refused for lack of room
 	failure  string              // the error that is its reply, if that is known without running it
 	watched  bool
 	watches  []partition.Watch // until they have been checked
@@ -80,7 +81,7 @@ func (j *job) missesScript(srv *Server) bool {
 
 // clone lets a job outlive its caller's stack. A session's arguments stay put until its operation ends, but a link reads on.
 func (j *job) clone() *job {
-	clone := &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, tagged: j.tagged, numbered: j.numbered, unlogged: j.unlogged, watched: j.watched, dueKeys: j.dueKeys}
+	clone := &job{steps: slices.Clone(j.steps), slot: j.slot, exec: j.exec, access: j.access, tagged: j.tagged, numbered: j.numbered, unlogged: j.unlogged, owed: j.owed, watched: j.watched, dueKeys: j.dueKeys}
 	if j.tagged {
 		clone.watches = slices.Clone(j.watches)
 		for i := range clone.steps {

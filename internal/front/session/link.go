@@ -49,6 +49,8 @@ func verbOf(spec *command.Spec) (v once.Verb, tagged bool) {
 		return once.Read, true
 	case "once.peek":
 		return once.Peek, true
+	case "once.post":
+		return once.Post, true
 	case "once.open":
 		return once.Open, true
 	case "once.watch":

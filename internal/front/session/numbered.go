@@ -44,7 +44,7 @@ func (tr *track) number(j *job) {
 	h := &tr.header
 	tr.numbered = partition.Numbered{User: tr.session.link.user, ID: record.RequestID(h.ID), Number: h.Number, Floor: h.Floor}
 	tr.numbered.Harmless, tr.numbered.Empty = tr.harmless(), len(j.steps) == 0 && !j.exec && j.failure == ""
-	if h.Verb == once.Peek {
+	if j.owed = h.Verb == once.Post; h.Verb == once.Peek {
 		j.unlogged = &tr.unlogged
 	}
 	if j.numbered = &tr.numbered; j.failure != "" {

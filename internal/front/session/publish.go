@@ -59,7 +59,7 @@ func (x *executor) takeMail(j *job, t *partition.Txn, out *[]byte, start int, er
 	switch {
 	case x.Keeper().Env.Settings.PartitionOf(pubsub.Home(x.message.Sharded, x.message.Channel)) != x.Keeper().Env.Settings.PartitionOf(j.slot):
 		return errors.New("ERR the channel's home is not the partition that the request names")
-	case t.Full != partition.NoLimit && t.Full != partition.MemoryLimit:
+	case t.Full != partition.NoLimit && t.Full != partition.MemoryLimit && !j.owed:
 		return errors.New(limitErrors[t.Full])
 	}
 	t.Publish(&x.message)
@@ -177,7 +177,7 @@ func (s *session) post(p *posting) {
 	if c, err := s.startCourier(); err != nil {
 		done([]byte("-ERR " + err.Error() + "\r\n"))
 	} else {
-		c.Post(mail, done)
+		c.Post(mail, p.reply != nil, done)
 	}
 }
 

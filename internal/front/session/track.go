@@ -222,7 +222,7 @@ func (tr *track) perform(args [][]byte) (done bool) {
 		return tr.checkMapFirst(args)
 	case len(j.steps) == 1 && tr.awaitsListeners(j.steps[0].spec):
 		return false
-	case verb == once.Write || verb == once.Peek:
+	case verb == once.Write || verb == once.Peek || verb == once.Post:
 		tr.number(&j)
 	case j.failure != "":
 		tr.out.Error(j.failure)
@@ -280,6 +280,10 @@ func (tr *track) addStep(j *job, args [][]byte) (why string) {
 	st := step{spec: spec, args: args}
 	switch why = tr.client.Readmit(spec, args); {
 	case why != "":
+	case tr.header.Verb == once.Post:
+		if !spec.Publishes() || j.exec {
+			why = errNotTagged
+		}
 	case spec.Write && tr.header.Verb != once.Write:
 		why = errReadOnly
 	case spec.Scope == command.Keyed || spec.Scope == command.Script:
