@@ -17,8 +17,6 @@ const (
 	// Input is read ahead of its turn up to readAheadBytes, which shows in time that a client has gone.
 	// Many clients send a whole pipeline before they read a reply, so from those up to maxAheadBytes are taken.
 	readAheadBytes, maxAheadBytes = 16 << 10, 128 << 20
-	// keptInputBytes is the buffer that a busy socket keeps for good, and is not charged for.
-	keptInputBytes = 256 << 10
 	// A reply waits for those of the commands that came with it, so that they share a write, unless none comes for corkTime.
 	corkTime = 10 * time.Millisecond
 	// stallTime is how long a client may leave a reply unread, or a large request unfinished.
@@ -117,6 +115,9 @@ func (c *client) run() {
 	}
 	c.process()
 	c.touch()
+	if !c.closed && c.socket.InputBytes() > c.socket.KeptBytes() {
+		c.charge(c.memory()) // at once, or every client's buffer could double within a round
+	}
 }
 
 // listen reads what has come, as far as it is wanted. It reads on to the end
@@ -237,7 +238,16 @@ func (c *client) finish() {
 		deadline = min(deadline, c.headDue())
 	}
 	c.task.RunBy(min(deadline, c.out.shrink(now)))
-	c.charge(c.heldBytes + c.multi.bytes() + c.pop.bytes() + cap(c.out.Buf) + max(0, c.socket.InputBytes()-keptInputBytes))
+	c.charge(c.memory())
+}
+
+// memory is what the budget counts. An input buffer that the socket may keep is free.
+func (c *client) memory() int {
+	bytes := c.heldBytes + c.multi.bytes() + c.pop.bytes() + cap(c.out.Buf)
+	if input := c.socket.InputBytes(); input > c.socket.KeptBytes() {
+		bytes += input
+	}
+	return bytes
 }
 
 // caughtUp reports that every command which the client has sent has its reply.
@@ -291,10 +301,10 @@ func (c *client) deadline() host.Instant {
 func (c *client) charge(bytes int) {
 	if charged := int64(bytes &^ (smallBytes - 1)); charged != c.charged {
 		c.charged = charged
-		switch greediest := c.worker.budget.charge(c, charged); greediest {
-		case nil:
-		case c:
-			c.shed()
+		switch greediest := c.worker.budget.charge(c, charged); {
+		case greediest == nil:
+		case greediest.worker == c.worker:
+			greediest.shed()
 		default:
 			greediest.worker.Do(greediest.shed)
 		}

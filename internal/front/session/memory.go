@@ -23,8 +23,8 @@ import (
 // that reads its replies is at worst slowed. One that has stopped is closed early, but only if it keeps another waiting.
 
 const (
-	// freeInputBytes is the memory for requests that any connection may hold.
-	freeInputBytes = 8 * smallBytes
+	// laneBytes is how much of its earlier requests a link may still hold when it enters the lane.
+	laneBytes = 8 * smallBytes
 	// inTheWayTime is how long a client may stall while another waits for the memory that it holds.
 	inTheWayTime = 5 * time.Second
 	// watchedKeyBytes is what a watch or a wait takes for each key, beyond what argBytes counts.
@@ -78,7 +78,7 @@ func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, step
 
 // requestBytes is the memory that the session's input, transaction, link and messages hold beyond what is free.
 func (s *session) requestBytes(inputBytes int) int {
-	return max(0, inputBytes-freeInputBytes) + max(0, s.multi.bytes+s.link.heldBytes()+s.postingBytes-smallBytes)
+	return max(0, inputBytes-s.socket.KeptBytes()) + max(0, s.multi.bytes+s.link.heldBytes()+s.postingBytes-smallBytes)
 }
 
 const errNoStandingRoom = "OOM this node has no room for more watches, waits or filters"
@@ -104,9 +104,9 @@ func (s *session) mayKeep(more int) bool {
 // take turns in a lane of their own, each until its request has run.
 func (s *session) expectInput() {
 	inLane := s.expected > 0 && s.lane.Bytes() > 0
-	if s.expected, s.starved = 0, false; s.parser.Needs() > freeInputBytes && len(s.socket.Input()) > 0 {
+	if s.expected, s.starved = 0, false; len(s.socket.Input()) > 0 && !s.socket.Keeps(s.parser.Needs()) {
 		buffer := 1 << bits.Len(uint(s.parser.Needs()-1))
-		mayEnter := s.link != nil && s.link.bytes < freeInputBytes
+		mayEnter := s.link != nil && s.link.bytes < laneBytes
 		if mayEnter && !inLane && s.lane.Bytes() > 0 {
 			s.lane.Release() // that turn was the last request's
 		}
@@ -150,7 +150,7 @@ func (s *session) stallDeadline(since, now host.Instant, claims ...*allowance.Cl
 // account brings the session's claims in line with what it holds.
 func (s *session) account() {
 	s.requests.Settle(s.requestBytes(max(s.socket.InputBytes(), s.expected)))
-	if s.expected == 0 && (s.link == nil || s.link.bytes < freeInputBytes) {
+	if s.expected == 0 && (s.link == nil || s.link.bytes < laneBytes) {
 		s.lane.Settle(0)
 	} else {
 		s.lane.Settle(s.lane.Bytes())

@@ -20,12 +20,13 @@ type Loop struct {
 	queue  []*Task // each task at most once, so it is bounded by their number
 	asleep bool
 
-	timers  timers
-	sockets []*Socket // by token
-	free    []uint32
-	stopped bool
-	doze    time.Duration
-	batcher Batcher
+	timers      timers
+	sockets     []*Socket // by token
+	free        []uint32
+	wideSockets int
+	stopped     bool
+	doze        time.Duration
+	batcher     Batcher
 	// progress is odd while tasks run, and grows with each of them.
 	progress atomic.Uint64
 }

@@ -186,7 +186,7 @@ func TestALentSocketLosesNoEvent(t *testing.T) {
 }
 
 func TestLargeMessageStaysUntilTheNextFillAndThenGivesItsBufferUp(t *testing.T) {
-	const size, messages = 3 * keptReadBytes, 4
+	const size, messages = 3 * wideReadBytes, 4
 	w, h, l := simulated(t, 1)
 	port, client, whole := must(h.Listen("m:1")), w.NewMachine("client").Boot(), 0
 	var sockets []*Socket
@@ -218,7 +218,7 @@ func TestLargeMessageStaysUntilTheNextFillAndThenGivesItsBufferUp(t *testing.T) 
 		t.Errorf("%d messages were whole", whole)
 	}
 	for _, s := range sockets {
-		if s.InputBytes() > keptReadBytes {
+		if s.InputBytes() > wideReadBytes {
 			t.Errorf("an idle socket holds %d bytes", s.InputBytes())
 		}
 	}

@@ -15,10 +15,11 @@ const (
 	// burstBytes is how much one Fill takes in, however small the buffer was. A new connection's pipeline would
 	// otherwise wait for a turn of its busy worker at each doubling.
 	burstBytes = 16 << 10
-	// keptReadBytes is as far as the input buffer grows for traffic alone. It
-	// grows further only to hold one large message, and shrinks afterwards.
-	keptReadBytes   = 256 << 10
-	aheadBlockBytes = 64 << 10
+	// keptReadBytes is as far as the input buffer grows for traffic alone. It grows further only to hold one large
+	// message, and shrinks afterwards. The first few sockets of a loop that need to may keep wideReadBytes instead.
+	keptReadBytes, wideReadBytes = 32 << 10, 256 << 10
+	maxWideSockets               = 64
+	aheadBlockBytes              = 64 << 10
 	// maxGuessBytes bounds the buffer that a message gets because the last one was large.
 	maxGuessBytes = 4 << 20
 )
@@ -48,6 +49,7 @@ type Socket struct {
 	token    uint32
 	readable bool // a read may yield something
 	full     bool // a write would take nothing
+	wide     bool // it is one of the loop's maxWideSockets
 	filled   bool // the last read filled the buffer
 	in       []byte
 	taken    int
@@ -136,6 +138,7 @@ func (s *Socket) ReadAhead() {
 		return
 	}
 	if n := len(s.ahead); n == 0 || len(s.ahead[n-1]) == cap(s.ahead[n-1]) {
+		s.Keeps(wideReadBytes)
 		s.ahead = append(s.ahead, make([]byte, 0, aheadBlockBytes))
 	}
 	last := &s.ahead[len(s.ahead)-1]
@@ -146,11 +149,12 @@ func (s *Socket) ReadAhead() {
 func (s *Socket) makeRoom() {
 	rest, size := s.Input(), cap(s.in)
 	switch {
-	case len(rest) == size, s.filled && size < keptReadBytes:
+	case len(rest) == size, s.filled && s.Keeps(2*size):
 		grown := max(2*size, firstReadBytes)
 		if len(rest) == size && size > 0 {
 			grown = max(grown, s.guess)
 		}
+		s.Keeps(grown)
 		old := s.in
 		s.in = host.AppendLong(newBuffer(grown), rest)
 		recycle(old)
@@ -166,13 +170,30 @@ func (s *Socket) Input() []byte { return s.in[s.taken:] }
 // Take drops the first n bytes of Input. They stay in place until the next Fill.
 func (s *Socket) Take(n int) {
 	s.taken += n
-	if rest := s.Input(); cap(s.in) > keptReadBytes && len(rest) == 0 {
-		if s.guess = 0; len(s.in) > keptReadBytes {
+	if rest := s.Input(); cap(s.in) > s.KeptBytes() && len(rest) == 0 {
+		if s.guess = 0; len(s.in) > s.KeptBytes() {
 			s.guess = min(cap(s.in), maxGuessBytes)
 		}
 		s.spent, s.in, s.taken = s.in, nil, 0
 		s.task.Post()
 	}
+}
+
+// Keeps reports whether the socket may keep so much input for good. It becomes wide if that is needed, and there is room.
+func (s *Socket) Keeps(bytes int) bool {
+	if l := s.task.loop; bytes > s.KeptBytes() && bytes <= wideReadBytes && l.wideSockets < maxWideSockets {
+		s.wide = true
+		l.wideSockets++
+	}
+	return bytes <= s.KeptBytes()
+}
+
+// KeptBytes is the part of InputBytes that the socket may keep for good. Its owner must bound the rest.
+func (s *Socket) KeptBytes() int {
+	if s.wide {
+		return wideReadBytes
+	}
+	return keptReadBytes
 }
 
 // InputBytes is the memory that the input holds.
@@ -216,5 +237,9 @@ func (s *Socket) Reclaim(filled bool) { s.full = s.full && filled }
 func (s *Socket) Close() {
 	l := s.task.loop
 	l.sockets[s.token], l.free = nil, append(l.free, s.token)
+	if s.wide {
+		s.wide = false
+		l.wideSockets--
+	}
 	_ = s.socket.Close()
 }
