@@ -34,7 +34,7 @@ func (f *follower) learn(description commandtest.Reply) {
 // expectMapOf checks that the pushes so far add up to a node's map.
 func (f *follower) expectMapOf(s *server) {
 	m := s.node.Map()
-	f.cluster.expect(f.cluster.pass(5 * ms))
+	f.cluster.expect(f.cluster.pass(3 * ms))
 	for len(f.replies) > 0 {
 		push := f.next()
 		if len(push.Parts) != 2 || push.Parts[0].Text != "actives" {
@@ -55,12 +55,13 @@ func TestFollowersAreToldEachMapAtOnce(t *testing.T) {
 		t.Run("RESP"+proto, func(t *testing.T) {
 			play(t, fourNodes, func(c *cluster) {
 				s, victim := c.servers[1], c.servers[3]
+				c.world.Preempt = 0 // pauses add up to any delay, so no bound would hold
 				f := &follower{caller: c.call(s).send("HELLO " + proto).expect(""), actives: map[int]string{}}
 				f.learn(f.send("CLUSTER FOLLOW 0").next())
 				f.expectMapOf(s)
 				for _, change := range []func(){func() { victim.end(false) }, victim.start} {
 					change()
-					for range 200 {
+					for range 334 {
 						f.expectMapOf(s)
 					}
 				}
