@@ -14,4 +14,4 @@ With `TRYAGAIN` for `MOVED` behind a write that was owed its reply, it still rep
 
 **Test.** `TestRedisPyIsNeverToldThatTheClusterIsDown`. `redis_rb_repeats_pipeline.py` and `old_redis_py_repeats_pipeline.py` in `e2e/known` show what stays.
 
-**Cost.** redis-py raises `ClusterError` after 16 tries, where it raised `ClusterDownError`.
+**Cost.** redis-py raises `ClusterError` after 16 tries, which take 0.4 s, where it tried for about a second and raised `ClusterDownError`. It gave up a transaction at once, as a tester found, so those get the real error.

@@ -54,8 +54,8 @@ func (s *session) reword(text string, slot int) string {
 	switch d := s.dialect(); {
 	case d == goRedis && s.keyedFirst:
 		return here("ASK")
-	case d == ioRedis && s.multi.open:
-		return text // it resends a transaction whole, but only once after ASK
+	case s.multi.open && d != goRedis:
+		return text // a transaction is resent alone and whole, but hardly at all after the other words
 	case d == ioRedis && text == errNoMap && s.refusedAll == "" && s.noInput():
 		return text // a lone command has no order to keep, and CLUSTERDOWN has the client look for a new map
 	case d == ioRedis && text != errChanging && text != errUnchecked: // which are a sweep's, and not resent

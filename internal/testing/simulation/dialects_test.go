@@ -28,6 +28,7 @@ func TestRedisPyIsNeverToldThatTheClusterIsDown(t *testing.T) {
 		c.expect(c.pass(3 * time.Second))
 		unnamed.send(asArrays("GET " + down)).expect("-CLUSTERDOWN") // phpredis would take TRYAGAIN for a missing key
 		named.send(asArrays("GET " + down)).expect("-TRYAGAIN The partition has no active")
+		named.send(asArrays("MULTI", "INCR "+down, "EXEC")).expect("+OK", "-CLUSTERDOWN", "-EXECABORT")
 		other.send(asArrays("GET " + down)).expect("-CLUSTERDOWN")
 	})
 }
