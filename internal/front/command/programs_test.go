@@ -44,24 +44,70 @@ log(a) log(b) log(c) log(x) log(y) log(z) log(t[1]) log(t[2]) log(t[3]) return d
 
 var symbol = regexp.MustCompile(`<\w>`)
 
-func expand(r *rand.Rand, text string, depth int) string {
+func expand(r *rand.Rand, grammar map[string][]string, text string, depth int) string {
 	return symbol.ReplaceAllStringFunc(text, func(name string) string {
 		choices := grammar[name[1:2]]
 		if depth > 4 {
-			choices = choices[:3]
+			choices = choices[:min(3, len(choices))]
 		}
-		return expand(r, choices[r.IntN(len(choices))], depth+1)
+		return expand(r, grammar, choices[r.IntN(len(choices))], depth+1)
 	})
 }
 
-func TestRandomProgramsAgreeWithValkey(t *testing.T) {
+func comparePrograms(t *testing.T, grammar map[string][]string, frame string) {
 	p := newPair(t, commandtest.StartValkey(t), 2)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		r := rand.New(rand.NewPCG(seed, 0))
 		for range 1000 {
-			p.compare("EVAL", expand(r, programFrame, 0), "0")
+			p.compare("EVAL", expand(r, grammar, frame, 0), "0")
 		}
 	}
+}
+
+func TestRandomProgramsAgreeWithValkey(t *testing.T) { comparePrograms(t, grammar, programFrame) }
+
+// changingGrammar makes programs whose calls and metamethods change every local, which shows when each is read.
+// T is a table, Y is true and F is false.
+var changingGrammar = map[string][]string{
+	"N": {
+		"<n>", "<n>", "f()", "<k>", "(<N> + <N>)", "(<N> * <N> % 97)", "(- <N>)", "(<Y> and <N>)", "(<Y> and <n>)", "(<F> or <N>)", "(<F> or <n>)", "(<V> and <N> or <N>)",
+		"(<N> or <N>)", "m[<N>]", "(m + <N>)", "(<N> .. m)", "#(<N> .. '' .. <N>)", "<T>.id", "(<T>[<N>] or 0)", "<T>:get(<N>)", "id(<N>, <N>)",
+	},
+	"Y": {"<k>", "true", "'s'", "<N>", "(not <F>)", "(<k> + <k>)", "(-<k>)", "(<k> / (<k> - <k>))", "(<k> % (<k> - <k>))", "((-<k>) ^ 0.5)", "(<V> or <Y>)", "(<Y> and <Y>)", "((<Y> and <k>) * <k>)", "('1' + 1)"},
+	"F": {"nil", "false", "(not <k>)", "(not <Y>)", "(<V> and <F>)", "(<F> or <F>)", "(<F> and <V>)"},
+	"V": {"<n>", "f()", "nil", "<Y>", "<F>", "(<N> < <N>)", "(<N> >= <N>)", "(<N> == <N>)"},
+	"T": {"t", "u", "t", "(<Y> and <T>)", "(<F> or <T>)", "id(<T>, f())"},
+	"L": {"<n>", "<n>", "t[<n>]", "<T>[<N>]", "m[<N>]", "<T>.x"},
+	"S": {
+		"log(<N>)", "log(<V>)", "<L> = <N>", "<L>, <L> = <N>, <N>", "<L>, <L>, <L> = <N>, <N>, <N>", "<L> = <N>, <N>", "<L>, <L> = id(<N>, <N>)", "log(<N> .. ':' .. <N>)", "log(<N> .. <N>)",
+		"<L>, t, <L> = <N>, <T>, <N>", "t, <L>, u = <T>, <N>, <T>", "log(next({[<N>] = <N>}))", "if <V> then <S> end", "do local a = <N>; (function() <S> end)() end", "for i = <N>, <N> do log(i) break end",
+	},
+	"n": {"a", "b"},
+	"k": {"1", "2", "3"},
+}
+
+const changingFrame = `local out = {}
+local function log(...) for _, v in ipairs({...}) do out[#out + 1] = tostring(v == 0 and 0 or v ~= v and 'nan' or v) end end
+local function id(...) return ... end
+local function new(n)
+	local methods = {id = n, get = function(_, k) return n + k end}
+	return setmetatable({}, {__index = methods, __newindex = function(_, k, v) log(n, k, v) end})
+end
+local a, b, t, u = 1, 2, new(1), new(2)
+local function f() a, b, t, u = a % 50 + 3, b % 50 + 7, u, t return a + b end
+local m = setmetatable({}, {__index = f, __add = f, __concat = f, __newindex = function(_, k, v) log(k, v, f()) end})
+log(); <S>; <S>; <S>; log(a, b, t.id) return out`
+
+func TestProgramsThatChangeTheirOperandsAgreeWithValkey(t *testing.T) {
+	comparePrograms(t, changingGrammar, changingFrame)
+}
+
+func TestLengthsOfListsWithNilsAgreeWithValkey(t *testing.T) {
+	comparePrograms(t, map[string][]string{
+		"L": {"<v>", "<v>, <v>", "<v>, <v>, <v>", "<L>, <L>", "<L>, <L>", "<L>, <L>, <L>"},
+		"v": {"1", "1", "nil"},
+	}, `local function count(...) return #arg end local function pack(...) return {...} end local function id(...) return ... end
+return {count(<L>), #pack(<L>), #{<L>}, #{<L>, id(<L>)}, #{n = 1, <L>}, #{cmsgpack.unpack(cmsgpack.pack(<L>))}}`)
 }
 
 // Which border # names depends on how the table grew. Baton follows Lua until a key is removed.

@@ -40,3 +40,26 @@ func TestAScriptsErrorNeverPassesForARefusal(t *testing.T) {
 		`return {err = "ASKED twice"}`:      "-ASKED twice|",
 	})
 }
+
+func TestALocalIsReadWhenLuaReadsIt(t *testing.T) {
+	const frame = `local a, t, u = 1, {}, {} local old = t local function f() a, t = 5, u return 2 end `
+	expectResults(t, map[string]string{
+		frame + `return (1 and a) * f()`:                             ":10|",
+		frame + `return (nil or a) * f()`:                            ":10|",
+		frame + `return ((u or -2 * 3) and a) * f()`:                 ":10|",
+		frame + `return (u and a) * f()`:                             ":2|",
+		frame + `return (1 / 0 and a) * f()`:                         ":2|",
+		frame + `return (1 and a) .. f()`:                            "$2|12|",
+		frame + `local b t[a], b = f(), 0 return {u[5], #old}`:       "*2|:2|:0|",
+		frame + `t[a], a = f(), 0 return {u[1], a}`:                  "*2|:2|:0|",
+		frame + `t[a], t, a = 7, u, 2 return {old[1], #u}`:           "*2|:7|:0|",
+		frame + `a, t[a], t[a + 1] = 9, 7, 8 return {a, t[1], t[2]}`: "*3|:9|:7|:8|",
+	})
+}
+
+func TestAListWithNilsHasLuasLength(t *testing.T) {
+	expectResults(t, map[string]string{
+		`local function f(...) return #arg end return {f(nil, nil, 3), f(1, nil, 3)}`:                "*2|:3|:3|",
+		`return #{1, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, 17}`: ":1|",
+	})
+}

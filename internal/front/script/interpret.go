@@ -137,9 +137,10 @@ func (v *vm) interpret(f *frame, at int) (first, count int) {
 				v.top = f.base + p.Registers
 			}
 		case codegen.PackVararg:
-			t := v.newTable(varargs)
+			v.grow(tableBytes + varargs*slotBytes + fieldBytes)
+			t := makeTable(varargs, 1)
 			copy(t.items, v.stack[f.base-varargs:])
-			v.set(t, lua.LString("n"), lua.LNumber(varargs))
+			t.add(lua.LString("n"), lua.LNumber(varargs))
 			result = t
 		case codegen.Closure:
 			result = v.newClosure(f, p.Functions[in.B])

@@ -2,6 +2,7 @@ package codegen
 
 import (
 	"errors"
+	"math/bits"
 	"strconv"
 	"strings"
 
@@ -25,6 +26,11 @@ func (f *function) push(e ast.Expr) int { return f.evaluate(e, fresh) }
 func (f *function) register(e ast.Expr) int {
 	if l := f.source(e); l != nil && l.owner == f {
 		return l.register
+	}
+	if e, ok := e.(*ast.LogicalOpExpr); ok && !f.foresee(e).exits() {
+		either := f.jumpIf(e.Lhs, true) // only for its calls
+		f.patch(f.here(), either...)
+		return f.register(e.Rhs)
 	}
 	return f.push(e)
 }
@@ -127,7 +133,7 @@ func (f *function) evaluate(e ast.Expr, dest int) int {
 
 // leftOfConcat copies a local that the right side might change. Lua does so here, though not for arithmetic.
 func (f *function) leftOfConcat(e *ast.StringConcatOpExpr) int {
-	if f.source(e.Lhs) != nil && f.source(e.Rhs) == nil && literal(e.Rhs) == nil {
+	if literal(e.Lhs) == nil && f.source(e.Rhs) == nil && literal(e.Rhs) == nil {
 		return f.push(e.Lhs)
 	}
 	return f.operand(e.Lhs)
@@ -276,8 +282,14 @@ func (f *function) table(fields []*ast.Field) (register int) {
 	if pending := f.free - register - 1; pending > 0 {
 		flush(pending)
 	}
-	f.proto.Code[create].B, f.proto.Code[create].C = int32(stored), int32(others)
+	f.proto.Code[create].B, f.proto.Code[create].C = int32(roomForItems(stored)), int32(others)
 	return register
+}
+
+// roomForItems rounds up to four significant bits, as Lua does. That decides the length of a list with nils.
+func roomForItems(n int) int {
+	shift := max(bits.Len(uint(n))-4, 0)
+	return (n + 1<<shift - 1) >> shift << shift
 }
 
 func (f *function) closure(e *ast.FunctionExpr, dest int) {

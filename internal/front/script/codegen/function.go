@@ -27,7 +27,7 @@ const (
 // fixed names globals, or their fields as in "a.b", that no script can change. The function
 // takes their values as its arguments, and reads them from registers rather than from tables.
 func Compile(source []byte, name string, fixed []string) (proto *Proto, err error) {
-	c := &compiler{line: 1, visible: map[string]*local{}}
+	c := &compiler{line: 1, visible: map[string]*local{}, foreseen: map[ast.Expr]foresight{}}
 	source = c.hideGoto(source)
 	chunk, err := parse.Parse(bytes.NewReader(source), name)
 	if syntax := (*parse.Error)(nil); errors.As(err, &syntax) {
@@ -92,6 +92,7 @@ type compiler struct {
 	line, depth    int
 	visible        map[string]*local
 	localFunctions []bool
+	foreseen       map[ast.Expr]foresight
 }
 
 // enter notes that node is being compiled, until the caller passes the result to leave.

@@ -83,6 +83,7 @@ func (f *function) localAssign(s *ast.LocalAssignStmt) {
 }
 
 // assign works out every table, key and value before it changes anything, and then goes from right to left.
+// As in Lua, a table or key that is a local is read last, unless the statement would have changed it by then.
 func (f *function) assign(targets, values []ast.Expr) {
 	if len(targets) == 1 && len(values) == 1 {
 		switch target := targets[0].(type) {
@@ -97,18 +98,29 @@ func (f *function) assign(targets, values []ast.Expr) {
 			}
 		}
 	}
-	tables := make([]int, len(targets))
+	places := make([]int, 2*len(targets)) // the table and the key of each field
+	users := map[int][]int{}              // of a register, by their index in places
 	for i, target := range targets {
-		if field, ok := target.(*ast.AttrGetExpr); ok {
-			tables[i] = f.push(field.Object)
-			f.push(field.Key)
+		switch target := target.(type) {
+		case *ast.AttrGetExpr:
+			for j, place := range []int{f.register(target.Object), f.operand(target.Key)} {
+				places[2*i+j], users[place] = place, append(users[place], 2*i+j)
+			}
+		case *ast.IdentExpr:
+			if l := f.variable(target.Value); l != nil && l.owner == f && users[l.register] != nil {
+				old := f.push(target)
+				for _, j := range users[l.register] {
+					places[j] = old
+				}
+				delete(users, l.register)
+			}
 		}
 	}
 	first := f.pushExactly(values, len(targets))
 	for i, target := range slices.Backward(targets) {
 		switch target := target.(type) {
 		case *ast.AttrGetExpr:
-			f.emit(SetField, tables[i], tables[i]+1, first+i)
+			f.emit(SetField, places[2*i], places[2*i+1], first+i)
 		case *ast.IdentExpr:
 			switch l := f.variable(target.Value); {
 			case l == nil:

@@ -1,0 +1,18 @@
+# Scripts read some locals at another moment than Lua does, and measured some lists otherwise
+
+**Found by** an independent tester of clients (a model), who saw the first and third rows. A new generator of random programs found the others. The Lua manual leaves all of them open, but a script that was written for Redis can depend on them.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `(1 and a) * f()`, where `f` changes the local `a`, used the old `a`. | Lua's compiler drops an `and` or `or` that a constant decides, so `a` stays in its register. Ours copied it. | `codegen/foresight.go` works out what Lua's compiler knows, folded arithmetic included. |
+| `t[a], b = f(), 0` used the old `t` and `a`. | Every table and key of a multiple assignment was copied first. | As in Lua, only a local that a later target assigns is copied. |
+| `#arg` was 0 for `f(nil, nil, 3)`, and is 3 in Valkey. | Adding `n` resized the table, and `#` depends on where its array ends. | The table is made with room for `n`. |
+| `#` of a list with nils differed for a constructor of over 16 items. | Lua rounds its array up. | So does Baton. |
+
+**What remains.** `#` of a table with holes can name another border than Valkey's once a nil has been stored in it, as `cmsgpack.unpack` does for an array with nils. Lua reuses such a key's place if the next key's hash leads there, so the answer depends on hashes, some of them of addresses.
+Sizing `cmsgpack`'s arrays in advance was tried, and agreed with Valkey no better. The case is `e2e/known/length_of_a_list_with_holes.py`.
+
+**Tests.** `TestALocalIsReadWhenLuaReadsIt` and `TestAListWithNilsHasLuasLength`. `TestProgramsThatChangeTheirOperandsAgreeWithValkey` and `TestLengthsOfListsWithNilsAgreeWithValkey` make the random programs, of which 50,000 each agreed once.
+The first ignores the sign of a NaN, which depends on the processor: `tostring(1 % 0)` is `-nan` in Valkey on x86, and `nan` here.
+
+**Cost,** not measured: a long constructor's table takes up to an eighth more memory.
