@@ -274,8 +274,8 @@ func table() []group {
 				local("SET notify-keyspace-events classes", -4, configSet, "Does nothing: key events are always on."),
 			),
 			sweeps("DBSIZE", 1, dbSize, "Counts this node's keys.").toAllNodes("agg_sum").perDatabase(nil),
-			sweeps("FLUSHALL [ASYNC | SYNC]", -1, flushAll, "Deletes this node's keys of database 0, and all of the other databases, a partition at a time.").needs(auth.Admin).writes().toAllNodes("all_succeeded"),
-			sweeps("FLUSHDB [ASYNC | SYNC]", -1, flush, "Deletes this node's keys of database 0, or all of another. That needs no admin right.").
+			sweeps("FLUSHALL [ASYNC | SYNC]", -1, flushAll, "Deletes this node's keys of database 0, those of partitions that have ever moved, and all of the other databases, a partition at a time.").needs(auth.Admin).writes().toAllNodes("all_succeeded"),
+			sweeps("FLUSHDB [ASYNC | SYNC]", -1, flush, "Deletes the same keys of database 0 as FLUSHALL, or all of another. That needs no admin right.").
 				needs(auth.Admin).writes().toAllNodes("all_succeeded").perDatabase(nil),
 			local("INFO [section ...]", -1, info, "Returns this node's figures."),
 			container("MEMORY", "Describes the memory in use.",
