@@ -16,12 +16,13 @@ import (
 )
 
 var limitProblems = [...]string{
-	partition.AwaitsTrim:   "writes wait while it trims history to make room",
-	partition.MemoryLimit:  "it is at its memory limit",
-	partition.DiskLimit:    "its disk is full",
-	partition.HistoryLimit: "its history is full of changes that a named consumer has not read",
-	partition.DeletesOnly:  "its disk is full, and its journal has room only for deletes and commits",
-	partition.CommitsOnly:  "its disk is full, and its journal has room only for commits",
+	partition.AwaitsTrim:       "writes wait while it trims history to make room",
+	partition.MemoryLimit:      "it is at its memory limit",
+	partition.DiskLimit:        "its disk is full",
+	partition.HistoryLimit:     "its history is full of changes that a named consumer has not read",
+	partition.DeletesOnly:      "its disk is full, and its journal has room only for deletes and commits",
+	partition.DeletesUntilTrim: "its disk is full, and only deletes and commits go on until it has trimmed",
+	partition.CommitsOnly:      "its disk is full, and its journal has room only for commits",
 }
 
 // limitProblem includes any warning about history, whose cause is often the same.

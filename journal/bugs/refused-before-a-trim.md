@@ -10,8 +10,8 @@
 - A snapshot that was being written counted twice: as space that was used, and as space that was still needed.
 - Any failed checkpoint counted as a full disk, even one whose journal a stopping node had closed. The node's last heartbeat then made its actives refuse writes.
 
-**Fix.** At the limit, a node that has history to trim, or will after a checkpoint, says that it awaits a trim. Writes that may add data wait for that, and the checkpoint is taken at once. They are refused only when the history is down to its least, or something holds it. Unfinished snapshots count once, and only a lack of room counts as one.
+**Fix.** At the limit, a node that has history to trim, or will after a checkpoint, says that it awaits a trim. Writes that may add data wait for that, also while its journal is filling, and the checkpoint is taken at once. They are refused only when the history is down to its least, or something holds it. Unfinished snapshots count once, and only a lack of room counts as one.
 
 **Tests.** `TestWritesWaitForATrimThatCanMakeRoom`, `TestACheckpointThatFailsOtherwiseIsNoFullDisk`. `TestFullDisk` requires that the first refusal holds, and that the history is at its least by then.
 
-**Cost.** Scripts that may write wait too, even if they would only have deleted. A trim that takes over 4 s gives `TRYAGAIN`. Heartbeats carry one more limit.
+**Cost.** Scripts that may write wait too, even if they would only have deleted. A trim that takes over 4 s gives `TRYAGAIN`. Heartbeats carry two more limits.

@@ -30,6 +30,9 @@ type files struct {
 	leftBehindAt host.Instant
 	outdated     bool
 
+	// catchingUp says that the copy is being filled, and that no member needs its history.
+	catchingUp bool
+
 	readers readers
 	older   older
 	pins    []*Pin

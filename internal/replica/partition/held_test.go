@@ -45,3 +45,18 @@ func TestHeldHistoryThatACopyHadTrimmedIsFetchedBack(t *testing.T) {
 		t.Errorf("a stream starts at record %d, and the pieces are %s", next, spans(c.log.pieces))
 	}
 }
+
+func TestACopyThatCatchesUpStillWantsTheHistoryThatItLetsGo(t *testing.T) {
+	c, _ := seeker(piece(1, 1, 10), piece(2, 11, 20))
+	c.env.HoldHistory, c.consumers.saved = true, []record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}}
+	if _, hold := c.Trim(1, UnreadBehind); hold != Unread {
+		t.Fatalf("a member has the hold %v", hold)
+	}
+	c.files.catchingUp = true
+	if _, hold := c.Trim(1, UnreadBehind); hold != Free {
+		t.Fatalf("it has the hold %v", hold)
+	}
+	if _, gone := (&Stream{copy: c, from: 5}).reach(0); gone || !c.lacksHistory() {
+		t.Error("the consumer has lost its place")
+	}
+}

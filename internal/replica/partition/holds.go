@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
@@ -19,6 +20,8 @@ const (
 	NeedSnapshot Hold = 1 << iota // the segment has records that are not yet in the copy's snapshot
 	Unread                        // a named consumer has not read them
 	Filling                       // a copy that is being filled has not fetched them
+	// UnreadBehind is Unread for a copy that is catching up. It may have yet to hear of the commit, and can fetch them again.
+	UnreadBehind
 )
 
 // prefix is a copy's history up to the end of its part in a segment.
@@ -57,7 +60,9 @@ func (c *Copy) holdOn(p *prefix) (hold Hold) {
 	// A consumer before the trim point has lost its place already. One that waits for older history has not.
 	from, to := c.trimPoint().Seq, min(p.end, c.log.savedPoint().Seq)
 	if slices.ContainsFunc(c.consumers.saved, func(r record.Consumer) bool { return from <= r.Seq && r.Seq < to }) {
-		hold |= Unread
+		if hold = Unread; c.files.catchingUp {
+			hold = UnreadBehind
+		}
 	}
 	if slices.ContainsFunc(c.files.pins, func(pin *Pin) bool { return c.log.floor().Index < pin.next && pin.next <= p.last.Last }) {
 		hold |= Filling
@@ -66,6 +71,12 @@ func (c *Copy) holdOn(p *prefix) (hold Hold) {
 		hold |= NeedSnapshot
 	}
 	return hold
+}
+
+func (c *Copy) catchesUp(m *partmap.Map) bool {
+	e, self := m.Entries[c.id], c.env.Self.Node
+	return slices.Contains(e.Pending, self) && !e.Names(self) && e.Epoch == c.seal && m.Live(c.env.Self) &&
+		!slices.Contains(m.DonorsOf(c.id), self) && !slices.ContainsFunc(e.Set, func(member partmap.Member) bool { return !m.Live(member) })
 }
 
 // Holds says why the copy would rather keep a segment.
@@ -87,8 +98,8 @@ func (c *Copy) Trim(segment uint64, overruled Hold) (through record.Point, hold 
 	if !found {
 		return through, Free
 	}
-	if hold = c.holdOn(&p) &^ overruled; hold != Free {
-		return through, hold
+	if hold = c.holdOn(&p); hold&^overruled != Free {
+		return through, hold &^ overruled
 	}
 	l, o := &c.log, &c.files.older
 	l.pieces, o.detached = slices.Delete(l.pieces, 0, p.attached), slices.Delete(o.detached, 0, p.detached)
@@ -97,7 +108,9 @@ func (c *Copy) Trim(segment uint64, overruled Hold) (through record.Point, hold 
 	if p.attached == 0 {
 		point.Seq = p.last.Seq // the true end is unknown; a guess that is too early only makes a stream wait before it is told
 	}
-	o.trimmed = later(o.trimmed, point)
+	if hold&UnreadBehind == 0 || overruled&Unread != 0 { // else it still wants them, and consumers keep their places
+		o.trimmed = later(o.trimmed, point)
+	}
 	unlisted := min(l.floor().Seq, o.trimmed.Seq)
 	if c.env.HoldHistory { // history can be fetched back only in a branch that the log lists; see holdOlder
 		unlisted = min(unlisted, l.branches[max(0, len(l.branches)-toldBranches)].Seq)

@@ -127,6 +127,7 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	if c.files.damaged && slices.Contains(e.Set, c.env.Self) && c.log.branchAt(c.log.saved).Epoch() == e.Epoch {
 		c.files.damaged, c.files.rewrite = false, true
 	}
+	c.files.catchingUp = c.catchesUp(t.Map)
 	c.applyLate(t)
 	c.sweepIDs(t)
 	d.Reclaim = c.reclaim() || d.Reclaim

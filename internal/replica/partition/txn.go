@@ -22,9 +22,10 @@ const (
 	AwaitsTrim       // the disk is full of history that can go, so they wait
 	MemoryLimit
 	DiskLimit
-	HistoryLimit // the history budget is full of changes that a named consumer has not read
-	DeletesOnly  // the disk is full and the journal is filling, so other writes wait
-	CommitsOnly  // deletes wait too, and the rest of the journal is for consumers' commits and role changes
+	HistoryLimit     // the history budget is full of changes that a named consumer has not read
+	DeletesOnly      // the disk is full and the journal is filling, so other writes wait
+	DeletesUntilTrim // likewise, but a trim can make room, so those that add data wait too
+	CommitsOnly      // deletes wait too, and the rest of the journal is for consumers' commits and role changes
 )
 
 // Outcome says what becomes of a command or a reply.
@@ -118,7 +119,8 @@ func (c *Copy) roomToWrite(r *Request) Verdict {
 	if c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved || c.lead.outruns() {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
-	if c.lead.full == CommitsOnly || c.lead.full == DeletesOnly && !r.Frugal || c.lead.full == AwaitsTrim && r.Grows {
+	full := c.lead.full
+	if full == CommitsOnly || full >= DeletesOnly && !r.Frugal || (full == AwaitsTrim || full == DeletesUntilTrim) && r.Grows {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond)}
 	}
 	return Verdict{}

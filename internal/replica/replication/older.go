@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"example.com/baton/internal/platform/scheduler"
@@ -57,6 +58,10 @@ func (f *filler) draftOlder(o *partition.Fetch, got *older) error {
 	// Each of the fetches that are queued for a frozen node would otherwise wait out its own timeout.
 	if node := f.Map().Node(o.Source); node != nil && node.Down {
 		return nil
+	}
+	if !f.Keeper.HasRoomForOlder() {
+		f.host.Sleep(retryPause)
+		return errors.New("the rest of the disk is kept for checkpoints and snapshots")
 	}
 	if err := f.connect(); err != nil {
 		return err

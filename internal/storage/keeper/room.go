@@ -58,6 +58,8 @@ func (k *Keeper) Full() partition.Limit {
 	switch full, size := k.diskIsFull(), k.Journal.Size(); {
 	case full && k.Journal.Used() > size*3/4:
 		return partition.CommitsOnly
+	case full && k.Journal.Used() > size/2 && k.mayTrim():
+		return partition.DeletesUntilTrim
 	case full && k.Journal.Used() > size/2:
 		return partition.DeletesOnly
 	case full && !k.mayTrim() && !k.readersFillDisk():
@@ -94,7 +96,7 @@ func (k *Keeper) watchReserve() {
 
 // choked reports that writes wait for a checkpoint, and the checkpoint for a trim.
 func (k *Keeper) choked() bool {
-	return k.outOfSpace.Load() && k.Full() >= partition.DeletesOnly && k.free.Load() < k.Journal.Used()+k.unsnapshotted.Load()
+	return k.outOfSpace.Load() && k.Full() >= partition.DeletesOnly && k.free.Load() < max(k.Journal.Used(), k.Env.TailBytes())+k.unsnapshotted.Load()
 }
 
 // Free is the room that the node has left on its disk.
@@ -104,6 +106,12 @@ func (k *Keeper) Free() int64 { return k.free.Load() }
 func (k *Keeper) RoomForCopies() int64 {
 	ours := k.Shelf.Bytes() + k.snapshotBytes.Load() + k.installing.Load() + k.kept.Load()
 	return max(1, k.free.Load()+ours-k.Journal.Size()*3/2)
+}
+
+// HasRoomForOlder reports whether history may be fetched, without taking the room of a checkpoint or the snapshots.
+func (k *Keeper) HasRoomForOlder() bool {
+	free, err := k.space()
+	return err != nil || !k.outOfSpace.Load() && free >= k.unsnapshotted.Load()+k.Journal.Used()+k.Journal.Size()*3/4
 }
 
 // readersFillDisk reports that the disk would not be full without the replaced snapshots that are still being read.

@@ -103,6 +103,16 @@ func TestWritesWaitForATrimThatCanMakeRoom(t *testing.T) {
 	if leave(k.Journal.Size() / 2); k.Full() != partition.AwaitsTrim {
 		t.Errorf("before the trim the limit is %d", k.Full())
 	}
+	for k.Journal.Used() <= k.Journal.Size()/2 {
+		a.writeSaved(k, 1)
+	}
+	if k.Full() != partition.DeletesUntilTrim {
+		t.Errorf("with half of the journal used it is %d", k.Full())
+	}
+	k.measureSnapshots()
+	leave(2 * k.Journal.Size())
+	check(k.checkpoint())
+	leave(k.Journal.Size() / 2)
 	if k.trim(k.takeSnapshots()); k.Full() != partition.NoLimit {
 		t.Errorf("after it the limit is %d", k.Full())
 	}

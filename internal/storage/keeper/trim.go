@@ -150,7 +150,7 @@ func (k *Keeper) trim(dataBytes int64) {
 		k.measure()
 	}
 	k.held.Store(held != partition.Free)
-	k.unread.Store(kept&partition.Unread != 0 && cause >= SetBudget)
+	k.unread.Store(kept&(partition.Unread|partition.UnreadBehind) != 0 && cause >= SetBudget)
 	k.filling.Store(kept&partition.Filling != 0)
 	k.watchBacklog(k.limits(dataBytes))
 }
@@ -162,6 +162,10 @@ func (k *Keeper) KeepsForFill() bool { return k.filling.Load() }
 func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partition.Hold) (hold partition.Hold) {
 	if k.marksOwed.Load() {
 		return partition.NeedSnapshot
+	}
+	// The commit that would free a copy which is behind may lie beyond all that the disk can take.
+	if overruled&partition.Unread != 0 || k.choked() {
+		overruled |= partition.UnreadBehind
 	}
 	var needy []*partition.Copy
 	for _, c := range k.Copies.All() {
