@@ -6,8 +6,9 @@
 
 **Cause.** [An earlier fix](clients-resent-whole-pipelines.md) took a nameless client for redis-rb if it wrote in lower case, and else for redis-py, and gave it `TRYAGAIN` for `MOVED` or `CLUSTERDOWN`. ioredis resends after that by way of random nodes, phpredis returns `false`, and redis-py fetches no map.
 
-**Fix.** No library is guessed any more, not even go-redis by its `hello`, which ioredis 6 sends too. These clients send the same bytes, and each pair needs opposite replies. A code such as `CLUSTERDOWN:` would suit both phpredis and redis-py, but not the clients that match the whole word, such as our own. The recommended settings make redis-py name itself.
+**Fix.** Both guesses are gone. These clients send the same bytes, and each pair needs opposite replies. A code such as `CLUSTERDOWN:` would suit both phpredis and redis-py, but not the clients that match the whole word, such as our own. The recommended settings make redis-py name itself.
+A third guess stays: a first `hello` in lower case is go-redis. A nameless ioredis 6 sends that too, but what it then gets is `ASK`, which it follows.
 
 **Test.** `TestANamelessClientIsRedirectedBehindAWriteThatRan` and `TestRedisPyIsNeverToldThatTheClusterIsDown`. The first replaces a test of the guess.
 
-**Cost.** redis-rb's direct pipelines repeat as often as before the guess, and so do those of redis-py 4.3 on its default options, and of go-redis with `DisableIdentity`.
+**Cost.** redis-rb's direct pipelines repeat as often as before the guess, and so do those of redis-py 4.3 on its default options.

@@ -39,8 +39,9 @@ const keptArgs = 1024
 type Parser struct {
 	Limits Limits
 
-	args  [][]byte
-	words []byte // an inline request's arguments, unquoted
+	args   [][]byte
+	words  []byte // an inline request's arguments, unquoted
+	inline bool
 
 	// How far an incomplete request has been checked, and how many arguments it lacks.
 	// They are offsets, because the caller may move the bytes.
@@ -63,7 +64,7 @@ func (p *Parser) Parse(buf []byte) (args [][]byte, n int, err error) {
 	if len(buf) == 0 {
 		return nil, 0, nil
 	}
-	if buf[0] != '*' {
+	if p.inline = buf[0] != '*'; p.inline {
 		return p.parseInline(buf)
 	}
 	if p.checked > 0 {
@@ -86,6 +87,9 @@ func (p *Parser) Parse(buf []byte) (args [][]byte, n int, err error) {
 	}
 	return p.args, n, nil
 }
+
+// Inline reports whether the last request was a line of words.
+func (p *Parser) Inline() bool { return p.inline }
 
 // Needs is the least length that an incomplete request will have, by what it has declared so far.
 func (p *Parser) Needs() int {

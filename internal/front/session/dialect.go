@@ -14,7 +14,8 @@ import (
 type dialect uint8
 
 const (
-	plain dialect = iota
+	unheard dialect = iota
+	plain
 	// goRedis resends a node's share if the first reply is TRYAGAIN or CLUSTERDOWN (refusals.go).
 	goRedis
 	// redisPy resends every node's share if any reply is CLUSTERDOWN, which in Redis means that no node has run its own.
@@ -27,10 +28,19 @@ const (
 // askPause is that pause, and is as long as the one that ioredis makes after TRYAGAIN.
 const askPause = 100 * time.Millisecond
 
-// dialect goes by the name that a client gives. Nameless ones look alike, and the words that spare one mislead another
-// (journal/bugs/guessed-libraries-misled-others.md).
+// guessDialect knows go-redis with DisableIdentity by its first command. Other nameless libraries look like each other, and
+// the words that spare one mislead another (journal/bugs/guessed-libraries-misled-others.md).
+func guessDialect(name []byte, inline bool) dialect {
+	if string(name) == "hello" && !inline {
+		return goRedis
+	}
+	return plain
+}
+
 func (s *session) dialect() dialect {
 	switch name := s.client.Labels().LibName; {
+	case name == "":
+		return s.guessed
 	case strings.HasPrefix(name, "go-redis"):
 		return goRedis
 	case strings.HasPrefix(name, "redis-py"):

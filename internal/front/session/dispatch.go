@@ -19,7 +19,9 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		s.countKeyless(spec)
 	}
 	if s.unsent() == 0 {
-		s.keyedFirst = keyed && !s.multi.open
+		if s.keyedFirst = keyed && !s.multi.open; s.guessed == unheard {
+			s.guessed = guessDialect(args[0], s.parser.Inline())
+		}
 	}
 	if keyed {
 		s.call.Args = args

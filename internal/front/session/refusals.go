@@ -66,7 +66,8 @@ type refusals struct {
 
 // pipeline is what a session knows of the requests since it last owed no reply.
 type pipeline struct {
-	keyedFirst bool // the first had keys
+	guessed    dialect // for the connection's life
+	keyedFirst bool    // the first had keys
 }
 
 // endBurst forgets the refusals once they have been sent. Call it when no input is left.

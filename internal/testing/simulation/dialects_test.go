@@ -33,6 +33,15 @@ func TestRedisPyIsNeverToldThatTheClusterIsDown(t *testing.T) {
 	})
 }
 
+func TestGoRedisIsKnownWithoutItsName(t *testing.T) {
+	playHalfDown(t, func(c *cluster, k *caller, down, _ string, fail func()) {
+		k.send(asArrays("hello 3")).next()
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		k.send(asArrays("get " + down)).expect("-ASK")
+	})
+}
+
 // An old ioredis writes in lower case, as redis-rb does, and keeps its order only after MOVED.
 func TestANamelessClientIsRedirectedBehindAWriteThatRan(t *testing.T) {
 	play(t, fourNodes, func(c *cluster) {
