@@ -69,6 +69,8 @@ type Call struct {
 	Server Server
 	// Channels is nil on a gateway, which runs none of the commands that need it.
 	Channels Channels
+	// HandedOver adds up the bytes that commands have removed and replied with, less those that others have added.
+	HandedOver int
 
 	unvisited int // the part of its size that a search did not need
 }
@@ -89,8 +91,14 @@ func (s *Spec) Perform(c *Call) error {
 	}
 	if c.Tx.LeftDue() == nil { // finding the command's size may have set it
 		c.Tx.Reading = !s.Write
+		replied, logged := len(c.Out.Buf), c.Tx.LoggedBytes()
 		s.Run(c)
 		c.Tx.Reading = false
+		if logged = c.Tx.LoggedBytes() - logged; s.Grows {
+			c.HandedOver -= logged
+		} else if s.HandsOver && logged > 0 {
+			c.HandedOver += len(c.Out.Buf) - replied
+		}
 	}
 	switch {
 	case c.Tx.LeftDue() != nil:

@@ -51,11 +51,6 @@ func (j *job) writes() bool {
 	return slices.ContainsFunc(j.steps, func(st step) bool { return st.spec.Write })
 }
 
-// onlyHandsOver reports that the job's reply is what it has removed, and so needs no more memory than that had.
-func (j *job) onlyHandsOver() bool {
-	return !slices.ContainsFunc(j.steps, func(st step) bool { return !st.spec.HandsOver || st.spec.Grows })
-}
-
 func (j *job) traits() (writes, grows, plain bool) {
 	writes, plain = j.numbered != nil, true
 	for _, st := range j.steps {

@@ -58,7 +58,7 @@ func (x *executor) Reserve(bytes int) bool {
 func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, steps int) error {
 	out := call.Out
 	before := out.Buf
-	out.Room = x
+	out.Room, call.HandedOver = x, 0
 	err := x.runObserved(j, call, t, steps)
 	if len(x.mail) > 0 {
 		err = x.takeMail(j, t, &out.Buf, len(before), err)
@@ -66,8 +66,11 @@ func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, step
 	if out.Room = nil; err == nil && cap(out.Buf) > cap(before) {
 		x.Reserve(cap(out.Buf)) // it may have grown by many small parts
 	}
-	if err == nil && x.lacks == 0 && j.numbered != nil && !t.MayStore(out.Buf[len(before):]) && !j.onlyHandsOver() {
-		err = errNoRoomForReply
+	if err == nil && x.lacks == 0 && j.numbered != nil {
+		// What the job has popped needs no more memory as a stored reply than it had.
+		if reply := out.Buf[len(before):]; !t.MayStore(reply[min(max(call.HandedOver, 0), len(reply)):]) {
+			err = errNoRoomForReply
+		}
 	}
 	if x.lacks == 0 {
 		return err

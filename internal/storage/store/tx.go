@@ -70,6 +70,9 @@ func (tx *Tx) NowUs(clockUs int64) int64 {
 // After Commit it is good until the next Release.
 func (tx *Tx) Changes() (buf []byte, count int) { return tx.buf, tx.count }
 
+// LoggedBytes is the size of the changes so far.
+func (tx *Tx) LoggedBytes() int { return len(tx.buf) - tx.start }
+
 // Commit keeps the undo under i, which must not be below any earlier commit's that is still held.
 func (tx *Tx) Commit(i record.Index) {
 	if tx.ended = true; tx.Expired > 0 {

@@ -27,22 +27,42 @@ func TestStoredRepliesStopGrowingAtTheMemoryLimit(t *testing.T) {
 	})
 }
 
+// crowd lowers a node's limit, and has a client that never comes back leave it full of replies with key's value.
+func crowd(c *cluster, s *server, key string) {
+	s.reconfigure(func(l *node.Limits) { l.MemoryLimit = 4 << 20 })
+	dead, number := c.call(s).openID(0), 1
+	for number < 2500 && dead.write(number, 1, "GET "+key).next().Parts[1].Text == "done" {
+		number++
+	}
+}
+
 func TestADeadClientsRepliesStopNoDeleteOrPop(t *testing.T) {
 	play(t, oneNodeOfTwoPartitions, func(c *cluster) {
 		s, key, element := c.servers[0], c.keyIn(0), strings.Repeat("x", 4000)
 		queue := "{" + key + "}queue"
 		c.call(s).send("SETRANGE "+key+" 20000 x", "RPUSH "+queue+" "+element+" "+element).expect(":", ":2")
-		s.reconfigure(func(l *node.Limits) { l.MemoryLimit = 4 << 20 })
+		crowd(c, s, key)
 		defer s.reconfigure(func(*node.Limits) {})
-		dead, number := c.call(s).openID(0), 1
-		for number < 2500 && dead.write(number, 1, "GET "+key).next().Parts[1].Text == "done" {
-			number++
-		}
 
 		w := c.call(s).openID(0)
 		w.write(1, 1, "GET "+key).expect(answer(1, "done", "-OOM"))
 		w.write(2, 2, "LPOP "+queue).expect(answer(2, "done", "$4000"))
 		w.write(3, 3, "GETRANGE "+key+" 0 3999").expect(answer(3, "done", "$4000")) // in the room of the last reply
 		w.write(4, 4, "DEL "+queue).expect(answer(4, "done", ":1"))
+	})
+}
+
+func TestADeadClientsRepliesStopNoPopByAScript(t *testing.T) {
+	play(t, oneNodeOfTwoPartitions, func(c *cluster) {
+		s, key, element := c.servers[0], c.keyIn(0), strings.Repeat("x", 4000)
+		queue := "{" + key + "}queue"
+		c.call(s).send("SETRANGE "+key+" 20000 x", "RPUSH "+queue+" "+element+" "+element).expect(":", ":2")
+		crowd(c, s, key)
+		defer s.reconfigure(func(*node.Limits) {})
+
+		w, eval := c.call(s).openID(0), func(source string) string { return `EVAL "` + source + `" 1 ` + queue }
+		w.write(1, 1, eval("local\\x20e=redis.call('lpop',KEYS[1])redis.call('rpush',KEYS[1],e)return(e)")).expect(answer(1, "done", "-OOM"))
+		w.write(2, 2, eval("return(redis.call('lpop',KEYS[1]):rep(2))")).expect(answer(2, "done", "-OOM"))
+		w.write(3, 3, eval("return(redis.call('lpop',KEYS[1]))")).expect(answer(3, "done", "$4000"))
 	})
 }
