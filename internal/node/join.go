@@ -68,7 +68,7 @@ func (n *Node) settle(id *identity, first *partmap.Map) (err error) {
 	if first != nil {
 		err = consensus.Create(n.host, id.Node, first)
 	} else {
-		err = consensus.Join(n.host, id.Node, id.Directory)
+		err = consensus.Join(n.host, partmap.Member{Node: id.Node, Boot: n.boot}, id.Directory)
 	}
 	if err == nil {
 		err = n.folder.saveIdentity(id)

@@ -95,10 +95,10 @@ func Create(h host.Host, self partmap.NodeID, m *partmap.Map) error {
 }
 
 // Join writes the Raft file of a node that joins with an empty folder. So a voter that finds none later has lost it. One
-// that is a voter already has lost its disk.
-func Join(h host.Host, self partmap.NodeID, directory *partmap.Map) error {
-	n := directory.Node(self)
-	return newFile(h, directory, self).replace(peer.Encode(&update{Snapshot: &snapshot{}, Emptied: n != nil && n.Voter}))
+// that joined in an earlier boot has lost its disk, and may have voted whatever the directory says, since that may be old.
+func Join(h host.Host, self partmap.Member, directory *partmap.Map) error {
+	n := directory.Node(self.Node)
+	return newFile(h, directory, self.Node).replace(peer.Encode(&update{Snapshot: &snapshot{}, Emptied: n != nil && n.FirstBoot != self.Boot}))
 }
 
 // isLong reports that the file should start afresh, while most of its reserve is left.

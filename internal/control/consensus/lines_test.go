@@ -103,7 +103,7 @@ func TestForcedVoteLowersAFloorThatNobodyReaches(t *testing.T) {
 	a.await("a leader", among(2, 3), func() bool { return a.leader() != nil && a.leader() != n[1] })
 }
 
-func TestAnEmptiedNodeThatVotesNoMoreHoldsUpNobody(t *testing.T) {
+func TestAnEmptiedNodeThatIsBeingAddedHoldsUpNobody(t *testing.T) {
 	a, n := convene(t, 3)
 	a.passes = nothing
 	a.emptyDisk(n[3])
@@ -135,5 +135,26 @@ func TestANewLineIsOnDiskBeforeAnybodyHearsOfIt(t *testing.T) {
 	a.passes = nothing
 	if a.restart(first); first.view.Line == 0 {
 		t.Error("a power cut has taken it back")
+	}
+}
+
+func TestEmptiedVotersThatAreGivenAnOldDirectoryStartANewLine(t *testing.T) {
+	a, n := convene(t, 3)
+	a.commit(n[1], "lost", among(1, 2))
+	a.passes = nothing
+	for _, v := range n[1:3] {
+		joined := *a.first.Node(v.id)
+		joined.Voter = false
+		v.view = a.first.Apply(&partmap.Command{Base: a.first.Index, Nodes: []*partmap.Node{&joined}}, a.first.Index)
+		v.PowerCut()
+		v.Disk().Wipe()
+		must(0, Join(v.Boot(), partmap.Member{Node: v.id, Boot: v.boot + 1}, v.view))
+		v.Process().Kill()
+		a.restart(v)
+	}
+	a.run(nothing, time.Second)
+	n[1].view, n[2].view = n[3].view, n[3].view
+	if a.agree(); n[3].view.Line == 0 {
+		t.Error("the map went back, and does not say so")
 	}
 }

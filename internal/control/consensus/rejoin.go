@@ -136,8 +136,7 @@ func (g *Group) runRejoin(now host.Instant) host.Instant {
 		g.abstaining, g.problem = false, ""
 		return host.Never
 	case g.abstaining && !g.wanted && (self == nil || !self.Voter):
-		// A former voter never has its reports, and those that still ask for its own would wait for ever.
-		g.canvass, g.problem, g.emptied = nil, "", false
+		g.canvass, g.problem = nil, ""
 		return host.Never
 	case g.abstaining:
 		if ready := g.bootAt.Add(g.Timing.Candidacy + g.Timing.Candidacy/16); now < ready && g.View().Founders+len(g.View().Nodes) > 2 {
@@ -283,7 +282,8 @@ func (g *Group) tally() (silent []partmap.NodeID, lacking int) {
 		others := without(v.IDs, g.Self.Node)
 		needed := min(len(v.IDs)-len(v.IDs)/2, len(others))
 		for _, id := range others {
-			if s := g.reports[id]; s != nil && !s.Emptied {
+			// One that is just being added may not know it, and would then never ask for reports of its own.
+			if s := g.reports[id]; s != nil && (!s.Emptied || id == v.Added) {
 				needed--
 			} else if !slices.Contains(silent, id) {
 				silent = append(silent, id)

@@ -83,7 +83,7 @@ func (v *voter) serve(p *simhost.Process) (err error) {
 		if !a.aware {
 			known = &partmap.Map{Settings: known.Settings}
 		}
-		err = consensus.Join(p, v.id, known)
+		err = consensus.Join(p, self, known)
 	}
 	if err != nil {
 		return err
