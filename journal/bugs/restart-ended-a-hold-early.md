@@ -6,9 +6,9 @@
 
 **Cause.** The lag was only in memory, so a restarted active jumped forward to its node's clock.
 
-**Fix.** An active that has heard no predecessor assumes the largest lag that can be left: 250 ms, less what would have been made up since the log's last record.
-Keeping the real lag in the branch record would be exact, but changes a format for a lateness that is allowed anyway.
+**Fix.** The branch record says when the lag will have been made up, and a restarted active goes on with what is left.
+At first it assumed the largest lag, 250 ms. That let a restart lengthen keys' lives, which the promises had not allowed, and left no margin for the next handover.
 
-**Test.** `TestARestartOfAllMembersEndsNoHoldEarly`.
+**Tests.** `TestARestartOfAllMembersEndsNoHoldEarly`, `TestARestartOfAllMembersLengthensNoLife`.
 
-**Cost.** For up to 50 s after such a restart, a partition's time is up to 250 ms behind, so earlier keys and times of day expire that much late.
+**Cost.** A branch record that begins with a lag is up to 16 bytes longer. One that an earlier release wrote has no lag, so the restart of the upgrade can still end a hold up to 250 ms early.

@@ -8,15 +8,23 @@ import (
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
 )
 
-// The clock is corrected by at most one part in slewRatio of the time that passes.
-const slewRatio = 100
+const (
+	// The clock is corrected by at most one part in slewRatio of the time that passes.
+	slewRatio = 100
+	// inStep is how far it may be from its peers' clocks before it takes their time, if it can.
+	inStep = 10 * time.Millisecond
+)
 
 // Clock is the cluster's steady clock, by which deadlines and records are kept.
 //
 // It cannot jump, or one wrong wall clock would free every held seat. It starts from the median of the
 // peers' steady clocks, advances with the host's, and only slews towards the median of their wall clocks.
+//
+// The nodes' steady clocks must stay together, or a partition's time would jump when it moves. A node that was paused or
+// cut off has missed their slewing. It has lost its actives too, so it can simply take their time.
 //
 // Slewing would take days to follow wall clocks that were put right by an hour. So when most of them agree
 // on a time that is further off than Timing.ClockStep, the clock runs on as it was, and the controller puts
@@ -46,6 +54,7 @@ func (c *Clock) NowUs(now host.Instant) int64 {
 type readings struct {
 	walls  []time.Duration
 	clocks []time.Duration // the peers' steady ones, where they are set
+	latest []time.Duration // the same, if their heartbeats took as long as they can have
 	logged time.Duration   // the newest time that any has in a log, while the clock is not set
 }
 
@@ -62,6 +71,7 @@ func (a *Agent) readClocks(now host.Instant) readings {
 		}
 		if r.walls = append(r.walls, offsetOf(p.last.WallMs, p.lastAt)); p.last.ClockMs != 0 {
 			r.clocks = append(r.clocks, offsetOf(p.last.ClockMs, p.lastAt))
+			r.latest = append(r.latest, offsetOf(p.last.ClockMs+1, p.lastAt)+p.lastTrip)
 		}
 		loggedMs = max(loggedMs, p.last.LoggedMs)
 	}
@@ -90,6 +100,24 @@ func (r *readings) wall(passed, step time.Duration) time.Duration {
 	return earlier
 }
 
+// behind returns how far a clock is surely behind most of the nodes' steady clocks. It is negative if that is ahead.
+func (r *readings) behind(own time.Duration) time.Duration {
+	if by := median(append(slices.Clone(r.clocks), own)) - own; by > 0 {
+		return by
+	}
+	latest := slices.Sorted(slices.Values(append(r.latest, own)))
+	return min(latest[len(latest)/2]-own, 0)
+}
+
+// keepInStep returns what to add to the clock to follow the peers'. Nothing is added while keys expire by it.
+func (a *Agent) keepInStep(behind time.Duration) time.Duration {
+	leads := func(p record.PartitionID) bool { return a.view().Entries[p].Active == a.self }
+	if behind.Abs() <= inStep || slices.ContainsFunc(a.own, leads) {
+		return 0
+	}
+	return behind
+}
+
 // setClock sets or slews the clock. As the controller, it also keeps the map's skew right.
 func (a *Agent) setClock(now host.Instant) {
 	r, m, step := a.readClocks(now), a.view(), a.Timing.ClockStep
@@ -97,8 +125,9 @@ func (a *Agent) setClock(now host.Instant) {
 	enough := len(r.walls) >= min(3, len(m.Nodes)) // for a median to outvote one wrong clock
 	wall := r.wall(cmp.Or(offset, r.logged)-skew, step)
 	switch {
-	case offset != 0 && enough:
+	case offset != 0 && (enough || len(m.Nodes) == 3 && len(r.walls) == 2 && r.agreed(step)): // whatever the third shows
 		most := a.period / slewRatio
+		offset += a.keepInStep(r.behind(offset))
 		a.Clock.offset.Store(int64(offset + min(max(wall+skew-offset, -most), most)))
 		if found := median(append(r.clocks, offset)) - wall; (found-skew).Abs() > step && r.agreed(step) {
 			if found.Abs() <= step/10 { // the wall clocks are back where they were

@@ -38,7 +38,8 @@ type heartbeats struct {
 	last     beat         // that it sent
 	lastBy   partmap.Member
 	lastAt   host.Instant
-	echo     host.Instant // the newest Asked that it has echoed
+	lastTrip time.Duration // which is the most that it can have been on its way
+	echo     host.Instant  // the newest Asked that it has echoed
 	redialAt host.Instant
 }
 
@@ -96,6 +97,7 @@ func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
 		return // overtaken on the other connection
 	}
 	p.last, p.lastBy, p.lastAt = *b, p.caller.Member, now
+	p.lastTrip = max(now.Sub(b.Echo)-b.Held, 0)
 	heard := detect.Heartbeat{Next: b.Next, Vitals: b.Vitals}
 	if b.EchoBoot == a.self.Boot && b.Echo > p.echo {
 		heard.Asked, heard.Trip, p.echo = b.Echo, now.Sub(b.Echo)-b.Held, b.Echo

@@ -21,7 +21,7 @@ const (
 // Nodes' clocks can differ by tens of milliseconds, and a new active whose clock is ahead would expire keys early by
 // that much. But a record cannot arrive before it was stamped, so the last record that a copy was sent shows a time
 // that its active had reached. When the copy takes over it counts on from there, and slowly catches up with its own
-// node's clock. A copy that has restarted cannot know how much of such a lag was left, so it takes the most.
+// node's clock. The branch record says when it will have, so that a copy which has restarted goes on with the same lag.
 type clock struct {
 	heardMs int64        // the time of the last record from an active
 	heardAt host.Instant // when it came, or 0 if this copy has led since
@@ -35,15 +35,21 @@ func (c *Copy) takeOver(nodeMs int64, now host.Instant) {
 	if k := &c.clock; k.heardAt != 0 {
 		ahead := nodeMs - k.heardMs - now.Sub(k.heardAt).Milliseconds()
 		*k = clock{lagMs: min(max(ahead, 0), mostLagMs), since: now}
-	} else if k.since == 0 && c.log.last.Index > 0 {
-		madeUp := max(nodeMs-c.log.timeMs, 0) / lagRatio
-		*k = clock{lagMs: max(mostLagMs-madeUp, 0), since: now}
 	} else if k.since == 0 {
-		k.since = now
+		left := (c.log.branch.LevelMs - nodeMs + lagRatio - 1) / lagRatio
+		*k = clock{lagMs: min(max(left, 0), mostLagMs), since: now}
 	}
 	if c.log.timeMs > nodeMs-min(c.clock.lag(now), 0)+mostLagMs {
 		c.clock = clock{lagMs: nodeMs - c.log.timeMs, since: now}
 	}
+}
+
+// levelMs is what the node's clock will show when no lag is left, or 0 if there is none.
+func (k *clock) levelMs(nodeMs int64, now host.Instant) int64 {
+	if lag := k.lag(now); lag > 0 {
+		return nodeMs + lag*lagRatio
+	}
+	return 0
 }
 
 // lag is what is left of lagMs, which is negative if the partition is ahead of its node.

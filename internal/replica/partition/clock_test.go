@@ -87,3 +87,18 @@ func TestTimeDoesNotSpendTheJournalsReserve(t *testing.T) {
 	want(t, "it is refused", txn.Commit(false, new(partition.Gate)) != nil, true)
 	want(t, "the log's end", a.Marks().Last, before)
 }
+
+func TestARestartOfAllMembersLengthensNoLife(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.run(1, a, b, c)
+	b.restart()
+	c.restart()
+	k.epoch(partmap.Recovery, set(b, c))
+	k.settle(b, c)
+	var txn partition.Txn
+	want(k, "verdict", b.Begin(&txn, 0, false, b.request(new(bell))).Outcome, partition.Go)
+	defer txn.Abort(false)
+	if behind := b.nowMs() - txn.Tx.Now(); behind > 0 {
+		t.Errorf("the partition is %d ms behind its node", behind)
+	}
+}

@@ -144,6 +144,7 @@ func (c *Copy) appendBranch(t *Tick) {
 		Lossy: c.log.branchAt(c.log.last.Index).Epoch() < t.Map.LossEpoch(c.id), SkewMs: t.Map.SkewMs,
 	}
 	c.takeOver(t.NowMs, t.Now)
+	branch.LevelMs = c.clock.levelMs(t.NowMs, t.Now)
 	c.becomeOpening(branch, max(c.timeMs(t.NowMs, t.Now), c.log.timeMs+1)) // see logTime
 	if c.opensSoon(t) && c.applyTail() {
 		c.becomeResuming()

@@ -42,18 +42,28 @@ type Branch struct {
 	LossMs int64 `cbor:",omitempty"`
 	// SkewMs is how far the times in the branch's records are ahead of the time of day.
 	SkewMs int64 `cbor:",omitempty"`
+	// LevelMs is when the partition's time catches up with its active's clock, or 0 if it did not begin behind that.
+	LevelMs int64 `cbor:",omitempty"`
 }
 
-const branchBodyBytes, skewBytes = 9, 8
+const branchBodyBytes, skewBytes, levelBytes = 9, 8, 8
 
-// Record encodes b as | id: 8 | lossy: 1 | skew: 8, unless it is zero |.
+func isBranch(body []byte) bool {
+	extra := len(body) - branchBodyBytes
+	return extra == 0 || extra == skewBytes || extra == skewBytes+levelBytes
+}
+
+// Record encodes b as | id: 8 | lossy: 1 | skew: 8 | level: 8 |, without the zeros among those two at the end.
 func (b Branch) Record(timeMs int64) Record {
 	body := append(binary.LittleEndian.AppendUint64(Start(nil), uint64(b.ID)), 0)
 	if b.Lossy {
 		body[len(body)-1] = 1
 	}
-	if b.SkewMs != 0 {
+	if b.SkewMs != 0 || b.LevelMs != 0 {
 		body = binary.LittleEndian.AppendUint64(body, uint64(b.SkewMs))
+	}
+	if b.LevelMs != 0 {
+		body = binary.LittleEndian.AppendUint64(body, uint64(b.LevelMs))
 	}
 	return Finish(body, KindBranch, b.Seq, timeMs)
 }
@@ -65,7 +75,9 @@ func (r Record) Branch(i Index) Branch {
 		b.LossMs = r.TimeMs()
 	}
 	if skew := r.Body()[branchBodyBytes:]; len(skew) > 0 {
-		b.SkewMs = int64(binary.LittleEndian.Uint64(skew))
+		if b.SkewMs = int64(binary.LittleEndian.Uint64(skew)); len(skew) > skewBytes {
+			b.LevelMs = int64(binary.LittleEndian.Uint64(skew[skewBytes:]))
+		}
 	}
 	return b
 }

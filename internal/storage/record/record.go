@@ -87,7 +87,7 @@ func (run Run) Check() (count int, err error) {
 			return 0, ErrMalformed
 		}
 		ok := r.Kind() == KindChanges ||
-			r.Kind() == KindBranch && (len(r.Body()) == branchBodyBytes || len(r.Body()) == branchBodyBytes+skewBytes) ||
+			r.Kind() == KindBranch && isBranch(r.Body()) ||
 			r.Kind() == KindConsumer && isConsumer(r.Body()) ||
 			r.Kind() == KindMessage && isMessage(r.Body())
 		if !ok {

@@ -24,6 +24,8 @@ type Options struct {
 	// ExpirySlack is how much sooner than its deadline a key may expire, since the
 	// nodes' clocks differ from each other and from the record's.
 	ExpirySlack time.Duration
+	// Shortening is the share of its lifetime by which a key may expire sooner still.
+	Shortening float64
 	// OldCopies says that a forced recovery may have started from a copy that had missed role changes. Such a copy may end
 	// in writes that were abandoned, and nothing is left to tell them from saved ones.
 	OldCopies bool

@@ -22,6 +22,7 @@ const (
 type machine struct {
 	keys    keyspace
 	sent    int64    // no deadline set by the call counts from earlier than this
+	haste   float64  // see Options.Shortening
 	written []string // the keys that the call has changed
 }
 
@@ -238,7 +239,7 @@ func (m *machine) storeIf(changed bool, e entry) any {
 }
 
 func (m *machine) due(milliseconds string) int64 {
-	return m.sent + number(milliseconds)*int64(time.Millisecond)
+	return m.sent + int64(float64(number(milliseconds))*float64(time.Millisecond)*(1-m.haste))
 }
 
 func (e entry) text() any {

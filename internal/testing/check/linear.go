@@ -22,6 +22,7 @@ import (
 type groupModel struct {
 	guide []step
 	slack int64
+	haste float64
 	// These excuse one kind of fault each, to tell which of them broke a history.
 	refusalsInDoubt, anyOrder, lateDoubts, repeats bool
 	// If rationed, only so many pipelines in doubt may take effect in gaps, where no stream says which did.
@@ -73,7 +74,7 @@ func (k *checker) checkGroup(p *partition, tag string) {
 		return
 	}
 	k.report.Groups++
-	model := groupModel{guide: p.guide(tag), slack: int64(k.ExpirySlack)}
+	model := groupModel{guide: p.guide(tag), slack: int64(k.ExpirySlack), haste: k.Shortening}
 	strict, verdict := model, porcupine.Illegal
 	for strict.rationed = true; verdict == porcupine.Illegal && strict.ration <= maxRation; strict.ration++ {
 		if verdict = strict.search(calls).run(k.Timeout); verdict == porcupine.Ok {
@@ -106,15 +107,15 @@ func (k *checker) diagnose(m groupModel, calls []*call) (Rule, string) {
 	switch {
 	case passes(groupModel{guide: m.guide, slack: forever}):
 		return RuleExpiry, "a key expired before its deadline"
-	case passes(groupModel{guide: m.guide, slack: m.slack, refusalsInDoubt: true}):
+	case passes(groupModel{guide: m.guide, slack: m.slack, haste: m.haste, refusalsInDoubt: true}):
 		return RuleRefused, "a refused call took effect"
-	case passes(groupModel{guide: m.guide, slack: m.slack, lateDoubts: true}):
+	case passes(groupModel{guide: m.guide, slack: m.slack, haste: m.haste, lateDoubts: true}):
 		return RuleDoubt, "a write in doubt took effect after a later call of its connection"
-	case passes(groupModel{guide: m.guide, slack: m.slack, anyOrder: true}):
+	case passes(groupModel{guide: m.guide, slack: m.slack, haste: m.haste, anyOrder: true}):
 		return RulePipeline, "one connection's calls took effect out of order"
-	case passes(groupModel{guide: m.guide, slack: m.slack, repeats: true}):
+	case passes(groupModel{guide: m.guide, slack: m.slack, haste: m.haste, repeats: true}):
 		return RuleOnce, "a write through a gateway took effect twice"
-	case passes(groupModel{guide: []step{{gap: true}}, slack: m.slack}):
+	case passes(groupModel{guide: []step{{gap: true}}, slack: m.slack, haste: m.haste}):
 		return RuleStreamed, "the replies fit each other, but not the stream"
 	}
 	return RuleLinearizable, "no order of the calls gives their replies"
@@ -291,7 +292,7 @@ func (m groupModel) run(states []groupState, s groupState, op *operation, free b
 	if op.guarded && s.lanes[op.lane].watching == "" {
 		return states
 	}
-	machine := machine{keys: s.keys, sent: op.sent}
+	machine := machine{keys: s.keys, sent: op.sent, haste: m.haste}
 	if reply := machine.call(op.Commands); !op.inDoubt && !equalReplies(reply, op.reply) {
 		return states
 	}

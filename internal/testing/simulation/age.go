@@ -23,13 +23,12 @@ type moment struct {
 }
 
 func (c *cluster) noteMoments() {
-	if c.shape.node.HistoryAge == 0 || c.latest == nil {
+	if c.noteClocks(); c.shape.node.HistoryAge == 0 || c.latest == nil {
 		return
 	}
 	if c.timelines == nil {
 		c.timelines = map[int][]moment{}
 	}
-	c.noteClocks()
 	for p, e := range c.latest.Used() {
 		for _, s := range c.servers {
 			if s.view() == nil {
@@ -54,6 +53,15 @@ func (c *cluster) noteClocks() {
 	if len(clocks) > 0 {
 		c.clockSpread = max(c.clockSpread, time.Duration(slices.Max(clocks)-slices.Min(clocks))*time.Millisecond)
 	}
+}
+
+// mostJump is how far a partition's time may have jumped forward, in a run whose clocks drift faster than slewing can follow.
+// That is how far they have been seen to differ. After a restart of all members, it goes by their wall clocks instead.
+func (c *cluster) mostJump() time.Duration {
+	if c.counts["epochs: recovery"]+c.counts["epochs: forced-recovery"] > 0 {
+		return c.world.Now() / 20
+	}
+	return c.clockSpread
 }
 
 // ageOf returns the most that the last change of a trim can be old, by the simulator's own clock. If a gap follows what

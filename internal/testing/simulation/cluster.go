@@ -76,7 +76,7 @@ type cluster struct {
 	record      *check.Recorder
 	epochs      map[epochID]*epoch
 	timelines   map[int][]moment // by partition, if there is a limit on age
-	clockSpread time.Duration    // the furthest that the nodes' clocks have been apart, if there is one
+	clockSpread time.Duration    // the furthest that the nodes' clocks have been apart
 	storm
 	rescue
 }
@@ -102,10 +102,11 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	if err != nil {
 		return err
 	}
-	options := check.Options{OldCopies: c.treasure != nil}
+	options := check.Options{OldCopies: c.treasure != nil, ExpirySlack: 3 * time.Millisecond, Shortening: 0.015}
 	if c.shape.drifts { // the clocks of deadlines drift too
-		options.ExpirySlack = check.DefaultExpirySlack + r.world.Now()/20
 		options.ClockDrift = 0.025
+		options.Shortening += options.ClockDrift
+		options.ExpirySlack += c.mostJump()
 	}
 	report := check.Check(c.record.Events(), options)
 	for what, n := range map[string]int{

@@ -12,11 +12,7 @@ import (
 // It runs the whole control plane up to eight times as fast, and then moves single durations as far as Check allows.
 func (s shape) withOtherTiming(r *run) shape {
 	chosen := timing.New(s.node.FailureTimeout, s.node.RebuildAfter)
-	if s.node.Timing = chosen; s.drifts {
-		// Clocks that drift by seconds would count as corrected, which rightly changes the dates of the
-		// deadlines in a later snapshot. The checker expects each to keep the date that its change gave.
-		chosen.ClockStep = time.Minute
-	}
+	s.node.Timing = chosen
 	if r.oneIn(2) {
 		return s
 	}

@@ -28,3 +28,53 @@ func TestOfTwoClocksTheOneThatIsBehindTheLogLoses(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoOfThreeClocksThatAgreeAreFollowed(t *testing.T) {
+	underSeeds(t, "one node is down", 2, func(t *testing.T, r *run) {
+		shape := shape{Init: admin.Init{Nodes: 3, Partitions: 1, Copies: 3, MinCopies: 2}, node: newShape(r).node, zones: 1}
+		err := runCluster(r, shape, func(c *cluster) error {
+			c.restartWithClocks(time.Hour)
+			c.held = true
+			kill(c, c.servers[2])
+			c.expect(c.pass(time.Second))
+			c.setClocks(-time.Hour)
+			c.expect(c.pass(2 * time.Second))
+			c.expectRightDeadlines()
+			c.heal()
+			return c.settle()
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestANodeThatMissedTheSlewingEndsNoHoldEarlyOrLate(t *testing.T) {
+	for _, step := range []time.Duration{-950 * ms, 950 * ms} {
+		underSeeds(t, step.String(), 1, func(t *testing.T, r *run) {
+			shape := shape{Init: admin.Init{Nodes: 4, Partitions: 1, Copies: 4, MinCopies: 2}, node: newShape(r).node, zones: 1}
+			shape.node.RebuildAfter = time.Hour
+			err := runCluster(r, shape, func(c *cluster) error {
+				c.held = true
+				c.expect(c.settle())
+				active := c.latest.Entries[0].Active
+				c.setClocks(step)
+				pause(c, c.serverOf(active.Node))
+				c.expect(c.pass(55 * time.Second))
+				c.askActive("+OK", "SET seat ann PX 5000")
+				set := c.world.Now()
+				c.heal()
+				if c.expect(c.pass(4900 * ms)); c.latest.Entries[0].Active != active {
+					c.violate("the node has not got its partition back")
+				}
+				c.askActive(":1", "EXISTS seat")
+				c.expect(c.pass(set + 5300*ms - c.world.Now()))
+				c.askActive(":0", "EXISTS seat")
+				return c.settle()
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
