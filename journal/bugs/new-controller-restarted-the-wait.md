@@ -12,3 +12,6 @@ but after a long stop of the whole cluster it would give up the nodes that were 
 **Test.** `TestANewControllerDoesNotStartTheGracePeriodAgain`.
 
 **Cost.** Reports have one more field.
+
+**Nodes that are up.** The count for one that stays cut off, or keeps failing and returning, still began again, since no map shows those. Its peers now report it once that has lasted for the grace period.
+A new controller still sees the cut, or three more failures, for itself. `TestANewControllerDoesNotStartTheCountAgainForANodeThatIsUp` shows it.

@@ -11,3 +11,6 @@
 **Test.** `TestStatusReachesANodeThatIsCutOffFromTheController`.
 
 **Cost.** None.
+
+**A path that loses only large packets** showed the same, as another tester found. The node's short reports reached the controller, so it stayed up, but its census did not.
+The controller now asks another node about the voters that are up and have not answered, which can take a quarter of a second more. `TestStatusReachesAVoterWhoseAnswerDoesNotReachTheController` shows it, with a slow path.

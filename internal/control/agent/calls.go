@@ -12,12 +12,13 @@ import (
 // Request is a call from one node to another. One of Join, Admin, Census and Totals is set, or else only Scope.
 type Request struct {
 	ID       uint64
-	Removals int            `cbor:",omitempty"` // with a Join
-	Join     *partmap.Node  `cbor:",omitempty"`
-	Admin    *admin.Request `cbor:",omitempty"`
-	Census   *Question      `cbor:",omitempty"`
-	Totals   *admin.Totals  `cbor:",omitempty"`
-	Scope    Scope          `cbor:",omitempty"`
+	Removals int              `cbor:",omitempty"` // with a Join
+	Join     *partmap.Node    `cbor:",omitempty"`
+	Admin    *admin.Request   `cbor:",omitempty"`
+	Census   *Question        `cbor:",omitempty"`
+	Totals   *admin.Totals    `cbor:",omitempty"`
+	Scope    Scope            `cbor:",omitempty"`
+	Nodes    []partmap.NodeID `cbor:",omitempty"` // with the scope Named
 }
 
 // Response answers a Request.
@@ -103,7 +104,7 @@ func (a *Agent) serve(from partmap.NodeID, q *Request) {
 	case q.Census != nil:
 		respond(&Response{Censuses: []*Census{a.Node.Census(*q.Census)}})
 	case q.Scope != 0:
-		a.takeCensus(q.Scope, respond)
+		a.takeCensus(q, respond)
 	default:
 		a.driver.submit(q, respond)
 		a.task.Post()

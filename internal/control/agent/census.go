@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"example.com/baton/internal/control/admin"
@@ -53,6 +54,7 @@ type Scope uint8
 const (
 	Subscribers Scope = iota + 1 // the nodes that get the map from it
 	Everyone                     // every node that is up
+	Named                        // the request's Nodes
 )
 
 // censusTaker gathers one census.
@@ -64,17 +66,51 @@ type censusTaker struct {
 
 // takeCensus asks the voters, and each voter asks its own subscribers, since those connections are already open. Only
 // the nodes that this misses are dialled.
-func (a *Agent) takeCensus(scope Scope, respond func(*Response)) {
+func (a *Agent) takeCensus(q *Request, respond func(*Response)) {
 	t := &censusTaker{Agent: a, heard: map[partmap.NodeID]bool{}}
-	t.add([]*Census{a.Node.Census(Question{})})
+	own := a.Node.Census(Question{})
+	if q.Scope == Named {
+		own.Keys = &admin.Keys{} // they have been counted
+	}
+	t.add([]*Census{own})
 	finish, alone, timeout := func() { respond(&t.all) }, Request{Census: &Question{}}, censusTime(a.view())
-	if scope == Subscribers {
+	switch q.Scope {
+	case Subscribers:
 		t.ask(alone, timeout/2, finish, a.subscribes)
+	case Named:
+		t.ask(alone, timeout/2, finish, func(n *partmap.Node) bool { return slices.Contains(q.Nodes, n.ID) })
+	default:
+		t.ask(Request{Scope: Subscribers}, timeout, func() {
+			left := 2
+			done := func() {
+				if left--; left == 0 {
+					finish()
+				}
+			}
+			t.askRound(timeout, done)
+			t.ask(alone, timeout, done, func(n *partmap.Node) bool { return !n.Voter })
+		}, func(n *partmap.Node) bool { return n.Voter })
+	}
+}
+
+// askRound has the controller ask another node about the voters that are up, and have not answered. Their short reports
+// may get through on a path that loses or delays a census.
+func (t *censusTaker) askRound(timeout time.Duration, finish func()) {
+	q := Request{Scope: Named}
+	for _, n := range t.view().Nodes {
+		if n.Voter && !n.Down && !t.heard[n.ID] {
+			q.Nodes = append(q.Nodes, n.ID)
+		}
+	}
+	others := t.all.Censuses[1:]
+	if len(q.Nodes) == 0 || len(others) == 0 || !t.driver.leads() {
+		finish()
 		return
 	}
-	t.ask(Request{Scope: Subscribers}, timeout, func() {
-		t.ask(alone, timeout, finish, func(n *partmap.Node) bool { return !n.Voter })
-	}, func(n *partmap.Node) bool { return n.Voter })
+	t.call(others[0].Node, q, timeout, func(r *Response) {
+		t.add(r.Censuses)
+		finish()
+	})
 }
 
 // subscribes reports whether a node gets the map from this one. A voter does if it is cut off from the controller.

@@ -43,6 +43,7 @@ type contact struct {
 	*detect.Peer
 	heartbeats
 	subscription
+	lapses
 }
 
 func (a *Agent) contact(id partmap.NodeID) *contact {

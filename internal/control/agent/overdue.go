@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/timing"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -53,4 +56,32 @@ func (all troubles) downSince(id partmap.NodeID) host.Instant {
 		}
 	}
 	return 0
+}
+
+// lapses is how long a peer that is up has been out of this node's reach, or has kept failing and coming back. No map
+// shows that, so a new controller learns it only from reports.
+type lapses struct {
+	cutSince           host.Instant // 0 unless it is accused
+	flapsSince, backAt host.Instant // its first and last returns that were close together
+}
+
+func (l *lapses) noteReturn(failedAt, now host.Instant, t *timing.Config) {
+	if l.backAt == 0 || failedAt.Sub(l.backAt) >= t.Probation {
+		l.flapsSince = now
+	}
+	l.backAt = now
+}
+
+// unreliable lists the peers whose lapses have outlasted the grace period.
+func (a *Agent) unreliable(accused []partmap.Member, now host.Instant) (ids []partmap.NodeID) {
+	for _, p := range a.order {
+		if p.cutSince = cmp.Or(p.cutSince, now); !slices.ContainsFunc(accused, func(m partmap.Member) bool { return m.Node == p.id }) {
+			p.cutSince = 0
+		}
+		cut := p.cutSince != 0 && now.Sub(p.cutSince) >= a.Timing.RebuildAfter
+		if cut || p.backAt.Sub(p.flapsSince) >= a.Timing.RebuildAfter && now.Sub(p.backAt) < a.Timing.Probation {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
 }

@@ -31,6 +31,7 @@ func (a *Agent) report(now host.Instant) {
 		Memory: a.holdings.memory(a.Node.MemoryLimit(), a.Node.RoomForCopies(), now),
 	}
 	r.Unreachable, r.Slow = a.suspects(now)
+	r.Unreliable = a.unreliable(r.Unreachable, now)
 	if self := a.view().Node(a.self.Node); self != nil && self.Voter {
 		r.Overdue = a.troubles.overdue(a.Timing.RebuildAfter, now)
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -32,7 +33,11 @@ func (a *Agent) watchPeers(now host.Instant) {
 		}
 	}
 	for _, p := range a.order {
-		known := a.view().Node(p.id) != nil
+		n := a.view().Node(p.id)
+		known := n != nil
+		if p.Zone = ""; known && n.Zone != a.Profile.Zone {
+			p.Zone = n.Zone
+		}
 		if p.Shares = shared[p.id] && known; !p.Shares && (p != a.upstream || !known) {
 			p.Unwatch()
 		}
@@ -105,7 +110,8 @@ func (a *Agent) suspects(now host.Instant) (unreachable []partmap.Member, slow [
 
 // lookAgain gives a peer that the map has taken back a fresh start.
 func (a *Agent) lookAgain(p *contact, restarted bool, now host.Instant) {
-	if since := a.troubles.downSince(p.id); since != 0 && !restarted {
+	since := a.troubles.downSince(p.id)
+	if p.noteReturn(cmp.Or(since, now), now, a.Timing); since != 0 && !restarted {
 		p.Acquit(now.Sub(since), now)
 	}
 	if p.Suspected() {

@@ -34,6 +34,7 @@ type Report struct {
 	Unreachable []partmap.Member     `cbor:",omitempty"`
 	Slow        []Laggard            `cbor:",omitempty"`
 	Overdue     []partmap.NodeID     `cbor:",omitempty"` // its map has shown them down or slow for the whole grace period
+	Unreliable  []partmap.NodeID     `cbor:",omitempty"` // they have been cut off from it, or flapping, for that long
 	Opening     int                  `cbor:",omitempty"`
 	Changing    bool                 `cbor:",omitempty"` // an epoch that it has only just learned of is not open yet
 	Proposals   []partition.Proposal `cbor:",omitempty"`

@@ -26,11 +26,12 @@ type nodeState struct {
 	standing
 
 	// These are worked out afresh for each decision.
-	cut      []partmap.NodeID // up, but one of the two cannot reach the other
-	overdue  bool             // some voter has seen it down or slow for the whole grace period
-	accused  int
-	credible int            // accusers that are not accused themselves
-	accuser  partmap.NodeID // one of them, and the controller only if there is no other
+	cut        []partmap.NodeID // up, but one of the two cannot reach the other
+	overdue    bool             // some voter has seen it down or slow for the whole grace period
+	unreliable bool             // some peer has seen it cut off or flapping for that long
+	accused    int
+	credible   int            // accusers that are not accused themselves
+	accuser    partmap.NodeID // one of them, and the controller only if there is no other
 }
 
 func (c *Controller) state(id partmap.NodeID) *nodeState {
@@ -55,11 +56,15 @@ func (d *draft) judgeNodes() {
 	d.inquire()
 	for _, n := range d.m.Nodes {
 		s := d.state(n.ID)
-		s.cut, s.overdue = s.cut[:0], false
+		s.cut, s.overdue, s.unreliable = s.cut[:0], false, false
 	}
 	for _, n := range d.m.Nodes {
-		for _, id := range cmp.Or(d.reportOf(n.ID), &Report{}).Overdue {
+		r := cmp.Or(d.reportOf(n.ID), &Report{})
+		for _, id := range r.Overdue {
 			d.state(id).overdue = true
+		}
+		for _, id := range r.Unreliable {
+			d.state(id).unreliable = true
 		}
 	}
 	d.findSlow()

@@ -190,7 +190,7 @@ func (d *draft) planIsMet(p record.PartitionID, e *partmap.Entry, fit []partmap.
 func (d *draft) pending(p record.PartitionID, e, next *partmap.Entry, fit int) (pending []partmap.NodeID) {
 	short := d.m.MinCopies - fit
 	letIn := func(id partmap.NodeID) bool { return d.now >= d.state(id).keptOut.until }
-	reliable := func(id partmap.NodeID) bool { return letIn(id) && !d.outlastsGrace(d.state(id).flapsSince) }
+	reliable := func(id partmap.NodeID) bool { return letIn(id) && !d.longFlapping(d.state(id)) }
 	available := func(id partmap.NodeID) bool {
 		n := d.m.Node(id)
 		return n != nil && !n.Down && !n.Stopping && !slices.Contains(next.Set, partmap.Member{Node: id, Boot: n.Boot}) &&

@@ -66,6 +66,7 @@ func (d *draft) takeBack(s *nodeState, restarted bool) {
 // findSlow decides which nodes are slow. One peer's report is enough against a node's disk or processor, since it rests
 // on the node's own measurements too. Against its network two are needed, since a slow link has two ends. If many nodes
 // seem slow, the whole cluster is overloaded and moving roles would add to that, so none counts as slow.
+// One zone of three or more may be, even if it holds over a third of the nodes.
 func (d *draft) findSlow() {
 	witnesses := map[partmap.NodeID]int{}
 	for _, n := range d.m.Nodes {
@@ -83,7 +84,7 @@ func (d *draft) findSlow() {
 			}
 		}
 	}
-	if slow > max(1, len(d.m.Nodes)/3) {
+	if slow > max(1, len(d.m.Nodes)/3) && !d.oneZoneIsSlow() {
 		for id := range witnesses {
 			d.state(id).slow = admin.KeepsUp
 		}
@@ -113,6 +114,21 @@ func (d *draft) findStarved() {
 			d.state(n.ID).slow = admin.FullDisk
 		}
 	}
+}
+
+// oneZoneIsSlow reports whether the slow nodes' processors or disks are to blame, and all are in one of several zones.
+func (d *draft) oneZoneIsSlow() bool {
+	all, slow := map[string]bool{}, map[string]bool{}
+	for _, n := range d.m.Nodes {
+		switch all[n.Zone] = true; d.state(n.ID).slow {
+		case admin.KeepsUp:
+		case admin.SlowNetwork:
+			return false
+		default:
+			slow[n.Zone] = true
+		}
+	}
+	return len(slow) == 1 && len(all) >= 3
 }
 
 // excuses reports whether the controller's own traffic may be what makes a node slow. In a large cluster it
@@ -175,7 +191,8 @@ func (d *draft) standIns(p record.PartitionID, e *partmap.Entry) (lacking int) {
 	for _, id := range d.m.Plan[p] {
 		s := d.state(id)
 		slow := d.outlastsGrace(s.slowSince) || s.slowSince != 0 && s.overdue
-		if slow || d.outlastsGrace(s.flapsSince) || d.outlastsGrace(s.cutSince) && slices.Contains(s.cut, e.Active.Node) {
+		longCut := d.outlastsGrace(s.cutSince) || s.unreliable || d.state(e.Active.Node).unreliable
+		if slow || d.longFlapping(s) || longCut && slices.Contains(s.cut, e.Active.Node) {
 			lacking++
 		}
 	}
@@ -185,6 +202,10 @@ func (d *draft) standIns(p record.PartitionID, e *partmap.Entry) (lacking int) {
 		}
 	}
 	return max(lacking, 0)
+}
+
+func (d *draft) longFlapping(s *nodeState) bool {
+	return d.outlastsGrace(s.flapsSince) || s.flapsSince != 0 && s.unreliable
 }
 
 func (d *draft) outlastsGrace(since host.Instant) bool {

@@ -37,6 +37,8 @@ type Peer struct {
 	d *Detector
 	// Shares says that it holds a partition with this node. Only then can suspecting it change any role.
 	Shares bool
+	// Zone is its zone, unless that is this node's too.
+	Zone string
 	// Leeway, unless it is zero, is how long it may be silent in place of the usual.
 	Leeway time.Duration
 

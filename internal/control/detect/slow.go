@@ -94,11 +94,9 @@ func (p *Peer) slowness(delay time.Duration) admin.Slowness {
 		return admin.KeepsUp
 	}
 	var delays, syncs, commands, bytes []float64
-	for _, other := range p.d.peers {
-		if other != p && other.Shares && !other.suspected {
-			delays, syncs = append(delays, float64(other.RoundTrip())), append(syncs, float64(other.vitals.Sync))
-			commands, bytes = append(commands, other.commands), append(bytes, other.bytes)
-		}
+	for _, other := range p.yardsticks() {
+		delays, syncs = append(delays, float64(other.RoundTrip())), append(syncs, float64(other.vitals.Sync))
+		commands, bytes = append(commands, other.commands), append(bytes, other.bytes)
 	}
 	exceeds := func(delay time.Duration, usual, work, usualWork float64) bool {
 		return float64(delay) >= max(float64(t.SlowDelay), slowFactor*usual)*max(1, work/usualWork)
@@ -114,6 +112,19 @@ func (p *Peer) slowness(delay time.Duration) admin.Slowness {
 		return admin.SlowProcess
 	}
 	return cause
+}
+
+// yardsticks returns the peers that p is compared with. A zone holds about half of a node's peers, so if it limped as a
+// whole it would set what is usual. A peer that admits to pauses or slow syncs is therefore compared with other zones.
+// One that is merely far away is not.
+func (p *Peer) yardsticks() []*Peer {
+	all := slices.DeleteFunc(slices.Clone(p.d.peers), func(other *Peer) bool { return other == p || !other.Shares || other.suspected })
+	beside := func(other *Peer) bool { return other.Zone == p.Zone }
+	admits := max(2*p.vitals.Pause, p.vitals.Sync) >= p.d.timing.SlowDelay
+	if p.Zone == "" || !admits || !slices.ContainsFunc(all, func(other *Peer) bool { return !beside(other) }) {
+		return all
+	}
+	return slices.DeleteFunc(all, beside)
 }
 
 // median takes the higher of two, and is zero of none.

@@ -55,3 +55,23 @@ func TestABurstOfStatusRequestsSharesAFewAnswers(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestStatusReachesAVoterWhoseAnswerDoesNotReachTheController(t *testing.T) {
+	underSeeds(t, "a slow path", 3, func(t *testing.T, r *run) {
+		shape := shape{Init: admin.Init{Nodes: 6, Partitions: 8, Copies: 3, MinCopies: 2}, node: newShape(r).node, zones: 3}
+		err := runCluster(r, shape, func(c *cluster) error {
+			c.expect(c.settle())
+			controller, apart := c.servers[0], c.servers[3] // of one zone, so they share no partition
+			c.world.Slow(apart.Machine, controller.Machine, 600*ms, 0)
+			c.expect(c.pass(10 * time.Second))
+			if s := c.statusFrom(c.servers[1]); s == nil || s.Controller != controller.Name() || !s.Healthy {
+				c.violate("the status is %+v", s)
+			}
+			c.world.Slow(apart.Machine, controller.Machine, 0, 0)
+			return c.settle()
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,0 +1,20 @@
+# Stalls and false alarms that had never been traced
+
+**Found by** earlier runs on fleets and in tests, and picked up in a reading of the journal (by a model). Each was tried again with real processes on four cores of one machine. That is far smaller than the fleets, so a miss here proves little.
+
+| What was seen | What was tried | Result |
+|---|---|---|
+| Live nodes failed over under flat-out load | 12 nodes on two cores, 720 connections, 50 s | None |
+| | 16 nodes on two cores, four bursts from rest | Two, each back within 55 ms, and no errors |
+| A restarting node's control loop stood for 2 s | Two restarts under load, with 16,384 partitions, on one core with 12 busy loops | Not seen |
+| A write to a database above 0 waited 11.5 s after a power cut of 6 s | Nine nodes killed for 6 s, four times, through a gateway | Databases 0, 1 and 2 each took a write 1.1 to 1.3 s after the start, within 0.07 s of each other |
+| Writes stalled for 3 to 4 s in the status page's test | Its load, without the browser, through 12 kills and returns | The slowest of 33,862 writes took 57 ms |
+
+**The false alarms.** Both came with timeouts still at their resting 50 ms, and a node silent for about 100 ms on a core that it shared with seven others. Until it answers, that is a freeze, so only a longer `failure-timeout` avoids the first.
+Those that keep coming [raise the timeout](hiccups-failed-nodes-over-for-ever.md).
+
+**The 11.5 s** is 6 s of cut and 3.3 s of loading and recovery, which leaves about 2 s unexplained. Nothing here sets databases apart. A power cut resets no connection, as a kill does, so a client's retransmissions may account for it.
+
+**The stall** has the length of a [lost wake-up](../fleet.md#what-those-misses-were) that was fixed earlier, in which a lone write waited for its deadline of 4 s. That is a guess.
+
+**No change** was made for these.
