@@ -1,6 +1,6 @@
 # phpredis 5.3 hung for 60 s when `EXEC` met an outage
 
-**Found by** a reading of the journal (by a model).
+**Found by** a reading of the journal (by a model). **Open in database 0,** where the fix below was undone, since it [harmed `redis-cli`](phpredis-fell-into-database-0.md).
 
 **How it showed.** Through a gateway, `exec()` waited out its read timeout where other clients got `UNAVAILABLE` or `UNKNOWN`.
 

@@ -35,15 +35,16 @@ type client struct {
 	state  *command.Client
 	replies
 
-	account    *account // nil until it has logged in
-	multi      transaction
-	desk       desk
-	consumer   Consumer // nil until it sends CHANGES.CONSUME
-	subscriber *Subscriber
-	pop        *blockedPop
-	call       command.Call
-	starting   *command.Spec // the command in call
-	phpExec    phpExec
+	account      *account // nil until it has logged in
+	multi        transaction
+	desk         desk
+	consumer     Consumer // nil until it sends CHANGES.CONSUME
+	subscriber   *Subscriber
+	pop          *blockedPop
+	call         command.Call
+	starting     *command.Spec // the command in call
+	php          phpCall
+	askedForDocs bool
 
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
@@ -212,7 +213,7 @@ func (c *client) finish() {
 	if c.touched = false; c.closed {
 		return
 	}
-	if c.phpExec.failure != "" {
+	if c.php.failure != "" {
 		c.freePhpRedis()
 	}
 	now, hadRoom := c.worker.now, c.hasRoom()

@@ -154,15 +154,17 @@ func (c *client) release() {
 
 // fail answers a request with one of the gateway's own errors.
 func (c *client) fail(r *request, text string) {
-	if !r.isPart() {
-		c.count(text)
+	if r.isPart() {
+		c.answer(r, []byte("-"+text+"\r\n"))
+		return
 	}
-	c.answer(r, []byte("-"+text+"\r\n"))
+	c.count(text)
+	c.answer(r, c.failure(text))
 }
 
 func (c *client) count(text string) {
-	if c.phpExec.commands > 0 && strings.HasPrefix(text, "UN") { // UNKNOWN or UNAVAILABLE
-		c.phpExec.failure = text
+	if c.php.commands > 0 && strings.HasPrefix(text, "UN") { // UNKNOWN or UNAVAILABLE
+		c.php.failure, c.php.failedAt = text, c.worker.now
 	}
 	switch {
 	case c.gone:

@@ -149,7 +149,7 @@ func (c *client) enqueue(st *step) {
 	c.out.Error(why)
 }
 
-func (c *client) exec(st *step) {
+func (c *client) exec(*step) {
 	t := &c.multi
 	switch {
 	case !t.open:
@@ -169,9 +169,6 @@ func (c *client) exec(st *step) {
 		}
 		r.buf, r.args, r.watches = w.Buf, r.args+2+len(t.watches), t.watches
 		t.request, t.watches = nil, nil
-		if c.mayBePhpRedis(st) {
-			c.phpExec.commands = t.commands
-		}
 		c.start(r, t.slot())
 	}
 	t.reset(c.worker)

@@ -94,16 +94,20 @@ func TestGatewayRules(t *testing.T) {
 		"a call waits behind it":    {[]check.Event{push, unanswered("BLPOP q 1"), unanswered("INCR n")}, ""},
 		"it is late after its turn": {[]check.Event{push, latePop, relayed("x", 100, 9100, "INCR n", int64(1))}, check.RulePrompt},
 		"it waits ahead of it":      {[]check.Event{push, unanswered("INCR n"), unanswered("BLPOP q 1")}, check.RuleAnswered},
-		"it is given up":            {[]check.Event{relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
+		"its gateway is stopping": {[]check.Event{
+			with(fault(1000, 2200), func(e *check.Event) { e.Nodes = []string{"g:1"} }), relayed("x", 100, 2000, "BLPOP q 1", unknown),
+		}, ""},
+		"it is given up": {[]check.Event{relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
 
 		"keys of several slots":        {[]check.Event{mset, relayed("y", 200, 10, "DEL c d", int64(1)), relayed("y", 300, 10, "MGET c a", []any{nil, "<1>"})}, ""},
 		"values in the wrong order":    {[]check.Event{mset, relayed("y", 200, 10, "MGET c a", []any{"<1>", "<2>"})}, check.RuleLinearizable},
 		"one slot's keys seen in part": {[]check.Event{mset, relayed("y", 100, 10, "MGET a {a}b", []any{"<1>", nil})}, check.RuleLinearizable},
 		"a sum that is too large":      {[]check.Event{mset, relayed("y", 200, 10, "EXISTS a c", int64(3))}, check.RuleReply},
 
-		"a scan finds a counter": {[]check.Event{incr, scan(200, "0", "7", "n"), scan(300, "7", "0")}, ""},
-		"it misses one":          {[]check.Event{incr, scan(200, "0", "7"), scan(300, "7", "0")}, check.RuleScan},
-		"it invents one":         {[]check.Event{scan(200, "0", "0", "n")}, check.RuleScan},
+		"a scan finds a counter":    {[]check.Event{incr, scan(200, "0", "7", "n"), scan(300, "7", "0")}, ""},
+		"it misses one":             {[]check.Event{incr, scan(200, "0", "7"), scan(300, "7", "0")}, check.RuleScan},
+		"a step gives up in a calm": {[]check.Event{calm, relayed("y", 200, 1000, "SCAN 0 MATCH *", []any{"7", []any{}})}, check.RuleAnswered},
+		"it invents one":            {[]check.Event{scan(200, "0", "0", "n")}, check.RuleScan},
 	} {
 		t.Run(name, func(t *testing.T) {
 			report := check.Check(written(0, append(c.events,
