@@ -347,8 +347,13 @@ func TestEachDatabasesWayBackInheritsItsMarkers(t *testing.T) {
 		}
 	}
 	for database := range 2 {
+		c := m.dial(s.Addr, redisPassword, database)
 		run(database)
-		m.wantSame("after the upgrade", m.contents(m.dial(s.Addr, redisPassword, database)), m.contents(m.baton(database)))
+		m.wantSame("after the upgrade", m.contents(c), m.contents(m.baton(database)))
+		m.do(m.baton(database), "RPUSH jobs c")
+		if run(database); len(c.Keys(m.ctx, "baton:follow:*:*").Val()) > 0 && database > 0 {
+			t.Error("it has markers that a process of the old release would not see")
+		}
 	}
 }
 

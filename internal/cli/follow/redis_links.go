@@ -24,8 +24,9 @@ var applyScript string
 // redisLinks are the connections to the primaries of a Redis. After any error they are all made anew.
 type redisLinks struct {
 	redis     *redisio.Redis
-	scope     string // keeps the markers of ways back with other prefixes apart
-	ledgerID  string // and those from before Redis was imported again
+	scope     string                 // keeps the markers of ways back with other prefixes apart
+	ledgerID  string                 // and those from before Redis was imported again
+	unscoped  [client.Databases]bool // see way.Unscoped
 	sharded   bool
 	databases int // that it has
 	primaries redisio.Primaries
@@ -130,10 +131,14 @@ var slotTags = sync.OnceValue(func() (tags []int) {
 })
 
 func (l *redisLinks) markerKey(g group) []byte {
-	if l.sharded {
-		return fmt.Appendf(nil, "%s%s%s{%d}", redisio.OwnPrefix, l.ledgerID, l.scope, slotTags()[g.number])
+	scope := l.scope
+	if l.unscoped[g.database] {
+		scope = ""
 	}
-	return fmt.Appendf(nil, "%s%s%s%d", redisio.OwnPrefix, l.ledgerID, l.scope, g.number)
+	if l.sharded {
+		return fmt.Appendf(nil, "%s%s%s{%d}", redisio.OwnPrefix, l.ledgerID, scope, slotTags()[g.number])
+	}
+	return fmt.Appendf(nil, "%s%s%s%d", redisio.OwnPrefix, l.ledgerID, scope, g.number)
 }
 
 // call queues a group's script.

@@ -3,7 +3,6 @@ package follow
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 
@@ -73,32 +72,20 @@ func (r *clusterReader) askEach(ctx context.Context, partitions []int, command s
 	return replies, nil
 }
 
-// groupsWithKeys lists the groups of the sink's databases that Redis has keys in.
-func (r *redisSink) groupsWithKeys() (groups []group) {
-	for p := range r.cluster.allPartitions() {
-		if database, _, _ := r.cluster.slotsOf(p); r.ways[database] != nil && r.primaries.KeysIn(database) > 0 {
-			groups = append(groups, r.groupsOf(p)...)
+// yieldMarkers leaves the unscoped markers of a database to another way that has them, since two that shared
+// them would drop each other's changes. It comes after the sink's ways are listed, so of two that start together one sees the other.
+func (r *redisSink) yieldMarkers() error {
+	_, listed, err := r.readWays()
+	yielding := map[string]*way{}
+	for _, w := range r.ways {
+		for _, rival := range listed {
+			if rival.ID != r.id && rival.Database == w.Database && rival.Unscoped {
+				w.Unscoped, yielding[w.field()] = false, w
+			}
 		}
 	}
-	return groups
-}
-
-// inheritMarkers copies those of a release that did not name them by their prefixes. They cover changes after the saved positions.
-func (r *redisSink) inheritMarkers() error {
-	old, groups, texts := redisLinks{sharded: r.sharded}, r.groupsWithKeys(), map[group][]byte{}
-	for _, g := range groups {
-		r.connOf(g).Add("GET", old.markerKey(g))
+	if err == nil && len(yielding) > 0 {
+		_, err = r.writeWays(yielding)
 	}
-	for _, g := range groups {
-		reply, err := r.serving(g.number).Replies(1)
-		if err != nil {
-			return err
-		}
-		texts[g] = redisio.Bytes(reply)
-	}
-	maps.DeleteFunc(texts, func(_ group, text []byte) bool { return len(text) == 0 })
-	for g, text := range texts {
-		r.connOf(g).Add("SETNX", r.markerKey(g), text)
-	}
-	return r.finishAll()
+	return err
 }

@@ -32,6 +32,9 @@ type way struct {
 	Adopts bool `json:"adopts,omitempty"`
 	// Upgraded says that Redis had been written by a release without a ledger, whose ways back may still turn up.
 	Upgraded bool `json:"upgraded,omitempty"`
+	// Unscoped says that its markers keep the names that such a release gave them, whatever its prefixes.
+	// A copy under the new names would fall behind, if a process of that release still ran.
+	Unscoped bool `json:"unscoped,omitempty"`
 	// Foreign is one of the keys that Redis was found to have, and the cluster not. Unsearched are the partitions that may have such keys unnoticed.
 	Foreign    []byte `json:"foreign,omitempty"`
 	Unsearched []int  `json:"unsearched,omitempty"`
@@ -178,7 +181,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			continue
 		}
 		changed[w.field()], w.Adopts, w.Evicted = w, opts.From == changes.Now || inherits, map[string]int64{}
-		w.Upgraded = upgraded
+		w.Upgraded, w.Unscoped = upgraded, inherits
 		for _, p := range r.primaries {
 			w.Evicted[p.RunID] = p.Evicted
 		}
@@ -205,12 +208,9 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			return err
 		}
 	}
-	if inherits && r.scope != "" {
-		if err := r.inheritMarkers(); err != nil {
-			return err
-		}
+	if r.ledgerID, err = r.writeWays(changed); err == nil && inherits {
+		err = r.yieldMarkers()
 	}
-	r.ledgerID, err = r.writeWays(changed)
 	if err == nil && opts.Name != "" && opts.From == changes.Now && !inherits {
 		err = r.heedLosses(ctx, opts.Name)
 	}
@@ -242,7 +242,7 @@ func (r *redisSink) checkWays() error {
 		if w = listed[w.field()]; w == nil {
 			return errLost(asInAFailure)
 		}
-		r.ways[database], r.adopts = w, r.adopts || w.Adopts
+		r.ways[database], r.unscoped[database], r.adopts = w, w.Unscoped, r.adopts || w.Adopts
 	}
 	broken := false
 	for _, c := range r.conns {
