@@ -17,14 +17,15 @@ import (
 
 // moment is the flags with which restore goes to a time after its backup.
 type moment struct {
-	at, into string
-	from     settings.Addrs
-	dryRun   bool
+	at, occurrence, into string
+	from                 settings.Addrs
+	dryRun               bool
 }
 
 func addMomentFlags(flags *pflag.FlagSet) *moment {
 	w := new(moment)
 	flags.StringVar(&w.at, "at", "", "restore the data as of this time, such as 2027-01-05T13:54:46.250Z, or Unix milliseconds")
+	flags.StringVar(&w.occurrence, "occurrence", "", "first or last: which is meant if --at came twice, because the clocks were set back")
 	flags.Var(&w.from, "from", "client addresses of some nodes of the cluster that has the history since the backup")
 	flags.StringVar(&w.into, "into", "", "new folder for the backup as of --at (default: beside DIR)")
 	flags.BoolVar(&w.dryRun, "dry-run", false, "create no cluster: say how far back --from can go and, with --at, only write that folder")
@@ -39,7 +40,9 @@ func (w *moment) prepare(ctx context.Context, o *operator.Operator, dir string, 
 		return nil, "", fmt.Errorf("--at: %w", err)
 	case w.at != "" && len(w.from) == 0:
 		return nil, "", errors.New("--at needs --from, the addresses of the cluster that has the history since the backup")
-	case w.at == "" && (w.into != "" || len(w.from) > 0 && !w.dryRun):
+	case w.occurrence != "" && w.occurrence != backup.First && w.occurrence != backup.Last:
+		return nil, "", fmt.Errorf("--occurrence must be first or last, not %q", w.occurrence)
+	case w.at == "" && (w.into != "" || w.occurrence != "" || len(w.from) > 0 && !w.dryRun):
 		return nil, "", errors.New("give the time to restore to with --at, or ask how far back it can be with --from and --dry-run")
 	}
 	m, err := verify(ctx, o, dir, parallel)
@@ -50,8 +53,8 @@ func (w *moment) prepare(ctx context.Context, o *operator.Operator, dir string, 
 	if err != nil {
 		return nil, "", err
 	}
-	into := cmp.Or(w.into, whole+"-at-"+strings.NewReplacer("-", "", ":", "").Replace(backup.FormatTime(atMs)))
-	if earlier, err := backup.ReadManifest(into); err == nil && earlier.Source == m.ID && earlier.AtMs == atMs {
+	into := cmp.Or(w.into, whole+"-at-"+strings.NewReplacer("-", "", ":", "").Replace(backup.FormatTime(atMs))+w.occurrence)
+	if earlier, err := backup.ReadManifest(into); err == nil && earlier.Source == m.ID && earlier.AtMs == atMs && earlier.Occurrence == w.occurrence {
 		m, err = verify(ctx, o, into, parallel)
 		return m, into, err
 	}
@@ -65,7 +68,9 @@ func (w *moment) prepare(ctx context.Context, o *operator.Operator, dir string, 
 	if w.at == "" {
 		return m, dir, nil
 	}
-	m, err = showing(o, "replayed", func(p *backup.Progress) (*backup.Manifest, error) { return reach.Forward(ctx, atMs, into, parallel, p) })
+	m, err = showing(o, "replayed", func(p *backup.Progress) (*backup.Manifest, error) {
+		return reach.Forward(ctx, backup.Moment{Ms: atMs, Occurrence: w.occurrence}, into, parallel, p)
+	})
 	if err == nil {
 		fmt.Fprintf(o.Out, "wrote %s, to %s\n", describeBackup(m), into)
 	}

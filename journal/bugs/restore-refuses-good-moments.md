@@ -6,8 +6,8 @@
 
 **Cause.** Such a database's first branch is marked as lossy, rightly, since consumers of the old cluster may have changes of it. But that loss was at the restore, and database 0 refuses the moments that it touches.
 
-**Fix.** The node says when that is the only loss that the mark stands for, and the tool then passes over it. A moment that came twice, because the clocks were set back, is still refused: it names two states.
+**Fix.** The node says when that is the only loss that the mark stands for, and the tool then passes over it. A moment that came twice, because the clocks were set back, names two states, so it is refused unless `--occurrence` says which. For the last, a partition is replayed again once the jump has been found.
 
-**Test.** `TestAMomentBeforeARestoredClustersFirstUseOfADatabase`.
+**Test.** `TestAMomentBeforeARestoredClustersFirstUseOfADatabase`, `TestAMomentThatCameTwiceIsReachedOnceOneIsNamed`.
 
 **Cost.** One optional field in the reply of `BATON BACKUP SINCE`.

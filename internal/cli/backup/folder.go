@@ -51,8 +51,9 @@ type Manifest struct {
 	Files             []File     // by partition, of database 0
 	Databases         []Database `cbor:",omitempty"`
 	// Source is the backup that this one was brought forward from, if it was, and AtMs the moment that all its partitions are at.
-	Source partmap.ID `cbor:",omitempty"`
-	AtMs   int64      `cbor:",omitempty"`
+	Source     partmap.ID `cbor:",omitempty"`
+	AtMs       int64      `cbor:",omitempty"`
+	Occurrence string     `cbor:",omitempty"` // of that moment, if one was named
 }
 
 // File describes one partition's snapshot.

@@ -102,21 +102,26 @@ func askSequel(ctx context.Context, conn *client.Conn, p int, branch record.Bran
 }
 
 // Forward writes the backup as of a moment into a folder, which must be new or empty. If it fails it removes its files.
-func (r *Reach) Forward(ctx context.Context, atMs int64, into string, parallel int, progress *Progress) (*Manifest, error) {
-	switch {
+func (r *Reach) Forward(ctx context.Context, at Moment, into string, parallel int, progress *Progress) (*Manifest, error) {
+	switch atMs := at.Ms; {
 	case atMs < r.EarliestMs:
 		return nil, fmt.Errorf("the backup has changes from after %s: use an older one", FormatTime(atMs))
 	case atMs > r.LatestMs:
 		return nil, fmt.Errorf("%s has yet to come, by the cluster's clock", FormatTime(atMs))
 	}
-	m := newManifest(r.status, time.UnixMilli(atMs))
-	m.Source, m.AtMs = r.backup.ID, atMs
+	m := newManifest(r.status, time.UnixMilli(at.Ms))
+	m.Source, m.AtMs, m.Occurrence = r.backup.ID, at.Ms, at.Occurrence
 	arena := store.NewArena()
 	defer arena.Close()
 	return m, m.fill(ctx, r.source, r.status, into, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) error {
 		keys := store.New(arena, uint64(m.ID))
-		defer keys.Close()
-		base, err := r.replay(ctx, conn, p, keys, atMs)
+		defer func() { keys.Close() }()
+		base, err := r.replay(ctx, conn, p, keys, at, 0)
+		for again := (errComesAgain{}); at.Occurrence == Last && errors.As(err, &again); {
+			keys.Close()
+			keys = store.New(arena, uint64(m.ID))
+			base, err = r.replay(ctx, conn, p, keys, at, again.index)
+		}
 		if err != nil || base.Index == 0 {
 			return err
 		}
@@ -138,7 +143,7 @@ func (r *Reach) Forward(ctx context.Context, atMs int64, into string, parallel i
 }
 
 // replay fills keys with a partition as of a moment, and returns the rest of its state.
-func (r *Reach) replay(ctx context.Context, conn *client.Conn, p int, keys *store.Store, atMs int64) (*history.Base, error) {
+func (r *Reach) replay(ctx context.Context, conn *client.Conn, p int, keys *store.Store, at Moment, again record.Index) (*history.Base, error) {
 	var base history.Base
 	visit := func(block []byte) error { return blockfile.Decode(block, &base) }
 	if r.backup.file(p) != nil {
@@ -149,7 +154,7 @@ func (r *Reach) replay(ctx context.Context, conn *client.Conn, p int, keys *stor
 			return nil, err
 		}
 	}
-	state := newReplay(base, keys, atMs)
+	state := newReplay(base, keys, at, again)
 	for done := false; !done; {
 		s, err := askSequel(ctx, conn, p, state.branch, state.read, sequelBytes)
 		if err == nil {

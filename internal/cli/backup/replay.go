@@ -16,19 +16,39 @@ import (
 // of it, which is a state that the partition really had. Two things can leave a moment without such a state:
 //
 //   - The wall clocks were set back over it, so that it came twice. That starts a branch with a larger skew.
+//     There are then two such prefixes, and the operator must name one.
 //   - A forced recovery or a restore lost changes, which may have been made before it. That starts a lossy branch.
 type replay struct {
 	base history.Base // as of the last record applied
 	keys *store.Store
-	atMs int64
+	at   Moment
+	// again is the branch record in which the moment is known to come again, or 0. All before that is applied.
+	again record.Index
 
 	read   record.Point
 	branch record.BranchID // of the last record read
 	passed bool            // some record was after the moment
 }
 
-func newReplay(base history.Base, keys *store.Store, atMs int64) *replay {
-	return &replay{base: base, keys: keys, atMs: atMs, read: base.Point, branch: base.Branches.At(base.Index)}
+// A Moment is a time of day.
+type Moment struct {
+	Ms int64
+	// Occurrence is First or Last, to choose if the time came more than once since the backup. Otherwise that is refused.
+	Occurrence string
+}
+
+// The occurrences.
+const First, Last = "first", "last"
+
+// errComesAgain asks for the replay to be done anew, up to a record that has been passed over.
+type errComesAgain struct{ index record.Index }
+
+func (errComesAgain) Error() string {
+	return "the clocks were set back over that moment, so it came twice: say which with --occurrence first or last"
+}
+
+func newReplay(base history.Base, keys *store.Store, at Moment, again record.Index) *replay {
+	return &replay{base: base, keys: keys, at: at, again: again, read: base.Point, branch: base.Branches.At(base.Index)}
 }
 
 // add takes the records after those read so far, and reports whether the later ones cannot matter.
@@ -49,15 +69,20 @@ func (r *replay) add(s *history.Sequel) (done bool, err error) {
 	r.branch = s.Branches.At(r.read.Index)
 	skewMs := s.Branches.SkewAt(r.read.Index)
 	mayRecur := slices.ContainsFunc(s.Branches, func(b record.Branch) bool { return b.Index > r.read.Index && b.SkewMs > skewMs })
-	return r.read.Index >= s.Saved || r.passed && !mayRecur, nil
+	return r.read.Index >= s.Saved || r.passed && (!mayRecur || r.at.Occurrence == First), nil
 }
 
 func (r *replay) step(rec record.Record, s *history.Sequel) error {
 	i, branches := r.read.Index, s.Branches
-	after := rec.TimeMs()-branches.SkewAt(i) > r.atMs
-	switch passed := r.passed || rec.TimeMs()-branches.SkewAt(i-1) > r.atMs; {
-	case passed && !after:
-		return errors.New("the clocks were set back over that moment, so it came twice: choose one that came once")
+	after := rec.TimeMs()-branches.SkewAt(i) > r.at.Ms
+	if passed := r.passed || rec.TimeMs()-branches.SkewAt(i-1) > r.at.Ms; passed && !after && i > r.again {
+		if r.at.Occurrence != First {
+			return errComesAgain{i}
+		}
+		after = true
+	}
+	switch {
+	case i <= r.again:
 	case after && !r.passed && rec.Kind() == record.KindBranch && rec.Branch(i).Lossy && !s.NothingLost:
 		return fmt.Errorf("a recovery or a restore may have lost changes that were made between %s and %s: choose a moment outside that",
 			FormatTime(timeOfDay(&r.base)), FormatTime(rec.TimeMs()-branches.SkewAt(i)))

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,7 +54,7 @@ func TestAMomentIsReachedExactlyOrRefused(t *testing.T) {
 	} {
 		arena := store.NewArena()
 		keys := store.New(arena, 0)
-		r := newReplay(history.Base{Point: record.Point{Index: 1}, TimeMs: 100, Branches: c.log.branches[:1]}, keys, c.atMs)
+		r := newReplay(history.Base{Point: record.Point{Index: 1}, TimeMs: 100, Branches: c.log.branches[:1]}, keys, Moment{Ms: c.atMs}, 0)
 		var err error
 		for done := false; !done && err == nil; { // a record at a time
 			done, err = r.add(&history.Sequel{
@@ -66,6 +68,40 @@ func TestAMomentIsReachedExactlyOrRefused(t *testing.T) {
 			t.Errorf("case %d, at %d: got %d keys and %+v, want %d", i, c.atMs, keys.Len(), r.base, c.keys)
 		}
 		keys.Close()
+		arena.Close()
+	}
+}
+
+func TestAMomentThatCameTwiceIsReachedOnceOneIsNamed(t *testing.T) {
+	// The time of day of the writes: 200, 600, then 350 and 800 after the clocks were set back, and 360 after they were again.
+	setBack := new(testLog).branch(100, record.Branch{}).write(200).write(600).branch(700, record.Branch{SkewMs: 400}).write(750).write(1200)
+	thrice := new(testLog).branch(100, record.Branch{}).write(200).write(600).branch(700, record.Branch{SkewMs: 400}).write(750).write(1200).
+		branch(1300, record.Branch{SkewMs: 1000}).write(1360)
+	recovered := new(testLog).branch(100, record.Branch{}).write(200).branch(700, record.Branch{SkewMs: 400, Lossy: true}).write(750)
+	for i, c := range []struct {
+		log  *testLog
+		at   Moment
+		keys int // or -1 for a refusal
+	}{
+		{setBack, Moment{400, First}, 2}, {setBack, Moment{650, First}, 4}, {setBack, Moment{340, Last}, 4}, {setBack, Moment{400, Last}, 6},
+		{setBack, Moment{250, Last}, 2}, {setBack, Moment{900, First}, 8}, {thrice, Moment{400, First}, 2}, {thrice, Moment{400, Last}, 10},
+		{recovered, Moment{400, First}, -1}, {recovered, Moment{400, Last}, 4},
+	} {
+		arena := store.NewArena()
+		reach := func(again record.Index) (int, error) {
+			keys := store.New(arena, 0)
+			defer keys.Close()
+			r := newReplay(history.Base{Point: record.Point{Index: 1}, TimeMs: 100, Branches: c.log.branches[:1]}, keys, c.at, again)
+			_, err := r.add(&history.Sequel{Branches: c.log.branches, Saved: record.Index(len(c.log.records)), First: 2, Run: record.Run(slices.Concat(c.log.records[1:]...))})
+			return keys.Len(), err
+		}
+		keys, err := reach(0)
+		for again := (errComesAgain{}); errors.As(err, &again); {
+			keys, err = reach(again.index)
+		}
+		if (err != nil) != (c.keys < 0) || err == nil && keys != c.keys {
+			t.Errorf("case %d, %v: got %d keys and %v, want %d", i, c.at, keys, err, c.keys)
+		}
 		arena.Close()
 	}
 }
