@@ -11,6 +11,8 @@ type Backlog struct {
 	Limit int64
 	// Alarming says that it is over the budget or past half of the limit.
 	Alarming bool
+	// Aging says that the oldest of it is halfway to being trimmed for its age.
+	Aging bool
 	// Overdue says that some history is past the limit on age.
 	Overdue bool
 }
@@ -19,6 +21,9 @@ type Backlog struct {
 func (b Backlog) Warning() string {
 	if b.Overdue {
 		return "it has history that is older than history-age allows"
+	}
+	if b.Aging {
+		return fmt.Sprintf("the named consumer %q has not read changes that will soon be trimmed for their age", b.Consumer)
 	}
 	if !b.Alarming {
 		return ""
@@ -48,16 +53,18 @@ func (k *Keeper) watchBacklog(l limits) {
 	}
 	for _, segment := range k.Shelf.Segments() {
 		if b.Consumer == "" {
+			age := k.Env.HistoryAge
 			b.Consumer = readers[segment.Number]
+			b.Aging = b.Consumer != "" && age != 0 && (age/2).Due(segment.OldestMs, k.NowMs())
 		}
 		if b.Consumer != "" {
 			b.Bytes += segment.Bytes
 		}
 	}
 	b.Alarming = b.Bytes > min(l.budget, b.Limit/2)
-	if b.Alarming && !k.Backlog().Alarming {
+	if was := k.Backlog(); b.Alarming && !was.Alarming || b.Aging && !was.Aging {
 		k.Log.Warn("a named consumer is far behind: let it catch up, or remove it with baton forget",
-			"consumer", b.Consumer, "unread_bytes", b.Bytes, "limit_bytes", b.Limit)
+			"consumer", b.Consumer, "unread_bytes", b.Bytes, "limit_bytes", b.Limit, "aging", b.Aging)
 	}
 	k.backlog.Store(&b)
 }

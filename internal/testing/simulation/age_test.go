@@ -133,6 +133,18 @@ func TestStatusWarnsOfHistoryThatIsOverdue(t *testing.T) {
 	})
 }
 
+func TestStatusWarnsBeforeANameLosesItsPlaceForAge(t *testing.T) {
+	playWithAge(t, threeCopies, func(c *cluster) {
+		s := c.active()
+		c.call(s).send("CHANGES.BIND 0 idle NOW", "SET k v").expect("+OK", "+OK")
+		warns := func() bool { return strings.Contains(s.node.Keeper().Backlog().Warning(), "idle") }
+		if c.expect(c.pass(testAge / 8)); warns() {
+			c.violate("it warns of a name that has plenty of time")
+		}
+		c.expect(c.await("the warning", testAge*3/8, warns)) // history lasts for half of the age at least
+	})
+}
+
 func playWithAge(t *testing.T, layout admin.Init, plot func(*cluster)) {
 	r := newRun(1, nil)
 	shape := shape{Init: layout, node: newShape(r).node, zones: 1}
