@@ -1,7 +1,9 @@
 package changes_test
 
 import (
+	"bytes"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -51,6 +53,33 @@ func TestFailover(t *testing.T) {
 		})
 	}
 }
+
+func TestAStreamWhoseNodeDiedEndsWithAReason(t *testing.T) {
+	cluster := newCluster(t, 2, 1)
+	var log bytes.Buffer
+	lost := make(chan struct{})
+	logger := slog.New(slog.NewTextHandler(writerFunc(func(b []byte) {
+		if log.Len() == 0 {
+			close(lost)
+		}
+		log.Write(b)
+	}), nil))
+	s := follow(t, cluster, changes.Config{Addrs: cluster.Addrs(), Logger: logger})
+	write(cluster, 0, "before")
+	s.expect(0, "before")
+	cluster.Kill(0)
+	<-lost // so the map finds the stream with no connection
+	cluster.Move(0, 1)
+	write(cluster, 0, "after")
+	s.expect(0, "before", "after")
+	if n := s.count(changes.KindEnd, changes.EpochChanged); n != 1 {
+		t.Errorf("it was told of %d ends", n)
+	}
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(b []byte) (int, error) { f(b); return len(b), nil }
 
 func BenchmarkFailover(b *testing.B) {
 	for name, fault := range faults {

@@ -53,10 +53,12 @@ type group struct {
 	wasStalled bool
 	ackedAt    time.Time // when acknowledgements were last committed
 
-	members  []string
-	roles    []role // by partition; follows from members
-	joinedAt time.Time
-	listedAt time.Time // when the last list was asked for
+	members   []string
+	roles     []role // by partition; follows from members
+	joinedAt  time.Time
+	listedAt  time.Time // when the last list was asked for
+	changedAt time.Time // when one last differed
+	cutOff
 }
 
 // join first checks the name's options in its first partition, which all its processes ask. If each checked only its own
@@ -184,6 +186,7 @@ func (g *group) tend() {
 		g.ackedAt = now
 		g.c.commitAcknowledged()
 	}
+	g.watchReach(now)
 	if g.heartbeat != nil && g.heartbeat.partition != g.c.r.membersAt {
 		g.c.r.cancel(g.heartbeat)
 		g.heartbeat = nil
@@ -196,6 +199,9 @@ func (g *group) tend() {
 		if life = 0; !g.wasStalled {
 			g.c.r.cfg.Logger.Warn("making no progress, so any other process of this name will take its partitions", "for", g.c.idleFor().Round(time.Second))
 		}
+	}
+	if now.Before(g.asideUntil) {
+		life, stalled = 0, true
 	}
 	g.heartbeat, g.beatAt, g.wasStalled = g.announce(life, g.listed), now, stalled
 	g.c.r.submit(g.heartbeat)
@@ -234,7 +240,7 @@ func (g *group) listed(reply any, refused error) error {
 		g.joinedAt = time.Now()
 	}
 	if !slices.Equal(members, g.members) {
-		g.members, g.roles = members, make([]role, len(g.c.streams))
+		g.members, g.roles, g.changedAt = members, make([]role, len(g.c.streams)), time.Now()
 		var followers [client.Databases][]string
 		for database := range followers {
 			followers[database] = following(members, database)

@@ -78,11 +78,12 @@ type request struct {
 	// ended is told when the map takes a standing request away from a node that has answered it.
 	ended func()
 
-	link     *link // nil between attempts
-	attempt  int
-	addr     string    // of the last attempt
-	retryAt  time.Time // unless the map changes first
-	troubled time.Time // when attempts at that address began to fail, or zero
+	link      *link // nil between attempts
+	attempt   int
+	addr      string    // of the last attempt
+	retryAt   time.Time // unless the map changes first
+	troubled  time.Time // when attempts at that address began to fail, or zero
+	unreached bool      // the last one got no answer at all
 }
 
 // pause is the time between tries for a trouble of this age. It is short at first, as a node is seldom
@@ -310,7 +311,7 @@ func (r *router) reroute() {
 }
 
 func (r *router) answer(q *request, reply any, refused error) {
-	if busy(refused) || client.Code(refused) == "MOVED" {
+	if q.unreached = false; busy(refused) || client.Code(refused) == "MOVED" {
 		r.retry(q, time.Now(), 0)
 		return
 	}
@@ -346,6 +347,7 @@ func (r *router) lose(l *link, cause error) {
 	}
 	now := time.Now()
 	for q := range l.requests {
+		q.unreached = true
 		r.retry(q, now, 0)
 	}
 }

@@ -26,6 +26,7 @@ type stream struct {
 	// has been received, fetched may lie on a branch that only the older log describes.
 	log        []Fork
 	openedAt   time.Time
+	epoch      uint64 // of the last OPEN, until its end has been queued
 	inSnapshot bool
 	loss       ID     // the newest branch in log that followed a restore or a forced recovery, or 0
 	resumed    bool   // from Config.Positions, of which the sink may be ahead
@@ -114,7 +115,11 @@ func (s *stream) opened(reply any, refused error) error {
 	if f.Value("loss") != nil {
 		s.loss = f.id("loss")
 	}
-	if s.log = f.log(); f.Err() != nil {
+	epoch := f.Natural("epoch")
+	if s.epoch != 0 && s.epoch != epoch { // its node died, and so could not say why it ended
+		s.moved()
+	}
+	if s.log, s.epoch = f.log(), epoch; f.Err() != nil {
 		return f.Err()
 	}
 	if history != s.fetched.History {
@@ -216,6 +221,9 @@ func (s *stream) enqueue(e *Event) {
 		s.fetched = Position{History: s.fetched.History, NeedsSnapshot: true}
 	case e.Kind != KindSnapshot && e.Kind != KindEnd:
 		s.fetched = s.at(e.Branch, e.Seq)
+	}
+	if e.Kind == KindEnd {
+		s.epoch = 0
 	}
 	if e.Kind == KindSnapshotEnd {
 		s.fetched.Base = e.Seq

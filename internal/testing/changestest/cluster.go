@@ -46,6 +46,7 @@ type node struct {
 	conns           map[net.Conn]bool
 	frozen          bool
 	dead            bool
+	shunned         string        // a user
 	delay           time.Duration // of each answer to an OPEN
 	oldMap          []entry       // what it believes, if it is behind
 	readDelay       time.Duration // of each batch that has events
@@ -166,6 +167,11 @@ func (c *Cluster) Lose(partition int) {
 // SetPassword replaces the password, for connections that have yet to log in.
 func (c *Cluster) SetPassword(password string) {
 	c.update(func() { c.opts.Password = password })
+}
+
+// Shun makes the node hang up on a user, as if it were cut off from that user's machine.
+func (c *Cluster) Shun(node int, user string) {
+	c.update(func() { c.nodes[node].shunned = user })
 }
 
 // Trim drops the partition's history so far, and keeps its keys.

@@ -20,6 +20,7 @@ type session struct {
 	*Cluster
 	node    int
 	authed  bool
+	user    string
 	closed  bool
 	backlog [][]string
 	streams map[int]*stream
@@ -83,6 +84,12 @@ func (s *session) next() (reply any, open bool) {
 		return []any{"actives", s.activesSince(s.told)}, true
 	}
 	args := s.backlog[0]
+	if strings.EqualFold(args[0], "AUTH") {
+		s.user = args[1]
+	}
+	if s.user != "" && s.user == s.nodes[s.node].shunned {
+		return nil, false
+	}
 	s.backlog = s.backlog[1:]
 	return s.run(strings.ToUpper(args[0]), args[1:]), true
 }
@@ -143,6 +150,8 @@ func (s *session) run(command string, args []string) any {
 			}
 			return "OK"
 		})
+	case "CHANGES.LOG":
+		return s.routed(int(number(args[0])), func(p *partition) any { return []any{"saved", p.saved()} })
 	case "CHANGES.MEMBERS":
 		return s.routed(0, func(*partition) any { return s.announce(args[0], args[1], number(args[2])) })
 	case "CHANGES.OPEN":
