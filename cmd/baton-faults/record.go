@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/system"
 	"example.com/baton/internal/testing/faults"
@@ -91,12 +92,18 @@ state how far their clocks may be from true time, and check the files together.`
 				return err
 			}
 			record := faults.NewRecorder(source, uncertainty)
+			stopPolling, err := faults.PollTrims(cmd.Context(), record, client.New(client.Options{Addrs: config.Addrs, Password: config.Password}))
+			if err != nil {
+				return err
+			}
 			running := workload.Start(&system.Host{}, record, config)
 			ctx, cancel := context.WithTimeout(cmd.Context(), l.duration)
 			defer cancel()
 			<-ctx.Done()
 			fmt.Fprintln(cmd.ErrOrStderr(), "reading back and draining")
-			return errors.Join(running.Finish(), writeRecord(file, record.Events()))
+			err = running.Finish()
+			stopPolling()
+			return errors.Join(err, writeRecord(file, record.Events()))
 		},
 	}
 	flags := cmd.Flags()

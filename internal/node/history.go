@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/replica/partition"
@@ -38,6 +39,17 @@ func (m *member) lackingHistory() (copies int) {
 		}
 	}
 	return copies
+}
+
+func (m *member) lastTrim() *admin.Trim {
+	k, t := m.keeper, m.keeper.LastTrim()
+	if t == nil {
+		return nil
+	}
+	return &admin.Trim{
+		Count: t.Count, Cause: t.Cause.String(), HistoryBytes: t.HistoryBytes, FreeBytes: t.FreeBytes, DiskBytes: t.DiskBytes,
+		JournalBytes: k.Journal.Size(), Budget: k.HistoryBudget, BudgetIsDefault: k.BudgetIsDefault, AgeLimit: time.Duration(k.Env.HistoryAge),
+	}
 }
 
 // historyProblem is what status says of a node's history, if anything.

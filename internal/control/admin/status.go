@@ -74,6 +74,20 @@ type Usage struct {
 	LackingHistory int `json:"lacking_history"`
 	// HistoryWarning names a named consumer whose unread history is over the budget, or has taken half of its room.
 	HistoryWarning string `json:"history_warning,omitempty"`
+	LastTrim       *Trim  `json:"last_trim,omitempty"` // since it started
+}
+
+// Trim is a node's giving up of history: the cause that it states, and its figures and settings then.
+type Trim struct {
+	Count           int64         `json:"count"` // which one it is, counting each copy's
+	Cause           string        `json:"cause"`
+	HistoryBytes    int64         `json:"history_bytes"`
+	FreeBytes       int64         `json:"free_bytes"`
+	DiskBytes       int64         `json:"disk_bytes"`
+	JournalBytes    int64         `json:"journal_bytes"`
+	Budget          int64         `json:"budget"`
+	BudgetIsDefault bool          `json:"budget_is_default"`
+	AgeLimit        time.Duration `json:"age_limit_ns"`
 }
 
 // Partition is the state of one partition.

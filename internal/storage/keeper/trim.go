@@ -58,6 +58,8 @@ type trimming struct {
 	held        atomic.Bool  // the last trim had to leave some of what it had cause to remove
 	least       atomic.Int64 // the history that a full disk leaves
 	backlog     atomic.Pointer[Backlog]
+	lastTrim    atomic.Pointer[LastTrim]
+	diskBytes   atomic.Int64
 }
 
 // mayTrim reports whether a full disk has history that can go, or will have after a checkpoint.
@@ -84,6 +86,7 @@ func (k *Keeper) limits(dataBytes int64) limits {
 	// Trimming starts one journal's size before the disk counts as full, so that it has time to make room.
 	fits := k.Shelf.Bytes() + k.free.Load() - 2*k.Journal.Size() - k.unsnapshotted.Load()
 	_, diskBytes, _ := k.disk.Space()
+	k.diskBytes.Store(diskBytes)
 	least := min(l.budget, max(dataBytes, k.Journal.Size())/2)
 	l.disk = max(least, min(fits, l.budget), fits-diskBytes/sparedShare)
 	// Deletes and expiry add history too. On a full disk they may use half of the room that is left.
@@ -208,5 +211,6 @@ func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partitio
 }
 
 func (k *Keeper) noteTrim(c *partition.Copy, through record.Point, cause Cause) {
+	k.setLastTrim(cause)
 	k.Log.Debug("trimmed a copy", "partition", c.ID(), "seq", through.Seq, "record", through.Index, "cause", cause.String())
 }

@@ -25,6 +25,16 @@ type Trim struct {
 // CauseLost is the cause of a Trim by which a copy found no other to fetch from. The rest are the keeper's.
 const CauseLost = "lost"
 
+// CauseEarlier stands for whatever became of the changes from before the record.
+const CauseEarlier = "earlier"
+
+// AnyPartition is the Partition of a Trim of which only the node is known.
+const AnyPartition = -1
+
+func (t *Trim) covers(partition int) bool {
+	return t.Partition == partition || t.Partition == AnyPartition
+}
+
 // justified reports whether the stated cause was so.
 func (t *Trim) justified() bool {
 	switch t.Cause {
@@ -34,6 +44,8 @@ func (t *Trim) justified() bool {
 		return t.DiskShort
 	case "age":
 		return t.AgeLimit > 0 && t.ChangeAge >= t.AgeLimit/2
+	case CauseEarlier:
+		return true
 	case CauseLost:
 		return t.DiskLost && !t.HeldElsewhere
 	}
@@ -61,7 +73,7 @@ func (k *checker) checkTrims() {
 
 // gaveUp reports whether a trim may have taken a partition's change by some time.
 func (c *call) gaveUp(partition int, seq, by int64) bool {
-	return c.Trim.Partition == partition && c.Trim.Through >= seq && c.sent <= by
+	return c.Trim.covers(partition) && c.Trim.Through >= seq && c.sent <= by
 }
 
 // checkTrimmed requires that a stream which is told "trimmed" at a position wanted a change that had been.
