@@ -38,7 +38,10 @@ type Moment struct {
 }
 
 // The occurrences.
-const First, Last = "first", "last"
+const (
+	First = "first"
+	Last  = "last"
+)
 
 // errComesAgain asks for the replay to be done anew, up to a record that has been passed over.
 type errComesAgain struct{ index record.Index }

@@ -76,8 +76,6 @@ func (r *clusterReader) hangUp() {
 	r.conns = nil
 }
 
-func (r *clusterReader) allPartitions() int { return len(r.status.Partitions) + public.Databases - 1 }
-
 func (r *clusterReader) slotsOf(partition int) (database, first, end int) {
 	count := len(r.status.Partitions)
 	if partition >= count {
