@@ -35,3 +35,5 @@ After a forced vote all partitions stop until the operator's second answer, and 
 Epochs grow to the number of seconds since 2026, and node ids by 4,096. If two recoveries start from the same old map, the second outnumbers the first only if the clock is right,
 and the first line had fewer epochs in any one partition than seconds passed between them.
 A database that was first used after the recovered map is not asked about, and a node that joined after it counts as removed, whatever copies they have.
+`e2e/known/recover_forgets_a_new_database.py` shows the first, and the simulator leaves it out. A fix would have nodes report their copies of unused databases, and the controller wait for that before it creates one. It has not been tried.
+If no voter that is up has a Raft file there is no map to renew (`e2e/known/no_raft_file_left.py`).

@@ -108,26 +108,26 @@ func (l *ledger) checkEntries(before, m *partmap.Map) {
 			l.counts["databases used"]++
 		}
 		l.counts["epochs: "+e.Cause.String()]++
-		if why := breach(m.MinCopies, old, e); why != "" {
+		if why := breach(m, old, e); why != "" {
 			l.violate("map: %s: partition %d went from %s to %s in map %d", why, p, describeEntry(before, old), describeEntry(m, e), m.Index)
 		}
 	}
 }
 
-func breach(minCopies int, old, e *partmap.Entry) string {
+func breach(m *partmap.Map, old, e *partmap.Entry) string {
 	added := slices.DeleteFunc(slices.Clone(e.Set), func(m partmap.Member) bool { return slices.Contains(old.Set, m) })
 	nodes := map[partmap.NodeID]bool{}
 	for _, m := range e.Set {
 		nodes[m.Node] = true
 	}
 	switch {
-	case e.Epoch != old.Epoch+1:
+	case e.Epoch != max(old.Epoch, m.LineEpoch)+1:
 		return "a change must add one to the epoch"
 	case !slices.Contains(e.Set, e.Active):
 		return "the active must be a member"
 	case len(nodes) != len(e.Set) || slices.ContainsFunc(e.Pending, e.Names):
 		return "a node must hold one copy"
-	case len(e.Set) < minCopies:
+	case len(e.Set) < m.MinCopies:
 		return "a set must keep its least number of copies"
 	case old.Epoch == 0 || e.Cause == partmap.ForcedRecovery:
 	case e.Cause == partmap.Recovery:

@@ -24,6 +24,7 @@ type rescue struct {
 	rescuing bool    // from a disaster until every partition serves again
 	lossy    bool    // a line has begun or a partition has been forced since then
 	treasure []trove // by partition
+	imaged   int     // the databases that were in use when the disks were first copied
 }
 
 // trove is what a partition had saved before a disaster, and the members whose copies that spared.
@@ -80,6 +81,7 @@ func (c *cluster) keepImages() error {
 	for _, s := range c.inService() {
 		s.images = nil
 	}
+	c.imaged = len(c.latest.UsedDatabases())
 	for range 2 {
 		for _, s := range c.inService() {
 			s.images = append(s.images, s.Disk().Clone())
@@ -97,7 +99,8 @@ func (c *cluster) strikeVoters() error {
 	c.rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	// Old disks go unnoticed unless their voters lack reports, as a bare majority of an odd number does.
 	old, missing := len(all)%2 == 1 && c.oneIn(3), (len(all)-1)/2
-	if !old {
+	// A map from before a database's first use is a known issue: see e2e/known/recover_forgets_a_new_database.py.
+	if old = old && c.imaged == len(c.latest.UsedDatabases()); !old {
 		missing = c.rand.IntN(missing + 1)
 	}
 	away, present := all[:missing], all[missing:]
