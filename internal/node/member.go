@@ -65,7 +65,7 @@ func (n *Node) enter(id *identity) error {
 	if cfg.Arena == nil {
 		m.env.Arena = store.NewArena()
 	}
-	m.env.Arena.SetRoom(func() int64 { return n.MemoryLimit() - m.env.DataBytes() })
+	m.env.Arena.SetRoom(m.MemoryRoom)
 	var err error
 	m.keeper, err = keeper.Open(keeper.Config{
 		Host: n.host, Env: m.env, Scheduler: n.server.Scheduler, JournalBytes: cfg.JournalBytes, HistoryBudget: cfg.HistoryBudget, BudgetIsDefault: cfg.BudgetIsDefault,
@@ -123,6 +123,9 @@ func (m *member) Full() partition.Limit {
 	}
 	return m.keeper.Full()
 }
+
+// MemoryRoom is how many bytes are left under the memory limit.
+func (m *member) MemoryRoom() int64 { return m.MemoryLimit() - m.env.DataBytes() }
 
 // Starved reports that the disk has lost its reserve.
 func (m *member) Starved() bool { return m.keeper.Starved() }

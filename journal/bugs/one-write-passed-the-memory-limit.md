@@ -14,8 +14,10 @@ Undo had a step of 32 bytes for each element pushed onto a list, more than a sho
 The first version had two faults, found by reading it again. A store that had just refused a write would also refuse to apply a large one after a role change. And near the limit, the store of fields' deadlines could refuse
 its half of a `COPY` unnoticed. Neither is asked about room any more (`TestAStoreThatHasRefusedAWriteStillAppliesChanges`, `TestASmallCopyKeepsItsFieldsDeadlinesAtTheLimit`).
 
-**What remains.** The active knows only its own room. A replica with less, or one that several actives send such writes at once, can pass its limit by those writes.
+At first an active knew only its own room. Each heartbeat also gives the sender's, in an optional field, and such a write must fit in every copy that it needs (`TestOneScriptCannotTakeAReplicaFarPastItsLimit`).
+
+**What remains.** A replica's room is as of its last heartbeat, and nothing is set aside there. So such writes can take it past its limit together, if they start before it has applied the first. That would need a round of reservations before the commit, and was not tried. The case is `e2e/known/large_writes_share_a_replicas_room.py`.
 
 **Tests.** `TestAWriteThatBuildsMuchStaysWithinTheMemoryLimit`, `TestOneScriptCannotTakeANodeFarPastItsLimit`, `TestOneScriptCannotTakeADatabaseFarPastItsLimit`, `TestTwoLargeWritesDoNotCountOnTheSameRoom`, `TestAPushTakesOneStepOfUndoHoweverLongItIs`.
 
-**Cost.** A write of over 32 MiB that would cross a limit is refused, even in a script with `allow-oom`. One that replaces a large key needs room for both.
+**Cost.** A write of over 32 MiB that would cross a limit is refused, even in a script with `allow-oom`. One that replaces a large key needs room for both. Room that a delete frees counts only once the replicas have freed it too, which can take a second or two. A heartbeat is up to 10 bytes longer.

@@ -46,6 +46,8 @@ type Node interface {
 	// Starved reports that its disk has lost its reserve.
 	Starved() bool
 	MemoryLimit() int64
+	// MemoryRoom is how much of that is left.
+	MemoryRoom() int64
 	// RoomForCopies is how much of its disk the node's copies could take, with their history.
 	RoomForCopies() int64
 	// Work returns a number that changes whenever a worker does anything.
@@ -223,7 +225,7 @@ func (a *Agent) runBy(due host.Instant) {
 func (a *Agent) newTick(now host.Instant) partition.Tick {
 	return partition.Tick{
 		Now: now, NowMs: a.Clock.NowMs(now), Map: a.view(), Random: a.host.Random(), Full: a.full, Doubted: a.doubted, Slack: a.Slack(),
-		Ahead: a.Timing.RestRound + a.Timing.RestBeat,
+		Ahead: a.Timing.RestRound + a.Timing.RestBeat, Room: a.room,
 	}
 }
 
@@ -258,6 +260,13 @@ func (a *Agent) full(id partmap.NodeID) partition.Limit {
 		return p.last.Full
 	}
 	return partition.NoLimit
+}
+
+func (a *Agent) room(id partmap.NodeID) int64 {
+	if p := a.peers[id]; p != nil && a.ranAt.Sub(p.lastAt) < a.Timing.Redial {
+		return p.room
+	}
+	return 0
 }
 
 func (a *Agent) findController(now host.Instant) {

@@ -36,6 +36,7 @@ type beat struct {
 type heartbeats struct {
 	askedAt  host.Instant // when it was last sent one
 	last     beat         // that it sent
+	room     int64        // that came with it
 	lastBy   partmap.Member
 	lastAt   host.Instant
 	lastTrip time.Duration // which is the most that it can have been on its way
@@ -86,17 +87,17 @@ func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
 	}
 	b.Echo, b.EchoBoot, b.Watching, b.Subscribed = p.last.Asked, p.lastBy.Boot, p.Watched(), p == a.upstream
 	b.Held, p.askedAt = now.Sub(p.lastAt), now
-	a.send(p.id, &message{Beat: &b})
+	a.send(p.id, &message{Beat: &b, Room: max(a.Node.MemoryRoom(), 1)})
 }
 
-func (a *Agent) heardBeat(p *contact, b *beat, now host.Instant) {
+func (a *Agent) heardBeat(p *contact, b *beat, room int64, now host.Instant) {
 	changed := b.Controller != p.last.Controller && p == a.upstream
 	if p.lastBy != p.caller.Member {
 		p.sent = 0
 	} else if b.Asked < p.last.Asked {
 		return // overtaken on the other connection
 	}
-	p.last, p.lastBy, p.lastAt = *b, p.caller.Member, now
+	p.last, p.room, p.lastBy, p.lastAt = *b, room, p.caller.Member, now
 	p.lastTrip = max(now.Sub(b.Echo)-b.Held, 0)
 	heard := detect.Heartbeat{Next: b.Next, Vitals: b.Vitals}
 	if b.EchoBoot == a.self.Boot && b.Echo > p.echo {

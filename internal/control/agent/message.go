@@ -25,7 +25,8 @@ type message struct {
 	Request   *Request           `cbor:"6,keyasint,omitempty"`
 	Response  *Response          `cbor:"7,keyasint,omitempty"`
 	Relayed   []signedReport     `cbor:"8,keyasint,omitempty"`
-	Packed    []byte             `cbor:"9,keyasint,omitempty"` // another message
+	Packed    []byte             `cbor:"9,keyasint,omitempty"`  // another message
+	Room      int64              `cbor:"10,keyasint,omitempty"` // with a Beat: the bytes left under the sender's memory limit, and at least 1
 	Claims    []peer.Claim       `cbor:"15,keyasint,omitempty"`
 }
 

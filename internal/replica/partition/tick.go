@@ -23,6 +23,8 @@ type Tick struct {
 	Map    *partmap.Map
 	Random uint64
 	Full   func(partmap.NodeID) Limit
+	// Room, if not nil, gives the bytes that a peer last had left under its memory limit, or 0 if that is not known.
+	Room func(partmap.NodeID) int64
 	// Slack is how much longer than usual peers may take, since the node or its network is overloaded.
 	Slack time.Duration
 	// Doubted reports that a node has missed heartbeats, and may be about to be failed over.
@@ -214,6 +216,9 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 		d.Proposals = append(d.Proposals, *l.proposal)
 	}
 	l.full, l.limit = t.Full(c.env.Self.Node), t.Map.Database(t.Map.DatabaseOf(c.id)).MemoryLimit
+	if c.data != nil {
+		c.data.SetReplicasRoom(l.leastRoom(t))
+	}
 	for _, f := range l.followers {
 		if f.required {
 			l.full = max(l.full, t.Full(f.Node))
@@ -226,6 +231,19 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 	if c.lookAtKeys(); c.expiresWithin(t, 0) {
 		d.Expire = append(d.Expire, c)
 	}
+}
+
+// leastRoom is the least Room of the copies that must take the active's writes, or 0 if none is known.
+func (l *lead) leastRoom(t *Tick) (least int64) {
+	if t.Room == nil {
+		return 0
+	}
+	for _, f := range l.required {
+		if room := t.Room(f.Node); room != 0 && (least == 0 || room < least) {
+			least = room
+		}
+	}
+	return least
 }
 
 func (c *Copy) announce(t *Tick, d *Duties) {

@@ -16,12 +16,20 @@ var ErrNoRoom = errors.New("the changes do not fit in memory")
 // SetRoom tells the arena how to find the bytes that are left under the node's limit. Call it before making stores.
 func (a *Arena) SetRoom(room func() int64) { a.room = room }
 
+// SetReplicasRoom says how many more bytes every other copy of the store could take. 0 means that it is not known.
+// Any thread may call it, even while a Tx runs.
+func (s *Store) SetReplicasRoom(bytes int64) { s.replicasRoom.Store(bytes) }
+
 // hasRoom reports whether the Tx may take so many more bytes.
 func (tx *Tx) hasRoom(more int) bool {
 	s := tx.store
 	wanted := int64(more + (len(s.undo.steps)-tx.steps)*int(unsafe.Sizeof(step{})))
-	if s.Bytes()-tx.bytesAtBegin+wanted <= record.MaxBytes {
+	growth := s.Bytes() - tx.bytesAtBegin + wanted
+	if growth <= record.MaxBytes {
 		return true
+	}
+	if room := s.replicasRoom.Load(); room != 0 && growth > room {
+		return false
 	}
 	return (s.arena.room == nil || wanted <= s.arena.room()-s.arena.promised.Load()+tx.promised) && (tx.Limit == 0 || s.Bytes()+wanted <= tx.Limit)
 }

@@ -13,7 +13,11 @@
 // any mutator. Tx.Overwrite is the exception. Arguments are copied.
 package store
 
-import "errors"
+import (
+	"sync/atomic"
+
+	"errors"
+)
 
 // Limits that callers check before they write. Apply and Put refuse more.
 const (
@@ -37,8 +41,9 @@ type Store struct {
 	deadlines *Store
 	first     table // what keys points to until a Clear, here so that one prefetch brings both
 
-	overLimitAt int64      // its Bytes when it last went over its limit, or 0 while it is under
-	compaction  compaction // last, since no write needs it
+	replicasRoom atomic.Int64 // see SetReplicasRoom
+	overLimitAt  int64        // its Bytes when it last went over its limit, or 0 while it is under
+	compaction   compaction   // last, since no write needs it
 }
 
 // New returns an empty store. The seed keys its hash, so clients must not know it.
