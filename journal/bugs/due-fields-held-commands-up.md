@@ -10,6 +10,7 @@
 `HGETALL`, `HKEYS`, `HVALS` and `HSCAN` pass over due fields and do not wait, nor do `EXPIRE` and `PERSIST`. That is safe for the reason that it is for `HLEN`: they log some expiries, and no later active's clock is behind that record.
 
 **What remains.** A command that removes, replaces or copies the hash, and `HRANDFIELD`, still wait for the due fields, whose expiries consumers are owed first.
+For one that removes, replaces or renames the hash, the only way not to wait is to drop those expiries, which would break P9. `COPY`, `DUMP` and `HRANDFIELD` could pass over due fields; that was not tried. The case is `e2e/known/delete_waits_for_due_fields.py`.
 
 **Tests.** `TestAJobDoesNoWorkThatDueFieldsWouldUndo`, `TestListingFieldsDoesNotWaitForTheDueOnesToExpire`.
 

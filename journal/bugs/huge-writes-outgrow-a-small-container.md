@@ -14,4 +14,4 @@
 | Keeping no spare input buffer of over 4 MiB | 452 | 682 | 591 |
 | That, and holding writes back while the logs have over 24 MiB in memory | 461 | 569 | 508 |
 
-The last cost eight writers half to three quarters of their rate and still passed the limit, so neither was kept. A fix has to remove copies: read a large request straight into its record, and send that record to the disk and the links from where it is.
+The last cost eight writers half to three quarters of their rate and still passed the limit, so neither was kept. A fix has to remove copies: read a large request straight into its record, and send that record to the disk and the links from where it is. The case is `e2e/known/huge_writes_outgrow_a_small_node.py`.
