@@ -11,6 +11,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/node"
 )
 
 // fillDisk leaves no byte free, as another program would.
@@ -116,4 +117,40 @@ func TestARebuildLeavesADiskItsReserve(t *testing.T) {
 	}
 	f.named("n2").freeDisk()
 	f.await("healthy", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Healthy })
+}
+
+func (f *fleet) writeKeys(prefix string, keys int) {
+	last := f.nodes[len(f.nodes)-1]
+	f.clients(last, 16, func(i int) {
+		for k := i; k < keys; k += 16 {
+			if reply := f.call(last, "SET", fmt.Sprint(prefix, k), strings.Repeat("v", 8100)); reply != "+OK" {
+				f.Errorf("a write got %q", reply)
+			}
+		}
+	})()
+}
+
+func TestAStarvedNodeGetsItsRolesBackThoughTheDataHasGrown(t *testing.T) {
+	f := filledFleet(t, 20)
+	full := f.nodes[0]
+	full.fillDisk()
+	f.run(5 * time.Second)
+	f.writeKeys("more", 400)
+	f.run(20 * time.Second)
+	full.freeDisk()
+	f.await("given its share", time.Minute, time.Second, func(s *admin.Status) bool {
+		return s.Settled && len(slices.DeleteFunc(s.Partitions, func(p admin.Partition) bool { return !slices.Contains(p.Plan, full.Name) })) == 24
+	})
+}
+
+func TestTheSpareFileHidesNoFullDisk(t *testing.T) {
+	f := newFleet(t, 3, 8, func(_ int, cfg *node.Config) { cfg.HistoryAge = 24 * time.Hour })
+	f.world.ShortIO = 0
+	f.awaitSettled()
+	f.writeKeys("key", 1000)
+	f.run(3 * time.Second)
+	disk := f.nodes[0].machine.Disk()
+	disk.Capacity = disk.Used()
+	f.run(5 * time.Second)
+	f.writeKeys("key", 16)
 }

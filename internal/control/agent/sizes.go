@@ -20,13 +20,13 @@ type sizes struct {
 // memory returns the sizes of the copies. It measures them at first, and then now and again just after a round of ticks, when none is pinned.
 func (h *holdings) memory(limit, disk int64, now host.Instant) controller.Memory {
 	s := &h.sizes
+	if max(disk-s.Disk, s.Disk-disk) > max(s.Disk/32, min(s.Disk, leastDrift)) {
+		s.Disk = disk
+	}
 	if s.Limit = limit; s.measuredAt != 0 && h.tickedAt.Sub(s.measuredAt) < h.timing.Report {
 		return s.Memory
 	}
 	s.measuredAt, s.Weights = now, h.weigh(limit, now)
-	if max(disk-s.Disk, s.Disk-disk) > s.Disk/32 {
-		s.Disk = disk
-	}
 	told := make(map[int]int64, len(s.Copies))
 	for _, c := range s.Copies {
 		told[int(c.Partition)] = c.Bytes

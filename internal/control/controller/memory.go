@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/control/placement"
 	"example.com/baton/internal/storage/record"
@@ -33,6 +34,9 @@ func (d *draft) withLimits(nodes []placement.Node) []placement.Node {
 	for i, n := range nodes {
 		if r := d.reportOf(n.ID); r != nil {
 			nodes[i].Limit, nodes[i].Disk = r.Memory.Limit, r.Memory.Disk
+			if r.Starved || d.m.Node(n.ID).Slow == admin.FullDisk { // the plan keeps it, as it does a slow node
+				nodes[i].Disk = 0
+			}
 		}
 	}
 	return nodes

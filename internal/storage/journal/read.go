@@ -27,6 +27,8 @@ type Found struct {
 	Flawed bool
 	// Torn says that the last batch had a whole header, and was dropped. A crash can do that, but so can damage.
 	Torn bool
+	// Doubted lists that batch's partitions, as far as they can be made out, if it was certainly damage.
+	Doubted []record.PartitionID
 }
 
 // reader reads the ring, one batch at a time.
@@ -130,7 +132,7 @@ func (r *reader) step() (more bool, err error) {
 	case slices.ContainsFunc(r.unreadable, func(p Position) bool { return r.next <= p && p < end }):
 		return false, fmt.Errorf("%w: the disk cannot read position %d", blockfile.ErrCorrupt, r.next)
 	case r.stamp != blockfile.Format1 && cannotBeTorn(b):
-		return false, fmt.Errorf("%w: the last batch, at position %d, has changed since it was written", blockfile.ErrCorrupt, r.next)
+		r.Doubted = partitionsIn(b)
 	}
 	r.Torn = b != nil
 	return false, nil

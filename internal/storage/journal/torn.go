@@ -1,6 +1,11 @@
 package journal
 
-import "example.com/baton/internal/storage/frame"
+import (
+	"slices"
+
+	"example.com/baton/internal/storage/frame"
+	"example.com/baton/internal/storage/record"
+)
 
 // sectorBytes is the least that any disk writes whole or not at all.
 const sectorBytes = 512
@@ -35,4 +40,15 @@ func cannotBeTorn(b []byte) bool {
 	}
 	_, next := parseItem(b[end:], seed)
 	return next > 0 && sector(end+itemChecksumBytes-1) == written+1
+}
+
+// partitionsIn lists the partitions that the items of a batch claim to be of.
+func partitionsIn(b []byte) (partitions []record.PartitionID) {
+	_, _, items, _ := parseHeader(b)
+	for len(items) >= itemChecksumBytes+frame.EntryHeaderBytes {
+		p, size := frame.Measure(items[itemChecksumBytes:])
+		partitions, items = append(partitions, p), items[min(itemChecksumBytes+size, len(items)):]
+	}
+	slices.Sort(partitions)
+	return slices.Compact(partitions)
 }

@@ -2,20 +2,20 @@ package journal
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/record"
 )
 
 func TestDamageToASmallLastBatchIsNoTornWrite(t *testing.T) {
 	r := newRig(t, 1, 16*host.BlockBytes)
 	r.overwrite(r.batches(100, 100)[1]+150, []byte("junk"))
-	if _, last, err := r.reopen(); !errors.Is(err, blockfile.ErrCorrupt) || last != 1 {
-		t.Errorf("found entries up to %d: %v", last, err)
+	r.machine.PowerCut()
+	if _, found, err := Open(r.machine.Boot(), owner); err != nil || len(found.Entries) != 1 || !slices.Equal(found.Doubted, []record.PartitionID{3}) {
+		t.Errorf("found %d entries, and doubts partitions %v: %v", len(found.Entries), found.Doubted, err)
 	}
 }
 

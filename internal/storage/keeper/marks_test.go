@@ -1,7 +1,9 @@
 package keeper
 
 import (
+	"bytes"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -92,8 +94,33 @@ func TestADamagedJournalMakesRoomForItsReplacement(t *testing.T) {
 	must(file.WriteAt(make([]byte, 8<<10), 0))
 	check(file.Sync())
 	r.machine.PowerCut()
-	r.machine.Disk().Capacity = r.machine.Disk().Used()
+	disk := r.machine.Disk()
+	disk.Capacity = disk.Used()
+	if err := r.open(); err == nil || !slices.Contains(disk.Files(), journal.FileName) {
+		t.Fatalf("with no room for what was salvaged, the start gives %v, and leaves %v", err, disk.Files())
+	}
+	r.machine.PowerCut()
+	disk.Capacity += 128 << 10 // a quarter of a journal
 	if r.boot(true); !r.keeper.Copies.Get(0).Distrusted() {
 		t.Error("the copy is not marked")
+	}
+}
+
+func TestADamagedLastBatchCastsDoubtOnlyOnItsOwnPartitions(t *testing.T) {
+	r := newRig(t, 1)
+	defer r.close()
+	r.boot(false)
+	r.actives[0].writeSaved(r.keeper, 3)
+	r.actives[1].writeSaved(r.keeper, 3)
+	last := 2*host.BlockBytes + int64(r.keeper.Journal.End())
+	r.actives[1].writeSaved(r.keeper, 1)
+	file := must(r.keeper.disk.Open(journal.FileName, host.Buffered))
+	must(file.WriteAt(bytes.Repeat([]byte{0xee}, 4), last+80))
+	check(file.Sync())
+	r.machine.PowerCut()
+	r.actives[1].owed = nil
+	r.boot(true)
+	if whole, hit := r.keeper.Copies.Get(0), r.keeper.Copies.Get(1); whole.Distrusted() || !hit.Distrusted() {
+		t.Errorf("the marks are %t and %t", whole.Distrusted(), hit.Distrusted())
 	}
 }

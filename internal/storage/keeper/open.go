@@ -44,7 +44,10 @@ func Open(cfg Config) (*Keeper, error) {
 		k.Env.Scrubber.Found(err)
 		k.Log.Error("a file is damaged, so every copy here will be checked against its peers", "error", err)
 	}
-	if found.Torn {
+	if len(found.Doubted) > 0 {
+		k.Env.Scrubber.Found(blockfile.ReadError(journal.FileName, blockfile.ErrCorrupt))
+		k.Log.Error("the journal's last batch is damaged, so some copies will be checked against their peers", "partitions", found.Doubted)
+	} else if found.Torn {
 		k.Log.Warn("the journal's last batch is incomplete, and was dropped: a crash tore its write, or the disk has changed it")
 	}
 	if err := k.load(&inventory, &found, lostJournal); err != nil {
@@ -56,9 +59,9 @@ func Open(cfg Config) (*Keeper, error) {
 	} else {
 		err = errUnmarked
 	}
-	if k.Journal == nil {
-		err = k.createJournal(err)
-	} else if errors.Is(err, syscall.ENOSPC) {
+	if k.Journal == nil && err == nil {
+		err = k.createJournal()
+	} else if k.Journal != nil && errors.Is(err, syscall.ENOSPC) {
 		k.Log.Warn("the disk is full, so damaged copies will be rewritten once it has room", "copies", len(k.unmarked))
 		err = nil
 	}
@@ -79,22 +82,16 @@ func Open(cfg Config) (*Keeper, error) {
 	return k, nil
 }
 
-// createJournal follows a try at writing the marks, which must come first. On a full disk it takes the room of a damaged
-// journal, whose absence is as good a sign.
-func (k *Keeper) createJournal(marking error) (err error) {
-	if err = marking; err == nil {
-		k.Journal, err = journal.Create(k.Host, k.Env.Owner(), k.JournalBytes)
-	}
-	if !errors.Is(err, syscall.ENOSPC) {
+// createJournal comes after the marks, which hold what was salvaged of a damaged journal. So it may take that one's room.
+func (k *Keeper) createJournal() (err error) {
+	if k.Journal, err = journal.Create(k.Host, k.Env.Owner(), k.JournalBytes); !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
 	k.dropSpare()
 	if err := k.disk.Remove(journal.FileName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err = k.writeMarks(); err == nil {
-		k.Journal, err = journal.Create(k.Host, k.Env.Owner(), k.JournalBytes)
-	}
+	k.Journal, err = journal.Create(k.Host, k.Env.Owner(), k.JournalBytes)
 	return err
 }
 
@@ -104,6 +101,7 @@ func (k *Keeper) load(inventory *history.Inventory, found *journal.Found, lostJo
 		entries  []frame.Entry
 		snapshot bool
 		damaged  bool // in the journal
+		doubted  bool // it may have lost its newest records
 	}
 	sources := make([]source, k.Copies.Partitions())
 	errs := make([]error, k.Copies.Partitions()+1)
@@ -126,9 +124,14 @@ func (k *Keeper) load(inventory *history.Inventory, found *journal.Found, lostJo
 	for _, p := range found.Damaged {
 		of(p).damaged = true
 	}
+	for _, p := range found.Doubted {
+		if int(p) < len(sources) { // the number itself may be what is damaged
+			sources[p].doubted = true
+		}
+	}
 	inParallel(k.Host, k.Threads, len(sources), func(p int) {
 		s := &sources[p]
-		if !s.snapshot && !s.damaged && len(s.pieces)+len(s.entries) == 0 {
+		if !s.snapshot && !s.damaged && !s.doubted && len(s.pieces)+len(s.entries) == 0 {
 			return
 		}
 		c := k.Copies.Get(record.PartitionID(p))
@@ -144,7 +147,7 @@ func (k *Keeper) load(inventory *history.Inventory, found *journal.Found, lostJo
 		case err == nil && lostJournal:
 			c.Salvage()
 			errs[p] = k.Snapshot(c)
-		case err == nil && len(inventory.Corrupt) > 0:
+		case err == nil && (s.doubted || len(inventory.Corrupt) > 0):
 			c.Distrust()
 			errs[p] = k.Snapshot(c)
 		default:

@@ -68,7 +68,9 @@ func (k *Keeper) tendSpare() {
 	if k.Env.HistoryAge != 0 {
 		need = k.unsnapshotted.Load() + k.JournalBytes/spareShare
 	}
-	if k.spare.Load() > 2*need {
+	// It must stay well within the reserve, or it would hide that another program has taken all the rest.
+	slack := k.JournalBytes / spareShare
+	if need == 0 || k.spare.Load() > need+2*slack {
 		k.dropSpare()
 	}
 	held := k.spare.Load()
@@ -76,7 +78,7 @@ func (k *Keeper) tendSpare() {
 		return
 	}
 	free, err := k.space()
-	size := min(need+need/8, free-free/64) &^ (host.BlockBytes - 1) // the file system needs a little for itself
+	size := min(need+slack, free-free/64) &^ (host.BlockBytes - 1) // the file system needs a little for itself
 	if err != nil || size <= held {
 		return
 	}
