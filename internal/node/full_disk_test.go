@@ -74,25 +74,20 @@ func TestReadsAreAnsweredWhenEveryJournalIsNearlyFull(t *testing.T) {
 		n.fillDisk()
 	}
 	f.run(40 * time.Second) // expiry takes half of each journal, and stops
-	sessionsAreGone := func() {
-		for i := range keys {
-			f.want("$-1", "GET", fmt.Sprint("session", i))
-		}
-		f.want(":1", "HLEN", "hash")
-	}
-	sessionsAreGone()
+	f.want("$-1", "GET", fmt.Sprint("session", keys-1))
 	f.want(":1", "DEL", "spare0")
 	for i := 1; f.ask("DEL", fmt.Sprint("spare", i)) == ":1"; i++ {
 		f.run(50 * ms)
 	}
 	f.want("-TRYAGAIN", "DEL", "kept")
 	f.want("v", "GET", "kept")
+	f.want("v", "HGET", "hash", "kept")
 	f.want(":", "DBSIZE")
-	sessionsAreGone()
 
-	// A later active whose clock is behind could bring this one back, unless the log reaches its deadline.
+	// These cannot be answered without logging an expiry.
 	f.run(time.Minute)
 	f.want("-TRYAGAIN", "GET", "late")
+	f.want("-TRYAGAIN", "HGETALL", "hash")
 	for _, n := range f.nodes {
 		n.freeDisk()
 	}

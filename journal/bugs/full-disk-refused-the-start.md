@@ -6,8 +6,8 @@
 
 **Cause.** The start had to write `settings.json`, and a snapshot that marks each damaged copy.
 
-**Fix.** Settings are saved once there is room. So are the marks (`keeper/marks.go`). Until then the damage is the only sign that a copy must not be trusted, so the node takes no checkpoint and trims nothing, and another start finds it again. A damaged journal is removed to make room for its replacement, since a missing one is as good a sign.
+**Fix.** Settings are saved once there is room. So are the marks (`keeper/marks.go`). Until then the damage is the only sign that a copy must not be trusted, so the node takes no checkpoint and trims nothing, and another start finds it again. A journal that must be replaced gives up its room for that, but only once the marks hold what was salvaged of it. A first version removed it sooner, and an independent tester (a model) lost saved writes by that.
 
 **Tests.** `TestANodeStartsWithNewSettingsOnAFullDisk`, `TestNewCredentialsAreToldFromOtherSettings`, `TestDamageOnAFullDiskIsRememberedUntilThereIsRoom`, `TestAMarkThatWasPutOffIsWrittenOnceThereIsRoom`, `TestADamagedJournalMakesRoomForItsReplacement`.
 
-**Limits.** Changed credentials still stop the start, with a message that says what to do: otherwise a bare restart would quietly bring back a password that had been replaced. A node whose journal is gone needs the room for a new one.
+**Limits.** Changed credentials still stop the start, with a message that says what to do: otherwise a bare restart would quietly bring back a password that had been replaced. A node whose journal is gone, or damaged beyond single entries, needs the room for its snapshots and a new one.

@@ -8,15 +8,18 @@
 
 **Fix.** A node reports that it is starved: its reserve has been gone for 2 s. If most nodes can take writes that it cannot, the controller treats it as it does a slow node: it leaves the sets, spares stand in, and it resigns if it is the controller. It counts as starved until its disk is below the limit, so it does not flap.
 
-With half of the journal used, a read undoes the expiries that it caused, and keeps its reply. That is safe once the log's time has reached those deadlines, since no later active's clock is behind the log. If it has not, the read logs an empty record in place of the values.
+In the journal's last quarter a read runs first, and waits only if it has itself met a key that is due.
 
 **Rejected.**
 
 - Dropping a node at the ordinary limit. When the cluster's own data fills equal disks, one is first by a little, and writes stop. The others then have room for good, so every full cluster would run a copy short.
 - Reporting a stall from the active. That keeps the node out only for a penalty's time, so it would be filled and dropped again and again, and no spare would come.
 - Keeping a node out once the others are starved too. That was tried: when all disks filled together, the first to say so stayed out, and every partition was a copy short.
+- Answering a read of a due key without logging its expiry, once the log's time had reached the deadline. That was built, and the simulator refused it: the stream then shows the expiry after writes that followed the read.
 - Dropping a node that `hold-history` has filled. Outside the sets it would never hear of the commit that frees it.
 
 **Tests.** `TestOneFullDiskCostsWhatADeadNodeDoes`, `TestFullDiskPolicy`, `TestReadsAreAnsweredWhenEveryJournalIsNearlyFull`.
 
-**Cost and limits.** Reports carry two more fields. Writes get `OOM`, as the manual says, while a disk is between its limit and starvation. In the journal's last quarter, a read of a key that fell due after the partition's last record still waits: answering it with nothing logged would let a later active bring the key back.
+**Cost and limits.** Reports carry two more fields. Writes get `OOM`, as the manual says, while a disk is between its limit and starvation. When most disks are full and their journals are in the last quarter, a read of a key that is due gets `TRYAGAIN`.
+
+**Still open.** A starved node hears of no deletes, so only freeing its disk brings it back, and until then it keeps the deleted values. Removing its stale copies would free it, but that itself needs room, and gives up what may be needed for a recovery. `e2e/known/starved_node_hears_no_deletes.py` shows it.

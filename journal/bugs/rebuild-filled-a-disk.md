@@ -6,10 +6,10 @@
 
 **Cause.** The plan knew each node's memory, and nothing of its disk. A copy's limit applies to its whole partition, so a copy too many does more harm than a copy too few.
 
-**Fix.** Each node reports how much of its disk its copies could take: what is free, and what its snapshots and history take now. `placement.Fit` treats that as it does memory. Copies that do not fit go elsewhere, or the partition stays short and status says why. Nothing is taken from a node that has it.
+**Fix.** Each node reports how much of its disk its copies could take: what is free, and what its snapshots and history take now. `placement.Fit` treats that as it does memory. Copies that do not fit go elsewhere, or the partition stays short and status says why. Nothing is taken from a node that has it. Nor from a starved one, which a first version dropped from the plan for good, as an independent tester (a model) found.
 
 Stopping a fill at the limit was rejected. A node that restarts in a full cluster must be able to catch up, or it never hears of the deletes that would free it.
 
-**Test.** `TestARebuildLeavesADiskItsReserve`.
+**Tests.** `TestARebuildLeavesADiskItsReserve`, `TestAStarvedNodeGetsItsRolesBackThoughTheDataHasGrown`.
 
 **Cost and limits.** Reports carry one more field. The estimate goes by the keys' size in memory, which for small keys is more than on disk, so a tight disk may be left out although the copy would have fitted. History that `hold-history` keeps is counted as if it could go. A partition that cannot serve without the copy takes it in any case.

@@ -14,4 +14,6 @@
 
 **Tests.** `TestWritesWaitForATrimThatCanMakeRoom`, `TestACheckpointThatFailsOtherwiseIsNoFullDisk`. `TestFullDisk` requires that the first refusal holds, and that the history is at its least by then.
 
+**Still open.** Through a gateway such writes are still refused at once. A write that waits on a link holds up the other clients' reads of its partition, which an independent tester (a model) found, and that is worse.
+
 **Cost.** Scripts that may write wait too, even if they would only have deleted. A trim that takes over 4 s gives `TRYAGAIN`. Heartbeats carry two more limits.

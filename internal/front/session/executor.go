@@ -144,7 +144,7 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 		return x.attempt(j, c)
 	}
 	switch x.op.slow = errors.Is(err, command.ErrOverBudget) || errors.Is(err, errOnlyExpired); {
-	case errors.Is(err, errOnlyExpired), errors.Is(err, partition.ErrMustExpire):
+	case errors.Is(err, partition.ErrMustExpire):
 		x.op.expires = true
 	case x.op.slow, errors.Is(err, partition.ErrEpochChanged):
 	case j.numbered != nil:

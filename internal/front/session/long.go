@@ -43,7 +43,8 @@ func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, pl
 	r := x.request
 	r.Borrows, r.Overdue = !plain, x.op.since != 0 && r.Now.Sub(x.op.since) >= overdueTime
 	r.Wide = j.slot >= partmap.Slots && (len(j.steps) != 1 || j.exec || !j.steps[0].spec.OneKey())
-	r.Frugal, r.Grows, r.Expires = writes && j.frugal(), writes && j.mayGrow(), x.op.expires
+	r.Frugal, r.Expires = writes && j.frugal(), x.op.expires
+	r.Grows = writes && !j.tagged && j.mayGrow() // on a link it would hold up other clients' reads
 	switch o := x.offer; {
 	case !x.op.slow:
 	case o != nil && o.copy == c:
@@ -117,12 +118,12 @@ func (x *executor) runElsewhere(start func(func(*scheduler.Job)), j *job, t *par
 		}
 		retry := func() { x.continueWith(func() bool { return x.owner.retry(j) }) }
 		switch {
-		case errors.Is(err, errOnlyExpired), errors.Is(err, partition.ErrMustExpire):
+		case errors.Is(err, partition.ErrMustExpire):
 			return func() {
-				x.op.expires, x.op.slow = true, errors.Is(err, errOnlyExpired) // only a quick job's wait has a deadline
+				x.op.expires, x.op.slow = true, false // only a quick job's wait has a deadline
 				retry()
 			}
-		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errNoRoom):
+		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errOnlyExpired), errors.Is(err, errNoRoom):
 			return retry
 		case err != nil && j.numbered != nil:
 			j.fail(jobError(err))

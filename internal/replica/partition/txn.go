@@ -57,9 +57,9 @@ type Request struct {
 	Wide bool
 	// Frugal says that it only deletes, or will be refused at any limit.
 	Frugal bool
-	// Grows says that it may be refused at a limit, for adding data.
+	// Grows says that it may be refused at a limit, for adding data, and would rather wait for a trim.
 	Grows bool
-	// Expires says that it is a read which must log the expiry of the due keys that it meets, even on a full disk.
+	// Expires says that it is a read which is likely to meet a key that is due, and so needs room to log its expiry.
 	Expires bool
 	// These say how it stands in line for the keys (turns.go).
 	Borrows bool    // it will call Detach
@@ -84,7 +84,7 @@ type Txn struct {
 	lead       *lead
 	slot       int
 	wide       bool // it may touch any slot
-	sparing    bool // it is a read, and there is no room to log expiries
+	sparing    bool // it is a read that was let in without asking for room in the journal
 	began      host.Instant
 	buf        []byte
 	outcome    record.Outcome  // its ID is 0 unless the write is numbered
@@ -172,10 +172,8 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 			c.data.Release(c.log.saved)
 		}
 		t.copy, t.lead, t.slot, t.began, t.Full = c, c.lead, slot, r.Now, c.lead.full
-		if t.sparing = t.Full >= DeletesOnly && !writes && !r.Expires; t.Full >= DeletesOnly {
+		if t.sparing = !writes && !r.Expires; t.Full >= DeletesOnly || t.Full == AwaitsTrim {
 			t.Full = DiskLimit
-		} else if t.Full == AwaitsTrim {
-			t.Full = NoLimit
 		}
 		if limit := c.lead.limit; limit != 0 && c.data.Exceeds(limit) {
 			t.Full = max(t.Full, MemoryLimit)
@@ -243,11 +241,6 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	var count int
 	numbered := t.outcome.ID != 0
 	t.buf, count = t.Tx.Changes()
-	var dueMs int64 // a time that the log must reach, for the keys that a read found due to stay so
-	if t.sparing && count > 0 {
-		dueMs, count = t.Tx.UndoExpiries(), 0
-		t.buf = t.buf[:0]
-	}
 	kind := record.KindChanges
 	if m := t.message; m != nil {
 		kind, t.buf = record.KindMessage, host.AppendLong(m.AppendHead(t.buf), m.Payload)
@@ -272,19 +265,18 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	case count == 0 && !numbered && t.Tx.ToldMs() > c.log.timeMs && l.full >= DeletesOnly:
 		t.undo(detached)
 		return ErrTimeNotLogged
-	case dueMs > c.log.timeMs && l.full == CommitsOnly:
+	case count > 0 && t.sparing && l.full == CommitsOnly:
+		t.undo(detached)
 		return ErrMustExpire
 	case count == 0 && !numbered:
 		toldMs := t.Tx.ToldMs()
-		if t.Tx.Abort(); dueMs > c.log.timeMs {
-			toldMs = t.Tx.Now()
-		}
+		t.Tx.Abort()
 		c.logTime(toldMs, t.Lane)
 		// A long read leaves the asking to its gate. A request dated from its start would look unanswered since then.
 		if !detached {
 			c.keepLease(t.began)
 		}
-		if t.wide || toldMs != 0 || dueMs != 0 {
+		if t.wide || toldMs != 0 {
 			*g = c.readGate(c.log.last.Index)
 		} else {
 			*g = c.readGate(max(l.swept, l.writes[slot]))
