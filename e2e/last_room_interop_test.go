@@ -32,6 +32,11 @@ func TestHeldHistoryLeavesRoomForDeletesAndForgetting(t *testing.T) {
 		}
 	}
 	d.wantRefusal(d.trySet("k", 1, 1, 16), "disk")
+	viaGateway := wire.Dial(t, succeeds(d.StartGateway(d.ctx))(t).Addr, 2)
+	if reply := fmt.Sprint(viaGateway.Call("EXPIRE", "k", "100")); !strings.HasPrefix(reply, "-OOM") {
+		t.Errorf("EXPIRE gives %s, so it has held up the gateway's other clients", reply)
+	}
+	viaGateway.Want(":0", "DEL", "k")
 	d.delete(3)
 	d.cli("forget", "away")
 	d.awaitRoom()

@@ -104,7 +104,7 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 			return v
 		}
 	}
-	if grows && t.Full != partition.NoLimit {
+	if grows && t.Full != partition.NoLimit || t.NoRoom {
 		j.fail(limitErrors[t.Full])
 	}
 	var g partition.Gate

@@ -66,8 +66,8 @@ func (c *Copy) timeMs(nodeMs int64, now host.Instant) int64 {
 // ErrTimeNotLogged refuses a read that was told the time, while the rest of a journal is kept for making room.
 var ErrTimeNotLogged = errors.New("there is no room to log the time")
 
-// ErrMustExpire says that a read has met a key that fell due after the log's end, and that there is no room even to log
-// the time. Begin it again with Request.Expires.
+// ErrMustExpire says that a read has met a key that is due, while the rest of a journal is kept for making room. Begin it
+// again with Request.Expires.
 var ErrMustExpire = errors.New("there is no room to log an expiry")
 
 // logTime makes the log reach a time that a read has been told, with an empty record if need be. The read must wait

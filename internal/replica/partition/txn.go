@@ -59,6 +59,8 @@ type Request struct {
 	Frugal bool
 	// Grows says that it may be refused at a limit, for adding data, and would rather wait for a trim.
 	Grows bool
+	// Shared says that other clients' requests are queued behind it, so it had better be refused than wait in vain.
+	Shared bool
 	// Expires says that it is a read which is likely to meet a key that is due, and so needs room to log its expiry.
 	Expires bool
 	// These say how it stands in line for the keys (turns.go).
@@ -77,6 +79,8 @@ const AnySlot = -1
 type Txn struct {
 	Tx   *store.Tx
 	Full Limit
+	// NoRoom says that it is a Shared write for which the journal has no room. It must be refused.
+	NoRoom bool
 	// Lane is its worker's, if it has one.
 	Lane *frame.Lane
 
@@ -120,6 +124,9 @@ func (c *Copy) roomToWrite(r *Request) Verdict {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
 	full := c.lead.full
+	if full == DeletesOnly && r.Shared {
+		return Verdict{}
+	}
 	if full == CommitsOnly || full >= DeletesOnly && !r.Frugal || (full == AwaitsTrim || full == DeletesUntilTrim) && r.Grows {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond)}
 	}
@@ -172,6 +179,7 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 			c.data.Release(c.log.saved)
 		}
 		t.copy, t.lead, t.slot, t.began, t.Full = c, c.lead, slot, r.Now, c.lead.full
+		t.NoRoom = writes && t.Full == DeletesOnly && !r.Frugal
 		if t.sparing = !writes && !r.Expires; t.Full >= DeletesOnly || t.Full == AwaitsTrim {
 			t.Full = DiskLimit
 		}
