@@ -8,6 +8,6 @@
 
 **Fix.** If no trim is on its way, a gateway's write gets `OOM` at once, as a `SET` does. A message that is owed is taken, as a delete is.
 
-**Test.** `TestHeldHistoryLeavesRoomForDeletesAndForgetting`.
+**Tests.** `TestHeldHistoryLeavesRoomForDeletesAndForgetting`, `TestAnOwedMessageIsTakenByAJournalThatIsHalfFull`.
 
 **Limit.** In the journal's last quarter there is no room to log even a refusal, so writes wait there, and hold up the link.
