@@ -1,13 +1,10 @@
-# After a scan met an outage, phpredis got every reply one late
+# After a scan meets an outage, phpredis gets every reply one late
 
-**Found by** an independent tester of clients and tools (a model).
+**Found by** an independent tester of clients and tools (a model). **Open.** `e2e/known/phpredis_replies_late_after_scan.py` shows it.
 
 **How it showed.** After one `SCAN` or `HSCAN` got `UNAVAILABLE`, nine of ten `GET`s gave the value of the key before.
 
 **Cause.** phpredis 5.3 reads only the first byte of an error to a scan. Redis seldom gives one, and a gateway does in any long outage.
 
-**Fix.** A client that may be phpredis gets a step with no keys and the same cursor, which is right for any client. Cursor 0 would end the scan, so another number stands for it, on every gateway. The checker counts such a step as a failure in a calm.
-
-**Test.** `TestAScanThatMayBeFromPhpRedisMeetsAnOutageWithAnEmptyStep`. With real phpredis, all ten `GET`s were right.
-
-**Cost.** A loop such as `redis-cli --scan` waits through an outage, and does not fail.
+**What was built, and undone.** In eb4fa3a, a client that might be phpredis got a step with no keys in place of the error, with a stand-in for cursor 0. Real phpredis then read all ten keys rightly.
+But it [cannot be told from other clients](phpredis-hung-on-a-failed-exec.md). They lost the error too, so `redis-cli --scan` would loop for as long as a partition was down.

@@ -35,16 +35,14 @@ type client struct {
 	state  *command.Client
 	replies
 
-	account      *account // nil until it has logged in
-	multi        transaction
-	desk         desk
-	consumer     Consumer // nil until it sends CHANGES.CONSUME
-	subscriber   *Subscriber
-	pop          *blockedPop
-	call         command.Call
-	starting     *command.Spec // the command in call
-	php          phpCall
-	askedForDocs bool
+	account    *account // nil until it has logged in
+	multi      transaction
+	desk       desk
+	consumer   Consumer // nil until it sends CHANGES.CONSUME
+	subscriber *Subscriber
+	pop        *blockedPop
+	call       command.Call
+	starting   *command.Spec // the command in call
 
 	touched bool
 	// stalled says that a whole command may be waiting in the input. backlogSince is since when that has been so.
@@ -212,9 +210,6 @@ func (c *client) touch() {
 func (c *client) finish() {
 	if c.touched = false; c.closed {
 		return
-	}
-	if c.php.failure != "" {
-		c.freePhpRedis()
 	}
 	now, hadRoom := c.worker.now, c.hasRoom()
 	if c.subscriber != nil && c.givePushes(now) || !c.drain(now) && c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {

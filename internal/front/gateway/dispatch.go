@@ -36,7 +36,6 @@ var handlers = map[string]func(*client, *step){
 
 // dispatch starts a command, or reports false if it has to wait. It is then parsed and offered again, so waiting keeps no state.
 func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
-	c.php = phpCall{}
 	spec, why := c.state.Lookup(args)
 	st := step{spec: spec, args: args, text: text, slot: -1}
 	if spec != nil {
@@ -52,7 +51,6 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 	start := len(c.out.Buf)
 	if why == "" {
 		c.countCall(spec)
-		c.notePhpCall(&st)
 		c.perform(&st)
 	} else {
 		c.multi.spoil()
@@ -208,7 +206,7 @@ func (c *client) unreachable() string {
 
 func (c *client) refuse(text string) {
 	c.count(text)
-	c.out.Raw(c.failure(text))
+	c.out.Error(text)
 }
 
 // wait answers WAIT and WAITAOF. The writes before it have been answered, so they are on as many copies as any node will say.

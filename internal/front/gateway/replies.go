@@ -154,18 +154,13 @@ func (c *client) release() {
 
 // fail answers a request with one of the gateway's own errors.
 func (c *client) fail(r *request, text string) {
-	if r.isPart() {
-		c.answer(r, []byte("-"+text+"\r\n"))
-		return
+	if !r.isPart() {
+		c.count(text)
 	}
-	c.count(text)
-	c.answer(r, c.failure(text))
+	c.answer(r, []byte("-"+text+"\r\n"))
 }
 
 func (c *client) count(text string) {
-	if c.php.commands > 0 && strings.HasPrefix(text, "UN") { // UNKNOWN or UNAVAILABLE
-		c.php.failure, c.php.failedAt = text, c.worker.now
-	}
 	switch {
 	case c.gone:
 	case strings.HasPrefix(text, "UNKNOWN"):

@@ -22,7 +22,6 @@ const (
 // transaction is a client's MULTI and WATCH state.
 type transaction struct {
 	open, spoiled bool
-	pipelined     bool     // one of its commands came with others
 	request       *request // MULTI and the commands so far
 	commands      int
 	slots         []int // the first two that it names: one is right, and two an error
@@ -101,13 +100,13 @@ func endsTransaction(spec *command.Spec) bool {
 
 var multiCommand = [][]byte{[]byte("MULTI")}
 
-func (c *client) startMulti(st *step) {
+func (c *client) startMulti(*step) {
 	t := &c.multi
 	if t.open {
 		c.out.Error("ERR MULTI calls can not be nested")
 		return
 	}
-	t.open, t.pipelined, t.request = true, !c.cameAlone(st), c.worker.newRequest(verbOf(t.watches != nil))
+	t.open, t.request = true, c.worker.newRequest(verbOf(t.watches != nil))
 	t.request.addCommand(multiCommand)
 	c.out.OK()
 }
@@ -119,7 +118,6 @@ func (c *client) enqueue(st *step) {
 	runsOnNode := spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "unwatch" ||
 		spec.Scope == command.Local && !spec.NoScript
 	why := ""
-	t.pipelined = t.pipelined || !c.cameAlone(st)
 	switch t.touch(st.slot); {
 	case c.state.Leaves(st.args):
 		why = "NOMULTI " + command.ErrTextOtherDatabase

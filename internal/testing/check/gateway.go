@@ -88,7 +88,7 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 		if !c.Idle && !waited && wellSince(before.opened-noticeTime) {
 			k.violate(RuleAnswered, "a gateway that had no fault dropped a connection, or left it unanswered").by(c)
 		}
-	case calm && (code != "" || gaveUpStep(c, timeout)):
+	case calm && code != "":
 		k.violate(RuleAnswered, "a call failed, though every fault was one that a gateway must hide").by(c)
 	case blocksFor(c) > 0 && code == "UNKNOWN" && k.lossEnded == 0 && !k.faults.touched(c.Node, c.got-noticeTime, c.got):
 		// A gateway that is stopping cannot wait for ever.
@@ -101,15 +101,6 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 	case calm && c.Reply == nil && blocksFor(c) > allowed:
 		k.checkWoken(c, allowed)
 	}
-}
-
-// gaveUpStep reports that a SCAN got no keys after a whole timeout, which some clients are given in place of an error.
-func gaveUpStep(c *call, timeout int64) bool {
-	if c.args()[0] != "SCAN" || c.Got-c.Sent < timeout*97/100 {
-		return false
-	}
-	_, keys, last, ok := parseSweep(c)
-	return ok && !last && len(keys) == 0
 }
 
 // ScriptHash is the name by which EVALSHA runs a script.

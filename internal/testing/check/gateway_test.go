@@ -104,10 +104,9 @@ func TestGatewayRules(t *testing.T) {
 		"one slot's keys seen in part": {[]check.Event{mset, relayed("y", 100, 10, "MGET a {a}b", []any{"<1>", nil})}, check.RuleLinearizable},
 		"a sum that is too large":      {[]check.Event{mset, relayed("y", 200, 10, "EXISTS a c", int64(3))}, check.RuleReply},
 
-		"a scan finds a counter":    {[]check.Event{incr, scan(200, "0", "7", "n"), scan(300, "7", "0")}, ""},
-		"it misses one":             {[]check.Event{incr, scan(200, "0", "7"), scan(300, "7", "0")}, check.RuleScan},
-		"a step gives up in a calm": {[]check.Event{calm, relayed("y", 200, 1000, "SCAN 0 MATCH *", []any{"7", []any{}})}, check.RuleAnswered},
-		"it invents one":            {[]check.Event{scan(200, "0", "0", "n")}, check.RuleScan},
+		"a scan finds a counter": {[]check.Event{incr, scan(200, "0", "7", "n"), scan(300, "7", "0")}, ""},
+		"it misses one":          {[]check.Event{incr, scan(200, "0", "7"), scan(300, "7", "0")}, check.RuleScan},
+		"it invents one":         {[]check.Event{scan(200, "0", "0", "n")}, check.RuleScan},
 	} {
 		t.Run(name, func(t *testing.T) {
 			report := check.Check(written(0, append(c.events,
