@@ -27,13 +27,12 @@ The family `recovery` takes a minority of the voters away, and gives others old 
 - a saved write is given up only if every member that still had it is down at that moment;
 - once all serves again, no new line or forced recovery is needed, whoever returns, and the checker's rules hold for all that follows.
 
-It found [five bugs](bugs/forced-votes-in-the-simulator.md). It also showed a copy from an old disk bringing back a write that had been abandoned, and so refused. Nothing is left to tell that from a saved one, so in this family alone the checker allows it.
+It found [six bugs](bugs/forced-votes-in-the-simulator.md). It also showed a copy from an old disk bringing back a write that had been abandoned, and so refused. Nothing is left to tell that from a saved one, so in this family alone the checker allows it.
 
 ## Costs and limits
 
 After a forced vote all partitions stop until the operator's second answer, and all count as having lost writes, also those that lost none.
 Epochs grow to the number of seconds since 2026, and node ids by 4,096. If two recoveries start from the same old map, the second outnumbers the first only if the clock is right,
 and the first line had fewer epochs in any one partition than seconds passed between them.
-A database that was first used after the recovered map is not asked about, and a node that joined after it counts as removed, whatever copies they have.
-`e2e/known/recover_forgets_a_new_database.py` shows the first, and the simulator leaves it out. A fix would have nodes report their copies of unused databases, and the controller wait for that before it creates one. It has not been tried.
+A node that joined after the recovered map counts as removed, whatever copies it has, and keeps its folder.
 If no voter that is up has a Raft file there is no map to renew (`e2e/known/no_raft_file_left.py`).

@@ -1,9 +1,13 @@
 package agent
 
 import (
+	"slices"
+
 	"example.com/baton/internal/control/controller"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
 )
 
 type reporting struct {
@@ -30,6 +34,7 @@ func (a *Agent) report(now host.Instant) {
 		Full: a.Node.Full(), Starved: a.Node.Starved(),
 		Memory: a.holdings.memory(a.Node.MemoryLimit(), a.Node.RoomForCopies(), now),
 	}
+	r.Answers = append(slices.Clip(r.Answers), a.forgottenCopies()...)
 	r.Unreachable, r.Slow = a.suspects(now)
 	r.Unreliable = a.unreliable(r.Unreachable, now)
 	if self := a.view().Node(a.self.Node); self != nil && self.Voter {
@@ -48,6 +53,25 @@ func (a *Agent) report(now host.Instant) {
 	}
 	a.send(a.reportTo(), &message{Report: r})
 	a.reported, a.reportedAt, a.prober = r, now, 0
+}
+
+// forgottenCopies describes this node's copies of databases that a new line's map has never heard of.
+func (a *Agent) forgottenCopies() (answers []partition.Answer) {
+	m := a.view()
+	if !m.AwaitsRecovery() {
+		return nil
+	}
+	for p := record.PartitionID(m.Partitions); int(p) < len(m.Entries); p++ {
+		c, _ := a.Copies.Find(p)
+		if c == nil || m.Entries[p].Epoch != 0 {
+			continue
+		}
+		if at := c.Marks(); at.Last > 0 {
+			end := record.Point{Index: at.Last, Seq: at.Seq}
+			answers = append(answers, partition.Answer{Partition: p, Branch: c.FailoverLog().At(at.Last), Point: end, Damaged: c.Distrusted()})
+		}
+	}
+	return answers
 }
 
 // awaitsReturn reports that the map has yet to take this boot of the node for up, which only a report makes it do.

@@ -91,8 +91,10 @@ func (g *Group) adoptLine() bool {
 func (g *Group) enterLine(m *partmap.Map, saved func()) {
 	g.replaceLog(position{m.Term, m.Index}, m)
 	g.hard = update{Term: max(g.hard.Term, m.Term), Vote: uint64(g.Self.Node), Commit: m.Index}
-	g.doubted, g.emptied, g.proposed = false, g.emptied && g.abstaining, false
-	g.ballot.doubted = false
+	if m.Index == m.Line { // in a line that is under way, this node may have voted before it lost its disk
+		g.doubted, g.emptied = false, g.emptied && g.abstaining
+	}
+	g.ballot.doubted, g.proposed = false, false
 	g.canvass, g.asks, g.floor, g.vacantAt, g.attempts = nil, nil, position{}, 0, 0
 	g.restartRaft()
 	g.write(nil, true, saved)

@@ -158,3 +158,25 @@ func TestEmptiedVotersThatAreGivenAnOldDirectoryStartANewLine(t *testing.T) {
 		t.Error("the map went back, and does not say so")
 	}
 }
+
+func TestTakingUpALineThatIsUnderWayEndsNoDoubt(t *testing.T) {
+	a, n := convene(t, 3)
+	a.passes = nothing
+	a.emptyDisk(n[1])
+	a.emptyDisk(n[2])
+	a.agree()
+	a.commit(a.leader(), "known", everything)
+	known := a.leader().view
+	a.commit(a.leader(), "lost", everything)
+	a.passes = nothing
+	for _, v := range n[1:3] {
+		a.emptyDisk(v)
+		v.Loop.Do(v.Vote)
+	}
+	a.run(nothing, time.Millisecond)
+	n[1].view, n[2].view = known, known
+	a.await("a leader", among(1, 2), func() bool { return n[1].Leader() != 0 || n[1].view.Line != known.Line })
+	if a.run(among(1, 2), time.Second); n[1].view.Line == known.Line {
+		t.Error("the map went back, and does not say so")
+	}
+}

@@ -21,6 +21,8 @@ func (d *draft) useDatabase(q *admin.Request) error {
 		return errors.New("a memory limit cannot be negative")
 	case !d.m.Formed: // until then, a restored cluster would wait for the new partition's snapshot
 		return admin.ErrRetry
+	case d.m.AwaitsRecovery(): // which may yet find copies of it
+		return admin.ErrRetry
 	case q.DryRun:
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/placement"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -58,10 +59,35 @@ func (d *draft) forceRecovery(dryRun bool) ([]admin.Loss, error) {
 			d.Changes = append(d.Changes, partmap.Change{Partition: p, Entry: d.recovered(p, fenced, best.from, partmap.ForcedRecovery)})
 		}
 	}
+	losses = append(losses, d.recoverForgotten(all, dryRun)...)
 	if awaited && len(losses) == 0 {
 		return nil, admin.ErrRetry
 	}
 	return losses, nil
+}
+
+// recoverForgotten restarts the databases that a new line's map takes for unused, if some node has a copy.
+func (d *draft) recoverForgotten(all map[record.PartitionID]*news, dryRun bool) (losses []admin.Loss) {
+	for p := record.PartitionID(d.m.Partitions); int(p) < len(d.m.Entries); p++ {
+		answers, e := cmp.Or(all[p], &noNews).answers, d.m.Entries[p]
+		if e.Epoch != 0 || len(answers) == 0 || !d.m.AwaitsRecovery() {
+			continue
+		}
+		best := d.highest(p, answers)
+		losses = append(losses, admin.Loss{Partition: int(p), Source: d.m.Name(best.from.Node), Seq: uint64(best.Seq), Missing: d.missing(e, answers)})
+		if dryRun {
+			continue
+		}
+		row := placement.Plan(d.withLimits(eligibleNodes(d.m)), 1, d.m.Copies, [][]partmap.NodeID{nil})[0]
+		d.setPlan([]partmap.PlanRow{{Partition: p, Nodes: row}})
+		fenced := &partmap.Entry{}
+		for _, id := range row {
+			fenced.Set = append(fenced.Set, partmap.Member{Node: id})
+		}
+		d.forced[p] = true
+		d.Changes = append(d.Changes, partmap.Change{Partition: p, Entry: d.recovered(p, fenced, best.from, partmap.ForcedRecovery)})
+	}
+	return losses
 }
 
 func answered(answers []answer, id partmap.NodeID) bool {

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
 )
 
 // losses runs baton recover, and returns what it reports.
@@ -124,5 +127,20 @@ func TestAfterARenewalOnlyAnOperatorRecovers(t *testing.T) {
 	}
 	if o.losses(t, false); o.m.Entries[0].Active != o.member(d) {
 		t.Errorf("got %s", o)
+	}
+}
+
+func TestAfterARenewalRecoverKeepsADatabaseThatTheMapDoesNotKnow(t *testing.T) {
+	o := newBoard(a, b, c)
+	o.m.Formed = true
+	o.m = o.m.Renewed(2, time.Time{})
+	for _, id := range []partmap.NodeID{a, b, c} {
+		o.answer(id, 1, 5)
+	}
+	p := o.m.PartitionOfDatabase(3)
+	o.reports[d].Answers = []partition.Answer{{Partition: p, Branch: 1, Point: record.Point{Index: 9, Seq: 7}}}
+	o.run(time.Second)
+	if losses := o.losses(t, false); len(losses) != 2 || o.m.Entries[p].Active != o.member(d) || len(o.m.Plan[p]) != o.m.Copies {
+		t.Errorf("got %+v, with %+v", losses, o.m.Entries[p])
 	}
 }

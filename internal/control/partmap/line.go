@@ -53,6 +53,9 @@ func (m *Map) Renewed(term uint64, wall time.Time) *Map {
 	return &next
 }
 
+// AwaitsRecovery reports that a new line has had no forced recovery yet. A database that it takes for unused may have copies.
+func (m *Map) AwaitsRecovery() bool { return m.Line != 0 && m.Entries[0].Active.IsPlaceholder() }
+
 // IsPlaceholder reports that a member only keeps a place in its set. Its node is not known to hold the saved writes, so
 // it is never live, and its answer does not count towards a recovery. It is replaced when its node is admitted.
 func (m Member) IsPlaceholder() bool { return m.Boot == 0 }

@@ -24,7 +24,6 @@ type rescue struct {
 	rescuing bool    // from a disaster until every partition serves again
 	lossy    bool    // a line has begun or a partition has been forced since then
 	treasure []trove // by partition
-	imaged   int     // the databases that were in use when the disks were first copied
 }
 
 // trove is what a partition had saved before a disaster, and the members whose copies that spared.
@@ -81,7 +80,6 @@ func (c *cluster) keepImages() error {
 	for _, s := range c.inService() {
 		s.images = nil
 	}
-	c.imaged = len(c.latest.UsedDatabases())
 	for range 2 {
 		for _, s := range c.inService() {
 			s.images = append(s.images, s.Disk().Clone())
@@ -99,8 +97,7 @@ func (c *cluster) strikeVoters() error {
 	c.rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	// Old disks go unnoticed unless their voters lack reports, as a bare majority of an odd number does.
 	old, missing := len(all)%2 == 1 && c.oneIn(3), (len(all)-1)/2
-	// A map from before a database's first use is a known issue: see e2e/known/recover_forgets_a_new_database.py.
-	if old = old && c.imaged == len(c.latest.UsedDatabases()); !old {
+	if !old {
 		missing = c.rand.IntN(missing + 1)
 	}
 	away, present := all[:missing], all[missing:]
@@ -271,6 +268,8 @@ func (c *cluster) readmitTheMissing() error {
 	return inTurn(func() error { return c.endure(pick(c.run, 0, 3*time.Second)) }, func() error { return c.pass(time.Second) }, c.settle)
 }
 
+func (s *server) reachable() bool { return s.endAbsence == nil && s.faults == 0 }
+
 func (s *server) copyOf(p int) *partition.Copy {
 	return s.node.Keeper().Copies.Peek(record.PartitionID(p))
 }
@@ -296,6 +295,9 @@ func (c *cluster) findTreasure() []trove {
 func (c *cluster) guardTreasure() {
 	for p, t := range c.treasure {
 		e := c.latest.Entries[p]
+		if e.Epoch == 0 && c.latest.AwaitsRecovery() && !slices.ContainsFunc(t.keepers, (*server).reachable) {
+			c.treasure[p] = trove{} // an old map does not know the database, and nobody can tell of it
+		}
 		if t.saved == 0 || e.Epoch == 0 {
 			continue
 		}
