@@ -6,9 +6,9 @@
 
 **Cause.** A value goes only after a checkpoint and a new snapshot, and the node had only counted on their room, not held it. Only segments were checked for their age, and the delete never reached one. Status also showed a node's limit in place of its warning about history.
 
-**Fix** (`keeper/spare.go`). With a limit on age, the node holds the snapshots' room and a sixteenth of the journal's size in a file. It removes the file for a write that may need that room, and makes it again afterwards. The file stays within an eighth of a journal of that size: a larger one hid from the node that its disk was full, as an independent tester (a model) found. If history is overdue all the same, status says so beside the limit.
+**Fix** (`keeper/spare.go`). With a limit on age, the node holds the snapshots' room and a sixteenth of the journal's size in a file. It removes the file for a write that may need that room, and makes it again afterwards. The file stays within an eighth of a journal of that size: a larger one hid from the node that its disk was full, as an independent tester (a model) found. It is made afresh now and then, since the simulator copied a history file over it, and nothing removed that. If history is overdue all the same, status says so beside the limit.
 
-**Tests.** `TestADeletedValueLeavesAFullDisk`, `TestTheSpareFileHidesNoFullDisk`, `TestADeleteThatAFullDiskKeepsInTheJournalBecomesOverdue`.
+**Tests.** `TestADeletedValueLeavesAFullDisk`, `TestTheSpareFileHidesNoFullDisk`, `TestTheSpareFileKeepsNoStrayBytes`, `TestADeleteThatAFullDiskKeepsInTheJournalBecomesOverdue`.
 
 **Cost.** With `history-age`, the folder is larger by that file, which is allocated and not written. Without it nothing changes.
 

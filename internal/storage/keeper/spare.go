@@ -23,6 +23,7 @@ const (
 type sparing struct {
 	spare   atomic.Int64 // the file's size
 	writers atomic.Int32 // that may need its room, or -1 while it grows
+	renewAt host.Instant // the upkeep thread's
 }
 
 // findSpare counts the file of an earlier run.
@@ -71,6 +72,11 @@ func (k *Keeper) tendSpare() {
 	// It must stay well within the reserve, or it would hide that another program has taken all the rest.
 	slack := k.JournalBytes / spareShare
 	if need == 0 || k.spare.Load() > need+2*slack {
+		k.dropSpare()
+	}
+	// No scrub reads it, so this is what rids it of another file's bytes, if damage has put them there.
+	if now := k.Host.Now(); now >= k.renewAt && !k.diskIsFull() {
+		k.renewAt = now.Add(k.Env.HistoryAge.Step())
 		k.dropSpare()
 	}
 	held := k.spare.Load()
