@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"slices"
 
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -121,6 +122,9 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, w *rewrite, q partition.Recall) (_ record.Run, err error) {
 	start := len(run)
 	if w.op != 0 {
+		if err = r.recallTogether(f, w, &q); err != nil {
+			return run, err
+		}
 		run = append(run, make([]byte, record.HeaderBytes)...)
 	}
 	for i, c := range w.changes {
@@ -156,6 +160,26 @@ func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, w *
 	}
 	record.Finish(run[start:], record.KindChanges, old.Seq(), old.TimeMs())
 	return run, nil
+}
+
+// recallTogether learns what a record's strings were before it, if it has many. A search for each would read the record each time.
+func (r *reader) recallTogether(f *feed, w *rewrite, q *partition.Recall) error {
+	const few = 8
+	var keys []string
+	for key := range w.strings {
+		if _, known := f.strings[key]; !known {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) <= few {
+		return nil
+	}
+	slices.Sort(keys) // since not all may fit
+	values, err := f.RecallBefore(q, keys)
+	for key, value := range values {
+		r.keep(f, []byte(key), value)
+	}
+	return err
 }
 
 // keep notes what a string is now, or with nil that it is not known.

@@ -76,6 +76,58 @@ func (s *Stream) Recall(q *Recall) (value []byte, err error) {
 	return nil, ErrForgotten
 }
 
+// RecallBefore returns some strings as they were before the record q.Index, in one pass backwards from the present.
+// It leaves out those that have been replaced or deleted since, and any past a record's worth of bytes. Recall may yet find them.
+func (s *Stream) RecallBefore(q *Recall, keys []string) (values map[string][]byte, err error) {
+	values, present := s.presentStrings(keys)
+	if present < q.Index {
+		return nil, nil
+	}
+	later := map[string][]record.Overwriting{}
+	err = s.allChanges(q, q.Index, present, func(c *record.Change, _ record.Seq) bool {
+		if _, known := values[string(c.Key)]; known && c.Op == record.Overwrite {
+			later[string(c.Key)] = append(later[string(c.Key)], undoOf(c))
+		} else if c.Op != record.Touch {
+			delete(values, string(c.Key))
+		}
+		return c.Op != record.Clear
+	})
+	if errors.Is(err, ErrForgotten) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for key := range values {
+		for _, o := range slices.Backward(later[key]) {
+			values[key] = o.Undo(values[key])
+		}
+	}
+	return values, nil
+}
+
+// presentStrings returns those that exist after the last record, saved or not, and that record.
+func (s *Stream) presentStrings(keys []string) (values map[string][]byte, last record.Index) {
+	c, room := s.copy, record.MaxBytes
+	ticket := &Ticket{copy: c}
+	ticket.lock()
+	defer ticket.unlock(false)
+	values = map[string][]byte{}
+	if s.check() != "" {
+		return values, c.applied
+	}
+	for _, key := range keys {
+		if value, ok := c.data.PeekString([]byte(key)); ok && len(value) <= room {
+			values[key], room = host.AppendLong([]byte{}, value), room-len(value)
+		}
+	}
+	return values, c.applied
+}
+
+func undoOf(overwrite *record.Change) record.Overwriting {
+	o, _ := record.ParseOverwriting(overwrite.Value)
+	return record.Overwriting{Offset: o.Offset, OldLength: o.OldLength, Replaced: slices.Clone(o.Replaced)}
+}
+
 // lastPut looks ever further back for a put of the string, and returns a place shortly before that.
 func (s *Stream) lastPut(q *Recall, floor record.Index) (anchor, error) {
 	read, counted := 0, *q
@@ -160,8 +212,7 @@ func (s *Stream) playBackwards(q *Recall, a *anchor) error {
 	var later []record.Overwriting
 	err := s.eachChange(q, q.Index, a.index, func(c *record.Change, seq record.Seq) bool {
 		if seq > q.Seq && c.Op == record.Overwrite {
-			o, _ := record.ParseOverwriting(c.Value)
-			later = append(later, record.Overwriting{Offset: o.Offset, OldLength: o.OldLength, Replaced: slices.Clone(o.Replaced)})
+			later = append(later, undoOf(c))
 			return true
 		}
 		return seq <= q.Seq || c.Op == record.Touch
@@ -174,6 +225,13 @@ func (s *Stream) playBackwards(q *Recall, a *anchor) error {
 
 // eachChange visits the changes to the key in some records. It returns ErrForgotten if visit gives up, or the records are gone or too many.
 func (s *Stream) eachChange(q *Recall, from, through record.Index, visit func(*record.Change, record.Seq) bool) error {
+	return s.allChanges(q, from, through, func(c *record.Change, seq record.Seq) bool {
+		return c.Op != record.Clear && !bytes.Equal(c.Key, q.Key) || visit(c, seq)
+	})
+}
+
+// allChanges is eachChange for every key.
+func (s *Stream) allChanges(q *Recall, from, through record.Index, visit func(*record.Change, record.Seq) bool) error {
 	for read := 0; from <= through; {
 		e, ok := s.readAny(from, through)
 		if !ok || read > recallBytes {
@@ -190,7 +248,7 @@ func (s *Stream) eachChange(q *Recall, from, through record.Index, visit func(*r
 			}
 			var c record.Change
 			for body, seq := r.Body(), seqBefore(r)+1; len(body) > 0; seq++ {
-				if body, _ = c.Cut(body); (c.Op == record.Clear || bytes.Equal(c.Key, q.Key)) && !visit(&c, seq) {
+				if body, _ = c.Cut(body); !visit(&c, seq) {
 					return ErrForgotten
 				}
 			}

@@ -1,0 +1,13 @@
+# One write to each of many bitmaps stopped a default consumer
+
+**Found by** an independent tester of a node's connections (a model).
+
+**How it showed.** One transaction set a bit in each of 30,000 bitmaps of 600 bytes. `baton follow` got no reply within 5 s, began again, and had nothing after 40 s.
+
+**Cause.** A consumer that does not accept `overwrite` is given each whole string. The node worked each out by its own search of the log, which read the whole record every time.
+
+**Fix.** A record's strings are worked out together, in one pass backwards from the present (`Stream.RecallBefore`). Those that have been replaced or deleted since are still sought one at a time, so a consumer that comes after thousands of them are gone is as slow as before.
+
+**Test.** `TestADefaultConsumerGetsPastOneWriteToEachOfManyBitmaps`, which timed out after 3 minutes and now takes 4 s.
+
+**Cost.** The partition waits while up to 32 MiB of such strings are copied. Not measured.
