@@ -1,11 +1,12 @@
-"""Two nameless node-redis processes at one address follow a shard channel, and one is a move behind. It gets the other's place."""
+"""Two nameless ioredis processes at one address follow a shard channel, and one is a move behind. It gets the other's place."""
 
 import rig
 
 
 def subscribe(addr):
     conn = rig.Conn(addr)
-    conn("CLIENT", "SETINFO", "LIB-NAME", "node-redis")
+    conn("CLIENT", "SETNAME", "ioredis-cluster(ssubscriber)")
+    conn("CLIENT", "SETINFO", "LIB-VER", "6.2.0")
     conn("SSUBSCRIBE", "ch")
     return conn
 

@@ -8,6 +8,6 @@
 
 **Fix.** Above database 0 it subscribes like any other client. If that active changes, it closes the connection by itself, so it hears nothing twice.
 
-**Test.** `TestNodeRedisSubscribesToAnyShardFromAnotherDatabase`.
+**Test.** `TestIORedisSubscribesToAnyShardFromAnotherDatabase`, since the redirect was [later kept only for ioredis](ended-shard-subscriptions-went-deaf.md).
 
 **Cost.** None.

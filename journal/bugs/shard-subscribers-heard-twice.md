@@ -10,4 +10,4 @@
 
 **Test.** `TestAShardSubscriptionThatItsClientMovesEndsAtTheOldNode`.
 
-**Cost.** This left a gap until the new subscription, which [a later fix](shard-subscribers-missed-messages.md) closed. node-redis for a single server can subscribe to a shard channel only on its home.
+**Cost.** This left a gap until the new subscription, which [a later fix](shard-subscribers-missed-messages.md) closed. It was then [undone for all but ioredis 6](ended-shard-subscriptions-went-deaf.md).

@@ -15,6 +15,8 @@
 
 Holding publishers until the subscribers return was not built: a client that has gone would stall the partition. Nor was replaying to every new subscriber, which repeats messages to one that leaves and joins again.
 
+All this was [later kept only for ioredis 6](ended-shard-subscriptions-went-deaf.md).
+
 **Test.** `TestAShardSubscriptionThatItsClientMovesMissesNothing`, `TestAShardSubscriptionThatMeetsASecondMoveMissesNothing` and the others in `simulation/shards_test.go`. `e2e/known/nameless_subscribers_swap.py` shows what stays.
 
 **Cost.** After a move, these clients hear the moved channels about a second late. Counts of subscribers include the kept ones for up to 10 s. Nodes have a new command between them, `LISTEN.KEEP`.

@@ -50,8 +50,6 @@ type Change struct {
 	proto  int
 	// Owner, unless 0, stands for a client that moves its shard subscriptions from node to node.
 	Owner uint64
-	// Prompt has a suspension answered before the new active has the subscriptions.
-	Prompt bool
 	// unasked says that the client has sent no command. suspends, if set, picks the slots of a SuspensionOfShards.
 	unasked  bool
 	suspends func(slot int) bool
@@ -129,7 +127,7 @@ func (s *Subscriber) start(what Change) {
 		if c.suspends != nil {
 			s.suspend(t, c.Owner)
 		}
-		if m := s.topics[t]; m != nil && !c.Prompt && (c.ends || m.Count() == 0) {
+		if m := s.topics[t]; m != nil && (c.ends || m.Count() == 0) {
 			c.await(l.sources(t))
 		}
 	}

@@ -51,6 +51,11 @@ func (s *session) dialect() dialect {
 	return plain
 }
 
+// mayBeIORedis allows for version 6 with no name, which begins as go-redis does.
+func (s *session) mayBeIORedis() bool {
+	return s.dialect() == ioRedis || s.guessed == goRedis && s.client.Labels().LibName == ""
+}
+
 func (s *session) isNodeRedis() bool {
 	return strings.HasPrefix(s.client.Labels().LibName, "node-redis")
 }

@@ -62,8 +62,7 @@ func (s *session) isSentAgain() bool {
 	return mark-place.Load() <= 1
 }
 
-// startLingering takes over the refusals of a burst that has ended. One that was only a repeat does not begin anew, and
-// a partition that is in order is not held up for another's sake.
+// startLingering takes over the refusals of a burst that has ended. One that was only a repeat does not begin anew.
 func (s *session) startLingering(now host.Instant) {
 	if s.repeated {
 		return
@@ -72,7 +71,7 @@ func (s *session) startLingering(now host.Instant) {
 		s.lingering = map[record.PartitionID]lingering{}
 	}
 	for p, r := range s.refused {
-		if r.text != errBehind && (s.refusedAll == "" || r.text != s.refusedAll) {
+		if s.refusedAll == "" || r.text != s.refusedAll {
 			s.lingering[p] = lingering{r, now.Add(refusalLingers)}
 		}
 	}
@@ -99,10 +98,11 @@ func (s *session) lapseLingering(now host.Instant) {
 	}
 }
 
-// lingeringOn returns the refusal that the present request gets if it touches a partition.
-func (s *session) lingeringOn(p record.PartitionID) (r refusal, barred bool) {
+// lingeringOn returns the refusal that the present request gets if it touches a partition. One that was given for another
+// partition's sake stops only writes.
+func (s *session) lingeringOn(p record.PartitionID, writes bool) (r refusal, barred bool) {
 	l, barred := s.lingering[p]
-	if !barred {
+	if !barred || l.text == errBehind && !writes {
 		l, barred = s.lingering[anyPartition]
 	}
 	if barred && s.isSentAgain() {
@@ -119,7 +119,7 @@ func (s *session) lingeringOn(p record.PartitionID) (r refusal, barred bool) {
 func (s *session) lingeringOnSweep(w *sweep) string {
 	for _, p := range slices.Sorted(maps.Keys(s.lingering)) {
 		if p == anyPartition || w.owes(p) && !w.tenures.leavesToOthers(p, host.Never) {
-			if r, barred := s.lingeringOn(p); barred {
+			if r, barred := s.lingeringOn(p, w.spec.Write); barred {
 				return r.text
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
 )
 
 // awaitMap parks or refuses a command on a node that is not serving yet, and reports whether it is done with.
@@ -29,7 +30,7 @@ func (s *session) find(slot int, inOrder bool) (c *partition.Copy, done bool) {
 	p := k.Env.Settings.PartitionOf(slot)
 	r, barred := s.bar(p)
 	if !barred && inOrder {
-		r, barred = s.lingeringOn(p)
+		r, barred = s.lingeringOn(p, false)
 	}
 	if barred {
 		s.refuseFrom(p, r, slot)
@@ -49,7 +50,7 @@ func (s *session) execute(j *job) (done bool) {
 	if c == nil {
 		return done && s.abortWatch(j, start)
 	}
-	if s.refusesWrites && j.writes() {
+	if (s.refusesWrites || s.lingering != nil) && j.writes() && s.barsWrite(c.ID()) {
 		s.refuseFrom(c.ID(), refusal{text: errBehind}, j.slot)
 	} else if v := s.attempt(j, c); v.Outcome == partition.Go {
 		return true
@@ -57,6 +58,15 @@ func (s *session) execute(j *job) (done bool) {
 		return false
 	}
 	return s.abortWatch(j, start)
+}
+
+// barsWrite reports whether a write would overtake one that has been refused.
+func (s *session) barsWrite(p record.PartitionID) bool {
+	if s.refusesWrites {
+		return true
+	}
+	_, barred := s.lingeringOn(p, true)
+	return barred
 }
 
 // retry runs a job again that was undone on another thread. So a planned move costs a long command

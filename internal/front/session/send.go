@@ -20,9 +20,6 @@ const (
 // in one write. They never wait for a request that came later, since a client that shares its connection among callers
 // always has one in flight.
 func (s *session) corked(now host.Instant) bool {
-	if s.pushes != nil && s.pushes.telling { // see tellOfShards
-		return now < s.unsentSince.Add(corkTime)
-	}
 	if !s.holding() || s.urgent || s.sendable()-s.sent >= smallBytes {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"hash/fnv"
 	"maps"
 	"net"
+	"strconv"
 	"strings"
 	"time"
 
@@ -12,22 +13,26 @@ import (
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/resp"
-	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
-// A subscription follows its channel's home from node to node. But two libraries move their shard subscriptions by
-// themselves whenever their map changes, and leave it to the old node to end them. They would hear each message once more
-// after each move. So for them a node does as Redis does: it takes only its own channels, and ends those that leave.
+// A subscription follows its channel's home from node to node. But ioredis moves its shard subscriptions by itself
+// whenever its map changes, and leaves it to the old node to end them. It would hear each message once more after each
+// move. So for it a node does as Redis does: it takes only its own channels, and ends those that leave.
 // Unlike Redis it first passes them to the new active, which keeps their messages for the client (gateway/kept.go).
 
 // handOnTime is how long a new active waits for those. A client may have the new map before it is told by the old node.
 const handOnTime = partition.ParkTime
 
+// movesItsShards is true only of ioredis from version 6. Older ones, and node-redis, may never subscribe again when a
+// subscription is ended, and a repeat does less harm than that (journal/bugs/ended-shard-subscriptions-went-deaf.md).
 func (s *session) movesItsShards() bool {
+	l := s.client.Labels()
+	major, _, _ := strings.Cut(l.LibVersion, ".")
+	version, _ := strconv.Atoi(major)
 	// Above database 0 its map names one node for all channels, and it closes the connection itself if that changes.
-	return s.client.Database() == 0 && (s.isNodeRedis() || strings.HasPrefix(s.client.Labels().Name, "ioredis-cluster(ssubscriber)"))
+	return s.client.Database() == 0 && version >= 6 && strings.HasPrefix(l.Name, "ioredis-cluster(ssubscriber)")
 }
 
 // shardOwner is all that such a client's connections to two nodes have in common.
@@ -78,28 +83,17 @@ func (s *session) endMovedShards() {
 	maps.DeleteFunc(p.homes, moved)
 	if p.checked = t; len(p.homes) < before {
 		change := gateway.SuspensionOfShards(s.client, s.shardOwner(), func(slot int) bool { return moved(t.PartitionOf(slot), true) })
-		// ioredis fetches the map only once, from any node, so it is better told late.
-		change.Prompt, p.awaited, p.untold = s.isNodeRedis(), true, true
+		p.awaited, p.untold = true, true
 		p.subscriber.Ask(change)
 	}
 }
 
-// tellOfShards pushes sunsubscribe for the subscriptions that are suspended. node-redis takes that for a reply if it is
-// waiting for one, and then never subscribes again. So if it pings often, the push goes right behind its next reply.
-// It waits no more than that: until the client is told, it cannot unsubscribe.
-func (s *session) tellOfShards(now host.Instant, replied bool) {
-	const oftenTime = 500 * time.Millisecond
-	p := s.pushes
-	if s.heard && s.op.step == nil {
-		p.pingedAt, replied = now, true
-	}
-	switch due := p.pingedAt.Add(oftenTime); {
-	case !p.untold || p.awaited || s.holding() || !s.noInput():
-	case replied || now >= due || !s.isNodeRedis():
-		p.untold, p.telling, p.awaited = false, true, true
+// tellOfShards pushes sunsubscribe for the subscriptions that are suspended. That waits until the new active has them,
+// since ioredis then fetches the map only once, from any node.
+func (s *session) tellOfShards() {
+	if p := s.pushes; p.untold && !p.awaited && !s.holding() && s.noInput() {
+		p.untold, p.awaited = false, true
 		p.subscriber.Ask(gateway.EndOfShards(s.client))
-	default:
-		s.task.RunBy(due)
 	}
 }
 

@@ -22,9 +22,7 @@ type pushes struct {
 	// homes are the partitions of the shard channels that end if they move, and checked is the last map that was looked at (shards.go).
 	homes   map[record.PartitionID]bool
 	checked *tenures
-	// untold says that some have been suspended, and telling that the answer which is awaited says so to the client.
-	untold, telling bool
-	pingedAt        host.Instant // when a request that did not wait was last answered
+	untold  bool // some have been suspended, and the client has yet to hear of it
 }
 
 // courierSeat holds the node's courier, which starts when a client first publishes or subscribes.
@@ -132,12 +130,12 @@ func (s *session) takePushes(now host.Instant) (intact bool) {
 	}
 	t := p.box.Take(&s.unasked, unsent, func(bytes int) bool { return s.output().Try(cap(s.out.Buf) + 2*bytes) })
 	if t.Answer != nil {
-		p.awaited, p.telling = false, false
+		p.awaited = false
 		s.client.SetSubscribed(t.Answer.Subscribed)
 		s.task.Post()
 	}
 	s.endMovedShards()
-	s.tellOfShards(now, t.Answer != nil && len(t.Answer.Bytes) > 0 && s.op.step != nil)
+	s.tellOfShards()
 	if t.Starved {
 		s.task.RunBy(now.Add(5 * time.Millisecond))
 	} else if t.More && !s.socket.Full() {

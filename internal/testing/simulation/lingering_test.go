@@ -67,3 +67,15 @@ func TestARefusalLingersForARequestThatHasBegunToArrive(t *testing.T) {
 		k.send(" 2").expect("-MOVED")
 	})
 }
+
+func TestALateWriteDoesNotOvertakeOneThatWasRefusedForAnotherPartitionsSake(t *testing.T) {
+	playHalfDown(t, func(c *cluster, k *caller, down, live string, fail func()) {
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		c.world.ShortIO = 0
+		k.send("SET "+down+" 1", "SET "+live+" 1").expect("-CLUSTERDOWN", "-TRYAGAIN")
+		c.expect(c.pass(200 * ms))
+		k.send("SET " + live + " 2").expect("-TRYAGAIN")
+		k.send("SET "+live+" 1", "DEL "+live).expect("+OK", ":1")
+	})
+}

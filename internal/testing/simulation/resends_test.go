@@ -76,6 +76,7 @@ func TestGoRedisIsToldToResendOnlyWhatWasRefused(t *testing.T) {
 		c.expect(c.pass(time.Second))
 		k.send("INCR " + live).expect(":1")
 		k.send("ASKING", "GET "+down, "ASKING", "INCR "+live).expect("+OK", "-CLUSTERDOWN", "+OK", "-TRYAGAIN")
+		c.expect(c.pass(time.Second)) // for which that refusal lingers
 		k.send("DEL " + live).expect(":1")
 	})
 }

@@ -10,14 +10,19 @@ import (
 
 const (
 	shardSubscribed, shardEnded = `*[$"ssubscribe" $"ch"`, `*[$"sunsubscribe" $"ch"`
+	ioRedisName                 = "CLIENT SETNAME ioredis-cluster(ssubscriber)"
 	nodeRedisName               = "CLIENT SETINFO LIB-NAME node-redis"
 )
 
 func shardMessage(text any) string { return fmt.Sprintf(`*[$"smessage" $"ch" $"%v"]`, text) }
 
-// subscribeAsNodeRedis subscribes to ch on a new connection.
-func (c *cluster) subscribeAsNodeRedis(s *server) *caller {
-	return c.call(s).send(nodeRedisName, "SSUBSCRIBE ch").expect("+OK", shardSubscribed)
+func (c *cluster) callAsIORedis(s *server) *caller {
+	return c.call(s).send(ioRedisName, "CLIENT SETINFO LIB-VER 6.2.0").expect("+OK", "+OK")
+}
+
+// subscribeAsIORedis subscribes to ch on a new connection.
+func (c *cluster) subscribeAsIORedis(s *server) *caller {
+	return c.callAsIORedis(s).send("SSUBSCRIBE ch").expect(shardSubscribed)
 }
 
 func (c *cluster) moveChannelTo(heir *server) {
@@ -33,7 +38,7 @@ func TestAShardSubscriptionThatItsClientMovesMissesNothing(t *testing.T) {
 				second, third := c.replicas()
 				route := []*server{second, third, first}[:moves]
 				last := route[moves-1]
-				mover, publisher := c.subscribeAsNodeRedis(first), c.call(first)
+				mover, publisher := c.subscribeAsIORedis(first), c.call(first)
 				stayer := c.call(last).send("SSUBSCRIBE ch").expect(shardSubscribed)
 				publisher.send("SPUBLISH ch 0").expect(":")
 				mover.expect(shardMessage(0))
@@ -46,8 +51,8 @@ func TestAShardSubscriptionThatItsClientMovesMissesNothing(t *testing.T) {
 				for mover.next().String() == shardMessage(heard+1) { // until its sunsubscribe
 					heard++
 				}
-				mover = c.subscribeAsNodeRedis(last)
-				newcomer := c.subscribeAsNodeRedis(last)
+				mover = c.subscribeAsIORedis(last)
+				newcomer := c.subscribeAsIORedis(last)
 				publisher.send("SPUBLISH ch last").expect(":")
 				for i := 0; i <= moves; i++ {
 					if stayer.expect(shardMessage(i)); i > heard {
@@ -67,7 +72,7 @@ func TestAShardSubscriptionThatMovesEarlyHearsEachMessageOnce(t *testing.T) {
 	play(t, onePartition, func(c *cluster) {
 		old := c.activeFor("ch")
 		heir, bystander := c.replicas()
-		before, publisher := c.subscribeAsNodeRedis(old), c.call(bystander)
+		before, publisher := c.subscribeAsIORedis(old), c.call(bystander)
 		stayer := c.call(heir).send("SSUBSCRIBE ch").expect(shardSubscribed)
 		const messages = 200
 		for i := range messages {
@@ -76,7 +81,7 @@ func TestAShardSubscriptionThatMovesEarlyHearsEachMessageOnce(t *testing.T) {
 			})
 		}
 		c.moveChannelTo(heir)
-		after := c.call(heir).send(nodeRedisName).expect("+OK")
+		after := c.callAsIORedis(heir)
 		for after.send("SSUBSCRIBE ch").next().String()[0] == '-' {
 			c.expect(c.pass(ms))
 		}
@@ -96,14 +101,14 @@ func TestAShardSubscriptionThatMeetsASecondMoveMissesNothing(t *testing.T) {
 	play(t, onePartition, func(c *cluster) {
 		route := []*server{c.activeFor("ch"), nil, nil}
 		route[1], route[2] = c.replicas()
-		subscriber, publisher := c.subscribeAsNodeRedis(route[0]), c.call(route[0])
+		subscriber, publisher := c.subscribeAsIORedis(route[0]), c.call(route[0])
 		for i := range 30 { // each comes a little later in the second move
 			second, third := route[(2*i+1)%3], route[(2*i+2)%3]
 			c.moveChannelTo(second)
 			subscriber.expect(shardEnded)
 			publisher.send(fmt.Sprint("SPUBLISH ch ", i)).expect(":")
 			c.expect(c.pass(1100 * ms))
-			subscriber = c.call(second).send(nodeRedisName).expect("+OK")
+			subscriber = c.callAsIORedis(second)
 			third.ask(admin.Request{Op: admin.OpMove, Node: third.Name()}, func(any, error) {})
 			c.expect(c.pass(time.Duration(i) * 200 * time.Microsecond))
 			admitted := subscriber.send("SSUBSCRIBE ch").next().String()[0] != '-'
@@ -111,35 +116,18 @@ func TestAShardSubscriptionThatMeetsASecondMoveMissesNothing(t *testing.T) {
 				subscriber.expect(shardMessage(i), shardEnded)
 			}
 			c.expect(c.pass(100 * ms))
-			if subscriber = c.subscribeAsNodeRedis(third); !admitted {
+			if subscriber = c.subscribeAsIORedis(third); !admitted {
 				subscriber.expect(shardMessage(i))
 			}
 		}
 	})
 }
 
-// node-redis drops a sunsubscribe that crosses one of its requests.
-func TestAClientThatPingsIsToldOfAMoveBehindAReply(t *testing.T) {
-	play(t, onePartition, func(c *cluster) {
-		heir, _ := c.replicas()
-		mover := c.subscribeAsNodeRedis(c.activeFor("ch")).send("PING").expect(`*[$"pong"`)
-		heir.ask(admin.Request{Op: admin.OpMove, Node: heir.Name()}, func(any, error) {})
-		for pings := 0; pings < 20 && len(mover.replies) == 0; pings++ {
-			if c.expect(c.pass(250 * ms)); len(mover.replies) > 0 {
-				c.violate("it is told between two pings")
-			}
-			mover.send("PING").expect(`*[$"pong"`)
-			c.expect(c.pass(10 * ms))
-		}
-		mover.expect(shardEnded)
-	})
-}
-
 // Its map names one node for every slot, so a redirect would bring it back.
-func TestNodeRedisSubscribesToAnyShardFromAnotherDatabase(t *testing.T) {
+func TestIORedisSubscribesToAnyShardFromAnotherDatabase(t *testing.T) {
 	play(t, onePartition, func(c *cluster) {
 		replica, _ := c.replicas()
-		k := c.call(replica).send(nodeRedisName, "SELECT 1", "SSUBSCRIBE ch").expect("+OK", "+OK", shardSubscribed)
+		k := c.callAsIORedis(replica).send("SELECT 1", "SSUBSCRIBE ch").expect("+OK", shardSubscribed)
 		c.call(replica).send("SPUBLISH ch hello").expect(":")
 		k.expect(shardMessage("hello"))
 	})
@@ -148,14 +136,29 @@ func TestNodeRedisSubscribesToAnyShardFromAnotherDatabase(t *testing.T) {
 func TestAShardSubscriptionIsNotKeptForEver(t *testing.T) {
 	play(t, onePartition, func(c *cluster) {
 		heir, _ := c.replicas()
-		mover := c.subscribeAsNodeRedis(c.activeFor("ch"))
+		mover := c.subscribeAsIORedis(c.activeFor("ch"))
 		c.moveChannelTo(heir)
 		mover.expect(shardEnded)
 		publisher := c.call(heir).send("SPUBLISH ch old").expect(":")
 		c.expect(c.pass(11 * time.Second))
 		publisher.send("PUBSUB SHARDNUMSUB ch", "LISTEN.KEEP ch 1 1 2 1000 0 1 0").expect(`*[$"ch" :0]`, "-NOPERM")
-		late := c.subscribeAsNodeRedis(heir)
+		late := c.subscribeAsIORedis(heir)
 		publisher.send("SPUBLISH ch new").expect(":")
 		late.expect(shardMessage("new"))
 	})
+}
+
+func TestAClientThatMightNotSubscribeAgainKeepsItsShardSubscription(t *testing.T) {
+	for _, name := range []string{nodeRedisName, ioRedisName} {
+		t.Run(name, func(t *testing.T) {
+			play(t, onePartition, func(c *cluster) {
+				heir, _ := c.replicas()
+				k := c.call(c.activeFor("ch")).send(name, "CLIENT SETINFO LIB-VER 5.11.0", "SSUBSCRIBE ch").expect("+OK", "+OK", shardSubscribed)
+				c.moveChannelTo(heir)
+				c.expect(c.pass(time.Second))
+				c.call(heir).send("SPUBLISH ch after").expect(":")
+				k.expect(shardMessage("after"))
+			})
+		})
+	}
 }

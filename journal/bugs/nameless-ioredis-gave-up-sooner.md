@@ -1,0 +1,13 @@
+# A nameless ioredis 6 gave up outages in half the time
+
+**Found by** an independent tester of a node's connections (a model).
+
+**How it showed.** With `disableClientInfo`, a pipeline failed after 0.6 s of an outage that it used to outlast.
+
+**Cause.** Its first `hello` made it pass for go-redis, which gets `ASK` at once. ioredis follows that with no pause, and so used up its 16 tries.
+
+**Fix.** A client that is only guessed to be go-redis gets the pause that ioredis gets.
+
+**Test.** `TestAClientThatMayBeGoRedisIsAskedAfterAPause`.
+
+**Cost.** go-redis with `DisableIdentity` waits 100 ms more for a refusal.
