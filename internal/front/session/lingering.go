@@ -31,6 +31,8 @@ const (
 type lingering struct {
 	refusal
 	until host.Instant
+	// onlyWrites is for a refusal that was given for the sake of another partition or a flush, while this one may serve.
+	onlyWrites bool
 }
 
 // refusedRequests has digests of the requests that were the first of their pipelines to be refused on a partition. One that
@@ -72,11 +74,11 @@ func (s *session) startLingering(now host.Instant) {
 	}
 	for p, r := range s.refused {
 		if s.refusedAll == "" || r.text != s.refusedAll {
-			s.lingering[p] = lingering{r, now.Add(refusalLingers)}
+			s.lingering[p] = lingering{r, now.Add(refusalLingers), r.text == errBehind}
 		}
 	}
 	if s.allLingers {
-		s.lingering[anyPartition] = lingering{refusal{text: s.refusedAll}, now.Add(refusalLingers)}
+		s.lingering[anyPartition] = lingering{refusal{text: s.refusedAll}, now.Add(refusalLingers), s.refusedAll != errNoMap}
 	}
 	s.lapseAt = min(s.lapseAt, now)
 }
@@ -98,13 +100,13 @@ func (s *session) lapseLingering(now host.Instant) {
 	}
 }
 
-// lingeringOn returns the refusal that the present request gets if it touches a partition. One that was given for another
-// partition's sake stops only writes.
+// lingeringOn returns the refusal that the present request gets if it touches a partition.
 func (s *session) lingeringOn(p record.PartitionID, writes bool) (r refusal, barred bool) {
 	l, barred := s.lingering[p]
-	if !barred || l.text == errBehind && !writes {
+	if !barred || l.onlyWrites && !writes {
 		l, barred = s.lingering[anyPartition]
 	}
+	barred = barred && (writes || !l.onlyWrites)
 	if barred && s.isSentAgain() {
 		delete(s.lingering, p)
 		delete(s.lingering, anyPartition)

@@ -79,3 +79,15 @@ func TestALateWriteDoesNotOvertakeOneThatWasRefusedForAnotherPartitionsSake(t *t
 		k.send("SET "+live+" 1", "DEL "+live).expect("+OK", ":1")
 	})
 }
+
+// phpredis takes TRYAGAIN for a missing key.
+func TestARefusedFlushHoldsUpOnlyWrites(t *testing.T) {
+	playHalfDown(t, func(c *cluster, k *caller, _, live string, fail func()) {
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		k.send("FLUSHALL").expect("-")
+		c.expect(c.pass(100 * ms))
+		k.send("GET " + live).expect("_")
+		k.send("SET " + live + " v").expect("-")
+	})
+}
