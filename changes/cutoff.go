@@ -28,6 +28,13 @@ type cutOff struct {
 	asideFrom []string
 }
 
+// noteTakers is given each new list. One that has left it has dropped what it took over, even if it comes back.
+func (g *group) noteTakers(members []string) {
+	if slices.ContainsFunc(g.asideFrom, func(member string) bool { return member != g.self && !slices.Contains(members, member) }) {
+		g.asideFrom = nil
+	}
+}
+
 // watchReach runs every tick.
 func (g *group) watchReach(now time.Time) {
 	r := g.c.r

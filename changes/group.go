@@ -240,6 +240,7 @@ func (g *group) listed(reply any, refused error) error {
 		g.joinedAt = time.Now()
 	}
 	if !slices.Equal(members, g.members) {
+		g.noteTakers(members)
 		g.members, g.roles, g.changedAt = members, make([]role, len(g.c.streams)), time.Now()
 		var followers [client.Databases][]string
 		for database := range followers {

@@ -7,8 +7,8 @@
 **Cause.** Shares follow from the member list, and its heartbeats went to another node.
 
 **Fix.** After 10 s it asks that other node. If it is sent to the one that it cannot reach, it leaves the list for 2 s, and the others claim its share. It then claims back what it can reach.
-It does so once for each member list, so processes that are all cut off do not take turns for ever.
+It does so again only if the list changes. At first a process that left and came back did not count as a change, and an independent tester (a model) saw the share go to nobody after its taker had stalled.
 
 **Test.** `TestAShareOnANodeThatItsOwnerCannotReachIsTakenOver`.
 
-**Cost.** Its other partitions move twice, and what it had not committed comes again. With `InMemory` it builds them anew.
+**Cost.** Its other partitions move twice, and what it had not committed comes again. With `InMemory` it builds them anew. Processes that are all cut off take turns at this for as long as the cuts last.
