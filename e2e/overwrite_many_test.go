@@ -34,3 +34,24 @@ func TestADefaultConsumerGetsPastOneWriteToEachOfManyBitmaps(t *testing.T) {
 	delete(d.saved, "{seats}7")
 	d.follow(changes.Config{UntilNow: true}).until(nil).wantAllSaved()
 }
+
+func TestADefaultConsumerCatchesUpWithBitmapsThatTheirTransactionsCreate(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	app := redis.NewClient(&redis.Options{Addr: d.Nodes()[0].Addr, ReadTimeout: -1, WriteTimeout: -1})
+	defer app.Close()
+	const transactions = 12_000
+	const script = `for i = 1, 10 do
+		redis.call('SET', KEYS[1] .. i, ('a'):rep(1000))
+		redis.call('SETBIT', KEYS[1] .. i, 6, 1)
+	end return 1`
+	succeeds(app.Pipelined(d.ctx, func(p redis.Pipeliner) error {
+		for n := range transactions {
+			p.Eval(d.ctx, script, []string{fmt.Sprint("{seats}", n, ":")})
+		}
+		return nil
+	}))(t)
+	for i := range 10 * transactions {
+		d.saved[fmt.Sprint("{seats}", i/10, ":", i%10+1)] = "c" + strings.Repeat("a", 999)
+	}
+	d.follow(changes.Config{UntilNow: true}).until(nil).wantAllSaved()
+}

@@ -8,6 +8,8 @@
 
 **Fix.** A record's strings are worked out together, in one pass backwards from the present (`Stream.RecallBefore`). Those that have been replaced or deleted since are still sought one at a time, so a consumer that comes after thousands of them are gone is as slow as before.
 
-**Test.** `TestADefaultConsumerGetsPastOneWriteToEachOfManyBitmaps`, which timed out after 3 minutes and now takes 4 s.
+The first version also sought the strings that the record itself puts. Another independent tester (a model) found a backlog of such transactions read 600 times more slowly, so those are left out.
+
+**Tests.** `TestADefaultConsumerCatchesUpWithBitmapsThatTheirTransactionsCreate`, and `TestADefaultConsumerGetsPastOneWriteToEachOfManyBitmaps`, which timed out after 3 minutes and now takes 4 s.
 
 **Cost.** The partition waits while up to 32 MiB of such strings are copied. Not measured.

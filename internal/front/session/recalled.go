@@ -2,7 +2,6 @@ package session
 
 import (
 	"errors"
-	"slices"
 
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -165,16 +164,22 @@ func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, w *
 // recallTogether learns what a record's strings were before it, if it has many. A search for each would read the record each time.
 func (r *reader) recallTogether(f *feed, w *rewrite, q *partition.Recall) error {
 	const few = 8
+	if len(w.strings) <= few {
+		return nil
+	}
 	var keys []string
-	for key := range w.strings {
-		if _, known := f.strings[key]; !known {
-			keys = append(keys, key)
+	met := map[string]bool{}
+	for _, c := range w.changes {
+		if key := string(c.Key); w.strings[key] && !met[key] && c.Op != record.Touch {
+			if _, known := f.strings[key]; !known && c.Op == record.Overwrite { // else the record itself shows it
+				keys = append(keys, key)
+			}
+			met[key] = true
 		}
 	}
 	if len(keys) <= few {
 		return nil
 	}
-	slices.Sort(keys) // since not all may fit
 	values, err := f.RecallBefore(q, keys)
 	for key, value := range values {
 		r.keep(f, []byte(key), value)

@@ -90,7 +90,7 @@ func (s *Stream) RecallBefore(q *Recall, keys []string) (values map[string][]byt
 		} else if c.Op != record.Touch {
 			delete(values, string(c.Key))
 		}
-		return c.Op != record.Clear
+		return c.Op != record.Clear && len(values) > 0
 	})
 	if errors.Is(err, ErrForgotten) {
 		return nil, nil
