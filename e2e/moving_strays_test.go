@@ -125,3 +125,24 @@ func TestAFlushDeletesNoForeignKeyOnTheWayBack(t *testing.T) {
 	m.cli(append(back, "--mirror")...)
 	m.wantSame("with --mirror", m.contents(s.client), m.contents(m.baton(0)))
 }
+
+// Each side expires such a hash by its own clock, as it does a key with a deadline.
+func TestAHashWhoseFieldsAreAllAboutToExpireIsNotForeign(t *testing.T) {
+	m := newMove(t)
+	for i, lasting := range []bool{false, true} {
+		s := m.source()
+		back := untilNow(wayBack(fmt.Sprint("back", i), s.url))
+		for field := range 1500 {
+			m.do(s.client, fmt.Sprintf("HSETEX holds EX 55 FIELDS 1 seat%d ada", field))
+		}
+		if lasting {
+			m.do(s.client, "HSET holds owner bob")
+		}
+		m.cli(back...)
+		if m.do(m.baton(0), "SET {holds}ours 1", "FLUSHDB"); lasting {
+			m.refuses(`such as "holds"`, back...)
+		} else {
+			m.cli(back...)
+		}
+	}
+}

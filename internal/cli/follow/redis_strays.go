@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -97,16 +98,24 @@ func (s *sides) scanCluster(ctx context.Context, database int, visit func(*redis
 	return nil
 }
 
+// holder returns the connection for a key, with its database selected, on the side that has a stray of that kind.
+func (s *sides) holder(ctx context.Context, side stray, database int, key []byte) (c *redisio.Conn, err error) {
+	if side == foreignKey {
+		c = s.serving(resp.Slot(key))
+	} else if c, err = s.cluster.active(ctx, s.cluster.partitionOf(database, key)); err != nil {
+		return nil, err
+	}
+	c.Select(database)
+	return c, nil
+}
+
 // sift returns the keys whose replies to a command pass a test. The side is the one that has a stray of that kind.
 func (s *sides) sift(ctx context.Context, side stray, database int, keys [][]byte, command string, passes func(reply any) bool) (passed [][]byte, err error) {
 	asked := make([]*redisio.Conn, len(keys))
 	for i, key := range keys {
-		if side == foreignKey {
-			asked[i] = s.serving(resp.Slot(key))
-		} else if asked[i], err = s.cluster.active(ctx, s.cluster.partitionOf(database, key)); err != nil {
+		if asked[i], err = s.holder(ctx, side, database, key); err != nil {
 			return nil, err
 		}
-		asked[i].Select(database)
 		asked[i].Add(command, key)
 	}
 	for i, c := range asked { // all of them, so that a refusal leaves no reply behind
@@ -125,7 +134,10 @@ func (s *sides) strays(ctx context.Context, kind stray, database int, keys [][]b
 			return nil, err
 		}
 	}
-	keys, err = s.sift(ctx, kind, database, keys, "PTTL", func(ms any) bool { return ms == int64(-1) || redisio.Int(ms) > shortLife.Milliseconds() })
+	keys, err = s.sift(ctx, kind, database, keys, "PTTL", lasts)
+	if err == nil {
+		keys, err = s.withoutShortHashes(ctx, kind, database, keys)
+	}
 	if err != nil || kind == missingKey {
 		return keys, err
 	}
@@ -138,6 +150,50 @@ func (s *sides) strays(ctx context.Context, kind stray, database int, keys [][]b
 	return slices.DeleteFunc(keys, func(key []byte) bool { // not every user may ask
 		return redisio.Int(s.serving(resp.Slot(key)).Reply()) > resp.MaxValueBytes
 	}), nil
+}
+
+func lasts(pttl any) bool { return pttl == int64(-1) || redisio.Int(pttl) > shortLife.Milliseconds() }
+
+// withoutShortHashes leaves out the hashes that will go with their last field, though they have no deadline of their own.
+func (s *sides) withoutShortHashes(ctx context.Context, side stray, database int, keys [][]byte) ([][]byte, error) {
+	hashes, err := s.sift(ctx, side, database, keys, "TYPE", func(t any) bool { return string(redisio.Bytes(t)) == "hash" })
+	if err != nil {
+		return nil, err
+	}
+	short := map[string]bool{}
+	for _, key := range hashes {
+		c, err := s.holder(ctx, side, database, key)
+		if err != nil {
+			return nil, err
+		}
+		lasting, err := hasLastingField(c, string(key))
+		if err != nil && (side == missingKey || c.Err() != nil) { // an older Redis refuses, and has no deadlines on fields
+			return nil, err
+		}
+		short[string(key)] = err == nil && !lasting
+	}
+	return slices.DeleteFunc(keys, func(key []byte) bool { return short[string(key)] }), nil
+}
+
+func hasLastingField(c *redisio.Conn, key string) (bool, error) {
+	for cursor := "0"; ; {
+		page, err := c.Call("HSCAN", key, cursor, "COUNT", "100", "NOVALUES")
+		if err != nil {
+			return false, err
+		}
+		if fields := redisio.Items(redisio.Item(page, 1)); len(fields) > 0 {
+			args := []string{key, "FIELDS", strconv.Itoa(len(fields))}
+			for _, field := range fields {
+				args = append(args, string(redisio.Bytes(field)))
+			}
+			if lives, err := c.Call("HPTTL", args...); err != nil || slices.ContainsFunc(redisio.Items(lives), lasts) {
+				return true, err
+			}
+		}
+		if cursor = string(redisio.Bytes(redisio.Item(page, 0))); cursor == "0" {
+			return false, nil
+		}
+	}
 }
 
 // A listing says how to list strays.
