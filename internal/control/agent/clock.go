@@ -126,9 +126,10 @@ func (a *Agent) setClock(now host.Instant) {
 	wall := r.wall(cmp.Or(offset, r.logged)-skew, step)
 	switch {
 	case offset != 0 && (enough || len(m.Nodes) == 3 && len(r.walls) == 2 && r.agreed(step)): // whatever the third shows
-		most := a.period / slewRatio
-		offset += a.keepInStep(r.behind(offset))
-		a.Clock.offset.Store(int64(offset + min(max(wall+skew-offset, -most), most)))
+		if most := a.period / slewRatio; enough { // two would leave the third behind, which cannot follow just one of them
+			offset += a.keepInStep(r.behind(offset))
+			a.Clock.offset.Store(int64(offset + min(max(wall+skew-offset, -most), most)))
+		}
 		if found := median(append(r.clocks, offset)) - wall; (found-skew).Abs() > step && r.agreed(step) {
 			if found.Abs() <= step/10 { // the wall clocks are back where they were
 				found = 0

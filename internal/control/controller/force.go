@@ -6,7 +6,6 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/partmap"
-	"example.com/baton/internal/control/placement"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -68,17 +67,31 @@ func (d *draft) forceRecovery(dryRun bool) ([]admin.Loss, error) {
 
 // recoverForgotten restarts the databases that a new line's map takes for unused, if some node has a copy.
 func (d *draft) recoverForgotten(all map[record.PartitionID]*news, dryRun bool) (losses []admin.Loss) {
+	var forgotten []int
+	plan := slices.Clone(d.m.Plan)
 	for p := record.PartitionID(d.m.Partitions); int(p) < len(d.m.Entries); p++ {
-		answers, e := cmp.Or(all[p], &noNews).answers, d.m.Entries[p]
-		if e.Epoch != 0 || len(answers) == 0 || !d.m.AwaitsRecovery() {
-			continue
+		if answers := cmp.Or(all[p], &noNews).answers; d.m.Entries[p].Epoch == 0 && len(answers) > 0 && d.m.AwaitsRecovery() {
+			forgotten, plan[p] = append(forgotten, d.m.DatabaseOf(p)), []partmap.NodeID{d.highest(p, answers).from.Node}
+			for _, a := range answers {
+				if !slices.Contains(plan[p], a.from.Node) && len(plan[p]) < d.m.Copies {
+					plan[p] = append(plan[p], a.from.Node)
+				}
+			}
 		}
+	}
+	if len(forgotten) == 0 {
+		return nil
+	}
+	// They are planned together, from where their copies are, or all would go to the same nodes.
+	planDatabases(d.m, d.withLimits(eligibleNodes(d.m)), append(d.m.UsedDatabases(), forgotten...), plan)
+	for _, database := range forgotten {
+		p := d.m.PartitionOfDatabase(database)
+		answers, row := all[p].answers, plan[p]
 		best := d.highest(p, answers)
-		losses = append(losses, admin.Loss{Partition: int(p), Source: d.m.Name(best.from.Node), Seq: uint64(best.Seq), Missing: d.missing(e, answers)})
+		losses = append(losses, admin.Loss{Partition: int(p), Source: d.m.Name(best.from.Node), Seq: uint64(best.Seq), Missing: d.missing(d.m.Entries[p], answers)})
 		if dryRun {
 			continue
 		}
-		row := placement.Plan(d.withLimits(eligibleNodes(d.m)), 1, d.m.Copies, [][]partmap.NodeID{nil})[0]
 		d.setPlan([]partmap.PlanRow{{Partition: p, Nodes: row}})
 		fenced := &partmap.Entry{}
 		for _, id := range row {

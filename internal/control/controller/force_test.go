@@ -144,3 +144,21 @@ func TestAfterARenewalRecoverKeepsADatabaseThatTheMapDoesNotKnow(t *testing.T) {
 		t.Errorf("got %+v, with %+v", losses, o.m.Entries[p])
 	}
 }
+
+// They fitted there, and one row for all of them would not.
+func TestAForgottenDatabaseIsPlannedWhereItsCopiesAre(t *testing.T) {
+	o := newBoard(a, b, c)
+	o.m.Formed = true
+	o.m = o.m.Renewed(2, time.Time{})
+	holders := []partmap.NodeID{a, b, c, d}
+	for i, id := range holders {
+		o.reports[id].Answers = append(o.reports[id].Answers, partition.Answer{Partition: o.m.PartitionOfDatabase(1 + i), Branch: 1, Point: record.Point{Index: 9, Seq: 7}})
+	}
+	o.run(time.Second)
+	o.losses(t, false)
+	for i, id := range holders {
+		if row := o.m.Plan[o.m.PartitionOfDatabase(1+i)]; !slices.Contains(row, id) {
+			t.Errorf("database %d is on node %d, and is planned on %v", 1+i, id, row)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -77,4 +78,37 @@ func TestANodeThatMissedTheSlewingEndsNoHoldEarlyOrLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// With one peer left, the node that was out could not tell whose steady clock to follow.
+func TestTwoOfThreeNodesDoNotSlewAwayFromTheThird(t *testing.T) {
+	underSeeds(t, "one node is paused", 1, func(t *testing.T, r *run) {
+		shape := shape{Init: admin.Init{Nodes: 3, Partitions: 1, Copies: 3, MinCopies: 2}, node: newShape(r).node, zones: 1}
+		shape.node.RebuildAfter = time.Hour
+		err := runCluster(r, shape, func(c *cluster) error {
+			c.held = true
+			c.expect(c.settle())
+			active := c.latest.Entries[0].Active
+			c.setClocks(-950 * ms)
+			paused := c.serverOf(active.Node).Process()
+			paused.Pause()
+			c.expect(c.pass(55 * time.Second))
+			c.askActive("+OK", "SET seat ann PX 8000")
+			set := c.world.Now()
+			others := c.others(c.serverOf(active.Node))
+			kill(c, others[slices.IndexFunc(others, func(s *server) bool { return s != c.activeFor("seat") })])
+			paused.Resume()
+			c.expect(c.await("two copies", 5*time.Second, func() bool { return slices.Contains(c.latest.Entries[0].Set, active) }))
+			c.operate(admin.Request{Op: admin.OpMove, Node: c.serverOf(active.Node).Name()})
+			if c.expect(c.pass(set + 7880*ms - c.world.Now())); c.latest.Entries[0].Active != active {
+				c.violate("the node has not got its partition back")
+			}
+			c.askActive(":1", "EXISTS seat")
+			c.heal()
+			return c.settle()
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }
