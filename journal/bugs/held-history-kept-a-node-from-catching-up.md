@@ -1,6 +1,6 @@
 # With `hold-history`, a node with a small disk could never catch up
 
-**Found by** a fixer (a model), reading the rules for a full disk, and then shown on the real program.
+**Found by** a developer (a model), reading the rules for a full disk, and then shown on the real program.
 
 **How it showed.** A named consumer was away, and one node was down while the others took more history than its disk holds. The consumer was forgotten, and the node restarted. It filled its disk and its journal, and stayed pending for good, warning of a consumer that no longer existed.
 

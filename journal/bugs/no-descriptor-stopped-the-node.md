@@ -1,6 +1,6 @@
 # A node exited when it could not open a file
 
-**Found by** a fixer (a model), following up [the readers of snapshots](snapshot-readers-used-up-descriptors.md).
+**Found by** a developer (a model), following up [the readers of snapshots](snapshot-readers-used-up-descriptors.md).
 
 **How it showed.** With its limit on open files lowered while it ran, a node exited at its next checkpoint. Many backups at once, or a machine whose table of files is full, would do the same, and to all nodes together.
 

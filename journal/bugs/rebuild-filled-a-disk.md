@@ -1,6 +1,6 @@
 # A rebuild filled a disk, and stopped writes that had been working
 
-**Found by** a fixer (a model), trying a case that no tester had.
+**Found by** a developer (a model), trying a case that no tester had.
 
 **How it showed.** Three nodes held 300 MB. One died, and a node with a 700 MB disk took its place. The rebuild brought that disk to its limit, and from then on every partition answered `OOM`. With a 450 MB disk it used up the reserve too, and the node could write neither a snapshot nor a checkpoint.
 

@@ -1,6 +1,6 @@
 # Slow readers of snapshots filled the disk, and writes were refused
 
-**Found by** a fixer (a model), trying a case that no tester had.
+**Found by** a developer (a model), trying a case that no tester had.
 
 **How it showed.** One node had 100 MB of keys on a 900 MB disk. Four consumers each began a snapshot at a different time, and read a block every 5 s. Writes then got `OOM` for as long as they went on, although the folder showed little in it.
 
