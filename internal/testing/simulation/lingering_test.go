@@ -46,6 +46,8 @@ func TestARefusalStandsUntilTheTransactionBehindItEnds(t *testing.T) {
 		c.world.ShortIO = 0
 		k.send("GET "+down, "MULTI", "INCR "+live).expect("-CLUSTERDOWN", "+OK", "+QUEUED")
 		k.send("EXEC").expect("-TRYAGAIN")
+		k.send("EXISTS " + live).expect(":0")
+		c.expect(c.pass(time.Second)) // for which that refusal lingers
 		k.send("DEL " + live).expect(":0")
 	})
 }
