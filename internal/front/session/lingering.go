@@ -73,6 +73,9 @@ func (s *session) startLingering(now host.Instant) {
 		s.lingering = map[record.PartitionID]lingering{}
 	}
 	for p, r := range s.refused {
+		if r.movedTo != "" && s.dialect() == goRedis { // it follows only three redirects, which old ones would use up
+			continue
+		}
 		if s.refusedAll == "" || r.text != s.refusedAll {
 			s.lingering[p] = lingering{r, now.Add(refusalLingers), r.text == errBehind}
 		}
