@@ -10,7 +10,7 @@ redis, count, stop = Redis.new(cluster: ["redis://#{ARGV[0]}"]), 0, Time.now + 3
 while Time.now < stop
   begin
     now = redis.pipelined { |p| 100.times { p.incr('tickets') } }.last
-  rescue Redis::CommandError
+  rescue Redis::CommandError, Redis::Cluster::Node::ReloadNeeded  # the second if a move overtakes a redirect
     now = (redis.get('tickets').to_i rescue retry)
   end
   (puts now - count; exit) if now > count + 100
