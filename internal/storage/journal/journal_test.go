@@ -71,8 +71,8 @@ func (r receipt) Post() {
 func numbered(i record.Index, size int) frame.Entry {
 	body := append(record.Start(nil), bytes.Repeat([]byte{byte(i)}, size)...)
 	return frame.Entry{
-		Partition: record.PartitionID(i + 1), Epoch: record.Epoch(i + 5), Generation: uint32(i + 2), First: i, Previous: record.BranchID(i + 3), Saved: i + 4,
-		Run: record.Run(record.Finish(body, record.KindChanges, record.Seq(i), 0)),
+		Partition: record.PartitionID(i + 1), Epoch: record.Epoch(i + 5), Generation: uint32(i + 2), First: i, Saved: i + 4,
+		Previous: record.NewBranchID(record.Epoch(i+5), uint32(i+3)), Run: record.Run(record.Finish(body, record.KindChanges, record.Seq(i), 0)),
 	}
 }
 

@@ -27,8 +27,8 @@ type Found struct {
 	Flawed bool
 	// Torn says that the last batch had a whole header, and was dropped. A crash can do that, but so can damage.
 	Torn bool
-	// Doubted lists that batch's partitions, as far as they can be made out, if it was certainly damage.
-	Doubted []record.PartitionID
+	// Doubted is set if the last batch was certainly damaged.
+	Doubted Doubt
 }
 
 // reader reads the ring, one batch at a time.
@@ -131,11 +131,15 @@ func (r *reader) step() (more bool, err error) {
 		return true, r.mend(later)
 	case slices.ContainsFunc(r.unreadable, func(p Position) bool { return r.next <= p && p < end }):
 		return false, fmt.Errorf("%w: the disk cannot read position %d", blockfile.ErrCorrupt, r.next)
-	case r.stamp != blockfile.Format1 && cannotBeTorn(b):
-		r.Doubted = partitionsIn(b)
 	}
-	r.Torn = b != nil
-	return false, nil
+	if r.Torn = b != nil; r.stamp == blockfile.Format1 {
+		return false, nil
+	}
+	if b == nil {
+		b, err = r.unclaimed()
+	}
+	r.Doubted = damageIn(b)
+	return false, err
 }
 
 // take keeps the entries of a batch, if all of it is whole.

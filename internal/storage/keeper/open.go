@@ -44,9 +44,9 @@ func Open(cfg Config) (*Keeper, error) {
 		k.Env.Scrubber.Found(err)
 		k.Log.Error("a file is damaged, so every copy here will be checked against its peers", "error", err)
 	}
-	if len(found.Doubted) > 0 {
+	if d := found.Doubted; d.All || len(d.Partitions) > 0 {
 		k.Env.Scrubber.Found(blockfile.ReadError(journal.FileName, blockfile.ErrCorrupt))
-		k.Log.Error("the journal's last batch is damaged, so some copies will be checked against their peers", "partitions", found.Doubted)
+		k.Log.Error("the journal's last batch is damaged, so some copies will be checked against their peers", "partitions", d.Partitions, "all", d.All)
 	} else if found.Torn {
 		k.Log.Warn("the journal's last batch is incomplete, and was dropped: a crash tore its write, or the disk has changed it")
 	}
@@ -124,9 +124,11 @@ func (k *Keeper) load(inventory *history.Inventory, found *journal.Found, lostJo
 	for _, p := range found.Damaged {
 		of(p).damaged = true
 	}
-	for _, p := range found.Doubted {
-		if int(p) < len(sources) { // the number itself may be what is damaged
+	for _, p := range found.Doubted.Partitions {
+		if int(p) < len(sources) {
 			sources[p].doubted = true
+		} else { // the number itself is damaged
+			found.Doubted.All = true
 		}
 	}
 	inParallel(k.Host, k.Threads, len(sources), func(p int) {
@@ -147,7 +149,7 @@ func (k *Keeper) load(inventory *history.Inventory, found *journal.Found, lostJo
 		case err == nil && lostJournal:
 			c.Salvage()
 			errs[p] = k.Snapshot(c)
-		case err == nil && (s.doubted || len(inventory.Corrupt) > 0):
+		case err == nil && (s.doubted || found.Doubted.All || len(inventory.Corrupt) > 0):
 			c.Distrust()
 			errs[p] = k.Snapshot(c)
 		default:
