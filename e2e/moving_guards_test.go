@@ -94,6 +94,9 @@ func TestImportKeepsWhatItsSourceLoses(t *testing.T) {
 		"a flush":         {"has been flushed", func(_ *background, s source) { m.do(s.client, "FLUSHALL") }},
 		"a renamed flush": {"has been flushed", func(_ *background, s source) { m.do(s.client, "wipe") }},
 		"an unseen flush": {"may have been flushed", func(b *background, s source) { m.outrun(b, s, "FLUSHALL", "SET later 1") }},
+		"an unseen flush, and a reset of the counts": {"may have been flushed", func(b *background, s source) {
+			m.outrun(b, s, "FLUSHALL", "CONFIG RESETSTAT", "SET later 1")
+		}},
 		"an old file": {"has lost writes", func(_ *background, s source) {
 			m.do(s.client, "SAVE", "SET unsaved 1")
 			m.awaitKey(m.baton(0), "unsaved")
@@ -124,15 +127,24 @@ func TestImportKeepsWhatItsSourceLoses(t *testing.T) {
 // The import lags, and has keys to copy from a source that has since been flushed.
 func TestImportCopiesNothingFromBeyondAFlush(t *testing.T) {
 	m := newMove(t)
-	for _, flushed := range []int{0, 3} {
+	for _, c := range []struct {
+		flushed int
+		reset   bool // the source's counts of commands are, before and after
+	}{{0, false}, {3, false}, {0, true}, {3, true}} {
 		s := m.source()
 		m.do(s.client, "RPUSH gone a b", "RPUSH again a b", "RPUSH emptied a")
 		importing := m.importing(s)
+		if c.reset {
+			m.do(s.client, "CONFIG RESETSTAT", "RPUSH first a", "RPOPLPUSH first copied")
+			m.awaitKey(m.baton(0), "copied")
+		}
 		importing.signal(syscall.SIGSTOP)
 		m.do(s.client, "RPOPLPUSH gone taken", "RPOPLPUSH again taken", "RPOPLPUSH emptied taken", "SET filler "+strings.Repeat("x", 2<<20))
-		m.do(m.dial(s.Addr, redisPassword, flushed), "FLUSHDB")
-		m.do(s.client, "RPUSH again new")
-		if importing.signal(syscall.SIGCONT); flushed != 0 {
+		m.do(m.dial(s.Addr, redisPassword, c.flushed), "FLUSHDB")
+		if m.do(s.client, "RPUSH again new"); c.reset {
+			m.do(s.client, "CONFIG RESETSTAT")
+		}
+		if importing.signal(syscall.SIGCONT); c.flushed != 0 {
 			m.must(importing.stop())
 			m.wantSame("after a flush of another database", m.contents(s.client), m.contents(m.baton(0)))
 			continue
@@ -140,7 +152,7 @@ func TestImportCopiesNothingFromBeyondAFlush(t *testing.T) {
 		importing.fails("has been flushed")
 		for _, key := range []string{"gone", "again"} {
 			if first := m.baton(0).LIndex(m.ctx, key, 0).Val(); first != "a" {
-				t.Errorf("the list %s starts with %q", key, first)
+				t.Errorf("in case %v, the list %s starts with %q", c, key, first)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,7 +17,7 @@ const keysAtOnce = 256
 
 // errFlushAhead puts off copying. A copy from beyond a flush would delete or replace what may be the last copy of a
 // key, before the stream has come to the flush and stopped the import.
-var errFlushAhead = errors.New("the source has been flushed, and the stream has yet to show where")
+var errFlushAhead = errors.New("the source may have been flushed, and the stream has yet to show where")
 
 // copyStale copies every stale key from the source. Those that it fails to copy, or puts off, stay stale.
 func (s *shard) copyStale() error {
@@ -61,24 +62,47 @@ func (l *lane) finish() {
 	}
 }
 
+// A tally is what a look at the source's counts of commands has shown.
+type tally struct {
+	flushes int64
+	// looks counts a command that each look sends and applications do not. Unless it has risen, the counts have been reset.
+	looks int64
+}
+
+// noTally differs from any other.
+var noTally = tally{flushes: -1}
+
+func tallyOf(stats redisio.Info) tally {
+	return tally{
+		flushes: stats.Calls("flushall") + stats.Calls("flushdb"),
+		looks:   cmp.Or(stats.Calls("command|count"), stats.Calls("command")), // Redis 6 counts no subcommands
+	}
+}
+
 func (s *shard) askStanding() {
+	s.from.Add("COMMAND", []byte("COUNT"))
 	s.from.Add("INFO", []byte("commandstats"))
 	s.from.Add("INFO", []byte("replication"))
 }
 
 // takeStanding fails unless the source's keys are what the stream will lead to, with no flush in between.
 func (s *shard) takeStanding() error {
-	stats, _ := s.from.Replies(1) // not every server has these
+	_, refused := s.from.Replies(1)
+	reply, _ := s.from.Replies(1) // not every server has these
+	stats := redisio.ParseInfo(reply)
 	reply, err := s.from.Replies(1)
-	info, flushes := redisio.ParseInfo(reply), countFlushes(redisio.ParseInfo(stats))
+	info := redisio.ParseInfo(reply)
 	if err == nil && (info["master_replid"] != s.streamID || info["role"] != "master") {
 		err = errors.New("it is no longer the primary whose stream this is")
 	}
 	if err != nil {
 		return sourceError{err}
 	}
-	if flushes != s.flushesSeen && !s.Mirror {
-		if s.flushesSeen, s.copyFrom = flushes, info.Int("master_repl_offset"); s.offset < s.copyFrom {
+	was := s.seen
+	s.seen = tallyOf(stats)
+	reset := refused == nil && 0 < s.seen.looks && s.seen.looks <= was.looks
+	if (reset || s.seen.flushes != was.flushes) && !s.Mirror {
+		if s.copyFrom = info.Int("master_repl_offset"); s.offset < s.copyFrom {
 			return errFlushAhead
 		}
 	}

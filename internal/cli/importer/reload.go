@@ -20,6 +20,7 @@ type origin struct {
 	offset  int64 // they may hold the stream's writes up to here
 	runID   string
 	flushes int64 // that this process had run by then
+	syncs   int64 // that it had granted, at least. A new link adds one, unless its counts have been reset.
 }
 
 // keep returns the error that stands in for a deletion, or nil if the import is to mirror its source.
@@ -33,6 +34,7 @@ func (j *job) keep(why string) error {
 
 // admitSnapshot refuses a snapshot of a stream, at an offset, if loading it would destroy what exists nowhere else.
 func (s *shard) admitSnapshot(stream string, offset int64) error {
+	_, _ = s.callSource("COMMAND", []byte("COUNT")) // see tally
 	reply, err := s.callSource("INFO", []byte("all"))
 	info := redisio.ParseInfo(reply)
 	if err == nil && info["master_replid"] != stream {
@@ -41,9 +43,9 @@ func (s *shard) admitSnapshot(stream string, offset int64) error {
 	if err != nil {
 		return sourceError{err}
 	}
+	s.seen, s.copyFrom = tallyOf(info), info.Int("master_repl_offset") // the tally may be from after the snapshot
 	was := s.origin
-	s.origin = origin{stream, max(was.offset, offset), info["run_id"], countFlushes(info)}
-	s.flushesSeen, s.copyFrom = s.origin.flushes, 0
+	s.origin = origin{stream, max(was.offset, offset), info["run_id"], s.seen.flushes, info.Int("sync_full") + info.Int("sync_partial_ok")}
 	switch {
 	case len(s.written) == 0 || s.Mirror:
 		return nil
@@ -53,6 +55,8 @@ func (s *shard) admitSnapshot(stream string, offset int64) error {
 		return s.keep("it has lost writes that the cluster has")
 	case was.flushes != s.origin.flushes, was.runID != s.origin.runID: // another process has counted other flushes
 		return s.keep("it may have been flushed")
+	case s.origin.syncs <= was.syncs:
+		return s.keep("its counts have been reset, and it may have been flushed")
 	}
 	return s.erase(everyDatabase, func(key keyID) (bool, error) {
 		if s.marks.get(key.database, []byte(key.name))&imported == 0 {
@@ -61,8 +65,6 @@ func (s *shard) admitSnapshot(stream string, offset int64) error {
 		return false, nil
 	})
 }
-
-func countFlushes(info redisio.Info) int64 { return info.Calls("flushall") + info.Calls("flushdb") }
 
 func everyDatabase(int) bool { return true }
 

@@ -36,21 +36,21 @@ type shard struct {
 	refusals *sync.Map // the commands that have been reported
 
 	// These belong to run.
-	streamID    string // the stream's replication id, or "" if a snapshot is needed
-	offset      int64  // the end of the last command that was sent or copied
-	database    int    // that the stream has selected
-	written     map[int]bool
-	stale       map[keyID]bool      // keys that must be copied
-	copiedAt    map[keyID]int64     // keys whose copy is ahead of offset, and where it stands
-	sweepAt     int                 // the size of copiedAt at which to drop what offset has passed
-	flushesSeen int64               // by the last copy, or -1
-	copyFrom    int64               // the offset that the stream must reach before the next copy
-	lacking     map[keyID]bool      // keys that have been left out
-	keyRanges   map[string]keyRange // of the commands that Baton lacks
-	origin      origin
-	to, from    *redisio.Conn // see ask for from
-	dialSource  func() (*redisio.Conn, error)
-	rough       bool
+	streamID   string // the stream's replication id, or "" if a snapshot is needed
+	offset     int64  // the end of the last command that was sent or copied
+	database   int    // that the stream has selected
+	written    map[int]bool
+	stale      map[keyID]bool      // keys that must be copied
+	copiedAt   map[keyID]int64     // keys whose copy is ahead of offset, and where it stands
+	sweepAt    int                 // the size of copiedAt at which to drop what offset has passed
+	seen       tally               // by the last copy
+	copyFrom   int64               // the offset that the stream must reach before the next copy
+	lacking    map[keyID]bool      // keys that have been left out
+	keyRanges  map[string]keyRange // of the commands that Baton lacks
+	origin     origin
+	to, from   *redisio.Conn // see ask for from
+	dialSource func() (*redisio.Conn, error)
+	rough      bool
 
 	mu        sync.Mutex
 	primary   redisio.Primary
@@ -140,11 +140,12 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 			}
 		}
 		clear(s.copiedAt)
-		s.flushesSeen, s.copyFrom = -1, 0
+		s.seen, s.copyFrom = noTally, 0
 		s.streamID, s.origin.stream = words[1], words[1]
 		if p.RunID != s.origin.runID {
-			s.origin.runID, s.origin.flushes = p.RunID, 0
+			s.origin.runID, s.origin.flushes, s.origin.syncs = p.RunID, 0, 0
 		}
+		s.origin.syncs++
 	default:
 		return fmt.Errorf("it answered PSYNC with %.100q", answer)
 	}
