@@ -1,4 +1,4 @@
-"""On a node, after a move, ioredis 5 hears a shard channel twice, and node-redis goes on hearing one that it has left."""
+"""On a node, after a move, ioredis hears a shard channel twice, and node-redis goes on hearing one that it has left."""
 
 import json
 import subprocess

@@ -8,10 +8,8 @@
 
 **Tried.** ioredis 5 fetches the map when its connection closes, so the node kept all its subscriptions and closed it. One move then lost nothing, but 60 lost up to 8% of a channel's messages.
 
-**Fix.** The fix is undone for these clients, since silence is worse than a repeat. Only ioredis 6 has its subscriptions ended and passed on. The code that timed the push for node-redis is gone, with its test.
+**Fix.** The fix is undone, since silence is worse than a repeat: first for these clients, and [then for ioredis 6](shard-subscribers-missed-messages.md).
 
-**What stays.** On a node, after a move, ioredis 5 can hear messages twice and node-redis cannot unsubscribe, as at 70cda98. The manual gives their shard subscribers a gateway.
+**Test.** `TestAShardSubscriptionOutlastsAMoveWhoeverItsClientIs`.
 
-**Test.** `TestAClientThatMightNotSubscribeAgainKeepsItsShardSubscription`. `e2e/known/shard_subscribers_after_a_move.py` shows what stays.
-
-**Cost.** None.
+**Cost.** [The repeats](shard-subscribers-heard-twice.md) are back, as at 70cda98.

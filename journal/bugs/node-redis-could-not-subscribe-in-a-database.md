@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](shard-subscribers-heard-twice.md) redirected this client to each channel's home. Its map names only the database's active, so it came back to the same node.
 
-**Fix.** Above database 0 it subscribes like any other client. If that active changes, it closes the connection by itself, so it hears nothing twice.
+**Fix.** No `SSUBSCRIBE` is redirected, since that fix was [undone](ended-shard-subscriptions-went-deaf.md).
 
-**Test.** `TestIORedisSubscribesToAnyShardFromAnotherDatabase`, since the redirect was [later kept only for ioredis](ended-shard-subscriptions-went-deaf.md).
+**Test.** `TestAShardSubscriptionOutlastsAMoveWhoeverItsClientIs` subscribes on nodes that are not the home.
 
 **Cost.** None.

@@ -1,13 +1,19 @@
 # After a move, ioredis heard shard messages twice, and node-redis could not unsubscribe
 
-**Found by** an independent tester of stock clients and applications (a model).
+**Found by** an independent tester of stock clients and applications (a model). **Open.** `e2e/known/shard_subscribers_after_a_move.py` shows it.
 
-**How it showed.** After three nodes were restarted in turn, ioredis's cluster client heard over half of 32 shard channels twice, for good. After one move, node-redis went on hearing a channel that it had left.
+**How it shows.** After three nodes were restarted in turn, ioredis's cluster client heard over half of 32 shard channels twice, for good. After one move, node-redis went on hearing a channel that it had left.
 
-**Cause.** Both subscribe again at a channel's new active, and rely on the old one to end the subscription, as Redis does. A Baton node kept it.
+**Cause.** Both go by their map, and rely on a channel's old active to end the subscription, as Redis does. A Baton node keeps it.
 
-**Fix.** For these two a node does as Redis does (`front/session/shards.go`): it redirects `SSUBSCRIBE`, and when a home leaves it pushes `sunsubscribe`, after the messages saved so far. Other clients keep their subscriptions: the tester saw them hear each message once.
+**What was built, and undone.** Each cure lost messages without a word to the application, which is worse than a repeat.
 
-**Test.** `TestAShardSubscriptionThatItsClientMovesEndsAtTheOldNode`.
+| When a home moves | Why it failed |
+|---|---|
+| Push `sunsubscribe`, as Redis does | The clients [missed messages](shard-subscribers-missed-messages.md) until they had subscribed again, and [some never did](ended-shard-subscriptions-went-deaf.md). |
+| That, and pass the subscription's place to the new active | [A gap remained](shard-subscribers-missed-messages.md) if a node failed meanwhile, or if nameless processes shared an address. |
+| Close the connection, for every client | The libraries reconnect by themselves. In 60 moves, ioredis 6 missed 10 to 20 of each channel's 1,442 messages, and node-redis 2 to 8. With no cure, neither missed any. |
 
-**Cost.** This left a gap until the new subscription, which [a later fix](shard-subscribers-missed-messages.md) closed. It was then [undone for all but ioredis 6](ended-shard-subscriptions-went-deaf.md).
+Not telling clients of the move is what a node does. But they learn of it from the map, which they need for their keys. A gateway's cluster port has a map that never changes, so the manual sends them there.
+
+**Test.** `TestAShardSubscriptionOutlastsAMoveWhoeverItsClientIs`.

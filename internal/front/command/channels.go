@@ -32,7 +32,6 @@ func channelCommands() group {
 	}
 	return group{"pubsub", "Publish and subscribe", []*Spec{
 		listens("LISTEN.FROM partition tag ask keys [branch record event]", -5, "Pushes what a partition has for this connection's topics. It is for gateways."),
-		listens("LISTEN.KEEP channel owner id protocol milliseconds branch record event", 9, "Passes on a shard subscription whose client is about to come. Only nodes may send it."),
 		listens("LISTEN.OFF partition", 2, "Ends a LISTEN.FROM."),
 		listens("LISTEN.TO CHANNEL | PATTERN | SHARD name subscribers", 4, "Says how many subscribers this connection has for a topic."),
 		listens("PSUBSCRIBE pattern [pattern ...]", -2, "Subscribes to the channels that match."),

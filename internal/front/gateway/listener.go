@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/record"
 )
 
 // refreshTime is how often a listener asks each feed for its place. That bounds what a new active has to read
@@ -36,10 +37,6 @@ type listener struct {
 	changes   []*change                     // in the order of their deadlines
 	dropped   []*pubsub.Member[*Subscriber] // that are still in the index
 	entries   []*pubsub.Entry[*Subscriber]
-
-	// kept is in the order of arrival. keptIDs also has those that their clients have taken (kept.go).
-	kept    []*keeping
-	keptIDs map[uint64]*keeping
 }
 
 // feed is a listener's reading of one partition.
@@ -53,8 +50,6 @@ type feed struct {
 
 	branch uint64
 	place  pubsub.Place // zero until it is first answered
-	passed pubsub.Place // the furthest from which it has been wound back, for those that it keeps
-	kept   []*keeping
 
 	owed    bool // an ask has yet to be sent
 	waiting []*change
@@ -64,7 +59,7 @@ type feed struct {
 
 func (a *account) listening() *listener {
 	if a.listener == nil {
-		a.listener = &listener{account: a, wide: map[pubsub.Topic]bool{}, keptIDs: map[uint64]*keeping{}, feeds: make([]feed, len(a.queues))}
+		a.listener = &listener{account: a, wide: map[pubsub.Topic]bool{}, feeds: make([]feed, len(a.queues))}
 		a.listener.task = a.NewTask(a.listener.run)
 	}
 	return a.listener
@@ -158,7 +153,6 @@ func (l *listener) run() {
 	if len(l.changes) > 0 {
 		l.task.RunBy(l.changes[0].due)
 	}
-	l.expireKept()
 	refresh := l.refreshAt <= a.now
 	if refresh {
 		l.refreshAt = a.now.Add(refreshTime)
@@ -214,11 +208,10 @@ func (l *listener) ask(p int, to *link) {
 	for _, t := range untold {
 		l.tell(to, t, l.index.Find(t))
 	}
-	to.toldWide, f.link, f.owed = true, to, false
 	if l.serial++; f.tag == 0 {
 		f.tag = l.serial
-		l.offerKept(f)
 	}
+	to.toldWide, f.link, f.owed = true, to, false
 	words, ask := []string{"LISTEN.FROM"}, l.serial
 	if len(f.waiting) == 0 {
 		ask = 0 // which spares an idle node the renewal of its leases
@@ -248,17 +241,16 @@ func (l *listener) take(from *link, push []byte) bool {
 	case n.Word == pubsub.Heard:
 		if f.open && !n.Before(f.place) {
 			f.place = n.After()
-			l.deliver(f, &n)
+			l.deliver(&n.Message)
 		}
 	case n.Tag != f.tag:
 	case n.Word == pubsub.At:
 		if f.open, f.branch, f.pause = true, n.Branch, 0; f.place.Before(n.Place) {
 			f.place = n.Place
 		}
-		l.dropOffered(f)
 		f.answer(n.Ask)
 	default:
-		if n.Word == pubsub.Lost && !l.giveUpRewind(f) {
+		if n.Word == pubsub.Lost {
 			l.lose(f)
 		}
 		f.tag, f.open, f.retryAt, f.pause = 0, false, l.account.now.Add(f.pause), min(max(2*f.pause, firstPause), longestPause/4)
@@ -280,7 +272,7 @@ func (f *feed) answer(ask uint64) {
 
 // lose disconnects the subscribers that may have missed a message of a feed, since Redis's protocol has no other way to say so.
 func (l *listener) lose(f *feed) {
-	f.branch, f.place, f.passed = 0, pubsub.Place{}, pubsub.Place{}
+	f.branch, f.place = 0, pubsub.Place{}
 	for _, t := range append(inOrder(f.topics), inOrder(l.wide)...) {
 		for _, m := range l.index.Find(t).Members {
 			m.Holder.Mailbox.Break()
@@ -288,14 +280,13 @@ func (l *listener) lose(f *feed) {
 	}
 }
 
-func (l *listener) deliver(f *feed, n *pubsub.Notice) {
-	m := &n.Message
+func (l *listener) deliver(m *record.Message) {
 	l.entries = l.index.Candidates(m).Match(l.entries[:0], m)
 	for _, e := range l.entries {
 		var pushes [2]*pubsub.Push // in each protocol
 		for _, member := range e.Members {
 			switch s := member.Holder; {
-			case member.Count() == 0 || !s.owes(e.Topic, n.Place, f) || !pubsub.Allows(s.limits, m):
+			case member.Count() == 0 || !pubsub.Allows(s.limits, m):
 			case s.Mailbox.Full():
 				s.Mailbox.Break()
 			default:

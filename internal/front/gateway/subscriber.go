@@ -32,12 +32,6 @@ type Subscriber struct {
 	limits *auth.Limits
 	proto  int
 	closed bool
-
-	// from has the next place of each subscription that was resumed, and suspended those that it has yet to be told have
-	// ended. keeps is set if it has no connection (kept.go).
-	from      map[pubsub.Topic]pubsub.Place
-	suspended map[pubsub.Topic]bool
-	keeps     *keeping
 }
 
 // Change is a SUBSCRIBE, an UNSUBSCRIBE or one of their kin.
@@ -48,23 +42,6 @@ type Change struct {
 	topics []pubsub.Topic
 	limits *auth.Limits
 	proto  int
-	// Owner, unless 0, stands for a client that moves its shard subscriptions from node to node.
-	Owner uint64
-	// unasked says that the client has sent no command. suspends, if set, picks the slots of a SuspensionOfShards.
-	unasked  bool
-	suspends func(slot int) bool
-}
-
-// SuspensionOfShards passes the subscriptions of some slots to their actives. Its answer is empty.
-func SuspensionOfShards(cl *command.Client, owner uint64, slots func(slot int) bool) Change {
-	c := EndOfShards(cl)
-	c.Owner, c.suspends = owner, slots
-	return c
-}
-
-// EndOfShards is a SUNSUBSCRIBE from the channels that are suspended, which the client has not sent.
-func EndOfShards(cl *command.Client) Change {
-	return Change{name: "sunsubscribe", kind: pubsub.Shard, ends: true, limits: cl.Limits, proto: cl.Labels().Proto, unasked: true}
 }
 
 // ChangeOf reads such a command.
@@ -100,18 +77,12 @@ func (s *Subscriber) start(what Change) {
 	l.serial++
 	c := &change{Change: what, subscriber: s, serial: l.serial, due: s.account.now.Add(s.account.cfg.Timeout)}
 	switch s.limits, s.proto = c.limits, c.proto; {
-	case c.unasked && c.suspends == nil:
-		c.topics = inOrder(s.suspended)
-		c.end("")
-		return
 	case !c.ends && len(c.topics) > maxNames:
 		c.topics = nil
 		c.end(errNames)
 		return
 	case len(c.topics) == 0:
-		c.topics = slices.DeleteFunc(inOrder(s.topics), func(t pubsub.Topic) bool {
-			return t.Kind != c.kind || c.suspends != nil && (s.suspended[t] || !c.suspends(resp.Slot([]byte(t.Name))))
-		})
+		c.topics = slices.DeleteFunc(inOrder(s.topics), func(t pubsub.Topic) bool { return t.Kind != c.kind })
 	}
 	for _, t := range c.topics {
 		if why := t.Refusal(c.limits); why != "" && !c.ends {
@@ -123,9 +94,6 @@ func (s *Subscriber) start(what Change) {
 		if !c.ends && !s.add(t) {
 			c.end(pubsub.ErrTextQuota)
 			return
-		}
-		if c.suspends != nil {
-			s.suspend(t, c.Owner)
 		}
 		if m := s.topics[t]; m != nil && (c.ends || m.Count() == 0) {
 			c.await(l.sources(t))
@@ -177,8 +145,6 @@ func (s *Subscriber) drop(t pubsub.Topic, among int) {
 	}
 	s.counts[t.Kind] -= m.Count()
 	delete(s.topics, t)
-	delete(s.from, t)
-	delete(s.suspended, t)
 	if among <= turnTopics {
 		l.remove(m)
 		return
@@ -214,13 +180,8 @@ func (c *change) end(failure string) {
 	if c.ended = c.ended || s.closed; c.ended {
 		return
 	}
-	if c.ended = true; c.suspends != nil {
-		c.topics = nil
-	} else if c.Owner != 0 && !c.ends && failure == "" {
-		failure = c.redirect()
-	}
+	c.ended = true
 	w := resp.Writer{Proto: c.proto}
-	var begun []pubsub.Topic
 	for _, t := range c.topics {
 		switch m := s.topics[t]; {
 		case c.ends, failure != "" && m != nil && m.Count() == 0:
@@ -228,13 +189,10 @@ func (c *change) end(failure string) {
 		case failure == "" && m.Count() == 0:
 			m.SetCount(1)
 			s.counts[t.Kind]++
-			if delete(s.suspended, t); c.Owner != 0 {
-				begun = append(begun, t)
-			}
 		}
 		c.confirm(&w, &t.Name)
 	}
-	if len(c.topics) == 0 && !c.unasked {
+	if len(c.topics) == 0 {
 		c.confirm(&w, nil)
 	}
 	if failure != "" && !c.ends {
@@ -242,9 +200,6 @@ func (c *change) end(failure string) {
 		w.Error(failure)
 	}
 	s.Mailbox.Put(&pubsub.Push{Bytes: w.Buf, Answers: true, Subscribed: len(s.topics) > 0})
-	for _, t := range begun {
-		s.resume(t, c.Owner)
-	}
 }
 
 func (c *change) confirm(w *resp.Writer, name *string) {
@@ -255,7 +210,7 @@ func (c *change) confirm(w *resp.Writer, name *string) {
 		w.Null()
 	}
 	if counts := &c.subscriber.counts; c.kind == pubsub.Shard {
-		w.Int(int64(counts[pubsub.Shard] + len(c.subscriber.suspended)))
+		w.Int(int64(counts[pubsub.Shard]))
 	} else {
 		w.Int(int64(counts[pubsub.Channel] + counts[pubsub.Pattern]))
 	}

@@ -96,19 +96,6 @@ func (b *Mailbox) Close() {
 	}
 }
 
-// Forward puts the pushes of a mailbox that nobody has taken from into another, and breaks that if this one is broken.
-func (b *Mailbox) Forward(to *Mailbox) {
-	b.mu.Lock()
-	pushes, broken := b.pushes, b.closed
-	b.mu.Unlock()
-	if broken {
-		to.Break()
-	}
-	for _, p := range pushes {
-		to.Put(p)
-	}
-}
-
 // Taking is what Take found.
 type Taking struct {
 	Answer *Push // if one was taken

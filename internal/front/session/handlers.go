@@ -24,7 +24,7 @@ func init() {
 		"changes.forget": (*session).changesForget, "changes.members": (*session).changesMembers, "changes.consume": (*session).changesConsume,
 		"subscribe": (*session).subscribe, "psubscribe": (*session).subscribe, "ssubscribe": (*session).subscribe,
 		"unsubscribe": (*session).subscribe, "punsubscribe": (*session).subscribe, "sunsubscribe": (*session).subscribe,
-		"listen.to": (*session).listenTo, "listen.from": (*session).listenFrom, "listen.off": (*session).listenOff, "listen.keep": (*session).listenKeep,
+		"listen.to": (*session).listenTo, "listen.from": (*session).listenFrom, "listen.off": (*session).listenOff,
 		"baton|admin": (*session).batonAdmin, "baton|backup": (*session).batonBackup, "baton|load": (*session).batonLoad,
 		"baton|gateway": (*session).batonGateway,
 		"baton|sweep":   (*session).batonSweep, "cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,

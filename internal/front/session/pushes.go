@@ -28,8 +28,7 @@ type following struct {
 type audience struct {
 	task               *loop.Task
 	actives, failovers map[uint64]*session
-	sharded            map[uint64]*session // see shards.go
-	failover           uint64              // the map index of the last failover that they were woken for
+	failover           uint64 // the map index of the last failover that they were woken for
 }
 
 // announce wakes the worker's sessions that follow the map. Those that sent CLUSTER FOLLOW are few, and are woken at
@@ -38,9 +37,6 @@ func (srv *Server) announce(w *worker) {
 	a := &w.audience
 	for _, id := range slices.Sorted(maps.Keys(a.actives)) {
 		a.actives[id].task.Post()
-	}
-	for _, id := range slices.Sorted(maps.Keys(a.sharded)) {
-		w.turnover.add(a.sharded[id].task.Post)
 	}
 	if last := srv.tenures.Load().lastFailover(); last != a.failover {
 		a.failover = last

@@ -139,7 +139,6 @@ func NewServer(n Node, cfg Config) *Server {
 		w := &worker{Loop: l, host: cfg.Host, tally: command.NewTally()}
 		w.turn, w.turnover.task = l.NewTask(w.takeTurn), l.NewTask(w.turnover.run)
 		w.audience = audience{task: l.NewTask(func() { s.announce(w) }), actives: map[uint64]*session{}, failovers: map[uint64]*session{}}
-		w.audience.sharded = map[uint64]*session{}
 		s.workers = append(s.workers, w)
 	}
 	s.Scheduler = scheduler.New(cfg.Host, len(cfg.Workers), s.writeTimes)

@@ -10,7 +10,6 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/replica/partition"
-	"example.com/baton/internal/storage/record"
 )
 
 // pushes is the part of a session that has subscribed, or that listens.
@@ -18,11 +17,7 @@ type pushes struct {
 	box        *pubsub.Mailbox
 	subscriber *gateway.Subscriber
 	listener   *listener
-	awaited    bool // the answer to a change of its subscriptions
-	// homes are the partitions of the shard channels that end if they move, and checked is the last map that was looked at (shards.go).
-	homes   map[record.PartitionID]bool
-	checked *tenures
-	untold  bool // some have been suspended, and the client has yet to hear of it
+	awaited    bool // the answer to a command
 }
 
 // courierSeat holds the node's courier, which starts when a client first publishes or subscribes.
@@ -89,7 +84,7 @@ func (d peerDialler) Dial(addr string, _ time.Duration) (host.Conn, error) {
 
 // subscribe serves SUBSCRIBE, UNSUBSCRIBE and their kin. The answer comes through the mailbox, in its place among the messages.
 func (s *session) subscribe(args [][]byte) bool {
-	if !s.settled() || s.pushes != nil && s.pushes.awaited {
+	if !s.settled() {
 		return false
 	}
 	if s.pushes == nil {
@@ -106,14 +101,7 @@ func (s *session) subscribe(args [][]byte) bool {
 		return true
 	}
 	spec, _ := command.Lookup(args)
-	change := gateway.ChangeOf(spec, args, s.client)
-	if spec.Name == "ssubscribe" && s.movesItsShards() {
-		if admitted, done := s.admitShards(args[1:]); !admitted {
-			return done
-		}
-		change.Owner = s.shardOwner()
-	}
-	p.subscriber.Ask(change)
+	p.subscriber.Ask(gateway.ChangeOf(spec, args, s.client))
 	p.awaited = true
 	s.continueWith(func() bool { return !p.awaited })
 	return true
@@ -134,8 +122,6 @@ func (s *session) takePushes(now host.Instant) (intact bool) {
 		s.client.SetSubscribed(t.Answer.Subscribed)
 		s.task.Post()
 	}
-	s.endMovedShards()
-	s.tellOfShards()
 	if t.Starved {
 		s.task.RunBy(now.Add(5 * time.Millisecond))
 	} else if t.More && !s.socket.Full() {
@@ -160,7 +146,6 @@ func (s *session) endPushes() {
 	if s.pushes = nil; p == nil {
 		return
 	}
-	delete(s.worker.audience.sharded, s.client.ID)
 	if p.box.Close(); p.listener != nil {
 		s.hub.forget(p.listener)
 	} else {

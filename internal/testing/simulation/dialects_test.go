@@ -93,23 +93,6 @@ func TestIORedisPausesOnceHoweverManyPartitionsAreDown(t *testing.T) {
 	})
 }
 
-// ioredis subscribes again wherever a shard channel goes, and relies on its old node to end the subscription.
-func TestAShardSubscriptionThatItsClientMovesEndsAtTheOldNode(t *testing.T) {
-	play(t, onePartition, func(c *cluster) {
-		old := c.activeFor("ch")
-		heir, _ := c.replicas()
-		c.callAsIORedis(heir).send("SSUBSCRIBE ch").expect("-MOVED")
-		mover := c.subscribeAsIORedis(old).send("SUBSCRIBE news").expect(`*[$"subscribe"`)
-		stayer := c.call(old).send("SSUBSCRIBE ch").expect(`*[$"ssubscribe"`)
-		c.call(old).send("SPUBLISH ch before").expect(":")
-		heir.ask(admin.Request{Op: admin.OpMove, Node: heir.Name()}, func(any, error) {})
-		mover.expect(`*[$"smessage" $"ch" $"before"]`, `*[$"sunsubscribe" $"ch" :0]`)
-		c.call(heir).send("SPUBLISH ch after", "PUBLISH news after").expect(":", ":")
-		mover.expect(`*[$"message" $"news"`)
-		stayer.expect(`*[$"smessage" $"ch" $"before"]`, `*[$"smessage" $"ch" $"after"]`)
-	})
-}
-
 // A nameless ioredis 6 begins as go-redis does, and makes no pause of its own after ASK.
 func TestAClientThatMayBeGoRedisIsAskedAfterAPause(t *testing.T) {
 	playHalfDown(t, func(c *cluster, k *caller, down, _ string, fail func()) {
