@@ -204,8 +204,9 @@ func (l *log) locate(seq record.Seq) record.Index {
 // next is 0 for a stream that has not found its first record yet.
 func (s *Stream) reach(next record.Index) (_ record.Index, gone bool) {
 	c := s.copy
-	if next == 0 {
-		return c.log.locate(s.from), s.from < c.trimPoint().Seq
+	// Records that the stream was only going to skip are not missed.
+	if trimmed := c.trimPoint(); next == 0 || s.sought && next <= trimmed.Index && s.from >= trimmed.Seq {
+		return c.log.locate(s.from), s.from < trimmed.Seq
 	}
 	if next <= c.log.floor().Index {
 		return 0, next <= c.trimPoint().Index

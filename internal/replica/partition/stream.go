@@ -86,6 +86,7 @@ type Stream struct {
 	name     string
 	ended    Reason
 	from     record.Seq // where it opened
+	sought   bool       // it opened at a position, and so may start some records before that
 	past     record.Seq // that its snapshot must reach
 	lent     loan       // what Read last returned
 	quiet    quiet
@@ -141,7 +142,7 @@ func (c *Copy) OpenStream(q *StreamRequest, ready *Ready[*Stream], r *Request) (
 			return nil, o, Verdict{}, err
 		}
 	}
-	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name, from: o.Seq, past: q.Past}
+	s := &Stream{copy: c, epoch: c.seal, ready: ready, name: q.Name, from: o.Seq, past: q.Past, sought: q.Origin == FromPosition && !o.Snapshot}
 	c.streams = append(c.streams, s)
 	s.unlist()
 	return s, o, Verdict{}, nil
