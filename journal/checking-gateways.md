@@ -46,5 +46,5 @@ since its first sending must outlast its link. Only a long run searches for thos
 
 ## How late an answer may be
 
-The checker once allowed a second past the timeout on real processes, which is past the 2 s that some clients wait. It allows P8's tenth, and 50 ms for the trip.
+The checker once allowed a second past the timeout on real processes, which is past the 2 s that some clients wait. It allows 50 ms for the trip. P8's tenth goes only to a blocking pop, and to a call whose gateway had served nothing since it started, and so may have had no map. With no tenth for that, 8 seeds of 800 failed.
 A busy machine is measured and not guessed at: the fault runner records each time that its own thread is kept waiting, and a call gets just those stalls more.

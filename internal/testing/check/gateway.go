@@ -31,14 +31,25 @@ const (
 )
 
 // allowedFor is how long a call may take after its turn has come, and any timeout of its own has ended. P8 gives it
-// the gateway's timeout and a tenth.
-func (k *checker) allowedFor(c *call) int64 {
+// the gateway's timeout, and a tenth more if it had to wait to start.
+func (k *checker) allowedFor(c *call, until int64) int64 {
 	timeout := k.gateways.timeouts[c.Node]
-	allowed := timeout + timeout/10 + tripTime + int64(k.ClockDrift*float64(timeout+blocksFor(c)))
+	allowed := timeout + tripTime + int64(k.ClockDrift*float64(timeout+blocksFor(c)))
 	for _, stall := range k.gateways.stalls {
 		allowed += max(0, min(stall.got, c.got)-max(stall.sent, c.sent))
 	}
+	if blocksFor(c) > 0 || c.Got-until > allowed && k.mayLackMap(c.Node, until) {
+		allowed += timeout / 10
+	}
 	return allowed
+}
+
+// mayLackMap reports that a gateway had served nothing by some time, since it was started or last had a fault.
+// Besides a blocking pop's own wait, only that keeps a call from starting once its turn has come.
+func (k *checker) mayLackMap(gateway string, by int64) bool {
+	return !slices.ContainsFunc(k.calls, func(c *call) bool {
+		return c.Node == gateway && c.outcome == answered && Code(c.Reply) == "" && c.got <= by && !k.faults.touched(gateway, c.sent, by)
+	})
 }
 
 // backlog is a connection's calls that have been waiting for each other.
@@ -69,7 +80,8 @@ func (k *checker) checkGateways() {
 }
 
 func (k *checker) checkRelayed(c *call, before backlog) {
-	timeout, allowed, code := k.gateways.timeouts[c.Node], k.allowedFor(c), Code(c.Reply)
+	until := max(before.ended, c.Sent) + blocksFor(c)
+	timeout, allowed, code := k.gateways.timeouts[c.Node], k.allowedFor(c, until), Code(c.Reply)
 	calm := slices.ContainsFunc(k.gateways.calms, func(calm *call) bool { return calm.sent <= before.began && c.Sent+before.blocked+timeout <= calm.got })
 	if calm {
 		k.report.Calm++
@@ -78,7 +90,6 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 	// Neither a lost id nor a write that fails in one of its slots has to wait.
 	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c)
 	patience := timeout + blocksFor(c)
-	until := max(before.ended, c.Sent) + blocksFor(c)
 	took := c.Got - until
 	owed := blocksFor(c) > 0 && took > allowed && !calm && code != "UNAVAILABLE" && k.mayBeLate(c, until, allowed)
 	switch {

@@ -30,6 +30,9 @@ func TestGatewayRules(t *testing.T) {
 	fault := func(from, to int64) check.Event {
 		return check.Event{Kind: check.KindFault, Source: "x", Sent: from * 1e6, Got: to * 1e6}
 	}
+	outage := fault(1050, 1500)
+	popAt3 := relayed("x", 3000, 7000, "BLPOP q 1", []any{"q", "<1>"})
+	refusedAround3 := relayed("y", 2200, 1000, "INCR {q}n", unavailable)
 	mset := relayed("x", 100, 10, "MSET a <1> {a}b <1> c <2>", "OK")
 	scan := func(ms int64, from, next string, keys ...any) check.Event {
 		return relayed("y", ms, 10, "SCAN "+from+" MATCH *", []any{next, keys})
@@ -70,30 +73,35 @@ func TestGatewayRules(t *testing.T) {
 		"a timeout in a calm":              {[]check.Event{calm, doubt}, check.RuleAnswered},
 		"an error before the timeout":      {[]check.Event{relayed("x", 100, 500, "GET n", unavailable)}, check.RuleAnswered},
 		"an answer long after it":          {[]check.Event{relayed("x", 100, 1200, "GET n", nil)}, check.RulePrompt},
+		"it is a tenth late, with no map":  {[]check.Event{relayed("x", 100, 1100, "GET n", nil)}, ""},
+		"it is as late, with one":          {[]check.Event{relayed("y", 50, 10, "GET n", nil), relayed("x", 100, 1100, "GET n", nil)}, check.RulePrompt},
 		"it is late by a stall":            {[]check.Event{stall, relayed("x", 100, 1200, "GET n", nil)}, ""},
 		"it is later than that":            {[]check.Event{stall, relayed("x", 100, 1300, "GET n", nil)}, check.RulePrompt},
 		"an error that clients retry":      {[]check.Event{relayed("x", 100, 10, "GET n", check.Error{Text: "TRYAGAIN later"})}, check.RuleReply},
 		"a connection is dropped":          {[]check.Event{dropped}, check.RuleAnswered},
 		"it is dropped by a gateway's end": {[]check.Event{calm, killed, dropped}, ""},
 
-		"a pop outlasts an outage": {[]check.Event{push, latePop}, ""},
-		"it is late in a calm":     {[]check.Event{calm, push, latePop}, check.RulePrompt},
-		"it is refused late":       {[]check.Event{push, relayed("x", 100, 5000, "BLPOP q 1", unavailable)}, check.RulePrompt},
-		"it had nothing to take":   {[]check.Event{relayed("x", 100, 5000, "BLPOP q 1", nil)}, check.RulePrompt},
+		"a pop outlasts an outage":  {[]check.Event{outage, push, latePop}, ""},
+		"it is late with no fault":  {[]check.Event{push, latePop}, check.RulePrompt},
+		"it is sent into an outage": {[]check.Event{fault(1000, 9000), push, refusedAround3, popAt3}, check.RulePrompt},
+		"it meets a second one":     {[]check.Event{fault(1000, 3100), fault(3500, 9000), push, refusedAround3, popAt3}, ""},
+		"it is late in a calm":      {[]check.Event{calm, outage, push, latePop}, check.RulePrompt},
+		"it is refused late":        {[]check.Event{outage, push, relayed("x", 100, 5000, "BLPOP q 1", unavailable)}, check.RulePrompt},
+		"it had nothing to take":    {[]check.Event{outage, relayed("x", 100, 5000, "BLPOP q 1", nil)}, check.RulePrompt},
 		"its list had been emptied": {[]check.Event{
-			push, relayed("y", 65, 10, "LPOP q", "<1>"), relayed("y", 80, 10, "LPOP q", nil), relayed("x", 100, 5000, "BLPOP q 1", nil),
+			outage, push, relayed("y", 65, 10, "LPOP q", "<1>"), relayed("y", 80, 10, "LPOP q", nil), relayed("x", 100, 5000, "BLPOP q 1", nil),
 		}, check.RulePrompt},
-		"its partition is back":                 {[]check.Event{push, latePop, servedDirectly}, check.RulePrompt},
-		"it is back for others only":            {[]check.Event{push, latePop, servedDirectly, fault(100, 6000)}, ""},
-		"it is back for its gateway":            {[]check.Event{push, latePop, served, fault(100, 6000)}, check.RulePrompt},
-		"it goes out again":                     {[]check.Event{push, latePop, served, fault(2005, 6000)}, ""},
-		"it is back, and the pop gets no reply": {[]check.Event{push, unanswered("BLPOP q 1"), served}, check.RuleAnswered},
+		"its partition is back":                 {[]check.Event{outage, push, latePop, servedDirectly}, check.RulePrompt},
+		"it is back for others only":            {[]check.Event{outage, push, latePop, servedDirectly, fault(100, 6000)}, ""},
+		"it is back for its gateway":            {[]check.Event{outage, push, latePop, served, fault(100, 6000)}, check.RulePrompt},
+		"it goes out again":                     {[]check.Event{outage, push, latePop, served, fault(2005, 6000)}, ""},
+		"it is back, and the pop gets no reply": {[]check.Event{outage, push, unanswered("BLPOP q 1"), served}, check.RuleAnswered},
 		"the pop's connection is dropped": {
-			[]check.Event{push, with(unanswered("BLPOP q 1"), func(e *check.Event) { e.Broken = "EOF" })}, check.RuleAnswered,
+			[]check.Event{outage, push, with(unanswered("BLPOP q 1"), func(e *check.Event) { e.Broken = "EOF" })}, check.RuleAnswered,
 		},
-		"a call waits behind it":    {[]check.Event{push, unanswered("BLPOP q 1"), unanswered("INCR n")}, ""},
-		"it is late after its turn": {[]check.Event{push, latePop, relayed("x", 100, 9100, "INCR n", int64(1))}, check.RulePrompt},
-		"it waits ahead of it":      {[]check.Event{push, unanswered("INCR n"), unanswered("BLPOP q 1")}, check.RuleAnswered},
+		"a call waits behind it":    {[]check.Event{outage, push, unanswered("BLPOP q 1"), unanswered("INCR n")}, ""},
+		"it is late after its turn": {[]check.Event{outage, push, latePop, relayed("x", 100, 9100, "INCR n", int64(1))}, check.RulePrompt},
+		"it waits ahead of it":      {[]check.Event{outage, push, unanswered("INCR n"), unanswered("BLPOP q 1")}, check.RuleAnswered},
 		"its gateway is stopping": {[]check.Event{
 			with(fault(1000, 2200), func(e *check.Event) { e.Nodes = []string{"g:1"} }), relayed("x", 100, 2000, "BLPOP q 1", unknown),
 		}, ""},

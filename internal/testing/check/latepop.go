@@ -12,7 +12,31 @@ const relinkTime = int64(1500 * time.Millisecond)
 
 // mayBeLate is given a blocking pop whose own timeout had ended by a time, and how long a gateway may take after that.
 func (k *checker) mayBeLate(pop *call, until, allowed int64) bool {
-	return !k.surelyEmpty(pop, until+allowed) && !k.cameBack(pop, until, allowed)
+	return k.mayHaveGoneOut(pop, until, until+allowed) && !k.surelyEmpty(pop, until+allowed) && !k.cameBack(pop, until, allowed)
+}
+
+// mayHaveGoneOut reports whether a pop's partition can have gone out after the pop's turn had come, and by some time.
+// That takes a fault. If it was out already, and so the same gateway refused a write, it takes a change of faults.
+func (k *checker) mayHaveGoneOut(pop *call, until, by int64) bool {
+	turn := until - blocksFor(pop)
+	if !slices.ContainsFunc(k.faults.spans, func(f *call) bool { return f.sent <= by && turn-limit <= f.got }) {
+		return false
+	}
+	return !slices.ContainsFunc(k.calls, func(c *call) bool {
+		if c.Node != pop.Node || Code(c.Reply) != "UNAVAILABLE" || c.sent+tripTime >= turn || turn >= c.got || !k.besidePop(c, pop) {
+			return false
+		}
+		_, writes, _ := shape(c) // a read also times out behind a stalled disk, of which a pop cannot know
+		return writes && !slices.ContainsFunc(k.faults.spans, func(f *call) bool {
+			return c.sent <= f.sent && f.sent <= by || c.sent <= f.got && f.got <= by
+		})
+	})
+}
+
+// besidePop reports whether a call is of a pop's partition alone, and waits for nothing else.
+func (k *checker) besidePop(c, pop *call) bool {
+	tag, _, known := shape(c)
+	return known && !spansSlots(c) && blocksFor(c) == 0 && PartitionOf(tag, k.count) == PartitionOf(Tag(pop.args()[1]), k.count)
 }
 
 // surelyEmpty reports that a pop's key had no element from its sending until a time.
@@ -44,12 +68,8 @@ func (k *checker) surelyEmpty(pop *call, to int64) bool {
 // unanswered when a gateway would have had time for it. No new fault may have begun meanwhile. One that is going on may
 // part the gateway from the partition, so then only a call through that gateway counts.
 func (k *checker) cameBack(pop *call, until, allowed int64) bool {
-	partition := PartitionOf(Tag(pop.args()[1]), k.count)
 	return slices.ContainsFunc(k.calls, func(c *call) bool {
-		if c.outcome != answered || c.sent < until || c.got+allowed >= pop.got || spansSlots(c) {
-			return false
-		}
-		if tag, _, known := shape(c); !known || blocksFor(c) > 0 || PartitionOf(tag, k.count) != partition {
+		if c.outcome != answered || c.sent < until || c.got+allowed >= pop.got || !k.besidePop(c, pop) {
 			return false
 		}
 		due := c.got + allowed
