@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -25,7 +26,8 @@ func TestARecordOfARunningClusterHasItsTrims(t *testing.T) {
 	events := record.Events()
 	if !slices.ContainsFunc(events, func(e check.Event) bool { return e.Kind == check.KindWatchTrims }) ||
 		!slices.ContainsFunc(events, func(e check.Event) bool {
-			return e.Trim != nil && e.Trim.Cause == "budget" && e.Trim.Budget == 16<<20 && e.Trim.HistoryBytes > e.Trim.Budget
+			return e.Trim != nil && e.Trim.Cause == "budget" && e.Trim.Partition == 0 && e.Trim.Through > 0 && e.Trim.Through < math.MaxInt64 &&
+				e.Trim.Budget == 16<<20 && e.Trim.HistoryBytes > e.Trim.Budget
 		}) {
 		t.Errorf("the record has %+v", events)
 	}

@@ -44,8 +44,9 @@ Real processes cannot be measured at the moment of a trim. The test cluster foll
 That can only overstate the history, by what was written meanwhile. In 35 s of faults with a budget of 1 MiB, `baton-faults run` passed with 1,027 trims, and found 1,141 violations with the trim at half the budget planted.
 It cannot see whether a peer held a lost record, so after a wiped or damaged disk it accepts any loss.
 
-`baton-faults record` knows no nodes' folders. It polls the status, in which each node gives its last trim with the cause and its own figures then. A cause that those do not bear out fails the rule, as does a `trimmed` that no trim came before.
-That is weaker in three ways: the figures are the node's own, a trim counts for all partitions, and changes from before the record are not judged.
+`baton-faults record` knows no nodes' folders. It polls the status, in which each node says how far it has trimmed each partition for each cause, with its figures at the last such trim. A cause that those do not bear out fails the rule, as does a `trimmed` for a change that no node has given up.
+A change's age is bounded by the last poll that lacked it. The first version had only a node's last trim, so one trim excused every partition, and the check of age could not fail.
+It is still weaker in two ways: sizes are the node's own figures, and changes from before the record are not judged.
 
 The simulator first asked a node with a damaged disk how large its history was, since the node counts a file that was cut short at its full size. A node at a new address trims before it can be asked, and one seed in 1,500 failed for that.
 The simulator now remembers the sizes itself.

@@ -128,7 +128,7 @@ func (m *member) Census(q agent.Question) *agent.Census {
 	}
 	c.Usage.DamagedFiles, _, _ = m.folder.scrubber.Counts()
 	c.Usage.LackingHistory, c.Usage.HistoryWarning = m.lackingHistory(), m.keeper.Backlog().Warning()
-	c.Usage.LastTrim = m.lastTrim()
+	c.Usage.LastTrims = m.lastTrims()
 	c.Usage.ClockOffset = m.clockOffset().Seconds()
 	for i, a := range c.Actives {
 		c.Actives[i].Rate = seen.paces[a.Partition].rate

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/baton/internal/control/admin"
@@ -41,15 +43,19 @@ func (m *member) lackingHistory() (copies int) {
 	return copies
 }
 
-func (m *member) lastTrim() *admin.Trim {
-	k, t := m.keeper, m.keeper.LastTrim()
-	if t == nil {
-		return nil
+func (m *member) lastTrims() (trims []admin.Trim) {
+	k := m.keeper
+	for _, t := range k.LastTrims() {
+		var through []admin.Trimmed
+		for _, id := range slices.Sorted(maps.Keys(t.Through)) {
+			through = append(through, admin.Trimmed{Partition: int(id), Seq: uint64(t.Through[id])})
+		}
+		trims = append(trims, admin.Trim{
+			Cause: t.Cause.String(), Through: through, HistoryBytes: t.HistoryBytes, FreeBytes: t.FreeBytes, DiskBytes: t.DiskBytes,
+			JournalBytes: k.Journal.Size(), Budget: k.HistoryBudget, BudgetIsDefault: k.BudgetIsDefault, AgeLimit: time.Duration(k.Env.HistoryAge),
+		})
 	}
-	return &admin.Trim{
-		Count: t.Count, Cause: t.Cause.String(), HistoryBytes: t.HistoryBytes, FreeBytes: t.FreeBytes, DiskBytes: t.DiskBytes,
-		JournalBytes: k.Journal.Size(), Budget: k.HistoryBudget, BudgetIsDefault: k.BudgetIsDefault, AgeLimit: time.Duration(k.Env.HistoryAge),
-	}
+	return trims
 }
 
 // historyProblem is what status says of a node's history, if anything.

@@ -74,13 +74,13 @@ type Usage struct {
 	LackingHistory int `json:"lacking_history"`
 	// HistoryWarning names a named consumer whose unread history is over the budget, or has taken half of its room.
 	HistoryWarning string `json:"history_warning,omitempty"`
-	LastTrim       *Trim  `json:"last_trim,omitempty"` // since it started
+	LastTrims      []Trim `json:"last_trims,omitempty"` // one for each cause, since it started
 }
 
 // Trim is a node's giving up of history: the cause that it states, and its figures and settings then.
 type Trim struct {
-	Count           int64         `json:"count"` // which one it is, counting each copy's
 	Cause           string        `json:"cause"`
+	Through         []Trimmed     `json:"through"`
 	HistoryBytes    int64         `json:"history_bytes"`
 	FreeBytes       int64         `json:"free_bytes"`
 	DiskBytes       int64         `json:"disk_bytes"`
@@ -88,6 +88,12 @@ type Trim struct {
 	Budget          int64         `json:"budget"`
 	BudgetIsDefault bool          `json:"budget_is_default"`
 	AgeLimit        time.Duration `json:"age_limit_ns"`
+}
+
+// Trimmed is the last change of a partition that a node has given up for some cause.
+type Trimmed struct {
+	Partition int    `json:"partition"`
+	Seq       uint64 `json:"seq"`
 }
 
 // Partition is the state of one partition.

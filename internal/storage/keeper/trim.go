@@ -58,7 +58,7 @@ type trimming struct {
 	held        atomic.Bool  // the last trim had to leave some of what it had cause to remove
 	least       atomic.Int64 // the history that a full disk leaves
 	backlog     atomic.Pointer[Backlog]
-	lastTrim    atomic.Pointer[LastTrim]
+	lastTrims   lastTrims
 	diskBytes   atomic.Int64
 }
 
@@ -211,6 +211,6 @@ func (k *Keeper) remove(segment history.Segment, cause Cause, overruled partitio
 }
 
 func (k *Keeper) noteTrim(c *partition.Copy, through record.Point, cause Cause) {
-	k.setLastTrim(cause)
+	k.setLastTrim(c.ID(), through.Seq, cause)
 	k.Log.Debug("trimmed a copy", "partition", c.ID(), "seq", through.Seq, "record", through.Index, "cause", cause.String())
 }

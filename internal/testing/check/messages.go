@@ -209,7 +209,7 @@ func (k *checker) checkDropped(s *call) {
 	_, relayed := k.gateways.timeouts[s.Node]
 	topic := s.args()[1]
 	trimmed := !k.trimsKnown || slices.ContainsFunc(k.trims, func(t *call) bool {
-		source := topic == ExpiryChannel || strings.HasSuffix(topic, "*") || t.Trim.covers(PartitionOf(topic, k.count))
+		source := topic == ExpiryChannel || strings.HasSuffix(topic, "*") || t.Trim.Partition == PartitionOf(topic, k.count)
 		return source && t.Trim.Cause != CauseEarlier && s.sent <= t.got && t.sent <= s.Ended
 	})
 	if relayed && k.report.Timed && k.lossEnded == 0 && !trimmed && !k.faults.touched(s.Node, s.sent-noticeTime, s.Ended+noticeTime) {

@@ -84,7 +84,7 @@ func (o ownership) step(op claimOp) []ownership {
 // mayReset reports whether an OPEN could have had a reason to start with a snapshot.
 func (k *checker) mayReset(p *partition, c *call) bool {
 	trimmed := func(t *call) bool {
-		return t.gaveUp(p.id, 0, c.got) || c.outcome == doubtful && t.Trim.covers(p.id)
+		return t.gaveUp(p.id, 0, c.got) || c.outcome == doubtful && t.Trim.Partition == p.id
 	}
 	return parseOpen(c.args()).from == "SNAPSHOT" || !k.trimsKnown || k.lossEnded != 0 || slices.ContainsFunc(k.trims, trimmed)
 }

@@ -28,13 +28,6 @@ const CauseLost = "lost"
 // CauseEarlier stands for whatever became of the changes from before the record.
 const CauseEarlier = "earlier"
 
-// AnyPartition is the Partition of a Trim of which only the node is known.
-const AnyPartition = -1
-
-func (t *Trim) covers(partition int) bool {
-	return t.Partition == partition || t.Partition == AnyPartition
-}
-
 // justified reports whether the stated cause was so.
 func (t *Trim) justified() bool {
 	switch t.Cause {
@@ -73,7 +66,7 @@ func (k *checker) checkTrims() {
 
 // gaveUp reports whether a trim may have taken a partition's change by some time.
 func (c *call) gaveUp(partition int, seq, by int64) bool {
-	return c.Trim.covers(partition) && c.Trim.Through >= seq && c.sent <= by
+	return c.Trim.Partition == partition && c.Trim.Through >= seq && c.sent <= by
 }
 
 // checkTrimmed requires that a stream which is told "trimmed" at a position wanted a change that had been.

@@ -29,8 +29,9 @@ func TestEveryTrimNeedsACauseThatHeld(t *testing.T) {
 		"lost, though a peer has it":  {func(t *trimAt) { t.Cause, t.DiskLost, t.HeldElsewhere = check.CauseLost, true, true }, false},
 		"lost for no reason":          {func(t *trimAt) { t.Cause = check.CauseLost }, false},
 		"not as far as the consumers": {func(t *trimAt) { t.Through = 0 }, false},
-		"of a node, over its budget":  {func(t *trimAt) { t.Partition = check.AnyPartition }, true},
-		"of a node, within it":        {func(t *trimAt) { t.Partition, t.Budget = check.AnyPartition, 2 }, false},
+		"of another partition":        {func(t *trimAt) { t.Partition += fakePartitions }, false},
+		"old enough":                  {func(t *trimAt) { t.Cause, t.AgeLimit, t.ChangeAge = "age", 10, 5 }, true},
+		"too young":                   {func(t *trimAt) { t.Cause, t.AgeLimit, t.ChangeAge = "age", 10, 4 }, false},
 		"only before the record":      {func(t *trimAt) { t.Cause, t.Through = check.CauseEarlier, 0 }, false},
 		"after they were told":        {func(t *trimAt) { t.at = math.MaxInt64 / 2 }, false},
 	} {
