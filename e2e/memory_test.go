@@ -31,14 +31,17 @@ type contained struct {
 }
 
 func newContained(t *testing.T, historyBudget string) *contained {
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Copies: 1, MinCopies: 1, Partitions: 64, Flags: containerFlags(t, historyBudget)})
+	return &contained{t, c.Nodes()[0]}
+}
+
+func containerFlags(t *testing.T, historyBudget string) []string {
 	ram := succeeds(memlimit.FromSystem())(t)
 	if limit, err := memlimit.FromCgroup(); err == nil {
 		ram = min(ram, limit)
 	}
 	share := strconv.FormatUint((ram+containerBytes-1)/containerBytes, 10)
-	c := testcluster.New(t, testcluster.Options{Nodes: 1, Copies: 1, MinCopies: 1, Partitions: 64,
-		Flags: []string{"--nodes-per-machine", share, "--workers", "2", "--history-budget", historyBudget}})
-	return &contained{t, c.Nodes()[0]}
+	return []string{"--nodes-per-machine", share, "--workers", "2", "--history-budget", historyBudget}
 }
 
 func (c *contained) requireFit() {

@@ -1,17 +1,27 @@
-# Writes of 16 MiB can outgrow a container of 512 MiB
+# Writes of 16 MiB outgrew a container of 512 MiB
 
-**Found by** a reading of the journal (by a model), and then measured. It is not fixed.
+**Found by** a reading of the journal (by a model), and then measured.
 
-**How it shows.** Three nodes sized for 512 MiB hold 150 to 185 MiB of keys, and take `SET`s of 16 MiB without a pause. No cgroup was used, so no kill was seen.
+**How it showed.** Three nodes sized for 512 MiB held 128 MiB of keys, and took `SET`s of 16 MiB without a pause. They reached over 700 MiB. Through a gateway, 80 such writers took that to 1,885 MiB, and it closed all but 2 of 1,811 requests before their ends had come. No cgroup was used, so no kill was seen.
 
-**Cause.** Each copy holds such a write several times: in an input buffer of 32 MiB, the record, each link's output, the journal's batch and the key, and the old value for undo. A heap profile showed up to 230 MB live.
+**Cause.** Each node held such a write five or six times: in input buffers that doubled up to 32 MiB and were kept for reuse, in the record, and in each link's output. Nothing held writers back while records waited for a checkpoint. A gateway read every upload at once.
 
-**What was tried.** The figures are the highest peak of the three nodes, in MiB, from single runs on a busy machine.
+**Fix.**
+- A message of over 4 MiB gets one buffer of its declared size. A replica's log keeps that buffer, and links send a long record from the log.
+- Once a node's logs hold half an allowance of large records, large writes wait, and each record is freed as soon as it can be. At twice that, the node reads no more records until its checkpoint has ended.
+- A gateway's requests of over 4 MiB take turns, as a node's do.
 
-| | One writer | Eight | Eight, through a gateway |
-|---|--:|--:|--:|
-| As it is | 468 | 672 | 578 |
-| Keeping no spare input buffer of over 4 MiB | 452 | 682 | 591 |
-| That, and holding writes back while the logs have over 24 MiB in memory | 461 | 569 | 508 |
+Earlier tries failed: dropping only the spare buffers changed nothing, and holding back all writes cost most of the rate and still reached 569 MiB.
 
-The last cost eight writers half to three quarters of their rate and still passed the limit, so neither was kept. A fix has to remove copies: read a large request straight into its record, and send that record to the disk and the links from where it is. The case is `e2e/known/huge_writes_outgrow_a_small_node.py`.
+**Tests.** `TestManyWritersOfTheLargestValuesFitSmallContainers`, `TestLargeWritesWaitUntilTheLastOnesHaveLeftMemory`, `TestVeryLongRequestsTakeTurns` and `TestAnUnfinishedUploadGivesWayOnlyToOneThatWaits`.
+
+**Cost.** The highest peak of the three nodes, in MiB, from single runs of 80 writers on a busy machine:
+
+| | Before | After |
+|---|--:|--:|
+| Values of 16 MiB | 739, with 235 writes in 20 s | 427, with 203 |
+| Values of 3 MB | 695, with 931 writes in 12 s | 298, with 1,090 |
+| Values of 16 MiB, up to `memory-limit` | not run | 500 |
+| The gateway itself, with values of 16 MiB | 1,885 | 390 |
+
+**What remains.** A node that fills another holds a long record or snapshot block for each fill, of up to eight. With a restart under this load the peak was 512 to 587 MiB, and 619 to 650 before fills stopped copying them. `e2e/known/fills_of_huge_values_outgrow_a_small_node.py` shows it.

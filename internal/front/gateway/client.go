@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 )
@@ -55,6 +56,7 @@ type client struct {
 
 	heardAt, wroteAt, corkedAt host.Instant
 	charged                    int64
+	upload                     upload
 	stranger                   *list.Element
 	strangeBytes               int
 
@@ -66,6 +68,7 @@ func newClient(w *worker, p *port, id uint64, addr string) *client {
 	c.state = command.NewClient(id, addr, p.addr, p.NowMs(), w.cfg.Users().Authenticate(auth.DefaultUser, ""))
 	c.call = command.Call{Out: &c.out.Writer, Client: c.state, Server: &c.desk}
 	c.task = w.NewTask(c.run)
+	c.upload.claim = w.uploads.Claim(allowance.Requests, c.task)
 	return c
 }
 
@@ -185,13 +188,14 @@ func (c *client) startCommands() (drained bool) {
 		case err != nil:
 			c.hangUp(err.Error())
 		case size == 0:
-			return true
+			return c.mayReadOn()
 		case c.state.Rights == 0 && c.strangeBytes+size > authBytes:
 			c.hangUp(command.ErrTextNoAuth)
 		case len(args) > 0 && !c.dispatch(args, c.socket.Input()[:size]):
 			return false
 		default:
 			c.socket.Take(size)
+			c.upload.arriving = false
 			if c.strangeBytes += size; c.state.Rights != 0 {
 				c.strangeBytes = 0
 			}
@@ -225,7 +229,7 @@ func (c *client) finish() {
 	if c.multi.watches != nil && c.caughtUp() {
 		c.multi.forgetFailedWatches()
 	}
-	deadline := c.deadline()
+	deadline := min(c.deadline(), c.mindUpload(now))
 	if now >= deadline {
 		c.close()
 		return
@@ -336,5 +340,6 @@ func (c *client) close() {
 	c.socket, c.out = nil, outbox{}
 	c.task.StopTimer()
 	c.charge(0)
+	c.upload.claim.Release()
 	c.worker.roster.remove(c)
 }

@@ -23,6 +23,7 @@ import (
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/script"
+	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -94,6 +95,7 @@ type Gateway struct {
 	guard    auth.Guard
 	roster   roster
 	budget   budget
+	uploads  *allowance.Allowance
 	office   pubsub.Office
 	accepted atomic.Uint64
 	linksUp  atomic.Int64
@@ -109,7 +111,7 @@ func Start(h host.Host, cfg Config, plain, cluster host.Listener) (*Gateway, err
 		return nil, errors.New("a gateway needs the address of a node")
 	}
 	cfg.fillDefaults()
-	g := &Gateway{cfg: cfg, host: h, began: h.Now()}
+	g := &Gateway{cfg: cfg, host: h, began: h.Now(), uploads: allowance.New(cfg.BufferBytes)}
 	g.roster.limit, g.budget.limit, g.id = cfg.MaxConnections, cfg.BufferBytes, h.Random()
 	g.cluster.start(cfg.Nodes)
 	if err := g.startWorkers(); err != nil {

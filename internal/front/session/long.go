@@ -45,6 +45,7 @@ func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, pl
 	r.Wide = j.slot >= partmap.Slots && (len(j.steps) != 1 || j.exec || !j.steps[0].spec.OneKey())
 	r.Frugal, r.Expires, r.Shared = writes && (j.owed || j.frugal()), x.op.expires, j.numbered != nil && j.writes()
 	r.Grows = writes && !j.tagged && j.mayGrow() // on a link it would hold up other clients' reads
+	r.Large = writes && (x.op.slow || j.large()) && !j.owed && j.mayGrow()
 	switch o := x.offer; {
 	case !x.op.slow:
 	case o != nil && o.copy == c:
@@ -64,6 +65,15 @@ func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, pl
 func (j *job) frugal() bool {
 	_, grows, _ := j.traits()
 	return grows || !slices.ContainsFunc(j.steps, func(st step) bool { return st.spec.Write && st.spec.Name != "del" && st.spec.Name != "unlink" })
+}
+
+// large reports that a job's arguments would make a large record.
+func (j *job) large() bool {
+	bytes := 0
+	for _, st := range j.steps {
+		bytes += argBytes(st.args)
+	}
+	return bytes > partition.LargeBytes
 }
 
 // mayGrow reports that a job, or a command in its script, may be refused at the disk's limit.

@@ -2,13 +2,13 @@ package session
 
 import (
 	"errors"
-	"math/bits"
 	"slices"
 	"time"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 )
@@ -108,7 +108,7 @@ func (s *session) mayKeep(more int) bool {
 func (s *session) expectInput() {
 	inLane := s.expected > 0 && s.lane.Bytes() > 0
 	if s.expected, s.starved = 0, false; len(s.socket.Input()) > 0 && !s.socket.Keeps(s.parser.Needs()) {
-		buffer := 1 << bits.Len(uint(s.parser.Needs()-1))
+		buffer := loop.BufferFor(s.parser.Needs())
 		mayEnter := s.link != nil && s.link.bytes < laneBytes
 		if mayEnter && !inLane && s.lane.Bytes() > 0 {
 			s.lane.Release() // that turn was the last request's
@@ -116,6 +116,7 @@ func (s *session) expectInput() {
 		granted := !inLane && s.requests.Ask(s.requestBytes(buffer)) || (inLane || mayEnter) && s.lane.Ask(buffer)
 		if s.starved = !granted; granted {
 			s.expected = buffer
+			s.socket.Expect(buffer)
 		}
 	}
 }

@@ -24,6 +24,9 @@ const (
 	maxGuessBytes = 4 << 20
 )
 
+// LongBytes is the size above which an expected message gets a buffer of its own.
+const LongBytes = maxGuessBytes
+
 // largeBuffers holds spare input buffers above keptReadBytes, by the bit length of their size.
 var largeBuffers [bits.UintSize]sync.Pool
 
@@ -35,7 +38,12 @@ func newBuffer(size int) []byte {
 	return make([]byte, 0, size)
 }
 
-func recycle(b []byte) {
+// recycle is given the input buffer, once that is done with.
+func (s *Socket) recycle(b []byte) {
+	if s.own {
+		s.own = false
+		return
+	}
 	poison.Fill(b)
 	if cap(b) > keptReadBytes {
 		largeBuffers[bits.Len(uint(cap(b)))].Put(new(b))
@@ -57,6 +65,9 @@ type Socket struct {
 	// to which the next message that outgrows a buffer goes in one step.
 	spent []byte
 	guess int
+	// expected is the argument of Expect, and own says that the buffer was made for that.
+	expected int
+	own      bool
 
 	// ahead is what ReadAhead has read and Fill has yet to deliver, and aheadErr what followed it.
 	ahead    [][]byte
@@ -93,7 +104,7 @@ func (s *Socket) Fill() (got bool, err error) {
 func (s *Socket) fillOnce() (got bool, err error) {
 	poison.Fill(s.in[:s.taken])
 	if s.spent != nil {
-		recycle(s.spent)
+		s.recycle(s.spent)
 		s.spent = nil
 	}
 	if !s.Unread() {
@@ -149,6 +160,11 @@ func (s *Socket) ReadAhead() {
 func (s *Socket) makeRoom() {
 	rest, size := s.Input(), cap(s.in)
 	switch {
+	case len(rest) == size && s.expected > max(size, LongBytes):
+		old := s.in
+		s.in = host.AppendLong(make([]byte, 0, s.expected), rest)
+		s.recycle(old)
+		s.own = true
 	case len(rest) == size, s.filled && s.Keeps(2*size):
 		grown := max(2*size, firstReadBytes)
 		if len(rest) == size && size > 0 {
@@ -157,21 +173,35 @@ func (s *Socket) makeRoom() {
 		s.Keeps(grown)
 		old := s.in
 		s.in = host.AppendLong(newBuffer(grown), rest)
-		recycle(old)
+		s.recycle(old)
 	case s.taken > 0:
 		s.in = host.AppendLong(s.in[:0], rest)
 	}
 	s.taken = 0
 }
 
+// BufferFor returns the size of input buffer for a request. Long values often have round sizes, so it leaves room for the
+// rest of their requests rather than double.
+func BufferFor(bytes int) int {
+	slack := 0
+	if bytes > LongBytes {
+		slack = 128 << 10
+	}
+	return 1<<bits.Len(uint(bytes-slack-1)) + slack
+}
+
+// Expect says that the message at the start of Input needs a buffer of so many bytes. Above LongBytes it gets just that,
+// where doubling could take four times as much. If it fills that buffer, its bytes never change, and so may be kept.
+func (s *Socket) Expect(bytes int) { s.expected = bytes }
+
 // Input is what has been read and not yet taken.
 func (s *Socket) Input() []byte { return s.in[s.taken:] }
 
 // Take drops the first n bytes of Input. They stay in place until the next Fill.
 func (s *Socket) Take(n int) {
-	s.taken += n
+	s.taken, s.expected = s.taken+n, 0
 	if rest := s.Input(); cap(s.in) > s.KeptBytes() && len(rest) == 0 {
-		if s.guess = 0; len(s.in) > s.KeptBytes() {
+		if s.guess = 0; len(s.in) > s.KeptBytes() && !s.own {
 			s.guess = min(cap(s.in), maxGuessBytes)
 		}
 		s.spent, s.in, s.taken = s.in, nil, 0

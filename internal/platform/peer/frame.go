@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/poison"
 	"example.com/baton/internal/storage/blockfile"
 )
@@ -29,9 +30,10 @@ var (
 
 func startFrame(b []byte) []byte { return le.AppendUint64(b, 0) }
 
-func sealFrame(frame []byte) {
-	le.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
-	le.PutUint32(frame[4:], blockfile.Checksum(0, frame[frameHeaderBytes:]))
+// sealFrame fills in the header of a frame whose payload ends with tail.
+func sealFrame(frame, tail []byte) {
+	le.PutUint32(frame, uint32(len(frame)+len(tail)-frameHeaderBytes))
+	le.PutUint32(frame[4:], blockfile.Checksum(blockfile.Checksum(0, frame[frameHeaderBytes:]), tail))
 }
 
 func payloadBytes(header []byte, limit int) (int, error) {
@@ -76,16 +78,23 @@ func (c *Conn) Send(parts ...[]byte) error {
 	if err := c.Check(); err != nil {
 		return err
 	}
+	var tail []byte
+	if n := len(parts); n > 0 && len(parts[n-1]) > loop.LongBytes {
+		parts, tail = parts[:n-1], parts[n-1]
+	}
 	c.out = startFrame(c.out[:0])
 	for _, part := range parts {
 		c.out = append(c.out, part...)
 	}
-	sealFrame(c.out)
+	sealFrame(c.out, tail)
 	_, err := c.Write(c.out)
+	if err == nil && tail != nil {
+		_, err = c.Write(tail)
+	}
 	return err
 }
 
-// Receive reads one frame, which is valid until the next call. It reads nothing beyond it.
+// Receive reads one frame, and nothing beyond it. It is valid until the next call, or for good if it is longer than loop.LongBytes.
 func (c *Conn) Receive() ([]byte, error) {
 	poison.Fill(c.in)
 	var header [frameHeaderBytes]byte
@@ -96,11 +105,14 @@ func (c *Conn) Receive() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.in = slices.Grow(c.in[:0], n)[:n]
-	if _, err := io.ReadFull(c, c.in); err != nil {
+	payload := slices.Grow(c.in[:0], n)[:n]
+	if c.in = payload; n > loop.LongBytes {
+		c.in = nil
+	}
+	if _, err := io.ReadFull(c, payload); err != nil {
 		return nil, err
 	}
-	return c.in, cmp.Or(c.Check(), checkFrame(header[:], c.in))
+	return payload, cmp.Or(c.Check(), checkFrame(header[:], payload))
 }
 
 // SendValue sends v as CBOR.

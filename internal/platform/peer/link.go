@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"example.com/baton/internal/control/partmap"
@@ -17,6 +18,7 @@ type Link struct {
 	Told   uint64
 	socket *loop.Socket
 	trust  trust
+	first  [][]byte // to be written before out
 	out    []byte
 	sent   int
 }
@@ -36,16 +38,31 @@ func (l *Link) Stuck() bool { return l.socket != nil && l.socket.Stuck() }
 
 // Frame queues a frame whose payload fill appends, unless it appends nothing.
 func (l *Link) Frame(fill func([]byte) []byte) {
+	l.FrameWithTail(func(out []byte) (_, tail []byte) { return fill(out), nil })
+}
+
+// FrameWithTail is Frame for a payload that may end with a tail. That is sent from where it is, and so must never change.
+func (l *Link) FrameWithTail(fill func([]byte) (out, tail []byte)) {
 	start := len(l.out)
-	if l.out = fill(startFrame(l.out)); len(l.out) == start+frameHeaderBytes {
-		l.out = l.out[:start]
-	} else {
-		sealFrame(l.out[start:])
+	out, tail := fill(startFrame(l.out))
+	if len(out) == start+frameHeaderBytes {
+		l.out = out[:start]
+		return
 	}
+	if sealFrame(out[start:], tail); len(tail) > 0 {
+		l.first, out, l.sent = append(l.first, out[l.sent:], tail), nil, 0
+	}
+	l.out = out
 }
 
 // Queued is the number of bytes that the socket has not yet taken.
-func (l *Link) Queued() int { return len(l.out) - l.sent }
+func (l *Link) Queued() int {
+	n := len(l.out) - l.sent
+	for _, part := range l.first {
+		n += len(part)
+	}
+	return n
+}
 
 // Flush writes as much as the socket takes.
 func (l *Link) Flush() error {
@@ -54,6 +71,13 @@ func (l *Link) Flush() error {
 	}
 	if err := l.trust.Check(); err != nil {
 		return err
+	}
+	for len(l.first) > 0 {
+		n, err := l.socket.Write(l.first[0])
+		if l.first[0] = l.first[0][n:]; err != nil || len(l.first[0]) > 0 {
+			return err
+		}
+		l.first = slices.Delete(l.first, 0, 1)
 	}
 	n, err := l.socket.Write(l.out[l.sent:])
 	switch l.sent += n; {
@@ -65,7 +89,7 @@ func (l *Link) Flush() error {
 	return err
 }
 
-// Receive reads once, and hands each whole frame's payload to handle, which must not keep it.
+// Receive reads once, and hands each whole frame's payload to handle, which may keep it only if it is longer than loop.LongBytes.
 func (l *Link) Receive(handle func(payload []byte) error) error {
 	s := l.socket
 	if s == nil {
@@ -82,6 +106,7 @@ func (l *Link) Receive(handle func(payload []byte) error) error {
 			return err
 		}
 		if len(in) < frameHeaderBytes+n {
+			s.Expect(frameHeaderBytes + n)
 			break
 		}
 		payload := in[frameHeaderBytes : frameHeaderBytes+n]

@@ -69,7 +69,7 @@ func (p *pair) raw() *Conn {
 
 func frame(payload []byte) []byte {
 	b := append(startFrame(nil), payload...)
-	sealFrame(b)
+	sealFrame(b, nil)
 	return b
 }
 

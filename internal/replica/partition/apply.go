@@ -19,7 +19,7 @@ const (
 // undo to free. It leaves that to its next write or tick, which have the keys in their cache anyway.
 func (c *Copy) applySoon() {
 	switch behind := c.log.saved - min(c.log.saved, c.applied); {
-	case c.unapplied >= applyBytes:
+	case c.unapplied >= applyBytes, behind > 0 && c.burdens():
 		c.apply()
 	case c.lead != nil && behind == 0 && !c.undo && c.largeWrite == 0:
 		c.unreleased = true
@@ -37,7 +37,7 @@ func (c *Copy) applyLate(t *Tick) {
 	switch {
 	case c.applied >= c.log.saved || c.applied != c.tickApplied:
 		c.tickApplied, c.tickAppliedAt = c.applied, t.Now
-	case t.Now.Sub(c.tickAppliedAt) >= applyTime || t.Full(c.env.Self.Node) != NoLimit:
+	case t.Now.Sub(c.tickAppliedAt) >= applyTime || t.Full(c.env.Self.Node) != NoLimit || c.burdens():
 		c.apply()
 	}
 }
@@ -80,6 +80,7 @@ func (c *Copy) apply() {
 		}
 		c.finishApplying(e.Last, data.ApplyRun(e.Run))
 	}
+	c.unburden()
 }
 
 // applyTail brings a new active's keys up to the end of its log, with undo, as if it had run those commands itself.

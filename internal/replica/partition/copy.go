@@ -65,9 +65,12 @@ type Env struct {
 	Go func(func())
 	// LongBytes is the size of records above which applying them is long work. Zero means the default.
 	LongBytes int
+	// LargeBudget, unless zero, is the memory for large records in all logs, past which large writes wait (large.go).
+	LargeBudget int64
 
-	tailBytes, replyBytes, ids atomic.Int64
-	laterMinCopies             atomic.Int32 // from the latest map, since Settings are as they were at the start
+	tailBytes       tails
+	replyBytes, ids atomic.Int64
+	laterMinCopies  atomic.Int32 // from the latest map, since Settings are as they were at the start
 }
 
 func (e *Env) minCopies() int {

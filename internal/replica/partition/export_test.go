@@ -114,3 +114,6 @@ func describeMessages(b []byte, cut func(*Message, []byte) ([]byte, error)) (wor
 }
 
 func (c *Copy) SetLongBytes(n int) { c.env.LongBytes = n }
+
+// SetLargeBudget sets Env.LargeBudget.
+func (c *Copy) SetLargeBudget(n int64) { c.env.LargeBudget = n }

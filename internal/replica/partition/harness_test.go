@@ -252,8 +252,10 @@ func (n *node) send(to *node) {
 	l, o := n.link(to), n.outlet(to.self.Node)
 	for sent := -1; sent < len(l.out); {
 		sent = len(l.out)
-		for _, send := range []func([]byte, host.Instant) ([]byte, bool){o.SendFrames, o.SendMessages} {
-			if packet, _ := send(nil, n.cluster.now); len(packet) > 0 {
+		frames, rest, _ := o.SendFrames(nil, n.cluster.now)
+		messages, _ := o.SendMessages(nil, n.cluster.now)
+		for _, packet := range [][]byte{append(frames, rest...), messages} {
+			if len(packet) > 0 {
 				l.out = append(l.out, packet)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -44,7 +45,7 @@ func (f *Intake) list() { f.inlet.ready.add(f.copy, f, &f.listed) }
 // fromActive takes a message from an active. After Fill or Refill it returns who is to be filled.
 func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 	if m.Kind == Append {
-		m.Body = keepable(m.Body)
+		m.Body = fromPeer(m.Body)
 	}
 	c.lock()
 	defer c.unlock()
@@ -78,6 +79,14 @@ func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 		f.save()
 	}
 	return nil
+}
+
+// fromPeer is keepable for a run that came in a frame. A very long one has a buffer of its own, and needs no copy.
+func fromPeer(run record.Run) record.Run {
+	if len(run) > loop.LongBytes {
+		return run
+	}
+	return keepable(run)
 }
 
 func (c *Copy) startIntake(in *Inlet, epoch record.Epoch, now host.Instant) {
@@ -185,7 +194,7 @@ func (f *Intake) Next() (record.Index, error) {
 
 // Fill takes records that a fill has fetched.
 func (f *Intake) Fill(s *Stretch) error {
-	c, run := f.copy, keepable(s.Run)
+	c, run := f.copy, fromPeer(s.Run)
 	c.lock()
 	defer c.unlock()
 	if c.follow != f {

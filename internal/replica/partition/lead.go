@@ -215,6 +215,9 @@ func (c *Copy) commit() {
 	if !l.outwaited || saved < l.branch.Index || saved <= c.log.saved || len(l.entry.Set) < c.env.minCopies() {
 		return
 	}
+	if c.log.saved < c.largeWrite && c.largeWrite <= saved {
+		c.tellSaved()
+	}
 	c.save(saved)
 	for _, s := range c.unlisted {
 		s.unlisted = false

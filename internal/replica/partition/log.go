@@ -34,13 +34,21 @@ type log struct {
 	cuts       uint32 // tells a checkpoint that its records may be gone
 
 	chunkBytes   int
-	evictedBytes int           // by the last checkpoint, and so about what will come before the next
-	memory       *atomic.Int64 // the node's total of chunkBytes
+	evictedBytes int // by the last checkpoint, and so about what will come before the next
+	largeBytes   int // the part of chunkBytes that is large records
+	memory       *tails
+}
+
+// tails is a node's total of chunkBytes, and of largeBytes.
+type tails struct {
+	atomic.Int64
+	large atomic.Int64
 }
 
 // reset empties the log, which then starts after a snapshot.
 func (l *log) reset(b *history.Base) {
 	l.charge(-l.chunkBytes)
+	l.memory.large.Add(int64(-l.largeBytes))
 	*l = log{
 		branches: slices.Clone(b.Branches), base: b.Point, last: b.Point, baseTimeMs: b.TimeMs, timeMs: b.TimeMs,
 		flushed: b.Index, saved: b.Index, syncing: syncing{synced: b.Index}, cuts: l.cuts + 1, memory: l.memory,
@@ -74,6 +82,15 @@ func (l *log) charge(bytes int) {
 	l.memory.Add(int64(bytes))
 }
 
+// chargeChunk counts a chunk in or out, by 1 or -1.
+func (l *log) chargeChunk(k *chunk, sign int) {
+	bytes := sign * cap(k.data)
+	if l.charge(bytes); large(k.data) {
+		l.largeBytes += bytes
+		l.memory.large.Add(int64(bytes))
+	}
+}
+
 // large reports whether a record is too long to copy under the lock, which heartbeats also need.
 // Copying 20 MB into fresh pages can use up much of the failure timeout.
 func large(r record.Record) bool { return len(r) > maxChunkBytes }
@@ -97,7 +114,7 @@ func (l *log) append(r record.Record) {
 	switch {
 	case large(r):
 		l.chunks = append(l.chunks, chunk{first: l.last.Index + 1, seq: l.last.Seq, data: slices.Clip(r)})
-		l.charge(len(r))
+		l.chargeChunk(&l.chunks[n], 1)
 	case n == 0 || l.chunks[n-1].ended && !branch || len(r) > cap(l.chunks[n-1].data)-len(l.chunks[n-1].data):
 		size := max(len(r), min(max(l.chunkBytes/2, l.evictedBytes/4, minChunkBytes), maxChunkBytes))
 		if n > 0 && l.chunks[n-1].ended { // or a write in each epoch would make the chunks grow and stay empty
@@ -127,14 +144,14 @@ func (l *log) cut(keep record.Index) {
 	l.last, _ = l.at(keep)
 	for n := len(l.chunks) - 1; n >= 0 && l.chunks[n].last() > keep; n-- {
 		k := &l.chunks[n]
-		l.charge(-cap(k.data))
+		l.chargeChunk(k, -1)
 		if k.first > keep {
 			l.chunks = slices.Delete(l.chunks, n, n+1)
 			continue
 		}
 		end := k.offset(keep + 1)
 		k.data, k.ends = k.data[:end:end], k.ends[:keep+1-k.first] // capped, since a reader may hold the rest
-		l.charge(cap(k.data))
+		l.chargeChunk(k, 1)
 	}
 	l.pieces = cutPieces(l.pieces, keep)
 	l.setBranches(l.branches[:l.branches.Find(keep)+1])
@@ -156,7 +173,7 @@ func (l *log) evict(through record.Index) {
 	n := 0
 	for l.evictedBytes = 0; n < len(l.chunks) && l.chunks[n].last() <= min(through, l.flushed, l.saved); n++ {
 		l.evictedBytes += len(l.chunks[n].data)
-		l.charge(-cap(l.chunks[n].data))
+		l.chargeChunk(&l.chunks[n], -1)
 	}
 	if n > 0 {
 		l.base, l.baseTimeMs = l.at(l.chunks[n-1].last())

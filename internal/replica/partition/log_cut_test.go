@@ -2,7 +2,6 @@ package partition
 
 import (
 	"bytes"
-	"sync/atomic"
 	"testing"
 
 	"example.com/baton/internal/platform/poison"
@@ -11,7 +10,7 @@ import (
 
 // The journal and checkpoints hold slices of the log without its lock, even of records that are then cut.
 func TestRecordsThatAreCutDoNotChangeUnderAReader(t *testing.T) {
-	l := log{memory: new(atomic.Int64)}
+	l := log{memory: new(tails)}
 	add := func(body string) {
 		l.append(record.Finish(append(record.Start(nil), body...), record.KindChanges, l.last.Seq+1, 0))
 	}
@@ -29,7 +28,7 @@ func TestRecordsThatAreCutDoNotChangeUnderAReader(t *testing.T) {
 // Test builds overwrite a chunk that is reused.
 func TestAChunkIsReusedOnlyOnceStreamsAreDoneWithIt(t *testing.T) {
 	for _, repaid := range []bool{false, true} {
-		l := log{memory: new(atomic.Int64)}
+		l := log{memory: new(tails)}
 		l.append(record.Finish(append(record.Start(nil), "a change"...), record.KindChanges, 1, 0))
 		l.saved, l.flushed = 1, 1
 		e, lent := l.lend(1, 1, record.MaxBytes)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"reflect"
-	"sync/atomic"
 	"testing"
 
 	"example.com/baton/internal/storage/blockfile"
@@ -20,7 +19,7 @@ func TestLogAgreesWithASlice(t *testing.T) {
 		dice, world := rand.New(rand.NewPCG(seed, 0)), simhost.NewWorld(seed)
 		disk := world.NewMachine("m").Boot().Disk()
 		shelf, _, _ := history.OpenShelf(disk, blockfile.Owner{})
-		c := &Copy{env: &Env{}, log: log{memory: new(atomic.Int64)}}
+		c := &Copy{env: &Env{}, log: log{memory: new(tails)}}
 		l, epoch := &c.log, record.Epoch(0)
 		var model []record.Record
 		var held, heldCopy []byte // a reader's slice must never change
@@ -117,7 +116,7 @@ func FuzzMessage(f *testing.F) {
 }
 
 func TestALargeRecordIsCopiedBeforeTheLockAndNotUnderIt(t *testing.T) {
-	l := log{memory: new(atomic.Int64)}
+	l := log{memory: new(tails)}
 	received := record.Run(record.Finish(append(record.Start(nil), make([]byte, maxChunkBytes)...), record.KindChanges, 1, 0))
 	kept := keepable(received)
 	l.append(record.Record(kept))

@@ -116,18 +116,23 @@ func (o *Outlet) SendMessages(out []byte, now host.Instant) (_ []byte, more bool
 }
 
 // SendFrames appends a packet with published frames, if there are any. It reports whether more are waiting.
-func (o *Outlet) SendFrames(out []byte, now host.Instant) (_ []byte, more bool) {
+// If the packet ends with a record that fills one, that is not appended, but is the rest. It never changes.
+func (o *Outlet) SendFrames(out []byte, now host.Instant) (_, rest []byte, more bool) {
 	if o.unsent = o.queue.Take(o.unsent); len(o.unsent) == 0 {
-		return out, false
+		return out, nil, false
 	}
 	start, n := len(out), 0
-	for out = append(out, make([]byte, packetHeaderBytes)...); n < len(o.unsent) && len(out)-start < PacketBytes; n++ {
+	for out = append(out, make([]byte, packetHeaderBytes)...); n < len(o.unsent) && len(out)+len(rest)-start < PacketBytes; n++ {
 		head, tail := o.unsent[n].Bytes()
-		out = host.AppendLong(append(out, head...), tail)
+		if out = append(out, head...); len(tail) >= PacketBytes {
+			rest = tail
+		} else {
+			out = host.AppendLong(out, tail)
+		}
 	}
 	o.frames, o.unsent = append(o.frames, o.unsent[:n]...), slices.Delete(o.unsent, 0, n)
 	o.launch(out[start:], flight{flags: hasEntries, frames: n}, now)
-	return out, len(o.unsent) > 0
+	return out, rest, len(o.unsent) > 0
 }
 
 // launch fills in a packet's header, and notes what its answers will mean.

@@ -167,7 +167,8 @@ func (r *racer) linkTo(to *racer, clock host.Host) func() {
 		if in == nil {
 			in = partition.NewInlet(r.self, nil, nobody{})
 		}
-		frames, _ := r.outlet.SendFrames(nil, clock.Now())
+		frames, rest, _ := r.outlet.SendFrames(nil, clock.Now())
+		frames = append(frames, rest...)
 		messages, _ := r.outlet.SendMessages(nil, clock.Now())
 		if len(frames)+len(messages) > 0 && clock.Random()%16 == 0 {
 			in.Close(to.table, clock.Now())

@@ -131,6 +131,7 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	}
 	c.files.catchingUp = c.catchesUp(t.Map)
 	c.applyLate(t)
+	c.unburden()
 	c.sweepIDs(t)
 	d.Reclaim = c.reclaim() || d.Reclaim
 	c.answerRecovery(t, d)

@@ -59,6 +59,8 @@ type Request struct {
 	Frugal bool
 	// Grows says that it may be refused at a limit, for adding data, and would rather wait for a trim.
 	Grows bool
+	// Large says that it may log a large record.
+	Large bool
 	// Shared says that other clients' requests are queued behind it, so it had better be refused than wait in vain.
 	Shared bool
 	// Expires says that it is a read which is likely to meet a key that is due, and so needs room to log its expiry.
@@ -130,7 +132,7 @@ func (c *Copy) roomToWrite(r *Request) Verdict {
 	if full == CommitsOnly || full >= DeletesOnly && !r.Frugal || (full == AwaitsTrim || full == DeletesUntilTrim) && r.Grows {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond)}
 	}
-	return Verdict{}
+	return c.roomForLarge(r)
 }
 
 // mayLogExpiry reports that a read could spend the last of a journal, by meeting a key that is due.
@@ -139,11 +141,14 @@ func (c *Copy) mayLogExpiry(r *Request) bool {
 	return r.Expires && c.lead.full == CommitsOnly && due != 0 && due <= c.timeMs(r.NowMs, r.Now)
 }
 
-// Admission is the verdict that Begin would give for the copy's role alone.
+// Admission is the verdict that Begin would give for the copy's role alone, and for the size of a large write.
 func (c *Copy) Admission(r *Request) Verdict {
 	c.lock()
 	defer c.unlock()
-	return c.admission(r)
+	if v := c.admission(r); v.Outcome != Go {
+		return v
+	}
+	return c.roomForLarge(r)
 }
 
 // refusal is the verdict for a command that this copy will not run. It names the active that the copy follows, if the
@@ -309,6 +314,7 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	}
 	if c.tooLong(len(r)) {
 		c.largeWrite = c.applied
+		c.awaitFrames() // so that its memory and its undo are freed without delay
 	}
 	*g = c.writeGate()
 	switch g.slot = slot; {

@@ -216,7 +216,7 @@ func (f *filler) fetchRecords(to *partition.Intake, q *bulkRequest) (more bool, 
 		case s.First != next:
 			return false, fmt.Errorf("asked for record %d, and was sent %d: %w", next, s.First, record.ErrMalformed)
 		}
-		for f.Keeper.Journal.Backlog() > fillBacklogBytes && !f.stopped.Load() {
+		for (f.Keeper.Journal.Backlog() > fillBacklogBytes || f.Keeper.Overrun()) && !f.stopped.Load() {
 			f.host.Sleep(time.Millisecond)
 		}
 		f.scheduler.Run(h.Advice.heed(f.scheduler), func(j *scheduler.Job) {

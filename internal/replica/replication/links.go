@@ -150,12 +150,12 @@ func (s *sender) send() error {
 	}
 	if s.link.Queued() < partition.PacketBytes {
 		if !s.gathers(now) {
-			s.link.Frame(func(out []byte) []byte {
+			s.link.FrameWithTail(func(out []byte) (_, tail []byte) {
 				start := len(out)
-				if out, moreFrames = s.outlet.SendFrames(out, now); len(out) > start {
-					s.unanswered = len(out)-start < smallPacketBytes
+				if out, tail, moreFrames = s.outlet.SendFrames(out, now); len(out) > start {
+					s.unanswered = len(out)+len(tail)-start < smallPacketBytes
 				}
-				return out
+				return out, tail
 			})
 		}
 		s.link.Frame(func(out []byte) []byte {
@@ -241,7 +241,7 @@ func (r *receiver) run() {
 		return
 	}
 	var err error
-	if r.Keeper.Journal.Congested() {
+	if r.Keeper.Journal.Congested() || r.Keeper.Overrun() {
 		r.task.RunBy(r.host.Now().Add(time.Millisecond)) // TCP passes the pressure on to the active
 	} else {
 		err = r.link.Receive(r.receive)

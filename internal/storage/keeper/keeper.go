@@ -127,6 +127,12 @@ func (k *Keeper) checkpointDue() bool {
 		k.trimAwaitsCheckpoint()
 }
 
+// Overrun reports that large records have come in far faster than checkpoints free them, so that no more should be taken
+// until the checkpoint that is due has ended.
+func (k *Keeper) Overrun() bool {
+	return k.Env.Burdened(2) && !k.outOfSpace.Load() && k.checkpointDue()
+}
+
 func (k *Keeper) runCheckpoints() {
 	for written := int64(0); !k.stopped.Load(); {
 		timedOut := !k.checkpointer.Wait(k.interval())

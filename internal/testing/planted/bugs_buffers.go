@@ -36,11 +36,11 @@ var _ = area([]bug{
 	{
 		name: "large-record-aliases-the-link", test: "node.TestLargeValuesSurviveReplication",
 		odds:  unseen,
-		edits: []edit{{"replica/partition/intake.go", "keepable(m.Body)", "m.Body[:]"}},
+		edits: []edit{{"replica/partition/intake.go", "fromPeer(m.Body)", "m.Body[:]"}},
 	},
 	{
 		name: "large-record-aliases-the-fill", test: "node.TestLargeValuesSurviveReplication",
 		odds:  unseen,
-		edits: []edit{{"replica/partition/intake.go", "keepable(s.Run)", "s.Run"}},
+		edits: []edit{{"replica/partition/intake.go", "fromPeer(s.Run)", "s.Run"}},
 	},
 })

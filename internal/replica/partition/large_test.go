@@ -1,0 +1,38 @@
+package partition_test
+
+import (
+	"testing"
+
+	"example.com/baton/internal/replica/partition"
+)
+
+func TestLargeWritesWaitUntilTheLastOnesHaveLeftMemory(t *testing.T) {
+	k, a, b, _, _ := start(t, 2)
+	a.SetLargeBudget(partition.LargeBytes)
+	b.SetLargeBudget(partition.LargeBytes)
+	writeLarge := func() partition.Outcome {
+		var txn partition.Txn
+		r := a.request(new(bell))
+		r.Large = true
+		v := a.Begin(&txn, 0, true, r)
+		if v.Outcome == partition.Go {
+			txn.Tx.SetString([]byte("large"), make([]byte, partition.LargeBytes), 0)
+			want(t, "its commit", txn.Commit(false, new(partition.Gate)), nil)
+		}
+		return v.Outcome
+	}
+	want(t, "the first large write", writeLarge(), partition.Go)
+	want(t, "the second", writeLarge(), partition.Wait)
+	want(t, "a small write", a.admits(true), partition.Go)
+
+	a.sync()
+	a.send(b)
+	a.deliver(b)
+	b.sync()
+	a.checkpoint()
+	b.checkpoint()
+	want(t, "the second, while the first is unsaved", writeLarge(), partition.Wait)
+	k.settle(a, b)
+	want(t, "the replica's burden, with no further checkpoint", b.keeper.Env.Burdened(1), false)
+	want(t, "the second, once the first is saved", writeLarge(), partition.Go)
+}
