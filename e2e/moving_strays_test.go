@@ -5,6 +5,7 @@ package e2e_test
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -145,4 +146,53 @@ func TestAHashWhoseFieldsAreAllAboutToExpireIsNotForeign(t *testing.T) {
 			m.cli(back...)
 		}
 	}
+}
+
+func TestARunningWayBackNoticesAnEvictionJustBeforeARestart(t *testing.T) {
+	m := newMove(t)
+	for i, evicts := range []bool{false, true} {
+		s, prefix := m.source(), fmt.Sprint("cart", i, ":")
+		back := wayBack(fmt.Sprint("back", i), s.url, "--prefix", prefix)
+		m.cli(untilNow(back)...)
+		m.fill(m.baton(0), prefix, 100, 1)
+		m.do(m.baton(0), "SET "+prefix+"volatile 1 EX 3600")
+		m.cli(untilNow(back)...)
+		following := m.following(back)
+		if following.signal(syscall.SIGSTOP); evicts {
+			m.do(s.client, "CONFIG SET maxmemory-policy volatile-lru maxmemory 1")
+			soon(t, "the eviction", func() bool { return s.client.Exists(m.ctx, prefix+"volatile").Val() == 0 })
+			m.do(s.client, "CONFIG SET maxmemory 0")
+		}
+		m.do(s.client, "SAVE")
+		m.must(s.Restart(m.ctx))
+		m.fill(m.baton(0), prefix+"later", 100, 1) // Redis lacks these only because it lags
+		if following.signal(syscall.SIGCONT); evicts {
+			following.fails(`such as the key "` + prefix + `volatile"`)
+			m.refuses("has lost changes", untilNow(back)...)
+			continue
+		}
+		runID := s.client.InfoMap(m.ctx, "server").Item("Server", "run_id")
+		soon(t, "the comparison", func() bool { return strings.Contains(fmt.Sprint(s.client.HVals(m.ctx, waysKey).Val()), runID) })
+		m.must(following.stop())
+	}
+}
+
+// No search has come to the key. But the restore has changed nothing, so it cannot be one that was taken back.
+func TestTheWayBackKeepsAForeignKeyFromJustBeforeARestore(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	back := untilNow(wayBack("back", s.url))
+	m.cli(back...)
+	m.do(m.baton(0), "SET ours 1")
+	m.cli(back...)
+	m.do(s.client, "SET {ours}theirs 1")
+	m.restore(m.backUp())
+	for range 2 {
+		if m.refuses(`such as "{ours}theirs"`, back...); s.client.Exists(m.ctx, "ours", "{ours}theirs").Val() != 2 {
+			t.Fatal("a key is gone")
+		}
+		m.do(m.baton(0), "INCR ours")
+	}
+	m.cli(append(back, "--mirror")...)
+	m.wantSame("with --mirror", m.contents(s.client), m.contents(m.baton(0)))
 }

@@ -7,9 +7,11 @@
 **Cause.** A search that had been cut short, or never made, counted as one that had found nothing.
 
 **Fix.** See [the ledger](../way-back-ledger.md#what-a-snapshot-may-delete). Every run searches, also in the background, and a partition is not erased until it has been searched whole.
+A partition in which Redis has exactly the cluster's changes is searched once more just before it is erased. There, any key that the cluster lacks is foreign.
 
-**Test.** `TestTheWayBackFindsForeignKeysAfterItsFirstStart`, `TestARunningWayBackFindsAForeignKeyAndNoOther`.
+**Test.** `TestTheWayBackFindsForeignKeysAfterItsFirstStart`, `TestARunningWayBackFindsAForeignKeyAndNoOther`, `TestTheWayBackKeepsAForeignKeyFromJustBeforeARestore`.
 
-**What remains.** The manual forbids other writers. A key that one adds just before a restore is still deleted, since it cannot be told from one that the restore took back.
+**What remains.** The manual forbids other writers. A key that one adds just before a restore or a trim is still deleted if the partition's changes differ. It then looks like one that the restore took back, or whose deletion was trimmed.
+Only a list of every key that the way back has written could tell, which would double the keys in Redis. Stopping at any key that the cluster lacks would stop nearly every restore.
 
-**Cost.** A running way back reads up to 1,000 keys' names a second on both sides, and up to 100,000 during its first search. A snapshot before that has ended needs `--mirror`.
+**Cost.** A running way back reads up to 1,000 keys' names a second on both sides, and up to 100,000 during its first search. A snapshot before that has ended needs `--mirror`. The last search is one more pass over Redis, which was not measured.

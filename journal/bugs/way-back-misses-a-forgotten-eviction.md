@@ -7,11 +7,12 @@
 **Cause.** Evictions showed only in `evicted_keys`, which a restart resets. And a Redis that had the history's key but no list of ways was taken for one that 70cda98 had written, so the count was noted anew.
 
 **Fix.** The history's key says that there is a ledger. A run that starts with a primary which no run has seen first lists the cluster's keys that Redis lacks, and stops if one has no change on its way.
+At first a running way back took a new primary's count as it was, and so missed an eviction in the last 2 s before a restart. It compares too, in the background, and lists the primary only when that has found nothing.
 
 **Rejected.** Stopping after any restart of a Redis that has an eviction policy would stop sound ones, and miss a policy that the restart had reset. Copying the missing keys would leave a mark for each in the markers.
 
-**Test.** `TestTheWayBackNoticesAnEvictionThatRedisHasForgotten`.
+**Test.** `TestTheWayBackNoticesAnEvictionThatRedisHasForgotten`, `TestARunningWayBackNoticesAnEvictionJustBeforeARestart`.
 
-**What remains.** A running way back takes a new primary's count as it is, so it misses an eviction in the last 2 s before a restart. If Redis lacks over a million keys of a database because it lags, only that many are judged.
+**What remains.** `CONFIG RESETSTAT` also clears the count, and the run id stays. So an eviction is missed if that comes before a way back has looked (`e2e/known/way_back_misses_a_reset_eviction.py`). If Redis lacks over a million keys of a database because it lags, only that many are judged.
 
-**Cost.** A scan of the cluster, before the first run after such a restart follows. Not measured.
+**Cost.** A scan of the cluster after each restart or failover of Redis, which a new run waits for. Not measured.

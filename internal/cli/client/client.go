@@ -164,7 +164,10 @@ func (c *Client) untilFinal(ctx context.Context, atOnce int, try func(context.Co
 		}
 		select {
 		case <-impatient:
-		case last = <-outcomes:
+		case o := <-outcomes:
+			if o.final || !errors.Is(last.err, ErrTryAgain) { // a node that answered says more than one that hung up
+				last = o
+			}
 			if running--; last.final {
 				c.answered.Store(last.addr)
 				return last.err

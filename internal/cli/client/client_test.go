@@ -177,3 +177,13 @@ func TestCompleteInit(t *testing.T) {
 		}
 	}
 }
+
+// Removing the controller makes it hang up, and leaves the others without one for a moment.
+func TestARequestIsRepeatedIfAnyNodeHadNoController(t *testing.T) {
+	leaderless, leaving := answering(t, nil, errors.New("TRYAGAIN no controller")), answering(t, nil, io.EOF)
+	for _, addrs := range [][]string{{leaderless, leaving}, {leaving, leaderless}} {
+		if err := New(Options{Addrs: addrs}).Do(t.Context(), admin.Request{Op: admin.OpRemove}, nil); !errors.Is(err, ErrTryAgain) {
+			t.Errorf("got %v", err)
+		}
+	}
+}

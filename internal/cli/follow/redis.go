@@ -64,7 +64,8 @@ var errGivenUp = backoff.Permanent(errors.New("Redis has changes that the cluste
 type redisSink struct {
 	sides
 	run     string
-	stop    func() // its goroutines
+	life    context.Context // of its goroutines
+	stop    func()
 	mirror  bool
 	markers map[group]*marker // as they were last seen
 
@@ -72,7 +73,7 @@ type redisSink struct {
 	adopts bool           // some of its ways do
 	places map[int]*place // by partition, as they were last verified or recorded
 
-	restarted        bool // Redis has a primary that its ways do not list
+	comparison       *comparison // the latest
 	foreign, missing suspects
 	listed           chan suspects // of foreign keys, by the search in the background
 }
@@ -92,7 +93,9 @@ func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink,
 			opts.Databases = append(opts.Databases, n)
 		}
 	}
-	if r.cluster, err = newClusterReader(ctx, &opts.Config); err != nil {
+	r.life, r.stop = context.WithCancel(ctx)
+	if r.cluster, err = newClusterReader(r.life, &opts.Config); err != nil {
+		r.stop()
 		return nil, err
 	}
 	if err = r.connect(ctx); err == nil {
@@ -105,16 +108,15 @@ func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink,
 	if err == nil {
 		err = r.claim(ctx, opts)
 	}
-	ctx, r.stop = context.WithCancel(ctx)
 	if err == nil {
-		err = r.startSearches(ctx)
+		err = r.startSearches(r.life)
 	}
 	if err != nil {
 		r.Close()
 		return nil, fmt.Errorf("Redis: %w", err) //nolint:staticcheck // a name
 	}
 	opts.Resync, opts.Accept = true, []changes.Op{changes.OpOverwrite, changes.OpCut, changes.OpTouchFields}
-	go r.watch(ctx)
+	go r.watch(r.life)
 	return r, nil
 }
 

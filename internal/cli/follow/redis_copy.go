@@ -27,7 +27,7 @@ type copied struct {
 // clusterReader reads keys from their partitions' actives.
 type clusterReader struct {
 	login  public.Login
-	nodes  *client.Client
+	nodes  *client.Tracker
 	status *admin.Status
 	lead   time.Duration            // of the cluster's clock over this machine's
 	conns  map[string]*redisio.Conn // nil if the status may be out of date
@@ -38,11 +38,11 @@ func newClusterReader(ctx context.Context, cfg *changes.Config) (*clusterReader,
 	if err != nil {
 		return nil, err
 	}
-	r := &clusterReader{login: public.Login{User: cfg.User, Password: cfg.Password, TLS: cfg.TLS, CurrentTLS: cfg.CurrentTLS}, nodes: seeds}
+	r := &clusterReader{login: public.Login{User: cfg.User, Password: cfg.Password, TLS: cfg.TLS, CurrentTLS: cfg.CurrentTLS}}
 	if err := r.refresh(ctx, seeds.StatusOfAllDatabases); err != nil {
 		return nil, err
 	}
-	r.nodes = r.nodes.Widened(r.status)
+	r.nodes = seeds.Track(ctx, r.status)
 	// A copy is rare, so find out now whether it would be allowed.
 	c, err := r.active(ctx, 0)
 	if err == nil {

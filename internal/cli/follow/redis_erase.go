@@ -70,6 +70,70 @@ func (r *redisSink) keepLastCopies(ctx context.Context, places map[int]*place) e
 	return nil
 }
 
+// searchLevel is a last search for foreign keys in partitions that are to start anew. It can judge only those
+// in which Redis is level with the cluster. Elsewhere such a key looks like one that a restore took back, or whose deletion was trimmed.
+func (r *redisSink) searchLevel(ctx context.Context, places map[int]*place) error {
+	maps.DeleteFunc(places, func(p int, at *place) bool {
+		database, _, _ := r.cluster.slotsOf(p)
+		return r.mirror || at.Seq == 0 || r.ways[database].Foreign != nil || !r.hasDatabase(database)
+	})
+	logs, err := r.cluster.askEach(ctx, slices.Collect(maps.Keys(places)), "CHANGES.LOG", func(int) [][]byte { return nil })
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(places, func(p int, at *place) bool { return uint64(redisio.Int(field(logs[p], "saved"))) != at.Seq })
+	for database := range r.ways {
+		for _, c := range r.conns {
+			if !slices.ContainsFunc(r.cluster.partitionsOf(database), func(p int) bool { return places[p] != nil }) {
+				break
+			}
+			if err := r.scanAt(c, database, func(_ *redisio.Conn, keys [][]byte) error { return r.searchPage(ctx, database, keys, places) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *redisSink) searchPage(ctx context.Context, database int, keys [][]byte, places map[int]*place) error {
+	keys = slices.DeleteFunc(keys, func(key []byte) bool { return places[r.cluster.partitionOf(database, key)] == nil })
+	keys, err := r.strays(ctx, foreignKey, database, keys)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		p := r.cluster.partitionOf(database, key)
+		if places[p] == nil {
+			continue
+		}
+		if level, err := r.isLevel(ctx, p, places[p]); err != nil {
+			return err
+		} else if level {
+			w := r.ways[database]
+			w.Foreign, w.Unsearched = key, nil
+			_, _ = r.writeWays(map[string]*way{w.field(): w}) // for a later run, when the cluster has moved on
+			return errForeign(key)
+		}
+		delete(places, p)
+	}
+	return nil
+}
+
+// isLevel reports whether Redis has all of a partition's changes, and no others.
+func (r *redisSink) isLevel(ctx context.Context, p int, at *place) (bool, error) {
+	groups, versions := r.groupsOf(p), maps.Collect(r.versionsAt(p, at))
+	if err := r.read(groups); err != nil {
+		return false, err
+	}
+	if slices.ContainsFunc(groups, func(g group) bool { return r.markers[g].Version != versions[g] || len(r.markers[g].Copies) > 0 }) {
+		return false, nil
+	}
+	if saved, err := r.cluster.saved(ctx, p); err != nil || saved != at.Seq {
+		return false, err
+	}
+	return r.cluster.has(ctx, p, at.Branch, at.Seq)
+}
+
 // erase deletes the keys of the groups that are being dropped. Redis can list them only by going through all its keys.
 func (r *redisSink) erase(ctx context.Context, tasks map[group]*task) error {
 	type shelf struct {

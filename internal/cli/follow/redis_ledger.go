@@ -233,6 +233,10 @@ func (r *redisSink) review(ctx context.Context, lines []Line) error {
 	if err := r.keepLastCopies(ctx, maps.Clone(places)); err != nil {
 		return err
 	}
+	if err := r.searchLevel(ctx, maps.Clone(places)); err != nil {
+		r.cluster.hangUp()
+		return err
+	}
 	for p := range anew {
 		r.places[p] = &place{Had: places[p] != nil && places[p].Had}
 	}
@@ -274,7 +278,7 @@ func (r *redisSink) Audit(ctx context.Context, positions changes.Positions, caug
 		if err := r.verify(ctx, maps.Clone(stands)); err != nil {
 			return err
 		}
-		return r.judgeAll(ctx, stands)
+		return r.judgeAll(ctx, stands, caughtUp)
 	})
 }
 

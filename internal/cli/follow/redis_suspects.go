@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-
 	"example.com/baton/changes"
 	"example.com/baton/internal/cli/client"
 )
@@ -20,8 +18,7 @@ import (
 // A foreign key must not be deleted for a snapshot. So until a partition has been searched whole, none of its keys are.
 // Each run searches for a moment before it starts, and then in the background, for as long as it lasts.
 //
-// A missing key may have been evicted. Redis counts evictions, but forgets them in a restart or a failover. So
-// a run that starts with a primary that no earlier run has seen first looks for every key of the cluster.
+// A missing key may have been evicted. See redis_missing.go.
 
 const (
 	// firstSearchTime and laterSearchTime bound the search at a start, since applications may be waiting.
@@ -115,12 +112,11 @@ func (s *sides) shedAll(ctx context.Context, all suspects) error {
 }
 
 // startSearches comes before the streams open.
-func (r *redisSink) startSearches(ctx context.Context) (err error) {
-	if r.restarted {
-		if r.missing, err = r.listMissing(ctx); err != nil {
-			return fmt.Errorf("it has restarted or failed over, and its keys could not be compared: %w", err)
-		}
+func (r *redisSink) startSearches(ctx context.Context) error {
+	if _, err := r.compare(ctx, true); err != nil {
+		return err
 	}
+	r.missing.listedEarly()
 	limit, pause := laterSearchTime, laterPause
 	if slices.ContainsFunc(slices.Collect(maps.Values(r.ways)), func(w *way) bool { return len(w.Unsearched) > 0 }) {
 		limit, pause = firstSearchTime, firstPause
@@ -131,32 +127,6 @@ func (r *redisSink) startSearches(ctx context.Context) (err error) {
 	r.foreign, r.listed = found.listedEarly(), make(chan suspects)
 	go r.apart().keepSearching(ctx, unfinished != nil, pause, r.listed)
 	return nil
-}
-
-func (r *redisSink) listMissing(ctx context.Context) (suspects, error) {
-	s := r.apart()
-	maps.DeleteFunc(s.ways, func(database int, _ *way) bool { return r.ways[database].Partial })
-	return backoff.Retry(ctx, func() (suspects, error) {
-		if err := s.cluster.refresh(ctx, s.cluster.nodes.StatusOfAllDatabases); err != nil {
-			return nil, err
-		}
-		found, err := s.list(ctx, listing{kind: missingKey, most: mostMissing})
-		maps.DeleteFunc(found, func(_ int, of *suspicion) bool { return len(of.keys) == 0 })
-		return found.listedEarly(), err
-	}, backoff.WithBackOff(newPauses()), backoff.WithMaxTries(5), backoff.WithMaxElapsedTime(0))
-}
-
-// lacksKeys reports whether a brief look shows that Redis lacks keys of a database.
-func (r *redisSink) lacksKeys(ctx context.Context, database int) bool {
-	if r.cluster.unused(r.cluster.partitionOf(database, nil)) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, laterSearchTime)
-	defer cancel()
-	s := r.apart()
-	s.ways = map[int]*way{database: r.ways[database]}
-	found, _ := s.list(ctx, listing{kind: missingKey}) // a key that it overlooks makes a later check fail, which is safe
-	return found.count() > 0
 }
 
 // keepSearching lists foreign keys until ctx ends. It hurries until it has been through all keys once.
@@ -237,12 +207,16 @@ func (r *redisSink) lookAgain(ctx context.Context, kind stray, p int, s *suspici
 }
 
 // judgeAll is part of an audit. It notes in the ledger what it has learned.
-func (r *redisSink) judgeAll(ctx context.Context, stands map[int]stand) error {
+func (r *redisSink) judgeAll(ctx context.Context, stands map[int]stand, last bool) error {
 	select {
 	case found := <-r.listed:
 		maps.DeleteFunc(found, func(p int, _ *suspicion) bool { return r.foreign[p] != nil && r.foreign[p].until != nil })
 		maps.Copy(r.foreign, found)
 	default:
+	}
+	compared, err := r.compare(ctx, last)
+	if err != nil {
+		return err
 	}
 	missing, _, err := r.judge(ctx, missingKey, r.missing, stands)
 	for _, key := range missing {
@@ -268,7 +242,7 @@ func (r *redisSink) judgeAll(ctx context.Context, stands map[int]stand) error {
 			w.Foreign, w.Unsearched, changed[w.field()] = foreign[database], nil, w
 		}
 		for _, p := range r.primaries {
-			if _, seen := w.Evicted[p.RunID]; !seen && len(r.missing) == 0 && w.Evicted != nil {
+			if _, seen := w.Evicted[p.RunID]; !seen && compared && len(r.missing) == 0 && w.Evicted != nil {
 				w.Evicted[p.RunID], changed[w.field()] = 0, w
 			}
 		}

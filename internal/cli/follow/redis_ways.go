@@ -217,13 +217,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 	if err != nil {
 		return err
 	}
-	if err := r.checkWays(); err != nil {
-		return err
-	}
-	for _, w := range r.ways {
-		r.restarted = r.restarted || slices.ContainsFunc(r.primaries, func(p redisio.Primary) bool { _, seen := w.Evicted[p.RunID]; return !seen })
-	}
-	return nil
+	return r.checkWays()
 }
 
 // checkWays fails if the sink's ways have been lost or taken over, or Redis has evicted keys since they began.

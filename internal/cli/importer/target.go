@@ -26,7 +26,7 @@ const outage = 5 * time.Minute
 type target struct {
 	cluster client.Options
 	swap    redisio.Swap
-	nodes   *client.Client
+	nodes   *client.Tracker
 	first   *admin.Status
 	gateway *gateway.Gateway
 	addr    string
@@ -43,7 +43,7 @@ func openTarget(ctx context.Context, opts Options) (*target, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &target{cluster: cluster, swap: opts.AsDatabase, nodes: seeds.Widened(status), first: status}
+	t := &target{cluster: cluster, swap: opts.AsDatabase, nodes: seeds.Track(ctx, status), first: status}
 	// The port is open to every process of the machine, so it takes only the login that the nodes do.
 	var users auth.Users
 	if cluster.Password != "" {

@@ -1,0 +1,112 @@
+package follow
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+)
+
+// Redis counts its evictions, but forgets them in a restart or a failover. So the ways list a primary
+// only once a comparison has looked in Redis for every key of the cluster. A run that starts
+// with an unlisted one waits for that, and a run that meets one later goes on meanwhile.
+
+type comparison struct {
+	runIDs []string // of the primaries when it began
+	stop   func()
+	done   chan struct{}
+	found  suspects
+	err    error
+}
+
+func (r *redisSink) runIDs() (ids []string) {
+	for _, p := range r.primaries {
+		ids = append(ids, p.RunID)
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (r *redisSink) hasUnlistedPrimary() bool {
+	for _, w := range r.ways {
+		if slices.ContainsFunc(r.runIDs(), func(id string) bool { _, listed := w.Evicted[id]; return !listed }) {
+			return true
+		}
+	}
+	return false
+}
+
+// compare sees to it that the present primaries are compared, and reports whether they have been. Its suspects are then in r.missing.
+func (r *redisSink) compare(ctx context.Context, wait bool) (done bool, _ error) {
+	if c := r.comparison; c == nil || !slices.Equal(c.runIDs, r.runIDs()) {
+		if !r.hasUnlistedPrimary() {
+			return false, nil
+		}
+		r.startComparison(wait)
+	}
+	c := r.comparison
+	if wait {
+		select {
+		case <-c.done:
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+	select {
+	case <-c.done:
+	default:
+		return false, nil
+	}
+	if c.err != nil {
+		r.comparison = nil
+		return false, fmt.Errorf("it has restarted or failed over, and its keys could not be compared: %w", c.err)
+	}
+	r.missing = c.found
+	return true, nil
+}
+
+func (r *redisSink) startComparison(hurry bool) {
+	if r.comparison != nil {
+		r.comparison.stop()
+	}
+	ctx, stop := context.WithCancel(r.life)
+	c, s := &comparison{runIDs: r.runIDs(), stop: stop, done: make(chan struct{})}, r.apart()
+	r.comparison, r.missing = c, nil
+	maps.DeleteFunc(s.ways, func(database int, _ *way) bool { return r.ways[database].Partial })
+	pause := firstPause
+	if hurry {
+		pause = 0
+	}
+	go func() {
+		defer close(c.done)
+		defer stop()
+		c.found, c.err = s.listMissing(ctx, pause)
+	}()
+}
+
+func (s *sides) listMissing(ctx context.Context, pause time.Duration) (suspects, error) {
+	return backoff.Retry(ctx, func() (suspects, error) {
+		if err := s.cluster.refresh(ctx, s.cluster.nodes.StatusOfAllDatabases); err != nil {
+			return nil, err
+		}
+		found, err := s.list(ctx, listing{kind: missingKey, most: mostMissing, pause: pause})
+		maps.DeleteFunc(found, func(_ int, of *suspicion) bool { return len(of.keys) == 0 })
+		return found, err
+	}, backoff.WithBackOff(newPauses()), backoff.WithMaxTries(5), backoff.WithMaxElapsedTime(0))
+}
+
+// lacksKeys reports whether a brief look shows that Redis lacks keys of a database.
+func (r *redisSink) lacksKeys(ctx context.Context, database int) bool {
+	if r.cluster.unused(r.cluster.partitionOf(database, nil)) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, laterSearchTime)
+	defer cancel()
+	s := r.apart()
+	s.ways = map[int]*way{database: r.ways[database]}
+	found, _ := s.list(ctx, listing{kind: missingKey}) // a key that it overlooks makes a later check fail, which is safe
+	return found.count() > 0
+}
