@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +22,18 @@ func (j *job) loadFiles(ctx context.Context) error {
 	var keys atomic.Int64
 	if err := j.eachFile(ctx, runtime.GOMAXPROCS(0), func(_ context.Context, _ int, f *rdb.File) error {
 		n := int64(0)
-		for ; j.nextKey(f); n++ {
-			_ = f.Key.Each(func(rdb.Item) bool { return true }) // damage sticks
+		for f.Next() {
+			if !bytes.HasPrefix(f.Key.Name, []byte(redisio.OwnPrefix)) {
+				n++
+			}
+			var followed bool                         // by a way back from this cluster, which would repeat in Redis all that the import does here
+			_ = f.Key.Each(func(item rdb.Item) bool { // damage sticks
+				followed = string(f.Key.Name) == redisio.HistoryKey && bytes.HasPrefix(item.Name, []byte(j.target.first.History))
+				return true
+			})
+			if followed {
+				return fmt.Errorf("it is from a Redis that cannot be imported, since %w, and save a new file", errFollowed)
+			}
 		}
 		keys.Add(n)
 		return f.Err()

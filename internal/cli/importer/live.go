@@ -24,6 +24,8 @@ const (
 var errResharding = errors.New("the source is moving slots between its shards, whose streams have no common order: " +
 	"import it with --replace once that is over")
 
+var errFollowed = errors.New("`baton follow --redis` has written to it: stop that for good, and then delete the key " + redisio.HistoryKey + " there")
+
 // replicate follows every primary of the source. When stop ends, it catches up with what they have by then.
 func (j *job) replicate(stop context.Context) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
@@ -74,7 +76,7 @@ func (j *job) checkSource(ctx context.Context, primaries redisio.Primaries) erro
 	// Were the way back still running, it would repeat there all that --replace deletes here.
 	found, err := c.Call("EXISTS", redisio.HistoryKey)
 	if err == nil && redisio.Int(found) > 0 {
-		return fmt.Errorf("`baton follow --redis` has written to it: stop that for good, and then delete the key %s there", redisio.HistoryKey)
+		return errFollowed
 	}
 	return err
 }

@@ -115,9 +115,13 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 		return sourceError{err}
 	}
 	// The primary drops a replica that does not acknowledge, and after a snapshot it waits for that before it goes on.
+	// FAILOVER promotes the first replica that has acknowledged everything, so that is left for a shutdown, which waits for it.
 	acknowledge := func() {
 		s.mu.Lock()
 		applied := s.applied
+		if !s.primary.Stopping {
+			applied = max(applied-1, 0)
+		}
 		s.mu.Unlock()
 		_ = link.Post("REPLCONF", "ACK", strconv.FormatInt(applied, 10))
 	}

@@ -100,6 +100,8 @@ type Primary struct {
 	// RunID names its process, and Evicted counts the keys that this has evicted.
 	RunID   string
 	Evicted int64
+	// Stopping says that it is waiting for its replicas before it shuts down.
+	Stopping bool
 
 	epoch      int64  // of its claim to its slots
 	forkedFrom string // the stream that it had before its own
@@ -295,7 +297,7 @@ func describe(c *Conn) (*server, error) {
 	s := &server{isPrimary: info["role"] == "master", Primary: Primary{
 		Addr: c.Addr, Cluster: info["cluster_enabled"] == "1", Slots: new(SlotSet), Stream: info["master_replid"], Offset: info.Int("master_repl_offset"),
 		Keys: map[int]int64{}, Rough: number(major) < 7, RunID: info["run_id"], Evicted: info.Int("evicted_keys"),
-		forkedFrom: info["master_replid2"], forkedAt: info.Int("second_repl_offset"),
+		Stopping: info["shutdown_in_milliseconds"] != "", forkedFrom: info["master_replid2"], forkedAt: info.Int("second_repl_offset"),
 	}}
 	if s.Stream == "" {
 		return nil, errors.New("this is no server of Redis 4 or later, or of Valkey")

@@ -1,0 +1,85 @@
+//go:build interop
+
+package e2e_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func TestAFileThatTheWayBackHasWrittenToIsNotImportedAgain(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	dump := filepath.Join(s.client.ConfigGet(m.ctx, "dir").Val()["dir"], "dump.rdb")
+	m.do(s.client, "SET cart 1", "SAVE")
+	m.cli("import", dump)
+	m.cli(untilNow(wayBack("back", s.url))...)
+	m.do(s.client, "SET cart 2", "SAVE")
+	if m.refuses("delete the key baton:follow:history", "import", "--replace", dump); m.baton(0).Get(m.ctx, "cart").Val() != "1" {
+		t.Error("the cluster has been changed")
+	}
+	m.do(s.client, "SET baton:follow:history 0123456789abcdef+ledger", "SAVE") // of another cluster
+	m.cli("import", "--replace", dump)
+	m.wantSame("after the import", m.contents(s.client), m.contents(m.baton(0)))
+}
+
+// FAILOVER takes the first replica that has acknowledged everything, and SHUTDOWN waits until all have.
+func TestTheSourceDoesNotFailOverToTheImport(t *testing.T) {
+	m := newMove(t)
+	s := m.source("--repl-ping-replica-period", "3600", "--shutdown-timeout", "3600")
+	importing := m.importing(s)
+	replica := m.replicaOf(s)
+	m.do(s.client, "SET first 1")
+	m.awaitKey(m.baton(0), "first")
+	soon(t, "both acknowledgements", func() bool {
+		info := s.client.InfoMap(m.ctx, "replication")
+		end := succeeds(strconv.Atoi(info.Item("Replication", "master_repl_offset")))(t)
+		acknowledged := func(name string, offset int) bool {
+			return strings.Contains(info.Item("Replication", name), fmt.Sprintf(",offset=%d,", offset))
+		}
+		return acknowledged("slave1", end) && (acknowledged("slave0", end) || acknowledged("slave0", end-1))
+	})
+	m.do(s.client, "FAILOVER")
+	soon(t, "the failover", func() bool { return replica.client.Set(m.ctx, "later", 1, 0).Err() == nil })
+	m.awaitKey(m.baton(0), "later")
+	m.must(importing.stop())
+
+	alone := m.source("--shutdown-timeout", "3600")
+	importing = m.importing(alone)
+	importing.signal(syscall.SIGSTOP)
+	m.do(alone.client, "SET last 1")
+	go m.dial(alone.Addr, redisPassword, 0).ShutdownNoSave(m.ctx)
+	soon(t, "the shutdown's start", func() bool { return strings.Contains(alone.client.Info(m.ctx).Val(), "shutdown_in_milliseconds") })
+	importing.signal(syscall.SIGCONT)
+	soon(t, "the shutdown's end", func() bool { return alone.client.Ping(m.ctx).Err() != nil })
+	m.awaitKey(m.baton(0), "last")
+}
+
+func TestTheImportAndTheWayBackOutlastTheirFirstNodes(t *testing.T) {
+	m := newMove(t)
+	from, to := m.source(), m.source()
+	importing := m.importing(from, "--as-database", "0")
+	following := m.following(wayBack("back", to.url, "--prefix", "hold"))
+	first := m.Nodes()
+	for range 3 {
+		succeeds(m.AddNode(m.ctx))(t)
+	}
+	m.must(m.WaitSettled(m.ctx))
+	for _, n := range first {
+		exited := n.ExpectExit(m.ctx)
+		m.cli("remove", n.Name)
+		m.must(exited())
+	}
+	m.must(importing.stop())
+
+	m.do(m.baton(0), "RPUSH hold a")
+	m.awaitKey(to.client, "hold")
+	m.do(to.client, "DEL hold") // as if it had expired, so that it must be copied
+	m.do(m.baton(0), "RPUSH hold b")
+	soon(t, "the copy", func() bool { return to.client.LLen(m.ctx, "hold").Val() == 2 })
+	m.must(following.stop())
+}
