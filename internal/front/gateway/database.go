@@ -56,7 +56,7 @@ type flushAll struct {
 func (f *flushAll) add(g *gather, _ int, _ []byte) bool {
 	if f.left--; f.left == 0 {
 		for p := f.account.settings.Partitions; p < len(f.account.queues); p++ {
-			if q := &f.account.queues[p]; !q.unused() {
+			if q := &f.account.queues[p]; !q.unused() || q.head != nil { // a first use may be under way
 				g.addPart(q, [][]byte{[]byte("FLUSHALL")})
 			}
 		}

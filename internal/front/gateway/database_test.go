@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/baton/internal/front/gateway"
@@ -57,4 +58,14 @@ func TestADatabaseIsFirstUsedWhileANodeIsDown(t *testing.T) {
 			t.Errorf("once node %d is back, the database is %+v", victim, s.Databases[0])
 		}
 	}
+}
+
+func TestFlushAllFollowsTheFirstWriteToADatabase(t *testing.T) {
+	c := newWorld(t, gateway.Config{}).dial().says("FLUSHALL", "+OK")
+	var writes, reads []string
+	for database := 1; database < 16; database++ {
+		choice := fmt.Sprint("SELECT ", database)
+		writes, reads = append(writes, choice, "+OK", "SET k v", "+OK"), append(reads, choice, "+OK", "GET k", "_")
+	}
+	c.says(append(writes, "FLUSHALL", "+OK")...).says(reads...)
 }
