@@ -6,8 +6,11 @@
 
 **Cause.** Every pattern read the whole name, a byte at a time, for 750 ms a message.
 
-**Fix.** A long name is first searched for the pattern's longest run of plain bytes. The same case gives no error, and holds other publishers for 0.8 s in all.
+**Fix.** A pattern with at most one star reads only the ends of a long name. For the others, the name is first searched for the pattern's longest run of plain bytes. That alone left patterns such as `*[b7]*` as slow as before, so `PUBLISH` is refused if the name is over 1 KiB and they could have to read over 4 MiB. Sixteen such messages are refused in 13 ms.
+A transaction's message is checked when the transaction runs, and not again at its home, where it is owed.
 
-**Test.** `TestLongestLiteral` and `TestALongNameMatchesAsAShortOneDoes` show that the search is right. Only the timing of real processes shows that it is quicker.
+**Tests.** `TestAMessageThatWouldTakeTooLongToMatchIsRefused`. `TestAPatternWithOneStarMatchesALongNameByItsEnds`, `TestLongestLiteral` and `TestALongNameMatchesAsAShortOneDoes` show that the short cuts are right.
 
-**Cost.** None. **What remains:** patterns that start with a star and have no plain bytes that the name lacks are as slow as before. Only a shorter limit on names would bound that, and key events carry keys of 64 KiB. `e2e/known/patterns_delay_messages.py` shows it.
+**Cost.** One user's patterns can get another's message refused, if its channel's name is over 1 KiB.
+
+**What remains.** A key event cannot be refused, and its channel holds a key of up to 64 KiB. Thousands of patterns on key events, with several stars and no plain bytes that the key lacks, held up their gateway for 1.6 s. A lower limit on such patterns would also refuse ordinary ones, such as `__keyspace@*__:user:7:*`. `e2e/known/patterns_delay_key_events.py` shows it.

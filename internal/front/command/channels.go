@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"strings"
 
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/storage/record"
@@ -123,11 +124,22 @@ const MaxPatternBytes = maxPatternBytes
 // Matcher compiles a Redis pattern.
 func Matcher(pattern []byte) func(name []byte) bool {
 	const longNameBytes = 256
-	g, literal := compileGlob(pattern), longestLiteral(pattern)
-	return func(name []byte) bool { // searching is many times quicker than matching, and rules most patterns out
-		return (len(name) < longNameBytes || bytes.Contains(name, literal)) && g.matches(name)
+	g, literal, searches, ends := compileGlob(pattern), longestLiteral(pattern), Searches(string(pattern)), len(pattern)+1
+	return func(name []byte) bool {
+		switch {
+		case len(name) < longNameBytes:
+		case searches: // looking for plain bytes is many times quicker than matching, and rules most patterns out
+			return bytes.Contains(name, literal) && g.matches(name)
+		case len(name) > 2*ends: // only the star could match the middle
+			var room [2 * (maxPatternBytes + 1)]byte
+			return g.matches(append(append(room[:0], name[:ends]...), name[len(name)-ends:]...))
+		}
+		return g.matches(name)
 	}
 }
+
+// Searches reports whether a pattern may have to read the whole of a name, and not just its ends.
+func Searches(pattern string) bool { return strings.Count(pattern, "*") > 1 }
 
 // longestLiteral returns a pattern's longest run of plain bytes, which any name that matches must have.
 func longestLiteral(pattern []byte) (longest []byte) {

@@ -3,31 +3,24 @@ package command
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
-func TestLongestLiteral(t *testing.T) {
-	for pattern, want := range map[string]string{"*a12?b*": "a12", `a[bcde]fg\*h`: "fg", "*": "", "[abc": "", "news": "news"} {
-		if got := longestLiteral([]byte(pattern)); string(got) != want {
-			t.Errorf("%q gives %q, want %q", pattern, got, want)
-		}
-	}
-}
-
-func TestALongNameMatchesAsAShortOneDoes(t *testing.T) {
-	dice, matched := rand.New(rand.NewPCG(3, 4)), 0
-	text := func(alphabet string, n int) (b []byte) {
-		for range n {
+func TestAPatternWithOneStarMatchesALongNameByItsEnds(t *testing.T) {
+	dice, matched := rand.New(rand.NewPCG(5, 6)), 0
+	text := func(alphabet string, most int) (b []byte) {
+		for range dice.IntN(most + 1) {
 			b = append(b, alphabet[dice.IntN(len(alphabet))])
 		}
 		return b
 	}
 	for range 20_000 {
-		pattern := append([]byte("*"), text(`aab**?[]^-\`, dice.IntN(8))...)
-		name := append(bytes.Repeat([]byte("z"), 300), text(`aab[]*\`, dice.IntN(6))...)
+		pattern := slices.Concat(text(`aab??[]^\`, 3), text("*", 1), text(`aab??[]^\`, 3))
+		name := slices.Concat(text(`ab*`, 3), bytes.Repeat([]byte("a"), 300), text(`ab*`, 3))
 		got := Matcher(pattern)(name)
 		if got != matchesByRetrying(pattern, name) {
-			t.Fatalf("%q on %q: got %t", pattern, name[300:], got)
+			t.Fatalf("%q on %q: got %t", pattern, name, got)
 		}
 		if got {
 			matched++

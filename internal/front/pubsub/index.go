@@ -12,6 +12,8 @@ import (
 type Index[T any] struct {
 	entries  [len(Kinds)]map[string]*Entry[T]
 	patterns []*Entry[T] // only ever appended to or replaced, so that Candidates can share it. A few may have no members.
+	// searchers is the weight of the patterns that may read the whole of a name.
+	searchers int
 }
 
 // Entry is a topic that has members.
@@ -58,6 +60,7 @@ func (x *Index[T]) Add(t Topic, holder T) *Member[T] {
 		if x.entries[t.Kind][t.Name] = e; t.Kind == Pattern {
 			_, e.keys = t.Source()
 			e.matches, x.patterns = command.Matcher([]byte(t.Name)), append(x.patterns, e)
+			x.searchers += t.searchWeight()
 		}
 	}
 	m := &Member[T]{Entry: e, Holder: holder, place: len(e.Members)}
@@ -73,10 +76,25 @@ func (x *Index[T]) Remove(m *Member[T]) {
 	if e.Members = slices.Delete(e.Members, last, last+1); last > 0 {
 		return
 	}
+	x.searchers -= e.searchWeight()
 	// To replace the list each time would make dropping many patterns take seconds.
 	if delete(x.entries[e.Kind], e.Name); len(x.patterns) > x.Len(Pattern)+x.Len(Pattern)/8 {
 		x.patterns = slices.DeleteFunc(slices.Clone(x.patterns), func(other *Entry[T]) bool { return len(other.Members) == 0 })
 	}
+}
+
+// Every message is matched on threads that all subscribers share, so the work for one must be bounded.
+const (
+	freeNameBytes, maxSearchedBytes = 1 << 10, 4 << 20
+	errTextTooMuchMatching          = "ERR the channel's name is too long for so many patterns: its length times the number of those with several stars is at most 4,194,304"
+)
+
+// Refusal returns the error for a message that would take too long to match, or "".
+func (x *Index[T]) Refusal(m *record.Message) string {
+	if !m.Sharded && len(m.Channel) > freeNameBytes && len(m.Channel)*x.searchers > maxSearchedBytes {
+		return errTextTooMuchMatching
+	}
+	return ""
 }
 
 // Candidates are the entries that a message may be for. The Index may change while they are matched, which can take long.

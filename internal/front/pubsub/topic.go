@@ -156,6 +156,17 @@ func (t Topic) Refusal(l *auth.Limits) string {
 // MaxTopicBytes is the most memory for the topics of one listener, and for those of all a node's listeners.
 const MaxTopicBytes = 256 << 20
 
+// weight is how many patterns a pattern counts as. A long one's matcher takes that much more memory and time.
+func (t Topic) weight() int { return 1 + len(t.Name)/64 }
+
+// searchWeight is the weight of a pattern that may read the whole of a name, and otherwise 0.
+func (t Topic) searchWeight() int {
+	if t.Kind != Pattern || !command.Searches(t.Name) {
+		return 0
+	}
+	return t.weight()
+}
+
 // Quota counts the topics of one listener.
 type Quota struct{ patterns, bytes int }
 
@@ -167,7 +178,7 @@ func (q *Quota) Charge(t Topic, by int) bool {
 	const maxPatterns, entryBytes = 4096, 256
 	next := Quota{q.patterns, q.bytes + by*(entryBytes+len(t.Name))}
 	if t.Kind == Pattern {
-		next.patterns += by * (1 + len(t.Name)/64) // its matcher takes that much more memory and time
+		next.patterns += by * t.weight()
 	}
 	if next.patterns > maxPatterns || next.bytes > MaxTopicBytes {
 		return false

@@ -47,6 +47,7 @@ type executor struct {
 	// mail is what the running job has published, and message the one that it is to log (publish.go).
 	mail    pubsub.Mail
 	message record.Message
+	owed    bool // see job
 }
 
 // owner feeds an executor, and takes its replies.

@@ -150,6 +150,12 @@ func (h *hub) match(found []*pubsub.Entry[*listener], m *record.Message) []*pubs
 	return candidates.Match(found, m)
 }
 
+func (h *hub) refusal(m *record.Message) string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.index.Refusal(m)
+}
+
 // returnTime is how long the listeners of a partition are given to come to its new active.
 const returnTime = 50 * time.Millisecond
 

@@ -58,7 +58,7 @@ func (x *executor) Reserve(bytes int) bool {
 func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, steps int) error {
 	out := call.Out
 	before := out.Buf
-	out.Room, call.HandedOver = x, 0
+	out.Room, call.HandedOver, x.owed = x, 0, j.owed
 	err := x.runObserved(j, call, t, steps)
 	if len(x.mail) > 0 {
 		err = x.takeMail(j, t, &out.Buf, len(before), err)

@@ -32,6 +32,9 @@ func (x *executor) Publish(cl *command.Client, m record.Message) (subscribers in
 	if why := pubsub.Refusal(cl.Limits, &m); why != "" {
 		return 0, why
 	}
+	if why := x.hub.refusal(&m); why != "" && !x.owed {
+		return 0, why
+	}
 	if len(x.mail)+len(m.Channel)+len(m.Payload) > maxMailBytes {
 		return 0, "ERR a transaction or script publishes at most 31 MiB"
 	}

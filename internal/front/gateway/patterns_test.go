@@ -1,0 +1,25 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/front/gateway"
+)
+
+func TestAMessageThatWouldTakeTooLongToMatchIsRefused(t *testing.T) {
+	atEachDoor(t, gateway.Config{}, func(w *world, dial func() *conn) {
+		sub, pub, long := dial(), dial(), strings.Repeat("a", 64<<10)
+		for i := range 64 {
+			sub.says(fmt.Sprintf("PSUBSCRIBE *[b%d]*", i), `*[$"psubscribe"…`, fmt.Sprintf("PSUBSCRIBE *[b%d]", i), `*[$"psubscribe"…`)
+		}
+		pub.says("PUBLISH "+long+" x", ":0")
+		sub.says("PSUBSCRIBE *[c]*", `*[$"psubscribe"…`)
+		pub.says("PUBLISH "+long+" x", "-ERR the channel's name is too long for so many patterns…", "SPUBLISH "+long+" x", ":0", "PUBLISH a x", ":0")
+		pub.says("MULTI", "+OK", "INCR {a}", "+QUEUED", "PUBLISH "+long+" x", "+QUEUED", "EXEC", "*[:1 -ERR the channel's name…")
+		sub.says("PUNSUBSCRIBE *[c]*", `*[$"punsubscribe"…`)
+		w.pass(10 * ms)
+		pub.says("PUBLISH "+long+" x", ":0")
+	})
+}
