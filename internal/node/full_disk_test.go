@@ -65,6 +65,8 @@ func TestReadsAreAnsweredWhenEveryJournalIsNearlyFull(t *testing.T) {
 	f.want("+OK", "SET", "late", "v", "EX", "100")
 	f.want(":2", "HSET", "hash", "due", "v", "kept", "v")
 	f.want("*1", "HEXPIRE", "hash", "39", "FIELDS", "1", "due")
+	f.want(":2", "HSET", "counted", "due", "v", "kept", "v")
+	f.want("*1", "HEXPIRE", "counted", "39", "FIELDS", "1", "due")
 	for i := range keys {
 		f.want("+OK", "SET", fmt.Sprint("spare", i), "v")
 		f.want("+OK", "SET", fmt.Sprint("session", i), strings.Repeat("s", 4000), "PX", fmt.Sprint(15_000+100*i))
@@ -74,7 +76,14 @@ func TestReadsAreAnsweredWhenEveryJournalIsNearlyFull(t *testing.T) {
 		n.fillDisk()
 	}
 	f.run(40 * time.Second) // expiry takes half of each journal, and stops
-	f.want("$-1", "GET", fmt.Sprint("session", keys-1))
+	// Reads log the expiries that they meet. The values of all the sessions would not fit in the rest of a journal.
+	sessionsAreGone := func(from int) {
+		for i := from; i < keys; i++ {
+			f.want("$-1", "GET", fmt.Sprint("session", i))
+		}
+		f.want(":1", "HLEN", "counted")
+	}
+	sessionsAreGone(keys - 20)
 	f.want(":1", "DEL", "spare0")
 	for i := 1; f.ask("DEL", fmt.Sprint("spare", i)) == ":1"; i++ {
 		f.run(50 * ms)
@@ -83,6 +92,7 @@ func TestReadsAreAnsweredWhenEveryJournalIsNearlyFull(t *testing.T) {
 	f.want("v", "GET", "kept")
 	f.want("v", "HGET", "hash", "kept")
 	f.want(":", "DBSIZE")
+	sessionsAreGone(keys - 20)
 
 	// These cannot be answered without logging an expiry.
 	f.run(time.Minute)
@@ -92,6 +102,7 @@ func TestReadsAreAnsweredWhenEveryJournalIsNearlyFull(t *testing.T) {
 		n.freeDisk()
 	}
 	f.want("$-1", "GET", "late")
+	sessionsAreGone(0)
 }
 
 func TestARebuildLeavesADiskItsReserve(t *testing.T) {
@@ -144,8 +155,36 @@ func TestTheSpareFileHidesNoFullDisk(t *testing.T) {
 	f.awaitSettled()
 	f.writeKeys("key", 1000)
 	f.run(3 * time.Second)
+	for k := range 150 { // the file is left larger than is needed
+		f.want(":1", "DEL", fmt.Sprint("key", k))
+	}
+	f.run(3 * time.Second)
+	disk := f.nodes[0].machine.Disk()
+	for range 50 {
+		disk.Capacity = disk.Used()
+		f.run(100 * ms)
+	}
+	f.writeKeys("key", 16)
+}
+
+func TestDeletingKeysBringsAStarvedNodeBack(t *testing.T) {
+	const keys = 600
+	f := newFleet(t, 3, 8)
+	f.world.ShortIO = 0
+	f.awaitSettled()
+	for _, n := range f.nodes {
+		f.limit(n, smallLimit)
+	}
+	f.writeKeys("key", keys)
+	f.run(3 * time.Second)
 	disk := f.nodes[0].machine.Disk()
 	disk.Capacity = disk.Used()
-	f.run(5 * time.Second)
+	if f.run(30 * time.Second); f.controller().Map().Node(f.nodes[0].Self()).Slow != admin.FullDisk || disk.Used() < keys*8100 {
+		t.Fatalf("it has its roles still, or has given up keys that were not deleted: it uses %d bytes", disk.Used())
+	}
+	for k := range keys - 20 {
+		f.want(":1", "DEL", fmt.Sprint("key", k))
+	}
+	f.await("whole again", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled && s.Healthy })
 	f.writeKeys("key", 16)
 }

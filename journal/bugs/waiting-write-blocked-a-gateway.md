@@ -8,6 +8,8 @@
 
 **Fix.** If no trim is on its way, a gateway's write gets `OOM` at once, as a `SET` does. A message that is owed is taken, as a delete is.
 
-**Tests.** `TestHeldHistoryLeavesRoomForDeletesAndForgetting`, `TestAnOwedMessageIsTakenByAJournalThatIsHalfFull`.
+In the journal's last quarter there is no room to log even a refusal, so there a write must wait, as must a read of a key that is due. The node answers such a request with `retry` at once, in place of parking it. Before the gateway sends the queue again, it moves ahead the reads of clients that have nothing else in it (`gateway/passing.go`).
 
-**Limit.** In the journal's last quarter there is no room to log even a refusal, so writes wait there, and hold up the link.
+**Tests.** `TestHeldHistoryLeavesRoomForDeletesAndForgetting`, `TestAnOwedMessageIsTakenByAJournalThatIsHalfFull`, `TestWhatWaitsForAFullDiskHoldsUpNoOtherClientsReads`.
+
+**Cost and limit.** Meanwhile the gateway sends the waiting requests again every 16 ms, and a read may wait for that. A client with a write that waits, or that was answered `UNKNOWN`, has its reads of that partition wait too, since they must follow it.

@@ -66,6 +66,23 @@ func (d *draft) memory() placement.Memory {
 	return m
 }
 
+// keepsDeletedData reports whether a node's copies take over twice what the same partitions now do on their actives.
+func (d *draft) keepsDeletedData(id partmap.NodeID) bool {
+	sizes := make([]int64, len(d.m.Entries))
+	d.eachCopy(func(holder partmap.NodeID, c CopySize) {
+		if d.m.Entries[c.Partition].Active.Node == holder {
+			sizes[c.Partition] = c.Bytes
+		}
+	})
+	var kept, live int64
+	d.eachCopy(func(holder partmap.NodeID, c CopySize) {
+		if active := d.m.Entries[c.Partition].Active; holder == id && d.m.Live(active) && d.reportOf(active.Node) != nil {
+			kept, live = kept+c.Bytes, live+sizes[c.Partition]
+		}
+	})
+	return kept > 2*live
+}
+
 func (d *draft) eachCopy(visit func(partmap.NodeID, CopySize)) {
 	for _, n := range d.m.Nodes {
 		if r := d.reportOf(n.ID); r != nil {

@@ -182,6 +182,7 @@ func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
 	if s.slowSince = cmp.Or(s.slowSince, d.now); n.Slow == admin.KeepsUp {
 		s.slowSince = 0
 	}
+	n.Sheds = n.Slow == admin.FullDisk && (n.Sheds || d.keepsDeletedData(n.ID))
 	n.Shunned = !n.Down && d.now < max(s.shunned.until, s.keptOut.until)
 }
 

@@ -58,6 +58,8 @@ type Node struct {
 	Joining bool `cbor:",omitempty"`
 	// Slow says in what it is much slower than its peers. It then keeps only the roles that others cannot take.
 	Slow admin.Slowness `cbor:",omitempty"`
+	// Sheds says that its disk is full of copies whose keys have mostly been deleted since it lost its roles. It removes them.
+	Sheds bool `cbor:",omitempty"`
 }
 
 // Entry says who holds a partition in one epoch.

@@ -23,7 +23,8 @@ import (
 // Reads have no numbers, so the queue keeps them in order. It holds reads and writes together, and accepts only the
 // answer to its head. If that is a refusal, or will not come, everything is sent again under new tags, and answers to
 // the old ones are ignored. So no read passes an earlier write. Nor does one see a later write, since a client starts
-// no write while it has a read in the queue (see order.go).
+// no write while it has a read in the queue (see order.go). The one exception is a head that waits for a full disk,
+// which other clients' reads may pass (passing.go).
 
 const (
 	// maxFlyingBytes, with once.Window, bounds what is sent and unanswered. So a busy partition cannot fill
@@ -62,7 +63,9 @@ type queue struct {
 	numberedAt            host.Instant
 
 	// late says that a request has timed out since the last answer.
-	late       bool
+	late bool
+	// diskFull says that a request is waiting for room on a disk.
+	diskFull   bool
 	answeredAt host.Instant
 	pause      time.Duration // the last, or 0 if there has been an answer since
 
@@ -199,6 +202,7 @@ func (q *queue) take(a *once.Answer) {
 		q.rewind()
 		r.spellScriptsOut()
 	case a.Status == once.Retry:
+		q.diskFull = string(a.Bytes) == once.DiskFull
 		q.refused()
 		return
 	case a.Status == once.Unlogged: // so the writes behind it have not run, and an empty one must take its number
@@ -216,7 +220,9 @@ func (q *queue) take(a *once.Answer) {
 
 func (q *queue) refused() {
 	q.rewind()
-	q.pause = min(max(2*q.pause, firstPause), longestPause)
+	if q.pause = min(max(2*q.pause, firstPause), longestPause); q.diskFull {
+		q.pause = min(q.pause, diskFullPause)
+	}
 	q.resumeAt = q.account.now.Add(q.pause)
 	q.wakeBy(q.resumeAt)
 }
@@ -224,7 +230,9 @@ func (q *queue) refused() {
 // finish ends the head, which has been answered.
 func (q *queue) finish(r *request, reply []byte) {
 	q.remove(r)
-	q.late, q.pause, q.answeredAt = false, 0, q.account.now
+	if q.diskFull = q.diskFull && r.verb == once.Read && q.head != nil; !q.diskFull {
+		q.late, q.pause, q.answeredAt = false, 0, q.account.now
+	}
 	switch r.verb {
 	case once.Open:
 		q.id, _ = once.Number(reply)
@@ -324,6 +332,9 @@ func (q *queue) run() {
 		q.nudge()
 	}
 	if q.resumeAt <= now {
+		if q.resumeAt != 0 && q.diskFull {
+			q.letReadsPass()
+		}
 		q.resumeAt = 0
 	}
 	if 0 < q.floorAt && q.floorAt <= now {

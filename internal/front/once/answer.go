@@ -27,6 +27,9 @@ const (
 // Empty is the answer to a Wait if none of its keys exists.
 const Empty = "empty"
 
+// DiskFull is the text of a Retry for a request that has to wait for room on a disk. Other requests may not have to.
+const DiskFull = "TRYAGAIN A disk has no room for this yet"
+
 var statuses = [...]string{Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry", Unlogged: "unlogged", Called: "called", Dismissed: "dismissed"}
 
 func (s Status) String() string { return statuses[s] }

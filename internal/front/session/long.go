@@ -43,8 +43,8 @@ func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, pl
 	r := x.request
 	r.Borrows, r.Overdue = !plain, x.op.since != 0 && r.Now.Sub(x.op.since) >= overdueTime
 	r.Wide = j.slot >= partmap.Slots && (len(j.steps) != 1 || j.exec || !j.steps[0].spec.OneKey())
-	r.Frugal, r.Expires, r.Shared = writes && (j.owed || j.frugal()), x.op.expires, j.numbered != nil && j.writes()
-	r.Grows = writes && !j.tagged && j.mayGrow() // on a link it would hold up other clients' reads
+	r.Frugal, r.Expires, r.Shared = writes && (j.owed || j.frugal()), x.op.expires, j.numbered != nil && (j.writes() || j.mayGrow())
+	r.Grows = writes && !j.owed && j.mayGrow()
 	r.Large = writes && (x.op.slow || j.large()) && !j.owed && j.mayGrow()
 	switch o := x.offer; {
 	case !x.op.slow:

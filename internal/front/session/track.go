@@ -190,6 +190,10 @@ func (tr *track) settle(h *heldReply, now host.Instant) bool {
 
 // turnAway parks or refuses the request, and reports whether it is done with.
 func (tr *track) turnAway(v partition.Verdict) (done bool) {
+	if v.DiskFull { // at once, so that the client can send other requests ahead
+		tr.refuseTag(once.DiskFull)
+		return true
+	}
 	if v = tr.awaitDatabase(tr.copy.ID(), v); v.Outcome == partition.Wait && tr.park(v.Until, partition.Deadline) {
 		return false
 	}

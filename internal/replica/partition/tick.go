@@ -153,12 +153,14 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	return true
 }
 
-// replaced reports whether the partition has all its copies on other nodes. They must be running, by a map from after
-// this boot, or this one might be the last.
+// replaced reports whether the partition has all its copies on other nodes, or this node is to do without its own. They
+// must be running, by a map from after this boot, or this one might be the last.
 func (c *Copy) replaced(m *partmap.Map) bool {
-	set := m.Entries[c.id].Set
-	return len(set) >= len(m.Plan[c.id]) && !slices.Contains(c.sources(m), c.env.Self.Node) &&
-		m.Live(c.env.Self) && !slices.ContainsFunc(set, func(member partmap.Member) bool { return !m.Live(member) })
+	set, self := m.Entries[c.id].Set, c.env.Self.Node
+	if !m.Live(c.env.Self) || slices.ContainsFunc(set, func(member partmap.Member) bool { return !m.Live(member) }) {
+		return false
+	}
+	return c.sheds(m) || len(set) >= len(m.Plan[c.id]) && !slices.Contains(c.sources(m), self)
 }
 
 func (c *Copy) answerRecovery(t *Tick, d *Duties) {
@@ -228,6 +230,8 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 			f.list() // otherwise the saved point travels with the next record
 		}
 	}
+	l.noteTrim(t.Now)
+	c.prepareRefill(t.Map)
 	c.findStall(t, d)
 	if c.lookAtKeys(); c.expiresWithin(t, 0) {
 		d.Expire = append(d.Expire, c)

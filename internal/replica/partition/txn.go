@@ -44,8 +44,9 @@ const (
 // Verdict is an outcome and its details.
 type Verdict struct {
 	Outcome
-	Until  host.Instant   // for Wait
-	Active partmap.NodeID // for Moved, and for Lost if the map names another
+	DiskFull bool           // for Wait: it lacks room on a disk
+	Until    host.Instant   // for Wait
+	Active   partmap.NodeID // for Moved, and for Lost if the map names another
 }
 
 // Request is what any command brings to a copy.
@@ -61,7 +62,7 @@ type Request struct {
 	Grows bool
 	// Large says that it may log a large record.
 	Large bool
-	// Shared says that other clients' requests are queued behind it, so it had better be refused than wait in vain.
+	// Shared says that other clients' requests are queued behind it, so it had better be refused than wait for long.
 	Shared bool
 	// Expires says that it is a read which is likely to meet a key that is due, and so needs room to log its expiry.
 	Expires bool
@@ -125,12 +126,12 @@ func (c *Copy) roomToWrite(r *Request) Verdict {
 	if c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved || c.lead.outruns() {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
-	full := c.lead.full
+	full := c.lead.limitFor(r)
 	if full == DeletesOnly && r.Shared {
 		return Verdict{}
 	}
 	if full == CommitsOnly || full >= DeletesOnly && !r.Frugal || (full == AwaitsTrim || full == DeletesUntilTrim) && r.Grows {
-		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond)}
+		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond), DiskFull: true}
 	}
 	return c.roomForLarge(r)
 }
@@ -183,7 +184,7 @@ func (c *Copy) Begin(t *Txn, slot int, writes bool, r *Request) Verdict {
 			c.unreleased = false
 			c.data.Release(c.log.saved)
 		}
-		t.copy, t.lead, t.slot, t.began, t.Full = c, c.lead, slot, r.Now, c.lead.full
+		t.copy, t.lead, t.slot, t.began, t.Full = c, c.lead, slot, r.Now, c.lead.limitFor(r)
 		t.NoRoom = writes && t.Full == DeletesOnly && !r.Frugal
 		if t.sparing = !writes && !r.Expires; t.Full >= DeletesOnly || t.Full == AwaitsTrim {
 			t.Full = DiskLimit

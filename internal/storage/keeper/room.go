@@ -153,9 +153,9 @@ func (k *Keeper) measure() {
 
 // space counts the spare file as free, and what unfinished snapshots have taken, since the reserve for snapshots counts that too.
 func (k *Keeper) space() (free int64, err error) {
-	ours := k.writing.Load() + k.spare.Load()
+	ours := k.writing.Load() + k.spareRoom()
 	free, _, err = k.disk.Space()
-	free += max(ours, k.writing.Load()+k.spare.Load())
+	free += max(ours, k.writing.Load()+k.spareRoom())
 	if quota := k.quota.Load(); quota != 0 {
 		free = min(free, max(0, quota-k.Shelf.Bytes()-k.snapshotBytes.Load()))
 	}
@@ -191,21 +191,22 @@ func (k *Keeper) checkpointIfRoom() error {
 
 // noteQuota follows a write that found no room. The probe tells a quota from a disk that was only full for a moment.
 func (k *Keeper) noteQuota() {
-	if k.measure(); k.free.Load()-k.spare.Load() >= k.Journal.Size() && !k.fits(k.Journal.Size()) {
-		k.quota.Store(max(1, k.Shelf.Bytes()+k.snapshotBytes.Load()+k.spare.Load()))
+	if k.measure(); k.free.Load()-k.spareRoom() >= k.Journal.Size() && !k.fits(k.Journal.Size()) {
+		k.quota.Store(max(1, k.Shelf.Bytes()+k.snapshotBytes.Load()+k.spareRoom()))
 		k.measure()
 		k.Log.Warn("the disk shows free space but takes no more, so the folder's present size counts as its quota")
 	}
 }
 
-// probeQuota finds out whether a quota that is in the way has been raised.
+// probeQuota forgets a quota that is in the way once the folder takes well over it, as a restart would. Its cause may
+// have gone, as a lack of inodes does. If it has only been raised, it is learnt again.
 func (k *Keeper) probeQuota() {
 	free, step, now := k.free.Load(), k.Journal.Size(), k.Host.Now()
 	if k.quota.Load() == 0 || free > 3*step+k.unsnapshotted.Load() || now < k.probeAt {
 		return
 	}
-	if shown, _, err := k.disk.Space(); err == nil && shown > free+2*step && k.fits(free-k.spare.Load()+step) {
-		k.quota.Add(step)
+	if shown, _, err := k.disk.Space(); err == nil && shown > free+2*step && k.fits(free-k.spareRoom()+step) {
+		k.quota.Store(0)
 	} else {
 		k.probeAt = now.Add(probeInterval)
 	}

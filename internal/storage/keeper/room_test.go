@@ -124,3 +124,24 @@ func TestWritesWaitForATrimThatCanMakeRoom(t *testing.T) {
 		t.Errorf("with nothing left to trim the limit is %d", k.Full())
 	}
 }
+
+func TestAQuotaIsForgottenOnceItsCauseHasGone(t *testing.T) {
+	r := newRig(t, 1)
+	defer r.close()
+	r.wrap = func(h host.Host) host.Host { return underQuota{h} }
+	r.boot(false)
+	k, disk := r.keeper, r.machine.Disk()
+	k.Host.Go(k.runCheckpoints)
+	r.actives[0].writeSaved(k, 50)
+	disk.Capacity = disk.Used()
+	if k.noteQuota(); !k.diskIsFull() {
+		t.Fatal("no quota was learnt")
+	}
+	if check(r.world.Run(time.Minute)); !k.diskIsFull() {
+		t.Fatal("it was forgotten while it held")
+	}
+	disk.Capacity = 1 << 40
+	if check(r.world.Run(2 * time.Minute)); k.RoomForCopies() < 1<<39 {
+		t.Errorf("the node has room for only %d bytes of copies", k.RoomForCopies())
+	}
+}

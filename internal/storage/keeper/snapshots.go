@@ -90,7 +90,7 @@ func (k *Keeper) takeSnapshots() (dataBytes int64) {
 			spare /= 16
 		}
 		shrunk := n.SnapshotBytes > n.DataBytes+spare+history.SnapshotBlockBytes // so that deletes free the disk too
-		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk || n.ReplyMs != 0 && k.due(n.ReplyMs) {
+		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk || n.ReplyMs != 0 && k.due(n.ReplyMs) || c.RefillAwaitsSnapshot() {
 			k.trySnapshot(c)
 		} else if n.ReplayBytes > 0 {
 			candidates = append(candidates, candidate{c, n})
@@ -124,7 +124,11 @@ type Installer struct {
 
 // Install starts to build a copy. End with Discard, after Commit or in place of it.
 func (k *Keeper) Install(s *partition.Swap) *Installer {
-	done := k.useSpare(k.unsnapshotted.Load())
+	var bytes int64
+	if s.Base.Index > 0 {
+		bytes = k.unsnapshotted.Load()
+	}
+	done := k.useSpare(bytes)
 	return &Installer{k, s, history.CreateSnapshot(k.Host, k.Env.Owner(), s.Partition(), &s.Base), done, 0}
 }
 

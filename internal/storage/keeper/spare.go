@@ -3,6 +3,9 @@ package keeper
 // A deleted value leaves the disk only once a checkpoint and new snapshots have been written, and another program may
 // have taken the room for those. So with a limit on age, that room is held in a file of zeros. It counts as free. The
 // file is removed for a write that may need its room, and is made again afterwards.
+//
+// With no limit on age the file is small, and does not count as free. It is only for the snapshots of empty copies,
+// without which a disk that has no byte left could not be rid of its data.
 
 import (
 	"errors"
@@ -35,15 +38,23 @@ func (k *Keeper) findSpare() {
 	}
 }
 
-// useSpare comes before a write of about so many bytes. Call done after it.
+// spareRoom is the part of the file that counts as free.
+func (k *Keeper) spareRoom() int64 {
+	if k.Env.HistoryAge == 0 {
+		return 0
+	}
+	return k.spare.Load()
+}
+
+// useSpare comes before a write of about so many bytes of data. Call done after it.
 func (k *Keeper) useSpare(bytes int64) (done func()) {
 	for n := k.writers.Load(); n < 0 || !k.writers.CompareAndSwap(n, n+1); n = k.writers.Load() {
 		if n < 0 {
 			k.Host.Sleep(time.Millisecond)
 		}
 	}
-	if k.spare.Load() > 0 {
-		if free, err := k.space(); err == nil && free-k.spare.Load()-k.writing.Load() < bytes+k.JournalBytes/2 {
+	if k.spare.Load() > 0 && (k.Env.HistoryAge != 0 || bytes == 0) {
+		if free, err := k.space(); err == nil && free-k.spareRoom()-k.writing.Load() < bytes+k.JournalBytes/2 {
 			k.dropSpare()
 		}
 	}
@@ -65,17 +76,17 @@ func (k *Keeper) tendSpare() {
 		return
 	}
 	defer k.writers.Store(0)
-	var need int64
+	need, slack := min(int64(k.Copies.Partitions())*host.BlockBytes, k.JournalBytes/spareShare)&^(host.BlockBytes-1), int64(0)
 	if k.Env.HistoryAge != 0 {
-		need = k.unsnapshotted.Load() + k.JournalBytes/spareShare
+		slack = k.JournalBytes / spareShare
+		need = k.unsnapshotted.Load() + slack
 	}
 	// It must stay well within the reserve, or it would hide that another program has taken all the rest.
-	slack := k.JournalBytes / spareShare
-	if need == 0 || k.spare.Load() > need+2*slack {
+	if k.spare.Load() > need+2*slack {
 		k.dropSpare()
 	}
 	// No scrub reads it, so this is what rids it of another file's bytes, if damage has put them there.
-	if now := k.Host.Now(); now >= k.renewAt && !k.diskIsFull() {
+	if now := k.Host.Now(); k.Env.HistoryAge != 0 && now >= k.renewAt && !k.diskIsFull() {
 		k.renewAt = now.Add(k.Env.HistoryAge.Step())
 		k.dropSpare()
 	}
@@ -84,6 +95,7 @@ func (k *Keeper) tendSpare() {
 		return
 	}
 	free, err := k.space()
+	free += held - k.spareRoom()
 	size := min(need+slack, free-free/64) &^ (host.BlockBytes - 1) // the file system needs a little for itself
 	if err != nil || size <= held {
 		return

@@ -20,7 +20,9 @@ func kindOf(name string) string {
 }
 
 func filesOfKind(image simhost.Image, kind string) []string {
-	return slices.DeleteFunc(image.Files(), func(name string) bool { return strings.HasSuffix(name, ".tmp") || kindOf(name) != kind })
+	return slices.DeleteFunc(image.Files(), func(name string) bool {
+		return strings.HasSuffix(name, ".tmp") || name == "spare" || kindOf(name) != kind // the first two are never read
+	})
 }
 
 // target is a file that is about to be damaged.

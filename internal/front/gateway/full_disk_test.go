@@ -1,0 +1,76 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/front/gateway"
+)
+
+// fillJournals leaves the disks no room, and uses up the journals' share for deletes. It returns a client whose last
+// delete has timed out.
+func (w *world) fillJournals() *conn {
+	const keys = 4000
+	c := w.dial()
+	for i := range keys {
+		c.send(fmt.Sprint("SET {k}", i, " v"))
+	}
+	for range keys {
+		c.expect("+OK")
+	}
+	for _, m := range w.machines {
+		m.Disk().Capacity = 0
+	}
+	w.pass(3 * time.Second)
+	for i := 0; c.send(fmt.Sprint("DEL {k}", i)).next().String() == ":1"; i++ {
+		if i > 2800 {
+			w.pass(10 * ms) // for the limit to be heard of
+		}
+	}
+	return c
+}
+
+func TestWhatWaitsForAFullDiskHoldsUpNoOtherClientsReads(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	reader := w.dial().says("SET {k}kept v", "+OK", "SET {k}doomed v", "+OK", "SET {k}due v EX 100", "+OK")
+	doubter := w.fillJournals()
+	w.pass(100 * time.Second)
+	for _, waits := range []string{"DEL {k}doomed", "GET {k}due", "FLUSHALL"} {
+		c := w.dial().send(waits, "GET {k}kept")
+		w.pass(100 * ms)
+		for range 20 {
+			reader.says("GET {k}kept", `$"v"`)
+		}
+		c.expect("-UN…")
+		c.Close()
+	}
+	// A client's reads stay behind its own writes, also behind one that is in doubt.
+	doubter.says("GET {k}kept", "-UNAVAILABLE…")
+	c := w.dial().send("DEL {k}kept", "GET {k}kept")
+	w.pass(100 * ms)
+	for _, m := range w.machines {
+		m.Disk().Capacity = 1 << 40
+	}
+	c.expect(":1", "_")
+}
+
+func TestWritesWaitForATrim(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial()
+	for range 1000 {
+		c.says("SET k "+strings.Repeat("v", 60_000), "+OK")
+	}
+	w.pass(3 * time.Second)
+	before := w.machines[0].Disk().Used()
+	for _, m := range w.machines { // past the limit, with history that can go
+		m.Disk().Capacity, m.Disk().Latency = m.Disk().Used()+14<<20, 10*ms
+	}
+	for began := w.Now(); w.Now() < began+4*time.Second; {
+		c.says("SET k v", "+OK")
+	}
+	if used := w.machines[0].Disk().Used(); used >= before {
+		t.Errorf("there was no trim: the disk holds %d bytes", used)
+	}
+}

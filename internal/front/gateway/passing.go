@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"time"
+
+	"example.com/baton/internal/front/once"
+)
+
+// A full disk can hold a request up for long, though most reads need no room. So the node refuses such a request at
+// once, and before the queue is sent again, the reads that need not follow it are moved ahead. Those are the reads of
+// clients that have nothing else before them in the queue, not even a write that was given up on.
+
+// diskFullPause is the longest pause meanwhile, and so what those reads wait.
+const diskFullPause = 16 * time.Millisecond
+
+// letReadsPass is for a queue of which nothing has been sent since its head was refused.
+func (q *queue) letReadsPass() {
+	if q.reads == 0 || q.flying > 0 {
+		return
+	}
+	stuck, held, inDoubt := q.head, map[*client]bool{}, map[*mailOrder]bool{}
+	for next := stuck; next != nil; {
+		r := next
+		next = r.after
+		switch c := r.client; {
+		case c == nil:
+			inDoubt[r.order] = r.order != nil
+		case r == stuck || r.verb != once.Read || held[c] || inDoubt[c.mailOrder]:
+			held[c] = true
+		default:
+			q.remove(r)
+			q.insert(r, stuck)
+		}
+	}
+}

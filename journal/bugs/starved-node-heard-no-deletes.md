@@ -1,0 +1,18 @@
+# Deleting keys did not bring a starved node back
+
+**Found by** an independent tester of the fixes for full disks (a model). It came with [the failover of a full disk](one-full-disk-stopped-reads.md).
+
+**How it showed.** Another program took the free room of one of three disks, once. Every key was deleted. A minute later that node still held them all, and every partition was a copy short.
+
+**Cause.** The node was in no set, so it heard of no deletes. It stayed in the plan, so it kept its copies, and those kept its disk full.
+
+**Fix.** The controller compares the sizes of such a node's copies with the actives'. Once over half has been deleted, the map says that the node sheds. It then removes each copy whose members all run, unless it is a donor, and is refilled once its disk is below the limit (`partition/shed.go`). Two more things were needed.
+
+- A removal writes an empty snapshot, and that disk has no byte left. So the `spare` file now exists without `history-age` too, with one block for each partition.
+- The first version refilled the node from the active's log, which replayed the deleted keys. That filled the disk again, for ever. So each active takes one snapshot when a node begins to shed.
+
+**Rejected.** Removing the copies of every starved node. If nothing was deleted they would not fit again, and a program that keeps writing would take their room.
+
+**Test.** `TestDeletingKeysBringsAStarvedNodeBack`.
+
+**Cost and limits.** A folder takes 4 KiB more for each partition, allocated and not written. A node in the map has one more optional field. A shed copy can no longer help a forced recovery. Deleting less than half does not bring the node back.
