@@ -124,7 +124,7 @@ func (c *Call) sample(n, size int) []int {
 func randomMembers(t record.Type, option string) func(*Call) {
 	return func(c *Call) {
 		if len(c.Args) == 2 {
-			if v, ok := c.lookup(c.Args[1], t); ok && v.Exists() {
+			if v, ok := c.pool(t); ok && v.Len() > 0 {
 				c.Out.Bulk(v.At(int(c.Server.Random() % uint64(v.Len()))).Name)
 			} else if ok {
 				c.Out.Null()
@@ -143,7 +143,7 @@ func randomMembers(t record.Type, option string) func(*Call) {
 		case withValues && max(n, -n) > math.MaxInt64/2:
 			c.fail("ERR value is out of range")
 		default:
-			if v, ok := c.lookup(c.Args[1], t); ok {
+			if v, ok := c.pool(t); ok {
 				c.writeRandom(v, int(n), withValues)
 			}
 		}
@@ -154,9 +154,9 @@ func randomMembers(t record.Type, option string) func(*Call) {
 const maxRepeats = maxReplyBytes / 6
 
 // writeRandom writes n different members, or -n that may repeat.
-func (c *Call) writeRandom(v store.Value, n int, withValues bool) {
+func (c *Call) writeRandom(v pool, n int, withValues bool) {
 	switch start := len(c.Out.Buf); {
-	case n >= v.Len() || !v.Exists():
+	case n >= v.Len() || v.Len() == 0:
 		c.pairs(v.Len(), withValues)
 		for it := range v.All() {
 			c.pair(v.Type(), it, withValues)

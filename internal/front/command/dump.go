@@ -20,7 +20,7 @@ const (
 )
 
 func dump(c *Call) {
-	v := c.Tx.Get(c.Args[1])
+	v, items := c.Tx.Peek(c.Args[1])
 	switch {
 	case !v.Exists():
 		c.Out.Null()
@@ -29,7 +29,7 @@ func dump(c *Call) {
 		c.fail("ERR the payload would be larger than 512 MiB")
 		return
 	}
-	t, deadlines, items := v.Type(), c.Tx.FieldDeadlines(c.Args[1]), v.Len()
+	t, deadlines, members := v.Type(), c.Tx.FieldDeadlines(c.Args[1]), c.poolOf(v, items)
 	if t == record.String {
 		items = 1
 	}
@@ -38,7 +38,7 @@ func dump(c *Call) {
 	if t == record.String {
 		payload.Add(rdb.Item{Name: v.Bytes()})
 	}
-	for member := range v.All() {
+	for member := range members.All() {
 		it := rdb.Item{Name: member.Name, Value: member.Value}
 		if t == record.SortedSet {
 			it.Score = member.Score()

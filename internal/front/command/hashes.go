@@ -1,6 +1,7 @@
 package command
 
 import (
+	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
@@ -164,4 +165,17 @@ func (c *Call) listFields(names, values bool) {
 func byFields(c *Call) int {
 	v, _ := c.Tx.Peek(c.Args[1])
 	return partSize(v, v.Len())
+}
+
+// byRandomFields is for HRANDFIELD, which has to list the fields if many are due.
+func byRandomFields(c *Call) int {
+	v, n := c.Tx.Peek(c.Args[1])
+	if n == v.Len() && v.Exists() || fewAreDue(v, n) {
+		return byRandomCount(c)
+	}
+	repeats := int64(0)
+	if len(c.Args) > 2 {
+		repeats, _ = resp.ParseInt(c.Args[2])
+	}
+	return partSize(v, v.Len()+int(-max(min(repeats, 0), -maxRepeats)))
 }

@@ -85,7 +85,11 @@ func copyKey(c *Call) {
 		c.fail("ERR source and destination objects are the same")
 	case !replace && c.Tx.Get(to).Exists():
 		c.Out.Int(0)
-	case c.copyable(c.Tx.Get(from)):
-		c.Out.Flag(c.Tx.Copy(from, to))
+	default:
+		if v, n := c.Tx.Peek(from); n < v.Len() {
+			c.copyLive(v, n, from, to)
+		} else if !v.Exists() || c.copyable(v) {
+			c.Out.Flag(v.Exists() && c.Tx.Copy(from, to))
+		}
 	}
 }

@@ -92,7 +92,7 @@ func TestAJobDoesNoWorkThatDueFieldsWouldUndo(t *testing.T) {
 		b.txn.Tx.Commit(1)
 	}
 	b.nowMs += 10
-	j := jobOf(1, "eval", "redis.call('set', '{k}before', 1) redis.call('dump', 'k') redis.call('set', '{k}after', 1)", "1", "k")
+	j := jobOf(1, "eval", "redis.call('set', '{k}before', 1) redis.call('rename', 'k', '{k}new') redis.call('set', '{k}after', 1)", "1", "k")
 	for run, wantKeys := range []int{2, 1} {
 		if err := b.run(j, command.FullSteps); !errors.Is(err, command.ErrLeftDue) || b.store.Len() != wantKeys {
 			t.Errorf("run %d ended with %v and %d keys", run, err, b.store.Len())
