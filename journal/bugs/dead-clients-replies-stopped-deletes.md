@@ -9,8 +9,8 @@
 **Fix.** It refuses only what adds to it. A pop's reply takes the room of what it removed, and any reply may take that of the replies which its floor frees. A new id holds one short reply, so it is refused only if the ids alone would crowd the node.
 That is counted command by command, less what others add, so it holds for scripts and transactions too; at first it did not. `HGETDEL` does not count as a pop, since its reply grows with the missing fields that it names.
 
-**What remains.** A script or transaction that reads over 1 KiB and then removes it, as by `LRANGE` and `LTRIM`, still gets `OOM` on such a node: nothing counts what those commands free. The case is `e2e/known/crowded_node_refuses_a_long_reply.py`.
+A script or transaction may also read something and then remove it, as by `LRANGE` and `LTRIM`. So on a crowded node the commands that only remove measure their keys before and after, which covers `HGETDEL` too. For a list that has lost a long run, that is an estimate from the average element.
 
-**Tests.** `TestADeadClientsRepliesStopNoDeleteOrPop`, `TestADeadClientsRepliesStopNoPopByAScript`.
+**Tests.** `TestADeadClientsRepliesStopNoDeleteOrPop`, `TestADeadClientsRepliesStopNoPopByAScript`, `TestADeadClientsRepliesStopNoScriptThatRemovesWhatItRead`.
 
 **Cost.** Not measured. A write at a limit adds up the replies that it frees.

@@ -26,6 +26,13 @@ func trims(usage string, arity int, run func(*Call), summary string) *Spec {
 	return reads(usage, arity, run, summary).writes()
 }
 
+// removes makes a write that frees what it takes out of its keys.
+func removes(usage string, arity int, run func(*Call), summary string) *Spec {
+	s := trims(usage, arity, run, summary)
+	s.Removes = true
+	return s
+}
+
 // handsOver makes a write that replies with what it removes.
 func handsOver(usage string, arity int, run func(*Call), summary string) *Spec {
 	s := trims(usage, arity, run, summary)

@@ -36,6 +36,7 @@ type Spec struct {
 	Write     bool // may change data
 	Grows     bool // may add data, and so is refused at the memory limit
 	HandsOver bool // replies with what it removes
+	Removes   bool // frees what it takes out of its keys, and does not hand that over
 	NoScript  bool
 	NoMulti   bool
 
@@ -71,6 +72,8 @@ type Call struct {
 	Channels Channels
 	// HandedOver adds up the bytes that commands have removed and replied with, less those that others have added.
 	HandedOver int
+	// CountsRemoved has it count what is removed without a reply too, which takes time.
+	CountsRemoved bool
 
 	unvisited int // the part of its size that a search did not need
 }
@@ -92,7 +95,13 @@ func (s *Spec) Perform(c *Call) error {
 	if c.Tx.LeftDue() == nil { // finding the command's size may have set it
 		c.Tx.Reading = !s.Write
 		replied, logged := len(c.Out.Buf), c.Tx.LoggedBytes()
-		s.Run(c)
+		if s.Removes && c.CountsRemoved {
+			removed := c.Tx.WatchRemovals(s.Keys(c.Args))
+			s.Run(c)
+			c.HandedOver += removed()
+		} else {
+			s.Run(c)
+		}
 		c.Tx.Reading = false
 		if logged = c.Tx.LoggedBytes() - logged; s.Grows {
 			c.HandedOver -= logged

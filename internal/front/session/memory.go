@@ -59,6 +59,7 @@ func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, step
 	out := call.Out
 	before := out.Buf
 	out.Room, call.HandedOver, x.owed = x, 0, j.owed
+	call.CountsRemoved = j.numbered != nil && t.Crowded()
 	err := x.runObserved(j, call, t, steps)
 	if len(x.mail) > 0 {
 		err = x.takeMail(j, t, &out.Buf, len(before), err)
@@ -67,7 +68,7 @@ func (x *executor) runMetered(j *job, call *command.Call, t *partition.Txn, step
 		x.Reserve(cap(out.Buf)) // it may have grown by many small parts
 	}
 	if err == nil && x.lacks == 0 && j.numbered != nil {
-		// What the job has popped needs no more memory as a stored reply than it had.
+		// What the job has popped or removed needs no more memory as a stored reply than it had.
 		if reply := out.Buf[len(before):]; !t.MayStore(reply[min(max(call.HandedOver, 0), len(reply)):]) {
 			err = errNoRoomForReply
 		}

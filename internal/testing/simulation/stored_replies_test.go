@@ -66,3 +66,23 @@ func TestADeadClientsRepliesStopNoPopByAScript(t *testing.T) {
 		w.write(3, 3, eval("return(redis.call('lpop',KEYS[1]))")).expect(answer(3, "done", "$4000"))
 	})
 }
+
+func TestADeadClientsRepliesStopNoScriptThatRemovesWhatItRead(t *testing.T) {
+	play(t, oneNodeOfTwoPartitions, func(c *cluster) {
+		s, key, element := c.servers[0], c.keyIn(0), strings.Repeat("x", 4000)
+		queue, job := "{"+key+"}queue", "{"+key+"}job"
+		c.call(s).send("SETRANGE "+key+" 20000 x", "RPUSH "+queue+" "+element+" "+element, "SET "+job+" "+element).expect(":", ":2", "+OK")
+		crowd(c, s, key)
+		defer s.reconfigure(func(*node.Limits) {})
+
+		w := c.call(s).openID(0)
+		for i, step := range [][3]string{
+			{queue, "'lindex',k,0)redis.call('ltrim',k,0,-1)return(e)", "-OOM"},
+			{job, "'get',k)redis.call('del',k,k)return(e..e)", "-OOM"},
+			{queue, "'lindex',k,0)redis.call('ltrim',k,1,-1)return(e)", "$4000"},
+			{job, "'get',k)redis.call('del',k)return(e..e)", "$8000"}, // half is the room of the last reply
+		} {
+			w.write(i+1, i+1, `EVAL "local\x20k=KEYS[1]local\x20e=redis.call(`+step[1]+`" 1 `+step[0]).expect(answer(i+1, "done", step[2]))
+		}
+	})
+}
