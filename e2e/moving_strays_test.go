@@ -196,3 +196,28 @@ func TestTheWayBackKeepsAForeignKeyFromJustBeforeARestore(t *testing.T) {
 	m.cli(append(back, "--mirror")...)
 	m.wantSame("with --mirror", m.contents(s.client), m.contents(m.baton(0)))
 }
+
+func TestTheWayBackHoldsOnlyNewEvictionsAgainstANewPrimary(t *testing.T) {
+	m := newMove(t)
+	s, next := m.source(), m.source()
+	evict := func(key string) {
+		m.do(next.client, "CONFIG SET maxmemory-policy volatile-lru maxmemory 1")
+		soon(t, "the eviction", func() bool { return next.client.Exists(m.ctx, key).Val() == 0 })
+		m.do(next.client, "CONFIG SET maxmemory 0")
+	}
+	m.do(next.client, "SET cached 1 EX 3600")
+	evict("cached")
+	m.do(next.client, "REPLICAOF "+strings.Replace(s.Addr, ":", " ", 1))
+	following := m.following(wayBack("back", s.url))
+	m.do(m.baton(0), "SET volatile 1 EX 3600")
+	m.awaitKey(next.client, "volatile")
+	m.do(s.client, "FAILOVER")
+	runID := next.client.InfoMap(m.ctx, "server").Item("Server", "run_id")
+	soon(t, "the comparison", func() bool {
+		return strings.Contains(fmt.Sprint(next.client.HVals(m.ctx, waysKey).Val()), runID) || following.said("has lost")
+	})
+	m.must(following.stop())
+	m.cli(untilNow(wayBack("back", next.url))...)
+	evict("volatile")
+	m.refuses("evicted", untilNow(wayBack("back", next.url))...)
+}

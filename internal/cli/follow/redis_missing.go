@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+
+	"example.com/baton/internal/cli/redisio"
 )
 
 // Redis counts its evictions, but forgets them in a restart or a failover. So the ways list a primary
@@ -15,33 +17,39 @@ import (
 // with an unlisted one waits for that, and a run that meets one later goes on meanwhile.
 
 type comparison struct {
-	runIDs []string // of the primaries when it began
-	stop   func()
-	done   chan struct{}
-	found  suspects
-	err    error
-}
-
-func (r *redisSink) runIDs() (ids []string) {
-	for _, p := range r.primaries {
-		ids = append(ids, p.RunID)
-	}
-	slices.Sort(ids)
-	return ids
+	evicted map[string]int64 // each primary's count when it began, by run id
+	stop    func()
+	done    chan struct{}
+	found   suspects
+	err     error
 }
 
 func (r *redisSink) hasUnlistedPrimary() bool {
 	for _, w := range r.ways {
-		if slices.ContainsFunc(r.runIDs(), func(id string) bool { _, listed := w.Evicted[id]; return !listed }) {
+		if r.hasPrimaryBesides(w.Evicted) {
 			return true
 		}
 	}
 	return false
 }
 
+func (r *redisSink) hasPrimaryBesides(known map[string]int64) bool {
+	return slices.ContainsFunc(r.primaries, func(p redisio.Primary) bool { _, is := known[p.RunID]; return !is })
+}
+
+// hasEvicted reports whether a primary's count shows that a way has lost keys. One that is new to it may have counted
+// some long ago, so the comparison judges those.
+func (r *redisSink) hasEvicted(w *way, runID string, count int64) bool {
+	before, known := w.Evicted[runID]
+	if !known && r.comparison != nil && !w.Partial {
+		before, known = r.comparison.evicted[runID]
+	}
+	return (known || w.Partial) && count != 0 && count != before // CONFIG RESETSTAT counts from 0 again
+}
+
 // compare sees to it that the present primaries are compared, and reports whether they have been. Its suspects are then in r.missing.
 func (r *redisSink) compare(ctx context.Context, wait bool) (done bool, _ error) {
-	if c := r.comparison; c == nil || !slices.Equal(c.runIDs, r.runIDs()) {
+	if c := r.comparison; c == nil || r.hasPrimaryBesides(c.evicted) {
 		if !r.hasUnlistedPrimary() {
 			return false, nil
 		}
@@ -73,8 +81,11 @@ func (r *redisSink) startComparison(hurry bool) {
 		r.comparison.stop()
 	}
 	ctx, stop := context.WithCancel(r.life)
-	c, s := &comparison{runIDs: r.runIDs(), stop: stop, done: make(chan struct{})}, r.apart()
+	c, s := &comparison{evicted: map[string]int64{}, stop: stop, done: make(chan struct{})}, r.apart()
 	r.comparison, r.missing = c, nil
+	for _, p := range r.primaries {
+		c.evicted[p.RunID] = p.Evicted
+	}
 	maps.DeleteFunc(s.ways, func(database int, _ *way) bool { return r.ways[database].Partial })
 	pause := firstPause
 	if hurry {

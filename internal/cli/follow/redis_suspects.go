@@ -243,7 +243,7 @@ func (r *redisSink) judgeAll(ctx context.Context, stands map[int]stand, last boo
 		}
 		for _, p := range r.primaries {
 			if _, seen := w.Evicted[p.RunID]; !seen && compared && len(r.missing) == 0 && w.Evicted != nil {
-				w.Evicted[p.RunID], changed[w.field()] = 0, w
+				w.Evicted[p.RunID], changed[w.field()] = r.comparison.evicted[p.RunID], w
 			}
 		}
 	}

@@ -248,9 +248,8 @@ func (r *redisSink) checkWays() error {
 		if err != nil {
 			return err
 		}
-		for _, w := range r.ways { // a restart or CONFIG RESETSTAT counts from 0 again
-			evicted := info.Int("evicted_keys")
-			broken = broken || w.Broken || evicted != 0 && evicted != w.Evicted[info["run_id"]]
+		for _, w := range r.ways {
+			broken = broken || w.Broken || r.hasEvicted(w, info["run_id"], info.Int("evicted_keys"))
 		}
 	}
 	if !broken {
