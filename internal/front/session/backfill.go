@@ -28,12 +28,15 @@ func (s *session) backfill(begun *batch, limit int) {
 	}
 	s.lend(max(cap(buf), room), func(thread *scheduler.Job, out *resp.Writer) {
 		scratch := scratches.Get().(*[history.PieceBytes]byte)
+		defer r.place.leave()
 		defer scratches.Put(scratch)
 		defer poison.Fill(scratch[:])
 		out.Buf, rest.out, rest.scratch = slices.Grow(buf, max(0, room-len(buf))), out, scratch[:]
 		rest.disk.Disk, rest.thread = r.disk, thread
 		defer rest.disk.End()
-		r.prefetch(s.Scheduler)
+		if !r.place.wanted() { // prefetching is a job too, which would hold up every batch behind it
+			r.prefetch(s.Scheduler)
+		}
 		r.gather(&rest, true)
 		out.InsertArray(0, rest.events)
 		rest.step()

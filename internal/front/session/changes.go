@@ -257,6 +257,7 @@ func (s *session) changesRead(args [][]byte) bool {
 	}
 	r := s.streams()
 	r.until, r.limit, r.linger = s.request.Now.Add(block), int(limit), linger
+	r.place.until = 0
 	s.op.listens = true
 	s.continueWith(s.poll)
 	return true

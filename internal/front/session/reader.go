@@ -60,6 +60,7 @@ type reader struct {
 	fileless     []*feed // those that have left the queue for want of one
 	retryFilesAt host.Instant
 	lentBytes    int // of the buffer that another thread is filling, which counts against the allowance already
+	place        place
 	share
 }
 
@@ -152,6 +153,7 @@ func (r *reader) closeSnapshot(f *feed) {
 func (r *reader) closeAll() {
 	if r != nil {
 		r.queue = nil
+		r.place.leave()
 		for _, p := range slices.Sorted(maps.Keys(r.feeds)) {
 			r.close(p)
 		}
@@ -194,6 +196,10 @@ func (s *session) poll() (done bool) {
 		s.task.RunBy(r.due)
 		return false
 	}
+	if now < r.place.until && r.place.waiting() {
+		s.task.RunBy(r.place.until)
+		return false
+	}
 	hurry := now >= r.until || len(s.socket.Input()) > 0 || s.eof
 	if due := r.repliedAt.Add(max(r.linger, r.leastLinger())); !hurry && len(r.queue) == 0 && now < due {
 		s.task.RunBy(min(due, r.until))
@@ -217,9 +223,10 @@ func (s *session) poll() (done bool) {
 		r.took = 0
 		s.bookBatch(began)
 	}
-	switch {
-	case len(r.queue) > 0 && b.size() < limit:
-		s.backfill(&b, limit)
+	if len(r.queue) > 0 && b.size() < limit {
+		return s.backfillInTurn(&b, limit)
+	}
+	switch r.place.leave(); {
 	case b.events == 0 && len(r.starved) > 0 && now < r.until.Add(starvedTime) && len(s.socket.Input()) == 0:
 		s.task.RunBy(now.Add(recheckTime))
 		return r.askForStarved(limit) && s.poll()
@@ -260,10 +267,14 @@ func (r *reader) gather(b *batch, mayBlock bool) {
 		f.queued = true
 	}
 	r.queue, r.passedOver = slices.Insert(r.queue, 0, later...), len(later) > 0
-	if b.events > 0 {
-		return
+	if b.events == 0 {
+		r.checkQueue(b)
 	}
-	// An empty batch says that every stream is still open, even if it filled up with records that a consumer never sees.
+}
+
+// checkQueue is for a batch that is empty, which says that every stream is still open. It may
+// have filled up with records that a consumer never sees, or have found no thread.
+func (r *reader) checkQueue(b *batch) {
 	for _, f := range slices.Clone(r.queue) {
 		if f.ended == "" && f.rollback == "" {
 			f.ended = f.Check()

@@ -86,6 +86,7 @@ type Server struct {
 	allowance       *allowance.Allowance
 	encodings       encodings
 	snapshotFiles   snapshotFiles
+	batchLines      [scheduler.Classes]batchLine
 	members         members
 	hub             hub
 	courierSeat     courierSeat
