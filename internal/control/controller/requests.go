@@ -215,8 +215,8 @@ func (d *draft) move(q *admin.Request, result *Result, to *partmap.Node) error {
 		if at = slices.Index(d.m.Names(row), q.From); at < 0 {
 			return fmt.Errorf("%q holds no copy of partition %d", q.From, q.Partition)
 		}
-	} else if at < 0 { // replace a copy in the same zone, so that the zones stay apart, or else the active's
-		at = max(0, slices.IndexFunc(row, func(id partmap.NodeID) bool { return d.m.Node(id) == nil || d.m.Node(id).Zone == to.Zone }))
+	} else if at < 0 {
+		at = d.nearest(row, to)
 	}
 	var rows []partmap.PlanRow
 	if row = slices.Insert(slices.Delete(row, at, at+1), 0, to.ID); !slices.Equal(row, d.m.Plan[q.Partition]) {
@@ -224,6 +224,19 @@ func (d *draft) move(q *admin.Request, result *Result, to *partmap.Node) error {
 	}
 	d.adopt(q, result, nil, rows)
 	return nil
+}
+
+// nearest returns the place in a row that a node should take, so that the copies stay apart: one on its machine, or else
+// in its zone, or else the active's.
+func (d *draft) nearest(row []partmap.NodeID, to *partmap.Node) int {
+	nearness := func(id partmap.NodeID) uint {
+		n := d.m.Node(id)
+		if n == nil {
+			return 1
+		}
+		return oneIf(n.Zone == to.Zone) + oneIf(n.Zone == to.Zone && n.Machine == to.Machine)
+	}
+	return slices.Index(row, slices.MaxFunc(row, func(a, b partmap.NodeID) int { return cmp.Compare(nearness(a), nearness(b)) }))
 }
 
 func (d *draft) remove(q *admin.Request, n *partmap.Node) error {
