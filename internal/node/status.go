@@ -188,13 +188,12 @@ func describePartition(m *partmap.Map, p int, info *partition.Info, nodes map[pa
 	if lost := m.LossEpoch(record.PartitionID(p)); m.RestoredEpoch == 0 || lost != m.RestoredEpoch+1 {
 		row.Recovered = uint32(lost)
 	}
-	var absent []string
 	pending := slices.Clone(e.Pending)
 	for _, member := range e.Set {
 		node, live := nodes[member.Node], m.Live(member)
 		switch row.Settled = row.Settled && live && slices.Contains(plan, member.Node); {
 		case node == nil || !node.Up:
-			absent = append(absent, m.Name(member.Node))
+			row.Absent = append(row.Absent, m.Name(member.Node))
 		case !live:
 			pending = append(pending, member.Node)
 		case member == e.Active:
@@ -216,8 +215,8 @@ func describePartition(m *partmap.Map, p int, info *partition.Info, nodes map[pa
 		row.Problem = "its active does not answer, or is about to change"
 	case e.Active.IsPlaceholder():
 		row.Problem = "the voters may have lost part of the map, so it does not say who has the saved writes: waiting for baton recover"
-	case len(absent) > 0:
-		row.Problem = "no member is left: waiting for " + strings.Join(absent, ", ") + " to come back, or for baton recover"
+	case len(row.Absent) > 0:
+		row.Problem = "no member is left: waiting for " + strings.Join(row.Absent, ", ") + " to come back, or for baton recover"
 	default:
 		row.Problem = "no member is left: comparing the restarted nodes' copies; if all are empty or damaged, waiting for baton recover"
 	}

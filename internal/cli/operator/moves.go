@@ -90,7 +90,7 @@ func progress(req admin.Request, status *admin.Status) (line string, done bool) 
 
 func copiesOn(status *admin.Status, node string) (n int) {
 	for _, p := range status.AllPartitions() {
-		if p.Active == node || slices.Contains(p.Replicas, node) || slices.Contains(p.Pending, node) {
+		if p.Active == node || slices.Contains(slices.Concat(p.Replicas, p.Pending, p.Absent), node) {
 			n++
 		}
 	}

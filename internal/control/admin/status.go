@@ -103,7 +103,8 @@ type Partition struct {
 	Active   string   `json:"active"`
 	Replicas []string `json:"replicas"`
 	Pending  []string `json:"pending"`
-	Seq      uint64   `json:"seq"` // the last saved change
+	Absent   []string `json:"absent,omitempty"` // nodes of its set that are down, and that it still counts on
+	Seq      uint64   `json:"seq"`              // the last saved change
 	Serving  bool     `json:"serving"`
 	Problem  string   `json:"problem,omitempty"` // why it is not serving
 	Plan     []string `json:"plan"`              // where its copies belong, active first
