@@ -30,8 +30,8 @@ func unacknowledged(fd int) (bytes int, err error) {
 	return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE)
 }
 
-// resends is not known on macOS.
-func resends(int) int { return 0 }
+// stuck is not known on macOS.
+func stuck(int) bool { return false }
 
 // silence is not known on macOS.
 func silence(int) time.Duration { return 0 }

@@ -40,11 +40,18 @@ func silence(fd int) time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
-// resends counts the timeouts since the last acknowledgement of new data. Probes of a closed window are not among them.
-func resends(fd int) int {
+// stuck reports that the kernel has resent twice in vain.
+func stuck(fd int) bool {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
+	return err == nil && lostResends(info) >= 2
+}
+
+// lostResends counts the timeouts since the last acknowledgement of new data, apart from one whose resend may still be
+// answered. Probes of a closed window are not among them.
+func lostResends(info *unix.TCPInfo) int {
+	waited, trip := time.Duration(info.Last_data_sent)*time.Millisecond, time.Duration(info.Rtt+4*info.Rttvar)*time.Microsecond
+	if info.Retransmits > 0 && waited <= trip {
+		return int(info.Retransmits) - 1
 	}
 	return int(info.Retransmits)
 }

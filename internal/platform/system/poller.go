@@ -267,7 +267,7 @@ func (s *socket) Delivered() bool {
 	return err != nil || bytes == 0
 }
 
-func (s *socket) Stuck() bool { return resends(s.fd) >= 2 }
+func (s *socket) Stuck() bool { return stuck(s.fd) }
 
 func (s *socket) Silence() time.Duration { return silence(s.fd) }
 
