@@ -11,7 +11,7 @@
 | Writes stalled for 3 to 4 s in the status page's test | Its load, without the browser, through 12 kills and returns | The slowest of 33,862 writes took 57 ms |
 
 **The false alarms.** Both came with timeouts still at their resting 50 ms, and a node silent for about 100 ms on a core that it shared with seven others. Until it answers, that is a freeze, so only a longer `failure-timeout` avoids the first.
-Those that keep coming [raise the timeout](hiccups-failed-nodes-over-for-ever.md).
+`e2e/known/burst_fails_a_live_node_over.py` shows the first, with busy loops on a node's core. Those that keep coming [raise the timeout](hiccups-failed-nodes-over-for-ever.md).
 
 **The 11.5 s** is 6 s of cut and 3.3 s of loading and recovery, which leaves about 2 s unexplained. Nothing here sets databases apart. A power cut resets no connection, as a kill does, so a client's retransmissions may account for it.
 
