@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -75,4 +77,24 @@ func TestANodeThatReturnsAfterRecoverFollowsTheOthers(t *testing.T) {
 	o.moveAll(missing.Name)
 	o.bounceAll()
 	o.wantAll("kept")
+}
+
+func TestRecoverStartsAClusterWithNoRaftFileLeft(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 4, Partitions: 4})
+	o, missing := operate(t, c), c.Node(3)
+	o.setAll("kept")
+	testcluster.KillAtOnce(c.Nodes()...)
+	for _, n := range c.Nodes()[:3] {
+		o.must(os.Remove(filepath.Join(n.Dir, "raft")))
+		o.must(n.Restart(o.ctx))
+	}
+	o.await("three nodes answer", func(s *admin.Status) bool {
+		return len(slices.DeleteFunc(slices.Clone(s.Nodes), func(n admin.Node) bool { return !n.Up })) == 3
+	})
+	o.says("recovered 4 partitions", "recover", "--yes")
+	o.must(missing.Restart(o.ctx))
+	o.wantAll("kept")
+	o.setAll("later")
+	o.bounceAll()
+	o.wantAll("later")
 }

@@ -27,7 +27,7 @@ The family `recovery` takes a minority of the voters away, and gives others old 
 - a saved write is given up only if every member that still had it is down at that moment;
 - once all serves again, no new line or forced recovery is needed, whoever returns, and the checker's rules hold for all that follows.
 
-It found [six bugs](bugs/forced-votes-in-the-simulator.md). It also showed a copy from an old disk bringing back a write that had been abandoned, and so refused. Nothing is left to tell that from a saved one, so in this family alone the checker allows it.
+It found [six bugs](bugs/forced-votes-in-the-simulator.md). It also showed a copy from an old disk bringing back a write that had been abandoned, and so refused. Nothing is left to tell that from a saved one, so in this family alone the checker allows it: only in that partition, and among the changes that a later branch had abandoned.
 
 ## Costs and limits
 
@@ -35,4 +35,4 @@ After a forced vote all partitions stop until the operator's second answer, and 
 Epochs grow to the number of seconds since 2026, and node ids by 4,096. If two recoveries start from the same old map, the second outnumbers the first only if the clock is right,
 and the first line had fewer epochs in any one partition than seconds passed between them.
 A node that joined after the recovered map counts as removed, whatever copies it has, and keeps its folder.
-If no voter that is up has a Raft file there is no map to renew (`e2e/known/no_raft_file_left.py`).
+If no voter that is up has a Raft file, the line starts from [a made-up map](bugs/no-map-left.md).

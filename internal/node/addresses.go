@@ -57,7 +57,7 @@ func (m *member) saveClaim(c peer.Claim, saved func()) {
 	m.saveAddresses()
 }
 
-// saveAddresses writes the identity file if the voters or any address have changed.
+// saveAddresses writes the identity file if the settings, the voters or any address have changed.
 func (m *member) saveAddresses() {
 	s, view, book := &m.saved, m.view.Load(), &m.endpoint.Book
 	if s.saving {
@@ -71,7 +71,7 @@ func (m *member) saveAddresses() {
 	claims, edition := book.Since(0)
 	if id.Claims = claims; claimed != nil {
 		id.Claims = append(id.Claims, s.claim)
-	} else if edition == s.edition && slices.EqualFunc(id.Directory.Nodes, s.Directory.Nodes, func(a, b *partmap.Node) bool {
+	} else if edition == s.edition && id.Directory.Settings == s.Directory.Settings && slices.EqualFunc(id.Directory.Nodes, s.Directory.Nodes, func(a, b *partmap.Node) bool {
 		return a.PeerAddr == b.PeerAddr && a.Voter == b.Voter
 	}) {
 		return

@@ -38,8 +38,9 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	}
 	switch q.Op {
 	case admin.OpVote:
-		m.agent.Vote()
-		return nil, nil
+		return m.agent.Vote(), nil
+	case admin.OpRemap:
+		return nil, m.agent.Remap()
 	case admin.OpScrub:
 		return m.scrub(q.Pass), nil
 	case admin.OpStatus:

@@ -188,3 +188,23 @@ func TestDeletingKeysBringsAStarvedNodeBack(t *testing.T) {
 	f.await("whole again", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled && s.Healthy })
 	f.writeKeys("key", 16)
 }
+
+func TestADiskIsGivenTheSmallKeysThatFitOnIt(t *testing.T) {
+	f := newFleet(t, 4, 1)
+	f.world.ShortIO = 0
+	s := f.awaitSettled()
+	for n := range 100 {
+		f.want("", "EVAL", "for i = 1, 2000 do redis.call('SET', KEYS[1] .. i, 1) end return 1", "1", fmt.Sprintf("{a}%d:", n))
+	}
+	f.run(3 * time.Second)
+	spare := f.nodes[slices.IndexFunc(f.nodes, func(n *fleetNode) bool { return !slices.Contains(s.Partitions[0].Plan, n.Name) })]
+	disk := spare.machine.Disk()
+	// That is room for two snapshots and the history, but would not be if a snapshot were as large as the keys in memory.
+	disk.Capacity = disk.Used() + spare.Keeper().Journal.Size()*3/2 + 2*f.awaitSettled().Partitions[0].MemoryBytes
+	f.run(5 * time.Second)
+	if err := f.operate(admin.Request{Op: admin.OpMove, Node: spare.Name}); err != nil {
+		t.Fatal(err)
+	}
+	f.await("moved", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Healthy && s.Settled && s.Partitions[0].Active == spare.Name })
+	f.want("+OK", "SET", "{a}more", "v")
+}

@@ -15,7 +15,6 @@ Following the peers' pace at up to 5% while active was tried too. Drifting clock
 
 The simulator had hidden such faults. It let keys expire 250 ms early, and with drift also 5% of the whole run, and it raised `ClockStep` to a minute. It now allows 1.5% of the lifetime and 3 ms, with `ClockStep` as it ships.
 
-**What is left.** Clocks that drift by 2.4% outrun a slew of 1%, so nodes that stay active get further apart than the 250 ms that a new active makes up for. About one `gateway` seed in fifty then ended a hold early.
-Seeds with drift therefore also allow that drift, and as much as the clocks were seen to differ, or 5% of the run if all of a partition's members restarted. Real clocks drift by under 0.05%.
+Clocks that drift faster than the slew can follow have [their own entry](drift-ended-holds-early.md).
 
 **Cost.** None measured.

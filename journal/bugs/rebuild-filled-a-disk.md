@@ -12,4 +12,4 @@ Stopping a fill at the limit was rejected. A node that restarts in a full cluste
 
 **Tests.** `TestARebuildLeavesADiskItsReserve`, `TestAStarvedNodeGetsItsRolesBackThoughTheDataHasGrown`.
 
-**Cost and limits.** Reports carry one more field. The estimate goes by the keys' size in memory, which for small keys is more than on disk, so a disk may be left out although the copy would have fitted: a tester's emptied node was not refilled on a disk of twice the keys' memory. That is open, and `e2e/known/small_keys_seem_not_to_fit.py` shows it. Nodes would have to report their snapshots' true sizes. Sizes are not reported while they are under a 200th of both the memory and the disk of the nodes that hold them. History that `hold-history` keeps is counted as if it could go. A partition that cannot serve without the copy takes it in any case.
+**Cost and limits.** Reports carry one more field. At first the estimate went by the keys' size in memory, which [left disks out](small-keys-seemed-not-to-fit.md). Sizes are not reported while they are under a 200th of both the memory and the disk of the nodes that hold them. History that `hold-history` keeps is counted as if it could go. A partition that cannot serve without the copy takes it in any case.

@@ -89,7 +89,7 @@ func (c *Conn) Confirm(ctx context.Context, cluster string) error {
 }
 
 // DoAt sends a request to one node of a status, if its address still leads to that cluster.
-func (c *Client) DoAt(ctx context.Context, n admin.Node, req admin.Request) error {
+func (c *Client) DoAt(ctx context.Context, n admin.Node, req admin.Request, result any) error {
 	conn, err := c.Dial(ctx, n.Addr)
 	if err != nil {
 		return err
@@ -98,5 +98,5 @@ func (c *Client) DoAt(ctx context.Context, n admin.Node, req admin.Request) erro
 	if err := conn.Confirm(ctx, n.Cluster); err != nil {
 		return err
 	}
-	return conn.do(ctx, req, nil)
+	return conn.do(ctx, req, result)
 }

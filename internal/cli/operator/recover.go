@@ -118,21 +118,31 @@ func checkMajority(status *admin.Status) error {
 }
 
 func (o *Operator) vote(ctx context.Context, status *admin.Status) error {
-	failures := make([]error, len(status.Nodes))
+	failures, voters := make([]error, len(status.Nodes)), make([]admin.Voter, len(status.Nodes))
 	var asking sync.WaitGroup
 	for i, n := range status.Nodes {
-		asking.Go(func() { failures[i] = o.Client.DoAt(ctx, n, admin.Request{Op: admin.OpVote}) })
+		asking.Go(func() { failures[i] = o.Client.DoAt(ctx, n, admin.Request{Op: admin.OpVote}, &voters[i]) })
 	}
 	asking.Wait()
-	for i, err := range failures {
-		if err != nil {
-			o.printf("%s was not told: %s\n", Printable(status.Nodes[i].Name), Printable(err.Error()))
+	var up []admin.Node
+	var left []admin.Voter
+	for i, n := range status.Nodes {
+		if err := failures[i]; err != nil {
+			o.printf("%s was not told: %s\n", Printable(n.Name), Printable(err.Error()))
+		}
+		if n.Up || failures[i] == nil { // one that is up and gave no answer may have a map
+			up, left = append(up, n), append(left, voters[i])
 		}
 	}
 	if !slices.Contains(failures, nil) {
 		return errors.New("no node could be told to vote")
 	}
-	return nil
+	i := admin.Remapper(left)
+	if i < 0 {
+		return nil
+	}
+	o.printf("No node that answers has the map, so %s makes a new one.\n", Printable(up[i].Name))
+	return o.Client.DoAt(ctx, up[i], admin.Request{Op: admin.OpRemap}, nil)
 }
 
 func (o *Operator) describe(losses []admin.Loss) {

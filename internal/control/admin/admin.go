@@ -38,9 +38,30 @@ const (
 	OpCopies    Op = "copies"    // []Move: sets Copies and, unless it is zero, MinCopies
 	OpDatabase  Op = "database"  // gives Database its copies if it is unused, and sets its MemoryLimit if there is one
 	OpRecover   Op = "recover"   // []Loss: restarts waiting partitions from the best copy that answers
-	// OpVote tells the node that was asked to vote without the reports that a restart needs.
+	// OpVote tells the node that was asked to vote without the reports that a restart needs. It returns a Voter.
 	OpVote Op = "vote"
+	// OpRemap tells the node that was asked to make a new map, since none that is up has one.
+	OpRemap Op = "remap"
 )
+
+// Voter is what a node has left to go by.
+type Voter struct {
+	NoMap bool   `json:"no_map,omitempty"`
+	Epoch uint32 `json:"epoch,omitempty"` // the highest in its copies' logs, if it has no map
+}
+
+// Remapper returns which of the nodes that are up should get an OpRemap, or -1 if one has a map.
+func Remapper(voters []Voter) int {
+	best := -1
+	for i, v := range voters {
+		if !v.NoMap {
+			return -1
+		} else if best < 0 || v.Epoch > voters[best].Epoch {
+			best = i
+		}
+	}
+	return best
+}
 
 // Request is one operation.
 type Request struct {

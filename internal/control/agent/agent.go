@@ -176,9 +176,6 @@ func (a *Agent) StartStopping() {
 	})
 }
 
-// Vote ends this node's wait for reports after a restart.
-func (a *Agent) Vote() { a.Loop.Do(a.group.Vote) }
-
 func (a *Agent) run() {
 	if a.ranAt == 0 {
 		return
@@ -225,7 +222,7 @@ func (a *Agent) runBy(due host.Instant) {
 func (a *Agent) newTick(now host.Instant) partition.Tick {
 	return partition.Tick{
 		Now: now, NowMs: a.Clock.NowMs(now), Map: a.view(), Random: a.host.Random(), Full: a.full, Doubted: a.doubted, Slack: a.Slack(),
-		Ahead: a.Timing.RestRound + a.Timing.RestBeat, Room: a.room,
+		Ahead: a.Timing.RestRound + a.Timing.RestBeat, Room: a.room, Clock: a.clockOf,
 	}
 }
 

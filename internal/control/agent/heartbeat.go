@@ -42,6 +42,7 @@ type heartbeats struct {
 	lastTrip time.Duration // which is the most that it can have been on its way
 	echo     host.Instant  // the newest Asked that it has echoed
 	redialAt host.Instant
+	steady   [2]peerClock // its present run's, and its last one's
 }
 
 func (a *Agent) newBeat(now host.Instant) beat {
@@ -99,6 +100,7 @@ func (a *Agent) heardBeat(p *contact, b *beat, room int64, now host.Instant) {
 	}
 	p.last, p.room, p.lastBy, p.lastAt = *b, room, p.caller.Member, now
 	p.lastTrip = max(now.Sub(b.Echo)-b.Held, 0)
+	a.readPeerClock(p)
 	heard := detect.Heartbeat{Next: b.Next, Vitals: b.Vitals}
 	if b.EchoBoot == a.self.Boot && b.Echo > p.echo {
 		heard.Asked, heard.Trip, p.echo = b.Echo, now.Sub(b.Echo)-b.Held, b.Echo

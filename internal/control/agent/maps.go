@@ -125,6 +125,12 @@ func (a *Agent) publish(now host.Instant) {
 	a.flushAll() // telling this node's copies may take milliseconds, in which the others can tell their own
 	a.Map.Store(m)
 	epochs, plans := m.Diff(old)
+	if m.Line != old.Line { // an entry may be new though its epoch is not: see Entry.Supplants
+		epochs = nil
+		for p := range m.Used() {
+			epochs = append(epochs, record.PartitionID(p))
+		}
+	}
 	a.Copies.SetMap(m, epochs, a.Links.Outlet, now)
 	t := a.newTick(now)
 	for _, p := range epochs {

@@ -63,7 +63,7 @@ func (a *Agent) forgottenCopies() (answers []partition.Answer) {
 	}
 	for p := record.PartitionID(m.Partitions); int(p) < len(m.Entries); p++ {
 		c, _ := a.Copies.Find(p)
-		if c == nil || m.Entries[p].Epoch != 0 {
+		if c == nil || m.Entries[p].Epoch != 0 || c.Void() {
 			continue
 		}
 		if at := c.Marks(); at.Last > 0 {

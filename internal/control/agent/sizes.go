@@ -27,21 +27,22 @@ func (h *holdings) memory(limit, disk int64, now host.Instant) controller.Memory
 		return s.Memory
 	}
 	s.measuredAt, s.Weights = now, h.weigh(limit, now)
-	told := make(map[int]int64, len(s.Copies))
+	told := make(map[int]controller.CopySize, len(s.Copies))
 	for _, c := range s.Copies {
-		told[int(c.Partition)] = c.Bytes
+		told[int(c.Partition)] = c
 	}
 	var copies []controller.CopySize
 	var drift int64
 	for _, c := range h.held {
-		if bytes := c.SnapshotNeed().DataBytes; bytes > 0 {
+		if n := c.SnapshotNeed(); n.DataBytes > 0 {
 			was := told[int(c.ID())]
 			delete(told, int(c.ID()))
-			copies, drift = append(copies, controller.CopySize{Partition: c.ID(), Bytes: bytes}), drift+max(bytes-was, was-bytes)
+			copies = append(copies, controller.CopySize{Partition: c.ID(), Bytes: n.DataBytes, SnapshotBytes: n.NextBytes})
+			drift += max(n.DataBytes-was.Bytes, was.Bytes-n.DataBytes, n.NextBytes-was.SnapshotBytes, was.SnapshotBytes-n.NextBytes)
 		}
 	}
 	for _, gone := range told {
-		drift += gone
+		drift += gone.Bytes
 	}
 	if drift > limit/200 || drift > disk/200 && drift > leastDrift {
 		s.Copies = copies

@@ -22,6 +22,7 @@ import (
 type lines struct {
 	doubted bool // this node votes, or has voted, without its reports
 	toldAt  map[partmap.NodeID]host.Instant
+	standIn *partmap.Map // see StartFrom
 }
 
 // line is that of the node's log. Its view may be in a later one already.
@@ -73,10 +74,31 @@ func (g *Group) renewIfDoubted() bool {
 	if view := g.View(); view.Index > last.Index {
 		last = view
 	}
-	first := last.Renewed(max(g.raft.BasicStatus().GetTerm(), last.Term), g.Host.Wall())
+	g.renew(last)
+	return true
+}
+
+// StartFrom has a node with no map start a line from a made-up one, with no election, since no voter could stand.
+// An operator's tool tells just one node, after all have been told to Vote.
+func (g *Group) StartFrom(standIn *partmap.Map) {
+	g.standIn = standIn
+	g.Wake.Post()
+}
+
+// renewStandIn does that, unless a map has come meanwhile. It reports whether it has.
+func (g *Group) renewStandIn() bool {
+	last := g.standIn
+	if g.standIn = nil; last == nil || g.current != nil || g.View().Index != 0 {
+		return false
+	}
+	g.renew(last)
+	return true
+}
+
+func (g *Group) renew(last *partmap.Map) {
+	first := last.Renewed(max(g.raft.BasicStatus().GetTerm(), last.Term, 1), g.Host.Wall())
 	g.Log.Warn("the map may be out of date, so every partition waits for baton recover", "last_map", last.Index, "map", first.Index)
 	g.enterLine(first, func() { g.Applied(first, nil) })
-	return true
 }
 
 // adoptLine replaces the log by the node's newest map, if that is of a later line. It reports whether it has.

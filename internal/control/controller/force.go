@@ -59,6 +59,7 @@ func (d *draft) forceRecovery(dryRun bool) ([]admin.Loss, error) {
 		}
 	}
 	losses = append(losses, d.recoverForgotten(all, dryRun)...)
+	d.giveUpUnused()
 	if awaited && len(losses) == 0 {
 		return nil, admin.ErrRetry
 	}
@@ -101,6 +102,18 @@ func (d *draft) recoverForgotten(all map[record.PartitionID]*news, dryRun bool) 
 		d.Changes = append(d.Changes, partmap.Change{Partition: p, Entry: d.recovered(p, fenced, best.from, partmap.ForcedRecovery)})
 	}
 	return losses
+}
+
+// giveUpUnused voids the copies that missing nodes may have of the other databases, if this command ends the wait for them.
+func (d *draft) giveUpUnused() {
+	if !d.m.AwaitsRecovery() || !d.forced[0] {
+		return
+	}
+	for database := 1; database < partmap.Databases; database++ {
+		if p := d.m.PartitionOfDatabase(database); d.m.Entries[p].Epoch == 0 && !d.forced[p] {
+			d.changeDatabase(database, func(is *partmap.Database) { is.GivenUp = d.m.LineEpoch })
+		}
+	}
 }
 
 func answered(answers []answer, id partmap.NodeID) bool {

@@ -22,11 +22,12 @@ type Memory struct {
 	Weights []Weight `cbor:",omitempty"`
 }
 
-// CopySize is the memory that one copy takes.
+// CopySize is what one copy takes, in memory and as a snapshot.
 type CopySize struct {
-	_         struct{} `cbor:",toarray"`
-	Partition record.PartitionID
-	Bytes     int64
+	_             struct{} `cbor:",toarray"`
+	Partition     record.PartitionID
+	Bytes         int64
+	SnapshotBytes int64
 }
 
 // withLimits gives the nodes that are up the limits that they report.
@@ -57,7 +58,11 @@ func (d *draft) memory() placement.Memory {
 		}
 		m.Has[p], m.Serving[p] = ids, ids
 	}
-	d.eachCopy(func(_ partmap.NodeID, c CopySize) { m.Bytes[c.Partition] = max(m.Bytes[c.Partition], c.Bytes) })
+	m.SnapshotBytes = make([]int64, n)
+	d.eachCopy(func(_ partmap.NodeID, c CopySize) {
+		p := c.Partition
+		m.Bytes[p], m.SnapshotBytes[p] = max(m.Bytes[p], c.Bytes), max(m.SnapshotBytes[p], c.SnapshotBytes)
+	})
 	d.eachCopy(func(id partmap.NodeID, c CopySize) {
 		if p := c.Partition; c.Bytes >= m.Bytes[p]/8*7 && !slices.Contains(m.Has[p], id) {
 			m.Has[p] = append(m.Has[p], id)

@@ -29,6 +29,8 @@ type Database struct {
 	Heavy bool `cbor:",omitempty"`
 	// MemoryLimit is the size at which it refuses writes that add data, or 0.
 	MemoryLimit int64 `cbor:",omitempty"`
+	// GivenUp is the first epoch of the last line whose recovery found no copy of it. Any copy from before that is void.
+	GivenUp record.Epoch `cbor:",omitempty"`
 }
 
 // DatabaseRow replaces what the map knows of a database.

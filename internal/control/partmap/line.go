@@ -56,6 +56,12 @@ func (m *Map) Renewed(term uint64, wall time.Time) *Map {
 // AwaitsRecovery reports that a new line has had no forced recovery yet. A database that it takes for unused may have copies.
 func (m *Map) AwaitsRecovery() bool { return m.Line != 0 && m.Entries[0].Active.IsPlaceholder() }
 
+// Supplants reports that both entries start a line, in the same epoch, and that e's is the later line. Two leaders can
+// each start one within a second, from different maps.
+func (e *Entry) Supplants(was *Entry) bool {
+	return e.Epoch == was.Epoch && e.Index > was.Index && e.Active.IsPlaceholder() && was.Active.IsPlaceholder()
+}
+
 // IsPlaceholder reports that a member only keeps a place in its set. Its node is not known to hold the saved writes, so
 // it is never live, and its answer does not count towards a recovery. It is replaced when its node is admitted.
 func (m Member) IsPlaceholder() bool { return m.Boot == 0 }

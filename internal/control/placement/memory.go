@@ -26,6 +26,8 @@ const giveDiskPercent, keepDiskPercent = 90, 100
 type Memory struct {
 	// Bytes is the size of one copy of each partition.
 	Bytes []int64
+	// SnapshotBytes is the size of a snapshot of each. It is needed only if a node's disk is known.
+	SnapshotBytes []int64
 	// Has lists, for each partition, the nodes that hold a copy already, so that planning one there takes no more
 	// memory.
 	Has [][]partmap.NodeID
@@ -38,21 +40,29 @@ type Room struct {
 	Memory
 	nodes   map[partmap.NodeID]Node
 	load    map[partmap.NodeID]int64
-	counted [][]partmap.NodeID // by partition, beside Has
+	files   map[partmap.NodeID]int64 // the snapshots of that load
+	counted [][]partmap.NodeID       // by partition, beside Has
 }
 
 // NewRoom starts from what the nodes have.
 func NewRoom(nodes []Node, m Memory) *Room {
 	r := &Room{Memory: m, nodes: map[partmap.NodeID]Node{}, load: map[partmap.NodeID]int64{}, counted: make([][]partmap.NodeID, len(m.Bytes))}
+	r.files = map[partmap.NodeID]int64{}
 	for _, n := range nodes {
 		r.nodes[n.ID] = n
 	}
 	for p, ids := range m.Has {
 		for _, id := range ids {
-			r.load[id] += m.Bytes[p]
+			r.add(id, p)
 		}
 	}
 	return r
+}
+
+func (r *Room) add(id partmap.NodeID, p int) {
+	if r.load[id] += r.Bytes[p]; r.nodes[id].Disk != 0 {
+		r.files[id] += r.SnapshotBytes[p]
+	}
 }
 
 // With returns what a node would hold with a copy of partition p.
@@ -77,7 +87,7 @@ func (r *Room) FitsDisk(id partmap.NodeID, p int) bool { return r.fitsDisk(id, p
 
 func (r *Room) fitsDisk(id partmap.NodeID, p int, percent int64) bool {
 	room := r.nodes[id].Disk
-	return room == 0 || r.Bytes[p] == 0 || r.holds(id, p) || r.With(id, p)*3/2+r.Bytes[p] <= room/100*percent
+	return room == 0 || r.Bytes[p] == 0 || r.holds(id, p) || (r.files[id]+r.SnapshotBytes[p])*3/2+r.SnapshotBytes[p] <= room/100*percent
 }
 
 // FitsInNeed is Fits for a partition that cannot serve without the copy.
@@ -91,7 +101,8 @@ func (r *Room) fits(id partmap.NodeID, p int, percent int64) bool {
 // Count notes that a node is to get a copy of partition p.
 func (r *Room) Count(id partmap.NodeID, p int) {
 	if !r.holds(id, p) {
-		r.load[id], r.counted[p] = r.With(id, p), append(r.counted[p], id)
+		r.add(id, p)
+		r.counted[p] = append(r.counted[p], id)
 	}
 }
 

@@ -74,7 +74,11 @@ func (c *Copy) apply() {
 		if run, last := e.Run, e.Last; c.tooLong(len(run)) {
 			c.putAside(func() func() {
 				err := data.ApplyRun(run)
-				return func() { c.finishApplying(last, err) }
+				return func() {
+					if c.finishApplying(last, err); c.follow != nil {
+						c.follow.gain(len(run))
+					}
+				}
 			})
 			return
 		}

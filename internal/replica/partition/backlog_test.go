@@ -2,6 +2,7 @@ package partition_test
 
 import (
 	"testing"
+	"time"
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/replica/partition"
@@ -62,15 +63,9 @@ func TestWritesWaitForAReplicaThatIsFarBehindInApplying(t *testing.T) {
 	want(t, "a write, once the replica has caught up", a.admits(true), partition.Go)
 }
 
-func TestACopyIsNotAdmittedWhileItIsFarBehindInApplying(t *testing.T) {
-	k, a, b, c := startWithLongRecords(t)
-	for range 40 {
-		a.writeLong()
-		k.settle(a, b)
-	}
-	k.epoch(partmap.Created, set(a, b), c)
+func (k *cluster) runWithoutLongWorkOf(c *node, nodes ...*node) {
 	for range 12 {
-		for _, step := range k.round(a, b, c) {
+		for _, step := range k.round(nodes...) {
 			held := c.longWork
 			c.longWork = nil
 			step()
@@ -78,8 +73,63 @@ func TestACopyIsNotAdmittedWhileItIsFarBehindInApplying(t *testing.T) {
 			c.longWork = append(held, c.longWork...)
 		}
 	}
+}
+
+func TestACopyIsNotAdmittedWhileItIsFarBehindInApplying(t *testing.T) {
+	k, a, b, c := startWithLongRecords(t)
+	for range 40 {
+		a.writeLong()
+		k.settle(a, b)
+	}
+	k.epoch(partmap.Created, set(a, b), c)
+	k.runWithoutLongWorkOf(c, a, b, c)
 	want(t, "proposals", len(a.duties.Proposals), 0)
 	want(t, "a write", a.admits(true), partition.Go)
 	k.settle(a, b, c)
 	want(t, "proposals, once it has caught up", len(a.duties.Proposals), 1)
+}
+
+func TestAPendingCopyGainsOnWritesThatComeAsFastAsItAppliesThem(t *testing.T) {
+	k, a, b, c := startWithLongRecords(t)
+	for range 40 {
+		a.writeLong()
+		k.settle(a, b)
+	}
+	k.epoch(partmap.Created, set(a, b), c)
+	offerWrite := func() {
+		var txn partition.Txn
+		if a.Begin(&txn, 0, true, a.request(new(bell))).Outcome == partition.Go {
+			txn.Tx.SetString([]byte("long"), make([]byte, 17_000), 0) // a backlog by itself
+			want(t, "a commit", txn.Commit(false, new(partition.Gate)), nil)
+		}
+		for range 4 {
+			k.exchange(a, b)
+			b.tick()
+			a.work()
+			b.work()
+		}
+	}
+	k.runWithoutLongWorkOf(c, a, b, c)
+	want(t, "proposals", len(a.duties.Proposals), 0)
+	for rounds := 0; len(a.duties.Proposals) == 0; rounds++ {
+		if rounds == 12 {
+			t.Fatal("the copy is never admitted")
+		}
+		k.exchange(a, b, c)
+		offerWrite()
+		k.exchange(a, b, c)
+		if c.tick(); len(c.longWork) > 0 {
+			one := c.longWork[0]
+			c.longWork = c.longWork[1:]
+			one()
+		}
+		k.exchange(a, b, c)
+		if a.admits(true) == partition.Wait { // a copy that fails now holds writes back only briefly
+			soon := a.request(new(bell))
+			soon.Now = soon.Now.Add(300 * time.Millisecond)
+			var txn partition.Txn
+			want(t, "a write after the pause", a.Begin(&txn, 0, true, soon).Outcome, partition.Go)
+			txn.Abort(false)
+		}
+	}
 }

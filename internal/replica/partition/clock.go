@@ -1,16 +1,18 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
+	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 )
 
 const (
-	// mostLagMs is how far a new active's time may start behind its node's clock. Keys can expire that much late.
+	// mostLagMs is how far a new active's time may start behind its predecessor's. Keys can expire that much late.
 	mostLagMs = 250
 	// A lag shrinks by one millisecond in every lagRatio.
 	lagRatio = 200
@@ -22,34 +24,74 @@ const (
 // that much. But a record cannot arrive before it was stamped, so the last record that a copy was sent shows a time
 // that its active had reached. When the copy takes over it counts on from there, and slowly catches up with its own
 // node's clock. The branch record says when it will have, so that a copy which has restarted goes on with the same lag.
+//
+// That record may have been delayed, or be days old, so it is believed only within bounds. Those come from what the
+// heartbeats have shown of the predecessor's clock, which drift can put any distance from this node's.
 type clock struct {
-	heardMs int64        // the time of the last record from an active
-	heardAt host.Instant // when it came, or 0 if this copy has led since
-	lagMs   int64        // behind the node's clock, as of since
+	from    partmap.Member // the active that wrote the log's last branch record, if the copy has followed it
+	heardMs int64          // the time of the last record from an active
+	heardAt host.Instant   // when it came, or 0 if this copy has led since
+	lagMs   int64          // behind the node's clock, as of since
 	since   host.Instant
 }
 
 // takeOver sets a new active's time. If the log is far ahead of the node's clock, time counts on from the log's end.
 // Standing still until the clock caught up would keep every key from expiring.
-func (c *Copy) takeOver(nodeMs int64, now host.Instant) {
-	if k := &c.clock; k.heardAt != 0 {
-		ahead := nodeMs - k.heardMs - now.Sub(k.heardAt).Milliseconds()
-		*k = clock{lagMs: min(max(ahead, 0), mostLagMs), since: now}
-	} else if k.since == 0 {
-		left := (c.log.branch.LevelMs - nodeMs + lagRatio - 1) / lagRatio
-		*k = clock{lagMs: min(max(left, 0), mostLagMs), since: now}
+func (c *Copy) takeOver(t *Tick) {
+	nodeMs, now := t.NowMs, t.Now
+	switch k := &c.clock; {
+	case k.heardAt != 0 || k.from != (partmap.Member{}):
+		least, most := c.lagBounds(t)
+		ahead := least
+		if k.heardAt != 0 {
+			ahead = nodeMs - k.heardMs - now.Sub(k.heardAt).Milliseconds()
+		}
+		*k = clock{lagMs: min(max(ahead, least), most), since: now}
+	case k.since == 0:
+		*k = clock{lagMs: max(lagAt(c.log.branch.LevelMs, nodeMs), 0), since: now}
 	}
 	if c.log.timeMs > nodeMs-min(c.clock.lag(now), 0)+mostLagMs {
 		c.clock = clock{lagMs: nodeMs - c.log.timeMs, since: now}
 	}
 }
 
-// levelMs is what the node's clock will show when no lag is left, or 0 if there is none.
+// lagBounds says how far the predecessor's time can be behind this node's clock. While the nodes' clocks are in step,
+// that is at most mostLagMs, however many actives there have been.
+func (c *Copy) lagBounds(t *Tick) (least, most int64) {
+	const inStepMs = 10
+	var theirs Span
+	known := false
+	if t.Clock != nil && c.clock.from != (partmap.Member{}) {
+		theirs, known = t.Clock(c.clock.from, t.Now)
+	}
+	if !known {
+		theirs = Span{t.NowMs, t.NowMs}
+	}
+	carried := lagAt(c.log.branch.LevelMs, theirs.FromMs)
+	surely, perhaps := t.NowMs-theirs.ToMs+carried, t.NowMs-theirs.FromMs+carried
+	switch {
+	case perhaps < -inStepMs:
+		return perhaps, perhaps + mostLagMs
+	case surely > carried+inStepMs || carried > mostLagMs:
+		return surely, max(surely, 0) + mostLagMs
+	}
+	return 0, mostLagMs
+}
+
+// levelMs is what the node's clock will show when no lag is left, or 0 if there is none. It has the sign of the lag.
 func (k *clock) levelMs(nodeMs int64, now host.Instant) int64 {
-	if lag := k.lag(now); lag > 0 {
-		return nodeMs + lag*lagRatio
+	if lag := k.lag(now); lag != 0 {
+		return int64(cmp.Compare(lag, 0))*nodeMs + lag*lagRatio
 	}
 	return 0
+}
+
+// lagAt is the inverse of levelMs.
+func lagAt(levelMs, nodeMs int64) int64 {
+	if levelMs < 0 {
+		return -lagAt(-levelMs, nodeMs)
+	}
+	return max((levelMs-nodeMs+lagRatio-1)/lagRatio, 0)
 }
 
 // lag is what is left of lagMs, which is negative if the partition is ahead of its node.

@@ -141,6 +141,7 @@ type Copy struct {
 	// granted in grantedEpoch.
 	grantedUntil host.Instant
 	grantedEpoch record.Epoch
+	givenUp      record.Epoch // see void
 	// former is what the log had saved when it was last removed or replaced. Gates use it to learn the outcome of
 	// writes whose replies were still held then.
 	former struct {
@@ -246,7 +247,8 @@ func (c *Copy) keys() *store.Store {
 type sizes struct {
 	keys, expiring      int
 	bytes, nextDeadline int64
-	stale               bool // look again as soon as they are back
+	fileBytes           int64 // that a snapshot of them would take
+	stale               bool  // look again as soon as they are back
 }
 
 func (c *Copy) lookAtKeys() *sizes {
@@ -254,7 +256,7 @@ func (c *Copy) lookAtKeys() *sizes {
 	case c.keysLent():
 		c.sizes.stale = true
 	case d != nil:
-		c.sizes = sizes{keys: d.Len(), expiring: d.Expiring(), bytes: d.Bytes(), nextDeadline: d.NextDeadline()}
+		c.sizes = sizes{keys: d.Len(), expiring: d.Expiring(), bytes: d.Bytes(), fileBytes: d.SnapshotBytes(), nextDeadline: d.NextDeadline()}
 	}
 	return &c.sizes
 }

@@ -15,7 +15,7 @@ var errMissingSnapshot = fmt.Errorf("%w: the snapshot is missing", blockfile.Err
 type files struct {
 	replayBytes int64        // of the records after the snapshot
 	base        history.Base // of the snapshot on disk
-	// snapshotBytes is the size that the snapshot's keys had in memory, which is about the file's.
+	// snapshotBytes is about the size of the snapshot's file.
 	snapshotBytes int64
 	// damaged says that a recovery must not trust this copy. It starts as base.Damaged, and ends when the copy is a
 	// member again.

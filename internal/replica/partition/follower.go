@@ -54,6 +54,7 @@ type Follower struct {
 	next           record.Index // the next record to pull
 	told           record.Index // the saved point that it was last sent in a message
 	requiredAt     host.Instant
+	pausesUntil    host.Instant // see outruns
 }
 
 func (f *Follower) list() { f.outlet.ready.add(f.copy, f, &f.listed) }
@@ -188,7 +189,7 @@ func (c *Copy) fromFollower(from partmap.Member, m *Message, now host.Instant) {
 			c.askForTick()
 		}
 	case m.Kind == Backlog && f.Member == from:
-		f.hasBacklog = m.Index != 0
+		f.heardBacklog(backlog(m.Index), now)
 	case m.Kind == Leave:
 		c.silence(f, left, now)
 	}

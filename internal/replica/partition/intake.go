@@ -27,8 +27,9 @@ type Intake struct {
 	// told is the active's saved point. The copy's own never passes what it has synced, so that
 	// no snapshot gets ahead of the journal.
 	told        record.Index
-	toldHistory bool // what its last History message said
-	toldBacklog bool // and its last Backlog message
+	toldHistory bool    // what its last History message said
+	toldBacklog backlog // and its last Backlog message
+	gaining
 }
 
 // Copy returns the copy that follows.
@@ -77,6 +78,9 @@ func (c *Copy) fromActive(in *Inlet, m *Message, now host.Instant) *Intake {
 	case Saved:
 		f.told = max(f.told, m.Saved)
 		f.save()
+	}
+	if c.log.branch.ID.Epoch() == f.epoch {
+		c.clock.from = in.From
 	}
 	return nil
 }

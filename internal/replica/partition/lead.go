@@ -135,7 +135,7 @@ func (c *Copy) appendBranch(t *Tick) {
 		l.began = t.Now // the epoch's deadline runs from when the snapshot has come
 		return
 	}
-	if c.keysOwner == swap || t.NowMs == 0 {
+	if c.keysOwner == swap || c.void() || t.NowMs == 0 {
 		return
 	}
 	for _, f := range l.followers {
@@ -147,7 +147,7 @@ func (c *Copy) appendBranch(t *Tick) {
 		ID: record.NewBranchID(c.seal, uint32(t.Random)), Index: c.log.last.Index + 1, Seq: c.log.last.Seq,
 		Lossy: c.log.branchAt(c.log.last.Index).Epoch() < t.Map.LossEpoch(c.id), SkewMs: t.Map.SkewMs,
 	}
-	c.takeOver(t.NowMs, t.Now)
+	c.takeOver(t)
 	branch.LevelMs = c.clock.levelMs(t.NowMs, t.Now)
 	c.becomeOpening(branch, max(c.timeMs(t.NowMs, t.Now), c.log.timeMs+1)) // see logTime
 	if c.opensSoon(t) && c.applyTail() {

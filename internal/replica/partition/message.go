@@ -25,7 +25,7 @@ const (
 	Saved                    // the log is saved up to Saved
 	History                  // Index is 1 if the copy has its older history, so that it can take over, and else 0
 	Leave                    // the copy has sealed: later answers on this link say nothing of it
-	Backlog                  // Index is 1 if the copy is far behind in applying its log (backlog.go), and else 0
+	Backlog                  // Index is 0 unless the copy is far behind in applying its log (backlog.go)
 )
 
 // Message is one step of that conversation. Numbers are little-endian:

@@ -115,7 +115,7 @@ func (c *Copy) SetEntry(e *partmap.Entry, outlets Outlets, now host.Instant) {
 	}
 	c.lock()
 	defer c.unlock()
-	if e.Epoch <= c.entry.Epoch {
+	if e.Epoch <= c.entry.Epoch && !e.Supplants(c.entry) {
 		return
 	}
 	c.entry = e

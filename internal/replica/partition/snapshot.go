@@ -18,10 +18,11 @@ var (
 
 // Need is how much a copy would gain from a snapshot.
 type Need struct {
-	ReplayBytes, DataBytes, SnapshotBytes int64
-	KeptBytes                             int64 // of replaced snapshots that readers have open
-	Urgent                                bool
-	ReplyMs                               int64 // the time of the oldest reply in the present snapshot that may show a value, or 0
+	ReplayBytes, DataBytes   int64
+	SnapshotBytes, NextBytes int64 // about what its snapshot takes on disk, and what a new one would
+	KeptBytes                int64 // of replaced snapshots that readers have open
+	Urgent                   bool
+	ReplyMs                  int64 // the time of the oldest reply in the present snapshot that may show a value, or 0
 }
 
 // SnapshotNeed returns the copy's Need.
@@ -33,7 +34,11 @@ func (c *Copy) SnapshotNeed() Need {
 		return Need{Urgent: f.rewrite}
 	}
 	urgent := f.rewrite || slices.ContainsFunc(c.streams, (*Stream).awaitsSnapshot)
-	return Need{ReplayBytes: f.replayBytes, DataBytes: c.lookAtKeys().bytes, SnapshotBytes: f.snapshotBytes, KeptBytes: f.readers.keptBytes(), Urgent: urgent, ReplyMs: f.replyMs}
+	sizes := c.lookAtKeys()
+	return Need{
+		ReplayBytes: f.replayBytes, DataBytes: sizes.bytes, SnapshotBytes: f.snapshotBytes, NextBytes: sizes.fileBytes,
+		KeptBytes: f.readers.keptBytes(), Urgent: urgent, ReplyMs: f.replyMs,
+	}
 }
 
 // SnapshotIsCurrent reports whether a new snapshot would hold no later record than the present one.
@@ -57,7 +62,7 @@ type Snapshotting struct {
 	base        history.Base
 	keys        *store.Snapshot
 	replayBytes int64
-	dataBytes   int64
+	fileBytes   int64
 	holding     bool
 	spoiled     bool
 	renaming    bool
@@ -82,7 +87,7 @@ func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 		return nil, ErrSpoiled // its tail may never be saved
 	}
 	s := &Snapshotting{copy: c, ticket: ticket, base: c.currentBase(), keys: c.keys().Snapshot(), replayBytes: c.files.replayBytes}
-	s.dataBytes = c.data.Bytes()
+	s.fileBytes = c.data.SnapshotBytes()
 	c.files.snapshotting = s
 	return s, nil
 }
@@ -149,7 +154,7 @@ func (s *Snapshotting) Close(installed bool) {
 		f.readers.replace(f.snapshotBytes)
 		f.replyMs = oldestReplyMs(s.base.Requesters)
 		s.base.Requesters, s.base.Branches = nil, nil
-		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.dataBytes
+		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.fileBytes
 		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
 		c.historyMoved()
 	}
@@ -200,7 +205,9 @@ func (c *Copy) NewRemoval(e *partmap.Entry) *Swap {
 	if empty {
 		return nil
 	}
-	return c.newSwap(history.Base{}, func() bool { return c.entry.Epoch == e.Epoch && c.joined < e.Epoch })
+	return c.newSwap(history.Base{}, func() bool {
+		return c.entry.Epoch == e.Epoch && c.joined < e.Epoch || c.void() && c.follow == nil
+	})
 }
 
 // Partition returns the partition whose copy is replaced.
@@ -260,7 +267,7 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	c.loadFrom(base)
 	replyMs := oldestReplyMs(base.Requesters)
 	base.Requesters, base.Branches = nil, nil // or they would stay in memory until the next snapshot
-	c.sizes = sizes{bytes: keys.Bytes(), stale: true}
+	c.sizes = sizes{bytes: keys.Bytes(), fileBytes: keys.SnapshotBytes(), stale: true}
 	c.files.readers.replace(c.files.snapshotBytes)
-	c.files = files{base: *base, snapshotBytes: keys.Bytes(), damaged: base.Damaged, replyMs: replyMs, readers: c.files.readers}
+	c.files = files{base: *base, snapshotBytes: keys.SnapshotBytes(), damaged: base.Damaged, replyMs: replyMs, readers: c.files.readers}
 }

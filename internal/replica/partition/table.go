@@ -112,6 +112,11 @@ func (t *Table) SetMap(m *partmap.Map, changed []record.PartitionID, outlets Out
 	t.mu.Lock()
 	t.view.Store(m)
 	t.mu.Unlock()
+	for database, is := range m.Databases {
+		if c := t.slots[m.PartitionOfDatabase(database)].Load(); c != nil && is.GivenUp != 0 {
+			c.giveUp(is.GivenUp, now)
+		}
+	}
 	for _, p := range changed {
 		if c := t.slots[p].Load(); c != nil {
 			c.SetEntry(m.Entries[p], outlets, now)

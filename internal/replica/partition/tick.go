@@ -25,6 +25,8 @@ type Tick struct {
 	Full   func(partmap.NodeID) Limit
 	// Room, if not nil, gives the bytes that a peer last had left under its memory limit, or 0 if that is not known.
 	Room func(partmap.NodeID) int64
+	// Clock, if not nil, says between which times a peer's clock is, if that is known.
+	Clock func(partmap.Member, host.Instant) (Span, bool)
 	// Slack is how much longer than usual peers may take, since the node or its network is overloaded.
 	Slack time.Duration
 	// Doubted reports that a node has missed heartbeats, and may be about to be failed over.
@@ -135,6 +137,9 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	c.sweepIDs(t)
 	d.Reclaim = c.reclaim() || d.Reclaim
 	c.answerRecovery(t, d)
+	if c.void() && c.follow == nil && c.keysOwner != swap {
+		d.Remove = append(d.Remove, c)
+	}
 	switch outdated := c.outdated(t); {
 	case c.lead != nil:
 		c.tickLead(t, d)
@@ -165,7 +170,7 @@ func (c *Copy) replaced(m *partmap.Map) bool {
 
 func (c *Copy) answerRecovery(t *Tick, d *Duties) {
 	e := c.entry
-	if c.lead != nil || c.keysOwner == swap || e.Epoch != c.seal || slices.Contains(e.Set, c.env.Self) || slices.ContainsFunc(e.Set, t.Map.Live) {
+	if c.lead != nil || c.keysOwner == swap || c.void() || e.Epoch != c.seal || slices.Contains(e.Set, c.env.Self) || slices.ContainsFunc(e.Set, t.Map.Live) {
 		return
 	}
 	if named := e.Names(c.env.Self.Node); named && c.log.synced == c.log.last.Index || !named && c.log.last.Index > 0 {

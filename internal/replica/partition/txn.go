@@ -123,7 +123,7 @@ func (c *Copy) streamAdmission(r *Request) Verdict {
 // roomToWrite holds a write back while the disk or a replica is far behind, or a journal is running out.
 func (c *Copy) roomToWrite(r *Request) Verdict {
 	const maxUnsaved = 1 << 16 // records
-	if c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved || c.lead.outruns() {
+	if c.env.Journal.Congested() || c.log.last.Index-c.log.saved > maxUnsaved || c.lead.outruns(r.Now) {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
 	full := c.lead.limitFor(r)

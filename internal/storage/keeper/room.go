@@ -38,6 +38,7 @@ type room struct {
 	free          atomic.Int64
 	unsnapshotted atomic.Int64 // the room that it would take to snapshot every copy
 	snapshotBytes atomic.Int64 // about what the snapshots take
+	nextBytes     atomic.Int64 // and what new ones would
 	writing       atomic.Int64 // of the unsnapshotted room, what unfinished snapshots have taken
 	installing    atomic.Int64 // what the snapshots of unfinished refills have taken
 	kept          atomic.Int64 // about what replaced snapshots take, for their readers' sake
@@ -164,14 +165,15 @@ func (k *Keeper) space() (free int64, err error) {
 
 // measureSnapshots notes what the snapshots take, and what new ones would.
 func (k *Keeper) measureSnapshots() {
-	var taken, growth, largest, kept int64
+	var taken, next, growth, largest, kept int64
 	for _, c := range k.Copies.All() {
 		n := c.SnapshotNeed()
-		taken, growth, largest = taken+n.SnapshotBytes, growth+max(0, n.DataBytes-n.SnapshotBytes), max(largest, n.DataBytes)
-		kept += n.KeptBytes
+		taken, growth, largest = taken+n.SnapshotBytes, growth+max(0, n.NextBytes-n.SnapshotBytes), max(largest, n.NextBytes)
+		next, kept = next+n.NextBytes, kept+n.KeptBytes
 	}
 	k.kept.Store(kept)
 	k.snapshotBytes.Store(taken)
+	k.nextBytes.Store(next)
 	k.unsnapshotted.Store(growth + largest) // a snapshot is written beside the one that it replaces
 }
 

@@ -17,7 +17,7 @@ const replayBytes = 1 << 30
 
 // Snapshot writes a copy's snapshot while it goes on working.
 func (k *Keeper) Snapshot(c *partition.Copy) (err error) {
-	defer k.useSpare(c.SnapshotNeed().DataBytes)()
+	defer k.useSpare(c.SnapshotNeed().NextBytes)()
 	k.Scheduler.Run(scheduler.Snapshot, func(j *scheduler.Job) { err = k.snapshot(c, j) })
 	return err
 }
@@ -85,11 +85,11 @@ func (k *Keeper) takeSnapshots() (dataBytes int64) {
 	var replay int64
 	for _, c := range k.Copies.All() {
 		n := c.SnapshotNeed()
-		spare := n.DataBytes
+		spare := n.NextBytes
 		if k.outOfSpace.Load() {
 			spare /= 16
 		}
-		shrunk := n.SnapshotBytes > n.DataBytes+spare+history.SnapshotBlockBytes // so that deletes free the disk too
+		shrunk := n.SnapshotBytes > n.NextBytes+spare+history.SnapshotBlockBytes // so that deletes free the disk too
 		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk || n.ReplyMs != 0 && k.due(n.ReplyMs) || c.RefillAwaitsSnapshot() {
 			k.trySnapshot(c)
 		} else if n.ReplayBytes > 0 {

@@ -87,7 +87,7 @@ func (k *Keeper) limits(dataBytes int64) limits {
 	fits := k.Shelf.Bytes() + k.free.Load() - 2*k.Journal.Size() - k.unsnapshotted.Load()
 	_, diskBytes, _ := k.disk.Space()
 	k.diskBytes.Store(diskBytes)
-	least := min(l.budget, max(dataBytes, k.Journal.Size())/2)
+	least := min(l.budget, max(k.nextBytes.Load(), k.Journal.Size())/2)
 	l.disk = max(least, min(fits, l.budget), fits-diskBytes/sparedShare)
 	// Deletes and expiry add history too. On a full disk they may use half of the room that is left.
 	if k.diskIsFull() {

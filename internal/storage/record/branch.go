@@ -42,7 +42,8 @@ type Branch struct {
 	LossMs int64 `cbor:",omitempty"`
 	// SkewMs is how far the times in the branch's records are ahead of the time of day.
 	SkewMs int64 `cbor:",omitempty"`
-	// LevelMs is when the partition's time catches up with its active's clock, or 0 if it did not begin behind that.
+	// LevelMs is when the partition's time catches up with its active's clock, or 0 if it began level. It is
+	// negated if the time began ahead.
 	LevelMs int64 `cbor:",omitempty"`
 }
 

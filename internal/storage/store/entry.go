@@ -99,11 +99,11 @@ func (m *memory) newBlankEntry(t record.Type, key []byte, valueBytes int) entry 
 	}
 	var e entry
 	if len(key) <= maxShortKey && valueBytes <= maxShortValue {
-		e = entry(m.heap.Alloc(shortHeaderBytes + len(key) + valueBytes))
+		e = m.allocEntry(shortHeaderBytes + len(key) + valueBytes)
 		h := e.header()
 		h.refs, h.shape = 1, uint32(t)|uint32(len(key))<<keyShift|uint32(valueBytes)<<valueShift
 	} else {
-		e = entry(m.heap.Alloc(longHeaderBytes + len(key) + valueBytes))
+		e = m.allocEntry(longHeaderBytes + len(key) + valueBytes)
 		*e.header() = entryHeader{1, uint32(t) | shapeLong, uint32(len(key)), uint32(valueBytes)}
 	}
 	copy(e.key(), key)

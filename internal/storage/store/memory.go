@@ -85,6 +85,7 @@ func (a *Arena) Close() {
 // tree or a table only lists it as garbage, which reclaim frees step by step.
 type memory struct {
 	heap       arena.Heap
+	entryBytes int64 // the sizes of all entries, before the heap rounds them up
 	seed       uint64
 	deadNodes  []node
 	deadTables []*table
@@ -103,7 +104,14 @@ func (m *memory) release(e entry) {
 		m.releaseNode(e.large().names.root)
 		m.releaseNode(e.large().ranks.root)
 	}
-	m.heap.Free(arena.Addr(e), e.size())
+	size := e.size()
+	m.entryBytes -= int64(size)
+	m.heap.Free(arena.Addr(e), size)
+}
+
+func (m *memory) allocEntry(size int) entry {
+	m.entryBytes += int64(size)
+	return entry(m.heap.Alloc(size))
 }
 
 func (m *memory) releaseNode(n node) {

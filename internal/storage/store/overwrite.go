@@ -111,7 +111,7 @@ func (s *Store) ownString(p position, key []byte, length int) []byte {
 		h.valueBytes = uint32(length)
 		return v.entry.value()
 	}
-	e := entry(s.heap.Alloc(size))
+	e := s.allocEntry(size)
 	*e.header() = entryHeader{1, uint32(record.String) | shapeLong | shapeRoomy, uint32(len(key)), uint32(length)}
 	copy(e.key(), key)
 	copy(e.value(), v.entry.value())

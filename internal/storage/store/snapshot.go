@@ -169,3 +169,14 @@ func (sn *Snapshot) Close() {
 	s.reclaim(reclaimBytes)
 	s.abandonIfUnused()
 }
+
+// SnapshotBytes is about the size of a snapshot, which has none of the tables and trees. An entry's header is larger
+// than the lengths that stand for it there, but has no deadline.
+func (s *Store) SnapshotBytes() int64 {
+	const deadlineBytes = 6
+	bytes := s.entryBytes + deadlineBytes*int64(s.Expiring())
+	if s.deadlines != nil {
+		bytes += s.deadlines.SnapshotBytes()
+	}
+	return bytes
+}

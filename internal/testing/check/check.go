@@ -26,11 +26,20 @@ type Options struct {
 	ExpirySlack time.Duration
 	// Shortening is the share of its lifetime by which a key may expire sooner still.
 	Shortening float64
-	// OldCopies says that a forced recovery may have started from a copy that had missed role changes. Such a copy may end
-	// in writes that were abandoned, and nothing is left to tell them from saved ones.
-	OldCopies bool
+	// Revived lists the abandoned changes that forced recoveries brought back. They may be of refused writes.
+	Revived []Revival
+	// Skews lists the values that the cluster's skew had, if several. A snapshot gives deadlines by its own, and so differs
+	// from an earlier change by exactly the correction in between.
+	Skews []int64
 	// ClockDrift is the fraction by which a gateway's clock may be slow.
 	ClockDrift float64
+}
+
+// Revival is the end of an old copy's log, which a later active had abandoned. When a forced recovery has only that copy,
+// nothing is left to tell those changes from saved ones.
+type Revival struct {
+	Partition      int
+	After, Through int64 // sequences
 }
 
 // Defaults for Options.

@@ -20,7 +20,7 @@ func (k *checker) checkWrites(p *partition) {
 	for _, c := range p.calls {
 		switch change := p.marks[c.Mark]; {
 		case change == nil:
-		case c.outcome == refused && k.OldCopies && !k.afterLoss(c):
+		case c.outcome == refused && !k.afterLoss(c) && k.revived(p, change):
 		case c.outcome == refused:
 			k.violate(RuleRefused, "partition %d: a refused write is in the stream", p.id).by(c, change.first)
 		case c.outcome == answered && change.Seq > 0:
@@ -52,6 +52,13 @@ func (k *checker) checkWrites(p *partition) {
 			k.violate(RuleOneActive, "partition %d: epoch %d served after epoch %d", p.id, v.Epoch, f.value).by(f.call, v.call)
 		}
 	}
+}
+
+// revived reports whether a change is among Options.Revived. A snapshot does not say which change wrote a value.
+func (k *checker) revived(p *partition, change *logged) bool {
+	return slices.ContainsFunc(k.Revived, func(r Revival) bool {
+		return r.Partition == p.id && (change.Seq == 0 || r.After < change.Seq && change.Seq <= r.Through)
+	})
 }
 
 // floor gives the highest value that any reply had shown by a given time.

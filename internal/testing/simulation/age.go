@@ -55,13 +55,24 @@ func (c *cluster) noteClocks() {
 	}
 }
 
-// mostJump is how far a partition's time may have jumped forward, in a run whose clocks drift faster than slewing can follow.
-// That is how far they have been seen to differ. After a restart of all members, it goes by their wall clocks instead.
+// mostJump is how far a partition's time may have jumped forward, in a run whose clocks drift. No change of active may
+// make it. A restart of all members can, which is an open bug: see TestARestartOfAllMembersAfterDriftEndsNoHoldEarly.
 func (c *cluster) mostJump() time.Duration {
 	if c.counts["epochs: recovery"]+c.counts["epochs: forced-recovery"] > 0 {
 		return c.world.Now() / 20
 	}
-	return c.clockSpread
+	return 0
+}
+
+// skews lists the skews of the maps. Drift can take the steady clocks far enough from the wall clocks for a new one.
+func (c *cluster) skews() (skews []int64) {
+	for _, m := range c.maps {
+		if !slices.Contains(skews, m.SkewMs) {
+			skews = append(skews, m.SkewMs)
+		}
+	}
+	slices.Sort(skews)
+	return skews
 }
 
 // ageOf returns the most that the last change of a trim can be old, by the simulator's own clock. If a gap follows what

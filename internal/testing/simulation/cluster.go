@@ -79,6 +79,7 @@ type cluster struct {
 	clockSpread time.Duration    // the furthest that the nodes' clocks have been apart
 	storm
 	rescue
+	revivals
 }
 
 // runCluster founds a cluster, lets the plot break it and bring it back, and checks the outcome.
@@ -102,11 +103,12 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 	if err != nil {
 		return err
 	}
-	options := check.Options{OldCopies: c.treasure != nil, ExpirySlack: 3 * time.Millisecond, Shortening: 0.015}
+	options := check.Options{Revived: c.revived, ExpirySlack: 3 * time.Millisecond, Shortening: 0.015}
 	if c.shape.drifts { // the clocks of deadlines drift too
 		options.ClockDrift = 0.025
 		options.Shortening += options.ClockDrift
 		options.ExpirySlack += c.mostJump()
+		options.Skews = c.skews()
 	}
 	report := check.Check(c.record.Events(), options)
 	for what, n := range map[string]int{

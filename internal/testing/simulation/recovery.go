@@ -49,6 +49,7 @@ func (c *cluster) surviveDisasters() error {
 	c.startLoad()
 	c.every(20*time.Millisecond, func() bool {
 		c.guardTreasure()
+		c.noteBranches()
 		return true
 	})
 	for range pick(c.run, 1, 1, 2) {
@@ -103,8 +104,9 @@ func (c *cluster) strikeVoters() error {
 	away, present := all[:missing], all[missing:]
 	victims := present[c.rand.IntN(2):]
 	if !old {
-		victims = present[1+c.rand.IntN(len(present)-1):] // one keeps its map
+		victims = present[1+c.rand.IntN(len(present)-1):] // one keeps its folder
 	}
+	c.noteBranches()
 	c.rescue = rescue{rescuing: true, treasure: c.findTreasure()}
 	c.dataLost = true
 	for i, s := range away {
@@ -114,9 +116,12 @@ func (c *cluster) strikeVoters() error {
 		}
 	}
 	for _, s := range present {
-		if slices.Contains(victims, s) {
+		switch {
+		case slices.Contains(victims, s):
 			c.spoil(s, old)
-		} else if c.oneIn(2) {
+		case !old && len(victims) == len(present)-1 && c.oneIn(3): // no map is left, but this one knows of the cluster
+			c.loseRaftFile(s)
+		case c.oneIn(2):
 			kill(c, s)
 		}
 	}
@@ -161,6 +166,11 @@ func (s *server) comeBack() {
 	}
 }
 
+func (c *cluster) loseRaftFile(s *server) {
+	c.crash("fault: Raft file lost", true, s)
+	s.Disk().Lose("raft")
+}
+
 func (c *cluster) spoil(s *server, old bool) {
 	switch {
 	case old && c.oneIn(3):
@@ -171,8 +181,7 @@ func (c *cluster) spoil(s *server, old bool) {
 		c.crash("fault: old disk", true, s)
 		s.Disk().Restore(pick(c.run, s.images...))
 	case c.oneIn(2):
-		c.crash("fault: Raft file lost", true, s)
-		s.Disk().Lose("raft")
+		c.loseRaftFile(s)
 		return
 	default:
 		c.crash("fault: empty disk", true, s)
@@ -232,12 +241,27 @@ func (c *cluster) runRecover(operating *bool) {
 				}
 			case 2*len(up) > len(status.Nodes):
 				c.did("operation: forced vote")
-				for _, s := range c.present() {
-					s.ask(admin.Request{Op: admin.OpVote}, func(any, error) {})
-				}
+				c.forceVote(c.present())
 			}
 		})
 	})
+}
+
+// forceVote tells the servers to vote, and one of them to make a new map if none has one.
+func (c *cluster) forceVote(servers []*server) {
+	voters := make([]admin.Voter, len(servers))
+	for i, s := range servers {
+		s.ask(admin.Request{Op: admin.OpVote}, func(answer any, err error) {
+			if err != nil {
+				return
+			}
+			voters[i] = *answer.(*admin.Voter)
+			if chosen := admin.Remapper(voters); chosen >= 0 {
+				c.did("operation: new map", servers[chosen])
+				servers[chosen].ask(admin.Request{Op: admin.OpRemap}, func(any, error) {})
+			}
+		})
+	}
 }
 
 func (c *cluster) present() []*server {
@@ -327,11 +351,17 @@ func (c *cluster) judgeForced(m *partmap.Map, p int) {
 		if !up(s) || !s.memberOf(&partmap.Entry{Set: []partmap.Member{{Node: n.ID, Boot: n.Boot}}}) {
 			return nil
 		}
+		if s.copyOf(p).Void() {
+			return nil
+		}
 		last := s.copyOf(p).Marks().Last
 		return []uint64{uint64(s.copyOf(p).FailoverLog().At(last)), uint64(last)}
 	}
 	c.world.After(0, func() {
 		winner := c.serverOf(m.Entries[p].Active.Node)
+		if end(winner) != nil {
+			c.noteRevival(p, winner.copyOf(p), m.Entries[p].Epoch)
+		}
 		for _, s := range c.inService() {
 			if kept := end(winner); kept != nil && slices.Compare(end(s), kept) > 0 {
 				c.violate("recover: partition %d restarts from %s at %x, though %s is at %x", p, winner, kept, s, end(s))

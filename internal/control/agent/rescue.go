@@ -1,0 +1,40 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/controller"
+	"example.com/baton/internal/storage/record"
+)
+
+// Vote ends this node's wait for reports after a restart.
+func (a *Agent) Vote() *admin.Voter {
+	a.Loop.Do(a.group.Vote)
+	if a.Map.Load().Index != 0 {
+		return &admin.Voter{}
+	}
+	return &admin.Voter{NoMap: true, Epoch: uint32(a.highestEpoch())}
+}
+
+// Remap starts a new line of maps from what the node's other files say, unless it has a map.
+func (a *Agent) Remap() error {
+	switch directory := a.Map.Load(); {
+	case directory.Index != 0:
+		return errors.New("the node has a map")
+	case len(directory.Nodes) >= controller.MaxVoters:
+		return fmt.Errorf("without a map, only %d nodes are known, and the copies on any others would be lost", controller.MaxVoters)
+	default:
+		last := controller.StandIn(directory, a.highestEpoch())
+		a.Loop.Do(func() { a.group.StartFrom(last) })
+		return nil
+	}
+}
+
+func (a *Agent) highestEpoch() (highest record.Epoch) {
+	for _, c := range a.Copies.All() {
+		highest = max(highest, c.FailoverLog().At(c.Marks().Last).Epoch())
+	}
+	return highest
+}

@@ -1,0 +1,19 @@
+# Clocks that drifted apart ended holds early at a role change
+
+**Found by** the simulator, once its allowance for early expiry was narrowed.
+
+**How it showed.** Clocks that drift by 2.4% outrun a slew of 1%, so nodes that stay active get ever further apart. About one `gateway` seed in fifty ended a hold early.
+
+**Cause.** A new active counts on from the last record that it was sent, but believed that for only 250 ms, since the record may have been delayed.
+
+**Fix.** Heartbeats bound the predecessor's clock to within a round trip, and its branch record says how far its partition was from that clock. The 250 ms count from there, in either direction. While the clocks are within 10 ms, nothing has changed.
+Keeping the clocks together at up to 5% had been [tried, and failed](clocks-out-of-step.md): a node that is cut off cannot follow anybody.
+
+**Tests.** `TestARoleChangeKeepsLifetimesHoweverFarClocksHaveDrifted`. Seeds with drift had been allowed a jump as large as the spread that the product's clocks showed. They are allowed none, unless all of a partition's members restarted.
+
+Drift can also make the controller change the skew. A later snapshot then gives a deadline by the new time of day, as it should, and the checker took that for a fault. In seeds with drift it accepts a difference of exactly such a change.
+
+**What is left.** After a restart of all members, time goes by the wall clocks, and nothing on disk says how far the last active had drifted from those. With rates that differ by over 1% that can end a hold early.
+An active would have to log that distance as it grows, in a new kind of record, which was not tried: real clocks drift by under 0.05%. `TestARestartOfAllMembersAfterDriftEndsNoHoldEarly` shows it, and is expected to fail.
+
+**Cost.** A branch record's `level` can be negative. Not measured.

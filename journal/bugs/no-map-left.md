@@ -1,0 +1,16 @@
+# `baton recover` could not start a cluster whose voters had all lost their Raft files
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**How it showed.** With the `raft` file removed on all three nodes, their data was whole, but `recover` elected nobody.
+
+**Cause.** A new line is made from the leader's map, and a node with no map cannot stand for election.
+
+**Fix.** A node that is told to vote says whether it has a map. If none that is up has, `recover` has the one with the highest epoch in its logs make one up, from the settings and voters in its identity file, and start a line from that.
+The made-up roles do not matter, since the forced recovery that follows compares all copies. The identity file is also saved when the settings change, so that it has the clocks' skew and the number of copies.
+
+Giving every such node a made-up log, and letting Raft elect one, was rejected unbuilt: those logs would differ at one index.
+
+**Tests.** `TestRecoverStartsAClusterWithNoRaftFileLeft`. The simulator's family `recovery` takes the last Raft file too.
+
+**Cost and limits.** Drains and the databases' memory limits are forgotten, and copies may move if the cluster had grown. An identity file lists only voters, so a cluster of over 100 nodes is refused.
