@@ -4,6 +4,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -82,4 +83,42 @@ func TestTheImportAndTheWayBackOutlastTheirFirstNodes(t *testing.T) {
 	m.do(m.baton(0), "RPUSH hold b")
 	soon(t, "the copy", func() bool { return to.client.LLen(m.ctx, "hold").Val() == 2 })
 	m.must(following.stop())
+}
+
+func TestTheWayBackEditsTheMiddleOfAListInPlace(t *testing.T) {
+	m := newMove(t)
+	s, dice := m.source(), rand.New(rand.NewPCG(1, 2))
+	back := untilNow(wayBack("back", s.url))
+	m.cli(back...)
+	element := func() int { return dice.IntN(20) }
+	fill := func(key string, n int) {
+		var elements []any
+		for range n {
+			elements = append(elements, element())
+		}
+		m.must(m.baton(0).RPush(m.ctx, key, elements...).Err())
+		m.do(m.baton(0), "EXPIRE "+key+" 3600")
+	}
+	fill("queue", 5000)
+	m.cli(back...)
+	m.do(s.client, "CONFIG RESETSTAT")
+	m.do(m.baton(0), "LREM queue 0 7", "LSET queue 2000 pivot", "LREM queue -100 8")
+	for range 50 {
+		m.do(m.baton(0), "LINSERT queue BEFORE pivot urgent", "LREM queue 1 urgent", "LINSERT queue AFTER pivot 7")
+	}
+	m.cli(back...)
+	var reads int
+	_, _ = fmt.Sscanf(s.client.InfoMap(m.ctx, "commandstats").Item("Commandstats", "cmdstat_lrange"), "calls=%d", &reads)
+	if reads > 20 {
+		t.Errorf("an end of the list was taken off and put back %d times", reads)
+	}
+
+	for i := range 200 {
+		key := fmt.Sprint("list", i%10)
+		fill(key, 1+dice.IntN(30))
+		m.do(m.baton(0), fmt.Sprint("LREM ", key, " ", dice.IntN(7)-3, " ", element()), fmt.Sprint("LREM ", key, " 0 ", element()),
+			fmt.Sprint("LINSERT ", key, " AFTER ", element(), " ", element()), fmt.Sprint("LTRIM ", key, " ", dice.IntN(3), " ", -1-dice.IntN(3)))
+	}
+	m.cli(back...)
+	m.wantSame("after the edits", m.contents(s.client), m.contents(m.baton(0)))
 }

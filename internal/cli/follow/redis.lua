@@ -15,13 +15,47 @@ local function push(command, key, list, first, last)
   end
 end
 
--- Removes some elements at an index, and inserts ARGV[first..last]. It moves the shorter end of the
--- list out of the way, and never leaves the list empty meanwhile, which would lose its deadline.
+-- Redis can remove from the middle of a list only by value, so such elements are first set to a tombstone.
+-- One LREM in the cluster gives many splices, each before the last, whose tombstones are swept together.
+local tombstone, graves = 'baton:follow:' .. redis.sha1hex(ARGV[2]), nil
+
+local function sweep()
+  if graves then
+    local fromTail = 2 * graves.lowest > redis.call('LLEN', graves.key)
+    redis.call('LREM', graves.key, fromTail and -graves.count or graves.count, tombstone)
+    graves = nil
+  end
+end
+
+-- Does a splice that lengthens the list by at most one element, and not at its head.
+local function spliceInPlace(key, index, remove, first, last)
+  for i = index, index + remove - 1 do
+    redis.call('LSET', key, i, first <= last and ARGV[first] or tombstone)
+    if first > last then
+      graves = graves or {key = key, count = 0, lowest = i}
+      graves.count, graves.lowest = graves.count + 1, math.min(graves.lowest, i)
+    end
+    first = first + 1
+  end
+  if first <= last then
+    sweep()
+    local pivot = redis.call('LINDEX', key, index + remove - 1)
+    redis.call('LSET', key, index + remove - 1, tombstone)
+    redis.call('LINSERT', key, 'AFTER', tombstone, ARGV[first])
+    redis.call('LSET', key, index + remove - 1, pivot)
+  end
+end
+
+-- Removes some elements at an index, and inserts ARGV[first..last]. Near an end of the list it moves that
+-- out of the way, and never leaves the list empty meanwhile, which would lose its deadline.
 local function splice(key, index, remove, first, last)
-  local after = redis.call('LLEN', key) - index - remove
-  if remove == 1 and first == last then
-    redis.call('LSET', key, index, ARGV[first])
-  elseif index < after then
+  if graves and (graves.key ~= key or index + remove > graves.lowest) then sweep() end
+  local inserts, moved = last - first + 1, math.min(index, redis.call('LLEN', key) - index - remove)
+  if remove == 1 and inserts == 1 or remove + inserts < moved and inserts <= remove + 1 then
+    return spliceInPlace(key, index, remove, first, last)
+  end
+  sweep()
+  if index < redis.call('LLEN', key) - index - remove then
     local head = index > 0 and redis.call('LRANGE', key, 0, index - 1) or {}
     redis.call('LTRIM', key, index + remove, -1)
     push('LPUSH', key, ARGV, first, last)
@@ -62,6 +96,7 @@ end
 local missing, at = {}, 3
 while at <= #ARGV do
   local last, step, key = at + ARGV[at], ARGV[at + 1], ARGV[at + 2]
+  if step ~= 'splice' then sweep() end
   if step == 'need-key' then
     local found, wanted = redis.call('TYPE', key).ok, ARGV[last]
     if found == 'none' or wanted ~= 'none' and found ~= wanted then missing[#missing + 1] = key end
@@ -83,5 +118,6 @@ while at <= #ARGV do
   end
   at = last + 1
 end
+sweep()
 redis.call('SET', KEYS[1], ARGV[2])
 return 1
