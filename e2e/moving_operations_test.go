@@ -5,6 +5,8 @@ package e2e_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -121,4 +123,36 @@ func TestTheWayBackEditsTheMiddleOfAListInPlace(t *testing.T) {
 	}
 	m.cli(back...)
 	m.wantSame("after the edits", m.contents(s.client), m.contents(m.baton(0)))
+}
+
+// Under Sentinel the old primary goes on for some seconds, and streams Sentinel's messages.
+func TestImportResumesThoughTheOldPrimaryWentOnWithoutAWrite(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	replica := m.replicaOf(s)
+	importing := m.importing(s)
+	m.awaitKey(replica.client, "streamed")
+	m.do(replica.client, "REPLICAOF NO ONE", "SET early 1")
+	m.do(m.dial(s.Addr, redisPassword, 2), "PUBLISH __sentinel__:hello "+strings.Repeat("x", 1000))
+	end := succeeds(strconv.Atoi(s.client.InfoMap(m.ctx, "replication").Item("Replication", "master_repl_offset")))(t)
+	soon(t, "the import's acknowledgement", func() bool {
+		var offset int
+		_, rest, _ := strings.Cut(s.client.InfoMap(m.ctx, "replication").Item("Replication", "slave0"), ",offset=")
+		_, _ = fmt.Sscan(strings.ReplaceAll(rest, ",", " "), &offset)
+		return offset >= end-1
+	})
+	m.do(s.client, "REPLICAOF "+strings.Replace(replica.Addr, ":", " ", 1))
+	m.awaitKey(m.baton(0), "early")
+	m.must(importing.stop())
+	m.wantSame("after the failover", m.contents(replica.client), m.contents(m.baton(0)))
+}
+
+func TestAFollowerThatIsStoppedShortOfNowFails(t *testing.T) {
+	m := newMove(t)
+	m.do(m.baton(0), "SET cart 1")
+	endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer endpoint.Close()
+	following := m.following([]string{"follow", "--name", "hook", "--until", "now", "--http", endpoint.URL})
+	following.signal(syscall.SIGTERM)
+	following.fails("before it had caught up")
 }

@@ -44,14 +44,18 @@ type Options struct {
 	Mirror bool
 }
 
-// Run prints changes until ctx ends or, with UntilNow, until it has caught up. Both return nil.
+// Run prints changes until ctx ends or, with UntilNow, until it has caught up. With UntilNow, only that returns nil.
 // If ctx ends while stdout is blocked, Run returns and leaves that one write behind.
-func Run(ctx context.Context, opts Options, stdout io.Writer) error {
+func Run(ctx context.Context, opts Options, stdout io.Writer) (err error) {
 	if opts.Sink != nil {
 		defer opts.Sink.Close()
 	}
 	f := &follower{named: opts.Name != ""}
-	var err error
+	defer func() {
+		if err == nil && opts.UntilNow && !f.finished {
+			err = errors.New("stopped before it had caught up")
+		}
+	}()
 	if opts.PositionFile != "" {
 		if f.named {
 			return errors.New("a named consumer keeps its positions in the cluster, so it takes no position file")
@@ -138,7 +142,8 @@ type follower struct {
 	progress progress
 	printing bool // it has polled events that it has not flushed
 
-	taken int64 // the outlet's offset, when the saver last asked
+	taken    int64 // the outlet's offset, when the saver last asked
+	finished bool  // it has caught up, and the reader has taken everything
 }
 
 func (f *follower) keepsPositions() bool { return f.named || f.file != nil }
@@ -157,10 +162,12 @@ func (f *follower) run(ctx context.Context) error {
 	ticker := time.NewTicker(saveEvery)
 	defer ticker.Stop()
 	var failure error
-	for printing := true; ; {
+	for printing, caughtUp := true, false; ; {
 		select {
 		case failure = <-printed:
-			printing = false
+			if printing, caughtUp = false, errors.Is(failure, errCaughtUp); caughtUp {
+				failure = nil
+			}
 			ticker.Reset(drainEvery)
 		case <-ticker.C:
 		case <-writing.Done():
@@ -172,7 +179,7 @@ func (f *follower) run(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(failure, err)
 		}
-		if writing.Err() != nil || !printing && (!waiting || failure != nil) {
+		if f.finished = caughtUp && !waiting; writing.Err() != nil || !printing && (!waiting || failure != nil) {
 			return errors.Join(failure, f.saveWithin(ctx, lastSaveTimeout))
 		}
 		// A partition that is down must not hold up the rest, so a commit is cut short.
@@ -182,12 +189,14 @@ func (f *follower) run(ctx context.Context) error {
 	}
 }
 
+var errCaughtUp = errors.New("caught up")
+
 // print polls until ctx ends or the consumer has caught up. It finishes a batch while writing lasts.
 func (f *follower) print(ctx, writing context.Context) error {
 	for {
 		events, err := f.poll(ctx, writing)
 		if errors.Is(err, io.EOF) {
-			return nil
+			return errCaughtUp
 		}
 		if err != nil {
 			return unlessStopped(ctx, err)

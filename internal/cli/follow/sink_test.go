@@ -170,6 +170,7 @@ func TestASignalEndsARunWhoseProgramHangs(t *testing.T) {
 		cluster.Write(0, changestest.Put("a", "1"))
 		ctx, interrupt := context.WithCancel(t.Context())
 		hung := opts
+		hung.UntilNow = false
 		hung.Sink = must(NewProgram([]string{"sh", "-c", "echo started; sleep 600"}, writerFunc(func(b []byte) (int, error) { interrupt(); return len(b), nil }), os.Stderr))
 		if err := Run(ctx, hung, io.Discard); err != nil {
 			t.Fatal(err)

@@ -82,7 +82,7 @@ func (s *shard) sweep(loaded map[uint64]struct{}) error {
 
 // flush repeats the source's flush of some databases.
 func (s *shard) flush(covers func(database int) bool) error {
-	s.origin.flushes++
+	s.origin.flushes, s.origin.offset = s.origin.flushes+1, max(s.origin.offset, s.offset)
 	s.forget(covers)
 	refusal := s.keep("it has been flushed")
 	return s.erase(covers, func(keyID) (bool, error) { return true, refusal })

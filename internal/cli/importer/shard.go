@@ -99,6 +99,12 @@ func (s *shard) run(ctx context.Context) (err error) {
 // follow keeps one link to a primary for as long as linking lasts.
 func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err error) {
 	s.from, s.dialSource = nil, func() (*redisio.Conn, error) { return s.Redis.DialPrimary(linking, &p, redisio.DefaultPatience) }
+	// An old primary may go on for a while after its successor has forked. If it sent no write, the stream can resume from the fork.
+	if fork, forked := p.SharesUpTo(s.streamID); forked && s.origin.offset <= fork && fork < s.offset {
+		s.mu.Lock()
+		s.offset, s.applied = fork, min(s.applied, fork)
+		s.mu.Unlock()
+	}
 	link, err := s.dialSource()
 	if err == nil {
 		err = s.greet(link)

@@ -108,6 +108,11 @@ type Primary struct {
 	forkedAt   int64  // the first offset that is not of that stream
 }
 
+// SharesUpTo returns the last offset that p has of a stream, if its own has forked from that.
+func (p *Primary) SharesUpTo(stream string) (offset int64, forked bool) {
+	return p.forkedAt - 1, p.forkedFrom == stream
+}
+
 // SlotSet says which hash slots are in it.
 type SlotSet [client.Slots]bool
 
