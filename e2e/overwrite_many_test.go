@@ -11,19 +11,25 @@ import (
 	"example.com/baton/internal/testing/testcluster"
 )
 
-func TestADefaultConsumerGetsPastOneWriteToEachOfManyBitmaps(t *testing.T) {
-	const bitmaps = 30_000
-	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+// manyBitmaps returns a client, and a function that runs a command for each of so many keys in one transaction.
+func manyBitmaps(d *depot, bitmaps int) (*redis.Client, func(func(key string, p redis.Pipeliner))) {
 	app := redis.NewClient(&redis.Options{Addr: d.Nodes()[0].Addr, ReadTimeout: -1, WriteTimeout: -1})
-	defer app.Close()
-	each := func(command func(key string, p redis.Pipeliner)) {
-		succeeds(app.TxPipelined(d.ctx, func(p redis.Pipeliner) error {
+	d.t.Cleanup(func() { _ = app.Close() })
+	return app, func(command func(key string, p redis.Pipeliner)) {
+		_, err := app.TxPipelined(d.ctx, func(p redis.Pipeliner) error {
 			for i := range bitmaps {
 				command(fmt.Sprint("{seats}", i), p)
 			}
 			return nil
-		}))(t)
+		})
+		d.must(err)
 	}
+}
+
+func TestADefaultConsumerGetsPastOneWriteToEachOfManyBitmaps(t *testing.T) {
+	const bitmaps = 30_000
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	app, each := manyBitmaps(d, bitmaps)
 	each(func(key string, p redis.Pipeliner) { p.Set(d.ctx, key, strings.Repeat("a", 600), 0) })
 	each(func(key string, p redis.Pipeliner) { p.SetBit(d.ctx, key, 6, 1) })
 	each(func(key string, p redis.Pipeliner) {
@@ -54,4 +60,22 @@ func TestADefaultConsumerCatchesUpWithBitmapsThatTheirTransactionsCreate(t *test
 		d.saved[fmt.Sprint("{seats}", i/10, ":", i%10+1)] = "c" + strings.Repeat("a", 999)
 	}
 	d.follow(changes.Config{UntilNow: true}).until(nil).wantAllSaved()
+}
+
+func TestADefaultConsumerGetsPastManyBitmapsThatHaveSinceBeenReplaced(t *testing.T) {
+	const bitmaps = 10_000
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	_, each := manyBitmaps(d, bitmaps)
+	each(func(key string, p redis.Pipeliner) { p.Set(d.ctx, key, strings.Repeat("a", 600), 0) })
+	d.set("cart", 100, 2000, 10) // so that the puts are not among the most recent records
+	each(func(key string, p redis.Pipeliner) { p.SetBit(d.ctx, key, 6, 1) })
+	d.set("cart", 100, 2000, 10_000)
+	each(func(key string, p redis.Pipeliner) {
+		p.Set(d.ctx, key, "b", 0)
+		d.saved[key] = "b"
+	})
+	m := d.follow(changes.Config{UntilNow: true}).until(nil)
+	if m.wantAllSaved(); len(m.rollbacks) > 0 {
+		t.Errorf("the rollbacks were %v", m.rollbacks)
+	}
 }

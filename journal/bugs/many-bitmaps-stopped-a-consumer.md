@@ -6,7 +6,7 @@
 
 **Cause.** A consumer that does not accept `overwrite` is given each whole string. The node worked each out by its own search of the log, which read the whole record every time.
 
-**Fix.** A record's strings are worked out together, in one pass backwards from the present (`Stream.RecallBefore`). Those that have been replaced or deleted since are still sought one at a time, so a consumer that comes after thousands of them are gone is as slow as before.
+**Fix.** A record's strings are worked out together, in one pass backwards from the present. Those that had been replaced since were still sought one at a time, until [a later fix](one-read-took-minutes.md).
 
 The first version also sought the strings that the record itself puts. Another independent tester (a model) found a backlog of such transactions read 600 times more slowly, so those are left out.
 

@@ -101,7 +101,7 @@ func (s *session) streams() *reader {
 	if s.reader == nil {
 		s.reader = &reader{disk: s.host.Disk(), encodings: &s.encodings, files: &s.snapshotFiles, ready: partition.NewReady[*partition.Stream](s.task), feeds: map[record.PartitionID]*feed{}}
 		s.reader.impasses = map[record.PartitionID]impasse{}
-		s.reader.claim, s.reader.recalled = s.allowance.Claim(allowance.Batches, s.task), s.allowance.Claim(allowance.Batches, s.task)
+		s.reader.claim, s.reader.recalled = s.allowance.Claim(allowance.Batches, s.task), s.allowance.Claim(allowance.Recalled, s.task)
 	}
 	return s.reader
 }

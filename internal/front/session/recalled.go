@@ -12,7 +12,8 @@ import (
 // behind would fall further for ever. So a feed keeps the strings that it has recalled, and plays its changes on them, until it has caught up.
 
 const (
-	// recalledBytes bounds the strings that one connection keeps. They count against the allowance too.
+	// recalledBytes bounds the strings that one connection keeps. Between batches they need room in a pool
+	// of their own: a consumer may pause for ever, so no batch may wait for that memory.
 	recalledBytes = 2 << 20
 	// wholePutsBytes is the most for which each Overwrite of a transaction becomes a Put. Beyond it, only a string's last does.
 	wholePutsBytes = 4 << 20
@@ -94,7 +95,7 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 		if err != nil {
 			break
 		}
-		if made.Last++; r.recalledBytes > recalledBytes || r.recalledBytes > r.recalled.Bytes() && !r.recalled.Try(recalledBytes) {
+		if made.Last++; r.recalledBytes > recalledBytes {
 			r.forget(f)
 		}
 	}
@@ -112,7 +113,7 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 	default:
 		f.ended = partition.ReadFailed
 	}
-	if err != nil || f.next != made.Last+1 {
+	if err != nil || f.next != made.Last+1 || !r.recalled.Try(r.recalledBytes) {
 		r.forget(f)
 	}
 }
@@ -121,7 +122,7 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, w *rewrite, q partition.Recall) (_ record.Run, err error) {
 	start := len(run)
 	if w.op != 0 {
-		if err = r.recallTogether(f, w, &q); err != nil {
+		if err = r.recallStrings(f, w, &q); err != nil {
 			return run, err
 		}
 		run = append(run, make([]byte, record.HeaderBytes)...)
@@ -133,12 +134,8 @@ func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, w *
 			o, _ := record.ParseOverwriting(c.Value)
 			value = r.keep(f, c.Key, o.Do(value))
 		case recalls && !w.superseded[i]:
-			q.Key, q.Seq = c.Key, old.Seq()-record.Seq(len(w.changes)-1-i)
-			if value, err = f.Recall(&q); err != nil {
-				return run[:start], err
-			}
-			r.keep(f, c.Key, value)
-		case c.Op == record.Put && c.Type == record.String && w.strings[string(c.Key)]: // which spares a search of the record
+			return run[:start], partition.ErrForgotten
+		case c.Op == record.Put && c.Type == record.String && w.strings[string(c.Key)]:
 			r.keep(f, c.Key, append([]byte{}, c.Value...))
 		case c.Op == record.Clear:
 			r.forget(f)
@@ -161,26 +158,21 @@ func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, w *
 	return run, nil
 }
 
-// recallTogether learns what a record's strings were before it, if it has many. A search for each would read the record each time.
-func (r *reader) recallTogether(f *feed, w *rewrite, q *partition.Recall) error {
-	const few = 8
-	if len(w.strings) <= few {
-		return nil
-	}
-	var keys []string
+// recallStrings learns what a record's strings were before it, unless the feed has them or the record itself shows them in time.
+func (r *reader) recallStrings(f *feed, w *rewrite, q *partition.Recall) error {
 	met := map[string]bool{}
-	for _, c := range w.changes {
-		if key := string(c.Key); w.strings[key] && !met[key] && c.Op != record.Touch {
-			if _, known := f.strings[key]; !known && c.Op == record.Overwrite { // else the record itself shows it
-				keys = append(keys, key)
+	for i, c := range w.changes {
+		if key := string(c.Key); w.strings[key] && !met[key] && c.Op != record.Touch && !w.superseded[i] {
+			if _, known := f.strings[key]; !known && c.Op == record.Overwrite {
+				q.Keys = append(q.Keys, key)
 			}
 			met[key] = true
 		}
 	}
-	if len(keys) <= few {
+	if len(q.Keys) == 0 {
 		return nil
 	}
-	values, err := f.RecallBefore(q, keys)
+	values, err := f.Recall(q)
 	for key, value := range values {
 		r.keep(f, []byte(key), value)
 	}
@@ -210,7 +202,6 @@ func (r *reader) forget(f *feed) {
 	for key, value := range f.strings {
 		r.recalledBytes -= len(key) + len(value)
 	}
-	if f.strings = nil; r.recalledBytes == 0 {
-		r.recalled.Settle(0)
-	}
+	f.strings = nil
+	r.recalled.Settle(min(r.recalledBytes, r.recalled.Bytes()))
 }

@@ -260,7 +260,7 @@ type Stats struct {
 // Stats returns the current counts.
 func (srv *Server) Stats() Stats {
 	s := Stats{Accepted: srv.accepted.Load(), MemoryWaits: srv.allowance.Waits()}
-	s.BufferBytes, s.StreamBytes = srv.allowance.Used(allowance.Requests)+srv.allowance.Used(allowance.Replies), srv.allowance.Used(allowance.Batches)
+	s.BufferBytes, s.StreamBytes = srv.allowance.Used(allowance.Requests)+srv.allowance.Used(allowance.Replies), srv.allowance.Used(allowance.Batches)+srv.allowance.Used(allowance.Recalled)
 	for _, w := range srv.workers {
 		s.Reads, s.Writes = s.Reads.Add(&w.reads), s.Writes.Add(&w.writes)
 		s.Refusals, s.Unknowns = s.Refusals+w.refusals.Load(), s.Unknowns+w.unknowns.Load()

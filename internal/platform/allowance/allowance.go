@@ -35,13 +35,15 @@ const (
 	Batches             // of streams
 	// Standing is for what a connection may keep for ever, such as watches. Nobody can wait for that, so only Try for it.
 	Standing
+	// Recalled is for the strings that a stream keeps between batches, to save work. Only Try for it.
+	Recalled
 	// Lane is for one large request of a link, when Requests has no room. Its pools have no size, so one claim goes at a time.
 	Lane
 	uses
 )
 
-// sixteenths divides the allowance among each use's small and large claims. Standing claims come on top.
-var sixteenths = [uses][2]int64{Requests: {1, 3}, Replies: {2, 6}, Batches: {1, 3}, Standing: {2, 2}}
+// sixteenths divides the allowance among each use's small and large claims. Standing and Recalled come on top.
+var sixteenths = [uses][2]int64{Requests: {1, 3}, Replies: {2, 6}, Batches: {1, 3}, Standing: {2, 2}, Recalled: {1, 0}}
 
 // Allowance is safe for concurrent use.
 type Allowance struct {

@@ -1,9 +1,9 @@
 package partition
 
 import (
-	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 
 	"example.com/baton/internal/platform/host"
@@ -31,207 +31,215 @@ var ErrForgotten = errors.New("the string cannot be worked out from the history"
 // ErrFetching says that it may yet, once the copy has the older history that it is after.
 var ErrFetching = errors.New("the history is still being fetched")
 
-// Recall is a search for what a string was.
+// Recall is a search for what some strings were. Each reading of the log serves them all, or a transaction of
+// a thousand would read it a thousand times.
 type Recall struct {
-	Key []byte
-	// Index is a saved record that has a change of the string, and Seq is that change.
+	Keys []string
+	// Index is a saved record, before which they existed.
 	Index record.Index
-	Seq   record.Seq
 	Disk  host.Disk
 	// Step is told how much has been read, with no lock held.
 	Step func(bytes int)
 }
 
-// anchor is the string after a record, if it is known.
+// anchor is those of the wanted strings that are known after a record.
 type anchor struct {
-	index record.Index
-	value []byte
-	known bool
+	index  record.Index
+	values map[string][]byte
+	bytes  int
+	// crowded says that some were left out, since they would have taken more than a record's worth of memory.
+	crowded bool
 }
 
-// Recall returns the string as a change left it. It blocks, and its answer counts only if the stream has not ended since.
-func (s *Stream) Recall(q *Recall) (value []byte, err error) {
-	fetching := s.copy.LacksHistory()
-	present, floor := s.present(q.Key)
-	anchors := []func() (anchor, error){
-		func() (anchor, error) { return present, nil },
-		func() (anchor, error) { return anchor{index: max(floor+recentRecords, q.Index) - recentRecords}, nil },
-		func() (anchor, error) { return s.snapshotAnchor(q) },
-		func() (anchor, error) { return s.lastPut(q, floor) },
+func (a *anchor) set(key string, value []byte) (fits bool) {
+	if a.drop(key); a.bytes+len(value) > record.MaxBytes {
+		a.crowded = true
+		return false
 	}
-	for _, find := range anchors {
-		a, err := find()
-		if err == nil && a.index < q.Index {
-			err = s.playForwards(q, &a)
-		} else if err == nil {
-			err = s.playBackwards(q, &a)
-		}
-		if err != nil && !errors.Is(err, ErrForgotten) || err == nil && a.known {
-			return a.value, err
+	a.values[key], a.bytes = value, a.bytes+len(value)
+	return true
+}
+
+func (a *anchor) copy(key string, value []byte) {
+	if a.set(key, value) {
+		a.values[key] = host.AppendLong([]byte{}, value)
+	}
+}
+
+func (a *anchor) drop(key string) {
+	a.bytes -= len(a.values[key])
+	delete(a.values, key)
+}
+
+// search is a Recall under way.
+type search struct {
+	*Stream
+	Recall
+	missing map[string]bool
+}
+
+// Recall returns the strings as they were just before a record. It blocks, and its answer counts only if the stream has not ended since.
+func (s *Stream) Recall(q *Recall) (map[string][]byte, error) {
+	fetching, found := s.copy.LacksHistory(), map[string][]byte{}
+	x := &search{s, *q, map[string]bool{}}
+	for _, key := range q.Keys {
+		x.missing[key] = true
+	}
+	for _, find := range []func(*anchor) error{x.present, x.recent, x.snapshot, x.lastPuts} {
+		for again := true; again && len(x.missing) > 0; {
+			a := &anchor{values: map[string][]byte{}}
+			err := find(a)
+			if err == nil && a.index < q.Index {
+				err = x.playForwards(a)
+			} else if err == nil {
+				err = x.playBackwards(a)
+			}
+			if errors.Is(err, ErrForgotten) {
+				break
+			} else if err != nil {
+				return nil, err
+			}
+			for key, value := range a.values {
+				found[key] = value
+				delete(x.missing, key)
+			}
+			again = a.crowded && len(a.values) > 0
 		}
 	}
-	if fetching {
+	switch {
+	case len(x.missing) == 0:
+		return found, nil
+	case fetching:
 		return nil, ErrFetching
 	}
 	return nil, ErrForgotten
 }
 
-// RecallBefore returns some strings as they were before the record q.Index, in one pass backwards from the present.
-// It leaves out those that have been replaced or deleted since, and any past a record's worth of bytes. Recall may yet find them.
-func (s *Stream) RecallBefore(q *Recall, keys []string) (values map[string][]byte, err error) {
-	values, present := s.presentStrings(keys)
-	if present < q.Index {
-		return nil, nil
-	}
-	later := map[string][]record.Overwriting{}
-	err = s.allChanges(q, q.Index, present, func(c *record.Change, _ record.Seq) bool {
-		if _, known := values[string(c.Key)]; known && c.Op == record.Overwrite {
-			later[string(c.Key)] = append(later[string(c.Key)], undoOf(c))
-		} else if c.Op != record.Touch {
-			delete(values, string(c.Key))
-		}
-		return c.Op != record.Clear && len(values) > 0
-	})
-	if errors.Is(err, ErrForgotten) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	for key := range values {
-		for _, o := range slices.Backward(later[key]) {
-			values[key] = o.Undo(values[key])
-		}
-	}
-	return values, nil
-}
-
-// presentStrings returns those that exist after the last record, saved or not, and that record.
-func (s *Stream) presentStrings(keys []string) (values map[string][]byte, last record.Index) {
-	c, room := s.copy, record.MaxBytes
+// present is the anchor after the last record, saved or not.
+func (x *search) present(a *anchor) error {
+	c := x.copy
 	ticket := &Ticket{copy: c}
 	ticket.lock()
 	defer ticket.unlock(false)
-	values = map[string][]byte{}
-	if s.check() != "" {
-		return values, c.applied
+	if a.index = c.applied; x.check() != "" {
+		return ErrForgotten
 	}
-	for _, key := range keys {
-		if value, ok := c.data.PeekString([]byte(key)); ok && len(value) <= room {
-			values[key], room = host.AppendLong([]byte{}, value), room-len(value)
+	for _, key := range x.Keys {
+		if value, ok := c.data.PeekString([]byte(key)); ok && x.missing[key] {
+			a.copy(key, value)
 		}
 	}
-	return values, c.applied
+	return nil
 }
 
-func undoOf(overwrite *record.Change) record.Overwriting {
-	o, _ := record.ParseOverwriting(overwrite.Value)
-	return record.Overwriting{Offset: o.Offset, OldLength: o.OldLength, Replaced: slices.Clone(o.Replaced)}
+func (x *search) floor() record.Index {
+	x.copy.lock()
+	defer x.copy.unlock()
+	return x.copy.log.floor().Index
 }
 
-// lastPut looks ever further back for a put of the string, and returns a place shortly before that.
-func (s *Stream) lastPut(q *Recall, floor record.Index) (anchor, error) {
-	read, counted := 0, *q
-	counted.Step = func(bytes int) { read += bytes; q.Step(bytes) }
-	for through, span := q.Index, record.Index(recentRecords); through > floor && read <= recallBytes; span *= 2 {
-		after := max(floor+span, through) - span
-		var put record.Seq
-		if err := s.eachChange(&counted, after+1, through, func(c *record.Change, seq record.Seq) bool {
-			if c.Op == record.Put && seq < q.Seq {
-				put = seq
+// recent is a place shortly before the record, in the hope of meeting puts.
+func (x *search) recent(a *anchor) error {
+	a.index = max(x.floor()+recentRecords, x.Index) - recentRecords
+	return nil
+}
+
+func (x *search) snapshot(a *anchor) error {
+	file, err := x.copy.OpenSnapshot(x.Disk, x.epoch)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for a.index = file.Index; len(a.values) < len(x.missing); {
+		block, err := file.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			x.copy.ReadFailed(nil, err)
+			return err
+		}
+		x.Step(len(block))
+		for c := (record.Change{}); len(block) > 0; {
+			if block, _ = c.Cut(block); c.Type == record.String && x.missing[string(c.Key)] {
+				a.copy(string(c.Key), c.Value)
+			}
+		}
+	}
+	return nil
+}
+
+// lastPuts looks ever further back for a put of each string, and gives a place shortly before the earliest.
+func (x *search) lastPuts(a *anchor) error {
+	floor, unseen := x.floor(), maps.Clone(x.missing)
+	read, counted := 0, x.Recall
+	counted.Step = func(bytes int) { read += bytes; x.Step(bytes) }
+	for through, span := x.Index-1, record.Index(recentRecords); through > floor && read <= recallBytes; span *= 2 {
+		after, puts := max(floor+span, through)-span, map[string]record.Seq{}
+		if err := x.allChanges(&counted, after+1, through, func(c *record.Change, seq record.Seq) bool {
+			if c.Op == record.Put && unseen[string(c.Key)] {
+				puts[string(c.Key)] = seq
 			}
 			return true
 		}); err != nil {
-			return anchor{}, err
+			return err
 		}
-		if through = after; put != 0 {
-			s.copy.lock()
-			defer s.copy.unlock()
-			return anchor{index: max(s.copy.log.locate(put-1), after+1) - 1}, nil
+		maps.DeleteFunc(unseen, func(key string, _ bool) bool { return puts[key] != 0 })
+		if through = after; len(unseen) == 0 {
+			x.copy.lock()
+			defer x.copy.unlock()
+			a.index = max(x.copy.log.locate(slices.Min(slices.Collect(maps.Values(puts)))-1), after+1) - 1
+			return nil
 		}
 	}
-	return anchor{}, ErrForgotten
+	return ErrForgotten
 }
 
-// present returns the string after the last record, saved or not, and the record after which the log starts.
-func (s *Stream) present(key []byte) (a anchor, floor record.Index) {
-	c := s.copy
-	ticket := &Ticket{copy: c}
-	ticket.lock()
-	defer ticket.unlock(false)
-	if s.check() == "" {
-		a.value, a.known = c.data.PeekString(key)
-		a.value = host.AppendLong(nil, a.value)
-	}
-	a.index = c.applied
-	return a, c.log.floor().Index
-}
-
-func (s *Stream) snapshotAnchor(q *Recall) (a anchor, err error) {
-	file, err := s.copy.OpenSnapshot(q.Disk, s.epoch)
-	if err != nil {
-		return a, err
-	}
-	defer file.Close()
-	for a.index = file.Index; ; {
-		block, err := file.Next()
-		if errors.Is(err, io.EOF) {
-			return a, nil
-		} else if err != nil {
-			s.copy.ReadFailed(nil, err)
-			return a, err
-		}
-		q.Step(len(block))
-		for c := (record.Change{}); len(block) > 0; {
-			if block, _ = c.Cut(block); bytes.Equal(c.Key, q.Key) {
-				return anchor{a.index, slices.Clone(c.Value), c.Type == record.String}, nil
-			}
-		}
-	}
-}
-
-func (s *Stream) playForwards(q *Recall, a *anchor) error {
-	return s.eachChange(q, a.index+1, q.Index, func(c *record.Change, seq record.Seq) bool {
-		switch {
-		case seq > q.Seq || c.Op == record.Touch:
-		case c.Op == record.Put:
-			a.value, a.known = host.AppendLong(a.value[:0], c.Value), c.Type == record.String
-		case c.Op != record.Overwrite:
-			a.known = false
-		case a.known:
+func (x *search) playForwards(a *anchor) error {
+	return x.allChanges(&x.Recall, a.index+1, x.Index-1, func(c *record.Change, _ record.Seq) bool {
+		switch value, known := a.values[string(c.Key)]; {
+		case c.Op == record.Clear:
+			a.values, a.bytes = map[string][]byte{}, 0
+		case c.Op == record.Touch || !x.missing[string(c.Key)]:
+		case c.Op == record.Put && c.Type == record.String:
+			a.copy(string(c.Key), c.Value)
+		case c.Op == record.Overwrite && known:
 			o, _ := record.ParseOverwriting(c.Value) // it has passed its checksum, and been applied
-			a.value = o.Do(a.value)
+			a.set(string(c.Key), o.Do(value))
+		default:
+			a.drop(string(c.Key))
 		}
 		return true
 	})
 }
 
-func (s *Stream) playBackwards(q *Recall, a *anchor) error {
-	if !a.known {
+func (x *search) playBackwards(a *anchor) error {
+	if len(a.values) == 0 {
 		return ErrForgotten
 	}
-	var later []record.Overwriting
-	err := s.eachChange(q, q.Index, a.index, func(c *record.Change, seq record.Seq) bool {
-		if seq > q.Seq && c.Op == record.Overwrite {
-			later = append(later, undoOf(c))
-			return true
+	later := map[string][]record.Overwriting{}
+	err := x.allChanges(&x.Recall, x.Index, a.index, func(c *record.Change, _ record.Seq) bool {
+		if _, known := a.values[string(c.Key)]; known && c.Op == record.Overwrite {
+			o, _ := record.ParseOverwriting(c.Value)
+			later[string(c.Key)] = append(later[string(c.Key)], record.Overwriting{Offset: o.Offset, OldLength: o.OldLength, Replaced: slices.Clone(o.Replaced)})
+		} else if known && c.Op != record.Touch {
+			a.drop(string(c.Key))
 		}
-		return seq <= q.Seq || c.Op == record.Touch
+		return c.Op != record.Clear && len(a.values) > 0
 	})
-	for i := len(later) - 1; i >= 0 && err == nil; i-- {
-		a.value = later[i].Undo(a.value)
+	for key, value := range a.values {
+		for _, o := range slices.Backward(later[key]) {
+			value = o.Undo(value)
+		}
+		a.values[key] = value
 	}
 	return err
 }
 
-// eachChange visits the changes to the key in some records. It returns ErrForgotten if visit gives up, or the records are gone or too many.
-func (s *Stream) eachChange(q *Recall, from, through record.Index, visit func(*record.Change, record.Seq) bool) error {
-	return s.allChanges(q, from, through, func(c *record.Change, seq record.Seq) bool {
-		return c.Op != record.Clear && !bytes.Equal(c.Key, q.Key) || visit(c, seq)
-	})
-}
-
-// allChanges is eachChange for every key.
+// allChanges visits the changes of some records. It returns ErrForgotten if visit gives up, or the records are gone or too many.
 func (s *Stream) allChanges(q *Recall, from, through record.Index, visit func(*record.Change, record.Seq) bool) error {
+	if s.tooFar(from, through) {
+		return ErrForgotten
+	}
 	for read := 0; from <= through; {
 		e, ok := s.readAny(from, through)
 		if !ok || read > recallBytes {
@@ -256,6 +264,20 @@ func (s *Stream) allChanges(q *Recall, from, through record.Index, visit func(*r
 		from, read = e.Last+1, read+len(e.Run)
 	}
 	return nil
+}
+
+// tooFar reports whether the files alone have more than recallBytes of some records, so that reading them would be in vain.
+func (s *Stream) tooFar(from, through record.Index) bool {
+	l, bytes := &s.copy.log, 0
+	s.copy.lock()
+	defer s.copy.unlock()
+	for bytes <= recallBytes && l.floor().Index < from && from <= min(through, l.base.Index) {
+		p := l.pieceOf(from)
+		if from = p.Last + 1; from <= through { // the last piece is read whatever its size
+			bytes += int(p.Bytes)
+		}
+	}
+	return bytes > recallBytes
 }
 
 // readAny is Read for records that need not be saved.

@@ -1,6 +1,8 @@
 package partition_test
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 
 	"example.com/baton/internal/replica/partition"
@@ -33,7 +35,7 @@ func seatMap(k *cluster, between int, nodes ...*node) *partition.Recall {
 	write(func(tx *store.Tx) { _, _ = tx.Overwrite(key, 5, []byte("x"), 1) })
 	write(func(tx *store.Tx) { tx.Delete(key) })
 	k.run(3, nodes...)
-	return &partition.Recall{Key: key, Index: before.Next, Seq: before.Seq + 1, Disk: a.disk(), Step: func(int) {}}
+	return &partition.Recall{Keys: []string{string(key)}, Index: before.Next, Disk: a.disk(), Step: func(int) {}}
 }
 
 func TestAStringIsRecalledFromItsPutWithoutTheHistoryBeforeThat(t *testing.T) {
@@ -53,8 +55,8 @@ func TestAStringIsRecalledFromItsPutWithoutTheHistoryBeforeThat(t *testing.T) {
 	a.checkpoint()
 	want(t, "taking a snapshot", a.keeper.Snapshot(a.Copy), nil)
 	q.Step = func(bytes int) { read += bytes }
-	value, err := a.open(partition.StreamRequest{Origin: partition.FromNow}).stream.Recall(q)
-	if err != nil || value[5] != 'x' || read > 500<<10 {
+	values, err := a.open(partition.StreamRequest{Origin: partition.FromNow}).stream.Recall(q)
+	if value := values["seats"]; err != nil || !bytes.Equal(value, make([]byte, 20<<10)) || read > 500<<10 {
 		t.Errorf("got %d bytes and %v, after reading %d", len(value), err, read)
 	}
 }
@@ -77,5 +79,52 @@ func TestAStreamWaitsForNoSnapshotPastAChangeThatWasLost(t *testing.T) {
 	k.save(a, b, c)
 	for past, waits := range map[record.Seq]bool{1: true, 2: false} {
 		want(t, "it waits", a.open(partition.StreamRequest{Past: past}).stream.AwaitsSnapshot(), waits)
+	}
+}
+
+func TestManyStringsAreRecalledInAFewReadings(t *testing.T) {
+	const strings, stringBytes = 100, 1 << 10
+	for _, fate := range []string{"kept", "replaced", "replaced before a snapshot"} {
+		k, a, b, c, _ := start(t, 3)
+		q := &partition.Recall{Disk: a.disk()}
+		for i := range strings {
+			q.Keys = append(q.Keys, fmt.Sprint("seats", i))
+		}
+		each := func(change func(tx *store.Tx, key []byte, i int)) {
+			var txn partition.Txn
+			want(k, "a write", a.Begin(&txn, 0, true, a.request(new(bell))).Outcome, partition.Go)
+			for i, key := range q.Keys {
+				change(txn.Tx, []byte(key), i)
+			}
+			want(k, "its commit", txn.Commit(false, new(partition.Gate)), nil)
+			k.settle(a, b, c)
+		}
+		was := func(i int) []byte { return append([]byte{byte(i), 'a'}, make([]byte, stringBytes)...) }
+		each(func(tx *store.Tx, key []byte, i int) {
+			tx.SetString(key, append([]byte{byte(i), 0}, make([]byte, stringBytes)...), 0)
+		})
+		each(func(tx *store.Tx, key []byte, _ int) { _, _ = tx.Overwrite(key, 1, []byte("a"), 1) })
+		seatMap(k, 2000, a, b, c) // so the puts are not recent
+		q.Index = a.open(partition.StreamRequest{Origin: partition.FromNow}).Next
+		each(func(tx *store.Tx, key []byte, _ int) { _, _ = tx.Overwrite(key, 1, []byte("b"), 1) })
+		each(func(tx *store.Tx, key []byte, i int) {
+			if fate != "kept" && i%3 != 0 {
+				tx.SetString(key, nil, 0)
+			}
+		})
+		if a.checkpoint(); fate == "replaced before a snapshot" {
+			want(t, "taking a snapshot", a.keeper.Snapshot(a.Copy), nil)
+		}
+		read := 0
+		q.Step = func(bytes int) { read += bytes }
+		values, err := a.open(partition.StreamRequest{Origin: partition.FromNow}).stream.Recall(q)
+		if err != nil || read > 10*strings*stringBytes {
+			t.Fatalf("%s: got %v, after reading %d bytes", fate, err, read)
+		}
+		for i, key := range q.Keys {
+			if !bytes.Equal(values[key], was(i)) {
+				t.Fatalf("%s: %s is %.4q, of %d bytes", fate, key, values[key], len(values[key]))
+			}
+		}
 	}
 }
