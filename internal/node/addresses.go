@@ -17,6 +17,7 @@ type addresses struct {
 	identity               // as on disk
 	edition         uint64 // of the address book in it
 	saving, failing bool
+	aheadMs         *int64 // what the identity should have
 
 	claim   peer.Claim // the node's own, which the book gets only once it is saved
 	claimed func()     // nil unless that is awaited
@@ -27,7 +28,7 @@ func (m *member) startFinder(id *identity) error {
 	book := &m.endpoint.Book
 	book.Learn(id.Claims...)
 	book.MarkSaved(book.Edition())
-	m.saved = addresses{identity: *id, edition: book.Edition()}
+	m.saved = addresses{identity: *id, edition: book.Edition(), aheadMs: id.AheadMs}
 	m.finder = finder.New(finder.Config{
 		Endpoint: m.endpoint, Loop: m.control, Home: id.Directory.Node(id.Node).PeerAddr,
 		Map: m.view.Load, Seeds: func() []string { return *m.seeds.Load() }, Save: m.saveClaim, Led: m.led, Fail: m.fail, Log: m.cfg.Log,
@@ -57,7 +58,13 @@ func (m *member) saveClaim(c peer.Claim, saved func()) {
 	m.saveAddresses()
 }
 
-// saveAddresses writes the identity file if the settings, the voters or any address have changed.
+// SaveClock keeps how far the steady clock is ahead of the wall clock.
+func (m *member) SaveClock(aheadMs int64) {
+	m.saved.aheadMs = &aheadMs
+	m.saveAddresses()
+}
+
+// saveAddresses writes the identity file if that, the settings, the voters or any address have changed.
 func (m *member) saveAddresses() {
 	s, view, book := &m.saved, m.view.Load(), &m.endpoint.Book
 	if s.saving {
@@ -68,10 +75,11 @@ func (m *member) saveAddresses() {
 		id.Directory = view.Directory(id.Node)
 		book.Forget(func(id partmap.NodeID) bool { return id <= view.LastNode && view.Node(id) == nil })
 	}
+	id.AheadMs = s.aheadMs
 	claims, edition := book.Since(0)
 	if id.Claims = claims; claimed != nil {
 		id.Claims = append(id.Claims, s.claim)
-	} else if edition == s.edition && id.Directory.Settings == s.Directory.Settings && slices.EqualFunc(id.Directory.Nodes, s.Directory.Nodes, func(a, b *partmap.Node) bool {
+	} else if edition == s.edition && id.AheadMs == s.AheadMs && id.Directory.Settings == s.Directory.Settings && slices.EqualFunc(id.Directory.Nodes, s.Directory.Nodes, func(a, b *partmap.Node) bool {
 		return a.PeerAddr == b.PeerAddr && a.Voter == b.Voter
 	}) {
 		return

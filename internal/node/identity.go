@@ -10,4 +10,6 @@ type identity struct {
 	Node      partmap.NodeID
 	Directory *partmap.Map
 	Claims    []peer.Claim `cbor:",omitempty"` // its address book
+	// AheadMs is how far its steady clock was ahead of its wall clock. It is nil while that has always been the map's skew.
+	AheadMs *int64 `cbor:",omitempty"`
 }

@@ -84,7 +84,7 @@ func (n *Node) enter(id *identity) error {
 	}
 	m.agent, err = agent.New(agent.Config{
 		Endpoint: m.endpoint, Profile: cfg.Profile, Loop: n.control, Node: m, Links: m.links, Copies: m.keeper.Copies, Journal: m.keeper.Journal,
-		Clock: &n.clock, Map: &m.view, Observe: cfg.Observe, Timing: times, Since: loading, Log: cfg.Log, Scrubber: n.folder.scrubber,
+		Clock: &n.clock, AheadMs: id.AheadMs, Map: &m.view, Observe: cfg.Observe, Timing: times, Since: loading, Log: cfg.Log, Scrubber: n.folder.scrubber,
 	})
 	if err != nil {
 		return err

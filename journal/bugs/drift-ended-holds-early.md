@@ -13,7 +13,7 @@ Keeping the clocks together at up to 5% had been [tried, and failed](clocks-out-
 
 Drift can also make the controller change the skew. A later snapshot then gives a deadline by the new time of day, as it should, and the checker took that for a fault. In seeds with drift it accepts a difference of exactly such a change.
 
-**What is left.** After a restart of all members, time goes by the wall clocks, and nothing on disk says how far the last active had drifted from those. With rates that differ by over 1% that can end a hold early.
+**What is left.** After a restart of all members, time goes by the median of the nodes' clocks, and nothing in the log says how far the last active had drifted from that. With rates that differ by over 1% that can end a hold early.
 An active would have to log that distance as it grows, in a new kind of record, which was not tried: real clocks drift by under 0.05%. `TestARestartOfAllMembersAfterDriftEndsNoHoldEarly` shows it, and is expected to fail.
 
 **Cost.** A branch record's `level` can be negative. Not measured.

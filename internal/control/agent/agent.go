@@ -56,6 +56,8 @@ type Node interface {
 	Commands() uint64
 	// Stuck reports that some worker makes no progress.
 	Stuck() bool
+	// SaveClock keeps the next run's Config.AheadMs.
+	SaveClock(aheadMs int64)
 	Census(Question) *Census
 	Fail(error)
 }
@@ -70,6 +72,7 @@ type Config struct {
 	Copies   *partition.Table
 	Journal  *journal.Journal
 	Clock    *Clock
+	AheadMs  *int64                               // how far Clock was ahead of the wall clock when last saved, if ever
 	Map      *atomic.Pointer[partmap.Map]         // starts as a directory; only the agent stores to it
 	Observe  func(*partmap.Map, *consensus.Delta) // may be nil
 	Timing   *timing.Config

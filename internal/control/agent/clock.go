@@ -33,9 +33,12 @@ const (
 //
 // After a stop of the whole cluster the clock starts from the wall clocks and that skew. If that would put
 // it behind what the logs hold, the wall clocks were set back meanwhile, and the skew first grows to fit.
+// The clock may also have been behind that sum, while it was slewing or the wall clocks disagreed. So each node
+// saves its distance from its own wall clock, and the clock starts no later than most of those say.
 type Clock struct {
-	offset atomic.Int64 // from an Instant to Unix nanoseconds; 0 until it is set
-	waited host.Instant
+	offset  atomic.Int64 // from an Instant to Unix nanoseconds; 0 until it is set
+	waited  host.Instant
+	savedAt host.Instant
 }
 
 // NowMs returns Unix milliseconds plus the map's skew, or 0 if the clock is not set yet.
@@ -52,10 +55,11 @@ func (c *Clock) NowUs(now host.Instant) int64 {
 
 // readings is what this node and its peers say the time is, each as an offset from this node's Instants.
 type readings struct {
-	walls  []time.Duration
-	clocks []time.Duration // the peers' steady ones, where they are set
-	latest []time.Duration // the same, if their heartbeats took as long as they can have
-	logged time.Duration   // the newest time that any has in a log, while the clock is not set
+	walls   []time.Duration
+	clocks  []time.Duration // the peers' steady ones, where they are set
+	latest  []time.Duration // the same, if their heartbeats took as long as they can have
+	resumed []time.Duration // what the steady ones would show by their saved distances, where they are not set
+	logged  time.Duration   // the newest time that any has in a log, while the clock is not set
 }
 
 func offsetOf(ms int64, at host.Instant) time.Duration {
@@ -64,6 +68,7 @@ func offsetOf(ms int64, at host.Instant) time.Duration {
 
 func (a *Agent) readClocks(now host.Instant) readings {
 	r := readings{walls: []time.Duration{time.Duration(a.host.Wall().UnixNano() - int64(now))}}
+	r.resumed = []time.Duration{r.walls[0] + time.Duration(a.savedAheadMs())*time.Millisecond}
 	loggedMs := max(a.loggedMs, a.view().RestoredMs)
 	for _, p := range a.order {
 		if p.lastAt == 0 || now.Sub(p.lastAt) > a.Timing.Silence || now.Sub(p.last.Echo) > a.Timing.Silence || p.last.EchoBoot != a.self.Boot {
@@ -72,6 +77,8 @@ func (a *Agent) readClocks(now host.Instant) readings {
 		if r.walls = append(r.walls, offsetOf(p.last.WallMs, p.lastAt)); p.last.ClockMs != 0 {
 			r.clocks = append(r.clocks, offsetOf(p.last.ClockMs, p.lastAt))
 			r.latest = append(r.latest, offsetOf(p.last.ClockMs+1, p.lastAt)+p.lastTrip)
+		} else {
+			r.resumed = append(r.resumed, offsetOf(p.last.ResumedMs, p.lastAt))
 		}
 		loggedMs = max(loggedMs, p.last.LoggedMs)
 	}
@@ -144,7 +151,27 @@ func (a *Agent) setClock(now host.Instant) {
 	case r.logged-(wall+skew) > step:
 		a.correctSkew(r.logged - wall)
 	default:
-		a.Clock.offset.Store(int64(wall + skew))
+		resumed := (&readings{walls: r.resumed}).wall(r.logged, step)
+		a.Clock.offset.Store(int64(min(wall+skew, max(resumed, r.logged))))
+	}
+}
+
+func (a *Agent) savedAheadMs() int64 {
+	if a.AheadMs == nil {
+		return a.view().SkewMs
+	}
+	return *a.AheadMs
+}
+
+// saveClock has the clock's distance from the wall clock saved: at once after a step, and else at most once a second.
+func (a *Agent) saveClock() {
+	wallMs, now := a.host.Wall().UnixMilli(), a.host.Now()
+	clockMs := a.Clock.NowMs(now)
+	aheadMs := clockMs - wallMs
+	moved := (time.Duration(aheadMs-a.savedAheadMs()) * time.Millisecond).Abs()
+	if clockMs != 0 && (moved > a.Timing.ClockStep/4 || moved > inStep && now.Sub(a.Clock.savedAt) >= time.Second) {
+		a.AheadMs, a.Clock.savedAt = &aheadMs, now
+		a.Node.SaveClock(aheadMs)
 	}
 }
 

@@ -30,6 +30,7 @@ type beat struct {
 	WallMs     int64
 	ClockMs    int64 // 0 until its steady clock is set
 	LoggedMs   int64 // until then, the time of its newest record
+	ResumedMs  int64 // and what it would show by its last run's distance from the wall clock
 }
 
 // heartbeats is the state of the exchange with one peer.
@@ -52,7 +53,7 @@ func (a *Agent) newBeat(now host.Instant) beat {
 		Full:   a.Node.Full(), WallMs: a.host.Wall().UnixMilli(), ClockMs: a.Clock.NowMs(now),
 	}
 	if b.ClockMs == 0 {
-		b.LoggedMs = a.loggedMs
+		b.LoggedMs, b.ResumedMs = a.loggedMs, b.WallMs+a.savedAheadMs()
 	}
 	return b
 }
@@ -73,6 +74,7 @@ func (a *Agent) beat(now host.Instant) {
 	}
 	a.announce = false
 	a.setClock(now)
+	a.saveClock()
 }
 
 func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {

@@ -73,8 +73,8 @@ func TestARoleChangeKeepsLifetimesHoweverFarClocksHaveDrifted(t *testing.T) {
 	}
 }
 
-// This shows an open bug, and is expected to fail. Nothing on disk says how far an active's clock had drifted from the
-// time of day, which is all that restarted nodes have.
+// This shows an open bug, and is expected to fail. Restarted nodes go by the median of their clocks, and nothing in
+// the log says how far the last active had drifted from that.
 func TestARestartOfAllMembersAfterDriftEndsNoHoldEarly(t *testing.T) {
 	var lost time.Duration
 	err := driftApart(newRun(1, nil), 0.976, 1.024, func(c *cluster) { lost = c.lifeLostIn(func() { c.restartWithClocks(0) }) })
