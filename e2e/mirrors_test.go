@@ -22,7 +22,7 @@ import (
 
 // A manualLine has the fields of a JSON line that a mirror of lists needs.
 type manualLine struct {
-	Type, Op, Key            string
+	Type, Op, Key, Reason    string
 	Partition, Index, Remove int
 	Seq, Token               uint64
 	Value                    []string
@@ -80,7 +80,9 @@ type manualSink struct {
 
 	mu         sync.Mutex
 	dice       *rand.Rand
-	run        int // whose requests it takes: those of one that was killed have died with it
+	run        int          // whose requests it takes: those of one that was killed have died with it
+	delays     bool         // the next request is held up on its way
+	late       []manualLine // the lines of such requests
 	partitions map[int]*manualPartition
 	seen       map[string]int // lines by type, and lost answers
 }
@@ -108,16 +110,45 @@ func (s *manualSink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path != fmt.Sprint("/", s.run) {
 		return
 	}
+	if s.delays {
+		s.late, s.delays, s.run = append(s.late, batch...), false, s.run+1
+		s.mu.Unlock()
+		<-r.Context().Done()
+		s.mu.Lock()
+		return
+	}
+	if s.take(batch); s.dice.IntN(5) == 0 {
+		s.seen["lost answers"]++
+		w.WriteHeader(http.StatusInternalServerError)
+	}
+}
+
+func (s *manualSink) take(batch []manualLine) {
 	for _, l := range batch {
 		if s.seen[l.Type]++; s.partitions[l.Partition] == nil {
 			s.partitions[l.Partition] = new(manualPartition)
 		}
+		if l.Type == "rollback" {
+			s.seen[l.Reason]++
+		}
 		s.partitions[l.Partition].take(l)
 	}
-	if s.dice.IntN(5) == 0 {
-		s.seen["lost answers"]++
-		w.WriteHeader(http.StatusInternalServerError)
-	}
+}
+
+// killInFlight kills a name's follower while a batch is on its way. That arrives after all that later followers send.
+func (s *manualSink) killInFlight(write func()) {
+	s.kill()
+	s.mu.Lock()
+	s.delays = true
+	s.mu.Unlock()
+	write()
+	s.start()
+	soon(s.d.t, "a batch", func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return !s.delays
+	})
+	s.kill()
 }
 
 func (s *manualSink) command(more ...string) *exec.Cmd {
@@ -150,6 +181,8 @@ func (s *manualSink) wantEqual(when string, want map[string][]string) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.take(s.late)
+	s.seen["late lines"], s.late = s.seen["late lines"]+len(s.late), nil
 	got := map[string][]string{}
 	for _, p := range s.partitions {
 		if err := p.replay(got); err != nil {
@@ -231,6 +264,20 @@ func TestASinkThatFollowsTheManualEndsEqualToTheCluster(t *testing.T) {
 				d.must(n.Restart(d.ctx))
 			}
 			d.cli("recover", "--yes")
+		},
+		func() {
+			active := d.Named(d.status().Partitions[dice.IntN(2)].Active)
+			active.Kill()
+			write()
+			d.must(active.Restart(d.ctx))
+		},
+		func() { sinks[0].killInFlight(write) },
+		func() { // a trim that passes the positions, unless a name holds it
+			for _, s := range sinks {
+				s.kill()
+			}
+			write()
+			d.set("filler", 8, 48, 1<<20)
 		},
 	}
 	dice.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
