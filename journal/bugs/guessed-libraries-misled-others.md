@@ -7,7 +7,7 @@
 **Cause.** [An earlier fix](clients-resent-whole-pipelines.md) took a nameless client for redis-rb if it wrote in lower case, and else for redis-py, and gave it `TRYAGAIN` for `MOVED` or `CLUSTERDOWN`. ioredis resends after that by way of random nodes, phpredis returns `false`, and redis-py fetches no map.
 
 **Fix.** Both guesses are gone. These clients send the same bytes, and each pair needs opposite replies. A code such as `CLUSTERDOWN:` would suit both phpredis and redis-py, but not the clients that match the whole word, such as our own. The recommended settings make redis-py name itself.
-A third guess stays: a first `hello` in lower case is go-redis. A nameless ioredis 6 sends that too, but what it then gets is `ASK`, which it follows.
+A third guess stays: a first `hello` in lower case is go-redis. A nameless ioredis 6 sends that too, but [then `info`](ask-crashed-ioredis.md).
 
 **Test.** `TestANamelessClientIsRedirectedBehindAWriteThatRan` and `TestRedisPyIsNeverToldThatTheClusterIsDown`. The first replaces a test of the guess.
 

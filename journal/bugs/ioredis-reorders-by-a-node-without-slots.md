@@ -8,4 +8,6 @@
 
 **Tried.** Preferring a silent peer that has slots changed nothing, since here none has. It was not kept. Giving ioredis no redirect would leave it with a node that is really cut off.
 
+`ASK` in place of that `MOVED` starts no refresh, and kept the order on default options. But with the recommended refresh the connection was still dropped, and that [ended the application](ask-crashed-ioredis.md).
+
 **Test.** `e2e/known/ioredis_reorders_by_a_node_without_slots.py`.

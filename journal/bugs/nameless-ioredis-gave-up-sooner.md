@@ -6,8 +6,8 @@
 
 **Cause.** Its first `hello` made it pass for go-redis, which gets `ASK` at once. ioredis follows that with no pause, and so used up its 16 tries.
 
-**Fix.** A client that is only guessed to be go-redis gets the pause that ioredis gets.
+**Fix.** At first it got a pause, and then [the real error](ask-crashed-ioredis.md).
 
-**Test.** `TestAClientThatMayBeGoRedisIsAskedAfterAPause`.
+**Test.** `TestIORedis6GetsTheRealErrorWithOrWithoutItsName`.
 
-**Cost.** go-redis with `DisableIdentity` waits 100 ms more for a refusal.
+**Cost.** None.

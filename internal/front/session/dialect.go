@@ -15,26 +15,30 @@ type dialect uint8
 
 const (
 	unheard dialect = iota
+	greeted         // see guessDialect
 	plain
 	// goRedis resends a node's share if the first reply is TRYAGAIN or CLUSTERDOWN (refusals.go).
 	goRedis
 	// redisPy resends every node's share if any reply is CLUSTERDOWN, which in Redis means that no node has run its own.
 	redisPy
 	// ioRedis repeats nothing, but after TRYAGAIN or CLUSTERDOWN it sends each command by way of a random node, which
-	// loses their order. It follows ASK in order. It does so without a pause, so the node makes one.
+	// loses their order. Version 5 follows MOVED to the same node in order. No words are safe for version 6
+	// (journal/bugs/ask-crashed-ioredis.md).
 	ioRedis
 )
 
-// askPause is that pause, and is as long as the one that ioredis makes after TRYAGAIN.
-const askPause = 100 * time.Millisecond
-
-// guessDialect knows go-redis with DisableIdentity by its first command. Other nameless libraries look like each other, and
-// the words that spare one mislead another (journal/bugs/guessed-libraries-misled-others.md).
-func guessDialect(name []byte, inline bool) dialect {
-	if string(name) == "hello" && !inline {
-		return goRedis
+// guessDialect knows go-redis with DisableIdentity by its first command. A nameless ioredis 6 begins likewise, but then asks
+// for INFO. Other nameless libraries look like each other, and the words that spare one mislead another
+// (journal/bugs/guessed-libraries-misled-others.md).
+func (s *session) guessDialect(name []byte, keyed bool) {
+	switch {
+	case s.guessed == unheard && string(name) == "hello" && !s.parser.Inline():
+		s.guessed = greeted
+	case s.guessed == unheard || string(name) == "info":
+		s.guessed = plain
+	case keyed:
+		s.guessed = goRedis
 	}
-	return plain
 }
 
 func (s *session) dialect() dialect {
@@ -51,9 +55,21 @@ func (s *session) dialect() dialect {
 	return plain
 }
 
-// mayBeIORedis allows for version 6 with no name, which begins as go-redis does.
-func (s *session) mayBeIORedis() bool {
-	return s.dialect() == ioRedis || s.guessed == goRedis && s.client.Labels().LibName == ""
+func (s *session) isIORedis5() bool {
+	return s.dialect() == ioRedis && strings.HasPrefix(s.client.Labels().LibVersion, "5.")
+}
+
+// pause stands for the one that the client would make after the real error, and does not after the other words. Its 16
+// tries then last about as long.
+func (s *session) pause() time.Duration {
+	switch {
+	case s.multi.open:
+	case s.dialect() == redisPy:
+		return 50 * time.Millisecond
+	case s.isIORedis5():
+		return 100 * time.Millisecond
+	}
+	return 0
 }
 
 func (s *session) isNodeRedis() bool {
@@ -71,11 +87,10 @@ func (s *session) reword(text string, slot int) string {
 		return here("ASK")
 	case s.multi.open && d != goRedis:
 		return text // a transaction is resent alone and whole, but hardly at all after the other words
-	case d == ioRedis && text == errNoMap && s.refusedAll == "" && s.noInput():
-		return text // a lone command has no order to keep, and CLUSTERDOWN has the client look for a new map
-	case d == ioRedis && text != errChanging && text != errUnchecked: // which are a sweep's, and not resent
+	// errNoMap must send it to another node, and the other two are a sweep's, which is not resent.
+	case s.isIORedis5() && text != errNoMap && text != errChanging && text != errUnchecked:
 		slot = s.firstSlot // it resends a pipeline only if all its errors are equal
-		return here("ASK")
+		return here("MOVED")
 	case d != redisPy || !down:
 		return text
 	case text == errNoMap: // it looks for a new map after MOVED, and not after TRYAGAIN

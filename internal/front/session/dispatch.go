@@ -19,9 +19,10 @@ func (s *session) dispatch(args [][]byte) (done bool) {
 		s.countKeyless(spec)
 	}
 	if s.unsent() == 0 {
-		if s.keyedFirst = keyed && !s.multi.open; s.guessed == unheard {
-			s.guessed = guessDialect(args[0], s.parser.Inline())
-		}
+		s.keyedFirst = keyed && !s.multi.open
+	}
+	if s.guessed <= greeted {
+		s.guessDialect(args[0], keyed)
 	}
 	if keyed {
 		s.call.Args = args

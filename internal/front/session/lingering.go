@@ -24,6 +24,9 @@ import (
 const (
 	// refusalLingers is longer than TCP takes to resend a lost packet.
 	refusalLingers = 500 * time.Millisecond
+	// redirectLingers covers only a client that writes each command by itself. A redirect that outlasts the next move turns
+	// away clients whose map is right (journal/bugs/lingering-redirects-misled-clients.md).
+	redirectLingers = 20 * time.Millisecond
 	// anyPartition stands for those of a refusal that has no one partition.
 	anyPartition = math.MaxUint16
 )
@@ -73,11 +76,12 @@ func (s *session) startLingering(now host.Instant) {
 		s.lingering = map[record.PartitionID]lingering{}
 	}
 	for p, r := range s.refused {
-		if r.movedTo != "" && s.dialect() == goRedis { // it follows only three redirects, which old ones would use up
-			continue
+		lingers := refusalLingers
+		if r.movedTo != "" {
+			lingers = redirectLingers
 		}
 		if s.refusedAll == "" || r.text != s.refusedAll {
-			s.lingering[p] = lingering{r, now.Add(refusalLingers), r.text == errBehind}
+			s.lingering[p] = lingering{r, now.Add(lingers), r.text == errBehind}
 		}
 	}
 	if s.allLingers {

@@ -222,7 +222,7 @@ func (s *session) turnAway(v partition.Verdict, p record.PartitionID, slot int) 
 		return false
 	}
 	r := s.refusalFor(v)
-	if r.movedTo == "" && s.mayBeIORedis() && s.refused == nil && !s.multi.open && s.park(host.Never, askPause) { // once for each burst
+	if r.movedTo == "" && s.refused == nil && s.pause() > 0 && s.park(host.Never, s.pause()) { // once for each burst
 		return false
 	}
 	s.refuseFrom(p, r, slot)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/resp"
 )
+
+var ioRedis5 = []string{"CLIENT SETINFO LIB-NAME ioredis", "CLIENT SETINFO LIB-VER 5.11.1"}
 
 // asArrays makes one write of requests, as a library would send them. It is for send, which ends the last line.
 func asArrays(requests ...string) string {
@@ -56,16 +59,16 @@ func TestANamelessClientIsRedirectedBehindAWriteThatRan(t *testing.T) {
 	})
 }
 
-// After TRYAGAIN or CLUSTERDOWN, ioredis sends each command to a random node. It follows ASK in order, but at once.
+// After TRYAGAIN or CLUSTERDOWN, ioredis sends each command to a random node. Version 5 follows MOVED in order, but at once.
 func TestIORedisIsToldToResendInOrder(t *testing.T) {
 	playHalfDown(t, func(c *cluster, k *caller, down, live string, fail func()) {
-		k.send("CLIENT SETINFO LIB-NAME ioredis").expect("+OK")
+		k.send(ioRedis5...).expect("+OK", "+OK")
 		fail()
 		c.expect(c.pass(3 * time.Second))
 		c.world.ShortIO = 0
-		began := c.world.Now()
-		k.send("SET "+down+" 1", "SET "+down+" 2", "DEL "+live).expect("-ASK", "-ASK", ":0")
-		k.send("ASKING", "SET "+down+" 1", "ASKING", "SET "+down+" 2").expect("+OK", "-ASK", "+OK", "-ASK")
+		began, here := c.world.Now(), fmt.Sprintf("-MOVED %d %s", resp.Slot([]byte(down)), c.servers[0].profile.Addr)
+		k.send("SET "+down+" 1", "SET "+down+" 2", "DEL "+live).expect(here, here, ":0")
+		k.send("SET "+down+" 1", "SET "+down+" 2").expect(here, here)
 		if c.world.Now()-began < 150*ms {
 			c.violate("nothing slows its resends")
 		}
@@ -81,27 +84,43 @@ func TestIORedisPausesOnceHoweverManyPartitionsAreDown(t *testing.T) {
 			c.place(p, c.servers[0], c.servers[1])
 			requests = append(requests, "GET "+c.keyIn(p))
 		}
-		k := c.call(c.servers[0]).send("CLIENT SETINFO LIB-NAME ioredis").expect("+OK")
+		k := c.call(c.servers[0]).send(ioRedis5...).expect("+OK", "+OK")
 		kill(c, c.servers[1])
 		kill(c, c.servers[3])
 		c.expect(c.pass(5 * time.Second))
 		c.world.ShortIO = 0
 		began := c.world.Now()
-		if k.send(requests...).expect(slices.Repeat([]string{"-ASK"}, down)...); c.world.Now()-began > 200*ms {
+		if k.send(requests...).expect(slices.Repeat([]string{"-MOVED"}, down)...); c.world.Now()-began > 200*ms {
 			c.violate("the connection was held for %v", c.world.Now()-began)
 		}
 	})
 }
 
-// A nameless ioredis 6 begins as go-redis does, and makes no pause of its own after ASK.
-func TestAClientThatMayBeGoRedisIsAskedAfterAPause(t *testing.T) {
+// After ASK, ioredis sends an ASKING whose failure ends its process. Version 6 hangs up at a MOVED to the same node.
+func TestIORedis6GetsTheRealErrorWithOrWithoutItsName(t *testing.T) {
+	playHalfDown(t, func(c *cluster, nameless *caller, down, _ string, fail func()) {
+		nameless.send(asArrays("hello 3")).next()
+		nameless.send(asArrays("info")).next()
+		named := c.call(c.servers[0]).send("CLIENT SETINFO LIB-NAME ioredis", "CLIENT SETINFO LIB-VER 6.2.0").expect("+OK", "+OK")
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		named.send(asArrays("get " + down)).expect("-CLUSTERDOWN")
+		nameless.send(asArrays("get " + down)).expect("-CLUSTERDOWN")
+	})
+}
+
+// After CLUSTERDOWN it would try for a second. It sends its 16 tries after TRYAGAIN within 0.4 s.
+func TestRedisPysTriesLastThroughAShortOutage(t *testing.T) {
 	playHalfDown(t, func(c *cluster, k *caller, down, _ string, fail func()) {
-		k.send(asArrays("hello 3")).next()
+		k.send("CLIENT SETINFO LIB-NAME redis-py").expect("+OK")
 		fail()
 		c.expect(c.pass(3 * time.Second))
 		began := c.world.Now()
-		if k.send(asArrays("get " + down)).expect("-ASK"); c.world.Now()-began < 90*ms {
-			c.violate("it came after %v", c.world.Now()-began)
+		for range 16 {
+			k.send("INCR " + down).expect("-TRYAGAIN")
+		}
+		if took := c.world.Now() - began; took < 600*ms {
+			c.violate("they took %v", took)
 		}
 	})
 }

@@ -1,39 +1,96 @@
 package simulation
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
 
-// refusedByHeir returns connections that a node has refused these requests on, just before it became their active.
-func (c *cluster) refusedByHeir(requests ...string) (callers []*caller) {
-	heir, _ := c.replicas()
-	for _, request := range requests {
-		callers = append(callers, c.call(heir).send(request).expect("-MOVED"))
+// refusedInAnOutage returns connections that a node has refused these requests on, just before their partition came back.
+func (c *cluster) refusedInAnOutage(requests ...string) (callers []*caller) {
+	active := c.activeFor("k")
+	for _, s := range c.others(active) {
+		kill(c, s)
 	}
-	c.moveChannelTo(heir)
-	c.expect(c.pass(200 * ms))
+	c.expect(c.pass(3 * time.Second))
+	for _, s := range c.others(active) {
+		s.start()
+	}
+	for range 500 {
+		var round []*caller
+		for _, request := range requests {
+			k := c.call(active).send(request)
+			if !strings.HasPrefix(k.next().String(), "-CLUSTERDOWN") {
+				c.expect(c.pass(150 * ms))
+				return callers
+			}
+			round = append(round, k)
+		}
+		callers = round
+		c.expect(c.pass(20 * ms))
+	}
+	c.violate("the partition did not come back")
 	return callers
 }
 
 func TestTheLatePartOfAPipelineDoesNotOvertakeTheRefusedPart(t *testing.T) {
-	for _, tail := range [][]string{{"SET k 2", "-MOVED"}, {"GET k", "-MOVED"}, {"FLUSHALL", "-TRYAGAIN"}, {"DBSIZE", "-TRYAGAIN"}} {
-		t.Run(tail[0], func(t *testing.T) {
+	for _, tail := range []string{"SET k 2", "GET k", "FLUSHALL", "DBSIZE"} {
+		t.Run(tail, func(t *testing.T) {
 			play(t, onePartition, func(c *cluster) {
-				k := c.refusedByHeir("SET k 1")[0]
-				k.send(tail[0]).expect(tail[1])
+				k := c.refusedInAnOutage("SET k 1")[0]
+				k.send(tail).expect("-CLUSTERDOWN")
 				k.send("SET k 1", "DEL k").expect("+OK", ":1")
 			})
 		})
 	}
 }
 
+func TestAPipelineThatIsWrittenInPiecesKeepsItsOrderAtAMove(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		heir, _ := c.replicas()
+		callers := make([]*caller, 200)
+		for i := range callers {
+			callers[i] = c.call(heir).send("CLIENT SETINFO LIB-NAME go-redis").expect("+OK")
+		}
+		for i, k := range callers {
+			for part := range 2 {
+				c.world.After(time.Duration(i+8*part)*ms, func() {
+					c.clients.Go(func() { _, _ = fmt.Fprintf(k.conn, "LPOS k %d-%d\r\n", i, part) })
+				})
+			}
+		}
+		c.expect(c.pass(20 * ms))
+		c.moveChannelTo(heir)
+		redirected := 0
+		for _, k := range callers {
+			if strings.HasPrefix(k.next().String(), "-MOVED") {
+				k.expect("-MOVED")
+				redirected++
+			}
+		}
+		if redirected == 0 || redirected == len(callers) {
+			c.violate("%d were redirected, so none met the move", redirected)
+		}
+	})
+}
+
+func TestAnOldRedirectDoesNotTurnAClientAwayFromTheActive(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		heir, _ := c.replicas()
+		k := c.call(heir).send("GET a").expect("-MOVED")
+		c.moveChannelTo(heir)
+		c.expect(c.pass(50 * ms))
+		k.send("GET b").expect("_")
+	})
+}
+
 func TestALingeringRefusalStarvesNobody(t *testing.T) {
 	play(t, onePartition, func(c *cluster) {
-		pool := c.refusedByHeir("GET a", "GET b", "GET c")
-		pool[0].send("GET new").expect("-MOVED")
+		pool := c.refusedInAnOutage("GET a", "GET b", "GET c")
+		pool[0].send("GET new").expect("-CLUSTERDOWN")
 		pool[1].send("GET new", "GET other").expect("_", "_") // sent again on another connection
-		pool[2].send("GET d").expect("-MOVED")
+		pool[2].send("GET d").expect("-CLUSTERDOWN")
 		c.expect(c.pass(350 * ms))
 		pool[2].send("GET e").expect("_") // nothing is sent again
 	})
@@ -63,10 +120,10 @@ func TestARefusalLingersOnlyOnItsPartition(t *testing.T) {
 
 func TestARefusalLingersForARequestThatHasBegunToArrive(t *testing.T) {
 	play(t, onePartition, func(c *cluster) {
-		k := c.refusedByHeir("SET k 1")[0]
+		k := c.refusedInAnOutage("SET k 1")[0]
 		c.clients.Go(func() { _, _ = k.conn.Write([]byte("SET k")) })
 		c.expect(c.pass(2 * time.Second))
-		k.send(" 2").expect("-MOVED")
+		k.send(" 2").expect("-CLUSTERDOWN")
 	})
 }
 

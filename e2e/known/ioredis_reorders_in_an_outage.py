@@ -1,4 +1,4 @@
-"""An ioredis that does not name itself, as before 5.8, resends each command by way of a random node in an outage."""
+"""ioredis 6, like those before 5.8, resends each command by way of a random node in an outage."""
 
 import json
 import subprocess
@@ -8,8 +8,7 @@ import rig
 
 CLIENT = """
 const { Cluster } = require('ioredis'), [host, port] = process.argv[1].split(':');
-const options = { maxRedirections: 1000, redisOptions: { protocol: 2, disableClientInfo: true } };
-const client = new Cluster([{ host, port: +port }], options).on('error', () => {});
+const client = new Cluster([{ host, port: +port }], { maxRedirections: 1000 }).on('error', () => {});
 client.del('list').then(() => console.log('ready'));
 process.stdin.once('data', async () => {
   await Promise.all(Array.from({ length: 50 }, (_, i) => client.rpush('list', i)));
