@@ -2,7 +2,7 @@
 
 **Found by** a reading of the journal (by a model), and independent testers of stock clients (models). **Open.** `e2e/known/phpredis_loses_its_database.py` shows it.
 
-**How it showed.** Through a gateway, `exec()` waited out its read timeout of 60 s where other clients got `UNAVAILABLE` or `UNKNOWN`. A worker that had selected database 2 then overwrote a key of database 0. `RedisCluster` got every later reply one late.
+**How it showed.** Through a gateway, `exec()` waited out its read timeout of 60 s where other clients got `UNAVAILABLE` or `UNKNOWN`. A worker that had selected database 2 then overwrote a key of database 0. `RedisCluster` had [another fault](phpredis-cluster-read-replies-late.md), which is fixed.
 
 **Cause.** It takes any reply to `EXEC` for the start of an array, and waits for one reply to each command. When that wait fails, it reconnects without its `SELECT`. [Other replies](../stock-clients.md) mislead some client about a transaction in doubt, and this version does not say who it is.
 

@@ -46,6 +46,8 @@ type replies struct {
 	batchEnded bool
 	// doubts says that a write has been answered UNKNOWN. It lasts until the first write after a WAIT.
 	doubts, waited bool
+	// failed says that a command has met an outage since the last MULTI or DISCARD.
+	failed bool
 }
 
 func (c *client) hasRoom() bool {
@@ -165,9 +167,10 @@ func (c *client) count(text string) {
 	case c.gone:
 	case strings.HasPrefix(text, "UNKNOWN"):
 		c.worker.counts.unknown.Add(1)
-		c.doubts = true
+		c.doubts, c.failed = true, true
 	case strings.HasPrefix(text, "UNAVAILABLE"):
 		c.worker.counts.unavailable.Add(1)
+		c.failed = true
 	}
 }
 

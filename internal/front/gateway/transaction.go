@@ -106,6 +106,7 @@ func (c *client) startMulti(*step) {
 		c.out.Error("ERR MULTI calls can not be nested")
 		return
 	}
+	c.failed = false
 	t.open, t.request = true, c.worker.newRequest(verbOf(t.watches != nil))
 	t.request.addCommand(multiCommand)
 	c.out.OK()
@@ -172,12 +173,17 @@ func (c *client) exec(*step) {
 	t.reset(c.worker)
 }
 
+// discard is also taken after an EXEC that has failed. phpredis's cluster client sends it then, and cannot read an error to it.
 func (c *client) discard(*step) {
-	if !c.multi.open {
+	switch {
+	case c.multi.open:
+		c.unwatch(nil)
+	case c.failed:
+		c.out.OK()
+	default:
 		c.out.Error("ERR DISCARD without MULTI")
-		return
 	}
-	c.unwatch(nil)
+	c.failed = false
 }
 
 func (c *client) unwatch(*step) {

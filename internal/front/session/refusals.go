@@ -131,7 +131,7 @@ func (r refusal) wording(slot int) string {
 
 func (s *session) refuse(out *resp.Writer, r refusal, slot int) {
 	s.worker.refusals.Add(1)
-	if r.movedTo == "" {
+	if s.failed = true; r.movedTo == "" {
 		r.text = s.reword(r.text, slot)
 	}
 	out.Error(r.wording(slot))

@@ -186,6 +186,7 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 		s.refusedEnd = len(s.out.Buf)
 		return s.judgeHeld(h.Partition(), now) && s.settle(h, now)
 	}
+	s.failed = s.failed || w.Buf[0] == '-'
 	h.conclude(false)
 	s.out.Buf = slices.Replace(s.out.Buf, h.start, h.end, w.Buf...)
 	s.shift(s.head+1, len(w.Buf)-(h.end-h.start))

@@ -97,18 +97,24 @@ func (s *session) startMulti([][]byte) bool {
 	if s.multi.open {
 		s.out.Error("ERR MULTI calls can not be nested")
 	} else {
-		s.multi.open = true
+		s.multi.open, s.failed = true, false
 		s.out.OK()
 	}
 	return true
 }
 
+// discard is also taken after an EXEC that has failed. phpredis's cluster client sends it then, and cannot read an error to it.
 func (s *session) discard([][]byte) bool {
-	if !s.multi.open {
+	failed := s.failed
+	switch s.failed = false; {
+	case s.multi.open:
+		return s.unwatch(nil)
+	case failed:
+		s.out.OK()
+	default:
 		s.out.Error("ERR DISCARD without MULTI")
-		return true
 	}
-	return s.unwatch(nil)
+	return true
 }
 
 func (s *session) unwatch([][]byte) bool {
