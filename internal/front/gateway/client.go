@@ -229,6 +229,7 @@ func (c *client) finish() {
 	if c.multi.watches != nil && c.caughtUp() {
 		c.multi.forgetFailedWatches()
 	}
+	c.owesWrite = c.owesWrite && (c.head != nil || c.out.unsent() > 0)
 	deadline := min(c.deadline(), c.mindUpload(now))
 	if now >= deadline {
 		c.close()
@@ -287,7 +288,7 @@ func (c *client) deadline() host.Instant {
 	case c.state.Rights == 0:
 		return c.heardAt.Add(authTime)
 	case c.out.blocked:
-		return c.wroteAt.Add(stallTime)
+		return c.unreadDeadline()
 	case c.head != nil || c.stalled || c.busy:
 	case len(c.socket.Input()) > smallBytes:
 		return max(c.heardAt, c.wroteAt).Add(stallTime)

@@ -48,6 +48,8 @@ type replies struct {
 	doubts, waited bool
 	// failed says that a command has met an outage since the last MULTI or DISCARD.
 	failed bool
+	// owesWrite says that the reply to a write has yet to be sent. It may hold the only copy of what was popped.
+	owesWrite bool
 }
 
 func (c *client) hasRoom() bool {
@@ -109,6 +111,7 @@ func (c *client) answer(r *request, reply []byte) {
 	c.pace.note(took, w.now.Sub(c.answeredAt), w.cfg.Timeout)
 	if c.book(r, took); r.writes() {
 		w.counts.writes.add(took)
+		c.owesWrite = true
 	} else {
 		w.counts.reads.add(took)
 	}

@@ -24,6 +24,7 @@ type replies struct {
 	head, stamped int
 	wroteAt       host.Instant // when the socket last took something, or had nothing waiting
 	largeAt       host.Instant
+	owesWrite     bool // the output has the reply to a write, which cannot be asked for again
 	// fewestCopies is what WAIT answers from: the fewest copies that hold any of the connection's writes, or 0 if the
 	// outcome of one is unknown. The count starts afresh with the first write after a WAIT.
 	fewestCopies int
@@ -157,6 +158,7 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 		}
 		if h.Wrote() {
 			s.wroteTo(h.Copies())
+			s.owesWrite = s.owesWrite || h.write
 		}
 		h.conclude(true)
 		return true

@@ -261,6 +261,7 @@ func (s *session) tidy(now host.Instant) {
 	s.task.RunBy(s.shrink(now))
 	s.account() // first, since the limits depend on what it holds, and it may not run again
 	deadline := host.Never
+	s.owesWrite = s.owesWrite && s.unwritten()
 	switch {
 	case s.busy:
 		s.heardAt = now
@@ -268,7 +269,7 @@ func (s *session) tidy(now host.Instant) {
 		deadline = s.heardAt.Add(authTime)
 	case s.unwritten():
 		s.task.RunBy(now.Add(probeTime))
-		deadline = min(s.wroteAt.Add(stallTime), s.stallDeadline(max(s.wroteAt, s.heardAt), now, s.output(), &s.requests))
+		deadline = s.unreadDeadline(now)
 	case s.working.Waiting() || s.requests.Waiting() || s.op.step != nil || s.holding(): // the client waits for the node
 		s.heardAt = now
 	case s.socket.InputBytes() > 16*smallBytes || s.expected > 0:

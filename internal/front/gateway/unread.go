@@ -1,0 +1,22 @@
+package gateway
+
+import (
+	"time"
+
+	"example.com/baton/internal/platform/host"
+)
+
+// unreadDeadline is when to give up on a client that is not reading its replies.
+//
+// The reply to a write may hold the only copy of what it popped. So that is kept for as long as there is memory to spare.
+// But a client that is stuck in sending a pipeline would never come to read.
+func (c *client) unreadDeadline() host.Instant {
+	w, due := c.worker, c.wroteAt.Add(stallTime)
+	switch {
+	case w.now < due || !c.owesWrite || c.socket.Arriving() || c.closingSince != 0 || c.consumer != nil || c.subscriber != nil:
+	case w.cfg.IdleTimeout > 0 && w.now >= c.wroteAt.Add(w.cfg.IdleTimeout):
+	case w.budget.used() <= w.budget.limit/2:
+		return w.now.Add(time.Second) // to look again
+	}
+	return due
+}
