@@ -1,13 +1,13 @@
 """Direct clients pop large elements and read nothing for a minute, while others wait for that memory. They are closed, and lose them."""
 
-import re
+import os
 import socket
 import time
 
 import rig
 
 SIZE, JOBS = 10 << 20, 6
-total_mib = int(re.search(r"MemTotal:\s*(\d+)", open("/proc/meminfo").read())[1]) >> 10
+total_mib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
 addrs = rig.hosts(1)
 rig.cluster(addrs, "--nodes-per-machine", -(-total_mib // 512), partitions=1)  # which sizes it for 512 MiB
 conn = rig.Conn(addrs[0])

@@ -67,15 +67,16 @@ func (s *session) isSentAgain() bool {
 	return mark-place.Load() <= 1
 }
 
-// startLingering takes over the refusals of a burst that has ended. One that was only a repeat does not begin anew.
+// startLingering takes over the refusals of a burst that has ended. One that was only a repeat does not begin anew, nor do
+// those that it may have caused.
 func (s *session) startLingering(now host.Instant) {
-	if s.repeated {
-		return
-	}
 	if s.lingering == nil {
 		s.lingering = map[record.PartitionID]lingering{}
 	}
 	for p, r := range s.refused {
+		if r.old || s.repeated && r.text == errBehind {
+			continue
+		}
 		lingers := refusalLingers
 		if r.movedTo != "" {
 			lingers = redirectLingers
@@ -84,7 +85,7 @@ func (s *session) startLingering(now host.Instant) {
 			s.lingering[p] = lingering{r, now.Add(lingers), r.text == errBehind}
 		}
 	}
-	if s.allLingers {
+	if s.allLingers && !s.repeated {
 		s.lingering[anyPartition] = lingering{refusal{text: s.refusedAll}, now.Add(refusalLingers), s.refusedAll != errNoMap}
 	}
 	s.lapseAt = min(s.lapseAt, now)
@@ -119,7 +120,7 @@ func (s *session) lingeringOn(p record.PartitionID, writes bool) (r refusal, bar
 		delete(s.lingering, anyPartition)
 		return r, false
 	}
-	s.repeated = s.repeated || barred
+	s.repeated, l.old = s.repeated || barred, true
 	return l.refusal, barred
 }
 

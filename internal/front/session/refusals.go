@@ -101,6 +101,7 @@ func (s *session) endBurst(now host.Instant) {
 type refusal struct {
 	movedTo string // an address
 	text    string // if there is none, or for a sweep, which cannot be redirected
+	old     bool   // it was lingering
 }
 
 func (srv *Server) refusalFor(v partition.Verdict) refusal {

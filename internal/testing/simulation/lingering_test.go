@@ -5,18 +5,25 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/baton/internal/control/admin"
 )
+
+// leaveAlone kills the other nodes until this one refuses commands, and starts them again.
+func (c *cluster) leaveAlone(survivor *server) {
+	for _, s := range c.others(survivor) {
+		kill(c, s)
+	}
+	c.expect(c.pass(3 * time.Second))
+	for _, s := range c.others(survivor) {
+		s.start()
+	}
+}
 
 // refusedInAnOutage returns connections that a node has refused these requests on, just before their partition came back.
 func (c *cluster) refusedInAnOutage(requests ...string) (callers []*caller) {
 	active := c.activeFor("k")
-	for _, s := range c.others(active) {
-		kill(c, s)
-	}
-	c.expect(c.pass(3 * time.Second))
-	for _, s := range c.others(active) {
-		s.start()
-	}
+	c.leaveAlone(active)
 	for range 500 {
 		var round []*caller
 		for _, request := range requests {
@@ -44,6 +51,29 @@ func TestTheLatePartOfAPipelineDoesNotOvertakeTheRefusedPart(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANewRefusalLingersThoughItsPipelineAlsoMetAnOldOne(t *testing.T) {
+	play(t, admin.Init{Nodes: 3, Partitions: 2, Copies: 2, MinCopies: 2}, func(c *cluster) {
+		active, first, second := c.servers[0], c.keyIn(0), c.keyIn(1)
+		c.place(0, active, c.servers[1])
+		c.place(1, active, c.servers[1])
+		c.leaveAlone(active)
+		c.world.ShortIO = 0
+		var last *caller
+		for i := 0; c.violation == nil; i++ {
+			k := c.call(active)
+			k.send(fmt.Sprint("LPOS ", first, " a", i)).next()
+			k.send(fmt.Sprint("LPOS ", first, " b", i), "GET "+second).next()
+			if !strings.HasPrefix(k.next().String(), "-CLUSTERDOWN") || i == 500 {
+				break
+			}
+			last = k
+			c.expect(c.pass(20 * ms))
+		}
+		c.expect(c.pass(150 * ms))
+		last.send("SET " + second + " 2").expect("-CLUSTERDOWN")
+	})
 }
 
 func TestAPipelineThatIsWrittenInPiecesKeepsItsOrderAtAMove(t *testing.T) {
