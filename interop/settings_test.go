@@ -4,6 +4,7 @@ package interop
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -40,4 +41,16 @@ func TestRecommendedSettingsLetAPopWait(t *testing.T) {
 		node.Want(":1", "RPUSH", "{jobs}"+name, "job")
 	}
 	workers.Wait()
+}
+
+func TestRedisPysSettingsKeepAPipelinesOrderAndAQuietSubscriber(t *testing.T) {
+	c := wire.New(t)
+	for _, python := range []string{"python3", "/usr/bin/python3"} {
+		for _, check := range []string{"order", "quiet"} {
+			out, err := exec.CommandContext(t.Context(), python, "-B", drivers.Path("python", "settings.py"), check, c.Addrs()[0]).CombinedOutput()
+			if err != nil {
+				t.Errorf("%s, %s: %v\n%s", python, check, err, out)
+			}
+		}
+	}
 }

@@ -15,20 +15,41 @@ import redis
 from redis.cluster import ClusterNode, RedisCluster
 from redis.exceptions import RedisClusterException, WatchError
 
-BLOCKING = re.compile(rb"\r\nB(LPOP|RPOP|RPOPLPUSH|LMOVE|LMPOP|ZPOPMIN|ZPOPMAX|ZMPOP)\r\n", re.IGNORECASE)
+BLOCKING = re.compile(rb"\r\n(B(LPOP|RPOP|RPOPLPUSH|LMOVE|LMPOP|ZPOPMIN|ZPOPMAX|ZMPOP)|[PS]?(UN)?SUBSCRIBE)\r\n", re.IGNORECASE)
+SPLIT = threading.local()  # has the node for each slot, while this thread splits a pipeline
 
 
 def send_request(connection: Any, parts: list[bytes], *args: Any, **kwargs: Any) -> None:
+    vars(SPLIT).clear()
     type(connection).send_packed_command(connection, parts, *args, **kwargs)
     connection._sock.settimeout(None if any(map(BLOCKING.search, parts)) else connection.socket_timeout)
 
 
+def find_node(manager: Any, slot: int, *args: Any, **kwargs: Any) -> Any:
+    node = type(manager).get_node_from_slot(manager, slot, *args, **kwargs)
+    return getattr(SPLIT, "nodes", {}).setdefault(slot, node)
+
+
+def execute(pipeline: Any, *args: Any, **kwargs: Any) -> Any:
+    SPLIT.nodes = {}
+    try:
+        return type(pipeline).execute(pipeline, *args, **kwargs)
+    finally:
+        vars(SPLIT).clear()
+
+
 class Cluster(RedisCluster):
     def on_connect(self, connection: Any) -> None:
+        vars(connection).pop("send_packed_command", None)
         super().on_connect(connection)
         connection.send_command("CLIENT", "SETINFO", "LIB-NAME", "redis-py")
         connection.read_response()
         connection.send_packed_command = functools.partial(send_request, connection)
+
+    def pipeline(self, *args: Any, **kwargs: Any) -> Any:
+        pipeline: Any = super().pipeline(*args, **kwargs)
+        pipeline.execute = functools.partial(execute, pipeline)
+        return pipeline
 
     def __deepcopy__(self, memo: dict) -> "Cluster":
         return self  # or a refresh can fail for ever with "cannot pickle '_thread.lock'"
@@ -43,6 +64,8 @@ def keep_refreshing(cluster: Cluster) -> None:
 
 def connect(nodes: list[ClusterNode]) -> Cluster:
     cluster = Cluster(startup_nodes=nodes, socket_timeout=1.5, socket_connect_timeout=1)
+    manager: Any = cluster.nodes_manager
+    manager.get_node_from_slot = functools.partial(find_node, manager)
     threading.Thread(target=keep_refreshing, args=(cluster,), daemon=True).start()
     return cluster
 

@@ -12,6 +12,8 @@
 
 In the last run, one of go-redis's pipelines ran out of redirects. So did one in a run in which it got no old ones.
 
+An independent tester of clients (a model) also saw ioredis reorder writes in planned rolling restarts, since a new active went on naming the node that was stopping. In about 50 restarts each, that test had 9 lists out of order at 70cda98, 68 with 500 ms, and 3 with 20 ms.
+
 **Cause.** A `MOVED` [lingered](late-part-of-a-pipeline-overtook.md) for 500 ms on its connection, even if the partition had come back to that node. A new command was then sent round the old holders, and these clients follow only three redirects. And since the client's map was right, its commands were flowing when the refusal ended, so one could be redirected while the next ran.
 
 **Fix.** A `MOVED` lingers for 20 ms, for every client. That covers a client that writes each command by itself, and seldom spans a move. Other refusals still linger for 500 ms.

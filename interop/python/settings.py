@@ -1,0 +1,41 @@
+"""Checks redis-py's recommended settings for settings_test.go. Its arguments are a check's name and a node's address."""
+
+import logging
+import sys
+import threading
+from typing import Any
+
+from driver import connect
+from redis.cluster import ClusterNode
+
+
+def order(cluster: Any) -> None:
+    """Another thread brings an old map up to date while a pipeline is being split."""
+    manager, slot = cluster.nodes_manager, cluster.keyslot("list")
+
+    class RefreshingKey(str):
+        def encode(self, *args: Any, **kwargs: Any) -> bytes:
+            refresh = threading.Thread(target=manager.initialize)
+            refresh.start()
+            refresh.join()
+            return super().encode(*args, **kwargs)
+
+    cluster.delete("list")
+    active = cluster.get_node_from_key("list")
+    manager.slots_cache[slot] = [next(node for node in cluster.get_primaries() if node.name != active.name)]
+    lengths = cluster.pipeline().rpush("list", 1).rpush(RefreshingKey("list"), 2).execute()
+    assert lengths == [1, 2], lengths
+
+
+def quiet(cluster: Any) -> None:
+    """A subscriber waits for longer than the timeout."""
+    subscriber = cluster.pubsub(ignore_subscribe_messages=True)
+    subscriber.subscribe("news")
+    threading.Timer(2.5, cluster.publish, ("news", "late")).start()
+    assert next(subscriber.listen())["data"] == b"late"
+
+
+if __name__ == "__main__":
+    logging.disable()
+    host, port = sys.argv[2].split(":")
+    {"order": order, "quiet": quiet}[sys.argv[1]](connect([ClusterNode(host, int(port))]))
