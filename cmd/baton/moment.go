@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -54,15 +55,26 @@ func (w *moment) prepare(ctx context.Context, o *operator.Operator, dir string, 
 		return nil, "", err
 	}
 	into := cmp.Or(w.into, whole+"-at-"+strings.NewReplacer("-", "", ":", "").Replace(backup.FormatTime(atMs))+w.occurrence)
-	if earlier, err := backup.ReadManifest(into); err == nil && earlier.Source == m.ID && earlier.AtMs == atMs && earlier.Occurrence == w.occurrence {
+	// A second run need not reach the old cluster, unless it names other addresses.
+	source := o.Client.At(w.from...)
+	earlier, err := backup.ReadManifest(into)
+	again := err == nil && earlier.Source == m.ID && earlier.AtMs == atMs && earlier.Occurrence == w.occurrence
+	if again && slices.Equal(earlier.From, source.Addrs()) {
 		m, err = verify(ctx, o, into, parallel)
 		return m, into, err
 	}
 	reach, err := showing(o, "checked", func(p *backup.Progress) (*backup.Reach, error) {
-		return m.Reach(ctx, dir, o.Client.At(w.from...), parallel, p)
+		return m.Reach(ctx, dir, source, parallel, p)
 	})
 	if err != nil {
 		return nil, "", fmt.Errorf("the history at --from cannot bring this backup forward: %w", err)
+	}
+	if again && earlier.Cluster != reach.Cluster() {
+		return nil, "", fmt.Errorf("%s was made from the history of cluster %s, and --from is cluster %s: remove that folder, or name another with --into",
+			into, earlier.Cluster, reach.Cluster())
+	} else if again {
+		m, err = verify(ctx, o, into, parallel)
+		return m, into, err
 	}
 	fmt.Fprintf(o.Out, "it can be restored as of any moment from %s to %s\n", backup.FormatTime(reach.EarliestMs), backup.FormatTime(reach.LatestMs))
 	if w.at == "" {

@@ -51,6 +51,10 @@ func (n *Node) create(q *admin.Init) error {
 		s.RestoredMs, s.SkewMs = q.TimeMs, q.SkewMs
 	}
 	m := partmap.New(s, n.cfg.Profile, n.boot)
+	if len(q.Bytes) > m.AllPartitions() || slices.ContainsFunc(q.Bytes, func(bytes int64) bool { return bytes < 0 || bytes > 1<<44 }) {
+		return errors.New("the sizes of the backup's partitions are out of range")
+	}
+	m.RestoredBytes = q.Bytes
 	for _, d := range q.Databases {
 		if d.Number < 1 || d.Number >= partmap.Databases || q.History == "" {
 			return fmt.Errorf("only a restore brings databases, and they run from 1 to %d", partmap.Databases-1)

@@ -54,6 +54,7 @@ type Manifest struct {
 	Source     partmap.ID `cbor:",omitempty"`
 	AtMs       int64      `cbor:",omitempty"`
 	Occurrence string     `cbor:",omitempty"` // of that moment, if one was named
+	From       []string   `cbor:",omitempty"` // the addresses that were given for the history
 }
 
 // File describes one partition's snapshot.

@@ -47,12 +47,14 @@ type Reach struct {
 
 	backup *Manifest
 	dir    string
+	from   []string
 	source *client.Client
 	status *admin.Status
 }
 
 // Reach finds how far back a cluster's history and the backup in dir can go. It fails if they do not meet.
 func (m *Manifest) Reach(ctx context.Context, dir string, source *client.Client, parallel int, progress *Progress) (*Reach, error) {
+	from := source.Addrs()
 	source, status, err := findCluster(ctx, source)
 	if err != nil {
 		return nil, err
@@ -65,7 +67,7 @@ func (m *Manifest) Reach(ctx context.Context, dir string, source *client.Client,
 			return nil, fmt.Errorf("cluster %s has no history of database %d", status.Cluster, d.Number)
 		}
 	}
-	r := &Reach{LatestMs: math.MaxInt64, backup: m, dir: dir, source: source, status: status}
+	r := &Reach{LatestMs: math.MaxInt64, backup: m, dir: dir, from: from, source: source, status: status}
 	var mu sync.Mutex
 	err = everyPartition(ctx, source, status, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) (err error) {
 		var base history.Base // a database that was first used after the backup starts empty
@@ -92,6 +94,9 @@ func (m *Manifest) Reach(ctx context.Context, dir string, source *client.Client,
 	return r, err
 }
 
+// Cluster is the id of the one that has the history.
+func (r *Reach) Cluster() string { return r.status.Cluster }
+
 func askSequel(ctx context.Context, conn *client.Conn, p int, branch record.BranchID, after record.Point, bytes int) (s history.Sequel, err error) {
 	reply, err := conn.Call(ctx, "BATON", "BACKUP", p, "SINCE", branch, after.Index, after.Seq, bytes)
 	if err != nil {
@@ -110,7 +115,7 @@ func (r *Reach) Forward(ctx context.Context, at Moment, into string, parallel in
 		return nil, fmt.Errorf("%s has yet to come, by the cluster's clock", FormatTime(atMs))
 	}
 	m := newManifest(r.status, time.UnixMilli(at.Ms))
-	m.Source, m.AtMs, m.Occurrence = r.backup.ID, at.Ms, at.Occurrence
+	m.Source, m.AtMs, m.Occurrence, m.From = r.backup.ID, at.Ms, at.Occurrence, r.from
 	arena := store.NewArena()
 	defer arena.Close()
 	return m, m.fill(ctx, r.source, r.status, into, parallel, progress, func(ctx context.Context, conn *client.Conn, p int) error {

@@ -7,9 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/errgroup"
-
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/resp"
@@ -21,6 +18,10 @@ func (m *Manifest) Init(init admin.Init) (admin.Init, error) {
 	init.Partitions, init.History, init.Epoch, init.Backup = len(m.Files), m.History, uint32(m.Total().Epoch), m.ID.String()
 	for _, d := range m.Databases {
 		init.Databases = append(init.Databases, admin.RestoredDatabase{Number: d.Number, MemoryLimit: d.MemoryLimit})
+	}
+	init.Bytes = make([]int64, slices.Max(m.partitions())+1)
+	for _, p := range m.partitions() {
+		init.Bytes[p] = max(m.file(p).Bytes, m.file(p).Memory)
 	}
 	usual, err := client.CompleteInit(init)
 	if init.Copies == 0 {
@@ -47,7 +48,7 @@ func Restore(ctx context.Context, c *client.Client, dir string, m *Manifest, ini
 	if err := m.checkTarget(ctx, c.At(c.Addrs()[0])); err != nil {
 		return nil, err
 	}
-	if err := m.checkMemory(ctx, c, init); err != nil {
+	if err := checkMemory(ctx, c, init); err != nil {
 		return nil, err
 	}
 	if err := m.setClock(ctx, dir, &init); err != nil {
@@ -137,30 +138,6 @@ func (m *Manifest) checkTarget(ctx context.Context, first *client.Client) error 
 
 func errOtherCluster(addr, cluster string) error {
 	return fmt.Errorf("%s belongs to cluster %s, which was not made from this backup: a restore needs new nodes, and no baton init", addr, cluster)
-}
-
-// checkMemory refuses new nodes that have no room for their share of the copies. Nothing would stop the load short of their being killed.
-func (m *Manifest) checkMemory(ctx context.Context, c *client.Client, init admin.Init) error {
-	var total, largest int64
-	for _, p := range m.partitions() {
-		size := max(m.file(p).Bytes, m.file(p).Memory)
-		total, largest = total+size, max(largest, size)
-	}
-	share := max(total*int64(init.Copies)/int64(init.Nodes), largest)
-	var group errgroup.Group
-	group.SetLimit(64)
-	for _, addr := range c.Addrs() {
-		group.Go(func() error {
-			node, err := c.At(addr).AwaitNode(ctx)
-			// The slack lets the backup of a full cluster go back onto its own machines.
-			if limit := node.MemoryLimit; err == nil && node.Cluster == "" && limit > 0 && share > limit+limit/8 {
-				err = fmt.Errorf("%s would hold about %s, and its memory-limit is %s: raise that, or restore onto more nodes",
-					addr, humanize.IBytes(uint64(share)), humanize.IBytes(uint64(limit)))
-			}
-			return err
-		})
-	}
-	return group.Wait()
 }
 
 var errLoaded = errors.New("the partition has its snapshot already")

@@ -100,6 +100,8 @@ type Init struct {
 	SkewMs int64 `json:"skew_ms,omitempty"`
 	// Databases lists the backup's databases above 0.
 	Databases []RestoredDatabase `json:"databases,omitempty"`
+	// Bytes is about what a copy of each of the backup's partitions takes.
+	Bytes []int64 `json:"bytes,omitempty"`
 }
 
 // RestoredDatabase is a database that a restore will load.

@@ -78,7 +78,11 @@ func (d *draft) layOut() {
 		d.LayOut = placement.Plan(d.withLimits(nodes), d.m.Partitions, d.m.Copies, nil)
 		// With each active's partitions side by side, clients get a range of slots for each node, not for each partition.
 		slices.SortFunc(d.LayOut, slices.Compare)
-		d.layOutRestored(nodes)
+		if d.layOutRestored(nodes); len(d.m.RestoredBytes) > 0 {
+			bytes := make([]int64, len(d.LayOut))
+			copy(bytes, d.m.RestoredBytes)
+			d.LayOut = placement.Pack(nodes, bytes, d.LayOut)
+		}
 	}
 }
 

@@ -120,6 +120,7 @@ func (m *Map) forcedEpochs() []record.Epoch {
 }
 
 func (m *Map) layOut(plan [][]NodeID) {
+	m.RestoredBytes = nil
 	m.Plan, m.Entries = extend(plan, m.AllPartitions(), nil), extend(nil, m.AllPartitions(), &Entry{})
 	for p, row := range plan {
 		if len(row) == 0 {

@@ -128,6 +128,8 @@ type Map struct {
 	Donors []Donor `cbor:",omitempty"`
 	// Databases is by number. It is nil until one above 0 has been used.
 	Databases []Database `cbor:",omitempty"`
+	// RestoredBytes is about what a copy of each of a backup's partitions takes. It goes once they are laid out.
+	RestoredBytes []int64 `cbor:",omitempty"`
 }
 
 // LossEpoch returns a partition's last epoch that began with a restore or a forced recovery, or 0.

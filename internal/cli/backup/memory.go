@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/placement"
+)
+
+// checkMemory refuses new nodes that have no room for the copies. Nothing would stop the load short of their being killed.
+func checkMemory(ctx context.Context, c *client.Client, init admin.Init) error {
+	addrs := c.Addrs()
+	limits := make([]int64, len(addrs))
+	var group errgroup.Group
+	group.SetLimit(64)
+	for i, addr := range addrs {
+		group.Go(func() error {
+			node, err := c.At(addr).AwaitNode(ctx)
+			if err == nil && node.Cluster == "" { // else the restore has begun
+				limits[i] = node.MemoryLimit
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	held := layOut(limits, init)
+	for i, limit := range limits {
+		if limit > 0 && held[i] > placement.MostRestored(limit) {
+			return fmt.Errorf("%s would hold about %s, and its memory-limit is %s: raise that, or restore onto more nodes",
+				addrs[i], humanize.IBytes(uint64(held[i])), humanize.IBytes(uint64(limit)))
+		}
+	}
+	return nil
+}
+
+// layOut returns about what the controller will give nodes with these limits. One that is unknown or not listed counts as the average.
+func layOut(limits []int64, init admin.Init) []int64 {
+	var sum, known int64
+	for _, limit := range limits {
+		sum, known = sum+limit, known+min(limit, 1)
+	}
+	nodes := make([]placement.Node, max(init.Nodes, len(limits)))
+	held := make([]int64, len(nodes))
+	if known == 0 {
+		return held
+	}
+	for i := range nodes {
+		nodes[i] = placement.Node{ID: partmap.NodeID(i + 1), Machine: strconv.Itoa(i), Limit: sum / known}
+		if i < len(limits) && limits[i] > 0 {
+			nodes[i].Limit = limits[i]
+		}
+	}
+	for p, row := range placement.Pack(nodes, init.Bytes, placement.Plan(nodes, len(init.Bytes), init.Copies, nil)) {
+		for _, id := range row {
+			held[id-1] += init.Bytes[p]
+		}
+	}
+	return held
+}
