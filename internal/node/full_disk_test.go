@@ -150,19 +150,23 @@ func TestAStarvedNodeGetsItsRolesBackThoughTheDataHasGrown(t *testing.T) {
 }
 
 func TestTheSpareFileHidesNoFullDisk(t *testing.T) {
-	f := newFleet(t, 3, 8, func(_ int, cfg *node.Config) { cfg.HistoryAge = 24 * time.Hour })
+	// With so little history, no trim uses the file up.
+	f := newFleet(t, 3, 1, func(_ int, cfg *node.Config) { cfg.HistoryAge, cfg.HistoryBudget = 24*time.Hour, 1<<20 })
 	f.world.ShortIO = 0
 	f.awaitSettled()
-	f.writeKeys("key", 1000)
+	f.writeKeys("key", 300)
 	f.run(3 * time.Second)
-	for k := range 150 { // the file is left larger than is needed
+	for k := range 60 { // so that the file is larger than is needed
 		f.want(":1", "DEL", fmt.Sprint("key", k))
 	}
 	f.run(3 * time.Second)
 	disk := f.nodes[0].machine.Disk()
 	for range 50 {
-		disk.Capacity = disk.Used()
+		disk.Capacity = min(disk.Capacity, disk.Used())
 		f.run(100 * ms)
+	}
+	if f.controller().Map().Node(f.nodes[0].Self()).Slow != admin.FullDisk {
+		t.Error("the node is not failed over")
 	}
 	f.writeKeys("key", 16)
 }

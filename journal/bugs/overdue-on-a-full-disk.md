@@ -10,6 +10,8 @@
 
 **Tests.** `TestADeletedValueLeavesAFullDisk`, `TestTheSpareFileHidesNoFullDisk`, `TestTheSpareFileKeepsNoStrayBytes`, `TestADeleteThatAFullDiskKeepsInTheJournalBecomesOverdue`.
 
-**Cost.** With `history-age`, the folder is larger by that file, which is allocated and not written. Without it nothing changes.
+**Cost.** With `history-age`, the folder is larger by that file, which is allocated and not written. Without it the file is small, and serves [another purpose](starved-node-heard-no-deletes.md).
 
-**Limit.** A program that takes every byte as soon as it is freed gets the file's room too, and the value then stays, with the warning. The old snapshot cannot go first, since it is the copy's data. Writing into the spare file and recycling the old snapshot would free nothing for others to take, but readers may still have that snapshot open, and a checkpoint needs a file of its own each time. That was not built.
+**Limit.** A program that takes every byte as soon as it is freed gets the file's room too, and the value then stays, with the warning. The old snapshot cannot go first, since it is the copy's data. `e2e/known/deleted_value_outlives_its_age.py` shows it.
+
+**Tried.** A prototype kept two more spare files, and renamed them into place as the next segment and the next snapshot, so that their room was never free. It passed that case, in which one partition changes. With deletes in all of 16 partitions, 9 or 10 snapshots kept the value in each of three runs, against 16 without it: the room of each old snapshot still has to be freed and taken again. Recycling that file instead would overwrite it under its readers, and no two snapshots are of one size. It was not kept.
