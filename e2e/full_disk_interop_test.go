@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"example.com/baton/changes"
+	"example.com/baton/internal/cli/backup"
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
@@ -118,4 +119,17 @@ func TestANodeWithNoInodesLeftGoesOnOnceThereAreSome(t *testing.T) {
 	noError(t, os.RemoveAll(filepath.Join(dir, "many")))
 	d.awaitRoom()
 	d.wantTheRestToWork()
+}
+
+func TestABackupWaitsForAFullDisk(t *testing.T) {
+	dir := smallDisk(t, "size=400m")
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4, Dir: dir, Flags: []string{"--journal-size", "128MiB"}})
+	d.set("k", 100, 100, 20_000)
+	filler := takeLastByte(t, dir)
+	into, progress, ended := filepath.Join(t.TempDir(), "backup"), new(backup.Progress), make(chan error, 1)
+	go func() { _, err := backup.Take(d.ctx, d.Client(), into, 1, progress); ended <- err }()
+	soon(t, "it meets the full disk", func() bool { return progress.Obstacle.Load() != nil || len(ended) > 0 })
+	d.must(os.Remove(filler))
+	d.must(<-ended)
+	succeeds(backup.Verify(d.ctx, into, 8, new(backup.Progress)))(t)
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -127,7 +128,10 @@ func (f *folder) open() (*identity, error) {
 	// An earlier release would pass over what this one adds to the other files, so it must find an identity that it refuses.
 	earlier := slices.ContainsFunc(files, func(file identityFile) bool { return file.err == nil && file.stamp != blockfile.Current })
 	if earlier || !whole && !hasJournal(disk) { // once there is a journal, a missing twin counts as damage
-		return chosen.id, f.write()
+		if err = f.write(); whole && errors.Is(err, syscall.ENOSPC) {
+			err = f.writeBy(blockfile.Overwrite) // if a crash tears one, the other is whole
+		}
+		return chosen.id, err
 	}
 	if !whole {
 		f.mend()
@@ -193,10 +197,12 @@ func (f *folder) lock() (unlock func()) {
 	return func() { f.writing.Store(false) }
 }
 
-func (f *folder) write() (err error) {
+func (f *folder) write() error { return f.writeBy(blockfile.Create) }
+
+func (f *folder) writeBy(create func(host.Disk, string, blockfile.Label) *blockfile.Writer) (err error) {
 	saved := f.saved.Load()
 	for _, name := range identityFiles {
-		w := blockfile.Create(f.host.Disk(), name, saved.label)
+		w := create(f.host.Disk(), name, saved.label)
 		w.Block(saved.block)
 		w.End()
 		if err = w.Commit(name, 0); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"syscall"
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
@@ -93,7 +94,8 @@ func (s *session) transferStep(args [][]byte, do func(c *partition.Copy, verb []
 		switch {
 		case v.Outcome != partition.Go:
 			s.refuse(out, s.refusalFor(v), slot)
-		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, partition.ErrBusy), errors.Is(err, partition.ErrSpoiled), errors.Is(err, history.ErrClosed):
+		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, partition.ErrBusy), errors.Is(err, partition.ErrSpoiled), errors.Is(err, history.ErrClosed),
+			errors.Is(err, syscall.ENOSPC): // a trim may make room, or the node lose its roles
 			out.Error("TRYAGAIN " + err.Error())
 		case err != nil:
 			out.Error("ERR " + err.Error())

@@ -29,6 +29,7 @@ var buffers = sync.Pool{New: func() any { return (*[bufferBytes]byte)(host.Align
 type Writer struct {
 	disk    host.Disk
 	temp    string
+	inPlace bool // temp is the file's own name
 	file    host.File
 	encoder Encoder
 	buf     []byte
@@ -41,9 +42,17 @@ func Create(disk host.Disk, temp string, l Label) *Writer { return CreateAs(disk
 
 // CreateAs is Create for blocks that are copied from a file with that Stamp.
 func CreateAs(disk host.Disk, temp string, l Label, contents Stamp) *Writer {
-	w := &Writer{disk: disk, temp: temp + tempSuffix, buf: host.AlignedBuffer(host.BlockBytes)}
-	w.file, w.err = disk.Open(w.temp, host.Direct)
-	w.buf = w.encoder.start(w.buf, l, contents)
+	return (&Writer{disk: disk, temp: temp + tempSuffix}).start(l, contents)
+}
+
+// Overwrite is Create in the room of the file itself, which a crash can then tear. The new one must be no shorter.
+func Overwrite(disk host.Disk, name string, l Label) *Writer {
+	return (&Writer{disk: disk, temp: name, inPlace: true}).start(l, Current)
+}
+
+func (w *Writer) start(l Label, contents Stamp) *Writer {
+	w.file, w.err = w.disk.Open(w.temp, host.Direct)
+	w.buf = w.encoder.start(host.AlignedBuffer(host.BlockBytes), l, contents)
 	return w
 }
 
@@ -137,8 +146,10 @@ func (w *Writer) Finish(reserve int64) error {
 
 // Rename gives a finished file its name. That is durable once the disk is synced.
 func (w *Writer) Rename(name string) error {
-	if err := w.disk.Rename(w.temp, name); err != nil {
-		return fmt.Errorf("rename %s: %w", w.temp, err)
+	if !w.inPlace {
+		if err := w.disk.Rename(w.temp, name); err != nil {
+			return fmt.Errorf("rename %s: %w", w.temp, err)
+		}
 	}
 	file := w.file
 	w.file = nil
@@ -159,9 +170,11 @@ func (w *Writer) Commit(name string, reserve int64) error {
 
 // Discard removes the file, unless it has been renamed.
 func (w *Writer) Discard() {
-	if w.file != nil {
-		_, _ = w.file.Close(), w.disk.Remove(w.temp)
-		w.file = nil
+	if w.file == nil {
+		return
+	}
+	if _, w.file = w.file.Close(), nil; !w.inPlace {
+		_ = w.disk.Remove(w.temp)
 	}
 }
 
