@@ -6,8 +6,9 @@
 
 **Cause.** A gateway runs 1,024 slots at a time, and began the timeout anew whenever one more started.
 
-**Fix.** A write's time limit is put off only by the time that it spends running, which is the gaps of under a quarter of a timeout between answers. Its waits share one timeout. Reads are as before, since they are harmless to repeat.
+**Fix.** A write's time limit is put off only by the time that it spends running, which is the gaps of under a quarter of a timeout between answers. Its waits share one timeout. A read's is begun anew, since it is harmless to repeat.
+Answers that trickled in could still stretch either past what P8 allows, so both are capped at one timeout for each 1,024 slots.
 
-**Test.** `TestTheOutagesOfAWideWriteShareOneTimeout`.
+**Tests.** `TestTheOutagesOfAWideWriteShareOneTimeout`, `TestAWideReadGetsOneTimeoutForEach1024Slots`.
 
 **Cost.** On a cluster that slow, such a write gets `UNKNOWN` where it might have ended.

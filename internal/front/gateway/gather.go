@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"time"
 
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
@@ -28,6 +29,7 @@ type gather struct {
 	begun, flying int
 	width         int // how many may be queued at once
 	renewedAt     host.Instant
+	firstDue      host.Instant
 
 	bytes   int    // that the merger holds
 	failure []byte // the first error
@@ -57,14 +59,15 @@ func (g *gather) addPart(q *queue, args [][]byte) {
 func (g *gather) start() {
 	c := g.client
 	c.await(g.whole)
-	c.gathers++
+	c.gathers, g.firstDue = c.gathers+1, g.whole.due
 	if g.begin(); g.begun < len(g.parts) {
 		c.waitFor(g.whole)
 	}
 }
 
 // renew puts off the time limit, when a part that had to wait for room shows progress. A client that gave up would send
-// a write again, so that gets only the time that it has spent running, and not its waits.
+// a write again, so that gets only the time that it has spent running, and not its waits. None gets more than one
+// timeout for each width of parts, however they trickle in.
 func (g *gather) renew() {
 	w, r := g.client.worker, g.whole
 	switch gap := w.now.Sub(g.renewedAt); {
@@ -73,7 +76,8 @@ func (g *gather) renew() {
 	case gap < w.cfg.Timeout/4:
 		r.due = r.due.Add(gap)
 	}
-	g.renewedAt = w.now
+	widths := time.Duration((len(g.parts) - 1) / max(g.width, sweepWidth))
+	g.renewedAt, r.due = w.now, min(r.due, g.firstDue.Add(widths*w.cfg.Timeout))
 }
 
 // begin queues as many parts as may be.

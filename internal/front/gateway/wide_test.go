@@ -72,3 +72,17 @@ func TestInfoCountsEachKeyOnceThroughMoves(t *testing.T) {
 		w.pass(100 * ms)
 	}
 }
+
+// The slots of a node that is out of reach fill the window, so the others' start a few at a time, and each shows progress.
+func TestAWideReadGetsOneTimeoutForEach1024Slots(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().says(numbered("MSET", " k%d v", 100), "+OK")
+	w.Cut(w.front, w.machines[0])
+	for _, m := range w.machines[1:] {
+		w.Slow(m, w.front, 1100*ms, 0)
+	}
+	began := w.Now()
+	if c.says(numbered("EXISTS", " k%d", 2048), "-UNAVAILABLE…"); w.Now()-began > 2*gateway.DefaultTimeout+50*ms {
+		t.Errorf("it took %v", w.Now()-began)
+	}
+}
