@@ -1,16 +1,18 @@
-# Long scripts on many partitions make each other wait
+# Reads failed behind long scripts that waited for a thread
 
-**Found by** a reading of the journal (by a model), and then shown on real processes. It is not fixed.
+**Found by** a reading of the journal (by a model), and then shown on real processes.
 
-**How it shows.** Through a gateway, 32 scripts of 0.26 s arrive at once for 32 partitions of a node with one worker. Eight are answered. The other 24 get `UNKNOWN` at the gateway's timeout, and reads of their partitions get `UNAVAILABLE`. No answer is wrong.
+**How it showed.** Through a gateway, 64 long scripts arrived at once for 64 partitions of a node with one worker. Reads of 62 of those partitions got `UNAVAILABLE`. No answer was wrong.
 
-**Cause.** They need 8 s of processor time, and the node gives long commands two threads, so that heartbeats and short commands always find a core. A script that waits for a thread does not hold its partition's keys, and a node's own clients pass it.
-But a gateway's requests for one partition are run and answered in order, whichever of its clients sent them, so its reads wait behind it.
+**Cause.** The node gives long commands two threads, so that heartbeats and short commands always find a core. A script that waits for a thread does not hold its partition's keys, and a node's own clients pass it.
+But a gateway's requests for one partition are run and answered in order, whichever of its clients sent them.
 
-**Why it stays.** No order of running fits that work into 1.8 s, and more threads would bring back the needless failovers that the [scheduler](../scheduler.md) was made to end.
-The reads could pass only if the node knew that they follow no write of their own connection, and if a gateway took answers out of order. Resending rests on that order, so this was judged too large a risk, and was not tried.
+**Fix.** Once the next request has waited for 200 ms, the node [hands the script back](slow-pipeline-times-out.md), and the gateway sends other clients' quick reads ahead of it. The partition keeps its place in line for a thread. Slow reads do not pass, since they could take every turn. No read of that case fails.
 
-**What was tried.** A trial build refused a gateway's long write once it had waited a second for a thread. With 64 scripts at once (`e2e/known/reads_wait_behind_long_scripts.py`), no read failed, where 62 of 64 had. But 62 scripts were refused.
-A node does not know a gateway's timeout, so it would refuse them even for a gateway that waits long enough for all. It was not kept.
+An earlier trial refused a script for good after a second without a thread. That failed 62 scripts whatever the gateway's timeout, and was not kept.
 
-More workers or a longer `--timeout` avoid it.
+**Test.** `TestOtherClientsPassABurstOfSlowScripts`.
+
+**Cost.** A script that is on its way back when its thread comes loses its turn. With readers on all 64 partitions, the slowest of 128 scripts took 2.6 s, and 1.7 s before. All together took 3.2 s, and 3.1 s before.
+
+**What remains.** Scripts that need more processor time than a timeout holds still time out, as do other clients' writes and slow reads that wait for them. More threads would bring back the needless failovers that the [scheduler](../scheduler.md) was made to end. The case is `e2e/known/writes_wait_behind_long_scripts.py`.

@@ -8,8 +8,12 @@
 
 **Fix.** The time that a connection's earlier commands took to run does not count against a command, while its partition goes on answering. A wait of half a timeout or more still does: at first it did not, and `TestAWriteThatWaitsForAReadIsStillAnsweredInTime` showed that a client would then give up first. And a client has only a quarter of a timeout's work under way, by the pace of its answers. Its first script is taken to be slow.
 
-**Test.** `TestAPipelineThatIsBeingAnsweredDoesNotTimeOut` and `TestASlowPipelineLeavesRoomForOtherClients`.
+That left a connection which has been quick, and then sends many slow commands at once. Nothing shows a command's cost before it has run, and numbers fix the order.
+So a node hands a slow request back, with all behind it, once the next has waited for 200 ms. If every one of those writes was sent just once and has been refused, none can ever run. The gateway then takes their numbers back, and sends each client's first request, then each second, and so on. In any doubt they keep their numbers, and only quick reads pass.
 
-**Cost.** One more round trip in a connection's first pipeline of scripts. **What remains:** a connection that has been quick, and then sends many slow commands at once, still holds up the others for that one burst. Nothing shows a command's cost before it has run, and numbers fix the order. `e2e/known/burst_of_slow_commands.py` shows it.
+**Tests.** `TestAPipelineThatIsBeingAnsweredDoesNotTimeOut`, `TestASlowPipelineLeavesRoomForOtherClients`, `TestOtherClientsPassABurstOfSlowScripts` and `TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun`.
+No job is slow for long in the simulator, so a trial build made a third of all jobs slow and handed half of those back at once. It passed 450 seeds. With the check for doubt taken out, one of 60 failed.
 
-Two cures were worked out on paper, and neither was built. A second queue for the neighbours comes too late for those that are already behind the burst. A node could hand back the requests that it has not begun, and the gateway number them anew in a fairer order, under a new id. That is safe only for a write that was sent just once, and it would end the rule that a write never gets a second number, on which P8 rests.
+**Cost.** One more round trip in a connection's first pipeline of scripts, and one for each 200 ms of a slow pipeline: 300 scripts took 9.5 s, and 9.0 s before, in single runs.
+
+**What remains.** Other clients' writes still wait behind a burst that a fault has made the gateway send twice, that is over 2 MiB, or that has a message between it and them.

@@ -13,8 +13,9 @@ import (
 // diskFullPause is the longest pause meanwhile, and so what those reads wait.
 const diskFullPause = 16 * time.Millisecond
 
-// letReadsPass is for a queue of which nothing has been sent since its head was refused.
-func (q *queue) letReadsPass() {
+// letReadsPass is for a queue of which nothing has been sent since its head was refused. If that is waiting for a
+// thread, only quick reads may pass, or slow ones could take its turn for ever.
+func (q *queue) letReadsPass(quickOnly bool) {
 	if q.reads == 0 || q.flying > 0 {
 		return
 	}
@@ -25,7 +26,7 @@ func (q *queue) letReadsPass() {
 		switch c := r.client; {
 		case c == nil:
 			inDoubt[r.order] = r.order != nil
-		case r == stuck || r.verb != once.Read || held[c] || inDoubt[c.mailOrder]:
+		case r == stuck || r.verb != once.Read || quickOnly && !r.oneValue || held[c] || inDoubt[c.mailOrder]:
 			held[c] = true
 		default:
 			q.remove(r)

@@ -23,8 +23,10 @@ import (
 // Reads have no numbers, so the queue keeps them in order. It holds reads and writes together, and accepts only the
 // answer to its head. If that is a refusal, or will not come, everything is sent again under new tags, and answers to
 // the old ones are ignored. So no read passes an earlier write. Nor does one see a later write, since a client starts
-// no write while it has a read in the queue (see order.go). The one exception is a head that waits for a full disk,
-// which other clients' reads may pass (passing.go).
+// no write while it has a read in the queue (see order.go). The one exception is a head that waits for a full disk
+// or a thread, which other clients' reads may pass (passing.go).
+//
+// A write gives its number up only if the node has said that its one sending will never run (recall.go).
 
 const (
 	// maxFlyingBytes, with once.Window, bounds what is sent and unanswered. So a busy partition cannot fill
@@ -66,6 +68,7 @@ type queue struct {
 	late bool
 	// diskFull says that a request is waiting for room on a disk.
 	diskFull   bool
+	recall     recall
 	answeredAt host.Instant
 	pause      time.Duration // the last, or 0 if there has been an answer since
 
@@ -133,11 +136,15 @@ func (q *queue) land(r *request) {
 
 // send sends the unsent requests that are due by a time. It returns when the next is due, or Never if that has to wait.
 func (q *queue) send(dueBy host.Instant) (next host.Instant) {
+	if q.recall.last != 0 && q.resumeAt == 0 {
+		q.endRecall()
+	}
 	for q.unsent != nil && q.resumeAt == 0 && q.flying < once.Window && q.flyingBytes < maxFlyingBytes && q.link.takesRequests() {
 		r := q.unsent
 		if r.due > dueBy {
 			return r.due
 		}
+		q.recall.resent = max(q.recall.resent, r.number)
 		if r.verb == once.Write && r.number == 0 && !q.number(r) {
 			if q.unsent == r {
 				break
@@ -194,6 +201,7 @@ func (q *queue) take(a *once.Answer) {
 		q.tell(a)
 		return
 	case r == nil || r.tag == 0 || a.Tag < r.tag:
+		q.noteRecalled(a)
 		return
 	case a.Tag > r.tag: // the head has been passed over
 		q.refused()
@@ -203,7 +211,11 @@ func (q *queue) take(a *once.Answer) {
 		r.spellScriptsOut()
 	case a.Status == once.Retry:
 		q.diskFull = string(a.Bytes) == once.DiskFull
-		q.refused()
+		if string(a.Bytes) == once.Busy {
+			q.beginRecall()
+		} else {
+			q.refused()
+		}
 		return
 	case a.Status == once.Unlogged: // so the writes behind it have not run, and an empty one must take its number
 		if q.rewind(); r.client != nil {
@@ -236,7 +248,7 @@ func (q *queue) finish(r *request, reply []byte) {
 	switch r.verb {
 	case once.Open:
 		q.id, _ = once.Number(reply)
-		q.floor, q.nextNumber, q.opening = 1, 1, false
+		q.floor, q.nextNumber, q.opening, q.recall = 1, 1, false, recall{}
 	case once.Write:
 		if q.floor = r.number + 1; len(reply) > keptReplyBytes {
 			q.floorAt = q.account.now.Add(floorTime)
@@ -333,7 +345,7 @@ func (q *queue) run() {
 	}
 	if q.resumeAt <= now {
 		if q.resumeAt != 0 && q.diskFull {
-			q.letReadsPass()
+			q.letReadsPass(false)
 		}
 		q.resumeAt = 0
 	}

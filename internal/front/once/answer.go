@@ -30,6 +30,13 @@ const Empty = "empty"
 // DiskFull is the text of a Retry for a request that has to wait for room on a disk. Other requests may not have to.
 const DiskFull = "TRYAGAIN A disk has no room for this yet"
 
+// These are the texts of a Retry for a sending that has not run, and never will.
+const (
+	// Busy is for a slow request that has kept others waiting, which may then be sent ahead of it.
+	Busy      = "TRYAGAIN A slow request is holding others up"
+	OutOfTurn = "TRYAGAIN The write is out of turn: an earlier number has yet to run, or it is outside the window"
+)
+
 var statuses = [...]string{Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry", Unlogged: "unlogged", Called: "called", Dismissed: "dismissed"}
 
 func (s Status) String() string { return statuses[s] }

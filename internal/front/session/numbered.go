@@ -13,10 +13,7 @@ import (
 // A numbered write is a job like any other, with two differences. The partition's table is asked first
 // whether it is to run, and its reply is logged with its changes, whatever that reply is.
 
-const (
-	errNoScript  = "NOSCRIPT No matching script. Please use EVAL."
-	errOutOfTurn = "TRYAGAIN The write is out of turn: an earlier number has yet to run, or it is outside the window"
-)
+const errNoScript = "NOSCRIPT No matching script. Please use EVAL."
 
 var errNoRoomForReply = errors.New("OOM command not allowed when the stored replies of numbered writes have filled the node's memory")
 
@@ -68,7 +65,7 @@ func (x *executor) takeTurn(j *job, t *partition.Txn) (runs bool) {
 		}
 		return true
 	case partition.OutOfTurn:
-		x.refuseTag(errOutOfTurn)
+		x.refuseTag(once.OutOfTurn)
 		return false
 	case partition.Gone:
 		x.status = once.Gone

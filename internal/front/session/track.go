@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"time"
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/command"
@@ -15,6 +16,8 @@ const (
 	maxTrackReplyBytes = 1 << 20
 	// keptTrackBytes is the buffer that an idle track keeps.
 	keptTrackBytes = 8 << 10
+	// A slow job is handed back once the next request has waited for holdUpTime, unless there is much to send again.
+	holdUpTime, maxHandedBackBytes = 200 * time.Millisecond, 2 << 20
 
 	errInDoubt   = "TRYAGAIN The write may or may not have been saved"
 	errElsewhere = "ERR the keys are not in the partition that the request names"
@@ -38,6 +41,8 @@ type track struct {
 	running  bool
 	steps    []step // room for its job's
 	queue    []taggedRequest
+	// handedBack counts the requests that were queued behind a job that has been handed back, and go with it.
+	handedBack int
 
 	watches map[uint64]namedWatch
 
@@ -70,6 +75,9 @@ func (tr *track) submit(h *once.Header, args [][]byte) {
 	s := tr.session
 	if s.link.requests++; tr.running || len(tr.queue) > 0 || !tr.hasRoom() {
 		tr.queue, tr.requestBytes = append(tr.queue, taggedRequest{*h, ownArgs(args), s.request.Now}), tr.requestBytes+argBytes(args)
+		if tr.awaitsThread && len(tr.queue) == 1 {
+			tr.task.RunBy(s.request.Now.Add(holdUpTime))
+		}
 	} else {
 		tr.request.Now, tr.request.NowMs = s.request.Now, s.request.NowMs
 		if tr.begin(h, s.request.Now); tr.perform(args) {
@@ -194,6 +202,11 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 		tr.refuseTag(once.DiskFull)
 		return true
 	}
+	if v.Outcome == partition.Wait && tr.holdsOthersUp() {
+		tr.handedBack = len(tr.queue)
+		tr.refuseTag(once.Busy)
+		return true
+	}
 	if v = tr.awaitDatabase(tr.copy.ID(), v); v.Outcome == partition.Wait && tr.park(v.Until, partition.Deadline) {
 		return false
 	}
@@ -201,15 +214,35 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 	return true
 }
 
+// holdsOthersUp reports whether a job that waits for a thread should be handed back, so that its client can send others
+// first. The track keeps its place in line for the thread.
+func (tr *track) holdsOthersUp() bool {
+	if !tr.awaitsThread || !tr.op.slow || len(tr.queue) == 0 || tr.opBytes+tr.requestBytes > maxHandedBackBytes {
+		return false
+	}
+	due := tr.queue[0].arrived.Add(holdUpTime)
+	tr.task.RunBy(due)
+	return tr.request.Now >= due
+}
+
 // perform is the first step of a request.
 func (tr *track) perform(args [][]byte) (done bool) {
-	verb := tr.header.Verb
+	verb, handedBack := tr.header.Verb, tr.handedBack > 0
+	if handedBack {
+		tr.handedBack--
+	}
 	switch {
 	case verb == once.Unwatch:
 		for _, arg := range args {
 			name, _ := once.Number(arg)
 			tr.unwatch(name)
 		}
+		return true
+	case handedBack && tr.header.Number != 0:
+		tr.refuseTag(once.OutOfTurn)
+		return true
+	case handedBack:
+		tr.refuseTag(once.Busy)
 		return true
 	case tr.shut.Load():
 		return tr.turnAway(partition.Verdict{Outcome: partition.Down})
