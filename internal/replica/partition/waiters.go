@@ -124,7 +124,9 @@ func (t *Txn) Await(w *Waiter) (p Prospect) {
 		}
 		v, err := t.Tx.GetAs(key, w.Type)
 		switch q.elements = v.Len(); {
-		case err != nil && isNew, slices.Contains(q.front(), w):
+		case err != nil && isNew: // its error need not wait for anyone, and no later look would give it
+			p, w.NotBefore = ItsTurn, 0
+		case slices.Contains(q.front(), w):
 			p = ItsTurn
 		case v.Exists():
 			p = max(p, Behind)
