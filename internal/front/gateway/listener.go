@@ -170,7 +170,7 @@ func (l *listener) run() {
 			l.leave(p)
 		}
 		switch l.task.RunBy(l.refreshAt); {
-		case q.unused(): // whatever it comes to hold is new
+		case q.unused() && a.followsMap(): // whatever it comes to hold is new, unless the map is old
 			f.place.Record = max(f.place.Record, 1)
 			f.answer(l.serial)
 		case !q.link.up:
