@@ -279,11 +279,11 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	case count == 0 && !numbered && t.Tx.ToldMs() > c.log.timeMs && l.full >= DeletesOnly:
 		t.undo(detached)
 		return ErrTimeNotLogged
-	case count > 0 && t.sparing && l.full == CommitsOnly:
+	case (count > 0 || t.Tx.HiddenMs() > c.log.timeMs) && t.sparing && l.full == CommitsOnly:
 		t.undo(detached)
 		return ErrMustExpire
 	case count == 0 && !numbered:
-		toldMs := t.Tx.ToldMs()
+		toldMs := max(t.Tx.ToldMs(), t.Tx.HiddenMs())
 		t.Tx.Abort()
 		c.logTime(toldMs, t.Lane)
 		// A long read leaves the asking to its gate. A request dated from its start would look unanswered since then.

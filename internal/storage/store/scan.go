@@ -2,9 +2,18 @@ package store
 
 import "example.com/baton/internal/storage/record"
 
-// isGone reports whether looking a key up would remove it.
+// isGone reports whether looking a key up would remove it. To hide it then tells that its time has come.
 func (tx *Tx) isGone(v Value) bool {
-	return isDue(v.deadline, tx.now) || tx.store.deadlines != nil && tx.allFieldsAreDue(v)
+	switch {
+	case isDue(v.deadline, tx.now):
+		tx.hiddenMs = max(tx.hiddenMs, v.deadline)
+	case tx.store.deadlines != nil && tx.allFieldsAreDue(v):
+		deadlines := tx.FieldDeadlines(v.entry.key()).set
+		tx.hiddenMs = max(tx.hiddenMs, int64(deadlines.At(deadlines.Len()-1).Score()))
+	default:
+		return false
+	}
+	return true
 }
 
 // ScanGrain divides every cursor that Scan returns, which leaves its low bits to the caller.

@@ -31,6 +31,7 @@ type Tx struct {
 	leftDue   bool   // it has looked up a hash, and had no patience for some due fields
 	leftKey   []byte // that hash's
 	patience  int    // for expiring fields (fields.go)
+	hiddenMs  int64  // see HiddenMs
 	latestUs  int64  // that NowUs has returned in any Tx of this store
 
 	// Limit, if it is set after Begin, is the store's own limit on memory (room.go).
@@ -49,7 +50,7 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
 	tx.nowUs, tx.start, tx.patience, tx.long, tx.leftDue = 0, len(buf), quickPatience, false, false
 	tx.Usage, tx.Limit, tx.bytesAtBegin, tx.refused, tx.gapBytes = Usage{}, 0, s.Bytes(), false, 0
-	tx.loggedWhole = nil
+	tx.loggedWhole, tx.hiddenMs = nil, 0
 	return tx
 }
 
