@@ -27,8 +27,7 @@ type Consumer struct {
 
 	// queue holds checked events for Poll, at most two READs' from each link. As there is only
 	// one, a partition's events stay in order when it moves between nodes.
-	queue   []Event
-	waiting []*link // whose events are in the queue
+	queue []Event
 
 	polling  int       // calls of Poll
 	activeAt time.Time // when one last ended, or the caller last showed progress
@@ -201,10 +200,11 @@ func (c *Consumer) keepSnapshots() {
 
 // release lets the links whose events have left the queue read on.
 func (c *Consumer) release() {
-	for _, l := range c.waiting {
-		l.release()
+	for key := range c.r.queued {
+		if delete(c.r.queued, key); c.r.links[key] != nil {
+			c.r.links[key].readMore()
+		}
 	}
-	c.waiting = nil
 }
 
 // receive queues the events of a READ.
@@ -222,12 +222,10 @@ func (c *Consumer) receive(l *link, events []Event) {
 		}
 		queued = true
 	}
-	if !queued {
-		l.release()
-		return
+	if queued {
+		c.r.queued[l.linkKey]++
+		c.r.changed.Broadcast()
 	}
-	c.waiting = append(c.waiting, l)
-	c.r.changed.Broadcast()
 }
 
 func (c *Consumer) caughtUp() bool {

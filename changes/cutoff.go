@@ -19,11 +19,15 @@ import (
 const (
 	cutOffAfter = 2 * silenceLimit // well above a failover
 	asideFor    = 2 * time.Second  // for which the others need a few heartbeats
+	// Processes that are cut off together take each other's stepping aside for a stall, and so would take turns for ever.
+	// Each turn within turnMemory of the last therefore waits twice as long, up to mostTurns times.
+	turnMemory, mostTurns = 10 * time.Minute, 5
 )
 
 type cutOff struct {
 	askedAt    time.Time
 	asideUntil time.Time
+	turns      int
 	// asideFrom is the member list when it last stepped aside. Until that changes, the partitions that it has not claimed since have other owners.
 	asideFrom []string
 }
@@ -42,6 +46,9 @@ func (g *group) watchReach(now time.Time) {
 		return
 	}
 	g.askedAt = now.Add(time.Second - cutOffAfter) // looking is cheap, but not worth every tick
+	if !g.mayStepAside(now) {
+		return
+	}
 	for p, s := range g.c.streams {
 		if s == nil || !s.claimed && (g.roles[p] != owner || slices.Equal(g.members, g.asideFrom)) {
 			continue
@@ -53,6 +60,21 @@ func (g *group) watchReach(now time.Time) {
 			return
 		}
 	}
+}
+
+// mayStepAside holds back a repeat, which also waits for the snapshots that are arriving, since it would begin them again.
+func (g *group) mayStepAside(now time.Time) bool {
+	since := now.Sub(g.asideUntil)
+	return since > turnMemory || since >= cutOffAfter<<g.turns && !slices.ContainsFunc(g.c.streams, func(s *stream) bool {
+		return s != nil && s.claimed && s.delivered.NeedsSnapshot && s.request != nil && !s.request.unreached
+	})
+}
+
+func (g *group) stepAside(now time.Time) {
+	if g.turns = min(g.turns+1, mostTurns); now.Sub(g.asideUntil) > turnMemory {
+		g.turns = 0
+	}
+	g.asideUntil, g.asideFrom = now.Add(asideFor), g.members
 }
 
 // askOther steps aside if a node sends it to the one that it cannot reach, and so takes that for a live active.
@@ -71,6 +93,6 @@ func (g *group) askOther(other, unreached string, partition int) {
 	}
 	r.locked(func() {
 		r.cfg.Logger.Warn("cut off from a node, so the other processes of this name will take its partitions there", "node", unreached)
-		g.asideUntil, g.asideFrom = time.Now().Add(asideFor), g.members
+		g.stepAside(time.Now())
 	})
 }

@@ -45,10 +45,10 @@ type link struct {
 	due      []dueReply       // in the order sent
 	requests requests         // whose present attempt is here
 	streams  map[int]*request // the open ones, by partition
-	// asking lasts from a READ until its reply starts, and the reply is then held until Poll has
-	// taken its events. That is the back pressure.
+	// asking lasts from a READ until its reply starts. The reply is then decoded, and counts in the router's queued
+	// until Poll has taken its events. That is the back pressure.
 	asking    bool
-	held      int
+	decoding  int
 	roundTrip time.Duration
 	// heard is when the node last sent a byte or began to owe a reply, as time since started.
 	heard atomic.Int64
@@ -100,7 +100,7 @@ func (l *link) send(due dueReply, args ...string) {
 
 // readMore asks for events, so that the node builds one batch while the last is decoded.
 func (l *link) readMore() {
-	if !l.asking && l.held < 2 && len(l.streams) > 0 {
+	if !l.asking && l.decoding+l.router.queued[l.linkKey] < 2 && len(l.streams) > 0 {
 		l.asking = true
 		nodes := l.router.width
 		size := readBytes(nodes, l.router.cfg.ReadAheadBytes)
@@ -115,12 +115,6 @@ func (l *link) readMore() {
 func milliseconds(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) }
 
 func decimal(n uint64) string { return strconv.FormatUint(n, 10) }
-
-// release notes that a reply's events have been taken.
-func (l *link) release() {
-	l.held--
-	l.readMore()
-}
 
 // lane scatters the partitions among a node's links. A remainder alone would not, since they may be dealt to the nodes in turn.
 func (r *router) lane(partition int) int {
@@ -197,7 +191,7 @@ func (r *router) receive(l *link, d *decoder) error {
 	var due []dueReply
 	r.locked(func() {
 		if due = l.due; len(due) > 0 && due[0].read() {
-			l.asking, l.held = false, l.held+1
+			l.asking, l.decoding = false, l.decoding+1
 			l.readMore()
 		}
 	})
@@ -234,6 +228,8 @@ func (r *router) receive(l *link, d *decoder) error {
 			delete(r.silences, l.addr)
 		}
 		r.deliver(l, events)
+		l.decoding--
+		l.readMore()
 	case q != nil && q.link == l && q.attempt == due[0].attempt:
 		r.answer(q, reply, refused)
 	}

@@ -46,10 +46,11 @@ type router struct {
 	pin      *client.Pin
 	routes   *client.Map
 	links    map[linkKey]*link
-	silences map[string]int // by address: the READs in a row that were given up
-	width    int            // the most links that it has had
-	requests requests       // all that are unanswered or standing
-	troubled requests       // those whose attempts have begun to fail, which includes all that have no link
+	queued   map[linkKey]int // the batches that Poll has yet to take, which outlast their link
+	silences map[string]int  // by address: the READs in a row that were given up
+	width    int             // the most links that it has had
+	requests requests        // all that are unanswered or standing
+	troubled requests        // those whose attempts have begun to fail, which includes all that have no link
 	feeds    feeds
 	// membersAt is the partition whose active lists the processes of names: 0, unless that is down.
 	// Each new connection says which, and trouble makes new feeds.
@@ -108,7 +109,8 @@ func connect(ctx context.Context, cfg Config) (*router, error) {
 	}
 	r := &router{
 		cfg: cfg, history: found.history, links: map[linkKey]*link{}, requests: requests{}, troubled: requests{}, silences: map[string]int{},
-		pin: pin, routes: client.NewPinnedMap(found.partitions, pin),
+		queued: map[linkKey]int{},
+		pin:    pin, routes: client.NewPinnedMap(found.partitions, pin),
 		feeds: feeds{known: map[string]bool{}},
 	}
 	r.changed.L = &r.mu

@@ -11,4 +11,4 @@ It does so again only if the list changes. At first a process that left and came
 
 **Test.** `TestAShareOnANodeThatItsOwnerCannotReachIsTakenOver`.
 
-**Cost.** Its other partitions move twice, and what it had not committed comes again. With `InMemory` it builds them anew. Processes that are all cut off take turns at this for as long as the cuts last.
+**Cost.** Its other partitions move twice, and what it had not committed comes again. With `InMemory` it builds them anew. Processes that are all cut off [take turns](cut-off-processes-finished-no-snapshot.md) at this.

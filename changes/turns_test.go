@@ -1,0 +1,32 @@
+package changes
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAProcessStepsAsideEverMoreRarelyAndNotAgainDuringASnapshot(t *testing.T) {
+	s := &stream{claimed: true, request: &request{}}
+	g, now := &group{c: &Consumer{streams: []*stream{nil, s}}}, time.Now()
+	s.delivered.NeedsSnapshot = true
+	if !g.mayStepAside(now) {
+		t.Fatal("the first time waits for a snapshot")
+	}
+	if g.stepAside(now); g.mayStepAside(now.Add(time.Minute)) {
+		t.Error("a repeat cuts a snapshot short")
+	}
+	s.request.unreached = true // so that snapshot will not end
+	var waits []int
+	for range 7 {
+		wait := 0
+		for now = g.asideUntil; !g.mayStepAside(now); now = now.Add(time.Second) {
+			wait++
+		}
+		g.stepAside(now)
+		waits = append(waits, wait)
+	}
+	if want := []int{10, 20, 40, 80, 160, 320, 320}; !slices.Equal(waits, want) {
+		t.Errorf("it waits %v s, want %v", waits, want)
+	}
+}
