@@ -9,6 +9,7 @@
 **Fix.** The search goes back in doubling steps, and a stream waits while its copy fetches history. As a last resort, opening the stream again gives a rollback with the reason `unsupported`, and the node takes a snapshot from after the change. The Go package also doubles its patience with a node whose batches take longer than 5 s, as one transaction's search can.
 
 **What remains.** A consumer that takes a whole bitmap for each bit can be slower than the writers. It falls behind like any slow consumer, and gets a snapshot once its place is trimmed.
+No server can avoid that. Promise P2 gives a consumer every change, and without `overwrite` the only op that can carry one is a `put` of the whole string. Leaving out the puts that a later one replaces would make gaps in the stream.
 
 **Test.** `TestASnapshotPassesOverAChangeThatHasNoSubstitute` (which used to require the error), `TestAStringIsRecalledFromItsPutWithoutTheHistoryBeforeThat`, `TestAStringIsNotForgottenWhileItsHistoryIsFetched`, `TestABatchThatTakesLongerThanASilenceArrivesInTheEnd`.
 

@@ -17,6 +17,7 @@ For an hour the name starts at the loss, since programs that were running come b
 **Rejected.** Refusing an unknown name is safe both ways, but every new name on a cluster that was ever restored would need an operator, for good. A snapshot would give a new mailer every key.
 
 **What remains.** Where no partition can tell, a new name that starts within the hour gets up to an hour of older changes, and a lost one that comes later misses changes and is told so. A database above 0 has one partition, so none can tell there. If the backup lacked it, its hour runs from its first use.
+`e2e/known/new_name_just_after_a_restore.py` and `lost_name_comes_late.py` show the two. A build with no hour made the first hold, but by the same rule every lost name then skips its changes. Extra changes do less harm than missing ones, so the hour stays.
 
 **Test.** `TestARecoveryTellsALostNameFromANewOne`, `TestNameFromNowMissesNoWriteAfterARestoreThatLostIt`, and those of `partition/first_start_test.go`.
 

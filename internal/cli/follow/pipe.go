@@ -93,6 +93,10 @@ func (p *pipe) writeAside(line []byte) (int, error) {
 }
 
 func (p *pipe) startWriter(line []byte) (*exec.Cmd, error) {
+	cat, err := exec.LookPath("cat")
+	if err != nil {
+		return nil, err
+	}
 	spool, err := os.CreateTemp("", "baton-line-")
 	if err != nil {
 		return nil, err
@@ -109,7 +113,7 @@ func (p *pipe) startWriter(line []byte) (*exec.Cmd, error) {
 		return nil, err
 	}
 	defer twin.Close()
-	writer := exec.Command("cat")
+	writer := exec.Command("sh", "-c", `trap '' HUP INT TERM; exec "$0"`, cat) // a service manager signals every process
 	writer.Stdin, writer.Stdout, writer.SysProcAttr = spool, twin, &syscall.SysProcAttr{Setpgid: true}
 	return writer, writer.Start()
 }

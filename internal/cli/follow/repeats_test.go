@@ -14,8 +14,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -157,6 +159,11 @@ func TestALineLongerThanAPipeOutlivesItsRun(t *testing.T) {
 	}
 	first := make([]byte, 1)
 	must(r.Read(first))
+	for _, list := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", run.Process.Pid))) {
+		for helper := range strings.FieldsSeq(string(must(os.ReadFile(list)))) {
+			_ = syscall.Kill(must(strconv.Atoi(helper)), syscall.SIGTERM) // as systemd does to a whole service
+		}
+	}
 	_ = run.Process.Kill()
 	_ = run.Wait()
 	go func() {
