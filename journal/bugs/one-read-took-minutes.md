@@ -8,6 +8,8 @@
 
 **Fix.** There is one search, for all of a record's strings. Each of its four anchors is tried once for those that are still missing, or again if they did not all fit in 32 MiB. A stretch whose files are over the limit is not read at all.
 
-**Tests.** `TestADefaultConsumerGetsPastManyBitmapsThatHaveSinceBeenReplaced`, and `TestManyStringsAreRecalledInAFewReadings`, which counts the bytes read.
+The first version undid changes even when its pass had stopped at a flush. On a shorter string of the same name that panicked, and a consumer then killed each active in turn. An independent tester of the fix (a model) found it before it was released.
+
+**Tests.** `TestAStringIsRecalledAfterAFlushAndAShorterOneOfItsName`, `TestADefaultConsumerGetsPastManyBitmapsThatHaveSinceBeenReplaced`, and `TestManyStringsAreRecalledInAFewReadings`, which counts the bytes read.
 
 **Cost.** Not measured. A search is still not cancelled when its connection closes, and can read about 1 GiB and a snapshot.

@@ -226,13 +226,16 @@ func (x *search) playBackwards(a *anchor) error {
 		}
 		return c.Op != record.Clear && len(a.values) > 0
 	})
+	if err != nil {
+		return err
+	}
 	for key, value := range a.values {
 		for _, o := range slices.Backward(later[key]) {
 			value = o.Undo(value)
 		}
 		a.values[key] = value
 	}
-	return err
+	return nil
 }
 
 // allChanges visits the changes of some records. It returns ErrForgotten if visit gives up, or the records are gone or too many.

@@ -128,3 +128,26 @@ func TestManyStringsAreRecalledInAFewReadings(t *testing.T) {
 		}
 	}
 }
+
+func TestAStringIsRecalledAfterAFlushAndAShorterOneOfItsName(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	q := seatMap(k, 0, a, b, c)
+	q.Index = a.open(partition.StreamRequest{Origin: partition.FromNow}).Next + 1
+	key, was := []byte(q.Keys[0]), bytes.Repeat([]byte("a"), 2000)
+	for _, change := range []func(*store.Tx){
+		func(tx *store.Tx) { tx.SetString(key, was, 0) },
+		func(tx *store.Tx) { _, _ = tx.Overwrite(key, 1500, []byte("x"), 1) },
+		func(tx *store.Tx) { tx.Clear() },
+		func(tx *store.Tx) { tx.SetString(key, []byte("y"), 0) },
+	} {
+		var txn partition.Txn
+		want(k, "a write", a.Begin(&txn, 0, true, a.request(new(bell))).Outcome, partition.Go)
+		change(txn.Tx)
+		want(k, "its commit", txn.Commit(false, new(partition.Gate)), nil)
+		k.settle(a, b, c)
+	}
+	values, err := a.open(partition.StreamRequest{Origin: partition.FromNow}).stream.Recall(q)
+	if err != nil || !bytes.Equal(values["seats"], was) {
+		t.Errorf("got %.9q and %v", values["seats"], err)
+	}
+}
