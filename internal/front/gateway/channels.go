@@ -27,6 +27,9 @@ func (c *client) awaitsChannels(spec *command.Spec) bool {
 
 func (c *client) performOnChannels(st *step) {
 	switch why := c.unreachable(); {
+	case why != "" && !c.gone && Subscribes(st.spec):
+		c.count(why)
+		c.stopReading() // see change.mayRenew
 	case why != "":
 		c.refuse(why)
 	case st.spec.Publishes():
@@ -46,6 +49,10 @@ func (c *client) performOnChannels(st *step) {
 func (c *client) givePushes(now host.Instant) (broken bool) {
 	for {
 		t := c.takePushes(now)
+		if t.Answer != nil && t.Answer.HangsUp {
+			c.stopReading()
+			return false
+		}
 		if t.Broken || !t.More || t.Starved || c.socket.Full() {
 			return t.Broken
 		}

@@ -91,6 +91,10 @@ func (c *Courier) NewSubscriber(w loop.Waker) *Subscriber {
 // Ask begins a change for a courier's subscriber. Its answer comes through the mailbox.
 func (s *Subscriber) Ask(what Change) {
 	s.courier.do(func(a *account) {
+		if a == nil && !what.ends {
+			s.Mailbox.Put(&pubsub.Push{Answers: true, HangsUp: true}) // see change.mayRenew
+			return
+		}
 		if a == nil {
 			s.Mailbox.Put(&pubsub.Push{Bytes: []byte("-" + errUnavailable + "\r\n"), Answers: true})
 			return

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
@@ -18,6 +19,8 @@ const (
 	errNames = "ERR one command subscribes to at most 200,000 names"
 	// turnTopics is how many topics are dropped in one turn of the loop.
 	turnTopics = 4096
+	// startTime is how soon after its first subscription a connection may still be renewing those of a lost one.
+	startTime = time.Second
 )
 
 // Subscriber is one connection's subscriptions. The connection takes from the Mailbox, and the rest is the account's thread's.
@@ -32,6 +35,8 @@ type Subscriber struct {
 	limits *auth.Limits
 	proto  int
 	closed bool
+	// since is when it last went from no subscriptions to some.
+	since host.Instant
 }
 
 // Change is a SUBSCRIBE, an UNSUBSCRIBE or one of their kin.
@@ -59,6 +64,11 @@ func ChangeOf(spec *command.Spec, args [][]byte, cl *command.Client) Change {
 	return c
 }
 
+// Subscribes reports whether a command is a SUBSCRIBE or one of its kin.
+func Subscribes(spec *command.Spec) bool {
+	return strings.HasSuffix(spec.Name, "subscribe") && !strings.HasSuffix(spec.Name, "unsubscribe")
+}
+
 // change is one that is waiting for feeds. It takes effect, and is answered, once each of its topics' sources has pushed
 // all that was saved before it began. So a subscriber hears all that is published between the answer to its SUBSCRIBE
 // and the start of its UNSUBSCRIBE, and nothing that was acknowledged before.
@@ -69,6 +79,9 @@ type change struct {
 	left       int // feeds
 	due        host.Instant
 	ended      bool
+	// mayRenew says that it may be a library's renewal of a lost connection's subscriptions. go-redis and ioredis never repeat
+	// one that gets an error, and would be deaf for good. So in an outage it gets no answer, and its connection is closed.
+	mayRenew bool
 }
 
 // start begins a change. There must be a map, and no other change of this subscriber's.
@@ -76,6 +89,7 @@ func (s *Subscriber) start(what Change) {
 	l := s.account.listening()
 	l.serial++
 	c := &change{Change: what, subscriber: s, serial: l.serial, due: s.account.now.Add(s.account.cfg.Timeout)}
+	c.mayRenew = !c.ends && (len(s.topics) == 0 || s.account.now < s.since.Add(startTime))
 	switch s.limits, s.proto = c.limits, c.proto; {
 	case !c.ends && len(c.topics) > maxNames:
 		c.topics = nil
@@ -187,7 +201,9 @@ func (c *change) end(failure string) {
 		case c.ends, failure != "" && m != nil && m.Count() == 0:
 			s.drop(t, len(c.topics))
 		case failure == "" && m.Count() == 0:
-			m.SetCount(1)
+			if m.SetCount(1); s.counts == [len(s.counts)]int{} {
+				s.since = s.account.now
+			}
 			s.counts[t.Kind]++
 		}
 		c.confirm(&w, &t.Name)
@@ -195,11 +211,13 @@ func (c *change) end(failure string) {
 	if len(c.topics) == 0 {
 		c.confirm(&w, nil)
 	}
+	hangsUp := failure == errUnavailable && c.mayRenew
 	if failure != "" && !c.ends {
-		w.Buf = nil
-		w.Error(failure)
+		if w.Buf = nil; !hangsUp {
+			w.Error(failure)
+		}
 	}
-	s.Mailbox.Put(&pubsub.Push{Bytes: w.Buf, Answers: true, Subscribed: len(s.topics) > 0})
+	s.Mailbox.Put(&pubsub.Push{Bytes: w.Buf, Answers: true, Subscribed: len(s.topics) > 0, HangsUp: hangsUp})
 }
 
 func (c *change) confirm(w *resp.Writer, name *string) {

@@ -27,7 +27,9 @@ type Push struct {
 	Bytes []byte
 	// Answers says that it ends the connection's command, and Subscribed that there are then subscriptions.
 	Answers, Subscribed bool
-	holders             atomic.Int32
+	// HangsUp says that the connection is to be closed in place of an answer.
+	HangsUp bool
+	holders atomic.Int32
 }
 
 func (p *Push) size() int { return pushBytes + len(p.Bytes) }

@@ -87,6 +87,11 @@ func (s *session) subscribe(args [][]byte) bool {
 	if !s.settled() {
 		return false
 	}
+	spec, _ := command.Lookup(args)
+	if s.Keeper() == nil && gateway.Subscribes(spec) { // an error would leave some clients deaf (gateway/subscriber.go)
+		s.closing = s.closing || !s.park(s.request.Now.Add(10*time.Millisecond), partition.ParkTime)
+		return s.closing
+	}
 	if s.pushes == nil {
 		c, done := s.courier()
 		if c == nil {
@@ -100,7 +105,6 @@ func (s *session) subscribe(args [][]byte) bool {
 		s.out.Error("ERR a connection that listens cannot subscribe")
 		return true
 	}
-	spec, _ := command.Lookup(args)
 	p.subscriber.Ask(gateway.ChangeOf(spec, args, s.client))
 	p.awaited = true
 	s.continueWith(func() bool { return !p.awaited })
@@ -118,7 +122,7 @@ func (s *session) takePushes(now host.Instant) (intact bool) {
 	}
 	t := p.box.Take(&s.unasked, unsent, func(bytes int) bool { return s.output().Try(cap(s.out.Buf) + 2*bytes) })
 	if t.Answer != nil {
-		p.awaited = false
+		p.awaited, s.closing = false, s.closing || t.Answer.HangsUp
 		s.client.SetSubscribed(t.Answer.Subscribed)
 		s.task.Post()
 	}
