@@ -6,8 +6,10 @@
 
 **Cause.** A new active counts on from the last record that it was sent, but believed that for only 250 ms, since the record may have been delayed.
 
-**Fix.** Heartbeats bound the predecessor's clock to within a round trip, and its branch record says how far its partition was from that clock. The 250 ms count from there, in either direction. While the clocks are within 10 ms, nothing has changed.
+**Fix.** Heartbeats bound the predecessor's clock to within a round trip, and its branch record says how far its partition was from that clock. The 250 ms count from there, in either direction. While the clocks are within 10 ms, it is still 250 ms in all.
 Keeping the clocks together at up to 5% had been [tried, and failed](clocks-out-of-step.md): a node that is cut off cannot follow anybody.
+
+The first version forgot the predecessor's lag on a copy that had only been filled, and so been sent no record. One of 600 fresh seeds showed that (`TestACopyThatWasOnlyFilledKeepsItsPredecessorsLag`).
 
 **Tests.** `TestARoleChangeKeepsLifetimesHoweverFarClocksHaveDrifted`. Seeds with drift had been allowed a jump as large as the spread that the product's clocks showed. They are allowed none, unless all of a partition's members restarted.
 

@@ -41,8 +41,7 @@ func (c *Copy) takeOver(t *Tick) {
 	nodeMs, now := t.NowMs, t.Now
 	switch k := &c.clock; {
 	case k.heardAt != 0 || k.from != (partmap.Member{}):
-		least, most := c.lagBounds(t)
-		ahead := least
+		least, ahead, most := c.lagBounds(t)
 		if k.heardAt != 0 {
 			ahead = nodeMs - k.heardMs - now.Sub(k.heardAt).Milliseconds()
 		}
@@ -55,9 +54,9 @@ func (c *Copy) takeOver(t *Tick) {
 	}
 }
 
-// lagBounds says how far the predecessor's time can be behind this node's clock. While the nodes' clocks are in step,
-// that is at most mostLagMs, however many actives there have been.
-func (c *Copy) lagBounds(t *Tick) (least, most int64) {
+// lagBounds says how far the predecessor's time can be behind this node's clock, and what to take if no record has
+// shown it. While the nodes' clocks are in step, that is at most mostLagMs, however many actives there have been.
+func (c *Copy) lagBounds(t *Tick) (least, guess, most int64) {
 	const inStepMs = 10
 	var theirs Span
 	known := false
@@ -71,11 +70,11 @@ func (c *Copy) lagBounds(t *Tick) (least, most int64) {
 	surely, perhaps := t.NowMs-theirs.ToMs+carried, t.NowMs-theirs.FromMs+carried
 	switch {
 	case perhaps < -inStepMs:
-		return perhaps, perhaps + mostLagMs
+		return perhaps, perhaps, perhaps + mostLagMs
 	case surely > carried+inStepMs || carried > mostLagMs:
-		return surely, max(surely, 0) + mostLagMs
+		return surely, perhaps, max(surely, 0) + mostLagMs
 	}
-	return 0, mostLagMs
+	return min(max(surely, 0), mostLagMs), perhaps, mostLagMs
 }
 
 // levelMs is what the node's clock will show when no lag is left, or 0 if there is none. It has the sign of the lag.

@@ -102,3 +102,22 @@ func TestARestartOfAllMembersLengthensNoLife(t *testing.T) {
 		t.Errorf("the partition is %d ms behind its node", behind)
 	}
 }
+
+func TestACopyThatWasOnlyFilledKeepsItsPredecessorsLag(t *testing.T) {
+	k, a, b, c, d := start(t, 3)
+	k.writeLate(200*time.Millisecond, a, b, c)
+	k.epoch(partmap.Failover, set(b, c), d)
+	k.settle(b, c)
+	b.write()
+	k.settle(b, c)
+	b.trim()
+	k.settle(b, c, d)
+	k.epoch(partmap.Failover, set(d, c))
+	k.settle(d, c)
+	var txn partition.Txn
+	want(k, "verdict", d.Begin(&txn, 0, false, d.request(new(bell))).Outcome, partition.Go)
+	defer txn.Abort(false)
+	if behind := d.nowMs() - txn.Tx.Now(); behind < 150 {
+		t.Errorf("the partition is only %d ms behind its node", behind)
+	}
+}
