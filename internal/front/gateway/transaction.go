@@ -198,7 +198,7 @@ func (c *client) watch(st *step) {
 		c.out.Error("ERR WATCH inside MULTI is not allowed")
 		return
 	case st.badKeys != "":
-		c.out.Error(st.badKeys)
+		c.refuseWatch(st.badKeys)
 		return
 	}
 	r := c.worker.newRequest(once.Watch)
@@ -209,11 +209,19 @@ func (c *client) watch(st *step) {
 	r.buf, r.args, r.watches = w.Buf, len(keys), []*watch{{slot: st.slot, keys: len(keys), bytes: len(w.Buf)}}
 	if t.watchedKeys+r.args > maxWatchedKeys || t.watchBytes+len(r.buf) > maxWatchBytes {
 		c.worker.recycle(r)
-		c.out.Error("ERR through a gateway, a connection watches at most 1,024 keys and 256 KiB")
+		c.refuseWatch("ERR through a gateway, a connection watches at most 1,024 keys and 256 KiB")
 		return
 	}
 	t.addWatch(r.watches[0])
 	c.start(r, st.slot)
+}
+
+// refuseWatch leaves a failed watch, since the client may have sent more on the strength of it. One will do for many.
+func (c *client) refuseWatch(why string) {
+	if t := &c.multi; !slices.ContainsFunc(t.watches, func(w *watch) bool { return w.keys == 0 }) {
+		t.addWatch(&watch{slot: -1, ended: true})
+	}
+	c.out.Error(why)
 }
 
 // watch is one WATCH command, as a node keeps it on a link.

@@ -66,3 +66,12 @@ func TestAReadBehindAFailedWatchGuardsItsTransaction(t *testing.T) {
 	})
 	c.expect("-UNAVAILABLE…", "_").says("MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", "N")
 }
+
+func TestAWatchThatTheGatewayRefusesGuardsWhatWasSentBehindIt(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	for watch, refusal := range map[string]string{"WATCH a b": "-CROSSSLOT…", numbered("WATCH", " {a}%d", 1025): "-ERR through a gateway…"} {
+		c := w.dial().says(watch, refusal, "GET a", "_").says("MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", "N")
+		c.says(watch, refusal, "MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", "N")
+		c.says(watch, refusal).says("GET a", "_").says("MULTI", "+OK", "DEL a", "+QUEUED", "EXEC", "*[:0]")
+	}
+}
