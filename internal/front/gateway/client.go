@@ -195,7 +195,7 @@ func (c *client) startCommands() (drained bool) {
 			return false
 		default:
 			c.socket.Take(size)
-			c.upload.arriving = false
+			c.upload.due = 0
 			if c.strangeBytes += size; c.state.Rights != 0 {
 				c.strangeBytes = 0
 			}
@@ -230,7 +230,8 @@ func (c *client) finish() {
 		c.multi.forgetFailedWatches()
 	}
 	c.owesWrite = c.owesWrite && (c.head != nil || c.out.unsent() > 0)
-	deadline := min(c.deadline(), c.mindUpload(now))
+	c.mindUpload(now)
+	deadline := c.deadline()
 	if now >= deadline {
 		c.close()
 		return

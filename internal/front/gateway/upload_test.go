@@ -32,12 +32,23 @@ func TestVeryLongRequestsTakeTurns(t *testing.T) {
 	}
 }
 
-func TestAnUnfinishedUploadGivesWayOnlyToOneThatWaits(t *testing.T) {
+func TestASlowUploadHoldsNoOtherUp(t *testing.T) {
 	w := newWorld(t, gateway.Config{BufferBytes: 32 << 20})
-	stalled := w.upload(longRequest[:100_000])
-	if w.pass(20 * time.Second); w.Stats().Connections != 1 {
-		t.Fatal("it was closed while nobody waited")
+	const seconds, stepBytes = 30, 1000
+	slow, rest := w.dial().raw(string(longRequest[:100_000])), longRequest[100_000:]
+	w.pass(100 * ms)
+	other, answered := w.upload(longRequest), false
+	w.clients.Go(func() {
+		_, err := other.Read(make([]byte, 1))
+		answered = err == nil
+	})
+	for range seconds {
+		slow.raw(string(rest[:stepBytes]))
+		rest = rest[stepBytes:]
+		w.pass(time.Second)
 	}
-	w.upload(longRequest).expect("-ERR…")
-	stalled.expectEnd()
+	if !answered {
+		t.Error("a quick upload waited for the slow one")
+	}
+	slow.raw(string(rest)).expect("-ERR…")
 }
