@@ -110,7 +110,7 @@ func TestLengthsOfListsWithNilsAgreeWithValkey(t *testing.T) {
 return {count(<L>), #pack(<L>), #{<L>}, #{<L>, id(<L>)}, #{n = 1, <L>}, #{cmsgpack.unpack(cmsgpack.pack(<L>))}}`)
 }
 
-// Which border # names depends on how the table grew. Baton follows Lua until a key is removed.
+// Which border # names depends on how the table grew. With names among the keys, Baton follows Lua until a key is removed.
 func TestLengthsOfSparseTablesAgreeWithValkey(t *testing.T) {
 	p := newPair(t, commandtest.StartValkey(t), 2)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
@@ -124,6 +124,24 @@ func TestLengthsOfSparseTablesAgreeWithValkey(t *testing.T) {
 				}[r.IntN(5)] + " lengths[#lengths + 1] = #t "
 			}
 			p.compare("EVAL", program+"return lengths", "0")
+		}
+	}
+}
+
+func TestLengthsOfListsWithStoredNilsAgreeWithValkey(t *testing.T) {
+	p := newPair(t, commandtest.StartValkey(t), 2)
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		r := rand.New(rand.NewPCG(seed, 0))
+		for range 1000 {
+			program := "local lengths, t = {}, {" + strings.Repeat("1, ", r.IntN(5)) + "} "
+			for range 1 + r.IntN(80) {
+				key := []int{1 + r.IntN(12), r.IntN(50) - 2}[r.IntN(2)]
+				program += []string{
+					fmt.Sprintf("t[%d] = 1", key), fmt.Sprintf("t[%d] = nil", key), fmt.Sprintf("t[%d.5] = 1", key%3),
+					"t[#t + 1] = 1", "table.insert(t, 1)", "table.remove(t)",
+				}[r.IntN(6)] + " lengths[#lengths + 1] = #t "
+			}
+			p.compare("EVAL", program+"local n = 0 for _ in pairs(t) do n = n + 1 end return {n, lengths}", "0")
 		}
 	}
 }

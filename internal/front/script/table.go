@@ -19,6 +19,7 @@ type table struct {
 	items  []lua.LValue // lua.LNil in the holes
 	fields []field      // their capacity is the size of Lua's hash part
 	index  *fieldIndex  // nil while there are few fields
+	layout *layout      // nil unless it is small, and its keys are numbers (layout.go)
 	meta   *table
 	frozen bool // it outlives the run, so no script may change it
 }
@@ -156,6 +157,7 @@ func (v *vm) put(t *table, key, value lua.LValue) {
 	} else if key == lua.LNil {
 		v.failf("table index is nil")
 	}
+	t.dropRemoved(key)
 	if v.spend(2); len(t.fields) == cap(t.fields) {
 		v.makeRoom(t, key)
 	}
@@ -168,6 +170,7 @@ func (t *table) add(key, value lua.LValue) {
 		t.items[i-1] = value
 		return
 	}
+	t.layOut(key)
 	if t.fields = append(t.fields, field{key, value}); t.index == nil {
 		return
 	}
@@ -193,7 +196,7 @@ func (v *vm) makeRoom(t *table, key lua.LValue) {
 			count(ordinal(f.key))
 		}
 	}
-	if total < len(t.fields) {
+	if total < len(t.fields) && t.layout == nil {
 		// Lua would reuse a removed field's place. Some slack keeps a queue from being copied at every turn.
 		v.resize(t, len(t.items), max(cap(t.fields), roomFor(total+total/4+1)))
 		return
@@ -233,7 +236,8 @@ func (v *vm) resize(t *table, items, fields int) {
 			resized.add(f.key, f.value)
 		}
 	}
-	t.items, t.fields, t.index = resized.items, resized.fields, resized.index
+	resized.layOutAsResized(t)
+	t.items, t.fields, t.index, t.layout = resized.items, resized.fields, resized.index, resized.layout
 }
 
 // length is #t: a key with a value whose successor has none, or 0. It searches as Lua does.
