@@ -46,6 +46,14 @@ func TestWhatWaitsForAFullDiskHoldsUpNoOtherClientsReads(t *testing.T) {
 		c.expect("-UN…")
 		c.Close()
 	}
+	for range 200 { // each must not cost the others a pause of its own
+		defer w.dial().send("GET {k}due").Close()
+	}
+	w.pass(10 * ms)
+	began := w.Now()
+	if reader.says("GET {k}kept", `$"v"`); w.Now()-began > 200*ms {
+		t.Errorf("behind many reads that wait, one took %v", w.Now()-began)
+	}
 	// A client's reads stay behind its own writes, also behind one that is in doubt.
 	doubter.says("GET {k}kept", "-UNAVAILABLE…")
 	c := w.dial().send("DEL {k}kept", "GET {k}kept")

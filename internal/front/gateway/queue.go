@@ -67,7 +67,9 @@ type queue struct {
 	// late says that a request has timed out since the last answer.
 	late bool
 	// diskFull says that a request is waiting for room on a disk.
-	diskFull   bool
+	diskFull bool
+	// lackRoom has the tags of the requests behind it that have been refused for that too, since reads last passed.
+	lackRoom   map[uint64]bool
 	recall     recall
 	answeredAt host.Instant
 	pause      time.Duration // the last, or 0 if there has been an answer since
@@ -155,6 +157,7 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 			q.numberedAt = q.account.now // the id is no older, however late its answer is read
 		}
 		r.tag, q.unsent = q.serial<<partitionBits|uint64(q.partition), r.after
+		r.sentAs = r.tag
 		q.flying, q.flyingBytes = q.flying+1, q.flyingBytes+len(r.buf)
 		q.link.send(q, r)
 	}
@@ -202,6 +205,7 @@ func (q *queue) take(a *once.Answer) {
 		return
 	case r == nil || r.tag == 0 || a.Tag < r.tag:
 		q.noteRecalled(a)
+		q.noteLackOfRoom(a)
 		return
 	case a.Tag > r.tag: // the head has been passed over
 		q.refused()
@@ -243,7 +247,7 @@ func (q *queue) refused() {
 func (q *queue) finish(r *request, reply []byte) {
 	q.remove(r)
 	if q.diskFull = q.diskFull && r.verb == once.Read && q.head != nil; !q.diskFull {
-		q.late, q.pause, q.answeredAt = false, 0, q.account.now
+		q.late, q.pause, q.answeredAt, q.lackRoom = false, 0, q.account.now, nil
 	}
 	switch r.verb {
 	case once.Open:

@@ -42,6 +42,7 @@ type request struct {
 	queue         *queue
 	before, after *request
 	tag           uint64 // of the sending whose answer is awaited, or 0
+	sentAs        uint64 // the tag of the last sending, even if its answer is not awaited
 	number        uint64 // of a write that has been sent
 
 	unknownScripts []int // the places of a transaction's commands that get NOSCRIPT
