@@ -212,3 +212,22 @@ func TestADiskIsGivenTheSmallKeysThatFitOnIt(t *testing.T) {
 	f.await("moved", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Healthy && s.Settled && s.Partitions[0].Active == spare.Name })
 	f.want("+OK", "SET", "{a}more", "v")
 }
+
+// The other nodes' data is too small for them to report in the ordinary way.
+func TestAStarvedNodeKeepsItsCopiesIfNothingIsDeleted(t *testing.T) {
+	f := newFleet(t, 3, 8)
+	f.world.ShortIO = 0
+	f.awaitSettled()
+	f.writeKeys("key", 300)
+	f.run(3 * time.Second)
+	disk := f.nodes[0].machine.Disk()
+	disk.Capacity = disk.Used()
+	f.run(30 * time.Second)
+	if n := f.controller().Map().Node(f.nodes[0].Self()); n.Slow != admin.FullDisk || n.Sheds {
+		t.Fatalf("it is %+v", n)
+	}
+	for k := range 280 {
+		f.want(":1", "DEL", fmt.Sprint("key", k))
+	}
+	f.await("whole again", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled && s.Healthy })
+}

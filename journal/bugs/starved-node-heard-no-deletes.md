@@ -11,8 +11,10 @@
 - A removal writes an empty snapshot, and that disk has no byte left. So the `spare` file now exists without `history-age` too, with one block for each partition.
 - The first version refilled the node from the active's log, which replayed the deleted keys. That filled the disk again, for ever. So each active takes one snapshot when a node begins to shed.
 
+The comparison at first used the sizes that nodes report for placement, which leave out small changes. So with little data a node shed though nothing had been deleted, as an independent tester (a model) found. Nodes that share a partition with it now report exact sizes, and say so, and the controller waits for those.
+
 **Rejected.** Removing the copies of every starved node. If nothing was deleted they would not fit again, and a program that keeps writing would take their room.
 
-**Test.** `TestDeletingKeysBringsAStarvedNodeBack`.
+**Tests.** `TestDeletingKeysBringsAStarvedNodeBack`, `TestAStarvedNodeKeepsItsCopiesIfNothingIsDeleted`.
 
-**Cost and limits.** A folder takes 4 KiB more for each partition, allocated and not written. A node in the map has one more optional field. A shed copy can no longer help a forced recovery. Deleting less than half does not bring the node back.
+**Cost and limits.** A folder takes 4 KiB more for each partition, allocated and not written. The map and the reports each have one more optional field. A shed copy can no longer help a forced recovery. Deleting less than half does not bring the node back.

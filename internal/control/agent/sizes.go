@@ -1,9 +1,13 @@
 package agent
 
 import (
+	"slices"
+
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/control/controller"
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
 )
 
 // leastDrift keeps a full disk from making every write a change of the report.
@@ -26,6 +30,7 @@ func (h *holdings) memory(limit, disk int64, now host.Instant) controller.Memory
 	if s.Limit = limit; s.measuredAt != 0 && h.tickedAt.Sub(s.measuredAt) < h.timing.Report {
 		return s.Memory
 	}
+	s.Exact = s.measuredAt != 0 && h.sharesWithFullDisk()
 	s.measuredAt, s.Weights = now, h.weigh(limit, now)
 	told := make(map[int]controller.CopySize, len(s.Copies))
 	for _, c := range s.Copies {
@@ -44,8 +49,17 @@ func (h *holdings) memory(limit, disk int64, now host.Instant) controller.Memory
 	for _, gone := range told {
 		drift += gone.Bytes
 	}
-	if drift > limit/200 || drift > disk/200 && drift > leastDrift {
+	if s.Exact || drift > limit/200 || drift > disk/200 && drift > leastDrift {
 		s.Copies = copies
 	}
 	return s.Memory
+}
+
+// sharesWithFullDisk reports whether one of the copies is planned on a node that a full disk has cost its roles.
+func (h *holdings) sharesWithFullDisk() bool {
+	m := h.ticked
+	full := func(n *partmap.Node) bool { return n != nil && n.Slow == admin.FullDisk }
+	return m != nil && slices.ContainsFunc(m.Nodes, full) && slices.ContainsFunc(h.held, func(c *partition.Copy) bool {
+		return slices.ContainsFunc(m.Plan[c.ID()], func(id partmap.NodeID) bool { return full(m.Node(id)) })
+	})
 }

@@ -18,6 +18,8 @@ type Memory struct {
 	Disk  int64 `cbor:",omitempty"` // the room that it has for copies and their history
 	// Copies is empty while they are too small to matter.
 	Copies []CopySize `cbor:",omitempty"`
+	// Exact says that Copies has not been left to drift, since it may decide whether a node sheds.
+	Exact bool `cbor:",omitempty"`
 	// Weights is by database, for those that the node is the active of.
 	Weights []Weight `cbor:",omitempty"`
 }
@@ -71,21 +73,27 @@ func (d *draft) memory() placement.Memory {
 	return m
 }
 
-// keepsDeletedData reports whether a node's copies take over twice what the same partitions now do on their actives.
+// keepsDeletedData reports whether a node's planned copies take over twice what the same partitions now do on their
+// members. It does not unless every one of those has given exact sizes.
 func (d *draft) keepsDeletedData(id partmap.NodeID) bool {
 	sizes := make([]int64, len(d.m.Entries))
 	d.eachCopy(func(holder partmap.NodeID, c CopySize) {
-		if d.m.Entries[c.Partition].Active.Node == holder {
-			sizes[c.Partition] = c.Bytes
+		if d.m.Entries[c.Partition].Names(holder) {
+			sizes[c.Partition] = max(sizes[c.Partition], c.Bytes)
 		}
 	})
+	unsure := func(m partmap.Member) bool {
+		r := d.reportOf(m.Node)
+		return !d.m.Live(m) || r == nil || !r.Memory.Exact
+	}
 	var kept, live int64
+	sure := !unsure(partmap.Member{Node: id, Boot: d.m.Node(id).Boot})
 	d.eachCopy(func(holder partmap.NodeID, c CopySize) {
-		if active := d.m.Entries[c.Partition].Active; holder == id && d.m.Live(active) && d.reportOf(active.Node) != nil {
-			kept, live = kept+c.Bytes, live+sizes[c.Partition]
+		if set := d.m.Entries[c.Partition].Set; holder == id && slices.Contains(d.m.Plan[c.Partition], id) {
+			kept, live, sure = kept+c.Bytes, live+sizes[c.Partition], sure && !slices.ContainsFunc(set, unsure)
 		}
 	})
-	return kept > 2*live
+	return sure && kept > 2*live
 }
 
 func (d *draft) eachCopy(visit func(partmap.NodeID, CopySize)) {

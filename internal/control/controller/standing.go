@@ -182,7 +182,12 @@ func (d *draft) judgeStanding(n *partmap.Node, s *nodeState) {
 	if s.slowSince = cmp.Or(s.slowSince, d.now); n.Slow == admin.KeepsUp {
 		s.slowSince = 0
 	}
-	n.Sheds = n.Slow == admin.FullDisk && (n.Sheds || d.keepsDeletedData(n.ID))
+	if n.Slow != admin.FullDisk {
+		n.Sheds = false
+	} else if !n.Sheds && d.keepsDeletedData(n.ID) {
+		n.Sheds = true
+		d.Log.Warn("most keys on a node with a full disk have been deleted, so it removes its copies to make room", "peer", n.Name)
+	}
 	n.Shunned = !n.Down && d.now < max(s.shunned.until, s.keptOut.until)
 }
 
