@@ -79,3 +79,28 @@ func TestADefaultConsumerGetsPastManyBitmapsThatHaveSinceBeenReplaced(t *testing
 		t.Errorf("the rollbacks were %v", m.rollbacks)
 	}
 }
+
+func TestADefaultConsumerCatchesUpWithSingleWritesToManyBitmaps(t *testing.T) {
+	const bitmaps, rounds = 20_000, 10
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	app, _ := manyBitmaps(d, 0)
+	for round := range 1 + rounds {
+		succeeds(app.Pipelined(d.ctx, func(p redis.Pipeliner) error {
+			for i := range bitmaps {
+				key := fmt.Sprint("seats", i)
+				if d.saved[key] = strings.Repeat("c", round) + strings.Repeat("a", 600-round); round == 0 {
+					p.Set(d.ctx, key, d.saved[key], 0)
+				} else {
+					p.SetBit(d.ctx, key, int64(8*round-2), 1)
+				}
+			}
+			return nil
+		}))(t)
+	}
+	d.must(app.Del(d.ctx, "seats7").Err())
+	delete(d.saved, "seats7")
+	m := d.follow(changes.Config{UntilNow: true}).until(nil)
+	if m.wantAllSaved(); len(m.rollbacks) > 0 {
+		t.Errorf("the rollbacks were %v", m.rollbacks)
+	}
+}

@@ -10,6 +10,8 @@
 
 The first version undid changes even when its pass had stopped at a flush. On a shorter string of the same name that panicked, and a consumer then killed each active in turn. An independent tester of the fix (a model) found it before it was released.
 
-**Tests.** `TestAStringIsRecalledAfterAFlushAndAShorterOneOfItsName`, `TestADefaultConsumerGetsPastManyBitmapsThatHaveSinceBeenReplaced`, and `TestManyStringsAreRecalledInAFewReadings`, which counts the bytes read.
+That tester also showed that a consumer which paused for 15 s under 1,500 `SETBIT`s a second on 20,000 bitmaps never caught up, since each record had its own search. A search now also takes the strings of the next records, up to the 2 MiB that a connection keeps.
+
+**Tests.** `TestADefaultConsumerCatchesUpWithSingleWritesToManyBitmaps`, `TestAStringIsRecalledAfterAFlushAndAShorterOneOfItsName`, `TestADefaultConsumerGetsPastManyBitmapsThatHaveSinceBeenReplaced`, and `TestManyStringsAreRecalledInAFewReadings`, which counts the bytes read.
 
 **Cost.** Not measured. A search is still not cancelled when its connection closes, and can read about 1 GiB and a snapshot.

@@ -79,7 +79,9 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 	var err error
 	made := partition.Extent{First: e.First, Last: e.First - 1, Branch: e.Branch}
 	room := b.limit - b.size()
-	for old := range e.Run.All() {
+	for rest := e.Run; len(rest) > 0; {
+		var old record.Record
+		old, rest = rest.Cut()
 		w.plan(f, old)
 		if room -= w.bytes + len(w.changes)*encodedBytes; len(made.Run) > 0 && (room < 0 || b.overdue()) {
 			break
@@ -90,7 +92,7 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 		case room < 0 && b.starves(f, 2*w.bytes):
 			return
 		default:
-			made.Run, err = r.appendRewritten(made.Run, f, old, &w, partition.Recall{Index: made.Last + 1, Disk: r.disk, Step: b.thread.Step})
+			made.Run, err = r.appendRewritten(made.Run, f, old, rest, &w, partition.Recall{Index: made.Last + 1, Disk: r.disk, Step: b.thread.Step})
 		}
 		if err != nil {
 			break
@@ -119,10 +121,10 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 }
 
 // appendRewritten carries out a plan, and brings the feed's strings up to date with the record.
-func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, w *rewrite, q partition.Recall) (_ record.Run, err error) {
+func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, rest record.Run, w *rewrite, q partition.Recall) (_ record.Run, err error) {
 	start := len(run)
 	if w.op != 0 {
-		if err = r.recallStrings(f, w, &q); err != nil {
+		if err = r.recallStrings(f, w, rest, &q); err != nil {
 			return run, err
 		}
 		run = append(run, make([]byte, record.HeaderBytes)...)
@@ -159,7 +161,7 @@ func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, w *
 }
 
 // recallStrings learns what a record's strings were before it, unless the feed has them or the record itself shows them in time.
-func (r *reader) recallStrings(f *feed, w *rewrite, q *partition.Recall) error {
+func (r *reader) recallStrings(f *feed, w *rewrite, rest record.Run, q *partition.Recall) error {
 	met := map[string]bool{}
 	for i, c := range w.changes {
 		if key := string(c.Key); w.strings[key] && !met[key] && c.Op != record.Touch && !w.superseded[i] {
@@ -169,14 +171,40 @@ func (r *reader) recallStrings(f *feed, w *rewrite, q *partition.Recall) error {
 			met[key] = true
 		}
 	}
-	if len(q.Keys) == 0 {
+	if q.Needed = len(q.Keys); q.Needed == 0 {
 		return nil
 	}
+	q.Keys = appendUpcoming(q.Keys, f, w, rest, recalledBytes-r.recalledBytes-w.bytes)
 	values, err := f.Recall(q)
 	for key, value := range values {
 		r.keep(f, []byte(key), value)
 	}
 	return err
+}
+
+// appendUpcoming adds the strings that the next records will need, up to so many bytes. With a search for each record, a
+// consumer of many bitmaps would be slower than their writers.
+func appendUpcoming(keys []string, f *feed, w *rewrite, rest record.Run, room int) []string {
+	met := map[string]bool{}
+	for _, c := range w.changes {
+		met[string(c.Key)] = true
+	}
+	for next := range rest.All() {
+		for body := next.Body(); next.Kind() == record.KindChanges && len(body) > 0; {
+			var c record.Change
+			if body, _ = c.Cut(body); c.Op == record.Touch || met[string(c.Key)] {
+				continue
+			}
+			met[string(c.Key)] = true
+			if _, known := f.strings[string(c.Key)]; !known && c.Op == record.Overwrite && f.needsRecall(&c) {
+				if room -= len(c.Key) + lengthAfter(&c); room < 0 {
+					return keys
+				}
+				keys = append(keys, string(c.Key))
+			}
+		}
+	}
+	return keys
 }
 
 // keep notes what a string is now, or with nil that it is not known.

@@ -34,7 +34,9 @@ var ErrFetching = errors.New("the history is still being fetched")
 // Recall is a search for what some strings were. Each reading of the log serves them all, or a transaction of
 // a thousand would read it a thousand times.
 type Recall struct {
-	Keys []string
+	// The first Needed of the Keys must be found. The rest are given if the same readings show them.
+	Keys   []string
+	Needed int
 	// Index is a saved record, before which they existed.
 	Index record.Index
 	Disk  host.Disk
@@ -86,7 +88,7 @@ func (s *Stream) Recall(q *Recall) (map[string][]byte, error) {
 		x.missing[key] = true
 	}
 	for _, find := range []func(*anchor) error{x.present, x.recent, x.snapshot, x.lastPuts} {
-		for again := true; again && len(x.missing) > 0; {
+		for again := true; again && len(x.needed()) > 0; {
 			a := &anchor{values: map[string][]byte{}}
 			err := find(a)
 			if err == nil && a.index < q.Index {
@@ -107,12 +109,23 @@ func (s *Stream) Recall(q *Recall) (map[string][]byte, error) {
 		}
 	}
 	switch {
-	case len(x.missing) == 0:
+	case len(x.needed()) == 0:
 		return found, nil
 	case fetching:
 		return nil, ErrFetching
 	}
 	return nil, ErrForgotten
+}
+
+// needed returns the keys that must still be found.
+func (x *search) needed() map[string]bool {
+	keys := map[string]bool{}
+	for _, key := range x.Keys[:x.Needed] {
+		if x.missing[key] {
+			keys[key] = true
+		}
+	}
+	return keys
 }
 
 // present is the anchor after the last record, saved or not.
@@ -170,7 +183,7 @@ func (x *search) snapshot(a *anchor) error {
 
 // lastPuts looks ever further back for a put of each string, and gives a place shortly before the earliest.
 func (x *search) lastPuts(a *anchor) error {
-	floor, unseen := x.floor(), maps.Clone(x.missing)
+	floor, unseen := x.floor(), x.needed()
 	read, counted := 0, x.Recall
 	counted.Step = func(bytes int) { read += bytes; x.Step(bytes) }
 	for through, span := x.Index-1, record.Index(recentRecords); through > floor && read <= recallBytes; span *= 2 {

@@ -35,7 +35,7 @@ func seatMap(k *cluster, between int, nodes ...*node) *partition.Recall {
 	write(func(tx *store.Tx) { _, _ = tx.Overwrite(key, 5, []byte("x"), 1) })
 	write(func(tx *store.Tx) { tx.Delete(key) })
 	k.run(3, nodes...)
-	return &partition.Recall{Keys: []string{string(key)}, Index: before.Next, Disk: a.disk(), Step: func(int) {}}
+	return &partition.Recall{Keys: []string{string(key)}, Needed: 1, Index: before.Next, Disk: a.disk(), Step: func(int) {}}
 }
 
 func TestAStringIsRecalledFromItsPutWithoutTheHistoryBeforeThat(t *testing.T) {
@@ -86,7 +86,7 @@ func TestManyStringsAreRecalledInAFewReadings(t *testing.T) {
 	const strings, stringBytes = 100, 1 << 10
 	for _, fate := range []string{"kept", "replaced", "replaced before a snapshot"} {
 		k, a, b, c, _ := start(t, 3)
-		q := &partition.Recall{Disk: a.disk()}
+		q := &partition.Recall{Disk: a.disk(), Needed: strings}
 		for i := range strings {
 			q.Keys = append(q.Keys, fmt.Sprint("seats", i))
 		}
