@@ -65,9 +65,10 @@ type Socket struct {
 	// to which the next message that outgrows a buffer goes in one step.
 	spent []byte
 	guess int
-	// expected is the argument of Expect, and own says that the buffer was made for that.
-	expected int
-	own      bool
+	// expected is the argument of Expect, and own says that the buffer was made for that. Once Expect has been called,
+	// foretold is set and there is no more guessing: its owner may have to ask for the memory first.
+	expected      int
+	own, foretold bool
 
 	// ahead is what ReadAhead has read and Fill has yet to deliver, and aheadErr what followed it.
 	ahead    [][]byte
@@ -168,7 +169,7 @@ func (s *Socket) makeRoom() {
 	case len(rest) == size, s.filled && s.Keeps(2*size):
 		grown := max(2*size, firstReadBytes)
 		if len(rest) == size && size > 0 {
-			grown = max(grown, s.guess)
+			grown = max(grown, s.guess, 1<<bits.Len(uint(max(s.expected, 1)-1)))
 		}
 		s.Keeps(grown)
 		old := s.in
@@ -192,7 +193,7 @@ func BufferFor(bytes int) int {
 
 // Expect says that the message at the start of Input needs a buffer of so many bytes. Above LongBytes it gets just that,
 // where doubling could take four times as much. If it fills that buffer, its bytes never change, and so may be kept.
-func (s *Socket) Expect(bytes int) { s.expected = bytes }
+func (s *Socket) Expect(bytes int) { s.expected, s.foretold = bytes, true }
 
 // Input is what has been read and not yet taken.
 func (s *Socket) Input() []byte { return s.in[s.taken:] }
@@ -201,7 +202,7 @@ func (s *Socket) Input() []byte { return s.in[s.taken:] }
 func (s *Socket) Take(n int) {
 	s.taken, s.expected = s.taken+n, 0
 	if rest := s.Input(); cap(s.in) > s.KeptBytes() && len(rest) == 0 {
-		if s.guess = 0; len(s.in) > s.KeptBytes() && !s.own {
+		if s.guess = 0; len(s.in) > s.KeptBytes() && !s.foretold {
 			s.guess = min(cap(s.in), maxGuessBytes)
 		}
 		s.spent, s.in, s.taken = s.in, nil, 0
