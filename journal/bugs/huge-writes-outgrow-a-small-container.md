@@ -9,11 +9,11 @@
 **Fix.**
 - A message of over 4 MiB gets one buffer of its declared size. A replica's log keeps that buffer, and links send a long record from the log.
 - Once a node's logs hold half an allowance of large records, large writes wait, and each record is freed as soon as it can be. At twice that, the node reads no more records until its checkpoint has ended.
-- A gateway's requests of over 4 MiB take turns. At first a slow uploader kept its turn, and an independent tester (a model) showed that six held another's write up for 46 s. So one that takes over half a second to arrive goes on without a turn.
+- A gateway's requests of over 4 MiB take turns. At first a slow uploader kept its turn, and an independent tester (a model) showed that six held another's write up for 46 s. So one that takes over half a second to arrive goes on without a turn. The same tester found that requests of many arguments showed their size too late, so those ask from 512 KiB on.
 
 Earlier tries failed: dropping only the spare buffers changed nothing, and holding back all writes cost most of the rate and still reached 569 MiB.
 
-**Tests.** `TestManyWritersOfTheLargestValuesFitSmallContainers`, `TestLargeWritesWaitUntilTheLastOnesHaveLeftMemory`, `TestVeryLongRequestsTakeTurns` and `TestASlowUploadHoldsNoOtherUp`.
+**Tests.** `TestManyWritersOfTheLargestValuesFitSmallContainers`, `TestLargeWritesWaitUntilTheLastOnesHaveLeftMemory`, `TestVeryLongRequestsTakeTurns`, `TestVeryLongRequestsOfManyArgumentsTakeTurns` and `TestASlowUploadHoldsNoOtherUp`.
 
 **Cost.** The highest peak of the three nodes, in MiB, from single runs of 80 writers on a busy machine:
 

@@ -14,6 +14,10 @@ import (
 // uploadTime is how long a request may take to arrive in its turn. A slower one goes on without, bounded by the budget alone.
 const uploadTime = 500 * time.Millisecond
 
+// A request that has passed longStartBytes, and has more than fewArgs to come, is taken to be very long. Otherwise it would
+// hold megabytes before it knew to wait.
+const longStartBytes, fewArgs = 512 << 10, 6
+
 // upload is a client's turn.
 type upload struct {
 	claim allowance.Claim
@@ -22,17 +26,16 @@ type upload struct {
 
 // mayReadOn is called for an incomplete request. If it reports false, the client's task will run when its turn may have come.
 func (c *client) mayReadOn() bool {
-	if c.parser.Needs() <= loop.LongBytes || c.ended || c.gone {
+	needs := c.parser.Needs()
+	if long := needs > loop.LongBytes || needs > longStartBytes && c.parser.Missing() > fewArgs; !long || c.ended || c.gone {
 		return true
 	}
-	u, now, buffer := &c.upload, c.worker.now, loop.BufferFor(c.parser.Needs())
-	if u.due == 0 {
-		if c.heardAt = now; !u.claim.Ask(buffer) {
+	u, now, buffer := &c.upload, c.worker.now, loop.BufferFor(needs)
+	if held := u.claim.Bytes(); u.due == 0 || 0 < held && held < buffer { // it may have declared more since
+		if c.heardAt = now; !u.claim.Ask(max(buffer, loop.LongBytes)) {
 			return false
 		}
 		u.due = now.Add(uploadTime)
-	} else if u.claim.Bytes() > 0 {
-		u.claim.Settle(buffer) // it may have declared more
 	}
 	c.socket.Expect(buffer)
 	return true

@@ -32,6 +32,20 @@ func TestVeryLongRequestsTakeTurns(t *testing.T) {
 	}
 }
 
+func TestVeryLongRequestsOfManyArgumentsTakeTurns(t *testing.T) {
+	const args, argBytes = 50, 100_000
+	w := newWorld(t, gateway.Config{BufferBytes: 32 << 20})
+	arg := fmt.Sprintf("$%d\r\n%s\r\n", argBytes, strings.Repeat("v", argBytes))
+	request := fmt.Appendf(nil, "*%d\r\n$6\r\nSELECT\r\n%s", 1+args, strings.Repeat(arg, args))
+	var crowd []*conn
+	for range 16 {
+		crowd = append(crowd, w.upload(request))
+	}
+	for _, c := range crowd {
+		c.expect("-ERR…")
+	}
+}
+
 func TestASlowUploadHoldsNoOtherUp(t *testing.T) {
 	w := newWorld(t, gateway.Config{BufferBytes: 32 << 20})
 	const seconds, stepBytes = 30, 1000

@@ -99,6 +99,14 @@ func (p *Parser) Needs() int {
 	return p.needs
 }
 
+// Missing counts the arguments of an incomplete request that have yet to come in full.
+func (p *Parser) Missing() int {
+	if p.checked == 0 {
+		return 0
+	}
+	return p.missing
+}
+
 // Reset forgets an incomplete request.
 func (p *Parser) Reset() { p.checked = 0 }
 
