@@ -14,6 +14,6 @@
 
 **Tests.** `TestWritesWaitForATrimThatCanMakeRoom`, `TestACheckpointThatFailsOtherwiseIsNoFullDisk`. `TestFullDisk` requires that the first refusal holds, and that the history is at its least by then.
 
-**Through a gateway** such writes were at first refused at once, since a write that waited on a link held up the other clients' reads, as an independent tester (a model) found. Those reads [now pass it](waiting-write-blocked-a-gateway.md), so it waits too: `TestWritesWaitForATrim`. It does so only during a trim's first second (`TestASharedWriteWaitsOnlyForTheStartOfATrim`). A longer wait would outlast the gateway's timeout, turn a plain `OOM` into `UNKNOWN`, and hold up other clients' deletes, whose numbers come after it.
+**Through a gateway** such writes were at first refused at once, since a write that waited on a link held up the other clients' reads, as an independent tester (a model) found. Those reads [now pass it](waiting-write-blocked-a-gateway.md), so it waits too: `TestWritesWaitForATrim`. It does so only during a trim's first second (`TestASharedWriteWaitsOnlyForTheStartOfATrim`). A longer wait would outlast the gateway's timeout, turn a plain `OOM` into `UNKNOWN`, and hold up other clients' deletes, whose numbers come after it. `e2e/known/gateway_write_outwaited_by_a_trim.py` shows a longer trim.
 
 **Cost.** Scripts that may write wait too, even if they would only have deleted. A trim that takes over 4 s gives `TRYAGAIN`. Heartbeats carry two more limits.

@@ -17,4 +17,4 @@ The comparison at first used the sizes that nodes report for placement, which le
 
 **Tests.** `TestDeletingKeysBringsAStarvedNodeBack`, `TestAStarvedNodeKeepsItsCopiesIfNothingIsDeleted`.
 
-**Cost and limits.** A folder takes 4 KiB more for each partition, allocated and not written. The map and the reports each have one more optional field. A shed copy can no longer help a forced recovery. Deleting less than half does not bring the node back.
+**Cost and limits.** A folder takes 4 KiB more for each partition, allocated and not written. The map and the reports each have one more optional field. A shed copy can no longer help a forced recovery. Deleting less than half does not bring the node back: `e2e/known/starved_node_needs_half_deleted.py`.
