@@ -98,3 +98,27 @@ func TestRecoverStartsAClusterWithNoRaftFileLeft(t *testing.T) {
 	o.bounceAll()
 	o.wantAll("later")
 }
+
+func TestRecoverWithNoRaftFileFindsTheNodesThatItsAddressNeverKnew(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 2})
+	o, stale, first := operate(t, c), c.Node(0), slices.Clone(c.Nodes())
+	o.setAll("old")
+	stale.Kill()
+	for range 3 {
+		succeeds(c.AddNode(o.ctx))(t)
+	}
+	o.await("the new nodes vote", func(s *admin.Status) bool {
+		return len(s.Nodes) == 6 && !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return !n.Voter })
+	})
+	for _, n := range first {
+		o.says("is drained", "drain", n.Name)
+	}
+	o.setAll("kept")
+	testcluster.KillAtOnce(c.Nodes()[1:]...)
+	for _, n := range c.Nodes() {
+		o.must(os.Remove(filepath.Join(n.Dir, "raft")))
+		o.must(n.Restart(o.ctx))
+	}
+	o.says("recovered 2 partitions", "recover", "--yes", "--addr", stale.Addr)
+	o.wantAll("kept")
+}

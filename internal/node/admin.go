@@ -40,7 +40,7 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 	case admin.OpVote:
 		return m.agent.Vote(), nil
 	case admin.OpRemap:
-		return nil, m.agent.Remap()
+		return nil, m.agent.Remap(q.Epoch)
 	case admin.OpScrub:
 		return m.scrub(q.Pass), nil
 	case admin.OpStatus:

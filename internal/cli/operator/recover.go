@@ -137,12 +137,34 @@ func (o *Operator) vote(ctx context.Context, status *admin.Status) error {
 	if !slices.Contains(failures, nil) {
 		return errors.New("no node could be told to vote")
 	}
-	i := admin.Remapper(left)
+	i, remap := admin.Remapper(left)
 	if i < 0 {
 		return nil
 	}
+	if slices.ContainsFunc(left[i].Nodes, func(name string) bool { return !lists(status, name) }) {
+		return o.voteAsListedBy(ctx, up[i], left[i].Nodes)
+	}
 	o.printf("No node that answers has the map, so %s makes a new one.\n", Printable(up[i].Name))
-	return o.Client.DoAt(ctx, up[i], admin.Request{Op: admin.OpRemap}, nil)
+	return o.Client.DoAt(ctx, up[i], remap, nil)
+}
+
+// voteAsListedBy starts again from a node that knows of more nodes than the one that gave the last status.
+func (o *Operator) voteAsListedBy(ctx context.Context, n admin.Node, names []string) error {
+	status := &admin.Status{}
+	if err := o.Client.DoAt(ctx, n, admin.Request{Op: admin.OpStatus}, status); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return !lists(status, name) }) {
+		return errors.New("the cluster's nodes have changed meanwhile: run baton recover again")
+	}
+	if err := checkMajority(status); err != nil {
+		return err
+	}
+	return o.vote(ctx, status)
+}
+
+func lists(status *admin.Status, name string) bool {
+	return slices.ContainsFunc(status.Nodes, func(n admin.Node) bool { return n.Name == name })
 }
 
 func (o *Operator) describe(losses []admin.Loss) {

@@ -9,6 +9,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
@@ -44,23 +45,28 @@ const (
 	OpRemap Op = "remap"
 )
 
-// Voter is what a node has left to go by.
+// Voter is what a node has left to go by. The rest is set only with NoMap.
 type Voter struct {
-	NoMap bool   `json:"no_map,omitempty"`
-	Epoch uint32 `json:"epoch,omitempty"` // the highest in its copies' logs, if it has no map
+	NoMap    bool     `json:"no_map,omitempty"`
+	Epoch    uint32   `json:"epoch,omitempty"`     // the highest in its copies' logs
+	Nodes    []string `json:"nodes,omitempty"`     // that it knows of
+	LastNode uint32   `json:"last_node,omitempty"` // the highest of their ids
 }
 
-// Remapper returns which of the nodes that are up should get an OpRemap, or -1 if one has a map.
-func Remapper(voters []Voter) int {
-	best := -1
+// Remapper returns which of the nodes that are up should get an OpRemap, or -1 if one has a map, and the request.
+// That is the one that knows of the latest to join, since any that it leaves out will count as removed.
+func Remapper(voters []Voter) (best int, q Request) {
+	best, q = -1, Request{Op: OpRemap}
 	for i, v := range voters {
 		if !v.NoMap {
-			return -1
-		} else if best < 0 || v.Epoch > voters[best].Epoch {
+			return -1, q
+		}
+		if best < 0 || cmp.Or(cmp.Compare(v.LastNode, voters[best].LastNode), cmp.Compare(v.Epoch, voters[best].Epoch)) > 0 {
 			best = i
 		}
+		q.Epoch = max(q.Epoch, v.Epoch)
 	}
-	return best
+	return best, q
 }
 
 // Request is one operation.
@@ -74,7 +80,8 @@ type Request struct {
 	DryRun    bool     `json:"dry_run,omitempty"` // return the result and change nothing
 	Seeds     []string `json:"seeds,omitempty"`   // peer addresses
 	Init      *Init    `json:"init,omitempty"`
-	Pass      uint64   `json:"pass,omitempty"` // of a scrub
+	Pass      uint64   `json:"pass,omitempty"`  // of a scrub
+	Epoch     uint32   `json:"epoch,omitempty"` // that a new map must pass
 	// KeyNames lets a status name keys. It is set from the rights of who asks, and never by the request.
 	KeyNames bool `json:"-"`
 

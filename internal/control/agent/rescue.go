@@ -12,21 +12,26 @@ import (
 // Vote ends this node's wait for reports after a restart.
 func (a *Agent) Vote() *admin.Voter {
 	a.Loop.Do(a.group.Vote)
-	if a.Map.Load().Index != 0 {
+	directory := a.Map.Load()
+	if directory.Index != 0 {
 		return &admin.Voter{}
 	}
-	return &admin.Voter{NoMap: true, Epoch: uint32(a.highestEpoch())}
+	v := &admin.Voter{NoMap: true, Epoch: uint32(a.highestEpoch())}
+	for _, n := range directory.Nodes {
+		v.Nodes, v.LastNode = append(v.Nodes, n.Name), uint32(n.ID)
+	}
+	return v
 }
 
 // Remap starts a new line of maps from what the node's other files say, unless it has a map.
-func (a *Agent) Remap() error {
+func (a *Agent) Remap(epoch uint32) error {
 	switch directory := a.Map.Load(); {
 	case directory.Index != 0:
 		return errors.New("the node has a map")
 	case len(directory.Nodes) >= controller.MaxVoters:
 		return fmt.Errorf("without a map, only %d nodes are known, and the copies on any others would be lost", controller.MaxVoters)
 	default:
-		last := controller.StandIn(directory, a.highestEpoch())
+		last := controller.StandIn(directory, max(record.Epoch(epoch), a.highestEpoch()))
 		a.Loop.Do(func() { a.group.StartFrom(last) })
 		return nil
 	}

@@ -256,9 +256,9 @@ func (c *cluster) forceVote(servers []*server) {
 				return
 			}
 			voters[i] = *answer.(*admin.Voter)
-			if chosen := admin.Remapper(voters); chosen >= 0 {
+			if chosen, remap := admin.Remapper(voters); chosen >= 0 {
 				c.did("operation: new map", servers[chosen])
-				servers[chosen].ask(admin.Request{Op: admin.OpRemap}, func(any, error) {})
+				servers[chosen].ask(remap, func(any, error) {})
 			}
 		})
 	}
