@@ -1,6 +1,8 @@
 package session
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"hash/fnv"
 	"maps"
 	"math"
@@ -45,12 +47,12 @@ type refusedRequests [4096]atomic.Uint64
 // requestMark returns the present request's place in the node's refusedRequests, and what stands there if it was refused in
 // the second that a time is in.
 func (s *session) requestMark(at host.Instant) (*atomic.Uint64, uint64) {
-	const maxArgs, maxBytes = 16, 1 << 10
 	h, addr := fnv.New64a(), s.client.Addr
 	_, _ = h.Write([]byte(addr[:max(0, strings.LastIndexByte(addr, ':'))]))
-	for _, arg := range s.call.Args[:min(len(s.call.Args), maxArgs)] {
-		_, _ = h.Write([]byte{byte(len(arg)), byte(len(arg) >> 8)})
-		_, _ = h.Write(arg[:min(len(arg), maxBytes)])
+	var sum [8]byte
+	for _, arg := range s.call.Args { // a checksum is many times quicker on a large value
+		binary.LittleEndian.PutUint64(sum[:], uint64(len(arg))<<32|uint64(crc32.ChecksumIEEE(arg)))
+		_, _ = h.Write(sum[:])
 	}
 	digest := h.Sum64()
 	return &s.refusedRequests[digest%uint64(len(s.refusedRequests))], digest + uint64(at.Sub(0)/time.Second)

@@ -53,6 +53,18 @@ func TestTheLatePartOfAPipelineDoesNotOvertakeTheRefusedPart(t *testing.T) {
 	}
 }
 
+func TestALateWriteThatDiffersOnlyAtItsEndIsNotTakenForAResend(t *testing.T) {
+	for name, write := range map[string]string{"a long value": "SET k " + strings.Repeat("v", 5000), "many arguments": "MSET" + strings.Repeat(" k v", 20)} {
+		t.Run(name, func(t *testing.T) {
+			play(t, onePartition, func(c *cluster) {
+				k := c.refusedInAnOutage(write + "1")[0]
+				k.send(write + "2").expect("-CLUSTERDOWN")
+				k.send(write+"1", "DEL k").expect("+OK", ":1")
+			})
+		})
+	}
+}
+
 func TestANewRefusalLingersThoughItsPipelineAlsoMetAnOldOne(t *testing.T) {
 	play(t, admin.Init{Nodes: 3, Partitions: 2, Copies: 2, MinCopies: 2}, func(c *cluster) {
 		active, first, second := c.servers[0], c.keyIn(0), c.keyIn(1)

@@ -1,0 +1,13 @@
+# A late write of a large value was taken for a resend, and overtook
+
+**Found by** an independent tester of the fixes (a model).
+
+**How it showed.** A `SET` was refused in an outage. The next `SET` of its pipeline came 200 ms later, and ran ahead of it. The two values differed only after their first KiB.
+
+**Cause.** A [lingering refusal](late-part-of-a-pipeline-overtook.md) ends when a refused command comes again. Its digest covered only 16 arguments, and 1 KiB of each.
+
+**Fix.** The digest covers the whole command. One that equals a command refused on another connection of that host still passes, since pools resend on any connection.
+
+**Test.** `TestALateWriteThatDiffersOnlyAtItsEndIsNotTakenForAResend`.
+
+**Cost.** A checksum of each request that meets a refusal. Not measured.
