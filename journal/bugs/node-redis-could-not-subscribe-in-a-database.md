@@ -8,6 +8,6 @@
 
 **Fix.** No `SSUBSCRIBE` is redirected, since that fix was [undone](ended-shard-subscriptions-went-deaf.md).
 
-**Test.** `TestAShardSubscriptionOutlastsAMoveWhoeverItsClientIs` subscribes on nodes that are not the home.
+**Test.** `TestAClusterClientSubscribesToAnyShardFromAnotherDatabase`.
 
 **Cost.** None.

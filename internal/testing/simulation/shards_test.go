@@ -42,3 +42,14 @@ func TestAShardSubscriptionOutlastsAMoveWhoeverItsClientIs(t *testing.T) {
 		})
 	}
 }
+
+// Such a client's map names one node for every slot, so a redirect would bring it back.
+func TestAClusterClientSubscribesToAnyShardFromAnotherDatabase(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		replica, _ := c.replicas()
+		k := c.call(replica).send(nodeRedisName, ioRedisName, "CLIENT SETINFO LIB-VER 6.2.0", "SELECT 1", "SSUBSCRIBE ch")
+		k.expect("+OK", "+OK", "+OK", "+OK", shardSubscribed)
+		c.call(replica).send("SPUBLISH ch hello").expect(":")
+		k.expect(`*[$"smessage" $"ch" $"hello"]`)
+	})
+}
