@@ -6,7 +6,7 @@
 
 **Cause.** A [lingering refusal](late-part-of-a-pipeline-overtook.md) ends when a refused command comes again. Its digest covered only 16 arguments, and 1 KiB of each.
 
-**Fix.** The digest covers the whole command. One that equals a command refused on another connection of that host still passes, since pools resend on any connection.
+**Fix.** The digest covers the whole command. One that equals a command refused on another connection of that host still passes, as `e2e/known/late_write_passes_for_a_resend.py` shows. Pools resend on any connection, so its bytes and its sender are those of a real resend.
 
 **Test.** `TestALateWriteThatDiffersOnlyAtItsEndIsNotTakenForAResend`.
 
