@@ -8,7 +8,7 @@
 
 **Fix.** The gateway asks again with a wait, which it can give up, and pops only on a fresh answer.
 
-**The checker** (`check/latepop.go`) lets a pop be late only around a fault, only if its gateway was not refusing that partition's writes already, only if its key may have had an element, and only until another call shows that its partition is back. Only its client may end the wait, and the calls behind it are timed from its reply. A gateway that is stopping may answer it `UNKNOWN`, since a drain is bounded: the rule had forbidden that, which failed 3 seeds of 900.
+**The checker** (`check/latepop.go`) lets a pop be late only around a fault, only if its gateway was not refusing that partition's writes already, only if its key may have had an element, and only until another call shows that its partition is back. Only its client may end the wait, and the calls behind it are timed from its reply. A gateway that has been stopping for its timeout and 5 s may answer it `UNKNOWN`, since a drain is bounded: the rule had forbidden that, which failed 3 seeds of 900.
 
 **Test.** `TestAPopThatWasNeverCalledDoesNotWaitOutAnOutage`, and the cases of `TestGatewayRules`.
 

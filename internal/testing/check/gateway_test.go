@@ -30,6 +30,9 @@ func TestGatewayRules(t *testing.T) {
 	fault := func(from, to int64) check.Event {
 		return check.Event{Kind: check.KindFault, Source: "x", Sent: from * 1e6, Got: to * 1e6}
 	}
+	ofGateway := func(draining bool) check.Event {
+		return with(fault(1000, 7100), func(e *check.Event) { e.Nodes, e.Draining = []string{"g:1"}, draining })
+	}
 	outage := fault(1050, 1500)
 	popAt3 := relayed("x", 3000, 7000, "BLPOP q 1", []any{"q", "<1>"})
 	refusedAround3 := relayed("y", 2200, 1000, "INCR {q}n", unavailable)
@@ -99,13 +102,13 @@ func TestGatewayRules(t *testing.T) {
 		"the pop's connection is dropped": {
 			[]check.Event{outage, push, with(unanswered("BLPOP q 1"), func(e *check.Event) { e.Broken = "EOF" })}, check.RuleAnswered,
 		},
-		"a call waits behind it":    {[]check.Event{outage, push, unanswered("BLPOP q 1"), unanswered("INCR n")}, ""},
-		"it is late after its turn": {[]check.Event{outage, push, latePop, relayed("x", 100, 9100, "INCR n", int64(1))}, check.RulePrompt},
-		"it waits ahead of it":      {[]check.Event{outage, push, unanswered("INCR n"), unanswered("BLPOP q 1")}, check.RuleAnswered},
-		"its gateway is stopping": {[]check.Event{
-			with(fault(1000, 2200), func(e *check.Event) { e.Nodes = []string{"g:1"} }), relayed("x", 100, 2000, "BLPOP q 1", unknown),
-		}, ""},
-		"it is given up": {[]check.Event{relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
+		"a call waits behind it":          {[]check.Event{outage, push, unanswered("BLPOP q 1"), unanswered("INCR n")}, ""},
+		"it is late after its turn":       {[]check.Event{outage, push, latePop, relayed("x", 100, 9100, "INCR n", int64(1))}, check.RulePrompt},
+		"it waits ahead of it":            {[]check.Event{outage, push, unanswered("INCR n"), unanswered("BLPOP q 1")}, check.RuleAnswered},
+		"its gateway has stopped in vain": {[]check.Event{ofGateway(true), relayed("x", 100, 6900, "BLPOP q 1", unknown)}, ""},
+		"it has only begun to stop":       {[]check.Event{ofGateway(true), relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
+		"it was paused":                   {[]check.Event{ofGateway(false), relayed("x", 100, 6900, "BLPOP q 1", unknown)}, check.RuleAnswered},
+		"it is given up":                  {[]check.Event{relayed("x", 100, 2000, "BLPOP q 1", unknown)}, check.RuleAnswered},
 
 		"keys of several slots":        {[]check.Event{mset, relayed("y", 200, 10, "DEL c d", int64(1)), relayed("y", 300, 10, "MGET c a", []any{nil, "<1>"})}, ""},
 		"values in the wrong order":    {[]check.Event{mset, relayed("y", 200, 10, "MGET c a", []any{"<1>", "<2>"})}, check.RuleLinearizable},

@@ -39,6 +39,17 @@ func (k *checker) besidePop(c, pop *call) bool {
 	return known && !spansSlots(c) && blocksFor(c) == 0 && PartitionOf(tag, k.count) == PartitionOf(Tag(pop.args()[1]), k.count)
 }
 
+// drainTime is how long a gateway that is stopping waits for a pop, beyond its timeout.
+const drainTime = int64(5 * time.Second)
+
+// outlastedDrain reports that a pop's gateway had been stopping for as long as it may.
+func (k *checker) outlastedDrain(pop *call) bool {
+	wait := (k.gateways.timeouts[pop.Node] + drainTime) * 9 / 10 // its clock may be fast
+	return slices.ContainsFunc(k.faults.spans, func(f *call) bool {
+		return f.Draining && slices.Contains(f.Nodes, pop.Node) && f.sent+wait <= pop.got && pop.got-noticeTime <= f.got
+	})
+}
+
 // surelyEmpty reports that a pop's key had no element from its sending until a time.
 func (k *checker) surelyEmpty(pop *call, to int64) bool {
 	key, added, seenEmpty := pop.args()[1], int64(0), int64(1)

@@ -76,6 +76,9 @@ type Event struct {
 	// Idle says that the caller let the reply wait, so Got does not time the node.
 	Idle bool `json:"idle,omitempty"`
 
+	// Draining says that a fault is a gateway's orderly stop.
+	Draining bool `json:"draining,omitempty"`
+
 	// Uncertainty bounds the distance between the source's clock and true time.
 	Uncertainty time.Duration `json:"uncertainty,omitempty"`
 	Timeout     time.Duration `json:"timeout,omitempty"`
@@ -141,6 +144,11 @@ func (r *Recorder) WatchTrims() { r.Add(Event{Kind: KindWatchTrims, Sent: r.now(
 // the function to call once they run and are connected again.
 func (r *Recorder) Fault(what string, nodes ...string) (end func()) {
 	return r.begin(Event{Kind: KindFault, Sent: r.now(), Nodes: nodes, Note: what})
+}
+
+// Drain is Fault for a gateway that is told to stop.
+func (r *Recorder) Drain(what, gateway string) (end func()) {
+	return r.begin(Event{Kind: KindFault, Sent: r.now(), Nodes: []string{gateway}, Note: what, Draining: true})
 }
 
 // Calm records that the faults are such as a gateway must hide, until end is called.

@@ -48,7 +48,11 @@ func (r *run) strikeGateways(ctx context.Context) (err error) {
 func (r *run) strikeGateway(ctx context.Context, g *testcluster.Gateway, f fault) error {
 	what := fmt.Sprintf("%s gateway %s for %v", f.kind, g.Name, f.lasts.Round(time.Millisecond))
 	r.Logf("%s", what)
-	defer r.record.Fault(what, g.Addr)()
+	if f.kind == Terminate {
+		defer r.record.Drain(what, g.Addr)()
+	} else {
+		defer r.record.Fault(what, g.Addr)()
+	}
 	switch f.kind {
 	case Freeze:
 		g.Freeze()

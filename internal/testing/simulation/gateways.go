@@ -91,7 +91,7 @@ func drainGateway(c *cluster, _ *server) {
 	g := pick(c.run, c.relays...)
 	if running, p := g.gateway, g.Process(); running != nil {
 		c.did("operation: gateway drained", g)
-		g.gateway, g.endOutage = nil, g.ail("draining")
+		g.gateway, g.endOutage = nil, c.record.Drain("draining", g.addr)
 		p.Go(func() {
 			running.Drain()
 			c.world.After(0, func() {
