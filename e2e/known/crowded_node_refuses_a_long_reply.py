@@ -1,0 +1,18 @@
+"""On a full node that holds a dead client's replies, a transaction that reads a job and then expires it gets OOM."""
+
+import rig
+
+addrs = rig.hosts(1)
+rig.cluster(addrs, "--memory-limit", "128MiB", partitions=1)
+node = rig.Conn(addrs[0])
+node("SET", "large", bytes(12 << 20))
+owner = node("ONCE.OPEN", 0, 0)[2]
+for number in (1, 2, 3):
+    node("ONCE.WRITE", number, 0, 2, owner, number, 1, 2, "GET", "large")
+node("SET", "job", bytes(64 << 10))
+while not isinstance(node.ask("RPUSH", "jobs", *[bytes(64 << 10)] * 8), rig.Refused):
+    pass
+conn = rig.Conn(rig.gateway(addrs)[0])
+conn.load([("MULTI",), ("GET", "job"), ("EXPIRE", "job", 0)])
+reply = conn.ask("EXEC")
+rig.finish(isinstance(reply, rig.Refused), f"EXEC gave {str(reply)[:100]}")
