@@ -97,6 +97,12 @@ func TestImportKeepsWhatItsSourceLoses(t *testing.T) {
 		"an unseen flush, and a reset of the counts": {"may have been flushed", func(b *background, s source) {
 			m.outrun(b, s, "FLUSHALL", "CONFIG RESETSTAT", "SET later 1")
 		}},
+		"an unseen flush, a reset and another replica": {"may have been flushed", func(b *background, s source) {
+			b.signal(syscall.SIGSTOP)
+			m.do(s.client, "CLIENT KILL TYPE replica", "FLUSHALL", "CONFIG RESETSTAT", "SET later 1")
+			m.replicaOf(s).Kill()
+			m.outrun(b, s)
+		}},
 		"an old file": {"has lost writes", func(_ *background, s source) {
 			m.do(s.client, "SAVE", "SET unsaved 1")
 			m.awaitKey(m.baton(0), "unsaved")

@@ -125,14 +125,16 @@ func TestTheWayBackEditsTheMiddleOfAListInPlace(t *testing.T) {
 	m.wantSame("after the edits", m.contents(s.client), m.contents(m.baton(0)))
 }
 
-// Under Sentinel the old primary goes on for some seconds, and streams Sentinel's messages.
+// Under Sentinel the old primary goes on for some seconds, and streams Sentinel's messages and its own expiries.
 func TestImportResumesThoughTheOldPrimaryWentOnWithoutAWrite(t *testing.T) {
 	m := newMove(t)
 	s := m.source()
 	replica := m.replicaOf(s)
 	importing := m.importing(s)
-	m.awaitKey(replica.client, "streamed")
+	m.do(s.client, "HSET holds seat ada other bob")
+	m.awaitKey(replica.client, "holds")
 	m.do(replica.client, "REPLICAOF NO ONE", "SET early 1")
+	m.do(s.client, "DEL streamed", "HDEL holds seat") // as expiries are streamed
 	m.do(m.dial(s.Addr, redisPassword, 2), "PUBLISH __sentinel__:hello "+strings.Repeat("x", 1000))
 	end := succeeds(strconv.Atoi(s.client.InfoMap(m.ctx, "replication").Item("Replication", "master_repl_offset")))(t)
 	soon(t, "the import's acknowledgement", func() bool {

@@ -4,6 +4,8 @@ package e2e_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -200,13 +202,8 @@ func TestTheWayBackKeepsAForeignKeyFromJustBeforeARestore(t *testing.T) {
 func TestTheWayBackHoldsOnlyNewEvictionsAgainstANewPrimary(t *testing.T) {
 	m := newMove(t)
 	s, next := m.source(), m.source()
-	evict := func(key string) {
-		m.do(next.client, "CONFIG SET maxmemory-policy volatile-lru maxmemory 1")
-		soon(t, "the eviction", func() bool { return next.client.Exists(m.ctx, key).Val() == 0 })
-		m.do(next.client, "CONFIG SET maxmemory 0")
-	}
 	m.do(next.client, "SET cached 1 EX 3600")
-	evict("cached")
+	m.evict(next, "cached")
 	m.do(next.client, "REPLICAOF "+strings.Replace(s.Addr, ":", " ", 1))
 	following := m.following(wayBack("back", s.url))
 	m.do(m.baton(0), "SET volatile 1 EX 3600")
@@ -218,6 +215,50 @@ func TestTheWayBackHoldsOnlyNewEvictionsAgainstANewPrimary(t *testing.T) {
 	})
 	m.must(following.stop())
 	m.cli(untilNow(wayBack("back", next.url))...)
-	evict("volatile")
+	m.evict(next, "volatile")
 	m.refuses("evicted", untilNow(wayBack("back", next.url))...)
+}
+
+func (m *move) evict(s source, key string) {
+	m.do(s.client, "CONFIG SET maxmemory-policy volatile-lru maxmemory 1")
+	soon(m.t, "the eviction", func() bool { return s.client.Exists(m.ctx, key).Val() == 0 })
+	m.do(s.client, "CONFIG SET maxmemory 0")
+}
+
+// To the first primary, the second one's evictions are deletions.
+func TestTheWayBackNoticesAnEvictionBetweenAFailoverAndAFailback(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	other, back := m.replicaOf(s), untilNow(wayBack("back", s.url))
+	failOver := func(from, to source) {
+		m.do(from.client, "FAILOVER")
+		soon(t, "the failover", func() bool {
+			return strings.Contains(to.client.Info(m.ctx).Val(), "role:master") && strings.Contains(from.client.Info(m.ctx).Val(), "master_link_status:up")
+		})
+	}
+	m.cli(back...)
+	m.do(m.baton(0), "SET volatile 1 EX 3600")
+	for _, evicts := range []bool{false, true} {
+		m.cli(back...)
+		if failOver(s, other); evicts {
+			m.evict(other, "volatile")
+		}
+		failOver(other, s)
+	}
+	m.refuses(`such as the key "volatile"`, back...)
+}
+
+func TestAChangeThatIsSentAgainHidesNoEviction(t *testing.T) {
+	m := newMove(t)
+	s, file := m.source(), filepath.Join(t.TempDir(), "positions")
+	back := []string{"follow", "--position-file", file, "--from", "now", "--until", "now", "--redis", s.url}
+	m.cli(back...)
+	earlier := succeeds(os.ReadFile(file))(t)
+	m.do(m.baton(0), "SET volatile 1 EX 3600")
+	m.cli(back...)
+	m.must(os.WriteFile(file, earlier, 0o600)) // as if it had been killed before it saved
+	m.evict(s, "volatile")
+	m.do(s.client, "SAVE")
+	m.must(s.Restart(m.ctx))
+	m.refuses(`such as the key "volatile"`, back...)
 }

@@ -7,7 +7,7 @@
 **Cause.** It [learns of a flush](import-copied-from-beyond-a-flush.md) from the source's count of them, and 0 equals 0.
 
 **Fix.** A reset counts as a possible flush. Each look at the counts also sends `COMMAND COUNT`, which applications do not, so a count of those that has not risen shows a reset. Copying then waits until the stream has caught up.
-Likewise each new link adds one to the source's count of syncs, and without that the import does not load a shard anew.
+Likewise each new link adds one to the source's count of syncs, and without that the import does not load a shard anew. Another tester (a model) made that one up with a backup, so the count of looks must have risen too.
 
 **Rejected.** A fall in `total_commands_processed`: after an earlier reset it is small, and a busy source passes it again within the lag. Putting off the first copy of every link, to save a command, failed `TestImportFollowsAFailoverThatLosesWrites`.
 

@@ -9,10 +9,11 @@
 **Fix.** The history's key says that there is a ledger. A run that starts with a primary which no run has seen first lists the cluster's keys that Redis lacks, and stops if one has no change on its way.
 At first a running way back took a new primary's count as it was, and so missed an eviction in the last 2 s before a restart. It compares too, in the background, and lists the primary only when that has found nothing.
 Another tester (a model) found that a failover to a replica which had evicted keys long ago stopped it for good, since a new primary's count was compared with 0. Only evictions after the comparison's start count.
+A third (a model) found two more ways. A failover and a failback left a known run id, so a primary is listed together with the stream that it forked from. And a change that was sent again cleared its key's suspicion, though the marker had it skipped.
 
 **Rejected.** Stopping after any restart of a Redis that has an eviction policy would stop sound ones, and miss a policy that the restart had reset. Copying the missing keys would leave a mark for each in the markers.
 
-**Test.** `TestTheWayBackNoticesAnEvictionThatRedisHasForgotten`, `TestARunningWayBackNoticesAnEvictionJustBeforeARestart`, `TestTheWayBackHoldsOnlyNewEvictionsAgainstANewPrimary`.
+**Test.** `TestTheWayBackNoticesAnEvictionThatRedisHasForgotten`, `TestARunningWayBackNoticesAnEvictionJustBeforeARestart`, `TestTheWayBackHoldsOnlyNewEvictionsAgainstANewPrimary`, `TestTheWayBackNoticesAnEvictionBetweenAFailoverAndAFailback`, `TestAChangeThatIsSentAgainHidesNoEviction`.
 
 **What remains.** `CONFIG RESETSTAT` also clears the count, and the run id stays. So an eviction is missed if that comes before a way back has looked (`e2e/known/way_back_misses_a_reset_eviction.py`). If Redis lacks over a million keys of a database because it lags, only that many are judged.
 

@@ -141,7 +141,6 @@ func (r *redisSink) Send(ctx context.Context, b Batch) error {
 			return err
 		}
 		r.foreign.note(foreignKey, b.Lines)
-		r.missing.note(missingKey, b.Lines)
 		if err := r.apply(ctx, b); err != nil {
 			return err
 		}
@@ -228,6 +227,7 @@ func (r *redisSink) apply(ctx context.Context, b Batch) error {
 	if err := r.read(unknown); err != nil {
 		return err
 	}
+	r.noteArrivals(b.Lines)
 	for g, t := range tasks {
 		m := r.markers[g]
 		switch ours := m.History == t.event.History; {

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
+	"example.com/baton/changes"
 	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/front/resp"
 )
 
 // Redis counts its evictions, but forgets them in a restart or a failover. So the ways list a primary
@@ -17,24 +20,35 @@ import (
 // with an unlisted one waits for that, and a run that meets one later goes on meanwhile.
 
 type comparison struct {
-	evicted map[string]int64 // each primary's count when it began, by run id
-	stop    func()
-	done    chan struct{}
-	found   suspects
-	err     error
+	primaries redisio.Primaries // as they were when it began
+	of        way               // which lists only those
+	stop      func()
+	done      chan struct{}
+	found     suspects
+	err       error
 }
 
-func (r *redisSink) hasUnlistedPrimary() bool {
-	for _, w := range r.ways {
-		if r.hasPrimaryBesides(w.Evicted) {
-			return true
-		}
+// lists reports whether a way has known a primary since its last promotion. Another's evictions reach a replica as deletions.
+func (w *way) lists(p redisio.Primary) bool {
+	_, known := w.Evicted[p.RunID]
+	return known && (p.ForkedFrom == w.Forks[p.RunID] || strings.Trim(p.ForkedFrom, "0") == "")
+}
+
+func (w *way) list(p redisio.Primary) {
+	if w.Evicted == nil {
+		w.Evicted = map[string]int64{}
 	}
-	return false
+	if w.Forks == nil {
+		w.Forks = map[string]string{}
+	}
+	if _, known := w.Evicted[p.RunID]; !known {
+		w.Evicted[p.RunID] = p.Evicted
+	}
+	w.Forks[p.RunID] = p.ForkedFrom
 }
 
-func (r *redisSink) hasPrimaryBesides(known map[string]int64) bool {
-	return slices.ContainsFunc(r.primaries, func(p redisio.Primary) bool { _, is := known[p.RunID]; return !is })
+func (w *way) listsAll(primaries redisio.Primaries) bool {
+	return !slices.ContainsFunc(primaries, func(p redisio.Primary) bool { return !w.lists(p) })
 }
 
 // hasEvicted reports whether a primary's count shows that a way has lost keys. One that is new to it may have counted
@@ -42,15 +56,15 @@ func (r *redisSink) hasPrimaryBesides(known map[string]int64) bool {
 func (r *redisSink) hasEvicted(w *way, runID string, count int64) bool {
 	before, known := w.Evicted[runID]
 	if !known && r.comparison != nil && !w.Partial {
-		before, known = r.comparison.evicted[runID]
+		before, known = r.comparison.of.Evicted[runID]
 	}
 	return (known || w.Partial) && count != 0 && count != before // CONFIG RESETSTAT counts from 0 again
 }
 
 // compare sees to it that the present primaries are compared, and reports whether they have been. Its suspects are then in r.missing.
 func (r *redisSink) compare(ctx context.Context, wait bool) (done bool, _ error) {
-	if c := r.comparison; c == nil || r.hasPrimaryBesides(c.evicted) {
-		if !r.hasUnlistedPrimary() {
+	if c := r.comparison; c == nil || !c.of.listsAll(r.primaries) {
+		if !slices.ContainsFunc(slices.Collect(maps.Values(r.ways)), func(w *way) bool { return !w.listsAll(r.primaries) }) {
 			return false, nil
 		}
 		r.startComparison(wait)
@@ -81,10 +95,10 @@ func (r *redisSink) startComparison(hurry bool) {
 		r.comparison.stop()
 	}
 	ctx, stop := context.WithCancel(r.life)
-	c, s := &comparison{evicted: map[string]int64{}, stop: stop, done: make(chan struct{})}, r.apart()
+	c, s := &comparison{primaries: slices.Clone(r.primaries), stop: stop, done: make(chan struct{})}, r.apart()
 	r.comparison, r.missing = c, nil
 	for _, p := range r.primaries {
-		c.evicted[p.RunID] = p.Evicted
+		c.of.list(p)
 	}
 	maps.DeleteFunc(s.ways, func(database int, _ *way) bool { return r.ways[database].Partial })
 	pause := firstPause
@@ -107,6 +121,22 @@ func (s *sides) listMissing(ctx context.Context, pause time.Duration) (suspects,
 		maps.DeleteFunc(found, func(_ int, of *suspicion) bool { return len(of.keys) == 0 })
 		return found, err
 	}, backoff.WithBackOff(newPauses()), backoff.WithMaxTries(5), backoff.WithMaxElapsedTime(0))
+}
+
+// noteArrivals takes the lines that are about to be applied, once their markers have been read. A change that Redis
+// has had already is skipped, and so brings no missing key.
+func (r *redisSink) noteArrivals(lines []Line) {
+	if len(r.missing) == 0 {
+		return
+	}
+	r.missing.note(missingKey, slices.DeleteFunc(slices.Clone(lines), func(l Line) bool {
+		c, e := l.Change, l.Event
+		if c == nil || c.Seq == 0 || c.Op == changes.OpDelete || c.Op == changes.OpExpire || c.Op == changes.OpClear {
+			return false
+		}
+		m := r.markers[r.groupOf(e.Database, resp.Slot(c.Key))]
+		return m != nil && m.History == e.History && m.Token <= e.Token && c.Seq <= m.Seq
+	}))
 }
 
 // lacksKeys reports whether a brief look shows that Redis lacks keys of a database.

@@ -241,10 +241,11 @@ func (r *redisSink) judgeAll(ctx context.Context, stands map[int]stand, last boo
 		if w.Foreign == nil && foreign[database] != nil {
 			w.Foreign, w.Unsearched, changed[w.field()] = foreign[database], nil, w
 		}
-		for _, p := range r.primaries {
-			if _, seen := w.Evicted[p.RunID]; !seen && compared && len(r.missing) == 0 && w.Evicted != nil {
-				w.Evicted[p.RunID], changed[w.field()] = r.comparison.evicted[p.RunID], w
+		if compared && len(r.missing) == 0 && !w.listsAll(r.comparison.primaries) {
+			for _, p := range r.comparison.primaries {
+				w.list(p)
 			}
+			changed[w.field()] = w
 		}
 	}
 	if len(changed) == 0 {

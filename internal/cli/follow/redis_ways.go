@@ -43,6 +43,8 @@ type way struct {
 	// Evicted has each primary's count of evictions when a way back first saw it, by run id. Broken says that there have been more.
 	Evicted map[string]int64 `json:"evicted,omitempty"`
 	Broken  bool             `json:"broken,omitempty"`
+	// Forks has the stream that each primary had forked from, when it was last listed.
+	Forks map[string]string `json:"forks,omitempty"`
 }
 
 func (w *way) field() string { return fmt.Sprint(w.ID, ":", w.Database) }
@@ -183,7 +185,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 		changed[w.field()], w.Adopts, w.Evicted = w, opts.From == changes.Now || inherits, map[string]int64{}
 		w.Upgraded, w.Unscoped = upgraded, inherits
 		for _, p := range r.primaries {
-			w.Evicted[p.RunID] = p.Evicted
+			w.list(p)
 		}
 		switch covering := slices.IndexFunc(others, func(v *way) bool { return v.covers(w) }); {
 		case covering >= 0 && !r.mirror && others[covering].Foreign != nil:
@@ -247,6 +249,11 @@ func (r *redisSink) checkWays() error {
 		}
 		if err != nil {
 			return err
+		}
+		for i := range r.primaries { // a failover and a failback need not break the connection
+			if p := &r.primaries[i]; p.RunID == info["run_id"] {
+				p.ForkedFrom = info["master_replid2"]
+			}
 		}
 		for _, w := range r.ways {
 			broken = broken || w.Broken || r.hasEvicted(w, info["run_id"], info.Int("evicted_keys"))

@@ -21,6 +21,7 @@ type origin struct {
 	runID   string
 	flushes int64 // that this process had run by then
 	syncs   int64 // that it had granted, at least. A new link adds one, unless its counts have been reset.
+	looks   int64 // likewise, for when another replica has made up that one: see tally
 }
 
 // keep returns the error that stands in for a deletion, or nil if the import is to mirror its source.
@@ -34,7 +35,7 @@ func (j *job) keep(why string) error {
 
 // admitSnapshot refuses a snapshot of a stream, at an offset, if loading it would destroy what exists nowhere else.
 func (s *shard) admitSnapshot(stream string, offset int64) error {
-	_, _ = s.callSource("COMMAND", []byte("COUNT")) // see tally
+	_, refused := s.callSource("COMMAND", []byte("COUNT")) // see tally
 	reply, err := s.callSource("INFO", []byte("all"))
 	info := redisio.ParseInfo(reply)
 	if err == nil && info["master_replid"] != stream {
@@ -45,7 +46,8 @@ func (s *shard) admitSnapshot(stream string, offset int64) error {
 	}
 	s.seen, s.copyFrom = tallyOf(info), info.Int("master_repl_offset") // the tally may be from after the snapshot
 	was := s.origin
-	s.origin = origin{stream, max(was.offset, offset), info["run_id"], s.seen.flushes, info.Int("sync_full") + info.Int("sync_partial_ok")}
+	s.origin = origin{stream, max(was.offset, offset), info["run_id"], s.seen.flushes, info.Int("sync_full") + info.Int("sync_partial_ok"), s.seen.looks}
+	s.deletions = deletions{}
 	switch {
 	case len(s.written) == 0 || s.Mirror:
 		return nil
@@ -55,7 +57,7 @@ func (s *shard) admitSnapshot(stream string, offset int64) error {
 		return s.keep("it has lost writes that the cluster has")
 	case was.flushes != s.origin.flushes, was.runID != s.origin.runID: // another process has counted other flushes
 		return s.keep("it may have been flushed")
-	case s.origin.syncs <= was.syncs:
+	case s.origin.syncs <= was.syncs, refused == nil && 0 < s.origin.looks && s.origin.looks <= was.looks:
 		return s.keep("its counts have been reset, and it may have been flushed")
 	}
 	return s.erase(everyDatabase, func(key keyID) (bool, error) {

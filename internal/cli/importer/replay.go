@@ -70,7 +70,7 @@ func (b *batch) add(args [][]byte) error {
 		return err
 	}
 	b.followed.Add(1)
-	b.origin.offset = max(b.origin.offset, b.offset)
+	b.noteWrite(name, args)
 	switch name {
 	case "restore-asking":
 		return errResharding

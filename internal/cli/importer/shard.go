@@ -48,6 +48,7 @@ type shard struct {
 	lacking    map[keyID]bool      // keys that have been left out
 	keyRanges  map[string]keyRange // of the commands that Baton lacks
 	origin     origin
+	deletions  deletions
 	to, from   *redisio.Conn // see ask for from
 	dialSource func() (*redisio.Conn, error)
 	rough      bool
@@ -99,12 +100,7 @@ func (s *shard) run(ctx context.Context) (err error) {
 // follow keeps one link to a primary for as long as linking lasts.
 func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err error) {
 	s.from, s.dialSource = nil, func() (*redisio.Conn, error) { return s.Redis.DialPrimary(linking, &p, redisio.DefaultPatience) }
-	// An old primary may go on for a while after its successor has forked. If it sent no write, the stream can resume from the fork.
-	if fork, forked := p.SharesUpTo(s.streamID); forked && s.origin.offset <= fork && fork < s.offset {
-		s.mu.Lock()
-		s.offset, s.applied = fork, min(s.applied, fork)
-		s.mu.Unlock()
-	}
+	s.backToFork(&p)
 	link, err := s.dialSource()
 	if err == nil {
 		err = s.greet(link)
@@ -153,7 +149,7 @@ func (s *shard) follow(ctx, linking context.Context, p redisio.Primary) (err err
 		s.seen, s.copyFrom = noTally, 0
 		s.streamID, s.origin.stream = words[1], words[1]
 		if p.RunID != s.origin.runID {
-			s.origin.runID, s.origin.flushes, s.origin.syncs = p.RunID, 0, 0
+			s.origin.runID, s.origin.flushes, s.origin.syncs, s.origin.looks = p.RunID, 0, 0, 0
 		}
 		s.origin.syncs++
 	default:

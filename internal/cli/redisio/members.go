@@ -41,7 +41,7 @@ func (m *members) admit(s *server) bool {
 		return true
 	}
 	_, known := m.rivals[s.Stream]
-	rival, forked := m.rivals[s.forkedFrom]
+	rival, forked := m.rivals[s.ForkedFrom]
 	switch {
 	case !m.settled, s.RunID == m.primary.RunID, s.Addr == m.primary.Addr:
 		m.rivals[s.Stream] = false

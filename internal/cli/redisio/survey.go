@@ -102,15 +102,16 @@ type Primary struct {
 	Evicted int64
 	// Stopping says that it is waiting for its replicas before it shuts down.
 	Stopping bool
+	// ForkedFrom is the stream that it had before its own, or zeros. Each promotion changes it.
+	ForkedFrom string
 
-	epoch      int64  // of its claim to its slots
-	forkedFrom string // the stream that it had before its own
-	forkedAt   int64  // the first offset that is not of that stream
+	epoch    int64 // of its claim to its slots
+	forkedAt int64 // the first offset that is not of that stream
 }
 
 // SharesUpTo returns the last offset that p has of a stream, if its own has forked from that.
 func (p *Primary) SharesUpTo(stream string) (offset int64, forked bool) {
-	return p.forkedAt - 1, p.forkedFrom == stream
+	return p.forkedAt - 1, p.ForkedFrom == stream
 }
 
 // SlotSet says which hash slots are in it.
@@ -302,7 +303,7 @@ func describe(c *Conn) (*server, error) {
 	s := &server{isPrimary: info["role"] == "master", Primary: Primary{
 		Addr: c.Addr, Cluster: info["cluster_enabled"] == "1", Slots: new(SlotSet), Stream: info["master_replid"], Offset: info.Int("master_repl_offset"),
 		Keys: map[int]int64{}, Rough: number(major) < 7, RunID: info["run_id"], Evicted: info.Int("evicted_keys"),
-		Stopping: info["shutdown_in_milliseconds"] != "", forkedFrom: info["master_replid2"], forkedAt: info.Int("second_repl_offset"),
+		Stopping: info["shutdown_in_milliseconds"] != "", ForkedFrom: info["master_replid2"], forkedAt: info.Int("second_repl_offset"),
 	}}
 	if s.Stream == "" {
 		return nil, errors.New("this is no server of Redis 4 or later, or of Valkey")
