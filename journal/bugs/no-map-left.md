@@ -13,6 +13,7 @@ Giving every such node a made-up log, and letting Raft elect one, was rejected u
 
 At first the tool went by the nodes that its address knew of. Another independent tester (a model) gave it one that had missed the cluster's growth: old values were served, and the nodes with the saved writes stopped as removed.
 Each node therefore also says which nodes it knows. The tool goes on from the one that knows of the latest to join, until it hears of no more, and that one makes the map.
+Among equals it passes over a node whose disk is full, which the same tester saw it wait for in vain (`TestANodeWithRoomOnItsDiskMakesTheNewMap`).
 
 **Tests.** `TestRecoverStartsAClusterWithNoRaftFileLeft`, `TestRecoverWithNoRaftFileFindsTheNodesThatItsAddressNeverKnew`. The simulator's family `recovery` takes the last Raft file too.
 

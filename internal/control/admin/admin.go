@@ -9,9 +9,9 @@
 package admin
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrRetry says that a request may not have taken effect, and is safe to send again.
@@ -51,17 +51,26 @@ type Voter struct {
 	Epoch    uint32   `json:"epoch,omitempty"`     // the highest in its copies' logs
 	Nodes    []string `json:"nodes,omitempty"`     // that it knows of
 	LastNode uint32   `json:"last_node,omitempty"` // the highest of their ids
+	Starved  bool     `json:"starved,omitempty"`   // its disk may have no room for a map
+}
+
+func (v Voter) fitness() []uint32 {
+	if v.Starved {
+		return []uint32{v.LastNode, 0, v.Epoch}
+	}
+	return []uint32{v.LastNode, 1, v.Epoch}
 }
 
 // Remapper returns which of the nodes that are up should get an OpRemap, or -1 if one has a map, and the request.
 // That is the one that knows of the latest to join, since any that it leaves out will count as removed.
+// Among equals, it is one that has room to save the map.
 func Remapper(voters []Voter) (best int, q Request) {
 	best, q = -1, Request{Op: OpRemap}
 	for i, v := range voters {
 		if !v.NoMap {
 			return -1, q
 		}
-		if best < 0 || cmp.Or(cmp.Compare(v.LastNode, voters[best].LastNode), cmp.Compare(v.Epoch, voters[best].Epoch)) > 0 {
+		if best < 0 || slices.Compare(v.fitness(), voters[best].fitness()) > 0 {
 			best = i
 		}
 		q.Epoch = max(q.Epoch, v.Epoch)

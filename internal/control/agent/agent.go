@@ -43,7 +43,7 @@ type Node interface {
 	MapChanged(*partmap.Map)
 	// Full says which limit the node is at.
 	Full() partition.Limit
-	// Starved reports that its disk has lost its reserve.
+	// Starved reports that its disk has lost its reserve. Any thread may call it.
 	Starved() bool
 	MemoryLimit() int64
 	// MemoryRoom is how much of that is left.

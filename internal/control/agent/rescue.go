@@ -16,7 +16,7 @@ func (a *Agent) Vote() *admin.Voter {
 	if directory.Index != 0 {
 		return &admin.Voter{}
 	}
-	v := &admin.Voter{NoMap: true, Epoch: uint32(a.highestEpoch())}
+	v := &admin.Voter{NoMap: true, Epoch: uint32(a.highestEpoch()), Starved: a.Node.Starved()}
 	for _, n := range directory.Nodes {
 		v.Nodes, v.LastNode = append(v.Nodes, n.Name), uint32(n.ID)
 	}
