@@ -115,6 +115,13 @@ func TestTheWayBackEditsTheMiddleOfAListInPlace(t *testing.T) {
 		t.Errorf("an end of the list was taken off and put back %d times", reads)
 	}
 
+	m.do(m.baton(0), "RPUSH queue last a b c d")
+	m.do(s.client, "CONFIG RESETSTAT")
+	m.do(m.baton(0), "LINSERT queue BEFORE last late")
+	if m.cli(back...); strings.Contains(s.client.Info(m.ctx, "commandstats").Val(), "cmdstat_linsert") {
+		t.Error("the whole list was searched for a place near its tail")
+	}
+
 	for i := range 200 {
 		key := fmt.Sprint("list", i%10)
 		fill(key, 1+dice.IntN(30))

@@ -262,3 +262,14 @@ func TestAChangeThatIsSentAgainHidesNoEviction(t *testing.T) {
 	m.must(s.Restart(m.ctx))
 	m.refuses(`such as the key "volatile"`, back...)
 }
+
+func TestAForeignKeyWithAnEmptyNameIsRemembered(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	back := untilNow(wayBack("back", s.url))
+	m.must(s.client.Set(m.ctx, "", 1, 0).Err())
+	m.cli(back...)
+	m.must(m.baton(0).Set(m.ctx, "", 2, 0).Err()) // so that no later search finds it
+	m.do(m.baton(0), "FLUSHDB")
+	m.refuses(`such as ""`, back...)
+}

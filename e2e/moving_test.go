@@ -360,6 +360,8 @@ func TestTheWayBackFromASnapshot(t *testing.T) {
 	m.do(target, "SAVE")
 	m.do(app, "RPUSH queue:1 lost")
 	soon(t, "the write", func() bool { return target.LLen(m.ctx, "queue:1").Val() == 2 })
+	m.do(app, "SET next 1") // only a later batch shows that the write counts as accepted. Until then, the next run would rightly send it again.
+	m.awaitKey(target, "next")
 	m.must(server.Restart(m.ctx))
 	m.do(app, "SET other 1")
 	if err := following.wait(); err == nil || !following.said("has lost changes") {

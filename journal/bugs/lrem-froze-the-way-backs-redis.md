@@ -7,7 +7,8 @@
 **Cause.** Each removal is a splice. For each, the script took the shorter end off the list and pushed it back.
 
 **Fix.** Away from the ends, it sets the elements to a tombstone, and removes all of one command's with a single `LREM`. An insertion is a `LINSERT` after such a tombstone. The tombstone has a digest of the new marker, which holds a random id.
+At first that went for insertions near the tail too. `LINSERT` searches from the head, so another tester (a model) held Redis for 13 s with 1,500 of those. They move the tail instead.
 
 **Test.** `TestTheWayBackEditsTheMiddleOfAListInPlace`.
 
-**Cost.** None known.
+**Cost.** Each edit in the middle still costs Redis a search, as the command itself would, and a batch's edits of one partition are one script.

@@ -9,7 +9,8 @@
 **Fix.** It stops if a forced recovery came after the place that Redis has, and the history lacks that place. Having once seen a foreign key is enough, also for a successor. Consent is a flag of its own, `--mirror`. A restore is still obeyed: it is what the operator chose the data to be.
 
 A later tester found that a `FLUSHDB` in Baton deleted noted foreign keys too. Whoever sends that means Baton's keys, so it stops in the same way.
+Another found that a noted key whose name is empty was left out of the ledger, so that all were forgotten.
 
-**Test.** `TestAFlushDeletesNoForeignKeyOnTheWayBack`, `TestTheWayBackKeepsWhatARecoveryGaveUp` and `TestTheWayBackDeletesNothingThatBatonNeverHad`.
+**Test.** `TestAForeignKeyWithAnEmptyNameIsRemembered`, `TestAFlushDeletesNoForeignKeyOnTheWayBack`, `TestTheWayBackKeepsWhatARecoveryGaveUp` and `TestTheWayBackDeletesNothingThatBatonNeverHad`.
 
 **Cost.** A status for each batch that has a rollback.

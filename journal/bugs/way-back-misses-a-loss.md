@@ -11,3 +11,6 @@
 **Test.** `TestTheWayBackNoticesEveryLoss`, `TestTheWayBackFollowsAFailoverButNoDetachedReplica` and `TestTheWayBackNoticesTheLossOfAShard`.
 
 **Cost.** One more round trip for each batch. The eviction of any key stops it, even of one that it does not follow. See also [forgotten evictions](way-back-misses-a-forgotten-eviction.md).
+
+**A test that raced.** `TestTheWayBackFromASnapshot` restarted Redis as soon as it had a write, and required the next run to stop. Once in CI the restart came before that batch was accepted. No position
+had passed the write, so the next run rightly sent it again. The test waits for a later batch first, and its assertions are unchanged.

@@ -51,7 +51,9 @@ end
 local function splice(key, index, remove, first, last)
   if graves and (graves.key ~= key or index + remove > graves.lowest) then sweep() end
   local inserts, moved = last - first + 1, math.min(index, redis.call('LLEN', key) - index - remove)
-  if remove == 1 and inserts == 1 or remove + inserts < moved and inserts <= remove + 1 then
+  -- LINSERT searches from the head, and passes some tens of elements in the time that moving one takes.
+  local cheaper = inserts <= remove or inserts == remove + 1 and index < 50 * moved
+  if remove == 1 and inserts == 1 or remove + inserts < moved and cheaper then
     return spliceInPlace(key, index, remove, first, last)
   end
   sweep()

@@ -110,7 +110,7 @@ func (r *redisSink) searchPage(ctx context.Context, database int, keys [][]byte,
 			return err
 		} else if level {
 			w := r.ways[database]
-			w.Foreign, w.Unsearched = key, nil
+			w.Foreign, w.Unsearched = append([]byte{}, key...), nil
 			_, _ = r.writeWays(map[string]*way{w.field(): w}) // for a later run, when the cluster has moved on
 			return errForeign(key)
 		}

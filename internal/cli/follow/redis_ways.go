@@ -36,7 +36,7 @@ type way struct {
 	// A copy under the new names would fall behind, if a process of that release still ran.
 	Unscoped bool `json:"unscoped,omitempty"`
 	// Foreign is one of the keys that Redis was found to have, and the cluster not. Unsearched are the partitions that may have such keys unnoticed.
-	Foreign    []byte `json:"foreign,omitempty"`
+	Foreign    []byte `json:"foreign,omitzero"` // its name may be empty
 	Unsearched []int  `json:"unsearched,omitempty"`
 	// Partial says that Redis lacked some of the cluster's keys from the start.
 	Partial bool `json:"partial,omitempty"`
