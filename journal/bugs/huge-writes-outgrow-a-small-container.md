@@ -8,12 +8,14 @@
 
 **Fix.**
 - A message of over 4 MiB gets one buffer of its declared size. A replica's log keeps that buffer, and links send a long record from the log.
-- Once a node's logs hold half an allowance of large records, large writes wait, and each record is freed as soon as it can be. At twice that, the node reads no more records until its checkpoint has ended.
+- Once a node's logs hold half an allowance of large records, large writes wait, and each record is freed as soon as it can be. At twice that, its fills pause until its checkpoint has ended. Other clients' commands queue behind a gateway's write, so that waits at most 250 ms, unless both it and those records are over 4 MiB.
 - A gateway's requests of over 4 MiB take turns. At first a slow uploader kept its turn, and an independent tester (a model) showed that six held another's write up for 46 s. So one that takes over half a second to arrive goes on without a turn. The same tester found that requests of many arguments showed their size too late, so those ask from 512 KiB on.
+
+At first a gateway's writes waited as long as any, and a node at twice its budget stopped reading its replication links. An independent tester (a model) showed that 60 writers of 1 MB then got `UNKNOWN` on a healthy cluster, and so did their neighbours. The stopped links were the main cause, and that part was taken out. So only the journal's size bounds a replica whose checkpoints are slower than its journal.
 
 Earlier tries failed: dropping only the spare buffers changed nothing, and holding back all writes cost most of the rate and still reached 569 MiB.
 
-**Tests.** `TestManyWritersOfTheLargestValuesFitSmallContainers`, `TestLargeWritesWaitUntilTheLastOnesHaveLeftMemory`, `TestVeryLongRequestsTakeTurns`, `TestVeryLongRequestsOfManyArgumentsTakeTurns` and `TestASlowUploadHoldsNoOtherUp`.
+**Tests.** `TestManyWritersOfTheLargestValuesFitSmallContainers`, `TestLargeWritesWaitUntilTheLastOnesHaveLeftMemory`, `TestAHugeWriteNeedNotWaitForRecordsThatAreOnlyLarge`, `TestVeryLongRequestsTakeTurns`, `TestVeryLongRequestsOfManyArgumentsTakeTurns` and `TestASlowUploadHoldsNoOtherUp`.
 
 **Cost.** The highest peak of the three nodes, in MiB, from single runs of 80 writers on a busy machine:
 

@@ -28,6 +28,9 @@ import (
 // overdueTime is how long a command competes for a partition's keys before it is owed a turn.
 const overdueTime = time.Millisecond
 
+// largeLinkTime is how long after it came a link's large write still waits for earlier ones to leave memory.
+const largeLinkTime = 250 * time.Millisecond
+
 // offer is a thread, and the keys of a copy.
 type offer struct {
 	copy   *partition.Copy
@@ -45,7 +48,7 @@ func (x *executor) begin(t *partition.Txn, c *partition.Copy, j *job, writes, pl
 	r.Wide = j.slot >= partmap.Slots && (len(j.steps) != 1 || j.exec || !j.steps[0].spec.OneKey())
 	r.Frugal, r.Expires, r.Shared = writes && (j.owed || j.frugal()), x.op.expires, j.numbered != nil && (j.writes() || j.mayGrow())
 	r.Grows = writes && !j.owed && j.mayGrow()
-	r.Large = writes && (x.op.slow || j.large()) && !j.owed && j.mayGrow()
+	r.Large, r.Huge = x.sizeOf(j, writes)
 	switch o := x.offer; {
 	case !x.op.slow:
 	case o != nil && o.copy == c:
@@ -67,13 +70,20 @@ func (j *job) frugal() bool {
 	return grows || !slices.ContainsFunc(j.steps, func(st step) bool { return st.spec.Write && st.spec.Name != "del" && st.spec.Name != "unlink" })
 }
 
-// large reports that a job's arguments would make a large record.
-func (j *job) large() bool {
+// sizeOf says for which records a job should wait to leave memory. On a link other clients wait behind it, so there it
+// waits only briefly, unless both it and those records are huge.
+func (x *executor) sizeOf(j *job, writes bool) (large, huge bool) {
 	bytes := 0
 	for _, st := range j.steps {
 		bytes += argBytes(st.args)
 	}
-	return bytes > partition.LargeBytes
+	switch {
+	case !writes || bytes <= partition.LargeBytes && !x.op.slow || j.owed || !j.mayGrow():
+		return false, false
+	case !j.tagged:
+		return true, false
+	}
+	return !x.op.slow && x.request.Now.Sub(x.op.since) < largeLinkTime, bytes > partition.HugeBytes
 }
 
 // mayGrow reports that a job, or a command in its script, may be refused at the disk's limit.

@@ -220,6 +220,9 @@ func (tr *track) holdsOthersUp() bool {
 	if !tr.awaitsThread || !tr.op.slow || len(tr.queue) == 0 || tr.opBytes+tr.requestBytes > maxHandedBackBytes {
 		return false
 	}
+	if tr.client.Labels().Name != "gateway" { // any other client would only send the same again
+		return false
+	}
 	due := tr.queue[0].arrived.Add(holdUpTime)
 	tr.task.RunBy(due)
 	return tr.request.Now >= due

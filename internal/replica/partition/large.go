@@ -6,8 +6,11 @@ import "time"
 // that, and on a small node a few are all the memory there is. So once a node's logs hold their budget of large records,
 // writes that may make more wait, and each is dropped as soon as it can be. Other commands take no notice.
 
-// LargeBytes is the size above which a record is large.
-const LargeBytes = maxChunkBytes
+// The sizes above which a record is large, and also huge.
+const (
+	LargeBytes = maxChunkBytes
+	HugeBytes  = 4 << 20
+)
 
 // Burdened reports that the logs hold at least so many times their budget of large records.
 func (e *Env) Burdened(times int64) bool {
@@ -16,7 +19,8 @@ func (e *Env) Burdened(times int64) bool {
 
 // roomForLarge holds a large write back. At a limit it goes on to be refused, and a full disk would free no memory.
 func (c *Copy) roomForLarge(r *Request) Verdict {
-	if r.Large && c.lead.full < MemoryLimit && c.env.Burdened(1) {
+	e := c.env
+	if (r.Large || r.Huge && e.tailBytes.huge.Load() >= e.LargeBudget) && c.lead.full < MemoryLimit && e.Burdened(1) {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
 	return Verdict{}

@@ -36,3 +36,20 @@ func TestLargeWritesWaitUntilTheLastOnesHaveLeftMemory(t *testing.T) {
 	want(t, "the replica's burden, with no further checkpoint", b.keeper.Env.Burdened(1), false)
 	want(t, "the second, once the first is saved", writeLarge(), partition.Go)
 }
+
+func TestAHugeWriteNeedNotWaitForRecordsThatAreOnlyLarge(t *testing.T) {
+	_, a, _, _, _ := start(t, 2)
+	a.SetLargeBudget(partition.LargeBytes)
+	for _, step := range []struct {
+		bytes int
+		want  partition.Outcome
+	}{{partition.LargeBytes, partition.Go}, {partition.HugeBytes, partition.Go}, {partition.HugeBytes, partition.Wait}} {
+		var txn partition.Txn
+		r := a.request(new(bell))
+		r.Huge = true
+		if want(t, "the verdict", a.Begin(&txn, 0, true, r).Outcome, step.want); step.want == partition.Go {
+			txn.Tx.SetString([]byte("k"), make([]byte, step.bytes), 0)
+			want(t, "its commit", txn.Commit(false, new(partition.Gate)), nil)
+		}
+	}
+}

@@ -39,16 +39,17 @@ type log struct {
 	memory       *tails
 }
 
-// tails is a node's total of chunkBytes, and of largeBytes.
+// tails is a node's total of chunkBytes, and of the parts that are large and huge records.
 type tails struct {
 	atomic.Int64
-	large atomic.Int64
+	large, huge atomic.Int64
 }
 
 // reset empties the log, which then starts after a snapshot.
 func (l *log) reset(b *history.Base) {
-	l.charge(-l.chunkBytes)
-	l.memory.large.Add(int64(-l.largeBytes))
+	for i := range l.chunks {
+		l.chargeChunk(&l.chunks[i], -1)
+	}
 	*l = log{
 		branches: slices.Clone(b.Branches), base: b.Point, last: b.Point, baseTimeMs: b.TimeMs, timeMs: b.TimeMs,
 		flushed: b.Index, saved: b.Index, syncing: syncing{synced: b.Index}, cuts: l.cuts + 1, memory: l.memory,
@@ -88,6 +89,9 @@ func (l *log) chargeChunk(k *chunk, sign int) {
 	if l.charge(bytes); large(k.data) {
 		l.largeBytes += bytes
 		l.memory.large.Add(int64(bytes))
+	}
+	if len(k.data) > HugeBytes {
+		l.memory.huge.Add(int64(bytes))
 	}
 }
 

@@ -60,8 +60,8 @@ type Request struct {
 	Frugal bool
 	// Grows says that it may be refused at a limit, for adding data, and would rather wait for a trim.
 	Grows bool
-	// Large says that it may log a large record.
-	Large bool
+	// Large says that it may log a large record. Huge says that it may log a huge one, and should wait at least for other such.
+	Large, Huge bool
 	// Shared says that other clients' requests are queued behind it, so it had better be refused than wait for long.
 	Shared bool
 	// Expires says that it is a read which is likely to meet a key that is due, and so needs room to log its expiry.

@@ -241,7 +241,7 @@ func (r *receiver) run() {
 		return
 	}
 	var err error
-	if r.Keeper.Journal.Congested() || r.Keeper.Overrun() {
+	if r.Keeper.Journal.Congested() {
 		r.task.RunBy(r.host.Now().Add(time.Millisecond)) // TCP passes the pressure on to the active
 	} else {
 		err = r.link.Receive(r.receive)
