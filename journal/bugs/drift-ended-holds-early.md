@@ -11,6 +11,8 @@ Keeping the clocks together at up to 5% had been [tried, and failed](clocks-out-
 
 The first version forgot the predecessor's lag on a copy that had only been filled, and so been sent no record. One of 600 fresh seeds showed that (`TestACopyThatWasOnlyFilledKeepsItsPredecessorsLag`).
 
+Another seed had a node made active 90 ms after its start, before any heartbeat had shown its predecessor's clock. Such a node goes by the last record alone, if it was sent that as a member (`TestAnActiveThatHasHadNoHeartbeatYetGoesByTheLastRecord`). Should that very record be held up on its way, lives grow by that delay, even past 250 ms.
+
 **Tests.** `TestARoleChangeKeepsLifetimesHoweverFarClocksHaveDrifted`. Seeds with drift had been allowed a jump as large as the spread that the product's clocks showed. They are allowed none, unless all of a partition's members restarted.
 
 Drift can also make the controller change the skew. A later snapshot then gives a deadline by the new time of day, as it should, and the checker took that for a fault. In seeds with drift it accepts a difference of exactly such a change.

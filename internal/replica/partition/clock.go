@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	"example.com/baton/internal/control/partmap"
@@ -61,7 +62,10 @@ func (c *Copy) lagBounds(t *Tick) (least, guess, most int64) {
 	var theirs Span
 	known := false
 	if t.Clock != nil && c.clock.from != (partmap.Member{}) {
-		theirs, known = t.Clock(c.clock.from, t.Now)
+		// A node that has just started can be made active before its first heartbeats. The record is then all that it has.
+		if theirs, known = t.Clock(c.clock.from, t.Now); !known && c.heardAsMember() {
+			return math.MinInt64, 0, math.MaxInt64
+		}
 	}
 	if !known {
 		theirs = Span{t.NowMs, t.NowMs}
@@ -75,6 +79,12 @@ func (c *Copy) lagBounds(t *Tick) (least, guess, most int64) {
 		return surely, perhaps, max(surely, 0) + mostLagMs
 	}
 	return min(max(surely, 0), mostLagMs), perhaps, mostLagMs
+}
+
+// heardAsMember reports that a new active was sent its log's last record in the epoch before, as a member. That was no
+// old record, as a copy that catches up is sent.
+func (c *Copy) heardAsMember() bool {
+	return c.lead.wasMember && c.log.branch.ID.Epoch() == c.seal-1 && c.clock.heardAt != 0 && c.clock.heardMs == c.log.timeMs
 }
 
 // levelMs is what the node's clock will show when no lag is left, or 0 if there is none. It has the sign of the lag.

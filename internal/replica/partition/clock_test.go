@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -119,5 +120,20 @@ func TestACopyThatWasOnlyFilledKeepsItsPredecessorsLag(t *testing.T) {
 	defer txn.Abort(false)
 	if behind := d.nowMs() - txn.Tx.Now(); behind < 150 {
 		t.Errorf("the partition is only %d ms behind its node", behind)
+	}
+}
+
+func TestAnActiveThatHasHadNoHeartbeatYetGoesByTheLastRecord(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	b.aheadMs = 2000
+	k.writeLate(0, a, b, c)
+	k.epoch(partmap.Failover, set(b, c))
+	b.learn()
+	b.OpenEpoch(&partition.Tick{
+		Now: k.now, NowMs: b.nowMs(), Map: b.view,
+		Clock: func(partmap.Member, host.Instant) (partition.Span, bool) { return partition.Span{}, false },
+	})
+	if jump := b.LoggedMs() - a.nowMs(); jump > 1 || jump < -50 {
+		t.Errorf("the partition's time has jumped by %d ms", jump)
 	}
 }
