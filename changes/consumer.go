@@ -222,7 +222,8 @@ func (c *Consumer) receive(l *link, events []Event) {
 		}
 		queued = true
 	}
-	if queued {
+	// An event may queue nothing. Only a Poll that returns makes room, so an empty queue must take none.
+	if queued && len(c.queue) > 0 {
 		c.r.queued[l.linkKey]++
 		c.r.changed.Broadcast()
 	}
