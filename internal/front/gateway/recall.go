@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"example.com/baton/internal/front/once"
@@ -12,8 +11,8 @@ import (
 // The numbered ones among those are refused as out of turn.
 //
 // If each of those writes was sent just once, and all those refusals have come, no sending of them can ever run. It is
-// as if they had never been sent. So they give their numbers up, and the queue is put in a fairer order: every client's
-// first request, then every second, and so on. In any doubt they keep their numbers, and only reads pass.
+// as if they had never been sent. So they give their numbers up, and the slow client's later requests go
+// behind the others'. In any doubt they keep their numbers, and only reads pass.
 
 // recallTime is how long the refusals are waited for.
 const recallTime = 500 * time.Millisecond
@@ -72,23 +71,23 @@ func (q *queue) endRecall() {
 	q.letReadsPass(true)
 }
 
-// takeTurns sorts requests that have no numbers. It stops at a letter, since that does not say which client it is from.
+// takeTurns is for requests that have no numbers. It moves those of the head's client, but for the head, behind the others.
+// The others keep their order, or newcomers would pass a pipeline for ever. It stops at a letter, since that does not say
+// which client it is from.
 func (q *queue) takeTurns() {
-	type place struct {
-		*request
-		turn int
+	if q.head == nil || q.head.post != nil {
+		return
 	}
-	var places []place
-	turns, end := map[any]int{}, q.head
+	var yielding []*request
+	slow, end := q.head.sender(), q.head.after
 	for ; end != nil && end.post == nil; end = end.after {
-		who := end.sender()
-		turns[who]++
-		places = append(places, place{end, turns[who]})
+		if end.sender() == slow {
+			yielding = append(yielding, end)
+		}
 	}
-	slices.SortStableFunc(places, func(a, b place) int { return a.turn - b.turn })
-	for _, p := range places {
-		q.remove(p.request)
-		q.insert(p.request, end)
+	for _, r := range yielding {
+		q.remove(r)
+		q.insert(r, end)
 	}
 	q.unsent = q.head
 }

@@ -59,3 +59,18 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheClientWhoseRequestWasHandedBackYields(t *testing.T) {
+	q, senders := &queue{}, map[rune]*mailOrder{'a': {}, 'b': {}, 'c': {}}
+	for _, who := range "abbbac" {
+		q.insert(&request{verb: once.Write, buf: []byte{byte(who)}, order: senders[who]}, nil)
+	}
+	q.takeTurns()
+	got := ""
+	for r := q.head; r != nil; r = r.after {
+		got += string(r.buf)
+	}
+	if got != "abbbca" {
+		t.Errorf("the order is %s", got)
+	}
+}
