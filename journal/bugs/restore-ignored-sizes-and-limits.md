@@ -6,8 +6,10 @@
 
 **Cause.** The tool's check gave every node an equal share. The controller shared by limit, and counted partitions without knowing their sizes.
 
-**Fix.** The tool sends the sizes with the request that creates the cluster, and the map holds them until the first plan. `placement.Pack` fits that plan to them, the largest first. It lets copies share a zone only if a node would otherwise pass its limit by over an eighth. The tool's check runs the same code.
+**Fix.** The tool sends the sizes with the request that creates the cluster, and the map holds them until the first plan. `placement.Pack` fits that plan to them, the largest first. It lets copies share a zone only if a node would otherwise be too full. The tool's check runs the same code.
 
-**Tests.** `TestARestoreGivesASmallNodeASmallShare`, `TestARestoreKeepsLargeDatabasesApart` and `TestPackKeepsNodesWithinTheirLimits`.
+Another independent tester (a model) found two faults in the first version. It took a zone's only node to 102% to keep the zones apart. And it used `Fit`, which counts every copy that fits before it places a misfit, so small partitions took a large one's room.
+
+**Tests.** `TestARestoreGivesASmallNodeASmallShare`, `TestARestoreKeepsLargeDatabasesApart`, `TestPackKeepsNodesWithinTheirLimits` and `TestPackPlacesLargePartitionsBeforeSmallOnesTakeTheirRoom`.
 
 **Cost.** An optional field in the map. A backup made by 70cda98 has only its files' sizes, which are too low for small keys.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"example.com/baton/internal/control/partmap"
@@ -11,7 +12,7 @@ import (
 func MostRestored(limit int64) int64 { return limit + limit/8 }
 
 // Pack is Fit for a first plan whose partitions' sizes are known, as in a restore. No row may stay short, so it passes
-// the limits if it must, each by about the same share. It parts copies less well than wanted only to stay within MostRestored.
+// the limits if it must, each by about the same share. As elsewhere, room outranks the parting of copies.
 func Pack(nodes []Node, bytes []int64, wanted [][]partmap.NodeID) [][]partmap.NodeID {
 	var order []int // the largest first, since they are the hardest to place
 	var total, room float64
@@ -26,33 +27,43 @@ func Pack(nodes []Node, bytes []int64, wanted [][]partmap.NodeID) [][]partmap.No
 		}
 	}
 	slices.SortStableFunc(order, func(p, q int) int { return cmp.Compare(bytes[q], bytes[p]) })
-	none := make([][]partmap.NodeID, len(order))
-	m, rows := Memory{Has: none, Serving: none}, make([][]partmap.NodeID, len(order))
-	for i, p := range order {
-		m.Bytes, rows[i] = append(m.Bytes, bytes[p]), wanted[p]
-	}
-	copies, usual := len(rows[0]), sharing(nodes, rows)
+	usual := sharing(nodes, wanted)
 	var best [][]partmap.NodeID
-	for share := max(total/room, givePercent/100.0); best == nil || share <= float64(MostRestored(1000))/1000; share *= 1.02 {
-		fitted := Fit(stretched(nodes, share), m, copies, rows, none)
-		if slices.ContainsFunc(fitted, func(row []partmap.NodeID) bool { return len(row) < copies }) {
+	for share, most := max(total/room, givePercent/100.0), math.Inf(1); share <= most; share *= 1.02 {
+		packed := packInOrder(stretched(nodes, share), bytes, wanted, order)
+		if packed == nil {
 			continue
 		}
-		if shared := sharing(nodes, fitted); shared[0] <= usual[0] && shared[1] <= usual[1] {
-			best = fitted
-			break
-		} else if best == nil {
-			best = fitted
+		if shared := sharing(nodes, packed); shared[0] <= usual[0] && shared[1] <= usual[1] {
+			return packed
+		}
+		if best == nil {
+			// To part the copies, it may fill the nodes a little more, but not from below their limits to past them.
+			if best, most = packed, keepPercent/100.0; share > 1 {
+				most = min(share*1.05, float64(MostRestored(1000))/1000)
+			}
 		}
 	}
-	packed := slices.Clone(wanted)
-	for i, p := range order {
-		packed[p] = best[i]
+	return best
+}
+
+// packInOrder completes each row before the next takes any room. It returns nil if one stays short.
+func packInOrder(nodes []Node, bytes []int64, wanted [][]partmap.NodeID, order []int) [][]partmap.NodeID {
+	none := make([][]partmap.NodeID, len(wanted))
+	r, packed := NewRoom(nodes, Memory{Bytes: bytes, Has: none, Serving: none}), slices.Clone(wanted)
+	for _, p := range order {
+		row := slices.DeleteFunc(slices.Clone(wanted[p]), func(id partmap.NodeID) bool { return !r.Fits(id, p) })
+		for _, id := range row {
+			r.Count(id, p)
+		}
+		if packed[p] = r.complete(row, p, nodes, len(wanted[p])); len(packed[p]) < len(wanted[p]) {
+			return nil
+		}
 	}
 	return packed
 }
 
-// stretched returns nodes that Fit fills to a share of their limits.
+// stretched returns nodes that a Room fills to a share of their limits.
 func stretched(nodes []Node, share float64) []Node {
 	nodes = slices.Clone(nodes)
 	for i, n := range nodes {
