@@ -9,7 +9,7 @@
 **Fix.** The time that a connection's earlier commands took to run does not count against a command, while its partition goes on answering. A wait of half a timeout or more still does: at first it did not, and `TestAWriteThatWaitsForAReadIsStillAnsweredInTime` showed that a client would then give up first. And a client has only a quarter of a timeout's work under way, by the pace of its answers. Its first script is taken to be slow.
 
 That left a connection which has been quick, and then sends many slow commands at once. Nothing shows a command's cost before it has run, and numbers fix the order.
-So a node hands a slow request back, with all behind it, once the next has waited for 200 ms. If every one of those writes was sent just once and has been refused, none can ever run. The gateway then takes their numbers back, and puts the slow client's later requests behind the others'. At first it sent each client's first request, then each second, and so on. An independent tester (a model) showed that new scripts then passed an older pipeline for ever. In any doubt they keep their numbers, and only quick reads pass.
+So a node hands a slow request back, with all behind it, once the next has waited for 200 ms. If every one of those writes was sent just once and has been refused, none can ever run. The gateway then takes their numbers back, and puts the slow client's later requests behind the others'. At first it sent each client's first request, then each second, and so on. An independent tester (a model) showed that new scripts then passed an older pipeline for ever, and next that the quick commands behind a single script timed out. So a client yields only at its second slow request. In any doubt they keep their numbers, and only quick reads pass.
 
 **Tests.** `TestAPipelineThatIsBeingAnsweredDoesNotTimeOut`, `TestASlowPipelineLeavesRoomForOtherClients`, `TestOtherClientsPassABurstOfSlowScripts`, `TestOnlyTheClientWhoseRequestWasHandedBackYields` and `TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun`.
 No job is slow for long in the simulator, so a trial build made a third of all jobs slow and handed half of those back at once. It passed 450 seeds. With the check for doubt taken out, one of 60 failed.

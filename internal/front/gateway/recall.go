@@ -81,7 +81,10 @@ func (q *queue) takeTurns() {
 	var yielding []*request
 	slow, end := q.head.sender(), q.head.after
 	for ; end != nil && end.post == nil; end = end.after {
-		if end.sender() == slow {
+		if end.sender() != slow {
+			continue
+		}
+		if end.followsSlow = true; q.head.followsSlow { // one slow request is no burst
 			yielding = append(yielding, end)
 		}
 	}

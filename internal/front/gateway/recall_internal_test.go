@@ -35,7 +35,7 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 			q := &queue{account: a, link: &link{account: a, up: true}, id: 7, floor: 1, nextNumber: 1, numberedAt: w.now}
 			senders := map[rune]*mailOrder{'a': {}, 'b': {}}
 			for _, who := range "aaab" {
-				q.add(&request{verb: once.Write, buf: []byte{byte(who)}, order: senders[who]})
+				q.add(&request{verb: once.Write, buf: []byte{byte(who)}, order: senders[who], followsSlow: who == 'a'})
 			}
 			if c.sentBefore {
 				q.rewind()
@@ -62,15 +62,22 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 
 func TestOnlyTheClientWhoseRequestWasHandedBackYields(t *testing.T) {
 	q, senders := &queue{}, map[rune]*mailOrder{'a': {}, 'b': {}, 'c': {}}
-	for _, who := range "abbbac" {
+	for _, who := range "aabbbac" {
 		q.insert(&request{verb: once.Write, buf: []byte{byte(who)}, order: senders[who]}, nil)
 	}
-	q.takeTurns()
-	got := ""
-	for r := q.head; r != nil; r = r.after {
-		got += string(r.buf)
+	wantAfterRecall := func(want string) {
+		t.Helper()
+		q.takeTurns()
+		got := ""
+		for r := q.head; r != nil; r = r.after {
+			got += string(r.buf)
+		}
+		if got != want {
+			t.Errorf("the order is %s, want %s", got, want)
+		}
 	}
-	if got != "abbbca" {
-		t.Errorf("the order is %s", got)
-	}
+	wantAfterRecall("aabbbac") // one slow request is no burst
+	wantAfterRecall("aabbbac")
+	q.remove(q.head)
+	wantAfterRecall("abbbca")
 }

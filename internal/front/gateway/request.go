@@ -32,8 +32,10 @@ type request struct {
 	oneValue, onlyReads bool
 	// endsBatch says that its client had sent nothing more when it was read.
 	endsBatch bool
-	due       host.Instant
-	worked    time.Duration // its client's, when it began (pace.go)
+	// followsSlow says that an earlier request of its client has been handed back.
+	followsSlow bool
+	due         host.Instant
+	worked      time.Duration // its client's, when it began (pace.go)
 
 	spec   *command.Spec // of the command that it answers
 	client *client       // nil if no one waits for it
