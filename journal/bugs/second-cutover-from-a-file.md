@@ -13,3 +13,5 @@
 **Test.** `TestAFileThatTheWayBackHasWrittenToIsNotImportedAgain`.
 
 **Cost.** Such a file can be loaded only into a new cluster.
+
+`e2e/known/older_file_empties_redis.py` shows what is still open.
