@@ -15,7 +15,8 @@ Another seed had a node made active 90 ms after its start, before any heartbeat 
 
 **Tests.** `TestARoleChangeKeepsLifetimesHoweverFarClocksHaveDrifted`. Seeds with drift had been allowed a jump as large as the spread that the product's clocks showed. They are allowed none, unless all of a partition's members restarted.
 
-Drift can also make the controller change the skew. A later snapshot then gives a deadline by the new time of day, as it should, and the checker took that for a fault. In seeds with drift it accepts a difference of exactly such a change.
+Drift can also make the controller change the skew. A later snapshot then gives a deadline by the new time of day, as it should, and the checker took that for a fault. At first it accepted a difference of such a change in any snapshot, either way, and still took an expiry just after one for early (seed 400301 of `databases`, at 606e545).
+Now it converts each branch's times by the skew of the map that began its epoch, and then allows no difference (`TestAnExpiryAfterACorrectionOfTheClocks`).
 
 **What is left.** After a restart of all members, time goes by the median of the nodes' clocks, and nothing in the log says how far the last active had drifted from that. With rates that differ by over 1% that can end a hold early.
 An active would have to log that distance as it grows, in a new kind of record, which was not tried: real clocks drift by under 0.05%. `TestARestartOfAllMembersAfterDriftEndsNoHoldEarly` shows it, and is expected to fail.

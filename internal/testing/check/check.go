@@ -28,9 +28,8 @@ type Options struct {
 	Shortening float64
 	// Revived lists the abandoned changes that forced recoveries brought back. They may be of refused writes.
 	Revived []Revival
-	// Skews lists the values that the cluster's skew had, if several. A snapshot gives deadlines by its own, and so differs
-	// from an earlier change by exactly the correction in between.
-	Skews []int64
+	// Skew gives the correction of the clocks, in milliseconds, by which a branch's times are told. Nil is none.
+	Skew func(partition int, branch string) int64
 	// ClockDrift is the fraction by which a gateway's clock may be slow.
 	ClockDrift float64
 }

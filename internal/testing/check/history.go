@@ -270,7 +270,7 @@ func (k *checker) compareSnapshot(p *partition, s *snapshot, groups map[string]k
 	}
 	for _, side := range []map[string]keyspace{groups, s.groups} {
 		for tag := range side {
-			if !slices.EqualFunc(wanted(tag), s.groups[tag], k.sameEntry) {
+			if !slices.EqualFunc(wanted(tag), s.groups[tag], entry.equal) {
 				differ = append(differ, tag)
 			}
 		}
@@ -280,14 +280,6 @@ func (k *checker) compareSnapshot(p *partition, s *snapshot, groups map[string]k
 		k.violate(RuleSnapshot, "partition %d: the snapshot at %d has %v, but the changes up to there give %v",
 			p.id, s.Seq, s.groups[tag], wanted(tag)).by(s.stream.call, s.call)
 	}
-}
-
-// sameEntry is entry.equal, but for corrections of the time of day.
-func (k *checker) sameEntry(a, b entry) bool {
-	sameTime := func(x, y int64) bool {
-		return x == y || slices.ContainsFunc(k.Skews, func(skew int64) bool { return slices.Contains(k.Skews, skew+x-y) })
-	}
-	return a.resembles(b) && sameTime(a.deadline, b.deadline) && maps.EqualFunc(a.fields, b.fields, sameTime)
 }
 
 // guide returns a group's steps, with the partition's gaps among them.

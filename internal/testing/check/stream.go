@@ -183,6 +183,9 @@ func (k *checker) followRead(open map[int]*stream, c *call) {
 			k.violate(RuleEnd, "partition %d has no open stream, yet delivered %s at %d", e.Partition, e.Kind, e.Seq).by(c)
 			continue
 		}
+		if k.Skew != nil {
+			e.shiftTimes(k.Skew(e.Partition, e.Branch))
+		}
 		k.followEvent(s, c, e)
 		if s.last = c; e.Kind == "end" {
 			delete(open, e.Partition)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,15 +65,23 @@ func (c *cluster) mostJump() time.Duration {
 	return 0
 }
 
-// skews lists the skews of the maps. Drift can take the steady clocks far enough from the wall clocks for a new one.
-func (c *cluster) skews() (skews []int64) {
-	for _, m := range c.maps {
-		if !slices.Contains(skews, m.SkewMs) {
-			skews = append(skews, m.SkewMs)
+// skews gives each branch the skew of the map that began its epoch. Drift can take the steady clocks far enough
+// from the wall clocks for a new one.
+func (c *cluster) skews() func(partition int, branch string) int64 {
+	type epoch struct {
+		partition int
+		number    record.Epoch
+	}
+	skews := map[epoch]int64{}
+	for _, index := range slices.Backward(slices.Sorted(maps.Keys(c.maps))) {
+		for p, entry := range c.maps[index].Entries {
+			skews[epoch{p, entry.Epoch}] = c.maps[index].SkewMs
 		}
 	}
-	slices.Sort(skews)
-	return skews
+	return func(partition int, branch string) int64 {
+		id, _ := record.ParseBranchID(branch) // the checker has verified its form
+		return skews[epoch{partition, id.Epoch()}]
+	}
 }
 
 // ageOf returns the most that the last change of a trim can be old, by the simulator's own clock. If a gap follows what

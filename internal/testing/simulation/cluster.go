@@ -108,7 +108,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 		options.ClockDrift = 0.025
 		options.Shortening += options.ClockDrift
 		options.ExpirySlack += c.mostJump()
-		options.Skews = c.skews()
+		options.Skew = c.skews()
 	}
 	report := check.Check(c.record.Events(), options)
 	for what, n := range map[string]int{
