@@ -12,4 +12,4 @@ no event came, and Valkey's own replica lacked the zeros too.
 slows the source for the whole import, and has no offsets by which to resume. What is left is to compare every key at the end, while the applications wait, and that is `baton import --verify`, which names the key.
 A snapshot has the zeros, so an import from files, or of a source that is no longer written, is exact.
 
-**Test.** None can pass. The tests of moving in send every random `BITFIELD`. Only if all its writes fail in Valkey do they write the string again, so that its replicas have it.
+**Test.** None can pass; `e2e/known/import_misses_bitfield_padding.py` shows it. The tests of moving in send every random `BITFIELD`. Only if all its writes fail in Valkey do they write the string again, so that its replicas have it.
