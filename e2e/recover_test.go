@@ -122,3 +122,32 @@ func TestRecoverWithNoRaftFileFindsTheNodesThatItsAddressNeverKnew(t *testing.T)
 	o.says("recovered 2 partitions", "recover", "--yes", "--addr", stale.Addr)
 	o.wantAll("kept")
 }
+
+func TestRecoverGivesUpNoCopyOnTheOtherSideOfASplit(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 7, Partitions: 4, Wired: true})
+	o := operate(t, c)
+	o.setAll("kept")
+	var small []*testcluster.Node
+	for _, name := range o.status().Partitions[0].Plan {
+		small = append(small, c.Named(name))
+	}
+	heal := succeeds(c.Sever(small, c.Except(small...), true))(t)
+	o.await("the large side waits for an operator", func(s *admin.Status) bool {
+		return s.Controller != "" && strings.Contains(s.Partitions[0].Problem, "baton recover")
+	})
+	o.refuses("running, but out of touch", "recover", "--yes")
+	o.refuses("running, but out of touch", "recover", "--yes", "--addr", small[0].Addr)
+	heal()
+	o.wantAll("kept")
+}
+
+func TestRecoverForcesNoVoteWhileANodeIsOnlyCutOff(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4, Wired: true})
+	o, cutOff := operate(t, c), c.Node(2)
+	o.setAll("kept")
+	heal := succeeds(c.Sever([]*testcluster.Node{cutOff}, c.Except(cutOff), true))(t)
+	o.must(c.Node(0).Restart(o.ctx))
+	o.refuses(cutOff.Name+" is running, but out of touch", "recover", "--yes", "--addr", c.Node(0).Addr)
+	heal()
+	o.wantAll("kept")
+}

@@ -103,12 +103,12 @@ func TestConversations(t *testing.T) {
 			{"status", deadA}, {"remove a", errTryAgain}, {"remove a", fmt.Errorf("ERR %w", admin.NoSuchNode("a"))}, {"status", withoutA},
 		}},
 		{name: "remove's dry run", args: "remove a --dry-run", want: "would remove a", script: []step{{"status", cluster("ab", "ab")}, {"drain a?", offA}}},
-		{name: "recover takes silence for no", args: "recover", want: "not confirmed", fails: true, script: []step{{"status", waiting}, {"recover?", loss}}},
+		{name: "recover takes silence for no", args: "recover", want: "not confirmed", fails: true, script: []step{{"status", waiting}, {"recover?", loss}, {"status", waiting}}},
 		{name: "recover", args: "recover", stdin: "yes\n", want: "recovered 1 partition", script: []step{
-			{"status", waiting}, {"recover?", loss}, {"recover?", loss}, {"recover", loss}, {"status", waiting}, {"status", deadA},
+			{"status", waiting}, {"recover?", loss}, {"status", waiting}, {"recover?", loss}, {"status", waiting}, {"recover", loss}, {"status", waiting}, {"status", deadA},
 		}},
 		{name: "recover asks again if the loss has grown", args: "recover", stdin: "yes\nno\n", want: "a,b", fails: true, script: []step{
-			{"status", waiting}, {"recover?", loss}, {"recover?", worse},
+			{"status", waiting}, {"recover?", loss}, {"status", waiting}, {"recover?", worse}, {"status", waiting},
 		}},
 		{name: "init", args: "init --nodes 3", want: "created cluster c1 on 3 nodes", script: []step{
 			{"node", admin.Node{}}, {"init", nil}, {"status", errors.New("ERR no map yet")}, {"status", withoutA}, {"status", cluster("ab", "ab")},

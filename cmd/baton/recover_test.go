@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/baton/internal/cli/client/clienttest"
@@ -24,5 +26,27 @@ func TestRecoverForcesNoVoteWithoutAMajority(t *testing.T) {
 	})
 	if _, err := execute(t.Context(), "recover --yes --addr "+addr, ""); !strings.Contains(fmt.Sprint(err), "no majority") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestRecoverWaitsForANodeThatIsLoadingItsCopies(t *testing.T) {
+	var asked atomic.Int32
+	loading := clienttest.Listen(t, "", func(admin.Request) (any, error) {
+		asked.Add(1)
+		return nil, errTryAgain
+	})
+	addr := clienttest.Listen(t, "", func(req admin.Request) (any, error) {
+		switch {
+		case req.Op == admin.OpStatus:
+			return admin.Status{Controller: "a", Nodes: []admin.Node{{Name: "b", Addr: loading}}}, nil
+		case req.Op != admin.OpRecover || asked.Load() >= 2: // it has loaded them, and its partition serves
+			return nil, nil
+		case !req.DryRun:
+			return nil, errors.New("ERR its copy was given up")
+		}
+		return []admin.Loss{{Source: "a", Missing: []string{"b"}}}, nil
+	})
+	if out, err := execute(t.Context(), "recover --yes --addr "+addr, ""); err != nil || !strings.Contains(out, "no partition needs") {
+		t.Errorf("got %v after:\n%s", err, out)
 	}
 }

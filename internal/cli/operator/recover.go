@@ -10,18 +10,30 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
+	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/control/admin"
 )
 
-// electionTime is how long a cluster is given to find a controller by itself.
-const electionTime = 5 * time.Second
+const (
+	// electionTime is how long a cluster is given to find a controller by itself.
+	electionTime = 5 * time.Second
+	// contactTime is how long a node that runs is given to reach the others.
+	contactTime = 4 * time.Second
+)
 
 var errDeclined = errors.New("not confirmed, so nothing more was done")
 
 // Recover restarts what waits for lost nodes, once the operator has accepted what that may lose.
 func (o *Operator) Recover(ctx context.Context, dryRun, yes bool) error {
-	status, err := o.awaitController(ctx)
-	if err != nil {
+	var status *admin.Status
+	if err := o.awaitGone(ctx, func() (absent []admin.Node, err error) {
+		if status, err = o.awaitController(ctx); err != nil || status.Controller != "" {
+			return nil, err
+		}
+		return slices.DeleteFunc(slices.Clone(status.Nodes), func(n admin.Node) bool { return n.Up }), nil
+	}); err != nil {
 		return err
 	}
 	if status.Controller == "" {
@@ -50,8 +62,10 @@ func (o *Operator) Recover(ctx context.Context, dryRun, yes bool) error {
 	// What is done must be what was accepted, and nodes may come and go while a person thinks.
 	var accepted, losses []admin.Loss
 	for {
-		losses = nil
-		if err := o.request(ctx, admin.Request{Op: admin.OpRecover, DryRun: true}, &losses); err != nil {
+		if err := o.awaitGone(ctx, func() (missing []admin.Node, err error) {
+			losses, missing, err = o.foresee(ctx)
+			return missing, err
+		}); err != nil {
 			return err
 		}
 		if len(losses) == 0 {
@@ -81,6 +95,65 @@ func (o *Operator) Recover(ctx context.Context, dryRun, yes bool) error {
 	}
 	o.printf("recovered %s\n", count(len(losses), "partition"))
 	return nil
+}
+
+// foresee returns what a recovery would keep, and the nodes that may hold more.
+func (o *Operator) foresee(ctx context.Context) (losses []admin.Loss, missing []admin.Node, err error) {
+	if err := o.request(ctx, admin.Request{Op: admin.OpRecover, DryRun: true}, &losses); err != nil || len(losses) == 0 {
+		return nil, nil, err
+	}
+	status, err := o.Client.Status(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	return losses, slices.DeleteFunc(status.Nodes, func(n admin.Node) bool {
+		return !slices.ContainsFunc(losses, func(l admin.Loss) bool { return slices.Contains(l.Missing, n.Name) })
+	}), nil
+}
+
+// awaitGone looks again until none of the nodes that the cluster misses is running. One that is has had no say, since
+// it is cut off or still loading. It may hold the best copy, and may even be serving it.
+func (o *Operator) awaitGone(ctx context.Context, look func() (missing []admin.Node, err error)) error {
+	defer o.Progress.Clear()
+	var since time.Time
+	for {
+		missing, err := look()
+		if err != nil {
+			return err
+		}
+		running := o.running(ctx, missing)
+		if len(running) == 0 {
+			return ctx.Err()
+		}
+		who := Printable(strings.Join(running, ", ")) + " " + english.PluralWord(len(running), "is", "are")
+		if since.IsZero() {
+			since = time.Now()
+		} else if time.Since(since) > contactTime {
+			return fmt.Errorf("%s running, but out of touch with the others: mend the network, or let a start finish. To give up a node's copies, stop it first", who)
+		}
+		o.Progress.Show(who + " running, but out of touch")
+		if err := client.Pause(ctx, contactTime/20); err != nil {
+			return err
+		}
+	}
+}
+
+// running asks each node at its own address, and names those that answer.
+func (o *Operator) running(ctx context.Context, nodes []admin.Node) []string {
+	names := make([]string, len(nodes))
+	var asking sync.WaitGroup
+	for i, n := range nodes {
+		asking.Go(func() {
+			var self admin.Node
+			if err := o.Client.DoAt(ctx, n, admin.Request{Op: admin.OpNode}, &self); errors.Is(err, client.ErrTryAgain) { // it is loading
+				names[i] = n.Name
+			} else if err == nil && lists(nodes, self.Name) {
+				names[i] = self.Name
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 // awaitController returns the first status with a controller, or the last without.
@@ -141,7 +214,7 @@ func (o *Operator) vote(ctx context.Context, status *admin.Status) error {
 	if i < 0 {
 		return nil
 	}
-	if slices.ContainsFunc(left[i].Nodes, func(name string) bool { return !lists(status, name) }) {
+	if slices.ContainsFunc(left[i].Nodes, func(name string) bool { return !lists(status.Nodes, name) }) {
 		return o.voteAsListedBy(ctx, up[i], left[i].Nodes)
 	}
 	o.printf("No node that answers has the map, so %s makes a new one.\n", Printable(up[i].Name))
@@ -154,7 +227,7 @@ func (o *Operator) voteAsListedBy(ctx context.Context, n admin.Node, names []str
 	if err := o.Client.DoAt(ctx, n, admin.Request{Op: admin.OpStatus}, status); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return !lists(status, name) }) {
+	if slices.ContainsFunc(names, func(name string) bool { return !lists(status.Nodes, name) }) {
 		return errors.New("the cluster's nodes have changed meanwhile: run baton recover again")
 	}
 	if err := checkMajority(status); err != nil {
@@ -163,8 +236,8 @@ func (o *Operator) voteAsListedBy(ctx context.Context, n admin.Node, names []str
 	return o.vote(ctx, status)
 }
 
-func lists(status *admin.Status, name string) bool {
-	return slices.ContainsFunc(status.Nodes, func(n admin.Node) bool { return n.Name == name })
+func lists(nodes []admin.Node, name string) bool {
+	return slices.ContainsFunc(nodes, func(n admin.Node) bool { return n.Name == name })
 }
 
 func (o *Operator) describe(losses []admin.Loss) {
