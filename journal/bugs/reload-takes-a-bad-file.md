@@ -8,6 +8,9 @@
 
 **Fix.** Both call one function. A gateway's reload also runs its start's checks.
 
-**Test.** `TestAReloadRefusesSettingsThatTheNodeCouldNotStartWith`.
+That first fix still let four things pass, as a developer (a model) found by following a lead: a new `name`, a `listen` that other machines can reach with no password,
+two ports on one address, and a gateway's certificate that cannot be read. A node's reload now makes the whole plan of a start. It binds no port, so it does not find one that another program has.
+
+**Tests.** `TestAReloadRefusesSettingsThatTheNodeCouldNotStartWith`, `TestAGatewaysReloadRefusesSettingsThatItCouldNotStartWith`.
 
 **Cost.** A reload looks up the name in `listen`, if it is one.

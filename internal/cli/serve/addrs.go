@@ -48,7 +48,17 @@ func (s *Settings) ports() (p ports, err error) {
 	}
 	// So that every node can be given the same list.
 	p.seeds = slices.DeleteFunc(p.seeds, func(seed string) bool { return seed == p.peers.advertise.String() })
-	return p, nil
+	return p, distinct(p.clients.listen, p.peers.listen, p.http.listen)
+}
+
+// distinct lets a reload, which binds nothing, refuse what a start would.
+func distinct(listens ...*net.TCPAddr) error {
+	for i, a := range listens {
+		if a != nil && a.Port != 0 && slices.ContainsFunc(listens[:i], func(b *net.TCPAddr) bool { return a.String() == b.String() }) {
+			return fmt.Errorf("two ports cannot both listen on %s", a)
+		}
+	}
+	return nil
 }
 
 // port fills in one port's addresses. A missing one lies offset above the client port's.

@@ -105,10 +105,7 @@ func (p *gatewayProcess) reload() error {
 	next.Declare(flags)
 	changed, err := p.memory.Reload(flags)
 	if err == nil {
-		err = next.check()
-	}
-	if err == nil {
-		_, err = next.ports()
+		err = next.checkStart()
 	}
 	if err == nil {
 		err = p.trust(next)

@@ -100,7 +100,22 @@ func (s *GatewaySettings) ports() (p gatewayPorts, err error) {
 		http, err = above(s.Listen, HTTPOffset, "http-listen")
 	}
 	p = gatewayPorts{resolve("listen", s.Listen), resolve("cluster-listen", s.ClusterListen), resolve("http-listen", http)}
-	return p, err
+	return p, cmp.Or(err, distinct(p.plain, p.cluster, p.http))
+}
+
+// checkStart returns why a gateway would not start with these settings, on free ports.
+func (s *GatewaySettings) checkStart() error {
+	if err := s.check(); err != nil {
+		return err
+	}
+	p, err := s.ports()
+	if err == nil {
+		_, err = s.users(p)
+	}
+	if err == nil {
+		_, err = s.clientTLS(slog.New(slog.DiscardHandler))
+	}
+	return err
 }
 
 // users refuses to let anyone in through a port that other machines can reach.

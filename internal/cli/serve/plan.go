@@ -23,22 +23,18 @@ type plan struct {
 	logLevel *slog.LevelVar
 }
 
-// checked returns what the settings make of the node, or why it cannot run with them.
-func (s *Settings) checked() (p ports, profile partmap.Profile, err error) {
+func (s *Settings) plan(version string, logTo io.Writer) (*plan, error) {
 	if err := s.Check(); err != nil {
-		return p, profile, err
+		return nil, err
 	}
 	if s.NodesPerMachine < 1 {
-		return p, profile, fmt.Errorf("--nodes-per-machine must be at least 1, not %d", s.NodesPerMachine)
+		return nil, fmt.Errorf("--nodes-per-machine must be at least 1, not %d", s.NodesPerMachine)
 	}
-	if p, err = s.ports(); err == nil {
-		profile, err = s.profile(&p)
+	ports, err := s.ports()
+	if err != nil {
+		return nil, err
 	}
-	return p, profile, err
-}
-
-func (s *Settings) plan(version string, logTo io.Writer) (*plan, error) {
-	ports, profile, err := s.checked()
+	profile, err := s.profile(&ports)
 	if err != nil {
 		return nil, err
 	}

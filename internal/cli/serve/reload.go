@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"slices"
@@ -75,11 +77,15 @@ func (r *reloader) reload(n runningNode) error {
 	s, flags := new(Settings), pflag.NewFlagSet("", pflag.ContinueOnError)
 	s.Declare(flags)
 	changed, err := r.memory.Reload(flags)
-	if err == nil {
-		_, _, err = s.checked()
-	}
 	if err != nil {
 		return err
+	}
+	restart, err := s.plan("", io.Discard)
+	if err != nil {
+		return err
+	}
+	if was, is := r.started.config.Name, restart.config.Name; is != was {
+		return fmt.Errorf("the node's name is %s, and cannot become %s", was, is)
 	}
 	next, err := s.credentials(&r.started.ports, r.log)
 	if err == nil {
