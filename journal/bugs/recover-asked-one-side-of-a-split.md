@@ -4,6 +4,7 @@
 
 **How it showed.** Seven nodes were split four to three, and one partition had all its copies on the small side. The tool could reach all seven.
 `recover` started that partition empty, and its keys were gone once the split healed. Given only an address on the small side, it advised starting empty nodes under the others' names.
+On a cluster with one copy, a node that had been started and was still loading its two million keys lost them in the same way.
 
 **Cause.** Only the nodes that the controller hears are asked for their copies. One that is cut off from it, or is still loading, counted as gone.
 
