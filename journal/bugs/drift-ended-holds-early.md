@@ -11,7 +11,8 @@ Keeping the clocks together at up to 5% had been [tried, and failed](clocks-out-
 
 The first version forgot the predecessor's lag on a copy that had only been filled, and so been sent no record. One of 600 fresh seeds showed that (`TestACopyThatWasOnlyFilledKeepsItsPredecessorsLag`).
 
-Another seed had a node made active 90 ms after its start, before any heartbeat had shown its predecessor's clock. Such a node goes by the last record alone, if it was sent that as a member (`TestAnActiveThatHasHadNoHeartbeatYetGoesByTheLastRecord`). Should that very record be held up on its way, lives grow by that delay, even past 250 ms.
+Another seed had a node made active 90 ms after its start, before any heartbeat had shown its predecessor's clock. Such a node goes by the last record alone, if it was sent that as a member (`TestAnActiveThatHasHadNoHeartbeatYetGoesByTheLastRecord`). Should that very record be held up on its way, lives grow by that delay, even past 250 ms (`TestKnownIssueALateRecordLengthensLivesOnAnActiveWithNoHeartbeat`).
+Bounding the delay by how long the copy has had a role was tried. That kept the 250 ms, but ended holds early after drift, since with no round trip a late record cannot be told from a slow clock. A late deadline does less harm, so it was dropped.
 
 **Tests.** `TestARoleChangeKeepsLifetimesHoweverFarClocksHaveDrifted`. Seeds with drift had been allowed a jump as large as the spread that the product's clocks showed. They are allowed none, unless all of a partition's members restarted.
 
@@ -19,6 +20,6 @@ Drift can also make the controller change the skew. A later snapshot then gives 
 Now it converts each branch's times by the skew of the map that began its epoch, and then allows no difference (`TestAnExpiryAfterACorrectionOfTheClocks`).
 
 **What is left.** After a restart of all members, time goes by the median of the nodes' clocks, and nothing in the log says how far the last active had drifted from that. With rates that differ by over 1% that can end a hold early.
-An active would have to log that distance as it grows, in a new kind of record, which was not tried: real clocks drift by under 0.05%. `TestARestartOfAllMembersAfterDriftEndsNoHoldEarly` shows it, and is expected to fail.
+An active would have to log that distance as it grows, in a new kind of record, which was not tried: real clocks drift by under 0.05%. `TestKnownIssueARestartAfterDriftEndsAHoldEarly` shows it.
 
 **Cost.** A branch record's `level` can be negative. Not measured.

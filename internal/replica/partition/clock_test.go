@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/testing/known"
 )
 
 // tell answers a script that only reads the time, and returns that in microseconds.
@@ -123,17 +124,29 @@ func TestACopyThatWasOnlyFilledKeepsItsPredecessorsLag(t *testing.T) {
 	}
 }
 
-func TestAnActiveThatHasHadNoHeartbeatYetGoesByTheLastRecord(t *testing.T) {
-	k, a, b, c, _ := start(t, 3)
-	b.aheadMs = 2000
-	k.writeLate(0, a, b, c)
+// jumpWithNoHeartbeat makes b the active, and returns how far that moves the partition's time from a's.
+func (k *cluster) jumpWithNoHeartbeat(a, b, c *node) (ms int64) {
 	k.epoch(partmap.Failover, set(b, c))
 	b.learn()
 	b.OpenEpoch(&partition.Tick{
 		Now: k.now, NowMs: b.nowMs(), Map: b.view,
 		Clock: func(partmap.Member, host.Instant) (partition.Span, bool) { return partition.Span{}, false },
 	})
-	if jump := b.LoggedMs() - a.nowMs(); jump > 1 || jump < -50 {
+	return b.LoggedMs() - a.nowMs()
+}
+
+func TestAnActiveThatHasHadNoHeartbeatYetGoesByTheLastRecord(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	b.aheadMs = 2000
+	k.writeLate(0, a, b, c)
+	if jump := k.jumpWithNoHeartbeat(a, b, c); jump > 1 || jump < -50 {
 		t.Errorf("the partition's time has jumped by %d ms", jump)
 	}
+}
+
+func TestKnownIssueALateRecordLengthensLivesOnAnActiveWithNoHeartbeat(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.writeLate(2*time.Second, a, b, c)
+	jump := k.jumpWithNoHeartbeat(a, b, c)
+	known.Issue(t, jump < -250, "the partition's time has jumped by %d ms", jump)
 }

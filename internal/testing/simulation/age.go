@@ -57,7 +57,7 @@ func (c *cluster) noteClocks() {
 }
 
 // mostJump is how far a partition's time may have jumped forward, in a run whose clocks drift. No change of active may
-// make it. A restart of all members can, which is an open bug: see TestARestartOfAllMembersAfterDriftEndsNoHoldEarly.
+// make it. A restart of all members can, which is an open bug: see TestKnownIssueARestartAfterDriftEndsAHoldEarly.
 func (c *cluster) mostJump() time.Duration {
 	if c.counts["epochs: recovery"]+c.counts["epochs: forced-recovery"] > 0 {
 		return c.world.Now() / 20

@@ -72,17 +72,3 @@ func TestARoleChangeKeepsLifetimesHoweverFarClocksHaveDrifted(t *testing.T) {
 		})
 	}
 }
-
-// This shows an open bug, and is expected to fail. Restarted nodes go by the median of their clocks, and nothing in
-// the log says how far the last active had drifted from that.
-func TestARestartOfAllMembersAfterDriftEndsNoHoldEarly(t *testing.T) {
-	var lost time.Duration
-	err := driftApart(newRun(1, nil), 0.976, 1.024, func(c *cluster) { lost = c.lifeLostIn(func() { c.restartWithClocks(0) }) })
-	if err != nil {
-		t.Fatal(err)
-	}
-	if lost > 250*ms {
-		t.Skipf("expected failure: the restart took %v off a key's life", lost)
-	}
-	t.Error("the bug no longer shows: make this an ordinary test, and remove mostJump")
-}
