@@ -30,6 +30,44 @@ func TestAFileThatTheWayBackHasWrittenToIsNotImportedAgain(t *testing.T) {
 	m.wantSame("after the import", m.contents(s.client), m.contents(m.baton(0)))
 }
 
+// A file from before the cutover does not show that a way back has begun since.
+func TestTheWayBackKeepsWhatAnImportReplaces(t *testing.T) {
+	m := newMove(t)
+	running, stopped := m.source(), m.source()
+	dump := filepath.Join(running.client.ConfigGet(m.ctx, "dir").Val()["dir"], "dump.rdb")
+	m.do(running.client, "SET cart old", "SAVE")
+	m.cli("import", dump)
+	following := m.following(wayBack("back", running.url))
+	byFile := untilNow([]string{"follow", "--position-file", filepath.Join(t.TempDir(), "positions"), "--from", "now", "--prefix", "order", "--redis", stopped.url})
+	m.cli(byFile...)
+	m.do(m.baton(0), "SET cart new", "SET order 1")
+	soon(t, "the changes", func() bool { return running.client.Get(m.ctx, "cart").Val() == "new" })
+	m.awaitKey(running.client, "order")
+	m.cli(byFile...)
+	had := m.contents(running.client)
+
+	m.cli("import", "--replace", dump)
+	following.fails("import --replace")
+	m.refuses("import --replace", byFile...)
+	m.refuses("import --replace", "follow", "--name", "anew", "--from", "snapshot", "--until", "now", "--redis", running.url)
+	m.restore(m.backUp()) // so only the ledger can tell
+	m.refuses("import --replace", untilNow(wayBack("back", running.url))...)
+	m.wantSame("after the refusals", m.contents(running.client), had)
+	if stopped.client.Get(m.ctx, "order").Val() != "1" {
+		t.Error("the way back that was stopped has deleted its key")
+	}
+
+	m.cli(untilNow(wayBack("back", running.url, "--mirror"))...)
+	m.do(m.baton(0), "SET later 1")
+	m.cli(untilNow(wayBack("back", running.url))...)
+	m.wantSame("with --mirror", m.contents(running.client), m.contents(m.baton(0)))
+
+	m.cli("import", "--replace", dump)
+	empty := m.source()
+	m.cli("follow", "--name", "all", "--from", "start", "--until", "now", "--redis", empty.url)
+	m.wantSame("after an earlier import", m.contents(empty.client), m.contents(m.baton(0)))
+}
+
 // FAILOVER takes the first replica that has acknowledged everything, and SHUTDOWN waits until all have.
 func TestTheSourceDoesNotFailOverToTheImport(t *testing.T) {
 	m := newMove(t)

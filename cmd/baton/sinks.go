@@ -35,7 +35,7 @@ func addSinkFlags(flags *pflag.FlagSet) *sinkFlags {
 	flags.BoolVar(&s.kafka.TLS, "kafka-tls", false, "use TLS to the brokers")
 	flags.StringVar(&s.kafka.SASL, "kafka-sasl", "", "log in as $BATON_KAFKA_USER with $BATON_KAFKA_PASSWORD: plain, scram-sha-256 or scram-sha-512")
 	flags.StringSliceVar(&s.redis, "redis", nil, "apply the changes to the Redis or Valkey of which these URLs name some servers")
-	flags.BoolVar(&s.mirror, "mirror", false, "with --redis, delete keys there that the cluster has lost or never had, rather than stop")
+	flags.BoolVar(&s.mirror, "mirror", false, "with --redis, delete keys there that the cluster has lost or never had, or that an import has replaced, rather than stop")
 	s.redisLogin = addRedisFlags(flags)
 	flags.IntVar(&s.batchBytes, "batch-bytes", follow.DefaultBatchBytes, "the most that a sink is sent at once, unless one transaction is larger")
 	return s

@@ -8,10 +8,8 @@
 
 **Fix.** The first pass over the files refuses one in which that key names this cluster's history. The key must then be deleted in Redis, which also voids the old way back's ledger.
 
-**What remains.** A file from before the way back began shows nothing. To a way back, the deletions of `--replace` are like an application's.
+A file from before the way back began shows nothing, and [has a fix of its own](older-file-emptied-redis.md).
 
 **Test.** `TestAFileThatTheWayBackHasWrittenToIsNotImportedAgain`.
 
 **Cost.** Such a file can be loaded only into a new cluster.
-
-`e2e/known/older_file_empties_redis.py` shows what is still open.

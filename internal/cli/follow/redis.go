@@ -137,6 +137,9 @@ func (r *redisSink) Close() {
 
 func (r *redisSink) Send(ctx context.Context, b Batch) error {
 	return r.connected(ctx, false, func() error {
+		if err := r.keepReplaced(b.Lines); err != nil {
+			return err
+		}
 		if err := r.review(ctx, b.Lines); err != nil {
 			return err
 		}

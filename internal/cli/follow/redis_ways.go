@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
@@ -45,6 +46,9 @@ type way struct {
 	Broken  bool             `json:"broken,omitempty"`
 	// Forks has the stream that each primary had forked from, when it was last listed.
 	Forks map[string]string `json:"forks,omitempty"`
+	// Replaced says that an import has deleted the cluster's keys since SinceMs, by the cluster's clock. See redis_replaced.go.
+	Replaced bool  `json:"replaced,omitempty"`
+	SinceMs  int64 `json:"since,omitempty"`
 }
 
 func (w *way) field() string { return fmt.Sprint(w.ID, ":", w.Database) }
@@ -167,6 +171,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 	known := slices.ContainsFunc(others, func(w *way) bool { return w.ID == r.id && r.ways[r.redis.Swap().Of(w.Database)] != nil })
 	inherits := upgraded && resumes && !known
 	afresh, changed := !resumes && opts.From == changes.Snapshot, map[string]*way{}
+	nowMs := time.Now().Add(r.cluster.lead).UnixMilli()
 	for database, w := range r.ways {
 		for _, rival := range others {
 			if rival.ID != r.id && rival.overlaps(w) {
@@ -179,15 +184,20 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			return errors.New("it does not know this name or position file, which has been used before. If it has been imported again since, " +
 				"run baton forget or take a new name. Else it has lost changes, or is another server: " + startAgain)
 		}
-		if listed[w.field()] != nil && !afresh {
+		if was := listed[w.field()]; was != nil && !afresh {
+			if was.Replaced && r.mirror {
+				was.Replaced, was.SinceMs, changed[w.field()] = false, nowMs, was
+			}
 			continue
 		}
 		changed[w.field()], w.Adopts, w.Evicted = w, opts.From == changes.Now || inherits, map[string]int64{}
-		w.Upgraded, w.Unscoped = upgraded, inherits
+		w.Upgraded, w.Unscoped, w.SinceMs = upgraded, inherits, nowMs
 		for _, p := range r.primaries {
 			w.list(p)
 		}
 		switch covering := slices.IndexFunc(others, func(v *way) bool { return v.covers(w) }); {
+		case covering >= 0 && !r.mirror && others[covering].Replaced:
+			err = errReplaced
 		case covering >= 0 && !r.mirror && others[covering].Foreign != nil:
 			err = errForeign(others[covering].Foreign)
 		case covering >= 0 && !r.mirror && len(others[covering].Unsearched) > 0:
@@ -238,6 +248,9 @@ func (r *redisSink) checkWays() error {
 		if w = listed[w.field()]; w == nil {
 			return errLost(asInAFailure)
 		}
+		if w.Replaced && !r.mirror {
+			return errReplaced
+		}
 		r.ways[database], r.unscoped[database], r.adopts = w, w.Unscoped, r.adopts || w.Adopts
 	}
 	broken := false
@@ -267,11 +280,14 @@ func (r *redisSink) checkWays() error {
 }
 
 // breakWays notes for later runs that Redis has evicted keys.
-func (r *redisSink) breakWays() error {
-	broken := map[string]*way{}
+func (r *redisSink) breakWays() error { return r.markWays(func(w *way) { w.Broken = true }) }
+
+func (r *redisSink) markWays(mark func(*way)) error {
+	marked := map[string]*way{}
 	for _, w := range r.ways {
-		w.Broken, broken[w.field()] = true, w
+		mark(w)
+		marked[w.field()] = w
 	}
-	_, err := r.writeWays(broken)
+	_, err := r.writeWays(marked)
 	return err
 }

@@ -93,7 +93,10 @@ func (j *job) prepare(ctx context.Context) error {
 		return err
 	}
 	if j.Replace {
-		return erase(c, databases, func(keyID) (bool, error) { return true, nil })
+		return eachKey(c, databases, func(_ int, key []byte) error {
+			c.AddReplacement(key)
+			return nil
+		})
 	}
 	for _, database := range databases {
 		c.Select(database)

@@ -105,11 +105,15 @@ func (s *shard) forget(covers func(database int) bool) {
 // erase asks doomed about each of the shard's keys in some databases, and deletes those that it names.
 func (s *shard) erase(covers func(database int) bool, doomed func(keyID) (bool, error)) error {
 	databases := slices.DeleteFunc(slices.Collect(maps.Keys(s.written)), func(n int) bool { return !covers(n) || s.misfit(n, []byte{}) != nil })
-	return erase(s.to, databases, func(key keyID) (bool, error) {
-		if !s.slots[resp.Slot([]byte(key.name))] {
-			return false, nil
+	return eachKey(s.to, databases, func(database int, key []byte) error {
+		if !s.slots[resp.Slot(key)] {
+			return nil
 		}
-		return doomed(key)
+		goes, err := doomed(keyID{database, string(key)})
+		if goes && err == nil {
+			s.to.Add("DEL", key)
+		}
+		return err
 	})
 }
 

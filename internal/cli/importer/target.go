@@ -124,15 +124,13 @@ func (t *target) checkWhole(ctx context.Context) error {
 	return nil
 }
 
-// erase deletes the keys that doomed names, until that fails. Unlike FLUSHALL, it needs no admin right.
-func erase(c *redisio.Conn, databases []int, doomed func(keyID) (bool, error)) error {
+// eachKey lets visit add commands about each key, until that fails. Unlike FLUSHALL, deleting so needs no admin right.
+func eachKey(c *redisio.Conn, databases []int, visit func(database int, key []byte) error) error {
 	for _, database := range databases {
 		if err := c.Scan(database, func(keys [][]byte) error {
 			for _, key := range keys {
-				if goes, err := doomed(keyID{database, string(key)}); err != nil {
+				if err := visit(database, key); err != nil {
 					return err
-				} else if goes {
-					c.Add("DEL", key)
 				}
 			}
 			return nil // the replies come with the next page
