@@ -52,6 +52,7 @@ func (h *httpSink) Send(ctx context.Context, b Batch) error {
 	if err != nil {
 		return backoff.Permanent(err)
 	}
+	request.GetBody = nil // else the transport repeats a request whose connection breaks, and the sender does not learn of that
 	request.Header.Set("Content-Type", "application/x-ndjson")
 	// A retry leaves out the lines of partitions that have been lost since, and another body needs another key.
 	request.Header.Set("Idempotency-Key", fmt.Sprintf(`"%s-%d-%d"`, h.run, b.Number, len(b.Lines)))

@@ -241,3 +241,21 @@ func TestAnEndpointNeverGetsTwoBodiesUnderOneKey(t *testing.T) {
 		t.Errorf("the keys are %s, %s and %s", first, same, less)
 	}
 }
+
+func TestAnEndpointGetsNoRepeatThatTheSenderDoesNotKnowOf(t *testing.T) {
+	var requests atomic.Int32
+	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if must(io.ReadAll(r.Body)); requests.Add(1) == 2 {
+			panic(http.ErrAbortHandler) // which closes the connection that the first had left open
+		}
+	}))
+	defer endpoint.Close()
+	sink, lines := must(NewHTTP(endpoint.URL, "")), []Line{{Text: []byte("a\n")}}
+	defer sink.Close()
+	if err := sink.Send(t.Context(), Batch{Number: 1, Lines: lines}); err != nil {
+		t.Fatal(err)
+	}
+	if err := sink.Send(t.Context(), Batch{Number: 2, Lines: lines}); err == nil || requests.Load() != 2 {
+		t.Errorf("got %v after %d requests", err, requests.Load())
+	}
+}
