@@ -179,6 +179,34 @@ func TestARunningWayBackNoticesAnEvictionJustBeforeARestart(t *testing.T) {
 	}
 }
 
+func TestTheWayBackNoticesAnEvictionThatAResetHides(t *testing.T) {
+	m := newMove(t)
+	for i, c := range []string{"stopped", "running", "running after an earlier reset"} {
+		s, prefix := m.source(), fmt.Sprint("cart", i, ":")
+		back := wayBack(fmt.Sprint("back", i), s.url, "--prefix", prefix)
+		m.cli(untilNow(back)...)
+		if m.do(m.baton(0), "SET "+prefix+"volatile 1 EX 3600"); c != "running" {
+			m.do(s.client, "CONFIG RESETSTAT")
+		}
+		m.fill(m.baton(0), prefix, 100, 1) // Redis lacks these only because it lags
+		m.cli(untilNow(back)...)
+		hide := func() {
+			m.evict(s, prefix+"volatile")
+			m.do(s.client, "CONFIG RESETSTAT")
+		}
+		if c == "stopped" {
+			hide()
+		} else {
+			following := m.following(back)
+			following.signal(syscall.SIGSTOP)
+			hide()
+			following.signal(syscall.SIGCONT)
+			following.fails("has lost changes")
+		}
+		m.refuses("has lost changes", untilNow(back)...)
+	}
+}
+
 // No search has come to the key. But the restore has changed nothing, so it cannot be one that was taken back.
 func TestTheWayBackKeepsAForeignKeyFromJustBeforeARestore(t *testing.T) {
 	m := newMove(t)

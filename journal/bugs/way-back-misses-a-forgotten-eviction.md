@@ -15,6 +15,6 @@ A third (a model) found two more ways. A failover and a failback left a known ru
 
 **Test.** `TestTheWayBackNoticesAnEvictionThatRedisHasForgotten`, `TestARunningWayBackNoticesAnEvictionJustBeforeARestart`, `TestTheWayBackHoldsOnlyNewEvictionsAgainstANewPrimary`, `TestTheWayBackNoticesAnEvictionBetweenAFailoverAndAFailback`, `TestAChangeThatIsSentAgainHidesNoEviction`.
 
-**What remains.** `CONFIG RESETSTAT` also clears the count, and the run id stays. So an eviction is missed if that comes before a way back has looked (`e2e/known/way_back_misses_a_reset_eviction.py`). If Redis lacks over a million keys of a database because it lags, only that many are judged.
+**What remains.** If Redis lacks over a million keys of a database because it lags, only that many are judged.
 
 **Cost.** A scan of the cluster after each restart or failover of Redis, which a new run waits for. Not measured.

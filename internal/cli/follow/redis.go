@@ -73,7 +73,9 @@ type redisSink struct {
 	adopts bool           // some of its ways do
 	places map[int]*place // by partition, as they were last verified or recorded
 
-	comparison       *comparison // the latest
+	comparison       *comparison      // the latest
+	recount          bool             // another is due, since Redis's counts have been reset
+	looks            map[string]int64 // by run id, of the primaries whose counts ever were
 	foreign, missing suspects
 	listed           chan suspects // of foreign keys, by the search in the background
 }
@@ -81,7 +83,7 @@ type redisSink struct {
 // NewRedis returns a Sink that applies the changes to a Redis or Valkey. It sets in opts what it needs of the streams.
 func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink, err error) {
 	r := &redisSink{mirror: opts.Mirror, run: rand.Text()[:8], markers: map[group]*marker{}, places: map[int]*place{}}
-	r.redisLinks, r.ways = &redisLinks{redis: redis}, map[int]*way{}
+	r.redisLinks, r.ways, r.looks = &redisLinks{redis: redis}, map[int]*way{}, map[string]int64{}
 	if swap := redis.Swap(); swap.Only {
 		if slices.ContainsFunc(opts.Databases, func(n int) bool { return n != swap.Database }) {
 			return nil, errors.New("--as-database chooses the database, so it takes no --database")

@@ -18,6 +18,8 @@ import (
 // Redis counts its evictions, but forgets them in a restart or a failover. So the ways list a primary
 // only once a comparison has looked in Redis for every key of the cluster. A run that starts
 // with an unlisted one waits for that, and a run that meets one later goes on meanwhile.
+//
+// CONFIG RESETSTAT clears the count too. Redis does not say when that was, so from then on each run compares in the background.
 
 type comparison struct {
 	primaries redisio.Primaries // as they were when it began
@@ -61,6 +63,20 @@ func (r *redisSink) hasEvicted(w *way, runID string, count int64) bool {
 	return (known || w.Partial) && count != 0 && count != before // CONFIG RESETSTAT counts from 0 again
 }
 
+// noteResets comes after the primary's count of evictions has been read.
+func (r *redisSink) noteResets(c *redisio.Conn, runID string) error {
+	c.Add("COMMAND", []byte("COUNT"))
+	c.Add("INFO", []byte("commandstats"))
+	_, refused := c.Replies(1)
+	reply, _ := c.Replies(1) // not every server has these
+	if stats := redisio.ParseInfo(reply); stats.EverReset() {
+		was, seen := r.looks[runID]
+		r.looks[runID] = stats.Looks()
+		r.recount = r.recount || !seen || refused == nil && 0 < stats.Looks() && stats.Looks() <= was
+	}
+	return c.Err()
+}
+
 // compare sees to it that the present primaries are compared, and reports whether they have been. Its suspects are then in r.missing.
 func (r *redisSink) compare(ctx context.Context, wait bool) (done bool, _ error) {
 	if c := r.comparison; c == nil || !c.of.listsAll(r.primaries) {
@@ -83,8 +99,8 @@ func (r *redisSink) compare(ctx context.Context, wait bool) (done bool, _ error)
 		return false, nil
 	}
 	if c.err != nil {
-		r.comparison = nil
-		return false, fmt.Errorf("it has restarted or failed over, and its keys could not be compared: %w", c.err)
+		r.comparison, r.recount = nil, true
+		return false, fmt.Errorf("it has restarted, failed over or reset its counts, and its keys could not be compared: %w", c.err)
 	}
 	r.missing = c.found
 	return true, nil
@@ -96,7 +112,7 @@ func (r *redisSink) startComparison(hurry bool) {
 	}
 	ctx, stop := context.WithCancel(r.life)
 	c, s := &comparison{primaries: slices.Clone(r.primaries), stop: stop, done: make(chan struct{})}, r.apart()
-	r.comparison, r.missing = c, nil
+	r.comparison, r.missing, r.recount = c, nil, false
 	for _, p := range r.primaries {
 		c.of.list(p)
 	}

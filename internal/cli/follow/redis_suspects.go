@@ -214,6 +214,9 @@ func (r *redisSink) judgeAll(ctx context.Context, stands map[int]stand, last boo
 		maps.Copy(r.foreign, found)
 	default:
 	}
+	if underWay := r.comparison != nil && r.missing == nil; r.recount && (last || !underWay) {
+		r.startComparison(last)
+	}
 	compared, err := r.compare(ctx, last)
 	if err != nil {
 		return err

@@ -229,7 +229,9 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 	if err != nil {
 		return err
 	}
-	return r.checkWays()
+	err = r.checkWays()
+	r.recount = r.recount && known && !afresh // a new way has had nothing to lose
+	return err
 }
 
 // checkWays fails if the sink's ways have been lost or taken over, or Redis has evicted keys since they began.
@@ -259,6 +261,9 @@ func (r *redisSink) checkWays() error {
 		info := redisio.ParseInfo(reply)
 		if err == nil && info["role"] != "master" {
 			err = fmt.Errorf("%s is no longer a primary", c.Addr)
+		}
+		if err == nil {
+			err = r.noteResets(c, info["run_id"])
 		}
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -64,19 +63,14 @@ func (l *lane) finish() {
 
 // A tally is what a look at the source's counts of commands has shown.
 type tally struct {
-	flushes int64
-	// looks counts a command that each look sends and applications do not. Unless it has risen, the counts have been reset.
-	looks int64
+	flushes, looks int64
 }
 
 // noTally differs from any other.
 var noTally = tally{flushes: -1}
 
 func tallyOf(stats redisio.Info) tally {
-	return tally{
-		flushes: stats.Calls("flushall") + stats.Calls("flushdb"),
-		looks:   cmp.Or(stats.Calls("command|count"), stats.Calls("command")), // Redis 6 counts no subcommands
-	}
+	return tally{flushes: stats.Calls("flushall") + stats.Calls("flushdb"), looks: stats.Looks()}
 }
 
 func (s *shard) askStanding() {

@@ -282,6 +282,14 @@ func (i Info) Calls(command string) int64 {
 	return pairs(strings.Split(i["cmdstat_"+command], ","), "=").Int("calls")
 }
 
+// Looks counts the runs of COMMAND COUNT, which applications do not send. Unless it has risen after one, the counts have been reset.
+func (i Info) Looks() int64 {
+	return cmp.Or(i.Calls("command|count"), i.Calls("command")) // Redis 6 counts no subcommands
+}
+
+// EverReset reports whether the counts may have been reset since the server started. The reset counts itself.
+func (i Info) EverReset() bool { return i.Calls("config|resetstat")+i.Calls("config") > 0 }
+
 func pairs(list []string, separator string) Info {
 	info := Info{}
 	for _, pair := range list {

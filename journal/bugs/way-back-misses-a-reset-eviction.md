@@ -1,0 +1,14 @@
+# The way back missed an eviction that `CONFIG RESETSTAT` had hidden
+
+**Found by** the author of [the comparison after a restart](way-back-misses-a-forgotten-eviction.md), as a limit (a model).
+
+**How it showed.** Redis evicted a key while no way back looked, and its counts were reset. The next run exited with 0.
+
+**Cause.** Only a new primary started a comparison, and a reset leaves the run id as it is.
+
+**Fix.** A reset counts itself among the commands, so a run can see that there has been one, though not when. Every run but a way's first then compares, in the background.
+A running one notices a further reset [as the import does](import-misses-a-flush-after-resetstat.md), and compares again.
+
+**Test.** `TestTheWayBackNoticesAnEvictionThatAResetHides`.
+
+**Cost.** Once a Redis has been reset, and until it restarts, each run scans the cluster at up to 100,000 keys a second, and `--until now` waits for that. Redis 6 counts all of `CONFIG` together, so there any use of it has this cost.
