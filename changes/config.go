@@ -26,6 +26,8 @@ type Config struct {
 	TLS      *tls.Config // nil for plain TCP
 	// CurrentTLS, if set, gives each new connection its configuration in place of TLS, so that authorities can be rotated.
 	CurrentTLS func() *tls.Config
+	// CurrentPassword, if set, likewise replaces Password.
+	CurrentPassword func() string
 	// Cluster, if set, is the id of the only cluster to follow. Otherwise that is the one that Addrs
 	// agree on, and later a restore that replaces it.
 	Cluster string

@@ -181,7 +181,7 @@ func (r *router) leaveCluster() {
 func (c *Config) dial(ctx context.Context, addr string) (*client.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
-	conn, err := client.Dial(ctx, addr, client.Login{User: c.User, Password: c.Password, TLS: c.TLS, CurrentTLS: c.CurrentTLS})
+	conn, err := client.Dial(ctx, addr, client.Login{User: c.User, Password: c.Password, TLS: c.TLS, CurrentTLS: c.CurrentTLS, CurrentPassword: c.CurrentPassword})
 	return conn, silent(addr, err)
 }
 

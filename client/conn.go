@@ -23,6 +23,8 @@ type Login struct {
 	TLS      *tls.Config // nil for plain TCP
 	// CurrentTLS, if set, gives each new connection its configuration in place of TLS, so that authorities can be rotated.
 	CurrentTLS func() *tls.Config
+	// CurrentPassword, if set, likewise replaces Password.
+	CurrentPassword func() string
 }
 
 // A Conn is a connection to a node, logged in. Use Call for one command at a time. To pipeline,
@@ -46,6 +48,9 @@ func Dial(ctx context.Context, addr string, login Login) (*Conn, error) {
 	c := &Conn{Conn: socket, socket: socket, RoundTrip: time.Since(began)}
 	if login.CurrentTLS != nil {
 		login.TLS = login.CurrentTLS()
+	}
+	if login.CurrentPassword != nil {
+		login.Password = login.CurrentPassword()
 	}
 	if login.TLS != nil {
 		err = c.secure(ctx, addr, login.TLS.Clone())

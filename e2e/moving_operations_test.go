@@ -12,6 +12,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/testing/testcluster"
 )
 
 func TestAFileThatTheWayBackHasWrittenToIsNotImportedAgain(t *testing.T) {
@@ -123,6 +126,40 @@ func TestTheImportAndTheWayBackOutlastTheirFirstNodes(t *testing.T) {
 	m.do(m.baton(0), "RPUSH hold b")
 	soon(t, "the copy", func() bool { return to.client.LLen(m.ctx, "hold").Val() == 2 })
 	m.must(following.stop())
+}
+
+func TestTheImportAndTheWayBackOutlastTheirPasswords(t *testing.T) {
+	f := settingsFolder{t, t.TempDir()}
+	users := func(lines ...string) string { return f.write("users", append(lines, "default all other")...) }
+	m := &move{depot: newDepot(t, testcluster.Options{
+		Nodes: 1, Partitions: 4, Flags: []string{"--users-file", users("mover data,streams old")}, Login: client.Options{Password: "other"},
+	})}
+	from, to, app := m.source(), m.source(), m.dial(m.Node(0).Addr, "other", 0)
+	login := []string{"--user", "mover", "--password-file", f.write("password", "old"), "--redis-password-file", f.write("redis", "old")}
+	inBoth := func(commands ...string) { m.do(from.client, commands...); m.do(to.client, commands...) }
+	inBoth("ACL SETUSER mover on >old ~* +@all")
+	importing := m.start(append([]string{"import", "redis://mover@" + from.Addr}, login...)...)
+	following := m.following(wayBack("back", "redis://mover@"+to.Addr, login...))
+	importing.await("msg=following")
+	m.do(from.client, "RPUSH jobs a")
+	m.awaitKey(to.client, "jobs")
+
+	users("mover data,streams old", "mover data,streams new")
+	reload(t, "msg=reloaded", m.Node(0))
+	f.write("password", "new")
+	users("mover data,streams new")
+	reload(t, "msg=reloaded", m.Node(0))
+	m.do(from.client, "RPUSH jobs b")
+	soon(t, "the write after the cluster's rotation", func() bool { return to.client.LLen(m.ctx, "jobs").Val() == 2 })
+
+	inBoth("ACL SETUSER mover >new")
+	f.write("redis", "new")
+	inBoth("ACL SETUSER mover <old", "CLIENT KILL USER mover")
+	m.do(from.client, "RPUSH jobs c")
+	soon(t, "the write after Redis's rotation", func() bool { return to.client.LLen(m.ctx, "jobs").Val() == 3 })
+	m.must(importing.stop())
+	m.must(following.stop())
+	m.wantSame("after the import", m.contents(from.client), m.contents(app))
 }
 
 func TestTheWayBackEditsTheMiddleOfAListInPlace(t *testing.T) {

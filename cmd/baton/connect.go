@@ -48,7 +48,7 @@ func (c *connection) options() (client.Options, error) {
 		}
 	}
 	password, err := settings.Secret("password", c.passwordFile)
-	options := client.Options{Addrs: c.addrs, User: c.user, Password: password}
+	options := client.Options{Addrs: c.addrs, User: c.user, Password: password, CurrentPassword: rereadSecret("password", c.passwordFile, password)}
 	if err == nil && (c.tls || c.tlsCA != "") {
 		read := func() (*tls.Config, error) { return auth.ClientTLS(c.tlsCA.String()) }
 		options.TLS, err = read()

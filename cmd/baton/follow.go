@@ -90,7 +90,7 @@ With --redis it keeps a Redis or Valkey equal to the cluster, as a way back.`,
 // reach tells a consumer how to reach the cluster, and where to report that it cannot.
 func reach(cfg *changes.Config, login client.Options, cmd *cobra.Command) {
 	cfg.Addrs, cfg.User, cfg.Password, cfg.TLS = login.Addrs, login.User, login.Password, login.TLS
-	cfg.CurrentTLS = login.CurrentTLS
+	cfg.CurrentTLS, cfg.CurrentPassword = login.CurrentTLS, login.CurrentPassword
 	cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 }
 

@@ -150,7 +150,8 @@ func (f *redisFlags) open(urls []string) (*redisio.Redis, error) {
 		return nil, errors.New("give the URL of a server")
 	}
 	login := client.Login{User: first.User.Username()}
-	switch login.Password, err = settings.Secret("redis-password", f.passwordFile); {
+	login.Password, err = settings.Secret("redis-password", f.passwordFile)
+	switch login.CurrentPassword = rereadSecret("redis-password", f.passwordFile, login.Password); {
 	case err != nil:
 	case first.Scheme == "rediss":
 		read := func() (*tls.Config, error) {

@@ -43,10 +43,16 @@ func (r Refusal) Error() string { return string(r) }
 
 // Options say how to reach a cluster.
 type Options struct {
-	Addrs          []string // client addresses of some of its nodes
-	User, Password string
-	TLS            *tls.Config        // nil for plain TCP
-	CurrentTLS     func() *tls.Config // if set, replaces TLS for each new connection
+	Addrs           []string // client addresses of some of its nodes
+	User, Password  string
+	TLS             *tls.Config        // nil for plain TCP
+	CurrentTLS      func() *tls.Config // if set, replaces TLS for each new connection
+	CurrentPassword func() string      // likewise
+}
+
+// Login returns all but the addresses.
+func (o Options) Login() public.Login {
+	return public.Login{User: o.User, Password: o.Password, TLS: o.TLS, CurrentTLS: o.CurrentTLS, CurrentPassword: o.CurrentPassword}
 }
 
 // Client holds no connection between requests. It is safe for concurrent use.

@@ -33,7 +33,7 @@ func (c *Client) Dial(ctx context.Context, addr string) (*Conn, error) {
 func (c *Client) connect(ctx context.Context, addr string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	conn, err := public.Dial(ctx, addr, public.Login{User: c.options.User, Password: c.options.Password, TLS: c.options.TLS, CurrentTLS: c.options.CurrentTLS})
+	conn, err := public.Dial(ctx, addr, c.options.Login())
 	if err != nil {
 		return nil, explain(err)
 	}

@@ -34,11 +34,12 @@ type clusterReader struct {
 }
 
 func newClusterReader(ctx context.Context, cfg *changes.Config) (*clusterReader, error) {
-	seeds, err := client.New(client.Options{Addrs: cfg.Addrs, User: cfg.User, Password: cfg.Password, TLS: cfg.TLS, CurrentTLS: cfg.CurrentTLS}).OneCluster(ctx, client.IdentityPatience)
+	options := client.Options{Addrs: cfg.Addrs, User: cfg.User, Password: cfg.Password, TLS: cfg.TLS, CurrentTLS: cfg.CurrentTLS, CurrentPassword: cfg.CurrentPassword}
+	seeds, err := client.New(options).OneCluster(ctx, client.IdentityPatience)
 	if err != nil {
 		return nil, err
 	}
-	r := &clusterReader{login: public.Login{User: cfg.User, Password: cfg.Password, TLS: cfg.TLS, CurrentTLS: cfg.CurrentTLS}}
+	r := &clusterReader{login: options.Login()}
 	if err := r.refresh(ctx, seeds.StatusOfAllDatabases); err != nil {
 		return nil, err
 	}

@@ -65,7 +65,7 @@ func openTarget(ctx context.Context, opts Options) (*target, error) {
 	}()
 	t.addr = port.Addr().String()
 	t.gateway, err = gateway.Start(host, gateway.Config{
-		Nodes: seeds.Addrs(), Users: func() auth.Users { return users }, Timeout: outage,
+		Nodes: seeds.Addrs(), Users: func() auth.Users { return users }, LinkPassword: cluster.CurrentPassword, Timeout: outage,
 		Workers: min(runtime.GOMAXPROCS(0)/3, lanes), BufferBytes: 1 << 40,
 	}, port, nil)
 	if err != nil {

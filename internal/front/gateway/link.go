@@ -48,9 +48,10 @@ type link struct {
 	redial   time.Duration
 	trouble  error // why it last failed, if it has not been up since
 
-	socket  *loop.Socket // nil while it is down
-	out     outbox
-	touched bool
+	socket       *loop.Socket // nil while it is down
+	out          outbox
+	touched      bool
+	loggedInWith string // a password
 	// greeted says that the node has taken the login, identified that it is of the gateway's cluster,
 	// and up that it has also answered the request for its map.
 	up, greeted, identified bool
@@ -121,11 +122,18 @@ func (l *link) greet(conn host.Conn, err error, began host.Instant) {
 		return
 	}
 	hello := []string{"HELLO", "3", "SETNAME", "gateway"}
-	if who := l.account.login; who.password != "" {
-		hello = append(hello, "AUTH", who.user, who.password)
+	if l.loggedInWith = l.account.linkPassword(); l.loggedInWith != "" {
+		hello = append(hello, "AUTH", l.account.user, l.loggedInWith)
 	}
 	l.command(hello...)
 	l.follow()
+}
+
+func (a *account) linkPassword() string {
+	if a.cfg.LinkPassword != nil {
+		return a.cfg.LinkPassword()
+	}
+	return a.password
 }
 
 // hurry dials a link that is down without waiting out its pause.
@@ -350,6 +358,8 @@ func (l *link) hear(input []byte) (n int, err error) {
 		if err = l.account.learn(l, reply); err == nil {
 			l.comeUp()
 		}
+	case string(reply) == once.Revoked && l.loggedInWith != l.account.linkPassword():
+		err = errors.New("its password has been replaced")
 	case string(reply) == once.Revoked:
 		l.account.dismiss()
 	case first.Kind == '>' && l.account.listener.take(l, reply):
