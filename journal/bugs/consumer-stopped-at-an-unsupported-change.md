@@ -10,6 +10,7 @@
 
 **What remains.** A consumer that takes a whole bitmap for each bit can be slower than the writers. It falls behind like any slow consumer, and gets a snapshot once its place is trimmed.
 No server can avoid that. Promise P2 gives a consumer every change, and without `overwrite` the only op that can carry one is a `put` of the whole string. Leaving out the puts that a later one replaces would make gaps in the stream.
+Sending a `touch` in their place, as is done inside one transaction, would give positions at which the sink holds a state that never was. `e2e/known/whole_bitmap_for_each_bit.py` shows the size.
 
 **Test.** `TestASnapshotPassesOverAChangeThatHasNoSubstitute` (which used to require the error), `TestAStringIsRecalledFromItsPutWithoutTheHistoryBeforeThat`, `TestAStringIsNotForgottenWhileItsHistoryIsFetched`, `TestABatchThatTakesLongerThanASilenceArrivesInTheEnd`.
 

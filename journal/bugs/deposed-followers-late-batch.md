@@ -14,4 +14,4 @@ Kafka and HTTP are the receiver's. The late lines are ones that the next owner s
 
 **What protects a sink.** Every line has its owner's token, and the manual has a sink ignore a token below the partition's highest. That rule had one hole, [a token that a restore made good again](names-after-a-restore.md), which is closed.
 
-**Test.** `TestABrokenSinkLosesItsPartitionsAndDoesNotSendThemLate` covers what the sender can do. `TestASinkThatFollowsTheManualEndsEqualToTheCluster` gives a sink such a batch.
+**Test.** `TestABrokenSinkLosesItsPartitionsAndDoesNotSendThemLate` covers what the sender can do. `TestASinkThatFollowsTheManualEndsEqualToTheCluster` gives a sink such a batch, and `e2e/known/deposed_followers_late_batch.py` shows one at an endpoint that ignores tokens.
