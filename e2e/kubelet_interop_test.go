@@ -75,17 +75,20 @@ func startKubernetes(t *testing.T) *kubernetes {
 	k := &kubernetes{t: t, dir: t.TempDir(), binary: succeeds(testcluster.Build(false, ""))(t), pods: map[string]*pod{}, subnet: 1 + rand.IntN(250)}
 	port, files := testcluster.FreePort(t, 3), settingsFolder{t, k.dir}
 	etcd, peers := fmt.Sprint("http://127.0.0.1:", port), fmt.Sprint("http://127.0.0.1:", port+1)
-	config := files.write("kubeconfig", "apiVersion: v1", "kind: Config", "current-context: test",
-		fmt.Sprintf("clusters: [{name: test, cluster: {server: 'https://127.0.0.1:%d', certificate-authority: certs/apiserver.crt}}]", port+2),
-		"users: [{name: test, user: {token: test}}]", "contexts: [{name: test, context: {cluster: test, user: test, namespace: shop}}]")
-	k.env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + k.dir, "KUBECONFIG=" + config}
+	configOf := func(token string) string {
+		return files.write(token+".kubeconfig", "apiVersion: v1", "kind: Config", "current-context: test",
+			fmt.Sprintf("clusters: [{name: test, cluster: {server: 'https://127.0.0.1:%d', certificate-authority: certs/apiserver.crt}}]", port+2),
+			"users: [{name: test, user: {token: "+token+"}}]", "contexts: [{name: test, context: {cluster: test, user: test, namespace: shop}}]")
+	}
+	tokens := files.write("tokens", "test,test,test,system:masters", "manager,system:kube-controller-manager,manager,system:masters")
+	k.env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + k.dir, "KUBECONFIG=" + configOf("test")}
 	shellIn(t, k.dir, "openssl genrsa -out accounts.key 2048")
 	k.daemon("etcd", "--data-dir=etcd/data", "--listen-client-urls="+etcd, "--advertise-client-urls="+etcd, "--listen-peer-urls="+peers)
 	k.daemon("kube-apiserver", "--etcd-servers="+etcd, "--bind-address=127.0.0.1", "--advertise-address=127.0.0.1", fmt.Sprint("--secure-port=", port+2),
-		"--endpoint-reconciler-type=none", "--cert-dir=certs", "--token-auth-file="+files.write("tokens", "test,test,test,system:masters"),
+		"--endpoint-reconciler-type=none", "--cert-dir=certs", "--token-auth-file="+tokens,
 		"--service-account-issuer=test", "--service-account-key-file=accounts.key", "--service-account-signing-key-file=accounts.key")
 	k.await("the API server", func() bool { _, err := k.try("", "get", "--raw", "/readyz"); return err == nil })
-	k.daemon("kube-controller-manager", "--kubeconfig="+config, "--secure-port=0", "--leader-elect=false",
+	k.daemon("kube-controller-manager", "--kubeconfig="+configOf("manager"), "--secure-port=0", "--leader-elect=false",
 		"--controllers=statefulset,disruption,deployment,replicaset,serviceaccount")
 	k.kubectl("create", "namespace", "shop")
 	k.kubectl("label", "namespace", "shop", "pod-security.kubernetes.io/enforce=restricted")
@@ -258,12 +261,17 @@ func (k *kubernetes) probe(p *pod) {
 		k.t.Fatalf("%s fails its liveness probe", p.Metadata.Name)
 	}
 	if ready := k.passes(p, p.baton().ReadinessProbe); p.ready == nil || *p.ready != ready {
-		status := map[bool]string{true: "True", false: "False"}[ready]
-		if _, err := k.try("", "patch", "pod", p.Metadata.Name, "--subresource=status", "--type=merge", "-p", fmt.Sprintf(
-			`{"metadata":{"uid":%q},"status":{"phase":"Running","conditions":[{"type":"Ready","status":%q}]}}`, p.Metadata.UID, status)); err == nil {
+		if k.report(p, ready) == nil {
 			p.ready = &ready // else it has just been deleted
 		}
 	}
+}
+
+func (k *kubernetes) report(p *pod, ready bool) error {
+	status := map[bool]string{true: "True", false: "False"}[ready]
+	_, err := k.try("", "patch", "pod", p.Metadata.Name, "--subresource=status", "--type=merge", "-p", fmt.Sprintf(
+		`{"metadata":{"uid":%q},"status":{"phase":"Running","conditions":[{"type":"Ready","status":%q}]}}`, p.Metadata.UID, status))
+	return err
 }
 
 // exec is kubectl exec.

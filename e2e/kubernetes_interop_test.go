@@ -128,3 +128,34 @@ func TestTheKubernetesManifests(t *testing.T) {
 		}
 	}
 }
+
+func TestARolloutWaitsForAPodThatIsDown(t *testing.T) {
+	const refusal = "another Baton pod is not ready"
+	k := startKubernetes(t)
+	k.kubectl("apply", "-f", "../packaging/kubernetes/cluster.yaml", "-f", "../packaging/kubernetes/rollout.yaml")
+	var pods struct{ Items []*pod }
+	k.await("the pods", func() bool { k.get(&pods, "pods"); return len(pods.Items) == 4 })
+	for i, p := range pods.Items {
+		noError(t, k.report(p, i > 0))
+	}
+	remains := func(i int) bool {
+		return strings.Contains(k.kubectl("get", "pods", "-o=jsonpath={.items[*].metadata.uid}"), pods.Items[i].Metadata.UID)
+	}
+	k.await("the policy to take effect", func() bool {
+		_, err := k.try("", "delete", "pod", "baton-3", "--dry-run=server", "--as=system:kube-controller-manager", "--as-group=system:masters")
+		return err != nil && strings.Contains(err.Error(), refusal)
+	})
+	k.kubectl("delete", "pod", "baton-3", "--dry-run=server") // as an operator still may
+
+	k.kubectl("rollout", "restart", "statefulset", "baton")
+	k.await("the rollout to begin", func() bool { return strings.Contains(k.kubectl("get", "events"), refusal) || !remains(3) })
+	if !remains(3) {
+		t.Fatal("a second pod has been deleted")
+	}
+	k.kubectl("scale", "--replicas=3", "statefulset/baton")
+	if k.await("the spare pod to go", func() bool { return !remains(3) }); !remains(2) {
+		t.Fatal("a second pod of three has been deleted")
+	}
+	noError(t, k.report(pods.Items[0], true))
+	k.await("the rollout to go on", func() bool { return !remains(2) })
+}
