@@ -6,7 +6,7 @@
 
 **Cause.** A message's home is in general another partition, so it is a second write, made by the gateway or node that holds the client's connection.
 
-A node that answers `UNKNOWN`, which it does after 1 s without its replicas, also drops the mail. An independent tester of the core (a model) showed that with a cut of 1.4 s, and `e2e/known/doubtful_transaction_without_message.py` does with a pause. A gateway goes on asking for such a write's fate, and posts late. A node's own clients have no numbered writes to ask after, and no fix was tried for them.
+A node that lives on [posts late](doubtful-transaction-lost-its-messages.md) what it had to answer `UNKNOWN`, as a gateway does.
 
 ## What was built, and not kept
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
 )
 
 // A full disk can hold a request up for long, though most reads need no room. So the node refuses such a request at
@@ -31,7 +32,7 @@ func (q *queue) letReadsPass(quickOnly bool) {
 	if q.lackRoom = nil; q.reads == 0 || q.flying > 0 {
 		return
 	}
-	stuck, held, inDoubt := q.head, map[*client]bool{}, map[*mailOrder]bool{}
+	stuck, held, inDoubt := q.head, map[*client]bool{}, map[*pubsub.Order]bool{}
 	for next := stuck; next != nil; {
 		r := next
 		next = r.after

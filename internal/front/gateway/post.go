@@ -116,7 +116,7 @@ func (a *account) takeMail(r *request, reply []byte) {
 	mail, reply := pubsub.Detach(bytes.Clone(reply))
 	c := r.client
 	if c == nil {
-		mail = r.order.admitLate(mail, r.place)
+		mail = r.order.AdmitLate(mail, r.place)
 		a.recycle(r)
 		a.post(mail, true, func([]byte) {})
 		return
@@ -124,6 +124,14 @@ func (a *account) takeMail(r *request, reply []byte) {
 	r.sending = &sending{mail, reply}
 	c.unposted++
 	c.postMail()
+}
+
+// giveUp makes the empty write that stands for one of the client's remember its place.
+func (c *client) giveUp(empty *request) {
+	if c.mailOrder == nil {
+		c.mailOrder = &pubsub.Order{}
+	}
+	empty.order, empty.place = c.mailOrder, c.mailOrder.Doubt()
 }
 
 // postMail posts the client's mail, up to the first request that a node has yet to answer.
@@ -143,7 +151,7 @@ func (c *client) postMail() {
 		if s.mail, c.lastPosted, c.unposted = nil, r, c.unposted-1; c.gone && s.reply == nil {
 			continue // nothing starts for a client that has gone
 		}
-		c.mailOrder.note(mail)
+		c.mailOrder.Note(mail)
 		c.account.post(mail, s.reply != nil, func(outcome []byte) {
 			if r.sending == s {
 				c.endSending(r, &outcome)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -33,7 +34,7 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 			}
 			a := newAccount(w, login{})
 			q := &queue{account: a, link: &link{account: a, up: true}, id: 7, floor: 1, nextNumber: 1, numberedAt: w.now}
-			senders := map[rune]*mailOrder{'a': {}, 'b': {}}
+			senders := map[rune]*pubsub.Order{'a': {}, 'b': {}}
 			for _, who := range "aaab" {
 				q.add(&request{verb: once.Write, buf: []byte{byte(who)}, order: senders[who], followsSlow: who == 'a'})
 			}
@@ -61,7 +62,7 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 }
 
 func TestOnlyTheClientWhoseRequestWasHandedBackYields(t *testing.T) {
-	q, senders := &queue{}, map[rune]*mailOrder{'a': {}, 'b': {}, 'c': {}}
+	q, senders := &queue{}, map[rune]*pubsub.Order{'a': {}, 'b': {}, 'c': {}}
 	for _, who := range "aabbbac" {
 		q.insert(&request{verb: once.Write, buf: []byte{byte(who)}, order: senders[who]}, nil)
 	}

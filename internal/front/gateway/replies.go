@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -41,7 +42,7 @@ type replies struct {
 	// unposted counts the requests whose mail is waiting. They all follow lastPosted, unless that is nil.
 	unposted   int
 	lastPosted *request
-	mailOrder  *mailOrder // nil until a write is given up on
+	mailOrder  *pubsub.Order // nil until a write is given up on
 	// batchEnded says that the output has the last reply to some commands that came together.
 	batchEnded bool
 	// doubts says that a write has been answered UNKNOWN. It lasts until the first write after a WAIT.

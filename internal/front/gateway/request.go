@@ -6,6 +6,7 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/host"
 )
@@ -59,7 +60,7 @@ type request struct {
 	sending *sending
 	post    *post
 	// A write that was given up on has its client's order, and its place in that, in case its reply has mail.
-	order *mailOrder
+	order *pubsub.Order
 	place uint64
 }
 
@@ -74,7 +75,7 @@ func (w *worker) newRequest(verb once.Verb) (r *request) {
 }
 
 func (w *worker) recycle(r *request) {
-	r.order.settle()
+	r.order.Settle()
 	buf := r.buf[:0]
 	if cap(buf) > keptRequestBytes {
 		buf = nil

@@ -73,6 +73,7 @@ func (x *executor) takeMail(j *job, t *partition.Txn, out *[]byte, start int, er
 type outgoing struct {
 	mailed       bool // some may have mail
 	postingBytes int
+	late         *lateMail
 }
 
 // posting is the mail of a held reply.
@@ -177,10 +178,16 @@ func (s *session) post(p *posting) {
 		task.Post()
 	}
 	p.mail = nil
-	if c, err := s.startCourier(); err != nil {
+	s.late.makeWay(mail)
+	s.postHome(mail, p.reply != nil, done)
+}
+
+// postHome gives mail to the node's courier.
+func (srv *Server) postHome(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
+	if c, err := srv.startCourier(); err != nil {
 		done([]byte("-ERR " + err.Error() + "\r\n"))
 	} else {
-		c.Post(mail, p.reply != nil, done)
+		c.Post(mail, owed, done)
 	}
 }
 

@@ -176,6 +176,7 @@ func (s *session) settle(h *heldReply, now host.Instant) bool {
 	case h.changed() && v.Outcome != partition.Lost:
 		s.worker.unknowns.Add(1)
 		s.wroteTo(0)
+		s.keepMail(h)
 		w.Error(errUnknown)
 	case h.watched:
 		s.worker.refusals.Add(1)

@@ -306,8 +306,9 @@ func (s *session) close() {
 }
 
 func (s *session) cleanUp() {
-	for i := range s.held {
-		s.held[i].conclude(false)
+	for ; s.holding(); s.head++ {
+		s.keepMail(&s.held[s.head])
+		s.held[s.head].conclude(false)
 	}
 	s.follow(following{})
 	s.endPushes()

@@ -1,0 +1,77 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/simhost"
+)
+
+func (c *conn) publishesInTransaction(payload string, channels ...string) *conn {
+	c.says("MULTI", "+OK", "INCR a", "+QUEUED")
+	for _, channel := range channels {
+		c.says("PUBLISH "+channel+" "+payload, "+QUEUED")
+	}
+	return c.send("EXEC")
+}
+
+func (w *world) allBut(spared *simhost.Machine, f func(*simhost.Machine)) {
+	for _, m := range w.machines {
+		if m != spared {
+			f(m)
+		}
+	}
+}
+
+func TestANodePostsTheMessagesOfATransactionThatItLeftInDoubt(t *testing.T) {
+	pause, resume := func(m *simhost.Machine) { m.Process().Pause() }, func(m *simhost.Machine) { m.Process().Resume() }
+	begin := func(t *testing.T) (w *world, active *simhost.Machine, sub, pub *conn) {
+		w = newWorld(t, gateway.Config{Timeout: 10 * time.Second})
+		return w, w.active("a"), w.dial().says("SUBSCRIBE c", "*[…", "SUBSCRIBE d", "*[…"), w.dialer("a")().says("SET a 0", "+OK")
+	}
+	t.Run("its replicas pause", func(t *testing.T) {
+		w, active, sub, pub := begin(t)
+		w.allBut(active, pause)
+		pub.publishesInTransaction("late", "c").expect("-UNKNOWN…")
+		w.allBut(active, resume)
+		w.dial().says("GET a", `$"1"`)
+		sub.expect(message("c", "late")).hearsNothing()
+	})
+	t.Run("its successor saves it", func(t *testing.T) {
+		w, active, sub, pub := begin(t)
+		w.allBut(active, func(m *simhost.Machine) { w.CutOneWay(m, active) })
+		pub.publishesInTransaction("late", "c")
+		w.pass(5 * ms) // so that the record arrives, and no answer does
+		w.allBut(active, func(m *simhost.Machine) { w.Cut(active, m) })
+		pub.expect("-UNKNOWN…")
+		w.pass(5 * time.Second)
+		w.HealAll()
+		w.dial().says("GET a", `$"1"`)
+		sub.expect(message("c", "late")).hearsNothing()
+	})
+	t.Run("its client goes", func(t *testing.T) {
+		w, active, sub, _ := begin(t)
+		app := w.NewMachine("app").Boot()
+		pub := w.dialFrom(app, active.Name()+":7000")
+		w.allBut(active, pause)
+		pub.publishesInTransaction("late", "c")
+		w.pass(5 * ms)
+		app.ResetConnections(1)
+		w.pass(5 * ms)
+		w.allBut(active, resume)
+		w.dial().says("GET a", `$"1"`)
+		sub.expect(message("c", "late")).hearsNothing()
+	})
+	t.Run("a later message has gone ahead", func(t *testing.T) {
+		w, active, sub, pub := begin(t)
+		w.allBut(active, pause)
+		pub.publishesInTransaction("late", "c", "d").expect("-UNKNOWN…").blocks("PUBLISH c next")
+		w.allBut(active, resume)
+		w.dial().says("GET a", `$"1"`)
+		first, second := sub.next().String(), sub.next().String()
+		if sub.hearsNothing(); min(first, second) != message("c", "next") || max(first, second) != message("d", "late") {
+			t.Errorf("the subscriber heard %s and %s", first, second)
+		}
+	})
+}
