@@ -1,9 +1,12 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/node"
 )
 
 // phpredis's cluster client sends it, and after an error to it gets every reply one late.
@@ -15,4 +18,24 @@ func TestDiscardIsTakenAfterAnExecThatMetAnOutage(t *testing.T) {
 		c.says("GET a", "-UNAVAILABLE…")
 	})
 	c.says("MULTI", "+OK", "EXEC", "*[]", "DISCARD", "-ERR…")
+}
+
+func TestDiscardIsTakenAfterAnExecThatMetALimit(t *testing.T) {
+	atEachDoor(t, gateway.Config{Timeout: 15 * time.Second}, func(w *world, dial func() *conn) {
+		c, other := dial(), "b"
+		for w.active(other) != w.active("a") {
+			other += "b"
+		}
+		fails := func(command, reply string) {
+			c.says("MULTI", "+OK", command, "+QUEUED", "EXEC", reply).says("DISCARD", "+OK").says("DISCARD", "-ERR…")
+		}
+		fails("EVAL while~true~do~end 1 {a}", "-ERR script ran…")
+		c.says("WATCH {a}", "+OK", "WATCH "+other, "+OK", "MULTI", "+OK", "EXEC", "-CROSSSLOT…", "DISCARD", "+OK")
+		c.says("SET {a} "+strings.Repeat("v", 1<<20), "+OK")
+		for i, m := range w.machines {
+			m.Process().Go(func() { w.nodes[i].Reconfigure(node.Limits{MemoryLimit: 1, MaxConnections: 100}) })
+		}
+		w.pass(2 * time.Second)
+		fails("SET {a} 1", "-OOM…")
+	})
 }

@@ -47,7 +47,7 @@ type replies struct {
 	batchEnded bool
 	// doubts says that a write has been answered UNKNOWN. It lasts until the first write after a WAIT.
 	doubts, waited bool
-	// failed says that a command has met an outage since the last MULTI or DISCARD.
+	// failed says that a command has met an outage, or an EXEC has failed, since the last MULTI or DISCARD.
 	failed bool
 	// owesWrite says that the reply to a write has yet to be sent. It may hold the only copy of what was popped.
 	owesWrite bool
@@ -106,6 +106,9 @@ func (c *client) answer(r *request, reply []byte) {
 		reply = r.pop.writeAnswered(reply)
 	} else if r.unknownScripts != nil {
 		reply = withNoScripts(reply, r.unknownScripts)
+	}
+	if bytes.HasPrefix(reply, []byte("-")) && r.spec.Name == "exec" {
+		c.failed = true
 	}
 	w := c.worker
 	took := w.now.Sub(r.due) + w.cfg.Timeout

@@ -159,6 +159,7 @@ func (c *client) exec(*step) {
 	case len(t.slots) > 1, // it has no commands, and watches in two slots
 		t.slot() >= 0 && partmap.DatabaseOfSlot(t.slot()) != c.state.Database(): // it would run in the watch's database
 		c.out.Error(command.ErrTextCrossSlot)
+		c.failed = true
 	default:
 		r := t.request
 		w := resp.Writer{Buf: once.AppendNumber(r.buf, uint64(1+len(t.watches)))}

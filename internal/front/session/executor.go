@@ -48,6 +48,8 @@ type executor struct {
 	mail    pubsub.Mail
 	message record.Message
 	owed    bool // see job
+	// failed says that there has been a refusal, a doubt or a job's failure since the last MULTI or DISCARD.
+	failed bool
 }
 
 // owner feeds an executor, and takes its replies.
@@ -113,7 +115,7 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 	switch {
 	case j.failure != "" && j.numbered == nil:
 		t.Abort(false)
-		x.out.Error(j.failure)
+		x.failJob(j.failure)
 		return partition.Verdict{}
 	case j.failure != "":
 		x.out.Error(j.failure)
@@ -151,10 +153,15 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 	case j.numbered != nil:
 		j.fail(jobError(err))
 	default:
-		x.out.Error(jobError(err))
+		x.failJob(jobError(err))
 		return partition.Verdict{}
 	}
 	return x.attempt(j, c)
+}
+
+func (x *executor) failJob(why string) {
+	x.out.Error(why)
+	x.failed = true
 }
 
 // runKeyless runs a job that needs no copy, unless it has to wait for memory.
@@ -171,7 +178,7 @@ func (x *executor) runKeyless(j *job) (done bool) {
 		x.runElsewhere(x.in(scheduler.Command), j.clone(), nil, false)
 	case err != nil:
 		x.out.Buf = x.out.Buf[:start]
-		x.out.Error(jobError(err))
+		x.failJob(jobError(err))
 	default:
 		x.holdMail(start)
 	}

@@ -150,6 +150,7 @@ func (x *executor) runElsewhere(start func(func(*scheduler.Job)), j *job, t *par
 			return retry
 		case err != nil:
 			out.Error(jobError(err))
+			return func() { x.failed = true }
 		case t != nil:
 			return func() {
 				x.request.Now = x.host.Now()
@@ -158,6 +159,5 @@ func (x *executor) runElsewhere(start func(func(*scheduler.Job)), j *job, t *par
 		default:
 			return func() { x.holdMail(x.replyStart) }
 		}
-		return nil
 	})
 }

@@ -71,7 +71,6 @@ type session struct {
 	isGateway bool // it has brought a gateway's report
 	link      *link
 	multi     transaction
-	failed    bool // it has had a refusal or a doubt since its last MULTI or DISCARD
 	reader    *reader
 	transfer  transfer
 	standing  allowance.Claim

@@ -132,7 +132,7 @@ func (s *session) exec([][]byte) bool {
 	case t.spoiled:
 		s.out.Error(command.ErrTextExecAbort)
 	case len(t.slots) > 1:
-		s.out.Error(command.ErrTextCrossSlot)
+		s.failJob(command.ErrTextCrossSlot)
 	case !s.execute(&job{steps: t.steps, slot: append(t.slots, -1)[0], exec: true, access: s.client.Access, watched: len(t.watches) > 0, watches: t.watches}):
 		return false
 	}
