@@ -14,7 +14,8 @@ async function connectAsRecommended() {
     cluster._slots.rediscover().catch(console.error);
     for (const node of cluster.masters) node.client?.ping().catch(console.error);
   }, 500).unref();
-  return cluster;
+  const waiting = await createCluster({ rootNodes: nodes.map((socket) => ({ socket })) }).on('error', console.error).connect();
+  return Object.assign(cluster, { waiting });
 }
 
 console.error = () => {}; // the commands fail too
@@ -59,6 +60,8 @@ await serve(async ({ kind, name, keys, args }) => {
   if (kind === 'script') return client.eval(script, { keys, arguments: [name, ...args] });
   if (kind === 'pipeline') return Promise.all(keys.map((key) => client[name](key, ...args)));
   if (kind === 'transaction') return keys.reduce((multi, key) => multi[name](key, ...args), client.multi()).exec();
+  if (name === 'BLPOP') return (client.waiting ?? client).blPop(keys, Number(args[0]));
+  if (name === 'COMPUTE') return Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, Number(args[0])); // holds the event loop
   if (name === 'ZADD') return client.zAdd(keys[0], { score: Number(args[0]), value: args[1] });
   if (name === 'ZPOPMIN') return Object.values((await client.zPopMin(keys[0])) ?? {});
   const takesAList = ['MGET', 'MSET', 'DEL', 'UNLINK', 'EXISTS'].includes(name);

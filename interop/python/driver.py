@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import inspect
 import json
 import logging
 import re
@@ -66,6 +67,8 @@ def connect(nodes: list[ClusterNode]) -> Cluster:
     cluster = Cluster(startup_nodes=nodes, socket_timeout=1.5, socket_connect_timeout=1)
     manager: Any = cluster.nodes_manager
     manager.get_node_from_slot = functools.partial(find_node, manager)
+    if "disconnect_startup_nodes_pools" in inspect.signature(manager.initialize).parameters:
+        manager.initialize = functools.partial(manager.initialize, disconnect_startup_nodes_pools=False)
     threading.Thread(target=keep_refreshing, args=(cluster,), daemon=True).start()
     return cluster
 

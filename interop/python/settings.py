@@ -35,7 +35,21 @@ def quiet(cluster: Any) -> None:
     assert next(subscriber.listen())["data"] == b"late"
 
 
+def refresh(cluster: Any) -> None:
+    """A subscriber keeps its connection while the map is refreshed."""
+    subscribers = [cluster.pubsub(node=node) for node in cluster.get_primaries()]
+    for subscriber in subscribers:
+        subscriber.subscribe("refreshed")
+        assert next(subscriber.listen())["type"] == "subscribe"
+    for _ in range(3):
+        cluster.nodes_manager.initialize()
+        cluster.publish("refreshed", "heard")
+        for subscriber in subscribers:
+            message = next(subscriber.listen())
+            assert message["data"] == b"heard", message
+
+
 if __name__ == "__main__":
     logging.disable()
     host, port = sys.argv[2].split(":")
-    {"order": order, "quiet": quiet}[sys.argv[1]](connect([ClusterNode(host, int(port))]))
+    {"order": order, "quiet": quiet, "refresh": refresh}[sys.argv[1]](connect([ClusterNode(host, int(port))]))
