@@ -8,10 +8,10 @@ import (
 	"example.com/baton/internal/testing/simhost"
 )
 
-func (c *conn) publishesInTransaction(payload string, channels ...string) *conn {
+func (c *conn) publishesInTransaction(channels ...string) *conn {
 	c.says("MULTI", "+OK", "INCR a", "+QUEUED")
 	for _, channel := range channels {
-		c.says("PUBLISH "+channel+" "+payload, "+QUEUED")
+		c.says("PUBLISH "+channel+" late", "+QUEUED")
 	}
 	return c.send("EXEC")
 }
@@ -33,7 +33,7 @@ func TestANodePostsTheMessagesOfATransactionThatItLeftInDoubt(t *testing.T) {
 	t.Run("its replicas pause", func(t *testing.T) {
 		w, active, sub, pub := begin(t)
 		w.allBut(active, pause)
-		pub.publishesInTransaction("late", "c").expect("-UNKNOWN…")
+		pub.publishesInTransaction("c").expect("-UNKNOWN…")
 		w.allBut(active, resume)
 		w.dial().says("GET a", `$"1"`)
 		sub.expect(message("c", "late")).hearsNothing()
@@ -41,7 +41,7 @@ func TestANodePostsTheMessagesOfATransactionThatItLeftInDoubt(t *testing.T) {
 	t.Run("its successor saves it", func(t *testing.T) {
 		w, active, sub, pub := begin(t)
 		w.allBut(active, func(m *simhost.Machine) { w.CutOneWay(m, active) })
-		pub.publishesInTransaction("late", "c")
+		pub.publishesInTransaction("c")
 		w.pass(5 * ms) // so that the record arrives, and no answer does
 		w.allBut(active, func(m *simhost.Machine) { w.Cut(active, m) })
 		pub.expect("-UNKNOWN…")
@@ -55,7 +55,7 @@ func TestANodePostsTheMessagesOfATransactionThatItLeftInDoubt(t *testing.T) {
 		app := w.NewMachine("app").Boot()
 		pub := w.dialFrom(app, active.Name()+":7000")
 		w.allBut(active, pause)
-		pub.publishesInTransaction("late", "c")
+		pub.publishesInTransaction("c")
 		w.pass(5 * ms)
 		app.ResetConnections(1)
 		w.pass(5 * ms)
@@ -66,7 +66,7 @@ func TestANodePostsTheMessagesOfATransactionThatItLeftInDoubt(t *testing.T) {
 	t.Run("a later message has gone ahead", func(t *testing.T) {
 		w, active, sub, pub := begin(t)
 		w.allBut(active, pause)
-		pub.publishesInTransaction("late", "c", "d").expect("-UNKNOWN…").blocks("PUBLISH c next")
+		pub.publishesInTransaction("c", "d").expect("-UNKNOWN…").blocks("PUBLISH c next")
 		w.allBut(active, resume)
 		w.dial().says("GET a", `$"1"`)
 		first, second := sub.next().String(), sub.next().String()
