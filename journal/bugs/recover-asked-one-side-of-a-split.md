@@ -1,6 +1,6 @@
 # `baton recover` erased copies on nodes that were running
 
-**Found by** a developer (a model), who followed a lead.
+**Found by** a developer (a model), who followed a lead, and separately by an independent tester of the core (a model), who saw the small side go on acknowledging writes.
 
 **How it showed.** Seven nodes were split four to three, and one partition had all its copies on the small side. The tool could reach all seven.
 `recover` started that partition empty, and its keys were gone once the split healed. Given only an address on the small side, it advised starting empty nodes under the others' names.
@@ -14,4 +14,4 @@ Comparing such a node's copies instead would not help: nothing could be filled f
 **Tests.** `TestRecoverGivesUpNoCopyOnTheOtherSideOfASplit`, `TestRecoverForcesNoVoteWhileANodeIsOnlyCutOff`, `TestRecoverWaitsForANodeThatIsLoadingItsCopies`.
 
 **Cost and limits.** A node that runs must be stopped before its copies can be given up. Each look waits up to 2 s for machines that are silent.
-A node that neither the controller nor the tool can reach cannot be told from a dead one. The table names it before the question.
+A node that neither the controller nor the tool can reach cannot be told from a dead one. The table names it, and the question says to make sure that it has stopped.

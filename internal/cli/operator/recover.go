@@ -248,7 +248,8 @@ func (o *Operator) describe(losses []admin.Loss) {
 	o.Progress.Clear()
 	table(o.Out, rows)
 	o.printf("%s can restart from these copies. Any later change is then lost for good, even if it was\n"+
-		"acknowledged and the missing nodes return. Consumers that saw one are told to roll back.\n", count(len(losses), "partition"))
+		"acknowledged and the missing nodes return. Consumers that saw one are told to roll back.\n"+
+		"Make sure that the missing nodes have stopped. If they are only cut off, they go on acknowledging writes, which are lost too.\n", count(len(losses), "partition"))
 }
 
 func (o *Operator) confirm(ctx context.Context, question string, yes bool) error {
