@@ -10,6 +10,10 @@
 
 Another independent tester (a model) found two faults in the first version. It took a zone's only node to 102% to keep the zones apart. And it used `Fit`, which counts every copy that fits before it places a misfit, so small partitions took a large one's room.
 
-**Tests.** `TestARestoreGivesASmallNodeASmallShare`, `TestARestoreKeepsLargeDatabasesApart`, `TestPackKeepsNodesWithinTheirLimits` and `TestPackPlacesLargePartitionsBeforeSmallOnesTakeTheirRoom`.
+A third (a model) found a dead end. Rows kept the nodes that they wanted until those were full, which left the later rows too few nodes. Four nodes in three zones ended at up to 117%, and five with four databases were refused their own backup.
+If a pass fails, `Pack` now tries one that looks ahead, and then one that gives large partitions the roomiest nodes. The same tester restored small keys from a backup by 70cda98 to 222%, so such a backup now counts 24 bytes more for each key.
 
-**Cost.** An optional field in the map. A backup made by 70cda98 has only its files' sizes, which are too low for small keys.
+**Tests.** `TestPackLeavesNoRowWithTooFewNodes`, `TestPackFindsRoomForWhatItsNodesHaveHeld`, `TestABackupWithNoSizesInMemoryIsSizedByItsKeys`, `TestARestoreGivesASmallNodeASmallShare`, `TestARestoreKeepsLargeDatabasesApart`, `TestPackKeepsNodesWithinTheirLimits` and `TestPackPlacesLargePartitionsBeforeSmallOnesTakeTheirRoom`.
+
+**Cost.** An optional field in the map. The estimate for a backup by 70cda98 is still too low for collections of small elements.
+Packing is a heuristic. Of 100,000 random clusters that were up to 100% full, one would be refused its own backup, at 113%.

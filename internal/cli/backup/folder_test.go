@@ -16,6 +16,7 @@ import (
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
 )
 
 // smallBackup has two partitions, with a key in each.
@@ -104,4 +105,24 @@ func FuzzManifest(f *testing.F) {
 			t.Error("a backup of nothing")
 		}
 	})
+}
+
+func TestABackupWithNoSizesInMemoryIsSizedByItsKeys(t *testing.T) {
+	arena := store.NewArena()
+	defer arena.Close()
+	for _, deadline := range []int64{0, 1 << 41} {
+		keys, f := store.New(arena, 1), File{Keys: 20_000}
+		for i := range f.Keys {
+			put := (&record.Change{Op: record.Put, Type: record.String, Key: fmt.Append(nil, "n:", i), Value: []byte("1"), Deadline: deadline}).Append(nil)
+			if err := keys.Apply(put); err != nil {
+				t.Fatal(err)
+			}
+			f.Bytes += int64(len(put))
+		}
+		init, err := (&Manifest{Files: []File{f}}).Init(admin.Init{Nodes: 1})
+		if got, takes := init.Bytes[0], keys.Bytes(); err != nil || got > takes || got < takes*3/4 {
+			t.Errorf("keys that take %d bytes count for %d: %v", takes, got, err)
+		}
+		keys.Close()
+	}
 }

@@ -14,6 +14,15 @@ import (
 	"example.com/baton/internal/control/placement"
 )
 
+// inMemory returns about what a copy takes. A backup of format 2 or older does not say.
+func (f *File) inMemory() int64 {
+	const keyBytes = 24 // that each key takes in memory beyond its bytes in a file, at the least
+	if f.Memory == 0 {
+		return f.Bytes + f.Keys*keyBytes
+	}
+	return max(f.Bytes, f.Memory)
+}
+
 // checkMemory refuses new nodes that have no room for the copies. Nothing would stop the load short of their being killed.
 func checkMemory(ctx context.Context, c *client.Client, init admin.Init) error {
 	addrs := c.Addrs()

@@ -21,7 +21,7 @@ func (m *Manifest) Init(init admin.Init) (admin.Init, error) {
 	}
 	init.Bytes = make([]int64, slices.Max(m.partitions())+1)
 	for _, p := range m.partitions() {
-		init.Bytes[p] = max(m.file(p).Bytes, m.file(p).Memory)
+		init.Bytes[p] = m.file(p).inMemory()
 	}
 	usual, err := client.CompleteInit(init)
 	if init.Copies == 0 {

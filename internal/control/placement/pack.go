@@ -30,7 +30,12 @@ func Pack(nodes []Node, bytes []int64, wanted [][]partmap.NodeID) [][]partmap.No
 	usual := sharing(nodes, wanted)
 	var best [][]partmap.NodeID
 	for share, most := max(total/room, givePercent/100.0), math.Inf(1); share <= most; share *= 1.02 {
-		packed := packInOrder(stretched(nodes, share), bytes, wanted, order)
+		var packed [][]partmap.NodeID
+		for _, start := range [...]rowStart{anywhere, needed, roomiestIfLarge} {
+			if packed = packInOrder(stretched(nodes, share), bytes, wanted, order, start); packed != nil {
+				break
+			}
+		}
 		if packed == nil {
 			continue
 		}
@@ -48,19 +53,84 @@ func Pack(nodes []Node, bytes []int64, wanted [][]partmap.NodeID) [][]partmap.No
 }
 
 // packInOrder completes each row before the next takes any room. It returns nil if one stays short.
-func packInOrder(nodes []Node, bytes []int64, wanted [][]partmap.NodeID, order []int) [][]partmap.NodeID {
+func packInOrder(nodes []Node, bytes []int64, wanted [][]partmap.NodeID, order []int, start rowStart) [][]partmap.NodeID {
 	none := make([][]partmap.NodeID, len(wanted))
 	r, packed := NewRoom(nodes, Memory{Bytes: bytes, Has: none, Serving: none}), slices.Clone(wanted)
+	free, place := make([]int64, len(nodes)), map[partmap.NodeID]int{}
+	for i, n := range nodes {
+		free[i], place[n.ID] = n.Limit/100*givePercent, i
+	}
+	var left int64 // in one copy of each of the rows to come
 	for _, p := range order {
-		row := slices.DeleteFunc(slices.Clone(wanted[p]), func(id partmap.NodeID) bool { return !r.Fits(id, p) })
-		for _, id := range row {
-			r.Count(id, p)
+		left += bytes[p]
+	}
+	for _, p := range order {
+		copies := len(wanted[p])
+		var row []partmap.NodeID
+		take := func(id partmap.NodeID) {
+			if len(row) < copies && !slices.Contains(row, id) && r.Fits(id, p) {
+				row = append(row, id)
+				r.Count(id, p)
+			}
 		}
-		if packed[p] = r.complete(row, p, nodes, len(wanted[p])); len(packed[p]) < len(wanted[p]) {
+		for _, i := range start(free, left, bytes[p], copies) {
+			take(nodes[i].ID)
+		}
+		for _, id := range wanted[p] {
+			take(id)
+		}
+		if row = r.complete(row, p, nodes, copies); len(row) < copies {
 			return nil
 		}
+		rank := func(id partmap.NodeID) uint { return uint(slices.Index(wanted[p], id)) } // so that the actives stay spread
+		slices.SortStableFunc(row, func(a, b partmap.NodeID) int { return cmp.Compare(rank(a), rank(b)) })
+		for _, id := range row {
+			free[place[id]] -= bytes[p]
+		}
+		packed[p], left = row, left-bytes[p]
 	}
 	return packed
+}
+
+// rowStart picks the nodes that the next row takes before those that it wants. It is given each node's free room, and the
+// bytes in one copy of all the rows that are left, and of the next. A row's copies need different nodes, so room that
+// is left on too few of them is of no use.
+type rowStart func(free []int64, left, next int64, copies int) []int
+
+func anywhere([]int64, int64, int64, int) []int { return nil }
+
+// needed returns the nodes that could take a copy of all that is left, if the rest might not fit were they passed over.
+func needed(free []int64, left, next int64, copies int) (vast []int) {
+	if next == 0 {
+		return nil
+	}
+	var usable int64
+	for i, room := range free {
+		if room >= left {
+			if vast = append(vast, i); len(vast) == copies {
+				return nil
+			}
+		}
+		usable += min(room-room%next, left-next)
+	}
+	if usable >= left*int64(copies) {
+		return nil
+	}
+	return vast
+}
+
+// roomiestIfLarge pays no heed to zones, so it leaves the small partitions to needed.
+func roomiestIfLarge(free []int64, left, next int64, copies int) []int {
+	const largeShare = 16
+	if next <= slices.Max(free)/largeShare {
+		return needed(free, left, next, copies)
+	}
+	places := make([]int, len(free))
+	for i := range places {
+		places[i] = i
+	}
+	slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(free[b], free[a]) })
+	return places[:min(copies, len(places))]
 }
 
 // stretched returns nodes that a Room fills to a share of their limits.

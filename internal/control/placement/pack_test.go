@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -63,6 +64,68 @@ func TestPackPlacesLargePartitionsBeforeSmallOnesTakeTheirRoom(t *testing.T) {
 	for id, load := range loads(Pack(nodes, bytes, wanted), bytes) {
 		if load > 58*mib {
 			t.Errorf("node %d holds %d MiB of 64", id, load/mib)
+		}
+	}
+}
+
+// fullest returns the highest share of its limit that a node holds, in percent.
+func fullest(nodes []Node, plan [][]partmap.NodeID, bytes []int64) (percent int64) {
+	for id, load := range loads(plan, bytes) {
+		percent = max(percent, load*100/nodes[id-1].Limit)
+	}
+	return percent
+}
+
+func TestPackLeavesNoRowWithTooFewNodes(t *testing.T) {
+	const mib = 1 << 20
+	nodes, bytes := nodesWithLimits(slices.Repeat([]int64{55 * mib}, 4)...), slices.Repeat([]int64{mib}, 64)
+	for i := range nodes {
+		nodes[i].Zone = fmt.Sprint(i % 3)
+	}
+	got := Pack(nodes, bytes, Plan(nodes, len(bytes), 3, nil))
+	if percent, shared := fullest(nodes, got, bytes), sharing(nodes, got)[0]; percent > 90 || shared > 32 {
+		t.Errorf("with two lone zones, a node is %d%% full, and %d partitions have two copies in a zone", percent, shared)
+	}
+
+	nodes, bytes = nodesWithLimits(slices.Repeat([]int64{64 * mib}, 5)...), slices.Repeat([]int64{19 * mib}, 4)
+	if percent := fullest(nodes, Pack(nodes, bytes, slices.Repeat([][]partmap.NodeID{{1, 2, 3}}, 4)), bytes); percent > 90 {
+		t.Errorf("with four databases that are wanted on the same nodes, one is %d%% full", percent)
+	}
+}
+
+func TestPackFindsRoomForWhatItsNodesHaveHeld(t *testing.T) {
+	const mib = 1 << 20
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		nodes, zones := nodesWithLimits(make([]int64, 2+r.IntN(8))...), 1+r.IntN(4)
+		for i := range nodes {
+			nodes[i].Zone, nodes[i].Limit = fmt.Sprint(i%zones), 64*mib<<(r.IntN(2)*int(seed%2))
+		}
+		// The old cluster takes databases, and then even partitions, for as long as they fit.
+		copies, held := min(1+r.IntN(3), len(nodes)), make([]int64, len(nodes))
+		var bytes []int64
+		add := func(size int64) {
+			roomy := slices.DeleteFunc(r.Perm(len(nodes)), func(i int) bool { return held[i]+size > nodes[i].Limit })
+			if len(roomy) >= copies {
+				bytes = append(bytes, size)
+				for _, i := range roomy[:copies] {
+					held[i] += size
+				}
+			}
+		}
+		for range r.IntN(16) {
+			add(1 + r.Int64N(48*mib))
+		}
+		for range 1 << r.IntN(9) {
+			add(mib << (seed % 3))
+		}
+		wanted := Plan(nodes, len(bytes), copies, nil)
+		got := Pack(nodes, bytes, wanted)
+		if percent := fullest(nodes, got, bytes); percent > MostRestored(100) {
+			t.Errorf("seed %d: a node is %d%% full", seed, percent)
+		}
+		if fullest(nodes, wanted, bytes) < givePercent-1 && !reflect.DeepEqual(got, wanted) {
+			t.Errorf("seed %d: a plan that fitted was changed", seed)
 		}
 	}
 }
