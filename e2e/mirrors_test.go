@@ -251,9 +251,21 @@ func TestASinkThatFollowsTheManualEndsEqualToTheCluster(t *testing.T) {
 	restore := func() {
 		d.restoreInPlace(backups[dice.IntN(len(backups))])
 	}
+	trim := func() { // all that has been written so far
+		logOf := func(p int) map[any]any {
+			return succeeds(d.client.Do(d.ctx, "CHANGES.LOG", p).Result())(t).(map[any]any)
+		}
+		saved := []int64{logOf(0)["saved"].(int64), logOf(1)["saved"].(int64)}
+		d.set("filler", 8, 48, 1<<20)
+		for p := range saved {
+			for logOf(p)["trimmed"].(int64) < saved[p] {
+				d.set("filler", 8, 8, 1<<20)
+			}
+		}
+	}
 	faults := []func(){
 		restore, restore, restore,
-		func() { d.set("filler", 8, 48, 1<<20) }, // which trims
+		trim,
 		func() {
 			d.Node(0).Kill() // so that it falls behind
 			write()
@@ -272,12 +284,12 @@ func TestASinkThatFollowsTheManualEndsEqualToTheCluster(t *testing.T) {
 			d.must(active.Restart(d.ctx))
 		},
 		func() { sinks[0].killInFlight(write) },
-		func() { // a trim that passes the positions, unless a name holds it
+		func() { // a trim that passes the positions
 			for _, s := range sinks {
 				s.kill()
 			}
 			write()
-			d.set("filler", 8, 48, 1<<20)
+			trim()
 		},
 	}
 	dice.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
@@ -293,6 +305,8 @@ func TestASinkThatFollowsTheManualEndsEqualToTheCluster(t *testing.T) {
 	}
 	check("at the end")
 	for _, s := range sinks {
-		t.Log(s.flags, s.seen)
+		if t.Log(s.flags, s.seen); s.seen["lost answers"] == 0 || s.seen["rollback"] == 0 || s.seen["snapshot-end"] == 0 {
+			t.Error("the faults have not reached this sink")
+		}
 	}
 }
