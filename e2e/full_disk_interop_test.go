@@ -133,3 +133,27 @@ func TestABackupWaitsForAFullDisk(t *testing.T) {
 	d.must(<-ended)
 	succeeds(backup.Verify(d.ctx, into, 8, new(backup.Progress)))(t)
 }
+
+func TestALiveImportWaitsForAFullDisk(t *testing.T) {
+	dir := smallDisk(t, "size=400m")
+	m := &move{depot: newDepot(t, testcluster.Options{
+		Nodes: 1, Partitions: 4, Dir: dir, Flags: []string{"--journal-size", "128MiB"}, Env: []string{"BATON_REDIS_PASSWORD=" + redisPassword},
+	})}
+	m.gateway = succeeds(m.StartGateway(m.ctx))(t).Addr
+	s := m.source()
+	importing := m.importing(s)
+	m.do(s.client, "RPUSH jobs a")
+	filler := takeLastByte(t, dir)
+	soon(t, "the disk's limit", func() bool { return m.baton(0).Set(m.ctx, "loaded", 1, 0).Err() != nil })
+	m.do(s.client, "RPUSH jobs b", "INCR count")
+	importing.await("disk is full")
+	m.do(s.client, "RPUSH jobs c", "INCR count")
+	m.must(os.Remove(filler))
+	m.awaitRoom()
+	m.must(importing.stop())
+	for key, want := range m.contents(s.client) {
+		if got := m.contents(m.baton(0))[key]; got != want {
+			t.Errorf("%s is %s, want %s", key, got, want)
+		}
+	}
+}

@@ -6,13 +6,18 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"example.com/baton/client"
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/rdb"
 )
 
 // keysAtOnce bounds the payloads that a server is asked to hold for us.
-const keysAtOnce = 256
+const (
+	keysAtOnce = 256
+	roomPause  = time.Second
+)
 
 // errFlushAhead puts off copying. A copy from beyond a flush would delete or replace what may be the last copy of a
 // key, before the stream has come to the flush and stopped the import.
@@ -24,7 +29,7 @@ func (s *shard) copyStale() error {
 		return nil
 	}
 	for keys := range slices.Chunk(slices.Collect(maps.Keys(s.stale)), keysAtOnce) {
-		if err := s.ask(func() error { return s.copyKeys(keys) }); errors.Is(err, errFlushAhead) {
+		if err := s.copyWhenThereIsRoom(keys); errors.Is(err, errFlushAhead) {
 			return nil
 		} else if err != nil {
 			return err
@@ -38,6 +43,20 @@ func (s *shard) copyStale() error {
 		s.sweepAt = 2*len(s.copiedAt) + keysAtOnce
 	}
 	return nil
+}
+
+// copyWhenThereIsRoom waits out a full disk, since the cluster may go on without that node in a few seconds. A copy is safe to repeat.
+func (s *shard) copyWhenThereIsRoom(keys []keyID) error {
+	for giveUpAt, said := time.Now().Add(outage), false; ; said = true {
+		err := s.ask(func() error { return s.copyKeys(keys) })
+		if client.Code(err) != "OOM" || !strings.Contains(client.Message(err), "disk") || time.Now().After(giveUpAt) {
+			return err
+		}
+		if !said {
+			s.Log.Warn("waiting for room in the cluster", "cause", err)
+		}
+		time.Sleep(roomPause)
+	}
 }
 
 // lane is a connection whose queue stays short, even within one large key.
