@@ -2,7 +2,9 @@ package follow
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,21 +18,22 @@ import (
 // to wait for room can be cut anywhere by the end of the process, and nothing can take it back. So
 // each write is either so short that the kernel makes it atomic, or begins only once it fits.
 //
-// A line that never fits is written by a process of its own, which outlives this one. That holds a lock
-// on the pipe, for which the next run waits.
-type pipe struct {
-	file  *os.File
-	begun bool
-}
+// A line that never fits is written by a process of its own, which outlives this one. Every write holds a lock
+// on the pipe, so the next run, and other processes of a name, wait for it.
+type pipe struct{ file *os.File }
 
 func (p *pipe) untaken() (int, error) { return unread(p.file, pipeUnread) }
 
 func (p *pipe) writeSome(ctx context.Context, lines []byte) (int, error) {
-	if !p.begun {
-		if twin, err := p.lockedTwin(); err == nil {
-			twin.Close()
-		}
-		p.begun = true
+	var name *os.File
+	twin, err := p.lockedTwin()
+	if err != nil {
+		twin, name = nil, lockByName(ctx, p.file)
+	}
+	defer twin.Close()
+	defer name.Close()
+	if ctx.Err() != nil {
+		return 0, ctx.Err()
 	}
 	n := bytes.LastIndexByte(lines[:min(len(lines), atomicPipeBytes)], '\n') + 1
 	if n == 0 {
@@ -40,7 +43,7 @@ func (p *pipe) writeSome(ctx context.Context, lines []byte) (int, error) {
 			return 0, err
 		}
 		if !fits {
-			return p.writeAside(lines[:n])
+			return p.writeAside(lines[:n], twin, name)
 		}
 	}
 	return p.file.Write(lines[:n])
@@ -81,8 +84,8 @@ func (p *pipe) lockedTwin() (twin *os.File, err error) {
 }
 
 // writeAside writes the line itself only if no process can be started for it.
-func (p *pipe) writeAside(line []byte) (int, error) {
-	writer, err := p.startWriter(line)
+func (p *pipe) writeAside(line []byte, twin, name *os.File) (int, error) {
+	writer, err := p.startWriter(line, twin, name)
 	if err != nil {
 		return p.file.Write(line)
 	}
@@ -92,7 +95,11 @@ func (p *pipe) writeAside(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (p *pipe) startWriter(line []byte) (*exec.Cmd, error) {
+// startWriter passes on whichever lock is held.
+func (p *pipe) startWriter(line []byte, twin, name *os.File) (*exec.Cmd, error) {
+	if twin == nil && (name == nil || !blocks(p.file)) {
+		return nil, errors.ErrUnsupported
+	}
 	cat, err := exec.LookPath("cat")
 	if err != nil {
 		return nil, err
@@ -108,12 +115,15 @@ func (p *pipe) startWriter(line []byte) (*exec.Cmd, error) {
 	if _, err := spool.WriteAt(line, 0); err != nil {
 		return nil, err
 	}
-	twin, err := p.lockedTwin()
-	if err != nil {
-		return nil, err
-	}
-	defer twin.Close()
 	writer := exec.Command("sh", "-c", `trap '' HUP INT TERM; exec "$0"`, cat) // a service manager signals every process
-	writer.Stdin, writer.Stdout, writer.SysProcAttr = spool, twin, &syscall.SysProcAttr{Setpgid: true}
+	writer.Stdin, writer.Stdout, writer.SysProcAttr = spool, cmp.Or(twin, p.file), &syscall.SysProcAttr{Setpgid: true}
+	writer.ExtraFiles = []*os.File{name}
 	return writer, writer.Start()
+}
+
+// blocks reports whether a write waits for room, as cat needs.
+func blocks(file *os.File) bool {
+	var flags int
+	err := control(file, func(fd int) (err error) { flags, err = unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0); return err })
+	return err == nil && flags&unix.O_NONBLOCK == 0
 }

@@ -16,9 +16,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kfake"
@@ -136,12 +138,54 @@ func TestEveryCutOfATextLineIsKnownAsTorn(t *testing.T) {
 	}
 }
 
-func TestALineLongerThanAPipeOutlivesItsRun(t *testing.T) {
-	const variable = "BATON_TEST_LONG_LINE"
-	line := append(bytes.Repeat([]byte{'x'}, 3<<20), '\n')
-	if os.Getenv(variable) != "" {
+func TestTwoWritersToOnePipeCutNoLine(t *testing.T) {
+	if _, err := os.Stat("/proc/self/fd"); err != nil {
+		t.Skip("needs Linux")
+	}
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	long, short := append(bytes.Repeat([]byte{'x'}, 3<<20), '\n'), newOutput(w)
+	write := func(out *output, line []byte) {
+		out.add(t.Context(), line)
+		if err := out.flush(t.Context()); err != nil {
+			t.Error(err)
+		}
+	}
+	var writers sync.WaitGroup
+	write(short, []byte("a\n"))
+	writers.Go(func() { write(newOutput(w), long) })
+	got := make([]byte, 3)
+	must(io.ReadFull(r, got))
+	writers.Go(func() { write(short, []byte("b\n")) })
+	go func() { writers.Wait(); w.Close() }()
+	if got = append(got, must(io.ReadAll(iotest.HalfReader(r)))...); !bytes.Equal(got, slices.Concat([]byte("a\n"), long, []byte("b\n"))) {
+		t.Errorf("the second short line is at byte %d of %d", bytes.IndexByte(got, 'b'), len(got))
+	}
+}
+
+func TestALineLongerThanAPipeOutlivesItsRun(t *testing.T) { outliveARun(t, os.Getuid()) }
+
+func TestALineLongerThanAnotherUsersPipeOutlivesItsRun(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("needs root")
+	}
+	outliveARun(t, 65534)
+}
+
+// outliveARun starts the calling test again for each of two runs, which write as a user.
+func outliveARun(t *testing.T, user int) {
+	const variable = "BATON_TEST_LINE"
+	lines := map[string][]byte{"long": append(bytes.Repeat([]byte{'x'}, 3<<20), '\n'), "next": []byte("next\n")}
+	if line := lines[os.Getenv(variable)]; line != nil {
+		if err := syscall.Setuid(user); err != nil {
+			t.Fatal(err)
+		}
 		out := newOutput(os.Stdout)
 		out.add(t.Context(), line)
+		_ = out.flush(t.Context())
 		os.Exit(0)
 	}
 	if _, err := os.Stat("/proc/self/fd"); err != nil {
@@ -152,12 +196,15 @@ func TestALineLongerThanAPipeOutlivesItsRun(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer r.Close()
-	run := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-	run.Env, run.Stdout = append(os.Environ(), variable+"=1"), w
-	if err := run.Start(); err != nil {
-		t.Fatal(err)
+	start := func(line string) *exec.Cmd {
+		run := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		run.Env, run.Stdout = append(os.Environ(), variable+"="+line, "TMPDIR=/tmp"), w
+		if err := run.Start(); err != nil {
+			t.Fatal(err)
+		}
+		return run
 	}
-	first := make([]byte, 1)
+	run, first := start("long"), make([]byte, 1)
 	must(r.Read(first))
 	for _, list := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", run.Process.Pid))) {
 		for helper := range strings.FieldsSeq(string(must(os.ReadFile(list)))) {
@@ -166,15 +213,12 @@ func TestALineLongerThanAPipeOutlivesItsRun(t *testing.T) {
 	}
 	_ = run.Process.Kill()
 	_ = run.Wait()
-	go func() {
-		defer w.Close()
-		next := newOutput(w)
-		next.add(t.Context(), []byte("next\n"))
-		_ = next.flush(t.Context())
-	}()
-	if got := slices.Concat(first, must(io.ReadAll(r))); !bytes.Equal(got, append(line, "next\n"...)) {
+	next := start("next")
+	w.Close()
+	if got := slices.Concat(first, must(io.ReadAll(r))); !bytes.Equal(got, slices.Concat(lines["long"], lines["next"])) {
 		t.Errorf("the reader got %d bytes in %d lines", len(got), bytes.Count(got, []byte{'\n'}))
 	}
+	_ = next.Wait()
 }
 
 func TestAnEndpointIsDialledAgainAfterATimeout(t *testing.T) {

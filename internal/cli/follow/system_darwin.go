@@ -1,6 +1,11 @@
 package follow
 
-import "golang.org/x/sys/unix"
+import (
+	"context"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 const atomicPipeBytes = 512 // PIPE_BUF
 
@@ -17,3 +22,6 @@ func socketUnread(fd int) (int, error) {
 
 // growPipe returns the capacity that a pipe starts with, as there is no way to ask for more.
 func growPipe(int) (int, error) { return 16 << 10, nil }
+
+// lockByName fails, as there are no abstract sockets.
+func lockByName(context.Context, *os.File) *os.File { return nil }

@@ -1,6 +1,14 @@
 package follow
 
-import "golang.org/x/sys/unix"
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 const atomicPipeBytes = 4096 // PIPE_BUF
 
@@ -22,4 +30,26 @@ func growPipe(fd int) (int, error) {
 		}
 	}
 	return capacity, err
+}
+
+// lockByName is for a pipe that another user has made, and that so cannot be opened again. It waits until it can bind an
+// abstract socket that is named after the pipe. It returns that socket, or nil.
+func lockByName(ctx context.Context, pipe *os.File) *os.File {
+	var stat unix.Stat_t
+	if control(pipe, func(fd int) error { return unix.Fstat(fd, &stat) }) != nil {
+		return nil
+	}
+	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	for name := (&unix.SockaddrUnix{Name: fmt.Sprint("@baton-pipe-", stat.Dev, "-", stat.Ino)}); ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		if err := unix.Bind(fd, name); err == nil {
+			return os.NewFile(uintptr(fd), name.Name)
+		} else if !errors.Is(err, unix.EADDRINUSE) {
+			break
+		}
+	}
+	unix.Close(fd)
+	return nil
 }
