@@ -31,6 +31,8 @@ type process struct {
 	acks    chan int64    // the latest that is unread
 	exited  chan struct{} // once cmd.ProcessState is set
 	silent  chan struct{} // once its output has ended
+
+	dismissGuard func()
 }
 
 // NewProgram returns a Sink that runs a program. What that prints, besides acknowledgements, is passed on.
@@ -104,12 +106,27 @@ func (p *programSink) start() (*process, error) {
 		out.Close()
 		return nil, err
 	}
+	r.dismissGuard = guard(r.cmd.Process.Pid)
 	go func() {
 		_ = r.cmd.Wait() // ProcessState says how
 		close(r.exited)
 	}()
 	go r.listen(p.stdout)
 	return r, nil
+}
+
+// guard starts a shell that kills a process group if this process dies. Else the program
+// might store its last batch after the next run's. Where there is no shell, it does nothing.
+func guard(group int) (dismiss func()) {
+	cmd := exec.Command("sh", "-c", "trap '' HUP INT TERM; read -r line; kill -KILL 0")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	if _, err := cmd.StdinPipe(); err != nil || cmd.Start() != nil {
+		return func() {}
+	}
+	return func() {
+		_ = cmd.Process.Kill()
+		_ = cmd.Wait() // only this closes its input
+	}
 }
 
 func (r *process) listen(others io.Writer) {
@@ -145,6 +162,7 @@ func (r *process) stop() {
 		}
 	}
 	<-r.exited
+	r.dismissGuard()
 }
 
 func (p *programSink) Close() {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -163,6 +164,32 @@ func TestAProgramGetsABatchUntilItAcknowledgesIt(t *testing.T) {
 		}
 		expect(t, opts)
 	})
+}
+
+func TestAProgramAndItsChildrenDieWithTheirRun(t *testing.T) {
+	const variable = "BATON_TEST_PROGRAM"
+	if os.Getenv(variable) != "" {
+		sink := must(NewProgram([]string{"sh", "-c", "read -r line; (echo busy >&3; sleep 20; echo late >&3); exit 0"}, io.Discard, io.Discard))
+		_ = sink.Send(t.Context(), Batch{})
+		return
+	}
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	run := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	run.Env, run.ExtraFiles = append(os.Environ(), variable+"=1"), []*os.File{w}
+	if err := run.Start(); err != nil {
+		t.Fatal(err)
+	}
+	w.Close()
+	must(io.ReadFull(r, make([]byte, len("busy\n"))))
+	_ = run.Process.Kill()
+	_ = run.Wait()
+	if stored := must(io.ReadAll(r)); len(stored) > 0 {
+		t.Errorf("the program went on to write %q", stored)
+	}
 }
 
 func TestASignalEndsARunWhoseProgramHangs(t *testing.T) {

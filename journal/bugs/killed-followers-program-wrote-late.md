@@ -1,0 +1,15 @@
+# A killed follower's program stored its batch after the next run's
+
+**Found by** an independent tester of clients and connectors (a model).
+
+**How it showed.** `baton follow --position-file` got `SIGKILL` while its program was slow over part of a snapshot, and was started again. The old program then stored its batch, and 2,439 of 10,000 keys stayed old.
+
+**Cause.** The program has a process group of its own, and outlived the run. Without a name its lines have no token, and a snapshot's have no sequence.
+
+**Fix.** A shell in the program's group waits on a pipe from the run, and kills the group when that closes. Linux's signal for a parent's death would have spared the children of a wrapper script.
+
+**What remains.** A request that has already left the program, or `baton follow --http`, [cannot be called back](deposed-followers-late-batch.md).
+
+**Test.** `TestAProgramAndItsChildrenDieWithTheirRun`.
+
+**Cost.** One more process. A program no longer sees its input end if its run is killed.
