@@ -42,6 +42,19 @@ func TestAHugeTransactionComesInPartsAndIsCommittedWhole(t *testing.T) {
 	r.expect("", "rejoin 0 1 2 3 4 5 6 7 8 9 10 11")
 }
 
+func TestAMemberKeepsNoRoomForALongLine(t *testing.T) {
+	r := newReader(t)
+	r.cluster.Write(0, changestest.Put("bitmap", strings.Repeat("\x00", 1<<20)))
+	r.expect("", "bitmap")
+	r.write("a")
+	r.expect("", "a")
+	for _, m := range r.service.members {
+		if cap(m.scratch) > batchBytes {
+			t.Errorf("it holds %d bytes", cap(m.scratch))
+		}
+	}
+}
+
 func TestAReaderRejoinsWithTheAuthoritiesOfAReload(t *testing.T) {
 	certified := httptest.NewTLSServer(nil)
 	defer certified.Close()

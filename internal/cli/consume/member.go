@@ -84,8 +84,8 @@ func (m *member) fill(count int) {
 		}
 		given, taken, whole := *e, 0, 0
 		for c := range lines.Of(e) {
-			m.scratch = lines.AppendJSON(m.scratch[:0], e, c)
-			b.lines, b.bytes = append(b.lines, bytes.Clone(m.scratch[:len(m.scratch)-1])), b.bytes+len(m.scratch)
+			line := m.format(e, c)
+			b.lines, b.bytes = append(b.lines, line[:len(line)-1]), b.bytes+len(line)
 			if taken++; c == nil || c.Last || e.Kind == changes.KindSnapshot {
 				whole = taken
 			}
@@ -103,4 +103,15 @@ func (m *member) fill(count int) {
 		given.Changes = nil
 		b.events = append(b.events, given)
 	}
+}
+
+// format gives its buffer away with a long line, which it would otherwise copy, and hold room for until the member left.
+func (m *member) format(e *changes.Event, c *changes.Change) []byte {
+	line := lines.AppendJSON(m.scratch[:0], e, c)
+	if len(line) > batchBytes {
+		m.scratch = nil
+		return line
+	}
+	m.scratch = line
+	return bytes.Clone(line)
 }

@@ -1,0 +1,17 @@
+# Long lines of `CHANGES.CONSUME` take a gateway past its limit
+
+**Found by** an independent tester of clients and connectors (a model). **Fixed only in part.**
+
+**How it shows.** A bitmap of 16 MiB is a JSON line of 96 MiB. With eight names following it, a gateway with `--buffer-limit 128MiB` took over 4,000 MiB. Every name got its line.
+
+**Cause.** Each member formats the line, keeps it in case the call is repeated, and copies it into a reply. Only the reply's last copy is counted. A member also kept its buffer at that size until it left.
+
+**Fix.** The buffer goes with a long line, so the memory comes back once that is acknowledged. The peak is still about 3,500 MiB.
+
+**Tried.** A build kept the change in place of the line, and formatted one such line at a time, into a buffer of the full size. It took 1,083 and 1,279 MiB, twice what the limit allows, and was dropped:
+one line in its three buffers is already most of that, and each member has the value too. Making members wait for room until a batch is acknowledged would let one slow client stop the others, as [happened on nodes](recalled-strings-held-up-batches.md).
+A cure would write the line to the socket in parts, which a gateway does for no reply.
+
+**Test.** `TestAMemberKeepsNoRoomForALongLine`. `e2e/known/long_lines_outgrow_a_gateway.py` shows what is open.
+
+**Cost.** None.
