@@ -8,6 +8,8 @@
 
 **Fix.** The digest covers the whole command. One that equals a command refused on another connection of that host still passes, as `e2e/known/late_write_passes_for_a_resend.py` shows. Pools resend on any connection, so its bytes and its sender are those of a real resend.
 
-**Test.** `TestALateWriteThatDiffersOnlyAtItsEndIsNotTakenForAResend`.
+An independent tester of direct clients (a model) showed the same of a transaction that was refused at `EXEC`, which every other matched. The digest now covers the queued commands too.
+
+**Test.** `TestALateWriteThatDiffersOnlyAtItsEndIsNotTakenForAResend`, `TestALateTransactionIsNotTakenForAResend`.
 
 **Cost.** A checksum of each request that meets a refusal. Not measured.

@@ -50,10 +50,16 @@ func (s *session) requestMark(at host.Instant) (*atomic.Uint64, uint64) {
 	h, addr := fnv.New64a(), s.client.Addr
 	_, _ = h.Write([]byte(addr[:max(0, strings.LastIndexByte(addr, ':'))]))
 	var sum [8]byte
-	for _, arg := range s.call.Args { // a checksum is many times quicker on a large value
-		binary.LittleEndian.PutUint64(sum[:], uint64(len(arg))<<32|uint64(crc32.ChecksumIEEE(arg)))
-		_, _ = h.Write(sum[:])
+	add := func(args [][]byte) {
+		for _, arg := range args { // a checksum is many times quicker on a large value
+			binary.LittleEndian.PutUint64(sum[:], uint64(len(arg))<<32|uint64(crc32.ChecksumIEEE(arg)))
+			_, _ = h.Write(sum[:])
+		}
 	}
+	for _, st := range s.multi.steps { // an EXEC stands for its transaction
+		add(st.args)
+	}
+	add(s.call.Args)
 	digest := h.Sum64()
 	return &s.refusedRequests[digest%uint64(len(s.refusedRequests))], digest + uint64(at.Sub(0)/time.Second)
 }

@@ -65,6 +65,17 @@ func TestALateWriteThatDiffersOnlyAtItsEndIsNotTakenForAResend(t *testing.T) {
 	}
 }
 
+func TestALateTransactionIsNotTakenForAResend(t *testing.T) {
+	playHalfDown(t, func(c *cluster, k *caller, down, up string, fail func()) {
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		k.send("SET "+down+" 1", "MULTI", "SET "+up+" 1", "EXEC").expect("-", "+OK", "+QUEUED", "-TRYAGAIN")
+		c.expect(c.pass(200 * ms))
+		k.send("MULTI", "SET "+up+" 2", "EXEC").expect("+OK", "+QUEUED", "-TRYAGAIN")
+		k.send("MULTI", "SET "+up+" 1", "EXEC").expect("+OK", "+QUEUED", "*[+OK]")
+	})
+}
+
 func TestANewRefusalLingersThoughItsPipelineAlsoMetAnOldOne(t *testing.T) {
 	play(t, admin.Init{Nodes: 3, Partitions: 2, Copies: 2, MinCopies: 2}, func(c *cluster) {
 		active, first, second := c.servers[0], c.keyIn(0), c.keyIn(1)
