@@ -21,7 +21,8 @@ SPLIT = threading.local()  # has the node for each slot, while this thread split
 
 
 def send_request(connection: Any, parts: list[bytes], *args: Any, **kwargs: Any) -> None:
-    vars(SPLIT).clear()
+    if not re.match(rb"\*\d+\r\n\$7\r\nCOMMAND\r\n", parts[0]):  # which asks for a command's keys during the split
+        vars(SPLIT).clear()
     type(connection).send_packed_command(connection, parts, *args, **kwargs)
     connection._sock.settimeout(None if any(map(BLOCKING.search, parts)) else connection.socket_timeout)
 

@@ -23,8 +23,10 @@ def order(cluster: Any) -> None:
     cluster.delete("list")
     active = cluster.get_node_from_key("list")
     manager.slots_cache[slot] = [next(node for node in cluster.get_primaries() if node.name != active.name)]
-    lengths = cluster.pipeline().rpush("list", 1).rpush(RefreshingKey("list"), 2).execute()
-    assert lengths == [1, 2], lengths
+    pipeline = cluster.pipeline().rpush("list", 1)
+    pipeline.execute_command("ZUNIONSTORE", "{z}a", 1, "{z}b")  # whose keys the library asks a node for meanwhile
+    lengths = pipeline.rpush(RefreshingKey("list"), 2).execute()
+    assert lengths == [1, 0, 2], lengths
 
 
 def quiet(cluster: Any) -> None:
