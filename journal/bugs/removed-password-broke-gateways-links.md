@@ -10,4 +10,4 @@
 
 **Test.** `TestAPasswordThatOnlyTheNodesHaveRemovedLeavesNothingInDoubt`.
 
-**Cost.** A connection that calls itself a gateway keeps a removed password for 5 s, as `e2e/known/gateways_name_keeps_a_password.py` shows. A gateway logs in with its clients' passwords, so whoever holds one can send all that a gateway sends, and no test tells them apart. Closing at once was built first, and is this bug. Removing the user, or a right, closes every connection at once.
+**Cost.** A link outlives its password by 5 s, though it [can do little](revoked-link-kept-its-rights.md). Removing the user, or a right, closes every connection at once.

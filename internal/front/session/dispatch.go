@@ -10,7 +10,9 @@ import (
 func (s *session) dispatch(args [][]byte) (done bool) {
 	spec, why := s.client.Lookup(args)
 	if spec != nil {
-		why = s.client.Admit(spec, args)
+		if why = s.client.Admit(spec, args); s.revoked && !keepsLink(spec) {
+			why = errRevoked
+		}
 	}
 	slot, keyed := -1, why == "" && (spec.Scope == command.Keyed || spec.Scope == command.Script)
 	if keyed {

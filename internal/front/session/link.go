@@ -204,7 +204,7 @@ func (tr *track) admitWatch(name uint64, keys [][]byte) (w namedWatch, ok bool) 
 	tr.unwatch(name)
 	w, args := namedWatch{count: len(keys), bytes: argBytes(keys)}, append([][]byte{[]byte("watch")}, keys...)
 	spec, _ := command.Lookup(args)
-	why := tr.client.Readmit(spec, args)
+	why := tr.admit(spec, args)
 	if why == "" {
 		w.slot, why = tr.slotOf(spec, args, -1)
 	}

@@ -14,7 +14,7 @@ import (
 
 // The LISTEN commands are how a listener talks to the hub. docs/pubsub.md has the protocol.
 
-// listener returns the session's, or nil after writing an error.
+// listener returns the session's, or nil after writing the reply.
 func (s *session) listener(w *words) *listener {
 	switch {
 	case w.more():
@@ -26,6 +26,10 @@ func (s *session) listener(w *words) *listener {
 	}
 	if w.why != "" {
 		s.out.Error(w.why)
+		return nil
+	}
+	if s.revoked { // a gateway would give the link up after an error
+		s.out.OK()
 		return nil
 	}
 	if s.pushes == nil {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/auth"
-	"example.com/baton/internal/front/once"
 )
 
 func (srv *Server) users() auth.Users {
@@ -42,32 +41,13 @@ func (s *session) regrant() {
 			s.Kill(s.client)
 		case s.client.LostPassword(users):
 			s.revoke()
+		case s.revoked: // its password is back, so a new link will do
+			s.Kill(s.client)
 		case s.busy: // another thread is using the client
 			s.host.Go(func() { s.host.Sleep(10 * time.Millisecond); s.regrant() })
 		default:
 			s.client.Regrant(users)
 			s.relimitPushes()
-		}
-	})
-}
-
-// revokeTime is how long a gateway's link lasts once its password has been removed.
-const revokeTime = 5 * time.Second
-
-// revoke closes a connection whose password has been removed. A gateway cannot make a new link with it, and so would be
-// left in doubt of all that it had sent. So it is told first, and has time to end its clients' commands.
-func (s *session) revoke() {
-	if s.client.Labels().Name != "gateway" {
-		s.Kill(s.client)
-		return
-	}
-	if s.client.Labels().Proto == 3 {
-		s.unasked = append(s.unasked, once.Revoked...)
-		s.task.Post()
-	}
-	s.host.Go(func() {
-		if s.host.Sleep(revokeTime); s.client.LostPassword(s.users()) {
-			s.Kill(s.client)
 		}
 	})
 }

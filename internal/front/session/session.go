@@ -69,6 +69,7 @@ type session struct {
 	outgoing
 	isMember  bool // of a named consumer, for as long as the connection lasts
 	isGateway bool // it has brought a gateway's report
+	revoked   bool // see revoke.go
 	link      *link
 	multi     transaction
 	reader    *reader

@@ -318,7 +318,7 @@ func (tr *track) addStep(j *job, args [][]byte) (why string) {
 		return why
 	}
 	st := step{spec: spec, args: args}
-	switch why = tr.client.Readmit(spec, args); {
+	switch why = tr.admit(spec, args); {
 	case why != "":
 	case tr.header.Verb == once.Post:
 		if !spec.Publishes() || j.exec {

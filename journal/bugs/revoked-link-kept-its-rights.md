@@ -1,0 +1,15 @@
+# A connection that called itself `gateway` kept a removed password for 5 s
+
+**Found by** a reading of the journal (by a model).
+
+**How it showed.** A client set its name to `gateway`. Two seconds after its password had been removed, its `SET` got `OK`.
+
+**Cause.** A gateway's links [get 5 s](removed-password-broke-gateways-links.md), so that it can learn what became of its requests. A gateway logs in with its clients' passwords, so nothing tells it from them, and the link kept all its rights.
+
+**Fix.** That needs no rights. From the reload on, the link's commands get `NOPERM`, tagged or not, and it hears no messages. A write that has run still gets its stored reply.
+
+**What stays.** The link may still send `ONCE.POST`, so whoever passes for a gateway can publish for those 5 s (`e2e/known/revoked_link_can_publish.py`). A channel's home cannot see whether a message belongs to a saved transaction, which may have run on another node. To refuse it would lose such messages.
+
+**Tests.** `TestALinkWhosePasswordIsRemovedOnlyEndsWhatItHasBegun`, `TestARemovedPasswordCostsNoSavedTransactionItsMessage`.
+
+**Cost.** A gateway's client that still uses the old password can get `NOPERM` for the rest of a pipeline, which ran before. A write across slots gets `UNKNOWN` if only some nodes have been reloaded.
