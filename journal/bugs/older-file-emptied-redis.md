@@ -17,4 +17,4 @@ One that follows no key which the import deleted, or has yet to hear of one, tak
 
 **Test.** `TestTheWayBackKeepsWhatAnImportReplaces`.
 
-**Cost.** Other consumers get a `touch` before each such `delete`. At the disk's limit, with the journal over half full, `--replace` is refused where its deletions used to pass; `FLUSHALL` still does.
+**Cost.** Replacing 300,000 keys took 4.5 s, where 70cda98's command took 3.6 s, on four busy cores. Other consumers get a `touch` before each such `delete`. At the disk's limit, with the journal over half full, `--replace` is refused where its deletions used to pass; `FLUSHALL` still does.

@@ -11,4 +11,4 @@ A running one notices a further reset [as the import does](import-misses-a-flush
 
 **Test.** `TestTheWayBackNoticesAnEvictionThatAResetHides`.
 
-**Cost.** Once a Redis has been reset, and until it restarts, each run scans the cluster at up to 100,000 keys a second, and `--until now` waits for that. Redis 6 counts all of `CONFIG` together, so there any use of it has this cost.
+**Cost.** Once a Redis has been reset, and until it restarts, each run scans the cluster, at up to 100,000 keys a second. With `--until now` it does so at full speed and waits for that: one such run took 0.8 s with 300,000 keys. Redis 6 counts all of `CONFIG` together, so there any use of it has this cost.

@@ -67,6 +67,7 @@ type redisSink struct {
 	life    context.Context // of its goroutines
 	stop    func()
 	mirror  bool
+	hurries bool              // it runs only until now, so applications may be waiting
 	markers map[group]*marker // as they were last seen
 
 	id     string         // of its ways, and of its places in the ledger
@@ -82,7 +83,7 @@ type redisSink struct {
 
 // NewRedis returns a Sink that applies the changes to a Redis or Valkey. It sets in opts what it needs of the streams.
 func NewRedis(ctx context.Context, redis *redisio.Redis, opts *Options) (_ Sink, err error) {
-	r := &redisSink{mirror: opts.Mirror, run: rand.Text()[:8], markers: map[group]*marker{}, places: map[int]*place{}}
+	r := &redisSink{mirror: opts.Mirror, hurries: opts.UntilNow, run: rand.Text()[:8], markers: map[group]*marker{}, places: map[int]*place{}}
 	r.redisLinks, r.ways, r.looks = &redisLinks{redis: redis}, map[int]*way{}, map[string]int64{}
 	if swap := redis.Swap(); swap.Only {
 		if slices.ContainsFunc(opts.Databases, func(n int) bool { return n != swap.Database }) {

@@ -98,6 +98,9 @@ func (r *redisSink) compare(ctx context.Context, wait bool) (done bool, _ error)
 	default:
 		return false, nil
 	}
+	if c.err != nil && !wait && r.life.Err() != nil {
+		return false, nil // a signal has ended it, and the next run will compare
+	}
 	if c.err != nil {
 		r.comparison, r.recount = nil, true
 		return false, fmt.Errorf("it has restarted, failed over or reset its counts, and its keys could not be compared: %w", c.err)

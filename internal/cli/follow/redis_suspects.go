@@ -215,7 +215,7 @@ func (r *redisSink) judgeAll(ctx context.Context, stands map[int]stand, last boo
 	default:
 	}
 	if underWay := r.comparison != nil && r.missing == nil; r.recount && (last || !underWay) {
-		r.startComparison(last)
+		r.startComparison(r.hurries)
 	}
 	compared, err := r.compare(ctx, last)
 	if err != nil {
