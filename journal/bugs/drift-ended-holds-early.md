@@ -14,6 +14,9 @@ The first version forgot the predecessor's lag on a copy that had only been fill
 Another seed had a node made active 90 ms after its start, before any heartbeat had shown its predecessor's clock. Such a node goes by the last record alone, if it was sent that as a member (`TestAnActiveThatHasHadNoHeartbeatYetGoesByTheLastRecord`). Should that very record be held up on its way, lives grow by that delay, even past 250 ms (`TestKnownIssueALateRecordLengthensLivesOnAnActiveWithNoHeartbeat`).
 Bounding the delay by how long the copy has had a role was tried. That kept the 250 ms, but ended holds early after drift, since with no round trip a late record cannot be told from a slow clock. A late deadline does less harm, so it was dropped.
 
+A fresh seed reached that path on a node that had run for long, and put a partition 1.6 s behind. Its predecessor's node had started three times, and only two runs' readings were kept.
+A reading is now kept for as long as its run is an active (`TestAnActivesClockIsKnownHoweverOftenItsNodeHasRestarted`).
+
 **Tests.** `TestARoleChangeKeepsLifetimesHoweverFarClocksHaveDrifted`. Seeds with drift had been allowed a jump as large as the spread that the product's clocks showed. They are allowed none, unless all of a partition's members restarted.
 
 Drift can also make the controller change the skew. A later snapshot then gives a deadline by the new time of day, as it should, and the checker took that for a fault. At first it accepted a difference of such a change in any snapshot, either way, and still took an expiry just after one for early (seed 400301 of `databases`, at 606e545).

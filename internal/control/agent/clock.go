@@ -8,7 +8,6 @@ import (
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/storage/record"
 )
 
 const (
@@ -118,8 +117,7 @@ func (r *readings) behind(own time.Duration) time.Duration {
 
 // keepInStep returns what to add to the clock to follow the peers'. Nothing is added while keys expire by it.
 func (a *Agent) keepInStep(behind time.Duration) time.Duration {
-	leads := func(p record.PartitionID) bool { return a.view().Entries[p].Active == a.self }
-	if behind.Abs() <= inStep || slices.ContainsFunc(a.own, leads) {
+	if behind.Abs() <= inStep || a.leadsOwn(a.self) {
 		return 0
 	}
 	return behind

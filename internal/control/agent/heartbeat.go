@@ -43,7 +43,7 @@ type heartbeats struct {
 	lastTrip time.Duration // which is the most that it can have been on its way
 	echo     host.Instant  // the newest Asked that it has echoed
 	redialAt host.Instant
-	steady   [2]peerClock // its present run's, and its last one's
+	steady   []peerClock // of its runs, the latest last
 }
 
 func (a *Agent) newBeat(now host.Instant) beat {

@@ -1,0 +1,25 @@
+package agent
+
+import (
+	"testing"
+
+	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/storage/record"
+)
+
+func TestAnActivesClockIsKnownHoweverOftenItsNodeHasRestarted(t *testing.T) {
+	active, p := partmap.Member{Node: 2, Boot: 1}, &contact{}
+	a := Agent{self: partmap.Member{Node: 1}}
+	a.peers, a.own = map[partmap.NodeID]*contact{2: p}, []record.PartitionID{0}
+	a.maps.newest = &partmap.Map{Entries: []*partmap.Entry{{Active: active}}}
+	for boot := range partmap.BootID(20) {
+		p.lastBy, p.last.ClockMs = partmap.Member{Node: 2, Boot: boot + 1}, 1000*int64(boot+1)
+		a.readPeerClock(p)
+	}
+	if span, known := a.clockOf(active, 0); !known || span.FromMs != 1000 {
+		t.Errorf("its clock is at %+v: %t", span, known)
+	}
+	if len(p.steady) > 3 {
+		t.Errorf("%d readings are kept", len(p.steady))
+	}
+}
