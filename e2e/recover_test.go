@@ -1,12 +1,14 @@
 package e2e_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/testing/testcluster"
@@ -150,4 +152,37 @@ func TestRecoverForcesNoVoteWhileANodeIsOnlyCutOff(t *testing.T) {
 	o.refuses(cutOff.Name+" is running, but out of touch", "recover", "--yes", "--addr", c.Node(0).Addr)
 	heal()
 	o.wantAll("kept")
+}
+
+func TestAReplacedMajorityStopsWhenItWakes(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4})
+	o, replaced := operate(t, c), c.Nodes()[:2]
+	o.setAll("first")
+	for _, n := range replaced {
+		n.Freeze()
+	}
+	for _, n := range replaced {
+		succeeds(c.AddNode(o.ctx, "--name", n.Name))(t)
+	}
+	o.await("the empty nodes have joined", func(s *admin.Status) bool { return s.Controller != "" })
+	o.says("recovered 4 partitions", "recover", "--yes", "--addr", c.Node(2).Addr)
+	ctx, cancel := context.WithTimeout(o.ctx, time.Minute)
+	defer cancel()
+	for _, n := range c.Except(replaced...) { // until the others have a controller of their own again
+		n.Freeze()
+	}
+	var exits []func() error
+	for _, n := range replaced {
+		n.Thaw()
+		exits = append(exits, n.ExpectExit(ctx))
+	}
+	o.must(c.Client().At(replaced[0].Addr).Watch(ctx, func(s *admin.Status, _ error) bool { return s != nil && s.Controller != "" }))
+	for _, n := range c.Except(replaced...) {
+		n.Thaw()
+	}
+	for i, exit := range exits {
+		if err := exit(); ctx.Err() != nil || !strings.Contains(succeeds(replaced[i].Log())(t), "taken this node's place") {
+			t.Errorf("%s did not stop for being replaced: %v", replaced[i].Name, err)
+		}
+	}
 }

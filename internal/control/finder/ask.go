@@ -28,6 +28,7 @@ type answer struct {
 	Claims []peer.Claim
 	Addrs  []string // at which nodes may be found
 	Voters int
+	Line   uint64 `cbor:",omitempty"` // of its map
 }
 
 // verdict says what became of a call to the asker's last address.
@@ -124,7 +125,11 @@ func (f *Finder) call(addr, check string) (*peer.Conn, *answer, error) {
 		return nil, nil, errors.Join(err, c.Close())
 	}
 	c.SetTimeout(answerTime)
-	f.Endpoint.Book.Consider(a.Claims...)
+	if a.Line > f.Map().Line { // so whom this node's map takes for up counts for nothing
+		f.Endpoint.Book.Learn(a.Claims...)
+	} else {
+		f.Endpoint.Book.Consider(a.Claims...)
+	}
 	return c, &a, nil
 }
 
@@ -171,7 +176,7 @@ func (f *Finder) Serve(c *peer.Conn) {
 	book := &f.Endpoint.Book
 	book.Consider(q.Claims...)
 	f.Loop.Do(func() { f.meet(c.Remote) })
-	a := answer{Claims: book.All(), Voters: len(f.Map().Voters()), Addrs: slices.Concat(*f.met.Load(), f.voterAddrs())}
+	a := answer{Claims: book.All(), Voters: len(f.Map().Voters()), Line: f.Map().Line, Addrs: slices.Concat(*f.met.Load(), f.voterAddrs())}
 	if c.SendValue(a) == nil && q.Check != "" {
 		_ = c.SendValue(f.judge(&c.Remote, q.Check))
 	}

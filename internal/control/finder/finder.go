@@ -17,7 +17,8 @@
 //   - It saves the claim before it helps the new process to vote.
 //
 // The new process is then just a node that has restarted on a disk that may be old, which the rules allow for. The
-// replaced one soon has no controller, asks around as any such node does, learns of the claim, and stops.
+// replaced one soon has no controller, asks around as any such node does, learns of the claim, and stops. A
+// replaced majority keeps its controller. It asks whoever refuses it, and believes one who is in a later line of maps.
 package finder
 
 import (
@@ -117,6 +118,15 @@ func (f *Finder) Release() {
 
 // Post tells the finder that the book has changed.
 func (f *Finder) Post() { f.task.Post() }
+
+// Disowned tells it that the node at addr takes this process for replaced.
+func (f *Finder) Disowned(addr string) {
+	f.Loop.Do(func() {
+		if f.Led() && !f.stopped { // or else it is asking around already
+			f.ask([]string{addr}, "", f.host.Now())
+		}
+	})
+}
 
 // Problem says what a node at a new address is waiting for, if anything.
 func (f *Finder) Problem() string {

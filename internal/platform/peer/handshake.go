@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,8 @@ type Endpoint struct {
 	Book Book
 	// Held is set until the node has loaded its data and is sure of its address. Meanwhile it only joins and finds.
 	Held atomic.Bool
+	// Disowned, if set, is told of each address whose node says that this process has been replaced. That proves nothing.
+	Disowned func(addr string)
 
 	complaints complaints
 }
@@ -152,7 +155,7 @@ func (e *Endpoint) Dial(addr string, to partmap.NodeID, purpose Purpose) (c *Con
 	if err == nil {
 		mine := e.newHello()
 		mine.Purpose, mine.From, mine.To, mine.Claim = purpose, e.Identity, to, e.Book.Latest(e.Member.Node)
-		c, err = shake(raw, func(c *Conn) error { return e.introduce(c, mine) })
+		c, err = shake(raw, func(c *Conn) error { return e.introduce(c, addr, mine) })
 	}
 	e.complaints.note(e.Log, addr, err, e.Host)
 	return c, err
@@ -169,7 +172,7 @@ func shake(raw host.Conn, steps func(*Conn) error) (*Conn, error) {
 	return c, nil
 }
 
-func (e *Endpoint) introduce(c *Conn, mine hello) error {
+func (e *Endpoint) introduce(c *Conn, addr string, mine hello) error {
 	var theirs hello
 	var answer proof
 	if err := c.SendValue(mine); err != nil {
@@ -189,6 +192,9 @@ func (e *Endpoint) introduce(c *Conn, mine hello) error {
 	case err != nil:
 		return err
 	case answer.Refusal != "":
+		if e.Disowned != nil && strings.HasPrefix(answer.Refusal, replacedRefusal) {
+			e.Disowned(addr)
+		}
 		return fmt.Errorf("%w: %q", ErrRefused, answer.Refusal)
 	}
 	shared := answer.proven(secrets, "listener", mine, theirs, answer.From)
@@ -229,6 +235,8 @@ func (e *Endpoint) Accept(raw host.Conn, admitted func()) (c *Conn, purpose Purp
 	return c, purpose, err
 }
 
+const replacedRefusal = "the caller's node has since claimed the address "
+
 func (e *Endpoint) refusal(h *hello, proved bool) string {
 	switch {
 	case !proved:
@@ -249,7 +257,7 @@ func (e *Endpoint) refusal(h *hello, proved bool) string {
 		return "the caller's node is running at another address"
 	}
 	if e.Book.Learn(h.Claim); e.Book.Replaced(&h.From) {
-		return "the caller's node has since claimed the address " + e.Book.Latest(h.From.Member.Node).Addr
+		return replacedRefusal + e.Book.Latest(h.From.Member.Node).Addr
 	}
 	return ""
 }
