@@ -14,17 +14,34 @@ import (
 // change comes again since no position past it was saved. A lock keeps the others out meanwhile.
 type regularFile struct {
 	file *os.File
-	// twin is the same file opened for reading too, with a lock of its own. It is nil if that is not allowed.
+	// twin is the same file opened for reading, with a lock of its own. It is nil if that is not allowed.
 	twin *os.File
 }
 
 func openRegularFile(file *os.File) regularFile {
 	f := regularFile{file: file}
 	_ = control(file, func(fd int) (err error) {
-		f.twin, err = os.OpenFile(fmt.Sprint("/dev/fd/", fd), os.O_RDWR, 0)
+		path := fmt.Sprint("/dev/fd/", fd)
+		if f.twin, err = os.OpenFile(path, os.O_RDWR, 0); err != nil { // NFS locks only what may be written
+			f.twin, err = openToLock(path)
+		}
 		return err
 	})
 	return f
+}
+
+// openToLock is for a file that another user has opened for this process to write.
+func openToLock(path string) (*os.File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	unlock, err := lock(file)
+	if unlock(); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }
 
 func (f regularFile) Close() error { return f.twin.Close() }
@@ -63,13 +80,10 @@ func (f regularFile) endLastLine() error {
 	if _, err := f.twin.ReadAt(torn, start); err != nil {
 		return err
 	}
-	if ownLine.Match(torn) {
-		err = f.twin.Truncate(start)
-	} else {
-		_, err = f.twin.WriteAt([]byte{'\n'}, size)
-	}
-	if err == nil {
-		_, err = f.file.Seek(0, io.SeekEnd) // unless it appends, its offset is the old end
+	removed := ownLine.Match(torn) && f.file.Truncate(start) == nil
+	_, err = f.file.Seek(0, io.SeekEnd) // unless it appends, its offset is the old end
+	if err == nil && !removed {
+		_, err = f.file.Write([]byte{'\n'})
 	}
 	return err
 }

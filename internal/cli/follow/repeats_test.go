@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -173,6 +174,31 @@ func TestALineLongerThanAnotherUsersPipeOutlivesItsRun(t *testing.T) {
 		t.Skip("needs root")
 	}
 	outliveARun(t, 65534)
+}
+
+func TestATornLineLeavesAnotherUsersFile(t *testing.T) {
+	const variable = "BATON_TEST_FILE"
+	if os.Getuid() != 0 || runtime.GOOS != "linux" {
+		t.Skip("needs root on Linux")
+	}
+	if os.Getenv(variable) != "" {
+		if err := syscall.Setuid(65534); err != nil {
+			t.Fatal(err)
+		}
+		out := newOutput(os.Stdout)
+		out.add(t.Context(), []byte("next\n"))
+		_ = out.flush(t.Context())
+		os.Exit(0)
+	}
+	file := must(os.Create(filepath.Join(t.TempDir(), "out")))
+	defer file.Close()
+	must(file.WriteString("whole\np1 #2 pu"))
+	run := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	run.Env, run.Stdout = append(os.Environ(), variable+"=1"), file
+	err := errors.Join(file.Chmod(0o644), run.Run())
+	if got := string(must(os.ReadFile(file.Name()))); err != nil || got != "whole\nnext\n" {
+		t.Errorf("got %q and %v", got, err)
+	}
 }
 
 // outliveARun starts the calling test again for each of two runs, which write as a user.
