@@ -63,3 +63,9 @@ func TestAListWithNilsHasLuasLength(t *testing.T) {
 		`return #{1, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, nil, 17}`: ":1|",
 	})
 }
+
+func TestASmallQueueDoesNotUseUpTheBudget(t *testing.T) {
+	expectResults(t, map[string]string{
+		`local t = {} for i = 1, 1000 do t[i] = i end for i = 5000, 205000 do t[i - 16] = nil t[i] = i end return #t`: ":1000|",
+	})
+}

@@ -9,9 +9,10 @@ import (
 
 // Lua gives a new key the place of a removed one if its hash leads there, and that decides when a table is next resized.
 // So a small table whose keys are all numbers follows where Lua would have put each field. Then # of a list in which nils
-// were stored ends where it does in Lua. A large one does not, since Lua's way can resize it at every step of a queue.
+// were stored ends where it does in Lua. Lua's way can resize a table at every step of a queue, so a large one does not
+// follow it, and a small one only for so long.
 
-const maxLaidOutFields, maxLaidOutItems = 64, 1024
+const maxLaidOutFields, maxLaidOutItems, maxChurn = 64, 1024, 64
 
 // layout is Lua's hash part.
 type layout struct {
@@ -51,7 +52,7 @@ func (t *table) layOut(key lua.LValue) {
 		t.layout = nil
 		return
 	}
-	if len(t.fields) == 0 && cap(t.fields) <= maxLaidOutFields && len(t.items) <= maxLaidOutItems {
+	if len(t.fields) == 0 && t.churn < maxChurn && cap(t.fields) <= maxLaidOutFields && len(t.items) <= maxLaidOutItems {
 		t.layout = &layout{make([]lua.LValue, cap(t.fields))}
 	}
 	if t.layout != nil {
@@ -96,5 +97,15 @@ func (t *table) dropRemoved(key lua.LValue) {
 		for i := place; i < len(t.fields); i++ {
 			t.index.others[t.fields[i].key] = i + 1
 		}
+	}
+	t.noteChurn()
+}
+
+// noteChurn is called when the fields have been moved.
+func (t *table) noteChurn() {
+	if t.churn == maxChurn {
+		t.layout = nil
+	} else if t.layout != nil {
+		t.churn++
 	}
 }

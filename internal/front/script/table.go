@@ -21,7 +21,8 @@ type table struct {
 	index  *fieldIndex  // nil while there are few fields
 	layout *layout      // nil unless it is small, and its keys are numbers (layout.go)
 	meta   *table
-	frozen bool // it outlives the run, so no script may change it
+	frozen bool  // it outlives the run, so no script may change it
+	churn  uint8 // how often following the layout has moved its fields
 }
 
 // field keeps its place when its value becomes nil, so that next can go on from it.
@@ -238,6 +239,7 @@ func (v *vm) resize(t *table, items, fields int) {
 	}
 	resized.layOutAsResized(t)
 	t.items, t.fields, t.index, t.layout = resized.items, resized.fields, resized.index, resized.layout
+	t.noteChurn()
 }
 
 // length is #t: a key with a value whose successor has none, or 0. It searches as Lua does.
