@@ -14,7 +14,7 @@ from typing import Any
 
 import redis
 from redis.cluster import ClusterNode, RedisCluster
-from redis.exceptions import RedisClusterException, WatchError
+from redis.exceptions import WatchError
 
 BLOCKING = re.compile(rb"\r\n(B(LPOP|RPOP|RPOPLPUSH|LMOVE|LMPOP|ZPOPMIN|ZPOPMAX|ZMPOP)|[PS]?(UN)?SUBSCRIBE)\r\n", re.IGNORECASE)
 SPLIT = threading.local()  # has the node for each slot, while this thread splits a pipeline
@@ -60,7 +60,7 @@ class Cluster(RedisCluster):
 def keep_refreshing(cluster: Cluster) -> None:
     while True:
         time.sleep(0.5)
-        with contextlib.suppress(RedisClusterException):
+        with contextlib.suppress(Exception):
             cluster.nodes_manager.initialize()
 
 

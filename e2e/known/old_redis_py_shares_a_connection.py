@@ -1,0 +1,30 @@
+"""redis-py 4.3's cluster client fails to reach a node on a second try, and so puts the first try's connection in its pool twice."""
+
+import signal
+import subprocess
+import time
+
+import rig
+
+CLIENT = """
+import contextlib, logging, sys, redis
+logging.disable()
+cluster = redis.RedisCluster(sys.argv[1], int(sys.argv[2]))
+cluster.get("a")
+pool = cluster.get_node_from_key("a").redis_connection.connection_pool
+print(flush=True), input()
+with contextlib.suppress(Exception):
+    cluster.get("a")
+print(max(map(pool._available_connections.count, pool._available_connections)))
+"""
+
+addrs = rig.hosts(1)
+[node] = rig.cluster(addrs, partitions=1)
+client = subprocess.Popen(["/usr/bin/python3", "-c", CLIENT, *addrs[0].split(":")], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+client.stdout.readline()
+node.send_signal(signal.SIGSTOP)
+print(file=client.stdin, flush=True)
+time.sleep(0.5)
+rig.kill(node)
+times = int(client.stdout.readline())
+rig.finish(times > 1, f"the pool would give one connection to {times} threads at once")
