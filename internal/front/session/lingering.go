@@ -132,7 +132,7 @@ func (s *session) lingeringOn(p record.PartitionID, writes bool) (r refusal, bar
 	return l.refusal, barred
 }
 
-// lingeringOnSweep returns the error of a refusal that a sweep would overtake, if there is one. It goes by the
+// lingeringOnSweep returns the error of a refusal that a sweep would overtake, if there is one. It ignores the
 // partitions that are still elsewhere, or sweeps would fail after every redirect.
 func (s *session) lingeringOnSweep(w *sweep) string {
 	for _, p := range slices.Sorted(maps.Keys(s.lingering)) {

@@ -17,7 +17,7 @@ func (srv *Server) users() auth.Users {
 	return srv.cfg.Users()
 }
 
-// Reconfigure sets new limits. A lower maxConnections closes nobody, and a connection learns of a new idleTimeout when it is next heard.
+// Reconfigure sets new limits. A lower maxConnections closes nobody.
 //
 // It also closes the connections whose user is gone or has lost a right, or whose password has been removed, and with them
 // their streams and queued transactions. The others gain what their user has gained.
@@ -48,6 +48,7 @@ func (s *session) regrant() {
 		default:
 			s.client.Regrant(users)
 			s.relimitPushes()
+			s.task.Post() // to mind the new idleTimeout
 		}
 	})
 }

@@ -53,6 +53,18 @@ func TestTheLatePartOfAPipelineDoesNotOvertakeTheRefusedPart(t *testing.T) {
 	}
 }
 
+func TestARefusalLingersForHalfASecond(t *testing.T) {
+	playHalfDown(t, func(c *cluster, k *caller, down, live string, fail func()) {
+		fail()
+		c.expect(c.pass(3 * time.Second))
+		k.send("SET "+down+" 1", "SET "+live+" 1").expect("-CLUSTERDOWN", "-TRYAGAIN")
+		c.expect(c.pass(450 * ms))
+		k.send("SET " + live + " 2").expect("-TRYAGAIN")
+		c.expect(c.pass(100 * ms))
+		k.send("SET " + live + " 3").expect("+OK")
+	})
+}
+
 func TestALateWriteThatDiffersOnlyAtItsEndIsNotTakenForAResend(t *testing.T) {
 	for name, write := range map[string]string{"a long value": "SET k " + strings.Repeat("v", 5000), "many arguments": "MSET" + strings.Repeat(" k v", 20)} {
 		t.Run(name, func(t *testing.T) {

@@ -43,6 +43,22 @@ func TestAPopThatOutlastsTheIdleTimeoutGetsItsReply(t *testing.T) {
 	})
 }
 
+func TestANewIdleTimeoutClosesConnectionsThatAreAlreadySilent(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		active := c.activeFor("jobs")
+		c.call(active).send("CLIENT SETNAME leaked").expect("+OK")
+		worker := c.call(active).send("BLPOP jobs 0")
+		c.expect(c.pass(time.Minute))
+		active.reconfigure(func(l *node.Limits) { l.IdleTimeout = time.Second })
+		c.expect(c.pass(2 * time.Second))
+		if list := c.call(active).send("CLIENT LIST").next().String(); strings.Contains(list, "leaked") {
+			c.violate("the silent connection is still open")
+		}
+		c.call(active).send("RPUSH jobs one").expect(":1")
+		worker.expect(`*[$"jobs" $"one"]`)
+	})
+}
+
 func TestAPopEndsWhateverIsPipelinedBehindIt(t *testing.T) {
 	play(t, onePartition, func(c *cluster) {
 		active := c.activeFor("jobs")
