@@ -236,6 +236,23 @@ func (q *queue) dismissWaiters() {
 	}
 }
 
+// postponePops is for the start of an outage. The pops that have not been sent go back to waiting, which can be given up.
+func (q *queue) postponePops() {
+	var unsent []*blockedPop
+	for r := q.unsent; r != nil; r = r.after {
+		if r.pop != nil && r.verb == once.Write && r.number == 0 {
+			unsent = append(unsent, r.pop)
+		}
+	}
+	for _, p := range unsent {
+		sawEmpty := p.sawEmpty
+		q.withdraw(p.write)
+		p.client.answer(p.write, nil)
+		p.sawEmpty, p.answered = sawEmpty, false
+		p.waitAgain()
+	}
+}
+
 // end lets the client go on. It accepts nil.
 func (p *blockedPop) end() {
 	if p == nil {

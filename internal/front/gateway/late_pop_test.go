@@ -2,10 +2,13 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 )
 
@@ -22,4 +25,25 @@ func TestAPopThatWasNeverCalledDoesNotWaitOutAnOutage(t *testing.T) {
 	if c.expect("-UNAVAILABLE…"); w.Now()-began > gateway.DefaultTimeout+200*ms {
 		t.Errorf("it took %v", w.Now()-began)
 	}
+}
+
+// Its write waits for room behind many reads. When those time out, the outage is known, and it has taken nothing.
+func TestAPopIsNotSentIntoAKnownOutage(t *testing.T) {
+	w := newWorld(t, gateway.Config{Timeout: 200 * ms})
+	active := w.active("q")
+	w.dial().says("RPUSH q 1", ":1")
+	readers := make([]*conn, once.Window/32+1)
+	for i := range readers {
+		readers[i] = w.dial()
+	}
+	w.Slow(active, w.front, 100*ms, 0)
+	c := w.dial().blocks("BLPOP q 0.5") // it is called, but the gateway has yet to hear
+	w.CutOneWay(w.front, active)
+	for _, reader := range readers { // which fill the window
+		reader.send(slices.Repeat([]string{"GET q"}, 32)...)
+	}
+	c.expect("-UNAVAILABLE…")
+	w.HealAll()
+	w.pass(2 * time.Second)
+	w.dialer("q")().says("LLEN q", ":1")
 }

@@ -198,6 +198,9 @@ func (c *client) abandon(dueBy host.Instant) {
 
 func (c *client) withdraw(r *request) {
 	q, text := r.queue, errGone
+	if !c.gone && !q.late {
+		defer q.postponePops()
+	}
 	if !c.gone {
 		q.late, text = true, errUnavailable
 	}
