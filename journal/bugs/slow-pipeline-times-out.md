@@ -16,4 +16,4 @@ No job is slow for long in the simulator, so a trial build made a third of all j
 
 **Cost.** One more round trip in a connection's first pipeline of scripts, and one for each 200 ms of a slow pipeline: 300 scripts took 9.5 s, and 9.0 s before, in single runs.
 
-**What remains.** Other clients' writes still wait behind a burst that a fault has made the gateway send twice, that is over 2 MiB, or that has a message between it and them.
+**What remains.** Other clients' writes still wait behind a burst that a fault has made the gateway send twice, that is over 2 MiB, or that has a message between it and them. `e2e/known/write_waits_behind_a_large_burst.py` shows the second.
