@@ -20,7 +20,9 @@ print(max(map(pool._available_connections.count, pool._available_connections)))
 
 addrs = rig.hosts(1)
 [node] = rig.cluster(addrs, partitions=1)
-client = subprocess.Popen(["/usr/bin/python3", "-c", CLIENT, *addrs[0].split(":")], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+client = subprocess.Popen(
+    ["/usr/bin/python3", "-c", CLIENT, *addrs[0].split(":")], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+)
 client.stdout.readline()
 node.send_signal(signal.SIGSTOP)
 print(file=client.stdin, flush=True)
