@@ -7,9 +7,10 @@
 **Cause.** The program has a process group of its own, and outlived the run. Without a name its lines have no token, and a snapshot's have no sequence.
 
 **Fix.** A shell in the program's group waits on a pipe from the run, and kills the group when that closes. Linux's signal for a parent's death would have spared the children of a wrapper script.
+At first the shell had the run's variables. Another tester (a model) found that with `TMOUT` among them, bash stopped waiting and killed a healthy run's program. It gets none.
 
 **What remains.** A request that has already left the program, or `baton follow --http`, [cannot be called back](deposed-followers-late-batch.md).
 
-**Test.** `TestAProgramAndItsChildrenDieWithTheirRun`.
+**Test.** `TestAProgramAndItsChildrenDieWithTheirRun`, `TestAShellsTimeoutKillsNoProgram`.
 
 **Cost.** One more process. A program no longer sees its input end if its run is killed.

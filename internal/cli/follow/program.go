@@ -120,6 +120,7 @@ func (p *programSink) start() (*process, error) {
 func guard(group int) (dismiss func()) {
 	cmd := exec.Command("sh", "-c", "trap '' HUP INT TERM; read -r line; kill -KILL 0")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	cmd.Env = []string{} // TMOUT would end bash's read
 	if _, err := cmd.StdinPipe(); err != nil || cmd.Start() != nil {
 		return func() {}
 	}

@@ -192,6 +192,24 @@ func TestAProgramAndItsChildrenDieWithTheirRun(t *testing.T) {
 	}
 }
 
+func TestAShellsTimeoutKillsNoProgram(t *testing.T) {
+	bash, err := exec.LookPath("bash")
+	if err != nil {
+		t.Skip("needs bash")
+	}
+	dir := t.TempDir()
+	if err := os.Symlink(bash, filepath.Join(dir, "sh")); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
+	t.Setenv("TMOUT", "1")
+	sink := must(NewProgram([]string{"sh", "-c", "sleep 2; echo ack 0; cat"}, io.Discard, io.Discard))
+	defer sink.Close()
+	if err := sink.Send(t.Context(), Batch{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASignalEndsARunWhoseProgramHangs(t *testing.T) {
 	eachKeeper(t, func(t *testing.T, cluster *changestest.Cluster, opts Options) {
 		cluster.Write(0, changestest.Put("a", "1"))
