@@ -22,6 +22,9 @@ const givePercent, keepPercent, needPercent = 90, 95, 98
 // one. Its room is only an estimate, so a partition that cannot serve without the copy does not ask.
 const giveDiskPercent, keepDiskPercent = 90, 100
 
+// NoRoom is the Disk of a node that has none to spare, since 0 is not known.
+const NoRoom = 1
+
 // Memory is what is known of the partitions' sizes and of where they are.
 type Memory struct {
 	// Bytes is the size of one copy of each partition.
@@ -82,8 +85,11 @@ func (r *Room) Fits(id partmap.NodeID, p int) bool {
 	return r.fits(id, p, givePercent) && r.FitsDisk(id, p)
 }
 
-// FitsDisk is the part of Fits that concerns the node's disk.
-func (r *Room) FitsDisk(id partmap.NodeID, p int) bool { return r.fitsDisk(id, p, giveDiskPercent) }
+// FitsDisk is the part of Fits that concerns the node's disk. A copy may be too small for its holders to report, and
+// still be too much for a disk that has no room at all.
+func (r *Room) FitsDisk(id partmap.NodeID, p int) bool {
+	return r.fitsDisk(id, p, giveDiskPercent) && (r.nodes[id].Disk != NoRoom || r.holds(id, p))
+}
 
 func (r *Room) fitsDisk(id partmap.NodeID, p int, percent int64) bool {
 	room := r.nodes[id].Disk

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -99,5 +100,23 @@ func TestFitTakesBackCopiesThatTheDataHasOutgrown(t *testing.T) {
 		if got := Fit(nodes, Memory{Bytes: []int64{bytes, bytes}, Has: has, Serving: has}, 3, plan, plan); len(got[0]) != 3 || len(got[1]) != want {
 			t.Errorf("with copies of %d bytes the plan is %v", bytes, got)
 		}
+	}
+}
+
+func TestADiskWithNoRoomIsGivenNoCopyHoweverSmall(t *testing.T) {
+	nodes := nodesWithLimits(1<<30, 1<<30, 1<<30, 1<<30)
+	nodes[3].Disk = NoRoom
+	none := make([][]partmap.NodeID, 16)
+	current := Plan(nodes[:3], 16, 3, nil)
+	m := Memory{Bytes: make([]int64, 16), SnapshotBytes: make([]int64, 16), Has: current, Serving: current}
+	wanted := Plan(nodes, 16, 3, current)
+	for p, row := range Fit(nodes, m, 3, wanted, current) {
+		if len(row) != 3 || slices.Contains(row, 4) {
+			t.Errorf("partition %d is on %v", p, row)
+		}
+	}
+	m.Has, m.Serving = none, none // as after a restart
+	if got := Fit(nodes, m, 3, wanted, wanted); !reflect.DeepEqual(got, wanted) {
+		t.Errorf("it has lost copies that were planned already: %v", got)
 	}
 }

@@ -13,7 +13,20 @@ func MostRestored(limit int64) int64 { return limit + limit/8 }
 
 // Pack is Fit for a first plan whose partitions' sizes are known, as in a restore. No row may stay short, so it passes
 // the limits if it must, each by about the same share. As elsewhere, room outranks the parting of copies.
+// It keeps within the disks too, if that overfills no node's memory.
 func Pack(nodes []Node, bytes []int64, wanted [][]partmap.NodeID) [][]partmap.NodeID {
+	if packed := packUpTo(nodes, bytes, wanted, keepPercent/100.0); packed != nil {
+		return packed
+	}
+	nodes = slices.Clone(nodes)
+	for i := range nodes {
+		nodes[i].Disk = 0
+	}
+	return packUpTo(nodes, bytes, wanted, math.Inf(1))
+}
+
+// packUpTo returns nil if it would take more than a share of the nodes' limits.
+func packUpTo(nodes []Node, bytes []int64, wanted [][]partmap.NodeID, most float64) [][]partmap.NodeID {
 	var order []int // the largest first, since they are the hardest to place
 	var total, room float64
 	for p, row := range wanted {
@@ -29,7 +42,7 @@ func Pack(nodes []Node, bytes []int64, wanted [][]partmap.NodeID) [][]partmap.No
 	slices.SortStableFunc(order, func(p, q int) int { return cmp.Compare(bytes[q], bytes[p]) })
 	usual := sharing(nodes, wanted)
 	var best [][]partmap.NodeID
-	for share, most := max(total/room, givePercent/100.0), math.Inf(1); share <= most; share *= 1.02 {
+	for share := max(total/room, givePercent/100.0); share <= most; share *= 1.02 {
 		var packed [][]partmap.NodeID
 		for _, start := range [...]rowStart{anywhere, needed, roomiestIfLarge} {
 			if packed = packInOrder(stretched(nodes, share), bytes, wanted, order, start); packed != nil {
@@ -55,7 +68,7 @@ func Pack(nodes []Node, bytes []int64, wanted [][]partmap.NodeID) [][]partmap.No
 // packInOrder completes each row before the next takes any room. It returns nil if one stays short.
 func packInOrder(nodes []Node, bytes []int64, wanted [][]partmap.NodeID, order []int, start rowStart) [][]partmap.NodeID {
 	none := make([][]partmap.NodeID, len(wanted))
-	r, packed := NewRoom(nodes, Memory{Bytes: bytes, Has: none, Serving: none}), slices.Clone(wanted)
+	r, packed := NewRoom(nodes, Memory{Bytes: bytes, SnapshotBytes: bytes, Has: none, Serving: none}), slices.Clone(wanted)
 	free, place := make([]int64, len(nodes)), map[partmap.NodeID]int{}
 	for i, n := range nodes {
 		free[i], place[n.ID] = n.Limit/100*givePercent, i
@@ -137,7 +150,7 @@ func roomiestIfLarge(free []int64, left, next int64, copies int) []int {
 func stretched(nodes []Node, share float64) []Node {
 	nodes = slices.Clone(nodes)
 	for i, n := range nodes {
-		nodes[i].Limit, nodes[i].Disk = int64(float64(n.Limit)*share*100/givePercent), 0
+		nodes[i].Limit = int64(float64(n.Limit) * share * 100 / givePercent)
 	}
 	return nodes
 }

@@ -129,3 +129,17 @@ func TestPackFindsRoomForWhatItsNodesHaveHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestPackKeepsWithinTheDisksIfItCan(t *testing.T) {
+	const mib = 1 << 20
+	nodes, bytes := nodesWithLimits(slices.Repeat([]int64{1024 * mib}, 4)...), slices.Repeat([]int64{20 * mib}, 16)
+	wanted := Plan(nodes, len(bytes), 3, nil)
+	nodes[3].Disk = 130 * mib
+	if load := loads(Pack(nodes, bytes, wanted), bytes)[4]; load*3/2 > nodes[3].Disk {
+		t.Errorf("the node with a small disk holds %d MiB", load/mib)
+	}
+	nodes[2].Disk = 130 * mib
+	if got := Pack(nodes, bytes, wanted); !reflect.DeepEqual(got, wanted) {
+		t.Errorf("with too little disk in all, the plan is %v", got)
+	}
+}
