@@ -111,6 +111,37 @@ func TestANewRefusalLingersThoughItsPipelineAlsoMetAnOldOne(t *testing.T) {
 	})
 }
 
+func TestASweepDoesNotOvertakeARedirectedWriteAtTheNewActive(t *testing.T) {
+	for _, sweep := range []string{"FLUSHALL", "DBSIZE"} {
+		t.Run(sweep, func(t *testing.T) {
+			play(t, onePartition, func(c *cluster) {
+				heir, _ := c.replicas()
+				callers := make([]*caller, 200)
+				for i := range callers {
+					callers[i] = c.call(heir)
+				}
+				for i, k := range callers {
+					for part, request := range []string{fmt.Sprint("SET k ", i), sweep} {
+						c.world.After(time.Duration(i+8*part)*ms, func() {
+							c.clients.Go(func() { _, _ = fmt.Fprintf(k.conn, "%s\r\n", request) })
+						})
+					}
+				}
+				c.expect(c.pass(20 * ms))
+				c.moveChannelTo(heir)
+				refused := false // only the first is, since the others pass for its resend
+				for _, k := range callers {
+					write, swept := k.next().String(), k.next().String()
+					refused = refused || strings.HasPrefix(write, "-MOVED") && strings.HasPrefix(swept, "-TRYAGAIN")
+				}
+				if !refused {
+					c.violate("every sweep ran")
+				}
+			})
+		})
+	}
+}
+
 func TestAPipelineThatIsWrittenInPiecesKeepsItsOrderAtAMove(t *testing.T) {
 	play(t, onePartition, func(c *cluster) {
 		heir, _ := c.replicas()
