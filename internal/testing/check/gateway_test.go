@@ -87,10 +87,13 @@ func TestGatewayRules(t *testing.T) {
 		"a pop outlasts an outage":  {[]check.Event{outage, push, latePop}, ""},
 		"it is late with no fault":  {[]check.Event{push, latePop}, check.RulePrompt},
 		"it is sent into an outage": {[]check.Event{fault(1000, 9000), push, refusedAround3, popAt3}, check.RulePrompt},
-		"it meets a second one":     {[]check.Event{fault(1000, 3100), fault(3500, 9000), push, refusedAround3, popAt3}, ""},
-		"it is late in a calm":      {[]check.Event{calm, outage, push, latePop}, check.RulePrompt},
-		"it is refused late":        {[]check.Event{outage, push, relayed("x", 100, 5000, "BLPOP q 1", unavailable)}, check.RulePrompt},
-		"it had nothing to take":    {[]check.Event{outage, relayed("x", 100, 5000, "BLPOP q 1", nil)}, check.RulePrompt},
+		"it was sent before one, in a pipeline": {[]check.Event{
+			fault(1000, 9000), push, relayed("x", 2000, 1000, "GET a", unavailable), relayed("x", 2000, 8000, "BLPOP q 1", []any{"q", "<1>"}), refusedAround3,
+		}, ""},
+		"it meets a second one":  {[]check.Event{fault(1000, 3100), fault(3500, 9000), push, refusedAround3, popAt3}, ""},
+		"it is late in a calm":   {[]check.Event{calm, outage, push, latePop}, check.RulePrompt},
+		"it is refused late":     {[]check.Event{outage, push, relayed("x", 100, 5000, "BLPOP q 1", unavailable)}, check.RulePrompt},
+		"it had nothing to take": {[]check.Event{outage, relayed("x", 100, 5000, "BLPOP q 1", nil)}, check.RulePrompt},
 		"its list had been emptied": {[]check.Event{
 			outage, push, relayed("y", 65, 10, "LPOP q", "<1>"), relayed("y", 80, 10, "LPOP q", nil), relayed("x", 100, 5000, "BLPOP q 1", nil),
 		}, check.RulePrompt},

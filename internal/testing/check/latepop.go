@@ -17,13 +17,14 @@ func (k *checker) mayBeLate(pop *call, until, allowed int64) bool {
 
 // mayHaveGoneOut reports whether a pop's partition can have gone out after the pop's turn had come, and by some time.
 // That takes a fault. If it was out already, and so the same gateway refused a write, it takes a change of faults.
+// That write must be older than the pop's sending, since a pop may start while the calls before it are unanswered.
 func (k *checker) mayHaveGoneOut(pop *call, until, by int64) bool {
 	turn := until - blocksFor(pop)
 	if !slices.ContainsFunc(k.faults.spans, func(f *call) bool { return f.sent <= by && turn-limit <= f.got }) {
 		return false
 	}
 	return !slices.ContainsFunc(k.calls, func(c *call) bool {
-		if c.Node != pop.Node || Code(c.Reply) != "UNAVAILABLE" || c.sent+tripTime >= turn || turn >= c.got || !k.besidePop(c, pop) {
+		if c.Node != pop.Node || Code(c.Reply) != "UNAVAILABLE" || c.sent+tripTime >= pop.Sent || turn >= c.got || !k.besidePop(c, pop) {
 			return false
 		}
 		_, writes, _ := shape(c) // a read also times out behind a stalled disk, of which a pop cannot know
