@@ -14,4 +14,4 @@
 
 **Cost.** When stopped clients' popped elements fill a node's allowance, other large replies wait for up to a minute, and not 5 s.
 
-An independent tester of direct clients (a model) found that a client which had ever subscribed was still closed after a minute. Now only one that is subscribed is, and the same test covers that. So is one that has sent `QUIT` behind its pop, or has shut its socket to a gateway: those share their way out with connections that an operator or a stop has ended, which must not linger. No fix was tried for them.
+An independent tester of direct clients (a model) found that a client was still closed after a minute if it had ever subscribed, had sent `QUIT` behind its pop, or had shut its socket to a gateway. Now that takes a present subscription, or an end that the client did not choose. The same test covers the first two.

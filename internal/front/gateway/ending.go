@@ -67,6 +67,12 @@ func (c *client) stopReading() {
 	}
 }
 
+// expel is stopReading for an end that the client did not choose.
+func (c *client) expel() {
+	c.dismissed = true
+	c.stopReading()
+}
+
 func (c *client) leaving() bool { return c.dismissed || c.worker.draining.Load() }
 
 // dismissIfOutdated drains the clients of a login whose password has been removed. No node would give it a new link,

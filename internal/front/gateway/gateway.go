@@ -161,7 +161,7 @@ func (g *Gateway) UsersChanged() {
 	for _, c := range g.roster.all() {
 		c.worker.Do(func() {
 			if !c.state.Regrant(g.cfg.Users()) {
-				c.stopReading()
+				c.expel()
 			} else if c.subscriber != nil {
 				c.subscriber.limits = c.state.Limits
 			}

@@ -51,7 +51,7 @@ func (p *port) Clients() (clients []*command.Client) {
 
 func (p *port) Kill(victim *command.Client) {
 	if c := p.roster.find(victim.ID); c != nil {
-		c.worker.Do(c.stopReading)
+		c.worker.Do(c.expel)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 func (c *client) unreadDeadline() host.Instant {
 	w, due := c.worker, c.wroteAt.Add(stallTime)
 	switch {
-	case w.now < due || !c.owesWrite || c.socket.Arriving() || c.closingSince != 0 || c.consumer != nil || c.state.Subscribed:
+	case w.now < due || !c.owesWrite || c.socket.Arriving() || c.leaving() || c.consumer != nil || c.state.Subscribed:
 	case w.cfg.IdleTimeout > 0 && w.now >= c.wroteAt.Add(w.cfg.IdleTimeout):
 	case w.budget.used() <= w.budget.limit/2:
 		return w.now.Add(time.Second) // to look again

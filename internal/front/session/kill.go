@@ -15,7 +15,7 @@ func (srv *Server) Kill(c *command.Client) {
 	srv.mu.Unlock()
 	if s != nil {
 		s.worker.Do(func() {
-			s.closing = true
+			s.closing, s.killed = true, true
 			s.unblock()
 			s.link.dropWaiting()
 			s.run()

@@ -50,6 +50,7 @@ type session struct {
 	// What listen and work last found: it tried to read, something came, and no whole request is left.
 	listened, heard, drained bool
 	eof, closing, closed     bool
+	killed                   bool // it is closing, and not by its client's doing
 	lingerUntil              host.Instant
 
 	requests, replyClaim allowance.Claim
