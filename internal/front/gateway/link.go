@@ -48,10 +48,9 @@ type link struct {
 	redial   time.Duration
 	trouble  error // why it last failed, if it has not been up since
 
-	socket       *loop.Socket // nil while it is down
-	out          outbox
-	touched      bool
-	loggedInWith string // a password
+	socket  *loop.Socket // nil while it is down
+	out     outbox
+	touched bool
 	// greeted says that the node has taken the login, identified that it is of the gateway's cluster,
 	// and up that it has also answered the request for its map.
 	up, greeted, identified bool
@@ -121,19 +120,17 @@ func (l *link) greet(conn host.Conn, err error, began host.Instant) {
 		l.redialAt = began.Add(l.redialAt.Sub(l.account.now))
 		return
 	}
-	hello := []string{"HELLO", "3", "SETNAME", "gateway"}
-	if l.loggedInWith = l.account.linkPassword(); l.loggedInWith != "" {
-		hello = append(hello, "AUTH", l.account.user, l.loggedInWith)
+	name, password := "gateway", l.account.password
+	if current := l.account.cfg.LinkPassword; current != nil {
+		// Under this name a link is closed when its password is removed. A gateway's stays, and its writes get errors.
+		name, password = "tool", current()
+	}
+	hello := []string{"HELLO", "3", "SETNAME", name}
+	if password != "" {
+		hello = append(hello, "AUTH", l.account.user, password)
 	}
 	l.command(hello...)
 	l.follow()
-}
-
-func (a *account) linkPassword() string {
-	if a.cfg.LinkPassword != nil {
-		return a.cfg.LinkPassword()
-	}
-	return a.password
 }
 
 // hurry dials a link that is down without waiting out its pause.
@@ -358,8 +355,6 @@ func (l *link) hear(input []byte) (n int, err error) {
 		if err = l.account.learn(l, reply); err == nil {
 			l.comeUp()
 		}
-	case string(reply) == once.Revoked && l.loggedInWith != l.account.linkPassword():
-		err = errors.New("its password has been replaced")
 	case string(reply) == once.Revoked:
 		l.account.dismiss()
 	case first.Kind == '>' && l.account.listener.take(l, reply):

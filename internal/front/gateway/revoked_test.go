@@ -77,3 +77,16 @@ func TestARemovedPasswordCostsNoSavedTransactionItsMessage(t *testing.T) {
 	pub.expect("*[:1 :…")
 	sub.expect(message("c", "late"))
 }
+
+func TestAGatewayThatHasTheNewPasswordGetsNoErrorAtTheOldOnesRemoval(t *testing.T) {
+	w, remove := worldWithTwoPasswords(t)
+	password := "old"
+	w.config.LinkPassword = func() string { return password }
+	w.restartGateway(w.config.Nodes...)
+	c := w.dial().says("AUTH shop old", "+OK", "INCR a", ":1")
+	w.Slow(w.front, w.active("a"), 30*ms, 0)
+	c.blocks("INCR a") // which arrives after the removal
+	password = "new"
+	remove()
+	c.expect(":2")
+}
