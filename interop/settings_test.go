@@ -52,7 +52,7 @@ func TestRecommendedSettingsLetAPopWait(t *testing.T) {
 func TestRedisPysSettingsKeepAPipelinesOrderAndAQuietSubscriber(t *testing.T) {
 	c := wire.New(t)
 	for _, python := range []string{"python3", "/usr/bin/python3"} {
-		for _, check := range []string{"order", "quiet", "refresh"} {
+		for _, check := range []string{"order", "quiet", "refresh", "bounded"} {
 			out, err := exec.CommandContext(t.Context(), python, "-B", drivers.Path("python", "settings.py"), check, c.Addrs()[0]).CombinedOutput()
 			if err != nil {
 				t.Errorf("%s, %s: %v\n%s", python, check, err, out)

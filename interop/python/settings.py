@@ -51,7 +51,15 @@ def refresh(cluster: Any) -> None:
             assert message["data"] == b"heard", message
 
 
+def bounded(cluster: Any) -> None:
+    """An argument that is spelled like a blocking command does not lift the timeout."""
+    pool = cluster.get_redis_connection(cluster.get_node_from_key("event")).connection_pool
+    connection = pool.get_connection("SET")
+    connection.send_command("SET", "event", "subscribe")
+    assert connection._sock.gettimeout() == connection.socket_timeout
+
+
 if __name__ == "__main__":
     logging.disable()
     host, port = sys.argv[2].split(":")
-    {"order": order, "quiet": quiet, "refresh": refresh}[sys.argv[1]](connect([ClusterNode(host, int(port))]))
+    {"order": order, "quiet": quiet, "refresh": refresh, "bounded": bounded}[sys.argv[1]](connect([ClusterNode(host, int(port))]))

@@ -10,4 +10,6 @@
 
 **Test.** The `order` check of `TestRedisPysSettingsKeepAPipelinesOrderAndAQuietSubscriber`, in `interop`, has such a command.
 
+Another tester found that an argument such as `subscribe` lifted a request's timeout, so that it waited on a frozen node. The pattern now matches only a command's name, as the `bounded` check shows.
+
 **Cost.** An application must copy the settings again.
