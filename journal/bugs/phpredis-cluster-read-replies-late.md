@@ -8,7 +8,7 @@
 
 **Fix.** Once a connection has had a refusal, `UNKNOWN` or `UNAVAILABLE`, its next `DISCARD` gets `OK`, unless a `MULTI` came between. That holds for every client, on nodes and gateways. It misleads none, since either reply means that no transaction is open.
 
-An independent tester of direct clients (a model) then showed the same after `OOM`, which Valkey gives as a command is queued, and Baton at `EXEC`. So it now holds after an `EXEC` that fails by any limit, or by `CROSSSLOT`.
+An independent tester of direct clients (a model) then showed the same after `OOM`, which Valkey gives as a command is queued, and Baton at `EXEC`. Another showed it after `EXECABORT`. So it now holds after any error that ends a transaction at `EXEC`.
 
 **Test.** `TestDiscardIsTakenAfterAnExecThatMetAnOutage`, `TestDiscardIsTakenAfterAnExecThatMetALimit` and `TestDiscardIsTakenAfterAnExecThatFailed`.
 

@@ -30,6 +30,7 @@ func TestDiscardIsTakenAfterAnExecThatMetALimit(t *testing.T) {
 			c.says("MULTI", "+OK", command, "+QUEUED", "EXEC", reply).says("DISCARD", "+OK").says("DISCARD", "-ERR…")
 		}
 		fails("EVAL while~true~do~end 1 {a}", "-ERR script ran…")
+		c.says("MULTI", "+OK", "KEYS *", "-…", "EXEC", "-EXECABORT…", "DISCARD", "+OK", "DISCARD", "-ERR…")
 		c.says("WATCH {a}", "+OK", "WATCH "+other, "+OK", "MULTI", "+OK", "EXEC", "-CROSSSLOT…", "DISCARD", "+OK")
 		c.says("SET {a} "+strings.Repeat("v", 1<<20), "+OK")
 		for i, m := range w.machines {

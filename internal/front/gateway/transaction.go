@@ -156,6 +156,7 @@ func (c *client) exec(*step) {
 		return
 	case t.spoiled:
 		c.out.Error(command.ErrTextExecAbort)
+		c.failed = true
 	case len(t.slots) > 1, // it has no commands, and watches in two slots
 		t.slot() >= 0 && partmap.DatabaseOfSlot(t.slot()) != c.state.Database(): // it would run in the watch's database
 		c.out.Error(command.ErrTextCrossSlot)

@@ -130,7 +130,7 @@ func (s *session) exec([][]byte) bool {
 		s.out.Error("ERR EXEC without MULTI")
 		return true
 	case t.spoiled:
-		s.out.Error(command.ErrTextExecAbort)
+		s.failJob(command.ErrTextExecAbort)
 	case len(t.slots) > 1:
 		s.failJob(command.ErrTextCrossSlot)
 	case !s.execute(&job{steps: t.steps, slot: append(t.slots, -1)[0], exec: true, access: s.client.Access, watched: len(t.watches) > 0, watches: t.watches}):
