@@ -118,6 +118,9 @@ func (m *member) Census(q agent.Question) *agent.Census {
 	if c.Problem == "" && m.folder.scrubber.Mending() {
 		c.Problem = "it is mending damaged files"
 	}
+	if m.agent.Controller() == 0 {
+		c.Profile = &m.cfg.Profile
+	}
 	s, seen := m.server.Stats(), m.observer.latest.Load()
 	c.Keys, c.Gateways = new(seen.keys), m.server.Gateways()
 	c.Actives, c.RoleChanges, c.NowMs, c.Full = m.actives(), slices.Clone(m.roleChanges), m.ClockMs(now), m.Full()

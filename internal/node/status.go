@@ -97,6 +97,9 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 	var refusals []string
 	for _, c := range censuses {
 		if node := nodes[c.Node]; node != nil {
+			if p := c.Profile; p != nil {
+				node.Addr, node.PeerAddr, node.HTTPAddr = p.Addr, p.PeerAddr, p.HTTPAddr
+			}
 			node.Up, node.Usage, node.Problem = !m.Node(c.Node).Down || leader == 0, c.Usage, cmp.Or(c.Problem, limitProblem(c), standing(m.Node(c.Node)), historyProblem(&c.Usage))
 			if recovering = recovering || c.Problem != ""; node.Problem == "" {
 				node.Problem = clockProblem(c.Usage.ClockOffset)

@@ -43,6 +43,8 @@ type Census struct {
 	Totals      *admin.Totals   `cbor:",omitempty"`
 	Past        []admin.Moment  `cbor:",omitempty"`
 	Gateways    []admin.Gateway `cbor:",omitempty"`
+	// Profile is set while there is no controller, since the map cannot then follow a node to a new address.
+	Profile *partmap.Profile `cbor:",omitempty"`
 	// Keys is set only in the first census of a Response, and covers them all. So each voter passes on just the highest.
 	Keys *admin.Keys `cbor:",omitempty"`
 }
