@@ -1,12 +1,16 @@
 package e2e_test
 
 import (
+	"cmp"
 	"context"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -154,8 +158,63 @@ func TestRecoverForcesNoVoteWhileANodeIsOnlyCutOff(t *testing.T) {
 	o.wantAll("kept")
 }
 
-func TestAReplacedMajorityStopsWhenItWakes(t *testing.T) {
+func TestRecoverReachesAnEmptyNodeAtANewAddress(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4})
+	o := operate(t, c)
+	o.setAll("kept")
+	testcluster.KillAtOnce(c.Node(0), c.Node(1))
+	empty := succeeds(c.AddNode(o.ctx, "--name", c.Node(0).Name))(t)
+	o.await("status shows the new address", func(s *admin.Status) bool {
+		return slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.Up && n.Addr == empty.Addr })
+	})
+	o.says("recovered 4 partitions", "recover", "--yes")
+}
+
+func TestAReplacedMajorityStopsWhenItWakes(t *testing.T) {
+	replaceAMajority(t, "taken this node's place", nil)
+}
+
+func TestAMajorityThatIsReplacedAtItsOwnAddressesStopsWhenItWakes(t *testing.T) {
+	var addrs [3]*floatingAddr
+	for i := range addrs {
+		addrs[i] = newFloatingAddr(t)
+	}
+	replaceAMajority(t, "already running at", func(n *testcluster.Node) {
+		addr := addrs[n.Index%len(addrs)]
+		addr.leadsTo.Store(&n.PeerAddr)
+		n.Flags = []string{"--peer-advertise", addr.Addr().String()}
+	})
+}
+
+// floatingAddr stands for a name or an address that can be moved to another machine.
+type floatingAddr struct {
+	net.Listener
+	leadsTo atomic.Pointer[string]
+}
+
+func newFloatingAddr(t *testing.T) *floatingAddr {
+	a := &floatingAddr{Listener: succeeds(net.Listen("tcp", "127.0.0.1:0"))(t)}
+	t.Cleanup(func() { a.Close() })
+	pass := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from)
+		to.Close()
+	}
+	go func() {
+		for near, err := a.Accept(); err == nil; near, err = a.Accept() {
+			if far, err := net.Dial("tcp", *cmp.Or(a.leadsTo.Load(), new(string))); err == nil {
+				go pass(far, near)
+				go pass(near, far)
+			} else {
+				near.Close()
+			}
+		}
+	}()
+	return a
+}
+
+// replaceAMajority recovers with empty nodes in the place of two paused ones. Those must stop once they wake, and log why.
+func replaceAMajority(t *testing.T, why string, prepare func(*testcluster.Node)) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4, Prepare: prepare})
 	o, replaced := operate(t, c), c.Nodes()[:2]
 	o.setAll("first")
 	for _, n := range replaced {
@@ -176,12 +235,14 @@ func TestAReplacedMajorityStopsWhenItWakes(t *testing.T) {
 		n.Thaw()
 		exits = append(exits, n.ExpectExit(ctx))
 	}
-	o.must(c.Client().At(replaced[0].Addr).Watch(ctx, func(s *admin.Status, _ error) bool { return s != nil && s.Controller != "" }))
+	election, end := context.WithTimeout(ctx, 5*time.Second) // they may have none, if they can no longer reach each other
+	defer end()
+	_ = c.Client().At(replaced[0].Addr).Watch(election, func(s *admin.Status, _ error) bool { return s != nil && s.Controller != "" })
 	for _, n := range c.Except(replaced...) {
 		n.Thaw()
 	}
 	for i, exit := range exits {
-		if err := exit(); ctx.Err() != nil || !strings.Contains(succeeds(replaced[i].Log())(t), "taken this node's place") {
+		if err := exit(); ctx.Err() != nil || !strings.Contains(succeeds(replaced[i].Log())(t), why) {
 			t.Errorf("%s did not stop for being replaced: %v", replaced[i].Name, err)
 		}
 	}

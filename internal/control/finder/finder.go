@@ -18,7 +18,7 @@
 //
 // The new process is then just a node that has restarted on a disk that may be old, which the rules allow for. The
 // replaced one soon has no controller, asks around as any such node does, learns of the claim, and stops. A
-// replaced majority keeps its controller. It asks whoever refuses it, and believes one who is in a later line of maps.
+// replaced majority keeps its controller. It asks whoever refuses it or is in a later line of maps, and believes the latter.
 package finder
 
 import (
@@ -119,11 +119,12 @@ func (f *Finder) Release() {
 // Post tells the finder that the book has changed.
 func (f *Finder) Post() { f.task.Post() }
 
-// Disowned tells it that the node at addr takes this process for replaced.
+// Disowned tells it that this process may have been replaced, going by the node at addr. Another that advertises the
+// same address has made no claim, so that node is also asked who answers there.
 func (f *Finder) Disowned(addr string) {
 	f.Loop.Do(func() {
-		if f.Led() && !f.stopped { // or else it is asking around already
-			f.ask([]string{addr}, "", f.host.Now())
+		if f.sure && !f.stopped && f.Map().Index != 0 { // with no map it knows no line
+			f.ask([]string{addr}, f.Endpoint.PeerAddr, f.host.Now())
 		}
 	})
 }
