@@ -16,4 +16,5 @@ A handshake now tells the listener's line too. A dialler in an earlier one has t
 **Tests.** `TestAReplacedMajorityStopsWhenItWakes`, `TestAMajorityThatIsReplacedAtItsOwnAddressesStopsWhenItWakes`.
 
 **Cost and limits.** One more field in that answer, and in the handshake. The old majority acknowledges writes until it reaches a node that both sides have, and those are lost.
+Empty voters start a line by themselves, so the originals also exit if the operator abandons the replacement, and every partition then waits for `baton recover`.
 Copies of most folders start no new line, so they are still [not told from the originals](limit-clones-and-lone-disks.md).
