@@ -3,10 +3,12 @@
 package e2e_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 )
@@ -181,6 +183,16 @@ func TestARunningWayBackNoticesAnEvictionJustBeforeARestart(t *testing.T) {
 
 func TestTheWayBackNoticesAnEvictionThatAResetHides(t *testing.T) {
 	m := newMove(t)
+	app := m.baton(0)
+	busy, stop := context.WithCancel(m.ctx)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer stop()
+	writer.Go(func() { // so the first key's partition is past any run's end
+		for busy.Err() == nil {
+			app.Incr(busy, "{cart0:volatile}count")
+		}
+	})
 	for i, c := range []string{"stopped", "running", "running after an earlier reset"} {
 		s, prefix := m.source(), fmt.Sprint("cart", i, ":")
 		back := wayBack(fmt.Sprint("back", i), s.url, "--prefix", prefix)

@@ -8,6 +8,7 @@
 
 **Fix.** A reset counts itself among the commands, so a run can see that there has been one, though not when. Every run but a way's first then compares, in the background.
 A running one notices a further reset [as the import does](import-misses-a-flush-after-resetstat.md), and compares again.
+A run with `--until now` compares before it opens its streams. At first it did not, and a tester (a model) found that any later change, such as an expiry, left the key in doubt and the exit code 0.
 
 **Test.** `TestTheWayBackNoticesAnEvictionThatAResetHides`.
 

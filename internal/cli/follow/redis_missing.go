@@ -19,7 +19,8 @@ import (
 // only once a comparison has looked in Redis for every key of the cluster. A run that starts
 // with an unlisted one waits for that, and a run that meets one later goes on meanwhile.
 //
-// CONFIG RESETSTAT clears the count too. Redis does not say when that was, so from then on each run compares in the background.
+// CONFIG RESETSTAT clears the count too. Redis does not say when that was, so from then on each run compares,
+// in the background unless it runs only until now.
 
 type comparison struct {
 	primaries redisio.Primaries // as they were when it began

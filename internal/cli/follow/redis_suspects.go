@@ -113,6 +113,9 @@ func (s *sides) shedAll(ctx context.Context, all suspects) error {
 
 // startSearches comes before the streams open.
 func (r *redisSink) startSearches(ctx context.Context) error {
+	if r.recount && r.hurries { // what is listed later may still be in doubt when the run ends
+		r.startComparison(true)
+	}
 	if _, err := r.compare(ctx, true); err != nil {
 		return err
 	}
