@@ -142,11 +142,14 @@ func TestALiveImportWaitsForAFullDisk(t *testing.T) {
 	m.gateway = succeeds(m.StartGateway(m.ctx))(t).Addr
 	s := m.source()
 	importing := m.importing(s)
-	m.do(s.client, "RPUSH jobs a")
+	m.do(s.client, "RPUSH jobs"+strings.Repeat(" a", 3000)) // which is copied in parts
+	m.awaitKey(m.baton(0), "jobs")
 	filler := takeLastByte(t, dir)
 	soon(t, "the disk's limit", func() bool { return m.baton(0).Set(m.ctx, "loaded", 1, 0).Err() != nil })
-	m.do(s.client, "RPUSH jobs b", "INCR count")
-	importing.await("disk is full")
+	m.do(s.client, "RPUSH jobs b")
+	if importing.await("disk is full"); m.baton(0).LLen(m.ctx, "jobs").Val() != 3000 {
+		t.Error("a copy that was refused has deleted its key")
+	}
 	m.do(s.client, "RPUSH jobs c", "INCR count")
 	m.must(os.Remove(filler))
 	m.awaitRoom()

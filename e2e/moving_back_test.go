@@ -324,6 +324,20 @@ func TestWaysBackOfAReleaseWithoutALedgerCarryOn(t *testing.T) {
 	}
 }
 
+func TestAnUpgradedWayBackKeepsWhatAnImportHasReplaced(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	back := untilNow(wayBack("back", s.url))
+	m.cli(back...)
+	m.do(m.baton(0), "SET order 1")
+	m.cli(back...)
+	m.do(s.client, "DEL "+waysKey+" "+placesKey, "SET baton:follow:history "+m.status().History) // as a release without a ledger leaves it
+	m.cli("import", "--replace", "--until", "now", m.source().url)
+	if m.refuses("import --replace", back...); s.client.Exists(m.ctx, "order").Val() != 1 {
+		t.Error("the key is gone")
+	}
+}
+
 func TestEachDatabasesWayBackInheritsItsMarkers(t *testing.T) {
 	m := newMove(t)
 	s, dir := m.source(), t.TempDir()

@@ -7,6 +7,7 @@
 **Cause.** A write that is refused has its keys copied whole, and a copy that was refused ended the import.
 
 **Fix.** A copy that is refused for a full disk is tried again each second, for the five minutes that a partition may be out.
+Another tester (a model) found that a large key was missing meanwhile, since its `DEL` had passed and its parts had not. A flush of the source then left no copy. The `DEL` is in one transaction with the first part, unless that has about 8 MiB or more.
 
 **What remains.** A load still ends at once. It sends a large key in parts without waiting, so a later part may have been taken where an earlier one was refused.
 

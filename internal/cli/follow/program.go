@@ -118,7 +118,11 @@ func (p *programSink) start() (*process, error) {
 // guard starts a shell that kills a process group if this process dies. Else the program
 // might store its last batch after the next run's. Where there is no shell, it does nothing.
 func guard(group int) (dismiss func()) {
-	cmd := exec.Command("sh", "-c", "trap '' HUP INT TERM; read -r line; kill -KILL 0")
+	shell, err := exec.LookPath("sh")
+	if err != nil {
+		shell = "/bin/sh"
+	}
+	cmd := exec.Command(shell, "-c", "trap '' HUP INT TERM; read -r line; kill -KILL 0")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
 	cmd.Env = []string{} // TMOUT would end bash's read
 	if _, err := cmd.StdinPipe(); err != nil || cmd.Start() != nil {

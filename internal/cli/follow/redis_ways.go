@@ -191,7 +191,9 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			continue
 		}
 		changed[w.field()], w.Adopts, w.Evicted = w, opts.From == changes.Now || inherits, map[string]int64{}
-		w.Upgraded, w.Unscoped, w.SinceMs = upgraded, inherits, nowMs
+		if w.Upgraded, w.Unscoped = upgraded, inherits; !inherits { // else it began at some earlier time
+			w.SinceMs = nowMs
+		}
 		for _, p := range r.primaries {
 			w.list(p)
 		}

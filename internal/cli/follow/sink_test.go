@@ -169,7 +169,9 @@ func TestAProgramGetsABatchUntilItAcknowledgesIt(t *testing.T) {
 func TestAProgramAndItsChildrenDieWithTheirRun(t *testing.T) {
 	const variable = "BATON_TEST_PROGRAM"
 	if os.Getenv(variable) != "" {
-		sink := must(NewProgram([]string{"sh", "-c", "read -r line; (echo busy >&3; sleep 20; echo late >&3); exit 0"}, io.Discard, io.Discard))
+		script := "read -r line; (echo busy >&3; " + must(exec.LookPath("sleep")) + " 20; echo late >&3); exit 0"
+		t.Setenv("PATH", "")
+		sink := must(NewProgram([]string{"/bin/sh", "-c", script}, io.Discard, io.Discard))
 		_ = sink.Send(t.Context(), Batch{})
 		return
 	}

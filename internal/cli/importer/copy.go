@@ -161,7 +161,7 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 			err = l.err
 		}
 	}()
-	w := redisio.Writer{To: l}
+	w := redisio.Writer{To: l, Alone: true}
 	var gone []keyID
 	for _, key := range wanted {
 		held, err := fetch.Take(s.from)

@@ -129,6 +129,8 @@ type Commands interface {
 // Writer turns values into commands that Redis and Baton both take.
 type Writer struct {
 	To Commands
+	// Alone says that To is in no transaction or script. A key is then deleted in one with its first part, and stays if that is refused.
+	Alone bool
 
 	items   []rdb.Item
 	bytes   int // in items
@@ -149,6 +151,10 @@ func (w *Writer) Put(key []byte, v Value, deadline int64) error {
 	t, inParts, fits := v.Type(), false, true
 	w.items, w.bytes = w.items[:0], 0
 	nextPart := func() {
+		if !inParts && w.Alone && w.bytes+len(w.items)*len(key) < MaxCommandBytes/4 { // each deadline repeats its key and field
+			w.To.Add("MULTI")
+			defer w.To.Add("EXEC")
+		}
 		if !inParts {
 			w.To.Add("DEL", key)
 		}
