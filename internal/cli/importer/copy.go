@@ -62,15 +62,17 @@ func (s *shard) copyWhenThereIsRoom(keys []keyID) error {
 // lane is a connection whose queue stays short, even within one large key.
 type lane struct {
 	*redisio.Conn
-	err error
+	err           error
+	inTransaction bool // which a refusal must not leave open, since the connection is used again
 }
 
 func (l *lane) Add(name string, args ...[]byte) {
-	if l.Unsent() > 8*laneBytes {
+	if !l.inTransaction && l.Unsent() > 8*laneBytes {
 		l.finish()
 	}
 	if l.err == nil {
 		l.Conn.Add(name, args...)
+		l.inTransaction = name == "MULTI" || l.inTransaction && name != "EXEC"
 	}
 }
 
