@@ -115,7 +115,7 @@ func (p *pipe) startWriter(line []byte, twin, name *os.File) (*exec.Cmd, error) 
 	if _, err := spool.WriteAt(line, 0); err != nil {
 		return nil, err
 	}
-	writer := exec.Command("sh", "-c", `trap '' HUP INT TERM; exec "$0"`, cat) // a service manager signals every process
+	writer := exec.Command(shell, "-c", `trap '' HUP INT TERM; exec "$0"`, cat) // a service manager signals every process
 	writer.Stdin, writer.Stdout, writer.SysProcAttr = spool, cmp.Or(twin, p.file), &syscall.SysProcAttr{Setpgid: true}
 	writer.ExtraFiles = []*os.File{name}
 	return writer, writer.Start()

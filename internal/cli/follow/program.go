@@ -15,6 +15,9 @@ import (
 	"github.com/cenkalti/backoff/v5"
 )
 
+// shell is where system(3) finds it, whatever PATH says. Only tests change it.
+var shell = "/bin/sh"
+
 // programSink writes each batch to a program, then a line that ends it, and waits for "ack NUMBER".
 // A program that exits is started again, and gets the whole batch again.
 type programSink struct {
@@ -118,10 +121,6 @@ func (p *programSink) start() (*process, error) {
 // guard starts a shell that kills a process group if this process dies. Else the program
 // might store its last batch after the next run's. Where there is no shell, it does nothing.
 func guard(group int) (dismiss func()) {
-	shell, err := exec.LookPath("sh")
-	if err != nil {
-		shell = "/bin/sh"
-	}
 	cmd := exec.Command(shell, "-c", "trap '' HUP INT TERM; read -r line; kill -KILL 0")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
 	cmd.Env = []string{} // TMOUT would end bash's read

@@ -199,11 +199,8 @@ func TestAShellsTimeoutKillsNoProgram(t *testing.T) {
 	if err != nil {
 		t.Skip("needs bash")
 	}
-	dir := t.TempDir()
-	if err := os.Symlink(bash, filepath.Join(dir, "sh")); err != nil {
-		t.Fatal(err)
-	}
-	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
+	defer func(was string) { shell = was }(shell)
+	shell = bash // as /bin/sh is on many systems
 	t.Setenv("TMOUT", "1")
 	sink := must(NewProgram([]string{"sh", "-c", "sleep 2; echo ack 0; cat"}, io.Discard, io.Discard))
 	defer sink.Close()
