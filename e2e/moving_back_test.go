@@ -64,7 +64,8 @@ func TestTheWayBackDeletesNothingThatBatonNeverHad(t *testing.T) {
 	m.do(m.baton(0), "SET undone 1")
 	m.cli(back...)
 	m.restore(backup)
-	m.cli(back...)
+	m.refuses(`such as "undone"`, back...)
+	m.cli(append(back, "--mirror")...)
 	if wantSpared("after a restore"); s.client.Exists(m.ctx, "undone").Val() != 0 || len(s.client.Keys(m.ctx, "cart:*").Val()) != 100 {
 		t.Error("the restore did not reach Redis")
 	}

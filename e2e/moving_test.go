@@ -350,6 +350,8 @@ func TestTheWayBackFromASnapshot(t *testing.T) {
 	m.do(app, "SET undone 1", "RPUSH queue:1 undone", "DEL count:1")
 	catchUp("before a restore")
 	m.restoreInPlace(backup)
+	m.refuses(`such as "undone"`, untilNow(wayBack)...)
+	m.cli(append(untilNow(wayBack), "--mirror")...)
 	catchUp("after a restore")
 	app = m.dial(succeeds(m.StartGateway(m.ctx))(t).Addr, "", 0) // the first has ids from before the restore
 	m.do(app, "RPUSH queue:1 flushed", "FLUSHDB", "RPUSH queue:1 alone")

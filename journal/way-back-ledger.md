@@ -30,6 +30,7 @@ A partition's keys in Redis are deleted only once Redis has been equal to that p
 The sink looks for one key that contradicts that, and from then on stops rather than delete any, unless it has `--mirror`.
 A full list of such keys would let it carry on, but needs a pass over all of Redis while the applications wait. So the start waits for 2 s at most, and the search goes on in the background.
 The ledger lists the partitions that have not been searched whole, and those count as if they had such a key.
+After a restore or a trim it searches the partition once more, and [stops at any key that the cluster lacks](bugs/way-back-deleted-what-a-restore-hid.md).
 
 Under load, Redis always has keys that Baton has just deleted. So a key is only a suspect until the stream has passed the moment at which Baton lacked it, and any change to it clears it.
 We also thought of `WATCH`ing each suspect in Redis, but a Redis cluster allows that for one slot at a time, and a foreign key that is being written would never be confirmed.

@@ -13,7 +13,7 @@ For one that 70cda98 began, every import counts: a tester (a model) found that i
 **Rejected.** The import cannot refuse, since the cluster knows nothing of a way back that has a position file, and cannot tell a named one from other consumers.
 A key that signals it would not pass a way back's prefixes, and a flush needs the `admin` right.
 
-**What remains.** A way back that is stopped all through the import, and until those changes are trimmed, gets a snapshot, as [after any trim](way-back-looked-for-foreign-keys-only-once.md).
+**What remains.** A way back that is stopped all through the import, and until those changes are trimmed, [stops at a key that the cluster lacks](way-back-deleted-what-a-restore-hid.md). If there is none, it takes the imported values for an application's writes.
 One that follows no key which the import deleted, or has yet to hear of one, takes the imported keys for an application's writes.
 
 **Test.** `TestTheWayBackKeepsWhatAnImportReplaces`, `TestAnUpgradedWayBackKeepsWhatAnImportHasReplaced`.

@@ -6,7 +6,7 @@
 
 **Cause.** Any rollback was obeyed. The noted key had to exist still, and a later way back did not inherit it. One command was both the advice after a loss and the consent to delete.
 
-**Fix.** It stops if a forced recovery came after the place that Redis has, and the history lacks that place. Having once seen a foreign key is enough, also for a successor. Consent is a flag of its own, `--mirror`. A restore is still obeyed: it is what the operator chose the data to be.
+**Fix.** It stops if a forced recovery came after the place that Redis has, and the history lacks that place. Having once seen a foreign key is enough, also for a successor. Consent is a flag of its own, `--mirror`. A restore was still obeyed, [until later](way-back-deleted-what-a-restore-hid.md).
 
 A later tester found that a `FLUSHDB` in Baton deleted noted foreign keys too. Whoever sends that means Baton's keys, so it stops in the same way.
 Another found that a noted key whose name is empty was left out of the ledger, so that all were forgotten.

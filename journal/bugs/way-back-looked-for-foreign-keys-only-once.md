@@ -11,7 +11,6 @@ A partition in which Redis has exactly the cluster's changes is searched once mo
 
 **Test.** `TestTheWayBackFindsForeignKeysAfterItsFirstStart`, `TestARunningWayBackFindsAForeignKeyAndNoOther`, `TestTheWayBackKeepsAForeignKeyFromJustBeforeARestore`.
 
-**What remains.** The manual forbids other writers. A key that one adds just before a restore or a trim is still deleted if the partition's changes differ. It then looks like one that the restore took back, or whose deletion was trimmed.
-Only a list of every key that the way back has written could tell, which would double the keys in Redis. Stopping at any key that the cluster lacks would stop nearly every restore. `e2e/known/way_back_deletes_a_late_foreign_key.py` shows it.
+A key from just before a restore or a trim that leaves the sides unequal was [a bug of its own](way-back-deleted-what-a-restore-hid.md).
 
 **Cost.** A running way back reads up to 1,000 keys' names a second on both sides, and up to 100,000 during its first search. A snapshot before that has ended needs `--mirror`. The last search is one more pass over Redis, which was not measured.

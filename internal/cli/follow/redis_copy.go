@@ -160,16 +160,21 @@ func (r *clusterReader) has(ctx context.Context, partition int, branch changes.I
 		r.hangUp()
 		return false, fmt.Errorf("read the log of partition %d: %w", partition, err)
 	}
+	return logHas(reply, branch, seq), nil
+}
+
+// logHas is has for a reply of CHANGES.LOG.
+func logHas(reply any, branch changes.ID, seq uint64) bool {
 	end := uint64(redisio.Int(field(reply, "saved")))
 	for i, entry := range slices.Backward(redisio.Items(field(reply, "log"))) {
 		// The ids rise along a log, whose oldest entries may be gone.
 		if id := string(redisio.Bytes(redisio.Item(entry, 0))); id <= branch.String() {
-			return id == branch.String() && seq <= end, nil
+			return id == branch.String() && seq <= end
 		} else if end = uint64(redisio.Int(redisio.Item(entry, 1))); i == 0 {
-			return seq <= end, nil
+			return seq <= end
 		}
 	}
-	return false, nil
+	return false
 }
 
 // saved returns the sequence of a partition's last saved change.

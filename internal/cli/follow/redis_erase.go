@@ -16,7 +16,8 @@ import (
 
 // A snapshot cannot bring back what the cluster never had, so the way back must not delete that. It leaves alone a key that
 // Baton cannot hold, and a partition that Redis has never been equal to. If Redis may have other keys of its own, it stops.
-// It also stops rather than delete what a forced recovery has lost. Options.Mirror lets it go on in both cases.
+// It also stops rather than delete what a forced recovery has lost, or a key whose deletion a restore or a trim
+// keeps it from seeing. Options.Mirror lets it go on in each case.
 
 func errForeign(key []byte) error {
 	return backoff.Permanent(fmt.Errorf("a snapshot or a flush must replace the keys in Redis, but that had some which the cluster did not, such as %.200q: "+
@@ -70,24 +71,29 @@ func (r *redisSink) keepLastCopies(ctx context.Context, places map[int]*place) e
 	return nil
 }
 
-// searchLevel is a last search for foreign keys in partitions that are to start anew. It can judge only those
-// in which Redis is level with the cluster. Elsewhere such a key looks like one that a restore took back, or whose deletion was trimmed.
-func (r *redisSink) searchLevel(ctx context.Context, places map[int]*place) error {
+// searchLast looks for keys that only Redis has, in partitions that are to start anew. After a restore or a trim, nothing tells
+// a foreign key from one that the cluster has deleted. It passes over a partition whose history goes on from the place,
+// as after a kill at the end of a snapshot: Redis then only lags.
+func (r *redisSink) searchLast(ctx context.Context, places map[int]*place) error {
 	maps.DeleteFunc(places, func(p int, at *place) bool {
 		database, _, _ := r.cluster.slotsOf(p)
-		return r.mirror || at.Seq == 0 || r.ways[database].Foreign != nil || !r.hasDatabase(database)
+		w := r.ways[database]
+		inSnapshot, spared := at.Branch == 0, at.Seq == 0 && w.Adopts && !at.Had
+		return r.mirror || inSnapshot || spared || w.Foreign != nil || !r.hasDatabase(database)
 	})
 	logs, err := r.cluster.askEach(ctx, slices.Collect(maps.Keys(places)), "CHANGES.LOG", func(int) [][]byte { return nil })
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(places, func(p int, at *place) bool { return uint64(redisio.Int(field(logs[p], "saved"))) != at.Seq })
+	maps.DeleteFunc(places, func(p int, at *place) bool {
+		return goesOnFrom(logs[p], at) && uint64(redisio.Int(field(logs[p], "saved"))) != at.Seq
+	})
 	for database := range r.ways {
 		for _, c := range r.conns {
 			if !slices.ContainsFunc(r.cluster.partitionsOf(database), func(p int) bool { return places[p] != nil }) {
 				break
 			}
-			if err := r.scanAt(c, database, func(_ *redisio.Conn, keys [][]byte) error { return r.searchPage(ctx, database, keys, places) }); err != nil {
+			if err := r.scanAt(c, database, func(_ *redisio.Conn, keys [][]byte) error { return r.searchPage(ctx, database, keys, places, logs) }); err != nil {
 				return err
 			}
 		}
@@ -95,7 +101,12 @@ func (r *redisSink) searchLevel(ctx context.Context, places map[int]*place) erro
 	return nil
 }
 
-func (r *redisSink) searchPage(ctx context.Context, database int, keys [][]byte, places map[int]*place) error {
+// goesOnFrom reports whether a reply of CHANGES.LOG still has the change of a place. A restore trims all that it restores.
+func goesOnFrom(log any, at *place) bool {
+	return at.Seq > uint64(redisio.Int(field(log, "trimmed"))) && logHas(log, at.Branch, at.Seq)
+}
+
+func (r *redisSink) searchPage(ctx context.Context, database int, keys [][]byte, places map[int]*place, logs map[int]any) error {
 	keys = slices.DeleteFunc(keys, func(key []byte) bool { return places[r.cluster.partitionOf(database, key)] == nil })
 	keys, err := r.strays(ctx, foreignKey, database, keys)
 	if err != nil {
@@ -113,6 +124,10 @@ func (r *redisSink) searchPage(ctx context.Context, database int, keys [][]byte,
 			w.Foreign, w.Unsearched = append([]byte{}, key...), nil
 			_, _ = r.writeWays(map[string]*way{w.field(): w}) // for a later run, when the cluster has moved on
 			return errForeign(key)
+		}
+		if !goesOnFrom(logs[p], places[p]) {
+			return backoff.Permanent(fmt.Errorf("the cluster has been restored or trimmed, and Redis may have the last copy of keys that it lacks, such as %.200q: "+
+				"to delete them, pass --mirror", key))
 		}
 		delete(places, p)
 	}

@@ -233,7 +233,7 @@ func (r *redisSink) review(ctx context.Context, lines []Line) error {
 	if err := r.keepLastCopies(ctx, maps.Clone(places)); err != nil {
 		return err
 	}
-	if err := r.searchLevel(ctx, maps.Clone(places)); err != nil {
+	if err := r.searchLast(ctx, maps.Clone(places)); err != nil {
 		r.cluster.hangUp()
 		return err
 	}

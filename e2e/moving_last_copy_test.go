@@ -1,0 +1,72 @@
+//go:build interop
+
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"example.com/baton/internal/testing/testcluster"
+)
+
+func TestTheWayBackKeepsALateForeignKeyThroughARestore(t *testing.T) {
+	m := newMove(t)
+	theirs := map[string]source{"{ours}theirs": m.source(), "in-an-empty-partition": m.source()}
+	back := func(key string, flags ...string) []string {
+		return append([]string{"follow", "--name", key, "--from", "snapshot", "--until", "now", "--redis", theirs[key].url}, flags...)
+	}
+	m.do(m.baton(0), "SET ours 1")
+	backup := m.backUp()
+	m.do(m.baton(0), "SET ours 2")
+	for key, s := range theirs {
+		m.cli(back(key)...)
+		m.do(s.client, "SET "+key+" 1")
+	}
+	m.restore(backup)
+	for key, s := range theirs {
+		for range 2 {
+			if m.refuses(`such as "`+key, back(key)...); s.client.Exists(m.ctx, key).Val() != 1 {
+				t.Fatalf("%s is gone", key)
+			}
+		}
+		m.cli(back(key, "--mirror")...)
+		m.wantSame("with --mirror", m.contents(s.client), m.contents(m.baton(0)))
+	}
+}
+
+func TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim(t *testing.T) {
+	m := &move{depot: newDepot(t, testcluster.Options{
+		Nodes: 1, Partitions: 1, Flags: []string{"--history-age", "10s", "--journal-size", "128MiB"}, Env: []string{"BATON_REDIS_PASSWORD=" + redisPassword},
+	})}
+	m.gateway = succeeds(m.StartGateway(m.ctx))(t).Addr
+	s := m.source()
+	back := untilNow(wayBack("back", s.url))
+	m.cli(back...)
+	m.do(m.baton(0), "SET order 1")
+	m.cli(back...)
+	m.cli("import", "--replace", "--until", "now", m.source().url)
+	node := m.dial(m.Addrs()[0], "", 0)
+	soon(t, "the trim", func() bool {
+		log := succeeds(node.Do(m.ctx, "CHANGES.LOG", 0).Slice())(t)
+		return log[slices.Index(log, any("trimmed"))+1] == log[slices.Index(log, any("saved"))+1]
+	})
+	if m.refuses(`such as "order"`, back...); s.client.Exists(m.ctx, "order").Val() != 1 {
+		t.Error("the key is gone")
+	}
+}
+
+func TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd(t *testing.T) {
+	m := newMove(t)
+	m.fill(m.baton(0), "cart:", 100, 1)
+	s, file := m.source(), filepath.Join(t.TempDir(), "positions")
+	back := []string{"follow", "--position-file", file, "--from", "snapshot", "--until", "now", "--redis", s.url}
+	m.cli(back...)
+	unsaved := regexp.MustCompile(`/[0-9a-f]{16}:[^"]*`).ReplaceAll(succeeds(os.ReadFile(file))(t), []byte("/snapshot"))
+	m.must(os.WriteFile(file, unsaved, 0o600))
+	m.do(m.baton(0), "FLUSHDB", "SET last 1")
+	m.cli(back...)
+	m.wantSame("after the second snapshot", m.contents(s.client), m.contents(m.baton(0)))
+}
