@@ -8,7 +8,7 @@
 
 **Fix.** A copy that is refused for a full disk is tried again each second, for the five minutes that a partition may be out.
 Another tester (a model) found that a large key was missing meanwhile, since its `DEL` had passed and its parts had not. A flush of the source then left no copy. The `DEL` is in one transaction with the first part, unless that has about 8 MiB or more.
-A review found that a refusal could then leave that transaction open, and end the import at its next try. The queue is drained only between transactions.
+A review and an independent tester of the operator's tools (models) found that a refusal could then leave that transaction open. The next try ended the import, or every later copy was only queued and it exited with 0. The queue is drained only between transactions.
 
 **What remains.** A load still ends at once. It sends a large key in parts without waiting, so a later part may have been taken where an earlier one was refused.
 
