@@ -14,6 +14,7 @@ The exception keeps a kill harmless: a run that dies between a snapshot's end an
 
 **What remains.** Values are not compared, so a restore still takes back changes to the keys that both sides have. Partitions are judged as their rollbacks arrive, so others may have been erased by the time of the error.
 A flush, a new name with `--from snapshot`, and a snapshot that is repeated after a kill still delete a foreign key that no search has come to.
+After a flush, every key in Redis is one that the cluster lacks, so only that list could tell. `e2e/known/flush_deletes_a_late_foreign_key.py` shows it.
 
 **Test.** `TestTheWayBackKeepsALateForeignKeyThroughARestore`, `TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim`, and for the exception `TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd`.
 Two tests whose restores take a key back require the refusal first, and then the same result with `--mirror`.
