@@ -20,14 +20,24 @@ func newRueidis(o Options) (Client, error) {
 		client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: addrs, AlwaysRESP2: resp2, DisableCache: resp2, Username: o.User, Password: o.Password})
 		return rueidisClient{client}, err
 	}
-	client, err := rueidis.NewClient(rueidis.ClientOption{
+	client, err := RecommendedRueidis(addrs, false)
+	return rueidisClient{client}, err
+}
+
+// RecommendedRueidis connects with the manual's settings, for commands or for subscriptions.
+func RecommendedRueidis(addrs []string, subscribes bool) (rueidis.Client, error) {
+	options := rueidis.ClientOption{
 		InitAddress:      addrs,
 		DisableCache:     true,
 		Dialer:           net.Dialer{Timeout: time.Second},
 		ConnWriteTimeout: 2 * time.Second,
 		ClusterOption:    rueidis.ClusterOption{ShardsRefreshInterval: 500 * time.Millisecond},
-	})
-	return rueidisClient{client}, err
+	}
+	if subscribes {
+		options.ConnWriteTimeout, options.DisableRetry = 30*time.Second, true
+	}
+	client, err := rueidis.NewClient(options)
+	return client, err
 }
 
 var rueidisScript = rueidis.NewLuaScript(script)

@@ -40,6 +40,21 @@ def execute(pipeline: Any, *args: Any, **kwargs: Any) -> Any:
         vars(SPLIT).clear()
 
 
+def note_watch(transaction: Any, *args: Any, **kwargs: Any) -> Any:
+    watching = transaction._watching
+    reply = type(transaction).execute_command(transaction, *args, **kwargs)
+    if transaction._watching and not watching:
+        transaction.watched = transaction._transaction_connection._sock
+    return reply
+
+
+def find_connection(transaction: Any) -> Any:
+    node, connection = type(transaction)._get_client_and_connection_for_transaction(transaction)
+    if transaction._executing and transaction._watching and connection._sock is not transaction.watched:
+        raise WatchError("The connection that had the watch is gone")
+    return node, connection
+
+
 class Cluster(RedisCluster):
     def on_connect(self, connection: Any) -> None:
         vars(connection).pop("send_packed_command", None)
@@ -51,6 +66,10 @@ class Cluster(RedisCluster):
     def pipeline(self, *args: Any, **kwargs: Any) -> Any:
         pipeline: Any = super().pipeline(*args, **kwargs)
         pipeline.execute = functools.partial(execute, pipeline)
+        transaction: Any = getattr(pipeline, "_execution_strategy", None)
+        if hasattr(transaction, "_watching"):
+            transaction.watched, transaction.execute_command = None, functools.partial(note_watch, transaction)
+            transaction._get_client_and_connection_for_transaction = functools.partial(find_connection, transaction)
         return pipeline
 
     def __deepcopy__(self, memo: dict) -> "Cluster":

@@ -7,6 +7,7 @@ from typing import Any
 
 from driver import connect
 from redis.cluster import ClusterNode
+from redis.exceptions import WatchError
 
 
 def order(cluster: Any) -> None:
@@ -59,7 +60,49 @@ def bounded(cluster: Any) -> None:
     assert connection._sock.gettimeout() == connection.socket_timeout
 
 
+def outlasting(cluster: Any) -> None:
+    """The map goes on being refreshed after any exception."""
+    tries = threading.Semaphore(0)
+
+    def fail() -> None:
+        tries.release()
+        raise IndexError
+
+    cluster.nodes_manager.initialize = fail
+    assert all(tries.acquire(timeout=30) for _ in range(2))
+
+
+def watched(cluster: Any) -> None:
+    """A watch is lost with its connection, and to a move that the test makes when it has read a line."""
+
+    def book(pipeline: Any) -> bool:
+        pipeline.multi()
+        try:
+            return bool(pipeline.set("seat", "ada").execute())
+        except WatchError:
+            return False
+
+    def move() -> None:
+        print(flush=True)
+        input()
+
+    def reconnect() -> None:
+        cluster.get_redis_connection(cluster.get_node_from_key("seat")).connection_pool.disconnect()
+
+    pipeline = cluster.pipeline(transaction=True)
+    for lose in move, reconnect:
+        cluster.delete("seat")
+        pipeline.watch("seat")
+        lose()
+        assert pipeline.get("seat") is None
+        pipeline.watch("{seat}row")
+        cluster.set("seat", "bob")
+        assert not book(pipeline) and cluster.get("seat") == b"bob", lose
+        pipeline.watch("seat")
+        assert book(pipeline) and book(pipeline), lose  # and then with no watch
+
+
 if __name__ == "__main__":
     logging.disable()
     host, port = sys.argv[2].split(":")
-    {"order": order, "quiet": quiet, "refresh": refresh, "bounded": bounded}[sys.argv[1]](connect([ClusterNode(host, int(port))]))
+    globals()[sys.argv[1]](connect([ClusterNode(host, int(port))]))

@@ -6,6 +6,6 @@
 
 **Cause.** Each try of a command ends by releasing `connection`. If a later try cannot connect, that is still the earlier try's, which goes into the pool again. Two threads then take it at once.
 
-**Why it stays.** The trigger is a port that refuses connections, so no reply of ours has a part in it. The recommended settings could only mend it by replacing that loop: a guard on the pool cannot tell a second release from the next thread's, and the loop also closes the connection. That was not built. The manual gives this version a gateway, and the single-server client has no such loop.
+**Why it stays.** The trigger is a port that refuses connections, so no reply of ours has a part in it. The recommended settings could only mend it by replacing that loop: a guard on the pool cannot tell a second release from the next thread's, and the loop also closes the connection. That was not built. The manual gives this version a gateway, and the single-server client has no such loop. `TestOldRedisPyCrossesNoRepliesThroughAGateway` has eight threads share that client while a node and the gateway are killed.
 
-The settings' own thread also died of an `IndexError` in those runs, and now outlasts any exception. No test covers that.
+The settings' own thread also died of an `IndexError` in those runs, and now outlasts any exception. The `outlasting` check of `TestRedisPysSettingsKeepAPipelinesOrderAndAQuietSubscriber` shows that.

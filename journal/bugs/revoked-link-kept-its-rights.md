@@ -8,8 +8,8 @@
 
 **Fix.** That needs no rights. From the reload on, the link's commands get `NOPERM`, tagged or not, and it hears no messages. A write that has run still gets its stored reply.
 
-**What stays.** The link may still send `ONCE.POST`, so whoever passes for a gateway can publish for those 5 s (`e2e/known/revoked_link_can_publish.py`). A channel's home cannot see whether a message belongs to a saved transaction, which may have run on another node. To refuse it would lose such messages.
+**What stays.** The link may still send `ONCE.POST`, so whoever passes for a gateway can publish for those 5 s (`e2e/known/revoked_link_can_publish.py`). A channel's home cannot see whether a message belongs to a saved transaction, which may have run on another node. To refuse it would lose such messages. The transaction's node could sign them, but that changes the stored replies and needs a key that all nodes share, which they lack on loopback. It was not built.
 
 **Tests.** `TestALinkWhosePasswordIsRemovedOnlyEndsWhatItHasBegun`, `TestARemovedPasswordCostsNoSavedTransactionItsMessage`.
 
-**Cost.** A gateway's client that still uses the old password can get `NOPERM` for the rest of a pipeline, which ran before. A write across slots gets `UNKNOWN` if only some nodes have been reloaded.
+**Cost.** A gateway's client that still uses the old password can get `NOPERM` for the rest of a pipeline, which ran before. A write across slots gets `UNKNOWN` if only some nodes have been reloaded. A rotation by the manual leaves no such client: twelve of them under 171,000 writes, transactions, scripts and pops gave no error and exact counts.
