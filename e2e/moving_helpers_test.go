@@ -106,7 +106,11 @@ func (b *background) await(text string) {
 	soon(b.t, text, func() bool { return b.said(text) })
 }
 
-func (b *background) signal(s syscall.Signal) { noError(b.t, b.cmd.Process.Signal(s)) }
+func (b *background) signal(s syscall.Signal) {
+	if noError(b.t, b.cmd.Process.Signal(s)); s == syscall.SIGSTOP {
+		testcluster.AwaitStopped(b.cmd.Process.Pid)
+	}
+}
 
 func (b *background) stop() error {
 	b.signal(syscall.SIGINT)

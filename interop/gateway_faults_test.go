@@ -138,14 +138,18 @@ func awaitRounds(t *testing.T, running map[string]work, rounds int, when string)
 // stopAll ends the work, and reports whatever went wrong in it.
 func stopAll(t *testing.T, running map[string]work) {
 	ctx := patiently(t)
+	var group sync.WaitGroup
 	for name, w := range running {
-		if err := w.Stop(ctx); err != nil {
-			t.Errorf("%s: %v", name, err)
-		}
-		if tally, ok := w.(*drivers.Tally); ok {
-			t.Logf("%s took %d tickets", name, tally.Tickets())
-		}
+		group.Go(func() { // or each one's checks would compete with the load of those behind it, on their time
+			if err := w.Stop(ctx); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+			if tally, ok := w.(*drivers.Tally); ok {
+				t.Logf("%s took %d tickets", name, tally.Tickets())
+			}
+		})
 	}
+	group.Wait()
 }
 
 // servesALane makes sure that a fault of the node will be in the callers' way.

@@ -142,7 +142,9 @@ func (n *Node) pause(frozen bool, sig syscall.Signal) {
 	defer n.mu.Unlock()
 	if n.process != nil {
 		n.process.Signal(sig)
-		n.frozen = frozen
+		if n.frozen = frozen; frozen {
+			AwaitStopped(n.process.Pid())
+		}
 	}
 }
 

@@ -97,7 +97,10 @@ func (s *Server) Restart(ctx context.Context) (err error) {
 func (s *Server) Pid() int { return s.process.Pid() }
 
 // Freeze sends SIGSTOP.
-func (s *Server) Freeze() { s.process.Signal(syscall.SIGSTOP) }
+func (s *Server) Freeze() {
+	s.process.Signal(syscall.SIGSTOP)
+	testcluster.AwaitStopped(s.process.Pid())
+}
 
 // Thaw undoes Freeze.
 func (s *Server) Thaw() { s.process.Signal(syscall.SIGCONT) }
