@@ -10,7 +10,7 @@
 
 The simulator later showed a pop that had been called, and was still queued when other requests timed out. It was then sent into an outage that the gateway knew of. Such a pop now goes back to waiting.
 
-**The checker** (`check/latepop.go`) lets a pop be late only around a fault, only if its gateway was not refusing that partition's writes already when it was sent, only if its key may have had an element, and only until another call shows that its partition is back. Only its client may end the wait, and the calls behind it are timed from its reply. A gateway that has been stopping for its timeout and 5 s may answer it `UNKNOWN`, since a drain is bounded: the rule had forbidden that, which failed 3 seeds of 900.
+**The checker** (`check/latepop.go`) lets a pop be late only around a fault, only if its gateway was not refusing that partition's writes already when it was sent, or when the pop before it ended, only if its key may have had an element, and only until another call shows that its partition is back. Only its client may end the wait, and the calls behind it are timed from its reply. A gateway that has been stopping for its timeout and 5 s may answer it `UNKNOWN`, since a drain is bounded: the rule had forbidden that, which failed 3 seeds of 900.
 
 **Test.** `TestAPopThatWasNeverCalledDoesNotWaitOutAnOutage`, `TestAPopIsNotSentIntoAKnownOutage`, and the cases of `TestGatewayRules`.
 

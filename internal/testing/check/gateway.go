@@ -56,6 +56,7 @@ func (k *checker) mayLackMap(gateway string, by int64) bool {
 type backlog struct {
 	opened       int64 // when the connection's first call was sent
 	began, ended int64 // when the first of these was sent, and the last answered
+	popped       int64 // when the last blocking pop was answered
 	blocked      int64 // for how long they have asked to wait, in all
 	stuck        bool  // one is a blocking pop that got no reply, behind which nothing starts
 }
@@ -75,6 +76,9 @@ func (k *checker) checkGateways() {
 		k.report.Relayed++
 		k.checkRelayed(c, b)
 		b.ended, b.stuck = c.Got, b.stuck || c.Broken != "" && blocksFor(c) > 0
+		if blocksFor(c) > 0 {
+			b.popped = c.Got
+		}
 		backlogs[c.conn] = b
 	}
 }
@@ -91,7 +95,7 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c)
 	patience := timeout + blocksFor(c)
 	took := c.Got - until
-	owed := blocksFor(c) > 0 && took > allowed && !calm && code != "UNAVAILABLE" && k.mayBeLate(c, until, allowed)
+	owed := blocksFor(c) > 0 && took > allowed && !calm && code != "UNAVAILABLE" && k.mayBeLate(c, max(c.Sent, before.popped), until, allowed)
 	switch {
 	case c.Broken != "":
 		// Only its client may give up on a pop that is owed, and with it on the calls behind.

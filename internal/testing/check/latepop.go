@@ -10,21 +10,22 @@ import (
 // relinkTime is how long after a fault a gateway's worker may still be on a dead link, though another's is mended.
 const relinkTime = int64(1500 * time.Millisecond)
 
-// mayBeLate is given a blocking pop whose own timeout had ended by a time, and how long a gateway may take after that.
-func (k *checker) mayBeLate(pop *call, until, allowed int64) bool {
-	return k.mayHaveGoneOut(pop, until, until+allowed) && !k.surelyEmpty(pop, until+allowed) && !k.cameBack(pop, until, allowed)
+// mayBeLate is given a blocking pop, its earliest start, the time by which its own timeout had ended,
+// and how long a gateway may take after that.
+func (k *checker) mayBeLate(pop *call, start, until, allowed int64) bool {
+	return k.mayHaveGoneOut(pop, start, until, until+allowed) && !k.surelyEmpty(pop, until+allowed) && !k.cameBack(pop, until, allowed)
 }
 
 // mayHaveGoneOut reports whether a pop's partition can have gone out after the pop's turn had come, and by some time.
 // That takes a fault. If it was out already, and so the same gateway refused a write, it takes a change of faults.
-// That write must be older than the pop's sending, since a pop may start while the calls before it are unanswered.
-func (k *checker) mayHaveGoneOut(pop *call, until, by int64) bool {
+// That write must be older than the pop's earliest start: it waits for earlier pops, but not for other calls.
+func (k *checker) mayHaveGoneOut(pop *call, start, until, by int64) bool {
 	turn := until - blocksFor(pop)
 	if !slices.ContainsFunc(k.faults.spans, func(f *call) bool { return f.sent <= by && turn-limit <= f.got }) {
 		return false
 	}
 	return !slices.ContainsFunc(k.calls, func(c *call) bool {
-		if c.Node != pop.Node || Code(c.Reply) != "UNAVAILABLE" || c.sent+tripTime >= pop.Sent || turn >= c.got || !k.besidePop(c, pop) {
+		if c.Node != pop.Node || Code(c.Reply) != "UNAVAILABLE" || c.sent+tripTime >= start || turn >= c.got || !k.besidePop(c, pop) {
 			return false
 		}
 		_, writes, _ := shape(c) // a read also times out behind a stalled disk, of which a pop cannot know
