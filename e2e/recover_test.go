@@ -171,14 +171,11 @@ func TestRecoverReachesAnEmptyNodeAtANewAddress(t *testing.T) {
 }
 
 func TestAReplacedMajorityStopsWhenItWakes(t *testing.T) {
-	replaceAMajority(t, "taken this node's place", nil)
+	replaceAMajority(t, "taken this node's place", func(*testcluster.Node) {})
 }
 
 func TestAMajorityThatIsReplacedAtItsOwnAddressesStopsWhenItWakes(t *testing.T) {
-	var addrs [3]*floatingAddr
-	for i := range addrs {
-		addrs[i] = newFloatingAddr(t)
-	}
+	addrs := []*floatingAddr{newFloatingAddr(t), newFloatingAddr(t), newFloatingAddr(t)}
 	replaceAMajority(t, "already running at", func(n *testcluster.Node) {
 		addr := addrs[n.Index%len(addrs)]
 		addr.leadsTo.Store(&n.PeerAddr)
@@ -213,8 +210,9 @@ func newFloatingAddr(t *testing.T) *floatingAddr {
 }
 
 // replaceAMajority recovers with empty nodes in the place of two paused ones. Those must stop once they wake, and log why.
-func replaceAMajority(t *testing.T, why string, prepare func(*testcluster.Node)) {
-	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4, Prepare: prepare})
+// It calls route to make a node's address lead to it.
+func replaceAMajority(t *testing.T, why string, route func(*testcluster.Node)) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4, Prepare: route})
 	o, replaced := operate(t, c), c.Nodes()[:2]
 	o.setAll("first")
 	for _, n := range replaced {
@@ -232,13 +230,13 @@ func replaceAMajority(t *testing.T, why string, prepare func(*testcluster.Node))
 	}
 	var exits []func() error
 	for _, n := range replaced {
+		route(n)
 		n.Thaw()
 		exits = append(exits, n.ExpectExit(ctx))
 	}
-	election, end := context.WithTimeout(ctx, 5*time.Second) // they may have none, if they can no longer reach each other
-	defer end()
-	_ = c.Client().At(replaced[0].Addr).Watch(election, func(s *admin.Status, _ error) bool { return s != nil && s.Controller != "" })
+	o.must(c.Client().At(replaced[0].Addr).Watch(ctx, func(s *admin.Status, _ error) bool { return s != nil && s.Controller != "" }))
 	for _, n := range c.Except(replaced...) {
+		route(n)
 		n.Thaw()
 	}
 	for i, exit := range exits {
