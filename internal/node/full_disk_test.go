@@ -231,3 +231,22 @@ func TestAStarvedNodeKeepsItsCopiesIfNothingIsDeleted(t *testing.T) {
 	}
 	f.await("whole again", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled && s.Healthy })
 }
+
+// Each disk has too little room to be given a copy, and the copies are too small to be reported.
+func TestANodeWithLittleRoomKeepsTheCopiesThatItReturnsWith(t *testing.T) {
+	f := newFleet(t, 4, 8)
+	f.world.ShortIO = 0
+	f.awaitSettled()
+	for _, n := range f.nodes {
+		disk := n.machine.Disk()
+		disk.Capacity = disk.Used() + n.Keeper().Journal.Size()*5/4
+	}
+	f.run(5 * time.Second)
+	away := f.nodes[1]
+	away.process.Pause()
+	if f.run(20 * time.Second); !f.controller().Map().Node(away.Self()).Away {
+		t.Fatal("its copies are still planned on it")
+	}
+	away.process.Resume()
+	f.await("whole again", time.Minute, 100*ms, func(s *admin.Status) bool { return s.Settled && s.Healthy })
+}

@@ -10,4 +10,4 @@
 
 **Tests.** `TestADiskWithNoRoomIsGivenNoCopyHoweverSmall`, `TestPackKeepsWithinTheDisksIfItCan`.
 
-**Cost and limits.** A node with under one and a half journals of room gets no copies even of an empty cluster. The first plans of `baton init` and of a new database still look at no disk.
+**Cost and limits.** An empty node with under one and a half journals of room gets no copies even of an empty cluster. One that [holds copies already](returning-node-dropped-its-copies.md) is treated differently. The first plans of `baton init` and of a new database still look at no disk.

@@ -5,6 +5,7 @@ import (
 
 	"example.com/baton/internal/control/controller"
 	"example.com/baton/internal/control/partmap"
+	"example.com/baton/internal/control/placement"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -33,6 +34,10 @@ func (a *Agent) report(now host.Instant) {
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking, Asking: d.Asking, Awaited: d.Awaited,
 		Full: a.Node.Full(), Starved: a.Node.Starved(),
 		Memory: a.holdings.memory(a.Node.MemoryLimit(), a.Node.RoomForCopies(), now),
+	}
+	// NoRoom keeps off even copies that are too small to be reported, so it would cost a returning node those that it has.
+	if r.Memory.Disk == placement.NoRoom && len(a.holdings.held) > 0 && r.Full < partition.DiskLimit {
+		r.Memory.Disk++
 	}
 	r.Answers = append(slices.Clip(r.Answers), a.forgottenCopies()...)
 	r.Unreachable, r.Slow = a.suspects(now)
