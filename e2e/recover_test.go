@@ -175,12 +175,38 @@ func TestAReplacedMajorityStopsWhenItWakes(t *testing.T) {
 }
 
 func TestAMajorityThatIsReplacedAtItsOwnAddressesStopsWhenItWakes(t *testing.T) {
-	addrs := []*floatingAddr{newFloatingAddr(t), newFloatingAddr(t), newFloatingAddr(t)}
-	replaceAMajority(t, "already running at", func(n *testcluster.Node) {
-		addr := addrs[n.Index%len(addrs)]
+	replaceAMajority(t, "already running at", shareAddresses(t, 3))
+}
+
+func TestANodeThatIsReplacedAtItsOwnAddressStopsWhenItWakes(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4, Prepare: shareAddresses(t, 3)})
+	o, replaced := operate(t, c), c.Node(0)
+	replaced.Freeze()
+	empty := succeeds(c.AddNode(o.ctx, "--name", replaced.Name))(t)
+	refilled := func(s *admin.Status) bool {
+		return s.Settled && slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.Up && n.Addr == empty.Addr })
+	}
+	o.await("the empty node is refilled", refilled)
+	ctx, cancel := context.WithTimeout(o.ctx, time.Minute)
+	defer cancel()
+	replaced.Thaw()
+	if err := replaced.ExpectExit(ctx)(); ctx.Err() != nil || !strings.Contains(succeeds(replaced.Log())(t), "already running at") {
+		t.Fatalf("it did not stop for being replaced: %v", err)
+	}
+	o.await("its successor still has its place", refilled)
+}
+
+// shareAddresses returns a function that has a node advertise one of so many addresses, by its index, and leads that to it.
+func shareAddresses(t *testing.T, count int) func(*testcluster.Node) {
+	addrs := make([]*floatingAddr, count)
+	for i := range addrs {
+		addrs[i] = newFloatingAddr(t)
+	}
+	return func(n *testcluster.Node) {
+		addr := addrs[n.Index%count]
 		addr.leadsTo.Store(&n.PeerAddr)
 		n.Flags = []string{"--peer-advertise", addr.Addr().String()}
-	})
+	}
 }
 
 // floatingAddr stands for a name or an address that can be moved to another machine.

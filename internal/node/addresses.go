@@ -37,7 +37,7 @@ func (m *member) startFinder(id *identity) error {
 		m.finder.Post()
 		m.control.Do(m.saveAddresses)
 	}
-	m.endpoint.Line, m.endpoint.Disowned = func() uint64 { return m.view.Load().Line }, m.finder.Disowned
+	m.endpoint.Disowned = m.finder.Disowned
 	m.endpoint.Held.Store(true)
 	m.answering.Store(m)
 	return m.finder.Start()

@@ -9,6 +9,6 @@ A lone voter's old folder is exactly what it would have held had it crashed at t
 
 Marks outside the folder, such as the machine's id or the files' inodes, change in an honest move, and stay the same in a restored virtual machine. That was reasoned through, and not built.
 
-**What is done.** A clone that can reach its original, or a majority that can, stops. One on the original's own address is caught only if the original answers there when it starts. [Addresses](../addresses.md) has the designs.
+**What is done.** A clone that can reach its original, or a majority that can, stops. Of two on one address, the one that does not answer there stops, once [both have dialled one peer](replaced-node-came-back.md). [Addresses](../addresses.md) has the designs.
 
 **Test.** `e2e/known/clone_out_of_reach.py` and `e2e/known/lone_voters_old_disk.py` show the limits.

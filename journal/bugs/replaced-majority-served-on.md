@@ -11,10 +11,10 @@ And a node with a controller ignores claims against nodes that its map has up, s
 **Fix.** A process that is refused for having been replaced asks the node that refused it. The answer says in which line of maps that node is, and claims from a later line are believed. The process then stops.
 
 Another independent tester (a model) replaced the nodes under the same host names. That makes no claim, so nobody refused the originals.
-A handshake now tells the listener's line too. A dialler in an earlier one has the listener call its own address, and stops if another process answers there.
+[A peer that both processes dial](replaced-node-came-back.md) now gives that away.
 
 **Tests.** `TestAReplacedMajorityStopsWhenItWakes`, `TestAMajorityThatIsReplacedAtItsOwnAddressesStopsWhenItWakes`.
 
-**Cost and limits.** One more field in that answer, and in the handshake. The old majority acknowledges writes until it reaches a node that both sides have, and those are lost.
+**Cost and limits.** One more field in that answer. The old majority acknowledges writes until it reaches a node that both sides have, and those are lost.
 Empty voters start a line by themselves, so the originals also exit if the operator abandons the replacement, and every partition then waits for `baton recover`.
 Copies of most folders start no new line, so they are still [not told from the originals](limit-clones-and-lone-disks.md).

@@ -18,7 +18,10 @@
 //
 // The new process is then just a node that has restarted on a disk that may be old, which the rules allow for. The
 // replaced one soon has no controller, asks around as any such node does, learns of the claim, and stops. A
-// replaced majority keeps its controller. It asks whoever refuses it or is in a later line of maps, and believes the latter.
+// replaced majority keeps its controller. It asks whoever refuses it, and believes one who is in a later line of maps.
+//
+// A node that is replaced at its own address, as under a host name, meets no claim. But a peer that two of its processes
+// dial in turn tells them so. Each has that peer call the address, and the one that does not answer there stops.
 package finder
 
 import (
@@ -123,7 +126,7 @@ func (f *Finder) Post() { f.task.Post() }
 // same address has made no claim, so that node is also asked who answers there.
 func (f *Finder) Disowned(addr string) {
 	f.Loop.Do(func() {
-		if f.sure && !f.stopped && f.Map().Index != 0 { // with no map it knows no line
+		if f.sure && !f.stopped {
 			f.ask([]string{addr}, f.Endpoint.PeerAddr, f.host.Now())
 		}
 	})

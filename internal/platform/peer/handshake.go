@@ -54,13 +54,12 @@ type Endpoint struct {
 	Book Book
 	// Held is set until the node has loaded its data and is sure of its address. Meanwhile it only joins and finds.
 	Held atomic.Bool
-	// Line, if set, returns the node's line of maps.
-	Line func() uint64
-	// Disowned, if set, is told of each address whose node says that this process has been replaced, or is in a later line.
+	// Disowned, if set, is told of each address whose node says that this process has been replaced, or has a twin.
 	// That proves nothing.
 	Disowned func(addr string)
 
 	complaints complaints
+	callers    callers
 }
 
 // The handshake is hello, hello, proof, proof. The dialler proves the secret first, so a stranger
@@ -79,7 +78,7 @@ type proof struct {
 	MACs    [][]byte // the dialler's has one for each of its secrets
 	From    Identity
 	Refusal string
-	Line    uint64 `cbor:",omitempty"` // the listener's
+	Twin    bool `cbor:",omitempty"` // the dialler takes turns with another process of its node
 }
 
 // ErrRefused reports that a node answered, and is not the one wanted or will not talk.
@@ -91,13 +90,6 @@ func otherVersion(theirs uint32) error {
 
 func (e *Endpoint) newHello() hello {
 	return hello{Version: Version, Nonce: [2]uint64{e.Host.Random(), e.Host.Random()}}
-}
-
-func (e *Endpoint) line() uint64 {
-	if e.Line == nil {
-		return 0
-	}
-	return e.Line()
 }
 
 func (e *Endpoint) secrets() []string {
@@ -212,7 +204,7 @@ func (e *Endpoint) introduce(c *Conn, addr string, mine hello) error {
 	if len(shared) == 0 {
 		return fmt.Errorf("%w: the peer does not know the cluster secret", ErrRefused)
 	}
-	if e.Disowned != nil && mine.Purpose == Control && answer.Line > e.line() {
+	if e.Disowned != nil && answer.Twin {
 		e.Disowned(addr)
 	}
 	c.Remote, c.trust = answer.From, trust{e, shared}
@@ -244,7 +236,8 @@ func (e *Endpoint) Accept(raw host.Conn, admitted func()) (c *Conn, purpose Purp
 		}
 		admitted()
 		c.Remote, c.trust, purpose = theirs.From, trust{e, shared}, theirs.Purpose
-		return c.SendValue(proof{MACs: sign(shared, "listener", theirs, mine, e.Identity), From: e.Identity, Line: e.line()})
+		twin := purpose == Control && e.callers.returns(theirs.From.Member)
+		return c.SendValue(proof{MACs: sign(shared, "listener", theirs, mine, e.Identity), From: e.Identity, Twin: twin})
 	})
 	return c, purpose, err
 }
