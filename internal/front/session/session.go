@@ -275,7 +275,7 @@ func (s *session) tidy(now host.Instant) {
 		s.heardAt = now
 	case s.socket.InputBytes() > 16*smallBytes || s.expected > 0:
 		deadline = s.heardAt.Add(stallTime)
-	case s.idleTimeout.Load() > 0 && s.link.idle() && !s.following.actives && s.pushes == nil:
+	case s.idleTimeout.Load() > 0 && s.link.idle() && !s.following.actives && !s.hearsMessages():
 		deadline = max(s.heardAt, s.wroteAt).Add(time.Duration(s.idleTimeout.Load()))
 	}
 	if s.requests.Bytes() > 0 && s.listening() && !s.socket.Unread() && s.op.step == nil && s.link.idle() {

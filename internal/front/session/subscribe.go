@@ -20,6 +20,11 @@ type pushes struct {
 	awaited    bool // the answer to a command
 }
 
+// hearsMessages reports whether the session subscribes or listens now. Its pushes outlast its subscriptions.
+func (s *session) hearsMessages() bool {
+	return s.client.Subscribed || s.pushes != nil && s.pushes.listener != nil
+}
+
 // courierSeat holds the node's courier, which starts when a client first publishes or subscribes.
 type courierSeat struct {
 	mu      rank.Mutex[rank.Connections]

@@ -12,7 +12,7 @@ import (
 // even then for a minute. But a client that is stuck in sending a pipeline would never come to read.
 func (s *session) unreadDeadline(now host.Instant) host.Instant {
 	switch idle := time.Duration(s.idleTimeout.Load()); {
-	case !s.owesWrite || s.socket.Arriving() || s.killed || s.reader != nil || s.client.Subscribed || s.pushes != nil && s.pushes.listener != nil:
+	case !s.owesWrite || s.socket.Arriving() || s.killed || s.reader != nil || s.hearsMessages():
 		return min(s.wroteAt.Add(stallTime), s.stallDeadline(max(s.wroteAt, s.heardAt), now, s.output(), &s.requests))
 	case s.output().InTheWay() || s.requests.InTheWay():
 		return s.wroteAt.Add(stallTime)

@@ -59,6 +59,21 @@ func TestANewIdleTimeoutClosesConnectionsThatAreAlreadySilent(t *testing.T) {
 	})
 }
 
+func TestTheIdleTimeoutSparesASubscriberOnlyWhileItIsOne(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		active := c.activeFor("news")
+		active.reconfigure(func(l *node.Limits) { l.IdleTimeout = time.Second })
+		subscriber := c.call(active).send("SUBSCRIBE news").expect(`*[$"subscribe"`)
+		c.call(active).send("CLIENT SETNAME former", "SUBSCRIBE news", "UNSUBSCRIBE").expect("+OK", `*[$"subscribe"`, `*[$"unsubscribe"`)
+		c.expect(c.pass(3 * time.Second))
+		if list := c.call(active).send("CLIENT LIST").next().String(); strings.Contains(list, "former") {
+			c.violate("the former subscriber is still open")
+		}
+		c.call(active).send("PUBLISH news late").expect(":1")
+		subscriber.expect(`*[$"message"`)
+	})
+}
+
 func TestAPopEndsWhateverIsPipelinedBehindIt(t *testing.T) {
 	play(t, onePartition, func(c *cluster) {
 		active := c.activeFor("jobs")
