@@ -27,6 +27,9 @@ func converse(ctx context.Context, t *testing.T, args, stdin string, script ...s
 	t.Helper()
 	var mu sync.Mutex
 	addr := clienttest.Listen(t, "", func(req admin.Request) (any, error) {
+		if req.Op == admin.OpNode && req.Node != "" {
+			return nil, errors.New("ERR no other node answers")
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		got := strings.TrimSpace(fmt.Sprint(req.Op, " ", req.Node))

@@ -50,3 +50,24 @@ func TestRecoverWaitsForANodeThatIsLoadingItsCopies(t *testing.T) {
 		t.Errorf("got %v after:\n%s", err, out)
 	}
 }
+
+func TestRecoverWaitsForANodeThatOnlyTheClusterReaches(t *testing.T) {
+	var asked atomic.Int32
+	addr := clienttest.Listen(t, "", func(req admin.Request) (any, error) {
+		switch {
+		case req.Op == admin.OpStatus:
+			return admin.Status{Controller: "a", Nodes: []admin.Node{{Name: "b"}}}, nil
+		case req.Op == admin.OpNode && req.Node == "b":
+			asked.Add(1)
+			return admin.Node{Name: "b"}, nil
+		case req.Op != admin.OpRecover || asked.Load() >= 2: // it has loaded its copies, and its partition serves
+			return nil, nil
+		case !req.DryRun:
+			return nil, errors.New("ERR its copy was given up")
+		}
+		return []admin.Loss{{Source: "a", Missing: []string{"b"}}}, nil
+	})
+	if out, err := execute(t.Context(), "recover --yes --addr "+addr, ""); err != nil || !strings.Contains(out, "no partition needs") {
+		t.Errorf("got %v after:\n%s", err, out)
+	}
+}

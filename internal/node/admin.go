@@ -16,7 +16,7 @@ import (
 func (n *Node) Admin(q admin.Request) (any, error) {
 	m := n.member.Load()
 	switch {
-	case q.Op == admin.OpNode:
+	case q.Op == admin.OpNode && q.Node == "":
 		self := describeNode(&n.cfg.Profile)
 		if self.Up, self.MemoryLimit = true, n.MemoryLimit(); m != nil {
 			self.Cluster, self.Problem = m.endpoint.Cluster.String(), m.problem()
@@ -37,6 +37,12 @@ func (n *Node) Admin(q admin.Request) (any, error) {
 		return nil, fmt.Errorf("the node has hung: %w", admin.ErrRetry)
 	}
 	switch q.Op {
+	case admin.OpNode:
+		other := m.view.Load().NodeNamed(q.Node)
+		if other == nil || !m.finder.Reaches(other) {
+			return nil, fmt.Errorf("no node named %q answers", q.Node)
+		}
+		return new(describeNode(&other.Profile)), nil
 	case admin.OpVote:
 		return m.agent.Vote(), nil
 	case admin.OpRemap:

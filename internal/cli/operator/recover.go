@@ -138,9 +138,10 @@ func (o *Operator) awaitGone(ctx context.Context, look func() (missing []admin.N
 	}
 }
 
-// running asks each node at its own address, and names those that answer.
+// running names the nodes that answer. It asks each at its own address, and through the cluster, since one that is
+// loading may have an address that no status shows yet.
 func (o *Operator) running(ctx context.Context, nodes []admin.Node) []string {
-	names := make([]string, len(nodes))
+	names, reached := make([]string, len(nodes)), make([]bool, len(nodes))
 	var asking sync.WaitGroup
 	for i, n := range nodes {
 		asking.Go(func() {
@@ -151,8 +152,17 @@ func (o *Operator) running(ctx context.Context, nodes []admin.Node) []string {
 				names[i] = self.Name
 			}
 		})
+		asking.Go(func() {
+			var other admin.Node // a node of an earlier release describes itself
+			reached[i] = o.Client.Do(ctx, admin.Request{Op: admin.OpNode, Node: n.Name}, &other) == nil && other.Name == n.Name
+		})
 	}
 	asking.Wait()
+	for i, n := range nodes {
+		if reached[i] && !slices.Contains(names, n.Name) {
+			names[i] = n.Name
+		}
+	}
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 

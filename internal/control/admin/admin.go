@@ -25,7 +25,7 @@ type Op string
 
 // The ops, and their results. Those with no result return null.
 const (
-	OpNode      Op = "node"      // Node: the node that was asked, even outside a cluster
+	OpNode      Op = "node"      // Node: the node that was asked, even outside a cluster; or Node, if it reaches that one
 	OpInit      Op = "init"      // creates a cluster on the node that was asked; see Init
 	OpJoin      Op = "join"      // tells the node that was asked to join through Seeds
 	OpStatus    Op = "status"    // Status

@@ -77,8 +77,8 @@ func (f *Finder) addrs() (addrs []string) {
 func (f *Finder) meet(other peer.Identity) {
 	if other.Member.Node != f.self {
 		f.place(other.PeerAddr)
-		met := slices.DeleteFunc(slices.Clone(*f.met.Load()), func(addr string) bool { return addr == other.PeerAddr })
-		f.met.Store(new(append(met[max(0, len(met)+1-mostMet):], other.PeerAddr)))
+		met := slices.DeleteFunc(slices.Clone(*f.met.Load()), func(was peer.Identity) bool { return was.PeerAddr == other.PeerAddr })
+		f.met.Store(new(append(met[max(0, len(met)+1-mostMet):], other)))
 		f.task.Post()
 	}
 }
@@ -176,10 +176,33 @@ func (f *Finder) Serve(c *peer.Conn) {
 	book := &f.Endpoint.Book
 	book.Consider(q.Claims...)
 	f.Loop.Do(func() { f.meet(c.Remote) })
-	a := answer{Claims: book.All(), Voters: len(f.Map().Voters()), Line: f.Map().Line, Addrs: slices.Concat(*f.met.Load(), f.voterAddrs())}
+	a := answer{Claims: book.All(), Voters: len(f.Map().Voters()), Line: f.Map().Line}
+	for _, other := range *f.met.Load() {
+		a.Addrs = append(a.Addrs, other.PeerAddr)
+	}
+	a.Addrs = append(a.Addrs, f.voterAddrs()...)
 	if c.SendValue(a) == nil && q.Check != "" {
 		_ = c.SendValue(f.judge(&c.Remote, q.Check))
 	}
+}
+
+// Reaches reports whether a node answers, even if it is still loading or has yet to claim its address. It blocks.
+func (f *Finder) Reaches(n *partmap.Node) bool {
+	known := f.Endpoint.Book.Addr(n.ID, n.PeerAddr)
+	latest := known
+	for _, other := range *f.met.Load() {
+		if other.Member.Node == n.ID {
+			latest = other.PeerAddr
+		}
+	}
+	return slices.ContainsFunc(slices.Compact([]string{latest, known}), func(addr string) bool {
+		c, err := f.Endpoint.Dial(addr, 0, peer.Find)
+		if err != nil {
+			return false
+		}
+		defer c.Close()
+		return c.Remote.Member.Node == n.ID
+	})
 }
 
 // judge looks for another process of the asker's node at addr.

@@ -87,7 +87,7 @@ type Finder struct {
 
 	voters int // the fewest in any map that it has heard of, since its own may be old
 	places []*place
-	met    atomic.Pointer[[]string] // the addresses of nodes that have asked or answered, newest last
+	met    atomic.Pointer[[]peer.Identity] // the nodes that have asked or answered, newest last
 
 	lostAt, searchAt host.Instant
 }
@@ -96,7 +96,7 @@ type Finder struct {
 func New(cfg Config) *Finder {
 	f := &Finder{Config: cfg, host: cfg.Endpoint.Host, self: cfg.Endpoint.Member.Node, voters: len(cfg.Map().Voters())}
 	f.task = cfg.Loop.NewTask(f.run)
-	f.met.Store(new([]string))
+	f.met.Store(new([]peer.Identity))
 	return f
 }
 
