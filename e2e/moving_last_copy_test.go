@@ -37,6 +37,21 @@ func TestTheWayBackKeepsALateForeignKeyThroughARestore(t *testing.T) {
 	}
 }
 
+func TestAWayBackThatStopsAfterARestoreHasErasedNothing(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	back := untilNow(wayBack("back", s.url))
+	m.cli(back...)
+	m.fill(m.baton(0), "cart:", 500, 1)
+	backup := m.backUp()
+	m.do(m.baton(0), "SET undone 1")
+	m.cli(back...)
+	had := m.contents(s.client)
+	m.restore(backup)
+	m.refuses(`such as "undone"`, append(back, "--batch-bytes", "1")...) // so each rollback is a batch
+	m.wantSame("after the refusal", m.contents(s.client), had)
+}
+
 func TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim(t *testing.T) {
 	m := &move{depot: newDepot(t, testcluster.Options{
 		Nodes: 1, Partitions: 1, Flags: []string{"--history-age", "10s", "--journal-size", "128MiB"}, Env: []string{"BATON_REDIS_PASSWORD=" + redisPassword},

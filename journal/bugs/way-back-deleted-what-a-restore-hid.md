@@ -8,15 +8,16 @@ So it did with the keys that `import --replace` had deleted in Baton, once those
 **Cause.** Such a key looks like one that an application deleted, or that the restore took back, and the way back gave it the benefit of the doubt. But in each of these cases Redis may have the last copy.
 
 **Fix.** The last search before a partition is erased stops at any key that the cluster lacks, unless the history goes on from Redis's place. `--mirror` deletes them.
+At first each partition was judged as its rollback arrived, and a way back that ran through a restore stopped with 8,600 of 67,365 keys erased. A run's first such search in each cluster covers every partition that is cut off.
 The exception keeps a kill harmless: a run that dies between a snapshot's end and its commit gets another snapshot, and Redis then only lags.
 
 **Rejected.** A list of every key that the way back has written would tell foreign keys from its own, but would double the keys in Redis, and would not help after an import.
 
-**What remains.** Values are not compared, so a restore still takes back changes to the keys that both sides have. Partitions are judged as their rollbacks arrive, so others may have been erased by the time of the error.
+**What remains.** Values are not compared, so a restore still takes back changes to the keys that both sides have. After a second trim, some partitions may have been erased by the time of the error.
 A flush, a new name with `--from snapshot`, and a snapshot that is repeated after a kill still delete a foreign key that no search has come to.
 After a flush, every key in Redis is one that the cluster lacks, so only that list could tell. `e2e/known/flush_deletes_a_late_foreign_key.py` shows it.
 
-**Test.** `TestTheWayBackKeepsALateForeignKeyThroughARestore`, `TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim`, and for the exception `TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd`.
+**Test.** `TestTheWayBackKeepsALateForeignKeyThroughARestore`, `TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim`, `TestAWayBackThatStopsAfterARestoreHasErasedNothing`, and for the exception `TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd`.
 Two tests whose restores take a key back require the refusal first, and then the same result with `--mirror`.
 
-**Cost.** Availability: after most restores and trims, the way back needs one run with `--mirror`. So does one that was killed at the end of a snapshot, if that partition had had no change since a restore or a trim, and has lost a key since.
+**Cost.** Availability: after most restores and trims, the way back needs one run with `--mirror`. So does one that was killed at the end of a snapshot, if that partition had had no change since a restore or a trim, and has lost a key since. The first search waits until every partition serves.

@@ -79,6 +79,7 @@ type redisSink struct {
 	looks            map[string]int64 // by run id, of the primaries whose counts ever were
 	foreign, missing suspects
 	listed           chan suspects // of foreign keys, by the search in the background
+	searched         string        // the id of the cluster in which a last search has been through every partition that is cut off
 }
 
 // NewRedis returns a Sink that applies the changes to a Redis or Valkey. It sets in opts what it needs of the streams.

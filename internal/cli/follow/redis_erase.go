@@ -75,19 +75,20 @@ func (r *redisSink) keepLastCopies(ctx context.Context, places map[int]*place) e
 // a foreign key from one that the cluster has deleted. It passes over a partition whose history goes on from the place,
 // as after a kill at the end of a snapshot: Redis then only lags.
 func (r *redisSink) searchLast(ctx context.Context, places map[int]*place) error {
-	maps.DeleteFunc(places, func(p int, at *place) bool {
-		database, _, _ := r.cluster.slotsOf(p)
-		w := r.ways[database]
-		inSnapshot, spared := at.Branch == 0, at.Seq == 0 && w.Adopts && !at.Had
-		return r.mirror || inSnapshot || spared || w.Foreign != nil || !r.hasDatabase(database)
-	})
-	logs, err := r.cluster.askEach(ctx, slices.Collect(maps.Keys(places)), "CHANGES.LOG", func(int) [][]byte { return nil })
+	logs, err := r.logsToSearch(ctx, places)
 	if err != nil {
 		return err
 	}
 	maps.DeleteFunc(places, func(p int, at *place) bool {
 		return goesOnFrom(logs[p], at) && uint64(redisio.Int(field(logs[p], "saved"))) != at.Seq
 	})
+	searched := r.searched
+	if id := r.cluster.status.Cluster; id != searched && slices.ContainsFunc(slices.Collect(maps.Keys(places)), func(p int) bool { return !goesOnFrom(logs[p], places[p]) }) {
+		if err := r.addCutOff(ctx, places, logs); err != nil {
+			return err
+		}
+		searched = id
+	}
 	for database := range r.ways {
 		for _, c := range r.conns {
 			if !slices.ContainsFunc(r.cluster.partitionsOf(database), func(p int) bool { return places[p] != nil }) {
@@ -98,7 +99,38 @@ func (r *redisSink) searchLast(ctx context.Context, places map[int]*place) error
 			}
 		}
 	}
+	r.searched = searched
 	return nil
+}
+
+// logsToSearch drops the places that need no last search, and returns the others' replies to CHANGES.LOG.
+func (r *redisSink) logsToSearch(ctx context.Context, places map[int]*place) (map[int]any, error) {
+	maps.DeleteFunc(places, func(p int, at *place) bool {
+		database, _, _ := r.cluster.slotsOf(p)
+		w := r.ways[database]
+		inSnapshot, spared := at.Branch == 0, at.Seq == 0 && w.Adopts && !at.Had
+		return r.mirror || inSnapshot || spared || w.Foreign != nil || !r.hasDatabase(database)
+	})
+	return r.cluster.askEach(ctx, slices.Collect(maps.Keys(places)), "CHANGES.LOG", func(int) [][]byte { return nil })
+}
+
+// addCutOff adds the partitions whose rollbacks are yet to come, lest the way back stop with some of the others erased.
+func (r *redisSink) addCutOff(ctx context.Context, places map[int]*place, logs map[int]any) error {
+	var partitions []int
+	for database := range r.ways {
+		partitions = append(partitions, slices.DeleteFunc(r.cluster.partitionsOf(database), r.cluster.unused)...)
+	}
+	all, err := r.readPlaces(partitions)
+	if err != nil {
+		return err
+	}
+	allLogs, err := r.logsToSearch(ctx, all)
+	for p, log := range allLogs {
+		if !goesOnFrom(log, all[p]) {
+			places[p], logs[p] = all[p], log
+		}
+	}
+	return err
 }
 
 // goesOnFrom reports whether a reply of CHANGES.LOG still has the change of a place. A restore trims all that it restores.
