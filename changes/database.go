@@ -60,9 +60,11 @@ func (s databaseSet) suffix() string {
 
 // following returns the members that follow a database.
 func following(members []string, database int) []string {
-	return slices.DeleteFunc(slices.Clone(members), func(id string) bool {
-		_, digits, _ := strings.Cut(id, "/db")
-		set, _ := strconv.ParseUint(digits, 16, 16)
-		return !max(databaseSet(set), onlyDatabase0).has(database)
-	})
+	return slices.DeleteFunc(slices.Clone(members), func(id string) bool { return !followedBy(id).has(database) })
+}
+
+func followedBy(member string) databaseSet {
+	_, digits, _ := strings.Cut(member, "/db")
+	set, _ := strconv.ParseUint(digits, 16, 16)
+	return max(databaseSet(set), onlyDatabase0)
 }

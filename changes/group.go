@@ -161,8 +161,8 @@ func (g *group) settled() bool {
 	return g.joined() && (g.alone() || g.listedAt.Sub(g.joinedAt) > memberLife+2*slowestHeartbeat)
 }
 
-func (g *group) announce(life time.Duration, answered func(any, error) error) *request {
-	p, args := g.c.r.membersAt, []string{"CHANGES.MEMBERS", g.c.r.cfg.Name, g.self, milliseconds(life), "CONNECTED"}
+func (r *router) announce(member string, life time.Duration, answered func(any, error) error) *request {
+	p, args := r.membersAt, []string{"CHANGES.MEMBERS", r.cfg.Name, member, milliseconds(life), "CONNECTED"}
 	if p != 0 {
 		args = append(args, "PARTITION", strconv.Itoa(p))
 	}
@@ -203,7 +203,7 @@ func (g *group) tend() {
 	if now.Before(g.asideUntil) {
 		life, stalled = 0, true
 	}
-	g.heartbeat, g.beatAt, g.wasStalled = g.announce(life, g.listed), now, stalled
+	g.heartbeat, g.beatAt, g.wasStalled = g.c.r.announce(g.self, life, g.listed), now, stalled
 	g.c.r.submit(g.heartbeat)
 }
 
@@ -223,7 +223,7 @@ func (g *group) leave() {
 		_ = g.c.r.callAll(ctx, requests...)
 	}
 	within(g.c.lastCommits()...)
-	within(g.announce(0, func(any, error) error { return nil }))
+	within(g.c.r.announce(g.self, 0, func(any, error) error { return nil }))
 }
 
 func (g *group) listed(reply any, refused error) error {

@@ -131,7 +131,7 @@ func (s *stream) drop() {
 }
 
 // Forget removes the named consumer cfg.Name and its positions from cfg.Databases, or if that is empty from every
-// database. Stop its processes first, or they will claim their partitions again.
+// database. It fails if a process of the name goes on running for some seconds, since that would claim its partitions again.
 func Forget(ctx context.Context, cfg Config) error {
 	if cfg.Name == "" {
 		return errUnnamed
@@ -143,6 +143,9 @@ func Forget(ctx context.Context, cfg Config) error {
 	defer r.close()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.staysRunning(ctx) {
+		return fmt.Errorf("a process of %q is running, and would start it afresh: stop that first", cfg.Name)
+	}
 	var requests []*request
 	for p := range r.routes.AllPartitions() {
 		if r.routes.Active(p) != "" && (len(cfg.Databases) == 0 || cfg.databases().has(r.routes.Database(p))) {
@@ -150,4 +153,28 @@ func Forget(ctx context.Context, cfg Config) error {
 		}
 	}
 	return r.callAll(ctx, requests...)
+}
+
+// staysRunning gives the name's processes time to leave: a gateway's outlives its client, and a frozen one its last heartbeat.
+// If no list can be had, it reports false, since forgetting may be what lets the cluster go on.
+func (r *router) staysRunning(ctx context.Context) (running bool) {
+	ctx, cancel := context.WithTimeout(ctx, memberLife+downPatience)
+	defer cancel()
+	for listed := false; ; {
+		_ = r.callAll(ctx, r.announce("forget", 0, func(reply any, _ error) error {
+			var members []any
+			members, listed = reply.([]any)
+			running = slices.ContainsFunc(members, func(member any) bool {
+				id, _ := member.(string)
+				return len(r.cfg.Databases) == 0 || followedBy(id)&r.cfg.databases() != 0
+			})
+			return nil
+		}))
+		if listed && !running || ctx.Err() != nil || r.err != nil {
+			return running
+		}
+		pause, resume := context.WithTimeout(ctx, slowestHeartbeat)
+		_ = r.await(pause, func() bool { return false })
+		resume()
+	}
 }

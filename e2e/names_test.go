@@ -26,7 +26,9 @@ func TestNameRefusesOtherPrefixesOrResync(t *testing.T) {
 	token := conn.Call("CHANGES.CLAIM", "3", "n").Parts[1].Text
 	conn.Want("-MISMATCH …", "CHANGES.OPEN", "3", "START", "PREFIX", "cart:", "OWNER", "n", token)
 
-	d.follow(changes.Config{Name: "n", Prefixes: []string{"cart:", "seat:"}, UntilNow: true}).until(nil).wantAllSaved()
+	last := d.follow(changes.Config{Name: "n", Prefixes: []string{"cart:", "seat:"}, UntilNow: true}).until(nil)
+	last.wantAllSaved()
+	last.Close()
 	d.cli("forget", "n")
 	d.cli(follow()...)
 }
@@ -142,4 +144,18 @@ func TestARecoveryTellsALostNameFromANewOne(t *testing.T) {
 	}
 	d.saved = want
 	fromNow("lost").wantAllSaved()
+}
+
+func TestANameThatIsForgottenStaysSo(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 4})
+	d.set("cart:", 10, 10, 16)
+	reader := wire.Dial(t, succeeds(d.StartGateway(d.ctx))(t).Addr, 2)
+	reader.Call("CHANGES.CONSUME", "n", "0", "BLOCK", "20000")
+	d.refuses("is running", "forget", "n")
+	d.cli("forget", "n", "--database", "1")
+	reader.Close() // its member stays for a second
+	d.cli("forget", "n")
+	if members := wire.Dial(t, d.Node(0).Addr, 2).Call("CHANGES.MEMBERS", "n", "test", "0").Parts; len(members) > 0 || len(d.status().Consumers) > 0 {
+		t.Errorf("the name has the processes %v, and status lists %v", members, d.status().Consumers)
+	}
 }

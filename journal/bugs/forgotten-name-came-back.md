@@ -1,0 +1,13 @@
+# A name came back after `baton forget`
+
+**Found by** an independent tester of clients and connectors (a model).
+
+**How it showed.** A `CHANGES.CONSUME` client closed, and its name was forgotten at once. The name came back, and a run with `FROM SNAPSHOT` got none of 100 keys, with no error.
+
+**Cause.** A gateway's member outlives its connection by a second, and an idle client by `STALL`. Forgetting deposed it, so it claimed its partitions again, from its own "now".
+
+**Fix.** `Forget` first asks for the name's processes, waits up to 5 s for those that follow its databases to leave, and otherwise refuses. If no list can be had it goes on, since forgetting may be what frees a disk.
+
+**Test.** `TestANameThatIsForgottenStaysSo`. Another test forgot a name whose consumer it had not closed, and closes it first.
+
+**Cost.** Up to a second for a list that nobody has asked for lately, and 5 s while partition 0 is down.
