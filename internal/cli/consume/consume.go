@@ -61,6 +61,8 @@ func (s *Service) Close() {
 	s.leaving.Wait()
 }
 
+func (s *Service) full() bool { return len(s.members)+s.joining >= maxMembers }
+
 // dismiss closes the members that match. The test runs under the mutex.
 func (s *Service) dismiss(match func(*member) bool) {
 	s.mu.Lock()
@@ -147,7 +149,7 @@ func (c *connection) find(r *request, call gateway.ConsumeCall) (*member, uint64
 	if m == nil || m.user != call.User || m.access != c.accessOf(call) || m.name != r.config.Name || c.ctx.Err() != nil {
 		return nil, 0
 	}
-	m.usedBy = c
+	m.usedBy, m.stallsAt = c, r.stallsAt()
 	return m, r.number
 }
 
@@ -155,9 +157,11 @@ func (c *connection) join(r *request, call gateway.ConsumeCall) (*member, error)
 	// A member that its client has abandoned would hold its partitions until it stalled. But readers may
 	// share a connection, so one that only comes back dismisses nobody, or they would do that to each other for ever.
 	c.dismiss(func(m *member) bool { return m.usedBy == c && m.name == r.config.Name && r.member == "" })
+	// A pool may keep a connection for ever. A client that was only slow rejoins.
+	c.dismiss(func(m *member) bool { return c.full() && time.Now().After(m.stallsAt) })
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.members)+c.joining >= maxMembers {
+	if c.full() {
 		return nil, fmt.Errorf("a gateway serves at most %d consumers at once", maxMembers)
 	}
 	cfg, by := r.config, c.accessOf(call)
@@ -182,7 +186,7 @@ func (c *connection) join(r *request, call gateway.ConsumeCall) (*member, error)
 		return nil, c.ctx.Err()
 	}
 	m := &member{id: rand.Text(), user: call.User, password: call.Password, name: cfg.Name, access: by, consumer: consumer, usedBy: c, rejoined: r.member != ""}
-	c.members[m.id] = m
+	c.members[m.id], m.stallsAt = m, r.stallsAt()
 	return m, nil
 }
 

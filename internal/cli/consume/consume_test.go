@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -175,4 +176,16 @@ func TestRefusals(t *testing.T) {
 			t.Fatalf("join %d got %v", i, err)
 		}
 	}
+}
+
+func TestStalledReadersMakeWayAtTheLimit(t *testing.T) {
+	r := newReader(t)
+	r.expect("BLOCK 0", "")
+	for i := range maxMembers + 1 {
+		if _, _, err := r.call(fmt.Sprint("job", i, " 0 COUNT 0 BLOCK 0 STALL 1")); err != nil {
+			t.Fatalf("join %d got %v", i, err)
+		}
+	}
+	r.write("a")
+	r.expect("", "a") // and no rejoin
 }

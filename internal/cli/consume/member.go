@@ -24,6 +24,7 @@ type member struct {
 	access         access
 	consumer       *changes.Consumer
 	usedBy         *connection // the Service's mutex guards it
+	stallsAt       time.Time   // and this
 
 	mu       sync.Mutex
 	rejoined bool            // and the client has yet to be told

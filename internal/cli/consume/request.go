@@ -1,6 +1,7 @@
 package consume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,6 +28,11 @@ type request struct {
 	block  time.Duration
 	count  int
 	config changes.Config // used only to join
+}
+
+// stallsAt returns when a client that makes no call after this one will have stalled.
+func (r *request) stallsAt() time.Time {
+	return time.Now().Add(r.block + cmp.Or(r.config.StallLimit, changes.DefaultStallLimit))
 }
 
 var errSyntax = errors.New(command.ErrTextSyntax)
