@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -84,4 +86,20 @@ func TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd(t *testing.T) {
 	m.do(m.baton(0), "FLUSHDB", "SET last 1")
 	m.cli(back...)
 	m.wantSame("after the second snapshot", m.contents(s.client), m.contents(m.baton(0)))
+}
+
+func TestAWayBackThatStartsInAnOutageKnowsThatItsNameIsUsed(t *testing.T) {
+	m := &move{depot: newDepot(t, testcluster.Options{Nodes: 3, Copies: 1, MinCopies: 1, Partitions: 4, Env: []string{"BATON_REDIS_PASSWORD=" + redisPassword}})}
+	m.gateway = succeeds(m.StartGateway(m.ctx))(t).Addr
+	back := func(s source) []string { return untilNow(wayBack("back", s.url, "--database", "1")) }
+	m.do(m.baton(1), "SET cart 1")
+	m.cli(back(m.source())...)
+	holder := m.Named(m.status().Databases[0].Partition.Active)
+	holder.Kill()
+	m.await("the node is down", func(s *admin.Status) bool { return s.Controller != "" && client.Count(s).Up == 2 })
+	empty := m.source()
+	following := m.start(back(empty)...)
+	soon(t, "its look at the name", func() bool { return following.said("waiting") || empty.client.Exists(m.ctx, waysKey).Val() == 1 })
+	m.must(holder.Restart(m.ctx))
+	following.fails("does not know this name")
 }

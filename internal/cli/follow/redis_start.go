@@ -5,11 +5,41 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
+	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/redisio"
+	"example.com/baton/internal/control/admin"
 )
+
+const askAgainAfter = 250 * time.Millisecond
+
+// nameIsUsed waits until the status can tell, since that lists only the names in partitions that serve.
+func (r *redisSink) nameIsUsed(ctx context.Context, opts *Options) (bool, error) {
+	for said := false; ; said = true {
+		if slices.ContainsFunc(r.cluster.status.Consumers, func(c admin.Consumer) bool {
+			return c.Name == opts.Name && slices.ContainsFunc(c.Databases, func(n int) bool { return r.ways[n] != nil })
+		}) {
+			return true, nil
+		}
+		if !slices.ContainsFunc(r.cluster.status.AllPartitions(), func(p admin.Partition) bool {
+			database, _, _ := r.cluster.slotsOf(p.ID)
+			return r.ways[database] != nil && !p.Serving
+		}) {
+			return false, nil
+		}
+		if !said {
+			opts.Logger.Warn("waiting for every partition to serve, to tell whether the name is new")
+		}
+		if err := client.Pause(ctx, askAgainAfter); err != nil {
+			return false, err
+		}
+		r.cluster.hangUp()
+		_ = r.cluster.refresh(ctx, r.cluster.nodes.StatusOfAllDatabases) // else the old status stands
+	}
+}
 
 // heedLosses spares a name that starts from now the rollback for a restore or a recovery of long ago. Redis has had nothing
 // from a partition that has no place, so it has nothing to undo, and a snapshot would be of another moment than now.

@@ -17,7 +17,6 @@ import (
 
 	"example.com/baton/changes"
 	"example.com/baton/internal/cli/redisio"
-	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -44,6 +43,8 @@ type way struct {
 	// Evicted has each primary's count of evictions when a way back first saw it, by run id. Broken says that there have been more.
 	Evicted map[string]int64 `json:"evicted,omitempty"`
 	Broken  bool             `json:"broken,omitempty"`
+	// Lost says that Redis has gone back to before the way was listed, where the next run would take it on trust.
+	Lost bool `json:"lost,omitempty"`
 	// Forks has the stream that each primary had forked from, when it was last listed.
 	Forks map[string]string `json:"forks,omitempty"`
 	// Replaced says that an import has deleted the cluster's keys since SinceMs, by the cluster's clock. See redis_replaced.go.
@@ -120,6 +121,16 @@ func (r *redisSink) readWays() (history string, ways map[string]*way, err error)
 	return string(redisio.Bytes(sign)), ways, nil
 }
 
+func (r *redisSink) isOurs(history string) bool {
+	return history == r.cluster.status.History || strings.HasPrefix(history, r.cluster.status.History+withLedger)
+}
+
+// trustsUnlisted reports whether a used name that readWays did not return may be from a release without a ledger.
+func (r *redisSink) trustsUnlisted(history string, listed map[string]*way) bool {
+	return history == r.cluster.status.History && len(listed) == 0 ||
+		r.isOurs(history) && slices.ContainsFunc(slices.Collect(maps.Values(listed)), func(w *way) bool { return w.Upgraded })
+}
+
 // writeWays removes those that are nil, and returns the ledger's id. That is empty if it took over from a release without one.
 func (r *redisSink) writeWays(ways map[string]*way) (ledgerID string, _ error) {
 	args := [][]byte{[]byte(r.cluster.status.History), []byte(r.run + ":")}
@@ -135,11 +146,11 @@ func (r *redisSink) writeWays(ways map[string]*way) (ledgerID string, _ error) {
 }
 
 // resumes reports whether the name or the position file has been used before, for these databases.
-func (r *redisSink) resumes(opts *Options) (bool, error) {
-	if opts.PositionFile == "" {
-		return slices.ContainsFunc(r.cluster.status.Consumers, func(c admin.Consumer) bool {
-			return c.Name == opts.Name && slices.ContainsFunc(c.Databases, func(n int) bool { return r.ways[n] != nil })
-		}), nil
+func (r *redisSink) resumes(ctx context.Context, opts *Options) (bool, error) {
+	if opts.PositionFile == "" && opts.Name == "" {
+		return false, nil
+	} else if opts.PositionFile == "" {
+		return r.nameIsUsed(ctx, opts)
 	}
 	file, err := openPositionFile(opts.PositionFile, &opts.Config)
 	return slices.ContainsFunc(slices.Collect(maps.Keys(file.positions)), func(p int) bool {
@@ -156,7 +167,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			return errors.New("`baton import` is following it, so each change would come round again: stop that first")
 		}
 	}
-	resumes, err := r.resumes(opts)
+	resumes, err := r.resumes(ctx, opts)
 	if err != nil {
 		return err
 	}
@@ -165,9 +176,8 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 		return err
 	}
 	others := slices.Collect(maps.Values(listed))
-	ours := history == r.cluster.status.History || strings.HasPrefix(history, r.cluster.status.History+withLedger)
-	upgraded := history == r.cluster.status.History && len(listed) == 0 || ours && slices.ContainsFunc(others, func(w *way) bool { return w.Upgraded })
-	unlisted := upgraded || ours && len(listed) == 0 // so its keys may be a way back's
+	upgraded := r.trustsUnlisted(history, listed)
+	unlisted := upgraded || r.isOurs(history) && len(listed) == 0 // so its keys may be a way back's
 	known := slices.ContainsFunc(others, func(w *way) bool { return w.ID == r.id && r.ways[r.redis.Swap().Of(w.Database)] != nil })
 	inherits := upgraded && resumes && !known
 	afresh, changed := !resumes && opts.From == changes.Snapshot, map[string]*way{}
@@ -191,11 +201,12 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			continue
 		}
 		changed[w.field()], w.Adopts, w.Evicted = w, opts.From == changes.Now || inherits, map[string]int64{}
-		if w.Upgraded, w.Unscoped = upgraded, inherits; !inherits { // else it began at some earlier time
+		// One that inherits began at some earlier time. It lists no primary, so its keys are compared before it goes on.
+		if w.Upgraded, w.Unscoped = upgraded, inherits; !inherits {
 			w.SinceMs = nowMs
-		}
-		for _, p := range r.primaries {
-			w.list(p)
+			for _, p := range r.primaries {
+				w.list(p)
+			}
 		}
 		switch covering := slices.IndexFunc(others, func(v *way) bool { return v.covers(w) }); {
 		case covering >= 0 && !r.mirror && others[covering].Replaced:
@@ -206,7 +217,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			err = errUnsearched
 		case covering >= 0:
 		case w.Adopts:
-			w.Unsearched, w.Partial = r.cluster.partitionsOf(database), r.lacksKeys(ctx, database)
+			w.Unsearched, w.Partial = r.cluster.partitionsOf(database), !inherits && r.lacksKeys(ctx, database)
 		case unlisted && afresh && r.mirror:
 		default:
 			err = r.scan(database, func(_ *redisio.Conn, keys [][]byte) error {
@@ -238,7 +249,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 
 // checkWays fails if the sink's ways have been lost or taken over, or Redis has evicted keys since they began.
 func (r *redisSink) checkWays() error {
-	_, listed, err := r.readWays()
+	history, listed, err := r.readWays()
 	if err != nil {
 		return err
 	}
@@ -249,7 +260,10 @@ func (r *redisSink) checkWays() error {
 				return backoff.Permanent(fmt.Errorf("%s has taken over some of the keys in Redis", rival))
 			}
 		}
-		if w = listed[w.field()]; w == nil {
+		if w = listed[w.field()]; w == nil && r.trustsUnlisted(history, listed) {
+			_ = r.markWays(func(w *way) { w.Lost = true }) // else the next run's comparison may tell
+		}
+		if w == nil || w.Lost {
 			return errLost(asInAFailure)
 		}
 		if w.Replaced && !r.mirror {
