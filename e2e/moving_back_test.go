@@ -75,7 +75,7 @@ func TestTheWayBackDeletesNothingThatBatonNeverHad(t *testing.T) {
 
 	// This Redis has a key that Baton could have had.
 	s = m.source()
-	m.do(s.client, "SET theirs 1")
+	m.do(s.client, "SET theirs 1", "SET second 1", "SET third 1")
 	m.do(m.baton(0), "SET first 1", "DEL first", "SET second 1", "SET third 1")
 	back = untilNow(wayBack("shared", s.url))
 	m.cli(back...)

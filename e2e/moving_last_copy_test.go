@@ -103,3 +103,12 @@ func TestAWayBackThatStartsInAnOutageKnowsThatItsNameIsUsed(t *testing.T) {
 	m.must(holder.Restart(m.ctx))
 	following.fails("does not know this name")
 }
+
+func TestTheWayBackRefillsARedisWhenBothSidesHaveLostIt(t *testing.T) {
+	m := newMove(t)
+	m.fill(m.baton(0), "cart:", 100, 1)
+	m.restore(m.backUp()) // of before the name began
+	empty := m.source()
+	m.cli(untilNow(wayBack("back", empty.url))...)
+	m.wantSame("after the restore", m.contents(empty.client), m.contents(m.baton(0)))
+}

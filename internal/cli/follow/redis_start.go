@@ -43,10 +43,12 @@ func (r *redisSink) nameIsUsed(ctx context.Context, opts *Options) (bool, error)
 
 // heedLosses spares a name that starts from now the rollback for a restore or a recovery of long ago. Redis has had nothing
 // from a partition that has no place, so it has nothing to undo, and a snapshot would be of another moment than now.
+// But one that lacks keys gets the snapshot: the loss may have taken this name, and Redis its ledger.
 func (r *redisSink) heedLosses(ctx context.Context, name string) error {
 	var partitions []int
 	for _, p := range r.cluster.status.AllPartitions() {
-		if database, _, _ := r.cluster.slotsOf(p.ID); r.ways[database] != nil && (r.cluster.status.Backup != "" || p.Recovered != 0) {
+		database, _, _ := r.cluster.slotsOf(p.ID)
+		if w := r.ways[database]; w != nil && !w.Partial && (r.cluster.status.Backup != "" || p.Recovered != 0) {
 			partitions = append(partitions, p.ID)
 		}
 	}

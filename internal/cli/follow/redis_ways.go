@@ -236,13 +236,12 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 	if r.ledgerID, err = r.writeWays(changed); err == nil && inherits {
 		err = r.yieldMarkers()
 	}
+	if err == nil {
+		err = r.checkWays()
+	}
 	if err == nil && opts.Name != "" && opts.From == changes.Now && !inherits {
 		err = r.heedLosses(ctx, opts.Name)
 	}
-	if err != nil {
-		return err
-	}
-	err = r.checkWays()
 	r.recount = r.recount && known && !afresh // a new way has had nothing to lose
 	return err
 }
