@@ -8,7 +8,7 @@
 
 **Fix.** It is spared only in the databases where the first look finds no key missing from Redis.
 
-**What remains.** A Redis that has all the keys, with old values, passes for one that has just been imported. Only `--verify` compares values.
+**What remains.** A Redis that has all the keys, with old values, passes for one that has just been imported. Only `--verify` compares values. `e2e/known/way_back_trusts_old_values.py` shows it.
 
 **Test.** `TestTheWayBackRefillsARedisWhenBothSidesHaveLostIt`. In `TestTheWayBackDeletesNothingThatBatonNeverHad`, the Redis with a foreign key is given the cluster's keys too, so that it is still spared.
 
