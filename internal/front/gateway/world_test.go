@@ -36,6 +36,8 @@ type world struct {
 	front    *simhost.Machine
 	clients  *simhost.Process
 	alone    bool // its nodes join nobody
+
+	historyBudget int64 // of the nodes that start from now on
 }
 
 func newWorld(t *testing.T, config gateway.Config) *world {
@@ -44,7 +46,7 @@ func newWorld(t *testing.T, config gateway.Config) *world {
 }
 
 func newSerialWorld(t *testing.T, config gateway.Config) *world {
-	w := &world{World: simhost.NewWorld(1), t: t, config: config, nodes: make([]*node.Node, 3)}
+	w := &world{World: simhost.NewWorld(1), t: t, config: config, nodes: make([]*node.Node, 3), historyBudget: 1 << 30}
 	w.SocketBytes, w.ShortIO = 256<<10, 0.02
 	for i := range w.nodes {
 		w.machines = append(w.machines, w.NewMachine(fmt.Sprint("n", i)))
@@ -82,7 +84,7 @@ func (w *world) start(i int) {
 		Profile: partmap.Profile{Name: name, Machine: name, Addr: name + ":7000", PeerAddr: name + ":8000"},
 		Join:    []string{fmt.Sprint("n", (i+1)%3, ":8000"), fmt.Sprint("n", (i+2)%3, ":8000")},
 		Users:   w.config.Users, Log: slog.New(slog.DiscardHandler), Arena: arena, Workers: 1, MaxConnections: 100,
-		MemoryLimit: 1 << 30, JournalBytes: 16 << 20, HistoryBudget: 1 << 30, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: time.Hour,
+		MemoryLimit: 1 << 30, JournalBytes: 16 << 20, HistoryBudget: w.historyBudget, FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: time.Hour,
 	}
 	if w.nodes[i] = nil; w.alone {
 		config.Join = nil

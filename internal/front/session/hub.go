@@ -66,6 +66,7 @@ type tap struct {
 	asking   []*ear // those that are owed an answer
 	keyEars  int
 	due      bool
+	untold   int // the bytes read since tellPlaces last told the ears
 }
 
 // ear is one LISTEN.FROM.
@@ -298,8 +299,25 @@ func (h *hub) read(t *tap) {
 		if h.spread(t, &x); more || !x.Empty() && t.keyEars == 0 {
 			h.visit(t)
 		}
+		t.tellPlaces(len(x.Run))
 	}
 	h.answer(t)
+}
+
+// tellPlaces keeps the listeners' places up with a busy log. One that hears nothing asks for its place only now and then,
+// and a new active may have trimmed that.
+func (t *tap) tellPlaces(bytesRead int) {
+	const untoldBytes = 256 << 10
+	if t.untold += bytesRead; t.untold < untoldBytes {
+		return
+	}
+	t.untold = 0
+	for _, e := range t.ears {
+		if e.place.Record < t.next && !e.listener.box.Full() {
+			e.catchUp()
+			e.tell(pubsub.At, 0)
+		}
+	}
 }
 
 // answer tells their places to the ears that are owed one, and need wait no longer.

@@ -1,0 +1,23 @@
+package gateway_test
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/baton/internal/front/gateway"
+)
+
+// The writes take less time than lies between two of the gateway's requests for its place.
+func TestASubscriberThatHasMissedNothingOutlastsATrimAndAFailover(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.historyBudget = 4 << 20
+	w.restartAll()
+	active, writer, value := w.active("a"), w.dial(), strings.Repeat("v", 256<<10)
+	subscriber := w.dial().says("SUBSCRIBE __keyevent@0__:del", "*[…")
+	for range 160 {
+		writer.says("SET a "+value, "+OK")
+	}
+	active.Process().Kill()
+	writer.says("DEL a", ":1")
+	subscriber.expect(message("__keyevent@0__:del", "a"))
+}

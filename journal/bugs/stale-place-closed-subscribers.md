@@ -1,0 +1,15 @@
+# A role change closed subscribers that had missed nothing
+
+**Found by** an independent tester of the core (a model).
+
+**How it showed.** With a `history-budget` of 16 MiB and 20 MB/s of writes, the first move closed a gateway's subscriber to expiries, though no key had expired.
+
+**Cause.** A gateway that hears nothing learned its place in a log only every 2 s. The new active had trimmed that place, and so could not say that nothing came after it.
+
+**Fix.** A node tells its listeners their places after every 256 KiB that it reads of a log. To tell them when the stream ends would not do: a dead node cannot, and a gateway often has the new map first.
+
+**What stays.** A trim that reaches both the last 2 s and the last 256 KiB of a partition still closes such a subscriber at a role change. It is never left with a gap.
+
+**Test.** `TestASubscriberThatHasMissedNothingOutlastsATrimAndAFailover`.
+
+**Cost.** One small push to each listener for each 256 KiB.
