@@ -178,6 +178,47 @@ func TestAMajorityThatIsReplacedAtItsOwnAddressesStopsWhenItWakes(t *testing.T) 
 	replaceAMajority(t, "already running at", shareAddresses(t, 3))
 }
 
+// Their claims have the same numbers as those of their successors, and addresses that would win a tie.
+func TestAReplacedMajorityThatStartsAtNewAddressesOustsNobody(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4})
+	o, replaced := operate(t, c), c.Nodes()[:2]
+	testcluster.KillAtOnce(replaced...)
+	for _, n := range replaced {
+		succeeds(c.AddNode(o.ctx, "--name", n.Name))(t)
+	}
+	o.await("the empty nodes have joined", func(s *admin.Status) bool { return s.Controller != "" })
+	o.says("recovered 4 partitions", "recover", "--yes", "--addr", c.Node(2).Addr)
+	whole := func(s *admin.Status) bool { return s.Healthy && s.Settled }
+	o.await("all is whole", whole)
+	for _, n := range c.Except(replaced...) {
+		n.Freeze()
+	}
+	for _, n := range replaced {
+		n.Addr = strings.Replace(n.Addr, "127.0.0.1", "127.0.0.2", 1)
+	}
+	for _, n := range replaced {
+		o.must(n.Restart(o.ctx))
+	}
+	ctx, cancel := context.WithTimeout(o.ctx, time.Minute)
+	defer cancel()
+	var exits []func() error
+	for _, n := range replaced {
+		o.must(c.Client().At(n.Addr).Watch(ctx, func(*admin.Status, error) bool {
+			return strings.Contains(succeeds(n.Log())(t), "this node has a new address")
+		}))
+		exits = append(exits, n.ExpectExit(ctx))
+	}
+	for _, n := range c.Except(replaced...) {
+		n.Thaw()
+	}
+	for i, exit := range exits {
+		if err := exit(); ctx.Err() != nil || !strings.Contains(succeeds(replaced[i].Log())(t), "taken this node's place") {
+			t.Fatalf("%s did not stop for being replaced: %v", replaced[i].Name, err)
+		}
+	}
+	o.await("all is whole again", whole)
+}
+
 func TestANodeThatIsReplacedAtItsOwnAddressStopsWhenItWakes(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Nodes: 3, Partitions: 4, Prepare: shareAddresses(t, 3)})
 	o, replaced := operate(t, c), c.Node(0)

@@ -140,6 +140,7 @@ func (m *member) MapChanged(view *partmap.Map) {
 		m.server.MapChanged(view)
 		m.current.Store(true)
 	}
+	m.finder.Reclaim(view)
 	m.saveAddresses()
 }
 

@@ -137,7 +137,7 @@ func (f *Finder) heardAnswer(p *place, from peer.Identity, a *answer) {
 	if p.node = from.Member.Node; p.node == f.self && from.Member != f.Endpoint.Member {
 		f.foundTwin(p.addr)
 	}
-	f.voters = min(f.voters, a.Voters)
+	f.voters, f.line = min(f.voters, a.Voters), max(f.line, a.Line)
 	for _, addr := range a.Addrs {
 		f.place(addr)
 	}

@@ -19,6 +19,7 @@
 // The new process is then just a node that has restarted on a disk that may be old, which the rules allow for. The
 // replaced one soon has no controller, asks around as any such node does, learns of the claim, and stops. A
 // replaced majority keeps its controller. It asks whoever refuses it, and believes one who is in a later line of maps.
+// Such a majority can make claims of its own, so the claims of each line outnumber those of the last: see Reclaim.
 //
 // A node that is replaced at its own address, as under a host name, meets no claim. But a peer that two of its processes
 // dial in turn tells them so. Each has that peer call the address, and the one that does not answer there stops.
@@ -85,7 +86,8 @@ type Finder struct {
 	loaded    bool
 	problem   atomic.Pointer[string]
 
-	voters int // the fewest in any map that it has heard of, since its own may be old
+	voters int    // the fewest in any map that it has heard of, since its own may be old
+	line   uint64 // and the latest line
 	places []*place
 	met    atomic.Pointer[[]peer.Identity] // the nodes that have asked or answered, newest last
 
@@ -130,6 +132,15 @@ func (f *Finder) Disowned(addr string) {
 			f.ask([]string{addr}, f.Endpoint.PeerAddr, f.host.Now())
 		}
 	})
+}
+
+// Reclaim is told each map. Once a voter is up in a recovered line, it claims its address anew under the line's number,
+// which is above all claims of earlier lines. That needs no witnesses or saving, since a move in this line goes higher still.
+func (f *Finder) Reclaim(m *partmap.Map) {
+	e := f.Endpoint
+	if m.Line != 0 && !m.AwaitsRecovery() && m.Live(e.Member) && m.Node(f.self).Voter && !e.Book.Replaced(&e.Identity) {
+		e.Book.Learn(peer.Claim{Node: f.self, Serial: m.Line, Addr: e.PeerAddr})
+	}
 }
 
 // Problem says what a node at a new address is waiting for, if anything.
@@ -231,7 +242,7 @@ func (f *Finder) move(last string, now host.Instant) {
 	}
 	// Save the claim before telling anyone. Otherwise, after a crash, the node could take its own claim for another
 	// process's.
-	claim := peer.Claim{Node: f.self, Serial: f.Endpoint.Book.Latest(f.self).Serial + 1, Addr: f.Endpoint.PeerAddr}
+	claim := peer.Claim{Node: f.self, Serial: max(f.Endpoint.Book.Latest(f.self).Serial, f.line) + 1, Addr: f.Endpoint.PeerAddr}
 	f.claiming = true
 	f.problem.Store(new("it has a new address, and is saving that"))
 	f.Save(claim, func() {

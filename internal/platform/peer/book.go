@@ -12,7 +12,7 @@ import (
 type Claim struct {
 	_      struct{} `cbor:",toarray"`
 	Node   partmap.NodeID
-	Serial uint64 // 1 for its first new address, and so on. Zero is no claim.
+	Serial uint64 // 1 for its first new address, and higher for each later claim. Zero is no claim.
 	Addr   string
 }
 
