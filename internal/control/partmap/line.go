@@ -36,6 +36,8 @@ func (m *Map) Renewed(term uint64, wall time.Time) *Map {
 	for _, e := range m.Entries {
 		highest = max(highest, e.Epoch)
 	}
+	// Rounded up, so that of two lines that start from this one, the later is not lower for knowing of fewer role changes.
+	highest += epochStep - (highest-m.LineEpoch)%epochStep
 	const mostSeconds, longestLine = 1 << 30, 1 << 24 // so that a wrong clock cannot use the epochs up
 	if m.Line != 0 {
 		highest += record.Epoch(min((next.Line-m.Line)/1e6, longestLine))

@@ -21,3 +21,16 @@ func TestTheLaterOfTwoLinesFromOneMapOutnumbersTheOther(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterLineHasNoLowerEpochsForMissingSomeRoleChanges(t *testing.T) {
+	began := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	first := New(Settings{Partitions: 1}, Profile{}, 1).Renewed(2, began)
+	further := *first
+	first.Entries = []*Entry{{Epoch: first.LineEpoch}}
+	further.Entries = []*Entry{{Epoch: first.LineEpoch + 1000}}
+	at := began.Add(time.Minute)
+	earlier, later := further.Renewed(3, at), first.Renewed(4, at.Add(time.Millisecond))
+	if was, is := earlier.Entries[0], later.Entries[0]; is.Epoch <= was.Epoch && !is.Supplants(was) {
+		t.Errorf("epoch %d is followed by %d", was.Epoch, is.Epoch)
+	}
+}
