@@ -78,6 +78,8 @@ func TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim(t *testing.T) {
 func TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd(t *testing.T) {
 	m := newMove(t)
 	m.fill(m.baton(0), "cart:", 100, 1)
+	m.restore(m.backUp()) // so that a snapshot is at the trim point, unless its partition has changed since
+	m.do(m.baton(0), "SET later 1")
 	s, file := m.source(), filepath.Join(t.TempDir(), "positions")
 	back := []string{"follow", "--position-file", file, "--from", "snapshot", "--until", "now", "--redis", s.url}
 	m.cli(back...)

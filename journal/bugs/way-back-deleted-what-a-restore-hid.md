@@ -10,6 +10,7 @@ So it did with the keys that `import --replace` had deleted in Baton, once those
 **Fix.** The last search before a partition is erased stops at any key that the cluster lacks, unless the history goes on from Redis's place. `--mirror` deletes them.
 At first each partition was judged as its rollback arrived, and a way back that ran through a restore stopped with 8,600 of 67,365 keys erased. A run's first such search in each cluster covers every partition that is cut off.
 The exception keeps a kill harmless: a run that dies between a snapshot's end and its commit gets another snapshot, and Redis then only lags.
+At first a place at the trim point never counted as going on. But a node's snapshot is often of that very point, and repeated kills under load stopped the way back. So a place notes its cluster's id, which a restore changes.
 
 **Rejected.** A list of every key that the way back has written would tell foreign keys from its own, but would double the keys in Redis, and would not help after an import.
 
@@ -20,4 +21,4 @@ After a flush, every key in Redis is one that the cluster lacks, so only that li
 **Test.** `TestTheWayBackKeepsALateForeignKeyThroughARestore`, `TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim`, `TestAWayBackThatStopsAfterARestoreHasErasedNothing`, and for the exception `TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd`.
 Two tests whose restores take a key back require the refusal first, and then the same result with `--mirror`.
 
-**Cost.** Availability: after most restores and trims, the way back needs one run with `--mirror`. So does one that was killed at the end of a snapshot, if that partition had had no change since a restore or a trim, and has lost a key since. The first search waits until every partition serves.
+**Cost.** Availability: after most restores and trims, the way back needs one run with `--mirror`. The first search waits until every partition serves.

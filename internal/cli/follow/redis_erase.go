@@ -80,10 +80,10 @@ func (r *redisSink) searchLast(ctx context.Context, places map[int]*place) error
 		return err
 	}
 	maps.DeleteFunc(places, func(p int, at *place) bool {
-		return goesOnFrom(logs[p], at) && uint64(redisio.Int(field(logs[p], "saved"))) != at.Seq
+		return r.goesOnFrom(logs[p], at) && uint64(redisio.Int(field(logs[p], "saved"))) != at.Seq
 	})
 	searched := r.searched
-	if id := r.cluster.status.Cluster; id != searched && slices.ContainsFunc(slices.Collect(maps.Keys(places)), func(p int) bool { return !goesOnFrom(logs[p], places[p]) }) {
+	if id := r.cluster.status.Cluster; id != searched && slices.ContainsFunc(slices.Collect(maps.Keys(places)), func(p int) bool { return !r.goesOnFrom(logs[p], places[p]) }) {
 		if err := r.addCutOff(ctx, places, logs); err != nil {
 			return err
 		}
@@ -126,16 +126,18 @@ func (r *redisSink) addCutOff(ctx context.Context, places map[int]*place, logs m
 	}
 	allLogs, err := r.logsToSearch(ctx, all)
 	for p, log := range allLogs {
-		if !goesOnFrom(log, all[p]) {
+		if !r.goesOnFrom(log, all[p]) {
 			places[p], logs[p] = all[p], log
 		}
 	}
 	return err
 }
 
-// goesOnFrom reports whether a reply of CHANGES.LOG still has the change of a place. A restore trims all that it restores.
-func goesOnFrom(log any, at *place) bool {
-	return at.Seq > uint64(redisio.Int(field(log, "trimmed"))) && logHas(log, at.Branch, at.Seq)
+// goesOnFrom reports whether a reply of CHANGES.LOG shows no restore or trim since a place. A restore trims all that it restores,
+// but a snapshot may be of the trim point too, so there the place's cluster decides.
+func (r *redisSink) goesOnFrom(log any, at *place) bool {
+	trimmed := uint64(redisio.Int(field(log, "trimmed")))
+	return (at.Seq > trimmed || at.Seq == trimmed && at.Cluster == r.cluster.status.Cluster) && logHas(log, at.Branch, at.Seq)
 }
 
 func (r *redisSink) searchPage(ctx context.Context, database int, keys [][]byte, places map[int]*place, logs map[int]any) error {
@@ -157,7 +159,7 @@ func (r *redisSink) searchPage(ctx context.Context, database int, keys [][]byte,
 			_, _ = r.writeWays(map[string]*way{w.field(): w}) // for a later run, when the cluster has moved on
 			return errForeign(key)
 		}
-		if !goesOnFrom(logs[p], places[p]) {
+		if !r.goesOnFrom(logs[p], places[p]) {
 			return backoff.Permanent(fmt.Errorf("the cluster has been restored or trimmed, and Redis may have the last copy of keys that it lacks, such as %.200q: "+
 				"to delete them, pass --mirror", key))
 		}

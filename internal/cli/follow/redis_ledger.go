@@ -40,6 +40,8 @@ type place struct {
 	Versions []uint64   `json:"versions,omitempty"` // of its groups' markers
 	// Had says that Redis has been equal to the partition since its first change, so its keys there are the cluster's.
 	Had bool `json:"had,omitempty"`
+	// Cluster is the id of the one that was being followed, which a restore changes.
+	Cluster string `json:"cluster,omitempty"`
 }
 
 // A stand is where a partition's stream stands.
@@ -202,6 +204,7 @@ func (r *redisSink) begin(places map[int]*place) error {
 // describe returns a place as Redis is to have it, with the versions of the markers as they were last seen.
 func (r *redisSink) describe(partition int, at *place) []byte {
 	full := *at
+	full.Cluster = r.cluster.status.Cluster
 	for i, g := range r.groupsOf(partition) {
 		if m := r.markers[g]; m != nil && m.Version > 0 {
 			full.Versions = append(append(full.Versions, make([]uint64, i-len(full.Versions))...), m.Version)
