@@ -106,11 +106,14 @@ func TestAWayBackThatStartsInAnOutageKnowsThatItsNameIsUsed(t *testing.T) {
 	following.fails("does not know this name")
 }
 
-func TestTheWayBackRefillsARedisWhenBothSidesHaveLostIt(t *testing.T) {
+func TestTheWayBackRefusesARedisWhenBothSidesHaveLostIt(t *testing.T) {
 	m := newMove(t)
 	m.fill(m.baton(0), "cart:", 100, 1)
 	m.restore(m.backUp()) // of before the name began
 	empty := m.source()
-	m.cli(untilNow(wayBack("back", empty.url))...)
+	for range 2 {
+		m.refuses("may have lost this name", untilNow(wayBack("back", empty.url))...)
+	}
+	m.cli("follow", "--name", "back", "--from", "snapshot", "--until", "now", "--redis", empty.url)
 	m.wantSame("after the restore", m.contents(empty.client), m.contents(m.baton(0)))
 }

@@ -6,10 +6,11 @@
 
 **Cause.** Neither side knew the name, so it was a new one, and [those are spared the snapshot](way-back-needless-snapshot.md) of a restored cluster.
 
-**Fix.** It is spared only in the databases where the first look finds no key missing from Redis.
+**Fix.** On a restored or recovered cluster, a new name that starts from now refuses a Redis in which its first look finds a key missing.
+The first fix sent the snapshot instead, over the keys that Redis had. Another tester (a model) found that keys which were deleted before that snapshot stayed in Redis, so it was undone.
 
 **What remains.** A Redis that has all the keys, with old values, passes for one that has just been imported. Only `--verify` compares values. `e2e/known/way_back_trusts_old_values.py` shows it.
 
-**Test.** `TestTheWayBackRefillsARedisWhenBothSidesHaveLostIt`. In `TestTheWayBackDeletesNothingThatBatonNeverHad`, the Redis with a foreign key is given the cluster's keys too, so that it is still spared.
+**Test.** `TestTheWayBackRefusesARedisWhenBothSidesHaveLostIt`. In `TestTheWayBackDeletesNothingThatBatonNeverHad`, the Redis with a foreign key is given the cluster's keys too, so that it is not refused.
 
-**Cost.** On a restored or recovered cluster, a new way back into a Redis that lacks keys sends them all.
+**Cost.** On a restored or recovered cluster, a named way back into a Redis that lacks keys must empty it, and start from a snapshot.

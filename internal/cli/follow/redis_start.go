@@ -43,14 +43,10 @@ func (r *redisSink) nameIsUsed(ctx context.Context, opts *Options) (bool, error)
 
 // heedLosses spares a name that starts from now the rollback for a restore or a recovery of long ago. Redis has had nothing
 // from a partition that has no place, so it has nothing to undo, and a snapshot would be of another moment than now.
-// But one that lacks keys gets the snapshot: the loss may have taken this name, and Redis its ledger.
 func (r *redisSink) heedLosses(ctx context.Context, name string) error {
 	var partitions []int
-	for _, p := range r.cluster.status.AllPartitions() {
-		database, _, _ := r.cluster.slotsOf(p.ID)
-		if w := r.ways[database]; w != nil && !w.Partial && (r.cluster.status.Backup != "" || p.Recovered != 0) {
-			partitions = append(partitions, p.ID)
-		}
+	for database := range r.ways {
+		partitions = append(partitions, r.cluster.withLosses(database)...)
 	}
 	places, err := r.readPlaces(partitions)
 	if partitions = slices.DeleteFunc(partitions, func(p int) bool { return places[p] != nil }); err != nil || len(partitions) == 0 {
@@ -61,6 +57,13 @@ func (r *redisSink) heedLosses(ctx context.Context, name string) error {
 		return nil, r.cluster.commitStart(ctx, name, partitions)
 	}, backoff.WithBackOff(newPauses()), backoff.WithMaxElapsedTime(sendTimeout))
 	return err
+}
+
+// withLosses lists the partitions of a database that have been through a restore or a forced recovery.
+func (r *clusterReader) withLosses(database int) []int {
+	return slices.DeleteFunc(r.partitionsOf(database), func(p int) bool {
+		return r.unused(p) || r.status.Backup == "" && r.status.Partition(p).Recovered == 0
+	})
 }
 
 // commitStart commits a name's positions where they are, or else at the last saved change. That tells the cluster that it knows of every loss.

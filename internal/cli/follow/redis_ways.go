@@ -218,6 +218,9 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 		case covering >= 0:
 		case w.Adopts:
 			w.Unsearched, w.Partial = r.cluster.partitionsOf(database), !inherits && r.lacksKeys(ctx, database)
+			if w.Partial && opts.Name != "" && len(r.cluster.withLosses(database)) > 0 {
+				err = errors.New("it lacks some of the cluster's keys, and a restore or a recovery may have lost this name: empty it, and start with --from snapshot")
+			}
 		case unlisted && afresh && r.mirror:
 		default:
 			err = r.scan(database, func(_ *redisio.Conn, keys [][]byte) error {
