@@ -13,6 +13,9 @@
 **The false alarms.** Both came with timeouts still at their resting 50 ms, and a node silent for about 100 ms on a core that it shared with seven others. Until it answers, that is a freeze, so only a longer `failure-timeout` avoids the first.
 `e2e/known/burst_fails_a_live_node_over.py` shows the first, with busy loops on a node's core. Those that keep coming [raise the timeout](hiccups-failed-nodes-over-for-ever.md).
 
+Time slices of 0.1 ms were tried for all of the nodes' threads, set by `sched_setattr` in a wrapper, so that one that wakes runs ahead of the loops. In two runs of five bursts of 100 loops, the logs showed 5 and 4 failovers, against 6 and 7 without.
+With 20 loops they showed none, against 0 and 1. That is no cure, so it was not built in. Giving them to the control loop alone was not tried: it has no thread of its own.
+
 **The 11.5 s** is 6 s of cut and 3.3 s of loading and recovery, which leaves about 2 s unexplained. Nothing here sets databases apart. A power cut resets no connection, as a kill does, so a client's retransmissions may account for it.
 
 **The stall** has the length of a [lost wake-up](../fleet.md#what-those-misses-were) that was fixed earlier, in which a lone write waited for its deadline of 4 s. That is a guess.
