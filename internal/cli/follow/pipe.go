@@ -100,7 +100,7 @@ func (p *pipe) startWriter(line []byte, twin, name *os.File) (*exec.Cmd, error) 
 	if twin == nil && (name == nil || !blocks(p.file)) {
 		return nil, errors.ErrUnsupported
 	}
-	cat, err := exec.LookPath("cat")
+	cat, err := exec.LookPath("/bin/cat")
 	if err != nil {
 		return nil, err
 	}

@@ -167,7 +167,10 @@ func TestTwoWritersToOnePipeCutNoLine(t *testing.T) {
 	}
 }
 
-func TestALineLongerThanAPipeOutlivesItsRun(t *testing.T) { outliveARun(t, os.Getuid()) }
+func TestALineLongerThanAPipeOutlivesItsRun(t *testing.T) {
+	t.Setenv("PATH", "")
+	outliveARun(t, os.Getuid())
+}
 
 func TestALineLongerThanAnotherUsersPipeOutlivesItsRun(t *testing.T) {
 	if os.Getuid() != 0 {
