@@ -51,6 +51,7 @@ func TestAWayBackThatStopsAfterARestoreHasErasedNothing(t *testing.T) {
 	had := m.contents(s.client)
 	m.restore(backup)
 	m.refuses(`such as "undone"`, append(back, "--batch-bytes", "1")...) // so each rollback is a batch
+	m.refuses(`such as "undone"`, "follow", "--name", "anew", "--from", "snapshot", "--until", "now", "--redis", s.url)
 	m.wantSame("after the refusal", m.contents(s.client), had)
 }
 
@@ -116,4 +117,20 @@ func TestTheWayBackRefusesARedisWhenBothSidesHaveLostIt(t *testing.T) {
 	}
 	m.cli("follow", "--name", "back", "--from", "snapshot", "--until", "now", "--redis", empty.url)
 	m.wantSame("after the restore", m.contents(empty.client), m.contents(m.baton(0)))
+}
+
+func TestTheWayBackKeepsPartOfASnapshotThroughARestore(t *testing.T) {
+	m := newMove(t)
+	s, backup := m.source(), m.backUp()
+	back := []string{"follow", "--name", "back", "--from", "snapshot", "--until", "now", "--redis", s.url}
+	m.do(m.baton(0), "SET order 1")
+	m.cli(back...)
+	position := regexp.MustCompile(`"branch":"\w+","seq":\d+`)
+	for field, place := range s.client.HGetAll(m.ctx, placesKey).Val() { // as a run that is killed in its snapshots leaves them
+		m.do(s.client, "HSET "+placesKey+" "+field+" "+position.ReplaceAllString(place, `"branch":"0000000000000000","seq":0`))
+	}
+	m.restore(backup)
+	if m.refuses(`such as "order"`, back...); s.client.Exists(m.ctx, "order").Val() != 1 {
+		t.Error("the key is gone")
+	}
 }

@@ -11,6 +11,8 @@ So it did with the keys that `import --replace` had deleted in Baton, once those
 At first each partition was judged as its rollback arrived, and a way back that ran through a restore stopped with 8,600 of 67,365 keys erased. A run's first such search in each cluster covers every partition that is cut off.
 The exception keeps a kill harmless: a run that dies between a snapshot's end and its commit gets another snapshot, and Redis then only lags.
 At first a place at the trim point never counted as going on. But a node's snapshot is often of that very point, and repeated kills under load stopped the way back. So a place notes its cluster's id, which a restore changes.
+A tester (a model) found that a new name with `--from snapshot` deleted the very key that a refusal had named. The ledger notes it, so a successor needs `--mirror` too.
+That tester also restored the cluster in the middle of a snapshot, whose keys were then deleted unjudged. A snapshot from another cluster is judged too.
 
 **Rejected.** A list of every key that the way back has written would tell foreign keys from its own, but would double the keys in Redis, and would not help after an import.
 
@@ -18,7 +20,7 @@ At first a place at the trim point never counted as going on. But a node's snaps
 A flush, a new name with `--from snapshot`, and a snapshot that is repeated after a kill still delete a foreign key that no search has come to.
 After a flush, every key in Redis is one that the cluster lacks, so only that list could tell. `e2e/known/flush_deletes_a_late_foreign_key.py` shows it.
 
-**Test.** `TestTheWayBackKeepsALateForeignKeyThroughARestore`, `TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim`, `TestAWayBackThatStopsAfterARestoreHasErasedNothing`, and for the exception `TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd`.
+**Test.** `TestTheWayBackKeepsALateForeignKeyThroughARestore`, `TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim`, `TestAWayBackThatStopsAfterARestoreHasErasedNothing`, `TestTheWayBackKeepsPartOfASnapshotThroughARestore`, and for the exception `TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd`.
 Two tests whose restores take a key back require the refusal first, and then the same result with `--mirror`.
 
 **Cost.** Availability: after most restores and trims, the way back needs one run with `--mirror`. The first search waits until every partition serves.

@@ -24,6 +24,11 @@ func errForeign(key []byte) error {
 		"to delete them, pass --mirror", key))
 }
 
+func errDoubted(key []byte) error {
+	return backoff.Permanent(fmt.Errorf("the cluster has been restored or trimmed, and Redis may have the last copy of keys that it lacks, such as %.200q: "+
+		"to delete them, pass --mirror", key))
+}
+
 var errUnsearched = backoff.Permanent(errors.New("a snapshot or a flush must replace the keys in Redis, but no way back has yet made sure that " +
 	"the cluster has had them all: to delete any that it has not, pass --mirror"))
 
@@ -108,7 +113,8 @@ func (r *redisSink) logsToSearch(ctx context.Context, places map[int]*place) (ma
 	maps.DeleteFunc(places, func(p int, at *place) bool {
 		database, _, _ := r.cluster.slotsOf(p)
 		w := r.ways[database]
-		inSnapshot, spared := at.Branch == 0, at.Seq == 0 && w.Adopts && !at.Had
+		inSnapshot := at.Branch == 0 && (at.Cluster == "" || at.Cluster == r.cluster.status.Cluster) // and not restored since
+		spared := at.Seq == 0 && w.Adopts && !at.Had
 		return r.mirror || inSnapshot || spared || w.Foreign != nil || !r.hasDatabase(database)
 	})
 	return r.cluster.askEach(ctx, slices.Collect(maps.Keys(places)), "CHANGES.LOG", func(int) [][]byte { return nil })
@@ -160,8 +166,10 @@ func (r *redisSink) searchPage(ctx context.Context, database int, keys [][]byte,
 			return errForeign(key)
 		}
 		if !r.goesOnFrom(logs[p], places[p]) {
-			return backoff.Permanent(fmt.Errorf("the cluster has been restored or trimmed, and Redis may have the last copy of keys that it lacks, such as %.200q: "+
-				"to delete them, pass --mirror", key))
+			w := r.ways[database]
+			w.Doubted = append([]byte{}, key...)
+			_, _ = r.writeWays(map[string]*way{w.field(): w}) // for a successor, which has no places
+			return errDoubted(key)
 		}
 		delete(places, p)
 	}

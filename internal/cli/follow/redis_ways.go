@@ -38,6 +38,8 @@ type way struct {
 	// Foreign is one of the keys that Redis was found to have, and the cluster not. Unsearched are the partitions that may have such keys unnoticed.
 	Foreign    []byte `json:"foreign,omitzero"` // its name may be empty
 	Unsearched []int  `json:"unsearched,omitempty"`
+	// Doubted is a key at which it has stopped after a restore or a trim.
+	Doubted []byte `json:"doubted,omitzero"`
 	// Partial says that Redis lacked some of the cluster's keys from the start.
 	Partial bool `json:"partial,omitempty"`
 	// Evicted has each primary's count of evictions when a way back first saw it, by run id. Broken says that there have been more.
@@ -198,6 +200,9 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			if was.Replaced && r.mirror {
 				was.Replaced, was.SinceMs, changed[w.field()] = false, nowMs, was
 			}
+			if was.Doubted != nil && r.mirror {
+				was.Doubted, changed[w.field()] = nil, was
+			}
 			continue
 		}
 		changed[w.field()], w.Adopts, w.Evicted = w, opts.From == changes.Now || inherits, map[string]int64{}
@@ -213,6 +218,8 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			err = errReplaced
 		case covering >= 0 && !r.mirror && others[covering].Foreign != nil:
 			err = errForeign(others[covering].Foreign)
+		case covering >= 0 && !r.mirror && others[covering].Doubted != nil:
+			err = errDoubted(others[covering].Doubted)
 		case covering >= 0 && !r.mirror && len(others[covering].Unsearched) > 0:
 			err = errUnsearched
 		case covering >= 0:
