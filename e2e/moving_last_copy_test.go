@@ -7,7 +7,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/redis/go-redis/v9"
 
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/control/admin"
@@ -117,6 +120,36 @@ func TestTheWayBackRefusesARedisWhenBothSidesHaveLostIt(t *testing.T) {
 	}
 	m.cli("follow", "--name", "back", "--from", "snapshot", "--until", "now", "--redis", empty.url)
 	m.wantSame("after the restore", m.contents(empty.client), m.contents(m.baton(0)))
+}
+
+func TestTheWayBackRefusesOldValuesWhenBothSidesHaveLostIt(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	back := untilNow(wayBack("back", s.url))
+	write := func(c *redis.Client) {
+		m.do(c, "SET cart new", "DEL jobs", "RPUSH jobs a b", "HSET seat row 1", "ZADD ranks 0.1 ada", "SET hold 1 EXAT 4000000000")
+	}
+	inRedis := []*redis.Client{s.client, m.dial(s.Addr, redisPassword, 1)}
+	for database, c := range inRedis {
+		write(m.baton(database))
+		write(c)
+	}
+	m.restore(m.backUp()) // of before the name began
+	for _, c := range inRedis {
+		for _, older := range []string{"SET cart old", "RPOPLPUSH jobs jobs", "HSET seat row 0", "EXPIREAT hold 3000000000"} {
+			m.do(c, older)
+			m.refuses(`the key "`+strings.Fields(older)[1], back...)
+			write(c)
+		}
+	}
+
+	m.do(s.client, "CLIENT PAUSE 60000 WRITE") // which holds it up just after the comparison
+	following := m.start(back...)
+	soon(t, "its first write", func() bool { return strings.Contains(s.client.Info(m.ctx, "clients").Val(), "blocked_clients:1") })
+	m.do(m.baton(0), "RPUSH jobs c")
+	m.do(s.client, "CLIENT UNPAUSE")
+	m.must(following.wait())
+	m.wantSame("after a change behind the comparison", m.contents(s.client), m.contents(m.baton(0)))
 }
 
 func TestTheWayBackKeepsPartOfASnapshotThroughARestore(t *testing.T) {

@@ -6,10 +6,10 @@
 
 **Cause.** Neither side knew the name, so it was a new one, and [those are spared the snapshot](way-back-needless-snapshot.md) of a restored cluster.
 
-**Fix.** On a restored or recovered cluster, a new name that starts from now refuses a Redis in which its first look finds a key missing.
+**Fix.** On a restored or recovered cluster, a new name that starts from now refuses a Redis that lacks a key.
 The first fix sent the snapshot instead, over the keys that Redis had. Another tester (a model) found that keys which were deleted before that snapshot stayed in Redis, so it was undone.
 
-**What remains.** A Redis that has all the keys, with old values, passes for one that has just been imported. Only `--verify` compares values. `e2e/known/way_back_trusts_old_values.py` shows it.
+A Redis that had all the keys, with old values, was [a bug of its own](way-back-trusted-old-values.md).
 
 **Test.** `TestTheWayBackRefusesARedisWhenBothSidesHaveLostIt`. In `TestTheWayBackDeletesNothingThatBatonNeverHad`, the Redis with a foreign key is given the cluster's keys too, so that it is not refused.
 

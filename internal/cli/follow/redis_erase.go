@@ -117,7 +117,7 @@ func (r *redisSink) logsToSearch(ctx context.Context, places map[int]*place) (ma
 		spared := at.Seq == 0 && w.Adopts && !at.Had
 		return r.mirror || inSnapshot || spared || w.Foreign != nil || !r.hasDatabase(database)
 	})
-	return r.cluster.askEach(ctx, slices.Collect(maps.Keys(places)), "CHANGES.LOG", func(int) [][]byte { return nil })
+	return r.cluster.logs(ctx, slices.Collect(maps.Keys(places)))
 }
 
 // addCutOff adds the partitions whose rollbacks are yet to come, lest the way back stop with some of the others erased.

@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -43,7 +44,7 @@ func (r *redisSink) nameIsUsed(ctx context.Context, opts *Options) (bool, error)
 
 // heedLosses spares a name that starts from now the rollback for a restore or a recovery of long ago. Redis has had nothing
 // from a partition that has no place, so it has nothing to undo, and a snapshot would be of another moment than now.
-func (r *redisSink) heedLosses(ctx context.Context, name string) error {
+func (r *redisSink) heedLosses(ctx context.Context, name string, starts map[int]any) error {
 	var partitions []int
 	for database := range r.ways {
 		partitions = append(partitions, r.cluster.withLosses(database)...)
@@ -54,7 +55,7 @@ func (r *redisSink) heedLosses(ctx context.Context, name string) error {
 	}
 	_, err = backoff.Retry(ctx, func() (any, error) {
 		defer r.cluster.hangUp()
-		return nil, r.cluster.commitStart(ctx, name, partitions)
+		return nil, r.cluster.commitStart(ctx, name, partitions, starts)
 	}, backoff.WithBackOff(newPauses()), backoff.WithMaxElapsedTime(sendTimeout))
 	return err
 }
@@ -67,11 +68,13 @@ func (r *clusterReader) withLosses(database int) []int {
 }
 
 // commitStart commits a name's positions where they are, or else at the last saved change. That tells the cluster that it knows of every loss.
-func (r *clusterReader) commitStart(ctx context.Context, name string, partitions []int) error {
-	logs, err := r.askEach(ctx, partitions, "CHANGES.LOG", func(int) [][]byte { return nil })
+// Where starts has an earlier reply of CHANGES.LOG, it goes by that.
+func (r *clusterReader) commitStart(ctx context.Context, name string, partitions []int, starts map[int]any) error {
+	logs, err := r.logs(ctx, partitions)
 	if err != nil {
 		return err
 	}
+	maps.Copy(logs, starts)
 	claims, err := r.askEach(ctx, partitions, "CHANGES.CLAIM", func(int) [][]byte { return [][]byte{[]byte(name)} })
 	if err != nil {
 		return err
@@ -84,6 +87,11 @@ func (r *clusterReader) commitStart(ctx context.Context, name string, partitions
 		return [][]byte{[]byte(name), redisio.Number(redisio.Int(field(claims[p], "token"))), redisio.Bytes(branch), redisio.Number(redisio.Int(seq))}
 	})
 	return err
+}
+
+// logs returns the replies of some partitions to CHANGES.LOG.
+func (r *clusterReader) logs(ctx context.Context, partitions []int) (map[int]any, error) {
+	return r.askEach(ctx, partitions, "CHANGES.LOG", func(int) [][]byte { return nil })
 }
 
 // askEach sends a command to each of some partitions, and returns their replies.

@@ -183,7 +183,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 	known := slices.ContainsFunc(others, func(w *way) bool { return w.ID == r.id && r.ways[r.redis.Swap().Of(w.Database)] != nil })
 	inherits := upgraded && resumes && !known
 	afresh, changed := !resumes && opts.From == changes.Snapshot, map[string]*way{}
-	nowMs := time.Now().Add(r.cluster.lead).UnixMilli()
+	nowMs, starts := time.Now().Add(r.cluster.lead).UnixMilli(), map[int]any{}
 	for database, w := range r.ways {
 		for _, rival := range others {
 			if rival.ID != r.id && rival.overlaps(w) {
@@ -225,8 +225,8 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 		case covering >= 0:
 		case w.Adopts:
 			w.Unsearched, w.Partial = r.cluster.partitionsOf(database), !inherits && r.lacksKeys(ctx, database)
-			if w.Partial && opts.Name != "" && len(r.cluster.withLosses(database)) > 0 {
-				err = errors.New("it lacks some of the cluster's keys, and a restore or a recovery may have lost this name: empty it, and start with --from snapshot")
+			if !inherits && opts.Name != "" {
+				err = r.requireSame(ctx, database, starts, opts.Logger)
 			}
 		case unlisted && afresh && r.mirror:
 		default:
@@ -250,7 +250,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 		err = r.checkWays()
 	}
 	if err == nil && opts.Name != "" && opts.From == changes.Now && !inherits {
-		err = r.heedLosses(ctx, opts.Name)
+		err = r.heedLosses(ctx, opts.Name, starts)
 	}
 	r.recount = r.recount && known && !afresh // a new way has had nothing to lose
 	return err

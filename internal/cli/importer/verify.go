@@ -19,7 +19,6 @@ import (
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/rdb"
 	"example.com/baton/internal/front/resp"
-	"example.com/baton/internal/storage/record"
 )
 
 const (
@@ -128,12 +127,12 @@ func (v *verifier) compareFile(ctx context.Context, place int, f *rdb.File) erro
 		// What is due soon is left out on both sides alike.
 		horizon := v.target.now().Add(grace).UnixMilli()
 		var keys []keyID
-		var digests []digest
+		var digests []redisio.Digest
 		for len(keys) < keysAtOnce {
 			if more = v.nextKey(f); !more {
 				break
 			}
-			d, err := digestOf(f.Key.Value, f.Key.Deadline, horizon)
+			d, err := redisio.DigestOf(f.Key.Value, f.Key.Deadline, horizon)
 			if err != nil {
 				return err
 			}
@@ -145,11 +144,11 @@ func (v *verifier) compareFile(ctx context.Context, place int, f *rdb.File) erro
 			if err != nil {
 				return err
 			}
-			here, err := digestOfHeld(held, horizon)
+			here, err := redisio.DigestOfHeld(held, horizon)
 			if err != nil {
 				return err
 			}
-			v.judge(key, int32(place), difference(digests[i], here, 0))
+			v.judge(key, int32(place), redisio.Difference(digests[i], here, 0))
 		}
 	}
 	return f.Err()
@@ -167,7 +166,7 @@ func (v *verifier) findExtras(ctx context.Context) error {
 			for _, name := range keys {
 				key := keyID{database, string(name)}
 				if _, seen := v.seen[key.hash()]; !seen {
-					v.differs[key] = difference(digest{}, digest{typ: record.String}, 0)
+					v.differs[key] = redisio.OnlyInBaton
 				}
 			}
 			return nil
@@ -270,19 +269,19 @@ func (v *verifier) compareKeys(p *redisio.Primary, source, here *redisio.Conn, k
 	}
 	for _, key := range keys {
 		var held [2]redisio.Held
-		var digests [2]digest
+		var digests [2]redisio.Digest
 		var errs [4]error
 		for side, take := range takes {
 			held[side], errs[side] = take(key)
 		}
 		now := v.target.now().UnixMilli() // after both readings
 		for side := range held {
-			digests[side], errs[2+side] = digestOfHeld(held[side], now)
+			digests[side], errs[2+side] = redisio.DigestOfHeld(held[side], now)
 		}
 		if err := errors.Join(errs[:]...); err != nil {
 			return fmt.Errorf("compare %q: %w", clip(key.name), err)
 		}
-		v.judge(key, 0, difference(digests[0], digests[1], slack))
+		v.judge(key, 0, redisio.Difference(digests[0], digests[1], slack))
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-"""A restore loses the way back's name, and Redis goes back to before it too. The next run passes Redis's old values."""
+"""A restore loses the way back's name, and Redis goes back to before it too. The next run leaves a deleted key there."""
 
 import rig
 
@@ -7,7 +7,7 @@ nodes = rig.cluster(addrs, partitions=1)
 redis_addr, server = rig.valkey()
 rig.Conn(redis_addr)("SET", "cart", "old")
 rig.Conn(redis_addr)("SAVE")
-rig.Conn(redis_addr)("SET", "cart", "new")
+rig.Conn(redis_addr)("DEL", "cart")
 rig.must(addrs, "import", "--until", "now", f"redis://{redis_addr}")
 rig.must(addrs, "backup", f"{rig.DIR}/backup")
 back = ("follow", "--name", "back", "--from", "now", "--until", "now", "--redis", f"redis://{redis_addr}")
@@ -18,4 +18,4 @@ rig.serve("restored", addrs[0])
 rig.must(addrs, "restore", f"{rig.DIR}/backup")
 code = rig.baton(addrs, *back).returncode
 cart = rig.Conn(redis_addr)("GET", "cart")
-rig.finish(code == 0 and cart != b"new", f"the way back exited with {code}, and Redis has {cart}")
+rig.finish(code == 0 and cart is not None, f"the way back exited with {code}, and Redis has {cart}")

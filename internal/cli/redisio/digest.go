@@ -1,20 +1,20 @@
-package importer
+package redisio
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/rdb"
 	"example.com/baton/internal/storage/record"
 )
 
-// A digest stands for what a key holds. The zero value is a missing key.
-type digest struct {
+// A Digest stands for what a key holds. The zero value is a missing key.
+type Digest struct {
 	typ       record.Type
 	items     int
 	sum       uint64 // of the items, in which only a list's order counts
@@ -23,8 +23,8 @@ type digest struct {
 	lacks     error
 }
 
-// digestOf leaves out what is due by now.
-func digestOf(v rdb.Value, deadline, now int64) (digest, error) {
+// DigestOf leaves out what is due by now.
+func DigestOf(v rdb.Value, deadline, now int64) (Digest, error) {
 	var h xxhash.Digest
 	hash := func(name, value []byte, number uint64) uint64 {
 		var numbers [16]byte
@@ -36,7 +36,7 @@ func digestOf(v rdb.Value, deadline, now int64) (digest, error) {
 		}
 		return h.Sum64()
 	}
-	d := digest{typ: v.Type(), deadline: deadline}
+	d := Digest{typ: v.Type(), deadline: deadline}
 	due := func(deadline int64) bool { return deadline != 0 && deadline <= now }
 	err := v.Each(func(it rdb.Item) bool {
 		if due(it.Deadline) {
@@ -54,28 +54,32 @@ func digestOf(v rdb.Value, deadline, now int64) (digest, error) {
 		}
 		return true
 	})
-	if isUnsupported(err) {
-		d, err = digest{lacks: err}, nil
+	if errors.As(err, new(rdb.Unsupported)) {
+		d, err = Digest{lacks: err}, nil
 	}
 	if due(deadline) || d.items == 0 && d.lacks == nil {
-		d = digest{}
+		d = Digest{}
 	}
 	return d, err
 }
 
-func digestOfHeld(held redisio.Held, now int64) (digest, error) {
+// DigestOfHeld is DigestOf for a key as it was fetched.
+func DigestOfHeld(held Held, now int64) (Digest, error) {
 	if held.Payload == nil {
-		return digest{}, nil
+		return Digest{}, nil
 	}
 	v, err := rdb.Open(held.Payload)
 	if err != nil {
-		return digest{}, err
+		return Digest{}, err
 	}
-	return digestOf(v, held.Deadline, now)
+	return DigestOf(v, held.Deadline, now)
 }
 
-// difference returns "" if the source's digest and the cluster's agree.
-func difference(source, here digest, slack time.Duration) string {
+// OnlyInBaton is what Difference says of a key that the source lacks.
+const OnlyInBaton = "it is only in Baton"
+
+// Difference returns "" if the source's digest and the cluster's agree.
+func Difference(source, here Digest, slack time.Duration) string {
 	when := func(deadline int64) string {
 		if deadline == 0 {
 			return "none"
@@ -88,7 +92,7 @@ func difference(source, here digest, slack time.Duration) string {
 	case source.typ != record.None && here.typ == record.None:
 		return "it is missing from Baton"
 	case source.typ == record.None && here.typ != record.None:
-		return "it is only in Baton"
+		return OnlyInBaton
 	case source.typ != here.typ:
 		return fmt.Sprintf("it is a %s there, and a %s in Baton", source.typ, here.typ)
 	case source.items != here.items:

@@ -1,0 +1,16 @@
+# A way back that both sides had lost passed Redis's old values
+
+**Found by** the author of [an earlier fix](way-back-lost-on-both-sides.md), as a limit (a model).
+
+**How it showed.** A backup from before the way back began was restored, and Redis restarted from a dump that was older than the import. The usual command exited with 0, and Redis kept its old values.
+
+**Cause.** Neither side knew the name, so it looked like a cutover. The only check was for missing keys, and lasted 250 ms.
+
+**Fix.** In partitions that have had a restore or a recovery, a new name that starts from now compares every key with Redis's, by the digest that `--verify` uses, and refuses a Redis that differs.
+Its start is read before that, or a write behind the comparison would be missed. Two seconds of comparing would have kept a cutover short, but would pass a Redis that differs in few keys.
+
+**What remains.** A Redis that is older only by keys that have since been deleted looks just like one that another program shares, which is allowed. Those keys stay, and `--verify` lists them. `e2e/known/way_back_keeps_a_deleted_key.py` shows it.
+
+**Test.** `TestTheWayBackRefusesOldValuesWhenBothSidesHaveLostIt`.
+
+**Cost.** A cutover to a cluster that was ever restored waits for the comparison. With 320,000 keys, and everything on four busy cores, `following` came after 8 s, in one run.
