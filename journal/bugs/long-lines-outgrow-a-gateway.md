@@ -12,6 +12,17 @@
 one line in its three buffers is already most of that, and each member has the value too. Making members wait for room until a batch is acknowledged would let one slow client stop the others, as [happened on nodes](recalled-strings-held-up-batches.md).
 A cure would write the line to the socket in parts, which a gateway does for no reply.
 
+A second attempt made each client cheaper. These are the gateway's peaks in MiB, with a limit of 128, and each row includes those above it.
+
+| Build | 4 names, two runs | 16 names, one run |
+|---|--:|--:|
+| As it is | 1,721 and 1,910 | 7,237 |
+| The line's buffer is made at its full size | 1,214 and 1,215 | 4,819 |
+| The connection takes the reply's buffer over | 830 and 940 | 3,333 |
+| A value with a million zero bytes goes as base64 | 278 and 321 | 1,092 |
+
+None was kept, since each still grows with the names. The last would pass the known case, but changes the documented rule for `encoding`, which consumers may rely on.
+
 **Test.** `TestAMemberKeepsNoRoomForALongLine`. `e2e/known/long_lines_outgrow_a_gateway.py` shows what is open.
 
 **Cost.** None.

@@ -20,6 +20,13 @@ That tester also restored the cluster in the middle of a snapshot, whose keys we
 A flush, a new name with `--from snapshot`, and a snapshot that is repeated after a kill still delete a foreign key that no search has come to.
 After a flush, every key in Redis is one that the cluster lacks, so only that list could tell. `e2e/known/flush_deletes_a_late_foreign_key.py` shows it.
 
+**Tried for the flush.**
+
+- A build stopped at a flush unless it had `--mirror`, or Redis had no key that the cluster lacked. That kept the foreign key, but stopped at every ordinary flush too, and four of the eight tests of the way back that flush failed.
+  An application that clears a cache would need `--mirror` for good, which turns off the guards for restores too. It was dropped.
+- Redis's idle times do show a key that is newer than its marker. But in a trial `--verify` made the way back's own key look as new, and a restart of Redis set them all to 0.
+- A stream from a snapshot gives the keys from before the flush, as long as the node's snapshot is older. Each flush would then wait for a reading of all the data and its history, and stop whenever the snapshot was newer. That was not built.
+
 **Test.** `TestTheWayBackKeepsALateForeignKeyThroughARestore`, `TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim`, `TestAWayBackThatStopsAfterARestoreHasErasedNothing`, `TestTheWayBackKeepsPartOfASnapshotThroughARestore`, and for the exception `TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd`.
 Two tests whose restores take a key back require the refusal first, and then the same result with `--mirror`.
 
