@@ -16,4 +16,4 @@
 
 An independent tester of direct clients (a model) found that a client was still closed after a minute if it had ever subscribed, had sent `QUIT` behind its pop, or had shut its socket to a gateway. Now that takes a present subscription, or an end that the client did not choose. The same test covers the first two.
 
-**After `QUIT`,** or once the client has shut its socket, the connection is closed as soon as the kernel has taken the last reply. Linux gives a closed socket's data about five minutes, so a client that reads later still loses the element (`e2e/known/pop_before_quit_is_dropped.py`, from an independent tester of clients, a model). The socket could be kept open until `Delivered`. No event tells of that, so every connection that ends after a write would be polled, and would keep its place for as long as its peer is cut off. That was not built.
+**After `QUIT`,** the kernel could [still drop the element](pop-before-quit-was-dropped.md).

@@ -104,6 +104,9 @@ func (c *client) noteLogin() {
 }
 
 func (c *client) run() {
+	if c.parting {
+		c.closeSocket()
+	}
 	if c.closed || c.socket == nil {
 		return
 	}
@@ -278,6 +281,9 @@ func (c *client) flush(now host.Instant) error {
 		c.worker.tally.Sent(n)
 		c.wroteAt = now
 	}
+	if c.owesWrite {
+		c.socket.Owe()
+	}
 	return err
 }
 
@@ -325,6 +331,7 @@ func (c *client) close() {
 	if c.closed {
 		return
 	}
+	c.parting = (c.ended || c.closingSince != 0) && (c.gone || !c.out.blocked) // not if it is closed for not reading
 	c.closed, c.gone = true, true
 	c.abandon(host.Never)
 	c.pop.end()
@@ -336,12 +343,21 @@ func (c *client) close() {
 	if c.account != nil {
 		c.account.leave()
 	}
-	if c.socket != nil {
-		c.socket.Close()
-	}
-	c.socket, c.out = nil, outbox{}
+	c.out = outbox{}
 	c.task.StopTimer()
 	c.charge(0)
 	c.upload.claim.Release()
+	c.closeSocket()
+}
+
+func (c *client) closeSocket() {
+	if c.parting = c.parting && !c.leaving() && c.socket.AwaitOwed(c.owedUntil()); c.parting {
+		c.call.Args, _, _ = c.parser.Parse(nil)
+		return
+	}
+	if c.socket != nil {
+		c.socket.Close()
+	}
+	c.socket = nil
 	c.worker.roster.remove(c)
 }

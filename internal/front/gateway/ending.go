@@ -31,6 +31,8 @@ type ending struct {
 	lingers      bool
 	// ended says that it has sent all that it will, and gone that it wants none of that started.
 	ended, gone, closed bool
+	// parting says that it is closed but for its socket, which stays open until the replies to its writes are delivered.
+	parting bool
 }
 
 // endInput tells two kinds of client apart. One that shuts its socket straight after its commands, as `nc -N` does, wants

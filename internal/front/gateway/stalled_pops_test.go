@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/simhost"
 )
 
 func TestAClientThatStallsKeepsWhatItHasPopped(t *testing.T) {
@@ -25,4 +28,81 @@ func TestAClientThatStallsKeepsWhatItHasPopped(t *testing.T) {
 			w.t.Error("a client that is owed only a read is kept too")
 		}
 	})
+}
+
+// stallWithAPop has a client pop an element that the server's kernel takes whole, and that its own has no room for.
+func (c *conn) stallWithAPop(behind ...string) *conn {
+	c.w.WindowBytes = 64 << 10
+	return c.says("RPUSH q "+strings.Repeat("v", 200<<10), ":1").blocks(append([]string{"LPOP q"}, behind...)...)
+}
+
+func TestAnElementThatOnlyTheKernelHoldsIsKeptForItsClient(t *testing.T) {
+	bothWays(t, func(w *world, dial func() *conn) {
+		const element = `$"vvv…`
+		dial().says("SET {q}long "+strings.Repeat("x", 1<<20), "+OK")
+		quitter, talker, late := dial().stallWithAPop("QUIT"), dial().stallWithAPop("QUIT"), dial().stallWithAPop()
+		shut, blocked, reader := dial().stallWithAPop(), dial().stallWithAPop("BLPOP {q}none 0"), dial().stallWithAPop()
+		w.pass(10 * time.Second)
+		talker.send("ECHO " + strings.Repeat("x", 1<<20))
+		late.send("QUIT")
+		simhost.CloseWrite(shut.Conn)
+		simhost.CloseWrite(blocked.Conn)
+		reader.send("GET {q}long")
+		w.pass(7 * time.Minute)
+		for _, c := range []*conn{quitter, talker, late} {
+			c.expect(element, "+OK").expectEnd()
+		}
+		shut.expect(element).expectEnd()
+		blocked.expect(element)
+		reader.expect(element, `$"xxx…`)
+	})
+}
+
+func TestAClientThatQuitsMayStallHalfwayThroughItsElement(t *testing.T) {
+	bothWays(t, func(w *world, dial func() *conn) {
+		quitter, shut := dial().says("RPUSH q "+strings.Repeat(strings.Repeat("v", 2<<20)+" ", 2), ":2"), dial()
+		simhost.CloseWrite(quitter.blocks("LPOP q", "QUIT").Conn)
+		simhost.CloseWrite(shut.blocks("LPOP q").Conn)
+		for _, c := range []*conn{quitter, shut} {
+			w.pass(time.Second)
+			c.in = make([]byte, 64<<10)
+			c.in = c.in[:must(c.Read(c.in))]
+		}
+		w.pass(70 * time.Second)
+		quitter.expect(`$"vvv…`, "+OK").expectEnd()
+		shut.expect(`$"vvv…`).expectEnd()
+	})
+}
+
+func TestAConnectionThatIsKeptForItsElementCanStillEnd(t *testing.T) {
+	bothWays(t, func(w *world, dial func() *conn) {
+		operator := dial()
+		for how, end := range []func(c *conn, id string){
+			func(c *conn, _ string) { c.Close() },
+			func(_ *conn, id string) { operator.says("CLIENT KILL ID "+id, ":1") },
+		} {
+			c := dial().says("CLIENT SETNAME worker", "+OK")
+			id := c.send("CLIENT ID").next().String()[1:]
+			listed := func() bool {
+				w.pass(10 * time.Second)
+				return strings.Contains(operator.send("CLIENT LIST").next().Text, "name=worker")
+			}
+			if c.stallWithAPop("QUIT"); !listed() {
+				w.t.Fatal("it is not kept")
+			}
+			if end(c, id); listed() {
+				w.t.Errorf("it outlasts end %d", how)
+			}
+		}
+	})
+}
+
+func TestADrainDoesNotWaitForAClientThatHasQuit(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.dial().stallWithAPop("QUIT")
+	w.pass(10 * time.Second)
+	began := w.Now()
+	if w.drain()(); w.Now()-began > 100*ms {
+		t.Errorf("it took %v", w.Now()-began)
+	}
 }

@@ -13,10 +13,18 @@ import (
 func (c *client) unreadDeadline() host.Instant {
 	w, due := c.worker, c.wroteAt.Add(stallTime)
 	switch {
-	case w.now < due || !c.owesWrite || c.socket.Arriving() || c.leaving() || c.consumer != nil || c.state.Subscribed:
-	case w.cfg.IdleTimeout > 0 && w.now >= c.wroteAt.Add(w.cfg.IdleTimeout):
+	case w.now < due || !c.owesWrite && !c.socket.Owes() || c.socket.Arriving() || c.leaving() || c.consumer != nil || c.state.Subscribed:
+	case w.now >= c.owedUntil():
 	case w.budget.used() <= w.budget.limit/2:
 		return w.now.Add(time.Second) // to look again
 	}
 	return due
+}
+
+// owedUntil is how long the reply to a write is kept if it is in nobody's way.
+func (c *client) owedUntil() host.Instant {
+	if idle := c.worker.cfg.IdleTimeout; idle > 0 {
+		return c.wroteAt.Add(max(idle, stallTime))
+	}
+	return host.Never
 }

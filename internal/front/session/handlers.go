@@ -38,7 +38,7 @@ func (s *session) changesConsume([][]byte) bool {
 
 func (s *session) quit([][]byte) bool {
 	s.out.OK()
-	s.closing = true
+	s.closing, s.lingerUntil = true, s.request.Now
 	return true
 }
 

@@ -94,6 +94,9 @@ func (s *session) flush(now host.Instant) error {
 		s.worker.tally.Sent(n)
 		s.noteUnsent()
 	}
+	if s.owesWrite {
+		s.socket.Owe()
+	}
 	if s.sent == end && s.unwritten() {
 		s.task.Post()
 	} else if s.sent > 0 && s.unsent() <= s.sent {

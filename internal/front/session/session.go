@@ -50,8 +50,9 @@ type session struct {
 	// What listen and work last found: it tried to read, something came, and no whole request is left.
 	listened, heard, drained bool
 	eof, closing, closed     bool
-	killed                   bool // it is closing, and not by its client's doing
-	lingerUntil              host.Instant
+	killed                   bool         // it is closing, and not by its client's doing
+	parting                  bool         // it is closed, but for its socket (unread.go)
+	lingerUntil              host.Instant // if it is not 0, input is dropped
 
 	requests, replyClaim allowance.Claim
 	lane                 allowance.Claim
@@ -101,6 +102,8 @@ func (s *session) attach(c host.Conn) {
 // run is the session's task. Reading waits for a turn, and the rest is done at once.
 func (s *session) run() {
 	switch {
+	case s.parting:
+		s.closeSocket()
 	case s.closed && !s.busy:
 		s.cleanUp()
 	case s.closed || s.socket == nil || s.inLine:
@@ -172,8 +175,12 @@ func (s *session) answer(now host.Instant) {
 	if s.release(now); s.following.actives || s.following.failovers {
 		s.tell()
 	}
-	if s.flush(now) != nil || s.unsent() == 0 && !s.busy && s.link.idle() && (s.closing && !s.lingers(now) || s.eof && s.drained) {
+	if s.flush(now) != nil {
 		s.close()
+		return
+	}
+	if s.unsent() == 0 && !s.busy && s.link.idle() && (s.closing && !s.lingers(now) || s.eof && s.drained) {
+		s.part()
 		return
 	}
 	if s.link != nil && s.takesAnswers() {
@@ -293,17 +300,24 @@ func (s *session) tidy(now host.Instant) {
 
 func (s *session) close() {
 	s.closed = true
+	s.task.StopTimer()
+	s.closeSocket()
+	s.link.close()
+	if !s.busy {
+		s.cleanUp()
+	}
+}
+
+func (s *session) closeSocket() {
+	if s.parting = s.parting && !s.killed && s.socket.AwaitOwed(s.owedUntil()); s.parting {
+		return
+	}
 	s.worker.turnover.add(func() {
 		if s.socket != nil {
 			s.socket.Close()
 		}
 		s.forget(s)
 	})
-	s.task.StopTimer()
-	s.link.close()
-	if !s.busy {
-		s.cleanUp()
-	}
 }
 
 func (s *session) cleanUp() {

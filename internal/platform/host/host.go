@@ -101,12 +101,15 @@ type Socket interface {
 	// Write takes as much as fits. If it takes less than all of p, an event
 	// follows when there is room, and the caller must then offer the rest again.
 	Write(p []byte) (int, error)
-	// Delivered reports whether the peer's machine has acknowledged all that Write took. No event tells of that.
-	Delivered() bool
+	// Undelivered is how many of the bytes that Write took the peer's machine has yet to acknowledge, with what TLS has
+	// added to them. It is 0 once the connection is broken. No event tells of a change.
+	Undelivered() int
 	// Stuck reports that TCP has resent some data twice in vain. It waits twice as long each time, so a new connection
 	// would get through sooner. A peer that is only slow, frozen or not reading never causes that. No event tells of it.
 	Stuck() bool
 	// Silence is how long ago the last data arrived, whether or not it has been read. It is 0 if that is not known.
 	Silence() time.Duration
+	// CloseWrite sends the end of the stream. Nothing may be written afterwards.
+	CloseWrite()
 	Close() error
 }

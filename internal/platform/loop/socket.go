@@ -73,6 +73,8 @@ type Socket struct {
 	// ahead is what ReadAhead has read and Fill has yet to deliver, and aheadErr what followed it.
 	ahead    [][]byte
 	aheadErr error
+
+	owed owed
 }
 
 // Attach takes c over, and runs the task whenever c changes.
@@ -236,7 +238,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 		return 0, nil
 	}
 	n, err := s.socket.Write(p)
-	s.full = n < len(p)
+	s.full, s.owed.behind = n < len(p), s.owed.behind+n
 	return n, err
 }
 
@@ -244,7 +246,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 func (s *Socket) Full() bool { return s.full }
 
 // Delivered reports whether the peer's machine has all that Write took. The task does not run when that changes.
-func (s *Socket) Delivered() bool { return s.socket.Delivered() }
+func (s *Socket) Delivered() bool { return s.socket.Undelivered() == 0 }
 
 // StuckPoll is how often to ask Stuck while an answer is overdue.
 const StuckPoll = 50 * time.Millisecond

@@ -262,14 +262,22 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 }
 
-func (s *socket) Delivered() bool {
+func (s *socket) Undelivered() int {
 	bytes, err := unacknowledged(s.fd)
-	return err != nil || bytes == 0
+	if err == nil && bytes > 0 {
+		_, err = unix.Getpeername(s.fd) // a broken connection keeps its count, but has no peer
+	}
+	if err != nil {
+		return 0
+	}
+	return bytes
 }
 
 func (s *socket) Stuck() bool { return stuck(s.fd) }
 
 func (s *socket) Silence() time.Duration { return silence(s.fd) }
+
+func (s *socket) CloseWrite() { _ = unix.Shutdown(s.fd, unix.SHUT_WR) }
 
 func (s *socket) Close() error {
 	s.closing.Lock()

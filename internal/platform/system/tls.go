@@ -100,18 +100,27 @@ func (s *tlsSocket) seal(p []byte) error {
 	return err
 }
 
-func (s *tlsSocket) Delivered() bool { return s.transport.socket.Delivered() }
+func (s *tlsSocket) Undelivered() int { return s.transport.socket.Undelivered() }
 
 func (s *tlsSocket) Stuck() bool { return s.transport.socket.Stuck() }
 
 func (s *tlsSocket) Silence() time.Duration { return s.transport.socket.Silence() }
 
+// sayGoodbye is a courtesy, sent if it fits.
+func (s *tlsSocket) sayGoodbye() {
+	_ = s.stream.CloseWrite()
+	_ = s.transport.flush()
+}
+
+func (s *tlsSocket) CloseWrite() {
+	s.sayGoodbye()
+	s.transport.socket.CloseWrite()
+}
+
 func (s *tlsSocket) Close() error {
 	s.closing.Lock()
 	defer s.closing.Unlock()
-	// The goodbye is a courtesy, sent if it fits.
-	_ = s.stream.CloseWrite()
-	_ = s.transport.flush()
+	s.sayGoodbye()
 	return s.transport.socket.Close()
 }
 

@@ -194,6 +194,7 @@ func (e *endpoint) close() {
 		e.reset()
 	} else if !e.broken {
 		e.peer.expect(0, io.EOF)
+		e.peer.orphan()
 	}
 	e.forget()
 }

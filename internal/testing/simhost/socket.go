@@ -167,7 +167,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	return s.endpoint.write(p)
 }
 
-func (s *socket) Delivered() bool { return len(s.endpoint.peer.segments) == 0 }
+func (s *socket) Undelivered() int { return s.endpoint.undelivered() }
 
 // Stuck counts a cut of either way, since a real one would hold up the acknowledgements.
 func (s *socket) Stuck() bool { return s.endpoint.stuck() || s.endpoint.peer.stuck() }

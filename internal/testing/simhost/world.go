@@ -38,6 +38,8 @@ type World struct {
 	Delay, Jitter time.Duration
 	// SocketBytes is how much a connection holds in each direction.
 	SocketBytes int
+	// WindowBytes, unless 0, is how much of that the reader's machine holds. The rest is undelivered.
+	WindowBytes int
 	// ShortIO is the chance that a socket reads, writes or delivers only a part of what it could.
 	ShortIO float64
 	// ResetOnHeal is the chance that a connection whose data a cut held up is reset when the cut heals.
