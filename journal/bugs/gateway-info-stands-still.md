@@ -6,7 +6,7 @@
 
 **Cause.** Only the controller adds up the nodes' totals, and the gateway kept the last for ever.
 
-**Fix.** Totals that have stood still for 12 s are left out, as they are before the first come. A sum over the nodes that answer would be no truer, since it would lack the partitions that are down. Even if none is, there are no counts without a controller (`e2e/known/info_without_a_controller.py`). A fix for that is possible, and was not built. Each gateway would have to ask every node for its counts, and check that they cover each partition once, which is the controller's work over again. It would help only while a majority is down and every partition serves, and `DBSIZE` counts then.
+**Fix.** Totals that have stood still for 12 s are left out, as they are before the first come. A sum over the nodes that answer would be no truer, since it would lack the partitions that are down. If none is, [the gateway counts the keys itself](info-counted-no-keys-without-a-controller.md).
 
 It also gave counts that were never true for about a second after a role change, since the nodes count at different moments. Each now says which partitions it counted, as a sum of hashes. The controller keeps the last counts, for up to 12 s, until a round has every partition once.
 

@@ -26,7 +26,7 @@ func (c *Call) port() int {
 // info leaves out each of Redis's figures that has no true counterpart here.
 func info(c *Call) {
 	in := c.Server.Info()
-	memory, counts, keyspace := dataFigures(in.Data)
+	memory, counts, keyspace := dataFigures(&in)
 	sections := []struct {
 		title   string
 		figures []figure
@@ -66,20 +66,25 @@ func info(c *Call) {
 	c.Out.Verbatim(strings.Join(parts, "\r\n"))
 }
 
-func dataFigures(data *admin.Totals) (memory, counts, keyspace []figure) {
-	if data == nil {
-		return nil, nil, nil
-	}
-	for number, d := range data.Databases {
+func keyFigures(databases []admin.KeyCount) (keyspace []figure) {
+	for number, d := range databases {
 		if d.Keys > 0 {
 			keyspace = append(keyspace, figure{fmt.Sprint("db", number), fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", d.Keys, d.Expiring)})
 		}
+	}
+	return keyspace
+}
+
+func dataFigures(in *Info) (memory, counts, keyspace []figure) {
+	data := in.Data
+	if data == nil {
+		return nil, nil, keyFigures(in.Databases)
 	}
 	memory = []figure{
 		{"used_memory", data.MemoryBytes}, {"used_memory_human", humanBytes(data.MemoryBytes)},
 		{"maxmemory", data.MemoryLimit}, {"maxmemory_human", humanBytes(data.MemoryLimit)},
 	}
-	return memory, []figure{{"expired_keys", data.Expired}, {"keyspace_hits", data.Hits}, {"keyspace_misses", data.Misses}}, keyspace
+	return memory, []figure{{"expired_keys", data.Expired}, {"keyspace_hits", data.Hits}, {"keyspace_misses", data.Misses}}, keyFigures(data.Databases)
 }
 
 // humanBytes writes a size as Redis does: 1.50M.

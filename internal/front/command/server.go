@@ -65,4 +65,6 @@ type Info struct {
 
 	// Data is a node's own, and a gateway's cluster's. It is nil while a gateway has not heard of that.
 	Data *admin.Totals
+	// Databases counts the keys, if only they are known.
+	Databases []admin.KeyCount
 }

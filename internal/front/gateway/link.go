@@ -66,6 +66,8 @@ type link struct {
 
 	quietSince host.Instant // 0 while no answer is owed
 	pinged     bool
+
+	count linkCount
 }
 
 func newLink(a *account, addr string) *link {
@@ -344,7 +346,7 @@ func (l *link) hear(input []byte) (n int, err error) {
 	case first.Kind == '-':
 		return 0, fmt.Errorf("the node answers %.200q", first.Text)
 	case isTotals(first):
-		err = l.account.hearTotals(first.Text)
+		err = l.hearTotals(first.Text)
 	case !l.greeted:
 		l.greeted = true
 	case first.Kind == '+' && l.identified:

@@ -34,6 +34,7 @@ type observations struct {
 	id      uint64
 	slowLog command.SlowLog
 	totals  atomic.Pointer[totals] // nil until a node has given some
+	counted atomic.Pointer[totals] // only the keys, by the gateway's own count (count.go)
 	// answeredAt is when a node last answered a report, as a host.Instant.
 	answeredAt atomic.Int64
 
@@ -76,8 +77,14 @@ func (w *worker) report() {
 		return
 	}
 	if self, due := w.describe(); due {
-		text, _ := json.Marshal(self) // which fails only for a number that is not finite
-		r.link.command("BATON", "GATEWAY", string(text))
+		report := Report{self, w.wantsCounts()}
+		text, _ := json.Marshal(report) // which fails only for a number that is not finite
+		for _, l := range r.link.account.links {
+			if l == r.link || report.WantsCount && l.up && l.partitions > 0 {
+				l.command("BATON", "GATEWAY", string(text))
+				l.count.only = l != r.link
+			}
+		}
 		r.unanswered = true
 	}
 }
@@ -116,9 +123,17 @@ func (w *worker) describe() (self admin.Gateway, due bool) {
 }
 
 // hearTotals takes a node's answer to a report.
-func (w *worker) hearTotals(text []byte) error {
-	t, last := &totals{heardAt: w.now}, w.totals.Load()
-	err := json.Unmarshal(text, &t.Totals)
+func (l *link) hearTotals(text []byte) error {
+	var f Figures
+	w, err := l.account.worker, json.Unmarshal(text, &f)
+	if err == nil && f.Count != nil {
+		l.count.Count, l.count.heardAt = *f.Count, w.now
+		l.account.addUpCounts()
+	}
+	if l.count.only {
+		return err
+	}
+	t, last := &totals{f.Totals, w.now}, w.totals.Load()
 	w.answeredAt.Store(int64(w.now))
 	if w.reporter.unanswered = false; err == nil && t.Time != 0 && (last == nil || t.Time != last.Time) {
 		w.totals.Store(t)
@@ -141,6 +156,8 @@ func (p *port) Info() command.Info {
 	}
 	if t := p.totals.Load(); t != nil && p.host.Now().Sub(t.heardAt) < staleTime {
 		info.Data = &t.Totals
+	} else if t = p.counted.Load(); t != nil && p.host.Now().Sub(t.heardAt) < staleTime {
+		info.Databases = t.Databases
 	}
 	return info
 }

@@ -15,6 +15,7 @@ import (
 
 	"example.com/baton/internal/control/admin"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/rank"
@@ -108,20 +109,44 @@ const (
 // batonGateway takes a gateway's report of itself, and answers with the cluster's totals.
 // Each connection has one report at most, so they cannot pile up.
 func (s *session) batonGateway(args [][]byte) bool {
-	report := gatewayReport{at: s.request.Now}
-	if len(args[2]) > maxGatewayReportBytes || json.Unmarshal(args[2], &report.Gateway) != nil {
+	var report gateway.Report
+	if len(args[2]) > maxGatewayReportBytes || json.Unmarshal(args[2], &report) != nil {
 		s.out.Error("ERR that is no gateway's report")
 		return true
 	}
 	from, _, _ := net.SplitHostPort(s.client.Addr)
 	_, port, _ := net.SplitHostPort(report.Name)
 	report.Name = net.JoinHostPort(from, port)
-	totals, _ := json.Marshal(s.Totals()) // which holds only numbers
+	figures := gateway.Figures{Totals: *s.Totals()}
+	if report.WantsCount {
+		figures.Count = s.countKeys()
+	}
+	totals, _ := json.Marshal(figures) // which holds only numbers
 	s.out.Simple(string(totals))
 	s.gatewaysMu.Lock()
 	defer s.gatewaysMu.Unlock()
-	s.gateways[s.client.ID], s.isGateway = report, true
+	s.gateways[s.client.ID], s.isGateway = gatewayReport{report.Gateway, s.request.Now}, true
 	return true
+}
+
+// countKeys covers the partitions that the node serves. It asks for their leases as a read does, but does not wait. So an
+// active that has been deposed without knowing is left out of the next count.
+func (s *session) countKeys() *gateway.Count {
+	k := s.Keeper()
+	if k == nil || s.shut.Load() {
+		return nil
+	}
+	var sum admin.Totals
+	for _, c := range k.Copies.All() {
+		_, g, v := c.Describe(&s.request)
+		if u, leads := c.Usage(); leads && v.Outcome == partition.Go {
+			g.Stamp(s.request.Now)
+			g.Poll(s.task, s.request.Now)
+			sum.AddKeys(k.Env.Settings.DatabaseOf(c.ID()), admin.KeyCount{Keys: int64(u.Keys), Expiring: int64(u.Expiring)})
+			sum.Covers += admin.Share(int(c.ID()))
+		}
+	}
+	return &gateway.Count{Databases: sum.Databases, Covers: sum.Covers}
 }
 
 func (s *session) forgetGateway() {

@@ -1,0 +1,17 @@
+# Without a controller, a gateway's `INFO` counted no keys
+
+**Found by** an independent tester of applications and stock clients (a model), as [figures that stood still](gateway-info-stands-still.md). This is what their fix left.
+
+**How it showed.** Two of four nodes were dead, and the only partition was on the other two. `GET` gave its key, but `INFO keyspace` looked like an empty server's.
+
+**Cause.** Only the controller added up the nodes' counts.
+
+**Fix.** Once the totals have stood still for 10 s, a gateway asks every active for its count with each report, and takes a sum that has each partition once (`gateway/count.go`).
+
+A node's usual count would not do. An idle active that is cut off never learns that it was deposed, so its figures would stand still for ever. A node therefore asks for its leases as it counts, and leaves out a partition that has lost them.
+
+There is still no count while a partition is down too, since no true one exists. `DBSIZE` fails then. The figures of memory, hits and misses are left out, since they would lack the dead nodes.
+
+**Test.** `TestInfoCountsKeysWithoutAControllerWhileAllAreServed`.
+
+**Cost.** While there is no controller, each gateway sends each active one small request a second. `BATON GATEWAY`'s report and answer have one more optional field each, which older programs ignore.
