@@ -240,6 +240,9 @@ func (c *Copy) CommitConsumer(to record.Consumer, initial bool, r *Request) (Gat
 		if pruned := to.Branch < c.log.branches[0].ID; to.Seq > saved.Seq || keep.Seq < to.Seq && !pruned {
 			return ErrNoSuchPosition
 		}
+		if to.Branch == 0 && to.Seq == 0 { // as after a lost name's rollback. With no branch, its next owner would start anew.
+			to.Branch = c.log.branches[0].ID
+		}
 		switch {
 		case initial && consumer.Branch == 0 && !consumer.Reset:
 			consumer.Branch, consumer.Seq = to.Branch, to.Seq

@@ -105,6 +105,19 @@ func TestLossIsToldUntilACommitAfterDelivery(t *testing.T) {
 	want(t, "rewound after a commit", a.claim().Rewound, false)
 }
 
+func TestACommitOfALostNamesRollbackStoresAPosition(t *testing.T) {
+	k, a, b, c, _ := start(t, 3)
+	k.epoch(partmap.ForcedRecovery, set(a, b, c))
+	k.settle(a, b, c)
+	lost := a.claim()
+	want(t, "rewound, with no position", lost.Rewound && lost.Branch == 0, true)
+	a.commit(lost, partition.StreamRequest{}, false)
+	k.save(a, b, c)
+	next := a.claim()
+	want(t, "the next owner has a position", next.Branch != 0, true)
+	want(t, "which is at 0", !next.Rewound && next.Seq == 0, true)
+}
+
 func TestNameKeepsItsFirstFilter(t *testing.T) {
 	k, a, b, c, _ := start(t, 3)
 	seats := record.NewFilter([][]byte{[]byte("seat:")}, false)
