@@ -231,7 +231,7 @@ func (c *Consumer) receive(l *link, events []Event) {
 
 func (c *Consumer) caughtUp() bool {
 	return c.r.cfg.UntilNow && c.r.err == nil && (c.group == nil || c.group.settled()) &&
-		c.all(func(s *stream) bool { return s.finished })
+		c.all(func(s *stream) bool { return s.finished }) && (c.group == nil || c.group.hasShare())
 }
 
 // all reports whether every followed partition passes the test. It is asked after every

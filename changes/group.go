@@ -161,6 +161,16 @@ func (g *group) settled() bool {
 	return g.joined() && (g.alone() || g.listedAt.Sub(g.joinedAt) > memberLife+2*slowestHeartbeat)
 }
 
+// hasShare is false from when a loss or another process takes a partition until the next list, which may give it back.
+func (g *group) hasShare() bool {
+	for p, role := range g.roles {
+		if role == owner && g.c.streams[p] == nil {
+			return false
+		}
+	}
+	return true
+}
+
 func (r *router) announce(member string, life time.Duration, answered func(any, error) error) *request {
 	p, args := r.membersAt, []string{"CHANGES.MEMBERS", r.cfg.Name, member, milliseconds(life), "CONNECTED"}
 	if p != 0 {

@@ -2,6 +2,7 @@ package changes_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -130,6 +131,24 @@ func TestUntilNowOutwaitsADeadPredecessor(t *testing.T) {
 	if s := follow(t, cluster, changes.Config{Name: "n", UntilNow: true}).drain(); len(s.keys) != partitions {
 		t.Errorf("stopped after %d partitions", len(s.keys))
 	}
+}
+
+func TestUntilNowWaitsForAPartitionThatALossTookAway(t *testing.T) {
+	cluster := newCluster(t, 1, 1)
+	write(cluster, 0, "a", "lost")
+	s := follow(t, cluster, changes.Config{Name: "n", UntilNow: true})
+	s.expect(0, "a", "lost")
+	cluster.HideMembers(true) // so it cannot claim again yet
+	cluster.Rewind(0, 1)
+	s.commit()
+	s.until(func() bool { return s.count(changes.KindEnd, changes.Deposed) > 0 })
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := s.poll(ctx); errors.Is(err, io.EOF) && len(s.keys[0]) < 3 {
+		t.Fatal("it ended without the partition")
+	}
+	cluster.HideMembers(false)
+	s.drain().expect(0, "a", "lost", "a")
 }
 
 func TestRewoundIsARollback(t *testing.T) {
