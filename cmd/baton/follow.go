@@ -99,7 +99,7 @@ func newForgetCommand() *cobra.Command {
 		Use:   "forget CONSUMER",
 		Short: "Remove a named consumer and its positions",
 		Long: `Remove a named consumer and its positions, which frees any history that it holds.
-Stop its processes first: it is refused while one runs.`,
+Stop its processes first: it is refused while one runs, unless that has stalled.`,
 		Example: "  baton forget audit",
 		Args:    namedArgs,
 	}
