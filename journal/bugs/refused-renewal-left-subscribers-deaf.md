@@ -12,3 +12,4 @@ The error cannot be sent before closing, since ioredis then forgets the subscrip
 **Test.** `TestASubscriptionThatMayBeARenewalGetsNoErrorInAnOutage`.
 
 **Cost.** A new subscriber sees an outage as a lost connection, with no reason. Its library may reconnect until the outage ends, and the commands behind its `SUBSCRIBE` wait for that.
+[Two ways to answer it](first-subscribe-goes-unanswered.md) were tried.
