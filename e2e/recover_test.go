@@ -50,10 +50,7 @@ func TestTwoEmptyDisksWaitForRecoverWhichKeepsTheThirdCopy(t *testing.T) {
 		o.must(n.Wipe())
 		o.must(n.Restart(o.ctx))
 	}
-	o.await("every partition waits for an operator", func(s *admin.Status) bool {
-		return s.Controller != "" && !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return !n.Up }) &&
-			!slices.ContainsFunc(s.Partitions, func(p admin.Partition) bool { return !strings.Contains(p.Problem, "part of the map") })
-	})
+	o.awaitNewLine()
 	o.says("recovered 4 partitions", "recover", "--yes")
 	o.wantAll("kept")
 }

@@ -33,6 +33,6 @@ It found [six bugs](bugs/forced-votes-in-the-simulator.md). It also showed a cop
 
 After a forced vote all partitions stop until the operator's second answer, and all count as having lost writes, also those that lost none.
 Epochs grow to the number of seconds since 2026, and node ids by 4,096. If two recoveries start from the same old map, the second outnumbers the first only if the clock is right,
-and the first line had fewer epochs in any one partition than seconds passed between them.
+and the first line had fewer epochs in any one partition than seconds passed between them. Where the epochs fall short, [they skip ahead later](bugs/line-from-two-lines-behind.md).
 A node that joined after the recovered map counts as removed, whatever copies it has, and keeps its folder.
 If no voter that is up has a Raft file, the line starts from [a made-up map](bugs/no-map-left.md).

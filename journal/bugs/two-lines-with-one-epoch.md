@@ -15,4 +15,4 @@
 **It came back** in seed 510367. The later line began from a map that lacked one role change, so its first epoch was lower by one, and copies ignored it.
 The highest known epoch is now rounded up to a step of 65,536 from the start of its line, so lines that start from one line are in the order of their clocks.
 That seed passes, and the test is `TestALaterLineHasNoLowerEpochsForMissingSomeRoleChanges`. A new line uses up to twice as many epochs.
-Not covered: a line that starts from a map which is two lines behind, within 36 hours of the second of those. Its epochs can be lower still. That was reasoned, and not seen.
+A line that starts from a map which is two lines behind can be lower still: that is [another bug](line-from-two-lines-behind.md).

@@ -132,6 +132,7 @@ func (a *Agent) publish(now host.Instant) {
 		}
 	}
 	a.Copies.SetMap(m, epochs, a.Links.Outlet, now)
+	a.lookAhead(m, old)
 	t := a.newTick(now)
 	for _, p := range epochs {
 		if m.Entries[p].Holds(a.self.Node) {

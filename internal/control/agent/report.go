@@ -20,6 +20,7 @@ type reporting struct {
 	surveyed   uint64         // the map of the last round of ticks before that answer
 	troubles   troubles
 	relevant   uint64 // the last map that changed one of this node's entries
+	ahead      *controller.Ahead
 }
 
 // report tells the controller of any change at once, and of none now and then.
@@ -32,7 +33,7 @@ func (a *Agent) report(now host.Instant) {
 		Profile: a.Profile, MapIndex: a.relevant, Stopping: a.holdings.stopping, Probed: a.probed, Surveyed: a.surveyed,
 		Opening: min(d.Opening, 1), Changing: d.Changing > 0,
 		Proposals: d.Proposals, Answers: d.Answers, Stalls: d.Stalls, Lacking: d.Lacking, Asking: d.Asking, Awaited: d.Awaited,
-		Full: a.Node.Full(), Starved: a.Node.Starved(),
+		Full: a.Node.Full(), Starved: a.Node.Starved(), Ahead: a.ahead,
 		Memory: a.holdings.memory(a.Node.MemoryLimit(), a.Node.RoomForCopies(), now),
 	}
 	// NoRoom keeps off even copies that are too small to be reported, so it would cost a returning node those that it has.
@@ -60,6 +61,17 @@ func (a *Agent) report(now host.Instant) {
 	a.reported, a.reportedAt, a.prober = r, now, 0
 }
 
+// lookAhead finds the epochs that an earlier line has left in the copies, from the first map of a line until one is past them.
+func (a *Agent) lookAhead(m, old *partmap.Map) {
+	if m.Line == old.Line && a.ahead == nil {
+		return
+	}
+	a.ahead = nil
+	if epoch := a.Copies.SealedPast(m); epoch != 0 {
+		a.ahead = &controller.Ahead{Map: m.Index, Epoch: epoch}
+	}
+}
+
 // forgottenCopies describes this node's copies of databases that a new line's map has never heard of.
 func (a *Agent) forgottenCopies() (answers []partition.Answer) {
 	m := a.view()
@@ -71,9 +83,8 @@ func (a *Agent) forgottenCopies() (answers []partition.Answer) {
 		if c == nil || m.Entries[p].Epoch != 0 || c.Void() {
 			continue
 		}
-		if at := c.Marks(); at.Last > 0 {
-			end := record.Point{Index: at.Last, Seq: at.Seq}
-			answers = append(answers, partition.Answer{Partition: p, Branch: c.FailoverLog().At(at.Last), Point: end, Damaged: c.Distrusted()})
+		if answer := c.AnswerAsUnused(); answer.Index > 0 {
+			answers = append(answers, answer)
 		}
 	}
 	return answers

@@ -45,6 +45,7 @@ type Report struct {
 	Lacking     []record.PartitionID `cbor:",omitempty"`
 	Full        partition.Limit      `cbor:",omitempty"`
 	Starved     bool                 `cbor:",omitempty"` // its disk has lost its reserve
+	Ahead       *Ahead               `cbor:",omitempty"`
 	Memory      Memory
 }
 
@@ -174,6 +175,9 @@ func (c *Controller) Decide(m *partmap.Map, now host.Instant) (*partmap.Command,
 	d.forced = map[record.PartitionID]bool{}
 	c.dirty, c.decided, c.base = false, m.Index, m.Index
 	c.judged = cmp.Or(c.judged, m.Index)
+	if d.outnumber() {
+		return d.Command, d.again
+	}
 	d.judgeNodes()
 	d.correctSkew()
 	d.serveRequests()

@@ -48,7 +48,7 @@ func (d *draft) forceRecovery(dryRun bool) ([]admin.Loss, error) {
 		}
 		best := answer{from: partmap.Member{Node: up[i%len(up)].ID, Boot: up[i%len(up)].Boot}}
 		if len(answers) > 0 {
-			best = d.highest(p, answers)
+			best = d.bestCopy(p, answers)
 		}
 		losses = append(losses, admin.Loss{Partition: i, Source: d.m.Name(best.from.Node), Seq: uint64(best.Seq), Missing: d.missing(e, answers)})
 		if !dryRun {
@@ -66,13 +66,23 @@ func (d *draft) forceRecovery(dryRun bool) ([]admin.Loss, error) {
 	return losses, nil
 }
 
+// bestCopy is the highest, among the logs that did not end before another's last recovery. One that did was given up
+// then, though it may have the higher epochs: see Ahead.
+func (d *draft) bestCopy(p record.PartitionID, answers []answer) answer {
+	var lossMs int64
+	for _, a := range answers {
+		lossMs = max(lossMs, a.LossMs)
+	}
+	return d.highest(p, slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.LossMs != 0 && a.EndMs < lossMs }))
+}
+
 // recoverForgotten restarts the databases that a new line's map takes for unused, if some node has a copy.
 func (d *draft) recoverForgotten(all map[record.PartitionID]*news, dryRun bool) (losses []admin.Loss) {
 	var forgotten []int
 	plan := slices.Clone(d.m.Plan)
 	for p := record.PartitionID(d.m.Partitions); int(p) < len(d.m.Entries); p++ {
 		if answers := cmp.Or(all[p], &noNews).answers; d.m.Entries[p].Epoch == 0 && len(answers) > 0 && d.m.AwaitsRecovery() {
-			forgotten, plan[p] = append(forgotten, d.m.DatabaseOf(p)), []partmap.NodeID{d.highest(p, answers).from.Node}
+			forgotten, plan[p] = append(forgotten, d.m.DatabaseOf(p)), []partmap.NodeID{d.bestCopy(p, answers).from.Node}
 			for _, a := range answers {
 				if !slices.Contains(plan[p], a.from.Node) && len(plan[p]) < d.m.Copies {
 					plan[p] = append(plan[p], a.from.Node)
@@ -88,7 +98,7 @@ func (d *draft) recoverForgotten(all map[record.PartitionID]*news, dryRun bool) 
 	for _, database := range forgotten {
 		p := d.m.PartitionOfDatabase(database)
 		answers, row := all[p].answers, plan[p]
-		best := d.highest(p, answers)
+		best := d.bestCopy(p, answers)
 		losses = append(losses, admin.Loss{Partition: int(p), Source: d.m.Name(best.from.Node), Seq: uint64(best.Seq), Missing: d.missing(d.m.Entries[p], answers)})
 		if dryRun {
 			continue

@@ -26,6 +26,7 @@ type Command struct {
 	Dismiss []Donor              `cbor:",omitempty"` // in order; let go
 
 	Databases []DatabaseRow `cbor:",omitempty"`
+	LineEpoch record.Epoch  `cbor:",omitempty"` // raises the map's, before the changes
 }
 
 // PlanRow replaces one partition's plan.
@@ -66,6 +67,7 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 		next.Leaver = n.ID
 	}
 	next.SkewMs += c.SkewByMs
+	next.LineEpoch = max(m.LineEpoch, c.LineEpoch)
 	if n := c.Counts; n != nil {
 		next.Copies, next.MinCopies, next.Goal = n.Copies, n.MinCopies, n.Goal
 	}
@@ -93,7 +95,7 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 	}
 	for _, change := range c.Changes {
 		e := change.Entry
-		e.Epoch, e.Index = max(m.Entries[change.Partition].Epoch, m.RestoredEpoch, m.LineEpoch)+1, index
+		e.Epoch, e.Index = max(m.Entries[change.Partition].Epoch, m.RestoredEpoch, next.LineEpoch)+1, index
 		next.Entries[change.Partition] = &e
 	}
 	if slices.ContainsFunc(c.Changes, func(change Change) bool { return m.Entries[change.Partition].Cause == ForcedRecovery }) {

@@ -43,7 +43,7 @@ func (m *Map) Renewed(term uint64, wall time.Time) *Map {
 		highest += record.Epoch(min((next.Line-m.Line)/1e6, longestLine))
 	}
 	seconds := wall.Unix() - time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
-	next.LineEpoch = max(highest+epochStep, record.Epoch(min(max(seconds, 0), mostSeconds)))
+	next.LineEpoch = max(EpochPast(highest), record.Epoch(min(max(seconds, 0), mostSeconds)))
 
 	next.Entries = slices.Clone(m.Entries)
 	for p, e := range m.Used() {
@@ -54,6 +54,9 @@ func (m *Map) Renewed(term uint64, wall time.Time) *Map {
 	next.Forced = slices.Repeat([]record.Epoch{next.LineEpoch}, len(m.Entries))
 	return &next
 }
+
+// EpochPast returns one that is past all those of a line which is known to have reached e.
+func EpochPast(e record.Epoch) record.Epoch { return e + epochStep }
 
 // AwaitsRecovery reports that a new line has had no forced recovery yet. A database that it takes for unused may have copies.
 func (m *Map) AwaitsRecovery() bool { return m.Line != 0 && m.Entries[0].Active.IsPlaceholder() }

@@ -112,7 +112,7 @@ func (f *Follower) nextMessage() (m Message) {
 	m.Partition, m.Epoch = c.id, c.seal
 	switch f.state {
 	case unopened:
-		m.Kind, f.state = Open, asked
+		m.Kind, m.Index, f.state = Open, record.Index(f.lead.entry.Index), asked
 	case starting:
 		m.Kind, m.Index, f.state = f.start, f.next-1, filling
 		if f.start == Start {

@@ -60,6 +60,9 @@ func (in *Inlet) TakePacket(packet []byte, copies *Table, now host.Instant, fill
 		in.owed = append(in.owed, in.received)
 	}
 	return copies.each(body, cut, func(c *Copy, m *Message) {
+		if copies.opensEarlierLine(m) {
+			return
+		}
 		if f := c.fromActive(in, m, now); f != nil {
 			fill(f, m.Kind)
 		}

@@ -16,7 +16,7 @@ type Kind uint8
 // They are acknowledged by the packet. After Fill or Refill the copy fetches what it lacks on a
 // connection of its own, and sends Position again.
 const (
-	Open     Kind = iota + 1 // asks the copy to follow
+	Open     Kind = iota + 1 // asks the copy to follow; Index is that of the map which began the epoch
 	Position                 // its log ends at Index, is saved up to Saved, and Body has its branches
 	Start                    // keep the log up to Index
 	Fill                     // Start, for a copy that is far behind

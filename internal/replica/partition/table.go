@@ -101,6 +101,27 @@ func (t *Table) blank(p record.PartitionID, e *partmap.Entry) *Copy {
 	return c
 }
 
+// SealedPast returns the highest epoch that a copy has seen and the map has not reached, or 0.
+func (t *Table) SealedPast(m *partmap.Map) (highest record.Epoch) {
+	for _, c := range t.All() {
+		c.lock()
+		if c.seal > max(m.Entries[c.id].Epoch, m.LineEpoch) {
+			highest = max(highest, c.seal)
+		}
+		c.unlock()
+	}
+	return highest
+}
+
+// opensEarlierLine reports that a message opens an epoch from before the map's line, which may be a higher one.
+func (t *Table) opensEarlierLine(m *Message) bool {
+	if m.Kind != Open {
+		return false
+	}
+	view := t.view.Load()
+	return view != nil && uint64(m.Index) < view.Line
+}
+
 // SetMap tells the copies a newer map, in which no entry differs from the last but the changed ones.
 func (t *Table) SetMap(m *partmap.Map, changed []record.PartitionID, outlets Outlets, now host.Instant) {
 	t.env.laterMinCopies.Store(int32(m.MinCopies))

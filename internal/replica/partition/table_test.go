@@ -3,6 +3,7 @@ package partition
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/control/partmap"
 	"example.com/baton/internal/storage/record"
@@ -58,3 +59,24 @@ func TestATableKeepsOnlyTheCopiesThatItsNodeHasAPartIn(t *testing.T) {
 	}
 	wantMade(5, 70, 80, 90)
 }
+
+func TestACopyFollowsNoActiveOfAnEarlierLine(t *testing.T) {
+	settings := partmap.Settings{Partitions: 1}
+	table := NewTable(&Env{Self: partmap.Member{Node: 1, Boot: 1}, Settings: settings}, 1)
+	m := partmap.New(settings, partmap.Profile{}, 1).Renewed(2, time.Time{})
+	table.SetMap(m, nil, nil, 1)
+	c, in := table.Get(0), NewInlet(partmap.Member{Node: 2, Boot: 1}, nil, unheard{})
+	for _, began := range []uint64{m.Line - 1, m.Line + 1} {
+		open := Message{Kind: Open, Epoch: m.LineEpoch + 1, Index: record.Index(began)}
+		if err := in.TakePacket(open.Append(make([]byte, packetHeaderBytes)), table, 1, nil); err != nil {
+			t.Fatal(err)
+		}
+		if follows := c.follow != nil; follows != (began > m.Line) {
+			t.Errorf("in line %d, it follows an epoch of map %d: %t", m.Line, began, follows)
+		}
+	}
+}
+
+type unheard struct{}
+
+func (unheard) Post() {}

@@ -79,6 +79,8 @@ type Answer struct {
 	Branch    record.BranchID
 	record.Point
 	Damaged bool
+	// The times of its log's last restore or forced recovery, and of its last record. Both are 0 if it has had none.
+	LossMs, EndMs int64 `cbor:",omitempty"`
 }
 
 // Stall says that an active cannot save or has lost its lease, for want of one member's answer.
@@ -174,8 +176,25 @@ func (c *Copy) answerRecovery(t *Tick, d *Duties) {
 		return
 	}
 	if named := e.Names(c.env.Self.Node); named && c.log.synced == c.log.last.Index || !named && c.log.last.Index > 0 {
-		d.Answers = append(d.Answers, Answer{c.id, e.Epoch, c.log.branch.ID, c.log.last, c.files.damaged})
+		d.Answers = append(d.Answers, c.answer(e.Epoch))
 	}
+}
+
+func (c *Copy) answer(epoch record.Epoch) Answer {
+	a := Answer{Partition: c.id, Epoch: epoch, Branch: c.log.branch.ID, Point: c.log.last, Damaged: c.files.damaged}
+	for _, b := range c.log.branches {
+		if b.LossMs > a.LossMs {
+			a.LossMs, a.EndMs = b.LossMs, max(b.LossMs, c.log.timeMs)
+		}
+	}
+	return a
+}
+
+// AnswerAsUnused describes the copy for a map that gives its partition no epoch.
+func (c *Copy) AnswerAsUnused() Answer {
+	c.lock()
+	defer c.unlock()
+	return c.answer(0)
 }
 
 // Reclaim frees a little of any large value that was deleted, and reports whether there is more.
