@@ -68,3 +68,18 @@ func TestAMomentIsNotTakenFromAnotherClustersFolder(t *testing.T) {
 	}
 	d.cli(from(d.Addrs()[0], "-right")...)
 }
+
+func TestAMomentAfterAFlushNeedsNoRoomForWhatWasFlushed(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
+	d.set("cart", 8000, 8000, 10_000)
+	dir := d.backUp()
+	app := gatewayApp(t, d.Cluster, 0)
+	d.must(app.FlushDB(d.ctx).Err())
+	moment := succeeds(app.Time(d.ctx).Result())(t).Add(50 * time.Millisecond)
+	soon(t, "the moment", func() bool { return app.Time(d.ctx).Val().After(moment.Add(quietAround)) })
+	o := operate(t, withMemoryLimits(t, 32))
+	o.cli("restore", dir, "--from", d.Addrs()[0], "--at", fmt.Sprint(moment.UnixMilli()), "--into", dir+"-flushed")
+	if s := o.status(); !s.Healthy {
+		t.Errorf("the problems are %v", s.Problems)
+	}
+}

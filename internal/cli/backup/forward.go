@@ -130,6 +130,9 @@ func (r *Reach) Forward(ctx context.Context, at Moment, into string, parallel in
 		if err != nil || base.Index == 0 {
 			return err
 		}
+		for keys.Reclaim() { // or what was deleted would count
+		}
+		memory := keys.Bytes()
 		snapshot, done := keys.Snapshot(), false
 		defer snapshot.Close()
 		var block []byte
@@ -142,7 +145,7 @@ func (r *Reach) Forward(ctx context.Context, at Moment, into string, parallel in
 			}
 			return string(block), context.Cause(ctx)
 		})
-		m.file(p).Memory = keys.Bytes()
+		m.file(p).Memory = memory
 		return err
 	})
 }
