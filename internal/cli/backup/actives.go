@@ -19,6 +19,8 @@ const (
 	retryEvery = 50 * time.Millisecond
 	// patience is how long a partition may stay unavailable. It is far above any role change.
 	patience = 30 * time.Second
+	// mostRestarts is how often a job that was being served gets new patience. One that always fails midway must end.
+	mostRestarts = 10
 )
 
 // actives runs jobs against partitions' actives, wherever those move.
@@ -85,10 +87,18 @@ func (a *actives) watch(ctx context.Context, first *admin.Status) error {
 
 func (a *actives) persist(ctx context.Context, conns map[string]*client.Conn, p int, do job) error {
 	var giveUpAt time.Time
-	for {
-		err := a.try(ctx, conns, p, do)
-		if giveUpAt.IsZero() {
-			giveUpAt = time.Now().Add(a.patience)
+	for restarts := 0; ; {
+		served := false
+		err := a.try(ctx, conns, p, func(ctx context.Context, conn *client.Conn, p int) error {
+			before := conn.Answers()
+			err := do(ctx, conn, p)
+			served = conn.Answers() > before
+			return err
+		})
+		now := time.Now()
+		if giveUpAt.IsZero() || served && restarts < mostRestarts {
+			giveUpAt = now.Add(a.patience)
+			restarts++
 		}
 		if err == nil {
 			a.progress.Done.Add(1)
@@ -98,7 +108,7 @@ func (a *actives) persist(ctx context.Context, conns map[string]*client.Conn, p 
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if err = fmt.Errorf("partition %d: %w", p, err); !errors.Is(err, client.ErrUnavailable) || time.Now().After(giveUpAt) {
+		if err = fmt.Errorf("partition %d: %w", p, err); !errors.Is(err, client.ErrUnavailable) || now.After(giveUpAt) {
 			return err
 		}
 		a.progress.Obstacle.Store(&err)

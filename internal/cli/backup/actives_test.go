@@ -31,3 +31,31 @@ func TestAJobIsGivenUpWhenEveryNodeFallsSilent(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestEachOutageOfALongJobHasItsOwnPatience(t *testing.T) {
+	addr := clienttest.Listen(t, "", func(admin.Request) (any, error) { return admin.Node{Cluster: "c"}, nil })
+	for _, c := range []struct {
+		outages      int
+		served, ends bool
+	}{{3, true, true}, {3, false, false}, {1000, true, false}} {
+		// This patience is over by the next try.
+		a := &actives{client: client.New(client.Options{Addrs: []string{addr}}), progress: new(Progress), patience: retryEvery / 2}
+		a.status.Store(&admin.Status{Cluster: "c", Nodes: []admin.Node{{Name: "n", Addr: addr, Up: true}}, Partitions: []admin.Partition{{Active: "n"}}})
+		tries, conns := 0, map[string]*client.Conn{}
+		err := a.persist(t.Context(), conns, 0, func(ctx context.Context, conn *client.Conn, _ int) error {
+			if tries++; tries > c.outages {
+				t.Cleanup(conn.Close)
+				return nil
+			}
+			if c.served {
+				if _, err := conn.Call(ctx, "PING"); err != nil {
+					t.Error(err)
+				}
+			}
+			return client.ErrUnavailable
+		})
+		if (err == nil) != c.ends {
+			t.Errorf("%+v: it ended with %v after %d tries", c, err, tries)
+		}
+	}
+}

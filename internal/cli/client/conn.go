@@ -16,8 +16,9 @@ var ErrUnavailable = errors.New("unavailable")
 
 // Conn is one authenticated connection, for commands that depend on those before them.
 type Conn struct {
-	conn *public.Conn
-	addr string
+	conn    *public.Conn
+	addr    string
+	answers int
 }
 
 // Dial connects to one node.
@@ -45,7 +46,7 @@ func (c *Client) connect(ctx context.Context, addr string) (*Conn, error) {
 		conn.Close()
 		return nil, explain(err)
 	}
-	return &Conn{conn, addr}, nil
+	return &Conn{conn: conn, addr: addr}, nil
 }
 
 // Call returns a command's reply: a string, an int64, a []any or nil. It waits for as long as ctx lasts.
@@ -60,6 +61,7 @@ func (c *Conn) Call(ctx context.Context, args ...any) (any, error) {
 	}
 	reply, err := c.conn.Call(ctx, words...)
 	if err == nil {
+		c.answers++
 		return reply, nil
 	}
 	if _, moved := public.MovedTo(err); moved || public.Busy(err) {
@@ -67,6 +69,9 @@ func (c *Conn) Call(ctx context.Context, args ...any) (any, error) {
 	}
 	return nil, transient(c.addr, explain(err))
 }
+
+// Answers counts the calls that have succeeded.
+func (c *Conn) Answers() int { return c.answers }
 
 // Close closes the connection.
 func (c *Conn) Close() { c.conn.Close() }
