@@ -89,3 +89,26 @@ func TestCopiesFromTwoForgottenRecoveriesWinNoLaterOne(t *testing.T) {
 	o.must(o.cluster.Node(1).Restart(o.ctx))
 	o.wantAll("kept")
 }
+
+func TestARecoveredClusterMovesToNewAddresses(t *testing.T) {
+	o, _ := recoveredTwice(t)
+	moveTo := func(host string, prepare func(*testcluster.Node)) {
+		testcluster.KillAtOnce(o.cluster.Nodes()...)
+		for _, n := range o.cluster.Nodes() {
+			_, port, _ := strings.Cut(n.Addr, ":")
+			n.Addr = host + ":" + port
+			prepare(n)
+		}
+		for _, n := range o.cluster.Nodes() {
+			o.must(n.Restart(o.ctx))
+		}
+	}
+	moveTo("127.0.0.2", func(*testcluster.Node) {})
+	o.wantAll("second")
+	moveTo("127.0.0.3", func(n *testcluster.Node) { o.must(os.Remove(filepath.Join(n.Dir, "raft"))) })
+	o.await("the nodes have found each other", func(s *admin.Status) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return !n.Up })
+	})
+	o.says("recovered 4 partitions", "recover", "--yes")
+	o.wantAll("second")
+}

@@ -96,7 +96,7 @@ func (n *Node) enter(id *identity) error {
 	m.keeper.Start()
 	m.startObserving()
 	n.member.Store(m)
-	m.finder.Release()
+	m.finder.Release(m.agent.HasMap())
 	m.agent.Start()
 	return nil
 }

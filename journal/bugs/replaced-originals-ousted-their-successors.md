@@ -13,4 +13,4 @@ Ignoring claims that come from an earlier line was rejected unbuilt: a node that
 
 **Test.** `TestAReplacedMajorityThatStartsAtNewAddressesOustsNobody`.
 
-**Cost and limits.** After a new line, the address book has a claim for each voter. An original that has learnt of the new line, and is then started where a majority finds its successor gone, takes its place as any old disk would.
+**Cost and limits.** After a new line, the address book has a claim for each voter. An original that has learnt of the new line, and is then started where a majority finds its successor gone, takes its place as any old disk would. The originals [no longer count](replaced-originals-witnessed-for-each-other.md) towards that majority.

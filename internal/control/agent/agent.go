@@ -141,6 +141,9 @@ func New(cfg Config) (*Agent, error) {
 	return a, err
 }
 
+// HasMap reports whether the node's folder had a map. Call it before Start.
+func (a *Agent) HasMap() bool { return a.view().Index != 0 }
+
 // Start begins the agent's work.
 func (a *Agent) Start() {
 	a.Loop.Do(func() {

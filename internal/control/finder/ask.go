@@ -44,6 +44,7 @@ const (
 type place struct {
 	addr             string
 	node             partmap.NodeID // that last answered there
+	line             uint64         // of that node's map
 	asking           bool
 	askedAt, endedAt host.Instant
 	vacant           string // the address that it last found vacant
@@ -137,6 +138,7 @@ func (f *Finder) heardAnswer(p *place, from peer.Identity, a *answer) {
 	if p.node = from.Member.Node; p.node == f.self && from.Member != f.Endpoint.Member {
 		f.foundTwin(p.addr)
 	}
+	p.line = a.Line
 	f.voters, f.line = min(f.voters, a.Voters), max(f.line, a.Line)
 	for _, addr := range a.Addrs {
 		f.place(addr)

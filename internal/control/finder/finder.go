@@ -84,6 +84,7 @@ type Finder struct {
 	sure      bool // of its address
 	claiming  bool // its claim is on the way to the disk
 	loaded    bool
+	mapless   bool // it has loaded, and its folder had no map
 	problem   atomic.Pointer[string]
 
 	voters int    // the fewest in any map that it has heard of, since its own may be old
@@ -114,9 +115,9 @@ func (f *Finder) Start() error {
 }
 
 // Release lets the endpoint talk to the cluster, as soon as the node is sure of its address.
-func (f *Finder) Release() {
+func (f *Finder) Release(hasMap bool) {
 	f.Loop.Do(func() {
-		f.loaded = true
+		f.loaded, f.mapless = true, !hasMap
 		f.run()
 	})
 }
@@ -220,16 +221,7 @@ func (f *Finder) look(now host.Instant) {
 
 // move claims this process's address, once enough nodes have found the last one vacant.
 func (f *Finder) move(last string, now host.Instant) {
-	var witnesses []*place
-	for _, p := range f.places {
-		if p.foundVacant(last, now) && !slices.ContainsFunc(witnesses, func(w *place) bool { return w.node == p.node }) {
-			witnesses = append(witnesses, p)
-		}
-	}
-	lacking := f.voters/2 + 1 - len(witnesses)
-	if self := f.Map().Node(f.self); self != nil && self.Voter {
-		lacking--
-	}
+	witnesses, lacking := f.witnesses(last, now)
 	tried := f.place(last).endedAt != 0
 	if tried {
 		f.endStart()
@@ -254,6 +246,30 @@ func (f *Finder) move(last string, now host.Instant) {
 			f.start(p, "", f.host.Now())
 		}
 	})
+}
+
+// witnesses returns the nodes that have found the last address vacant, and how many more must.
+//
+// If this node's latest claim is from a later line than its map, a successor made it. The replaced nodes may be a
+// majority, so only that line's nodes count then. One with no map cannot tell, and must be able to move all the same.
+func (f *Finder) witnesses(last string, now host.Instant) (found []*place, lacking int) {
+	const mostMoves = 1 << 16 // in one line
+	serial := f.Endpoint.Book.Latest(f.self).Serial
+	behind := func(line uint64) bool { return line+mostMoves <= serial }
+	replaced := behind(f.Map().Line) && !f.mapless
+	for _, p := range f.places {
+		if replaced && behind(p.line) {
+			continue
+		}
+		if p.foundVacant(last, now) && !slices.ContainsFunc(found, func(w *place) bool { return w.node == p.node }) {
+			found = append(found, p)
+		}
+	}
+	lacking = f.voters/2 + 1 - len(found)
+	if self := f.Map().Node(f.self); self != nil && self.Voter && !replaced {
+		lacking--
+	}
+	return found, lacking
 }
 
 // search asks around while there is no controller, in case the others have moved or this process has been replaced.
