@@ -111,6 +111,7 @@ func TestTheWayBackKeepsWhatARecoveryGaveUp(t *testing.T) {
 		for range 2 {
 			m.refuses("last copy", back...)
 		}
+		m.refuses("last copy", "follow", "--name", "anew", "--from", "snapshot", "--until", "now", "--redis", "redis://"+c.Options().Addr)
 		if n := len(c.Keys(m.ctx, "cart:*").Val()); n != 100 {
 			t.Errorf("%d keys are left", n)
 		}

@@ -3,6 +3,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -56,6 +57,54 @@ func TestAWayBackThatStopsAfterARestoreHasErasedNothing(t *testing.T) {
 	m.refuses(`such as "undone"`, append(back, "--batch-bytes", "1")...) // so each rollback is a batch
 	m.refuses(`such as "undone"`, "follow", "--name", "anew", "--from", "snapshot", "--until", "now", "--redis", s.url)
 	m.wantSame("after the refusal", m.contents(s.client), had)
+}
+
+func TestAWayBackThatAnotherDatabaseStopsHasErasedNothing(t *testing.T) {
+	m := newMove(t)
+	sources := []source{m.source(), m.source()} // by the database that has a foreign key, since either's rollback may come first
+	back := func(i int) []string {
+		return untilNow(wayBack(fmt.Sprint("back", i), sources[i].url, "--batch-bytes", "1"))
+	}
+	for i, s := range sources {
+		m.do(m.dial(s.Addr, redisPassword, i), "SET theirs 1")
+		m.cli(back(i)...)
+	}
+	write := func(valueBytes int) {
+		for i := range sources {
+			m.fill(m.baton(i), "cart:", 500, valueBytes)
+		}
+	}
+	write(1)
+	backup := m.backUp()
+	write(2)
+	for i := range sources {
+		m.cli(back(i)...)
+	}
+	m.restore(backup)
+	for i, s := range sources {
+		other := m.dial(s.Addr, redisPassword, 1-i)
+		had := m.contents(other)
+		m.refuses(`such as "theirs"`, back(i)...)
+		m.wantSame("after the refusal", m.contents(other), had)
+	}
+}
+
+func TestANewWayBackKeepsWhatARestoreTookFromTheOldOne(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	anew := func(name string) []string {
+		return []string{"follow", "--name", name, "--from", "snapshot", "--until", "now", "--redis", s.url}
+	}
+	m.do(m.baton(0), "SET cart 1")
+	backup := m.backUp()
+	m.do(m.baton(0), "SET order 1")
+	m.do(m.baton(3), "SET job 1")
+	m.cli(anew("back")...)
+	m.restore(backup)
+	m.refuses(`such as "order"`, append(anew("anew"), "--database", "0")...)
+	m.refuses(`such as "job"`, append(anew("anew"), "--database", "3")...)
+	m.cli(append(anew("anew"), "--mirror")...)
+	m.wantSame("with --mirror", m.contents(s.client), m.contents(m.baton(0)))
 }
 
 func TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim(t *testing.T) {

@@ -41,13 +41,58 @@ func (r *redisSink) spare(tasks map[group]*task) error {
 			if t.spared = true; len(t.lines) == 0 {
 				delete(tasks, g)
 			}
-		case w.Foreign != nil && !r.mirror:
-			return errForeign(w.Foreign)
-		case slices.Contains(w.Unsearched, t.event.Partition) && !r.mirror:
-			return errUnsearched
+		case !r.mirror:
+			if err := w.keepForeign(t.event.Partition); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// keepForeign fails unless the searches have ruled out foreign keys in a partition.
+func (w *way) keepForeign(partition int) error {
+	switch {
+	case w.Foreign != nil:
+		return errForeign(w.Foreign)
+	case slices.Contains(w.Unsearched, partition):
+		return errUnsearched
+	}
+	return nil
+}
+
+// keepPredecessors fails where the way that this one replaces would have stopped after a recovery, a restore or a trim.
+func (r *redisSink) keepPredecessors(ctx context.Context, database int, was *way) error {
+	places, err := r.readPlaces(was.ID, r.cluster.partitionsOf(database))
+	if err == nil {
+		err = r.keepLastCopies(ctx, maps.Clone(places))
+	}
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(places, func(_ int, at *place) bool { return r.inSnapshot(at) })
+	logs, err := r.cluster.logs(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(places)), r.cluster.unused))
+	if maps.DeleteFunc(places, func(p int, at *place) bool { return r.goesOnFrom(logs[p], at) }); err != nil || len(places) == 0 {
+		return err
+	}
+	return r.scan(database, func(_ *redisio.Conn, keys [][]byte) error {
+		keys, err := r.foreignAt(ctx, database, keys, places)
+		if err == nil && len(keys) > 0 {
+			err = errDoubted(keys[0])
+		}
+		return err
+	})
+}
+
+// inSnapshot reports whether a place is in a snapshot, and the cluster has not been restored since.
+func (r *redisSink) inSnapshot(at *place) bool {
+	return at.Branch == 0 && (at.Cluster == "" || at.Cluster == r.cluster.status.Cluster)
+}
+
+// foreignAt returns those of some keys that are in the partitions of some places, and that only Redis has.
+func (r *redisSink) foreignAt(ctx context.Context, database int, keys [][]byte, places map[int]*place) ([][]byte, error) {
+	keys = slices.DeleteFunc(keys, func(key []byte) bool { return places[r.cluster.partitionOf(database, key)] == nil })
+	return r.strays(ctx, foreignKey, database, keys)
 }
 
 // keepLastCopies fails if a forced recovery has given up changes that Redis has. It is given the places of partitions that are to start anew.
@@ -94,6 +139,12 @@ func (r *redisSink) searchLast(ctx context.Context, places map[int]*place) error
 		}
 		searched = id
 	}
+	for p := range places {
+		database, _, _ := r.cluster.slotsOf(p)
+		if err := r.ways[database].keepForeign(p); err != nil {
+			return err
+		}
+	}
 	for database := range r.ways {
 		for _, c := range r.conns {
 			if !slices.ContainsFunc(r.cluster.partitionsOf(database), func(p int) bool { return places[p] != nil }) {
@@ -113,9 +164,8 @@ func (r *redisSink) logsToSearch(ctx context.Context, places map[int]*place) (ma
 	maps.DeleteFunc(places, func(p int, at *place) bool {
 		database, _, _ := r.cluster.slotsOf(p)
 		w := r.ways[database]
-		inSnapshot := at.Branch == 0 && (at.Cluster == "" || at.Cluster == r.cluster.status.Cluster) // and not restored since
 		spared := at.Seq == 0 && w.Adopts && !at.Had
-		return r.mirror || inSnapshot || spared || w.Foreign != nil || !r.hasDatabase(database)
+		return r.mirror || r.inSnapshot(at) || spared || !r.hasDatabase(database)
 	})
 	return r.cluster.logs(ctx, slices.Collect(maps.Keys(places)))
 }
@@ -126,7 +176,7 @@ func (r *redisSink) addCutOff(ctx context.Context, places map[int]*place, logs m
 	for database := range r.ways {
 		partitions = append(partitions, slices.DeleteFunc(r.cluster.partitionsOf(database), r.cluster.unused)...)
 	}
-	all, err := r.readPlaces(partitions)
+	all, err := r.readPlaces(r.id, partitions)
 	if err != nil {
 		return err
 	}
@@ -147,8 +197,7 @@ func (r *redisSink) goesOnFrom(log any, at *place) bool {
 }
 
 func (r *redisSink) searchPage(ctx context.Context, database int, keys [][]byte, places map[int]*place, logs map[int]any) error {
-	keys = slices.DeleteFunc(keys, func(key []byte) bool { return places[r.cluster.partitionOf(database, key)] == nil })
-	keys, err := r.strays(ctx, foreignKey, database, keys)
+	keys, err := r.foreignAt(ctx, database, keys, places)
 	if err != nil {
 		return err
 	}

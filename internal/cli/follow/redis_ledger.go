@@ -68,15 +68,13 @@ func (r *redisSink) writeLedger(verb string, args ...[]byte) (any, error) {
 	return c.Finish()
 }
 
-func (r *redisSink) placeField(partition int) []byte {
-	return fmt.Appendf(nil, "%s:%d", r.id, partition)
-}
+func placeField(id string, partition int) []byte { return fmt.Appendf(nil, "%s:%d", id, partition) }
 
-// readPlaces returns nil for a partition that has none.
-func (r *redisSink) readPlaces(partitions []int) (map[int]*place, error) {
+// readPlaces returns those of the way back with an id, and nil for a partition that has none.
+func (r *redisSink) readPlaces(id string, partitions []int) (map[int]*place, error) {
 	c, places := r.ledger(), map[int]*place{}
 	for _, p := range partitions {
-		c.Add("HGET", []byte(placesKey), r.placeField(p))
+		c.Add("HGET", []byte(placesKey), placeField(id, p))
 	}
 	for _, p := range partitions {
 		reply, err := c.Replies(1)
@@ -118,7 +116,7 @@ func (r *redisSink) versionsAt(partition int, at *place) iter.Seq2[group, uint64
 func (r *redisSink) verify(ctx context.Context, stands map[int]stand) error {
 	maps.DeleteFunc(stands, func(p int, s stand) bool { return r.places[p] != nil && r.places[p].Seq == s.seq })
 	partitions := slices.Collect(maps.Keys(stands))
-	places, err := r.readPlaces(partitions) // first, since markers only move on
+	places, err := r.readPlaces(r.id, partitions) // first, since markers only move on
 	if err != nil {
 		return err
 	}
@@ -192,7 +190,7 @@ func (r *redisSink) begin(places map[int]*place) error {
 	}
 	c := r.ledger()
 	for p, at := range places {
-		c.Add("HSETNX", []byte(placesKey), r.placeField(p), r.describe(p, at))
+		c.Add("HSETNX", []byte(placesKey), placeField(r.id, p), r.describe(p, at))
 	}
 	_, err := c.Finish()
 	if err == nil {
@@ -229,7 +227,7 @@ func (r *redisSink) review(ctx context.Context, lines []Line) error {
 	}
 	maps.DeleteFunc(stands, func(p int, _ stand) bool { _, has := anew[p]; return has })
 	maps.DeleteFunc(anew, func(_ int, lookUp bool) bool { return !lookUp })
-	places, err := r.readPlaces(slices.Collect(maps.Keys(anew)))
+	places, err := r.readPlaces(r.id, slices.Collect(maps.Keys(anew)))
 	if err != nil {
 		return err
 	}
@@ -260,7 +258,7 @@ func (r *redisSink) record(lines []Line) error {
 	}
 	var args [][]byte
 	for p, at := range places {
-		args = append(args, r.placeField(p), fmt.Append(nil, at.Token), r.describe(p, at))
+		args = append(args, placeField(r.id, p), fmt.Append(nil, at.Token), r.describe(p, at))
 	}
 	_, err := r.writeLedger("places", args...)
 	if err == nil {

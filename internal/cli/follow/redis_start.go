@@ -49,7 +49,7 @@ func (r *redisSink) heedLosses(ctx context.Context, name string, starts map[int]
 	for database := range r.ways {
 		partitions = append(partitions, r.cluster.withLosses(database)...)
 	}
-	places, err := r.readPlaces(partitions)
+	places, err := r.readPlaces(r.id, partitions)
 	if partitions = slices.DeleteFunc(partitions, func(p int) bool { return places[p] != nil }); err != nil || len(partitions) == 0 {
 		return err
 	}

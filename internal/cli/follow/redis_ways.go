@@ -222,6 +222,8 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 			err = errDoubted(others[covering].Doubted)
 		case covering >= 0 && !r.mirror && len(others[covering].Unsearched) > 0:
 			err = errUnsearched
+		case covering >= 0 && !r.mirror:
+			err = r.keepPredecessors(ctx, database, others[covering])
 		case covering >= 0:
 		case w.Adopts:
 			w.Unsearched, w.Partial = r.cluster.partitionsOf(database), !inherits && r.lacksKeys(ctx, database)
