@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -214,5 +215,22 @@ func TestTheWayBackKeepsPartOfASnapshotThroughARestore(t *testing.T) {
 	m.restore(backup)
 	if m.refuses(`such as "order"`, back...); s.client.Exists(m.ctx, "order").Val() != 1 {
 		t.Error("the key is gone")
+	}
+}
+
+func TestARunningWayBackKeepsPartOfASnapshotThroughARestore(t *testing.T) {
+	m := newMove(t)
+	m.do(m.baton(1), "SET cart 1")
+	s, backup := m.source(), m.backUp()
+	m.fill(m.baton(1), "order:", 10_000, 5000) // more than it reads ahead
+	m.backUp()                                 // so the node's snapshot has them
+	following := m.start("follow", "--name", "back", "--as-database", "1", "--from", "snapshot", "--batch-bytes", "1", "--redis", s.url)
+	soon(t, "the first keys", func() bool { return s.client.DBSize(m.ctx).Val() > 10 })
+	following.signal(syscall.SIGSTOP)
+	m.restore(backup)
+	had := s.client.DBSize(m.ctx).Val()
+	following.signal(syscall.SIGCONT)
+	if following.fails(`such as "order:`); s.client.DBSize(m.ctx).Val() < had {
+		t.Error("keys are gone")
 	}
 }

@@ -65,7 +65,7 @@ func (w *way) keepForeign(partition int) error {
 func (r *redisSink) keepPredecessors(ctx context.Context, database int, was *way) error {
 	places, err := r.readPlaces(was.ID, r.cluster.partitionsOf(database))
 	if err == nil {
-		err = r.keepLastCopies(ctx, maps.Clone(places))
+		err = r.keepLastCopies(ctx, places)
 	}
 	if err != nil {
 		return err
@@ -96,8 +96,8 @@ func (r *redisSink) foreignAt(ctx context.Context, database int, keys [][]byte, 
 }
 
 // keepLastCopies fails if a forced recovery has given up changes that Redis has. It is given the places of partitions that are to start anew.
+// It also renews the status, by which the last search knows of a restore.
 func (r *redisSink) keepLastCopies(ctx context.Context, places map[int]*place) error {
-	maps.DeleteFunc(places, func(_ int, at *place) bool { return at.Seq == 0 })
 	if r.mirror || len(places) == 0 {
 		return nil
 	}
@@ -106,7 +106,7 @@ func (r *redisSink) keepLastCopies(ctx context.Context, places map[int]*place) e
 		return err
 	}
 	for p, at := range places {
-		if r.cluster.status.Partition(p).Recovered <= uint32(record.BranchID(at.Branch).Epoch()) {
+		if at.Seq == 0 || r.cluster.status.Partition(p).Recovered <= uint32(record.BranchID(at.Branch).Epoch()) {
 			continue
 		}
 		has, err := r.cluster.has(ctx, p, at.Branch, at.Seq)

@@ -231,7 +231,7 @@ func (r *redisSink) review(ctx context.Context, lines []Line) error {
 	if err != nil {
 		return err
 	}
-	if err := r.keepLastCopies(ctx, maps.Clone(places)); err != nil {
+	if err := r.keepLastCopies(ctx, places); err != nil {
 		return err
 	}
 	if err := r.searchLast(ctx, maps.Clone(places)); err != nil {
