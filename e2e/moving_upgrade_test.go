@@ -55,3 +55,18 @@ func TestAWayBackThatIsUpgradedWhileItLagsNoticesLaterEvictions(t *testing.T) {
 	m.must(s.Restart(m.ctx))
 	m.refuses(`such as the key "volatile"`, back...)
 }
+
+func TestAWayBackThatIsUpgradedInARestoreLeavesNoDeletedKey(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	back := untilNow(wayBack("back", s.url))
+	m.fill(s.client, "cart:", 100, 1)
+	m.cli("import", "--until", "now", s.url)
+	m.cli(back...)
+	m.dropLedger(s)
+	m.do(m.baton(0), "DEL cart:1")
+	m.restore(m.backUp())
+	m.refuses("pass --mirror", back...)
+	m.cli(append(back, "--mirror")...)
+	m.wantSame("with --mirror", m.contents(s.client), m.contents(m.baton(0)))
+}

@@ -239,7 +239,8 @@ func (r *redisSink) review(ctx context.Context, lines []Line) error {
 		return err
 	}
 	for p := range anew {
-		r.places[p] = &place{Had: places[p] != nil && places[p].Had}
+		database, _, _ := r.cluster.slotsOf(p)
+		r.places[p] = &place{Had: places[p] == nil && r.ways[database].Inherited || places[p] != nil && places[p].Had}
 	}
 	return r.verify(ctx, stands)
 }

@@ -46,8 +46,10 @@ func (r *redisSink) nameIsUsed(ctx context.Context, opts *Options) (bool, error)
 // from a partition that has no place, so it has nothing to undo, and a snapshot would be of another moment than now.
 func (r *redisSink) heedLosses(ctx context.Context, name string, starts map[int]any) error {
 	var partitions []int
-	for database := range r.ways {
-		partitions = append(partitions, r.cluster.withLosses(database)...)
+	for database, w := range r.ways {
+		if !w.Inherited {
+			partitions = append(partitions, r.cluster.withLosses(database)...)
+		}
 	}
 	places, err := r.readPlaces(r.id, partitions)
 	if partitions = slices.DeleteFunc(partitions, func(p int) bool { return places[p] != nil }); err != nil || len(partitions) == 0 {

@@ -32,6 +32,8 @@ type way struct {
 	Adopts bool `json:"adopts,omitempty"`
 	// Upgraded says that Redis had been written by a release without a ledger, whose ways back may still turn up.
 	Upgraded bool `json:"upgraded,omitempty"`
+	// Inherited says that it is one of those, so it has followed even a partition that has no place.
+	Inherited bool `json:"inherited,omitempty"`
 	// Unscoped says that its markers keep the names that such a release gave them, whatever its prefixes.
 	// A copy under the new names would fall behind, if a process of that release still ran.
 	Unscoped bool `json:"unscoped,omitempty"`
@@ -207,7 +209,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 		}
 		changed[w.field()], w.Adopts, w.Evicted = w, opts.From == changes.Now || inherits, map[string]int64{}
 		// One that inherits began at some earlier time. It lists no primary, so its keys are compared before it goes on.
-		if w.Upgraded, w.Unscoped = upgraded, inherits; !inherits {
+		if w.Upgraded, w.Inherited, w.Unscoped = upgraded, inherits, inherits; !inherits {
 			w.SinceMs = nowMs
 			for _, p := range r.primaries {
 				w.list(p)
@@ -251,7 +253,7 @@ func (r *redisSink) claim(ctx context.Context, opts *Options) error {
 	if err == nil {
 		err = r.checkWays()
 	}
-	if err == nil && opts.Name != "" && opts.From == changes.Now && !inherits {
+	if err == nil && opts.Name != "" && opts.From == changes.Now {
 		err = r.heedLosses(ctx, opts.Name, starts)
 	}
 	r.recount = r.recount && known && !afresh // a new way has had nothing to lose
