@@ -172,7 +172,7 @@ func (s *stream) resync(why Reason) {
 
 func (s *stream) at(branch ID, seq uint64) Position {
 	if branch == 0 && len(s.log) > 0 {
-		branch = s.log[0].Branch // sequence 0 needs no branch, but an older node stores no commit without one
+		branch = s.log[0].Branch // a node may name none for sequence 0, but a sink's position has one
 	}
 	pos := Position{History: s.fetched.History, Branch: branch, Seq: seq, Known: knownAt(s.log, branch), Base: min(s.fetched.Base, seq)}
 	if branch < s.loss {

@@ -79,7 +79,7 @@ func TestTheWayBackDeletesNothingThatBatonNeverHad(t *testing.T) {
 	m.do(m.baton(0), "SET first 1", "DEL first", "SET second 1", "SET third 1")
 	back = untilNow(wayBack("shared", s.url))
 	m.cli(back...)
-	m.do(s.client, "RENAME theirs renamed")
+	m.do(s.client, "RENAME theirs renamed", "DEL second third") // which the snapshot must bring
 	m.restore(m.backUp())
 	m.refuses(`such as "theirs"`, back...)
 	m.refuses(`such as "theirs"`, "follow", "--name", "anew", "--from", "snapshot", "--until", "now", "--redis", s.url)

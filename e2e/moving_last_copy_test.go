@@ -130,10 +130,16 @@ func TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim(t *testing.T) {
 }
 
 func TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd(t *testing.T) {
+	t.Run("never restored", func(t *testing.T) { carryOnAfterAKillAtASnapshotsEnd(t, false) })
+	t.Run("restored", func(t *testing.T) { carryOnAfterAKillAtASnapshotsEnd(t, true) })
+}
+
+func carryOnAfterAKillAtASnapshotsEnd(t *testing.T, restored bool) {
 	m := newMove(t)
-	m.fill(m.baton(0), "cart:", 100, 1)
-	m.restore(m.backUp()) // so that a snapshot is at the trim point, unless its partition has changed since
-	m.do(m.baton(0), "SET later 1")
+	if m.fill(m.baton(0), "cart:", 100, 1); restored {
+		m.restore(m.backUp()) // so that a snapshot is at the trim point, unless its partition has changed since
+		m.do(m.baton(0), "SET later 1")
+	}
 	s, file := m.source(), filepath.Join(t.TempDir(), "positions")
 	back := []string{"follow", "--position-file", file, "--from", "snapshot", "--until", "now", "--redis", s.url}
 	m.cli(back...)
@@ -230,6 +236,7 @@ func TestARunningWayBackKeepsPartOfASnapshotThroughARestore(t *testing.T) {
 	m.restore(backup)
 	had := s.client.DBSize(m.ctx).Val()
 	following.signal(syscall.SIGCONT)
+	following.await("going over to a restore")
 	if following.fails(`such as "order:`); s.client.DBSize(m.ctx).Val() < had {
 		t.Error("keys are gone")
 	}
