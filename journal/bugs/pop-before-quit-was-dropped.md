@@ -12,6 +12,8 @@ The same mistake closed a client that shut its socket, or that left a later read
 
 A first version did not send the end of the stream. A client that read up to that then waited 65 ms, for its own delayed acknowledgement.
 
-**Tests.** `TestAnElementThatOnlyTheKernelHoldsIsKeptForItsClient`, `TestAClientThatQuitsMayStallHalfwayThroughItsElement` and `TestAConnectionThatIsKeptForItsElementCanStillEnd`. For those, the simulator drops a closed socket's data as Linux does.
+An independent tester of the fix (a model) found that a short idle timeout still closed a client whose element only the kernel held, without the minute that the manual gives it. That now asks the socket too.
+
+**Tests.** `TestAnIdleTimeoutGivesAnUndeliveredElementAMinute`, `TestAnElementThatOnlyTheKernelHoldsIsKeptForItsClient`, `TestAClientThatQuitsMayStallHalfwayThroughItsElement` and `TestAConnectionThatIsKeptForItsElementCanStillEnd`. For those, the simulator drops a closed socket's data as Linux does.
 
 **Cost.** Such a connection counts towards the limit on connections, as it would have without `QUIT`, and is polled once a second.

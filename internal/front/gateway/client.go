@@ -300,7 +300,11 @@ func (c *client) deadline() host.Instant {
 	case len(c.socket.Input()) > smallBytes:
 		return max(c.heardAt, c.wroteAt).Add(stallTime)
 	case idle > 0 && !c.state.Subscribed:
-		return max(c.heardAt, c.wroteAt).Add(idle)
+		due := max(c.heardAt, c.wroteAt).Add(idle)
+		if c.worker.now >= due && c.socket.Owes() {
+			return c.owedUntil()
+		}
+		return due
 	}
 	return host.Never
 }

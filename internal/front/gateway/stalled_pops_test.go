@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/node"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -104,5 +105,23 @@ func TestADrainDoesNotWaitForAClientThatHasQuit(t *testing.T) {
 	began := w.Now()
 	if w.drain()(); w.Now()-began > 100*ms {
 		t.Errorf("it took %v", w.Now()-began)
+	}
+}
+
+func TestAnIdleTimeoutGivesAnUndeliveredElementAMinute(t *testing.T) {
+	w := newWorld(t, gateway.Config{IdleTimeout: 5 * time.Second})
+	for i, m := range w.machines {
+		m.Process().Go(func() {
+			w.nodes[i].Reconfigure(node.Limits{MemoryLimit: 1 << 30, MaxConnections: 100, IdleTimeout: w.config.IdleTimeout})
+		})
+	}
+	for _, dial := range []func() *conn{w.dial, w.dialer("q")} {
+		idle, late := dial().says("DEL q", ":0"), dial().stallWithAPop()
+		c := dial().stallWithAPop()
+		w.pass(50 * time.Second)
+		idle.expectEnd()
+		c.blocks("PING").expect(`$"vvv…`, "+PONG")
+		w.pass(7 * time.Minute)
+		late.expectEnd()
 	}
 }

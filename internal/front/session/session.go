@@ -284,6 +284,9 @@ func (s *session) tidy(now host.Instant) {
 		deadline = s.heardAt.Add(stallTime)
 	case s.idleTimeout.Load() > 0 && s.link.idle() && !s.following.actives && !s.hearsMessages():
 		deadline = max(s.heardAt, s.wroteAt).Add(time.Duration(s.idleTimeout.Load()))
+		if now >= deadline && s.socket.Owes() {
+			deadline = s.owedUntil()
+		}
 	}
 	if s.requests.Bytes() > 0 && s.listening() && !s.socket.Unread() && s.op.step == nil && s.link.idle() {
 		deadline = min(deadline, s.stallDeadline(s.heardAt, now, &s.requests, &s.lane))
