@@ -10,8 +10,10 @@
 
 A node's usual count would not do. An idle active that is cut off never learns that it was deposed, so its figures would stand still for ever. A node therefore asks for its leases as it counts, and leaves out a partition that has lost them.
 
+An independent tester of the fix (a model) found that the count could go back to that from before the outage, for 12 s. A new gateway, or one that changed nodes, took any totals that it had not seen for fresh ones. A node now says when it knows of no controller, and its totals are then ignored.
+
 There is still no count while a partition is down too, since no true one exists. `DBSIZE` fails then. The figures of memory, hits and misses are left out, since they would lack the dead nodes.
 
 **Test.** `TestInfoCountsKeysWithoutAControllerWhileAllAreServed`.
 
-**Cost.** While there is no controller, each gateway sends each active one small request a second. `BATON GATEWAY`'s report and answer have one more optional field each, which older programs ignore.
+**Cost.** While there is no controller, each gateway sends each active one small request a second. `BATON GATEWAY`'s report and answer have new optional fields, which older programs ignore.

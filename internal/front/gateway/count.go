@@ -17,7 +17,9 @@ type Report struct {
 // Figures is the answer to a Report.
 type Figures struct {
 	admin.Totals
-	Count *Count `json:"count,omitempty"`
+	// Stopped says that the node knows of no controller, so its totals may be of any age.
+	Stopped bool   `json:"stopped,omitempty"`
+	Count   *Count `json:"count,omitempty"`
 }
 
 // Count is the keys of the partitions that one node serves. Its fields are those of admin.Totals.
@@ -35,13 +37,12 @@ type linkCount struct {
 	only bool
 }
 
-// wantsCounts reports that the totals are about to go stale.
+// wantsCounts reports that the totals are about to go stale, or that the first have not come for want of a controller.
 func (w *worker) wantsCounts() bool {
-	since := w.began
 	if t := w.totals.Load(); t != nil {
-		since = t.heardAt
+		return w.now.Sub(t.heardAt) > staleTime-2*reportTime
 	}
-	return w.now.Sub(since) > staleTime-2*reportTime
+	return w.totalsStopped.Load()
 }
 
 // addUpCounts keeps the sum of the recent counts, if they have each partition once.

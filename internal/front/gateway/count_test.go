@@ -44,6 +44,10 @@ func TestInfoCountsKeysWithoutAControllerWhileAllAreServed(t *testing.T) {
 	c.says("SET c 1", "+OK")
 	w.pass(2 * time.Second)
 	shows("db0:keys=3,expires=1,avg_ttl=0")
+	w.restartGateway(w.config.Nodes...) // to which the nodes' last totals are news
+	w.pass(3 * time.Second)
+	c = w.dial()
+	shows("db0:keys=3,expires=1,avg_ttl=0")
 
 	// An idle active that has lost its replica may have been deposed, for all that it knows.
 	w.machines[rows[0].Replicas[0][1]-'0'].Process().Kill()

@@ -36,7 +36,8 @@ type observations struct {
 	totals  atomic.Pointer[totals] // nil until a node has given some
 	counted atomic.Pointer[totals] // only the keys, by the gateway's own count (count.go)
 	// answeredAt is when a node last answered a report, as a host.Instant.
-	answeredAt atomic.Int64
+	answeredAt    atomic.Int64
+	totalsStopped atomic.Bool // as of that answer
 
 	reportMu   rank.Mutex[rank.Leaf]
 	reportedAt host.Instant
@@ -135,7 +136,8 @@ func (l *link) hearTotals(text []byte) error {
 	}
 	t, last := &totals{f.Totals, w.now}, w.totals.Load()
 	w.answeredAt.Store(int64(w.now))
-	if w.reporter.unanswered = false; err == nil && t.Time != 0 && (last == nil || t.Time != last.Time) {
+	w.totalsStopped.Store(f.Stopped)
+	if w.reporter.unanswered = false; err == nil && !f.Stopped && t.Time != 0 && (last == nil || t.Time != last.Time) {
 		w.totals.Store(t)
 	}
 	return err

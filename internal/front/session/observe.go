@@ -117,7 +117,7 @@ func (s *session) batonGateway(args [][]byte) bool {
 	from, _, _ := net.SplitHostPort(s.client.Addr)
 	_, port, _ := net.SplitHostPort(report.Name)
 	report.Name = net.JoinHostPort(from, port)
-	figures := gateway.Figures{Totals: *s.Totals()}
+	figures := gateway.Figures{Totals: *s.Totals(), Stopped: s.Controller() == 0}
 	if report.WantsCount {
 		figures.Count = s.countKeys()
 	}
