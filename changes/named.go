@@ -56,8 +56,6 @@ func (s *stream) claimAnswered(reply any, refused error) error {
 	case cfg.InMemory:
 		s.resumeInMemory()
 		return nil
-	case !rewound && !stored && cfg.From == Now && !s.c.incomplete: // joining stored a start, and another "now" would leave a gap
-		return fmt.Errorf("the name %q has been forgotten while this process ran, so it has no position in partition %d", cfg.Name, s.partition)
 	case !rewound:
 	case cfg.Resync || cfg.From == Snapshot && pos.Seq == 0:
 		pos, stored = Position{History: pos.History, NeedsSnapshot: true}, true

@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -278,22 +277,6 @@ func TestAProcessThatStallsAloneRepeatsNothing(t *testing.T) {
 	s.expect(0, "a", "b")
 	if claims := cluster.Calls("CHANGES.CLAIM"); claims != 1 {
 		t.Errorf("%d claims", claims)
-	}
-}
-
-func TestAStalledProcessDoesNotStartAForgottenNameFromNow(t *testing.T) {
-	cluster := newCluster(t, 1, 1)
-	cfg := changes.Config{Addrs: cluster.Addrs(), Name: "n", From: changes.Now, StallLimit: time.Millisecond}
-	s := follow(t, cluster, cfg)
-	if err := changes.Forget(patient(t), cfg); err != nil {
-		t.Fatal(err)
-	}
-	var err error
-	for ctx := patient(t); err == nil; {
-		err = s.poll(ctx)
-	}
-	if !strings.Contains(err.Error(), "has been forgotten") {
-		t.Errorf("it ended with %v", err)
 	}
 }
 
