@@ -66,3 +66,25 @@ func (n *fleetNode) readForever(key string, burst int) {
 		}
 	}
 }
+
+func TestNoNodeIsCountedTwiceWhenAControllerReturns(t *testing.T) {
+	f := newFleet(t, 8, 2)
+	f.awaitSettled()
+	f.run(4 * time.Second)
+	whole := f.nodes[0].Totals().MemoryLimit
+	for _, n := range f.nodes[:4] {
+		n.process.Pause()
+	}
+	f.run(5 * time.Second)
+	for _, n := range f.nodes[:4] {
+		n.process.Resume()
+	}
+	for range 50 {
+		f.run(100 * time.Millisecond)
+		for _, n := range f.nodes {
+			if got := n.Totals().MemoryLimit; got > whole {
+				t.Fatalf("by %s, the nodes' limits add up to %d, not %d", n.Name, got, whole)
+			}
+		}
+	}
+}

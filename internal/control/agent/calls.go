@@ -18,7 +18,7 @@ type Request struct {
 	Census   *Question        `cbor:",omitempty"`
 	Totals   *admin.Totals    `cbor:",omitempty"`
 	Scope    Scope            `cbor:",omitempty"`
-	Nodes    []partmap.NodeID `cbor:",omitempty"` // with the scope Named
+	Nodes    []partmap.NodeID `cbor:",omitempty"` // with the scope Named; with Totals, the voters that are asked
 }
 
 // Response answers a Request.

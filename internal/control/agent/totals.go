@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"example.com/baton/internal/control/admin"
@@ -63,13 +64,15 @@ func (a *Agent) keepWholeCount(sum, last *admin.Totals) {
 	}
 }
 
-// serveTotals answers a question of a round. A voter also answers for its subscribers.
+// serveTotals answers a question of a round. A voter also answers for its subscribers, but for those that are asked too.
 func (a *Agent) serveTotals(q *Request, respond func(*Response)) {
 	if q.Scope != Subscribers {
 		respond(&Response{Totals: a.Node.Census(Question{Totals: q.Totals}).Totals})
 		return
 	}
-	a.addTotals(q.Totals, 0, func(sum *admin.Totals) { respond(&Response{Totals: sum}) }, a.subscribes)
+	a.addTotals(q.Totals, 0, func(sum *admin.Totals) { respond(&Response{Totals: sum}) }, func(n *partmap.Node) bool {
+		return a.subscribes(n) && !slices.Contains(q.Nodes, n.ID)
+	})
 }
 
 // addTotals tells the chosen nodes the cluster's totals, and adds up their answers. The controller, which asks with
@@ -85,8 +88,12 @@ func (a *Agent) addTotals(cluster *admin.Totals, scope Scope, finish func(*admin
 			ids = append(ids, n.ID)
 		}
 	}
+	q := Request{Totals: cluster, Scope: scope}
+	if scope == Subscribers {
+		q.Nodes = ids
+	}
 	inTurns(ids, roundWidth, func() { finish(sum) }, func(id partmap.NodeID, done func()) {
-		a.call(id, Request{Totals: cluster, Scope: scope}, timeout, func(r *Response) {
+		a.call(id, q, timeout, func(r *Response) {
 			if r.Totals != nil {
 				sum.Add(r.Totals)
 			}
