@@ -29,7 +29,7 @@ func (d *draft) outnumber() bool {
 		if database := d.m.DatabaseOf(p); e.Epoch != 0 {
 			same := partmap.Entry{Active: e.Active, Set: e.Set, Pending: e.Pending, Cause: partmap.Settle}
 			d.Changes = append(d.Changes, partmap.Change{Partition: p, Entry: same})
-		} else if d.m.Database(database).GivenUp != 0 {
+		} else if d.m.Database(database).GivenUp != 0 && !d.m.AwaitsRecovery() { // until then, a later copy may still be kept
 			d.changeDatabase(database, func(is *partmap.Database) { is.GivenUp = d.LineEpoch })
 		}
 	}

@@ -35,3 +35,16 @@ func TestEpochsSkipPastThoseOfAForgottenLine(t *testing.T) {
 		t.Errorf("a database that was given up is void only below epoch %d", got)
 	}
 }
+
+func TestSkippingEpochsGivesUpNoDatabaseBeforeTheOperatorHas(t *testing.T) {
+	const earlier = 7
+	o := newBoard(a, b, c)
+	o.m = o.m.Renewed(2, time.Time{})
+	o.m.SetDatabases([]partmap.DatabaseRow{{Number: 3, Is: partmap.Database{GivenUp: earlier}}})
+	o.run(time.Second)
+	seal := o.m.LineEpoch + 100_000
+	o.reports[d].Ahead = &Ahead{Map: o.m.Index, Epoch: seal}
+	if o.run(time.Second); o.m.LineEpoch <= seal || o.m.Database(3).GivenUp != earlier {
+		t.Errorf("at epoch %d, the database is void below %d", o.m.LineEpoch, o.m.Database(3).GivenUp)
+	}
+}
