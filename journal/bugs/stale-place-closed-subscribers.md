@@ -8,8 +8,10 @@
 
 **Fix.** A node tells its listeners their places after every 256 KiB that it reads of a log. To tell them when the stream ends would not do: a dead node cannot, and a gateway often has the new map first.
 
-**What stays.** A trim that reaches both the last 2 s and the last 256 KiB of a partition still closes such a subscriber at a role change. It is never left with a gap.
+An independent tester of that fix (a model) found that it missed a quiet channel beside a busy one. If nobody wants key events, a node skips the writes between messages, and those did not count. Now they do, when the next message is read.
 
-**Test.** `TestASubscriberThatHasMissedNothingOutlastsATrimAndAFailover`.
+**What stays.** A trim that reaches both the last 2 s and the last 256 KiB of a partition still closes such a subscriber at a role change. If nobody wants key events, that is the 256 KiB before its last message. It is never left with a gap.
+
+**Tests.** `TestASubscriberThatHasMissedNothingOutlastsATrimAndAFailover`, `TestAQuietChannelsSubscriberOutlastsATrimAndAFailover`.
 
 **Cost.** One small push to each listener for each 256 KiB.

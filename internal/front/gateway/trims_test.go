@@ -21,3 +21,18 @@ func TestASubscriberThatHasMissedNothingOutlastsATrimAndAFailover(t *testing.T) 
 	writer.says("DEL a", ":1")
 	subscriber.expect(message("__keyevent@0__:del", "a"))
 }
+
+// Nobody wants key events, so the node skips the writes between the messages.
+func TestAQuietChannelsSubscriberOutlastsATrimAndAFailover(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.historyBudget = 4 << 20
+	w.restartAll()
+	active, writer, value := w.active("a"), w.dial(), strings.Repeat("v", 256<<10)
+	subscriber := w.dial().says("SUBSCRIBE {a}quiet", "*[…")
+	for range 160 {
+		writer.says("SET a "+value, "+OK", "PUBLISH {a}busy x", ":0")
+	}
+	active.Process().Kill()
+	writer.says("PUBLISH {a}quiet hello", ":…")
+	subscriber.expect(message("{a}quiet", "hello"))
+}

@@ -67,6 +67,7 @@ type tap struct {
 	keyEars  int
 	due      bool
 	untold   int // the bytes read since tellPlaces last told the ears
+	toldAt   int // the copy's LoggedBytes then
 }
 
 // ear is one LISTEN.FROM.
@@ -308,10 +309,14 @@ func (h *hub) read(t *tap) {
 // and a new active may have trimmed that.
 func (t *tap) tellPlaces(bytesRead int) {
 	const untoldBytes = 256 << 10
-	if t.untold += bytesRead; t.untold < untoldBytes {
+	if bytesRead == 0 { // it may have skipped to a message that is not saved yet, and a place is of more use past that
 		return
 	}
-	t.untold = 0
+	logged := t.copy.LoggedBytes()
+	if t.untold += bytesRead; max(t.untold, logged-t.toldAt) < untoldBytes {
+		return
+	}
+	t.untold, t.toldAt = 0, logged
 	for _, e := range t.ears {
 		if e.place.Record < t.next && !e.listener.box.Full() {
 			e.catchUp()

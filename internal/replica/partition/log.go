@@ -35,6 +35,7 @@ type log struct {
 
 	chunkBytes   int
 	evictedBytes int // by the last checkpoint, and so about what will come before the next
+	addedBytes   int // since the last reset, which no stream outlives
 	largeBytes   int // the part of chunkBytes that is large records
 	memory       *tails
 }
@@ -114,6 +115,7 @@ func keepable(run record.Run) record.Run {
 
 // append copies a record, unless it is large: the log then keeps those very bytes.
 func (l *log) append(r record.Record) {
+	l.addedBytes += len(r)
 	n, branch := len(l.chunks), r.Kind() == record.KindBranch
 	switch {
 	case large(r):

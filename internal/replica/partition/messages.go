@@ -50,6 +50,13 @@ func (s *Stream) SkipToMessage(next record.Index) (_ record.Index, asleep bool) 
 	return next, false
 }
 
+// LoggedBytes grows with the log, so it shows about how much a reader has skipped.
+func (c *Copy) LoggedBytes() int {
+	c.lock()
+	defer c.unlock()
+	return c.log.addedBytes
+}
+
 // Outlook is where a stream's log stands, and whether a reader can go on in it.
 type Outlook struct {
 	Branch record.BranchID
