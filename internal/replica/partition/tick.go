@@ -79,7 +79,7 @@ type Answer struct {
 	Branch    record.BranchID
 	record.Point
 	Damaged bool
-	// The times of its log's last restore or forced recovery, and of its last record. Both are 0 if it has had none.
+	// The times of its log's last restore or forced recovery, and of its last saved record. Both are 0 if it has had none.
 	LossMs, EndMs int64 `cbor:",omitempty"`
 }
 
@@ -182,9 +182,10 @@ func (c *Copy) answerRecovery(t *Tick, d *Duties) {
 
 func (c *Copy) answer(epoch record.Epoch) Answer {
 	a := Answer{Partition: c.id, Epoch: epoch, Branch: c.log.branch.ID, Point: c.log.last, Damaged: c.files.damaged}
+	_, savedMs := c.log.at(c.log.saved) // an active that wakes after it was given up can still log, but not save
 	for _, b := range c.log.branches {
 		if b.LossMs > a.LossMs {
-			a.LossMs, a.EndMs = b.LossMs, max(b.LossMs, c.log.timeMs)
+			a.LossMs, a.EndMs = b.LossMs, max(b.LossMs, savedMs)
 		}
 	}
 	return a
