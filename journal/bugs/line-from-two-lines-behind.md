@@ -23,3 +23,4 @@ The simulator's family `recovery` also passed 600 seeds in a build that gave eac
 
 **Cost and limits.** The skip is one role change for every partition. Reports and the map's commands have new optional fields. A cluster that has never had a restore or recovery runs none of this.
 The last rule compares the steady clock at two recoveries. It picks the older copy if the clocks were set back by more than the time between them, and no node at the second had a record from the first.
+Drafts of format 3 from before this fix send no index in `Open`. To upgrade from one after a forced vote, stop all nodes at once.
