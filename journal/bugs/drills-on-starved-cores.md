@@ -1,0 +1,17 @@
+# Two drills passed their 5 s on starved cores
+
+**Found by** a run of the tests at a load of 140 on 32 cores.
+
+**How it showed.** The flapping drill took 5.22 s, and `TestRoleChangesRaceStreamsAndBackfills` 6.1 s. They were run again on four cores:
+
+| Beside them | Flapping: the last role change | Race: the longest wait |
+|---|---|---|
+| Little else | 3.07 to 3.15 s, in five runs | Stream requests of 0.65 to 0.86 s, in five runs |
+| 16 simulator threads | Not run | 2.3 s, in one run |
+| Each other, and 14 busy loops | 3.2 to 3.6 s in four runs, and 7.6 s in one | 6.4 and 7.2 s, in two runs |
+
+**Cause.** In the slow flapping run, measured stalls had raised the timeout to between 410 and 530 ms. So the first freezes of 600 ms were no failures, and the roles changed at later ones.
+In the race, whose nodes run under the race detector, all slowed together: the median handover took 0.6 to 1 s, against 0.15 s. One node was silent for 3 s.
+What that node was waiting for was not captured. No cause other than starvation was found.
+
+**Fix.** None, and no limit was changed.
