@@ -70,3 +70,17 @@ func TestMovingIntoAServerThatIsFull(t *testing.T) {
 	m.must(following.stop())
 	m.wantSame("once Redis has room", m.contents(s.client), m.contents(m.baton(0)))
 }
+
+func TestComparingLargeValuesMakesRedisEvictNothing(t *testing.T) {
+	m := newMove(t)
+	m.restore(m.backUp()) // so the way back compares too
+	s := m.source("--rdbcompression", "no")
+	m.fill(s.client, "page:", 300, 200_000)
+	m.cli("import", "--until", "now", s.url)
+	m.do(s.client, "CONFIG SET maxmemory 100mb maxmemory-policy allkeys-lru")
+	m.cli("import", "--verify", s.url)
+	m.cli(untilNow(wayBack("back", s.url))...)
+	if n := len(s.client.Keys(m.ctx, "page:*").Val()); n != 300 {
+		t.Errorf("%d keys are left", n)
+	}
+}

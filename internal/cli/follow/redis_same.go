@@ -63,21 +63,20 @@ func (s *sides) compareAll(ctx context.Context, database int, partitions []int) 
 
 // differing returns those of a node's keys that are not the same in Redis, and says how the first differs.
 func (s *sides) differing(node *redisio.Conn, database int, keys [][]byte) (differing [][]byte, first string, _ error) {
-	inRedis := func(key []byte) (*redisio.Conn, redisio.Fetch) {
-		slot := resp.Slot(key)
-		return s.serving(slot), redisio.Fetch{Rough: s.primaries.Serving(slot).Rough}
-	}
+	addrOf := func(key []byte) string { return s.primaries.Serving(resp.Slot(key)).Addr }
+	shares, next := map[string][]redisio.Key{}, map[string]func() (redisio.Held, error){}
 	for _, key := range keys {
-		c, how := inRedis(key)
-		c.Select(database)
-		how.Ask(c, key)
+		addr := addrOf(key)
+		shares[addr] = append(shares[addr], redisio.Key{Database: database, Name: key})
 		redisio.Fetch{}.Ask(node, key)
 	}
-	s.sendAll()
+	node.Send()
+	for _, p := range s.primaries {
+		next[p.Addr] = redisio.Fetch{Rough: p.Rough}.Paced(s.conns[p.Addr], shares[p.Addr])
+	}
 	for _, key := range keys {
-		c, how := inRedis(key)
 		ours, errOurs := redisio.Fetch{}.Take(node)
-		theirs, errTheirs := how.Take(c)
+		theirs, errTheirs := next[addrOf(key)]()
 		due := time.Now().Add(s.cluster.lead + redisio.MaxClockLead).UnixMilli() // by either side's clock
 		here, errHere := redisio.DigestOfHeld(ours, due)
 		there, errThere := redisio.DigestOfHeld(theirs, due)

@@ -151,12 +151,7 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 			wanted = append(wanted, key)
 		}
 	}
-	fetch := redisio.Fetch{Rough: s.rough, Offset: true}
-	for _, key := range wanted {
-		s.from.Select(key.database)
-		fetch.Ask(s.from, []byte(key.name))
-	}
-	s.askStanding()
+	next := fromSource(s.from, redisio.Fetch{Rough: s.rough, Offset: true}, wanted)
 	l := &lane{Conn: s.to}
 	defer func() {
 		if l.finish(); l.err != nil {
@@ -166,7 +161,7 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 	w := redisio.Writer{To: l, Alone: true}
 	var gone []keyID
 	for _, key := range wanted {
-		held, err := fetch.Take(s.from)
+		held, err := next()
 		if err != nil {
 			return sourceError{err}
 		}
@@ -185,6 +180,7 @@ func (s *shard) copyKeys(keys []keyID) (err error) {
 		}
 	}
 	// The offsets mean something only if they are from the stream that is being followed.
+	s.askStanding()
 	if err := s.takeStanding(); err != nil {
 		return err
 	}

@@ -93,12 +93,20 @@ func (v *verifier) judge(key keyID, place int32, why string) {
 	}
 }
 
-// fetch reads keys from a server. It asks for none that has is false of.
-func fetch(c *redisio.Conn, how redisio.Fetch, keys []keyID, has func(keyID) bool) (take func(keyID) (redisio.Held, error)) {
+func fromSource(c *redisio.Conn, how redisio.Fetch, keys []keyID) (next func() (redisio.Held, error)) {
+	named := make([]redisio.Key, len(keys))
+	for i, key := range keys {
+		named[i] = redisio.Key{Database: key.database, Name: []byte(key.name)}
+	}
+	return how.Paced(c, named)
+}
+
+// fetch reads keys from the cluster. It asks for none that has is false of.
+func fetch(c *redisio.Conn, keys []keyID, has func(keyID) bool) (take func(keyID) (redisio.Held, error)) {
 	for _, key := range keys {
 		if has(key) {
 			c.Select(key.database)
-			how.Ask(c, []byte(key.name))
+			redisio.Fetch{}.Ask(c, []byte(key.name))
 		}
 	}
 	c.Send()
@@ -106,7 +114,7 @@ func fetch(c *redisio.Conn, how redisio.Fetch, keys []keyID, has func(keyID) boo
 		if !has(key) {
 			return redisio.Held{}, nil
 		}
-		return how.Take(c)
+		return redisio.Fetch{}.Take(c)
 	}
 }
 
@@ -138,7 +146,7 @@ func (v *verifier) compareFile(ctx context.Context, place int, f *rdb.File) erro
 			}
 			keys, digests = append(keys, keyID{f.Key.Database, string(f.Key.Name)}), append(digests, d)
 		}
-		take := fetch(c, redisio.Fetch{}, keys, v.mayHave)
+		take := fetch(c, keys, v.mayHave)
 		for i, key := range keys {
 			held, err := take(key)
 			if err != nil {
@@ -261,12 +269,18 @@ func (v *verifier) compareKeys(p *redisio.Primary, source, here *redisio.Conn, k
 	if p.Rough {
 		slack = roughness
 	}
-	takes := [...]func(keyID) (redisio.Held, error){
-		fetch(source, how, keys, func(key keyID) bool {
-			return key.database == v.AsDatabase.Database || p.Keys[key.database] > 0 || !p.Cluster
-		}),
-		fetch(here, redisio.Fetch{}, keys, v.mayHave),
+	takeHere := fetch(here, keys, v.mayHave)
+	lacks := func(key keyID) bool {
+		return p.Cluster && key.database != v.AsDatabase.Database && p.Keys[key.database] == 0
 	}
+	next := fromSource(source, how, slices.DeleteFunc(slices.Clone(keys), lacks))
+	takeThere := func(key keyID) (redisio.Held, error) {
+		if lacks(key) {
+			return redisio.Held{}, nil
+		}
+		return next()
+	}
+	takes := [...]func(keyID) (redisio.Held, error){takeThere, takeHere}
 	for _, key := range keys {
 		var held [2]redisio.Held
 		var digests [2]redisio.Digest
