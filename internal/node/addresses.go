@@ -30,7 +30,7 @@ func (m *member) startFinder(id *identity) error {
 	book.MarkSaved(book.Edition())
 	m.saved = addresses{identity: *id, edition: book.Edition(), aheadMs: id.AheadMs}
 	m.finder = finder.New(finder.Config{
-		Endpoint: m.endpoint, Loop: m.control, Home: id.Directory.Node(id.Node).PeerAddr,
+		Endpoint: m.endpoint, Loop: m.control, Home: id.Directory.Node(id.Node).PeerAddr, Claimed: id.Claimed,
 		Map: m.view.Load, Seeds: func() []string { return *m.seeds.Load() }, Save: m.saveClaim, Led: m.led, Fail: m.fail, Log: m.cfg.Log,
 	})
 	book.Contests, book.Changed = m.contests, func() {
@@ -79,7 +79,7 @@ func (m *member) saveAddresses() {
 	id.AheadMs = s.aheadMs
 	claims, edition := book.Since(0)
 	if id.Claims = claims; claimed != nil {
-		id.Claims = append(id.Claims, s.claim)
+		id.Claims, id.Claimed = append(id.Claims, s.claim), s.claim.Serial
 	} else if edition == s.edition && id.AheadMs == s.AheadMs && id.Directory.Settings == s.Directory.Settings && slices.EqualFunc(id.Directory.Nodes, s.Directory.Nodes, func(a, b *partmap.Node) bool {
 		return a.PeerAddr == b.PeerAddr && a.Voter == b.Voter
 	}) {

@@ -10,6 +10,7 @@ type identity struct {
 	Node      partmap.NodeID
 	Directory *partmap.Map
 	Claims    []peer.Claim `cbor:",omitempty"` // its address book
+	Claimed   uint64       `cbor:",omitempty"` // the serial of the last claim that was made from this folder
 	// AheadMs is how far its steady clock was ahead of its wall clock. It is nil while that has always been the map's skew.
 	AheadMs *int64 `cbor:",omitempty"`
 }

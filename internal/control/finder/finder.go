@@ -59,9 +59,10 @@ type Config struct {
 	Endpoint *peer.Endpoint // it is Held, so that it talks only to finders, until the node is sure of its address
 	Loop     *loop.Loop
 	// Home is the node's address according to its folder, unless the book has a claim.
-	Home  string
-	Map   func() *partmap.Map // may be just a directory
-	Seeds func() []string
+	Home    string
+	Claimed uint64              // the serial of the last claim that was made from its folder
+	Map     func() *partmap.Map // may be just a directory
+	Seeds   func() []string
 	// Save puts a claim on the node's disk and then calls saved, both on the loop.
 	Save func(c peer.Claim, saved func())
 	// Led reports whether the node knows of a controller.
@@ -250,13 +251,14 @@ func (f *Finder) move(last string, now host.Instant) {
 
 // witnesses returns the nodes that have found the last address vacant, and how many more must.
 //
-// If this node's latest claim is from a later line than its map, a successor made it. The replaced nodes may be a
-// majority, so only that line's nodes count then. One with no map cannot tell, and must be able to move all the same.
+// If this node's latest claim is from a later line than its map, and not from its folder, a successor made it. The
+// replaced nodes may be a majority, so only that line's nodes count then.
+// One with no map cannot tell, and must be able to move all the same.
 func (f *Finder) witnesses(last string, now host.Instant) (found []*place, lacking int) {
 	const mostMoves = 1 << 16 // in one line
 	serial := f.Endpoint.Book.Latest(f.self).Serial
 	behind := func(line uint64) bool { return line+mostMoves <= serial }
-	replaced := behind(f.Map().Line) && !f.mapless
+	replaced := behind(f.Map().Line) && serial != f.Claimed && !f.mapless
 	for _, p := range f.places {
 		if replaced && behind(p.line) {
 			continue
