@@ -214,10 +214,7 @@ func TestTheWayBackKeepsPartOfASnapshotThroughARestore(t *testing.T) {
 	back := []string{"follow", "--name", "back", "--from", "snapshot", "--until", "now", "--redis", s.url}
 	m.do(m.baton(0), "SET order 1")
 	m.cli(back...)
-	position := regexp.MustCompile(`"branch":"\w+","seq":\d+`)
-	for field, place := range s.client.HGetAll(m.ctx, placesKey).Val() { // as a run that is killed in its snapshots leaves them
-		m.do(s.client, "HSET "+placesKey+" "+field+" "+position.ReplaceAllString(place, `"branch":"0000000000000000","seq":0`))
-	}
+	m.placeInSnapshots(s)
 	m.restore(backup)
 	if m.refuses(`such as "order"`, back...); s.client.Exists(m.ctx, "order").Val() != 1 {
 		t.Error("the key is gone")
@@ -239,5 +236,35 @@ func TestARunningWayBackKeepsPartOfASnapshotThroughARestore(t *testing.T) {
 	following.await("going over to a restore")
 	if following.fails(`such as "order:`); s.client.DBSize(m.ctx).Val() < had {
 		t.Error("keys are gone")
+	}
+}
+
+func TestTheWayBackKeepsPartOfASnapshotThroughARecovery(t *testing.T) {
+	m := &move{depot: newDepot(t, testcluster.Options{Nodes: 3, Copies: 1, MinCopies: 1, Partitions: 1, Env: []string{"BATON_REDIS_PASSWORD=" + redisPassword}})}
+	m.gateway = succeeds(m.StartGateway(m.ctx))(t).Addr
+	s := m.source()
+	back := func(name string) []string {
+		return []string{"follow", "--name", name, "--database", "0", "--from", "snapshot", "--until", "now", "--redis", s.url}
+	}
+	m.do(m.baton(0), "SET order 1")
+	m.cli(back("back")...)
+	m.placeInSnapshots(s)
+	m.Named(m.status().Partitions[0].Active).Kill()
+	m.await("the node is down", func(s *admin.Status) bool { return s.Controller != "" && client.Count(s).Up == 2 })
+	m.cli("recover", "--yes")
+	for _, name := range []string{"anew", "back"} {
+		if m.refuses("last copy", back(name)...); s.client.Exists(m.ctx, "order").Val() != 1 {
+			t.Fatal("the key is gone")
+		}
+	}
+	m.cli(append(back("back"), "--mirror")...)
+	m.cli(back("back")...)
+}
+
+// placeInSnapshots leaves the places as a run does that is killed in its snapshots.
+func (m *move) placeInSnapshots(s source) {
+	position := regexp.MustCompile(`"branch":"\w+","seq":\d+`)
+	for field, place := range s.client.HGetAll(m.ctx, placesKey).Val() {
+		m.do(s.client, "HSET "+placesKey+" "+field+" "+position.ReplaceAllString(place, `"branch":"0000000000000000","seq":0`))
 	}
 }

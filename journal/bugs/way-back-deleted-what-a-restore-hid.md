@@ -14,6 +14,7 @@ At first a place at the trim point never counted as going on. But a node's snaps
 A tester (a model) found that a new name with `--from snapshot` deleted the very key that a refusal had named. The ledger notes it, so a successor needs `--mirror` too.
 That tester also restored the cluster in the middle of a snapshot, whose keys were then deleted unjudged. A snapshot from another cluster is judged too.
 A later tester's script (a model's) showed that a way back of one database that ran on through such a restore still deleted them, since it went by the cluster's old id. It asks for the status first.
+Another (a model) ran `baton recover` in the middle of a snapshot, and lost the 999 keys that it had brought. A place notes the partition's last recovery, and a later one stops the way back.
 
 **Rejected.** A list of every key that the way back has written would tell foreign keys from its own, but would double the keys in Redis, and would not help after an import.
 
@@ -28,7 +29,7 @@ After a flush, every key in Redis is one that the cluster lacks, so only that li
 - Redis's idle times do show a key that is newer than its marker. But in a trial `--verify` made the way back's own key look as new, and a restart of Redis set them all to 0.
 - A stream from a snapshot gives the keys from before the flush, as long as the node's snapshot is older. Each flush would then wait for a reading of all the data and its history, and stop whenever the snapshot was newer. That was not built.
 
-**Test.** `TestTheWayBackKeepsALateForeignKeyThroughARestore`, `TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim`, `TestAWayBackThatStopsAfterARestoreHasErasedNothing`, `TestTheWayBackKeepsPartOfASnapshotThroughARestore`, `TestARunningWayBackKeepsPartOfASnapshotThroughARestore`, and for the exception `TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd`.
+**Test.** `TestTheWayBackKeepsALateForeignKeyThroughARestore`, `TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim`, `TestAWayBackThatStopsAfterARestoreHasErasedNothing`, `TestTheWayBackKeepsPartOfASnapshotThroughARestore`, `TestTheWayBackKeepsPartOfASnapshotThroughARecovery`, `TestARunningWayBackKeepsPartOfASnapshotThroughARestore`, and for the exception `TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd`.
 Two tests whose restores take a key back require the refusal first, and then the same result with `--mirror`.
 
 **Cost.** Availability: after most restores and trims, the way back needs one run with `--mirror`. The first search waits until every partition serves.

@@ -29,6 +29,11 @@ func errDoubted(key []byte) error {
 		"to delete them, pass --mirror", key))
 }
 
+func errRecovered(partition int) error {
+	return backoff.Permanent(fmt.Errorf("`baton recover` has given up changes of partition %d, and Redis may have the last copy of them: "+
+		"to delete them there too, pass --mirror", partition))
+}
+
 var errUnsearched = backoff.Permanent(errors.New("a snapshot or a flush must replace the keys in Redis, but no way back has yet made sure that " +
 	"the cluster has had them all: to delete any that it has not, pass --mirror"))
 
@@ -106,13 +111,16 @@ func (r *redisSink) keepLastCopies(ctx context.Context, places map[int]*place) e
 		return err
 	}
 	for p, at := range places {
-		if at.Seq == 0 || r.cluster.status.Partition(p).Recovered <= uint32(record.BranchID(at.Branch).Epoch()) {
+		recovered := r.cluster.status.Partition(p).Recovered
+		if at.Branch == 0 && len(at.Versions) > 0 && recovered > at.Recovered {
+			return errRecovered(p)
+		}
+		if at.Seq == 0 || recovered <= uint32(record.BranchID(at.Branch).Epoch()) {
 			continue
 		}
 		has, err := r.cluster.has(ctx, p, at.Branch, at.Seq)
 		if err == nil && !has {
-			err = backoff.Permanent(fmt.Errorf("`baton recover` has given up changes of partition %d, and Redis may have the last copy of them: "+
-				"to delete them there too, pass --mirror", p))
+			err = errRecovered(p)
 		}
 		if err != nil {
 			return err

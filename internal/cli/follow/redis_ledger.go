@@ -42,6 +42,8 @@ type place struct {
 	Had bool `json:"had,omitempty"`
 	// Cluster is the id of the one that was being followed, which a restore changes.
 	Cluster string `json:"cluster,omitempty"`
+	// Recovered is the epoch of the partition's last forced recovery. In a snapshot there is no branch to tell of a later one.
+	Recovered uint32 `json:"recovered,omitempty"`
 }
 
 // A stand is where a partition's stream stands.
@@ -202,7 +204,7 @@ func (r *redisSink) begin(places map[int]*place) error {
 // describe returns a place as Redis is to have it, with the versions of the markers as they were last seen.
 func (r *redisSink) describe(partition int, at *place) []byte {
 	full := *at
-	full.Cluster = r.cluster.status.Cluster
+	full.Cluster, full.Recovered = r.cluster.status.Cluster, r.cluster.status.Partition(partition).Recovered
 	for i, g := range r.groupsOf(partition) {
 		if m := r.markers[g]; m != nil && m.Version > 0 {
 			full.Versions = append(append(full.Versions, make([]uint64, i-len(full.Versions))...), m.Version)
