@@ -84,3 +84,16 @@ func TestComparingLargeValuesMakesRedisEvictNothing(t *testing.T) {
 		t.Errorf("%d keys are left", n)
 	}
 }
+
+func TestTheWayBackDumpsNoHugeKeyToCompareIt(t *testing.T) {
+	m := newMove(t)
+	m.restore(m.backUp())
+	s := m.source()
+	for range 70 {
+		m.must(s.client.RPush(m.ctx, "log", make([]byte, 1<<20)).Err())
+	}
+	m.cli("import", "--until", "now", s.url)
+	if m.cli(untilNow(wayBack("back", s.url))...); s.client.InfoMap(m.ctx, "commandstats").Item("Commandstats", "cmdstat_dump") != "" {
+		t.Error("it was dumped")
+	}
+}

@@ -19,6 +19,9 @@ import (
 // A name that neither side knows is new, and --from now vouches for Redis. But a restore or a recovery may have lost
 // the name, while Redis too has gone back to before it. Only the values tell that from a cutover.
 
+// mostComparedBytes is well within what DUMP gives. For a larger key, it is enough that Redis has it.
+const mostComparedBytes = 64 << 20
+
 // requireSame fails unless Redis has each key as the cluster does, in the partitions of a database that have had a loss.
 // That may take long, so it adds their logs from beforehand to starts, lest a change in the meantime be missed.
 func (r *redisSink) requireSame(ctx context.Context, database int, starts map[int]any, log *slog.Logger) error {
@@ -29,7 +32,9 @@ func (r *redisSink) requireSame(ctx context.Context, database int, starts map[in
 	log.Info("comparing every key, since a restore or a recovery may have lost this name", "database", database)
 	logs, err := backoff.Retry(ctx, func() (map[int]any, error) {
 		return r.apart().compareAll(ctx, database, partitions)
-	}, backoff.WithBackOff(newPauses()), backoff.WithMaxTries(10), backoff.WithMaxElapsedTime(0))
+	}, backoff.WithBackOff(newPauses()), backoff.WithMaxTries(10), backoff.WithMaxElapsedTime(0), backoff.WithNotify(func(err error, _ time.Duration) {
+		log.Warn("comparing again", "cause", err)
+	}))
 	maps.Copy(starts, logs)
 	return err
 }
@@ -47,7 +52,7 @@ func (s *sides) compareAll(ctx context.Context, database int, partitions []int) 
 	}
 	return logs, s.scanCluster(ctx, database, func(node *redisio.Conn, keys [][]byte) error {
 		keys = slices.DeleteFunc(keys, func(key []byte) bool { return logs[s.cluster.partitionOf(database, key)] == nil })
-		keys, _, err := s.differing(node, database, keys)
+		keys, _, err := s.differing(node, database, s.notOver(mostComparedBytes, database, keys))
 		if err != nil || len(keys) == 0 {
 			return err
 		}

@@ -144,12 +144,17 @@ func (s *sides) strays(ctx context.Context, kind stray, database int, keys [][]b
 	if keys, err = s.sift(ctx, kind, database, keys, "TYPE", redisio.Holdable); err != nil {
 		return nil, err
 	}
+	return s.notOver(resp.MaxValueBytes, database, keys), nil
+}
+
+// notOver leaves out the keys that take more than so many bytes in Redis.
+func (s *sides) notOver(bytes int64, database int, keys [][]byte) [][]byte {
 	for _, key := range keys {
-		s.serving(resp.Slot(key)).Add("MEMORY", []byte("USAGE"), key, []byte("SAMPLES"), []byte("0"))
+		s.connOf(group{database, resp.Slot(key)}).Add("MEMORY", []byte("USAGE"), key, []byte("SAMPLES"), []byte("0"))
 	}
 	return slices.DeleteFunc(keys, func(key []byte) bool { // not every user may ask
-		return redisio.Int(s.serving(resp.Slot(key)).Reply()) > resp.MaxValueBytes
-	}), nil
+		return redisio.Int(s.serving(resp.Slot(key)).Reply()) > bytes
+	})
 }
 
 func lasts(pttl any) bool { return pttl == int64(-1) || redisio.Int(pttl) > shortLife.Milliseconds() }
