@@ -404,3 +404,23 @@ func TestTheWayBackFollowsAFailoverButNoDetachedReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreThatTakesBackOnlyValuesNeedsNoMirror(t *testing.T) {
+	m := newMove(t)
+	s := m.source()
+	other, back := m.dial(s.Addr, redisPassword, 5), untilNow(wayBack("back", s.url))
+	m.fill(s.client, "cart:", 100, 1)
+	m.cli("import", "--until", "now", s.url)
+	m.do(s.client, "XADD orders * n 1")
+	m.do(other, "SET theirs 1")
+	m.cli(back...)
+	backup := m.backUp()
+	m.do(m.baton(0), "SET cart:1 undone")
+	m.cli(back...)
+	m.restore(backup)
+	m.cli(back...)
+	m.wantSame("after the restore", m.contents(s.client), m.contents(m.baton(0)))
+	if n := s.client.Exists(m.ctx, "orders").Val() + other.Exists(m.ctx, "theirs").Val(); n != 2 {
+		t.Errorf("%d of Redis's own 2 keys are left", n)
+	}
+}
