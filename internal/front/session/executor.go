@@ -154,6 +154,7 @@ func (x *executor) attempt(j *job, c *partition.Copy) partition.Verdict {
 		j.fail(jobError(err))
 	default:
 		x.failJob(jobError(err))
+		x.hold(&g, start, writes).watched = j.watched
 		return partition.Verdict{}
 	}
 	return x.attempt(j, c)

@@ -109,9 +109,12 @@ func (j *job) finish(t *partition.Txn, detached bool, err error, reply []byte, g
 		t.KeepTurn()
 		return cmp.Or(t.Commit(detached, g), errOnlyExpired)
 	}
-	if err != nil {
+	if errors.Is(err, errNoRoom) {
 		t.Abort(detached)
 		return err
+	}
+	if err != nil {
+		return cmp.Or(t.Fail(detached, g), err)
 	}
 	return j.commit(t, detached, reply, g)
 }

@@ -150,14 +150,14 @@ func (x *executor) runElsewhere(start func(func(*scheduler.Job)), j *job, t *par
 			return retry
 		case err != nil:
 			out.Error(jobError(err))
-			return func() { x.failed = true }
-		case t != nil:
-			return func() {
-				x.request.Now = x.host.Now()
-				x.hold(&g, x.replyStart, writes).watched = j.watched
+		}
+		return func() {
+			if x.failed = x.failed || err != nil; t == nil {
+				x.holdMail(x.replyStart)
+				return
 			}
-		default:
-			return func() { x.holdMail(x.replyStart) }
+			x.request.Now = x.host.Now()
+			x.hold(&g, x.replyStart, writes).watched = j.watched
 		}
 	})
 }

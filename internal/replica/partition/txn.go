@@ -240,6 +240,30 @@ func (t *Txn) Abort(detached bool) {
 	t.end()
 }
 
+// Fail undoes t for an error that its client will be told, and sets g to what that must wait for.
+func (t *Txn) Fail(detached bool, g *Gate) error {
+	t.Tx.Abort()
+	t.relock(detached)
+	defer t.end()
+	if t.outdated() {
+		return ErrEpochChanged
+	}
+	*g = t.failureGate()
+	return nil
+}
+
+// failureGate is a read's, since an error may come of what t has read.
+func (t *Txn) failureGate() Gate {
+	g := t.copy.readGate(t.copy.log.last.Index)
+	g.slot = t.ownSlot()
+	return g
+}
+
+func (t *Txn) outdated() bool { return t.copy.lead != t.lead || t.lead.phase == handingOver }
+
+// ownSlot is counted from the partition's first.
+func (t *Txn) ownSlot() uint16 { return uint16(max(t.slot, 0) & (len(t.lead.writes) - 1)) }
+
 // undo aborts t's Tx. A detached one may be long, so the lock is let go meanwhile.
 func (t *Txn) undo(detached bool) {
 	if detached {
@@ -250,7 +274,7 @@ func (t *Txn) undo(detached bool) {
 }
 
 // Commit logs t's changes, if any, and a numbered write's outcome in any case. It sets g to what its reply must wait for.
-// After an error it has been undone.
+// After an error it has been undone, and g is set unless running it again would help.
 func (t *Txn) Commit(detached bool, g *Gate) error {
 	var count int
 	numbered := t.outcome.ID != 0
@@ -268,16 +292,18 @@ func (t *Txn) Commit(detached bool, g *Gate) error {
 	t.relock(detached)
 	defer t.end()
 	c, l := t.copy, t.lead
-	slot := uint16(max(t.slot, 0) & (len(l.writes) - 1))
+	slot := t.ownSlot()
 	switch {
-	case c.lead != l || l.phase == handingOver:
+	case t.outdated():
 		t.undo(detached)
 		return ErrEpochChanged
 	case size > record.MaxBytes:
 		t.undo(detached)
+		*g = t.failureGate()
 		return ErrTooLarge
 	case count == 0 && !numbered && t.Tx.ToldMs() > c.log.timeMs && l.full >= DeletesOnly:
 		t.undo(detached)
+		*g = t.failureGate()
 		return ErrTimeNotLogged
 	case (count > 0 || t.Tx.HiddenMs() > c.log.timeMs) && t.sparing && l.full == CommitsOnly:
 		t.undo(detached)
