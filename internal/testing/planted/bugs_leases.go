@@ -82,7 +82,7 @@ var _ = area([]bug{
 		symptom: "P6", odds: rare,
 		edits: []edit{
 			{"replica/partition/roles.go", "c.lead.phase == serving }", "(c.lead.phase == serving || c.lead.phase == handingOver) }"},
-			{"replica/partition/txn.go", "|| l.phase == handingOver", ""},
+			{"replica/partition/txn.go", "|| t.lead.phase == handingOver", ""},
 		},
 	},
 })
