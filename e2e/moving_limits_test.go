@@ -97,3 +97,17 @@ func TestTheWayBackDumpsNoHugeKeyToCompareIt(t *testing.T) {
 		t.Error("it was dumped")
 	}
 }
+
+func TestVerifyingUnevenValuesMakesRedisEvictNothing(t *testing.T) {
+	m := newMove(t)
+	s := m.source("--rdbcompression", "no", "--list-max-listpack-size", "1")
+	for i := range 300 { // unless told not to, Redis judges a list's size by its first five nodes
+		m.must(s.client.RPush(m.ctx, fmt.Sprint("page:", i), 1, 2, 3, 4, 5, make([]byte, 200_000)).Err())
+	}
+	m.cli("import", "--until", "now", s.url)
+	m.do(s.client, "CONFIG SET maxmemory 85mb maxmemory-policy allkeys-lru")
+	m.cli("import", "--verify", s.url)
+	if n := len(s.client.Keys(m.ctx, "page:*").Val()); n != 300 {
+		t.Errorf("%d keys are left", n)
+	}
+}

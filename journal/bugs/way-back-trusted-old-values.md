@@ -10,7 +10,7 @@
 Its start is read before that, or a write behind the comparison would be missed. Two seconds of comparing would have kept a cutover short, but would pass a Redis that differs in few keys.
 
 **What remains.** A Redis that is older only by keys that have since been deleted looks just like one that another program shares, which is allowed. Those keys stay, and `--verify` lists them. `e2e/known/way_back_keeps_a_deleted_key.py` shows it.
-Nor is a value of over 64 MiB compared. At first all were, and a tester (a model) found that one of over 512 MiB, which `DUMP` refuses, stopped a cutover.
+Nor is a value of over 64 MiB compared. At first all were, and a tester (a model) found that one of over 512 MiB, which `DUMP` refuses, stopped a cutover. `e2e/known/way_back_trusts_a_large_value.py` shows what that leaves.
 
 **Test.** `TestTheWayBackRefusesOldValuesWhenBothSidesHaveLostIt`, `TestTheWayBackDumpsNoHugeKeyToCompareIt`.
 

@@ -17,7 +17,7 @@ type Key struct {
 func (f Fetch) Paced(c *Conn, keys []Key) (next func() (Held, error)) {
 	for _, key := range keys {
 		c.Select(key.Database)
-		c.Add("MEMORY", []byte("USAGE"), key.Name)
+		c.Add("MEMORY", []byte("USAGE"), key.Name, []byte("SAMPLES"), []byte("0"))
 	}
 	sizes := make([]int64, len(keys))
 	for i := range sizes {
