@@ -1,4 +1,4 @@
-"""Both sides have lost the way back's name, and Redis has an older sorted set of 1,000,000 members. The way back must refuse. --control: 100,000 members."""
+"""Both sides have lost the way back's name, and Redis has an older sorted set of 1,000,000 members. The way back must refuse."""
 
 import rig
 
@@ -6,7 +6,7 @@ addrs = rig.hosts(1)
 nodes = rig.cluster(addrs, partitions=4)
 redis, _ = rig.valkey()
 r, url = rig.Conn(redis, 60), f"redis://{redis}"
-r.load(("ZADD", "board", *(x for j in range(1000) for x in (j, f"user:{i}:{j}"))) for i in range(100 if rig.CONTROL else 1000))
+r.load(("ZADD", "board", *(x for j in range(1000) for x in (j, f"user:{i}:{j}"))) for i in range(1000))
 print("MEMORY USAGE", r("MEMORY", "USAGE", "board", "SAMPLES", 0) >> 20, "MiB; DUMP", len(r("DUMP", "board")) >> 20, "MiB")
 rig.must(addrs, "import", "--until", "now", url)
 rig.Conn(addrs[0], 60).load(("ZADD", "board", 5000, f"new:{i}") for i in range(1000))
