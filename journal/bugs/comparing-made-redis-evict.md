@@ -11,4 +11,5 @@ At first the sizes were Redis's estimates, from five elements. Another tester (a
 
 **Test.** `TestComparingLargeValuesMakesRedisEvictNothing`, `TestVerifyingUnevenValuesMakesRedisEvictNothing`.
 
-**Cost.** One more command for each key, and a round trip for each MiB, which were not measured. The manual's speed of verifying is from before.
+**Cost.** One more command for each key, and a round trip for each MiB. With `go run ./benchmarks moving --keys 300000 --repeats 1`, three times each in turn, verifying strings went from 134,000 keys a second (129,000–146,000) to 126,000 (112,000–126,000). Hashes and live imports had medians within or above the old range.
+Over a link of 10 ms, a tester's live import of 10,000 keys went from 1.3 s to 2.3 s, and to 9.1 s if the source refuses `MEMORY` (one run each).
