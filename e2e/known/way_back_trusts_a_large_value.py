@@ -15,4 +15,7 @@ rig.kill(*nodes)
 rig.serve("restored", addrs[0])
 rig.must(addrs, "restore", f"{rig.DIR}/b")
 run = rig.baton(addrs, "follow", "--name", "back", "--from", "now", "--until", "now", "--redis", url)
-rig.finish(run.returncode == 0, f"{rig.said(run)}; Redis lacks {rig.Conn(addrs[0])('ZCARD', 'board') - r('ZCARD', 'board')} members")
+rig.finish(
+    run.returncode == 0,
+    f"the way back exited with {run.returncode}; Redis lacks {rig.Conn(addrs[0])('ZCARD', 'board') - r('ZCARD', 'board')} members",
+)
