@@ -112,6 +112,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [vote-model](vote-model.md): Searching a model of the rule for restarted voters
 - [planted-bugs](planted-bugs.md): Planting bugs, to show that the checks can fail
 - [promises-check](promises-check.md): Checking the promises with a recorder that shares no code with Baton
+- [cases-that-expected-the-old-behaviour](cases-that-expected-the-old-behaviour.md): Why eight testers' scripts were replaced
 - [upgrade](upgrade.md): Checking the move from the first release against that release's own answers
 - [bugs](bugs.md): A table of the bugs fixed up to 70cda98, what found each, and the test that guards it
 
