@@ -87,7 +87,7 @@ A longer interval has the same race, only more seldom. So 500 ms stays recommend
 
 ## What is left
 
-These cases in `e2e/known` run against Valkey first, and count only if it shows the fault too: `watch_left_behind_at_a_move`, `ioredis_reorders_in_an_outage`, `ioredis_reorders_when_its_map_changes`, `late_pipeline_tail`, `dbsize_counts_twice`, `scan_by_an_old_map`, `subscribers_dropped_at_a_drain` and `late_write_behind_a_redirect`.
+These cases in `e2e/known` run against Valkey first, and count only if it shows the fault too: `watch_left_behind_at_a_move`, `ioredis_reorders_in_an_outage`, `ioredis_reorders_when_its_map_changes`, `late_pipeline_tail`, `dbsize_counts_twice`, `scan_by_an_old_map`, `subscribers_dropped_at_a_drain`, `late_write_behind_a_redirect` and `old_redis_py_shares_a_connection`. So do those of a single-server client: `resend_runs_twice`, `abandoned_write_lands_late`, and the three of phpredis's `EXEC` and scans, for which a script that does not end gives Valkey its outage.
 
 `phpredis_takes_an_error_for_a_miss` is left on a gateway's cluster port, and `large_reply_to_a_forwarded_write` is a gateway's limit. Valkey has neither.
 

@@ -18,15 +18,18 @@ with contextlib.suppress(Exception):
 print(max(map(pool._available_connections.count, pool._available_connections)))
 """
 
-addrs = rig.hosts(1)
-[node] = rig.cluster(addrs, partitions=1)
-client = subprocess.Popen(
-    ["/usr/bin/python3", "-c", CLIENT, *addrs[0].split(":")], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-)
-client.stdout.readline()
-node.send_signal(signal.SIGSTOP)
-print(file=client.stdin, flush=True)
-time.sleep(0.5)
-rig.kill(node)
-times = int(client.stdout.readline())
-rig.finish(times > 1, f"the pool would give one connection to {times} threads at once")
+
+def case(pair: rig.Pair) -> tuple[bool, str]:
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    client = rig.spawn("client", "/usr/bin/python3", "-c", CLIENT, *pair.old.split(":"), **pipes)
+    client.stdout.readline()
+    for node in pair.nodes:
+        node.send_signal(signal.SIGSTOP)
+    print(file=client.stdin, flush=True)
+    time.sleep(0.5)
+    rig.kill(*pair.nodes)
+    times = int(client.stdout.readline())
+    return times > 1, f"the pool would give one connection to {times} threads at once"
+
+
+rig.compare("a", case)

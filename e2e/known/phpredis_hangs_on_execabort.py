@@ -1,4 +1,4 @@
-"""phpredis 5.3 waits out its read timeout when EXEC gets EXECABORT, as it does with Redis."""
+"""phpredis 5.3 waits out its read timeout when EXEC gets EXECABORT."""
 
 import subprocess
 
@@ -13,8 +13,11 @@ $began = microtime(true);
 try { $redis->exec(); } catch (RedisException $e) {}
 echo microtime(true) - $began;
 """
-addrs = rig.hosts(1)
-rig.cluster(addrs, partitions=1)
-rig.gateway(addrs)
-took = float(subprocess.run(["php", "-r", CLIENT, rig.address(200)], check=True, capture_output=True, timeout=60).stdout)
-rig.finish(took > 4, f"with a read timeout of 5 s, exec() took {took:.1f} s")
+
+
+def case(server: rig.Single) -> tuple[bool, str]:
+    took = float(subprocess.run(["php", "-r", CLIENT, server.addr], check=True, capture_output=True, timeout=60).stdout)
+    return took > 4, f"with a read timeout of 5 s, exec() took {took:.1f} s"
+
+
+rig.compare_single(case)
