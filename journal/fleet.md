@@ -243,3 +243,15 @@ In that last row the controller had stalled for 0.6 s just before the machine lo
 
 Still open: on such machines the controller needs a core of its own, or to decide off its Raft loop. Sixty machines that preloaded flat out had 21 live nodes failed over and the controller replaced, and the closed loop after that one more.
 A node served 4,000 operations a second there, and 5,090 in a cluster of 64 with as many connections to each node. We did not profile the difference.
+
+## Nine machines at format level 4
+
+### The questions
+
+Since the last fleet, reads wait for a roll call, nodes encrypt what they say to each other, the timeout has a lower floor, and an archive's marks pause the actives.
+All four were measured over loopback, where a round trip takes 50 µs and all nodes share a disk. Their cost is in round trips and in a real network's noise, which one machine cannot show. Nine is the fewest that give three zones and healing from several peers.
+
+1. What do roll calls, encryption and marks add to a request, beside 1b2439f8?
+2. How often is a live node failed over, when calm, in a surge and while preloading?
+3. What is the slowest request at a kill and at a freeze?
+4. How fast is healing with several GiB a node, beside what the network carries?
