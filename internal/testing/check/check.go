@@ -1,10 +1,11 @@
 // Package check judges a record of what clients and consumers sent and got
-// against Baton's promises, P1 to P9. It shares no code with the server.
+// against Baton's promises, P1 to P10. It shares no code with the server.
 //
 // It works in three passes. The first follows each stream alone (stream.go).
 // The second merges all streams into one history for each partition, and
 // replays it (history.go). The third asks Porcupine for an order of each
 // group's commands that gives both the replies and that history (linear.go).
+// Calls that cross groups are then judged as wholes (crossing.go).
 package check
 
 import (
@@ -58,7 +59,8 @@ type call struct {
 	sent, got int64
 	conn      connID
 	outcome   outcome
-	relayed   bool // by a gateway
+	relayed   bool  // by a gateway
+	whole     *call // the crossing that it is a part of, if any
 
 	mayBeForwarded bool // by a node
 }
@@ -92,6 +94,7 @@ type checker struct {
 	faults     faults
 	gateways   gateways
 	messages   messages
+	crossings  crossings
 	lossEnded  int64 // when the last restore or forced recovery was over, or zero
 	history    string
 	count      int
@@ -128,7 +131,7 @@ func Check(events []Event, options Options) Report {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.ExpirySlack = cmp.Or(options.ExpirySlack, DefaultExpirySlack)
 	k := &checker{Options: options, partitions: map[int]*partition{}, marked: map[string]*call{}}
-	k.gateways.timeouts = map[string]int64{}
+	k.gateways.timeouts, k.crossings.watches = map[string]int64{}, map[connID][]watchedKey{}
 	k.load(events)
 	if !k.learnLayout() {
 		return k.report
@@ -151,7 +154,9 @@ func Check(events []Event, options Options) Report {
 				k.fileCommand(part)
 			}
 		default:
-			k.fileCommand(c)
+			for _, part := range k.split(c) {
+				k.fileCommand(part)
+			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(k.partitions)) {
@@ -168,6 +173,7 @@ func Check(events []Event, options Options) Report {
 		}
 		k.report.Waits = append(k.report.Waits, Wait{id, p.writeWaits.longest(), p.streamWaits.longest()})
 	}
+	k.checkCrossings()
 	return k.report
 }
 

@@ -124,7 +124,7 @@ func ScriptHash(source string) string {
 }
 
 // Scripts lists those that the model knows.
-func Scripts() []string { return []string{ScriptRelease, ScriptArchive, ScriptTicket} }
+func Scripts() []string { return []string{ScriptRelease, ScriptArchive, ScriptTicket, ScriptExchange} }
 
 // sources gives each of them by its hash.
 var sources = func() map[string]string {

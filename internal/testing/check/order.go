@@ -16,7 +16,8 @@ func (k *checker) checkOrder(p *partition) {
 		next := at.seq
 		switch change := p.marks[c.Mark]; {
 		case change != nil && change.Seq > 0:
-			ok, next = change.Seq > at.seq, change.Seq+int64(max(len(p.transaction(change.Seq))-1, 0))
+			ok = change.Seq > at.seq || at.call.entire() == c.entire() // whose parts here share a transaction
+			next = change.Seq + int64(max(len(p.transaction(change.Seq))-1, 0))
 		case !writes && c.outcome == answered && k.afterLoss(c) && (at.call == nil || k.afterLoss(at.call)):
 			if guides[tag] == nil {
 				guides[tag] = p.guide(tag)
@@ -45,16 +46,23 @@ func firstFit(read *call, guide []step, from int64) (seq int64, ok bool) {
 		if m := (machine{keys: keys}); from < next.seq && (ok || equalReplies(m.call(read.Commands), reply)) {
 			return max(seq, from), true
 		}
-		for _, field := range next.fields {
-			e, _ := keys.get(next.expired).withMember(field)
-			keys = keys.with(e)
-		}
-		if next.expired == "" {
-			keys = next.after
-		} else if next.fields == nil {
-			keys = keys.with(entry{key: next.expired})
-		}
+		keys = next.appliedTo(keys)
 		seq, ok = next.seq, next.gap && next.notBefore <= read.got // in a gap, any reply fits
 	}
 	return max(seq, from), ok
+}
+
+// appliedTo returns a group's keys after the step.
+func (s step) appliedTo(keys keyspace) keyspace {
+	switch {
+	case s.expired == "":
+		return s.after
+	case s.fields == nil:
+		return keys.with(entry{key: s.expired})
+	}
+	for _, field := range s.fields {
+		e, _ := keys.get(s.expired).withMember(field)
+		keys = keys.with(e)
+	}
+	return keys
 }

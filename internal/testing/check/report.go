@@ -40,6 +40,8 @@ const (
 	RuleMessageOnce  Rule = "P9 once"          // it hears none twice
 	RuleMessageOrder Rule = "P9 order"         // a channel's messages come in one order, which is that of their publishing
 	RuleMessageSaved Rule = "P9 saved"         // no message of a refused or undone command is heard
+	RuleWhole        Rule = "P10 whole"        // a transaction across slots takes effect in all of them or in none
+	RuleSerial       Rule = "P10 serial"       // one order of all calls, on all keys, gives their replies and streams
 	RuleReply        Rule = "malformed reply"  // replies have their documented form
 	RuleRecord       Rule = "malformed record" // the record can be judged
 	RuleTimeout      Rule = "checker timeout"  // a search that does not end proves nothing
@@ -102,6 +104,7 @@ type Report struct {
 	// What was checked.
 	Answered, Refused, Doubtful                int // calls
 	Relayed, Calm, Sweeps                      int // calls through a gateway, those of them that had to succeed, and whole sweeps
+	Crossings                                  int // atomic calls across slots
 	Groups, Streams, Ends, Rollbacks, Branches int
 	Changes, Expiries, Snapshots               int
 	Subscriptions, Dropped, Heard              int
@@ -127,6 +130,9 @@ func (r Report) String() string {
 	fmt.Fprintf(&b, "calls: %d answered, %d refused, %d in doubt, on %d groups\n", r.Answered, r.Refused, r.Doubtful, r.Groups)
 	if r.Relayed > 0 {
 		fmt.Fprintf(&b, "gateways: %d calls, %d of them while faults had to be hidden, and %d whole sweeps\n", r.Relayed, r.Calm, r.Sweeps)
+	}
+	if r.Crossings > 0 {
+		fmt.Fprintf(&b, "transactions across slots: %d\n", r.Crossings)
 	}
 	if r.Subscriptions > 0 {
 		fmt.Fprintf(&b, "messages: %d heard by %d subscriptions, of which %d were cut short\n", r.Heard, r.Subscriptions, r.Dropped)

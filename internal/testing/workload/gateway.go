@@ -36,6 +36,8 @@ func (c *client) runThroughGateway() {
 		switch luck := w.random(32); {
 		case conn.err != nil:
 			w.sleep(w.config.Backoff)
+		case w.config.Crossings && w.random(12) == 0:
+			c.watchedAcross(conn, g)
 		case luck < 3 && slices.Contains(w.config.Families, Transactions):
 			c.watched(conn, g)
 		case luck == 3: // it hangs up with its calls on their way
@@ -101,6 +103,9 @@ func (c *client) mixedBatch(g *group) []request {
 // mixedRequest adds what only a gateway allows: keys of many slots, and a script's hash with no fear of NOSCRIPT.
 func (c *client) mixedRequest(g *group) request {
 	w := c.w
+	if w.config.Crossings && w.random(4) == 0 {
+		return c.crossing(g)
+	}
 	switch w.random(8) {
 	case 0:
 		return c.acrossSlots()

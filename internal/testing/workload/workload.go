@@ -56,6 +56,8 @@ type Config struct {
 	Gateways       []string
 	GatewayClients int
 	GatewayTimeout time.Duration // as they were started with
+	// Crossings has those clients send transactions, scripts and commands across slots too.
+	Crossings bool
 	// Messages adds publishers and subscribers, on the nodes and at each gateway.
 	Messages bool
 

@@ -1,0 +1,197 @@
+package check
+
+import (
+	"slices"
+	"strings"
+)
+
+// A crossing is a transaction, script or command whose keys are in several groups, and which is atomic as a whole. It is
+// judged twice. Each group's search gets that group's part, which shows that the part ran once, gave its replies, and is
+// in the stream unless the call was refused. Then the parts are put together again: all or none must have run
+// (checkAllOrNone), and at one moment (serial.go).
+
+// ScriptExchange swaps ARGV[1] into the string KEYS[1], and appends ARGV[2] to the string KEYS[2], of another group.
+const ScriptExchange = `return {redis.call('SET',KEYS[1],ARGV[1],'GET'),redis.call('APPEND',KEYS[2],ARGV[2])}`
+
+// PartMark is what a crossing with this mark writes in one of its groups.
+func PartMark(mark string, part int) string {
+	return strings.TrimSuffix(mark, ">") + "/" + show(part) + ">"
+}
+
+// watchedKey is one that a connection watches, and the first read of it since.
+type watchedKey struct {
+	key  string
+	read *call
+}
+
+// crossings takes calls apart, in the order of each connection.
+type crossings struct {
+	all     [][]*call // the parts of each
+	watches map[connID][]watchedKey
+}
+
+// split returns a call's part in each group that it names or watches. That is the call itself if there is only one.
+func (k *checker) split(c *call) []*call {
+	if !c.relayed {
+		return []*call{c}
+	}
+	watched := k.crossings.follow(c)
+	commands, replies := plainCommands(c)
+	tags := tagsOf(commands, watched)
+	if len(tags) < 2 && !isCrossingForm(c.args()) {
+		return []*call{c}
+	}
+	var parts []*call
+	for _, tag := range tags {
+		parts = append(parts, k.partOf(c, tag, commands, replies, watched))
+	}
+	if c.args()[0] != "WATCH" {
+		k.report.Crossings++
+		k.crossings.all = append(k.crossings.all, parts)
+	}
+	return parts
+}
+
+// follow notes a WATCH, and the reads that follow it. It returns the keys that a transaction depends on.
+func (x *crossings) follow(c *call) (watched []watchedKey) {
+	switch args := c.args(); {
+	case args[0] == "WATCH":
+		for _, key := range args[1:] {
+			x.watches[c.conn] = append(x.watches[c.conn], watchedKey{key: key})
+		}
+	case args[0] == "GET" && c.outcome == answered:
+		for i, w := range x.watches[c.conn] {
+			if w.key == args[1] && w.read == nil {
+				x.watches[c.conn][i].read = c
+			}
+		}
+	case args[0] == "MULTI":
+		watched = x.watches[c.conn]
+		delete(x.watches, c.conn)
+	}
+	return watched
+}
+
+// isCrossingForm reports whether the model knows a command only by its parts.
+func isCrossingForm(args []string) bool {
+	return args[0] == "SMOVE" && len(args) == 4 || len(args) == 7 && scriptOf(args) == ScriptExchange
+}
+
+// plainCommands returns commands of one key each that do what a call does, and the replies that they must give.
+func plainCommands(c *call) (commands [][]string, replies []any) {
+	replies, _ = c.Reply.([]any)
+	switch args := c.args(); {
+	case len(c.Commands) > 2:
+		commands = c.Commands[1 : len(c.Commands)-1]
+	case args[0] == "WATCH":
+		for _, key := range args[1:] {
+			commands, replies = append(commands, []string{"WATCH", key}), append(replies, c.Reply)
+		}
+	case !isCrossingForm(args):
+		return [][]string{args}, []any{c.Reply}
+	case args[0] != "SMOVE":
+		commands = [][]string{{"SET", args[3], args[5], "GET"}, {"APPEND", args[4], args[6]}}
+	case c.Reply == int64(0):
+		return [][]string{{"SREM", args[1], args[3]}}, []any{c.Reply}
+	default:
+		return [][]string{{"SREM", args[1], args[3]}, {"SADD", args[2], args[3]}}, []any{c.Reply, anyReply{}}
+	}
+	if len(replies) != len(commands) {
+		replies = slices.Repeat([]any{Error{"no reply for each command"}}, len(commands)) // which no answered part can give
+	}
+	return commands, replies
+}
+
+func tagsOf(commands [][]string, watched []watchedKey) (tags []string) {
+	var keys []string
+	for _, args := range commands {
+		key, _, _ := describe(args)
+		keys = append(keys, key)
+	}
+	for _, w := range watched {
+		keys = append(keys, w.key)
+	}
+	for _, key := range keys {
+		if !slices.Contains(tags, Tag(key)) {
+			tags = append(tags, Tag(key))
+		}
+	}
+	return tags
+}
+
+func (k *checker) partOf(c *call, tag string, commands [][]string, replies []any, watched []watchedKey) *call {
+	event, part := *c.Event, *c
+	part.Event, part.whole = &event, c
+	event.Who, event.Mark, event.Commands = c.Who+", part of a crossing", "", nil
+	var own []any
+	for _, w := range watched { // which must be as they were read
+		if Tag(w.key) != tag {
+			continue
+		}
+		event.Commands, own = append(event.Commands, []string{"GET", w.key}), append(own, anyReply{})
+		if w.read != nil {
+			own[len(own)-1] = w.read.Reply
+		}
+	}
+	for i, args := range commands {
+		if key, _, _ := describe(args); Tag(key) != tag {
+			continue
+		}
+		event.Commands, own = append(event.Commands, args), append(own, replies[i])
+		if j := slices.IndexFunc(args, c.marksPart); j >= 0 {
+			event.Mark = args[j]
+		}
+	}
+	if c.args()[0] != "WATCH" {
+		event.Commands = slices.Concat([][]string{{"MULTI"}}, event.Commands, [][]string{{"EXEC"}})
+		if c.outcome == answered {
+			event.Reply = own
+		}
+	}
+	k.noteMark(&part)
+	return &part
+}
+
+func (c *call) marksPart(arg string) bool {
+	return c.Mark != "" && strings.HasPrefix(arg, strings.TrimSuffix(c.Mark, ">")+"/")
+}
+
+// entire returns the call that a client made, of which c may be a part.
+func (c *call) entire() *call {
+	if c.whole != nil {
+		return c.whole
+	}
+	return c
+}
+
+// checkAllOrNone requires that a crossing which is in one group's stream is in those of all that it writes. Only this rule
+// can tell that of a call in doubt.
+func (k *checker) checkAllOrNone(parts []*call) {
+	var shown, missing *call
+	for _, part := range parts {
+		tag, _, _ := shape(part)
+		switch p := k.partition(PartitionOf(tag, k.count)); {
+		case p.marks[part.Mark] != nil:
+			shown = part
+		case surelyMarks(part) && p.seenWholeAfter(part.sent):
+			missing = part
+		}
+	}
+	if shown != nil && missing != nil && k.afterLoss(shown) {
+		k.violate(RuleWhole, "%s is in a stream, but %s is not", shown.Mark, missing.Mark).by(shown.whole)
+	}
+}
+
+// surelyMarks reports whether a part that runs leaves its mark in its keys.
+func surelyMarks(part *call) bool {
+	last := part.Commands[len(part.Commands)-2]
+	plain := len(last) == 3 || len(last) == 4 && last[3] == "GET"
+	return (last[0] == "SET" || last[0] == "APPEND") && plain && last[2] == part.Mark
+}
+
+// seenWholeAfter reports whether consumers got every change that was made after some time.
+func (p *partition) seenWholeAfter(t int64) bool {
+	end := p.gaps[len(p.gaps)-1]
+	drained := len(p.views) > 0 && !slices.ContainsFunc(p.views, func(v view) bool { return v.Saved >= end.seq })
+	return drained && !slices.ContainsFunc(p.gaps, func(gap step) bool { return gap.first != nil && gap.first.got >= t })
+}
