@@ -98,14 +98,28 @@ func TestWritesWaitForATrim(t *testing.T) {
 
 func TestWritesWaitForASlowTrimAndDeletesPassThem(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
-	w.checkSlowTrim(time.Minute, []string{"-UNAVAILABLE"}, func() {
-		for i, m := range w.machines { // just past the limit, so that no node is starved and failed over
-			m.Disk().Capacity = m.Disk().Used() + 64<<20
-			for ; w.nodes[i].Keeper().Full() != admit.AwaitsTrim; w.pass(1100 * ms) {
-				m.Disk().Capacity -= 8 << 20
-			}
+	w.checkSlowTrim(time.Minute, []string{"-UNAVAILABLE"}, w.fillDisksGently)
+}
+
+// fillDisksGently leaves the disks just past the limit, so that no node is starved and failed over.
+func (w *world) fillDisksGently() {
+	for i, m := range w.machines {
+		m.Disk().Capacity = m.Disk().Used() + 64<<20
+		for ; w.nodes[i].Keeper().Full() != admit.AwaitsTrim; w.pass(1100 * ms) {
+			m.Disk().Capacity -= 8 << 20
 		}
-	})
+	}
+}
+
+// A write that lacks room is sent again and again. Each delay has its time run out at another point of that cycle.
+func TestAWriteThatWaitsForATrimIsNeverInDoubt(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	w.slowTrimsDown(time.Minute)
+	w.fillDisksGently()
+	for delay := ms; delay <= 12*ms; delay += ms {
+		w.Slow(w.front, w.active("{k}"), delay, 0)
+		w.dial().says("INCR {k}count", "-UNAVAILABLE…")
+	}
 }
 
 // A starved node may be failed over, and a write that is being sent then may get OOM.
@@ -119,9 +133,10 @@ func TestWritesWaitForASlowTrimOfDisksThatFillAtOnce(t *testing.T) {
 	})
 }
 
-func (w *world) checkSlowTrim(removeTime time.Duration, refusals []string, fillDisks func()) {
+// slowTrimsDown gives the nodes some history, each file of which takes so long to remove.
+func (w *world) slowTrimsDown(removeTime time.Duration) {
 	const keys = 300
-	c, deleter := w.dial(), w.dial()
+	c := w.dial()
 	for i := range 6 * keys {
 		c.says(fmt.Sprint("SET {k}", i%keys, " ", strings.Repeat("v", 60_000)), "+OK")
 	}
@@ -129,6 +144,11 @@ func (w *world) checkSlowTrim(removeTime time.Duration, refusals []string, fillD
 	for _, m := range w.machines {
 		m.Disk().RemoveLatency = removeTime
 	}
+}
+
+func (w *world) checkSlowTrim(removeTime time.Duration, refusals []string, fillDisks func()) {
+	c, deleter := w.dial(), w.dial()
+	w.slowTrimsDown(removeTime)
 	fillDisks()
 	pipeline := w.dial()
 	for range 2000 { // more than a window

@@ -39,6 +39,9 @@ func (s *session) route(slot int, committed bool, try func(*partition.Copy) part
 			v = try(c)
 		}
 	}
+	if v.Outcome != partition.Moved {
+		s.Op.RestSince = 0 // a later redirect has a wait of its own
+	}
 	if v.Outcome != partition.Go {
 		return s.divert(v, p, slot, committed)
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,10 +17,13 @@ func TestASweepDoesNotOvertakeARedirectedWriteAtTheNewActive(t *testing.T) {
 				for i := range callers {
 					callers[i] = c.call(heir)
 				}
+				c.call(c.activeFor("k")).send("SET old v").expect("+OK")
+				beforeMove := make([]bool, len(callers)) // whether the sweep was sent to a node with nothing to cover
 				for i, k := range callers {
 					for part, request := range []string{fmt.Sprint("SET k ", i), sweep} {
 						gap := 8 << (i / 200) // only the last gap outlasts a redirect's wait for the rest of its pipeline
 						c.world.After(time.Duration(i%200+gap*part)*ms, func() {
+							beforeMove[i] = c.activeFor("k") != heir
 							c.clients.Go(func() { _, _ = fmt.Fprintf(k.conn, "%s\r\n", request) })
 						})
 					}
@@ -29,8 +33,8 @@ func TestASweepDoesNotOvertakeARedirectedWriteAtTheNewActive(t *testing.T) {
 				refused := false
 				for i, k := range callers {
 					write, swept := k.next().String(), k.next().String()
-					onePipeline := i < 400 // order is promised for gaps of up to 20 ms
-					if onePipeline && write != "+OK" && !strings.HasPrefix(swept, "-") {
+					coveredNothing := i >= 400 && beforeMove[i] && (swept == ":0" || sweep == "FLUSHALL")
+					if write != "+OK" && !strings.HasPrefix(swept, "-") && !coveredNothing {
 						c.violate("the write got %s, and the sweep %s", write, swept)
 					}
 					refused = refused || strings.HasPrefix(write, "-MOVED") && strings.HasPrefix(swept, "-UNAVAILABLE")
@@ -80,5 +84,40 @@ func TestAnOldRedirectDoesNotTurnAClientAwayFromTheActive(t *testing.T) {
 		c.moveChannelTo(heir)
 		c.expect(c.pass(50 * ms))
 		k.send("GET b").expect("_")
+	})
+}
+
+// Some of the pops wait for the rest of their pipeline at the first move. That must not use up their wait at the second.
+func TestAPopThatSawItsPartitionComeAwaitsItsPipelineWhenItLeaves(t *testing.T) {
+	play(t, onePartition, func(c *cluster) {
+		heir, next := c.replicas()
+		callers := make([]*caller, 100)
+		for i := range callers {
+			callers[i] = c.call(heir)
+		}
+		sendIn := func(d time.Duration, k *caller, request string) {
+			c.world.After(d, func() { c.clients.Go(func() { _, _ = fmt.Fprintf(k.conn, "%s\r\n", request) }) })
+		}
+		for i, k := range callers {
+			sendIn(time.Duration(i)*ms, k, "BLPOP q 2")
+		}
+		c.expect(c.pass(20 * ms))
+		c.moveChannelTo(heir)
+		c.expect(c.pass(500 * ms))
+		blocked := slices.DeleteFunc(callers, func(k *caller) bool { return len(k.replies) > 0 })
+		for _, k := range blocked {
+			for piece := range 9 {
+				sendIn(time.Duration(8*piece)*ms, k, "GET a")
+			}
+			sendIn(72*ms, k, "PUBLISH ch after")
+		}
+		c.expect(c.pass(4 * ms))
+		c.moveChannelTo(next)
+		for _, k := range blocked {
+			k.expect("N") // forwarded, since a message is behind it
+		}
+		if len(blocked) == 0 || len(blocked) == len(callers) {
+			c.violate("%d pops blocked, so none met the first move", len(blocked))
+		}
 	})
 }
