@@ -18,6 +18,7 @@ const (
 	Retry                  // the text of the refusal. An earlier sending of a write may have run.
 	Unlogged               // the reply to a Peek, which has left its number unused
 	Mailed                 // a receipt for messages that have yet to be posted, and then what Done would have: see CutReceipt
+	Rehome                 // a hash slot in digits: an Across has used its number and done nothing, and should go to that slot
 
 	// These two are not a request's answer, but further news under the tag of a Wait or a Posted.
 
@@ -39,7 +40,7 @@ const (
 )
 
 var statuses = [...]string{
-	Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry", Unlogged: "unlogged", Mailed: "mailed",
+	Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry", Unlogged: "unlogged", Mailed: "mailed", Rehome: "rehome",
 	Called: "called", Dismissed: "dismissed",
 }
 

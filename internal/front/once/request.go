@@ -30,6 +30,10 @@ const (
 	Mail    // ONCE.MAIL, with a Write's arguments: a write whose messages its partition posts
 	Posted  // ONCE.POSTED tag partition receipt
 	Stamped // ONCE.STAMPED, with a Write's arguments and a stamp before its command: a Post from a partition's outbox
+
+	WatchFrom // ONCE.WATCHFROM, with a Watch's arguments: its answer says when it began, for an Across
+	Across    // ONCE.ACROSS, with a Write's arguments and 0 or 1 before its commands: a Mail whose keys are in any slots
+	Loan      // ONCE.LOAN tag partition part ...: a message from one node to another about such a transaction
 )
 
 var verbs = [...]struct {
@@ -39,6 +43,7 @@ var verbs = [...]struct {
 	Open: {"ONCE.OPEN", 2}, Write: {"ONCE.WRITE", 6}, Read: {"ONCE.READ", 3}, Watch: {"ONCE.WATCH", 3},
 	Unwatch: {"ONCE.UNWATCH", 2}, Wait: {"ONCE.WAIT", 3}, Peek: {"ONCE.PEEK", 6}, Post: {"ONCE.POST", 6},
 	Mail: {"ONCE.MAIL", 6}, Posted: {"ONCE.POSTED", 2}, Stamped: {"ONCE.STAMPED", 6},
+	WatchFrom: {"ONCE.WATCHFROM", 3}, Across: {"ONCE.ACROSS", 6}, Loan: {"ONCE.LOAN", 2},
 }
 
 func (v Verb) String() string { return verbs[v].name }
@@ -51,11 +56,13 @@ func (v Verb) Level() format.Level {
 	return format.Oldest
 }
 
-// Plain returns the verb whose rules v follows, but for what it says of messages.
+// Plain returns the verb whose rules v follows, but for what it says of messages and of other partitions.
 func (v Verb) Plain() Verb {
 	switch v {
-	case Mail:
+	case Mail, Across:
 		return Write
+	case WatchFrom:
+		return Watch
 	case Stamped:
 		return Post
 	}
@@ -77,6 +84,8 @@ const (
 	MaxPeekBytes = 128 << 10
 	// MaxWatches is how many keys one link may watch.
 	MaxWatches = 1 << 17
+	// MaxPartitions is how many an Across may span.
+	MaxPartitions = 64
 )
 
 // Header is the start of a request. Its numbers are below 1<<63.
@@ -101,7 +110,7 @@ func (h *Header) Append(b []byte, more int) []byte {
 	w.BulkString(v.name)
 	numbers := [...]uint64{h.Tag, uint64(h.Partition), uint64(h.Proto), h.ID, h.Number, h.Floor}
 	switch h.Verb {
-	case Watch:
+	case Watch, WatchFrom:
 		numbers[2] = h.Name
 	case Wait:
 		numbers[2] = uint64(h.Waited.Microseconds())
@@ -154,10 +163,10 @@ func (h *Header) Cut(args [][]byte) (rest [][]byte, ok bool) {
 	}
 	h.Tag, h.Partition = numbers[0], int(min(numbers[1], math.MaxInt32))
 	switch h.Verb {
-	case Read, Write, Peek, Post, Mail, Stamped:
+	case Read, Write, Peek, Post, Mail, Stamped, Across:
 		h.Proto, h.ID, h.Number, h.Floor = int(numbers[2]), numbers[3], numbers[4], numbers[5]
 		ok = h.Proto == 2 || h.Proto == 3
-	case Watch:
+	case Watch, WatchFrom:
 		h.Name = numbers[2]
 	case Wait:
 		h.Waited = time.Duration(min(numbers[2], math.MaxInt64/2000)) * time.Microsecond

@@ -36,6 +36,8 @@ type Base struct {
 	Requesters []record.Requester `cbor:"-"`
 	// Post has blocks of its own too. Backups leave it out, since a restored cluster owes no subscriber a message.
 	Post record.Post `cbor:"-"`
+	// Ledger has blocks of its own too. Backups keep it, or they could show half of a transaction.
+	Ledger record.Ledger `cbor:"-"`
 	// Damaged marks a copy that may have lost saved records, and has not been a member since.
 	Damaged bool
 }
@@ -46,21 +48,25 @@ type baseBlock struct {
 	Layering
 	RequesterBytes int `cbor:",omitempty"`
 	PostBytes      int `cbor:",omitempty"`
+	LedgerBytes    int `cbor:",omitempty"`
 }
 
 // Blocks yields the base as it is stored and sent.
 func (b *Base) Blocks() iter.Seq[[]byte] { return b.blocks(Layering{}) }
 
 func (b *Base) blocks(l Layering) iter.Seq[[]byte] {
-	var requesters, post []byte
+	var requesters, post, ledger []byte
 	if len(b.Requesters) > 0 {
 		requesters = encode(b.Requesters)
 	}
 	if len(b.Post.Parcels)+len(b.Post.Stamps) > 0 {
 		post = encode(b.Post)
 	}
-	blocks := [][]byte{encode(baseBlock{b, l, len(requesters), len(post)})}
-	for _, part := range [...][]byte{requesters, post} {
+	if !b.Ledger.Empty() {
+		ledger = encode(b.Ledger)
+	}
+	blocks := [][]byte{encode(baseBlock{b, l, len(requesters), len(post), len(ledger)})}
+	for _, part := range [...][]byte{requesters, post, ledger} {
 		blocks = slices.AppendSeq(blocks, slices.Chunk(part, SnapshotBlockBytes))
 	}
 	return slices.Values(blocks)
@@ -80,7 +86,10 @@ func (b *Base) readBlocks(next func() ([]byte, error), l *Layering) error {
 	if err := readPart(next, first.RequesterBytes, &b.Requesters); err != nil {
 		return err
 	}
-	return readPart(next, first.PostBytes, &b.Post)
+	if err := readPart(next, first.PostBytes, &b.Post); err != nil {
+		return err
+	}
+	return readPart(next, first.LedgerBytes, &b.Ledger)
 }
 
 // readPart decodes the blocks that make up at least so many bytes, if any.

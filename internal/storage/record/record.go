@@ -40,7 +40,7 @@ const HeaderBytes = 21
 
 // Record is one encoded record. Numbers are little-endian:
 //
-//	| size, header included: 4 | kind: 1 | seq: 8 | time: 8 | body | Mail, if any | Outcome, if any |
+//	| size, header included: 4 | kind: 1 | seq: 8 | time: 8 | body | Tie, if any | Mail, if any | Outcome, if any |
 //
 // Whatever holds records supplies their index and their checksum.
 type Record []byte
@@ -58,7 +58,7 @@ func Finish(b []byte, kind Kind, seq Seq, timeMs int64) Record {
 }
 
 // Kind says what the body holds.
-func (r Record) Kind() Kind { return Kind(r[4] &^ (hasMail | hasOutcome)) }
+func (r Record) Kind() Kind { return Kind(r[4] &^ (hasTie | hasMail | hasOutcome)) }
 
 // Seq is the sequence of the last change in or before r.
 func (r Record) Seq() Seq { return Seq(binary.LittleEndian.Uint64(r[5:])) }
@@ -66,11 +66,11 @@ func (r Record) Seq() Seq { return Seq(binary.LittleEndian.Uint64(r[5:])) }
 // TimeMs is the partition's clock when r was made. It never falls along a log.
 func (r Record) TimeMs() int64 { return int64(binary.LittleEndian.Uint64(r[13:])) }
 
-// Body is what follows the header, up to any mail or outcome.
+// Body is what follows the header, up to any tie, mail or outcome.
 func (r Record) Body() []byte {
-	end := r.outcomeStart()
-	if r.HasMail() {
-		end = r.mailStart(end)
+	end := r.tieEnd()
+	if r.HasTie() {
+		end = r.tieStart(end)
 	}
 	return r[HeaderBytes:end]
 }
@@ -90,7 +90,7 @@ func (run Run) Check() (count int, err error) {
 			return 0, ErrMalformed
 		}
 		r := Record(run[:size])
-		if !r.outcomeIsWhole() || !r.mailIsWhole() {
+		if !r.outcomeIsWhole() || !r.mailIsWhole() || !r.tieIsWhole() {
 			return 0, ErrMalformed
 		}
 		ok := r.Kind() == KindChanges ||

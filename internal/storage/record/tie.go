@@ -1,0 +1,320 @@
+package record
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A transaction across partitions leaves records in several logs, and a Tie in each says what part it plays. One
+// partition is its home, and the others are lenders. Package across has the protocol.
+//
+//	| header | changes | tie | length of the tie: 4 | mail, if any | outcome, if any |
+//
+// The record is of KindChanges, with hasTie set in its kind. It needs format level 4.
+
+const (
+	hasTie = 0x20
+	// MaxShares is how many lenders a transaction may have.
+	MaxShares = 63
+)
+
+// Role is the part that a record plays in a transaction.
+type Role uint8
+
+// The roles, in the order in which a transaction has them.
+const (
+	Lends   Role = iota + 1 // a lender locks keys. The record has no changes.
+	Commits                 // the home decides. The record has the home's changes, and the tie has the lenders'.
+	Returns                 // a lender ends a loan. The record has its share of the changes.
+	Settles                 // the home forgets debts whose returns are all saved. The record has no changes.
+)
+
+// Attempt names one try at a transaction. At most one of a transaction's attempts commits.
+type Attempt struct {
+	_     struct{} `cbor:",toarray"`
+	Home  PartitionID
+	Epoch Epoch  // of the home's active that began it
+	ID    uint64 // random
+}
+
+// Loan locks some of a partition's keys for an attempt. Its name is the attempt and the index, since a repeated request
+// can open a second loan for one attempt.
+type Loan struct {
+	Attempt Attempt
+	Index   Index  // of its record, which does not store it
+	Age     uint64 // lower for a transaction that began earlier
+	Keys    [][]byte
+}
+
+// Share is one lender's part of a debt.
+type Share struct {
+	Lender  PartitionID
+	Epoch   Epoch // in which the loan was saved
+	Loan    Index
+	Changes []byte
+}
+
+// Debt is what a commit owes its lenders.
+type Debt struct {
+	Attempt Attempt
+	Index   Index     // of its record, which does not store it
+	TimeMs  int64     // likewise
+	Request RequestID // of that record's outcome, or 0
+	// HomeChanged says that the record has changes of its own.
+	HomeChanged bool
+	Shares      []Share
+}
+
+// Changed lists the partitions in which the transaction changes keys, in order.
+func (d *Debt) Changed() (all []PartitionID) {
+	if d.HomeChanged {
+		all = append(all, d.Attempt.Home)
+	}
+	for _, s := range d.Shares {
+		if len(s.Changes) > 0 {
+			all = append(all, s.Lender)
+		}
+	}
+	slices.Sort(all)
+	return all
+}
+
+// Return ends a loan.
+type Return struct {
+	Attempt Attempt
+	Loan    Index
+	Commit  Index         // in the home's log, or 0 if the loan was void
+	Changed []PartitionID // as Debt.Changed gives them
+}
+
+// Tie is one encoded: its role, and then uvarints and elements.
+//
+//	Lends    | attempt | age | key… |
+//	Commits  | attempt | (lender | epoch | loan | changes)… |
+//	Returns  | attempt | loan | commit | changed partition… |
+//	Settles  | index of a commit… |
+type Tie []byte
+
+// Role says which of its decoders to call.
+func (t Tie) Role() Role { return Role(t[0]) }
+
+// Append appends | home | epoch | id |.
+func (a Attempt) Append(b []byte) []byte {
+	return AppendNumbers(b, uint64(a.Home), uint64(a.Epoch), a.ID)
+}
+
+// Attempt undoes Attempt.Append.
+func (f *Fields) Attempt() Attempt {
+	return Attempt{Home: PartitionID(f.Number()), Epoch: Epoch(f.Number()), ID: f.Number()}
+}
+
+// Tie encodes the loan.
+func (l *Loan) Tie() Tie {
+	b := AppendNumbers(l.Attempt.Append(startTie(Lends)), l.Age)
+	for _, key := range l.Keys {
+		b = AppendElement(b, key)
+	}
+	return b
+}
+
+// Tie encodes the debt.
+func (d *Debt) Tie() Tie {
+	b := d.Attempt.Append(startTie(Commits))
+	for _, s := range d.Shares {
+		b = appendInParts(AppendNumbers(b, uint64(s.Lender), uint64(s.Epoch), uint64(s.Loan), uint64(len(s.Changes))), s.Changes)
+	}
+	return b
+}
+
+// Tie encodes the return.
+func (r *Return) Tie() Tie {
+	b := AppendNumbers(r.Attempt.Append(startTie(Returns)), uint64(r.Loan), uint64(r.Commit))
+	for _, p := range r.Changed {
+		b = AppendNumbers(b, uint64(p))
+	}
+	return b
+}
+
+// Settlement returns the tie that settles the debts of some commits, which must be in order.
+func Settlement(commits []Index) Tie {
+	b := startTie(Settles)
+	for _, i := range commits {
+		b = AppendNumbers(b, uint64(i))
+	}
+	return b
+}
+
+func startTie(role Role) []byte { return append(make([]byte, 0, 96), byte(role)) }
+
+// Loan decodes a tie that Lends, and shares its memory. Its record's index is i.
+func (t Tie) Loan(i Index) Loan { return (&Fields{Rest: t[1:]}).loan(i) }
+
+func (f *Fields) loan(i Index) Loan {
+	l := Loan{Attempt: f.Attempt(), Index: i, Age: f.Number()}
+	for len(f.Rest) > 0 {
+		l.Keys = append(l.Keys, f.Element())
+	}
+	return l
+}
+
+// Debt decodes the tie of record i, which Commits, and shares its memory.
+func (r Record) Debt(i Index) Debt {
+	d := (&Fields{Rest: r.Tie()[1:]}).debt()
+	d.Index, d.TimeMs, d.HomeChanged = i, r.TimeMs(), len(r.Body()) > 0
+	if r.HasOutcome() {
+		d.Request = r.Outcome().ID
+	}
+	return d
+}
+
+func (f *Fields) debt() Debt {
+	d := Debt{Attempt: f.Attempt()}
+	for len(f.Rest) > 0 {
+		d.Shares = append(d.Shares, Share{Lender: PartitionID(f.Number()), Epoch: Epoch(f.Number()), Loan: Index(f.Number()), Changes: f.Element()})
+	}
+	return d
+}
+
+// Return decodes a tie that Returns.
+func (t Tie) Return() Return { return (&Fields{Rest: t[1:]}).loanReturn() }
+
+func (f *Fields) loanReturn() Return {
+	r := Return{Attempt: f.Attempt(), Loan: Index(f.Number()), Commit: Index(f.Number())}
+	for len(f.Rest) > 0 {
+		r.Changed = append(r.Changed, PartitionID(f.Number()))
+	}
+	return r
+}
+
+// Settled decodes a tie that Settles.
+func (t Tie) Settled() []Index { return (&Fields{Rest: t[1:]}).settled() }
+
+func (f *Fields) settled() (commits []Index) {
+	for len(f.Rest) > 0 {
+		commits = append(commits, Index(f.Number()))
+	}
+	return commits
+}
+
+// Valid reports whether bytes from outside the process are a tie.
+func (t Tie) Valid() bool {
+	if len(t) == 0 {
+		return false
+	}
+	f := Fields{Rest: t[1:]}
+	switch t.Role() {
+	case Lends:
+		f.loan(0)
+	case Commits:
+		f.debt()
+	case Returns:
+		f.loanReturn()
+	case Settles:
+		f.settled()
+	default:
+		return false
+	}
+	return f.Err == nil
+}
+
+// Append follows a record's changes with the tie. MarkTie must follow Finish.
+func (t Tie) Append(b []byte) []byte {
+	return binary.LittleEndian.AppendUint32(appendInParts(b, t), uint32(len(t)))
+}
+
+// MarkTie says in a finished record's header that it has a tie.
+func (r Record) MarkTie() { r[4] |= hasTie }
+
+// HasTie reports whether the record has a tie.
+func (r Record) HasTie() bool { return r[4]&hasTie != 0 }
+
+// Tie returns the record's, which shares its memory.
+func (r Record) Tie() Tie {
+	end := r.tieEnd()
+	return Tie(r[r.tieStart(end) : end-4])
+}
+
+// tieEnd is where the record's mail or outcome begins, or else its length.
+func (r Record) tieEnd() int {
+	end := r.outcomeStart()
+	if r.HasMail() {
+		return r.mailStart(end)
+	}
+	return end
+}
+
+func (r Record) tieStart(end int) int { return end - 4 - int(binary.LittleEndian.Uint32(r[end-4:])) }
+
+// tieIsWhole assumes that the mail and the outcome are.
+func (r Record) tieIsWhole() bool {
+	return !r.HasTie() || r.Kind() == KindChanges && r.tieStart(r.tieEnd()) >= HeaderBytes && r.Tie().Valid()
+}
+
+// Ledger is a log's open loans and unsettled debts as of some record, oldest first. Snapshots hold it.
+type Ledger struct {
+	Loans []Loan `cbor:",omitempty"`
+	Debts []Debt `cbor:",omitempty"`
+}
+
+// Empty reports whether it has neither.
+func (l *Ledger) Empty() bool { return len(l.Loans)+len(l.Debts) == 0 }
+
+// Advance takes the ledger past record i. It keeps none of the record's memory.
+func (l *Ledger) Advance(i Index, r Record) {
+	if !r.HasTie() {
+		return
+	}
+	switch tie := r.Tie(); tie.Role() {
+	case Lends:
+		l.Loans = append(l.Loans, slices.Clone(tie).Loan(i))
+	case Commits:
+		l.Debts = append(l.Debts, r.Debt(i).Clone())
+	case Returns:
+		ended := tie.Return().Loan
+		l.Loans = slices.DeleteFunc(l.Loans, func(loan Loan) bool { return loan.Index == ended })
+	case Settles:
+		settled := tie.Settled()
+		l.Debts = slices.DeleteFunc(l.Debts, func(d Debt) bool {
+			_, found := slices.BinarySearch(settled, d.Index)
+			return found
+		})
+	}
+}
+
+// Clone gives a debt that has just been decoded memory of its own.
+func (d Debt) Clone() Debt {
+	for i := range d.Shares {
+		d.Shares[i].Changes = appendInParts(nil, d.Shares[i].Changes)
+	}
+	return d
+}
+
+// Fields reads uvarints and elements, one after another. After an error it gives zeros, and has nothing left.
+type Fields struct {
+	Rest []byte
+	Err  error
+}
+
+// AppendNumbers appends uvarints.
+func AppendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+// Number reads a uvarint.
+func (f *Fields) Number() (n uint64) {
+	if f.Err == nil {
+		n, f.Rest, f.Err = cutUvarint(f.Rest)
+	}
+	return n
+}
+
+// Element reads what AppendElement wrote, and shares its memory.
+func (f *Fields) Element() (e []byte) {
+	if f.Err == nil {
+		e, f.Rest, f.Err = CutElement(f.Rest)
+	}
+	return e
+}

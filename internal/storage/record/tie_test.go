@@ -1,0 +1,56 @@
+package record
+
+import (
+	"reflect"
+	"testing"
+)
+
+func tied(tie Tie, changes []byte) Record {
+	b := tie.Append(append(Start(nil), changes...))
+	b = Mail(nil).With(&Message{Channel: []byte("c"), Payload: []byte("p")}).Append(b, 3, 0)
+	r := Finish((&Outcome{Step: Ran, ID: 9, Number: 1, Floor: 1, Text: []byte("+OK\r\n")}).Append(b), KindChanges, 1, 77)
+	r.MarkTie()
+	r.MarkMail()
+	r.MarkOutcome()
+	return r
+}
+
+func TestALedgerFollowsTies(t *testing.T) {
+	attempt := Attempt{Home: 4, Epoch: 2, ID: 1 << 63}
+	changes := (&Change{Op: Delete, Key: []byte("k")}).Append(nil)
+	loan := Loan{Attempt: attempt, Index: 1, Age: 5, Keys: [][]byte{[]byte("a"), []byte("b")}}
+	debt := Debt{Attempt: attempt, Index: 2, TimeMs: 77, Request: 9, HomeChanged: true, Shares: []Share{{7, 1, 30, nil}, {1, 1, 31, changes}}}
+	back := Return{Attempt: attempt, Loan: 1, Commit: 2, Changed: []PartitionID{1, 4}}
+	if got := debt.Changed(); !reflect.DeepEqual(got, back.Changed) || !reflect.DeepEqual(back.Tie().Return(), back) {
+		t.Fatalf("changed %v, return %v", got, back.Tie().Return())
+	}
+	var l Ledger
+	for i, step := range []struct {
+		tie  Tie
+		want Ledger
+	}{
+		{loan.Tie(), Ledger{Loans: []Loan{loan}}},
+		{debt.Tie(), Ledger{Loans: []Loan{loan}, Debts: []Debt{debt}}},
+		{back.Tie(), Ledger{Loans: []Loan{}, Debts: []Debt{debt}}},
+		{Settlement([]Index{2}), Ledger{Loans: []Loan{}, Debts: []Debt{}}},
+	} {
+		r := tied(step.tie, changes)
+		if _, err := Run(r).Check(); err != nil || string(r.Body()) != string(changes) || r.Kind() != KindChanges {
+			t.Fatalf("record %d: %v, body %q", i+1, err, r.Body())
+		}
+		l.Advance(Index(i+1), r)
+		clear(r)
+		if !reflect.DeepEqual(l, step.want) {
+			t.Fatalf("after record %d: %+v", i+1, l)
+		}
+	}
+}
+
+func TestABrokenTieIsMalformed(t *testing.T) {
+	whole := (&Loan{Keys: [][]byte{[]byte("key")}}).Tie()
+	for _, tie := range []Tie{{}, {9}, {byte(Returns)}, whole[:len(whole)-1]} {
+		if _, err := Run(tied(tie, nil)).Check(); err == nil {
+			t.Errorf("%v passed", tie)
+		}
+	}
+}
