@@ -58,7 +58,7 @@ type System struct {
 // Rig is the machine, and how to use it.
 type Rig struct {
 	batons               []string
-	valkey               string
+	valkey, redis        string
 	serverCPUs, loadCPUs string
 	nodes                int
 	serveFlags           []string
@@ -88,6 +88,7 @@ func (b Benchmark) Command() *cobra.Command {
 	flags.StringArrayVar(&r.batons, "baton", []string{""}, "Baton program, none, or '' to build this one; repeat it to compare versions")
 	flags.StringArrayVar(&r.serveFlags, "serve", nil, "a flag for every Baton node, as in --serve=--history-budget=1GiB; may be repeated")
 	flags.StringVar(&r.valkey, "valkey", valkey, "Valkey program, or none")
+	flags.StringVar(&r.redis, "redis", "none", "Redis program to measure as Valkey is, or none")
 	flags.StringVar(&r.serverCPUs, "server-cpus", "0-5", "cores for all of a system's nodes, as for taskset")
 	flags.StringVar(&r.loadCPUs, "load-cpus", fmt.Sprintf("6-%d", max(6, min(runtime.NumCPU()-1, 19))), "cores for the load")
 	flags.StringVar(&r.Dir, "dir", "", "folder on the disk to measure (default: the temporary folder)")

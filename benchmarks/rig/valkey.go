@@ -20,24 +20,28 @@ type Mode struct {
 // The modes. None takes snapshots or rewrites its log.
 var (
 	// Durable syncs each write on three copies, as Baton does.
-	Durable = Mode{"Valkey, synced on 3 copies", []string{"--appendonly", "yes", "--appendfsync", "always", "--auto-aof-rewrite-percentage", "0"}, true}
+	Durable = Mode{"synced on 3 copies", []string{"--appendonly", "yes", "--appendfsync", "always", "--auto-aof-rewrite-percentage", "0"}, true}
 	// Volatile acknowledges a write from one node's memory.
-	Volatile = Mode{"Valkey, no durability", nil, false}
+	Volatile = Mode{"no durability", nil, false}
 	// Impatient is Volatile, and quick to fail over.
-	Impatient = Mode{"Valkey, no durability, 500 ms node timeout", []string{"--cluster-node-timeout", "500"}, false}
+	Impatient = Mode{"no durability, 500 ms node timeout", []string{"--cluster-node-timeout", "500"}, false}
 )
 
-// Valkeys returns Valkey Cluster in a mode, once for each number of shards.
-func (r *Rig) Valkeys(mode Mode, shards ...int) (systems []System) {
-	if r.valkey == "none" {
+// Valkeys returns Valkey Cluster and Redis Cluster in a mode, once for each number of shards.
+func (r *Rig) Valkeys(mode Mode, shards ...int) []System {
+	return append(r.clusters("Valkey", r.valkey, mode, shards), r.clusters("Redis", r.redis, mode, shards)...)
+}
+
+func (r *Rig) clusters(name, program string, mode Mode, shards []int) (systems []System) {
+	if program == "none" {
 		return nil
 	}
 	flags := slices.Concat([]string{"--maxclients", "15000", "--repl-diskless-sync-delay", "0", "--client-output-buffer-limit", "replica 0 0 0"}, mode.flags)
 	for _, n := range shards {
 		systems = append(systems, System{
-			Name: mode.name, Variant: fmt.Sprintf("%d shards", n), WaitAOF: mode.waitAOF,
+			Name: name + ", " + mode.name, Variant: fmt.Sprintf("%d shards", n), WaitAOF: mode.waitAOF,
 			start: func(ctx context.Context, dir string) (Cluster, error) {
-				c, err := valkey.StartCluster(ctx, n, copies, "", valkey.Options{Program: r.valkey, Dir: dir, CPUs: r.serverCPUs, Flags: flags})
+				c, err := valkey.StartCluster(ctx, n, copies, "", valkey.Options{Program: program, Dir: dir, CPUs: r.serverCPUs, Flags: flags})
 				return valkeyCluster{c}, err
 			},
 		})

@@ -167,13 +167,17 @@ func (e *entry) print(first *entry) {
 	if missed := len(slices.DeleteFunc(slices.Clone(e.runs), within)); missed > 0 {
 		shown += fmt.Sprintf(" (over the limit in %d)", missed)
 	}
+	spent := fmt.Sprintf("%.2f", median(func(r *bench.Report) float64 { all, _ := e.used[r].microseconds(r.OpsPerSecond); return all }))
+	if part := median(func(r *bench.Report) float64 { _, part := e.used[r].microseconds(r.OpsPerSecond); return part }); part > 0 {
+		spent += fmt.Sprintf(" (gateway %.2f)", part)
+	}
 	rig.Row(e.name, e.title(), shown, humanize.Comma(int64(slices.Min(e.speeds()))), humanize.Comma(int64(slices.Max(e.speeds()))),
 		fmt.Sprintf("%.2f", speed/rig.Median(first.speeds())),
 		millis(func(r *bench.Report) float64 { return r.Read.P99 }),
 		millis(func(r *bench.Report) float64 { return r.Write.P50 }),
 		millis(func(r *bench.Report) float64 { return r.Write.P99 }),
 		millis(func(r *bench.Report) float64 { return r.StreamLag.P99 }),
-		fmt.Sprintf("%.1f", median(func(r *bench.Report) float64 { return e.used[r].cores })),
+		fmt.Sprintf("%.1f", median(func(r *bench.Report) float64 { return e.used[r].cores })), spent,
 		fmt.Sprintf("%.0f", median(func(r *bench.Report) float64 { return e.used[r].diskBytes / float64(r.Ops) })),
 		fmt.Sprintf("%.0f × %d", median(func(r *bench.Report) float64 { return float64(r.Connections) }), e.best.asked.Pipeline))
 }

@@ -34,6 +34,7 @@ var (
 	backOff     = flags.Bool("back-off", false, "lower the given connections too, until a run is within the limit")
 	alone       = flags.StringArray("alone", nil, "cores for one Baton node, to measure in place of the clusters; repeat it to compare")
 	gateway     = flags.Int("gateway", 0, "also measure Baton through a gateway of so many workers, on cores of its own")
+	direct      = flags.Bool("direct", true, "with --gateway, also measure Baton without one")
 	gatewayCore = flags.Int("gateway-core", 20, "the first of the gateway's cores")
 	pem         = flags.String("tls", "", "also measure Baton over TLS, with the key and self-signed certificate for 127.0.0.1 in this PEM file")
 	quick       = flags.Bool("quick", false, "default to a short search, 3 shards and one run of 3 s")
@@ -86,7 +87,7 @@ func run(ctx context.Context, r *rig.Rig) error {
 		return err
 	}
 	fmt.Printf("%s Medians of %d runs of %v; times in ms.\n\n", r, *repeats, *duration)
-	rig.Header("Case", "System", "Ops/s", "Worst run", "Best run", "Ratio", "Read p99", "Write p50", "Write p99", "Lag p99", "Cores busy", "Disk bytes an op", "Connections × pipeline")
+	rig.Header("Case", "System", "Ops/s", "Worst run", "Best run", "Ratio", "Read p99", "Write p50", "Write p99", "Lag p99", "Cores busy", "Processor µs an op", "Disk bytes an op", "Connections × pipeline")
 	for _, group := range rig.Runs(cases, benchCase.data) {
 		table, err := compare(ctx, r, group, systems)
 		if err != nil {
@@ -114,7 +115,10 @@ func chooseSystems(r *rig.Rig) (systems []rig.System, _ error) {
 	if *volatile {
 		systems = append(systems, r.Valkeys(rig.Volatile, *shards...)...)
 	}
-	if systems = append(systems, r.Batons()...); *gateway > 0 {
+	if *direct || *gateway == 0 {
+		systems = append(systems, r.Batons()...)
+	}
+	if *gateway > 0 {
 		for _, s := range r.Batons() {
 			systems = append(systems, s.ThroughGateway(rig.Cores{First: *gatewayCore, Count: *gateway}))
 		}
