@@ -29,7 +29,7 @@ import (
 )
 
 // lanHost is the address of the test's own network that is not loopback.
-const lanHost, lanPassword = "10.77.0.1", "hush-default"
+const lanHost, lanPassword = "192.0.2.1", "hush-default"
 
 var lanLogins = []string{"BATON_PASSWORD=" + lanPassword, "BATON_SECRET=hush-cluster-secret"}
 

@@ -46,3 +46,9 @@ The disk was shared with other heavy tests, which set the peak and made the calm
 The target is twice the calm figure. Three upgrades of four met it, and one took 2.8 times. The calm figures differ by as much, so this machine cannot settle it.
 
 On 32 cores at 137,699 operations a second, at aed42cb7, two runs did not end in 160 s. The third gave 1,187 ms for the upgrade and 353 when calm, with no error. In all three the host kept the cores waiting for two thirds as long as they ran, or more, so this does not settle it either.
+
+Three runs on 32 quiet cores, at 60f148ad and 122,000 operations a second, did settle it. None had an error, and each met the target.
+
+| Going back | Upgrade | Calm, for as long | Finish |
+|---|---|---|---|
+| 51, 33, 21 | 42, 32, 31 | 26, 22, 25 | 35, 47, 34 |
