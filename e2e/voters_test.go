@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/baton/internal/cluster/admin"
@@ -30,14 +31,17 @@ func TestABareMajoritySurvivesRestartsWhileTheOthersAreDead(t *testing.T) {
 				o.must(n.Restart(o.ctx))
 				serves("after a crash of " + n.Name)
 			}
+			o.must(survivors[0].Wipe())
+			o.must(survivors[0].Restart(o.ctx))
+			serves("after a lost disk")
+			// After a crash of all, nobody can tell that their disks are not old.
 			testcluster.KillAtOnce(survivors...)
 			for _, n := range survivors {
 				o.must(n.Restart(o.ctx))
 			}
-			serves("after a crash of all")
-			o.must(survivors[0].Wipe())
-			o.must(survivors[0].Restart(o.ctx))
-			serves("after a lost disk")
+			o.must(c.Client().At(survivors[0].Addr).Watch(o.ctx, func(s *admin.Status, _ error) bool {
+				return s != nil && slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return strings.Contains(n.Problem, "1 more of the voters") })
+			}))
 			for _, n := range c.Except(survivors...) {
 				o.must(n.Restart(o.ctx))
 			}

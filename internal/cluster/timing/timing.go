@@ -62,6 +62,7 @@ type Config struct {
 	Wave         time.Duration    // between commands that start fills
 	Review       time.Duration    // between decisions, when there is no news
 	RebuildAfter time.Duration    // that a node may be down before its copies are placed elsewhere
+	SilentVoter  time.Duration    // that a voter may be down and silent before it is taken for dead
 
 	// The steady clock.
 	ClockStep time.Duration // wall clocks that are further off than this were set, and have not drifted
@@ -86,7 +87,7 @@ func New(failureTimeout, rebuildAfter time.Duration) *Config {
 		Redial: max(1500*ms, silence), IdleConnection: max(5*s, silence), Resend: s, Call: 3 * s,
 		Election: 300 * ms, Stagger: 30 * ms, Candidacy: 750 * ms, Canvass: 50 * ms, LeaderReport: 200 * ms, ElectionStall: 2 * s,
 		Report: s, Unreported: max(3*s, silence), Return: 2 * s, Probation: 10 * s, Shun: [...]time.Duration{0, 2 * s, 8 * s, 30 * s},
-		Wave: 100 * ms, Review: 250 * ms, RebuildAfter: rebuildAfter,
+		Wave: 100 * ms, Review: 250 * ms, RebuildAfter: rebuildAfter, SilentVoter: 60 * s,
 		ClockStep: s, ClockSave: 250 * ms, ClockWait: s, Look: 250 * ms, Stuck: 2 * s,
 	}
 }

@@ -147,8 +147,7 @@ func New(cfg Config) (*Agent, error) {
 	a.maps = mapFeed{self: a.self.Node, newest: a.told, observe: cfg.Observe, wake: a.task}
 	group, m, err := consensus.Open(consensus.Config{
 		Host: a.host, Loop: cfg.Loop, Self: a.self, Timing: cfg.Timing, Since: cfg.Since, Wake: a.task, Fail: cfg.Node.Fail, Log: cfg.Log,
-		View: a.view, Applied: a.maps.set, Flush: a.flushAll, Scrubber: cfg.Scrubber,
-		Send: func(to partmap.NodeID, m *consensus.Message) { a.send(to, &message{Consensus: m}) },
+		View: a.view, Applied: a.maps.set, Send: a.sendConsensus, Flush: a.flushAll, Scrubber: cfg.Scrubber,
 	})
 	if m != nil {
 		a.maps.set(m, nil)

@@ -44,6 +44,7 @@ type contact struct {
 	heartbeats
 	subscription
 	lapses
+	carrier
 }
 
 func (a *Agent) contact(id partmap.NodeID) *contact {
@@ -199,8 +200,9 @@ func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Ins
 		if p != nil {
 			p.spokeRaftAt = now
 		}
-		a.group.HeedClaims(a.Endpoint.Book.Edition(), now)
-		return a.group.Step(from.Node, m.Consensus, now)
+		return a.step(from.Node, m.Consensus, now)
+	case m.Detour != nil:
+		return a.heardDetour(from, m.Detour, now)
 	case m.Report != nil:
 		a.heardReport(p, from, m.Report, now)
 	case m.Relayed != nil:

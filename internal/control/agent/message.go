@@ -35,6 +35,7 @@ type message struct {
 	Stamped   format.Level           `cbor:"16,keyasint,omitempty"` // with any other: see Agent.stamped
 	LastRun   *lastRun               `cbor:"17,keyasint,omitempty"` // with a Beat
 	Bookings  *partition.BookingNews `cbor:"24,keyasint,omitempty"` // likewise
+	Detour    *detour                `cbor:"18,keyasint,omitempty"`
 }
 
 func (m *message) encode() []byte {

@@ -28,7 +28,7 @@ import (
 // The voters may have changed too. A change is committed by the voters before it. So the node needs enough reports from
 // the voters of the last map in its own log, and from each later set of voters that a report shows. It may skip to a
 // later set only by putting that map in its log: see adoptView. And the voters from before a change may still act for a
-// while after it: see voters.go.
+// while after it: see voters.go. A voter that lost its vote while it was dead may have to report too: see excused.go.
 //
 // A voter that is known to have lost its disk covers nothing, so its report counts only once it has had its own. If
 // there are so many of those that all the voters together are too few, they vote anyway, in a new line: see lines.go.
@@ -72,6 +72,8 @@ type Standing struct {
 	Electing bool `cbor:",omitempty"`
 	// Emptied says that it has lost its disk, and has not had its reports since. Doubted says that it votes all the same.
 	Emptied, Doubted bool `cbor:",omitempty"`
+	// Sound says that it has not restarted, or has since learnt that its log is whole. It is set from level 4.
+	Sound bool `cbor:",omitempty"`
 	// Applied and Logged are the voters in its map, and after the rest of its log.
 	Applied, Logged voters
 }
@@ -283,10 +285,13 @@ func (g *Group) tally() (silent []partmap.NodeID, lacking int) {
 		}
 	}
 	later = slices.DeleteFunc(later, func(v voters) bool { return v.Index <= own.Applied.Index })
-	for _, v := range append(later, own.Applied, voters{IDs: newest.former()}) {
-		others := without(v.IDs, g.Self.Node)
-		needed := min(len(v.IDs)-len(v.IDs)/2, len(others))
-		for _, id := range others {
+	sets := append(later, own.Applied, voters{IDs: newest.former()})
+	if last := slices.MaxFunc(sets, func(a, b voters) int { return cmp.Compare(a.Index, b.Index) }); g.needsElectorate(last) {
+		sets = append(sets, last.electorate())
+	}
+	for _, v := range sets {
+		needed := g.reportsNeeded(v)
+		for _, id := range without(v.IDs, g.Self.Node) {
 			// One that is just being added may not know it, and would then never ask for reports of its own.
 			if s := g.reports[id]; s != nil && (!s.Emptied || id == v.Added) {
 				needed--
@@ -297,6 +302,10 @@ func (g *Group) tally() (silent []partmap.NodeID, lacking int) {
 		lacking = max(lacking, needed)
 	}
 	return silent, lacking
+}
+
+func (g *Group) reportsNeeded(v voters) int {
+	return min(len(v.IDs)-len(v.IDs)/2, len(without(v.IDs, g.Self.Node)))
 }
 
 func (g *Group) highestTerm() (term uint64, vouched bool) {
@@ -360,7 +369,7 @@ func (g *Group) answerCanvasses(now host.Instant) (changed bool) {
 func (g *Group) standing(c *Canvass, from partmap.NodeID) *Standing {
 	s := &Standing{Nonce: c.Nonce, Term: g.hard.Term, Last: g.last(), Applied: votersOf(g.current), Emptied: g.emptied, Doubted: g.doubted}
 	if s.Electing = !g.abstaining && g.Leader() == 0; g.current != nil {
-		s.Logged = votersOf(g.logged())
+		s.Logged, s.Sound = votersOf(g.logged()), g.sound()
 	}
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		match := g.raft.Status().Progress[uint64(from)].Match

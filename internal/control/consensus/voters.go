@@ -31,13 +31,15 @@ type voters struct {
 	IDs   []partmap.NodeID
 	// Added is the one that this very map added, if any.
 	Added partmap.NodeID `cbor:",omitempty"`
+	// Excused is not among the IDs: see excused.go.
+	Excused partmap.NodeID `cbor:",omitempty"`
 }
 
 func votersOf(m *partmap.Map) voters {
 	if m == nil {
 		return voters{}
 	}
-	return voters{m.Index, m.Voters(), m.NewVoter}
+	return voters{m.Index, m.Voters(), m.NewVoter, m.Excused}
 }
 
 func (g *Group) votesIn(m *partmap.Map) bool {

@@ -52,7 +52,7 @@ func (d *draft) chooseVoters() {
 // report (consensus/rejoin.go). With one voter fewer the majority is the same, and the others' reports are enough.
 //
 // A dead voter must collect reports before it votes again, so nothing is lost with its vote. One that is only silent
-// keeps it, since it could complete a majority as soon as it was back.
+// could complete a majority as soon as it was back, so it keeps it until a restart of another is the likelier event.
 func (d *draft) dropDeadVoter() {
 	voters := d.m.Voters()
 	down := slices.DeleteFunc(slices.Clone(voters), func(id partmap.NodeID) bool { return !d.m.Node(id).Down })
@@ -61,7 +61,12 @@ func (d *draft) dropDeadVoter() {
 	if 2*len(down)+1 != len(voters) || slices.ContainsFunc(voters, failing) || d.m.Level() < format.Level4 {
 		return
 	}
-	if i := slices.IndexFunc(down, d.Refuses); i >= 0 {
+	longSilent := func(id partmap.NodeID) bool { return d.now.Sub(d.state(id).downAt) >= d.Timing.SilentVoter }
+	i := slices.IndexFunc(down, d.Refuses)
+	if i < 0 {
+		i = slices.IndexFunc(down, longSilent)
+	}
+	if i >= 0 {
 		d.Log.Info("node is dead, so it has no vote until it is back", "peer", d.m.Name(down[i]))
 		d.takeVote(*d.m.Node(down[i]))
 	}

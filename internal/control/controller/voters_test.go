@@ -38,3 +38,14 @@ func TestOnlyADeadVoterLosesItsVoteAndOnlyAtABareMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentVoterLosesItsVoteAfterAMinute(t *testing.T) {
+	o := newBoard(c, d, e)
+	o.m.BeginAt(format.Level4)
+	o.kill(a, b)
+	for _, want := range []int{5, 4} {
+		if o.run(50 * time.Second); len(o.m.Voters()) != want {
+			t.Fatalf("the voters are %v, and should be %d", o.m.Voters(), want)
+		}
+	}
+}

@@ -23,6 +23,10 @@ var _ = area([]bug{
 		edits: []edit{{"control/consensus/voters.go", "return without(v.IDs, v.Added)", "return v.IDs"}},
 	},
 	{
+		name: "restarted-voters-spare-each-other-a-report", test: "testing/simulation.TestOldDisksOfTwoVotersWhoseThirdIsExcused", odds: unseen,
+		edits: []edit{{"control/consensus/excused.go", "s != nil && s.Sound", "s != nil"}},
+	},
+	{
 		name: "restarted-voter-votes-twice", family: "votes", test: "control/consensus.TestRestartedVoterDoesNotVoteTwiceInATerm",
 		odds:  unseen,
 		edits: []edit{{"control/consensus/rejoin.go", "g.spent = max(g.moveTo, term), term", "g.spent = g.moveTo, 0"}},

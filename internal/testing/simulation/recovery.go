@@ -31,7 +31,6 @@ type rescue struct {
 	forced    map[int]forcing // by partition
 	holdings  map[holding]heldLog
 	preferred []string // the nodes whose copies the operator keeps, if there are rivals
-	imagedAt  uint64   // the latest map when the first images of the disks were kept
 	forgotten uint64   // a line that the later ones need not outnumber, since they know nothing of it
 }
 
@@ -101,9 +100,8 @@ func (c *cluster) keepImages() error {
 	for _, s := range c.inService() {
 		s.images = nil
 	}
-	c.imagedAt = c.latest.Index
 	for range 2 {
-		for _, s := range slices.DeleteFunc(c.inService(), c.mayExcuse) {
+		for _, s := range c.inService() {
 			s.images = append(s.images, s.Disk().Clone())
 		}
 		if err := c.endure(c.upTo(2 * time.Second)); err != nil {
@@ -111,17 +109,6 @@ func (c *cluster) keepImages() error {
 		}
 	}
 	return nil
-}
-
-// mayExcuse reports that a server's log may end in a map with an excused voter. By such a map a bare majority lacks no
-// report, so several old disks pass for a power cut. That is beyond the promises, and no disaster that can be noticed.
-func (c *cluster) mayExcuse(s *server) bool {
-	for index, m := range c.maps {
-		if index > c.imagedAt && m.Excused != 0 && (c.latest.Excused != 0 || !s.caughtUp() || s.view().Index != c.latest.Index) {
-			return true
-		}
-	}
-	return false
 }
 
 func (c *cluster) strikeDisaster() error {
@@ -151,8 +138,6 @@ func (c *cluster) strikeVoters() {
 	victims := present[c.rand.IntN(2):]
 	if !old {
 		victims = present[1+c.rand.IntN(len(present)-1):] // one keeps its folder
-	} else if c.latest.Excused == 0 && c.mayExcuse(present[0]) { // it is as far behind as an old disk
-		victims = present
 	}
 	c.beginRescue()
 	for i, s := range away {

@@ -23,6 +23,7 @@ type bounds struct {
 	badDisks               int  // at a time
 	clone                  bool // voter 0 may be cloned, once
 	changes                bool // one of three voters may lose its vote, and get it back
+	pairs                  bool // two of three may restart on old disks together, while the third is current
 	without                part
 }
 
@@ -43,6 +44,7 @@ const (
 
 	laterVoters     part = "later-voters"     // it also needs the reports of each later set of voters that one shows
 	committedChange part = "committed-change" // it does without a leaving voter's report only once the change is committed
+	soundReporter   part = "sound-reporter"   // and only if the other voter knows its log to be whole
 )
 
 // log holds the term of each entry, and then zeros.
@@ -104,7 +106,7 @@ type process struct {
 
 // canvass sums up the reports of one round.
 type canvass struct {
-	from                  set
+	from, sound           set
 	moveTo, term, vouched uint8 // vouched is the term of the leader that did
 	best                  position
 	shown                 [mostEntries]set // by index, the pairs of voters that reports have shown, each by the voter that it lacks
@@ -122,6 +124,8 @@ type state struct {
 	committed   log
 	committedIn [mostEntries]uint8
 }
+
+func (p *process) mayHaveForgotten() bool { return p.abstains || p.log.last().behind(p.floor) }
 
 // enter moves a process to a term, if that is later than its own.
 func (p *process) enter(term uint8) {

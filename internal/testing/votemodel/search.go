@@ -40,7 +40,7 @@ func (b *bounds) fingerprint(s *state) uint64 {
 	for i := range order {
 		p := s.processes[i]
 		p.votes, p.canvass.from, p.match = set(p.votes.size()), set(p.canvass.from.size()), [mostVoters]uint8{}
-		p.canvass.shown, p.backers = [mostEntries]set{}, set(p.backers.size())
+		p.canvass.shown, p.canvass.sound, p.backers = [mostEntries]set{}, set(p.canvass.sound.size()), set(p.backers.size())
 		keys[i] = hash(&p)
 	}
 	alike := order
@@ -67,6 +67,7 @@ func (p process) renumbered(order []int) process {
 		p.match[to] = match[from]
 	}
 	p.votes, p.canvass.from = p.votes.renumbered(order), p.canvass.from.renumbered(order)
+	p.canvass.sound = p.canvass.sound.renumbered(order)
 	p.backers = p.backers.renumbered(order) | p.backers&(1<<len(order)) // the clone keeps its number
 	for i, shown := range p.canvass.shown {
 		p.canvass.shown[i] = shown.renumbered(order)
@@ -131,6 +132,7 @@ func main() {
 	pflag.IntVar(&b.badDisks, "bad-disks", 1, "old or empty disks at a time")
 	pflag.BoolVar(&b.clone, "clone", false, "let a copy of one voter's folder start while the original runs")
 	pflag.BoolVar(&b.changes, "changes", false, "let one of three voters lose its vote, and get it back")
+	pflag.BoolVar(&b.pairs, "pairs", false, "let two of three voters restart on old disks together, while the third is current")
 	pflag.StringVar((*string)(&b.without), "without", "", "a part of the rule to leave out: see model.go")
 	permits := pflag.Bool("permits", false, "search the model of permits instead, by voters, restarts and bad disks")
 	pflag.Parse()

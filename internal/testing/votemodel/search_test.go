@@ -11,6 +11,7 @@ var (
 	five        = bounds{voters: 5, terms: 2, restarts: 1, badDisks: 1}
 	threeCloned = bounds{voters: 3, terms: 2, entries: 1, restarts: 1, badDisks: 1, clone: true}
 	changing    = bounds{voters: 3, terms: 3, entries: 1, restarts: 1, badDisks: 1, changes: true}
+	andBack     = bounds{voters: 3, terms: 2, entries: 2, restarts: 1, badDisks: 1, changes: true, pairs: true}
 	fiveCloned  = bounds{voters: 5, terms: 2, badDisks: 1, clone: true}
 )
 
@@ -25,8 +26,6 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 
 func TestTwoOfThreeVotersMayDoWithoutTheThird(t *testing.T) {
 	t.Parallel()
-	andBack := changing
-	andBack.terms, andBack.entries = 2, 2
 	for _, b := range []bounds{changing, andBack} {
 		if o := search(b); o.broken != "" || !o.paired {
 			t.Errorf("%+v: one report was enough for one of two voters: %t\n%s", b, o.paired, o)
@@ -37,7 +36,7 @@ func TestTwoOfThreeVotersMayDoWithoutTheThird(t *testing.T) {
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 	for without, b := range map[part]bounds{
 		lastReport: three, floor: three, spentVote: three, nextTerm: three, vouchCheck: three, secondRound: five,
-		fence: threeCloned, saveClaim: threeCloned, gossip: fiveCloned, committedChange: changing,
+		fence: threeCloned, saveClaim: threeCloned, gossip: fiveCloned, committedChange: changing, soundReporter: andBack,
 	} {
 		t.Run(string(without), func(t *testing.T) {
 			t.Parallel()

@@ -29,6 +29,7 @@ const (
 	concludes
 	changesVote
 	applies
+	restartPair
 )
 
 func (s step) String() string {
@@ -40,6 +41,7 @@ func (s step) String() string {
 		isCloned: "%d starts as a clone of 0, from term %d", asks: "%d gets a report from %d",
 		asksAgain: "%[1]d asks the reporters to move to the next term", concludes: "%[1]d has enough reports",
 		changesVote: "%d appends a change of whether %d votes", applies: "%d applies entry %d",
+		restartPair: "%d and %d restart on old disks",
 	}[s.kind]
 	return fmt.Sprintf(format, s.who, s.argument)
 }
@@ -257,6 +259,27 @@ func (e *expansion) crash(i int) {
 	if bad < e.badDisks {
 		e.oldDisks(p, func(d disk) { restart(restartsOld, i, d, true, i == e.voters) })
 	}
+	if e.pairs {
+		e.crashOthers(i)
+	}
+}
+
+// crashOthers restarts the other two of three voters on old disks, if this one has all that they forget.
+func (e *expansion) crashOthers(spared int) {
+	i, j := (spared+1)%3, (spared+2)%3
+	s, p, q := &e.from.processes[spared], &e.from.processes[i], &e.from.processes[j]
+	if s.bad || s.term < max(p.term, q.term) || !s.log.extends(p.log) || !s.log.extends(q.log) {
+		return
+	}
+	e.oldDisks(p, func(first disk) {
+		e.oldDisks(q, func(second disk) {
+			e.begin(spared).backers = 0
+			e.next.processes[i] = process{disk: first, bad: true, abstains: true}
+			e.next.processes[j] = process{disk: second, bad: true, abstains: true}
+			e.next.restarts++
+			e.end(restartPair, i, j, "")
+		})
+	})
 }
 
 // oldDisks yields every disk that a process can have had, with its vote forgotten, and some that it has not had.
@@ -274,7 +297,7 @@ func (e *expansion) oldDisks(p *process, yield func(disk)) {
 // rejoin is the rule. A voter whose log is behind its floor may take that afresh, as when elections stall.
 func (e *expansion) rejoin(i int) {
 	p := &e.from.processes[i]
-	if !p.abstains && !p.log.last().behind(p.floor) {
+	if !p.mayHaveForgotten() {
 		return
 	}
 	for j := range e.processes() {
@@ -316,6 +339,9 @@ func (e *expansion) report(i, j int) {
 	}
 	c.from, c.term = c.from.with(e.id(j)), max(c.term, reporter.term)
 	e.show(c, reporter)
+	if e.changes && !reporter.mayHaveForgotten() {
+		c.sound = c.sound.with(e.id(j))
+	}
 	if c.best.behind(reporter.log.last()) {
 		c.best = reporter.log.last()
 	}

@@ -122,5 +122,12 @@ func (e *expansion) hasReports(i int) bool {
 			return false
 		}
 	}
-	return enough(e.votersOf(p))
+	last := e.votersOf(p)
+	for _, later := range c.shown[p.applied:] {
+		if later != 0 {
+			last = cmp.Or(e.everyone()&^later, e.everyone())
+		}
+	}
+	spared := c.sound&last != 0 || e.without == soundReporter
+	return enough(e.votersOf(p)) && (last == e.everyone() || spared || enough(e.everyone()))
 }
