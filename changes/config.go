@@ -65,6 +65,8 @@ type Config struct {
 	// Generation, if set, is from an earlier Consumer whose work this one goes on with. If the name has been forgotten
 	// since, Follow returns a ForgottenError and does not create it again.
 	Generation Generation
+	// Seat, if set, is from an earlier Consumer's HandOver, and gives this one that one's share. Use each only once.
+	Seat Seat
 	// InMemory is for a named consumer whose state lives and dies with each process. Every partition that a process
 	// gains begins with a snapshot, whatever From and the committed position say, so commits only show the lag.
 	// Each partition goes to two processes: its owner, and a standby that can take over with no snapshot.
@@ -101,6 +103,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("the stall limit is negative: %v", c.StallLimit)
 	case c.InMemory && c.Name == "":
 		return errors.New("InMemory is for a named consumer; without a name, set From to Snapshot")
+	case c.Seat != "" && c.Name == "":
+		return errors.New("a seat is for a named consumer")
 	case c.Name != "" && len(c.Partitions) > 0:
 		return errors.New("a named consumer shares all the partitions, so it cannot choose some")
 	case c.InMemory && len(c.Positions) > 0:

@@ -276,10 +276,21 @@ func (c *Consumer) PartitionCount() int { return c.r.routes.Partitions() }
 
 // Close stops following, and hands a named consumer's partitions to its other processes. It commits
 // only what has been acknowledged.
-func (c *Consumer) Close() {
+func (c *Consumer) Close() { c.close(0) }
+
+// HandOver is Close for a named consumer that is being replaced. Its partitions wait up to 5 s for a successor
+// with this Config.Seat. So none of the name's other processes gains or loses one, which would repeat changes.
+func (c *Consumer) HandOver() Seat {
+	if c.close(seatLife); c.group == nil {
+		return ""
+	}
+	return c.group.seat
+}
+
+func (c *Consumer) close(seatKept time.Duration) {
 	c.r.locked(func() {
 		if c.group != nil {
-			c.group.leave()
+			c.group.leave(seatKept)
 		}
 		c.r.fail(ErrClosed)
 		c.queue = nil

@@ -17,6 +17,7 @@ const (
 	memberLife       = 3 * time.Second // outlasts a heartbeat stuck behind parked commands
 	downPatience     = 2 * time.Second // for every partition to answer a name that joins
 	leaveTimeout     = 500 * time.Millisecond
+	seatLife         = 5 * time.Second // for a successor to take a seat
 )
 
 // heartbeatEvery is how soon one of so many processes hears that another has gone. A few ask at every tick.
@@ -26,6 +27,9 @@ func heartbeatEvery(members int) time.Duration {
 	}
 	return min(time.Duration(members)*5*time.Millisecond, slowestHeartbeat)
 }
+
+// A Seat is a process's place among those of its name. It decides which partitions are that process's.
+type Seat string
 
 // A group is this process's membership of a named consumer.
 //
@@ -47,7 +51,8 @@ func heartbeatEvery(members int) time.Duration {
 // a partition only once it has built it, so that the old owner answers for it until then.
 type group struct {
 	c         *Consumer
-	self      string
+	seat      Seat
+	self      string   // on the list
 	heartbeat *request // nil when none is in flight
 	beatAt    time.Time
 	left      bool
@@ -86,8 +91,8 @@ func (g *group) hasShare() bool {
 	return true
 }
 
-func (r *router) announce(member string, life time.Duration, answered func(any, error) error) *request {
-	p, args := r.membersAt, []string{"CHANGES.MEMBERS", r.cfg.Name, member, milliseconds(life), "CONNECTED"}
+func (r *router) announce(member string, life time.Duration, answered func(any, error) error, options ...string) *request {
+	p, args := r.membersAt, append([]string{"CHANGES.MEMBERS", r.cfg.Name, member, milliseconds(life)}, options...)
 	if p != 0 {
 		args = append(args, "PARTITION", strconv.Itoa(p))
 	}
@@ -128,12 +133,12 @@ func (g *group) tend() {
 	if now.Before(g.asideUntil) {
 		life, stalled = 0, true
 	}
-	g.heartbeat, g.beatAt, g.wasStalled = g.c.r.announce(g.self, life, g.listed), now, stalled
+	g.heartbeat, g.beatAt, g.wasStalled = g.c.r.announce(g.self, life, g.listed, "CONNECTED"), now, stalled
 	g.c.r.submit(g.heartbeat)
 }
 
-// leave commits what has been acknowledged, and spares the others the wait for this process's life to run out.
-func (g *group) leave() {
+// leave commits what has been acknowledged, and tells the others for how long to keep its share free.
+func (g *group) leave(kept time.Duration) {
 	if g.left {
 		return
 	}
@@ -148,7 +153,7 @@ func (g *group) leave() {
 		_ = g.c.r.callAll(ctx, requests...)
 	}
 	within(g.c.lastCommits()...)
-	within(g.c.r.announce(g.self, 0, func(any, error) error { return nil }))
+	within(g.c.r.announce(g.self, kept, func(any, error) error { return nil }))
 }
 
 func (g *group) listed(reply any, refused error) error {

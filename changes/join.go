@@ -32,7 +32,8 @@ func (c *Consumer) join(ctx context.Context) error {
 			c.r.submit(c.bind(p, nil))
 		}
 	}
-	c.group = &group{c: c, self: rand.Text() + cfg.databases().suffix(), starved: map[int]bool{}}
+	seat := cmp.Or(cfg.Seat, Seat(rand.Text()))
+	c.group = &group{c: c, seat: seat, self: string(seat) + cfg.databases().suffix(), starved: map[int]bool{}}
 	c.group.tend()
 	c.r.every(tick, c.group.tend)
 	return nil

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -317,6 +318,60 @@ func TestAConsumerGetsEachChangeOnceThroughHandovers(t *testing.T) {
 			t.Fatalf("got %s, want only %s", keys, key)
 		}
 		awaitEnd()
+	}
+}
+
+func TestClientsThatShareANameKeepTheirSharesThroughHandovers(t *testing.T) {
+	c, g := replaceable(t)
+	ctx, direct := t.Context(), appOf(t, c)
+	apps, cursors := make([]*redis.Client, 3), make([]any, 3)
+	for i := range apps {
+		apps[i], cursors[i] = steadfast(t, redis.Options{Addr: g.Addr}), "0"
+	}
+	// round writes to every partition, and returns who got each key. Each client is left with a batch to acknowledge.
+	round := func(value string) (readers map[string]int, repeats int) {
+		const keys = 64
+		readers = map[string]int{}
+		for k := range keys {
+			noError(t, direct.Set(ctx, fmt.Sprint("key", k), value, 0).Err())
+		}
+		soon(t, "every change", func() bool {
+			for i, app := range apps {
+				reply := succeeds(app.Do(ctx, "CHANGES.CONSUME", "audit", cursors[i], "BLOCK", 20).Slice())(t)
+				cursors[i] = reply[0]
+				for _, text := range reply[1].([]any) {
+					var line struct{ Key, Value string }
+					noError(t, json.Unmarshal([]byte(text.(string)), &line))
+					if _, seen := readers[line.Key]; seen || line.Key != "" && line.Value != value {
+						repeats++
+					} else if line.Key != "" {
+						readers[line.Key] = i
+					}
+				}
+			}
+			return len(readers) == keys
+		})
+		return readers, repeats
+	}
+	var shares map[string]int
+	for i, steadyUntil := 0, time.Now().Add(time.Minute); time.Now().Before(steadyUntil); i++ { // until all have heard of each other
+		if readers, repeats := round(fmt.Sprint("early", i)); repeats > 0 || !maps.Equal(readers, shares) {
+			shares, steadyUntil = readers, time.Now().Add(time.Second)
+		}
+	}
+	for i := range 4 {
+		var ends []func()
+		for range 1 + i%2 { // so some clients make no call on a gateway in the middle
+			retired := timesLogged(t, g, serve.GatewayRetired)
+			ends = append(ends, replace(t, g))
+			soon(t, "the old gateway to retire", func() bool { return timesLogged(t, g, serve.GatewayRetired) > retired })
+		}
+		if readers, repeats := round(fmt.Sprint("late", i)); repeats > 0 || !maps.Equal(readers, shares) {
+			t.Fatalf("after handover %d, %d changes came again, and the keys went to %v, not %v", i, repeats, readers, shares)
+		}
+		for _, awaitEnd := range ends {
+			awaitEnd()
+		}
 	}
 }
 

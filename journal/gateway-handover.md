@@ -31,6 +31,7 @@ The size of each read would tell most of them apart, but not a client that write
 | Watches? | The transaction ends first | Moving them. They belong to a link, so `EXEC` would return null for no reason. |
 | Subscribers? | Their places in the logs; the successor's feeds go back | Subscribing in both for a while, which needs the same places to drop repeats |
 | Consumers? | The successor passes an unknown cursor back, and the old member acknowledges that batch and leaves | Closing the members, which repeats each one's last batch. Moving a member with its connection, which fails with pools. |
+| Consumers that share a name? | The successor's member takes the old one's seat, which stays on the list for 5 s | A new id, as at first. Shares follow from ids, so partitions changed hands while other clients held batches: 66 changes came again at one handover. An id that is derived from the cursor, which two live gateways could both use. |
 | TLS? | Stays until closing costs nothing | Relaying it through the old process, which would then never end. Go cannot export a session's keys and counters. |
 | A connection that stays through two handovers? | The gateway in the middle passes on its socket to the first before it ends | Just ending, as it did at first: the connection was closed after its transaction. Staying as a relay, which keeps a process for each handover while one forgotten `WATCH` lasts. |
 | The rights of those that stay? | The old gateway reloads its users, once the others have moved | Not reloading, as at first: a removed user went on until a SIGHUP. Reloading at once, which closes connections that could move with fewer rights. |

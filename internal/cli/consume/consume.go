@@ -47,7 +47,7 @@ const (
 // A Service holds a gateway's members.
 type Service struct {
 	// Predecessor, if set before the first call, is Release in the gateway that this one has taken over from.
-	Predecessor func(user, member string, batch uint64)
+	Predecessor func(user, member string, batch uint64) changes.Seat
 	// HasSuccessor says that connections which close are going to another gateway.
 	HasSuccessor atomic.Bool
 
@@ -71,19 +71,29 @@ func (s *Service) Close() {
 	s.leaving.Wait()
 }
 
-// Release has a member acknowledge a batch, commit and leave, since its client is about to join elsewhere.
-func (s *Service) Release(user, id string, batch uint64) {
+// Release has a member acknowledge a batch, commit and leave, since its client is about to join again.
+// It answers with the seat for that, or "" if neither this gateway nor an earlier one has the member.
+func (s *Service) Release(user, id string, batch uint64, answer func(changes.Seat)) {
 	s.mu.Lock()
 	m := s.members[id]
 	if m == nil || m.user != user {
 		s.mu.Unlock()
+		answer(s.inherit(user, id, batch))
 		return
 	}
 	delete(s.members, id)
 	s.leaving.Add(1)
 	s.mu.Unlock()
 	defer s.leaving.Done()
-	m.leaveAfter(batch)
+	answer(m.handOver(batch))
+}
+
+// inherit returns the seat of an earlier gateway's member, or "".
+func (s *Service) inherit(user, id string, batch uint64) changes.Seat {
+	if s.Predecessor == nil || id == "" || len(id) > maxIDBytes {
+		return ""
+	}
+	return s.Predecessor(user, id, batch)
 }
 
 // Vacant reports that there is no member.
@@ -160,9 +170,7 @@ func (c *connection) Consume(call gateway.ConsumeCall, out *resp.Writer) {
 	c.dismiss(func(m *member) bool { return m.id == r.member && m.user == call.User && m.access != c.accessOf(call) })
 	m, number := c.find(r, call)
 	if m == nil {
-		if c.Predecessor != nil && r.member != "" && len(r.member) <= maxIDBytes {
-			c.Predecessor(call.User, r.member, r.number)
-		}
+		r.config.Seat = c.inherit(call.User, r.member, r.number)
 		if m, err = c.join(r, call); err != nil {
 			out.Error(refusal("UNAVAILABLE", err))
 			return

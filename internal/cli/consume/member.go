@@ -79,14 +79,14 @@ func (m *member) next(ctx context.Context, number uint64, r *request) (batch, er
 	return m.last, nil
 }
 
-// leaveAfter acknowledges the batch with this number, if that is the last, and leaves.
-func (m *member) leaveAfter(number uint64) {
+// handOver acknowledges the batch with this number, if that is the last, and leaves its seat to its successor.
+func (m *member) handOver(number uint64) changes.Seat {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if number == m.last.number {
 		m.consumer.Acknowledge(m.last.events...)
 	}
-	m.consumer.Close()
+	return m.consumer.HandOver()
 }
 
 // fill moves polled events to the batch until it has so many lines.

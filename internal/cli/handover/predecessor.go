@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/baton/changes"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/system"
 )
@@ -23,14 +24,19 @@ type Predecessor struct {
 	scripts  [][]byte
 	briefing *gateway.Briefing
 
-	releases sync.Map // of channels to close, by member
-	ended    chan struct{}
+	releases sync.Map // of channels for the answers, by member
 
 	mu sync.Mutex
-	// followed has the sockets to it and to earlier gateways. Each one's mutex is free only between two messages.
-	followed  map[*wire]*sync.Mutex
+	// followed has the sockets to it and to earlier gateways.
+	followed  map[*wire]*reader
 	following sync.WaitGroup
 	closed    bool
+}
+
+// reader is the reading of one socket. Its mutex is free only between two messages.
+type reader struct {
+	sync.Mutex
+	ended chan struct{}
 }
 
 // Dial asks the gateway at path for its ports. It returns nil if none runs. That gateway serves on until TakeOver.
@@ -44,7 +50,7 @@ func Dial(path string, ports *Ports) (*Predecessor, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	p := &Predecessor{wire: wire{UnixConn: conn}, ended: make(chan struct{}), followed: map[*wire]*sync.Mutex{}}
+	p := &Predecessor{wire: wire{UnixConn: conn}, followed: map[*wire]*reader{}}
 	if err := p.greet(ports); err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("the running gateway does not hand over: %w", err)
@@ -103,7 +109,7 @@ func (p *Predecessor) follow(g *gateway.Gateway, w *wire, decide func(error)) {
 	if p.closed {
 		_ = w.Close()
 	}
-	reading := new(sync.Mutex)
+	reading := &reader{ended: make(chan struct{})}
 	p.followed[w] = reading
 	p.following.Go(func() {
 		var err error
@@ -114,9 +120,8 @@ func (p *Predecessor) follow(g *gateway.Gateway, w *wire, decide func(error)) {
 			reading.Unlock()
 		}
 		_ = w.Close()
-		if decide(unlessEnded(err)); w == &p.wire {
-			close(p.ended)
-		}
+		decide(unlessEnded(err))
+		close(reading.ended)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		delete(p.followed, w)
@@ -140,9 +145,12 @@ func (p *Predecessor) hear(g *gateway.Gateway, w *wire, decide func(error)) erro
 		decide(errors.New(m.Refusal))
 	case m.Retired:
 		decide(nil)
-	case m.Released != "":
-		if done, waits := p.releases.LoadAndDelete(m.Released); waits {
-			close(done.(chan struct{}))
+	case m.Vacated != nil:
+		if answers, waits := p.releases.Load(m.Vacated.Member); waits {
+			select {
+			case answers.(chan changes.Seat) <- m.Vacated.Seat:
+			default:
+			}
 		}
 	}
 	return nil
@@ -195,18 +203,43 @@ func adopt(g *gateway.Gateway, m *gateway.Moved, socket system.Descriptor) {
 	}
 }
 
-// Release is Consumers.Release in the predecessor. If that has gone, so have its members.
-func (p *Predecessor) Release(user, member string, batch uint64) {
-	done, _ := p.releases.LoadOrStore(member, make(chan struct{}))
+// Release is Consumers.Release in whichever earlier gateway has the member. If that has gone, so have its members.
+func (p *Predecessor) Release(user, member string, batch uint64) (seat changes.Seat) {
+	stored, _ := p.releases.LoadOrStore(member, make(chan changes.Seat, 2)) // one may answer the gateway that passed it on
 	defer p.releases.Delete(member)
-	if err := p.wire.say(&message{Release: &release{user, member, batch}}); err != nil {
-		return
+	answers, asked, timeout := stored.(chan changes.Seat), map[*wire]bool{}, time.After(releaseTime)
+	for seat == "" {
+		w, ended := p.nextToAsk(asked)
+		if w == nil {
+			return ""
+		}
+		if err := w.say(&message{Release: &release{user, member, batch}}); err != nil {
+			continue
+		}
+		select {
+		case seat = <-answers:
+		case <-ended: // perhaps just after it answered, since it ends with its last member
+			select {
+			case seat = <-answers:
+			default:
+			}
+		case <-timeout:
+			return ""
+		}
 	}
-	select {
-	case <-done.(chan struct{}):
-	case <-p.ended:
-	case <-time.After(releaseTime):
+	return seat
+}
+
+func (p *Predecessor) nextToAsk(asked map[*wire]bool) (w *wire, ended <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for w, reading := range p.followed {
+		if !asked[w] {
+			asked[w] = true
+			return w, reading.ended
+		}
 	}
+	return nil, nil
 }
 
 // Close returns once TakeOver has adopted its last connection. It accepts nil.

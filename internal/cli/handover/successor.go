@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/baton/changes"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/system"
@@ -25,7 +26,8 @@ const (
 // Consumers are the members of named consumers that a gateway runs for its clients.
 type Consumers interface {
 	// Release has a member acknowledge a batch, commit and leave, since its client is about to join elsewhere.
-	Release(user, member string, batch uint64)
+	// It answers with the seat for that, or "", and keeps the process from ending until it has.
+	Release(user, member string, batch uint64, answer func(changes.Seat))
 }
 
 // Successor is the process that takes over from this one. It implements gateway.Successor.
@@ -212,10 +214,9 @@ func (s *Successor) listen(consumers Consumers) {
 		case m.Taken:
 			s.noteTaken()
 		case m.Release != nil:
-			go func() {
-				consumers.Release(m.Release.User, m.Release.Member, m.Release.Batch)
-				_ = s.wire.say(&message{Released: m.Release.Member})
-			}()
+			go consumers.Release(m.Release.User, m.Release.Member, m.Release.Batch, func(seat changes.Seat) {
+				_ = s.wire.say(&message{Vacated: &vacated{m.Release.Member, seat}})
+			})
 		}
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
+	"example.com/baton/changes"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/platform/system"
 )
@@ -59,7 +60,8 @@ type message struct {
 	Elder      bool           `cbor:",omitempty"` // the socket is to an earlier gateway, which still has connections
 
 	Release  *release `cbor:",omitempty"`
-	Released string   `cbor:",omitempty"` // the member
+	Vacated  *vacated `cbor:",omitempty"`
+	Released string   `cbor:",omitempty"` // what a store need keep no longer
 }
 
 type hello struct{ Oldest, Latest, Pid int }
@@ -77,6 +79,12 @@ type ready struct {
 type release struct {
 	User, Member string
 	Batch        uint64
+}
+
+// vacated is its answer.
+type vacated struct {
+	Member string
+	Seat   changes.Seat
 }
 
 // Names, passwords and channels are any bytes.
