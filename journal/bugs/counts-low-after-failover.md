@@ -19,3 +19,13 @@ That sum could be mended, but the cost grows with the nodes, and a restart of al
 **Second fix.** From format level 4 a listener tells a partition's topics to the nodes that have a copy of it, and so the cost does not grow with the cluster. The active names them when it is asked for a place, which spares the gateways' map the replicas. `PUBSUB` on a node leaves out the channels whose active is elsewhere.
 `TestAFrozenGatewaysSubscribersAreCountedThroughAFailover` guards it. On five nodes and a gateway, 100,000 subscriptions took 2.1 to 2.6 s of processor time, against 1.3 to 1.5 s. Each topic counts towards three nodes' limits.
 A node that has just started, or just been given its copy, still knows only the listeners that have reached it, so the 50 ms stay.
+
+**Third fix.** After a restart of all nodes, a gateway with a round trip of 80 ms was not counted, since it told its topics only once the node had a map. It now tells them with its login, during the 0.8 s that a restarted node waits. `TestSubscribersAreCountedThroughARestartOfAllNodes` guards it.
+
+**What is left** is a gateway that has not spoken to the node at all since that started or got its copy. These were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Log each subscription | `SUBSCRIBE` would need a sync and room on the disk. A dead gateway's subscribers would be counted until a timeout, and a frozen one's dropped at the same timeout, so the count is still wrong for one of them. |
+| Log who listens, and wait for them | A gateway that died with the node would hold up every `PUBLISH`, and the partition's writes behind it. |
+| Hold `PUBLISH` until a copy is half a second old | Every planned move of a small partition would delay its writes by that much. |

@@ -15,7 +15,7 @@ import (
 
 const (
 	dialTime = time.Second
-	// A link that fails is dialled again after a pause, which doubles. It grows longer for a node with no partitions.
+	// A link that fails is dialled again after a pause, which doubles. It grows longer for a node that has none of the partitions in use.
 	firstRedial, longestRedial, longestIdleRedial = 5 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
 	// A link that owes answers is pinged after pingTime of silence, and closed after silentTime more, or once TCP is stuck.
 	// That mends a connection that has died by itself. A node's failure needs no timing here, since the map tells of it.
@@ -133,6 +133,7 @@ func (l *link) greet(conn host.Conn, err error, began host.Instant) {
 	}
 	l.command(hello...)
 	l.follow()
+	l.account.listener.review()
 }
 
 // hurry dials a link that is down without waiting out its pause.
@@ -164,7 +165,7 @@ func (l *link) fail(why error) {
 		a.dismissIfOutdated()
 	}
 	longest := longestRedial
-	if l.partitions == 0 {
+	if l.partitions+l.standbyFor == 0 {
 		longest = longestIdleRedial
 	}
 	l.trouble, a.trouble, l.redialAt, l.redial = why, why, a.now.Add(l.redial), min(max(2*l.redial, firstRedial), longest)

@@ -384,3 +384,25 @@ func TestAFrozenGatewaysSubscribersAreCountedThroughAFailover(t *testing.T) {
 	sub.expect(message("news", "x"))
 	w.dial().says("PUBLISH news y", ":1")
 }
+
+func TestSubscribersAreCountedThroughARestartOfAllNodes(t *testing.T) {
+	for _, delay := range []time.Duration{0, 10 * ms, 40 * ms, 100 * ms} {
+		t.Run(fmt.Sprint("a gateway ", delay, " away"), func(t *testing.T) {
+			w := newWorld(t, gateway.Config{Timeout: 10 * time.Second})
+			far := w.NewMachine("far")
+			p := far.Boot()
+			must(gateway.Start(p, w.config, must(p.Listen("far:6379")), nil))
+			sub := w.dialFrom(w.clients, "far:6379").says("SUBSCRIBE news", "*[…")
+			for _, m := range w.machines {
+				w.Slow(far, m, delay, 0)
+				w.Slow(m, far, delay, 0)
+			}
+			for range 5 {
+				w.restartAll()
+				w.dial().says("PUBLISH news x", ":1")
+				sub.expect(message("news", "x"))
+				w.settle()
+			}
+		})
+	}
+}

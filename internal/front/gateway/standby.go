@@ -36,9 +36,10 @@ func (f *feed) setStandbys(links []*link) {
 	}
 }
 
+// briefStandbys does not wait for a link to be up. A node that has restarted takes topics long before it serves.
 func (l *listener) briefStandbys(f *feed) {
 	for _, to := range f.standbys {
-		if to.up {
+		if to.socket != nil {
 			l.brief(to, f)
 		}
 	}
