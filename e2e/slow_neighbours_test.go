@@ -80,3 +80,30 @@ func passABurst(t *testing.T, padding string) {
 		t.Errorf("beside %s, the burst got %v", passed, counts)
 	}
 }
+
+// Together the scripts need several timeouts. Those that will not run in time must be refused, and leave no doubt.
+func TestASurgeOfSlowScriptsLeavesNoneInDoubt(t *testing.T) {
+	const clients = 400
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Copies: 1, MinCopies: 1, Partitions: 256})
+	g := succeeds(c.StartGateway(t.Context(), "--workers", "1", "--timeout", "4s"))(t)
+	for name, key := range map[string]string{"one partition": "{hot}%d", "many": "cold%d"} {
+		t.Run(name, func(t *testing.T) {
+			var conns []*wire.Conn
+			for i := range clients {
+				conns = append(conns, wire.Dial(t, g.Addr, 3))
+				conns[i].Want("+OK", "SET", fmt.Sprintf(key, i), "0")
+			}
+			for i, conn := range conns {
+				noError(t, conn.Send([]string{"EVAL", slowIncrement, "1", fmt.Sprintf(key, i), "4000000"}))
+			}
+			outcomes := map[string]int{}
+			for i, conn := range conns {
+				code, _, _ := strings.Cut(succeeds(conn.Receive())(t).Text, " ")
+				outcomes[code+" then "+conn.Call("GET", fmt.Sprintf(key, i)).Text]++
+			}
+			if served := outcomes["1 then 1"]; served == 0 || served+outcomes["UNAVAILABLE then 0"] != clients {
+				t.Errorf("the replies and counters are %v", outcomes)
+			}
+		})
+	}
+}

@@ -33,6 +33,17 @@ A bulk load and a connection that is shared among callers both have input waitin
 | Counting only connections with 300 ms of work as the crowd | Refusing shrank the crowd, which ended the refusals. A simulated surge took 2.1 s to clear, and now takes under 1 s. |
 | Excusing a backlog after any silence of a node of 112 ms | Overloaded nodes stall that long. With four on one core, recovery took 2.0 and 2.3 s. With 300 ms it took 0.9 and 1.2 s. |
 
+## Slow scripts
+
+A window counts bytes, so its least size let about 200 scripts of 20 ms begin. The node handed them back every 200 ms, and the gateway sent them all again until they timed out on their way. With 800 connections for 8 s, 1,091 ended in `UNKNOWN`.
+
+A write that has been handed back is known not to have run, so it is now refused then, if it has under a third of its timeout left. The queue's least window is then 2 KiB for a timeout. A node also hands back a script that has waited 400 ms for a thread with nothing behind it, which covers a surge over many partitions. Neither case has left one in doubt since.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| A weight from each script's last time | The first wave comes before any time is known. |
+| A slow script shares the link's window of heavy requests | A script that is slow on one event would queue its calls on all others. |
+
 ## The neighbours of a hot event
 
 These are other connections' p99 beside overloaded holds, over their p99 alone of about 3 ms: `benchmarks surge`, on 32 quiet cores, with the ranges of three runs.

@@ -39,14 +39,19 @@ func (c *client) due() host.Instant {
 
 // headDue is when the client's oldest request times out. While its partition goes on answering, the time that the
 // commands before it took does not count against it.
-func (c *client) headDue() host.Instant {
-	r := c.head
+func (c *client) headDue() host.Instant { return c.dueOf(c.head) }
+
+// dueOf is that for any request. For a later one it may yet grow.
+func (c *client) dueOf(r *request) host.Instant {
 	if r.queue == nil {
 		return r.due
 	}
 	latest := min(c.turnAt, r.queue.answeredAt).Add(c.worker.cfg.Timeout)
 	return max(r.due, min(r.due.Add(c.worked-r.worked), latest))
 }
+
+// answerTime is what a command must have left of its timeout to be sent in an overload.
+func (w *worker) answerTime() time.Duration { return w.cfg.Timeout / 3 }
 
 // noteWork is given the time that each command took. One so long that it may have met an outage is not counted.
 func (c *client) noteWork(took time.Duration) {

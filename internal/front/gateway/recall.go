@@ -16,6 +16,8 @@ import (
 // as if they had never been sent. So they give their numbers up, and the slow client's requests go behind the others'.
 // In any doubt they keep their numbers, and only reads pass.
 //
+// A write that has given its number up can also be refused. So in a surge of slow ones, none is still on its way at its timeout.
+//
 // So it is too when the head must wait for room on a disk. Between its sendings it has no number, so other clients'
 // deletes pass it, and it is not in doubt if its time runs out.
 
@@ -168,6 +170,9 @@ func (q *queue) endRecall() {
 		}
 		q.nextNumber = q.floor
 	}
+	if void && !c.forRoom {
+		q.refuseTheLate()
+	}
 	if q.head == nil || c.forRoom {
 		return
 	}
@@ -183,6 +188,27 @@ func (q *queue) endRecall() {
 		q.letOthersPass(func(r *request) bool { return !r.slow && r.spec != nil && r.spec.Scope == command.Keyed })
 	} else {
 		q.sendAhead(func(r *request) bool { return !r.slow })
+	}
+}
+
+// refuseTheLate refuses the writes that are too near their timeout to be handed back once more, since those would end in
+// doubt. None has a number.
+func (q *queue) refuseTheLate() {
+	w, spared := q.account.worker, map[*client]bool{}
+	strained := w.now < q.light.strainedUntil
+	for next := q.head; next != nil; {
+		r, c := next, next.client
+		if next = r.after; c == nil || spared[c] {
+			continue
+		}
+		if spared[c] = r.pop != nil || r.isPart() || c.dueOf(r).Sub(w.now) >= w.answerTime(); !spared[c] && r.writes() {
+			q.remove(r)
+			c.fail(r, errOverloaded)
+			strained = true
+		}
+	}
+	if strained {
+		q.light.strainedUntil = w.now.Add(w.cfg.Timeout)
 	}
 }
 

@@ -101,8 +101,8 @@ func (c *client) awaitWindow(q *queue, win *window, st *step, weight int) verdic
 	w, timeout := c.worker, c.worker.cfg.Timeout
 	moving := w.now.Sub(win.movedAt) < timeout/4
 	until, end := c.due(), expires
-	if moving && w.mayRefuse() && win.waiting >= w.crowd() { // so that one which starts has the time to be answered
-		until, end = until.Add(-timeout/3), overloads
+	if moving && w.mayRefuse() && win.waiting >= w.crowd() {
+		until, end = until.Add(-w.answerTime()), overloads
 	}
 	switch {
 	case !moving && q.head == nil: // it is other partitions that are stuck

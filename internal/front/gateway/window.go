@@ -23,6 +23,8 @@ const (
 	periodsInTimeout      = 16
 	// The least sizes of hundreds of queues add up to too much, so they lapse on a link with this many requests in flight.
 	busyLinkRequests = 2048
+	// Bytes say nothing of a script's time. So the least size is only a few requests while those have proved too slow for it.
+	leastStrained = 2 << 10
 )
 
 // meter adds amounts up over periods.
@@ -55,6 +57,8 @@ type window struct {
 	movedAt host.Instant // when one was last answered, or the first began
 	queue   *queue       // nil for a link's
 	opened  bool         // it is among its worker's
+	// strainedUntil is a timeout after its requests were last found too slow (recall.go).
+	strainedUntil host.Instant
 }
 
 func (q *queue) windowFor(weight int) *window {
@@ -71,6 +75,8 @@ func (w *worker) hasRoomIn(win *window) bool {
 		least, most = leastHeavy, mostHeavy
 	} else if win.queue.link.flying >= busyLinkRequests {
 		least = 1
+	} else if w.now < win.strainedUntil {
+		least = leastStrained
 	}
 	return win.load < least || win.load < min(least+2*w.lately(&win.line), most)
 }

@@ -24,6 +24,8 @@ const (
 	keptTrackBytes = 8 << 10
 	// A slow job is handed back once the next request has waited for holdUpTime, and the time to send them all again.
 	holdUpTime, resendTimePerByte = 200 * time.Millisecond, 10 * time.Nanosecond
+	// With none behind it, that is once it has itself waited for staleTime. Its gateway can then refuse it, with no doubt.
+	staleTime = 400 * time.Millisecond
 
 	errInDoubt   = "TRYAGAIN The write may or may not have been saved"
 	errElsewhere = "ERR the keys are not in the partition that the request names"
@@ -43,6 +45,7 @@ type track struct {
 	// header is that of the operation, if one is running. Its verb is the Plain form of sentAs.
 	header   once.Header
 	sentAs   once.Verb
+	arrived  host.Instant
 	stamp    record.Stamp
 	numbered partition.Numbered
 	unlogged bool // it is a Peek that has left its number unused
@@ -100,7 +103,7 @@ func (tr *track) hasRoom() bool {
 
 func (tr *track) begin(h *once.Header, arrived host.Instant) {
 	tr.header, tr.Status, tr.running, tr.unlogged = *h, once.Done, true, false
-	tr.sentAs, tr.header.Verb = h.Verb, h.Plain()
+	tr.sentAs, tr.header.Verb, tr.arrived = h.Verb, h.Plain(), arrived
 	tr.Op.Since, tr.Out.Proto = arrived, h.Proto // so the waits of a queue do not add up
 	tr.Client = tr.link.clientIn(partmap.DatabaseOfSlot(tr.firstSlot))
 	tr.Call.Client = tr.Client
@@ -232,10 +235,14 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 // holdsOthersUp reports whether a job that waits for a thread should be handed back, so that its client can send others
 // first. The track keeps its place in line for the thread.
 func (tr *track) holdsOthersUp() bool {
-	if !tr.AwaitsThread || !tr.Op.Slow || len(tr.queue) == 0 || !tr.ofGateway() {
+	if !tr.AwaitsThread || !tr.Op.Slow || !tr.ofGateway() {
 		return false
 	}
-	due := tr.queue[0].arrived.Add(holdUpTime + time.Duration(tr.opBytes+tr.requestBytes)*resendTimePerByte)
+	due := tr.arrived.Add(staleTime)
+	if len(tr.queue) > 0 {
+		due = tr.queue[0].arrived.Add(holdUpTime)
+	}
+	due = due.Add(time.Duration(tr.opBytes+tr.requestBytes) * resendTimePerByte)
 	tr.Task.RunBy(due)
 	return tr.Request.Now >= due
 }
