@@ -114,12 +114,24 @@ func TestMistakesInTransactionsEndAsInValkey(t *testing.T) {
 
 // It takes any error that it does not know for a missing key.
 func TestPhpredisThrowsInAnOutage(t *testing.T) {
-	c := wire.New(t)
-	active, probe := c.Active("k"), c.Dial("k")
+	t.Run("from a node", func(t *testing.T) {
+		c := wire.New(t)
+		phpredisThrows(t, c, c.Active("k").Addr)
+	})
+	t.Run("from a gateway", func(t *testing.T) {
+		c := wire.New(t)
+		g, err := c.StartGateway(t.Context())
+		must(t, err)
+		phpredisThrows(t, c, g.ClusterAddr)
+	})
+}
+
+func phpredisThrows(t *testing.T, c *wire.Cluster, addr string) {
+	active, probe := c.Active("k"), wire.Dial(t, addr, 2)
 	probe.Want("+OK", "SET", "k", "v")
 	const program = `$c = new RedisCluster(null, [$argv[1]]); echo "\n"; fgets(STDIN);
 		try { var_export($c->get('k')); } catch (RedisClusterException $e) { echo $e->getMessage(); }`
-	php := exec.CommandContext(patiently(t), "php", "-r", program, active.Addr)
+	php := exec.CommandContext(patiently(t), "php", "-r", program, addr)
 	in, err := php.StdinPipe()
 	must(t, err)
 	out, err := php.StdoutPipe()

@@ -55,7 +55,7 @@ phpredis's cluster client returns `false`, as for a miss, at any error that does
 | go-redis, redis-py, ioredis | The whole word | Send writes again |
 | redis-rb 4 | Neither | |
 
-So `CLUSTERDOWN_UNAVAILABLE` suits all. A read that rueidis sent again could see a later write, so only a command with none behind it gets that code. phpredis 5.3's cluster client never sends ahead. A gateway's codes are those of the last release, and were left alone.
+So `CLUSTERDOWN_UNAVAILABLE` suits all. A read that rueidis sent again could see a later write, so only a command with none behind it gets that code. phpredis 5.3's cluster client never sends ahead. A gateway's cluster port follows the same rule. Its plain port keeps the last release's code, since no client there takes it for a miss.
 
 ## ioredis's refresh
 

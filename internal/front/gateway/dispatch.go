@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -141,6 +142,13 @@ func (c *client) anySlot(slot int) int {
 
 // perform is given a command that the client may run.
 func (c *client) perform(st *step) {
+	start := len(c.out.Buf)
+	if c.route(st); c.head == nil && c.isLoneOutage(st.spec, c.out.Buf[start:], len(st.text)) {
+		c.out.Buf = slices.Insert(c.out.Buf, start+1, []byte(command.LoneOutage)...)
+	}
+}
+
+func (c *client) route(st *step) {
 	spec := st.spec
 	switch c.call.Args = st.args; {
 	case c.multi.Queues(spec):

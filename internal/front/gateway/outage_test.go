@@ -75,3 +75,19 @@ func TestAtLevel3ALateMessageNeverFollowsALaterOne(t *testing.T) {
 	c.says("GET a", `$"1"`, "PUBLISH "+news+" end", ":1")
 	subscriber.expect(message(news, "end"))
 }
+
+func TestOnlyAClusterClientsLoneCommandIsToldThatTheClusterIsDown(t *testing.T) {
+	const lone, other = "-CLUSTERDOWN_UNAVAILABLE…", "-UNAVAILABLE…"
+	w := newWorld(t, gateway.Config{})
+	w.ShortIO = 0
+	for _, m := range w.machines {
+		m.Process().Kill()
+	}
+	mapless := w.NewMachine("mapless").Boot()
+	must(gateway.Start(mapless, w.config, must(mapless.Listen("mapless:6379")), must(mapless.Listen("mapless:6380"))))
+	for _, name := range []string{"gateway", "mapless"} {
+		w.dialFrom(w.clients, name+":6379").says("GET a", other)
+		w.dialFrom(w.clients, name+":6380").says("GET a", lone).says("MGET a b", lone).says("SET a 1", lone).
+			says("GET a", other, "GET a", lone).says("GET a", other, "PING", "+PONG")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
@@ -111,6 +112,9 @@ func (c *client) answer(r *request, reply []byte) {
 	if bytes.HasPrefix(reply, []byte("-")) && r.spec.Name == "exec" {
 		c.failed = true
 	}
+	if r == c.head && r.next == nil && c.isLoneOutage(r.spec, reply, 0) {
+		reply = append([]byte("-"+command.LoneOutage), reply[1:]...)
+	}
 	c.logReply(r.step.input, reply)
 	w := c.worker
 	took := w.now.Sub(r.due) + w.cfg.Timeout
@@ -154,6 +158,15 @@ func (c *client) answer(r *request, reply []byte) {
 		c.task.Post()
 	}
 	c.touch()
+}
+
+// isLoneOutage reports whether a reply is to get command.LoneOutage. Its command has so many bytes still in the input.
+func (c *client) isLoneOutage(spec *command.Spec, reply []byte, ownBytes int) bool {
+	if c.desk.shown == nil || !bytes.HasPrefix(reply, []byte("-"+command.Unavailable)) || c.gone {
+		return false
+	}
+	onKeys := spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "exec" || spec.Name == "watch"
+	return onKeys && c.socket.Buffered() == ownBytes && !c.socket.Unread()
 }
 
 // release moves the replies whose turn has come to the output.

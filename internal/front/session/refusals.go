@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
@@ -203,13 +204,10 @@ func (s *session) parkBriefly() bool {
 
 // unavailable is given each such error. No client sends a pipeline again that has met one, so the rest may be redirected.
 // Otherwise a busy client would never leave a node that cannot reach the others. h is its command's held reply, if any.
-//
-// phpredis takes an error for a missing key unless it begins with CLUSTERDOWN. Those that repeat writes look for that
-// whole word, so it is joined to the code. rueidis then sends a read again, which is in order only if nothing follows it.
 func (s *session) unavailable(text string, h *exec.HeldReply) string {
 	s.pipeline = pipeline{uncounted: true}
-	if s.isLast(h) && strings.HasPrefix(text, "UNAVAILABLE") {
-		return "CLUSTERDOWN_" + text
+	if s.isLast(h) && strings.HasPrefix(text, command.Unavailable) {
+		return command.LoneOutage + text
 	}
 	return text
 }
