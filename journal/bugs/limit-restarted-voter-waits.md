@@ -15,6 +15,6 @@ B and C hold the same bytes in both, and hear the same things. So whatever lets 
 
 **Fix.** B and C [take A's vote](../dead-voters.md) as soon as they know it to be dead.
 
-**If A is only silent.** Start A. Or run `baton recover`, which accepts the second history's loss. Four nodes have no such wait, and five bear one dead and one restarted.
+**If A is only silent,** that takes a minute. After a restart within it, start A. Or run `baton recover`, which accepts the second history's loss. Four nodes have no such wait, and five bear one dead and one restarted.
 
 **Test.** `TestABareMajoritySurvivesRestartsWhileTheOthersAreDead`. For a silent node, `TestARestartedVoterBlocksAnElectionAndStatusSaysSo` requires status to say why.
