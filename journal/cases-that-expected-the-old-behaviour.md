@@ -14,3 +14,10 @@ Eight of the scripts that first showed bugs cannot pass unchanged, since their f
 
 An independent tester (a model) compared the copies with the originals, and ran them on 70cda98. All but the first fail there; that bug was in the manual, which `interop/docs_test.go` ties to the tested settings.
 It found two too loose: one watched the links for no time at all, and one took any error for `OOM`. Both were tightened.
+
+Two later scripts cannot be set up any more. A developer who wrote neither fix (a model) compared them with their tests, by reading.
+
+| Script | Why not | Its tests |
+|---|---|---|
+| The way back deletes a large foreign key at a flush | A way back refuses a Redis that has no seal and is not empty. | `TestTheWayBackNeedsASealOrAnEmptyRedis` has that refusal. `TestTheWayBackNeverTouchesWhatTheImportLeftOut` keeps keys of over 16 MiB through a flush, though a string and a list, where the script had a hash. `TestTheWayBackEndsOnceRedisIsNotItsOwn` keeps a key that came later. |
+| [The rollout policy is applied again](bugs/rollout-policy-froze.md) | The policy has moved to another folder. | `TestTheRolloutPolicyStaysCurrentWhenManifestsAreDeletedAndAppliedAgain` deletes every manifest with a pod down, and then wants both verdicts to follow the status. |

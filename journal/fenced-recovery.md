@@ -33,7 +33,8 @@ Replicas check their permits as well as actives. So an active whose clock stood 
 Before, 14%, 0% and 7% of partitions served on with 4 of 7, 5 of 9 and 8 of 15 nodes killed.
 
 **What no design can stop.** Half the voters or more that are cut off together see just what they would if the others had died, and then they must serve. If the operator replaces them with empty nodes, there are two clusters.
-Their writes can only be kept, which `baton orphans --compare` does.
+Their writes can only be kept, which `baton orphans --compare` does. `e2e/known/replaced_majority_serves_on.py` shows it.
+The successors cannot wait for the originals' word either, since from their side that is just what dead originals look like. Only giving up the replacement of a lost majority would prevent it.
 
 For the same reason, originals do not take the places of lost replacements by themselves: those may be such a majority. Removing an original's `raft` file is the operator's word that they are gone, and status says so.
 

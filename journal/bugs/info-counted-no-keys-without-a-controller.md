@@ -16,6 +16,6 @@ An independent tester of the fix (a model) found that the count could go back to
 
 Nor was there a count while a partition was down too. Both ended when the gateway began to [keep each partition's count](../cluster-totals.md#counting-keys-by-partition), which replaced this fix and its test.
 
-**Test.** `TestInfoCountsKeysWithoutAControllerWhileAllAreServed`.
+**Tests.** `TestInfoCountsKeysWithoutAControllerAndDoesNotGoBackAtItsReturn` and `TestInfoCountsPartitionsThatAreDown`.
 
 **Cost.** While there is no controller, each gateway sends each active one small request a second. `BATON GATEWAY`'s report and answer have new optional fields, which older programs ignore.

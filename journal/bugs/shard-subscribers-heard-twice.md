@@ -20,6 +20,7 @@
 2. Two processes on that machine have one each, and the first never refreshes, as ioredis 5 does not by default. It ignores a `sunsubscribe` that it did not ask for. P9 owes each message to both connections.
 
 The cluster gets the same bytes in both, since the library sends no id of its process. So it sends the same, and is wrong in one. Closing A is the only other move, and its client then misses what is published until it is back.
+Replaying that gap to the address's next subscriber would give old messages to a third process, which sends the same bytes as a reconnection.
 The same goes for node-redis, if B sends `SUNSUBSCRIBE`: another process may send that for a channel that it never had. Valkey chooses the gap, as `e2e/known/subscribers_dropped_at_a_drain.py` shows. Baton chooses the repeat.
 
 Not telling clients of the move is what a node does. But they learn of it from the map, which they need for their keys. A gateway's cluster port has a map that never changes, so the manual sends them there.
