@@ -68,6 +68,7 @@ type event struct {
 	several    int           // victims, if more than one
 	controller bool          // the victim is the controller; otherwise none is
 	hiccup     bool          // the victim stalls briefly, just before the fault
+	surge      bool          // the cluster rests, and then gets all that it can take
 	lasts      time.Duration // if longer than --outage
 	grace      time.Duration // the start of the fault that does not count
 	failsOver  bool          // for certain, so the logs must tell of it
@@ -81,6 +82,7 @@ func allEvents() []event {
 		{name: "stop", setup: four, fault: stop, target: limits{30 * ms, 50 * ms}},
 		{name: "kill", setup: four, fault: kill, target: limits{50 * ms, 75 * ms}, failsOver: true, anySystem: true},
 		{name: "kill-controller", setup: four, fault: kill, target: limits{70 * ms, 100 * ms}, failsOver: true, controller: true},
+		{name: "surge", setup: four, surge: true, target: limits{3 * time.Second, 3 * time.Second}},
 	}
 	for _, e := range []event{{name: "freeze", setup: four, fault: freeze}, {name: "cut", setup: setup{nodes: 4, wired: true}, fault: cut}} {
 		base := e.name

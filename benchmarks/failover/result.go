@@ -89,7 +89,7 @@ func (t *trial) judge() (*result, error) {
 	var log []testcluster.Entry
 	var told bool
 	if t.system.IsBaton {
-		log = t.baton().Entries(wallTime(t.began - int64(lead)))
+		log = t.baton().Entries(wallTime(t.loaded))
 		log = slices.DeleteFunc(log, func(e testcluster.Entry) bool { return e.Time.After(wallTime(t.ended)) })
 		if r.FalseFailovers, told = falseFailovers(log, t.victimNames(), wallTime(t.struck)); t.failsOver && !told {
 			return nil, errors.New("the logs do not say that the victim was failed over, so they would not show a false failover either")

@@ -25,6 +25,8 @@ const (
 	lead                = 1200 * ms
 	tail                = 1200 * ms
 	hiccup, afterHiccup = 35 * ms, 200 * ms
+	// A surge comes after a rest that is long enough for the nodes' heartbeats to slow down, on so many times the connections.
+	rest, surgeFactor = 1500 * ms, 4
 	// statusInterval is long, because a status costs the nodes as much as thousands of requests.
 	statusInterval = 200 * ms
 	patience       = 20 * time.Minute // for a trial
@@ -37,7 +39,7 @@ type trial struct {
 	victims []rig.Node
 	status  *admin.Status // from before the load, if the system is Baton
 
-	began, struck, undone, healthy, settled, ended int64
+	loaded, began, struck, undone, healthy, settled, ended int64
 
 	lackedCopies bool // some status said so
 	lost         bool // the victims have yet to be restarted
@@ -56,11 +58,15 @@ func (t *trial) run(ctx context.Context) error {
 		return err
 	}
 	runtime.GC()
+	shape := t.shape(t.rate, patience)
+	if shape.Trace = true; t.surge {
+		shape.Rate, shape.Connections = 0, surgeFactor*shape.Connections
+		sleep(ctx, rest)
+	}
+	t.loaded = load.Now()
 	loading, stop := context.WithCancel(ctx)
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		shape := t.shape(t.rate, patience)
-		shape.Trace = true
 		t.report, err = t.bench.Run(loading, shape)
 		return err
 	})
