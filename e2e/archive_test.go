@@ -137,7 +137,8 @@ func TestAnArchiveUndoesAFlushAndNamesWhatItLacks(t *testing.T) {
 	newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1, Level: format.Level3}).refuses("level 4", "archive", t.TempDir())
 
 	glob := func(pattern string) []string { return succeeds(filepath.Glob(dest + pattern))(t) }
-	marks, bundles := glob("/marks/*/*/*[^w]"), glob("/records/*/*/*[^w]") // not the unfinished, which end in .new
+	marks, bundles := glob("/marks/*/*/*[^w]"), glob("/records/*/*/*[^w]")                              // not the unfinished, which end in .new
+	marks = slices.DeleteFunc(marks, func(path string) bool { return strings.Contains(path, "/998-") }) // mark 1 precedes the snapshots
 	for _, path := range slices.Concat(marks[1:], bundles[1:], glob("/snapshots/*/*/*/[mp]*")) {
 		good := succeeds(os.ReadFile(path))(t)
 		d.must(os.WriteFile(path, good[:len(good)-1], 0o600))

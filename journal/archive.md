@@ -53,6 +53,6 @@ A backup of 290 MB took 1.8 to 2.5 s, three times as long as copying it, against
 
 ## Known limits
 
-- If the history never lasts as long as a set of snapshots takes, the archive gets no mark. It then takes set after set, and prunes none.
-- Only a restore or `--verify` notices that somebody else has deleted an object.
-- A restore notices that the newest marks are missing only if a later mark's bundle is left.
+- An archiver that is slower than the writes, or away for longer than the history lasts, gets gap after gap. It keeps only the set that it is taking.
+- Only a restore or `--verify` notices that somebody else has deleted an object, other than the newest mark.
+- [Four earlier limits](bugs/open-limits-of-an-archive.md) are gone. One part of the first cannot go.

@@ -12,6 +12,8 @@ import (
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cli/follow"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
+	"example.com/baton/internal/storage/history"
 )
 
 var origins = map[string]changes.Origin{"start": changes.Start, "now": changes.Now, "snapshot": changes.Snapshot}
@@ -147,6 +149,11 @@ that have not come back are given up, and every unknown name is new.`,
 			return err
 		}
 		cfg.Name = args[0]
+		if history.IsArchiveName(cfg.Name) && len(cfg.Databases) == 0 && status.Level >= format.Level4 {
+			if err := client.New(login).Persist(cmd.Context(), admin.Request{Op: admin.OpForgetArchive, Archive: cfg.Name}, nil, func() {}); err != nil {
+				return err
+			}
+		}
 		// A partition that is down may hold a name that the status lacks.
 		if status.Complete && !slices.ContainsFunc(status.Consumers, func(c admin.Consumer) bool { return c.Name == cfg.Name }) {
 			return fmt.Errorf("there is no consumer %q: baton status lists them", cfg.Name)

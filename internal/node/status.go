@@ -123,7 +123,7 @@ func composeStatus(m *partmap.Map, leader partmap.NodeID, censuses []*agent.Cens
 			infos[info.Partition] = &c.Actives[i]
 			for _, lag := range info.Consumers {
 				if a := lag.Archive; a != nil {
-					s.Archives = append(s.Archives, admin.Archive{Name: lag.Name, Marked: a.MarkMs != 0, AgeSeconds: a.AgeSeconds(c.NowMs)})
+					s.Archives = append(s.Archives, admin.Archive{Name: lag.Name, Marked: a.MarkMs != 0, AgeSeconds: a.AgeSeconds(c.NowMs), MarkMs: a.MarkMs})
 				}
 				sum := consumers[lag.Name]
 				sum.Name, sum.Partitions, sum.LagChanges = lag.Name, sum.Partitions+1, sum.LagChanges+uint64(lag.Changes)

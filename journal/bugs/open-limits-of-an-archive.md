@@ -1,10 +1,37 @@
-# Four ways in which an archive falls short
+# Four ways in which an archive fell short
 
-**Found by** its author (the first two) and an independent tester (a model). All are open, and no fix has been tried.
+**Found by** its author (the first two) and an independent tester (a model). `e2e/archive_limits_test.go` tests the fixes.
 
-| Case in `e2e/known` | Cause | What a fix needs |
-|---|---|---|
-| `archive_without_its_newest_marks.py` | Objects name only older ones, so an archive without its newest is a whole older archive. | A record of the newest mark that is kept elsewhere. |
-| `short_history_fills_an_archive.py` | A set whose changes were trimmed is given up whole. Pruning goes by marks, and there is none. | Taking only the trimmed partitions again, and proof that no other process is about to mark a set before it is deleted. |
-| `new_database_has_no_archive_hold.py` | Only the archiver places its hold, in the partitions that it knows of. | A new database that starts with the archives' holds. |
-| `two_archives_share_a_hold.py` | A hold is named after the path alone. | An id that is kept in the archive, and on which processes that start together agree. |
+## Without its newest marks, it passed for an older archive
+
+Objects name only older ones. So the newest mark now has a witness, an empty object that is named after it, and a restore without `--at` insists on both.
+
+| Witness | |
+|---|---|
+| The next mark's bundle | The first version. It is deleted along with the marks. |
+| One object that is overwritten | A stalled writer can put an old value back. |
+| One for each mark | Deleting the newest of everything leaves a whole older archive again. |
+| The cluster | It is gone when it is needed. It does serve as one for an archiver that starts. |
+| **One for each mark, which deletes the last** | Built. A mark is reported only after that. |
+
+No earlier state of the store is then a subset of a later one, so no deletion leads back to it.
+
+**What cannot be found.** Put every object back as it was at some earlier time, the deleted witness too. The store is then, byte for byte, the one that a cluster destroyed at that time would have left.
+A restore must succeed for that cluster, and has only the store to go by, so it succeeds for both. It prints the time that it goes to.
+
+## A short history gave it no mark, and filled its store
+
+The records were first read once all snapshots were taken, so the history had to last for a whole set. Renewals never had that need, since marks go on beside them.
+So the first set is now a renewal too: marks begin at once, and are *early* until it is whole. Taking only the trimmed partitions again was the first idea. It still needs luck, as another can be trimmed in each round.
+
+A set that a gap cuts off is deleted at once. No later mark can need it, because every process follows the fork whose snapshots began last. A stalled one that completes the set withdraws its mark.
+If it dies just before that, a restore names a missing object, and `--at` still works.
+
+## A new database had no hold
+
+Only the archiver placed holds. Now the map lists the archives, and a database's first active logs their holds right after its branch record. Creating all 15 databases with the archive would have been simpler, at the cost of 45 idle copies.
+
+## Two archives at one path shared a hold
+
+The name was made from the path. It is now random, and kept in the store. With no conditional writes, two processes can each choose one, so they agree afterwards: the first in a listing wins, and the others are released.
+A copy of a folder has its original's name. It gives that up if the cluster knows a mark under it that the copy lacks, which misses only two copies that start within one mark of each other.

@@ -1,13 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"example.com/baton/internal/cli/objects"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/storage/blockfile"
-	"example.com/baton/internal/storage/history"
 )
 
 const (
@@ -24,8 +22,6 @@ const (
 	idleMarks = 10
 	// takeoverMarks is how many intervals a process stands by after another has written a mark.
 	takeoverMarks = 3
-	// holdEvery is how often every partition is told what is archived. That is a record in each log.
-	holdEvery = 10 * time.Second
 	// markWeight is about how many bytes a restore could read in the time that it takes to fetch one more mark.
 	markWeight = 256 << 10
 	// leastAllowance keeps a small cluster's snapshots from being renewed all the time.
@@ -46,17 +42,17 @@ type lasting struct{ error }
 type archiver struct {
 	ArchiveOptions
 	*marker
+	holding
 	store objects.Store
 
 	head      link            // the newest mark, which is number 0 if there is none
-	from      places          // where the next records start, or nil if only new snapshots can go on
+	from      places          // where the next records start, or nil at the start and after a gap
 	renewal   *renewal        // if snapshots are being made
 	spent     map[string]bool // plans that are of no use
 	markedAt  time.Time
-	standUpAt time.Time // before which another process is taken to be at work
-	held      places    // what the cluster has been told
-	heldAt    time.Time
-	state     string // as last logged
+	standUpAt time.Time     // before which another process is taken to be at work
+	state     string        // as last logged
+	prune     chan struct{} // wakes the pruner
 }
 
 // Archive keeps a cluster's archive in dest until ctx ends.
@@ -75,15 +71,14 @@ func Archive(ctx context.Context, c *client.Client, dest string, o ArchiveOption
 	if status.Level < format.Level4 {
 		return errors.New("an archive needs format level 4: finish the upgrade first")
 	}
-	a := &archiver{ArchiveOptions: o, marker: newMarker(c, status, o.Parallel, new(Progress)), store: store, spent: map[string]bool{}}
+	a := &archiver{ArchiveOptions: o, marker: newMarker(c, status, o.Parallel, new(Progress)), store: store, spent: map[string]bool{}, prune: make(chan struct{}, 1)}
 	defer a.close()
 	defer a.dropRenewal()
-	a.head.Hold = holdName(store)
 	var pruning sync.WaitGroup
 	defer pruning.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pruning.Go(func() { keepPruning(ctx, store, status.Cluster, o) })
+	pruning.Go(func() { keepPruning(ctx, store, status.Cluster, o, a.prune) })
 	for ctx.Err() == nil {
 		next := time.Now().Add(o.Every)
 		switch err := a.step(ctx); {
@@ -102,23 +97,13 @@ func checkArchive(ctx context.Context, store objects.Store) error {
 	for name, err := range store.List(ctx, "", "") {
 		folder, _, _ := strings.Cut(name, "/")
 		switch {
-		case err != nil, numberOf(folder+"/", name) != 0:
+		case err != nil, numberOf(folder+"/", name) != 0, folder+"/" == namesFolder:
 			return err
 		case name != "" && !strings.HasSuffix(name, "/"): // else it only stands for a folder
 			return fmt.Errorf("%s is no part of an archive, which needs a place of its own", store.Path(name))
 		}
 	}
 	return nil
-}
-
-// holdName is the same for every process that starts an archive in one place.
-func holdName(store objects.Store) string {
-	path := store.Path("")
-	if _, local := store.(objects.Folder); local {
-		path, _ = filepath.Abs(path)
-	}
-	digest := sha256.Sum256([]byte(path))
-	return fmt.Sprintf("%s%.24s-%x", history.ArchivePrefix, filepath.Base(path), digest[:3])
 }
 
 // report logs a state when it begins, and when its details change.
@@ -133,22 +118,30 @@ func (a *archiver) step(ctx context.Context) error {
 	if err := a.catchUp(ctx); err != nil {
 		return err
 	}
-	if a.from == nil || a.head.Allowance < 0 || a.head.Name.SteadyMs-a.head.RenewedMs > a.Keep.Milliseconds()/2 {
+	began := a.from == nil
+	// The name comes before a mark, which then has every database that lacks a hold.
+	if began || a.names == nil {
+		if err := a.takeName(ctx); errors.As(err, new(client.Refusal)) {
+			return lasting{err}
+		} else if err != nil {
+			a.names = nil
+			return err
+		}
+	}
+	if began {
+		if err := a.begin(ctx); err != nil {
+			return err
+		}
+	}
+	if a.head.Name.Early || a.head.Allowance < 0 || a.head.Name.SteadyMs-a.head.RenewedMs > a.Keep.Milliseconds()/2 {
 		if err := a.renew(ctx); err != nil {
 			return err
 		}
 	}
-	if time.Now().Before(a.standUpAt) {
+	if began || time.Now().Before(a.standUpAt) {
 		return nil
 	}
-	if a.from == nil { // so there is nothing else to do
-		a.renewal.await(ctx, a.Every)
-	}
-	renewed := a.renewal != nil && a.renewal.finished()
-	if a.from == nil && !renewed {
-		return nil
-	}
-	err := a.mark(ctx, renewed)
+	err := a.mark(ctx, a.renewal != nil && a.renewal.finished())
 	if gap, lost := errors.AsType[*gapError](err); lost {
 		a.startOver(gap)
 		return nil
@@ -158,22 +151,19 @@ func (a *archiver) step(ctx context.Context) error {
 
 // catchUp goes on from the newest mark, if this process did not write that. So of two that run, one soon stands by.
 func (a *archiver) catchUp(ctx context.Context) error {
-	newest, err := newestMark(ctx, a.store)
-	if err != nil || newest == a.head.Name {
+	forks, err := newestMarks(ctx, a.store)
+	if err != nil || len(forks) == 1 && forks[0] == a.head.Name {
 		return err
 	}
-	if newest.Number == 0 {
-		a.head = link{Hold: a.head.Hold}
-		a.startOver(errors.New("its marks have been deleted"))
-		return nil
-	}
-	l, err := readLink(ctx, a.store, newest)
+	l, err := a.readNewest(ctx)
 	switch {
-	case errors.Is(err, blockfile.ErrCorrupt):
-		a.head.Name = newest
-		a.startOver(err)
+	case errors.As(err, new(lostMark)):
+		if a.from != nil || a.head.Name != l.Name {
+			a.head = link{Name: l.Name, WholeMs: max(l.WholeMs, a.head.WholeMs)}
+			a.startOver(err)
+		}
 		return nil
-	case err != nil:
+	case err != nil, l.Name == a.head.Name:
 		return err
 	case l.Cluster.Cluster != a.latest.Cluster:
 		return lasting{fmt.Errorf("the archive is of cluster %s, and this is %s: give another place", l.Cluster.Cluster, a.latest.Cluster)}
@@ -190,6 +180,55 @@ func (a *archiver) catchUp(ctx context.Context) error {
 	return nil
 }
 
+// A lostMark is a newest mark that has been deleted or damaged, or the lack of any.
+type lostMark struct{ error }
+
+// readNewest returns the mark to go on from. With a lostMark, that has little but its name.
+// Of several forks it takes the one whose snapshots began last, as pruneAbandoned relies on.
+func (a *archiver) readNewest(ctx context.Context) (newest *link, _ error) {
+	w, err := witnessed(ctx, a.store)
+	if err != nil {
+		return nil, err
+	}
+	forks, err := newestMarks(ctx, a.store)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(forks) == 0 || forks[0].Number < w.Number:
+		return &link{Name: w, WholeMs: w.SteadyMs}, lostMark{errors.New("its newest marks have been deleted")}
+	}
+	for _, n := range forks {
+		switch l, err := readLink(ctx, a.store, n); {
+		case errors.Is(err, blockfile.ErrCorrupt):
+			return &link{Name: n, WholeMs: w.SteadyMs}, lostMark{err}
+		case err != nil:
+			return nil, err
+		case newest == nil || l.From > newest.From:
+			newest = l
+		}
+	}
+	return newest, nil
+}
+
+// begin adds an early mark that follows from nothing. The records after it are stored while the snapshots are taken, so
+// the cluster's history need only last from one mark to the next.
+func (a *archiver) begin(ctx context.Context) (err error) {
+	l := link{Previous: a.head.Name, From: a.head.Name.Number + 1, WholeMs: a.head.WholeMs}
+	if l.Stretch, err = a.take(ctx); err != nil {
+		return err
+	}
+	a.held = nil
+	defer a.wakePruner()
+	return a.add(ctx, &l, false)
+}
+
+func (a *archiver) wakePruner() {
+	select {
+	case a.prune <- struct{}{}:
+	default:
+	}
+}
+
 func (a *archiver) startOver(cause error) {
 	a.report(slog.LevelError, "the archive has a gap, and goes on from new snapshots", "after_mark", a.head.Name.Number, "cause", cause)
 	a.spendRenewal()
@@ -198,13 +237,10 @@ func (a *archiver) startOver(cause error) {
 
 // mark adds one to the archive. If renewed, the mark is the first of the renewal's snapshots.
 func (a *archiver) mark(ctx context.Context, renewed bool) (err error) {
-	l, from := a.head, a.from
+	l := a.head
 	l.Previous = a.head.Name
-	if from == nil {
-		from = a.renewal.Set.places()
-	}
 	out := &bundler{store: a.store, prefix: numbered(recordsFolder, l.Previous.Number+1)}
-	l.Stretch, err = a.ship(ctx, from, out)
+	l.Stretch, err = a.ship(ctx, a.from, out)
 	if err == nil && renewed {
 		err = a.checkRenewal(ctx)
 	}
@@ -222,9 +258,12 @@ func (a *archiver) add(ctx context.Context, l *link, renewed bool) error {
 	l.Cluster = *newManifest(a.store, a.latest, time.Now())
 	l.Cluster.Files, l.Cluster.Level, l.Cluster.Marked = nil, a.latest.Level, true
 	steadyMs := max(l.Stretch.TimeMs, l.Previous.SteadyMs+1)
-	l.Name = markName{l.Previous.Number + 1, steadyMs - l.Cluster.SkewMs, steadyMs, uint64(l.Cluster.ID)}
 	if r := a.renewal; renewed {
 		l.Snapshots, l.From, l.Allowance, l.RenewedMs = r.manifestName(), r.From, max(r.Set.Total().Bytes, leastAllowance), steadyMs
+	}
+	l.Name = markName{l.Previous.Number + 1, steadyMs - l.Cluster.SkewMs, steadyMs, uint64(l.Cluster.ID), l.Snapshots == ""}
+	if !l.Name.Early {
+		l.WholeMs = steadyMs
 	}
 	l.Allowance -= markWeight
 	for _, b := range l.Stretch.Bundles {
@@ -235,34 +274,33 @@ func (a *archiver) add(ctx context.Context, l *link, renewed bool) error {
 	}
 	if renewed {
 		a.dropRenewal()
+		defer a.wakePruner()
 	}
 	a.head, a.from, a.markedAt = *l, l.Stretch.To, time.Now()
-	if err := a.hold(ctx, a.from, steadyMs); err != nil {
+	if l.Name.Early {
+		return a.hold(ctx)
+	}
+	if err := a.confirm(ctx); err != nil {
 		return err
 	}
-	a.report(slog.LevelInfo, "archiving", "name", l.Hold)
+	if err := a.hold(ctx); err != nil {
+		return err
+	}
+	a.report(slog.LevelInfo, "archiving", "name", a.names[0])
 	return nil
 }
 
-// hold lets the cluster trim its history up to some places. Partition 0 hears of every mark, for the sake of status.
-func (a *archiver) hold(ctx context.Context, at places, markMs int64) error {
-	if time.Since(a.heldAt) >= holdEvery {
-		a.held, a.heldAt = nil, time.Now()
-	}
-	var due []int
-	for p := range at {
-		if _, told := a.held[p]; p == 0 || !told {
-			due = append(due, p)
+// confirm gives the head its witness. If it is the first whole mark and another process has begun anew without it, it
+// is withdrawn instead, since its snapshots may have been pruned as abandoned.
+func (a *archiver) confirm(ctx context.Context) error {
+	if a.head.Previous.Early {
+		newest, err := a.readNewest(ctx)
+		if err != nil {
+			return err
+		}
+		if newest.Name.Early && newest.From > a.head.From && newest.WholeMs < a.head.WholeMs {
+			return cmp.Or(a.store.Delete(ctx, a.head.Name.String()), errors.New("another process has begun anew"))
 		}
 	}
-	err := a.ask(ctx, a.latest, due, question{
-		command: func(p int) []any {
-			return []any{"BATON", "BACKUP", p, "HOLD", a.head.Hold, at[p].Branch, at[p].Seq, markMs}
-		},
-		take: func(_ int, _ any, refused error) (bool, error) { return refused == nil, refused },
-	})
-	if err == nil {
-		a.held = at
-	}
-	return err
+	return witness(ctx, a.store, a.head.Name)
 }

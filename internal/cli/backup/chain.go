@@ -20,6 +20,9 @@ import (
 // An archive is a chain of numbered marks. Each names the one before it, the bundles since that, and a set of snapshots.
 //
 //	marks/N-TIME-STEADY-ID      a link of the chain, which is written last. Only what it lists counts.
+//	marks/N-TIME-STEADY-ID-early   one from while the first snapshots were taken, which cannot be restored by itself
+//	newest/N-TIME-STEADY-ID     the witness of the newest whole mark (witness.go)
+//	names/NAME                  that under which the cluster keeps history for it (hold.go)
 //	records/N-RANDOM            a bundle of mark N
 //	plans/N-ID                  a set of snapshots that was begun, which needs the bundles from mark N on
 //	snapshots/N-ID/partition-P-RANDOM
@@ -31,6 +34,8 @@ import (
 const (
 	marksFolder, recordsFolder, snapshotsFolder = "marks/", "records/", "snapshots/"
 	plansFolder, sharesFolder                   = "plans/", "shares/"
+	newestFolder, namesFolder                   = "newest/", "names/"
+	earlySuffix                                 = "-early"
 
 	linkFormat blockfile.Format = "batonmrk"
 	lastNumber int64            = 999_999_999_999
@@ -58,10 +63,17 @@ type markName struct {
 	Number          int64
 	DayMs, SteadyMs int64 // its time of day, and its time on the steady clock
 	ID              uint64
+	Early           bool `cbor:",omitempty"` // it has no snapshots yet, and so is not whole
 }
 
-func (n markName) String() string {
-	return fmt.Sprintf("%s%d-%d-%016x", numbered(marksFolder, n.Number), n.DayMs, n.SteadyMs, n.ID)
+func (n markName) String() string { return n.in(marksFolder) }
+
+func (n markName) in(folder string) string {
+	name := fmt.Sprintf("%s%d-%d-%016x", numbered(folder, n.Number), n.DayMs, n.SteadyMs, n.ID)
+	if n.Early {
+		name += earlySuffix
+	}
+	return name
 }
 
 // A link is a mark as it is stored.
@@ -71,37 +83,41 @@ type link struct {
 	// Cluster describes the cluster at the mark. It lists no files.
 	Cluster Manifest
 	// Snapshots names the manifest of its set. From is the first mark whose bundles that needs, and never falls along a chain.
+	// An early mark has no set, and its From is the mark that began the wait for one.
 	Snapshots string
 	From      int64
 	// Allowance is how many more bytes of records may follow before the snapshots are renewed. They were made at RenewedMs.
 	Allowance, RenewedMs int64
-	// Hold is the name under which the cluster keeps history for the archive.
-	Hold string
+	// WholeMs is the steady time of the newest whole mark so far, or 0.
+	WholeMs int64
 }
 
 // listMarks yields an archive's marks, newest first.
 func listMarks(ctx context.Context, store objects.Store) iter.Seq2[markName, error] {
-	return listMarksAfter(ctx, store, "")
+	return listMarksIn(ctx, store, marksFolder, "")
 }
 
-func listMarksAfter(ctx context.Context, store objects.Store, after string) iter.Seq2[markName, error] {
+func listMarksIn(ctx context.Context, store objects.Store, folder, after string) iter.Seq2[markName, error] {
 	return func(yield func(markName, error) bool) {
-		for name, err := range store.List(ctx, marksFolder, after) {
-			n := markName{Number: numberOf(marksFolder, name)}
-			_, _ = fmt.Sscanf(name, numbered(marksFolder, n.Number)+"%d-%d-%x", &n.DayMs, &n.SteadyMs, &n.ID)
-			if (err != nil || n.String() == name) && !yield(n, err) {
+		for name, err := range store.List(ctx, folder, after) {
+			n := markName{Number: numberOf(folder, name), Early: strings.HasSuffix(name, earlySuffix)}
+			_, _ = fmt.Sscanf(name, numbered(folder, n.Number)+"%d-%d-%x", &n.DayMs, &n.SteadyMs, &n.ID)
+			if (err != nil || n.in(folder) == name) && !yield(n, err) {
 				return
 			}
 		}
 	}
 }
 
-// newestMark returns the zero name if there is none.
-func newestMark(ctx context.Context, store objects.Store) (markName, error) {
+// newestMarks returns those of the highest number.
+func newestMarks(ctx context.Context, store objects.Store) (forks []markName, _ error) {
 	for n, err := range listMarks(ctx, store) {
-		return n, err
+		if err != nil || len(forks) > 0 && n.Number != forks[0].Number {
+			return forks, err
+		}
+		forks = append(forks, n)
 	}
-	return markName{}, nil
+	return forks, nil
 }
 
 func (l *link) write(ctx context.Context, store objects.Store) error {
@@ -126,7 +142,7 @@ func readLink(ctx context.Context, store objects.Store, name markName) (*link, e
 
 // readForks returns the marks of one number, any of which may be the one that later marks follow.
 func readForks(ctx context.Context, store objects.Store, number int64) (forks []*link, _ error) {
-	for n, err := range listMarksAfter(ctx, store, numbered(marksFolder, number)) {
+	for n, err := range listMarksIn(ctx, store, marksFolder, numbered(marksFolder, number)) {
 		if err != nil || n.Number != number {
 			return forks, err
 		}
@@ -141,22 +157,17 @@ func readForks(ctx context.Context, store objects.Store, number int64) (forks []
 
 // A chain is an archive's marks, newest first, as they were listed once.
 type chain struct {
-	store objects.Store
-	names []markName
-	// begun is the highest number that has a bundle. All marks before that were written.
-	begun int64
+	store     objects.Store
+	names     []markName
+	witnessed markName
 }
 
 func listChain(ctx context.Context, store objects.Store) (*chain, error) {
-	c := &chain{store: store}
-	for name, err := range store.List(ctx, recordsFolder, "") { // first, since the archive may be growing
-		if err != nil {
-			return nil, err
-		}
-		if c.begun = numberOf(recordsFolder, name); c.begun != 0 {
-			break
-		}
+	witnessed, err := witnessed(ctx, store) // first, since the archive may be growing
+	if err != nil {
+		return nil, err
 	}
+	c := &chain{store: store, witnessed: witnessed}
 	for n, err := range listMarks(ctx, store) {
 		if err != nil {
 			return nil, err
@@ -172,23 +183,38 @@ func laterFirst(a, b markName) int {
 	return cmp.Or(cmp.Compare(b.SteadyMs, a.SteadyMs), cmp.Compare(b.Number, a.Number), cmp.Compare(a.ID, b.ID))
 }
 
-// kept returns the marks that can be restored. Older ones are there only for their bundles.
+// kept returns the marks that can be restored. Older and early ones are there only for their bundles.
 func (c *chain) kept(ctx context.Context) []markName {
+	whole := slices.DeleteFunc(slices.Clone(c.names), func(n markName) bool { return n.Early })
+	if len(whole) == 0 {
+		return nil
+	}
 	oldest := c.names[len(c.names)-1].Number
-	return c.names[:max(1, sort.Search(len(c.names), func(i int) bool {
-		l, err := readLink(ctx, c.store, c.names[i])
+	return whole[:max(1, sort.Search(len(whole), func(i int) bool {
+		l, err := readLink(ctx, c.store, whole[i])
 		return err == nil && l.From < oldest // a damaged one is named if it is needed
 	}))]
+}
+
+// checkNewest fails unless a mark is known to be no older than any that has been reported.
+func (c *chain) checkNewest(newest markName) error {
+	var missing string
+	switch w := c.witnessed; {
+	case w.Number == 0:
+		missing = c.store.Path(newestFolder) + " is empty, so later marks may be missing"
+	case w.Number > newest.Number, w.Number == newest.Number && w.SteadyMs > newest.SteadyMs:
+		missing = fmt.Sprintf("%s, of %s, is missing", c.store.Path(w.String()), FormatTime(w.DayMs))
+	default:
+		return nil
+	}
+	return fmt.Errorf("%s: the newest mark that is left is that of --at %s", missing, FormatTime(newest.DayMs))
 }
 
 // choose returns the last of some marks that is no later than a moment, or without one the newest.
 func (c *chain) choose(marks []markName, at *Moment) (markName, error) {
 	newest := marks[0]
-	if at == nil && c.begun > newest.Number+1 {
-		return newest, fmt.Errorf("%s… is missing: the newest mark that is left is that of --at %s",
-			c.store.Path(numbered(marksFolder, c.begun-1)), FormatTime(newest.DayMs))
-	} else if at == nil {
-		return newest, nil
+	if at == nil {
+		return newest, c.checkNewest(newest)
 	}
 	marks = slices.SortedFunc(slices.Values(marks), laterFirst) // a stalled writer can give a late mark a low number
 	var found []markName

@@ -9,9 +9,12 @@ import (
 func TestAStalledArchiversMarkHidesNoLaterOne(t *testing.T) {
 	store := objects.Folder(t.TempDir())
 	for ms, number := range map[int64]int64{10: 1, 20: 2, 30: 2, 40: 3, 50: 2, 60: 4, 70: 4} {
-		if err := objects.Write(t.Context(), store, markName{number, ms, ms, 1}.String(), nil); err != nil {
+		if err := objects.Write(t.Context(), store, markName{number, ms, ms, 1, false}.String(), nil); err != nil {
 			t.Fatal(err)
 		}
+	}
+	if err := witness(t.Context(), store, markName{4, 60, 60, 1, false}); err != nil {
+		t.Fatal(err)
 	}
 	c, err := listChain(t.Context(), store)
 	if err != nil {

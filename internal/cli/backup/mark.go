@@ -174,7 +174,7 @@ func callAll(ctx context.Context, conns map[string]*client.Conn, args ...any) er
 	return group.Wait()
 }
 
-// collect asks each active where its log ended when it resumed. The places lack their sequences.
+// collect asks each active where its log ended when it resumed.
 func (k *marker) collect(ctx context.Context, id uint32) (stretch, error) {
 	s := stretch{To: places{}, TimeMs: math.MaxInt64}
 	var mu sync.Mutex
@@ -186,7 +186,7 @@ func (k *marker) collect(ctx context.Context, id uint32) (stretch, error) {
 			}
 			var at place
 			var nowMs int64
-			if _, err := fmt.Sscan(fmt.Sprint(reply), (*uint64)(&at.Branch), (*uint64)(&at.Index), &nowMs); err != nil {
+			if _, err := fmt.Sscan(fmt.Sprint(reply), (*uint64)(&at.Branch), (*uint64)(&at.Index), (*uint64)(&at.Seq), &nowMs); err != nil {
 				return false, fmt.Errorf("the node's mark cannot be read: %w", err)
 			}
 			mu.Lock()

@@ -68,10 +68,10 @@ func (b *Backup) findMark(ctx context.Context, store objects.Store, at *Moment, 
 	if err != nil {
 		return err
 	}
-	if len(c.names) == 0 {
+	kept := c.kept(ctx)
+	if len(kept) == 0 {
 		return fmt.Errorf("%s is missing and there is no mark, so that holds no finished backup or archive", store.Path(manifestName))
 	}
-	kept := c.kept(ctx)
 	b.EarliestMs, b.LatestMs = kept[len(kept)-1].DayMs, kept[0].DayMs
 	name, err := c.choose(kept, at)
 	if err != nil {

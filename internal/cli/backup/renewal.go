@@ -16,7 +16,6 @@ import (
 	"example.com/baton/internal/cli/objects"
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/storage/blockfile"
-	"example.com/baton/internal/storage/record"
 )
 
 // A renewal is a new set of snapshots. It is made beside the marks, which go on with the old set until it is whole.
@@ -64,7 +63,7 @@ func (a *archiver) renew(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a.Log.Info("taking snapshots", "name", a.head.Hold, "set", r.Set.ID)
+	a.Log.Info("taking snapshots", "set", r.Set.ID)
 	ctx, r.cancel = context.WithCancel(ctx)
 	a.renewal = r
 	go r.run(ctx, newActives(a.client, a.Parallel, new(Progress)), a.latest, a.ArchiveOptions)
@@ -79,7 +78,7 @@ func (a *archiver) openPlan(ctx context.Context) (string, error) {
 		case err != nil:
 			return "", err
 		case from == 0, from > next, a.spent[name], strings.HasSuffix(name, objects.Unfinished):
-		case from <= a.head.From, a.from == nil && from < next:
+		case from <= a.head.From:
 			return "", nil
 		default:
 			return name, nil
@@ -94,11 +93,6 @@ func (a *archiver) newPlan(ctx context.Context) (plan, error) {
 	const turns = 4 // of each goroutine in a share, at whose end they wait for each other
 	p := plan{*newManifest(a.store, a.latest, time.Now()), a.head.Name.Number + 1, client.LineageOf(a.latest), turns * a.Parallel}
 	p.Set.Prefix, p.Set.Level = numbered(snapshotsFolder, p.From)+p.Set.ID.String()+"/", a.latest.Level
-	if a.from == nil {
-		if err := a.holdFromNow(ctx); err != nil {
-			return p, err
-		}
-	}
 	return p, writeValue(ctx, a.store, p.name(), blockfile.Label{Format: planFormat}, p.Set.Level, &p)
 }
 
@@ -118,20 +112,6 @@ func (a *archiver) readPlan(ctx context.Context, name string) (p plan, err error
 // checkLineage fails if a snapshot may have changes that were given up.
 func (p *plan) checkLineage(status *admin.Status) error {
 	return p.Lineage.Check(status, func(int) bool { return true })
-}
-
-// holdFromNow has the cluster keep all that will follow snapshots which are yet to be taken.
-func (a *archiver) holdFromNow(ctx context.Context) error {
-	now := places{}
-	for _, row := range a.latest.AllPartitions() {
-		now[row.ID] = place{Seq: record.Seq(row.Seq)}
-	}
-	a.held = nil
-	err := a.hold(ctx, now, a.head.Name.SteadyMs)
-	if errors.As(err, new(client.Refusal)) {
-		return lasting{err}
-	}
-	return err
 }
 
 func (r *renewal) run(ctx context.Context, nodes *actives, status *admin.Status, o ArchiveOptions) {
@@ -208,14 +188,11 @@ func (r *renewal) takeShare(ctx context.Context, nodes *actives, number int, par
 // checkRenewal makes sure that the marks since it began lead on from its snapshots.
 func (a *archiver) checkRenewal(ctx context.Context) error {
 	r := a.renewal
-	unfit := r.checkLineage(a.latest)
-	if a.from != nil {
-		forks, err := readForks(ctx, a.store, r.From-1)
-		if err != nil && !errors.Is(err, blockfile.ErrCorrupt) {
-			return err
-		}
-		unfit = cmp.Or(unfit, err, r.follows(forks))
+	forks, err := readForks(ctx, a.store, r.From-1)
+	if err != nil && !errors.Is(err, blockfile.ErrCorrupt) {
+		return err
 	}
+	unfit := cmp.Or(r.checkLineage(a.latest), err, r.follows(forks))
 	if unfit != nil {
 		a.spendRenewal()
 	}
@@ -248,14 +225,6 @@ func (a *archiver) spendRenewal() {
 		a.spent[a.renewal.name()] = true
 	}
 	a.dropRenewal()
-}
-
-func (r *renewal) await(ctx context.Context, most time.Duration) {
-	select {
-	case <-r.done:
-	case <-ctx.Done():
-	case <-time.After(most):
-	}
 }
 
 func (r *renewal) finished() bool {

@@ -40,6 +40,9 @@ const (
 	OpCopies    Op = "copies"    // []Move: sets Copies and, unless it is zero, MinCopies
 	OpDatabase  Op = "database"  // gives Database its copies if it is unused, and sets its MemoryLimit if there is one
 	OpRecover   Op = "recover"   // []Loss: restarts waiting partitions from the best copy that answers
+	// OpArchive has every database that comes into use hold its history for Archive, until OpForgetArchive.
+	OpArchive       Op = "archive"
+	OpForgetArchive Op = "forget-archive"
 	// OpVote tells the node that was asked to vote without the reports that a restart needs. It returns a Voter.
 	OpVote Op = "vote"
 	// OpRemap tells the node that was asked to make a new map, since those that are up can elect nobody by theirs.
@@ -68,6 +71,8 @@ type Request struct {
 
 	Database    int    `json:"database,omitempty"`
 	MemoryLimit *int64 `json:"memory_limit,omitempty"` // 0 removes it
+
+	Archive string `json:"archive,omitempty"`
 }
 
 // Init describes a new cluster. It is laid out once Nodes nodes have joined.

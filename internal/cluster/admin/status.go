@@ -160,6 +160,7 @@ type Archive struct {
 	Name       string  `json:"name"`
 	Marked     bool    `json:"marked"`      // so it can be restored
 	AgeSeconds float64 `json:"age_seconds"` // of its newest mark, or else of itself
+	MarkMs     int64   `json:"mark_ms"`     // the time of that mark on the steady clock, or 0
 }
 
 // RoleChange is the epochs that one map gave one active for one cause, described by the slowest to open.

@@ -29,6 +29,9 @@ type Command struct {
 	Databases []DatabaseRow `cbor:",omitempty"`
 	LineEpoch record.Epoch  `cbor:",omitempty"` // raises the map's, before the changes
 	Level     format.Level  `cbor:",omitempty"` // raises the format level
+
+	AddArchive  string `cbor:",omitempty"`
+	DropArchive string `cbor:",omitempty"`
 }
 
 // PlanRow replaces one partition's plan.
@@ -48,7 +51,7 @@ type Change struct {
 // Empty reports whether the command changes nothing.
 func (c *Command) Empty() bool {
 	return len(c.Nodes)+len(c.Plan)+len(c.Changes)+len(c.LayOut)+len(c.Dismiss)+len(c.Databases) == 0 &&
-		c.Remove == 0 && !c.Formed && !c.Confirm && c.Counts == nil && c.SkewByMs == 0 && c.Level == 0
+		c.Remove == 0 && !c.Formed && !c.Confirm && c.Counts == nil && c.SkewByMs == 0 && c.Level == 0 && c.AddArchive+c.DropArchive == ""
 }
 
 // New returns the map of a cluster that its first node has just created.
@@ -112,6 +115,11 @@ func (m *Map) Apply(c *Command, index uint64) *Map {
 	next.noteForcedFences(c, m.Fence)
 	next.applyDonors(c)
 	next.SetDatabases(c.Databases)
+	if c.AddArchive != "" {
+		next.Archives = append(slices.Clip(m.Archives), c.AddArchive)
+	} else if c.DropArchive != "" {
+		next.Archives = slices.DeleteFunc(slices.Clone(m.Archives), func(name string) bool { return name == c.DropArchive })
+	}
 	if len(c.LayOut) > 0 {
 		next.layOut(c.LayOut)
 	}

@@ -136,6 +136,8 @@ type Map struct {
 	Donors []Donor `cbor:",omitempty"`
 	// Databases is by number. It is nil until one above 0 has been used.
 	Databases []Database `cbor:",omitempty"`
+	// Archives names those for which a new database holds its history. It needs format level 4.
+	Archives []string `cbor:",omitempty"`
 	// RestoredBytes is about what a copy of each of a backup's partitions takes. It goes once they are laid out.
 	RestoredBytes []int64 `cbor:",omitempty"`
 	// Raised holds the format level: see Level.

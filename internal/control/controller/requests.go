@@ -140,6 +140,8 @@ func (d *draft) operate(q *admin.Request, result *Result) (err error) {
 		return d.setCopies(q, result)
 	case admin.OpDatabase:
 		return d.useDatabase(q)
+	case admin.OpArchive, admin.OpForgetArchive:
+		return d.listArchive(q)
 	case admin.OpRebalance:
 		d.adopt(q, result, nil, d.replan(d.m))
 		return nil

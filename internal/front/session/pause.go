@@ -13,7 +13,7 @@ import (
 //
 //	BATON PAUSE id ms         lets no write begin on this node's actives, for so long at most
 //	BATON RESUME id           ends that, and has each note where its log ends
-//	BATON BACKUP p MARK id    returns that branch and index once it is saved, and the time, or null if none was noted
+//	BATON BACKUP p MARK id    returns that branch, index and sequence once it is saved, and the time, or null if none was noted
 
 func (s *session) batonPause(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
@@ -55,15 +55,15 @@ func (s *session) backupMark(args [][]byte) bool {
 	if c == nil {
 		return done
 	}
-	branch, index, g, v := c.ResumedAt(id, &s.Request)
+	branch, at, g, v := c.ResumedAt(id, &s.Request)
 	if v.Outcome != partition.Go {
 		return s.TurnAway(v, c.ID(), slot)
 	}
 	start := len(s.Out.Buf)
-	if index == 0 {
+	if at.Index == 0 {
 		s.Out.Null()
 	} else {
-		s.Out.Bulk(fmt.Appendf(nil, "%d %d %d", uint64(branch), index, s.Request.NowMs))
+		s.Out.Bulk(fmt.Appendf(nil, "%d %d %d %d", uint64(branch), at.Index, at.Seq, s.Request.NowMs))
 	}
 	s.Hold(&g, start, false)
 	return true

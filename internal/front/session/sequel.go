@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/baton/internal/cluster/peer"
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/feed"
 	"example.com/baton/internal/front/resp"
@@ -48,20 +49,30 @@ func (s *session) backupSince(args [][]byte) bool {
 	return true
 }
 
-// backupHold serves BATON BACKUP p HOLD name branch seq time, which says how far an archive has come.
+// backupHold serves BATON BACKUP p HOLD name branch seq time, which says how far an archive has come,
+// and BATON BACKUP p RELEASE name, which forgets it.
 func (s *session) backupHold(args [][]byte) bool {
-	const longestName = 128
 	w := &exec.Words{Rest: args[2:]}
-	p, _ := w.Number(), w.Next()
-	at, markMs := record.Consumer{Name: string(w.Next()), Branch: w.Branch(), Seq: record.Seq(w.Number())}, int64(w.Number())
-	if !history.IsArchive(at) || len(at.Name) > longestName {
+	p, release := w.Number(), command.Is(w.Next(), "release")
+	at, markMs := record.Consumer{Name: string(w.Next())}, int64(0)
+	if !release {
+		at.Branch, at.Seq, markMs = w.Branch(), record.Seq(w.Number()), int64(w.Number())
+	}
+	if !history.IsArchive(at) {
 		w.Fail("ERR that is no archive's name")
 	}
 	c, slot, done := s.Target(p, w)
 	if c == nil {
 		return done
 	}
-	g, v, err := c.HoldForArchive(at, markMs, &s.Request)
+	var g partition.Gate
+	var v partition.Verdict
+	var err error
+	if release {
+		g, v, err = c.ForgetConsumer(at.Name, &s.Request)
+	} else {
+		g, v, err = c.HoldForArchive(at, markMs, &s.Request)
+	}
 	if v.Outcome != partition.Go {
 		return s.TurnAway(v, c.ID(), slot)
 	}

@@ -124,7 +124,7 @@ func (s *session) batonBackup(args [][]byte) bool {
 	if len(args) > 3 && command.Is(args[3], "mark") {
 		return s.backupMark(args)
 	}
-	if len(args) > 3 && command.Is(args[3], "hold") {
+	if len(args) > 3 && (command.Is(args[3], "hold") || command.Is(args[3], "release")) {
 		return s.backupHold(args)
 	}
 	m := s.Env.Map()

@@ -26,6 +26,21 @@ func (c *Copy) HoldForArchive(at record.Consumer, markMs int64, r *Request) (Gat
 	})
 }
 
+// holdForArchives gives a new database the holds that the archives would place if they knew of it. Those precede its
+// first change in the log, so an active that finds a change has them too.
+func (c *Copy) holdForArchives(t *Tick) {
+	if c.log.Last.Seq != 0 || t.Map.DatabaseOf(c.id) == 0 {
+		return
+	}
+	r := &Request{Now: t.Now, NowMs: t.NowMs}
+	for _, name := range t.Map.Archives {
+		if hold := c.consumers.current(name); !exists(&hold) && c.create(&hold, true, r) == nil {
+			hold.Branch, hold.Generation = c.lead.branch.ID, 0
+			c.writeConsumer(hold, r)
+		}
+	}
+}
+
 // ArchiveTimes says when an archive began, and when its newest mark was taken, if it has one.
 type ArchiveTimes struct{ BeganMs, MarkMs int64 }
 

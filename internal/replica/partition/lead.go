@@ -149,6 +149,7 @@ func (c *Copy) appendBranch(t *Tick) {
 		branch.Node, branch.Boot = uint32(c.env.Self.Node), uint64(c.env.Self.Boot)
 	}
 	c.becomeOpening(branch, max(c.timeMs(t.NowMs, t.Now), c.log.TimeMs+1)) // see logTime
+	c.holdForArchives(t)
 	if c.opensSoon(t) && c.applyTail() {
 		c.becomeResuming()
 	}

@@ -21,7 +21,7 @@ type pause struct {
 	until host.Instant
 
 	resumedID uint64 // of the last pause that no write cut short
-	resumedAt record.Index
+	resumedAt record.Point
 }
 
 // Pause keeps writes from beginning until Resume, if the copy is an active.
@@ -38,23 +38,23 @@ func (c *Copy) Resume(id uint64) {
 	c.lock()
 	defer c.unlock()
 	if c.lead != nil && c.lead.pause.id == id {
-		c.lead.pause = pause{resumedID: id, resumedAt: c.log.Last.Index}
+		c.lead.pause = pause{resumedID: id, resumedAt: c.log.Last}
 		c.wakes, c.parked = append(c.wakes, c.parked...), nil
 	}
 }
 
 // ResumedAt returns what Resume noted, or index 0 if it noted nothing in this epoch. The gate opens once that is saved.
-func (c *Copy) ResumedAt(id uint64, r *Request) (record.BranchID, record.Index, Gate, Verdict) {
+func (c *Copy) ResumedAt(id uint64, r *Request) (record.BranchID, record.Point, Gate, Verdict) {
 	c.lock()
 	defer c.unlock()
 	if v := c.streamAdmission(r); v.Outcome != Go {
-		return 0, 0, Gate{}, v
+		return 0, record.Point{}, Gate{}, v
 	}
-	var index record.Index
+	var at record.Point
 	if p := &c.lead.pause; p.resumedID == id {
-		index = p.resumedAt
+		at = p.resumedAt
 	}
-	return c.lead.branch.ID, index, c.readGate(index), Verdict{}
+	return c.lead.branch.ID, at, c.readGate(at.Index), Verdict{}
 }
 
 // waitOutPause is the verdict on a write that would begin during a pause.

@@ -10,12 +10,12 @@ import (
 )
 
 func (n *node) resumedAt(id uint64) (record.Index, partition.Outcome) {
-	_, index, g, v := n.ResumedAt(id, n.request(new(bell)))
+	_, at, g, v := n.ResumedAt(id, n.request(new(bell)))
 	if v.Outcome != partition.Go {
 		return 0, v.Outcome
 	}
 	g.Stamp(n.cluster.now)
-	return index, g.Poll(new(bell), n.cluster.now).Outcome
+	return at.Index, g.Poll(new(bell), n.cluster.now).Outcome
 }
 
 func TestAPauseHoldsWritesAndNotesWhereTheLogEnds(t *testing.T) {

@@ -20,9 +20,15 @@ var ErrSequelDiverged = errors.New("its history does not pass through the backup
 // ArchivePrefix starts the names under which history is kept for archives.
 const ArchivePrefix = "baton-archive:"
 
+// IsArchiveName reports whether an archive may have a name.
+func IsArchiveName(name string) bool {
+	const longest = 128
+	return strings.HasPrefix(name, ArchivePrefix) && len(name) <= longest
+}
+
 // IsArchive tells an archive's position from a named consumer's.
 func IsArchive(c record.Consumer) bool {
-	return strings.HasPrefix(c.Name, ArchivePrefix) && c.Claimed == 0 && !c.Bound
+	return IsArchiveName(c.Name) && c.Claimed == 0 && !c.Bound
 }
 
 // Sequel is what an active tells of its log after some point, so that a backup can be brought forward.
