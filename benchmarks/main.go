@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/baton/benchmarks/archive"
+	"example.com/baton/benchmarks/checkouts"
 	"example.com/baton/benchmarks/crashes"
 	"example.com/baton/benchmarks/drills"
 	"example.com/baton/benchmarks/examples"
@@ -36,7 +37,7 @@ func main() {
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(failover.Command(), proxies.Command(), versus.Command(), seats.Command(), soak.Command(), streams.Command(), heavy.Command(), follow.Command(), examples.Command(), drills.Operations(), drills.Storms(), longlived.Command(), moving.Command())
 	root.AddCommand(large.Command(), messages.Command(), surge.Command(), upgrade.Command(), upgrade.Rolling(), crashes.Command())
-	root.AddCommand(archive.Command(), fleet.Relay(), fleet.Lone(), fleet.Shoppers())
+	root.AddCommand(archive.Command(), checkouts.Command(), fleet.Relay(), fleet.Lone(), fleet.Shoppers())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

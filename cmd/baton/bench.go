@@ -36,7 +36,7 @@ func newOnsaleCommand() *cobra.Command {
   baton bench onsale --rate 200000 --duration 1m`,
 	}
 	var onsale bench.Onsale
-	cmd.Flags().StringVar(&onsale.Mix, "mix", "full", "basic (strings, hashes and SET NX), full (also scripts and transactions), hot (a fifth of the load on one hash tag) or sections (a fifth on 64)")
+	cmd.Flags().StringVar(&onsale.Mix, "mix", "full", "basic (strings, hashes and SET NX), full (also scripts and transactions), hot (a fifth of the load on one hash tag), sections (a fifth on 64) or checkout (a twentieth across partitions, with --gateway)")
 	cfg := bench.Defaults()
 	cfg.Consumers, cfg.Probe = 2, true
 	return benchCommand(cmd, cfg, &onsale)

@@ -12,6 +12,8 @@ import (
 type command struct {
 	name  string
 	write bool
+	// across is set if its keys are in different slots.
+	across bool
 	// unchecked is set if judge needs no register.
 	unchecked bool
 	// replies is how many it gets, if more than one.
@@ -89,7 +91,7 @@ func (o *op) Append(b []byte, due, now int64) ([]byte, int) {
 			k := &o.keys[i]
 			rules := k.space.rules
 			if rules.Queued = time.Duration(now - due); o.caller.preloaded {
-				rules.Changes = uint8(len(o.keys))
+				rules.Changes = uint8(o.keysBeside(k))
 			}
 			k.version = k.register().BeginWrite(o.caller.checker, rules, now)
 		}

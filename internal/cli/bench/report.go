@@ -29,6 +29,8 @@ type Report struct {
 	OpsPerSecond float64      `json:"ops_per_second"`
 	Read         load.Latency `json:"read"`
 	Write        load.Latency `json:"write"`
+	// Checkout is of the writes across slots, which Write leaves out.
+	Checkout load.Latency `json:"checkout,omitzero"`
 	// StreamLag runs from sending a write to a consumer's receiving it.
 	StreamLag  load.Latency     `json:"stream_lag"`
 	StreamEnds int64            `json:"stream_ends"`
@@ -86,7 +88,7 @@ func (b *Bench) report(shape load.Shape, s *load.Stats, callers []*caller) *Repo
 		Workload: b.Workload.String(), Seed: b.Seed, Tag: b.tag(), Shape: shape, Consumers: b.Consumers,
 		MeanBatch: float64(s.Sent) / float64(max(s.Batches, 1)),
 		Seconds:   time.Duration(max(s.Until-s.From, 0)).Seconds(), Ops: s.Done,
-		Read: s.Reads.Latency(), Write: s.Writes.Latency(), WriteWait: b.wait(s.WriteWait),
+		Read: s.Reads.Latency(), Write: s.Writes.Latency(), Checkout: s.Crossings.Latency(), WriteWait: b.wait(s.WriteWait),
 		Probes: s.Probes, Errors: s.Errors, GivenUp: s.GivenUp, Violations: b.Violations(), Timeline: s.Timeline,
 		BySecond: bySecond(s),
 	}
@@ -148,6 +150,7 @@ func (r *Report) Print(w io.Writer) {
 	line("throughput", "%s ops/s for %.1f s", humanize.Comma(int64(r.OpsPerSecond)), r.Seconds)
 	latency("reads", r.Read)
 	latency("writes", r.Write)
+	latency("checkouts", r.Checkout)
 	latency("stream lag", r.StreamLag)
 	wait("write wait", r.WriteWait)
 	wait("stream wait", r.StreamWait)

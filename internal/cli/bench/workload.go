@@ -10,7 +10,7 @@ import (
 	"example.com/baton/internal/cli/bench/check"
 )
 
-// A Workload is Onsale or KV.
+// A Workload is Onsale, KV or Checkouts.
 type Workload interface {
 	fmt.Stringer
 	// build adds its spaces to b, and returns what callers do with them.
@@ -29,6 +29,7 @@ type step struct {
 type Onsale struct {
 	// Mix is "basic" for strings, hashes and SET NX alone, or "full". "hot" gives a fifth of the
 	// full mix's load to one event under one hash tag, and "sections" to one event under 64.
+	// "checkout" gives a twentieth to checkouts across partitions.
 	Mix string
 }
 
@@ -37,11 +38,14 @@ const seatsPerSection = 100
 func (w Onsale) String() string { return "onsale, " + w.Mix + " mix" }
 
 func (w Onsale) build(b *Bench) ([]step, error) {
-	if !slices.Contains([]string{"basic", "full", "hot", "sections"}, w.Mix) {
-		return nil, fmt.Errorf("the mix is basic, full, hot or sections, not %q", w.Mix)
+	if !slices.Contains([]string{"basic", "full", "hot", "sections", "checkout"}, w.Mix) {
+		return nil, fmt.Errorf("the mix is basic, full, hot, sections or checkout, not %q", w.Mix)
 	}
 	if b.ValueSize < headBytes+stampBytes {
 		return nil, fmt.Errorf("the on-sale needs values of at least %d bytes", headBytes+stampBytes)
+	}
+	if w.Mix == "checkout" && b.Target.Through == "" {
+		return nil, errors.New("the checkout mix needs a gateway")
 	}
 	b.shoppers = max(1, b.Keys/2)
 	sessions, carts := b.addSessions(b.shoppers), b.addCarts(b.shoppers)
@@ -57,22 +61,32 @@ func (w Onsale) build(b *Bench) ([]step, error) {
 	if w.Mix == "full" {
 		return steps, nil
 	}
+	switch w.Mix {
+	case "hot":
+		return append(makeRoom(steps, hotPercent), b.hotEvent()...), nil
+	case "sections":
+		return append(makeRoom(steps, hotPercent), b.sectionedEvent()...), nil
+	}
+	events := b.Keys/10/seatsPerEvent + 1
+	return append(makeRoom(steps, purchasePercent), step{purchasePercent, b.purchase(events, true), carts, uniform(b.shoppers)}), nil
+}
+
+func makeRoom(steps []step, percent float64) []step {
 	for i := range steps {
-		steps[i].percent *= 1 - hotPercent/100.0
+		steps[i].percent *= 1 - percent/100
 	}
-	if w.Mix == "hot" {
-		return append(steps, b.hotEvent()...), nil
-	}
-	return append(steps, b.sectionedEvent()...), nil
+	return steps
 }
 
 func (b *Bench) addSessions(n int) *space {
 	return b.add(n, space{naming: numbered("session:"+b.tag(), ""), size: b.ValueSize, preload: set, read: get})
 }
 
-func (b *Bench) addCarts(n int) *space {
+func (b *Bench) addCarts(n int) *space { return b.addCartsNamed(n, numbered("cart:{"+b.tag(), "}")) }
+
+func (b *Bench) addCartsNamed(n int, names naming) *space {
 	size := max(b.ValueSize-stampBytes, stampBytes)
-	return b.add(n, space{naming: numbered("cart:{"+b.tag(), "}"), size: size, preload: newCart, read: getCart, immortal: n})
+	return b.add(n, space{naming: names, size: size, preload: newCart, read: getCart, immortal: n})
 }
 
 func (b *Bench) addOrders(n int) *space {

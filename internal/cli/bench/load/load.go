@@ -29,6 +29,9 @@ type Request interface {
 	Release()
 }
 
+// Crossing is a Request that may be a write across slots. Those are timed apart.
+type Crossing interface{ Across() bool }
+
 // Source makes one loop's requests. It returns nil when it has no more.
 type Source func() Request
 

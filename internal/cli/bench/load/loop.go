@@ -251,6 +251,7 @@ func (l *loop) late(c call, now int64) bool {
 func (l *loop) finish(c call, ok bool, now int64) {
 	s := l.stats
 	l.active--
+	latencies := s.latenciesOf(&c)
 	c.request.Release()
 	if l.prober != nil {
 		c.first = l.prober.finish(c, now)
@@ -278,11 +279,17 @@ func (l *loop) finish(c call, ok bool, now int64) {
 	if now <= s.Until {
 		s.Done++
 	}
-	if c.write {
-		s.Writes.Record(now - c.due)
-	} else {
-		s.Reads.Record(now - c.due)
+	latencies.Record(now - c.due)
+}
+
+func (s *Stats) latenciesOf(c *call) Histogram {
+	if !c.write {
+		return s.Reads
 	}
+	if x, ok := c.request.(Crossing); ok && x.Across() {
+		return s.Crossings
+	}
+	return s.Writes
 }
 
 func (l *loop) countError(kind string) {

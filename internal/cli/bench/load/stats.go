@@ -58,6 +58,7 @@ type Stats struct {
 	From, Until   int64 // the time measured
 	Done          int64 // requests that succeeded in that time
 	Reads, Writes Histogram
+	Crossings     Histogram        // which are not among Writes
 	Errors        map[string]int64 // failed attempts, by kind, warm-up included
 	GivenUp       int64            // requests that ended without an answer or with an error
 	Batches, Sent int64
@@ -70,7 +71,7 @@ type Stats struct {
 }
 
 func newStats() *Stats {
-	return &Stats{Reads: NewHistogram(), Writes: NewHistogram(), Errors: map[string]int64{}}
+	return &Stats{Reads: NewHistogram(), Writes: NewHistogram(), Crossings: NewHistogram(), Errors: map[string]int64{}}
 }
 
 func (s *Stats) add(other *Stats, probes bool) {
@@ -84,6 +85,7 @@ func (s *Stats) add(other *Stats, probes bool) {
 	s.Done += other.Done
 	s.Reads.Add(other.Reads)
 	s.Writes.Add(other.Writes)
+	s.Crossings.Add(other.Crossings)
 	for kind, n := range other.Errors {
 		s.Errors[kind] += n
 	}

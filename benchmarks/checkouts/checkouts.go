@@ -1,0 +1,196 @@
+// Package checkouts measures transactions across partitions, and what they cost the other requests. Each figure is a
+// ratio of two loads that take turns on one cluster, through a gateway. Every answer and stream is checked.
+package checkouts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/benchmarks/rig"
+	"example.com/baton/internal/cli/bench"
+	"example.com/baton/internal/cli/bench/load"
+	"example.com/baton/internal/cli/client"
+)
+
+var (
+	flags = pflag.NewFlagSet("checkouts", pflag.ContinueOnError)
+
+	pattern   = flags.String("cases", "", "regular expression for the cases: none, others, lone, hot, kill, freeze (default: all)")
+	firstCore = flags.Int("gateway-core", 20, "the first of the gateway's cores")
+	workers   = flags.Int("gateway", 2, "the gateway's workers, each with a core")
+	rate      = flags.Float64("rate", 40_000, "operations a second of the on-sale, where that is not at its peak")
+	duration  = flags.Duration("duration", 3*time.Second, "of each run")
+	rounds    = flags.Int("rounds", 3, "runs of each load, in turn")
+)
+
+const warmup = time.Second
+
+// Command returns the benchmark.
+func Command() *cobra.Command {
+	return rig.Benchmark{Name: "checkouts", Short: "Measure transactions across partitions against their targets", Flags: flags, Nodes: 4, Run: run}.Command()
+}
+
+// A scene compares a load that has checkouts with one that has none.
+type scene struct {
+	name, unit, target string
+	with, without      bench.Workload
+	load.Shape
+	fault  func(rig.Node) (undo func(context.Context) error)
+	figure func(*bench.Report) float64
+}
+
+func scenes() []scene {
+	mix, full := bench.Onsale{Mix: "checkout"}, bench.Onsale{Mix: "full"}
+	steady := load.Shape{Rate: *rate, Connections: 1024, Pipeline: 1}
+	return []scene{
+		{name: "others", unit: "p99 of other reads or writes, ms", target: "1.1 or less", with: mix, without: full, Shape: steady, figure: othersP99},
+		{
+			name: "lone", unit: "p50, ms", target: "3.5 or less", with: bench.Checkouts{Events: 16}, without: bench.KV{Family: "string", Writes: 100},
+			Shape: load.Shape{Connections: 1, Pipeline: 1}, figure: func(r *bench.Report) float64 { return max(r.Write.P50, r.Checkout.P50) },
+		},
+		{
+			name: "hot", unit: "thousands a second", target: "0.4 or more", with: bench.Checkouts{Events: 1}, without: bench.Checkouts{Events: 1, OneSlot: true},
+			Shape: load.Shape{Connections: 1000, Pipeline: 1}, figure: thousands,
+		},
+		{name: "kill", unit: "slowest request, ms", target: "1.25 or less", with: mix, without: full, Shape: steady, fault: kill, figure: slowest},
+		{name: "freeze", unit: "slowest request, ms", target: "1.25 or less", with: mix, without: full, Shape: steady, fault: freeze, figure: slowest},
+	}
+}
+
+func othersP99(r *bench.Report) float64 { return max(r.Read.P99, r.Write.P99) }
+func thousands(r *bench.Report) float64 { return r.OpsPerSecond / 1000 }
+func slowest(r *bench.Report) float64   { return max(r.Read.Max, r.Write.Max, r.Checkout.Max) }
+
+func kill(n rig.Node) func(context.Context) error {
+	n.Kill()
+	return n.Restart
+}
+
+func freeze(n rig.Node) func(context.Context) error {
+	n.Freeze()
+	return func(context.Context) error {
+		n.Thaw()
+		return nil
+	}
+}
+
+func run(ctx context.Context, r *rig.Rig) error {
+	wanted, err := regexp.Compile(*pattern)
+	if err != nil {
+		return err
+	}
+	var systems []rig.System
+	for _, s := range r.Batons() {
+		systems = append(systems, s.ThroughGateway(rig.Cores{First: *firstCore, Count: *workers}))
+	}
+	if len(systems) == 0 || *rounds < 1 {
+		return errors.New("it takes a Baton, and a round")
+	}
+	fmt.Printf("%s Medians of %d runs, and their ranges.\n\n", r, *rounds)
+	rig.Header("Case", "Figure", "With", "Without", "Ratio", "Target")
+	if wanted.MatchString("none") && len(systems) > 1 {
+		if err := compareVersions(ctx, r, systems[:2]); err != nil {
+			return fmt.Errorf("none: %w", err)
+		}
+	}
+	for _, s := range scenes() {
+		if !wanted.MatchString(s.name) {
+			continue
+		}
+		if err := r.Run(ctx, systems[0], func(c rig.Cluster) error { return s.play(ctx, r, c.(rig.Baton)) }); err != nil {
+			return fmt.Errorf("%s: %w", s.name, err)
+		}
+	}
+	return nil
+}
+
+// compareVersions gives the peak of an on-sale with no checkouts across partitions. The second version lacks them.
+func compareVersions(ctx context.Context, r *rig.Rig, systems []rig.System) error {
+	s := scene{name: "none", unit: "thousands a second", target: "0.99 or more", Shape: load.Shape{Connections: 256, Pipeline: 16}, figure: thousands}
+	var figures [2][]float64
+	for i := range 2 * *rounds {
+		if err := r.With(ctx, systems[i%2], config(r, bench.Onsale{Mix: "full"}), func(c rig.Cluster, b *bench.Bench) error {
+			figure, err := s.measure(ctx, c.(rig.Baton), b, 0)
+			figures[i%2] = append(figures[i%2], figure)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	s.print(figures)
+	return nil
+}
+
+func config(r *rig.Rig, w bench.Workload) bench.Config {
+	cfg := bench.Defaults()
+	cfg.Workload, cfg.Keys, cfg.Consumers, cfg.OwnKeys = w, r.Keys, 2, true
+	return cfg
+}
+
+func (s *scene) play(ctx context.Context, r *rig.Rig, c rig.Baton) (err error) {
+	var benches [2]*bench.Bench
+	for i, w := range []bench.Workload{s.with, s.without} {
+		cfg := config(r, w)
+		cfg.Target = load.Target{Addrs: c.Addrs(), Through: c.Gateway().Addr}
+		if benches[i], err = bench.Open(cfg); err != nil {
+			return err
+		}
+		defer benches[i].Close()
+		if err := benches[i].Preload(ctx); err != nil {
+			return err
+		}
+	}
+	var figures [2][]float64
+	for turn := range 2 * *rounds {
+		figure, err := s.measure(ctx, c, benches[turn%2], turn)
+		if err != nil {
+			return err
+		}
+		figures[turn%2] = append(figures[turn%2], figure)
+	}
+	s.print(figures)
+	return errors.Join(rig.Audit(ctx, benches[0]), rig.Audit(ctx, benches[1]))
+}
+
+func (s *scene) measure(ctx context.Context, c rig.Baton, b *bench.Bench, turn int) (float64, error) {
+	nodes, controller, err := c.Actives(ctx)
+	if err != nil {
+		return 0, err
+	}
+	nodes = slices.DeleteFunc(nodes, func(n rig.Node) bool { return n == controller })
+	undo := func(context.Context) error { return nil }
+	var striking errgroup.Group
+	if s.fault != nil {
+		striking.Go(func() error {
+			err := client.Pause(ctx, warmup+*duration/3)
+			undo = s.fault(nodes[turn%len(nodes)])
+			return err
+		})
+	}
+	shape := s.Shape
+	shape.Warmup, shape.Duration = warmup, *duration
+	report, err := b.Run(ctx, shape)
+	if err = errors.Join(err, striking.Wait(), undo(ctx), c.WaitSettled(ctx)); err != nil {
+		return 0, err
+	}
+	if len(report.Violations)+len(report.Errors) > 0 {
+		return 0, fmt.Errorf("errors %v and violations %v", report.Errors, report.Violations)
+	}
+	rig.Logf("%s, %s: %.0f a second; reads %+v; writes %+v; checkouts %+v", s.name, report.Workload, report.OpsPerSecond, report.Read, report.Write, report.Checkout)
+	return s.figure(report), nil
+}
+
+func (s *scene) print(figures [2][]float64) {
+	cell := func(f []float64) string {
+		return fmt.Sprintf("%.2f (%.2f–%.2f)", rig.Median(f), slices.Min(f), slices.Max(f))
+	}
+	rig.Row(s.name, s.unit, cell(figures[0]), cell(figures[1]), fmt.Sprintf("%.2f", rig.Median(figures[0])/rig.Median(figures[1])), s.target)
+}
