@@ -41,6 +41,8 @@ type Config struct {
 	// Accept lists the later ops that the program handles, such as OpOverwrite. In place of any other it gets
 	// a change with the same effect, which costs the node far more, or a rollback and a snapshot if there is none.
 	Accept []Op
+	// Transactions has each part of a transaction across partitions come as an event of its own, with Event.Transaction set.
+	Transactions bool
 
 	// Positions resumes where an earlier Consumer stopped. With Name, it is for a sink that stores positions along with
 	// their effects: a partition resumes from the one given, unless the name has committed a later one.

@@ -1,6 +1,10 @@
 package changes
 
-import "example.com/baton/client"
+import (
+	"slices"
+
+	"example.com/baton/client"
+)
 
 // A slab builds many short slices in few allocations.
 type slab[T any] struct{ open []T }
@@ -41,7 +45,17 @@ func (d *decoder) events() []Event {
 	n := max(0, d.Array())
 	events := make([]Event, 0, min(n, 1024))
 	for ; n > 0 && d.Err() == nil; n-- {
-		events = append(events, d.event())
+		e := d.event()
+		if part := e; part.Transaction != nil {
+			if n--; n > 0 {
+				e = d.event()
+			}
+			if e.Transaction != nil || e.Kind != KindChanges || e.Partition != part.Partition || e.Seq != part.Seq {
+				d.Fail(malformed("a part of transaction %v is not followed by its changes", part.Transaction.ID))
+			}
+			e.Transaction = part.Transaction
+		}
+		events = append(events, e)
 	}
 	return events
 }
@@ -49,11 +63,15 @@ func (d *decoder) events() []Event {
 func (d *decoder) event() (e Event) {
 	d.Tuple(5)
 	e.Partition = int(d.Natural())
-	e.Kind = enum[Kind](d.Reader, kindNames)
+	e.Kind = enum[Kind](d.Reader, wireKinds)
 	if err := e.Branch.UnmarshalText(d.Bytes()); err != nil {
 		d.Fail(malformed("branch %v", err))
 	}
 	e.Seq = uint64(d.Natural())
+	if e.Kind == kindPart {
+		e.Transaction = d.transaction()
+		return e
+	}
 	if e.Kind != KindChanges && e.Kind != KindSnapshot {
 		e.Reason = Reason(d.Bytes())
 		return e
@@ -64,6 +82,22 @@ func (d *decoder) event() (e Event) {
 	}
 	e.Changes = d.changes.cut()
 	return e
+}
+
+// On the wire, a transaction is named by an event of its own, just before its changes.
+const kindPart = KindEnd + 1
+
+var wireKinds = append(slices.Clone(kindNames), "part")
+
+func (d *decoder) transaction() *Transaction {
+	t, n := new(Transaction), d.Array()
+	if n < 1 || t.ID.UnmarshalText(d.Bytes()) != nil {
+		d.Fail(malformed("a part has no id"))
+	}
+	for ; n > 1 && d.Err() == nil; n-- {
+		t.Partitions = append(t.Partitions, int(d.Natural()))
+	}
+	return t
 }
 
 func enum[T ~uint8](r *client.Reader, names []string) T {

@@ -23,6 +23,9 @@ type Event struct {
 	// Changes is filled for KindChanges and KindSnapshot. It never splits a transaction, and is
 	// empty if Config.Prefixes matched nothing, or if the event only brings a Resume to store.
 	Changes []Change
+	// Transaction is set, with Config.Transactions, if Changes is this partition's part of one that changed several.
+	// The event then has no other changes.
+	Transaction *Transaction
 	// Reason is filled for KindRollback and KindEnd.
 	Reason Reason
 	// Resume is the position to store along with the event's effects.
@@ -31,6 +34,13 @@ type Event struct {
 	// sink that processes share can refuse the late writes of one that was deposed. A standby's is 0.
 	// Without a name it is that of the Consumer, and later Consumers have higher ones.
 	Token uint64
+}
+
+// A Transaction is one that changed keys in several partitions. The stream of each has one event with its part, unless
+// the consumer began after that, or a snapshot took its place.
+type Transaction struct {
+	ID         ID
+	Partitions []int // in rising order
 }
 
 // Kind tells events apart.

@@ -53,6 +53,8 @@ func parse(args [][]byte) (r *request, err error) {
 		switch option := strings.ToUpper(string(rest[0])); {
 		case option == "RESYNC":
 			r.config.Resync, rest = true, rest[1:]
+		case option == "TRANSACTIONS":
+			r.config.Transactions, rest = true, rest[1:]
 		case len(rest) == 1:
 			err = errSyntax
 		default:

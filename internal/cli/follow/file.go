@@ -66,7 +66,7 @@ func (f regularFile) writeSome(ctx context.Context, lines []byte) (int, error) {
 }
 
 // ownLine matches a line of either format that was cut anywhere.
-var ownLine = regexp.MustCompile(`^(\{"type":"(change|rollback|snapshot|end)|\{"?[a-z]*"?:?"?[a-z]*$|(db[0-9]+ )?(p[0-9]+ #|p[0-9]* ?$)|d(b[0-9]* ?)?$)`)
+var ownLine = regexp.MustCompile(`^(\{"type":"(change|part|rollback|snapshot|end)|\{"?[a-z]*"?:?"?[a-z]*$|(db[0-9]+ )?(p[0-9]+ #|p[0-9]* ?$)|d(b[0-9]* ?)?$)`)
 
 // endLastLine makes the file end in a newline. Text that this command did not write is kept.
 func (f regularFile) endLastLine() error {

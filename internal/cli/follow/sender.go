@@ -106,14 +106,14 @@ func (s *sender) put(ctx context.Context, e *changes.Event) int64 {
 	for c := range lines.Of(e) {
 		s.scratch = lines.AppendJSON(s.scratch[:0], e, c)
 		line := Line{Event: e, Change: c, Text: bytes.Clone(s.scratch)}
-		if e.Kind == changes.KindChanges {
+		if e.Kind == changes.KindChanges && c != nil {
 			line.timeMs = c.TimeMs
 		}
 		s.lines, s.bytes, s.added = append(s.lines, line), s.bytes+len(line.Text), s.added+1
 		if s.bytes > s.limit {
 			s.sendFirst(ctx, s.whole)
 		}
-		if e.Kind != changes.KindChanges || c.Last {
+		if e.Kind != changes.KindChanges || c == nil || c.Last {
 			s.whole = len(s.lines)
 		}
 	}
@@ -193,7 +193,7 @@ func (s *sender) owned(lines []Line) []Line {
 func (s *sender) begin(lines []Line) (count int) {
 	var oldest int64
 	for _, line := range lines {
-		if line.Event.Kind == changes.KindChanges {
+		if line.Event.Kind == changes.KindChanges && line.Change != nil {
 			if count++; oldest == 0 || line.timeMs < oldest {
 				oldest = line.timeMs
 			}

@@ -19,7 +19,7 @@ func AppendJSON(b []byte, e *changes.Event, c *changes.Change) []byte {
 }
 
 func appendJSON(b []byte, e *changes.Event, c *changes.Change, quote, quoteBinary func(b, s []byte) []byte) []byte {
-	b = append(append(b, `{"type":"`...), lineType(e)...)
+	b = append(append(b, `{"type":"`...), lineType(e, c)...)
 	b = strconv.AppendInt(append(b, `","partition":`...), int64(e.Partition), 10)
 	if e.Database != 0 {
 		b = strconv.AppendInt(append(b, `,"database":`...), int64(e.Database), 10)
@@ -32,6 +32,10 @@ func appendJSON(b []byte, e *changes.Event, c *changes.Change, quote, quoteBinar
 	}
 	if e.Reason != "" {
 		b = appendString(append(b, `,"reason":`...), []byte(e.Reason))
+	}
+	if t := e.Transaction; t != nil {
+		b, _ = t.ID.AppendText(append(b, `,"transaction":"`...))
+		b = append(appendPartitions(append(b, `","partitions":[`...), t), ']')
 	}
 	if c == nil {
 		return append(b, "}\n"...)
@@ -56,16 +60,29 @@ func appendJSON(b []byte, e *changes.Event, c *changes.Change, quote, quoteBinar
 	return append(b, "}\n"...)
 }
 
-func lineType(e *changes.Event) string {
-	if e.Kind == changes.KindChanges {
-		return "change"
+func lineType(e *changes.Event, c *changes.Change) string {
+	switch {
+	case e.Kind != changes.KindChanges:
+		return e.Kind.String()
+	case c == nil:
+		return "part"
 	}
-	return e.Kind.String()
+	return "change"
+}
+
+func appendPartitions(b []byte, t *changes.Transaction) []byte {
+	for i, p := range t.Partitions {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = strconv.AppendInt(b, int64(p), 10)
+	}
+	return b
 }
 
 // lineSeq gives a snapshot's keys, which have no sequence of their own, that of the snapshot.
 func lineSeq(e *changes.Event, c *changes.Change) uint64 {
-	if e.Kind == changes.KindChanges {
+	if e.Kind == changes.KindChanges && c != nil {
 		return c.Seq
 	}
 	return e.Seq

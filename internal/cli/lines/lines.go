@@ -7,10 +7,11 @@ import (
 	"example.com/baton/changes"
 )
 
-// Of yields what each of an event's lines is about: a change, or nil for the event itself.
+// Of yields what each of an event's lines is about: a change, or nil for the event itself. A transaction's part that
+// has been filtered out has such a line, since a reader may be waiting for it.
 func Of(e *changes.Event) iter.Seq[*changes.Change] {
 	return func(yield func(*changes.Change) bool) {
-		if e.Kind != changes.KindChanges && e.Kind != changes.KindSnapshot {
+		if e.Kind != changes.KindChanges && e.Kind != changes.KindSnapshot || e.Transaction != nil && len(e.Changes) == 0 {
 			yield(nil)
 			return
 		}

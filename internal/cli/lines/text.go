@@ -10,7 +10,8 @@ import (
 // AppendText appends a line for people to read:
 //
 //	p512 #7 put "seat:{e1-a}:12" "s42:1" expires 2027-01-05T13:00:02.500Z
-//	p512 #7 end epoch-changed
+//	p512 #8 part of 5f0c2a9be1d47733 in 3,512 delete "cart:ada"
+//	p512 #8 end epoch-changed
 //	db2 p1025 #3 delete "page:home"
 func AppendText(b []byte, e *changes.Event, c *changes.Change) []byte {
 	if e.Database != 0 {
@@ -20,6 +21,10 @@ func AppendText(b []byte, e *changes.Event, c *changes.Change) []byte {
 	b = strconv.AppendUint(append(b, " #"...), lineSeq(e, c), 10)
 	if e.Kind != changes.KindChanges {
 		b = append(append(b, ' '), e.Kind.String()...)
+	}
+	if t := e.Transaction; t != nil {
+		b, _ = t.ID.AppendText(append(b, " part of "...))
+		b = appendPartitions(append(b, " in "...), t)
 	}
 	if e.Reason != "" {
 		quoted := appendQuoted(nil, []byte(e.Reason))

@@ -78,9 +78,9 @@ func (f *feed) count(body []byte, skip int) (all, wanted int) {
 	return all, wanted
 }
 
-// changes writes an event for the whole records of e that fit, and moves the feed past them. It stops before one with
+// plainChanges writes an event for the whole records of e that fit, and moves the feed past them. It stops before one with
 // an op that the feed does not accept and that has no substitute. If it reports false, e now starts with that record and nothing was written.
-func (b *batch) changes(f *feed, e *partition.Extent) (accepted bool) {
+func (b *batch) plainChanges(f *feed, e *partition.Extent) (accepted bool) {
 	// A stream may start in the middle of a piece or of a record, so each record is measured first.
 	rest, seq, total, wantedBytes := e.Run, f.seq, 0, 0
 	f.next = e.First // a stream that waited for older history learns its place only now
@@ -120,7 +120,7 @@ func (b *batch) changes(f *feed, e *partition.Extent) (accepted bool) {
 					return false
 				}
 				f.seq = from
-				return b.changes(f, &partition.Extent{First: e.First, Last: index - 1, Branch: e.Branch, Run: e.Run[:offset]})
+				return b.plainChanges(f, &partition.Extent{First: e.First, Last: index - 1, Branch: e.Branch, Run: e.Run[:offset]})
 			}
 			whole = len(f.prefixes) == 0
 		}

@@ -122,7 +122,9 @@ func (s *Streams) parseOpen(w *exec.Words) (q partition.StreamRequest, f *feed) 
 		case command.Is(word, "packed"):
 			f.packed = true
 		case command.Is(word, "accept"):
-			f.accepts = f.accepts.With(w.Next()) // an op of a later release is never sent, so naming one is harmless
+			name := w.Next()
+			f.acceptsParts = f.acceptsParts || command.Is(name, acceptsParts)
+			f.accepts = f.accepts.With(name) // an op of a later release is never sent, so naming one is harmless
 		case command.Is(word, "owner"):
 			q.Name, q.Owner = s.consumerName(w), w.Number()
 		case command.Is(word, "member"):

@@ -66,17 +66,18 @@ type reader struct {
 // feed is one stream and its position.
 type feed struct {
 	*partition.Stream
-	partition record.PartitionID
-	copy      *partition.Copy
-	epoch     record.Epoch
-	prefixes  [][]byte
-	accepts   record.Ops
-	packed    bool
-	encoding  *encoding         // nil if it has a filter, or is packed, which is as quick as copying
-	strings   map[string][]byte // some that it has recalled, as they are at seq
-	queued    bool
-	fileless  bool
-	needs     int // the size of its next record or block, if that has not fitted into a batch
+	partition    record.PartitionID
+	copy         *partition.Copy
+	epoch        record.Epoch
+	prefixes     [][]byte
+	accepts      record.Ops
+	packed       bool
+	acceptsParts bool
+	encoding     *encoding         // nil if it has a filter or accepts parts, or is packed, which is as quick as copying
+	strings      map[string][]byte // some that it has recalled, as they are at seq
+	queued       bool
+	fileless     bool
+	needs        int // the size of its next record or block, if that has not fitted into a batch
 
 	branch  record.BranchID
 	seq     record.Seq
@@ -117,7 +118,7 @@ func (r *reader) open(f *feed, c *partition.Copy, stream *partition.Stream, o *p
 	if f.snapshot != nil {
 		f.NoteSnapshot()
 	}
-	if len(f.prefixes) == 0 && !f.packed {
+	if len(f.prefixes) == 0 && !f.packed && !f.acceptsParts {
 		f.encoding = r.encodings.use(c.ID())
 	}
 	r.feeds[c.ID()] = f

@@ -156,7 +156,12 @@ func (r *reader) appendRewritten(run record.Run, f *feed, old record.Record, res
 	if w.op == 0 {
 		return append(run, old...), nil
 	}
-	record.Finish(run[start:], record.KindChanges, old.Seq(), old.TimeMs())
+	if old.HasTie() {
+		run = old.Tie().Append(run)
+	}
+	if made := record.Finish(run[start:], record.KindChanges, old.Seq(), old.TimeMs()); old.HasTie() {
+		made.MarkTie()
+	}
 	return run, nil
 }
 
