@@ -83,6 +83,7 @@ func (k *Keeper) Salvage(ctx context.Context, g *gateway.Gateway, nodes Nodes) (
 type series struct {
 	route
 	partition, id, floor, last uint64
+	across                     bool
 	writes                     map[uint64]write // by number
 }
 
@@ -100,7 +101,7 @@ func seriesOf(orphans []orphan) (all []*series) {
 		for command, n := range o.moved.Remains.Unanswered {
 			s := byID[[2]uint64{n.Partition, n.ID}]
 			if s == nil {
-				s = &series{route: route{"", o.moved.Client.User, o.moved.Client.Password}, partition: n.Partition, id: n.ID, writes: map[uint64]write{}}
+				s = &series{route: route{"", o.moved.Client.User, o.moved.Client.Password}, partition: n.Partition, id: n.ID, across: n.Across, writes: map[uint64]write{}}
 				byID[[2]uint64{n.Partition, n.ID}], all = s, append(all, s)
 			}
 			s.floor, s.last, s.writes[n.Number] = max(s.floor, n.Floor), max(s.last, n.Number), write{o, command}
@@ -171,7 +172,7 @@ func (s *series) take(number uint64, status, reply string) {
 	case status == "done":
 		w.moved.Remains.Replies[w.command] = []byte(reply)
 		fallthrough
-	case status == "skipped":
+	case status == "skipped", status == "rehome":
 		delete(w.moved.Remains.Unanswered, w.command)
 		fallthrough
 	default:
@@ -199,7 +200,12 @@ func ask(ctx context.Context, r route, config *tls.Config, some []*series, take 
 	var requests []byte
 	for _, s := range some {
 		for number := s.floor; number <= s.last; number++ {
-			requests = client.AppendCommand(requests, strings.Fields(fmt.Sprint("ONCE.WRITE ", len(sent), s.partition, 2, s.id, number, s.floor))...)
+			words := strings.Fields(fmt.Sprint("ONCE.WRITE ", len(sent), s.partition, 2, s.id, number, s.floor))
+			if s.across {
+				words = append(words, "0")
+				words[0] = "ONCE.ACROSS"
+			}
+			requests = client.AppendCommand(requests, words...)
 			sent = append(sent, sending{s, number})
 		}
 	}

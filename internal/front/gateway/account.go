@@ -81,7 +81,7 @@ func (a *account) forget(l *link) {
 
 func (a *account) queueOf(tag uint64) *queue {
 	if p := int(tag % (1 << partitionBits)); p < len(a.queues) {
-		return &a.queues[p]
+		return a.queues[p].owner(tag)
 	}
 	return nil
 }
@@ -89,8 +89,10 @@ func (a *account) queueOf(tag uint64) *queue {
 // waitingFor returns the queues that have requests for a link.
 func (a *account) waitingFor(l *link) (queues []*queue) {
 	for i := range a.queues {
-		if q := &a.queues[i]; q.link == l && q.head != nil {
-			queues = append(queues, q)
+		for q := range a.queues[i].withLanes {
+			if q.link == l && q.head != nil {
+				queues = append(queues, q)
+			}
 		}
 	}
 	return queues
@@ -144,8 +146,10 @@ func (a *account) learn(from *link, reply []byte) error {
 			}
 			// The partition has moved, or its active has just learned of its role. Either may end a refusal, so try
 			// again now.
-			if q.resumeAt, q.pause = 0, 0; q.unsent != nil {
-				ready = append(ready, q)
+			for q := range q.withLanes {
+				if q.resumeAt, q.pause = 0, 0; q.unsent != nil {
+					ready = append(ready, q)
+				}
 			}
 		}
 	}
@@ -161,11 +165,20 @@ func (a *account) learn(from *link, reply []byte) error {
 }
 
 func (q *queue) move(to *link) {
-	q.rewind()
-	q.dismissWaiters()
+	q.loseSendings()
 	q.link.partitions--
-	q.link = to
 	to.partitions++
+	for q := range q.withLanes {
+		q.link = to
+	}
+}
+
+// loseSendings is for when nothing that was sent to a partition will be answered.
+func (q *queue) loseSendings() {
+	for q := range q.withLanes {
+		q.rewind()
+	}
+	q.dismissWaiters()
 }
 
 // makeQueues is called for the first map. A restore has as many partitions.

@@ -36,6 +36,7 @@ type client struct {
 
 	account    *account // nil until it has logged in
 	multi      transaction
+	crossings  []*crossing // that may not be over, oldest first
 	desk       desk
 	consumer   Consumer // nil until it sends CHANGES.CONSUME
 	subscriber *Subscriber

@@ -84,6 +84,10 @@ func (c *client) judge(st *step) verdict {
 		c.leaveLine()
 		return waits
 	}
+	if v := c.orderAroundCrossings(st); v != starts {
+		c.leaveLine()
+		return v
+	}
 	return c.admit(st)
 }
 
@@ -153,6 +157,8 @@ func (c *client) route(st *step) {
 	switch c.call.Args = st.args; {
 	case c.multi.Queues(spec):
 		c.enqueue(st)
+	case spec.Blocks() && c.verdict == expires:
+		c.refuse(errUnavailable)
 	case spec.Blocks() && st.badKeys == "":
 		c.block(st)
 	case c.verdict == overloads && (spec.Scope == command.Keyed || spec.Name == "evalsha"): // which leave nothing to note
@@ -177,6 +183,8 @@ func (c *client) route(st *step) {
 		c.out.Error(errNodesOnly)
 	case st.badKeys == command.ErrTextCrossSlot && spreads[spec.Name] != nil:
 		c.spread(st)
+	case c.crosses(st):
+		c.forwardAcross(st)
 	case st.badKeys != "":
 		c.out.Error(st.badKeys)
 	default:
@@ -193,15 +201,22 @@ func verbOf(writes bool) once.Verb {
 
 // forward sends one command to its partition.
 func (c *client) forward(st *step) {
+	if r := c.requestFor(st); r != nil {
+		c.start(r, st.slot)
+	}
+}
+
+// requestFor returns nil if it has written an error instead.
+func (c *client) requestFor(st *step) *request {
 	r := c.worker.newRequest(verbOf(st.spec.Write))
 	if st.spec.Scope == command.Script && !c.noteScript(r, st) {
 		c.worker.recycle(r)
 		c.out.Error(errNoScript)
-		return
+		return nil
 	}
 	r.addStep(st)
 	r.oneValue = st.spec.GivesOneValue()
-	c.start(r, st.slot)
+	return r
 }
 
 // start queues a request, or else drops it and writes an error.
@@ -221,6 +236,10 @@ func (c *client) start(r *request, slot int) {
 		default:
 			if r.mayPublish {
 				c.startPublishing(r)
+			}
+			if r.crossing != nil {
+				c.takeLane(r, q)
+				return
 			}
 			r.kind = kindOf(c.anySlot(slot), r.writes())
 			q.load(r, c.worker.weigh(r.kind, len(r.buf)))

@@ -174,8 +174,7 @@ func (l *link) fail(why error) {
 	l.socket, l.out, l.up, l.greeted, l.version, l.refollowAt, l.quietSince, l.pinged = nil, outbox{}, false, false, 0, 0, 0, false
 	for i := range a.queues {
 		if q := &a.queues[i]; q.link == l {
-			q.rewind()
-			q.dismissWaiters()
+			q.loseSendings()
 		}
 	}
 	a.listener.lostLink(l)
@@ -205,6 +204,8 @@ func (l *link) send(q *queue, r *request) {
 		h.Verb = once.Peek
 	case r.post != nil:
 		h.Verb = r.post.verb
+	case r.verb == once.Watch && r.watches[0].mayCross:
+		h.Verb = once.WatchFrom
 	case r.publishing == mails:
 		h.Verb = once.Mail
 	}
@@ -216,7 +217,12 @@ func (l *link) send(q *queue, r *request) {
 	case once.Wait:
 		h.Waited = l.account.now.Sub(r.pop.arrived)
 	}
-	l.out.Buf = host.AppendLong(h.Append(l.out.Buf, r.args), r.buf)
+	if r.verb == once.Write && q.isLane() {
+		l.out.Buf = appendAcross(l.out.Buf, &h, r)
+	} else {
+		l.out.Buf = h.Append(l.out.Buf, r.args)
+	}
+	l.out.Buf = host.AppendLong(l.out.Buf, r.buf)
 	if l.flying++; r.pop != nil {
 		r.pop.sent(q, r)
 	}

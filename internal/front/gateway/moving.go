@@ -96,9 +96,11 @@ func (c *client) settle() {
 
 func (a *account) hasWithdrawn() bool {
 	for p := range a.queues {
-		for r := a.queues[p].head; r != nil; r = r.after {
-			if r.withdrawn() {
-				return true
+		for q := range a.queues[p].withLanes {
+			for r := q.head; r != nil; r = r.after {
+				if r.withdrawn() {
+					return true
+				}
 			}
 		}
 	}

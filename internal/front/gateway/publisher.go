@@ -107,7 +107,7 @@ func (c *client) startPublishing(r *request) {
 // takeReceipt is given a write that has left the queue, and whose partition has yet to post its mail.
 func (q *queue) takeReceipt(r *request, answer []byte) {
 	receipt, reply := once.CutReceipt(answer)
-	c := r.client
+	c, q := r.client, &q.account.queues[q.partition] // a lane is for one request at a time
 	if c == nil {
 		q.inquire(receipt, func() { q.account.recycle(r) })
 		return
@@ -136,6 +136,9 @@ func (c *client) giveUp(r, empty *request) {
 		c.mailOrder = &pubsub.Order{}
 	}
 	empty.order, empty.place = c.mailOrder, c.mailOrder.Doubt()
+	if r.crossing != nil {
+		r.crossing.leaveInDoubt(r, empty)
+	}
 	switch r.publishing {
 	case mails:
 		empty.settle = c.doubt(r.queue.way())

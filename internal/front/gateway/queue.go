@@ -58,6 +58,7 @@ type queue struct {
 	flyingBytes int
 	serial      uint64
 	light       window
+	lanes       []*queue // for the crossings that have their home here
 	letters     letters
 	waiters     map[uint64]*blockedPop // that have a place on the node, by tag
 	inquiries   map[uint64]*inquiry    // likewise
@@ -311,6 +312,8 @@ func (q *queue) finish(r *request, a *once.Answer) {
 	switch {
 	case r.post != nil:
 		q.answerLetter(r, reply)
+	case a.Status == once.Rehome:
+		q.account.rehome(r, reply)
 	case a.Status == once.Mailed:
 		q.takeReceipt(r, reply)
 	case pubsub.HasMail(reply):

@@ -60,9 +60,10 @@ type request struct {
 
 	unknownScripts []int // the places of a transaction's commands that get NOSCRIPT
 
-	scripts []*script.Script // that its commands name by their hash
-	watches []*watch         // a WATCH's own, or those that an EXEC ends
-	pop     *blockedPop      // that it is the wait or the write of
+	scripts  []*script.Script // that its commands name by their hash
+	watches  []*watch         // a WATCH's own, or those that an EXEC ends
+	crossing *crossing        // that it is, or stands in for
+	pop      *blockedPop      // that it is the wait or the write of
 	// A command over several slots has a gather and no queue. Each of its parts has the same gather, and an index.
 	gather *gather
 	index  int
@@ -90,6 +91,9 @@ func (w *worker) recycle(r *request) {
 	r.order.Settle()
 	if r.settle != nil {
 		r.settle()
+	}
+	if x := r.crossing; x != nil {
+		x.request, x.inDoubt = nil, false
 	}
 	buf := r.buf[:0]
 	if cap(buf) > keptRequestBytes {

@@ -9,8 +9,8 @@ import (
 
 // counts is one worker's share of the Stats.
 type counts struct {
-	reads, writes                                             latencies
-	resent, unknown, unavailable, overloaded, linksLost, shed atomic.Uint64
+	reads, writes                                                        latencies
+	resent, unknown, unavailable, overloaded, linksLost, shed, crossings atomic.Uint64
 }
 
 // latencies counts equal durations in a row before it adds them to the histogram, which saves atomic additions.
@@ -43,6 +43,8 @@ type Stats struct {
 	Accepted           uint64
 	// Reads and Writes are the times from a command's start to its reply.
 	Reads, Writes stats.Counts
+	// Crossings counts the transactions, scripts and commands that were atomic across slots.
+	Crossings uint64
 	// Resent counts the requests that had to be sent again.
 	Resent uint64
 	// Unknown and Unavailable count those errors, but for the refusals of an overload.
@@ -61,7 +63,7 @@ func (g *Gateway) Stats() Stats {
 		s.Reads, s.Writes = s.Reads.Add(&c.reads.Histogram), s.Writes.Add(&c.writes.Histogram)
 		s.Resent, s.LinksLost, s.Shed = s.Resent+c.resent.Load(), s.LinksLost+c.linksLost.Load(), s.Shed+c.shed.Load()
 		s.Unknown, s.Unavailable = s.Unknown+c.unknown.Load(), s.Unavailable+c.unavailable.Load()
-		s.Overloaded += c.overloaded.Load()
+		s.Overloaded, s.Crossings = s.Overloaded+c.overloaded.Load(), s.Crossings+c.crossings.Load()
 	}
 	return s
 }

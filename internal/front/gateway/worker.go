@@ -24,6 +24,7 @@ type worker struct {
 	turns      turns
 	overload   overload
 	replySizes replySizes
+	heat       heat
 
 	spare    []*request
 	counts   counts

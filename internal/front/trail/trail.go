@@ -77,7 +77,13 @@ func (a *area) enlarge(r ring, from, to, bytes uint64) ring {
 }
 
 // Number is what a write is sent under. Number is 0 if it has given its number up.
-type Number struct{ Partition, ID, Number, Floor uint64 }
+type Number struct {
+	Partition, ID, Number, Floor uint64
+	Across                       bool // it is sent with ONCE.ACROSS
+}
+
+// acrossBit is set in the log's word for the partition of such a write.
+const acrossBit = 1 << 32
 
 // A record of the log is its command, the length of its reply or else numbered, and that reply or a Number.
 const (
@@ -189,6 +195,9 @@ func (t *Trail) Replied(command uint64, reply []byte) { t.log(command, uint32(le
 // Numbered logs a command's number, before it is sent.
 func (t *Trail) Numbered(command uint64, n Number) {
 	var body [numberBytes]byte
+	if n.Across {
+		n.Partition |= acrossBit
+	}
 	for i, word := range [...]uint64{n.Partition, n.ID, n.Number, n.Floor} {
 		binary.LittleEndian.PutUint64(body[8*i:], word)
 	}
@@ -249,7 +258,7 @@ func (s *slot) remains(read, written uint64) *Remains {
 		case kind != numbered:
 			r.Replies[command] = body[:bytes]
 		case word(body[16:]) != 0:
-			r.Unanswered[command] = Number{word(body), word(body[8:]), word(body[16:]), word(body[24:])}
+			r.Unanswered[command] = Number{word(body) &^ acrossBit, word(body[8:]), word(body[16:]), word(body[24:]), word(body)&acrossBit != 0}
 		}
 		log = body[bytes:]
 	}

@@ -23,7 +23,8 @@ const (
 
 // shape is what a seed chooses before anything runs.
 type shape struct {
-	messages bool // the clients also publish and subscribe
+	messages  bool // the clients also publish and subscribe
+	crossings bool // and send transactions across slots
 	admin.Init
 	node             node.Config
 	zones            int
@@ -128,6 +129,7 @@ func runCluster(r *run, shape shape, plot func(*cluster) error) error {
 		"streams from a snapshot": report.Snapshots, "changes": report.Changes,
 		"calls through a gateway": report.Relayed, "calls through a gateway in a calm": report.Calm, "sweeps through a gateway": report.Sweeps,
 		"subscriptions": report.Subscriptions, "subscriptions cut short": report.Dropped, "messages heard": report.Heard,
+		"transactions across slots": report.Crossings,
 	} {
 		r.counts[what] += n
 	}
@@ -143,7 +145,7 @@ func (c *cluster) startLoad() {
 		config := workload.Small(c.addrs[:c.shape.Nodes])
 		config.Databases = c.shape.databases
 		config.Pause = pick(c.run, config.Pause, config.Pause, config.Pause/3)
-		config.Messages = c.shape.messages
+		config.Messages, config.Crossings = c.shape.messages, c.shape.crossings
 		for _, g := range c.relays {
 			config.Gateways, config.GatewayTimeout = append(config.Gateways, g.addr), c.shape.gateway.Timeout
 		}

@@ -30,13 +30,14 @@ type Family string
 
 // The families.
 const (
-	Cluster    Family = "cluster"
-	Gateway    Family = "gateway"
-	Messages   Family = "messages"
-	Databases  Family = "databases"
-	Recovery   Family = "recovery"
-	Votes      Family = "votes"
-	Membership Family = "membership"
+	Cluster      Family = "cluster"
+	Gateway      Family = "gateway"
+	Messages     Family = "messages"
+	Transactions Family = "transactions"
+	Databases    Family = "databases"
+	Recovery     Family = "recovery"
+	Votes        Family = "votes"
+	Membership   Family = "membership"
 )
 
 // Counts says how often each thing happened, so that a run which exercised nothing shows.
@@ -64,6 +65,10 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		shape := newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
 		shape.databases = pick(r, 1, 2, 3)
 		err = runCluster(r, shape, (*cluster).weatherStorm)
+	case Transactions: // which need the latest format level
+		s := newShape(r).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
+		s.crossings, s.gateway.Crossings = true, true
+		err = runCluster(r, s, (*cluster).weatherStorm)
 	case Messages:
 		s := newShape(r).withLevel(seed).withOtherTiming(r).withGateways(r)
 		s.messages = true
@@ -75,7 +80,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Messages, Databases, Recovery, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Transactions, Messages, Databases, Recovery, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

@@ -1,0 +1,315 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/format"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+)
+
+// A crossing is a transaction, script or command that is atomic across slots of database 0. The gateway sends it whole to
+// one of its partitions, the home, which does the rest. So a gateway that dies or freezes holds no key.
+//
+// It goes by a lane (lanes.go), so no queue keeps it in order with its client's other commands. Waiting does: it starts
+// once the earlier ones on its partitions are answered, and the later ones there wait for it. A write that was answered
+// UNKNOWN may still run, so for this purpose it counts as unanswered until its partition has said what became of it.
+
+const (
+	errCrossingLevel = command.ErrTextCrossSlot + ", which needs format level 4: finish the upgrade"
+	// maxCandidates is how many of a crossing's slots may become its home.
+	maxCandidates = 2 * once.MaxPartitions
+)
+
+var errTooManyPartitions = fmt.Sprintf("CROSSSLOT The keys of a transaction, script or command may be in at most %d partitions", once.MaxPartitions)
+
+// span is where a crossing's keys are.
+type span struct {
+	partitions []int
+	slots      []int // the first few
+}
+
+// add reports whether the span is still within its limit.
+func (s *span) add(slot int, settings *partmap.Settings) bool {
+	if p := int(settings.PartitionOf(slot)); !slices.Contains(s.partitions, p) {
+		s.partitions = append(s.partitions, p)
+	}
+	if len(s.slots) < maxCandidates && !slices.Contains(s.slots, slot) {
+		s.slots = append(s.slots, slot)
+	}
+	return len(s.partitions) <= once.MaxPartitions
+}
+
+func (s *span) has(partition int) bool { return slices.Contains(s.partitions, partition) }
+
+// crossing is one that has started.
+type crossing struct {
+	span
+	account *account
+	request *request // nil once that has been given up on, or is over
+	inDoubt bool     // it has been given up on, and may still run
+	rehomed bool
+}
+
+func (x *crossing) over() bool { return !x.inDoubt && (x.request == nil || x.request.done) }
+
+// mayCross reports whether the rule of one slot is lifted for the client, given the format level.
+func (c *client) mayCross() bool {
+	return c.worker.cfg.Crossings && c.state.Database() == 0
+}
+
+// cannotCross says why a client that may cross cannot now, or else returns "".
+func (c *client) cannotCross() string {
+	if why := c.unreachable(); why != "" || c.account.level >= format.Level4 {
+		return why
+	}
+	return errCrossingLevel
+}
+
+// crosses reports whether a command is a crossing, or is queued in one, or ends one.
+func (c *client) crosses(st *step) bool {
+	t, spec := &c.multi, st.spec
+	switch {
+	case !t.Open() && st.badKeys != command.ErrTextCrossSlot || !c.mayCross():
+		return false
+	case !t.Open():
+		return spreads[spec.Name] == nil && !spec.Blocks() && spec.Name != "watch"
+	case t.Spoiled() && spec.Name == "exec" || spec.Scope == command.Session && spec.Name != "exec":
+		return false
+	}
+	return t.span.slots != nil || st.badKeys == command.ErrTextCrossSlot || !t.Fits(st.slot)
+}
+
+// spanOf returns that of a command which crosses, with any transaction so far, or else why it cannot run.
+func (c *client) spanOf(st *step) (s span, why string) {
+	a, t := c.account, &c.multi
+	if why := c.cannotCross(); why != "" {
+		return s, why
+	}
+	var earlier []int
+	if t.Open() {
+		s = t.span
+	}
+	if t.Open() && s.slots == nil {
+		earlier = append(earlier, t.Slot())
+		for _, w := range t.Watches() {
+			earlier = append(earlier, w.Slot)
+		}
+	}
+	for _, slot := range earlier {
+		if slot >= partmap.Slots {
+			return s, command.ErrTextCrossSlot
+		}
+		if slot >= 0 && !s.add(slot, &a.settings) {
+			return s, errTooManyPartitions
+		}
+	}
+	if st.slot < 0 && st.badKeys != command.ErrTextCrossSlot {
+		return s, ""
+	}
+	for key := range st.spec.Keys(st.args) {
+		if !s.add(resp.Slot(key), &a.settings) {
+			return s, errTooManyPartitions
+		}
+	}
+	return s, ""
+}
+
+// orderAroundCrossings gives the verdict on a command that is a crossing, or may have to wait for one.
+func (c *client) orderAroundCrossings(st *step) verdict {
+	crosses := c.crosses(st)
+	switch {
+	case !crosses && len(c.crossings) == 0:
+		return starts
+	case c.account.queues == nil:
+		return c.waitsOrExpires()
+	case c.multi.Open() && st.spec.Name != "exec":
+		return starts
+	case !crosses:
+		return c.awaitCrossings(func(x *crossing) bool { return c.reaches(st, &x.span) })
+	}
+	s, why := c.spanOf(st)
+	if why != "" || len(s.slots) == 0 {
+		return starts
+	}
+	if v := c.awaitCrossings(func(x *crossing) bool { return slices.ContainsFunc(s.partitions, x.has) }); v != starts {
+		return v
+	}
+	mayPublish := st.mayPublish || c.multi.Open() && c.multi.request.mayPublish
+	if c.waitFor(c.lastOn(&s, mayPublish)) {
+		return waits
+	}
+	if c.doubtsOn(&s) || c.account.queueFor(c.worker.heat.hottest(s.slots)).freeLane() == nil {
+		return c.waitsOrExpires()
+	}
+	return starts
+}
+
+func (c *client) waitsOrExpires() verdict {
+	if c.waitsInTime() {
+		return waits
+	}
+	return expires
+}
+
+// awaitCrossings has the next command wait for those of the client's that are in its way.
+func (c *client) awaitCrossings(inTheWay func(*crossing) bool) verdict {
+	c.crossings = slices.DeleteFunc(c.crossings, (*crossing).over)
+	for _, x := range slices.Backward(c.crossings) {
+		switch {
+		case x.account != c.account || !inTheWay(x):
+		case x.inDoubt:
+			return c.waitsOrExpires()
+		default:
+			c.waitFor(x.request)
+			return waits
+		}
+	}
+	return starts
+}
+
+// reaches reports whether a command that is no crossing reads, writes or watches in some of a span's partitions.
+func (c *client) reaches(st *step, s *span) bool {
+	has := func(slot int) bool { return slot >= 0 && s.has(int(c.account.settings.PartitionOf(slot))) }
+	switch {
+	case st.spec.Scope == command.Sweep:
+		return true
+	case st.spec.Name == "exec":
+		return c.multi.Open() && has(c.multi.Slot())
+	case st.badKeys != command.ErrTextCrossSlot:
+		return has(st.slot)
+	}
+	for key := range st.spec.Keys(st.args) {
+		if has(resp.Slot(key)) {
+			return true
+		}
+	}
+	return false
+}
+
+// lastOn returns the client's last unanswered request that may be of a span's partitions, or of any.
+func (c *client) lastOn(s *span, anywhere bool) (last *request) {
+	for r := c.head; r != nil; r = r.next {
+		if !r.done && (anywhere || r.queue == nil || s.has(r.queue.partition)) {
+			last = r
+		}
+	}
+	return last
+}
+
+// doubtsOn reports whether a write that the client has given up on may still run in a span's partitions.
+func (c *client) doubtsOn(s *span) bool {
+	if c.mailOrder == nil {
+		return false
+	}
+	for _, p := range s.partitions {
+		for r := c.account.queues[p].head; r != nil; r = r.after {
+			if r.order == c.mailOrder {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// cross starts a request as a crossing, or else drops it and writes an error.
+func (c *client) cross(r *request, s span) {
+	w := c.worker
+	home := w.heat.hottest(s.slots)
+	for _, slot := range s.slots {
+		w.heat.add(slot, 1)
+	}
+	r.crossing = &crossing{span: s, account: c.account, request: r}
+	r.verb, r.onlyReads = once.Write, r.verb == once.Read
+	c.start(r, home)
+}
+
+// takeLane ends start for a crossing.
+func (c *client) takeLane(r *request, home *queue) {
+	c.crossings = append(c.crossings, r.crossing)
+	c.worker.counts.crossings.Add(1)
+	c.await(r)
+	home.freeLane().add(r)
+}
+
+// execAcross is EXEC for a crossing. Its watches go ahead of it, each with the place in the log at which it began.
+func (c *client) execAcross(st *step) {
+	t := &c.multi
+	s, why := c.spanOf(st)
+	switch {
+	case why != "":
+		c.refuse(why)
+		c.failed = true
+	case slices.ContainsFunc(t.Watches(), func(w *watch) bool { return w.Ended || w.since == "" }):
+		c.out.NullArray()
+	default:
+		r := t.request
+		r.watches, t.request = t.TakeWatches(), nil
+		var w resp.Writer
+		for _, watch := range r.watches {
+			w.Buf = once.AppendNumber(w.Buf, uint64(2+watch.Keys))
+			w.BulkString("WATCH")
+			w.BulkString(watch.since)
+			w.Raw(watch.keys)
+			r.args += 3 + watch.Keys
+		}
+		if len(w.Buf) > 0 {
+			r.buf = append(w.Buf, r.buf...)
+		}
+		r.addCommand(execCommand)
+		c.cross(r, s)
+	}
+}
+
+var execCommand = [][]byte{[]byte("EXEC")}
+
+// forwardAcross sends one command or script as a crossing.
+func (c *client) forwardAcross(st *step) {
+	if s, why := c.spanOf(st); why != "" {
+		c.refuse(why)
+	} else if r := c.requestFor(st); r != nil {
+		c.cross(r, s)
+	}
+}
+
+// leaveInDoubt is given a crossing's request that is given up on, and the empty write that stands for it.
+func (x *crossing) leaveInDoubt(r, empty *request) {
+	x.request, x.inDoubt = nil, r.writes()
+	r.crossing, empty.crossing = nil, x
+}
+
+// rehome is given a crossing that has left its lane without running, since another of its slots asks to be the home.
+func (a *account) rehome(r *request, answer []byte) {
+	slot, ok := once.Number(answer)
+	if ok = ok && slot < partmap.Slots; ok {
+		a.heat.add(int(slot), claimedHeat)
+	}
+	if r.client == nil {
+		a.recycle(r)
+		return
+	}
+	var lane *queue
+	if ok {
+		lane = a.queueFor(int(slot)).freeLane()
+	}
+	if lane == nil || r.args == 0 { // which has been disarmed
+		r.client.fail(r, errUnavailable)
+		return
+	}
+	r.crossing.rehomed = true
+	lane.setNumber(r, 0)
+	lane.add(r)
+}
+
+// appendAcross writes a lane's write.
+func appendAcross(b []byte, h *once.Header, r *request) []byte {
+	var final uint64
+	if r.crossing != nil && r.crossing.rehomed {
+		final = 1
+	}
+	h.Verb = once.Across
+	return once.AppendNumber(h.Append(b, 1+r.args), final)
+}
