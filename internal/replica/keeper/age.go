@@ -16,13 +16,13 @@ package keeper
 //     snapshot is replaced when one in it is due.
 //
 // A copy that its partition has left behind never hears of the delete, and removes itself: see partition/age.go.
+// Ages go by each partition's own time: see ages.go.
 //
 // The limit is off by default, since it costs consumers and restores their history, and rewrites all the data that
 // changes more than once in each age. Turn it on where deleted data must really go. See journal/history-age.md.
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -43,11 +43,6 @@ type aging struct {
 // interval is how often the threads look for work.
 func (k *Keeper) interval() time.Duration {
 	return min(cmp.Or(k.Env.HistoryAge.Step()/2, idleInterval), idleInterval)
-}
-
-// due reports whether the limit calls for the removal of what was logged at a time.
-func (k *Keeper) due(timeMs int64) bool {
-	return k.Env.HistoryAge != 0 && k.Env.HistoryAge.Due(timeMs, k.NowMs())
 }
 
 // checkpointForAge reports whether the clock calls for a checkpoint.
@@ -74,24 +69,6 @@ func (k *Keeper) eraseJournal() {
 	})
 }
 
-// nextSpan returns the times of the records that the next segment may hold. Those that are due already can all share one.
-func (k *Keeper) nextSpan(copies []*partition.Copy) partition.Span {
-	age := k.Env.HistoryAge
-	if age == 0 {
-		return partition.Always
-	}
-	oldest, newest := int64(math.MaxInt64), int64(0)
-	for _, c := range copies {
-		if s, some := c.Unflushed(); some {
-			oldest, newest = min(oldest, s.FromMs), max(newest, s.ToMs)
-		}
-	}
-	if newest == 0 {
-		oldest = k.NowMs()
-	}
-	return partition.Span{FromMs: oldest, ToMs: max(oldest+age.Step().Milliseconds(), age.DueMs(newest))}
-}
-
 // OneSegment returns how many of some drafts, which are newest first, may share a segment.
 func (k *Keeper) OneSegment(drafts []history.Draft) int {
 	span := k.Env.HistoryAge.Step().Milliseconds()
@@ -112,18 +89,28 @@ func (k *Keeper) OneSegment(drafts []history.Draft) int {
 }
 
 // forgetOldReplies leaves out of a snapshot the replies that nobody can still be waiting for.
-func (k *Keeper) forgetOldReplies(base *history.Base) {
+func (k *Keeper) forgetOldReplies(c *partition.Copy, base *history.Base) {
 	if age := k.Env.HistoryAge; age != 0 {
+		nowMs, _ := c.Present(k.Host.Now())
 		for i := range base.Requesters {
-			base.Requesters[i].Forget(k.NowMs() - time.Duration(age/2).Milliseconds())
+			base.Requesters[i].Forget(nowMs - time.Duration(age/2).Milliseconds())
 		}
 	}
 }
 
-// trimOld removes the segments that are due.
+// holdsDueReply reports whether a copy's snapshot must be replaced for the sake of a reply in it.
+func (k *Keeper) holdsDueReply(c *partition.Copy, n partition.Need) bool {
+	return n.ReplyMs != 0 && k.Env.HistoryAge.Due(k.ageIn(c, n.ReplyMs))
+}
+
+// trimOld removes the segments that are due, and those whose age no copy is left to tell.
 func (k *Keeper) trimOld() {
+	if k.Env.HistoryAge == 0 {
+		return
+	}
 	for _, segment := range k.Shelf.Segments() {
-		if k.due(segment.OldestMs) && !k.stopped.Load() {
+		age, wanted := k.ageOf(&segment)
+		if (!wanted || k.Env.HistoryAge.Due(age)) && !k.stopped.Load() {
 			k.remove(segment, Age, partition.Unread|partition.Filling)
 		}
 	}
@@ -131,23 +118,24 @@ func (k *Keeper) trimOld() {
 
 // overdue reports whether some history is past the limit, since its trim is slow or cannot be made.
 func (k *Keeper) overdue() bool {
-	limitMs := time.Duration(k.Env.HistoryAge).Milliseconds()
-	if limitMs == 0 {
+	limit := time.Duration(k.Env.HistoryAge)
+	if limit == 0 {
 		return false
 	}
-	before, unflushed := k.NowMs()-limitMs, k.unflushedMs.Load()
-	return unflushed != 0 && unflushed < before || slices.ContainsFunc(k.Shelf.Segments(), func(s history.Segment) bool { return s.OldestMs < before })
+	if sinceMs := k.unflushedMs.Load(); sinceMs != 0 && partition.AgeAt(sinceMs, k.NowMs()) > limit {
+		return true
+	}
+	return slices.ContainsFunc(k.Shelf.Segments(), func(s history.Segment) bool {
+		age, _ := k.ageOf(&s)
+		return age > limit
+	})
 }
 
 // watchUnflushed follows each try at a checkpoint. On a full disk a delete may never reach a segment.
 func (k *Keeper) watchUnflushed() {
-	var oldest int64
+	var sinceMs int64
 	if k.Env.HistoryAge != 0 && k.outOfSpace.Load() {
-		for _, c := range k.Copies.All() {
-			if s, some := c.Unflushed(); some {
-				oldest = min(cmp.Or(oldest, s.FromMs), s.FromMs)
-			}
-		}
+		sinceMs = k.unflushedSince()
 	}
-	k.unflushedMs.Store(oldest)
+	k.unflushedMs.Store(sinceMs)
 }

@@ -53,9 +53,11 @@ func (k *Keeper) watchBacklog(l limits) {
 	}
 	for _, segment := range k.Shelf.Segments() {
 		if b.Consumer == "" {
-			age := k.Env.HistoryAge
 			b.Consumer = readers[segment.Number]
-			b.Aging = b.Consumer != "" && age != 0 && (age/2).Due(segment.OldestMs, k.NowMs())
+			if limit := k.Env.HistoryAge; b.Consumer != "" && limit != 0 {
+				age, _ := k.ageOf(&segment)
+				b.Aging = (limit / 2).Due(age)
+			}
 		}
 		if b.Consumer != "" {
 			b.Bytes += segment.Bytes

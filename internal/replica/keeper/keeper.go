@@ -199,9 +199,9 @@ func (k *Keeper) checkpoint() error {
 // flush writes one segment, and returns the copies that have records left for another.
 func (k *Keeper) flush(copies []*partition.Copy) (left []*partition.Copy, err error) {
 	var drafts []history.Draft
-	flushes, span := make([]partition.Flush, len(copies)), k.nextSpan(copies)
+	flushes, spans := make([]partition.Flush, len(copies)), k.nextSpans(copies)
 	for i, c := range copies {
-		if drafts, flushes[i] = c.StartFlush(drafts, span); flushes[i].Partial {
+		if drafts, flushes[i] = c.StartFlush(drafts, spans[i]); flushes[i].Partial {
 			left = append(left, c)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -203,30 +202,45 @@ func (k *Keeper) mark(damaged, heir *partition.Copy) error {
 	return nil
 }
 
-// mayCarry reports whether the journal's entries may share one segment. Under a limit on age, its trim would otherwise
-// take young history along.
+// mayCarry reports whether each partition's entries in the journal may share one segment. Under a limit on age, its trim
+// would otherwise take young history along.
 func (k *Keeper) mayCarry(entries []frame.Entry) bool {
 	if k.Env.HistoryAge == 0 {
 		return true
 	}
-	oldestMs, newestMs := int64(math.MaxInt64), int64(0)
+	spans := map[record.PartitionID]partition.Span{}
 	for _, e := range entries {
+		s := cmp.Or(spans[e.Partition], partition.Never)
 		for r := range e.Run.All() {
-			oldestMs, newestMs = min(oldestMs, r.TimeMs()), max(newestMs, r.TimeMs())
+			s = partition.Span{FromMs: min(s.FromMs, r.TimeMs()), ToMs: max(s.ToMs, r.TimeMs())}
+			if s.ToMs-s.FromMs > k.Env.HistoryAge.Step().Milliseconds() {
+				return false
+			}
 		}
+		spans[e.Partition] = s
 	}
-	return newestMs-oldestMs <= k.Env.HistoryAge.Step().Milliseconds()
+	return true
 }
 
-// carry moves the journal's entries for the copies that are still to be loaded into a segment.
+// carry moves the journal's entries for the copies that are still to be loaded into a segment. Under a limit on age each
+// copy gets its own, since none can tell the age of its records yet.
 func (k *Keeper) carry() error {
 	if k.Loaded() {
 		return nil
 	}
 	var drafts []history.Draft
 	for _, c := range k.Copies.All() {
-		drafts = c.StartCarry(drafts)
+		if drafts = c.StartCarry(drafts); k.Env.HistoryAge != 0 {
+			if err := k.carryDrafts(drafts); err != nil {
+				return err
+			}
+			drafts = nil
+		}
 	}
+	return k.carryDrafts(drafts)
+}
+
+func (k *Keeper) carryDrafts(drafts []history.Draft) error {
 	if len(drafts) == 0 {
 		return nil
 	}

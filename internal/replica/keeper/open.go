@@ -37,7 +37,7 @@ func Open(cfg Config) (*Keeper, error) {
 	}
 	k.findSpare()
 	var found journal.Found
-	k.Shelf = shelf
+	k.Shelf, shelf.Span = shelf, k.segmentSpan
 	k.Journal, found, err = journal.Open(h, cfg.Env.Owner())
 	lost := inventory.Corrupt // damage that may have hit any copy
 	noJournal := false

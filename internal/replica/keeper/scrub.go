@@ -68,7 +68,7 @@ func (k *Keeper) scrubSegment(p *scrub.Pass, segment history.Segment) {
 	}
 	if p.Checked(segment.Name(), cmp.Or(damage, failure)) {
 		k.mu.Lock()
-		if badIndex && !slices.Contains(k.badIndexes, segment) {
+		if badIndex && !slices.ContainsFunc(k.badIndexes, func(s history.Segment) bool { return s.Number == segment.Number }) {
 			k.badIndexes = append(k.badIndexes, segment)
 		}
 		k.mu.Unlock()

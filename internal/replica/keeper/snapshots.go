@@ -36,7 +36,7 @@ func (k *Keeper) snapshot(c *partition.Copy, nextBytes int64, j *scheduler.Job) 
 	var taken int64
 	defer func() { k.writing.Add(-taken) }()
 	defer func() { s.Close(err == nil) }()
-	k.forgetOldReplies(s.Base())
+	k.forgetOldReplies(c, s.Base())
 	var w snapshotWriter
 	old, groundBytes := k.groundFor(c, s, nextBytes)
 	if old != nil {
@@ -117,7 +117,7 @@ func (k *Keeper) takeSnapshots() (dataBytes int64) {
 			spare /= 16
 		}
 		shrunk := n.SnapshotBytes > n.NextBytes+spare+history.SnapshotBlockBytes // so that deletes free the disk too
-		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk || n.ReplyMs != 0 && k.due(n.ReplyMs) || c.RefillAwaitsSnapshot() {
+		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk || k.holdsDueReply(c, n) || c.RefillAwaitsSnapshot() {
 			k.trySnapshot(c)
 		} else if n.ReplayBytes > 0 {
 			candidates = append(candidates, candidate{c, n})

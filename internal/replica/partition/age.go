@@ -19,14 +19,22 @@ func (a Age) Step() time.Duration { return time.Duration(a) / 8 }
 // DueMs is the time of the newest records that should be removed now.
 func (a Age) DueMs(nowMs int64) int64 { return nowMs - 6*a.Step().Milliseconds() }
 
-// Due reports whether what was logged at a time should be removed. Nothing is while the clock is not set.
-func (a Age) Due(timeMs, nowMs int64) bool { return nowMs != 0 && timeMs <= a.DueMs(nowMs) }
+// Due reports whether the limit calls for the removal of something of an age.
+func (a Age) Due(age time.Duration) bool { return a != 0 && age.Milliseconds() >= -a.DueMs(0) }
+
+// AgeAt returns the age of a time at a present, or 0 if that is not known.
+func AgeAt(timeMs, nowMs int64) time.Duration {
+	if nowMs == 0 {
+		return 0
+	}
+	return time.Duration(nowMs-timeMs) * time.Millisecond
+}
 
 // Span is the times from one to another, both included.
 type Span struct{ FromMs, ToMs int64 }
 
-// Always has every time.
-var Always = Span{math.MinInt64, math.MaxInt64}
+// Always has every time, and Never none.
+var Always, Never = Span{math.MinInt64, math.MaxInt64}, Span{math.MaxInt64, math.MinInt64}
 
 // Unflushed returns the times of the records that are in no segment yet, if there are any.
 func (c *Copy) Unflushed() (s Span, some bool) {
@@ -58,7 +66,8 @@ func (c *Copy) outdated(t *Tick) bool {
 	}
 	f.leftBehindAt = cmp.Or(f.leftBehindAt, t.Now) // so that a copy of an idle partition has time to be asked back
 	_, savedMs := c.log.At(max(c.log.Saved, 1))    // nothing that it holds was deleted before its first record
-	f.outdated = t.Now.Sub(f.leftBehindAt) >= age.Step() && age.Due(savedMs, t.NowMs) &&
+	nowMs, _ := c.Present(t.Now)
+	f.outdated = t.Now.Sub(f.leftBehindAt) >= age.Step() && age.Due(AgeAt(savedMs, nowMs)) &&
 		!slices.ContainsFunc(e.Set, func(m partmap.Member) bool { return !t.Map.Live(m) }) &&
 		slices.ContainsFunc(e.Set, func(m partmap.Member) bool { return !t.Doubted(m.Node) })
 	return f.outdated

@@ -50,13 +50,20 @@ func (r Reading) At(now host.Instant) Span {
 	return Span{FromMs: earliest.Milliseconds(), ToMs: (earliest + r.Trip).Milliseconds() + 1}
 }
 
+// encodeClocks is the body of the message that starts a follower: | the node's clock: 8 | the partition's time: 8 |.
+func (c *Copy) encodeClocks(now host.Instant) []byte {
+	nodeMs := c.env.ClockMs(now)
+	return le.AppendUint64(le.AppendUint64(nil, uint64(nodeMs)), uint64(c.timeMs(nodeMs, now)))
+}
+
 // readClock takes what a message from the active shows of time, once the copy has acted on it.
 func (f *Intake) readClock(m *Message, now host.Instant) {
 	c := f.copy
 	if m.Kind == Append {
 		c.clock.heardMs, c.clock.heardAt = c.log.TimeMs, now
-	} else if f.reading == (Reading{}) && len(m.Body) == 8 && le.Uint64(m.Body) != 0 { // the answer to its first Position
+	} else if f.reading == (Reading{}) && len(m.Body) == 16 && le.Uint64(m.Body) != 0 { // the answer to its first Position
 		f.reading = Reading{time.Duration(le.Uint64(m.Body))*time.Millisecond - time.Duration(now), now.Sub(f.began)}
+		c.present.set(Dated, int64(le.Uint64(m.Body[8:])), now)
 	}
 	if c.log.Branch.ID.Epoch() == f.epoch {
 		c.clock.from, c.clock.reading = f.inlet.From, f.reading
@@ -74,10 +81,11 @@ func (c *Copy) author() partmap.Member {
 	return partmap.Member{Node: partmap.NodeID(c.log.Branch.Node), Boot: partmap.BootID(c.log.Branch.Boot)}
 }
 
+func (c *Copy) predecessor() partmap.Member { return cmp.Or(c.author(), c.clock.from) }
+
 // predecessorsClock says between which times the clock of the log's last active is, if that is known and not this node's.
 func (c *Copy) predecessorsClock(t *Tick) (_ Span, known bool) {
-	k := &c.clock
-	from := cmp.Or(c.author(), k.from)
+	k, from := &c.clock, c.predecessor()
 	if t.Clock == nil || from == (partmap.Member{}) {
 		return Span{}, false
 	}

@@ -145,9 +145,10 @@ type Copy struct {
 	metadata
 	log log.Log
 
-	files  files
-	sizes  sizes
-	parked []loop.Waker // commands that await any change
+	present present
+	files   files
+	sizes   sizes
+	parked  []loop.Waker // commands that await any change
 	// joined is the highest epoch in which the copy led or followed.
 	joined    record.Epoch
 	deposedAt host.Instant

@@ -118,7 +118,7 @@ func (f *Follower) nextMessage(now host.Instant) (m Message) {
 	case starting:
 		m.Kind, m.Index, f.state = f.start, f.next-1, filling
 		if c.formatLevel() >= format.Level4 {
-			m.Body = le.AppendUint64(nil, uint64(c.env.ClockMs(now)))
+			m.Body = c.encodeClocks(now)
 		}
 		if f.start == Start {
 			f.state, m.last = live, m.Index

@@ -105,6 +105,9 @@ func (c *Copy) Tick(t *Tick, d *Duties) (held bool) {
 	defer c.unlock()
 	before := d.standing()
 	held = c.tick(t, d)
+	if c.env.HistoryAge != 0 {
+		c.tickPresent(t)
+	}
 	d.Deadlines = d.Deadlines || c.lookAtKeys().nextDeadline != 0
 	c.restless.Store(d.standing() > before || c.expiresWithin(t, t.Ahead))
 	return held

@@ -8,14 +8,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"time"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/record"
 )
 
-// A segment is a block file whose one block lists its pieces, each as a pieceHeader.
+// A segment is a block file whose one block lists its pieces, each as a pieceHeader. Its Span follows, in 8 bytes,
+// unless that is 0.
 // The pieces' records follow the end block, in the same order.
 const segmentFormat blockfile.Format = "batonseg"
 
@@ -60,10 +61,18 @@ func (d *Draft) Add(run record.Run, last record.Index) {
 
 // Segment describes one segment file.
 type Segment struct {
-	Number   uint64
-	Bytes    int64
-	TimeMs   int64 // of its newest piece
-	OldestMs int64 // of its oldest record
+	Number uint64
+	Bytes  int64
+	TimeMs int64 // of its newest piece
+	Oldest []Oldest
+	// Span is how far apart in age its records can be, leaving aside any that were too old already. It is 0 for no bound.
+	Span time.Duration
+}
+
+// Oldest is the time of a partition's oldest record in a segment.
+type Oldest struct {
+	Partition record.PartitionID
+	TimeMs    int64
 }
 
 func segmentName(number uint64) string { return fmt.Sprintf("history-%012d", number) }
@@ -86,13 +95,17 @@ func (s *Shelf) create(number uint64, list index) *blockfile.Writer {
 	return w
 }
 
-func describe(number uint64, pieces []Piece, offset int64) Segment {
-	s := Segment{Number: number, OldestMs: math.MaxInt64}
+func describe(number uint64, pieces []Piece, offset int64, span time.Duration) Segment {
+	s := Segment{Number: number, Span: span}
 	for i := range pieces {
 		p := &pieces[i]
 		p.Segment, p.offset = number, offset
 		offset, s.TimeMs = offset+int64(p.Bytes), max(s.TimeMs, p.TimeMs)
-		s.OldestMs = min(s.OldestMs, p.TimeMs)
+		if n := len(s.Oldest) - 1; n >= 0 && s.Oldest[n].Partition == p.Partition {
+			s.Oldest[n].TimeMs = min(s.Oldest[n].TimeMs, p.TimeMs)
+		} else {
+			s.Oldest = append(s.Oldest, Oldest{p.Partition, p.TimeMs})
+		}
 	}
 	s.Bytes = int64(host.RoundUp(int(offset)))
 	return s
@@ -112,9 +125,13 @@ func (s *Shelf) writeSegment(number uint64, drafts []Draft, pace func(bytes int)
 	if err != nil {
 		return Segment{}, nil, err
 	}
+	span := s.Span()
+	if span != 0 {
+		block = binary.LittleEndian.AppendUint64(block, uint64(span))
+	}
 	list := index{block, blockfile.Current}
 	w := s.create(number, list)
-	segment := describe(number, pieces, w.Size())
+	segment := describe(number, pieces, w.Size(), span)
 	for _, d := range drafts {
 		for _, run := range d.Runs {
 			w.Raw(run)
@@ -145,15 +162,20 @@ func (s *Shelf) readSegment(number uint64) (Segment, []Piece, error) {
 		return Segment{}, nil, err
 	}
 	headers := make([]pieceHeader, len(list.block)/binary.Size(pieceHeader{}))
-	if _, err := binary.Decode(list.block, binary.LittleEndian, headers); err != nil {
+	n, err := binary.Decode(list.block, binary.LittleEndian, headers)
+	if err != nil {
 		return Segment{}, nil, fmt.Errorf("%w: %w", blockfile.ErrCorrupt, err)
+	}
+	var span time.Duration
+	if rest := list.block[n:]; len(rest) == 8 {
+		span = time.Duration(binary.LittleEndian.Uint64(rest))
 	}
 	pieces := make([]Piece, len(headers))
 	for i, h := range headers {
 		pieces[i].pieceHeader = h
 	}
 	s.keepIndex(number, list)
-	return describe(number, pieces, offset), pieces, nil
+	return describe(number, pieces, offset, span), pieces, nil
 }
 
 // Prefetch hints that the piece will be read soon.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/rank"
@@ -16,6 +17,9 @@ import (
 
 // Shelf is a node's list of segments. It is safe for concurrent use.
 type Shelf struct {
+	// Span gives that of each new segment. Set it before the first.
+	Span func() time.Duration
+
 	disk       host.Disk
 	owner      blockfile.Owner
 	lastNumber atomic.Uint64
@@ -49,7 +53,7 @@ func LabelOf(name string, owner blockfile.Owner) (_ blockfile.Label, ok bool) {
 
 // OpenShelf reads the list of pieces of every segment.
 func OpenShelf(disk host.Disk, owner blockfile.Owner) (*Shelf, Inventory, error) {
-	s, inv := &Shelf{disk: disk, owner: owner, indexes: map[uint64]index{}}, Inventory{}
+	s, inv := &Shelf{Span: func() time.Duration { return 0 }, disk: disk, owner: owner, indexes: map[uint64]index{}}, Inventory{}
 	names, err := disk.List()
 	if err != nil {
 		return nil, inv, err

@@ -19,7 +19,7 @@ var _ = area([]bug{
 	},
 	{
 		name: "snapshot-keeps-old-replies", test: "testing/simulation.TestADeletedValueLeavesEveryDisk", odds: unseen,
-		edits: []edit{{"replica/keeper/snapshots.go", "n.ReplyMs != 0 && k.due(n.ReplyMs)", "false"}},
+		edits: []edit{{"replica/keeper/snapshots.go", "k.holdsDueReply(c, n)", "false"}},
 	},
 	{
 		name: "dead-copy-keeps-deleted-values", test: "testing/simulation.TestADeletedValueLeavesEveryDisk", odds: unseen,

@@ -30,6 +30,6 @@ var _ = area([]bug{
 	{
 		name: "start-carries-no-time", test: "replica/partition.TestALateRecordLengthensNoLifeOnAnActiveWithNoHeartbeat",
 		odds:  unseen,
-		edits: []edit{{"replica/partition/follower.go", "uint64(c.env.ClockMs(now))", "0"}},
+		edits: []edit{{"replica/partition/clock.go", "le.AppendUint64(nil, uint64(nodeMs))", "le.AppendUint64(nil, 0)"}},
 	},
 })

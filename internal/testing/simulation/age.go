@@ -96,14 +96,16 @@ func (c *cluster) ageOf(p int, through record.Point) time.Duration {
 	return c.world.Now()
 }
 
-// clocksApart is how far the limit may be off, since one node's clock stamps a change and another's times it.
-// That is how far they have been seen to differ, and 5% of the limit for their rates, but no more than the faults explain.
+// clocksApart is how far the limit may be off: by the clocks' rates, and by the pauses that stopped a clock, as far as
+// the clocks have been seen to differ. Drift that has built up counts only at level 3.
 func (c *cluster) clocksApart() time.Duration {
-	most := c.clocksStood
-	if c.shape.drifts {
+	forRates, most := c.shape.node.HistoryAge/20, c.clocksStood
+	if c.shape.drifts && c.shape.Level == format.Level3 { // a node that has just started knows only its own clock
 		most += c.world.Now() / 20
+	} else if c.shape.drifts {
+		most += min(forRates, c.world.Now()/20)
 	}
-	return min(c.clockSpread+c.shape.node.HistoryAge/20, most)
+	return min(c.clockSpread+forRates, most)
 }
 
 // forgetAll deletes every key, if there is a limit on age, and requires the values to leave the disks in time.
