@@ -60,6 +60,7 @@ type call struct {
 	conn      connID
 	outcome   outcome
 	relayed   bool  // by a gateway
+	crosses   bool  // it is atomic across groups
 	whole     *call // the crossing that it is a part of, if any
 
 	mayBeForwarded bool // by a node
@@ -139,7 +140,6 @@ func Check(events []Event, options Options) Report {
 	k.noteForwardable()
 	k.checkTrims()
 	k.noteTimedKeys()
-	k.checkGateways()
 	k.checkSweeps()
 	k.checkMessages()
 	streams := connections{}
@@ -159,6 +159,7 @@ func Check(events []Event, options Options) Report {
 			}
 		}
 	}
+	k.checkGateways()
 	for _, id := range slices.Sorted(maps.Keys(k.partitions)) {
 		p := k.partitions[id]
 		k.mergeHistory(p)

@@ -46,6 +46,7 @@ func (k *checker) split(c *call) []*call {
 		parts = append(parts, k.partOf(c, tag, commands, replies, watched))
 	}
 	if c.args()[0] != "WATCH" {
+		c.crosses = true
 		k.report.Crossings++
 		k.crossings.all = append(k.crossings.all, parts)
 	}

@@ -27,18 +27,30 @@ func alone(conn int, ms, took int64, command string, reply any) check.Event {
 	return with(relayed("x", ms, took, command, reply), func(e *check.Event) { e.Conn = conn })
 }
 
-// twoStreams completes a record. Each change is "key value", and they are delivered in order, long after the calls.
+// twoStreams completes a record. Each change is "key value", perhaps with a transaction's name and partitions, and they are delivered in order, long after the calls.
 func twoStreams(log string, events ...check.Event) []check.Event {
+	accept := ""
+	if strings.Contains(log, " in ") {
+		accept = " ACCEPT part"
+	}
 	for p := range int64(2) {
-		events = append(events, callAt("y", 20+20*p, fmt.Sprint("CHANGES.OPEN ", p, " START"), opened(1, 0, []any{branch1, int64(0)})))
+		events = append(events, callAt("y", 20+20*p, fmt.Sprint("CHANGES.OPEN ", p, " START", accept), opened(1, 0, []any{branch1, int64(0)})))
 	}
 	var seqs [2]int64
 	for i, change := range strings.FieldsFunc(log, func(r rune) bool { return r == ',' }) {
-		key, value, _ := strings.Cut(strings.TrimSpace(change), " ")
+		words := strings.Fields(change)
+		key, value := words[0], words[1]
 		p := check.PartitionOf(check.Tag(key), 2)
 		seqs[p]++
 		batch := changes(branch1, seqs[p], "put", key, value, 0, 5)
 		batch[0].([]any)[0] = int64(p)
+		if len(words) > 2 {
+			name := []any{strings.Repeat(words[2], 16)}
+			for _, digit := range words[4] {
+				name = append(name, int64(digit-'0'))
+			}
+			batch = slices.Insert(batch, 0, any([]any{int64(p), "part", branch1, seqs[p], name}))
+		}
 		events = append(events, callAt("y", 5000+20*int64(i), "CHANGES.READ", batch))
 	}
 	for p, seq := range seqs {
@@ -103,6 +115,12 @@ func TestTransactionsAcrossPartitions(t *testing.T) {
 		"each misses the other's write": {"a <1/0>, b <2/0>", []check.Event{
 			across(1, 100, 500, "GET b, SET a <1/0>", []any{nil, "OK"}), across(2, 100, 500, "GET a, SET b <2/0>", []any{nil, "OK"}),
 		}, []check.Rule{check.RuleSerial}},
+		"its parts are named":  {"a <1/0> f in 01, b <1/1> f in 01", []check.Event{both}, nil},
+		"one is not":           {"a <1/0> f in 01, b <1/1>", []check.Event{both}, []check.Rule{check.RuleParts}},
+		"they have two names":  {"a <1/0> f in 01, b <1/1> e in 01", []check.Event{both}, []check.Rule{check.RuleParts}},
+		"they list a stranger": {"a <1/0> f in 012, b <1/1> f in 012", []check.Event{both}, []check.Rule{check.RuleParts}},
+		"two have one name":    {"a <1/0> f in 01, a <2/0> f in 01, b <1/1> f in 01, b <2/1> f in 01", []check.Event{both, rival}, []check.Rule{check.RuleParts}},
+
 		"a watch stops one of two": {"a <1/0>", underWatches(nil), nil},
 		"it stops neither":         {"a <1/0>, b <2/0>", underWatches([]any{"OK"}), []check.Rule{check.RuleSerial}},
 	} {

@@ -38,17 +38,25 @@ func (k *checker) allowedFor(c *call, until int64) int64 {
 	for _, stall := range k.gateways.stalls {
 		allowed += max(0, min(stall.got, c.got)-max(stall.sent, c.sent))
 	}
-	if blocksFor(c) > 0 || c.Got-until > allowed && k.mayLackMap(c.Node, until) {
+	if blocksFor(c) > 0 || c.Got-until > allowed && (k.mayLackMap(c.Node, until) || k.followsDoubt(c)) {
 		allowed += timeout / 10
 	}
 	return allowed
 }
 
 // mayLackMap reports that a gateway had served nothing by some time, since it was started or last had a fault.
-// Besides a blocking pop's own wait, only that keeps a call from starting once its turn has come.
+// Besides a blocking pop's own wait and followsDoubt, only that keeps a call from starting once its turn has come.
 func (k *checker) mayLackMap(gateway string, by int64) bool {
 	return !slices.ContainsFunc(k.calls, func(c *call) bool {
 		return c.Node == gateway && c.outcome == answered && Code(c.Reply) == "" && c.got <= by && !k.faults.touched(gateway, c.sent, by)
+	})
+}
+
+// followsDoubt reports that a call's connection has had a write answered UNKNOWN, and that one of the two is a crossing.
+// The gateway then starts the call only once it knows what became of that write.
+func (k *checker) followsDoubt(c *call) bool {
+	return slices.ContainsFunc(k.calls, func(doubt *call) bool {
+		return doubt.conn == c.conn && doubt.Got <= c.Got && doubt != c && Code(doubt.Reply) == "UNKNOWN" && (doubt.crosses || c.crosses)
 	})
 }
 

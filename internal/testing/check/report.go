@@ -42,6 +42,7 @@ const (
 	RuleMessageSaved Rule = "P9 saved"         // no message of a refused or undone command is heard
 	RuleWhole        Rule = "P10 whole"        // a transaction across slots takes effect in all of them or in none
 	RuleSerial       Rule = "P10 serial"       // one order of all calls, on all keys, gives their replies and streams
+	RuleParts        Rule = "P10 parts"        // streams name its parts, and all its partitions
 	RuleReply        Rule = "malformed reply"  // replies have their documented form
 	RuleRecord       Rule = "malformed record" // the record can be judged
 	RuleTimeout      Rule = "checker timeout"  // a search that does not end proves nothing

@@ -72,6 +72,7 @@ func (k *checker) checkCrossings() {
 	for _, parts := range k.crossings.all {
 		k.checkAllOrNone(parts)
 	}
+	k.checkParts()
 	g := &precedence{ofCall: map[*call]*moment{}}
 	for _, id := range slices.Sorted(maps.Keys(k.partitions)) {
 		p := k.partitions[id]

@@ -183,6 +183,12 @@ func (k *checker) followRead(open map[int]*stream, c *call) {
 			k.violate(RuleEnd, "partition %d has no open stream, yet delivered %s at %d", e.Partition, e.Kind, e.Seq).by(c)
 			continue
 		}
+		if e.Kind == "part" {
+			if !s.request.accepts(e.Kind) {
+				k.violate(RuleParts, "partition %d: a consumer got a part that it does not accept", e.Partition).by(s.call, c)
+			}
+			continue
+		}
 		if k.Skew != nil {
 			e.shiftTimes(k.Skew(e.Partition, e.Branch))
 		}

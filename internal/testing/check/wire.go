@@ -86,6 +86,7 @@ type StreamEvent struct {
 	Position
 	Reason  string // of a rollback or an end
 	Changes []Change
+	Part    *Part // of a part event, and of the changes that follow it
 }
 
 // Change is one effect on one key.
@@ -200,11 +201,21 @@ func ParseRead(reply any) ([]StreamEvent, error) {
 			}
 		case "rollback", "end":
 			e.Reason = as[string](&p, f[4])
+		case "part":
+			e.Part = p.part(f[4])
 		case "snapshot-begin", "snapshot-end":
 		default:
 			p.fail(f[1], "a kind of event")
 		}
+		if n := len(events); n > 0 && events[n-1].Kind == "part" {
+			if e.Part = events[n-1].Part; e.Kind != "changes" || e.Partition != events[n-1].Partition || e.Position != events[n-1].Position {
+				p.fail(item, "the changes of a part")
+			}
+		}
 		events = append(events, e)
+	}
+	if n := len(events); n > 0 && events[n-1].Kind == "part" {
+		p.fail(nil, "the changes of a part")
 	}
 	return events, p.err
 }
