@@ -39,6 +39,7 @@ An entry tells of the code as it was then, so some name packages that have since
 
 - [gateway](gateway.md): What applications need from a gateway, and how it keeps their order through resends
 - [gateway-handover](gateway-handover.md): Replacing or restarting a gateway under its clients
+- [transactions-at-the-gateway](transactions-at-the-gateway.md): Lanes, order and the choice of a home for transactions across partitions
 - [gateway-overload](gateway-overload.md): How a gateway shares itself out in a surge, and when it refuses
 - [gateway-crashes](gateway-crashes.md): Keeping connections through a gateway's crash, and what that costs
 - [gateway-speed](gateway-speed.md): The gateway's roofline, and what was changed to approach it
@@ -126,6 +127,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [simulator](simulator.md): What the simulator runs, what it checks and what it found
 - [stream-guided-checking](stream-guided-checking.md): Checking commands and streams in one search for a linearizable order
 - [checking-gateways](checking-gateways.md): Extending that check to gateways
+- [checking-transactions](checking-transactions.md): Extending it to transactions across partitions, with a graph in place of a search
 - [online-checking](online-checking.md): Checking every answer at millions of operations a second
 - [stock-clients](stock-clients.md): Checking that no stock client notices a fault
 - [vote-model](vote-model.md): Searching a model of the rule for restarted voters

@@ -1,0 +1,35 @@
+# Transactions across partitions, at the gateway
+
+## The problem
+
+A gateway has one queue for each partition, and takes only the answer to its head. That is what keeps a connection's commands in order through a failover.
+A transaction across partitions takes three syncs, and may wait for another partition's failover. In its home's queue it would hold up every other client of that partition, and checkouts on one event would run one at a time.
+
+## Where it waits
+
+| Option | Verdict |
+|---|---|
+| In the home's queue, with numbers of the queue's id | A partition runs an id's numbers in order, so each would wait for the one before. |
+| A second mechanism for ids, resends, withdrawal and the trail | It would repeat the most delicate code that the gateway has. |
+| **Lanes:** more queues of the same type for the partition, each with its own id and one request at a time | Chosen. A lane's index is in the high bits of its tags, so a link finds it with no table. |
+
+The price is an id for each transaction in flight: the first use of a lane costs one more sync, and the id 1 KiB on the home. The first free lane is always taken, so there are as many as were ever needed at once.
+
+## Keeping a connection's order
+
+No queue orders a lane against the partitions' queues, so the connection waits: the transaction for its earlier commands on those partitions, and later ones for the transaction.
+Waiting by slot would stall pipelines less, but P8 promises order within a partition. Waiting for all commands would be simpler, and would stall every pipeline at every checkout.
+
+`UNKNOWN` was the hard case. In one queue, an empty write keeps the place of one that was given up on, and later commands simply stand behind it. Across queues nothing does, in either direction.
+So a write in doubt counts as unanswered until its empty write is answered, and what depends on it gets `UNAVAILABLE` if that takes another timeout. A transaction that only reads leaves no such doubt.
+
+## Choosing the home
+
+A home locks none of its own keys, so the hot key belongs there. The first key is a poor guess, since a checkout names the cart first.
+Each worker counts how often its transactions have lately named each slot, in 32 KiB, and takes the highest. A lender can still ask to be the home, which counts as 4,096 namings.
+
+## Parts in streams
+
+The name of a transaction could go on each change, but the packed form has no room, and a part that a prefix has emptied would have no carrier. A consumer would then wait for ever.
+So it is an event of its own before the part's changes, and only on request, since an old consumer fails on a kind that it does not know.
+Each part lists the partitions that really changed. A list in the home's part alone would not do: a home that changed nothing has no sequence, and so no place in its stream.
