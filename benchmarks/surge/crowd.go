@@ -35,6 +35,7 @@ type crowd struct {
 	threads int
 	batch   int // commands that are sent together
 	mix     mix
+	page    *page // if the mix reads one
 	// rate is the commands a second that are sent regardless of replies. If it is nil, each connection sends its next
 	// batch when the last is answered.
 	rate func(elapsed time.Duration) float64
@@ -138,7 +139,7 @@ func newLane(c crowd, lasts time.Duration) (_ *lane, err error) {
 		if err != nil {
 			return nil, err
 		}
-		n := &conn{lane: l, shopper: shopper{name: fmt.Sprintf("%x:", rand.Uint64())}}
+		n := &conn{lane: l, shopper: shopper{name: fmt.Sprintf("%x:", rand.Uint64()), page: c.page}}
 		n.task = l.NewTask(n.run)
 		if n.socket, err = n.task.Attach(dialled); err != nil {
 			return nil, err

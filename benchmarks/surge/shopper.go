@@ -31,6 +31,7 @@ const (
 	set
 	incr
 	hold
+	getPage
 )
 
 // A mix picks the next command.
@@ -50,7 +51,7 @@ func holding() verb { return hold }
 
 type command struct {
 	due    time.Duration
-	number int64 // which a SET writes
+	number int64 // which a SET writes, or the least edition of the page
 	verb   verb
 	key    uint8
 }
@@ -73,6 +74,7 @@ const (
 // shopper is one connection's commands. It has keys of its own, so it knows what each answer must be.
 type shopper struct {
 	name    string
+	page    *page
 	written int64
 	// Each key holds a number from least to most. They differ only after a write in doubt.
 	least, most [tokens + 1]int64
@@ -93,6 +95,8 @@ func (s *shopper) append(b []byte, v verb, due time.Duration) ([]byte, command) 
 		b = load.AppendWord(b, strconv.AppendInt(append(room[:0], padding...), c.number, 10))
 	case incr:
 		b, c.key = load.AppendWord(load.AppendWord(load.AppendHeader(b, 2), "INCR"), word("", counter)), counter
+	case getPage:
+		b, c.number = load.AppendWord(load.AppendWord(load.AppendHeader(b, 2), "GET"), pageKey), s.page.stored.Load()
 	case hold:
 		b = load.AppendWord(load.AppendWord(load.AppendWord(load.AppendHeader(b, 6), "EVALSHA"), holdHash), "2")
 		b = load.AppendWord(load.AppendWord(b, word("{gala}", c.number)), "{gala}tokens")
@@ -108,11 +112,14 @@ func (s *shopper) judge(c command, reply resp.Element) (outcome, error) {
 	case reply.Kind != '-':
 	case bytes.HasPrefix(reply.Text, []byte("UNAVAILABLE")):
 		return refused, nil
-	case bytes.HasPrefix(reply.Text, []byte("UNKNOWN")) && c.verb != get:
+	case bytes.HasPrefix(reply.Text, []byte("UNKNOWN")) && c.verb != get && c.verb != getPage:
 		if *most++; c.verb == set {
 			*most = c.number
 		}
 		return inDoubt, nil
+	}
+	if c.verb == getPage {
+		return served, s.page.check(reply.Text, c.number)
 	}
 	var n int64
 	right := false

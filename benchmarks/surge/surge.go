@@ -3,24 +3,25 @@ package surge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
 	"slices"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"example.com/baton/benchmarks/rig"
-	"example.com/baton/internal/cli/bench/load"
 )
 
 var (
 	flags = pflag.NewFlagSet("surge", pflag.ContinueOnError)
 
-	pattern   = flags.String("cases", "", "regular expression for the cases: surge, connections, neighbours (default: all)")
-	firstCore = flags.Int("gateway-core", 20, "the first of two cores, one for each gateway")
+	pattern   = flags.String("cases", "", "regular expression for the cases: surge, singles, connections, neighbours, page, holds (default: all)")
+	firstCore = flags.Int("gateway-core", 20, "the first of four cores, one for each gateway")
 	rounds    = flags.Int("rounds", 3, "runs of each version, in turn")
 	threads   = flags.Int("threads", 4, "that send a crowd's load")
 	pipelines = flags.Int("pipelines", 1000, "connections in a surge")
@@ -31,7 +32,7 @@ const warmup, measured = time.Second, 3 * time.Second
 
 // Command returns the benchmark.
 func Command() *cobra.Command {
-	return rig.Benchmark{Name: "surge", Short: "Overload a gateway, and one event behind it", Flags: flags, Nodes: 4, Run: run}.Command()
+	return rig.Benchmark{Name: "surge", Short: "Overload a gateway, and one event behind it", Flags: flags, Nodes: 4, Valkey: true, Run: run}.Command()
 }
 
 type figure struct {
@@ -39,7 +40,10 @@ type figure struct {
 	value float64
 }
 
-// A trial is given two gateways of a new cluster.
+// gatewayCount is how many a trial is given.
+const gatewayCount = 4
+
+// A trial is given the gateways of a new cluster, or in place of each the primary of a Valkey.
 type trial func(ctx context.Context, gateways []string) ([]figure, error)
 
 func run(ctx context.Context, r *rig.Rig) error {
@@ -48,17 +52,22 @@ func run(ctx context.Context, r *rig.Rig) error {
 		return err
 	}
 	fmt.Printf("Medians and ranges of %d runs.\n\n", *rounds)
-	systems, titles := r.Batons(), []string{"Figure"}
-	for _, s := range systems {
+	batons, titles := r.Batons(), []string{"Figure"}
+	all := slices.Concat(batons, r.Valkeys(rig.Volatile, 1))
+	for _, s := range all {
 		titles = append(titles, s.Name)
 	}
 	rig.Header(titles...)
 	for _, c := range []struct {
 		name string
 		trial
-	}{{"surge", surge}, {"connections", connections}, {"neighbours", neighbours}} {
+		systems []rig.System
+	}{
+		{"surge", surgeOf(16, "batches"), batons}, {"singles", surgeOf(1, "single commands"), batons}, {"connections", connections, batons},
+		{"neighbours", neighbours, batons}, {"page", hotPage, all}, {"holds", hotHolds, all},
+	} {
 		if wanted.MatchString(c.name) {
-			if err := c.compare(ctx, r, systems); err != nil {
+			if err := c.compare(ctx, r, c.systems); err != nil {
 				return fmt.Errorf("%s: %w", c.name, err)
 			}
 		}
@@ -71,7 +80,7 @@ func (t trial) compare(ctx context.Context, r *rig.Rig, systems []rig.System) er
 	for range *rounds {
 		for i, s := range systems {
 			err := r.Run(ctx, s, func(c rig.Cluster) error {
-				figures, err := t.runOn(ctx, c.(rig.Baton))
+				figures, err := t.runOn(ctx, c)
 				results[i] = append(results[i], figures)
 				return err
 			})
@@ -91,22 +100,22 @@ func (t trial) compare(ctx context.Context, r *rig.Rig, systems []rig.System) er
 	return nil
 }
 
-func (t trial) runOn(ctx context.Context, c rig.Baton) ([]figure, error) {
+func (t trial) runOn(ctx context.Context, c rig.Cluster) ([]figure, error) {
 	var addrs []string
-	for i := range 2 {
-		g, err := c.StartGateway(ctx, rig.Cores{First: *firstCore + i, Count: 1})
-		if err != nil {
+	for i := range gatewayCount {
+		addr := c.Addrs()[0]
+		if b, ok := c.(rig.Baton); ok {
+			g, err := b.StartGateway(ctx, rig.Cores{First: *firstCore + i, Count: 1})
+			if err != nil {
+				return nil, err
+			}
+			addr = g.Addr
+		}
+		through := redis.NewClient(&redis.Options{Addr: addr})
+		if err := errors.Join(through.ScriptLoad(ctx, holdScript).Err(), through.Close()); err != nil {
 			return nil, err
 		}
-		through, err := load.Connect(load.Target{Addrs: []string{g.Addr}, Through: g.Addr})
-		if err != nil {
-			return nil, err
-		}
-		_, err = through.Ask("SCRIPT", "LOAD", holdScript)
-		if through.Close(); err != nil {
-			return nil, err
-		}
-		addrs = append(addrs, g.Addr)
+		addrs = append(addrs, addr)
 	}
 	return t(ctx, addrs)
 }
@@ -124,14 +133,21 @@ func steady(rate float64) func(time.Duration) float64 {
 	return func(time.Duration) float64 { return rate }
 }
 
-// surge offers 30% of the capacity, then a multiple of it, and then 30% again.
-func surge(ctx context.Context, gateways []string) ([]figure, error) {
+func surgeOf(batch int, name string) trial {
+	return func(ctx context.Context, gateways []string) ([]figure, error) {
+		return surge(ctx, gateways[0], batch, name)
+	}
+}
+
+// surge offers 30% of the capacity, then a multiple of it, and then 30% again. The capacity is always that for batches of 16.
+func surge(ctx context.Context, gateway string, batch int, name string) ([]figure, error) {
 	const begins, ends, lasts = 2 * warmup, 2*warmup + measured, 15 * time.Second
-	c := crowd{addr: gateways[0], conns: *pipelines, threads: *threads, batch: 16, mix: browsing}
+	c := crowd{addr: gateway, conns: *pipelines, threads: *threads, batch: 16, mix: browsing}
 	most, err := capacity(ctx, c)
 	if err != nil {
 		return nil, err
 	}
+	c.batch = batch
 	c.rate = func(at time.Duration) float64 {
 		if begins <= at && at < ends {
 			return *multiple * most
@@ -145,7 +161,7 @@ func surge(ctx context.Context, gateways []string) ([]figure, error) {
 	t := got[0]
 	return []figure{
 		{"Capacity, thousands a second", most / 1e3},
-		{"Served in the surge, over that", t.rate(begins, ends) / most},
+		{"Served in a surge of " + name + ", over that", t.rate(begins, ends) / most},
 		{"p99 of those, s", t.between(begins, ends).took.Latency().P99 / 1e3},
 		{"In doubt, thousands", float64(t.between(0, lasts).due[inDoubt]) / 1e3},
 		{"Recovery, s", t.recovery(ends, t.between(warmup, begins-step).took.Latency().P99)},
