@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/rank"
 )
 
@@ -28,13 +29,48 @@ type slowEntry struct {
 	took       time.Duration
 	words      []string
 	addr, name string
+	why        Why
 }
 
-// Add notes a command that has just ended.
+// Why says where a slow command went, and what it waited for.
+type Why struct {
+	Partition int    // or -1
+	Node      string // the address of the active, on a gateway
+	Cause     string
+	// The parts of its time: before it could start, then until it was last sent, and then until its answer.
+	Held, Queued, OnNode time.Duration
+}
+
+// Ran is the Why of a command that this node has taken so long to run.
+func Ran(partition int, took time.Duration) Why {
+	return Why{Partition: partition, Cause: "running", OnNode: took}
+}
+
+func (y *Why) write(out *resp.Writer) {
+	number := func(name string, n int64) {
+		out.BulkString(name)
+		out.Int(n)
+	}
+	out.Map(6)
+	number("partition", int64(y.Partition))
+	for _, word := range [...]string{"node", y.Node, "cause", y.Cause} {
+		out.BulkString(word)
+	}
+	number("held-us", y.Held.Microseconds())
+	number("queued-us", y.Queued.Microseconds())
+	number("node-us", y.OnNode.Microseconds())
+}
+
+// Add notes a command that has just run for so long, on no one partition.
 func (l *SlowLog) Add(now time.Time, took time.Duration, by *Client, words []string) {
+	l.AddWhy(now, took, by, words, Ran(-1, took))
+}
+
+// AddWhy notes any command that has just ended.
+func (l *SlowLog) AddWhy(now time.Time, took time.Duration, by *Client, words []string, why Why) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e := slowEntry{l.added, now, took, words, by.Addr, by.Labels().Name}
+	e := slowEntry{l.added, now, took, words, by.Addr, by.Labels().Name, why}
 	l.entries, l.added = slices.Insert(l.entries[:min(len(l.entries), SlowLogEntries-1)], 0, e), l.added+1
 }
 
@@ -88,12 +124,16 @@ func (l *SlowLog) latest() []slowEntry {
 }
 
 func slowLogGet(c *Call) {
-	count := int64(10)
-	if len(c.Args) > 3 {
+	count, args := int64(10), c.Args
+	tellsWhy := len(args) > 2 && Is(args[len(args)-1], "why")
+	if tellsWhy {
+		args = args[:len(args)-1]
+	}
+	if len(args) > 3 {
 		c.fail("ERR unknown subcommand or wrong number of arguments for '" + clip(c.Args[1], 128) + "'. Try SLOWLOG HELP.")
 		return
 	}
-	if len(c.Args) == 3 {
+	if len(args) == 3 {
 		var ok bool
 		if count, ok = c.atLeast(c.Args[2], -1, "ERR count should be greater than or equal to -1"); !ok {
 			return
@@ -105,13 +145,19 @@ func slowLogGet(c *Call) {
 	}
 	c.Out.Array(len(entries))
 	for _, e := range entries {
-		c.Out.Array(6)
+		if tellsWhy {
+			c.Out.Array(7)
+		} else {
+			c.Out.Array(6) // some clients cannot read more
+		}
 		c.Out.Int(int64(e.id))
 		c.Out.Int(e.at.Unix())
 		c.Out.Int(e.took.Microseconds())
 		c.Out.Strings(e.words...)
 		c.Out.BulkString(e.addr)
-		c.Out.BulkString(e.name)
+		if c.Out.BulkString(e.name); tellsWhy {
+			e.why.write(c.Out)
+		}
 	}
 }
 

@@ -112,7 +112,7 @@ func (x *Executor) runObserved(j *Job, call *command.Call, t *partition.Txn, ste
 		w.tally.Took(j.spec(), took*time.Duration(weight))
 		x.noteTimed(j, call.Client, t, took, weight)
 	} else if watch.began != 0 && len(j.Steps) > 0 {
-		x.noteTimed(j, call.Client, nil, x.Host.Now().Sub(watch.began), 0)
+		x.noteTimed(j, call.Client, t, x.Host.Now().Sub(watch.began), 0)
 	}
 	return nil
 }
@@ -145,9 +145,13 @@ func (x *Executor) runLong(j *Job, call *command.Call, t *partition.Txn) error {
 // noteTimed takes a job that stands for so many.
 func (x *Executor) noteTimed(j *Job, by *command.Client, t *partition.Txn, took time.Duration, weight int) {
 	if took >= SlowTime {
-		x.Env.Commands.SlowLog().Add(x.Host.Wall(), took, by, j.abridged())
+		p := -1
+		if t != nil {
+			p = int(t.Partition())
+		}
+		x.Env.Commands.SlowLog().AddWhy(x.Host.Wall(), took, by, j.abridged(), command.Ran(p, took))
 	}
-	if t != nil {
+	if t != nil && weight > 0 {
 		x.Worker.sampler.noteKeys(j, t.Partition(), weight, x.Host)
 	}
 }

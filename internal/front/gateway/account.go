@@ -165,7 +165,7 @@ func (a *account) learn(from *link, reply []byte) error {
 }
 
 func (q *queue) move(to *link) {
-	q.loseSendings()
+	q.loseSendings(causeMove)
 	q.link.partitions--
 	to.partitions++
 	for q := range q.withLanes {
@@ -174,8 +174,9 @@ func (q *queue) move(to *link) {
 }
 
 // loseSendings is for when nothing that was sent to a partition will be answered.
-func (q *queue) loseSendings() {
+func (q *queue) loseSendings(cause string) {
 	for q := range q.withLanes {
+		q.noteSetback(cause)
 		q.rewind()
 	}
 	q.dismissWaiters()

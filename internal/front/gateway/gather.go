@@ -106,6 +106,7 @@ func (g *gather) hold(bytes int) bool {
 // take is given each part that has begun, with its reply.
 func (g *gather) take(r *request, reply []byte) {
 	more, failed := false, reply[0] == '-'
+	g.whole.passage = r.passage
 	if !failed {
 		more = g.add(g, r.index, reply)
 	} else if g.failure == nil {

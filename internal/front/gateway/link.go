@@ -174,7 +174,7 @@ func (l *link) fail(why error) {
 	l.socket, l.out, l.up, l.greeted, l.version, l.refollowAt, l.quietSince, l.pinged = nil, outbox{}, false, false, 0, 0, 0, false
 	for i := range a.queues {
 		if q := &a.queues[i]; q.link == l {
-			q.loseSendings()
+			q.loseSendings(causeLink)
 		}
 	}
 	a.listener.lostLink(l)

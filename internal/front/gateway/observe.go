@@ -11,7 +11,6 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
-	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -39,8 +38,6 @@ type Figures struct {
 }
 
 const (
-	// slowTime is how long a command must take, from its start to its reply, to enter the slow log.
-	slowTime   = 50 * time.Millisecond
 	reportTime = time.Second
 	// staleTime is how long the totals may stand still. They do while the cluster has no controller to add them up.
 	staleTime = 12 * time.Second
@@ -181,63 +178,11 @@ func (p *port) Info() command.Info {
 	return info
 }
 
-// book counts the time of a request that has been answered.
-func (c *client) book(r *request, took time.Duration) {
-	w := c.worker
-	if w.tally.Took(r.spec, took); took >= slowTime && w.reporter.slowLeft > 0 {
-		w.reporter.slowLeft--
-		w.slowLog.Add(w.host.Wall(), took, c.state, r.abridged())
-	}
-}
-
-// abridged returns the request as the slow log shows it.
-func (r *request) abridged() []string {
-	if r.gather != nil {
-		return command.AbridgeStart(r.gather.opening, r.gather.arguments)
-	}
-	if r.verb == once.Watch {
-		return command.Abridge(append([][]byte{[]byte("WATCH")}, r.arguments()...))
-	}
-	var commands [][][]byte
-	for args, ok := r.arguments(), true; ok && len(args) > 0; {
-		var words [][]byte
-		if words, args, ok = once.CutCommand(args); ok {
-			commands = append(commands, words)
-		}
-	}
-	switch len(commands) {
-	case 0:
-		return []string{r.spec.Name}
-	case 1:
-		return command.Abridge(commands[0])
-	}
-	return command.AbridgeTransaction(commands[1 : len(commands)-1]) // without its MULTI and EXEC
-}
-
-// arguments parses the buffer of a request that is not done.
-func (r *request) arguments() (args [][]byte) {
-	for rest, whole := r.buf, true; whole && len(rest) > 0; {
-		var e resp.Element
-		e, rest, whole = resp.CutElement(rest)
-		args = append(args, e.Text)
-	}
-	return args
-}
-
 func (c *client) countCall(spec *command.Spec) {
 	c.starting = spec
 	if c.worker.tally.Called(spec); spec.Scope == command.Local {
 		c.worker.tally.Publish() // so that INFO counts the commands before it in a pipeline
 	}
-}
-
-// noteCommand keeps a command's name and the start of its first argument. To keep all would slow each MGET.
-func (g *gather) noteCommand(args [][]byte) {
-	const keptBytes = 1 << 10
-	for _, arg := range args[:min(len(args), 2)] {
-		g.opening = append(g.opening, bytes.Clone(arg[:min(len(arg), keptBytes)]))
-	}
-	g.arguments = len(args)
 }
 
 func (c *Config) program() admin.Program {

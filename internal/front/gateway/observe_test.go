@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/testing/simhost"
 )
 
 func (c *conn) status() (s admin.Status) {
@@ -197,6 +200,32 @@ func TestAGatewaysSlowLogHasTheCommandsThatItsClientsWaitedFor(t *testing.T) {
 	root.shows("SLOWLOG GET 1", `"MSET".*"k".*3 more arguments`)
 	app.says("SLOWLOG LEN", ":3", "SLOWLOG GET", "-NOPERM…", "SLOWLOG RESET", "-NOPERM…")
 	root.says("SLOWLOG GET -2", "-ERR count…", "SLOWLOG RESET", "+OK", "SLOWLOG LEN", ":0")
+}
+
+func TestTheSlowLogSaysWhy(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	app, active := w.dial().says("SET k 1", "+OK"), w.active("k")
+	where := func(m *simhost.Machine) string {
+		return fmt.Sprintf(`"partition" :%d \$"node" \$"%s:7000"`, resp.Slot([]byte("k"))*partitions/partmap.Slots, m.Name())
+	}
+	const little, much = `:\d{1,4}\D`, `:\d{5,6}\D`
+
+	active.Disk().Stall(60 * ms)
+	app.says("SET k 2", "+OK").shows("SLOWLOG GET 1 WHY", where(active), `"cause" \$"node"`, `"queued-us" `+little, `"node-us" `+much)
+	app.shows("SLOWLOG GET", "!cause").says("SLOWLOG GET 1 WHAT", "-ERR…")
+
+	w.Slow(active, w.front, 60*ms, 0)
+	app.says("STRLEN k", ":1", "SET k 3", "+OK").shows("SLOWLOG GET 1 WHY", `"SET"`, `"held-us" `+much)
+	w.Slow(active, w.front, 0, 0)
+
+	active.Process().Pause()
+	app.says("MGET k other", "*[…")
+	active.Process().Resume()
+	app.shows("SLOWLOG GET 1 WHY", `"cause" \$"role-change"`, `"queued-us" `+much, "!"+where(active))
+
+	active = w.active("k")
+	w.Cut(w.front, active)
+	app.says("GET k", "-UNAVAILABLE…").shows("SLOWLOG GET 1 WHY", where(active), `"cause" \$"no-link"`)
 }
 
 func TestClientListShowsAUserItsOwnConnections(t *testing.T) {

@@ -76,6 +76,7 @@ type queue struct {
 	// lackRoom has the tags of the requests behind it that have been refused for that too, since reads last passed.
 	lackRoom   map[uint64]bool
 	recall     recall
+	setback    setback
 	answeredAt host.Instant
 	pause      time.Duration // the last, or 0 if there has been an answer since
 
@@ -90,7 +91,7 @@ func (q *queue) add(r *request) {
 
 // insert puts a request before another that is unsent, or at the end.
 func (q *queue) insert(r, after *request) {
-	r.queue, r.before, r.after = q, q.tail, after
+	r.queue, r.before, r.after, r.passage = q, q.tail, after, passage{through: q, queuedAt: q.account.now}
 	if after != nil {
 		r.before = after.before
 	}
@@ -172,7 +173,7 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 			q.numberedAt = q.account.now // the id is no older, however late its answer is read
 		}
 		r.tag, q.unsent = q.serial<<partitionBits|uint64(q.partition), r.after
-		r.sentAs = r.tag
+		r.sentAs, r.sentAt = r.tag, q.account.now
 		q.flying, q.flyingBytes = q.flying+1, q.flyingBytes+len(r.buf)
 		q.link.send(q, r)
 	}
@@ -212,7 +213,7 @@ func (q *queue) rewind() {
 	q.account.counts.resent.Add(uint64(q.flying))
 	for next := q.head; next != q.unsent; {
 		r := next
-		next = r.after
+		next, r.sentAt = r.after, 0
 		if q.land(r); r.withdrawn() {
 			q.account.unload(r)
 		}
@@ -245,10 +246,13 @@ func (q *queue) take(a *once.Answer) {
 		q.diskFull = string(a.Bytes) == once.DiskFull
 		switch string(a.Bytes) {
 		case once.Busy:
+			q.noteSetback(causeSlowCommand)
 			q.beginRecall()
 		case once.DiskFull:
+			q.noteSetback(causeDiskFull)
 			q.awaitRoom(a)
 		default:
+			q.noteSetback(causeRefusal)
 			q.refused()
 		}
 		return

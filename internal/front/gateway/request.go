@@ -43,6 +43,8 @@ type request struct {
 	due        host.Instant
 	worked     time.Duration // its client's, when it began
 
+	passage
+
 	window *window // that it counts against, if any
 	weight int
 	kind   kind
