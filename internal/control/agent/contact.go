@@ -215,6 +215,8 @@ func (a *Agent) handle(p *contact, from partmap.Member, m *message, now host.Ins
 		a.heardPermitAsk(from.Node, m.PermitAsk)
 	case m.Grant != nil:
 		a.heardGrant(from.Node, m.Grant, now)
+	case m.Stopwatch != nil:
+		a.heardStopwatchCall(from.Node, m.Stopwatch, now)
 	case m.Update != nil:
 		return a.maps.take(m.Update, p.last.Controller != 0)
 	case m.Request != nil:

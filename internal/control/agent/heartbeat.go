@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/control/detect"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/storage/clockfile"
 )
 
 // beat is a heartbeat. Each side sends one on its own timer. Each both asks for an echo and echoes the other's last, so
@@ -35,16 +36,17 @@ type beat struct {
 
 // heartbeats is the state of the exchange with one peer.
 type heartbeats struct {
-	askedAt  host.Instant // when it was last sent one
-	last     beat         // that it sent
-	room     int64        // that came with it
-	lastRun  *lastRun     // likewise
-	lastBy   partmap.Member
-	lastAt   host.Instant
-	lastTrip time.Duration // which is the most that it can have been on its way
-	echo     host.Instant  // the newest Asked that it has echoed
-	redialAt host.Instant
-	steady   []peerClock // of its runs, the latest last
+	askedAt     host.Instant          // when it was last sent one
+	last        beat                  // that it sent
+	room        int64                 // that came with it
+	lastRun     *lastRun              // likewise
+	stopwatches []clockfile.Stopwatch // likewise, while this node's clock is not set
+	lastBy      partmap.Member
+	lastAt      host.Instant
+	lastTrip    time.Duration // which is the most that it can have been on its way
+	echo        host.Instant  // the newest Asked that it has echoed
+	redialAt    host.Instant
+	steady      []peerClock // of its runs, the latest last
 }
 
 func (a *Agent) newBeat(now host.Instant) beat {
@@ -74,6 +76,7 @@ func (a *Agent) beat(now host.Instant) {
 		}
 	}
 	a.announce = false
+	a.callForStopwatch(now)
 	a.setClock(now)
 	a.saveClock()
 }
@@ -91,7 +94,11 @@ func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
 	}
 	b.Echo, b.EchoBoot, b.Watching, b.Subscribed = p.last.Asked, p.lastBy.Boot, p.Watched(), p == a.upstream
 	b.Held, p.askedAt = now.Sub(p.lastAt), now
-	a.send(p.id, &message{Beat: &b, Room: max(a.Node.MemoryRoom(), 1), LastRun: a.lastRun(now), Bookings: a.Copies.Bookings().NewsFor(p.id, now)})
+	m := &message{Beat: &b, Room: max(a.Node.MemoryRoom(), 1), LastRun: a.lastRun(now), Bookings: a.Copies.Bookings().NewsFor(p.id, now)}
+	if p.lastRun != nil && now.Sub(p.lastAt) < a.Timing.Redial {
+		m.Stopwatches = a.showStopwatches(now)
+	}
+	a.send(p.id, m)
 }
 
 func (a *Agent) heardBeat(p *contact, m *message, now host.Instant) {
@@ -104,7 +111,9 @@ func (a *Agent) heardBeat(p *contact, m *message, now host.Instant) {
 	}
 	p.last, p.room, p.lastRun, p.lastBy, p.lastAt = *b, m.Room, m.LastRun, p.caller.Member, now
 	p.lastTrip = max(now.Sub(b.Echo)-b.Held, 0)
+	p.stopwatches = m.Stopwatches
 	a.readPeerClock(p)
+	a.readStopwatch(p)
 	a.Copies.Bookings().Hear(p.id, m.Bookings, a.Node.MemoryRoom(), now)
 	heard := detect.Heartbeat{Next: b.Next, Vitals: b.Vitals}
 	if b.EchoBoot == a.self.Boot && b.Echo > p.echo {

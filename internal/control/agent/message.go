@@ -11,6 +11,7 @@ import (
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/clockfile"
 )
 
 // Messages of over packBytes are compressed. One command can name thousands of partitions, with the same few members in
@@ -36,6 +37,9 @@ type message struct {
 	LastRun   *lastRun               `cbor:"17,keyasint,omitempty"` // with a Beat
 	Bookings  *partition.BookingNews `cbor:"24,keyasint,omitempty"` // likewise
 	Detour    *detour                `cbor:"18,keyasint,omitempty"`
+
+	Stopwatches []clockfile.Stopwatch `cbor:"30,keyasint,omitempty"` // with a Beat, in answer to a LastRun
+	Stopwatch   *stopwatchCall        `cbor:"31,keyasint,omitempty"`
 }
 
 func (m *message) encode() []byte {

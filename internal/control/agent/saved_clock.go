@@ -17,7 +17,7 @@ import (
 //   - Where the steady clock starts, if no peer has it running: at the saved time plus what the wall clock has counted
 //     since, and never before the saved time. The nodes compare their answers, and take the median.
 //   - What the clocks of earlier actives would show now. A partition goes on from its last active's time after a stop of
-//     all its members, just as after a failover.
+//     all its members, just as after a failover. The length of the stop is in stopwatch.go.
 
 // savedClock is the agent's part in that.
 type savedClock struct {
@@ -25,6 +25,7 @@ type savedClock struct {
 	lastSaved clockfile.Times
 	authors   map[partmap.Member]bool // of the last branches of the logs that the node loaded
 	earlier   []peerClock             // their clocks, once this node's is set
+	stopwatches
 }
 
 // lastRun is what a node has from its clock files. It goes with its heartbeats until its clock is set.
@@ -86,16 +87,10 @@ func (a *Agent) startClock(offset time.Duration, from []partmap.NodeID, now host
 	if t == nil {
 		return
 	}
-	// The last run's clock may have been apart from the median that this one starts from. But it was no further from that
-	// than from its peers', so any more is the doing of a wall clock that was set. If this one starts from other nodes,
-	// it is allowed as much drift as any, in the direction that would end holds early.
-	mostAhead, voices := millis(t.MostAheadMs), len(from)
-	strangers := slices.DeleteFunc(from, func(id partmap.NodeID) bool { return id == a.self.Node || slices.Contains(t.Peers, uint32(id)) })
-	if 2*len(strangers) > voices {
-		mostAhead += a.Timing.ClockStep
+	own := a.lastRunsClock(offset, from, now)
+	for _, w := range t.Stopwatches {
+		a.keepShown(w, 0, host.Instant(millis(t.ClockMs)-own))
 	}
-	stoppedMs := max(a.host.Wall().UnixMilli()-t.WallMs, now.Sub(a.Since).Milliseconds())
-	own := min(max(offsetOf(t.ClockMs+stoppedMs, now), offset-mostAhead), offset-millis(t.LeastAheadMs))
 	drift := (a.Timing.ClockSave + 2*a.Timing.RestBeat) / driftRatio // between the readings and the stop
 	for _, c := range t.Clocks {
 		if of := (partmap.Member{Node: partmap.NodeID(c.Node), Boot: partmap.BootID(c.Boot)}); a.authors[of] || len(a.unloaded) > 0 {
@@ -123,7 +118,7 @@ func (a *Agent) saveClock() {
 		return
 	}
 	t := a.readTimes(wallMs, now)
-	if a.holdings.deadlines || moved > inStep || t.SkewMs != last.SkewMs || !slices.EqualFunc(t.Clocks, last.Clocks, overlap) {
+	if a.holdings.deadlines || moved > inStep || t.SkewMs != last.SkewMs || !slices.EqualFunc(t.Clocks, last.Clocks, overlap) || !keptTime(last, t) {
 		a.lastSaved = *t
 		a.Node.SaveTimes(t)
 	}
@@ -136,20 +131,23 @@ func overlap(a, b clockfile.Clock) bool {
 	return a.Boot == b.Boot && millis(apartMs) <= inStep
 }
 
+// keptTime reports that two saves have the same stopwatches, and that each has kept its distance from the steady clock.
+func keptTime(last, t *clockfile.Times) bool {
+	asClock := func(w clockfile.Stopwatch, in *clockfile.Times) clockfile.Clock {
+		return clockfile.Clock{Boot: w.Boot, AheadMs: w.Ms - in.ClockMs, TripMs: w.TripMs}
+	}
+	return slices.EqualFunc(last.Stopwatches, t.Stopwatches, func(a, b clockfile.Stopwatch) bool { return overlap(asClock(a, last), asClock(b, t)) })
+}
+
 func (a *Agent) readTimes(wallMs int64, now host.Instant) *clockfile.Times {
-	t := &clockfile.Times{WallMs: wallMs, ClockMs: a.Clock.NowMs(now), SkewMs: a.view().SkewMs}
+	t := &clockfile.Times{WallMs: wallMs, ClockMs: a.Clock.NowMs(now), SkewMs: a.view().SkewMs, Stopwatches: a.showStopwatches(now)}
 	add := func(of partmap.Member, s partition.Span) {
 		t.Clocks = append(t.Clocks, clockfile.Clock{Node: uint32(of.Node), Boot: uint64(of.Boot), AheadMs: s.FromMs - t.ClockMs, TripMs: s.ToMs - s.FromMs})
 	}
 	add(a.self, partition.Span{FromMs: t.ClockMs, ToMs: t.ClockMs})
 	for _, p := range a.order {
 		for _, c := range p.steady {
-			s := c.At(now)
-			add(c.of, s)
-			if p.Shares && c.of == p.lastBy {
-				t.Peers = append(t.Peers, uint32(p.id))
-				t.LeastAheadMs, t.MostAheadMs = min(t.LeastAheadMs, s.FromMs-t.ClockMs), max(t.MostAheadMs, s.ToMs-t.ClockMs)
-			}
+			add(c.of, c.At(now))
 		}
 	}
 	for _, c := range a.earlier {

@@ -25,10 +25,17 @@ type Times struct {
 	Serial          uint64 // counts the saves
 	WallMs, ClockMs int64  // the node's wall clock and steady clock
 	SkewMs          int64  // in its map
-	// The steady clocks of the nodes with which it shared partitions were between these distances ahead of its own. The first is 0 or less.
-	LeastAheadMs, MostAheadMs int64
-	Peers                     []uint32 // those nodes
-	Clocks                    []Clock
+	Clocks          []Clock
+	Stopwatches     []Stopwatch // by boot
+}
+
+// Stopwatch is what the host's clock of one run of a node shows.
+type Stopwatch struct {
+	_      struct{} `cbor:",toarray"`
+	Boot   uint64
+	Ms     int64 // at least
+	TripMs int64 // by which it may be more
+	AgeMs  int64 // since it was read
 }
 
 // Clock is the steady clock of one run of a node.

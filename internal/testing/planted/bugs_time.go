@@ -25,7 +25,7 @@ var _ = area([]bug{
 	{
 		name: "restart-believes-its-own-wall-clock", test: "testing/simulation.TestOneClockThatIsSetDuringAStopChangesNoLife",
 		odds:  unseen,
-		edits: []edit{{"control/agent/saved_clock.go", "offset-millis(t.LeastAheadMs)", "2*offset"}},
+		edits: []edit{{"control/agent/stopwatch.go", "offsetOf(t.ClockMs+s.ToMs, p.lastAt)+p.lastTrip", "2*byWall"}},
 	},
 	{
 		name: "start-carries-no-time", test: "replica/partition.TestALateRecordLengthensNoLifeOnAnActiveWithNoHeartbeat",

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/storage/clockfile"
 )
 
@@ -96,5 +97,50 @@ func TestANodeWithDamagedClockFilesGoesByItsPeers(t *testing.T) {
 				c.expect(c.settle())
 			})
 		}
+	})
+}
+
+// With one copy a node hears no heartbeats, so its clock drifts freely and it starts again from strangers'.
+func TestARestartAmongStrangersKeepsLifetimesHoweverFarClocksHaveDrifted(t *testing.T) {
+	stops := map[string]func(c *cluster, s *server){
+		"alone": func(c *cluster, s *server) { s.end(true) },
+		"all":   func(c *cluster, _ *server) { cutAllPower(c, nil) },
+	}
+	for _, rates := range [][2]float64{{0.976, 1.024}, {1.024, 0.976}} {
+		for name, stop := range stops {
+			for _, setBy := range []time.Duration{0, time.Hour, -time.Hour} {
+				underSeeds(t, fmt.Sprint(rates, name, setBy), 1, func(t *testing.T, r *run) {
+					err := driftAlone(r, rates[0], rates[1], func(c *cluster, s *server) {
+						c.keepsLife(func() {
+							stop(c, s)
+							s.JumpWall(setBy)
+							c.expect(c.pass(time.Second))
+							c.heal()
+							c.expect(c.settle())
+						})
+					})
+					if err != nil {
+						t.Error(err)
+					}
+				})
+			}
+		}
+	}
+}
+
+// driftAlone runs a plot on the only copy of partition 0, once its node's clock and the others' have run at their rates.
+func driftAlone(r *run, active, others float64, plot func(*cluster, *server)) error {
+	shape := shape{Init: admin.Init{Nodes: 5, Partitions: 8, Copies: 1, MinCopies: 1}, node: newShape(r).node, zones: 1}
+	return runCluster(r, shape, func(c *cluster) error {
+		c.held = true
+		c.expect(c.settle())
+		s := c.active()
+		c.setRates(others)
+		s.SetClockRate(active)
+		c.expect(c.pass(time.Minute))
+		c.setRates(1)
+		plot(c, s)
+		c.heal()
+		return c.settle()
 	})
 }
