@@ -40,6 +40,23 @@ In about one seed of 2,000, a copy that was left behind before it had heard of a
 Four later seeds reported young changes as trimmed, and in none had any gone. In one, a copy was asked back while its removal was queued: the removal was refused, but had been logged as a trim, with the changes that had come since.
 In three, an old piece had a gap after it. Its last sequence is then unknown, and the trim names the gap's. Trims now also name their last record, which is exact, and the simulator dates them by both.
 
+## Whose clock
+
+At first a record's time was compared with the node's clock, which [drift can put any distance away](bugs/age-goes-by-the-nodes-clock.md). Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Wait for the partition that is furthest behind | The others' deleted values stay too long. |
+| Put each record on the node's clock by the lag of its own branch | That lag is from the active's clock, not this node's. And the node's clock jumps when it restarts or falls into step. |
+| Stamp each segment with the node's clock | The same jumps, and fetched history is old when it is written. |
+| **Age is the partition's present less the record's time** | Built. |
+
+A partition's time is the one clock that runs on through every failover and restart. A replica works it out as a new active would, from heartbeats and the branch record. A copy that is being filled is told it by its active.
+Partitions' times differ by any amount but run at nearly one rate, so a checkpoint groups records by age, and the pieces of a segment then grow old together.
+
+Two cases have no present. A copy that has not been ticked since the start gets segments of its own. A copy that has been removed leaves pieces among other copies' history:
+ignoring them would let one stay for seven eighths of the age, and going by the node's clock is the bug again. So a segment states its span, and they count as half a span older than their neighbours.
+
 ## Cost
 
 Three nodes, 200,000 keys, 20,000 operations a second with 30% writes, on a machine with a load average of 45 from other work. Processor time for each operation, over all nodes, in two runs:

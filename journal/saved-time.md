@@ -33,13 +33,37 @@ The first two fell to reasoning, and the third to the simulator.
 - **That a saved distance from the wall clock can always be believed.** A node that was down while the clocks were corrected has an old one, which would end holds early.
   It counts only under the same skew, less what the clock can have slewed between the save and the newest record.
 - **That a node's old clock was always between its peers'.** That bound is what keeps one wall clock that was set during the stop from mattering. But with few copies a node may take its new time from nodes that it never heard before, and
-  two seeds with drift ended a hold early. Such a node now believes that its old clock was up to a second further behind, and never that it was further ahead.
+  two seeds with drift ended a hold early. It was then allowed a second more in the safe direction, which only moved the fault. [Stopwatches](#the-length-of-a-stop) replaced the bound.
+
+## The length of a stop
+
+A node's wall clock cannot be believed alone, since it may have been set during the stop. It was checked against the others' steady clocks, which confuses two things: how long the stop was, and how far the clocks had drifted before it.
+With one copy and a minute at rates 4.8% apart, a restart took 1.9 s off a key's life or added 2.1 to 2.9 s.
+
+| Option | Result |
+|---|---|
+| Every node exchanges heartbeats with two more | Not built. It changes who accuses whom, and fails when those two are down. |
+| One stopwatch for the cluster, which each controller takes over | Not built. A controller whose own reading was old would make it jump. |
+| The controller's steady clock as the reference | Not built. It jumps when the node falls into step. |
+| **Each run's own host clock is a stopwatch, and all nodes read the controller's** | Built. |
+
+A node saves what each stopwatch showed, and each other node says what they show now. The difference is that node's measure of the stop, with no steady clock in it. The median counts, so one wall clock that was set changes nothing.
+It costs one small message each way a second, for each node. The same runs now stay within 20 ms early and 250 ms late, also with the node's wall clock set by an hour either way.
 
 ## What cannot be known
 
-- The length of a stop during which the wall clocks were set. [That entry](clocks.md#what-cannot-be-known) has the two directions.
-- The length of a pause that stops the clock of every live member of a partition. On waking, a wall clock that has been put right looks like one that has been set forward.
-  Other nodes could tell, but only after the first commands have been given deadlines by the old time, and a jump would end those early. So the pause does not count against lifetimes.
+Each proof gives two runs that every node sees alike, and in which the right answers differ. The server takes the answer that ends no hold early.
+
+- **A stop during which all wall clocks were set.** [That entry](clocks.md#what-cannot-be-known) has the two directions.
+- **A pause that stops every clock.** In run A all machines pause for a minute, and their wall clocks are put right as they wake. In run B nothing pauses, and all wall clocks are set forward by a minute at that moment.
+  Every reading and message is the same. A hold with 30 s left must be gone in A, and must stay in B.
+- **Drift that nobody saw.** A node is cut off, gives a key 60 s, and stops. In run A the cut lasted 7 s, its clock gained 0.3 s, and the stop lasted 5 s. In run B the cut lasted 7.3 s, its clock was right, the stop lasted 4.7 s, and its wall clock was set forward by 0.3 s meanwhile.
+  Its files and its clocks are the same in both, and the others saw 12 s of silence in both. The key has 55 s left in A and 55.3 s in B. By rates alone, this is at most 5% of the time that the node served unseen.
+
+One case could be known, at a price that we did not pay. **A pause of the active alone** shows in its peers' next messages. But by then it has given deadlines by the old time, which a jump would end early, and it cannot tell which of those came before the pause.
+To be exact, every answer to a roll call or a frame would carry a time, and the active would undo records that all members have synced. A pause that is long enough for a failover costs nothing, so the loss is at most the time to notice one, which is about 300 ms on an idle node by default.
+
+`TestKnownIssueAPauseThatStopsEveryClockLengthensLives`, `TestKnownIssueDriftThatNoNodeHasSeenIsLostAtARestart` and `TestKnownIssuePausesThatAreTooShortForAFailoverLengthenLives` show the last three, and fail if a life is shortened or grows by more.
 
 ## Cost
 
