@@ -150,9 +150,7 @@ func Check(events []Event, options Options) Report {
 			k.followCall(streams, c)
 		case sweeps(c):
 		case spansSlots(c):
-			for _, part := range k.takeApart(c) {
-				k.fileCommand(part)
-			}
+			k.fileParts(c)
 		default:
 			for _, part := range k.split(c) {
 				k.fileCommand(part)

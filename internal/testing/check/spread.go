@@ -16,6 +16,16 @@ func spansSlots(c *call) bool {
 	return c.relayed && single[name] != "" && (len(c.args()) > 2 || single[name] != name)
 }
 
+// fileParts is called once for each such call.
+func (k *checker) fileParts(c *call) {
+	for _, part := range k.takeApart(c) {
+		if c.args()[0] == "MSET" {
+			k.noteMark(part)
+		}
+		k.fileCommand(part)
+	}
+}
+
 // takeApart returns a call for each group among the keys, in the order in which they are first named.
 func (k *checker) takeApart(c *call) (parts []*call) {
 	name, width := c.args()[0], 1
@@ -35,7 +45,6 @@ func (k *checker) takeApart(c *call) (parts []*call) {
 			}
 			if part, copied.Event = &copied, &event; name == "MSET" {
 				part.Mark = args[len(args)-1]
-				k.noteMark(part)
 			}
 			partOf[Tag(args[0])], parts = part, append(parts, part)
 		}

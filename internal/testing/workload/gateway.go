@@ -58,11 +58,26 @@ func (c *client) runThroughGateway() {
 			}
 			conn.send(batch...)
 			conn.receive(false)
+		case luck < 15:
+			conn.send(c.sameReads()...)
+			conn.receive(false)
 		default:
 			conn.send(c.mixedBatch(g)...)
 			conn.receive(false)
 		}
 	}
+}
+
+// sameReads repeats the two reads that every client favours, with a few writes between, so that a gateway shares some.
+func (c *client) sameReads() (batch []request) {
+	w, g := c.w, c.w.group(0)
+	for range 1 + w.random(2*w.config.Pipeline) {
+		batch = append(batch, plain("GET", g.key(pick(w, []string{counter, counter, register}))))
+		if w.random(4) == 0 {
+			batch = append(batch, plain("INCR", g.key(counter)))
+		}
+	}
+	return batch
 }
 
 // workerBlock is long enough to show a waiter that has been forgotten.
