@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"log/slog"
 	"time"
 )
@@ -41,6 +42,9 @@ type Config struct {
 	// Accept lists the later ops that the program handles, such as OpOverwrite. In place of any other it gets
 	// a change with the same effect, which costs the node far more, or a rollback and a snapshot if there is none.
 	Accept []Op
+	// RedisStreams says that the program handles TypeStream, if only by passing it over. Otherwise the Consumer stops with
+	// an error at the first such key that Prefixes let through.
+	RedisStreams bool
 	// Transactions has each part of a transaction across partitions come as an event of its own, with Event.Transaction set.
 	Transactions bool
 
@@ -179,4 +183,17 @@ func (p *Past) UnmarshalText(text []byte) error {
 	}
 	*p = parsed
 	return nil
+}
+
+// AcceptByName adds a later op to Accept, or for "stream" sets RedisStreams.
+func (c *Config) AcceptByName(name string) error {
+	if name == TypeStream.String() {
+		c.RedisStreams = true
+		return nil
+	}
+	op, err := ParseOp(name)
+	if err == nil && !slices.Contains(c.Accept, op) {
+		c.Accept = append(c.Accept, op)
+	}
+	return err
 }

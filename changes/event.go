@@ -98,6 +98,7 @@ type Change struct {
 	Value    []byte   // a string's value; nil if the change carries none
 	Members  []Member // of a hash, set or sorted set
 	Elements [][]byte // of a list
+	Steps    []Step   // of a Redis stream
 	// A list's patch removes Remove elements at Index, then inserts Elements there. An overwrite and a cut use them too.
 	Index, Remove int
 
@@ -114,6 +115,10 @@ func (m Member) DeadlineMs() int64 {
 	ms, _ := strconv.ParseInt(string(m.Value), 10, 64)
 	return ms
 }
+
+// A Step sets or removes one part of a Redis stream. It is a verb and its arguments, such as "entry", an id, and
+// fields with their values. docs/streams.md lists the verbs.
+type Step = [][]byte
 
 // Op is what a change does.
 type Op uint8
@@ -162,9 +167,10 @@ const (
 	TypeSet
 	TypeZSet
 	TypeList
+	TypeStream // a Redis stream. It comes only with Config.RedisStreams.
 )
 
-var typeNames = []string{"none", "string", "hash", "set", "zset", "list"}
+var typeNames = []string{"none", "string", "hash", "set", "zset", "list", "stream"}
 
 func (t Type) String() string { return nameOf(typeNames, t) }
 

@@ -104,6 +104,9 @@ func (s *stream) openCommand() []string {
 	for _, op := range cfg.Accept {
 		args = append(args, "ACCEPT", op.String())
 	}
+	if cfg.RedisStreams {
+		args = append(args, "ACCEPT", TypeStream.String())
+	}
 	if cfg.Transactions {
 		args = append(args, "ACCEPT", "part")
 	}

@@ -19,6 +19,13 @@ func (d *decoder) unpack(c *Change, b []byte) {
 		c.Value = p.rest
 	case c.Type == TypeString:
 		c.Value = p.rest
+	case c.Type == TypeStream:
+		for c.Steps = []Step{}; len(p.rest) > 0; {
+			for n := p.number(); n > 0 && !p.short; n-- {
+				*d.elements.add() = p.bytes(p.number())
+			}
+			c.Steps = append(c.Steps, d.elements.cut())
+		}
 	case c.Op == OpCut, c.Type == TypeList:
 		if c.Op == OpCut || c.Op == OpPatch {
 			c.Index, c.Remove = int(p.number()), int(p.number())
@@ -37,7 +44,7 @@ func (d *decoder) unpack(c *Change, b []byte) {
 		}
 		c.Members = d.members.cut()
 	}
-	if c.Op == OpPatch && c.Elements == nil && c.Members == nil { // nil is for a change that carries no value, and is null in JSON
+	if c.Op == OpPatch && c.Elements == nil && c.Members == nil && c.Steps == nil { // nil is for a change that carries no value, and is null in JSON
 		if c.Type == TypeList {
 			c.Elements = [][]byte{}
 		} else {

@@ -141,7 +141,7 @@ func TestBadInputGetsAClearErrorAndHarmsNoOtherConnection(t *testing.T) {
 	bystander.Want(`*[$"`+strconv.Itoa(len(tests))+`"]`, "EXEC")
 
 	// These leave the connection open.
-	bystander.Want("-ERR unknown command…", "XADD", "news")
+	bystander.Want("-ERR unknown command…", "GEOADD", "news")
 	bystander.Want("-ERR wrong number of arguments…", "GET")
 	bystander.Want("-ERR …", "SET", "{a}"+strings.Repeat("k", 64<<10), "1")
 	bystander.Want("-ERR string exceeds…", "SETRANGE", "{a}s", "16777216", "x")

@@ -14,12 +14,13 @@ import (
 
 var origins = []changes.Origin{changes.Start, changes.Snapshot}
 
-// replay empties the sink, and rebuilds the cluster's data there from the change streams.
+// replay empties the sink, and rebuilds the cluster's data there from the change streams. Commands cannot give a Redis stream
+// all its state, so those are checked here, and are empty in the sink.
 func replay(t *testing.T, c *wire.Cluster, from changes.Origin, sink *wire.Conn) {
-	consumer, err := changes.Follow(t.Context(), changes.Config{Addrs: c.Addrs(), From: from, UntilNow: true, Accept: []changes.Op{changes.OpOverwrite, changes.OpTouchFields}})
+	consumer, err := changes.Follow(t.Context(), changes.Config{Addrs: c.Addrs(), From: from, UntilNow: true, RedisStreams: true, Accept: []changes.Op{changes.OpOverwrite, changes.OpTouchFields}})
 	c.Must(err)
 	defer consumer.Close()
-	commands := [][]string{{"FLUSHALL"}}
+	commands, timelines := [][]string{{"FLUSHALL"}}, replayedTimelines{}
 	for {
 		events, err := consumer.Poll(t.Context())
 		if errors.Is(err, io.EOF) {
@@ -29,9 +30,11 @@ func replay(t *testing.T, c *wire.Cluster, from changes.Origin, sink *wire.Conn)
 		for _, e := range events {
 			for _, change := range e.Changes {
 				commands = append(commands, commandsOf(change)...)
+				timelines.apply(change)
 			}
 		}
 	}
+	timelines.check(t, c)
 	for i, r := range sink.Pipeline(commands...) {
 		if r.Kind == '-' {
 			t.Fatalf("replaying %q: %s", commands[i], r)
@@ -73,6 +76,10 @@ func commandsOf(c changes.Change) (commands [][]string) {
 	switch c.Type {
 	case changes.TypeString:
 		add("SET", string(c.Value))
+	case changes.TypeStream:
+		if c.Op == changes.OpPut {
+			commands = append(commands, []string{"XGROUP", "CREATE", key, "g", "0", "MKSTREAM"})
+		}
 	case changes.TypeList:
 		splice := []string{"EVAL", spliceScript, "1", key, strconv.Itoa(c.Index), strconv.Itoa(c.Remove)}
 		for _, element := range c.Elements {

@@ -45,7 +45,7 @@ func (b *Bench) follow(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, b.Timeout)
 	defer cancel()
 	t := b.Target
-	cfg := changes.Config{Addrs: t.Addrs, User: t.User, Password: t.Password, TLS: t.TLS, From: changes.Now}
+	cfg := changes.Config{Addrs: t.Addrs, User: t.User, Password: t.Password, TLS: t.TLS, From: changes.Now, RedisStreams: true}
 	if b.OwnKeys {
 		for _, s := range b.spaces {
 			kind, _, _ := strings.Cut(string(s.name(nil, 0)), b.tag())

@@ -95,12 +95,8 @@ func (r *request) set(option, value string) (err error) {
 	case "PREFIX":
 		r.config.Prefixes = append(r.config.Prefixes, value)
 	case "ACCEPT":
-		op, unknown := changes.ParseOp(strings.ToLower(value))
-		if unknown != nil {
+		if r.config.AcceptByName(strings.ToLower(value)) != nil {
 			return errSyntax
-		}
-		if !slices.Contains(r.config.Accept, op) {
-			r.config.Accept = append(r.config.Accept, op)
 		}
 	case "IFUNSURE":
 		if r.config.IfUnsure.UnmarshalText([]byte(strings.ToLower(value))) != nil {

@@ -66,7 +66,7 @@ func (s *shard) readCopies() error {
 	return nil
 }
 
-// withoutMisfits gives up the keys that were left out, and still have a type that Baton lacks. A Redis stream may be
+// withoutMisfits gives up the keys that were left out, and still have a type that Baton lacks. A value may be
 // large and busy, so it is not dumped only to be left out again.
 func (s *shard) withoutMisfits(keys []keyID) ([]keyID, error) {
 	lacking := slices.DeleteFunc(slices.Clone(keys), func(key keyID) bool { return !s.lacking[key] })

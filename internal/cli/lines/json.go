@@ -2,6 +2,7 @@ package lines
 
 import (
 	"encoding/base64"
+	"iter"
 	"strconv"
 	"unicode/utf8"
 
@@ -97,13 +98,42 @@ func isText(c *changes.Change) bool {
 	for _, m := range c.Members {
 		text = text && utf8.Valid(m.Name) && utf8.Valid(m.Value)
 	}
-	for _, element := range c.Elements {
+	for element := range Strings(c) {
 		text = text && utf8.Valid(element)
 	}
 	return text
 }
 
-// appendValue appends a string, an object of members, an array of elements or null.
+// Strings yields a change's elements, or all the words of its steps.
+func Strings(c *changes.Change) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, element := range c.Elements {
+			if !yield(element) {
+				return
+			}
+		}
+		for _, step := range c.Steps {
+			for _, word := range step {
+				if !yield(word) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func appendArray[T any](b []byte, items []T, appendItem func([]byte, T) []byte) []byte {
+	b = append(b, '[')
+	for i, item := range items {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendItem(b, item)
+	}
+	return append(b, ']')
+}
+
+// appendValue appends a string, an object of members, an array of elements or of steps, or null.
 func appendValue(b []byte, c *changes.Change, quote func(b, s []byte) []byte) []byte {
 	nullable := func(b, s []byte) []byte {
 		if s == nil {
@@ -122,14 +152,9 @@ func appendValue(b []byte, c *changes.Change, quote func(b, s []byte) []byte) []
 		}
 		return append(b, '}')
 	case c.Elements != nil:
-		b = append(b, '[')
-		for i, element := range c.Elements {
-			if i > 0 {
-				b = append(b, ',')
-			}
-			b = quote(b, element)
-		}
-		return append(b, ']')
+		return appendArray(b, c.Elements, quote)
+	case c.Steps != nil:
+		return appendArray(b, c.Steps, func(b []byte, step changes.Step) []byte { return appendArray(b, step, quote) })
 	}
 	return nullable(b, c.Value)
 }

@@ -46,12 +46,12 @@ func LeastBytes(c *changes.Change) int {
 	if c == nil {
 		return 0
 	}
-	n := len(c.Key) + len(c.Value) + len(c.Members) + len(c.Elements)
+	n := len(c.Key) + len(c.Value) + len(c.Members)
 	for _, m := range c.Members {
 		n += len(m.Name) + len(m.Value)
 	}
-	for _, element := range c.Elements {
-		n += len(element)
+	for element := range Strings(c) {
+		n += 1 + len(element)
 	}
 	return n
 }

@@ -46,7 +46,7 @@ func AppendText(b []byte, e *changes.Event, c *changes.Change) []byte {
 	if isSplice(c) && c.Op != changes.OpCut {
 		b = append(b, " insert"...)
 	}
-	if c.Value != nil || c.Members != nil || c.Elements != nil {
+	if c.Value != nil || c.Members != nil || c.Elements != nil || c.Steps != nil {
 		b = appendValue(append(b, ' '), c, appendQuoted)
 	}
 	if c.DeadlineMs != 0 {

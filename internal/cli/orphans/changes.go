@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 
 	"example.com/baton/changes"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/timeline"
 )
 
 // Changes yields the changes that were given up, as a consumer would have got them: one event for each command,
@@ -102,7 +104,11 @@ func public(stored *record.Change, skewMs int64) (c changes.Change, err error) {
 		}
 		return deadlineMs - skewMs
 	}
-	c = changes.Change{Op: changes.Op(stored.Op - record.Put), Type: changes.Type(stored.Type), Key: stored.Key, DeadlineMs: timeOfDay(stored.Deadline)}
+	c = changes.Change{Op: changes.Op(stored.GivenOp() - record.Put), Type: changes.Type(stored.Type), Key: stored.Key, DeadlineMs: timeOfDay(stored.Deadline)}
+	if stored.Type == record.Timeline {
+		c.Steps = slices.AppendSeq([]changes.Step{}, timeline.Steps(stored, skewMs))
+		return c, nil
+	}
 	value := stored.Value
 	if stored.Op == record.Cut || stored.Op == record.Patch && stored.Type == record.List {
 		var start, count uint64

@@ -49,6 +49,12 @@ func DigestOf(v rdb.Value, deadline, now int64) (Digest, error) {
 		if d.typ == record.String {
 			it.Name = sketch.Canonical(it.Name) // a HyperLogLog's bytes differ by server, and even PFCOUNT changes Redis's
 		}
+		if d.typ == record.Timeline {
+			var counts bool
+			if it, counts = comparableRow(it); !counts {
+				return true
+			}
+		}
 		var number uint64
 		if it.Score != 0 { // Baton keeps no -0
 			number = math.Float64bits(it.Score)

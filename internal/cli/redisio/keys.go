@@ -3,7 +3,6 @@ package redisio
 import (
 	"bytes"
 	"math"
-	"slices"
 	"strconv"
 	"time"
 
@@ -58,7 +57,12 @@ func (c *Conn) ClockLead() (time.Duration, error) {
 
 // Holdable reports whether a reply of TYPE names a type that Baton has.
 func Holdable(typ any) bool {
-	return slices.Contains([]string{"string", "hash", "set", "zset", "list"}, string(Bytes(typ)))
+	for t := record.String; t <= record.LastType; t++ {
+		if t.String() == string(Bytes(typ)) {
+			return true
+		}
+	}
+	return false
 }
 
 // Held is what a key held at one moment.
@@ -149,6 +153,9 @@ var (
 // last, lest it expire half made. If the value cannot be read whole, the key is deleted.
 func (w *Writer) Put(key []byte, v Value, deadline int64) error {
 	t, inParts, fits := v.Type(), false, true
+	if t == record.Timeline {
+		return w.putTimeline(key, v, deadline)
+	}
 	w.items, w.bytes = w.items[:0], 0
 	nextPart := func() {
 		if !inParts && w.Alone && w.bytes+len(w.items)*len(key) < MaxCommandBytes/4 { // each deadline repeats its key and field
@@ -182,12 +189,7 @@ func (w *Writer) Put(key []byte, v Value, deadline int64) error {
 	case t == record.String:
 		w.To.Add("SET", key, w.items[0].Name, wordPXAT, Number(deadline))
 	case !inParts && !timed && w.bytes <= partBytes:
-		b := rdb.Build(w.payload[:0], t, len(w.items), false)
-		for _, it := range w.items {
-			b.Add(it)
-		}
-		w.payload = b.Finish()
-		w.To.Add("RESTORE", key, Number(deadline), w.payload, wordReplace, wordAbsolute)
+		w.restore(key, t, w.items, deadline)
 	default:
 		if nextPart(); deadline != 0 {
 			w.To.Add("PEXPIREAT", key, Number(deadline))
@@ -195,6 +197,15 @@ func (w *Writer) Put(key []byte, v Value, deadline int64) error {
 	}
 	clear(w.items)
 	return err
+}
+
+func (w *Writer) restore(key []byte, t record.Type, items []rdb.Item, deadline int64) {
+	b := rdb.Build(w.payload[:0], t, len(items), false)
+	for _, it := range items {
+		b.Add(it)
+	}
+	w.payload = b.Finish()
+	w.To.Add("RESTORE", key, Number(deadline), w.payload, wordReplace, wordAbsolute)
 }
 
 // Grow adds items to a collection, or replaces them.

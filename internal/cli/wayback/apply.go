@@ -9,6 +9,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"example.com/baton/changes"
+	"example.com/baton/internal/cli/lines"
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/resp"
 )
@@ -64,7 +65,7 @@ func sizeOf(c *changes.Change) int {
 	for _, m := range c.Members {
 		size += itemBytes + len(m.Name) + len(m.Value)
 	}
-	for _, element := range c.Elements {
+	for element := range lines.Strings(c) {
 		size += itemBytes + len(element)
 	}
 	return size

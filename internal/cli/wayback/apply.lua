@@ -92,6 +92,8 @@ while at <= #ARGV do
     if found == 'none' or wanted ~= 'none' and found ~= wanted then missing[#missing + 1] = key end
   elseif step == 'need-field' then
     if redis.pcall('HEXISTS', key, ARGV[last]) ~= 1 then missing[#missing + 1] = key end
+  elseif step == 'need-entry' then
+    if not redis.pcall('XRANGE', key, ARGV[last], ARGV[last])[1] then missing[#missing + 1] = key end
   elseif step == 'begin' then
     if #missing > 0 then return missing end
     redis.call('SET', KEYS[1], 'torn') -- Redis undoes nothing if a later step fails
@@ -99,6 +101,9 @@ while at <= #ARGV do
     if redis.pcall(unpack(ARGV, at + 1, last)).err then -- Redis, unlike Valkey, takes none after the year 4199
       redis.call(step, key, math.min(tonumber(ARGV[at + 3]), 2 ^ 46 - 1), unpack(ARGV, at + 4, last))
     end
+  elseif step == 'group' then
+    local place = {key, ARGV[at + 3], ARGV[at + 4], 'ENTRIESREAD', ARGV[last]}
+    if redis.pcall('XGROUP', 'SETID', unpack(place)).err then redis.call('XGROUP', 'CREATE', unpack(place)) end
   elseif step == 'void-count' then
     voidCount(key)
   elseif step == 'splice' then

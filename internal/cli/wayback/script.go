@@ -13,6 +13,7 @@ import (
 	"example.com/baton/internal/cli/redisio"
 	"example.com/baton/internal/front/rdb"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/timeline"
 )
 
 // A script is the arguments of one run of apply.lua.
@@ -31,6 +32,7 @@ type edit struct {
 	touched     bool
 	deadline    int64
 	fields      map[string]*fieldEdit
+	entries     map[string]bool // the ids that a timeline has got from a snapshot
 }
 
 type fieldEdit struct {
@@ -122,6 +124,7 @@ func (s *script) change(w *redisio.Writer, c *changes.Change) {
 	switch c.Op {
 	case changes.OpPut:
 		*e = edit{replaced: true, touched: c.DeadlineMs != 0, deadline: c.DeadlineMs}
+		e.noteEntries(c)
 		s.err = cmp.Or(s.err, w.Put(c.Key, changeValue{c}, 0))
 		return
 	case changes.OpDelete, changes.OpExpire:
@@ -143,6 +146,8 @@ func (s *script) change(w *redisio.Writer, c *changes.Change) {
 		s.Add("ZREMRANGEBYRANK", c.Key, index, redisio.Number(int64(c.Index+c.Remove-1)))
 	case c.Type == changes.TypeList:
 		s.Add("splice", append([][]byte{c.Key, index, remove}, c.Elements...)...)
+	case c.Type == changes.TypeStream:
+		s.editTimeline(w, e, c)
 	case c.Type == changes.TypeHash:
 		s.editFields(e, c)
 	default:
@@ -228,6 +233,9 @@ func (v changeValue) Each(yield func(rdb.Item) bool) error {
 	}
 	for _, element := range v.Elements {
 		yield(rdb.Item{Name: element})
+	}
+	for _, step := range v.Steps {
+		yield(rdb.RowItem(new(timeline.RowOf(step))))
 	}
 	for _, m := range v.Members {
 		yield(itemOf(v.Change.Type, m))

@@ -116,6 +116,7 @@ func (s *Sealer) lookAfresh(ctx context.Context) (looks, error) {
 func (s *Sealer) streams() changes.Config {
 	cfg := s.cfg
 	cfg.From, cfg.Name, cfg.Partitions, cfg.Cluster = changes.Now, "", nil, s.cluster.status.Cluster
+	cfg.RedisStreams = true
 	return cfg
 }
 

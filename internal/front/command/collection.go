@@ -219,7 +219,7 @@ func scanSize(c *Call) int {
 	if o.count = max(0, min(o.count, v.Len())); v.Len() <= wholeScanMembers {
 		o.count = v.Len()
 	}
-	if o.count == 0 || v.Type() == record.String || v.Type() == record.List {
+	if o.count == 0 || v.Type() == record.String || v.Type() >= record.List {
 		return 0
 	}
 	return o.size(o.count, o.count*(v.EncodedBytes()/v.Len()))

@@ -106,9 +106,9 @@ func wordsOf(words ...string) []string {
 func (s *Spec) readsOnly() bool { return !s.Write && s.Scope != Local && s.Scope != Session }
 
 func (s *Spec) flags() []string {
-	return wordsOf(when(s.Write, "write"), when(s.readsOnly(), "readonly"), when(s.Grows, "denyoom"), when(s.Blocks(), "blocking"),
+	return wordsOf(when(s.Write, "write"), when(s.readsOnly(), "readonly"), when(s.Grows, "denyoom"), when(s.Blocks() || s.blocking != nil, "blocking"),
 		when(s.Rights&auth.Admin != 0, "admin"), when(s.NoScript, "noscript"), when(s.NoAuth, "no_auth"),
-		when(s.NoMulti, "no_multi"), when(s.keys.countAt > 0, "movablekeys"), when(s.group == "pubsub" && s.subcommands == nil, "pubsub"))
+		when(s.NoMulti, "no_multi"), when(s.keys.moves(), "movablekeys"), when(s.group == "pubsub" && s.subcommands == nil, "pubsub"))
 }
 
 func (s *Spec) categories() []string {
@@ -128,11 +128,7 @@ func (s *Spec) describeKeys(w *resp.Writer) {
 		w.BulkString("flags")
 		statusSet(w, []string{access})
 		w.BulkString("begin_search")
-		w.Map(2)
-		textField(w, "type", "index")
-		w.BulkString("spec")
-		w.Map(1)
-		intField(w, "index", index)
+		k.describeSearch(w, index)
 		w.BulkString("find_keys")
 		w.Map(2)
 		textField(w, "type", kind)
@@ -142,6 +138,11 @@ func (s *Spec) describeKeys(w *resp.Writer) {
 			intField(w, name, values[i])
 		}
 	}
+	if k.find != nil { // half of what follows the word
+		w.Set(1)
+		describe(map[bool]int{false: 1, true: 4}[s.Write], "range", [3]string{"lastkey", "keystep", "limit"}, [3]int{-1, 1, 2})
+		return
+	}
 	w.Set(min(k.first, 1) + min(k.countAt, 1))
 	if k.first > 0 {
 		describe(k.first, "range", [3]string{"lastkey", "keystep", "limit"}, [3]int{max(k.last-k.first, -1), k.step, 0})
@@ -149,6 +150,21 @@ func (s *Spec) describeKeys(w *resp.Writer) {
 	if k.countAt > 0 {
 		describe(k.countAt, "keynum", [3]string{"keynumidx", "firstkey", "keystep"}, [3]int{0, 1, 1})
 	}
+}
+
+func (k *keySpec) describeSearch(w *resp.Writer, index int) {
+	if w.Map(2); k.find == nil {
+		textField(w, "type", "index")
+		w.BulkString("spec")
+		w.Map(1)
+		intField(w, "index", index)
+		return
+	}
+	textField(w, "type", "keyword")
+	w.BulkString("spec")
+	w.Map(2)
+	textField(w, "keyword", "STREAMS")
+	intField(w, "startfrom", index)
 }
 
 func commandDocs(c *Call) {
@@ -208,7 +224,7 @@ func commandGetKeys(c *Call) {
 	switch s := byName.find(args[0]); {
 	case s == nil:
 		c.fail("ERR Invalid command specified")
-	case s.keys.first == 0 && s.keys.countAt == 0:
+	case s.keys.first == 0 && !s.keys.moves():
 		c.fail("ERR The command has no key arguments")
 	case !s.takes(len(args)):
 		c.fail("ERR Invalid number of arguments specified for command")

@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/front/rdb"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/timeline"
 )
 
 const (
@@ -42,6 +43,8 @@ func dump(c *Call) {
 		it := rdb.Item{Name: member.Name, Value: member.Value}
 		if t == record.SortedSet {
 			it.Score = member.Score()
+		} else if t == record.Timeline {
+			it.Value = timeline.Shifted(it.Name, it.Value, -c.skewMs())
 		} else if timed && deadlines.Of(it.Name) != 0 {
 			it.Deadline = shift(deadlines.Of(it.Name), -c.skewMs())
 		}
@@ -68,12 +71,19 @@ func (c *Call) readPayload(payload []byte) (d dumped, errText string) {
 		return d, errChecksum
 	}
 	lapsed, tooLarge := false, false
+	if v.Type() == record.Timeline {
+		if errText = c.lacksTimelines(); errText != "" {
+			return d, errText
+		}
+	}
 	if d.typ = v.Type(); d.typ > record.String {
 		d.value = make([]byte, 0, len(payload))
 	}
 	err = v.Each(func(it rdb.Item) bool {
 		if it.Deadline != 0 {
 			it.Deadline = shift(it.Deadline, c.skewMs())
+		} else if d.typ == record.Timeline {
+			it.Value = timeline.Shifted(it.Name, it.Value, c.skewMs())
 		}
 		switch {
 		case it.Deadline != 0 && it.Deadline <= c.Tx.Now():
@@ -122,7 +132,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 //	| 0xb1 | type: 1 | value, as in a Put | CRC-32C of what precedes, little-endian: 4 |
 func readOwnPayload(payload []byte) (d dumped, ok bool) {
 	end := len(payload) - crc32.Size
-	if end < 2 || payload[0] != 0xb1 || crc32.Checksum(payload[:end], castagnoli) != binary.LittleEndian.Uint32(payload[end:]) {
+	if end < 2 || payload[0] != 0xb1 || record.Type(payload[1]) > record.List || crc32.Checksum(payload[:end], castagnoli) != binary.LittleEndian.Uint32(payload[end:]) {
 		return d, false
 	}
 	return dumped{typ: record.Type(payload[1]), value: payload[2:end]}, true

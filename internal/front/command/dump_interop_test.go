@@ -42,7 +42,7 @@ func TestPayloadsAreExchangedWithValkey(t *testing.T) {
 		}
 		p.checkReplay(g.Audit())
 	}
-	if len(exchanged) != 5 {
+	if len(exchanged) != 6 {
 		t.Errorf("exchanged only %v", exchanged)
 	}
 }

@@ -57,7 +57,7 @@ func TestRestoreRefusesWhatItCannotHold(t *testing.T) {
 	for want, payload := range map[string]string{
 		"version or checksum":            "",
 		"Bad data format":                seal([]byte("\x01\x00")),
-		"cannot hold a stream":           seal([]byte("\x0f\x00\x00\x00\x00\x00")),
+		"cannot hold a module's type":    seal([]byte("\x07\x00\x00")),
 		"member of over 16 MiB":          compressedList(1, 1<<20),
 		"would be larger than 32 MiB":    compressedList(5000, 1000),
 		"ERR Bad data format":            seal([]byte("\x02\x81\xff\xff\xff\xff\xff\xff\xff\xff")),

@@ -8,12 +8,13 @@ import (
 	"example.com/baton/internal/storage/store"
 )
 
-// keySpec says which arguments are keys: a fixed range, a counted run, or both.
+// keySpec says which arguments are keys: a fixed range, a counted run, or both; or else those that find gives.
 type keySpec struct {
 	first, last, step int // first is 0 if there is no range; last is -1 for the last argument
 	countAt           int // the argument that counts the keys after it, or 0
 	// count reads that argument. Each family of commands words its errors differently.
 	count func(args [][]byte, at int) (n int, errText string)
+	find  func(args [][]byte) (keys [][]byte, errText string)
 }
 
 // OneKey reports whether the command touches its first argument's key and no other.
@@ -31,6 +32,11 @@ func (s *Spec) Slot(database int, args [][]byte) (slot int, errText string) {
 	}
 	if k.countAt > 0 {
 		if _, errText := k.count(args, k.countAt); errText != "" {
+			return -1, errText
+		}
+	}
+	if k.find != nil {
+		if _, errText := k.find(args); errText != "" {
 			return -1, errText
 		}
 	}
@@ -76,16 +82,25 @@ func (s *Spec) Keys(args [][]byte) iter.Seq[[]byte] {
 				return
 			}
 		}
-		if k.countAt == 0 {
-			return
-		}
-		n, _ := k.count(args, k.countAt)
-		for _, key := range args[k.countAt+1:][:n] {
+		for _, key := range k.movable(args) {
 			if !yield(key) {
 				return
 			}
 		}
 	}
+}
+
+// moves reports whether the keys' places depend on the arguments.
+func (k *keySpec) moves() bool { return k.countAt > 0 || k.find != nil }
+
+func (k *keySpec) movable(args [][]byte) (keys [][]byte) {
+	if k.find != nil {
+		keys, _ = k.find(args)
+	} else if k.countAt > 0 {
+		n, _ := k.count(args, k.countAt)
+		keys = args[k.countAt+1:][:n]
+	}
+	return keys
 }
 
 // counted splits the arguments after the count at Args[at], which has passed Slot.

@@ -8,6 +8,7 @@ import (
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/command/commandtest"
@@ -43,6 +44,7 @@ func (n *node) Guide() *partmap.Node { return nil }
 func newNode(t testing.TB) *node {
 	n := &node{t: t, nowMs: 1_700_000_000_000, rand: rand.New(rand.NewPCG(1, 2)), budget: command.Budget{Steps: command.FullSteps}}
 	n.place(1, 1, 1, 1)
+	n.m.BeginAt(format.Latest)
 	arena := store.NewArena()
 	n.arena = arena
 	t.Cleanup(arena.Close)

@@ -22,6 +22,10 @@ type Pop struct {
 	Keys    [][]byte // any of which will do
 	Type    record.Type
 	Timeout time.Duration // 0 for none
+	// Wants has one for each key of a timeline. Those of XREAD are its last arguments, so that resolving one changes the command.
+	Wants [][]byte
+	// Arrive, if not nil, is what the command changes even when it finds nothing.
+	Arrive func(*store.Tx)
 
 	take func() // from the Tx of the Call that it was parsed in
 }
@@ -47,9 +51,32 @@ func (s *Spec) WithTimeout(args [][]byte, timeout time.Duration) [][]byte {
 	if strings.HasSuffix(s.Name, "mpop") {
 		place = 1
 	}
-	args = slices.Clone(args)
-	args[place] = strconv.AppendFloat(nil, max(timeout, time.Millisecond).Seconds(), 'f', -1, 64)
+	args, timeout = slices.Clone(args), max(timeout, time.Millisecond)
+	if s.keys.find != nil {
+		r, _ := parseRead(args)
+		args[r.blockAt] = strconv.AppendInt(nil, (timeout + time.Millisecond - 1).Milliseconds(), 10)
+	} else {
+		args[place] = strconv.AppendFloat(nil, timeout.Seconds(), 'f', -1, 64)
+	}
 	return args
+}
+
+// blockingForm is what Lookup gives in place of a command, if the arguments ask it to block.
+type blockingForm struct {
+	Spec
+	asked func(args [][]byte) bool
+}
+
+func (s *Spec) mayBlock(asked func([][]byte) bool, parse func(*Call) (Pop, bool)) *Spec {
+	s.blocking = &blockingForm{Spec{parsePop: parse}, asked}
+	return s
+}
+
+// complete copies the rest from the command, once the table is finished.
+func (b *blockingForm) complete(s *Spec) {
+	parse := b.parsePop
+	b.Spec = *s
+	b.parsePop = parse
 }
 
 // blocks makes a blocking pop.
@@ -94,7 +121,7 @@ func blockingPop(t record.Type, high bool) func(*Call) (Pop, bool) {
 		last := len(c.Args) - 1
 		keys := c.Args[1:last]
 		timeout, ok := c.timeout(c.Args[last])
-		return Pop{keys, t, timeout, func() {
+		return Pop{Keys: keys, Type: t, Timeout: timeout, take: func() {
 			c.popFirst(keys, t, func(key []byte, v store.Value) { c.popOne(key, v, high) })
 		}}, ok
 	}
@@ -124,7 +151,7 @@ func blockingMultiPop(m multiPop) func(*Call) (Pop, bool) {
 			return p, false
 		}
 		timeout, ok := c.timeout(c.Args[1])
-		return Pop{keys, m.Type, timeout, func() { m.take(c, keys, n, high) }}, ok
+		return Pop{Keys: keys, Type: m.Type, Timeout: timeout, take: func() { m.take(c, keys, n, high) }}, ok
 	}
 }
 
@@ -140,7 +167,7 @@ func brpopLpush(c *Call) (Pop, bool) { return c.blockingMove(true, false) }
 
 func (c *Call) blockingMove(fromRight, toRight bool) (Pop, bool) {
 	timeout, ok := c.timeout(c.Args[len(c.Args)-1])
-	return Pop{c.Args[1:2], record.List, timeout, func() { c.moveElement(fromRight, toRight) }}, ok
+	return Pop{Keys: c.Args[1:2], Type: record.List, Timeout: timeout, take: func() { c.moveElement(fromRight, toRight) }}, ok
 }
 
 // multiPop is LMPOP or ZMPOP.

@@ -108,6 +108,12 @@ func (s *Spec) keysCounted(at int, count func([][]byte, int) (int, string)) *Spe
 	return s
 }
 
+// keysFound is for keys that follow the word STREAMS.
+func (s *Spec) keysFound(find func([][]byte) ([][]byte, string)) *Spec {
+	s.keys = keySpec{find: find}
+	return s
+}
+
 func (s *Spec) sized(size func(*Call) int) *Spec {
 	s.size = size
 	return s
@@ -175,7 +181,9 @@ func init() {
 		}
 	}
 	for i, s := range All() {
-		s.number = i
+		if s.number = i; s.blocking != nil {
+			s.blocking.complete(s)
+		}
 	}
 }
 

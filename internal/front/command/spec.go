@@ -55,6 +55,7 @@ type Spec struct {
 	searches        bool            // it may stop far short of its size, and then sets Call.unvisited
 	inDatabase      *Spec           // what stands in for it in a database above 0, if anything
 	parsePop        func(*Call) (Pop, bool)
+	blocking        *blockingForm // nil unless it blocks with some arguments only
 	subcommands     []*Spec
 	tips            []string // how a cluster client should route it
 	group           string
@@ -141,6 +142,9 @@ func Lookup(args [][]byte) (*Spec, string) {
 	}
 	if !s.takes(len(args)) {
 		return nil, WrongArity(s.Name)
+	}
+	if s.blocking != nil && s.blocking.asked(args) {
+		return &s.blocking.Spec, ""
 	}
 	return s, ""
 }

@@ -168,6 +168,7 @@ func table() []group {
 			grows("RPUSH key element [element ...]", -3, push(true, false), "Adds elements at the end."),
 			grows("RPUSHX key element [element ...]", -3, push(true, true), "Adds elements at the end of an existing list."),
 		}},
+		timelineCommands(),
 		{"generic", "Keys", []*Spec{
 			grows("COPY source destination [DB database] [REPLACE]", -3, copyKey, "Copies a key.").keysAt(1, 2, 1).sized(byFields),
 			removes("DEL key [key ...]", -2, del, "Deletes keys.").keysAt(1, -1, 1),
@@ -302,11 +303,11 @@ func table() []group {
 			session("ONCE.READ tag partition protocol count argument [argument ...]", -6, "Runs commands that only read, and answers under a tag.").outsideMulti(),
 			session("ONCE.STAMPED tag partition protocol id number floor stamp 3 PUBLISH | SPUBLISH channel message", 12, "Is ONCE.POST for a partition's outbox. Only nodes may send it.").outsideMulti(),
 			session("ONCE.UNWATCH tag partition name [name ...]", -4, "Ends named watches and waits.").outsideMulti(),
-			session("ONCE.WAIT tag partition waited type key [key ...]", -6, "Asks to be told when a key has an element to pop.").outsideMulti(),
+			session("ONCE.WAIT tag partition waited type key [key ...] [want ...]", -6, "Asks to be told when a key has an element to pop.").outsideMulti(),
 			session("ONCE.WATCH tag partition name key [key ...]", -5, "Watches keys under a name.").outsideMulti(),
 			session("ONCE.WRITE tag partition protocol id number floor [count argument ...]", -7, "Runs commands at most once, and answers under a tag.").outsideMulti(),
 		}},
-		{"changes", "Streams", []*Spec{
+		{"changes", "Change streams", []*Spec{
 			streams("CHANGES.BIND partition name [NOW [ASK | NEW | LOST | USED]] [option ...]", -3, "Creates a named consumer, or checks its options."),
 			streams("CHANGES.CLAIM partition name [GENERATION n] [SPARE]", -3, "Takes over a named consumer."),
 			streams("CHANGES.CLOSE partition", 2, "Closes a stream."),

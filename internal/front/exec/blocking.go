@@ -3,13 +3,15 @@ package exec
 import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/store"
 )
 
 // BlockedPop is a session's blocking command. It is an operation like any other, whose job is attempted whenever the
 // session's task runs. The attempt looks at the keys under the partition's lock, and either pops or leaves it parked.
 type BlockedPop struct {
 	partition.Waiter
-	Until host.Instant
+	Until  host.Instant
+	Arrive func(*store.Tx) // see command.Pop; nil once it has run
 	// Queued says that the last attempt left it waiting for an element, and blocked that any has.
 	Queued, Blocked bool
 }
@@ -25,6 +27,10 @@ func (x *Executor) awaitElement(t *partition.Txn) (v partition.Verdict, runs boo
 	}
 	if prospect == partition.ItsTurn || prospect == partition.Behind && late {
 		return v, true
+	}
+	if p.Arrive != nil && prospect != partition.ItsTurn && !t.Refused {
+		p.Arrive(t.Tx)
+		p.Arrive = nil
 	}
 	var g partition.Gate
 	_ = t.Commit(false, &g) // a key that was due has expired

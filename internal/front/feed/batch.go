@@ -140,11 +140,11 @@ func (b *batch) record(f *feed, r record.Record, whole bool) (accepted bool) {
 	var c record.Change
 	for body, seq := r.Body(), first; wanted > 0; seq++ {
 		if body, _ = c.Cut(body); seq > f.seq && f.wants(&c) {
-			if wanted--; !f.accepts.Has(c.Op) {
-				if b.shared || substitutes[c.Op] == nil {
+			if wanted--; !f.accepts.Takes(&c) {
+				if b.shared || substitute(&c) == nil {
 					return false
 				}
-				c = substitutes[c.Op](c)
+				c = substitute(&c)(c)
 			}
 			b.change(f, &c, seq, r.TimeMs(), wanted == 0)
 		}
@@ -178,7 +178,7 @@ func (b *batch) change(f *feed, c *record.Change, seq record.Seq, timeMs int64, 
 	}
 	out := b.out
 	if out.Buf = b.seq.append(append(out.Buf, "*8\r\n"...), int64(seq)); c.Op <= lastShortOp {
-		out.Buf = opWords[c.Op].append(out.Buf)
+		out.Buf = opWords[c.GivenOp()].append(out.Buf)
 	} else {
 		out.BulkString(c.Op.String())
 	}
@@ -193,6 +193,8 @@ func (b *batch) change(f *feed, c *record.Change, seq record.Seq, timeMs int64, 
 		} else {
 			out.Bulk(c.Value)
 		}
+	case c.Type == record.Timeline:
+		b.steps(c)
 	case c.Type == record.List, c.Op == record.Cut:
 		b.elements(c)
 	default:

@@ -150,6 +150,10 @@ func (s *Streams) changesOpen(args [][]byte) bool {
 		return done
 	}
 	r := s.startReader()
+	if why := r.refusal(c.ID(), &q, f); why != "" {
+		s.x.Out.Error(why)
+		return true
+	}
 	r.passImpasse(c.ID(), &q, f.accepts)
 	stream, o, v, err := c.OpenStream(&q, r.ready, &s.x.Request)
 	if v.Outcome != partition.Go {

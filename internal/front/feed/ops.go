@@ -25,6 +25,14 @@ var substitutes = [record.LastOp + 1]func(record.Change) record.Change{
 	},
 }
 
+// substitute returns that of a change, or nil.
+func substitute(c *record.Change) func(record.Change) record.Change {
+	if c.Type == record.Timeline && c.Op == record.Expire { // as for any value that is too large to carry
+		return func(c record.Change) record.Change { return record.Change{Op: c.Op, Key: c.Key, Deadline: c.Deadline} }
+	}
+	return substitutes[c.Op]
+}
+
 // withoutFieldDeadlines returns the start of a snapshot's block, up to the TouchFields that follow the last key.
 func withoutFieldDeadlines(block []byte) []byte {
 	var c record.Change
@@ -38,10 +46,11 @@ func withoutFieldDeadlines(block []byte) []byte {
 	return block
 }
 
-// impasse is where a stream ended as unsupported, and the op that ended it.
+// impasse is where a stream ended as unsupported, and the op that ended it; or else the key that did (timelines.go).
 type impasse struct {
-	seq record.Seq
-	op  record.Op
+	seq        record.Seq
+	op         record.Op
+	foreignKey []byte
 }
 
 // passImpasse has a stream that would only end at once in the same way start with a snapshot from past that point.

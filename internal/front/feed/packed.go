@@ -24,7 +24,7 @@ func (b *batch) pack(c *record.Change, seq record.Seq, timeMs int64, last bool) 
 	binary.LittleEndian.PutUint64(header[8:], uint64(b.timeOfDay(c.Deadline)))
 	binary.LittleEndian.PutUint64(header[16:], uint64(b.timeOfDay(timeMs)))
 	binary.LittleEndian.PutUint32(header[24:], uint32(len(c.Key)))
-	if header[28], header[29] = byte(c.Op-record.Put), byte(c.Type); last {
+	if header[28], header[29] = byte(c.GivenOp()-record.Put), byte(c.Type); last {
 		header[30] = 1
 	}
 	b.out.Buf = append(append(append(b.out.Buf, c.Key...), value...), '\r', '\n')
@@ -33,6 +33,8 @@ func (b *batch) pack(c *record.Change, seq record.Seq, timeMs int64, last bool) 
 // packedValue is the stored value, unless that has numbers which consumers get as text, or bytes which they never get.
 func (b *batch) packedValue(c *record.Change) []byte {
 	switch {
+	case c.Type == record.Timeline:
+		b.value = b.appendPackedSteps(b.value[:0], c)
 	case c.Op == record.Overwrite:
 		o, _ := record.ParseOverwriting(c.Value)
 		b.value = append(binary.AppendUvarint(b.value[:0], uint64(o.Offset)), o.Part...)

@@ -21,7 +21,7 @@ func (p *phrase) append(b []byte) []byte { return append(b, p.text[:]...)[:len(b
 // lastShortOp is the last whose name fits in a phrase.
 const lastShortOp = record.Cut
 
-var opWords, typeWords = phrases(lastShortOp), phrases(record.List)
+var opWords, typeWords = phrases(lastShortOp), phrases(record.LastType)
 
 func phrases[T interface {
 	~uint8

@@ -401,7 +401,7 @@ func (r *reader) continueSnapshot(f *feed, b *batch) {
 	if f.ended = f.Check(); f.ended == "" && err != nil && !errors.Is(err, io.EOF) {
 		f.ended = partition.ReadFailed
 	}
-	if f.ended != "" {
+	if f.ended != "" || r.stopsAtForeignKey(f, block) {
 		return
 	}
 	base := &f.snapshot.Base

@@ -30,7 +30,7 @@ type rewrite struct {
 
 // needsRecall reports whether a feed can be given a change neither as it is nor by substitute.
 func (f *feed) needsRecall(c *record.Change) bool {
-	return !f.accepts.Has(c.Op) && substitutes[c.Op] == nil && f.wants(c)
+	return !f.accepts.Takes(c) && substitute(c) == nil && f.wants(c)
 }
 
 func (w *rewrite) plan(f *feed, r record.Record) {
@@ -109,7 +109,9 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 	case len(made.Run) > 0: // an error comes again, with the record that has it first
 		b.changes(f, &made)
 	case errors.Is(err, partition.ErrForgotten):
-		f.ended, r.impasses[f.partition] = partition.Unsupported, impasse{f.seq, w.op}
+		if first, _ := e.Run.Cut(); !r.stopsAtForeignKey(f, first.Body()) {
+			f.ended, r.impasses[f.partition] = partition.Unsupported, impasse{seq: f.seq, op: w.op}
+		}
 	case errors.Is(err, partition.ErrFetching):
 		f.awaitsHistory = true
 	default:

@@ -7,9 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/timeline"
 )
 
 // A blocking pop cannot wait in its partition's queue, which other clients share. So it is sent in two parts.
@@ -20,6 +23,9 @@ import (
 //
 // Only the write changes anything, so the queue's rules make it take effect once. A wait can be lost or repeated at no
 // cost, and is simply sent again whenever its partition moves, its link breaks or the node dismisses it.
+//
+// A read of a timeline goes the same way, but is tried before the first wait, since it may fail or create a consumer
+// even if there is nothing to read. One that starts at "$" waits first, and the answer says which ids that stands for.
 
 // mapPollTime is the longest that a pop goes without looking for the gateway's first map.
 const mapPollTime = 100 * time.Millisecond
@@ -45,6 +51,42 @@ type blockedPop struct {
 	called, answered bool
 	// sawEmpty says that the keys have been empty since the command arrived, so null is a right answer.
 	sawEmpty bool
+	// unresolved says that the command has a "$", and must not be sent yet.
+	unresolved bool
+}
+
+// ready reports whether the write is due.
+func (p *blockedPop) ready() bool { return (p.called || p.answered) && !p.unresolved }
+
+// describe encodes the two requests.
+func (p *blockedPop) describe(args [][]byte, pop command.Pop) {
+	var keys resp.Writer
+	keys.BulkString(pop.Type.String())
+	for _, key := range slices.Concat(pop.Keys, pop.Wants) {
+		keys.Bulk(key)
+	}
+	p.command, p.args, p.keys, p.keyArgs = once.AppendCommand(nil, args), 1+len(args), keys.Buf, 1+len(pop.Keys)+len(pop.Wants)
+	p.unresolved = timeline.Unresolved(pop.Wants)
+}
+
+// arguments returns those of the command.
+func (p *blockedPop) arguments() [][]byte {
+	_, rest, _ := resp.CutElement(p.command) // the number of words
+	args := make([][]byte, p.args-1)
+	for i := range args {
+		var e resp.Element
+		e, rest, _ = resp.CutElement(rest)
+		args[i] = e.Text
+	}
+	return args
+}
+
+// resolve puts ids in place of the wants, which are the command's last arguments and follow its keys.
+func (p *blockedPop) resolve(ids [][]byte) {
+	args := p.arguments()
+	wants := args[len(args)-len(ids):]
+	copy(wants, ids)
+	p.describe(args, command.Pop{Type: record.Timeline, Keys: args[len(args)-2*len(ids):][:len(ids)], Wants: wants})
 }
 
 func (c *client) block(st *step) {
@@ -56,13 +98,9 @@ func (c *client) block(st *step) {
 		c.refuse(errGone)
 		return
 	}
-	var keys resp.Writer
-	keys.BulkString(pop.Type.String())
-	for _, key := range pop.Keys {
-		keys.Bulk(key)
-	}
 	p := &blockedPop{client: c, slot: st.slot, arrived: c.worker.now.Add(-c.move.popWaited), until: host.Never, due: host.Never}
-	p.command, p.args, p.keys, p.keyArgs = once.AppendCommand(nil, st.args), 1+len(st.args), keys.Buf, 1+len(pop.Keys)
+	p.describe(st.args, pop)
+	p.called = pop.Type == record.Timeline && !p.unresolved
 	if pop.Timeout > 0 {
 		p.until, p.due = c.worker.now.Add(pop.Timeout), c.due().Add(pop.Timeout)
 	}
@@ -99,17 +137,17 @@ func (p *blockedPop) proceed(unsure bool) {
 		c.out.NullArray()
 		c.keepInOrder(start)
 		p.end()
-	case w.now >= p.due && (!p.called && !p.answered || w.lacksRoomFor(c.starting) || c.waiting.line != nil || c.account.queueFor(p.slot).late):
+	case w.now >= p.due && (!p.ready() || w.lacksRoomFor(c.starting) || c.waiting.line != nil || c.account.queueFor(p.slot).late):
 		c.refuse(cmp.Or(c.unreachable(), errUnavailable))
 		c.keepInOrder(start)
 		p.end()
 	case c.account.queues == nil:
 		c.task.RunBy(min(p.due, w.now.Add(min(time.Millisecond+w.now.Sub(p.arrived)/8, mapPollTime))))
-	case (p.called || p.answered) && w.lacksRoomFor(c.starting):
+	case p.ready() && w.lacksRoomFor(c.starting):
 		c.task.RunBy(w.now.Add(sparedPoll))
 	case c.waiting.line != nil:
 		c.task.RunBy(p.due)
-	case p.called || p.answered:
+	case p.ready():
 		if !unsure {
 			p.startWrite()
 		}
@@ -128,7 +166,7 @@ func (p *blockedPop) proceed(unsure bool) {
 // startWrite takes its turn as any request does. None starts in an outage, since it could not be given up.
 func (p *blockedPop) startWrite() {
 	c, w := p.client, p.client.worker
-	q, kind := c.account.queueFor(p.slot), kindOf(p.slot, true)
+	q, kind := c.account.queueFor(p.slot), kindOf(p.slot, c.starting.Write)
 	weight := w.weigh(kind, len(p.command))
 	switch win := q.windowFor(weight); {
 	case q.late:
@@ -138,7 +176,7 @@ func (p *blockedPop) startWrite() {
 		c.task.RunBy(p.due)
 	default:
 		p.withdrawWait()
-		p.write, p.called = p.request(once.Write, p.command, p.args), false
+		p.write, p.called = p.request(verbOf(c.starting.Write), p.command, p.args), false
 		p.write.endsBatch, p.write.kind = true, kind
 		q.load(p.write, weight)
 		c.await(p.write)
@@ -201,12 +239,16 @@ func (p *blockedPop) withdrawWait() {
 
 // waitAnswered takes the node's answer to the wait.
 func (p *blockedPop) waitAnswered(answer []byte) {
-	p.wait, p.answered, p.sawEmpty = nil, p.client.worker.now >= p.until, p.sawEmpty || string(answer) == once.Empty
+	words := bytes.Split(answer, []byte(" "))
+	p.wait, p.answered, p.sawEmpty = nil, p.client.worker.now >= p.until, p.sawEmpty || string(words[0]) == once.Empty
 	if c := p.client; bytes.HasPrefix(answer, []byte("-")) {
 		start := len(c.out.Buf)
 		c.out.Raw(answer)
 		c.keepInOrder(start)
 		p.end()
+	} else if p.unresolved && len(words)-1 == p.keyArgs/2 {
+		p.resolve(words[1:])
+		c.task.Post()
 	} else if p.answered {
 		c.task.Post()
 	}

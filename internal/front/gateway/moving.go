@@ -190,13 +190,7 @@ func (c *client) moved() *Moved {
 
 // remainder returns the command that waits for the rest of the pop's time.
 func (p *blockedPop) remainder() []byte {
-	_, rest, _ := resp.CutElement(p.command) // the number of words
-	args := make([][]byte, p.args-1)
-	for i := range args {
-		var e resp.Element
-		e, rest, _ = resp.CutElement(rest)
-		args[i] = e.Text
-	}
+	args := p.arguments()
 	if p.until != host.Never {
 		args = p.client.starting.WithTimeout(args, p.until.Sub(p.client.worker.now))
 	}

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/timeline"
 )
 
 // Place is a point in a partition's log: before one of a record's events. A message's record has one event, and each
@@ -40,8 +41,8 @@ func (e *Events) Each(r record.Record, database int, keys bool, hear func(event 
 	}
 	var c record.Change
 	for body, n := r.Body(), uint64(0); len(body) > 0; n += 2 {
-		if body, _ = c.Cut(body); c.Op != record.Clear {
-			e.event = append(e.event[:0], eventName(&c)...)
+		body, _ = c.Cut(body)
+		if e.event = append(e.event[:0], eventName(&c)...); len(e.event) > 0 {
 			hear(n, e.keyEvent(keyspace, database, c.Key, e.event))
 			hear(n+1, e.keyEvent(keyevent, database, e.event, c.Key))
 		}
@@ -54,9 +55,11 @@ func (e *Events) keyEvent(prefix string, database int, name, payload []byte) *re
 	return &e.message
 }
 
-// eventName names a change after the plainest command that has its effect. docs/pubsub.md has the table.
+// eventName names a change after the plainest command that has its effect, if it has an event. docs/pubsub.md has the table.
 func eventName(c *record.Change) string {
 	switch {
+	case c.Op == record.Clear:
+		return ""
 	case c.Op == record.Delete:
 		return "del"
 	case c.Op == record.Expire:
@@ -75,6 +78,8 @@ func eventName(c *record.Change) string {
 		return "setrange"
 	case c.Type == record.String:
 		return "set"
+	case c.Type == record.Timeline:
+		return timeline.EventName(c)
 	case c.Type == record.List:
 		return listEventName(c)
 	case c.Op == record.Cut || c.Op == record.Patch && onlyRemoves(c.Value):

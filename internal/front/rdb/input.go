@@ -16,7 +16,7 @@ import (
 // ErrDamaged is wrapped by every error that means "no server wrote these bytes".
 var ErrDamaged = errors.New("damaged")
 
-// Unsupported describes a sound value that Baton cannot hold, such as "a stream".
+// Unsupported describes a sound value that Baton cannot hold, such as "an array".
 type Unsupported string
 
 func (u Unsupported) Error() string { return string(u) }

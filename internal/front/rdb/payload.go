@@ -17,6 +17,8 @@ const (
 	trailerBytes = 2 + sumBytes
 	// plainVersion is the first with every plain layout. Redis 4 and later take it, and so does every Valkey.
 	plainVersion = 8
+	// timelineVersion is that of Redis 7.2, the first with all that a timeline holds.
+	timelineVersion = 11
 )
 
 // ErrChecksum says that a payload's checksum is wrong.
@@ -55,18 +57,22 @@ type Builder struct {
 	start int
 	typ   record.Type
 	timed bool
+	rows  *timelineBuilder // nil for other types
 }
 
-var plainLayouts = [...]byte{record.String: plainString, record.Hash: plainHash, record.Set: plainSet, record.SortedSet: plainSortedSet, record.List: plainList}
+var plainLayouts = [...]byte{record.String: plainString, record.Hash: plainHash, record.Set: plainSet, record.SortedSet: plainSortedSet, record.List: plainList, record.Timeline: plainTimeline}
 
 // Build starts a payload of so many items at the end of b. A timed one is a hash that keeps its fields' deadlines.
 // Redis and Valkey each have a layout for that and refuse the other's. This is Valkey's.
 func Build(b []byte, t record.Type, items int, timed bool) Builder {
-	p := Builder{append(b, plainLayouts[t]), len(b), t, timed}
+	p := Builder{append(b, plainLayouts[t]), len(b), t, timed, nil}
 	if timed {
 		p.buf[p.start] = timedHash
 	}
-	if t != record.String {
+	if t == record.Timeline {
+		p.rows = new(timelineBuilder)
+		p.buf = p.rows.begin(p.buf)
+	} else if t != record.String {
 		p.buf = appendLength(p.buf, items)
 	}
 	return p
@@ -83,6 +89,10 @@ func MostBytes(items, bytes int, timed bool) int {
 
 // Add appends an item.
 func (p *Builder) Add(it Item) {
+	if p.rows != nil {
+		p.buf = p.rows.add(p.buf, it)
+		return
+	}
 	p.buf = host.AppendLong(appendLength(p.buf, len(it.Name)), it.Name)
 	switch p.typ {
 	case record.Hash:
@@ -103,6 +113,8 @@ func (p *Builder) Finish() []byte {
 	version := uint16(plainVersion)
 	if p.timed {
 		version = firstValkeyVersion
+	} else if p.rows != nil {
+		p.buf, version = p.rows.finish(p.buf), timelineVersion
 	}
 	b := binary.LittleEndian.AppendUint16(p.buf, version)
 	return binary.LittleEndian.AppendUint64(b, checksum(0, b[p.start:]))

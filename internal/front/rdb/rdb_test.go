@@ -21,6 +21,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/timeline"
 )
 
 var (
@@ -171,17 +172,17 @@ func TestFilesOfRealServers(t *testing.T) {
 	if *save != "" {
 		saveSamples(t)
 	}
-	const stream = "stream is a stream"
+	const stream = "stream is a stream with pending entries that XNACK has released"
 	for _, file := range []struct {
 		name      string
 		timed     bool
 		functions int
 		lacking   []string
 	}{
-		{"redis-6.2.rdb", false, 0, []string{stream}},
-		{"redis-7.0.rdb", false, 1, []string{stream}},
+		{"redis-6.2.rdb", false, 0, nil},
+		{"redis-7.0.rdb", false, 1, nil},
 		{"redis-8.8.rdb", true, 1, []string{"array is an array", "module is a module's type", stream}},
-		{"valkey-9.1.rdb", true, 1, []string{stream}},
+		{"valkey-9.1.rdb", true, 1, nil},
 	} {
 		t.Run(file.name, func(t *testing.T) {
 			data := append(mustRead(t, filepath.Join("testdata", file.name)), "more"...)
@@ -190,6 +191,9 @@ func TestFilesOfRealServers(t *testing.T) {
 				rest, _ := io.ReadAll(io.MultiReader(bytes.NewReader(f.Rest()), r))
 				if f.Err() != nil || f.Functions != file.functions || !slices.Equal(lacking, file.lacking) || string(rest) != "more" {
 					t.Fatalf("error %v, %d functions, lacking %q, followed by %q", f.Err(), f.Functions, lacking, rest)
+				}
+				if rows := found["stream"].items; file.lacking == nil && (len(rows) != 9 || rows[1].Row().ID != timeline.ID{Ms: 2, Seq: 1} || string(rows[7].Row().Consumer) != "c") {
+					t.Errorf("the stream has the rows %v", rows)
 				}
 				for name, want := range samples() {
 					if got := found[name]; (file.timed || !strings.HasPrefix(name, "timed")) && got.String() != want.String() {

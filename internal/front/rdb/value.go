@@ -1,6 +1,7 @@
 package rdb
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
@@ -8,7 +9,7 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// Item is a string, or one member of a collection.
+// Item is a string, one member of a collection, or a row of a timeline.
 type Item struct {
 	Name     []byte  // the string, element, member or field
 	Value    []byte  // a field's
@@ -26,7 +27,7 @@ type layout struct {
 // The numbers of the layouts that Baton writes.
 const (
 	plainString, plainList, plainSet, plainHash, plainSortedSet = 0, 1, 2, 4, 5
-	timedHash                                                   = 22
+	plainTimeline, timedHash                                    = 21, 22
 )
 
 // layouts has those on which Redis and Valkey agree, by number. Each has given later numbers its own meanings.
@@ -43,13 +44,13 @@ var layouts = [...]layout{
 	12:             {typ: record.SortedSet, read: packed(ziplist, 2)},
 	13:             {typ: record.Hash, read: packed(ziplist, 2)},
 	14:             {typ: record.List, read: (*decoder).ziplists},
-	15:             stream(1),
+	15:             timelineLayout(1),
 	16:             {typ: record.Hash, read: packed(listpack, 2)},
 	17:             {typ: record.SortedSet, read: packed(listpack, 2)},
 	18:             {typ: record.List, read: (*decoder).listpacks},
-	19:             stream(2),
+	19:             timelineLayout(2),
 	20:             {typ: record.Set, read: packed(listpack, 1)},
-	21:             stream(3),
+	plainTimeline:  timelineLayout(3),
 }
 
 var (
@@ -57,8 +58,8 @@ var (
 	redisLayouts  = map[byte]layout{
 		24: {typ: record.Hash, read: (*decoder).redisTimedFields},
 		25: {typ: record.Hash, read: func(d *decoder) { d.skip(8); packed(listpack, 3)(d) }},
-		26: stream(4),
-		27: stream(5),
+		26: timelineLayout(4),
+		27: timelineLayout(5),
 		28: {lacks: "an array", read: (*decoder).skipArray},
 	}
 )
@@ -72,6 +73,14 @@ type decoder struct {
 	alone   bool // the input is one value, as in a payload
 	layout  layout
 	yield   func(Item) bool
+	misfit  Unsupported // why this value cannot be held, though its type can
+}
+
+// giveUp passes over the rest of a sound value.
+func (d *decoder) giveUp(why Unsupported) {
+	if !d.skipping {
+		d.skipping, d.misfit = true, why
+	}
 }
 
 // choose looks a layout up. A later version of the format is no obstacle, as long as it uses the known ones.
@@ -107,12 +116,12 @@ func (v Value) Each(yield func(Item) bool) error {
 	if d.alone && d.pos < len(d.buf) {
 		d.damaged("bytes follow the value")
 	}
-	oversize := d.oversize
-	switch d.skipping, d.oversize = false, false; {
+	oversize, misfit := d.oversize, cmp.Or(l.lacks, d.misfit)
+	switch d.skipping, d.oversize, d.misfit = false, false, ""; {
 	case d.err != nil:
 		return d.err
-	case l.lacks != "":
-		return l.lacks
+	case misfit != "":
+		return misfit
 	case oversize:
 		return Unsupported("a string or member of over 16 MiB")
 	}

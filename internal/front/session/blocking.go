@@ -15,8 +15,8 @@ func (s *session) block(st exec.Step, slot int) (done bool) {
 	if !ok {
 		return true
 	}
-	p := &exec.BlockedPop{Until: host.Never}
-	p.Keys, p.Type, p.Arrived, p.Waker = pop.Keys, pop.Type, s.Request.Now, s.Task
+	p := &exec.BlockedPop{Until: host.Never, Arrive: pop.Arrive}
+	p.Keys, p.Type, p.Wants, p.Arrived, p.Waker = pop.Keys, pop.Type, pop.Wants, s.Request.Now, s.Task
 	if pop.Timeout > 0 {
 		p.Until = p.Arrived.Add(pop.Timeout)
 	}

@@ -11,6 +11,7 @@ import (
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/timeline"
 )
 
 // callTime is how long a link may take to act on a call. After that it is taken for frozen, and all its waiters on the
@@ -19,6 +20,9 @@ const callTime = 250 * time.Millisecond
 
 // freshTime is how long an answer counts as showing that its partition serves.
 const freshTime = 20 * time.Millisecond
+
+// maxWantsBytes is more than the keys and wants of any blocking read.
+const maxWantsBytes = 2 << 20
 
 // linkWaiter is one ONCE.WAIT. It only tells the link's client when to pop, which that does with a numbered write.
 type linkWaiter struct {
@@ -33,24 +37,37 @@ type linkWaiter struct {
 	proof *partition.Gate
 }
 
-// wait is given a type and some keys.
+// wait is given a type and some keys, which for a timeline are followed by as many wants.
 func (tr *track) wait(args [][]byte) (done bool) {
 	tag, t := tr.header.Tag, &tr.Worker.Txn
-	named, ok := tr.admitWatch(tag, args[1:])
+	typ, keys := awaitedType(args[0]), args[1:]
+	var wants [][]byte
+	if typ == record.Timeline {
+		if len(keys)%2 != 0 || exec.ArgBytes(keys) > maxWantsBytes {
+			tr.Out.Error(command.ErrTextSyntax)
+			return true
+		}
+		keys, wants = keys[:len(keys)/2], exec.OwnArgs(keys[len(keys)/2:])
+	}
+	named, ok := tr.admitWatch(tag, keys)
 	if !ok {
 		return true
 	}
 	w := &linkWaiter{track: tr, tag: tag}
 	w.task = tr.Worker.NewTask(w.run)
-	w.Keys, w.Type, w.Arrived, w.Waker = exec.OwnArgs(args[1:]), awaitedType(args[0]), tr.Op.Since.Add(-tr.header.Waited), w.task
+	w.Keys, w.Type, w.Wants, w.Arrived, w.Waker = exec.OwnArgs(keys), typ, wants, tr.Op.Since.Add(-tr.header.Waited), w.task
 	if v := tr.LookAtKeys(t, tr.copy, named.slot, len(w.Keys)); v.Outcome != partition.Go {
 		return tr.turnAway(v)
 	}
 	var g partition.Gate
+	resolves := timeline.Unresolved(wants)
 	start, prospect := len(tr.Out.Buf), t.Await(&w.Waiter)
 	_ = t.Commit(false, &g)
 	if prospect == partition.Nothing {
 		tr.Out.Buf = append(tr.Out.Buf, once.Empty...)
+	}
+	for i := 0; resolves && i < len(wants); i++ {
+		tr.Out.Buf = append(append(tr.Out.Buf, ' '), wants[i]...)
 	}
 	tr.Hold(&g, start, false)
 	named.waiter = w
@@ -62,7 +79,7 @@ func (tr *track) wait(args [][]byte) (done bool) {
 
 // awaitedType returns None for a type that cannot be waited for.
 func awaitedType(name []byte) record.Type {
-	for _, t := range [...]record.Type{record.List, record.SortedSet} {
+	for _, t := range [...]record.Type{record.List, record.SortedSet, record.Timeline} {
 		if command.Is(name, t.String()) {
 			return t
 		}

@@ -47,7 +47,7 @@ type lead struct {
 	// shedAt is the saved point when a node of the plan began to give up its copy (shed.go), or 0 if none is.
 	shedAt record.Index
 
-	waitQueues map[awaited]*waitQueue
+	waitQueues map[string][]*waitQueue
 	gatheredAt host.Instant // when the waiters are taken to be back; 0 until the first comes
 
 	// room holds what the slices above point to in a usual cluster, so that one prefetch brings it all.

@@ -1,7 +1,7 @@
 package partition
 
 import (
-	"cmp"
+	"bytes"
 	"maps"
 	"slices"
 	"sort"
@@ -11,6 +11,8 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+	"example.com/baton/internal/storage/timeline"
 )
 
 // A blocking pop is a wait followed by an ordinary pop. This file keeps the waits, which are never logged.
@@ -22,6 +24,9 @@ import (
 // A call reserves nothing, and another command may take the element first. That is what makes a waiter safe to lose:
 // when the active stops serving, it dismisses them all, and they queue again wherever the partition has gone. Each
 // brings its time of arrival, and so gets its old place.
+
+// A read of a timeline waits in the same way, in a queue for each thing that is wanted of the key. A group's entries are
+// dealt out as elements are, and any others are for all who wait.
 
 // elementsPerCall is how many elements a key must hold for each further waiter that is called at once. Calls made strictly
 // one at a time would limit a key to one pop for each round trip to a gateway, however long its backlog.
@@ -35,6 +40,7 @@ const gatherTime, returnTime = 50 * time.Millisecond, 2 * time.Second
 type Waiter struct {
 	Keys    [][]byte
 	Type    record.Type
+	Wants   [][]byte // for each key of a timeline. Await resolves them, in place.
 	Arrived host.Instant
 	// Waker is posted when the waiter is called or dismissed.
 	Waker loop.Waker
@@ -64,21 +70,48 @@ type Prospect uint8
 
 // The prospects.
 const (
-	Nothing Prospect = iota // none of the keys exists
+	Nothing Prospect = iota // none of the keys has anything
 	Behind                  // earlier waiters come first
 	ItsTurn                 // its command would pop an element, or fail
 )
 
-// awaited is a key as one type's commands see it.
-type awaited struct {
-	key string
-	record.Type
+// waitQueue has the waiters that want the same of a key.
+type waitQueue struct {
+	typ      record.Type
+	want     []byte
+	waiters  []*Waiter // earliest first
+	elements int       // that the key has for them, as of its last write
 }
 
-type waitQueue struct {
-	waiters  []*Waiter // earliest first
-	elements int       // in the key, as of its last write
+// count takes the key's value.
+func (q *waitQueue) count(v store.Value) {
+	if v.Type() != q.typ {
+		v = store.Value{}
+	}
+	if q.elements = v.Len(); q.typ == record.Timeline {
+		q.elements = timeline.View{Value: v}.Offer(q.want)
+	}
 }
+
+func (w *Waiter) want(i int) []byte {
+	if w.Wants == nil {
+		return nil
+	}
+	return w.Wants[i]
+}
+
+// queue returns that of its i'th key, or nil.
+func (w *Waiter) queue(i int) *waitQueue {
+	for _, q := range w.lead.waitQueues[string(w.Keys[i])] {
+		if q.typ == w.Type && bytes.Equal(q.want, w.want(i)) {
+			return q
+		}
+	}
+	return nil
+}
+
+// hasTurn reports whether a waiter is in the front.
+func (q *waitQueue) hasTurn(w *Waiter) bool { return uint(q.find(w)) < uint(len(q.front())) }
 
 // front is the waiters whose turn it is.
 func (q *waitQueue) front() []*Waiter {
@@ -104,7 +137,7 @@ func (q *waitQueue) find(w *Waiter) int {
 func (t *Txn) Await(w *Waiter) (p Prospect) {
 	l := t.lead
 	if l.waitQueues == nil {
-		l.waitQueues = map[awaited]*waitQueue{}
+		l.waitQueues = map[string][]*waitQueue{}
 		if l.gatheredAt != 0 || l.entry.Epoch > 1 && t.began < l.began.Add(returnTime) { // the first says that they were dismissed
 			l.gatheredAt = t.began.Add(gatherTime)
 		}
@@ -113,22 +146,25 @@ func (t *Txn) Await(w *Waiter) (p Prospect) {
 	w.NotBefore = l.gatheredAt
 	isNew := w.lead != l || w.State() == Dismissed
 	w.copy, w.lead = t.copy, l
-	for _, key := range w.Keys {
-		q := l.waitQueues[awaited{string(key), w.Type}]
+	for i, key := range w.Keys {
+		v, err := t.Tx.GetAs(key, w.Type)
+		if w.Wants != nil {
+			w.Wants[i] = timeline.View{Value: v}.Resolve(w.Wants[i])
+		}
+		q := w.queue(i)
 		if q == nil {
-			q = new(waitQueue)
-			l.waitQueues[awaited{string(key), w.Type}] = q
+			q = &waitQueue{typ: w.Type, want: bytes.Clone(w.want(i))}
+			l.waitQueues[string(key)] = append(l.waitQueues[string(key)], q)
 		}
 		if q.find(w) < 0 {
 			q.waiters = slices.Insert(q.waiters, q.after(w.Arrived), w)
 		}
-		v, err := t.Tx.GetAs(key, w.Type)
-		switch q.elements = v.Len(); {
+		switch q.count(v); {
 		case err != nil && isNew: // its error need not wait for anyone, and no later look would give it
 			p, w.NotBefore = ItsTurn, 0
-		case slices.Contains(q.front(), w):
+		case q.hasTurn(w):
 			p = ItsTurn
-		case v.Exists():
+		case q.elements > 0:
 			p = max(p, Behind)
 		}
 	}
@@ -142,8 +178,8 @@ func (t *Txn) Await(w *Waiter) (p Prospect) {
 func (w *Waiter) StillCalled() bool {
 	w.copy.lock()
 	defer w.copy.unlock()
-	for _, key := range w.Keys {
-		if q := w.lead.waitQueues[awaited{string(key), w.Type}]; q != nil && slices.Contains(q.front(), w) {
+	for i := range w.Keys {
+		if q := w.queue(i); q != nil && q.hasTurn(w) {
 			return true
 		}
 	}
@@ -159,22 +195,31 @@ func (w *Waiter) Leave() {
 	}
 	c.lock()
 	defer c.unlock()
-	for _, key := range w.Keys {
-		name := awaited{string(key), w.Type}
-		q := w.lead.waitQueues[name]
+	for k, key := range w.Keys {
+		q := w.queue(k)
 		if q == nil {
 			continue
 		}
+		allCalled := len(q.front()) == len(q.waiters)
 		if i := q.find(w); i == 0 {
 			q.waiters[0], q.waiters = nil, q.waiters[1:]
 		} else if i > 0 {
 			q.waiters = slices.Delete(q.waiters, i, i+1)
 		}
-		if c.callFront(q); len(q.waiters) == 0 {
-			delete(w.lead.waitQueues, name)
+		if len(q.waiters) == 0 {
+			w.lead.dropQueue(string(key), q)
+		} else if !allCalled {
+			c.callFront(q)
 		}
 	}
 	w.copy, w.lead = nil, nil
+}
+
+func (l *lead) dropQueue(key string, q *waitQueue) {
+	l.waitQueues[key] = slices.DeleteFunc(l.waitQueues[key], func(other *waitQueue) bool { return other == q })
+	if len(l.waitQueues[key]) == 0 {
+		delete(l.waitQueues, key)
+	}
 }
 
 func (c *Copy) callFront(q *waitQueue) {
@@ -189,17 +234,20 @@ func (c *Copy) callFront(q *waitQueue) {
 func (c *Copy) callWaiters(r record.Record) {
 	var change record.Change
 	for body := r.Body(); len(body) > 0; {
-		if body, _ = change.Cut(body); change.Op == record.Clear {
-			for _, q := range c.lead.waitQueues {
-				q.elements = 0
-			}
+		if body, _ = change.Cut(body); change.Op != record.Clear {
+			c.callWaitersOf(change.Key)
+			continue
 		}
-		for _, t := range [...]record.Type{record.List, record.SortedSet} {
-			if q := c.lead.waitQueues[awaited{string(change.Key), t}]; q != nil {
-				q.elements = c.data.Members(change.Key, t)
-				c.callFront(q)
-			}
+		for _, key := range slices.Sorted(maps.Keys(c.lead.waitQueues)) {
+			c.callWaitersOf([]byte(key))
 		}
+	}
+}
+
+func (c *Copy) callWaitersOf(key []byte) {
+	for _, q := range c.lead.waitQueues[string(key)] {
+		q.count(c.data.Look(key))
+		c.callFront(q)
 	}
 }
 
@@ -208,15 +256,13 @@ func (c *Copy) dismissWaiters() {
 	if c.lead == nil || len(c.lead.waitQueues) == 0 {
 		return
 	}
-	for _, name := range slices.SortedFunc(maps.Keys(c.lead.waitQueues), awaited.compare) {
-		for _, w := range c.lead.waitQueues[name].waiters {
-			w.state.Store(uint32(Dismissed))
-			c.wake(w.Waker)
+	for _, key := range slices.Sorted(maps.Keys(c.lead.waitQueues)) {
+		for _, q := range c.lead.waitQueues[key] {
+			for _, w := range q.waiters {
+				w.state.Store(uint32(Dismissed))
+				c.wake(w.Waker)
+			}
 		}
 	}
 	c.lead.waitQueues = nil
-}
-
-func (a awaited) compare(b awaited) int {
-	return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.Type, b.Type))
 }

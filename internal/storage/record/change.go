@@ -25,21 +25,37 @@ const (
 	// Consumers get the ops below only if they ask for them.
 
 	Overwrite    // changes part of an existing string, and keeps its deadline
-	Cut          // removes a run of ranks from a sorted set, without naming the members
+	Cut          // removes a run of a sorted set's members or a timeline's rows, without naming them all
 	TouchFields  // replaces the deadlines of some of a hash's fields, which a Put or Patch of a field takes away
 	ExpireFields // removes some of a hash's fields at their deadlines; a Delete follows if they were the last
 
 	LastOp Op = iota
 )
 
-// Ops is a set of ops. The zero value has those that every consumer knows.
+// Ops is a set of ops, and perhaps the type Timeline. The zero value has what every consumer knows.
 type Ops uint16
+
+const withTimelines Ops = 1 // no op has that bit
+
+// HasTimelines reports whether the set has that type.
+func (s Ops) HasTimelines() bool { return s&withTimelines != 0 }
+
+// Takes reports whether the set has all that a change needs. A timeline's Cut is given as a Patch.
+func (s Ops) Takes(c *Change) bool {
+	if c.Type == Timeline {
+		return s.HasTimelines()
+	}
+	return s.Has(c.Op)
+}
 
 // Has reports whether the set has an op.
 func (s Ops) Has(o Op) bool { return o <= Clear || s&(1<<o) != 0 }
 
-// With adds the op that has a name, if any has.
+// With adds the op or type that has a name, if any has.
 func (s Ops) With(name []byte) Ops {
+	if bytes.EqualFold(name, []byte(Timeline.String())) {
+		return s | withTimelines
+	}
 	for o := Put; o <= LastOp; o++ {
 		if bytes.EqualFold(name, []byte(o.String())) {
 			s |= 1 << o
@@ -66,9 +82,12 @@ const (
 	Set
 	SortedSet
 	List
+	Timeline // what Redis calls a stream. It needs format level 4, and consumers get it only if they ask for it.
+
+	LastType = Timeline
 )
 
-var typeNames = [...]string{"none", "string", "hash", "set", "zset", "list"}
+var typeNames = [...]string{"none", "string", "hash", "set", "zset", "list", "stream"}
 
 // String returns the name that Redis's TYPE gives.
 func (t Type) String() string { return typeNames[t] }
@@ -84,6 +103,7 @@ const MaxExpireValueBytes = 64 << 10
 // (see AppendMember), of which a Patch holds only those that changed. A list is
 // a run of elements (see AppendElement), and its Patch is a splice: AppendSplice,
 // then the elements to insert. An Overwrite has an Overwriting, and a Cut a splice that inserts nothing.
+// A timeline is a run of members too (package timeline), and its Cut has the first and last names to go, as elements.
 // The ops on fields are in fields.go.
 type Change struct {
 	Op       Op
@@ -91,6 +111,14 @@ type Change struct {
 	Key      []byte
 	Deadline int64 // Unix milliseconds, or 0 for none; not set by Patch, Delete or Clear
 	Value    []byte
+}
+
+// GivenOp is the op that consumers see.
+func (c *Change) GivenOp() Op {
+	if c.Type == Timeline && c.Op == Cut {
+		return Patch
+	}
+	return c.Op
 }
 
 // Append appends c's encoding to b.
@@ -107,7 +135,7 @@ func (c *Change) Cut(b []byte) (rest []byte, err error) {
 		return nil, ErrMalformed
 	}
 	c.Op, c.Type = Op(b[0]>>4), Type(b[0]&15)
-	if c.Op < Put || c.Op > LastOp || c.Type > List {
+	if c.Op < Put || c.Op > LastOp || c.Type > LastType {
 		return nil, ErrMalformed
 	}
 	if c.Key, b, err = CutElement(b[1:]); err != nil {
@@ -193,6 +221,17 @@ func CutSplice(b []byte) (start, count uint64, rest []byte, err error) {
 	}
 	count, rest, err = cutUvarint(b)
 	return start, count, rest, err
+}
+
+// CutEnds reads a timeline's Cut.
+func CutEnds(b []byte) (first, last []byte, err error) {
+	if first, b, err = CutElement(b); err == nil {
+		last, b, err = CutElement(b)
+	}
+	if err != nil || len(b) > 0 {
+		return nil, nil, ErrMalformed
+	}
+	return first, last, nil
 }
 
 func cutUvarint(b []byte) (uint64, []byte, error) {

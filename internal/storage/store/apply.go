@@ -134,7 +134,7 @@ func (tx *Tx) applyString(c *record.Change) {
 // decode returns a new entry for the value of a Put.
 func (tx *Tx) decode(key []byte, t record.Type, value []byte) (entry, error) {
 	m := &tx.store.memory
-	if len(key) > MaxKeyBytes || t == record.None || t > record.List {
+	if len(key) > MaxKeyBytes || t == record.None || t > record.LastType {
 		return 0, record.ErrMalformed
 	}
 	if t == record.String {
@@ -147,7 +147,7 @@ func (tx *Tx) decode(key []byte, t record.Type, value []byte) (entry, error) {
 	switch {
 	case err != nil || count == 0:
 		return 0, record.ErrMalformed
-	case fitsPacked(count, len(value)) && isCanonical(value, t):
+	case t != record.Timeline && fitsPacked(count, len(value)) && isCanonical(value, t):
 		return m.newPacked(t, key, count, value), nil
 	case !tx.expect(t, count, len(value)):
 		return 0, ErrNoRoom

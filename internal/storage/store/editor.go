@@ -38,7 +38,7 @@ var editors = sync.Pool{New: func() any { return new(Editor) }}
 
 const maxPooledPatchBytes = 256 << 10
 
-// Edit opens the hash, set or sorted set at key, or an empty one if there is
+// Edit opens the hash, set, sorted set or timeline at key, or an empty one if there is
 // none. It may return ErrWrongType. Until Done, use the Tx for nothing else.
 func (tx *Tx) Edit(key []byte, t record.Type) (*Editor, error) {
 	p := tx.find(key)
@@ -144,6 +144,14 @@ func (ed *Editor) setLarge(it Item, differs bool) (added bool) {
 		ed.keep(undoSetMember, old)
 	}
 	return old == 0
+}
+
+// SetRow adds or replaces a timeline's row. It is logged even if it is as it was, which saves looking.
+func (ed *Editor) SetRow(name, value []byte) {
+	if ed.large == 0 {
+		ed.large = ed.tx.store.newLarge(ed.typ, ed.key)
+	}
+	ed.setLarge(Item{name, value}, true)
 }
 
 // Remove removes a member, and reports whether it existed.

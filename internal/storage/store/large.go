@@ -10,11 +10,11 @@ import (
 // large is the value of a collection that outgrew packing. Each item is an entry
 // of its own. The methods that change one need an entry that is not shared.
 type large struct {
-	names tree // hashes, sets and sorted sets, by nameOrder
+	names tree // hashes, sets, sorted sets and timelines, by orderOf
 	ranks tree // sorted sets, by scoreOrder; and lists
 	count int
-	// encodedBytes is the size of the items in a Put. It is unknownBytes for a list
-	// that lost whole subtrees, whose items nobody visited.
+	// encodedBytes is the size of the items in a Put. It is unknownBytes for a list or
+	// a timeline that lost whole subtrees, whose items nobody visited.
 	encodedBytes int
 }
 
@@ -31,7 +31,7 @@ func (m *memory) newLarge(t record.Type, key []byte) entry {
 
 // ranked returns the tree that gives the items of a large collection their ranks.
 func (e entry) ranked() *tree {
-	if t := e.typ(); t == record.Hash || t == record.Set {
+	if t := e.typ(); t != record.SortedSet && t != record.List {
 		return &e.large().names
 	}
 	return &e.large().ranks
@@ -59,7 +59,7 @@ func scoreOrder(score float64) uint64 {
 // member returns the value of the member with a name.
 func (m *memory) member(e entry, name []byte) (value []byte, ok bool) {
 	var p path
-	if !p.seek(&e.large().names, m.nameOrder(name), name) {
+	if !p.seek(&e.large().names, m.orderOf(e, name), name) {
 		return nil, false
 	}
 	return p.entry().value(), true
@@ -69,7 +69,7 @@ func (m *memory) member(e entry, name []byte) (value []byte, ok bool) {
 func (m *memory) setMember(e, item entry) (old entry) {
 	var p path
 	c, name := e.large(), item.key()
-	if order := m.nameOrder(name); p.seek(&c.names, order, name) {
+	if order := m.orderOf(e, name); p.seek(&c.names, order, name) {
 		old = m.replaceAt(&c.names, &p, item)
 		m.forget(e, old)
 	} else {
@@ -87,7 +87,7 @@ func (m *memory) setMember(e, item entry) (old entry) {
 // removeMember hands over the item with a name, or 0.
 func (m *memory) removeMember(e entry, name []byte) (old entry) {
 	var p path
-	if c := e.large(); p.seek(&c.names, m.nameOrder(name), name) {
+	if c := e.large(); p.seek(&c.names, m.orderOf(e, name), name) {
 		old = entry(m.removeAt(&c.names, &p, 0))
 		m.forget(e, old)
 	}
@@ -113,12 +113,11 @@ func (m *memory) insertElement(e entry, rank int, item entry) {
 	e.tally(item, 1)
 }
 
-// removeElement hands over the item at a rank.
+// removeElement hands over the item of a list or a timeline at a rank.
 func (m *memory) removeElement(e entry, rank int) entry {
 	var p path
-	c := e.large()
-	p.seekRank(&c.ranks, rank, c.count)
-	item := entry(m.removeAt(&c.ranks, &p, 0))
+	p.seekRank(e.ranked(), rank, e.large().count)
+	item := entry(m.removeAt(e.ranked(), &p, 0))
 	e.tally(item, -1)
 	return item
 }

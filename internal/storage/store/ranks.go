@@ -93,6 +93,8 @@ func (tx *Tx) applyCut(c *record.Change) error {
 	switch v := p.value(); {
 	case !v.Exists():
 		return errNoSuchKey
+	case v.Type() == record.Timeline && c.Type == record.Timeline:
+		return tx.applyRowCut(p, c)
 	case v.Type() != record.SortedSet || c.Type != record.SortedSet:
 		return ErrWrongType
 	case err != nil || len(rest) > 0 || !v.isLarge() || !isWithin(start, count, v.Len()) || int(count) == v.Len():

@@ -70,6 +70,9 @@ func canonical(name string, r Reply) Reply {
 	if strings.HasPrefix(name, "z") {
 		r = shortestScores(r)
 	}
+	if strings.HasPrefix(name, "x") {
+		return withoutClocks(name, r)
+	}
 	switch name {
 	case "smembers", "sinter", "sunion", "sdiff", "spop", "hkeys", "hvals", "keys":
 		return sorted(r, 1)

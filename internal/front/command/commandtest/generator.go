@@ -18,9 +18,10 @@ type Generator struct {
 	// NeverBlock puts every blocking pop in a script. Otherwise a few go bare, and may wait for a tick of Valkey's timer.
 	NeverBlock bool
 
-	rand  *rand.Rand
-	tag   string
-	specs []*command.Spec
+	rand   *rand.Rand
+	tag    string
+	specs  []*command.Spec
+	lastMs int // of the ids of timelines
 }
 
 // NewGenerator returns a generator whose keys have the hash tag.
@@ -30,7 +31,7 @@ func NewGenerator(seed uint64, tag string) *Generator {
 		if s.Scope != command.Keyed {
 			continue
 		}
-		if g.specs = append(g.specs, s); slices.Contains([]string{"set", "hset", "sadd", "zadd", "rpush"}, s.Name) {
+		if g.specs = append(g.specs, s); slices.Contains([]string{"set", "hset", "sadd", "zadd", "rpush", "xadd", "xreadgroup", "xgroup|create"}, s.Name) {
 			g.specs = append(g.specs, s, s, s, s, s, s) // so that the others mostly find data
 		}
 	}
@@ -39,7 +40,7 @@ func NewGenerator(seed uint64, tag string) *Generator {
 
 // Keys are named for the type that they mostly hold. "lex" is always a sorted set whose
 // scores are equal, since a range of names means nothing in any other.
-var keyNames = []string{"s1", "s2", "h1", "h2", "t1", "t2", "z1", "z2", "l1", "l2", "lex"}
+var keyNames = []string{"s1", "s2", "h1", "h2", "t1", "t2", "z1", "z2", "l1", "l2", "x1", "x2", "lex"}
 
 // sketchNames are for HyperLogLog commands alone, since two servers need not keep one in the same bytes.
 var sketchNames = []string{"p1", "p2"}
@@ -56,7 +57,8 @@ func (g *Generator) Keys() (keys []string) {
 func (g *Generator) Audit() (commands [][]string) {
 	for _, key := range g.Keys() {
 		commands = append(commands, []string{"GET", key}, []string{"HGETALL", key}, []string{"SMEMBERS", key},
-			[]string{"ZRANGE", key, "0", "-1", "WITHSCORES"}, []string{"LRANGE", key, "0", "-1"}, []string{"PEXPIRETIME", key}, FieldDeadlines(key))
+			[]string{"ZRANGE", key, "0", "-1", "WITHSCORES"}, []string{"LRANGE", key, "0", "-1"}, []string{"PEXPIRETIME", key}, FieldDeadlines(key),
+			[]string{"XINFO", "STREAM", key, "FULL", "COUNT", "0"})
 	}
 	for _, name := range sketchNames {
 		commands = append(commands, []string{"PFCOUNT", g.tag + name})
@@ -94,7 +96,7 @@ func (g *Generator) Next() []string {
 		if !g.tame(spec, args) {
 			continue
 		}
-		if g.rand.IntN(10) == 0 || spec.Blocks() && (g.NeverBlock || g.rand.IntN(4) > 0) {
+		if g.rand.IntN(10) == 0 || (spec.Blocks() || slices.Contains(args, "BLOCK")) && (g.NeverBlock || g.rand.IntN(4) > 0) {
 			return append([]string{"EVAL", g.pick([]string{callScript, pcallScript}), "1", g.key("")}, args...)
 		}
 		return args
@@ -156,7 +158,11 @@ func (g *Generator) tame(spec *command.Spec, args []string) bool {
 		request[i] = []byte(arg)
 	}
 	if s, _ := command.Lookup(request); s == nil {
-		return spec.Name != "memory|usage" || args[1] == "USAGE" // in a script, Valkey words an unknown subcommand otherwise
+		_, sub, isSub := strings.Cut(spec.Name, "|")
+		return !isSub || strings.EqualFold(args[1], sub) // in a script, Valkey words an unknown subcommand otherwise
+	}
+	if spec.Group() == "stream" && !tameTimeline(spec, args) {
+		return false
 	}
 	for key := range spec.Keys(request) {
 		if !strings.HasPrefix(string(key), g.tag) {

@@ -24,6 +24,9 @@ func (g *Generator) fill(spec *command.Spec) []string {
 		"LEFT | RIGHT", "LEFT/RIGHT", "SUM | MIN | MAX", "SUM/MIN/MAX", "MIN | MAX", "MIN/MAX", "BEFORE | AFTER", "BEFORE/AFTER",
 		"0 | 1", "0/1", "AND | OR | XOR | NOT", "AND/OR/XOR/NOT", "WRAP | SAT | FAIL", "WRAP/SAT/FAIL",
 		"[", " [ ", "]", " ] ").Replace(spec.Usage())
+	if forms := timelineSyntax[spec.Name]; forms != nil {
+		usage = g.pick(forms)
+	}
 	f := filler{Generator: g, name: spec.Name, group: spec.Group()}
 	f.sequence(strings.Fields(usage))
 	if i := slices.Index(f.args, "start"); i >= 0 { // ZRANGE's ends depend on the options after them
@@ -83,6 +86,11 @@ func (f *filler) optional(words []string) {
 }
 
 func (f *filler) word(word string) string {
+	if f.group == "stream" {
+		if text, ok := f.timelineWord(word); ok {
+			return text
+		}
+	}
 	switch word {
 	case "key", "newkey", "source", "destination":
 		if f.group == "hyperloglog" {
@@ -137,6 +145,8 @@ func (f *filler) keyKind() string {
 		return "s"
 	case "set":
 		return "t"
+	case "stream":
+		return "x"
 	case "sorted-set":
 		return "z"
 	default:
