@@ -28,7 +28,7 @@ const (
 	errNoSuchKey    = "ERR no such key"
 	errOverflow     = "ERR increment or decrement would overflow"
 	errNotFinite    = "ERR increment would produce NaN or Infinity"
-	errKeyTooLong   = "ERR key is longer than 64 KiB"
+	errKeyTooLong   = ErrTextKeyTooLong
 	errValueTooLong = "ERR string exceeds maximum allowed size (proto-max-bulk-len)"
 	errReplyTooLong = "ERR reply would be larger than 64 MiB"
 )
@@ -155,3 +155,6 @@ func (c *Call) bulkOrNull(value []byte, found bool) {
 		c.Out.Null()
 	}
 }
+
+// ErrTextKeyTooLong refuses a key that no store holds.
+const ErrTextKeyTooLong = "ERR key is longer than 64 KiB"

@@ -20,6 +20,8 @@ type Budget struct {
 	OutOfMemory bool
 	// OutOfDisk, if not empty, is the reply for a limit on disk or history. No script may grow then.
 	OutOfDisk string
+	// Declared, if not nil, is the keys that it may use. They take the place of the rule of one slot.
+	Declared map[string]bool
 }
 
 const (
@@ -74,7 +76,7 @@ func RunScript(c *Call, b Budget) error {
 	}
 	keys, args := c.counted(2)
 	host := hosts.Get().(*scriptHost)
-	*host = scriptHost{call: *c, room: c.Out.Room, slot: -1, quick: b.Steps <= QuickSteps, readOnly: !spec.Write || s.NoWrites, outOfMemory: outOfMemory, outOfDisk: b.OutOfDisk}
+	*host = scriptHost{call: *c, room: c.Out.Room, slot: -1, quick: b.Steps <= QuickSteps, readOnly: !spec.Write || s.NoWrites, outOfMemory: outOfMemory, outOfDisk: b.OutOfDisk, declared: b.Declared}
 	if len(keys) > 0 {
 		host.slot = resp.Slot(keys[0])
 	}
@@ -101,6 +103,7 @@ type scriptHost struct {
 	call     Call
 	room     resp.Room
 	slot     int
+	declared map[string]bool
 	readOnly bool
 	quick    bool
 	wrote    bool // it has run a command that writes or publishes
@@ -163,6 +166,12 @@ func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 	}
 	switch slot, errText := s.Slot(cl.database, args); {
 	case cl.database != 0 && errText == "": // which has no slot rule
+	case h.declared != nil && (errText == "" || errText == ErrTextCrossSlot):
+		for key := range s.Keys(args) {
+			if !h.declared[string(key)] && !s.Publishes() {
+				return nil, "ERR Script attempted to access a key that is not in KEYS, in a transaction across slots"
+			}
+		}
 	case errText == ErrTextCrossSlot || slot >= 0 && h.slot >= 0 && slot != h.slot:
 		return nil, "ERR Script attempted to access keys that do not hash to the same slot" + inOtherDatabases
 	case errText != "":

@@ -17,8 +17,8 @@ var limitErrors = [...]string{
 	admit.History: "OOM command not allowed when the history is full of changes that a named consumer has not read.",
 }
 
-// classOf returns a command's class. A job has the highest of its commands'.
-func classOf(s *command.Spec) admit.Class {
+// ClassOf returns a command's class. A job has the highest of its commands'.
+func ClassOf(s *command.Spec) admit.Class {
 	switch {
 	case !s.Write:
 		return admit.Read
@@ -40,9 +40,11 @@ func (x *Executor) classify(j *Job) (class admit.Class, plain bool) {
 	case x.Op.expires:
 		class = admit.ExpiringRead
 	}
-	plain = true
+	if plain = true; j.Part != nil {
+		class = max(class, j.Part.Class())
+	}
 	for _, st := range j.Steps {
-		class = max(class, classOf(st.Spec))
+		class = max(class, ClassOf(st.Spec))
 		plain = plain && (st.Spec.Scope == command.Keyed || st.Spec.Publishes())
 	}
 	if j.Owed {

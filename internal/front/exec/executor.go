@@ -70,6 +70,7 @@ func (x *Executor) Init(env *Env, w *Worker, o owner, client *command.Client) {
 	x.Task = w.NewTask(o.Run)
 	x.Working = env.Allowance.Claim(allowance.Replies, x.Task)
 	x.Call, x.Request.Waker = command.Call{Out: &x.Out, Client: client, Server: env.Commands, Channels: x}, x.Task
+	x.Request.LoanWait = &x.Op.LoanWait
 }
 
 // SetTime gives the requests that run next a reading of the clock, which was taken after they arrived.
@@ -106,7 +107,7 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 	start := len(x.Out.Buf)
 	class, plain := x.classify(j)
 	writes := class.Writes()
-	missesScript := j.Tagged && !plain && j.missesScript(x.Env.Commands)
+	missesScript := j.Tagged && !plain && j.MissesScript(x.Env.Commands)
 	t := &x.Worker.Txn
 	if x.Op.Slow {
 		t = &partition.Txn{}
@@ -121,6 +122,11 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 	}
 	if t.Refused {
 		j.Fail(limitErrors[t.Full])
+	}
+	if j.Part != nil && j.Failure == "" && !missesScript {
+		if v, runs := j.Part.Begin(t); !runs {
+			return v
+		}
 	}
 	var g partition.Gate
 	var err error
@@ -164,7 +170,7 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 	switch x.Op.Slow = errors.Is(err, command.ErrOverBudget) || errors.Is(err, errOnlyExpired); {
 	case errors.Is(err, partition.ErrMustExpire):
 		x.Op.expires = true
-	case x.Op.Slow, errors.Is(err, partition.ErrEpochChanged):
+	case x.Op.Slow, errors.Is(err, partition.ErrEpochChanged), errors.Is(err, partition.ErrOnLoan):
 	case j.Numbered != nil:
 		j.Fail(jobError(err))
 	default:

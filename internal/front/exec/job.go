@@ -22,6 +22,18 @@ type Step struct {
 	Args [][]byte
 	// BadKeys is the error for keys that cannot be made out. As in Redis, it waits for EXEC.
 	BadKeys string
+	// Tried is its reply, if another partition has run it.
+	Tried []byte
+}
+
+// Part is what a job does for a transaction across partitions, besides its steps.
+type Part interface {
+	// Class is the least that the job has.
+	Class() admit.Class
+	// Begin is called under the partition's lock. If the job is not to run, it has ended t.
+	Begin(t *partition.Txn) (v partition.Verdict, runs bool)
+	// Run may call steps, which runs the job's. Unless it is quick, it is on another thread.
+	Run(call *command.Call, t *partition.Txn, quick bool, steps func() error) error
 }
 
 // Job is what makes one log record: a command, a script or a transaction.
@@ -39,7 +51,9 @@ type Job struct {
 	Failure  string              // the error that is its reply, if that is known without running it
 	Watched  bool
 	Watches  []partition.Watch // until they have been checked
-	dueKeys  [][]byte          // of hashes with more due fields than an earlier run had patience for
+	Part     Part
+	Declared map[string]bool // if it is not nil, the keys that its scripts may use, whatever their slots
+	dueKeys  [][]byte        // of hashes with more due fields than an earlier run had patience for
 }
 
 // Fail leaves the job nothing to do but give an error.
@@ -59,7 +73,8 @@ func (j *Job) scripts() (n int) {
 	return n
 }
 
-func (j *Job) missesScript(srv command.Server) bool {
+// MissesScript reports whether the job names a script that the node does not have.
+func (j *Job) MissesScript(srv command.Server) bool {
 	return slices.ContainsFunc(j.Steps, func(st Step) bool {
 		return (st.Spec.Name == "evalsha" || st.Spec.Name == "evalsha_ro") && st.BadKeys == "" && srv.Scripts().Find(st.Args[1]) == nil
 	})
@@ -70,6 +85,7 @@ func (j *Job) clone() *Job {
 	clone := &Job{
 		Steps: slices.Clone(j.Steps), Slot: j.Slot, Exec: j.Exec, Access: j.Access, Tagged: j.Tagged, Numbered: j.Numbered,
 		Unlogged: j.Unlogged, Owed: j.Owed, Stamp: j.Stamp, Mails: j.Mails, Watched: j.Watched, dueKeys: j.dueKeys,
+		Part: j.Part, Declared: j.Declared,
 	}
 	if j.Tagged {
 		clone.Watches = slices.Clone(j.Watches)
@@ -122,9 +138,9 @@ func (j *Job) commit(t *partition.Txn, detached bool, reply []byte, g *partition
 	case j.Numbered == nil:
 	case j.Unlogged != nil && *j.Unlogged:
 		t.KeepTurn()
-	case len(changes)+t.MailBytes()+len(reply)+record.OutcomeBytes <= record.MaxBytes || len(reply) <= SmallBytes:
+	case len(changes)+t.TieBytes()+t.MailBytes()+len(reply)+record.OutcomeBytes <= record.MaxBytes || len(reply) <= SmallBytes:
 		t.Reply(reply)
-	case count == 0 && t.MailBytes() == 0 && !pubsub.HasMail(reply):
+	case count == 0 && t.TieBytes()+t.MailBytes() == 0 && !pubsub.HasMail(reply):
 		t.Reply([]byte(replyNotKept)) // the number must be used, or a delayed sending could still write
 	default:
 		t.Abort(detached)
@@ -152,8 +168,8 @@ var errReplyTooLarge = errors.New("ERR the transaction's reply would be larger t
 
 // run writes the job's reply. After an error, its changes and what it wrote must be dropped.
 func (j *Job) run(call *command.Call, t *partition.Txn, steps int) error {
-	const quickCommands, quickScripts = 256, 4
-	quick, start := steps == command.QuickSteps, len(call.Out.Buf)
+	const quickCommands = 256
+	quick := steps == command.QuickSteps
 	if quick && len(j.Steps) > quickCommands {
 		return command.ErrOverBudget
 	}
@@ -167,6 +183,21 @@ func (j *Job) run(call *command.Call, t *partition.Txn, steps int) error {
 			}
 		}
 	}
+	if j.Part != nil {
+		return j.runPart(call, t, steps)
+	}
+	return j.runSteps(call, t, steps)
+}
+
+// runPart gives the part a copy of the job to hold on to, so that other jobs can stay on their callers' stacks.
+func (j *Job) runPart(call *command.Call, t *partition.Txn, steps int) error {
+	held := &Job{Steps: slices.Clone(j.Steps), Exec: j.Exec, Access: j.Access, Declared: j.Declared}
+	return j.Part.Run(call, t, steps == command.QuickSteps, func() error { return held.runSteps(call, t, steps) })
+}
+
+func (j *Job) runSteps(call *command.Call, t *partition.Txn, steps int) error {
+	const quickScripts = 4
+	quick, start := steps == command.QuickSteps, len(call.Out.Buf)
 	if quick && j.Exec {
 		steps = min(steps, quickScripts*steps/max(j.scripts(), 1))
 	}
@@ -184,8 +215,10 @@ func (j *Job) run(call *command.Call, t *partition.Txn, steps int) error {
 		switch call.Args = st.Args; {
 		case why != "":
 			call.Out.Error(why)
+		case st.Tried != nil:
+			call.Out.Raw(st.Tried)
 		case st.Spec.Scope == command.Script:
-			b := command.Budget{Steps: steps, OutOfMemory: t != nil && t.Full == admit.Memory}
+			b := command.Budget{Steps: steps, Declared: j.Declared, OutOfMemory: t != nil && t.Full == admit.Memory}
 			if t != nil && !b.OutOfMemory {
 				b.OutOfDisk = limitErrors[t.Full]
 			}

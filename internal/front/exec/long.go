@@ -116,7 +116,8 @@ func (x *Executor) runElsewhere(start func(func(*scheduler.Job)), j *Job, t *par
 				x.Op.expires, x.Op.Slow = true, false // only a quick job's wait has a deadline
 				retry()
 			}
-		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errOnlyExpired), errors.Is(err, errNoRoom):
+		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, command.ErrCancelled), errors.Is(err, errOnlyExpired), errors.Is(err, errNoRoom),
+			errors.Is(err, partition.ErrOnLoan):
 			return retry
 		case err != nil && j.Numbered != nil:
 			j.Fail(jobError(err))

@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/scheduler"
+	"example.com/baton/internal/replica/ledger"
 )
 
 // Operation is the request that an executor is working on.
@@ -35,6 +36,8 @@ type Operation struct {
 	// Needs is the memory that an attempt at its job has lacked.
 	Needs int
 	Pop   *BlockedPop // if it is one
+	// LoanWait has the loan whose key its job has met.
+	LoanWait ledger.Wait
 }
 
 // Resume takes the operation's steps, and reports whether it has ended.

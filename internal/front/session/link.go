@@ -13,8 +13,8 @@ func (s *session) takeTagged(verb once.Verb, args [][]byte) {
 	h, args, ok := tagged.Parse(&s.Executor, verb, args)
 	switch {
 	case !ok:
-	case verb == once.Stamped && !s.isPeer: // a false stamp would have the home drop a partition's true messages
-		s.Out.Error("NOPERM only a node of the cluster may send ONCE.STAMPED")
+	case (verb == once.Stamped || verb == once.Loan) && !s.isPeer: // a false one would drop true messages, or change any key
+		s.Out.Error("NOPERM only a node of the cluster may send " + verb.String())
 	case !serving:
 		s.worker.Refusals.Add(1)
 		s.Give(once.Answer{Tag: h.Tag, Status: once.Retry, Bytes: []byte(errNoMap)})
@@ -23,7 +23,7 @@ func (s *session) takeTagged(verb once.Verb, args [][]byte) {
 		s.Give(once.Answer{Tag: h.Tag, Status: once.Retry, Bytes: []byte("TRYAGAIN " + why.Error())})
 	default:
 		if s.link == nil {
-			s.link = tagged.NewLink(s, &s.Executor, s.srv.sweeps)
+			s.link = tagged.NewLink(s, &s.Executor, s.srv.sweeps, s.worker.office)
 		}
 		s.link.Submit(&h, args)
 	}

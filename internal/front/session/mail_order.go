@@ -3,7 +3,6 @@ package session
 import (
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/pubsub"
-	"example.com/baton/internal/front/tagged"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -60,6 +59,6 @@ func (srv *Server) inquire(g *partition.Gate, done func(outcome []byte)) {
 	if c, err := srv.startCourier(); err != nil {
 		done([]byte("-ERR " + err.Error() + "\r\n"))
 	} else {
-		c.Inquire(g.Partition(), tagged.FormatReceipt(receipt), done)
+		c.Inquire(g.Partition(), receipt.Format(), done)
 	}
 }

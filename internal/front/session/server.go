@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/across"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
@@ -34,6 +35,7 @@ import (
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/platform/stats"
+	"example.com/baton/internal/replica/partition"
 )
 
 // Config is a server's settings.
@@ -85,6 +87,7 @@ type worker struct {
 	host      host.Host
 	line      []*session // with input to read
 	turn      *loop.Task
+	office    *across.Office
 	turnover  turnover
 	audience  audience
 	steps     [1]exec.Step // see executeOne
@@ -104,6 +107,7 @@ func NewServer(n exec.Node, cfg Config) *Server {
 		w := &worker{Worker: exec.NewWorker(l), host: cfg.Host}
 		w.turn, w.turnover.task = l.NewTask(w.takeTurn), l.NewTask(w.turnover.run)
 		w.audience = audience{task: l.NewTask(func() { s.announce(w) }), actives: map[uint64]*session{}, failovers: map[uint64]*session{}}
+		w.office = across.NewOffice(s.Env, w.Worker)
 		s.workers = append(s.workers, w)
 	}
 	s.Scheduler = scheduler.New(cfg.Host, len(cfg.Workers), s.writeTimes)
@@ -158,8 +162,14 @@ func (srv *Server) MapChanged(m *partmap.Map) {
 		srv.news.Store(old.advance(m))
 		for _, w := range srv.workers {
 			w.audience.task.Post()
+			w.office.MapChanged()
 		}
 	}
+}
+
+// Desks returns the list on which the node's actives are to offer their loans and debts.
+func (srv *Server) Desks() *partition.Ready[*partition.Copy] {
+	return srv.workers[len(srv.workers)-1].office.Desks()
 }
 
 func (srv *Server) forget(s *session) {

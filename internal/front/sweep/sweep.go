@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"errors"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/resp"
@@ -165,7 +166,9 @@ func (w *Sweep) step(t *partition.Txn, r *partition.Request) partition.Verdict {
 	}
 	w.Step(t.Tx)
 	var g partition.Gate
-	if t.Commit(false, &g) != nil {
+	if err := t.Commit(false, &g); errors.Is(err, partition.ErrOnLoan) { // a flush
+		return w.step(t, r)
+	} else if err != nil {
 		return partition.Verdict{Outcome: partition.Down}
 	}
 	g.Stamp(w.x.Host.Now())
@@ -250,7 +253,7 @@ func (w *Sweep) offload() (done bool) {
 func (w *Sweep) stepOn(thread *scheduler.Job) (v partition.Verdict) {
 	for t := new(partition.Txn); v.Outcome == partition.Go && w.goesOn(); thread.Step(0) {
 		now := w.x.Host.Now()
-		v = w.step(t, &partition.Request{Now: now, NowMs: w.x.Env.ClockMs(now), Waker: w.x.Task, Overdue: true})
+		v = w.step(t, &partition.Request{Now: now, NowMs: w.x.Env.ClockMs(now), Waker: w.x.Task, Overdue: true, LoanWait: &w.x.Op.LoanWait})
 	}
 	return v
 }

@@ -88,6 +88,8 @@ func (tr *track) addStep(j *exec.Job, args [][]byte) (why string) {
 // slotOf returns the slot of a command's keys, which must be the one so far unless that is -1.
 func (tr *track) slotOf(spec *command.Spec, args [][]byte, soFar int) (slot int, why string) {
 	switch slot, why = spec.Slot(tr.Client.Database(), args); {
+	case tr.sentAs == once.Across && (why == "" || why == command.ErrTextCrossSlot):
+		return soFar, ""
 	case why != "" || slot < 0:
 		return soFar, why
 	case soFar >= 0 && !partmap.Together(slot, soFar):

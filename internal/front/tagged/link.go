@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/across"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
@@ -42,6 +43,7 @@ type Link struct {
 	conn   Conn
 	x      *exec.Executor // the connection's own
 	sweeps *sweep.Service
+	office *across.Office
 	tracks map[uint32]*track
 	// client is a copy of the session's, which may be in use on another thread. inDatabase has one for each
 	// database that requests have named.
@@ -52,7 +54,11 @@ type Link struct {
 	// and stalled those that wait for the socket to take earlier answers.
 	touched, stalled []*track
 
-	requests, Bytes         int // that the tracks hold
+	// reader is a track that runs nothing, and only assembles transactions across partitions.
+	reader *track
+	closed bool
+
+	requests, Bytes         int // that the tracks and the office hold
 	watchedKeys, watchBytes int
 }
 
@@ -73,6 +79,12 @@ func VerbOf(spec *command.Spec) (v once.Verb, tagged bool) {
 		return once.Posted, true
 	case "once.stamped":
 		return once.Stamped, true
+	case "once.across":
+		return once.Across, true
+	case "once.loan":
+		return once.Loan, true
+	case "once.watchfrom":
+		return once.WatchFrom, true
 	case "once.open":
 		return once.Open, true
 	case "once.watch":
@@ -86,8 +98,8 @@ func VerbOf(spec *command.Spec) (v once.Verb, tagged bool) {
 }
 
 // NewLink returns the link of a connection, whose other commands x runs.
-func NewLink(conn Conn, x *exec.Executor, sweeps *sweep.Service) *Link {
-	return &Link{conn: conn, x: x, sweeps: sweeps, tracks: map[uint32]*track{}}
+func NewLink(conn Conn, x *exec.Executor, sweeps *sweep.Service, office *across.Office) *Link {
+	return &Link{conn: conn, x: x, sweeps: sweeps, office: office, tracks: map[uint32]*track{}}
 }
 
 // Parse cuts the header from a request. If the request is malformed, it writes the error to x's output.
@@ -108,6 +120,10 @@ func (ln *Link) Submit(h *once.Header, args [][]byte) {
 	if !x.Client.Matches(ln.client) {
 		ln.client, ln.user = x.Client.Fork(), x.Client.Labels().User
 		clear(ln.inDatabase[:])
+	}
+	if h.Verb >= once.Across {
+		ln.submitLoose(h, args)
+		return
 	}
 	tr := ln.tracks[uint32(p)]
 	if tr == nil {
@@ -138,7 +154,9 @@ func wellFormed(verb once.Verb, args [][]byte) (ok bool) {
 	switch verb {
 	case once.Open:
 		return len(args) == 0
-	case once.Watch:
+	case once.Across:
+		return len(args) > 0 && len(args[0]) == 1 && (args[0][0] == '0' || args[0][0] == '1') && wellFormed(once.Write, args[1:])
+	case once.Watch, once.WatchFrom, once.Loan:
 		return len(args) > 0
 	case once.Wait:
 		return len(args) > 1 && awaitedType(args[0]) != record.None
@@ -216,6 +234,7 @@ func (ln *Link) Close() {
 	if ln == nil {
 		return
 	}
+	ln.closed = true
 	for _, p := range slices.Sorted(maps.Keys(ln.tracks)) {
 		tr := ln.tracks[p]
 		tr.Task.StopTimer()

@@ -3,19 +3,12 @@ package tagged
 import (
 	"bytes"
 	"math"
-	"strconv"
 
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
-
-// FormatReceipt returns a receipt as clients hold it. They do not look inside.
-func FormatReceipt(r partition.Receipt) []byte {
-	b := strconv.AppendUint(make([]byte, 0, 32), uint64(r.Epoch), 10)
-	return strconv.AppendUint(append(b, '-'), uint64(r.Index), 10)
-}
 
 func parseReceipt(b []byte) (_ partition.Receipt, ok bool) {
 	first, second, _ := bytes.Cut(b, []byte("-"))

@@ -197,7 +197,7 @@ func (tr *track) Settle(h *exec.HeldReply, now host.Instant) bool {
 	case v.Outcome == partition.Go:
 		a := once.Answer{Tag: h.Tag, Status: h.Status, Bytes: tr.Out.Buf[h.Start:h.End]}
 		if receipt, mailed := h.Receipt(); mailed {
-			a.Status, a.Bytes = once.Mailed, once.AppendMailed(nil, FormatReceipt(receipt), a.Bytes)
+			a.Status, a.Bytes = once.Mailed, once.AppendMailed(nil, receipt.Format(), a.Bytes)
 		}
 		if tr.link.conn.Give(a); !h.Free {
 			tr.answeredAt = now

@@ -52,7 +52,9 @@ func (tr *track) watch(keys [][]byte) (done bool) {
 	if w.keys, v = tr.WatchKeys(tr.copy, w.slot, keys); v.Outcome != partition.Go {
 		return tr.turnAway(v)
 	}
-	tr.keepWatch(tr.header.Name, w)
+	if tr.keepWatch(tr.header.Name, w); tr.sentAs == once.WatchFrom {
+		tr.Out.Simple(string(w.keys[len(w.keys)-1].Since().Format())) // which is after any expiry that this has logged
+	}
 	return true
 }
 

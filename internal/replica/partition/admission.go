@@ -15,7 +15,7 @@ var (
 	ErrMustExpire    = errors.New("there is no room to log an expiry") // begin it again, as an admit.ExpiringRead
 )
 
-// admitJob is the verdict on a job. It goes by the copy's role, then by room, and then by whose turn it is for the keys.
+// admitJob is the verdict on a job. It goes by the copy's role, then by room and loans, and then by whose turn it is for the keys.
 func (c *Copy) admitJob(class admit.Class, r *Request) Verdict {
 	v := c.admission(r)
 	if v.Outcome == Go && class.Writes() && c.lead.pause.id != 0 {
@@ -23,6 +23,9 @@ func (c *Copy) admitJob(class admit.Class, r *Request) Verdict {
 	}
 	if v.Outcome == Go && (class.Writes() || class == admit.ExpiringRead && c.lead.full != admit.None && c.hasDueKeys(r)) {
 		v = c.roomToLog(class, r)
+	}
+	if v.Outcome == Go && c.lead.desk != nil {
+		v = c.lead.outwaitLoan(r)
 	}
 	if v.Outcome == Go && (c.keysLent() || c.line != nil) {
 		v = c.keysFor(r)

@@ -5,6 +5,8 @@ package partition
 // it its sequence and time, and logs it.
 
 import (
+	"cmp"
+
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
@@ -13,7 +15,7 @@ import (
 type draft struct {
 	changes  int
 	kind     record.Kind
-	logs     bool // it has changes, mail or a numbered write's outcome
+	logs     bool // it has changes, a tie, mail or a numbered write's outcome
 	tooLarge bool
 }
 
@@ -30,6 +32,9 @@ func (t *Txn) Prepare() {
 	if m := t.message; m != nil && !t.repeats {
 		d.kind, t.buf = record.KindMessage, host.AppendLong(m.AppendHead(t.buf, t.stamp), m.Payload)
 	}
+	if t.tied() {
+		t.buf = t.tie.Append(t.buf)
+	}
 	if t.mails() {
 		t.buf = t.mail.Append(t.buf, t.lead.entry.Epoch, t.copy.env.view.Load().LastFence())
 	}
@@ -37,7 +42,7 @@ func (t *Txn) Prepare() {
 	if t.numbered() {
 		size += len(t.outcome.Text) + record.OutcomeBytes
 	}
-	d.logs, d.tooLarge = d.changes > 0 || t.numbered() || t.mails(), size > record.MaxBytes
+	d.logs, d.tooLarge = d.changes > 0 || t.numbered() || t.mails() || t.tied(), size > record.MaxBytes
 	if t.numbered() && !d.tooLarge {
 		t.buf = t.outcome.Append(t.buf)
 	}
@@ -46,6 +51,7 @@ func (t *Txn) Prepare() {
 
 func (t *Txn) numbered() bool { return t.outcome.ID != 0 }
 func (t *Txn) mails() bool    { return len(t.mail) > 0 }
+func (t *Txn) tied() bool     { return t.tie != nil }
 
 // Append logs what Prepare has built, if anything, and ends t. It sets g to what its reply must wait for.
 // After an error t has been undone, and g is set unless running it again would help.
@@ -59,6 +65,9 @@ func (t *Txn) Append(detached bool, g *Gate) error {
 	err := ErrTooLarge
 	if !t.draft.tooLarge {
 		err = t.roomForRead()
+	}
+	if t.Tx.Met() != 0 {
+		err = cmp.Or(t.loanError(), err)
 	}
 	switch {
 	case err != nil:
@@ -101,8 +110,13 @@ func (t *Txn) endWrite(g *Gate) {
 	if t.mails() {
 		r.MarkMail()
 	}
+	if t.tied() {
+		r.MarkTie()
+	}
 	c.useLane(t.Lane)
-	c.write(r)
+	if c.write(r); t.tied() {
+		t.noteTie()
+	}
 	c.applied = c.log.Last.Index
 	if changes > 0 {
 		t.Tx.Commit(c.applied)
@@ -127,10 +141,15 @@ func (t *Txn) endWrite(g *Gate) {
 // announce tells later reads, watches and blocked pops of the changes in the record that has just been logged.
 func (t *Txn) announce(r record.Record) {
 	c, l := t.copy, t.lead
-	if t.wide {
-		l.swept = c.applied
-	} else {
+	switch {
+	case !t.wide:
 		l.writes[t.ownSlot()] = c.applied
+	case len(t.slots) == 0:
+		l.swept = c.applied
+	default:
+		for _, slot := range t.slots {
+			l.writes[slot&(len(l.writes)-1)] = c.applied
+		}
 	}
 	if len(l.watches) > 0 {
 		l.touchWatches(r, c.applied)

@@ -17,6 +17,7 @@
 //	the log and its files   package log; files.go, snapshot.go, load.go, unloaded.go, and older.go for missing history
 //	numbered writes         once.go, requests.go
 //	published messages      messages.go; mail.go for those of transactions
+//	loans and debts         loans.go
 //	blocking pops           waiters.go
 //	timers                  tick.go
 //
@@ -66,6 +67,8 @@ type Env struct {
 	Attention loop.Waker
 	// Mail lists the copies that have mail to be posted (mail.go).
 	Mail *Ready[*Copy]
+	// Desks lists the actives that have loans or debts to be looked after (loans.go).
+	Desks *Ready[*Copy]
 	// Host gives a clock and signals to the threads that block until their turn on the keys.
 	Host host.Host
 	// Go runs long work on another thread.
@@ -97,7 +100,7 @@ func (e *Env) minCopies() int {
 func (e *Env) TailBytes() int64 { return e.tailBytes.Load() }
 
 // DataBytes is the memory that counts towards the limit: keys, values, the stored replies of numbered writes, mail,
-// and undelivered elements.
+// loans and debts, and undelivered elements.
 func (e *Env) DataBytes() int64 { return e.Arena.Used() + e.replyBytes.Load() + e.Undelivered.Load() }
 
 // Copy is one node's data and log for one partition. It is safe for concurrent use. The fields that every write needs
@@ -171,6 +174,7 @@ type Copy struct {
 	tickApplied   record.Index
 	tickAppliedAt host.Instant
 	mailOffered   bool                     // it is on Env.Mail
+	deskOffered   bool                     // it is on Env.Desks, or being looked after
 	unloaded      atomic.Pointer[unloaded] // nil once it is loaded; set under the lock
 	restless      atomic.Bool              // see Restless; set under the lock
 }
@@ -180,7 +184,7 @@ type Copy struct {
 func New(env *Env, id record.PartitionID, boot host.Instant) *Copy {
 	c := &Copy{env: env, id: id, entry: noEntry, grantedUntil: boot.Add(timing.Outwait(MaxLease))}
 	c.log.Memory, c.requests.memory, c.requests.ids = &env.tailBytes, &env.replyBytes, &env.ids
-	c.outbox.memory = &env.replyBytes
+	c.outbox.memory, c.book.Memory = &env.replyBytes, &env.replyBytes
 	return c
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
@@ -28,9 +29,10 @@ type files struct {
 	rewrite    bool
 	unreadable record.Index
 
-	// For the limit on age: the time of the snapshot's oldest stored reply, if any, its mail, and the state of outdated.
+	// For the limit on age: the time of the snapshot's oldest stored reply, if any, its mail and ledger, and the state of outdated.
 	replyMs      int64
 	mail         storedMail
+	ledger       ledger.Stored
 	leftBehindAt host.Instant
 	outdated     bool
 

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
@@ -12,6 +13,7 @@ type metadata struct {
 	consumers consumers
 	outbox    outbox
 	stamps    stamps
+	book      ledger.Book
 	// lastMessage is a record after which the log has no message.
 	lastMessage record.Index
 	channels    channels
@@ -31,6 +33,9 @@ func (m *metadata) note(i record.Index, r record.Record, saved record.Index) {
 			m.stamps.note(i, stamp)
 		}
 	}
+	if r.HasTie() {
+		m.book.Note(i, r)
+	}
 	if r.HasOutcome() {
 		m.requests.note(i, r, saved)
 	} else if r.Kind() == record.KindConsumer {
@@ -44,18 +49,21 @@ func (m *metadata) cutTo(keep record.Index) {
 	m.consumers.cut(keep)
 	m.outbox.cut(keep)
 	m.stamps.cut(keep)
+	m.book.Cut(keep)
 }
 
 func (m *metadata) saveThrough(saved record.Index) {
 	m.consumers.save(saved)
 	m.outbox.save(saved)
 	m.stamps.save(saved)
+	m.book.Save(saved)
 }
 
 // storeIn adds the metadata to a snapshot, which is at or after the saved point.
 func (m *metadata) storeIn(b *history.Base) {
 	b.Requesters, b.Consumers = m.requests.at(b.Index), m.consumers.at(b.Index)
 	b.Post = record.Post{Parcels: m.outbox.at(b.Index), Stamps: m.stamps.at(b.Index)}
+	b.Ledger = m.book.At(b.Index)
 }
 
 func (m *metadata) loadFrom(b *history.Base) {
@@ -65,4 +73,5 @@ func (m *metadata) loadFrom(b *history.Base) {
 	m.outbox.reset(b.Post.Parcels)
 	m.requests.locate(b.Post.Parcels)
 	m.stamps.reset(b.Post.Stamps)
+	m.book.Reset(b.Ledger)
 }

@@ -172,6 +172,9 @@ func (c *Copy) sealAt(epoch record.Epoch, now host.Instant) {
 	c.endIntake()
 	c.dismissWaiters()
 	c.dismissMailWaiters()
+	if c.lead != nil && c.lead.desk != nil {
+		c.lead.desk.Close()
+	}
 	c.seal, c.lead = epoch, nil
 	c.cancelLongCommand()
 	c.endStreams(EpochChanged, func(*Stream) bool { return true })
@@ -196,6 +199,9 @@ func (c *Copy) becomeOpening(branch record.Branch, timeMs int64) {
 	l := c.lead
 	require(c, "becomeOpening", l.phase, preparing)
 	l.phase, l.branch = opening, branch
+	if !c.book.Empty() {
+		c.openDesk(l.began)
+	}
 	c.write(branch.Record(timeMs))
 }
 
@@ -213,7 +219,9 @@ func (c *Copy) stopResuming() {
 
 func (c *Copy) becomeServing() {
 	require(c, "becomeServing", c.lead.phase, opening, resuming, leaseLost)
-	c.lead.phase = serving
+	if c.lead.phase = serving; c.lead.desk != nil {
+		c.offerDesk()
+	}
 	c.resettle()
 }
 

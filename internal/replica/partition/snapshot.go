@@ -7,6 +7,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -36,12 +37,15 @@ func (c *Copy) SnapshotNeed() Need {
 		return Need{Urgent: f.rewrite}
 	}
 	urgent := f.rewrite || slices.ContainsFunc(c.streams, (*Stream).awaitsSnapshot)
-	sizes, mailMs := c.lookAtKeys(), c.outbox.staleMs(f.mail, f.base.Index)
+	sizes, staleMs := c.lookAtKeys(), earlierMs(c.outbox.staleMs(f.mail, f.base.Index), c.book.StaleMs(f.ledger, f.base.Index))
 	return Need{
 		ReplayBytes: f.replayBytes, DataBytes: sizes.bytes, SnapshotBytes: f.snapshotBytes, NextBytes: sizes.fileBytes,
-		KeptBytes: f.readers.KeptBytes(), Urgent: urgent, ReplyMs: min(cmp.Or(f.replyMs, mailMs), cmp.Or(mailMs, f.replyMs)),
+		KeptBytes: f.readers.KeptBytes(), Urgent: urgent, ReplyMs: earlierMs(f.replyMs, staleMs),
 	}
 }
+
+// earlierMs takes 0 for no time.
+func earlierMs(aMs, bMs int64) int64 { return min(cmp.Or(aMs, bMs), cmp.Or(bMs, aMs)) }
 
 // SnapshotIsCurrent reports whether a new snapshot would hold no later record than the present one.
 func (c *Copy) SnapshotIsCurrent() bool {
@@ -184,7 +188,8 @@ func (s *Snapshotting) Close(installed bool) {
 		f.watched = true
 		f.readers.Replace(f.snapshotBytes)
 		f.replyMs, f.mail = oldestReplyMs(s.base.Requesters), storedMailOf(s.base.Post.Parcels)
-		s.base.Requesters, s.base.Branches, s.base.Post = nil, nil, record.Post{}
+		f.ledger = ledger.StoredOf(s.base.Ledger, s.base.TimeMs)
+		s.base.Requesters, s.base.Branches, s.base.Post, s.base.Ledger = nil, nil, record.Post{}, record.Ledger{}
 		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.fileBytes
 		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
 		c.historyMoved()
@@ -306,8 +311,9 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	c.data, c.applied, c.undo, c.undoBytes, c.largeWrite = keys, base.Index, false, 0, 0
 	c.loadFrom(base)
 	replyMs, mail := oldestReplyMs(base.Requesters), storedMailOf(base.Post.Parcels)
-	base.Requesters, base.Branches, base.Post = nil, nil, record.Post{} // or they would stay in memory until the next snapshot
+	stored := ledger.StoredOf(base.Ledger, base.TimeMs)
+	base.Requesters, base.Branches, base.Post, base.Ledger = nil, nil, record.Post{}, record.Ledger{} // or they would stay in memory until the next snapshot
 	c.sizes = sizes{bytes: keys.Bytes(), fileBytes: keys.SnapshotBytes(), stale: true}
 	c.files.readers.Replace(c.files.snapshotBytes)
-	c.files = files{base: *base, snapshotBytes: keys.SnapshotBytes(), damaged: base.Damaged, replyMs: replyMs, mail: mail, readers: c.files.readers}
+	c.files = files{base: *base, snapshotBytes: keys.SnapshotBytes(), damaged: base.Damaged, replyMs: replyMs, mail: mail, ledger: stored, readers: c.files.readers}
 }

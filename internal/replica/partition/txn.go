@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -44,6 +45,8 @@ type Request struct {
 	// Shared says that other clients' requests are queued behind it.
 	Shared bool
 	Yields admit.Yield
+	// LoanWait is the same in each attempt at one command.
+	LoanWait *ledger.Wait
 	// These say how it stands in line for the keys (turns.go).
 	Borrows bool    // it will call Detach
 	Overdue bool    // it has waited for long enough to be owed a turn
@@ -80,6 +83,9 @@ type Txn struct {
 	stamp      *record.Stamp   // of that message, if it comes from an outbox
 	repeats    bool            // the log has that message already
 	mail       record.Mail     // that it publishes for other partitions to log
+	tie        record.Tie      // to a transaction across partitions, if any (loans.go)
+	slots      []int           // that it uses, if it is wide and they are known
+	loanWait   *ledger.Wait    // its request's, while any key is on loan
 	cancelled  atomic.Bool
 }
 
@@ -100,7 +106,9 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 	t.copy, t.lead, t.class, t.began = c, c.lead, class, r.Now
 	t.slot, t.wide = slot, slot == AnySlot || r.Wide
 	t.Tx = c.data.Begin(c.timeMs(r.NowMs, r.Now), record.Start(t.buf))
-	t.Tx.Limit = c.lead.limit
+	if t.Tx.Limit = c.lead.limit; c.lead.desk != nil {
+		t.Tx.Held, t.loanWait = c.lead.desk.Held(), r.LoanWait
+	}
 	return Verdict{}
 }
 
@@ -125,7 +133,7 @@ func (t *Txn) relock(detached bool) {
 func (t *Txn) end() {
 	const keptBytes = 64 << 10
 	c := t.copy
-	t.outcome, t.mail = record.Outcome{}, nil
+	t.outcome, t.mail, t.tie, t.slots = record.Outcome{}, nil, nil, nil
 	t.message, t.stamp, t.repeats = nil, nil, false
 	if cap(t.buf) > keptBytes {
 		t.buf = nil
@@ -154,7 +162,7 @@ func (t *Txn) Fail(detached bool, g *Gate) error {
 		return ErrEpochChanged
 	}
 	*g = t.failureGate()
-	return nil
+	return t.loanError()
 }
 
 // failureGate is a read's, since an error may come of what t has read.

@@ -4,6 +4,7 @@ import "example.com/baton/internal/storage/record"
 
 type watch struct {
 	watchers int
+	from     record.Index // no change before it has been noted
 	changed  record.Index
 }
 
@@ -18,7 +19,9 @@ type Watch struct {
 // Watch starts to watch a key. The partition must be locked by t.
 func (t *Txn) Watch(key []byte) Watch {
 	l, w := t.lead, Watch{copy: t.copy, lead: t.lead, key: string(key), since: t.copy.log.Last.Index}
-	t.Tx.Get(key) // a key that is already due expires now, and not as a change to the watch
+	if t.Tx.Held[w.key] == 0 {
+		t.Tx.Get(key) // a key that is already due expires now, and not as a change to the watch
+	}
 	if _, count := t.Tx.Changes(); count > 0 {
 		w.since++
 	}
@@ -26,7 +29,7 @@ func (t *Txn) Watch(key []byte) Watch {
 		l.watches = map[string]*watch{}
 	}
 	if l.watches[w.key] == nil {
-		l.watches[w.key] = &watch{}
+		l.watches[w.key] = &watch{from: t.copy.log.Last.Index}
 	}
 	l.watches[w.key].watchers++
 	return w
@@ -45,6 +48,20 @@ func (t *Txn) Unchanged(watches []Watch) bool {
 	}
 	_, expired := t.Tx.Changes()
 	return expired == 0
+}
+
+// Since returns where the watch began.
+func (w Watch) Since() Receipt { return Receipt{w.lead.entry.Epoch, w.since} }
+
+// UnchangedSince is Unchanged for a key that has been watched, by anybody, from where a watch began.
+func (t *Txn) UnchangedSince(key []byte, since Receipt) bool {
+	w := t.lead.watches[string(key)]
+	if since.Epoch != t.Epoch() || w == nil || max(w.from, w.changed) > since.Index {
+		return false
+	}
+	before := t.Tx.LoggedBytes()
+	t.Tx.Get(key)
+	return t.Tx.LoggedBytes() == before
 }
 
 // Close ends the watch.

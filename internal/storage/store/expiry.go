@@ -95,7 +95,9 @@ func (t *table) nextDeadline() int64 {
 // It stops early once it has logged about a megabyte of either.
 func (tx *Tx) ExpireDue(maxKeys int) (more bool) {
 	more = tx.sweep(tx.store.keys, maxKeys, func(key []byte) int {
-		tx.findKey(key)
+		if !tx.putsOff(tx.store, key) {
+			tx.findKey(key)
+		}
 		return 1
 	})
 	d := tx.store.deadlines
@@ -105,6 +107,9 @@ func (tx *Tx) ExpireDue(maxKeys int) (more bool) {
 	defer func(patience int, leftDue bool) { tx.patience, tx.leftDue = patience, leftDue }(tx.patience, tx.leftDue)
 	tx.patience = maxKeys
 	return tx.sweep(d.keys, maxKeys, func(key []byte) int {
+		if tx.putsOff(d, key) {
+			return 1
+		}
 		before := tx.patience
 		tx.find(key)
 		if p := d.find(key); p.value().Exists() { // the bounds were set as if it would go
@@ -178,7 +183,7 @@ func (tx *Tx) KeepOnlyExpiries() bool {
 func (tx *Tx) keepOnlyExpiries() bool {
 	tx.finishEdit()
 	var keys [][]byte
-	changes, leftDue, long := tx.buf, tx.leftDue, tx.long
+	changes, leftDue, long, held, met := tx.buf, tx.leftDue, tx.long, tx.Held, tx.met
 	for rest := changes[tx.start:]; len(rest) > 0; {
 		var c record.Change
 		if rest, _ = c.Cut(rest); c.Op == record.Expire || c.Op == record.ExpireFields {
@@ -192,7 +197,7 @@ func (tx *Tx) keepOnlyExpiries() bool {
 	}
 	tx.Abort()
 	tx.store.Begin(tx.now, slices.Clone(changes[:tx.start]))
-	if long {
+	if tx.Held, tx.met = held, met; long {
 		tx.TakeTime()
 	}
 	for _, key := range keys {

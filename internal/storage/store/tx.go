@@ -34,6 +34,10 @@ type Tx struct {
 	hiddenMs  int64  // see HiddenMs
 	latestUs  int64  // that NowUs has returned in any Tx of this store
 
+	// Held, if it is set after Begin, is the keys that are on loan (loans.go).
+	Held Held
+	met  record.Index
+
 	// Limit, if it is set after Begin, is the store's own limit on memory (room.go).
 	Limit        int64
 	bytesAtBegin int64
@@ -50,7 +54,7 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
 	tx.nowUs, tx.start, tx.patience, tx.long, tx.leftDue = 0, len(buf), quickPatience, false, false
 	tx.Usage, tx.Limit, tx.bytesAtBegin, tx.refused, tx.gapBytes = Usage{}, 0, s.Bytes(), false, 0
-	tx.loggedWhole, tx.hiddenMs = nil, 0
+	tx.loggedWhole, tx.hiddenMs, tx.Held, tx.met = nil, 0, nil, 0
 	return tx
 }
 
@@ -203,6 +207,9 @@ func (tx *Tx) Clear() {
 	if s.Len() == 0 {
 		return
 	}
+	if !tx.replaying {
+		tx.meetAll()
+	}
 	tx.log(record.Change{Op: record.Clear})
 	s.watch(nil)
 	if tx.final {
@@ -235,6 +242,9 @@ func (tx *Tx) lookUp(key []byte, withFields bool) position {
 		panic(fmt.Sprintf("store: key %q is used while an Editor is open", key))
 	}
 	p := tx.store.find(key)
+	if tx.Held != nil && tx.meets(key) {
+		return p
+	}
 	if isDue(p.value().deadline, tx.now) && !tx.replaying {
 		tx.expire(p, key)
 		p = tx.store.keys.find(p.hash, key)

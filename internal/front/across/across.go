@@ -1,0 +1,95 @@
+// Package across runs transactions whose keys are in several partitions.
+//
+// One partition, the home, borrows the keys of the others, its lenders, and runs the whole transaction as one numbered
+// write. That write's record is the decision, so nothing is ever prepared at the home, and its own keys are never
+// locked. The hottest key should therefore be there.
+//
+//  1. Lend. The home's active begins an attempt, in memory only, and asks each lender. A lender logs a loan, which locks
+//     its keys, and answers once that is saved. Commands on its keys alone are tried there: run and undone, so that only
+//     their replies and changes travel. Otherwise it sends the values.
+//  2. Commit. With every answer, the home runs the job. One record has its own changes, the reply, and a debt: the
+//     lenders' changes.
+//  3. Return. Once that is saved, each lender is sent its share, and logs it in the record that ends the loan.
+//  4. Settle. When all of those are saved, the client is answered. A later record lets the home forget the debt.
+//
+// Loans and debts are in the logs, so they outlive any failure, and a role change waits for nothing. It only drops the
+// attempts. A new active sends its debts again. A lender never ends a loan by itself, but asks the home about one that
+// is old. The loan is void if the home has neither its attempt nor a debt for it. Such an absence is reported only by an
+// active whose epoch is at least the one in question, once all of its log is saved. No clock decides anything.
+//
+// A transaction that holds loans may wait only for a younger one. If it meets an older one, it gives its loans back, and
+// waits with none. It keeps its age, so it gets through in the end.
+//
+//	home.go            steps 1 and 2 at the home, with plan.go and decision.go
+//	lender.go          steps 1 and 3 at a lender, and the home's answer to its question
+//	clerk.go           steps 3 and 4 at the home, and those questions
+//	message.go         what nodes say to each other; calls.go and wire.go carry it
+//	runner.go          runs one of those operations
+//
+// Package ledger has the state, and journal/transactions.md the designs that lost.
+package across
+
+import (
+	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// Office is one worker's part in transactions. Each has its own connections to the other nodes, so no message changes
+// threads. Only its worker may use it, but for MapChanged.
+type Office struct {
+	env    *exec.Env
+	worker *exec.Worker
+	idle   []*runner
+
+	wires   map[partmap.NodeID]*wire
+	resting map[*errand]uint64 // those in a pause, and the order in which they began it
+	lastTag uint64
+	news    *loop.Task
+	clerk   clerk
+}
+
+// NewOffice returns a worker's.
+func NewOffice(env *exec.Env, w *exec.Worker) *Office {
+	o := &Office{env: env, worker: w, wires: map[partmap.NodeID]*wire{}, resting: map[*errand]uint64{}}
+	o.news = w.NewTask(o.followMap)
+	o.clerk.init(o)
+	return o
+}
+
+// Desks returns the list on which copies are to offer their desks. A node uses that of one office.
+func (o *Office) Desks() *partition.Ready[*partition.Copy] { return o.clerk.offers }
+
+// MapChanged may be called on any thread.
+func (o *Office) MapChanged() { o.news.Post() }
+
+// Answerer takes the one answer to a request. The bytes are good only during the call.
+type Answerer func(once.Status, []byte)
+
+// Request is a transaction as it comes to its home. All of its memory must be its own.
+type Request struct {
+	Copy    *partition.Copy
+	Job     exec.Job // a numbered write
+	Watches []Watch
+	Client  *command.Client
+	Proto   int
+	// Final says that it must not be told to choose another home.
+	Final bool
+	// Wanted reports whether anybody still waits for the answer.
+	Wanted func() bool
+	Answer Answerer
+}
+
+// Watch is a key that must not have changed since a place in its partition's log.
+type Watch struct {
+	Key   []byte
+	Since partition.Receipt
+}
+
+func (o *Office) partitionOf(slot int) record.PartitionID {
+	return o.env.Keeper().Env.Settings.PartitionOf(slot)
+}

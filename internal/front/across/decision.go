@@ -1,0 +1,157 @@
+package across
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/ledger"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// decision is a transaction's part in its job at the home, which logs a commit or else only a reply.
+type decision struct {
+	*transaction
+	veto  *grant // says why it is not to commit, if that is known
+	again bool   // the job has not run, and wants a new attempt
+	// hasChanged says that one of the home's watched keys has.
+	hasChanged bool
+}
+
+// withReplies returns a job's steps, with the replies of those that the lenders have tried.
+func (a *attempt) withReplies(steps []exec.Step) []exec.Step {
+	steps = slices.Clone(steps)
+	for _, b := range a.loans {
+		_, replies, _ := resp.CutElement(b.text)
+		for _, i := range b.steps {
+			steps[i].Tried, replies, _ = resp.CutReply(replies)
+		}
+	}
+	return steps
+}
+
+func (*decision) Class() admit.Class { return admit.Delete }
+
+// Begin is called only if the transaction's number is the next.
+func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
+	desk, a := t.Desk(), d.attempt
+	if desk == nil {
+		t.Abort(false)
+		return partition.Verdict{Outcome: partition.Down}, false
+	}
+	o := desk.Obstacle(d.home.locked(), d.Request.Now)
+	switch {
+	case d.veto != nil && d.veto.ruling == bulky && !o.Exists() && d.outweighs(t.Tx):
+		d.req.Final = true
+	case d.veto != nil:
+		return v, true
+	case len(d.lenders) > 0 && (a == nil || a.Epoch != t.Epoch()):
+		d.mustRun = true
+	case o.Silent:
+		d.veto = &grant{ruling: refused, text: []byte(partition.ErrHomeSilent.Error())}
+		return v, true
+	case o.Exists() && a != nil && o.Age <= d.age:
+		d.yielded = true
+	case o.Exists():
+		return d.await(t, desk, o), false
+	default:
+		d.hasChanged = !unchanged(t, d.home.watches)
+		return v, true
+	}
+	d.again = true
+	t.Abort(false)
+	return v, false
+}
+
+// await waits for a loan as any command does.
+func (d *decision) await(t *partition.Txn, desk *ledger.Desk, o ledger.Obstacle) partition.Verdict {
+	d.Op.LoanWait.Meet(o.Loan)
+	until, _ := desk.Admit(&d.Op.LoanWait, d.Task, d.Request.Now)
+	t.Abort(false)
+	return partition.Verdict{Outcome: partition.Wait, Until: until}
+}
+
+// outweighs reports whether more would have to travel if the bulky lender were the home.
+func (d *decision) outweighs(tx *store.Tx) bool {
+	if !d.home.byValue {
+		return false
+	}
+	_, bytes := measure(tx, d.home.keys)
+	return bytes >= d.veto.bytes
+}
+
+func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, steps func() error) error {
+	t.Span(slotsOf(d.home.locked()))
+	switch {
+	case d.hasChanged, d.veto != nil && d.veto.ruling == changed:
+		call.Out.NullArray()
+		return nil
+	case d.veto != nil && d.veto.ruling == bulky:
+		call.Out.Buf = appendRehome(call.Out.Buf, d.veto.slot)
+		return nil
+	case d.veto != nil:
+		return errors.New(string(d.veto.text))
+	}
+	if d.attempt == nil {
+		return steps()
+	}
+	if quick && d.attempt.bytes > quickBytes {
+		return command.ErrOverBudget
+	}
+	return d.runWithLoans(t, steps)
+}
+
+// runWithLoans runs the steps with the lenders' values as guests, and makes a debt of what they do to those.
+func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error) {
+	a, tx := d.attempt, t.Tx
+	var guests store.Guests
+	for i := range a.loans {
+		b := &a.loans[i]
+		if !b.byValue {
+			continue
+		}
+		for _, key := range b.keys {
+			guests.Add(key, i)
+		}
+		if t.Full == admit.None { // so that a script adds nothing to a lender that is full
+			t.Full = b.full
+		}
+		if err == nil {
+			err = tx.Host(record.ShiftDeadlines(b.values, -a.aheadMs(b, tx.Now()), tx.Now()+1))
+		}
+	}
+	if err == nil {
+		err = steps()
+	}
+	made := make([][]byte, len(a.loans))
+	if guests.Keys != nil {
+		tx.Evict(guests, made)
+	}
+	if err != nil {
+		return err
+	}
+	debt, bytes := record.Debt{Attempt: a.Attempt, Shares: make([]record.Share, len(a.loans))}, 0
+	for i := range a.loans {
+		b := &a.loans[i]
+		changes := append(slices.Clip(b.changes), record.ShiftDeadlines(made[i], a.aheadMs(b, tx.Now()), 1)...)
+		debt.Shares[i] = record.Share{Lender: b.partition, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes}
+		bytes += len(changes)
+	}
+	if bytes > maxBytes {
+		return errTooLarge
+	}
+	t.Tie(debt.Tie())
+	return nil
+}
+
+// aheadMs is how far a lender's time is surely ahead of the home's, which is now nowMs, or if negative behind it. A
+// deadline moves by that much when it crosses, so that no key's life is cut short. While clocks are in step, it is 0.
+func (a *attempt) aheadMs(b *borrowing, nowMs int64) int64 {
+	least, most := b.timeMs-nowMs-1, b.timeMs-a.beganMs+1
+	return min(max(least, 0), most)
+}

@@ -1,0 +1,311 @@
+package across
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/ledger"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+const (
+	// firstPatience is how long a first attempt keeps some lenders' keys while it waits for another's.
+	firstPatience = 50 * time.Millisecond
+	// rehomeMark starts the stored reply of a transaction that is to choose another home. No reply in RESP does.
+	rehomeMark = '@'
+
+	errNoLender = "TRYAGAIN Another of the transaction's partitions is not answering"
+	errInDoubt  = "TRYAGAIN The write may or may not have been saved"
+)
+
+// transaction is the work on one Request.
+type transaction struct {
+	*runner
+	req *Request
+	plan
+	age     uint64
+	attempt *attempt // nil between two
+
+	// These are what earlier attempts have taught.
+	patience time.Duration
+	first    *share // the lender to ask before the others, if any
+	yielded  bool   // to a loan of one of the home's own keys
+	mustRun  bool   // its number is the next, whatever a first look says
+
+	commit record.Index // or 0 if that is not known
+}
+
+// attempt is one try at borrowing the keys and committing.
+type attempt struct {
+	record.Attempt
+	began   host.Instant
+	beganMs int64       // the home's time
+	loans   []borrowing // one for each lender
+	bytes   int         // that they have sent
+	ended   bool
+	due     host.Instant // when to give its loans back, if it has any and still lacks others
+}
+
+type borrowing struct {
+	*share
+	asked, failed bool
+	grant
+}
+
+// Run takes a transaction at its home.
+func (o *Office) Run(req *Request) {
+	r := o.newRunner()
+	r.copy, r.Client, r.Call.Client, r.Out.Proto = req.Copy, req.Client, req.Client, req.Proto
+	t := &transaction{runner: r, req: req, patience: firstPatience}
+	t.age = uint64(o.env.ClockUs(r.began))<<8 | r.Host.Random()&0xff
+	if req.Job.Failure == "" {
+		if failure := t.divide(req, o.partitionOf); failure != "" {
+			req.Job.Fail(failure)
+		}
+	}
+	r.start(t.open)
+}
+
+// open begins an attempt, unless the job needs none to get its answer.
+func (t *transaction) open() (done bool) {
+	if j := &t.req.Job; j.Failure != "" || len(t.lenders) == 0 || j.MissesScript(t.Env.Commands) {
+		return t.decide(&decision{transaction: t})
+	}
+	var obstacle ledger.Obstacle
+	t.verdict = t.copy.Loans().Visit(&t.Request, func(v partition.Active) {
+		if t.yielded {
+			obstacle = v.Obstacle(t.home.locked(), t.Request.Now)
+		}
+		switch {
+		case obstacle.Exists() && !obstacle.Silent && obstacle.Age <= t.age:
+			v.Queue(obstacle, t.Task, t.age)
+			return
+		case t.mustRun || v.MayRun(t.req.Job.Numbered):
+			t.attempt = &attempt{began: t.Request.Now, beganMs: v.TimeMs(&t.Request), due: host.Never}
+			t.attempt.Attempt = record.Attempt{Home: t.copy.ID(), Epoch: v.Epoch(), ID: t.Host.Random()}
+			v.Open(t.attempt.Attempt)
+		}
+		obstacle = ledger.Obstacle{}
+	})
+	if obstacle.Exists() {
+		t.verdict = partition.Verdict{Outcome: partition.Wait, Until: obstacle.Until}
+	}
+	switch {
+	case t.verdict.Outcome == partition.Wait && t.waits(t.verdict.Until):
+		return false
+	case t.verdict.Outcome != partition.Go:
+		return t.answer(once.Retry, t.refusal())
+	case t.attempt == nil:
+		return t.decide(&decision{transaction: t})
+	}
+	t.attempt.loans = make([]borrowing, len(t.lenders))
+	for i, s := range t.lenders {
+		t.attempt.loans[i].share = s
+	}
+	t.then(t.borrow)
+	return true
+}
+
+// borrow asks the lenders, and waits for their answers.
+func (t *transaction) borrow() (done bool) {
+	a, granted := t.attempt, 0
+	var late *share
+	for i := range a.loans {
+		switch b := &a.loans[i]; {
+		case b.failed, b.ruling == outranked:
+			return t.tryAgain(b.share)
+		case b.ruling == lent:
+			granted++
+		case b.ruling != unanswered:
+			return t.decide(&decision{transaction: t, veto: &b.grant})
+		default:
+			late = b.share
+		}
+	}
+	if a.bytes > maxBytes {
+		return t.decide(&decision{transaction: t, veto: &grant{ruling: refused, text: []byte(errTooLarge.Error())}})
+	}
+	if late == nil {
+		return t.decide(&decision{transaction: t})
+	}
+	if granted > 0 && a.due == host.Never {
+		a.due = t.Request.Now.Add(t.patience)
+	}
+	if t.Request.Now >= a.due {
+		t.patience *= 2
+		return t.tryAgain(late)
+	}
+	if !t.waits(a.due) || !t.req.Wanted() {
+		return t.tryAgain(late)
+	}
+	for i := range a.loans {
+		alone := len(a.loans) == 1 || t.first != nil && granted == 0
+		if b := &a.loans[i]; !b.asked && (!alone || len(a.loans) == 1 || b.share == t.first) {
+			t.ask(b, alone)
+		}
+	}
+	return false
+}
+
+func (t *transaction) ask(b *borrowing, alone bool) {
+	a, task := t.attempt, t.Task
+	p := petition{attempt: a.Attempt, age: t.age, alone: alone, mayRehome: !t.req.Final, proto: t.req.Proto, claim: b.claim}
+	message := p.encode()
+	if b.asked = true; len(message) > maxBytes {
+		b.grant = grant{ruling: refused, text: []byte(errTooLarge.Error())}
+		task.Post()
+		return
+	}
+	t.office.call(b.partition, message, func(status once.Status, answer []byte) {
+		if status != once.Done || !b.decode(bytes.Clone(answer)) {
+			b.grant, b.failed = grant{}, true
+		}
+		if a.bytes += len(answer); a.ended {
+			t.office.giveBack(a.Attempt, b)
+		} else {
+			task.Post()
+		}
+	})
+}
+
+// giveBack ends a loan of an attempt that will never commit. If the message is lost, the lender will ask.
+func (o *Office) giveBack(a record.Attempt, b *borrowing) {
+	if b.ruling == lent {
+		o.call(b.partition, encodeReturn(b.loan.Epoch, &record.Return{Attempt: a, Loan: b.loan.Index}, nil), func(once.Status, []byte) {})
+	}
+}
+
+// endAttempt gives the loans back, unless the attempt may have committed.
+func (t *transaction) endAttempt(mayHaveCommitted bool) {
+	a := t.attempt
+	if a == nil {
+		return
+	}
+	t.attempt, a.ended = nil, true
+	leads := t.copy.Loans().Revisit(a.Epoch, func(d *ledger.Desk) { t.commit = d.End(a.Attempt) })
+	if t.commit != 0 || mayHaveCommitted && !leads {
+		return
+	}
+	for i := range a.loans {
+		t.office.giveBack(a.Attempt, &a.loans[i])
+	}
+}
+
+// tryAgain drops the attempt. The next waits for one lender, if any is given, before it takes anything from the others.
+func (t *transaction) tryAgain(first *share) (done bool) {
+	a, p, notBefore := t.attempt, record.PartitionID(0), host.Instant(0)
+	var epoch record.Epoch
+	t.endAttempt(false)
+	if a != nil && slices.ContainsFunc(a.loans, func(b borrowing) bool { return b.failed && b.share == first }) {
+		p, notBefore = first.partition, a.began.Add(retryPause)
+		epoch = t.Env.Map().Entries[p].Epoch
+	}
+	t.first = first
+	t.then(func() bool {
+		if !t.waits(host.Never) || !t.req.Wanted() {
+			return t.answer(once.Retry, []byte(errNoLender))
+		}
+		if t.Request.Now < notBefore && t.Env.Map().Entries[p].Epoch == epoch {
+			return !t.waits(notBefore)
+		}
+		t.then(t.open)
+		return true
+	})
+	return true
+}
+
+func (t *transaction) decide(d *decision) (done bool) {
+	j := t.req.Job
+	j.Part, j.Declared, t.Status = d, t.declared, once.Done
+	if t.attempt != nil && d.veto == nil {
+		j.Steps = t.attempt.withReplies(j.Steps)
+	}
+	t.perform(&j, t.copy, func() bool {
+		if d.again {
+			return t.tryAgain(nil)
+		}
+		t.endAttempt(true)
+		t.then(t.save)
+		return true
+	})
+	return true
+}
+
+// save waits for the job's record.
+func (t *transaction) save() (done bool) {
+	g := t.gate()
+	switch {
+	case !t.awaitGate():
+		return false
+	case t.verdict.Outcome == partition.Go && g == nil: // the executor has refused it
+		return t.answer(t.Status, t.Out.Buf)
+	case t.verdict.Outcome == partition.Go:
+		t.began = t.Request.Now
+		t.countCalls()
+		t.then(t.repay)
+		return true
+	case g != nil && g.Wrote() && t.verdict.Outcome != partition.Lost:
+		return t.answer(once.Retry, []byte(errInDoubt))
+	}
+	return t.answer(once.Retry, t.refusal())
+}
+
+func (t *transaction) countCalls() {
+	for _, st := range t.req.Job.Steps {
+		t.Worker.Tally().Called(st.Spec)
+	}
+}
+
+// repay waits until the lenders have saved their shares. An earlier sending, or an earlier active, may have committed.
+func (t *transaction) repay() (done bool) {
+	repaid := true
+	if t.commit != 0 || !t.gate().Wrote() || len(t.lenders) > 0 {
+		var debt record.Debt
+		var claimed bool
+		var epoch record.Epoch
+		t.verdict = t.copy.Loans().Visit(&t.Request, func(v partition.Active) {
+			if t.commit == 0 {
+				t.commit = v.CommitOf(t.req.Job.Numbered.ID)
+			}
+			if t.commit <= v.Saved() {
+				debt, claimed = v.Claim(t.commit)
+			}
+			repaid, epoch = v.Await(t.commit, t.Task), v.Epoch()
+		})
+		if claimed {
+			t.office.repay(t.copy, epoch, debt)
+		}
+	}
+	switch {
+	case t.verdict.Outcome == partition.Go && repaid:
+		return t.conclude()
+	case t.verdict.Outcome == partition.Go && t.waits(host.Never), t.verdict.Outcome == partition.Wait && t.waits(t.verdict.Until):
+		return false
+	}
+	return t.answer(once.Retry, []byte(errInDoubt))
+}
+
+func (t *transaction) conclude() (done bool) {
+	reply := t.Out.Buf
+	if receipt, mailed := t.gate().Receipt(); mailed {
+		return t.answer(once.Mailed, once.AppendMailed(nil, receipt.Format(), reply))
+	}
+	if len(reply) > 0 && reply[0] == rehomeMark {
+		return t.answer(once.Rehome, reply[1:])
+	}
+	return t.answer(t.Status, reply)
+}
+
+func appendRehome(b []byte, slot int) []byte {
+	return strconv.AppendInt(append(b, rehomeMark), int64(slot), 10)
+}
+
+func (t *transaction) answer(status once.Status, bytes []byte) (done bool) {
+	t.req.Answer(status, bytes)
+	return true
+}

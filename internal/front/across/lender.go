@@ -1,0 +1,294 @@
+package across
+
+import (
+	"errors"
+
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+const (
+	// maxBytes bounds all that a transaction borrows, and all that it owes. The rest is for what goes with that.
+	maxBytes = record.MaxBytes - 64<<10
+	// quickBytes is as much as a worker copies itself. A lender with more would also rather be the home.
+	quickBytes = 64 << 10
+
+	errMalformed = "TRYAGAIN The message is malformed"
+	errBehind    = "TRYAGAIN This node has yet to hear of that epoch"
+)
+
+var errTooLarge = errors.New("ERR a transaction may bring at most 32 MiB from other partitions, and send as much back")
+
+// Serve takes another node's message for a partition. Its memory must be its own.
+func (o *Office) Serve(p record.PartitionID, message []byte, answer Answerer) {
+	if len(message) == 0 || kind(message[0]) == ping {
+		answer(once.Done, nil)
+		return
+	}
+	if kind(message[0]) == relay {
+		o.callDirectly(p, message[1:], answer)
+		return
+	}
+	r := o.newRunner()
+	s, f := service{r, answer}, &record.Fields{Rest: message[1:]}
+	if r.copy, r.verdict = r.Locate(o.env.Keeper(), p); r.copy == nil {
+		r.start(func() bool { return s.refuse(o.env.RefusalFor(r.verdict).Text) })
+		return
+	}
+	switch kind(message[0]) {
+	case lend:
+		l := &lending{service: s}
+		r.start(func() bool { return l.start(f) })
+	case give:
+		t := &taking{service: s}
+		r.start(func() bool { return t.start(f) })
+	case inquire:
+		q := &inquiry{service: s, attempt: f.Attempt(), lender: record.PartitionID(f.Number()), loan: record.Index(f.Number())}
+		r.start(q.start)
+	default:
+		r.start(func() bool { return s.refuse(errMalformed) })
+	}
+}
+
+// service is the work on one message.
+type service struct {
+	*runner
+	answer Answerer
+}
+
+func (s service) refuse(why string) (done bool) {
+	s.answer(once.Retry, []byte(why))
+	return true
+}
+
+// conclude gives an answer once the gate has opened.
+func (s service) conclude(bytes func() []byte) step {
+	return func() bool {
+		if !s.awaitGate() {
+			return false
+		}
+		if s.verdict.Outcome == partition.Go {
+			s.answer(once.Done, bytes())
+		} else {
+			s.answer(once.Retry, s.refusal())
+		}
+		return true
+	}
+}
+
+// lending serves a petition.
+type lending struct {
+	service
+	petition
+	grant grant
+	job   exec.Job
+}
+
+func (l *lending) start(f *record.Fields) (done bool) {
+	if !l.decode(f) {
+		return l.refuse(errMalformed)
+	}
+	first, _ := l.Env.Keeper().Env.Settings.SlotsOf(l.copy.ID())
+	l.job = exec.Job{Steps: l.tried, Exec: len(l.tried) > 0, Slot: first, Access: l.Client.Access, Part: l}
+	l.Out.Proto = l.proto
+	l.perform(&l.job, l.copy, l.conclude(l.report))
+	return true
+}
+
+func (l *lending) Class() admit.Class { return l.class }
+
+// Begin waits until the keys are free, unless that could deadlock.
+func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
+	l.grant = grant{}
+	desk, keys, now := t.Desk(), l.locked(), l.Request.Now
+	if desk == nil {
+		t.Abort(false)
+		return partition.Verdict{Outcome: partition.Down}, false
+	}
+	o := desk.Obstacle(keys, now)
+	if !o.Exists() {
+		o = desk.Bar(now)
+	}
+	switch {
+	case o.Silent:
+		l.grant = grant{ruling: refused, text: []byte(partition.ErrHomeSilent.Error())}
+	case o.Exists() && (l.alone || l.age < o.Age):
+		desk.Queue(o, l.Task, l.age)
+		v = partition.Verdict{Outcome: partition.Wait, Until: o.Until}
+	case o.Exists():
+		l.grant.ruling = outranked
+	case !unchanged(t, l.watches):
+		l.grant.ruling = changed
+	default:
+		return v, true
+	}
+	t.Abort(false)
+	return v, false
+}
+
+func unchanged(t *partition.Txn, watches []Watch) bool {
+	for _, w := range watches {
+		if !t.UnchangedSince(w.Key, w.Since) {
+			return false
+		}
+	}
+	return true
+}
+
+// Run leaves t with no changes, and with the loan as its tie. Even the expiry of a key that is due comes back with the
+// return, so the keys are then just as they were here.
+func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, steps func() error) error {
+	g, start := grant{ruling: lent, timeMs: t.Tx.Now(), full: t.Full}, len(call.Out.Buf)
+	if l.byValue {
+		g.slot, g.bytes = measure(t.Tx, l.keys)
+	}
+	switch {
+	case t.Tx.LeftDue() != nil:
+		return command.ErrLeftDue
+	case g.bytes > quickBytes && l.mayRehome:
+		l.grant = grant{ruling: bulky, slot: g.slot, bytes: g.bytes}
+		return nil
+	case g.bytes > maxBytes:
+		return errTooLarge
+	case g.bytes > quickBytes && quick:
+		return command.ErrOverBudget
+	case !call.Out.Room.Reserve(2 * g.bytes):
+		return nil // and the job is undone, to wait for memory
+	}
+	if err := steps(); err != nil {
+		return err
+	}
+	for i := 0; l.byValue && i < len(l.keys); i++ {
+		g.values = t.Tx.AppendValue(g.values, l.keys[i])
+	}
+	if len(g.values)+t.Tx.LoggedBytes()+len(call.Out.Buf)-start > maxBytes {
+		return errTooLarge
+	}
+	g.changes = t.Tx.TakeBack()
+	t.Tie((&record.Loan{Attempt: l.attempt, Age: l.age, Keys: l.locked()}).Tie())
+	l.grant = g
+	return nil
+}
+
+// measure returns the size of some keys' values, and the slot of the largest.
+func measure(tx *store.Tx, keys [][]byte) (slot, bytes int) {
+	most := 0
+	for _, key := range keys {
+		size := tx.Get(key).EncodedBytes()
+		if bytes += size; size > most {
+			slot, most = resp.Slot(key), size
+		}
+	}
+	return slot, bytes
+}
+
+func (l *lending) report() []byte {
+	switch out := l.Out.Buf; {
+	case len(out) > 0 && out[0] == '-': // the job has failed
+		l.grant = grant{ruling: refused, text: out[1 : len(out)-2]}
+	case l.grant.ruling == lent:
+		l.grant.loan, l.grant.text = l.gate().Logged(), out
+	}
+	return l.grant.encode()
+}
+
+// taking serves a return.
+type taking struct {
+	service
+	epoch   record.Epoch
+	tie     record.Tie
+	changes []byte
+	open    bool // the loan is
+	job     exec.Job
+}
+
+func (k *taking) start(f *record.Fields) (done bool) {
+	k.epoch, k.tie, k.changes = record.Epoch(f.Number()), f.Element(), f.Element()
+	if f.Err != nil || !k.tie.Valid() || k.tie.Role() != record.Returns {
+		return k.refuse(errMalformed)
+	}
+	first, _ := k.Env.Keeper().Env.Settings.SlotsOf(k.copy.ID())
+	k.job = exec.Job{Slot: first, Part: k}
+	k.perform(&k.job, k.copy, k.check)
+	return true
+}
+
+// Class is one that no shortage refuses.
+func (*taking) Class() admit.Class { return admit.Delete }
+
+func (k *taking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
+	desk, r := t.Desk(), k.tie.Return()
+	if desk == nil || t.Epoch() < k.epoch {
+		t.Abort(false)
+		return partition.Verdict{Outcome: partition.Down}, false
+	}
+	k.open = desk.Has(r.Attempt, r.Loan)
+	return v, true
+}
+
+// Run logs nothing if the loan is over. The answer then waits for the whole log, which has the record that ended it.
+func (k *taking) Run(_ *command.Call, t *partition.Txn, quick bool, _ func() error) error {
+	if t.Span(nil); !k.open {
+		return nil
+	}
+	if quick && len(k.changes) > quickBytes {
+		return command.ErrOverBudget
+	}
+	if err := t.Tx.Enact(k.changes); err != nil {
+		return err
+	}
+	var slots []int
+	for c := range record.Changes(k.changes) {
+		slots = append(slots, resp.Slot(c.Key))
+	}
+	t.Span(slots)
+	t.Tie(k.tie)
+	return nil
+}
+
+func (k *taking) check() (done bool) {
+	if len(k.Out.Buf) > 0 {
+		k.Env.Log.Error("cannot take a transaction's changes", "partition", k.copy.ID(), "error", string(k.Out.Buf))
+		return k.refuse("TRYAGAIN The changes were not taken")
+	}
+	k.then(k.conclude(func() []byte { return nil }))
+	return true
+}
+
+// inquiry serves a lender's question, at the home.
+type inquiry struct {
+	service
+	attempt record.Attempt
+	lender  record.PartitionID
+	loan    record.Index
+}
+
+func (q *inquiry) start() (done bool) {
+	fate := errBehind
+	q.verdict = q.copy.Loans().Visit(&q.Request, func(v partition.Active) {
+		switch {
+		case v.Epoch() < q.attempt.Epoch:
+		case v.Needs(q.attempt, q.lender, q.loan):
+			fate = needed
+		default:
+			fate = void
+		}
+		// Needed waits too, so that an active which can save nothing falls silent, and its lenders' queues move.
+		g := v.Gate()
+		q.Hold(&g, 0, false)
+	})
+	switch {
+	case q.verdict.Outcome == partition.Wait && q.waits(q.verdict.Until):
+		return false
+	case q.verdict.Outcome == partition.Go && fate == errBehind:
+		return q.refuse(errBehind)
+	}
+	q.then(q.conclude(func() []byte { return []byte(fate) }))
+	return true
+}

@@ -1,0 +1,148 @@
+package across
+
+import (
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
+)
+
+// A message is the parts of a ONCE.LOAN, joined: its kind, and then uvarints and elements. Any may be lost, delayed or
+// repeated. The answer is Done, with the bytes described here, or else Retry.
+
+type kind uint8
+
+const (
+	ping    kind = iota // answered at once, with nothing
+	lend                // a petition, answered with a grant
+	give                // | epoch of the loan | a tie that Returns | changes |, answered with nothing once the loan is over
+	inquire             // | attempt | lender | loan |, answered with needed or void
+	relay               // another message, which the node is to pass on to the partition's active
+)
+
+// The answers to an inquiry.
+const needed, void = "needed", "void"
+
+// petition asks a lender for a loan.
+type petition struct {
+	attempt record.Attempt
+	age     uint64
+	// alone says that the attempt holds no other loan, nor asks for any meanwhile. So it may wait for anything.
+	alone bool
+	// mayRehome says that large values should stay where they are.
+	mayRehome bool
+	proto     int
+	claim
+}
+
+// claim is what a transaction wants of one partition.
+type claim struct {
+	keys    [][]byte // that its commands use; each once
+	watches []Watch
+	class   admit.Class
+	byValue bool
+	tried   []exec.Step // its commands, unless it lends by value
+}
+
+func number(yes bool) uint64 {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+func appendList(b []byte, list [][]byte) []byte {
+	b = record.AppendNumbers(b, uint64(len(list)))
+	for _, e := range list {
+		b = record.AppendElement(b, e)
+	}
+	return b
+}
+
+func readList(f *record.Fields) (list [][]byte) {
+	for n := f.Number(); n > 0 && f.Err == nil; n-- {
+		list = append(list, f.Element())
+	}
+	return list
+}
+
+func (p *petition) encode() []byte {
+	b := p.attempt.Append(append(make([]byte, 0, 256), byte(lend)))
+	b = record.AppendNumbers(b, p.age, number(p.alone), number(p.mayRehome), uint64(p.proto), uint64(p.class), number(p.byValue))
+	b = record.AppendNumbers(appendList(b, p.keys), uint64(len(p.watches)))
+	for _, w := range p.watches {
+		b = record.AppendNumbers(record.AppendElement(b, w.Key), uint64(w.Since.Epoch), uint64(w.Since.Index))
+	}
+	for _, st := range p.tried {
+		b = appendList(b, st.Args)
+	}
+	return b
+}
+
+func (p *petition) decode(f *record.Fields) (ok bool) {
+	p.attempt, p.age, p.alone, p.mayRehome = f.Attempt(), f.Number(), f.Number() == 1, f.Number() == 1
+	p.proto, p.class, p.byValue, p.keys = int(f.Number()), admit.Class(f.Number()), f.Number() == 1, readList(f)
+	for n := f.Number(); n > 0 && f.Err == nil; n-- {
+		p.watches = append(p.watches, Watch{f.Element(), partition.Receipt{Epoch: record.Epoch(f.Number()), Index: record.Index(f.Number())}})
+	}
+	for len(f.Rest) > 0 {
+		st := exec.Step{Args: readList(f)}
+		if len(st.Args) > 0 {
+			st.Spec, _ = command.Lookup(st.Args)
+		}
+		if st.Spec == nil || st.Spec.Scope != command.Keyed {
+			return false
+		}
+		p.tried = append(p.tried, st)
+	}
+	return f.Err == nil && p.class <= admit.Grow
+}
+
+// ruling is what becomes of a petition.
+type ruling uint8
+
+const (
+	unanswered ruling = iota
+	lent
+	outranked // an older transaction has one of the keys
+	changed   // a watched key has
+	refused   // text is the transaction's reply
+	bulky     // the values are large, so the lender would rather be the home
+)
+
+// grant is a lender's answer.
+type grant struct {
+	ruling
+	loan    partition.Receipt
+	timeMs  int64 // the lender's, at the loan
+	full    admit.Shortage
+	slot    int    // of its largest value
+	bytes   int    // of all its values
+	text    []byte // an error, or the tried commands' replies as an array
+	changes []byte // of the tried commands, and of the keys that were due
+	values  []byte // as changes that would make them
+}
+
+func (g *grant) encode() []byte {
+	b := make([]byte, 0, 64+len(g.text)+len(g.changes)+len(g.values))
+	b = record.AppendNumbers(b, uint64(g.ruling), uint64(g.loan.Epoch), uint64(g.loan.Index), uint64(g.timeMs), uint64(g.full), uint64(g.slot), uint64(g.bytes))
+	return record.AppendElement(record.AppendElement(record.AppendElement(b, g.text), g.changes), g.values)
+}
+
+func (g *grant) decode(b []byte) (ok bool) {
+	f := record.Fields{Rest: b}
+	g.ruling, g.loan = ruling(f.Number()), partition.Receipt{Epoch: record.Epoch(f.Number()), Index: record.Index(f.Number())}
+	g.timeMs, g.full, g.slot, g.bytes = int64(f.Number()), admit.Shortage(f.Number()), int(f.Number()), int(f.Number())
+	g.text, g.changes, g.values = f.Element(), f.Element(), f.Element()
+	return f.Err == nil
+}
+
+func encodeReturn(epoch record.Epoch, r *record.Return, changes []byte) []byte {
+	b := record.AppendNumbers(append(make([]byte, 0, 64+len(changes)), byte(give)), uint64(epoch))
+	return record.AppendElement(record.AppendElement(b, r.Tie()), changes)
+}
+
+func encodeInquiry(lender record.PartitionID, l *record.Loan) []byte {
+	return record.AppendNumbers(l.Attempt.Append([]byte{byte(inquire)}), uint64(lender), uint64(l.Index))
+}

@@ -1,0 +1,145 @@
+package across
+
+import (
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/partition"
+)
+
+const (
+	maxIdleRunners = 1024
+	keptBytes      = 4 << 10 // of an idle runner's output
+)
+
+// step is the next thing that an operation does. It is called again whenever its runner is woken, until it reports true.
+// It names the step that follows with then, and the operation ends if it does not.
+type step func() (done bool)
+
+// runner is an executor for one operation. Each operation has its own, since one that waits for a loan must not hold up
+// the message that would end it.
+type runner struct {
+	exec.Executor
+	office *Office
+	peer   *command.Client // as which other nodes' messages run
+	next   step
+	began  host.Instant
+
+	// These are of its last job.
+	copy    *partition.Copy
+	verdict partition.Verdict
+}
+
+func (o *Office) newRunner() (r *runner) {
+	if n := len(o.idle); n > 0 {
+		r, o.idle = o.idle[n-1], o.idle[:n-1]
+	} else {
+		r = &runner{office: o, peer: command.NewClient(0, "", "", 0, auth.All)}
+		r.Init(o.env, o.worker, r, r.peer)
+	}
+	r.began = r.Host.Now()
+	r.Client, r.Call.Client = r.peer, r.peer
+	return r
+}
+
+func (r *runner) start(first step) {
+	r.then(first)
+	r.Run()
+}
+
+func (r *runner) then(next step) { r.next = next }
+
+// Run takes the operation as far as it goes.
+func (r *runner) Run() {
+	if r.next == nil {
+		return
+	}
+	for r.SetTime(r.Host.Now()); r.Resume(); {
+		next := r.next
+		if r.next = nil; !next() {
+			r.next = next
+			return
+		}
+		if r.next == nil {
+			r.retire()
+			return
+		}
+	}
+}
+
+func (r *runner) retire() {
+	r.Worker.Tally().Publish()
+	r.Task.StopTimer()
+	r.DropWork()
+	r.clearOutput()
+	if r.copy = nil; len(r.office.idle) < maxIdleRunners {
+		r.office.idle = append(r.office.idle, r)
+	}
+}
+
+func (r *runner) clearOutput() {
+	clear(r.Held)
+	if r.Out.Buf, r.Held = r.Out.Buf[:0], r.Held[:0]; cap(r.Out.Buf) > keptBytes {
+		r.Out.Buf = nil
+	}
+}
+
+// waits has the step called again by until, and reports whether the operation may wait any longer.
+func (r *runner) waits(until host.Instant) bool {
+	deadline := r.began.Add(partition.Deadline)
+	r.Task.RunBy(min(until, deadline))
+	return r.Request.Now < deadline
+}
+
+// perform runs a job, and then takes a step. The verdict is Go by then if the job has ended, and its reply is in Out.
+func (r *runner) perform(j *exec.Job, c *partition.Copy, then step) {
+	r.clearOutput()
+	r.copy, r.Op.Since = c, r.Request.Now
+	r.ContinueWith(func() bool { return r.Retry(j) })
+	r.then(then)
+}
+
+// Retry is the step of a job.
+func (r *runner) Retry(j *exec.Job) (done bool) {
+	if r.verdict = (partition.Verdict{Outcome: partition.Down}); !r.Env.Shut.Load() {
+		r.verdict = r.Attempt(j, r.copy)
+	}
+	return r.verdict.Outcome != partition.Wait || !r.Park(r.verdict.Until, partition.Deadline)
+}
+
+// Settle is never called, since operations poll their own gates.
+func (*runner) Settle(*exec.HeldReply, host.Instant) bool {
+	panic("across: a runner releases no replies")
+}
+
+// gate returns that of the last job's reply, or nil if it has none.
+func (r *runner) gate() *partition.Gate {
+	if len(r.Held) == 0 {
+		return nil
+	}
+	return &r.Held[0].Gate
+}
+
+// awaitGate reports whether the wait for the last job's gate is over. The verdict then says whether it has opened.
+func (r *runner) awaitGate() (over bool) {
+	g := r.gate()
+	if g == nil || r.verdict.Outcome != partition.Go {
+		return true
+	}
+	now := r.Host.Now()
+	g.Stamp(now)
+	v := g.Poll(r.Task, now)
+	if r.Waits(&r.Held[0], v, now) {
+		return false
+	}
+	r.verdict = v
+	return true
+}
+
+// refusal is the text of a Retry for the verdict.
+func (r *runner) refusal() []byte {
+	r.Worker.Refusals.Add(1)
+	slot, _ := r.Env.Keeper().Env.Settings.SlotsOf(r.copy.ID())
+	return []byte(r.Env.RefusalFor(r.verdict).Wording(slot))
+}

@@ -1,0 +1,93 @@
+package tagged
+
+import (
+	"bytes"
+
+	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/across"
+	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/storage/record"
+)
+
+const errOnlyDatabase0 = "ERR only database 0 has transactions across partitions"
+
+// submitLoose hands the office a request that belongs to no track, since it may wait for other partitions.
+func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
+	x, p, tag, held := ln.x, record.PartitionID(h.Partition), h.Tag, exec.ArgBytes(args)
+	ln.requests, ln.Bytes = ln.requests+1, ln.Bytes+held
+	answer := func(status once.Status, b []byte) {
+		if ln.requests, ln.Bytes = ln.requests-1, ln.Bytes-held; !ln.closed {
+			ln.conn.Give(once.Answer{Tag: tag, Status: status, Bytes: b})
+			x.Task.Post()
+		}
+	}
+	if h.Verb == once.Loan {
+		ln.office.Serve(p, bytes.Join(args, nil), answer)
+		return
+	}
+	k := x.Env.Keeper()
+	slot, _ := k.Env.Settings.SlotsOf(p)
+	c, v := x.Locate(k, p)
+	if c == nil {
+		x.Worker.Refusals.Add(1)
+		answer(once.Retry, []byte(x.Env.RefusalFor(v).Wording(slot)))
+		return
+	}
+	req := &across.Request{Copy: c, Proto: h.Proto, Final: args[0][0] == '1', Wanted: func() bool { return !ln.closed }, Answer: answer}
+	if ln.reader == nil {
+		ln.reader = &track{link: ln}
+	}
+	tr := ln.reader
+	tr.copy, tr.firstSlot, tr.header, tr.sentAs, tr.Env, tr.Client = c, slot, *h, h.Verb, x.Env, ln.clientIn(0)
+	tr.header.Verb = h.Plain()
+	tr.read(req, exec.OwnArgs(args[1:]))
+	ln.office.Run(req)
+}
+
+// read makes a transaction of a request's commands.
+func (tr *track) read(req *across.Request, args [][]byte) {
+	j := &req.Job
+	*j = exec.Job{Slot: tr.firstSlot, Access: tr.Client.Access, Tagged: true, Mails: true}
+	for len(args) > 0 && j.Failure == "" {
+		words, rest, _ := once.CutCommand(args)
+		if !command.Is(words[0], "watch") {
+			break
+		}
+		j.Failure, args = tr.readWatch(req, words), rest
+	}
+	if j.Failure == "" {
+		j.Failure = tr.assemble(j, args)
+	}
+	switch {
+	case j.Failure != "":
+	case partmap.DatabaseOfSlot(tr.firstSlot) != 0:
+		j.Failure = errOnlyDatabase0
+	case len(j.Watches) > 0, len(req.Watches) > 0 && !j.Exec:
+		j.Failure = command.ErrTextSyntax
+	case len(j.Steps) == 1 && (j.Steps[0].Spec.Scope == command.Sweep || !j.Exec && j.Steps[0].Spec.Publishes()):
+		j.Failure = errNotTagged
+	}
+	tr.number(j)
+	numbered := tr.numbered
+	j.Numbered, req.Client, tr.steps = &numbered, tr.Client, nil
+}
+
+// readWatch is given WATCH, where the watch began, and keys.
+func (tr *track) readWatch(req *across.Request, words [][]byte) (failure string) {
+	if len(words) < 3 || len(req.Watches)+len(words)-2 > once.MaxWatches {
+		return command.ErrTextSyntax
+	}
+	since, ok := parseReceipt(words[1])
+	if !ok {
+		return command.ErrTextSyntax
+	}
+	words = words[1:]
+	words[0] = []byte("watch")
+	spec, _ := command.Lookup(words)
+	for _, key := range words[1:] {
+		req.Watches = append(req.Watches, across.Watch{Key: key, Since: since})
+	}
+	return tr.admit(spec, words)
+}

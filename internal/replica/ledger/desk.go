@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// Desk is an active's part in transactions, for one epoch: its Locks as a lender, and its Accounts as a home.
+type Desk struct {
+	Locks
+	Accounts
+}
+
+// Wake has the copy post a waker, which may be nil, once its lock is free.
+type Wake func(loop.Waker)
+
+// NewDesk returns that of an active whose log has that book.
+func NewDesk(b *Book, wake Wake, now host.Instant) *Desk {
+	d := &Desk{
+		Locks:    Locks{wake: wake, held: store.Held{}, byIndex: map[record.Index]*lock{}, called: map[loop.Waker]bool{}},
+		Accounts: Accounts{book: b, wake: wake, attempts: map[uint64]record.Index{}, unpaid: map[record.Index]*repayment{}},
+	}
+	open := b.At(lastIndex)
+	for _, loan := range open.Loans {
+		d.lock(loan, now).askAt = 0
+	}
+	for _, debt := range open.Debts {
+		d.owe(debt)
+	}
+	return d
+}
+
+// Note takes the tie of record i, which the active has just logged, and its book has taken.
+func (d *Desk) Note(i record.Index, tie record.Tie, now host.Instant) {
+	switch tie.Role() {
+	case record.Lends:
+		d.lock(d.book.loans.open(i).item, now)
+	case record.Commits:
+		d.owe(d.book.debts.open(i).item)
+	case record.Returns:
+		d.unlock(tie.Return().Loan, now)
+	case record.Settles:
+	}
+}
+
+// Idle reports that nothing is left to do until the next loan or commit.
+func (d *Desk) Idle() bool { return len(d.byIndex)+len(d.unpaid)+len(d.repaid) == 0 }
+
+// Close wakes all who wait, at the end of the epoch.
+func (d *Desk) Close() {
+	d.Locks.dismiss()
+	d.Accounts.dismiss()
+}

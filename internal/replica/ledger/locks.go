@@ -1,0 +1,231 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/storage/record"
+	"example.com/baton/internal/storage/store"
+)
+
+// Two kinds of job wait for a loan: commands, and borrowers, which want a loan of their own.
+//
+// Commands go first. When a loan ends they are called, and no new loan is made until they have come. A command with
+// several keys may then meet another loan, and so on for ever. So one that waits a second time insists: no new loan is
+// made while it waits.
+
+const (
+	// Silence is how long after its home was last heard from a loan's keys are refused, so that queues move.
+	Silence = time.Second
+	// callPatience is how long new loans wait for commands that were called, whose clients may have gone.
+	callPatience = 5 * time.Millisecond
+)
+
+// Locks is the keys that an active has lent, and who waits for them.
+type Locks struct {
+	wake    Wake
+	held    store.Held
+	byIndex map[record.Index]*lock
+
+	called      map[loop.Waker]bool
+	calledUntil host.Instant
+	insisted    int          // locks on which a command insists
+	barred      []loop.Waker // borrowers that wait for those commands
+}
+
+type lock struct {
+	record.Loan
+	heardAt host.Instant // when its home last showed that it knows of it
+	// askAt is when to ask the home about it, unless that has a later epoch than asked. It is Never while an answer is awaited.
+	askAt     host.Instant
+	asked     record.Epoch
+	commands  []loop.Waker
+	insisted  bool
+	borrowers []borrower
+}
+
+type borrower struct {
+	waker loop.Waker
+	age   uint64
+}
+
+// askAfter is the age at which a loan may be an orphan, and then the time between questions about it.
+const askAfter = 50 * time.Millisecond
+
+func (ls *Locks) lock(loan record.Loan, now host.Instant) *lock {
+	l := &lock{Loan: loan, heardAt: now, askAt: now.Add(askAfter), asked: loan.Attempt.Epoch}
+	ls.byIndex[loan.Index] = l
+	for _, key := range loan.Keys {
+		ls.held[string(key)] = loan.Index
+	}
+	return l
+}
+
+func (ls *Locks) unlock(i record.Index, now host.Instant) {
+	l := ls.byIndex[i]
+	delete(ls.byIndex, i)
+	for _, key := range l.Keys {
+		delete(ls.held, string(key))
+	}
+	for _, w := range l.commands {
+		ls.called[w], ls.calledUntil = true, now.Add(callPatience)
+	}
+	if l.insisted {
+		ls.insisted--
+	}
+	ls.wakeWaiters(l)
+}
+
+func (ls *Locks) wakeWaiters(l *lock) {
+	for _, w := range l.commands {
+		ls.wake(w)
+	}
+	slices.SortStableFunc(l.borrowers, func(a, b borrower) int { return cmp.Compare(a.age, b.age) })
+	for _, b := range l.borrowers {
+		ls.wake(b.waker)
+	}
+}
+
+func (ls *Locks) dismiss() {
+	for _, i := range slices.Sorted(maps.Keys(ls.byIndex)) {
+		ls.wakeWaiters(ls.byIndex[i])
+	}
+	ls.unbar()
+}
+
+func (ls *Locks) unbar() {
+	for _, w := range ls.barred {
+		ls.wake(w)
+	}
+	ls.barred = nil
+}
+
+// Held returns the keys on loan, or nil if there are none. Only a job that has the partition's keys changes it.
+func (ls *Locks) Held() store.Held {
+	if len(ls.held) == 0 {
+		return nil
+	}
+	return ls.held
+}
+
+// Has reports whether a loan is open.
+func (ls *Locks) Has(a record.Attempt, i record.Index) bool {
+	l := ls.byIndex[i]
+	return l != nil && l.Attempt == a
+}
+
+// Wait is one command's. Its zero value waits for nothing.
+type Wait struct {
+	loan  record.Index
+	times int
+}
+
+// Meet notes that the command has used a key of a loan.
+func (w *Wait) Meet(loan record.Index) { w.loan, w.times = loan, w.times+1 }
+
+// Silent reports that a loan is open, and its home has not been heard from for too long.
+func (ls *Locks) Silent(loan record.Index, now host.Instant) bool {
+	l := ls.byIndex[loan]
+	return l != nil && now >= l.heardAt.Add(Silence)
+}
+
+// Admit reports whether a command may begin. If not, it is woken when it may, or else should ask again at until.
+func (ls *Locks) Admit(w *Wait, waker loop.Waker, now host.Instant) (until host.Instant, admitted bool) {
+	if w == nil || w.loan == 0 {
+		return 0, true
+	}
+	l := ls.byIndex[w.loan]
+	if l == nil || ls.Silent(w.loan, now) {
+		if delete(ls.called, waker); len(ls.called) == 0 {
+			ls.unbar()
+		}
+		w.loan = 0
+		return 0, true
+	}
+	if !slices.Contains(l.commands, waker) {
+		l.commands = append(l.commands, waker)
+	}
+	if w.times > 1 && !l.insisted {
+		l.insisted = true
+		ls.insisted++
+	}
+	return l.heardAt.Add(Silence), false
+}
+
+// Obstacle is what stands between a transaction and some keys. Its zero value is nothing.
+type Obstacle struct {
+	Loan record.Index // or 0 for commands that go first
+	// Age is that of the loan's transaction. A transaction that holds loans may wait only for a higher one.
+	Age    uint64
+	Silent bool
+	Until  host.Instant // when to look again
+}
+
+// Exists reports whether anything is in the way.
+func (o Obstacle) Exists() bool { return o.Until != 0 }
+
+// Obstacle returns the oldest loan of any of the keys.
+func (ls *Locks) Obstacle(keys [][]byte, now host.Instant) (o Obstacle) {
+	for _, key := range keys {
+		if l := ls.byIndex[ls.held[string(key)]]; l != nil && (!o.Exists() || l.Age < o.Age) {
+			o = Obstacle{Loan: l.Index, Age: l.Age, Silent: ls.Silent(l.Index, now), Until: l.heardAt.Add(Silence)}
+		}
+	}
+	return o
+}
+
+// Bar returns what keeps a new loan from being made, whatever its keys.
+func (ls *Locks) Bar(now host.Instant) Obstacle {
+	if len(ls.called) > 0 && now < ls.calledUntil { // which needs nothing of anybody, so all may wait for it
+		return Obstacle{Age: ^uint64(0), Until: ls.calledUntil}
+	}
+	clear(ls.called)
+	if ls.insisted == 0 {
+		return Obstacle{}
+	}
+	for _, l := range ls.byIndex {
+		if l.insisted && !ls.Silent(l.Index, now) {
+			return Obstacle{Until: now.Add(callPatience)}
+		}
+	}
+	return Obstacle{}
+}
+
+// Queue has a borrower woken when an obstacle may have gone.
+func (ls *Locks) Queue(o Obstacle, waker loop.Waker, age uint64) {
+	switch l := ls.byIndex[o.Loan]; {
+	case l == nil && !slices.Contains(ls.barred, waker):
+		ls.barred = append(ls.barred, waker)
+	case l != nil && !slices.Contains(l.borrowers, borrower{waker, age}):
+		l.borrowers = append(l.borrowers, borrower{waker, age})
+	}
+}
+
+// Overdue returns the loans about which their homes should be asked now. Call Heard or Unheard for each.
+func (ls *Locks) Overdue(epochOf func(record.PartitionID) record.Epoch, saved record.Index, now host.Instant) (loans []record.Loan) {
+	for _, l := range ls.byIndex {
+		if epoch := epochOf(l.Attempt.Home); l.Index <= saved && l.askAt != host.Never && (now >= l.askAt || epoch > l.asked) {
+			l.askAt, l.asked, loans = host.Never, max(epoch, l.asked), append(loans, l.Loan)
+		}
+	}
+	slices.SortFunc(loans, func(a, b record.Loan) int { return cmp.Compare(a.Index, b.Index) })
+	return loans
+}
+
+// Heard notes that a loan's home has answered.
+func (ls *Locks) Heard(loan record.Index, now host.Instant) {
+	if l := ls.byIndex[loan]; l != nil {
+		l.heardAt, l.askAt = now, now.Add(askAfter)
+	}
+}
+
+// Unheard notes that it has not.
+func (ls *Locks) Unheard(loan record.Index) {
+	if l := ls.byIndex[loan]; l != nil {
+		l.askAt = 0
+	}
+}

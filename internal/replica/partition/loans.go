@@ -1,0 +1,185 @@
+package partition
+
+// This file joins a copy to its ledger, for transactions across partitions. Package across has the protocol.
+
+import (
+	"errors"
+	"strconv"
+
+	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/format"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/ledger"
+	"example.com/baton/internal/storage/record"
+)
+
+// These undo a job that has used a key which is on loan.
+var (
+	// ErrOnLoan says to begin it again, with the same LoanWait. It then waits for the loan's end.
+	ErrOnLoan = errors.New("a key is on loan")
+	// ErrHomeSilent is the reply to give.
+	ErrHomeSilent = errors.New("UNAVAILABLE A key is held by a transaction whose other partition is not answering; nothing was applied")
+)
+
+// openDesk returns the active's desk, which it makes if need be.
+func (c *Copy) openDesk(now host.Instant) *ledger.Desk {
+	if c.lead.desk == nil {
+		c.lead.desk = ledger.NewDesk(&c.book, c.wake, now)
+	}
+	return c.lead.desk
+}
+
+// offerDesk has the node's clerk look at the desk from now on, until it is idle.
+func (c *Copy) offerDesk() {
+	c.env.Desks.add(c, c, &c.deskOffered)
+}
+
+// outwaitLoan is the verdict on a job that may have met a loan.
+func (l *lead) outwaitLoan(r *Request) Verdict {
+	if until, admitted := l.desk.Admit(r.LoanWait, r.Waker, r.Now); !admitted {
+		return Verdict{Outcome: Wait, Until: until}
+	}
+	return Verdict{}
+}
+
+// loanError says why a job that has run may neither commit nor answer. A sweep that only reads is not of one moment anyway.
+func (t *Txn) loanError() error {
+	switch loan := t.Tx.Met(); {
+	case loan == 0, t.slot == AnySlot && t.class != admit.Delete:
+		return nil
+	case t.loanWait == nil || t.lead.desk.Silent(loan, t.began):
+		return ErrHomeSilent
+	default:
+		t.loanWait.Meet(loan)
+		return ErrOnLoan
+	}
+}
+
+// Tie has Commit log a tie in t's record.
+func (t *Txn) Tie(tie record.Tie) { t.tie = tie }
+
+// TieBytes is how much that adds to it.
+func (t *Txn) TieBytes() int {
+	if t.tie == nil {
+		return 0
+	}
+	return len(t.tie) + 4
+}
+
+// Span says that t uses keys in all of some slots of its partition.
+func (t *Txn) Span(slots []int) { t.wide, t.slots = true, slots }
+
+// noteTie follows the logging of t's record.
+func (t *Txn) noteTie() {
+	t.lead.desk.Note(t.copy.log.Last.Index, t.tie, t.began)
+	t.copy.offerDesk()
+}
+
+// Desk returns the active's, or nil if its epoch is below the format level for one. The partition must be locked by t.
+func (t *Txn) Desk() *ledger.Desk {
+	if t.lead.desk == nil && t.copy.formatLevel() < format.Level4 {
+		return nil
+	}
+	return t.copy.openDesk(t.began)
+}
+
+// Epoch is the one in which t runs.
+func (t *Txn) Epoch() record.Epoch { return t.lead.entry.Epoch }
+
+// Logged returns where the command's record is, if it Wrote one.
+func (g *Gate) Logged() Receipt { return Receipt{g.branch.Epoch(), g.index} }
+
+// Format returns the receipt as clients hold it. They do not look inside.
+func (r Receipt) Format() []byte {
+	b := strconv.AppendUint(make([]byte, 0, 32), uint64(r.Epoch), 10)
+	return strconv.AppendUint(append(b, '-'), uint64(r.Index), 10)
+}
+
+// Loans is a copy, as transactions across partitions see it outside a Txn.
+type Loans struct{ c *Copy }
+
+// Loans returns that view.
+func (c *Copy) Loans() Loans { return Loans{c} }
+
+// Visit calls f with the active's desk and what it may need of the copy, under the lock, if the verdict is Go.
+func (ls Loans) Visit(r *Request, f func(Active)) Verdict {
+	c := ls.c
+	c.lock()
+	defer c.unlock()
+	if v := c.admission(r); v.Outcome != Go {
+		return v
+	}
+	if c.lead.desk == nil && c.formatLevel() < format.Level4 {
+		return Verdict{Outcome: Down}
+	}
+	f(Active{c.openDesk(r.Now), c})
+	return Verdict{}
+}
+
+// Revisit calls f with the desk of an epoch, under the lock, and reports whether the copy is still its active.
+func (ls Loans) Revisit(epoch record.Epoch, f func(*ledger.Desk)) (leads bool) {
+	c := ls.c
+	c.lock()
+	defer c.unlock()
+	l := c.leads(epoch)
+	if l != nil {
+		f(l.desk)
+	}
+	return l != nil
+}
+
+// Active is a copy that leads, and is locked.
+type Active struct {
+	*ledger.Desk
+	c *Copy
+}
+
+// Epoch is the active's.
+func (v Active) Epoch() record.Epoch { return v.c.seal }
+
+// TimeMs is the partition's time.
+func (v Active) TimeMs(r *Request) int64 { return v.c.timeMs(r.NowMs, r.Now) }
+
+// Saved is the saved point.
+func (v Active) Saved() record.Index { return v.c.log.Saved }
+
+// MayRun guesses whether TakeTurn would let a write run.
+func (v Active) MayRun(n *Numbered) bool {
+	q := v.c.requests.find(n.ID)
+	return n.Harmless || q != nil && n.Number == q.next()
+}
+
+// Gate opens once the whole log so far is saved, and the active is known to have had no successor.
+func (v Active) Gate() Gate { return v.c.readGate(v.c.log.Last.Index) }
+
+// Chores is what a review of a desk leaves for the node's clerk to do.
+type Chores struct {
+	Epoch record.Epoch
+	Debts []record.Debt // to repay
+	Loans []record.Loan // to ask their homes about
+}
+
+// Review is for a copy on Env.Desks, and settles the debts that are due. Call it now and then until it reports false.
+func (ls Loans) Review(m *partmap.Map, r *Request) (_ Chores, again bool) {
+	c := ls.c
+	c.lock()
+	defer c.unlock()
+	if !c.serving() || c.lead.desk == nil || c.lead.desk.Idle() {
+		c.deskOffered = false
+		return Chores{}, false
+	}
+	d := c.lead.desk
+	if d.SettlementDue(r.Now) && c.maySettle(r) {
+		settlement := record.Finish(d.Settle().Append(record.Start(nil)), record.KindChanges, c.log.Last.Seq, c.timeMs(r.NowMs, r.Now))
+		settlement.MarkTie()
+		c.write(settlement)
+	}
+	epochOf := func(p record.PartitionID) record.Epoch { return m.Entries[p].Epoch }
+	return Chores{c.seal, d.ClaimAll(c.log.Saved), d.Overdue(epochOf, c.log.Saved, r.Now)}, true
+}
+
+// maySettle holds a settlement back as any write, or a mark could have it without its returns.
+func (c *Copy) maySettle(r *Request) bool {
+	return (c.lead.pause.id == 0 || c.waitOutPause(r).Outcome == Go) && c.roomToLog(admit.Delete, r).Outcome == Go
+}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"slices"
+
+	"example.com/baton/internal/storage/record"
+)
+
+// This file has what a transaction across partitions needs of a Tx, as a lender's and as its home's.
+
+// heldRecheckMs is how long the sweep leaves a due key alone that is on loan.
+const heldRecheckMs = 20
+
+// Held has the keys that are on loan, and the index of each one's loan.
+type Held map[string]record.Index
+
+// Met returns a loan whose key the Tx has used, or 0. It has then seen a value that may be out of date, and must be aborted.
+func (tx *Tx) Met() record.Index { return tx.met }
+
+// meets reports whether a key is on loan. Such a key does not expire, since its home counts on finding it as it was.
+func (tx *Tx) meets(key []byte) bool {
+	loan := tx.Held[string(key)]
+	if loan == 0 || tx.replaying {
+		return false
+	}
+	if tx.met == 0 {
+		tx.met = loan
+	}
+	return true
+}
+
+// meetAll is for a change to every key.
+func (tx *Tx) meetAll() {
+	for _, loan := range tx.Held {
+		tx.met = max(tx.met, loan)
+	}
+}
+
+// putsOff reports whether a key that a table's sweep has taken as due is on loan. The sweep then comes back for it.
+func (tx *Tx) putsOff(s *Store, key []byte) bool {
+	if tx.Held[string(key)] == 0 {
+		return false
+	}
+	p := s.find(key)
+	p.segment.note(p.index, tx.now+heldRecheckMs)
+	return true
+}
+
+// AppendValue appends the changes that would make a key, if it exists.
+func (tx *Tx) AppendValue(b, key []byte) []byte {
+	v := tx.Get(key)
+	if !v.Exists() {
+		return b
+	}
+	b = appendWhole(b, record.Put, key, v)
+	if deadlines := tx.FieldDeadlines(key).set; deadlines.Exists() {
+		b = (&record.Change{Op: record.TouchFields, Type: record.Hash, Key: key, Value: deadlines.AppendTo(nil)}).Append(b)
+	}
+	return b
+}
+
+// TakeBack undoes the Tx so far, and returns its changes for a later Enact.
+func (tx *Tx) TakeBack() []byte {
+	changes := slices.Clone(tx.buf[tx.start:])
+	tx.Abort()
+	tx.buf, tx.count, tx.Expired, tx.ended = tx.buf[:tx.start], 0, 0, false
+	return changes
+}
+
+// Enact makes and logs changes that were worked out earlier, on the same values.
+func (tx *Tx) Enact(changes []byte) error {
+	if err := tx.store.replay(changes, false); err != nil {
+		return err
+	}
+	for c := range record.Changes(changes) {
+		if tx.count++; c.Op == record.Expire {
+			tx.Expired++
+		}
+	}
+	tx.buf = append(tx.buf, changes...)
+	return nil
+}
+
+// Host puts another partition's values in the store, and logs nothing. Evict must follow before the Tx commits.
+func (tx *Tx) Host(values []byte) error { return tx.store.replay(values, false) }
+
+// Evict removes keys that belong to other partitions, and moves their changes out of the Tx. Each guest has the
+// place, in shares, to which its changes are appended.
+func (tx *Tx) Evict(guests Guests, shares [][]byte) {
+	tx.finishEdit()
+	kept := tx.buf[:tx.start]
+	for c, raw := range record.Changes(tx.buf[tx.start:]) {
+		if place, isGuest := guests.Places[string(c.Key)]; isGuest {
+			shares[place] = append(shares[place], raw...)
+			tx.count--
+		} else {
+			kept = append(kept, raw...)
+		}
+	}
+	tx.buf, tx.replaying, tx.unlogged = kept, true, true
+	for _, key := range guests.Keys {
+		tx.Delete(key)
+	}
+	tx.replaying, tx.unlogged = false, false
+}
+
+// Guests is the keys that a Tx hosts, whether or not they exist.
+type Guests struct {
+	Keys   [][]byte
+	Places map[string]int
+}
+
+// Add adds a key that is not among them.
+func (g *Guests) Add(key []byte, place int) {
+	if g.Places == nil {
+		g.Places = map[string]int{}
+	}
+	g.Keys, g.Places[string(key)] = append(g.Keys, key), place
+}
