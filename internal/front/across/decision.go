@@ -52,10 +52,7 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		return v, true
 	case len(d.lenders) > 0 && (a == nil || a.Epoch != t.Epoch()):
 		d.mustRun = true
-	case o.Silent:
-		d.veto = &grant{ruling: refused, text: []byte(partition.ErrHomeSilent.Error())}
-		return v, true
-	case o.Exists() && a != nil && o.Age <= d.age:
+	case o.Outranks(d.age) && a != nil:
 		d.yielded = true
 	case o.Exists():
 		return d.await(t, desk, o), false
@@ -71,9 +68,9 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 // await waits for a loan as any command does.
 func (d *decision) await(t *partition.Txn, desk *ledger.Desk, o ledger.Obstacle) partition.Verdict {
 	d.Op.LoanWait.Meet(o.Loan)
-	until, _ := desk.Admit(&d.Op.LoanWait, d.Task, d.Request.Now)
+	desk.Admit(&d.Op.LoanWait, d.Task)
 	t.Abort(false)
-	return partition.Verdict{Outcome: partition.Wait, Until: until}
+	return partition.Verdict{Outcome: partition.Wait, Until: o.Until}
 }
 
 // outweighs reports whether more would have to travel if the bulky lender were the home.

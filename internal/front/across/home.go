@@ -82,7 +82,7 @@ func (t *transaction) open() (done bool) {
 			obstacle = v.Obstacle(t.home.locked(), t.Request.Now)
 		}
 		switch {
-		case obstacle.Exists() && !obstacle.Silent && obstacle.Age <= t.age:
+		case obstacle.Outranks(t.age):
 			v.Queue(obstacle, t.Task, t.age)
 			return
 		case t.mustRun || v.MayRun(t.req.Job.Numbered):

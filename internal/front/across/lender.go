@@ -116,13 +116,11 @@ func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		o = desk.Bar(now)
 	}
 	switch {
-	case o.Silent:
-		l.grant = grant{ruling: refused, text: []byte(partition.ErrHomeSilent.Error())}
-	case o.Exists() && (l.alone || l.age < o.Age):
+	case o.Outranks(l.age) && !l.alone:
+		l.grant.ruling = outranked
+	case o.Exists():
 		desk.Queue(o, l.Task, l.age)
 		v = partition.Verdict{Outcome: partition.Wait, Until: o.Until}
-	case o.Exists():
-		l.grant.ruling = outranked
 	case !unchanged(t, l.watches):
 		l.grant.ruling = changed
 	default:
@@ -279,7 +277,7 @@ func (q *inquiry) start() (done bool) {
 		default:
 			fate = void
 		}
-		// Needed waits too, so that an active which can save nothing falls silent, and its lenders' queues move.
+		// Needed waits too, so that an active which can save nothing falls silent.
 		g := v.Gate()
 		q.Hold(&g, 0, false)
 	})

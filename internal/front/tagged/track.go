@@ -26,6 +26,8 @@ const (
 	holdUpTime, resendTimePerByte = 200 * time.Millisecond, 10 * time.Nanosecond
 	// With none behind it, that is once it has itself waited for staleTime. Its gateway can then refuse it, with no doubt.
 	staleTime = 400 * time.Millisecond
+	// loanHoldUpTime takes the place of holdUpTime for a job that waits for a loan, whose home may be out.
+	loanHoldUpTime = 40 * time.Millisecond
 
 	errInDoubt   = "TRYAGAIN The write may or may not have been saved"
 	errElsewhere = "ERR the keys are not in the partition that the request names"
@@ -83,8 +85,8 @@ func (tr *track) submit(h *once.Header, args [][]byte) {
 	tr.link.requests++
 	if tr.running || len(tr.queue) > 0 || tr.scripts >= inlineScripts || !tr.hasRoom() {
 		tr.queue, tr.requestBytes = append(tr.queue, taggedRequest{*h, exec.OwnArgs(args), came.Now}), tr.requestBytes+exec.ArgBytes(args)
-		if tr.AwaitsThread && len(tr.queue) == 1 {
-			tr.Task.RunBy(came.Now.Add(holdUpTime))
+		if len(tr.queue) == 1 && (tr.AwaitsThread || tr.Op.LoanWait.Waiting()) {
+			tr.Task.RunBy(came.Now.Add(loanHoldUpTime))
 		}
 	} else {
 		tr.Request.Now, tr.Request.NowMs = came.Now, came.NowMs
@@ -232,15 +234,21 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 	return true
 }
 
-// holdsOthersUp reports whether a job that waits for a thread should be handed back, so that its client can send others
+// holdsOthersUp reports whether a job that waits for a thread or a loan should be handed back, so that its client can send others
 // first. The track keeps its place in line for the thread.
 func (tr *track) holdsOthersUp() bool {
-	if !tr.AwaitsThread || !tr.Op.Slow || !tr.ofGateway() {
+	var due host.Instant
+	switch forThread := tr.AwaitsThread && tr.Op.Slow; {
+	case !tr.ofGateway():
 		return false
-	}
-	due := tr.arrived.Add(staleTime)
-	if len(tr.queue) > 0 {
+	case forThread && len(tr.queue) == 0:
+		due = tr.arrived.Add(staleTime)
+	case forThread:
 		due = tr.queue[0].arrived.Add(holdUpTime)
+	case tr.Op.LoanWait.Waiting() && len(tr.queue) > 0:
+		due = tr.queue[0].arrived.Add(loanHoldUpTime)
+	default:
+		return false
 	}
 	due = due.Add(time.Duration(tr.opBytes+tr.requestBytes) * resendTimePerByte)
 	tr.Task.RunBy(due)

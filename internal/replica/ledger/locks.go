@@ -19,8 +19,9 @@ import (
 // made while it waits.
 
 const (
-	// Silence is how long after its home was last heard from a loan's keys are refused, so that queues move.
-	Silence = time.Second
+	// silence is how long a loan's home may go unheard before it is taken to be out. Whoever waits for the loan must
+	// then keep nothing else from others, or the outage would spread.
+	silence = 250 * time.Millisecond
 	// callPatience is how long new loans wait for commands that were called, whose clients may have gone.
 	callPatience = 5 * time.Millisecond
 )
@@ -127,24 +128,23 @@ type Wait struct {
 // Meet notes that the command has used a key of a loan.
 func (w *Wait) Meet(loan record.Index) { w.loan, w.times = loan, w.times+1 }
 
-// Silent reports that a loan is open, and its home has not been heard from for too long.
-func (ls *Locks) Silent(loan record.Index, now host.Instant) bool {
-	l := ls.byIndex[loan]
-	return l != nil && now >= l.heardAt.Add(Silence)
-}
+// Waiting reports whether the command has met a loan, and has not been admitted since.
+func (w *Wait) Waiting() bool { return w.loan != 0 }
 
-// Admit reports whether a command may begin. If not, it is woken when it may, or else should ask again at until.
-func (ls *Locks) Admit(w *Wait, waker loop.Waker, now host.Instant) (until host.Instant, admitted bool) {
-	if w == nil || w.loan == 0 {
-		return 0, true
+func (l *lock) silent(now host.Instant) bool { return now >= l.heardAt.Add(silence) }
+
+// Admit reports whether a command may begin. If not, it is woken when it may.
+func (ls *Locks) Admit(w *Wait, waker loop.Waker) bool {
+	if w == nil || !w.Waiting() {
+		return true
 	}
 	l := ls.byIndex[w.loan]
-	if l == nil || ls.Silent(w.loan, now) {
+	if l == nil {
 		if delete(ls.called, waker); len(ls.called) == 0 {
 			ls.unbar()
 		}
 		w.loan = 0
-		return 0, true
+		return true
 	}
 	if !slices.Contains(l.commands, waker) {
 		l.commands = append(l.commands, waker)
@@ -153,17 +153,18 @@ func (ls *Locks) Admit(w *Wait, waker loop.Waker, now host.Instant) (until host.
 		l.insisted = true
 		ls.insisted++
 	}
-	return l.heardAt.Add(Silence), false
+	return false
 }
 
 // Obstacle is what stands between a transaction and some keys. Its zero value is nothing.
 type Obstacle struct {
-	Loan record.Index // or 0 for commands that go first
-	// Age is that of the loan's transaction. A transaction that holds loans may wait only for a higher one.
-	Age    uint64
-	Silent bool
-	Until  host.Instant // when to look again
+	Loan  record.Index // or 0 for commands that go first
+	Until host.Instant // when to look again
+	age   uint64       // of the loan's transaction, or 0 if its home is silent
 }
+
+// Outranks reports whether a transaction of that age must give back its loans before it waits for the obstacle.
+func (o Obstacle) Outranks(age uint64) bool { return o.Exists() && o.age <= age }
 
 // Exists reports whether anything is in the way.
 func (o Obstacle) Exists() bool { return o.Until != 0 }
@@ -171,8 +172,12 @@ func (o Obstacle) Exists() bool { return o.Until != 0 }
 // Obstacle returns the oldest loan of any of the keys.
 func (ls *Locks) Obstacle(keys [][]byte, now host.Instant) (o Obstacle) {
 	for _, key := range keys {
-		if l := ls.byIndex[ls.held[string(key)]]; l != nil && (!o.Exists() || l.Age < o.Age) {
-			o = Obstacle{Loan: l.Index, Age: l.Age, Silent: ls.Silent(l.Index, now), Until: l.heardAt.Add(Silence)}
+		switch l := ls.byIndex[ls.held[string(key)]]; {
+		case l == nil:
+		case l.silent(now):
+			return Obstacle{Loan: l.Index, Until: now.Add(silence)}
+		case !o.Exists() || l.Age < o.age:
+			o = Obstacle{Loan: l.Index, age: l.Age, Until: l.heardAt.Add(silence)}
 		}
 	}
 	return o
@@ -181,14 +186,14 @@ func (ls *Locks) Obstacle(keys [][]byte, now host.Instant) (o Obstacle) {
 // Bar returns what keeps a new loan from being made, whatever its keys.
 func (ls *Locks) Bar(now host.Instant) Obstacle {
 	if len(ls.called) > 0 && now < ls.calledUntil { // which needs nothing of anybody, so all may wait for it
-		return Obstacle{Age: ^uint64(0), Until: ls.calledUntil}
+		return Obstacle{age: ^uint64(0), Until: ls.calledUntil}
 	}
 	clear(ls.called)
 	if ls.insisted == 0 {
 		return Obstacle{}
 	}
 	for _, l := range ls.byIndex {
-		if l.insisted && !ls.Silent(l.Index, now) {
+		if l.insisted && !l.silent(now) {
 			return Obstacle{Until: now.Add(callPatience)}
 		}
 	}

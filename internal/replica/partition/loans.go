@@ -14,13 +14,9 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// These undo a job that has used a key which is on loan.
-var (
-	// ErrOnLoan says to begin it again, with the same LoanWait. It then waits for the loan's end.
-	ErrOnLoan = errors.New("a key is on loan")
-	// ErrHomeSilent is the reply to give.
-	ErrHomeSilent = errors.New("UNAVAILABLE A key is held by a transaction whose other partition is not answering; nothing was applied")
-)
+// ErrOnLoan undoes a job that has used a key which is on loan. Begin it again, with the same LoanWait. It then waits for
+// the loan's end.
+var ErrOnLoan = errors.New("a key is on loan")
 
 // openDesk returns the active's desk, which it makes if need be.
 func (c *Copy) openDesk(now host.Instant) *ledger.Desk {
@@ -37,23 +33,22 @@ func (c *Copy) offerDesk() {
 
 // outwaitLoan is the verdict on a job that may have met a loan.
 func (l *lead) outwaitLoan(r *Request) Verdict {
-	if until, admitted := l.desk.Admit(r.LoanWait, r.Waker, r.Now); !admitted {
-		return Verdict{Outcome: Wait, Until: until}
+	if !l.desk.Admit(r.LoanWait, r.Waker) {
+		return Verdict{Outcome: Wait, Until: host.Never}
 	}
 	return Verdict{}
 }
 
 // loanError says why a job that has run may neither commit nor answer. A sweep that only reads is not of one moment anyway.
 func (t *Txn) loanError() error {
-	switch loan := t.Tx.Met(); {
-	case loan == 0, t.slot == AnySlot && t.class != admit.Delete:
+	loan := t.Tx.Met()
+	if loan == 0 || t.slot == AnySlot && t.class != admit.Delete {
 		return nil
-	case t.loanWait == nil || t.lead.desk.Silent(loan, t.began):
-		return ErrHomeSilent
-	default:
-		t.loanWait.Meet(loan)
-		return ErrOnLoan
 	}
+	if t.loanWait != nil {
+		t.loanWait.Meet(loan)
+	}
+	return ErrOnLoan
 }
 
 // Tie has Commit log a tie in t's record.
