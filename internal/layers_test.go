@@ -21,11 +21,11 @@ var layers = []string{
 	"front/rdb",
 	"control/placement front/command cluster/peer storage/history storage/journal storage/scrub",
 	"control/consensus control/finder front/multi front/pubsub",
-	"replica/log",
+	"replica/ledger replica/log",
 	"control/controller replica/partition",
 	"front/gateway replica/keeper",
 	"front/exec front/hub",
-	"front/feed front/sweep",
+	"front/across front/feed front/sweep",
 	"front/tagged",
 	"front/session replica/replication",
 	"control/agent",
@@ -36,7 +36,7 @@ var layers = []string{
 var stateMachines = []string{
 	"control/agent", "control/consensus", "control/controller", "control/detect", "control/finder", "cluster/partmap", "control/placement",
 	"front/gateway", "front/hub", "front/multi", "front/pubsub", "platform/diskguard", "platform/loop", "cluster/peer", "platform/scheduler",
-	"replica/log", "replica/partition", "replica/replication",
+	"front/across", "replica/ledger", "replica/log", "replica/partition", "replica/replication",
 	"storage/blockfile", "storage/clockfile", "storage/frame", "storage/history", "storage/journal", "replica/keeper", "storage/record", "storage/scrub", "storage/spare",
 }
 

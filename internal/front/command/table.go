@@ -295,6 +295,8 @@ func table() []group {
 			local("TIME", 1, timeNow, "Returns the clock that deadlines use.").inScripts(),
 		}},
 		{"once", "Tagged requests", []*Spec{
+			session("ONCE.ACROSS tag partition protocol id number floor final [count argument ...]", -8, "Is ONCE.MAIL for keys in any slots.").outsideMulti(),
+			session("ONCE.LOAN tag partition part [part ...]", -4, "Carries a message about such a transaction. Only nodes may send it.").outsideMulti(),
 			session("ONCE.MAIL tag partition protocol id number floor [count argument ...]", -7, "Is ONCE.WRITE, but the partition publishes its messages.").outsideMulti(),
 			session("ONCE.OPEN tag partition", 3, "Returns a new id, for numbering writes.").outsideMulti(),
 			session("ONCE.PEEK tag partition protocol id number floor count argument [argument ...]", -9, "Runs a read that has a number, and logs its reply unless that is long.").outsideMulti(),
@@ -305,6 +307,7 @@ func table() []group {
 			session("ONCE.UNWATCH tag partition name [name ...]", -4, "Ends named watches and waits.").outsideMulti(),
 			session("ONCE.WAIT tag partition waited type key [key ...] [want ...]", -6, "Asks to be told when a key has an element to pop.").outsideMulti(),
 			session("ONCE.WATCH tag partition name key [key ...]", -5, "Watches keys under a name.").outsideMulti(),
+			session("ONCE.WATCHFROM tag partition name key [key ...]", -5, "Is ONCE.WATCH, and says where the watch begins.").outsideMulti(),
 			session("ONCE.WRITE tag partition protocol id number floor [count argument ...]", -7, "Runs commands at most once, and answers under a tag.").outsideMulti(),
 		}},
 		{"changes", "Change streams", []*Spec{

@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
 )
@@ -38,6 +39,8 @@ type lead struct {
 	required  []*Follower
 	successor partmap.Member // set while handing over
 
+	// desk is nil until the epoch has a loan, a debt or an attempt (loans.go).
+	desk    *ledger.Desk
 	pause   pause
 	full    admit.Shortage
 	limit   int64          // on the memory of its database, or 0

@@ -164,7 +164,7 @@ func (t *Txn) Await(w *Waiter) (p Prospect) {
 			p, w.NotBefore = ItsTurn, 0
 		case q.hasTurn(w):
 			p = ItsTurn
-		case q.elements > 0:
+		case q.elements > 0, t.Tx.Held[string(key)] != 0: // of a key on loan, only the command can tell
 			p = max(p, Behind)
 		}
 	}
