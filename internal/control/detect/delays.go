@@ -102,7 +102,7 @@ func (d *Detector) setTimeout(now host.Instant) {
 	for _, p := range d.peers {
 		p.recurring = min(p.stalls.second.weight(now, d.timing), p.stalls.longest.weight(now, d.timing))
 		if p.watched && p.Slow(now) == admin.KeepsUp {
-			suits := max(timeoutFor(p.recurring, d.timing), p.needed(now))
+			suits := timeoutFor(p.recurring, d.timing)
 			worst, second, peers = max(worst, suits), max(second, min(worst, suits)), peers+1
 		}
 	}
@@ -110,7 +110,7 @@ func (d *Detector) setTimeout(now host.Instant) {
 		second = worst
 	}
 	d.least = d.leastTimeout(now)
-	d.timeout = max(second, d.least)
+	d.timeout = max(second, d.least, d.needed(now))
 }
 
 // Timeout is how long a peer that is not distant may keep something waiting, as of the last Judge.

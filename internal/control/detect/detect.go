@@ -30,6 +30,7 @@ type Detector struct {
 	deafAt         host.Instant // when it last found that it heard none of its peers
 	own            condition
 	steady         steadiness
+	mistakes       mistakes
 	pauses         stalls // its own
 }
 
@@ -59,7 +60,6 @@ type Peer struct {
 	delays
 	condition
 	strikes
-	mistakes mistakes
 }
 
 // Heartbeat is what a peer's heartbeat shows.

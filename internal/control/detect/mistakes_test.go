@@ -26,8 +26,8 @@ func TestHiccupsThatKeepComingAreNoLongerSuspected(t *testing.T) {
 			t.Fatalf("%d are suspected in round %d", n, round)
 		}
 	}
-	if s.run(time.Minute); s.Timeout() != s.timing.Timeout {
-		t.Errorf("a minute after the last, the timeout is %v", s.Timeout())
+	if s.run(150 * time.Second); s.Timeout() != s.timing.Timeout {
+		t.Errorf("long after the last, the timeout is %v", s.Timeout())
 	}
 }
 
@@ -61,10 +61,9 @@ func TestOtherNodesMistakesRaiseTheTimeout(t *testing.T) {
 		peers, times int
 		down, want   time.Duration
 	}{
-		"two peers, twice": {2, 2, 20 * ms, 140 * ms},
-		"two peers, once":  {2, 1, 20 * ms, 50 * ms},
-		"one peer":         {1, 4, 20 * ms, 50 * ms},
-		"real outages":     {2, 4, time.Second, 50 * ms},
+		"two peers":    {2, 1, 20 * ms, 140 * ms},
+		"one peer":     {1, 4, 20 * ms, 50 * ms},
+		"real outages": {2, 4, time.Second, 50 * ms},
 	} {
 		s := newStage(3, true)
 		for range c.times {
@@ -76,5 +75,24 @@ func TestOtherNodesMistakesRaiseTheTimeout(t *testing.T) {
 		if s.Timeout() != c.want {
 			t.Errorf("%s: the timeout is %v, want %v", name, s.Timeout(), c.want)
 		}
+	}
+}
+
+func TestMachinesThatEachStopOnceAMinuteAreSuspectedOnlyTwice(t *testing.T) {
+	s, suspected := newStage(3, true), 0
+	for range 10 {
+		suspected += s.hiccup(s.actors)
+		s.run(36 * time.Second)
+	}
+	if suspected != 2 {
+		t.Errorf("%d were suspected", suspected)
+	}
+}
+
+func TestOneHiccupOfTwoPeersDoesNotRaiseTheTimeout(t *testing.T) {
+	s := newStage(4, true)
+	s.stop(130*ms, s.actors[:2]...)
+	if s.run(8 * time.Second); s.actors[0].suspectedAt == 0 || s.actors[1].suspectedAt == 0 || s.Timeout() != s.timing.Timeout {
+		t.Errorf("they were suspected at %v and %v, and the timeout is %v", s.actors[0].suspectedAt, s.actors[1].suspectedAt, s.Timeout())
 	}
 }

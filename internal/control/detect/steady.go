@@ -13,7 +13,7 @@ import (
 // have outlasted either says nothing.
 type steadiness struct {
 	restedAt host.Instant // when no peer was last serving clients
-	erredAt  host.Instant // when a peer was last suspected that Timing.Timeout would have spared, or 0
+	erredAt  host.Instant // when a live peer was last suspected, or 0
 	worst    stall
 }
 
