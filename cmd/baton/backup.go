@@ -43,7 +43,7 @@ moment, writes wait for one round trip from this program to the nodes.`,
 		Example: "  baton backup /backups/monday\n  baton backup /backups/monday --verify",
 	}
 	onlyVerify := cmd.Flags().Bool("verify", false, "check the backup or archive in DEST, and need no cluster")
-	snapshotsOnly := cmd.Flags().Bool("snapshots-only", false, "leave each partition at a moment of its own, which needs no history")
+	snapshotsOnly := cmd.Flags().Bool("snapshots-only", false, "leave each partition at a moment of its own, as nodes of the previous release need")
 	return transferCommand(cmd, func(ctx context.Context, o *operator.Operator, dir string, parallel int) error {
 		if *onlyVerify {
 			b, err := verify(ctx, o, dir, nil, parallel)

@@ -183,10 +183,11 @@ A node that returns sets aside the writes that were given up: see baton orphans.
 		Args:    cobra.NoArgs,
 	}
 	yes := cmd.Flags().Bool("yes", false, "accept the loss without being asked")
+	acceptTorn := cmd.Flags().Bool("accept-torn", false, "go on though transactions across partitions keep only some of their parts")
 	keep := cmd.Flags().StringSlice("keep", nil, "where copies are rivals, keep those on these `nodes`")
 	dryRun := addDryRunFlag(cmd)
 	return operate(cmd, func(cmd *cobra.Command, o *operator.Operator, _ []string) error {
-		return o.Recover(cmd.Context(), *keep, *dryRun, *yes)
+		return o.Recover(cmd.Context(), operator.Recovery{Keep: *keep, DryRun: *dryRun, Yes: *yes, AcceptTorn: *acceptTorn})
 	})
 }
 

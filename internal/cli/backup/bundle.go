@@ -36,6 +36,7 @@ type piece struct {
 	Run          record.Run
 	Branches     record.FailoverLog `cbor:",omitempty"` // if the piece starts a branch
 	Consumers    []record.Consumer  `cbor:",omitempty"` // if any had been trimmed, from a little later
+	Ledger       record.Ledger      `cbor:",omitzero"`  // likewise
 }
 
 // Neither can fail, with these options.
@@ -141,7 +142,7 @@ func (c *piece) applyTo(base *history.Base, keys applier) error {
 	}
 	if last := c.First - 1; last > base.Index {
 		base.Index, base.Branches = last, branches[:branches.Find(last)+1]
-		base.Consumers = slices.Clone(c.Consumers)
+		base.Consumers, base.Ledger = slices.Clone(c.Consumers), c.Ledger
 		for i, consumer := range base.Consumers {
 			if consumer.Seq > base.Seq {
 				base.Consumers[i].Branch, base.Consumers[i].Seq = branches.At(last), base.Seq

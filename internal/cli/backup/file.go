@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"slices"
 
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
@@ -18,7 +17,14 @@ type blocks func(add func(block []byte) error) error
 
 func noBlocks(func([]byte) error) error { return nil }
 
-func firstBlock(base *history.Base) []byte { return slices.Collect(base.Blocks())[0] }
+func addBase(base *history.Base, add func([]byte) error) error {
+	for _, block := range base.BackupBlocks() {
+		if err := add(block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // writeFile stores a partition's snapshot, and describes it. An earlier file stays until this one is whole.
 func (m *Manifest) writeFile(ctx context.Context, p int, progress *Progress, snapshot blocks) (f File, err error) {
@@ -34,9 +40,10 @@ func (m *Manifest) encodeFile(file io.Writer, p int, progress *Progress, snapsho
 	digest := sha256.New()
 	w := bufio.NewWriterSize(io.MultiWriter(file, digest), bufferBytes)
 	var e blockfile.Encoder
-	framing, note := e.Start(nil, m.fileLabel(p)), f.noteBase
+	var base history.Collector
+	framing := e.Start(nil, m.fileLabel(p))
 	add := func(block []byte) error {
-		if err := note(block); err != nil {
+		if err := f.note(&base, block); err != nil {
 			return fmt.Errorf("the node's snapshot cannot be read: %w", err)
 		}
 		framing = e.Header(framing, block)
@@ -44,7 +51,7 @@ func (m *Manifest) encodeFile(file io.Writer, p int, progress *Progress, snapsho
 		_, err := w.Write(block)
 		f.Bytes += int64(len(framing) + len(block))
 		progress.Bytes.Add(int64(len(block)))
-		framing, note = framing[:0], f.noteKeys
+		framing = framing[:0]
 		return err
 	}
 	if err := snapshot(add); err != nil {
@@ -62,7 +69,7 @@ func (m *Manifest) encodeFile(file io.Writer, p int, progress *Progress, snapsho
 func (m *Manifest) rewrite(ctx context.Context, p int, progress *Progress, base *history.Base, keys func(add func([]byte) error) (int64, error)) error {
 	var memory int64
 	f, err := m.writeFile(ctx, p, progress, func(add func([]byte) error) (err error) {
-		if err = add(firstBlock(base)); err == nil {
+		if err = addBase(base, add); err == nil {
 			memory, err = keys(add)
 		}
 		return err
@@ -74,11 +81,14 @@ func (m *Manifest) rewrite(ctx context.Context, p int, progress *Progress, base 
 	return err
 }
 
-func (f *File) noteBase(block []byte) error {
-	var base history.Base
-	err := blockfile.Decode(block, &base)
-	f.Place = placeOf(&base)
-	f.Epoch, f.Seq = f.Place.Branch.Epoch(), base.Seq
+// note takes each block of a snapshot in turn.
+func (f *File) note(c *history.Collector, block []byte) error {
+	if c.Complete() {
+		return f.noteKeys(block)
+	}
+	err := c.Add(block)
+	f.Place = placeOf(&c.Base)
+	f.Epoch, f.Seq = f.Place.Branch.Epoch(), c.Base.Seq
 	return err
 }
 

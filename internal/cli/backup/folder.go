@@ -13,7 +13,6 @@ package backup
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -232,13 +231,12 @@ func (m *Manifest) read(ctx context.Context, p int, visit func([]byte) error) er
 	return nil
 }
 
-// readKeys is read without the first block.
+// readKeys is read without the base.
 func (m *Manifest) readKeys(ctx context.Context, p int, visit func([]byte) error) error {
-	first := true
+	var base history.Collector
 	return m.read(ctx, p, func(block []byte) error {
-		if first {
-			first = false
-			return nil
+		if !base.Complete() {
+			return base.Add(block)
 		}
 		return visit(block)
 	})
@@ -247,14 +245,21 @@ func (m *Manifest) readKeys(ctx context.Context, p int, visit func([]byte) error
 // has reports whether a partition's file has been written.
 func (m *Manifest) has(p int) bool { return m.file(p) != nil && m.file(p).Bytes > 0 }
 
-// base reads only the first block of a partition's snapshot. A database that was first used after the snapshots starts empty.
-func (m *Manifest) base(ctx context.Context, p int) (base history.Base, err error) {
+// base reads only that of a partition's snapshot. A database that was first used after the snapshots starts empty.
+func (m *Manifest) base(ctx context.Context, p int) (history.Base, error) {
+	var c history.Collector
 	if !m.has(p) {
-		return base, nil
+		return c.Base, nil
 	}
-	enough := errors.New("only the first block is wanted")
-	if err = m.read(ctx, p, func(block []byte) error { return cmp.Or(blockfile.Decode(block, &base), enough) }); errors.Is(err, enough) {
+	enough := errors.New("only the base is wanted")
+	err := m.read(ctx, p, func(block []byte) error {
+		if err := c.Add(block); err != nil || !c.Complete() {
+			return err
+		}
+		return enough
+	})
+	if errors.Is(err, enough) {
 		err = nil
 	}
-	return base, err
+	return c.Base, err
 }

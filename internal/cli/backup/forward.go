@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -130,14 +131,7 @@ func (r *Reach) Forward(ctx context.Context, at Moment, into string, parallel in
 	defer nodes.close()
 	m.Source, m.AtMs, m.Occurrence, m.From = r.backup.ID, at.Ms, at.Occurrence, r.from
 	return m, m.fill(ctx, func() error {
-		err := nodes.every(ctx, r.status, func(ctx context.Context, conn *client.Conn, p int) error {
-			err := r.forward(ctx, conn, p, m, progress, 0)
-			for again := (errComesAgain{}); at.Occurrence == Last && errors.As(err, &again); {
-				err = r.forward(ctx, conn, p, m, progress, again.index)
-			}
-			return err
-		})
-		if err != nil {
+		if err := r.forwardAll(ctx, nodes, m, progress); err != nil {
 			return err
 		}
 		m.Databases = slices.DeleteFunc(m.Databases, func(d Database) bool { return d.File.Bytes == 0 }) // unused at that moment
@@ -145,18 +139,45 @@ func (r *Reach) Forward(ctx context.Context, at Moment, into string, parallel in
 	})
 }
 
-// forward writes one partition of m, as of m's moment.
-func (r *Reach) forward(ctx context.Context, conn *client.Conn, p int, m *Manifest, progress *Progress, again record.Index) error {
-	changes, err := newOverlay("")
+// forwardAll writes every partition as of m's moment, and then again those that must step back from there.
+func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, progress *Progress) error {
+	var mu sync.Mutex
+	var stops map[int]record.Index
+	tails := map[int]*tail{}
+	forward := func(ctx context.Context, conn *client.Conn, p int) error {
+		t, err := r.forward(ctx, conn, p, m, progress, 0, stops[p])
+		for again := (errComesAgain{}); m.Occurrence == Last && errors.As(err, &again); {
+			t, err = r.forward(ctx, conn, p, m, progress, again.index, stops[p])
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		tails[p] = t
+		return err
+	}
+	err := nodes.every(ctx, r.status, forward)
+	if err == nil {
+		stops, err = stepBack(tails)
+	}
 	if err != nil {
 		return err
 	}
-	defer changes.close()
-	base, err := r.replay(ctx, conn, p, changes, Moment{m.AtMs, m.Occurrence}, again)
-	if err != nil || base.Index == 0 {
-		return err
+	return nodes.each(ctx, r.status, slices.Collect(maps.Keys(stops)), forward)
+}
+
+// forward writes one partition of m, as of m's moment or an earlier record.
+func (r *Reach) forward(ctx context.Context, conn *client.Conn, p int, m *Manifest, progress *Progress, again, last record.Index) (*tail, error) {
+	changes, err := newOverlay("")
+	if err != nil {
+		return nil, err
 	}
-	return m.rewrite(ctx, p, progress, base, func(add func([]byte) error) (int64, error) {
+	defer changes.close()
+	state := newReplay(r.backup.baseOf(p), changes, Moment{m.AtMs, m.Occurrence}, max(again, last))
+	state.last = last
+	if err := state.run(ctx, conn, p); err != nil || state.base.Index == 0 {
+		return state.tail, err
+	}
+	state.tail.loans = state.base.Ledger.Loans
+	return state.tail, m.rewrite(ctx, p, progress, &state.base, func(add func([]byte) error) (int64, error) {
 		var memory int64
 		growth, err := changes.layOver(func(add func([]byte) error) (err error) {
 			memory, err = r.backup.keys(ctx, p, add)
@@ -166,17 +187,16 @@ func (r *Reach) forward(ctx context.Context, conn *client.Conn, p int, m *Manife
 	})
 }
 
-// replay gathers a partition's changes up to a moment, and returns the rest of its state.
-func (r *Reach) replay(ctx context.Context, conn *client.Conn, p int, changes *overlay, at Moment, again record.Index) (*history.Base, error) {
-	state := newReplay(r.backup.baseOf(p), changes, at, again)
+// run gathers a partition's changes from its active.
+func (r *replay) run(ctx context.Context, conn *client.Conn, p int) error {
 	for done := false; !done; {
-		s, err := askSequel(ctx, conn, p, state.branch, state.read, sequelBytes)
+		s, err := askSequel(ctx, conn, p, r.branch, r.read, sequelBytes)
 		if err == nil {
-			done, err = state.add(&s)
+			done, err = r.add(&s)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return &state.base, nil
+	return nil
 }

@@ -198,7 +198,7 @@ func (b *Backup) keys(ctx context.Context, p int, visit func([]byte) error) (mem
 // snapshot returns the blocks of a partition as of the moment.
 func (b *Backup) snapshot(ctx context.Context, p int) blocks {
 	return func(add func([]byte) error) error {
-		if err := add(firstBlock(&b.states[p].base)); err != nil {
+		if err := addBase(&b.states[p].base, add); err != nil {
 			return err
 		}
 		_, err := b.keys(ctx, p, add)

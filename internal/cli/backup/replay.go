@@ -24,6 +24,12 @@ type replay struct {
 	// again is the branch record in which the moment is known to come again, or 0. All before that is applied.
 	again record.Index
 
+	// last, unless 0, is the record to stop at though the moment is later. tail says where that must be (closure.go).
+	last record.Index
+	tail *tail
+	// skipped stands in for the records that had been trimmed, if any had.
+	skipped *history.Sequel
+
 	read   record.Point
 	branch record.BranchID // of the last record read
 	passed bool            // some record was after the moment
@@ -54,7 +60,8 @@ func (errComesAgain) Error() string {
 
 func newReplay(base history.Base, keys applier, at Moment, again record.Index) *replay {
 	base.Consumers = slices.Clone(base.Consumers)
-	return &replay{base: base, keys: keys, at: at, again: again, read: base.Point, branch: base.Branches.At(base.Index)}
+	base.Ledger = record.Ledger{Loans: slices.Clone(base.Ledger.Loans), Debts: slices.Clone(base.Ledger.Debts)}
+	return &replay{base: base, tail: newTail(&base), keys: keys, at: at, again: again, read: base.Point, branch: base.Branches.At(base.Index)}
 }
 
 // add takes the records after those read so far, and reports whether the later ones cannot matter.
@@ -64,6 +71,9 @@ func (r *replay) add(s *history.Sequel) (done bool, err error) {
 	}
 	if !s.NothingLost && slices.ContainsFunc(s.Branches, func(b record.Branch) bool { return b.Lossy && r.read.Index < b.Index && b.Index < s.First }) {
 		return false, errors.New("a recovery or a restore may have lost changes, and the history no longer says when")
+	}
+	if s.First > r.read.Index+1 {
+		r.skipped = &history.Sequel{First: s.First, Ledger: s.Ledger, LedgerAt: s.LedgerAt}
 	}
 	r.read.Index = s.First - 1
 	for rec := range s.Run.All() {
@@ -75,11 +85,15 @@ func (r *replay) add(s *history.Sequel) (done bool, err error) {
 	r.branch = s.Branches.At(r.read.Index)
 	skewMs := s.Branches.SkewAt(r.read.Index)
 	mayRecur := slices.ContainsFunc(s.Branches, func(b record.Branch) bool { return b.Index > r.read.Index && b.SkewMs > skewMs })
-	return r.read.Index >= s.Saved || r.passed && (!mayRecur || r.at.Occurrence == First), nil
+	unsure := r.skipped != nil && r.read.Index < r.skipped.LedgerAt
+	return r.read.Index >= s.Saved || r.passed && !unsure && (!mayRecur || r.at.Occurrence == First), nil
 }
 
 func (r *replay) step(rec record.Record, s *history.Sequel) error {
 	i, branches := r.read.Index, s.Branches
+	if r.last != 0 && i > r.last {
+		return r.passOver(rec)
+	}
 	after := rec.TimeMs()-branches.SkewAt(i) > r.at.Ms
 	if passed := r.passed || rec.TimeMs()-branches.SkewAt(i-1) > r.at.Ms; passed && !after && i > r.again {
 		if r.at.Occurrence != First {
@@ -93,10 +107,30 @@ func (r *replay) step(rec record.Record, s *history.Sequel) error {
 		return fmt.Errorf("a recovery or a restore may have lost changes that were made between %s and %s: choose a moment outside that",
 			FormatTime(timeOfDay(&r.base)), FormatTime(rec.TimeMs()-branches.SkewAt(i)))
 	case after:
-		r.passed = true
+		return r.passOver(rec)
+	}
+	if r.skipped != nil && r.base.Index < r.skipped.First {
+		r.base.Ledger, r.tail.firm = r.skipped.Ledger, i
+		for _, debt := range r.base.Ledger.Debts {
+			r.tail.noteShares(debt.Index, debt.Shares, false)
+		}
+	}
+	r.tail.note(i, rec, &r.base.Ledger, i > r.tail.firm && rec.TimeMs()-branches.SkewAt(i) > r.at.Ms-history.ClockMargin.Milliseconds())
+	return advance(&r.base, r.keys, i, rec, branches)
+}
+
+// passOver leaves out a record. That fails if it ends a loan or a debt of which nothing else is left.
+func (r *replay) passOver(rec record.Record) error {
+	r.passed = true
+	s := r.skipped
+	if s == nil || r.base.Index < s.First || r.read.Index > s.LedgerAt || !rec.HasTie() {
 		return nil
 	}
-	return advance(&r.base, r.keys, i, rec, branches)
+	if tie := rec.Tie(); tie.Role() == record.Returns && tie.Return().Loan < s.First ||
+		tie.Role() == record.Settles && slices.ContainsFunc(tie.Settled(), func(i record.Index) bool { return i < s.First }) {
+		return errNotClosed
+	}
+	return nil
 }
 
 // advance applies record i to a partition's state.
@@ -104,6 +138,7 @@ func advance(base *history.Base, keys applier, i record.Index, rec record.Record
 	base.Point, base.TimeMs, base.Branches = record.Point{Index: i, Seq: rec.Seq()}, rec.TimeMs(), branches[:branches.Find(i)+1]
 	switch rec.Kind() {
 	case record.KindChanges:
+		base.Ledger.Advance(i, rec)
 		return keys.Apply(rec.Body())
 	case record.KindConsumer:
 		c := rec.Consumer()

@@ -64,6 +64,18 @@ func (e *gapError) Error() string { return e.cause.Error() }
 
 // ship takes a mark, and gives out the records between some places and that. A partition with no place starts empty.
 func (k *marker) ship(ctx context.Context, from places, out *bundler) (stretch, error) {
+	for tries := 1; ; tries++ {
+		s, err := k.shipOnce(ctx, from, out)
+		if !errors.Is(err, errOvertaken) || tries == mostRounds {
+			return s, err
+		}
+		out.discard(ctx)
+	}
+}
+
+var errOvertaken = errors.New("a trim has overtaken the mark")
+
+func (k *marker) shipOnce(ctx context.Context, from places, out *bundler) (stretch, error) {
 	s, err := k.take(ctx)
 	if err != nil {
 		return s, err
@@ -129,7 +141,10 @@ func cutPiece(reply any, refused error, p int, at, to place) (next piece, end pl
 	if at.Index > to.Index || s.Saved < to.Index || s.Branches.At(to.Index) != to.Branch {
 		return next, at, history.ErrSequelDiverged
 	}
-	next = piece{Partition: p, After: at.Index, First: min(s.First, to.Index+1), Consumers: s.Consumers}
+	if s.LedgerAt > to.Index {
+		return next, at, errOvertaken
+	}
+	next = piece{Partition: p, After: at.Index, First: min(s.First, to.Index+1), Consumers: s.Consumers, Ledger: s.Ledger}
 	next.Run = s.Run.Slice(0, int(to.Index+1-next.First))
 	end = place{Index: next.First - 1, Seq: at.Seq}
 	for r := range next.Run.All() {

@@ -18,12 +18,14 @@ import (
 // mostRounds is how often a partition's snapshot is taken, if the changes after it keep being trimmed before they are read.
 const mostRounds = 3
 
+var errNeedsMark = errors.New("from format level 4 on, --snapshots-only could keep half of a transaction across partitions: leave it out")
+
 // Options say how a backup is taken.
 type Options struct {
 	Parallel int // partitions at once
 	// SnapshotsOnly leaves each partition at the moment of its own snapshot. It needs no history, and pauses no write.
-	// It is off because a restore can then have a ticket without its sale. Turn it on only if
-	// the history does not last as long as a backup. See journal/marks.md.
+	// It is off because a restore can then have a ticket without its sale. Turn it on only while some nodes
+	// run the previous release. Format level 4 refuses it, since it would tear transactions across partitions. See journal/marks.md.
 	SnapshotsOnly bool
 }
 
@@ -37,6 +39,8 @@ func Take(ctx context.Context, c *client.Client, dest string, o Options, progres
 	c, status, err := findCluster(ctx, c)
 	if err == nil && !o.SnapshotsOnly {
 		err = checkMarks(status)
+	} else if err == nil && status.Level >= format.Level4 {
+		err = errNeedsMark
 	}
 	if err != nil {
 		return nil, err
@@ -50,6 +54,9 @@ func Take(ctx context.Context, c *client.Client, dest string, o Options, progres
 		}
 		if err == nil {
 			err = m.noteLevel(ctx, c.Widened(status))
+		}
+		if err == nil && !m.Marked && m.Level >= format.Level4 { // the upgrade was finished meanwhile
+			err = errNeedsMark
 		}
 		if err == nil && m.Stretch != nil && m.Level < format.Level4 {
 			err = m.merge(ctx, o.Parallel, progress)
@@ -82,7 +89,7 @@ func (m *Manifest) bringToMark(ctx context.Context, k *marker, out *bundler) err
 		}
 		if round == mostRounds {
 			return errors.New("the history is trimmed before a backup can read the changes that are made while it runs: " +
-				"keep more history, raise --parallel, or pass --snapshots-only")
+				"keep more history, raise --parallel, or run baton archive, which needs only a second of it")
 		}
 		out.discard(ctx)
 		if err := k.snapshots(ctx, k.latest, m, gap.partitions); err != nil {

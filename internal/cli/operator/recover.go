@@ -26,9 +26,14 @@ const (
 
 var errDeclined = errors.New("not confirmed, so nothing more was done")
 
+// Recovery is what the operator has said beforehand.
+type Recovery struct {
+	Keep                    []string // the nodes whose copies are preferred to their rivals
+	DryRun, Yes, AcceptTorn bool
+}
+
 // Recover restarts what waits for lost nodes, once the operator has accepted what that may lose.
-// Among rival copies it keeps those on the nodes that keep names.
-func (o *Operator) Recover(ctx context.Context, keep []string, dryRun, yes bool) error {
+func (o *Operator) Recover(ctx context.Context, r Recovery) error {
 	var status *admin.Status
 	if err := o.awaitGone(ctx, func() (absent []admin.Node, err error) {
 		if status, err = o.awaitController(ctx); err != nil || status.Controller != "" {
@@ -50,10 +55,10 @@ func (o *Operator) Recover(ctx context.Context, keep []string, dryRun, yes bool)
 			"They can be told to vote now. The cluster may then have forgotten role changes, so every partition stops until\n" +
 			"you accept the copy that it restarts from, and named consumers start again.\n" +
 			"Starting the missing nodes is safe, and better if it can be done.\n")
-		if dryRun {
+		if r.DryRun {
 			return nil
 		}
-		if err := o.confirm(ctx, "Tell the nodes that answer to vote?", yes); err != nil {
+		if err := o.confirm(ctx, "Tell the nodes that answer to vote?", r.Yes); err != nil {
 			return err
 		}
 		if err := o.vote(ctx, status); err != nil {
@@ -61,12 +66,13 @@ func (o *Operator) Recover(ctx context.Context, keep []string, dryRun, yes bool)
 		}
 	}
 
-	return o.force(ctx, admin.Request{Op: admin.OpRecover, Keep: keep, DryRun: dryRun}, status.Level, yes)
+	return o.force(ctx, r, status.Level)
 }
 
 // force has the controller recover what the operator accepts. Nodes may come and go while a person thinks, and while
 // the missing ones are being fenced off, so it looks again before each try.
-func (o *Operator) force(ctx context.Context, q admin.Request, level format.Level, yes bool) error {
+func (o *Operator) force(ctx context.Context, r Recovery, level format.Level) error {
+	q := admin.Request{Op: admin.OpRecover, Keep: r.Keep, DryRun: r.DryRun}
 	var accepted, losses []admin.Loss
 	for {
 		if err := o.awaitGone(ctx, func() (missing []admin.Node, err error) {
@@ -81,13 +87,20 @@ func (o *Operator) force(ctx context.Context, q admin.Request, level format.Leve
 		}
 		if !reflect.DeepEqual(losses, accepted) {
 			o.describe(losses, level)
+			objection := admin.CheckDecided(losses)
+			if objection == nil && level >= format.Level4 {
+				if torn := o.checkTorn(ctx, losses); torn != nil && q.DryRun {
+					o.printf("%s\n", Printable(torn.Error()))
+				} else if !r.AcceptTorn {
+					objection = torn
+				}
+			}
 			if q.DryRun {
 				return nil
+			} else if objection != nil {
+				return objection
 			}
-			if err := admin.CheckDecided(losses); err != nil {
-				return err
-			}
-			if err := o.confirm(ctx, "Recover them, and accept that loss?", yes); err != nil {
+			if err := o.confirm(ctx, "Recover them, and accept that loss?", r.Yes); err != nil {
 				return err
 			}
 			accepted = losses

@@ -85,3 +85,29 @@ func (s *session) backupHold(args [][]byte) bool {
 	s.Hold(&g, start, false)
 	return true
 }
+
+// backupTies serves BATON BACKUP p TIES index time, which returns a history.Ties as CBOR. Any copy answers it.
+func (s *session) backupTies(args [][]byte) bool {
+	w := &exec.Words{Rest: args[2:]}
+	p, _, from, sinceMs := w.Number(), w.Next(), record.Index(w.Number()), int64(w.Number())
+	k := s.Env.Keeper()
+	if k == nil || p >= uint64(k.Copies.Partitions()) || w.More() {
+		w.Fail("ERR there is no such partition here")
+	} else {
+		s.checkDatabase(w, k.Env.Settings.DatabaseOf(record.PartitionID(p)))
+	}
+	if w.Why != "" {
+		s.Out.Error(w.Why)
+		return true
+	}
+	s.Offload(s.Host.Go, func(out *resp.Writer) func() {
+		ties, err := k.Copies.Peek(record.PartitionID(p)).ReadTies(s.Host.Disk(), from, sinceMs, feed.MaxBatchBytes)
+		if err != nil {
+			out.Error("TRYAGAIN " + err.Error())
+		} else {
+			out.Bulk(peer.Encode(&ties))
+		}
+		return nil
+	})
+	return true
+}

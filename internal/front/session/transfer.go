@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"syscall"
 
-	"example.com/baton/internal/cluster/peer"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
@@ -17,14 +16,13 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/keeper"
 	"example.com/baton/internal/replica/partition"
-	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
 
 // transfer is a snapshot on its way to a backup or from one. A connection has one at a time:
 //
-//	BATON BACKUP p START v    takes a snapshot for a backup of format v, and returns its history.Base as CBOR
+//	BATON BACKUP p START v    takes a snapshot for a backup of format v, and returns the first block of its history.Base
 //	BATON BACKUP p NEXT       returns its next block, or null
 //	BATON LOAD p START base   returns 1, or 0 if the partition has its snapshot already
 //	BATON LOAD p PART bytes   takes the start of a block that is too large for one request
@@ -34,6 +32,8 @@ type transfer struct {
 	copy   *partition.Copy
 	epoch  record.Epoch // of a backup
 	out    *history.Snapshot
+	unsent [][]byte           // of its base
+	base   *history.Collector // of a load
 	in     *keeper.Installer
 	parts  []byte
 	usedAt host.Instant
@@ -127,9 +127,17 @@ func (s *session) batonBackup(args [][]byte) bool {
 	if len(args) > 3 && (command.Is(args[3], "hold") || command.Is(args[3], "release")) {
 		return s.backupHold(args)
 	}
+	if len(args) > 3 && command.Is(args[3], "ties") {
+		return s.backupTies(args)
+	}
 	m := s.Env.Map()
 	return s.transferStep(args, func(c *partition.Copy, verb, version []byte, out *resp.Writer) (v partition.Verdict, err error) {
 		t := &s.transfer
+		if command.Is(verb, "next") && len(t.unsent) > 0 {
+			out.Bulk(t.unsent[0])
+			t.unsent = t.unsent[1:]
+			return v, nil
+		}
 		if command.Is(verb, "next") && t.out != nil {
 			block, err := t.out.Next()
 			if errors.Is(err, io.EOF) {
@@ -153,7 +161,9 @@ func (s *session) batonBackup(args [][]byte) bool {
 			t.out, err = c.OpenSnapshot(s.Host.Disk(), t.epoch)
 		}
 		if err == nil {
-			out.Bulk(peer.Encode(&t.out.Base))
+			blocks := t.out.BackupBlocks()
+			out.Bulk(blocks[0])
+			t.unsent = blocks[1:]
 		}
 		return v, err
 	})
@@ -165,19 +175,23 @@ func (s *session) batonLoad(args [][]byte) bool {
 		case m.RestoredEpoch == 0:
 			return v, errors.New("this cluster was not created by a restore")
 		case command.Is(verb, "start"):
-			var base history.Base
-			if blockfile.Decode(data, &base) != nil || base.Index == 0 || base.Branches.At(base.Index).Epoch() > m.RestoredEpoch {
+			collector := new(history.Collector)
+			if base := &collector.Base; collector.Add(data) != nil || base.Index == 0 || base.Branches.At(base.Index).Epoch() > m.RestoredEpoch {
 				return v, errors.New("the snapshot is not from this cluster's backup")
 			}
-			base.Consumers = slices.DeleteFunc(base.Consumers, history.IsArchive) // those are of the old cluster
 			empty, v := c.AwaitsRestore()
 			if empty = empty && !m.Formed; empty {
-				t.in = s.Env.Keeper().Install(c.NewRestore(base))
+				t.base = collector
+				s.installOnceComplete(c)
 			}
 			if v.Outcome == partition.Go {
 				out.Flag(empty)
 			}
 			return v, nil
+		case command.Is(verb, "next") && t.base != nil:
+			if err = t.base.Add(data); err == nil {
+				s.installOnceComplete(c)
+			}
 		case command.Is(verb, "part") && t.in != nil && len(t.parts) <= record.MaxBytes:
 			t.parts = append(t.parts, data...)
 		case command.Is(verb, "next") && t.in != nil:
@@ -197,4 +211,13 @@ func (s *session) batonLoad(args [][]byte) bool {
 		}
 		return v, err
 	})
+}
+
+// installOnceComplete starts to build the copy, if all of a load's base has come.
+func (s *session) installOnceComplete(c *partition.Copy) {
+	if t := &s.transfer; t.base.Complete() {
+		base := t.base.Base
+		base.Consumers = slices.DeleteFunc(base.Consumers, history.IsArchive) // those are of the old cluster
+		t.in, t.base = s.Env.Keeper().Install(c.NewRestore(base)), nil
+	}
 }

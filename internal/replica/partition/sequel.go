@@ -2,7 +2,9 @@ package partition
 
 import (
 	"fmt"
+	"slices"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -11,6 +13,9 @@ import (
 // ReadSequel returns about so many bytes of the saved records after a point of a branch. It blocks.
 func (c *Copy) ReadSequel(disk host.Disk, epoch record.Epoch, branch record.BranchID, after record.Point, bytes int) (history.Sequel, error) {
 	s, extents, err := c.findSequel(epoch, branch, after, bytes)
+	if err == nil && s.First > after.Index+1 {
+		err = c.addLedger(disk, epoch, &s)
+	}
 	for _, e := range extents {
 		if err := e.Load(disk, nil); err != nil { // trimmed or damaged just now, and another try will say which
 			c.ReadFailed(&e, err)
@@ -19,6 +24,22 @@ func (c *Copy) ReadSequel(disk host.Disk, epoch record.Epoch, branch record.Bran
 		s.Run = host.AppendLong(s.Run, e.Run)
 	}
 	return s, err
+}
+
+// addLedger gives the loans and debts that trimmed records have left open. A trim waits for a snapshot, which has those.
+func (c *Copy) addLedger(disk host.Disk, epoch record.Epoch, s *history.Sequel) error {
+	if c.FormatLevel() < format.Level4 {
+		return nil
+	}
+	snapshot, err := c.OpenSnapshot(disk, epoch)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrBusy, err)
+	}
+	defer snapshot.Close()
+	s.Ledger, s.LedgerAt = snapshot.Ledger, snapshot.Index
+	s.Ledger.Loans = slices.DeleteFunc(s.Ledger.Loans, func(l record.Loan) bool { return l.Index >= s.First })
+	s.Ledger.Debts = slices.DeleteFunc(s.Ledger.Debts, func(d record.Debt) bool { return d.Index >= s.First })
+	return nil
 }
 
 func (c *Copy) findSequel(epoch record.Epoch, branch record.BranchID, after record.Point, bytes int) (s history.Sequel, extents []Extent, err error) {

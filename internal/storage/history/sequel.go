@@ -11,6 +11,9 @@ import (
 // LongestPause is how long a backup may have writes wait, while it marks one moment of all partitions.
 const LongestPause = 400 * time.Millisecond
 
+// ClockMargin is far more than the times in two partitions' logs can differ by.
+const ClockMargin = time.Minute
+
 // ErrSequelTrimmed says that there is no Sequel to give.
 var ErrSequelTrimmed = errors.New("the changes after the backup have been trimmed from the history")
 
@@ -42,7 +45,29 @@ type Sequel struct {
 	Run   record.Run
 	// Consumers, as of Saved, stand in for those trimmed records, if there are any.
 	Consumers []record.Consumer `cbor:",omitempty"`
+	// So does Ledger. It lacks what ended by record LedgerAt, and so is right only for places from there on.
+	Ledger   record.Ledger `cbor:",omitzero"`
+	LedgerAt record.Index  `cbor:",omitempty"`
 	// NothingLost says that the partition is a database that was first used after its cluster was restored, and has had no
 	// forced recovery. Its first branch is Lossy all the same, for the sake of the old cluster's consumers.
 	NothingLost bool `cbor:",omitempty"`
+}
+
+// Ties is what a copy in any role tells of transactions across partitions, so that a forced recovery can say which it would tear.
+type Ties struct {
+	// Last is the log's last record, which is from Epoch. Open has the records of the loans and debts that had not ended then.
+	Last  record.Index
+	Epoch record.Epoch
+	Open  []record.Index
+	// SureMs is a time before which the log has the end of every loan.
+	SureMs int64
+	// Records has the commits and returns before Next.
+	Records []Tied
+	Next    record.Index
+}
+
+// Tied is a record with a tie.
+type Tied struct {
+	Index  record.Index
+	Record record.Record
 }

@@ -1,0 +1,173 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/baton/internal/cli/client"
+	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/storage/record"
+)
+
+// A forced recovery gives up the end of a log. If a transaction across partitions had a part there, the other
+// partitions keep theirs, and it is torn. To prevent that, healthy partitions would have to be rolled back too.
+
+var errTorn = errors.New("this recovery tears transactions: restore an archive or a backup instead, or pass --accept-torn")
+
+// A tear is a transaction of which one partition has its part, and another will lack its own.
+type tear struct {
+	timeMs     int64
+	kept, lost int
+	key        []byte // one that it changed
+}
+
+// keptLogs has the ends of the copies that a recovery would keep.
+type keptLogs map[int]history.Ties
+
+// lacks reports whether a recovery gives up a record that was logged in some epoch.
+func (k keptLogs) lacks(p record.PartitionID, i record.Index, epoch record.Epoch) bool {
+	end, recovered := k[int(p)]
+	return recovered && (i > end.Last || epoch > end.Epoch)
+}
+
+// tears returns those that some of a surviving log shows.
+func (k keptLogs) tears(p int, log history.Ties) (all []tear) {
+	for _, tied := range log.Records {
+		r := tied.Record
+		if r.Tie().Role() == record.Returns {
+			back := r.Tie().Return()
+			if back.Commit != 0 && len(r.Body()) > 0 && len(back.Changed) > 1 && k.lacks(back.Attempt.Home, back.Commit, back.Attempt.Epoch) {
+				all = append(all, tear{r.TimeMs(), p, int(back.Attempt.Home), firstKey(r.Body())})
+			}
+			continue
+		}
+		debt := r.Debt(tied.Index)
+		for _, share := range debt.Shares {
+			// A debt that is not settled yet is paid again, if its loan is still there.
+			unpaid := slices.Contains(k[int(share.Lender)].Open, share.Loan) && !slices.Contains(log.Open, debt.Index)
+			if len(share.Changes) > 0 && len(debt.Changed()) > 1 && (unpaid || k.lacks(share.Lender, share.Loan, share.Epoch)) {
+				all = append(all, tear{r.TimeMs(), p, int(share.Lender), firstKey(share.Changes)})
+			}
+		}
+	}
+	return all
+}
+
+func firstKey(changes []byte) []byte {
+	var c record.Change
+	_, _ = c.Cut(changes) // a key is only a hint
+	return slices.Clone(c.Key)
+}
+
+// checkTorn lists what a recovery would tear, and fails if there is any, or if it cannot tell.
+func (o *Operator) checkTorn(ctx context.Context, losses []admin.Loss) error {
+	const mostShown = 20
+	o.Progress.Show("looking for transactions that this would tear")
+	tears, err := o.findTears(ctx, losses)
+	for began := time.Now(); err != nil && time.Since(began) < electionTime && client.Pause(ctx, contactTime/20) == nil; {
+		tears, err = o.findTears(ctx, losses) // another partition may be changing its roles
+	}
+	o.Progress.Clear()
+	if err != nil {
+		return fmt.Errorf("cannot tell whether this recovery tears transactions; try again, or pass --accept-torn: %w", err)
+	} else if len(tears) == 0 {
+		return nil
+	}
+	slices.SortFunc(tears, func(a, b tear) int { return cmp.Compare(a.timeMs, b.timeMs) })
+	rows := [][]string{{"TIME", "LOGGED IN PARTITION", "LOST IN", "A KEY"}}
+	for _, t := range tears[:min(len(tears), mostShown)] {
+		rows = append(rows, []string{time.UnixMilli(t.timeMs).UTC().Format(time.RFC3339Nano), fmt.Sprint(t.kept), fmt.Sprint(t.lost), fmt.Sprintf("%.80q", t.key)})
+	}
+	o.printf("\n")
+	table(o.Out, rows)
+	o.printf("Transactions across partitions would lose %s, and keep their others. These are the first that the history shows.\n", count(len(tears), "part"))
+	return errTorn
+}
+
+func (o *Operator) findTears(ctx context.Context, losses []admin.Loss) (tears []tear, _ error) {
+	status, err := o.Client.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holders, kept, sinceMs := map[int]string{}, keptLogs{}, int64(math.MaxInt64)
+	for _, row := range status.AllPartitions() {
+		holders[row.ID] = row.Active
+	}
+	recovered := map[int]string{}
+	for _, l := range losses {
+		if l.Source != "" {
+			holders[l.Partition], recovered[l.Partition] = l.Source, l.Source
+		}
+	}
+	err = o.readTies(ctx, status, recovered, math.MaxInt64, 0, func(p int, end history.Ties) {
+		kept[p], sinceMs = end, min(sinceMs, max(0, end.SureMs-history.ClockMargin.Milliseconds()))
+	})
+	if err != nil || len(kept) == 0 {
+		return nil, err
+	}
+	err = o.readTies(ctx, status, holders, 0, sinceMs, func(p int, log history.Ties) {
+		for _, t := range kept.tears(p, log) {
+			t.timeMs -= int64(status.ClockSkew * 1000)
+			tears = append(tears, t)
+		}
+	})
+	return tears, err
+}
+
+// readTies reads each partition's log at the node that holds it. It makes one call of visit at a time.
+func (o *Operator) readTies(ctx context.Context, status *admin.Status, holders map[int]string, from record.Index, sinceMs int64, visit func(int, history.Ties)) error {
+	byNode := map[string][]int{}
+	for p, name := range holders {
+		byNode[name] = append(byNode[name], p)
+	}
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for name, partitions := range byNode {
+		group.Go(func() error {
+			i := slices.IndexFunc(status.Nodes, func(n admin.Node) bool { return n.Name == name })
+			if i < 0 {
+				return fmt.Errorf("partition %d has no active", partitions[0])
+			}
+			conn, err := o.Client.Dial(ctx, status.Nodes[i].Addr)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			for _, p := range partitions {
+				for next, last := from, record.Index(math.MaxInt64); next <= last; {
+					log, err := askTies(ctx, conn, p, next, sinceMs)
+					if err != nil {
+						return fmt.Errorf("partition %d: %w", p, err)
+					}
+					next, last = log.Next, min(last, log.Last)
+					mu.Lock()
+					visit(p, log)
+					mu.Unlock()
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func askTies(ctx context.Context, conn *client.Conn, p int, from record.Index, sinceMs int64) (log history.Ties, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	reply, err := conn.Call(ctx, "BATON", "BACKUP", p, "TIES", from, sinceMs)
+	if err != nil {
+		return log, err
+	}
+	text, _ := reply.(string)
+	return log, blockfile.Decode([]byte(text), &log)
+}
