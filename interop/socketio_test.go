@@ -13,7 +13,7 @@ import (
 )
 
 // adapters are socket.io's, each with a library. TestNoApplicationNoticesAFault puts them through failovers.
-var adapters = []string{"plain node-redis", "sharded ioredis"}
+var adapters = []string{"plain node-redis", "sharded ioredis", "streams ioredis"}
 
 func startChat(t *testing.T, adapter string, addrs ...string) shop {
 	must(t, installJS())
@@ -32,7 +32,7 @@ func (s shop) chat(string) work {
 }
 
 func TestSocketIOWorksWithEachLibraryThroughAGatewayAndWithout(t *testing.T) {
-	for _, adapter := range []string{"plain node-redis", "plain ioredis", "sharded node-redis", "sharded ioredis"} {
+	for _, adapter := range []string{"plain node-redis", "plain ioredis", "sharded node-redis", "sharded ioredis", "streams node-redis", "streams ioredis"} {
 		t.Run(adapter, func(t *testing.T) {
 			c := testcluster.New(t, testcluster.Options{Partitions: 16})
 			plain, _ := startGateway(t, c)

@@ -1,9 +1,10 @@
 // Two socket.io servers that are joined by a Redis adapter, all with default options, and a browser on the second.
-// Its arguments are the adapter ("plain" or "sharded"), the library, and one server or the nodes of a cluster.
+// Its arguments are the adapter ("plain", "sharded" or "streams"), the library, and one server or the nodes of a cluster.
 // It prints its port, and exits when its input ends.
 import { once } from 'node:events';
 import { createServer } from 'node:http';
 import { createAdapter, createShardedAdapter } from '@socket.io/redis-adapter';
+import { createAdapter as createStreamsAdapter } from '@socket.io/redis-streams-adapter';
 import express from 'express';
 import { Cluster, Redis } from 'ioredis';
 import { createClient, createCluster } from 'redis';
@@ -30,7 +31,7 @@ async function listen(server) {
 async function startServer() {
   const http = createServer();
   const create = adapter === 'sharded' ? createShardedAdapter : createAdapter;
-  const server = new Server(http, { adapter: create(await connect(), await connect()) });
+  const server = new Server(http, { adapter: adapter === 'streams' ? createStreamsAdapter(await connect()) : create(await connect(), await connect()) });
   return { server, port: await listen(http) };
 }
 
@@ -43,7 +44,7 @@ const browser = io(`http://127.0.0.1:${second.port}`);
 const [said, heard] = [rooms.map(() => 0), rooms.map(() => 0)];
 /** @type {Map<string, (value: unknown) => void>} */
 const awaited = new Map();
-const inOrder = urls.length === 1 || adapter === 'sharded'; // a cluster client sends each PUBLISH to any node
+const inOrder = urls.length === 1 || adapter !== 'plain'; // a cluster client sends each PUBLISH to any node
 let failure = '';
 browser.on('line', (/** @type {number} */ room, /** @type {number} */ line) => {
   const name = `line ${line} of room ${room}`;
