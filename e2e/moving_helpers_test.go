@@ -175,6 +175,8 @@ func (m *move) contents(servers ...*redis.Client) map[string]string {
 			case "list":
 				r := pipe.LRange(m.ctx, key, 0, -1)
 				value = func() any { return fmt.Sprintf("%q", r.Val()) }
+			case "stream":
+				value = func() any { return m.timeline(c, key) }
 			default:
 				continue
 			}

@@ -131,7 +131,7 @@ func TestTheWayBackNeverTouchesWhatTheImportLeftOut(t *testing.T) {
 	for _, sealing := range [][]string{{"--replace", "--until", "now"}, {"--verify"}} {
 		s := m.source()
 		m.fill(s.client, "cart:", 100, 1)
-		m.do(s.client, "XADD orders * n 1", "SETRANGE long 17000000 x", "RPUSH jobs a "+strings.Repeat("x", 17<<20))
+		m.do(s.client, "XGROUP CREATE orders "+unholdableGroup+" 0 MKSTREAM", "SETRANGE long 17000000 x", "RPUSH jobs a "+strings.Repeat("x", 17<<20))
 		m.refuses("left out 3 keys", "import", "--replace", "--until", "now", s.url)
 		m.lock(s.client)
 		m.refuses("Redis is sealed", append([]string{"import", "--seal", s.url}, sealing...)...)

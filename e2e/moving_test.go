@@ -102,7 +102,7 @@ func TestImportFollowsWhatBatonCannotRun(t *testing.T) {
 	server := m.startRedis("--repl-backlog-size", "16kb", "--databases", "20")
 	source, url := m.dial(server.Addr, redisPassword, 0), "redis://"+server.Addr
 	in := func(database int) *redis.Client { return m.dial(server.Addr, redisPassword, database) }
-	m.do(source, "RPUSH jobs a b c d e f", "SADD red a b", "SET gone 1", "XADD events * a 1")
+	m.do(source, "RPUSH jobs a b c d e f", "SADD red a b", "SET gone 1", "XGROUP CREATE events "+unholdableGroup+" 0 MKSTREAM")
 	m.do(in(2), "MSET a 1 b 2")
 	m.do(in(5), "SET flushed 1")
 	m.do(in(17), "SET far 1")
@@ -141,7 +141,7 @@ func TestImportFollowsWhatBatonCannotRun(t *testing.T) {
 	importing.signal(syscall.SIGSTOP)
 	m.do(source, "RPOPLPUSH jobs taken", "PFADD visitors more", "RENAME visitors {visitors}old", "SET filler "+strings.Repeat("x", 2<<20), "RPUSH jobs last")
 	importing.signal(syscall.SIGCONT)
-	m.do(source, "MOVE mover 4", "RENAME huge moved", "LPOP moved", "XADD brief * a 1", "SETRANGE long 17000000 x", "APPEND long y")
+	m.do(source, "MOVE mover 4", "RENAME huge moved", "LPOP moved", "XGROUP CREATE brief "+unholdableGroup+" 0 MKSTREAM", "SETRANGE long 17000000 x", "APPEND long y")
 	m.do(in(5), "FLUSHDB", "SET after 1")
 	importing.await("key=brief")
 	m.do(source, "DEL brief")
