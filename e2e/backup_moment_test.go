@@ -23,6 +23,7 @@ const walkers, keysEach = 16, 40
 
 // In a walk, each walker writes 1, 2, 3 and so on, going round keys of many partitions, and sends each write only once the
 // last is acknowledged. So at any one moment a walker's keys hold consecutive numbers. A write is a transaction of two keys.
+// From format level 4 on it has two more, in other partitions.
 type walk struct {
 	acknowledged [walkers]atomic.Int64
 	stop         func() error
@@ -30,8 +31,19 @@ type walk struct {
 
 func stepKey(walker, n int) string { return fmt.Sprintf("step:{%d:%d}", walker, n%keysEach) }
 
+func farKeys(walker, n int) []string {
+	return []string{fmt.Sprintf("cart:%d:%d", walker, n%keysEach), fmt.Sprintf("ticket:%d:%d", walker, n%keysEach)}
+}
+
+func (d *depot) crossSlotsApp() *redis.Client {
+	app := redis.NewClient(&redis.Options{Addr: succeeds(d.StartGateway(d.ctx, "--cross-slots"))(d.t).Addr, ReadTimeout: time.Minute})
+	d.t.Cleanup(func() { _ = app.Close() })
+	return app
+}
+
 func (d *depot) walk() *walk {
-	app := gatewayApp(d.t, d.Cluster, 0)
+	app, across := d.crossSlotsApp(), d.status().Level >= format.Level4
+	d.must(app.Set(d.ctx, "across", across, 0).Err())
 	ctx, cancel := context.WithCancel(d.ctx)
 	var group errgroup.Group
 	w := &walk{stop: func() error { cancel(); return group.Wait() }}
@@ -40,6 +52,11 @@ func (d *depot) walk() *walk {
 			for n := 1; ctx.Err() == nil; n++ {
 				if _, err := app.TxPipelined(d.ctx, func(tx redis.Pipeliner) error {
 					tx.Set(d.ctx, stepKey(walker, n), n, 0)
+					for _, key := range farKeys(walker, n) {
+						if across {
+							tx.Incr(d.ctx, key)
+						}
+					}
 					return tx.Incr(d.ctx, stepKey(walker, n)+":count").Err()
 				}); err != nil {
 					return err
@@ -65,12 +82,18 @@ func wantOneMoment(t *testing.T, least []int, restore ...string) (reached []int)
 	t.Helper()
 	d := newDepot(t, testcluster.Options{Nodes: 1, NoInit: true})
 	t.Log(d.cli(append([]string{"restore"}, restore...)...))
+	across := succeeds(d.client.Get(d.ctx, "across").Bool())(t)
 	for walker := range walkers {
 		var numbers []int
 		for n := range keysEach {
 			number := succeeds(d.client.Get(d.ctx, stepKey(walker, n)).Int())(t)
 			if count := succeeds(d.client.Get(d.ctx, stepKey(walker, n)+":count").Int())(t); count != (number-1)/keysEach+1 {
 				t.Fatalf("walker %d's write %d was restored with the count %d", walker, number, count)
+			}
+			for _, key := range farKeys(walker, n) {
+				if count, _ := d.client.Get(d.ctx, key).Int(); across && count != (number-1)/keysEach+1 {
+					t.Fatalf("walker %d's write %d was restored with %s at %d", walker, number, key, count)
+				}
 			}
 			numbers = append(numbers, number)
 		}
