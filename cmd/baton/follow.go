@@ -61,6 +61,7 @@ Only its own user may write there, and Redis must be empty, or sealed by an impo
 	flags.StringVar(&opts.Name, "name", "", "join this named consumer, whose positions the cluster keeps")
 	flags.TextVar(&opts.IfUnsure, "if-unsure", changes.Unsure, "with --from now, the `past` of a name that a restore may have lost: refuse, new or lost")
 	flags.BoolVar(&opts.Resync, "resync", false, "follow every rollback with a snapshot, for a sink that cannot undo")
+	flags.BoolVar(&opts.Transactions, "transactions", false, "name the transaction across partitions that each change belongs to, if any")
 	flags.DurationVar(&opts.StallLimit, "stall-limit", changes.DefaultStallLimit, "with --name, give up the partitions after this long without progress")
 	sink := addSinkFlags(flags)
 	conn := addConnectionFlags(flags)

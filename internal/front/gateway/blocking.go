@@ -117,7 +117,7 @@ func (p *blockedPop) proceed(unsure bool) {
 		p.until, p.due = min(p.until, w.now), min(p.due, w.now.Add(w.cfg.Timeout))
 	}
 	start := len(c.out.Buf)
-	switch late, left := w.now >= p.until, c.ended || c.socket.Ended(); {
+	switch late, left, behindDoubt := w.now >= p.until, c.ended || c.socket.Ended(), c.crossingInDoubt(p.slot); {
 	case left && p.write == nil:
 		p.end()
 		c.stopReading()
@@ -137,11 +137,11 @@ func (p *blockedPop) proceed(unsure bool) {
 		c.out.NullArray()
 		c.keepInOrder(start)
 		p.end()
-	case w.now >= p.due && (!p.ready() || w.lacksRoomFor(c.starting) || c.waiting.line != nil || c.account.queueFor(p.slot).late):
+	case w.now >= p.due && (!p.ready() || behindDoubt || w.lacksRoomFor(c.starting) || c.waiting.line != nil || c.account.queueFor(p.slot).late):
 		c.refuse(cmp.Or(c.unreachable(), errUnavailable))
 		c.keepInOrder(start)
 		p.end()
-	case c.account.queues == nil:
+	case c.account.queues == nil || behindDoubt:
 		c.task.RunBy(min(p.due, w.now.Add(min(time.Millisecond+w.now.Sub(p.arrived)/8, mapPollTime))))
 	case p.ready() && w.lacksRoomFor(c.starting):
 		c.task.RunBy(w.now.Add(sparedPoll))

@@ -19,7 +19,7 @@ import (
 // UNKNOWN may still run, so for this purpose it counts as unanswered until its partition has said what became of it.
 
 const (
-	errCrossingLevel = command.ErrTextCrossSlot + ", which needs format level 4: finish the upgrade"
+	errCrossingLevel = "CROSSSLOT Keys in request don't hash to the same slot, which needs format level 4: finish the upgrade"
 	// maxCandidates is how many of a crossing's slots may become its home.
 	maxCandidates = 2 * once.MaxPartitions
 )
@@ -77,7 +77,7 @@ func (c *client) crosses(st *step) bool {
 		return false
 	case !t.Open():
 		return spreads[spec.Name] == nil && !spec.Blocks() && spec.Name != "watch"
-	case t.Spoiled() && spec.Name == "exec" || spec.Scope == command.Session && spec.Name != "exec":
+	case t.Spoiled() && spec.Name == "exec" || spec.Scope == command.Session && spec.Name != "exec" && spec.Name != "unwatch":
 		return false
 	}
 	return t.span.slots != nil || st.badKeys == command.ErrTextCrossSlot || !t.Fits(st.slot)
@@ -124,10 +124,14 @@ func (c *client) orderAroundCrossings(st *step) verdict {
 	switch {
 	case !crosses && len(c.crossings) == 0:
 		return starts
+	case c.account.queues == nil && !crosses: // they are another account's
+		return starts
 	case c.account.queues == nil:
 		return c.waitsOrExpires()
 	case c.multi.Open() && st.spec.Name != "exec":
 		return starts
+	case !crosses && st.spec.Blocks(): // which has a timeout of its own in which to wait for one in doubt
+		return c.awaitCrossings(func(x *crossing) bool { return !x.inDoubt && c.reaches(st, &x.span) })
 	case !crosses:
 		return c.awaitCrossings(func(x *crossing) bool { return c.reaches(st, &x.span) })
 	}
@@ -169,6 +173,13 @@ func (c *client) awaitCrossings(inTheWay func(*crossing) bool) verdict {
 		}
 	}
 	return starts
+}
+
+// crossingInDoubt reports whether one that the client has given up on may still run in a slot's partition.
+func (c *client) crossingInDoubt(slot int) bool {
+	return slices.ContainsFunc(c.crossings, func(x *crossing) bool {
+		return x.inDoubt && x.account == c.account && x.has(int(c.account.settings.PartitionOf(slot)))
+	})
 }
 
 // reaches reports whether a command that is no crossing reads, writes or watches in some of a span's partitions.

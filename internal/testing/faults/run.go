@@ -25,7 +25,7 @@ import (
 type Options struct {
 	// Cluster needs Nodes, Partitions and Dir. The run sets Wired and WatchTrims.
 	Cluster  testcluster.Options
-	Workload workload.Config // the run sets Addrs, Gateways and Messages
+	Workload workload.Config // the run sets Addrs, Gateways, Messages and Crossings
 	Gateways int             // each has clients and faults of its own
 	Mixed    bool            // nodes and gateways change between this release and the last at each start
 	Seed     uint64
@@ -84,6 +84,7 @@ func Run(ctx context.Context, options Options) (_ []check.Event, err error) {
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close(), os.RemoveAll(r.images())) }()
 	r.Workload.Addrs, r.Workload.Messages = r.cluster.Addrs(), true
+	r.Workload.Crossings = !r.Mixed // which stays at format level 3
 	r.record.Watch(r.Workload.Addrs...)
 	if err := r.startGateways(ctx); err != nil {
 		return nil, err

@@ -46,6 +46,7 @@ func TestSample(t *testing.T) {
 			"fault: gateway killed", "fault: gateway paused", "fault: gateway cut off", "refills", "epochs: handover", "epochs: recovery",
 			"calls through a gateway in a calm", "sweeps through a gateway",
 		}},
+		{Transactions, 16, []string{"transactions across slots", "fault: gateway killed", "fault: gateway paused", "epochs: failover", "epochs: handover", "refills"}},
 		{Messages, 12, []string{"messages heard", "fault: gateway cut off", "epochs: handover", "epochs: recovery"}},
 		{Recovery, 32, []string{
 			"lines of maps", "operation: forced vote", "epochs: forced-recovery", "fault: old disk", "fault: empty disk", "fault: Raft file lost", "returns of missing nodes",
@@ -69,7 +70,7 @@ func TestSample(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for _, family := range []Family{Cluster, Gateway, Messages, Votes, Membership} {
+	for _, family := range []Family{Cluster, Gateway, Transactions, Messages, Votes, Membership} {
 		hashes := map[uint64]bool{}
 		for seed := range uint64(5) {
 			var trace bytes.Buffer

@@ -15,7 +15,8 @@ import (
 func Compare(args []string, baton, valkey Reply) error {
 	inner := args
 	if len(args) > 4 && (args[1] == callScript || args[1] == pcallScript) {
-		inner = args[4:]
+		keys, _ := strconv.Atoi(args[2])
+		inner = args[3+keys:]
 	}
 	name := strings.ToLower(inner[0])
 	if name == "hscan" && len(baton.Parts) == 2 && len(valkey.Parts) == 2 && valkey.Parts[0].Text != "0" {
