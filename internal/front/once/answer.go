@@ -35,7 +35,9 @@ const DiskFull = "TRYAGAIN A disk has no room for this yet"
 // These are the texts of a Retry for a sending that has not run, and never will.
 const (
 	// Busy is for a slow request that has kept others waiting, which may then be sent ahead of it.
-	Busy      = "TRYAGAIN A slow request is holding others up"
+	Busy = "TRYAGAIN A slow request is holding others up"
+	// OnLoan is Busy for a request that waits for a transaction's key. That shows an outage elsewhere, and no overload.
+	OnLoan    = "TRYAGAIN A key is held by a transaction"
 	OutOfTurn = "TRYAGAIN The write is out of turn: an earlier number has yet to run, or it is outside the window"
 )
 
