@@ -244,8 +244,12 @@ func (c *client) start(r *request, slot int) {
 			r.kind = kindOf(c.anySlot(slot), r.writes())
 			q.load(r, c.worker.weigh(r.kind, len(r.buf)))
 			c.mindHotSpot(r, q)
-			c.await(r)
-			q.add(r)
+			last := c.tail
+			if c.await(r); q.wantsTwin(r) {
+				q.addRead(r, last)
+			} else {
+				q.add(r)
+			}
 			return
 		}
 	}

@@ -36,6 +36,8 @@ const (
 	// DefaultRefuseAfter lets what is left of a backlog clear within a second of a surge's end.
 	DefaultRefuseAfter = 300 * time.Millisecond
 	DefaultBufferBytes = 512 << 20
+	// DefaultShareAbove is some dozens of small requests. Below it sharing gains little, and nodes count hot keys exactly.
+	DefaultShareAbove = 8 << 10
 )
 
 // stuckTime is how long a worker may take to answer a health check.
@@ -69,6 +71,8 @@ type Config struct {
 	RefuseAfter time.Duration
 	// BufferBytes bounds the memory of all clients together, past the little that each may hold.
 	BufferBytes int64
+	// ShareAbove is the weight in a window from which identical reads share a request (share.go).
+	ShareAbove int
 
 	Version   string
 	ProcessID int
@@ -88,6 +92,9 @@ func (c *Config) fillDefaults() {
 	}
 	if c.Timeout == 0 {
 		c.Timeout = DefaultTimeout
+	}
+	if c.ShareAbove == 0 {
+		c.ShareAbove = DefaultShareAbove
 	}
 	if c.BufferBytes == 0 {
 		c.BufferBytes = DefaultBufferBytes

@@ -58,6 +58,7 @@ type link struct {
 
 	congested bool // a queue had to stop sending, because out was full
 	flying    int
+	writes    uint64 // counts the times that out has been offered to the socket
 	heavy     window
 	toldWide  bool // the node knows the listener's topics that any partition may have
 	waiters   int  // blocked pops and inquiries that rely on it to call them
@@ -223,7 +224,7 @@ func (l *link) send(q *queue, r *request) {
 		l.out.Buf = h.Append(l.out.Buf, r.args)
 	}
 	l.out.Buf = host.AppendLong(l.out.Buf, r.buf)
-	if l.flying++; r.pop != nil {
+	if r.pop != nil {
 		r.pop.sent(q, r)
 	}
 	l.touch()
@@ -264,6 +265,7 @@ func (l *link) finish() {
 		return
 	}
 	now, wasFull := l.account.now, l.out.blocked
+	l.writes++
 	n, err := l.out.flush(l.socket, now)
 	if err != nil {
 		l.fail(err)

@@ -30,6 +30,7 @@ func (g *Gateway) Collector() prometheus.Collector {
 			{counter, "unavailable_total", "Commands answered UNAVAILABLE after waiting in vain.", float64(s.Unavailable)},
 			{counter, "overloaded_total", "Commands answered UNAVAILABLE because a queue stood.", float64(s.Overloaded)},
 			{counter, "cross_slot_transactions_total", "Transactions, scripts and commands begun that are atomic across slots.", float64(s.Crossings)},
+			{counter, "shared_reads_total", "Reads that shared the request of an identical one.", float64(s.SharedReads)},
 			{counter, "resends_total", "Requests that had to be sent again.", float64(s.Resent)},
 			{gauge, "links", "Links to nodes that are up.", float64(s.Links)},
 			{counter, "links_lost_total", "Links that broke or fell silent.", float64(s.LinksLost)},

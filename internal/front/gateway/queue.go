@@ -57,6 +57,8 @@ type queue struct {
 	flying      int
 	flyingBytes int
 	serial      uint64
+	sentIn      uint64 // of its last sending
+	twins       twins
 	light       window
 	lanes       []*queue // for the crossings that have their home here
 	letters     letters
@@ -162,6 +164,10 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 			}
 			break
 		}
+		if q.wantsTwin(r) && q.mayShare(r.before, r) {
+			q.share(r)
+			continue
+		}
 		q.recall.resent = max(q.recall.resent, r.number)
 		if r.verb == once.Write && r.number == 0 && !q.number(r) {
 			if q.unsent == r {
@@ -172,12 +178,21 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 		if q.serial++; r.verb == once.Open {
 			q.numberedAt = q.account.now // the id is no older, however late its answer is read
 		}
-		r.tag, q.unsent = q.serial<<partitionBits|uint64(q.partition), r.after
-		r.sentAs, r.sentAt = r.tag, q.account.now
-		q.flying, q.flyingBytes = q.flying+1, q.flyingBytes+len(r.buf)
+		q.noteSending(r, q.serial<<partitionBits|uint64(q.partition))
 		q.link.send(q, r)
 	}
 	return host.Never
+}
+
+// noteSending has the queue wait for the answer under a tag.
+func (q *queue) noteSending(r *request, tag uint64) {
+	if q.unsent == r {
+		q.unsent = r.after
+	}
+	r.tag, r.sentAs, r.sentAt, r.shared = tag, tag, q.account.now, false
+	r.sentIn, q.sentIn = q.link.writes, q.link.writes
+	q.flying, q.flyingBytes = q.flying+1, q.flyingBytes+len(r.buf)
+	q.link.flying++
 }
 
 func (r *request) aboutToTimeOut(now host.Instant) bool {
@@ -264,7 +279,9 @@ func (q *queue) take(a *once.Answer) {
 	case a.Status == once.Gone:
 		q.loseID()
 	default:
-		q.finish(r, a)
+		for ; r != nil && r.tag == a.Tag; r = q.head { // with the reads that share it
+			q.finish(r, a)
+		}
 	}
 	q.send(host.Never)
 }
@@ -373,6 +390,7 @@ func (q *queue) withdraw(r *request) (inDoubt bool) {
 	}
 	if r.tag != 0 {
 		q.flyingBytes -= len(r.buf)
+		empty.shared = r.shared
 		empty.window, empty.weight, empty.kind, r.window = r.window, r.weight, r.kind, nil
 	}
 	q.account.unload(r)

@@ -63,7 +63,7 @@ func TestWritesGetNewNumbersOnlyIfNoSendingOfThemCanRun(t *testing.T) {
 }
 
 func TestNoRequestPassesItsOwnClientsOrALetter(t *testing.T) {
-	q, senders := &queue{}, map[rune]*pubsub.Order{'a': {}, 'b': {}}
+	q, senders := &queue{account: &account{worker: &worker{}}}, map[rune]*pubsub.Order{'a': {}, 'b': {}}
 	for _, name := range "aABbB-B" {
 		r := &request{verb: once.Write, buf: []byte{byte(name)}, order: senders[unicode.ToLower(name)]}
 		if name == '-' {

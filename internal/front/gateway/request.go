@@ -35,6 +35,8 @@ type request struct {
 	endsBatch bool
 	// slow says that it, or an earlier request of its client, has been handed back (recall.go).
 	slow bool
+	// shared says that its last sending was another's (share.go).
+	shared bool
 	// mayPop says that its reply may hold the only copy of an element (unread.go).
 	mayPop bool
 	// mayPublish says that one of its commands may. publishing follows from that when it starts (publisher.go).
@@ -58,6 +60,7 @@ type request struct {
 	before, after *request
 	tag           uint64 // of the sending whose answer is awaited, or 0
 	sentAs        uint64 // the tag of the last sending, even if its answer is not awaited
+	sentIn        uint64 // its link's writes at that time
 	number        uint64 // of a write that has been sent
 
 	unknownScripts []int // the places of a transaction's commands that get NOSCRIPT

@@ -11,6 +11,7 @@ import (
 type counts struct {
 	reads, writes                                                        latencies
 	resent, unknown, unavailable, overloaded, linksLost, shed, crossings atomic.Uint64
+	sharedReads                                                          atomic.Uint64
 }
 
 // latencies counts equal durations in a row before it adds them to the histogram, which saves atomic additions.
@@ -45,6 +46,8 @@ type Stats struct {
 	Reads, Writes stats.Counts
 	// Crossings counts the transactions, scripts and commands that were atomic across slots.
 	Crossings uint64
+	// SharedReads counts the reads that took the reply to another.
+	SharedReads uint64
 	// Resent counts the requests that had to be sent again.
 	Resent uint64
 	// Unknown and Unavailable count those errors, but for the refusals of an overload.
@@ -63,6 +66,7 @@ func (g *Gateway) Stats() Stats {
 		s.Reads, s.Writes = s.Reads.Add(&c.reads.Histogram), s.Writes.Add(&c.writes.Histogram)
 		s.Resent, s.LinksLost, s.Shed = s.Resent+c.resent.Load(), s.LinksLost+c.linksLost.Load(), s.Shed+c.shed.Load()
 		s.Unknown, s.Unavailable = s.Unknown+c.unknown.Load(), s.Unavailable+c.unavailable.Load()
+		s.SharedReads += c.sharedReads.Load()
 		s.Overloaded, s.Crossings = s.Overloaded+c.overloaded.Load(), s.Crossings+c.crossings.Load()
 	}
 	return s

@@ -109,6 +109,9 @@ func (w *worker) noteAnswer(r *request, replyBytes int) {
 	if win := r.window; win != nil {
 		win.movedAt = w.now
 		win.done.add(r.weight, w.now, w.period())
+		if r.shared {
+			replyBytes /= sharedFraction
+		}
 		w.replySizes.note(r.kind, replyBytes)
 	}
 }

@@ -72,4 +72,15 @@ var _ = area([]bug{
 		edits: []edit{prepend("front/gateway/queue.go", "func (q *queue) withdraw(r *request) (inDoubt bool) {",
 			"if r.number != 0 && q.floor+1 == q.nextNumber { q.remove(r); q.id, q.floor = 0, q.nextNumber; q.wakeBy(q.account.now); return true }")},
 	},
+	// 10. A read shares only a request that has yet to leave, and passes none of its own client's.
+	{
+		name: "read-shares-one-that-has-left", test: "front/gateway.TestAReadSharesNoRequestThatHasLeft",
+		family: "gateway", symptom: "P6 linearizable",
+		edits: []edit{{"front/gateway/link.go", "l.writes++", ""}},
+	},
+	{
+		name: "shared-read-passes-its-own", test: "front/gateway.TestASharedReadPassesNoRequestOfItsOwnClient",
+		family: "gateway", symptom: "P6 pipeline|P6 linearizable",
+		edits: []edit{prepend("front/gateway/share.go", "func (q *queue) mayJoin(twin *request, c *client, last *request) bool {", "if true { return true }")},
+	},
 })
