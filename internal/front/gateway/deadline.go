@@ -61,7 +61,7 @@ func (c *client) noteWork(took time.Duration) {
 }
 
 // waitedOutAnOutage reports that the next command has had its time in a long pipeline, which would otherwise take one
-// timeout after another.
+// timeout after another. Nearly all of it will do, since a pipeline's commands may arrive a moment apart.
 func (c *client) waitedOutAnOutage(q *queue) bool {
-	return q.late && c.worker.now.Sub(c.backlogSince) >= c.worker.cfg.Timeout
+	return q.late && c.worker.now.Sub(c.backlogSince) >= c.worker.cfg.Timeout*19/20
 }

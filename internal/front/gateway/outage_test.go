@@ -91,3 +91,12 @@ func TestOnlyAClusterClientsLoneCommandIsToldThatTheClusterIsDown(t *testing.T) 
 			says("GET a", other, "GET a", lone).says("GET a", other, "PING", "+PONG")
 	}
 }
+
+func TestAWriteJustBehindAReadThatTimesOutIsNotLeftInDoubt(t *testing.T) {
+	w := newWorld(t, gateway.Config{Timeout: 200 * ms})
+	c := w.dial().says("SET a 1", "+OK")
+	w.Slow(w.active("a"), w.front, 300*ms, 0)
+	c.send("GET a")
+	w.pass(ms)
+	c.send("INCR a").expect("-UNAVAILABLE…", "-UNAVAILABLE…")
+}
