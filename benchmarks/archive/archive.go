@@ -28,6 +28,7 @@ var (
 	rounds       = flags.Int("rounds", 3, "how often to measure without and with an archive, in turn")
 	gatewayCPU   = flags.Int("gateway-cpu", 20, "the first of the gateway's cores")
 	gatewayCores = flags.Int("gateway-cores", 2, "how many it has")
+	store        = flags.String("store", "", "folder for the archive, as on another disk (default: beside the nodes)")
 	duration     = flags.Duration("duration", 15*time.Second, "of each steady load")
 )
 
@@ -51,6 +52,8 @@ func run(ctx context.Context, r *rig.Rig) error {
 				if err := r.With(ctx, s.ThroughGateway(rig.Cores{First: *gatewayCPU, Count: *gatewayCores}), cfg, func(c rig.Cluster, b *bench.Bench) error {
 					t := &trial{Baton: c.(rig.Baton), bench: b, archived: archived, cells: []string{s.Name, fmt.Sprint(archived)}}
 					t.dir = filepath.Dir(t.Node(0).Dir)
+					t.archive = filepath.Join(cmp.Or(*store, t.dir), "archive-"+filepath.Base(t.dir))
+					defer os.RemoveAll(t.archive)
 					return t.run(ctx)
 				}); err != nil {
 					return err
@@ -64,10 +67,10 @@ func run(ctx context.Context, r *rig.Rig) error {
 // A trial fills one row.
 type trial struct {
 	rig.Baton
-	bench    *bench.Bench
-	archived bool
-	dir      string
-	cells    []string
+	bench        *bench.Bench
+	archived     bool
+	dir, archive string
+	cells        []string
 }
 
 func (t *trial) note(format string, args ...any) {
@@ -97,7 +100,7 @@ func (t *trial) run(ctx context.Context) error {
 
 func (t *trial) underLoad(ctx context.Context) error {
 	if t.archived {
-		archiver := t.Command(ctx, "archive", t.dir+"/archive")
+		archiver := t.Command(ctx, "archive", t.archive)
 		archiver.Stderr = os.Stderr
 		if err := archiver.Start(); err != nil {
 			return err
@@ -189,11 +192,11 @@ func (t *trial) restore(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	source, began := "/backup", time.Now()
+	source, began := t.dir+"/backup", time.Now()
 	if t.archived {
-		source = "/archive"
+		source = t.archive
 	}
-	_, err = t.RunCLI(ctx, "restore", t.dir+source)
+	_, err = t.RunCLI(ctx, "restore", source)
 	t.note("%.1f s", time.Since(began).Seconds())
 	return err
 }
