@@ -255,3 +255,25 @@ All four were measured over loopback, where a round trip takes 50 µs and all no
 2. How often is a live node failed over, when calm, in a surge and while preloading?
 3. What is the slowest request at a kill and at a freeze?
 4. How fast is healing with several GiB a node, beside what the network carries?
+
+### The answers, at 60f148ad
+
+Nine nodes of four cores served 225,000 operations a second of the `sections` mix, from three machines with a gateway each. A fourth ran `lone` and `shoppers`. Five set-ups took turns, three times each, for 20 s on a new cluster.
+The machines' noise drifted by more than most of the differences. Figures are the p50 in ms of each run.
+
+| Set-up | A lone read | A lone write | Live nodes failed over |
+|---|---|---|--:|
+| 1b2439f8, with leases and no encryption | 2.9, 4.0, 3.2 | 8.7, 13.5, 16.0 | 1 |
+| Defaults: roll calls, and encryption between nodes | 10.5, 10.4, 12.0 | 13.9, 12.4, 15.8 | 1 |
+| With `read-leases` | 3.9, 8.6, 3.9 | 10.3, 19.6, 10.9 | 3 |
+| With TLS from the gateways | 9.6, 9.4, 11.8 | 11.5, 11.2, 14.8 | 2 |
+| With an archive | 8.9, 11.8, 10.2 | 10.6, 15.6, 12.1 | 4 |
+
+1. **A roll call triples a lone read here,** to nearly a write's time. The slower of two round trips between loaded nodes is most of both. We guessed that it waited behind a link's pacing, but with 2.5 ms added on one machine a read took 3.1 ms. Encryption and marks are lost in the noise, and so is any change to the pipelined load's latency.
+2. **Live nodes were failed over far more often than before:** in 160 s, three against none; with 4 GiB a node, five while preloading, four in 150 s of load and two while reading back. Each machine stops for 50 to 100 ms once a minute, at its own second. The timeout wanted two hiccups of one peer within a minute, so it never learnt of them, and stayed at 50 ms.
+   A fourfold surge of 30 s was served in full by both releases. This one refused 188 commands and failed no node over, and 1b2439f8 failed one over.
+3. **A fault is hardly above the noise.** The shoppers' slowest request took 74, 122 and 75 ms at a kill, and 103, 98 and 109 at a freeze. With 1b2439f8 it was 85, 55 and 76, and 88, 109 and 124. A calm second's was about 50. They had no error.
+4. **A dead node's 4 GiB were rebuilt in 22 s,** after the wait of 10. They go to the two nodes left in its zone. One idle connection carried 240 MB a second, so the limit is 9 s or less. The shoppers' slowest request meanwhile took 269 ms, against 109 just before.
+
+**What went wrong with the method.** The consumers of `bench --own-keys` asked for only one of the 64 sections, so that machine reported the others' changes as never streamed, and waited a minute for them. By then the next cluster had replaced its own, and it read its keys back from that.
+So its verdicts mean nothing, with either release, and no stream was checked. The other two loads reported no violation.
