@@ -133,3 +133,12 @@ func TestBenchWaitsForItsStartAndReportsEachRate(t *testing.T) {
 		t.Errorf("got reports for the rates %v", rates)
 	}
 }
+
+func TestConsumersOfABenchsOwnKeysGetThoseOfEverySection(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 16})
+	out, err := c.Command(t.Context(), "bench", "onsale", "--mix", "sections", "--own-keys", "--keys", "1000", "--connections", "4",
+		"--rate", "1000", "--duration", "500ms", "--warmup", "0s").CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}

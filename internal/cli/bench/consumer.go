@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,8 +47,7 @@ func (b *Bench) follow(ctx context.Context) error {
 	cfg := changes.Config{Addrs: t.Addrs, User: t.User, Password: t.Password, TLS: t.TLS, From: changes.Now, RedisStreams: true}
 	if b.OwnKeys {
 		for _, s := range b.spaces {
-			kind, _, _ := strings.Cut(string(s.name(nil, 0)), b.tag())
-			cfg.Prefixes = append(cfg.Prefixes, kind+b.tag())
+			cfg.Prefixes = append(cfg.Prefixes, s.prefix(b.tag()))
 		}
 	}
 	for range b.Consumers {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
+	"strings"
 
 	"example.com/baton/internal/cli/bench/check"
 	"example.com/baton/internal/cli/bench/load"
@@ -44,6 +45,15 @@ type space struct {
 type naming struct {
 	name  func(b []byte, i int) []byte
 	index func(key []byte) int
+}
+
+// prefix returns the start that all of a space's keys have. It ends with the run's tag, unless a number comes first.
+func (s *space) prefix(tag string) string {
+	kind, _, _ := strings.Cut(string(s.name(nil, 0)), tag)
+	if number := strings.IndexByte(kind, '0'); number >= 0 {
+		return kind[:number]
+	}
+	return kind + tag
 }
 
 // numbered names keys by eight hexadecimal digits between a prefix and a suffix.
