@@ -22,14 +22,20 @@ func (a *actives) snapshots(ctx context.Context, status *admin.Status, m *Manife
 	a.progress.Done.Store(int64(m.Partitions() - len(wanted)))
 	return a.each(ctx, status, wanted, func(ctx context.Context, conn *client.Conn, p int) error {
 		f, err := m.writeFile(ctx, p, a.progress, func(add func([]byte) error) error {
-			for verb := "START"; ; verb = "NEXT" {
-				reply, err := conn.Call(ctx, "BATON", "BACKUP", p, verb, blockfile.Version)
-				block, _ := reply.(string)
-				if err != nil || block == "" {
-					return err
+			for verb, option := "START", any(blockfile.Version); ; verb, option = "NEXT", "MANY" {
+				reply, err := conn.Call(ctx, "BATON", "BACKUP", p, verb, option)
+				list, many := reply.([]any)
+				if !many {
+					list = []any{reply}
 				}
-				if err := add([]byte(block)); err != nil {
-					return err
+				for _, item := range list {
+					block, _ := item.(string)
+					if err != nil || block == "" {
+						return err
+					}
+					if err := add([]byte(block)); err != nil {
+						return err
+					}
 				}
 			}
 		})

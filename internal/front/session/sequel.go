@@ -33,6 +33,18 @@ func (s *session) backupSince(args [][]byte) bool {
 		return s.TurnAway(v, c.ID(), slot)
 	}
 	g.Stamp(s.Host.Now())
+	encode := func(sequel *history.Sequel) []byte {
+		sequel.NowMs, sequel.NothingLost = nowMs, nothingLost
+		return peer.Encode(sequel)
+	}
+	// An archive asks every partition each second. For so little, the way to another thread and back costs more than the work.
+	const atOnceBytes = 32 << 10
+	if sequel, err := c.PeekSequel(d.Epoch, branch, after, int(min(bytes, atOnceBytes))); err == nil {
+		start := len(s.Out.Buf)
+		s.Out.Bulk(encode(&sequel))
+		s.Hold(&g, start, false)
+		return true
+	}
 	s.Schedule(s.InClass(scheduler.Backfill), func(thread *scheduler.Job, out *resp.Writer) func() {
 		switch sequel, err := c.ReadSequel(s.Host.Disk(), d.Epoch, branch, after, int(bytes)); {
 		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, partition.ErrBusy):
@@ -40,8 +52,7 @@ func (s *session) backupSince(args [][]byte) bool {
 		case err != nil:
 			out.Error("ERR " + err.Error())
 		default:
-			sequel.NowMs, sequel.NothingLost = nowMs, nothingLost
-			out.Bulk(peer.Encode(&sequel))
+			out.Bulk(encode(&sequel))
 			thread.Step(len(sequel.Run))
 		}
 		return func() { s.Hold(&g, s.ReplyStart, false).Since = s.Host.Now() }

@@ -24,6 +24,7 @@ import (
 //
 //	BATON BACKUP p START v    takes a snapshot for a backup of format v, and returns the first block of its history.Base
 //	BATON BACKUP p NEXT       returns its next block, or null
+//	BATON BACKUP p NEXT MANY  returns a list of the next few, the last of which may be null. A node of v0.3.0 ignores MANY.
 //	BATON LOAD p START base   returns 1, or 0 if the partition has its snapshot already
 //	BATON LOAD p PART bytes   takes the start of a block that is too large for one request
 //	BATON LOAD p NEXT bytes   takes a block, or the rest of one
@@ -64,6 +65,43 @@ func (t *transfer) dropStalled(s *session, now host.Instant) host.Instant {
 	}
 	t.close(s)
 	return host.Never
+}
+
+// sendNext writes the next block, or a list of enough that the round trip costs little beside them.
+func (t *transfer) sendNext(out *resp.Writer, many bool) error {
+	const enoughBytes, framingBytes = 1 << 20, 512
+	var blocks [][]byte // in which nil stands for the end
+	size := 0
+	for more := true; more; {
+		block, err := t.next()
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		size += len(block) + framingBytes
+		if more = many && err == nil && size < enoughBytes; more {
+			block = slices.Clone(block)
+		}
+		blocks = append(blocks, block)
+	}
+	if out.Buf = slices.Grow(out.Buf, min(size, 2*enoughBytes)); many {
+		out.Array(len(blocks))
+	}
+	for _, block := range blocks {
+		if block == nil {
+			out.Null()
+		} else {
+			out.Bulk(block)
+		}
+	}
+	return nil
+}
+
+func (t *transfer) next() (block []byte, _ error) {
+	if len(t.unsent) == 0 {
+		return t.out.Next()
+	}
+	block, t.unsent = t.unsent[0], t.unsent[1:]
+	return block, nil
 }
 
 // transferStep runs one of those commands on another thread.
@@ -133,20 +171,8 @@ func (s *session) batonBackup(args [][]byte) bool {
 	m := s.Env.Map()
 	return s.transferStep(args, func(c *partition.Copy, verb, version []byte, out *resp.Writer) (v partition.Verdict, err error) {
 		t := &s.transfer
-		if command.Is(verb, "next") && len(t.unsent) > 0 {
-			out.Bulk(t.unsent[0])
-			t.unsent = t.unsent[1:]
-			return v, nil
-		}
 		if command.Is(verb, "next") && t.out != nil {
-			block, err := t.out.Next()
-			if errors.Is(err, io.EOF) {
-				out.Null()
-				return v, nil
-			} else if err == nil {
-				out.Bulk(block)
-			}
-			return v, err
+			return v, t.sendNext(out, len(version) > 0)
 		}
 		if !command.Is(verb, "start") {
 			return v, errNoTransfer

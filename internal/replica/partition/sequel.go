@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,29 @@ import (
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
+
+// ErrWouldBlock says that a sequel is not all at hand.
+var ErrWouldBlock = errors.New("the records are on disk, or too many")
+
+// PeekSequel is ReadSequel for a worker. It gives all the saved records after the point if those are few and in memory.
+func (c *Copy) PeekSequel(epoch record.Epoch, branch record.BranchID, after record.Point, bytes int) (history.Sequel, error) {
+	s, extents, err := c.findSequel(epoch, branch, after, bytes)
+	through, size := after.Index, 0
+	for _, e := range extents {
+		if size += len(e.Run); e.Run == nil || size > bytes {
+			return s, ErrWouldBlock
+		}
+		through = e.Last
+	}
+	if err == nil && (s.First > after.Index+1 || through < s.Saved) {
+		return s, ErrWouldBlock
+	}
+	s.Run = make(record.Run, 0, size)
+	for _, e := range extents {
+		s.Run = append(s.Run, e.Run...)
+	}
+	return s, err
+}
 
 // ReadSequel returns about so many bytes of the saved records after a point of a branch. It blocks.
 func (c *Copy) ReadSequel(disk host.Disk, epoch record.Epoch, branch record.BranchID, after record.Point, bytes int) (history.Sequel, error) {
