@@ -86,6 +86,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [journal-damage](journal-damage.md): Limiting damage in the journal to the partitions that it hit
 - [backup](backup.md): Why a backup is the actives' own snapshots
 - [archive](archive.md): A chain of marks in a folder or a bucket, with no locks
+- [closed-restores](closed-restores.md): Keeping transactions across partitions whole in a restore, and naming those that a recovery tears
 - [marks](marks.md): Naming one moment of all partitions without clocks, for a backup
 - [restoring-to-a-moment](restoring-to-a-moment.md): Bringing a backup forward with the history since
 
