@@ -44,10 +44,15 @@ func (cl *Client) Leaves(args [][]byte) bool {
 // Lookup is the package's Lookup, for the client's database.
 func (cl *Client) Lookup(args [][]byte) (*Spec, string) {
 	s, errText := Lookup(args)
+	return cl.Own(s), errText
+}
+
+// Own returns what stands for a command in the client's database. It accepts nil.
+func (cl *Client) Own(s *Spec) *Spec {
 	if cl.database != 0 && s != nil && s.inDatabase != nil {
-		return s.inDatabase, ""
+		return s.inDatabase
 	}
-	return s, errText
+	return s
 }
 
 // perDatabase says that a sweep covers only the client's database. One above 0 is a single partition, so there it is a

@@ -1,7 +1,10 @@
 // Package resp reads requests and writes replies in the Redis protocol, versions 2 and 3.
 package resp
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // Limits bound one request. They are checked against declared lengths, so a
 // request that is too large is refused before its bytes arrive.
@@ -85,7 +88,25 @@ func (p *Parser) Parse(buf []byte) (args [][]byte, n int, err error) {
 	if n, err = p.scan(buf, pos, count, true); n == 0 {
 		return nil, 0, err
 	}
-	return p.args, n, nil
+	return slices.Clip(p.args), n, nil
+}
+
+// ParseNext is Parse for what follows a whole request, but leaves the arguments since the last Parse valid. It takes only
+// an array that is whole and well formed. For anything else n is 0, and Parse will tell what that is.
+func (p *Parser) ParseNext(buf []byte) (args [][]byte, n int) {
+	if len(buf) == 0 || buf[0] != '*' {
+		return nil, 0
+	}
+	count, pos := cutLength(buf, 1)
+	if pos <= 0 || count > p.Limits.Args {
+		return nil, 0
+	}
+	earlier := len(p.args)
+	n, _ = p.scan(buf, pos, count, true)
+	if p.checked = 0; n == 0 {
+		return nil, 0
+	}
+	return slices.Clip(p.args[earlier:]), n
 }
 
 // Inline reports whether the last request was a line of words.
@@ -198,5 +219,5 @@ func (p *Parser) parseInline(buf []byte) ([][]byte, int, error) {
 	if isProxyHeader(p.args) {
 		return nil, 0, errProxyHeader
 	}
-	return p.args, n, nil
+	return slices.Clip(p.args), n, nil
 }

@@ -10,11 +10,17 @@ import (
 )
 
 // dispatch starts one request, and reports false if it has to wait.
-func (s *session) dispatch(args [][]byte) (done bool) {
-	spec, why := s.Client.Lookup(args)
-	if spec != nil {
-		if why = s.Client.Admit(spec, args); s.revoked && !keepsLink(spec) {
-			why = tagged.ErrRevoked
+func (s *session) dispatch(r *request) (done bool) {
+	spec, args, why := s.Client.Own(r.spec), r.args, ""
+	if spec == nil {
+		_, why = command.Lookup(args)
+	} else if why = s.Client.Admit(spec, args); s.revoked && !keepsLink(spec) {
+		why = tagged.ErrRevoked
+	}
+	if why == "" && spec.Scope == command.Session && !s.multi.Open() {
+		if verb, isTagged := tagged.VerbOf(spec); isTagged {
+			s.takeTagged(verb, args)
+			return true
 		}
 	}
 	slot, keyed := -1, why == "" && (spec.Scope == command.Keyed || spec.Scope == command.Script)
@@ -97,11 +103,7 @@ func (s *session) perform(st exec.Step, slot int) (done bool) {
 	case spec.Scope == command.Sweep:
 		return s.sweep(spec, sweep.EveryPartition)
 	default:
-		verb, isTagged := tagged.VerbOf(spec)
-		if !isTagged {
-			return handlers[spec.Name](s, st.Args)
-		}
-		s.takeTagged(verb, st.Args)
+		return handlers[spec.Name](s, st.Args)
 	}
 	return true
 }

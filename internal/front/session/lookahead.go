@@ -10,57 +10,104 @@ import (
 	"example.com/baton/internal/front/tagged"
 	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/storage/record"
 )
+
+// Requests are parsed a group at a time, before any of them runs, so that their cache misses can overlap.
 
 // These are guesses: at what a command's record holds beyond its request, and at the size of its reply.
 const recordOverheadBytes, replyBytes = 32, 256
 
-// lookahead reads ahead of a worker, so that its commands' cache misses overlap. It only guesses:
-// whatever it finds, each request is parsed again and checked when its turn comes.
+// request has been parsed, and is still in the input.
+type request struct {
+	args [][]byte
+	size int
+	spec *command.Spec // nil if there are no arguments, or they are no command's
+}
+
+// group is the requests at the start of a session's input. It lasts until the socket is next read.
+type group struct {
+	requests []request
+	taken    int
+}
+
+func (g *group) empty() bool { return g.taken == len(g.requests) }
+
+func (g *group) drop() {
+	clear(g.requests)
+	g.requests, g.taken = g.requests[:0], 0
+}
+
+func (g *group) add(args [][]byte, size int) {
+	r := request{args: args, size: size}
+	if len(args) > 0 {
+		r.spec, _ = command.Lookup(args)
+	}
+	g.requests = append(g.requests, r)
+}
+
+func (g *group) take() *request {
+	g.taken++
+	return &g.requests[g.taken-1]
+}
+
+// parseGroup replaces the group by the first whole request in the input, and up to so many in all if those are small.
+// No operation may be under way, since its arguments would be overwritten.
+func (s *session) parseGroup(most int) error {
+	s.group.drop()
+	s.parser.Limits = resp.Default
+	if s.Client.Rights == 0 {
+		s.parser.Limits, most = resp.Unauthenticated, 1
+	}
+	in := s.socket.Input()
+	args, size, err := s.parser.Parse(in)
+	for in = in[:min(len(in), max(size, exec.SmallBytes))]; size > 0; args, size = s.parser.ParseNext(in) {
+		s.group.add(args, size)
+		if in = in[size:]; len(s.group.requests) == most {
+			break
+		}
+	}
+	return err
+}
+
+// lookahead asks for the memory that some groups will need. It only guesses: each request is checked when its turn comes.
 type lookahead struct {
-	parser resp.Parser
 	visits []partition.Visit
 	tracks tagged.Lookahead
 }
 
-// add notes the first few requests in a session's input, if they are small.
-func (la *lookahead) add(s *session, requests int) {
-	k, in := s.Env.Keeper(), s.socket.Input()
-	if k == nil || s.Busy || s.Client.Rights == 0 {
+// add notes a session's group.
+func (la *lookahead) add(s *session) {
+	k, requests := s.Env.Keeper(), s.group.requests
+	if k == nil || s.Client.Rights == 0 {
 		return
 	}
-	in = in[:min(len(in), exec.SmallBytes)]
-	prefetch.WriteAt(prefetch.End(s.Out.Buf), min(requests*replyBytes, cap(s.Out.Buf)-len(s.Out.Buf)))
-	prefetch.WriteAt(prefetch.End(s.Held), min(requests, cap(s.Held)-len(s.Held))*int(unsafe.Sizeof(exec.HeldReply{})))
-	for range requests {
-		args, size, _ := la.parser.Parse(in)
-		if size == 0 {
-			la.parser.Reset()
-			return
-		}
-		if in = in[size:]; len(args) < 2 {
-			continue
-		}
-		spec, _ := command.Lookup(args)
-		first := partmap.FirstSlot(s.Client.Database())
+	if s.link == nil {
+		prefetch.WriteAt(prefetch.End(s.Out.Buf), min(len(requests)*replyBytes, cap(s.Out.Buf)-len(s.Out.Buf)))
+		prefetch.WriteAt(prefetch.End(s.Held), min(len(requests), cap(s.Held)-len(s.Held))*int(unsafe.Sizeof(exec.HeldReply{})))
+	}
+	first := partmap.FirstSlot(s.Client.Database())
+	for i := range requests {
+		spec, args, p := requests[i].spec, requests[i].args, -1
 		if spec != nil && spec.Scope == command.Session {
-			spec, args, first = tagged.FirstCommand(&k.Env.Settings, spec, args)
+			spec, args, p = tagged.FirstCommand(spec, args)
 		}
-		key := spec.FirstKey(args)
-		if key == nil {
+		v := partition.Visit{Key: spec.FirstKey(args)}
+		if v.Key == nil || p >= k.Copies.Partitions() {
 			continue
 		}
-		v := partition.Visit{Key: key}
-		p := k.Env.Settings.PartitionOf(first + resp.Slot(key))
-		if v.Copy, _ = k.Copies.Find(p); v.Copy == nil {
+		if p < 0 {
+			p = int(k.Env.Settings.PartitionOf(first + resp.Slot(v.Key)))
+		}
+		if v.Copy, _ = k.Copies.Find(record.PartitionID(p)); v.Copy == nil {
 			continue
 		}
 		if spec.Write || spec.Scope == command.Script {
-			v.Bytes = size + recordOverheadBytes
+			v.Bytes = requests[i].size + recordOverheadBytes
 		}
 		v.Copy.Prefetch()
 		la.visits = append(la.visits, v)
-		la.tracks.Add(s.link, p)
+		la.tracks.Add(s.link, record.PartitionID(p))
 	}
 }
 

@@ -36,6 +36,7 @@ type session struct {
 	worker *worker
 	socket *loop.Socket
 	parser resp.Parser
+	group  group
 
 	heardAt      host.Instant
 	probedAt     host.Instant
@@ -122,9 +123,10 @@ func (s *session) Run() {
 
 // listen reads once, if the session wants more input.
 func (s *session) listen() {
-	if s.heard, s.listened = false, !s.closed && s.listening(); !s.listened {
+	if s.heard, s.listened = false, !s.closed && s.listening() && !s.hasWorkAtHand(); !s.listened {
 		return
 	}
+	s.group.drop()
 	if s.lingerUntil != 0 {
 		s.socket.Take(len(s.socket.Input()))
 	}
@@ -238,35 +240,35 @@ func (s *session) hasRoom() bool {
 func (s *session) process(now host.Instant) (drained bool) {
 	s.SetTime(now)
 	for n := 0; !s.closing && s.Resume() && s.hasRoom(); n++ {
-		if len(s.socket.Input()) > 0 && s.TurnIsOver(n) {
+		if len(s.socket.Input()) > 0 && s.turnIsOver(n) {
 			s.Task.Post()
 			return false
 		}
-		if s.parser.Limits = resp.Default; s.Client.Rights == 0 {
-			s.parser.Limits = resp.Unauthenticated
-		}
-		args, size, err := s.parser.Parse(s.socket.Input())
-		if n%partition.GroupSize == 0 && 0 < size && size < len(s.socket.Input()) {
-			s.worker.lookahead.add(s, partition.GroupSize)
-			s.worker.lookahead.prepare()
-		}
-		switch {
-		case err != nil:
-			s.hangUp(err.Error())
-		case size == 0:
-			s.expectInput()
-			return true
-		case s.outstays(size):
-			s.hangUp(command.ErrTextNoAuth)
-		default:
-			s.reruns.text = s.socket.Input()[:size]
-			s.socket.Take(size)
-			s.expected, s.starved = 0, false
-			done := len(args) == 0 || s.dispatch(args)
-			s.reruns.text = nil
-			if !done {
+		if s.group.empty() || s.Client.Rights == 0 { // RESET lowers the limits
+			if err := s.parseGroup(partition.GroupSize); err != nil {
+				s.hangUp(err.Error())
 				return false
 			}
+			if s.group.empty() {
+				s.expectInput()
+				return true
+			}
+			if len(s.group.requests) > 1 {
+				s.worker.lookahead.add(s)
+				s.worker.lookahead.prepare()
+			}
+		}
+		r := s.group.take()
+		if s.outstays(r.size) {
+			s.hangUp(command.ErrTextNoAuth)
+			return false
+		}
+		s.reruns.text = s.socket.Input()[:r.size]
+		s.socket.Take(r.size)
+		s.expected, s.starved = 0, false
+		done := len(r.args) == 0 || s.dispatch(r)
+		if s.reruns.text = nil; !done {
+			return false
 		}
 	}
 	return false

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/replica/partition"
@@ -60,13 +61,37 @@ func (w *worker) takeTurn() {
 func (w *worker) listen(line []*session) (n int) {
 	for bytes := 0; n < min(len(line), partition.GroupSize) && bytes < groupBytes; n++ {
 		s := line[n]
-		if s.listen(); !s.closed && len(line) > 1 {
-			bytes += len(s.socket.Input())
-			w.lookahead.add(s, 1)
+		if s.listen(); s.closed || len(line) == 1 {
+			continue
+		}
+		bytes += len(s.socket.Input())
+		if s.heard && s.link == nil && s.Op.Step == nil && s.Call.Args == nil {
+			_ = s.parseGroup(partition.GroupSize) // process meets the error again
+			w.lookahead.add(s)
 		}
 	}
 	w.lookahead.prepare()
 	return n
+}
+
+// turnIsOver reports whether to let others run, after so many requests.
+//
+// Each turn ends with packets to the replicas, syncs and answers, which together cost as much as a short turn's commands.
+// All of a link's clients wait for its backlog in any case, so its turns grow with that.
+func (s *session) turnIsOver(ran int) bool {
+	const longest, shareOfBacklog = 2 * time.Millisecond, 8
+	if !s.TurnIsOver(ran) {
+		return false
+	}
+	if s.link == nil || ran == exec.TurnCommands {
+		return true
+	}
+	return s.Host.Now().Sub(s.Request.Now) >= min(s.Request.Now.Sub(s.PipelineCame())/shareOfBacklog, longest)
+}
+
+// hasWorkAtHand reports whether a link has read enough for another turn. Reading more would move all of that.
+func (s *session) hasWorkAtHand() bool {
+	return s.link != nil && !s.drained && !s.closing && len(s.socket.Input()) >= 2*exec.SmallBytes
 }
 
 func (s *session) streaming() bool { return !s.Busy && s.streams.AnyOpen() }

@@ -103,5 +103,6 @@ func (s *session) part() {
 	s.parting = true
 	s.close()
 	s.Out.Buf, s.unasked = nil, nil // the allowance no longer counts them
-	_, _, _ = s.parser.Parse(nil)   // which lets go of the input
+	s.group.drop()
+	_, _, _ = s.parser.Parse(nil) // which lets go of the input
 }

@@ -1,9 +1,9 @@
 package tagged
 
 import (
+	"math"
 	"unsafe"
 
-	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
@@ -11,17 +11,22 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// FirstCommand returns the one inside a tagged request, if there is one, and the first slot of its database.
-func FirstCommand(settings *partmap.Settings, spec *command.Spec, args [][]byte) (_ *command.Spec, _ [][]byte, firstSlot int) {
+// FirstCommand returns the one inside a tagged request, if there is one, and the partition that the request names.
+func FirstCommand(spec *command.Spec, args [][]byte) (_ *command.Spec, _ [][]byte, partition int) {
 	verb, isTagged := VerbOf(spec)
-	if isTagged && (verb == once.Read || verb == once.Write) {
-		if inner, _, ok := once.CutCommand(args[min(len(args), verb.HeaderArgs()):]); ok {
-			spec, _ = command.Lookup(inner)
-			p, _ := once.Number(args[2])
-			return spec, inner, partmap.FirstSlot(min(settings.DatabaseOf(record.PartitionID(p)), partmap.Databases-1))
-		}
+	if !isTagged || verb != once.Read && verb != once.Peek && verb.Plain() != once.Write {
+		return nil, nil, 0
 	}
-	return nil, nil, 0
+	inner, rest, ok := once.CutCommand(args[min(len(args), verb.HeaderArgs()):])
+	if len(rest) > 0 { // it is MULTI
+		inner, _, ok = once.CutCommand(rest)
+	}
+	if !ok {
+		return nil, nil, 0
+	}
+	spec, _ = command.Lookup(inner)
+	p, _ := once.Number(args[2])
+	return spec, inner, int(min(p, math.MaxInt32))
 }
 
 // Lookahead asks for the memory of the tracks that are about to get requests, so that their cache misses overlap.
