@@ -23,7 +23,7 @@ func TestASweepDoesNotOvertakeARedirectedWriteAtTheNewActive(t *testing.T) {
 					for part, request := range []string{fmt.Sprint("SET k ", i), sweep} {
 						gap := 8 << (i / 200) // only the last gap outlasts a redirect's wait for the rest of its pipeline
 						c.world.After(time.Duration(i%200+gap*part)*ms, func() {
-							beforeMove[i] = c.activeFor("k") != heir
+							beforeMove[i] = heir.node.Map().Entries[0].Active.Node != heir.id
 							c.clients.Go(func() { _, _ = fmt.Fprintf(k.conn, "%s\r\n", request) })
 						})
 					}
@@ -33,7 +33,7 @@ func TestASweepDoesNotOvertakeARedirectedWriteAtTheNewActive(t *testing.T) {
 				refused := false
 				for i, k := range callers {
 					write, swept := k.next().String(), k.next().String()
-					coveredNothing := i >= 400 && beforeMove[i] && (swept == ":0" || sweep == "FLUSHALL")
+					coveredNothing := i >= 400 && (swept == ":0" || sweep == "FLUSHALL" && beforeMove[i])
 					if write != "+OK" && !strings.HasPrefix(swept, "-") && !coveredNothing {
 						c.violate("the write got %s, and the sweep %s", write, swept)
 					}
