@@ -20,13 +20,14 @@ import (
 // Executor runs requests one after another, and queues their replies. It knows nothing of
 // sockets, nor of how refusals are worded and ordered. Only its worker touches it, except while it is busy.
 type Executor struct {
-	Env    *Env
-	Worker *Worker
-	Host   host.Host
-	Task   *loop.Task
-	owner  owner
-	Client *command.Client
-	Call   command.Call
+	Env     *Env
+	Worker  *Worker
+	Host    host.Host
+	Task    *loop.Task
+	owner   owner
+	settler settler
+	Client  *command.Client
+	Call    command.Call
 
 	replies
 	Request partition.Request
@@ -54,12 +55,16 @@ type Executor struct {
 	Failed bool
 }
 
-// owner feeds an executor, and takes its replies.
+// owner feeds an executor.
 type owner interface {
 	// Run is the executor's task.
 	Run()
 	// Retry is the next step of a job that was undone on another thread.
 	Retry(*Job) (done bool)
+}
+
+// settler is an owner that leaves its replies with the executor, and calls Release.
+type settler interface {
 	// Settle reports whether the first held reply is done with.
 	Settle(*HeldReply, host.Instant) bool
 }
@@ -67,6 +72,7 @@ type owner interface {
 // Init prepares an executor that runs a client's requests on a worker.
 func (x *Executor) Init(env *Env, w *Worker, o owner, client *command.Client) {
 	x.Env, x.Worker, x.Host, x.owner, x.Client = env, w, env.Host, o, client
+	x.settler, _ = o.(settler)
 	x.Task = w.NewTask(o.Run)
 	x.Working = env.Allowance.Claim(allowance.Replies, x.Task)
 	x.Call, x.Request.Waker = command.Call{Out: &x.Out, Client: client, Server: env.Commands, Channels: x}, x.Task

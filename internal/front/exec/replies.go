@@ -2,11 +2,10 @@ package exec
 
 import (
 	"slices"
-	"time"
 
-	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -37,12 +36,10 @@ type HeldReply struct {
 	Refused, Overtaken bool
 	// Forwarded says that it only keeps the place of another node's reply.
 	Forwarded bool
-	// Free says that it has no gate. A track gives each reply a tag and a status, and a session holds such a reply only for its mail.
-	Free, Tagged bool
+	// Free says that it has no gate, and is held only for its mail.
+	Free bool
 	// OneWay says that it and the replies before it are known to be of one partition, and to have no letters.
 	OneWay  bool
-	Status  once.Status
-	Tag     uint64
 	Posting *Posting
 	Request []byte // if a session has kept that, to forward it should the gate fail
 	// Then, if set, is told whether the reply is given as it was written.
@@ -92,10 +89,10 @@ func (r *replies) Stamp(now host.Instant) {
 // Release opens what gates it can. Pass a time read after their commands ran.
 func (x *Executor) Release(now host.Instant) {
 	x.Stamp(now)
-	var reads, writes int
+	var latencies Latencies
 	for fetched := x.Head + 1; x.Head < len(x.Held); x.Head++ {
 		h := &x.Held[x.Head]
-		if !x.owner.Settle(h, now) {
+		if !x.settler.Settle(h, now) {
 			break
 		}
 		for ; fetched < min(len(x.Held), x.Head+partition.GroupSize); fetched++ {
@@ -103,18 +100,9 @@ func (x *Executor) Release(now host.Instant) {
 				h.Prefetch()
 			}
 		}
-		if h.Write {
-			writes++
-		} else {
-			reads++
-		}
-		if next := x.Head + 1; next == len(x.Held) || x.Held[next].Since != h.Since {
-			x.Worker.observe(now.Sub(h.Since), &reads, &writes)
-		}
+		latencies.Add(x.Worker, h.Since, now, h.Write)
 	}
-	if x.Holding() {
-		x.Worker.observe(now.Sub(x.Held[x.Head].Since), &reads, &writes)
-	}
+	latencies.Flush(x.Worker, now)
 	if x.Head >= len(x.Held)-x.Head {
 		x.Held, x.Head = slices.Delete(x.Held, 0, x.Head), 0
 		x.Stamped = len(x.Held)
@@ -129,23 +117,48 @@ func (x *Executor) Settled() bool {
 	return !x.Holding()
 }
 
-func (w *Worker) observe(took time.Duration, reads, writes *int) {
-	if *reads > 0 {
-		w.Reads.ObserveMany(took, *reads)
+// Latencies counts the replies that are being given, so that those whose commands ran together are observed together.
+type Latencies struct {
+	since         host.Instant
+	reads, writes int
+}
+
+// Add counts a reply whose command ran at since.
+func (l *Latencies) Add(w *Worker, since, now host.Instant, write bool) {
+	if since != l.since {
+		l.Flush(w, now)
+		l.since = since
 	}
-	if *writes > 0 {
-		w.Writes.ObserveMany(took, *writes)
+	if write {
+		l.writes++
+	} else {
+		l.reads++
 	}
-	*reads, *writes = 0, 0
+}
+
+// Flush ends a series of Adds.
+func (l *Latencies) Flush(w *Worker, now host.Instant) {
+	if l.reads > 0 {
+		w.Reads.ObserveMany(now.Sub(l.since), l.reads)
+	}
+	if l.writes > 0 {
+		w.Writes.ObserveMany(now.Sub(l.since), l.writes)
+	}
+	l.reads, l.writes = 0, 0
 }
 
 // Waits reports whether a reply is to wait for its gate any longer.
 func (x *Executor) Waits(h *HeldReply, v partition.Verdict, now host.Instant) bool {
-	deadline := h.Since.Add(partition.Deadline)
+	return Waits(x.Task, h.Since, v, now)
+}
+
+// Waits is the same for a reply that has been held since some time, and is polled by a task.
+func Waits(task *loop.Task, since host.Instant, v partition.Verdict, now host.Instant) bool {
+	deadline := since.Add(partition.Deadline)
 	if v.Outcome != partition.Wait || now >= deadline {
 		return false
 	}
-	x.Task.RunBy(min(v.Until, deadline))
+	task.RunBy(min(v.Until, deadline))
 	return true
 }
 

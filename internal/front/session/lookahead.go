@@ -73,7 +73,6 @@ func (s *session) parseGroup(most int) error {
 // lookahead asks for the memory that some groups will need. It only guesses: each request is checked when its turn comes.
 type lookahead struct {
 	visits []partition.Visit
-	tracks tagged.Lookahead
 }
 
 // add notes a session's group.
@@ -107,14 +106,13 @@ func (la *lookahead) add(s *session) {
 		}
 		v.Copy.Prefetch()
 		la.visits = append(la.visits, v)
-		la.tracks.Add(s.link, record.PartitionID(p))
+		s.link.Prefetch(record.PartitionID(p))
 	}
 }
 
 // prepare asks for the memory of all that has been added.
 func (la *lookahead) prepare() {
 	partition.Prepare(la.visits)
-	la.tracks.Prepare()
 	clear(la.visits)
 	la.visits = la.visits[:0]
 }

@@ -37,7 +37,7 @@ func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 	}
 	req := &across.Request{Copy: c, Proto: h.Proto, Final: args[0][0] == '1', Wanted: func() bool { return !ln.closed }, Answer: answer}
 	if ln.reader == nil {
-		ln.reader = &track{link: ln}
+		ln.reader = &track{link: ln, runner: new(runner)}
 	}
 	tr := ln.reader
 	tr.copy, tr.firstSlot, tr.header, tr.sentAs, tr.Env, tr.Client = c, slot, *h, h.Verb, x.Env, ln.clientIn(0)

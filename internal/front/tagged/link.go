@@ -2,7 +2,6 @@
 package tagged
 
 import (
-	"maps"
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -11,14 +10,13 @@ import (
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/sweep"
-	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
 
 // A link is a connection that carries tagged requests, such as a gateway's. They come from many callers, so one
-// partition's wait must not hold up the others. Each partition therefore gets a track: an executor of its own, with its
-// own parked operation and queue of replies. The session hands each tagged request to its track and reads on, and a
-// track hands each answer back as soon as its gate opens. docs/once.md has the protocol.
+// partition's wait must not hold up the others. Each partition therefore gets a track, with its own parked operation
+// (runner.go) and queue of answers (answers.go). The session hands each tagged request to its track and reads on, and
+// each answer is given as soon as its gate opens. docs/once.md has the protocol.
 
 const (
 	// A link is not read while its tracks hold this much.
@@ -44,15 +42,16 @@ type Link struct {
 	x      *exec.Executor // the connection's own
 	sweeps *sweep.Service
 	office *across.Office
-	tracks map[uint32]*track
+	tracks tracks
 	// client is a copy of the session's, which may be in use on another thread. inDatabase has one for each
 	// database that requests have named.
 	client     *command.Client
 	inDatabase [partmap.Databases]*command.Client
 	user       string
-	// touched lists the tracks that have run requests since the session last answered,
-	// and stalled those that wait for the socket to take earlier answers.
-	touched, stalled []*track
+	idle       []*runner
+	stalled    []*runner // that wait for the socket to take earlier answers
+	turn       int       // counts the calls of Release
+	answers
 
 	// reader is a track that runs nothing, and only assembles transactions across partitions.
 	reader *track
@@ -99,7 +98,7 @@ func VerbOf(spec *command.Spec) (v once.Verb, tagged bool) {
 
 // NewLink returns the link of a connection, whose other commands x runs.
 func NewLink(conn Conn, x *exec.Executor, sweeps *sweep.Service, office *across.Office) *Link {
-	return &Link{conn: conn, x: x, sweeps: sweeps, office: office, tracks: map[uint32]*track{}}
+	return &Link{conn: conn, x: x, sweeps: sweeps, office: office}
 }
 
 // Parse cuts the header from a request. If the request is malformed, it writes the error to x's output.
@@ -125,7 +124,7 @@ func (ln *Link) Submit(h *once.Header, args [][]byte) {
 		ln.submitLoose(h, args)
 		return
 	}
-	tr := ln.tracks[uint32(p)]
+	tr := ln.tracks.find(p)
 	if tr == nil {
 		slot, _ := k.Env.Settings.SlotsOf(p)
 		c, v := x.Locate(k, p)
@@ -134,11 +133,9 @@ func (ln *Link) Submit(h *once.Header, args [][]byte) {
 			return
 		}
 		tr = newTrack(ln, c, slot)
-		ln.tracks[uint32(p)] = tr
+		ln.tracks.add(tr)
 	}
-	if tr.submit(h, args); !tr.touched {
-		tr.touched, ln.touched = true, append(ln.touched, tr)
-	}
+	tr.submit(h, args)
 }
 
 // clientIn returns the client as which requests run in a database.
@@ -208,23 +205,11 @@ func (ln *Link) HeldBytes() int {
 	return ln.Bytes
 }
 
-// Release gives the answers that have come of the requests just read. Pass a time read after they ran.
-func (ln *Link) Release(now host.Instant) {
-	if ln == nil {
-		return
-	}
-	for _, tr := range ln.touched {
-		tr.touched = false
-		tr.answer(now, false)
-	}
-	ln.touched = ln.touched[:0]
-}
-
 // Unstall lets the tracks go on that waited for the socket.
 func (ln *Link) Unstall() {
-	for _, tr := range ln.stalled {
-		tr.stalled = false
-		tr.Task.Post()
+	for _, r := range ln.stalled {
+		r.stalled = false
+		r.Task.Post()
 	}
 	ln.stalled = ln.stalled[:0]
 }
@@ -235,11 +220,12 @@ func (ln *Link) Close() {
 		return
 	}
 	ln.closed = true
-	for _, p := range slices.Sorted(maps.Keys(ln.tracks)) {
-		tr := ln.tracks[p]
-		tr.Task.StopTimer()
-		tr.queue, tr.closed = nil, true
-		tr.DropWork()
+	for tr := range ln.tracks.all {
+		if tr.wake.StopTimer(); tr.runner != nil {
+			tr.Task.StopTimer()
+			tr.queue = nil
+			tr.DropWork()
+		}
 		for _, name := range tr.watchNames() {
 			tr.unwatch(name)
 		}
@@ -251,7 +237,10 @@ func (ln *Link) DropWaiting() {
 	if ln == nil {
 		return
 	}
-	for _, tr := range ln.tracks {
+	for tr := range ln.tracks.all {
+		if tr.runner == nil {
+			continue
+		}
 		ln.requests -= len(tr.queue)
 		if tr.queue, tr.requestBytes = nil, 0; tr.running && !tr.Busy {
 			ln.requests--

@@ -5,7 +5,6 @@ import (
 	"unsafe"
 
 	"example.com/baton/internal/front/command"
-	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/storage/record"
@@ -29,27 +28,9 @@ func FirstCommand(spec *command.Spec, args [][]byte) (_ *command.Spec, _ [][]byt
 	return spec, inner, int(min(p, math.MaxInt32))
 }
 
-// Lookahead asks for the memory of the tracks that are about to get requests, so that their cache misses overlap.
-type Lookahead struct{ tracks []*track }
-
-// Add notes a link's track on a partition, if it has one.
-func (la *Lookahead) Add(ln *Link, p record.PartitionID) {
-	if ln == nil {
-		return
+// Prefetch says that a request for a partition is coming.
+func (ln *Link) Prefetch(p record.PartitionID) {
+	if ln != nil {
+		prefetch.Write(ln.tracks.find(p), int(unsafe.Sizeof(track{})))
 	}
-	if tr := ln.tracks[uint32(p)]; tr != nil {
-		prefetch.Write(tr, int(unsafe.Sizeof(*tr)))
-		la.tracks = append(la.tracks, tr)
-	}
-}
-
-// Prepare asks for the buffers of the tracks that have been added.
-func (la *Lookahead) Prepare() {
-	for _, tr := range la.tracks {
-		prefetch.WriteAt(prefetch.End(tr.Out.Buf), 1)
-		prefetch.WriteAt(prefetch.End(tr.Held), int(unsafe.Sizeof(exec.HeldReply{})))
-		prefetch.WriteAt(prefetch.End(tr.steps[:0]), 1)
-	}
-	clear(la.tracks)
-	la.tracks = la.tracks[:0]
 }

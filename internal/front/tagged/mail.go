@@ -41,7 +41,7 @@ func (tr *track) inquire(args [][]byte) (done bool) {
 
 // Post is called on any thread, when the mail has been posted or has stopped referring to the inquiry.
 func (n *inquiry) Post() {
-	n.track.Worker.Do(func() {
+	n.track.link.x.Worker.Do(func() {
 		neverParks := partition.Request{Now: host.Never}
 		if settled, _ := n.track.copy.AwaitMail(n.receipt, nil, &neverParks); settled {
 			n.tell(once.Called)
@@ -52,7 +52,7 @@ func (n *inquiry) Post() {
 }
 
 func (n *inquiry) tell(news once.Status) {
-	if ln := n.track.link; !n.track.closed {
+	if ln := n.track.link; !ln.closed {
 		ln.conn.Give(once.Answer{Tag: n.tag, Status: news})
 		ln.x.Task.Post()
 	}

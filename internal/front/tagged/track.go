@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -20,8 +21,6 @@ const (
 	// A track runs inlineScripts as they are read, and the rest in turns of its own, so that the link's other
 	// partitions pass them.
 	inlineScripts = 8
-	// keptTrackBytes is the buffer that an idle track keeps.
-	keptTrackBytes = 8 << 10
 	// A slow job is handed back once the next request has waited for holdUpTime, and the time to send them all again.
 	holdUpTime, resendTimePerByte = 200 * time.Millisecond, 10 * time.Nanosecond
 	// With none behind it, that is once it has itself waited for staleTime. Its gateway can then refuse it, with no doubt.
@@ -39,68 +38,61 @@ const (
 //
 // Unlike a session it repeats no refusal: the client sends its whole queue again after one, and numbers keep writes in order.
 type track struct {
-	exec.Executor
-	link      *Link
-	copy      *partition.Copy
-	firstSlot int
+	*runner // nil unless it has requests that have not ended
+	link    *Link
+	copy    *partition.Copy
 
-	// header is that of the operation, if one is running. Its verb is the Plain form of sentAs.
-	header   once.Header
-	sentAs   once.Verb
-	arrived  host.Instant
-	stamp    record.Stamp
-	numbered partition.Numbered
-	unlogged bool // it is a Peek that has left its number unused
-	running  bool
-	steps    []exec.Step // room for its job's
-	queue    []taggedRequest
-	// handedBack counts the requests that were queued behind a job that has been handed back, and go with it.
-	handedBack int
-	scripts    int    // that it has run since it last answered
-	replyBytes [2]int // of its last two replies
+	first, last *answer
+	answerBytes int
+	awaits      *frameWait   // for its first answer, if any
+	wake        *loop.Task   // for whatever else that may wait for
+	answeredAt  host.Instant // when a gate last opened
 
-	watches    map[uint64]namedWatch
-	answeredAt host.Instant // when a gate last opened
-
-	requestBytes, opBytes, charged int
-	touched, stalled, closed       bool
-}
-
-// taggedRequest is one that has to wait for those before it.
-type taggedRequest struct {
-	once.Header
-	args    [][]byte
-	arrived host.Instant
+	firstSlot     int
+	scripts, turn int    // how many it has run as they were read, in that turn of the link
+	replyBytes    [2]int // of its last two replies
+	watches       map[uint64]namedWatch
 }
 
 func newTrack(ln *Link, c *partition.Copy, firstSlot int) *track {
 	tr := &track{link: ln, copy: c, firstSlot: firstSlot}
-	tr.Init(ln.x.Env, ln.x.Worker, tr, ln.client)
+	tr.wake = ln.x.Worker.NewTask(tr.woken)
 	return tr
 }
 
 // submit runs a request at once if it can. Its arguments are copied only if it has to wait.
 func (tr *track) submit(h *once.Header, args [][]byte) {
-	came := &tr.link.x.Request
-	tr.link.requests++
+	ln, came := tr.link, &tr.link.x.Request
+	if ln.requests++; tr.runner == nil {
+		tr.takeRunner()
+	}
+	if tr.turn != ln.turn {
+		tr.turn, tr.scripts = ln.turn, 0
+	}
 	if tr.running || len(tr.queue) > 0 || tr.scripts >= inlineScripts || !tr.hasRoom() {
 		tr.queue, tr.requestBytes = append(tr.queue, taggedRequest{*h, exec.OwnArgs(args), came.Now}), tr.requestBytes+exec.ArgBytes(args)
 		if len(tr.queue) == 1 && (tr.AwaitsThread || tr.Op.LoanWait.Waiting()) {
 			tr.Task.RunBy(came.Now.Add(loanHoldUpTime))
 		}
-	} else {
-		tr.Request.Now, tr.Request.NowMs = came.Now, came.NowMs
-		if tr.begin(h, came.Now); tr.perform(args) {
-			tr.proceed()
-		} else {
-			tr.await(exec.OwnArgs(args))
-		}
+		tr.charge()
+		tr.goOn()
+		return
 	}
-	tr.charge()
+	tr.Request.Now, tr.Request.NowMs = came.Now, came.NowMs
+	if tr.begin(h, came.Now); tr.perform(args) {
+		tr.proceed()
+	} else {
+		tr.await(exec.OwnArgs(args))
+	}
+	if !tr.running && tr.Working.Bytes() > 0 { // a large reply counts there until the session has counted it
+		tr.Task.Post()
+		return
+	}
+	tr.rest()
 }
 
 func (tr *track) hasRoom() bool {
-	return tr.Unsent() < maxTrackReplyBytes && tr.link.conn.TakesAnswers()
+	return tr.answerBytes < maxTrackReplyBytes && tr.link.conn.TakesAnswers()
 }
 
 func (tr *track) begin(h *once.Header, arrived host.Instant) {
@@ -121,30 +113,24 @@ func (tr *track) proceed() (ended bool) {
 	if !tr.Resume() {
 		return false
 	}
-	start := tr.Sent
-	if n := len(tr.Held); n > tr.Head {
-		start = tr.Held[n-1].End
-	}
-	if n := len(tr.Held); n == tr.Head || tr.Held[n-1].Tagged {
-		tr.Hold(&partition.Gate{}, start, false).Free = true
-	}
 	if tr.unlogged && tr.Status == once.Done {
 		tr.Status = once.Unlogged
 	}
-	h := &tr.Held[len(tr.Held)-1]
-	h.Tagged, h.Tag, h.Status = true, tr.header.Tag, tr.Status
-	tr.running, tr.opBytes, tr.replyBytes = false, 0, [2]int{h.End - h.Start, tr.replyBytes[0]}
+	tr.queueAnswer()
+	tr.running, tr.opBytes = false, 0
 	tr.countCalls()
 	clear(tr.steps)
 	return true
 }
 
-func (tr *track) Run() {
-	if tr.closed {
+// run takes the track's requests as far as they go in one turn.
+func (tr *track) run() {
+	if tr.link.closed {
 		tr.DropWork()
 		return
 	}
 	tr.SetTime(tr.Host.Now())
+	first, last := tr.first, tr.last
 	for n := 0; (!tr.running || tr.proceed()) && len(tr.queue) > 0 && tr.hasRoom() && !tr.TurnIsOver(n); n++ {
 		next := tr.queue[0]
 		tr.queue[0], tr.queue, tr.requestBytes = taggedRequest{}, tr.queue[1:], tr.requestBytes-exec.ArgBytes(next.args)
@@ -152,68 +138,9 @@ func (tr *track) Run() {
 		tr.await(next.args)
 	}
 	tr.Worker.Tally().Publish()
-	now, requests := tr.Request.Now, tr.link.requests
-	if tr.Stamped < len(tr.Held) {
-		now = tr.Host.Now()
-	}
-	if tr.answer(now, true); tr.link.requests < requests {
+	if tr.rest(); tr.first != first || tr.last != last {
 		tr.link.x.Task.Post()
 	}
-}
-
-// answer gives the answers whose gates are open. A gate that was found shut wakes the track, and is left alone until then.
-func (tr *track) answer(now host.Instant, woken bool) {
-	tr.scripts = 0
-	if woken || tr.Stamped == tr.Head {
-		tr.Release(now)
-	} else {
-		tr.Stamp(now)
-	}
-	if tr.Sent > 0 && tr.Unsent() <= tr.Sent {
-		tr.DropSent()
-	}
-	if len(tr.Held) == 0 && cap(tr.Out.Buf) > keptTrackBytes {
-		tr.Out.Buf, tr.Held = nil, nil
-	}
-	tr.EndWork()
-	switch tr.charge(); {
-	case tr.running || len(tr.queue) == 0 || tr.stalled:
-	case tr.hasRoom():
-		tr.Task.Post()
-	case !tr.link.conn.TakesAnswers():
-		tr.stalled, tr.link.stalled = true, append(tr.link.stalled, tr)
-	}
-}
-
-func (tr *track) charge() {
-	bytes := tr.Unsent() + tr.requestBytes + tr.opBytes
-	tr.link.Bytes, tr.charged = tr.link.Bytes+bytes-tr.charged, bytes
-}
-
-func (tr *track) Settle(h *exec.HeldReply, now host.Instant) bool {
-	var v partition.Verdict
-	if !h.Free {
-		v = h.Poll(tr.Task, now)
-	}
-	switch {
-	case v.Outcome == partition.Go:
-		a := once.Answer{Tag: h.Tag, Status: h.Status, Bytes: tr.Out.Buf[h.Start:h.End]}
-		if receipt, mailed := h.Receipt(); mailed {
-			a.Status, a.Bytes = once.Mailed, once.AppendMailed(nil, receipt.Format(), a.Bytes)
-		}
-		if tr.link.conn.Give(a); !h.Free {
-			tr.answeredAt = now
-		}
-	case tr.Waits(h, v, now):
-		return false
-	case h.Wrote() && v.Outcome != partition.Lost:
-		tr.link.refuse(h.Tag, errInDoubt)
-	default:
-		tr.link.refuse(h.Tag, tr.Env.RefusalFor(v).Wording(tr.firstSlot))
-	}
-	tr.Sent = h.End
-	tr.link.requests--
-	return true
 }
 
 // turnAway parks or refuses the request, and reports whether it is done with.
@@ -315,10 +242,10 @@ func (tr *track) perform(args [][]byte) (done bool) {
 	case len(j.Steps) == 1 && j.Steps[0].Spec.Scope == command.Sweep:
 		return tr.sweep(j.Steps[0])
 	}
-	return tr.Retry(&j)
+	return tr.attempt(&j)
 }
 
-func (tr *track) Retry(j *exec.Job) (done bool) {
+func (tr *track) attempt(j *exec.Job) (done bool) {
 	v := tr.Attempt(j, tr.copy)
 	return v.Outcome == partition.Go || tr.turnAway(v)
 }

@@ -89,7 +89,7 @@ func awaitedType(name []byte) record.Type {
 
 func (w *linkWaiter) run() {
 	tr := w.track
-	switch now := tr.Host.Now(); {
+	switch now := tr.link.x.Host.Now(); {
 	case w.ended || w.State() == partition.Waiting:
 	case w.State() == partition.Dismissed:
 		w.dismiss()
@@ -121,8 +121,8 @@ func (w *linkWaiter) servesStill(now host.Instant) bool {
 	if now.Sub(tr.answeredAt) < freshTime {
 		return true
 	}
-	if t := &tr.Worker.Txn; w.proof == nil {
-		r := partition.Request{Now: now, NowMs: tr.Env.ClockMs(now), Waker: w.task}
+	if t := &tr.link.x.Worker.Txn; w.proof == nil {
+		r := partition.Request{Now: now, NowMs: tr.link.x.Env.ClockMs(now), Waker: w.task}
 		if v = tr.copy.Begin(t, tr.firstSlot, admit.Read, &r); v.Outcome == partition.Go {
 			w.proof = new(partition.Gate)
 			_ = t.Commit(false, w.proof)
@@ -159,6 +159,6 @@ func (w *linkWaiter) end() {
 		w.ended = true
 		w.Leave()
 		w.task.StopTimer()
-		w.track.Env.Blocked.Add(-1)
+		w.track.link.x.Env.Blocked.Add(-1)
 	}
 }
