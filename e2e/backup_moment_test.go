@@ -36,7 +36,7 @@ func farKeys(walker, n int) []string {
 }
 
 func (d *depot) crossSlotsApp() *redis.Client {
-	app := redis.NewClient(&redis.Options{Addr: succeeds(d.StartGateway(d.ctx, "--cross-slots"))(d.t).Addr, ReadTimeout: time.Minute})
+	app := redis.NewClient(&redis.Options{Addr: succeeds(d.StartGateway(d.ctx))(d.t).Addr, ReadTimeout: time.Minute})
 	d.t.Cleanup(func() { _ = app.Close() })
 	return app
 }

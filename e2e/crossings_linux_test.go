@@ -3,7 +3,7 @@ package e2e_test
 import "testing"
 
 func TestTransactionsAcrossPartitionsRunOnceThroughHiddenCrashes(t *testing.T) {
-	c, g := replaceable(t, "--cross-slots", "--supervise", "--hide-crashes")
+	c, g := replaceable(t, "--supervise", "--hide-crashes")
 	crew := keepCrossing(t, g)
 	for i := range 5 {
 		crew.awaitProgress()

@@ -41,7 +41,7 @@ func keepCrossing(t *testing.T, g *testcluster.Gateway) *crew {
 }
 
 func TestTransactionsAcrossPartitionsRunOnceThroughHandoversAndAFailover(t *testing.T) {
-	c, g := replaceable(t, "--cross-slots")
+	c, g := replaceable(t)
 	crew := keepCrossing(t, g)
 	for i := range 3 {
 		if crew.awaitProgress(); i == 1 {
@@ -55,7 +55,7 @@ func TestTransactionsAcrossPartitionsRunOnceThroughHandoversAndAFailover(t *test
 
 func TestATransactionOverTooManyPartitionsIsRefused(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 128})
-	ctx, app := t.Context(), steadfast(t, redis.Options{Addr: succeeds(c.StartGateway(t.Context(), "--cross-slots"))(t).Addr})
+	ctx, app := t.Context(), steadfast(t, redis.Options{Addr: succeeds(c.StartGateway(t.Context()))(t).Addr})
 	var pairs []any
 	pipe := app.TxPipeline()
 	for i := range 1000 {
@@ -74,7 +74,7 @@ func TestATransactionOverTooManyPartitionsIsRefused(t *testing.T) {
 }
 
 func TestAConsumerCanTellWhichChangesBelongTogether(t *testing.T) {
-	c, g := replaceable(t, "--cross-slots")
+	c, g := replaceable(t)
 	ctx, app := t.Context(), steadfast(t, redis.Options{Addr: g.Addr})
 	const sales, seats = 40, "seats" // which is in another partition than any of the carts
 	var carts []string

@@ -99,15 +99,16 @@ func TestEveryClientThroughTheGateway(t *testing.T) {
 		c.want(drivers.Watch, " @{a}1", "7")
 
 		// A refusal leaves nothing behind, in the data or on the connection.
-		c.refused(drivers.Transaction, "INCR @{b} @{c}", "slot|EXEC")
-		c.refused(drivers.Script, "INCR @{b} @{c}", "slot")
-		c.refused(drivers.Command, "RENAME @{a}2 @{b}", "slot")
 		c.want(drivers.Command, "SET @{d} word", "OK")
 		c.refused(drivers.Command, "INCR @{d}", "not an integer|returned false")
 		c.want(drivers.Command, "GET @{a}2", "3")
 		c.want(drivers.Pipeline, "INCR @{b} @{c}", "1,1")
 
 		if !o.Cluster { // Cluster clients split these or refuse them, each in its own way.
+			c.want(drivers.Transaction, "INCR @{b} @{c}", "2,2")
+			c.want(drivers.Script, "INCR @{b} @{c}", "3,3")
+			c.want(drivers.Command, "RENAME @{a}2 @{b}", "OK")
+			c.want(drivers.Command, "GET @{b}", "3")
 			c.want(drivers.Command, "MSET @{b} x @{c} y @{e} z", "OK")
 			c.want(drivers.Command, "MGET @{e} @{f} @{b} @{c} @{e}", "z,,x,y,z")
 			c.want(drivers.Command, "EXISTS @{e} @{f} @{b}", "2")

@@ -88,8 +88,8 @@ func run(ctx context.Context, r *rig.Rig) error {
 		return err
 	}
 	var systems []rig.System
-	for i, s := range r.Batons() {
-		systems = append(systems, s.ThroughGateway(rig.Cores{First: *firstCore, Count: *workers}, []string{"--cross-slots"}[min(i, 1):]...))
+	for _, s := range r.Batons() {
+		systems = append(systems, s.ThroughGateway(rig.Cores{First: *firstCore, Count: *workers}))
 	}
 	if len(systems) == 0 || *rounds < 1 {
 		return errors.New("it takes a Baton, and a round")

@@ -182,7 +182,7 @@ func (p *gatewayProcess) config() gateway.Config {
 		Nodes: p.Nodes, Addr: p.Listen.String(), ClusterAddr: p.clusterAddr().String(), TLS: p.TLSCert != "",
 		Users:   p.currentUsers,
 		Workers: cmp.Or(p.common.Workers, min(max(runtime.GOMAXPROCS(0)/coresPerGatewayWorker, 1), mostDefaultGatewayWorkers)),
-		Exposed: p.exposed, Crossings: p.CrossSlots,
+		Exposed: p.exposed, Crossings: true,
 		Timeout: p.Timeout, RefuseAfter: p.RefuseAfter, IdleTimeout: p.common.IdleTimeout, BufferBytes: int64(p.BufferLimit),
 		Version: p.version, ProcessID: os.Getpid(), Log: p.log, NewConsumer: p.consumers.NewConsumer,
 	}

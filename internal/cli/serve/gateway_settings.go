@@ -37,7 +37,6 @@ type GatewaySettings struct {
 	// connections, without TLS. See journal/gateway-crashes.md.
 	HideCrashes             bool
 	TLSServerName, Handover string
-	CrossSlots              bool
 	Timeout, RefuseAfter    time.Duration
 	BufferLimit             settings.Size
 }
@@ -67,8 +66,6 @@ func (s *GatewaySettings) Declare(flags *pflag.FlagSet) {
 	flags.StringVar(&s.TLSServerName, "tls-server-name", "", "connect with TLS, and expect this name in the nodes' certificates (default: their hosts)")
 	flags.IntVar(&s.common.Workers, "workers", 0, "threads that serve clients (default: one for every four cores, up to 8)")
 	flags.DurationVar(&s.RefuseAfter, "refuse-after", gateway.DefaultRefuseAfter, "how long a crowd's commands may queue before some are refused; 0 for never")
-	flags.BoolVar(&s.CrossSlots, "cross-slots", false, "for tests: allow transactions across slots, which a backup may still show in part")
-	flags.Lookup("cross-slots").Hidden = true
 	flags.Var(&s.BufferLimit, "buffer-limit", "most memory for the requests and replies of all clients")
 	for _, name := range []string{"password-file", "users-file", "max-connections", "idle-timeout", "log-format", "log-level"} {
 		flags.AddFlag(common.Lookup(name))

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command/commandtest"
 	"example.com/baton/internal/front/gateway"
 )
@@ -81,7 +82,7 @@ func TestSomeCommandsSpanSlots(t *testing.T) {
 	c.says("MSET a 1 b 2 {a}c 3 a 4", "+OK", "MGET b x a {a}c b", `*[$"2" _ $"4" $"3" $"2"]`, "SET b 5", "+OK",
 		"EXISTS a b x a", ":3", "TOUCH a b", ":2", "DEL a x b", ":2", "UNLINK b {a}c", ":1", "MGET a b", "*[_ _]",
 		"MSET a 1 b", "-ERR wrong number…", "MSET a 1 b 2 "+strings.Repeat("k", 70_000)+" 3", "-ERR…", "DBSIZE", ":0",
-		"MSETNX a 1 b 2", "-CROSSSLOT…", "RENAME a b", "-CROSSSLOT…", "EVAL return~1 2 a b", "-CROSSSLOT…", "WATCH a b", "-CROSSSLOT…")
+		"BLPOP a b 0", "-CROSSSLOT…")
 
 	var pairs, keys, values string // in more slots than are sent at once
 	for i := range 3000 {
@@ -127,8 +128,9 @@ func TestSweepsCoverTheClusterThroughAFailover(t *testing.T) {
 	c.says("DBSIZE", ":500", "FLUSHALL NOW", "-ERR syntax error", "FLUSHALL", "+OK", "SET k v", "+OK", "DBSIZE", ":1")
 }
 
-func TestTransactionsStayInOneSlot(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
+func TestAtLevel3TransactionsStayInOneSlot(t *testing.T) {
+	t.Parallel()
+	w := newWorldAt(t, gateway.Config{}, format.Oldest)
 	c := w.dial()
 	c.says("MULTI", "+OK", "INCR a", "+QUEUED", "PING", "+QUEUED", "GET {a}b", "+QUEUED", "EXEC", "*[:1 +PONG _]",
 		"MULTI", "+OK", "EXEC", "*[]", "EXEC", "-ERR EXEC without MULTI",

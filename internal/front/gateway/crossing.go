@@ -146,7 +146,7 @@ func (c *client) orderAroundCrossings(st *step) verdict {
 	if c.waitFor(c.lastOn(&s, mayPublish)) {
 		return waits
 	}
-	if c.doubtsOn(&s) || c.account.queueFor(c.worker.heat.hottest(s.slots)).freeLane() == nil {
+	if c.doubtsOn(&s) {
 		return c.waitsOrExpires()
 	}
 	return starts
@@ -238,12 +238,12 @@ func (c *client) cross(r *request, s span) {
 	c.start(r, home)
 }
 
-// takeLane ends start for a crossing.
-func (c *client) takeLane(r *request, home *queue) {
+// startCrossing ends start for a crossing.
+func (c *client) startCrossing(r *request, home *queue) {
 	c.crossings = append(c.crossings, r.crossing)
 	c.worker.counts.crossings.Add(1)
 	c.await(r)
-	home.freeLane().add(r)
+	home.takeLane().add(r)
 }
 
 // execAcross is EXEC for a crossing. Its watches go ahead of it, each with the place in the log at which it began.
@@ -302,14 +302,11 @@ func (a *account) rehome(r *request, answer []byte) {
 		a.recycle(r)
 		return
 	}
-	var lane *queue
-	if ok {
-		lane = a.queueFor(int(slot)).freeLane()
-	}
-	if lane == nil || r.args == 0 { // which has been disarmed
+	if !ok || r.args == 0 { // which has been disarmed
 		r.client.fail(r, errUnavailable)
 		return
 	}
+	lane := a.queueFor(int(slot)).takeLane()
 	r.crossing.rehomed = true
 	lane.setNumber(r, 0)
 	lane.add(r)

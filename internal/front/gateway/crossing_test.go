@@ -18,7 +18,7 @@ func incrBoth(a, b string) string {
 }
 
 func TestTransactionsScriptsAndCommandsCrossSlots(t *testing.T) {
-	w := newWorld(t, gateway.Config{Crossings: true})
+	w := newWorld(t, gateway.Config{})
 	far := w.keyApartFrom("a")
 	c := w.dial().says(
 		"MULTI", "+OK", "INCR a", "+QUEUED", "INCR "+far, "+QUEUED", "MGET a "+far, "+QUEUED", "UNWATCH", "+QUEUED", "EXEC", `*[:1 :1 *[$"1" $"1"] +OK]`,
@@ -36,7 +36,7 @@ func TestTransactionsScriptsAndCommandsCrossSlots(t *testing.T) {
 }
 
 func TestAWatchInAnyPartitionGuardsATransaction(t *testing.T) {
-	w := newWorld(t, gateway.Config{Crossings: true})
+	w := newWorld(t, gateway.Config{})
 	far, c, other := w.keyApartFrom("a"), w.dial(), w.dial()
 	for _, watches := range [][]string{{"WATCH a " + far}, {"WATCH a", "WATCH " + far}, {"WATCH " + far}} {
 		for _, changed := range []string{"", far} {
@@ -66,7 +66,7 @@ func TestCrossingsKeepTheirPlaceInAPipelineThroughAFault(t *testing.T) {
 		"restart all":   func(w *world, _, _ *simhost.Machine) { w.restartAll() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, gateway.Config{Crossings: true, Timeout: 10 * time.Second})
+			w := newWorld(t, gateway.Config{Timeout: 10 * time.Second})
 			far := w.keyApartFrom("a")
 			home, lender := w.active("a"), w.active(far)
 			var pairs []string
@@ -87,7 +87,7 @@ func TestCrossingsKeepTheirPlaceInAPipelineThroughAFault(t *testing.T) {
 }
 
 func TestACrossingInDoubtDoesNotLandAfterLaterCommands(t *testing.T) {
-	w := newWorld(t, gateway.Config{Crossings: true})
+	w := newWorld(t, gateway.Config{})
 	far := w.keyApartFrom("a")
 	c, other, home := w.dial().says(incrBoth("a", far), "*[:1 :1]"), w.dial(), w.active("a")
 	w.Cut(w.front, home)
@@ -101,7 +101,7 @@ func TestACrossingInDoubtDoesNotLandAfterLaterCommands(t *testing.T) {
 }
 
 func TestACrossingDoesNotPassAWriteInDoubt(t *testing.T) {
-	w := newWorld(t, gateway.Config{Crossings: true})
+	w := newWorld(t, gateway.Config{})
 	far := w.keyApartFrom("a")
 	c := w.dial().says("SET "+far+" 0", "+OK")
 	w.Cut(w.front, w.active(far))
@@ -112,7 +112,7 @@ func TestACrossingDoesNotPassAWriteInDoubt(t *testing.T) {
 }
 
 func TestACrossingThatOnlyReadsIsNeverInDoubt(t *testing.T) {
-	w := newWorld(t, gateway.Config{Crossings: true})
+	w := newWorld(t, gateway.Config{})
 	far := w.keyApartFrom("a")
 	c := w.dial().says("SINTER a "+far, "*[]")
 	w.Cut(w.front, w.active("a"))
@@ -121,7 +121,7 @@ func TestACrossingThatOnlyReadsIsNeverInDoubt(t *testing.T) {
 }
 
 func TestAFrozenGatewayHoldsNoKey(t *testing.T) {
-	w := newWorld(t, gateway.Config{Crossings: true})
+	w := newWorld(t, gateway.Config{})
 	far := w.keyApartFrom("a")
 	c, direct := w.dial().says(incrBoth("a", far), "*[:1 :1]"), w.dialer(far)()
 	for n := 2; n < 30; n++ {
@@ -138,7 +138,7 @@ func TestAFrozenGatewayHoldsNoKey(t *testing.T) {
 }
 
 func TestAHotKeyIsNotLent(t *testing.T) {
-	w := newWorld(t, gateway.Config{Crossings: true})
+	w := newWorld(t, gateway.Config{})
 	var shoppers []*conn
 	for range 100 {
 		shoppers = append(shoppers, w.dial())
@@ -162,7 +162,7 @@ func TestAHotKeyIsNotLent(t *testing.T) {
 }
 
 func TestACrossingPastALimitChangesNothing(t *testing.T) {
-	w := newWorld(t, gateway.Config{Crossings: true})
+	w := newWorld(t, gateway.Config{})
 	far, large := w.keyApartFrom("a"), strings.Repeat("x", 12<<20)
 	c := w.dial().says("MULTI", "+OK", "SET a "+large, "+QUEUED", "SET b "+large, "+QUEUED", "SET "+far+" "+large, "-ERR the request is too large…", "EXEC", "-EXECABORT…")
 	c.says("EVAL redis.call('set',KEYS[1],1)~return~redis.call('set','undeclared',1) 2 {a}1 "+far, "-ERR…")
@@ -171,15 +171,27 @@ func TestACrossingPastALimitChangesNothing(t *testing.T) {
 
 func TestCrossingsNeedLevel4(t *testing.T) {
 	t.Parallel()
-	w := newWorldAt(t, gateway.Config{Crossings: true}, format.Oldest)
+	w := newWorldAt(t, gateway.Config{}, format.Oldest)
 	const refusal = "-CROSSSLOT Keys in request don't hash to the same slot, which needs format level 4…"
-	w.dial().says("RENAME a b", refusal, "WATCH a b", refusal, "UNWATCH", "+OK").
+	w.dial().says("RENAME a b", refusal, "MSETNX a 1 b 2", refusal, "EVAL return~1 2 a b", refusal, "WATCH a b", refusal, "UNWATCH", "+OK").
 		says("MULTI", "+OK", "INCR a", "+QUEUED", "INCR b", refusal, "EXEC", "-EXECABORT…", "MSET a 1 b 2", "+OK")
 }
 
 func TestACrossingPublishesOnceItIsSaved(t *testing.T) {
-	w := newWorld(t, gateway.Config{Crossings: true})
+	w := newWorld(t, gateway.Config{})
 	far, sub := w.keyApartFrom("a"), w.dial().says("SUBSCRIBE news", `*[$"subscribe"…`)
 	w.dial().says("PUBLISH news 1", ":…", "MULTI", "+OK", "INCR a", "+QUEUED", "PUBLISH news 2", "+QUEUED", "INCR "+far, "+QUEUED", "EXEC", "*[:1 :…", "PUBLISH news 3", ":…")
 	sub.expect(message("news", 1), message("news", 2), message("news", 3)).hearsNothing()
+}
+
+func TestMoreCrossingsThanLanesAllGetTheirTurns(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	var shoppers []*conn
+	for i := range 700 {
+		shoppers = append(shoppers, w.dial().send(slices.Repeat([]string{incrBoth("event", fmt.Sprint("cart", i))}, 3)...))
+	}
+	for _, c := range shoppers {
+		c.expect("*[:…", "*[:…", "*[:…")
+	}
+	w.dial().says("GET event", `$"2100"`)
 }

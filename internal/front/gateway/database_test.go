@@ -19,7 +19,7 @@ func TestADatabaseHasNoSlotRule(t *testing.T) {
 	c.says("MULTI", "+OK", "INCR c", "+QUEUED", "EXEC", "N",
 		"COPY a e DB 3", ":1", "COPY a e DB 0", "-ERR a key cannot be copied to another database",
 		"EVAL return~redis.call('SELECT',0) 0", "-ERR a transaction or script stays in one database…", "GET a", `$"2"`,
-		"RESET", "+RESET", "GET a", `$"zero"`, "MSETNX x 1 y 2", "-CROSSSLOT Keys in request don't hash to the same slot. A numbered database allows this…",
+		"RESET", "+RESET", "GET a", `$"zero"`, "BLPOP x y 1", "-CROSSSLOT Keys in request don't hash to the same slot. A numbered database allows this…",
 		"WATCH a", "+OK", "SELECT 3", "+OK", "MULTI", "+OK", "INCR a", "-CROSSSLOT…", "EXEC", "-EXECABORT…")
 	if s := w.settle(); len(s.Partitions) != partitions || len(s.Databases) != 1 || s.Databases[0].Keys != 5 || s.Databases[0].Partition.ID != partitions+2 {
 		t.Errorf("the status has %d partitions, and the databases %+v", len(s.Partitions), s.Databases)

@@ -31,6 +31,9 @@ func TestDiscardIsTakenAfterAnExecThatMetALimit(t *testing.T) {
 		}
 		fails("EVAL while~true~do~end 1 {a}", "-ERR script ran…")
 		c.says("MULTI", "+OK", "KEYS *", "-…", "EXEC", "-EXECABORT…", "DISCARD", "+OK", "DISCARD", "-ERR…")
+		if strings.HasSuffix(w.t.Name(), "gateway") { // where only a watch in another database is too far away
+			c.says("SELECT 1", "+OK", "WATCH {a}", "+OK", "SELECT 0", "+OK")
+		}
 		c.says("WATCH {a}", "+OK", "WATCH "+other, "+OK", "MULTI", "+OK", "EXEC", "-CROSSSLOT…", "DISCARD", "+OK")
 		c.says("SET {a} "+strings.Repeat("v", 1<<20), "+OK")
 		for i, m := range w.machines {

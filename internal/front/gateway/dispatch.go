@@ -157,8 +157,6 @@ func (c *client) route(st *step) {
 	switch c.call.Args = st.args; {
 	case c.multi.Queues(spec):
 		c.enqueue(st)
-	case spec.Blocks() && c.verdict == expires:
-		c.refuse(errUnavailable)
 	case spec.Blocks() && st.badKeys == "":
 		c.block(st)
 	case c.verdict == overloads && (spec.Scope == command.Keyed || spec.Name == "evalsha"): // which leave nothing to note
@@ -238,7 +236,7 @@ func (c *client) start(r *request, slot int) {
 				c.startPublishing(r)
 			}
 			if r.crossing != nil {
-				c.takeLane(r, q)
+				c.startCrossing(r, q)
 				return
 			}
 			r.kind = kindOf(c.anySlot(slot), r.writes())

@@ -58,7 +58,7 @@ type Config struct {
 	LinkPassword func() string
 	// NewConsumer is called for each client that sends CHANGES.CONSUME. If it is nil, that is refused.
 	NewConsumer func() Consumer
-	// Crossings lets transactions, scripts and commands span slots (crossing.go).
+	// Crossings lets transactions, scripts and commands span slots (crossing.go). Without it they get CROSSSLOT, as on a node.
 	Crossings bool
 	// Keeper, if set, lets connections outlive a crash.
 	Keeper Keeper

@@ -7,16 +7,23 @@ import (
 )
 
 // A crossing waits for other partitions, so it must not stand in its home's queue, where others would wait with it. It
-// takes a lane instead: a queue of the same partition with an id of its own, and one request at a time. So a lane
+// takes a lane instead: a queue of the same partition with an id of its own, and one write in flight at a time. So a lane
 // numbers, resends and withdraws as any queue does.
 
 const (
-	// maxLanes is how many crossings a worker has at once for one home and one login.
+	// maxLanes is how many crossings a worker has in flight for one home and one login.
 	maxLanes = 512
 	// A lane's serial numbers start with a 1 and its index, so its tags show whose they are.
 	laneSerialBits  = 38
 	firstLaneSerial = maxLanes << laneSerialBits
 )
+
+// lanes is those of a partition's queue.
+type lanes struct {
+	all, idle []*queue
+	turn      int
+	listed    bool // in a lane itself: it is among the idle
+}
 
 func (q *queue) isLane() bool { return q.serial >= firstLaneSerial }
 
@@ -26,32 +33,45 @@ func (q *queue) owner(tag uint64) *queue {
 	if serial < firstLaneSerial {
 		return q
 	}
-	if i := (serial - firstLaneSerial) >> laneSerialBits; i < uint64(len(q.lanes)) {
-		return q.lanes[i]
+	if i := (serial - firstLaneSerial) >> laneSerialBits; i < uint64(len(q.lanes.all)) {
+		return q.lanes.all[i]
 	}
 	return nil
 }
 
-// freeLane returns nil if all are taken. It prefers the first, so that few ids are needed.
-func (q *queue) freeLane() *queue {
-	i := slices.IndexFunc(q.lanes, func(lane *queue) bool { return lane.head == nil })
-	if i < 0 && len(q.lanes) == maxLanes {
-		return nil
+// takeLane returns an idle lane, and the latest so that few ids are needed. If all are taken it returns each in turn.
+func (q *queue) takeLane() *queue {
+	l := &q.lanes
+	for len(l.idle) > 0 {
+		lane := l.idle[len(l.idle)-1]
+		if l.idle, lane.lanes.listed = l.idle[:len(l.idle)-1], false; lane.head != nil {
+			continue
+		}
+		if lane.serial&(1<<(laneSerialBits-1)) != 0 { // so that it never runs into the next lane's
+			lane.serial &^= 1<<laneSerialBits - 1
+		}
+		return lane
 	}
-	if i < 0 {
-		i, q.lanes = len(q.lanes), append(q.lanes, &queue{account: q.account, partition: q.partition, link: q.link})
+	if len(l.all) == maxLanes {
+		l.turn = (l.turn + 1) % maxLanes
+		return l.all[l.turn]
 	}
-	lane, first := q.lanes[i], firstLaneSerial+uint64(i)<<laneSerialBits
-	if lane.serial == 0 || lane.serial-first >= 1<<(laneSerialBits-1) {
-		lane.serial = first
-	}
+	lane := &queue{account: q.account, partition: q.partition, link: q.link, serial: firstLaneSerial + uint64(len(l.all))<<laneSerialBits}
+	l.all = append(l.all, lane)
 	return lane
+}
+
+// noteIdle is called for a lane that has become empty.
+func (q *queue) noteIdle() {
+	if l := &q.account.queues[q.partition].lanes; !q.lanes.listed {
+		l.idle, q.lanes.listed = append(l.idle, q), true
+	}
 }
 
 // withLanes yields a partition's queue, and then its lanes.
 func (q *queue) withLanes(yield func(*queue) bool) {
-	for more, i := yield(q), 0; more && i < len(q.lanes); i++ {
-		more = yield(q.lanes[i])
+	for more, i := yield(q), 0; more && i < len(q.lanes.all); i++ {
+		more = yield(q.lanes.all[i])
 	}
 }
 

@@ -324,7 +324,7 @@ func (l *link) listen() error {
 		if err != nil {
 			n, err = l.hear(input)
 		} else if q := l.account.queueOf(a.Tag); n > 0 && q != nil && q.link == l {
-			if q.take(&a); a.Status == once.Retry && string(a.Bytes) != once.Busy && q.recall.last == 0 {
+			if q.take(&a); a.Status == once.Retry && string(a.Bytes) != once.Busy && string(a.Bytes) != once.OnLoan && q.recall.last == 0 {
 				l.account.doubtMap()
 			}
 		}

@@ -60,7 +60,7 @@ type queue struct {
 	sentIn      uint64 // of its last sending
 	twins       twins
 	light       window
-	lanes       []*queue // for the crossings that have their home here
+	lanes       lanes // for the crossings that have their home here
 	letters     letters
 	waiters     map[uint64]*blockedPop // that have a place on the node, by tag
 	inquiries   map[uint64]*inquiry    // likewise
@@ -135,6 +135,9 @@ func (q *queue) remove(r *request) {
 	q.land(r)
 	q.account.unload(r)
 	r.queue, r.before, r.after = nil, nil, nil
+	if q.isLane() && q.head == nil {
+		q.noteIdle()
+	}
 }
 
 // land stops waiting for the answer to a request's sending, if there is one.
@@ -213,7 +216,7 @@ func (q *queue) number(r *request) bool {
 		q.opening = true
 		q.insert(q.account.newRequest(once.Open), r)
 		return false
-	case q.id == 0 || unanswered == once.Window:
+	case q.id == 0 || unanswered == once.Window || unanswered > 0 && q.isLane():
 		return false
 	case q.late && unanswered > 0: // in an outage, each further number would only be one more write in doubt
 		return false
@@ -262,6 +265,10 @@ func (q *queue) take(a *once.Answer) {
 		switch string(a.Bytes) {
 		case once.Busy:
 			q.noteSetback(causeSlowCommand)
+			q.beginRecall()
+		case once.OnLoan:
+			q.noteSetback(causeLoan)
+			q.recall.forLoan = true
 			q.beginRecall()
 		case once.DiskFull:
 			q.noteSetback(causeDiskFull)

@@ -41,6 +41,8 @@ type recall struct {
 	owed uint64
 	// again says that the head was known to be slow.
 	again bool
+	// forLoan says that it waits for a transaction, whose home may be out. That is no overload, so it gets its whole timeout.
+	forLoan bool
 	// forRoom says that it was refused for a full disk.
 	forRoom bool
 	// numbered has the tags of the writes behind such a head, since a read may get the same refusal.
@@ -170,7 +172,7 @@ func (q *queue) endRecall() {
 		}
 		q.nextNumber = q.floor
 	}
-	if void && !c.forRoom {
+	if void && !c.forRoom && !c.forLoan {
 		q.refuseTheLate()
 	}
 	if q.head == nil || c.forRoom {

@@ -29,6 +29,7 @@ type setback struct {
 const (
 	causeMove, causeLink, causeRefusal = "role-change", "no-link", "refused"
 	causeSlowCommand, causeDiskFull    = "slow-command", "disk-full"
+	causeLoan                          = "locked"
 	causeHeld, causeQueue, causeNode   = "held", "queue", "node"
 )
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 )
 
@@ -68,7 +69,8 @@ func TestAReadBehindAFailedWatchGuardsItsTransaction(t *testing.T) {
 }
 
 func TestAWatchThatTheGatewayRefusesGuardsWhatWasSentBehindIt(t *testing.T) {
-	w := newWorld(t, gateway.Config{})
+	t.Parallel()
+	w := newWorldAt(t, gateway.Config{}, format.Oldest)
 	for watch, refusal := range map[string]string{"WATCH a b": "-CROSSSLOT…", numbered("WATCH", " {a}%d", 1025): "-ERR through a gateway…"} {
 		c := w.dial().says(watch, refusal, "GET a", "_").says("MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", "N")
 		c.says(watch, refusal, "MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", "N")

@@ -72,7 +72,7 @@ func newWorldAt(t *testing.T, config gateway.Config, level format.Level) *world 
 	w.front, w.clients = w.NewMachine("gateway"), w.NewMachine("clients").Boot()
 	w.found(partitions)
 	p := w.front.Boot()
-	w.config.Addr, w.config.ClusterAddr = plainAddr, clusterAddr
+	w.config.Addr, w.config.ClusterAddr, w.config.Crossings = plainAddr, clusterAddr, true
 	w.Gateway = must(gateway.Start(p, w.config, must(p.Listen(plainAddr)), must(p.Listen(clusterAddr))))
 	w.pass(100 * ms)
 	t.Cleanup(w.Close)

@@ -11,12 +11,8 @@ import (
 )
 
 func (r *run) startGateways(ctx context.Context) error {
-	flags := []string{"--timeout", r.Workload.GatewayTimeout.String()}
-	if r.Workload.Crossings {
-		flags = append(flags, "--cross-slots")
-	}
 	for range r.Gateways {
-		g, err := r.cluster.NewGateway(flags...)
+		g, err := r.cluster.NewGateway("--timeout", r.Workload.GatewayTimeout.String())
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 func (s shape) withGateways(r *run) shape {
 	s.gateways = pick(r, 1, 2, 2)
 	s.gateway = gateway.Config{
-		Workers: pick(r, 1, 2), RefuseAfter: gateway.DefaultRefuseAfter, ShareAbove: 1, // since its few clients would seldom reach more
+		Workers: pick(r, 1, 2), RefuseAfter: gateway.DefaultRefuseAfter, Crossings: true, ShareAbove: 1, // since its few clients would seldom reach more
 		Timeout: pick(r, 200*time.Millisecond, 700*time.Millisecond, gateway.DefaultTimeout, gateway.DefaultTimeout),
 	}
 	s.siege = false // the calm takes its place

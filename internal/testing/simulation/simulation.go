@@ -67,7 +67,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		err = runCluster(r, shape, (*cluster).weatherStorm)
 	case Transactions: // which need the latest format level
 		s := newShape(r).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
-		s.crossings, s.gateway.Crossings = true, true
+		s.crossings = true
 		err = runCluster(r, s, (*cluster).weatherStorm)
 	case Messages:
 		s := newShape(r).withLevel(seed).withOtherTiming(r).withGateways(r)
