@@ -150,8 +150,12 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 		return true
 	}
 	if v.Outcome == partition.Wait && tr.holdsOthersUp() {
+		why := once.Busy
+		if tr.Op.LoanWait.Waiting() {
+			why = once.OnLoan
+		}
 		tr.handedBack = len(tr.queue)
-		tr.RefuseTag(once.Busy)
+		tr.RefuseTag(why)
 		return true
 	}
 	if v = tr.AwaitDatabase(tr.copy.ID(), v); v.Outcome == partition.Wait && tr.Park(v.Until, partition.Deadline) {
