@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/platform/prefetch"
 )
 
 const (
@@ -87,6 +88,9 @@ func (c *client) attach(conn host.Conn) {
 		c.close()
 		return
 	}
+	c.task.Uses(prefetch.Of(c))
+	c.task.Uses(prefetch.Of(c.socket))
+	c.task.Uses(prefetch.Of(c.state))
 	c.heardAt = c.worker.now
 	c.beginTrail()
 	c.noteLogin()
@@ -111,12 +115,14 @@ func (c *client) noteLogin() {
 }
 
 func (c *client) run() {
+	c.worker.lent.end()
 	if c.parting {
 		c.closeSocket()
 	}
 	if c.closed || c.socket == nil {
 		return
 	}
+	c.socket.Mute(false)
 	if unread := c.listen(); c.gone {
 		c.abandon(host.Never)
 	} else {
@@ -210,6 +216,7 @@ func (c *client) startCommands() (drained bool) {
 			if c.strangeBytes += size; c.state.Rights != 0 {
 				c.strangeBytes = 0
 			}
+			c.refuseTheRest()
 		}
 	}
 	return true
@@ -223,6 +230,7 @@ func (c *client) touch() {
 
 // finish writes what the round has gathered, and enforces the limits.
 func (c *client) finish() {
+	c.worker.lent.end()
 	if c.touched = false; c.closed {
 		return
 	}
@@ -268,6 +276,7 @@ func (c *client) finish() {
 	if c.waiting.line != nil {
 		deadline = min(deadline, c.waiting.until)
 	}
+	c.socket.Mute(c.waiting.line == &c.worker.turns.line) // its turn is near, and one read will then do for all that has come
 	c.task.RunBy(min(deadline, c.out.shrink(now)))
 	c.charge(c.memory())
 }
@@ -302,6 +311,11 @@ func (c *client) flush(now host.Instant) error {
 			return nil
 		}
 	}
+	return c.write(now)
+}
+
+// write offers the output to the socket.
+func (c *client) write(now host.Instant) error {
 	n, err := c.out.flush(c.socket, now)
 	if c.corkedAt, c.batchEnded = 0, false; n > 0 {
 		c.worker.tally.Sent(n)

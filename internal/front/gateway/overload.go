@@ -118,3 +118,39 @@ func (c *client) turnAway(st *step) verdict {
 	}
 	return starts
 }
+
+// refuseTheRest follows each command. Once a client's turn is spent and it is being refused, the simple commands behind
+// need not be routed to get the same answer. In a surge those are most of all commands.
+func (c *client) refuseTheRest() {
+	w, t := c.worker, &c.worker.turns
+	if !t.spent {
+		return
+	}
+	if t.spent = false; !c.hasRoom() || c.multi.Begun() || c.trailing.trail != nil || c.closingSince != 0 || c.invited() {
+		return
+	}
+	start, refused := len(c.out.Buf), 0
+	for ; ; refused++ {
+		input := c.socket.Input()
+		args, size, _ := c.parser.Parse(input)
+		if len(args) == 0 || size == len(input) { // the last may need another word (isLoneOutage)
+			break
+		}
+		spec, _ := c.state.Lookup(args)
+		if spec == nil || !leavesNothingToNote(spec) || c.state.Admit(spec, args) != "" {
+			break
+		}
+		c.countCall(spec)
+		c.out.Buf = append(c.out.Buf, "-"+errOverloaded+"\r\n"...)
+		c.socket.Take(size)
+	}
+	c.parser.Reset()
+	c.keepInOrder(start)
+	w.counts.overloaded.Add(uint64(refused))
+	c.failed, t.roundLeft = c.failed || refused > 0, t.roundLeft-refused*refusalWeight
+}
+
+// leavesNothingToNote reports whether a command outside a transaction can be refused unseen.
+func leavesNothingToNote(spec *command.Spec) bool {
+	return spec.Scope == command.Keyed && !spec.Blocks() || spec.Name == "evalsha"
+}

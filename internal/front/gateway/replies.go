@@ -147,6 +147,7 @@ func (c *client) answer(r *request, reply []byte) {
 	if r.buf = r.buf[:0]; r != c.head {
 		r.buf, c.heldBytes = host.AppendLong(r.buf, reply), c.heldBytes+len(reply)
 	} else {
+		c.borrowOutbox(len(reply))
 		c.out.Buf = host.AppendLong(c.out.Buf, reply)
 		c.turnAt = w.now
 		c.release()

@@ -21,8 +21,10 @@ const (
 	// A turn is short enough for everybody in line to have one in two periods, but no longer than turnWeight. On the
 	// worker it is long enough to be worth its system calls.
 	turnWeight, leastWorkerTurn = 32 << 10, 8 << 10
+	// A client that has only one command, of up to loneWeight, needs no turn. A round reads few enough sockets to bound those.
+	loneWeight = 2 << 10
 	// refusalWeight is what a refusal takes of a round. A turn refuses what it finds in up to refusalReads reads.
-	refusalWeight, refusalReads = 64, 8
+	refusalWeight, refusalReads = 24, 8
 )
 
 // turns is a worker's part in that.
@@ -38,6 +40,7 @@ type turns struct {
 	client *client
 	from   *line
 	left   int
+	spent  bool // the last command was refused, since nothing is left
 }
 
 // verdict is what becomes of a command that is ready to start.
@@ -58,8 +61,10 @@ func (c *client) admit(st *step) verdict {
 	if q != nil && w.now >= c.due() {
 		return expires
 	}
-	if !inTurn && c.waiting.line == nil && (t.line.waiting > 0 || t.roundLeft <= 0) {
+	lone := weight <= loneWeight && len(st.text) == c.socket.Buffered() && c.head == nil && !c.arrears.refusing
+	if !inTurn && !lone && c.waiting.line == nil && (t.line.waiting > 0 || t.roundLeft <= 0) {
 		if c.fallsBehind(st) && t.client == c {
+			t.spent = true
 			return c.turnAway(st)
 		}
 		c.queueUp(&t.line, st, weight, host.Never)
@@ -150,10 +155,11 @@ func (w *worker) turnIn(l *line) int {
 // they nor the worker's can starve the other.
 func (w *worker) serveLines() {
 	t := &w.turns
-	for t.line.waiting > 0 && t.roundLeft > 0 {
+	owed := max(roundWeight/2-t.roundLeft, 0) // or lone commands could starve the line
+	for t.roundLeft += owed; t.line.waiting > 0 && t.roundLeft > 0; {
 		w.giveTurn(&t.line)
 	}
-	t.line.done.add(roundWeight-t.roundLeft, w.now, w.period())
+	t.line.done.add(roundWeight+owed-t.roundLeft, w.now, w.period())
 	served := 0
 	for t.roundLeft = roundWeight; served < len(t.opened) && t.roundLeft > 0; served++ {
 		win := t.opened[served]

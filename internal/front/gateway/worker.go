@@ -27,6 +27,7 @@ type worker struct {
 	heat       heat
 
 	spare    []*request
+	lent     lentOutbox
 	counts   counts
 	tally    command.Tally
 	reporter reporter
@@ -92,8 +93,8 @@ func (w *worker) StartRound() { w.now = w.host.Now() }
 func (w *worker) EndRound() {
 	w.serveLines()
 	for len(w.touchedLinks)+len(w.touchedClients) > 0 {
-		finishAll(&w.touchedLinks)
-		finishAll(&w.touchedClients)
+		finishAll(&w.touchedLinks, func([]*link) {})
+		finishAll(&w.touchedClients, warmAhead)
 	}
 	if w.turns.line.waiting+len(w.turns.opened) > 0 {
 		w.turns.task.Post()
@@ -104,8 +105,9 @@ func (w *worker) EndRound() {
 }
 
 // finishAll empties a list, which may grow meanwhile.
-func finishAll[T interface{ finish() }](touched *[]T) {
+func finishAll[T interface{ finish() }](touched *[]T, warm func(rest []T)) {
 	for i := 0; i < len(*touched); i++ {
+		warm((*touched)[i:])
 		(*touched)[i].finish()
 	}
 	clear(*touched)

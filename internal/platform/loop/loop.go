@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/platform/rank"
 )
 
@@ -67,18 +68,16 @@ func (l *Loop) Run() {
 		l.mu.Lock()
 		round, l.queue, l.asleep = l.queue, round[:0], false
 		l.mu.Unlock()
-		for _, token := range tokens {
-			if s := l.sockets[token]; s != nil {
-				s.readable, s.full = true, false
-				round = s.task.claim(round)
-			}
-		}
+		round = l.claimSockets(tokens, round)
 		if len(l.timers) > 0 {
 			for now := l.host.Now(); len(l.timers) > 0 && l.timers[0].due <= now; {
 				round = heap.Pop(&l.timers).(*Task).claim(round)
 			}
 		}
-		for _, t := range round {
+		for i, t := range round {
+			if i+1 < len(round) {
+				round[i+1].warm()
+			}
 			t.queued.Store(false) // before it looks for work, so that no post is lost
 			t.run()
 			l.progress.Add(2)
@@ -94,6 +93,24 @@ func (l *Loop) Run() {
 		}
 	}
 	_ = l.poller.Close()
+}
+
+// claimSockets adds the tasks of sockets that have changed to a round. A claim is atomic, and so would wait for each
+// task's memory in turn if that had not been asked for.
+func (l *Loop) claimSockets(tokens []uint32, round []*Task) []*Task {
+	for _, token := range tokens {
+		if s := l.sockets[token]; s != nil {
+			s.muted = s.muted && !s.full
+			s.readable, s.full = true, false
+			prefetch.Of(s.task).Write()
+		}
+	}
+	for _, token := range tokens {
+		if s := l.sockets[token]; s != nil && !s.muted {
+			round = s.task.claim(round)
+		}
+	}
+	return round
 }
 
 func (l *Loop) wait(tokens []uint32) []uint32 {

@@ -61,6 +61,7 @@ type Socket struct {
 	full     bool // a write would take nothing
 	wide     bool // it is one of the loop's maxWideSockets
 	filled   bool // the last read filled the buffer
+	muted    bool
 	in       []byte
 	taken    int
 	// spent is a large buffer that has all been taken. If it was needed, guess is then its size,
@@ -145,6 +146,9 @@ func (s *Socket) read(p []byte) (n int, err error) {
 	}
 	return n, err
 }
+
+// Mute says whether input may wait until the task runs for another reason. It ends when a full socket has room.
+func (s *Socket) Mute(muted bool) { s.muted = muted }
 
 // Unread reports whether Fill may have more to add to Input.
 func (s *Socket) Unread() bool { return len(s.ahead) > 0 || s.Arriving() }

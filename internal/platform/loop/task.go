@@ -2,9 +2,11 @@ package loop
 
 import (
 	"container/heap"
+	"slices"
 	"sync/atomic"
 
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/prefetch"
 )
 
 // Waker is something that can be told to look for work. Post never blocks, and
@@ -25,6 +27,21 @@ type Task struct {
 	queued atomic.Bool
 	due    host.Instant
 	place  int // in the loop's timers, or -1
+	memory [3]prefetch.Span
+}
+
+// Uses names memory that each run of the task will need, so that the loop asks for it while the task before it runs.
+// The first few calls count.
+func (t *Task) Uses(s prefetch.Span) {
+	if i := slices.Index(t.memory[:], prefetch.Span{}); i >= 0 {
+		t.memory[i] = s
+	}
+}
+
+func (t *Task) warm() {
+	for i := range t.memory {
+		t.memory[i].Write()
+	}
 }
 
 // NewTask returns a task of this loop.
