@@ -34,6 +34,7 @@ func TestRecipes(t *testing.T) {
 		t.Fatal("the page has no recipes")
 	}
 	c, key := wire.New(t), ""
+	dial := c.Dial
 	for i := 0; i < len(lines); i++ {
 		switch words := strings.Fields(lines[i]); {
 		case strings.HasPrefix(lines[i], "# the node fails"):
@@ -41,6 +42,9 @@ func TestRecipes(t *testing.T) {
 			victim.Kill()
 			c.Partition(key)
 			c.Revive(victim)
+		case lines[i] == "# through a gateway":
+			g := succeeds(c.StartGateway(t.Context(), "--timeout=30s"))(t)
+			dial = func(string) *wire.Conn { return wire.Dial(t, g.Addr, 3) }
 		case words[0] == "#":
 			pause, err := time.ParseDuration(words[1])
 			c.Must(err)
@@ -50,7 +54,7 @@ func TestRecipes(t *testing.T) {
 			if key = args[1]; args[0] == "EVAL" {
 				args[1], key = scripts[args[1]], args[3]
 			}
-			r := c.Dial(key).Call(args...)
+			r := dial(key).Call(args...)
 			printed := map[byte]string{'+': r.Text, ':': "(integer) " + r.Text, '$': strconv.Quote(r.Text), '_': "(nil)"}[r.Kind]
 			if i++; printed != lines[i] {
 				t.Fatalf("%s\ngave %s, but the page says %s", lines[i-1], r, lines[i])

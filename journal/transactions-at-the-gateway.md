@@ -13,7 +13,10 @@ A transaction across partitions takes three syncs, and may wait for another part
 | A second mechanism for ids, resends, withdrawal and the trail | It would repeat the most delicate code that the gateway has. |
 | **Lanes:** more queues of the same type for the partition, each with its own id and one request at a time | Chosen. A lane's index is in the high bits of its tags, so a link finds it with no table. |
 
-The price is an id for each transaction in flight: the first use of a lane costs one more sync, and the id 1 KiB on the home. The first free lane is always taken, so there are as many as were ever needed at once.
+The price is an id for each transaction in flight: the first use of a lane costs one more sync, and the id 1 KiB on the home. The lane that was freed last is taken, so there are as many as were ever needed at once, up to 512.
+
+Past that, a transaction at first stayed unstarted and looked again every millisecond or so. With 1,000 clients on one event, newcomers took the freed lanes: the median was 33 ms, and some waited out the timeout.
+Now it queues in the lanes in turn, unsent and so in no doubt.
 
 ## Keeping a connection's order
 
