@@ -45,13 +45,20 @@ func (e *UnsureError) Error() string {
 	return fmt.Sprintf("consumer %q may be new, or may have been lost in a restore or a recovery", e.Name)
 }
 
-// refusal gives a refusal of the name its type, and passes any other error on.
+// UnsupportedError means that the next change is of a Redis stream, and Config.RedisStreams is not set.
+type UnsupportedError struct{ Problem string }
+
+func (e *UnsupportedError) Error() string { return e.Problem }
+
+// refusal gives a refusal of the name or the options its type, and passes any other error on.
 func (c *Config) refusal(refused error) error {
 	switch client.Code(refused) {
 	case "MISMATCH":
 		return &MismatchError{c.Name, strings.TrimPrefix(client.Message(refused), "MISMATCH ")}
 	case "FORGOTTEN":
 		return &ForgottenError{c.Name}
+	case "UNSUPPORTED":
+		return &UnsupportedError{strings.TrimPrefix(client.Message(refused), "UNSUPPORTED ")}
 	case "UNSURE":
 		return &UnsureError{c.Name}
 	}

@@ -44,7 +44,7 @@ func allCases() []benchCase {
 	for _, size := range []int{16, 4 << 10, 64 << 10, 1 << 20} {
 		cases = append(cases, benchCase{name: fmt.Sprint("wide-value-", size), workload: kv("string", 30), valueSize: size})
 	}
-	for _, family := range []string{"hash", "set", "zset", "zrange", "list"} {
+	for _, family := range []string{"hash", "set", "zset", "zrange", "list", "stream", "group"} {
 		for _, members := range []int{10, 1000, 1_000_000} {
 			workload := bench.KV{Family: family, Writes: 30, Members: members}
 			cases = append(cases, benchCase{name: fmt.Sprintf("wide-%s-%d", family, members), workload: workload, pipelined: true})

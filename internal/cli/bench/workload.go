@@ -125,6 +125,8 @@ var families = map[string]family{
 	"zset":    zsetFamily,
 	"zrange":  zrangeFamily,
 	"list":    listFamily,
+	"stream":  streamFamily,
+	"group":   groupFamily,
 }
 
 // Families lists what KV.Family may be.

@@ -265,6 +265,8 @@ func refusal(code string, err error) string {
 		code = "MISMATCH"
 	case errors.As(err, new(*changes.ForgottenError)):
 		code = "FORGOTTEN"
+	case errors.As(err, new(*changes.UnsupportedError)):
+		code = "UNSUPPORTED"
 	case errors.As(err, new(*changes.UnsureError)):
 		code, err = "UNSURE", fmt.Errorf("%w: say which, with IFUNSURE NEW or IFUNSURE LOST", err)
 	case client.Message(err) != "" && !client.Busy(err):

@@ -72,7 +72,7 @@ func (c *Call) readPayload(payload []byte) (d dumped, errText string) {
 	}
 	lapsed, tooLarge := false, false
 	if v.Type() == record.Timeline {
-		if errText = c.lacksTimelines(); errText != "" {
+		if errText = c.LacksTimelines(); errText != "" {
 			return d, errText
 		}
 	}

@@ -145,7 +145,7 @@ func readPop(c *Call) (Pop, bool) {
 			}
 		}
 	}
-	return p, c.check(c.lacksTimelines())
+	return p, true
 }
 
 // source returns the rows that a read takes from a key: entries, or the index of pending ones.

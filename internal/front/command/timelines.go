@@ -49,7 +49,7 @@ func timelineCommands() group {
 		for _, s := range top.family() {
 			if run := s.Run; s.Scope == Keyed {
 				s.Run = func(c *Call) {
-					if c.check(c.lacksTimelines()) {
+					if c.check(c.LacksTimelines()) {
 						run(c)
 					}
 				}
@@ -59,12 +59,10 @@ func timelineCommands() group {
 	return g
 }
 
-// lacksTimelines returns the error for a cluster that cannot hold any yet. A gateway with no map leaves that to the node.
-func (c *Call) lacksTimelines() (errText string) {
-	if m := c.Server.Map(); m != nil {
-		if err := m.Level().Require(format.Level4, "a Redis stream"); err != nil {
-			return "ERR " + err.Error()
-		}
+// LacksTimelines returns the error for a cluster that cannot hold any yet. Only a node can tell.
+func (c *Call) LacksTimelines() (errText string) {
+	if err := c.Server.Map().Level().Require(format.Level4, "a Redis stream"); err != nil {
+		return "ERR " + err.Error()
 	}
 	return ""
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
@@ -115,6 +116,9 @@ func (p *blockedPop) proceed(unsure bool) {
 	c, w := p.client, p.client.worker
 	if c.closingSince != 0 || c.leaving() {
 		p.until, p.due = min(p.until, w.now), min(p.due, w.now.Add(w.cfg.Timeout))
+	}
+	if p.unresolved && c.account.level == format.Level3 { // no node takes such a wait, but any will refuse the command
+		p.unresolved, p.called = false, true
 	}
 	start := len(c.out.Buf)
 	switch late, left, behindDoubt := w.now >= p.until, c.ended || c.socket.Ended(), c.crossingInDoubt(p.slot); {
