@@ -34,17 +34,21 @@ func TestImportFromFiles(t *testing.T) {
 		t.Fatalf("%d keys were loaded beside a damaged file", n)
 	}
 
-	for file, lacking := range map[string]string{"redis-6.2": "stream", "redis-7.0": "stream", "redis-8.8": "array module stream", "valkey-9.1": "stream"} {
+	for file, lacking := range map[string]string{"redis-6.2": "", "redis-7.0": "", "redis-8.8": "array module stream", "valkey-9.1": ""} {
 		path := savedFiles + file + ".rdb"
 		_, err := d.RunCLI(d.ctx, "import", "--replace", path)
-		saying(t, err, "that Baton cannot hold, as listed above")
 		differences, _ := d.RunCLI(d.ctx, "import", "--verify", path)
+		if lacking != "" {
+			saying(t, err, "that Baton cannot hold, as listed above")
+		} else if noError(t, err); d.client.XPending(d.ctx, "stream", "g").Val().Count != 2 || !strings.Contains(differences, "the two agree") {
+			t.Errorf("%s: the stream lacks its pending entries, or: %s", file, differences)
+		}
 		for key := range strings.FieldsSeq(lacking) {
 			if saying(t, err, "key="+key); !strings.Contains(differences, `key "`+key+`": Baton cannot hold it`) {
 				t.Errorf("%s: %s is not among the differences:\n%s", file, key, differences)
 			}
 		}
-		if strings.Count(differences, "\n") != len(strings.Fields(lacking)) {
+		if strings.Count(differences, "\n") != max(1, len(strings.Fields(lacking))) {
 			t.Errorf("%s: other keys differ:\n%s", file, differences)
 		}
 		if got := d.client.LIndex(d.ctx, "list many", 599).Val(); got != "599" || len(d.status().Databases) != 1 || d.status().Databases[0].Number != 3 {
@@ -64,6 +68,7 @@ func TestImportFromFiles(t *testing.T) {
 		`"set words": it has 21 items there`:       {"SADD", "set words", "more"},
 		`"list many": the values differ`:           {"LMOVE", "list many", "list many", "LEFT", "RIGHT"},
 		`"zset many": the values differ`:           {"ZADD", "zset many", 5, "0"},
+		`"stream": it has 6 items there`:           {"XACK", "stream", "g", "1-1"},
 		`"timed many": the deadlines of its field`: {"HPERSIST", "timed many", "FIELDS", 1, "1"},
 	}
 	for _, command := range spoilers {

@@ -104,7 +104,7 @@ func runTool(t *testing.T, addr, program string, args ...string) string {
 }
 
 func runBenchmark(t *testing.T, addr string, flags ...string) {
-	// Valkey's default list goes on to XADD and functions, which Baton lacks.
+	// Valkey's default list goes on to functions, which Baton lacks.
 	const tests = "PING_INLINE,PING_MBULK,SET,GET,INCR,LPUSH,RPUSH,LPOP,RPOP,SADD,HSET,SPOP,ZADD,ZPOPMIN,LRANGE_600,MSET,MGET"
 	out := runTool(t, addr, "redis-benchmark", append(flags, "-n", "2000", "-r", "1000", "--csv", "-t", tests)...)
 	for test := range strings.SplitSeq(tests, ",") {

@@ -64,6 +64,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [consumer-failover](consumer-failover.md): How a consumer leaves a dead or frozen node
 - [backfill](backfill.md): Reading old history quickly without slowing writes
 - [seat-maps](seat-maps.md): Where the deadlines of fields live, and what a hot bitmap costs an old consumer
+- [timelines](timelines.md): Redis streams as ordered rows, what consumers get of them, and how reads wait
 - [hyperloglog](hyperloglog.md): Why it is a string, and what each element logs
 - [later-ops](later-ops.md): Adding a kind of change without breaking existing consumers
 - [follow-output](follow-output.md): When `baton follow` may count a line as delivered

@@ -1,0 +1,51 @@
+# Redis streams
+
+**Problem.** BullMQ, RQ and socket.io's streams adapter need them, so a shop kept Valkey beside Baton. A new type must also work in undo, snapshots, layers, replicas, backups and compaction, and each of those knew the five types one by one.
+"Stream" was taken, so the code says **timeline**.
+
+## What to store
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Redis's radix tree of packed blocks | The least memory. But blocks change in place, so undo and snapshots would each need their own copying, and groups a second structure. |
+| Entries in a list, and groups in a hidden hash, as fields' deadlines are | Two keys to keep together through `RENAME`, expiry, layers and backups. Fields' deadlines need a case in each of those. |
+| A tree of entries and one for each group, with commands as the log | Short records. But `XGROUP DELCONSUMER` would be a tiny record that takes a replica a second, and each step needs its own undo. |
+| **One ordered collection of rows** | Entries, the last id, groups, consumers, pending entries and their index are all members of one counted tree, logged as a hash's fields are. |
+
+The store gained an order for names and a cut of a run of rows, and nothing else. Backups, layers, fills, compaction and memory limits needed no change.
+Ranks give `XLEN`, a consumer's count of pending entries and a group's backlog in two searches.
+
+The price is memory and log. An entry is a block of its own, with its field names. A delivery logs four rows: the pending entry, its index, the consumer and the group.
+
+Entries sort first, and the index last, so any prefix of the rows is a sound timeline. That lets a snapshot cut one anywhere, and lets the way back write each piece as it comes.
+
+## What consumers get
+
+Rows are binary and include the index, so consumers get text steps, one for each row.
+
+| For a consumer that does not know the type | Why not, or why |
+|---|---|
+| Leave the key out, or give a `delete` | A mirror would lack keys, and not know. |
+| Give it as a hash of rows | It would be stored as a hash, and written back as one. |
+| **End the stream, and refuse the next `OPEN`** | The released consumer package opens again after any end, but stops at an error. The error names the key and both remedies. |
+
+## Waiting
+
+A [blocking pop](blocking-pops.md) waits for "any element". A read waits for an id or a group, so each key now has a queue for each **want**. A group's queue deals entries out as a list's does, and an id's calls everyone.
+
+`$` must become an id once, or a reader that is sent again after a failover misses what came between. A gateway could ask with `XINFO`, but that fails on a missing key and returns whole entries. So the wait's own answer has the ids.
+Any other read is tried before it waits. That makes a busy consumer's read one round trip, and gives errors and new consumers in the ordinary way.
+
+A wrong guess: that the command could check the format level wherever it is parsed. A gateway's cluster port has a made-up map, which has no level, so it refused every blocking read. Only nodes check now.
+
+## A delivery must fit in a record
+
+Redis gives a whole backlog to an `XREADGROUP` with no `COUNT`. Here a million deliveries would be 100 MB of log, and refusing it would leave that consumer stuck for ever. So it gives fewer, which every client must already handle.
+
+## Valkey 9 and what came after
+
+Later Valkeys report a smaller lag after unread entries have been trimmed. Baton gives 9.1's figure, so that random commands can be compared exactly.
+
+No command makes a deleted entry pending, yet trimming leaves many such. To write a large stream to Redis, the way back adds a stand-in, claims it, and removes it.
