@@ -2,6 +2,7 @@ package across
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"example.com/baton/internal/front/command"
@@ -75,7 +76,7 @@ func (d *decision) await(t *partition.Txn, desk *ledger.Desk, o ledger.Obstacle)
 
 // outweighs reports whether more would have to travel if the bulky lender were the home.
 func (d *decision) outweighs(tx *store.Tx) bool {
-	if !d.home.byValue {
+	if !d.home.byValue || removalOf(&d.req.Job) != nil && !d.home.hasDestination(d.req.Job.Steps[0]) {
 		return false
 	}
 	_, bytes := measure(tx, d.home.keys)
@@ -107,27 +108,37 @@ func (d *decision) Run(call *command.Call, t *partition.Txn, quick bool, steps f
 func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error) {
 	a, tx := d.attempt, t.Tx
 	var guests store.Guests
+	room := int64(math.MaxInt64)
 	for i := range a.loans {
 		b := &a.loans[i]
-		if !b.byValue {
+		if !b.byValue && !b.standsIn {
 			continue
 		}
+		room = min(room, b.room)
 		for _, key := range b.keys {
 			guests.Add(key, i)
 		}
 		if t.Full == admit.None { // so that a script adds nothing to a lender that is full
 			t.Full = b.full
 		}
+		values := b.values
+		if b.standsIn {
+			values = standIn(d.req.Job.Steps[0], b.text)
+		}
 		if err == nil {
-			err = tx.Host(record.ShiftDeadlines(b.values, -a.aheadMs(b, tx.Now()), tx.Now()+1))
+			err = tx.Host(&guests, record.ShiftDeadlines(values, -a.aheadMs(b, tx.Now()), tx.Now()+1))
 		}
 	}
+	hosted := tx.Growth()
 	if err == nil {
 		err = steps()
 	}
+	if grown := tx.Growth() - hosted; errors.Is(err, store.ErrNoRoom) || err == nil && grown > max(record.MaxBytes, room) {
+		err = command.ErrOutOfMemory
+	}
 	made := make([][]byte, len(a.loans))
 	if guests.Keys != nil {
-		tx.Evict(guests, made)
+		tx.Evict(made)
 	}
 	if err != nil {
 		return err
@@ -135,7 +146,13 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error
 	debt, bytes := record.Debt{Attempt: a.Attempt, Shares: make([]record.Share, len(a.loans))}, 0
 	for i := range a.loans {
 		b := &a.loans[i]
-		changes := append(slices.Clip(b.changes), record.ShiftDeadlines(made[i], a.aheadMs(b, tx.Now()), 1)...)
+		changes := b.changes
+		switch moved := len(made[i]) > 0; {
+		case b.standsIn && !moved:
+			changes = nil
+		case moved && !b.standsIn:
+			changes = append(slices.Clip(changes), record.ShiftDeadlines(made[i], a.aheadMs(b, tx.Now()), 1)...)
+		}
 		debt.Shares[i] = record.Share{Lender: b.partition, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes}
 		bytes += len(changes)
 	}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/ledger"
@@ -20,6 +21,7 @@ const (
 	rehomeMark = '@'
 
 	errNoLender = "TRYAGAIN Another of the transaction's partitions is not answering"
+	errNoMemory = "TRYAGAIN The node has no memory to spare for the transaction"
 	errInDoubt  = "TRYAGAIN The write may or may not have been saved"
 )
 
@@ -35,6 +37,7 @@ type transaction struct {
 	patience time.Duration
 	first    *share // the lender to ask before the others, if any
 	yielded  bool   // to a loan of one of the home's own keys
+	needs    int    // the memory for what it borrows
 	mustRun  bool   // its number is the next, whatever a first look says
 
 	commit record.Index // or 0 if that is not known
@@ -63,6 +66,7 @@ func (o *Office) Run(req *Request) {
 	r.copy, r.Client, r.Call.Client, r.Out.Proto = req.Copy, req.Client, req.Client, req.Proto
 	t := &transaction{runner: r, req: req, patience: firstPatience}
 	t.age = uint64(o.env.ClockUs(r.began))<<8 | r.Host.Random()&0xff
+	r.place.Age = t.age
 	if req.Job.Failure == "" {
 		if failure := t.divide(req, o.partitionOf); failure != "" {
 			req.Job.Fail(failure)
@@ -76,6 +80,9 @@ func (t *transaction) open() (done bool) {
 	if j := &t.req.Job; j.Failure != "" || len(t.lenders) == 0 || j.MissesScript(t.Env.Commands) {
 		return t.decide(&decision{transaction: t})
 	}
+	if !t.Working.Ask(t.needs) {
+		return !t.waits(t.Request.Now.Add(exec.RecheckTime)) && t.answer(once.Retry, []byte(errNoMemory))
+	}
 	var obstacle ledger.Obstacle
 	t.verdict = t.copy.Loans().Visit(&t.Request, func(v partition.Active) {
 		if t.yielded {
@@ -83,7 +90,7 @@ func (t *transaction) open() (done bool) {
 		}
 		switch {
 		case obstacle.Outranks(t.age):
-			v.Queue(obstacle, t.Task, t.age)
+			v.Queue(&t.place, obstacle)
 			return
 		case t.mustRun || v.MayRun(t.req.Job.Numbered):
 			t.attempt = &attempt{began: t.Request.Now, beganMs: v.TimeMs(&t.Request), due: host.Never}
@@ -91,6 +98,7 @@ func (t *transaction) open() (done bool) {
 			v.Open(t.attempt.Attempt)
 		}
 		obstacle = ledger.Obstacle{}
+		t.place.Leave()
 	})
 	if obstacle.Exists() {
 		t.verdict = partition.Verdict{Outcome: partition.Wait, Until: obstacle.Until}
@@ -129,6 +137,10 @@ func (t *transaction) borrow() (done bool) {
 	}
 	if a.bytes > maxBytes {
 		return t.decide(&decision{transaction: t, veto: &grant{ruling: refused, text: []byte(errTooLarge.Error())}})
+	}
+	if a.bytes > exec.SmallBytes && !t.Working.Try(a.bytes) {
+		t.needs = a.bytes
+		return t.tryAgain(nil)
 	}
 	if late == nil {
 		return t.decide(&decision{transaction: t})
@@ -225,7 +237,11 @@ func (t *transaction) decide(d *decision) (done bool) {
 	if t.attempt != nil && d.veto == nil {
 		j.Steps = t.attempt.withReplies(j.Steps)
 	}
-	t.perform(&j, t.copy, func() bool {
+	due := host.Never
+	if t.attempt != nil { // others wait for its keys meanwhile
+		due = t.deadline()
+	}
+	t.perform(&j, due, func() bool {
 		if d.again {
 			return t.tryAgain(nil)
 		}

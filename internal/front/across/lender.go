@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -97,7 +98,8 @@ func (l *lending) start(f *record.Fields) (done bool) {
 	first, _ := l.Env.Keeper().Env.Settings.SlotsOf(l.copy.ID())
 	l.job = exec.Job{Steps: l.tried, Exec: len(l.tried) > 0, Slot: first, Access: l.Client.Access, Part: l}
 	l.Out.Proto = l.proto
-	l.perform(&l.job, l.copy, l.conclude(l.report))
+	l.place.Age = l.age
+	l.perform(&l.job, l.deadline(), l.conclude(l.report))
 	return true
 }
 
@@ -119,7 +121,7 @@ func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	case o.Outranks(l.age) && !l.alone:
 		l.grant.ruling = outranked
 	case o.Exists():
-		desk.Queue(o, l.Task, l.age)
+		desk.Queue(&l.place, o)
 		v = partition.Verdict{Outcome: partition.Wait, Until: o.Until}
 	case !unchanged(t, l.watches):
 		l.grant.ruling = changed
@@ -142,7 +144,7 @@ func unchanged(t *partition.Txn, watches []Watch) bool {
 // Run leaves t with no changes, and with the loan as its tie. Even the expiry of a key that is due comes back with the
 // return, so the keys are then just as they were here.
 func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, steps func() error) error {
-	g, start := grant{ruling: lent, timeMs: t.Tx.Now(), full: t.Full}, len(call.Out.Buf)
+	g, start := grant{ruling: lent, timeMs: t.Tx.Now(), full: t.Full, room: t.Tx.Room()}, len(call.Out.Buf)
 	if l.byValue {
 		g.slot, g.bytes = measure(t.Tx, l.keys)
 	}
@@ -213,7 +215,7 @@ func (k *taking) start(f *record.Fields) (done bool) {
 	}
 	first, _ := k.Env.Keeper().Env.Settings.SlotsOf(k.copy.ID())
 	k.job = exec.Job{Slot: first, Part: k}
-	k.perform(&k.job, k.copy, k.check)
+	k.perform(&k.job, host.Never, k.check)
 	return true
 }
 

@@ -117,6 +117,7 @@ type grant struct {
 	loan    partition.Receipt
 	timeMs  int64 // the lender's, at the loan
 	full    admit.Shortage
+	room    int64  // the memory that its share may take
 	slot    int    // of its largest value
 	bytes   int    // of all its values
 	text    []byte // an error, or the tried commands' replies as an array
@@ -126,14 +127,16 @@ type grant struct {
 
 func (g *grant) encode() []byte {
 	b := make([]byte, 0, 64+len(g.text)+len(g.changes)+len(g.values))
-	b = record.AppendNumbers(b, uint64(g.ruling), uint64(g.loan.Epoch), uint64(g.loan.Index), uint64(g.timeMs), uint64(g.full), uint64(g.slot), uint64(g.bytes))
+	b = record.AppendNumbers(b, uint64(g.ruling), uint64(g.loan.Epoch), uint64(g.loan.Index), uint64(g.timeMs), uint64(g.full), uint64(g.room))
+	b = record.AppendNumbers(b, uint64(g.slot), uint64(g.bytes))
 	return record.AppendElement(record.AppendElement(record.AppendElement(b, g.text), g.changes), g.values)
 }
 
 func (g *grant) decode(b []byte) (ok bool) {
 	f := record.Fields{Rest: b}
 	g.ruling, g.loan = ruling(f.Number()), partition.Receipt{Epoch: record.Epoch(f.Number()), Index: record.Index(f.Number())}
-	g.timeMs, g.full, g.slot, g.bytes = int64(f.Number()), admit.Shortage(f.Number()), int(f.Number()), int(f.Number())
+	g.timeMs, g.full, g.room = int64(f.Number()), admit.Shortage(f.Number()), int64(f.Number())
+	g.slot, g.bytes = int(f.Number()), int(f.Number())
 	g.text, g.changes, g.values = f.Element(), f.Element(), f.Element()
 	return f.Err == nil
 }

@@ -28,6 +28,8 @@ type share struct {
 	partition record.PartitionID
 	claim
 	steps []int // the places in the job of those that use only its keys
+	// standsIn says that it is the source of a move, whose removal it tries (move.go).
+	standsIn bool
 }
 
 // locked returns the keys that nobody else may use meanwhile. Some may be there twice.
@@ -88,6 +90,10 @@ func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionI
 		for _, i := range s.steps {
 			s.tried = append(s.tried, req.Job.Steps[i])
 		}
+	}
+	if removal := removalOf(&req.Job); removal != nil && len(p.lenders) == 1 && p.home.hasDestination(req.Job.Steps[0]) {
+		s := p.lenders[0]
+		s.byValue, s.standsIn, s.tried, s.class = false, true, removal, admit.Change
 	}
 	return ""
 }

@@ -5,6 +5,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -25,10 +26,14 @@ type runner struct {
 	peer   *command.Client // as which other nodes' messages run
 	next   step
 	began  host.Instant
+	place  ledger.Borrower // in line for a key of its copy
+
+	copy *partition.Copy
 
 	// These are of its last job.
-	copy    *partition.Copy
 	verdict partition.Verdict
+	// due is when to give it up even if it only waits for a thread or for memory.
+	due host.Instant
 }
 
 func (o *Office) newRunner() (r *runner) {
@@ -37,6 +42,7 @@ func (o *Office) newRunner() (r *runner) {
 	} else {
 		r = &runner{office: o, peer: command.NewClient(0, "", "", 0, auth.All)}
 		r.Init(o.env, o.worker, r, r.peer)
+		r.place.Waker = r.Task
 	}
 	r.began = r.Host.Now()
 	r.Client, r.Call.Client = r.peer, r.peer
@@ -69,6 +75,7 @@ func (r *runner) Run() {
 }
 
 func (r *runner) retire() {
+	r.copy.Loans().Leave(&r.place)
 	r.Worker.Tally().Publish()
 	r.Task.StopTimer()
 	r.DropWork()
@@ -85,17 +92,18 @@ func (r *runner) clearOutput() {
 	}
 }
 
+func (r *runner) deadline() host.Instant { return r.began.Add(partition.Deadline) }
+
 // waits has the step called again by until, and reports whether the operation may wait any longer.
 func (r *runner) waits(until host.Instant) bool {
-	deadline := r.began.Add(partition.Deadline)
-	r.Task.RunBy(min(until, deadline))
-	return r.Request.Now < deadline
+	r.Task.RunBy(min(until, r.deadline()))
+	return r.Request.Now < r.deadline()
 }
 
 // perform runs a job, and then takes a step. The verdict is Go by then if the job has ended, and its reply is in Out.
-func (r *runner) perform(j *exec.Job, c *partition.Copy, then step) {
+func (r *runner) perform(j *exec.Job, due host.Instant, then step) {
 	r.clearOutput()
-	r.copy, r.Op.Since = c, r.Request.Now
+	r.due, r.Op.Since = due, r.Request.Now
 	r.ContinueWith(func() bool { return r.Retry(j) })
 	r.then(then)
 }
@@ -105,7 +113,7 @@ func (r *runner) Retry(j *exec.Job) (done bool) {
 	if r.verdict = (partition.Verdict{Outcome: partition.Down}); !r.Env.Shut.Load() {
 		r.verdict = r.Attempt(j, r.copy)
 	}
-	return r.verdict.Outcome != partition.Wait || !r.Park(r.verdict.Until, partition.Deadline)
+	return r.verdict.Outcome != partition.Wait || !r.Park(min(r.verdict.Until, r.due), partition.Deadline) || r.Request.Now >= r.due
 }
 
 // Settle is never called, since operations poll their own gates.

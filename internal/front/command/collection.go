@@ -216,7 +216,7 @@ func scanSize(c *Call) int {
 			o.count = int(n)
 		}
 	}
-	if o.count = max(0, min(o.count, v.Len())); v.Len() <= wholeScanMembers {
+	if o.count = max(0, min(o.count, v.Len())); v.Len() <= wholeScanMembers || c.Tx.IsGuest(c.Args[1]) {
 		o.count = v.Len()
 	}
 	if o.count == 0 || v.Type() == record.String || v.Type() >= record.List {
@@ -289,6 +289,9 @@ func scanMembers(t record.Type) func(*Call) {
 		}
 		if v.Len() <= wholeScanMembers {
 			o.count = math.MaxInt32
+		}
+		if c.Tx.IsGuest(c.Args[1]) { // no cursor from here would hold in its own partition, nor the other way
+			cursor, o.count = 0, math.MaxInt32
 		}
 		var found resp.Writer // in RESP2, because a score is a string here in either protocol
 		n, due := 0, c.Tx.DueFields(v, length)

@@ -19,7 +19,9 @@ type Wake func(loop.Waker)
 // NewDesk returns that of an active whose log has that book.
 func NewDesk(b *Book, wake Wake, now host.Instant) *Desk {
 	d := &Desk{
-		Locks:    Locks{wake: wake, held: store.Held{}, byIndex: map[record.Index]*lock{}, called: map[loop.Waker]bool{}},
+		Locks: Locks{
+			wake: wake, held: store.Held{}, byIndex: map[record.Index]*lock{}, lines: map[string][]*Borrower{}, called: map[loop.Waker]bool{},
+		},
 		Accounts: Accounts{book: b, wake: wake, attempts: map[uint64]record.Index{}, unpaid: map[record.Index]*repayment{}},
 	}
 	open := b.At(lastIndex)

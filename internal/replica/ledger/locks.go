@@ -31,6 +31,8 @@ type Locks struct {
 	wake    Wake
 	held    store.Held
 	byIndex map[record.Index]*lock
+	// lines has the borrowers that wait for each key, oldest first. Only the first is woken when the key is free.
+	lines map[string][]*Borrower
 
 	called      map[loop.Waker]bool
 	calledUntil host.Instant
@@ -42,17 +44,23 @@ type lock struct {
 	record.Loan
 	heardAt host.Instant // when its home last showed that it knows of it
 	// askAt is when to ask the home about it, unless that has a later epoch than asked. It is Never while an answer is awaited.
-	askAt     host.Instant
-	asked     record.Epoch
-	commands  []loop.Waker
-	insisted  bool
-	borrowers []borrower
+	askAt    host.Instant
+	asked    record.Epoch
+	commands []loop.Waker
+	insisted bool
 }
 
-type borrower struct {
-	waker loop.Waker
-	age   uint64
+// Borrower is a transaction's place in line for a key.
+type Borrower struct {
+	Waker loop.Waker
+	Age   uint64
+
+	locks *Locks // nil while it is in no line
+	key   string
 }
+
+// InLine reports whether Leave must be called.
+func (b *Borrower) InLine() bool { return b.locks != nil }
 
 // askAfter is the age at which a loan may be an orphan, and then the time between questions about it.
 const askAfter = 50 * time.Millisecond
@@ -69,31 +77,31 @@ func (ls *Locks) lock(loan record.Loan, now host.Instant) *lock {
 func (ls *Locks) unlock(i record.Index, now host.Instant) {
 	l := ls.byIndex[i]
 	delete(ls.byIndex, i)
-	for _, key := range l.Keys {
-		delete(ls.held, string(key))
-	}
 	for _, w := range l.commands {
 		ls.called[w], ls.calledUntil = true, now.Add(callPatience)
+		ls.wake(w)
+	}
+	for _, key := range l.Keys {
+		delete(ls.held, string(key))
+		if line := ls.lines[string(key)]; line != nil {
+			ls.wake(line[0].Waker)
+		}
 	}
 	if l.insisted {
 		ls.insisted--
-	}
-	ls.wakeWaiters(l)
-}
-
-func (ls *Locks) wakeWaiters(l *lock) {
-	for _, w := range l.commands {
-		ls.wake(w)
-	}
-	slices.SortStableFunc(l.borrowers, func(a, b borrower) int { return cmp.Compare(a.age, b.age) })
-	for _, b := range l.borrowers {
-		ls.wake(b.waker)
 	}
 }
 
 func (ls *Locks) dismiss() {
 	for _, i := range slices.Sorted(maps.Keys(ls.byIndex)) {
-		ls.wakeWaiters(ls.byIndex[i])
+		for _, w := range ls.byIndex[i].commands {
+			ls.wake(w)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(ls.lines)) {
+		for _, b := range ls.lines[key] {
+			ls.wake(b.Waker)
+		}
 	}
 	ls.unbar()
 }
@@ -159,6 +167,7 @@ func (ls *Locks) Admit(w *Wait, waker loop.Waker) bool {
 // Obstacle is what stands between a transaction and some keys. Its zero value is nothing.
 type Obstacle struct {
 	Loan  record.Index // or 0 for commands that go first
+	key   []byte       // of that loan
 	Until host.Instant // when to look again
 	age   uint64       // of the loan's transaction, or 0 if its home is silent
 }
@@ -175,9 +184,9 @@ func (ls *Locks) Obstacle(keys [][]byte, now host.Instant) (o Obstacle) {
 		switch l := ls.byIndex[ls.held[string(key)]]; {
 		case l == nil:
 		case l.silent(now):
-			return Obstacle{Loan: l.Index, Until: now.Add(silence)}
+			return Obstacle{Loan: l.Index, key: key, Until: now.Add(silence)}
 		case !o.Exists() || l.Age < o.age:
-			o = Obstacle{Loan: l.Index, age: l.Age, Until: l.heardAt.Add(silence)}
+			o = Obstacle{Loan: l.Index, key: key, age: l.Age, Until: l.heardAt.Add(silence)}
 		}
 	}
 	return o
@@ -201,12 +210,35 @@ func (ls *Locks) Bar(now host.Instant) Obstacle {
 }
 
 // Queue has a borrower woken when an obstacle may have gone.
-func (ls *Locks) Queue(o Obstacle, waker loop.Waker, age uint64) {
-	switch l := ls.byIndex[o.Loan]; {
-	case l == nil && !slices.Contains(ls.barred, waker):
-		ls.barred = append(ls.barred, waker)
-	case l != nil && !slices.Contains(l.borrowers, borrower{waker, age}):
-		l.borrowers = append(l.borrowers, borrower{waker, age})
+func (ls *Locks) Queue(b *Borrower, o Obstacle) {
+	switch {
+	case o.Loan == 0:
+		if !slices.Contains(ls.barred, b.Waker) {
+			ls.barred = append(ls.barred, b.Waker)
+		}
+	case b.locks != ls || b.key != string(o.key):
+		b.Leave()
+		b.locks, b.key = ls, string(o.key)
+		line := ls.lines[b.key]
+		place, _ := slices.BinarySearchFunc(line, b.Age, func(other *Borrower, age uint64) int { return cmp.Compare(other.Age, age) })
+		ls.lines[b.key] = slices.Insert(line, place, b)
+	}
+}
+
+// Leave gives up the borrower's place, if it has one. The copy must be locked.
+func (b *Borrower) Leave() {
+	ls := b.locks
+	if b.locks = nil; ls == nil {
+		return
+	}
+	line := ls.lines[b.key]
+	place := slices.Index(line, b)
+	if line = slices.Delete(line, place, place+1); len(line) == 0 {
+		delete(ls.lines, b.key)
+		return
+	}
+	if ls.lines[b.key] = line; ls.held[b.key] == 0 {
+		ls.wake(line[0].Waker)
 	}
 }
 

@@ -164,8 +164,11 @@ func (b *Bookings) withdraw(id uint64) {
 	b.made = slices.DeleteFunc(b.made, func(o booking) bool { return o.ID == id })
 }
 
-// NeedsBooking reports that t has taken more memory than any record does.
-func (t *Txn) NeedsBooking() bool { return t.Tx.Growth() > record.MaxBytes }
+// NeedsBooking reports that t has taken more memory than any record does. The return of a loan cannot be refused, so
+// its home has checked that it fits.
+func (t *Txn) NeedsBooking() bool {
+	return t.Tx.Growth() > record.MaxBytes && (!t.tied() || t.tie.Role() != record.Returns)
+}
 
 // Book reports whether every copy has room for such a Txn, which must be detached. It waits for their answers.
 func (t *Txn) Book() (fits bool) {

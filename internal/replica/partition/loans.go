@@ -124,6 +124,15 @@ func (ls Loans) Revisit(epoch record.Epoch, f func(*ledger.Desk)) (leads bool) {
 	return l != nil
 }
 
+// Leave takes a borrower out of line, in whatever epoch it joined.
+func (ls Loans) Leave(b *ledger.Borrower) {
+	if b.InLine() {
+		ls.c.lock()
+		b.Leave()
+		ls.c.unlock()
+	}
+}
+
 // Active is a copy that leads, and is locked.
 type Active struct {
 	*ledger.Desk

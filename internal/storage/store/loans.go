@@ -81,13 +81,27 @@ func (tx *Tx) Enact(changes []byte) error {
 	return nil
 }
 
-// Host puts another partition's values in the store, and logs nothing. Evict must follow before the Tx commits.
-func (tx *Tx) Host(values []byte) error { return tx.store.replay(values, false) }
+// Host puts the values of some guests in the store, and logs nothing. It may return ErrNoRoom. Evict must follow before
+// the Tx commits.
+func (tx *Tx) Host(guests *Guests, values []byte) error {
+	tx.guests = guests
+	return tx.store.replay(values, false)
+}
 
-// Evict removes keys that belong to other partitions, and moves their changes out of the Tx. Each guest has the
-// place, in shares, to which its changes are appended.
-func (tx *Tx) Evict(guests Guests, shares [][]byte) {
+// IsGuest reports whether a key is another partition's. Its members then have another order than they have there.
+func (tx *Tx) IsGuest(key []byte) bool {
+	if tx.guests == nil {
+		return false
+	}
+	_, is := tx.guests.Places[string(key)]
+	return is
+}
+
+// Evict removes the guests, and moves their changes out of the Tx. Each guest has the place, in shares, to which its
+// changes are appended.
+func (tx *Tx) Evict(shares [][]byte) {
 	tx.finishEdit()
+	guests := tx.guests
 	kept := tx.buf[:tx.start]
 	for c, raw := range record.Changes(tx.buf[tx.start:]) {
 		if place, isGuest := guests.Places[string(c.Key)]; isGuest {
@@ -101,10 +115,10 @@ func (tx *Tx) Evict(guests Guests, shares [][]byte) {
 	for _, key := range guests.Keys {
 		tx.Delete(key)
 	}
-	tx.replaying, tx.unlogged = false, false
+	tx.replaying, tx.unlogged, tx.guests = false, false, nil
 }
 
-// Guests is the keys that a Tx hosts, whether or not they exist.
+// Guests is other partitions' keys that a Tx hosts, whether or not they exist.
 type Guests struct {
 	Keys   [][]byte
 	Places map[string]int

@@ -32,6 +32,15 @@ func (tx *Tx) Growth() int64 { return tx.store.Bytes() - tx.bytesAtBegin }
 // Any thread may call it, even while a Tx runs.
 func (s *Store) SetReplicasRoom(bytes int64) { s.replicasRoom.Store(bytes) }
 
+// Room is how many more bytes every copy of the store could take, as far as is known.
+func (tx *Tx) Room() int64 {
+	room := tx.store.arena.Room()
+	if theirs := tx.store.replicasRoom.Load(); theirs != 0 {
+		room = min(room, theirs)
+	}
+	return max(room, 0)
+}
+
 // hasRoom reports whether the Tx may take so many more bytes.
 func (tx *Tx) hasRoom(more int) bool {
 	s := tx.store
@@ -48,7 +57,7 @@ func (tx *Tx) hasRoom(more int) bool {
 
 // expect comes before a large collection, or part of one, is built from items of so many encoded bytes.
 func (tx *Tx) expect(t record.Type, items, bytes int) bool {
-	if tx.unlogged { // a replay must be made, and a store of deadlines is counted with its owner
+	if tx.unlogged && tx.guests == nil { // a replay must be made, and a store of deadlines is counted with its owner
 		return true
 	}
 	wanted := largeBytes(t, items, bytes)

@@ -35,8 +35,9 @@ type Tx struct {
 	latestUs  int64  // that NowUs has returned in any Tx of this store
 
 	// Held, if it is set after Begin, is the keys that are on loan (loans.go).
-	Held Held
-	met  record.Index
+	Held   Held
+	met    record.Index
+	guests *Guests // between Host and Evict
 
 	// Limit, if it is set after Begin, is the store's own limit on memory (room.go).
 	Limit        int64

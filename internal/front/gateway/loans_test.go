@@ -1,0 +1,260 @@
+package gateway_test
+
+// These tests are of the nodes' side of transactions across partitions, package across.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/format"
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/testing/simhost"
+)
+
+// loanWorld has a key, "a", in the home of its transactions, and another that a different node lends.
+type loanWorld struct {
+	*world
+	far          string
+	home, lender *simhost.Machine
+	c            *conn
+}
+
+func newLoanWorld(t *testing.T) *loanWorld {
+	w := &loanWorld{world: newWorld(t, gateway.Config{Timeout: 10 * time.Second})}
+	w.far = w.keyApartFrom("a")
+	w.home, w.lender, w.c = w.active("a"), w.active(w.far), w.dial()
+	for range 10 { // which makes "a" the hottest
+		w.c.says("SINTER a warm", "*[]")
+	}
+	return w
+}
+
+// beside returns a key in the slot of the far one.
+func (w *loanWorld) beside(name string) string { return "{" + w.far + "}" + name }
+
+// lend sends a transaction whose home cannot commit for history.LongestPause, and waits until it has its loans.
+func (w *loanWorld) lend(commands ...string) *conn {
+	w.dialFrom(w.clients, w.home.Name()+":7000").says(fmt.Sprint("BATON PAUSE 1 ", history.LongestPause.Milliseconds()), "+OK")
+	w.c.send(commands...)
+	w.pass(30 * ms)
+	return w.c
+}
+
+func (w *loanWorld) atLender() *conn { return w.dialFrom(w.clients, w.lender.Name()+":7000") }
+
+func (w *world) takesAtMost(limit time.Duration, f func()) {
+	w.t.Helper()
+	began := w.Now()
+	if f(); w.Now()-began > limit {
+		w.t.Errorf("it took %v, and may take %v", w.Now()-began, limit)
+	}
+}
+
+func TestATransactionIsWholeWheneverANodeFails(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"kill home", "kill lender", "freeze home", "freeze lender"} {
+		t.Run(fault, func(t *testing.T) {
+			w := newLoanWorld(t)
+			began := w.Now()
+			w.c.says(incrBoth("a", w.far), "*[:1 :1]")
+			const moments = 12
+			took := w.Now() - began
+			for n := 2; n <= moments+1; n++ {
+				victim := w.active("a")
+				if strings.HasSuffix(fault, "lender") {
+					victim = w.active(w.far)
+				}
+				w.c.send(incrBoth("a", w.far))
+				w.pass(took * time.Duration(n-1) / moments)
+				undo := victim.Process().Resume
+				if victim.Process().Pause(); strings.HasPrefix(fault, "kill") {
+					victim.Process().Kill()
+					undo = func() { w.start(slices.Index(w.machines, victim)) }
+				}
+				w.takesAtMost(time.Second, func() {
+					w.c.expect(fmt.Sprintf("*[:%d :%[1]d]", n)).says("GET "+w.far, fmt.Sprintf(`$"%d"`, n))
+				})
+				undo()
+			}
+		})
+	}
+}
+
+func TestALoanIsEndedWhenItsHomeForgetsTheAttempt(t *testing.T) {
+	w := newLoanWorld(t)
+	direct := w.atLender()
+	w.lend(incrBoth("a", w.far))
+	w.front.Process().Kill()
+	w.home.Process().Kill()
+	w.takesAtMost(300*ms, func() { direct.says("GET "+w.far, "_") })
+}
+
+func TestALoanOutlivesItsLendersRestart(t *testing.T) {
+	w := newLoanWorld(t)
+	w.lend(incrBoth("a", w.far))
+	w.lender.Process().Kill()
+	other := w.dial().send("INCRBY " + w.far + " 10")
+	w.c.expect("*[:1 :…")
+	other.expect(":…").says("GET "+w.far, `$"11"`)
+}
+
+func TestCommandsWaitOnlyForTheKeysThatAreLent(t *testing.T) {
+	w := newLoanWorld(t)
+	w.dial().says("SET "+w.beside("other")+" 1", "+OK")
+	w.lend(incrBoth("a", w.far))
+	script := "EVAL return~redis.call('get',ARGV[1]) 1 " + w.beside("other") + " " + w.far // which does not declare it
+	waiting := []*conn{w.dial().blocks("INCR " + w.far), w.atLender().blocks(script)}
+	w.takesAtMost(100*ms, func() {
+		w.dial().says("INCR "+w.beside("other"), ":2")
+		w.atLender().says("INCR "+w.beside("other"), ":3", "DBSIZE", ":1")
+	})
+	w.c.expect("*[:1 :1]")
+	waiting[0].expect(":2")
+	if seen := waiting[1].next().Text; seen != "1" && seen != "2" {
+		t.Errorf("the script read %q", seen)
+	}
+}
+
+func TestAKeyThatIsOnlyReadOrWatchedIsLockedToo(t *testing.T) {
+	w := newLoanWorld(t)
+	w.c.says("WATCH "+w.beside("watched"), "+OK", "MULTI", "+OK", "INCR a", "+QUEUED", "GET "+w.far, "+QUEUED")
+	w.lend("EXEC")
+	for _, c := range []*conn{w.atLender().send("INCR " + w.far), w.atLender().send("INCR " + w.beside("watched"))} {
+		c.expect(":1")
+		w.dialFrom(w.clients, w.home.Name()+":7000").says("GET a", `$"1"`)
+	}
+	w.c.expect("*[:1 _]")
+}
+
+func TestALentKeyExpiresOnlyAfterItsLoan(t *testing.T) {
+	w := newLoanWorld(t)
+	hash, direct := w.beside("hash"), w.atLender()
+	direct.says("SET "+w.far+" 1 PX 100", "+OK", "SET "+w.beside("other")+" 1 PX 100", "+OK", "HSET "+hash+" f 1", ":1", "HPEXPIRE "+hash+" 100 FIELDS 1 f", "*[:1]")
+	w.lend("MULTI", "INCR a", "PEXPIRE "+w.far+" 600", "HGET "+hash+" f", "EXEC")
+	w.pass(250 * ms)
+	direct.says("DBSIZE", ":2")
+	w.c.expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED", `*[:1 :1 $"1"]`)
+	w.pass(100 * ms)
+	direct.says("DBSIZE", ":1", "GET "+w.far, `$"1"`)
+	w.pass(400 * ms)
+	direct.says("DBSIZE", ":0")
+}
+
+func TestAFlushAndAPopWaitForALoan(t *testing.T) {
+	w := newLoanWorld(t)
+	list := w.beside("list")
+	w.atLender().says("RPUSH "+list+" 1", ":1")
+	w.lend("MULTI", "INCR a", "RPUSH "+list+" 2", "RPUSH "+w.far+" x", "EXEC")
+	pop := w.atLender().send("BLPOP " + w.far + " 0.05")
+	w.c.expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*[:1 :2 :1]")
+	pop.expect(pair(w.far, "x"))
+	w.pass(time.Second)
+	w.lend("MULTI", "INCR a", "RPUSH "+list+" 3", "EXEC")
+	w.atLender().says("FLUSHALL", "+OK")
+	w.c.expect("+OK", "+QUEUED", "+QUEUED", "*[:2 :3]").says("EXISTS "+list, ":0")
+}
+
+func TestTransactionsThatWantEachOthersKeysAllGetThrough(t *testing.T) {
+	const script = "EVAL for~_,k~in~ipairs(KEYS)~do~redis.call('incr',k)~end~return~1 4 "
+	w := newWorld(t, gateway.Config{})
+	keys, rounds := []string{"a", "b", "c", "d"}, 10
+	var conns []*conn
+	var requests []string
+	for i := range 12 {
+		// A gateway would choose the same home for all.
+		key := keys[i%len(keys)]
+		direct, p := w.dialer(key)(), resp.Slot([]byte(key))*partitions>>14
+		id := direct.send(fmt.Sprint("ONCE.OPEN 1 ", p)).next().Parts[2].Text
+		conns, requests = append(conns, direct), append(requests, fmt.Sprintf("ONCE.ACROSS 1 %d 2 %s", p, id))
+	}
+	w.takesAtMost(4*time.Second, func() {
+		for n := 1; n <= rounds; n++ {
+			for i, c := range conns {
+				c.send(fmt.Sprintf("%s %d %[2]d 0 7 %s", requests[i], n, script+strings.Join(keys, " ")))
+			}
+			for _, c := range conns {
+				c.expect(`*[:1 +done $":1\r\n"]`)
+			}
+		}
+	})
+	w.dial().says("MGET a b c d", fmt.Sprintf(`*[$"%d" $"%[1]d" $"%[1]d" $"%[1]d"]`, rounds*len(conns)))
+}
+
+func TestCommandsAreNotStarvedByLoans(t *testing.T) {
+	w := newLoanWorld(t)
+	x, y := w.beside("x"), w.beside("y")
+	var shoppers []*conn
+	for i := range 8 {
+		key := []string{x, y}[i%2]
+		shoppers = append(shoppers, w.dial().send(slices.Repeat([]string{incrBoth("a", key)}, 100)...))
+	}
+	w.pass(20 * ms)
+	direct := w.atLender()
+	for range 10 {
+		w.takesAtMost(30*ms, func() { direct.says("EXISTS "+x+" "+y, ":2") })
+	}
+	for _, c := range shoppers {
+		c.expect(slices.Repeat([]string{"*[:…"}, 100)...)
+	}
+}
+
+// fill gives a collection so many elements of a mebibyte.
+func (c *conn) fill(command string, mebibytes int) {
+	for i := range mebibytes {
+		c.says(fmt.Sprint(command, " ", i, strings.Repeat("x", 1<<20)), ":…")
+	}
+}
+
+func TestLargeValuesStayWhereTheyAre(t *testing.T) {
+	w := newLoanWorld(t)
+	c := w.c
+	c.fill("RPUSH a", 33)
+	c.fill("RPUSH "+w.far, 33)
+	c.says("RPUSH a 1", ":34", "RPUSH "+w.far+" 2", ":34")
+	c.says("MULTI", "+OK", "LLEN a", "+QUEUED", "RPUSH "+w.far+" 3", "+QUEUED", "EXEC", "*[:34 :35]")
+	c.says("LMOVE a "+w.far+" RIGHT LEFT", `$"1"`, "RPOPLPUSH "+w.far+" a", `$"3"`, "LMOVE "+w.far+" a LEFT RIGHT", `$"1"`)
+	c.says("EVAL return~redis.call('llen',KEYS[2]) 2 small "+w.far, ":34", "EVAL return~redis.call('llen',KEYS[2]) 2 small a", ":35")
+	c.says("EVAL redis.call('del',KEYS[1]) 2 a "+w.far, "-ERR a transaction may bring at most 32 MiB…", "LLEN a", ":35", "LLEN "+w.far, ":34")
+}
+
+func TestAScanOfABorrowedValueGivesItAll(t *testing.T) {
+	w := newLoanWorld(t)
+	members := ""
+	for i := range 2000 {
+		members += fmt.Sprint(" m", i)
+	}
+	w.c.says("SADD "+w.far+members, ":2000")
+	w.c.says("EVAL local~r=redis.call('sscan',KEYS[2],ARGV[1])~return~{r[1],#r[2]} 2 a "+w.far+" 140737488355328", `*[$"0" :2000]`)
+}
+
+func TestTransactionsGoRoundACutThatNothingElseNotices(t *testing.T) {
+	t.Parallel()
+	w := &world{World: simhost.NewWorld(1), t: t, config: gateway.Config{}, level: format.Latest, historyBudget: 1 << 30}
+	const nodes = 6
+	for i := range nodes {
+		w.machines, w.nodes = append(w.machines, w.NewMachine(fmt.Sprint("n", i))), append(w.nodes, nil)
+	}
+	w.front, w.clients = w.NewMachine("gateway"), w.NewMachine("clients").Boot()
+	for i := range nodes {
+		w.start(i)
+	}
+	w.ask(admin.Request{Op: admin.OpInit, Init: &admin.Init{Nodes: nodes, Partitions: 2, Copies: 3, MinCopies: 2}})
+	before := w.settle().Partitions
+	w.front.Boot()
+	w.restartGateway("n0:7000")
+	c := w.dial().says(incrBoth("a", "b"), "*[:1 :1]")
+	w.Cut(w.machines[before[0].Active[1]-'0'], w.machines[before[1].Active[1]-'0'])
+	for n := 2; n < 100; n++ {
+		c.says(incrBoth("a", "b"), fmt.Sprintf("*[:%d :%[1]d]", n))
+		w.pass(20 * ms)
+	}
+	if after := w.ask(admin.Request{Op: admin.OpStatus}).(*admin.Status).Partitions; after[0].Epoch != before[0].Epoch || after[1].Epoch != before[1].Epoch {
+		t.Fatalf("the controller has noticed: %+v", after)
+	}
+}
