@@ -119,7 +119,7 @@ func (k *Keeper) takeSnapshots() (dataBytes int64) {
 		shrunk := n.SnapshotBytes > n.NextBytes+spare+history.SnapshotBlockBytes // so that deletes free the disk too
 		if replay, dataBytes = replay+n.ReplayBytes, dataBytes+n.DataBytes; n.Urgent || shrunk || k.holdsDueReply(c, n) || c.RefillAwaitsSnapshot() {
 			k.trySnapshot(c)
-		} else if n.ReplayBytes > 0 {
+		} else if n.ReplayBytes > 0 && !n.Sending {
 			candidates = append(candidates, candidate{c, n})
 		}
 	}

@@ -44,6 +44,8 @@ type files struct {
 	pins    []*Pin
 
 	snapshotting *Snapshotting
+	// revoked says that the last refill lost its fresh snapshot.
+	revoked bool
 	// renaming says that some thread is replacing the snapshot file. Only one may.
 	renaming bool
 }

@@ -131,7 +131,7 @@ type SettingAside struct {
 // StartSettingAside fixes what an orphan's file will hold. End it with Finish.
 func (c *Copy) StartSettingAside() (*SettingAside, error) {
 	ticket := &Ticket{copy: c}
-	if !ticket.lockWhen(func() bool { c.apply(); return c.files.snapshotting == nil }) {
+	if !ticket.lockWhen(func() bool { c.apply(); return c.maySnapshot() }) {
 		return nil, ErrBusy
 	}
 	defer ticket.unlock(false)

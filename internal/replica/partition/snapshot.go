@@ -25,6 +25,7 @@ type Need struct {
 	SnapshotBytes, NextBytes int64 // about what its snapshot takes on disk, and what a new one would
 	KeptBytes                int64 // of replaced snapshots that readers have open
 	Urgent                   bool
+	Sending                  bool  // a new one would revoke a fresh snapshot
 	ReplyMs                  int64 // the time of the oldest reply or posted message in the present snapshot that may show a value, or 0
 }
 
@@ -40,7 +41,7 @@ func (c *Copy) SnapshotNeed() Need {
 	sizes, staleMs := c.lookAtKeys(), earlierMs(c.outbox.staleMs(f.mail, f.base.Index), c.book.StaleMs(f.ledger, f.base.Index))
 	return Need{
 		ReplayBytes: f.replayBytes, DataBytes: sizes.bytes, SnapshotBytes: f.snapshotBytes, NextBytes: sizes.fileBytes,
-		KeptBytes: f.readers.KeptBytes(), Urgent: urgent, ReplyMs: earlierMs(f.replyMs, staleMs),
+		KeptBytes: f.readers.KeptBytes(), Urgent: urgent, Sending: f.snapshotting != nil, ReplyMs: earlierMs(f.replyMs, staleMs),
 	}
 }
 
@@ -73,6 +74,7 @@ type Snapshotting struct {
 	holding     bool
 	spoiled     bool
 	renaming    bool
+	revocable   bool // see fresh.go
 }
 
 // ReadyForSnapshot reports whether StartSnapshot would not have to wait.
@@ -80,13 +82,13 @@ func (c *Copy) ReadyForSnapshot() bool {
 	c.lock()
 	defer c.unlock()
 	c.apply()
-	return !c.keysLent() && c.files.snapshotting == nil
+	return !c.keysLent() && c.maySnapshot()
 }
 
 // StartSnapshot fixes, in its turn, the state that a snapshot will hold. End it with Close.
 func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 	ticket := &Ticket{copy: c}
-	if !ticket.lockWhen(func() bool { c.apply(); return c.files.snapshotting == nil }) {
+	if !ticket.lockWhen(func() bool { c.apply(); return c.maySnapshot() }) {
 		return nil, ErrBusy
 	}
 	defer ticket.unlock(false)
@@ -102,6 +104,7 @@ func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 }
 
 func (c *Copy) startSnapshot(ticket *Ticket) *Snapshotting {
+	c.revokeFresh()
 	s := &Snapshotting{copy: c, ticket: ticket, base: c.currentBase(), keys: c.keys().Snapshot(), replayBytes: c.files.replayBytes}
 	s.fileBytes = c.data.SnapshotBytes()
 	c.files.snapshotting = s

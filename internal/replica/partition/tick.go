@@ -127,6 +127,9 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	c.files.catchingUp = c.catchesUp(t.Map)
 	c.applyLate(t)
 	c.unburden()
+	if c.files.snapshotting != nil && t.Full(c.env.Self.Node) != admit.None {
+		c.revokeFresh()
+	}
 	c.sweepIDs(t)
 	c.listPosted()
 	d.Reclaim = d.Reclaim || c.hasGarbage()

@@ -85,6 +85,7 @@ func (p *pair) boot(n *node) {
 	n.self.Boot++
 	h, log, addr := n.Boot(), slog.New(slog.NewTextHandler(&n.logged, &slog.HandlerOptions{Level: slog.LevelDebug})), n.Name()+":1"
 	env := &partition.Env{Self: n.self, Settings: p.m.Settings, Lease: time.Millisecond, FailureTimeout: time.Hour, Arena: store.NewArena(), Log: log, Attention: nobody{}, Go: h.Go}
+	env.ClockMs = func(host.Instant) int64 { return 1 }
 	p.Cleanup(env.Arena.Close)
 	must(0, blockfile.RemoveTemporaries(h.Disk()))
 	k := must(keeper.Open(keeper.Config{Host: h, Env: env, Scheduler: scheduler.New(h, 1, scheduler.NoClients), JournalBytes: 2 << 20, HistoryBudget: n.budget, Threads: 1, Log: log, Fail: func(err error) { panic(err) }}))

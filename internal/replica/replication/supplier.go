@@ -88,14 +88,34 @@ func (u *supplier) advise(class scheduler.Class) advice {
 	return advice{byte(class), byte(u.scheduler.Strain() * 32)}
 }
 
-func (u *supplier) sendSnapshot(source *partition.Copy, q *bulkRequest) error {
+// keys is a snapshot in a file or in memory.
+type keys interface {
+	Next() ([]byte, error)
+	NextBytes() int
+	Close()
+}
+
+func (u *supplier) openSnapshot(source *partition.Copy, q *bulkRequest) (keys, *history.Base, error) {
+	if fresh := source.StartFresh(q.Epoch); fresh != nil {
+		u.pin.MoveTo(fresh.Base().Index + 1)
+		u.Log.Debug("sending a fresh snapshot", "to", u.conn.Remote.Name, "partition", q.Partition, "seq", fresh.Base().Seq)
+		return fresh, fresh.Base(), nil
+	}
 	s, err := source.OpenSnapshot(u.host.Disk(), q.Epoch)
+	if err != nil {
+		return nil, nil, err
+	}
+	return s, &s.Base, nil
+}
+
+func (u *supplier) sendSnapshot(source *partition.Copy, q *bulkRequest) error {
+	s, base, err := u.openSnapshot(source, q)
 	if err != nil {
 		return err
 	}
 	defer s.Close()
 	defer u.turn.end()
-	for block := range s.Blocks() {
+	for block := range base.Blocks() {
 		if err := u.conn.Send(block); err != nil {
 			return err
 		}

@@ -28,6 +28,7 @@ var countedLines = map[string]string{
 	"trimming history":                "trims",
 	"fetched older history":           "fetches of older history",
 	"refilled a copy":                 "refills",
+	"sending a fresh snapshot":        "refills from memory",
 	"removed a copy":                  "copies removed",
 	"voting again":                    "votes regained",
 	"node has joined":                 "nodes joined",
