@@ -12,8 +12,8 @@ package scheduler
 // settles at the tolerated time, unless the work reaches its floor or its cap first. If writes stay slow even at the
 // floor, the work is not the cause, and their time slowly becomes the usual one.
 //
-// Fills have a level of their own, which tolerates twice the usual time. They are rare, a partition is at risk until they
-// end, and a disk's ordinary noise is more than the other level tolerates.
+// Fills have a level of their own, which tolerates twice the usual time and a few milliseconds more. They are rare, a
+// partition is at risk until they end, and a quick disk's syncs take several times as long beside any large write.
 
 import (
 	"time"
@@ -27,6 +27,9 @@ const (
 	// Writes may take toleratedRatio times as long as usual, and toleratedExtra more.
 	toleratedRatio = 1.15
 	toleratedExtra = 150 * time.Microsecond
+	// Those are the same for fills.
+	fillRatio = 2
+	fillExtra = 4 * time.Millisecond
 	// gain is how far the level rises in a period without clients. It falls by up to four times that.
 	gain = 0.1
 	// nearFloor is the level up to which work is too slight to be blamed for slow writes.
@@ -48,9 +51,6 @@ const (
 	forUpkeep tolerance = iota
 	forFills
 )
-
-// fillStrain is the strain at which the fills' level settles.
-const fillStrain Strain = 2 / toleratedRatio
 
 type dial struct {
 	level  float64 // from 0 for the floors to 1 for the caps
@@ -77,9 +77,9 @@ func (d *dial) turn(now host.Instant, strain Strain, periods float64) {
 func (d *dial) mayBeFelt() bool { return d.wanted && d.level > nearFloor }
 
 type room struct {
-	dials  [forFills + 1]dial
-	usual  time.Duration
-	strain Strain // in the last period
+	dials              [forFills + 1]dial
+	usual              time.Duration
+	strain, fillStrain Strain // in the last period, by the two tolerances
 
 	heard   Strain // from other nodes in this period, summed
 	hearsay int
@@ -99,11 +99,11 @@ func (s *Scheduler) Journalled(bytes int64) {
 	s.look(s.host.Now())
 }
 
-// Strain returns what this node's clients have just felt.
+// Strain returns what this node's clients have just felt, by the tolerance for fills.
 func (s *Scheduler) Strain() Strain {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.room.strain
+	return s.room.fillStrain
 }
 
 // Heed takes another node's Strain into account. A node that is being filled may have no clients,
@@ -138,10 +138,11 @@ func (r *room) judge(now host.Instant, writes stats.Counts) {
 		r.learn(mean, elapsed)
 	}
 	r.strain = min(mostStrain, Strain(float64(mean)/(toleratedRatio*float64(r.usual)+float64(toleratedExtra))))
-	strain := max(r.strain, r.heard/Strain(max(1, r.hearsay)))
+	r.fillStrain = min(mostStrain, Strain(float64(mean)/float64(fillRatio*r.usual+fillExtra)))
+	heard := r.heard / Strain(max(1, r.hearsay))
 	periods := float64(elapsed) / float64(period)
-	r.dials[forUpkeep].turn(now, strain, periods)
-	r.dials[forFills].turn(now, min(strain/fillStrain, 2), periods) // one stall of the disk costs them one step at most
+	r.dials[forUpkeep].turn(now, max(r.strain, heard), periods)
+	r.dials[forFills].turn(now, min(max(r.fillStrain, heard), 2), periods) // one stall of the disk costs them one step at most
 	r.at, r.writes, r.journalledAt, r.heard, r.hearsay = now, writes, r.journalled, 0, 0
 }
 
