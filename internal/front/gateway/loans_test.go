@@ -235,7 +235,7 @@ func TestAScanOfABorrowedValueGivesItAll(t *testing.T) {
 
 func TestTransactionsGoRoundACutThatNothingElseNotices(t *testing.T) {
 	t.Parallel()
-	w := &world{World: simhost.NewWorld(1), t: t, config: gateway.Config{}, level: format.Latest, historyBudget: 1 << 30}
+	w := &world{World: simhost.NewWorld(1), t: t, config: gateway.Config{Crossings: true}, level: format.Latest, historyBudget: 1 << 30}
 	const nodes = 6
 	for i := range nodes {
 		w.machines, w.nodes = append(w.machines, w.NewMachine(fmt.Sprint("n", i))), append(w.nodes, nil)
