@@ -49,3 +49,18 @@ Redis gives a whole backlog to an `XREADGROUP` with no `COUNT`. Here a million d
 Later Valkeys report a smaller lag after unread entries have been trimmed. Baton gives 9.1's figure, so that random commands can be compared exactly.
 
 No command makes a deleted entry pending, yet trimming leaves many such. To write a large stream to Redis, the way back adds a stand-in, claims it, and removes it.
+
+## Speed
+
+`versus --quick --cases 'wide-(stream|group)-10(00000)?' --keys 100000 --connections all=16 --pipelines 32`, with the servers on three cores and the load on one.
+It is one run of 3 s each on a very busy machine, without a gateway, so these are leads. Valkey syncs on three copies.
+
+| Thousands of operations a second | Valkey | Baton | Ratio |
+|---|--:|--:|--:|
+| Adding and paging, ten entries | 87 | 153 | 1.8 |
+| The same, a million | 82 | 147 | 1.8 |
+| A group's queue, ten | 175 | 304 | 1.7 |
+| The same, a million | 202 | 279 | 1.4 |
+
+The target of twice is not met. In `BenchmarkTimeline`, searching the tree is the largest part: a delivery searches about ten times, and each replica four.
+Not tried yet: keeping the head beside the tree's root, deriving the index on each copy in place of logging it, and packing entries into blocks.

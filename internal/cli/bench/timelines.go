@@ -31,11 +31,11 @@ func isID(_ *op, reply load.Reply, _ int64) bool {
 	return ok && reply[0].Kind == '$'
 }
 
-// streamFamily adds to streams that are trimmed to their length, and reads the newest page, which must be full and in order.
+// streamFamily adds to streams that are trimmed to about their length, and reads the newest page, which must be full and in order.
 func streamFamily(b *Bench, w KV) (s *space, read, write *command) {
 	length, size := strconv.Itoa(max(w.Members, 1)), min(page, max(w.Members, 1))
 	write = &command{name: "XADD", write: true, unchecked: true, judge: isID, send: func(o *op, out []byte) []byte {
-		return o.entryValue(words(o.begin(out, 7, "XADD", 0), "MAXLEN", length))
+		return o.entryValue(words(o.begin(out, 8, "XADD", 0), "MAXLEN", "~", length))
 	}}
 	count := strconv.Itoa(size)
 	read = &command{

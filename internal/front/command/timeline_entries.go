@@ -203,7 +203,7 @@ func xdel(c *Call) {
 		c.count(0)
 		return
 	}
-	ids, ok := c.entryIDs(nil, c.Args[2:])
+	ids, ok := c.entryIDs(make([]timeline.ID, 0, 16), c.Args[2:])
 	if !ok {
 		return
 	}

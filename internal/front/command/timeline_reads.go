@@ -119,7 +119,9 @@ func (r *read) checkID(id []byte) string {
 
 // history returns the id after which a group's read gives pending entries again, unless it asks for new ones.
 func history(id []byte) (after timeline.ID, ok bool) {
-	after, ok = timeline.ParseID(id, 0)
+	if string(id) != timeline.WantGroup {
+		after, ok = timeline.ParseID(id, 0)
+	}
 	return after, ok && after != timeline.MaxID
 }
 

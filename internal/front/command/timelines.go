@@ -146,8 +146,10 @@ func parseBounds(start, end []byte) (first, last timeline.ID, errText string) {
 }
 
 func writeID(w *resp.Writer, id timeline.ID) {
-	var text [41]byte
-	w.Bulk(id.Append(text[:0]))
+	var room [41]byte
+	text := id.Append(room[:0])
+	w.BeginBulk(len(text)) // Bulk would put the text on the heap
+	w.Buf = append(append(w.Buf, text...), '\r', '\n')
 }
 
 func writeEntry(w *resp.Writer, id timeline.ID, fields timeline.Fields) {

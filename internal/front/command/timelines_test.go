@@ -143,3 +143,38 @@ func TestDamagedTimelinesAreRefusedOrSound(t *testing.T) {
 		t.Error("no payload was taken")
 	}
 }
+
+// Each op includes a replica's part.
+func BenchmarkTimeline(b *testing.B) {
+	for _, entries := range []int{10, 1_000_000} {
+		n, length, value := newNode(b), strconv.Itoa(entries), strings.Repeat("v", 100)
+		n.addEntries("k", entries, len(value))
+		n.do("XGROUP", "CREATE", "k", "g", "0")
+		next, send := 0, func(words ...string) {
+			n.out.Buf = n.out.Buf[:0]
+			n.run(toArgs(words))
+		}
+		for _, c := range []struct {
+			name string
+			run  func()
+		}{
+			{"job", func() {
+				next++
+				id := strconv.Itoa(next)
+				send("XADD", "k", strconv.Itoa(next+entries), "f", value)
+				send("XREADGROUP", "GROUP", "g", "worker", "COUNT", "1", "STREAMS", "k", ">")
+				send("XACK", "k", "g", id)
+				send("XDEL", "k", id)
+			}},
+			{"add", func() { send("XADD", "k", "MAXLEN", "~", length, "*", "f", value) }},
+			{"page", func() { send("XREVRANGE", "k", "+", "-", "COUNT", "10") }},
+		} {
+			b.Run(c.name+"/"+length, func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					c.run()
+				}
+			})
+		}
+	}
+}

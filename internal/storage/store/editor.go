@@ -157,12 +157,7 @@ func (ed *Editor) SetRow(name, value []byte) {
 // Remove removes a member, and reports whether it existed.
 func (ed *Editor) Remove(name []byte) bool {
 	if ed.dropDeadline(name); ed.large != 0 {
-		if _, ok := ed.Get(name); !ok {
-			return false
-		}
-		ed.log(record.Member{Name: name, Removed: true})
-		ed.keep(undoSetMember, ed.tx.store.removeMember(ed.large, name))
-		return true
+		return ed.removeLarge(name)
 	}
 	_, from, to := findPacked(ed.run, name)
 	if from < to {
@@ -172,13 +167,32 @@ func (ed *Editor) Remove(name []byte) bool {
 	return from < to
 }
 
-// log comes before each change. It returns m as encoded in the patch.
-func (ed *Editor) log(m record.Member) []byte {
+func (ed *Editor) removeLarge(name []byte) bool {
+	if !ed.changed { // or a shared collection would be copied for nothing
+		if _, ok := ed.Get(name); !ok {
+			return false
+		}
+		ed.begin()
+	}
+	old := ed.tx.store.removeMember(ed.large, name)
+	if old != 0 {
+		ed.log(record.Member{Name: name, Removed: true})
+		ed.keep(undoSetMember, old)
+	}
+	return old != 0
+}
+
+// begin comes before each change.
+func (ed *Editor) begin() {
 	if ed.inPlace && !ed.changed {
 		ed.large = ed.tx.store.own(ed.at, ed.key, ed.tx.swap)
 	}
 	ed.changed = true
-	if ed.logged && ed.large != 0 {
+}
+
+// log begins a change. It returns m as encoded in the patch.
+func (ed *Editor) log(m record.Member) []byte {
+	if ed.begin(); ed.logged && ed.large != 0 {
 		return nil
 	}
 	start := len(ed.patch)
