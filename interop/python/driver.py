@@ -16,7 +16,7 @@ import redis
 from redis.cluster import ClusterNode, RedisCluster
 from redis.exceptions import WatchError
 
-BLOCKING = re.compile(rb"\*\d+\r\n\$\d+\r\n(B(LPOP|RPOP|RPOPLPUSH|LMOVE|LMPOP|ZPOPMIN|ZPOPMAX|ZMPOP)|[PS]?(UN)?SUBSCRIBE)\r\n", re.IGNORECASE)
+BLOCKING = re.compile(rb"\*\d+\r\n\$\d+\r\n(B(LPOP|RPOP|RPOPLPUSH|LMOVE|LMPOP|ZPOPMIN|ZPOPMAX|ZMPOP)|XREAD(GROUP)?|[PS]?(UN)?SUBSCRIBE)\r\n", re.IGNORECASE)
 SPLIT = threading.local()  # has the node for each slot, while this thread splits a pipeline
 
 
