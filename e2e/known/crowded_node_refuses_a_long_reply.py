@@ -1,4 +1,4 @@
-"""On a full node that holds a dead client's replies, a transaction that reads a job and then expires it gets OOM."""
+"""On a full node that holds a dead client's replies, a write with a long reply gets OOM, though it adds no data."""
 
 import rig
 
@@ -13,6 +13,5 @@ node("SET", "job", bytes(64 << 10))
 while not isinstance(node.ask("RPUSH", "jobs", *[bytes(64 << 10)] * 8), rig.Refused):
     pass
 conn = rig.Conn(rig.gateway(addrs)[0])
-conn.load([("MULTI",), ("GET", "job"), ("EXPIRE", "job", 0)])
-reply = conn.ask("EXEC")
-rig.finish(isinstance(reply, rig.Refused), f"EXEC gave {str(reply)[:100]}")
+reply = conn.ask("GETEX", "job", "EX", 600)
+rig.finish(isinstance(reply, rig.Refused), f"GETEX gave {str(reply)[:100]}")

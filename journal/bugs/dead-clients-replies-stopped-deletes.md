@@ -9,7 +9,9 @@
 **Fix.** It refuses only what adds to it. A pop's reply takes the room of what it removed, and any reply may take that of the replies which its floor frees. A new id holds one short reply, so it is refused only if the ids alone would crowd the node.
 That is counted command by command, less what others add, so it holds for scripts and transactions too; at first it did not. `HGETDEL` does not count as a pop, since its reply grows with the missing fields that it names.
 
-A script or transaction may also read something and then remove it, as by `LRANGE` and `LTRIM`. So on a crowded node the commands that only remove measure their keys before and after, which covers `HGETDEL` too. For a list that has lost a long run, that is an estimate from the average element. That can be too low, and a deadline in the past is not measured: `e2e/known/crowded_node_refuses_a_long_reply.py` shows the second.
+A script or transaction may also read something and then remove it, as by `LRANGE` and `LTRIM`. So on a crowded node every command that adds no data measures its keys before and after. That covers `HGETDEL` and a deadline in the past, which a list of the commands that remove had missed. For a list that has lost a long run, that is an estimate from the average element. That can be too low.
+
+**What remains.** A write that frees nothing still needs memory for a long reply, and gets `OOM` until the dead ids lapse (`e2e/known/crowded_node_refuses_a_long_reply.py`). A node cannot tell a dead gateway from one that is cut off, and dropping its replies would leave that one's writes in doubt.
 
 **Tests.** `TestADeadClientsRepliesStopNoDeleteOrPop`, `TestADeadClientsRepliesStopNoPopByAScript`, `TestADeadClientsRepliesStopNoScriptThatRemovesWhatItRead`.
 

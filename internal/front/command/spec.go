@@ -98,7 +98,7 @@ func (s *Spec) Perform(c *Call) error {
 	if c.Tx.LeftDue() == nil { // finding the command's size may have set it
 		c.Tx.Reading = !s.Write
 		replied, logged := len(c.Out.Buf), c.Tx.LoggedBytes()
-		if s.Removes && c.CountsRemoved {
+		if c.CountsRemoved && s.Write && !s.Grows && !s.HandsOver { // a deadline in the past removes too
 			removed := c.Tx.WatchRemovals(s.Keys(c.Args))
 			s.Run(c)
 			c.HandedOver += removed()

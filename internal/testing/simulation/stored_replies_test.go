@@ -71,7 +71,9 @@ func TestADeadClientsRepliesStopNoScriptThatRemovesWhatItRead(t *testing.T) {
 	play(t, oneNodeOfTwoPartitions, func(c *cluster) {
 		s, key, element := c.servers[0], c.keyIn(0), strings.Repeat("x", 4000)
 		queue, job := "{"+key+"}queue", "{"+key+"}job"
+		lapsing, seats := "{"+key+"}lapsing", "{"+key+"}seats"
 		c.call(s).send("SETRANGE "+key+" 20000 x", "RPUSH "+queue+" "+element+" "+element, "SET "+job+" "+element).expect(":", ":2", "+OK")
+		c.call(s).send("SET "+lapsing+" "+element+element+element, "HSET "+seats+" kept 1 f "+strings.Repeat(element, 4)).expect("+OK", ":2")
 		crowd(c, s, key)
 		defer s.reconfigure(func(*node.Limits) {})
 
@@ -81,6 +83,10 @@ func TestADeadClientsRepliesStopNoScriptThatRemovesWhatItRead(t *testing.T) {
 			{job, "'get',k)redis.call('del',k,k)return(e..e)", "-OOM"},
 			{queue, "'lindex',k,0)redis.call('ltrim',k,1,-1)return(e)", "$4000"},
 			{job, "'get',k)redis.call('del',k)return(e..e)", "$8000"}, // half is the room of the last reply
+			{lapsing, "'get',k)redis.call('expire',k,0)return(e)", "$12000"},
+			{seats, "'hget',k,'f')redis.call('rename',k,k..2)redis.call('rename',k..2,k)return(e)", "-OOM"},
+			{seats, "'hget',k,'f')redis.call('hexpire',k,100,'fields',1,'f')return(e)", "-OOM"},
+			{seats, "'hgetex',k,'ex',0,'fields',1,'f')return(e[1])", "$16000"},
 		} {
 			w.write(i+1, i+1, `EVAL "local\x20k=KEYS[1]local\x20e=redis.call(`+step[1]+`" 1 `+step[0]).expect(answer(i+1, "done", step[2]))
 		}
