@@ -19,7 +19,7 @@ Some stores ignore conditional writes, and a lease in the cluster cannot fence a
 A race forks the chain, and both forks are whole.
 
 All processes share the snapshots, through a plan in the store. The first version kept a renewal in one process's memory. A crash lost all of it, and so did each change of the process that marks.
-The records are not shared: one process reads them all.
+The records are not shared: one process reads them all. At 15,000 operations a second that took a tenth of a core. Where it stops keeping up has not been measured.
 
 ## History
 
@@ -46,10 +46,40 @@ Each row is one run, without the archive and then with it. The first version ask
 
 A third run in batches passed its limit of 110 s, with 118 s of waiting, and gave no figures.
 
-The target of 3 s for a mark's age is met. The host was too noisy to settle the others, but the quietest run misses them: 0.84 of the throughput against 0.93, and 2.0 times the p99 and 1.35 times the slowest write against 1.1.
-The cause was not traced. A mark reads all partitions in one burst, and spreading that over the second has not been tried.
+The host was too noisy to settle anything but the mark's age. The quietest run had 0.84 of the throughput and twice the p99.
 
-A backup of 290 MB took 1.8 to 2.5 s, three times as long as copying it, against a target of 1.5. A restore onto three copies took 3.9 to 5.2 s. It reads the snapshots twice, since it checks all before it touches a node.
+### Small reads on the worker
+
+The first guess at the cause was the pause. But that lasts 0.8 ms at the median and 4.3 ms at most, in 55 marks on a busy machine, so it touches a thousandth of the writes.
+The cost is the burst after it. Each of 1,024 partitions went to another thread and back for a few kilobytes, and was answered in a packet of its own. Now a worker answers at once if the records are in memory and under 32 KiB.
+
+These runs were on a quiet host, in turn, with `--rate 60000 --duration 8s`. That is only a third of the rate flat out. With `--store /dev/shm`, memory stood in for a store on other machines, so the age lacks a bucket's three or four round trips. The nodes used the real disk.
+
+| | Age at p99, s | Write p99, ms | Flat out, thousands a second | Slowest write at a kill, ms | Cores waited for the host, s |
+|---|--:|--:|--:|--:|--:|
+| On another thread | 1.13 | 4.7, 6.8 | 175, 160 | 17, 16 | 0.4 |
+| | 1.10 | 4.8, 7.0 | 178, 172 | 16, 15 | 0.4 |
+| | 1.11 | 4.7, 5.6 | 180, 178 | 16, 18 | 0.3 |
+| **On the worker** | 1.08 | 4.4, 5.4 | 188, 186 | 15, 13 | 0.3 |
+| | 0.98 | 5.2, 5.2 | 177, 183 | 23, 20 | 0.4 |
+| | 1.06 | 4.6, 6.0 | 182, 168 | 15, 17 | 0.4 |
+
+| With the archive, over without | Target | Before: median, worst | After: median, worst |
+|---|--:|--:|--:|
+| Throughput | 0.93 | 0.97, 0.91 | 0.99, 0.92 |
+| Write p99 | 1.1 | 1.45, 1.46 | 1.23, 1.30 |
+| Slowest write at a kill | 1.1 | 0.94, 1.13 | 0.87, 1.13 |
+
+The ranges overlap, so three runs do not prove the gain. The p99 misses its target, and the others meet theirs only at the median.
+Not tried: spreading the reads over the second, and a check for new databases that is cheaper than a whole status for each mark.
+
+### A backup and a restore
+
+A backup of 290 MB takes 1.6 to 2.0 s, about three times as long as copying it, against a target of 1.5. Sending a megabyte in each round trip, in place of 64 KiB, gained nothing here, where a round trip is nearly free.
+A backup into memory was hardly faster (1.4 s against 1.4 to 1.6), so the limit is at the nodes. Each writes and syncs a snapshot of every partition, two at a time, before it sends that, and here all share one disk.
+Sending straight from memory was not built: a slow store would then hold the copy's one snapshot, for which trims and fills wait.
+
+A restore onto three copies takes 3.7 to 4.7 s, or twice as long as three such copies. It reads the snapshots twice, since it checks all before it touches a node.
 
 ## Known limits
 

@@ -18,7 +18,12 @@ The records after each snapshot are in the history, so the cure is to bring ever
 - **The time limit is no part of the proof.** A pause that has run out is still good if no write has begun since. So the first write ends it, and no clock decides whether a mark is valid.
 - **The places are fetched afterwards,** one partition at a time and behind a read's gate. So `RESUME` waits for no disk, and a deposed active gives none.
 
-The backup program sends the pauses itself. A node could do that with a shorter round trip, which an archive that marks every second may want.
+The backup program sends the pauses itself, and one [lasts under a millisecond](archive.md#small-reads-on-the-worker) at the median. A node could do that with a shorter round trip.
+
+## Can the pause go?
+
+Not without clocks. Two nodes note their places at instants that they cannot make the same. If nothing is held back between those, a write can be acknowledged at the first, and the application can send its effect to the second. No message between the nodes shows that.
+So either something waits, or the mark is checked afterwards and dropped if any later record had been saved. Under load one nearly always has. Holding back the saving in place of the start would hide the wait behind the sync, but would gain at most that millisecond in each second.
 
 ## Bringing a snapshot forward
 
