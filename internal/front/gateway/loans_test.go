@@ -123,13 +123,14 @@ func TestCommandsWaitOnlyForTheKeysThatAreLent(t *testing.T) {
 
 func TestAKeyThatIsOnlyReadOrWatchedIsLockedToo(t *testing.T) {
 	w := newLoanWorld(t)
-	w.c.says("WATCH "+w.beside("watched"), "+OK", "MULTI", "+OK", "INCR a", "+QUEUED", "GET "+w.far, "+QUEUED")
-	w.lend("EXEC")
-	for _, c := range []*conn{w.atLender().send("INCR " + w.far), w.atLender().send("INCR " + w.beside("watched"))} {
-		c.expect(":1")
-		w.dialFrom(w.clients, w.home.Name()+":7000").says("GET a", `$"1"`)
+	watched, read := w.beside("watched"), w.beside("read")
+	for i, key := range []string{watched, read} {
+		w.c.says("WATCH "+watched, "+OK", "MULTI", "+OK", "INCR a", "+QUEUED", "GET "+read, "+QUEUED")
+		w.lend("EXEC")
+		w.atLender().says("INCR "+key, ":1")
+		w.dialFrom(w.clients, w.home.Name()+":7000").says("GET a", fmt.Sprintf(`$"%d"`, i+1))
+		w.c.expect(fmt.Sprintf("*[:%d _]", i+1))
 	}
-	w.c.expect("*[:1 _]")
 }
 
 func TestALentKeyExpiresOnlyAfterItsLoan(t *testing.T) {

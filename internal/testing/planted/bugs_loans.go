@@ -1,0 +1,94 @@
+package main
+
+// These bugs each break one of the rules by which nodes keep a transaction across partitions whole.
+var _ = area([]bug{
+	// A command waits for a key that is on loan.
+	{
+		name: "lent-key-is-not-locked", test: "front/gateway.TestCommandsWaitOnlyForTheKeysThatAreLent",
+		family: "transactions", symptom: "P10|P6|P2|P1 streamed",
+		edits: []edit{{"storage/store/loans.go", "if loan == 0 || tx.replaying {", "if loan >= 0 {"}},
+	},
+	// So it does for one that is only watched.
+	{
+		name: "watched-key-is-not-locked", test: "front/gateway.TestAKeyThatIsOnlyReadOrWatchedIsLockedToo",
+		family: "transactions", symptom: "P10|P6", odds: unseen,
+		edits: []edit{{"front/across/lender.go", "Keys: l.locked()}", "Keys: l.keys}"}},
+	},
+	// A lender checks the watches of its keys.
+	{
+		name: "lender-ignores-watches", test: "front/gateway.TestAWatchInAnyPartitionGuardsATransaction",
+		family: "transactions", symptom: "P10|P6",
+		edits: []edit{{"front/across/lender.go", "case !unchanged(t, l.watches):", "case false:"}},
+	},
+	// A key on loan does not expire.
+	{
+		name: "lent-key-expires", test: "front/gateway.TestALentKeyExpiresOnlyAfterItsLoan",
+		family: "transactions", symptom: "P10|P6|P5|P8", odds: unseen,
+		edits: []edit{{"replica/partition/txn.go", "t.Tx.Held, t.loanWait = c.lead.desk.Held(), r.LoanWait", "if t.loanWait = r.LoanWait; slot != AnySlot {\nt.Tx.Held = c.lead.desk.Held()\n}"}},
+	},
+	// A flush waits for the loans that it finds.
+	{
+		name: "flush-passes-a-loan", test: "front/gateway.TestAFlushAndAPopWaitForALoan",
+		family: "transactions", symptom: "P10|P6|P5|P8", odds: unseen,
+		edits: []edit{{"storage/store/loans.go", "tx.met = max(tx.met, loan)", "_ = loan"}},
+	},
+	// A loan is void only if its home has no debt for it.
+	{
+		name:   "committed-loan-is-void",
+		family: "transactions", symptom: "P10|P6|P1 streamed",
+		edits: []edit{{"replica/ledger/accounts.go", "return as.IsOpen(a) || as.newest(", "return as.IsOpen(a) || false && as.newest("}},
+	},
+	// Nor is it while its attempt may still commit.
+	{
+		name: "open-loan-is-void", test: "front/gateway.TestCommandsWaitOnlyForTheKeysThatAreLent",
+		family: "transactions", symptom: "P10|P6|P1 streamed",
+		edits: []edit{{"replica/ledger/accounts.go", "return as.IsOpen(a) || as.newest(", "return as.newest("}},
+	},
+	// A lender asks about a loan that may be an orphan.
+	{
+		name: "orphan-loan-stays", test: "front/gateway.TestALoanIsEndedWhenItsHomeForgetsTheAttempt",
+		family: "transactions", symptom: "P5|P8",
+		edits: []edit{{"front/across/clerk.go", "o.inquire(c, chores.Epoch, loan)", "_ = loan"}},
+	},
+	// A loan is reported, and a debt repaid, only once its record is saved.
+	{
+		name: "loan-told-before-it-is-saved", test: "front/gateway.TestATransactionIsWholeWheneverANodeFails",
+		family: "transactions", symptom: "P10|P6|P1 streamed",
+		edits: []edit{{"front/across/lender.go", "if !s.awaitGate() {", "if false {"}},
+	},
+	{
+		name: "debt-repaid-before-it-is-saved", test: "front/gateway.TestATransactionIsWholeWheneverANodeFails",
+		family: "transactions", symptom: "P10|P6|P1 streamed|P8 once",
+		edits: []edit{{"front/across/home.go", "case !t.awaitGate():", "case false:"}, {"front/across/home.go", "if t.commit <= v.Saved() {", "if true {"}},
+	},
+	// A new active locks the keys of the loans in its log.
+	{
+		name: "new-active-forgets-locks", test: "front/gateway.TestALoanOutlivesItsLendersRestart",
+		family: "transactions", symptom: "P10|P6|P1 streamed",
+		edits: []edit{{"replica/ledger/desk.go", "d.lock(loan, now).askAt = 0", "loan.Keys = nil\nd.lock(loan, now).askAt = 0"}},
+	},
+	// A snapshot has the loans and debts.
+	{
+		name:   "snapshot-forgets-the-ledger",
+		family: "transactions", symptom: "P10|P6|P1 streamed",
+		edits: []edit{{"replica/partition/metadata.go", "b.Ledger = m.book.At(b.Index)", ""}},
+	},
+	// A transaction that holds loans does not wait for an older one.
+	{
+		name: "transactions-never-yield", test: "front/gateway.TestTransactionsThatWantEachOthersKeysAllGetThrough",
+		family: "transactions", symptom: "P5|P8", odds: unseen,
+		edits: []edit{{"replica/ledger/locks.go", "return o.Exists() && o.age <= age", "return false"}},
+	},
+	// Commands that have waited go before new loans.
+	{
+		name: "loans-starve-commands", test: "front/gateway.TestCommandsAreNotStarvedByLoans",
+		family: "transactions", symptom: "P5|P8", odds: unseen,
+		edits: []edit{{"front/across/lender.go", "o = desk.Bar(now)", ""}},
+	},
+	// Messages go round a cut between a home and its lender.
+	{
+		name: "no-way-round-a-cut", test: "front/gateway.TestTransactionsGoRoundACutThatNothingElseNotices",
+		family: "transactions", symptom: "P5|P8", odds: unseen,
+		edits: []edit{{"front/across/calls.go", "w != nil && w.broken && m.Live(e.Active)", "w != nil && false"}},
+	},
+})
