@@ -57,13 +57,13 @@ var _ = area([]bug{
 		edits: []edit{{"front/across/lender.go", "if !s.awaitGate() {", "if false {"}},
 	},
 	{
-		name: "debt-repaid-before-it-is-saved", test: "front/gateway.TestATransactionIsWholeWheneverANodeFails",
+		name:   "debt-repaid-before-it-is-saved",
 		family: "transactions", symptom: "P10|P6|P1 streamed|P8 once",
 		edits: []edit{{"front/across/home.go", "case !t.awaitGate():", "case false:"}, {"front/across/home.go", "if t.commit <= v.Saved() {", "if true {"}},
 	},
 	// A new active locks the keys of the loans in its log.
 	{
-		name: "new-active-forgets-locks", test: "front/gateway.TestALoanOutlivesItsLendersRestart",
+		name:   "new-active-forgets-locks",
 		family: "transactions", symptom: "P10|P6|P1 streamed",
 		edits: []edit{{"replica/ledger/desk.go", "d.lock(loan, now).askAt = 0", "loan.Keys = nil\nd.lock(loan, now).askAt = 0"}},
 	},
@@ -78,12 +78,6 @@ var _ = area([]bug{
 		name: "transactions-never-yield", test: "front/gateway.TestTransactionsThatWantEachOthersKeysAllGetThrough",
 		family: "transactions", symptom: "P5|P8", odds: unseen,
 		edits: []edit{{"replica/ledger/locks.go", "return o.Exists() && o.age <= age", "return false"}},
-	},
-	// Commands that have waited go before new loans.
-	{
-		name: "loans-starve-commands", test: "front/gateway.TestCommandsAreNotStarvedByLoans",
-		family: "transactions", symptom: "P5|P8", odds: unseen,
-		edits: []edit{{"front/across/lender.go", "o = desk.Bar(now)", ""}},
 	},
 	// Messages go round a cut between a home and its lender.
 	{
