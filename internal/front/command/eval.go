@@ -20,11 +20,16 @@ type Budget struct {
 	OutOfMemory bool
 	// OutOfDisk, if not empty, is the reply for a limit on disk or history. No script may grow then.
 	OutOfDisk string
+	// Locked says that the partition's lock is held. The script is then over its budget after briefSteps, or at a
+	// command that may take other locks.
+	Locked bool
 	// Declared, if not nil, is the keys that it may use. They take the place of the rule of one slot.
 	Declared map[string]bool
 }
 
 const (
+	// briefSteps take about as long as a worker spins for a lock.
+	briefSteps = 2000
 	// QuickSteps take about half a millisecond, which an event loop can spare.
 	QuickSteps = 30_000
 	// FullSteps take about a second.
@@ -58,12 +63,18 @@ func RunScript(c *Call, b Budget) error {
 			return nil
 		}
 	} else if s = cache.FindSource(c.Args[1]); s == nil {
-		if b.Steps -= min(len(c.Args[1]), script.MaxSourceBytes) * stepsPerSourceByte; b.Steps <= 0 {
+		if b.Steps -= min(len(c.Args[1]), script.MaxSourceBytes) * stepsPerSourceByte; b.Steps <= 0 || b.Locked {
 			return ErrOverBudget
 		}
 		if s = c.loadScript(c.Args[1]); s == nil {
 			return nil
 		}
+	}
+	if b.Locked && s.Lengthy.Load() {
+		return ErrOverBudget
+	}
+	if b.Locked {
+		b.Steps = min(b.Steps, briefSteps)
 	}
 	if s.DeclaresWrites && !spec.Write {
 		c.fail("ERR Can not execute a script with write flag using *_ro command.")
@@ -76,12 +87,15 @@ func RunScript(c *Call, b Budget) error {
 	}
 	keys, args := c.counted(2)
 	host := hosts.Get().(*scriptHost)
-	*host = scriptHost{call: *c, room: c.Out.Room, slot: -1, quick: b.Steps <= QuickSteps, readOnly: !spec.Write || s.NoWrites, outOfMemory: outOfMemory, outOfDisk: b.OutOfDisk, declared: b.Declared}
+	*host = scriptHost{call: *c, room: c.Out.Room, slot: -1, locked: b.Locked, quick: b.Steps <= QuickSteps, readOnly: !spec.Write || s.NoWrites, outOfMemory: outOfMemory, outOfDisk: b.OutOfDisk, declared: b.Declared}
 	if len(keys) > 0 {
 		host.slot = resp.Slot(keys[0])
 	}
 	start := len(c.Out.Buf)
 	err := s.Run(script.Request{Keys: keys, Args: args, Host: host, Out: c.Out, Steps: b.Steps, Cancelled: b.Cancelled})
+	if b.Locked && errors.Is(err, ErrOverBudget) {
+		s.Lengthy.Store(true)
+	}
 	if err == nil && host.wrote && saysNotApplied(c.Out.Buf[start:]) {
 		c.Out.Buf = slices.Insert(c.Out.Buf, start+1, []byte("ERR ")...)
 	}
@@ -106,6 +120,7 @@ type scriptHost struct {
 	declared map[string]bool
 	readOnly bool
 	quick    bool
+	locked   bool
 	wrote    bool // it has run a command that writes or publishes
 	// outOfMemory ends at the first write. As in Redis, a script that has begun to write may finish,
 	// so one that deletes a hold can also count the freed seat.
@@ -122,6 +137,9 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 	if errText != "" {
 		out.Error(errText)
 		return stepsPerCommand, nil
+	}
+	if h.locked && !s.RunsUnderLock() {
+		return 0, ErrOverBudget
 	}
 	if s.Grows && h.outOfDisk != "" {
 		return 0, errors.New(h.outOfDisk) // which undoes the script, as clients take that reply to mean
@@ -145,6 +163,9 @@ func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps
 	}
 	return steps - c.unvisited*stepsPerMember, nil
 }
+
+// RunsUnderLock reports whether the command takes no lock that comes before a partition's.
+func (s *Spec) RunsUnderLock() bool { return s.Scope == Keyed || s.Publishes() || s.Name == "time" }
 
 func (h *scriptHost) admit(args [][]byte) (*Spec, string) {
 	cl := h.call.Client

@@ -45,12 +45,23 @@ func (x *Executor) classify(j *Job) (class admit.Class, plain bool) {
 	}
 	for _, st := range j.Steps {
 		class = max(class, ClassOf(st.Spec))
-		plain = plain && (st.Spec.Scope == command.Keyed || st.Spec.Publishes())
+		plain = plain && st.Spec.RunsUnderLock()
 	}
 	if j.Owed {
 		class = min(class, admit.Delete)
 	}
 	return class, plain
+}
+
+// mayBeBrief reports whether a job that is not plain would be so but for a few scripts with short arguments.
+func (j *Job) mayBeBrief() bool {
+	const mostScripts = 4
+	for _, st := range j.Steps {
+		if st.Spec.Scope == command.Script && ArgBytes(st.Args) > SmallBytes || st.Spec.Scope != command.Script && !st.Spec.RunsUnderLock() {
+			return false
+		}
+	}
+	return j.Part == nil && j.scripts() <= mostScripts
 }
 
 // yieldOf says for which records a job should wait to leave memory. On a link other clients wait behind it, so there it

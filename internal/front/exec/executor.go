@@ -104,8 +104,8 @@ func (x *Executor) Locate(k *keeper.Keeper, p record.PartitionID) (*partition.Co
 
 // Attempt runs a job on a copy and queues its reply, unless the verdict says otherwise.
 //
-// Short jobs run here, under the partition's lock if they are plain commands. One that turns
-// out long is undone, and run again on another thread with the keys lent to it (long.go).
+// A job first runs under the partition's lock, if it has only plain commands and brief scripts. One that turns out longer
+// is undone, and run again with the keys lent to it: here if it is quick, and else on another thread (long.go).
 func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 	if v, waits := x.AwaitRoom(); waits {
 		return v
@@ -114,11 +114,13 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 	class, plain := x.classify(j)
 	writes := class.Writes()
 	missesScript := j.Tagged && !plain && j.MissesScript(x.Env.Commands)
+	j.brief = !plain && !x.Op.lengthy && j.mayBeBrief()
+	locked := plain || j.brief
 	t := &x.Worker.Txn
 	if x.Op.Slow {
 		t = &partition.Txn{}
 	}
-	if v := x.begin(t, c, j, class, plain); v.Outcome != partition.Go || j.Numbered != nil && !x.takeTurn(j, t) {
+	if v := x.begin(t, c, j, class, locked); v.Outcome != partition.Go || j.Numbered != nil && !x.takeTurn(j, t) {
 		return v
 	}
 	if x.Op.Pop != nil {
@@ -157,20 +159,24 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 		x.runElsewhere(x.offer.accept, j.clone(), t, writes)
 		return partition.Verdict{}
 	default:
-		if !plain {
+		if !locked {
 			t.Detach()
 		}
 		err = x.runMetered(j, &x.Call, t, command.QuickSteps)
 		if err == nil && t.NeedsBooking() { // which a worker cannot wait for
 			err = command.ErrOverBudget
 		}
-		err = j.finish(t, !plain, err, x.Out.Buf[start:], &g)
+		err = j.finish(t, !locked, err, x.Out.Buf[start:], &g)
 	}
 	if err == nil {
 		x.Hold(&g, start, writes).Watched = j.Watched
 		return partition.Verdict{}
 	}
 	if x.Out.Buf = x.Out.Buf[:start]; errors.Is(err, errNoRoom) {
+		return x.Attempt(j, c)
+	}
+	if j.brief && errors.Is(err, command.ErrOverBudget) {
+		x.Op.lengthy = true
 		return x.Attempt(j, c)
 	}
 	switch x.Op.Slow = errors.Is(err, command.ErrOverBudget) || errors.Is(err, errOnlyExpired); {

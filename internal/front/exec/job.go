@@ -53,6 +53,7 @@ type Job struct {
 	Watches  []partition.Watch // until they have been checked
 	Part     Part
 	Declared map[string]bool // if it is not nil, the keys that its scripts may use, whatever their slots
+	brief    bool            // its scripts run under the partition's lock
 	dueKeys  [][]byte        // of hashes with more due fields than an earlier run had patience for
 }
 
@@ -218,7 +219,7 @@ func (j *Job) runSteps(call *command.Call, t *partition.Txn, steps int) error {
 		case st.Tried != nil:
 			call.Out.Raw(st.Tried)
 		case st.Spec.Scope == command.Script:
-			b := command.Budget{Steps: steps, Declared: j.Declared, OutOfMemory: t != nil && t.Full == admit.Memory}
+			b := command.Budget{Steps: steps, Locked: j.brief, Declared: j.Declared, OutOfMemory: t != nil && t.Full == admit.Memory}
 			if t != nil && !b.OutOfMemory {
 				b.OutOfDisk = limitErrors[t.Full]
 			}

@@ -27,6 +27,8 @@ type Operation struct {
 	Listens bool
 	// Slow says that its job is too long for the worker.
 	Slow bool
+	// lengthy says that its job is too long to run under the lock.
+	lengthy bool
 	// expires says that its job cannot be answered without logging the expiry of what it meets.
 	expires bool
 	// Targeted says that it names a partition and not keys, as the commands of streams and backups do.

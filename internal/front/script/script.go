@@ -20,7 +20,7 @@ var (
 	ErrCancelled     = errors.New("TRYAGAIN script was stopped and undone")
 )
 
-// Script is compiled, never changes, and may run on many threads at once.
+// Script is compiled, and may run on many threads at once.
 type Script struct {
 	SHA1   string
 	Source []byte
@@ -28,6 +28,8 @@ type Script struct {
 	NoWrites, DeclaresWrites, AllowOOM bool
 	// MayPublish is false only if no run of it can publish a message.
 	MayPublish bool
+	// Lengthy is for its callers to note that a run has been too long for a lock.
+	Lengthy atomic.Bool
 
 	proto *codegen.Proto
 	used  atomic.Bool // since the cache last looked for a script to drop

@@ -49,7 +49,10 @@ func (c *Copy) writeGate() Gate {
 func (c *Copy) readGate(index record.Index) Gate {
 	l := c.lead
 	index = max(index, l.branch.Index) // the keys of an active that resumes hold all that the branch record will save
-	g := Gate{copy: c, lead: l, index: index, branch: l.branch.ID, tenure: c.tenure, leaseUntil: l.leaseUntil(), readBy: host.Never}
+	g := Gate{copy: c, lead: l, index: index, branch: l.branch.ID, tenure: c.tenure, readBy: host.Never}
+	if c.env.Lease != 0 || len(l.required) == 0 {
+		g.leaseUntil = l.leaseUntil()
+	}
 	if g.saved = index <= c.log.Saved; !g.saved {
 		g.await(c.log.MarkOf(index))
 	}

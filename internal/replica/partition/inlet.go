@@ -29,6 +29,7 @@ type Inlet struct {
 	owed     []uint64 // the packets that are to be answered once they are synced
 	hurried  bool     // some packet is to be answered at once
 	pulling  []*Intake
+	group    group
 }
 
 // unsynced is a frame that holds some of a packet's records.
@@ -63,7 +64,7 @@ func (in *Inlet) TakePacket(packet []byte, copies *Table, now host.Instant, fill
 	if flags&answerWhenSynced != 0 {
 		in.owed = append(in.owed, in.received)
 	}
-	return copies.each(body, cut, func(c *Copy, m *Message) {
+	return in.group.each(copies, body, cut, func(c *Copy, m *Message) {
 		if copies.opensEarlierLine(m) {
 			return
 		}

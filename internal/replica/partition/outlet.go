@@ -45,6 +45,7 @@ type Outlet struct {
 	unsentCalls int // at the end of calls
 	trips       roundTrips
 	spare       []*Follower
+	group       group
 
 	// flights are the packets that were sent and are not yet known to be synced. The other node has said that it has
 	// the first received of them.
@@ -187,7 +188,7 @@ func (o *Outlet) TakeAnswer(answer []byte, from partmap.Member, copies *Table, n
 	if synced < o.synced || received < max(synced, o.synced+uint64(o.received)) || received > o.synced+uint64(len(o.flights)) {
 		return fmt.Errorf("it has received %d packets and synced %d, of %d", received, synced, o.synced+uint64(len(o.flights)))
 	}
-	if err := copies.each(messages, (*Message).Cut, func(c *Copy, m *Message) { c.fromFollower(from, m, now) }); err != nil {
+	if err := o.group.each(copies, messages, (*Message).Cut, func(c *Copy, m *Message) { c.fromFollower(from, m, now) }); err != nil {
 		return err
 	}
 	o.countCalls(int(received - o.synced))

@@ -60,13 +60,19 @@ func (m *Message) checkKnown() error {
 	return nil
 }
 
+// group is the room in which a link's thread takes a packet apart.
+type group struct {
+	messages [GroupSize]Message
+	visits   [GroupSize]Visit
+}
+
 // each hands the messages in b to their copies, a group at a time.
-func (t *Table) each(b []byte, cut func(*Message, []byte) ([]byte, error), handle func(*Copy, *Message)) (err error) {
+func (g *group) each(t *Table, b []byte, cut func(*Message, []byte) ([]byte, error), handle func(*Copy, *Message)) (err error) {
 	if len(b) == 0 {
 		return nil
 	}
-	var messages [GroupSize]Message
-	var visits [GroupSize]Visit
+	messages, visits := &g.messages, &g.visits
+	defer clear(messages[:]) // or they would pin the packet
 	for len(b) > 0 {
 		n := 0
 		for ; n < len(messages) && len(b) > 0; n++ {
