@@ -249,8 +249,8 @@ func (g *Group) yields(now host.Instant) bool {
 	return now.Sub(g.yieldAt) < g.Timing.Candidacy
 }
 
-// adoptView makes the node's newest map part of its log, if that has other voters and there is no
-// leader to send it. Like answerCanvasses, it runs while all of Raft's state is on disk.
+// adoptView makes the node's newest map part of its log, if there is no leader to send it, and either it has other
+// voters or the node might be elected without it. Like answerCanvasses, it runs while all of Raft's state is on disk.
 func (g *Group) adoptView() (changed bool) {
 	view := g.View()
 	if view.Index <= g.applied.Index || g.Leader() != 0 || !g.votesIn(view) && !g.votesIn(g.current) {
@@ -258,11 +258,11 @@ func (g *Group) adoptView() (changed bool) {
 	}
 	// Never adopt a map in which this node is the only voter: it may be long out of date, and the node would then ask
 	// nobody.
-	if ids := view.Voters(); slices.Equal(ids, []partmap.NodeID{g.Self.Node}) || slices.Equal(ids, votersOf(g.current).IDs) {
+	ids, at := view.Voters(), position{view.Term, view.Index}
+	missing := g.positionOf(at.Index) != at
+	if slices.Equal(ids, []partmap.NodeID{g.Self.Node}) || slices.Equal(ids, votersOf(g.current).IDs) && (!missing || g.abstaining) {
 		return false
 	}
-	at := position{view.Term, view.Index}
-	missing := g.positionOf(at.Index) != at
 	if missing {
 		g.replaceLog(at, view)
 	}
