@@ -29,6 +29,7 @@ type Command struct {
 	Databases []DatabaseRow `cbor:",omitempty"`
 	LineEpoch record.Epoch  `cbor:",omitempty"` // raises the map's, before the changes
 	Level     format.Level  `cbor:",omitempty"` // raises the format level
+	Groups    []Group       `cbor:",omitempty"` // stand for Changes in the log; see Ungroup
 
 	AddArchive  string `cbor:",omitempty"`
 	DropArchive string `cbor:",omitempty"`

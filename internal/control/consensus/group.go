@@ -20,6 +20,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/peer"
 	"example.com/baton/internal/cluster/timing"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/storage/blockfile"
@@ -195,6 +196,9 @@ func (g *Group) Idle() bool { return !g.proposed && !g.writing && g.applied == g
 
 // Propose proposes a command, which may add or remove one voter.
 func (g *Group) Propose(c *partmap.Command) error {
+	if g.current.Level() >= format.Level4 {
+		c = c.Grouped()
+	}
 	data := peer.Encode(c)
 	g.Wake.Post()
 	nodesOnly := *c
@@ -398,6 +402,7 @@ func (d *Delta) Apply(m *partmap.Map) *partmap.Map {
 	if err := blockfile.Decode(d.Command, &c); err != nil {
 		panic(fmt.Sprintf("Raft entry %d: %v", d.Index, err))
 	}
+	c.Ungroup()
 	next := m.Apply(&c, d.Index)
 	if next != m {
 		next.Term = d.Term
