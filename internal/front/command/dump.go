@@ -41,11 +41,12 @@ func dump(c *Call) {
 	}
 	for member := range members.All() {
 		it := rdb.Item{Name: member.Name, Value: member.Value}
-		if t == record.SortedSet {
+		switch {
+		case t == record.SortedSet:
 			it.Score = member.Score()
-		} else if t == record.Timeline {
+		case t == record.Timeline:
 			it.Value = timeline.Shifted(it.Name, it.Value, -c.skewMs())
-		} else if timed && deadlines.Of(it.Name) != 0 {
+		case timed && deadlines.Of(it.Name) != 0:
 			it.Deadline = shift(deadlines.Of(it.Name), -c.skewMs())
 		}
 		payload.Add(it)

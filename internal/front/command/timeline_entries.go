@@ -90,12 +90,11 @@ func (c *Call) trimThreshold(o *addOptions) (ok bool) {
 // trim returns how many entries it removed.
 func (c *Call) trim(o *addOptions) int {
 	v := c.anyTimeline(c.Args[1])
-	length, n := v.OfKind(timeline.Entry).Len(), 0
+	length, kept := v.OfKind(timeline.Entry).Len(), int(o.length)
 	if o.rule == trimToID {
-		n = length - v.Between(timeline.Row{}, o.minID, timeline.MaxID).Len()
-	} else {
-		n = int(max(int64(length)-o.length, 0))
+		kept = v.Between(timeline.Row{}, o.minID, timeline.MaxID).Len()
 	}
+	n := max(length-kept, 0)
 	if o.rough && n > 0 {
 		if o.limit < 0 {
 			n = min(n, roughLimit)

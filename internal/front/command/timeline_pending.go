@@ -50,8 +50,9 @@ func parsePending(args [][]byte) (q pendingQuery, errText string) {
 	if len(args) < 6 || len(args) > 9 {
 		return q, ErrTextSyntax
 	}
-	rest, ok := args[3:], true
+	rest := args[3:]
 	if Is(rest[0], "idle") {
+		var ok bool
 		if q.idleMs, ok = resp.ParseInt(rest[1]); !ok {
 			return q, ErrTextNotInteger
 		}

@@ -12,12 +12,20 @@ import (
 
 // The verbs that set a row.
 const (
-	StepEntry, StepHead, StepGroup, StepConsumer, StepPending = "entry", "head", "group", "consumer", "pending"
+	StepEntry    = "entry"
+	StepHead     = "head"
+	StepGroup    = "group"
+	StepConsumer = "consumer"
+	StepPending  = "pending"
 )
 
 // The verbs that remove.
 const (
-	StepDelete, StepTrim, StepDestroy, StepDismiss, StepAck = "delete", "trim", "destroy", "dismiss", "ack"
+	StepDelete  = "delete"
+	StepTrim    = "trim"
+	StepDestroy = "destroy"
+	StepDismiss = "dismiss"
+	StepAck     = "ack"
 )
 
 var (

@@ -130,6 +130,7 @@ func TestRowsSurviveUndoReplaySnapshotsAndCompaction(t *testing.T) {
 				}
 				if i%20 == 0 {
 					for arena.BeginCompaction(); s.Compact(); {
+						continue
 					}
 					arena.EndCompaction()
 					m.check(t, "on the active", s)
@@ -142,6 +143,7 @@ func TestRowsSurviveUndoReplaySnapshotsAndCompaction(t *testing.T) {
 			}
 			s.Close()
 			for replica.Close(); arena.Reclaim(); {
+				continue
 			}
 			if arena.Used() != 0 {
 				t.Errorf("%d bytes were never freed", arena.Used())
