@@ -131,11 +131,19 @@ func (c *client) run() {
 		}
 		c.abandon(c.worker.now)
 	}
-	c.process()
+	if c.process(); c.onlyWaits() {
+		c.finish() // now, while it is in the cache
+		return
+	}
 	c.touch()
 	if !c.closed && c.socket.InputBytes() > c.socket.KeptBytes() {
 		c.charge(c.memory()) // at once, or every client's buffer could double within a round
 	}
+}
+
+// onlyWaits reports that the end of the round would find nothing to write.
+func (c *client) onlyWaits() bool {
+	return !c.touched && c.head != nil && c.out.unsent() == 0 && c.subscriber == nil
 }
 
 // listen reads what has come, as far as it is wanted. It reads on to the end

@@ -51,6 +51,7 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 	if spec != nil {
 		if spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "watch" {
 			st.slot, st.badKeys = spec.Slot(c.state.Database(), args)
+			c.account.warmForSlot(st.slot)
 		}
 		st.mayPublish = spec.MayPublish(args, c.worker.scripts)
 		if c.verdict = c.judge(&st); c.verdict == waits {

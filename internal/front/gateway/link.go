@@ -317,19 +317,12 @@ func (l *link) listen() error {
 		}
 		l.quietSince, l.pinged = 0, false
 	}
-	var a once.Answer
 	for len(l.socket.Input()) > 0 {
-		input := l.socket.Input()
-		n, err := a.Cut(input)
-		if err != nil {
-			n, err = l.hear(input)
-		} else if q := l.account.queueOf(a.Tag); n > 0 && q != nil && q.link == l {
-			if q.take(&a); a.Status == once.Retry && string(a.Bytes) != once.Busy && string(a.Bytes) != once.OnLoan && q.recall.last == 0 {
-				l.account.doubtMap()
+		n, err := l.takeAnswers(l.socket.Input())
+		if n == 0 && err != nil {
+			if n, err = l.hear(l.socket.Input()); err != nil {
+				return err
 			}
-		}
-		if err != nil {
-			return err
 		}
 		if n == 0 {
 			break
@@ -337,6 +330,29 @@ func (l *link) listen() error {
 		l.socket.Take(n)
 	}
 	return readErr
+}
+
+// takeAnswers acts on some answers at the start of the input, and returns their length. The error is about what follows.
+func (l *link) takeAnswers(input []byte) (length int, err error) {
+	var batch [answersAtOnce]once.Answer
+	answers := batch[:0]
+	for len(answers) < len(batch) && length < len(input) {
+		var n int
+		if n, err = batch[len(answers)].Cut(input[length:]); n == 0 {
+			break
+		}
+		answers, length = answers[:len(answers)+1], length+n
+	}
+	l.account.warmFor(answers)
+	for i := range answers {
+		a := &answers[i]
+		if q := l.account.queueOf(a.Tag); q != nil && q.link == l {
+			if q.take(a); a.Status == once.Retry && string(a.Bytes) != once.Busy && string(a.Bytes) != once.OnLoan && q.recall.last == 0 {
+				l.account.doubtMap()
+			}
+		}
+	}
+	return length, err
 }
 
 // hear takes a push, or the reply to a command that has no tag. It returns its length, or 0 if it is incomplete.

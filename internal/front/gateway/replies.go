@@ -173,6 +173,7 @@ func (c *client) isLoneOutage(spec *command.Spec, reply []byte, ownBytes int) bo
 // release moves the replies whose turn has come to the output.
 func (c *client) release() {
 	for r := c.head; r != nil && r.done; r = c.head {
+		r.next.warmNext()
 		c.out.Buf, c.heldBytes = host.AppendLong(c.out.Buf, r.buf), c.heldBytes-requestBytes-len(r.buf)
 		c.head, c.batchEnded = r.next, c.batchEnded || r.endsBatch
 		c.owe(r)
@@ -209,7 +210,7 @@ func (c *client) count(text string) {
 // abandon gives up on the oldest requests, for as long as they are due by a time.
 func (c *client) abandon(dueBy host.Instant) {
 	worked := c.worked
-	for c.head != nil && c.headDue() <= dueBy {
+	for c.head != nil && c.head.due <= dueBy && c.headDue() <= dueBy {
 		if r := c.head; r.gather != nil {
 			r.gather.abandon()
 		} else if r.sending != nil {

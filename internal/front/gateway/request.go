@@ -104,7 +104,8 @@ func (w *worker) recycle(r *request) {
 	if cap(buf) > keptRequestBytes {
 		buf = nil
 	}
-	if *r = (request{buf: buf}); len(w.spare) < maxSpareRequests {
+	*r = request{}
+	if r.buf = buf; len(w.spare) < maxSpareRequests {
 		w.spare = append(w.spare, r)
 	}
 }

@@ -35,6 +35,7 @@ func (a *account) warmFor(answers []once.Answer) {
 	for i, r := range heads[:len(answers)] {
 		if r != nil {
 			prefetch.Of(r.after).Write()
+			prefetch.Of(r.next).Write()
 			prefetch.Start(r.buf, min(len(answers[i].Bytes), warmBytes)).Write()
 			r.client.warmForAnswer()
 		}
@@ -42,6 +43,22 @@ func (a *account) warmFor(answers []once.Answer) {
 }
 
 func (q *queue) warm() { prefetch.Of(q).Write() }
+
+// warmNext is for a request whose turn to be released is next. It accepts nil.
+func (r *request) warmNext() {
+	if r != nil && r.done {
+		prefetch.Start(r.buf, min(len(r.buf), warmBytes)).Write()
+		prefetch.Of(r.next).Write()
+	}
+}
+
+// warmForSlot asks for what starting a command will need. It accepts nil, and -1.
+func (a *account) warmForSlot(slot int) {
+	if a != nil && a.queues != nil && slot >= 0 {
+		a.queues[a.settings.PartitionOf(slot)].warm()
+		prefetch.Of(&a.replySizes[kindOf(slot, false)]).Write()
+	}
+}
 
 // warmForAnswer accepts nil.
 func (c *client) warmForAnswer() {
