@@ -73,7 +73,7 @@ func newClient(w *worker, p *port, id uint64, addr string) *client {
 	c := &client{worker: w, desk: desk{port: p}, replies: replies{replyBytes: firstReplyBytes}}
 	c.state = command.NewClient(id, addr, p.addr, p.NowMs(), w.cfg.Users().Authenticate(auth.DefaultUser, ""))
 	c.call = command.Call{Out: &c.out.Writer, Client: c.state, Server: &c.desk}
-	c.task = w.NewTask(c.run)
+	c.task = w.NewTask(c.wake)
 	c.upload.claim = w.uploads.Claim(allowance.Requests, c.task)
 	return c
 }
@@ -114,16 +114,37 @@ func (c *client) noteLogin() {
 	c.account = now
 }
 
+// wake is the client's task. It reads, and leaves the rest of run to its worker (phases.go).
+func (c *client) wake() {
+	if open, unread := c.read(); open {
+		c.worker.noteHeard(heard{c, unread})
+	}
+}
+
 func (c *client) run() {
-	c.worker.lent.end()
+	if open, unread := c.read(); open {
+		c.act(unread)
+	}
+}
+
+// read is the first half of run. unread is as for listen.
+func (c *client) read() (open, unread bool) {
 	if c.parting {
 		c.closeSocket()
 	}
 	if c.closed || c.socket == nil {
-		return
+		return false, false
 	}
 	c.socket.Mute(false)
-	if unread := c.listen(); c.gone {
+	return true, c.listen()
+}
+
+// act is the second.
+func (c *client) act(unread bool) {
+	if c.worker.lent.end(); c.closed {
+		return
+	}
+	if c.gone {
 		c.abandon(host.Never)
 	} else {
 		if c.pop != nil {
@@ -324,6 +345,9 @@ func (c *client) flush(now host.Instant) error {
 
 // write offers the output to the socket.
 func (c *client) write(now host.Instant) error {
+	if !c.out.blocked {
+		c.wroteAt = now
+	}
 	n, err := c.out.flush(c.socket, now)
 	if c.corkedAt, c.batchEnded = 0, false; n > 0 {
 		c.worker.tally.Sent(n)

@@ -160,7 +160,7 @@ func (c *client) route(st *step) {
 		c.enqueue(st)
 	case spec.Blocks() && st.badKeys == "":
 		c.block(st)
-	case c.verdict == overloads && (spec.Scope == command.Keyed || spec.Name == "evalsha"): // which leave nothing to note
+	case c.verdict == overloads && leavesNothingToNote(spec):
 		c.refuse(errOverloaded)
 	case spec.Scope == command.Keyed && st.badKeys == "":
 		c.forward(st)

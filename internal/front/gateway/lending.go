@@ -21,10 +21,7 @@ func (c *client) borrowOutbox(bytes int) {
 	if l.to != nil && (l.to != c || len(c.out.Buf)+bytes > lentBytes) {
 		l.end()
 	}
-	if bytes < leastLentBytes || bytes > lentBytes || l.to == c || len(c.out.Buf) > 0 {
-		return
-	}
-	if c.leaving() || c.invited() || c.sounding != pauses { // its replies may have to be held back
+	if bytes < leastLentBytes || bytes > lentBytes || l.to == c || len(c.out.Buf) > 0 || !c.mayWriteEarly() {
 		return
 	}
 	if l.buf == nil {

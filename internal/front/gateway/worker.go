@@ -20,6 +20,7 @@ type worker struct {
 	// What has something to write, or to see to, at the end of the round.
 	touchedLinks   []*link
 	touchedClients []*client
+	heard          []heard
 
 	turns      turns
 	overload   overload
@@ -91,10 +92,11 @@ func (w *worker) StartRound() { w.now = w.host.Now() }
 // EndRound implements loop.Batcher. Links go first, so that the nodes work while clients are answered.
 // Closing a client may give a link more to write.
 func (w *worker) EndRound() {
+	w.actOnHeard()
 	w.serveLines()
 	for len(w.touchedLinks)+len(w.touchedClients) > 0 {
-		finishAll(&w.touchedLinks, func([]*link) {})
-		finishAll(&w.touchedClients, warmAhead)
+		w.finishLinks()
+		w.finishClients()
 	}
 	if w.turns.line.waiting+len(w.turns.opened) > 0 {
 		w.turns.task.Post()
@@ -104,12 +106,10 @@ func (w *worker) EndRound() {
 	w.tally.Publish()
 }
 
-// finishAll empties a list, which may grow meanwhile.
-func finishAll[T interface{ finish() }](touched *[]T, warm func(rest []T)) {
-	for i := 0; i < len(*touched); i++ {
-		warm((*touched)[i:])
-		(*touched)[i].finish()
+// finishLinks empties the list of those that are touched, which may grow meanwhile.
+func (w *worker) finishLinks() {
+	for i := 0; i < len(w.touchedLinks); i++ {
+		w.touchedLinks[i].finish()
 	}
-	clear(*touched)
-	*touched = (*touched)[:0]
+	w.touchedLinks = slices.Delete(w.touchedLinks, 0, len(w.touchedLinks))
 }
