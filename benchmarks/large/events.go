@@ -16,8 +16,9 @@ import (
 )
 
 type event struct {
-	name string
-	play func(subject, context.Context) (outcome, error)
+	name    string
+	play    func(subject, context.Context) (outcome, error)
+	prepare func(subject, context.Context) error // if set, it runs before the load
 }
 
 // outcome is how long an event took. Its limit is the time for its bytes at a speed of the one disk that all nodes share.
@@ -31,8 +32,9 @@ type outcome struct {
 
 // events follow one another on one cluster.
 var events = []event{
-	{"calm", subject.calm}, {"add", subject.add}, {"two", subject.loseTwo}, {"drain", subject.drain},
-	{"power", subject.killAll}, {"restart", subject.restart}, {"rebuild", subject.rebuild},
+	{name: "calm", play: subject.calm}, {name: "add", play: subject.add}, {name: "two", play: subject.loseTwo}, {name: "drain", play: subject.drain},
+	{name: "follow1", play: snapshotBy(1)}, {name: "follow4", play: snapshotBy(4)}, {name: "expire", play: subject.expire, prepare: subject.setDoomed},
+	{name: "power", play: subject.killAll}, {name: "restart", play: subject.restart}, {name: "rebuild", play: subject.rebuild},
 }
 
 func (s subject) calm(ctx context.Context) (outcome, error) {

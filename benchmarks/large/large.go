@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,7 +35,7 @@ var (
 	gigabytes  = flags.Float64("gb", 1, "each node's data at the start")
 	partitions = flags.Int("partitions", 64, "partitions; the default gives a node as many copies as one of 60 has with 1,024")
 	rate       = flags.Float64("rate", 25_000, "operations a second for each node")
-	only       = flags.StringSlice("events", nil, "some of calm, add, two, drain, power, restart and rebuild; two and drain need add (default: all)")
+	only       = flags.StringSlice("events", nil, "some of calm, add, two, drain, follow1, follow4, expire, power, restart and rebuild; two and drain need add (default: all)")
 )
 
 // Command returns the benchmark.
@@ -45,9 +46,11 @@ func Command() *cobra.Command {
 // subject is a cluster under an on-sale.
 type subject struct {
 	*testcluster.Cluster
-	onsale *bench.Bench
-	rate   float64
-	disk   disk
+	onsale  *bench.Bench
+	rate    float64
+	disk    disk
+	ballast int           // keys that the on-sale leaves alone
+	lasting *atomic.Int64 // all the keys, before those of a mass expiry were added
 }
 
 func run(ctx context.Context, r *rig.Rig) error {
@@ -68,7 +71,8 @@ func run(ctx context.Context, r *rig.Rig) error {
 		cfg := bench.Defaults()
 		cfg.Keys, cfg.Workload = r.Keys, bench.Onsale{Mix: "full"}
 		err = r.With(ctx, system, cfg, func(c rig.Cluster, b *bench.Bench) error {
-			return subject{c.(rig.Baton).Cluster, b, *rate * float64(len(c.Addrs())), speed}.measure(ctx)
+			nodes := len(c.Addrs())
+			return subject{c.(rig.Baton).Cluster, b, *rate * float64(nodes), speed, int(*gigabytes*1e9) * nodes / copies / keyBytes, new(atomic.Int64)}.measure(ctx)
 		})
 		if err != nil {
 			return err
@@ -80,7 +84,7 @@ func run(ctx context.Context, r *rig.Rig) error {
 func (s subject) measure(ctx context.Context) error {
 	cfg := bench.Defaults()
 	cfg.Target.Addrs, cfg.Workload, cfg.Skew = s.Addrs(), bench.KV{Family: "string"}, 0
-	cfg.Keys = int(*gigabytes*1e9) * len(s.Nodes()) / copies / keyBytes
+	cfg.Keys = s.ballast
 	ballast, err := bench.Open(cfg)
 	if err != nil {
 		return err
@@ -104,6 +108,11 @@ func (s subject) measure(ctx context.Context) error {
 func (s subject) underLoad(ctx context.Context, e event) error {
 	if err := s.WaitSettled(ctx); err != nil {
 		return err
+	}
+	if e.prepare != nil {
+		if err := e.prepare(s, ctx); err != nil {
+			return err
+		}
 	}
 	loading, stop := context.WithCancel(ctx)
 	defer stop()
