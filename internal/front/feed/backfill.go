@@ -36,6 +36,6 @@ func (s *Streams) backfill(begun *batch, limit int) {
 		r.gather(&rest, true)
 		out.InsertArray(0, rest.events)
 		rest.step()
-		r.backfills = rest.old
+		r.gave(&rest)
 	})
 }

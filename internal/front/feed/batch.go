@@ -29,6 +29,7 @@ type batch struct {
 	skewMs              int64          // of the branch being read
 	recentMs            int64          // the time of the oldest record that is not far behind
 	old                 bool           // it has met an older one
+	snapshots           bool           // it has part of one
 	thread              *scheduler.Job // nil on a worker
 	booked              int            // how much of read the scheduler has been told of
 	shared              bool           // its bytes are for any feed, so a later op is in it neither as it is nor by substitute

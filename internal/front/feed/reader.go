@@ -246,7 +246,7 @@ func (s *Streams) poll() (done bool) {
 		return false
 	default:
 		s.x.Out.InsertArray(b.start, b.events)
-		r.backfills = b.old
+		r.gave(&b)
 	}
 	r.repliedAt = now
 	return true
@@ -335,7 +335,7 @@ func (r *reader) turn(f *feed, b *batch, mayBlock bool) (more, blocked bool) {
 		return false, false
 	}
 	if f.wantSnapshot {
-		b.old = true
+		b.snapshots = true
 		r.continueSnapshot(f, b)
 		return true, false
 	}

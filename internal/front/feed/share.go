@@ -9,8 +9,10 @@ package feed
 // write passes through a worker five times, and would meet one of them on most passes. No write ever waits for a consumer to read.
 //
 // A consumer that is far behind is in a class with a smaller share, which grows as long as clients' latency allows.
+// One that begins with snapshots is being filled, as a new copy is, and may cost clients as much until it has caught up.
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/baton/internal/platform/host"
@@ -28,16 +30,23 @@ const (
 
 // share is what the scheduler has been told of one reader.
 type share struct {
-	backfills bool          // its last batch was far behind
-	due       host.Instant  // when the scheduler allows its next batch
-	took      time.Duration // the worker's time for its last batch
+	behind scheduler.Class // that of a reader whose last batch was far behind, or 0
+	due    host.Instant    // when the scheduler allows its next batch
+	took   time.Duration   // the worker's time for its last batch
 }
 
-func (s *share) class() scheduler.Class {
-	if s.backfills {
-		return scheduler.Backfill
+func (s *share) class() scheduler.Class { return cmp.Or(s.behind, scheduler.Stream) }
+
+// gave chooses the class of the next batch by the last.
+func (s *share) gave(b *batch) {
+	switch {
+	case b.snapshots:
+		s.behind = scheduler.Seed
+	case b.old:
+		s.behind = cmp.Or(s.behind, scheduler.Backfill)
+	default:
+		s.behind = 0
 	}
-	return scheduler.Stream
 }
 
 func (s *share) leastLinger() time.Duration {

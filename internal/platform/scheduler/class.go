@@ -20,6 +20,7 @@ const (
 	Checkpoint              // emptying the journal
 	Snapshot                // for trims, quick restarts and backups
 	Compaction              // moving keys out of sparse slabs
+	Seed                    // a consumer's snapshots, and the changes after them until it has caught up
 	Classes                 // how many there are
 )
 
@@ -51,6 +52,7 @@ var policies = [Classes]policy{
 	Stream:  {name: "stream", floor: 0.25, cap: 0.5, routine: true},
 	// A third of what a node journals is for its own actives. So at half the journal's rate, a backfill catches up.
 	Backfill: {name: "backfill", floor: 0.05, cap: uncapped, floorRate: 32 * mib, floorWrites: 0.5},
+	Seed:     {name: "seed", floor: 0.05, cap: uncapped, floorRate: 32 * mib, floorWrites: 0.5, tolerance: forFills},
 	// At twice the journal's rate, a fill ends before the history that it pins has grown by half of the data.
 	Heal: {name: "heal", floor: 0.02, cap: uncapped, floorRate: 16 * mib, floorWrites: 2, tolerance: forFills},
 	Move: {name: "move", floor: 0.01, cap: uncapped, floorRate: 8 * mib, tolerance: forFills},
