@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/format"
+	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/testing/simhost"
 )
@@ -194,4 +195,32 @@ func TestMoreCrossingsThanLanesAllGetTheirTurns(t *testing.T) {
 		c.expect("*[:…", "*[:…", "*[:…")
 	}
 	w.dial().says("GET event", `$"2100"`)
+}
+
+func TestRightsHoldInEveryPartitionOfACrossing(t *testing.T) {
+	users := must(auth.ParseUsers("root all toor\nviewer read pw\ncarts data pw prefix=cart:"))
+	w := newWorld(t, gateway.Config{Users: func() auth.Users { return users }})
+	root := w.dial().says("AUTH root toor", "+OK", "SADD a x", ":1", "SADD b x", ":1", "SET secret s", "+OK")
+	w.dial().says("AUTH viewer pw", "+OK", "SINTER a b", `*[$"x"]`, "SINTER a b", `*[$"x"]`, "SMOVE a b x", "-NOPERM…",
+		"WATCH a b", "+OK", "MULTI", "+OK", "SCARD a", "+QUEUED", "SCARD b", "+QUEUED", "EXEC", "*[:1 :1]",
+		"EVAL return~redis.call('del',KEYS[2]) 2 a b", "-…", "EVAL return~redis.call('del',KEYS[1]) 2 a b", "-…")
+	w.dial().says("AUTH carts pw", "+OK", incrBoth("cart:1", "cart:2"), "*[:1 :1]", "RENAME secret cart:3", "-NOPERM…", "COPY cart:1 taken", "-NOPERM…",
+		"EVAL return~redis.call('get',KEYS[2]) 2 cart:1 secret", "-NOPERM…", "WATCH cart:1 secret", "-NOPERM…").
+		says("MULTI", "+OK", "INCR cart:1", "+QUEUED", "GET secret", "-NOPERM…", "EXEC", "-EXECABORT…")
+	root.says("EXISTS a b secret", ":3", "EXISTS cart:3 taken", ":0", "GET cart:1", `$"1"`)
+}
+
+func TestALargeKeyBecomesTheHome(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	far, c := w.keyApartFrom("a"), w.dial()
+	for i := range 3 { // which is more than can be lent
+		c.says(fmt.Sprint("HSET ", far, " f", i, " ", strings.Repeat("x", 12<<20)), ":1")
+	}
+	for n := 1; n <= 3; n++ {
+		c.says("EVAL return~redis.call('incr',KEYS[1])+redis.call('hincrby',KEYS[2],'n',1) 2 a "+far, fmt.Sprint(":", 2*n))
+	}
+	for i := range 3 {
+		c.says(fmt.Sprint("HSET b f", i, " ", strings.Repeat("x", 12<<20)), ":1")
+	}
+	c.says("EVAL return~redis.call('del',KEYS[1],KEYS[2]) 2 b "+far, "-ERR…", "EXISTS b "+far, ":2")
 }

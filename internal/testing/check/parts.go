@@ -77,7 +77,8 @@ func (k *checker) checkPart(p *partition, d delivery, s shownPart, names map[*ca
 	within := func(some, all []int) bool {
 		return !slices.ContainsFunc(some, func(p int) bool { return !slices.Contains(all, p) })
 	}
-	first, why := names[s.whole], ""
+	first := names[s.whole]
+	var why string
 	switch {
 	case d.Part == nil && within(s.surely, []int{p.id}):
 		return
