@@ -5,7 +5,6 @@ import (
 
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 )
 
@@ -153,7 +152,7 @@ func (x *Executor) Waits(h *HeldReply, v partition.Verdict, now host.Instant) bo
 }
 
 // Waits is the same for a reply that has been held since some time, and is polled by a task.
-func Waits(task *loop.Task, since host.Instant, v partition.Verdict, now host.Instant) bool {
+func Waits(task interface{ RunBy(host.Instant) }, since host.Instant, v partition.Verdict, now host.Instant) bool {
 	deadline := since.Add(partition.Deadline)
 	if v.Outcome != partition.Wait || now >= deadline {
 		return false

@@ -88,11 +88,11 @@ func (la *lookahead) add(s *session) {
 	first := partmap.FirstSlot(s.Client.Database())
 	for i := range requests {
 		spec, args, p := requests[i].spec, requests[i].args, -1
+		var v partition.Visit
 		if spec != nil && spec.Scope == command.Session {
-			spec, args, p = tagged.FirstCommand(spec, args)
+			spec, args, p, v.ID = tagged.FirstCommand(spec, args)
 		}
-		v := partition.Visit{Key: spec.FirstKey(args)}
-		if v.Key == nil || p >= k.Copies.Partitions() {
+		if v.Key = spec.FirstKey(args); v.Key == nil || p >= k.Copies.Partitions() {
 			continue
 		}
 		if p < 0 {
@@ -101,7 +101,7 @@ func (la *lookahead) add(s *session) {
 		if v.Copy, _ = k.Copies.Find(record.PartitionID(p)); v.Copy == nil {
 			continue
 		}
-		if spec.Write || spec.Scope == command.Script {
+		if spec.Write || spec.Scope == command.Script || v.ID != 0 {
 			v.Bytes = requests[i].size + recordOverheadBytes
 		}
 		v.Copy.Prefetch()

@@ -20,6 +20,7 @@ import (
 const (
 	// A link keeps so many answers for reuse, each with a buffer of up to smallAnswerBytes.
 	maxSpareAnswers, smallAnswerBytes = 1 << 10, 2 << 10
+	typicalAnswerBytes                = 256
 	// It also keeps a few buffers for longer replies.
 	maxSpareBuffers, spareBufferBytes = 8, 128 << 10
 )
@@ -75,6 +76,10 @@ func (tr *track) queueAnswer() {
 	if a == nil {
 		a = new(answer)
 	}
+	if n := len(ln.spare); n > 1 { // for the next two
+		ln.spare[n-2].prefetch()
+		prefetch.WriteAt(prefetch.End(ln.spare[n-1].Bytes), min(cap(ln.spare[n-1].Bytes), typicalAnswerBytes))
+	}
 	a.Tag, a.Status, a.since, a.gated, a.write = tr.header.Tag, tr.Status, tr.Request.Now, false, false
 	if len(tr.Held) > 0 {
 		h := &tr.Held[0]
@@ -100,7 +105,16 @@ func (tr *track) queueAnswer() {
 // Post has the track's first answer polled again. Any thread may call it.
 func (tr *track) Post() { tr.wake.Post() }
 
+// RunBy is Post for a later time. The task's own memory is cold, and its timer is nearly always set already.
+func (tr *track) RunBy(due host.Instant) {
+	if tr.wakeBy == 0 || due < tr.wakeBy {
+		tr.wakeBy = due
+		tr.wake.RunBy(due)
+	}
+}
+
 func (tr *track) woken() {
+	tr.wakeBy = 0
 	if ln := tr.link; tr.first != nil && !ln.closed {
 		ln.due = append(ln.due, tr)
 		ln.x.Task.Post()
@@ -208,7 +222,7 @@ func (tr *track) settle(a *answer, now host.Instant) (done bool) {
 		}
 		ln.conn.Give(given)
 		tr.answeredAt = now
-	case exec.Waits(tr.wake, a.since, v, now):
+	case exec.Waits(tr, a.since, v, now):
 		return false
 	case a.gate.Wrote() && v.Outcome != partition.Lost:
 		ln.refuse(a.Tag, errInDoubt)

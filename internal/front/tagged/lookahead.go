@@ -10,22 +10,27 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-// FirstCommand returns the one inside a tagged request, if there is one, and the partition that the request names.
-func FirstCommand(spec *command.Spec, args [][]byte) (_ *command.Spec, _ [][]byte, partition int) {
+// FirstCommand returns the one inside a tagged request, if there is one, the partition that the request names, and
+// its id or 0.
+func FirstCommand(spec *command.Spec, args [][]byte) (_ *command.Spec, _ [][]byte, partition int, id record.RequestID) {
 	verb, isTagged := VerbOf(spec)
 	if !isTagged || verb != once.Read && verb != once.Peek && verb.Plain() != once.Write {
-		return nil, nil, 0
+		return nil, nil, 0, 0
 	}
 	inner, rest, ok := once.CutCommand(args[min(len(args), verb.HeaderArgs()):])
 	if len(rest) > 0 { // it is MULTI
 		inner, _, ok = once.CutCommand(rest)
 	}
 	if !ok {
-		return nil, nil, 0
+		return nil, nil, 0, 0
 	}
 	spec, _ = command.Lookup(inner)
 	p, _ := once.Number(args[2])
-	return spec, inner, int(min(p, math.MaxInt32))
+	if verb != once.Read {
+		n, _ := once.Number(args[4])
+		id = record.RequestID(n)
+	}
+	return spec, inner, int(min(p, math.MaxInt32)), id
 }
 
 // Prefetch says that a request for a partition is coming.

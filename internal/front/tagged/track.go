@@ -46,6 +46,7 @@ type track struct {
 	answerBytes int
 	awaits      *frameWait   // for its first answer, if any
 	wake        *loop.Task   // for whatever else that may wait for
+	wakeBy      host.Instant // its timer is no later, unless this is 0
 	answeredAt  host.Instant // when a gate last opened
 
 	firstSlot     int

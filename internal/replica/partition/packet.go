@@ -60,6 +60,16 @@ func (m *Message) checkKnown() error {
 	return nil
 }
 
+// requestID returns that of the message's first record, if it is a numbered write.
+func (m *Message) requestID() record.RequestID {
+	if m.Kind == Append && len(m.Body) > 0 {
+		if r, _ := record.Run(m.Body).Cut(); r.HasOutcome() {
+			return r.Outcome().ID
+		}
+	}
+	return 0
+}
+
 // group is the room in which a link's thread takes a packet apart.
 type group struct {
 	messages [GroupSize]Message
@@ -86,7 +96,7 @@ func (g *group) each(t *Table, b []byte, cut func(*Message, []byte) ([]byte, err
 			if int(m.Partition) >= t.Partitions() {
 				return fmt.Errorf("there is no partition %d", m.Partition)
 			}
-			visits[n] = Visit{Copy: t.Get(m.Partition), Bytes: len(m.Body)}
+			visits[n] = Visit{Copy: t.Get(m.Partition), Bytes: len(m.Body), ID: m.requestID()}
 			visits[n].Copy.Prefetch()
 		}
 		Prepare(visits[:n])

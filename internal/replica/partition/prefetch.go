@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"example.com/baton/internal/platform/prefetch"
+	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
 
@@ -18,6 +19,8 @@ type Visit struct {
 	Key []byte
 	// Bytes is about how much will be appended to the log.
 	Bytes int
+	// ID is that of a numbered write, or 0.
+	ID record.RequestID
 
 	lookup store.Lookahead
 	done   bool
@@ -52,12 +55,12 @@ func (v *Visit) prepare(step int) (more bool) {
 		c.prefetchRole(v.Key == nil || v.Bytes > 0)
 		if more = v.Bytes > 0; more {
 			c.log.PrefetchChunk()
-			c.requests.prefetchRecent()
+			c.requests.prefetchRequester(v.ID)
 			prefetch.Write(&c.files, int(unsafe.Offsetof(c.files.base))+1)
 		}
 	case step == 1 && v.Bytes > 0:
 		c.log.PrefetchRoom(v.Bytes)
-		c.requests.prefetchReplies()
+		c.requests.prefetchReplies(v.ID)
 	}
 	if v.Key != nil && c.data != nil && !c.keysLent() {
 		more = c.data.Prefetch(&v.lookup, step, v.Key, v.Bytes > 0)
@@ -82,14 +85,17 @@ func (c *Copy) prefetchRole(write bool) {
 	}
 }
 
-func (rs *requests) prefetchRecent() {
-	if q := rs.recent; q != nil {
-		prefetch.Write(q, int(unsafe.Sizeof(*q)))
+func (rs *requests) prefetchRequester(id record.RequestID) {
+	if id != 0 {
+		prefetch.Write(rs.find(id), int(unsafe.Offsetof(requester{}.opened)))
 	}
 }
 
-func (rs *requests) prefetchReplies() {
-	if q := rs.recent; q != nil && len(q.replies) > 0 {
+func (rs *requests) prefetchReplies(id record.RequestID) {
+	if id == 0 {
+		return
+	}
+	if q := rs.find(id); q != nil && len(q.replies) > 0 {
 		prefetch.Write(&q.replies[0], min(len(q.replies)+1, 4)*int(unsafe.Sizeof(reply{})))
 	}
 }

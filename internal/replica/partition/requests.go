@@ -16,7 +16,7 @@ import (
 // record. So the table can be cut with the log, and a snapshot can store it as of the same record as the keys. A table
 // newer than the keys would confirm writes that were lost, and an older one would let writes run twice.
 type requests struct {
-	recent  *requester // the last one used, which is seldom out of the cache
+	recent  recentIDs
 	byID    map[record.RequestID]*requester
 	sweepAt host.Instant
 	bytes   int64         // what the table takes
@@ -44,11 +44,24 @@ type reply struct {
 
 func (q *requester) next() uint64 { return q.first + uint64(len(q.replies)) }
 
+// recentIDs holds a few of the table's entries within the copy, where they come into the cache with it. Each worker of each
+// gateway has an id, and a look at the map takes several cache misses.
+type recentIDs struct {
+	ids        [4]record.RequestID
+	requesters [4]*requester
+	next       uint8 // to be replaced
+}
+
 func (rs *requests) find(id record.RequestID) *requester {
-	if q := rs.recent; q == nil || q.id != id {
-		rs.recent = rs.byID[id]
+	r := &rs.recent
+	if i := slices.Index(r.ids[:], id); i >= 0 {
+		return r.requesters[i]
 	}
-	return rs.recent
+	q := rs.byID[id]
+	if q != nil {
+		r.ids[r.next], r.requesters[r.next], r.next = id, q, (r.next+1)%uint8(len(r.ids))
+	}
+	return q
 }
 
 // keepText returns a record's reply. The commonest are spared an allocation on every copy.
@@ -87,7 +100,7 @@ func (rs *requests) add(q *requester) {
 	if rs.byID == nil {
 		rs.byID = map[record.RequestID]*requester{}
 	}
-	rs.byID[q.id], rs.recent = q, q
+	rs.byID[q.id], rs.recent = q, recentIDs{}
 	rs.ids.Add(1)
 	rs.grow(int64(unsafe.Sizeof(*q)))
 	rs.charge(q.replies, 1)
@@ -98,7 +111,7 @@ func (rs *requests) remove(q *requester) {
 	rs.charge(q.replies, -1)
 	delete(rs.byID, q.id)
 	rs.ids.Add(-1)
-	rs.recent = nil
+	rs.recent = recentIDs{}
 }
 
 // note takes the outcome in record i.
