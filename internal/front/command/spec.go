@@ -48,6 +48,7 @@ type Spec struct {
 	// Start returns nil after writing an error.
 	Start func(*Call) Sweeper
 
+	spelling        spelling
 	number          int // its place in All
 	arity           int // arguments, the name included; -n means at least n
 	keys            keySpec
@@ -169,33 +170,4 @@ func unknownCommand(args [][]byte) string {
 		quoted += "'" + clip(arg, 128-len(quoted)) + "' "
 	}
 	return "ERR unknown command '" + clip(args[0], 128) + "', with args beginning with: " + quoted
-}
-
-// index finds commands by name in any case, without a lower-case copy. It is an
-// open-addressed table, kept mostly empty.
-type index [1024]*Spec
-
-var byName index
-
-func (x *index) home(name []byte) (h uint32) {
-	for _, c := range name[:min(len(name), 32)] {
-		h = h*33 + uint32(c|0x20)
-	}
-	return h % uint32(len(x))
-}
-
-func (x *index) add(s *Spec) {
-	i := x.home([]byte(s.Name))
-	for x[i] != nil {
-		i = (i + 1) % uint32(len(x))
-	}
-	x[i] = s
-}
-
-func (x *index) find(name []byte) *Spec {
-	i := x.home(name)
-	for x[i] != nil && !Is(name, x[i].Name) {
-		i = (i + 1) % uint32(len(x))
-	}
-	return x[i]
 }

@@ -76,7 +76,7 @@ func (c *Copy) Prefetch() {
 
 func (c *Copy) prefetchRole(write bool) {
 	if l := c.lead; l != nil && !write {
-		prefetch.Read(l, int(unsafe.Offsetof(l.began)))
+		prefetch.Write(l, int(unsafe.Offsetof(l.room)+unsafe.Offsetof(l.room.members))) // it notes its roll call
 	} else if l != nil {
 		prefetch.Write(l, int(unsafe.Offsetof(l.began)))
 		prefetch.Read(c.entry, int(unsafe.Offsetof(c.entry.Pending)))

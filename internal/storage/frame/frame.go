@@ -47,10 +47,9 @@ type Frame struct {
 	route Route
 
 	// The lane's lock guards the rest. The entries do not change between publication and the last settlement.
-	entries *[]byte // nil in a call
-	tail    []byte  // the records of a large entry, which are not copied
-	waiters []loop.Waker
-	owners  []Owner
+	*contents        // nil in a call
+	tail      []byte // the records of a large entry, which are not copied
+	waiters   []loop.Waker
 }
 
 // Owner is something that is told exactly once, when a frame is settled. See Remind.
@@ -98,7 +97,7 @@ func (f *Frame) Await(w loop.Waker) bool {
 	return true
 }
 
-// Remind has o told when the frame is settled, and reports false if it is already.
+// Remind has o told when the frame is settled, and reports false if it is already. The frame must be no call.
 func (f *Frame) Remind(o Owner) bool {
 	f.lane.mu.Lock()
 	defer f.lane.mu.Unlock()
@@ -129,20 +128,20 @@ type Delivery struct {
 
 // Bytes returns the frame's entries. If there is a tail, the head is the header of the only entry.
 // They may be used until the delivery is settled.
-func (d Delivery) Bytes() (head, tail []byte) { return *d.frame.entries, d.frame.tail }
+func (d Delivery) Bytes() (head, tail []byte) { return d.frame.entries, d.frame.tail }
 
 // Size is the length of Bytes.
 func (d Delivery) Size() int { return d.frame.size() }
 
 func (f *Frame) size() int {
-	if f.entries == nil {
+	if f.contents == nil {
 		return 0
 	}
-	return len(*f.entries) + len(f.tail)
+	return len(f.entries) + len(f.tail)
 }
 
 // IsCall reports that the frame is from Lane.Call. It has nothing to sync, so it is Synced once the destination answers.
-func (d Delivery) IsCall() bool { return d.frame.entries == nil }
+func (d Delivery) IsCall() bool { return d.frame.contents == nil }
 
 // Synced says that the frame is on the destination's disk.
 func (d Delivery) Synced() { d.settle(d.bit | d.bit<<settledShift) }

@@ -21,7 +21,13 @@ const aheadBytes = 768
 // Keeps reports whether a frame would refer to the records, rather than copy them.
 func Keeps(run record.Run) bool { return len(run) > fullBytes }
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+// contents is the memory of a frame that is used again.
+type contents struct {
+	entries []byte
+	owners  []Owner
+}
+
+var spareContents = sync.Pool{New: func() any { return new(contents) }}
 
 // Lane holds one worker's open frames. Any thread may use it, but its lock is seldom contended, since few others do.
 type Lane struct {
@@ -63,14 +69,14 @@ func (l *Lane) Append(e *Entry, route Route, last *Frame) (f *Frame, wake loop.W
 	}
 	if f == nil {
 		f, wake = l.start(route)
-		f.entries = buffers.Get().(*[]byte)
+		f.contents = spareContents.Get().(*contents)
 	}
-	if *f.entries = e.AppendHeader(*f.entries); large {
+	if f.entries = e.AppendHeader(f.entries); large {
 		f.tail = e.Run
 	} else {
-		*f.entries = append(*f.entries, e.Run...)
+		f.entries = append(f.entries, e.Run...)
 	}
-	end := prefetch.End(*f.entries)
+	end := prefetch.End(f.entries)
 	l.mu.Unlock()
 	prefetch.WriteAt(end, aheadBytes)
 	return f, wake
@@ -183,7 +189,7 @@ func (l *Lane) takeBack(f *Frame) {
 func (f *Frame) finish() {
 	const ahead = 8
 	f.Post()
-	if f.entries == nil {
+	if f.contents == nil {
 		return
 	}
 	for i := -ahead; i < len(f.owners); i++ {
@@ -194,8 +200,9 @@ func (f *Frame) finish() {
 			f.owners[i].Post()
 		}
 	}
-	poison.Fill(*f.entries)
-	*f.entries = (*f.entries)[:0]
-	buffers.Put(f.entries)
-	f.entries, f.tail, f.owners = nil, nil, nil
+	poison.Fill(f.entries)
+	clear(f.owners)
+	f.entries, f.owners = f.entries[:0], f.owners[:0]
+	spareContents.Put(f.contents)
+	f.contents, f.tail = nil, nil
 }
