@@ -178,3 +178,59 @@ func readALargeValue(t *testing.T, read string) {
 	}
 	other.says("STRLEN a", fmt.Sprint(":", size))
 }
+
+// Here it is the worker that cannot keep up. Commands that must still run stand among those that are refused in bulk.
+func TestRefusalsKeepTheirPlacesAmongAPipelinesReplies(t *testing.T) {
+	const clients, batches = 64, 40
+	w := newWorld(t, gateway.Config{RefuseAfter: 50 * time.Microsecond})
+	var conns []*conn
+	for range clients {
+		conns = append(conns, w.dial().send(slices.Repeat([]string{"GET a"}, 30)...).expect(slices.Repeat([]string{"_"}, 30)...))
+	}
+	w.front.Process().Pause()
+	for i, c := range conns {
+		for batch := range batches {
+			c.send(append(slices.Repeat([]string{fmt.Sprint("INCR n", i)}, 20), fmt.Sprint("ECHO ", batch), "NONSENSE")...)
+		}
+	}
+	w.pass(5 * ms)
+	w.front.Process().Resume()
+	refused := 0
+	for i, c := range conns {
+		served := 0
+		for batch := range batches {
+			for range 20 {
+				if reply := c.next().String(); strings.HasPrefix(reply, "-UNAVAILABLE Overloaded") {
+					refused++
+				} else if served++; reply != fmt.Sprint(":", served) {
+					t.Fatalf("increment %d got %s", served, reply)
+				}
+			}
+			c.expect(fmt.Sprintf(`$"%d"`, batch), "-ERR unknown command…")
+		}
+		w.pass(time.Second)
+		c.says(fmt.Sprint("INCR n", i), fmt.Sprint(":", served+1))
+	}
+	if counted := w.Stats().Overloaded; refused == 0 || counted != uint64(refused) {
+		t.Errorf("%d commands were refused, and %d counted", refused, counted)
+	}
+}
+
+func TestLongRepliesReachTheRightClientsThoughSomeReadSlowly(t *testing.T) {
+	const clients, reads = 6, 40
+	w := newWorld(t, gateway.Config{})
+	value := func(i int) string { return strings.Repeat(fmt.Sprint(i), 9000+30_000*i) }
+	var conns []*conn
+	for i := range clients {
+		conns = append(conns, w.dial().says(fmt.Sprintf("SET {a}%d %s", i, value(i)), "+OK"))
+	}
+	for i, c := range conns {
+		c.send(slices.Repeat([]string{fmt.Sprint("GET {a}", i), "PING", "STRLEN {a}0"}, reads)...)
+	}
+	conns[clients-1].Close()
+	for i, c := range conns[:clients-1] {
+		for range reads {
+			c.expect(fmt.Sprintf("$%q", value(i)), "+PONG", ":9000")
+		}
+	}
+}
