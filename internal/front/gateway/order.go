@@ -134,12 +134,18 @@ func (c *client) paysForRead(hot bool) bool {
 	return true
 }
 
+// partitionFilter is a set of partitions that may seem to have more than it has.
+type partitionFilter [4]uint64
+
+func (f *partitionFilter) add(p int)          { f[p/64%len(f)] |= 1 << (p % 64) }
+func (f *partitionFilter) mayHave(p int) bool { return f[p/64%len(f)]&(1<<(p%64)) != 0 }
+
 // readAhead returns one of the client's unanswered reads in a queue, or nil.
 func (c *client) readAhead(q *queue) *request {
 	if c.gathers > 0 {
 		return c.lastRead(q)
 	}
-	if c.reads == 0 || q.reads == 0 {
+	if c.reads == 0 || q.reads == 0 || !c.readsOn.mayHave(q.partition) {
 		return nil
 	}
 	// Either list would tell, and either may be long, so they are searched side by side.

@@ -101,7 +101,9 @@ func (q *queue) insert(r, after *request) {
 		q.unsent = r
 	}
 	if r.verb != once.Write {
-		q.reads++
+		if q.reads++; r.client != nil {
+			r.client.readsOn.add(q.partition)
+		}
 	}
 }
 

@@ -30,8 +30,9 @@ const (
 // replies is a client's requests in the order of their commands, from the first that is unanswered.
 type replies struct {
 	head, tail     *request
-	pending, reads int // the requests that are not done, and the reads among them
-	gathers        int // and the commands among them that have parts
+	pending, reads int             // the requests that are not done, and the reads among them
+	gathers        int             // and the commands among them that have parts
+	readsOn        partitionFilter // has the partitions of those reads
 	heldBytes      int
 	replyBytes     int           // about the largest of the last few
 	answeredAt     host.Instant  // when one was last done
@@ -67,6 +68,9 @@ func (c *client) await(r *request) {
 		c.pops++
 	}
 	r.worked = c.worked
+	if c.reads == 0 {
+		c.readsOn = partitionFilter{}
+	}
 	if c.pending++; r.verb != once.Write {
 		c.reads++
 	} else if c.waited && r.writes() {
@@ -155,7 +159,7 @@ func (c *client) answer(r *request, reply []byte) {
 	if c.unposted > 0 {
 		c.postMail()
 	}
-	if c.corkedAt, c.answeredAt = 0, w.now; c.stalled && c.hasRoom() {
+	if c.corkedAt, c.answeredAt = 0, w.now; c.stalled && c.waiting.line != &w.turns.line && c.hasRoom() {
 		c.task.Post()
 	}
 	c.touch()
