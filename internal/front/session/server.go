@@ -84,14 +84,16 @@ type Server struct {
 
 type worker struct {
 	*exec.Worker
-	host      host.Host
-	line      []*session // with input to read
-	turn      *loop.Task
-	office    *across.Office
-	turnover  turnover
-	audience  audience
-	steps     [1]exec.Step // see executeOne
-	lookahead lookahead
+	host       host.Host
+	line       []*session // with input to read
+	turn       *loop.Task
+	answerLine []*session
+	answerTurn *loop.Task
+	office     *across.Office
+	turnover   turnover
+	audience   audience
+	steps      [1]exec.Step // see executeOne
+	lookahead  lookahead
 }
 
 // NewServer returns a server with no connections.
@@ -106,6 +108,7 @@ func NewServer(n exec.Node, cfg Config) *Server {
 	for _, l := range cfg.Workers {
 		w := &worker{Worker: exec.NewWorker(l), host: cfg.Host}
 		w.turn, w.turnover.task = l.NewTask(w.takeTurn), l.NewTask(w.turnover.run)
+		w.answerTurn = l.NewTask(w.answerSome)
 		w.audience = audience{task: l.NewTask(func() { s.announce(w) }), actives: map[uint64]*session{}, failovers: map[uint64]*session{}}
 		w.office = across.NewOffice(s.Env, w.Worker)
 		s.workers = append(s.workers, w)

@@ -45,6 +45,7 @@ type session struct {
 	backlogSince host.Instant // since when there has always been input waiting, or 0
 	graceEnds    host.Instant // see renewGrace; 0 while no request is waiting
 	inLine       bool         // for its worker's turn
+	inAnswerLine bool         // likewise, for its held replies
 	// What listen and work last found: it tried to read, something came, and no whole request is left.
 	listened, heard, drained bool
 	eof, closing, closed     bool
@@ -101,7 +102,7 @@ func (s *session) attach(c host.Conn) {
 	s.heardAt = s.Host.Now()
 }
 
-// Run is the session's task. Reading waits for a turn, and the rest is done at once.
+// Run is the session's task. Reading and giving held replies wait for turns, and the rest is done at once.
 func (s *session) Run() {
 	switch {
 	case s.parting:
@@ -111,14 +112,20 @@ func (s *session) Run() {
 	case s.closed || s.socket == nil || s.inLine:
 	case s.listening() && s.socket.Unread():
 		s.worker.enqueue(s)
+	case s.Holding() && s.Op.Step == nil && !s.Busy && s.link == nil:
+		s.worker.answerInTurn(s)
 	default:
-		s.listen()
-		now := s.Host.Now()
-		if s.work(now); s.Stamped < len(s.Held) || s.link != nil {
-			now = s.Host.Now()
-		}
-		s.answer(now)
+		s.serve()
 	}
+}
+
+func (s *session) serve() {
+	s.listen()
+	now := s.Host.Now()
+	if s.work(now); s.Stamped < len(s.Held) || s.link != nil {
+		now = s.Host.Now()
+	}
+	s.answer(now)
 }
 
 // listen reads once, if the session wants more input.

@@ -11,6 +11,9 @@ import (
 // groupBytes of input end a group early: a pipeline is a group in itself.
 const groupBytes = 4 << 10
 
+// answersInTurn is how many connections a round gives their held replies.
+const answersInTurn = 16
+
 // Sessions with input wait in line for their worker, which serves the line in short turns.
 //
 // A write passes through some worker five times before it is answered: to be run, sent, logged,
@@ -54,6 +57,31 @@ func (w *worker) takeTurn() {
 	}
 	if w.line = slices.Delete(w.line, 0, served); len(w.line) > 0 {
 		w.turn.Post()
+	}
+}
+
+// answerInTurn puts a session in line to give its held replies. One frame can open the gates of hundreds of connections,
+// and a system call for each would keep the worker from its replication links, for which other workers and nodes wait.
+func (w *worker) answerInTurn(s *session) {
+	if !s.inAnswerLine {
+		s.inAnswerLine, w.answerLine = true, append(w.answerLine, s)
+		w.answerTurn.Post()
+	}
+}
+
+func (w *worker) answerSome() {
+	group := w.answerLine[:min(len(w.answerLine), answersInTurn)]
+	for _, s := range group {
+		switch s.inAnswerLine = false; {
+		case s.closed || s.inLine:
+		case s.listening() && s.socket.Unread():
+			w.enqueue(s)
+		default:
+			s.serve()
+		}
+	}
+	if w.answerLine = slices.Delete(w.answerLine, 0, len(group)); len(w.answerLine) > 0 {
+		w.answerTurn.Post()
 	}
 }
 
