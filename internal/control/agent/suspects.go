@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,17 +16,9 @@ func (a *Agent) Slack() time.Duration { return time.Duration(a.slack.Load()) }
 
 // watchPeers watches the nodes that share a partition with this one, and its upstream.
 func (a *Agent) watchPeers(now host.Instant) {
-	shared := map[partmap.NodeID]bool{}
-	for _, p := range a.own {
-		e := a.told.Entries[p]
-		for _, m := range e.Set {
-			shared[m.Node] = true
-		}
-		for _, id := range slices.Concat(e.Pending, a.told.Plan[p]) {
-			shared[id] = true
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(shared)) {
+	shared := a.sharers()
+	shares := func(id partmap.NodeID) bool { return slices.Contains(shared, id) }
+	for _, id := range shared {
 		if id != a.self.Node && a.view().Node(id) != nil {
 			a.contact(id).Watch(a.Timing.FirstContact, now)
 		}
@@ -38,7 +29,7 @@ func (a *Agent) watchPeers(now host.Instant) {
 		if p.Zone = ""; known && n.Zone != a.Profile.Zone {
 			p.Zone = n.Zone
 		}
-		if p.Shares = shared[p.id] && known; !p.Shares && (p != a.upstream || !known) {
+		if p.Shares = shares(p.id) && known; !p.Shares && (p != a.upstream || !known) {
 			p.Unwatch()
 		}
 		// While a cluster is being created there is nothing to fail over, and its first node is everyone's upstream.
@@ -47,7 +38,29 @@ func (a *Agent) watchPeers(now host.Instant) {
 			p.Leeway = max(a.Timing.Redial, min(time.Duration(a.view().Founders)*5*time.Millisecond, a.Timing.IdleConnection))
 		}
 	}
-	a.Links.Retain(func(id partmap.NodeID) bool { return shared[id] })
+	a.Links.Retain(shares)
+}
+
+// sharers lists, in order, the nodes that hold one of this node's partitions or are planned for it. They are few.
+func (a *Agent) sharers() (ids []partmap.NodeID) {
+	add := func(id partmap.NodeID) {
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	for _, p := range a.own {
+		e := a.told.Entries[p]
+		for _, m := range e.Set {
+			add(m.Node)
+		}
+		for _, others := range [...][]partmap.NodeID{e.Pending, a.told.Plan[p]} {
+			for _, id := range others {
+				add(id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // watchedNode returns p's node, if it is watched and in the map.

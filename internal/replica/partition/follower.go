@@ -89,6 +89,7 @@ func (f *Follower) pull(out []byte, now host.Instant) []byte {
 		return out
 	}
 	m := f.nextMessage(now)
+	goesOn := m.Kind == Start && !f.listed
 	c.unlock()
 	if m.Kind == Start || m.Kind == Append {
 		p := pull{follower: f, index: m.last}
@@ -97,8 +98,11 @@ func (f *Follower) pull(out []byte, now host.Instant) []byte {
 		}
 		o.pulls, o.catchingUp = append(o.pulls, p), o.catchingUp+p.bytes
 	}
-	if m.Kind == 0 {
+	switch {
+	case m.Kind == 0:
 		return out
+	case goesOn:
+		return f.pull(m.Append(out), now)
 	}
 	return m.Append(out)
 }
@@ -121,8 +125,9 @@ func (f *Follower) nextMessage(now host.Instant) (m Message) {
 			m.Body = c.encodeClocks(now)
 		}
 		if f.start == Start {
-			f.state, m.last = live, m.Index
-			f.list()
+			if f.state, m.last = live, m.Index; !f.required { // the epoch waits for a member, so its records go in the same packet
+				f.list()
+			}
 		}
 	case live:
 		if f.told < c.log.Saved {
