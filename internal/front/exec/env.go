@@ -1,5 +1,5 @@
 // Package exec runs requests on a node's copies. An Executor runs one operation at a time, parks it if it has to wait,
-// and holds each reply until its gate opens. A connection has one, and so has each partition's track of a link.
+// and holds each reply until its gate opens. A connection has one, and a link lends some to its tracks.
 //
 //	executor.go, job.go   a command, script or transaction runs under its partition's lock
 //	operation.go          or it waits
