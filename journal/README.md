@@ -41,6 +41,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [gateway-handover](gateway-handover.md): Replacing or restarting a gateway under its clients
 - [transactions-at-the-gateway](transactions-at-the-gateway.md): Lanes, order and the choice of a home for transactions across partitions
 - [gateway-overload](gateway-overload.md): How a gateway shares itself out in a surge, and when it refuses
+- [shared-reads](shared-reads.md): How identical reads of a hot key share one request, and stay linearizable
 - [gateway-crashes](gateway-crashes.md): Keeping connections through a gateway's crash, and what that costs
 - [gateway-speed](gateway-speed.md): The gateway's roofline, and what was changed to approach it
 - [request-ids](request-ids.md): Numbered writes, which run once however often they are sent

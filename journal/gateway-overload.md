@@ -61,7 +61,19 @@ So the node's short turns cost the hot event about a fifth of its rate in an ove
 
 [The manual](../docs/performance.md#overload) has the results. A closed loop of 1,000 pipelines is served 18% less than at 1b2439f8. How much of that the lines and the shorter rounds cost was not measured: confirmed reads and encrypted peers came at the same time.
 
-That benchmark sends 16 commands at a time, and 1b2439f8 does not collapse under it. With the single commands of the first section, on four shared cores, a surge is served at 0.5 to 0.7 of the capacity with no write in doubt. But 1,000 such connections keep a core busy with system calls even at a third of it, so some requests take over 100 ms before and after the surge.
+That benchmark sends 16 commands at a time, and 1b2439f8 does not collapse under it. 1,000 connections that send single commands keep a core busy with system calls even at a third of that capacity.
+
+## A surge of single commands
+
+At four times the capacity, three commands are refused for each that is served, and each arrives by itself. The gateway read every one as it came, and routed it before refusing it. These are single runs of 1,000 such connections, on four shared cores, with no consumers.
+
+| Build | Served, over the capacity for batches |
+|---|---|
+| Before | 0.64 |
+| A client in the worker's line is read only at its turn, and the rest of a spent turn is refused without being routed | 0.84, 0.72, 0.84 |
+| And its answers do not wake it, and a filter spares a write the search for its client's reads | 0.86, 0.90 |
+
+Refusing then takes 10% of the profile, and reading 13%. Leaving the backlog in the sockets until the surge ends would serve more, but seconds late.
 
 ## Checking it
 

@@ -34,6 +34,30 @@ we take for cache misses. The prototype kept no request and had no queues. Prefe
 | Keep a batch's replies together while they keep coming, rather than for 10 ms in all | 398,000 (357–409) to 425,000 (379–439) for each core, in three alternating runs. That is near the noise. |
 | [Number the reads on a hot key](gateway.md#a-write-waits-for-its-clients-reads) | 528 round trips to 18, for 500 pairs in the simulator. Its first form numbered a read behind an unnumbered one, and the simulator then saw reads go backwards after a failover. |
 
+## Waits for memory and for code
+
+By v0.4.0 the gateway's own time had grown by a fifth to a third. No one function was to blame. A client is 1,184 bytes, a request 368 and a queue 488, and the kernel pushes them out of the core's cache between two visits. With single commands, every client also went through the worker's line, and so was parsed twice.
+
+On a busy machine, runs in turn varied by half. So four builds ran at once on one core, each with its own on-sale. These are µs for each operation, as the gateway's own and the kernel's, in three runs of 1,000 single connections and two of 128 pipelines of 16. Sharing a core makes all of them dearer.
+
+| Build | Single commands | In all | Pipelines, in all |
+|---|---|---|---|
+| v0.3.0 | 3.9–4.9 and 8.5–9.7 | 13.9, 13.8, 12.4 | 3.25, 2.96 |
+| Before | 5.8–6.6 and 7.8–8.7 | 14.6, 14.3, 14.5 | 3.43, 3.09 |
+| Memory is asked for ahead; a lone command passes the line; a client with nothing to write is finished at once | 3.7–3.9 and 7.9–8.8 | 12.7, 11.6, 12.0 | 3.25, 3.04 |
+| And system calls are made for 32 clients in a row | 3.0–3.9 and 8.3–8.8 | 12.6, 11.5, 11.6 | 3.30, 2.95 |
+
+The third row's changes were measured apart only roughly, by the gateway's own time over the kernel's. For single commands, the first two took that from 0.59 to between 0.41 and 0.49, and the last from 0.49 to 0.44. Fetching for 16 answers at once did not show by itself.
+
+**The target of 1.5 times v0.3.0 is out of reach for single commands.** A read and a write for each take 70% of that release's time, so a gateway with no code at all would gain 1.45.
+For pipelines it is not ruled out, but what remains is flat. Copying takes 8% of the profile, a link's headers and answers 8%, parsing 5% and the fetching itself 3%. No other line has over 1.5%.
+
+| Not built | Why |
+|---|---|
+| io_uring for clients' sockets | A model gained 5%. |
+| A request's rare fields behind a pointer | It would halve a request. The misses that it could save are about 5% of the profile. |
+| A link to each of a node's workers | It divides each batch, and a further write and read cost as much as several commands. |
+
 ## What is not known
 
 We could not tell the cost of ids apart from that of batching. At a fixed rate the nodes spend less on numbered writes from a gateway than on plain ones from 64 direct pipelines, since they get

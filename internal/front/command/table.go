@@ -288,7 +288,7 @@ func table() []group {
 			),
 			local("ROLE", 1, role, "Answers as a primary with no replicas."),
 			container("SLOWLOG", "Keeps this node's latest slow commands.",
-				local("GET [count]", -2, slowLogGet, "Returns the latest slow commands, newest first.").needs(auth.Admin),
+				local("GET [count] [WHY]", -2, slowLogGet, "Returns the latest slow commands, newest first.").needs(auth.Admin),
 				local("LEN", 2, slowLogLen, "Counts the slow commands that are kept."),
 				local("RESET", 2, slowLogReset, "Forgets the slow commands.").needs(auth.Admin),
 			),

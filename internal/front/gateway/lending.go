@@ -42,7 +42,9 @@ func (l *lentOutbox) end() {
 	}
 	_ = c.write(c.worker.now) // an error will come again when the client is finished
 	lent := c.out.Buf
-	c.out.Buf, c.out.sent = append(l.buf, lent[c.out.sent:]...), 0
+	unsent := lent[c.out.sent:]
+	c.out.Buf, c.out.sent = l.buf, 0
+	c.out.Raw(unsent)
 	if l.buf = lent[:0]; cap(lent) != lentBytes {
 		l.buf = nil
 	}

@@ -71,11 +71,12 @@ func (q *queue) windowFor(weight int) *window {
 
 func (w *worker) hasRoomIn(win *window) bool {
 	least, most := leastLight, mostLight
-	if win.queue == nil {
+	switch {
+	case win.queue == nil:
 		least, most = leastHeavy, mostHeavy
-	} else if win.queue.link.flying >= busyLinkRequests {
+	case win.queue.link.flying >= busyLinkRequests:
 		least = 1
-	} else if w.now < win.strainedUntil {
+	case w.now < win.strainedUntil:
 		least = leastStrained
 	}
 	return win.load < least || win.load < min(least+2*w.lately(&win.line), most)
