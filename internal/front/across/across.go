@@ -12,8 +12,8 @@
 //  3. Return. Once that is saved, each lender is sent its share, and logs it in the record that ends the loan.
 //  4. Settle. When all of those are saved, the client is answered. A later record lets the home forget the debt.
 //
-// Loans and debts are in the logs, so they outlive any failure, and a role change waits for nothing. It only drops the
-// attempts. A new active sends its debts again. A lender never ends a loan by itself, but asks the home about one that
+// Loans and debts are in the logs, so they outlive any failure, and a role change waits for nothing. It at most drops
+// the attempts. A new active sends its debts again. A lender never ends a loan by itself, but asks the home about one that
 // is old. The loan is void if the home has neither its attempt nor a debt for it. Such an absence is reported only by an
 // active whose epoch is at least the one in question, once all of its log is saved. No clock decides anything.
 //
@@ -47,7 +47,7 @@ type Office struct {
 	idle   []*runner
 
 	wires   map[partmap.NodeID]*wire
-	resting map[*errand]uint64 // those in a pause, and the order in which they began it
+	resting map[*loop.Task]uint64 // those in a rest, and the order in which they began it
 	lastTag uint64
 	news    *loop.Task
 	clerk   clerk
@@ -55,7 +55,7 @@ type Office struct {
 
 // NewOffice returns a worker's.
 func NewOffice(env *exec.Env, w *exec.Worker) *Office {
-	o := &Office{env: env, worker: w, wires: map[partmap.NodeID]*wire{}, resting: map[*errand]uint64{}}
+	o := &Office{env: env, worker: w, wires: map[partmap.NodeID]*wire{}, resting: map[*loop.Task]uint64{}}
 	o.news = w.NewTask(o.followMap)
 	o.clerk.init(o)
 	return o

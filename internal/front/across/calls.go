@@ -1,18 +1,17 @@
 package across
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/storage/record"
 )
-
-// A message that has failed is sent again after a pause, which grows from the first to the longest.
-const retryPause, longestPause = 4 * time.Millisecond, 250 * time.Millisecond
 
 // call sends a message to a partition's active. Its answer is Retry if the partition moves or the connection fails.
 //
@@ -63,40 +62,60 @@ type errand struct {
 	wanted    func() bool
 	done      func()
 
-	epoch record.Epoch // the partition's, when it was last sent
-	pause time.Duration
+	rest  rest
 	timer *loop.Task
 }
 
 func (e *errand) send() {
-	e.epoch = e.office.env.Map().Entries[e.partition].Epoch
-	e.office.call(e.partition, e.message, e.take)
-}
-
-func (e *errand) take(status once.Status, _ []byte) {
 	o := e.office
-	if status == once.Done {
-		e.done()
-		return
-	}
-	if e.timer == nil {
-		e.timer = o.worker.NewTask(e.retry)
-	}
-	if o.env.Map().Entries[e.partition].Epoch != e.epoch {
-		e.pause = 0
+	epoch := o.env.Map().Entries[e.partition].Epoch
+	o.call(e.partition, e.message, func(status once.Status, _ []byte) {
+		if status == once.Done {
+			e.done()
+			return
+		}
+		if e.timer == nil {
+			e.timer = o.worker.NewTask(e.retry)
+		}
+		e.rest.begin(e.partition, epoch, o.env.Host.Now())
 		e.timer.Post()
-		return
-	}
-	e.pause = min(max(2*e.pause, retryPause), longestPause)
-	e.timer.RunBy(o.env.Host.Now().Add(e.pause))
-	o.resting[e] = o.nextTag()
+	})
 }
 
 func (e *errand) retry() {
-	e.timer.StopTimer()
-	if delete(e.office.resting, e); e.wanted() {
+	if e.rest.until != 0 && e.office.rested(&e.rest, e.timer) && e.wanted() {
+		e.timer.StopTimer()
 		e.send()
 	}
+}
+
+// rest is the pause after a message has failed. It doubles each time, but ends at once if the partition has a new epoch.
+type rest struct {
+	partition record.PartitionID
+	epoch     record.Epoch // in which the message was sent
+	until     host.Instant // 0 once it has ended
+	pause     time.Duration
+}
+
+func (r *rest) begin(p record.PartitionID, epoch record.Epoch, now host.Instant) {
+	const first, longest = time.Millisecond, 128 * time.Millisecond
+	if r.partition != p || r.epoch != epoch {
+		r.pause = 0
+	}
+	pause := min(max(2*r.pause, first), longest)
+	*r = rest{p, epoch, now.Add(pause), pause}
+}
+
+// rested reports whether a rest has ended. If not, the task runs when it may have.
+func (o *Office) rested(r *rest, task *loop.Task) bool {
+	if r.until != 0 && o.env.Host.Now() < r.until && o.env.Map().Entries[r.partition].Epoch == r.epoch {
+		o.resting[task] = o.nextTag()
+		task.RunBy(r.until)
+		return false
+	}
+	r.until = 0
+	delete(o.resting, task)
+	return true
 }
 
 func (o *Office) nextTag() uint64 {
@@ -113,11 +132,9 @@ func (o *Office) followMap() {
 	for _, node := range slices.Sorted(maps.Keys(o.wires)) {
 		o.wires[node].followMap(m)
 	}
-	for _, e := range slices.SortedFunc(maps.Keys(o.resting), func(a, b *errand) int { return int(o.resting[a] - o.resting[b]) }) {
-		if m.Entries[e.partition].Epoch != e.epoch {
-			e.pause = 0
-			e.retry()
-		}
+	for _, task := range slices.SortedFunc(maps.Keys(o.resting), func(a, b *loop.Task) int { return cmp.Compare(o.resting[a], o.resting[b]) }) {
+		task.Post()
 	}
+	clear(o.resting)
 	o.clerk.reviewAll()
 }

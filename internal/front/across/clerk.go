@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/partition"
@@ -75,16 +76,14 @@ func (o *Office) repay(c *partition.Copy, epoch record.Epoch, debt record.Debt) 
 // inquire asks a loan's home about it, and ends it if it is void.
 func (o *Office) inquire(c *partition.Copy, epoch record.Epoch, loan record.Loan) {
 	o.call(loan.Attempt.Home, encodeInquiry(c.ID(), &loan), func(status once.Status, fate []byte) {
-		now := o.env.Host.Now()
+		now, next := o.env.Host.Now(), host.Never
 		c.Loans().Revisit(epoch, func(d *ledger.Desk) {
-			if status == once.Done {
-				d.Heard(loan.Index, now)
-			} else {
-				d.Unheard(loan.Index)
-			}
+			next = d.Asked(loan.Index, status == once.Done, now)
 		})
 		if status == once.Done && string(fate) == void {
 			o.Serve(c.ID(), encodeReturn(epoch, &record.Return{Attempt: loan.Attempt, Loan: loan.Index}, nil), func(once.Status, []byte) {})
+		} else {
+			o.clerk.task.RunBy(next)
 		}
 	})
 }

@@ -51,7 +51,7 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		d.req.Final = true
 	case d.veto != nil:
 		return v, true
-	case len(d.lenders) > 0 && (a == nil || a.Epoch != t.Epoch()):
+	case len(d.lenders) > 0 && (a == nil || !desk.IsOpen(a.Attempt)):
 		d.mustRun = true
 	case o.Outranks(d.age) && a != nil:
 		d.yielded = true

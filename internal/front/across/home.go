@@ -2,7 +2,6 @@ package across
 
 import (
 	"bytes"
-	"slices"
 	"strconv"
 	"time"
 
@@ -35,6 +34,7 @@ type transaction struct {
 
 	// These are what earlier attempts have taught.
 	patience time.Duration
+	rest     rest
 	first    *share // the lender to ask before the others, if any
 	yielded  bool   // to a loan of one of the home's own keys
 	needs    int    // the memory for what it borrows
@@ -46,7 +46,6 @@ type transaction struct {
 // attempt is one try at borrowing the keys and committing.
 type attempt struct {
 	record.Attempt
-	began   host.Instant
 	beganMs int64       // the home's time
 	loans   []borrowing // one for each lender
 	bytes   int         // that they have sent
@@ -57,6 +56,7 @@ type attempt struct {
 type borrowing struct {
 	*share
 	asked, failed bool
+	sentIn        record.Epoch // the lender's, by this node's map
 	grant
 }
 
@@ -93,7 +93,7 @@ func (t *transaction) open() (done bool) {
 			v.Queue(&t.place, obstacle)
 			return
 		case t.mustRun || v.MayRun(t.req.Job.Numbered):
-			t.attempt = &attempt{began: t.Request.Now, beganMs: v.TimeMs(&t.Request), due: host.Never}
+			t.attempt = &attempt{beganMs: v.TimeMs(&t.Request), due: host.Never}
 			t.attempt.Attempt = record.Attempt{Home: t.copy.ID(), Epoch: v.Epoch(), ID: t.Host.Random()}
 			v.Open(t.attempt.Attempt)
 		}
@@ -125,7 +125,10 @@ func (t *transaction) borrow() (done bool) {
 	var late *share
 	for i := range a.loans {
 		switch b := &a.loans[i]; {
-		case b.failed, b.ruling == outranked:
+		case b.failed:
+			t.rest.begin(b.partition, b.sentIn, t.Request.Now)
+			return t.tryAgain(b.share)
+		case b.ruling == outranked:
 			return t.tryAgain(b.share)
 		case b.ruling == lent:
 			granted++
@@ -173,6 +176,7 @@ func (t *transaction) ask(b *borrowing, alone bool) {
 		task.Post()
 		return
 	}
+	b.sentIn = t.Env.Map().Entries[b.partition].Epoch
 	t.office.call(b.partition, message, func(status once.Status, answer []byte) {
 		if status != once.Done || !b.decode(bytes.Clone(answer)) {
 			b.grant, b.failed = grant{}, true
@@ -198,9 +202,9 @@ func (t *transaction) endAttempt(mayHaveCommitted bool) {
 	if a == nil {
 		return
 	}
-	t.attempt, a.ended = nil, true
-	leads := t.copy.Loans().Revisit(a.Epoch, func(d *ledger.Desk) { t.commit = d.End(a.Attempt) })
-	if t.commit != 0 || mayHaveCommitted && !leads {
+	commit, known := t.copy.Loans().End(a.Attempt)
+	t.attempt, a.ended, t.commit = nil, true, commit
+	if commit != 0 || mayHaveCommitted && !known {
 		return
 	}
 	for i := range a.loans {
@@ -210,20 +214,14 @@ func (t *transaction) endAttempt(mayHaveCommitted bool) {
 
 // tryAgain drops the attempt. The next waits for one lender, if any is given, before it takes anything from the others.
 func (t *transaction) tryAgain(first *share) (done bool) {
-	a, p, notBefore := t.attempt, record.PartitionID(0), host.Instant(0)
-	var epoch record.Epoch
 	t.endAttempt(false)
-	if a != nil && slices.ContainsFunc(a.loans, func(b borrowing) bool { return b.failed && b.share == first }) {
-		p, notBefore = first.partition, a.began.Add(retryPause)
-		epoch = t.Env.Map().Entries[p].Epoch
-	}
 	t.first = first
 	t.then(func() bool {
 		if !t.waits(host.Never) || !t.req.Wanted() {
 			return t.answer(once.Retry, []byte(errNoLender))
 		}
-		if t.Request.Now < notBefore && t.Env.Map().Entries[p].Epoch == epoch {
-			return !t.waits(notBefore)
+		if !t.office.rested(&t.rest, t.Task) {
+			return false
 		}
 		t.then(t.open)
 		return true

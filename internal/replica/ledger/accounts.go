@@ -16,12 +16,32 @@ const (
 	settleBytes = 1 << 20
 )
 
+// Attempts has the id of each attempt that has not been ended, and its commit or else 0. An active that has the very next
+// epoch too keeps them, since nobody else can have called their loans void.
+type Attempts map[uint64]record.Index
+
+// Open begins an attempt.
+func (as Attempts) Open(a record.Attempt) { as[a.ID] = 0 }
+
+// IsOpen reports whether an attempt may still commit.
+func (as Attempts) IsOpen(a record.Attempt) bool {
+	commit, open := as[a.ID]
+	return open && commit == 0
+}
+
+// End ends an attempt. If that is known here, it returns its commit, or 0 if it has none and never will.
+func (as Attempts) End(a record.Attempt) (commit record.Index, known bool) {
+	commit, known = as[a.ID]
+	delete(as, a.ID)
+	return commit, known
+}
+
 // Accounts is an active's attempts and debts.
 type Accounts struct {
-	book     *Book
-	wake     Wake
-	attempts map[uint64]record.Index // the open ones, each with its commit or else 0
-	unpaid   map[record.Index]*repayment
+	Attempts
+	book   *Book
+	wake   Wake
+	unpaid map[record.Index]*repayment
 
 	repaid      []record.Index // and not settled
 	repaidBytes int64
@@ -33,26 +53,10 @@ type repayment struct {
 	waiters []loop.Waker
 }
 
-// Open begins an attempt.
-func (as *Accounts) Open(a record.Attempt) { as.attempts[a.ID] = 0 }
-
-// IsOpen reports whether an attempt of this epoch may still commit.
-func (as *Accounts) IsOpen(a record.Attempt) bool {
-	commit, open := as.attempts[a.ID]
-	return open && commit == 0
-}
-
-// End ends an attempt of this epoch, and returns its commit, or 0 if it has none and never will.
-func (as *Accounts) End(a record.Attempt) (commit record.Index) {
-	commit = as.attempts[a.ID]
-	delete(as.attempts, a.ID)
-	return commit
-}
-
 func (as *Accounts) owe(d record.Debt) {
 	as.unpaid[d.Index] = &repayment{}
 	if as.IsOpen(d.Attempt) {
-		as.attempts[d.Attempt.ID] = d.Index
+		as.Attempts[d.Attempt.ID] = d.Index
 	}
 }
 

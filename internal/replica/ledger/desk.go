@@ -17,16 +17,16 @@ type Desk struct {
 type Wake func(loop.Waker)
 
 // NewDesk returns that of an active whose log has that book.
-func NewDesk(b *Book, wake Wake, now host.Instant) *Desk {
+func NewDesk(b *Book, attempts Attempts, wake Wake, now host.Instant) *Desk {
 	d := &Desk{
 		Locks: Locks{
 			wake: wake, held: store.Held{}, byIndex: map[record.Index]*lock{}, lines: map[string][]*Borrower{}, called: map[loop.Waker]bool{},
 		},
-		Accounts: Accounts{book: b, wake: wake, attempts: map[uint64]record.Index{}, unpaid: map[record.Index]*repayment{}},
+		Accounts: Accounts{Attempts: attempts, book: b, wake: wake, unpaid: map[record.Index]*repayment{}},
 	}
 	open := b.At(lastIndex)
 	for _, loan := range open.Loans {
-		d.lock(loan, now).askAt = 0
+		d.lock(loan, now).doubt()
 	}
 	for _, debt := range open.Debts {
 		d.owe(debt)

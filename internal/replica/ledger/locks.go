@@ -46,6 +46,7 @@ type lock struct {
 	// askAt is when to ask the home about it, unless that has a later epoch than asked. It is Never while an answer is awaited.
 	askAt    host.Instant
 	asked    record.Epoch
+	pause    time.Duration // after the next answer
 	commands []loop.Waker
 	insisted bool
 }
@@ -65,8 +66,11 @@ func (b *Borrower) InLine() bool { return b.locks != nil }
 // askAfter is the age at which a loan may be an orphan, and then the time between questions about it.
 const askAfter = 50 * time.Millisecond
 
+// doubt follows a role change at either end. The home may be just about to drop the attempt, so the pauses start short.
+func (l *lock) doubt() { l.askAt, l.pause = 0, askAfter/64 }
+
 func (ls *Locks) lock(loan record.Loan, now host.Instant) *lock {
-	l := &lock{Loan: loan, heardAt: now, askAt: now.Add(askAfter), asked: loan.Attempt.Epoch}
+	l := &lock{Loan: loan, heardAt: now, askAt: now.Add(askAfter), pause: askAfter, asked: loan.Attempt.Epoch}
 	ls.byIndex[loan.Index] = l
 	for _, key := range loan.Keys {
 		ls.held[string(key)] = loan.Index
@@ -242,27 +246,33 @@ func (b *Borrower) Leave() {
 	}
 }
 
-// Overdue returns the loans about which their homes should be asked now. Call Heard or Unheard for each.
+// Overdue returns the loans about which their homes should be asked now. Call Asked for each.
 func (ls *Locks) Overdue(epochOf func(record.PartitionID) record.Epoch, saved record.Index, now host.Instant) (loans []record.Loan) {
 	for _, l := range ls.byIndex {
-		if epoch := epochOf(l.Attempt.Home); l.Index <= saved && l.askAt != host.Never && (now >= l.askAt || epoch > l.asked) {
-			l.askAt, l.asked, loans = host.Never, max(epoch, l.asked), append(loans, l.Loan)
+		if l.Index > saved || l.askAt == host.Never {
+			continue
+		}
+		if epoch := epochOf(l.Attempt.Home); epoch > l.asked {
+			l.asked = epoch
+			l.doubt()
+		}
+		if now >= l.askAt {
+			l.askAt, loans = host.Never, append(loans, l.Loan)
 		}
 	}
 	slices.SortFunc(loans, func(a, b record.Loan) int { return cmp.Compare(a.Index, b.Index) })
 	return loans
 }
 
-// Heard notes that a loan's home has answered.
-func (ls *Locks) Heard(loan record.Index, now host.Instant) {
-	if l := ls.byIndex[loan]; l != nil {
-		l.heardAt, l.askAt = now, now.Add(askAfter)
+// Asked notes whether a loan's home has answered, and returns when it may next be overdue.
+func (ls *Locks) Asked(loan record.Index, answered bool, now host.Instant) (next host.Instant) {
+	l := ls.byIndex[loan]
+	if l == nil {
+		return host.Never
 	}
-}
-
-// Unheard notes that it has not.
-func (ls *Locks) Unheard(loan record.Index) {
-	if l := ls.byIndex[loan]; l != nil {
-		l.askAt = 0
+	if answered {
+		l.heardAt = now
 	}
+	l.askAt, l.pause = now.Add(l.pause), min(2*l.pause, askAfter)
+	return l.askAt
 }

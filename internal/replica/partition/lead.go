@@ -40,13 +40,14 @@ type lead struct {
 	successor partmap.Member // set while handing over
 
 	// desk is nil until the epoch has a loan, a debt or an attempt (loans.go).
-	desk    *ledger.Desk
-	pause   pause
-	full    admit.Shortage
-	limit   int64          // on the memory of its database, or 0
-	writes  []record.Index // the last write to each of the partition's slots
-	swept   record.Index   // the last write that may have touched any of them
-	watches map[string]*watch
+	desk     *ledger.Desk
+	attempts ledger.Attempts // the desk's, which may come from the last epoch
+	pause    pause
+	full     admit.Shortage
+	limit    int64          // on the memory of its database, or 0
+	writes   []record.Index // the last write to each of the partition's slots
+	swept    record.Index   // the last write that may have touched any of them
+	watches  map[string]*watch
 	// shedAt is the saved point when a node of the plan began to give up its copy (shed.go), or 0 if none is.
 	shedAt record.Index
 

@@ -20,10 +20,14 @@ var ErrOnLoan = errors.New("a key is on loan")
 
 // openDesk returns the active's desk, which it makes if need be.
 func (c *Copy) openDesk(now host.Instant) *ledger.Desk {
-	if c.lead.desk == nil {
-		c.lead.desk = ledger.NewDesk(&c.book, c.wake, now)
+	l := c.lead
+	if l.attempts == nil {
+		l.attempts = ledger.Attempts{}
 	}
-	return c.lead.desk
+	if l.desk == nil {
+		l.desk = ledger.NewDesk(&c.book, l.attempts, c.wake, now)
+	}
+	return l.desk
 }
 
 // offerDesk has the node's clerk look at the desk from now on, until it is idle.
@@ -122,6 +126,17 @@ func (ls Loans) Revisit(epoch record.Epoch, f func(*ledger.Desk)) (leads bool) {
 		f(l.desk)
 	}
 	return l != nil
+}
+
+// End ends an attempt, as ledger.Attempts does.
+func (ls Loans) End(a record.Attempt) (commit record.Index, known bool) {
+	c := ls.c
+	c.lock()
+	defer c.unlock()
+	if c.lead == nil {
+		return 0, false
+	}
+	return c.lead.attempts.End(a)
 }
 
 // Leave takes a borrower out of line, in whatever epoch it joined.

@@ -146,6 +146,9 @@ func (c *Copy) becomeActive(l *lead, now host.Instant) {
 		c.unsettled = 0 // commands get a whole ParkTime from now, however long the copy was without an active
 	}
 	l.wasMember = c.role == active || c.role == replica
+	if last := c.leads(l.entry.Epoch - 1); last != nil {
+		l.attempts = last.attempts
+	}
 	c.sealAt(l.entry.Epoch, now)
 	c.role, c.lead, c.joined = active, l, c.seal
 }

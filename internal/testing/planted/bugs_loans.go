@@ -65,7 +65,7 @@ var _ = area([]bug{
 	{
 		name:   "new-active-forgets-locks",
 		family: "transactions", symptom: "P10|P6|P1 streamed",
-		edits: []edit{{"replica/ledger/desk.go", "d.lock(loan, now).askAt = 0", "loan.Keys = nil\nd.lock(loan, now).askAt = 0"}},
+		edits: []edit{{"replica/ledger/desk.go", "d.lock(loan, now).doubt()", "loan.Keys = nil\nd.lock(loan, now).doubt()"}},
 	},
 	// A snapshot has the loans and debts.
 	{
