@@ -95,13 +95,13 @@ func TestALoanIsEndedWhenItsHomeForgetsTheAttempt(t *testing.T) {
 	w.takesAtMost(300*ms, func() { direct.says("GET "+w.far, "_") })
 }
 
-func TestALoanOutlivesItsLendersRestart(t *testing.T) {
+func TestALoanOutlivesItsLendersFailover(t *testing.T) {
 	w := newLoanWorld(t)
+	other := w.dial().says("SET "+w.far+" 0", "+OK")
 	w.lend(incrBoth("a", w.far))
 	w.lender.Process().Kill()
-	other := w.dial().send("INCRBY " + w.far + " 10")
-	w.c.expect("*[:1 :…")
-	other.expect(":…").says("GET "+w.far, `$"11"`)
+	other.says("INCRBY "+w.far+" 10", ":11")
+	w.c.expect("*[:1 :1]")
 }
 
 func TestCommandsWaitOnlyForTheKeysThatAreLent(t *testing.T) {
@@ -189,16 +189,20 @@ func TestTransactionsThatWantEachOthersKeysAllGetThrough(t *testing.T) {
 
 func TestCommandsAreNotStarvedByLoans(t *testing.T) {
 	w := newLoanWorld(t)
-	x, y := w.beside("x"), w.beside("y")
+	w.Slow(w.home, w.lender, 3*ms, 0)
+	var keys []string
 	var shoppers []*conn
 	for i := range 8 {
-		key := []string{x, y}[i%2]
-		shoppers = append(shoppers, w.dial().send(slices.Repeat([]string{incrBoth("a", key)}, 100)...))
+		keys = append(keys, w.beside(fmt.Sprint(i)))
+		for range 2 {
+			shoppers = append(shoppers, w.dial().send(slices.Repeat([]string{incrBoth("a", keys[i])}, 100)...))
+		}
+		w.pass(1700 * time.Microsecond) // so that their loans never all end together
 	}
-	w.pass(20 * ms)
+	w.pass(50 * ms)
 	direct := w.atLender()
 	for range 10 {
-		w.takesAtMost(30*ms, func() { direct.says("EXISTS "+x+" "+y, ":2") })
+		w.takesAtMost(60*ms, func() { direct.says("EXISTS "+strings.Join(keys, " "), ":8") })
 	}
 	for _, c := range shoppers {
 		c.expect(slices.Repeat([]string{"*[:…"}, 100)...)

@@ -28,7 +28,8 @@ type runner struct {
 	steps    []exec.Step // room for its job's
 	queue    []taggedRequest
 	// handedBack counts the requests that were queued behind a job that has been handed back, and go with it.
-	handedBack int
+	handedBack    int
+	handedBackFor string
 
 	requestBytes, opBytes, charged int
 	stalled                        bool

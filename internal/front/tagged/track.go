@@ -155,8 +155,7 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 		if tr.Op.LoanWait.Waiting() {
 			why = once.OnLoan
 		}
-		tr.handedBack = len(tr.queue)
-		tr.RefuseTag(why)
+		tr.handBack(why)
 		return true
 	}
 	if v = tr.AwaitDatabase(tr.copy.ID(), v); v.Outcome == partition.Wait && tr.Park(v.Until, partition.Deadline) {
@@ -164,6 +163,12 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 	}
 	tr.RefuseTag(tr.Env.RefusalFor(v).Wording(tr.firstSlot))
 	return true
+}
+
+// handBack refuses the request and those behind it. They get the same reason, since their client may have given it up.
+func (tr *track) handBack(why string) {
+	tr.handedBack, tr.handedBackFor = len(tr.queue), why
+	tr.RefuseTag(why)
 }
 
 // holdsOthersUp reports whether a job that waits for a thread or a loan should be handed back, so that its client can send others
@@ -212,11 +217,10 @@ func (tr *track) perform(args [][]byte) (done bool) {
 		tr.RefuseTag(once.OutOfTurn)
 		return true
 	case handedBack:
-		tr.RefuseTag(once.Busy)
+		tr.RefuseTag(tr.handedBackFor)
 		return true
 	case verb == once.Write && tr.floods():
-		tr.handedBack = len(tr.queue)
-		tr.RefuseTag(once.Busy)
+		tr.handBack(once.Busy)
 		return true
 	case tr.Env.Shut.Load():
 		return tr.turnAway(partition.Verdict{Outcome: partition.Down})

@@ -61,9 +61,15 @@ var _ = area([]bug{
 		family: "transactions", symptom: "P10|P6|P1 streamed|P8 once",
 		edits: []edit{{"front/across/home.go", "case !t.awaitGate():", "case false:"}, {"front/across/home.go", "if t.commit <= v.Saved() {", "if true {"}},
 	},
+	// A return has its share of the changes.
+	{
+		name: "return-drops-its-changes", test: "front/gateway.TestTransactionsScriptsAndCommandsCrossSlots",
+		family: "transactions", symptom: "P10 whole",
+		edits: []edit{{"front/across/lender.go", "t.Tx.Enact(k.changes)", "t.Tx.Enact(nil)"}},
+	},
 	// A new active locks the keys of the loans in its log.
 	{
-		name:   "new-active-forgets-locks",
+		name: "new-active-forgets-locks", test: "front/gateway.TestALoanOutlivesItsLendersFailover",
 		family: "transactions", symptom: "P10|P6|P1 streamed",
 		edits: []edit{{"replica/ledger/desk.go", "d.lock(loan, now).doubt()", "loan.Keys = nil\nd.lock(loan, now).doubt()"}},
 	},
@@ -78,6 +84,12 @@ var _ = area([]bug{
 		name: "transactions-never-yield", test: "front/gateway.TestTransactionsThatWantEachOthersKeysAllGetThrough",
 		family: "transactions", symptom: "P5|P8", odds: unseen,
 		edits: []edit{{"replica/ledger/locks.go", "return o.Exists() && o.age <= age", "return false"}},
+	},
+	// Commands that have waited go before new loans.
+	{
+		name: "loans-starve-commands", test: "front/gateway.TestCommandsAreNotStarvedByLoans",
+		family: "transactions", symptom: "P5|P8", odds: unseen,
+		edits: []edit{{"front/across/lender.go", "o = desk.Bar(now)", ""}},
 	},
 	// Messages go round a cut between a home and its lender.
 	{
