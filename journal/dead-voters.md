@@ -62,7 +62,10 @@ A and B on such disks hold the same bytes as after a power cut at that time, so 
 So a bare majority restarts one node at a time. If two restart together they need as many reports as if nobody were excused, and the excused node's counts. That gives up surviving a crash of both survivors unaided, which the last release did not survive either.
 
 The model's `--pairs` restarts two of three on old disks while the third is current. Plain rule 10 bears that (1,006,870 states). Excusing broke a promise in 26 steps, and now breaks none (4,805,174 states, with two terms and two entries).
-In the simulator, with old disks from any time, seed 325 of `recovery` forked the maps.
+In the simulator, with old disks from any time, seed 325 of `recovery` forked the maps. With the change, 1,500 seeds pass.
+
+The scripted test then found a third voter that had the last map only as a subscriber, and not yet in its log. It was elected, and proposed commands on a base that its log never reached, for ever.
+A voter with no leader now takes any committed map that its log lacks, and not only one with other voters.
 
 ## A second failure at that moment
 

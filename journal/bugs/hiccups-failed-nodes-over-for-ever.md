@@ -16,6 +16,11 @@ With the first form of this change, both seeds settle at their own commit. With 
 timeout wore down until it was met again. And each of eight nodes learned only from its own mistakes, of which it made too few. A renewal now never shortens, and a node that the map takes back within 300 ms counts as a mistake for all its peers.
 With that switched on only after the seed's storm, it settled in 11 s, after ten more such failovers.
 
-**Test.** `TestShortHiccupsDoNotWearDownWhatLongOnesTaught`, `TestOtherNodesMistakesRaiseTheTimeout`, `TestHiccupsThatKeepComingAreNoLongerSuspected`, and `TestOnePeersHiccupsDoNotRaiseTheTimeout` for its limit.
+**And again on nine virtual machines,** which failed a live node over ten times in sixteen calm runs of 20 s. We first blamed the timeout of 35 ms, but most suspicions came at 50.
+The logs of all runs together showed that each machine stopped for 50 to 100 ms once a minute, always at its own second. So no peer was ever suspected twice within the minute for which that was remembered.
+One mistake about each of two peers, at different times, now raises the timeout for 150 s. Three peers that stop like that for ten minutes are suspected twice, where they were 30 times. A new cluster still makes those two mistakes.
+That was not run on such machines again. Two tests held the old rule, that one mistake each is too few and that a minute ends it, and were changed with it.
 
-**Cost.** For a minute after such hiccups, a frozen node is noticed after up to 600 ms in place of 50.
+**Test.** `TestMachinesThatEachStopOnceAMinuteAreSuspectedOnlyTwice`, `TestOneHiccupOfTwoPeersDoesNotRaiseTheTimeout`, `TestShortHiccupsDoNotWearDownWhatLongOnesTaught`, `TestOtherNodesMistakesRaiseTheTimeout`, `TestHiccupsThatKeepComingAreNoLongerSuspected`, and `TestOnePeersHiccupsDoNotRaiseTheTimeout` for its limit.
+
+**Cost.** For 150 s after such hiccups, a frozen node is noticed after up to 600 ms in place of 50.
