@@ -139,15 +139,24 @@ func readPop(c *Call) (Pop, bool) {
 	p := Pop{Keys: r.keys, Type: record.Timeline, Wants: r.ids}
 	if p.Timeout, _ = readTimeout(c.Args[r.blockAt]); r.inGroup {
 		p.Wants = slices.Repeat([][]byte{append([]byte(timeline.WantGroup), r.group...)}, len(r.keys))
-		p.Arrive = func(tx *store.Tx) {
-			for _, key := range r.keys {
-				edit := timeline.Open(tx, key)
-				greet(edit, r.group, r.consumer, tx.Now())
-				edit.Done()
-			}
-		}
+		p.Arrive = r.arrive
 	}
 	return p, true
+}
+
+// arrive greets the consumer, unless the command is going to fail. Even that may have to wait for its turn.
+func (r *read) arrive(tx *store.Tx) {
+	for _, key := range r.keys {
+		v, _ := tx.GetAs(key, record.Timeline)
+		if _, ok := (timeline.View{Value: v}).Group(r.group); !ok {
+			return
+		}
+	}
+	for _, key := range r.keys {
+		edit := timeline.Open(tx, key)
+		greet(edit, r.group, r.consumer, tx.Now())
+		edit.Done()
+	}
 }
 
 // source returns the rows that a read takes from a key: entries, or the index of pending ones.

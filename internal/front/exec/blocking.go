@@ -25,7 +25,7 @@ func (x *Executor) awaitElement(t *partition.Txn) (v partition.Verdict, runs boo
 	if prospect == partition.ItsTurn && x.Request.Now < p.NotBefore {
 		prospect, until = partition.Behind, min(until, p.NotBefore)
 	}
-	if prospect == partition.ItsTurn || prospect == partition.Behind && late {
+	if prospect == partition.ItsTurn || prospect == partition.OnLoan || prospect == partition.Behind && late {
 		return v, true
 	}
 	if p.Arrive != nil && prospect != partition.ItsTurn && !t.Refused {

@@ -178,3 +178,47 @@ func TestRedisStreamsSayThatTheyNeedLevel4(t *testing.T) {
 		}
 	}
 }
+
+// After a role change nobody's turn comes for a while, not even that of a read which is going to fail.
+func TestAReadThatFailsAfterARoleChangeCreatesNothing(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	c := w.dial().adds("q", 1).says("XGROUP CREATE {q}a g $ MKSTREAM", "+OK")
+	w.restartAll()
+	c.says("XLEN q", ":1")
+	w.dialer("q")().says("XREADGROUP GROUP g c BLOCK 0 STREAMS {q}a {q}none q > > >", "-NOGROUP…")
+	c.says("EXISTS {q}none", ":0", "XGROUP CREATE q g $", "+OK", "XINFO CONSUMERS q g", "*[]", "XINFO CONSUMERS {q}a g", "*[]")
+}
+
+func TestManyQueuesOfOneKeyAreEachCalledForTheirOwnChanges(t *testing.T) {
+	bothWays(t, func(_ *world, dial func() *conn) {
+		const groups = 20
+		c, waiters := dial().adds("q", 1), map[int]*conn{}
+		for i := range groups {
+			g := i * 7 % groups
+			c.says(fmt.Sprint("XGROUP CREATE q ", g, " $"), "+OK")
+			waiters[g] = dial().blocks(fmt.Sprint("XREADGROUP GROUP ", g, " c BLOCK 0 STREAMS q >"))
+		}
+		for g := range groups / 2 {
+			c.says(fmt.Sprint("XGROUP SETID q ", g, " 0"), "+OK")
+			waiters[g].expect(entry("q", 1))
+		}
+		c.says("MULTI", "+OK", "XGROUP CREATECONSUMER q 0 d", "+QUEUED", "XADD q 2 n 2", "+QUEUED", "EXEC", `*[:1 $"2-0"]`)
+		for g := groups / 2; g < groups; g++ {
+			waiters[g].expect(entry("q", 2))
+		}
+	})
+}
+
+// The transaction has been seen at its home, and its lender has yet to hear of that.
+func TestTheLastIDOfAKeyOnLoanIsThatAfterItsTransaction(t *testing.T) {
+	bothWays(t, func(w *world, dial func() *conn) {
+		far := w.keyApartFrom("q")
+		home, lender := w.active(far), w.active("q")
+		writer, seer, reader := w.dial().adds("q", 1), w.dialer(far)(), dial().says("XLEN q", ":1")
+		w.Slow(home, lender, 15*ms, 0)
+		writer.send("EVAL redis.call('xadd',KEYS[1],2,'n',2)~redis.call('xadd',KEYS[2],2,'n',2) 2 " + far + " q")
+		for seer.send("XLEN "+far).next().Text == "0" {
+		}
+		reader.says("XREAD BLOCK 200 STREAMS q $", "N")
+	})
+}

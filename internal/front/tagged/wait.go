@@ -63,6 +63,9 @@ func (tr *track) wait(args [][]byte) (done bool) {
 	resolves := timeline.Unresolved(wants)
 	start, prospect := len(tr.Out.Buf), t.Await(&w.Waiter)
 	_ = t.Commit(false, &g)
+	if prospect == partition.OnLoan { // which it now waits for, as any command does
+		return tr.wait(args)
+	}
 	if prospect == partition.Nothing {
 		tr.Out.Buf = append(tr.Out.Buf, once.Empty...)
 	}

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -73,6 +74,8 @@ const (
 	Nothing Prospect = iota // none of the keys has anything
 	Behind                  // earlier waiters come first
 	ItsTurn                 // its command would pop an element, or fail
+	// OnLoan says that it is not queued, since a "$" cannot be resolved yet. The Txn has met the loan, so it ends in ErrOnLoan.
+	OnLoan
 )
 
 // waitQueue has the waiters that want the same of a key.
@@ -102,12 +105,18 @@ func (w *Waiter) want(i int) []byte {
 
 // queue returns that of its i'th key, or nil.
 func (w *Waiter) queue(i int) *waitQueue {
-	for _, q := range w.lead.waitQueues[string(w.Keys[i])] {
-		if q.typ == w.Type && bytes.Equal(q.want, w.want(i)) {
-			return q
-		}
+	queues := w.lead.waitQueues[string(w.Keys[i])]
+	if at, found := seekQueue(queues, w.Type, w.want(i)); found {
+		return queues[at]
 	}
 	return nil
+}
+
+// seekQueue searches a key's queues, which are kept in this order.
+func seekQueue(queues []*waitQueue, typ record.Type, want []byte) (at int, found bool) {
+	return sort.Find(len(queues), func(i int) int {
+		return cmp.Or(cmp.Compare(typ, queues[i].typ), bytes.Compare(want, queues[i].want))
+	})
 }
 
 // hasTurn reports whether a waiter is in the front.
@@ -135,6 +144,12 @@ func (q *waitQueue) find(w *Waiter) int {
 // Await queues a waiter unless it is queued, and looks at its keys. If it is ItsTurn, it is Called without being woken.
 // The partition must be locked by t.
 func (t *Txn) Await(w *Waiter) (p Prospect) {
+	for i, want := range w.Wants {
+		if string(want) == timeline.WantNew && t.Tx.Held[string(w.Keys[i])] != 0 {
+			t.Tx.Get(w.Keys[i])
+			return OnLoan
+		}
+	}
 	l := t.lead
 	if l.waitQueues == nil {
 		l.waitQueues = map[string][]*waitQueue{}
@@ -154,7 +169,7 @@ func (t *Txn) Await(w *Waiter) (p Prospect) {
 		q := w.queue(i)
 		if q == nil {
 			q = &waitQueue{typ: w.Type, want: bytes.Clone(w.want(i))}
-			l.waitQueues[string(key)] = append(l.waitQueues[string(key)], q)
+			l.addQueue(string(key), q)
 		}
 		if q.find(w) < 0 {
 			q.waiters = slices.Insert(q.waiters, q.after(w.Arrived), w)
@@ -215,8 +230,14 @@ func (w *Waiter) Leave() {
 	w.copy, w.lead = nil, nil
 }
 
+func (l *lead) addQueue(key string, q *waitQueue) {
+	at, _ := seekQueue(l.waitQueues[key], q.typ, q.want)
+	l.waitQueues[key] = slices.Insert(l.waitQueues[key], at, q)
+}
+
 func (l *lead) dropQueue(key string, q *waitQueue) {
-	l.waitQueues[key] = slices.DeleteFunc(l.waitQueues[key], func(other *waitQueue) bool { return other == q })
+	at, _ := seekQueue(l.waitQueues[key], q.typ, q.want)
+	l.waitQueues[key] = slices.Delete(l.waitQueues[key], at, at+1)
 	if len(l.waitQueues[key]) == 0 {
 		delete(l.waitQueues, key)
 	}
@@ -230,23 +251,36 @@ func (c *Copy) callFront(q *waitQueue) {
 	}
 }
 
-// callWaiters acts on a record that has just been applied.
+// callWaiters acts on a record that has just been applied. A timeline may have thousands of queues, and each of their
+// readers writes to it. So only the queues that a change can affect are counted, and all of a key's at most once.
 func (c *Copy) callWaiters(r record.Record) {
 	var change record.Change
+	counted := map[*waitQueue]bool{} // by each key's first
 	for body := r.Body(); len(body) > 0; {
-		if body, _ = change.Cut(body); change.Op != record.Clear {
-			c.callWaitersOf(change.Key)
-			continue
-		}
-		for _, key := range slices.Sorted(maps.Keys(c.lead.waitQueues)) {
-			c.callWaitersOf([]byte(key))
+		body, _ = change.Cut(body)
+		switch queues := c.lead.waitQueues[string(change.Key)]; {
+		case change.Op == record.Clear:
+			for _, key := range slices.Sorted(maps.Keys(c.lead.waitQueues)) {
+				c.recount([]byte(key), c.lead.waitQueues[key])
+			}
+		case len(queues) == 0 || counted[queues[0]]:
+		case change.Type == record.Timeline && timeline.IsOfReaders(&change):
+			for want := range timeline.GroupWants(&change) {
+				if at, found := seekQueue(queues, record.Timeline, want); found {
+					c.recount(change.Key, queues[at:at+1])
+				}
+			}
+		default:
+			counted[queues[0]] = true
+			c.recount(change.Key, queues)
 		}
 	}
 }
 
-func (c *Copy) callWaitersOf(key []byte) {
-	for _, q := range c.lead.waitQueues[string(key)] {
-		q.count(c.data.Look(key))
+func (c *Copy) recount(key []byte, queues []*waitQueue) {
+	v := c.data.Look(key)
+	for _, q := range queues {
+		q.count(v)
 		c.callFront(q)
 	}
 }

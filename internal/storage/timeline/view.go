@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
 
@@ -172,6 +173,30 @@ func (v View) Offer(want []byte) int {
 		return ForAll
 	}
 	return min(v.Unread(want).Len(), 1) * ForAll
+}
+
+// IsOfReaders reports whether a change only edits groups and what is in them. It then alters no Offer but those of its GroupWants.
+func IsOfReaders(c *record.Change) bool {
+	if c.Op != record.Patch {
+		return false
+	}
+	for m := range record.Members(c.Value) {
+		if Kind(m.Name[0]) < Group {
+			return false
+		}
+	}
+	return true
+}
+
+// GroupWants yields the want of each group that a Patch makes, moves or removes.
+func GroupWants(c *record.Change) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for m := range record.Members(c.Value) {
+			if Kind(m.Name[0]) == Group && !yield(append([]byte(WantGroup), m.Name[1:]...)) {
+				return
+			}
+		}
+	}
 }
 
 // Unread returns the entries for a want that is no group's.
