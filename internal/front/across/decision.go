@@ -36,7 +36,7 @@ func (a *attempt) withReplies(steps []exec.Step) []exec.Step {
 	return steps
 }
 
-func (*decision) Class() admit.Class { return admit.Delete }
+func (d *decision) Class() admit.Class { return max(d.home.class, admit.Delete) }
 
 // Begin is called only if the transaction's number is the next.
 func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
@@ -79,7 +79,7 @@ func (d *decision) outweighs(tx *store.Tx) bool {
 	if !d.home.byValue || removalOf(&d.req.Job) != nil && !d.home.hasDestination(d.req.Job.Steps[0]) {
 		return false
 	}
-	_, bytes := measure(tx, d.home.keys)
+	_, bytes := measure(tx, d.home.keys, true)
 	return bytes >= d.veto.bytes
 }
 

@@ -146,7 +146,7 @@ func unchanged(t *partition.Txn, watches []Watch) bool {
 func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, steps func() error) error {
 	g, start := grant{ruling: lent, timeMs: t.Tx.Now(), full: t.Full, room: t.Tx.Room()}, len(call.Out.Buf)
 	if l.byValue {
-		g.slot, g.bytes = measure(t.Tx, l.keys)
+		g.slot, g.bytes = measure(t.Tx, l.keys, quick)
 	}
 	switch {
 	case t.Tx.LeftDue() != nil:
@@ -154,10 +154,10 @@ func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, steps fu
 	case g.bytes > quickBytes && l.mayRehome:
 		l.grant = grant{ruling: bulky, slot: g.slot, bytes: g.bytes}
 		return nil
-	case g.bytes > maxBytes:
-		return errTooLarge
 	case g.bytes > quickBytes && quick:
 		return command.ErrOverBudget
+	case g.bytes > maxBytes:
+		return errTooLarge
 	case !call.Out.Room.Reserve(2 * g.bytes):
 		return nil // and the job is undone, to wait for memory
 	}
@@ -176,11 +176,15 @@ func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, steps fu
 	return nil
 }
 
-// measure returns the size of some keys' values, and the slot of the largest.
-func measure(tx *store.Tx, keys [][]byte) (slot, bytes int) {
+// measure returns the size of some keys' values, and the slot of the largest. If it must be quick, it may estimate large ones.
+func measure(tx *store.Tx, keys [][]byte, quick bool) (slot, bytes int) {
 	most := 0
 	for _, key := range keys {
-		size := tx.Get(key).EncodedBytes()
+		v := tx.Get(key)
+		size := v.AboutBytes()
+		if !quick || size <= quickBytes {
+			size = v.EncodedBytes()
+		}
 		if bytes += size; size > most {
 			slot, most = resp.Slot(key), size
 		}

@@ -74,7 +74,9 @@ func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionI
 				seen[string(key)], s.keys = true, append(s.keys, key)
 			}
 		}
-		p.addStep(i, st, shares)
+		if p.addStep(i, st, shares); len(shares) > 1 && isMove(st.Spec) { // which in one partition adds nothing
+			shareOf(st.Args[2]).class = admit.Grow
+		}
 	}
 	for _, w := range req.Watches {
 		s := shareOf(w.Key)
@@ -96,6 +98,11 @@ func (p *plan) divide(req *Request, partitionOf func(slot int) record.PartitionI
 		s.byValue, s.standsIn, s.tried, s.class = false, true, removal, admit.Change
 	}
 	return ""
+}
+
+// isMove reports whether a command takes data from its first key to its second.
+func isMove(s *command.Spec) bool {
+	return s.Name == "rename" || s.Name == "renamenx" || s.Name == "smove"
 }
 
 // shareOf returns nil if there would be too many.

@@ -13,6 +13,7 @@ import (
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/node"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/testing/simhost"
 )
@@ -226,6 +227,32 @@ func TestLargeValuesStayWhereTheyAre(t *testing.T) {
 	c.says("LMOVE a "+w.far+" RIGHT LEFT", `$"1"`, "RPOPLPUSH "+w.far+" a", `$"3"`, "LMOVE "+w.far+" a LEFT RIGHT", `$"1"`)
 	c.says("EVAL return~redis.call('llen',KEYS[2]) 2 small "+w.far, ":34", "EVAL return~redis.call('llen',KEYS[2]) 2 small a", ":35")
 	c.says("EVAL redis.call('del',KEYS[1]) 2 a "+w.far, "-ERR a transaction may bring at most 32 MiB…", "LLEN a", ":35", "LLEN "+w.far, ":34")
+}
+
+func TestNothingIsMovedToAPartitionThatIsOutOfMemory(t *testing.T) {
+	w := newLoanWorld(t)
+	w.c.says("SADD a x", ":1", "SADD "+w.far+" y", ":1")
+	w.lender.Process().Go(func() {
+		w.nodes[slices.Index(w.machines, w.lender)].Reconfigure(node.Limits{MemoryLimit: 1, MaxConnections: 100})
+	})
+	w.pass(time.Second)
+	w.c.says("RENAME a "+w.far, "-OOM…", "SMOVE "+w.far+" a y", "-OOM…", incrBoth("{a}n", w.beside("n")), "-OOM…", "SINTER a "+w.far, "*[]")
+	w.c.says("MULTI", "+OK", "DEL a", "+QUEUED", "SPOP "+w.far, "+QUEUED", "EXEC", `*[:1 $"y"]`)
+}
+
+func TestAReadOfNewEntriesBeginsAfterALoan(t *testing.T) {
+	w := newLoanWorld(t)
+	w.lend("MULTI", "INCR a", "XADD "+w.far+" 1-1 f v", "EXEC")
+	readers := []*conn{w.atLender()}
+	for _, c := range readers {
+		c.blocks("XREAD BLOCK 0 STREAMS " + w.far + " $")
+	}
+	w.c.expect("+OK", "+QUEUED", "+QUEUED", `*[:1 $"1-1"]`)
+	w.pass(100 * ms)
+	w.c.says("XADD "+w.far+" 2-2 f v", `$"2-2"`)
+	for _, c := range readers {
+		c.expect(fmt.Sprintf(`*[*[$%q *[*[$"2-2" …`, w.far))
+	}
 }
 
 func TestAScanOfABorrowedValueGivesItAll(t *testing.T) {

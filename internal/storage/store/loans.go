@@ -1,8 +1,7 @@
 package store
 
 import (
-	"slices"
-
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -61,7 +60,7 @@ func (tx *Tx) AppendValue(b, key []byte) []byte {
 
 // TakeBack undoes the Tx so far, and returns its changes for a later Enact.
 func (tx *Tx) TakeBack() []byte {
-	changes := slices.Clone(tx.buf[tx.start:])
+	changes := host.AppendLong(nil, tx.buf[tx.start:])
 	tx.Abort()
 	tx.buf, tx.count, tx.Expired, tx.ended = tx.buf[:tx.start], 0, 0, false
 	return changes
@@ -77,7 +76,7 @@ func (tx *Tx) Enact(changes []byte) error {
 			tx.Expired++
 		}
 	}
-	tx.buf = append(tx.buf, changes...)
+	tx.buf = host.AppendLong(tx.buf, changes)
 	return nil
 }
 
