@@ -25,7 +25,7 @@ func startGateway(t *testing.T, c *testcluster.Cluster, flags ...string) (plain,
 }
 
 // speaksRESP3 lists the clients that offer a choice of protocol.
-var speaksRESP3 = []string{"go-redis", "rueidis", "ioredis", "node-redis", "redis-py"}
+var speaksRESP3 = []string{"go-redis", "rueidis", "ioredis", "node-redis", "redis-py", "jedis"}
 
 // A caller checks one client's replies, on keys of its own.
 type caller struct {

@@ -63,7 +63,7 @@ type Options struct {
 // Tuned lists the clients that have recommended settings, and Names lists all of them.
 var (
 	Tuned = []string{"go-redis", "rueidis", "ioredis", "node-redis", "redis-py-4"}
-	Names = append([]string{"redis-py", "phpredis", "redis-rb"}, Tuned...)
+	Names = append([]string{"redis-py", "phpredis", "redis-rb", "jedis"}, Tuned...)
 )
 
 // Connect starts the named client.
@@ -83,6 +83,8 @@ func Connect(name string, o Options) (Client, error) {
 		return newWorkers(o, "php", Path("php", "driver.php"))
 	case "redis-rb":
 		return newWorkers(o, "ruby", Path("ruby", "driver.rb"))
+	case "jedis":
+		return Launch(o, "java-with-jedis", Path("java", "Driver.java"))
 	}
 	return nil, fmt.Errorf("no client is named %q; there are %q", name, Names)
 }
