@@ -285,7 +285,7 @@ func (g *Group) tally() (silent []partmap.NodeID, lacking int) {
 		}
 	}
 	later = slices.DeleteFunc(later, func(v voters) bool { return v.Index <= own.Applied.Index })
-	sets := append(later, own.Applied, voters{IDs: newest.former()})
+	sets := slices.Concat(later, []voters{own.Applied, {IDs: newest.former()}})
 	if last := slices.MaxFunc(sets, func(a, b voters) int { return cmp.Compare(a.Index, b.Index) }); g.needsElectorate(last) {
 		sets = append(sets, last.electorate())
 	}
