@@ -124,9 +124,6 @@ func (x *Executor) Attempt(j *Job, c *partition.Copy) partition.Verdict {
 		return v
 	}
 	if x.Op.Pop != nil {
-		if v := t.Outwait(x.Op.Pop.Keys); v.Outcome != partition.Go {
-			return v
-		}
 		if v, runs := x.awaitElement(t); !runs {
 			return v
 		}

@@ -243,7 +243,7 @@ func TestNothingIsMovedToAPartitionThatIsOutOfMemory(t *testing.T) {
 func TestAReadOfNewEntriesBeginsAfterALoan(t *testing.T) {
 	w := newLoanWorld(t)
 	w.lend("MULTI", "INCR a", "XADD "+w.far+" 1-1 f v", "EXEC")
-	readers := []*conn{w.atLender()}
+	readers := []*conn{w.atLender(), w.dial()}
 	for _, c := range readers {
 		c.blocks("XREAD BLOCK 0 STREAMS " + w.far + " $")
 	}

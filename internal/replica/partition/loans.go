@@ -55,20 +55,6 @@ func (t *Txn) loanError() error {
 	return ErrOnLoan
 }
 
-// Outwait ends t with a verdict of Wait if any of the keys is on loan. It is for work that cannot be undone once it has
-// looked at them. The partition must be locked by t.
-func (t *Txn) Outwait(keys [][]byte) Verdict {
-	for _, key := range keys {
-		if loan := t.Tx.Held[string(key)]; loan != 0 {
-			t.loanWait.Meet(loan)
-			again := Verdict{Outcome: Wait, Until: t.began} // at once, and Begin then waits for the loan
-			t.Abort(false)
-			return again
-		}
-	}
-	return Verdict{}
-}
-
 // Tie has Commit log a tie in t's record.
 func (t *Txn) Tie(tie record.Tie) { t.tie = tie }
 
