@@ -12,8 +12,8 @@ package scheduler
 // settles at the tolerated time, unless the work reaches its floor or its cap first. If writes stay slow even at the
 // floor, the work is not the cause, and their time slowly becomes the usual one.
 //
-// Fills have a level of their own, which tolerates twice the usual time and a few milliseconds more. They are rare, a
-// partition is at risk until they end, and a quick disk's syncs take several times as long beside any large write.
+// Fills have a level of their own, which tolerates twice the usual time. They are rare, a partition is at risk until they
+// end, and a disk's ordinary noise is more than the other level tolerates.
 
 import (
 	"time"
@@ -29,7 +29,7 @@ const (
 	toleratedExtra = 150 * time.Microsecond
 	// Those are the same for fills.
 	fillRatio = 2
-	fillExtra = 4 * time.Millisecond
+	fillExtra = 260 * time.Microsecond
 	// gain is how far the level rises in a period without clients. It falls by up to four times that.
 	gain = 0.1
 	// nearFloor is the level up to which work is too slight to be blamed for slow writes.

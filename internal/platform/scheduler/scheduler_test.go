@@ -119,9 +119,9 @@ func TestANoisyDiskDoesNotHoldFillsBack(t *testing.T) {
 	r.between("the share", share, 0.8, 1)
 }
 
-func TestFillsMakeWritesTakeNoLongerThanIsTolerated(t *testing.T) {
+func TestFillsMakeWritesTakeTwiceAsLongAtMost(t *testing.T) {
 	r, working := newRig(t), new(bool)
-	r.clients(func() time.Duration { return map[bool]time.Duration{false: 2 * ms, true: 20 * ms}[*working] })
+	r.clients(func() time.Duration { return map[bool]time.Duration{false: 2 * ms, true: 8 * ms}[*working] })
 	r.run(time.Second)
 	working = r.endless(Heal, 256<<10)
 	r.run(time.Second)
