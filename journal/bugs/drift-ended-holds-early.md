@@ -25,3 +25,6 @@ Now it converts each branch's times by the skew of the map that began its epoch,
 A restart of all members still lost the last active's drift, until nodes [saved the time](../saved-time.md). That also gave every member a round trip to go by.
 
 **Cost.** A branch record's `level` can be negative. Not measured.
+
+**An old heartbeat.** With one copy, an active was paused for 1.2 s with its clock stopped, gave a field a deadline, and handed over to a copy that had only just been filled. The field went 0.9 s early (`cluster` seed 10, at 66a4b380).
+The two nodes had shared no partition, so the successor's last heartbeat was from before the pause, and heartbeats always outranked the reading with which a follower starts. Of two readings that contradict each other, the later now counts (`TestAnOldHeartbeatDoesNotOutweighWhatTheActiveHasSaidSince`).

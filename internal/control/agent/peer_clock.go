@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -16,7 +15,6 @@ const driftRatio = 16
 type peerClock struct {
 	of partmap.Member
 	partition.Reading
-	at host.Instant
 }
 
 // readPeerClock takes the time of p's last heartbeat, unless an earlier and quicker one still says more.
@@ -27,11 +25,11 @@ func (a *Agent) readPeerClock(p *contact) {
 	if p.last.ClockMs == 0 || p.last.EchoBoot != a.self.Boot || p.last.MapIndex > a.view().Index {
 		return
 	}
-	reading := peerClock{p.lastBy, partition.Reading{Offset: offsetOf(p.last.ClockMs, p.lastAt), Trip: p.lastTrip}, p.lastAt}
+	reading := peerClock{p.lastBy, partition.Reading{Offset: offsetOf(p.last.ClockMs, p.lastAt), Trip: p.lastTrip, Taken: p.lastAt}}
 	if i := slices.IndexFunc(p.steady, func(c peerClock) bool { return c.of == p.lastBy }); i >= 0 {
 		best := p.steady[i]
 		stoodStill := reading.Offset+reading.Trip+inStep < best.Offset // as a paused machine's clock may
-		if stoodStill || reading.Trip <= best.Trip+p.lastAt.Sub(best.at)/driftRatio {
+		if stoodStill || reading.Trip <= best.Trip+p.lastAt.Sub(best.Taken)/driftRatio {
 			p.steady[i] = reading
 		}
 		return
@@ -48,8 +46,8 @@ func (a *Agent) leadsOwn(m partmap.Member) bool {
 	return slices.ContainsFunc(a.own, func(p record.PartitionID) bool { return a.view().Entries[p].Active == m })
 }
 
-// clockOf says between which times a peer's steady clock is, or would be if it had run on.
-func (a *Agent) clockOf(m partmap.Member, now host.Instant) (partition.Span, bool) {
+// clockOf returns the reading of a run's steady clock.
+func (a *Agent) clockOf(m partmap.Member) (partition.Reading, bool) {
 	var heard []peerClock
 	if p := a.peers[m.Node]; p != nil {
 		heard = p.steady
@@ -57,9 +55,9 @@ func (a *Agent) clockOf(m partmap.Member, now host.Instant) (partition.Span, boo
 	for _, clocks := range [...][]peerClock{heard, a.earlier} {
 		for _, c := range clocks {
 			if c.of == m {
-				return c.At(now), true
+				return c.Reading, true
 			}
 		}
 	}
-	return partition.Span{}, false
+	return partition.Reading{}, false
 }

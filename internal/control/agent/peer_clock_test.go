@@ -16,8 +16,8 @@ func TestAnActivesClockIsKnownHoweverOftenItsNodeHasRestarted(t *testing.T) {
 		p.lastBy, p.last.ClockMs = partmap.Member{Node: 2, Boot: boot + 1}, 1000*int64(boot+1)
 		a.readPeerClock(p)
 	}
-	if span, known := a.clockOf(active, 0); !known || span.FromMs != 1000 {
-		t.Errorf("its clock is at %+v: %t", span, known)
+	if reading, known := a.clockOf(active); !known || reading.At(0).FromMs != 1000 {
+		t.Errorf("its clock is at %+v: %t", reading, known)
 	}
 	if len(p.steady) > 3 {
 		t.Errorf("%d readings are kept", len(p.steady))

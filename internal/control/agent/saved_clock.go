@@ -94,8 +94,8 @@ func (a *Agent) startClock(offset time.Duration, from []partmap.NodeID, now host
 	drift := (a.Timing.ClockSave + 2*a.Timing.RestBeat) / driftRatio // between the readings and the stop
 	for _, c := range t.Clocks {
 		if of := (partmap.Member{Node: partmap.NodeID(c.Node), Boot: partmap.BootID(c.Boot)}); a.authors[of] || len(a.unloaded) > 0 {
-			reading := partition.Reading{Offset: own + millis(c.AheadMs) - drift, Trip: millis(c.TripMs) + 2*drift}
-			a.earlier = append(a.earlier, peerClock{of, reading, now})
+			reading := partition.Reading{Offset: own + millis(c.AheadMs) - drift, Trip: millis(c.TripMs) + 2*drift, Taken: a.Since}
+			a.earlier = append(a.earlier, peerClock{of, reading})
 		}
 	}
 }

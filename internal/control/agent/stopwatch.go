@@ -32,12 +32,11 @@ const (
 type stopwatch struct {
 	boot partmap.BootID
 	partition.Reading
-	at host.Instant
 }
 
 func (w stopwatch) shows(now host.Instant) clockfile.Stopwatch {
 	s := w.At(now)
-	return clockfile.Stopwatch{Boot: uint64(w.boot), Ms: s.FromMs, TripMs: s.ToMs - s.FromMs, AgeMs: now.Sub(w.at).Milliseconds()}
+	return clockfile.Stopwatch{Boot: uint64(w.boot), Ms: s.FromMs, TripMs: s.ToMs - s.FromMs, AgeMs: now.Sub(w.Taken).Milliseconds()}
 }
 
 // stopwatchCall asks a node for the controller's stopwatch, and comes back with it.
@@ -60,21 +59,21 @@ func (s *stopwatches) keep(w stopwatch) {
 	i, found := slices.BinarySearchFunc(s.watches, w.boot, func(w stopwatch, boot partmap.BootID) int { return cmp.Compare(w.boot, boot) })
 	if !found {
 		s.watches = slices.Insert(s.watches, i, w)
-	} else if best := s.watches[i]; w.Trip <= best.Trip+w.at.Sub(best.at)/driftRatio {
+	} else if best := s.watches[i]; w.Trip <= best.Trip+w.Taken.Sub(best.Taken)/driftRatio {
 		s.watches[i] = w
 	}
 }
 
 // keepShown takes a reading that another run has shown, at most trip before a moment.
 func (s *stopwatches) keepShown(w clockfile.Stopwatch, trip time.Duration, at host.Instant) {
-	s.keep(stopwatch{partmap.BootID(w.Boot), partition.Reading{Offset: offsetOf(w.Ms, at), Trip: millis(w.TripMs) + trip}, at.Add(-millis(w.AgeMs))})
+	s.keep(stopwatch{partmap.BootID(w.Boot), partition.Reading{Offset: offsetOf(w.Ms, at), Trip: millis(w.TripMs) + trip, Taken: at.Add(-millis(w.AgeMs))}})
 }
 
 // forgetOld drops the oldest readings, if there are too many.
 func (s *stopwatches) forgetOld(now host.Instant) {
 	for len(s.watches) > mostStopwatches {
-		oldest := slices.MinFunc(s.watches, func(a, b stopwatch) int { return cmp.Compare(a.at, b.at) })
-		if now.Sub(oldest.at) < 2*stopwatchInterval {
+		oldest := slices.MinFunc(s.watches, func(a, b stopwatch) int { return cmp.Compare(a.Taken, b.Taken) })
+		if now.Sub(oldest.Taken) < 2*stopwatchInterval {
 			return
 		}
 		s.watches = slices.DeleteFunc(s.watches, func(w stopwatch) bool { return w.boot == oldest.boot })
@@ -84,13 +83,13 @@ func (s *stopwatches) forgetOld(now host.Instant) {
 // readStopwatch takes the Instant in p's last heartbeat.
 func (a *Agent) readStopwatch(p *contact) {
 	if p.last.EchoBoot == a.self.Boot {
-		a.keep(stopwatch{p.lastBy.Boot, partition.Reading{Offset: p.last.Asked.Sub(p.lastAt), Trip: p.lastTrip}, p.lastAt})
+		a.keep(stopwatch{p.lastBy.Boot, partition.Reading{Offset: p.last.Asked.Sub(p.lastAt), Trip: p.lastTrip, Taken: p.lastAt}})
 	}
 }
 
 // callForStopwatch reads the controller, or has the upstream pass its reading on.
 func (a *Agent) callForStopwatch(now host.Instant) {
-	a.keep(stopwatch{boot: a.self.Boot, at: now})
+	a.keep(stopwatch{a.self.Boot, partition.Reading{Taken: now}})
 	a.forgetOld(now)
 	to := a.Controller()
 	if to == a.self.Node {

@@ -42,6 +42,13 @@ type clock struct {
 type Reading struct {
 	Offset time.Duration // from this node's Instants, at least
 	Trip   time.Duration // by which it may be more
+	Taken  host.Instant
+}
+
+// outdates reports that a reading is later than another, and contradicts it. Nodes that shared no partition have had no
+// heartbeats, and may have drifted or been paused since their last.
+func (r Reading) outdates(other Reading) bool {
+	return r.Taken > other.Taken && (r.Offset+r.Trip < other.Offset || other.Offset+other.Trip < r.Offset)
 }
 
 // At says between which times that clock is, or would be if it had run on.
@@ -62,7 +69,7 @@ func (f *Intake) readClock(m *Message, now host.Instant) {
 	if m.Kind == Append {
 		c.clock.heardMs, c.clock.heardAt = c.log.TimeMs, now
 	} else if f.reading == (Reading{}) && len(m.Body) == 16 && le.Uint64(m.Body) != 0 { // the answer to its first Position
-		f.reading = Reading{time.Duration(le.Uint64(m.Body))*time.Millisecond - time.Duration(now), now.Sub(f.began)}
+		f.reading = Reading{time.Duration(le.Uint64(m.Body))*time.Millisecond - time.Duration(now), now.Sub(f.began), now}
 		c.present.set(Dated, int64(le.Uint64(m.Body[8:])), now)
 	}
 	if c.log.Branch.ID.Epoch() == f.epoch {
@@ -89,10 +96,12 @@ func (c *Copy) predecessorsClock(t *Tick) (_ Span, known bool) {
 	if t.Clock == nil || from == (partmap.Member{}) {
 		return Span{}, false
 	}
-	if theirs, known := t.Clock(from, t.Now); known {
-		return theirs, true
+	heard, known := t.Clock(from)
+	told := from == k.from && k.reading != (Reading{})
+	if known && !(told && k.reading.outdates(heard)) {
+		return heard.At(t.Now), true
 	}
-	return k.reading.At(t.Now), from == k.from && k.reading != (Reading{})
+	return k.reading.At(t.Now), told
 }
 
 // takeOver sets a new active's time. If the log is far ahead of the node's clock, time counts on from the log's end.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/partmap"
-	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/partition"
 )
@@ -130,7 +129,7 @@ func (k *cluster) jumpWithNoHeartbeat(a, b, c *node) (ms int64) {
 	b.learn()
 	b.OpenEpoch(&partition.Tick{
 		Now: k.now, NowMs: b.nowMs(), Map: b.view,
-		Clock: func(partmap.Member, host.Instant) (partition.Span, bool) { return partition.Span{}, false },
+		Clock: func(partmap.Member) (partition.Reading, bool) { return partition.Reading{}, false },
 	})
 	return b.LoggedMs() - a.nowMs()
 }
@@ -154,5 +153,24 @@ func TestALateRecordLengthensNoLifeOnAnActiveWithNoHeartbeat(t *testing.T) {
 		if jump := k.jumpWithNoHeartbeat(a, b, c); jump > 1 || jump < -250 {
 			t.Errorf("with a clock that is %d ms ahead, the partition's time has jumped by %d ms", aheadMs, jump)
 		}
+	}
+}
+
+// The predecessor's clock stood still for a second after its last heartbeat, and before this copy began to follow it.
+func TestAnOldHeartbeatDoesNotOutweighWhatTheActiveHasSaidSince(t *testing.T) {
+	k, a, b, c := atLevel4(t)
+	old := partition.Reading{Offset: time.Duration(a.nowMs())*time.Millisecond - time.Duration(k.now), Taken: k.now}
+	k.wait(time.Second)
+	a.aheadMs = -1000
+	k.epoch(partmap.Fill, set(a, b, c))
+	k.settle(a, b, c)
+	k.writeLate(0, a, b, c)
+	k.epoch(partmap.HandOver, set(b, a, c))
+	b.learn()
+	b.OpenEpoch(&partition.Tick{
+		Now: k.now, NowMs: b.nowMs(), Map: b.view, Clock: func(partmap.Member) (partition.Reading, bool) { return old, true },
+	})
+	if jump := b.LoggedMs() - a.nowMs(); jump > 5 || jump < -250 {
+		t.Errorf("the partition's time has jumped by %d ms", jump)
 	}
 }

@@ -27,8 +27,8 @@ type Tick struct {
 	Full   func(partmap.NodeID) admit.Shortage
 	// Room, if not nil, gives the bytes that a peer last had left under its memory limit, or 0 if that is not known.
 	Room func(partmap.NodeID) int64
-	// Clock, if not nil, says between which times a peer's clock is, if that is known.
-	Clock func(partmap.Member, host.Instant) (Span, bool)
+	// Clock, if not nil, gives the best reading of a peer's clock, if there is one.
+	Clock func(partmap.Member) (Reading, bool)
 	// Slack is how much longer than usual peers may take, since the node or its network is overloaded.
 	Slack time.Duration
 	// Doubted reports that a node has missed heartbeats, and may be about to be failed over.
