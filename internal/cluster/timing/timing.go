@@ -18,6 +18,7 @@ type Config struct {
 	RestBeat  time.Duration // and at rest
 	RestAfter time.Duration // with nothing to do, before a node is at rest
 	RestRound time.Duration // between whole rounds of ticks at rest
+	FlowRound time.Duration // and while writes flow freely
 	Doze      time.Duration // in which a resting node gathers its peers' heartbeats
 
 	// Lease is the shortest lease that an active asks for, with read-leases. It is long enough that a busy machine's
@@ -81,7 +82,7 @@ func New(failureTimeout, rebuildAfter time.Duration) *Config {
 	timeout := max(failureTimeout, 50*ms)
 	silence := timeout + 250*ms
 	return &Config{
-		Beat: 37500 * time.Microsecond, RestBeat: 65625 * time.Microsecond, RestAfter: s, RestRound: 500 * ms, Doze: 4 * ms, Lease: 16 * ms,
+		Beat: 37500 * time.Microsecond, RestBeat: 65625 * time.Microsecond, RestAfter: s, RestRound: 500 * ms, FlowRound: 100 * ms, Doze: 4 * ms, Lease: 16 * ms,
 		Timeout: timeout, SteadyTimeout: failureTimeout, MostSlack: 550 * ms, Doubt: silence + 900*ms, Silence: silence, Jitter: 10 * ms, StallHalfLife: 3 * s, CongestedTrip: 30 * ms, FirstContact: s,
 		SlowDelay: timeout, StrikeGap: 150 * ms, StrikeMemory: 1200 * ms, HungSync: s,
 		Redial: max(1500*ms, silence), IdleConnection: max(5*s, silence), Resend: s, Call: 3 * s,
@@ -105,6 +106,7 @@ func (c *Config) Check() error {
 		rule, why   string
 	}{
 		{c.Beat, c.RestBeat, "Beat <= RestBeat", "resting would cost more than working"},
+		{c.FlowRound, c.RestRound, "FlowRound <= RestRound", "resting would cost more than working"},
 		{8 * c.Doze, c.RestBeat, "8 Doze <= RestBeat", "dozing would make heartbeats late"},
 		{4 * c.RestBeat, c.Silence, "4 RestBeat <= Silence", "one late heartbeat would raise suspicion"},
 		{c.Silence, c.Redial, "Silence <= Redial", "a peer in good standing would lose its connections"},

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/peer"
@@ -117,6 +118,7 @@ type Agent struct {
 	lookedAtWork uint64               // Node.Work, when the detector was last shown the waiting writes
 	written      int64                // the journal's total at the last heartbeat
 	writtenAt    host.Instant         // when that last changed
+	changedAt    host.Instant         // when the copies were last given a map
 	inTouchAt    host.Instant         // when this node last seemed not to be cut off; see Guide
 	savedClock
 	pace
@@ -220,6 +222,7 @@ func (a *Agent) run() {
 	a.findController(now)
 	if a.told != a.view() {
 		a.publish(now)
+		a.changedAt = now
 		if a.Clock.NowMs(now) == 0 {
 			a.setClock(now) // no epoch can open until it is set
 		}
@@ -229,7 +232,7 @@ func (a *Agent) run() {
 		a.beat(now)
 		a.keepPermit(now)
 		a.chooseGuide(now)
-		a.holdings.beat(a.undisturbed(now), now)
+		a.holdings.beat(a.roundSpacing(now), now)
 	}
 	if a.attention.Swap(false) || due || now >= a.holdings.tickAt {
 		a.tick(now)
@@ -246,17 +249,30 @@ func (a *Agent) runBy(due host.Instant) {
 func (a *Agent) newTick(now host.Instant) partition.Tick {
 	return partition.Tick{
 		Now: now, NowMs: a.Clock.NowMs(now), Map: a.view(), Random: a.host.Random(), Full: a.full, Doubted: a.doubted, Slack: a.Slack(),
-		Ahead: a.Timing.RestRound + a.Timing.RestBeat, Room: a.room, Clock: a.clockOf,
+		Ahead: a.holdings.spacing + a.Timing.RestBeat, Room: a.room, Clock: a.clockOf,
 	}
 }
 
-// undisturbed reports that nothing has come up of late which the copies would act on. Reads and idle streams need no ticks.
-func (a *Agent) undisturbed(now host.Instant) bool {
+// roundSpacing is how long the copies that are not restless can do without a tick. Reads and idle streams need none, and
+// writes few as long as nothing holds them up.
+func (a *Agent) roundSpacing(now host.Instant) time.Duration {
 	if written := a.Journal.Written(); written != a.written || a.Journal.Backlog() > 0 {
 		a.written, a.writtenAt = written, now
 	}
 	troubled := func(p *contact) bool { return a.doubted(p.id) || a.full(p.id) != admit.None }
-	return now.Sub(a.writtenAt) >= a.Timing.RestAfter && a.Node.Full() == admit.None && !slices.ContainsFunc(a.order, troubled)
+	late := func(p *contact) bool {
+		since := a.Links.WaitingSince(p.id)
+		return since != 0 && now.Sub(since) > a.Timing.Beat
+	}
+	switch {
+	case a.Node.Full() != admit.None || slices.ContainsFunc(a.order, troubled):
+		return 0
+	case now.Sub(a.writtenAt) >= a.Timing.RestAfter:
+		return a.Timing.RestRound
+	case now.Sub(a.changedAt) < a.Timing.RestAfter || slices.ContainsFunc(a.order, late):
+		return 0
+	}
+	return a.Timing.FlowRound
 }
 
 // tick lets each copy that this node holds act on time.

@@ -31,8 +31,8 @@ type holdings struct {
 	loading  bool // some copy was still to be loaded at the last round
 	stopping bool // the node is about to exit
 
-	undisturbed bool // at the last heartbeat
-	deadlines   bool // some key had one, at the last whole round
+	spacing   time.Duration // between whole rounds, as of the last heartbeat
+	deadlines bool          // some key had one, at the last whole round
 }
 
 func (h *holdings) hold(c *partition.Copy) {
@@ -54,11 +54,12 @@ func (h *holdings) putOff(m *partmap.Map, now host.Instant) bool {
 	return true
 }
 
-// beat asks for the regular round. On a node with nothing going on, that is seldom a whole one: reaching into every
-// copy with a cold cache would be most of what an idle node costs.
-func (h *holdings) beat(undisturbed bool, now host.Instant) {
-	h.allDue = h.allDue || !undisturbed || !h.undisturbed || now.Sub(h.wholeAt) >= h.timing.RestRound
-	h.undisturbed = undisturbed
+// beat asks for the regular round, which is a whole one if the last of those is so long ago, or the spacing has changed.
+// Reaching into every copy with a cold cache at each heartbeat would be most of what an idle node costs, and a twentieth
+// of a busy one.
+func (h *holdings) beat(spacing time.Duration, now host.Instant) {
+	h.allDue = h.allDue || spacing != h.spacing || now.Sub(h.wholeAt) >= spacing
+	h.spacing = spacing
 }
 
 func (h *holdings) isDue(c *partition.Copy) bool { return h.allDue || c.Restless() }
