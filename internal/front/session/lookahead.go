@@ -104,7 +104,7 @@ func (la *lookahead) add(s *session) {
 		if spec.Write || spec.Scope == command.Script || v.ID != 0 {
 			v.Bytes = requests[i].size + recordOverheadBytes
 		}
-		v.Copy.Prefetch()
+		v.Prefetch()
 		la.visits = append(la.visits, v)
 		s.link.Prefetch(record.PartitionID(p))
 	}

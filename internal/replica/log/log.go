@@ -27,6 +27,8 @@ type Log struct {
 	Branch record.Branch // the last of branches, kept here to spare each write a cache miss
 	TimeMs int64         // the highest of any record
 	Saved  record.Index
+	// AddedBytes counts from the last reset, which no stream outlives.
+	AddedBytes int
 	syncing
 
 	// A write seldom needs the rest.
@@ -38,7 +40,6 @@ type Log struct {
 
 	ChunkBytes   int
 	evictedBytes int // by the last checkpoint, and so about what will come before the next
-	AddedBytes   int // since the last reset, which no stream outlives
 	LargeBytes   int // the part of chunkBytes that is large records
 	Memory       *Tails
 }

@@ -6,6 +6,12 @@ import (
 	"example.com/baton/internal/platform/prefetch"
 )
 
+// Prefetch asks for the fields that a read or a write needs, and for as many marks as a log usually has.
+func (l *Log) Prefetch() {
+	const usualMarks = 3
+	prefetch.Write(l, int(unsafe.Offsetof(l.Room)+usualMarks*unsafe.Sizeof(Mark{})))
+}
+
 // PrefetchChunk asks for the memory of the last chunk's fields.
 func (l *Log) PrefetchChunk() {
 	if n := len(l.chunks); n > 0 {

@@ -318,8 +318,10 @@ func (c *Copy) save(saved record.Index) {
 		return
 	}
 	c.log.Saved = saved
-	c.saveThrough(saved)
-	c.offerMail()
+	if c.heeded != 0 {
+		c.saveThrough(saved)
+		c.offerMail()
+	}
 	c.applySoon()
 	kept := c.waiters[:0]
 	for _, w := range c.waiters {

@@ -9,6 +9,10 @@ import (
 // metadata is all that a log says besides its keys. It follows the log on every copy, through
 // appends, cuts, snapshots and refills. A new kind needs a line in each of these methods, and no more.
 type metadata struct {
+	// heeded is the last record whose saving matters to any of the rest, or 0 once that has been dealt with and there is
+	// no mail. Few records are such, and the others need not bring all this into the cache.
+	heeded record.Index
+
 	requests  requests
 	consumers consumers
 	outbox    outbox
@@ -21,6 +25,9 @@ type metadata struct {
 
 // note takes record i, which has just been appended.
 func (m *metadata) note(i record.Index, r record.Record, saved record.Index) {
+	if r.Kind() != record.KindChanges || r.HasMail() || r.HasTie() {
+		m.heeded = max(m.heeded, i)
+	}
 	switch {
 	case r.HasMail():
 		m.outbox.noteMail(i, r)
@@ -57,6 +64,9 @@ func (m *metadata) saveThrough(saved record.Index) {
 	m.outbox.save(saved)
 	m.stamps.save(saved)
 	m.book.Save(saved)
+	if saved >= m.heeded && len(m.outbox.parcels) == 0 {
+		m.heeded = 0
+	}
 }
 
 // storeIn adds the metadata to a snapshot, which is at or after the saved point.
@@ -67,6 +77,7 @@ func (m *metadata) storeIn(b *history.Base) {
 }
 
 func (m *metadata) loadFrom(b *history.Base) {
+	m.heeded = b.Index
 	m.requests.reset(b.Requesters)
 	m.consumers = consumers{saved: b.Consumers}
 	m.lastMessage, m.channels = b.Index, channels{since: b.Index}

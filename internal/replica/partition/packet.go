@@ -97,7 +97,7 @@ func (g *group) each(t *Table, b []byte, cut func(*Message, []byte) ([]byte, err
 				return fmt.Errorf("there is no partition %d", m.Partition)
 			}
 			visits[n] = Visit{Copy: t.Get(m.Partition), Bytes: len(m.Body), ID: m.requestID()}
-			visits[n].Copy.Prefetch()
+			visits[n].Prefetch()
 		}
 		Prepare(visits[:n])
 		for i := range n {

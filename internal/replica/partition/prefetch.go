@@ -29,7 +29,7 @@ type Visit struct {
 // GroupSize is how many visits to prepare at once. A core cannot have many more cache misses outstanding.
 const GroupSize = 16
 
-// Prepare asks for the memory that the visits will need. Each copy has had its Prefetch.
+// Prepare asks for the memory that the visits will need. Each has had its Prefetch.
 func Prepare(visits []Visit) {
 	if len(visits) < 2 {
 		return
@@ -71,7 +71,16 @@ func (v *Visit) prepare(step int) (more bool) {
 
 // Prefetch says that the copy is about to be locked.
 func (c *Copy) Prefetch() {
-	prefetch.Write(c, int(unsafe.Offsetof(c.log)+unsafe.Offsetof(c.log.Pieces)))
+	prefetch.Write(c, int(unsafe.Offsetof(c.metadata)+unsafe.Offsetof(c.metadata.requests)))
+	c.log.Prefetch()
+}
+
+// Prefetch is the first step of a visit, to be taken as soon as it is known.
+func (v *Visit) Prefetch() {
+	if v.Copy.Prefetch(); v.ID != 0 {
+		rs := &v.Copy.requests
+		prefetch.Write(rs, int(unsafe.Offsetof(rs.memory)))
+	}
 }
 
 func (c *Copy) prefetchRole(write bool) {
