@@ -130,14 +130,13 @@ func (ed *Editor) Set(name, value []byte) (added bool) {
 
 func (ed *Editor) setLarge(it Item, differs bool) (added bool) {
 	s := ed.tx.store
-	if !differs {
-		if old, ok := s.member(ed.large, it.Name); ok && bytes.Equal(old, it.Value) {
-			return false
-		}
+	var at spot
+	if s.seekMember(&at, ed.large, it.Name); !differs && at.found && bytes.Equal(at.entry().value(), it.Value) {
+		return false
 	}
 	ed.log(record.Member{Name: it.Name, Value: it.Value})
 	item := s.newItem(it)
-	old := s.setMember(ed.large, item)
+	old := s.setMemberAt(&at, ed.large, item)
 	if old == 0 {
 		ed.keep(undoAddMember, item.retain())
 	} else {
@@ -168,18 +167,14 @@ func (ed *Editor) Remove(name []byte) bool {
 }
 
 func (ed *Editor) removeLarge(name []byte) bool {
-	if !ed.changed { // or a shared collection would be copied for nothing
-		if _, ok := ed.Get(name); !ok {
-			return false
-		}
-		ed.begin()
+	s := ed.tx.store
+	var at spot
+	if s.seekMember(&at, ed.large, name); !at.found {
+		return false
 	}
-	old := ed.tx.store.removeMember(ed.large, name)
-	if old != 0 {
-		ed.log(record.Member{Name: name, Removed: true})
-		ed.keep(undoSetMember, old)
-	}
-	return old != 0
+	ed.log(record.Member{Name: name, Removed: true})
+	ed.keep(undoSetMember, s.removeMemberAt(&at, ed.large))
+	return true
 }
 
 // begin comes before each change.

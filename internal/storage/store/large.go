@@ -56,41 +56,65 @@ func scoreOrder(score float64) uint64 {
 	return math.Float64bits(score) | 1<<63
 }
 
+// spot is where a member is in a collection's tree of names, or would be. It is good until the collection changes, and
+// for a clone too.
+type spot struct {
+	path
+	order uint64
+	found bool
+}
+
+func (m *memory) seekMember(at *spot, e entry, name []byte) (found bool) {
+	at.order = m.orderOf(e, name)
+	at.found = at.seek(&e.large().names, at.order, name)
+	return at.found
+}
+
 // member returns the value of the member with a name.
 func (m *memory) member(e entry, name []byte) (value []byte, ok bool) {
-	var p path
-	if !p.seek(&e.large().names, m.orderOf(e, name), name) {
+	var at spot
+	if !m.seekMember(&at, e, name) {
 		return nil, false
 	}
-	return p.entry().value(), true
+	return at.entry().value(), true
 }
 
 // setMember adds item, taking over its reference, and hands over the one that it replaced, or 0.
 func (m *memory) setMember(e, item entry) (old entry) {
-	var p path
-	c, name := e.large(), item.key()
-	if order := m.orderOf(e, name); p.seek(&c.names, order, name) {
-		old = m.replaceAt(&c.names, &p, item)
+	var at spot
+	m.seekMember(&at, e, item.key())
+	return m.setMemberAt(&at, e, item)
+}
+
+func (m *memory) setMemberAt(at *spot, e, item entry) (old entry) {
+	c, p := e.large(), &at.path
+	if at.found {
+		old = m.replaceAt(&c.names, p, item)
 		m.forget(e, old)
 	} else {
-		m.insertAt(&c.names, &p, order, item)
+		m.insertAt(&c.names, p, at.order, item)
 	}
 	e.tally(item, 1)
 	if e.typ() == record.SortedSet {
 		order := scoreOrder(item.item().Score())
-		p.seek(&c.ranks, order, name)
-		m.insertAt(&c.ranks, &p, order, item.retain())
+		p.seek(&c.ranks, order, item.key())
+		m.insertAt(&c.ranks, p, order, item.retain())
 	}
 	return old
 }
 
 // removeMember hands over the item with a name, or 0.
 func (m *memory) removeMember(e entry, name []byte) (old entry) {
-	var p path
-	if c := e.large(); p.seek(&c.names, m.orderOf(e, name), name) {
-		old = entry(m.removeAt(&c.names, &p, 0))
-		m.forget(e, old)
+	var at spot
+	if !m.seekMember(&at, e, name) {
+		return 0
 	}
+	return m.removeMemberAt(&at, e)
+}
+
+func (m *memory) removeMemberAt(at *spot, e entry) (old entry) {
+	old = entry(m.removeAt(&e.large().names, &at.path, 0))
+	m.forget(e, old)
 	return old
 }
 
