@@ -110,7 +110,7 @@ func (b *batch) plainChanges(f *feed, e *partition.Extent) (accepted bool) {
 	b.makeRoom(wantedBytes)
 	b.event(f, "changes", e.Branch, seq)
 	b.out.Array(total)
-	whole := false // the feed wants all of the next record, so its changes need no counting
+	whole := f.aligned && len(f.prefixes) == 0 // the feed wants all of the next record, so its changes need no counting
 	index, offset := e.First, 0
 	for r := range e.Run[:len(e.Run)-len(rest)].All() {
 		if r.Seq() > f.seq {

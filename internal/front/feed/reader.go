@@ -121,7 +121,7 @@ func (r *reader) open(f *feed, c *partition.Copy, stream *partition.Stream, o *p
 	if len(f.prefixes) == 0 && !f.packed && !f.acceptsParts {
 		f.encoding = r.encodings.use(c.ID())
 	}
-	r.feeds[c.ID()] = f
+	r.feeds[c.ID()], stream.Reader = f, f
 	r.enqueue(f)
 }
 
@@ -142,6 +142,7 @@ func (r *reader) close(p record.PartitionID) bool {
 	r.closeSnapshot(f)
 	r.forget(f)
 	delete(r.feeds, p)
+	f.Reader = nil
 	if f.queued {
 		r.queue = slices.DeleteFunc(r.queue, func(other *feed) bool { return other == f })
 	}
@@ -219,7 +220,7 @@ func (s *Streams) poll() (done bool) {
 	began := s.x.Host.Now()
 	r.woken = r.ready.Take(r.woken[:0])
 	for _, stream := range r.woken {
-		if f := r.feeds[stream.Partition()]; f != nil && f.Stream == stream {
+		if f, open := stream.Reader.(*feed); open {
 			r.enqueue(f)
 		}
 	}

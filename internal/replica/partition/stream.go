@@ -82,6 +82,9 @@ type Opened struct {
 //
 // A stream can also end within its epoch: see the callers of endStreams, and Read for trimmed history.
 type Stream struct {
+	// Reader is for the reader, to find its own state when the stream is listed.
+	Reader any
+
 	skewMs   int64 // see SkewMs; only the reader uses it
 	copy     *Copy
 	epoch    record.Epoch
