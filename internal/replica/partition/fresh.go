@@ -28,9 +28,10 @@ type Fresh struct {
 	done        bool
 }
 
-// outgrewSnapshot reports that a refill is quicker from memory than from the file and the log.
+// outgrewSnapshot reports that a refill is quicker from memory than from the file and the log. If nothing has been
+// saved since the file, memory has no more to give, however long the tail is.
 func (c *Copy) outgrewSnapshot() bool {
-	return c.files.replayBytes > int64(c.backlogBytes()) && c.formatLevel() >= format.Level4
+	return c.log.Saved > c.files.base.Index && c.files.replayBytes > int64(c.backlogBytes()) && c.formatLevel() >= format.Level4
 }
 
 // refillsNewCopies reports that an empty copy starts from a snapshot, and so must fetch the history before that.
