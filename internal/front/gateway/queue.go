@@ -222,6 +222,8 @@ func (q *queue) number(r *request) bool {
 		return false
 	case q.late && unanswered > 0: // in an outage, each further number would only be one more write in doubt
 		return false
+	case q.floor <= q.recall.pinned:
+		return false
 	}
 	q.setNumber(r, q.nextNumber)
 	q.nextNumber, q.numberedAt, q.floorAt = q.nextNumber+1, now, 0
@@ -262,16 +264,17 @@ func (q *queue) take(a *once.Answer) {
 	case a.Status == once.Retry && bytes.HasPrefix(a.Bytes, []byte("NOSCRIPT")) && r.scripts != nil:
 		q.rewind()
 		r.spellScriptsOut()
+	case a.IsOnLoan(): // so the partition serves, whatever has timed out
+		q.noteSetback(causeLoan)
+		q.recall.forLoan, q.diskFull, q.late = true, false, false
+		q.beginRecall(a.Waiting())
+		return
 	case a.Status == once.Retry:
 		q.diskFull = string(a.Bytes) == once.DiskFull
 		switch string(a.Bytes) {
 		case once.Busy:
 			q.noteSetback(causeSlowCommand)
-			q.beginRecall()
-		case once.OnLoan:
-			q.noteSetback(causeLoan)
-			q.recall.forLoan = true
-			q.beginRecall()
+			q.beginRecall(nil)
 		case once.DiskFull:
 			q.noteSetback(causeDiskFull)
 			q.awaitRoom(a)

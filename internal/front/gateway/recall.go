@@ -33,6 +33,9 @@ const (
 // recall is a queue's part in that.
 type recall struct {
 	resent uint64 // the id's highest number that has been sent twice
+	// pinned is the last number that a recall for a loan could not take back, or 0. No more are given out until it is
+	// answered. They would be sent twice in their turn, and no write would pass one of a lent key ever again.
+	pinned uint64
 
 	// The serials of the head's sending and of the last, or 0 if none is under way. Nothing is sent meanwhile.
 	first, last uint64
@@ -75,12 +78,17 @@ func (q *queue) refusalsCame() {
 	}
 }
 
-// beginRecall is called when the head has been handed back.
-func (q *queue) beginRecall() {
+// beginRecall is called when the head has been handed back, with the tags of any others that are sure to be slow too.
+func (q *queue) beginRecall(alike map[uint64]bool) {
 	q.countRefusals()
 	q.recall.again = q.head.slow
-	slow := q.head.sender()
-	q.setAside(func(r *request) bool { return r.sender() == slow })
+	slow := map[any]bool{q.head.sender(): true}
+	for r := q.head; r != q.unsent; r = r.after {
+		if alike[r.tag] {
+			slow[r.sender()] = true
+		}
+	}
+	q.setAside(func(r *request) bool { return slow[r.sender()] })
 	upset := q.upset
 	q.rewind()
 	q.upset = upset
@@ -178,6 +186,10 @@ func (q *queue) endRecall() {
 	if q.head == nil || c.forRoom {
 		return
 	}
+	if c.forLoan {
+		q.passThoseThatAwaitLoans(void)
+		return
+	}
 	if !void {
 		q.letOthersPass(func(r *request) bool { return r.verb == once.Read && r.oneValue })
 		return
@@ -191,6 +203,17 @@ func (q *queue) endRecall() {
 	} else {
 		q.sendAhead(func(r *request) bool { return !r.slow })
 	}
+}
+
+// passThoseThatAwaitLoans ends a recall for a loan. Unless that was void, the writes have to keep their order.
+func (q *queue) passThoseThatAwaitLoans(void bool) {
+	if !void && q.nextNumber > q.floor {
+		q.recall.pinned = q.nextNumber - 1
+	}
+	head := q.head
+	passes := func(r *request) bool { return void || r.verb == once.Read }
+	q.sendAhead(func(r *request) bool { return passes(r) && r.sender() != head.sender() }) // its loan may outlast theirs
+	q.sendAhead(func(r *request) bool { return passes(r) && !r.slow })
 }
 
 // refuseTheLate refuses the writes that are too near their timeout to be handed back once more, since those would end in

@@ -1,8 +1,10 @@
 package once
 
 import (
+	"bytes"
 	"errors"
 	"slices"
+	"strconv"
 
 	"example.com/baton/internal/front/resp"
 )
@@ -37,9 +39,32 @@ const (
 	// Busy is for a slow request that has kept others waiting, which may then be sent ahead of it.
 	Busy = "TRYAGAIN A slow request is holding others up"
 	// OnLoan is Busy for a request that waits for a transaction's key. That shows an outage elsewhere, and no overload.
+	// AppendWaiting may add to it.
 	OnLoan    = "TRYAGAIN A key is held by a transaction"
 	OutOfTurn = "TRYAGAIN The write is out of turn: an earlier number has yet to run, or it is outside the window"
 )
+
+// AppendWaiting adds to an OnLoan the tags of the requests behind it that name a lent key too.
+func AppendWaiting(text []byte, tags []uint64) []byte {
+	for _, tag := range tags {
+		text = strconv.AppendUint(append(text, ' '), tag, 10)
+	}
+	return text
+}
+
+// IsOnLoan reports whether the answer is an OnLoan.
+func (a *Answer) IsOnLoan() bool { return a.Status == Retry && bytes.HasPrefix(a.Bytes, []byte(OnLoan)) }
+
+// Waiting returns the tags that an OnLoan lists.
+func (a *Answer) Waiting() map[uint64]bool {
+	tags := map[uint64]bool{}
+	for word := range bytes.FieldsSeq(a.Bytes[len(OnLoan):]) {
+		if tag, ok := Number(word); ok {
+			tags[tag] = true
+		}
+	}
+	return tags
+}
 
 var statuses = [...]string{
 	Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry", Unlogged: "unlogged", Mailed: "mailed", Rehome: "rehome",

@@ -72,7 +72,7 @@ func (tr *track) submit(h *once.Header, args [][]byte) {
 	}
 	if tr.running || len(tr.queue) > 0 || tr.scripts >= inlineScripts || !tr.hasRoom() {
 		tr.queue, tr.requestBytes = append(tr.queue, taggedRequest{*h, exec.OwnArgs(args), came.Now}), tr.requestBytes+exec.ArgBytes(args)
-		if len(tr.queue) == 1 && (tr.AwaitsThread || tr.Op.LoanWait.Waiting()) {
+		if len(tr.queue) == 1 && tr.AwaitsThread {
 			tr.Task.RunBy(came.Now.Add(loanHoldUpTime))
 		}
 		tr.charge()
@@ -151,11 +151,11 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 		return true
 	}
 	if v.Outcome == partition.Wait && tr.holdsOthersUp() {
-		why := once.Busy
 		if tr.Op.LoanWait.Waiting() {
-			why = once.OnLoan
+			tr.handBackForLoan()
+		} else {
+			tr.handBack(once.Busy)
 		}
-		tr.handBack(why)
 		return true
 	}
 	if v = tr.AwaitDatabase(tr.copy.ID(), v); v.Outcome == partition.Wait && tr.Park(v.Until, partition.Deadline) {
@@ -182,8 +182,8 @@ func (tr *track) holdsOthersUp() bool {
 		due = tr.arrived.Add(staleTime)
 	case forThread:
 		due = tr.queue[0].arrived.Add(holdUpTime)
-	case tr.Op.LoanWait.Waiting() && len(tr.queue) > 0:
-		due = tr.queue[0].arrived.Add(loanHoldUpTime)
+	case tr.Op.LoanWait.Waiting(): // even with none behind it, since its gateway may be holding those back
+		due = tr.arrived.Add(loanHoldUpTime)
 	default:
 		return false
 	}

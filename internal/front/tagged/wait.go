@@ -53,7 +53,7 @@ func (tr *track) wait(args [][]byte) (done bool) {
 	if !ok {
 		return true
 	}
-	w := &linkWaiter{track: tr, tag: tag}
+	w := &linkWaiter{Waiter: partition.Waiter{Remote: true}, track: tr, tag: tag}
 	w.task = tr.Worker.NewTask(w.run)
 	w.Keys, w.Type, w.Wants, w.Arrived, w.Waker = exec.OwnArgs(keys), typ, wants, tr.Op.Since.Add(-tr.header.Waited), w.task
 	if v := tr.LookAtKeys(t, tr.copy, named.slot, len(w.Keys)); v.Outcome != partition.Go {

@@ -43,6 +43,8 @@ type Waiter struct {
 	Type    record.Type
 	Wants   [][]byte // for each key of a timeline. Await resolves them, in place.
 	Arrived host.Instant
+	// Remote says that its pop comes later, and cannot be given up. So it is not queued while a key is on loan.
+	Remote bool
 	// Waker is posted when the waiter is called or dismissed.
 	Waker loop.Waker
 	// NotBefore is set by Await. A call before then may be for an element that an earlier waiter will come for: see StillCalled.
@@ -74,7 +76,7 @@ const (
 	Nothing Prospect = iota // none of the keys has anything
 	Behind                  // earlier waiters come first
 	ItsTurn                 // its command would pop an element, or fail
-	// OnLoan says that it is not queued, since a "$" cannot be resolved yet. The Txn has met the loan, so it ends in ErrOnLoan.
+	// OnLoan says that it is not queued, since it is Remote or has a "$". The Txn has met the loan, so it ends in ErrOnLoan.
 	OnLoan
 )
 
@@ -144,9 +146,9 @@ func (q *waitQueue) find(w *Waiter) int {
 // Await queues a waiter unless it is queued, and looks at its keys. If it is ItsTurn, it is Called without being woken.
 // The partition must be locked by t.
 func (t *Txn) Await(w *Waiter) (p Prospect) {
-	for i, want := range w.Wants {
-		if string(want) == timeline.WantNew && t.Tx.Held[string(w.Keys[i])] != 0 {
-			t.Tx.Get(w.Keys[i])
+	for i, key := range w.Keys {
+		if t.Tx.Held[string(key)] != 0 && (w.Remote || string(w.want(i)) == timeline.WantNew) {
+			t.Tx.Get(key)
 			return OnLoan
 		}
 	}
