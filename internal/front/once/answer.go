@@ -53,7 +53,9 @@ func AppendWaiting(text []byte, tags []uint64) []byte {
 }
 
 // IsOnLoan reports whether the answer is an OnLoan.
-func (a *Answer) IsOnLoan() bool { return a.Status == Retry && bytes.HasPrefix(a.Bytes, []byte(OnLoan)) }
+func (a *Answer) IsOnLoan() bool {
+	return a.Status == Retry && bytes.HasPrefix(a.Bytes, []byte(OnLoan))
+}
 
 // Waiting returns the tags that an OnLoan lists.
 func (a *Answer) Waiting() map[uint64]bool {
