@@ -14,6 +14,32 @@ The first guess was that a higher tolerance would do. In the test of a noisy dis
 
 A fixed rate such as 150 MB/s was not built: it is more than a network of 1 Gbit/s has, and a tenth of what a good disk can do. Fills have a level of their own, which settles where writes take twice their usual time. The jump to no limit is gone. In its place healing has a floor of twice the journal's rate, so a fill ends before its pinned history is too large.
 
+## Refills from memory
+
+The first run at size showed rebuilds at six times their limit, with 8.7 GB written for 5.2 moved and one core busy. A refill was the snapshot file and all the log since, which can be as large as the data.
+The new copy journalled that log a megabyte at a sync, in the way of its node's writes, and wrote it again at checkpoints. Its own journalling thus slowed the writes by which it was paced.
+
+| Option | Result |
+|---|---|
+| Take a new snapshot file first | Not built. The source writes and reads the whole copy once more. |
+| Let a fill write its records straight to segments | Not built. It still applies each, and a hot key's many times. |
+| Fetch from the replicas too | Not built. A node's 50 copies have their actives on all its peers already, and the receiver was the limit. |
+| **Send a snapshot from the active's memory, and the log afterwards as older history** | Built, once the log is over 4 MiB. |
+| Tolerate 4 ms more for each write, and give fills twice the threads | Measured once, below, and dropped. |
+
+A store allows one snapshot at a time, and keeps old values for it. So the keeper's snapshots and a shortage revoke a fresh one, and the next try reads the file.
+
+The first version fell back on the file just when it mattered most. An active that has lost both replicas has applied writes that it cannot save, and a snapshot may hold none. It now undoes them first, as a promoted replica has never applied them.
+
+## A consumer's snapshot
+
+It did not scale with processes because the nodes held it at a backfill's floor, where writes may be only 15% slower. It now has a fill's tolerance until it has caught up.
+On four busy cores, 1.3 GB took one consumer 4.1 s and four 3.9 s before, and 2.9 and 2.7 s after, in one run each. So it is quicker, but scaling is still not shown: those cores were the limit.
+
+## Padding
+
+A journal batch is padded to 4 KiB. Padding to 512 bytes was not built: most SSDs map 4 KiB, so they would write as much, and a torn write could reach the batch before, which was acknowledged.
+
 ## Refills through epochs
 
 Every epoch threw away a half-fetched snapshot. A new request with an offset would need a new format, and the supplier's file may have been replaced by then. So the transfer just goes on, and the next active's request for a refill joins it. A forced recovery, or the source's leaving the set, breaks it off.
@@ -38,14 +64,22 @@ A table is sized from the first 32,768 keys of its snapshot, which needs no coun
 
 ## What is measured
 
-`go run ./benchmarks large` times these events against the disk's limit. These are single runs on four cores of an overloaded machine, with 0.7 GB a node and 10,000 operations a second each. Both were stopped after 55 s, before every key had been read back.
+`go run ./benchmarks large --gb 5 --server-cpus 0-19 --load-cpus 20-29`, on 32 cores of an EPYC with one virtual disk, at 25,000 operations a second for each node. Each column is one run.
+A cell has the seconds, then those over the limit, then the slowest request in ms. No request failed, no live node was failed over, and every key was read back.
 
-| | Before | After | Limit |
-|---|--:|--:|--:|
-| Adding a node | Not settled when the run was stopped | 6.6 s | 1.0 s |
-| The slowest request meanwhile; when calm | | 82 ms; 73 ms | |
-| After a kill of all, the first partition serves; the last | | 1.3 s; 5.6 s | 1.5 s for the last |
+| | From the file (0109fdbf) | From memory | From memory, 4 ms more, twice the threads | From memory, 4 ms more, 0.5 GB |
+|---|--:|--:|--:|--:|
+| The disk writes, GB/s | 2.6 | 1.2 | 1.9 | 1.3 |
+| Seconds that the cores waited for their host | 4 | 292 | 118 | 144 |
+| Add a node | 25.1; 7.8; 80 | 17.2; 2.6; 73 | 9.9; 2.3; 74 | 3.0; 3.3; 79 |
+| Drain | 18.5; 6.0; 198 | 32.7; 4.1; 456 | 17.7; 3.0; 835 | 3.5; 2.7; 123 |
+| Rebuild | 12.5; 6.3; 65 | 10.2; 2.4; 55 | 24.1; 10; 6,144 | 2.3; 3.8; 76 |
+| Outage when two are lost | 4.5; 4.5; 4,444 | 4.1; 1.9; 3,975 | 1.9; 1.4; 1,872 | 0.7; 2.3; 764 |
+| After a kill of all, the last serves | 8.0; 1.25, and the first after 1.5 s | | | 2.3; 1.35, and the first after 1.1 s |
 
-So a move is still far from twice its limit, and loading from 1.1 times. How much of that is the four shared cores is not known. Rebuilds, drains and the loss of two nodes have run only with 0.1 GB a node.
+The host was crowded in the last three runs, and its disk half as fast, which flatters their ratios. So they suggest a gain and do not prove one, and no move has met twice its limit. When calm, the first run's slowest request took 140 ms.
+We could not tell whether the requests of 6 s came from the host or from the freer pace, and kept the old pace. A run of all events with 4 ms more was stopped at a limit of four minutes, and its figures were lost.
 
-In one more pair of runs there, the slowest write while copies of 400 MB were dropped fell from 5,558 to 112 ms.
+On four busy cores with 1 GB a node, 830,000 keys with one deadline were gone in 2.1 to 3.2 s, and no request failed. The slowest took 61, 152 and 1,078 ms, the last while all four nodes' files were slow together.
+
+Not measured: bytes to disk for each byte written, write p99 during a snapshot, and anything above 5 GB a node.
