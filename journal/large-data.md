@@ -82,4 +82,6 @@ We could not tell whether the requests of 6 s came from the host or from the fre
 
 On four busy cores with 1 GB a node, 830,000 keys with one deadline were gone in 2.1 to 3.2 s, and no request failed. The slowest took 61, 152 and 1,078 ms, the last while all four nodes' files were slow together.
 
+While copies of 400 MB were dropped, the slowest write took 14 ms in each of two runs with the folders in memory, and 517 ms in one on a disk that other work shared. We do not know how much of that is the removal of their files.
+
 Not measured: bytes to disk for each byte written, write p99 during a snapshot, and anything above 5 GB a node.

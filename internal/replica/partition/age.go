@@ -33,8 +33,11 @@ func AgeAt(timeMs, nowMs int64) time.Duration {
 // Span is the times from one to another, both included.
 type Span struct{ FromMs, ToMs int64 }
 
-// Always has every time, and Never none.
-var Always, Never = Span{math.MinInt64, math.MaxInt64}, Span{math.MaxInt64, math.MinInt64}
+// Always has every time.
+var Always = Span{math.MinInt64, math.MaxInt64}
+
+// Never has none.
+var Never = Span{math.MaxInt64, math.MinInt64}
 
 // Unflushed returns the times of the records that are in no segment yet, if there are any.
 func (c *Copy) Unflushed() (s Span, some bool) {

@@ -98,7 +98,7 @@ func (c *Copy) predecessorsClock(t *Tick) (_ Span, known bool) {
 	}
 	heard, known := t.Clock(from)
 	told := from == k.from && k.reading != (Reading{})
-	if known && !(told && k.reading.outdates(heard)) {
+	if known && (!told || !k.reading.outdates(heard)) {
 		return heard.At(t.Now), true
 	}
 	return k.reading.At(t.Now), told

@@ -103,7 +103,7 @@ func TestANodeWithDamagedClockFilesGoesByItsPeers(t *testing.T) {
 // With one copy a node hears no heartbeats, so its clock drifts freely and it starts again from strangers'.
 func TestARestartAmongStrangersKeepsLifetimesHoweverFarClocksHaveDrifted(t *testing.T) {
 	stops := map[string]func(c *cluster, s *server){
-		"alone": func(c *cluster, s *server) { s.end(true) },
+		"alone": func(_ *cluster, s *server) { s.end(true) },
 		"all":   func(c *cluster, _ *server) { cutAllPower(c, nil) },
 	}
 	for _, rates := range [][2]float64{{0.976, 1.024}, {1.024, 0.976}} {
