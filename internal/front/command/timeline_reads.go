@@ -188,6 +188,18 @@ func byUnread(c *Call) (size int) {
 	return size
 }
 
+// Deliveries go on at the memory limit, so that a queue can drain. But a pending entry is larger than a small entry, so
+// consumers that never acknowledge could use up the machine's memory. Well past the limit, a group gets only a few.
+const maxExcessBytes, pendingInExcess = record.MaxBytes, 16
+
+// allowance is how many more entries the group may be given.
+func (r *read) allowance(c *Call, v timeline.View) int {
+	if r.noAck || c.Tx.Excess() <= maxExcessBytes {
+		return math.MaxInt
+	}
+	return max(0, pendingInExcess-v.InGroup(timeline.Pending, r.group).Len())
+}
+
 func (r *read) check(c *Call) bool {
 	for i, key := range r.keys {
 		v, ok := c.timeline(key)
@@ -201,6 +213,9 @@ func (r *read) check(c *Call) bool {
 		}
 		if !c.check(r.checkID(r.ids[i])) {
 			return false
+		}
+		if _, again := history(r.ids[i]); r.inGroup && !again && r.allowance(c, v) == 0 {
+			return c.fail(ErrTextOutOfMemory)
 		}
 	}
 	return true
@@ -220,7 +235,10 @@ func xread(c *Call) {
 		}
 		s := r.source(v, &group, r.ids[i])
 		_, again := history(r.ids[i])
-		if again = again && r.inGroup; again || s.Len() > 0 && room > 0 {
+		if again = again && r.inGroup; r.inGroup && !again {
+			s = s.First(r.allowance(c, v))
+		}
+		if again || s.Len() > 0 && room > 0 {
 			if served++; !c.Out.Resp3() {
 				c.Out.Array(2)
 			}

@@ -178,3 +178,24 @@ func BenchmarkTimeline(b *testing.B) {
 		}
 	}
 }
+
+func TestPastTheMemoryLimitAGroupMustAcknowledgeToGoOn(t *testing.T) {
+	n, room := newNode(t), int64(-1<<20)
+	n.addEntries("k", 100, 1)
+	n.arena.SetRoom(func() int64 { return room })
+	n.expect(`XGROUP CREATE k g 0 => +OK`)
+	reads := func(options string, want int) {
+		t.Helper()
+		reply := n.do(strings.Fields("XREADGROUP GROUP g a " + options)...)
+		if reply.Kind != '*' || len(reply.Parts[0].Parts[1].Parts) != want {
+			t.Fatalf("%q gave %s, want %d entries", options, reply, want)
+		}
+	}
+	reads("COUNT 20 STREAMS k >", 20)
+	room = -1 << 30
+	n.expect(`XREADGROUP GROUP g a STREAMS k > => -OOM…`)
+	reads("STREAMS k 0", 20)
+	reads("NOACK COUNT 30 STREAMS k >", 30)
+	n.expect(`XACK k g 1 2 3 4 5 6 7 => :7`)
+	reads("STREAMS k >", 3)
+}

@@ -141,7 +141,7 @@ func (p *blockedPop) proceed(unsure bool) {
 		c.out.NullArray()
 		c.keepInOrder(start)
 		p.end()
-	case w.now >= p.due && (!p.ready() || behindDoubt || w.lacksRoomFor(c.starting) || c.waiting.line != nil || c.account.queueFor(p.slot).late):
+	case w.now >= p.due && (!p.ready() || c.account.queues == nil || behindDoubt || w.lacksRoomFor(c.starting) || c.waiting.line != nil || c.account.queueFor(p.slot).late):
 		c.refuse(cmp.Or(c.unreachable(), errUnavailable))
 		c.keepInOrder(start)
 		p.end()

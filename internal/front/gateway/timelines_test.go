@@ -222,3 +222,22 @@ func TestTheLastIDOfAKeyOnLoanIsThatAfterItsTransaction(t *testing.T) {
 		reader.says("XREAD BLOCK 200 STREAMS q $", "N")
 	})
 }
+
+func TestAReadAtAGatewayWithNoMapIsRefusedInTime(t *testing.T) {
+	w := newWorld(t, gateway.Config{Users: shop()})
+	w.outage(func() {
+		for _, read := range []string{"XREAD BLOCK 10 STREAMS q 0", "XREAD BLOCK 10 STREAMS q $", "XREADGROUP GROUP g a BLOCK 10 STREAMS q >"} {
+			w.dial().says("AUTH shop pohs", "+OK", read, "-UNAVAILABLE The gateway has no map…")
+		}
+	})
+}
+
+func TestANodeWithNoMapDoesNotGuessTheFormatLevel(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	for _, m := range w.machines {
+		m.Process().Kill()
+	}
+	w.start(0)
+	w.pass(time.Second)
+	w.dialFrom(w.clients, w.machines[0].Name()+":7000").says("XREAD BLOCK 10 STREAMS q 0", "-CLUSTERDOWN…")
+}

@@ -3,7 +3,6 @@ package session
 import (
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/storage/record"
 )
 
 // A connection's own blocking pops. partition/waiters.go has the queues.
@@ -14,10 +13,6 @@ func (s *session) block(st exec.Step, slot int) (done bool) {
 	s.Call.Args = st.Args
 	pop, ok := st.Spec.ParsePop(&s.Call)
 	if !ok {
-		return true
-	}
-	if why := s.Call.LacksTimelines(); why != "" && pop.Type == record.Timeline {
-		s.Out.Error(why)
 		return true
 	}
 	p := &exec.BlockedPop{Until: host.Never, Arrive: pop.Arrive}

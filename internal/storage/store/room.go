@@ -41,6 +41,15 @@ func (tx *Tx) Room() int64 {
 	return max(room, 0)
 }
 
+// Excess is how far the node or the store's database is past its limit, if it is positive.
+func (tx *Tx) Excess() int64 {
+	excess := -tx.store.arena.Room()
+	if tx.Limit != 0 {
+		excess = max(excess, tx.store.Bytes()-tx.Limit)
+	}
+	return excess
+}
+
 // hasRoom reports whether the Tx may take so many more bytes.
 func (tx *Tx) hasRoom(more int) bool {
 	s := tx.store
