@@ -49,6 +49,9 @@ func withKey(e entry, popped any) any {
 // blocksFor is how long a call has asked to wait.
 func blocksFor(c *call) int64 {
 	args := c.args()
+	if i := slices.Index(args, "BLOCK"); i > 0 && args[0] == "XREADGROUP" {
+		return number(args[i+1]) * int64(time.Millisecond)
+	}
 	if _, blocks := blockingPops[args[0]]; !blocks {
 		return 0
 	}

@@ -128,7 +128,8 @@ func describe(args []string) (key string, writes, known bool) {
 	if !known || len(args) < c.args {
 		return "", false, false
 	}
-	return args[1], c.writes, true
+	key, _ = keyFirst(args)
+	return key, c.writes, true
 }
 
 // call runs one command, or a whole transaction.
@@ -147,14 +148,15 @@ func (m *machine) run(args ...string) any {
 	if source := scriptOf(args); source != "" {
 		return m.script(source, args[3], args[4], args[5])
 	}
-	c, e := commands[args[0]], m.keys.get(args[1])
+	key, rest := keyFirst(args)
+	c, e := commands[args[0]], m.keys.get(key)
 	if c.kind != "" {
 		if e.exists() && e.kind != c.kind {
 			return Error{"WRONGTYPE"}
 		}
 		e.kind = c.kind
 	}
-	return c.run(m, e, args[2:])
+	return c.run(m, e, rest)
 }
 
 func (m *machine) script(source, first, second, arg string) any {

@@ -245,7 +245,7 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 			if emptied = !after.get(c.Key).exists(); emptied && c.Last {
 				k.violate(RuleReplay, "partition %d: no delete follows %+v", p.id, c.Change).by(c.first)
 			}
-		case !slices.Contains(touched, tag):
+		case !slices.Contains(touched, tag) && !c.onlyGreets():
 			touched = append(touched, tag)
 		}
 	}

@@ -184,6 +184,8 @@ func (e entry) filled(value any, patch bool) (entry, error) {
 				e, _ = e.withMember(name, as[string](&p, pair[1]))
 			}
 		}
+	case "stream":
+		e = e.withSteps(&p, value)
 	default:
 		p.fail(e.kind, "a type")
 	}

@@ -55,7 +55,8 @@ func (k *checker) awaitedARead(c, pop *call) bool {
 // besidePop reports whether a call is of a pop's partition alone, and waits for nothing else.
 func (k *checker) besidePop(c, pop *call) bool {
 	tag, _, known := shape(c)
-	return known && !spansSlots(c) && blocksFor(c) == 0 && PartitionOf(tag, k.count) == PartitionOf(Tag(pop.args()[1]), k.count)
+	key, _ := keyFirst(pop.args())
+	return known && !spansSlots(c) && blocksFor(c) == 0 && PartitionOf(tag, k.count) == PartitionOf(Tag(key), k.count)
 }
 
 // drainTime is how long a gateway that is stopping waits for a pop, beyond its timeout.
@@ -77,7 +78,8 @@ func (k *checker) outlastedItsReply(pop *call) bool {
 
 // surelyEmpty reports that a pop's key had no element from its sending until a time.
 func (k *checker) surelyEmpty(pop *call, to int64) bool {
-	key, added, seenEmpty := pop.args()[1], int64(0), int64(1)
+	key, _ := keyFirst(pop.args())
+	added, seenEmpty := int64(0), int64(1)
 	for _, c := range k.calls {
 		if c.outcome == refused || !slices.ContainsFunc(c.Commands, func(args []string) bool { return slices.Contains(args, key) }) {
 			continue

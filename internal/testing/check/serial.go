@@ -155,8 +155,9 @@ func commandsByKey(c *call) map[string]keyUse {
 	commands, replies := plainCommands(c)
 	for i, args := range commands {
 		if scriptOf(args) == "" {
-			use := uses[args[1]]
-			uses[args[1]] = keyUse{append(use.commands, args), append(use.replies, inModelOrder(commands[i:i+1], replies[i]))}
+			key, _ := keyFirst(args)
+			use := uses[key]
+			uses[key] = keyUse{append(use.commands, args), append(use.replies, inModelOrder(commands[i:i+1], replies[i]))}
 		}
 	}
 	return uses

@@ -25,6 +25,7 @@ const (
 type shape struct {
 	messages  bool // the clients also publish and subscribe
 	crossings bool // and send transactions across slots
+	queues    bool // and mostly use Redis streams
 	admin.Init
 	node             node.Config
 	zones            int
@@ -146,6 +147,9 @@ func (c *cluster) startLoad() {
 		config.Databases = c.shape.databases
 		config.Pause = pick(c.run, config.Pause, config.Pause, config.Pause/3)
 		config.Messages, config.Crossings = c.shape.messages, c.shape.crossings
+		if c.shape.queues {
+			config.Families = []workload.Family{workload.Queues, workload.Queues, workload.Queues, workload.Strings, workload.Transactions}
+		}
 		for _, g := range c.relays {
 			config.Gateways, config.GatewayTimeout = append(config.Gateways, g.addr), c.shape.gateway.Timeout
 		}

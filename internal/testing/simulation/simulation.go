@@ -34,6 +34,7 @@ const (
 	Gateway      Family = "gateway"
 	Messages     Family = "messages"
 	Transactions Family = "transactions"
+	Queues       Family = "queues"
 	Databases    Family = "databases"
 	Recovery     Family = "recovery"
 	Votes        Family = "votes"
@@ -65,9 +66,9 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		shape := newShape(r).withLevel(seed).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
 		shape.databases = pick(r, 1, 2, 3)
 		err = runCluster(r, shape, (*cluster).weatherStorm)
-	case Transactions: // which need the latest format level
+	case Transactions, Queues: // which need the latest format level
 		s := newShape(r).withOtherTiming(r).withAge(seed).withReads(seed).withLoads(seed).withGateways(r)
-		s.crossings = true
+		s.crossings, s.queues = true, family == Queues
 		err = runCluster(r, s, (*cluster).weatherStorm)
 	case Messages:
 		s := newShape(r).withLevel(seed).withOtherTiming(r).withGateways(r)
@@ -80,7 +81,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Transactions, Messages, Databases, Recovery, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Transactions, Queues, Messages, Databases, Recovery, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

@@ -47,6 +47,7 @@ func TestSample(t *testing.T) {
 			"calls through a gateway in a calm", "sweeps through a gateway",
 		}},
 		{Transactions, 16, []string{"transactions across slots", "fault: gateway killed", "fault: gateway paused", "epochs: failover", "epochs: handover", "refills"}},
+		{Queues, 8, []string{"transactions across slots", "epochs: failover", "epochs: handover", "refills", "streams from a snapshot"}},
 		{Messages, 12, []string{"messages heard", "fault: gateway cut off", "epochs: handover", "epochs: recovery"}},
 		{Recovery, 32, []string{
 			"lines of maps", "operation: forced vote", "epochs: forced-recovery", "fault: old disk", "fault: empty disk", "fault: Raft file lost", "returns of missing nodes",

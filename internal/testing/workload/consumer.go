@@ -196,6 +196,9 @@ func (f *follower) open(cur *cursor) check.Event {
 	if f.style != Hasty && f.style != Filtered {
 		args = append(args, "ACCEPT", "touch-fields", "ACCEPT", "expire-fields")
 	}
+	if slices.Contains(w.config.Families, Queues) {
+		args = append(args, "ACCEPT", "stream")
+	}
 	if w.config.Crossings && f.style != Hasty {
 		args = append(args, "ACCEPT", "part")
 	}

@@ -24,9 +24,10 @@ const (
 	Blocking     Family = "blocking"
 	Transactions Family = "transactions"
 	Scripts      Family = "scripts"
+	Queues       Family = "queues" // a Redis stream with a group. It needs format level 4, and so must be asked for.
 )
 
-// Families lists them all.
+// Families lists those that any cluster takes.
 func Families() []Family {
 	return []Family{Strings, Deadlines, Hashes, Sets, SortedSets, Lists, Blocking, Seats, Transactions, Scripts}
 }
@@ -43,6 +44,7 @@ const (
 	list     = "l:"
 	bitmap   = "b:"
 	holds    = "f:"
+	queue    = "q:"
 )
 
 // group is a hash tag. A lane is a succession of groups in one partition.
@@ -93,6 +95,7 @@ func (w *Workload) readAll(g *group) []request {
 	add(Lists, "LRANGE", g.key(list), "0", "-1")
 	add(Seats, "GET", g.key(bitmap))
 	add(Seats, "HGETALL", g.key(holds))
+	add(Queues, "XRANGE", g.key(queue), "-", "+")
 	return reads
 }
 
@@ -104,6 +107,7 @@ const (
 	aBit    = "$bit"
 	aScore  = "$score"
 	aTTL    = "$ttl"
+	anID    = "$id"
 )
 
 var templates = map[Family][][]string{
@@ -139,6 +143,12 @@ var templates = map[Family][][]string{
 		{"RPUSH", list, theMark}, {"ZADD", zset, aScore, theMark},
 		{"BLPOP", list, "0.05"}, {"BRPOP", list, "0.001"}, {"BRPOPLPUSH", list, list, "0.02"}, {"BZPOPMIN", zset, "0.02"},
 	},
+	Queues: {
+		{"XADD", queue, "MAXLEN", "3", "1-*", "f", theMark}, {"XADD", queue, "MAXLEN", "9", "1-*", "f", theMark}, {"XADD", queue, "MAXLEN", "9", "1-*", "f", theMark},
+		{"XGROUP", "CREATE", queue, "g", "0", "MKSTREAM"}, {"XRANGE", queue, "-", "+"}, {"XDEL", queue, anID},
+		{"XREADGROUP", "GROUP", "g", aField, "COUNT", "2", "STREAMS", queue, ">"}, {"XREADGROUP", "GROUP", "g", aField, "COUNT", "1", "BLOCK", "50", "STREAMS", queue, ">"},
+		{"XACK", queue, "g", anID}, {"XCLAIM", queue, "g", aField, "0", anID, "JUSTID"},
+	},
 	Scripts: {
 		{"EVAL", check.ScriptRelease, "2", register, counter, oldMark},
 		{"EVAL", check.ScriptArchive, "2", register, list, theMark},
@@ -168,7 +178,7 @@ func (c *client) command(g *group, family Family) []string {
 	args := slices.Clone(pick(w, templates[family]))
 	for i, arg := range args {
 		switch arg {
-		case register, text, counter, hold, hash, set, zset, list, bitmap, holds:
+		case register, text, counter, hold, hash, set, zset, list, bitmap, holds, queue:
 			args[i] = g.key(arg)
 		case oldMark:
 			args[i] = g.recall(w, w.random(recentMarks))
@@ -176,6 +186,8 @@ func (c *client) command(g *group, family Family) []string {
 			args[i] = pick(w, []string{"a", "b", "c"})
 		case aBit: // far enough for writes to be logged as overwrites, and never a byte's highest, so that a record stays text
 			args[i] = pick(w, []string{"3", "4201", "4207", "4301"})
+		case anID:
+			args[i] = fmt.Sprint("1-", w.random(1+w.random(12)))
 		case aScore:
 			args[i] = strconv.Itoa(w.random(10))
 		case aTTL:

@@ -44,6 +44,9 @@ func readReply(r *bufio.Reader, depth int) (any, error) {
 	case kind == '+':
 		return line, nil
 	case kind == '-':
+		if code, _, _ := strings.Cut(line, " "); code == "NOGROUP" || code == "BUSYGROUP" { // answers about a key, for the model to judge
+			return code, nil
+		}
 		return check.Error{Text: line}, nil
 	}
 	n, err := strconv.ParseInt(line, 10, 64)

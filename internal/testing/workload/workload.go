@@ -105,8 +105,8 @@ func Small(addrs []string) Config {
 // Validate refuses a Config that Start cannot run. It leaves Addrs to the caller.
 func (c Config) Validate() error {
 	for _, f := range c.Families {
-		if !slices.Contains(Families(), f) {
-			return fmt.Errorf("there is no family of commands %q: choose from %v", f, Families())
+		if all := append(Families(), Queues); !slices.Contains(all, f) {
+			return fmt.Errorf("there is no family of commands %q: choose from %v", f, all)
 		}
 	}
 	switch {
