@@ -69,6 +69,30 @@ func checkAdditions(t *testing.T, c *testcluster.Cluster, rounds int) {
 	conn.Want("*[:410244480000"+last+"]", "HPEXPIRETIME", "fields", "FIELDS", "1", last)
 }
 
+// Format 4 added Redis streams. Each round logs every kind of row, a removal and a cut.
+func writeTimeline(t *testing.T, c *testcluster.Cluster, round int) {
+	conn, n := wire.Dial(t, c.Node(0).Addr, 2), strconv.Itoa(round+1)
+	conn.Want("+OK", "SELECT", "3")
+	conn.Want("+OK", "XGROUP", "CREATE", "jobs", "g"+n, "$", "MKSTREAM")
+	for _, id := range []string{n + "-1", n + "-2", n + "-3", n + "-4"} {
+		conn.Want(`$"`+id+`"`, "XADD", "jobs", "MAXLEN", "3", id, "n", n)
+	}
+	conn.Want("*[*[…", "XREADGROUP", "GROUP", "g"+n, "ann", "COUNT", "2", "STREAMS", "jobs", ">")
+	conn.Want(":1", "XACK", "jobs", "g"+n, n+"-2")
+	conn.Want(":1", "XDEL", "jobs", n+"-2")
+}
+
+func checkTimeline(t *testing.T, c *testcluster.Cluster, rounds int) {
+	conn, last := wire.Dial(t, c.Node(0).Addr, 2), strconv.Itoa(rounds)
+	conn.Want("+OK", "SELECT", "3")
+	for round := 1; round <= rounds; round++ {
+		conn.Want(fmt.Sprintf(`*[:1 $"%d-3" $"%[1]d-3" *[*[$"ann" $"1"]]]`, round), "XPENDING", "jobs", fmt.Sprint("g", round))
+	}
+	conn.Want(":2", "XLEN", "jobs")
+	conn.Want(fmt.Sprintf(`*[*[$"jobs" *[*[$"%s-4" *[$"n" $"%[1]s"]]]]]`, last), "XREADGROUP", "GROUP", "g"+last, "bo", "STREAMS", "jobs", ">")
+	conn.Want(`$"`+last+`-5"`, "XADD", "jobs", last+"-*", "n", "0")
+}
+
 // commandsTo returns a func that runs a command, given as words, and prints its reply.
 func commandsTo(t *testing.T, c *testcluster.Cluster) func(string) string {
 	app := appOf(t, c)
@@ -91,6 +115,7 @@ func makeFormatArchive(t *testing.T) []byte {
 		for _, command := range strings.FieldsFunc(commands, func(r rune) bool { return r == '|' || r == '\n' }) {
 			do(command)
 		}
+		writeTimeline(t, c, round)
 		if writeAdditions(t, c, round); round == 2 {
 			break
 		}
@@ -150,6 +175,9 @@ func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 			}
 			if version >= 2 {
 				checkAdditions(t, c, []int{3, 1}[i])
+			}
+			if version >= 4 {
+				checkTimeline(t, c, []int{3, 1}[i])
 			}
 			cache := wire.Dial(t, c.Node(0).Addr, 2)
 			cache.Want("+OK", "SELECT", "15")
