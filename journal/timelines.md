@@ -40,6 +40,21 @@ Any other read is tried before it waits. That makes a busy consumer's read one r
 
 A wrong guess: that the command could check the format level wherever it is parsed. A gateway's cluster port has a made-up map, which has no level, so it refused every blocking read. Only nodes check now.
 
+Three more came from treating a read as a pop, and each was shown on real processes:
+
+| Guess | What happened |
+|---|---|
+| A waiter that has to wait is one whose command would succeed. | After a role change all wait for 50 ms. A read of a missing group then made a consumer without a group, or a key without a head, and `DUMP` crashed the node. |
+| A command is ready only once a node has called it. | A read is ready at once, so a gateway with no map looked for its queue, and crashed. A node with no map took the level for 3. The simulator found both in its first ten seeds with streams. |
+| Any write may recount all of a key's queues. | Each group's reader writes, so one entry cost the square of the groups. With 2,000 waiting, the nodes took 330 ms of processor time, and with 5,000 the partition was overloaded. Counting only the queues that a change affects takes 60 and 200 ms (one run each). |
+
+A `$` on a [lent key](../docs/transactions.md) now waits for the loan, since its transaction may already have been seen elsewhere. That showed only with a delay of 15 ms between simulated nodes.
+
+## Deliveries at the memory limit
+
+They were always allowed, as in Redis, so that a queue can drain. But a pending entry is twice a small one: reading a full node's backlog with no `XACK` took it from 64 to 200 MiB, and the default limit is half the machine.
+Refusing them at the limit would stop the drain. A cap for each group alone would do little for many small streams, unless it were too low for daily use. So a low cap applies, but only well past the limit.
+
 ## A delivery must fit in a record
 
 Redis gives a whole backlog to an `XREADGROUP` with no `COUNT`. Here a million deliveries would be 100 MB of log, and refusing it would leave that consumer stuck for ever. So it gives fewer, which every client must already handle.
