@@ -218,6 +218,7 @@ func TestTheLastIDOfAKeyOnLoanIsThatAfterItsTransaction(t *testing.T) {
 		w.Slow(home, lender, 15*ms, 0)
 		writer.send("EVAL redis.call('xadd',KEYS[1],2,'n',2)~redis.call('xadd',KEYS[2],2,'n',2) 2 " + far + " q")
 		for seer.send("XLEN "+far).next().Text == "0" {
+			w.pass(ms)
 		}
 		reader.says("XREAD BLOCK 200 STREAMS q $", "N")
 	})

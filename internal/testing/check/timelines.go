@@ -31,7 +31,7 @@ func init() {
 		}},
 		"XDEL": {3, true, "stream", func(m *machine, e entry, args []string) any { return m.remove(e, []string{entryAt + padID(args[0])}) }},
 		// XRANGE key - +
-		"XRANGE": {4, false, "stream", func(_ *machine, e entry, _ []string) any { return e.entriesReply(e.ids(entryAt)) }},
+		"XRANGE": {4, false, "stream", func(_ *machine, e entry, _ []string) any { return e.entriesReply(e.ids()) }},
 	})
 }
 
@@ -70,10 +70,10 @@ func (e entry) set(name string, value ...string) entry {
 	return e
 }
 
-// ids lists those with a prefix, padded and in order.
-func (e entry) ids(prefix string) (ids []string) {
+// ids lists those of the entries, padded and in order.
+func (e entry) ids() (ids []string) {
 	for pair := range slices.Chunk(e.items, 2) {
-		if id, ok := strings.CutPrefix(pair[0], prefix); ok {
+		if id, ok := strings.CutPrefix(pair[0], entryAt); ok {
 			ids = append(ids, id)
 		}
 	}
@@ -95,7 +95,7 @@ func (m *machine) xadd(e entry, args []string) any {
 		id = fmt.Sprint("1-", number(last[2:])+1)
 	}
 	e = e.set(lastID, id).set(entryAt+padID(id), args[4])
-	for ids := e.ids(entryAt); int64(len(ids)) > number(args[1]); ids = ids[1:] {
+	for ids := e.ids(); int64(len(ids)) > number(args[1]); ids = ids[1:] {
 		e = e.set(entryAt + ids[0])
 	}
 	return m.store(e, id)
@@ -116,7 +116,7 @@ func (m *machine) xreadGroup(e entry, args []string) any {
 	if !exists {
 		return "NOGROUP"
 	}
-	ids := slices.DeleteFunc(e.ids(entryAt), func(id string) bool { return id <= padID(place) })
+	ids := slices.DeleteFunc(e.ids(), func(id string) bool { return id <= padID(place) })
 	if ids = ids[:min(int64(len(ids)), number(args[4]))]; len(ids) == 0 {
 		return nil
 	}
@@ -161,7 +161,7 @@ func (e entry) withSteps(p *parser, value any) entry {
 		case "delete":
 			e = e.set(entryAt + padID(step[1]))
 		case "trim":
-			for ids := e.ids(entryAt); len(ids) > 0 && ids[0] <= padID(step[1]); ids = ids[1:] {
+			for ids := e.ids(); len(ids) > 0 && ids[0] <= padID(step[1]); ids = ids[1:] {
 				e = e.set(entryAt + ids[0])
 			}
 		case "head":
