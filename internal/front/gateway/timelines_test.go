@@ -242,3 +242,15 @@ func TestANodeWithNoMapDoesNotGuessTheFormatLevel(t *testing.T) {
 	w.pass(time.Second)
 	w.dialFrom(w.clients, w.machines[0].Name()+":7000").says("XREAD BLOCK 10 STREAMS q 0", "-CLUSTERDOWN…")
 }
+
+// Valkey's does not, so the comparison with it leaves these out.
+func TestAWatchNoticesChangesOfGroups(t *testing.T) {
+	bothWays(t, func(_ *world, dial func() *conn) {
+		c, other := dial().adds("q", 1), dial()
+		for _, change := range []string{"XGROUP CREATE q g 0", "XREADGROUP GROUP g a STREAMS q >", "XCLAIM q g b 0 1", "XAUTOCLAIM q g a 0 0", "XACK q g 1", "XSETID q 5"} {
+			c.says("WATCH q", "+OK")
+			other.send(change).next()
+			c.says("MULTI", "+OK", "XLEN q", "+QUEUED", "EXEC", "N")
+		}
+	})
+}
