@@ -6,19 +6,19 @@ The aim was 1.5 times the on-sale that 1b2439f8 serves with each core, through a
 
 Three nodes of one worker shared two busy cores, with 200,000 keys and a real disk. These are shares of their processor time, by `perf`, with 128 pipelines of 16.
 
-| | Before | After |
+| | Before | After the first three changes below |
 |---|--:|--:|
-| Parsing, and looking ahead | 6.1 | 3.7 |
-| Giving answers | 6.4 | 4.5 |
-| Running the commands, and logging them | 16.3 | 16.7 |
-| Prefetching | 5.1 | 5.3 |
-| Replicas taking and applying records | 9.1 | 9.9 |
-| Streams | 6.0 | 7.4 |
-| Ticks | 4.8 | 4.4 |
-| The journal's thread, mostly in the kernel | 11.1 | 11.6 |
+| Parsing | 3.7 | 2.9 |
+| Giving answers | 6.4 | 4.3 |
+| Running the commands, and logging them | 16.3 | 16.3 |
+| Prefetching | 4.6 | 5.2 |
+| Replicas taking and applying records | 9.1 | 10.3 |
+| Streams | 6.2 | 7.0 |
+| Ticks | 4.8 | 3.9 |
+| The journal's thread, mostly in the kernel | 11.1 | 11.7 |
 | The kernel in all | 23 | 23 |
 
-The commands themselves take 5%. No function has over 4%, and only copying and prefetching have over 2%.
+The commands themselves take 5%. No function has over 5%, and only copying and prefetching have over 2%.
 
 ## What each change gained
 

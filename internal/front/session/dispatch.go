@@ -11,7 +11,8 @@ import (
 
 // dispatch starts one request, and reports false if it has to wait.
 func (s *session) dispatch(r *request) (done bool) {
-	spec, args, why := s.Client.Own(r.spec), r.args, ""
+	var why string
+	spec, args := s.Client.Own(r.spec), r.args
 	if spec == nil {
 		_, why = command.Lookup(args)
 	} else if why = s.Client.Admit(spec, args); s.revoked && !keepsLink(spec) {

@@ -21,6 +21,7 @@ const (
 	// A link keeps so many answers for reuse, each with a buffer of up to smallAnswerBytes.
 	maxSpareAnswers, smallAnswerBytes = 1 << 10, 2 << 10
 	typicalAnswerBytes                = 256
+	idleSpareAnswers                  = 64 // since no allowance counts them
 	// It also keeps a few buffers for longer replies.
 	maxSpareBuffers, spareBufferBytes = 8, 128 << 10
 )
@@ -164,6 +165,14 @@ func (ln *Link) Release(now host.Instant) {
 	}
 	ln.due = ln.due[:0]
 	ln.latencies.Flush(ln.x.Worker, now)
+	if ln.Idle() {
+		ln.spare, ln.spareBuffers, ln.idle = keep(ln.spare, idleSpareAnswers), keep(ln.spareBuffers, 1), keep(ln.idle, 1)
+	}
+}
+
+// keep drops all but the first few of a stack.
+func keep[T any](stack []T, few int) []T {
+	return slices.Delete(stack, min(few, len(stack)), len(stack))
 }
 
 // endIfPosted makes a wait's tracks due, if it has been posted.
