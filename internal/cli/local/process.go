@@ -18,8 +18,8 @@ import (
 	"example.com/baton/internal/cli/serve"
 )
 
-// stopGrace is well above the time that a node takes to hand over its roles.
-const stopGrace = 15 * time.Second
+// stopGrace is what the manual allows a gateway, whose drain can take 14 s. A node hands over its roles sooner.
+const stopGrace = 30 * time.Second
 
 // Process is one run of `baton serve` or `baton gateway`.
 type Process struct {
