@@ -1,0 +1,77 @@
+# Transactions across partitions, on the nodes
+
+## The problem
+
+A checkout changes a cart and an event's seats, which never share a slot. Forty kills of an application that did that in two steps left 262 sold seats with no ticket, and 27 with two holders.
+The seats are the hottest key in the cluster, and the slowest request at a failover is what matters most. So the hot key must never be locked across a sync, and no role change may wait for a transaction.
+
+## The protocol
+
+One partition, the home, borrows the others' keys, and its one record is the decision. The others were only reasoned about. This one was also searched as a model, before it was built.
+
+| Design | Why it lost |
+|---|---|
+| Two-phase commit | It locks the hot key too. Ours is its variant in which the coordinator never prepares. |
+| Parallel commits | They answer a sync sooner, but lock every participant, and a recovery must question and fence them all. |
+| Minitransactions, as in Sinfonia | The writes must be known beforehand, so a script on a hot key would retry without end. The gateway would coordinate, and nobody detects its freeze. |
+| Moving keys to the home for good | It breaks routing, and each key's order in the streams. |
+| Locks on slots or partitions | By estimate 3% of the slots, or 39% of the partitions, would be locked at 10,000 transactions a second on 60 nodes. |
+| Answering once the commit is saved | It is serializable, and would save one sync in three. But a stream that is opened after the answer could lack a part, against P1, and the client's next command on its cart would hold up a gateway's queue. Not built. |
+
+## What was made simpler than planned
+
+| Plan | Built | Why |
+|---|---|---|
+| Run the job, split its changes, undo it all, and redo the home's | Lent values are guests in the home's store, and are deleted unlogged before the commit | The hot key's changes are made once. |
+| A loan's record expires the keys that are due | It has no changes. Expiries go to the home and come back with the return. | The keys at a return are exactly those at the loan, and a stream sees one part. |
+| Send a lost request for a loan again | Begin a new attempt | A lender never has to recognise a repeat. |
+| Sweeps wait for loans | Only a flush does | `SCAN` and `DBSIZE` are not of one moment anyway. |
+| A lender that is hot asks to be the home | Only one with large values does, and only if the home's are smaller | The [gateway counts](transactions-at-the-gateway.md) slots, which wastes no attempt. |
+| Rewrite `LMOVE` and `SMOVE` as a removal and an addition | The lender tries the removal, and the home runs the real command on a stand-in of one element | Their errors and replies are written once. |
+| The courier carries the messages | Each worker has its own connections | The courier is one thread, and its queues are ordered: a request that waits for a loan would block the return that ends it. |
+
+## Wrong guesses
+
+**Refusing a lent key once its home has been silent for a second.** That was to keep the lender's queues moving. The simulator found a gateway that answered `UNAVAILABLE` after 1.1 s of a timeout of 1.8 s, so an outage that it should have hidden came through.
+Now such a request waits, and is handed back to its gateway once it has held up the next for 40 ms. At first it was handed back as a slow command is, and the gateway then took the outage for an overload, in 4 seeds of 400. It has its own reason now. One seed in 250 showed that the requests behind it need that reason too, since the first may have been withdrawn.
+
+**`RENAME` adds no data.** That holds within a partition. Across two it filled a node to 169 MiB under a limit of 64.
+
+**A loan that the home still needs can be left alone for 50 ms.** After a lender's failover, its new active asks at once, and the home may drop the attempt a moment later. The next attempt then waits for the orphan. One run's slowest checkout took 82 ms where the others' took 34, which fits that, though it was not traced. After a role change the pauses now start under a millisecond, and double.
+
+**Every epoch drops the attempts.** A failure gives a new epoch to each partition that had a copy there, which is three in four on four nodes. Most keep their active. Nobody else can have called a loan void between two epochs in a row, so the attempts now stay. The model does not cover this. The simulator does.
+
+**A test of starvation needs only many loans.** It passed with the rule taken out, since loans that share a sync end together. With a delay between the nodes and staggered starts, a read of eight keys waited for 1.8 s without the rule, and 17 ms with it.
+
+## Deadlines
+
+The home's clock can be 250 ms from a lender's just after a failover. Passing deadlines as they are could end a life that much early. Passing them as lifetimes would make `PEXPIRETIME` differ from what `PEXPIREAT` was given, in every transaction.
+So they move only by what the clocks surely differ: the lender's time at the loan should lie between the home's times at the attempt's start and at its commit, and the shift is how far outside that it is. While clocks are in step, that is 0.
+
+## Two hot keys
+
+A key that is lent serves one transaction in two syncs: about 1,000 a second on four busy cores. At first the end of each loan woke all its borrowers. The lender's processor time for each transaction was 470 µs with 100 waiting, and 1,040 µs with 512.
+Now they stand in line by age, and only the first is woken. On a busier machine it was then 790 µs with one, and 890 µs with 100 or 512. So it no longer grows, but no gain in rate was shown.
+
+## Limits that remain
+
+- A script that is too long for a worker waits for its thread with its loans held, for 4 s at most. Taking the thread first would idle it, and the home's keys, for a sync.
+- A value that travels is copied whole, a few times on a worker. At 32 MiB that holds the worker up.
+
+## What it costs
+
+`go run ./benchmarks checkouts` at 68783d42, on 32 cores of a virtual AMD EPYC: four nodes on 16 of them, a gateway with four workers, 200,000 keys, and three runs of 2 s. A sync took about 1.3 ms.
+
+| Measure | Three runs | Target |
+|---|---|--:|
+| A lone checkout, over a lone write | 3.01, 3.05, 3.08 | 3.5 |
+| Checkouts on one event, over a one-slot script's rate | 0.61, 0.65, 0.63; 25,000 a second | 0.4 |
+| Others' p99, with 5% checkouts at 40,000 operations a second | 1.08, 0.76, 1.21 | 1.1 |
+| The slowest request at a kill | 1.27, 1.37, 3.14 | 1.25 |
+| The slowest request at a freeze | 1.26, 1.15, 1.46 | 1.25 |
+
+In the third run of each the host was short of cores, by 11 and 42 s of waiting against 1 to 4 s. These figures are from before the two changes about role changes above.
+
+**The limit at a failure.** A write that meets a failover needs one sync after it, and a checkout three. At 2 ms each under load, that adds 4 ms to a kill's 20, so the ratio cannot be below about 1.2 while the client waits for the returns.
+
+On four busy cores with one worker a node, a checkout on a hot event took 47 µs of its home's node and 19 of each other, against 14 and 4 for the script in one slot. The profile is flat: the script itself is a sixth of it.
