@@ -40,11 +40,10 @@ func newLoanWorld(t *testing.T) *loanWorld {
 func (w *loanWorld) beside(name string) string { return "{" + w.far + "}" + name }
 
 // lend sends a transaction whose home cannot commit for history.LongestPause, and waits until it has its loans.
-func (w *loanWorld) lend(commands ...string) *conn {
+func (w *loanWorld) lend(commands ...string) {
 	w.dialFrom(w.clients, w.home.Name()+":7000").says(fmt.Sprint("BATON PAUSE 1 ", history.LongestPause.Milliseconds()), "+OK")
 	w.c.send(commands...)
 	w.pass(30 * ms)
-	return w.c
 }
 
 func (w *loanWorld) atLender() *conn { return w.dialFrom(w.clients, w.lender.Name()+":7000") }

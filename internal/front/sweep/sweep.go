@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"errors"
+
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/resp"
