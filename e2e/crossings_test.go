@@ -131,17 +131,28 @@ func TestAConsumerCanTellWhichChangesBelongTogether(t *testing.T) {
 	}
 
 	types, cursor := map[string]int{}, any("0")
+	count := func(text string) {
+		var line struct {
+			Type, Transaction string
+			Partitions        []int
+		}
+		if noError(t, json.Unmarshal([]byte(text), &line)); line.Transaction != "" && len(line.Partitions) == 2 {
+			types[line.Type]++
+		}
+	}
+	for text := range strings.Lines(succeeds(c.RunCLI(ctx, "follow", "--until", "now", "--json", "--prefix", "cart", "--transactions"))(t)) {
+		count(text)
+	}
+	if types["part"] != sales || types["change"] != sales {
+		t.Errorf("baton follow named a transaction in these lines: %v", types)
+	}
+
+	clear(types)
 	soon(t, "a line for each part", func() bool {
 		reply := succeeds(app.Do(ctx, "CHANGES.CONSUME", "audit", cursor, "FROM", "START", "PREFIX", "cart", "TRANSACTIONS", "BLOCK", 20).Slice())(t)
 		cursor = reply[0]
 		for _, text := range reply[1].([]any) {
-			var line struct {
-				Type, Transaction string
-				Partitions        []int
-			}
-			if noError(t, json.Unmarshal([]byte(text.(string)), &line)); line.Transaction != "" && len(line.Partitions) == 2 {
-				types[line.Type]++
-			}
+			count(text.(string))
 		}
 		return types["part"] == sales && types["change"] == sales
 	})

@@ -10,6 +10,7 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/known"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -104,4 +105,21 @@ func TestAPopOfALentKeyIsAnsweredInTime(t *testing.T) {
 	t.Parallel()
 	w := strandedLoan(t)
 	w.takesAtMost(3*time.Second, func() { w.dial().says("BLPOP {a}0 1", "-UNAVAILABLE…") })
+}
+
+func TestKnownIssueTransactionsThatAwaitALenderTakeAllOfTheirHomesLanes(t *testing.T) {
+	t.Parallel()
+	w := strandedLoan(t)
+	const healthy = "SINTER {a}hot d" // which is in the same partition
+	c := w.dial()
+	for range 10 { // which makes "a" the hottest
+		c.says(healthy, "*[]")
+	}
+	for range 600 {
+		w.dial().send("SINTER {a}hot b")
+	}
+	w.pass(100 * ms)
+	began := w.Now()
+	reply := c.send(healthy).next()
+	known.Issue(t, w.Now()-began > time.Second, "a transaction on a partition that serves got %s after %v", reply, w.Now()-began)
 }

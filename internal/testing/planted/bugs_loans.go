@@ -73,6 +73,12 @@ var _ = area([]bug{
 		family: "transactions", symptom: "P10|P6|P1 streamed",
 		edits: []edit{{"replica/ledger/desk.go", "d.lock(loan, now).doubt()", "loan.Keys = nil\nd.lock(loan, now).doubt()"}},
 	},
+	// A lender makes the changes that it is given. Only the rule of wholeness may count as catching this one.
+	{
+		name:   "lender-drops-some-shares",
+		family: "transactions", symptom: "P10 whole",
+		edits: []edit{{"front/across/lender.go", "if err := t.Tx.Enact(k.changes); err != nil {", "if k.Host.Random()%20 == 0 {\nk.changes = nil\n}\nif err := t.Tx.Enact(k.changes); err != nil {"}},
+	},
 	// A snapshot has the loans and debts.
 	{
 		name:   "snapshot-forgets-the-ledger",
