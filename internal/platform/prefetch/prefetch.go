@@ -14,6 +14,9 @@ func Read[T any](p *T, bytes int) { ReadAt(uintptr(unsafe.Pointer(p)), bytes) }
 // where Read would share them, and leave the change to wait all over again.
 func Write[T any](p *T, bytes int) { WriteAt(uintptr(unsafe.Pointer(p)), bytes) }
 
+// Field returns the address of a field of *p. Unlike &p.field, it does not wait for a load that checks p for nil.
+func Field[T any](p *T, offset uintptr) uintptr { return uintptr(unsafe.Pointer(p)) + offset }
+
 // End returns the address after s's last element.
 func End[T any](s []T) uintptr {
 	return uintptr(unsafe.Pointer(unsafe.SliceData(s))) + uintptr(len(s))*unsafe.Sizeof(s[0])

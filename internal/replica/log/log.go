@@ -76,6 +76,14 @@ func (l *Log) BranchAt(i record.Index) record.BranchID {
 	return l.Branches.At(i)
 }
 
+// SkewAt is how far the time of record i is ahead of the time of day.
+func (l *Log) SkewAt(i record.Index) int64 {
+	if i >= l.Branch.Index {
+		return l.Branch.SkewMs
+	}
+	return l.Branches.SkewAt(i)
+}
+
 // BranchEnd returns the last record of the branch that holds record i.
 func (l *Log) BranchEnd(i record.Index) record.Index {
 	if k := l.Branches.Find(i) + 1; k < len(l.Branches) {

@@ -6,11 +6,8 @@ import (
 	"example.com/baton/internal/platform/prefetch"
 )
 
-// Prefetch asks for the fields that a read or a write needs, and for as many marks as a log usually has.
-func (l *Log) Prefetch() {
-	const usualMarks = 3
-	prefetch.Write(l, int(unsafe.Offsetof(l.Room)+usualMarks*unsafe.Sizeof(Mark{})))
-}
+// BusyBytes is how much of a Log a read or a write needs, with as many marks as it usually has.
+const BusyBytes = int(unsafe.Offsetof(Log{}.Room) + 3*unsafe.Sizeof(Mark{}))
 
 // PrefetchChunk asks for the memory of the last chunk's fields.
 func (l *Log) PrefetchChunk() {

@@ -21,40 +21,29 @@ import (
 // this copy granted have run out, so the other copies sync the record during that wait. It may make one proposal to the controller: to admit copies, or to hand over. It cannot know when the
 // controller accepts, so it acts as if that may have happened, until a later epoch.
 type lead struct {
-	entry  *partmap.Entry
-	phase  phase
-	branch record.Branch // its Index is 0 until the record is appended
+	// What every command needs comes first, and then what writes need: see prefetchRole.
+	entry     *partmap.Entry
+	phase     phase
+	outwaited bool // the branch record is appended, and the leases that the copy granted have run out
+	full      admit.Shortage
 	// calm lets a gate trust a frame without taking the copy's lock. It is a counter, never 0, that disturb raises when
 	// a frame on all of its disks may no longer mean a saved write: at a seal, at the loss of the lease, and when a
 	// follower's link breaks or it leaves. A gate that finds it changed asks the copy instead.
 	calm atomic.Uint32
 	// route is where the active's frames go: to the journal, and to the links of the carried followers (see Follower).
 	route frame.Route
-	told  record.Index   // the saved point that was last sent in a frame
 	calls []*frame.Frame // the roll calls that gates may be waiting for, oldest first
-
-	followers []*Follower // the other nodes of the set, and the pending ones
 	// required must sync a record before it is saved, and grant the lease: the other
 	// members, present or not, and the copies that are being admitted.
-	required  []*Follower
-	successor partmap.Member // set while handing over
-
+	required []*Follower
 	// desk is nil until the epoch has a loan, a debt or an attempt (loans.go).
-	desk     *ledger.Desk
-	attempts ledger.Attempts // the desk's, which may come from the last epoch
-	pause    pause
-	full     admit.Shortage
-	limit    int64          // on the memory of its database, or 0
-	writes   []record.Index // the last write to each of the partition's slots
-	swept    record.Index   // the last write that may have touched any of them
-	watches  map[string]*watch
-	// shedAt is the saved point when a node of the plan began to give up its copy (shed.go), or 0 if none is.
-	shedAt record.Index
+	desk   *ledger.Desk
+	limit  int64          // on the memory of its database, or 0
+	writes []record.Index // the last write to each of the partition's slots
+	swept  record.Index   // the last write that may have touched any of them
+	branch record.Branch  // its Index is 0 until the record is appended
 
-	waitQueues map[string][]*waitQueue
-	gatheredAt host.Instant // when the waiters are taken to be back; 0 until the first comes
-
-	// room holds what the slices above point to in a usual cluster, so that one prefetch brings it all.
+	// room holds what the slices point to in a usual cluster, so that one prefetch brings it all.
 	room struct {
 		calls               [4]*frame.Frame
 		writes              [16]record.Index
@@ -62,9 +51,20 @@ type lead struct {
 		members             [2]Follower
 	}
 
+	told       record.Index // the saved point that was last sent in a frame
+	followers  []*Follower  // the other nodes of the set, and the pending ones
+	watches    map[string]*watch
+	waitQueues map[string][]*waitQueue
+	pause      pause
+
+	successor partmap.Member  // set while handing over
+	attempts  ledger.Attempts // the desk's, which may come from the last epoch
+	// shedAt is the saved point when a node of the plan began to give up its copy (shed.go), or 0 if none is.
+	shedAt     record.Index
+	gatheredAt host.Instant // when the waiters are taken to be back; 0 until the first comes
+
 	began     host.Instant
 	wasMember bool // in the last epoch, so the other members are about level with it
-	outwaited bool // the branch record is appended, and the leases that the copy granted have run out
 	announced bool // the epoch's opening, or its failure to open, has been reported
 	proposal  *partmap.Proposal
 

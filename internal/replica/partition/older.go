@@ -227,6 +227,9 @@ func (c *Copy) awaitsHistoryOf(f *Follower, m *partmap.Map) bool {
 // next is 0 for a stream that has not found its first record yet.
 func (s *Stream) reach(next record.Index) (_ record.Index, gone bool) {
 	c := s.copy
+	if next > c.log.Base.Index { // in memory, and the trim point is cold
+		return next, false
+	}
 	// Records that the stream was only going to skip are not missed.
 	if trimmed := c.trimPoint(); next == 0 || s.sought && next <= trimmed.Index && s.from >= trimmed.Seq {
 		return c.log.Locate(s.from), s.from < trimmed.Seq

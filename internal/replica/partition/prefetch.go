@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"example.com/baton/internal/platform/prefetch"
+	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
 )
@@ -72,22 +73,22 @@ func (v *Visit) prepare(step int) (more bool) {
 // Prefetch says that the copy is about to be locked.
 func (c *Copy) Prefetch() {
 	prefetch.Write(c, int(unsafe.Offsetof(c.metadata)+unsafe.Offsetof(c.metadata.requests)))
-	c.log.Prefetch()
+	prefetch.WriteAt(prefetch.Field(c, unsafe.Offsetof(c.log)), log.BusyBytes)
 }
 
 // Prefetch is the first step of a visit, to be taken as soon as it is known.
 func (v *Visit) Prefetch() {
-	if v.Copy.Prefetch(); v.ID != 0 {
-		rs := &v.Copy.requests
-		prefetch.Write(rs, int(unsafe.Offsetof(rs.memory)))
+	c := v.Copy
+	if c.Prefetch(); v.ID != 0 {
+		prefetch.WriteAt(prefetch.Field(c, unsafe.Offsetof(c.metadata)+unsafe.Offsetof(c.metadata.requests)), int(unsafe.Offsetof(c.requests.memory)))
 	}
 }
 
 func (c *Copy) prefetchRole(write bool) {
 	if l := c.lead; l != nil && !write {
-		prefetch.Write(l, int(unsafe.Offsetof(l.room)+unsafe.Offsetof(l.room.members))) // it notes its roll call
+		prefetch.Write(l, int(unsafe.Offsetof(l.room)+unsafe.Offsetof(l.room.followers))) // it notes its roll call
 	} else if l != nil {
-		prefetch.Write(l, int(unsafe.Offsetof(l.began)))
+		prefetch.Write(l, int(unsafe.Offsetof(l.successor)))
 		prefetch.Read(c.entry, int(unsafe.Offsetof(c.entry.Pending)))
 	} else if f := c.follow; f != nil {
 		prefetch.Write(f, int(unsafe.Sizeof(*f)))
@@ -112,6 +113,6 @@ func (rs *requests) prefetchReplies(id record.RequestID) {
 // Prefetch says that the gate is about to be polled.
 func (g *Gate) Prefetch() {
 	if !g.saved {
-		prefetch.Read(&g.lead.calm, 1)
+		prefetch.ReadAt(prefetch.Field(g.lead, unsafe.Offsetof(g.lead.calm)), 1)
 	}
 }

@@ -209,7 +209,7 @@ func (s *Stream) Read(next record.Index, maxBytes int) (e Extent, more bool, end
 		return e, false, ended
 	}
 	e, s.lent = c.log.Lend(next, c.log.Saved, maxBytes)
-	s.skewMs = c.log.Branches.SkewAt(next)
+	s.skewMs = c.log.SkewAt(next)
 	return e, !e.Empty() && e.Last < c.log.Saved, ""
 }
 
