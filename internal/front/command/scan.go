@@ -3,6 +3,7 @@ package command
 import (
 	"math"
 	"strconv"
+	"sync"
 	"time"
 
 	"example.com/baton/internal/front/auth"
@@ -28,7 +29,27 @@ type scanner struct {
 	marked      bool
 	found       resp.Writer
 	foundCount  int
-	seen        []seenKey // in the step at hand
+	room        *scanRoom
+}
+
+// scanRoom is a scanner's buffers. They are reused, or collecting them would be a fifth of the cost of a page.
+type scanRoom struct {
+	seen  []seenKey     // in the step at hand
+	found [8 << 10]byte // enough for a usual page
+}
+
+var scanRooms = sync.Pool{New: func() any { return new(scanRoom) }}
+
+func newScanner(c *Call) *scanner {
+	room := scanRooms.Get().(*scanRoom)
+	return &scanner{walk: c.newWalk(sweepReach), limits: c.Client.Limits, room: room, found: resp.Writer{Buf: room.found[:0]}}
+}
+
+// Release may be called once the reply is written. The scanner must then take no more steps.
+func (s *scanner) Release() {
+	clear(s.room.seen[:cap(s.room.seen)])
+	scanRooms.Put(s.room)
+	s.room, s.found.Buf = nil, nil
 }
 
 type seenKey struct {
@@ -47,7 +68,9 @@ func keys(c *Call) Sweeper {
 	if !c.checkPattern(c.Args[1]) {
 		return nil
 	}
-	return &scanner{walk: c.newWalk(sweepReach), all: true, limits: c.Client.Limits, scanOptions: scanOptions{count: math.MaxInt, pattern: append([]byte{}, c.Args[1]...)}}
+	s := newScanner(c)
+	s.all, s.scanOptions = true, scanOptions{count: math.MaxInt, pattern: append([]byte{}, c.Args[1]...)}
+	return s
 }
 
 func scan(c *Call) Sweeper {
@@ -57,13 +80,11 @@ func scan(c *Call) Sweeper {
 	}
 	now := time.Duration(c.Server.NowMs()) * time.Millisecond
 	period := uint64(now / scanPeriod)
-	s := &scanner{walk: c.newWalk(sweepReach), began: period % scanPeriods, given: cursor, limits: c.Client.Limits}
+	s := newScanner(c)
+	s.began, s.given = period%scanPeriods, cursor
 	if s.scanOptions, ok = c.scanOptions(c.Args[2:], record.None); !ok {
 		return nil
 	}
-	const typicalKeyBytes = 48 // in a reply
-	page := min(s.count, keysPerStep)
-	s.found.Buf, s.seen = make([]byte, 0, page*typicalKeyBytes), make([]seenKey, 0, page+page/4)
 	if cursor != 0 {
 		s.began = cursor >> beganShift % scanPeriods
 		s.reach += time.Duration((period-s.began)%scanPeriods)*scanPeriod + now%scanPeriod
@@ -77,21 +98,23 @@ func scan(c *Call) Sweeper {
 // Step looks at fewer keys if they are long, since it holds the partition's lock.
 func (s *scanner) Step(tx *store.Tx) {
 	var next uint32
+	seen := s.room.seen
 	for count := min(s.count, keysPerStep); ; {
 		bytes := 0
-		s.seen = s.seen[:0]
-		next = tx.Scan(s.cursor, count, func(key []byte, t record.Type) { s.seen, bytes = append(s.seen, seenKey{key, t}), bytes+len(key) })
-		size := s.size(len(s.seen), bytes)
+		seen = seen[:0]
+		next = tx.Scan(s.cursor, count, func(key []byte, t record.Type) { seen, bytes = append(seen, seenKey{key, t}), bytes+len(key) })
+		size := s.size(len(seen), bytes)
 		if size <= heavySize || count == 1 {
 			break
 		}
-		count = max(1, min(count/2, len(s.seen)*heavySize/size))
+		count = max(1, min(count/2, len(seen)*heavySize/size))
 	}
-	for _, k := range s.seen {
+	for _, k := range seen {
 		if s.count--; (s.typeName == nil || Is(s.typeName, k.typ.String())) && s.wants(k.name) {
 			s.add(k.name)
 		}
 	}
+	s.room.seen = seen
 	s.stepped(next)
 }
 

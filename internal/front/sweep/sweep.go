@@ -144,6 +144,9 @@ func (w *Sweep) Answer() {
 	} else {
 		w.Finish(&w.x.Out)
 	}
+	if buffered, ok := w.Sweeper.(interface{ Release() }); ok {
+		buffered.Release()
+	}
 	w.timeSweep()
 }
 
