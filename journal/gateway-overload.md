@@ -55,6 +55,8 @@ These are other connections' p99 beside overloaded holds, over their p99 alone o
 | And a gateway's rounds are 96 KiB, not 256, with fewer refusals in each | 4.5–9.8 | 1.4–1.8 | 0.80–0.91 |
 | The same with windows of at most 192 KiB, in place of the tracks' turns | 3.6–4.2 | 1.4–1.8 | 0.79–0.96 |
 
+With lone commands passing the worker's line, and the nodes' new path for links, the same gateway gave 2.9 to 4.4 and another 1.7 to 2.2, and 0.79 to 0.91 of the holds were served. The two changes were not measured apart.
+
 So the node's short turns cost the hot event about a fifth of its rate in an overload. The last row was not kept, since it allows a hot key only about 500 writes for each sync, which a slower disk would make the limit. Rounds are 128 KiB.
 
 ## What it costs
@@ -74,6 +76,10 @@ At four times the capacity, three commands are refused for each that is served, 
 | And its answers do not wake it, and a filter spares a write the search for its client's reads | 0.86, 0.90 |
 
 Refusing then takes 10% of the profile, and reading 13%. Leaving the backlog in the sockets until the surge ends would serve more, but seconds late.
+
+**That did not carry over to the quiet machine,** where `benchmarks surge --cases singles` served 0.42, 0.60 and 0.48. The earlier build was not run there. Its load has four threads where the table's has one, so commands probably arrive in smaller pieces, and a single command costs its gateway 13 to 20 µs where the other machine takes 8. No profile was taken there. Longer turns in a crowd, and taking a waiting client's socket out of the poller, are the next things to try.
+
+There, even 30% of the capacity for batches is more than a gateway serves one command at a time. So the load before and after that surge is an overload too, and in one run of three p99 never came back.
 
 ## Checking it
 

@@ -49,13 +49,24 @@ On a busy machine, runs in turn varied by half. So four builds ran at once on on
 
 The third row's changes were measured apart only roughly, by the gateway's own time over the kernel's. For single commands, the first two took that from 0.59 to between 0.41 and 0.49, and the last from 0.49 to 0.44. Fetching for 16 answers at once did not show by itself.
 
+**A quiet machine did not confirm the gain.** With a gateway on a core of its own, v0.3.0 and 24f3bbe8 took turns three times (`benchmarks versus --gateway 1 --cases onsale-followed`, AMD EPYC, under 0.5 s of waiting for the host):
+
+| The gateway's µs for each operation | v0.3.0 | 24f3bbe8 |
+|---|---|---|
+| 1,000 single connections | 22.1, 13.4, 13.7 | 13.4, 20.3, 20.0 |
+| 128 pipelines of 16 | 3.06, 3.05, 2.64 | 3.10, 3.12, 2.90 |
+| Thousands a second, for those pipelines | 281, 273, 299 | 305, 300, 315 |
+
+Both builds fall into one of two modes with single commands, and are level within each. We guess that the load's threads land near the gateway's core or far from it, but did not trace that. So the loss since v0.3.0 is about won back, and no more can be claimed.
+
 **The target of 1.5 times v0.3.0 is out of reach for single commands.** A read and a write for each take 70% of that release's time, so a gateway with no code at all would gain 1.45.
 For pipelines it is not ruled out, but what remains is flat. Copying takes 8% of the profile, a link's headers and answers 8%, parsing 5% and the fetching itself 3%. No other line has over 1.5%.
 
-| Not built | Why |
+| Not kept, or not built | Why |
 |---|---|
 | io_uring for clients' sockets | A model gained 5%. |
 | A request's rare fields behind a pointer | It would halve a request. The misses that it could save are about 5% of the profile. |
+| Huge pages under the gateway's heap | In a trial they gained 4 to 6% in four runs of four, for 40 MB more in every gateway and a slower start after a crash. |
 | A link to each of a node's workers | It divides each batch, and a further write and read cost as much as several commands. |
 
 ## What is not known

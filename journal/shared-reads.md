@@ -33,6 +33,8 @@ Thousands a second, in single runs on four shared cores that also ran the load. 
 
 The kernel then has 73% of the gateway's time, nearly half of it for clearing and filling the pages of socket buffers. `writev` from the link's buffer would save the last copy. It was not built, since TLS, the trail and the simulator all wrap a plain write.
 
+On the quiet machine one gateway served 0.67 to 1.18 of Valkey's rate, and two 1.0 to 1.6. Valkey's own rate varied from 188,000 to 293,000. Why the second adds only a quarter to three quarters was not traced.
+
 ## Checking it
 
 The simulator's gateways share from the first byte, and its clients repeat two reads with writes between. Two planted bugs show that the checker sees the dangers. Sharing a request that has left failed at seed 192, and passing the client's own write at seed 23.
