@@ -81,11 +81,19 @@ func (c *Copy) admission(r *Request) Verdict {
 	if c.takesCommands() && c.env.Permit.Covers(r.Now) {
 		return Verdict{}
 	}
-	return c.streamAdmission(r)
+	return c.savedAdmission(r)
 }
 
 // streamAdmission is admission for consumers' requests, which are told the failover log, and so wait until it is saved.
 func (c *Copy) streamAdmission(r *Request) Verdict {
+	if v := c.savedAdmission(r); v.Outcome != Go {
+		return v
+	}
+	return c.env.awaitReopening(r.Now)
+}
+
+// savedAdmission is admission for a request that must wait until the epoch's branch record is saved.
+func (c *Copy) savedAdmission(r *Request) Verdict {
 	if c.lead != nil && c.lacksPermit(r) {
 		return c.awaitPermit(r)
 	}

@@ -87,6 +87,7 @@ type Env struct {
 	raised          atomic.Pointer[partmap.Raise]
 	view            atomic.Pointer[partmap.Map] // nil only outside a node
 	bookings        Bookings
+	reopenAt        atomic.Int64 // an instant before which consumers wait (reopening.go)
 }
 
 func (e *Env) minCopies() int {

@@ -110,7 +110,7 @@ func (c *Copy) listPosted() {
 func (c *Copy) AwaitMail(receipt Receipt, w loop.Waker, r *Request) (settled bool, v Verdict) {
 	c.lock()
 	defer c.unlock()
-	if v := c.streamAdmission(r); v.Outcome != Go { // until the branch is saved, an earlier record's fate is open
+	if v := c.savedAdmission(r); v.Outcome != Go { // until the branch is saved, an earlier record's fate is open
 		return false, v
 	}
 	if c.seal < receipt.Epoch {

@@ -47,7 +47,7 @@ func (c *Copy) Resume(id uint64) {
 func (c *Copy) ResumedAt(id uint64, r *Request) (record.BranchID, record.Point, Gate, Verdict) {
 	c.lock()
 	defer c.unlock()
-	if v := c.streamAdmission(r); v.Outcome != Go {
+	if v := c.savedAdmission(r); v.Outcome != Go {
 		return 0, record.Point{}, Gate{}, v
 	}
 	var at record.Point
