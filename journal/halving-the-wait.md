@@ -42,7 +42,7 @@ Today 13 to 17 ms pass from the verdict until every epoch serves. The backlog ad
 
 Not tried: sending the branch record with the first message of an epoch, a command that names the failed node in place of 768 entries, and holding the backlog in the gateway until all epochs serve.
 
-## Where it stands
+## Where it stood at 70b4cc5f
 
 The two commits took turns, for six trials of each event, or three at 100,000 operations a second with the round trip. They differ by much other work too.
 
@@ -60,3 +60,54 @@ A kill's verdict comes 4 ms sooner, but its epochs serve no sooner, and we have 
 
 Healing has got worse, also untraced. After a kill, write p99 is 3.5 times what it was before, against 2.0; after a freeze, 1.8 against 1.7. The target is 1.5.
 The slowest stream while healing takes 89 ms after a kill and 62 after a freeze, against 56 and 41.
+
+## A second look
+
+Four nodes on six quiet cores served 150,000 operations a second through a gateway, and the two commits took turns. Times are ms from the fault, as medians of nine trials. Calm trials took 12 to 26.
+
+| Step | Kill, 1b2439f8 | Kill, 99758c2a | Freeze, 1b2439f8 | Freeze, 99758c2a |
+|---|--:|--:|--:|--:|
+| Declared down | 5 | 2 | 53 | 39 |
+| The controller has told its copies | 12 | 8 | 59 | 45 |
+| All epochs serve | 21 | 18 | 70 | 51 |
+| The slowest request, and the worst of those | 30, 40 | 29, 36 | 93, 112 | 73, 100 |
+
+So 11 ms of a kill and 22 of a freeze came after every epoch served. The slowest request was mostly in the first batch of the backlog, which waits for all three nodes. We guessed that the rest of the backlog got in its way.
+
+We built four remedies into one program, each switched by a bit of the second in which the fault fell. So 27 kills and 27 freezes judge all four, at 24f3bbe8. Each cell is the median with the remedy off and on, whatever the others were.
+
+| Remedy | Kill | Freeze | Kept |
+|---|--:|--:|---|
+| The gateway starts nothing until what the fault held up is answered, for 10 ms at most | 31, 29 | 69, 82 | No |
+| It then starts two commands for each answer, for 40 ms at most | 29, 31 | 76, 74 | No |
+| It holds no reply back for the rest of its batch meanwhile | 32, 29 | 73, 76 | No |
+| **Consumers' requests wait 35 ms after a new epoch** | **32, 23** | **81, 66** | Yes |
+
+**The guess was wrong: it was the consumers.** Two of them reopen 1,536 streams on the same workers, and go to the front of the line. A profile had given that only 4 ms of each worker, and we had passed it over. Why it costs the slowest request more was not traced.
+The price is that the slowest stream takes 68 ms in place of 45 after a kill, and 117 in place of 103 after a freeze. Other delays were not tried.
+The trial delayed consumers after any epoch. What we kept does so only when a failure gives a node 32 or more at once, and was not timed again.
+
+| Other change | What it gains by itself |
+|---|---|
+| A command names each distinct change once, with its partitions | From deciding to proposing took 0.1 ms in place of 0.5, in traces on a busy machine. Decoding, which took 0.9 ms of each node, was not timed again. |
+| A member's first records go in the packet of its `Start` | One round of a worker. Not timed apart. |
+
+The verdict is still followed by 12 to 16 ms until all epochs serve, so neither shows in the total.
+
+**The two regressions did not repeat.** After a kill, write p99 while healing was 2.5 times what it had been in both commits, with ranges of 1.6 to 4.3 and 1.6 to 4.7. After a freeze it was 1.9 and 2.0.
+The slowest request while healing after a kill was still longer, at 43 ms against 35. A profile gives a fifth of the nodes' time then to their control loops, and a twelfth to the returning node's load, which now overlaps its refills.
+With a round trip of 1 ms, a kill took 36 ms at 24f3bbe8 (worst 54) against 41 (worst 65), in nine trials each.
+
+**Surges.** In 24 of each, from rest to all that the cluster takes, neither 1b2439f8 nor 52fea6c7 failed a live node over. That is under two minutes of load, and not the half hour that was wanted. [Virtual machines that stop](bugs/hiccups-failed-nodes-over-for-ever.md) did cause some.
+
+### What is left above the floor
+
+A freeze cannot take less than its verdict at 39 ms, two syncs, four round trips and a calm request, which is about 48. A kill cannot take less than about 11 by the same sum, and a calm trial's slowest request already takes longer than the target of 15.
+We are at 66 and 23, so **both targets are missed.** These designs were reasoned through, and not built.
+
+| Design | Would gain | Why not yet |
+|---|---|---|
+| Send the log's tail with `Open`, and let the member find where they agree | A round trip and 1 to 2 ms, also for each epoch of healing | A member reads its active's clock by the round trip from `Position` to `Start`, before it takes the branch record. And the acknowledgements of a refused offer must not count. |
+| Give gateways the map before the epochs begin | Nothing | In our traces they already have it before the first epoch serves. |
+| Seal when the command is logged, before its commit | A sync | A command that is then lost leaves copies sealed at an epoch that another command will use. |
+| Drop the trial when the controller is itself an accuser | 3 ms of a freeze | It is the same as a timeout that is 3 ms shorter. |
