@@ -1,6 +1,10 @@
 package store
 
-import "cmp"
+import (
+	"cmp"
+
+	"example.com/baton/internal/platform/prefetch"
+)
 
 const (
 	placeCount = 1 << 32
@@ -195,9 +199,9 @@ func (t *table) eachOf(only changedSet, from, to uint64, visit func(keyHash, Val
 		slots, places := g.slots(), g.places()
 		// Entries lie all over memory, so they are asked for together before the first is read.
 		found := indexes[:0]
-		for i, place := range places {
-			if uint64(place)-from < to-from && slots[i].tagged != 0 && (only == nil || only.has(keyHash(place)<<32)) {
-				found = append(found, uint16(i))
+		for _, i := range g.between(&indexes, from, to) {
+			if only == nil || only.has(keyHash(places[i])<<32) {
+				found = append(found, i)
 				slots[i].entry().prefetchKey()
 			}
 		}
@@ -206,4 +210,22 @@ func (t *table) eachOf(only changedSet, from, to uint64, visit func(keyHash, Val
 		}
 		from = g.end(from)
 	}
+}
+
+// between lists the full slots with from <= place < to. Which those are is random, so it takes no branch on that.
+func (g *segment) between(indexes *[maxSlots]uint16, from, to uint64) []uint16 {
+	prefetch.ReadAt(uintptr(g.block), int(g.size)*slotBytes)
+	slots, n := g.slots(), 0
+	for i, place := range g.places() {
+		indexes[n] = uint16(i)
+		n += oneIf(slots[i].tagged != 0) & oneIf(uint64(place)-from < to-from)
+	}
+	return indexes[:n]
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }
