@@ -3,6 +3,7 @@ package tagged
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"example.com/baton/internal/front/exec"
@@ -44,6 +45,7 @@ type answers struct {
 	latencies exec.Latencies
 
 	spare        []*answer
+	droppedAt    host.Instant // when most of those last were
 	spareBuffers [][]byte
 	spareLists   [][]*track
 }
@@ -166,7 +168,20 @@ func (ln *Link) Release(now host.Instant) {
 	ln.due = ln.due[:0]
 	ln.latencies.Flush(ln.x.Worker, now)
 	if ln.Idle() {
-		ln.spare, ln.spareBuffers, ln.idle = keep(ln.spare, idleSpareAnswers), keep(ln.spareBuffers, 1), keep(ln.idle, 1)
+		ln.dropSpares(now)
+	}
+}
+
+// dropSpares is for an idle link. A busy one is idle for a moment many times a second, and would have to make its answers anew.
+func (ln *Link) dropSpares(now host.Instant) {
+	const interval = 100 * time.Millisecond
+	ln.spareBuffers, ln.idle = keep(ln.spareBuffers, 1), keep(ln.idle, 1)
+	switch due := ln.droppedAt.Add(interval); {
+	case len(ln.spare) <= idleSpareAnswers:
+	case now < due:
+		ln.x.Task.RunBy(due)
+	default:
+		ln.spare, ln.droppedAt = keep(ln.spare, idleSpareAnswers), now
 	}
 }
 
