@@ -2,6 +2,11 @@
 
 The aim was 1.5 times the on-sale that 1b2439f8 serves with each core, through a gateway and with two consumers. The redesigns of v0.4.0 had [taken that to about 0.86](cost-of-level-4.md). **The aim was missed.**
 
+## Where it stands
+
+[The manual](../docs/performance.md#throughput) has the figures of 819bade1, which include the gateway's own changes.
+The gateway's path is at 1.07 of the release, which is within the noise, or 1.11 with pipelines. Direct clients cost 6 to 11% more than they did. That was not traced for writes, which call no roll.
+
 ## Where the time went
 
 Three nodes of one worker shared two busy cores, with 200,000 keys and a real disk. These are shares of their processor time, by `perf`, with 128 pipelines of 16.
@@ -39,6 +44,7 @@ Only the longer turns stand clear of the noise there. With 128 pipelines of 16, 
 |---|---|
 | Scripts of up to 2,000 steps run under the lock | Holds on one tag, with two workers: 31.8 to 34.2 µs each before, and 28.0 to 29.2 after |
 | A copy keeps four request ids within itself, and the one that a write names is prefetched | With a gateway of four workers, the table's share went from 3.8% to 1.9% |
+| Connections give their held replies 16 at a time | On the quiet machine, direct writes with no pipelines: 112 to 119 thousand a second without, and 122 to 138 with. With 30% writes the ranges overlap. |
 | Names of commands are compared by words | 16 ns to 6, three times for each request |
 
 ## The designs
