@@ -85,3 +85,10 @@ The price is a round trip before a restarted copy of a recovered partition follo
 ## Checks
 
 The simulator's family `recovery` now also cuts off whole sets that clients still reach. It requires that no replaced active takes a command, and that every node sets aside what it had saved beyond the kept copy.
+
+## A node that paused just after its stamp
+
+A node's permit became limited only at the first heartbeat after its folder was stamped for level 4, but it reported the stamp at once. One that paused in between kept an unlimited permit through a later recovery.
+Seed 29 of `recovery` showed it at f5c28650. The permit is now limited before any report goes out.
+
+In that seed a new line raised the level without waiting for the node. One that is away before it has stamped its folder at all is fenced by nothing, as in any unfinished upgrade, and must be stopped.

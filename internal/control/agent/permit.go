@@ -81,13 +81,18 @@ func (g *grant) covers(m *partmap.Map) bool {
 	return g.For.Asked != 0 && g.Line == m.Line && g.Fence <= m.Index
 }
 
+// limitPermit ends the permit's being unlimited, once the node's folder is stamped, since it might miss the raise. Call
+// it before the controller is told of the stamp: any fence against this run comes after that, or after its start.
+func (a *Agent) limitPermit(now host.Instant) {
+	if a.permit.Until() == host.Never && max(a.told.Level(), a.Endpoint.Floor()) >= format.Level4 {
+		a.permit.Set(now.Add(timing.PermitTime))
+	}
+}
+
 // keepPermit renews the permit when that is due. It runs with each heartbeat.
 func (a *Agent) keepPermit(now host.Instant) {
-	if max(a.told.Level(), a.Endpoint.Floor()) < format.Level4 { // once its folder is stamped, it might miss the raise
+	if a.limitPermit(now); a.permit.Until() == host.Never {
 		return
-	}
-	if a.permit.Until() == host.Never { // any fence against this run comes after its start
-		a.permit.Set(now.Add(timing.PermitTime))
 	}
 	a.held.note(a.told, a.host.Now())
 	a.countGrants(now)

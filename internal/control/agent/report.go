@@ -36,6 +36,7 @@ func (a *Agent) report(now host.Instant) {
 		Full: a.Node.Full(), Starved: a.Node.Starved(), Ahead: a.ahead, Stamped: a.stamped(),
 		Loading: a.holdings.loading,
 	}
+	a.limitPermit(now)
 	if !r.Loading { // or the plan would find no room for the copies that it has not counted yet
 		r.Memory = a.holdings.memory(a.Node.MemoryLimit(), a.Node.RoomForCopies(), now)
 	}
