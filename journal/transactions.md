@@ -72,6 +72,11 @@ Now they stand in line by age, and only the first is woken. On a busier machine 
 
 In the third run of each the host was short of cores, by 11 and 42 s of waiting against 1 to 4 s. These figures are from before the two changes about role changes above.
 
+A second series, after those changes, met a host that kept the cores waiting for 32 to 696 s in each run, and shows nothing. Its ratios at a kill were 208, 0.23 and 2.6, and the first had a request of 4.1 s that was not traced. So what the two changes gain is not measured.
+
+**With no such transactions** the cost is not settled either. On a busy machine, the first version ran the on-sale at 0.93 to 0.97 of the commit before it, in four pairs. It looked at the loans at each save, in a cache line that was otherwise cold, which it no longer does.
+Later, against a build with its tests on the plain path compiled out, four pairs gave 1.00, 0.99, 0.83 and 0.65. The machine's load was not controlled, so that is no proof of 0.99.
+
 **The limit at a failure.** A write that meets a failover needs one sync after it, and a checkout three. At 2 ms each under load, that adds 4 ms to a kill's 20, so the ratio cannot be below about 1.2 while the client waits for the returns.
 
 On four busy cores with one worker a node, a checkout on a hot event took 47 µs of its home's node and 19 of each other, against 14 and 4 for the script in one slot. The profile is flat: the script itself is a sixth of it.
