@@ -92,3 +92,8 @@ A node's permit became limited only at the first heartbeat after its folder was 
 Seed 29 of `recovery` showed it at f5c28650. The permit is now limited before any report goes out.
 
 In that seed a new line raised the level without waiting for the node. One that is away before it has stamped its folder at all is fenced by nothing, as in any unfinished upgrade, and must be stopped.
+
+## Rivals that were none
+
+A trim at level 3 leaves a recovery with no id. The next one at level 4 took the id of the branch that stood in for it, which differs from copy to copy. Copies of one history then passed for rivals, and the operator was asked to choose.
+Seed 7086 of `recovery` showed it at bfc2e5ff. Such an id is now marked, and names no recovery.

@@ -122,7 +122,7 @@ func (c *Copy) Trim(segment uint64, overruled Hold) (through record.Point, hold 
 	listed := max(o.gone.Seq, l.Branches[max(0, len(l.Branches)-toldBranches)].Seq)
 	l.Branches = l.Branches.Prune(min(l.Floor().Seq, o.trimmed.Seq, listed))
 	if l.Branches[0].PrunedLoss != 0 && c.formatLevel() < format.Level4 {
-		l.Branches[0].PrunedLoss = 0
+		l.Branches[0].PrunedLoss, l.Branches[0].Unnamed = 0, false
 	}
 	c.historyMoved()
 	return through, Free

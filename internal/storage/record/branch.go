@@ -41,6 +41,8 @@ type Branch struct {
 	Lossy bool
 	// PrunedLoss is set if the branch is Lossy only in place of that one, which has been pruned.
 	PrunedLoss BranchID `cbor:",omitempty"`
+	// Unnamed says that PrunedLoss had itself only stood in for the loss, below level 4. Copies differ in which branch did.
+	Unnamed bool `cbor:",omitempty"`
 	// LossMs is the time of the branch record, if that is Lossy.
 	LossMs int64 `cbor:",omitempty"`
 	// SkewMs is how far the times in the branch's records are ahead of the time of day.
@@ -172,7 +174,7 @@ func (f FailoverLog) Prune(floor Seq) FailoverLog {
 	kept := f[n:]
 	if loss := f[:n].LastLoss(); loss != 0 && !kept[0].Lossy {
 		kept = slices.Clone(kept)
-		kept[0].Lossy, kept[0].PrunedLoss = true, loss
+		kept[0].Lossy, kept[0].PrunedLoss, kept[0].Unnamed = true, loss, f[:n].LastRecovery() != loss
 	}
 	return kept
 }

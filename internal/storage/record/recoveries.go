@@ -6,7 +6,7 @@ import "cmp"
 // Each goes by the id of its Lossy branch, which is random. One that was pruned below level 4 has left no id.
 func (f FailoverLog) Recoveries() (ids []BranchID) {
 	for _, b := range f {
-		if b.LossMs != 0 || b.PrunedLoss != 0 {
+		if b.LossMs != 0 || b.PrunedLoss != 0 && !b.Unnamed {
 			ids = append(ids, cmp.Or(b.PrunedLoss, b.ID))
 		}
 	}
