@@ -19,8 +19,8 @@ var _ = area([]bug{
 	},
 	{
 		name: "no-lease-wait", test: "replica/partition.TestNewActiveOutwaitsTheLeaseThatItGranted",
-		symptom: "P6",
-		edits:   []edit{{"replica/partition/lead.go", " || t.Now < c.grantedUntil", ""}},
+		family: "leases", symptom: "P6",
+		edits: []edit{{"replica/partition/lead.go", " || t.Now < c.grantedUntil", ""}},
 	},
 	{
 		name: "admits-while-outwaiting", test: "replica/partition.TestNoCopyIsAdmittedWhileLeasesAreOutwaited",

@@ -9,8 +9,8 @@ var _ = area([]bug{
 	},
 	{
 		name: "dirty-reads", test: "replica/partition.TestUnsavedWriteEscapesNeitherByReadNorByStream",
-		symptom: "P6 linearizable",
-		edits:   []edit{{"replica/partition/gate.go", "g.saved = index <= c.log.Saved;", "g.saved = true;"}},
+		family: "leases", symptom: "P6 linearizable",
+		edits: []edit{{"replica/partition/gate.go", "g.saved = index <= c.log.Saved;", "g.saved = true;"}},
 	},
 	{
 		name: "no-undo", test: "replica/partition.TestAbandonedWriteIsUndone",

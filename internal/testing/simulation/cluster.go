@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +33,8 @@ type shape struct {
 	gateways         int
 	databases        int // in use, above 0
 	gateway          gateway.Config
+	clientPause      time.Duration // in place of the workload's own, unless it is 0
+	faults           []fault       // from which the storm's are chosen
 	storm            time.Duration // how long faults go on
 	gap, longest     time.Duration // the mean time between faults, and the most that one lasts
 	ambushOdds       int           // one in this many turning points is met by a fault; 0 for none
@@ -59,7 +62,7 @@ func newShape(r *run) shape {
 			LongBytes:      pick(r, 0, 0, 128, 4<<10),
 			FailureTimeout: node.DefaultFailureTimeout, RebuildAfter: pick(r, time.Second, 3*time.Second, node.DefaultRebuildAfter),
 		},
-		zones: pick(r, 1, 2, 3), storm: 4*time.Second + r.upTo(8*time.Second),
+		zones: pick(r, 1, 2, 3), faults: faults, storm: 4*time.Second + r.upTo(8*time.Second),
 		gap: pick(r, 150*ms, 400*ms, 800*ms, 1500*ms), longest: pick(r, 500*ms, 2000*ms, 2000*ms, 8000*ms),
 		ambushOdds: pick(r, 0, 4, 16, 64), drifts: r.oneIn(3), faultsWhileFresh: r.oneIn(10),
 		ballast: r.oneIn(4), siege: r.oneIn(4), disaster: r.oneIn(16),
@@ -145,6 +148,7 @@ func (c *cluster) startLoad() {
 	if c.load == nil {
 		config := workload.Small(c.addrs[:c.shape.Nodes])
 		config.Databases = c.shape.databases
+		config.Pause = cmp.Or(c.shape.clientPause, config.Pause)
 		config.Pause = pick(c.run, config.Pause, config.Pause, config.Pause/3)
 		config.Messages, config.Crossings = c.shape.messages, c.shape.crossings
 		if c.shape.queues {

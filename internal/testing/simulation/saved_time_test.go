@@ -60,15 +60,28 @@ func TestClocksSetBackDuringAStopLengthenLivesByNoMoreThanTheStop(t *testing.T) 
 	})
 }
 
+// They are set by less than a step, so most of that is still to be slewed at the stop. Three nodes measure the stop by
+// each other's stopwatches. One alone has only the time from which its steady clock starts again.
 func TestClocksSetBackJustBeforeAStopLengthenNoLife(t *testing.T) {
-	underSeeds(t, "less than a step", 3, func(t *testing.T, r *run) {
-		onThree(t, r, func(c *cluster) {
-			c.keepsLife(func() {
-				c.setClocks(-900 * ms)
-				c.expect(c.pass(10 * time.Second))
-				c.stopAllFor(2*time.Second, func() {})
-			})
+	plot := func(c *cluster) {
+		c.keepsLife(func() {
+			c.setClocks(-900 * ms)
+			c.expect(c.pass(10 * time.Second))
+			c.stopAllFor(2*time.Second, func() {})
 		})
+	}
+	underSeeds(t, "three nodes", 3, func(t *testing.T, r *run) { onThree(t, r, plot) })
+	underSeeds(t, "one node", 3, func(t *testing.T, r *run) {
+		shape := shape{Init: admin.Init{Nodes: 1, Partitions: 1, Copies: 1, MinCopies: 1}, node: newShape(r).node, zones: 1}
+		err := runCluster(r, shape, func(c *cluster) error {
+			c.held = true
+			c.expect(c.settle())
+			plot(c)
+			return nil
+		})
+		if err != nil {
+			t.Error(err)
+		}
 	})
 }
 

@@ -4,7 +4,7 @@
 // There are several families of runs. Cluster runs whole nodes under clients and consumers, and Gateway adds gateways
 // and their clients. Votes runs only the Raft group, which makes it cheap enough to search restarts during elections densely.
 // Membership does the same for bad disks during changes of voters. Recovery takes the maps of too many voters, and
-// has an operator force votes and partitions.
+// has an operator force votes and partitions. Leases cuts off actives that hold leases, under busy clients.
 //
 // A seed replays exactly in the same kind of build. Only builds that check locks preempt
 // threads between blocking calls, so search with -tags invariants.
@@ -36,6 +36,7 @@ const (
 	Transactions Family = "transactions"
 	Queues       Family = "queues"
 	Databases    Family = "databases"
+	Leases       Family = "leases"
 	Recovery     Family = "recovery"
 	Votes        Family = "votes"
 	Membership   Family = "membership"
@@ -74,6 +75,8 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 		s := newShape(r).withLevel(seed).withOtherTiming(r).withGateways(r)
 		s.messages = true
 		err = runCluster(r, s, (*cluster).weatherStorm)
+	case Leases:
+		err = runCluster(r, newShape(r).withLevel(seed).forLeases(r), (*cluster).weatherStorm)
 	case Recovery:
 		err = runCluster(r, newShape(r).withLevel(seed).forRecovery(r), (*cluster).surviveDisasters)
 	case Votes:
@@ -81,7 +84,7 @@ func Run(family Family, seed uint64, trace io.Writer) Result {
 	case Membership:
 		err = runMembership(r)
 	default:
-		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Transactions, Queues, Messages, Databases, Recovery, Votes, Membership)}
+		return Result{Err: fmt.Errorf("there is no family %q: choose %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", family, Cluster, Gateway, Transactions, Queues, Messages, Databases, Leases, Recovery, Votes, Membership)}
 	}
 	r.counts["simulated seconds"] = int(r.world.Now().Seconds())
 	r.counts["events"] = int(r.world.Events())

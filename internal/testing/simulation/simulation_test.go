@@ -49,6 +49,7 @@ func TestSample(t *testing.T) {
 		{Transactions, 16, []string{"transactions across slots", "fault: gateway killed", "fault: gateway paused", "epochs: failover", "epochs: handover", "refills"}},
 		{Queues, 8, []string{"transactions across slots", "epochs: failover", "epochs: handover", "refills", "streams from a snapshot"}},
 		{Messages, 12, []string{"messages heard", "fault: gateway cut off", "epochs: handover", "epochs: recovery"}},
+		{Leases, 12, []string{"fault: isolation", "fault: pause", "epochs: failover", "calls refused"}},
 		{Recovery, 32, []string{
 			"lines of maps", "operation: forced vote", "epochs: forced-recovery", "fault: old disk", "fault: empty disk", "fault: Raft file lost", "returns of missing nodes",
 			"fault: a set is cut off", "orphans found",

@@ -43,7 +43,7 @@ func (c *cluster) weatherStorm() error {
 }
 
 func (c *cluster) startStorm() {
-	c.mix = swarm(c.run, faults)
+	c.mix = swarm(c.run, c.shape.faults)
 	if c.relays != nil {
 		c.mix = append(c.mix, swarm(c.run, gatewayFaults)...)
 	}

@@ -9,14 +9,18 @@ import (
 )
 
 // withOtherTiming gives half of the seeds durations other than those that ship, since no promise may rest on them.
-// It runs the whole control plane up to eight times as fast, and then moves single durations as far as Check allows.
 func (s shape) withOtherTiming(r *run) shape {
-	chosen := timing.New(s.node.FailureTimeout, s.node.RebuildAfter)
-	s.node.Timing = chosen
 	if r.oneIn(2) {
+		s.node.Timing = timing.New(s.node.FailureTimeout, s.node.RebuildAfter)
 		return s
 	}
-	speed := pick[time.Duration](r, 1, 2, 4, 8)
+	return s.withFasterTiming(r, pick[time.Duration](r, 1, 2, 4, 8))
+}
+
+// withFasterTiming speeds the whole control plane up, and then moves single durations as far as Check allows.
+func (s shape) withFasterTiming(r *run, speed time.Duration) shape {
+	chosen := timing.New(s.node.FailureTimeout, s.node.RebuildAfter)
+	s.node.Timing = chosen
 	for _, d := range durations(chosen) {
 		*d /= speed
 	}
