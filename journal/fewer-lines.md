@@ -49,12 +49,12 @@ That is 1.00 to 1.10 times as much for each core.
 
 ## Other commands
 
-A survey beside Valkey, synced on three copies, took one run of 1 s for each case on busy cores, so it gives only leads. Counters, hashes, sets, sorted sets and lists took 0.8 to 1.1 times Valkey's processor time, scripts 0.8 and transactions 0.5.
+A survey beside Valkey, synced on three copies, took one run of 1 s for each case on busy cores, so it gives only leads. Counters, hashes, sets, sorted sets and lists took 0.7 to 1.1 times Valkey's processor time, scripts 0.8 and transactions 0.5.
 Values of 64 KB took 1.3 times, or 1.9 over TLS. The worst was `SCAN`, at 1.7 times. Each page now also waits for a roll call.
 
 | Change to `SCAN` | Share of the profile |
 |---|---|
-| Its buffers are reused | The collector went from 15% to under 1% |
+| Its buffers are reused | The collector went from 15% to under 2% |
 | A segment's keys are picked without branching | The scan itself went from 21% to 18% |
 
 It still took 1.6 times Valkey's time, and 4 times through a gateway.

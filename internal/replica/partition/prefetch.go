@@ -72,7 +72,7 @@ func (v *Visit) prepare(step int) (more bool) {
 
 // Prefetch says that the copy is about to be locked.
 func (c *Copy) Prefetch() {
-	prefetch.Write(c, int(unsafe.Offsetof(c.metadata)+unsafe.Offsetof(c.metadata.requests)))
+	prefetch.Write(c, int(unsafe.Offsetof(c.requests)))
 	prefetch.WriteAt(prefetch.Field(c, unsafe.Offsetof(c.log)), log.BusyBytes)
 }
 
@@ -80,7 +80,7 @@ func (c *Copy) Prefetch() {
 func (v *Visit) Prefetch() {
 	c := v.Copy
 	if c.Prefetch(); v.ID != 0 {
-		prefetch.WriteAt(prefetch.Field(c, unsafe.Offsetof(c.metadata)+unsafe.Offsetof(c.metadata.requests)), int(unsafe.Offsetof(c.requests.memory)))
+		prefetch.WriteAt(prefetch.Field(c, unsafe.Offsetof(c.requests)), int(unsafe.Offsetof(c.requests.memory)))
 	}
 }
 
