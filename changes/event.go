@@ -141,9 +141,12 @@ const (
 	// OpExpireFields removes a hash's Members at their deadlines, of which DeadlineMs is the latest. Each has its last value, or
 	// nil if that is over 64 KiB. If they were the last, an OpDelete follows.
 	OpExpireFields
+	// OpRename gives Key the value and deadlines of the key that Value names, in place of any that it had. An OpDelete of
+	// that key follows. It comes only for a very large value, and only if Config.Prefixes cover both names.
+	OpRename
 )
 
-var opNames = []string{"put", "patch", "touch", "delete", "expire", "clear", "overwrite", "cut", "touch-fields", "expire-fields"}
+var opNames = []string{"put", "patch", "touch", "delete", "expire", "clear", "overwrite", "cut", "touch-fields", "expire-fields", "rename"}
 
 func (o Op) String() string { return nameOf(opNames, o) }
 

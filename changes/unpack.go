@@ -17,7 +17,7 @@ func (d *decoder) unpack(c *Change, b []byte) {
 	case c.Op == OpOverwrite:
 		c.Index = int(p.number())
 		c.Value = p.rest
-	case c.Type == TypeString:
+	case c.Type == TypeString, c.Op == OpRename:
 		c.Value = p.rest
 	case c.Type == TypeStream:
 		for c.Steps = []Step{}; len(p.rest) > 0; {

@@ -69,6 +69,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [seat-maps](seat-maps.md): Where the deadlines of fields live, and what a hot bitmap costs an old consumer
 - [timelines](timelines.md): Redis streams as ordered rows, what consumers get of them, and how reads wait
 - [hyperloglog](hyperloglog.md): Why it is a string, and what each element logs
+- [large-renames](large-renames.md): Renaming a key that no record can hold
 - [later-ops](later-ops.md): Adding a kind of change without breaking existing consumers
 - [follow-output](follow-output.md): When `baton follow` may count a line as delivered
 - [sinks](sinks.md): Sinks that acknowledge batches, and a gateway's `CHANGES.CONSUME`
@@ -102,6 +103,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [healing](healing.md): Pacing moves and rebuilds
 - [large-data](large-data.md): Fills at the pace of the hardware, and serving while a node loads
 - [long-commands](long-commands.md): Long commands borrow the keys instead of holding the lock
+- [long-scripts](long-scripts.md): Letting a large script finish, with no write left in doubt
 - [lost-dials](lost-dials.md): Why a network cut cost a second more than it lasted
 - [pauses](pauses.md): What held a write for over 20 ms
 - [event-loops](event-loops.md): Event loops, or a goroutine for each connection

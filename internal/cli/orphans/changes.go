@@ -105,6 +105,10 @@ func public(stored *record.Change, skewMs int64) (c changes.Change, err error) {
 		return deadlineMs - skewMs
 	}
 	c = changes.Change{Op: changes.Op(stored.GivenOp() - record.Put), Type: changes.Type(stored.Type), Key: stored.Key, DeadlineMs: timeOfDay(stored.Deadline)}
+	if stored.Op == record.Rename {
+		c.Value = stored.Value
+		return c, nil
+	}
 	if stored.Type == record.Timeline {
 		c.Steps = slices.AppendSeq([]changes.Step{}, timeline.Steps(stored, skewMs))
 		return c, nil

@@ -84,7 +84,7 @@ func (t *task) plan(m *marker, batch string) (s *script, next *marker, stale [][
 		_, copied := t.copies[string(c.Key)]
 		switch mark, marked := marks[string(c.Key)]; {
 		case copied, marked && c.Seq <= mark.From:
-		case marked && c.Seq <= mark.To:
+		case marked && c.Seq <= mark.To, c.Op == changes.OpRename: // whose old key may be another group's
 			stale = append(stale, c.Key)
 		default:
 			s.change(w, c)

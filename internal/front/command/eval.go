@@ -34,6 +34,9 @@ const (
 	QuickSteps = 30_000
 	// FullSteps take about a second.
 	FullSteps = 60_000_000
+	// stepsPerLoggedByte are added to those as a script makes changes. So one that clears a backlog can finish, while one that
+	// spins gets no longer. A record's size bounds the sum. See journal/long-scripts.md.
+	stepsPerLoggedByte = 4
 )
 
 // The reasons for which a script is stopped. The caller must then abort the Tx.
@@ -91,6 +94,7 @@ func RunScript(c *Call, b Budget) error {
 	if len(keys) > 0 {
 		host.slot = resp.Slot(keys[0])
 	}
+	host.earn() // a transaction's earlier changes are not its own
 	start := len(c.Out.Buf)
 	err := s.Run(script.Request{Keys: keys, Args: args, Host: host, Out: c.Out, Steps: b.Steps, Cancelled: b.Cancelled})
 	if b.Locked && errors.Is(err, ErrOverBudget) {
@@ -121,6 +125,7 @@ type scriptHost struct {
 	readOnly bool
 	quick    bool
 	locked   bool
+	logged   int  // the size of the Tx's changes, when it last earned steps
 	wrote    bool // it has run a command that writes or publishes
 	// outOfMemory ends at the first write. As in Redis, a script that has begun to write may finish,
 	// so one that deletes a hold can also count the freed seat.
@@ -130,38 +135,48 @@ type scriptHost struct {
 
 func (h *scriptHost) Random() uint64 { return h.call.Server.Random() }
 
-func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps int, err error) {
+func (h *scriptHost) Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps, earned int, err error) {
 	c := &h.call
 	c.Args, c.Out = args, out
 	s, errText := h.admit(args)
 	if errText != "" {
 		out.Error(errText)
-		return stepsPerCommand, nil
+		return stepsPerCommand, 0, nil
 	}
 	if h.locked && !s.RunsUnderLock() {
-		return 0, ErrOverBudget
+		return 0, 0, ErrOverBudget
 	}
 	if s.Grows && h.outOfDisk != "" {
-		return 0, errors.New(h.outOfDisk) // which undoes the script, as clients take that reply to mean
+		return 0, 0, errors.New(h.outOfDisk) // which undoes the script, as clients take that reply to mean
 	}
 	// Off an event loop, a search may try a list of any length. It pays afterwards.
 	if steps = stepsPerCommand + s.sizeOf(c)*stepsPerMember; steps > stepsLeft && (!s.searches || h.quick) {
-		return 0, ErrOverBudget
+		return 0, 0, ErrOverBudget
 	}
 	if steps > heavySize*stepsPerMember && !s.Reserve(c, h.room) {
-		return 0, ErrTooMuchMemory
+		return 0, 0, ErrTooMuchMemory
 	}
 	c.unvisited = 0
 	if err := s.Perform(c); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	if h.wrote = h.wrote || s.Write; s.Write && !s.Publishes() {
 		h.outOfMemory = false
 		if changes, _ := c.Tx.Changes(); len(changes) > record.MaxBytes {
-			return 0, ErrTooMuchMemory
+			return 0, 0, ErrTooMuchMemory
 		}
 	}
-	return steps - c.unvisited*stepsPerMember, nil
+	return steps - c.unvisited*stepsPerMember, h.earn(), nil
+}
+
+// earn returns the steps that the changes since its last call have added to the budget.
+func (h *scriptHost) earn() int {
+	if h.quick || h.call.Tx == nil {
+		return 0
+	}
+	before := h.logged
+	h.logged = h.call.Tx.LoggedBytes()
+	return (h.logged - before) * stepsPerLoggedByte
 }
 
 // RunsUnderLock reports whether the command takes no lock that comes before a partition's.

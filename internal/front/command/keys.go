@@ -41,24 +41,6 @@ func (c *Call) copyable(v store.Value) bool {
 	return v.EncodedBytes() < record.MaxBytes || c.fail(ErrTextTooLarge)
 }
 
-func rename(c *Call) {
-	if v := c.Tx.Get(c.Args[1]); !v.Exists() {
-		c.fail(errNoSuchKey)
-	} else if c.copyable(v) {
-		c.Tx.Rename(c.Args[1], c.Args[2])
-		c.Out.OK()
-	}
-}
-
-func renameNX(c *Call) {
-	taken := c.Tx.Get(c.Args[2]).Exists()
-	if v := c.Tx.Get(c.Args[1]); !v.Exists() {
-		c.fail(errNoSuchKey)
-	} else if taken || c.copyable(v) {
-		c.Out.Flag(!taken && c.Tx.Rename(c.Args[1], c.Args[2]))
-	}
-}
-
 func copyKey(c *Call) {
 	from, to, replace := c.Args[1], c.Args[2], false
 	for args := c.Args[3:]; len(args) > 0; args = args[1:] {

@@ -74,6 +74,9 @@ func (j *Job) scripts() (n int) {
 	return n
 }
 
+// HasScript reports whether any of the job's commands is a script.
+func (j *Job) HasScript() bool { return j.scripts() > 0 }
+
 // MissesScript reports whether the job names a script that the node does not have.
 func (j *Job) MissesScript(srv command.Server) bool {
 	return slices.ContainsFunc(j.Steps, func(st Step) bool {

@@ -65,7 +65,16 @@ func (b *batch) event(f *feed, kind string, branch record.BranchID, seq record.S
 }
 
 func (f *feed) wants(c *record.Change) bool {
-	return len(f.prefixes) == 0 || c.Op == record.Clear || slices.ContainsFunc(f.prefixes, func(p []byte) bool { return bytes.HasPrefix(c.Key, p) })
+	return len(f.prefixes) == 0 || c.Op == record.Clear || f.covers(c.Key)
+}
+
+func (f *feed) covers(key []byte) bool {
+	return len(f.prefixes) == 0 || slices.ContainsFunc(f.prefixes, func(p []byte) bool { return bytes.HasPrefix(key, p) })
+}
+
+// takes reports whether a change can be given as it is. A Rename is of no use to a consumer that never had the old key.
+func (f *feed) takes(c *record.Change) bool {
+	return f.accepts.Takes(c) && (c.Op != record.Rename || f.covers(c.Value))
 }
 
 // count returns how many changes a body holds, and how many the feed wants of those after the first skip.
@@ -141,7 +150,7 @@ func (b *batch) record(f *feed, r record.Record, whole bool) (accepted bool) {
 	var c record.Change
 	for body, seq := r.Body(), first; wanted > 0; seq++ {
 		if body, _ = c.Cut(body); seq > f.seq && f.wants(&c) {
-			if wanted--; !f.accepts.Takes(&c) {
+			if wanted--; !f.takes(&c) {
 				if b.shared || substitute(&c) == nil {
 					return false
 				}
@@ -188,7 +197,7 @@ func (b *batch) change(f *feed, c *record.Change, seq record.Seq, timeMs int64, 
 	switch {
 	case c.Type == record.None:
 		out.Null()
-	case c.Type == record.String:
+	case c.Type == record.String, c.Op == record.Rename:
 		if c.Op == record.Overwrite {
 			b.overwriting(c)
 		} else {

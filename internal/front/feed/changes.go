@@ -154,7 +154,7 @@ func (s *Streams) changesOpen(args [][]byte) bool {
 		s.x.Out.Error(why)
 		return true
 	}
-	r.passImpasse(c.ID(), &q, f.accepts)
+	r.passImpasse(c.ID(), &q, f)
 	stream, o, v, err := c.OpenStream(&q, r.ready, &s.x.Request)
 	if v.Outcome != partition.Go {
 		return s.conn.TurnAway(v, c.ID(), slot)

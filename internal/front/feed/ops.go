@@ -50,12 +50,13 @@ func withoutFieldDeadlines(block []byte) []byte {
 type impasse struct {
 	seq        record.Seq
 	op         record.Op
+	oldKey     []byte // of a Rename
 	foreignKey []byte
 }
 
 // passImpasse has a stream that would only end at once in the same way start with a snapshot from past that point.
-func (r *reader) passImpasse(p record.PartitionID, q *partition.StreamRequest, accepts record.Ops) {
-	if at, ok := r.impasses[p]; ok && q.Origin == partition.FromPosition && q.Seq == at.seq && !accepts.Has(at.op) {
+func (r *reader) passImpasse(p record.PartitionID, q *partition.StreamRequest, f *feed) {
+	if at, ok := r.impasses[p]; ok && q.Origin == partition.FromPosition && q.Seq == at.seq && !f.takes(&record.Change{Op: at.op, Value: at.oldKey}) {
 		q.Past = at.seq + 1
 	}
 }

@@ -33,6 +33,8 @@ func (b *batch) pack(c *record.Change, seq record.Seq, timeMs int64, last bool) 
 // packedValue is the stored value, unless that has numbers which consumers get as text, or bytes which they never get.
 func (b *batch) packedValue(c *record.Change) []byte {
 	switch {
+	case c.Op == record.Rename:
+		return c.Value
 	case c.Type == record.Timeline:
 		b.value = b.appendPackedSteps(b.value[:0], c)
 	case c.Op == record.Overwrite:

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"errors"
 
 	"example.com/baton/internal/replica/partition"
@@ -30,7 +31,7 @@ type rewrite struct {
 
 // needsRecall reports whether a feed can be given a change neither as it is nor by substitute.
 func (f *feed) needsRecall(c *record.Change) bool {
-	return !f.accepts.Takes(c) && substitute(c) == nil && f.wants(c)
+	return !f.takes(c) && substitute(c) == nil && f.wants(c)
 }
 
 func (w *rewrite) plan(f *feed, r record.Record) {
@@ -66,6 +67,14 @@ func (w *rewrite) plan(f *feed, r record.Record) {
 			latest[string(c.Key)] = i
 		}
 	}
+}
+
+// oldKey returns a copy of the old name, if the plan has stopped at a Rename.
+func (w *rewrite) oldKey() []byte {
+	if w.op != record.Rename {
+		return nil
+	}
+	return bytes.Clone(w.changes[len(w.changes)-1].Value)
 }
 
 func lengthAfter(overwrite *record.Change) int {
@@ -110,7 +119,7 @@ func (r *reader) recall(f *feed, b *batch, e *partition.Extent) {
 		b.changes(f, &made)
 	case errors.Is(err, partition.ErrForgotten):
 		if first, _ := e.Run.Cut(); !r.stopsAtForeignKey(f, first.Body()) {
-			f.ended, r.impasses[f.partition] = partition.Unsupported, impasse{seq: f.seq, op: w.op}
+			f.ended, r.impasses[f.partition] = partition.Unsupported, impasse{seq: f.seq, op: w.op, oldKey: w.oldKey()}
 		}
 	case errors.Is(err, partition.ErrFetching):
 		f.awaitsHistory = true

@@ -78,6 +78,7 @@ type queue struct {
 	// lackRoom has the tags of the requests behind it that have been refused for that too, since reads last passed.
 	lackRoom   map[uint64]bool
 	recall     recall
+	runningTag uint64 // of the last script that was said to be running (running.go)
 	setback    setback
 	answeredAt host.Instant
 	pause      time.Duration // the last, or 0 if there has been an answer since
@@ -155,7 +156,7 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 	if q.recall.last != 0 && q.resumeAt == 0 {
 		q.endRecall()
 	}
-	for q.unsent != nil && q.resumeAt == 0 && q.flying < once.Window && q.flyingBytes < maxFlyingBytes && q.link.takesRequests() {
+	for q.unsent != nil && q.resumeAt == 0 && q.flying < once.Window && q.flyingBytes < maxFlyingBytes && q.link.takesRequests() && !q.awaitsScript() {
 		r := q.unsent
 		if r.due > dueBy {
 			return r.due
@@ -233,7 +234,13 @@ func (q *queue) number(r *request) bool {
 // rewind makes every request unsent, so that answers to the sendings so far are ignored.
 func (q *queue) rewind() {
 	q.account.counts.resent.Add(uint64(q.flying))
-	for next := q.head; next != q.unsent; {
+	q.landFrom(q.head)
+	q.unsent, q.upset = q.head, q.head != nil
+}
+
+// landFrom stops waiting for the answers to a request and those behind it. The caller must then set unsent.
+func (q *queue) landFrom(first *request) {
+	for next := first; next != q.unsent; {
 		r := next
 		next, r.sentAt = r.after, 0
 		if q.land(r); r.withdrawn() {
@@ -244,13 +251,15 @@ func (q *queue) rewind() {
 			q.account.recycle(r)
 		}
 	}
-	q.unsent, q.upset = q.head, q.head != nil
 }
 
 // take acts on a node's answer.
 func (q *queue) take(a *once.Answer) {
 	r := q.head
 	switch {
+	case a.Status == once.Running:
+		q.noteRunning(a)
+		return
 	case a.Status >= once.Called:
 		q.tell(a)
 		return

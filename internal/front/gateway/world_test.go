@@ -39,7 +39,8 @@ type world struct {
 	level    format.Level // at which its cluster begins
 	alone    bool         // its nodes join nobody
 
-	historyBudget int64 // of the nodes that start from now on
+	historyBudget int64         // of the nodes that start from now on
+	dawdle        time.Duration // for which a node's next random number takes
 }
 
 func newWorld(t *testing.T, config gateway.Config) *world {
@@ -107,7 +108,7 @@ func (w *world) start(i int) {
 		config.Join = nil
 	}
 	p.Go(func() {
-		w.nodes[i] = must(node.Start(p, config, must(p.Listen(config.Addr)), must(p.Listen(config.PeerAddr))))
+		w.nodes[i] = must(node.Start(dawdler{p, w}, config, must(p.Listen(config.Addr)), must(p.Listen(config.PeerAddr))))
 	})
 	w.await(func() bool { return w.nodes[i] != nil })
 }

@@ -26,6 +26,9 @@ const (
 
 	Called    // nothing: a key may have an element, so pop it now; or the mail is settled
 	Dismissed // nothing: the wait has ended, and must be sent again
+
+	// Running is news of a script that is still at work, ahead of its answer.
+	Running // the tags, as by AppendWaiting, of the sendings behind it, which never run
 )
 
 // Empty is the answer to a Wait if none of its keys exists.
@@ -57,10 +60,10 @@ func (a *Answer) IsOnLoan() bool {
 	return a.Status == Retry && bytes.HasPrefix(a.Bytes, []byte(OnLoan))
 }
 
-// Waiting returns the tags that an OnLoan lists.
+// Waiting returns the tags that an OnLoan or a Running lists.
 func (a *Answer) Waiting() map[uint64]bool {
 	tags := map[uint64]bool{}
-	for word := range bytes.FieldsSeq(a.Bytes[len(OnLoan):]) {
+	for word := range bytes.FieldsSeq(bytes.TrimPrefix(a.Bytes, []byte(OnLoan))) {
 		if tag, ok := Number(word); ok {
 			tags[tag] = true
 		}
@@ -70,7 +73,7 @@ func (a *Answer) Waiting() map[uint64]bool {
 
 var statuses = [...]string{
 	Done: "done", Skipped: "skipped", Gone: "gone", Retry: "retry", Unlogged: "unlogged", Mailed: "mailed", Rehome: "rehome",
-	Called: "called", Dismissed: "dismissed",
+	Called: "called", Dismissed: "dismissed", Running: "running",
 }
 
 func (s Status) String() string { return statuses[s] }

@@ -78,6 +78,8 @@ func eventName(c *record.Change) string {
 		return "setrange"
 	case c.Type == record.String:
 		return "set"
+	case c.Op == record.Rename:
+		return [...]string{record.Hash: "hset", record.Set: "sadd", record.SortedSet: "zadd", record.List: "rpush", record.Timeline: "xadd"}[c.Type]
 	case c.Type == record.Timeline:
 		return timeline.EventName(c)
 	case c.Type == record.List:

@@ -60,10 +60,11 @@ func (v *vm) command(raises bool) int {
 		out.Error(errText)
 	} else {
 		v.inHost = true
-		steps, err := v.Host.Call(v.callArgs, out, v.steps+v.later)
+		steps, earned, err := v.Host.Call(v.callArgs, out, v.steps+v.later)
 		if v.inHost = false; err != nil {
 			v.stop(err)
 		}
+		v.later += earned
 		v.spend(steps)
 		v.allocate(len(out.Buf))
 	}

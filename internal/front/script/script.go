@@ -37,9 +37,9 @@ type Script struct {
 
 // Host is all that a script can reach.
 type Host interface {
-	// Call runs a command, writes its reply and returns its cost. An error stops the script.
+	// Call runs a command, writes its reply and returns its cost and what it adds to the budget. An error stops the script.
 	// It must neither change args nor keep them.
-	Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps int, err error)
+	Call(args [][]byte, out *resp.Writer, stepsLeft int) (steps, earned int, err error)
 	Random() uint64
 }
 

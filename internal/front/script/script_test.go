@@ -17,12 +17,12 @@ type echoHost struct{}
 
 func (echoHost) Random() uint64 { return 1 }
 
-func (echoHost) Call(args [][]byte, out *resp.Writer, _ int) (int, error) {
+func (echoHost) Call(args [][]byte, out *resp.Writer, _ int) (int, int, error) {
 	if string(args[0]) == "panic" {
 		panic("broken invariant")
 	}
 	out.Bulk(args[len(args)-1])
-	return 1, nil
+	return 1, 0, nil
 }
 
 func runWith(t testing.TB, source string, r Request) (string, error) {

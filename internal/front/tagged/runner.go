@@ -30,6 +30,7 @@ type runner struct {
 	// handedBack counts the requests that were queued behind a job that has been handed back, and go with it.
 	handedBack    int
 	handedBackFor string
+	goesBack      bool // the operation is one of those
 
 	requestBytes, opBytes, charged int
 	stalled                        bool

@@ -48,6 +48,7 @@ type track struct {
 	wake        *loop.Task   // for whatever else that may wait for
 	wakeBy      host.Instant // its timer is no later, unless this is 0
 	answeredAt  host.Instant // when a gate last opened
+	report      *report      // nil until it has run a long script
 
 	firstSlot     int
 	scripts, turn int    // how many it has run as they were read, in that turn of the link
@@ -97,7 +98,7 @@ func (tr *track) hasRoom() bool {
 }
 
 func (tr *track) begin(h *once.Header, arrived host.Instant) {
-	tr.header, tr.Status, tr.running, tr.unlogged = *h, once.Done, true, false
+	tr.header, tr.Status, tr.running, tr.unlogged, tr.goesBack = *h, once.Done, true, false, false
 	tr.sentAs, tr.header.Verb, tr.arrived = h.Verb, h.Plain(), arrived
 	tr.Op.Since, tr.Out.Proto = arrived, h.Proto // so the waits of a queue do not add up
 	tr.Client = tr.link.clientIn(partmap.DatabaseOfSlot(tr.firstSlot))
@@ -136,6 +137,7 @@ func (tr *track) run() {
 		next := tr.queue[0]
 		tr.queue[0], tr.queue, tr.requestBytes = taggedRequest{}, tr.queue[1:], tr.requestBytes-exec.ArgBytes(next.args)
 		tr.begin(&next.Header, next.arrived)
+		tr.goesBack, tr.handedBack = tr.handedBack > 0, max(tr.handedBack-1, 0)
 		tr.await(next.args)
 	}
 	tr.Worker.Tally().Publish()
@@ -150,7 +152,7 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 		tr.RefuseTag(once.DiskFull)
 		return true
 	}
-	if v.Outcome == partition.Wait && tr.holdsOthersUp() {
+	if v.Outcome == partition.Wait && tr.holdsOthersUp(v) {
 		if tr.Op.LoanWait.Waiting() {
 			tr.handBackForLoan()
 		} else {
@@ -171,9 +173,9 @@ func (tr *track) handBack(why string) {
 	tr.RefuseTag(why)
 }
 
-// holdsOthersUp reports whether a job that waits for a thread or a loan should be handed back, so that its client can send others
-// first. The track keeps its place in line for the thread.
-func (tr *track) holdsOthersUp() bool {
+// holdsOthersUp reports whether a job that waits for a thread, a loan or a long command should be handed back, so that its
+// client can send others first, or refuse it with no doubt. The track keeps its place in line for the thread.
+func (tr *track) holdsOthersUp(v partition.Verdict) bool {
 	var due host.Instant
 	switch forThread := tr.AwaitsThread && tr.Op.Slow; {
 	case !tr.ofGateway():
@@ -184,6 +186,8 @@ func (tr *track) holdsOthersUp() bool {
 		due = tr.queue[0].arrived.Add(holdUpTime)
 	case tr.Op.LoanWait.Waiting(): // even with none behind it, since its gateway may be holding those back
 		due = tr.arrived.Add(loanHoldUpTime)
+	case v.LentAt != 0:
+		due = max(tr.arrived.Add(holdUpTime), v.LentAt.Add(staleTime))
 	default:
 		return false
 	}
@@ -202,10 +206,7 @@ func (tr *track) floods() bool {
 
 // perform is the first step of a request.
 func (tr *track) perform(args [][]byte) (done bool) {
-	verb, handedBack := tr.header.Verb, tr.handedBack > 0
-	if handedBack {
-		tr.handedBack--
-	}
+	verb, handedBack := tr.header.Verb, tr.goesBack
 	switch {
 	case verb == once.Unwatch:
 		for _, arg := range args {
@@ -256,6 +257,10 @@ func (tr *track) perform(args [][]byte) (done bool) {
 
 func (tr *track) attempt(j *exec.Job) (done bool) {
 	v := tr.Attempt(j, tr.copy)
+	if (tr.Busy || tr.awaitsItself(j, v)) && j.HasScript() {
+		v.LentAt = 0 // so that it is not handed back
+		tr.reportRunning()
+	}
 	return v.Outcome == partition.Go || tr.turnAway(v)
 }
 

@@ -63,6 +63,9 @@ func (c *Copy) keysFor(r *Request) Verdict {
 			l = c.joinLine()
 			l.next = append(l.next, r.Waker)
 		}
+		if c.longCommand != nil {
+			return Verdict{Outcome: Wait, Until: host.Never, LentAt: c.longCommand.began}
+		}
 		return Verdict{Outcome: Wait, Until: host.Never}
 	case l == nil || len(l.called) == 0:
 	case l.called[r.Waker]:

@@ -32,6 +32,7 @@ type Verdict struct {
 	Outcome
 	DiskFull bool           // for Wait: it lacks room on a disk
 	Until    host.Instant   // for Wait
+	LentAt   host.Instant   // for Wait: when another command borrowed the keys, if that is why
 	Active   partmap.NodeID // for Moved, and for Lost if the map names another
 }
 
@@ -86,7 +87,14 @@ type Txn struct {
 	tie        record.Tie      // to a transaction across partitions, if any (loans.go)
 	slots      []int           // that it uses, if it is wide and they are known
 	loanWait   *ledger.Wait    // its request's, while any key is on loan
+	detachedAs writeName       // for other threads, which must not read outcome
 	cancelled  atomic.Bool
+}
+
+// writeName is a numbered write's.
+type writeName struct {
+	id     record.RequestID
+	number uint64
 }
 
 // Begin starts t if the verdict is Go. It then returns with the partition locked, so do only
@@ -116,6 +124,7 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 // role changes and replication go on. Any thread may then finish t.
 func (t *Txn) Detach() {
 	t.cancelled.Store(false)
+	t.detachedAs = writeName{t.outcome.ID, t.outcome.Number}
 	t.copy.lendKeys(longCommand)
 	t.copy.longCommand = t
 	t.copy.unlock()
@@ -123,6 +132,13 @@ func (t *Txn) Detach() {
 
 // Cancelled reports that a detached Txn cannot commit, since its epoch has ended or is being handed over.
 func (t *Txn) Cancelled() bool { return t.cancelled.Load() }
+
+// IsRunning reports whether a sending of a numbered write has borrowed the keys.
+func (c *Copy) IsRunning(n *Numbered) bool {
+	c.lock()
+	defer c.unlock()
+	return c.longCommand != nil && c.longCommand.detachedAs == writeName{n.ID, n.Number}
+}
 
 func (t *Txn) relock(detached bool) {
 	if detached {

@@ -28,6 +28,7 @@ const (
 	Cut          // removes a run of a sorted set's members or a timeline's rows, without naming them all
 	TouchFields  // replaces the deadlines of some of a hash's fields, which a Put or Patch of a field takes away
 	ExpireFields // removes some of a hash's fields at their deadlines; a Delete follows if they were the last
+	Rename       // gives the key the value and deadlines of the key that its value names, whose Delete follows
 
 	LastOp Op = iota
 )
@@ -43,7 +44,7 @@ func (s Ops) HasTimelines() bool { return s&withTimelines != 0 }
 // Takes reports whether the set has all that a change needs. A timeline's Cut is given as a Patch.
 func (s Ops) Takes(c *Change) bool {
 	if c.Type == Timeline {
-		return s.HasTimelines()
+		return s.HasTimelines() && (c.Op != Rename || s.Has(Rename))
 	}
 	return s.Has(c.Op)
 }
@@ -66,7 +67,7 @@ func (s Ops) With(name []byte) Ops {
 
 var opNames = [...]string{
 	Put: "put", Patch: "patch", Touch: "touch", Delete: "delete", Expire: "expire", Clear: "clear",
-	Overwrite: "overwrite", Cut: "cut", TouchFields: "touch-fields", ExpireFields: "expire-fields",
+	Overwrite: "overwrite", Cut: "cut", TouchFields: "touch-fields", ExpireFields: "expire-fields", Rename: "rename",
 }
 
 func (o Op) String() string { return opNames[o] }
@@ -104,7 +105,7 @@ const MaxExpireValueBytes = 64 << 10
 // a run of elements (see AppendElement), and its Patch is a splice: AppendSplice,
 // then the elements to insert. An Overwrite has an Overwriting, and a Cut a splice that inserts nothing.
 // A timeline is a run of members too (package timeline), and its Cut has the first and last names to go, as elements.
-// The ops on fields are in fields.go.
+// The ops on fields are in fields.go. A Rename has the type and deadline of the key that it moves, and needs format level 4.
 type Change struct {
 	Op       Op
 	Type     Type

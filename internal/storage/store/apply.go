@@ -106,6 +106,8 @@ func (tx *Tx) apply(c *record.Change) error {
 		return tx.applyCut(c)
 	case record.TouchFields, record.ExpireFields:
 		return tx.applyToFields(c)
+	case record.Rename:
+		return tx.applyRename(c)
 	case record.Touch:
 		if !tx.SetDeadline(c.Key, c.Deadline) {
 			return errNoSuchKey

@@ -441,10 +441,14 @@ func (w *world) copy(from, to string) {
 	if exists {
 		w.model[to] = m
 	}
-	switch v := w.tx.Get([]byte(from)); w.IntN(3) {
-	case 0:
+	switch v, way := w.tx.Get([]byte(from)), w.IntN(4); {
+	case way == 0:
 		w.require(w.tx.Copy([]byte(from), []byte(to)) == exists, "Copy")
-	case 1:
+	case way == 1 && exists:
+		if w.tx.RenameByName([]byte(from), []byte(to)); from != to {
+			delete(w.model, from)
+		}
+	case way <= 2:
 		if w.require(w.tx.Rename([]byte(from), []byte(to)) == exists, "Rename"); from != to {
 			delete(w.model, from)
 		}

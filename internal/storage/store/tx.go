@@ -197,11 +197,6 @@ func (tx *Tx) copy(from, to []byte, share bool) bool {
 	return true
 }
 
-// Rename is Copy, then Delete of from unless the two are the same.
-func (tx *Tx) Rename(from, to []byte) bool {
-	return tx.copy(from, to, true) && (bytes.Equal(from, to) || tx.Delete(from))
-}
-
 // Clear removes every key.
 func (tx *Tx) Clear() {
 	s := tx.store

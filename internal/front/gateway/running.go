@@ -1,0 +1,50 @@
+package gateway
+
+import "example.com/baton/internal/front/once"
+
+// A script that makes many changes may outlast the timeout, and is then neither failed nor in an outage. Its node says so
+// again and again, and each time its client's timeout starts afresh. Other clients keep theirs, since one that gave up
+// first might send its write again. So that they are not left in doubt, the node promises that the sendings behind the
+// script never run. As in a recall, those writes give their numbers up unless they have had another sending. Nothing more
+// is sent until the script is answered.
+
+// awaitsScript reports whether the head is such a script.
+func (q *queue) awaitsScript() bool {
+	return q.runningTag != 0 && q.head != nil && q.head.tag == q.runningTag
+}
+
+func (q *queue) noteRunning(a *once.Answer) {
+	script := q.head
+	if script == nil || script.tag != a.Tag {
+		return
+	}
+	q.runningTag = a.Tag
+	for r := script; r != nil && script.client != nil; r = r.after {
+		if r.client == script.client {
+			r.due = max(r.due, q.account.now.Add(q.account.cfg.Timeout))
+		}
+	}
+	first := max(q.floor, script.number+1) // of the numbers behind it
+	if q.takeBack(script, a.Waiting(), first); q.nextNumber <= first && !q.opening {
+		q.refuseTheLate() // or they could be sent with too little time left
+	}
+}
+
+// takeBack makes the requests behind a script unsent, once all that are in flight are known to be handed back.
+func (q *queue) takeBack(script *request, handedBack map[uint64]bool, first uint64) {
+	void := q.recall.resent < first && !q.opening
+	for r := script.after; r != nil; r = r.after {
+		if r.tag != 0 && !handedBack[r.tag] {
+			return
+		}
+		void = void && (r.number == 0 || r.tag != 0)
+	}
+	q.landFrom(script.after)
+	if q.unsent = script.after; !void || q.nextNumber <= first {
+		return
+	}
+	for r := script.after; r != nil; r = r.after {
+		q.setNumber(r, 0)
+	}
+	q.nextNumber = first
+}

@@ -1,0 +1,129 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/testing/known"
+	"example.com/baton/internal/testing/simhost"
+)
+
+// dawdler lets a script take time, which work alone does not on a simulated host.
+type dawdler struct {
+	*simhost.Process
+	w *world
+}
+
+func (d dawdler) Random() uint64 {
+	if pause := d.w.dawdle; pause > 0 {
+		d.w.dawdle = 0
+		d.Sleep(pause)
+	}
+	return d.Process.Random()
+}
+
+// runLongScript starts one that counts its runs in {a}runs, after it has left its worker and taken so long.
+func (c *conn) runLongScript(takes time.Duration, behind ...string) *conn {
+	c.says("SADD {a}set x y", ":2")
+	c.w.dawdle = takes
+	const script = "EVAL for~i=1,1e5~do~end~redis.call('SRANDMEMBER',KEYS[1])~return~redis.call('INCR',KEYS[2]) 2 {a}set {a}runs"
+	c.send(append([]string{script}, behind...)...)
+	c.w.await(func() bool { return c.w.dawdle == 0 })
+	return c
+}
+
+// otherGateway starts one with links of its own, and returns its address.
+func (w *world) otherGateway() string {
+	p, config := w.NewMachine("other").Boot(), w.config
+	config.Addr, config.ClusterAddr = "other:6379", "other:6380"
+	must(gateway.Start(p, config, must(p.Listen(config.Addr)), must(p.Listen(config.ClusterAddr))))
+	w.pass(100 * ms)
+	return config.Addr
+}
+
+func TestAScriptThatOutlastsTheTimeoutLeavesNoWriteInDoubt(t *testing.T) {
+	for _, takes := range []time.Duration{500 * ms, 1500 * ms, 1790 * ms, 3 * time.Second, 6 * time.Second} {
+		t.Run(fmt.Sprint(takes), func(t *testing.T) {
+			w := newWorld(t, gateway.Config{})
+			var others []*conn
+			addrs := []string{plainAddr, w.otherGateway()}
+			for i := range 24 {
+				others = append(others, w.dialFrom(w.clients, addrs[i%2]).says("SET {a}count 0", "+OK"))
+			}
+			c := w.dial().runLongScript(takes, "INCR {a}runs", "GET {a}runs")
+			for _, other := range others {
+				other.send("INCR {a}count")
+				w.pass(takes / time.Duration(len(others)))
+			}
+			c.expect(":1", ":2", `$"2"`)
+			applied := 0
+			for i, other := range others {
+				if reply := other.next(); reply.Kind == ':' {
+					applied++
+				} else if !strings.HasPrefix(reply.Text, "UNAVAILABLE") || takes < time.Second {
+					t.Errorf("client %d got %s", i, reply)
+				}
+			}
+			if applied == 0 || takes > gateway.DefaultTimeout && applied == len(others) {
+				t.Errorf("%d writes were applied: the late ones should be, and the early ones should keep their timeout", applied)
+			}
+			w.pass(time.Second)
+			c.says("INCRBY {a}count 0", fmt.Sprint(":", applied))
+		})
+	}
+}
+
+func TestWritesBehindALongScriptRunOnceThroughAFault(t *testing.T) {
+	faults := map[string]func(*simhost.Process){
+		"kill":  (*simhost.Process).Kill,
+		"pause": (*simhost.Process).Pause,
+		"reset": resetLinks,
+	}
+	for name, fault := range faults {
+		for _, at := range []time.Duration{50 * ms, 250 * ms, 900 * ms, 2500 * ms, 2999 * ms} {
+			if name == "reset" && at == 50*ms {
+				continue // a known issue, below
+			}
+			t.Run(fmt.Sprint(name, " at ", at), func(t *testing.T) {
+				if doubts := failDuringALongScript(t, fault, at); doubts > 0 {
+					t.Errorf("%d writes got UNKNOWN", doubts)
+				}
+			})
+		}
+	}
+}
+
+func resetLinks(p *simhost.Process) { p.ResetConnections(1) }
+
+func TestKnownIssueWritesSentTwiceBehindALongScriptAreInDoubt(t *testing.T) {
+	doubts := failDuringALongScript(t, resetLinks, 50*ms)
+	known.Issue(t, doubts > 0, "%d writes got UNKNOWN", doubts)
+}
+
+// failDuringALongScript checks every write against its reply, and counts those that are in doubt.
+func failDuringALongScript(t *testing.T, fault func(*simhost.Process), at time.Duration) (doubts int) {
+	w := newWorld(t, gateway.Config{})
+	active, others := w.active("a"), []*conn{w.dial(), w.dial(), w.dial(), w.dial()}
+	c := w.dial().runLongScript(3*time.Second, "INCR {a}runs")
+	for i, other := range others {
+		other.send(fmt.Sprint("INCR {a}", i))
+		w.pass(at / time.Duration(len(others)))
+	}
+	fault(active.Process())
+	c.expect(":1", ":2")
+	w.pass(5 * time.Second)
+	for i, other := range others {
+		reply := other.next()
+		switch got := c.send(fmt.Sprint("INCRBY {a}", i, " 0")).next().String(); {
+		case reply.String() == ":1" && got == ":1", strings.HasPrefix(reply.Text, "UNAVAILABLE") && got == ":0":
+		case strings.HasPrefix(reply.Text, "UNKNOWN") && (got == ":0" || got == ":1"):
+			doubts++
+		default:
+			t.Errorf("client %d got %s, and its count is %s", i, reply, got)
+		}
+	}
+	return doubts
+}
