@@ -53,6 +53,22 @@ These were found by reasoning, not by a failed run.
 - A healthy status does not show that a corrupted disk is mended, since nothing may have read the damage yet.
   The fault runner spoils no other disk until it has wiped that one.
 
+## Gaps with many writes in doubt
+
+Three simulated runs ended with no verdict. In each, history was trimmed before a consumer saw it, and more writes in doubt took effect there than the four
+that the first searches allow. All three histories were right. The table has processor seconds for the whole record, from single runs on a busy machine.
+
+| | 38022041, gateway | 500989, gateway | 5054, transactions |
+|---|--:|--:|--:|
+| Before | no verdict | no verdict | no verdict |
+| A write whose mark is in a reply or a stream must take effect by then, and uses no ration | 6.2 | 5.9 | 3.4 |
+| An order is dropped once a member differs from the gap's snapshot, if no other call can change it | 6.1 | 25.9 | no verdict |
+| Both, which we kept | 0.7 | 4.6 | 3.3 |
+
+Both only take orders away, so neither can pass a wrong history. The first try counted only marks in snapshots, and left 500989 with no verdict: its writes were read, and then overwritten.
+A hash of the state for Porcupine's cache was in all of those runs, gained nothing, and was taken out.
+Many writes in doubt that took effect in a gap and left no mark, such as `INCR`, can still outlast the search. That fails the check.
+
 ## Evidence that the checks can fail
 
 A test plants 33 bugs in the fake, one at a time, and requires each to be reported under its own rule. Over ten repeats, 28 were

@@ -190,18 +190,25 @@ func (k *checker) replay(p *partition) {
 
 // noteMarks returns when the last call was sent whose mark first appears in value.
 func (k *checker) noteMarks(p *partition, c *logged, value any) (sent int64) {
-	items, _ := value.([]any)
-	for _, item := range items {
-		sent = max(sent, k.noteMarks(p, c, item))
-	}
-	text, _ := value.(string)
-	for mark := range strings.SplitAfterSeq(text, ">") {
+	eachMark(value, func(mark string) {
 		if writer := k.marked[mark]; writer != nil && p.marks[mark] == nil {
 			p.marks[mark] = c
 			sent = max(sent, writer.sent)
 		}
-	}
+	})
 	return sent
+}
+
+// eachMark visits whatever in a reply may be a mark.
+func eachMark(value any, visit func(mark string)) {
+	items, _ := value.([]any)
+	for _, item := range items {
+		eachMark(item, visit)
+	}
+	text, _ := value.(string)
+	for mark := range strings.SplitAfterSeq(text, ">") {
+		visit(mark)
+	}
 }
 
 func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, changes []*logged) {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -34,6 +35,10 @@ type groupModel struct {
 	prompt bool
 	// early holds, for each gap in the guide, each lane's last operation that was answered before it.
 	early map[int][]int
+	// lastWords holds those of each gap that has an end (gaps.go).
+	lastWords map[int]map[*operation][]cell
+	// shown gives the time by which a write in doubt had surely taken effect, if anybody saw its mark.
+	shown map[*call]int64
 }
 
 const maxRation = 4
@@ -57,18 +62,11 @@ type operation struct {
 	reply   any
 	inDoubt bool
 	lane    int
-	number  int  // in the group, from 1
-	follows int  // the number of its connection's previous answered operation
-	guarded bool // it is an EXEC that needs its WATCH to hold
-	loose   bool // it is excused from its connection's order
-}
-
-// latest is when the operation had surely taken effect, if it did.
-func (o *operation) latest() int64 {
-	if o.inDoubt {
-		return forever
-	}
-	return o.got
+	number  int   // in the group, from 1
+	follows int   // the number of its connection's previous answered operation
+	guarded bool  // it is an EXEC that needs its WATCH to hold
+	loose   bool  // it is excused from its connection's order
+	latest  int64 // when it had surely taken effect, or forever
 }
 
 func (k *checker) checkGroup(p *partition, tag string) {
@@ -78,7 +76,7 @@ func (k *checker) checkGroup(p *partition, tag string) {
 		return
 	}
 	k.report.Groups++
-	model := groupModel{guide: p.guide(tag), slack: int64(k.ExpirySlack), haste: k.Shortening}
+	model := groupModel{guide: p.guide(tag), slack: int64(k.ExpirySlack), haste: k.Shortening, shown: p.shownDoubts(calls)}
 	prompt := model
 	prompt.prompt = true
 	if k.passesRationed(prompt, calls) || k.passesRationed(model, calls) {
@@ -116,15 +114,15 @@ func (k *checker) passesRationed(m groupModel, calls []*call) bool {
 func (k *checker) diagnose(m groupModel, calls []*call) (Rule, string) {
 	passes := func(m groupModel) bool { return m.search(calls).run(k.Timeout/10) == porcupine.Ok }
 	switch {
-	case passes(groupModel{guide: m.guide, slack: forever}):
+	case passes(groupModel{guide: m.guide, shown: m.shown, slack: forever}):
 		return RuleExpiry, "a key expired before its deadline"
-	case passes(groupModel{guide: m.guide, slack: m.slack, haste: m.haste, refusalsInDoubt: true}):
+	case passes(groupModel{guide: m.guide, shown: m.shown, slack: m.slack, haste: m.haste, refusalsInDoubt: true}):
 		return RuleRefused, "a refused call took effect"
-	case passes(groupModel{guide: m.guide, slack: m.slack, haste: m.haste, lateDoubts: true}):
+	case passes(groupModel{guide: m.guide, shown: m.shown, slack: m.slack, haste: m.haste, lateDoubts: true}):
 		return RuleDoubt, "a write in doubt took effect after a later call of its connection"
-	case passes(groupModel{guide: m.guide, slack: m.slack, haste: m.haste, anyOrder: true}):
+	case passes(groupModel{guide: m.guide, shown: m.shown, slack: m.slack, haste: m.haste, anyOrder: true}):
 		return RulePipeline, "one connection's calls took effect out of order"
-	case passes(groupModel{guide: m.guide, slack: m.slack, haste: m.haste, repeats: true}):
+	case passes(groupModel{guide: m.guide, shown: m.shown, slack: m.slack, haste: m.haste, repeats: true}):
 		return RuleOnce, "a write through a gateway took effect twice"
 	case passes(groupModel{guide: []step{{gap: true}}, slack: m.slack, haste: m.haste}):
 		return RuleStreamed, "the replies fit each other, but not the stream"
@@ -133,7 +131,7 @@ func (k *checker) diagnose(m groupModel, calls []*call) (Rule, string) {
 }
 
 func (m groupModel) search(calls []*call) *search[groupState, *operation] {
-	m.early = map[int][]int{}
+	m.early, m.lastWords = map[int][]int{}, map[int]map[*operation][]cell{}
 	s := &search[groupState, *operation]{step: m.step, done: m.done, equal: groupState.equal}
 	type connection struct {
 		lane, answered int
@@ -147,12 +145,12 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 			lane: conn.lane, number: len(s.operations) + 1, follows: conn.answered, guarded: guarded,
 		}
 		op.loose = m.anyOrder || m.lateDoubts && c.relayed && op.inDoubt
-		if !op.inDoubt {
-			conn.answered = op.number
+		if op.latest = cmp.Or(m.shown[c], forever); !op.inDoubt {
+			conn.answered, op.latest = op.number, c.got
 		}
-		s.add(op, c, op.inDoubt)
+		s.add(op, c, op.latest)
 		if _, writes, _ := shape(c); m.repeats && c.relayed && writes {
-			s.add(&operation{call: c, inDoubt: true, lane: conn.lane, loose: true}, c, true)
+			s.add(&operation{call: c, inDoubt: true, lane: conn.lane, loose: true, latest: forever}, c, forever)
 		}
 	}
 	counts := func(c *call) bool {
@@ -177,15 +175,22 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 		}
 	}
 	s.start.lanes = make([]lane, len(connections))
+	operations := make([]*operation, len(s.operations))
+	for i, o := range s.operations {
+		operations[i] = o.Input.(*operation)
+	}
 	for i, step := range m.guide {
 		if !step.gap {
 			continue
 		}
 		m.early[i] = make([]int, len(connections))
-		for _, o := range s.operations {
-			if op := o.Input.(*operation); op.latest() < step.notBefore {
+		for _, op := range operations {
+			if op.latest < step.notBefore {
 				m.early[i][op.lane] = op.number
 			}
+		}
+		if step.first != nil {
+			m.lastWords[i] = lastWords(step, operations)
 		}
 	}
 	return s
@@ -257,10 +262,10 @@ func (m groupModel) step(s groupState, op *operation) (states []groupState) {
 	if last := s.lanes[op.lane].last; !op.loose && (last < op.follows || last > op.number) {
 		return nil
 	}
-	late := m.prompt && op.inDoubt && s.lastSent > op.got
+	late := m.prompt && op.latest == forever && s.lastSent > op.got
 	s.lastSent = max(s.lastSent, op.sent)
-	costs := m.rationed && op.inDoubt && s.lanes[op.lane].last <= op.follows // it is the first of its pipeline to take effect
-	for ok := true; ok; s, ok = m.drift(s, op.latest()) {
+	costs := m.rationed && op.latest == forever && s.lanes[op.lane].last <= op.follows // it is the first of its pipeline to take effect
+	for ok := true; ok; s, ok = m.drift(s, op.latest) {
 		next := m.guide[s.next]
 		switch {
 		case next.first != nil && next.first.got < op.sent:
@@ -286,12 +291,12 @@ func (m groupModel) expiries(s groupState, op *operation) []groupState {
 		if e.deadline == 0 && len(e.fields) == 0 || !slices.ContainsFunc(op.Commands, func(args []string) bool { return slices.Contains(args, e.key) }) {
 			continue
 		}
-		for _, field := range m.dueFields(e, op.latest()) {
+		for _, field := range m.dueFields(e, op.latest) {
 			for _, before := range states {
 				states = append(states, before.withoutField(e.key, field))
 			}
 		}
-		if m.due(e, op.latest()) {
+		if m.due(e, op.latest) {
 			for _, before := range states {
 				states = append(states, before.changed(before.keys.with(entry{key: e.key}), e.key))
 			}
@@ -317,6 +322,9 @@ func (m groupModel) run(states []groupState, s groupState, op *operation, free b
 	after.lanes[op.lane].last = max(s.lanes[op.lane].last, op.number)
 	if op.args()[0] == "WATCH" {
 		after.lanes[op.lane].watching = op.args()[1]
+	}
+	if free && m.strays(after, op) {
+		return states
 	}
 	if free || !wrote {
 		return append(states, after)

@@ -142,7 +142,11 @@ func (k *checker) checkNamed(p *partition, name string) {
 			op.token, op.at, claims[info.Token] = info.Token, info.Position, c
 			op.rewound, op.afterLoss = info.Rewound != 0, k.lossEnded != 0
 		}
-		s.add(op, c, op.inDoubt)
+		if op.inDoubt {
+			s.add(op, c, forever)
+		} else {
+			s.add(op, c, c.got)
+		}
 	}
 	switch s.run(k.Timeout) {
 	case porcupine.Ok:

@@ -27,9 +27,10 @@ type (
 	closed  struct{}
 )
 
-func (s *search[S, O]) add(op O, c *call, inDoubt bool) {
-	o := porcupine.Operation{Input: op, Call: c.sent, Return: c.got, Metadata: c}
-	if inDoubt {
+// add is given the time by which an operation had surely taken effect, or forever if it may never have.
+func (s *search[S, O]) add(op O, c *call, latest int64) {
+	o := porcupine.Operation{Input: op, Call: c.sent, Return: latest, Metadata: c}
+	if latest == forever {
 		o.Return = forever + 1
 	}
 	s.operations = append(s.operations, o)
