@@ -53,14 +53,13 @@ func (b *batch) overdue() bool { return b.thread != nil && b.thread.Age() >= bat
 // event writes all of an event but its detail.
 func (b *batch) event(f *feed, kind string, branch record.BranchID, seq record.Seq) {
 	var raw [8]byte
-	var id [16]byte
 	binary.BigEndian.PutUint64(raw[:], uint64(branch))
-	hex.Encode(id[:], raw[:])
 	b.events++
 	b.out.Array(5)
 	b.out.Int(int64(f.partition))
 	b.out.BulkString(kind)
-	b.out.Bulk(id[:])
+	b.out.BeginBulk(hex.EncodedLen(len(raw))) // Bulk would put the text on the heap
+	b.out.Buf = append(hex.AppendEncode(b.out.Buf, raw[:]), '\r', '\n')
 	b.out.Int(int64(seq))
 }
 
