@@ -1,10 +1,12 @@
 package e2e_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/testing/testcluster"
@@ -39,7 +41,9 @@ func TestABareMajoritySurvivesRestartsWhileTheOthersAreDead(t *testing.T) {
 			for _, n := range survivors {
 				o.must(n.Restart(o.ctx))
 			}
-			o.must(c.Client().At(survivors[0].Addr).Watch(o.ctx, func(s *admin.Status, _ error) bool {
+			ctx, cancel := context.WithTimeout(o.ctx, 30*time.Second)
+			defer cancel()
+			o.must(c.Client().At(survivors[0].Addr).Watch(ctx, func(s *admin.Status, _ error) bool {
 				return s != nil && slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return strings.Contains(n.Problem, "1 more of the voters") })
 			}))
 			for _, n := range c.Except(survivors...) {

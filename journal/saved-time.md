@@ -52,12 +52,12 @@ It costs one small message each way a second, for each node. The same runs now s
 
 ## What cannot be known
 
-Each proof gives two runs that every node sees alike, and in which the right answers differ. The server takes the answer that ends no hold early.
+Each proof gives two runs that every node sees alike, and in which the right answers differ. The server takes the answer that ends no hold early, except that it believes clocks that were all set forward during a stop. Otherwise no stop could count.
 
 - **A stop during which all wall clocks were set.** [That entry](clocks.md#what-cannot-be-known) has the two directions.
 - **A pause that stops every clock.** In run A all machines pause for a minute, and their wall clocks are put right as they wake. In run B nothing pauses, and all wall clocks are set forward by a minute at that moment.
   Every reading and message is the same. A hold with 30 s left must be gone in A, and must stay in B.
-- **Drift that nobody saw.** A node is cut off, gives a key 60 s, and stops. In run A the cut lasted 7 s, its clock gained 0.3 s, and the stop lasted 5 s. In run B the cut lasted 7.3 s, its clock was right, the stop lasted 4.7 s, and its wall clock was set forward by 0.3 s meanwhile.
+- **Drift that nobody saw.** A node with a partition's only copy is cut off, gives a key 60 s, and at once stops. In run A the cut lasted 7 s, its clock gained 0.3 s, and the stop lasted 5 s. In run B the cut lasted 7.3 s, its clock was right, the stop lasted 4.7 s, and its wall clock was set forward by 0.3 s meanwhile.
   Its files and its clocks are the same in both, and the others saw 12 s of silence in both. The key has 55 s left in A and 55.3 s in B. By rates alone, this is at most 5% of the time that the node served unseen.
 
 One case could be known, at a price that we did not pay. **A pause of the active alone** shows in its peers' next messages. But by then it has given deadlines by the old time, which a jump would end early, and it cannot tell which of those came before the pause.
