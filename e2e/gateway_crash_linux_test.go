@@ -129,3 +129,33 @@ func TestAReadOfSeveralSlotsSeesNoLaterWriteAfterAHiddenCrash(t *testing.T) {
 	crew.awaitProgress()
 	crew.end()
 }
+
+// Slow scripts hold up one part of the MGET, so at a crash only the GET behind it has had its reply.
+func TestAReadSeesNoLessThanOneOfSeveralSlotsBeforeItAfterAHiddenCrash(t *testing.T) {
+	_, g := replaceable(t, "--supervise", "--hide-crashes")
+	ctx, crew, options := t.Context(), newCrew(t), redis.Options{Addr: g.Addr}
+	writer, slow := steadfast(t, options), steadfast(t, options)
+	noError(t, writer.Incr(ctx, "a").Err())
+	crew.repeat("write", func(int64) error { return writer.Incr(ctx, "a").Err() })
+	crew.repeat("script", func(int64) error { return slow.Eval(ctx, "for i = 1, 5e6 do end return 1", []string{"b"}).Err() })
+	for range 4 {
+		reader := steadfast(t, options)
+		crew.repeat("pipeline", func(int64) error {
+			pipe := reader.Pipeline()
+			first, second := pipe.MGet(ctx, "a", "b"), pipe.Get(ctx, "a")
+			if _, err := pipe.Exec(ctx); err != nil {
+				return err
+			}
+			before, _ := strconv.Atoi(first.Val()[0].(string))
+			if after, _ := second.Int(); after < before {
+				return fmt.Errorf("%s, and then %s", first, second)
+			}
+			return nil
+		})
+	}
+	for range 2 {
+		crash(t, g, func() {})
+		crew.awaitProgress()
+	}
+	crew.end()
+}

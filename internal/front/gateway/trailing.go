@@ -7,6 +7,7 @@ import (
 
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/multi"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/front/trail"
 	"example.com/baton/internal/platform/host"
@@ -36,6 +37,9 @@ type trailing struct {
 	step trailStep
 	// replies are those that a predecessor had, by their commands' places in the input.
 	replies map[uint64][]byte
+	// rereads says that a read of several slots has had to run again. The reads behind it may have had their replies while
+	// it lacked a part. Those are older than its new one, and unsent, so they run again too. No write had begun behind it.
+	rereads bool
 }
 
 // trailStep is a command's place in a trail. Only at one that opens can a successor begin.
@@ -99,15 +103,21 @@ func (c *client) performOnTrail(st *step) {
 	case st.spec.Scope != command.Keyed && st.spec.Scope != command.Script && name != "exec" && name != "watch" && name != "ping":
 		t.trail.Break()
 	}
-	if reply, had := t.replies[at.Input]; had {
-		delete(t.replies, at.Input)
+	reply, had := t.replies[at.Input]
+	delete(t.replies, at.Input)
+	if had && (!t.rereads || c.mayWrite(st)) {
 		c.repeat(st, reply)
 	} else {
+		t.rereads = t.rereads || st.badKeys == command.ErrTextCrossSlot && !st.spec.Write && spreads[st.spec.Name] != nil
 		c.perform(st)
 	}
 	if len(c.out.Buf) > start {
 		c.logReply(at.Input, c.out.Buf[start:])
 	}
+}
+
+func (c *client) mayWrite(st *step) bool {
+	return st.spec.Write || st.spec.Name == "exec" && c.multi.Open() && c.multi.request.verb == once.Write
 }
 
 // leaveTrail is for a command that is rejected. If a predecessor ran it, as under other rights, the replies would no
