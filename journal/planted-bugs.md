@@ -80,6 +80,23 @@ The test of the lease wait ran on one clock, and passed with no margin for drift
 
 **One bug was real.** Writing down what the lease assumes showed that holder and granter each took its length from their own `failure-timeout`. A grant now states its length. The old behaviour is in the table.
 
+## Checks that lost their power
+
+**Two bugs had been caught by luck.** One day 2,000 seeds of the family `cluster` missed dirty reads and the missing lease wait. We looked for a commit to blame, but the last build that passed was hardly better.
+A [roll call](roll-calls.md) that is not answered holds back a dirty read with all the others. And only some nodes of one seed in three use leases, of 16 ms, which have mostly run out before a failure is noticed.
+
+The family `leases` aims at that state. Every node asks for the longest lease, failures are noticed up to eight times as fast, clients are busier, and every fault leaves the old active running.
+Figures are seeds that failed with the bug's own symptom. With no bug planted, 400 seeds of `leases` passed.
+
+| Seeds | No lease wait | Dirty reads |
+|---|---|---|
+| `cluster`, at `60f148a`, the last build that passed | 1 of 700 | 0 of 700, and 1 with another complaint |
+| `cluster`, with the longest lease in two seeds of nine (not kept) | 1 of 200 | 1 of 200 |
+| `leases` | 32 of 60 | 20 of 300, and 41 with other complaints |
+
+**One had gained a second defence.** A restart that drops what was left to slew starts the steady clock too early. Since nodes measure a stop by each other's [stopwatches](saved-time.md), that no longer
+moves a partition's time on three nodes. A lone node has nobody's, so the test now stops one too. With the bug, its key lives 0.9 s too long.
+
 ## Wrong guesses
 
 - We first counted any failing seed as a catch. Seed 73 then "caught" three different lease bugs, each by a cluster that could not elect a controller. A planted bug shifts timing, and the shifted run had met
