@@ -13,3 +13,5 @@ It cannot linger for ever. node-redis resends nothing after `TRYAGAIN`, and woul
 **Test.** `simulation/lingering_test.go`. The pipelines of `TestScenarios` run with short reads again. `e2e/known/late_pipeline_tail.py` shows what stays.
 
 **Cost.** For 500 ms after a refusal, a new command on that connection and partition may be refused once though it could have run. node-redis, which resends nothing, thus sees an outage last up to 500 ms longer.
+
+**The node's own lateness counted too.** A sweep that arrived 12 ms after a redirect was read 12 ms later still, by a worker that had lost its core, and overtook the write. Whether a command follows a redirect now goes by when the kernel got it. `TestASweepDoesNotOvertakeARedirectedWriteAtTheNewActive` showed it. Our first guess was that the copy became active in the middle of the sweep.

@@ -155,7 +155,11 @@ func (s *session) redirect(p record.PartitionID, r exec.Refusal, slot int) strin
 
 // followsRedirect reports whether the present command came within gapTime of a redirect.
 func (s *session) followsRedirect(a absence) bool {
-	return a.redirectedAt != 0 && s.PipelineCame() < a.redirectedAt.Add(gapTime)
+	if a.redirectedAt == 0 || s.PipelineCame().Sub(a.redirectedAt) >= lateTime {
+		return false
+	}
+	came := min(s.PipelineCame(), s.Request.Now.Add(-s.socket.Silence())) // it may be the node that is late
+	return came < a.redirectedAt.Add(gapTime)
 }
 
 // redirectAgain is for such a command. It waits that time out, which lets the client send the other again first. If the
