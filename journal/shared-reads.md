@@ -38,3 +38,7 @@ On the quiet machine one gateway served 0.67 to 1.18 of Valkey's rate, and two 1
 ## Checking it
 
 The simulator's gateways share from the first byte, and its clients repeat two reads with writes between. Two planted bugs show that the checker sees the dangers. Sharing a request that has left failed at seed 192, and passing the client's own write at seed 23.
+
+The first was luck, and after other changes 2,000 seeds missed it. It needs a write that ends while a read's answer is on its way, and a write through the same queue ends only after that answer. So each gateway now has a poller, which reads a counter, raises it on the node itself, and reads it again without waiting. That is caught by 11 of 100 seeds. At first the poller's second read began at the very instant at which its write ended. The checker rightly takes such calls as concurrent, so it complained only when a consumer had already seen the write. A microsecond's sleep parts them.
+
+Sharing also disarmed an older planted bug, `old-answers-are-taken`. The loop that ends a read and its twins compares tags, so an old answer that got past the first comparison ended nothing. The bug now removes both. All of 60 seeds then failed, most by a panic on a reply of the wrong shape, and 2 by the symptom that counts.

@@ -47,7 +47,10 @@ var _ = area([]bug{
 	{
 		name: "old-answers-are-taken", test: "testing/simulation.TestAReadBehindARefusedWriteIsSentAgain",
 		family: "gateway", symptom: wrongEffect,
-		edits: []edit{{"front/gateway/queue.go", " || a.Tag < r.tag:", ":"}},
+		edits: []edit{
+			{"front/gateway/queue.go", " || a.Tag < r.tag:", ":"},
+			{"front/gateway/queue.go", "for ; r != nil && r.tag == a.Tag;", "for a.Tag = r.tag; r != nil && r.tag == a.Tag;"},
+		},
 	},
 	// 8. A write waits for its connection's reads.
 	{

@@ -16,6 +16,9 @@ func (w *Workload) startGatewayClients() {
 		w.clients.start(c.runThroughGateway)
 	}
 	for i, addr := range w.config.Gateways {
+		poller := w.newClient(fmt.Sprint("poller", i), patience)
+		poller.gateway = addr
+		w.clients.start(poller.runPoller)
 		if slices.Contains(w.config.Families, Blocking) {
 			c := w.newClient(fmt.Sprint("worker", i), workerBlock+patience)
 			c.gateway = addr
@@ -78,6 +81,24 @@ func (c *client) sameReads() (batch []request) {
 		}
 	}
 	return batch
+}
+
+// runPoller hunts replies that are older than their reads. It reads a counter through its gateway, raises it on the node
+// itself, and reads it again, without waiting for the first reply. If that is held up, it must not serve for both.
+func (c *client) runPoller() {
+	defer c.hangUp()
+	w := c.w
+	c.routes.refresh("")
+	for ; !w.stopping.Load(); w.sleep(2 * w.config.Pause) {
+		conn, g := c.conn(c.gateway), w.group(w.random(w.config.Groups))
+		conn.send(plain("GET", g.key(counter)))
+		w.sleep(w.config.Pause / 8) // so that the node mostly runs the read first
+		raised := c.exchange(c.routes.of(g.partition), plain("INCR", g.key(counter)))
+		w.host.Sleep(time.Microsecond) // calls that touch in simulated time count as concurrent
+		conn.send(plain("GET", g.key(counter)))
+		conn.receive(true)
+		c.learn(g.partition, raised)
+	}
 }
 
 // workerBlock is long enough to show a waiter that has been forgotten.
