@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/testing/testcluster"
@@ -127,4 +128,34 @@ func TestAShortHistoryNeitherStarvesNorFillsAnArchive(t *testing.T) {
 	})
 	d.awaitMark()
 	d.wantRestored(d.saved, dest)
+}
+
+func TestAMomentWhoseMarkIsGoneIsRefused(t *testing.T) {
+	d, dest := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1}), t.TempDir()
+	d.archiveOnce(dest)
+	before := objectsIn(t, dest+"/marks")
+	d.set("seat", 1, 1, 16)
+	d.archiveOnce(dest)
+	moment, marks := fmt.Sprint(time.Now().UnixMilli()), objectsIn(t, dest+"/marks")
+	d.must(d.client.Set(d.ctx, "later", 1, 0).Err())
+	d.archiveOnce(dest)
+	d.wantRestored(d.saved, dest, "--at", moment)
+	for _, path := range marks {
+		if !slices.Contains(before, path) {
+			d.must(os.Remove(path))
+		}
+	}
+	d.refuses("is missing", "restore", dest, "--dry-run", "--at", moment)
+}
+
+func TestCopiesOfAnArchiveThatStartTogetherHaveTheirOwnHolds(t *testing.T) {
+	d, dest, twin := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1}), t.TempDir(), t.TempDir()
+	d.archiveOnce(dest)
+	d.must(os.CopyFS(twin, os.DirFS(dest)))
+	d.archive(dest, "--every", "1s")
+	d.archive(twin, "--every", "1s")
+	d.await("each has a name", func(s *admin.Status) bool {
+		d.set("seat", 1, 1, 16)
+		return len(s.Archives) == 2
+	})
 }

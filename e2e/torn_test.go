@@ -2,12 +2,19 @@ package e2e_test
 
 import (
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/history"
+	"example.com/baton/internal/testing/known"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -37,4 +44,126 @@ func TestARecoveryThatTearsTransactionsAsksFirst(t *testing.T) {
 	}
 	d.refuses("--accept-torn", "recover", "--yes")
 	t.Log(d.cli("recover", "--yes", "--accept-torn"))
+}
+
+// A transfer is a transaction that changes a key in each of two partitions, which have no node in common.
+type transfer struct {
+	*depot
+	home, lender admin.Partition
+}
+
+func newTransfer(d *depot) transfer {
+	all := d.status().Partitions
+	for _, home := range all {
+		for _, lender := range all {
+			if !slices.ContainsFunc(append(lender.Replicas, lender.Active), func(n string) bool { return n == home.Active || slices.Contains(home.Replicas, n) }) {
+				return transfer{d, home, lender}
+			}
+		}
+	}
+	d.t.Fatal("all partitions share nodes")
+	return transfer{}
+}
+
+func (x transfer) key(p admin.Partition) string {
+	for i := 0; ; i++ {
+		if key := fmt.Sprint("account", i); int(x.client.ClusterKeySlot(x.ctx, key).Val())*8/16384 == p.ID {
+			return key
+		}
+	}
+}
+
+// through returns a function that runs it at a new gateway.
+func (x transfer) through() (*testcluster.Gateway, func() error) {
+	g := succeeds(x.StartGateway(x.ctx))(x.t)
+	app := redis.NewClient(&redis.Options{Addr: g.Addr, MaxRetries: -1, ReadTimeout: time.Minute})
+	x.t.Cleanup(func() { _ = app.Close() })
+	keys := []string{x.key(x.home), x.key(x.lender)}
+	return g, func() error {
+		return app.Eval(x.ctx, "redis.call('INCR', KEYS[1]) return redis.call('INCR', KEYS[2])", keys).Err()
+	}
+}
+
+func (d *depot) awaitUp(nodes int) {
+	d.await("the others are down", func(s *admin.Status) bool { return s.Controller != "" && client.Count(s).Up == nodes })
+}
+
+func TestARecoveryNamesATransactionThatAnOldDiskBringsBack(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 5, Copies: 2, MinCopies: 2, Partitions: 8, Flags: []string{"--failure-timeout", "10s"}})
+	d.must(d.WaitSettled(d.ctx))
+	x := newTransfer(d)
+	active, replica, old := d.Named(x.home.Active), d.Named(x.home.Replicas[0]), t.TempDir()+"/old"
+	gateway, run := x.through()
+	d.must(run())
+	replica.Freeze()
+	go run() //nolint:errcheck // it is abandoned
+	soon(t, "the home has logged it", func() bool { return x.commitsAt(active) == 2 })
+	time.Sleep(time.Second) // for the sync, which nothing shows
+	testcluster.KillAtOnce(gateway.Node, active, replica)
+	d.must(os.Rename(active.Dir, old))
+	active.Flags = append(active.Flags, "--join", d.Named(x.lender.Active).Addr)
+	d.must(active.Restart(d.ctx))
+	d.must(replica.Restart(d.ctx))
+	d.must(d.WaitSettled(d.ctx))
+	if n := succeeds(d.client.IncrBy(d.ctx, x.key(x.lender), 0).Result())(t); n != 1 {
+		t.Fatalf("the transaction was not abandoned: %d", n)
+	}
+	row := d.status().Partition(x.home.ID)
+	testcluster.KillAtOnce(d.Named(row.Active), d.Named(row.Replicas[0]))
+	d.must(active.Wipe())
+	d.must(os.RemoveAll(active.Dir))
+	d.must(os.Rename(old, active.Dir))
+	d.must(active.Restart(d.ctx))
+	d.awaitUp(4)
+	said, err := d.RunCLI(d.ctx, "recover", "--yes")
+	if err == nil {
+		t.Fatalf("it left the keys at %s and %s, and said:\n%s", d.client.Get(d.ctx, x.key(x.home)), d.client.Get(d.ctx, x.key(x.lender)), said)
+	}
+	saying(t, err, "--accept-torn")
+}
+
+// commitsAt counts those in the home's log at a node, saved or not.
+func (x transfer) commitsAt(n *testcluster.Node) int {
+	direct := redis.NewClient(&redis.Options{Addr: n.Addr})
+	defer direct.Close()
+	var ties history.Ties
+	x.must(blockfile.Decode([]byte(succeeds(direct.Do(x.ctx, "BATON", "BACKUP", x.home.ID, "TIES", 0, 0).Text())(x.t)), &ties))
+	return len(ties.Records)
+}
+
+func TestARecoveryLooksForTearsAgainAfterItsQuestion(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 4, Copies: 1, MinCopies: 1, Partitions: 8})
+	x := newTransfer(d)
+	lender := d.Named(x.lender.Active)
+	lender.Kill()
+	d.awaitUp(3)
+	recovery, log := d.Command(d.ctx, "recover"), succeeds(os.Create(t.TempDir()+"/log"))(t)
+	defer log.Close()
+	said := func() string { return string(succeeds(os.ReadFile(log.Name()))(t)) }
+	recovery.Stdout, recovery.Stderr = log, log
+	answer := succeeds(recovery.StdinPipe())(t)
+	d.must(recovery.Start())
+	soon(t, "it asks", func() bool { return strings.Contains(said(), "Type yes") })
+	d.must(lender.Restart(d.ctx))
+	d.must(d.WaitHealthy(d.ctx))
+	_, run := x.through()
+	d.must(run())
+	lender.Kill()
+	d.awaitUp(3)
+	succeeds(fmt.Fprintln(answer, "yes"))(t)
+	if err := recovery.Wait(); err == nil || !strings.Contains(said(), "--accept-torn") {
+		t.Errorf("it left the keys at %s and %s, and said:\n%s", d.client.Get(d.ctx, x.key(x.home)), d.client.Get(d.ctx, x.key(x.lender)), said())
+	}
+}
+
+func TestKnownIssueARecoveryMissesATearWhoseHistoryIsTrimmed(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 3, Copies: 1, MinCopies: 1, Partitions: 8, Flags: []string{"--history-age", "10s", "--journal-size", "128MiB"}})
+	x := newTransfer(d)
+	_, run := x.through()
+	d.must(run())
+	soon(t, "the commit is trimmed", func() bool { return x.commitsAt(d.Named(x.home.Active)) == 0 })
+	d.Named(x.lender.Active).Kill()
+	d.awaitUp(2)
+	said := d.cli("recover", "--dry-run")
+	known.Issue(t, !strings.Contains(said, "--accept-torn"), "a dry run that would keep one of its two keys says: %.200q", said)
 }

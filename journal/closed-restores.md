@@ -24,11 +24,25 @@ That is exact only from the snapshot on, so a mark that is older is taken again.
 | Replay all again for each step back | One step can force another, so the passes have no bound. |
 | **List the last minute's causes, and keep only the highest of the earlier ones** | Built. Only the partitions that step back are replayed twice. If an earlier cause is missing, the moment is refused. |
 
-A seeded test with skewed clocks checks that cuts which were torn come out whole. One case is not checked: a settlement that was itself trimmed, within the clocks' difference of the moment.
+A seeded test with skewed clocks checks that cuts which were torn come out whole.
+
+Trimmed records that changed no key leave no effects to list, which an independent tester (a model) showed to matter twice.
+
+| Trimmed | What happened | Now |
+|---|---|---|
+| The loan of a lender that was only read | The home stepped back to before the commit, however far into the last minute that was. A restore succeeded with 0 of 100 sales. | A step back for a partition that stops at a trim is refused. |
+| A settlement | A lender could stop before its return, with no debt left to pay it. This was shown only on made-up logs. | Each lender reads on until its open loans have ended. If a commit is in and its debt is not, the moment is refused. |
+
+Moving the place past the trim would serve more moments, but the times of trimmed records are unknown.
 
 ## A forced recovery
 
 It gives up the end of a log, and only rolling healthy partitions back could close that. So it asks. Asking at every recovery would have broken the scripts of users who have no such transactions, so it asks only if it finds a torn one.
 It reads the end of each kept copy, and then every other log from a minute before that. A commit whose loan is lost, a settled one whose loan is still open, and a return whose commit is lost are each a tear.
 
-It cannot see a transaction whose records are all trimmed or lost. It looks before it asks, and so can miss a debt that is settled while the operator thinks, by a node that is only cut off.
+The tester found two more, on real processes.
+
+- **A recovery can also add a part.** An old disk may end in a commit that was abandoned, whose loans are void by now. So each open debt of a kept copy needs its loan still open, or its return.
+- **The losses do not show all that changes while the operator thinks.** A missing node came back, served a transaction and died again. So it now looks again before each try, which also covers the wait for the fence.
+
+**Open.** It cannot see a transaction whose records are all trimmed or lost. Asking whenever the history is too short would again ask those who have no such transactions. A cure needs each snapshot to keep the highest cause that it has in every other partition.

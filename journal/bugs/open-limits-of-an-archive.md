@@ -16,6 +16,9 @@ Objects name only older ones. So the newest mark now has a witness, an empty obj
 
 No earlier state of the store is then a subset of a later one, so no deletion leads back to it.
 
+A second reader found three holes in that. The witness stayed with the older of two forks. A stalled writer reported a late mark with a low number, which a restore passes over. Both were shown only in a unit test.
+And `--at` went to an older mark, with no error, if those near its time had been deleted. So each whole mark has the time of the one before, and the mark after the moment must follow the one that is chosen.
+
 **What cannot be found.** Put every object back as it was at some earlier time, the deleted witness too. The store is then, byte for byte, the one that a cluster destroyed at that time would have left.
 A restore must succeed for that cluster, and has only the store to go by, so it succeeds for both. It prints the time that it goes to.
 
@@ -34,4 +37,5 @@ Only the archiver placed holds. Now the map lists the archives, and a database's
 ## Two archives at one path shared a hold
 
 The name was made from the path. It is now random, and kept in the store. With no conditional writes, two processes can each choose one, so they agree afterwards: the first in a listing wins, and the others are released.
-A copy of a folder has its original's name. It gives that up if the cluster knows a mark under it that the copy lacks, which misses only two copies that start within one mark of each other.
+A copy of a folder has its original's name. It gives that up if the cluster knows a mark under it that the copy lacks.
+At first only a later mark counted, so two copies that started together shared a name for ever. Now each compares the cluster's mark with its own at every mark.

@@ -263,7 +263,7 @@ func (a *archiver) add(ctx context.Context, l *link, renewed bool) error {
 	}
 	l.Name = markName{l.Previous.Number + 1, steadyMs - l.Cluster.SkewMs, steadyMs, uint64(l.Cluster.ID), l.Snapshots == ""}
 	if !l.Name.Early {
-		l.WholeMs = steadyMs
+		l.WholeMs, l.WholeBeforeMs = steadyMs, l.WholeMs
 	}
 	l.Allowance -= markWeight
 	for _, b := range l.Stretch.Bundles {

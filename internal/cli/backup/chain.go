@@ -76,6 +76,12 @@ func (n markName) in(folder string) string {
 	return name
 }
 
+func parseMarkName(folder, name string) (n markName, ok bool) {
+	n = markName{Number: numberOf(folder, name), Early: strings.HasSuffix(name, earlySuffix)}
+	_, _ = fmt.Sscanf(name, numbered(folder, n.Number)+"%d-%d-%x", &n.DayMs, &n.SteadyMs, &n.ID)
+	return n, n.in(folder) == name
+}
+
 // A link is a mark as it is stored.
 type link struct {
 	Name, Previous markName
@@ -88,8 +94,8 @@ type link struct {
 	From      int64
 	// Allowance is how many more bytes of records may follow before the snapshots are renewed. They were made at RenewedMs.
 	Allowance, RenewedMs int64
-	// WholeMs is the steady time of the newest whole mark so far, or 0.
-	WholeMs int64
+	// WholeMs is the steady time of the newest whole mark so far, or 0. In a whole mark, WholeBeforeMs is that of the one before.
+	WholeMs, WholeBeforeMs int64
 }
 
 // listMarks yields an archive's marks, newest first.
@@ -100,9 +106,7 @@ func listMarks(ctx context.Context, store objects.Store) iter.Seq2[markName, err
 func listMarksIn(ctx context.Context, store objects.Store, folder, after string) iter.Seq2[markName, error] {
 	return func(yield func(markName, error) bool) {
 		for name, err := range store.List(ctx, folder, after) {
-			n := markName{Number: numberOf(folder, name), Early: strings.HasSuffix(name, earlySuffix)}
-			_, _ = fmt.Sscanf(name, numbered(folder, n.Number)+"%d-%d-%x", &n.DayMs, &n.SteadyMs, &n.ID)
-			if (err != nil || n.in(folder) == name) && !yield(n, err) {
+			if n, ok := parseMarkName(folder, name); (err != nil || ok) && !yield(n, err) {
 				return
 			}
 		}
@@ -175,9 +179,11 @@ func listChain(ctx context.Context, store objects.Store) (*chain, error) {
 		c.names = append(c.names, n)
 	}
 	// The store lists the forks of one number oldest first.
-	slices.SortFunc(c.names, func(a, b markName) int { return cmp.Or(cmp.Compare(b.Number, a.Number), laterFirst(a, b)) })
+	slices.SortFunc(c.names, newerFirst)
 	return c, nil
 }
+
+func newerFirst(a, b markName) int { return cmp.Or(cmp.Compare(b.Number, a.Number), laterFirst(a, b)) }
 
 func laterFirst(a, b markName) int {
 	return cmp.Or(cmp.Compare(b.SteadyMs, a.SteadyMs), cmp.Compare(b.Number, a.Number), cmp.Compare(a.ID, b.ID))
@@ -234,6 +240,21 @@ func (c *chain) choose(marks []markName, at *Moment) (markName, error) {
 		return first, nil
 	}
 	return newest, errComesAgain{}
+}
+
+// checkFollowed fails if a mark was chosen for a moment only because later ones have been deleted. The next that is
+// left then follows another.
+func (c *chain) checkFollowed(ctx context.Context, marks []markName, chosen markName, at *Moment) error {
+	later := slices.DeleteFunc(slices.Clone(marks), func(n markName) bool { return n.SteadyMs <= chosen.SteadyMs })
+	if at == nil || at.Ms == chosen.DayMs || len(later) == 0 {
+		return nil
+	}
+	next, err := readLink(ctx, c.store, slices.MaxFunc(later, laterFirst))
+	if err != nil || next.WholeBeforeMs <= chosen.SteadyMs {
+		return err
+	}
+	return fmt.Errorf("the whole mark before %s is missing: the last that is left before that moment is that of --at %s",
+		c.store.Path(next.Name.String()), FormatTime(chosen.DayMs))
 }
 
 // bundles returns, in order, all that lie between a mark's snapshots and itself.

@@ -36,6 +36,11 @@ type tail struct {
 	earlier  map[cause]record.Index   // by partition and kind
 	loans    []record.Loan            // that were open before it stepped back
 	returned map[record.Index]loanEnd // by loan, for those that ended after firm
+
+	// Trimmed records leave no effects. These show where that matters.
+	debts    []record.Debt // that were open before it stepped back
+	repaid   []cause       // the commits whose changes its open loans get after the place
+	atTheGap bool          // the next records are trimmed, and may be from before the moment
 }
 
 type loanEnd struct {
@@ -127,6 +132,9 @@ func stepBack(tails map[int]*tail) (moved map[int]record.Index, _ error) {
 		again = false
 		for p, t := range tails {
 			if i := slices.IndexFunc(t.effects, func(e effect) bool { return e.index <= t.last && !at(e.partition).has(e.cause) }); i >= 0 {
+				if other := t.effects[i].partition; at(other).atTheGap { // it would give up changes for want of a record, and not for its time
+					return nil, fmt.Errorf("partitions %d and %d: %w", p, other, errNotClosed)
+				}
 				t.last, t.effects, again = t.effects[i].index-1, t.effects[:i], true
 				moved[p] = t.last
 			}
@@ -140,4 +148,21 @@ func stepBack(tails map[int]*tail) (moved map[int]record.Index, _ error) {
 		}
 	}
 	return moved, nil
+}
+
+// checkPlaces fails if the final places are not those that stepBack chose, or if one has a commit whose settlement
+// was trimmed, and a lender's lacks the return. Nobody would pay that debt.
+func checkPlaces(tails map[int]*tail, stops map[int]record.Index) error {
+	for p, t := range tails {
+		if stop, moved := stops[p]; moved && t.last != stop {
+			return fmt.Errorf("partition %d: %w", p, errNotClosed)
+		}
+		for _, commit := range t.repaid {
+			home := tails[int(commit.partition)]
+			if home != nil && commit.index <= home.last && !slices.ContainsFunc(home.debts, func(d record.Debt) bool { return d.Index == commit.index }) {
+				return fmt.Errorf("partitions %d and %d: %w", p, commit.partition, errNotClosed)
+			}
+		}
+	}
+	return nil
 }

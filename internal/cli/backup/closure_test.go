@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -76,7 +77,7 @@ func restoreAt(t *testing.T, logs []*testLog, atMs int64, stops map[int]record.I
 		if _, err := r.add(&history.Sequel{Branches: l.branches, Saved: record.Index(len(l.records)), First: 2, Run: record.Run(slices.Concat(l.records[1:]...))}); err != nil {
 			t.Fatal(err)
 		}
-		r.tail.loans, tails[p], debts = r.base.Ledger.Loans, r.tail, append(debts, r.base.Ledger.Debts...)
+		tails[p], debts = r.tail, append(debts, r.base.Ledger.Debts...)
 	}
 	for _, d := range debts {
 		for _, share := range d.Shares {
@@ -104,7 +105,8 @@ func TestAMomentStepsBackToWholeTransactions(t *testing.T) {
 				refused++
 				continue
 			}
-			if whole, _ := restoreAt(t, logs, atMs, stops); err != nil || !whole {
+			whole, tails := restoreAt(t, logs, atMs, stops)
+			if err := cmp.Or(err, checkPlaces(tails, stops)); err != nil || !whole {
 				t.Fatalf("steps of %d ms, seed %d: a transaction is torn, with error %v", c.stepMs, seed, err)
 			}
 			if !wasWhole {
@@ -113,6 +115,60 @@ func TestAMomentStepsBackToWholeTransactions(t *testing.T) {
 		}
 		if mended == 0 || c.mayRefuse && refused == 0 {
 			t.Errorf("steps of %d ms: %d were mended and %d refused, which shows too little", c.stepMs, mended, refused)
+		}
+	}
+}
+
+// trimmedAt is the sequel of a log that has lost its records before one, and has a snapshot from just before that.
+func (l *testLog) trimmedAt(first record.Index) *history.Sequel {
+	s := &history.Sequel{Branches: l.branches, Saved: record.Index(len(l.records)), First: first, LedgerAt: first - 1, Run: record.Run(slices.Concat(l.records[first-1:]...))}
+	for i, r := range l.records[:first-1] {
+		s.Ledger.Advance(record.Index(i+1), r)
+	}
+	return s
+}
+
+func TestATrimNearAMomentHidesNoPartOfATransaction(t *testing.T) {
+	change, attempt := (&record.Change{Op: record.Put, Type: record.String, Key: []byte("seat")}).Append(nil), record.Attempt{Home: 0, ID: 1}
+	// The home changes no key in the transaction, so all its records of that can be trimmed. Its later write is at 150.
+	home, quick, slow := new(testLog).branch(100, record.Branch{}), new(testLog).branch(100, record.Branch{}), new(testLog).branch(100, record.Branch{})
+	debt := record.Debt{Attempt: attempt}
+	for p, l := range []*testLog{quick, slow} {
+		debt.Shares = append(debt.Shares, record.Share{Lender: record.PartitionID(p + 1), Loan: l.tie(110, (&record.Loan{Attempt: attempt}).Tie(), nil), Changes: change})
+	}
+	debt.Index = home.tie(120, debt.Tie(), nil)
+	home.tie(140, record.Settlement([]record.Index{debt.Index}), nil)
+	home.write(150)
+	back := (&record.Return{Attempt: attempt, Loan: 2, Commit: debt.Index}).Tie()
+	quick.tie(130, back, change)
+	slow.write(180).tie(200, back, change) // its clock is ahead
+	for _, c := range []struct {
+		first   record.Index
+		atMs    int64
+		refused bool
+	}{{2, 160, false}, {4, 160, true}, {4, 145, true}, {4, 125, false}, {4, 200, false}} {
+		tails := map[int]*tail{}
+		reach := func(stops map[int]record.Index) {
+			for p, s := range []*history.Sequel{home.trimmedAt(c.first), quick.trimmedAt(2), slow.trimmedAt(2)} {
+				r := newReplay(history.Base{Point: record.Point{Index: 1}, TimeMs: 100, Branches: s.Branches}, parts{}, Moment{Ms: c.atMs}, stops[p])
+				r.last, tails[p] = stops[p], r.tail
+				for rest, done := s.Run, false; !done; s.First, rest = s.First+1, rest[len(s.Run):] { // a record at a time
+					var err error
+					s.Run = rest.Slice(0, 1)
+					if done, err = r.add(s); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+		}
+		reach(nil)
+		stops, err := stepBack(tails)
+		if err == nil {
+			reach(stops)
+			err = checkPlaces(tails, stops)
+		}
+		if (err != nil) != c.refused {
+			t.Errorf("with the records from %d, at %d: %v", c.first, c.atMs, err)
 		}
 	}
 }
@@ -131,5 +187,20 @@ func TestABaseKeepsItsLedgerInABackup(t *testing.T) {
 	}
 	if got := c.Base; !c.Complete() || got.Requesters != nil || len(got.Ledger.Debts[0].Shares[0].Changes) != 3*history.SnapshotBlockBytes {
 		t.Error("it came back changed")
+	}
+}
+
+func TestAPieceReplacesTheLedgerWhereRecordsWereTrimmed(t *testing.T) {
+	l, loan := new(testLog).branch(100, record.Branch{}), (&record.Loan{}).Tie()
+	end := func(i record.Index) { l.tie(100, (&record.Return{Loan: i}).Tie(), nil) }
+	before := l.tie(100, loan, nil)
+	base := history.Base{Point: record.Point{Index: before}, Branches: l.branches, Ledger: l.trimmedAt(before + 1).Ledger}
+	end(before)
+	open, ended := l.tie(100, loan, nil), l.tie(100, loan, nil)
+	end(ended)
+	s := l.trimmedAt(ended + 1)
+	next := piece{After: before, First: s.First, Run: s.Run, Ledger: s.Ledger}
+	if err := next.applyTo(&base, parts{}); err != nil || len(base.Ledger.Loans) != 1 || base.Ledger.Loans[0].Index != open {
+		t.Errorf("the loans are %+v, and not only that of record %d: %v", base.Ledger.Loans, open, err)
 	}
 }

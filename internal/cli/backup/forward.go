@@ -158,10 +158,13 @@ func (r *Reach) forwardAll(ctx context.Context, nodes *actives, m *Manifest, pro
 	if err == nil {
 		stops, err = stepBack(tails)
 	}
+	if err == nil {
+		err = nodes.each(ctx, r.status, slices.Collect(maps.Keys(stops)), forward)
+	}
 	if err != nil {
 		return err
 	}
-	return nodes.each(ctx, r.status, slices.Collect(maps.Keys(stops)), forward)
+	return checkPlaces(tails, stops)
 }
 
 // forward writes one partition of m, as of m's moment or an earlier record.
@@ -176,7 +179,6 @@ func (r *Reach) forward(ctx context.Context, conn *client.Conn, p int, m *Manife
 	if err := state.run(ctx, conn, p); err != nil || state.base.Index == 0 {
 		return state.tail, err
 	}
-	state.tail.loans = state.base.Ledger.Loans
 	return state.tail, m.rewrite(ctx, p, progress, &state.base, func(add func([]byte) error) (int64, error) {
 		var memory int64
 		growth, err := changes.layOver(func(add func([]byte) error) (err error) {

@@ -26,6 +26,7 @@ type holding struct {
 	names  []string // the first is in use
 	held   places
 	heldAt time.Time
+	toldMs int64 // the last mark that this process is sure to have reported, or 0
 }
 
 // takeName finds the archive's name, and has the cluster give it to every database that comes into use.
@@ -68,20 +69,31 @@ func listNames(ctx context.Context, store objects.Store) (names []string, _ erro
 	return names, nil
 }
 
-// dropIfShared gives up the name if the cluster has heard under it of a mark that this store never had. The
+// shared reports whether the cluster has heard under the name of a mark that this store never had. The
 // store is then a copy of another archive, or has been put back to an earlier state.
-func (a *archiver) dropIfShared(ctx context.Context) error {
+//
+// Of two copies that run, only one finds that: it reports no more under the name, so the other reads only its own marks.
+func (a *archiver) shared(ctx context.Context) (bool, error) {
 	told, _ := a.asInStatus(a.names[0])
-	if told.MarkMs <= a.head.WholeMs {
-		return nil
+	if told.MarkMs == 0 || told.MarkMs == a.toldMs || told.MarkMs == a.head.WholeMs || a.toldMs == 0 && told.MarkMs < a.head.WholeMs {
+		return false, nil
 	}
+	outlived := true // by all the marks, so it may have been pruned
 	for n, err := range listMarks(ctx, a.store) {
-		if err != nil || n.SteadyMs >= told.MarkMs {
-			return err
+		if err != nil || n.SteadyMs == told.MarkMs {
+			return false, err
 		}
+		outlived = outlived && n.SteadyMs > told.MarkMs
 	}
-	a.Log.Error("the cluster knows of later marks than this place has, so this archive takes a new name: "+
-		"unless a copy of it is kept elsewhere, run baton forget with the old one", "name", told.Name)
+	return !outlived || told.MarkMs > a.head.WholeMs, nil
+}
+
+func (a *archiver) dropIfShared(ctx context.Context) error {
+	if shared, err := a.shared(ctx); !shared {
+		return err
+	}
+	a.Log.Error("the cluster knows of marks that this place lacks, so this archive takes a new name: "+
+		"unless a copy of it is kept elsewhere, run baton forget with the old one", "name", a.names[0])
 	for _, name := range a.names {
 		if err := a.store.Delete(ctx, namesFolder+strings.TrimPrefix(name, history.ArchivePrefix)); err != nil {
 			return err
@@ -100,7 +112,11 @@ func (a *archiver) asInStatus(name string) (_ admin.Archive, found bool) {
 
 // hold lets the cluster trim its history up to the head. Partition 0 hears of every mark, for the sake of status.
 func (a *archiver) hold(ctx context.Context) error {
-	whole := a.held == nil || time.Since(a.heldAt) >= holdEvery
+	shared, err := a.shared(ctx)
+	if err != nil {
+		return err
+	}
+	whole := shared || a.held == nil || time.Since(a.heldAt) >= holdEvery
 	var unlisted error // as when there is no controller, which holds do not need
 	if whole {
 		if unlisted = a.takeName(ctx); len(a.names) == 0 {
@@ -115,13 +131,13 @@ func (a *archiver) hold(ctx context.Context) error {
 			due = append(due, p)
 		}
 	}
-	err := a.tell(ctx, due, func(p int) []any {
+	err = a.tell(ctx, due, func(p int) []any {
 		return []any{"BATON", "BACKUP", p, "HOLD", a.names[0], at[p].Branch, at[p].Seq, a.head.WholeMs}
 	})
 	if err != nil {
 		return err
 	}
-	if a.held = at; whole && unlisted == nil {
+	if a.held, a.toldMs = at, a.head.WholeMs; whole && unlisted == nil {
 		return a.releaseOtherNames(ctx)
 	}
 	return unlisted

@@ -74,6 +74,9 @@ func (b *Backup) findMark(ctx context.Context, store objects.Store, at *Moment, 
 	}
 	b.EarliestMs, b.LatestMs = kept[len(kept)-1].DayMs, kept[0].DayMs
 	name, err := c.choose(kept, at)
+	if err == nil {
+		err = c.checkFollowed(ctx, kept, name, at)
+	}
 	if err != nil {
 		return err
 	}

@@ -28,11 +28,13 @@ type replay struct {
 	last record.Index
 	tail *tail
 	// skipped stands in for the records that had been trimmed, if any had.
-	skipped *history.Sequel
+	skipped      *history.Sequel
+	skippedAfter record.Index
 
 	read   record.Point
 	branch record.BranchID // of the last record read
 	passed bool            // some record was after the moment
+	ended  int             // how many of base's loans those have ended
 }
 
 // An applier takes the changes of one record after another.
@@ -73,7 +75,7 @@ func (r *replay) add(s *history.Sequel) (done bool, err error) {
 		return false, errors.New("a recovery or a restore may have lost changes, and the history no longer says when")
 	}
 	if s.First > r.read.Index+1 {
-		r.skipped = &history.Sequel{First: s.First, Ledger: s.Ledger, LedgerAt: s.LedgerAt}
+		r.skipped, r.skippedAfter = &history.Sequel{First: s.First, Ledger: s.Ledger, LedgerAt: s.LedgerAt}, r.read.Index
 	}
 	r.read.Index = s.First - 1
 	for rec := range s.Run.All() {
@@ -85,7 +87,9 @@ func (r *replay) add(s *history.Sequel) (done bool, err error) {
 	r.branch = s.Branches.At(r.read.Index)
 	skewMs := s.Branches.SkewAt(r.read.Index)
 	mayRecur := slices.ContainsFunc(s.Branches, func(b record.Branch) bool { return b.Index > r.read.Index && b.SkewMs > skewMs })
-	unsure := r.skipped != nil && r.read.Index < r.skipped.LedgerAt
+	unsure := r.skipped != nil && r.read.Index < r.skipped.LedgerAt || r.ended < len(r.base.Ledger.Loans)
+	r.tail.loans, r.tail.debts = r.base.Ledger.Loans, r.base.Ledger.Debts
+	r.tail.atTheGap = r.skipped != nil && r.base.Index == r.skippedAfter
 	return r.read.Index >= s.Saved || r.passed && !unsure && (!mayRecur || r.at.Occurrence == First), nil
 }
 
@@ -122,6 +126,9 @@ func (r *replay) step(rec record.Record, s *history.Sequel) error {
 // passOver leaves out a record. That fails if it ends a loan or a debt of which nothing else is left.
 func (r *replay) passOver(rec record.Record) error {
 	r.passed = true
+	if rec.HasTie() && rec.Tie().Role() == record.Returns {
+		r.noteLateReturn(rec)
+	}
 	s := r.skipped
 	if s == nil || r.base.Index < s.First || r.read.Index > s.LedgerAt || !rec.HasTie() {
 		return nil
@@ -131,6 +138,16 @@ func (r *replay) passOver(rec record.Record) error {
 		return errNotClosed
 	}
 	return nil
+}
+
+func (r *replay) noteLateReturn(rec record.Record) {
+	back := rec.Tie().Return()
+	if !slices.ContainsFunc(r.base.Ledger.Loans, func(l record.Loan) bool { return l.Index == back.Loan }) {
+		return
+	}
+	if r.ended++; back.Commit != 0 && len(rec.Body()) > 0 {
+		r.tail.repaid = append(r.tail.repaid, cause{partition: back.Attempt.Home, index: back.Commit})
+	}
 }
 
 // advance applies record i to a partition's state.

@@ -2,7 +2,7 @@ package backup
 
 import (
 	"context"
-	"strings"
+	"errors"
 
 	"example.com/baton/internal/cli/objects"
 )
@@ -11,24 +11,31 @@ import (
 // witness: an empty object that is named after the newest whole mark. Each takes the place of the last, and only then
 // is its mark reported. So no earlier state of the archive can be reached by deleting objects.
 
-// witness makes a stored mark the newest that a restore insists on, unless there is a later one.
+var errOutrun = errors.New("another process has stored a newer mark")
+
+// witness makes a stored mark the newest that a restore insists on. If there is a newer one it fails, so that
+// nobody reports a mark which a restore would pass over.
 func witness(ctx context.Context, store objects.Store, mark markName) error {
 	if err := objects.Write(ctx, store, mark.in(newestFolder), nil); err != nil {
 		return err
 	}
-	var newest string
+	var newest markName
 	for name, err := range store.List(ctx, newestFolder, "") {
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case numberOf(newestFolder, name) == 0:
-		case newest != "":
+		}
+		n, finished := parseMarkName(newestFolder, name)
+		if finished && newerFirst(n, newest) < 0 { // the forks of one number are listed oldest first
+			n, name, newest = newest, newest.in(newestFolder), n
+		}
+		if n.Number != 0 && (finished || n.Number < newest.Number) {
 			if err := store.Delete(ctx, name); err != nil {
 				return err
 			}
-		case !strings.HasSuffix(name, objects.Unfinished):
-			newest = name
 		}
+	}
+	if newest != mark {
+		return errOutrun
 	}
 	return nil
 }

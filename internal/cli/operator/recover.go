@@ -106,6 +106,11 @@ func (o *Operator) force(ctx context.Context, r Recovery, level format.Level) er
 			accepted = losses
 			continue
 		}
+		if level >= format.Level4 && !r.AcceptTorn { // the missing nodes may have served meanwhile, which the losses do not show
+			if err := o.checkTorn(ctx, losses); err != nil {
+				return err
+			}
+		}
 		var recovered []admin.Loss
 		err := o.Client.Do(ctx, q, &recovered)
 		if err == nil {

@@ -63,6 +63,50 @@ func (k keptLogs) tears(p int, log history.Ties) (all []tear) {
 	return all
 }
 
+// A loanName is a loan's partition and record.
+type loanName struct {
+	lender record.PartitionID
+	index  record.Index
+}
+
+// arrears has the shares that the kept copies still owe, and that no lender is known to take. A copy from an old disk
+// can end in a commit that was abandoned, whose loans have been called void since. Each is then a tear.
+type arrears map[loanName]arrear
+
+type arrear struct {
+	tear
+	attempt record.Attempt
+}
+
+// add takes some of a kept log.
+func (a arrears) add(k keptLogs, p int, log history.Ties) {
+	for _, tied := range log.Records {
+		if !slices.Contains(log.Open, tied.Index) {
+			continue
+		}
+		debt := tied.Record.Debt(tied.Index)
+		for _, share := range debt.Shares {
+			if len(share.Changes) > 0 && len(debt.Changed()) > 1 && !k.lacks(share.Lender, share.Loan, share.Epoch) {
+				a[loanName{share.Lender, share.Loan}] = arrear{tear{debt.TimeMs, p, int(share.Lender), firstKey(share.Changes)}, debt.Attempt}
+			}
+		}
+	}
+}
+
+// clear drops those that some of a lender's log has been paid, or still waits for.
+func (a arrears) clear(p record.PartitionID, log history.Ties) {
+	for _, loan := range log.Open {
+		delete(a, loanName{p, loan})
+	}
+	for _, tied := range log.Records {
+		if tie := tied.Record.Tie(); tie.Role() == record.Returns {
+			if back := tie.Return(); back.Commit != 0 && back.Attempt == a[loanName{p, back.Loan}].attempt {
+				delete(a, loanName{p, back.Loan})
+			}
+		}
+	}
+}
+
 func firstKey(changes []byte) []byte {
 	var c record.Change
 	_, _ = c.Cut(changes) // a key is only a hint
@@ -115,12 +159,20 @@ func (o *Operator) findTears(ctx context.Context, losses []admin.Loss) (tears []
 	if err != nil || len(kept) == 0 {
 		return nil, err
 	}
+	owed := arrears{}
+	if err := o.readTies(ctx, status, recovered, 0, sinceMs, func(p int, log history.Ties) { owed.add(kept, p, log) }); err != nil {
+		return nil, err
+	}
 	err = o.readTies(ctx, status, holders, 0, sinceMs, func(p int, log history.Ties) {
-		for _, t := range kept.tears(p, log) {
-			t.timeMs -= int64(status.ClockSkew * 1000)
-			tears = append(tears, t)
-		}
+		tears = append(tears, kept.tears(p, log)...)
+		owed.clear(record.PartitionID(p), log)
 	})
+	for _, a := range owed {
+		tears = append(tears, a.tear)
+	}
+	for i := range tears {
+		tears[i].timeMs -= int64(status.ClockSkew * 1000)
+	}
 	return tears, err
 }
 

@@ -43,7 +43,7 @@ func (c *Copy) findTies(from record.Index, sinceMs int64, bytes int) (t history.
 		t.Open, t.SureMs = append(t.Open, loan.Index), min(t.SureMs, c.timeNear(loan.Index))
 	}
 	for _, debt := range end.Ledger.Debts {
-		t.Open = append(t.Open, debt.Index)
+		t.Open, t.SureMs = append(t.Open, debt.Index), min(t.SureMs, debt.TimeMs)
 	}
 	for _, piece := range l.Pieces {
 		if piece.TimeMs < sinceMs {

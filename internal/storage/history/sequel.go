@@ -59,7 +59,7 @@ type Ties struct {
 	Last  record.Index
 	Epoch record.Epoch
 	Open  []record.Index
-	// SureMs is a time before which the log has the end of every loan.
+	// SureMs is a time before which the log has the end of every loan and debt.
 	SureMs int64
 	// Records has the commits and returns before Next.
 	Records []Tied
