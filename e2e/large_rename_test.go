@@ -109,6 +109,28 @@ func TestALargeKeyOfEveryTypeIsRenamedForGood(t *testing.T) {
 	check("after a restore", "new")
 }
 
+func TestALargeRenameInATransactionAcrossPartitions(t *testing.T) {
+	c := wire.New(t)
+	conn, far := wire.Dial(t, succeeds(c.StartGateway(t.Context(), "--timeout", "1m"))(t).Addr, 2), c.Neighbour("{k}")
+	fillLarge(conn, "list", "{k}old")
+	want := describeLarge(conn, "list", "{k}old")
+	for _, steps := range [][2][]string{ // so that each partition is the home once
+		{{"RENAME", "{k}old", "{k}mid"}, {"SET", far, "1"}},
+		{{"SET", far, "2"}, {"RENAME", "{k}mid", "{k}new"}},
+	} {
+		if got := conn.Pipeline([]string{"MULTI"}, steps[0], steps[1], []string{"EXEC"})[3].String(); got != "*[+OK +OK]" {
+			t.Fatalf("%v got %s", steps, got)
+		}
+	}
+	conn.Want("-ERR…", "RENAME", "{k}new", far)
+	conn.Want(`$"2"`, "GET", far)
+	conn.Want(":0", "EXISTS", "{k}old", "{k}mid")
+	c.Move("{k}", c.Partition("{k}").Replicas[0])
+	if got := describeLarge(conn, "list", "{k}new"); got != want {
+		t.Errorf("a replica has %s, want %s", got, want)
+	}
+}
+
 func TestAConsumerGetsALargeRenameOrElseASnapshot(t *testing.T) {
 	d := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1})
 	conn := wire.Dial(t, d.Addrs()[0], 2)

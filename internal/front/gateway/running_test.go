@@ -45,7 +45,7 @@ func (w *world) otherGateway() string {
 }
 
 func TestAScriptThatOutlastsTheTimeoutLeavesNoWriteInDoubt(t *testing.T) {
-	for _, takes := range []time.Duration{500 * ms, 1500 * ms, 1790 * ms, 3 * time.Second, 6 * time.Second} {
+	for _, takes := range []time.Duration{500 * ms, 1500 * ms, 1770 * ms, 3 * time.Second, 6 * time.Second} {
 		t.Run(fmt.Sprint(takes), func(t *testing.T) {
 			w := newWorld(t, gateway.Config{})
 			var others []*conn
@@ -53,6 +53,7 @@ func TestAScriptThatOutlastsTheTimeoutLeavesNoWriteInDoubt(t *testing.T) {
 			for i := range 24 {
 				others = append(others, w.dialFrom(w.clients, addrs[i%2]).says("SET {a}count 0", "+OK"))
 			}
+			w.Slow(w.active("a"), w.front, 20*ms, 0) // so a write that is sent just before its timeout would be in doubt
 			c := w.dial().runLongScript(takes, "INCR {a}runs", "GET {a}runs")
 			for _, other := range others {
 				other.send("INCR {a}count")

@@ -27,6 +27,8 @@ func changeAtRandom(tx *store.Tx, dice *rand.Rand) {
 		tx.Delete(key)
 	case op < 60:
 		tx.SetDeadline(key, tx.Now()+1+dice.Int64N(300))
+	case op < 65 && tx.Get(key).Exists():
+		tx.RenameByName(key, fmt.Append(nil, (n+2)%120))
 	case op < 70:
 		tx.Rename(key, fmt.Append(nil, (n+2)%120))
 	case op < 80:
