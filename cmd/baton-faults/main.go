@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"os/signal"
 	"syscall"
@@ -49,8 +50,24 @@ func (j *judge) declare(flags *pflag.FlagSet) {
 	flags.BoolVar(&j.waits, "waits", false, "list each partition's longest waits")
 }
 
-func (j *judge) check(out io.Writer, events []check.Event) error {
-	report := check.Check(events, j.Options)
+// checkFiles keeps the records in a temporary file meanwhile, since together they may not fit in memory.
+func (j *judge) checkFiles(out io.Writer, paths []string) error {
+	scratch, err := os.CreateTemp("", "baton-faults-")
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	if err := os.Remove(scratch.Name()); err != nil { // so that even a kill leaves nothing
+		return err
+	}
+	report, err := check.Spooled(readRecords(paths), scratch, j.Options)
+	if err != nil {
+		return err
+	}
+	return j.print(out, report)
+}
+
+func (j *judge) print(out io.Writer, report check.Report) error {
 	if j.waits {
 		for _, w := range report.Waits {
 			fmt.Fprintf(out, "partition %d: write %v, stream %v\n", w.Partition, w.Write.Round(time.Millisecond), w.Stream.Round(time.Millisecond))
@@ -67,30 +84,43 @@ func newCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check FILE...",
 		Short: "Check the records of one run, from any number of machines",
-		Args:  cobra.MinimumNArgs(1),
+		Long: `Check judges the records of one run, from any number of machines. It holds one
+partition in memory at a time. The rest waits in TMPDIR, which needs as much
+room as the records, and should be on a disk.`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			var all []check.Event
-			for _, path := range paths {
-				events, err := readRecord(path)
-				if err != nil {
-					return fmt.Errorf("read %s: %w", path, err)
-				}
-				all = append(all, events...)
-			}
-			return j.check(cmd.OutOrStdout(), all)
+			return j.checkFiles(cmd.OutOrStdout(), paths)
 		},
 	}
 	j.declare(cmd.Flags())
 	return cmd
 }
 
-func readRecord(path string) ([]check.Event, error) {
+func readRecords(paths []string) iter.Seq2[check.Event, error] {
+	return func(yield func(check.Event, error) bool) {
+		for _, path := range paths {
+			if !readRecord(path, yield) {
+				return
+			}
+		}
+	}
+}
+
+func readRecord(path string, yield func(check.Event, error) bool) (more bool) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return yield(check.Event{}, fmt.Errorf("read %s: %w", path, err))
 	}
 	defer file.Close()
-	return check.Read(file)
+	for e, err := range check.Read(file) {
+		if err != nil {
+			err = fmt.Errorf("read %s: %w", path, err)
+		}
+		if !yield(e, err) {
+			return false
+		}
+	}
+	return true
 }
 
 // createRecord never replaces a file: a record of a failure may be the only one.

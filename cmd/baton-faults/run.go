@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/baton/internal/testing/check"
 	"example.com/baton/internal/testing/faults"
 )
 
@@ -59,7 +60,7 @@ The seed repeats the faults, but not the timing of the cluster or the load.`,
 				if failed == nil {
 					failed = writeRecord(file, events)
 				}
-				err = errors.Join(err, failed, j.check(out, events))
+				err = errors.Join(err, failed, j.print(out, check.Check(events, j.Options)))
 			}
 			if err == nil && !keep {
 				return os.RemoveAll(dir)

@@ -64,7 +64,7 @@ func blocksFor(c *call) int64 {
 func (k *checker) checkWoken(waiter *call, allowed int64) {
 	key := waiter.args()[1]
 	for _, push := range k.calls {
-		if args := push.args(); push.outcome != answered || args[0] != "LPUSH" && args[0] != "RPUSH" || args[1] != key {
+		if args := push.args(); push.Fate != answered || args[0] != "LPUSH" && args[0] != "RPUSH" || args[1] != key {
 			continue
 		}
 		due := max(push.got, waiter.sent) + allowed

@@ -91,7 +91,7 @@ func writtenCases() map[string]struct {
 
 func TestWrittenCases(t *testing.T) {
 	for name, c := range writtenCases() {
-		report := check.Check(c.events, check.Options{})
+		report := checkBothWays(t, c.events)
 		if got := slices.Collect(maps.Keys(report.Counts)); c.want == "" && !report.OK() || c.want != "" && !slices.Equal(got, []check.Rule{c.want}) {
 			t.Errorf("%s: want %q, got:\n%v", name, c.want, report)
 		}
@@ -141,7 +141,7 @@ func FuzzRecord(f *testing.F) {
 		f.Add(file.Bytes())
 	}
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if events, err := check.Read(bytes.NewReader(file)); err == nil {
+		if events, err := readAll(bytes.NewReader(file)); err == nil {
 			if report := check.Check(events, check.Options{}); strings.HasSuffix(report.String(), "\nok") != report.OK() {
 				t.Errorf("the verdict is misprinted:\n%v", report)
 			}

@@ -1,7 +1,8 @@
 // Package check judges a record of what clients and consumers sent and got
 // against Baton's promises, P1 to P10. It shares no code with the server.
 //
-// It works in three passes. The first follows each stream alone (stream.go).
+// It sorts the calls by partition (sort.go), and holds one partition at a time.
+// There it works in three passes. The first follows each stream alone (stream.go).
 // The second merges all streams into one history for each partition, and
 // replays it (history.go). The third asks Porcupine for an order of each
 // group's commands that gives both the replies and that history (linear.go).
@@ -11,10 +12,11 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
+	"os"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -53,56 +55,32 @@ const (
 // forever is later than every time in a record, with room to add to it.
 const forever = math.MaxInt64 / 2
 
-// call is a recorded call, with times that surely enclose it.
-type call struct {
-	*Event
-	sent, got int64
-	conn      connID
-	outcome   outcome
-	relayed   bool  // by a gateway
-	crosses   bool  // it is atomic across groups
-	whole     *call // the crossing that it is a part of, if any
-
-	mayBeForwarded bool // by a node
-}
-
-type connID struct {
-	source string
-	number int
-}
-
-type outcome uint8
-
-const (
-	answered outcome = iota
-	refused          // certainly not applied
-	doubtful         // perhaps applied, now or later
-)
-
-// refusals are the errors that mean "certainly not applied".
-var refusals = []string{
-	"MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "UNAVAILABLE", "CLUSTERDOWN_UNAVAILABLE", "LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS",
-	"NOSCRIPT", "OOM", "BUSY", "MISCONF", "EXECABORT", "DEPOSED",
-}
-
-func (c *call) args() []string { return c.Commands[0] }
-
 type checker struct {
 	Options
-	timedKeys  map[string]bool // the hashes whose fields may have deadlines; nil if none
-	report     Report
-	calls      []*call
+	report  Report
+	shelves shelves
+	recalls map[int][]*Event // evidence that is yet to be filled in, by serial
+
+	// These stay in memory for the whole check.
+	margins    map[string]int64 // by source
+	timedKeys  map[string]bool  // the hashes whose fields may have deadlines; nil if none
 	faults     faults
 	gateways   gateways
-	messages   messages
+	sweeps     sweepFacts
 	crossings  crossings
-	lossEnded  int64 // when the last restore or forced recovery was over, or zero
+	senders    map[connID]*sender
+	opened     map[connID]map[int]bool // the partitions for which each connection has asked
+	lossEnded  int64                   // when the last restore or forced recovery was over, or zero
 	history    string
 	count      int
-	partitions map[int]*partition
-	marked     map[string]*call
+	partitions map[int]bool
+	marked     map[string]markWriter
 	trims      []*call
 	trimsKnown bool
+
+	// These are here only while they are judged.
+	messages messages
+	calls    []*call // those that name a key of the partition, undivided
 }
 
 // partition gathers what the record says of one partition.
@@ -119,170 +97,119 @@ type partition struct {
 	writeWaits, streamWaits waits
 }
 
-func (k *checker) partition(id int) *partition {
-	if k.partitions[id] == nil {
-		k.partitions[id] = &partition{id: id, groups: map[string][]*call{}, named: map[string][]*call{}}
-	}
-	return k.partitions[id]
-}
-
 // Check judges the events of one or more sources. It uses real threads and
 // time, so call it outside the simulator.
 func Check(events []Event, options Options) Report {
+	k := newChecker(options, memoryShelves{})
+	var s survey
+	for i := range events {
+		k.read(&s, &events[i])
+	}
+	return k.judge(&s)
+}
+
+// Spooled is Check for a record that need not fit in memory. It reads the events once, and keeps them in scratch,
+// an empty file that grows to about the record's size.
+func Spooled(events iter.Seq2[Event, error], scratch *os.File, options Options) (Report, error) {
+	disk := &spool{file: scratch, shelves: map[shelf]*spooledShelf{}}
+	k := newChecker(options, disk)
+	var s survey
+	for e, err := range events {
+		if err = cmp.Or(err, disk.err); err != nil {
+			return Report{}, err
+		}
+		k.read(&s, &e)
+	}
+	report := k.judge(&s)
+	if disk.err != nil {
+		return Report{}, disk.err
+	}
+	return report, nil
+}
+
+func newChecker(options Options, store shelves) *checker {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.ExpirySlack = cmp.Or(options.ExpirySlack, DefaultExpirySlack)
-	k := &checker{Options: options, partitions: map[int]*partition{}, marked: map[string]*call{}}
-	k.gateways.timeouts, k.crossings.watches = map[string]int64{}, map[connID][]watchedKey{}
-	k.load(events)
-	if !k.learnLayout() {
+	return &checker{
+		Options: options, shelves: store, recalls: map[int][]*Event{}, margins: map[string]int64{},
+		senders: map[connID]*sender{}, opened: map[connID]map[int]bool{}, partitions: map[int]bool{}, marked: map[string]markWriter{},
+		gateways: newGateways(), crossings: newCrossings(),
+		sweeps: sweepFacts{named: map[string]int64{}, counted: map[string]*call{}},
+	}
+}
+
+func (k *checker) judge(s *survey) Report {
+	if !k.learnSetting(s) {
 		return k.report
 	}
-	k.noteForwardable()
+	for c := range k.shelves.all(shelf{topic: ofRecord}) {
+		k.sort(c)
+	}
 	k.checkTrims()
-	k.noteTimedKeys()
 	k.checkSweeps()
 	k.checkMessages()
-	streams := connections{}
-	for _, c := range k.calls {
-		switch {
-		case strings.HasPrefix(c.args()[0], "CHANGES."):
-			k.checkTimely(c)
-			k.followCall(streams, c)
-		case sweeps(c):
-		case spansSlots(c):
-			k.fileParts(c)
-		default:
-			for _, part := range k.split(c) {
-				k.fileCommand(part)
-			}
-		}
+	for c := range k.shelves.all(shelf{topic: ofGateways}) {
+		k.checkRelayed(c)
 	}
-	k.checkGateways()
 	for _, id := range slices.Sorted(maps.Keys(k.partitions)) {
-		p := k.partitions[id]
-		k.mergeHistory(p)
-		k.checkWrites(p)
-		k.checkOrder(p)
-		k.checkLingering(p)
-		for _, tag := range slices.Sorted(maps.Keys(p.groups)) {
-			k.checkGroup(p, tag)
-		}
-		for _, name := range slices.Sorted(maps.Keys(p.named)) {
-			k.checkNamed(p, name)
-		}
-		k.report.Waits = append(k.report.Waits, Wait{id, p.writeWaits.longest(), p.streamWaits.longest()})
+		k.checkPartition(id)
 	}
 	k.checkCrossings()
+	k.fillInEvidence()
 	return k.report
 }
 
-func (k *checker) load(events []Event) {
-	uncertainty := map[string]int64{}
-	called, finished := map[string]bool{}, map[string]bool{}
-	for _, e := range events {
-		if e.Kind == KindClock {
-			if _, again := uncertainty[e.Source]; again {
-				k.violate(RuleRecord, "two sources are named %q", e.Source)
-			}
-			uncertainty[e.Source] = int64(e.Uncertainty)
-		}
-		if e.Kind == KindGateway {
-			k.gateways.timeouts[e.Node] = int64(e.Timeout)
-		}
-	}
-	for i := range events {
-		e := &events[i]
-		u, ok := uncertainty[e.Source]
-		if !ok {
-			k.violate(RuleRecord, "source %q does not state its clock's uncertainty", e.Source)
-			uncertainty[e.Source] = 0
-		}
-		if len(uncertainty) == 1 {
-			u = 0 // one clock agrees with itself
-		}
-		c := &call{Event: e, sent: e.Sent - u, got: e.Got + u, conn: connID{e.Source, e.Conn}}
-		switch e.Kind {
-		case KindCall:
-			called[e.Source] = true
-			k.loadCall(c)
-		case KindPublish, KindSubscription, KindReceipts:
-			k.loadMessages(c)
-		case KindWatch, KindFault:
-			k.faults.add(c)
-		case KindWatchTrims:
-			k.trimsKnown = true
-		case KindTrim:
-			k.loadTrim(c)
-		case KindLoss:
-			k.lossEnded = max(k.lossEnded, c.got)
-		case KindStuck:
-			k.violate(RuleProgress, "%s", e.Note)
-		case KindFinished:
-			finished[e.Source] = true
-		case KindCalm:
-			k.gateways.calms = append(k.gateways.calms, c)
-		case KindStall:
-			k.gateways.stalls = append(k.gateways.stalls, c)
-		case KindClock, KindGateway:
-		default:
-			k.violate(RuleRecord, "event %d is of unknown kind %q", i+1, e.Kind)
-		}
-	}
-	for _, source := range slices.Sorted(maps.Keys(called)) {
-		if !finished[source] {
-			k.violate(RuleProgress, "source %q did not finish its read-back and drain", source)
-		}
-	}
-	k.report.Timed = len(k.faults.nodes) > 0
-}
-
-func (k *checker) loadCall(c *call) {
-	if len(c.Commands) == 0 || c.Sent < 0 || c.Got < c.Sent || c.got >= forever || slices.ContainsFunc(c.Commands, func(args []string) bool { return len(args) == 0 }) {
-		k.violate(RuleRecord, "a call is empty, or its times are impossible").by(c)
-		return
-	}
-	code, refusals := Code(c.Reply), refusals
-	if _, c.relayed = k.gateways.timeouts[c.Node]; c.relayed {
-		refusals = gatewayRefusals
-	}
-	switch {
-	case c.Answered() && (c.Reply != nil || len(c.Commands) == 1):
-		k.report.Answered++
-	case c.Answered(), c.Broken == "" && slices.Contains(refusals, code): // the first is an EXEC that WATCH stopped
-		c.outcome = refused
-		k.report.Refused++
-	default:
-		if c.Broken == "" && code != "UNKNOWN" {
-			k.violate(RuleReply, "a well-formed request got an error that is neither a refusal nor UNKNOWN").by(c)
-		}
-		c.outcome = doubtful
-		k.report.Doubtful++
-	}
-	k.noteMark(c)
-	k.calls = append(k.calls, c)
-}
-
-func (k *checker) noteMark(c *call) {
-	if other := k.marked[c.Mark]; other != nil {
-		k.violate(RuleRecord, "two calls have one mark").by(other, c)
-	} else if c.Mark != "" {
-		k.marked[c.Mark] = c
-	}
-}
-
-func (k *checker) learnLayout() bool {
-	for _, c := range k.calls {
-		if c.args()[0] != "CHANGES.INFO" || c.outcome != answered {
+func (k *checker) checkPartition(id int) {
+	p := &partition{id: id, groups: map[string][]*call{}, named: map[string][]*call{}}
+	streams := connections{}
+	for c := range k.shelves.all(shelf{ofPartition, id}) {
+		if isStreamCall(c) {
+			k.followCall(streams, p, c)
 			continue
 		}
-		if info, ok := k.parseInfo(c, InfoFields); ok && info.Partitions > 0 && info.Partitions <= Slots {
-			k.count = int(info.Partitions)
+		if c.Role != portion {
+			k.calls = append(k.calls, c)
+		}
+		if c.Role != divided {
+			p.file(c)
 		}
 	}
-	if k.count == 0 {
-		k.violate(RuleRecord, "no reply to CHANGES.INFO gives the number of partitions")
+	for _, c := range k.calls {
+		if c.Relayed && blocksFor(c) > 0 {
+			k.checkRelayed(c)
+		}
 	}
-	return k.count > 0
+	k.calls = nil
+	k.mergeHistory(p)
+	k.checkWrites(p)
+	k.checkOrder(p)
+	k.checkLingering(p)
+	for _, tag := range slices.Sorted(maps.Keys(p.groups)) {
+		k.checkGroup(p, tag)
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.named)) {
+		k.checkNamed(p, name)
+	}
+	k.noteCrossings(p)
+	k.report.Waits = append(k.report.Waits, Wait{id, p.writeWaits.longest(), p.streamWaits.longest()})
+}
+
+// recall stands in evidence for a call that has left memory.
+func (k *checker) recall(serial int) *call {
+	e := &Event{}
+	k.recalls[serial] = append(k.recalls[serial], e)
+	return &call{Event: e}
+}
+
+func (k *checker) fillInEvidence() {
+	if len(k.recalls) == 0 {
+		return
+	}
+	for c := range k.shelves.all(shelf{topic: ofRecord}) {
+		for _, e := range k.recalls[c.Serial] {
+			*e = *c.Event
+		}
+	}
 }
 
 func (k *checker) parseInfo(c *call, fields []string) (Info, bool) {
@@ -315,17 +242,12 @@ func shape(c *call) (tag string, writes, known bool) {
 	return tag, writes, true
 }
 
-func (k *checker) fileCommand(c *call) {
-	tag, writes, known := shape(c)
-	if !known {
-		k.violate(RuleRecord, "the model does not know this call").by(c)
-		return
-	}
-	p := k.partition(PartitionOf(tag, k.count))
+func (p *partition) file(c *call) {
+	tag, writes, _ := shape(c)
 	p.calls, p.groups[tag] = append(p.calls, c), append(p.groups[tag], c)
 	if writes && !c.Idle && blocksFor(c) == 0 {
 		p.writeWaits.began(c.Sent)
-		if c.outcome == answered {
+		if c.Fate == answered {
 			p.writeWaits.served(c.Got)
 		}
 	}

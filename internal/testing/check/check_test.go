@@ -195,7 +195,7 @@ func TestRecordSurvivesAFile(t *testing.T) {
 	if err := check.Write(&file, events); err != nil {
 		t.Fatal(err)
 	}
-	if read, err := check.Read(&file); err != nil || !reflect.DeepEqual(read, events) {
+	if read, err := readAll(&file); err != nil || !reflect.DeepEqual(read, events) {
 		t.Errorf("the record changed; error %v", err)
 	}
 }

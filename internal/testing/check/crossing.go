@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"strings"
 )
@@ -24,15 +25,28 @@ type watchedKey struct {
 	read *call
 }
 
-// crossings takes calls apart, in the order of each connection.
+// crossings takes calls apart, in the order of each connection, and gathers what each partition says of the parts.
 type crossings struct {
-	all     [][]*call // the parts of each
-	watches map[connID][]watchedKey
+	watches   map[connID][]watchedKey
+	all       map[int]*crossing // by serial
+	sightings []sighting
+	order     precedence
+}
+
+// crossing is what the partitions so far have said of one.
+type crossing struct {
+	shown, missing string // the marks of a part that is in a stream, and of one that is surely not
+	// It has changed all of the surely partitions, and none but the perhaps.
+	surely, perhaps []int
+}
+
+func newCrossings() crossings {
+	return crossings{watches: map[connID][]watchedKey{}, all: map[int]*crossing{}, order: newPrecedence()}
 }
 
 // split returns a call's part in each group that it names or watches. That is the call itself if there is only one.
 func (k *checker) split(c *call) []*call {
-	if !c.relayed {
+	if !c.Relayed {
 		return []*call{c}
 	}
 	watched := k.crossings.follow(c)
@@ -41,14 +55,14 @@ func (k *checker) split(c *call) []*call {
 	if len(tags) < 2 && !isCrossingForm(c.args()) {
 		return []*call{c}
 	}
+	if c.args()[0] != "WATCH" {
+		c.Crosses = true
+		k.report.Crossings++
+		k.crossings.all[c.Serial] = &crossing{}
+	}
 	var parts []*call
 	for _, tag := range tags {
 		parts = append(parts, k.partOf(c, tag, commands, replies, watched))
-	}
-	if c.args()[0] != "WATCH" {
-		c.crosses = true
-		k.report.Crossings++
-		k.crossings.all = append(k.crossings.all, parts)
 	}
 	return parts
 }
@@ -60,7 +74,7 @@ func (x *crossings) follow(c *call) (watched []watchedKey) {
 		for _, key := range args[1:] {
 			x.watches[c.conn] = append(x.watches[c.conn], watchedKey{key: key})
 		}
-	case args[0] == "GET" && c.outcome == answered:
+	case args[0] == "GET" && c.Fate == answered:
 		for i, w := range x.watches[c.conn] {
 			if w.key == args[1] && w.read == nil {
 				x.watches[c.conn][i].read = c
@@ -122,7 +136,7 @@ func tagsOf(commands [][]string, watched []watchedKey) (tags []string) {
 
 func (k *checker) partOf(c *call, tag string, commands [][]string, replies []any, watched []watchedKey) *call {
 	event, part := *c.Event, *c
-	part.Event, part.whole = &event, c
+	part.Event = &event
 	event.Who, event.Mark, event.Commands = c.Who+", part of a crossing", "", nil
 	var own []any
 	for _, w := range watched { // which must be as they were read
@@ -145,7 +159,7 @@ func (k *checker) partOf(c *call, tag string, commands [][]string, replies []any
 	}
 	if c.args()[0] != "WATCH" {
 		event.Commands = slices.Concat([][]string{{"MULTI"}}, event.Commands, [][]string{{"EXEC"}})
-		if c.outcome == answered {
+		if c.Fate == answered {
 			event.Reply = own
 		}
 	}
@@ -157,29 +171,50 @@ func (c *call) marksPart(arg string) bool {
 	return c.Mark != "" && strings.HasPrefix(arg, strings.TrimSuffix(c.Mark, ">")+"/")
 }
 
-// entire returns the call that a client made, of which c may be a part.
-func (c *call) entire() *call {
-	if c.whole != nil {
-		return c.whole
+// noteCrossings keeps what checkCrossings needs of a partition.
+func (k *checker) noteCrossings(p *partition) {
+	if len(k.crossings.all) == 0 {
+		return
 	}
-	return c
+	var shown []shownPart
+	for _, part := range p.calls {
+		if !part.Crosses {
+			continue
+		}
+		x, change := k.crossings.all[part.Serial], p.marks[part.Mark]
+		x.perhaps = append(x.perhaps, p.id)
+		switch {
+		case !k.afterLoss(part):
+		case change != nil:
+			if x.shown = part.Mark; change.Seq > 0 {
+				x.surely, shown = append(x.surely, p.id), append(shown, shownPart{change.Seq, part.Serial})
+			}
+		case surelyMarks(part) && p.seenWholeAfter(part.sent):
+			x.missing = part.Mark
+		}
+	}
+	k.noteSightings(p, shown)
+	for _, tag := range slices.Sorted(maps.Keys(p.groups)) {
+		if !slices.ContainsFunc(p.groups[tag], func(c *call) bool { return !k.afterLoss(c) }) {
+			k.crossings.order.addGroup(p, tag)
+		}
+	}
+}
+
+// checkCrossings judges what no group's search can.
+func (k *checker) checkCrossings() {
+	k.checkAllOrNone()
+	k.checkParts()
+	k.checkSerial()
 }
 
 // checkAllOrNone requires that a crossing which is in one group's stream is in those of all that it writes. Only this rule
 // can tell that of a call in doubt.
-func (k *checker) checkAllOrNone(parts []*call) {
-	var shown, missing *call
-	for _, part := range parts {
-		tag, _, _ := shape(part)
-		switch p := k.partition(PartitionOf(tag, k.count)); {
-		case p.marks[part.Mark] != nil:
-			shown = part
-		case surelyMarks(part) && p.seenWholeAfter(part.sent):
-			missing = part
+func (k *checker) checkAllOrNone() {
+	for _, serial := range slices.Sorted(maps.Keys(k.crossings.all)) {
+		if x := k.crossings.all[serial]; x.shown != "" && x.missing != "" {
+			k.violate(RuleWhole, "%s is in a stream, but %s is not", x.shown, x.missing).by(k.recall(serial))
 		}
-	}
-	if shown != nil && missing != nil && k.afterLoss(shown) {
-		k.violate(RuleWhole, "%s is in a stream, but %s is not", shown.Mark, missing.Mark).by(shown.whole)
 	}
 }
 

@@ -125,7 +125,7 @@ func TestTransactionsAcrossPartitions(t *testing.T) {
 		"it stops neither":         {"a <1/0>, b <2/0>", underWatches([]any{"OK"}), []check.Rule{check.RuleSerial}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			report := check.Check(twoStreams(c.log, c.events...), check.Options{})
+			report := checkBothWays(t, twoStreams(c.log, c.events...))
 			if got := slices.Sorted(maps.Keys(report.Counts)); !slices.Equal(got, c.want) || report.Crossings == 0 {
 				t.Errorf("want %q, got:\n%v", c.want, report)
 			}

@@ -19,15 +19,13 @@ func (k *checker) blind(s *stream) bool {
 }
 
 // noteTimedKeys finds the hashes whose fields may have deadlines.
-func (k *checker) noteTimedKeys() {
-	for _, c := range k.calls {
-		for _, args := range c.Commands {
-			if len(args) > 1 && timesFields(args) {
-				if k.timedKeys == nil {
-					k.timedKeys = map[string]bool{}
-				}
-				k.timedKeys[args[1]] = true
+func (k *checker) noteTimedKeys(c *call) {
+	for _, args := range c.Commands {
+		if len(args) > 1 && timesFields(args) {
+			if k.timedKeys == nil {
+				k.timedKeys = map[string]bool{}
 			}
+			k.timedKeys[args[1]] = true
 		}
 	}
 }

@@ -1,26 +1,33 @@
 package check
 
-import (
-	"cmp"
-	"slices"
-)
+import "cmp"
 
-// noteForwardable marks the calls that a node may have forwarded, and whose replies thus do not show it to be the active.
+// A node may have forwarded some calls, whose replies thus do not show it to be the active.
 // Those are transactions, calls that follow a WATCH, and all from a connection's first pipeline on.
-func (k *checker) noteForwardable() {
-	type connection struct {
-		last                *call
-		sendsAhead, watches bool
+
+// sender is what a connection has sent so far.
+type sender struct {
+	last      int // the serial of its last call
+	sent, got int64
+	watches   bool
+	aheadFrom int // the serial of the first call of its first pipeline, or 0
+}
+
+func (k *checker) noteForwardable(c *call) {
+	s := k.senders[c.conn]
+	if s == nil {
+		s = &sender{}
+		k.senders[c.conn] = s
 	}
-	conns := map[connID]connection{}
-	for _, c := range slices.SortedStableFunc(slices.Values(k.calls), func(a, b *call) int { return cmp.Compare(a.Sent, b.Sent) }) {
-		conn := conns[c.conn]
-		if conn.last != nil && c.Sent < conn.last.Got {
-			conn.sendsAhead, conn.last.mayBeForwarded = true, true
-		}
-		transaction := len(c.Commands) > 1
-		c.mayBeForwarded = transaction || conn.watches || conn.sendsAhead
-		conn.last, conn.watches = c, !transaction && (conn.watches || c.args()[0] == "WATCH")
-		conns[c.conn] = conn
+	if s.sent <= c.Sent && c.Sent < s.got {
+		s.aheadFrom = cmp.Or(s.aheadFrom, s.last)
 	}
+	transaction := len(c.Commands) > 1
+	c.Forwardable = transaction || s.watches
+	s.last, s.sent, s.got, s.watches = c.Serial, c.Sent, c.Got, !transaction && (s.watches || c.args()[0] == "WATCH")
+}
+
+func (k *checker) mayBeForwarded(c *call) bool {
+	from := k.senders[c.conn].aheadFrom
+	return c.Forwardable || from != 0 && c.Serial >= from
 }

@@ -18,7 +18,7 @@ func (p *partition) shownDoubts(calls []*call) map[*call]int64 {
 		}
 	}
 	for _, c := range calls {
-		if c.outcome != doubtful || c.Mark == "" {
+		if c.Fate != doubtful || c.Mark == "" {
 			continue
 		}
 		if doubts[c.Mark] = c; p.marks[c.Mark] != nil {
@@ -26,7 +26,7 @@ func (p *partition) shownDoubts(calls []*call) map[*call]int64 {
 		}
 	}
 	for _, c := range calls {
-		if len(doubts) > 0 && c.outcome == answered {
+		if len(doubts) > 0 && c.Fate == answered {
 			eachMark(c.Reply, func(mark string) { show(doubts[mark], c) })
 		}
 	}

@@ -21,6 +21,46 @@ type gateways struct {
 	timeouts map[string]int64 // by address
 	calms    []*call
 	stalls   []*call
+
+	backlogs map[connID]backlog
+	doubts   map[connID][]doubt
+	// served has, for a gateway and the end of each of its faults, the first answer to a call that was sent after that.
+	served map[string]map[int64]int64
+}
+
+// doubt is a call that was answered UNKNOWN.
+type doubt struct {
+	serial  int
+	got     int64
+	crosses bool
+}
+
+func newGateways() gateways {
+	return gateways{timeouts: map[string]int64{}, backlogs: map[connID]backlog{}, doubts: map[connID][]doubt{}, served: map[string]map[int64]int64{}}
+}
+
+// noteOutcome keeps what mayLackMap and followsDoubt need of a call through a gateway.
+func (k *checker) noteOutcome(c *call) {
+	g := &k.gateways
+	if Code(c.Reply) == "UNKNOWN" {
+		g.doubts[c.conn] = append(g.doubts[c.conn], doubt{c.Serial, c.Got, c.Crosses})
+	}
+	if c.Fate != answered {
+		return
+	}
+	if g.served[c.Node] == nil {
+		g.served[c.Node] = map[int64]int64{-forever: forever}
+		for _, span := range k.faults.spans {
+			if slices.Contains(span.Nodes, c.Node) {
+				g.served[c.Node][span.got] = forever
+			}
+		}
+	}
+	for since, first := range g.served[c.Node] {
+		if since < c.sent && c.got < first {
+			g.served[c.Node][since] = c.got
+		}
+	}
 }
 
 const (
@@ -47,54 +87,58 @@ func (k *checker) allowedFor(c *call, until int64) int64 {
 // mayLackMap reports that a gateway had served nothing by some time, since it was started or last had a fault.
 // Besides a blocking pop's own wait and followsDoubt, only that keeps a call from starting once its turn has come.
 func (k *checker) mayLackMap(gateway string, by int64) bool {
-	return !slices.ContainsFunc(k.calls, func(c *call) bool {
-		return c.Node == gateway && c.outcome == answered && Code(c.Reply) == "" && c.got <= by && !k.faults.touched(gateway, c.sent, by)
-	})
+	since := int64(-forever)
+	for _, span := range k.faults.spans {
+		if span.sent <= by && slices.Contains(span.Nodes, gateway) {
+			since = max(since, span.got)
+		}
+	}
+	first, ok := k.gateways.served[gateway][since]
+	return !ok || first > by
 }
 
 // followsDoubt reports that a call's connection has had a write answered UNKNOWN, and that one of the two is a crossing.
 // The gateway then starts the call only once it knows what became of that write.
 func (k *checker) followsDoubt(c *call) bool {
-	return slices.ContainsFunc(k.calls, func(doubt *call) bool {
-		return doubt.conn == c.conn && doubt.Got <= c.Got && doubt != c && Code(doubt.Reply) == "UNKNOWN" && (doubt.crosses || c.crosses)
+	return slices.ContainsFunc(k.gateways.doubts[c.conn], func(d doubt) bool {
+		return d.got <= c.Got && d.serial != c.Serial && (d.crosses || c.Crosses)
 	})
 }
 
 // backlog is a connection's calls that have been waiting for each other.
 type backlog struct {
-	opened       int64 // when the connection's first call was sent
-	began, ended int64 // when the first of these was sent, and the last answered
-	popped       int64 // when the last blocking pop was answered
-	blocked      int64 // for how long they have asked to wait, in all
-	stuck        bool  // one is a blocking pop that got no reply, behind which nothing starts
+	Opened       int64 // when the connection's first call was sent
+	Began, Ended int64 // when the first of these was sent, and the last answered
+	Popped       int64 // when the last blocking pop was answered
+	Blocked      int64 // for how long they have asked to wait, in all
+	Stuck        bool  // one is a blocking pop that got no reply, behind which nothing starts
 }
 
-// checkGateways judges when each call through a gateway was answered, and with what error.
-func (k *checker) checkGateways() {
-	backlogs := map[connID]backlog{}
-	for _, c := range k.calls {
-		if !c.relayed {
-			continue
-		}
-		b := backlogs[c.conn]
-		if b.ended < c.Sent {
-			b.opened, b.began, b.blocked, b.stuck = cmp.Or(b.opened, c.Sent), c.Sent, 0, false
-		}
-		b.blocked += blocksFor(c)
-		k.report.Relayed++
-		k.checkRelayed(c, b)
-		b.ended, b.stuck = c.Got, b.stuck || c.Broken != "" && blocksFor(c) > 0
-		if blocksFor(c) > 0 {
-			b.popped = c.Got
-		}
-		backlogs[c.conn] = b
+// noteTurn tells a call through a gateway what it had to wait for.
+func (k *checker) noteTurn(c *call) {
+	if !c.Relayed {
+		return
 	}
+	b := k.gateways.backlogs[c.conn]
+	if b.Ended < c.Sent {
+		b.Opened, b.Began, b.Blocked, b.Stuck = cmp.Or(b.Opened, c.Sent), c.Sent, 0, false
+	}
+	b.Blocked += blocksFor(c)
+	c.Turn = b
+	b.Ended, b.Stuck = c.Got, b.Stuck || c.Broken != "" && blocksFor(c) > 0
+	if blocksFor(c) > 0 {
+		b.Popped = c.Got
+	}
+	k.gateways.backlogs[c.conn] = b
 }
 
-func (k *checker) checkRelayed(c *call, before backlog) {
-	until := max(before.ended, c.Sent) + blocksFor(c)
+// checkRelayed judges when a call through a gateway was answered, and with what error.
+func (k *checker) checkRelayed(c *call) {
+	k.report.Relayed++
+	before := c.Turn
+	until := max(before.Ended, c.Sent) + blocksFor(c)
 	timeout, allowed, code := k.gateways.timeouts[c.Node], k.allowedFor(c, until), Code(c.Reply)
-	calm := slices.ContainsFunc(k.gateways.calms, func(calm *call) bool { return calm.sent <= before.began && c.Sent+before.blocked+timeout <= calm.got })
+	calm := slices.ContainsFunc(k.gateways.calms, func(calm *call) bool { return calm.sent <= before.Began && c.Sent+before.Blocked+timeout <= calm.got })
 	if calm {
 		k.report.Calm++
 	}
@@ -103,20 +147,20 @@ func (k *checker) checkRelayed(c *call, before backlog) {
 	timedOut := code == "UNAVAILABLE" || code == "UNKNOWN" && k.lossEnded == 0 && !spansSlots(c)
 	patience := timeout + blocksFor(c)
 	took := c.Got - until
-	owed := blocksFor(c) > 0 && took > allowed && !calm && code != "UNAVAILABLE" && k.mayBeLate(c, max(c.Sent, before.popped), until, allowed)
+	owed := blocksFor(c) > 0 && took > allowed && !calm && code != "UNAVAILABLE" && k.mayBeLate(c, max(c.Sent, before.Popped), until, allowed)
 	switch {
 	case c.Broken != "":
 		// Only its client may give up on a pop that is owed, and with it on the calls behind.
-		waited := (owed || before.stuck) && strings.HasSuffix(c.Broken, os.ErrDeadlineExceeded.Error())
-		if !c.Idle && !waited && wellSince(before.opened-noticeTime) {
+		waited := (owed || before.Stuck) && strings.HasSuffix(c.Broken, os.ErrDeadlineExceeded.Error())
+		if !c.Idle && !waited && wellSince(before.Opened-noticeTime) {
 			k.violate(RuleAnswered, "a gateway that had no fault dropped a connection, or left it unanswered").by(c)
 		}
 	case calm && code != "":
 		k.violate(RuleAnswered, "a call failed, though every fault was one that a gateway must hide").by(c)
 	case blocksFor(c) > 0 && code == "UNKNOWN" && k.lossEnded == 0 && !k.outlastedDrain(c) && !k.outlastedItsReply(c):
 		k.violate(RuleAnswered, "a gateway gave up on a blocking pop that may have taken an element").by(c)
-	case !wellSince(before.began):
-	case timedOut && c.Got-before.began < patience*9/10:
+	case !wellSince(before.Began):
+	case timedOut && c.Got-before.Began < patience*9/10:
 		k.violate(RuleAnswered, "a gateway gave up before its timeout of %v", time.Duration(timeout)).by(c)
 	case took > allowed && !c.Idle && !sweeps(c) && !owed:
 		k.violate(RulePrompt, "a gateway with a timeout of %v took %v", time.Duration(timeout), time.Duration(took)).by(c)

@@ -132,10 +132,10 @@ func TestGatewayRules(t *testing.T) {
 		"it invents one":         {[]check.Event{scan(200, "0", "0", "n")}, check.RuleScan},
 	} {
 		t.Run(name, func(t *testing.T) {
-			report := check.Check(written(0, append(c.events,
+			report := checkBothWays(t, written(0, append(c.events,
 				check.Event{Kind: check.KindGateway, Source: "x", Node: "g:1", Timeout: time.Second},
 				check.Event{Kind: check.KindWatch, Source: "x", Nodes: []string{"a:1"}},
-			)...), check.Options{})
+			)...))
 			if got := slices.Collect(maps.Keys(report.Counts)); c.want == "" && got != nil || c.want != "" && !slices.Equal(got, []check.Rule{c.want}) {
 				t.Errorf("want %q, got:\n%v", c.want, report)
 			}

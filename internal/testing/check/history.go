@@ -191,7 +191,7 @@ func (k *checker) replay(p *partition) {
 // noteMarks returns when the last call was sent whose mark first appears in value.
 func (k *checker) noteMarks(p *partition, c *logged, value any) (sent int64) {
 	eachMark(value, func(mark string) {
-		if writer := k.marked[mark]; writer != nil && p.marks[mark] == nil {
+		if writer, known := k.marked[mark]; known && p.marks[mark] == nil {
 			p.marks[mark] = c
 			sent = max(sent, writer.sent)
 		}

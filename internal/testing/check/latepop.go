@@ -81,7 +81,7 @@ func (k *checker) surelyEmpty(pop *call, to int64) bool {
 	key, _ := keyFirst(pop.args())
 	added, seenEmpty := int64(0), int64(1)
 	for _, c := range k.calls {
-		if c.outcome == refused || !slices.ContainsFunc(c.Commands, func(args []string) bool { return slices.Contains(args, key) }) {
+		if c.Fate == refused || !slices.ContainsFunc(c.Commands, func(args []string) bool { return slices.Contains(args, key) }) {
 			continue
 		}
 		list, isList := c.Reply.([]any)
@@ -89,11 +89,11 @@ func (k *checker) surelyEmpty(pop *call, to int64) bool {
 		_, writes, _ := shape(c)
 		switch {
 		case blocks || slices.Contains([]string{"LPOP", "RPOP", "ZPOPMIN", "LRANGE", "ZRANGE"}, c.args()[0]):
-			if c.outcome == answered && c.got <= pop.sent && (c.Reply == nil || isList && len(list) == 0) {
+			if c.Fate == answered && c.got <= pop.sent && (c.Reply == nil || isList && len(list) == 0) {
 				seenEmpty = max(seenEmpty, c.sent)
 			}
 		case !writes || c.sent > to:
-		case c.outcome == doubtful:
+		case c.Fate == doubtful:
 			return false
 		default:
 			added = max(added, c.got)
@@ -107,7 +107,7 @@ func (k *checker) surelyEmpty(pop *call, to int64) bool {
 // part the gateway from the partition, so then only a call through that gateway counts.
 func (k *checker) cameBack(pop *call, until, allowed int64) bool {
 	return slices.ContainsFunc(k.calls, func(c *call) bool {
-		if c.outcome != answered || c.sent < until || c.got+allowed >= pop.got || !k.besidePop(c, pop) {
+		if c.Fate != answered || c.sent < until || c.got+allowed >= pop.got || !k.besidePop(c, pop) {
 			return false
 		}
 		due := c.got + allowed

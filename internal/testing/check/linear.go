@@ -141,21 +141,21 @@ func (m groupModel) search(calls []*call) *search[groupState, *operation] {
 	add := func(c *call, guarded bool) {
 		conn := connections[c.conn]
 		op := &operation{
-			call: c, reply: inModelOrder(c.Commands, c.Reply), inDoubt: c.outcome != answered,
+			call: c, reply: inModelOrder(c.Commands, c.Reply), inDoubt: c.Fate != answered,
 			lane: conn.lane, number: len(s.operations) + 1, follows: conn.answered, guarded: guarded,
 		}
-		op.loose = m.anyOrder || m.lateDoubts && c.relayed && op.inDoubt
+		op.loose = m.anyOrder || m.lateDoubts && c.Relayed && op.inDoubt
 		if op.latest = cmp.Or(m.shown[c], forever); !op.inDoubt {
 			conn.answered, op.latest = op.number, c.got
 		}
 		s.add(op, c, op.latest)
-		if _, writes, _ := shape(c); m.repeats && c.relayed && writes {
+		if _, writes, _ := shape(c); m.repeats && c.Relayed && writes {
 			s.add(&operation{call: c, inDoubt: true, lane: conn.lane, loose: true, latest: forever}, c, forever)
 		}
 	}
 	counts := func(c *call) bool {
 		_, writes, _ := shape(c)
-		return c.outcome == answered || writes && (c.outcome == doubtful || m.refusalsInDoubt)
+		return c.Fate == answered || writes && (c.Fate == doubtful || m.refusalsInDoubt)
 	}
 	for _, c := range calls {
 		if !counts(c) && len(c.Commands) == 1 {

@@ -39,12 +39,12 @@ type publication struct {
 
 // precedes reports whether p was certainly published before q, if at all.
 func (p *publication) precedes(q *publication) bool {
-	return p.channel == q.channel && (p.outcome == answered && p.got < q.sent || p.conn == q.conn && p.serial < q.serial)
+	return p.channel == q.channel && (p.Fate == answered && p.got < q.sent || p.conn == q.conn && p.serial < q.serial)
 }
 
 // publishedBy returns a time by which p was certainly published, if there is one.
 func (m *messages) publishedBy(p *publication) (by int64, certain bool) {
-	if p.outcome == answered {
+	if p.Fate == answered {
 		return p.got, true
 	}
 	return m.receiptsAt, m.allPosted && m.receipts[p.Mark]
@@ -64,12 +64,12 @@ func (k *checker) loadMessages(c *call) {
 		switch code := Code(c.Reply); {
 		case c.Answered():
 		case c.Broken == "" && (slices.Contains(refusals, code) || slices.Contains(gatewayRefusals, code)):
-			c.outcome = refused
+			c.Fate = refused
 		case c.Broken == "" && code != "UNKNOWN":
 			k.violate(RuleReply, "a message got an error that is neither a refusal nor UNKNOWN").by(c)
 			fallthrough
 		default:
-			c.outcome = doubtful
+			c.Fate = doubtful
 		}
 		if m.byMark == nil {
 			m.byMark = map[string]*publication{}
@@ -80,6 +80,10 @@ func (k *checker) loadMessages(c *call) {
 }
 
 func (k *checker) checkMessages() {
+	for c := range k.shelves.all(shelf{topic: ofMessages}) {
+		k.loadMessages(c)
+	}
+	defer func() { k.messages = messages{} }()
 	// before has the pairs of messages that some subscriber heard one straight after the other.
 	before := map[[2]*publication]*call{}
 	for _, s := range k.messages.subscriptions {
@@ -122,7 +126,7 @@ func (k *checker) heardBy(s *call) (heard []*publication, places map[*publicatio
 			k.violate(RuleMessageSaved, "%q was heard on %q, where nobody published it", payload, channel).by(s)
 		case again && (!ofExpiries || k.lossEnded == 0):
 			k.violate(RuleMessageOnce, "%s was heard twice", p.Mark).by(p.call, s)
-		case p.outcome == refused || p.writes && m.receipts != nil && !m.receipts[p.Mark] && k.afterLoss(p.call):
+		case p.Fate == refused || p.writes && m.receipts != nil && !m.receipts[p.Mark] && k.afterLoss(p.call):
 			k.violate(RuleMessageSaved, "%s was heard, though its command was refused or undone", p.Mark).by(p.call, s)
 		default:
 			heard, places[p] = append(heard, p), len(heard)

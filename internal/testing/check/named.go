@@ -84,7 +84,7 @@ func (o ownership) step(op claimOp) []ownership {
 // mayReset reports whether an OPEN could have had a reason to start with a snapshot.
 func (k *checker) mayReset(p *partition, c *call) bool {
 	trimmed := func(t *call) bool {
-		return t.gaveUp(p.id, 0, c.got) || c.outcome == doubtful && t.Trim.Partition == p.id
+		return t.gaveUp(p.id, 0, c.got) || c.Fate == doubtful && t.Trim.Partition == p.id
 	}
 	return parseOpen(c.args()).from == "SNAPSHOT" || !k.trimsKnown || k.lossEnded != 0 || slices.ContainsFunc(k.trims, trimmed)
 }
@@ -116,14 +116,14 @@ func (k *checker) checkNamed(p *partition, name string) {
 	claims, failedOpens := map[int64]*call{}, map[int64]bool{}
 	for _, c := range calls {
 		args := c.args()
-		op := claimOp{name: args[0], inDoubt: c.outcome == doubtful, deposed: Code(c.Reply) == "DEPOSED", failedOpens: failedOpens}
-		if op.name == "CHANGES.OPEN" && !op.deposed && c.outcome != answered {
+		op := claimOp{name: args[0], inDoubt: c.Fate == doubtful, deposed: Code(c.Reply) == "DEPOSED", failedOpens: failedOpens}
+		if op.name == "CHANGES.OPEN" && !op.deposed && c.Fate != answered {
 			if k.mayReset(p, c) {
 				failedOpens[number(parseOpen(args).token)] = true
 			}
 			continue
 		}
-		if c.outcome == refused && !op.deposed {
+		if c.Fate == refused && !op.deposed {
 			continue
 		}
 		switch {

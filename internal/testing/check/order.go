@@ -16,9 +16,9 @@ func (k *checker) checkOrder(p *partition) {
 		next := at.seq
 		switch change := p.marks[c.Mark]; {
 		case change != nil && change.Seq > 0:
-			ok = change.Seq > at.seq || at.call.entire() == c.entire() // whose parts here share a transaction
+			ok = change.Seq > at.seq || c.Crosses && at.call.Serial == c.Serial // whose parts here share a transaction
 			next = change.Seq + int64(max(len(p.transaction(change.Seq))-1, 0))
-		case !writes && c.outcome == answered && k.afterLoss(c) && (at.call == nil || k.afterLoss(at.call)):
+		case !writes && c.Fate == answered && k.afterLoss(c) && (at.call == nil || k.afterLoss(at.call)):
 			if guides[tag] == nil {
 				guides[tag] = p.guide(tag)
 			}
@@ -28,7 +28,7 @@ func (k *checker) checkOrder(p *partition) {
 			}
 		}
 		switch {
-		case !ok && c.relayed && at.call.outcome == doubtful && at.call.Broken == "":
+		case !ok && c.Relayed && at.call.Fate == doubtful && at.call.Broken == "":
 			k.violate(RuleDoubt, "partition %d: a write that was answered UNKNOWN became change %d, after a later call of its connection", p.id, at.seq).by(at.call, c)
 		case !ok:
 			k.violate(RulePipeline, "partition %d: a call took effect before change %d, and its connection's earlier call did not", p.id, at.seq).by(at.call, c)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -196,25 +197,28 @@ func Write(w io.Writer, events []Event) error {
 	return buffer.Flush()
 }
 
-// Read undoes Write.
-func Read(r io.Reader) ([]Event, error) {
-	decoder := json.NewDecoder(r)
-	decoder.UseNumber()
-	decoder.DisallowUnknownFields()
-	var events []Event
-	for {
-		var e Event
-		err := decoder.Decode(&e)
-		if errors.Is(err, io.EOF) {
-			return events, nil
+// Read undoes Write. It ends after the first error.
+func Read(r io.Reader) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		decoder := json.NewDecoder(r)
+		decoder.UseNumber()
+		decoder.DisallowUnknownFields()
+		for n := 1; ; n++ {
+			var e Event
+			err := decoder.Decode(&e)
+			if errors.Is(err, io.EOF) {
+				return
+			}
+			if err == nil {
+				e.Reply, err = replyFromJSON(e.Reply)
+			}
+			if err != nil {
+				err = fmt.Errorf("event %d: %w", n, err)
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
 		}
-		if err == nil {
-			e.Reply, err = replyFromJSON(e.Reply)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("event %d: %w", len(events)+1, err)
-		}
-		events = append(events, e)
 	}
 }
 

@@ -6,31 +6,47 @@ import (
 	"slices"
 )
 
-func sweeps(c *call) bool { return c.relayed && (c.args()[0] == "SCAN" || c.args()[0] == "KEYS") }
+func sweeps(c *call) bool { return c.Relayed && (c.args()[0] == "SCAN" || c.args()[0] == "KEYS") }
+
+// sweepFacts is what the rest of the record says of the keys that sweeps find.
+type sweepFacts struct {
+	named   map[string]int64 // when the first call was sent that names each found key, or forever
+	counted map[string]*call // the first INCR of each counter that was answered
+}
+
+func (f sweepFacts) noteFound(c *call) {
+	_, keys, _, _ := parseSweep(c)
+	for _, key := range keys {
+		f.named[key] = forever
+	}
+}
+
+func (k *checker) noteNamed(c *call) {
+	named, counted := k.sweeps.named, k.sweeps.counted
+	for _, args := range c.Commands {
+		for _, arg := range args[1:] {
+			if sent, found := named[arg]; found && c.sent < sent {
+				named[arg] = c.sent
+			}
+		}
+		if args[0] == "INCR" && len(args) == 2 && c.Fate == answered && k.afterLoss(c) && (counted[args[1]] == nil || c.got < counted[args[1]].got) {
+			counted[args[1]] = c
+		}
+	}
+}
 
 // checkSweeps requires each finished SCAN or KEYS to give every counter that existed when it began, and no key
 // that nobody had written. A workload never deletes a counter. One caller's SCAN may go on through any gateway.
 func (k *checker) checkSweeps() {
-	named, counted := map[string]int64{}, map[string]*call{} // the first write that was sent, and the first INCR that was answered
-	for _, c := range k.calls {
-		for _, args := range c.Commands {
-			for _, arg := range args[1:] {
-				if sent, ok := named[arg]; !ok || c.sent < sent {
-					named[arg] = c.sent
-				}
-			}
-			if args[0] == "INCR" && len(args) == 2 && c.outcome == answered && k.afterLoss(c) && (counted[args[1]] == nil || c.got < counted[args[1]].got) {
-				counted[args[1]] = c
-			}
-		}
-	}
+	named, counted := k.sweeps.named, k.sweeps.counted
+	counters := slices.Sorted(maps.Keys(counted))
 	type sweep struct {
 		first *call
 		keys  map[string]bool
 	}
 	open := map[[2]string]*sweep{}
-	for _, c := range k.calls {
-		if !sweeps(c) || c.outcome != answered {
+	for c := range k.shelves.all(shelf{topic: ofSweeps}) {
+		if c.Fate != answered {
 			continue
 		}
 		who := [2]string{c.Source, c.Who}
@@ -53,7 +69,7 @@ func (k *checker) checkSweeps() {
 			continue
 		}
 		k.report.Sweeps++
-		for _, key := range slices.Sorted(maps.Keys(counted)) {
+		for _, key := range counters {
 			if counted[key].got < s.first.sent && matches(pattern, key) && !s.keys[key] {
 				k.violate(RuleScan, "a sweep missed %q, which existed all the time", key).by(counted[key], s.first, c)
 			}

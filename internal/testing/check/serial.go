@@ -1,11 +1,9 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 )
 
 // Strict serializability across groups needs no search, since the streams give the order of each key's versions. A call
@@ -18,77 +16,68 @@ import (
 // A mark ties a call to the versions that it wrote. Any other call is placed by its replies. If several versions give
 // those, it follows the first and precedes the successor of the last. So an order is never ruled out on a guess.
 
-// moment is a call, a change whose call is unknown, or just a time.
-type moment struct {
-	call     *call
-	what     string // if there is no call
-	from, by int64  // it was between these times
-	isTime   bool
-	next     []*moment
-	waitsFor int // how many precede it
-}
-
-func (m *moment) precedes(other *moment) {
-	if m != other {
-		m.next = append(m.next, other)
-		other.waitsFor++
-	}
-}
-
 // version is a key as some moment left it.
 type version struct {
 	entry
-	writer  *moment // nil for the first, in which the key is missing
-	unknown bool    // a gap: it may have been anything
+	writer  moment // noMoment for the first, in which the key is missing
+	unknown bool   // a gap: it may have been anything
 }
 
-// precedence is the graph of moments.
+// precedence is the graph of a whole record's moments.
 type precedence struct {
-	moments []*moment
-	ofCall  map[*call]*moment
+	graph
+	ofCrossing map[int]moment   // by serial
+	ofCall     map[*call]moment // of one group
 }
 
-func (g *precedence) add(m *moment) *moment {
-	g.moments = append(g.moments, m)
+func newPrecedence() precedence { return precedence{graph: newGraph(), ofCrossing: map[int]moment{}} }
+
+// of returns a call's moment, which the parts of a crossing share.
+func (g *precedence) of(c *call) moment {
+	m := g.ofCall[c]
+	if c.Crosses {
+		m = g.ofCrossing[c.Serial]
+	}
+	if m != noMoment {
+		return m
+	}
+	by := int64(forever)
+	if c.Fate == answered {
+		by = c.got
+	}
+	m = g.add(vertex{kind: ofCall, number: int64(c.Serial), from: c.sent, by: by})
+	if g.ofCall[c] = m; c.Crosses {
+		g.ofCrossing[c.Serial] = m
+	}
 	return m
 }
 
-func (g *precedence) of(c *call) *moment {
-	c = c.entire()
-	if g.ofCall[c] == nil {
-		g.ofCall[c] = g.add(&moment{call: c, from: c.sent, by: forever})
-		if c.outcome == answered {
-			g.ofCall[c].by = c.got
-		}
-	}
-	return g.ofCall[c]
-}
-
-// checkCrossings judges what no group's search can.
-func (k *checker) checkCrossings() {
-	if len(k.crossings.all) == 0 {
+func (k *checker) checkSerial() {
+	g := &k.crossings.order
+	g.addTime()
+	cycle := g.cycle()
+	if cycle == nil {
 		return
 	}
-	for _, parts := range k.crossings.all {
-		k.checkAllOrNone(parts)
-	}
-	k.checkParts()
-	g := &precedence{ofCall: map[*call]*moment{}}
-	for _, id := range slices.Sorted(maps.Keys(k.partitions)) {
-		p := k.partitions[id]
-		for _, tag := range slices.Sorted(maps.Keys(p.groups)) {
-			if !slices.ContainsFunc(p.groups[tag], func(c *call) bool { return !k.afterLoss(c) }) {
-				g.addGroup(p, tag)
-			}
+	var calls []*call
+	var others []string
+	for _, m := range cycle {
+		switch v := g.at(m); v.kind {
+		case ofCall:
+			calls = append(calls, k.recall(int(v.number)))
+		case ofChange:
+			others = append(others, fmt.Sprintf("partition %d's change %d", v.partition, v.number))
+		case ofGap:
+			others = append(others, fmt.Sprintf("partition %d's gap at %d", v.partition, v.number))
+		case ofTime:
 		}
 	}
-	g.addTime()
-	if cycle := g.cycle(); cycle != nil {
-		k.reportCycle(cycle)
-	}
+	k.violate(RuleSerial, "each of these calls must come before the next, and the last before the first, by way of the changes %q", others).by(calls...)
 }
 
 func (g *precedence) addGroup(p *partition, tag string) {
+	g.ofCall = map[*call]moment{}
+	defer clear(g.ofCall)
 	writers := map[int64]*call{} // by the last sequence of their transactions
 	versions := map[string][]version{}
 	for _, c := range p.groups[tag] {
@@ -106,7 +95,7 @@ func (g *precedence) addGroup(p *partition, tag string) {
 		g.addStep(p, s, writers[s.seq], keys, state, versions)
 	}
 	for _, c := range p.groups[tag] {
-		if c.outcome != answered {
+		if c.Fate != answered {
 			continue
 		}
 		byKey := commandsByKey(c)
@@ -118,7 +107,7 @@ func (g *precedence) addGroup(p *partition, tag string) {
 
 // addStep adds a version of each key that a step has changed. Its writer may be unknown.
 func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, state keyspace, versions map[string][]version) {
-	var m *moment
+	var m moment
 	for _, key := range keys {
 		last := versions[key][len(versions[key])-1]
 		if !s.gap && state.get(key).equal(last.entry) {
@@ -126,18 +115,18 @@ func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, 
 		}
 		switch {
 		case s.gap: // whose changes were at different moments
-			m = g.add(&moment{what: fmt.Sprintf("partition %d's gap at %d", p.id, s.seq), from: s.notBefore, by: forever})
-		case m != nil:
+			m = g.add(vertex{kind: ofGap, partition: int32(p.id), number: s.seq, from: s.notBefore, by: forever})
+		case m != noMoment:
 		case writer != nil && s.expired == "":
 			m = g.of(writer)
 		default:
-			m = g.add(&moment{what: fmt.Sprintf("partition %d's change %d", p.id, s.seq), by: forever})
+			m = g.add(vertex{kind: ofChange, partition: int32(p.id), number: s.seq, by: forever})
 		}
 		if s.first != nil && !s.gap {
-			m.by = min(m.by, s.first.got)
+			g.at(m).by = min(g.at(m).by, s.first.got)
 		}
-		if last.writer != nil {
-			last.writer.precedes(m)
+		if last.writer != noMoment {
+			g.link(last.writer, m)
 		}
 		versions[key] = append(versions[key], version{state.get(key), m, s.gap})
 	}
@@ -180,11 +169,11 @@ func (g *precedence) place(c *call, use keyUse, versions []version) {
 		return
 	}
 	oldest := len(versions) - 1 // those before it were gone when the call was sent
-	for oldest > 0 && versions[oldest].writer.by >= c.sent {
+	for oldest > 0 && g.at(versions[oldest].writer).by >= c.sent {
 		oldest--
 	}
 	first, last := -1, -1
-	for i := oldest; i < len(versions) && (i == 0 || versions[i].writer.from <= c.got); i++ {
+	for i := oldest; i < len(versions) && (i == 0 || g.at(versions[i].writer).from <= c.got); i++ {
 		if !use.fits(versions[i]) {
 			continue
 		}
@@ -193,86 +182,9 @@ func (g *precedence) place(c *call, use keyUse, versions []version) {
 		}
 	}
 	if first > 0 {
-		versions[first].writer.precedes(m)
+		g.link(versions[first].writer, m)
 	}
 	if last >= 0 && last+1 < len(versions) {
-		m.precedes(versions[last+1].writer)
+		g.link(m, versions[last+1].writer)
 	}
-}
-
-// addTime has each moment precede those that began after its end. A chain of times spares it an edge for each pair.
-func (g *precedence) addTime() {
-	events := slices.Clone(g.moments)
-	slices.SortStableFunc(events, func(a, b *moment) int { return cmp.Compare(a.by, b.by) })
-	times := make([]*moment, len(events))
-	for i, m := range events {
-		times[i] = g.add(&moment{isTime: true})
-		if m.precedes(times[i]); i > 0 {
-			times[i-1].precedes(times[i])
-		}
-	}
-	for _, m := range events {
-		if i := sort.Search(len(events), func(i int) bool { return events[i].by >= m.from }); i > 0 {
-			times[i-1].precedes(m)
-		}
-	}
-}
-
-// cycle returns a short one, or nil if there is none.
-func (g *precedence) cycle() []*moment {
-	free := slices.DeleteFunc(slices.Clone(g.moments), func(m *moment) bool { return m.waitsFor > 0 })
-	for i := 0; i < len(free); i++ {
-		for _, next := range free[i].next {
-			if next.waitsFor--; next.waitsFor == 0 {
-				free = append(free, next)
-			}
-		}
-	}
-	// Each moment that is left has a predecessor that is left, so a walk backwards comes round.
-	before := map[*moment]*moment{}
-	var at *moment
-	for _, m := range g.moments {
-		for _, next := range m.next {
-			if m.waitsFor > 0 {
-				before[next], at = m, m
-			}
-		}
-	}
-	if at == nil {
-		return nil
-	}
-	for seen := map[*moment]bool{}; !seen[at]; at = before[at] {
-		seen[at] = true
-	}
-	return shortestCycle(at)
-}
-
-// shortestCycle is given a moment that is on one.
-func shortestCycle(start *moment) (cycle []*moment) {
-	before := map[*moment]*moment{}
-	for queue := []*moment{start}; before[start] == nil; queue = queue[1:] {
-		for _, next := range queue[0].next {
-			if before[next] == nil {
-				before[next], queue = queue[0], append(queue, next)
-			}
-		}
-	}
-	for m := before[start]; len(cycle) == 0 || m != before[start]; m = before[m] {
-		cycle = append(cycle, m)
-	}
-	slices.Reverse(cycle)
-	return cycle
-}
-
-func (k *checker) reportCycle(cycle []*moment) {
-	var calls []*call
-	var others []string
-	for _, m := range cycle {
-		if m.call != nil {
-			calls = append(calls, m.call)
-		} else if !m.isTime {
-			others = append(others, m.what)
-		}
-	}
-	k.violate(RuleSerial, "each of these calls must come before the next, and the last before the first, by way of the changes %q", others).by(calls...)
 }

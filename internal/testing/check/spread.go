@@ -13,17 +13,18 @@ var single = map[string]string{"MGET": "GET", "MSET": "SET", "DEL": "DEL", "EXIS
 
 func spansSlots(c *call) bool {
 	name := c.args()[0]
-	return c.relayed && single[name] != "" && (len(c.args()) > 2 || single[name] != name)
+	return c.Relayed && single[name] != "" && (len(c.args()) > 2 || single[name] != name)
 }
 
-// fileParts is called once for each such call.
-func (k *checker) fileParts(c *call) {
-	for _, part := range k.takeApart(c) {
+// markedParts is called once for each such call.
+func (k *checker) markedParts(c *call) []*call {
+	parts := k.takeApart(c)
+	for _, part := range parts {
 		if c.args()[0] == "MSET" {
 			k.noteMark(part)
 		}
-		k.fileCommand(part)
 	}
+	return parts
 }
 
 // takeApart returns a call for each group among the keys, in the order in which they are first named.
@@ -60,7 +61,7 @@ func (k *checker) takeApart(c *call) (parts []*call) {
 
 // repliesByKey returns what each key would have answered by itself, or nil if the call failed.
 func (k *checker) repliesByKey(c *call, keys int) []any {
-	if c.outcome != answered {
+	if c.Fate != answered {
 		return nil
 	}
 	var each any = anyReply{}

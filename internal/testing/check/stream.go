@@ -5,8 +5,8 @@ import (
 	"strings"
 )
 
-// connections holds each connection's open streams, by partition.
-type connections map[connID]map[int]*stream
+// connections holds each connection's open stream of one partition.
+type connections map[connID]*stream
 
 // stream is one CHANGES.OPEN and what followed it.
 type stream struct {
@@ -91,29 +91,15 @@ func (r openRequest) wants(key string) bool {
 	return !r.filtered() || slices.ContainsFunc(r.prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-func (k *checker) followCall(all connections, c *call) {
-	args := c.args()
-	if all[c.conn] == nil {
-		all[c.conn] = map[int]*stream{}
-	}
-	open := all[c.conn]
-	switch {
-	case args[0] == "CHANGES.INFO":
-		return
+func (k *checker) followCall(open connections, p *partition, c *call) {
+	switch args := c.args(); {
 	case args[0] == "CHANGES.READ":
 		k.followRead(open, c)
-		return
-	case len(args) < 2:
-		k.violate(RuleRecord, "the call names no partition").by(c)
-		return
-	}
-	p := k.partition(int(number(args[1])))
-	switch {
 	case args[0] == "CHANGES.OPEN":
 		k.followOpen(open, p, c)
 	case args[0] == "CHANGES.CLOSE":
-		if c.outcome == answered {
-			delete(open, p.id)
+		if c.Fate == answered {
+			delete(open, c.conn)
 		}
 	case args[0] == "CHANGES.LOG":
 		k.addView(p, c, LogFields)
@@ -125,7 +111,7 @@ func (k *checker) followCall(all connections, c *call) {
 }
 
 func (k *checker) addView(p *partition, c *call, fields []string) (view, bool) {
-	if c.outcome != answered {
+	if c.Fate != answered {
 		return view{}, false
 	}
 	info, ok := k.parseInfo(c, fields)
@@ -135,7 +121,7 @@ func (k *checker) addView(p *partition, c *call, fields []string) (view, bool) {
 	return view{c, info}, ok
 }
 
-func (k *checker) followOpen(open map[int]*stream, p *partition, c *call) {
+func (k *checker) followOpen(open connections, p *partition, c *call) {
 	r := parseOpen(c.args())
 	if r.owner != "" {
 		p.named[r.owner] = append(p.named[r.owner], c)
@@ -150,7 +136,7 @@ func (k *checker) followOpen(open map[int]*stream, p *partition, c *call) {
 	k.report.Streams++
 	p.streamWaits.served(c.Got)
 	s := &stream{view: v, partition: p, request: r, seq: v.Seq, last: c}
-	open[p.id], p.streams = s, append(p.streams, s)
+	open[c.conn], p.streams = s, append(p.streams, s)
 	switch {
 	case r.from == "SNAPSHOT":
 		s.phase = snapshotDue
@@ -165,20 +151,16 @@ func (k *checker) followOpen(open map[int]*stream, p *partition, c *call) {
 	}
 }
 
-func (k *checker) followRead(open map[int]*stream, c *call) {
-	if c.outcome != answered {
-		for _, s := range open {
+func (k *checker) followRead(open connections, c *call) {
+	if c.Fate != answered {
+		if s := open[c.conn]; s != nil {
 			s.partition.streamWaits.began(c.Sent)
 		}
 		return
 	}
-	events, err := ParseRead(c.Reply)
-	if err != nil {
-		k.violate(RuleReply, "%v", err).by(c)
-		return
-	}
+	events, _ := ParseRead(c.Reply) // which sortRead has done before
 	for _, e := range events {
-		s := open[e.Partition]
+		s := open[c.conn]
 		if s == nil {
 			k.violate(RuleEnd, "partition %d has no open stream, yet delivered %s at %d", e.Partition, e.Kind, e.Seq).by(c)
 			continue
@@ -194,19 +176,12 @@ func (k *checker) followRead(open map[int]*stream, c *call) {
 		}
 		k.followEvent(s, c, e)
 		if s.last = c; e.Kind == "end" {
-			delete(open, e.Partition)
+			delete(open, c.conn)
 		}
 	}
-	for _, e := range events {
-		if s := open[e.Partition]; s != nil {
-			k.checkWhole(s, c)
-			s.alive = append(s.alive, c)
-		}
-	}
-	if len(events) == 0 {
-		for _, s := range open {
-			s.alive = append(s.alive, c)
-		}
+	if s := open[c.conn]; s != nil {
+		k.checkWhole(s, c)
+		s.alive = append(s.alive, c)
 	}
 }
 

@@ -92,7 +92,7 @@ func (k *checker) checkLingering(p *partition) {
 			}
 		}
 		for _, c := range p.named[s.request.owner] {
-			if c.args()[0] == "CHANGES.CLAIM" && c.outcome == answered && c.sent > s.got {
+			if c.args()[0] == "CHANGES.CLAIM" && c.Fate == answered && c.sent > s.got {
 				note(c)
 			}
 		}

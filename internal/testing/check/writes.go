@@ -20,11 +20,11 @@ func (k *checker) checkWrites(p *partition) {
 	for _, c := range p.calls {
 		switch change := p.marks[c.Mark]; {
 		case change == nil:
-		case c.outcome == refused && !k.afterLoss(c) && k.revived(p, change):
-		case c.outcome == refused:
+		case c.Fate == refused && !k.afterLoss(c) && k.revived(p, change):
+		case c.Fate == refused:
 			k.violate(RuleRefused, "partition %d: a refused write is in the stream", p.id).by(c, change.first)
-		case c.outcome == answered && change.Seq > 0:
-			if saved.add(k, c, change.Seq); !c.relayed && !c.mayBeForwarded {
+		case c.Fate == answered && change.Seq > 0:
+			if saved.add(k, c, change.Seq); !c.Relayed && !k.mayBeForwarded(c) {
 				served(change.branch, c)
 			}
 		}

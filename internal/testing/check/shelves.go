@@ -1,0 +1,34 @@
+package check
+
+import (
+	"iter"
+	"slices"
+)
+
+// shelf names some calls that are judged together. Only one shelf has to be in memory at a time.
+type shelf struct {
+	topic     topic
+	partition int
+}
+
+type topic uint8
+
+const (
+	ofRecord    topic = iota // every call, as it was read
+	ofPartition              // the commands and stream requests of one
+	ofGateways               // the calls through them, but for blocking pops
+	ofSweeps
+	ofMessages
+)
+
+// shelves keep calls until their turn. A call must not change once it has been put.
+type shelves interface {
+	put(on shelf, c *call)
+	// all yields a shelf's calls in the order put. Nothing more may be put on it then.
+	all(on shelf) iter.Seq[*call]
+}
+
+type memoryShelves map[shelf][]*call
+
+func (m memoryShelves) put(on shelf, c *call)        { m[on] = append(m[on], c) }
+func (m memoryShelves) all(on shelf) iter.Seq[*call] { return slices.Values(m[on]) }
