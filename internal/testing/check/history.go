@@ -257,7 +257,9 @@ func (k *checker) applyTransaction(p *partition, groups map[string]keyspace, cha
 		}
 	}
 	for _, tag := range touched {
-		p.steps[tag] = append(p.steps[tag], step{seq: changes[len(changes)-1].Seq, first: first, after: groups[tag]})
+		if p.groups[tag] != nil { // only calls need a guide, and each step of a set that only grows is a copy of it
+			p.steps[tag] = append(p.steps[tag], step{seq: changes[len(changes)-1].Seq, first: first, after: groups[tag]})
+		}
 	}
 }
 
