@@ -45,6 +45,7 @@ type contact struct {
 	subscription
 	lapses
 	carrier
+	heldCall heldCall
 }
 
 func (a *Agent) contact(id partmap.NodeID) *contact {

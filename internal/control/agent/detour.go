@@ -30,6 +30,7 @@ func (a *Agent) sendConsensus(to partmap.NodeID, m *consensus.Message) {
 	if m.Raft == nil || to == a.self.Node {
 		return
 	}
+	a.answerStopwatchCall(a.peers[to])
 	via := a.group.Excused()
 	asks := via != 0
 	if p := a.peers[to]; !asks && a.ranAt.Sub(p.viaAt) < a.Timing.Redial {

@@ -113,9 +113,28 @@ func (a *Agent) heardStopwatchCall(from partmap.NodeID, call *stopwatchCall, now
 		}
 		return
 	}
+	p := a.contact(from)
+	if p.heldCall = (heldCall{call, now}); !a.sendsRaftBeats(p) {
+		a.answerStopwatchCall(p)
+	}
+}
+
+// heldCall is a voter's call that waits for the next Raft message, so that its answer costs the controller no packet.
+type heldCall struct {
+	call    *stopwatchCall
+	heardAt host.Instant
+}
+
+// answerStopwatchCall answers p's call, if it has one. The time for which that was held is no part of its round trip.
+func (a *Agent) answerStopwatchCall(p *contact) {
+	h := p.heldCall
+	if p.heldCall = (heldCall{}); h.call == nil {
+		return
+	}
 	if i := slices.IndexFunc(a.watches, func(w stopwatch) bool { return w.boot == a.controllerBoot }); i >= 0 {
-		answer := a.watches[i].shows(now)
-		a.send(from, &message{Stopwatch: &stopwatchCall{Asker: call.Asker, Asked: call.Asked, Answer: &answer}})
+		now := a.host.Now()
+		answer, held := a.watches[i].shows(now), now.Sub(h.heardAt)
+		a.send(p.id, &message{Stopwatch: &stopwatchCall{Asker: h.call.Asker, Asked: h.call.Asked.Add(held - held/driftRatio), Answer: &answer}})
 	}
 }
 
