@@ -85,7 +85,7 @@ We built four remedies into one program, each switched by a bit of the second in
 
 **The guess was wrong: it was the consumers.** Two of them reopen 1,536 streams on the same workers, and go to the front of the line. A profile had given that only 4 ms of each worker, and we had passed it over. Why it costs the slowest request more was not traced.
 The price is that the slowest stream takes 68 ms in place of 45 after a kill, and 117 in place of 103 after a freeze. Other delays were not tried.
-The trial delayed consumers after any epoch. What we kept does so only when a failure gives a node 32 or more at once, and was not timed again.
+The trial delayed consumers after any epoch. What we kept does so only when a failure gives a node 32 or more at once. [In turn with 1b2439f8](../docs/performance.md#failover), that took a kill from 31 ms to 25, and a freeze from 98 to 67.
 
 | Other change | What it gains by itself |
 |---|---|
@@ -94,8 +94,9 @@ The trial delayed consumers after any epoch. What we kept does so only when a fa
 
 The verdict is still followed by 12 to 16 ms until all epochs serve, so neither shows in the total.
 
-**The two regressions did not repeat.** After a kill, write p99 while healing was 2.5 times what it had been in both commits, with ranges of 1.6 to 4.3 and 1.6 to 4.7. After a freeze it was 1.9 and 2.0.
+**Of the two regressions, healing remains.** At 99758c2a, after a kill, write p99 while healing was 2.5 times what it had been in both commits, with ranges of 1.6 to 4.3 and 1.6 to 4.7. After a freeze it was 1.9 and 2.0.
 The slowest request while healing after a kill was still longer, at 43 ms against 35. A profile gives a fifth of the nodes' time then to their control loops, and a twelfth to the returning node's load, which now overlaps its refills.
+At 6b216663 it was 59 against 36, and p99 rose 2.7 times against 2.3. We have not shown that those are the cause.
 With a round trip of 1 ms, a kill took 36 ms at 24f3bbe8 (worst 54) against 41 (worst 65), in nine trials each.
 
 **Surges.** In 24 of each, from rest to all that the cluster takes, neither 1b2439f8 nor 52fea6c7 failed a live node over. That is under two minutes of load, and not the half hour that was wanted. [Virtual machines that stop](bugs/hiccups-failed-nodes-over-for-ever.md) did cause some.
@@ -103,7 +104,7 @@ With a round trip of 1 ms, a kill took 36 ms at 24f3bbe8 (worst 54) against 41 (
 ### What is left above the floor
 
 A freeze cannot take less than its verdict at 39 ms, two syncs, four round trips and a calm request, which is about 48. A kill cannot take less than about 11 by the same sum, and a calm trial's slowest request already takes longer than the target of 15.
-We are at 66 and 23, so **both targets are missed.** These designs were reasoned through, and not built.
+We are at 67 and 25, so **both targets are missed.** These designs were reasoned through, and not built.
 
 | Design | Would gain | Why not yet |
 |---|---|---|
