@@ -118,7 +118,10 @@ func TestWaitersAreServedInOrderOfArrival(t *testing.T) {
 func TestAWaiterKeepsItsPlaceWhenItsElementIsTaken(t *testing.T) {
 	bothWays(t, func(w *world, dial func() *conn) {
 		first, second := dial().blocks("BLPOP q 0"), dial().blocks("BLPOP q 0")
-		pusher := w.dialer("q")().says("RPUSH q 0", ":1", "LPOP q", `$"0"`)
+		pusher, shortIO := w.dialer("q")(), w.ShortIO
+		w.ShortIO = 0 // if the two commands came apart, the waiter could pop between them
+		pusher.says("RPUSH q 0", ":1", "LPOP q", `$"0"`)
+		w.ShortIO = shortIO
 		w.pass(100 * ms)
 		pusher.says("RPUSH q 1 2", ":2")
 		first.expect(pair("q", "1"))

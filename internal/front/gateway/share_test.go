@@ -93,6 +93,7 @@ func TestSharedReadsOutlastTheirTwinsClientAndItsNode(t *testing.T) {
 				w.pass(100 * ms)
 			}
 			if fault != "a hang-up" {
+				w.CutOneWay(active, w.front) // a reply may outlive its sender, and then nothing is sent again
 				active.PowerCut()
 			}
 			c[1].expect(`$"one"`).says("GET {a}2", `$"two"`)
