@@ -133,6 +133,7 @@ An entry tells of the code as it was then, so some name packages that have since
 ## Testing
 
 - [simulator](simulator.md): What the simulator runs, what it checks and what it found
+- [checking-large-records](checking-large-records.md): Checking a record one partition at a time, and what still grows with it
 - [stream-guided-checking](stream-guided-checking.md): Checking commands and streams in one search for a linearizable order
 - [checking-gateways](checking-gateways.md): Extending that check to gateways
 - [checking-transactions](checking-transactions.md): Extending it to transactions across partitions, with a graph in place of a search

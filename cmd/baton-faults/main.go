@@ -85,8 +85,8 @@ func newCheckCommand() *cobra.Command {
 		Use:   "check FILE...",
 		Short: "Check the records of one run, from any number of machines",
 		Long: `Check judges the records of one run, from any number of machines. It holds one
-partition in memory at a time. The rest waits in TMPDIR, which needs as much
-room as the records, and should be on a disk.`,
+partition in memory at a time. The rest waits in TMPDIR, which needs room for
+twice the records, and should be on a disk.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			return j.checkFiles(cmd.OutOrStdout(), paths)

@@ -109,7 +109,7 @@ func Check(events []Event, options Options) Report {
 }
 
 // Spooled is Check for a record that need not fit in memory. It reads the events once, and keeps them in scratch,
-// an empty file that grows to about the record's size.
+// an empty file that grows to somewhat more than the record's size.
 func Spooled(events iter.Seq2[Event, error], scratch *os.File, options Options) (Report, error) {
 	disk := &spool{file: scratch, shelves: map[shelf]*spooledShelf{}}
 	k := newChecker(options, disk)
