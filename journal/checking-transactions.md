@@ -31,4 +31,6 @@ That never blames a correct cluster, and may miss a wrong one. Every transaction
 - **A partition's log is not in the serial order.** A lender logs its part after the home has committed. Meanwhile a client can read the home's part and then write another key of the lender, even in the same slot.
   That write follows the transaction, and is logged before it. Edges between a group's steps would call that a cycle, so they are between the versions of each key.
 - **The endless gap after the last change fits every reply.** The first graph treated it as a version like any other, so no read ever preceded a write, and five of the tests' wrong histories passed. It now begins when the stream was last known to be complete.
+- **A gap need not change a key.** A home's part was delivered at 2.83 s, the lender's stream had a gap that began after 3.00 s, and its part came next. The gap had other keys, but counted as a write of every key at that late time, so a correct run had a cycle.
+  Now a gap's time orders only the keys that it is known to have changed. It still bounds which reads can have seen it.
 - **A watch is a read.** A transaction that only watches a group has no command there. It gets a part that reads the key, with the reply that the client saw after its `WATCH`. Without that, two transactions that each watch what the other writes would pass.

@@ -56,6 +56,11 @@ func twoStreams(log string, events ...check.Event) []check.Event {
 	for p, seq := range seqs {
 		events = append(events, callAt("y", 6000+20*int64(p), fmt.Sprint("CHANGES.LOG ", p), opened(1, seq, []any{branch1, int64(0)})))
 	}
+	return twoPartitions(events...)
+}
+
+// twoPartitions makes the record of a cluster that has two, and a gateway.
+func twoPartitions(events ...check.Event) []check.Event {
 	events = written(0, append(events, check.Event{Kind: check.KindGateway, Source: "x", Node: "g:1", Timeout: time.Second})...)
 	events[len(events)-1].Reply.([]any)[3] = int64(2)
 	return events

@@ -21,6 +21,7 @@ type version struct {
 	entry
 	writer  moment // noMoment for the first, in which the key is missing
 	unknown bool   // a gap: it may have been anything
+	from    int64  // no call that was answered before this saw it
 }
 
 // precedence is the graph of a whole record's moments.
@@ -110,10 +111,14 @@ func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, 
 	var m moment
 	for _, key := range keys {
 		last := versions[key][len(versions[key])-1]
-		if !s.gap && state.get(key).equal(last.entry) {
+		same := state.get(key).equal(last.entry)
+		if same && !s.gap {
 			continue
 		}
 		switch {
+		case s.gap && same && s.first != nil:
+			// The gap may have had only other keys, so the next writer may be a crossing that took effect before it.
+			m = g.add(vertex{kind: ofGap, partition: int32(p.id), number: s.seq, by: forever})
 		case s.gap: // whose changes were at different moments
 			m = g.add(vertex{kind: ofGap, partition: int32(p.id), number: s.seq, from: s.notBefore, by: forever})
 		case m != noMoment:
@@ -128,7 +133,7 @@ func (g *precedence) addStep(p *partition, s step, writer *call, keys []string, 
 		if last.writer != noMoment {
 			g.link(last.writer, m)
 		}
-		versions[key] = append(versions[key], version{state.get(key), m, s.gap})
+		versions[key] = append(versions[key], version{state.get(key), m, s.gap, max(g.at(m).from, s.notBefore)})
 	}
 }
 
@@ -173,7 +178,7 @@ func (g *precedence) place(c *call, use keyUse, versions []version) {
 		oldest--
 	}
 	first, last := -1, -1
-	for i := oldest; i < len(versions) && (i == 0 || g.at(versions[i].writer).from <= c.got); i++ {
+	for i := oldest; i < len(versions) && (i == 0 || versions[i].from <= c.got); i++ {
 		if !use.fits(versions[i]) {
 			continue
 		}
