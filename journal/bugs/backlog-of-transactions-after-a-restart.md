@@ -1,0 +1,18 @@
+# Contending transactions time out after a short restart
+
+Open. A restart of 0.6 s is an outage of about 1.6 s, which leaves 0.2 s of a gateway's timeout. Writes that have waited share their syncs.
+Transactions that borrow the same key cannot: each holds it from its loan to its return, so the last of a backlog get `UNKNOWN` or `UNAVAILABLE`. No answer is wrong.
+
+The simulator found it as `P8 answered`, in seed 17 of `transactions` and seed 27 of `queues`, on e7f2a525 with the workload of b6222959. Transactions ended 50 to 80 ms apart, which looked like the home's 50 ms of patience or the 40 ms for which a track waits for a loan.
+A log of each step showed neither: the loan, the commit and the return each took 10 to 30 ms. Both seeds have the slowest machines that the simulator makes. Some disks sync in 8 ms, and one call in five is preempted for up to 8 ms.
+The second guess, the disks alone, was wrong too. Here each cause is taken away as the outage ends. The times are the mean to save a commit in the next 0.5 s, in simulated time:
+
+| Left in | Seed 17 | Seed 27 |
+|---|---|---|
+| Slow disks | 15 ms, passes | 13 ms, passes |
+| Preemption | 20 ms, fails | 8 ms, passes |
+| Neither | 1 ms, passes | 1 ms, passes |
+
+`TestKnownIssueContendingTransactionsTimeOutAfterAShortRestart` shows it with 32 connections and syncs of 8 ms. With syncs of 0.5 ms none fails.
+
+Two fixes are likely, and neither is small. A lender could lend a key once to all of a home's waiting transactions, so that they share syncs. Or the outage could be shorter: 0.8 s of it is the wait before a restarted node votes.
