@@ -14,7 +14,6 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
-	"example.com/baton/internal/testing/known"
 	"example.com/baton/internal/testing/testcluster"
 )
 
@@ -156,14 +155,28 @@ func TestARecoveryLooksForTearsAgainAfterItsQuestion(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARecoveryMissesATearWhoseHistoryIsTrimmed(t *testing.T) {
+func TestARecoveryAsksAboutATearWhoseHistoryIsTrimmed(t *testing.T) {
 	d := newDepot(t, testcluster.Options{Nodes: 3, Copies: 1, MinCopies: 1, Partitions: 8, Flags: []string{"--history-age", "10s", "--journal-size", "128MiB"}})
 	x := newTransfer(d)
+	home, lender := d.Named(x.home.Active), d.Named(x.lender.Active)
+	third := d.status().Partitions[slices.IndexFunc(d.status().Partitions, func(p admin.Partition) bool { return p.Active != x.home.Active && p.Active != x.lender.Active })]
+	d.must(d.client.Incr(d.ctx, x.key(third)).Err())
 	_, run := x.through()
 	d.must(run())
-	soon(t, "the commit is trimmed", func() bool { return x.commitsAt(d.Named(x.home.Active)) == 0 })
-	d.Named(x.lender.Active).Kill()
-	d.awaitUp(2)
-	said := d.cli("recover", "--dry-run")
-	known.Issue(t, !strings.Contains(said, "--accept-torn"), "a dry run that would keep one of its two keys says: %.200q", said)
+	soon(t, "the commit and the return are trimmed", func() bool { return x.commitsAt(home)+transfer{depot: d, home: x.lender}.commitsAt(lender) == 0 })
+	// Each comes back from its snapshot before the next is lost.
+	for _, lost := range []*testcluster.Node{d.Named(third.Active), home, lender} {
+		lost.Kill()
+		d.awaitUp(2)
+		said := d.cli("recover", "--dry-run")
+		if torn := lost == home || lost == lender; strings.Contains(said, "--accept-torn") != torn || strings.Contains(said, "(trimmed)") != torn {
+			t.Fatalf("the loss tears a transaction: %t, but a dry run says:\n%s", torn, said)
+		}
+		if lost != lender {
+			d.must(lost.Restart(d.ctx))
+			d.must(d.WaitHealthy(d.ctx))
+		}
+	}
+	d.refuses("--accept-torn", "recover", "--yes")
+	t.Log(d.cli("recover", "--yes", "--accept-torn"))
 }

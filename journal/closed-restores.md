@@ -45,4 +45,17 @@ The tester found two more, on real processes.
 - **A recovery can also add a part.** An old disk may end in a commit that was abandoned, whose loans are void by now. So each open debt of a kept copy needs its loan still open, or its return.
 - **The losses do not show all that changes while the operator thinks.** A missing node came back, served a transaction and died again. So it now looks again before each try, which also covers the wait for the fence.
 
-**Open.** It cannot see a transaction whose records are all trimmed or lost. Asking whenever the history is too short would again ask those who have no such transactions. A cure needs each snapshot to keep the highest cause that it has in every other partition.
+### When the history is trimmed
+
+At first it could not see a transaction whose records were all trimmed.
+
+| Option | |
+|---|---|
+| Ask whenever a history is too short | A partition that starts empty needs all history, so nearly every such recovery would ask, even of those who have no such transactions. |
+| Keep a flag that a partition has ever had one | One transaction would make every later recovery ask. |
+| **Keep each log's latest need in every other partition** | Built. A commit needs its loans, and a return its commit. The ledger keeps them, so snapshots, refills and backups do. It costs 24 bytes of memory for each ordered pair of partitions that have shared a transaction. |
+
+A kept copy that lacks a need has a tear, whatever is trimmed. One case is left in doubt: the copy ends with a loan open, and its home has committed that loan or a later one.
+If the debt is still open, or the home's history has the commit or reaches back far enough, that decides it. Otherwise it asks.
+
+A need outlives a recovery that tore it, until the pair's next transaction. So a second recovery of that partition can ask about the same tear again.

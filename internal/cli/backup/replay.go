@@ -62,7 +62,7 @@ func (errComesAgain) Error() string {
 
 func newReplay(base history.Base, keys applier, at Moment, again record.Index) *replay {
 	base.Consumers = slices.Clone(base.Consumers)
-	base.Ledger = record.Ledger{Loans: slices.Clone(base.Ledger.Loans), Debts: slices.Clone(base.Ledger.Debts)}
+	base.Ledger = record.Ledger{Loans: slices.Clone(base.Ledger.Loans), Debts: slices.Clone(base.Ledger.Debts), Needs: slices.Clone(base.Ledger.Needs)}
 	return &replay{base: base, tail: newTail(&base), keys: keys, at: at, again: again, read: base.Point, branch: base.Branches.At(base.Index)}
 }
 

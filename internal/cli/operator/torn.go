@@ -29,6 +29,8 @@ type tear struct {
 	timeMs     int64
 	kept, lost int
 	key        []byte // one that it changed
+	// trimmed says that it stands for any number whose records are gone. None of those is later than timeMs.
+	trimmed bool
 }
 
 // keptLogs has the ends of the copies that a recovery would keep.
@@ -46,8 +48,8 @@ func (k keptLogs) tears(p int, log history.Ties) (all []tear) {
 		r := tied.Record
 		if r.Tie().Role() == record.Returns {
 			back := r.Tie().Return()
-			if back.Commit != 0 && len(r.Body()) > 0 && len(back.Changed) > 1 && k.lacks(back.Attempt.Home, back.Commit, back.Attempt.Epoch) {
-				all = append(all, tear{r.TimeMs(), p, int(back.Attempt.Home), firstKey(r.Body())})
+			if back.Needs(r) != nil && k.lacks(back.Attempt.Home, back.Commit, back.Attempt.Epoch) {
+				all = append(all, tear{r.TimeMs(), p, int(back.Attempt.Home), firstKey(r.Body()), false})
 			}
 			continue
 		}
@@ -56,7 +58,7 @@ func (k keptLogs) tears(p int, log history.Ties) (all []tear) {
 			// A debt that is not settled yet is paid again, if its loan is still there.
 			unpaid := slices.Contains(k[int(share.Lender)].Open, share.Loan) && !slices.Contains(log.Open, debt.Index)
 			if len(share.Changes) > 0 && len(debt.Changed()) > 1 && (unpaid || k.lacks(share.Lender, share.Loan, share.Epoch)) {
-				all = append(all, tear{r.TimeMs(), p, int(share.Lender), firstKey(share.Changes)})
+				all = append(all, tear{r.TimeMs(), p, int(share.Lender), firstKey(share.Changes), false})
 			}
 		}
 	}
@@ -87,7 +89,7 @@ func (a arrears) add(k keptLogs, p int, log history.Ties) {
 		debt := tied.Record.Debt(tied.Index)
 		for _, share := range debt.Shares {
 			if len(share.Changes) > 0 && len(debt.Changed()) > 1 && !k.lacks(share.Lender, share.Loan, share.Epoch) {
-				a[loanName{share.Lender, share.Loan}] = arrear{tear{debt.TimeMs, p, int(share.Lender), firstKey(share.Changes)}, debt.Attempt}
+				a[loanName{share.Lender, share.Loan}] = arrear{tear{debt.TimeMs, p, int(share.Lender), firstKey(share.Changes), false}, debt.Attempt}
 			}
 		}
 	}
@@ -130,11 +132,20 @@ func (o *Operator) checkTorn(ctx context.Context, losses []admin.Loss) error {
 	slices.SortFunc(tears, func(a, b tear) int { return cmp.Compare(a.timeMs, b.timeMs) })
 	rows := [][]string{{"TIME", "LOGGED IN PARTITION", "LOST IN", "A KEY"}}
 	for _, t := range tears[:min(len(tears), mostShown)] {
-		rows = append(rows, []string{time.UnixMilli(t.timeMs).UTC().Format(time.RFC3339Nano), fmt.Sprint(t.kept), fmt.Sprint(t.lost), fmt.Sprintf("%.80q", t.key)})
+		key := fmt.Sprintf("%.80q", t.key)
+		if t.trimmed {
+			key = "(trimmed)"
+		}
+		rows = append(rows, []string{time.UnixMilli(t.timeMs).UTC().Format(time.RFC3339Nano), fmt.Sprint(t.kept), fmt.Sprint(t.lost), key})
 	}
 	o.printf("\n")
 	table(o.Out, rows)
-	o.printf("Transactions across partitions would lose %s, and keep their others. These are the first that the history shows.\n", count(len(tears), "part"))
+	if slices.ContainsFunc(tears, func(t tear) bool { return t.trimmed }) {
+		o.printf("Transactions across partitions may lose some parts, and keep their others. The history no longer shows them all:\n" +
+			"a trimmed row stands for any number of them, up to about its time.\n")
+	} else {
+		o.printf("Transactions across partitions would lose %s, and keep their others. These are the first that the history shows.\n", count(len(tears), "part"))
+	}
 	return errTorn
 }
 
@@ -159,17 +170,19 @@ func (o *Operator) findTears(ctx context.Context, losses []admin.Loss) (tears []
 	if err != nil || len(kept) == 0 {
 		return nil, err
 	}
-	owed := arrears{}
+	owed, traces := arrears{}, newTraces(kept, sinceMs)
 	if err := o.readTies(ctx, status, recovered, 0, sinceMs, func(p int, log history.Ties) { owed.add(kept, p, log) }); err != nil {
 		return nil, err
 	}
 	err = o.readTies(ctx, status, holders, 0, sinceMs, func(p int, log history.Ties) {
 		tears = append(tears, kept.tears(p, log)...)
 		owed.clear(record.PartitionID(p), log)
+		traces.add(p, log)
 	})
 	for _, a := range owed {
 		tears = append(tears, a.tear)
 	}
+	tears = traces.complete(tears)
 	for i := range tears {
 		tears[i].timeMs -= int64(status.ClockSkew * 1000)
 	}

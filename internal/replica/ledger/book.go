@@ -22,6 +22,7 @@ type Book struct {
 
 	loans entries[record.Loan]
 	debts entries[record.Debt]
+	needs needs
 }
 
 type entry[T any] struct {
@@ -100,9 +101,13 @@ func (b *Book) Note(i record.Index, r record.Record) {
 	case record.Lends:
 		b.addLoan(slices.Clone(tie).Loan(i))
 	case record.Commits:
-		b.addDebt(r.Debt(i).Clone())
+		debt := r.Debt(i).Clone()
+		b.addDebt(debt)
+		b.needs.note(i, debt.Needs())
 	case record.Returns:
-		b.loans.end(tie.Return().Loan, i)
+		back := tie.Return()
+		b.loans.end(back.Loan, i)
+		b.needs.note(i, back.Needs(r))
 	case record.Settles:
 		for _, commit := range tie.Settled() {
 			b.debts.end(commit, i)
@@ -135,10 +140,14 @@ func (b *Book) free(bytes int64) {
 }
 
 // Cut forgets the records after keep, which are unsaved.
-func (b *Book) Cut(keep record.Index) { b.free(b.loans.keep(0, keep) + b.debts.keep(0, keep)) }
+func (b *Book) Cut(keep record.Index) {
+	b.free(b.loans.keep(0, keep) + b.debts.keep(0, keep))
+	b.needs.cut(keep)
+}
 
 // Save forgets what the records up to the saved point have ended.
 func (b *Book) Save(saved record.Index) {
+	b.needs.save(saved)
 	if b.loans.firstEnd|b.debts.firstEnd != 0 {
 		b.free(b.loans.save(saved) + b.debts.save(saved))
 	}
@@ -146,12 +155,13 @@ func (b *Book) Save(saved record.Index) {
 
 // At returns the ledger as of a record at or after the saved point.
 func (b *Book) At(i record.Index) record.Ledger {
-	return record.Ledger{Loans: b.loans.at(i), Debts: b.debts.at(i)}
+	return record.Ledger{Loans: b.loans.at(i), Debts: b.debts.at(i), Needs: b.needs.at(i)}
 }
 
 // Reset replaces all by a snapshot's ledger.
 func (b *Book) Reset(l record.Ledger) {
 	b.Cut(0)
+	b.needs = needs{saved: slices.Clone(l.Needs)}
 	for _, loan := range l.Loans {
 		b.addLoan(loan)
 	}
@@ -160,7 +170,7 @@ func (b *Book) Reset(l record.Ledger) {
 	}
 }
 
-// Empty reports that it holds nothing.
+// Empty reports that it holds no loan or debt.
 func (b *Book) Empty() bool { return len(b.loans.all)+len(b.debts.all) == 0 }
 
 // Stored describes the ledger in a snapshot, which holds names and values that may since have been deleted.

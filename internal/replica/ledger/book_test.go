@@ -19,13 +19,16 @@ func replay(log []record.Record, through record.Index) (l record.Ledger) {
 
 func randomTie(random *rand.Rand, open record.Ledger) record.Tie {
 	attempt := record.Attempt{ID: random.Uint64()}
+	share := func() record.Share {
+		return record.Share{Lender: record.PartitionID(random.IntN(5)), Epoch: record.Epoch(random.IntN(3)), Loan: record.Index(random.IntN(100)), Changes: []byte("changes")}
+	}
 	switch n := random.IntN(4); {
 	case n == 0 && len(open.Loans) > 0:
 		return (&record.Return{Loan: open.Loans[random.IntN(len(open.Loans))].Index}).Tie()
 	case n == 1 && len(open.Debts) > 0:
 		return record.Settlement([]record.Index{open.Debts[random.IntN(len(open.Debts))].Index})
 	case n == 2:
-		return (&record.Debt{Attempt: attempt, Shares: []record.Share{{Lender: 1, Changes: []byte("changes")}}}).Tie()
+		return (&record.Debt{Attempt: attempt, Shares: []record.Share{share(), share()}}).Tie()
 	}
 	return (&record.Loan{Attempt: attempt, Keys: [][]byte{[]byte("key")}}).Tie()
 }

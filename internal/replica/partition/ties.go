@@ -39,10 +39,13 @@ func (c *Copy) findTies(from record.Index, sinceMs int64, bytes int) (t history.
 	end := history.Base{Point: l.Last}
 	c.storeIn(&end)
 	t = history.Ties{Last: l.Last.Index, Epoch: l.Branch.ID.Epoch(), SureMs: l.TimeMs, Next: max(from, l.Floor().Index+1)}
+	t.Lent, t.Needs, t.TrimmedMs = map[record.PartitionID][]record.Index{}, end.Ledger.Needs, c.trimmedMs()
 	for _, loan := range end.Ledger.Loans {
+		t.Lent[loan.Attempt.Home] = append(t.Lent[loan.Attempt.Home], loan.Index)
 		t.Open, t.SureMs = append(t.Open, loan.Index), min(t.SureMs, c.timeNear(loan.Index))
 	}
 	for _, debt := range end.Ledger.Debts {
+		t.Owed = append(t.Owed, debt.Needs()...)
 		t.Open, t.SureMs = append(t.Open, debt.Index), min(t.SureMs, debt.TimeMs)
 	}
 	for _, piece := range l.Pieces {
@@ -58,6 +61,19 @@ func (c *Copy) findTies(from record.Index, sinceMs int64, bytes int) (t history.
 		extents, t.Next, bytes = append(extents, e), e.Last+1, bytes-max(len(e.Run), e.LoadBytes())
 	}
 	return t, extents
+}
+
+// trimmedMs returns a time that no trimmed record is later than, or 0 if there is none.
+func (c *Copy) trimmedMs() int64 {
+	switch l := &c.log; {
+	case l.Floor().Index == 0:
+		return 0
+	case len(l.Pieces) > 0:
+		return l.Pieces[0].TimeMs
+	default:
+		_, ms := l.At(l.Base.Index)
+		return ms
+	}
 }
 
 // timeNear returns a time that is no later than a record's.

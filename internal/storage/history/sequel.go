@@ -59,6 +59,12 @@ type Ties struct {
 	Last  record.Index
 	Epoch record.Epoch
 	Open  []record.Index
+	// Lent has the open loans by their homes, Owed what the open debts need, and Needs what the whole log does.
+	Lent  map[record.PartitionID][]record.Index
+	Owed  []record.Need
+	Needs record.Needs
+	// TrimmedMs is a time that no trimmed record is later than, or 0 if there is none.
+	TrimmedMs int64
 	// SureMs is a time before which the log has the end of every loan and debt.
 	SureMs int64
 	// Records has the commits and returns before Next.

@@ -254,10 +254,12 @@ func (r Record) tieIsWhole() bool {
 type Ledger struct {
 	Loans []Loan `cbor:",omitempty"`
 	Debts []Debt `cbor:",omitempty"`
+	// Needs outlives the history, so that a forced recovery can always tell whether it tears a transaction.
+	Needs Needs `cbor:",omitempty"`
 }
 
-// Empty reports whether it has neither.
-func (l *Ledger) Empty() bool { return len(l.Loans)+len(l.Debts) == 0 }
+// Empty reports whether it holds nothing.
+func (l *Ledger) Empty() bool { return len(l.Loans)+len(l.Debts)+len(l.Needs) == 0 }
 
 // Advance takes the ledger past record i. It keeps none of the record's memory.
 func (l *Ledger) Advance(i Index, r Record) {
@@ -269,9 +271,11 @@ func (l *Ledger) Advance(i Index, r Record) {
 		l.Loans = append(l.Loans, slices.Clone(tie).Loan(i))
 	case Commits:
 		l.Debts = append(l.Debts, r.Debt(i).Clone())
+		l.Needs.Raise(l.Debts[len(l.Debts)-1].Needs()...)
 	case Returns:
-		ended := tie.Return().Loan
-		l.Loans = slices.DeleteFunc(l.Loans, func(loan Loan) bool { return loan.Index == ended })
+		back := tie.Return()
+		l.Needs.Raise(back.Needs(r)...)
+		l.Loans = slices.DeleteFunc(l.Loans, func(loan Loan) bool { return loan.Index == back.Loan })
 	case Settles:
 		settled := tie.Settled()
 		l.Debts = slices.DeleteFunc(l.Debts, func(d Debt) bool {

@@ -24,15 +24,16 @@ func TestALedgerFollowsTies(t *testing.T) {
 	if got := debt.Changed(); !reflect.DeepEqual(got, back.Changed) || !reflect.DeepEqual(back.Tie().Return(), back) {
 		t.Fatalf("changed %v, return %v", got, back.Tie().Return())
 	}
+	needs := Needs{{Partition: 1, Epoch: 1, Index: 31, TimeMs: 77}, {Partition: 4, Epoch: 2, Index: 2, TimeMs: 77}}
 	var l Ledger
 	for i, step := range []struct {
 		tie  Tie
 		want Ledger
 	}{
 		{loan.Tie(), Ledger{Loans: []Loan{loan}}},
-		{debt.Tie(), Ledger{Loans: []Loan{loan}, Debts: []Debt{debt}}},
-		{back.Tie(), Ledger{Loans: []Loan{}, Debts: []Debt{debt}}},
-		{Settlement([]Index{2}), Ledger{Loans: []Loan{}, Debts: []Debt{}}},
+		{debt.Tie(), Ledger{Loans: []Loan{loan}, Debts: []Debt{debt}, Needs: needs[:1]}},
+		{back.Tie(), Ledger{Loans: []Loan{}, Debts: []Debt{debt}, Needs: needs}},
+		{Settlement([]Index{2}), Ledger{Loans: []Loan{}, Debts: []Debt{}, Needs: needs}},
 	} {
 		r := tied(step.tie, changes)
 		if _, err := Run(r).Check(); err != nil || string(r.Body()) != string(changes) || r.Kind() != KindChanges {

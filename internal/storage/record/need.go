@@ -1,0 +1,52 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A Need is a record of another partition, without which a transaction that has a part in this log is torn.
+// A commit needs its loans, and a return its commit.
+type Need struct {
+	_         struct{} `cbor:",toarray"`
+	Partition PartitionID
+	Epoch     Epoch
+	Index     Index
+	TimeMs    int64 // of the record that has the need
+}
+
+// Needs returns the loans that the debt changes keys through, unless it changes only one partition.
+func (d *Debt) Needs() (all []Need) {
+	for _, s := range d.Shares {
+		if len(s.Changes) > 0 {
+			all = append(all, Need{Partition: s.Lender, Epoch: s.Epoch, Index: s.Loan, TimeMs: d.TimeMs})
+		}
+	}
+	if len(all) == 1 && !d.HomeChanged {
+		return nil
+	}
+	return all
+}
+
+// Needs returns the commit, if the return's record changes keys and another partition's does too.
+func (r *Return) Needs(in Record) []Need {
+	if r.Commit == 0 || len(in.Body()) == 0 || len(r.Changed) < 2 {
+		return nil
+	}
+	return []Need{{Partition: r.Attempt.Home, Epoch: r.Attempt.Epoch, Index: r.Commit, TimeMs: in.TimeMs()}}
+}
+
+// Needs has a log's latest need in each other partition, in their order. A log that has that one has the earlier ones.
+type Needs []Need
+
+// Raise takes more needs.
+func (ns *Needs) Raise(more ...Need) {
+	for _, n := range more {
+		i, found := slices.BinarySearchFunc(*ns, n.Partition, func(old Need, p PartitionID) int { return cmp.Compare(old.Partition, p) })
+		if !found {
+			*ns = slices.Insert(*ns, i, n)
+		} else if old := &(*ns)[i]; cmp.Or(cmp.Compare(n.Epoch, old.Epoch), cmp.Compare(n.Index, old.Index)) > 0 {
+			*old = n
+		}
+	}
+}
