@@ -74,6 +74,8 @@ In the third run of each the host was short of cores, by 11 and 42 s of waiting 
 
 A second series, after those changes, met a host that kept the cores waiting for 32 to 696 s in each run, and shows nothing. Its ratios at a kill were 208, 0.23 and 2.6, and the first had a request of 4.1 s that was not traced. So what the two changes gain is not measured.
 
+A third, at fa669c7f on quiet cores, gave 1.42, 1.44 and 1.42 at a kill, and 1.16, 1.03 and 1.05 at a freeze. The slowest request at a kill was a checkout, at 30 to 36 ms against 21 to 25 for the mix without them.
+
 **With no such transactions** the cost is not settled either. On a busy machine, the first version ran the on-sale at 0.93 to 0.97 of the commit before it, in four pairs. It looked at the loans at each save, in a cache line that was otherwise cold, which it no longer does.
 Later, against a build with its tests on the plain path compiled out, four pairs gave 1.00, 0.99, 0.83 and 0.65. The machine's load was not controlled, so that is no proof of 0.99.
 
