@@ -52,3 +52,6 @@ Three runs on 32 quiet cores, at 60f148ad and 122,000 operations a second, did s
 | Going back | Upgrade | Calm, for as long | Finish |
 |---|---|---|---|
 | 51, 33, 21 | 42, 32, 31 | 26, 22, 25 | 35, 47, 34 |
+
+Three more at 59e65e91 gave 50, 27 and 32 for the upgrade, against 84, 17 and 17. The host was short of cores in the first two, which ran at 77,000 a second, and the third ran at 111,000.
+Each also had five handovers of the gateway. Their medians were 36, 14 and 19, against 30, 14 and 13. The worst pair was 99 and 48, in the first run.
