@@ -180,7 +180,17 @@ func (k *Keeper) measureSnapshots() {
 	k.kept.Store(kept)
 	k.snapshotBytes.Store(taken)
 	k.nextBytes.Store(next)
-	k.unsnapshotted.Store(growth + largest) // a snapshot is written beside the one that it replaces
+	reserve := growth + largest // a snapshot is written beside the one that it replaces
+	if reserve < k.unsnapshotted.Load() && k.diskIsFull() {
+		k.countTakenRoom() // first, or the disk would seem to have the room that the snapshots took
+	}
+	k.unsnapshotted.Store(reserve)
+}
+
+func (k *Keeper) countTakenRoom() {
+	if free, err := k.space(); err == nil {
+		k.free.Store(min(free, k.free.Load()))
+	}
 }
 
 // checkpointIfRoom writes a checkpoint, unless that would leave a trim no room. It notes and returns why there was none.
