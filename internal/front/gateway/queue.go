@@ -78,7 +78,7 @@ type queue struct {
 	// lackRoom has the tags of the requests behind it that have been refused for that too, since reads last passed.
 	lackRoom   map[uint64]bool
 	recall     recall
-	runningTag uint64 // of the last script that was said to be running (running.go)
+	running    running
 	setback    setback
 	answeredAt host.Instant
 	pause      time.Duration // the last, or 0 if there has been an answer since
@@ -155,6 +155,9 @@ func (q *queue) land(r *request) {
 func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 	if q.recall.last != 0 && q.resumeAt == 0 {
 		q.endRecall()
+	}
+	if q.running.tag != 0 && !q.awaitsScript() {
+		q.endRunning()
 	}
 	for q.unsent != nil && q.resumeAt == 0 && q.flying < once.Window && q.flyingBytes < maxFlyingBytes && q.link.takesRequests() && !q.awaitsScript() {
 		r := q.unsent

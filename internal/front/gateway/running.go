@@ -8,9 +8,24 @@ import "example.com/baton/internal/front/once"
 // script never run. As in a recall, those writes give their numbers up unless they have had another sending. Nothing more
 // is sent until the script is answered.
 
+// running is the last script that was said to be running, until it has been answered.
+type running struct {
+	tag    uint64
+	sender any
+}
+
+// endRunning lets other clients pass the script's, or one who sends such scripts in a row would keep them waiting for all.
+func (q *queue) endRunning() {
+	sender := q.running.sender
+	q.running = running{}
+	if q.nextNumber == q.floor && !q.opening { // no write has a number
+		q.sendAhead(func(r *request) bool { return r.sender() != sender })
+	}
+}
+
 // awaitsScript reports whether the head is such a script.
 func (q *queue) awaitsScript() bool {
-	return q.runningTag != 0 && q.head != nil && q.head.tag == q.runningTag
+	return q.running.tag != 0 && q.head != nil && q.head.tag == q.running.tag
 }
 
 func (q *queue) noteRunning(a *once.Answer) {
@@ -18,7 +33,7 @@ func (q *queue) noteRunning(a *once.Answer) {
 	if script == nil || script.tag != a.Tag {
 		return
 	}
-	q.runningTag = a.Tag
+	q.running = running{a.Tag, script.sender()}
 	for r := script; r != nil && script.client != nil; r = r.after {
 		if r.client == script.client {
 			r.due = max(r.due, q.account.now.Add(q.account.cfg.Timeout))
