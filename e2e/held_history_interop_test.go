@@ -3,9 +3,12 @@
 package e2e_test
 
 import (
+	"context"
 	"os"
 	"syscall"
 	"testing"
+
+	"github.com/redis/go-redis/v9"
 
 	"example.com/baton/internal/testing/testcluster"
 )
@@ -24,6 +27,8 @@ func TestANodeCatchesUpThroughMoreHeldHistoryThanItsDiskHolds(t *testing.T) {
 	d.cli("follow", "--name", "away", "--until", "now")
 
 	d.must(small.Terminate())
+	// This fetches the map. A pipeline that went by the old one would fail at the node that has stopped.
+	d.must(d.client.ForEachMaster(d.ctx, func(context.Context, *redis.Client) error { return nil }))
 	d.set("k", 100, 20_000, 20_000)
 	d.cli("forget", "away")
 	d.must(small.Restart(d.ctx))

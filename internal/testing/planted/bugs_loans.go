@@ -6,7 +6,11 @@ var _ = area([]bug{
 	{
 		name: "lent-key-is-not-locked", test: "front/gateway.TestCommandsWaitOnlyForTheKeysThatAreLent",
 		family: "transactions", symptom: "P10|P6|P2|P1 streamed",
-		edits: []edit{{"storage/store/loans.go", "if loan == 0 || tx.replaying {", "if loan >= 0 {"}},
+		edits: []edit{
+			{"storage/store/loans.go", "if loan == 0 || tx.replaying {", "if loan >= 0 {"},
+			// A waiter that still saw the loan would begin again for ever, since nothing makes it wait.
+			{"replica/partition/waiters.go", "w.Remote || string(w.want(i)) == timeline.WantNew", "i < 0"},
+		},
 	},
 	// So it does for one that is only watched.
 	{
