@@ -61,7 +61,9 @@ type link struct {
 	writes    uint64 // counts the times that out has been offered to the socket
 	heavy     window
 	toldWide  bool // the node knows the listener's topics that any partition may have
-	waiters   int  // blocked pops and inquiries that rely on it to call them
+	// briefs counts the times that the node has been told a feed's topics, and briefed those that it has taken.
+	briefs, briefed int64
+	waiters         int // blocked pops and inquiries that rely on it to call them
 
 	// version is the last of the map that the node has told of, or 0 while it is not being followed.
 	version    uint64
@@ -357,7 +359,7 @@ func (l *link) takeAnswers(input []byte) (length int, err error) {
 
 // hear takes a push, or the reply to a command that has no tag. It returns its length, or 0 if it is incomplete.
 func (l *link) hear(input []byte) (n int, err error) {
-	if bytes.IndexByte([]byte("%>+-"), input[0]) < 0 {
+	if bytes.IndexByte([]byte("%>+-$"), input[0]) < 0 {
 		return 0, fmt.Errorf("the node's reply makes no sense: %q", input[:min(len(input), 32)])
 	}
 	reply, _, whole := resp.CutReply(input)
@@ -383,6 +385,9 @@ func (l *link) hear(input []byte) (n int, err error) {
 		err = l.hearTotals(first.Text)
 	case !l.greeted:
 		l.greeted = true
+	case first.Kind == '$': // see listener.brief
+		l.briefed, _ = resp.ParseInt(first.Text)
+		l.account.listener.wake()
 	case first.Kind == '+' && l.identified:
 		l.account.cluster.with((*public.Pin).Heard)
 	case first.Kind == '%' && !l.identified:

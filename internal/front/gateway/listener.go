@@ -51,6 +51,7 @@ type feed struct {
 	open bool    // the node has answered under that tag
 
 	standbys []*link // to the nodes that have a copy of its partition (standby.go)
+	vouched  []*link // those that its link's node has heard to know its topics
 
 	branch uint64
 	place  pubsub.Place // zero until it is first answered
@@ -80,6 +81,13 @@ func (l *listener) review() {
 	}
 }
 
+// wake accepts nil.
+func (l *listener) wake() {
+	if l != nil {
+		l.task.Post()
+	}
+}
+
 // lostLink accepts nil.
 func (l *listener) lostLink(lost *link) {
 	if lost.toldWide = false; l == nil {
@@ -89,7 +97,7 @@ func (l *listener) lostLink(lost *link) {
 		f := &l.feeds[p]
 		f.told = slices.DeleteFunc(f.told, func(to *link) bool { return to == lost })
 		if f.link == lost {
-			f.link, f.tag, f.open = nil, 0, false
+			f.link, f.tag, f.open, f.vouched = nil, 0, false, nil
 		}
 	}
 }
@@ -182,6 +190,7 @@ func (l *listener) run() {
 		case f.tag == 0 || f.owed:
 			l.ask(p, q.link)
 		}
+		l.vouch(p)
 	}
 }
 
@@ -190,7 +199,7 @@ func (l *listener) leave(p int) {
 	f := &l.feeds[p]
 	if f.link != nil {
 		f.link.command("LISTEN.OFF", strconv.Itoa(p))
-		f.link, f.tag, f.open, f.retryAt = nil, 0, false, 0
+		f.link, f.tag, f.open, f.retryAt, f.vouched = nil, 0, false, 0, nil
 	}
 	l.retract(f)
 }

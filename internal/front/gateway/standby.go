@@ -2,13 +2,15 @@ package gateway
 
 import (
 	"slices"
+	"strconv"
 
 	"example.com/baton/internal/front/pubsub"
 )
 
 // PUBLISH returns a count of subscribers, and a new active must give that before a slow listener has come over to it.
 // So a feed tells its topics to every node that has a copy of its partition: its standbys. The active names those at
-// each ask, and any change of them starts an epoch, which makes the feed ask again.
+// each ask, and any change of them starts an epoch, which makes the feed ask again. The feed then vouches for the nodes
+// that have taken its topics, and the active admits no new copy before that, unless the listener seems to have failed.
 
 // learnCopies takes the addresses of a feed's standbys.
 func (l *listener) learnCopies(f *feed, addrs []string) {
@@ -57,6 +59,31 @@ func (l *listener) brief(to *link, f *feed) {
 	for _, t := range untold {
 		l.tell(to, t, l.index.Find(t))
 	}
+	if len(untold) > 0 {
+		to.briefs++
+		to.command("PING", strconv.FormatInt(to.briefs, 10))
+	}
+}
+
+// vouch tells a feed's active which standbys know its topics, if that has changed.
+func (l *listener) vouch(p int) {
+	f := &l.feeds[p]
+	var room [8]*link
+	knowing := room[:0]
+	for _, to := range f.standbys {
+		if slices.Contains(f.told, to) && (to.briefed == to.briefs || slices.Contains(f.vouched, to)) {
+			knowing = append(knowing, to)
+		}
+	}
+	if f.link == nil || slices.Equal(knowing, f.vouched) {
+		return
+	}
+	f.vouched = append(f.vouched[:0], knowing...)
+	words := []string{"LISTEN.TOLD", strconv.Itoa(p)}
+	for _, to := range knowing {
+		words = append(words, to.addr)
+	}
+	f.link.command(words...)
 }
 
 // retract takes a feed's topics back from the nodes that no longer need them.

@@ -56,7 +56,11 @@ type Listener struct {
 	topics   map[pubsub.Topic]*pubsub.Member[*Listener]
 	quota    pubsub.Quota
 	evicted  bool
-	warnings int // since it last dropped a topic
+	warnings int                                    // since it last dropped a topic
+	sources  map[int]int                            // how many of its topics come from each slot
+	told     map[record.PartitionID]map[string]bool // for each address in its last "copies", whether that node knows them
+	// awaitedSince is when a copy began to wait for it to say more, or host.Never.
+	awaitedSince host.Instant
 	// and these belong to its thread.
 	ears   map[record.PartitionID]*ear
 	limits *auth.Limits

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/storage/record"
 )
@@ -14,9 +14,12 @@ import (
 // NewListener returns a listener with no topics, whose mailbox posts the waker.
 func (h *Hub) NewListener(waker loop.Waker) *Listener {
 	return &Listener{
-		Mailbox: h.office.NewMailbox(waker),
-		topics:  map[pubsub.Topic]*pubsub.Member[*Listener]{},
-		ears:    map[record.PartitionID]*ear{},
+		Mailbox:      h.office.NewMailbox(waker),
+		topics:       map[pubsub.Topic]*pubsub.Member[*Listener]{},
+		sources:      map[int]int{},
+		told:         map[record.PartitionID]map[string]bool{},
+		awaitedSince: host.Never,
+		ears:         map[record.PartitionID]*ear{},
 	}
 }
 
@@ -28,22 +31,11 @@ func (h *Hub) Listen(l *Listener, q Hearing, limits *auth.Limits) {
 	})
 }
 
-// TellCopies names the nodes that a map gives a copy of a partition. It accepts a nil map.
-func (l *Listener) TellCopies(m *partmap.Map, p record.PartitionID) {
-	if m == nil || int(p) >= len(m.Entries) {
-		return
-	}
-	n := pubsub.Notice{Word: pubsub.Copies, Partition: int(p)}
-	for _, node := range m.Nodes {
-		if m.Entries[p].Holds(node.ID) {
-			n.Nodes = append(n.Nodes, node.Addr)
-		}
-	}
-	l.Mailbox.Put(n.Push())
-}
-
 // StopListening takes a LISTEN.OFF.
 func (h *Hub) StopListening(l *Listener, p record.PartitionID) {
+	h.mu.Lock()
+	delete(l.told, p)
+	h.mu.Unlock()
 	h.do(func() {
 		if e := l.ears[p]; e != nil {
 			h.remove(e)

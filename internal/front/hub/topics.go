@@ -32,12 +32,14 @@ func (h *Hub) changeTopic(l *Listener, t pubsub.Topic, subscribers int) (fits bo
 		h.index.Remove(m)
 		delete(l.topics, t)
 		l.quota.Charge(t, -1)
+		l.countSource(t, -1)
 	case subscribers == 0 || l.evicted:
 	case !l.quota.Charge(t, 1):
 		return false
 	default:
 		l.topics[t] = h.index.Add(t, l)
 		l.topics[t].SetCount(subscribers)
+		l.countSource(t, 1)
 	}
 	return true
 }

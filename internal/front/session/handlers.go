@@ -23,6 +23,7 @@ func init() {
 		"subscribe":       (*session).subscribe, "psubscribe": (*session).subscribe, "ssubscribe": (*session).subscribe,
 		"unsubscribe": (*session).subscribe, "punsubscribe": (*session).subscribe, "sunsubscribe": (*session).subscribe,
 		"listen.to": (*session).listenTo, "listen.from": (*session).listenFrom, "listen.off": (*session).listenOff,
+		"listen.told": (*session).listenTold,
 		"baton|admin": (*session).batonAdmin, "baton|backup": (*session).batonBackup, "baton|load": (*session).batonLoad,
 		"baton|gateway": (*session).batonGateway, "baton|pause": (*session).batonPause, "baton|resume": (*session).batonResume,
 		"baton|sweep": (*session).batonSweep, "cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,

@@ -84,7 +84,7 @@ func (s *session) listenFrom(args [][]byte) bool {
 		return false
 	}
 	if wantsCopies {
-		l.TellCopies(s.Env.Map(), q.Partition)
+		s.srv.hub.TellCopies(l, s.Env.Map(), q.Partition)
 	}
 	s.srv.hub.Listen(l, q, limits)
 	s.Out.OK()
@@ -100,3 +100,16 @@ func (s *session) listenOff(args [][]byte) bool {
 	}
 	return true
 }
+
+func (s *session) listenTold(args [][]byte) bool {
+	w := &exec.Words{Rest: args[1:2]}
+	p := readPartition(w)
+	if l := s.listener(w); l != nil {
+		s.srv.hub.SetTold(l, p, args[2:])
+		s.Out.OK()
+	}
+	return true
+}
+
+// Hub returns the node's.
+func (srv *Server) Hub() *hub.Hub { return srv.hub }

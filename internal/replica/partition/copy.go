@@ -69,6 +69,8 @@ type Env struct {
 	Mail *Ready[*Copy]
 	// Desks lists the actives that have loans or debts to be looked after (loans.go).
 	Desks *Ready[*Copy]
+	// Untold, if not nil, reports whether a node has yet to hear from a partition's listeners (listeners.go).
+	Untold func(m *partmap.Map, p record.PartitionID, addr string, epochBegan host.Instant) bool
 	// Host gives a clock and signals to the threads that block until their turn on the keys.
 	Host host.Host
 	// Go runs long work on another thread.

@@ -246,7 +246,7 @@ func (c *Copy) commit() {
 
 // admit brings pending copies into the set. Once one is nearly level, new records need its acknowledgement too. Once it
 // also has all the records from before that moment, it is proposed.
-func (c *Copy) admit(t *Tick) {
+func (c *Copy) admit(t *Tick, d *Duties) {
 	const nearlyLevel = 512 // records
 	l := c.lead
 	var level []partmap.Member
@@ -257,6 +257,10 @@ func (c *Copy) admit(t *Tick) {
 		case f.required && (!present || t.Now.Sub(f.requiredAt) > c.env.FailureTimeout+t.Slack && f.acked < f.level):
 			c.unrequire(f)
 		case !f.required && present && !f.hasBacklog && f.acked >= l.branch.Index && f.acked+nearlyLevel >= c.log.Saved && !c.awaitsHistoryOf(f, t.Map):
+			if c.awaitsListenersAt(f, t.Map) {
+				d.awaitListeners(t)
+				continue
+			}
 			f.required, f.requiredAt, f.level, l.required = true, t.Now, c.log.Last.Index, append(l.required, f)
 			fallthrough
 		case f.required:
@@ -291,6 +295,10 @@ func (c *Copy) handOver(t *Tick, d *Duties) {
 			return
 		}
 		if self := t.Map.Node(c.env.Self.Node); !self.Stopping && !f.hasHistory {
+			return
+		}
+		if c.awaitsListenersAt(f, t.Map) {
+			d.awaitListeners(t)
 			return
 		}
 		t.HandOvers--

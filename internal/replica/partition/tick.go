@@ -60,12 +60,13 @@ type Duties struct {
 	Deadlines bool                 // some key has one
 	Opening   int                  // actives that are not serving yet
 	Changing  int                  // those of them that have only just begun
+	Listening int                  // followers that wait to hear from listeners
 	Reclaim   bool
 }
 
 // standing counts the duties that last from one round to the next.
 func (d *Duties) standing() int {
-	return d.Parked + d.Opening + len(d.Proposals) + len(d.Answers) + len(d.Stalls) + len(d.Lacking) + len(d.Asking) +
+	return d.Parked + d.Opening + d.Listening + len(d.Proposals) + len(d.Answers) + len(d.Stalls) + len(d.Lacking) + len(d.Asking) +
 		len(d.Vettings) + len(d.Orphans)
 }
 
@@ -240,7 +241,7 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 	if l.phase == handingOver {
 		d.Parked++
 	} else if l.proposal == nil && l.outwaited {
-		c.admit(t)
+		c.admit(t, d)
 	}
 	if l.proposal != nil {
 		d.Proposals = append(d.Proposals, *l.proposal)
