@@ -22,7 +22,14 @@ A node that has just started, or just been given its copy, still knows only the 
 
 **Third fix.** After a restart of all nodes, a gateway with a round trip of 80 ms was not counted, since it told its topics only once the node had a map. It now tells them with its login, during the 0.8 s that a restarted node waits. `TestSubscribersAreCountedThroughARestartOfAllNodes` guards it.
 
-**What is left** is a gateway that has not spoken to the node at all since that started or got its copy. These were weighed, and not built:
+**Fourth fix.** A small partition was filled and handed over in less than a far gateway's five round trips. Now a gateway tells the active which nodes have taken its topics, and the active neither admits a copy nor hands over before that. So the move waits, and no request does.
+It waits for 2 s at most, and only once for a gateway that stays silent. An active that is stopping, or has too few copies to serve, does not wait, since requests would. `TestANewCopyCountsAFarGatewaysSubscribers` guards it.
+The first form failed that test when a partition moved straight back: the active still held word of a node from which the gateway had since withdrawn its topics.
+
+**What is left** is a gateway that has not reached the active at all since that started or got its copy, in all the time that it was given. No server can be exact there.
+Take two runs that are alike until a subscriber's gateway falls silent. In one its machine has died, and in the other it is only frozen, and comes back after a `PUBLISH` has been answered. The subscriber hears that message in the second run, as promised, and never in the first. So the right counts are 1 and 0.
+The nodes have seen the same in both, and so give the same count, unless they wait for the gateway, which in the first run is for ever. They could only choose the other error, or close the subscriber to make the 0 true.
+Baton errs high while the gateway's link to the active lasts, and low once there is none. These ways to err high for longer were weighed, and not built:
 
 | Option | Why not |
 |---|---|

@@ -8,4 +8,8 @@
 
 **Tried.** Every node failed `DBSIZE` for a second after any move. No sum was then wrong in those drains, but 1,291 of 1,305 failed. That takes a count away from every direct client for a whole rebalance, and still leaves it wrong for one that is slower, or that retries one node. It was not kept. A gateway asks each partition once, and is exact.
 
-**Test.** `e2e/known/dbsize_counts_twice.py` is expected to fail.
+**It is more common than with Valkey.** There a failover keeps every sum right, since a shard moves whole, a replica counts its keys too, and a restarted node takes nothing back. Only migrating slots make one wrong.
+Here a node has actives and replicas of different partitions, so every restart is a migration. A map fetched meanwhile lacks that node, and gave 204 for 300 keys. That lasts until the client fetches another, as it does at its first `MOVED`.
+The other nodes cannot make up for it, since they get the same request from a client whose map has the node. One node could answer for the whole cluster and the rest give 0, but whoever asks a node for its own keys would be misled, and a sum would be all or nothing when that node changed.
+
+**Test.** `e2e/known/dbsize_counts_twice.py` and `dbsize_after_a_restart.py` are expected to fail.

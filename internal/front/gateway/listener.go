@@ -97,7 +97,8 @@ func (l *listener) lostLink(lost *link) {
 		f := &l.feeds[p]
 		f.told = slices.DeleteFunc(f.told, func(to *link) bool { return to == lost })
 		if f.link == lost {
-			f.link, f.tag, f.open, f.vouched = nil, 0, false, nil
+			f.link, f.tag, f.open = nil, 0, false
+			f.vouched = nil
 		}
 	}
 }
