@@ -122,12 +122,13 @@ func TestARecoveryNamesATransactionThatAnOldDiskBringsBack(t *testing.T) {
 }
 
 // commitsAt counts those in the home's log at a node, saved or not.
-func (x transfer) commitsAt(n *testcluster.Node) int {
+func (x transfer) commitsAt(n *testcluster.Node) int { return len(x.tiesAt(n).Records) }
+
+func (x transfer) tiesAt(n *testcluster.Node) (ties history.Ties) {
 	direct := redis.NewClient(&redis.Options{Addr: n.Addr})
 	defer direct.Close()
-	var ties history.Ties
 	x.must(blockfile.Decode([]byte(succeeds(direct.Do(x.ctx, "BATON", "BACKUP", x.home.ID, "TIES", 0, 0).Text())(x.t)), &ties))
-	return len(ties.Records)
+	return ties
 }
 
 func TestARecoveryLooksForTearsAgainAfterItsQuestion(t *testing.T) {
@@ -179,4 +180,30 @@ func TestARecoveryAsksAboutATearWhoseHistoryIsTrimmed(t *testing.T) {
 	}
 	d.refuses("--accept-torn", "recover", "--yes")
 	t.Log(d.cli("recover", "--yes", "--accept-torn"))
+}
+
+// Both partitions of a transaction are lost and start afresh, which tears nothing. Then the home's first copy comes
+// back as a rival, while the lender's new log is longer than its first, and from a later epoch.
+func TestARecoveryAsksBeforeItKeepsARivalWhoseTransactionOthersHaveLost(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 8, Copies: 1, MinCopies: 1, Partitions: 8})
+	x := newTransfer(d)
+	gateway, run := x.through()
+	d.must(run())
+	first := d.Named(x.home.Active)
+	other := "{" + x.key(x.lender) + "}other"
+	soon(t, "the debt is settled", func() bool { return len(x.tiesAt(first).Open) == 0 })
+	d.must(d.client.Incr(d.ctx, x.key(x.home)).Err()) // which saves that
+	testcluster.KillAtOnce(first, d.Named(x.lender.Active))
+	d.awaitUp(6)
+	d.cli("recover", "--yes")
+	d.await("the roles are at rest", func(s *admin.Status) bool { return s.Settled })
+	app := redis.NewClient(&redis.Options{Addr: gateway.Addr})
+	defer app.Close()
+	for range 20 {
+		d.must(app.Incr(d.ctx, other).Err())
+	}
+	d.Named(d.status().Partition(x.home.ID).Active).Kill()
+	d.must(first.Restart(d.ctx))
+	d.awaitUp(6)
+	d.refuses("this recovery tears transactions:", "recover", "--yes", "--keep", first.Name)
 }

@@ -29,14 +29,19 @@ type tear struct {
 	timeMs     int64
 	kept, lost int
 	key        []byte // one that it changed
-	// trimmed says that it stands for any number whose records are gone. None of those is later than timeMs.
-	trimmed bool
+	// hidden is set if it stands for any number that cannot be listed, and says why. None of those is later than timeMs.
+	hidden string
 }
 
 // keptLogs has the ends of the copies that a recovery would keep.
 type keptLogs map[int]history.Ties
 
-// lacks reports whether a recovery gives up a record that was logged in some epoch.
+func (k keptLogs) has(p int) bool {
+	_, recovered := k[p]
+	return recovered
+}
+
+// lacks reports whether a recovery surely gives up a record that was logged in some epoch.
 func (k keptLogs) lacks(p record.PartitionID, i record.Index, epoch record.Epoch) bool {
 	end, recovered := k[int(p)]
 	return recovered && (i > end.Last || epoch > end.Epoch)
@@ -49,7 +54,7 @@ func (k keptLogs) tears(p int, log history.Ties) (all []tear) {
 		if r.Tie().Role() == record.Returns {
 			back := r.Tie().Return()
 			if back.Needs(r) != nil && k.lacks(back.Attempt.Home, back.Commit, back.Attempt.Epoch) {
-				all = append(all, tear{r.TimeMs(), p, int(back.Attempt.Home), firstKey(r.Body()), false})
+				all = append(all, tear{r.TimeMs(), p, int(back.Attempt.Home), firstKey(r.Body()), ""})
 			}
 			continue
 		}
@@ -58,7 +63,7 @@ func (k keptLogs) tears(p int, log history.Ties) (all []tear) {
 			// A debt that is not settled yet is paid again, if its loan is still there.
 			unpaid := slices.Contains(k[int(share.Lender)].Open, share.Loan) && !slices.Contains(log.Open, debt.Index)
 			if len(share.Changes) > 0 && len(debt.Changed()) > 1 && (unpaid || k.lacks(share.Lender, share.Loan, share.Epoch)) {
-				all = append(all, tear{r.TimeMs(), p, int(share.Lender), firstKey(share.Changes), false})
+				all = append(all, tear{r.TimeMs(), p, int(share.Lender), firstKey(share.Changes), ""})
 			}
 		}
 	}
@@ -89,7 +94,7 @@ func (a arrears) add(k keptLogs, p int, log history.Ties) {
 		debt := tied.Record.Debt(tied.Index)
 		for _, share := range debt.Shares {
 			if len(share.Changes) > 0 && len(debt.Changed()) > 1 && !k.lacks(share.Lender, share.Loan, share.Epoch) {
-				a[loanName{share.Lender, share.Loan}] = arrear{tear{debt.TimeMs, p, int(share.Lender), firstKey(share.Changes), false}, debt.Attempt}
+				a[loanName{share.Lender, share.Loan}] = arrear{tear{debt.TimeMs, p, int(share.Lender), firstKey(share.Changes), ""}, debt.Attempt}
 			}
 		}
 	}
@@ -132,17 +137,14 @@ func (o *Operator) checkTorn(ctx context.Context, losses []admin.Loss) error {
 	slices.SortFunc(tears, func(a, b tear) int { return cmp.Compare(a.timeMs, b.timeMs) })
 	rows := [][]string{{"TIME", "LOGGED IN PARTITION", "LOST IN", "A KEY"}}
 	for _, t := range tears[:min(len(tears), mostShown)] {
-		key := fmt.Sprintf("%.80q", t.key)
-		if t.trimmed {
-			key = "(trimmed)"
-		}
+		key := cmp.Or(t.hidden, fmt.Sprintf("%.80q", t.key))
 		rows = append(rows, []string{time.UnixMilli(t.timeMs).UTC().Format(time.RFC3339Nano), fmt.Sprint(t.kept), fmt.Sprint(t.lost), key})
 	}
 	o.printf("\n")
 	table(o.Out, rows)
-	if slices.ContainsFunc(tears, func(t tear) bool { return t.trimmed }) {
+	if slices.ContainsFunc(tears, func(t tear) bool { return t.hidden != "" }) {
 		o.printf("Transactions across partitions may lose some parts, and keep their others. The history no longer shows them all:\n" +
-			"a trimmed row stands for any number of them, up to about its time.\n")
+			"a row with no key stands for any number of them, up to about its time.\n")
 	} else {
 		o.printf("Transactions across partitions would lose %s, and keep their others. These are the first that the history shows.\n", count(len(tears), "part"))
 	}

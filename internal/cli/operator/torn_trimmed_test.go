@@ -23,6 +23,7 @@ func TestTrimmedHistoryIsDoubtedOnlyWhereItCanHideATear(t *testing.T) {
 		"no transactions":               {history.Ties{TrimmedMs: 2000}, 0},
 		"a loan past the end":           {history.Ties{TrimmedMs: 2000, Needs: need(2, 21)}, 1},
 		"a loan of a later epoch":       {history.Ties{TrimmedMs: 2000, Needs: need(3, 10)}, 1},
+		"a loan in a shorter rival":     {history.Ties{Needs: record.Needs{{Partition: lender, Recovery: 7, Epoch: 1, Index: 5}}}, 1},
 		"only loans that have ended":    {history.Ties{TrimmedMs: 2000, Needs: need(2, 14)}, 0},
 		"an open loan, maybe settled":   {history.Ties{TrimmedMs: 2000, Needs: need(2, 15)}, 1},
 		"an open loan that is owed":     {history.Ties{TrimmedMs: 2000, Needs: need(2, 15), Owed: need(2, 15)}, 0},

@@ -153,7 +153,7 @@ func (d *decision) runWithLoans(t *partition.Txn, steps func() error) (err error
 		case moved && !b.standsIn:
 			changes = append(slices.Clip(changes), record.ShiftDeadlines(made[i], a.aheadMs(b, tx.Now()), 1)...)
 		}
-		debt.Shares[i] = record.Share{Lender: b.partition, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes}
+		debt.Shares[i] = record.Share{Lender: b.partition, Recovery: b.recovery, Epoch: b.loan.Epoch, Loan: b.loan.Index, Changes: changes}
 		bytes += len(changes)
 	}
 	if bytes > maxBytes {

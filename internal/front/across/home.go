@@ -94,7 +94,7 @@ func (t *transaction) open() (done bool) {
 			return
 		case t.mustRun || v.MayRun(t.req.Job.Numbered):
 			t.attempt = &attempt{beganMs: v.TimeMs(&t.Request), due: host.Never}
-			t.attempt.Attempt = record.Attempt{Home: t.copy.ID(), Epoch: v.Epoch(), ID: t.Host.Random()}
+			t.attempt.Attempt = record.Attempt{Home: t.copy.ID(), Recovery: v.Recovery, Epoch: v.Epoch(), ID: t.Host.Random()}
 			v.Open(t.attempt.Attempt)
 		}
 		obstacle = ledger.Obstacle{}

@@ -126,6 +126,7 @@ func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	case !unchanged(t, l.watches):
 		l.grant.ruling = changed
 	default:
+		l.grant.recovery = desk.Recovery
 		return v, true
 	}
 	t.Abort(false)
@@ -144,7 +145,7 @@ func unchanged(t *partition.Txn, watches []Watch) bool {
 // Run leaves t with no changes, and with the loan as its tie. Even the expiry of a key that is due comes back with the
 // return, so the keys are then just as they were here.
 func (l *lending) Run(call *command.Call, t *partition.Txn, quick bool, steps func() error) error {
-	g, start := grant{ruling: lent, timeMs: t.Tx.Now(), full: t.Full, room: t.Tx.Room()}, len(call.Out.Buf)
+	g, start := grant{ruling: lent, recovery: l.grant.recovery, timeMs: t.Tx.Now(), full: t.Full, room: t.Tx.Room()}, len(call.Out.Buf)
 	if l.byValue {
 		g.slot, g.bytes = measure(t.Tx, l.keys, quick)
 	}

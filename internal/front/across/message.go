@@ -114,21 +114,22 @@ const (
 // grant is a lender's answer.
 type grant struct {
 	ruling
-	loan    partition.Receipt
-	timeMs  int64 // the lender's, at the loan
-	full    admit.Shortage
-	room    int64  // the memory that its share may take
-	slot    int    // of its largest value
-	bytes   int    // of all its values
-	text    []byte // an error, or the tried commands' replies as an array
-	changes []byte // of the tried commands, and of the keys that were due
-	values  []byte // as changes that would make them
+	loan     partition.Receipt
+	recovery record.BranchID
+	timeMs   int64 // the lender's, at the loan
+	full     admit.Shortage
+	room     int64  // the memory that its share may take
+	slot     int    // of its largest value
+	bytes    int    // of all its values
+	text     []byte // an error, or the tried commands' replies as an array
+	changes  []byte // of the tried commands, and of the keys that were due
+	values   []byte // as changes that would make them
 }
 
 func (g *grant) encode() []byte {
 	b := make([]byte, 0, 64+len(g.text)+len(g.changes)+len(g.values))
 	b = record.AppendNumbers(b, uint64(g.ruling), uint64(g.loan.Epoch), uint64(g.loan.Index), uint64(g.timeMs), uint64(g.full), uint64(g.room))
-	b = record.AppendNumbers(b, uint64(g.slot), uint64(g.bytes))
+	b = record.AppendNumbers(b, uint64(g.slot), uint64(g.bytes), uint64(g.recovery))
 	return record.AppendElement(record.AppendElement(record.AppendElement(b, g.text), g.changes), g.values)
 }
 
@@ -136,7 +137,7 @@ func (g *grant) decode(b []byte) (ok bool) {
 	f := record.Fields{Rest: b}
 	g.ruling, g.loan = ruling(f.Number()), partition.Receipt{Epoch: record.Epoch(f.Number()), Index: record.Index(f.Number())}
 	g.timeMs, g.full, g.room = int64(f.Number()), admit.Shortage(f.Number()), int64(f.Number())
-	g.slot, g.bytes = int(f.Number()), int(f.Number())
+	g.slot, g.bytes, g.recovery = int(f.Number()), int(f.Number()), record.BranchID(f.Number())
 	g.text, g.changes, g.values = f.Element(), f.Element(), f.Element()
 	return f.Err == nil
 }

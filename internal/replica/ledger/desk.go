@@ -11,6 +11,8 @@ import (
 type Desk struct {
 	Locks
 	Accounts
+	// Recovery is the LastLoss of its log.
+	Recovery record.BranchID
 }
 
 // Wake has the copy post a waker, which may be nil, once its lock is free.

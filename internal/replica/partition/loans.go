@@ -26,6 +26,7 @@ func (c *Copy) openDesk(now host.Instant) *ledger.Desk {
 	}
 	if l.desk == nil {
 		l.desk = ledger.NewDesk(&c.book, l.attempts, c.wake, now)
+		l.desk.Recovery = c.log.Branches.LastLoss()
 	}
 	return l.desk
 }

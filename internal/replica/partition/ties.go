@@ -39,6 +39,7 @@ func (c *Copy) findTies(from record.Index, sinceMs int64, bytes int) (t history.
 	end := history.Base{Point: l.Last}
 	c.storeIn(&end)
 	t = history.Ties{Last: l.Last.Index, Epoch: l.Branch.ID.Epoch(), SureMs: l.TimeMs, Next: max(from, l.Floor().Index+1)}
+	t.Recovery = l.Branches.LastLoss()
 	t.Lent, t.Needs, t.TrimmedMs = map[record.PartitionID][]record.Index{}, end.Ledger.Needs, c.trimmedMs()
 	for _, loan := range end.Ledger.Loans {
 		t.Lent[loan.Attempt.Home] = append(t.Lent[loan.Attempt.Home], loan.Index)

@@ -59,6 +59,8 @@ type Ties struct {
 	Last  record.Index
 	Epoch record.Epoch
 	Open  []record.Index
+	// Recovery is the log's LastLoss.
+	Recovery record.BranchID
 	// Lent has the open loans by their homes, Owed what the open debts need, and Needs what the whole log does.
 	Lent  map[record.PartitionID][]record.Index
 	Owed  []record.Need

@@ -10,16 +10,18 @@ import (
 type Need struct {
 	_         struct{} `cbor:",toarray"`
 	Partition PartitionID
-	Epoch     Epoch
-	Index     Index
-	TimeMs    int64 // of the record that has the need
+	// Recovery is that log's LastLoss then. Epochs and indexes mean the same only in logs that have the same.
+	Recovery BranchID
+	Epoch    Epoch
+	Index    Index
+	TimeMs   int64 // of the record that has the need
 }
 
 // Needs returns the loans that the debt changes keys through, unless it changes only one partition.
 func (d *Debt) Needs() (all []Need) {
 	for _, s := range d.Shares {
 		if len(s.Changes) > 0 {
-			all = append(all, Need{Partition: s.Lender, Epoch: s.Epoch, Index: s.Loan, TimeMs: d.TimeMs})
+			all = append(all, Need{Partition: s.Lender, Recovery: s.Recovery, Epoch: s.Epoch, Index: s.Loan, TimeMs: d.TimeMs})
 		}
 	}
 	if len(all) == 1 && !d.HomeChanged {
@@ -33,18 +35,21 @@ func (r *Return) Needs(in Record) []Need {
 	if r.Commit == 0 || len(in.Body()) == 0 || len(r.Changed) < 2 {
 		return nil
 	}
-	return []Need{{Partition: r.Attempt.Home, Epoch: r.Attempt.Epoch, Index: r.Commit, TimeMs: in.TimeMs()}}
+	return []Need{{Partition: r.Attempt.Home, Recovery: r.Attempt.Recovery, Epoch: r.Attempt.Epoch, Index: r.Commit, TimeMs: in.TimeMs()}}
 }
 
 // Needs has a log's latest need in each other partition, in their order. A log that has that one has the earlier ones.
+// It may have several in one partition, from different recoveries, since those need not come in the order of their ids.
 type Needs []Need
 
 // Raise takes more needs.
 func (ns *Needs) Raise(more ...Need) {
 	for _, n := range more {
-		i, found := slices.BinarySearchFunc(*ns, n.Partition, func(old Need, p PartitionID) int { return cmp.Compare(old.Partition, p) })
+		i, found := slices.BinarySearchFunc(*ns, n.Partition, func(old Need, p PartitionID) int {
+			return cmp.Or(cmp.Compare(old.Partition, p), cmp.Compare(old.Recovery, n.Recovery))
+		})
 		if !found {
-			*ns = slices.Insert(*ns, i, n)
+			*ns = slices.DeleteFunc(slices.Insert(*ns, i, n), func(old Need) bool { return old.Partition == n.Partition && old.Recovery < n.Recovery })
 		} else if old := &(*ns)[i]; cmp.Or(cmp.Compare(n.Epoch, old.Epoch), cmp.Compare(n.Index, old.Index)) > 0 {
 			*old = n
 		}

@@ -35,6 +35,8 @@ type Attempt struct {
 	Home  PartitionID
 	Epoch Epoch  // of the home's active that began it
 	ID    uint64 // random
+	// Recovery is the LastLoss of the home's log.
+	Recovery BranchID
 }
 
 // Loan locks some of a partition's keys for an attempt. Its name is the attempt and the index, since a repeated request
@@ -52,6 +54,8 @@ type Share struct {
 	Epoch   Epoch // in which the loan was saved
 	Loan    Index
 	Changes []byte
+	// Recovery is the LastLoss of the lender's log.
+	Recovery BranchID
 }
 
 // Debt is what a commit owes its lenders.
@@ -90,7 +94,7 @@ type Return struct {
 // Tie is one encoded: its role, and then uvarints and elements.
 //
 //	Lends    | attempt | age | key… |
-//	Commits  | attempt | (lender | epoch | loan | changes)… |
+//	Commits  | attempt | (lender | recovery | epoch | loan | changes)… |
 //	Returns  | attempt | loan | commit | changed partition… |
 //	Settles  | index of a commit… |
 type Tie []byte
@@ -98,14 +102,14 @@ type Tie []byte
 // Role says which of its decoders to call.
 func (t Tie) Role() Role { return Role(t[0]) }
 
-// Append appends | home | epoch | id |.
+// Append appends | home | recovery | epoch | id |.
 func (a Attempt) Append(b []byte) []byte {
-	return AppendNumbers(b, uint64(a.Home), uint64(a.Epoch), a.ID)
+	return AppendNumbers(b, uint64(a.Home), uint64(a.Recovery), uint64(a.Epoch), a.ID)
 }
 
 // Attempt undoes Attempt.Append.
 func (f *Fields) Attempt() Attempt {
-	return Attempt{Home: PartitionID(f.Number()), Epoch: Epoch(f.Number()), ID: f.Number()}
+	return Attempt{Home: PartitionID(f.Number()), Recovery: BranchID(f.Number()), Epoch: Epoch(f.Number()), ID: f.Number()}
 }
 
 // Tie encodes the loan.
@@ -121,7 +125,7 @@ func (l *Loan) Tie() Tie {
 func (d *Debt) Tie() Tie {
 	b := d.Attempt.Append(startTie(Commits))
 	for _, s := range d.Shares {
-		b = appendInParts(AppendNumbers(b, uint64(s.Lender), uint64(s.Epoch), uint64(s.Loan), uint64(len(s.Changes))), s.Changes)
+		b = appendInParts(AppendNumbers(b, uint64(s.Lender), uint64(s.Recovery), uint64(s.Epoch), uint64(s.Loan), uint64(len(s.Changes))), s.Changes)
 	}
 	return b
 }
@@ -170,7 +174,9 @@ func (r Record) Debt(i Index) Debt {
 func (f *Fields) debt() Debt {
 	d := Debt{Attempt: f.Attempt()}
 	for len(f.Rest) > 0 {
-		d.Shares = append(d.Shares, Share{Lender: PartitionID(f.Number()), Epoch: Epoch(f.Number()), Loan: Index(f.Number()), Changes: f.Element()})
+		d.Shares = append(d.Shares, Share{
+			Lender: PartitionID(f.Number()), Recovery: BranchID(f.Number()), Epoch: Epoch(f.Number()), Loan: Index(f.Number()), Changes: f.Element(),
+		})
 	}
 	return d
 }

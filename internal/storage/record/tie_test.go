@@ -19,7 +19,7 @@ func TestALedgerFollowsTies(t *testing.T) {
 	attempt := Attempt{Home: 4, Epoch: 2, ID: 1 << 63}
 	changes := (&Change{Op: Delete, Key: []byte("k")}).Append(nil)
 	loan := Loan{Attempt: attempt, Index: 1, Age: 5, Keys: [][]byte{[]byte("a"), []byte("b")}}
-	debt := Debt{Attempt: attempt, Index: 2, TimeMs: 77, Request: 9, HomeChanged: true, Shares: []Share{{7, 1, 30, nil}, {1, 1, 31, changes}}}
+	debt := Debt{Attempt: attempt, Index: 2, TimeMs: 77, Request: 9, HomeChanged: true, Shares: []Share{{7, 1, 30, nil, 6}, {1, 1, 31, changes, 0}}}
 	back := Return{Attempt: attempt, Loan: 1, Commit: 2, Changed: []PartitionID{1, 4}}
 	if got := debt.Changed(); !reflect.DeepEqual(got, back.Changed) || !reflect.DeepEqual(back.Tie().Return(), back) {
 		t.Fatalf("changed %v, return %v", got, back.Tie().Return())
@@ -53,5 +53,13 @@ func TestABrokenTieIsMalformed(t *testing.T) {
 		if _, err := Run(tied(tie, nil)).Check(); err == nil {
 			t.Errorf("%v passed", tie)
 		}
+	}
+}
+
+func TestANeedIsNotHiddenByThatOfARecoveryWithAHigherID(t *testing.T) {
+	before, forgotten, present := Need{Epoch: 1, Index: 9}, Need{Recovery: 8, Epoch: 8, Index: 5}, Need{Recovery: 3, Epoch: 3, Index: 2}
+	var got Needs
+	if got.Raise(before, forgotten, present); !reflect.DeepEqual(got, Needs{present, forgotten}) {
+		t.Errorf("got %+v", got)
 	}
 }
