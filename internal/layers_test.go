@@ -3,7 +3,10 @@ package internal_test
 
 import (
 	"go/build"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -20,13 +23,13 @@ var layers = []string{
 	"storage/clockfile storage/frame storage/spare storage/timeline",
 	"front/rdb",
 	"control/placement front/command cluster/peer storage/history storage/journal storage/scrub",
-	"control/consensus control/finder front/multi front/pubsub",
+	"control/consensus control/finder front/conn front/multi front/news front/pubsub",
 	"replica/ledger replica/log",
 	"control/controller replica/partition",
 	"front/gateway replica/keeper",
 	"front/exec front/hub",
-	"front/across front/feed front/sweep",
-	"front/tagged",
+	"front/across front/feed front/inside front/relay front/sweep",
+	"front/tagged front/transfer",
 	"front/session replica/replication",
 	"control/agent",
 	"node",
@@ -109,6 +112,45 @@ func TestPublicPackagesImportNothingOfTheServer(t *testing.T) {
 	for _, path := range slices.Concat(imports(t, "../changes"), imports(t, "../client")) {
 		if strings.HasPrefix(path, prefix) && path != prefix+"client" {
 			t.Errorf("a public package imports %s", path)
+		}
+	}
+}
+
+func TestTheManualListsJustThePackagesThatExist(t *testing.T) {
+	manual, err := os.ReadFile("../docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(string(manual), "\n## Packages\n")
+	table, _, _ = strings.Cut(table, "Outside `internal/`")
+	var listed []string
+	folder, quoted := "", regexp.MustCompile("`([^`]+)`")
+	for row := range strings.Lines(table) {
+		if !strings.HasPrefix(row, "|") {
+			continue
+		}
+		for _, name := range quoted.FindAllStringSubmatch(strings.Split(row, "|")[1], -1) {
+			if strings.HasSuffix(name[1], "/") {
+				folder = name[1]
+			} else {
+				listed = append(listed, folder+name[1])
+			}
+		}
+	}
+	list, err := exec.CommandContext(t.Context(), "go", "list", "-f", "{{if .GoFiles}}{{.ImportPath}}{{end}}", "./...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	existing := strings.Fields(strings.ReplaceAll(string(list), prefix+"internal/", ""))
+	for _, name := range existing {
+		helper := strings.HasSuffix(name, "test") && strings.Contains(string(manual), "`"+filepath.Base(name)+"`") // named below the table
+		if !helper && !slices.Contains(listed, name) {
+			t.Errorf("docs/architecture.md does not list %s", name)
+		}
+	}
+	for _, name := range listed {
+		if !slices.Contains(existing, name) {
+			t.Errorf("docs/architecture.md lists %s, which does not exist", name)
 		}
 	}
 }

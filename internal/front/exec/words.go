@@ -3,6 +3,7 @@ package exec
 import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -48,4 +49,14 @@ func (w *Words) Branch() record.BranchID {
 		w.Fail("ERR an id has 16 hexadecimal digits")
 	}
 	return id
+}
+
+// Targeter is a connection that serves commands which name a partition.
+type Targeter interface {
+	// Target returns this node's copy of partition p, for a command whose words have all been read. If there is none, or
+	// the words are wrong, it parks or refuses the command, and reports whether that is done with.
+	Target(p uint64, w *Words) (c *partition.Copy, slot int, done bool)
+	// TurnAway does the same to a command that a verdict does not let run, and AwaitMap on a node with no map.
+	TurnAway(v partition.Verdict, p record.PartitionID, slot int) (done bool)
+	AwaitMap() (done bool)
 }

@@ -40,12 +40,7 @@ func (sv *Service) LimitFiles(most int) { sv.snapshotFiles.most.Store(int64(most
 
 // Conn is what streams need of their connection.
 type Conn interface {
-	// Target returns this node's copy of partition p, for a command whose words have all been read. If there is none, or
-	// the words are wrong, it parks or refuses the command, and reports whether that is done with.
-	Target(p uint64, w *exec.Words) (c *partition.Copy, slot int, done bool)
-	// TurnAway does the same to a command that a verdict does not let run, and AwaitMap on a node with no map.
-	TurnAway(v partition.Verdict, p record.PartitionID, slot int) (done bool)
-	AwaitMap() (done bool)
+	exec.Targeter
 	// HoldInTime holds the reply that begins at start, within the deadline that Target set.
 	HoldInTime(g *partition.Gate, start int) *exec.HeldReply
 	// MayKeep reports whether the connection may hold so much more memory, until its client says otherwise.

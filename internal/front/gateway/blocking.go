@@ -114,14 +114,14 @@ func (c *client) block(st *step) {
 // still there.
 func (p *blockedPop) proceed(unsure bool) {
 	c, w := p.client, p.client.worker
-	if c.closingSince != 0 || c.leaving() {
+	if c.Closing() || c.leaving() {
 		p.until, p.due = min(p.until, w.now), min(p.due, w.now.Add(w.cfg.Timeout))
 	}
 	if p.unresolved && c.account.level == format.Level3 { // no node takes such a wait, but any will refuse the command
 		p.unresolved, p.called = false, true
 	}
 	start := len(c.out.Buf)
-	switch late, left, behindDoubt := w.now >= p.until, c.ended || c.socket.Ended(), c.crossingInDoubt(p.slot); {
+	switch late, left, behindDoubt := w.now >= p.until, c.ended || c.Socket.Ended(), c.crossingInDoubt(p.slot); {
 	case left && p.write == nil:
 		p.end()
 		c.stopReading()

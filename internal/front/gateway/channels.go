@@ -56,7 +56,7 @@ func (c *client) givePushes(now host.Instant) (broken bool) {
 			c.stopReading()
 			return false
 		}
-		if t.Broken || !t.More || t.Starved || c.socket.Full() {
+		if t.Broken || !t.More || t.Starved || c.Socket.Full() {
 			return t.Broken
 		}
 		if c.batchEnded = true; c.flush(now) != nil {
@@ -81,7 +81,7 @@ func (c *client) takePushes(now host.Instant) pubsub.Taking {
 	}
 	if t.Starved {
 		c.task.RunBy(now.Add(5 * time.Millisecond))
-	} else if len(c.out.Buf)-before > smallBytes && !c.socket.Full() {
+	} else if len(c.out.Buf)-before > smallBytes && !c.Socket.Full() {
 		c.task.Post()
 	}
 	if t.Broken {

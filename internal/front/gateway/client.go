@@ -1,12 +1,11 @@
 package gateway
 
 import (
-	"container/list"
 	"time"
 
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
-	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
@@ -15,24 +14,18 @@ import (
 
 const (
 	// Input is read ahead of its turn up to readAheadBytes, which shows in time that a client has gone.
-	// Many clients send a whole pipeline before they read a reply, so from those up to maxAheadBytes are taken.
-	readAheadBytes, maxAheadBytes = 16 << 10, 128 << 20
-	// A reply waits for those of the commands that came with it, so that they share a write, unless none comes for corkTime.
-	corkTime = 10 * time.Millisecond
+	readAheadBytes = 16 << 10
 	// stallTime is how long a client may leave a reply unread, or a large request unfinished.
 	stallTime = time.Minute
-	// authTime and authBytes are all that a connection gets until it has logged in.
-	authTime, authBytes = 10 * time.Second, 32 << 10
 )
 
 // client is one connection. It reads commands, starts them, and writes their replies.
 type client struct {
 	worker *worker
 	task   *loop.Task
-	socket *loop.Socket
-	out    outbox
-	parser resp.Parser
-	state  *command.Client
+	conn.Conn
+	out   outbox
+	state *command.Client
 	replies
 
 	account    *account // nil until it has logged in
@@ -57,12 +50,10 @@ type client struct {
 	busy, compiled bool
 	compileErr     error
 
-	heardAt, wroteAt, corkedAt, behindAt host.Instant
-	charged                              int64
-	chargedApart                         bool
-	upload                               upload
-	stranger                             *list.Element
-	strangeBytes                         int
+	corkedAt, behindAt host.Instant
+	charged            int64
+	chargedApart       bool
+	upload             upload
 
 	move     move
 	trailing trailing
@@ -78,20 +69,20 @@ func newClient(w *worker, p *port, id uint64, addr string) *client {
 	return c
 }
 
-func (c *client) attach(conn host.Conn) {
-	if c.closed {
-		_ = conn.Close()
+func (c *client) attach(raw host.Conn) {
+	if c.Closed() {
+		_ = raw.Close()
 		return
 	}
 	var err error
-	if c.socket, err = c.task.Attach(conn); err != nil {
+	if c.Socket, err = c.task.Attach(raw); err != nil {
 		c.close()
 		return
 	}
 	c.task.Uses(prefetch.Of(c))
-	c.task.Uses(prefetch.Of(c.socket))
+	c.task.Uses(prefetch.Of(c.Socket))
 	c.task.Uses(prefetch.Of(c.state))
-	c.heardAt = c.worker.now
+	c.HeardAt = c.worker.now
 	c.beginTrail()
 	c.noteLogin()
 }
@@ -101,7 +92,7 @@ func (c *client) noteLogin() {
 	var now *account
 	if c.state.Rights != 0 {
 		now = c.worker.account(login{c.state.Labels().User, c.desk.password})
-		c.worker.roster.recognize(c)
+		c.worker.roster.Recognize(&c.Conn)
 		now.join()
 	}
 	if c.account != nil {
@@ -129,19 +120,19 @@ func (c *client) run() {
 
 // read is the first half of run. unread is as for listen.
 func (c *client) read() (open, unread bool) {
-	if c.parting {
+	if c.Parting() {
 		c.closeSocket()
 	}
-	if c.closed || c.socket == nil {
+	if c.Closed() || c.Socket == nil {
 		return false, false
 	}
-	c.socket.Mute(false)
+	c.Socket.Mute(false)
 	return true, c.listen()
 }
 
 // act is the second.
 func (c *client) act(unread bool) {
-	if c.worker.lent.end(); c.closed {
+	if c.worker.lent.end(); c.Closed() {
 		return
 	}
 	if c.gone {
@@ -157,7 +148,7 @@ func (c *client) act(unread bool) {
 		return
 	}
 	c.touch()
-	if !c.closed && c.socket.InputBytes() > c.socket.KeptBytes() {
+	if !c.Closed() && c.Socket.InputBytes() > c.Socket.KeptBytes() {
 		c.charge(c.memory()) // at once, or every client's buffer could double within a round
 	}
 }
@@ -171,23 +162,21 @@ func (c *client) onlyWaits() bool {
 // of a short input, so that nothing is started for a client that has already gone. Behind a blocking pop it reads
 // on to the end of a long one too. It reports whether it has more of that to read, in which case the task will run again.
 func (c *client) listen() (unread bool) {
-	if c.closingSince != 0 {
-		c.socket.Take(len(c.socket.Input()))
+	if c.Closing() {
+		c.DropInput()
 	}
-	for wanted := !c.stalled; !c.gone && (wanted || c.socket.Unread() && len(c.socket.Input()) < readAheadBytes); wanted = false {
-		had := len(c.socket.Input())
-		heard, err := c.socket.Fill()
-		c.worker.tally.Received(len(c.socket.Input()) - had)
+	for wanted := !c.stalled; !c.gone && (wanted || c.Socket.Unread() && len(c.Socket.Input()) < readAheadBytes); wanted = false {
+		heard, err := c.Fill(&c.worker.tally)
 		if heard && c.state.Rights != 0 {
-			c.heardAt, c.lingers = c.worker.now, c.closingSince != 0
+			c.HeardAt, c.lingers = c.worker.now, c.Closing()
 		}
 		if err != nil {
 			c.endInput(err)
 		}
 	}
-	if c.stalled && (c.out.blocked || c.pop != nil || c.soundsBacklog()) && c.state.Rights != 0 && c.socket.InputBytes() < maxAheadBytes {
-		c.socket.ReadAhead()
-		return c.socket.Arriving()
+	if c.stalled && (c.out.blocked || c.pop != nil || c.soundsBacklog()) && c.state.Rights != 0 && c.Socket.InputBytes() < conn.MaxAheadBytes {
+		c.Socket.ReadAhead()
+		return c.Socket.Arriving()
 	}
 	return false
 }
@@ -195,13 +184,13 @@ func (c *client) listen() (unread bool) {
 // process starts commands until one has to wait.
 func (c *client) process() {
 	wasStalled := c.stalled
-	if c.stalled = c.closingSince == 0 && !c.startCommands(); c.stalled {
+	if c.stalled = !c.Closing() && !c.startCommands(); c.stalled {
 		return
 	}
 	if c.tail != nil {
 		c.tail.endsBatch = true
 	}
-	if !c.socket.Unread() {
+	if !c.Socket.Unread() {
 		c.backlogSince = 0
 		c.arrears.runDry(c.worker.now)
 	} else if wasStalled {
@@ -217,34 +206,29 @@ func (c *client) startCommands() (drained bool) {
 	if c.staysInLine() {
 		return false
 	}
-	for c.closingSince == 0 {
-		if len(c.socket.Input()) == 0 {
-			c.call.Args, _, _ = c.parser.Parse(nil) // which lets go of the last command's buffer
+	for !c.Closing() {
+		if len(c.Socket.Input()) == 0 {
+			c.call.Args, _, _ = c.Parser.Parse(nil) // which lets go of the last command's buffer
 			break
 		}
 		if !c.hasRoom() {
 			c.leaveLine()
 			return false
 		}
-		if c.parser.Limits = resp.Default; c.state.Rights == 0 {
-			c.parser.Limits = resp.Unauthenticated
-		}
-		args, size, err := c.parser.Parse(c.socket.Input())
+		c.LimitRequests(c.state.Rights)
+		args, size, err := c.Parser.Parse(c.Socket.Input())
 		switch {
 		case err != nil:
 			c.hangUp(err.Error())
 		case size == 0:
 			return c.mayReadOn()
-		case c.state.Rights == 0 && c.strangeBytes+size > authBytes:
+		case c.Outstays(size, c.state.Rights):
 			c.hangUp(command.ErrTextNoAuth)
-		case len(args) > 0 && !c.dispatch(args, c.socket.Input()[:size]):
+		case len(args) > 0 && !c.dispatch(args, c.Socket.Input()[:size]):
 			return false
 		default:
-			c.socket.Take(size)
+			c.TakeRequest(size, c.state.Rights)
 			c.upload.due = 0
-			if c.strangeBytes += size; c.state.Rights != 0 {
-				c.strangeBytes = 0
-			}
 			c.refuseTheRest()
 		}
 	}
@@ -260,7 +244,7 @@ func (c *client) touch() {
 // finish writes what the round has gathered, and enforces the limits.
 func (c *client) finish() {
 	c.worker.lent.end()
-	if c.touched = false; c.closed {
+	if c.touched = false; c.Closed() {
 		return
 	}
 	now, hadRoom := c.worker.now, c.hasRoom()
@@ -268,7 +252,7 @@ func (c *client) finish() {
 		c.cutOff()
 	}
 	c.dismissIfImmovable()
-	if c.closed || !c.drain(now) && c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {
+	if c.Closed() || !c.drain(now) && c.flush(now) != nil || c.gone && !c.stalled || c.gone && !c.hasRoom() {
 		c.close()
 		return
 	}
@@ -287,14 +271,14 @@ func (c *client) finish() {
 	if c.multi.Watching() && c.caughtUp() {
 		c.multi.ForgetFailedWatches()
 	}
-	if c.moveIfQuiet(); c.closed {
+	if c.moveIfQuiet(); c.Closed() {
 		return
 	}
 	c.advanceTrail()
 	c.mindUpload(now)
 	deadline := c.deadline()
 	if now >= deadline {
-		if c.cutOff(); c.closed {
+		if c.cutOff(); c.Closed() {
 			return
 		}
 		deadline = host.Never
@@ -305,7 +289,7 @@ func (c *client) finish() {
 	if c.waiting.line != nil {
 		deadline = min(deadline, c.waiting.until)
 	}
-	c.socket.Mute(c.waiting.line == &c.worker.turns.line) // its turn is near, and one read will then do for all that has come
+	c.Socket.Mute(c.waiting.line == &c.worker.turns.line) // its turn is near, and one read will then do for all that has come
 	c.task.RunBy(min(deadline, c.out.shrink(now)))
 	c.charge(c.memory())
 }
@@ -313,7 +297,7 @@ func (c *client) finish() {
 // memory is what the budget counts. An input buffer that the socket may keep is free.
 func (c *client) memory() int {
 	bytes := c.heldBytes + c.multi.bytes() + c.pop.bytes() + cap(c.out.Buf)
-	if input := c.socket.InputBytes(); input > c.socket.KeptBytes() {
+	if input := c.Socket.InputBytes(); input > c.Socket.KeptBytes() {
 		bytes += input
 	}
 	return bytes
@@ -321,7 +305,7 @@ func (c *client) memory() int {
 
 // caughtUp reports that every command which the client has sent has its reply.
 func (c *client) caughtUp() bool {
-	return c.head == nil && !c.busy && len(c.socket.Input()) == 0 && !c.socket.Unread()
+	return c.head == nil && !c.busy && c.NoInput()
 }
 
 func (c *client) flush(now host.Instant) error {
@@ -329,13 +313,13 @@ func (c *client) flush(now host.Instant) error {
 		return nil
 	}
 	if !c.out.blocked {
-		c.wroteAt = now
+		c.WroteAt = now
 	}
 	if more := c.head != nil || c.stalled; more && !c.batchEnded && !c.out.blocked && c.out.unsent() < keptOutBytes/2 {
 		if c.corkedAt == 0 {
 			c.corkedAt = now
 		}
-		if until := c.corkedAt.Add(corkTime); now < until && !c.gone {
+		if until := c.corkedAt.Add(conn.CorkTime); now < until && !c.gone {
 			c.task.RunBy(until)
 			return nil
 		}
@@ -346,15 +330,15 @@ func (c *client) flush(now host.Instant) error {
 // write offers the output to the socket.
 func (c *client) write(now host.Instant) error {
 	if !c.out.blocked {
-		c.wroteAt = now
+		c.WroteAt = now
 	}
-	n, err := c.out.flush(c.socket, now)
+	n, err := c.out.flush(c.Socket, now)
 	if c.corkedAt, c.batchEnded = 0, false; n > 0 {
 		c.worker.tally.Sent(n)
-		c.wroteAt = now
+		c.WroteAt = now
 	}
 	if c.writeBytes > 0 {
-		c.socket.Owe()
+		c.Socket.Owe()
 		c.writeBytes, c.elementBytes = max(c.writeBytes-n, 0), max(c.elementBytes-n, 0)
 	}
 	return err
@@ -363,21 +347,17 @@ func (c *client) write(now host.Instant) error {
 // deadline is when to close the connection, if nothing happens first.
 func (c *client) deadline() host.Instant {
 	switch idle := c.worker.cfg.IdleTimeout; {
-	case c.closingSince != 0 && c.head == nil && c.pop == nil && c.out.unsent() == 0:
+	case c.Closing() && c.head == nil && c.pop == nil && c.out.unsent() == 0:
 		return c.lingerUntil()
 	case c.state.Rights == 0:
-		return c.heardAt.Add(authTime)
+		return c.HeardAt.Add(conn.AuthTime)
 	case c.out.blocked:
 		return c.unreadDeadline()
 	case c.head != nil || c.stalled || c.busy:
-	case len(c.socket.Input()) > smallBytes:
-		return max(c.heardAt, c.wroteAt).Add(stallTime)
+	case len(c.Socket.Input()) > smallBytes:
+		return max(c.HeardAt, c.WroteAt).Add(stallTime)
 	case idle > 0 && !c.state.Subscribed:
-		due := max(c.heardAt, c.wroteAt).Add(idle)
-		if c.worker.now >= due && c.socket.Owes() {
-			return c.worker.now.Add(time.Second) // to look again
-		}
-		return due
+		return c.IdleDeadline(idle, c.worker.now)
 	}
 	return host.Never
 }
@@ -401,12 +381,12 @@ func (c *client) charge(bytes int) {
 }
 
 func (c *client) close() {
-	if c.closed {
+	if c.Closed() {
 		return
 	}
 	c.trailing.trail.Break()
-	c.parting = c.socket != nil
-	c.closed, c.gone = true, true
+	c.Advance(conn.Parting)
+	c.gone = true
 	c.abandon(host.Never)
 	c.leaveLine()
 	c.pop.end()
@@ -427,14 +407,18 @@ func (c *client) close() {
 }
 
 func (c *client) closeSocket() {
-	if c.parting = c.parting && !c.leaving() && c.socket.AwaitOwed(); c.parting {
-		c.call.Args, _, _ = c.parser.Parse(nil)
+	if c.Socket == nil || c.leaving() {
+		c.Advance(conn.Closed)
+	}
+	c.EndParting()
+	if c.Parting() {
+		c.call.Args, _, _ = c.Parser.Parse(nil)
 		return
 	}
-	if c.socket != nil {
-		c.socket.Close()
+	if c.Socket != nil {
+		c.Socket.Close()
 	}
-	c.socket = nil
+	c.Socket = nil
 	c.endTrail()
-	c.worker.roster.remove(c)
+	c.worker.roster.Remove(&c.Conn)
 }

@@ -51,7 +51,7 @@ func (c *client) consume(st *step) {
 	w.host.Go(func() {
 		consumer.Consume(call, reply)
 		w.Do(func() {
-			if c.busy, c.out.midReply = false, false; !c.closed {
+			if c.busy, c.out.midReply = false, false; !c.Closed() {
 				start := len(c.out.Buf)
 				c.out.Raw(reply.Buf)
 				c.keepInOrder(start)
@@ -68,7 +68,7 @@ func (c *client) sendPart(part *resp.Writer) (open bool) {
 	for pause := 100 * time.Microsecond; ; pause = min(2*pause, longestPause) {
 		c.worker.Do(func() {
 			defer looked.Notify()
-			if open = !c.closed; open && c.head == nil && c.out.unsent() == 0 {
+			if open = !c.Closed(); open && c.head == nil && c.out.unsent() == 0 {
 				c.out.Raw(part.Buf)
 				c.out.midReply, part.Buf = true, part.Buf[:0]
 				c.touch()

@@ -5,15 +5,15 @@ import (
 	"io"
 	"time"
 
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/platform/host"
 )
 
 // How a connection ends, so that its client is left in no doubt about any command.
 
 const (
-	// Input that comes to a closed socket resets the connection, which may destroy the last replies. So it is closed once
-	// they are delivered and the client has paused for quietTime, if it is still sending, or else after lingerTime.
-	quietTime, lingerTime, deliveryPoll = 250 * time.Millisecond, 5 * time.Second, 5 * time.Millisecond
+	// deliveryPoll is how often a closing connection looks whether its last replies are delivered.
+	deliveryPoll = 5 * time.Millisecond
 	// pauseTime is longer than the gaps within a pipeline, and shorter than any client's timeout.
 	pauseTime = 50 * time.Millisecond
 	// pipelineTime is how long a drain lets a connection work through its input, after the time for transactions.
@@ -31,9 +31,7 @@ type ending struct {
 	closingSince host.Instant
 	lingers      bool
 	// ended says that it has sent all that it will, and gone that it wants none of that started.
-	ended, gone, closed bool
-	// parting says that it is closed but for its socket, which stays open until the replies to its writes are delivered.
-	parting bool
+	ended, gone bool
 }
 
 // endInput tells two kinds of client apart. One that shuts its socket straight after its commands, as `nc -N` does, wants
@@ -43,9 +41,9 @@ func (c *client) endInput(err error) {
 		c.gone = true
 	} else if !c.ended {
 		now := c.worker.now
-		sentAt := min(c.heardAt, now.Add(-c.socket.Silence())) // the gateway may have been frozen since
+		sentAt := min(c.HeardAt, now.Add(-c.Socket.Silence())) // the gateway may have been frozen since
 		// While replies are unread, it is the gateway that waits.
-		waited := now.Sub(max(sentAt, c.answeredAt, c.wroteAt)) >= pauseTime && c.out.unsent() == 0
+		waited := now.Sub(max(sentAt, c.answeredAt, c.WroteAt)) >= pauseTime && c.out.unsent() == 0
 		c.ended, c.gone = true, waited && !c.pop.inDoubt()
 	}
 }
@@ -61,7 +59,8 @@ func (c *client) hangUp(why string) {
 // stopReading closes the connection once the commands that have begun are answered. It hears no more messages, which
 // would otherwise keep it open.
 func (c *client) stopReading() {
-	if c.closingSince == 0 && !c.closed {
+	if !c.Closing() {
+		c.Advance(conn.Closing)
 		c.closingSince = c.worker.now
 		c.leaveLine()
 		if c.endSubscriptions(); c.consumer != nil {
@@ -94,7 +93,7 @@ func (a *account) dismiss() {
 	}
 	a.dismissed = true
 	a.cfg.Log.Warn("closing the connections that logged in with a password that has been removed", "user", a.user)
-	for _, c := range a.roster.all() {
+	for _, c := range a.roster.All() {
 		if c.worker == a.worker && c.dependsOn(a) {
 			c.dismissed = true
 			c.task.Post()
@@ -108,7 +107,7 @@ func (a *account) dismiss() {
 // Only a pause shows where one ends, and a busy client pauses only while it waits. So drain reports whether the last
 // replies are to be held back. A transaction gets one timeout to end.
 func (c *client) drain(now host.Instant) (holds bool) {
-	if !c.leaving() && c.sounding == pauses || c.closingSince != 0 {
+	if !c.leaving() && c.sounding == pauses || c.Closing() {
 		return false
 	}
 	if c.drainingSince == 0 {
@@ -116,10 +115,10 @@ func (c *client) drain(now host.Instant) (holds bool) {
 	}
 	stopAt := c.drainingSince.Add(c.worker.cfg.Timeout)
 	switch {
-	case len(c.socket.Input()) > 0 || c.socket.Unread():
+	case !c.NoInput():
 		stopAt = stopAt.Add(pipelineTime)
 	case !c.multi.Begun() || now >= stopAt:
-		stopAt, holds = min(c.heardAt.Add(pauseTime), stopAt.Add(quietTime)), c.head == nil
+		stopAt, holds = min(c.HeardAt.Add(pauseTime), stopAt.Add(conn.QuietTime)), c.head == nil
 	}
 	if now >= stopAt && !c.leaving() {
 		return c.endSounding(now)
@@ -133,23 +132,25 @@ func (c *client) drain(now host.Instant) (holds bool) {
 }
 
 // drainTime bounds a drain: the time to start commands, a timeout for their answers, and the time to deliver those.
-func drainTime(timeout time.Duration) time.Duration { return 2*timeout + pipelineTime + lingerTime }
+func drainTime(timeout time.Duration) time.Duration {
+	return 2*timeout + pipelineTime + conn.LingerTime
+}
 
 // lingerUntil is when to close a connection whose last reply has been written.
 func (c *client) lingerUntil() host.Instant {
-	latest := max(c.closingSince, c.wroteAt).Add(lingerTime)
-	switch c.lingers = c.lingers || len(c.socket.Input()) > 0; {
+	latest := max(c.closingSince, c.WroteAt).Add(conn.LingerTime)
+	switch c.lingers = c.lingers || len(c.Socket.Input()) > 0; {
 	case c.consumer != nil && c.busy: // its call is about to be answered
 		return host.Never
 	case c.ended:
-	case c.state.Rights != 0 && !c.socket.Delivered():
+	case c.state.Rights != 0 && !c.Socket.Delivered():
 		c.task.RunBy(c.worker.now.Add(deliveryPoll))
 		return latest
 	case c.lingers:
 		if c.leaving() {
-			c.socket.CloseWrite() // a client that never pauses learns only from this that it must dial again
+			c.Socket.CloseWrite() // a client that never pauses learns only from this that it must dial again
 		}
-		return min(max(c.heardAt, c.wroteAt).Add(quietTime), latest)
+		return min(max(c.HeardAt, c.WroteAt).Add(conn.QuietTime), latest)
 	}
 	return 0
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/allowance"
@@ -23,7 +24,8 @@ type Forwarder struct{ port *port }
 func StartForwarder(h host.Host, cfg Config, scripts *script.Cache) (*Forwarder, error) {
 	cfg.fillDefaults()
 	g := &Gateway{cfg: cfg, host: h, inNode: true, scripts: scripts, uploads: allowance.New(cfg.BufferBytes)}
-	g.roster.limit, g.budget.limit = math.MaxInt, cfg.BufferBytes // the node bounds its sessions
+	g.budget.limit = cfg.BufferBytes
+	g.roster.SetLimit(math.MaxInt) // the node bounds its sessions
 	g.cluster.start(cfg.Nodes)
 	if err := g.startWorkers(); err != nil {
 		return nil, err
@@ -46,9 +48,9 @@ func (f *Forwarder) Serve(end *loop.PipeEnd, state *command.Client, password str
 	c := newClient(g.workers[state.ID%uint64(len(g.workers))], f.port, state.ID, state.Addr)
 	c.state, c.call.Client, c.desk.password = state, state, password
 	c.out.Proto = state.Labels().Proto
-	g.roster.seat(c)
+	g.roster.Seat(c, c.state.ID, conn.KindOf(c.state.Rights))
 	c.worker.Do(func() {
-		c.socket, c.heardAt = c.task.AttachPipe(end), c.worker.now
+		c.Socket, c.HeardAt = c.task.AttachPipe(end), c.worker.now
 		c.noteLogin()
 		c.inDoubt = inDoubt
 	})

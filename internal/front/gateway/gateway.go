@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/front/script"
 	"example.com/baton/internal/platform/allowance"
@@ -113,7 +114,7 @@ type Gateway struct {
 	cluster  ownCluster
 	scripts  *script.Cache
 	guard    auth.Guard
-	roster   roster
+	roster   conn.Roster[*client]
 	budget   budget
 	uploads  *allowance.Allowance
 	office   pubsub.Office
@@ -137,7 +138,8 @@ func Start(h host.Host, cfg Config, plain, cluster host.Listener) (*Gateway, err
 	}
 	cfg.fillDefaults()
 	g := &Gateway{cfg: cfg, host: knockingHost{h}, began: h.Now(), scripts: new(script.Cache), uploads: allowance.New(cfg.BufferBytes)}
-	g.roster.limit, g.budget.limit, g.id = cfg.MaxConnections, cfg.BufferBytes, h.Random()
+	g.roster.SetLimit(cfg.MaxConnections)
+	g.budget.limit, g.id = cfg.BufferBytes, h.Random()
 	g.cluster.start(cfg.Nodes)
 	if err := g.startWorkers(); err != nil {
 		return nil, err
@@ -184,24 +186,22 @@ func (g *Gateway) clientFor(conn host.Conn, p *port, id uint64) *client {
 }
 
 // seat has the client's worker call attach, or else turns the connection away.
-func (g *Gateway) seat(c *client, conn host.Conn, attach func()) {
-	room, ousted := g.roster.seat(c)
+func (g *Gateway) seat(c *client, raw host.Conn, attach func()) {
+	room, ousted := g.roster.Seat(c, c.state.ID, conn.KindOf(c.state.Rights))
 	if ousted != nil {
 		ousted.worker.Do(ousted.close)
 	}
 	if room {
 		c.worker.Do(attach)
-		return
+	} else {
+		g.roster.TurnAway(raw)
 	}
-	conn.SetTimeout(10 * time.Millisecond)
-	_, _ = conn.Write([]byte("-ERR max number of clients reached\r\n"))
-	_ = conn.Close()
 }
 
 // UsersChanged closes the connections whose users have lost a right or their password, and gives the others any new ones.
 // Call it when Config.Users has a new answer.
 func (g *Gateway) UsersChanged() {
-	for _, c := range g.roster.all() {
+	for _, c := range g.roster.All() {
 		c.worker.Do(func() {
 			if !c.state.Regrant(g.cfg.Users()) {
 				c.expel()
@@ -221,10 +221,10 @@ func (g *Gateway) Drain() {
 	g.stopping.Store(true)
 	g.draining.Store(true)
 	g.stopListening()
-	for _, c := range g.roster.all() {
+	for _, c := range g.roster.All() {
 		c.task.Post()
 	}
-	for until := g.host.Now().Add(drainTime(g.cfg.Timeout)); g.roster.count() > 0 && g.host.Now() < until; {
+	for until := g.host.Now().Add(drainTime(g.cfg.Timeout)); g.roster.Count() > 0 && g.host.Now() < until; {
 		g.host.Sleep(5 * time.Millisecond)
 	}
 	g.Stop()

@@ -36,7 +36,7 @@ func (l *lentOutbox) end() {
 	if c == nil {
 		return
 	}
-	if l.to = nil; c.closed {
+	if l.to = nil; c.Closed() {
 		l.buf = nil
 		return
 	}

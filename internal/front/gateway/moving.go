@@ -68,7 +68,7 @@ func (g *Gateway) SetSuccessor(to Successor) {
 // caller's pace decides how many wait at once.
 func (g *Gateway) Invitations() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i, c := range g.roster.all() {
+		for i, c := range g.roster.All() {
 			if c.worker.Do(c.invite); !yield(i) {
 				return
 			}
@@ -77,7 +77,7 @@ func (g *Gateway) Invitations() iter.Seq[int] {
 }
 
 // Vacant reports that the gateway has no connection, and no listener that could bring one.
-func (g *Gateway) Vacant() bool { return g.accepting.Load() == 0 && g.roster.count() == 0 }
+func (g *Gateway) Vacant() bool { return g.accepting.Load() == 0 && g.roster.Count() == 0 }
 
 func (c *client) invite() {
 	if to := c.worker.successor.Load(); c.move.to != to {
@@ -113,8 +113,8 @@ func (c *client) invited() bool {
 
 // unbound reports that nothing but its unanswered commands ties the client to this gateway.
 func (c *client) unbound() bool {
-	ends := c.closingSince != 0 || c.ended || c.gone || c.socket.Ended() || c.leaving()
-	return !ends && !c.multi.Begun() && !c.move.unsettled && !c.repeats() && !c.out.blocked && c.socket.Buffered() <= maxMovedBytes
+	ends := c.Closing() || c.ended || c.gone || c.Socket.Ended() || c.leaving()
+	return !ends && !c.multi.Begun() && !c.move.unsettled && !c.repeats() && !c.out.blocked && c.Socket.Buffered() <= maxMovedBytes
 }
 
 // pausesUntil returns when an invited client next starts commands. It does so now and then, or one that is stuck in an
@@ -134,7 +134,7 @@ func (c *client) awaitsMove(spec *command.Spec) bool {
 	switch {
 	case !c.invited() || !c.unbound():
 		return false
-	case !(*c.move.to).Takes(c.socket.Host()):
+	case !(*c.move.to).Takes(c.Socket.Host()):
 		if consumes && c.head == nil && c.out.unsent() == 0 {
 			c.expel()
 		}
@@ -153,14 +153,14 @@ func (c *client) awaitsMove(spec *command.Spec) bool {
 
 // dismissIfImmovable comes before a round's replies are written, since the client pauses until it has them.
 func (c *client) dismissIfImmovable() {
-	if c.invited() && c.unbound() && !c.busy && !c.state.Subscribed && !(*c.move.to).Takes(c.socket.Host()) {
+	if c.invited() && c.unbound() && !c.busy && !c.state.Subscribed && !(*c.move.to).Takes(c.Socket.Host()) {
 		c.dismissed = true
 	}
 }
 
 // moveIfQuiet comes after they are written.
 func (c *client) moveIfQuiet() {
-	if !c.invited() || !c.unbound() || !(*c.move.to).Takes(c.socket.Host()) {
+	if !c.invited() || !c.unbound() || !(*c.move.to).Takes(c.Socket.Host()) {
 		return
 	}
 	if c.head != nil || c.out.unsent() > 0 || c.busy && c.pop == nil || c.subscriber != nil && !c.subscriber.Mailbox.Empty() {
@@ -170,12 +170,12 @@ func (c *client) moveIfQuiet() {
 	if c.pop != nil {
 		m.Input, m.PopWaited = c.pop.remainder(), c.worker.now.Sub(c.pop.arrived)
 	}
-	m.Input = c.socket.AppendBuffered(m.Input)
+	m.Input = c.Socket.AppendBuffered(m.Input)
 	if c.subscriber != nil {
 		m.Topics, m.Places = c.subscriber.moved()
 	}
 	c.trailing.trail.Break()
-	(*c.move.to).Take(c.socket.Host(), m)
+	(*c.move.to).Take(c.Socket.Host(), m)
 	c.dismissed = true
 	c.close()
 }
@@ -184,7 +184,7 @@ func (c *client) moveIfQuiet() {
 func (c *client) moved() *Moved {
 	return &Moved{
 		Client: c.state.Portable(), ClusterPort: c.desk.shown != nil, PopWaited: c.move.popWaited,
-		Owed: c.socket.Owes(), Doubts: c.doubts, Waited: c.waited, Failed: c.failed,
+		Owed: c.Socket.Owes(), Doubts: c.doubts, Waited: c.waited, Failed: c.failed,
 	}
 }
 
@@ -217,12 +217,12 @@ func (g *Gateway) Adopt(conn host.Conn, m *Moved) {
 	c.doubts, c.waited, c.failed, c.move.popWaited = m.Doubts, m.Waited, m.Failed, m.PopWaited
 	g.seat(c, conn, func() {
 		switch c.attach(conn); {
-		case c.closed:
+		case c.Closed():
 		case !admitted:
 			c.expel()
 		default:
-			if c.socket.Preload(m.Input); m.Owed {
-				c.socket.Owe()
+			if c.Socket.Preload(m.Input); m.Owed {
+				c.Socket.Owe()
 			}
 			if len(m.Topics) > 0 {
 				c.resubscribe(m, c.worker.now.Add(mapTime))

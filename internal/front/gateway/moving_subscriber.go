@@ -69,7 +69,7 @@ func (c *client) resubscribe(m *Moved, due host.Instant) {
 	w := c.worker
 	spec, _ := c.state.Lookup([][]byte{[]byte("subscribe"), nil})
 	switch c.busy = false; {
-	case c.closed || c.closingSince != 0:
+	case c.Closing():
 	case c.state.Rights&spec.Rights != spec.Rights || c.account == nil || w.now >= due:
 		c.expel()
 	case c.account.queues == nil:

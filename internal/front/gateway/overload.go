@@ -62,7 +62,7 @@ func (c *client) fallsBehind(next *step) bool {
 	case w.now.Sub(b.since) >= w.cfg.RefuseAfter:
 		c.countAsBehind()
 		pace := int(float64(b.taken) * w.cfg.RefuseAfter.Seconds() / w.now.Sub(b.since).Seconds())
-		stands := c.socket.Buffered()-len(next.text) >= max(pace, leastBacklogBytes)
+		stands := c.Socket.Buffered()-len(next.text) >= max(pace, leastBacklogBytes)
 		*b = arrears{since: w.now, refusing: stands && w.now < w.overload.crowdedUntil}
 	}
 	b.dryAt = 0
@@ -96,7 +96,7 @@ func (c *client) soundsBacklog() bool {
 		return false
 	}
 	crowded := 2*w.turns.waiting >= w.crowd() || w.now < w.overload.crowdedUntil
-	return crowded && c.socket.Arriving() && c.socket.Buffered() < b.taken+b.taken/2 && w.budget.used() < w.budget.limit/2
+	return crowded && c.Socket.Arriving() && c.Socket.Buffered() < b.taken+b.taken/2 && w.budget.used() < w.budget.limit/2
 }
 
 // tooLong reports whether a command of some weight should not join a window's line.
@@ -126,13 +126,13 @@ func (c *client) refuseTheRest() {
 	if !t.spent {
 		return
 	}
-	if t.spent = false; !c.hasRoom() || c.multi.Begun() || c.trailing.trail != nil || c.closingSince != 0 || c.invited() {
+	if t.spent = false; !c.hasRoom() || c.multi.Begun() || c.trailing.trail != nil || c.Closing() || c.invited() {
 		return
 	}
 	start, refused := len(c.out.Buf), 0
 	for ; ; refused++ {
-		input := c.socket.Input()
-		args, size, _ := c.parser.Parse(input)
+		input := c.Socket.Input()
+		args, size, _ := c.Parser.Parse(input)
 		if len(args) == 0 || size == len(input) { // the last may need another word (isLoneOutage)
 			break
 		}
@@ -142,9 +142,9 @@ func (c *client) refuseTheRest() {
 		}
 		c.countCall(spec)
 		c.out.Buf = append(c.out.Buf, "-"+errOverloaded+"\r\n"...)
-		c.socket.Take(size)
+		c.Socket.Take(size)
 	}
-	c.parser.Reset()
+	c.Parser.Reset()
 	c.keepInOrder(start)
 	w.counts.overloaded.Add(uint64(refused))
 	c.failed, t.roundLeft = c.failed || refused > 0, t.roundLeft-refused*refusalWeight

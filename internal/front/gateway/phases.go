@@ -48,5 +48,5 @@ func (w *worker) finishClients() {
 
 // mayWriteEarly reports that finish would neither hold the client's output back nor add to it.
 func (c *client) mayWriteEarly() bool {
-	return !c.closed && !c.out.blocked && c.subscriber == nil && c.sounding == pauses && !c.leaving() && !c.invited()
+	return !c.Closed() && !c.out.blocked && c.subscriber == nil && c.sounding == pauses && !c.leaving() && !c.invited()
 }

@@ -43,14 +43,14 @@ func (p *port) Scripts() *script.Cache      { return p.scripts }
 func (p *port) Topology() *command.Topology { return &p.topology }
 
 func (p *port) Clients() (clients []*command.Client) {
-	for _, c := range p.roster.all() {
+	for _, c := range p.roster.All() {
 		clients = append(clients, c.state)
 	}
 	return clients
 }
 
 func (p *port) Kill(victim *command.Client) {
-	if c := p.roster.find(victim.ID); c != nil {
+	if c := p.roster.Find(victim.ID); c != nil {
 		c.worker.Do(c.expel)
 	}
 }

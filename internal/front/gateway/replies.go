@@ -171,7 +171,7 @@ func (c *client) isLoneOutage(spec *command.Spec, reply []byte, ownBytes int) bo
 		return false
 	}
 	onKeys := spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "exec" || spec.Name == "watch"
-	return onKeys && c.socket.Buffered() == ownBytes && !c.socket.Unread()
+	return onKeys && c.Socket.Buffered() == ownBytes && !c.Socket.Unread()
 }
 
 // release moves the replies whose turn has come to the output.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -22,7 +23,7 @@ const (
 // WindDown returns once a Drain would be short. The gateway is no longer Ready, but otherwise serves as before.
 func (g *Gateway) WindDown() {
 	g.stopping.Store(true)
-	clients := g.roster.all()
+	clients := g.roster.All()
 	for _, c := range clients {
 		c.worker.Do(func() {
 			c.sounding = sounded
@@ -33,7 +34,7 @@ func (g *Gateway) WindDown() {
 		waits = false
 		g.onEachWorker(func(w *worker) {
 			for _, c := range clients {
-				waits = waits || c.worker == w && c.sounding == sounded && c.closingSince == 0 && !c.closed
+				waits = waits || c.worker == w && c.sounding == sounded && !c.Closing()
 			}
 		})
 	}
@@ -41,13 +42,13 @@ func (g *Gateway) WindDown() {
 
 // endSounding is called where a drain would stop reading. It reports whether replies are still to be held back.
 func (c *client) endSounding(now host.Instant) (holds bool) {
-	pausesAt := c.heardAt.Add(pauseTime)
+	pausesAt := c.HeardAt.Add(pauseTime)
 	switch c.sounding = overdue; {
-	case len(c.socket.Input()) > 0 || c.socket.Unread() || c.multi.Begun():
+	case len(c.Socket.Input()) > 0 || c.Socket.Unread() || c.multi.Begun():
 	case now < pausesAt:
 		c.task.RunBy(pausesAt)
 		return c.head == nil
-	case c.heardAt.Sub(c.drainingSince) > quietTime: // its next pause may be as long in coming
+	case c.HeardAt.Sub(c.drainingSince) > conn.QuietTime: // its next pause may be as long in coming
 		c.expel()
 	default:
 		c.sounding, c.drainingSince = pauses, 0

@@ -60,7 +60,7 @@ type Stats struct {
 
 // Stats returns the current counts.
 func (g *Gateway) Stats() Stats {
-	s := Stats{Blocked: int(g.blocked.Load()), Connections: g.roster.count(), Links: int(g.linksUp.Load()), Accepted: g.accepted.Load(), BufferBytes: g.budget.used() + g.budget.sparedBytes.Load()}
+	s := Stats{Blocked: int(g.blocked.Load()), Connections: g.roster.Count(), Links: int(g.linksUp.Load()), Accepted: g.accepted.Load(), BufferBytes: g.budget.used() + g.budget.sparedBytes.Load()}
 	for _, w := range g.workers {
 		c := &w.counts
 		s.Reads, s.Writes = s.Reads.Add(&c.reads.Histogram), s.Writes.Add(&c.writes.Histogram)

@@ -51,8 +51,8 @@ type trailStep struct {
 // beginTrail comes before anything is read.
 func (c *client) beginTrail() {
 	if keeper := c.worker.cfg.Keeper; keeper != nil {
-		if c.trailing.trail = keeper.Keep(c.socket.Host()); c.trailing.trail != nil {
-			c.socket.Interpose(c.trailing.trail)
+		if c.trailing.trail = keeper.Keep(c.Socket.Host()); c.trailing.trail != nil {
+			c.Socket.Interpose(c.trailing.trail)
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (c *client) performOnTrail(st *step) {
 		return
 	}
 	t, start := &c.trailing, len(c.out.Buf)
-	at, queued := t.trail.Mark(c.socket.Buffered()), c.multi.Queues(st.spec)
+	at, queued := t.trail.Mark(c.Socket.Buffered()), c.multi.Queues(st.spec)
 	t.step = trailStep{at.Input, at.Log, !c.multi.Begun()}
 	c.keepScript(st)
 	switch name := st.spec.Name; {
@@ -182,7 +182,7 @@ func (c *client) sparesTrail() bool {
 // advanceTrail comes after a round's replies are written.
 func (c *client) advanceTrail() {
 	switch t := c.trailing.trail; {
-	case c.closingSince != 0:
+	case c.Closing():
 		t.Break()
 	case t == nil || c.out.unsent() > 0:
 	case c.head != nil:
@@ -191,11 +191,11 @@ func (c *client) advanceTrail() {
 		}
 	case c.multi.Begun():
 	case t.Whole():
-		t.Advance(t.Mark(c.socket.Buffered()))
-	case !c.busy && !c.state.Subscribed && !c.repeats() && c.socket.Buffered() <= smallBytes:
+		t.Advance(t.Mark(c.Socket.Buffered()))
+	case !c.busy && !c.state.Subscribed && !c.repeats() && c.Socket.Buffered() <= smallBytes:
 		if c.settle(); !c.move.unsettled && c.state.Portable().Caching == 0 {
 			state, _ := cbor.Marshal(c.moved()) // it has only plain fields
-			t.Begin(state, c.socket.AppendBuffered(nil))
+			t.Begin(state, c.Socket.AppendBuffered(nil))
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (c *client) admit(st *step) verdict {
 	if q != nil && w.now >= c.due() {
 		return expires
 	}
-	lone := weight <= loneWeight && len(st.text) == c.socket.Buffered() && c.head == nil && !c.arrears.refusing
+	lone := weight <= loneWeight && len(st.text) == c.Socket.Buffered() && c.head == nil && !c.arrears.refusing
 	if !inTurn && !lone && c.waiting.line == nil && (t.line.waiting > 0 || t.roundLeft <= 0) {
 		if c.fallsBehind(st) && t.client == c {
 			t.spent = true
@@ -130,7 +130,7 @@ func (c *client) awaitWindow(q *queue, win *window, st *step, weight int) verdic
 
 // queueUp takes the commands behind the next to be like it.
 func (c *client) queueUp(l *line, st *step, weight int, until host.Instant) {
-	wanted := len(c.socket.Input()) / len(st.text) * weight
+	wanted := len(c.Socket.Input()) / len(st.text) * weight
 	l.join(c, max(weight, min(wanted, c.worker.turnIn(l))), until)
 	if c.tail != nil {
 		c.tail.endsBatch = true
@@ -177,7 +177,7 @@ func (w *worker) giveTurn(l *line) {
 	c := l.next()
 	t.client = c
 	c.run()
-	for n := 1; n < refusalReads && t.roundLeft > 0 && c.arrears.refusing && !c.stalled && !c.closed; n++ {
+	for n := 1; n < refusalReads && t.roundLeft > 0 && c.arrears.refusing && !c.stalled && !c.Closed(); n++ {
 		c.run()
 	}
 	t.client = nil

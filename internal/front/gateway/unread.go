@@ -43,7 +43,7 @@ func (c *client) mustStay() bool { return !c.gone && !c.leaving() && c.pops+c.el
 // shed is for the client that holds the most, when all together hold too much.
 func (c *client) shed() {
 	switch {
-	case c.closed:
+	case c.Closed():
 	case c.mustStay():
 		c.spare()
 	default:
@@ -60,7 +60,7 @@ func (c *client) spare() {
 	if c.head == nil && !c.busy && c.out.unsent() > 2*c.elementBytes {
 		c.out.Buf, c.out.sent = bytes.Clone(c.out.Buf[c.out.sent:][:c.elementBytes]), 0
 		c.stopReading()
-	} else if c.socket.InputBytes() > c.memory()/2 {
+	} else if c.Socket.InputBytes() > c.memory()/2 {
 		c.stopReading()
 	}
 	c.touch()
@@ -105,8 +105,8 @@ func (c *client) cutOff() {
 // unreadDeadline is when to give up on a client that is not reading its replies. One that is owed the reply to a write
 // has no limit, unless it is stuck in sending a pipeline, and so would never come to read.
 func (c *client) unreadDeadline() host.Instant {
-	due := c.wroteAt.Add(stallTime)
-	if c.worker.now < due || c.writeBytes == 0 && !c.socket.Owes() || c.socket.Arriving() || c.leaving() || c.consumer != nil || c.state.Subscribed {
+	due := c.WroteAt.Add(stallTime)
+	if c.worker.now < due || c.writeBytes == 0 && !c.Socket.Owes() || c.Socket.Arriving() || c.leaving() || c.consumer != nil || c.state.Subscribed {
 		return due
 	}
 	return host.Never

@@ -26,32 +26,32 @@ type upload struct {
 
 // mayReadOn is called for an incomplete request. If it reports false, the client's task will run when its turn may have come.
 func (c *client) mayReadOn() bool {
-	needs := c.parser.Needs()
-	if long := needs > loop.LongBytes || needs > longStartBytes && c.parser.Missing() > fewArgs; !long || c.ended || c.gone {
+	needs := c.Parser.Needs()
+	if long := needs > loop.LongBytes || needs > longStartBytes && c.Parser.Missing() > fewArgs; !long || c.ended || c.gone {
 		return true
 	}
 	u, now, buffer := &c.upload, c.worker.now, loop.BufferFor(needs)
 	if held := u.claim.Bytes(); u.due == 0 || 0 < held && held < buffer { // it may have declared more since
-		if c.heardAt = now; !u.claim.Ask(max(buffer, loop.LongBytes)) {
+		if c.HeardAt = now; !u.claim.Ask(max(buffer, loop.LongBytes)) {
 			return false
 		}
 		u.due = now.Add(uploadTime)
 	}
-	c.socket.Expect(buffer)
+	c.Socket.Expect(buffer)
 	return true
 }
 
 // mindUpload ends a turn that is over.
 func (c *client) mindUpload(now host.Instant) {
 	switch u := &c.upload; {
-	case c.closingSince != 0, u.claim.Waiting() && !c.hasRoom():
+	case c.Closing(), u.claim.Waiting() && !c.hasRoom():
 		u.claim.Release()
 	case u.claim.Waiting():
 	case u.due == 0:
 		u.claim.Settle(min(u.claim.Bytes(), c.heldBytes&^(smallBytes-1)))
 	case now < u.due:
 		c.task.RunBy(u.due)
-	case !c.stalled && !c.socket.Unread(): // it is the client that is slow
+	case !c.stalled && !c.Socket.Unread(): // it is the client that is slow
 		u.claim.Release()
 	}
 }

@@ -77,7 +77,7 @@ func warmAhead(clients []*client) {
 	}
 	if len(clients) > 1 {
 		c := clients[1]
-		prefetch.Of(c.socket).Write()
+		prefetch.Of(c.Socket).Write()
 		prefetch.Of(c.state).Write()
 		prefetch.Of(c.task).Write()
 		prefetch.Start(c.out.Buf, min(len(c.out.Buf), warmBytes)).Write()

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/platform/host"
 )
@@ -30,11 +31,11 @@ func (s *session) block(st exec.Step, slot int) (done bool) {
 
 func (s *session) popOrWait(j *exec.Job) (done bool) {
 	p := s.Op.Pop
-	s.Op.Listens = len(s.socket.Input()) < exec.SmallBytes
+	s.Op.Listens = len(s.Socket.Input()) < exec.SmallBytes
 	unread := p.Blocked && s.readOn()
 	switch {
 	case p.Blocked && s.hasLeft(p):
-		s.closing = true
+		s.Advance(conn.Closing)
 	case unread:
 		return false
 	case s.execute(j):
@@ -52,14 +53,14 @@ func (s *session) popOrWait(j *exec.Job) (done bool) {
 // whether there may be more to read, in which case the task will run again.
 func (s *session) readOn() (more bool) {
 	if s.Op.Listens && s.listening() {
-		return s.socket.Unread()
+		return s.Socket.Unread()
 	}
-	return s.readAhead() && s.socket.Arriving()
+	return s.readAhead() && s.Socket.Arriving()
 }
 
 // hasLeft reports whether to give up on the client of a waiting pop.
 func (s *session) hasLeft(p *exec.BlockedPop) bool {
-	return s.eof || s.socket.Ended() || s.holdsOthersUp(p)
+	return s.eof || s.Socket.Ended() || s.holdsOthersUp(p)
 }
 
 // holdsOthersUp reports whether the input behind a waiting pop has kept memory from other clients for too long.

@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"slices"
 
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
-	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/front/relay"
 	"example.com/baton/internal/platform/allowance"
-	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
-	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -34,29 +33,23 @@ func (s *session) forward(j *exec.Job, w *watch) (done bool) {
 		s.FailJob(pubsub.ErrTextBehindDoubt)
 		return true
 	}
-	if s.relay.requestBytes() > maxRelayBytes || !s.mayHoldInput(jobBytes(j), (*allowance.Claim).Ask) {
+	if s.relay.RequestBytes() > maxRelayBytes || !s.mayHoldInput(jobBytes(j), (*allowance.Claim).Ask) {
 		return false
 	}
 	if err := s.openRelay(); err != nil {
 		s.decline(&s.Out, s.unavailable("UNAVAILABLE The command cannot be forwarded: "+err.Error(), nil))
 		return true
 	}
-	f := forwarded{partition: p, watch: w, blocks: s.Op.Pop != nil, handsOver: !j.Exec && j.Steps[0].Spec.HandsOver}
-	j, f.own = s.relay.withoutOwnSteps(j)
-	if r, pop := s.relay, s.Op.Pop; pop != nil && pop.Until != host.Never {
-		r.write(j.Steps[0].Spec.WithTimeout(j.Steps[0].Args, pop.Until.Sub(s.Request.Now))...)
-	} else {
-		r.unwanted += writeJob(&r.out, j)
+	f := relay.Request{Partition: p}
+	if w != nil {
+		f.Confirm, w.relay = w.confirm, s.relay
 	}
+	s.relay.Send(j, f, s.Op.Pop, s.Request.Now)
 	if s.Op.Pop != nil {
 		s.ContinueWith(s.awaitForwardedPop)
-	} else if f.own != nil {
+	} else if slices.ContainsFunc(j.Steps, relay.Stays) {
 		s.ContinueWith(s.Settled)
 	}
-	if w != nil {
-		w.relay = s.relay
-	}
-	s.relay.owe(f)
 	start := len(s.Out.Buf)
 	s.Out.OK() // to be replaced
 	h := s.HoldFree(start)
@@ -71,7 +64,7 @@ func (s *session) forward(j *exec.Job, w *watch) (done bool) {
 
 // forwardMustWait reports whether a job must not leave before some held reply is settled.
 func (s *session) forwardMustWait(j *exec.Job, p record.PartitionID) bool {
-	if s.Op.Pop != nil || s.relay != nil && !s.relayServes() {
+	if s.Op.Pop != nil || s.relay != nil && !s.relay.Serves(s.Client) {
 		return s.Holding()
 	}
 	publishes := j.MayPublish(s.srv.Scripts())
@@ -80,21 +73,16 @@ func (s *session) forwardMustWait(j *exec.Job, p record.PartitionID) bool {
 	})
 }
 
-// relayServes reports whether the session has a relay for its present user, database and protocol.
-func (s *session) relayServes() bool {
-	return s.relay != nil && s.relay.state == relayOpen && s.Client.ActsLike(s.relay.client) && s.Client.Password() == s.relay.password
-}
-
 func (s *session) openRelay() (err error) {
-	if !s.relayServes() {
-		s.relay.close()
+	if !s.relay.Serves(s.Client) {
+		s.relay.Close()
 		s.relay, err = s.newRelay()
 	}
 	return err
 }
 
-func (s *session) newRelay() (*relay, error) {
-	forwarder, err := s.srv.startForwarder()
+func (s *session) newRelay() (*relay.Relay, error) {
+	forwarder, err := s.srv.inside.Forwarder()
 	if err != nil {
 		return nil, err
 	}
@@ -103,41 +91,39 @@ func (s *session) newRelay() (*relay, error) {
 		password = ""
 	}
 	ours, theirs := loop.NewPipe()
-	r := &relay{socket: s.Task.AttachPipe(ours), client: s.Client.Fork(), password: s.Client.Password(), carrying: map[record.PartitionID]int{}}
+	r := relay.New(s.Task.AttachPipe(ours), s.Client)
 	forwarder.Serve(theirs, s.Client.Fork(), password, s.inDoubt.Share())
 	return r, nil
 }
 
 func (s *session) closeRelays() {
-	s.relay.close()
-	s.reruns.relay.close()
+	s.relay.Close()
+	s.reruns.relay.Close()
 	s.relay, s.reruns.relay = nil, nil
 }
 
 // tendRelay sends what the session's turn has forwarded.
 func (s *session) tendRelay() {
 	r := s.relay
-	full := r.requestBytes() > maxRelayBytes
-	r.flush()
-	if full && r.requestBytes() == 0 {
+	full := r.RequestBytes() > maxRelayBytes
+	r.Flush()
+	if full && r.RequestBytes() == 0 {
 		s.Task.Post()
 	}
-	if s.closing {
-		r.abandonPop()
+	if s.Closing() {
+		r.AbandonPop()
 	}
-	if len(r.owed) == 0 {
-		r.skip()
-	}
+	r.Skip()
 }
 
 // settleForwarded is for the first held reply. It reports whether the forwarder has given it.
-func (s *session) settleForwarded(h *exec.HeldReply, r *relay) bool {
-	f, reply, ok := r.take(s.mayHoldReply)
+func (s *session) settleForwarded(h *exec.HeldReply, r *relay.Relay) bool {
+	f, reply, ok := r.Take(s.mayHoldReply)
 	if !ok {
 		return false
 	}
 	switch {
-	case reply != nil, f.blocks && s.closing:
+	case reply != nil, f.Blocks && s.Closing():
 	case h.Write:
 		reply = []byte("-" + errUnknown + "\r\n")
 	default:
@@ -146,11 +132,11 @@ func (s *session) settleForwarded(h *exec.HeldReply, r *relay) bool {
 	failed, unknown := bytes.HasPrefix(reply, []byte("-")), bytes.HasPrefix(reply, []byte("-UNKNOWN"))
 	if unknown || bytes.HasPrefix(reply, []byte("-UNAVAILABLE")) {
 		held := h
-		if f.blocks { // it is still the present request
+		if f.Blocks { // it is still the present request
 			held = nil
 		}
 		reply = []byte("-" + s.unavailable(string(reply[1:]), held))
-		s.giveUpReruns(f.partition)
+		s.giveUpReruns(f.Partition)
 	}
 	if unknown {
 		s.worker.Unknowns.Add(1)
@@ -159,12 +145,10 @@ func (s *session) settleForwarded(h *exec.HeldReply, r *relay) bool {
 		s.wroteTo(s.Env.Map().MinCopies)
 		s.oweForwarded(f, h, reply)
 	}
-	if f.watch != nil {
-		f.watch.confirm(!failed)
+	if f.Confirm != nil {
+		f.Confirm(!failed)
 	}
-	if f.own != nil {
-		reply = s.runOwnSteps(f.own, reply)
-	}
+	reply = f.RunOwnSteps(&s.Executor, reply)
 	s.Failed = s.Failed || failed
 	s.replace(h, reply)
 	return true
@@ -173,7 +157,7 @@ func (s *session) settleForwarded(h *exec.HeldReply, r *relay) bool {
 // mayHoldReply reports whether to read more from the relay, which has given so many bytes of a reply.
 func (s *session) mayHoldReply(bytes int) bool {
 	if s.Sendable()-s.Sent >= exec.SmallBytes {
-		if !s.socket.Full() {
+		if !s.Socket.Full() {
 			s.Task.Post()
 		}
 		return false
@@ -186,18 +170,10 @@ func (s *session) awaitForwardedPop() (done bool) {
 	if s.Settled() {
 		return true
 	}
-	s.Op.Listens = len(s.socket.Input()) < exec.SmallBytes
+	s.Op.Listens = len(s.Socket.Input()) < exec.SmallBytes
 	s.readOn()
-	s.closing = s.hasLeft(s.Op.Pop)
-	return s.closing
-}
-
-func (srv *Server) startForwarder() (*gateway.Forwarder, error) {
-	return srv.forwarder.get(func() (*gateway.Forwarder, error) {
-		const workersEach = 4 // of the node's, for each of its own
-		return gateway.StartForwarder(peerDialler{srv.cfg.Host, srv}, gateway.Config{
-			Nodes: []string{srv.cfg.Addr}, Users: srv.users, Workers: len(srv.workers) / workersEach,
-			Timeout: partition.ParkTime, BufferBytes: srv.Allowance.Bytes() / 2,
-		}, srv.Scripts())
-	})
+	if s.hasLeft(s.Op.Pop) {
+		s.Advance(conn.Closing)
+	}
+	return s.Closing()
 }

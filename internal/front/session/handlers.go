@@ -7,8 +7,10 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/feed"
 	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/front/transfer"
 )
 
 // handlers run the table's Session commands. Each reports whether it is done, as dispatch does.
@@ -23,13 +25,16 @@ func init() {
 		"subscribe":       (*session).subscribe, "psubscribe": (*session).subscribe, "ssubscribe": (*session).subscribe,
 		"unsubscribe": (*session).subscribe, "punsubscribe": (*session).subscribe, "sunsubscribe": (*session).subscribe,
 		"listen.to": (*session).listenTo, "listen.from": (*session).listenFrom, "listen.off": (*session).listenOff,
-		"listen.told": (*session).listenTold,
-		"baton|admin": (*session).batonAdmin, "baton|backup": (*session).batonBackup, "baton|load": (*session).batonLoad,
-		"baton|gateway": (*session).batonGateway, "baton|pause": (*session).batonPause, "baton|resume": (*session).batonResume,
-		"baton|sweep": (*session).batonSweep, "cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,
+		"listen.told":   (*session).listenTold,
+		"baton|admin":   (*session).batonAdmin,
+		"baton|gateway": (*session).batonGateway,
+		"baton|sweep":   (*session).batonSweep, "cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,
 	}
 	for name, serve := range feed.Commands {
 		handlers[name] = func(s *session, args [][]byte) bool { return serve(&s.streams, args) }
+	}
+	for name, serve := range transfer.Commands {
+		handlers[name] = func(s *session, args [][]byte) bool { return serve(&s.transfers, args) }
 	}
 }
 
@@ -40,7 +45,8 @@ func (s *session) changesConsume([][]byte) bool {
 
 func (s *session) quit([][]byte) bool {
 	s.Out.OK()
-	s.closing, s.lingerUntil = true, s.Request.Now
+	s.Advance(conn.Closing)
+	s.lingerUntil = s.Request.Now
 	return true
 }
 
@@ -52,7 +58,7 @@ func (s *session) reset([][]byte) bool {
 	s.link = nil
 	s.cleanUp()
 	if s.Client.Rights != 0 {
-		s.heardAt = s.Request.Now // only then, or RESET would put off logging in for ever
+		s.HeardAt = s.Request.Now // only then, or RESET would put off logging in for ever
 	}
 	s.Client.Reset()
 	s.Out.Proto = 2

@@ -1,21 +1,19 @@
 package session
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/conn"
 )
 
 // Kill closes a connection once it has been given the replies that it is owed. Its requests that have not begun are dropped.
 func (srv *Server) Kill(c *command.Client) {
-	srv.mu.Lock()
-	s := srv.sessions[c.ID]
-	srv.mu.Unlock()
-	if s != nil {
+	if s := srv.roster.Find(c.ID); s != nil {
 		s.worker.Do(func() {
-			s.closing, s.killed = true, true
+			s.Advance(conn.Closing)
+			s.killed = true
 			s.unblock()
 			s.link.DropWaiting()
 			s.Run()
@@ -25,12 +23,9 @@ func (srv *Server) Kill(c *command.Client) {
 
 // CheckPeers kills the connections of peers that are no longer trusted.
 func (srv *Server) CheckPeers() {
-	srv.mu.Lock()
-	checks := maps.Clone(srv.peers)
-	srv.mu.Unlock()
-	for _, c := range srv.Clients() {
-		if check := checks[c.ID]; check != nil && check() != nil {
-			srv.Kill(c)
+	for _, s := range srv.roster.All() {
+		if s.peerCheck != nil && s.peerCheck() != nil {
+			srv.Kill(s.Client)
 		}
 	}
 }
@@ -42,17 +37,15 @@ func (srv *Server) StartLeaving() { srv.leaving.Store(true) }
 // Peers' stay, since the node's own messages pass through one. Gateways' go last, since a partition that no other
 // node could take is out from then on.
 func (srv *Server) Dismiss(patience time.Duration) {
-	srv.mu.Lock()
-	srv.dismissed = true
-	clients := maps.Clone(srv.sessions)
-	maps.DeleteFunc(clients, func(id uint64, _ *session) bool { return srv.peers[id] != nil })
-	srv.mu.Unlock()
+	srv.roster.Shut()
 	var gateways, others []*command.Client
-	for _, id := range slices.Sorted(maps.Keys(clients)) {
-		if c := clients[id].Client; c.Labels().Name == "gateway" {
-			gateways = append(gateways, c)
-		} else {
-			others = append(others, c)
+	for _, s := range srv.roster.All() {
+		switch {
+		case s.peerCheck != nil:
+		case s.Client.Labels().Name == "gateway":
+			gateways = append(gateways, s.Client)
+		default:
+			others = append(others, s.Client)
 		}
 	}
 	srv.killAndWait(others, patience)
@@ -64,9 +57,7 @@ func (srv *Server) killAndWait(clients []*command.Client, patience time.Duration
 		srv.Kill(c)
 	}
 	left := func() int {
-		srv.mu.Lock()
-		defer srv.mu.Unlock()
-		clients = slices.DeleteFunc(clients, func(c *command.Client) bool { return srv.sessions[c.ID] == nil })
+		clients = slices.DeleteFunc(clients, func(c *command.Client) bool { return srv.roster.Find(c.ID) == nil })
 		return len(clients)
 	}
 	for h, began := srv.cfg.Host, srv.cfg.Host.Now(); left() > 0 && h.Now().Sub(began) < patience; {

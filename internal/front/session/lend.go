@@ -14,7 +14,7 @@ const sendBytes = 256 << 10
 
 // sendElsewhere has another thread go on with a batch for which the socket had no room, and reports whether it does.
 func (s *session) sendElsewhere() bool {
-	if !s.streams.Used() || s.Busy || s.closing || len(s.Held) > 0 || s.Unsent() <= feed.InlineBytes || s.socket.Full() {
+	if !s.streams.Used() || s.Busy || s.Closing() || len(s.Held) > 0 || s.Unsent() <= feed.InlineBytes || s.Socket.Full() {
 		return false
 	}
 	buf := s.Out.Buf
@@ -31,7 +31,7 @@ func (s *session) Lend(bytes int, fill func(*scheduler.Job, *resp.Writer)) {
 	s.output().Settle(max(s.output().Bytes(), bytes))
 	s.lent = true
 	if len(s.Out.Buf) == 0 {
-		socket, from, s.Sent = s.socket.Lend(), s.Sent, 0
+		socket, from, s.Sent = s.Socket.Lend(), s.Sent, 0
 	}
 	s.Schedule(s.InClass(s.streams.Class()), func(thread *scheduler.Job, out *resp.Writer) func() {
 		if fill(thread, out); socket == nil {
@@ -40,14 +40,14 @@ func (s *session) Lend(bytes int, fill func(*scheduler.Job, *resp.Writer)) {
 		n, err := send(thread, socket, out.Buf[from:])
 		return func() {
 			s.lent, s.Sent, s.largeAt = false, from+n, s.Host.Now()
-			s.socket.Reclaim(s.Unsent() > 0)
+			s.Socket.Reclaim(s.Unsent() > 0)
 			if n > 0 {
-				s.wroteAt = s.largeAt
+				s.WroteAt = s.largeAt
 				s.worker.Tally().Sent(n)
 			}
 			if s.Unsent() == 0 {
 				s.DropSent()
-			} else if err != nil && !s.closed {
+			} else if err != nil && !s.Closed() {
 				s.close()
 			}
 		}

@@ -13,7 +13,7 @@ func (s *session) takeTagged(verb once.Verb, args [][]byte) {
 	h, args, ok := tagged.Parse(&s.Executor, verb, args)
 	switch {
 	case !ok:
-	case (verb == once.Stamped || verb == once.Loan) && !s.isPeer: // a false one would drop true messages, or change any key
+	case (verb == once.Stamped || verb == once.Loan) && s.peerCheck == nil: // a false one would drop true messages, or change any key
 		s.Out.Error("NOPERM only a node of the cluster may send " + verb.String())
 	case !serving:
 		s.worker.Refusals.Add(1)

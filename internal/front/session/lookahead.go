@@ -55,13 +55,13 @@ func (g *group) take() *request {
 // No operation may be under way, since its arguments would be overwritten.
 func (s *session) parseGroup(most int) error {
 	s.group.drop()
-	s.parser.Limits = resp.Default
+	s.LimitRequests(s.Client.Rights)
 	if s.Client.Rights == 0 {
-		s.parser.Limits, most = resp.Unauthenticated, 1
+		most = 1
 	}
-	in := s.socket.Input()
-	args, size, err := s.parser.Parse(in)
-	for in = in[:min(len(in), max(size, exec.SmallBytes))]; size > 0; args, size = s.parser.ParseNext(in) {
+	in := s.Socket.Input()
+	args, size, err := s.Parser.Parse(in)
+	for in = in[:min(len(in), max(size, exec.SmallBytes))]; size > 0; args, size = s.Parser.ParseNext(in) {
 		s.group.add(args, size)
 		if in = in[size:]; len(s.group.requests) == most {
 			break

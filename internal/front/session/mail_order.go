@@ -50,15 +50,16 @@ func (s *session) doubtMail(h *exec.HeldReply) {
 		return
 	}
 	settle, w := s.inDoubt.Add(pubsub.Way(h.Partition())), s.worker
-	s.srv.inquire(&h.Gate, func([]byte) { w.Do(settle) })
+	s.srv.inside.Inquire(&h.Gate, func([]byte) { w.Do(settle) })
 }
 
-// inquire has the courier call done once the mail of a gate's record is settled. It asks whichever node is then the active.
-func (srv *Server) inquire(g *partition.Gate, done func(outcome []byte)) {
-	receipt, _ := g.Receipt()
-	if c, err := srv.startCourier(); err != nil {
-		done([]byte("-ERR " + err.Error() + "\r\n"))
-	} else {
-		c.Inquire(g.Partition(), receipt.Format(), done)
+// keepMail is for a held reply that will not be given, though its write may be saved.
+func (s *session) keepMail(h *exec.HeldReply) {
+	if !h.Changed() || h.Refused || h.Posting != nil || !s.hasLetters(h) {
+		return
 	}
+	if s.late == nil {
+		s.late = s.srv.inside.NewLateMail(s.worker.Loop)
+	}
+	s.late.Keep(h, s.Out.Buf[h.Start:h.End], &s.inDoubt)
 }

@@ -27,7 +27,7 @@ const (
 
 // requestBytes is the memory that the session's input, transaction, link and messages hold beyond what is free.
 func (s *session) requestBytes(inputBytes int) int {
-	return max(0, inputBytes-s.socket.KeptBytes()) + max(0, s.multi.bytes+s.link.HeldBytes()+s.postingBytes+s.relay.requestBytes()-exec.SmallBytes)
+	return max(0, inputBytes-s.Socket.KeptBytes()) + max(0, s.multi.bytes+s.link.HeldBytes()+s.postingBytes+s.relay.RequestBytes()-exec.SmallBytes)
 }
 
 // standingBytes is the memory that the session holds until its client says otherwise.
@@ -48,8 +48,8 @@ func (s *session) MayKeep(more int) bool {
 // take turns in a lane of their own, each until its request has run.
 func (s *session) expectInput() {
 	inLane := s.expected > 0 && s.lane.Bytes() > 0
-	if s.expected, s.starved = 0, false; len(s.socket.Input()) > 0 && !s.socket.Keeps(s.parser.Needs()) {
-		buffer := loop.BufferFor(s.parser.Needs())
+	if s.expected, s.starved = 0, false; len(s.Socket.Input()) > 0 && !s.Socket.Keeps(s.Parser.Needs()) {
+		buffer := loop.BufferFor(s.Parser.Needs())
 		mayEnter := s.link != nil && s.link.Bytes < laneBytes
 		if mayEnter && !inLane && s.lane.Bytes() > 0 {
 			s.lane.Release() // that turn was the last request's
@@ -57,14 +57,14 @@ func (s *session) expectInput() {
 		granted := !inLane && s.requests.Ask(s.requestBytes(buffer)) || (inLane || mayEnter) && s.lane.Ask(buffer)
 		if s.starved = !granted; granted {
 			s.expected = buffer
-			s.socket.Expect(buffer)
+			s.Socket.Expect(buffer)
 		}
 	}
 }
 
 // mayHoldInput asks, or only tries, for more memory for requests.
 func (s *session) mayHoldInput(more int, ask func(*allowance.Claim, int) bool) bool {
-	total := s.requestBytes(s.socket.InputBytes()) + more
+	total := s.requestBytes(s.Socket.InputBytes()) + more
 	return total <= exec.SmallBytes || ask(&s.requests, total)
 }
 
@@ -94,7 +94,7 @@ func (s *session) stallDeadline(since, now host.Instant, claims ...*allowance.Cl
 
 // account brings the session's claims in line with what it holds.
 func (s *session) account() {
-	s.requests.Settle(s.requestBytes(max(s.socket.InputBytes(), s.expected)))
+	s.requests.Settle(s.requestBytes(max(s.Socket.InputBytes(), s.expected)))
 	if s.expected == 0 && (s.link == nil || s.link.Bytes < laneBytes) {
 		s.lane.Settle(0)
 	} else {
@@ -107,7 +107,7 @@ func (s *session) account() {
 		s.countAsData(cap(s.Out.Buf))
 	}
 	if !s.lent {
-		s.output().Settle(max(0, cap(s.Out.Buf)-s.dataBytes-exec.SmallBytes) + max(0, cap(s.unasked)-exec.SmallBytes) + s.relay.replyBytes())
+		s.output().Settle(max(0, cap(s.Out.Buf)-s.dataBytes-exec.SmallBytes) + max(0, cap(s.unasked)-exec.SmallBytes) + s.relay.ReplyBytes())
 	}
 	if s.streams.Used() {
 		s.replyClaim.Settle(0)

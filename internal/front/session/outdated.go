@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/once"
 )
 
@@ -17,5 +18,5 @@ func (s *session) outdated(m *partmap.Map) bool {
 // refuseOutdated ends such a link with an error, which its gateway logs.
 func (s *session) refuseOutdated(m *partmap.Map) {
 	s.Out.Error(fmt.Sprintf("ERR the cluster is at format level %d, so this gateway must be upgraded", m.Level()))
-	s.closing = true
+	s.Advance(conn.Closing)
 }

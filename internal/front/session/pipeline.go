@@ -66,7 +66,7 @@ func (s *session) mayGoOn(now host.Instant) bool {
 		return false
 	}
 	gap := now.Sub(s.rhythm.sentAt)
-	return gap < pauseTime || gap-s.socket.Silence() < pauseTime // it may be the node that has paused
+	return gap < pauseTime || gap-s.Socket.Silence() < pauseTime // it may be the node that has paused
 }
 
 // noteJob counts a job or a message that has run, or will.
@@ -99,11 +99,11 @@ const (
 
 func (s *session) foresee(bytes int) (most prospect) {
 	parser, m := resp.Parser{Limits: resp.Default}, s.Env.Map()
-	if (s.socket.Buffered() > foresightBytes || s.socket.Arriving()) && s.keepsSlots() { // readRest has left some
+	if (s.Socket.Buffered() > foresightBytes || s.Socket.Arriving()) && s.keepsSlots() { // readRest has left some
 		return mayActHere
 	}
 	unfinished := false // a transaction, whose rest is sure to come
-	for input := s.socket.Peek(bytes); ; {
+	for input := s.Socket.Peek(bytes); ; {
 		args, size, _ := parser.Parse(input)
 		if size == 0 && unfinished {
 			return mayActHere
@@ -139,11 +139,11 @@ func (s *session) keepsSlots() bool {
 
 // readRest takes in what has come behind the present request.
 func (s *session) readRest() {
-	had := s.socket.Buffered()
-	for more := true; more && s.socket.Buffered() <= foresightBytes; {
+	had := s.Socket.Buffered()
+	for more := true; more && s.Socket.Buffered() <= foresightBytes; {
 		more = s.readAhead()
 	}
-	if s.socket.Buffered() > had {
+	if s.Socket.Buffered() > had {
 		s.rhythm.sentAt = s.Request.Now
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/inside"
 	"example.com/baton/internal/front/pubsub"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
@@ -27,7 +28,7 @@ type outgoing struct {
 	mailed       bool // some may have mail
 	postingBytes int
 	inDoubt      pubsub.Doubts
-	late         *lateMail
+	late         *inside.LateMail
 }
 
 // publish serves PUBLISH and SPUBLISH.
@@ -91,7 +92,7 @@ func (s *session) postMail(now host.Instant) {
 		case mailed:
 			if h.Posting == nil {
 				h.Posting = &exec.Posting{Way: pubsub.Way(h.Partition()), Reply: bytes.Clone(reply)}
-				s.srv.inquire(&h.Gate, s.endOf(h.Posting))
+				s.srv.inside.Inquire(&h.Gate, s.endOf(h.Posting))
 			}
 			inOutbox = inOutbox || h.Posting.Outcome == nil
 		case !s.hasLetters(h):
@@ -115,8 +116,8 @@ func (s *session) post(p *exec.Posting) {
 		p.Outcome = new([]byte("-" + pubsub.ErrTextBehindDoubt + "\r\n"))
 		return
 	}
-	s.late.makeWay(mail)
-	s.srv.postHome(mail, p.Reply != nil, s.endOf(p))
+	s.late.MakeWay(mail)
+	s.srv.inside.PostHome(mail, p.Reply != nil, s.endOf(p))
 }
 
 // endOf returns what any thread is to call with the outcome of a posting, however late that comes.
@@ -131,15 +132,6 @@ func (s *session) endOf(p *exec.Posting) func(outcome []byte) {
 			}
 			task.Post()
 		})
-	}
-}
-
-// postHome gives mail to the node's courier.
-func (srv *Server) postHome(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
-	if c, err := srv.startCourier(); err != nil {
-		done([]byte("-ERR " + err.Error() + "\r\n"))
-	} else {
-		c.Post(mail, owed, done)
 	}
 }
 

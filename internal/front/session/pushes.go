@@ -1,12 +1,9 @@
 package session
 
 import (
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
-	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/loop"
@@ -38,10 +35,10 @@ func (srv *Server) announce(w *worker) {
 	for _, id := range slices.Sorted(maps.Keys(a.actives)) {
 		a.actives[id].Task.Post()
 	}
-	if last := srv.news.Load().lastFailover(); last != a.failover {
+	if last := srv.news.Load().LastFailover(); last != a.failover {
 		a.failover = last
 		for _, id := range slices.Sorted(maps.Keys(a.failovers)) {
-			w.turnover.add(a.failovers[id].Task.Post)
+			w.turnover.Add(a.failovers[id].Task.Post)
 		}
 	}
 }
@@ -84,7 +81,7 @@ func (s *session) maintNotifications(args [][]byte) bool {
 		s.Out.Error("ERR notifications need RESP3")
 	default:
 		f := s.following
-		f.failovers, f.failover = on, s.srv.news.Load().lastFailover()
+		f.failovers, f.failover = on, s.srv.news.Load().LastFailover()
 		s.follow(f)
 		s.Out.OK()
 	}
@@ -94,7 +91,7 @@ func (s *session) maintNotifications(args [][]byte) bool {
 // tell adds the pushes that the session is owed.
 func (s *session) tell() {
 	f, t := &s.following, s.srv.news.Load()
-	if t == nil || t.Index == f.told || s.socket.Full() {
+	if t == nil || t.Index == f.told || s.Socket.Full() {
 		return
 	}
 	if f.actives && s.outdated(t.Map) {
@@ -105,84 +102,8 @@ func (s *session) tell() {
 	if f.told = t.Index; f.actives {
 		f.version = command.PushActives(&call, f.version)
 	}
-	for _, n := range t.failovers {
-		if f.failovers && n.index > f.failover && s.Out.Resp3() {
-			call.Out.Raw(n.push)
-			f.failover = n.index
-		}
+	if f.failovers && s.Out.Resp3() {
+		f.failover = t.PushFailovers(call.Out, f.failover)
 	}
 	s.unasked = call.Out.Buf
-}
-
-// news is what sessions have to tell of a map. It never changes.
-type news struct {
-	*partmap.Map
-	failovers []failover // the last few, oldest first
-}
-
-// advance returns the news of a later map. The receiver is nil before the first.
-func (n *news) advance(m *partmap.Map) *news {
-	const kept = 8
-	if n == nil {
-		n = &news{Map: m.Blank()}
-	}
-	next := &news{m, n.failovers}
-	if push := smigrated(n.Map, m); push != nil {
-		next.failovers = append(slices.Clip(n.failovers[max(0, len(n.failovers)+1-kept):]), failover{m.Index, push})
-	}
-	return next
-}
-
-// lastFailover returns the index of the last map that failed a node over, or 0. The receiver may be nil.
-func (n *news) lastFailover() uint64 {
-	if n == nil || len(n.failovers) == 0 {
-		return 0
-	}
-	return n.failovers[len(n.failovers)-1].index
-}
-
-// failover is the SMIGRATED push of one map.
-type failover struct {
-	index uint64
-	push  []byte
-}
-
-// smigrated tells of the slots that a failed node has lost, in the form of Redis Enterprise:
-//
-//	SMIGRATED  serial  [[source, target, "0-15,64-79"] ...]
-//
-// It is nil if there are none. Planned moves are left to MOVED, since node-redis and redis-py pause or
-// drop their connections to a source. So are IPv6 addresses, which both would cut at the first colon.
-func smigrated(old, m *partmap.Map) []byte {
-	var moves [][2]string
-	slots := map[[2]string][]string{}
-	changed, _ := m.Diff(old)
-	for _, p := range changed {
-		was := old.Entries[p].Active
-		from, to := old.Node(was.Node), m.Node(m.Entries[p].Active.Node)
-		if m.DatabaseOf(p) != 0 || from == nil || to == nil || from.ID == to.ID || m.Live(was) {
-			continue
-		}
-		move := [2]string{command.Endpoint(from.Addr), command.Endpoint(to.Addr)}
-		if strings.Count(move[0]+move[1], ":") != 2 {
-			continue
-		}
-		if slots[move] == nil {
-			moves = append(moves, move)
-		}
-		first, last := m.SlotsOf(p)
-		slots[move] = append(slots[move], fmt.Sprintf("%d-%d", first, last))
-	}
-	if moves == nil {
-		return nil
-	}
-	w := resp.Writer{Proto: 3}
-	w.Push(3)
-	w.BulkString("SMIGRATED")
-	w.Int(int64(m.Index))
-	w.Array(len(moves))
-	for _, move := range moves {
-		w.Strings(move[0], move[1], strings.Join(slots[move], ","))
-	}
-	return w.Buf
 }

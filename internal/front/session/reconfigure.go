@@ -2,9 +2,7 @@ package session
 
 import (
 	"cmp"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"example.com/baton/internal/front/auth"
@@ -24,12 +22,9 @@ func (srv *Server) users() auth.Users {
 func (srv *Server) Reconfigure(maxConnections int, idleTimeout time.Duration) {
 	srv.idleTimeout.Store(int64(idleTimeout))
 	srv.feeds.LimitFiles(max(cmp.Or(srv.cfg.Descriptors, math.MaxInt32)-maxConnections, 1))
-	srv.mu.Lock()
-	srv.maxConnections = maxConnections
-	sessions := maps.Clone(srv.sessions)
-	srv.mu.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(sessions)) {
-		sessions[id].regrant()
+	srv.roster.SetLimit(maxConnections)
+	for _, s := range srv.roster.All() {
+		s.regrant()
 	}
 }
 

@@ -158,7 +158,7 @@ func (s *session) followsRedirect(a absence) bool {
 	if a.redirectedAt == 0 || s.PipelineCame().Sub(a.redirectedAt) >= lateTime {
 		return false
 	}
-	came := min(s.PipelineCame(), s.Request.Now.Add(-s.socket.Silence())) // it may be the node that is late
+	came := min(s.PipelineCame(), s.Request.Now.Add(-s.Socket.Silence())) // it may be the node that is late
 	return came < a.redirectedAt.Add(gapTime)
 }
 
@@ -223,7 +223,7 @@ func (s *session) isLast(h *exec.HeldReply) bool {
 		return false
 	}
 	s.readRest()
-	return s.socket.Buffered() == 0
+	return s.Socket.Buffered() == 0
 }
 
 // decline writes the error for a command that was not applied.

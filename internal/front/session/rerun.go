@@ -2,6 +2,7 @@ package session
 
 import (
 	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/relay"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/storage/record"
 )
@@ -19,7 +20,7 @@ type reruns struct {
 	kept resp.Writer // the latest requests; held replies refer to it, and to its forerunners
 	text []byte      // the present request as it came, unless it has had to wait
 	// relay takes one at a time. The session's other relay may already carry later commands.
-	relay *relay
+	relay *relay.Relay
 }
 
 // keep is given a job that has just run here, and how many replies were held before it.
@@ -38,7 +39,7 @@ func (s *session) keep(j *exec.Job, held int) {
 	if text := s.reruns.text; !j.Exec && len(text) > 0 && text[0] == '*' {
 		kept.Buf = append(kept.Buf, text...)
 	} else {
-		writeJob(kept, j)
+		relay.WriteJob(kept, j)
 	}
 	s.Held[held].Request = kept.Buf[start:]
 }
@@ -56,16 +57,7 @@ func (s *session) startRerun(h *exec.HeldReply) {
 	if err != nil {
 		return
 	}
-	r.out.Raw(h.Request)
-	for rest := h.Request; len(rest) > 0; {
-		var e resp.Element
-		e, rest, _ = resp.CutElement(rest)
-		if e.Kind == '*' {
-			r.unwanted++
-		}
-	}
-	r.owe(forwarded{partition: h.Partition()})
-	r.flush()
+	r.Resend(h.Request, h.Partition())
 	s.reruns.relay = r
 	s.noteJob(h.Write)
 	s.srv.forwards.Add(1)
@@ -76,7 +68,7 @@ func (s *session) settleRerun(h *exec.HeldReply) bool {
 	if !s.settleForwarded(h, s.reruns.relay) {
 		return false
 	}
-	s.reruns.relay.close()
+	s.reruns.relay.Close()
 	s.reruns.relay = nil
 	return true
 }

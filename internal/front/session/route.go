@@ -65,7 +65,7 @@ func (s *session) followEarlier(p record.PartitionID, slot int) (course, string)
 	switch {
 	case s.followsRedirect(s.absent[p]):
 		return s.redirectAgain(p, slot)
-	case !s.relay.carries(p):
+	case !s.relay.Carries(p):
 	case !s.outstayed() && s.Env.Guide() == nil:
 		s.seekPause()
 		return elsewhere, ""

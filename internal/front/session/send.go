@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/feed"
 	"example.com/baton/internal/platform/host"
@@ -13,8 +14,6 @@ import (
 const (
 	// sliceBytes is how much of a batch a worker sends in one round.
 	sliceBytes = 512 << 10
-	// corkTime is how long replies wait for a write behind them in the same pipeline.
-	corkTime = 10 * time.Millisecond
 	// probeTime is how often a full socket is tried.
 	probeTime = time.Second
 	// pipelineTime is how soon after a request another must run, to count as sent with it.
@@ -25,7 +24,6 @@ const (
 type sending struct {
 	unsentSince host.Instant // when the request of the oldest unsent reply ran, or 0
 	lent        bool         // another thread has the output, whose buffer counts against the allowance already
-	wroteAt     host.Instant // when the socket last took something, or had nothing waiting
 	largeAt     host.Instant
 	debt        debt
 	popped      int // the bytes of that
@@ -45,7 +43,7 @@ func (s *session) corked(now host.Instant) bool {
 	if !s.Holding() || s.urgent || s.Sendable()-s.Sent >= exec.SmallBytes {
 		return false
 	}
-	return s.Held[s.Head].Since.Sub(s.unsentSince) <= pipelineTime && now < s.unsentSince.Add(corkTime)
+	return s.Held[s.Head].Since.Sub(s.unsentSince) <= pipelineTime && now < s.unsentSince.Add(conn.CorkTime)
 }
 
 // noteUnsent keeps unsentSince. The replies that it finds new are those of the requests that last ran.
@@ -74,9 +72,9 @@ func (s *session) insertUnasked() {
 // probe has a full socket tried again now and then. The kernel tells of room only once a third of its buffer is free, so
 // a client that reads slowly would pass for one that has stopped.
 func (s *session) probe(now host.Instant) {
-	if s.socket.Full() && !s.lent && now >= max(s.wroteAt, s.probedAt).Add(probeTime) {
+	if s.Socket.Full() && !s.lent && now >= max(s.WroteAt, s.probedAt).Add(probeTime) {
 		s.probedAt = now
-		s.socket.Reclaim(false) // which forgets that it was full
+		s.Socket.Reclaim(false) // which forgets that it was full
 	}
 }
 
@@ -92,12 +90,12 @@ func (s *session) flush(now host.Instant) error {
 		return nil
 	}
 	if s.Sendable()-s.Sent < exec.SmallBytes/2 && s.awaitsPause(now) {
-		s.wroteAt = now
+		s.WroteAt = now
 		return nil
 	}
 	if s.corked(now) {
-		s.wroteAt = now
-		s.Task.RunBy(s.unsentSince.Add(corkTime))
+		s.WroteAt = now
+		s.Task.RunBy(s.unsentSince.Add(conn.CorkTime))
 		return nil
 	}
 	if s.probe(now); s.debt != owesElement && s.sendElsewhere() {
@@ -111,14 +109,14 @@ func (s *session) flush(now host.Instant) error {
 	if s.streaming() {
 		defer s.streams.BookBatch(s.Host.Now())
 	}
-	n, err := s.socket.Write(s.Out.Buf[s.Sent:end])
+	n, err := s.Socket.Write(s.Out.Buf[s.Sent:end])
 	if s.Sent += n; n > 0 {
-		s.wroteAt = now
+		s.WroteAt = now
 		s.worker.Tally().Sent(n)
 		s.noteUnsent()
 	}
 	if s.debt != owesNothing {
-		s.socket.Owe()
+		s.Socket.Owe()
 	}
 	if s.Sent == end && s.Unwritten() {
 		s.Task.Post()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/platform/host"
 )
@@ -16,7 +17,7 @@ func TestAReplyWaitsForItsOwnPipelineAndNoLaterWrite(t *testing.T) {
 	}{
 		"sent together":              {0, time.Millisecond, true},
 		"sent later":                 {900 * time.Microsecond, time.Millisecond, false},
-		"together, but long unsaved": {0, corkTime, false},
+		"together, but long unsaved": {0, conn.CorkTime, false},
 	} {
 		s := &session{}
 		for _, at := range []host.Instant{start, start.Add(c.second)} {

@@ -9,14 +9,12 @@
 //	refusals.go             or it is redirected or refused
 //	forward.go              or, where that would do harm, forwarded
 //
-// Other requests are handed to packages tagged, feed, sweep and hub.
+// Other requests are handed to packages tagged, feed, transfer, sweep and hub.
 package session
 
 import (
 	"cmp"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,15 +22,16 @@ import (
 	"example.com/baton/internal/front/across"
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/feed"
-	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/hub"
+	"example.com/baton/internal/front/inside"
+	"example.com/baton/internal/front/news"
 	"example.com/baton/internal/front/sweep"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
-	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/platform/stats"
 	"example.com/baton/internal/replica/partition"
@@ -62,24 +61,16 @@ type Server struct {
 	feeds       *feed.Service
 	hub         *hub.Hub
 	sweeps      *sweep.Service
-	courier     seat[*gateway.Courier]
-	forwarder   seat[*gateway.Forwarder]
+	inside      *inside.Gateways
 	forwards    atomic.Uint64
-	mailer      mailer
 	guard       auth.Guard
 	idleTimeout atomic.Int64 // a Duration
 	accepted    atomic.Uint64
 	ousting     atomic.Int32 // strangers that are being closed to make room, and still hold descriptors
 	leaving     atomic.Bool
-	news        atomic.Pointer[news]
+	news        atomic.Pointer[news.News]
 	observations
-
-	mu             rank.Mutex[rank.Connections]
-	sessions       map[uint64]*session
-	peers          map[uint64]func() error // the sessions of other nodes and of the courier, which do not count as clients
-	dismissed      bool
-	strangers      strangers
-	maxConnections int
+	roster conn.Roster[*session]
 }
 
 type worker struct {
@@ -90,7 +81,7 @@ type worker struct {
 	answerLine []*session
 	answerTurn *loop.Task
 	office     *across.Office
-	turnover   turnover
+	turnover   conn.Turnover
 	audience   audience
 	steps      [1]exec.Step // see executeOne
 	lookahead  lookahead
@@ -98,16 +89,18 @@ type worker struct {
 
 // NewServer returns a server with no connections.
 func NewServer(n exec.Node, cfg Config) *Server {
-	s := &Server{cfg: cfg, sessions: map[uint64]*session{}, peers: map[uint64]func() error{}, hub: hub.New(cfg.Host, n.Keeper)}
-	s.Env = &exec.Env{Node: n, Host: cfg.Host, Log: cfg.Log, Commands: s, Audience: s.hub, Jammed: s.mailer.jammed}
-	s.mailer.init(s, cfg.Workers[0])
+	s := &Server{cfg: cfg, hub: hub.New(cfg.Host, n.Keeper)}
+	s.Env = &exec.Env{Node: n, Host: cfg.Host, Log: cfg.Log, Commands: s, Audience: s.hub}
+	s.inside = inside.New(s.Env, cfg.Addr, s.users, cfg.Workers)
+	s.Jammed = s.inside.Jammed
 	s.Allowance = allowance.New(cmp.Or(cfg.AllowanceBytes, allowance.MaxBytes))
 	s.feeds, s.sweeps = feed.NewService(len(cfg.Workers)), sweep.NewService(s.Env)
 	s.Reconfigure(cfg.MaxConnections, cfg.IdleTimeout)
 	s.Topology().TLS, s.gateways = cfg.TLS, map[uint64]gatewayReport{}
 	for _, l := range cfg.Workers {
 		w := &worker{Worker: exec.NewWorker(l), host: cfg.Host}
-		w.turn, w.turnover.task = l.NewTask(w.takeTurn), l.NewTask(w.turnover.run)
+		w.turn = l.NewTask(w.takeTurn)
+		w.turnover.Init(l)
 		w.answerTurn = l.NewTask(w.answerSome)
 		w.audience = audience{task: l.NewTask(func() { s.announce(w) }), actives: map[uint64]*session{}, failovers: map[uint64]*session{}}
 		w.office = across.NewOffice(s.Env, w.Worker)
@@ -123,6 +116,9 @@ func (srv *Server) writeTimes() (writes stats.Counts) {
 	}
 	return writes
 }
+
+// maxOusting bounds how far a flood of strangers can take the open connections past their limit.
+const maxOusting = 16
 
 // Serve takes connections until the listener is closed.
 func (srv *Server) Serve(l host.Listener) {
@@ -145,24 +141,37 @@ func (srv *Server) Adopt(c host.Conn, check func() error) { srv.welcome(c, auth.
 func (srv *Server) welcome(c host.Conn, rights auth.Rights, peerCheck func() error) {
 	id := srv.accepted.Add(1)
 	s := newSession(srv, srv.workers[id%uint64(len(srv.workers))], id, c, rights)
-	s.isPeer = peerCheck != nil
-	room, dismissed := srv.seat(s, peerCheck)
+	kind := conn.KindOf(rights)
+	if peerCheck != nil {
+		kind, s.peerCheck = conn.Peer, peerCheck
+	}
+	room, ousted := srv.roster.Seat(s, id, kind)
+	if ousted != nil {
+		srv.oust(ousted)
+	}
 	if room {
-		s.worker.Do(func() { s.worker.turnover.add(func() { s.attach(c) }) })
-		return
+		s.worker.Do(func() { s.worker.turnover.Add(func() { s.attach(c) }) })
+	} else {
+		srv.roster.TurnAway(c)
 	}
-	if !dismissed {
-		c.SetTimeout(10 * time.Millisecond)
-		_, _ = c.Write([]byte("-ERR max number of clients reached\r\n"))
-	}
-	_ = c.Close()
+}
+
+// oust closes a stranger that has made way.
+func (srv *Server) oust(s *session) {
+	srv.ousting.Add(1)
+	s.worker.Do(func() {
+		if !s.Closed() {
+			s.close()
+		}
+		s.worker.turnover.Add(func() { srv.ousting.Add(-1) })
+	})
 }
 
 // MapChanged must be told each current map, by one thread, before Node.Map first gives one.
 func (srv *Server) MapChanged(m *partmap.Map) {
 	if old := srv.news.Load(); old == nil || old.Map != m {
 		srv.sweeps.MapChanged(m)
-		srv.news.Store(old.advance(m))
+		srv.news.Store(old.Advance(m))
 		for _, w := range srv.workers {
 			w.audience.task.Post()
 			w.office.MapChanged()
@@ -170,15 +179,12 @@ func (srv *Server) MapChanged(m *partmap.Map) {
 	}
 }
 
+// Mail returns the list on which the node's copies are to offer their mail.
+func (srv *Server) Mail() *partition.Ready[*partition.Copy] { return srv.inside.Mail() }
+
 // Desks returns the list on which the node's actives are to offer their loans and debts.
 func (srv *Server) Desks() *partition.Ready[*partition.Copy] {
 	return srv.workers[len(srv.workers)-1].office.Desks()
-}
-
-func (srv *Server) forget(s *session) {
-	srv.mu.Lock()
-	defer srv.mu.Unlock()
-	srv.unlist(s)
 }
 
 // Authenticate returns what a user may do, unless the client at from has guessed too often.
@@ -188,10 +194,8 @@ func (srv *Server) Authenticate(from, user, password string) (grant auth.Grant, 
 
 // Clients lists the connections.
 func (srv *Server) Clients() (clients []*command.Client) {
-	srv.mu.Lock()
-	defer srv.mu.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(srv.sessions)) {
-		clients = append(clients, srv.sessions[id].Client)
+	for _, s := range srv.roster.All() {
+		clients = append(clients, s.Client)
 	}
 	return clients
 }
@@ -202,11 +206,8 @@ func (srv *Server) SetShut(shut bool) {
 	if srv.Shut.Swap(shut) || !shut {
 		return
 	}
-	srv.mu.Lock()
-	sessions := maps.Clone(srv.sessions)
-	srv.mu.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(sessions)) {
-		sessions[id].Task.Post()
+	for _, s := range srv.roster.All() {
+		s.Task.Post()
 	}
 }
 
@@ -245,8 +246,6 @@ func (srv *Server) Stats() Stats {
 		s.Reads, s.Writes = s.Reads.Add(&w.Reads), s.Writes.Add(&w.Writes)
 		s.Refusals, s.Unknowns = s.Refusals+w.Refusals.Load(), s.Unknowns+w.Unknowns.Load()
 	}
-	srv.mu.Lock()
-	defer srv.mu.Unlock()
-	s.Connections, s.Blocked = len(srv.sessions), int(srv.Blocked.Load())
+	s.Connections, s.Blocked = srv.roster.Count(), int(srv.Blocked.Load())
 	return s
 }

@@ -8,39 +8,28 @@ import (
 
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/feed"
-	"example.com/baton/internal/front/resp"
+	"example.com/baton/internal/front/relay"
 	"example.com/baton/internal/front/tagged"
+	"example.com/baton/internal/front/transfer"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/partition"
 )
 
-const (
-	// Many clients read only after sending a whole pipeline, so up to maxAheadBytes of input that cannot run yet is kept.
-	maxAheadBytes  = 128 << 20
-	maxHeldReplies = 4096
-	// After a protocol error, input is dropped until it pauses for quietTime, or lingerTime passes.
-	// Closing on unread input would reset the connection, and the client would never see the error.
-	quietTime, lingerTime = 250 * time.Millisecond, 5 * time.Second
-	// authTime and authBytes are all that a connection gets until it has authenticated.
-	authTime, authBytes = 10 * time.Second, 32 << 10
-)
+const maxHeldReplies = 4096
 
 // session is one client connection: it reads requests for its executor, and sends the replies.
 type session struct {
 	exec.Executor
 	srv    *Server
 	worker *worker
-	socket *loop.Socket
-	parser resp.Parser
-	group  group
+	conn.Conn
+	group group
 
-	heardAt      host.Instant
 	probedAt     host.Instant
-	stranger     bool         // it has never had rights
 	strangeBytes int          // of requests since it last had rights
 	backlogSince host.Instant // since when there has always been input waiting, or 0
 	graceEnds    host.Instant // see renewGrace; 0 while no request is waiting
@@ -48,9 +37,8 @@ type session struct {
 	inAnswerLine bool         // likewise, for its held replies
 	// What listen and work last found: it tried to read, something came, and no whole request is left.
 	listened, heard, drained bool
-	eof, closing, closed     bool
+	eof                      bool
 	killed                   bool         // it is closing, and not by its client's doing
-	parting                  bool         // it is closed, but for its socket (unread.go)
 	lingerUntil              host.Instant // if it is not 0, input is dropped
 
 	requests, replyClaim allowance.Claim
@@ -66,19 +54,19 @@ type session struct {
 	refusals
 	pipeline  pipeline
 	rhythm    rhythm
-	relay     *relay // nil until it forwards
+	relay     *relay.Relay // nil until it forwards
 	detour    detour
 	reruns    reruns
 	following following
 	pushes    *pushes
 	outgoing
-	isGateway bool // it has brought a gateway's report
-	isPeer    bool // it is from a node of the cluster
-	revoked   bool // see revoke.go
+	isGateway bool         // it has brought a gateway's report
+	peerCheck func() error // if it is from a node of the cluster: whether that is still trusted
+	revoked   bool         // see revoke.go
 	link      *tagged.Link
 	multi     transaction
 	streams   feed.Streams
-	transfer  transfer
+	transfers transfer.Transfers
 	standing  allowance.Claim
 }
 
@@ -86,6 +74,7 @@ func newSession(srv *Server, w *worker, id uint64, c host.Conn, rights auth.Righ
 	s := &session{srv: srv, worker: w}
 	s.Init(srv.Env, w.Worker, s, command.NewClient(id, c.RemoteAddr().String(), srv.cfg.Addr, srv.NowMs(), rights))
 	s.streams = srv.feeds.NewStreams(&s.Executor, s)
+	s.transfers = transfer.New(&s.Executor, s)
 	s.fewestCopies = anyCopies
 	s.standing = srv.Allowance.Claim(allowance.Standing, s.Task)
 	s.requests, s.replyClaim = srv.Allowance.Claim(allowance.Requests, s.Task), srv.Allowance.Claim(allowance.Replies, s.Task)
@@ -95,22 +84,22 @@ func newSession(srv *Server, w *worker, id uint64, c host.Conn, rights auth.Righ
 
 func (s *session) attach(c host.Conn) {
 	var err error
-	if s.socket, err = s.Task.Attach(c); err != nil {
-		s.closed = true
-		s.srv.forget(s)
+	if s.Socket, err = s.Task.Attach(c); err != nil {
+		s.Advance(conn.Closed)
+		s.srv.roster.Remove(&s.Conn)
 	}
-	s.heardAt = s.Host.Now()
+	s.HeardAt = s.Host.Now()
 }
 
 // Run is the session's task. Reading and giving held replies wait for turns, and the rest is done at once.
 func (s *session) Run() {
 	switch {
-	case s.parting:
+	case s.Parting():
 		s.closeSocket()
-	case s.closed && !s.Busy:
+	case s.Closed() && !s.Busy:
 		s.cleanUp()
-	case s.closed || s.socket == nil || s.inLine:
-	case s.listening() && s.socket.Unread():
+	case s.Closed() || s.Socket == nil || s.inLine:
+	case s.listening() && s.Socket.Unread():
 		s.worker.enqueue(s)
 	case s.Holding() && s.Op.Step == nil && !s.Busy && s.link == nil:
 		s.worker.answerInTurn(s)
@@ -130,17 +119,16 @@ func (s *session) serve() {
 
 // listen reads once, if the session wants more input.
 func (s *session) listen() {
-	if s.heard, s.listened = false, !s.closed && s.listening() && !s.hasWorkAtHand(); !s.listened {
+	if s.heard, s.listened = false, !s.Closed() && s.listening() && !s.hasWorkAtHand(); !s.listened {
 		return
 	}
 	s.group.drop()
 	if s.lingerUntil != 0 {
-		s.socket.Take(len(s.socket.Input()))
+		s.DropInput()
 	}
 	var err error
-	had := len(s.socket.Input())
-	s.heard, err = s.socket.Fill()
-	if s.worker.Tally().Received(len(s.socket.Input()) - had); err != nil && !errors.Is(err, io.EOF) {
+	s.heard, err = s.Fill(s.worker.Tally())
+	if err != nil && !errors.Is(err, io.EOF) {
 		s.close()
 	}
 	s.eof = err != nil
@@ -148,11 +136,11 @@ func (s *session) listen() {
 
 // work runs the requests that have come. Pass a time read after listen.
 func (s *session) work(now host.Instant) {
-	if s.closed {
+	if s.Closed() {
 		return
 	}
 	if s.heard && s.Client.Rights != 0 || s.requests.Waiting() {
-		s.heardAt = now
+		s.HeardAt = now
 	}
 	if s.heard {
 		s.noteInput(now)
@@ -160,27 +148,27 @@ func (s *session) work(now host.Instant) {
 	s.renewGrace(now)
 	s.drained, s.backlogSince = s.process(now), cmp.Or(s.backlogSince, now)
 	s.worker.Tally().Publish()
-	if s.drained && !s.socket.Unread() {
+	if s.drained && !s.Socket.Unread() {
 		s.graceEnds = 0
 	}
-	s.rhythm.ranDry = s.noInput() && !s.Parked()
+	s.rhythm.ranDry = s.NoInput() && !s.Parked()
 	if s.rhythm.ranDry {
 		s.backlogSince = 0
 	}
-	s.noteLogin()
+	if s.Client.Rights != 0 {
+		s.srv.roster.Recognize(&s.Conn)
+	}
 }
 
 func (s *session) PipelineCame() host.Instant { return cmp.Or(s.backlogSince, s.Request.Now) }
 
-func (s *session) HasInput() bool { return len(s.socket.Input()) > 0 }
+func (s *session) HasInput() bool { return len(s.Socket.Input()) > 0 }
 
 func (s *session) InputEnded() bool { return s.eof }
 
-func (s *session) noInput() bool { return len(s.socket.Input()) == 0 && !s.socket.Unread() }
-
 // answer sends the replies that may be given, and decides when to run again. Pass a time read after work.
 func (s *session) answer(now host.Instant) {
-	if s.closed {
+	if s.Closed() {
 		return
 	}
 	blocked := !s.hasRoom() || s.Parked() && s.Unsent() > 0
@@ -192,7 +180,7 @@ func (s *session) answer(now host.Instant) {
 		s.postMail(now)
 	}
 	if s.pushes != nil && !s.takePushes(now) {
-		if s.giveUp(now); s.closed {
+		if s.giveUp(now); s.Closed() {
 			return
 		}
 	}
@@ -203,14 +191,14 @@ func (s *session) answer(now host.Instant) {
 		s.close()
 		return
 	}
-	if s.Unsent() == 0 && !s.Busy && s.link.Idle() && (s.closing && !s.lingers(now) || s.eof && s.drained) {
+	if s.Unsent() == 0 && !s.Busy && s.link.Idle() && (s.Closing() && !s.lingers(now) || s.eof && s.drained) {
 		s.part()
 		return
 	}
 	if s.link != nil && s.TakesAnswers() {
 		s.link.Unstall()
 	}
-	if s.drained && s.noInput() {
+	if s.drained && s.NoInput() {
 		s.forgetSeenRedirects()
 		if s.multi.Watching() && s.Unsent() == 0 {
 			s.multi.ForgetFailedWatches()
@@ -220,7 +208,7 @@ func (s *session) answer(now host.Instant) {
 		s.readAhead()
 	}
 	// The socket does not tell again of input that came while the session was not listening.
-	if blocked && s.hasRoom() && (!s.Parked() || s.Unsent() == 0) || !s.listened && s.listening() && s.socket.Unread() {
+	if blocked && s.hasRoom() && (!s.Parked() || s.Unsent() == 0) || !s.listened && s.listening() && s.Socket.Unread() {
 		s.Task.Post()
 	}
 	s.tidy(now)
@@ -228,15 +216,15 @@ func (s *session) answer(now host.Instant) {
 
 // readAhead reads input that cannot be run yet, and reports whether there was the memory to try.
 func (s *session) readAhead() (tried bool) {
-	if !s.socket.Arriving() || s.Client.Rights == 0 || s.socket.InputBytes() >= maxAheadBytes || !s.mayHoldInput(2*exec.SmallBytes, (*allowance.Claim).Try) {
+	if !s.Socket.Arriving() || s.Client.Rights == 0 || s.Socket.InputBytes() >= conn.MaxAheadBytes || !s.mayHoldInput(2*exec.SmallBytes, (*allowance.Claim).Try) {
 		return false
 	}
-	s.socket.ReadAhead()
+	s.Socket.ReadAhead()
 	return true
 }
 
 func (s *session) listening() bool {
-	return !s.eof && (s.lingerUntil != 0 || !s.Busy && !s.closing && !s.Parked() && !s.starved && s.hasRoom())
+	return !s.eof && (s.lingerUntil != 0 || !s.Busy && !s.Closing() && !s.Parked() && !s.starved && s.hasRoom())
 }
 
 func (s *session) hasRoom() bool {
@@ -246,8 +234,8 @@ func (s *session) hasRoom() bool {
 // process runs requests until one has to wait. It reports whether no whole request is left.
 func (s *session) process(now host.Instant) (drained bool) {
 	s.SetTime(now)
-	for n := 0; !s.closing && s.Resume() && s.hasRoom(); n++ {
-		if len(s.socket.Input()) > 0 && s.turnIsOver(n) {
+	for n := 0; !s.Closing() && s.Resume() && s.hasRoom(); n++ {
+		if len(s.Socket.Input()) > 0 && s.turnIsOver(n) {
 			s.Task.Post()
 			return false
 		}
@@ -266,12 +254,12 @@ func (s *session) process(now host.Instant) (drained bool) {
 			}
 		}
 		r := s.group.take()
-		if s.outstays(r.size) {
+		if s.Outstays(r.size, s.Client.Rights) {
 			s.hangUp(command.ErrTextNoAuth)
 			return false
 		}
-		s.reruns.text = s.socket.Input()[:r.size]
-		s.socket.Take(r.size)
+		s.reruns.text = s.Socket.Input()[:r.size]
+		s.TakeRequest(r.size, s.Client.Rights)
 		s.expected, s.starved = 0, false
 		done := len(r.args) == 0 || s.dispatch(r)
 		if s.reruns.text = nil; !done {
@@ -283,13 +271,14 @@ func (s *session) process(now host.Instant) (drained bool) {
 
 func (s *session) hangUp(why string) {
 	s.Out.Error(why)
-	if s.closing = true; s.Client.Rights != 0 {
-		s.heardAt, s.lingerUntil = s.Request.Now, s.Request.Now.Add(lingerTime)
+	s.Advance(conn.Closing)
+	if s.Client.Rights != 0 {
+		s.HeardAt, s.lingerUntil = s.Request.Now, s.Request.Now.Add(conn.LingerTime)
 	}
 }
 
 func (s *session) lingers(now host.Instant) bool {
-	until := min(s.lingerUntil, s.heardAt.Add(quietTime))
+	until := min(s.lingerUntil, s.HeardAt.Add(conn.QuietTime))
 	s.Task.RunBy(until)
 	return !s.eof && now < until
 }
@@ -304,24 +293,21 @@ func (s *session) tidy(now host.Instant) {
 	}
 	switch {
 	case s.Busy:
-		s.heardAt = now
+		s.HeardAt = now
 	case s.Client.Rights == 0:
-		deadline = s.heardAt.Add(authTime)
+		deadline = s.HeardAt.Add(conn.AuthTime)
 	case s.Unwritten():
 		s.Task.RunBy(now.Add(probeTime))
 		deadline = s.mindUnread(now)
 	case s.Working.Waiting() || s.requests.Waiting() || s.Op.Step != nil || s.Holding(): // the client waits for the node
-		s.heardAt = now
-	case s.socket.InputBytes() > 16*exec.SmallBytes || s.expected > 0:
-		deadline = s.heardAt.Add(exec.StallTime)
+		s.HeardAt = now
+	case s.Socket.InputBytes() > 16*exec.SmallBytes || s.expected > 0:
+		deadline = s.HeardAt.Add(exec.StallTime)
 	case s.srv.idleTimeout.Load() > 0 && s.link.Idle() && !s.following.actives && !s.hearsMessages():
-		deadline = max(s.heardAt, s.wroteAt).Add(time.Duration(s.srv.idleTimeout.Load()))
-		if now >= deadline && s.socket.Owes() {
-			deadline = now.Add(probeTime)
-		}
+		deadline = s.IdleDeadline(time.Duration(s.srv.idleTimeout.Load()), now)
 	}
-	if s.requests.Bytes() > 0 && s.listening() && !s.socket.Unread() && s.Op.Step == nil && s.link.Idle() {
-		deadline = min(deadline, s.stallDeadline(s.heardAt, now, &s.requests, &s.lane))
+	if s.requests.Bytes() > 0 && s.listening() && !s.Socket.Unread() && s.Op.Step == nil && s.link.Idle() {
+		deadline = min(deadline, s.stallDeadline(s.HeardAt, now, &s.requests, &s.lane))
 	}
 	if now >= deadline {
 		s.giveUp(now)
@@ -329,12 +315,14 @@ func (s *session) tidy(now host.Instant) {
 	}
 	s.Task.RunBy(deadline)
 	if !s.Busy {
-		s.Task.RunBy(min(s.streams.DropStalled(now, s.heardAt), s.transfer.dropStalled(s, now)))
+		s.Task.RunBy(min(s.streams.DropStalled(now, s.HeardAt), s.transfers.DropStalled(now)))
 	}
 }
 
-func (s *session) close() {
-	s.closed = true
+func (s *session) close() { s.end(conn.Closed) }
+
+func (s *session) end(to conn.Stage) {
+	s.Advance(to)
 	s.Task.StopTimer()
 	s.closeSocket()
 	s.link.Close()
@@ -344,14 +332,18 @@ func (s *session) close() {
 }
 
 func (s *session) closeSocket() {
-	if s.parting = s.parting && !s.killed && s.socket.AwaitOwed(); s.parting {
+	if s.killed {
+		s.Advance(conn.Closed)
+	}
+	s.EndParting()
+	if s.Parting() {
 		return
 	}
-	s.worker.turnover.add(func() {
-		if s.socket != nil {
-			s.socket.Close()
+	s.worker.turnover.Add(func() {
+		if s.Socket != nil {
+			s.Socket.Close()
 		}
-		s.srv.forget(s)
+		s.srv.roster.Remove(&s.Conn)
 	})
 }
 
@@ -367,6 +359,6 @@ func (s *session) cleanUp() {
 	s.unblock()
 	s.forgetGateway()
 	s.streams.Close()
-	s.transfer.close(s)
+	s.transfers.Close()
 	s.releaseMemory()
 }

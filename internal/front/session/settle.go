@@ -50,7 +50,7 @@ func (s *session) Settle(h *exec.HeldReply, now host.Instant) bool {
 		s.worker.Refusals.Add(1)
 		w.NullArray()
 	case h.Targeted:
-		s.refuse(&w, s.Env.RefusalFor(v), h.Slot())
+		s.Refuse(&w, s.Env.RefusalFor(v), h.Slot())
 	case h.Overtaken:
 		s.decline(&w, s.unavailable(s.Env.RefusalFor(v).Unavailable(), h))
 	default:

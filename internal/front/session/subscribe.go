@@ -1,10 +1,10 @@
 package session
 
 import (
-	"errors"
 	"time"
 
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/gateway"
 	"example.com/baton/internal/front/hub"
 	"example.com/baton/internal/front/pubsub"
@@ -30,41 +30,17 @@ func (s *session) courier() (c *gateway.Courier, done bool) {
 	if s.Env.Keeper() == nil {
 		return nil, s.awaitServing()
 	}
-	c, err := s.srv.startCourier()
+	c, err := s.srv.inside.Courier()
 	if err != nil {
 		s.Out.Error("ERR " + err.Error())
 	}
 	return c, true
 }
 
-func (srv *Server) startCourier() (*gateway.Courier, error) {
-	return srv.courier.get(func() (*gateway.Courier, error) {
-		return gateway.StartCourier(peerDialler{srv.cfg.Host, srv}, srv.cfg.Addr, partition.Deadline)
-	})
-}
-
 // Stop ends the server's own threads.
 func (srv *Server) Stop() {
 	srv.hub.Stop()
-	srv.courier.stop()
-	srv.forwarder.stop()
-}
-
-// peerDialler is a host that reaches a node's client address through its peer port, where no password is needed.
-type peerDialler struct {
-	host.Host
-	srv *Server
-}
-
-func (d peerDialler) Dial(addr string, _ time.Duration) (host.Conn, error) {
-	if m := d.srv.Map(); m != nil {
-		for _, n := range m.Nodes {
-			if n.Addr == addr && !n.Down {
-				return d.srv.DialPeer(n)
-			}
-		}
-	}
-	return nil, errors.New("no live node has this address")
+	srv.inside.Stop()
 }
 
 // subscribe serves SUBSCRIBE, UNSUBSCRIBE and their kin. The answer comes through the mailbox, in its place among the messages.
@@ -74,8 +50,11 @@ func (s *session) subscribe(args [][]byte) bool {
 	}
 	spec, _ := command.Lookup(args)
 	if s.Env.Keeper() == nil && gateway.Subscribes(spec) { // an error would leave some clients deaf (gateway/subscriber.go)
-		s.closing = s.closing || !s.Park(s.Request.Now.Add(10*time.Millisecond), partition.ParkTime)
-		return s.closing
+		waits := s.Park(s.Request.Now.Add(10*time.Millisecond), partition.ParkTime)
+		if !waits {
+			s.Advance(conn.Closing)
+		}
+		return s.Closing()
 	}
 	if s.pushes == nil {
 		c, done := s.courier()
@@ -107,13 +86,16 @@ func (s *session) takePushes(now host.Instant) (intact bool) {
 	}
 	t := p.box.Take(&s.unasked, unsent, func(bytes int) bool { return s.output().Try(cap(s.Out.Buf) + 2*bytes) })
 	if t.Answer != nil {
-		p.awaited, s.closing = false, s.closing || t.Answer.HangsUp
+		p.awaited = false
+		if t.Answer.HangsUp {
+			s.Advance(conn.Closing)
+		}
 		s.Client.SetSubscribed(t.Answer.Subscribed)
 		s.Task.Post()
 	}
 	if t.Starved {
 		s.Task.RunBy(now.Add(5 * time.Millisecond))
-	} else if t.More && !s.socket.Full() {
+	} else if t.More && !s.Socket.Full() {
 		s.Task.Post()
 	}
 	return !t.Broken

@@ -28,7 +28,7 @@ func (s *session) Target(p uint64, w *exec.Words) (c *partition.Copy, slot int, 
 	case k != nil && p >= uint64(k.Copies.Partitions()):
 		w.Fail(fmt.Sprintf("ERR there is no partition %d: they run from 0 to %d", p, k.Copies.Partitions()-1))
 	case k != nil:
-		s.checkDatabase(w, k.Env.Settings.DatabaseOf(record.PartitionID(p)))
+		s.CheckDatabase(w, k.Env.Settings.DatabaseOf(record.PartitionID(p)))
 	}
 	if w.Why != "" {
 		s.Out.Error(w.Why)
@@ -48,7 +48,7 @@ func (s *session) TurnAway(v partition.Verdict, p record.PartitionID, slot int) 
 	if v.Outcome == partition.Wait && s.Park(v.Until, partition.Deadline) {
 		return false
 	}
-	s.refuse(&s.Out, s.Env.RefusalFor(v), slot)
+	s.Refuse(&s.Out, s.Env.RefusalFor(v), slot)
 	return true
 }
 
@@ -80,13 +80,13 @@ func (s *session) renewGrace(now host.Instant) {
 	}
 }
 
-// checkDatabase refuses a stream command on a partition whose database the user may not use.
+// CheckDatabase refuses a stream command on a partition whose database the user may not use.
 // CHANGES.MEMBERS only borrows partition 0, whichever databases its consumer follows.
-func (s *session) checkDatabase(w *exec.Words, database int) {
+func (s *session) CheckDatabase(w *exec.Words, database int) {
 	if !s.Client.Limits.AllowsDatabase(database) && !command.Is(s.Call.Args[0], "changes.members") {
 		w.Fail(s.Client.NoDatabase(database))
 	}
 }
 
-// refuse words such a command's refusal.
-func (s *session) refuse(out *resp.Writer, r exec.Refusal, slot int) { s.decline(out, r.Wording(slot)) }
+// Refuse words such a command's refusal.
+func (s *session) Refuse(out *resp.Writer, r exec.Refusal, slot int) { s.decline(out, r.Wording(slot)) }

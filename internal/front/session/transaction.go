@@ -4,6 +4,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/multi"
+	"example.com/baton/internal/front/relay"
 	"example.com/baton/internal/platform/allowance"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
@@ -27,7 +28,7 @@ func (t *transaction) reset() {
 type watch struct {
 	multi.Watch
 	here  []partition.Watch
-	relay *relay
+	relay *relay.Relay
 }
 
 // Release implements multi.Watcher.
@@ -36,7 +37,7 @@ func (w *watch) Release() {
 		key.Close()
 	}
 	if w.relay != nil {
-		w.relay.write([]byte("UNWATCH"))
+		w.relay.Write([]byte("UNWATCH"))
 	}
 	w.here, w.relay = nil, nil
 }
@@ -164,7 +165,7 @@ func (s *session) runTransaction() (done bool) {
 		}
 		j.Watches = append(j.Watches, w.here...)
 		forwarded = forwarded || w.relay != nil
-		broken = broken || w.Ended || w.relay != nil && (w.relay != s.relay || !s.relayServes())
+		broken = broken || w.Ended || w.relay != nil && (w.relay != s.relay || !s.relay.Serves(s.Client))
 	}
 	switch {
 	case broken || forwarded && len(j.Watches) > 0: // the second means that there has been a role change

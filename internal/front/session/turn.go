@@ -73,8 +73,8 @@ func (w *worker) answerSome() {
 	group := w.answerLine[:min(len(w.answerLine), answersInTurn)]
 	for _, s := range group {
 		switch s.inAnswerLine = false; {
-		case s.closed || s.inLine:
-		case s.listening() && s.socket.Unread():
+		case s.Closed() || s.inLine:
+		case s.listening() && s.Socket.Unread():
 			w.enqueue(s)
 		default:
 			s.serve()
@@ -89,10 +89,10 @@ func (w *worker) answerSome() {
 func (w *worker) listen(line []*session) (n int) {
 	for bytes := 0; n < min(len(line), partition.GroupSize) && bytes < groupBytes; n++ {
 		s := line[n]
-		if s.listen(); s.closed || len(line) == 1 {
+		if s.listen(); s.Closed() || len(line) == 1 {
 			continue
 		}
-		bytes += len(s.socket.Input())
+		bytes += len(s.Socket.Input())
 		if s.heard && s.link == nil && s.Op.Step == nil && s.Call.Args == nil {
 			_ = s.parseGroup(partition.GroupSize) // process meets the error again
 			w.lookahead.add(s)
@@ -119,7 +119,7 @@ func (s *session) turnIsOver(ran int) bool {
 
 // hasWorkAtHand reports whether a link has read enough for another turn. Reading more would move all of that.
 func (s *session) hasWorkAtHand() bool {
-	return s.link != nil && !s.drained && !s.closing && len(s.socket.Input()) >= 2*exec.SmallBytes
+	return s.link != nil && !s.drained && !s.Closing() && len(s.Socket.Input()) >= 2*exec.SmallBytes
 }
 
 func (s *session) streaming() bool { return !s.Busy && s.streams.AnyOpen() }

@@ -3,7 +3,9 @@ package session
 import (
 	"slices"
 
+	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/relay"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/record"
 )
@@ -35,11 +37,11 @@ func (s *session) owe(popped int) {
 }
 
 // oweForwarded is owe for a write of which only the commands and the reply are known.
-func (s *session) oweForwarded(f forwarded, h *exec.HeldReply, reply []byte) {
+func (s *session) oweForwarded(f relay.Request, h *exec.HeldReply, reply []byte) {
 	switch {
 	case !record.MayHoldElement(reply):
 		s.owe(0)
-	case f.handsOver:
+	case f.HandsOver:
 		s.owe(len(reply))
 	default:
 		s.owe(h.Popped)
@@ -54,15 +56,15 @@ func (s *session) mustStay() bool {
 
 // mindUnread is for a client that is not reading its replies. It returns when to give up on it.
 func (s *session) mindUnread(now host.Instant) host.Instant {
-	if s.outputInTheWay() && now.Sub(s.wroteAt) >= inTheWayTime && s.mustStay() {
+	if s.outputInTheWay() && now.Sub(s.WroteAt) >= inTheWayTime && s.mustStay() {
 		s.countAsData(cap(s.Out.Buf))
 		s.account()
 	}
-	switch owes := s.debt != owesNothing || s.socket.Full() && s.socket.Owes(); {
-	case !owes || s.socket.Arriving() && !s.eof || s.killed || s.streams.Used() || s.hearsMessages():
-		return min(s.wroteAt.Add(exec.StallTime), s.stallDeadline(max(s.wroteAt, s.heardAt), now, s.output(), &s.requests))
+	switch owes := s.debt != owesNothing || s.Socket.Full() && s.Socket.Owes(); {
+	case !owes || s.Socket.Arriving() && !s.eof || s.killed || s.streams.Used() || s.hearsMessages():
+		return min(s.WroteAt.Add(exec.StallTime), s.stallDeadline(max(s.WroteAt, s.HeardAt), now, s.output(), &s.requests))
 	case s.output().InTheWay() && !s.mustStay() || s.requests.InTheWay():
-		return s.wroteAt.Add(exec.StallTime)
+		return s.WroteAt.Add(exec.StallTime)
 	}
 	return host.Never
 }
@@ -91,7 +93,8 @@ func (s *session) giveUp(now host.Instant) {
 	case !s.mustStay():
 		s.part()
 	case s.lingerUntil == 0:
-		s.closing, s.lingerUntil = true, now
+		s.Advance(conn.Closing)
+		s.lingerUntil = now
 		s.multi.reset()
 		s.expected, s.starved = 0, false
 		s.Task.Post()
@@ -100,9 +103,8 @@ func (s *session) giveUp(now host.Instant) {
 
 // part closes a session. Its socket stays open until the replies to its writes that the kernel has taken are delivered.
 func (s *session) part() {
-	s.parting = true
-	s.close()
+	s.end(conn.Parting)
 	s.Out.Buf, s.unasked = nil, nil // the allowance no longer counts them
 	s.group.drop()
-	_, _, _ = s.parser.Parse(nil) // which lets go of the input
+	_, _, _ = s.Parser.Parse(nil) // which lets go of the input
 }

@@ -1,4 +1,4 @@
-package session
+package conn
 
 import (
 	"testing"
@@ -18,10 +18,11 @@ func TestACrowdConnectsInOrderAndKeepsNobodyWaiting(t *testing.T) {
 		t.Fatal(err)
 	}
 	h.Go(l.Run)
-	var d turnover
+	var d Turnover
 	var regular *loop.Task
 	passed, seen := 0, 0
-	d.task, regular = l.NewTask(d.run), l.NewTask(func() {
+	d.Init(l)
+	regular = l.NewTask(func() {
 		if passed-seen > turnoverGroup {
 			t.Errorf("a regular client waited for %d of the crowd", passed-seen)
 		}
@@ -32,7 +33,7 @@ func TestACrowdConnectsInOrderAndKeepsNobodyWaiting(t *testing.T) {
 	l.Do(func() {
 		regular.Post()
 		for i := range crowd {
-			d.add(func() {
+			d.Add(func() {
 				if passed++; passed != i+1 {
 					t.Errorf("number %d passed in place %d", i+1, passed)
 				}

@@ -1,4 +1,4 @@
-package session
+package inside
 
 import (
 	"sync/atomic"
@@ -12,25 +12,25 @@ import (
 // mailer takes saved mail from the outboxes of the node's copies, and has the courier post it (partition/mail.go).
 // It is one task, so each copy's mail reaches the courier in order.
 type mailer struct {
-	srv     *Server
-	task    *loop.Task
-	offers  *partition.Ready[*partition.Copy]
-	courier atomic.Pointer[gateway.Courier] // nil until there has been mail
+	gateways *Gateways
+	task     *loop.Task
+	offers   *partition.Ready[*partition.Copy]
+	courier  atomic.Pointer[gateway.Courier] // nil until there has been mail
 }
 
-func (m *mailer) init(srv *Server, l *loop.Loop) {
-	m.srv, m.task = srv, l.NewTask(m.run)
+func (m *mailer) init(g *Gateways, l *loop.Loop) {
+	m.gateways, m.task = g, l.NewTask(m.run)
 	m.offers = partition.NewReady[*partition.Copy](m.task)
 }
 
 // Mail returns the list on which the node's copies are to offer their mail.
-func (srv *Server) Mail() *partition.Ready[*partition.Copy] { return srv.mailer.offers }
+func (g *Gateways) Mail() *partition.Ready[*partition.Copy] { return g.mailer.offers }
 
 func (m *mailer) run() {
 	const retryTime = 100 * time.Millisecond
-	courier, err := m.srv.startCourier()
+	courier, err := m.gateways.Courier()
 	if err != nil { // for want of descriptors, or since the node is stopping
-		m.task.RunBy(m.srv.Host.Now().Add(retryTime))
+		m.task.RunBy(m.gateways.env.Host.Now().Add(retryTime))
 		return
 	}
 	m.courier.Store(courier)
@@ -41,8 +41,8 @@ func (m *mailer) run() {
 	}
 }
 
-// jammed implements exec.Env.Jammed.
-func (m *mailer) jammed(home int) bool {
-	courier := m.courier.Load()
+// Jammed implements exec.Env.Jammed.
+func (g *Gateways) Jammed(home int) bool {
+	courier := g.mailer.courier.Load()
 	return courier != nil && courier.Jammed(home)
 }

@@ -1,4 +1,4 @@
-package session
+package transfer
 
 import (
 	"fmt"
@@ -15,56 +15,56 @@ import (
 //	BATON RESUME id           ends that, and has each note where its log ends
 //	BATON BACKUP p MARK id    returns that branch, index and sequence once it is saved, and the time, or null if none was noted
 
-func (s *session) batonPause(args [][]byte) bool {
+func (s *Transfers) batonPause(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
 	id, ms := w.Number(), w.Number()
 	if most := uint64(history.LongestPause.Milliseconds()); ms > most {
 		w.Fail(fmt.Sprintf("ERR a pause lasts %d ms at most", most))
 	}
-	until := s.Request.Now.Add(time.Duration(ms) * time.Millisecond)
+	until := s.x.Request.Now.Add(time.Duration(ms) * time.Millisecond)
 	return s.tellCopies(w, id, func(c *partition.Copy) { c.Pause(id, until) })
 }
 
-func (s *session) batonResume(args [][]byte) bool {
+func (s *Transfers) batonResume(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
 	id := w.Number()
 	return s.tellCopies(w, id, func(c *partition.Copy) { c.Resume(id) })
 }
 
-func (s *session) tellCopies(w *exec.Words, id uint64, tell func(*partition.Copy)) bool {
+func (s *Transfers) tellCopies(w *exec.Words, id uint64, tell func(*partition.Copy)) bool {
 	if id == 0 {
 		w.Fail("ERR a pause's id is above 0")
 	}
 	if w.Why != "" {
-		s.Out.Error(w.Why)
+		s.x.Out.Error(w.Why)
 		return true
 	}
-	if k := s.Env.Keeper(); k != nil {
+	if k := s.x.Env.Keeper(); k != nil {
 		for _, c := range k.Copies.All() {
 			tell(c)
 		}
 	}
-	s.Out.OK()
+	s.x.Out.OK()
 	return true
 }
 
-func (s *session) backupMark(args [][]byte) bool {
+func (s *Transfers) backupMark(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
 	p, _, id := w.Number(), w.Next(), w.Number()
-	c, slot, done := s.Target(p, w)
+	c, slot, done := s.conn.Target(p, w)
 	if c == nil {
 		return done
 	}
-	branch, at, g, v := c.ResumedAt(id, &s.Request)
+	branch, at, g, v := c.ResumedAt(id, &s.x.Request)
 	if v.Outcome != partition.Go {
-		return s.TurnAway(v, c.ID(), slot)
+		return s.conn.TurnAway(v, c.ID(), slot)
 	}
-	start := len(s.Out.Buf)
+	start := len(s.x.Out.Buf)
 	if at.Index == 0 {
-		s.Out.Null()
+		s.x.Out.Null()
 	} else {
-		s.Out.Bulk(fmt.Appendf(nil, "%d %d %d %d", uint64(branch), at.Index, at.Seq, s.Request.NowMs))
+		s.x.Out.Bulk(fmt.Appendf(nil, "%d %d %d %d", uint64(branch), at.Index, at.Seq, s.x.Request.NowMs))
 	}
-	s.Hold(&g, start, false)
+	s.x.Hold(&g, start, false)
 	return true
 }

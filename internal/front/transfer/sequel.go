@@ -1,4 +1,4 @@
-package session
+package transfer
 
 import (
 	"errors"
@@ -16,23 +16,23 @@ import (
 
 // backupSince serves BATON BACKUP p SINCE branch index seq bytes, which returns a history.Sequel as CBOR.
 // It keeps no state, so its caller can go on at another node.
-func (s *session) backupSince(args [][]byte) bool {
+func (s *Transfers) backupSince(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
 	p, _ := w.Number(), w.Next()
 	branch, after, bytes := w.Branch(), record.Point{Index: record.Index(w.Number()), Seq: record.Seq(w.Number())}, min(w.Number(), feed.MaxBatchBytes)
-	c, slot, done := s.Target(p, w)
+	c, slot, done := s.conn.Target(p, w)
 	if c == nil {
 		return done
 	}
 	// The gate shows that this copy holds every write that was acknowledged before now.
-	m := s.Env.Map()
-	nowMs, database := s.Request.NowMs-m.SkewMs, m.DatabaseOf(c.ID())
+	m := s.x.Env.Map()
+	nowMs, database := s.x.Request.NowMs-m.SkewMs, m.DatabaseOf(c.ID())
 	nothingLost := database != 0 && !m.Database(database).Restored && m.RestoredEpoch != 0 && m.LossEpoch(c.ID()) == m.RestoredEpoch+1
-	d, g, v := c.Describe(&s.Request)
+	d, g, v := c.Describe(&s.x.Request)
 	if v.Outcome != partition.Go {
-		return s.TurnAway(v, c.ID(), slot)
+		return s.conn.TurnAway(v, c.ID(), slot)
 	}
-	g.Stamp(s.Host.Now())
+	g.Stamp(s.x.Host.Now())
 	encode := func(sequel *history.Sequel) []byte {
 		sequel.NowMs, sequel.NothingLost = nowMs, nothingLost
 		return peer.Encode(sequel)
@@ -40,13 +40,13 @@ func (s *session) backupSince(args [][]byte) bool {
 	// An archive asks every partition each second. For so little, the way to another thread and back costs more than the work.
 	const atOnceBytes = 32 << 10
 	if sequel, err := c.PeekSequel(d.Epoch, branch, after, int(min(bytes, atOnceBytes))); err == nil {
-		start := len(s.Out.Buf)
-		s.Out.Bulk(encode(&sequel))
-		s.Hold(&g, start, false)
+		start := len(s.x.Out.Buf)
+		s.x.Out.Bulk(encode(&sequel))
+		s.x.Hold(&g, start, false)
 		return true
 	}
-	s.Schedule(s.InClass(scheduler.Backfill), func(thread *scheduler.Job, out *resp.Writer) func() {
-		switch sequel, err := c.ReadSequel(s.Host.Disk(), d.Epoch, branch, after, int(bytes)); {
+	s.x.Schedule(s.x.InClass(scheduler.Backfill), func(thread *scheduler.Job, out *resp.Writer) func() {
+		switch sequel, err := c.ReadSequel(s.x.Host.Disk(), d.Epoch, branch, after, int(bytes)); {
 		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, partition.ErrBusy):
 			out.Error("TRYAGAIN " + err.Error())
 		case err != nil:
@@ -55,14 +55,14 @@ func (s *session) backupSince(args [][]byte) bool {
 			out.Bulk(encode(&sequel))
 			thread.Step(len(sequel.Run))
 		}
-		return func() { s.Hold(&g, s.ReplyStart, false).Since = s.Host.Now() }
+		return func() { s.x.Hold(&g, s.x.ReplyStart, false).Since = s.x.Host.Now() }
 	})
 	return true
 }
 
 // backupHold serves BATON BACKUP p HOLD name branch seq time, which says how far an archive has come,
 // and BATON BACKUP p RELEASE name, which forgets it.
-func (s *session) backupHold(args [][]byte) bool {
+func (s *Transfers) backupHold(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
 	p, release := w.Number(), command.Is(w.Next(), "release")
 	at, markMs := record.Consumer{Name: string(w.Next())}, int64(0)
@@ -72,7 +72,7 @@ func (s *session) backupHold(args [][]byte) bool {
 	if !history.IsArchive(at) {
 		w.Fail("ERR that is no archive's name")
 	}
-	c, slot, done := s.Target(p, w)
+	c, slot, done := s.conn.Target(p, w)
 	if c == nil {
 		return done
 	}
@@ -80,39 +80,39 @@ func (s *session) backupHold(args [][]byte) bool {
 	var v partition.Verdict
 	var err error
 	if release {
-		g, v, err = c.ForgetConsumer(at.Name, &s.Request)
+		g, v, err = c.ForgetConsumer(at.Name, &s.x.Request)
 	} else {
-		g, v, err = c.HoldForArchive(at, markMs, &s.Request)
+		g, v, err = c.HoldForArchive(at, markMs, &s.x.Request)
 	}
 	if v.Outcome != partition.Go {
-		return s.TurnAway(v, c.ID(), slot)
+		return s.conn.TurnAway(v, c.ID(), slot)
 	}
-	start := len(s.Out.Buf)
+	start := len(s.x.Out.Buf)
 	if err != nil {
-		s.Out.Error("ERR " + err.Error())
+		s.x.Out.Error("ERR " + err.Error())
 	} else {
-		s.Out.OK()
+		s.x.Out.OK()
 	}
-	s.Hold(&g, start, false)
+	s.x.Hold(&g, start, false)
 	return true
 }
 
 // backupTies serves BATON BACKUP p TIES index time, which returns a history.Ties as CBOR. Any copy answers it.
-func (s *session) backupTies(args [][]byte) bool {
+func (s *Transfers) backupTies(args [][]byte) bool {
 	w := &exec.Words{Rest: args[2:]}
 	p, _, from, sinceMs := w.Number(), w.Next(), record.Index(w.Number()), int64(w.Number())
-	k := s.Env.Keeper()
+	k := s.x.Env.Keeper()
 	if k == nil || p >= uint64(k.Copies.Partitions()) || w.More() {
 		w.Fail("ERR there is no such partition here")
 	} else {
-		s.checkDatabase(w, k.Env.Settings.DatabaseOf(record.PartitionID(p)))
+		s.conn.CheckDatabase(w, k.Env.Settings.DatabaseOf(record.PartitionID(p)))
 	}
 	if w.Why != "" {
-		s.Out.Error(w.Why)
+		s.x.Out.Error(w.Why)
 		return true
 	}
-	s.Offload(s.Host.Go, func(out *resp.Writer) func() {
-		ties, err := k.Copies.Peek(record.PartitionID(p)).ReadTies(s.Host.Disk(), from, sinceMs, feed.MaxBatchBytes)
+	s.x.Offload(s.x.Host.Go, func(out *resp.Writer) func() {
+		ties, err := k.Copies.Peek(record.PartitionID(p)).ReadTies(s.x.Host.Disk(), from, sinceMs, feed.MaxBatchBytes)
 		if err != nil {
 			out.Error("TRYAGAIN " + err.Error())
 		} else {

@@ -1,4 +1,4 @@
-package session
+package inside
 
 import (
 	"bytes"
@@ -24,14 +24,14 @@ const (
 	doubtfulBytes = 160
 )
 
-// lateMail is a session's writes in doubt that have mail, oldest first. It outlives the session.
-type lateMail struct {
-	srv    *Server
-	worker *worker
-	task   *loop.Task
-	claim  allowance.Claim
-	order  pubsub.Order
-	writes []doubtful
+// LateMail is a session's writes in doubt that have mail, oldest first. It outlives the session.
+type LateMail struct {
+	gateways *Gateways
+	worker   *loop.Loop
+	task     *loop.Task
+	claim    allowance.Claim
+	order    pubsub.Order
+	writes   []doubtful
 }
 
 type doubtful struct {
@@ -42,41 +42,42 @@ type doubtful struct {
 	settle func() // ends the session's doubt
 }
 
-// keepMail is for a held reply that will not be given, though its write may be saved.
-func (s *session) keepMail(h *exec.HeldReply) {
-	if !h.Changed() || h.Refused || h.Posting != nil || !s.hasLetters(h) {
-		return
-	}
-	if s.late == nil {
-		s.late = &lateMail{srv: s.srv, worker: s.worker}
-		s.late.task = s.worker.NewTask(s.late.run)
-		s.late.claim = s.Env.Allowance.Claim(allowance.Standing, s.late.task)
-	}
-	l := s.late
-	if mail, _ := pubsub.Detach(s.Out.Buf[h.Start:h.End]); l.claim.Try(l.claim.Bytes() + doubtfulBytes + len(mail)) {
-		l.writes = append(l.writes, doubtful{h.Gate, bytes.Clone(mail), l.order.Doubt(), h.Since.Add(lateMailTime), s.inDoubt.Add(pubsub.Letter)})
+// NewLateMail returns that of a session on a worker.
+func (g *Gateways) NewLateMail(worker *loop.Loop) *LateMail {
+	l := &LateMail{gateways: g, worker: worker}
+	l.task = worker.NewTask(l.run)
+	l.claim = g.env.Allowance.Claim(allowance.Standing, l.task)
+	return l
+}
+
+// Keep takes the mail from a held reply, if there is the memory, and adds it to the session's doubts.
+func (l *LateMail) Keep(h *exec.HeldReply, reply []byte, inDoubt *pubsub.Doubts) {
+	mail, _ := pubsub.Detach(reply)
+	fits := l.claim.Try(l.claim.Bytes() + doubtfulBytes + len(mail))
+	if fits {
+		l.writes = append(l.writes, doubtful{h.Gate, bytes.Clone(mail), l.order.Doubt(), h.Since.Add(lateMailTime), inDoubt.Add(pubsub.Letter)})
 		l.task.Post()
 	}
 }
 
-// makeWay is called before the session posts mail in its turn. It accepts nil.
-func (l *lateMail) makeWay(mail pubsub.Mail) {
+// MakeWay is called before the session posts mail in its turn. It accepts nil.
+func (l *LateMail) MakeWay(mail pubsub.Mail) {
 	if l != nil && len(l.writes) > 0 {
-		l.post(l.srv.cfg.Host.Now())
+		l.post(l.gateways.env.Host.Now())
 		l.order.Note(mail)
 	}
 }
 
 // run asks the gates as of a time when none had lost patience, so that those that are shut will wake it.
-func (l *lateMail) run() {
+func (l *LateMail) run() {
 	if l.post(0); len(l.writes) > 0 {
-		l.task.RunBy(l.srv.cfg.Host.Now().Add(lateMailPoll))
+		l.task.RunBy(l.gateways.env.Host.Now().Add(lateMailPoll))
 	}
 }
 
 // post posts the mail of the writes that are saved, and drops that of the lost.
-func (l *lateMail) post(asOf host.Instant) {
-	now := l.srv.cfg.Host.Now()
+func (l *LateMail) post(asOf host.Instant) {
+	now := l.gateways.env.Host.Now()
 	undecided := map[record.PartitionID]bool{} // or a later write could be saved between two looks, and pass
 	l.writes = slices.DeleteFunc(l.writes, func(w doubtful) bool {
 		outcome := partition.Unknown
@@ -85,7 +86,7 @@ func (l *lateMail) post(asOf host.Instant) {
 		}
 		switch {
 		case outcome == partition.Go:
-			l.srv.postHome(l.order.AdmitLate(w.mail, w.place), true, func([]byte) { l.worker.Do(w.settle) })
+			l.gateways.PostHome(l.order.AdmitLate(w.mail, w.place), true, func([]byte) { l.worker.Do(w.settle) })
 		case outcome != partition.Lost && now < w.until:
 			undecided[w.Partition()] = true
 			return false

@@ -1,4 +1,4 @@
-package session
+package transfer
 
 import (
 	"bytes"
@@ -40,13 +40,6 @@ type transfer struct {
 	usedAt host.Instant
 }
 
-func (t *transfer) close(s *session) {
-	if old := *t; old.copy != nil {
-		s.Host.Go(old.end)
-	}
-	*t = transfer{}
-}
-
 func (t transfer) end() {
 	if t.out != nil {
 		t.out.Close()
@@ -54,17 +47,6 @@ func (t transfer) end() {
 	if t.in != nil {
 		t.in.Discard()
 	}
-}
-
-func (t *transfer) dropStalled(s *session, now host.Instant) host.Instant {
-	if t.copy == nil {
-		return host.Never
-	}
-	if due := t.usedAt.Add(exec.StallTime); now < due {
-		return due
-	}
-	t.close(s)
-	return host.Never
 }
 
 // sendNext writes the next block, or a list of enough that the round trip costs little beside them.
@@ -105,38 +87,38 @@ func (t *transfer) next() (block []byte, _ error) {
 }
 
 // transferStep runs one of those commands on another thread.
-func (s *session) transferStep(args [][]byte, do func(c *partition.Copy, verb []byte, data []byte, out *resp.Writer) (partition.Verdict, error)) bool {
+func (s *Transfers) transferStep(args [][]byte, do func(c *partition.Copy, verb []byte, data []byte, out *resp.Writer) (partition.Verdict, error)) bool {
 	w := &exec.Words{Rest: args[2:]}
 	p, verb := w.Number(), w.Next()
 	data := bytes.Join(w.Rest, nil)
 	w.Rest = nil
-	c, slot, done := s.Target(p, w)
+	c, slot, done := s.conn.Target(p, w)
 	if c == nil {
 		return done
 	}
 	var confirm func()
 	if command.Is(verb, "start") {
-		s.transfer.close(s)
+		s.Close()
 		if command.Is(args[1], "backup") {
 			// The gate shows that this copy holds every write that was acknowledged before now.
-			d, g, v := c.Describe(&s.Request)
+			d, g, v := c.Describe(&s.x.Request)
 			if v.Outcome != partition.Go {
-				return s.TurnAway(v, c.ID(), slot)
+				return s.conn.TurnAway(v, c.ID(), slot)
 			}
-			g.Stamp(s.Host.Now())
-			s.transfer.epoch, confirm = d.Epoch, func() { s.Hold(&g, s.ReplyStart, false).Since = s.Host.Now() }
+			g.Stamp(s.x.Host.Now())
+			s.transfer.epoch, confirm = d.Epoch, func() { s.x.Hold(&g, s.x.ReplyStart, false).Since = s.x.Host.Now() }
 		}
 		s.transfer.copy = c
 	}
-	s.transfer.usedAt = s.Request.Now
-	s.Offload(s.Host.Go, func(out *resp.Writer) func() {
+	s.transfer.usedAt = s.x.Request.Now
+	s.x.Offload(s.x.Host.Go, func(out *resp.Writer) func() {
 		v, err := partition.Verdict{}, errNoTransfer
 		if s.transfer.copy == c {
 			v, err = do(c, verb, data, out)
 		}
 		switch {
 		case v.Outcome != partition.Go:
-			s.refuse(out, s.Env.RefusalFor(v), slot)
+			s.conn.Refuse(out, s.x.Env.RefusalFor(v), slot)
 		case errors.Is(err, partition.ErrEpochChanged), errors.Is(err, partition.ErrBusy), errors.Is(err, partition.ErrSpoiled), errors.Is(err, history.ErrClosed),
 			errors.Is(err, syscall.ENOSPC): // a trim may make room, or the node lose its roles
 			out.Error("TRYAGAIN " + err.Error())
@@ -145,7 +127,7 @@ func (s *session) transferStep(args [][]byte, do func(c *partition.Copy, verb []
 		default:
 			return confirm
 		}
-		return func() { s.transfer.close(s) }
+		return func() { s.Close() }
 	})
 	return true
 }
@@ -155,20 +137,8 @@ var (
 	errOldBackup  = errors.New("this baton program is too old, and its backup would lack the databases above 0 or the clock's correction: use the nodes' release")
 )
 
-func (s *session) batonBackup(args [][]byte) bool {
-	if len(args) > 3 && command.Is(args[3], "since") {
-		return s.backupSince(args)
-	}
-	if len(args) > 3 && command.Is(args[3], "mark") {
-		return s.backupMark(args)
-	}
-	if len(args) > 3 && (command.Is(args[3], "hold") || command.Is(args[3], "release")) {
-		return s.backupHold(args)
-	}
-	if len(args) > 3 && command.Is(args[3], "ties") {
-		return s.backupTies(args)
-	}
-	m := s.Env.Map()
+func (s *Transfers) backupSnapshot(args [][]byte) bool {
+	m := s.x.Env.Map()
 	return s.transferStep(args, func(c *partition.Copy, verb, version []byte, out *resp.Writer) (v partition.Verdict, err error) {
 		t := &s.transfer
 		if command.Is(verb, "next") && t.out != nil {
@@ -183,8 +153,8 @@ func (s *session) batonBackup(args [][]byte) bool {
 		if known, _ := strconv.Atoi(string(version)); m != nil && max(known, int(format.Oldest)) < int(m.Level()) {
 			return v, fmt.Errorf("this baton program is too old for a backup of format level %d: use the nodes' release", m.Level())
 		}
-		if err = s.Env.Keeper().Snapshot(c); err == nil {
-			t.out, err = c.OpenSnapshot(s.Host.Disk(), t.epoch)
+		if err = s.x.Env.Keeper().Snapshot(c); err == nil {
+			t.out, err = c.OpenSnapshot(s.x.Host.Disk(), t.epoch)
 		}
 		if err == nil {
 			blocks := t.out.BackupBlocks()
@@ -195,9 +165,9 @@ func (s *session) batonBackup(args [][]byte) bool {
 	})
 }
 
-func (s *session) batonLoad(args [][]byte) bool {
+func (s *Transfers) batonLoad(args [][]byte) bool {
 	return s.transferStep(args, func(c *partition.Copy, verb, data []byte, out *resp.Writer) (v partition.Verdict, err error) {
-		switch t, m := &s.transfer, s.Env.Map(); {
+		switch t, m := &s.transfer, s.x.Env.Map(); {
 		case m.RestoredEpoch == 0:
 			return v, errors.New("this cluster was not created by a restore")
 		case command.Is(verb, "start"):
@@ -240,10 +210,10 @@ func (s *session) batonLoad(args [][]byte) bool {
 }
 
 // installOnceComplete starts to build the copy, if all of a load's base has come.
-func (s *session) installOnceComplete(c *partition.Copy) {
+func (s *Transfers) installOnceComplete(c *partition.Copy) {
 	if t := &s.transfer; t.base.Complete() {
 		base := t.base.Base
 		base.Consumers = slices.DeleteFunc(base.Consumers, history.IsArchive) // those are of the old cluster
-		t.in, t.base = s.Env.Keeper().Install(c.NewRestore(base)), nil
+		t.in, t.base = s.x.Env.Keeper().Install(c.NewRestore(base)), nil
 	}
 }

@@ -1,4 +1,4 @@
-package session
+package relay
 
 import (
 	"slices"
@@ -14,10 +14,13 @@ import (
 
 var placeholder = [][]byte{[]byte("PING")}
 
+// Stays reports whether a step is one of those.
+func Stays(st exec.Step) bool { return st.Spec.Scope == command.Local && st.Spec.NoScript }
+
 // withoutOwnSteps returns the job to forward, and the steps that stay, by their places.
-func (r *relay) withoutOwnSteps(j *exec.Job) (_ *exec.Job, own map[int]exec.Step) {
+func (r *Relay) withoutOwnSteps(j *exec.Job) (_ *exec.Job, own map[int]exec.Step) {
 	for i, st := range j.Steps {
-		if st.Spec.Scope != command.Local || !st.Spec.NoScript {
+		if !Stays(st) {
 			continue
 		}
 		if own == nil {
@@ -26,27 +29,30 @@ func (r *relay) withoutOwnSteps(j *exec.Job) (_ *exec.Job, own map[int]exec.Step
 		ping, _ := command.Lookup(placeholder)
 		own[i], j.Steps[i] = st, exec.Step{Spec: ping, Args: placeholder}
 		if st.Spec.Name == "script|load" { // a later step may need it, and the forwarder compiles on a thread
-			r.write(st.Args...)
+			r.Write(st.Args...)
 		}
 	}
 	return j, own
 }
 
-// runOwnSteps is given the forwarded transaction's reply, and returns it with theirs in their places.
-func (s *session) runOwnSteps(own map[int]exec.Step, reply []byte) []byte {
+// RunOwnSteps is given the request's reply, and returns it with those of its own steps in their places.
+func (f *Request) RunOwnSteps(x *exec.Executor, reply []byte) []byte {
+	if f.own == nil {
+		return reply
+	}
 	all, rest, _ := resp.CutElement(reply)
 	if all.Kind != '*' {
 		return reply
 	}
-	call := s.Call
-	call.Out, call.Tx = &resp.Writer{Proto: s.Out.Proto}, nil
+	call := x.Call
+	call.Out, call.Tx = &resp.Writer{Proto: x.Out.Proto}, nil
 	call.Out.Array(all.Len)
 	for i := range all.Len {
 		var part []byte
 		part, rest, _ = resp.CutReply(rest)
-		if st, stayed := own[i]; !stayed {
+		if st, stayed := f.own[i]; !stayed {
 			call.Out.Raw(part)
-		} else if why := s.Client.Readmit(st.Spec, st.Args); why != "" {
+		} else if why := x.Client.Readmit(st.Spec, st.Args); why != "" {
 			call.Out.Error(why)
 		} else {
 			call.Args = st.Args

@@ -1,4 +1,4 @@
-package session
+package conn
 
 import (
 	"example.com/baton/internal/platform/loop"
@@ -7,23 +7,26 @@ import (
 // turnoverGroup is how many connections a worker attaches or closes in one round.
 const turnoverGroup = 4
 
-// turnover makes connections come and go a few at a time.
+// Turnover makes connections come and go a few at a time.
 //
 // Attaching a connection, and above all closing one, costs the kernel as much as a dozen commands. If a crowd's were
 // all done as they came, the worker would neglect its other clients and its links for hundreds of milliseconds. An idle
 // worker's rounds are short, so there the limit costs nothing.
-type turnover struct {
+type Turnover struct {
 	task    *loop.Task
 	waiting []func() // at most two for each listed connection
 }
 
-// add must be called on the worker. Steps are taken in the order given.
-func (d *turnover) add(step func()) {
+// Init gives it its worker.
+func (d *Turnover) Init(l *loop.Loop) { d.task = l.NewTask(d.run) }
+
+// Add must be called on the worker. Steps are taken in the order given.
+func (d *Turnover) Add(step func()) {
 	d.waiting = append(d.waiting, step)
 	d.task.Post()
 }
 
-func (d *turnover) run() {
+func (d *Turnover) run() {
 	group := d.waiting[:min(len(d.waiting), turnoverGroup)]
 	if d.waiting = d.waiting[len(group):]; len(d.waiting) > 0 {
 		d.task.Post()

@@ -1,0 +1,93 @@
+// Package inside runs the two gateways inside a node: the courier, with the mail that it is given, and the forwarder.
+package inside
+
+import (
+	"errors"
+	"time"
+
+	"example.com/baton/internal/front/auth"
+	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/gateway"
+	"example.com/baton/internal/front/pubsub"
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/replica/partition"
+)
+
+// Gateways is a node's courier and forwarder. It is safe for concurrent use.
+type Gateways struct {
+	env       *exec.Env
+	addr      string
+	users     func() auth.Users
+	workers   int
+	courier   seat[*gateway.Courier]
+	forwarder seat[*gateway.Forwarder]
+	mailer    mailer
+}
+
+// New returns those of the node that has these workers, and serves clients at addr.
+func New(env *exec.Env, addr string, users func() auth.Users, workers []*loop.Loop) *Gateways {
+	g := &Gateways{env: env, addr: addr, users: users, workers: len(workers)}
+	g.mailer.init(g, workers[0])
+	return g
+}
+
+// Courier starts it if need be.
+func (g *Gateways) Courier() (*gateway.Courier, error) {
+	return g.courier.get(func() (*gateway.Courier, error) {
+		return gateway.StartCourier(peerDialler{g.env.Host, g.env}, g.addr, partition.Deadline)
+	})
+}
+
+// Forwarder starts it if need be.
+func (g *Gateways) Forwarder() (*gateway.Forwarder, error) {
+	return g.forwarder.get(func() (*gateway.Forwarder, error) {
+		const workersEach = 4 // of the node's, for each of its own
+		return gateway.StartForwarder(peerDialler{g.env.Host, g.env}, gateway.Config{
+			Nodes: []string{g.addr}, Users: g.users, Workers: g.workers / workersEach,
+			Timeout: partition.ParkTime, BufferBytes: g.env.Allowance.Bytes() / 2,
+		}, g.env.Commands.Scripts())
+	})
+}
+
+// Stop ends their threads.
+func (g *Gateways) Stop() {
+	g.courier.stop()
+	g.forwarder.stop()
+}
+
+// PostHome gives mail to the courier.
+func (g *Gateways) PostHome(mail pubsub.Mail, owed bool, done func(outcome []byte)) {
+	if c, err := g.Courier(); err != nil {
+		done([]byte("-ERR " + err.Error() + "\r\n"))
+	} else {
+		c.Post(mail, owed, done)
+	}
+}
+
+// Inquire has the courier call done once the mail of a gate's record is settled. It asks whichever node is then the active.
+func (g *Gateways) Inquire(gate *partition.Gate, done func(outcome []byte)) {
+	receipt, _ := gate.Receipt()
+	if c, err := g.Courier(); err != nil {
+		done([]byte("-ERR " + err.Error() + "\r\n"))
+	} else {
+		c.Inquire(gate.Partition(), receipt.Format(), done)
+	}
+}
+
+// peerDialler is a host that reaches a node's client address through its peer port, where no password is needed.
+type peerDialler struct {
+	host.Host
+	node exec.Node
+}
+
+func (d peerDialler) Dial(addr string, _ time.Duration) (host.Conn, error) {
+	if m := d.node.Map(); m != nil {
+		for _, n := range m.Nodes {
+			if n.Addr == addr && !n.Down {
+				return d.node.DialPeer(n)
+			}
+		}
+	}
+	return nil, errors.New("no live node has this address")
+}
