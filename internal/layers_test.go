@@ -28,7 +28,7 @@ var layers = []string{
 	"control/controller replica/partition",
 	"front/gateway replica/keeper",
 	"front/exec front/hub",
-	"front/across front/feed front/inside front/relay front/sweep",
+	"front/across front/feed front/hearing front/inside front/relay front/sweep",
 	"front/tagged front/transfer",
 	"front/session replica/replication",
 	"control/agent",

@@ -76,7 +76,7 @@ const longestTurn = 2 * time.Millisecond
 
 // bound reports whether anything goes on that was allowed to the present user.
 func (s *session) bound() bool {
-	return s.streams.AnyOpen() || s.pushes != nil && s.pushes.listener != nil || s.transfers.UnderWay() ||
+	return s.streams.AnyOpen() || s.ear.Listens() || s.transfers.UnderWay() ||
 		!s.link.Idle() || s.link.Watches()
 }
 

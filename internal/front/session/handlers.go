@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/feed"
+	"example.com/baton/internal/front/hearing"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/front/transfer"
 )
@@ -21,17 +22,15 @@ func init() {
 		"multi": (*session).startMulti, "exec": (*session).exec, "discard": (*session).discard,
 		"watch": (*session).watch, "unwatch": (*session).unwatch,
 		"wait": (*session).wait, "waitaof": (*session).wait, "quit": (*session).quit, "reset": (*session).reset,
+		"baton|admin": (*session).batonAdmin, "baton|gateway": (*session).batonGateway, "baton|sweep": (*session).batonSweep,
+		"cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,
 		"changes.consume": (*session).changesConsume,
-		"subscribe":       (*session).subscribe, "psubscribe": (*session).subscribe, "ssubscribe": (*session).subscribe,
-		"unsubscribe": (*session).subscribe, "punsubscribe": (*session).subscribe, "sunsubscribe": (*session).subscribe,
-		"listen.to": (*session).listenTo, "listen.from": (*session).listenFrom, "listen.off": (*session).listenOff,
-		"listen.told":   (*session).listenTold,
-		"baton|admin":   (*session).batonAdmin,
-		"baton|gateway": (*session).batonGateway,
-		"baton|sweep":   (*session).batonSweep, "cluster|follow": (*session).clusterFollow, "client|maint_notifications": (*session).maintNotifications,
 	}
 	for name, serve := range feed.Commands {
 		handlers[name] = func(s *session, args [][]byte) bool { return serve(&s.streams, args) }
+	}
+	for name, serve := range hearing.Commands {
+		handlers[name] = func(s *session, args [][]byte) bool { return serve(&s.ear, args) }
 	}
 	for name, serve := range transfer.Commands {
 		handlers[name] = func(s *session, args [][]byte) bool { return serve(&s.transfers, args) }

@@ -46,7 +46,7 @@ func (s *session) publish(args [][]byte) (done bool) {
 	if s.postingBytes > maxPostingBytes && !s.Settled() || s.postingBytes+size > exec.SmallBytes && !s.mayHoldInput(size, (*allowance.Claim).Ask) {
 		return false
 	}
-	if c, done := s.courier(); c == nil {
+	if c, done := s.Courier(); c == nil {
 		return done
 	}
 	start := len(s.Out.Buf)

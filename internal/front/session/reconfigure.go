@@ -42,7 +42,7 @@ func (s *session) regrant() {
 			s.Host.Go(func() { s.Host.Sleep(10 * time.Millisecond); s.regrant() })
 		default:
 			s.Client.Regrant(users)
-			s.relimitPushes()
+			s.ear.Relimit()
 			s.Task.Post() // to mind the new idleTimeout
 		}
 	})

@@ -27,7 +27,7 @@ func (s *session) revoke() {
 		return
 	}
 	s.revoked, s.unasked = true, append(s.unasked, once.Revoked...)
-	s.endPushes()
+	s.ear.Close()
 	s.Task.Post()
 	s.Host.Go(func() {
 		s.Host.Sleep(revokeTime)

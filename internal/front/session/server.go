@@ -9,7 +9,7 @@
 //	refusals.go             or it is redirected or refused
 //	forward.go              or, where that would do harm, forwarded
 //
-// Other requests are handed to packages tagged, feed, transfer, sweep and hub.
+// Other requests are handed to packages tagged, feed, transfer, sweep and hearing.
 package session
 
 import (
@@ -249,3 +249,6 @@ func (srv *Server) Stats() Stats {
 	s.Connections, s.Blocked = srv.roster.Count(), int(srv.Blocked.Load())
 	return s
 }
+
+// Hub returns the node's.
+func (srv *Server) Hub() *hub.Hub { return srv.hub }

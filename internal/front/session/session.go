@@ -11,6 +11,7 @@ import (
 	"example.com/baton/internal/front/conn"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/feed"
+	"example.com/baton/internal/front/hearing"
 	"example.com/baton/internal/front/relay"
 	"example.com/baton/internal/front/tagged"
 	"example.com/baton/internal/front/transfer"
@@ -58,7 +59,7 @@ type session struct {
 	detour    detour
 	reruns    reruns
 	following following
-	pushes    *pushes
+	ear       hearing.Ear
 	outgoing
 	isGateway bool         // it has brought a gateway's report
 	peerCheck func() error // if it is from a node of the cluster: whether that is still trusted
@@ -75,6 +76,7 @@ func newSession(srv *Server, w *worker, id uint64, c host.Conn, rights auth.Righ
 	s.Init(srv.Env, w.Worker, s, command.NewClient(id, c.RemoteAddr().String(), srv.cfg.Addr, srv.NowMs(), rights))
 	s.streams = srv.feeds.NewStreams(&s.Executor, s)
 	s.transfers = transfer.New(&s.Executor, s)
+	s.ear = hearing.NewEar(&s.Executor, s, srv.hub)
 	s.fewestCopies = anyCopies
 	s.standing = srv.Allowance.Claim(allowance.Standing, s.Task)
 	s.requests, s.replyClaim = srv.Allowance.Claim(allowance.Requests, s.Task), srv.Allowance.Claim(allowance.Replies, s.Task)
@@ -179,7 +181,7 @@ func (s *session) answer(now host.Instant) {
 	if s.mailed {
 		s.postMail(now)
 	}
-	if s.pushes != nil && !s.takePushes(now) {
+	if s.ear.Used() && !s.takePushes(now) {
 		if s.giveUp(now); s.Closed() {
 			return
 		}
@@ -303,7 +305,7 @@ func (s *session) tidy(now host.Instant) {
 		s.HeardAt = now
 	case s.Socket.InputBytes() > 16*exec.SmallBytes || s.expected > 0:
 		deadline = s.HeardAt.Add(exec.StallTime)
-	case s.srv.idleTimeout.Load() > 0 && s.link.Idle() && !s.following.actives && !s.hearsMessages():
+	case s.srv.idleTimeout.Load() > 0 && s.link.Idle() && !s.following.actives && !s.ear.Hears():
 		deadline = s.IdleDeadline(time.Duration(s.srv.idleTimeout.Load()), now)
 	}
 	if s.requests.Bytes() > 0 && s.listening() && !s.Socket.Unread() && s.Op.Step == nil && s.link.Idle() {
@@ -353,7 +355,7 @@ func (s *session) cleanUp() {
 		s.Held[s.Head].Conclude(false)
 	}
 	s.follow(following{})
-	s.endPushes()
+	s.ear.Close()
 	s.multi.reset()
 	s.closeRelays()
 	s.unblock()

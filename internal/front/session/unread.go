@@ -61,7 +61,7 @@ func (s *session) mindUnread(now host.Instant) host.Instant {
 		s.account()
 	}
 	switch owes := s.debt != owesNothing || s.Socket.Full() && s.Socket.Owes(); {
-	case !owes || s.Socket.Arriving() && !s.eof || s.killed || s.streams.Used() || s.hearsMessages():
+	case !owes || s.Socket.Arriving() && !s.eof || s.killed || s.streams.Used() || s.ear.Hears():
 		return min(s.WroteAt.Add(exec.StallTime), s.stallDeadline(max(s.WroteAt, s.HeardAt), now, s.output(), &s.requests))
 	case s.output().InTheWay() && !s.mustStay() || s.requests.InTheWay():
 		return s.WroteAt.Add(exec.StallTime)
