@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/baton/internal/storage/record"
 )
@@ -12,7 +13,7 @@ import (
 var seatMap = []byte("seats")
 
 // holdSeats gives the fields 0, 1… of a hash the deadline 100, and mirrors that in a replica.
-func holdSeats(t *testing.T, seats int, value string) (active, replica *Store) {
+func holdSeats(t testing.TB, seats int, value string) (active, replica *Store) {
 	a := newTestArena(t)
 	active, replica = newTestStore(t, a, 1), newTestStore(t, a, 2)
 	tx := active.Begin(1, nil)
@@ -28,7 +29,7 @@ func holdSeats(t *testing.T, seats int, value string) (active, replica *Store) {
 }
 
 // mirror commits a Tx, applies its changes to a replica, and returns them.
-func mirror(t *testing.T, tx *Tx, replica *Store) []record.Change {
+func mirror(t testing.TB, tx *Tx, replica *Store) []record.Change {
 	changes, _ := tx.Changes()
 	tx.Commit(1)
 	tx.store.Release(1)
@@ -178,4 +179,25 @@ func TestPeekCountsNoDueFieldAndWaitsForNone(t *testing.T) {
 		}
 		mirror(t, tx, replica)
 	}
+}
+
+func BenchmarkExpireMillionsOfFields(b *testing.B) {
+	const fields = 2_000_000
+	var logging, applying time.Duration
+	for b.Loop() {
+		active, replica := holdSeats(b, fields, "1")
+		for active.Len() > 0 {
+			began, tx := time.Now(), active.Begin(100, nil)
+			tx.TakeTime()
+			tx.Get(seatMap)
+			changes, _ := tx.Changes()
+			tx.Commit(1)
+			active.Release(1)
+			logged := time.Now()
+			must(b, replica.Apply(changes))
+			logging, applying = logging+logged.Sub(began), applying+time.Since(logged)
+		}
+	}
+	b.ReportMetric(float64(logging)/float64(b.N*fields), "ns/field-active")
+	b.ReportMetric(float64(applying)/float64(b.N*fields), "ns/field-replica")
 }
