@@ -165,7 +165,7 @@ func (tx *Tx) findFields(key []byte, names [][]byte, step int) position {
 			break
 		}
 		if deadline := (FieldDeadlines{deadlines}).Of(names[i]); isDue(deadline, tx.now) {
-			p = tx.expireFields(p, key, names[i:i+1], deadline)
+			p = tx.expireFields(p, key, tx.appendExpired(nil, p, names[i]), deadline)
 		}
 	}
 	return p
@@ -177,72 +177,47 @@ func (tx *Tx) expireDueFields(p position, key []byte) position {
 	if !isDue(deadlines.deadline, tx.now) {
 		return p
 	}
-	var names [][]byte
-	var times []int64
+	var fields []byte
+	var latest int64
 	for name, deadline := range (FieldDeadlines{deadlines}).All() {
-		if deadline > tx.now || len(names) > max(tx.patience, 0) {
+		if deadline > tx.now {
 			break
 		}
-		names, times = append(names, name), append(times, deadline)
-	}
-	done := 0
-	if tx.patience > 0 && len(names) > 0 {
-		x := tx.startExpiring(p, key)
-		for ; done < len(names) && tx.patience > 0; done++ {
-			tx.patience -= 1 + x.expire(names, done)/patienceBytes
+		if tx.patience <= 0 {
+			if !tx.leftDue {
+				tx.leftKey = append([]byte{}, key...)
+			}
+			tx.leftDue = true
+			break
 		}
-		tx.patience -= len(key) / patienceBytes
-		p = x.finish(key, times[done-1])
+		before := len(fields)
+		fields, latest = tx.appendExpired(fields, p, name), deadline
+		tx.patience -= 1 + (len(fields)-before)/patienceBytes
 	}
-	if done < len(names) && !tx.leftDue {
-		tx.leftDue, tx.leftKey = true, append([]byte{}, key...)
+	if fields == nil {
+		return p
 	}
-	return p
+	tx.patience -= len(key) / patienceBytes
+	return tx.expireFields(p, key, fields, latest)
 }
 
-// expiring makes one ExpireFields.
-type expiring struct {
-	ed     *Editor
-	fields []byte // its value
+func (tx *Tx) appendExpired(fields []byte, p position, name []byte) []byte {
+	hash := p.value()
+	hash.mem = &tx.store.memory
+	value, _ := hash.Get(name)
+	return record.AppendMember(fields, record.Member{Name: name, Value: value, Removed: len(value) > record.MaxExpireValueBytes})
 }
 
-func (tx *Tx) startExpiring(p position, key []byte) expiring {
+// expireFields logs and makes an ExpireFields, and then a Delete if no field is left. It returns where the key is now.
+func (tx *Tx) expireFields(p position, key, fields []byte, latest int64) position {
+	tx.log(record.Change{Op: record.ExpireFields, Type: record.Hash, Key: key, Deadline: latest, Value: fields})
 	ed := tx.edit(p, key, record.Hash)
 	ed.logged = true
-	return expiring{ed: ed}
-}
-
-// expire removes names[i], and returns the bytes that this logs. It expects to be called for the later names too.
-func (x *expiring) expire(names [][]byte, i int) (bytes int) {
-	ed, before := x.ed, len(x.fields)
-	if i%memberGroup == 0 && ed.deadlines != nil {
-		group := names[i:min(i+memberGroup, len(names))]
-		ed.tx.store.prefetchMembers(ed.large, group)
-		ed.tx.store.deadlines.prefetchMembers(ed.deadlines.large, group)
+	for m := range record.Members(fields) {
+		ed.Remove(m.Name)
 	}
-	if !ed.tx.unlogged {
-		value, _ := ed.Get(names[i])
-		x.fields = record.AppendMember(x.fields, record.Member{Name: names[i], Value: value, Removed: len(value) > record.MaxExpireValueBytes})
-	}
-	ed.Remove(names[i])
-	return len(x.fields) - before
-}
-
-// finish logs the change, and then a Delete if no field is left. It returns where the key is now.
-func (x *expiring) finish(key []byte, latest int64) position {
-	tx, hash := x.ed.tx, x.ed.at.hash
-	tx.log(record.Change{Op: record.ExpireFields, Type: record.Hash, Key: key, Deadline: latest, Value: x.fields})
-	x.ed.Done()
-	return tx.store.keys.find(hash, key)
-}
-
-// expireFields expires all the named fields, whatever the Tx's patience. It returns where the key is now.
-func (tx *Tx) expireFields(p position, key []byte, names [][]byte, latest int64) position {
-	x := tx.startExpiring(p, key)
-	for i := range names {
-		x.expire(names, i)
-	}
-	return x.finish(key, latest)
+	ed.Done()
+	return tx.store.keys.find(p.hash, key)
 }
 
 // dropDeadlines comes before the key at p is replaced or removed.
@@ -321,7 +296,7 @@ func (tx *Tx) applyToFields(c *record.Change) error {
 	if hash.mem = &tx.store.memory; c.Op == record.TouchFields {
 		encoding = record.SortedSet
 	}
-	switch count, err := checkItems(c.Value, encoding, true); {
+	switch _, err := checkItems(c.Value, encoding, true); {
 	case !hash.Exists():
 		return errNoSuchKey
 	case hash.Type() != record.Hash || c.Type != record.Hash:
@@ -329,11 +304,7 @@ func (tx *Tx) applyToFields(c *record.Change) error {
 	case err != nil:
 		return err
 	case c.Op == record.ExpireFields:
-		names := make([][]byte, 0, count)
-		for m := range record.Members(c.Value) {
-			names = append(names, m.Name)
-		}
-		tx.expireFields(p, c.Key, names, c.Deadline)
+		tx.expireFields(p, c.Key, c.Value, c.Deadline)
 		return nil
 	}
 	for m := range record.Members(c.Value) {

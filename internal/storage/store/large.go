@@ -123,10 +123,7 @@ func (m *memory) forget(e, item entry) {
 	e.tally(item, -1)
 	if c := e.large(); e.typ() == record.SortedSet {
 		var p path
-		// Pops and expiries take the first, and a search among equal scores would compare names.
-		if p.seekFirst(&c.ranks); p.entry() != item {
-			p.seek(&c.ranks, scoreOrder(item.item().Score()), item.key())
-		}
+		p.seek(&c.ranks, scoreOrder(item.item().Score()), item.key())
 		m.release(entry(m.removeAt(&c.ranks, &p, 0)))
 	}
 }

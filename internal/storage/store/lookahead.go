@@ -86,28 +86,3 @@ func prefetchMatch(near []slot, h keyHash) {
 		near[i].entry().prefetch()
 	}
 }
-
-// memberGroup is how many members' cache misses can overlap.
-const memberGroup = 16
-
-// prefetchMembers asks for what a search for each of a group of names will need, if e is a large collection.
-func (m *memory) prefetchMembers(e entry, names [][]byte) {
-	if e == 0 || e.large().names.root == 0 || len(names) < 2 {
-		return
-	}
-	var orders [memberGroup]uint64
-	var nodes [memberGroup]*nodeBody
-	for i, name := range names {
-		orders[i], nodes[i] = m.orderOf(e, name), e.large().names.root.body()
-	}
-	for range nodes[0].height + 1 {
-		for i, b := range nodes[:len(names)] {
-			if at := max(b.countBelow(orders[i]+1)-1, 0); b.height == 0 {
-				entry(b.children[at]).prefetchKey()
-			} else {
-				nodes[i] = b.child(at)
-				nodes[i].prefetch()
-			}
-		}
-	}
-}

@@ -87,10 +87,9 @@ func (b *nodeBody) firstName(i int) []byte {
 	return entry(b.children[i]).key()
 }
 
-func (b *nodeBody) prefetch() { prefetch.ReadAt(uintptr(b.addr()), leafBytes) }
-
-// countBelow counts the children whose first entry has a lower order.
-func (b *nodeBody) countBelow(order uint64) (n int) {
+// search counts the children whose first entry is before (order, name), or is that very one.
+func (b *nodeBody) search(order uint64, name []byte) (n int, exact bool) {
+	prefetch.ReadAt(uintptr(b.addr()), leafBytes)
 	orders := b.orders[:b.n]
 	for i := 7; i < len(orders); i += 8 {
 		if orders[i] < order {
@@ -100,13 +99,6 @@ func (b *nodeBody) countBelow(order uint64) (n int) {
 	for n < len(orders) && orders[n] < order {
 		n++
 	}
-	return n
-}
-
-// search counts the children whose first entry is before (order, name), or is that very one.
-func (b *nodeBody) search(order uint64, name []byte) (n int, exact bool) {
-	b.prefetch()
-	orders, n := b.orders[:b.n], b.countBelow(order)
 	end := n
 	for end < len(orders) && orders[end] == order {
 		end++
@@ -154,15 +146,6 @@ func (p *path) seek(t *tree, order uint64, name []byte) (found bool) {
 		}
 	}
 	return found
-}
-
-// seekFirst goes to the first entry, which must exist.
-func (p *path) seekFirst(t *tree) {
-	b := p.start(t)
-	for h := p.height - 1; h > 0; h-- {
-		p.nodes[h], p.at[h], b = b, 0, b.child(0)
-	}
-	p.nodes[0], p.at[0] = b, 0
 }
 
 // seekRank goes to the entry of a rank, which may be one past the last of the tree's count.
