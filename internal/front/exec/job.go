@@ -77,6 +77,9 @@ func (j *Job) scripts() (n int) {
 // HasScript reports whether any of the job's commands is a script.
 func (j *Job) HasScript() bool { return j.scripts() > 0 }
 
+// AwaitsExpiries reports whether a run of the job has logged the expiry of some fields, and left more for the next.
+func (j *Job) AwaitsExpiries() bool { return len(j.dueKeys) > 0 }
+
 // MissesScript reports whether the job names a script that the node does not have.
 func (j *Job) MissesScript(srv command.Server) bool {
 	return slices.ContainsFunc(j.Steps, func(st Step) bool {

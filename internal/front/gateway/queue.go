@@ -284,6 +284,9 @@ func (q *queue) take(a *once.Answer) {
 	case a.Status == once.Retry:
 		q.diskFull = string(a.Bytes) == once.DiskFull
 		switch string(a.Bytes) {
+		case once.Expiring:
+			q.renewTimeout()
+			fallthrough
 		case once.Busy:
 			q.noteSetback(causeSlowCommand)
 			q.beginRecall(nil)

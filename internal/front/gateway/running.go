@@ -34,14 +34,19 @@ func (q *queue) noteRunning(a *once.Answer) {
 		return
 	}
 	q.running = running{a.Tag, script.sender()}
-	for r := script; r != nil && script.client != nil; r = r.after {
-		if r.client == script.client {
-			r.due = max(r.due, q.account.now.Add(q.account.cfg.Timeout))
-		}
-	}
+	q.renewTimeout()
 	first := max(q.floor, script.number+1) // of the numbers behind it
 	if q.takeBack(script, a.Waiting(), first); q.nextNumber <= first && !q.opening {
 		q.refuseTheLate() // or they could be sent with too little time left
+	}
+}
+
+// renewTimeout starts that of the head's client afresh.
+func (q *queue) renewTimeout() {
+	for r, c := q.head, q.head.client; r != nil && c != nil; r = r.after {
+		if r.client == c {
+			r.due = max(r.due, q.account.now.Add(q.account.cfg.Timeout))
+		}
 	}
 }
 

@@ -41,6 +41,9 @@ const DiskFull = "TRYAGAIN A disk has no room for this yet"
 const (
 	// Busy is for a slow request that has kept others waiting, which may then be sent ahead of it.
 	Busy = "TRYAGAIN A slow request is holding others up"
+	// Expiring is Busy for a request that has logged some of the expiries that must come before it. Each sending gets
+	// further, so its caller's time does not run meanwhile.
+	Expiring = "TRYAGAIN A hash has more fields to expire first"
 	// OnLoan is Busy for a request that waits for a transaction's key. That shows an outage elsewhere, and no overload.
 	// AppendWaiting may add to it.
 	OnLoan    = "TRYAGAIN A key is held by a transaction"

@@ -24,6 +24,7 @@ type runner struct {
 	stamp    record.Stamp
 	numbered partition.Numbered
 	unlogged bool // it is a Peek that has left its number unused
+	expiring bool // it has logged expiries that must come before it, and its gateway can be told so
 	running  bool
 	steps    []exec.Step // room for its job's
 	queue    []taggedRequest

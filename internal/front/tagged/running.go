@@ -27,9 +27,14 @@ func (tr *track) awaitsItself(j *exec.Job, v partition.Verdict) bool {
 	return v.LentAt != 0 && tr.Request.Now.Sub(v.LentAt) >= holdUpTime && j.Numbered != nil && tr.copy.IsRunning(j.Numbered)
 }
 
+// hearsOfProgress reports whether the link's client can be told that a request is at work.
+func (tr *track) hearsOfProgress() bool {
+	return tr.ofGateway() && min(tr.Env.Map().Level(), once.LevelOf(tr.Client.Labels().LibVersion)) >= format.Level4
+}
+
 // reportRunning is called when a script has gone to another thread, or is found there.
 func (tr *track) reportRunning() {
-	if !tr.ofGateway() || tr.Env.Map().Level() < format.Level4 || once.LevelOf(tr.Client.Labels().LibVersion) < format.Level4 {
+	if !tr.hearsOfProgress() {
 		return
 	}
 	if tr.report == nil {

@@ -99,7 +99,7 @@ func (tr *track) hasRoom() bool {
 
 func (tr *track) begin(h *once.Header, arrived host.Instant) {
 	tr.header, tr.Status, tr.running, tr.unlogged, tr.goesBack = *h, once.Done, true, false, false
-	tr.sentAs, tr.header.Verb, tr.arrived = h.Verb, h.Plain(), arrived
+	tr.sentAs, tr.header.Verb, tr.arrived, tr.expiring = h.Verb, h.Plain(), arrived, false
 	tr.Op.Since, tr.Out.Proto = arrived, h.Proto // so the waits of a queue do not add up
 	tr.Client = tr.link.clientIn(partmap.DatabaseOfSlot(tr.firstSlot))
 	tr.Call.Client = tr.Client
@@ -153,9 +153,13 @@ func (tr *track) turnAway(v partition.Verdict) (done bool) {
 		return true
 	}
 	if v.Outcome == partition.Wait && tr.holdsOthersUp(v) {
-		if tr.Op.LoanWait.Waiting() {
+		switch {
+		case tr.Op.LoanWait.Waiting():
 			tr.handBackForLoan()
-		} else {
+		case tr.expiring:
+			tr.handBack(once.Expiring)
+			tr.handedBackFor = once.Busy // those behind it have got no further
+		default:
 			tr.handBack(once.Busy)
 		}
 		return true
@@ -257,6 +261,7 @@ func (tr *track) perform(args [][]byte) (done bool) {
 
 func (tr *track) attempt(j *exec.Job) (done bool) {
 	v := tr.Attempt(j, tr.copy)
+	tr.expiring = tr.expiring || j.AwaitsExpiries() && tr.hearsOfProgress()
 	if (tr.Busy || tr.awaitsItself(j, v)) && j.HasScript() {
 		v.LentAt = 0 // so that it is not handed back
 		tr.reportRunning()
