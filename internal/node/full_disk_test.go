@@ -92,12 +92,11 @@ func TestReadsAreAnsweredWhenEveryJournalIsNearlyFull(t *testing.T) {
 	f.want("v", "GET", "kept")
 	f.want("v", "HGET", "hash", "kept")
 	f.want(":", "DBSIZE")
-	sessionsAreGone(keys - 20)
+	sessionsAreGone(0)
 
-	// These cannot be answered without logging an expiry.
 	f.run(time.Minute)
-	f.want("-CLUSTERDOWN_UNAVAILABLE", "GET", "late")
-	f.want("-CLUSTERDOWN_UNAVAILABLE", "HGETALL", "hash")
+	f.want("$-1", "GET", "late")
+	f.want("*2", "HGETALL", "hash")
 	for _, n := range f.nodes {
 		n.freeDisk()
 	}

@@ -37,8 +37,8 @@ func (x *Executor) classify(j *Job) (class admit.Class, plain bool) {
 	switch {
 	case j.Numbered != nil: // it logs its outcome
 		class = admit.Delete
-	case x.Op.expires:
-		class = admit.ExpiringRead
+	case x.Op.expires: // for one wait, after which its keys may have been due for long enough to need no record
+		class, x.Op.expires = admit.ExpiringRead, false
 	}
 	if plain = true; j.Part != nil {
 		class = max(class, j.Part.Class())

@@ -349,7 +349,7 @@ func (l *link) takeAnswers(input []byte) (length int, err error) {
 	for i := range answers {
 		a := &answers[i]
 		if q := l.account.queueOf(a.Tag); q != nil && q.link == l {
-			if q.take(a); a.Status == once.Retry && string(a.Bytes) != once.Busy && !a.IsOnLoan() && q.recall.last == 0 {
+			if q.take(a); a.Status == once.Retry && string(a.Bytes) != once.Busy && string(a.Bytes) != once.Expiring && !a.IsOnLoan() && q.recall.last == 0 {
 				l.account.doubtMap()
 			}
 		}

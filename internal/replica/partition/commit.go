@@ -58,6 +58,9 @@ func (t *Txn) tied() bool     { return t.tie != nil }
 func (t *Txn) Append(detached bool, g *Gate) error {
 	t.relock(detached)
 	defer t.end()
+	if t.mayLeaveExpiries() {
+		return t.leaveExpiries(detached, g)
+	}
 	if t.outdated() {
 		t.undo(detached)
 		return ErrEpochChanged

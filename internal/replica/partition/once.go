@@ -179,7 +179,7 @@ func (t *Txn) Reply(b []byte) {
 }
 
 // KeepTurn has Commit log only t's changes, and leave its number unused. It is for a write that must start again.
-func (t *Txn) KeepTurn() { t.outcome, t.mail, t.tie = record.Outcome{}, nil, nil }
+func (t *Txn) KeepTurn() { t.outcome, t.mail, t.tie, t.reruns = record.Outcome{}, nil, nil, true }
 
 func (c *Copy) lifetimeOf(q *requester) time.Duration {
 	if c.lead.full <= admit.AwaitsTrim && slices.ContainsFunc(q.replies, func(r reply) bool { return record.MayHoldElement(r.text) }) {

@@ -219,6 +219,7 @@ func (c *Copy) tickFollower(t *Tick) {
 	if f != nil {
 		f.tellHistory()
 	}
+	c.noteLeftExpiries(t)
 }
 
 func (c *Copy) tickLead(t *Tick, d *Duties) {

@@ -82,6 +82,7 @@ type Txn struct {
 	freedBytes int             // of stored replies, by the outcome's floor; counted only at a limit
 	message    *record.Message // that it publishes, if any
 	stamp      *record.Stamp   // of that message, if it comes from an outbox
+	reruns     bool            // its reply is thrown away, and it logs only what lets the next run get further
 	repeats    bool            // the log has that message already
 	mail       record.Mail     // that it publishes for other partitions to log
 	tie        record.Tie      // to a transaction across partitions, if any (loans.go)
@@ -117,6 +118,9 @@ func (c *Copy) Begin(t *Txn, slot int, class admit.Class, r *Request) Verdict {
 	if t.Tx.Limit = c.lead.limit; c.lead.desk != nil {
 		t.Tx.Held, t.loanWait = c.lead.desk.Held(), r.LoanWait
 	}
+	if c.goneMs != 0 && class.Writes() && c.owesExpiries() {
+		return t.logOwedExpiries(r)
+	}
 	return Verdict{}
 }
 
@@ -150,7 +154,7 @@ func (t *Txn) end() {
 	const keptBytes = 64 << 10
 	c := t.copy
 	t.outcome, t.mail, t.tie, t.slots = record.Outcome{}, nil, nil, nil
-	t.message, t.stamp, t.repeats = nil, nil, false
+	t.message, t.stamp, t.repeats, t.reruns = nil, nil, false, false
 	if cap(t.buf) > keptBytes {
 		t.buf = nil
 	}

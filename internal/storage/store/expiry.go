@@ -162,6 +162,7 @@ func (g *segment) takeDue(due []entry, now int64) []entry {
 func (tx *Tx) expire(p position, key []byte) {
 	v := p.value()
 	tx.Expired++
+	tx.passedMs = max(tx.passedMs, v.deadline)
 	doomed := len(tx.buf) > record.MaxBytes // it cannot commit, so spare the copying
 	if !doomed && v.Len() <= record.MaxExpireValueBytes && v.EncodedBytes() <= record.MaxExpireValueBytes {
 		tx.logValue(record.Expire, key, v)

@@ -112,7 +112,10 @@ func (tx *Tx) Peek(key []byte) (v Value, length int) {
 	v = tx.Get(key)
 	if length = v.Len(); tx.leftDue && !leftDue {
 		tx.leftDue = false
-		if length -= tx.FieldDeadlines(key).set.CountBelowScore(float64(tx.now), true); length == 0 {
+		deadlines := tx.FieldDeadlines(key).set
+		due := deadlines.CountBelowScore(float64(tx.now), true)
+		tx.passedMs = max(tx.passedMs, int64(deadlines.At(due-1).Score()))
+		if length -= due; length == 0 {
 			return Value{}, 0
 		}
 	}
@@ -210,6 +213,7 @@ func (tx *Tx) appendExpired(fields []byte, p position, name []byte) []byte {
 
 // expireFields logs and makes an ExpireFields, and then a Delete if no field is left. It returns where the key is now.
 func (tx *Tx) expireFields(p position, key, fields []byte, latest int64) position {
+	tx.passedMs = max(tx.passedMs, latest)
 	tx.log(record.Change{Op: record.ExpireFields, Type: record.Hash, Key: key, Deadline: latest, Value: fields})
 	ed := tx.edit(p, key, record.Hash)
 	ed.logged = true

@@ -32,6 +32,7 @@ type Tx struct {
 	leftKey   []byte // that hash's
 	patience  int    // for expiring fields (fields.go)
 	hiddenMs  int64  // see HiddenMs
+	passedMs  int64  // see PassedMs
 	latestUs  int64  // that NowUs has returned in any Tx of this store
 
 	// Held, if it is set after Begin, is the keys that are on loan (loans.go).
@@ -55,7 +56,7 @@ func (s *Store) Begin(nowMs int64, buf []byte) *Tx {
 	tx.now, tx.buf, tx.count, tx.steps, tx.ended = nowMs, buf, 0, len(s.undo.steps), false
 	tx.nowUs, tx.start, tx.patience, tx.long, tx.leftDue = 0, len(buf), quickPatience, false, false
 	tx.Usage, tx.Limit, tx.bytesAtBegin, tx.refused, tx.gapBytes = Usage{}, 0, s.Bytes(), false, 0
-	tx.loggedWhole, tx.hiddenMs, tx.Held, tx.met = nil, 0, nil, 0
+	tx.loggedWhole, tx.hiddenMs, tx.passedMs, tx.Held, tx.met = nil, 0, 0, nil, 0
 	return tx
 }
 
