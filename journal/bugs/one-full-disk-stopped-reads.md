@@ -8,7 +8,7 @@
 
 **Fix.** A node reports that it is starved: its reserve has been gone for 2 s. If most nodes can take writes that it cannot, the controller treats it as it does a slow node: it leaves the sets, spares stand in, and it resigns if it is the controller. It counts as starved until its disk is below the limit, so it does not flap.
 
-In the journal's last quarter a read runs first, and waits only if it has itself met a key that is due.
+In the journal's last quarter a read runs first, and only one that has itself met a key that is due is [treated apart](#the-key-that-is-due).
 
 **Rejected.**
 
@@ -20,12 +20,26 @@ In the journal's last quarter a read runs first, and waits only if it has itself
 
 **Tests.** `TestOneFullDiskCostsWhatADeadNodeDoes`, `TestFullDiskPolicy`, `TestReadsAreAnsweredWhenEveryJournalIsNearlyFull`.
 
-**Cost and limits.** Reports carry two more fields. Writes get `OOM`, as the manual says, while a disk is between its limit and starvation. When most disks are full and their journals are in the last quarter, a read of a key that is due gets `TRYAGAIN`.
+**Cost and limits.** Reports carry two more fields. Writes get `OOM`, as the manual says, while a disk is between its limit and starvation.
 
 A starved node also [heard of no deletes](starved-node-heard-no-deletes.md).
 
-**Still open: the key that is due** (`e2e/known/due_key_on_a_full_disk.py`). A read that shows a key gone must log its expiry before any later write, and an expiry holds the value. With no room for that, it cannot be answered.
+## The key that is due
 
-- Letting reads log expiries to the journal's end was tried. In the test's first form, which read 200 due keys of 4 KB with half of 1 MiB left, the journal ran out at the 86th, and the partition went down. So no placing of the limit passes that form, and the test reads as many as fit.
-- Hiding the expiry, and logging it before the next write, was not built. A delete would then wait for the values of every due key to be logged, on a disk that needs the delete first. That is the deadlock again.
-- An expiry without its value would be a wrong answer to consumers.
+A read that shows a key gone logged its expiry, which holds the value. With no room for that, it got an error. Now it is answered, and its expiries are undone. Logging them did two things:
+
+- **It kept the key from coming back** under an active with an earlier time. So a read leaves an expiry only if the log has reached its deadline, or that is a second old. A partition's time goes back by 250 ms at most for a change of active, and as much for a restart. In that first second the read waits.
+- **It put the expiry before later writes.** So once there is room, a write first logs all that are due. Replicas note the shortage too, so a new active does the same.
+
+We had rejected the second half before, because a delete would wait for expiries on a disk that needs the delete first. So a delete that has room when expiries have none goes ahead. So does any write after a restart of all nodes on freed disks.
+The expiry then comes later in the stream, as it does for a key that only `SCAN` has passed over.
+
+| Also considered | Verdict |
+|---|---|
+| Let reads log expiries to the journal's end | Tried. With 200 due keys of 4 KB and half of 1 MiB left, the journal ran out at the 86th, and the partition went down. |
+| Log only the time | Each such record takes a block, so keys that fall due one by one would still use the journal up. |
+| An expiry without its value | A wrong answer to consumers. |
+
+A read still waits for room if it needs over 512 of a hash's fields to expire first. None of the usual reads of a hash does.
+
+**Tests.** `TestReadsAreAnsweredWhenEveryJournalIsNearlyFull`, `TestAReadLeavesAnExpiryUnloggedOnlyOnceNoActiveCouldShowTheKey`, `TestExpiriesThatReadsLeftComeBeforeTheNextWrite`.

@@ -45,7 +45,12 @@ func (w *world) loseAnswers() {
 
 func TestWhatWaitsForAFullDiskHoldsUpNoOtherClientsReads(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
-	reader := w.dial().says("SET {k}kept v", "+OK", "SET {k}doomed v", "+OK", "SET {k}due v EX 100", "+OK")
+	reader := w.dial().says("SET {k}kept v", "+OK", "SET {k}doomed v", "+OK")
+	var fields string // more than one run expires, so a read that needs them all gone must log some
+	for i := range 600 {
+		fields += fmt.Sprint(" ", i, " v")
+	}
+	reader.says("HSETEX {k}due EX 100 FIELDS 600"+fields, ":1")
 	doubter := w.fillJournals()
 	w.pass(100 * time.Second)
 	for _, waits := range []string{"DEL {k}doomed", "GET {k}due", "FLUSHALL"} {
