@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/baton/internal/front/auth"
@@ -44,20 +45,17 @@ func (c *Conn) place() *seat { return &c.seat }
 // Roster lists the connections of all workers. When it is full, the oldest stranger makes way for a new one. A user logs
 // in within a round trip, so strangers who hold connections open cannot keep users out. It is safe for concurrent use.
 type Roster[C member] struct {
+	limit atomic.Int64 // not under mu, since a forwarder is started under a lock of the same rank
+
 	mu        rank.Mutex[rank.Connections]
 	seated    map[uint64]C
 	strangers list.List // of C, oldest first
 	peers     int
-	limit     int
 	shut      bool
 }
 
 // SetLimit says how many clients there is room for. A lower limit closes nobody.
-func (r *Roster[C]) SetLimit(clients int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.limit = clients
-}
+func (r *Roster[C]) SetLimit(clients int) { r.limit.Store(int64(clients)) }
 
 // Shut has the roster take only peers from now on.
 func (r *Roster[C]) Shut() {
@@ -93,7 +91,7 @@ func (r *Roster[C]) Seat(c C, id uint64, kind Kind) (room bool, ousted C) {
 	return true, ousted
 }
 
-func (r *Roster[C]) full() bool { return len(r.seated)-r.peers >= r.limit }
+func (r *Roster[C]) full() bool { return int64(len(r.seated)-r.peers) >= r.limit.Load() }
 
 // TurnAway closes a connection for which there was no room. It blocks briefly.
 func (r *Roster[C]) TurnAway(c host.Conn) {
