@@ -257,6 +257,11 @@ func (n *Node) Self() partmap.NodeID { return partmap.NodeID(n.id.Load()) }
 // ClockMs reads the clock of deadlines.
 func (n *Node) ClockMs(now host.Instant) int64 { return n.clock.NowMs(now) }
 
+// UseClock is ClockMs for a caller that may give deadlines. It must add the margin to each lifetime.
+func (n *Node) UseClock(now host.Instant) (nowMs, marginMs int64) {
+	return n.clock.UseMs(now), n.clock.Margin().Milliseconds()
+}
+
 // ClockUs is ClockMs in microseconds.
 func (n *Node) ClockUs(now host.Instant) int64 { return n.clock.NowUs(now) }
 

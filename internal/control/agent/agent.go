@@ -121,6 +121,7 @@ type Agent struct {
 	changedAt    host.Instant         // when the copies were last given a map
 	inTouchAt    host.Instant         // when this node last seemed not to be cut off; see Guide
 	savedClock
+	standstill
 	pace
 	hearing
 	subscriber
@@ -222,7 +223,7 @@ func (a *Agent) run() {
 	a.findController(now)
 	if a.told != a.view() {
 		a.publish(now)
-		a.changedAt = now
+		a.changedAt, a.openedAt = now, now
 		if a.Clock.NowMs(now) == 0 {
 			a.setClock(now) // no epoch can open until it is set
 		}
@@ -279,6 +280,9 @@ func (a *Agent) roundSpacing(now host.Instant) time.Duration {
 func (a *Agent) tick(now host.Instant) {
 	defer a.noteLoaded() // afterwards, so that it covers every copy that the round found loaded
 	if a.holdings.tick(a.newTick(now), a.Controller() != 0) {
+		if d := &a.holdings.duties; d.Opening+len(d.Openings) > 0 {
+			a.openedAt = now
+		}
 		a.Node.Do(&a.holdings.duties)
 		a.vet(a.holdings.duties.Vettings)
 	}

@@ -19,11 +19,12 @@ const (
 
 // Clock is the cluster's steady clock, by which deadlines and records are kept.
 //
-// It cannot jump, or one wrong wall clock would free every held seat. It starts from the median of the
+// It follows no jump of a wall clock, or one that is wrong would free every held seat. It starts from the median of the
 // peers' steady clocks, advances with the host's, and only slews towards the median of their wall clocks.
 //
 // The nodes' steady clocks must stay together, or a partition's time would jump when it moves. A node that was paused or
-// cut off has missed their slewing. It has lost its actives too, so it can simply take their time.
+// cut off has missed their slewing. It has lost its actives too, so it can simply take their time. For one that has
+// kept them through a pause, see standstill.go.
 //
 // Slewing would take days to follow wall clocks that were put right by an hour. So when most of them agree
 // on a time that is further off than Timing.ClockStep, the clock runs on as it was, and the controller puts
@@ -33,8 +34,43 @@ const (
 // After a stop of the whole cluster the clock counts on from the times that the nodes saved (saved_clock.go). If the
 // wall clocks were set back meanwhile, the skew first grows to fit.
 type Clock struct {
-	offset atomic.Int64 // from an Instant to Unix nanoseconds; 0 until it is set
+	offset atomic.Int64 // from an Instant to Unix nanoseconds; 0 until it is set. Its last bit is usedBit.
+	margin atomic.Int64
+	usedAt host.Instant // when usedBit was last cleared
 	waited host.Instant
+}
+
+// usedBit says that UseMs has been called since the offset last changed. They share a word so that no call slips in
+// between looking at one and changing the other.
+const usedBit = 1
+
+// UseMs is NowMs for a caller that may give a deadline by it.
+func (c *Clock) UseMs(now host.Instant) int64 {
+	offset := c.offset.Load()
+	if offset == 0 {
+		return 0
+	}
+	if offset&usedBit == 0 {
+		offset = c.offset.Or(usedBit)
+	}
+	return (int64(now) + offset) / int64(time.Millisecond)
+}
+
+// Margin is what to add to a life that starts now, since the clock may yet jump by that much (standstill.go).
+func (c *Clock) Margin() time.Duration { return time.Duration(c.margin.Load()) }
+
+func (c *Clock) setMargin(margin time.Duration) { c.margin.Store(int64(max(margin, 0))) }
+
+func (c *Clock) add(by time.Duration, now host.Instant) {
+	if old := c.offset.Swap((c.offset.Load() + int64(by)) &^ usedBit); old&usedBit != 0 {
+		c.usedAt = now
+	}
+}
+
+// addIfUnused does nothing if UseMs may have been called since some time.
+func (c *Clock) addIfUnused(by time.Duration, since host.Instant) (added bool) {
+	unused := c.offset.Load() &^ usedBit
+	return c.usedAt < since && c.offset.CompareAndSwap(unused, (unused+int64(by))&^usedBit)
 }
 
 // NowMs returns Unix milliseconds plus the map's skew, or 0 if the clock is not set yet.
@@ -136,11 +172,14 @@ func (r *readings) behind(own time.Duration) time.Duration {
 	return min(latest[len(latest)/2]-own, 0)
 }
 
-// keepInStep returns what to add to the clock to follow the peers'. Nothing is added while keys expire by it.
-func (a *Agent) keepInStep(behind time.Duration) time.Duration {
+// keepInStep makes the clock follow the peers', and returns what it added. Nothing is added while keys expire by it.
+func (a *Agent) keepInStep(behind time.Duration, now host.Instant) time.Duration {
 	if behind.Abs() <= inStep || a.leadsOwn(a.self) {
 		return 0
 	}
+	a.Clock.add(behind, now)
+	a.Clock.setMargin(0)
+	a.forgetPauses(now)
 	return behind
 }
 
@@ -153,8 +192,8 @@ func (a *Agent) setClock(now host.Instant) {
 	switch {
 	case offset != 0 && (enough || len(m.Nodes) == 3 && len(r.walls) == 2 && r.agreed(step)): // whatever the third shows
 		if most := a.period / slewRatio; enough { // two would leave the third behind, which cannot follow just one of them
-			offset += a.keepInStep(r.behind(offset))
-			a.Clock.offset.Store(int64(offset + min(max(wall+skew-offset, -most), most)))
+			offset += a.keepInStep(r.behind(offset), now)
+			a.Clock.add(min(max(wall+skew-offset, -most), most), now)
 		}
 		if found := median(append(r.clocks, offset)) - wall; (found-skew).Abs() > step && r.agreed(step) {
 			if found.Abs() <= step/10 { // the wall clocks are back where they were

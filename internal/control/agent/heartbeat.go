@@ -47,6 +47,7 @@ type heartbeats struct {
 	echo        host.Instant  // the newest Asked that it has echoed
 	redialAt    host.Instant
 	steady      []peerClock // of its runs, the latest last
+	gap         gap
 }
 
 func (a *Agent) newBeat(now host.Instant) beat {
@@ -78,6 +79,7 @@ func (a *Agent) beat(now host.Instant) {
 	a.announce = false
 	a.callForStopwatch(now)
 	a.setClock(now)
+	a.Clock.setMargin(a.Clock.Margin() - a.period/slewRatio) // as the clock catches up
 	a.saveClock()
 }
 
@@ -99,6 +101,13 @@ func (a *Agent) beatTo(p *contact, b beat, now host.Instant) {
 		m.Stopwatches = a.showStopwatches(now)
 	}
 	a.send(p.id, m)
+}
+
+// challenge sends p a heartbeat that it is to answer at once.
+func (a *Agent) challenge(p *contact, now host.Instant) {
+	b := a.newBeat(now)
+	b.Challenge = true
+	a.beatTo(p, b, now)
 }
 
 func (a *Agent) heardBeat(p *contact, m *message, now host.Instant) {
@@ -131,6 +140,7 @@ func (a *Agent) heardBeat(p *contact, m *message, now host.Instant) {
 	if b.Challenge || b.Subscribed && !p.Watched() {
 		a.beatTo(p, a.newBeat(now), now)
 	}
+	a.lookForPause(p, now)
 	if changed {
 		a.task.Post()
 	}

@@ -82,7 +82,8 @@ func (a *Agent) noteLog(c *partition.Copy) {
 
 // startClock sets the clock to the median of some nodes' times, and works out the earlier actives' clocks from it.
 func (a *Agent) startClock(offset time.Duration, from []partmap.NodeID, now host.Instant) {
-	a.Clock.offset.Store(int64(offset))
+	a.Clock.add(offset, now)
+	a.forgetPauses(now)
 	t := a.Times
 	if t == nil {
 		return

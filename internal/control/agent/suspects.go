@@ -91,9 +91,7 @@ func (a *Agent) look(now host.Instant) (next host.Instant) {
 	a.driver.setTimeout(timeout)
 	for _, p := range a.order {
 		if p.TakeChallenge(now) {
-			b := a.newBeat(now)
-			b.Challenge = true
-			a.beatTo(p, b, now)
+			a.challenge(p, now)
 		}
 		if n := a.watchedNode(p); p.Suspected() && !p.logged && n != nil && !n.Down {
 			a.Log.Warn("cannot reach a peer", "peer", n.Name, "silent_for", p.Silence(now), "timeout", p.Timeout(), "refused", p.Refused())

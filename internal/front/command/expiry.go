@@ -41,7 +41,9 @@ func shift(timeMs, ms int64) int64 {
 func (c *Call) deadline(n int64, unit *timeUnit) (int64, bool) {
 	ms, ok := n*unit.ms, math.MinInt64/unit.ms <= n && n <= math.MaxInt64/unit.ms
 	if ok && !unit.absolute {
-		ms, ok = add(ms, c.Tx.Now())
+		if ms, ok = add(ms, c.Tx.Now()); ok && n > 0 {
+			ms = shift(ms, c.MarginMs)
+		}
 	} else if ms > 0 {
 		ms = shift(ms, c.skewMs())
 	}

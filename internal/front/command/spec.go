@@ -72,6 +72,8 @@ type Call struct {
 	Server Server
 	// Channels is nil on a gateway, which runs none of the commands that need it.
 	Channels Channels
+	// MarginMs is added to each lifetime. It is 0 unless a pause has put the clock behind, which may then jump.
+	MarginMs int64
 	// HandedOver adds up the bytes that commands have removed and replied with, less those that others have added.
 	HandedOver int
 	// TookOut says that a command has removed something, of which a reply may be the only copy.

@@ -81,7 +81,8 @@ func (x *Executor) Init(env *Env, w *Worker, o owner, client *command.Client) {
 
 // SetTime gives the requests that run next a reading of the clock, which was taken after they arrived.
 func (x *Executor) SetTime(now host.Instant) {
-	x.Request.Now, x.Request.NowMs = now, x.Env.ClockMs(now)
+	x.Request.Now = now
+	x.Request.NowMs, x.Call.MarginMs = x.Env.UseClock(now)
 }
 
 // TurnIsOver reports whether to let others run, after so many requests since SetTime. Scripts take ten times as long

@@ -89,13 +89,13 @@ func (x *Executor) InClass(class scheduler.Class) func(func(*scheduler.Job)) {
 }
 
 func (x *Executor) runElsewhere(start func(func(*scheduler.Job)), j *Job, t *partition.Txn, writes bool) {
-	client := x.Client
+	client, marginMs := x.Client, x.Call.MarginMs
 	if j.Tagged {
 		client = client.Fork() // other tracks go on using it
 	}
 	x.Schedule(start, func(thread *scheduler.Job, out *resp.Writer) func() {
 		var g partition.Gate
-		err := x.runMetered(j, &command.Call{Out: out, Client: client, Server: x.Env.Commands, Channels: x}, t, command.FullSteps)
+		err := x.runMetered(j, &command.Call{Out: out, Client: client, Server: x.Env.Commands, Channels: x, MarginMs: marginMs}, t, command.FullSteps)
 		if t != nil && err == nil && t.NeedsBooking() {
 			thread.Wait(func() {
 				if !t.Book() {

@@ -28,6 +28,16 @@ var _ = area([]bug{
 		edits: []edit{{"control/agent/stopwatch.go", "offsetOf(t.ClockMs+s.ToMs, p.lastAt)+p.lastTrip", "2*byWall"}},
 	},
 	{
+		name: "pauses-add-up", test: "testing/simulation.TestShortPausesOfABusyActiveDoNotAddUpAndEndNoHoldEarly",
+		odds:  unseen,
+		edits: []edit{{"control/agent/standstill.go", "c.add(min(pause, c.Margin()), now)", "c.add(0, now)"}},
+	},
+	{
+		name: "clock-jumps-by-a-whole-pause", test: "testing/simulation.TestShortPausesOfABusyActiveDoNotAddUpAndEndNoHoldEarly",
+		odds:  unseen,
+		edits: []edit{{"control/agent/clock.go", "c.offset.Or(usedBit)", "c.offset.Load()"}},
+	},
+	{
 		name: "start-carries-no-time", test: "replica/partition.TestALateRecordLengthensNoLifeOnAnActiveWithNoHeartbeat",
 		odds:  unseen,
 		edits: []edit{{"replica/partition/clock.go", "le.AppendUint64(nil, uint64(nodeMs))", "le.AppendUint64(nil, 0)"}},

@@ -35,16 +35,6 @@ func TestKnownIssueAPauseThatStopsEveryClockLengthensLives(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePausesThatAreTooShortForAFailoverLengthenLives(t *testing.T) {
-	onThree(t, newRun(1, nil), func(c *cluster) {
-		c.lengthens(t, 600*ms, func() {
-			for range 4 {
-				c.stopClocksFor(150*ms, c.active())
-			}
-		})
-	})
-}
-
 func TestAPauseThatCausesAFailoverLengthensNoLife(t *testing.T) {
 	underSeeds(t, "5 s", 3, func(t *testing.T, r *run) {
 		onThree(t, r, func(c *cluster) {
