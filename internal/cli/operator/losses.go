@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +17,9 @@ func (o *Operator) describe(losses []admin.Loss, level format.Level) {
 		return
 	}
 	rows := [][]string{{"PARTITION", "KEEPS THE COPY ON", "UP TO CHANGE", "LATER ONES MAY BE ON"}}
+	var unfenced []string
 	for _, l := range losses {
+		unfenced = append(unfenced, l.Unfenced...)
 		if l.Source != "" {
 			rows = append(rows, []string{fmt.Sprint(l.Partition), l.Source, fmt.Sprint(l.Seq), strings.Join(l.Missing, ",")})
 		}
@@ -29,6 +32,10 @@ func (o *Operator) describe(losses []admin.Loss, level format.Level) {
 	if level < format.Level4 {
 		o.printf("Until the upgrade is finished, you must make sure that the missing nodes have stopped. If they are only cut off,\n" +
 			"they go on acknowledging writes. And a node that returns with the earlier release sets nothing aside.\n")
+	} else if len(unfenced) > 0 {
+		slices.Sort(unfenced)
+		o.printf("You must make sure that these nodes have stopped: %s. They may have missed the end of the upgrade, and if they\n"+
+			"are only cut off, they then go on acknowledging writes.\n", Printable(strings.Join(slices.Compact(unfenced), ", ")))
 	}
 }
 

@@ -60,6 +60,8 @@ type Node struct {
 	Slow admin.Slowness `cbor:",omitempty"`
 	// Sheds says that its disk is full of copies whose keys have mostly been deleted since it lost its roles. It removes them.
 	Sheds bool `cbor:",omitempty"`
+	// Unfenced says that it has been down since before the level rose. It may serve at level 3, where no fence stops it.
+	Unfenced bool `cbor:",omitempty"`
 }
 
 // Entry says who holds a partition in one epoch.

@@ -99,6 +99,11 @@ func (d *draft) chooseCopies(keep []string) (choices []choice, awaited bool) {
 func (d *draft) choose(p record.PartitionID, answers []answer, keep []string, spare *partmap.Node) choice {
 	e := d.m.Entries[p]
 	c := choice{partition: p, answers: answers, loss: admin.Loss{Partition: int(p), Missing: d.missing(e, answers)}}
+	for _, name := range c.loss.Missing {
+		if n := d.m.NodeNamed(name); n != nil && n.Unfenced {
+			c.loss.Unfenced = append(c.loss.Unfenced, name)
+		}
+	}
 	groups := rivals(answers)
 	unrecovered := slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.lastRecovery() != 0 })
 	candidates := append(slices.Concat(groups...), unrecovered...)

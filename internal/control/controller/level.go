@@ -21,6 +21,13 @@ func (d *draft) raiseLevel() {
 			return
 		}
 	}
+	for _, n := range d.m.Nodes {
+		if !d.hasStamped(n.ID, next) {
+			missed := *n
+			missed.Unfenced = true
+			d.setNode(&missed)
+		}
+	}
 	d.Level = next
 	d.refresh()
 	d.Log.Info("raising the format level", "level", next)

@@ -154,6 +154,7 @@ func (d *draft) judge(n partmap.Node) partmap.Node {
 		}
 	}
 	n.Joining = n.Joining && n.Down && d.now.Sub(max(s.heardAt, d.since)) < d.Timing.RebuildAfter
+	n.Unfenced = n.Unfenced && n.Down
 	if speaks && !n.Down {
 		n.Stopping = s.report.Stopping
 	}
