@@ -20,6 +20,7 @@ An entry tells of the code as it was then, so some name packages that have since
 - [clocks](clocks.md): Keeping keys' lifetimes when the clocks are corrected
 - [roll-calls](roll-calls.md): Reads that need no clock, and what they cost beside leases
 - [saved-time](saved-time.md): Keeping lifetimes through a stop of all nodes
+- [short-pauses](short-pauses.md): Keeping them through pauses that stop the active's clock
 
 ## Failures and the control plane
 

@@ -91,7 +91,16 @@ The simulator's family `recovery` now also cuts off whole sets that clients stil
 A node's permit became limited only at the first heartbeat after its folder was stamped for level 4, but it reported the stamp at once. One that paused in between kept an unlimited permit through a later recovery.
 Seed 29 of `recovery` showed it at f5c28650. The permit is now limited before any report goes out.
 
-In that seed a new line raised the level without waiting for the node. One that is away before it has stamped its folder at all is fenced by nothing, as in any unfinished upgrade, and must be stopped.
+## A node that never heard of the upgrade
+
+In that seed a new line raised the level without waiting for the node. A set that is cut off before it has stamped at all serves on beside its successor: `TestKnownIssueASetThatMissedTheUpgradeServesAfterARecovery`.
+
+**No design can be sure of stopping it.** Until a node stamps, it may go back to v0.3.0. Say that one node stamps and dies before it tells any other, the set goes back, gets its roles again, and is then cut off.
+That release serves for as long as its set is whole, and no message reaches it. If the rest then lose their maps, they see just what they would if the set had died, and must be able to recover.
+A step before the stamp, in which all limit their permits, would only narrow this, and would stop the newer nodes of a cluster that then went back. It was not built.
+
+What could be mended is what `recover` says. It went by the cluster's level, so a second run, which found that raised, no longer had the operator stop anything.
+The map now marks the nodes that a raise did not wait for, until they return, and `recover` names them. When they return, they set their writes aside.
 
 ## Rivals that were none
 

@@ -60,10 +60,9 @@ Each proof gives two runs that every node sees alike, and in which the right ans
 - **Drift that nobody saw.** A node with a partition's only copy is cut off, gives a key 60 s, and at once stops. In run A the cut lasted 7 s, its clock gained 0.3 s, and the stop lasted 5 s. In run B the cut lasted 7.3 s, its clock was right, the stop lasted 4.7 s, and its wall clock was set forward by 0.3 s meanwhile.
   Its files and its clocks are the same in both, and the others saw 12 s of silence in both. The key has 55 s left in A and 55.3 s in B. By rates alone, this is at most 5% of the time that the node served unseen.
 
-One case could be known, at a price that we did not pay. **A pause of the active alone** shows in its peers' next messages. But by then it has given deadlines by the old time, which a jump would end early, and it cannot tell which of those came before the pause.
-To be exact, every answer to a roll call or a frame would carry a time, and the active would undo records that all members have synced. A pause that is long enough for a failover costs nothing, so the loss is at most the time to notice one, which is about 300 ms on an idle node by default.
+A pause of the active alone was once on this list, though its peers' clocks show it. It has [its own entry](short-pauses.md).
 
-`TestKnownIssueAPauseThatStopsEveryClockLengthensLives`, `TestKnownIssueDriftThatNoNodeHasSeenIsLostAtARestart` and `TestKnownIssuePausesThatAreTooShortForAFailoverLengthenLives` show the last three, and fail if a life is shortened or grows by more.
+`TestKnownIssueAPauseThatStopsEveryClockLengthensLives` and `TestKnownIssueDriftThatNoNodeHasSeenIsLostAtARestart` show the last two, and fail if a life is shortened or grows by more.
 
 ## Cost
 
