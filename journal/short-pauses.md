@@ -16,7 +16,7 @@ The peers' heartbeats show the pause. But the workers wake when the agent does, 
 
 If no command has read the clock since before the pause, all of it is safe. Otherwise the clock stays behind, and each new life gets that much more, as a **margin**.
 At the next pause a jump by the margin is safe: older keys have lived through that pause, and newer ones have the margin. It is at most 250 ms, and shrinks as the clock slews.
-A lender adds its margin to the time that it tells a transaction's home, so deadlines that come back have it too.
+The length is the median of what the nodes show, so one whose clock leaps changes nothing. That takes two peers.
 
 | In the simulator | Gained before | After |
 |---|--:|--:|
@@ -27,11 +27,12 @@ A lender adds its margin to the time that it tells a transaction's home, so dead
 
 - That the heartbeats which wait in the socket give the length. They fall short by up to a period, so the node asks for one more at once.
 - That any reading of the clock must count as a use. Status and the simulator's own checks then kept an idle node from ever jumping, and two actives in turn added 150 ms each.
+- That a lender could add its margin to the time that it tells a transaction's home. A key that was renamed away would then lose it. Adding it to the deadlines that come back would add it again at every loan. So the clock does not jump past such a transaction.
 
 ## What is left
 
 A node that runs commands around its pauses stays behind by the longest, until it has slewed. A successor counts on from there, and has no margin.
-Pauses of under 10 ms, and a few milliseconds of each longer one, cannot be told from a slow clock. Nor is a pause made up for if the node gets a map or opens an epoch just then.
+Pauses of under 10 ms, and a few milliseconds of each longer one, cannot be told from a slow clock. Nor is a pause made up for if the node gets a map, opens an epoch or takes part in a transaction across partitions within a heartbeat of it.
 
 With replicas, that one pause could be known, but only by the two designs above that change or hold up writes. It is bounded by the time to notice a failure.
 
@@ -40,5 +41,5 @@ Its clocks show the same at every step, if its wall clock is put right only late
 
 ## Cost
 
-Each turn of a connection reads one more word, and one turn in each heartbeat writes a shared one. A pause costs four heartbeats. Neither was timed.
+Each turn of a connection reads one more word, and one turn in each heartbeat writes a shared one. A pause costs four heartbeats with each peer. Neither was timed.
 For up to 25 s after a pause, new keys live longer by the margin, and `PTTL` says so.

@@ -257,9 +257,9 @@ func (n *Node) Self() partmap.NodeID { return partmap.NodeID(n.id.Load()) }
 // ClockMs reads the clock of deadlines.
 func (n *Node) ClockMs(now host.Instant) int64 { return n.clock.NowMs(now) }
 
-// UseClock is ClockMs for a caller that may give deadlines. It must add the margin to each lifetime.
-func (n *Node) UseClock(now host.Instant) (nowMs, marginMs int64) {
-	return n.clock.UseMs(now), n.clock.Margin().Milliseconds()
+// UseClock is ClockMs for a caller that may give deadlines, or move them between partitions. It must add the margin to each lifetime.
+func (n *Node) UseClock(now host.Instant, moves bool) (nowMs, marginMs int64) {
+	return n.clock.UseMs(now, moves), n.clock.Margin().Milliseconds()
 }
 
 // ClockUs is ClockMs in microseconds.

@@ -34,24 +34,33 @@ const (
 // After a stop of the whole cluster the clock counts on from the times that the nodes saved (saved_clock.go). If the
 // wall clocks were set back meanwhile, the skew first grows to fit.
 type Clock struct {
-	offset atomic.Int64 // from an Instant to Unix nanoseconds; 0 until it is set. Its last bit is usedBit.
+	offset atomic.Int64 // from an Instant to Unix nanoseconds; 0 until it is set
 	margin atomic.Int64
-	usedAt host.Instant // when usedBit was last cleared
+	seenAt [anyUse]host.Instant // when each use was last seen
 	waited host.Instant
 }
 
-// usedBit says that UseMs has been called since the offset last changed. They share a word so that no call slips in
-// between looking at one and changing the other.
-const usedBit = 1
+// uses are the offset's last bits, which say what the time has been used for since that last changed. They share a
+// word so that no use slips in between looking at them and changing it.
+type uses int64
 
-// UseMs is NowMs for a caller that may give a deadline by it.
-func (c *Clock) UseMs(now host.Instant) int64 {
-	offset := c.offset.Load()
+const (
+	givingLives     uses = 1 << iota // which have the margin
+	movingDeadlines                  // between partitions, with no margin
+	anyUse          = givingLives | movingDeadlines
+)
+
+// UseMs is NowMs for a caller that may give deadlines by it, or even move some to another partition's time.
+func (c *Clock) UseMs(now host.Instant, moves bool) int64 {
+	offset, use := c.offset.Load(), givingLives
 	if offset == 0 {
 		return 0
 	}
-	if offset&usedBit == 0 {
-		offset = c.offset.Or(usedBit)
+	if moves {
+		use = movingDeadlines
+	}
+	if uses(offset)&use == 0 {
+		offset = c.offset.Or(int64(use))
 	}
 	return (int64(now) + offset) / int64(time.Millisecond)
 }
@@ -61,16 +70,23 @@ func (c *Clock) Margin() time.Duration { return time.Duration(c.margin.Load()) }
 
 func (c *Clock) setMargin(margin time.Duration) { c.margin.Store(int64(max(margin, 0))) }
 
-func (c *Clock) add(by time.Duration, now host.Instant) {
-	if old := c.offset.Swap((c.offset.Load() + int64(by)) &^ usedBit); old&usedBit != 0 {
-		c.usedAt = now
-	}
-}
+func (c *Clock) add(by time.Duration, now host.Instant) { c.addUnless(0, now, by, now) }
 
-// addIfUnused does nothing if UseMs may have been called since some time.
-func (c *Clock) addIfUnused(by time.Duration, since host.Instant) (added bool) {
-	unused := c.offset.Load() &^ usedBit
-	return c.usedAt < since && c.offset.CompareAndSwap(unused, (unused+int64(by))&^usedBit)
+// addUnless does nothing if the time may have had one of some uses since a moment.
+func (c *Clock) addUnless(barred uses, since host.Instant, by time.Duration, now host.Instant) (added bool) {
+	for !added {
+		old := c.offset.Load()
+		for _, use := range [...]uses{givingLives, movingDeadlines} {
+			if uses(old)&use != 0 {
+				c.seenAt[use] = now
+			}
+			if barred&use != 0 && c.seenAt[use] >= since {
+				return false
+			}
+		}
+		added = c.offset.CompareAndSwap(old, (old+int64(by))&^int64(anyUse))
+	}
+	return true
 }
 
 // NowMs returns Unix milliseconds plus the map's skew, or 0 if the clock is not set yet.

@@ -5,7 +5,7 @@ package agent
 // The peers' heartbeats show such a pause, but only after the workers have woken too. Adding it to the clock would cut
 // short the lives that they have given since. So the clock jumps by all of it only if nobody has used the time. Otherwise
 // it stays behind, and new lives are given that much more, as a margin. At the next pause it can then jump by the margin.
-// So it is never further behind than the longest pause has put it, however many there are (journal/short-pauses.md).
+// So pauses do not add up (journal/short-pauses.md).
 
 import (
 	"slices"
@@ -57,10 +57,27 @@ func (a *Agent) lookForPause(p *contact, now host.Instant) {
 	switch {
 	case a.noticedAt == 0 && p.gap.grown > inStep:
 		a.noticedAt = now
+		a.challengeAll(a.witnesses(now), now)
+	case a.noticedAt != 0:
+		witnesses := a.witnesses(now)
+		silent := slices.DeleteFunc(slices.Clone(witnesses), func(w *contact) bool { return w.last.Echo >= a.noticedAt })
+		if 2*len(silent) < len(witnesses)-1 || len(silent) == 0 { // they are below the median
+			a.makeUpForPause(now)
+			a.challengeAll(witnesses, now) // for readings from which to measure the next
+		}
+	}
+}
+
+// witnesses lists the peers that can show a pause.
+func (a *Agent) witnesses(now host.Instant) []*contact {
+	return slices.DeleteFunc(slices.Clone(a.order), func(p *contact) bool {
+		return p.gap.mostAt < a.madeUpAt || now.Sub(p.lastAt) > a.Timing.Silence
+	})
+}
+
+func (a *Agent) challengeAll(peers []*contact, now host.Instant) {
+	for _, p := range peers {
 		a.challenge(p, now)
-	case a.noticedAt != 0 && p.last.Echo >= a.noticedAt:
-		a.makeUpForPause(now)
-		a.challenge(p, now) // for a reading from which to measure the next
 	}
 }
 
@@ -69,24 +86,22 @@ func (a *Agent) makeUpForPause(now host.Instant) {
 	a.forgetPauses(now)
 	c := a.Clock
 	if a.openedAt < began { // or a partition may have taken its time from a clock that ran
-		if added := c.addIfUnused(pause, began); added {
+		if added := c.addUnless(anyUse, began, pause, now); added {
 			return
 		}
-		c.add(min(pause, c.Margin()), now)
+		c.addUnless(movingDeadlines, began, min(pause, c.Margin()), now)
 	}
 	c.setMargin(max(c.Margin(), min(pause, mostMargin)))
 }
 
-// measurePause returns how long the clock has surely stood still, and a time before that. One peer alone is believed
-// only so far, in case its clock has leapt.
+// measurePause returns how long the clock has surely stood still, and a time before that. Most of the peers must
+// show it, so that one whose clock has leapt shortens no life. With only one, nobody can say which clock is wrong.
 func (a *Agent) measurePause(now host.Instant) (pause time.Duration, began host.Instant) {
 	shown, began := []time.Duration{0}, now // by this node's clock
-	for _, p := range a.order {
-		if p.gap.mostAt >= a.madeUpAt && now.Sub(p.lastAt) <= a.Timing.Silence {
-			shown, began = append(shown, p.gap.grown), min(began, p.gap.mostAt)
-		}
+	for _, p := range a.witnesses(now) {
+		shown, began = append(shown, p.gap.grown), min(began, p.gap.mostAt)
 	}
-	return max(median(shown), min(slices.Max(shown), mostMargin)), began
+	return median(shown), began
 }
 
 func (s *standstill) forgetPauses(now host.Instant) { s.noticedAt, s.madeUpAt = 0, now }

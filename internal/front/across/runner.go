@@ -42,7 +42,7 @@ func (o *Office) newRunner() (r *runner) {
 	} else {
 		r = &runner{office: o, peer: command.NewClient(0, "", "", 0, auth.All)}
 		r.Init(o.env, o.worker, r, r.peer)
-		r.place.Waker = r.Task
+		r.place.Waker, r.Crosses = r.Task, true
 	}
 	r.began = r.Host.Now()
 	r.Client, r.Call.Client = r.peer, r.peer

@@ -59,8 +59,8 @@ type Node interface {
 	ClockMs(host.Instant) int64
 	// ClockUs is ClockMs in microseconds.
 	ClockUs(host.Instant) int64
-	// UseClock is ClockMs for a caller that may give deadlines. It must add the margin to each lifetime.
-	UseClock(host.Instant) (nowMs, marginMs int64)
+	// UseClock is ClockMs for a caller that may give deadlines, or move them between partitions. It must add the margin to each lifetime.
+	UseClock(now host.Instant, moves bool) (nowMs, marginMs int64)
 	Info() command.Info
 	MemoryLimit() int64
 	// Totals are the cluster's.

@@ -28,6 +28,8 @@ type Executor struct {
 	settler settler
 	Client  *command.Client
 	Call    command.Call
+	// Crosses says that it runs parts of transactions across partitions.
+	Crosses bool
 
 	replies
 	Request partition.Request
@@ -82,7 +84,7 @@ func (x *Executor) Init(env *Env, w *Worker, o owner, client *command.Client) {
 // SetTime gives the requests that run next a reading of the clock, which was taken after they arrived.
 func (x *Executor) SetTime(now host.Instant) {
 	x.Request.Now = now
-	x.Request.NowMs, x.Call.MarginMs = x.Env.UseClock(now)
+	x.Request.NowMs, x.Call.MarginMs = x.Env.UseClock(now, x.Crosses)
 }
 
 // TurnIsOver reports whether to let others run, after so many requests since SetTime. Scripts take ten times as long

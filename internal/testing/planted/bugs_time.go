@@ -30,12 +30,12 @@ var _ = area([]bug{
 	{
 		name: "pauses-add-up", test: "testing/simulation.TestShortPausesOfABusyActiveDoNotAddUpAndEndNoHoldEarly",
 		odds:  unseen,
-		edits: []edit{{"control/agent/standstill.go", "c.add(min(pause, c.Margin()), now)", "c.add(0, now)"}},
+		edits: []edit{{"control/agent/standstill.go", "min(pause, c.Margin())", "0"}},
 	},
 	{
 		name: "clock-jumps-by-a-whole-pause", test: "testing/simulation.TestShortPausesOfABusyActiveDoNotAddUpAndEndNoHoldEarly",
 		odds:  unseen,
-		edits: []edit{{"control/agent/clock.go", "c.offset.Or(usedBit)", "c.offset.Load()"}},
+		edits: []edit{{"control/agent/clock.go", "c.offset.Or(int64(use))", "c.offset.Load()"}},
 	},
 	{
 		name: "start-carries-no-time", test: "replica/partition.TestALateRecordLengthensNoLifeOnAnActiveWithNoHeartbeat",
