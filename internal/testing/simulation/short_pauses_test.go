@@ -12,7 +12,7 @@ func TestPausesThatAreTooShortForAFailoverLengthenNoLife(t *testing.T) {
 	plot := func(c *cluster) {
 		c.keepsLife(func() {
 			for range 4 {
-c.stopClocksFor(150*ms, c.active())
+				c.stopClocksFor(150*ms, c.active())
 			}
 		})
 	}
