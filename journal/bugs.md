@@ -51,7 +51,7 @@
 | A saved write whose reply was still queued when its copy moved away held its connection for a second, and was called unknown | `benchmarks/operations resize`: a write that waited 4 s | `TestSavedWriteIsReportedAfterItsCopyIsRemoved` |
 | After a split of 60 nodes, spare copies made every node a peer of every other, and the large side lost its controller | `benchmarks/operations split` | the same |
 | Times lost their fraction of a second between nodes, so status listed role changes out of order | The browser test counting one failover | `TestPageFollowsARealFailover` |
-| A node with a longer `failure-timeout` than its replicas held leases for longer than they waited, so it could answer stale reads while the setting was being changed | listing the limits of P6 | `TestLeaseIsNoLongerThanItsGranterWaits` |
+| A node with a longer `failure-timeout` than its replicas held leases for longer than they waited, so it could answer stale reads while the setting was being changed | listing the limits of P6 | `TestLeaseIsNoLongerThanARestartWouldOutwait` |
 | Holding the journal back after a rollback left that false gap possible once the journal was half full. Damage is now judged by the saved point, which cannot mislead | reading the fix | `TestRepeatedCrashesLoseNothingAcknowledged`, seed 902 |
 | Status said healthy in a restarted voter's first second, when one more failure would have stopped role changes | simulator, holding a fault after the cluster had settled | `simulation.TestScenarios` |
 | A node removed in the command in which it joined left its id free to be given out again | simulator | `simulation.TestScenarios` |

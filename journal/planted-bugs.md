@@ -40,7 +40,7 @@ Measured at `38d9858`, and the rows marked † at `6f0cb6a`. The last five rows 
 | No margin for drift (rare) † | 1 of 2,000 | 694 | the same | `TestLeaseOfASlowClockIsOutwaited` |
 | Serving after a handover (rare) † | 3 of 2,000 | 320 | the same | `TestActiveThatHandedBackServesOnlyUnderALaterEpoch` |
 | A restart forgets its leases † | **0 of 2,000** | | | `TestRestartedCopyOutwaitsLeasesOfItsEarlierBoot` |
-| The holder sets the lease's length | **not run** | | | `TestLeaseIsNoLongerThanItsGranterWaits` |
+| The holder sets the lease's length | **not run** | | | `TestLeaseIsNoLongerThanARestartWouldOutwait` |
 | No seal (rare) | 5 of 1,000 | 190 | a member has not synced | `TestSealedCopyHelpsNoEarlierEpoch` |
 | No boot id | 18 of 28 | 2 | the same, or no progress | none |
 | The active ignores boot ids | 18 of 44 | 2 | no progress | `TestRestartedNodeIsNotTheMemberThatItWas` |

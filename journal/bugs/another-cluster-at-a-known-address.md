@@ -27,7 +27,7 @@ A gateway never follows a cluster with another history, so its number of partiti
 **Tests.** In the gateway, `TestAnotherClusterAtASeedIsNotUsedWhileTheOwnIsDown`, `TestSeedsOfTwoClustersAreAnErrorUntilOneGoes` and `TestANewClusterAtTheSameAddressesIsRefused`.
 In `changes`, `TestSeedsOfTwoClustersAreRefusedUnlessOneIsNamed` and `TestARestoredCopyIsNotFollowedWhileTheClusterLives`. For the tools, `TestAToolRefusesAnAddressThatPassesToAnotherCluster`. For the rules, `client/pin_test.go`.
 
-`TestANewClusterAtTheSameAddressesIsFollowed` required the bug. `TestARestoreAtTheSameAddressesIsFollowed` replaces it, with the same checks on a real backup and restore.
+An earlier test required the bug. `TestARestoreAtTheSameAddressesIsFollowed` replaces it, with the same checks on a real backup and restore.
 Two tests that made a cluster anew in order to lose an id or a subscriber's place restore one instead.
 
 **Cost,** not measured. Each new connection takes one more round trip. A silent seed delays a start by 0.2 to 1 s, and a restore is followed 5 s after it first answers.

@@ -8,6 +8,6 @@
 
 **Fix.** That search also stops at any partition that is cut off and has a foreign key, or has yet to be searched.
 
-**Test.** `TestAWayBackThatAnotherDatabaseStopsHasErasedNothing`.
+**Test.** This fix and its test gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackNeedsASealOrAnEmptyRedis`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** No ioredis gets `ASK`. Version 5 gets `MOVED` to the same node, which it follows in order and without `ASKING`. Version 6 answers that by replacing its connection, with the commands and subscriptions on it, so it gets the real error. A nameless one passed for go-redis by its `hello`, and is told apart by the `info` that follows.
 
-**Test.** `TestIORedis6GetsTheRealErrorWithOrWithoutItsName` and `TestIORedisIsToldToResendInOrder`. The real clients then lived.
+**Test.** This fix and its tests gave way to [forwarding](../forwarding.md) in a6090809. The nearest now is `TestAnOutageGivesNoErrorThatClientsResend`.
 
 **Cost.** ioredis 6 can reorder the commands that meet an outage, as at 70cda98, and as it does whenever a connection is lost.

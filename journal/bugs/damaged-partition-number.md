@@ -10,6 +10,6 @@
 
 **Rejected.** Asking which copy's log the item continues. Partitions that opened together share a branch id, and often an index, so a flip inside a value would have stopped them all.
 
-**Test.** `TestDamageToASmallLastBatchCastsDoubtOnEveryPartitionInIt` spoils each byte of a batch in three ways.
+**Test.** This fix and its test gave way to [waiting for the next batch](damaged-last-batch.md) in 63a02ce3. The nearest now is `TestAJournalThatIsAloneNeverTakesASyncedBatchForTorn`.
 
 **Cost and limits.** Damage to an item's length or epochs stops all of a lone node's partitions until `baton recover`, which gives up only that batch. Two separate faults, one in the number and one in the value, still blame the wrong partition.

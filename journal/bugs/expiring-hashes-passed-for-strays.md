@@ -8,6 +8,6 @@
 
 **Fix.** It also passes over a hash in which no field has a minute to live.
 
-**Test.** `TestAHashWhoseFieldsAreAllAboutToExpireIsNotForeign`.
+**Test.** This fix and its test gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackNeedsASealOrAnEmptyRedis`.
 
 **Cost.** Two round trips for each hash that only one side has. Not measured.

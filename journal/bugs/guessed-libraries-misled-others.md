@@ -9,6 +9,6 @@
 **Fix.** Both guesses are gone. These clients send the same bytes, and each pair needs opposite replies. A code such as `CLUSTERDOWN:` would suit both phpredis and redis-py, but not the clients that match the whole word, such as our own. The recommended settings make redis-py name itself.
 A third guess stays: a first `hello` in lower case is go-redis. A nameless ioredis 6 sends that too, but [then `info`](ask-crashed-ioredis.md).
 
-**Test.** `TestANamelessClientIsRedirectedBehindAWriteThatRan` and `TestRedisPyIsNeverToldThatTheClusterIsDown`. The first replaces a test of the guess.
+**Test.** This fix and its tests gave way to [forwarding](../forwarding.md) in a6090809. The nearest now is `TestAPipelineIsRedirectedWholeOrNotAtAll`.
 
 **Cost.** redis-rb's direct pipelines repeat as often as before the guess, and so do those of redis-py 4.3 on its default options.

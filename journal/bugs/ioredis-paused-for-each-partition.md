@@ -8,6 +8,6 @@
 
 **Fix.** The pause is made once for each burst: those reads then took 57 ms (median) and 112 at most. A transaction gets the real error, after which it is resent whole. Version 5 still gave up a plain `pipeline()` after 0.2 s, until it [got `MOVED` instead](ask-crashed-ioredis.md). It then tried for 1.7 s, as at 70cda98.
 
-**Test.** `TestIORedisPausesOnceHoweverManyPartitionsAreDown` and `TestIORedisIsToldToResendInOrder`.
+**Test.** This fix and its tests gave way to [forwarding](../forwarding.md) in a6090809. The nearest now is `TestAConnectionWaitsOnceForAnOutage`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **What stays.** Version 6 and the nameless ones before 5.8 still reorder, as `e2e/known/ioredis_reorders_in_an_outage.py` shows. `ASK` was built first, and [could end the application](ask-crashed-ioredis.md). An error that ioredis does not know [was tried too](clients-resent-whole-pipelines.md): it then resends nothing, and so fails in the shortest outage.
 
-**Test.** `TestIORedisIsToldToResendInOrder`.
+**Test.** This fix and its test gave way to [forwarding](../forwarding.md) in a6090809. The nearest now is `TestAnOutageGivesNoErrorThatClientsResend`.
 
 **Cost.** While a partition is down, a try of it holds up that connection for 100 ms, [once for each burst](ioredis-paused-for-each-partition.md). The final error names `MOVED`, and not the cause.

@@ -8,6 +8,6 @@
 
 **Fix.** It lingers, for writes. Reads still pass, so a late read may not see the refused write.
 
-**Test.** `TestALateWriteDoesNotOvertakeOneThatWasRefusedForAnotherPartitionsSake`. `TestGoRedisIsToldToResendOnlyWhatWasRefused` and `TestARefusalStandsUntilTheTransactionBehindItEnds` required the next write to run at once, and now wait for the refusal to lapse.
+**Test.** Parts of this fix and of its tests gave way to [forwarding](../forwarding.md) in a6090809. The nearest now are `TestARefusalStandsUntilTheTransactionBehindItEnds` and `TestAPipelineThatIsWrittenInPiecesKeepsItsOrderAtAMove`.
 
 **Cost.** While a partition is down, a new write to another on the same connection can be refused once more, within 500 ms of a refusal.

@@ -8,6 +8,6 @@
 
 **Fix.** At first it got a pause, and then [the real error](ask-crashed-ioredis.md).
 
-**Test.** `TestIORedis6GetsTheRealErrorWithOrWithoutItsName`.
+**Test.** This fix and its test gave way to [forwarding](../forwarding.md) in a6090809. The nearest now is `TestAnOutageGivesNoErrorThatClientsResend`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is decided for each partition. A write that is refused only for being behind a repeat still does not linger, since two partitions would keep each other's refusals going.
 
-**Test.** `TestANewRefusalLingersThoughItsPipelineAlsoMetAnOldOne`.
+**Test.** This fix and its test gave way to [forwarding](../forwarding.md) in a6090809. The nearest now is `TestAPipelineThatIsWrittenInPiecesKeepsItsOrderAtAMove`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **What remains.** A successor that is killed before a partition's snapshot has begun has no place there, so a loss before its next run is not judged.
 
-**Test.** `TestANewWayBackKeepsWhatARestoreTookFromTheOldOne`, `TestTheWayBackKeepsWhatARecoveryGaveUp`.
+**Test.** This fix and its tests gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackEndsWhenTheClusterTakesChangesBack`.
 
 **Cost.** After a restore or a trim, one more pass over Redis, and `--mirror` if that has keys which the cluster lacks. A successor cannot start while a partition is down.

@@ -16,6 +16,6 @@ A key that signals it would not pass a way back's prefixes, and a flush needs th
 **What remains.** A way back that is stopped all through the import, and until those changes are trimmed, [stops at a key that the cluster lacks](way-back-deleted-what-a-restore-hid.md). If there is none, it takes the imported values for an application's writes.
 One that follows no key which the import deleted, or has yet to hear of one, takes the imported keys for an application's writes.
 
-**Test.** `TestTheWayBackKeepsWhatAnImportReplaces`, `TestAnUpgradedWayBackKeepsWhatAnImportHasReplaced`.
+**Test.** This fix and its tests gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestASecondCutoverTrustsNothingOfTheFirst`.
 
 **Cost.** Replacing 300,000 keys took 4.5 s, where 70cda98's command took 3.6 s, on four busy cores. Other consumers get a `touch` before each such `delete`. At the disk's limit, with the journal over half full, `--replace` is refused where its deletions used to pass; `FLUSHALL` still does.

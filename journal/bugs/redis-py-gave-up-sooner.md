@@ -8,6 +8,6 @@
 
 **Fix.** Transactions get the real error. Other commands are refused after a pause of 50 ms, so that its 16 tries last 1.2 s.
 
-**Test.** `TestRedisPysTriesLastThroughAShortOutage` and `TestRedisPyIsNeverToldThatTheClusterIsDown`.
+**Test.** This fix and its tests gave way to [forwarding](../forwarding.md) in a6090809. The nearest now is `TestAnOutageGivesNoErrorThatClientsResend`.
 
 **Cost.** It resends a pipeline's refused commands one by one, so in a long outage a pipeline takes 1.2 s for each of them to fail.

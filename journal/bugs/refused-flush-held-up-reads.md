@@ -8,6 +8,6 @@
 
 **Fix.** It holds up only writes, which are what could be wrongly flushed.
 
-**Test.** `TestARefusedFlushHoldsUpOnlyWrites`.
+**Test.** This fix and its test gave way to [forwarding](../forwarding.md) in a6090809. The nearest now is `TestAnOutageGivesNoErrorThatClientsResend`.
 
 **Cost.** A read that arrives late behind a refused flush sees the keys as they still are.

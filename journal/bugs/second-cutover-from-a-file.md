@@ -10,6 +10,6 @@
 
 A file from before the way back began shows nothing, and [has a fix of its own](older-file-emptied-redis.md).
 
-**Test.** `TestAFileThatTheWayBackHasWrittenToIsNotImportedAgain`.
+**Test.** This fix and its test gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestASecondCutoverTrustsNothingOfTheFirst`.
 
 **Cost.** Such a file can be loaded only into a new cluster.

@@ -17,6 +17,6 @@
 
 [A map over 30 minutes old](sweeps-by-an-old-map.md) and [a sum of `DBSIZE`](limit-dbsize-during-a-move.md) have their own entries.
 
-**Test.** `TestASweepWaitsForAMapThatItsClientMayHave`, `TestANewNodeSweepsWhatItsAddressMayHaveHad`, `TestAScanByTheLatestMapMissesNothingOrFails`, `TestFlushAllEmptiesADatabaseThatItsNodeHasNotHeardOf` and `TestFlushAllFromAnotherDatabaseEmptiesDatabaseZero`.
+**Test.** `TestASweepWaitsForAMapThatItsClientMayHave`, `TestANewNodeSweepsWhatItsAddressMayHaveHad`, `TestAScanByTheLatestMapMissesNothing`, `TestFlushAllEmptiesADatabaseThatItsNodeHasNotHeardOf` and `TestFlushAllFromAnotherDatabaseEmptiesDatabaseZero`.
 
 **Cost.** One round trip to the controller for each `KEYS`, `FLUSHALL` and first page, and for each page of node-redis. For 30 minutes, every node repeats the keys of a partition that moved, and a node that started repeats nearly all. After a rolling restart, a scan of N nodes so does N times the work. `FLUSHALL` fails while there is no controller. None of it was measured, and a gateway's scans are not affected.

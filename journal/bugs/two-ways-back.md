@@ -8,6 +8,6 @@
 
 **Fix.** Markers are named by the prefixes. Ways back whose keys overlap are refused, unless the later starts from a snapshot; the earlier then stops.
 
-**Test.** `TestWaysBackShareARedisButNoKey`.
+**Test.** This fix and its test gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestWaysBackThatRunAtOnceApplyEachChangeOnce`.
 
 **Cost.** A way back with prefixes copies its markers to their new names, [once](way-back-upgrade.md).

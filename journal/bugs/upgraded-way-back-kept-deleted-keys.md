@@ -8,6 +8,6 @@
 
 **Fix.** The ledger notes that a way was inherited, and such a way has had every partition that has no place. Nor do its later runs pass over the restore, as a new name's do.
 
-**Test.** `TestAWayBackThatIsUpgradedInARestoreLeavesNoDeletedKey`.
+**Test.** This fix and its test gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackNeedsASealOrAnEmptyRedis`.
 
 **Cost.** That run needs `--mirror`, since no search has ruled out foreign keys.

@@ -11,6 +11,6 @@ And if any key was created during the upgrade, later evictions that a restart hi
 
 **What remains.** If no way back is running when Redis goes back to such a dump, only missing keys show, and not old values. 70cda98 noticed neither. Having Redis save after the upgrade closes that window.
 
-**Test.** `TestAnUpgradedWayBackNoticesADumpFromBeforeTheUpgrade`, `TestAWayBackThatIsUpgradedWhileItLagsNoticesLaterEvictions`.
+**Test.** This fix and its tests gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackNoticesEveryLossInRedis`.
 
 **Cost.** One scan of the cluster at the upgrade. A way back whose Redis has always lacked some keys cannot be told from one that has lost them, so it stops there, and needs a snapshot.

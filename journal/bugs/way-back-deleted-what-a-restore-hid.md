@@ -29,7 +29,7 @@ After a flush, every key in Redis is one that the cluster lacks, so only that li
 - Redis's idle times do show a key that is newer than its marker. But in a trial `--verify` made the way back's own key look as new, and a restart of Redis set them all to 0.
 - A stream from a snapshot gives the keys from before the flush, as long as the node's snapshot is older. Each flush would then wait for a reading of all the data and its history, and stop whenever the snapshot was newer. That was not built.
 
-**Test.** `TestTheWayBackKeepsALateForeignKeyThroughARestore`, `TestTheWayBackKeepsWhatAnImportReplacedBeforeATrim`, `TestAWayBackThatStopsAfterARestoreHasErasedNothing`, `TestTheWayBackKeepsPartOfASnapshotThroughARestore`, `TestTheWayBackKeepsPartOfASnapshotThroughARecovery`, `TestARunningWayBackKeepsPartOfASnapshotThroughARestore`, and for the exception `TestTheWayBackCarriesOnAfterAKillAtASnapshotsEnd`.
+**Test.** This fix and its tests gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackEndsWhenTheClusterTakesChangesBack`.
 Two tests whose restores take a key back require the refusal first, and then the same result with `--mirror`.
 
 **Cost.** Availability: after most restores and trims, the way back needs one run with `--mirror`. The first search waits until every partition serves.

@@ -8,6 +8,6 @@
 
 **Fix.** See [the ledger](../way-back-ledger.md). A rollback deletes nothing in a partition that Redis has never been equal to. Keys that Baton cannot hold are never deleted, and others of its own that Redis had at the start make the way back stop instead. A name or position file that has positions is refused by a Redis that does not list it.
 
-**Test.** `TestTheWayBackDeletesNothingThatBatonNeverHad` and `TestTheWayBackRefusesASecondCutoverUnderItsOldName`.
+**Test.** This fix and its tests gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackNeedsASealOrAnEmptyRedis`.
 
 **Cost.** Up to 3 s at the first start. Deleting asks for each key's type and size. Neither was measured.

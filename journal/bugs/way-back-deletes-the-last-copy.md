@@ -11,6 +11,6 @@
 A later tester found that a `FLUSHDB` in Baton deleted noted foreign keys too. Whoever sends that means Baton's keys, so it stops in the same way.
 Another found that a noted key whose name is empty was left out of the ledger, so that all were forgotten.
 
-**Test.** `TestAForeignKeyWithAnEmptyNameIsRemembered`, `TestAFlushDeletesNoForeignKeyOnTheWayBack`, `TestTheWayBackKeepsWhatARecoveryGaveUp` and `TestTheWayBackDeletesNothingThatBatonNeverHad`.
+**Test.** This fix and its tests gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackEndsWhenTheClusterTakesChangesBack`.
 
 **Cost.** A status for each batch that has a rollback.

@@ -8,6 +8,6 @@
 
 **Fix.** The consumer package rolls back any stored position that has not heard of a restore, so the way back gets a snapshot. The way back also stops if its [ledger](../way-back-ledger.md) has a place that is not in the history.
 
-**Test.** `TestTheWayBackResendsWhatItDeletedBeforeARestore`.
+**Test.** This fix and its test gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackEndsWhenTheClusterTakesChangesBack`.
 
 **Cost.** A snapshot after each restore, which may be needless.

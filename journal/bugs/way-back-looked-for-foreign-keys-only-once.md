@@ -9,7 +9,7 @@
 **Fix.** See [the ledger](../way-back-ledger.md#what-a-snapshot-may-delete). Every run searches, also in the background, and a partition is not erased until it has been searched whole.
 A partition in which Redis has exactly the cluster's changes is searched once more just before it is erased. There, any key that the cluster lacks is foreign.
 
-**Test.** `TestTheWayBackFindsForeignKeysAfterItsFirstStart`, `TestARunningWayBackFindsAForeignKeyAndNoOther`, `TestTheWayBackKeepsAForeignKeyFromJustBeforeARestore`.
+**Test.** This fix and its tests gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackEndsOnceRedisIsNotItsOwn`.
 
 A key from just before a restore or a trim that leaves the sides unequal was [a bug of its own](way-back-deleted-what-a-restore-hid.md).
 

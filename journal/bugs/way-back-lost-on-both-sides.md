@@ -11,6 +11,6 @@ The first fix sent the snapshot instead, over the keys that Redis had. Another t
 
 A Redis that had all the keys, with old values, was [a bug of its own](way-back-trusted-old-values.md).
 
-**Test.** `TestTheWayBackRefusesARedisWhenBothSidesHaveLostIt`. In `TestTheWayBackDeletesNothingThatBatonNeverHad`, the Redis with a foreign key is given the cluster's keys too, so that it is not refused.
+**Test.** This fix and its tests gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackNeedsASealOrAnEmptyRedis`.
 
 **Cost.** On a restored or recovered cluster, a named way back into a Redis that lacks keys must empty it, and start from a snapshot.

@@ -13,7 +13,7 @@ A third (a model) found two more ways. A failover and a failback left a known ru
 
 **Rejected.** Stopping after any restart of a Redis that has an eviction policy would stop sound ones, and miss a policy that the restart had reset. Copying the missing keys would leave a mark for each in the markers.
 
-**Test.** `TestTheWayBackNoticesAnEvictionThatRedisHasForgotten`, `TestARunningWayBackNoticesAnEvictionJustBeforeARestart`, `TestTheWayBackHoldsOnlyNewEvictionsAgainstANewPrimary`, `TestTheWayBackNoticesAnEvictionBetweenAFailoverAndAFailback`, `TestAChangeThatIsSentAgainHidesNoEviction`.
+**Test.** This fix and its tests gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackEndsOnceRedisIsNotItsOwn`.
 
 **What remains.** If Redis lacks over a million keys of a database because it lags, only that many are judged.
 

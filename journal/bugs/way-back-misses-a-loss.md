@@ -8,7 +8,7 @@
 
 **Fix.** See [the ledger](../way-back-ledger.md). It is checked at the start, on each new connection, every 2 s and at the end. The survey [keeps to one Redis](import-follows-another-server.md), and runs every second, so that it sees replicas come and be detached.
 
-**Test.** `TestTheWayBackNoticesEveryLoss`, `TestTheWayBackFollowsAFailoverButNoDetachedReplica` and `TestTheWayBackNoticesTheLossOfAShard`.
+**Test.** `TestTheWayBackNoticesEveryLossInRedis`, `TestTheWayBackFollowsAFailoverButNoDetachedReplica` and `TestTheWayBackNoticesTheLossOfAShardThatItNeverWroteTo`.
 
 **Cost.** One more round trip for each batch. The eviction of any key stops it, even of one that it does not follow. See also [forgotten evictions](way-back-misses-a-forgotten-eviction.md).
 

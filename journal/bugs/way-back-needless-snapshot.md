@@ -8,6 +8,6 @@
 
 **Fix.** Before it follows, the way back commits the start of each such partition that has no place in Redis. The cluster then owes it no rollback.
 
-**Test.** `TestTheWayBackDeletesNothingThatBatonNeverHad` requires that the start writes nothing.
+**Test.** This fix and its test gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackNeedsASealOrAnEmptyRedis`.
 
 **Cost.** Three pipelined requests for each partition, once.

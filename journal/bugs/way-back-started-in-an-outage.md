@@ -8,6 +8,6 @@
 
 **Fix.** If the status lacks the name, it waits until every partition that it follows serves.
 
-**Test.** `TestAWayBackThatStartsInAnOutageKnowsThatItsNameIsUsed`.
+**Test.** This fix and its test gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackNeedsASealOrAnEmptyRedis`.
 
 **Cost.** A new name does not start while one of its partitions is down.

@@ -8,6 +8,6 @@
 
 **Fix.** A new ledger gets an id, which is part of every marker's name. Having each new way delete its markers would race with a second process of the same name.
 
-**Test.** `TestNoWayBackOfASecondCutoverTrustsTheFirstsMarkers`.
+**Test.** This fix and its test gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestASecondCutoverTrustsNothingOfTheFirst`.
 
 **Cost.** The earlier markers stay in Redis, among the keys that the manual says may be deleted in the end.

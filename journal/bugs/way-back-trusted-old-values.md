@@ -12,7 +12,7 @@ Its start is read before that, or a write behind the comparison would be missed.
 **What remained.** A Redis that is older only by keys that have since been deleted looks just like one that another program shares, which is allowed. Those keys stay, and `--verify` lists them.
 Nor is a value of over 64 MiB compared. At first all were, and a tester (a model) found that one of over 512 MiB, which `DUMP` refuses, stopped a cutover.
 
-**Test.** `TestTheWayBackRefusesOldValuesWhenBothSidesHaveLostIt`, `TestTheWayBackDumpsNoHugeKeyToCompareIt`.
+**Test.** This fix and its tests gave way to [a way back that owns its Redis](../way-back-owns-its-redis.md) in 0571651b. The nearest now is `TestTheWayBackNeedsASealOrAnEmptyRedis`.
 
 **Cost.** A cutover to a cluster that was ever restored waits for the comparison. With 320,000 keys, and everything on four busy cores, `following` came after 8 s, in one run.
 
