@@ -57,19 +57,21 @@ func upgradeThroughKills(t *testing.T, archive string) {
 	noError(t, upgrade.CheckBackup(ctx, testcluster.New(t, testcluster.Options{Nodes: 1, NoInit: true}), notes))
 }
 
-// The first release's baton backup knows only database 0, and would report success without the others.
-func TestTheFirstReleasesBackupIsRefusedOnceItWouldLackSomething(t *testing.T) {
+// The first release's baton backup, which names no format, knows only database 0. It would report success without the others.
+func TestABackupProgramOlderThanTheFormatLevelIsRefused(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Nodes: 1, Partitions: 1, Level: format.Level3})
-	start := func() error {
-		return appOf(t, c).Do(t.Context(), "BATON", "BACKUP", 0, "START").Err()
+	start := func(level ...any) error {
+		return appOf(t, c).Do(t.Context(), append([]any{"BATON", "BACKUP", 0, "START"}, level...)...).Err()
 	}
-	noError(t, start())
+	for _, level := range [][]any{nil, {2}} {
+		if err := start(level...); err == nil || !strings.Contains(err.Error(), "too old") {
+			t.Errorf("format %v gave %v", level, err)
+		}
+	}
+	noError(t, start(3))
 	cache := wire.Dial(t, c.Node(0).Addr, 2)
 	cache.Want("+OK", "SELECT", "1")
 	cache.Want("+OK", "SET", "key", "value")
-	if err := start(); err == nil || !strings.Contains(err.Error(), "too old") {
-		t.Errorf("with database 1 in use, it gave %v", err)
-	}
 	if out := succeeds(c.RunCLI(t.Context(), "backup", filepath.Join(t.TempDir(), "backup")))(t); !strings.Contains(out, "1 key") {
 		t.Errorf("this release's backup says: %s", out)
 	}

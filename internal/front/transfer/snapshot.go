@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"syscall"
 
-	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/resp"
@@ -132,10 +131,7 @@ func (s *Transfers) transferStep(args [][]byte, do func(c *partition.Copy, verb 
 	return true
 }
 
-var (
-	errNoTransfer = errors.New("no such transfer has been started")
-	errOldBackup  = errors.New("this baton program is too old, and its backup would lack the databases above 0 or the clock's correction: use the nodes' release")
-)
+var errNoTransfer = errors.New("no such transfer has been started")
 
 func (s *Transfers) backupSnapshot(args [][]byte) bool {
 	m := s.x.Env.Map()
@@ -147,10 +143,7 @@ func (s *Transfers) backupSnapshot(args [][]byte) bool {
 		if !command.Is(verb, "start") {
 			return v, errNoTransfer
 		}
-		if len(version) == 0 && m != nil && (len(m.UsedDatabases()) > 0 || m.SkewMs != 0) { // the first release names no format
-			return v, errOldBackup
-		}
-		if known, _ := strconv.Atoi(string(version)); m != nil && max(known, int(format.Oldest)) < int(m.Level()) {
+		if known, _ := strconv.Atoi(string(version)); m != nil && known < int(m.Level()) {
 			return v, fmt.Errorf("this baton program is too old for a backup of format level %d: use the nodes' release", m.Level())
 		}
 		if err = s.x.Env.Keeper().Snapshot(c); err == nil {
