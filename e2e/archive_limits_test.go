@@ -109,13 +109,19 @@ func TestAShortHistoryNeitherStarvesNorFillsAnArchive(t *testing.T) {
 	d, dest := newDepot(t, testcluster.Options{Nodes: 1, Partitions: 1024, Flags: shortHistory}), t.TempDir()
 	glob := func(pattern string) []string { return succeeds(filepath.Glob(dest + pattern))(t) }
 	a := d.archive(dest, "--parallel", "1")
+	var known []string
 	for range 3 { // each of these gaps cuts off a set
-		known := glob("/snapshots/*/*/*")
 		soon(t, "another set is begun", func() bool {
 			return slices.ContainsFunc(glob("/snapshots/*/*/*"), func(set string) bool { return !slices.Contains(known, set) })
 		})
 		d.must(a.Process.Signal(syscall.SIGSTOP))
 		d.set("{busy}", 1, 300, 1<<20)
+		d.await("half of that is trimmed", func(s *admin.Status) bool {
+			return slices.ContainsFunc(s.Nodes[0].LastTrims, func(trim admin.Trim) bool {
+				return slices.ContainsFunc(trim.Through, func(p admin.Trimmed) bool { return int(p.Seq) > d.writes-150 })
+			})
+		})
+		known = glob("/snapshots/*/*/*")
 		d.must(a.Process.Signal(syscall.SIGCONT))
 	}
 	d.await("there is a whole mark", func(s *admin.Status) bool {
