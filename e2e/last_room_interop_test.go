@@ -12,8 +12,12 @@ import (
 	"example.com/baton/internal/testing/testcluster/wire"
 )
 
-// RENAME adds no data, so no limit refuses it, but it logs the whole value.
-func TestHeldHistoryLeavesRoomForDeletesAndForgetting(t *testing.T) {
+func TestHeldHistoryLeavesRoomForDeletesAndForgetting(t *testing.T) { fillByRenames(t, 256<<10) }
+
+func TestAJournalThatFillsBetweenTwoTicksKeepsItsLastRoom(t *testing.T) { fillByRenames(t, 2<<20) }
+
+// fillByRenames uses RENAME, which adds no data, so that no limit refuses it, but logs the whole value.
+func fillByRenames(t *testing.T, valueBytes int) {
 	dir := t.TempDir()
 	noError(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=400m"))
 	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
@@ -22,7 +26,7 @@ func TestHeldHistoryLeavesRoomForDeletesAndForgetting(t *testing.T) {
 	d.cli("follow", "--name", "away", "--until", "now")
 
 	conn, names := wire.Dial(t, d.Node(0).Addr, 2), [2]string{"{big}a", "{big}b"}
-	conn.Want("+OK", "SET", names[0], strings.Repeat("x", 256<<10))
+	conn.Want("+OK", "SET", names[0], strings.Repeat("x", valueBytes))
 	for i := 0; ; i++ {
 		if reply := fmt.Sprint(conn.Call("RENAME", names[i%2], names[1-i%2])); reply != "+OK" {
 			if !strings.HasPrefix(reply, "-CLUSTERDOWN_UNAVAILABLE") {

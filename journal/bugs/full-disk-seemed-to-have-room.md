@@ -9,3 +9,13 @@
 **Fix.** On a full disk, the free space is lowered before the reserve is.
 
 **Test.** That one, with the lock checks on. It failed on 2 of 16 seeds, and on none of those afterwards. Seed 31 of 32 still lets a later write through, which was not traced.
+
+## A journal filled between two ticks
+
+**Found by** `TestHeldHistoryLeavesRoomForDeletesAndForgetting`, once, on a machine that logged 1 GB a second. Deletes waited, since renames had taken their part of the journal.
+
+**Cause.** An active learnt its node's shortage at a tick, which can be 100 ms away, and a quarter of the journal lasted 30. My first guess was a stale figure for the free space; logging each checkpoint ruled that out.
+
+**Fix.** Once half of the journal is used, a write asks for the present shortage, and waits for the tick if that is worse. A replica's shortage still comes by heartbeat, so with the default journal the margin there is 64 MiB for about 100 ms.
+
+**Test.** `TestAJournalThatFillsBetweenTwoTicksKeepsItsLastRoom` has larger values. It failed 1 run of 4, and 0 of 36 afterwards.

@@ -77,7 +77,7 @@ func Open(cfg Config) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg.Env.Journal = k.Journal
+	cfg.Env.Journal, cfg.Env.DiskShortage = k.Journal, k.Full
 	if len(found.Damaged) > 0 { // a checkpoint releases the journal's damaged part, for the same reason
 		if err := k.checkpoint(); err != nil && !errors.Is(err, syscall.ENOSPC) {
 			return nil, err

@@ -36,13 +36,19 @@ func (c *Copy) admitJob(class admit.Class, r *Request) Verdict {
 // roomToLog holds a job back while the disk or a replica is far behind, or there is a shortage that it should outwait.
 func (c *Copy) roomToLog(class admit.Class, r *Request) Verdict {
 	const maxUnsaved = 1 << 16 // records
-	if c.env.Journal.Congested() || c.log.Last.Index-c.log.Saved > maxUnsaved || c.lead.outruns(r.Now) {
+	if c.env.Journal.Congested() || c.log.Last.Index-c.log.Saved > maxUnsaved || c.lead.outruns(r.Now) || c.shortageIsStale() {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
 	if admit.Decide(class, c.lead.full, r.Shared) == admit.Wait {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond), DiskFull: true}
 	}
 	return c.roomForLarge(r)
+}
+
+// shortageIsStale reports that the journal has passed a limit since the last tick. A fast disk could fill the rest before the next.
+func (c *Copy) shortageIsStale() bool {
+	e := c.env
+	return e.Journal.Used() > e.Journal.Size()/2 && e.DiskShortage != nil && e.DiskShortage() > c.lead.full
 }
 
 // shortage is the one that a job runs under, which includes its database's own limit.

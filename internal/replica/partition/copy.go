@@ -36,6 +36,7 @@ import (
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/rank"
+	"example.com/baton/internal/replica/admit"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/journal"
@@ -63,6 +64,8 @@ type Env struct {
 	Arena          *store.Arena
 	Log            *slog.Logger
 	Scrubber       *scrub.Scrubber // is told of damaged files; may be nil
+	// DiskShortage is this node's shortage of disk at the moment. It may be nil.
+	DiskShortage func() admit.Shortage
 	// Attention is posted when a copy needs a Tick sooner than the next regular one.
 	Attention loop.Waker
 	// Mail lists the copies that have mail to be posted (mail.go).

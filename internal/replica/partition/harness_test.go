@@ -180,6 +180,7 @@ func (n *node) boot() {
 	k.Cleanup(env.Arena.Close)
 	h := frozen{n.machine.Boot(), k}
 	n.keeper = must(keeper.Open(keeper.Config{Host: h, Env: env, Scheduler: scheduler.New(h, 1, scheduler.NoClients), JournalBytes: 1 << 20, Threads: 1, Log: env.Log, Fail: func(err error) { panic(err) }}))
+	env.DiskShortage = nil // the keeper is not started, so it has not measured the disk
 	h.Go(func() { _ = n.keeper.Journal.Run(func(time.Duration) {}) })
 	n.Copy, n.view, n.seen, n.filling = n.keeper.Copies.Get(0), k.current.Blank(), 0, nil
 	n.heardAt = map[partmap.NodeID]host.Instant{}
