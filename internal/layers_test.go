@@ -25,6 +25,7 @@ var layers = []string{
 	"control/placement front/command cluster/peer storage/history storage/journal storage/scrub",
 	"control/consensus control/finder front/conn front/multi front/news front/pubsub",
 	"replica/ledger replica/log",
+	"replica/files",
 	"control/controller replica/partition",
 	"front/gateway replica/keeper",
 	"front/exec front/hub",
@@ -39,7 +40,7 @@ var layers = []string{
 var stateMachines = []string{
 	"control/agent", "control/consensus", "control/controller", "control/detect", "control/finder", "cluster/partmap", "control/placement",
 	"front/gateway", "front/hub", "front/multi", "front/pubsub", "platform/diskguard", "platform/loop", "cluster/peer", "platform/scheduler",
-	"front/across", "replica/ledger", "replica/log", "replica/partition", "replica/replication",
+	"front/across", "replica/files", "replica/ledger", "replica/log", "replica/partition", "replica/replication",
 	"storage/blockfile", "storage/clockfile", "storage/frame", "storage/history", "storage/journal", "replica/keeper", "storage/record", "storage/scrub", "storage/spare",
 }
 

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/scrub"
@@ -30,7 +30,7 @@ type bounding struct {
 type copyBounds struct {
 	_         struct{} `cbor:",toarray"`
 	Partition record.PartitionID
-	Bounds    partition.Bounds
+	Bounds    files.Bounds
 }
 
 func (k *Keeper) boundsLabel() blockfile.Label {

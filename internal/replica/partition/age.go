@@ -59,7 +59,7 @@ func (c *Copy) Unflushed() (s Span, some bool) {
 // copy had become a member. And every member must be running, and one be heard from, since a forced recovery
 // might otherwise need it.
 func (c *Copy) outdated(t *Tick) bool {
-	age, e, f := c.env.HistoryAge, t.Map.Entries[c.id], &c.files
+	age, e, f := c.env.HistoryAge, t.Map.Entries[c.id], &c.upkeep
 	if age == 0 {
 		return false
 	}
@@ -82,15 +82,5 @@ func (s *Swap) Outdated() (record.Point, bool) {
 	c := s.copy
 	c.lock()
 	defer c.unlock()
-	return c.log.SavedPoint(), c.files.outdated && s.allowed()
-}
-
-// oldestReplyMs is the time of the oldest stored reply that may show a value.
-func oldestReplyMs(requesters []record.Requester) (oldest int64) {
-	for i := range requesters {
-		if ms := requesters[i].OldestMs(); oldest == 0 || ms != 0 && ms < oldest {
-			oldest = ms
-		}
-	}
-	return oldest
+	return c.log.SavedPoint(), c.upkeep.outdated && s.allowed()
 }

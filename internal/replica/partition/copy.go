@@ -14,7 +14,7 @@
 //	the active              lead.go, with a Follower (follower.go) for each other copy
 //	the other copies        intake.go
 //	what they say           message.go, sent between an Outlet and an Inlet (outlet.go, inlet.go)
-//	the log and its files   package log; files.go, snapshot.go, load.go, unloaded.go, and older.go for missing history
+//	the log and its files   packages log and files; files.go, snapshot.go, load.go, unloaded.go, and older.go for missing history
 //	numbered writes         once.go, requests.go
 //	published messages      messages.go; mail.go for those of transactions
 //	loans and debts         loans.go
@@ -37,6 +37,7 @@ import (
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/rank"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/journal"
@@ -157,7 +158,8 @@ type Copy struct {
 	log log.Log
 
 	present present
-	files   files
+	files   files.Files
+	upkeep  upkeep
 	sizes   sizes
 	parked  []loop.Waker // commands that await any change
 	// joined is the highest epoch in which the copy led or followed.
@@ -299,7 +301,7 @@ func (c *Copy) remember(run record.Run) {
 		c.log.Append(r)
 		c.note(c.log.Last.Index, r, c.log.Saved)
 	}
-	c.files.replayBytes, c.unapplied = c.files.replayBytes+int64(len(run)), c.unapplied+len(run)
+	c.files.ReplayBytes, c.unapplied = c.files.ReplayBytes+int64(len(run)), c.unapplied+len(run)
 }
 
 // cut drops the records after keep, which must all be unsaved.
@@ -313,7 +315,7 @@ func (c *Copy) cut(keep record.Index) {
 	if c.applied > keep {
 		c.applied, c.undo, c.undoBytes = keep, true, c.undoBytes+bytes-c.log.ChunkBytes
 	}
-	if s := c.files.snapshotting; s != nil && s.base.Index > keep {
+	if s := c.upkeep.snapshotting; s != nil && s.base.Index > keep {
 		s.spoiled = true
 	}
 	c.apply()

@@ -4,50 +4,22 @@ import (
 	"fmt"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/replica/ledger"
-	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/blockfile"
 	"example.com/baton/internal/storage/history"
-	"example.com/baton/internal/storage/record"
 )
 
 var errMissingSnapshot = fmt.Errorf("%w: the snapshot is missing", blockfile.ErrCorrupt)
 
-// files is what a copy knows of its files. Background threads do the I/O, between the steps here.
-type files struct {
-	replayBytes int64        // of the records after the snapshot
-	base        history.Base // of the snapshot on disk
-	// snapshotBytes is about the size of the snapshot's file.
-	snapshotBytes int64
-	// watched says that the store has noted which keys have changed since that snapshot.
-	watched bool
-	// damaged says that a recovery must not trust this copy. It starts as base.Damaged, and ends when the copy is a
-	// member again.
-	damaged bool
-	// rewrite asks for a new snapshot. That must cover the records up to unreadable, so that a restart has no damaged
-	// piece to replay.
-	rewrite    bool
-	unreadable record.Index
-
-	// For the limit on age: the time of the snapshot's oldest stored reply, if any, its mail and ledger, and the state of outdated.
-	replyMs      int64
-	mail         storedMail
-	ledger       ledger.Stored
-	leftBehindAt host.Instant
-	outdated     bool
-
-	// catchingUp says that the copy is being filled, and that no member needs its history.
-	catchingUp bool
-
-	readers log.Readers
-	older   older
-	pins    []*Pin
-
+// upkeep is what a copy's role and keys have to do with its files. It ends when they are replaced.
+type upkeep struct {
 	snapshotting *Snapshotting
 	// revoked says that the last refill lost its fresh snapshot.
 	revoked bool
-	// renaming says that some thread is replacing the snapshot file. Only one may.
-	renaming bool
+	// catchingUp says that the copy is being filled, and that no member needs its history.
+	catchingUp bool
+	// The state of outdated, for the limit on age.
+	outdated     bool
+	leftBehindAt host.Instant
 }
 
 // Flush is one copy's part in a checkpoint.
@@ -64,18 +36,7 @@ func (c *Copy) StartFlush(drafts []history.Draft, span Span) ([]history.Draft, F
 	defer c.unlock()
 	l, start := &c.log, len(drafts)
 	through := l.FlushableThrough(span.FromMs, span.ToMs)
-	for next := l.Flushed + 1; next <= through; {
-		e := l.Peek(next, min(max(l.BranchEnd(next), l.Saved), through), record.MaxBytes) // see agreeing
-		if n := len(drafts) - 1; n < start || drafts[n].Branch != e.Branch || int(drafts[n].Bytes)+len(e.Run) > history.PieceBytes {
-			before, _ := l.At(next - 1)
-			var d history.Draft
-			d.Partition, d.Generation, d.First, d.Seq = c.id, c.files.base.Generation, next, before.Seq
-			d.Branch, d.Previous, d.Saved = e.Branch, l.BranchAt(next-1), l.Saved
-			drafts = append(drafts, d)
-		}
-		drafts[len(drafts)-1].Add(e.Run, e.Last)
-		next = e.Last + 1
-	}
+	drafts = c.files.AppendDrafts(l, drafts, c.id, through)
 	return drafts, Flush{copy: c, cuts: l.Cuts, Drafts: len(drafts) - start, Partial: through < l.Last.Index}
 }
 
@@ -85,17 +46,7 @@ func (f Flush) Finish(pieces []history.Piece) {
 	c.lock()
 	defer c.unlock()
 	l := &c.log
-	for _, p := range pieces {
-		if l.Cuts != f.cuts { // keep what came before the cut
-			if p.Generation != c.files.base.Generation || p.First != l.Flushed+1 {
-				break
-			}
-			p.Last = l.Agreeing(&p)
-		}
-		if p.Last >= p.First {
-			l.Pieces, l.Flushed = append(l.Pieces, p), p.Last
-		}
-	}
+	c.files.TakePieces(l, pieces, f.cuts)
 	if c.applied < l.Saved {
 		c.apply()
 	}
@@ -110,7 +61,7 @@ func (c *Copy) ReadFailed(e *Extent, err error) {
 	}
 	if e == nil {
 		c.lock()
-		c.files.rewrite = true
+		c.files.Rewrite = true
 		c.unlock()
 		c.env.Scrubber.Found(err)
 		c.env.Log.Error("a file is damaged, and will be replaced from memory", "partition", c.id, "error", err)
@@ -124,12 +75,9 @@ func (c *Copy) ReadFailed(e *Extent, err error) {
 func (c *Copy) losePiece(e *Extent) bool {
 	c.lock()
 	defer c.unlock()
-	f := &c.files
-	return c.detach(func(p history.Piece) bool {
-		damaged := p.Segment == e.Piece.Segment && p.First <= e.Last && e.First <= p.Last
-		if damaged && p.Last > f.base.Index {
-			f.rewrite, f.unreadable = true, max(f.unreadable, p.Last)
-		}
-		return damaged
-	})
+	lost := c.files.LosePiece(&c.log, e)
+	if lost {
+		c.askForTick()
+	}
+	return lost
 }

@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/frame"
 	"example.com/baton/internal/storage/record"
@@ -247,16 +248,8 @@ func (c *Copy) Leads(epoch record.Epoch) bool {
 // Extent is consecutive records of the log.
 type Extent = log.Extent
 
-// Stretch is some records for a copy that is fetching them itself, in a fill or for older history.
-type Stretch struct {
-	Extent
-	Saved    record.Index    // set by ReadLog
-	Seq      record.Seq      // set by ReadOlder: of the last change before it
-	Previous record.BranchID // set by ReadOlder: of the record before it
-}
-
 // ReadLog returns records for a copy that is being filled, or none once the link can take over.
-func (c *Copy) ReadLog(epoch record.Epoch, from record.Index) (s Stretch, err error) {
+func (c *Copy) ReadLog(epoch record.Epoch, from record.Index) (s files.Stretch, err error) {
 	c.lock()
 	defer c.unlock()
 	switch {
@@ -267,5 +260,5 @@ func (c *Copy) ReadLog(epoch record.Epoch, from record.Index) (s Stretch, err er
 	case from > c.log.Base.Index && from+liveRecords/8 > c.log.Last.Index:
 		return s, nil
 	}
-	return Stretch{Extent: c.log.Read(from, c.log.Last.Index, log.MaxChunkBytes), Saved: c.log.Saved}, nil
+	return files.Stretch{Extent: c.log.Read(from, c.log.Last.Index, log.MaxChunkBytes), Saved: c.log.Saved}, nil
 }

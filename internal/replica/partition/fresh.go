@@ -31,18 +31,18 @@ type Fresh struct {
 // outgrewSnapshot reports that a refill is quicker from memory than from the file and the log. If nothing has been
 // saved since the file, memory has no more to give, however long the tail is.
 func (c *Copy) outgrewSnapshot() bool {
-	return c.log.Saved > c.files.base.Index && c.files.replayBytes > int64(c.backlogBytes()) && c.formatLevel() >= format.Level4
+	return c.log.Saved > c.files.Base.Index && c.files.ReplayBytes > int64(c.backlogBytes()) && c.formatLevel() >= format.Level4
 }
 
 // refillsNewCopies reports that an empty copy starts from a snapshot, and so must fetch the history before that.
-func (c *Copy) refillsNewCopies() bool { return c.files.base.Index > 0 || c.outgrewSnapshot() }
+func (c *Copy) refillsNewCopies() bool { return c.files.Base.Index > 0 || c.outgrewSnapshot() }
 
 // StartFresh returns a snapshot of an epoch's active that holds only saved records, or nil if the file should be read
 // instead. It blocks. End it with Close.
 func (c *Copy) StartFresh(epoch record.Epoch) *Fresh {
 	c.lock()
-	worthwhile := c.outgrewSnapshot() && !c.files.revoked
-	c.files.revoked = false
+	worthwhile := c.outgrewSnapshot() && !c.upkeep.revoked
+	c.upkeep.revoked = false
 	c.unlock()
 	if !worthwhile {
 		return nil
@@ -71,7 +71,7 @@ func (c *Copy) StartFresh(epoch record.Epoch) *Fresh {
 // unapplyTail takes an active's keys back to its saved point while it runs no commands, as a new active's are. A
 // partition that is short of copies cannot save that tail before the refill has ended.
 func (c *Copy) unapplyTail() {
-	if l := &c.log; c.lead != nil && c.lead.phase == opening && c.applied > l.Saved && c.files.snapshotting == nil {
+	if l := &c.log; c.lead != nil && c.lead.phase == opening && c.applied > l.Saved && c.upkeep.snapshotting == nil {
 		c.applied, c.undo, c.undoBytes = l.Saved, true, c.undoBytes+l.BytesAfter(l.Saved, c.backlogBytes())
 	}
 	c.apply()
@@ -80,7 +80,7 @@ func (c *Copy) unapplyTail() {
 // mayStartFresh refuses keys that have unsaved changes if only this refill can get those saved.
 func (c *Copy) mayStartFresh(epoch record.Epoch) bool {
 	l := c.leads(epoch)
-	return l != nil && l.full == admit.None && c.files.snapshotting == nil &&
+	return l != nil && l.full == admit.None && c.upkeep.snapshotting == nil &&
 		(c.applied <= c.log.Saved || l.phase == resuming || c.serving())
 }
 
@@ -128,12 +128,12 @@ func (f *Fresh) Close() { f.Snapshotting.Close(false) }
 
 // maySnapshot reports that no snapshot is being taken, unless it is one that gives way.
 func (c *Copy) maySnapshot() bool {
-	return c.files.snapshotting == nil || c.files.snapshotting.revocable
+	return c.upkeep.snapshotting == nil || c.upkeep.snapshotting.revocable
 }
 
 // revokeFresh ends a fresh snapshot, if there is one and the keys are not lent.
 func (c *Copy) revokeFresh() {
-	f := &c.files
+	f := &c.upkeep
 	if s := f.snapshotting; s != nil && s.revocable && !c.keysLent() {
 		s.keys.Close()
 		s.spoiled, f.snapshotting, f.revoked = true, nil, true

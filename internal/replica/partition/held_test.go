@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
@@ -16,8 +17,8 @@ func TestHeldHistoryIsAwaitedUntilItsSilentNodeIsRemoved(t *testing.T) {
 	c.consumers.saved = []record.Consumer{{Name: "n", Owner: 1, Branch: 1, Seq: 5}}
 	m.Node(3).Down = true
 	gone := func() bool {
-		for _, now := range []host.Instant{1, 1, 1, host.Instant(10 * SourcePatience), host.Instant(20 * SourcePatience), host.Instant(30 * SourcePatience)} {
-			c.search(m, now, func(partmap.NodeID) Supply { return NeverHad })
+		for _, now := range []host.Instant{1, 1, 1, host.Instant(10 * files.SourcePatience), host.Instant(20 * files.SourcePatience), host.Instant(30 * files.SourcePatience)} {
+			c.search(m, now, func(partmap.NodeID) files.Supply { return files.NeverHad })
 		}
 		_, gone := (&Stream{copy: c, from: 5}).reach(0)
 		return gone
@@ -42,7 +43,7 @@ func TestHeldHistoryThatACopyHadTrimmedIsFetchedBack(t *testing.T) {
 	}
 	later := piece(3, 9, 10)
 	later.Branch = 2
-	d.FetchOld[0].Finish([]history.Piece{later, piece(3, 1, 8)}, Supplied, m)
+	d.FetchOld[0].Finish([]history.Piece{later, piece(3, 1, 8)}, files.Supplied, m)
 	if next, gone := (&Stream{copy: c, from: 5}).reach(0); next != 1 || gone {
 		t.Errorf("a stream starts at record %d, and the pieces are %s", next, spans(c.log.Pieces))
 	}
@@ -54,7 +55,7 @@ func TestACopyThatCatchesUpStillWantsTheHistoryThatItLetsGo(t *testing.T) {
 	if _, hold := c.Trim(1, UnreadBehind); hold != Unread {
 		t.Fatalf("a member has the hold %v", hold)
 	}
-	c.files.catchingUp = true
+	c.upkeep.catchingUp = true
 	if _, hold := c.Trim(1, UnreadBehind); hold != Free {
 		t.Fatalf("it has the hold %v", hold)
 	}
@@ -87,7 +88,7 @@ func TestHistoryThatNoNameIsOwedIsNeitherFetchedNorAwaited(t *testing.T) {
 
 // As after a restore, no copy ever had the older history.
 func TestHistoryThatAllHaveRefusedIsNotAwaitedAfterARestart(t *testing.T) {
-	var bounds Bounds
+	var bounds files.Bounds
 	for _, restarted := range []bool{false, true} {
 		c, m := seeker(piece(1, 14, 15))
 		c.env.raised.Store(&partmap.Raise{Level: format.Level4})
@@ -95,7 +96,7 @@ func TestHistoryThatAllHaveRefusedIsNotAwaitedAfterARestart(t *testing.T) {
 		c.LoadBounds(bounds)
 		m.Node(3).Down = restarted
 		for range 2 {
-			c.search(m, 1, func(partmap.NodeID) Supply { return NeverHad })
+			c.search(m, 1, func(partmap.NodeID) files.Supply { return files.NeverHad })
 		}
 		if bounds, _ = c.Bounds(); c.trimPoint().Seq != 13 {
 			t.Errorf("restarted %t: the trim point is %v", restarted, c.trimPoint())

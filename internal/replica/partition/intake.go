@@ -6,6 +6,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/record"
 )
@@ -206,7 +207,7 @@ func (f *Intake) Next() (record.Index, error) {
 }
 
 // Fill takes records that a fill has fetched.
-func (f *Intake) Fill(s *Stretch) error {
+func (f *Intake) Fill(s *files.Stretch) error {
 	c, run := f.copy, fromPeer(s.Run)
 	c.lock()
 	defer c.unlock()

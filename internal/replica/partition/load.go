@@ -22,7 +22,7 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []frame.Entr
 	c.becomeLoading()
 	defer c.finishLoading()
 	err := c.loadSnapshot(disk)
-	generation := c.files.base.Generation
+	generation := c.files.Base.Generation
 	newest := generation
 	for i := range pieces {
 		newest = max(newest, pieces[i].Generation)
@@ -47,7 +47,7 @@ func (c *Copy) Load(disk host.Disk, pieces []history.Piece, entries []frame.Entr
 		err = fmt.Errorf("%w: the saved records from %d to %d are missing", blockfile.ErrCorrupt, c.log.Last.Index+1, saved)
 		err = blockfile.ReadError(history.SnapshotName(c.id)+" or the history after it", err)
 	}
-	c.files.base.Generation, c.log.Synced = newest, c.log.Last.Index
+	c.files.Base.Generation, c.log.Synced = newest, c.log.Last.Index
 	return err
 }
 
@@ -57,7 +57,7 @@ func (c *Copy) loadSnapshot(disk host.Disk) error {
 		return err
 	}
 	defer s.Close()
-	c.files.base.Generation = s.Generation
+	c.files.Base.Generation = s.Generation
 	keys := c.newStore()
 	for {
 		block, err := s.Next()
@@ -81,12 +81,12 @@ func (c *Copy) noteLayer(s *history.Snapshot) error {
 		return nil
 	}
 	whole, layer, err := s.Sizes()
-	c.files.snapshotBytes, c.files.rewrite = max(c.files.snapshotBytes, whole+layer), c.env.HistoryAge != 0
+	c.files.SnapshotBytes, c.files.Rewrite = max(c.files.SnapshotBytes, whole+layer), c.env.HistoryAge != 0
 	return err
 }
 
 func (c *Copy) loadPieces(disk host.Disk, pieces []history.Piece, saved *record.Index) error {
-	l, snapshot := &c.log, c.files.base.Index
+	l, snapshot := &c.log, c.files.Base.Index
 	var buf []byte
 	for _, p := range pieces {
 		if p.Last <= snapshot {
@@ -138,7 +138,7 @@ func (c *Copy) replay(e *frame.Entry, saved *record.Index) {
 
 // Distrust marks a copy that loaded well, but may lack its newest records. The caller then writes a snapshot, which
 // stores the mark. The copy keeps its history, but until it is a member again a recovery treats it as damaged.
-func (c *Copy) Distrust() { c.files.damaged = true }
+func (c *Copy) Distrust() { c.files.Damaged = true }
 
 // Salvage cuts a damaged copy back to what is known to be saved, and marks it as Distrust does. It starts a new
 // generation, so that once the caller has written a snapshot, the copy's older files are ignored.
@@ -146,7 +146,7 @@ func (c *Copy) Salvage() {
 	c.becomeLoading()
 	defer c.finishLoading()
 	c.cut(c.log.Saved)
-	c.files.damaged = true
+	c.files.Damaged = true
 	base, keys := c.currentBase(), c.keys()
 	base.Generation, c.data = base.Generation+1, nil
 	c.replace(&base, keys)

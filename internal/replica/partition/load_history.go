@@ -18,5 +18,5 @@ func (c *Copy) findHistory(pieces []history.Piece, entries []frame.Entry) {
 	if end < l.Last.Index {
 		l.Prepend(l.JournaledAfter(end, entries))
 	}
-	c.files.older.detached = l.Reattach(chosen)
+	c.files.LoadOlder(l, chosen)
 }

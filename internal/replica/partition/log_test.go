@@ -50,7 +50,7 @@ func TestLogAgreesWithASlice(t *testing.T) {
 				}
 			case 5:
 				if len(l.Pieces) > 0 && l.Pieces[0].Last <= l.Saved && dice.IntN(3) == 0 {
-					c.files.base.Index = l.Saved
+					c.files.Base.Index = l.Saved
 					c.Trim(l.Pieces[0].Segment, Free)
 				}
 			default:

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"example.com/baton/internal/platform/loop"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/record"
 )
@@ -140,23 +141,10 @@ func (o *outbox) reset(all []record.Parcel) {
 	}
 }
 
-// storedMail describes the parcels in a copy's snapshot file.
-type storedMail struct {
-	parcels  int
-	oldestMs int64
-}
-
-func storedMailOf(parcels []record.Parcel) storedMail {
-	if len(parcels) == 0 {
-		return storedMail{}
-	}
-	return storedMail{len(parcels), parcels[0].TimeMs}
-}
-
 // staleMs is the time of the oldest parcel in the snapshot of record i, if a new snapshot would lack any of them, and else 0.
-func (o *outbox) staleMs(stored storedMail, i record.Index) int64 {
-	if len(o.parcels)-len(o.after(i)) < stored.parcels {
-		return stored.oldestMs
+func (o *outbox) staleMs(stored files.Mail, i record.Index) int64 {
+	if len(o.parcels)-len(o.after(i)) < stored.Parcels {
+		return stored.OldestMs
 	}
 	return 0
 }

@@ -11,7 +11,7 @@ func TestACopyThatWasAskedBackStatesNoTrimForAge(t *testing.T) {
 	c, _ := seeker(piece(1, 1, 10))
 	c.env.Arena = store.NewArena()
 	t.Cleanup(c.env.Arena.Close)
-	c.entry, c.files.outdated = &partmap.Entry{Epoch: 2}, true
+	c.entry, c.upkeep.outdated = &partmap.Entry{Epoch: 2}, true
 	removal := c.NewRemoval(c.entry)
 	if _, outdated := removal.Outdated(); !outdated {
 		t.Error("the removal of a copy that was left behind is not for its age")

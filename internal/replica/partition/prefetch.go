@@ -57,7 +57,7 @@ func (v *Visit) prepare(step int) (more bool) {
 		if more = v.Bytes > 0; more {
 			c.log.PrefetchChunk()
 			c.requests.prefetchRequester(v.ID)
-			prefetch.Write(&c.files, int(unsafe.Offsetof(c.files.base))+1)
+			prefetch.Write(&c.files, int(unsafe.Offsetof(c.files.Base))+1)
 		}
 	case step == 1 && v.Bytes > 0:
 		c.log.PrefetchRoom(v.Bytes)

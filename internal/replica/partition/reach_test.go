@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
@@ -14,8 +15,8 @@ func TestAStreamOutlivesTheLossOfRecordsBeforeItsPosition(t *testing.T) {
 	late, early := &Stream{copy: c, from: 8, sought: true}, &Stream{copy: c, from: 2, sought: true}
 	first, _ := late.reach(0)
 	c.losePiece(&Extent{First: 1, Last: 10, Piece: &all[0]})
-	c.askNext(m).Finish([]history.Piece{piece(3, 6, 10)}, TrimmedOut, m).Finish(nil, TrimmedOut, m)
-	c.search(m, 1, func(partmap.NodeID) Supply { return TrimmedOut })
+	c.askNext(m).Finish([]history.Piece{piece(3, 6, 10)}, files.TrimmedOut, m).Finish(nil, files.TrimmedOut, m)
+	c.search(m, 1, func(partmap.NodeID) files.Supply { return files.TrimmedOut })
 	if next, gone := late.reach(first); next != record.Index(6) || gone {
 		t.Errorf("a stream at change 8, which was to start at record %d, goes on at %d, and is told that its history is gone: %t", first, next, gone)
 	}

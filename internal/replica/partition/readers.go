@@ -8,7 +8,7 @@ import (
 func (c *Copy) FreeOldSnapshot() (bytes int64) {
 	var old log.ReplacedSnapshot
 	c.lock()
-	if r := &c.files.readers; r.KeptBytes() > 0 {
+	if r := &c.files.Readers; r.KeptBytes() > 0 {
 		old, r.Replaced = r.Replaced[0], r.Replaced[1:]
 	}
 	c.unlock()

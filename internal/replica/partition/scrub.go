@@ -15,14 +15,14 @@ import (
 // from another time, so it must be the one that was installed, or one installed during the call.
 func (c *Copy) openOwnSnapshot(disk host.Disk) (*history.Snapshot, error) {
 	c.lock()
-	before := c.files.base
+	before := c.files.Base
 	c.unlock()
 	s, err := history.OpenSnapshot(disk, c.env.Owner(), c.id)
 	if err != nil {
 		return nil, err
 	}
 	c.lock()
-	stray := s.Before(&before) || c.files.base.Before(&s.Base) && !c.files.renaming
+	stray := s.Before(&before) || c.files.Base.Before(&s.Base) && !c.files.Renaming
 	c.unlock()
 	if !stray {
 		return s, nil
@@ -53,21 +53,14 @@ func (c *Copy) CheckSnapshot(disk host.Disk) error {
 func (c *Copy) Rewriting() bool {
 	c.lock()
 	defer c.unlock()
-	return c.files.rewrite
+	return c.files.Rewrite
 }
 
 // ExtentsIn appends the records that the copy counts on a segment for, a piece at a time.
 func (c *Copy) ExtentsIn(extents []Extent, segment uint64) []Extent {
 	c.lock()
 	defer c.unlock()
-	for _, pieces := range [][]history.Piece{c.files.older.detached, c.log.Pieces} {
-		for i := range pieces {
-			if p := &pieces[i]; p.Segment == segment {
-				extents = append(extents, Extent{First: p.First, Last: p.Last, Branch: p.Branch, Piece: new(*p)})
-			}
-		}
-	}
-	return extents
+	return c.files.ExtentsIn(&c.log, extents, segment)
 }
 
 // Needs reports whether the copy still counts on the piece that an extent lies in.

@@ -30,5 +30,5 @@ func (c *Copy) prepareRefill(m *partmap.Map) {
 func (c *Copy) RefillAwaitsSnapshot() bool {
 	c.lock()
 	defer c.unlock()
-	return c.lead != nil && c.lead.shedAt > c.files.base.Index
+	return c.lead != nil && c.lead.shedAt > c.files.Base.Index
 }

@@ -7,7 +7,6 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/store"
@@ -35,13 +34,13 @@ func (c *Copy) SnapshotNeed() Need {
 	defer c.unlock()
 	f := &c.files
 	if c.data == nil {
-		return Need{Urgent: f.rewrite}
+		return Need{Urgent: f.Rewrite}
 	}
-	urgent := f.rewrite || slices.ContainsFunc(c.streams, (*Stream).awaitsSnapshot)
-	sizes, staleMs := c.lookAtKeys(), earlierMs(c.outbox.staleMs(f.mail, f.base.Index), c.book.StaleMs(f.ledger, f.base.Index))
+	urgent := f.Rewrite || slices.ContainsFunc(c.streams, (*Stream).awaitsSnapshot)
+	sizes, staleMs := c.lookAtKeys(), earlierMs(c.outbox.staleMs(f.Mail, f.Base.Index), c.book.StaleMs(f.Ledger, f.Base.Index))
 	return Need{
-		ReplayBytes: f.replayBytes, DataBytes: sizes.bytes, SnapshotBytes: f.snapshotBytes, NextBytes: sizes.fileBytes,
-		KeptBytes: f.readers.KeptBytes(), Urgent: urgent, Sending: f.snapshotting != nil, ReplyMs: earlierMs(f.replyMs, staleMs),
+		ReplayBytes: f.ReplayBytes, DataBytes: sizes.bytes, SnapshotBytes: f.SnapshotBytes, NextBytes: sizes.fileBytes,
+		KeptBytes: f.Readers.KeptBytes(), Urgent: urgent, Sending: c.upkeep.snapshotting != nil, ReplyMs: earlierMs(f.ReplyMs, staleMs),
 	}
 }
 
@@ -52,14 +51,14 @@ func earlierMs(aMs, bMs int64) int64 { return min(cmp.Or(aMs, bMs), cmp.Or(bMs, 
 func (c *Copy) SnapshotIsCurrent() bool {
 	c.lock()
 	defer c.unlock()
-	return c.files.base.Index >= max(c.applied, c.log.Saved)
+	return c.files.Base.Index >= max(c.applied, c.log.Saved)
 }
 
 // Distrusted reports whether the copy's files say that it is damaged, so that a recovery would not trust it.
 func (c *Copy) Distrusted() bool {
 	c.lock()
 	defer c.unlock()
-	return c.files.base.Damaged
+	return c.files.Base.Damaged
 }
 
 // Snapshotting is a snapshot being taken, a little at a time, while the copy works.
@@ -95,24 +94,24 @@ func (c *Copy) StartSnapshot() (*Snapshotting, error) {
 	if c.applied > c.log.Saved && !c.serving() {
 		return nil, ErrSpoiled // its tail may never be saved
 	}
-	s, f := c.startSnapshot(ticket), &c.files
-	if changed := c.data.TakeChanged(); f.watched && !f.rewrite && !f.damaged && !f.base.Damaged {
+	s := c.startSnapshot(ticket)
+	changed, mayBeLayer := c.data.TakeChanged(), c.files.StartSnapshot()
+	if mayBeLayer {
 		s.changed = changed
 	}
-	f.watched = false
 	return s, nil
 }
 
 func (c *Copy) startSnapshot(ticket *Ticket) *Snapshotting {
 	c.revokeFresh()
-	s := &Snapshotting{copy: c, ticket: ticket, base: c.currentBase(), keys: c.keys().Snapshot(), replayBytes: c.files.replayBytes}
+	s := &Snapshotting{copy: c, ticket: ticket, base: c.currentBase(), keys: c.keys().Snapshot(), replayBytes: c.files.ReplayBytes}
 	s.fileBytes = c.data.SnapshotBytes()
-	c.files.snapshotting = s
+	c.upkeep.snapshotting = s
 	return s
 }
 
 func (c *Copy) currentBase() history.Base {
-	b := history.Base{Generation: c.files.base.Generation, Damaged: c.files.damaged}
+	b := history.Base{Generation: c.files.Base.Generation, Damaged: c.files.Damaged}
 	b.Point, b.TimeMs = c.log.At(c.applied)
 	c.storeIn(&b)
 	b.Branches = slices.Clone(c.log.Branches[:c.log.Branches.Find(c.applied)+1])
@@ -161,7 +160,7 @@ func (s *Snapshotting) Holding() bool { return s.holding }
 func (s *Snapshotting) StartRename() error {
 	c := s.copy
 	c.lock()
-	ready := c.await(ParkTime, func() bool { return s.spoiled || c.log.Saved >= s.base.Index && !c.files.renaming })
+	ready := c.await(ParkTime, func() bool { return s.spoiled || c.log.Saved >= s.base.Index && !c.files.Renaming })
 	defer c.unlock()
 	switch {
 	case s.spoiled:
@@ -169,7 +168,7 @@ func (s *Snapshotting) StartRename() error {
 	case !ready:
 		return ErrBusy
 	}
-	c.files.renaming, s.renaming = true, true
+	c.files.Renaming, s.renaming = true, true
 	return nil
 }
 
@@ -181,20 +180,14 @@ func (s *Snapshotting) Close(installed bool) {
 	c.wakeWaiters()
 	f := &c.files
 	if s.renaming {
-		f.renaming = false
+		f.Renaming = false
 	}
-	if f.snapshotting == s {
+	if c.upkeep.snapshotting == s {
 		s.keys.Close()
-		f.snapshotting = nil
+		c.upkeep.snapshotting = nil
 	}
 	if installed {
-		f.watched = true
-		f.readers.Replace(f.snapshotBytes)
-		f.replyMs, f.mail = oldestReplyMs(s.base.Requesters), storedMailOf(s.base.Post.Parcels)
-		f.ledger = ledger.StoredOf(s.base.Ledger, s.base.TimeMs)
-		s.base.Requesters, s.base.Branches, s.base.Post, s.base.Ledger = nil, nil, record.Post{}, record.Ledger{}
-		f.base, f.replayBytes, f.snapshotBytes = s.base, f.replayBytes-s.replayBytes, s.fileBytes
-		f.rewrite = f.unreadable > s.base.Index || f.damaged != s.base.Damaged
+		f.Install(&s.base, s.fileBytes, s.replayBytes)
 		c.historyMoved()
 	}
 }
@@ -210,7 +203,7 @@ type Swap struct {
 
 func (c *Copy) newSwap(base history.Base, allowed func() bool) *Swap {
 	c.lock()
-	base.Generation, base.Damaged = c.files.base.Generation+1, c.files.damaged && base.Index > 0
+	base.Generation, base.Damaged = c.files.Base.Generation+1, c.files.Damaged && base.Index > 0
 	c.unlock()
 	return &Swap{copy: c, Base: base, Keys: c.newStore(), allowed: allowed}
 }
@@ -244,7 +237,7 @@ func (c *Copy) AwaitsRestore() (empty bool, v Verdict) {
 // or nil if the copy is empty already.
 func (c *Copy) NewRemoval(e *partmap.Entry) *Swap {
 	c.lock()
-	empty := c.log.Last.Index == 0 && !c.files.damaged
+	empty := c.log.Last.Index == 0 && !c.files.Damaged
 	c.unlock()
 	if empty {
 		return nil
@@ -261,14 +254,14 @@ func (s *Swap) Partition() record.PartitionID { return s.copy.id }
 func (s *Swap) Start() error {
 	c, f := s.copy, &s.copy.files
 	ticket := &Ticket{copy: c}
-	if !ticket.lockWhen(func() bool { return !f.renaming }) {
+	if !ticket.lockWhen(func() bool { return !f.Renaming }) {
 		return ErrBusy
 	}
 	defer ticket.unlock(false)
-	if !s.allowed() || f.base.Generation+1 != s.Base.Generation {
+	if !s.allowed() || f.Base.Generation+1 != s.Base.Generation {
 		return ErrEpochChanged
 	}
-	f.renaming = true
+	f.Renaming = true
 	c.lendKeys(swap)
 	return nil
 }
@@ -300,7 +293,7 @@ func (s *Swap) Discard() {
 }
 
 func (c *Copy) replace(base *history.Base, keys *store.Store) {
-	if s := c.files.snapshotting; s != nil {
+	if s := c.upkeep.snapshotting; s != nil {
 		s.spoiled = true
 		s.keys.Close()
 	}
@@ -313,10 +306,7 @@ func (c *Copy) replace(base *history.Base, keys *store.Store) {
 	c.log.Reset(base)
 	c.data, c.applied, c.undo, c.undoBytes, c.largeWrite = keys, base.Index, false, 0, 0
 	c.loadFrom(base)
-	replyMs, mail := oldestReplyMs(base.Requesters), storedMailOf(base.Post.Parcels)
-	stored := ledger.StoredOf(base.Ledger, base.TimeMs)
-	base.Requesters, base.Branches, base.Post, base.Ledger = nil, nil, record.Post{}, record.Ledger{} // or they would stay in memory until the next snapshot
 	c.sizes = sizes{bytes: keys.Bytes(), fileBytes: keys.SnapshotBytes(), stale: true}
-	c.files.readers.Replace(c.files.snapshotBytes)
-	c.files = files{base: *base, snapshotBytes: keys.SnapshotBytes(), damaged: base.Damaged, replyMs: replyMs, mail: mail, ledger: stored, readers: c.files.readers}
+	c.files.Replace(base, keys.SnapshotBytes())
+	c.upkeep = upkeep{}
 }

@@ -278,7 +278,7 @@ func (s *Stream) AwaitsSnapshot() bool {
 	return true
 }
 
-func (s *Stream) awaitsSnapshot() bool { return s.copy.files.base.Seq < s.past }
+func (s *Stream) awaitsSnapshot() bool { return s.copy.files.Base.Seq < s.past }
 
 // OpenSnapshot opens the snapshot of the active of an epoch. The log holds every record after
 // it, until that is trimmed in its turn.
@@ -289,8 +289,8 @@ func (c *Copy) OpenSnapshot(disk host.Disk, epoch record.Epoch) (*history.Snapsh
 		return nil, err
 	}
 	c.lock()
-	current := c.leads(epoch) != nil && s.Generation == c.files.base.Generation
-	c.files.readers.Add(s)
+	current := c.leads(epoch) != nil && s.Generation == c.files.Base.Generation
+	c.files.Readers.Add(s)
 	c.unlock()
 	if !current {
 		s.Close()

@@ -33,7 +33,7 @@ func (c *Copy) append(run record.Run, route frame.Route, calm uint32) {
 		if frame.Keeps(x.Run) {
 			x = l.Read(x.First, x.Last, record.MaxBytes)
 		}
-		e := frame.Entry{Partition: c.id, Epoch: c.seal, Generation: c.files.base.Generation, First: x.First, Previous: previous, Saved: l.Saved, Run: x.Run}
+		e := frame.Entry{Partition: c.id, Epoch: c.seal, Generation: c.files.Base.Generation, First: x.First, Previous: previous, Saved: l.Saved, Run: x.Run}
 		f, wake := cmp.Or(c.lane, c.env.Journal.Lane(nil)).Append(&e, route, l.LastFrame())
 		if l.Marks == nil {
 			l.Marks = l.Room[:0]

@@ -8,6 +8,7 @@ import (
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/storage/record"
 )
 
@@ -47,7 +48,7 @@ type Duties struct {
 	Vettings  []Vetting
 	Orphans   []*Copy // to be set aside
 	FetchOld  []*Fetch
-	Absences  []Absence
+	Absences  []files.Absence
 	Openings  []Opening
 	HandOvers []partmap.Proposal // those that have just begun
 	Parked    int                // handovers that have begun and not ended
@@ -122,13 +123,13 @@ func (c *Copy) expiresWithin(t *Tick, ahead time.Duration) bool {
 
 func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	e := t.Map.Entries[c.id]
-	if c.files.damaged && slices.Contains(e.Set, c.env.Self) && c.log.BranchAt(c.log.Saved).Epoch() == e.Epoch {
-		c.files.damaged, c.files.rewrite = false, true
+	if c.files.Damaged && slices.Contains(e.Set, c.env.Self) && c.log.BranchAt(c.log.Saved).Epoch() == e.Epoch {
+		c.files.Damaged, c.files.Rewrite = false, true
 	}
-	c.files.catchingUp = c.catchesUp(t.Map)
+	c.upkeep.catchingUp = c.catchesUp(t.Map)
 	c.applyLate(t)
 	c.unburden()
-	if c.files.snapshotting != nil && t.Full(c.env.Self.Node) != admit.None {
+	if c.upkeep.snapshotting != nil && t.Full(c.env.Self.Node) != admit.None {
 		c.revokeFresh()
 	}
 	c.sweepIDs(t)
@@ -149,7 +150,7 @@ func (c *Copy) tick(t *Tick, d *Duties) (held bool) {
 	case e.Holds(c.env.Self.Node):
 		c.tickFollower(t)
 		c.tickHistory(t, d)
-	case c.log.Last.Index == 0 && !c.files.damaged:
+	case c.log.Last.Index == 0 && !c.files.Damaged:
 		return c.follow != nil
 	case c.joined < e.Epoch && c.replaced(t.Map):
 		c.removeIfVetted(t, d)
@@ -164,7 +165,7 @@ func (c *Copy) replaced(m *partmap.Map) bool {
 	if !m.Live(c.env.Self) || slices.ContainsFunc(set, func(member partmap.Member) bool { return !m.Live(member) }) {
 		return false
 	}
-	return c.sheds(m) || len(set) >= len(m.Plan[c.id]) && !slices.Contains(c.sources(m), self)
+	return c.sheds(m) || len(set) >= len(m.Plan[c.id]) && !slices.Contains(c.sources(m).List(), self)
 }
 
 func (c *Copy) answerRecovery(t *Tick, d *Duties) {
@@ -178,7 +179,7 @@ func (c *Copy) answerRecovery(t *Tick, d *Duties) {
 }
 
 func (c *Copy) answer(epoch record.Epoch) partmap.Answer {
-	a := partmap.Answer{Partition: c.id, Epoch: epoch, Branch: c.log.Branch.ID, Point: c.log.Last, Damaged: c.files.damaged}
+	a := partmap.Answer{Partition: c.id, Epoch: epoch, Branch: c.log.Branch.ID, Point: c.log.Last, Damaged: c.files.Damaged}
 	_, savedMs := c.log.At(c.log.Saved) // an active that wakes after it was given up can still log, but not save
 	for _, b := range c.log.Branches {
 		if b.LossMs != 0 {

@@ -45,7 +45,7 @@ func (c *Copy) Missed() bool {
 func (c *Copy) Adopt(loaded *Copy, now host.Instant) {
 	c.lock()
 	defer c.unlock()
-	c.log, c.metadata, c.files = loaded.log, loaded.metadata, loaded.files
+	c.log, c.metadata, c.files, c.upkeep = loaded.log, loaded.metadata, loaded.files, loaded.upkeep
 	c.data, c.applied, c.sizes = loaded.data, loaded.applied, sizes{stale: true}
 	c.takeCarried(c.unloaded.Load().carried)
 	if loaded.seal == c.seal && c.lead != nil { // the log has a branch of this epoch already, from a forgotten line of maps
@@ -111,7 +111,7 @@ func (c *Copy) FinishCarry(pieces []history.Piece) {
 
 func (c *Copy) takeCarried(pieces []history.Piece) {
 	for _, p := range pieces {
-		if p.Generation == c.files.base.Generation {
+		if p.Generation == c.files.Base.Generation {
 			c.log.Attach(p)
 		}
 	}

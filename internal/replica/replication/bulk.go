@@ -13,6 +13,7 @@ import (
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/cluster/peer"
 	"example.com/baton/internal/platform/scheduler"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -54,7 +55,7 @@ type stretch struct {
 	First, Last, Saved record.Index
 	Branch, Previous   record.BranchID
 	Seq                record.Seq
-	Supply             partition.Supply // why an answer to wantOlder has ended
+	Supply             files.Supply // why an answer to wantOlder has ended
 	Advice             advice
 }
 
@@ -89,11 +90,11 @@ func classOf(m *partmap.Map, p record.PartitionID, to partmap.Member) scheduler.
 }
 
 // receiveStretch returns the next of an answer. Its Run is valid until the connection is next used.
-func receiveStretch(c *peer.Conn) (s partition.Stretch, h stretch, err error) {
+func receiveStretch(c *peer.Conn) (s files.Stretch, h stretch, err error) {
 	if err := c.ReceiveValue(&h); err != nil || h.First == 0 {
 		return s, h, err
 	}
-	s = partition.Stretch{Extent: partition.Extent{First: h.First, Last: h.Last, Branch: h.Branch}, Saved: h.Saved, Previous: h.Previous, Seq: h.Seq}
+	s = files.Stretch{Extent: partition.Extent{First: h.First, Last: h.Last, Branch: h.Branch}, Saved: h.Saved, Previous: h.Previous, Seq: h.Seq}
 	if s.Run, err = c.Receive(); err != nil {
 		return s, h, err
 	}

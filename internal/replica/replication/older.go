@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.com/baton/internal/platform/scheduler"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
@@ -19,7 +20,7 @@ func (ls *Links) FetchOlder(o *partition.Fetch) {
 // older is what a source has sent of a fetch.
 type older struct {
 	drafts []history.Draft // newest first
-	answer partition.Supply
+	answer files.Supply
 	class  scheduler.Class
 }
 
@@ -28,7 +29,7 @@ func (f *filler) fetchOlder(o *partition.Fetch) error {
 	var got older
 	err := f.draftOlder(o, &got)
 	if n := f.Keeper.OneSegment(got.drafts); n < len(got.drafts) {
-		got.drafts, got.answer = got.drafts[:n], partition.Supplied // the next fetch asks for the rest again
+		got.drafts, got.answer = got.drafts[:n], files.Supplied // the next fetch asks for the rest again
 	}
 	var segment history.Segment
 	var pieces []history.Piece
@@ -36,7 +37,7 @@ func (f *filler) fetchOlder(o *partition.Fetch) error {
 		f.scheduler.Run(got.class, func(j *scheduler.Job) {
 			var writeErr error
 			if segment, pieces, writeErr = f.Keeper.Shelf.WritePaced(got.drafts, j.Step); writeErr != nil {
-				pieces, got.answer, err = nil, partition.Unanswered, writeErr
+				pieces, got.answer, err = nil, files.Unanswered, writeErr
 			}
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"example.com/baton/internal/cluster/peer"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/scheduler"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/history"
 )
@@ -183,10 +184,10 @@ func (u *supplier) sendOlder(source *partition.Copy, q *bulkRequest) error {
 		}
 		size, last, branch = size+len(s.Run), s.First-1, s.Previous
 	}
-	return u.conn.SendValue(stretch{Supply: partition.Supplied})
+	return u.conn.SendValue(stretch{Supply: files.Supplied})
 }
 
-func (u *supplier) send(source *partition.Copy, s *partition.Stretch, class scheduler.Class) (err error) {
+func (u *supplier) send(source *partition.Copy, s *files.Stretch, class scheduler.Class) (err error) {
 	u.turn.next(max(s.LoadBytes(), len(s.Run)))
 	defer u.turn.end()
 	u.scheduler.Run(class, func(j *scheduler.Job) {

@@ -28,7 +28,7 @@ var _ = area([]bug{
 	{
 		name: "asks-no-copy-for-history", test: "replica/partition.TestHistoryIsGivenUpOnlyWhenNoCopyCanHaveIt",
 		symptom: "P1 trim",
-		edits:   []edit{{"replica/partition/fetch.go", "id != c.env.Self.Node &&", "false &&"}},
+		edits:   []edit{{"replica/files/fetch.go", "id != from.Self &&", "false &&"}},
 	},
 	{
 		name: "names-no-donor", test: "testing/simulation.TestHistoryThatAnyCopyHoldsStaysReadable", odds: unseen,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
@@ -48,7 +49,7 @@ func (c *cluster) trimPoint() (trimmed record.Seq) {
 
 func TestANameIsOwedTheHistoryOfASilentNode(t *testing.T) {
 	playWithAName(t, admin.Init{Nodes: 5, Copies: 2, MinCopies: 2}, 1<<30, func(c *cluster) {
-		healAndDrain(c, func(time.Duration) { c.expect(c.pass(3 * partition.SourcePatience)) })
+		healAndDrain(c, func(time.Duration) { c.expect(c.pass(3 * files.SourcePatience)) })
 		if trimmed := c.trimPoint(); trimmed > 0 {
 			c.violate("the changes up to %d count as trimmed", trimmed)
 		}

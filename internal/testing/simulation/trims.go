@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/baton/internal/replica/partition"
+	"example.com/baton/internal/replica/files"
 	"example.com/baton/internal/storage/record"
 	"example.com/baton/internal/storage/spare"
 	"example.com/baton/internal/testing/check"
@@ -36,7 +36,7 @@ func (c *cluster) noteTrim(s *server, l logLine) {
 				return false
 			}
 			_, supply := other.node.Keeper().Copies.Peek(record.PartitionID(t.Partition)).ReadOlder(record.Index(l.number("record")), branch)
-			return supply == partition.Supplied
+			return supply == files.Supplied
 		})
 	}
 	// The node logs a trim once it has let go of the copy's lock, and may be preempted in between.

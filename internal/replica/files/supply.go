@@ -1,6 +1,9 @@
-package partition
+package files
 
 import (
+	"time"
+
+	"example.com/baton/internal/replica/log"
 	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/storage/record"
 )
@@ -17,27 +20,30 @@ const (
 	GivenUp    // it has waited in vain for silent nodes that may have it
 )
 
-// ReadOlder returns some records that end with the one at an index of a branch. The copy may be in any role.
-func (c *Copy) ReadOlder(last record.Index, branch record.BranchID) (s Stretch, supply Supply) {
-	c.lock()
-	defer c.unlock()
-	if c.Loading() {
-		return s, Unanswered
-	}
-	l, o := &c.log, &c.files.older
+// Stretch is some records for a copy that is fetching them itself, in a fill or for older history.
+type Stretch struct {
+	log.Extent
+	Saved    record.Index    // set by ReadLog
+	Seq      record.Seq      // set by ReadOlder: of the last change before it
+	Previous record.BranchID // set by ReadOlder: of the record before it
+}
+
+// ReadOlder returns some records that end with the one at an index of a branch. Those from memory lie within span.
+func (f *Files) ReadOlder(l *log.Log, last record.Index, branch record.BranchID, span time.Duration) (s Stretch, supply Supply) {
+	o := &f.older
 	var first record.Index
 	detached := lastWhere(o.detached, func(p history.Piece) bool {
 		return p.First <= last && last <= l.Agreeing(&p) && l.BranchAt(last) == branch
 	})
 	switch held := l.Floor().Index < last && last <= l.Last.Index && l.BranchAt(last) == branch; {
 	case held && last > l.Base.Index:
-		first, s.Seq = l.StretchStart(last, c.env.HistoryAge.Step())
+		first, s.Seq = l.StretchStart(last, span)
 	case held:
 		first, s.Seq = l.PieceOf(last).First, l.PieceOf(last).Seq
 	case detached > 0:
 		p := o.detached[detached-1]
 		p.Last = last
-		return Stretch{Extent: Extent{First: p.First, Last: last, Branch: p.Branch, Piece: &p}, Seq: p.Seq, Previous: p.Previous}, Supplied
+		return Stretch{Extent: log.Extent{First: p.First, Last: last, Branch: p.Branch, Piece: &p}, Seq: p.Seq, Previous: p.Previous}, Supplied
 	case last <= later(o.trimmed, o.gone).Index || last <= o.absent.Index && o.excused:
 		return s, TrimmedOut
 	case last <= o.absent.Index && o.outwaited:
