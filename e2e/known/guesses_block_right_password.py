@@ -1,10 +1,10 @@
-"""Wrong guesses from an address block the right password too, for that user and address."""
+"""Wrong guesses from an address block a short right password too, for that user and address."""
 
 import os
 
 import rig
 
-os.environ["BATON_PASSWORD"] = password = os.urandom(16).hex()
+os.environ["BATON_PASSWORD"] = password = os.urandom(8).hex()
 addrs = rig.hosts(1)
 rig.cluster(addrs, partitions=1)
 for guess in range(40):

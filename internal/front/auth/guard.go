@@ -16,6 +16,8 @@ const (
 	GuessInterval = time.Second
 	// guardedSources is the size of each of the two generations in which sources are remembered.
 	guardedSources = 8192
+	// A password of keyBytes, with keySymbols different ones, is taken for a random key. `openssl rand -hex 16` makes one.
+	keyBytes, keySymbols = 32, 8
 )
 
 // Guard slows the guessing of passwords. The zero value is ready, and safe for concurrent use.
@@ -24,6 +26,8 @@ const (
 // a no. So a source that has used up its guesses has no password looked at, right or wrong.
 // A source is one user name at one address, so it cannot lock others out. A wrong password
 // that it tried lately is no new guess, so neither can a client with an outdated one.
+//
+// A random key cannot be guessed at any rate, so one is always looked at, and never counts as a guess.
 //
 // Memory is bounded, so sources are forgotten in time. Each user has a record of its own, and
 // all names that are no user's share one. So only guesses at the same user, from thousands of
@@ -58,6 +62,9 @@ func (g *Guard) Check(users Users, from, user, password string, now time.Duratio
 	if users.Authenticate(user, password) != 0 {
 		grant = users.GrantOf(user)
 	}
+	if isKey(password) {
+		return grant, false
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	record := g.recordOf(users, user)
@@ -78,6 +85,17 @@ func (g *Guard) Check(users Users, from, user, password string, now time.Duratio
 	}
 	record.newer[source] = guesser{max(s.paidUntil, now) + GuessInterval, append([]digest{guess}, s.wrong[:min(len(s.wrong), FreeGuesses-1)]...)}
 	return Grant{}, false
+}
+
+func isKey(password string) bool {
+	var seen [256]bool
+	symbols := 0
+	for _, b := range []byte(password) {
+		if !seen[b] {
+			seen[b], symbols = true, symbols+1
+		}
+	}
+	return len(password) >= keyBytes && symbols >= keySymbols
 }
 
 func (g *Guard) recordOf(users Users, name string) *guessers {

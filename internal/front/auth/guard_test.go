@@ -2,6 +2,7 @@ package auth
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -35,6 +36,27 @@ func TestGuardSlowsOnlyTheGuesser(t *testing.T) {
 	} {
 		if grant, slowed := g.Check(onlyRight, c.from, c.user, "right", time.Hour+c.after); slowed == c.admitted || (grant.Rights != 0) != c.admitted {
 			t.Errorf("%+v: rights %d, slowed %t", c, grant.Rights, slowed)
+		}
+	}
+}
+
+func TestGuessesLockOutNoRandomKey(t *testing.T) {
+	for password, admitted := range map[string]bool{
+		"3f9c07d1b2a64e58c1d0f7a9e4b3826d": true,
+		"3f9c07d1b2a64e58":                 false,
+		strings.Repeat("password", 4):      false,
+	} {
+		var g Guard
+		users := usersOf("shop data " + password)
+		for i := range 2 * FreeGuesses {
+			for _, guess := range []string{fmt.Sprint(i), fmt.Sprint("0123456789abcdef0123456789abcdef", i)} {
+				if grant, _ := g.Check(users, "192.0.2.1:1", "shop", guess, 0); grant.Rights != 0 {
+					t.Fatalf("%s was admitted", guess)
+				}
+			}
+		}
+		if grant, slowed := g.Check(users, "192.0.2.1:2", "shop", password, 0); slowed == admitted || (grant.Rights == Data) != admitted {
+			t.Errorf("%s: rights %d, slowed %t", password, grant.Rights, slowed)
 		}
 	}
 }
