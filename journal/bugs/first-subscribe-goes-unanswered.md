@@ -20,4 +20,6 @@ The error brings the worse bug back. Waiting suits these libraries, but gives up
 
 **Why no reply will do.** `SUBSCRIBE` has two. A confirmation tells the caller that it will hear what is published from now on, which is false while the channel's home is out of reach. An error makes ioredis take the command for done, and it sends only unanswered ones again. So only closing leaves no client wrongly believing that it is subscribed.
 
+**Confirming now and catching up later** was reasoned through. The gateway would need a place in the log from between the command and its confirmation, and it has none. The start of its map's epoch would repeat hours of messages. The start of the next would miss some, if the outage was only the gateway's own cut. A place found by time would make P9 depend on the gateway's clock, which a pause stops.
+
 **Tests.** `TestASubscriptionThatMayBeARenewalGetsNoErrorInAnOutage`, and `e2e/known/first_subscribe_goes_unanswered.py` for what is open.
