@@ -18,6 +18,7 @@ Copies only say who would miss a segment: a named consumer, a fill, a restart. T
 - **The disk outranks both budgets.** Refusing writes stops every application, while a trim costs a consumer one snapshot. Trimming starts a journal's size before writes would be refused. It stops at half the size of the data, below which each checkpoint would rewrite every snapshot.
 - **History past the budget spares a twentieth of the disk,** so that a forgotten name does not starve other programs. History inside the budget does not, since a twentieth of a large shared disk may never be free.
 - **A fill outranks a set budget, up to four times it.** Without a bound a slow fill would make the budget meaningless. While history is kept for a fill, the source tells it to hurry, and it drops the gentle pace of a move.
+- **Subscribers outrank a set budget for 7 s,** since they have no snapshot to fall back on, and [would be closed](bugs/stale-place-closed-subscribers.md).
 
 We considered giving a fill its records live and buffering them on the new node. That needs no room on the source, but it is a second log with its own crash states. The pin is about 30 lines.
 

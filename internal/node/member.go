@@ -73,7 +73,7 @@ func (n *Node) enter(id *identity) error {
 	var err error
 	m.keeper, err = keeper.Open(keeper.Config{
 		Host: n.host, Pool: n.pool, Env: m.env, Scheduler: n.server.Scheduler, JournalBytes: cfg.JournalBytes, HistoryBudget: cfg.HistoryBudget, BudgetIsDefault: cfg.BudgetIsDefault,
-		TailBudget: cfg.AllowanceBytes, Threads: 2 * cfg.Workers, LoadLater: true, Fail: n.fail, Log: cfg.Log,
+		TailBudget: cfg.AllowanceBytes, Threads: 2 * cfg.Workers, LoadLater: true, Subscribed: n.subscribed, Fail: n.fail, Log: cfg.Log,
 		NowMs: func() int64 { return n.ClockMs(n.host.Now()) },
 	})
 	if err != nil {
@@ -252,4 +252,9 @@ func (m *member) actives() (infos []partition.Info) {
 		}
 	}
 	return infos
+}
+
+func (n *Node) subscribed() bool {
+	channels, patterns := n.server.Audience.Topics()
+	return channels+patterns > 0
 }

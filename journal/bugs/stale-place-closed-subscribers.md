@@ -12,8 +12,16 @@ An independent tester of that fix (a model) found that it missed a quiet channel
 
 That still closed a subscriber after a cut or a quick trim, for a message on any other channel of its partition. So each copy now remembers the last record with a message in each of 512 buckets of channels, which takes 4 KiB once it has had one. A listener whose channels' buckets had nothing since its place goes on from the end of the log (`TestATrimClosesASubscriberOnlyIfItsChannelHadAMessage`).
 
-**What stays.** That says nothing of patterns or key events, of records before the snapshot that the copy was loaded from, or of a channel that shares a busy one's bucket. A trim that reaches both the last 2 s and the last 256 KiB of a partition still closes such a subscriber at a role change. It is never left with a gap. Only keeping the records would end that, and the budget forbids it.
+That said nothing of patterns or key events, or of a channel that shares a busy one's bucket. Another partition's writes could still trim such a subscriber's place within 2 s. All three fixes had tried to do without the records. Now subscribers are a [claim on history](../claims-on-history.md): on a node that knows of any, no budget trims a file in its first 7 s. That covers the 2 s, and the 5 s of a role change.
 
-**Tests.** `TestASubscriberThatHasMissedNothingOutlastsATrimAndAFailover`, `TestAQuietChannelsSubscriberOutlastsATrimAndAFailover`.
+| Rejected, by reasoning | Why |
+|---|---|
+| Telling places at each checkpoint | A replica trims at its own pace, which may be far faster than its active's. |
+| Telling them every 100 ms | With a pattern, that is 10,000 pushes a second to each gateway's worker. |
+| Remembering the last event of each kind | A pattern on keys beside other busy keys is not covered. |
 
-**Cost.** One small push to each listener for each 256 KiB.
+**What stays.** A subscriber is still closed if its gateway is cut off for longer than the history lasts, or if a full disk or `history-age` takes its place. It is never left with a gap.
+
+**Tests.** `TestAWideSubscriberOutlastsANeighboursWritesAndARoleChange`, `TestSubscribersKeepHistoryOverTheBudgetOnlyForAWhile`, `TestASubscriberThatHasMissedNothingOutlastsATrimAndAFailover`, `TestAQuietChannelsSubscriberOutlastsATrimAndAFailover`.
+
+**Cost.** One small push to each listener for each 256 KiB. A budget that holds under 7 s of writes is exceeded while there are subscribers.

@@ -54,6 +54,8 @@ type Config struct {
 	LoadLater bool
 	// NowMs is the steady clock, or 0 while that is not set. Only a limit on age needs it.
 	NowMs func() int64
+	// Subscribed, unless nil, reports whether anybody subscribes to the node's messages or key events.
+	Subscribed func() bool
 	// Fail is told of an error after which the disk cannot be trusted.
 	Fail func(error)
 	Log  *slog.Logger

@@ -9,6 +9,7 @@ package keeper
 //	named consumers  keep    what they have not committed
 //	set budget       trims
 //	fills            keep    what a new copy has yet to fetch, up to fillMargin budgets
+//	subscribers      keep    the last few seconds (recent.go)
 //	disk reserve     trims   so that writes go on
 //	hold-history     keeps   what named consumers have not committed, and refuses writes instead
 //	age              trims   what is older than the operator allows (age.go)
@@ -53,6 +54,7 @@ func (c Cause) String() string {
 // trimming is the keeper's state between trims.
 type trimming struct {
 	fullHistory int64        // the most history while the disk is full, or 0; the upkeep thread's
+	sightings   sightings    // the upkeep thread's too
 	unread      atomic.Bool  // hold-history is keeping what would have been trimmed
 	filling     atomic.Bool  // a fill is keeping what would have been trimmed
 	held        atomic.Bool  // the last trim had to leave some of what it had cause to remove
@@ -139,6 +141,9 @@ func (k *Keeper) trim(dataBytes int64) {
 		bytes := k.Shelf.Bytes() - pinned
 		l := k.limits(dataBytes)
 		if cause = k.pressure(bytes, l); cause == noCause || k.stopped.Load() {
+			break
+		}
+		if recent := k.spareForSubscribers(segment, cause); recent {
 			break
 		}
 		hold := k.remove(segment, cause, k.overruled(cause, bytes, l))

@@ -1,0 +1,39 @@
+package keeper
+
+import (
+	"time"
+
+	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/storage/history"
+)
+
+// subscribersTime is how far back a subscriber may have to read after a role change. It learns its place in a log every
+// 2 s, and the role change may take 5 more.
+const subscribersTime = 7 * time.Second
+
+// sightings says when the upkeep thread first saw each segment while it had subscribers and a cause to trim. The times
+// of records would not do, since they count a stop of all nodes, in which no subscriber can read.
+type sightings map[uint64]host.Instant
+
+// of returns the sightings of just those segments.
+func (s sightings) of(segments []history.Segment, now host.Instant) sightings {
+	next := make(sightings, len(segments))
+	for _, segment := range segments {
+		at, seen := s[segment.Number]
+		if !seen {
+			at = now
+		}
+		next[segment.Number] = at
+	}
+	return next
+}
+
+// spareForSubscribers takes sightings, and reports whether a segment is too recent to be trimmed for a cause.
+func (k *Keeper) spareForSubscribers(segment history.Segment, cause Cause) (recent bool) {
+	if cause >= DiskReserve || k.Subscribed == nil || !k.Subscribed() {
+		return false
+	}
+	now := k.Host.Now()
+	k.sightings = k.sightings.of(k.Shelf.Segments(), now)
+	return now.Sub(k.sightings[segment.Number]) < subscribersTime
+}
