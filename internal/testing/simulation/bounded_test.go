@@ -11,6 +11,9 @@ import (
 // stutter leaves a server a fifth of its time for as long as goesOn holds, and then leaves it paused.
 func (c *cluster) stutter(s *server, goesOn func() bool) {
 	p := s.Process()
+	if p == nil {
+		return
+	}
 	p.Pause()
 	c.world.After(40*ms+c.upTo(80*ms), func() {
 		if goesOn() {
