@@ -137,7 +137,8 @@ func TestAReadSeesNoLessThanOneOfSeveralSlotsBeforeItAfterAHiddenCrash(t *testin
 	writer, slow := steadfast(t, options), steadfast(t, options)
 	noError(t, writer.Incr(ctx, "a").Err())
 	crew.repeat("write", func(int64) error { return writer.Incr(ctx, "a").Err() })
-	crew.repeat("script", func(int64) error { return slow.Eval(ctx, "for i = 1, 5e6 do end return 1", []string{"b"}).Err() })
+	hash := succeeds(slow.ScriptLoad(ctx, "for i = 1, 5e6 do end return 1").Result())(t) // a new script may publish
+	crew.repeat("script", func(int64) error { return slow.EvalSha(ctx, hash, []string{"b"}).Err() })
 	for range 4 {
 		reader := steadfast(t, options)
 		crew.repeat("pipeline", func(int64) error {

@@ -164,6 +164,9 @@ func (c *client) logReply(command uint64, reply []byte) {
 
 // setNumber gives a write its number, or with 0 takes that away.
 func (q *queue) setNumber(r *request, number uint64) {
+	if number == r.number {
+		return
+	}
 	switch r.number = number; {
 	case r.client == nil || !r.client.trailing.trail.Whole():
 	case r.isPart(): // a trail has one number for a command, and later writes may now pass this one
