@@ -96,10 +96,12 @@ func TestASurgeOfSlowScriptsLeavesNoneInDoubt(t *testing.T) {
 			for i, conn := range conns {
 				noError(t, conn.Send([]string{"EVAL", slowIncrement, "1", fmt.Sprintf(key, i), "4000000"}))
 			}
-			outcomes := map[string]int{}
+			codes, outcomes := make([]string, clients), map[string]int{}
 			for i, conn := range conns {
-				code, _, _ := strings.Cut(succeeds(conn.Receive())(t).Text, " ")
-				outcomes[code+" then "+conn.Call("GET", fmt.Sprintf(key, i)).Text]++
+				codes[i], _, _ = strings.Cut(succeeds(conn.Receive())(t).Text, " ")
+			}
+			for i, conn := range conns { // only now, since a surge may refuse a read too
+				outcomes[codes[i]+" then "+conn.Call("GET", fmt.Sprintf(key, i)).Text]++
 			}
 			if served := outcomes["1 then 1"]; served == 0 || served+outcomes["UNAVAILABLE then 0"] != clients {
 				t.Errorf("the replies and counters are %v", outcomes)
