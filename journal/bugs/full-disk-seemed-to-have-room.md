@@ -8,7 +8,10 @@
 
 **Fix.** On a full disk, the free space is lowered before the reserve is.
 
-**Test.** That one, with the lock checks on. It failed on 2 of 16 seeds, and on none of those afterwards. Seed 31 of 32 still lets a later write through, which was not traced.
+**Test.** That one, with the lock checks on. It failed on 2 of 16 seeds, and on none of those afterwards.
+
+**A second cause.** Seed 31 still let a write through, as did 2 of 140 later ones, with all disks rightly full. A new active took commands as soon as it had opened its epoch, but learnt of its members' shortages and its database's limit only at its first tick.
+It is now told first (`TestANewActiveKnowsOfAFullDiskBeforeItsFirstTick`).
 
 ## A journal filled between two ticks
 

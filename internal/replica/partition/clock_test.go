@@ -128,7 +128,7 @@ func (k *cluster) jumpWithNoHeartbeat(a, b, c *node) (ms int64) {
 	k.epoch(partmap.Failover, set(b, c))
 	b.learn()
 	b.OpenEpoch(&partition.Tick{
-		Now: k.now, NowMs: b.nowMs(), Map: b.view,
+		Now: k.now, NowMs: b.nowMs(), Map: b.view, Full: noShortage,
 		Clock: func(partmap.Member) (partition.Reading, bool) { return partition.Reading{}, false },
 	})
 	return b.LoggedMs() - a.nowMs()
@@ -168,7 +168,7 @@ func TestAnOldHeartbeatDoesNotOutweighWhatTheActiveHasSaidSince(t *testing.T) {
 	k.epoch(partmap.HandOver, set(b, a, c))
 	b.learn()
 	b.OpenEpoch(&partition.Tick{
-		Now: k.now, NowMs: b.nowMs(), Map: b.view, Clock: func(partmap.Member) (partition.Reading, bool) { return old, true },
+		Now: k.now, NowMs: b.nowMs(), Map: b.view, Full: noShortage, Clock: func(partmap.Member) (partition.Reading, bool) { return old, true },
 	})
 	if jump := b.LoggedMs() - a.nowMs(); jump > 5 || jump < -250 {
 		t.Errorf("the partition's time has jumped by %d ms", jump)

@@ -111,6 +111,7 @@ func (c *Copy) OpenEpoch(t *Tick) {
 	c.lock()
 	defer c.unlock()
 	if c.lead != nil && !c.lead.outwaited {
+		c.noteLimits(t) // commands may run from now on
 		c.openEpoch(t)
 	}
 }

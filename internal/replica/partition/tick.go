@@ -248,14 +248,11 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 	if l.proposal != nil {
 		d.Proposals = append(d.Proposals, *l.proposal)
 	}
-	l.full, l.limit = t.Full(c.env.Self.Node), t.Map.Database(t.Map.DatabaseOf(c.id)).MemoryLimit
+	c.noteLimits(t)
 	if c.data != nil {
 		c.data.SetReplicasRoom(l.leastRoom(t))
 	}
 	for _, f := range l.followers {
-		if f.required {
-			l.full = max(l.full, t.Full(f.Node))
-		}
 		if f.state == live && f.told < c.log.Saved && (f.queue == nil || l.told < c.log.Saved) && c.log.Saved == l.stalledAt {
 			f.list() // otherwise the saved point travels with the next record
 		}
@@ -264,6 +261,15 @@ func (c *Copy) tickLead(t *Tick, d *Duties) {
 	c.findStall(t, d)
 	if c.lookAtKeys(); c.expiresWithin(t, 0) {
 		d.Expire = append(d.Expire, c)
+	}
+}
+
+// noteLimits tells an active what its writes may not pass.
+func (c *Copy) noteLimits(t *Tick) {
+	l := c.lead
+	l.full, l.limit = t.Full(c.env.Self.Node), t.Map.Database(t.Map.DatabaseOf(c.id)).MemoryLimit
+	for _, f := range l.required {
+		l.full = max(l.full, t.Full(f.Node))
 	}
 }
 
