@@ -277,3 +277,15 @@ The machines' noise drifted by more than most of the differences. Figures are th
 
 **What went wrong with the method.** The consumers of `bench --own-keys` asked for only one of the 64 sections, so that machine reported the others' changes as never streamed, and waited a minute for them. By then the next cluster had replaced its own, and it read its keys back from that.
 So its verdicts mean nothing, with either release, and no stream was checked. The other two loads reported no violation.
+
+## Sixty and a thousand at format level 4
+
+### The questions
+
+Sixty nodes on one machine can be given a few thousand operations a second. These questions need 1.5M to 6M, and so about 500 cores.
+
+1. Is a surge to 6M a second, with a fifth on one event, served through a node's failure with nothing in doubt?
+2. Does a rolling upgrade at 1.5M, or a limping zone, give an error?
+3. Is a failure's slowest request within 1.5 times the calm one?
+4. Does flat-out load on a thousand nodes fail live ones over, and does each serve 0.9 of what it does among 64?
+5. On nine machines that each stall now and then, does half an hour of surges and flat-out load still fail live nodes over?

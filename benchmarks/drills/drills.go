@@ -28,6 +28,7 @@ func command(name, short string, drills []sized) *cobra.Command {
 	}
 	cmd.Long = short + ".\nThe drills are " + strings.Join(cmd.ValidArgs, ", ") + "."
 	rate := cmd.Flags().Float64("rate", 0, "operations a second (default: each drill's own)")
+	nodes := cmd.Flags().Int("nodes", 0, "nodes in the cluster (default: each drill's own)")
 	binary := cmd.Flags().String("baton", "", "Baton program, for drills that need no special build (default: build this one)")
 	dir := cmd.Flags().String("keep", "", "folder in which to leave the nodes' files and logs")
 	cmd.RunE = func(cmd *cobra.Command, chosen []string) (failed error) {
@@ -36,7 +37,8 @@ func command(name, short string, drills []sized) *cobra.Command {
 		}
 		for _, name := range chosen {
 			d := drills[slices.Index(cmd.ValidArgs, name)]
-			if d.Rate = cmp.Or(*rate, d.Rate); !d.Race {
+			d.Rate, d.Nodes = cmp.Or(*rate, d.Rate), cmp.Or(*nodes, d.Nodes)
+			if !d.Race {
 				d.Binary = *binary
 			}
 			if *dir != "" {
