@@ -160,6 +160,7 @@ func TestAPartitionThatIsDownHoldsLittleAndDelaysNoOther(t *testing.T) {
 	heap := func() int {
 		var m runtime.MemStats
 		runtime.GC()
+		runtime.GC() // spare buffers stay in their pools through the first
 		runtime.ReadMemStats(&m)
 		return int(m.HeapAlloc)
 	}
@@ -177,7 +178,8 @@ func TestAPartitionThatIsDownHoldsLittleAndDelaysNoOther(t *testing.T) {
 			writer.expect("-UN…").Close()
 		}
 	}
-	if w.pass(time.Second); heap()-before > rounds*clients*valueBytes/8 {
-		t.Errorf("the heap has grown by %d bytes", heap()-before)
+	w.pass(time.Second)
+	if grown := heap() - before; grown > rounds*clients*valueBytes/20 {
+		t.Errorf("the heap has grown by %d bytes", grown)
 	}
 }
