@@ -31,7 +31,6 @@ type session struct {
 	group group
 
 	probedAt     host.Instant
-	strangeBytes int          // of requests since it last had rights
 	backlogSince host.Instant // since when there has always been input waiting, or 0
 	graceEnds    host.Instant // see renewGrace; 0 while no request is waiting
 	inLine       bool         // for its worker's turn

@@ -83,6 +83,7 @@ func (f *Files) unwanted(l *log.Log) record.Point {
 // horizon is the point before which the copy expects no history.
 func (f *Files) horizon(l *log.Log) record.Point { return later(f.unwanted(l), f.older.absent) }
 
+// LacksHistory reports whether the copy is still after older history.
 func (f *Files) LacksHistory(l *log.Log) bool { return l.PiecesStart().Index > f.horizon(l).Index }
 
 // TrimPoint is the earliest position that a stream may have. Between there and the floor, it waits.
