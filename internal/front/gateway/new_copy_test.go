@@ -47,7 +47,7 @@ func newNewsWorld(t *testing.T) *newsWorld {
 func (w *newsWorld) moveNews(meanwhile func()) time.Duration {
 	p := resp.Slot([]byte("news")) * partitions / partmap.Slots
 	home := w.settle().Partitions[p]
-	holders := append(home.Replicas, home.Active)
+	holders := slices.Concat(home.Replicas, []string{home.Active})
 	to := w.machines[slices.IndexFunc(w.machines, func(m *simhost.Machine) bool { return !slices.Contains(holders, m.Name()) })].Name()
 	began := w.Now()
 	w.ask(admin.Request{Op: admin.OpMove, Partition: p, Node: to})
