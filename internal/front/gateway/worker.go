@@ -7,7 +7,6 @@ import (
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/loop"
 )
 
@@ -24,7 +23,6 @@ type worker struct {
 	heard          []heard
 
 	turns      turns
-	sentAt     host.Instant
 	overload   overload
 	replySizes replySizes
 	heat       heat
@@ -63,7 +61,6 @@ func newWorker(g *Gateway) (*worker, error) {
 	w := &worker{Loop: l, Gateway: g, now: g.host.Now(), accounts: map[login]*account{}}
 	w.tally, w.reporter.task = command.NewTally(), l.NewTask(w.report)
 	w.turns.task, w.turns.roundLeft = l.NewTask(func() {}), roundWeight // the task only brings a round about
-	l.Period = knob.GRound
 	l.SetBatcher(w)
 	if g.cfg.Users().Open() {
 		l.Do(func() { w.account(login{user: auth.DefaultUser}).join() }) // for good, so that the first client finds links
@@ -97,12 +94,6 @@ func (w *worker) StartRound() { w.now = w.host.Now() }
 func (w *worker) EndRound() {
 	w.actOnHeard()
 	w.serveLines()
-	if due := w.sentAt.Add(knob.Send); w.now < due {
-		w.finishClients()
-		w.turns.task.RunBy(due)
-		return
-	}
-	w.sentAt = w.now
 	for len(w.touchedLinks)+len(w.touchedClients) > 0 {
 		w.finishLinks()
 		w.finishClients()

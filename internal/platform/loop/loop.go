@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/prefetch"
 	"example.com/baton/internal/platform/rank"
 )
@@ -28,8 +27,6 @@ type Loop struct {
 	wideSockets int
 	stopped     bool
 	doze        time.Duration
-	Period      time.Duration
-	wokeAt      host.Instant
 	batcher     Batcher
 	// progress is odd while tasks run, and grows with each of them.
 	progress atomic.Uint64
@@ -118,12 +115,6 @@ func (l *Loop) claimSockets(tokens []uint32, round []*Task) []*Task {
 
 func (l *Loop) wait(tokens []uint32) []uint32 {
 	l.mu.Lock()
-	if len(l.queue) == 0 && l.Period > 0 {
-		l.mu.Unlock()
-		knob.Nap(l.wokeAt.Add(l.Period).Sub(l.host.Now()))
-		defer func() { l.wokeAt = l.host.Now() }()
-		l.mu.Lock()
-	}
 	idle := len(l.queue) == 0
 	l.asleep = idle
 	l.mu.Unlock()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/platform/host"
-	"example.com/baton/internal/platform/knob"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/storage/frame"
 )
@@ -32,7 +31,6 @@ type worker struct {
 func (j *Journal) Serve(workers []*loop.Loop) {
 	for _, l := range workers {
 		j.lanes[l] = frame.NewLane(l)
-		l.Period = knob.Round
 		l.SetBatcher(&worker{j, j.lanes[l]})
 	}
 }
@@ -96,7 +94,6 @@ func (j *Journal) writeNext(observe func(took time.Duration)) bool {
 	j.syncTook.Store((j.syncTook.Load() + int64(took)) / 2)
 	j.settle()
 	observe(took)
-	knob.Nap(knob.Sync - took)
 	return true
 }
 
