@@ -1,4 +1,4 @@
-"""A direct pipeline arrives in two parts 200 ms apart, and its key moves to that node in between. The second write overtakes the first."""
+"""A direct pipeline arrives in two parts 300 ms apart, and its key moves to that node in between. The second write overtakes the first."""
 
 import time
 
@@ -8,6 +8,7 @@ import rig
 def case(pair: rig.Pair) -> tuple[bool, str]:
     conn, commands = rig.Conn(pair.new), [("SET", "k", 1), ("SET", "k", 2)]
     conn.send(commands[0])
+    time.sleep(0.1)  # a node holds a redirect for 20 ms, and a move within those would make it needless
     pair.move()
     time.sleep(0.2)
     conn.send(commands[1])

@@ -4,7 +4,6 @@ import json
 import subprocess
 import time
 
-import redis
 import rig
 
 CLIENT = """
@@ -31,13 +30,16 @@ process.on('uncaughtException', console.error);  // either may throw as it drops
 def case(pair: rig.Pair) -> tuple[bool, str]:
     client = rig.spawn("client", "node", "-e", CLIENT, pair.old, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     rig.need(client.stdout.readline(), "the clients did not start")
-    publisher, sent, end = redis.RedisCluster(pair.old.split(":")[0], rig.PORT), 0, 0.0
+    publisher, sent, end = rig.Conn(pair.old), 0, 0.0
     drain = (rig.must, pair.addrs, "drain", f"n{pair.addrs.index(pair.old)}")
     mover = rig.background(*drain) if pair.server == "Baton" else rig.background(pair.move)
     while mover.is_alive() or time.time() < end:
         end = time.time() + 2 if mover.is_alive() else end
-        publisher.spublish("ch", sent)
-        sent += 1
+        reply = publisher("SPUBLISH", "ch", sent)
+        if not isinstance(reply, rig.Refused):
+            sent += 1
+        elif str(reply).startswith("MOVED"):
+            publisher = rig.Conn(str(reply).split()[2])
     missed = {name: sent - count for name, count in json.loads(client.communicate("\n", 60)[0]).items()}
     return any(missed.values()), f"they missed {missed} of {sent}"
 
