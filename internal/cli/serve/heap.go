@@ -18,22 +18,31 @@ var heapTarget atomic.Int64
 const ballastBytes = 24 << 20
 
 // heapLimit gives way to what is live, such as the buffers of ten thousand connections: a limit below that would have the collector run without end.
-func heapLimit(live uint64) int64 {
+// A few huge buffers cost it nothing to collect, so they get little room for garbage.
+func heapLimit(h heap) int64 {
 	const runtimeBytes, step = 32 << 20, 8 << 20 // in steps, since a change stops the world
-	return max(heapTarget.Load(), int64(live+live/4+runtimeBytes)/step*step)
+	garbage := min(h.live/4, max(4*h.scanned, 2*step))
+	return max(heapTarget.Load(), int64(h.live+garbage+runtimeBytes)/step*step)
 }
 
 // heap is the runtime's account of it, in bytes but for percent.
-type heap struct{ allocated, objects, free, goal, live, limit, percent uint64 }
+type heap struct{ allocated, objects, free, goal, live, limit, percent, scanned uint64 }
 
 func readHeap() heap {
 	s := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/gogc:percent"},
+		{Name: "/gc/scan/total:bytes"},
 	}
 	metrics.Read(s)
 	at := func(i int) uint64 { return s[i].Value.Uint64() }
-	return heap{at(0), at(1), at(2), at(3), at(4), at(5), at(6)}
+	return heap{at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7)}
+}
+
+// hasRoomToWarm reports that the heap is well below its target, if it has one. Nearer to it the runtime returns the gaps between large
+// objects, and would not count them if they were touched again.
+func (h heap) hasRoomToWarm(target int64) bool {
+	return target == 0 || int64(h.objects+h.free) < target/2
 }
 
 // tendHeap keeps the heap's pages resident ahead of a busy node's need, and gives them back to
@@ -65,7 +74,7 @@ func tendHeap(ctx context.Context, pages *hugePages) {
 			debug.SetGCPercent(int(percent))
 			h = readHeap()
 		}
-		if limit := heapLimit(h.live); limit != int64(h.limit) && os.Getenv("GOMEMLIMIT") == "" {
+		if limit := heapLimit(h); limit != int64(h.limit) && os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(limit)
 			h = readHeap()
 		}
@@ -73,7 +82,7 @@ func tendHeap(ctx context.Context, pages *hugePages) {
 		if ticked {
 			allocated, grown = allocated+growing, growing
 		}
-		if max(grown, growing) > busyBytes {
+		if max(grown, growing) > busyBytes && h.hasRoomToWarm(heapTarget.Load()) {
 			pages.warm(h.goal)
 		}
 		if !ticked || grown > quietBytes {

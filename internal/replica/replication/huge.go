@@ -39,6 +39,16 @@ func (t *hugeTurn) next(bytes int) {
 	}
 }
 
+// keep is next for a thread that still holds its earlier steps. Only the first huge one waits.
+func (t *hugeTurn) keep(bytes int) {
+	if t.own == 0 {
+		t.next(bytes)
+		return
+	}
+	t.own += int64(bytes)
+	t.all.Add(int64(bytes))
+}
+
 func (t *hugeTurn) end() {
 	t.all.Add(-t.own)
 	t.own = 0

@@ -67,6 +67,8 @@ func (f *filler) draftOlder(o *partition.Fetch, got *older) error {
 	if err := f.connect(); err != nil {
 		return err
 	}
+	f.conn.Holds = f.turn.keep // the drafts stay in memory until they are written
+	defer func() { f.conn.Holds = f.turn.next }()
 	err := f.conn.SendValue(bulkRequest{Want: wantOlder, Partition: o.Partition(), Index: o.Last, Branch: o.Branch, Until: o.Until, Awaited: o.Urgent})
 	for last, branch := o.Last, o.Branch; err == nil; {
 		s, h, err := receiveStretch(f.conn)

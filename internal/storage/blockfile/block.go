@@ -92,6 +92,7 @@ func NewReader(r io.Reader, f Format) (*Reader, error) {
 func (r *Reader) Next() ([]byte, error) {
 	block, err := r.block()
 	if err == nil && len(block) == 0 {
+		r.buf = nil // the file may stay open while another is read
 		return nil, io.EOF
 	}
 	return block, err
