@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/baton/internal/cli/bench"
 	"example.com/baton/internal/cli/client"
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/testing/testcluster"
@@ -28,11 +29,14 @@ type outcome struct {
 	speed  float64
 	struck []*testcluster.Node
 	note   string
+	// describe, if set, gives the note once the load has ended.
+	describe func(*bench.Report) string
 }
 
 // events follow one another on one cluster.
 var events = []event{
-	{name: "calm", play: subject.calm}, {name: "add", play: subject.add}, {name: "two", play: subject.loseTwo}, {name: "drain", play: subject.drain},
+	{name: "calm", play: subject.calm}, {name: "steady", play: subject.steady},
+	{name: "add", play: subject.add}, {name: "two", play: subject.loseTwo}, {name: "drain", play: subject.drain},
 	{name: "follow1", play: snapshotBy(1)}, {name: "follow4", play: snapshotBy(4)}, {name: "expire", play: subject.expire, prepare: subject.setDoomed},
 	{name: "power", play: subject.killAll}, {name: "restart", play: subject.restart}, {name: "rebuild", play: subject.rebuild},
 }

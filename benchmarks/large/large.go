@@ -35,8 +35,13 @@ var (
 	gigabytes  = flags.Float64("gb", 1, "each node's data at the start")
 	partitions = flags.Int("partitions", 64, "partitions; the default gives a node as many copies as one of 60 has with 1,024")
 	rate       = flags.Float64("rate", 25_000, "operations a second for each node")
-	only       = flags.StringSlice("events", nil, "some of calm, add, two, drain, follow1, follow4, expire, power, restart and rebuild; two and drain need add (default: all)")
+	turns      = flags.Float64("turns", 2, "how often the history is replaced during steady")
+	only       = flags.StringSlice("events", strings.Split("calm,add,two,drain,follow1,follow4,expire,power,restart,rebuild", ","),
+		"some of these, and steady, which takes minutes for each GB; two and drain need add")
 )
+
+// historyBytes is each node's. It is half of the data, as it is by default on a large node.
+func historyBytes() float64 { return *gigabytes * 1e9 / 2 }
 
 // Command returns the benchmark.
 func Command() *cobra.Command {
@@ -61,7 +66,9 @@ func run(ctx context.Context, r *rig.Rig) error {
 			return fmt.Errorf("there is no event %q", name)
 		}
 	}
-	options := testcluster.Options{Partitions: *partitions, Flags: []string{"--memory-limit", fmt.Sprint(int64(2e9**gigabytes + 2e9)), "--rebuild-after", "10s"}}
+	options := testcluster.Options{Partitions: *partitions, Flags: []string{
+		"--memory-limit", fmt.Sprint(int64(2e9**gigabytes + 2e9)), "--history-budget", fmt.Sprint(int64(historyBytes())), "--rebuild-after", "10s",
+	}}
 	for _, system := range r.BatonsWith(options) {
 		speed, err := measureDisk(r.Dir)
 		if err != nil {
@@ -72,7 +79,8 @@ func run(ctx context.Context, r *rig.Rig) error {
 		cfg.Keys, cfg.Workload = r.Keys, bench.Onsale{Mix: "full"}
 		err = r.With(ctx, system, cfg, func(c rig.Cluster, b *bench.Bench) error {
 			nodes := len(c.Addrs())
-			return subject{c.(rig.Baton).Cluster, b, *rate * float64(nodes), speed, int(*gigabytes*1e9) * nodes / copies / keyBytes, new(atomic.Int64)}.measure(ctx)
+			ballast := max(int(*gigabytes*1e9)*nodes/min(nodes, copies)/keyBytes-r.Keys, r.Keys/10)
+			return subject{c.(rig.Baton).Cluster, b, *rate * float64(nodes), speed, ballast, new(atomic.Int64)}.measure(ctx)
 		})
 		if err != nil {
 			return err
@@ -95,7 +103,7 @@ func (s subject) measure(ctx context.Context) error {
 	}
 	rig.Header("Event", "GB", "Seconds", "Limit", "Write p99, ms", "Slowest, ms", "Failed", "False failovers", "Note")
 	for _, e := range events {
-		if len(*only) > 0 && !slices.Contains(*only, e.name) {
+		if !slices.Contains(*only, e.name) {
 			continue
 		}
 		if err := s.underLoad(ctx, e); err != nil {
@@ -119,7 +127,7 @@ func (s subject) underLoad(ctx context.Context, e event) error {
 	var group errgroup.Group
 	var report *bench.Report
 	group.Go(func() (err error) {
-		report, err = s.onsale.Run(loading, load.Shape{Rate: s.rate, Connections: 16, Pipeline: 128, Duration: patience, Resend: true})
+		report, err = s.onsale.Run(loading, load.Shape{Rate: s.rate, Connections: 16, Pipeline: 128, Duration: patience, Resend: true, Trace: true})
 		return err
 	})
 	paused := client.Pause(ctx, lead)
@@ -129,6 +137,9 @@ func (s subject) underLoad(ctx context.Context, e event) error {
 	stop()
 	if err := errors.Join(err, group.Wait()); err != nil {
 		return err
+	}
+	if o.describe != nil {
+		o.note = o.describe(report)
 	}
 	wrong := 0
 	for n, count := range s.failovers() {

@@ -124,9 +124,24 @@ func (t *Timeline) Between(from, until int64) (sum Span) {
 
 // Writes returns the latency of the writes that were due in the whole tenths of a second between two times.
 func (t *Timeline) Writes(from, until int64) Latency {
+	return t.writesIn(from, until, func(int) bool { return true })
+}
+
+// WritesApart is Writes for the tenths of a second that hold any of some times, and for the others.
+func (t *Timeline) WritesApart(from, until int64, times []int64) (with, without Latency) {
+	held := map[int]bool{}
+	for _, at := range times {
+		held[t.index(at)/stepsPerHistogram] = true
+	}
+	return t.writesIn(from, until, func(i int) bool { return held[i] }), t.writesIn(from, until, func(i int) bool { return !held[i] })
+}
+
+func (t *Timeline) writesIn(from, until int64, counts func(histogram int) bool) Latency {
 	sum := coarseHistogram()
 	for i := t.index(from+stepsPerHistogram*Step-1) / stepsPerHistogram; i < min(t.index(until)/stepsPerHistogram, len(t.writes)); i++ {
-		sum.Add(t.writes[i])
+		if counts(i) {
+			sum.Add(t.writes[i])
+		}
 	}
 	return sum.Latency()
 }
