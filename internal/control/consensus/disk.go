@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -78,7 +79,8 @@ type file struct {
 	offset  int64 // 0 until the file exists
 	emptied bool  // as it was read
 
-	snapshotEnd int64
+	snapshotEnd   int64  // of the first
+	snapshotIndex uint64 // of the last
 
 	rewrites int
 	synced   atomic.Pointer[extent] // nil while the file is being replaced
@@ -104,14 +106,21 @@ func Join(h host.Host, self partmap.Member, directory *partmap.Map) error {
 // isLong reports that the file should start afresh, while most of its reserve is left.
 func (f *file) isLong() bool { return f.offset-f.snapshotEnd > reserveBytes/4 }
 
-// save replaces the file with whole, or appends change if whole is nil or does not fit. Either may be nil.
-// If there is room for neither it waits, and until then the node takes no part in the group.
+// save replaces the file with whole, or appends change if whole is nil or does not fit. Either may be nil. With no
+// change it appends whole instead, if that has a later snapshot.
+// If there is no room for any of that it waits, and until then the node takes no part in the group.
 func (f *file) save(whole, change *update) error {
 	const fullPause = 100 * time.Millisecond
 	for {
 		err := error(syscall.ENOSPC)
 		if whole != nil {
 			err = f.replace(peer.Encode(whole))
+		}
+		if errors.Is(err, syscall.ENOSPC) && change == nil && f.mayFollow(whole) {
+			err = f.append(peer.Encode(whole))
+		}
+		if err == nil {
+			f.snapshotIndex = whole.Snapshot.At.Index
 		}
 		if errors.Is(err, syscall.ENOSPC) && change != nil && f.offset != 0 {
 			err = f.append(peer.Encode(change))
@@ -121,6 +130,10 @@ func (f *file) save(whole, change *update) error {
 		}
 		f.host.Sleep(fullPause)
 	}
+}
+
+func (f *file) mayFollow(whole *update) bool {
+	return f.offset != 0 && !f.damaged.Load() && whole.Snapshot.At.Index > f.snapshotIndex
 }
 
 func (f *file) replace(block []byte) error {
@@ -183,7 +196,7 @@ func (f *file) read(storage *raft.MemoryStorage, found func(error)) (m *partmap.
 		}
 		f.emptied = u.Emptied
 		if f.advance(r.Encoder, r.Offset); u.Snapshot != nil {
-			f.snapshotEnd = f.offset
+			f.snapshotEnd, f.snapshotIndex = cmp.Or(f.snapshotEnd, f.offset), u.Snapshot.At.Index
 			if m = u.Snapshot.Map; m != nil {
 				m.AddDatabases()
 			}

@@ -4,6 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/baton/internal/testing/simhost"
 )
 
 // largeName makes a change of the map that takes a twentieth of the reserve.
@@ -35,5 +40,25 @@ func TestRestartsDoNotLetTheFileOutgrowItsReserve(t *testing.T) {
 	}
 	if end := n[3].file.offset; end > reserveBytes/2 {
 		t.Errorf("the file has grown to %d bytes", end)
+	}
+}
+
+func TestAVoterWithAFullDiskTakesASnapshotIntoItsReserve(t *testing.T) {
+	w := simhost.NewWorld(1)
+	defer w.Close()
+	m := w.NewMachine("m")
+	h, saved := m.Boot(), false
+	h.Go(func() {
+		f := newFile(h, founded(), 1)
+		must(0, f.save(&update{Term: 1, Snapshot: &snapshot{position{1, 1}, founded()}}, nil))
+		m.Disk().Capacity = m.Disk().Used()
+		saved = must(true, f.save(&update{Term: 2, Snapshot: &snapshot{position{2, 9}, founded()}}, nil))
+	})
+	must(0, w.RunUntil(func() bool { return saved }, time.Second))
+	m.PowerCut()
+	storage := raft.NewMemoryStorage()
+	must(newFile(m.Boot(), founded(), 1).read(storage, func(err error) { t.Error(err) }))
+	if last := must(storage.LastIndex()); last != 9 {
+		t.Errorf("the log ends at %d", last)
 	}
 }
