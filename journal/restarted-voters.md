@@ -48,6 +48,6 @@ That wait trusted the candidate's clock. One that was paused with its clock stop
 | **The candidate asks again once it has a majority, and counts only those answers** | Chosen. It costs an election one round trip and no sync, and the messages are the ones that level 3 has. |
 
 After the first round a majority has the term on disk, so any later restart learns of it. If two candidates both won, a voter would have answered both second rounds with a restart in between, which comes after one of the first rounds.
-The [model](vote-model.md) now has no wait after boot, and breaks a promise without the second round. The wait stays in the code, for candidates of level 3.
+The [model](vote-model.md) now has no wait after boot, and breaks a promise without the second round. The wait stays below level 4, for candidates of level 3. [Dropping it](bugs/backlog-of-transactions-after-a-restart.md) uncovered two things that had relied on it.
 
 A new leader also used to sync its first entry before it sent it. With syncs of a second it could then lose its term for want of answers, which the changed order of events brought out. It now sends first.

@@ -1,6 +1,6 @@
-# Contending transactions time out after a short restart
+# Contending transactions timed out after a short restart
 
-Open. A restart of 0.6 s is an outage of about 1.6 s, which leaves 0.2 s of a gateway's timeout. Writes that have waited share their syncs.
+A restart of 0.6 s was an outage of about 1.6 s, which left 0.2 s of a gateway's timeout. Writes that have waited share their syncs.
 Transactions that borrow the same key cannot: each holds it from its loan to its return, so the last of a backlog get `UNKNOWN` or `UNAVAILABLE`. No answer is wrong.
 
 The simulator found it as `P8 answered`, in seed 17 of `transactions` and seed 27 of `queues`, on e7f2a525 with the workload of b6222959. Transactions ended 50 to 80 ms apart, which looked like the home's 50 ms of patience or the 40 ms for which a track waits for a loan.
@@ -13,6 +13,12 @@ The second guess, the disks alone, was wrong too. Here each cause is taken away 
 | Preemption | 20 ms, fails | 8 ms, passes |
 | Neither | 1 ms, passes | 1 ms, passes |
 
-`TestKnownIssueContendingTransactionsTimeOutAfterAShortRestart` shows it with 32 connections and syncs of 8 ms. With syncs of 0.5 ms none fails.
+`TestContendingTransactionsOutlastAShortRestart` showed it with 32 connections and syncs of 8 ms. With syncs of 0.5 ms none fails.
 
-Two fixes are likely, and neither is small. A lender could lend a key once to all of a home's waiting transactions, so that they share syncs. Or the outage could be shorter: 0.8 s of it is the wait before a restarted node votes.
+Half of the outage was the 0.8 s for which a restarted node waited before it voted. Only candidates of format level 3 need that, so from level 4 it is gone, and the backlog has five times as long.
+A lender could instead lend a key once to all of a home's waiting transactions. That was not built: it changes the commit protocol, and helps only those that share a home. So a long enough backlog still times out.
+
+Two things had relied on the wait by accident:
+
+- A voter that had to replace its Raft log on a full disk waited for room for a new file, for ever. A quicker election made that likelier, and it left three full nodes with no controller. It now appends the snapshot to the file's reserve.
+- Gateways used the time to tell restarted nodes of their subscribers. Now only the commands that count subscribers wait for that.

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/baton/internal/cluster/partmap"
+	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 )
 
@@ -143,8 +144,9 @@ func (g *Group) runRejoin(now host.Instant) host.Instant {
 		g.canvass, g.problem = nil, ""
 		return host.Never
 	case g.abstaining:
-		// A candidate of the last release asks only once, and counts a vote for this long.
-		if ready := g.bootAt.Add(g.Timing.Candidacy + g.Timing.Candidacy/16); now < ready && g.View().Founders+len(g.View().Nodes) > 2 {
+		// A candidate of format level 3 asks only once, and counts a vote for this long.
+		ready := g.bootAt.Add(g.Timing.Candidacy + g.Timing.Candidacy/16)
+		if m := g.View(); now < ready && m.Level() < format.Level4 && m.Founders+len(m.Nodes) > 2 {
 			g.problem = "it has just restarted, and does not vote yet"
 			return ready
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/baton/internal/cluster/admin"
-	"example.com/baton/internal/testing/known"
 )
 
 // contend has each caller send one transaction on the same keys of two partitions. It returns how many got an error.
@@ -23,7 +22,7 @@ func contend(callers []*caller, meanwhile func()) (failed int) {
 	return failed
 }
 
-func TestKnownIssueContendingTransactionsTimeOutAfterAShortRestart(t *testing.T) {
+func TestContendingTransactionsOutlastAShortRestart(t *testing.T) {
 	play(t, admin.Init{Nodes: 3, Partitions: 2, Copies: 3, MinCopies: 2}, func(c *cluster) {
 		c.shape.gateway.Crossings = true
 		c.addGateway("g")
@@ -45,7 +44,9 @@ func TestKnownIssueContendingTransactionsTimeOutAfterAShortRestart(t *testing.T)
 			c.expect(c.pass(500 * ms))
 			c.heal()
 		})
-		known.Issue(t, failed > 0, "%d of %d failed, and with no fault all are done in %v", failed, len(callers), usual)
+		if failed > 0 {
+			c.violate("%d of %d failed, and with no fault all are done in %v", failed, len(callers), usual)
+		}
 		c.expect(c.settle())
 		for _, k := range callers { // behind any that is still in doubt
 			k.send("DEL a", "DEL b").expect(":", ":")
