@@ -19,6 +19,7 @@ import (
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/storage/blockfile"
+	"example.com/baton/internal/storage/history"
 	"example.com/baton/internal/testing/testcluster"
 	"example.com/baton/internal/testing/testcluster/wire"
 	"example.com/baton/internal/testing/upgrade"
@@ -93,6 +94,30 @@ func checkTimeline(t *testing.T, c *testcluster.Cluster, rounds int) {
 	conn.Want(`$"`+last+`-5"`, "XADD", "jobs", last+"-*", "n", "0")
 }
 
+// Format 4 also added transactions across partitions. Each round logs a loan, a commit, a return and a settlement.
+func writeTransaction(t *testing.T, c *testcluster.Cluster) {
+	gateway := succeeds(c.StartGateway(t.Context()))(t)
+	defer gateway.Kill()
+	wire.Dial(t, gateway.Addr, 2).Want(":…", "EVAL", "redis.call('INCR', KEYS[1]) return redis.call('INCR', KEYS[2])", "2", "b", "a")
+	conn := wire.Dial(t, c.Node(0).Addr, 2)
+	soon(t, "the debt is settled", func() bool { return len(formatTies(t, conn, "0").Open) == 0 })
+}
+
+func formatTies(t *testing.T, conn *wire.Conn, partition string) (ties history.Ties) {
+	noError(t, blockfile.Decode([]byte(conn.Call("BATON", "BACKUP", partition, "TIES", "0", "0").Text), &ties))
+	return ties
+}
+
+func checkTransactions(t *testing.T, c *testcluster.Cluster, rounds int) {
+	conn := wire.Dial(t, c.Node(0).Addr, 2)
+	for key, partition := range map[string]string{"b": "0", "a": "3"} {
+		conn.Want(fmt.Sprintf(`$"%d"`, rounds), "GET", key)
+		if ties := formatTies(t, conn, partition); len(ties.Needs) != 1 || len(ties.Open) != 0 || len(ties.Records) < rounds-1 {
+			t.Errorf("after %d transactions, partition %s has %+v", rounds, partition, ties)
+		}
+	}
+}
+
 // commandsTo returns a func that runs a command, given as words, and prints its reply.
 func commandsTo(t *testing.T, c *testcluster.Cluster) func(string) string {
 	app := appOf(t, c)
@@ -116,6 +141,7 @@ func makeFormatArchive(t *testing.T) []byte {
 			do(command)
 		}
 		writeTimeline(t, c, round)
+		writeTransaction(t, c)
 		if writeAdditions(t, c, round); round == 2 {
 			break
 		}
@@ -178,6 +204,7 @@ func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 			}
 			if version >= 4 {
 				checkTimeline(t, c, []int{3, 1}[i])
+				checkTransactions(t, c, []int{3, 1}[i])
 			}
 			cache := wire.Dial(t, c.Node(0).Addr, 2)
 			cache.Want("+OK", "SELECT", "15")
@@ -196,7 +223,11 @@ func TestFoldersAndBackupsOfEveryFormatOpen(t *testing.T) {
 		if got := inOrder(succeeds(opened.RunCLI(ctx, "follow", "--until", "now", "--json"))(t)); len(want) < 22 || !reflect.DeepEqual(got, want) {
 			t.Errorf("format %d: the %d changes streamed differ from the %d of before", version, len(got), len(want))
 		}
-		for name, unread := range map[string]int{"reader0": 13, "reader1": 6} {
+		backlogs := map[string]int{"reader0": 13, "reader1": 6}
+		if version >= 4 {
+			backlogs = map[string]int{"reader0": 17, "reader1": 8}
+		}
+		for name, unread := range backlogs {
 			if got := printedLines(t, succeeds(opened.RunCLI(ctx, "follow", "--until", "now", "--json", "--name", name))(t)); len(got) != unread {
 				t.Errorf("format %d: %s had %d changes to read, want %d", version, name, len(got), unread)
 			}
