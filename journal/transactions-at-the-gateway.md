@@ -18,6 +18,10 @@ The price is an id for each transaction in flight: the first use of a lane costs
 Past that, a transaction at first stayed unstarted and looked again every millisecond or so. With 1,000 clients on one event, newcomers took the freed lanes: the median was 33 ms, and some waited out the timeout.
 Now it queues in the lanes in turn, unsent and so in no doubt.
 
+Transactions that waited for a lender which was out then took all 512, and held up the home's others. More lanes would only move that, and a partition keeps 16,384 ids for a user.
+So the transactions on one set of partitions take no more lanes than they leave free, as a switch shares its buffers: one set gets 256, and two get 171 each. Ten sets that fill up one after another can still take all.
+Counting by lender instead would put a healthy hot lender's transactions behind those that also need the dead one.
+
 ## Keeping a connection's order
 
 No queue orders a lane against the partitions' queues, so the connection waits: the transaction for its earlier commands on those partitions, and later ones for the transaction.

@@ -243,7 +243,7 @@ func (c *client) startCrossing(r *request, home *queue) {
 	c.crossings = append(c.crossings, r.crossing)
 	c.worker.counts.crossings.Add(1)
 	c.await(r)
-	home.takeLane().add(r)
+	home.takeLane(&r.crossing.span).add(r)
 }
 
 // execAcross is EXEC for a crossing. Its watches go ahead of it, each with the place in the log at which it began.
@@ -306,7 +306,7 @@ func (a *account) rehome(r *request, answer []byte) {
 		r.client.fail(r, errUnavailable)
 		return
 	}
-	lane := a.queueFor(int(slot)).takeLane()
+	lane := a.queueFor(int(slot)).takeLane(&r.crossing.span)
 	r.crossing.rehomed = true
 	lane.setNumber(r, 0)
 	lane.add(r)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -22,7 +23,29 @@ const (
 type lanes struct {
 	all, idle []*queue
 	turn      int
-	listed    bool // in a lane itself: it is among the idle
+	routes    map[uint64]*route
+	taken     int // by those
+
+	// These are a lane's own.
+	listed bool   // it is among the idle
+	route  *route // that has taken it, if any
+	place  int    // in that
+}
+
+// A route is the crossings on one set of partitions, which an outage of any holds up together. So a route takes no more
+// lanes than it leaves free, and its further crossings wait in those that it has.
+type route struct {
+	name  uint64
+	lanes []*queue
+	turn  int
+}
+
+// routeName is the same for any order of the partitions.
+func (s *span) routeName() (name uint64) {
+	for _, p := range s.partitions {
+		name += rand.NewPCG(0, uint64(p)).Uint64()
+	}
+	return name
 }
 
 func (q *queue) isLane() bool { return q.serial >= firstLaneSerial }
@@ -39,8 +62,32 @@ func (q *queue) owner(tag uint64) *queue {
 	return nil
 }
 
-// takeLane returns an idle lane, and the latest so that few ids are needed. If all are taken it returns each in turn.
-func (q *queue) takeLane() *queue {
+// takeLane returns the lane for a crossing. If all are other routes', it returns each in turn.
+func (q *queue) takeLane(s *span) *queue {
+	l, name := &q.lanes, s.routeName()
+	r := l.routes[name]
+	var lane *queue
+	if r == nil || len(r.lanes) < maxLanes-l.taken {
+		lane = q.freeLane()
+	}
+	switch {
+	case lane == nil && r == nil:
+		l.turn = (l.turn + 1) % maxLanes
+		return l.all[l.turn]
+	case lane == nil:
+		r.turn = (r.turn + 1) % len(r.lanes)
+		return r.lanes[r.turn]
+	case r == nil:
+		r = &route{name: name}
+		l.routes[name] = r
+	}
+	lane.lanes.route, lane.lanes.place = r, len(r.lanes)
+	r.lanes, l.taken = append(r.lanes, lane), l.taken+1
+	return lane
+}
+
+// freeLane returns an idle lane, and the latest so that few ids are needed, or else nil.
+func (q *queue) freeLane() *queue {
 	l := &q.lanes
 	for len(l.idle) > 0 {
 		lane := l.idle[len(l.idle)-1]
@@ -53,8 +100,10 @@ func (q *queue) takeLane() *queue {
 		return lane
 	}
 	if len(l.all) == maxLanes {
-		l.turn = (l.turn + 1) % maxLanes
-		return l.all[l.turn]
+		return nil
+	}
+	if l.routes == nil {
+		l.routes = map[uint64]*route{}
 	}
 	lane := &queue{account: q.account, partition: q.partition, link: q.link, serial: firstLaneSerial + uint64(len(l.all))<<laneSerialBits}
 	l.all = append(l.all, lane)
@@ -63,8 +112,19 @@ func (q *queue) takeLane() *queue {
 
 // noteIdle is called for a lane that has become empty.
 func (q *queue) noteIdle() {
-	if l := &q.account.queues[q.partition].lanes; !q.lanes.listed {
-		l.idle, q.lanes.listed = append(l.idle, q), true
+	l, own := &q.account.queues[q.partition].lanes, &q.lanes
+	if !own.listed {
+		l.idle, own.listed = append(l.idle, q), true
+	}
+	r := own.route
+	if r == nil {
+		return
+	}
+	last := r.lanes[len(r.lanes)-1]
+	r.lanes[own.place], last.lanes.place = last, own.place
+	r.lanes, own.route, l.taken = r.lanes[:len(r.lanes)-1], nil, l.taken-1
+	if len(r.lanes) == 0 {
+		delete(l.routes, r.name)
 	}
 }
 

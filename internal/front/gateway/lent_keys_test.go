@@ -10,7 +10,6 @@ import (
 	"example.com/baton/internal/cluster/admin"
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/gateway"
-	"example.com/baton/internal/testing/known"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -107,7 +106,7 @@ func TestAPopOfALentKeyIsAnsweredInTime(t *testing.T) {
 	w.takesAtMost(3*time.Second, func() { w.dial().says("BLPOP {a}0 1", "-UNAVAILABLE…") })
 }
 
-func TestKnownIssueTransactionsThatAwaitALenderTakeAllOfTheirHomesLanes(t *testing.T) {
+func TestTransactionsThatAwaitALenderLeaveLanesForTheirHomesOthers(t *testing.T) {
 	t.Parallel()
 	w := strandedLoan(t)
 	const healthy = "SINTER {a}hot d" // which is in the same partition
@@ -119,7 +118,5 @@ func TestKnownIssueTransactionsThatAwaitALenderTakeAllOfTheirHomesLanes(t *testi
 		w.dial().send("SINTER {a}hot b")
 	}
 	w.pass(100 * ms)
-	began := w.Now()
-	reply := c.send(healthy).next()
-	known.Issue(t, w.Now()-began > time.Second, "a transaction on a partition that serves got %s after %v", reply, w.Now()-began)
+	w.takesAtMost(100*ms, func() { c.says(healthy, "*[]") })
 }
