@@ -135,3 +135,24 @@ func TestAFailoverCanBeFollowedInLogsAndMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestMetricsShowALoanWhoseHomeCannotSave(t *testing.T) {
+	d := newDepot(t, testcluster.Options{Nodes: 5, Copies: 2, MinCopies: 2, Partitions: 8, Flags: []string{"--failure-timeout", "10s"}})
+	d.must(d.WaitSettled(d.ctx))
+	x := newTransfer(d)
+	home, lender, replica := d.Named(x.home.Active), d.Named(x.lender.Active), d.Named(x.home.Replicas[0])
+	shows := func(n *testcluster.Node, line string) {
+		soon(t, line, func() bool { return regexp.MustCompile("(?m)^" + line + "$").MatchString(scrape(t, n)) })
+	}
+	_, run := x.through()
+	d.must(run())
+	shows(home, `baton_transaction_attempts_total\{result="committed"\} 1`)
+	replica.Freeze()
+	go run() //nolint:errcheck // it may time out
+	shows(lender, "baton_loans 1")
+	shows(lender, "baton_loan_age_seconds [0.]*[1-9].*")
+	shows(home, "baton_debts 1")
+	replica.Thaw()
+	shows(lender, "baton_loans 0")
+	shows(home, "baton_debts 0")
+}

@@ -36,4 +36,31 @@ In one run on a busy machine, the three jobs took 3.1 s, and a bystander got one
 When the link broke, the script went on running for the old one, and its second sending waited for the keys with no news. So it ended as `UNKNOWN`. A sending now knows its earlier self by its number.
 The count of requests to hand back was lowered at each attempt of a request, which was right only while none could be waiting. It is now lowered as each leaves the queue.
 
-Writes that were sent both before and after such a break keep their numbers, and can still end as `UNKNOWN`. The node cannot promise that the first sending will never run.
+Writes that were sent both before and after such a break kept their numbers, and ended as `UNKNOWN`. The node cannot promise that the first sending will never run.
+
+## Writes that were sent twice
+
+All but the last of these were only reasoned through.
+
+| Option | Why not |
+|---|---|
+| The node remembers to refuse older links | After a failover, the first sending is at another node. |
+| Send each as an empty write | Numbers are used in order, and the script's comes first. |
+| Log that the numbers after the script's are void | It adds a state to every id, its cuts and its snapshots. |
+| Close the id | If that answer is lost, the next says only that the id is gone. |
+| `ONCE.SKIP`: use up all the unanswered numbers under one lock, without the keys | Chosen. It logs the records that empty writes do, and gives the same answer twice. The script loses its work so far, as at a role change. |
+
+A write that had run before the script began also waited for the keys, just to get its stored reply. It no longer does.
+
+## Transactions across partitions
+
+| Where one meets a long script | What happens now |
+|---|---|
+| At its home or a lender, before it commits | It gives its loans back, and is handed back as any request. So it is if it meets a loan that is 400 ms old. |
+| It is the script | Its gateway is told that it is running. |
+| At a lender, between the loan and the return | It cannot be refused, and an answer before the return would break P1. So the script first lets the loans end that are under 0.5 s old. |
+
+A plain write that waited for a loan was sent every 40 ms until its timeout, so it was nearly always on its way then. It is now refused when there is no time for another round.
+
+Withdrawing every transaction 150 ms before its timeout would have needed no word from the nodes, but would shorten the outages that a gateway hides.
+An older loan is not waited for, since its home may be out, or be waiting in turn. If it commits during the script, its transaction is still in doubt.

@@ -7,6 +7,7 @@ import (
 	"example.com/baton/internal/platform/scheduler"
 	"example.com/baton/internal/platform/stats"
 	"example.com/baton/internal/replica/admit"
+	"example.com/baton/internal/replica/ledger"
 )
 
 // maxConsumerLabels bounds the one label whose values users choose.
@@ -63,6 +64,10 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	counter(e, "forwards_total", "Commands of direct clients that were forwarded to another node.", s.Forwards)
 	counter(e, "memory_waits_total", "Times that a request, a command or a batch waited for the memory allowance.", s.MemoryWaits)
 	counter(e, "unknown_outcomes_total", "Writes answered UNKNOWN.", s.Unknowns)
+	const attempts = "Attempts at transactions across partitions that have their home here."
+	committed, dropped := c.server.Attempts()
+	counter(e, "transaction_attempts_total", attempts, committed, "result", "committed")
+	counter(e, "transaction_attempts_total", attempts, dropped, "result", "dropped")
 	gauge(e, "connections", "Client connections.", s.Connections)
 	gauge(e, "connections_limit", "Most client connections.", c.limits().MaxConnections)
 	gauge(e, "buffer_bytes", buffers, s.BufferBytes, "use", "clients")
@@ -77,6 +82,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 		m.collectScrub(e)
 		m.collectRoles(e)
 		m.collectActives(e)
+		m.collectLoans(e)
 		counter(e, "expired_keys_total", "Keys that expired in this node's actives.", m.env.Arena.Expired())
 		gauge(e, "expiry_lag_seconds", "The longest that a key which is due may have waited for its expiry.", m.expiryLag().Seconds())
 	}
@@ -184,4 +190,17 @@ func (m *member) collectActives(e emitter) {
 		gauge(e, "consumer_lag_changes", "Changes on this node that a named consumer has not committed.", l.changes, "consumer", name)
 		gauge(e, "consumer_lag_seconds", "The age of the oldest of them.", l.seconds, "consumer", name)
 	}
+}
+
+func (m *member) collectLoans(e emitter) {
+	var s ledger.Survey
+	for _, c := range m.keeper.Copies.All() {
+		if !m.hung() {
+			c.Loans().AddTo(&s, m.host.Now())
+		}
+	}
+	gauge(e, "loans", "Loans of this node's actives' keys to transactions across partitions.", s.Loans)
+	gauge(e, "loan_age_seconds", "The age of the oldest of them.", s.OldestLoan.Seconds())
+	gauge(e, "loan_waiters", "Transactions that wait for one of them to end.", s.Waiters)
+	gauge(e, "debts", "Transactions that this node's actives have committed, and a lender has yet to save.", s.Debts)
 }

@@ -24,12 +24,15 @@
 //	lender.go          steps 1 and 3 at a lender, and the home's answer to its question
 //	clerk.go           steps 3 and 4 at the home, and those questions
 //	message.go         what nodes say to each other; calls.go and wire.go carry it
+//	delays.go          what becomes of one that meets a long script
 //	runner.go          runs one of those operations
 //
 // Package ledger has the state, and journal/transactions.md the designs that lost.
 package across
 
 import (
+	"sync/atomic"
+
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
@@ -40,7 +43,7 @@ import (
 )
 
 // Office is one worker's part in transactions. Each has its own connections to the other nodes, so no message changes
-// threads. Only its worker may use it, but for MapChanged.
+// threads. Only its worker may use it, but for MapChanged and the counts.
 type Office struct {
 	env    *exec.Env
 	worker *exec.Worker
@@ -51,6 +54,9 @@ type Office struct {
 	lastTag uint64
 	news    *loop.Task
 	clerk   clerk
+
+	// These count the attempts that have ended. One that meets a failover counts as dropped, whatever became of it.
+	Committed, Dropped atomic.Uint64
 }
 
 // NewOffice returns a worker's.
@@ -82,6 +88,8 @@ type Request struct {
 	// Wanted reports whether anybody still waits for the answer.
 	Wanted func() bool
 	Answer Answerer
+	// Running, if set, is called now and then while its script is on another thread.
+	Running func()
 }
 
 // Watch is a key that must not have changed since a place in its partition's log.

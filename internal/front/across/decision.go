@@ -68,6 +68,7 @@ func (d *decision) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 
 // await waits for a loan as any command does.
 func (d *decision) await(t *partition.Txn, desk *ledger.Desk, o ledger.Obstacle) partition.Verdict {
+	d.loanSince = o.Since
 	d.Op.LoanWait.Meet(o.Loan)
 	desk.Admit(&d.Op.LoanWait, d.Task)
 	t.Abort(false)

@@ -56,6 +56,7 @@ type attempt struct {
 type borrowing struct {
 	*share
 	asked, failed bool
+	backFor       string       // why the lender has handed the petition back, if it has
 	sentIn        record.Epoch // the lender's, by this node's map
 	grant
 }
@@ -66,7 +67,7 @@ func (o *Office) Run(req *Request) {
 	r.copy, r.Client, r.Call.Client, r.Out.Proto = req.Copy, req.Client, req.Client, req.Proto
 	t := &transaction{runner: r, req: req, patience: firstPatience}
 	t.age = uint64(o.env.ClockUs(r.began))<<8 | r.Host.Random()&0xff
-	r.place.Age = t.age
+	r.place.Age, r.mayGoBack, r.running = t.age, true, req.Running
 	if req.Job.Failure == "" {
 		if failure := t.divide(req, o.partitionOf); failure != "" {
 			req.Job.Fail(failure)
@@ -100,11 +101,11 @@ func (t *transaction) open() (done bool) {
 		obstacle = ledger.Obstacle{}
 		t.place.Leave()
 	})
-	if obstacle.Exists() {
+	if t.loanSince = obstacle.Since; obstacle.Exists() {
 		t.verdict = partition.Verdict{Outcome: partition.Wait, Until: obstacle.Until}
 	}
 	switch {
-	case t.verdict.Outcome == partition.Wait && t.waits(t.verdict.Until):
+	case t.verdict.Outcome == partition.Wait && !t.goesBack() && t.waits(t.verdict.Until):
 		return false
 	case t.verdict.Outcome != partition.Go:
 		return t.answer(once.Retry, t.refusal())
@@ -125,6 +126,9 @@ func (t *transaction) borrow() (done bool) {
 	var late *share
 	for i := range a.loans {
 		switch b := &a.loans[i]; {
+		case b.backFor != "":
+			t.endAttempt(false)
+			return t.answer(once.Retry, []byte(b.backFor))
 		case b.failed:
 			t.rest.begin(b.partition, b.sentIn, t.Request.Now)
 			return t.tryAgain(b.share)
@@ -178,7 +182,9 @@ func (t *transaction) ask(b *borrowing, alone bool) {
 	}
 	b.sentIn = t.Env.Map().Entries[b.partition].Epoch
 	t.office.call(b.partition, message, func(status once.Status, answer []byte) {
-		if status != once.Done || !b.decode(bytes.Clone(answer)) {
+		if isHandBack(status, answer) {
+			b.backFor = string(answer)
+		} else if status != once.Done || !b.decode(bytes.Clone(answer)) {
 			b.grant, b.failed = grant{}, true
 		}
 		if a.bytes += len(answer); a.ended {
@@ -204,7 +210,12 @@ func (t *transaction) endAttempt(mayHaveCommitted bool) {
 	}
 	commit, known := t.copy.Loans().End(a.Attempt)
 	t.attempt, a.ended, t.commit = nil, true, commit
-	if commit != 0 || mayHaveCommitted && !known {
+	if commit != 0 {
+		t.office.Committed.Add(1)
+		return
+	}
+	t.office.Dropped.Add(1)
+	if mayHaveCommitted && !known {
 		return
 	}
 	for i := range a.loans {

@@ -98,7 +98,7 @@ func (l *lending) start(f *record.Fields) (done bool) {
 	first, _ := l.Env.Keeper().Env.Settings.SlotsOf(l.copy.ID())
 	l.job = exec.Job{Steps: l.tried, Exec: len(l.tried) > 0, Slot: first, Access: l.Client.Access, Part: l}
 	l.Out.Proto = l.proto
-	l.place.Age = l.age
+	l.place.Age, l.mayGoBack = l.age, true
 	l.perform(&l.job, l.deadline(), l.conclude(l.report))
 	return true
 }
@@ -122,6 +122,7 @@ func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		l.grant.ruling = outranked
 	case o.Exists():
 		desk.Queue(&l.place, o)
+		l.loanSince = o.Since
 		v = partition.Verdict{Outcome: partition.Wait, Until: o.Until}
 	case !unchanged(t, l.watches):
 		l.grant.ruling = changed

@@ -4,7 +4,9 @@ import (
 	"example.com/baton/internal/front/auth"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/platform/host"
+	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/replica/ledger"
 	"example.com/baton/internal/replica/partition"
 )
@@ -27,6 +29,8 @@ type runner struct {
 	next   step
 	began  host.Instant
 	place  ledger.Borrower // in line for a key of its copy
+	report *loop.Task
+	delay
 
 	copy *partition.Copy
 
@@ -44,7 +48,7 @@ func (o *Office) newRunner() (r *runner) {
 		r.Init(o.env, o.worker, r, r.peer)
 		r.place.Waker, r.Crosses = r.Task, true
 	}
-	r.began = r.Host.Now()
+	r.began, r.delay = r.Host.Now(), delay{}
 	r.Client, r.Call.Client = r.peer, r.peer
 	return r
 }
@@ -110,10 +114,16 @@ func (r *runner) perform(j *exec.Job, due host.Instant, then step) {
 
 // Retry is the step of a job.
 func (r *runner) Retry(j *exec.Job) (done bool) {
+	if !r.Op.LoanWait.Waiting() {
+		r.loanSince = 0
+	}
 	if r.verdict = (partition.Verdict{Outcome: partition.Down}); !r.Env.Shut.Load() {
 		r.verdict = r.Attempt(j, r.copy)
 	}
-	return r.verdict.Outcome != partition.Wait || !r.Park(min(r.verdict.Until, r.due), partition.Deadline) || r.Request.Now >= r.due
+	if r.Busy && r.running != nil {
+		r.reporter().RunBy(r.Request.Now.Add(once.HoldUpTime))
+	}
+	return r.verdict.Outcome != partition.Wait || r.goesBack() || !r.Park(min(r.verdict.Until, r.due), partition.Deadline) || r.Request.Now >= r.due
 }
 
 // Settle is never called, since operations poll their own gates.
@@ -148,6 +158,9 @@ func (r *runner) awaitGate() (over bool) {
 // refusal is the text of a Retry for the verdict.
 func (r *runner) refusal() []byte {
 	r.Worker.Refusals.Add(1)
+	if r.backFor != "" {
+		return []byte(r.backFor)
+	}
 	slot, _ := r.Env.Keeper().Env.Settings.SlotsOf(r.copy.ID())
 	return []byte(r.Env.RefusalFor(r.verdict).Wording(slot))
 }

@@ -303,6 +303,7 @@ func table() []group {
 			session("ONCE.POST tag partition protocol id number floor 3 PUBLISH | SPUBLISH channel message", 11, "Publishes a saved transaction's message, even at a limit.").outsideMulti(),
 			session("ONCE.POSTED tag partition receipt", 4, "Asks to be told when a write's messages are published.").outsideMulti(),
 			session("ONCE.READ tag partition protocol count argument [argument ...]", -6, "Runs commands that only read, and answers under a tag.").outsideMulti(),
+			session("ONCE.SKIP tag partition id first last", 6, "Uses up the numbers of some writes, unless any has run.").outsideMulti(),
 			session("ONCE.STAMPED tag partition protocol id number floor stamp 3 PUBLISH | SPUBLISH channel message", 12, "Is ONCE.POST for a partition's outbox. Only nodes may send it.").outsideMulti(),
 			session("ONCE.UNWATCH tag partition name [name ...]", -4, "Ends named watches and waits.").outsideMulti(),
 			session("ONCE.WAIT tag partition waited type key [key ...] [want ...]", -6, "Asks to be told when a key has an element to pop.").outsideMulti(),

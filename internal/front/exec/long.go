@@ -18,6 +18,7 @@ import (
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/command"
+	"example.com/baton/internal/front/once"
 	"example.com/baton/internal/front/resp"
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/scheduler"
@@ -52,14 +53,25 @@ func (x *Executor) begin(t *partition.Txn, c *partition.Copy, j *Job, class admi
 		if v := c.Admission(&r); v.Outcome != partition.Go {
 			return v
 		}
-		x.askForThread(c)
+		x.askForThread(c, j.HasScript())
 		x.Op.Since = 0
 		return partition.Verdict{Outcome: partition.Wait, Until: host.Never}
 	}
 	return c.Begin(t, j.Slot, class, &r)
 }
 
-func (x *Executor) askForThread(c *partition.Copy) {
+// reserve blocks until the keys are reserved.
+func (x *Executor) reserve(c *partition.Copy, forScript bool) *partition.Ticket {
+	switch {
+	case !forScript:
+		return c.Reserve()
+	case x.Crosses: // others wait for its own loans
+		return c.Loans().Reserve(once.LoanHoldUpTime)
+	}
+	return c.Loans().Reserve(once.StaleTime * 5 / 4) // by when a home that is held up has given its loans back
+}
+
+func (x *Executor) askForThread(c *partition.Copy, forScript bool) {
 	if x.AwaitsThread {
 		return
 	}
@@ -67,7 +79,7 @@ func (x *Executor) askForThread(c *partition.Copy) {
 	x.Env.Scheduler.GoInLane(scheduler.Command, c, func(thread *scheduler.Job) {
 		o, answered := &offer{copy: c}, x.Host.NewSignal()
 		thread.Wait(func() {
-			o.ticket = c.Reserve()
+			o.ticket = x.reserve(c, forScript)
 			x.Worker.Do(func() {
 				x.AwaitsThread, x.offer = false, o
 				x.owner.Run()

@@ -37,12 +37,28 @@ func (x *Executor) takeTurn(j *Job, t *partition.Txn) (runs bool) {
 	case partition.Gone:
 		x.Status = once.Gone
 	case partition.Repeated:
-		if x.Out.Buf = append(x.Out.Buf, reply...); reply == "" {
-			x.Status = once.Skipped
-		}
+		x.giveAgain(reply)
 	}
 	x.Hold(&g, start, true)
 	return false
+}
+
+func (x *Executor) giveAgain(reply string) {
+	if x.Out.Buf, x.Status = append(x.Out.Buf, reply...), once.Done; reply == "" {
+		x.Status = once.Skipped
+	}
+}
+
+// repeats queues the answer to a write whose number is used, which needs no keys. It reports whether it is such.
+func (x *Executor) repeats(j *Job, c *partition.Copy) bool {
+	var g partition.Gate
+	start := len(x.Out.Buf)
+	reply, repeated := c.Repeat(j.Numbered, &x.Request, &g)
+	if repeated {
+		x.giveAgain(reply)
+		x.Hold(&g, start, true)
+	}
+	return repeated
 }
 
 // RefuseTag makes a track's answer a refusal.

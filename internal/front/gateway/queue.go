@@ -67,6 +67,7 @@ type queue struct {
 
 	id, floor, nextNumber uint64 // the id is 0 until one is open
 	opening               bool
+	skipping              bool // see skip.go
 	numberedAt            host.Instant
 
 	// late says that a request has timed out since the last answer.
@@ -153,7 +154,7 @@ func (q *queue) land(r *request) {
 
 // send sends the unsent requests that are due by a time. It returns when the next is due, or Never if that has to wait.
 func (q *queue) send(dueBy host.Instant) (next host.Instant) {
-	if q.recall.last != 0 && q.resumeAt == 0 {
+	if q.recall.last != 0 && q.resumeAt == 0 && !q.skipping {
 		q.endRecall()
 	}
 	if q.running.tag != 0 && !q.awaitsScript() {
@@ -161,6 +162,9 @@ func (q *queue) send(dueBy host.Instant) (next host.Instant) {
 	}
 	for q.unsent != nil && q.resumeAt == 0 && q.flying < once.Window && q.flyingBytes < maxFlyingBytes && q.link.takesRequests() && !q.awaitsScript() {
 		r := q.unsent
+		if q.skipping && r.verb != once.Skip {
+			break
+		}
 		if r.due > dueBy {
 			return r.due
 		}
@@ -273,6 +277,8 @@ func (q *queue) take(a *once.Answer) {
 	case a.Tag > r.tag: // the head has been passed over
 		q.refused()
 		return
+	case r.verb == once.Write && (q.skipping || r.number == 0): // a script whose number is, or may be, skipped
+		q.rewind()
 	case a.Status == once.Retry && bytes.HasPrefix(a.Bytes, []byte("NOSCRIPT")) && r.scripts != nil:
 		q.rewind()
 		r.spellScriptsOut()
@@ -350,6 +356,8 @@ func (q *queue) finish(r *request, a *once.Answer) {
 			q.floorAt = q.account.now.Add(slowFloorTime)
 			q.wakeBy(q.floorAt)
 		}
+	case once.Skip:
+		q.endSkip(string(reply) == "1")
 	case once.Watch:
 		reply = r.watches[0].confirm(reply)
 	case once.Wait:
@@ -368,6 +376,8 @@ func (q *queue) finish(r *request, a *once.Answer) {
 		q.account.takeMail(r, reply)
 	case r.client == nil:
 		q.account.recycle(r)
+	case a.Status == once.Skipped && r.args > 0 && r.pop == nil: // by a skip that a full disk then cut short
+		r.client.fail(r, errUnavailable)
 	case a.Status == once.Skipped && len(reply) == 0 && r.pop == nil: // settleDoubts has disarmed it
 		r.client.fail(r, command.ErrTextDiskFull)
 	default:

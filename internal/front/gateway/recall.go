@@ -14,7 +14,7 @@ import (
 //
 // If each of those writes was sent just once, and all those refusals have come, no sending of them can ever run. It is
 // as if they had never been sent. So they give their numbers up, and the slow client's requests go behind the others'.
-// In any doubt they keep their numbers, and only reads pass.
+// In any doubt the numbers are first skipped (skip.go). Failing that, the writes keep them, and only reads pass.
 //
 // A write that has given its number up can also be refused. So in a surge of slow ones, none is still on its way at its timeout.
 //
@@ -42,9 +42,13 @@ type recall struct {
 	// void says that no write has had another sending, and owed counts the refusals that have yet to come.
 	void bool
 	owed uint64
+	// asked says that the numbers have been put up for skipping.
+	asked bool
+	// took is how long the head was away.
+	took time.Duration
 	// again says that the head was known to be slow.
 	again bool
-	// forLoan says that it waits for a transaction, whose home may be out. That is no overload, so it gets its whole timeout.
+	// forLoan says that it waits for a transaction, whose home may be out. That is no overload, so it gets nearly its whole timeout.
 	forLoan bool
 	// forRoom says that it was refused for a full disk.
 	forRoom bool
@@ -81,7 +85,7 @@ func (q *queue) refusalsCame() {
 // beginRecall is called when the head has been handed back, with the tags of any others that are sure to be slow too.
 func (q *queue) beginRecall(alike map[uint64]bool) {
 	q.countRefusals()
-	q.recall.again = q.head.slow
+	q.recall.again, q.recall.took = q.head.slow, q.account.now.Sub(q.head.sentAt)
 	slow := map[any]bool{q.head.sender(): true}
 	for r := q.head; r != q.unsent; r = r.after {
 		if alike[r.tag] {
@@ -172,15 +176,20 @@ func (q *queue) noteRecalled(a *once.Answer) {
 // endRecall comes before the queue is sent again.
 func (q *queue) endRecall() {
 	c := q.recall
-	q.recall = recall{resent: c.resent}
 	void := c.void && c.owed == 0 && !q.opening
-	if void {
-		for r := q.head; r != nil; r = r.after {
-			q.setNumber(r, 0)
-		}
-		q.nextNumber = q.floor
+	if !void && !c.forRoom && !c.asked && q.skip() {
+		q.recall.asked, q.recall.owed = true, 0
+		return
 	}
-	if void && !c.forRoom && !c.forLoan {
+	q.recall = recall{resent: c.resent}
+	if void {
+		q.takeNumbersBack(q.head, q.floor)
+	}
+	switch {
+	case !void || c.forRoom:
+	case c.forLoan:
+		q.refuseWithin(min(c.took*3/2, q.account.cfg.Timeout/12), errUnavailable)
+	default:
 		q.refuseTheLate()
 	}
 	if q.head == nil || c.forRoom {
@@ -219,22 +228,27 @@ func (q *queue) passThoseThatAwaitLoans(void bool) {
 // refuseTheLate refuses the writes that are too near their timeout to be handed back once more, since those would end in
 // doubt. None has a number.
 func (q *queue) refuseTheLate() {
+	w := q.account.worker
+	if refused := q.refuseWithin(w.answerTime(), errOverloaded); refused || w.now < q.light.strainedUntil {
+		q.light.strainedUntil = w.now.Add(w.cfg.Timeout)
+	}
+}
+
+// refuseWithin does so for those that have less than some time left, and reports whether there were any.
+func (q *queue) refuseWithin(left time.Duration, why string) (refused bool) {
 	w, spared := q.account.worker, map[*client]bool{}
-	strained := w.now < q.light.strainedUntil
 	for next := q.head; next != nil; {
 		r, c := next, next.client
 		if next = r.after; c == nil || spared[c] {
 			continue
 		}
-		if spared[c] = r.pop != nil || r.isPart() || c.dueOf(r).Sub(w.now) >= w.answerTime(); !spared[c] && r.writes() {
+		if spared[c] = r.pop != nil || r.isPart() || c.dueOf(r).Sub(w.now) >= left; !spared[c] && r.writes() {
 			q.remove(r)
-			c.fail(r, errOverloaded)
-			strained = true
+			c.fail(r, why)
+			refused = true
 		}
 	}
-	if strained {
-		q.light.strainedUntil = w.now.Add(w.cfg.Timeout)
-	}
+	return refused
 }
 
 // noteLackOfRoom takes the answer to a request behind one that was refused. If it lacks room too it must not pass, or

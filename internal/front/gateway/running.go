@@ -60,11 +60,11 @@ func (q *queue) takeBack(script *request, handedBack map[uint64]bool, first uint
 		void = void && (r.number == 0 || r.tag != 0)
 	}
 	q.landFrom(script.after)
-	if q.unsent = script.after; !void || q.nextNumber <= first {
-		return
+	switch q.unsent = script.after; {
+	case q.nextNumber <= first:
+	case void:
+		q.takeNumbersBack(script.after, first)
+	default:
+		q.skip()
 	}
-	for r := script.after; r != nil; r = r.after {
-		q.setNumber(r, 0)
-	}
-	q.nextNumber = first
 }

@@ -2,12 +2,12 @@ package gateway_test
 
 import (
 	"fmt"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/baton/internal/front/gateway"
-	"example.com/baton/internal/testing/known"
 	"example.com/baton/internal/testing/simhost"
 )
 
@@ -18,7 +18,7 @@ type dawdler struct {
 }
 
 func (d dawdler) Random() uint64 {
-	if pause := d.w.dawdle; pause > 0 {
+	if pause := d.w.dawdle; pause > 0 && strings.Contains(string(debug.Stack()), "front/script") {
 		d.w.dawdle = 0
 		d.Sleep(pause)
 	}
@@ -85,9 +85,6 @@ func TestWritesBehindALongScriptRunOnceThroughAFault(t *testing.T) {
 	}
 	for name, fault := range faults {
 		for _, at := range []time.Duration{50 * ms, 250 * ms, 900 * ms, 2500 * ms, 2999 * ms} {
-			if name == "reset" && at == 50*ms {
-				continue // a known issue, below
-			}
 			t.Run(fmt.Sprint(name, " at ", at), func(t *testing.T) {
 				if doubts := failDuringALongScript(t, fault, at); doubts > 0 {
 					t.Errorf("%d writes got UNKNOWN", doubts)
@@ -98,11 +95,6 @@ func TestWritesBehindALongScriptRunOnceThroughAFault(t *testing.T) {
 }
 
 func resetLinks(p *simhost.Process) { p.ResetConnections(1) }
-
-func TestKnownIssueWritesSentTwiceBehindALongScriptAreInDoubt(t *testing.T) {
-	doubts := failDuringALongScript(t, resetLinks, 50*ms)
-	known.Issue(t, doubts > 0, "%d writes got UNKNOWN", doubts)
-}
 
 // failDuringALongScript checks every write against its reply, and counts those that are in doubt.
 func failDuringALongScript(t *testing.T, fault func(*simhost.Process), at time.Duration) (doubts int) {

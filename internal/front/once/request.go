@@ -34,6 +34,7 @@ const (
 	WatchFrom // ONCE.WATCHFROM, with a Watch's arguments: its answer says when it began, for an Across
 	Across    // ONCE.ACROSS, with a Write's arguments and 0 or 1 before its commands: a Mail whose keys are in any slots
 	Loan      // ONCE.LOAN tag partition part ...: a message from one node to another about such a transaction
+	Skip      // ONCE.SKIP tag partition id first last: uses those numbers up, unless any has run
 )
 
 var verbs = [...]struct {
@@ -43,7 +44,7 @@ var verbs = [...]struct {
 	Open: {"ONCE.OPEN", 2}, Write: {"ONCE.WRITE", 6}, Read: {"ONCE.READ", 3}, Watch: {"ONCE.WATCH", 3},
 	Unwatch: {"ONCE.UNWATCH", 2}, Wait: {"ONCE.WAIT", 3}, Peek: {"ONCE.PEEK", 6}, Post: {"ONCE.POST", 6},
 	Mail: {"ONCE.MAIL", 6}, Posted: {"ONCE.POSTED", 2}, Stamped: {"ONCE.STAMPED", 6},
-	WatchFrom: {"ONCE.WATCHFROM", 3}, Across: {"ONCE.ACROSS", 6}, Loan: {"ONCE.LOAN", 2},
+	WatchFrom: {"ONCE.WATCHFROM", 3}, Across: {"ONCE.ACROSS", 6}, Loan: {"ONCE.LOAN", 2}, Skip: {"ONCE.SKIP", 2},
 }
 
 func (v Verb) String() string { return verbs[v].name }
@@ -86,6 +87,18 @@ const (
 	MaxWatches = 1 << 17
 	// MaxPartitions is how many an Across may span.
 	MaxPartitions = 64
+)
+
+// These say when a node hands a request back, so that its gateway can send others first, or refuse it with no doubt.
+const (
+	// HoldUpTime is how long a request waits behind a slow one.
+	HoldUpTime = 200 * time.Millisecond
+	// StaleTime is how long one waits for a thread, and the age at which a command or a loan counts as long.
+	StaleTime = 400 * time.Millisecond
+	// LoanHoldUpTime takes the place of HoldUpTime for one that waits for a loan, whose home may be out.
+	LoanHoldUpTime = 40 * time.Millisecond
+	// ReportPeriod is the time between two reports that a script is Running. The first comes after HoldUpTime.
+	ReportPeriod = 100 * time.Millisecond
 )
 
 // Header is the start of a request. Its numbers are below 1<<63.

@@ -37,3 +37,11 @@ func (s *session) TakesAnswers() bool {
 	unsent := s.Unsent() + len(s.unasked)
 	return unsent < exec.SmallBytes/2 || s.Client.Rights != 0 && unsent < exec.MaxUnsentBytes && s.Env.Allowance.Plenty(allowance.Replies)
 }
+
+// Attempts counts those at transactions across partitions.
+func (srv *Server) Attempts() (committed, dropped uint64) {
+	for _, w := range srv.workers {
+		committed, dropped = committed+w.office.Committed.Load(), dropped+w.office.Dropped.Load()
+	}
+	return committed, dropped
+}

@@ -8,12 +8,14 @@ import (
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
+	"example.com/baton/internal/replica/partition"
 	"example.com/baton/internal/storage/record"
 )
 
 const errOnlyDatabase0 = "ERR only database 0 has transactions across partitions"
 
-// submitLoose hands the office a request that belongs to no track, since it may wait for other partitions.
+// submitLoose hands the office a request that belongs to no track, since it may wait for other partitions, or must
+// pass what waits there.
 func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 	x, p, tag, held := ln.x, record.PartitionID(h.Partition), h.Tag, exec.ArgBytes(args)
 	ln.requests, ln.Bytes = ln.requests+1, ln.Bytes+held
@@ -35,6 +37,14 @@ func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 		answer(once.Retry, []byte(x.Env.RefusalFor(v).Wording(slot)))
 		return
 	}
+	if h.Verb == once.Skip {
+		id, _ := once.Number(args[0])
+		n := partition.Numbered{User: ln.user, ID: record.RequestID(id)}
+		n.Floor, _ = once.Number(args[1])
+		n.Number, _ = once.Number(args[2])
+		ln.office.Skip(c, n, answer)
+		return
+	}
 	req := &across.Request{Copy: c, Proto: h.Proto, Final: args[0][0] == '1', Wanted: func() bool { return !ln.closed }, Answer: answer}
 	if ln.reader == nil {
 		ln.reader = &track{link: ln, runner: new(runner)}
@@ -43,6 +53,14 @@ func (ln *Link) submitLoose(h *once.Header, args [][]byte) {
 	tr.copy, tr.firstSlot, tr.header, tr.sentAs, tr.Env, tr.Client = c, slot, *h, h.Verb, x.Env, ln.clientIn(0)
 	tr.header.Verb = h.Plain()
 	tr.read(req, exec.OwnArgs(args[1:]))
+	if req.Job.HasScript() && tr.hearsOfProgress() {
+		req.Running = func() {
+			if !ln.closed {
+				ln.conn.Give(once.Answer{Tag: tag, Status: once.Running})
+				x.Task.Post()
+			}
+		}
+	}
 	ln.office.Run(req)
 }
 

@@ -82,6 +82,8 @@ func VerbOf(spec *command.Spec) (v once.Verb, tagged bool) {
 		return once.Across, true
 	case "once.loan":
 		return once.Loan, true
+	case "once.skip":
+		return once.Skip, true
 	case "once.watchfrom":
 		return once.WatchFrom, true
 	case "once.open":
@@ -163,7 +165,7 @@ func wellFormed(verb once.Verb, args [][]byte) (ok bool) {
 	case once.Stamped:
 		_, ok = record.ParseStamp(args[0])
 		return ok && wellFormed(once.Post, args[1:])
-	case once.Unwatch:
+	case once.Unwatch, once.Skip:
 		return !slices.ContainsFunc(args, func(name []byte) bool { _, ok := once.Number(name); return !ok })
 	}
 	ok = len(args) > 0 || verb == once.Write || verb == once.Mail

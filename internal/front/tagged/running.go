@@ -1,8 +1,6 @@
 package tagged
 
 import (
-	"time"
-
 	"example.com/baton/internal/format"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
@@ -13,9 +11,6 @@ import (
 // A script may run for longer than a gateway's timeout, which would leave it in doubt, and all the writes behind it.
 // So the gateway is told that it is still running, and that those will be handed back.
 
-// The first report comes after holdUpTime.
-const reportPeriod = 100 * time.Millisecond
-
 // report is a track's part in that.
 type report struct {
 	task *loop.Task
@@ -24,7 +19,7 @@ type report struct {
 
 // awaitsItself reports whether a job waits for an earlier sending of it, as it does after its link has broken.
 func (tr *track) awaitsItself(j *exec.Job, v partition.Verdict) bool {
-	return v.LentAt != 0 && tr.Request.Now.Sub(v.LentAt) >= holdUpTime && j.Numbered != nil && tr.copy.IsRunning(j.Numbered)
+	return v.LentAt != 0 && tr.Request.Now.Sub(v.LentAt) >= once.HoldUpTime && j.Numbered != nil && tr.copy.IsRunning(j.Numbered)
 }
 
 // hearsOfProgress reports whether the link's client can be told that a request is at work.
@@ -41,7 +36,7 @@ func (tr *track) reportRunning() {
 		tr.report = &report{task: tr.Worker.NewTask(tr.sendReport)}
 	}
 	tr.report.tag = tr.header.Tag
-	tr.report.task.RunBy(tr.Request.Now.Add(holdUpTime))
+	tr.report.task.RunBy(tr.Request.Now.Add(once.HoldUpTime))
 }
 
 func (tr *track) sendReport() {
@@ -50,11 +45,11 @@ func (tr *track) sendReport() {
 		return
 	}
 	now := ln.x.Host.Now()
-	if due := tr.arrived.Add(holdUpTime); now < due { // the timer was an earlier script's
+	if due := tr.arrived.Add(once.HoldUpTime); now < due { // the timer was an earlier script's
 		tr.report.task.RunBy(due)
 		return
 	}
-	tr.report.task.RunBy(now.Add(reportPeriod))
+	tr.report.task.RunBy(now.Add(once.ReportPeriod))
 	tags := make([]uint64, len(tr.queue))
 	for i := range tr.queue {
 		tags[i] = tr.queue[i].Tag

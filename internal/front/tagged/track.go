@@ -21,12 +21,8 @@ const (
 	// A track runs inlineScripts as they are read, and the rest in turns of its own, so that the link's other
 	// partitions pass them.
 	inlineScripts = 8
-	// A slow job is handed back once the next request has waited for holdUpTime, and the time to send them all again.
-	holdUpTime, resendTimePerByte = 200 * time.Millisecond, 10 * time.Nanosecond
-	// With none behind it, that is once it has itself waited for staleTime. Its gateway can then refuse it, with no doubt.
-	staleTime = 400 * time.Millisecond
-	// loanHoldUpTime takes the place of holdUpTime for a job that waits for a loan, whose home may be out.
-	loanHoldUpTime = 40 * time.Millisecond
+	// resendTimePerByte puts a hand-back off by the time to send all the track's requests again.
+	resendTimePerByte = 10 * time.Nanosecond
 
 	errInDoubt   = "TRYAGAIN The write may or may not have been saved"
 	errElsewhere = "ERR the keys are not in the partition that the request names"
@@ -74,7 +70,7 @@ func (tr *track) submit(h *once.Header, args [][]byte) {
 	if tr.running || len(tr.queue) > 0 || tr.scripts >= inlineScripts || !tr.hasRoom() {
 		tr.queue, tr.requestBytes = append(tr.queue, taggedRequest{*h, exec.OwnArgs(args), came.Now}), tr.requestBytes+exec.ArgBytes(args)
 		if len(tr.queue) == 1 && tr.AwaitsThread {
-			tr.Task.RunBy(came.Now.Add(loanHoldUpTime))
+			tr.Task.RunBy(came.Now.Add(once.LoanHoldUpTime))
 		}
 		tr.charge()
 		tr.goOn()
@@ -185,13 +181,13 @@ func (tr *track) holdsOthersUp(v partition.Verdict) bool {
 	case !tr.ofGateway():
 		return false
 	case forThread && len(tr.queue) == 0:
-		due = tr.arrived.Add(staleTime)
+		due = tr.arrived.Add(once.StaleTime)
 	case forThread:
-		due = tr.queue[0].arrived.Add(holdUpTime)
+		due = tr.queue[0].arrived.Add(once.HoldUpTime)
 	case tr.Op.LoanWait.Waiting(): // even with none behind it, since its gateway may be holding those back
-		due = tr.arrived.Add(loanHoldUpTime)
+		due = tr.arrived.Add(once.LoanHoldUpTime)
 	case v.LentAt != 0:
-		due = max(tr.arrived.Add(holdUpTime), v.LentAt.Add(staleTime))
+		due = max(tr.arrived.Add(once.HoldUpTime), v.LentAt.Add(once.StaleTime))
 	default:
 		return false
 	}
@@ -280,7 +276,7 @@ func (tr *track) awaitsListeners(spec *command.Spec) bool {
 	}
 	p, now := tr.copy.ID(), tr.Request.Now
 	active, began := tr.link.sweeps.Tenure(p)
-	until := began.Add(returnTime)
+	until := max(began.Add(returnTime), tr.link.sweeps.RevivedAt())
 	if active != tr.Env.Map().Entries[p].Active { // the copy takes its role a moment before the tenures are told
 		until = now.Add(time.Millisecond)
 	} else if began == 0 {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"example.com/baton/internal/platform/host"
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/storage/record"
@@ -56,4 +58,22 @@ func (d *Desk) Idle() bool { return len(d.byIndex)+len(d.unpaid)+len(d.repaid) =
 func (d *Desk) Close() {
 	d.Locks.dismiss()
 	d.Accounts.dismiss()
+}
+
+// Survey is what is open at some desks.
+type Survey struct {
+	Loans, Debts int
+	Waiters      int           // the transactions that wait for those loans
+	OldestLoan   time.Duration // counted from no earlier than its active's epoch
+}
+
+// AddTo adds the desk to a survey.
+func (d *Desk) AddTo(s *Survey, now host.Instant) {
+	s.Loans, s.Debts = s.Loans+len(d.byIndex), s.Debts+len(d.unpaid)
+	for _, l := range d.byIndex {
+		s.OldestLoan = max(s.OldestLoan, now.Sub(l.since))
+	}
+	for _, line := range d.lines {
+		s.Waiters += len(line)
+	}
 }

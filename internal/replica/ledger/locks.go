@@ -37,11 +37,13 @@ type Locks struct {
 	called      map[loop.Waker]bool
 	calledUntil host.Instant
 	insisted    int          // locks on which a command insists
+	halts       int          // by long jobs that wait for the loans to end
 	barred      []loop.Waker // borrowers that wait for those commands
 }
 
 type lock struct {
 	record.Loan
+	since   host.Instant // when this active made it or found it
 	heardAt host.Instant // when its home last showed that it knows of it
 	// askAt is when to ask the home about it, unless that has a later epoch than asked. It is Never while an answer is awaited.
 	askAt    host.Instant
@@ -70,7 +72,7 @@ const askAfter = 50 * time.Millisecond
 func (l *lock) doubt() { l.askAt, l.pause = 0, askAfter/64 }
 
 func (ls *Locks) lock(loan record.Loan, now host.Instant) *lock {
-	l := &lock{Loan: loan, heardAt: now, askAt: now.Add(askAfter), pause: askAfter, asked: loan.Attempt.Epoch}
+	l := &lock{Loan: loan, since: now, heardAt: now, askAt: now.Add(askAfter), pause: askAfter, asked: loan.Attempt.Epoch}
 	ls.byIndex[loan.Index] = l
 	for _, key := range loan.Keys {
 		ls.held[string(key)] = loan.Index
@@ -172,6 +174,7 @@ func (ls *Locks) Admit(w *Wait, waker loop.Waker) bool {
 type Obstacle struct {
 	Loan  record.Index // or 0 for commands that go first
 	key   []byte       // of that loan
+	Since host.Instant // when it began
 	Until host.Instant // when to look again
 	age   uint64       // of the loan's transaction, or 0 if its home is silent
 }
@@ -188,9 +191,9 @@ func (ls *Locks) Obstacle(keys [][]byte, now host.Instant) (o Obstacle) {
 		switch l := ls.byIndex[ls.held[string(key)]]; {
 		case l == nil:
 		case l.silent(now):
-			return Obstacle{Loan: l.Index, key: key, Until: now.Add(silence)}
+			return Obstacle{Loan: l.Index, key: key, Since: l.since, Until: now.Add(silence)}
 		case !o.Exists() || l.Age < o.age:
-			o = Obstacle{Loan: l.Index, key: key, age: l.Age, Until: l.heardAt.Add(silence)}
+			o = Obstacle{Loan: l.Index, key: key, Since: l.since, age: l.Age, Until: l.heardAt.Add(silence)}
 		}
 	}
 	return o
@@ -198,6 +201,9 @@ func (ls *Locks) Obstacle(keys [][]byte, now host.Instant) (o Obstacle) {
 
 // Bar returns what keeps a new loan from being made, whatever its keys.
 func (ls *Locks) Bar(now host.Instant) Obstacle {
+	if ls.halts > 0 {
+		return Obstacle{Until: now.Add(silence)}
+	}
 	if len(ls.called) > 0 && now < ls.calledUntil { // which needs nothing of anybody, so all may wait for it
 		return Obstacle{age: ^uint64(0), Until: ls.calledUntil}
 	}
@@ -211,6 +217,23 @@ func (ls *Locks) Bar(now host.Instant) Obstacle {
 		}
 	}
 	return Obstacle{}
+}
+
+// Halt bars new loans until Resume.
+func (ls *Locks) Halt() { ls.halts++ }
+
+// Resume ends a Halt.
+func (ls *Locks) Resume() {
+	ls.halts--
+	ls.unbar()
+}
+
+// Newest returns when the latest open loan began, or a time if that is later.
+func (ls *Locks) Newest(least host.Instant) host.Instant {
+	for _, l := range ls.byIndex {
+		least = max(least, l.since)
+	}
+	return least
 }
 
 // Queue has a borrower woken when an obstacle may have gone.

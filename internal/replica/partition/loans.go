@@ -5,6 +5,7 @@ package partition
 import (
 	"errors"
 	"strconv"
+	"time"
 
 	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/format"
@@ -140,6 +141,16 @@ func (ls Loans) End(a record.Attempt) (commit record.Index, known bool) {
 	return c.lead.attempts.End(a)
 }
 
+// AddTo adds what the copy has open to a survey, if it is the active.
+func (ls Loans) AddTo(s *ledger.Survey, now host.Instant) {
+	c := ls.c
+	c.lock()
+	defer c.unlock()
+	if c.lead != nil && c.lead.desk != nil {
+		c.lead.desk.AddTo(s, now)
+	}
+}
+
 // Leave takes a borrower out of line, in whatever epoch it joined.
 func (ls Loans) Leave(b *ledger.Borrower) {
 	if b.InLine() {
@@ -147,6 +158,30 @@ func (ls Loans) Leave(b *ledger.Borrower) {
 		b.Leave()
 		ls.c.unlock()
 	}
+}
+
+// Reserve is Copy.Reserve for a job that may be long. It first lets the loans end that are younger than patience, since
+// their transactions would otherwise commit, and then wait for the job with no answer to give.
+func (ls Loans) Reserve(patience time.Duration) *Ticket {
+	c := ls.c
+	t := c.Reserve()
+	c.lock()
+	l, since := c.lead, c.env.Host.Now().Add(-patience)
+	if l == nil || l.desk == nil || l.desk.Newest(since) == since {
+		c.unlock()
+		return t
+	}
+	l.desk.Halt()
+	c.unlock()
+	t.End()
+	c.lock()
+	c.await(l.desk.Newest(since).Sub(since), func() bool { return c.lead != l || l.desk.Newest(since) == since })
+	c.unlock()
+	t = c.Reserve()
+	c.lock()
+	l.desk.Resume()
+	c.unlock()
+	return t
 }
 
 // Active is a copy that leads, and is locked.

@@ -145,11 +145,7 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	case n.Number < max(q.first, n.Floor) || n.Number > q.next() || n.Number-n.Floor >= record.Window:
 		turn = OutOfTurn
 	case n.Number < q.next():
-		stored := q.replies[n.Number-q.first]
-		turn, reply, *g = Repeated, stored.text, c.readGate(stored.index)
-		if p := c.outbox.find(stored.index); p != nil && !p.posted {
-			g.mail = p.Index
-		}
+		turn, reply = Repeated, c.repeat(q.replies[n.Number-q.first], g)
 	case n.Harmless:
 		t.outcome = record.Outcome{Step: record.Skipped, ID: n.ID, Number: n.Number, Floor: n.Number}
 		return Runs, ""
@@ -166,6 +162,14 @@ func (t *Txn) TakeTurn(n *Numbered, g *Gate) (turn Turn, reply string) {
 	}
 	t.Abort(false)
 	return turn, reply
+}
+
+func (c *Copy) repeat(stored reply, g *Gate) string {
+	*g = c.readGate(stored.index)
+	if p := c.outbox.find(stored.index); p != nil && !p.posted {
+		g.mail = p.Index
+	}
+	return stored.text
 }
 
 // Reply gives a numbered write the reply that Commit will log, and must stay unchanged until then.

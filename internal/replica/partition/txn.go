@@ -90,6 +90,7 @@ type Txn struct {
 	loanWait   *ledger.Wait    // its request's, while any key is on loan
 	detachedAs writeName       // for other threads, which must not read outcome
 	cancelled  atomic.Bool
+	skipped    bool // its number was used up while it was detached. The copy's lock guards this.
 }
 
 // writeName is a numbered write's.
@@ -153,7 +154,7 @@ func (t *Txn) relock(detached bool) {
 func (t *Txn) end() {
 	const keptBytes = 64 << 10
 	c := t.copy
-	t.outcome, t.mail, t.tie, t.slots = record.Outcome{}, nil, nil, nil
+	t.outcome, t.mail, t.tie, t.slots, t.skipped = record.Outcome{}, nil, nil, nil, false
 	t.message, t.stamp, t.repeats, t.reruns = nil, nil, false, false
 	if cap(t.buf) > keptBytes {
 		t.buf = nil
@@ -192,7 +193,9 @@ func (t *Txn) failureGate() Gate {
 	return g
 }
 
-func (t *Txn) outdated() bool { return t.copy.lead != t.lead || t.lead.phase == handingOver }
+func (t *Txn) outdated() bool {
+	return t.copy.lead != t.lead || t.lead.phase == handingOver || t.skipped
+}
 
 // ownSlot is counted from the partition's first.
 func (t *Txn) ownSlot() uint16 { return uint16(max(t.slot, 0) & (len(t.lead.writes) - 1)) }

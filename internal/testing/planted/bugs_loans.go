@@ -101,6 +101,16 @@ var _ = area([]bug{
 		family: "transactions", symptom: "P5|P8", odds: unseen,
 		edits: []edit{{"front/across/lender.go", "o = desk.Bar(now)", ""}},
 	},
+	// A script that may be long lets the young loans end first.
+	{
+		name: "long-script-passes-returns", test: "front/gateway.TestALongScriptLeavesNoTransactionInDoubt", odds: unseen,
+		edits: []edit{{"front/exec/long.go", "case !forScript:", "case true:"}},
+	},
+	// A script whose number is skipped while it runs does not commit.
+	{
+		name: "skipped-script-commits", test: "front/gateway.TestWritesSentTwiceBehindALongScriptAreNotInDoubt", odds: unseen,
+		edits: []edit{{"replica/partition/skip.go", "t.skipped = true\n\t\t\tc.cancelLongCommand()", ""}},
+	},
 	// Messages go round a cut between a home and its lender.
 	{
 		name: "no-way-round-a-cut", test: "front/gateway.TestTransactionsGoRoundACutThatNothingElseNotices",

@@ -18,7 +18,7 @@ var _ = area([]bug{
 	{
 		name: "known-number-runs-again", test: "testing/simulation.TestWritesWhoseAnswersAreLostGetTheirFirstReplies",
 		family: "gateway", symptom: "P8 once",
-		edits: []edit{{"replica/partition/once.go", "stored := q.replies[n.Number-q.first]", "stored := q.replies[n.Number-q.first]\nif stored.text != \"\" { return Runs, \"\" }"}},
+		edits: []edit{{"replica/partition/once.go", "case n.Number < q.next():", "case n.Number < q.next():\nif q.replies[n.Number-q.first].text != \"\" { return Runs, \"\" }"}},
 	},
 	// 3. Every outcome is logged.
 	{
