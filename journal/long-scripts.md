@@ -62,5 +62,7 @@ A write that had run before the script began also waited for the keys, just to g
 
 A plain write that waited for a loan was sent every 40 ms until its timeout, so it was nearly always on its way then. It is now refused when there is no time for another round.
 
+On real processes, 10 transactions still got `UNKNOWN` in 20 s. One that waits for its pipeline starts with 180 ms left, and the hand-back came after 200. It now comes after 100.
+
 Withdrawing every transaction 150 ms before its timeout would have needed no word from the nodes, but would shorten the outages that a gateway hides.
 An older loan is not waited for, since its home may be out, or be waiting in turn. If it commits during the script, its transaction is still in doubt.

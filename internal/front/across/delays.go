@@ -27,7 +27,7 @@ func (r *runner) goesBack() bool {
 	case !r.mayGoBack:
 		return false
 	case r.verdict.LentAt != 0:
-		due, why = max(r.began.Add(once.HoldUpTime), r.verdict.LentAt.Add(once.StaleTime)), once.Busy
+		due, why = max(r.began.Add(once.StaleHoldUpTime), r.verdict.LentAt.Add(once.StaleTime)), once.Busy
 	case r.loanSince != 0:
 		due, why = max(r.began.Add(once.LoanHoldUpTime), r.loanSince.Add(once.StaleTime)), once.OnLoan
 	default:

@@ -128,10 +128,10 @@ func TestAWriteThatRanBeforeALongScriptGetsItsReplyMeanwhile(t *testing.T) {
 
 func TestASkipTakesAllOfItsNumbersOrNone(t *testing.T) {
 	w := newWorld(t, gateway.Config{})
-	c := w.dialFrom(w.clients, w.active("b").Name()+":7000")
+	c := w.dialFrom(w.clients, w.active("{06S}").Name()+":7000") // which is in slot 0
 	id := c.send("ONCE.OPEN 1 0").next().Parts[2].Text
 	for _, step := range [][2]string{
-		{"ONCE.WRITE 1 0 2 ID 1 1 2 INCR b", "done :1\r\n"},
+		{"ONCE.WRITE 1 0 2 ID 1 1 2 INCR {06S}", "done :1\r\n"},
 		{"ONCE.SKIP 1 0 ID 1 3", "done 0"},
 		{"ONCE.SKIP 1 0 ID 3 3", "done 0"}, // which leaves a gap
 		{"ONCE.SKIP 1 0 ID 2 1", "done 0"},
@@ -139,14 +139,24 @@ func TestASkipTakesAllOfItsNumbersOrNone(t *testing.T) {
 		{"ONCE.SKIP 1 0 0 2 3", "done 0"},
 		{"ONCE.SKIP 1 0 ID 2 3", "done 1"},
 		{"ONCE.SKIP 1 0 ID 2 3", "done 1"},
-		{"ONCE.WRITE 1 0 2 ID 3 2 2 INCR b", "skipped "},
-		{"ONCE.WRITE 1 0 2 ID 4 4 2 INCR b", "done :2\r\n"},
+		{"ONCE.WRITE 1 0 2 ID 3 2 2 INCR {06S}", "skipped "},
+		{"ONCE.WRITE 1 0 2 ID 4 4 2 INCR {06S}", "done :2\r\n"},
 	} {
 		answer := c.send(strings.Replace(step[0], "ID", id, 1)).next()
 		if got := answer.Parts[1].Text + " " + answer.Parts[2].Text; got != step[1] {
 			t.Errorf("%s got %q, want %q", step[0], got, step[1])
 		}
 	}
+}
+
+// A command that has waited for its connection's earlier ones is left a tenth of the timeout.
+func TestCommandsThatStartLateBehindALongScriptAreNotInDoubt(t *testing.T) {
+	w := newWorld(t, gateway.Config{})
+	other := w.dialFrom(w.clients, w.otherGateway())
+	c := w.dial().runLongScript(6 * time.Second)
+	other.send(append([]string{"GET {a}count", "INCR {a}count"}, bystanderKinds[1]...)...)
+	other.expect("-UNAVAILABLE…", "-UNAVAILABLE…", "+OK", "+QUEUED", "+QUEUED", "-UNAVAILABLE…")
+	c.expect(":1").says("EXISTS {a}count b", ":0")
 }
 
 func TestKnownIssueALongScriptAcrossPartitionsAwaitsAnotherAtItsLender(t *testing.T) {

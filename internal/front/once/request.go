@@ -95,6 +95,8 @@ const (
 	HoldUpTime = 200 * time.Millisecond
 	// StaleTime is how long one waits for a thread, and the age at which a command or a loan counts as long.
 	StaleTime = 400 * time.Millisecond
+	// StaleHoldUpTime is how long one waits for such a command. A request that starts late has only 180 ms.
+	StaleHoldUpTime = 100 * time.Millisecond
 	// LoanHoldUpTime takes the place of HoldUpTime for one that waits for a loan, whose home may be out.
 	LoanHoldUpTime = 40 * time.Millisecond
 	// ReportPeriod is the time between two reports that a script is Running. The first comes after HoldUpTime.

@@ -187,7 +187,7 @@ func (tr *track) holdsOthersUp(v partition.Verdict) bool {
 	case tr.Op.LoanWait.Waiting(): // even with none behind it, since its gateway may be holding those back
 		due = tr.arrived.Add(once.LoanHoldUpTime)
 	case v.LentAt != 0:
-		due = max(tr.arrived.Add(once.HoldUpTime), v.LentAt.Add(once.StaleTime))
+		due = max(tr.arrived.Add(once.StaleHoldUpTime), v.LentAt.Add(once.StaleTime))
 	default:
 		return false
 	}
