@@ -112,21 +112,54 @@ func run(ctx context.Context, r *rig.Rig) error {
 	return nil
 }
 
-// compareVersions gives the peak of an on-sale with no checkouts across partitions. The second version lacks them.
+// compareVersions gives the cost of an on-sale with no checkouts across partitions, at its peak. The second version lacks
+// them. Both run at once on the same cores, since a machine drifts by far more between two runs than they differ.
 func compareVersions(ctx context.Context, r *rig.Rig, systems []rig.System) error {
-	s := scene{name: "none", unit: "thousands a second", target: "0.99 or more", Shape: load.Shape{Connections: 256, Pipeline: 16}, figure: thousands}
+	s := scene{name: "none", unit: "thousands for each second of processor time", target: "0.99 or more", Shape: load.Shape{Connections: 256, Pipeline: 16}, figure: thousands}
 	var figures [2][]float64
-	for i := range 2 * *rounds {
-		if err := r.With(ctx, systems[i%2], config(r, bench.Onsale{Mix: "full"}), func(c rig.Cluster, b *bench.Bench) error {
-			figure, err := s.measure(ctx, c.(rig.Baton), b, 0)
-			figures[i%2] = append(figures[i%2], figure)
-			return err
+	cfg := config(r, bench.Onsale{Mix: "full"})
+	for round := range *rounds {
+		var both errgroup.Group
+		start := func(i int, c rig.Cluster, b *bench.Bench) {
+			both.Go(func() error {
+				figure, err := s.measureByCore(ctx, c.(rig.Baton), b)
+				figures[i] = append(figures[i], figure)
+				return err
+			})
+		}
+		first := round % 2
+		if err := r.With(ctx, systems[first], cfg, func(c rig.Cluster, b *bench.Bench) error {
+			return r.With(ctx, systems[1-first], cfg, func(other rig.Cluster, its *bench.Bench) error {
+				start(first, c, b)
+				start(1-first, other, its)
+				return both.Wait()
+			})
 		}); err != nil {
 			return err
 		}
+		rig.Logf("none, pair %d: %.3f", round+1, figures[0][round]/figures[1][round])
 	}
 	s.print(figures)
 	return nil
+}
+
+// measureByCore divides the figure by the cores that the nodes and the gateway kept busy.
+func (s *scene) measureByCore(ctx context.Context, c rig.Baton, b *bench.Bench) (float64, error) {
+	pids := []int{c.Gateway().Pid()}
+	for _, n := range c.Processes() {
+		pids = append(pids, n.Pid())
+	}
+	var cores float64
+	var watching errgroup.Group
+	watching.Go(func() (err error) {
+		if err = client.Pause(ctx, warmup); err == nil {
+			cores, err = rig.CoresOf(ctx, pids, *duration)
+		}
+		return err
+	})
+	figure, err := s.measure(ctx, c, b, 0)
+	err = errors.Join(err, watching.Wait())
+	return figure / cores, err
 }
 
 func config(r *rig.Rig, w bench.Workload) bench.Config {
