@@ -3,6 +3,7 @@ package across
 import (
 	"errors"
 
+	"example.com/baton/internal/cluster/partmap"
 	"example.com/baton/internal/front/command"
 	"example.com/baton/internal/front/exec"
 	"example.com/baton/internal/front/once"
@@ -87,14 +88,17 @@ func (s service) conclude(bytes func() []byte) step {
 type lending struct {
 	service
 	petition
-	grant grant
-	job   exec.Job
+	homeActive partmap.Member // when it came
+	grant      grant
+	job        exec.Job
 }
 
 func (l *lending) start(f *record.Fields) (done bool) {
-	if !l.decode(f) {
+	entries := l.Env.Map().Entries
+	if !l.decode(f) || int(l.attempt.Home) >= len(entries) {
 		return l.refuse(errMalformed)
 	}
+	l.homeActive = entries[l.attempt.Home].Active
 	first, _ := l.Env.Keeper().Env.Settings.SlotsOf(l.copy.ID())
 	l.job = exec.Job{Steps: l.tried, Exec: len(l.tried) > 0, Slot: first, Access: l.Client.Access, Part: l}
 	l.Out.Proto = l.proto
@@ -109,7 +113,8 @@ func (l *lending) Class() admit.Class { return l.class }
 func (l *lending) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 	l.grant = grant{}
 	desk, keys, now := t.Desk(), l.locked(), l.Request.Now
-	if desk == nil {
+	// A home that has moved has dropped its attempts. Each would still take a sync, ahead of all who replace them.
+	if desk == nil || l.Env.Map().Entries[l.attempt.Home].Active != l.homeActive {
 		t.Abort(false)
 		return partition.Verdict{Outcome: partition.Down}, false
 	}
