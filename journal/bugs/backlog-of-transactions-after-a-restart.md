@@ -18,6 +18,14 @@ The second guess, the disks alone, was wrong too. Here each cause is taken away 
 Half of the outage was the 0.8 s for which a restarted node waited before it voted. Only candidates of format level 3 need that, so from level 4 it is gone, and the backlog has five times as long.
 A lender could instead lend a key once to all of a home's waiting transactions. That was not built: it changes the commit protocol, and helps only those that share a home. So a long enough backlog still times out.
 
+That passed the test's three seeds at first, by luck. Forty showed two more causes. Times are simulated.
+
+| | Seeds that fail | The last answer, ms | The same with no fault |
+|---|--:|--:|--:|
+| With no wait before voting | 11 | 1,403 to the timeout | 738 to 1,043 |
+| And no loan for an attempt whose home has moved, as it does back to its planned node | 0 | 1,403 to 1,790 | the same |
+| And each loan logged in the same round as the return before it, which mostly saves a sync | 0 | 1,322 to 1,618 | 656 to 876 |
+
 Two things had relied on the wait by accident:
 
 - A voter that had to replace its Raft log on a full disk waited for room for a new file, for ever. A quicker election made that likelier, and it left three full nodes with no controller. It now appends the snapshot to the file's reserve.

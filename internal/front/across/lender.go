@@ -215,7 +215,8 @@ type taking struct {
 	epoch   record.Epoch
 	tie     record.Tie
 	changes []byte
-	open    bool // the loan is
+	open    bool    // the loan is
+	heir    *runner // next in line for its keys, if any
 	job     exec.Job
 }
 
@@ -239,7 +240,9 @@ func (k *taking) Begin(t *partition.Txn) (v partition.Verdict, runs bool) {
 		t.Abort(false)
 		return partition.Verdict{Outcome: partition.Down}, false
 	}
-	k.open = desk.Has(r.Attempt, r.Loan)
+	if k.open = desk.Has(r.Attempt, r.Loan); k.open {
+		k.heir, _ = desk.Next(r.Loan).(*runner)
+	}
 	return v, true
 }
 
@@ -267,6 +270,9 @@ func (k *taking) check() (done bool) {
 	if len(k.Out.Buf) > 0 {
 		k.Env.Log.Error("cannot take a transaction's changes", "partition", k.copy.ID(), "error", string(k.Out.Buf))
 		return k.refuse("TRYAGAIN The changes were not taken")
+	}
+	if k.heir != nil && k.heir.office == k.office { // in this round, so that its loan shares the return's sync
+		k.heir.Run()
 	}
 	k.then(k.conclude(func() []byte { return nil }))
 	return true

@@ -46,7 +46,7 @@ func (o *Office) newRunner() (r *runner) {
 	} else {
 		r = &runner{office: o, peer: command.NewClient(0, "", "", 0, auth.All)}
 		r.Init(o.env, o.worker, r, r.peer)
-		r.place.Waker, r.Crosses = r.Task, true
+		r.place.Waker, r.place.Owner, r.Crosses = r.Task, r, true
 	}
 	r.began, r.delay = r.Host.Now(), delay{}
 	r.Client, r.Call.Client = r.peer, r.peer

@@ -57,6 +57,7 @@ type lock struct {
 type Borrower struct {
 	Waker loop.Waker
 	Age   uint64
+	Owner any
 
 	locks *Locks // nil while it is in no line
 	key   string
@@ -217,6 +218,16 @@ func (ls *Locks) Bar(now host.Instant) Obstacle {
 		}
 	}
 	return Obstacle{}
+}
+
+// Next returns the owner of a borrower that is first in line for one of an open loan's keys, or nil.
+func (ls *Locks) Next(loan record.Index) any {
+	for _, key := range ls.byIndex[loan].Keys {
+		if line := ls.lines[string(key)]; line != nil {
+			return line[0].Owner
+		}
+	}
+	return nil
 }
 
 // Halt bars new loans until Resume.
