@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"example.com/baton/internal/cluster/partmap"
@@ -40,10 +39,11 @@ type route struct {
 	turn  int
 }
 
-// routeName is the same for any order of the partitions.
+// routeName hashes the partitions, in any order. Routes whose names collide only share their lanes.
 func (s *span) routeName() (name uint64) {
 	for _, p := range s.partitions {
-		name += rand.NewPCG(0, uint64(p)).Uint64()
+		mixed := uint64(p+1) * 0x9e3779b97f4a7c15
+		name += mixed * (mixed >> 32)
 	}
 	return name
 }
