@@ -47,7 +47,8 @@ func (c *client) dispatch(args [][]byte, text []byte) (started bool) {
 			return false
 		}
 	}
-	st := step{spec: spec, args: args, text: text, slot: -1}
+	var st step
+	st.spec, st.args, st.text, st.slot = spec, args, text, -1
 	if spec != nil {
 		if spec.Scope == command.Keyed || spec.Scope == command.Script || spec.Name == "watch" {
 			st.slot, st.badKeys = spec.Slot(c.state.Database(), args)

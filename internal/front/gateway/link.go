@@ -200,7 +200,9 @@ func (l *link) takesRequests() bool {
 
 // send writes a request under the tag that its queue has just given it.
 func (l *link) send(q *queue, r *request) {
-	h := once.Header{Verb: r.verb, Tag: r.tag, Partition: q.partition, Proto: int(r.proto), ID: q.id, Number: r.number, Floor: q.floor, Name: r.tag}
+	var h once.Header // filled in place: journal/struct-copies.md
+	h.Verb, h.Tag, h.Name, h.Partition, h.Proto = r.verb, r.tag, r.tag, q.partition, int(r.proto)
+	h.ID, h.Number, h.Floor = q.id, r.number, q.floor
 	switch {
 	case r.args == 0:
 	case r.onlyReads:

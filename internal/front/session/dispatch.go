@@ -37,7 +37,7 @@ func (s *session) dispatch(r *request) (done bool) {
 		case why == "" && spec.Blocks() && !s.multi.Open():
 			return s.block(exec.Step{Spec: spec, Args: args}, slot)
 		case why == "" && !s.multi.Open(): // the usual case: what perform would do, without its switch
-			return s.executeOne(exec.Step{Spec: spec, Args: args}, slot) || s.postpone(exec.Step{Spec: spec, Args: args}, slot)
+			return s.executeOne(spec, args, slot) || s.postpone(exec.Step{Spec: spec, Args: args}, slot)
 		case why != "" && why != command.ErrTextCrossSlot && s.multi.Open():
 			return s.start(exec.Step{Spec: spec, Args: args, BadKeys: why}, slot)
 		}
@@ -51,11 +51,11 @@ func (s *session) dispatch(r *request) (done bool) {
 
 // executeOne runs a job of one step. A list of its own would cost each request an allocation, and a job that goes on
 // elsewhere is cloned.
-func (s *session) executeOne(st exec.Step, slot int) (done bool) {
+func (s *session) executeOne(spec *command.Spec, args [][]byte, slot int) (done bool) {
 	steps := &s.worker.steps
-	steps[0] = st
+	steps[0].Spec, steps[0].Args = spec, args
 	done = s.execute(&exec.Job{Steps: steps[:], Slot: slot})
-	steps[0] = exec.Step{} // or it would pin the input
+	steps[0].Args = nil // or it would pin the input
 	return done
 }
 
@@ -92,7 +92,7 @@ func (s *session) perform(st exec.Step, slot int) (done bool) {
 	case s.multi.Queues(spec):
 		return s.enqueue(st, slot)
 	case spec.Scope == command.Keyed || spec.Scope == command.Script:
-		return s.executeOne(st, slot)
+		return s.executeOne(spec, st.Args, slot)
 	case spec.Publishes():
 		return s.publish(st.Args)
 	case spec.Scope == command.Local && (spec.NoAuth || spec.Name == "select") && !s.Settled():

@@ -39,11 +39,12 @@ func (g *group) drop() {
 }
 
 func (g *group) add(args [][]byte, size int) {
-	r := request{args: args, size: size}
+	g.requests = append(g.requests, request{})
+	r := &g.requests[len(g.requests)-1]
+	r.args, r.size = args, size
 	if len(args) > 0 {
 		r.spec, _ = command.Lookup(args)
 	}
-	g.requests = append(g.requests, r)
 }
 
 func (g *group) take() *request {

@@ -296,34 +296,41 @@ func (e *Extent) Load(disk host.Disk, buf []byte) (err error) {
 // maxBytes of them, but at least one, or the rest of a piece.
 func (l *Log) Read(from, through record.Index, maxBytes int) Extent {
 	if l.Base.Index < from && from <= through {
-		l.chunkOf(from).spare = nil
+		l.Keep(from)
 	}
 	return l.Peek(from, through, maxBytes)
 }
+
+// Keep stops the memory of record i's chunk from ever being reused.
+func (l *Log) Keep(i record.Index) { l.chunkOf(i).spare = nil }
 
 // Peek is read for a caller that is done with the records before they can be evicted.
 func (l *Log) Peek(from, through record.Index, maxBytes int) Extent {
 	if from > through {
 		return Extent{}
 	}
-	e := Extent{First: from, Branch: l.BranchAt(from)}
+	branch := l.BranchAt(from)
 	if from <= l.Base.Index {
 		p := *l.PieceOf(from)
 		if p.First > from {
 			panic(fmt.Sprintf("the history lacks records %d to %d", from, p.First-1))
 		}
 		p.Last = min(p.Last, through)
-		e.Last, e.Piece = p.Last, &p
-		return e
+		return Extent{First: from, Last: p.Last, Branch: branch, Piece: &p}
 	}
+	run, last := l.PeekMemory(from, through, maxBytes)
+	return Extent{First: from, Last: last, Branch: branch, Run: run}
+}
+
+// PeekMemory is Peek for at least one record after Base.
+func (l *Log) PeekMemory(from, through record.Index, maxBytes int) (_ record.Run, last record.Index) {
 	k := l.chunkOf(from)
 	start, ends := k.offset(from), k.ends[from-k.first:min(through, k.last())-k.first+1]
 	if int(ends[len(ends)-1]-start) > maxBytes {
 		ends = ends[:max(1, sort.Search(len(ends), func(n int) bool { return int(ends[n]-start) > maxBytes }))]
 	}
 	end := ends[len(ends)-1]
-	e.Last, e.Run = from+record.Index(len(ends))-1, k.data[start:end:end]
-	return e
+	return k.data[start:end:end], from + record.Index(len(ends)) - 1
 }
 
 // PieceOf returns the first piece that ends at or after record i.

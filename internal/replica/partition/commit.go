@@ -90,9 +90,9 @@ func (t *Txn) endRead(detached bool, g *Gate) {
 	t.Tx.Abort()
 	c.logTime(toldMs, t.Lane)
 	if t.wide || toldMs != 0 {
-		*g = c.readGate(c.log.Last.Index)
+		g.afterRead(c, c.log.Last.Index)
 	} else {
-		*g = c.readGate(max(l.swept, l.writes[slot]))
+		g.afterRead(c, max(l.swept, l.writes[slot]))
 	}
 	g.slot = slot
 	// A long read leaves the asking to its gate. A request dated from its start would look unanswered since then.
@@ -130,7 +130,7 @@ func (t *Txn) endWrite(g *Gate) {
 		c.largeWrite = c.applied
 		c.awaitFrames() // so that its memory and its undo are freed without delay
 	}
-	*g = c.writeGate()
+	g.afterWrite(c)
 	g.slot = t.ownSlot()
 	if t.mails() {
 		g.mail = c.applied

@@ -39,29 +39,44 @@ type waiter struct {
 	waker loop.Waker
 }
 
-func (c *Copy) writeGate() Gate {
-	l := c.lead
-	g := Gate{copy: c, lead: l, index: c.log.Last.Index, branch: l.branch.ID, wrote: true, copies: uint8(len(l.entry.Set))}
-	g.await(c.log.Marks[len(c.log.Marks)-1])
+func (c *Copy) writeGate() (g Gate) {
+	g.afterWrite(c)
 	return g
 }
 
-func (c *Copy) readGate(index record.Index) Gate {
+func (c *Copy) readGate(index record.Index) (g Gate) {
+	g.afterRead(c, index)
+	return g
+}
+
+// reset fills the gate in place: journal/struct-copies.md.
+func (g *Gate) reset(c *Copy, index record.Index) {
+	*g = Gate{}
+	g.copy, g.lead, g.index, g.branch = c, c.lead, index, c.lead.branch.ID
+}
+
+func (g *Gate) afterWrite(c *Copy) {
+	g.reset(c, c.log.Last.Index)
+	g.wrote, g.copies = true, uint8(len(c.lead.entry.Set))
+	g.await(&c.log.Marks[len(c.log.Marks)-1])
+}
+
+func (g *Gate) afterRead(c *Copy, index record.Index) {
 	l := c.lead
 	index = max(index, l.branch.Index) // the keys of an active that resumes hold all that the branch record will save
-	g := Gate{copy: c, lead: l, index: index, branch: l.branch.ID, tenure: c.tenure, readBy: host.Never}
+	g.reset(c, index)
+	g.tenure, g.readBy = c.tenure, host.Never
 	if c.env.Lease != 0 || len(l.required) == 0 {
 		g.leaseUntil = l.leaseUntil()
 	}
 	if g.saved = index <= c.log.Saved; !g.saved {
-		g.await(c.log.MarkOf(index))
+		g.await(new(c.log.MarkOf(index)))
 	}
-	return g
 }
 
 // await has the gate wait on a frame, which it does with no deadline. That is allowed only while the active serves,
 // since losing the lease wakes such gates once and never again.
-func (g *Gate) await(m log.Mark) {
+func (g *Gate) await(m *log.Mark) {
 	if m.Calm != 0 && g.lead.phase == serving {
 		g.frame, g.calm = m.Frame, m.Calm
 	}

@@ -116,7 +116,8 @@ func (rs *requests) remove(q *requester) {
 
 // note takes the outcome in record i.
 func (rs *requests) note(i record.Index, r record.Record, saved record.Index) {
-	o := r.Outcome()
+	var o record.Outcome
+	o.Decode(r)
 	switch q := rs.find(o.ID); {
 	case o.Step == record.Opened:
 		rs.add(&requester{id: o.ID, user: string(o.Text), opened: i, first: 1, usedMs: r.TimeMs()})

@@ -26,26 +26,36 @@ import (
 // append adds records to the log, and to frames of a route.
 func (c *Copy) append(run record.Run, route frame.Route, calm uint32) {
 	l := &c.log
-	before, previous := l.Last.Index, l.Branch.ID
+	var e frame.Entry // this and the mark are filled in place: journal/struct-copies.md
+	e.Partition, e.Epoch, e.Generation, e.Saved = c.id, c.seal, c.files.Base.Generation, l.Saved
+	e.First, e.Previous = l.Last.Index+1, l.Branch.ID
 	c.remember(run)
-	for last := before; last < l.Last.Index; { // from the log, since a frame does not copy a large record
-		x := l.Peek(last+1, l.Last.Index, record.MaxBytes)
-		if frame.Keeps(x.Run) {
-			x = l.Read(x.First, x.Last, record.MaxBytes)
+	for e.First <= l.Last.Index { // from the log, since a frame does not copy a large record
+		var last record.Index
+		e.Run, last = l.PeekMemory(e.First, l.Last.Index, record.MaxBytes)
+		if frame.Keeps(e.Run) {
+			l.Keep(e.First)
 		}
-		e := frame.Entry{Partition: c.id, Epoch: c.seal, Generation: c.files.Base.Generation, First: x.First, Previous: previous, Saved: l.Saved, Run: x.Run}
-		f, wake := cmp.Or(c.lane, c.env.Journal.Lane(nil)).Append(&e, route, l.LastFrame())
+		f, wake := c.orShared(c.lane).Append(&e, route, l.LastFrame())
 		if l.Marks == nil {
 			l.Marks = l.Room[:0]
 		}
 		if f != l.LastFrame() {
-			l.Marks = append(l.Marks, log.Mark{Frame: f})
+			l.Marks = append(l.Marks, log.Mark{})
 		}
 		m := &l.Marks[len(l.Marks)-1]
-		m.Last, m.Epoch, m.Calm = x.Last, c.seal, calm
+		m.Frame, m.Last, m.Epoch, m.Calm = f, last, c.seal, calm
 		c.wake(wake)
-		last, previous = x.Last, l.BranchAt(x.Last)
+		e.First, e.Previous = last+1, l.BranchAt(last)
 	}
+}
+
+// orShared returns a worker's lane, or for nil the one that other threads share.
+func (c *Copy) orShared(lane *frame.Lane) *frame.Lane {
+	if lane == nil {
+		return c.env.Journal.Lane(nil)
+	}
+	return lane
 }
 
 // useLane sends later entries by a lane, if one is given.

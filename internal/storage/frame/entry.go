@@ -27,7 +27,8 @@ var le = binary.LittleEndian
 
 // AppendHeader appends all of the entry but its records.
 func (e *Entry) AppendHeader(b []byte) []byte {
-	var h [EntryHeaderBytes]byte
+	b = append(b, make([]byte, EntryHeaderBytes)...)
+	h := (*[EntryHeaderBytes]byte)(b[len(b)-EntryHeaderBytes:])
 	le.PutUint32(h[0:], uint32(len(e.Run)))
 	le.PutUint16(h[4:], uint16(e.Partition))
 	le.PutUint32(h[6:], uint32(e.Epoch))
@@ -35,7 +36,7 @@ func (e *Entry) AppendHeader(b []byte) []byte {
 	le.PutUint64(h[14:], uint64(e.First))
 	le.PutUint64(h[22:], uint64(e.Previous))
 	le.PutUint64(h[30:], uint64(e.Saved))
-	return append(b, h[:]...)
+	return b
 }
 
 // Measure returns the partition and the whole size of the entry whose header starts b.
@@ -52,11 +53,9 @@ func (e *Entry) Cut(b []byte) (rest []byte, err error) {
 	if size > len(b) {
 		return nil, record.ErrMalformed
 	}
-	*e = Entry{
-		Partition: partition, Epoch: record.Epoch(le.Uint32(b[6:])), Generation: le.Uint32(b[10:]),
-		First: record.Index(le.Uint64(b[14:])), Previous: record.BranchID(le.Uint64(b[22:])),
-		Saved: record.Index(le.Uint64(b[30:])), Run: b[EntryHeaderBytes:size],
-	}
+	e.Partition, e.Epoch, e.Generation = partition, record.Epoch(le.Uint32(b[6:])), le.Uint32(b[10:])
+	e.First, e.Previous = record.Index(le.Uint64(b[14:])), record.BranchID(le.Uint64(b[22:]))
+	e.Saved, e.Run = record.Index(le.Uint64(b[30:])), b[EntryHeaderBytes:size]
 	_, err = e.Run.Check()
 	return b[size:], err
 }

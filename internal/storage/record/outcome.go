@@ -65,13 +65,16 @@ func (r Record) outcomeStart() int {
 }
 
 // Outcome decodes the record's outcome, whose Text shares its memory.
-func (r Record) Outcome() Outcome {
+func (r Record) Outcome() (o Outcome) {
+	o.Decode(r)
+	return o
+}
+
+// Decode is Record.Outcome in place.
+func (o *Outcome) Decode(r Record) {
 	le, fixed := binary.LittleEndian, r[len(r)-OutcomeBytes:]
-	number := le.Uint64(fixed[8:])
-	return Outcome{
-		Step: Step(fixed[18]), ID: RequestID(le.Uint64(fixed)), Number: number, Floor: number - uint64(le.Uint16(fixed[16:])),
-		Text: r[r.outcomeStart() : len(r)-OutcomeBytes],
-	}
+	o.Step, o.ID, o.Number = Step(fixed[18]), RequestID(le.Uint64(fixed)), le.Uint64(fixed[8:])
+	o.Floor, o.Text = o.Number-uint64(le.Uint16(fixed[16:])), r[r.outcomeStart():len(r)-OutcomeBytes]
 }
 
 func (r Record) outcomeIsWhole() bool {

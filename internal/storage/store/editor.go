@@ -213,7 +213,7 @@ func (ed *Editor) Done() {
 		ed.save()
 	}
 	if len(ed.touched) > 0 {
-		ed.tx.log(record.Change{Op: record.TouchFields, Type: record.Hash, Key: ed.key, Value: ed.touched})
+		ed.tx.log(&record.Change{Op: record.TouchFields, Type: record.Hash, Key: ed.key, Value: ed.touched})
 	}
 	ed.tx, ed.at = nil, position{}
 	if cap(ed.patch)+cap(ed.touched) <= maxPooledPatchBytes {
@@ -244,7 +244,7 @@ func (ed *Editor) save() {
 		return
 	}
 	if !ed.logged {
-		tx.log(record.Change{Op: record.Patch, Type: ed.typ, Key: ed.key, Value: ed.patch})
+		tx.log(&record.Change{Op: record.Patch, Type: ed.typ, Key: ed.key, Value: ed.patch})
 	}
 	if !ed.inPlace {
 		tx.swap(ed.at, ed.key, v)

@@ -167,7 +167,7 @@ func (tx *Tx) expire(p position, key []byte) {
 	if !doomed && v.Len() <= record.MaxExpireValueBytes && v.EncodedBytes() <= record.MaxExpireValueBytes {
 		tx.logValue(record.Expire, key, v)
 	} else {
-		tx.log(record.Change{Op: record.Expire, Key: key, Deadline: v.deadline})
+		tx.log(&record.Change{Op: record.Expire, Key: key, Deadline: v.deadline})
 	}
 	tx.replace(p, key, Value{})
 }

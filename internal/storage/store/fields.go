@@ -214,7 +214,7 @@ func (tx *Tx) appendExpired(fields []byte, p position, name []byte) []byte {
 // expireFields logs and makes an ExpireFields, and then a Delete if no field is left. It returns where the key is now.
 func (tx *Tx) expireFields(p position, key, fields []byte, latest int64) position {
 	tx.passedMs = max(tx.passedMs, latest)
-	tx.log(record.Change{Op: record.ExpireFields, Type: record.Hash, Key: key, Deadline: latest, Value: fields})
+	tx.log(&record.Change{Op: record.ExpireFields, Type: record.Hash, Key: key, Deadline: latest, Value: fields})
 	ed := tx.edit(p, key, record.Hash)
 	ed.logged = true
 	for m := range record.Members(fields) {
@@ -234,7 +234,7 @@ func (tx *Tx) dropDeadlines(p position, key []byte) {
 // copyDeadlines comes after a key has been copied.
 func (tx *Tx) copyDeadlines(from, to []byte, share bool) {
 	if deadlines := tx.FieldDeadlines(from).set; deadlines.Exists() {
-		tx.log(record.Change{Op: record.TouchFields, Type: record.Hash, Key: to, Value: deadlines.AppendTo(nil)})
+		tx.log(&record.Change{Op: record.TouchFields, Type: record.Hash, Key: to, Value: deadlines.AppendTo(nil)})
 		tx.deadlinesTx().copy(from, to, share)
 	}
 }

@@ -41,7 +41,7 @@ func (tx *Tx) Splice(key []byte, start, count int, insert ...[]byte) error {
 	if tx.buf = host.GrowLong(tx.buf, len(key)+runBytes); v.Exists() {
 		tx.buf = appendSpliceHead(tx.buf, key, start, count, runBytes)
 	} else {
-		tx.buf = appendChangeHead(tx.buf, record.Change{Op: record.Put, Type: record.List, Key: key}, runBytes)
+		tx.buf = appendChangeHead(tx.buf, &record.Change{Op: record.Put, Type: record.List, Key: key}, runBytes)
 	}
 	for _, element := range insert {
 		tx.buf = record.AppendElement(tx.buf, element)
@@ -58,7 +58,7 @@ func isWithin(start, count uint64, length int) bool {
 // appendSpliceHead encodes a list's Patch up to the elements that it inserts.
 func appendSpliceHead(b, key []byte, start, count, runBytes int) []byte {
 	c := record.Change{Op: record.Patch, Type: record.List, Key: key}
-	b = appendChangeHead(b, c, uvarintBytes(start)+uvarintBytes(count)+runBytes)
+	b = appendChangeHead(b, &c, uvarintBytes(start)+uvarintBytes(count)+runBytes)
 	return record.AppendSplice(b, uint64(start), uint64(count))
 }
 

@@ -46,7 +46,7 @@ func (tx *Tx) Overwrite(key []byte, offset int, part []byte, longBytes int) (len
 	case tx.OverwritesInPlace(v, offset, len(part), longBytes):
 		tx.gapBytes += max(0, offset-o.OldLength)
 		encoded := o.Append(nil)
-		tx.log(record.Change{Op: record.Overwrite, Type: record.String, Key: key, Deadline: v.deadline, Value: encoded})
+		tx.log(&record.Change{Op: record.Overwrite, Type: record.String, Key: key, Deadline: v.deadline, Value: encoded})
 		tx.keep(undoOverwrite, tx.store.newEntry(record.None, key, encoded), 0)
 		tx.store.overwrite(p, key, &o)
 	default:

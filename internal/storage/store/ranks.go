@@ -84,7 +84,7 @@ func (tx *Tx) cut(p position, key []byte, start, count int) {
 		tx.keep(undoSetMember, tx.store.removeMember(v.entry, v.At(start).Name), 0)
 	}
 	tx.keepKey(undoEdit, key, 0)
-	tx.log(record.Change{Op: record.Cut, Type: record.SortedSet, Key: key, Value: record.AppendSplice(nil, uint64(start), uint64(count))})
+	tx.log(&record.Change{Op: record.Cut, Type: record.SortedSet, Key: key, Value: record.AppendSplice(nil, uint64(start), uint64(count))})
 }
 
 func (tx *Tx) applyCut(c *record.Change) error {

@@ -19,7 +19,7 @@ func (tx *Tx) RenameByName(from, to []byte) {
 	}
 	v := tx.find(from).value()
 	p := tx.find(to) // which may log an expiry
-	tx.log(record.Change{Op: record.Rename, Type: v.Type(), Key: to, Deadline: v.deadline, Value: from})
+	tx.log(&record.Change{Op: record.Rename, Type: v.Type(), Key: to, Deadline: v.deadline, Value: from})
 	tx.share(p, from, to, v)
 	tx.remove(tx.store.find(from), from)
 }

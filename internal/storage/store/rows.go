@@ -53,7 +53,7 @@ func (tx *Tx) CutRows(key []byte, from, to int) {
 	p := tx.find(key)
 	v := p.value()
 	ends := record.AppendElement(record.AppendElement(nil, v.At(from).Name), v.At(to-1).Name)
-	tx.log(record.Change{Op: record.Cut, Type: record.Timeline, Key: key, Value: ends})
+	tx.log(&record.Change{Op: record.Cut, Type: record.Timeline, Key: key, Value: ends})
 	tx.cutRows(p, key, from, to-from)
 }
 

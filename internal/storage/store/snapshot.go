@@ -147,7 +147,7 @@ func appendPiece(b []byte, v Value, from, maxTo, maxBytes int) (out []byte, to i
 	if c.Op == record.Patch && c.Type == record.List {
 		b = appendSpliceHead(b, c.Key, from, 0, runBytes)
 	} else {
-		b = appendChangeHead(b, c, runBytes)
+		b = appendChangeHead(b, &c, runBytes)
 	}
 	return v.appendRange(b, from, to), to
 }

@@ -129,7 +129,7 @@ func (tx *Tx) GetAs(key []byte, t record.Type) (Value, error) {
 func (tx *Tx) SetString(key, value []byte, deadline int64) {
 	p := tx.find(key)
 	v := Value{entry: tx.store.newEntry(record.String, key, value), deadline: validDeadline(deadline)}
-	tx.log(record.Change{Op: record.Put, Type: record.String, Key: key, Deadline: v.deadline, Value: value})
+	tx.log(&record.Change{Op: record.Put, Type: record.String, Key: key, Deadline: v.deadline, Value: value})
 	tx.replace(p, key, v)
 }
 
@@ -153,7 +153,7 @@ func (tx *Tx) SetDeadline(key []byte, deadline int64) bool {
 		tx.leftDue = leftDue
 	}
 	if deadline = validDeadline(deadline); v.Exists() && (v.deadline != 0 || deadline != 0) {
-		tx.log(record.Change{Op: record.Touch, Key: key, Deadline: deadline})
+		tx.log(&record.Change{Op: record.Touch, Key: key, Deadline: deadline})
 		tx.keepKey(undoTouch, key, v.deadline)
 		tx.store.touch(p, key, deadline)
 	}
@@ -207,7 +207,7 @@ func (tx *Tx) Clear() {
 	if !tx.replaying {
 		tx.meetAll()
 	}
-	tx.log(record.Change{Op: record.Clear})
+	tx.log(&record.Change{Op: record.Clear})
 	s.watch(nil)
 	if tx.final {
 		s.releaseTable(s.keys)
@@ -295,11 +295,11 @@ func (tx *Tx) put(p position, key []byte, v Value) {
 }
 
 func (tx *Tx) remove(p position, key []byte) {
-	tx.log(record.Change{Op: record.Delete, Key: key})
+	tx.log(&record.Change{Op: record.Delete, Key: key})
 	tx.replace(p, key, Value{})
 }
 
-func (tx *Tx) log(c record.Change) {
+func (tx *Tx) log(c *record.Change) {
 	if !tx.unlogged {
 		value := c.Value
 		c.Value = nil
@@ -318,11 +318,11 @@ func (tx *Tx) logValue(op record.Op, key []byte, v Value) {
 
 func appendWhole(b []byte, op record.Op, key []byte, v Value) []byte {
 	c := record.Change{Op: op, Type: v.Type(), Key: key, Deadline: v.deadline}
-	return v.AppendTo(appendChangeHead(b, c, v.EncodedBytes()))
+	return v.AppendTo(appendChangeHead(b, &c, v.EncodedBytes()))
 }
 
 // appendChangeHead encodes c up to its value, which the caller appends in place.
-func appendChangeHead(b []byte, c record.Change, valueBytes int) []byte {
+func appendChangeHead(b []byte, c *record.Change, valueBytes int) []byte {
 	const headBytes = 1 + 3*binary.MaxVarintLen64
 	b = c.Append(host.GrowLong(b, headBytes+len(c.Key)+valueBytes)) // ends with the length of an empty value
 	return binary.AppendUvarint(b[:len(b)-1], uint64(valueBytes))

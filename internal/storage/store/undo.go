@@ -50,7 +50,9 @@ const maxIdleSteps = 256
 
 // push adds a step, which takes over a reference to e.
 func (u *undoLog) push(kind stepKind, e entry, n int64) {
-	u.steps = append(u.steps, step{uncommitted, e, n, kind, 0})
+	u.steps = append(u.steps, step{})
+	st := &u.steps[len(u.steps)-1] // in place: journal/struct-copies.md
+	st.index, st.entry, st.n, st.kind = uncommitted, e, n, kind
 }
 
 // supersedes reports whether replacing old by v needs no step, because an earlier one of this Tx undoes both. It then takes

@@ -5,7 +5,7 @@ var _ = area([]bug{
 	{
 		name: "no-lease-check-on-reads", test: "replica/partition.TestActivePausedPastItsLeaseAnswersNothing",
 		symptom: "P6",
-		edits:   []edit{{"replica/partition/gate.go", "readBy: host.Never", "readBy: 0"}},
+		edits:   []edit{{"replica/partition/gate.go", "c.tenure, host.Never", "c.tenure, 0"}},
 	},
 	{
 		name: "earlier-packet-answers-a-roll-call", test: "replica/partition.TestAnAnswerToAnEarlierPacketConfirmsNoRead",

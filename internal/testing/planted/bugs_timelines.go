@@ -10,7 +10,7 @@ var _ = area([]bug{
 	{
 		name:   "trim-is-not-logged",
 		family: "queues", symptom: "P1 streamed|P2|P6|differ",
-		edits: []edit{{"storage/store/rows.go", "tx.log(record.Change{Op: record.Cut, Type: record.Timeline, Key: key, Value: ends})", "_ = ends"}},
+		edits: []edit{{"storage/store/rows.go", "tx.log(&record.Change{Op: record.Cut, Type: record.Timeline, Key: key, Value: ends})", "_ = ends"}},
 	},
 	{
 		name:   "consumers-get-no-pending-entries",
