@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/baton/internal/platform/host"
@@ -40,7 +39,7 @@ func (c *Copy) confirm(g *Gate, lane *frame.Lane, began host.Instant) {
 		c.keepLease(began)
 		return
 	}
-	f, wake := cmp.Or(lane, c.env.Journal.Lane(nil)).Call(links)
+	f, wake := c.orShared(lane).Call(links)
 	c.wake(wake)
 	l.noteCall(f)
 	g.call = rollCall{f, l.calm.Load()}

@@ -45,6 +45,8 @@ type Frame struct {
 	all   uint32 // one bit for each destination
 	lane  *Lane
 	route Route
+	// earlierCall is the lane's call before this one, if both are of the same round.
+	earlierCall *Frame
 
 	// The lane's lock guards the rest. The entries do not change between publication and the last settlement.
 	*contents        // nil in a call

@@ -3,6 +3,7 @@ package frame
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/baton/internal/platform/loop"
 	"example.com/baton/internal/platform/poison"
@@ -34,6 +35,8 @@ type Lane struct {
 	// worker starts a round of the lane's worker. A lane with none does its work on the caller's thread.
 	worker loop.Waker
 	spare  []*Frame // an empty list that StartRound reuses
+	// lastCall is the newest call that no queue has been given. It is set under the lock, and read without.
+	lastCall atomic.Pointer[Frame]
 
 	mu      rank.Mutex[rank.Journal]
 	inRound bool
@@ -85,12 +88,17 @@ func (l *Lane) Append(e *Entry, route Route, last *Frame) (f *Frame, wake loop.W
 // Call returns a frame with no entries that has yet to be published. Its route must not be one that Append is given.
 // The caller posts wake as for Append.
 func (l *Lane) Call(route Route) (f *Frame, wake loop.Waker) {
+	for f = l.lastCall.Load(); f != nil; f = f.earlierCall {
+		if slices.Equal(f.route, route) {
+			return f, nil
+		}
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if f := l.find(route, nil); f != nil {
-		return f, nil
-	}
-	return l.start(route)
+	f, wake = l.start(route)
+	f.earlierCall = l.lastCall.Load()
+	l.lastCall.Store(f)
+	return f, wake
 }
 
 func (l *Lane) start(route Route) (f *Frame, wake loop.Waker) {
@@ -148,6 +156,7 @@ func (l *Lane) EndRound() {
 	var dropped []Delivery
 	wakes := room[:0]
 	l.mu.Lock()
+	l.lastCall.Store(nil) // first, so that a read which has found a call ended before that was sent
 	for _, f := range l.open {
 		for i, q := range f.route {
 			d := Delivery{f, 1 << i}
