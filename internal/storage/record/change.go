@@ -158,11 +158,11 @@ func AppendElement(b, e []byte) []byte {
 
 // CutElement undoes AppendElement.
 func CutElement(b []byte) (e, rest []byte, err error) {
-	n, b, err := cutUvarint(b)
-	if err != nil || n > uint64(len(b)) {
+	n, head := binary.Uvarint(b)
+	if head <= 0 || n > uint64(len(b)-head) {
 		return nil, nil, ErrMalformed
 	}
-	return b[:n:n], b[n:], nil
+	return b[head:][:n:n], b[head:][n:], nil
 }
 
 // Member is one member of a hash, set or sorted set. A set's values are empty,

@@ -55,21 +55,24 @@ func (s *Store) ApplyRun(run record.Run) error {
 		prefetch.Read(&run[0], min(len(run), groupBytes))
 		var bodies [groupRecords][]byte
 		var near [groupRecords][]slot
-		var hashes [groupRecords]keyHash
+		var keys [groupRecords]hashedKey
 		n := 0
 		for n < groupRecords && len(run) > 0 {
 			var r record.Record
 			if r, run = run.Cut(); r.Kind() == record.KindChanges {
 				bodies[n] = r.Body()
-				near[n], hashes[n] = s.prefetchSlots(bodies[n])
+				near[n], keys[n] = s.prefetchSlots(bodies[n])
 				n++
 			}
 		}
 		for i, slots := range near[:n] {
-			prefetchMatch(slots, hashes[i])
+			prefetchMatch(slots, keys[i].hash)
 		}
-		for _, body := range bodies[:n] {
-			if err := s.Apply(body); err != nil {
+		for i, body := range bodies[:n] {
+			s.coming = keys[i]
+			err := s.Apply(body)
+			s.coming = hashedKey{}
+			if err != nil {
 				return err
 			}
 		}
@@ -78,13 +81,13 @@ func (s *Store) ApplyRun(run record.Run) error {
 }
 
 // prefetchSlots asks for the slots among which the first change's key most likely is.
-func (s *Store) prefetchSlots(changes []byte) (near []slot, h keyHash) {
+func (s *Store) prefetchSlots(changes []byte) (near []slot, _ hashedKey) {
 	var c record.Change
 	if _, err := c.Cut(changes); err != nil || s.keys.directory == nil {
-		return nil, 0
+		return nil, hashedKey{}
 	}
-	h = keyHash(s.hash(c.Key))
-	return s.keys.prefetchSlots(h), h
+	h := keyHash(s.hash(c.Key))
+	return s.keys.prefetchSlots(h), hashedKey{c.Key, h}
 }
 
 func (tx *Tx) apply(c *record.Change) error {

@@ -14,9 +14,9 @@
 package store
 
 import (
-	"sync/atomic"
-
+	"bytes"
 	"errors"
+	"sync/atomic"
 )
 
 // Limits that callers check before they write. Apply and Put refuse more.
@@ -38,6 +38,7 @@ type Store struct {
 	undo     undoLog
 	tx       Tx
 	arena    *Arena
+	coming   hashedKey // set while ApplyRun applies a record
 	// deadlines holds those of hashes' fields (fields.go). It is nil until there is one.
 	deadlines *Store
 	first     table // what keys points to until a Clear, here so that one prefetch brings both
@@ -109,7 +110,20 @@ func (s *Store) Reclaim() (more bool) {
 	return true
 }
 
-func (s *Store) find(key []byte) position { return s.keys.find(keyHash(s.hash(key)), key) }
+func (s *Store) find(key []byte) position { return s.keys.find(s.hashOf(key), key) }
+
+// hashedKey is a key whose hash has been worked out ahead.
+type hashedKey struct {
+	key  []byte
+	hash keyHash
+}
+
+func (s *Store) hashOf(key []byte) keyHash {
+	if s.coming.key != nil && bytes.Equal(s.coming.key, key) {
+		return s.coming.hash
+	}
+	return keyHash(s.hash(key))
+}
 
 // swap is table.swap, made safe for the snapshot.
 func (s *Store) swap(p position, key []byte, v Value) (old Value) {
