@@ -3,6 +3,7 @@ package command
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"math"
 
 	"example.com/baton/internal/front/rdb"
@@ -63,6 +64,9 @@ type dumped struct {
 
 // readPayload returns the error to answer, if any.
 func (c *Call) readPayload(payload []byte) (d dumped, errText string) {
+	if d, ok := readOwnPayload(payload); ok {
+		return d, ""
+	}
 	v, err := rdb.Open(payload)
 	if errors.Is(err, rdb.ErrChecksum) {
 		return d, errChecksum
@@ -120,6 +124,19 @@ func (d *dumped) add(it rdb.Item) {
 	if it.Deadline != 0 {
 		d.timed = record.AppendFieldDeadline(d.timed, it.Name, min(it.Deadline, record.MaxFieldDeadline))
 	}
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// readOwnPayload reads what DUMP gave in the first release. No payload of Redis's starts with its mark.
+//
+//	| 0xb1 | type: 1 | value, as in a Put | CRC-32C of what precedes, little-endian: 4 |
+func readOwnPayload(payload []byte) (d dumped, ok bool) {
+	end := len(payload) - crc32.Size
+	if end < 2 || payload[0] != 0xb1 || record.Type(payload[1]) > record.List || crc32.Checksum(payload[:end], castagnoli) != binary.LittleEndian.Uint32(payload[end:]) {
+		return d, false
+	}
+	return dumped{typ: record.Type(payload[1]), value: payload[2:end]}, true
 }
 
 // byPayload is for RESTORE, whose members may be as short as two bytes, and compressed.

@@ -14,12 +14,28 @@ import (
 	"example.com/baton/internal/storage/record"
 )
 
-func TestRestoreRefusesAPayloadOfTheFirstRelease(t *testing.T) {
+func TestRestoreReadsThePayloadsOfTheFirstRelease(t *testing.T) {
 	n := newNode(t)
-	if got := n.do("restore", "s", "0", "\xb1\x01hello*\x97`\xb7"); !strings.Contains(got.Text, "version or checksum") {
-		t.Error(got)
+	for key, payload := range map[string]string{
+		"s": "\xb1\x01hello*\x97`\xb7",
+		"h": "\xb1\x02\x01f\x02v\x01g\x02w\xea\x99\xb2\xb2",
+		"e": "\xb1\x03\x01a\x01\x01b\x01\xdd5\b\x16",
+		"z": "\xb1\x04\x01b\t\x00\x00\x00\x00\x00\x00\xf0\xff\x01a\t\x00\x00\x00\x00\x00\x00\xf8?\xbb\xcc\xb3p",
+		"l": "\xb1\x05\x01a\x01b\x01a\xdf\x0c\\z",
+	} {
+		if got := n.do("restore", key, "0", payload); got.Text != "OK" {
+			t.Errorf("%s: %s", key, got)
+		}
 	}
-	n.expect(`exists s => :0`)
+	n.expect(`get s => $"hello"
+		hlen h => :2
+		hget h g => $"w"
+		scard e => :2
+		sismember e b => :1
+		zscore z a => $"1.5"
+		zscore z b => $"-inf"
+		llen l => :3
+		lindex l 1 => $"b"`)
 }
 
 // seal makes a payload of Redis 7.2.
