@@ -40,7 +40,7 @@ func (c *Copy) roomToLog(class admit.Class, r *Request) Verdict {
 		return Verdict{Outcome: Wait, Until: r.Now.Add(2 * time.Millisecond)}
 	}
 	if admit.Decide(class, c.lead.full, r.Shared) == admit.Wait {
-		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond), DiskFull: true}
+		return Verdict{Outcome: Wait, Until: r.Now.Add(50 * time.Millisecond), Obstacle: Obstacle{DiskFull: true}}
 	}
 	return c.roomForLarge(r)
 }

@@ -64,7 +64,7 @@ func (c *Copy) keysFor(r *Request) Verdict {
 			l.next = append(l.next, r.Waker)
 		}
 		if c.longCommand != nil {
-			return Verdict{Outcome: Wait, Until: host.Never, LentAt: c.longCommand.began}
+			return Verdict{Outcome: Wait, Until: host.Never, Obstacle: Obstacle{LentAt: c.longCommand.began}}
 		}
 		return Verdict{Outcome: Wait, Until: host.Never}
 	case l == nil || len(l.called) == 0:

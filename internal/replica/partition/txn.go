@@ -27,13 +27,19 @@ const (
 	Unknown         // it ran here, and may or may not be saved
 )
 
-// Verdict is an outcome and its details.
+// Verdict is an outcome and its details. Each command returns one through ten calls, and Go keeps it in registers only
+// while it has at most four fields and four words.
 type Verdict struct {
 	Outcome
-	DiskFull bool           // for Wait: it lacks room on a disk
-	Until    host.Instant   // for Wait
-	LentAt   host.Instant   // for Wait: when another command borrowed the keys, if that is why
-	Active   partmap.NodeID // for Moved, and for Lost if the map names another
+	Active partmap.NodeID // for Moved, and for Lost if the map names another
+	Until  host.Instant   // for Wait
+	Obstacle
+}
+
+// Obstacle says why a command is to Wait, where that matters.
+type Obstacle struct {
+	DiskFull bool         // it lacks room on a disk
+	LentAt   host.Instant // when another command borrowed the keys
 }
 
 // Request is what any command brings to a copy.
