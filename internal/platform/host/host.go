@@ -127,3 +127,9 @@ type Socket interface {
 	CloseWrite()
 	Close() error
 }
+
+// Hushable is a Socket whose events cost its Poller time.
+type Hushable interface {
+	// Hush says whether its events may be left out. When that ends, there is one for any that were.
+	Hush(bool)
+}

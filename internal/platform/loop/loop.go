@@ -108,6 +108,8 @@ func (l *Loop) claimSockets(tokens []uint32, round []*Task) []*Task {
 	for _, token := range tokens {
 		if s := l.sockets[token]; s != nil && !s.muted {
 			round = s.task.claim(round)
+		} else if s != nil {
+			s.ignoreEvent()
 		}
 	}
 	return round

@@ -23,6 +23,8 @@ const (
 	aheadBlockBytes              = 64 << 10
 	// maxGuessBytes bounds the buffer that a message gets because the last one was large.
 	maxGuessBytes = 4 << 20
+	// hushEvents cost about as much as the two system calls that stop and start a socket's events.
+	hushEvents = 3
 )
 
 // LongBytes is the size above which an expected message gets a buffer of its own.
@@ -62,6 +64,7 @@ type Socket struct {
 	wide     bool // it is one of the loop's maxWideSockets
 	filled   bool // the last read filled the buffer
 	muted    bool
+	ignored  uint8 // events while it was, since it last needed one. It is hushed at hushEvents.
 	in       []byte
 	taken    int
 	// spent is a large buffer that has all been taken. If it was needed, guess is then its size,
@@ -141,6 +144,7 @@ func (s *Socket) fillOnce() (got bool, err error) {
 }
 
 func (s *Socket) read(p []byte) (n int, err error) {
+	s.needEvents()
 	if n, s.readable, err = s.socket.Read(p); s.readable && err == nil {
 		s.task.Post()
 	}
@@ -148,7 +152,31 @@ func (s *Socket) read(p []byte) (n int, err error) {
 }
 
 // Mute says whether input may wait until the task runs for another reason. It ends when a full socket has room.
-func (s *Socket) Mute(muted bool) { s.muted = muted }
+func (s *Socket) Mute(muted bool) {
+	if s.muted = muted; !muted {
+		s.needEvents()
+	}
+}
+
+func (s *Socket) ignoreEvent() {
+	if s.ignored == hushEvents-1 {
+		s.hush(true)
+	}
+	s.ignored = min(s.ignored+1, hushEvents)
+}
+
+func (s *Socket) needEvents() {
+	if s.ignored == hushEvents {
+		s.hush(false)
+	}
+	s.ignored = 0
+}
+
+func (s *Socket) hush(hushed bool) {
+	if h, ok := s.bare.(host.Hushable); ok {
+		h.Hush(hushed)
+	}
+}
 
 // Unread reports whether Fill may have more to add to Input.
 func (s *Socket) Unread() bool { return len(s.ahead) > 0 || s.Arriving() }
@@ -270,7 +298,9 @@ func (s *Socket) Write(p []byte) (int, error) {
 		return 0, nil
 	}
 	n, err := s.socket.Write(p)
-	s.full, s.owed.behind = n < len(p), s.owed.behind+n
+	if s.full, s.owed.behind = n < len(p), s.owed.behind+n; s.full {
+		s.needEvents()
+	}
 	return n, err
 }
 
@@ -292,6 +322,7 @@ func (s *Socket) Silence() time.Duration { return s.socket.Silence() }
 // Lend lets another thread write. Until Reclaim, the loop may close the socket but not read or write it.
 func (s *Socket) Lend() io.Writer {
 	s.full = true // an event meanwhile clears it, so none is lost
+	s.needEvents()
 	return s.socket
 }
 

@@ -103,6 +103,8 @@ func (q *eventQueue) watch(fd int) error {
 		unix.Kevent_t{Ident: uint64(fd), Filter: unix.EVFILT_WRITE, Flags: unix.EV_ADD | unix.EV_CLEAR})
 }
 
+func (*eventQueue) hush(int, bool) error { return nil }
+
 func (q *eventQueue) unwatch(fd int) error {
 	return q.change(
 		unix.Kevent_t{Ident: uint64(fd), Filter: unix.EVFILT_READ, Flags: unix.EV_DELETE},

@@ -126,9 +126,19 @@ func (q *eventQueue) wakeOn(fd int) error {
 
 const unusualEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR | unix.EPOLLPRI
 
+const watchedEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLET | unusualEvents
+
 func (q *eventQueue) watch(fd int) error {
-	return unix.EpollCtl(q.epoll, unix.EPOLL_CTL_ADD, fd,
-		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLET | unusualEvents, Fd: int32(fd)})
+	return unix.EpollCtl(q.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: watchedEvents, Fd: int32(fd)})
+}
+
+// hush relies on the kernel's polling of the socket at each change.
+func (q *eventQueue) hush(fd int, hushed bool) error {
+	event := unix.EpollEvent{Events: watchedEvents, Fd: int32(fd)}
+	if hushed {
+		event.Events &^= unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLPRI // the kernel announces all data as both plain and urgent
+	}
+	return unix.EpollCtl(q.epoll, unix.EPOLL_CTL_MOD, fd, &event)
 }
 
 // unwatch is needed for a socket that has other descriptors, since closing this one would leave it watched.

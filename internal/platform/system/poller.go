@@ -273,6 +273,11 @@ func (s *socket) Undelivered() int {
 	return bytes
 }
 
+// Hush implements host.Hushable.
+func (s *socket) Hush(hushed bool) {
+	_ = s.poller.queue.hush(s.fd, hushed) // which fails only once the socket is closed or passed on
+}
+
 func (s *socket) Stuck() bool { return stuck(s.fd) }
 
 func (s *socket) Silence() time.Duration { return silence(s.fd) }
