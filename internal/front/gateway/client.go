@@ -126,6 +126,9 @@ func (c *client) read() (open, unread bool) {
 	if c.Closed() || c.Socket == nil {
 		return false, false
 	}
+	if c.readsAtItsTurn() {
+		return true, false
+	}
 	c.Socket.Mute(false)
 	return true, c.listen()
 }

@@ -17,7 +17,8 @@ import (
 // A failover leaves a backlog too, so nothing is refused for a while after one.
 
 const (
-	errOverloaded = "UNAVAILABLE Overloaded, so the command changed nothing"
+	errOverloaded   = "UNAVAILABLE Overloaded, so the command changed nothing"
+	overloadedReply = "-" + errOverloaded + "\r\n"
 	// crowd is shared among the workers, but is at least leastCrowd on each.
 	crowd, leastCrowd = 32, 8
 	// leastBacklogBytes is more than a few commands that were sent together.
@@ -129,7 +130,7 @@ func (c *client) refuseTheRest() {
 	if t.spent = false; !c.hasRoom() || c.multi.Begun() || c.trailing.trail != nil || c.Closing() || c.invited() {
 		return
 	}
-	start, refused := len(c.out.Buf), 0
+	refused := 0
 	for ; ; refused++ {
 		input := c.Socket.Input()
 		args, size, _ := c.Parser.Parse(input)
@@ -141,11 +142,10 @@ func (c *client) refuseTheRest() {
 			break
 		}
 		c.countCall(spec)
-		c.out.Buf = append(c.out.Buf, "-"+errOverloaded+"\r\n"...)
 		c.Socket.Take(size)
 	}
 	c.Parser.Reset()
-	c.keepInOrder(start)
+	c.addRefusals(refused)
 	w.counts.overloaded.Add(uint64(refused))
 	c.failed, t.roundLeft = c.failed || refused > 0, t.roundLeft-refused*refusalWeight
 }

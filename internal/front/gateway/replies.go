@@ -94,12 +94,40 @@ func (c *client) keepInOrder(start int) {
 	if c.head == nil || len(reply) == 0 {
 		return
 	}
+	if c.out.Buf = c.out.Buf[:start]; string(reply) == overloadedReply {
+		c.addRefusals(1)
+		return
+	}
+	r := c.doneTail()
+	r.buf, r.refusals = host.AppendLong(appendRefusals(r.buf, int(r.refusals)), reply), 0
+	c.heldBytes += len(reply)
+}
+
+// addRefusals answers commands that an overload has refused. While they wait for earlier replies they are only counted.
+func (c *client) addRefusals(n int) {
+	if c.head == nil {
+		c.out.Buf = appendRefusals(c.out.Buf, n)
+		return
+	}
+	c.doneTail().refusals += int32(n)
+	c.heldBytes += n * len(overloadedReply)
+}
+
+func appendRefusals(b []byte, n int) []byte {
+	for range n {
+		b = append(b, overloadedReply...)
+	}
+	return b
+}
+
+// doneTail returns a last request that can hold further replies.
+func (c *client) doneTail() *request {
 	if !c.tail.done {
 		r := c.worker.newRequest(once.Read)
 		r.done = true
 		c.list(r)
 	}
-	c.tail.buf, c.heldBytes, c.out.Buf = host.AppendLong(c.tail.buf, reply), c.heldBytes+len(reply), c.out.Buf[:start]
+	return c.tail
 }
 
 // answer ends a request that has left its queue. The reply is copied straight to the output if its turn has come.
@@ -181,6 +209,7 @@ func (c *client) release() {
 		c.out.Buf, c.heldBytes = host.AppendLong(c.out.Buf, r.buf), c.heldBytes-requestBytes-len(r.buf)
 		c.head, c.batchEnded = r.next, c.batchEnded || r.endsBatch
 		c.owe(r)
+		c.out.Buf, c.heldBytes = appendRefusals(c.out.Buf, int(r.refusals)), c.heldBytes-int(r.refusals)*len(overloadedReply)
 		c.worker.recycle(r)
 	}
 	if c.head == nil {

@@ -50,6 +50,8 @@ type request struct {
 	window *window // that it counts against, if any
 	weight int
 	kind   kind
+	// refusals is how many more commands have been refused for an overload, right behind one that is done.
+	refusals int32
 
 	spec   *command.Spec // of the command that it answers
 	client *client       // nil if no one waits for it

@@ -167,6 +167,11 @@ func (c *client) staysInLine() bool {
 	return c.waiting.line != nil && !c.gone && c.worker.now < c.waiting.until
 }
 
+// readsAtItsTurn reports that a client has no reason to read before then, whatever else its task runs for.
+func (c *client) readsAtItsTurn() bool {
+	return c.waiting.line == &c.worker.turns.line && len(c.Socket.Input()) < readAheadBytes && !c.out.blocked && !c.Closing()
+}
+
 // turnIn returns the weight of a turn in a line.
 func (w *worker) turnIn(l *line) int {
 	least := 1
