@@ -32,7 +32,6 @@ type waiting struct {
 	line   *line
 	ticket uint64
 	weight int
-	unpaid unpaid
 	until  host.Instant // when it looks again, if its turn has not come
 	// due is when the last command that waited for a window times out, and heldAt when it was first held (deadline.go).
 	heldAt, due host.Instant

@@ -79,9 +79,6 @@ func (c *client) admit(st *step) verdict {
 		}
 	}
 	t.left, t.roundLeft = t.left-weight, t.roundLeft-weight
-	if t.client == c && t.from == &t.line {
-		c.waiting.unpaid = unpaid{c.waiting.unpaid.weight + weight, w.now}
-	}
 	c.arrears.taken += len(st.text)
 	return starts
 }
@@ -134,32 +131,10 @@ func (c *client) awaitWindow(q *queue, win *window, st *step, weight int) verdic
 // queueUp takes the commands behind the next to be like it.
 func (c *client) queueUp(l *line, st *step, weight int, until host.Instant) {
 	wanted := len(c.Socket.Input()) / len(st.text) * weight
-	weight = max(weight, min(wanted, c.worker.turnIn(l)))
-	if l == &c.worker.turns.line {
-		weight = c.waiting.unpaid.addTo(weight, l)
-	}
-	l.join(c, weight, until)
+	l.join(c, max(weight, min(wanted, c.worker.turnIn(l))), until)
 	if c.tail != nil {
 		c.tail.endsBatch = true
 	}
-}
-
-// unpaid is what a client's last turn on the worker took beyond what it had stood in line for, since more came meanwhile.
-// Its next place is that much further back. Otherwise one that sends single commands would always pass for light, and
-// take one short and costly turn after another.
-type unpaid struct {
-	weight int // negative while it waits
-	at     host.Instant
-}
-
-// addTo returns the weight of a place for a turn. A debt lapses when the line has been empty.
-func (u *unpaid) addTo(turn int, l *line) int {
-	owed := max(u.weight, 0)
-	if l.waiting == 0 || l.since > u.at {
-		owed = 0
-	}
-	u.weight = -turn
-	return turn + owed
 }
 
 // staysInLine reports whether the client has no reason to offer its next command again.
